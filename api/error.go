@@ -1,0 +1,66 @@
+// Package api holds the requests and answers of leasemap's HTTP API.
+package api
+
+import (
+	"fmt"
+	"net/http"
+)
+
+// A Code says why a request was refused.
+type Code string
+
+// The codes. Only CodeUnavailable leaves it open whether anything was saved.
+const (
+	CodeInvalid         Code = "invalid"
+	CodeUnauthenticated Code = "unauthenticated"
+	CodeForbidden       Code = "forbidden"
+	CodeNotFound        Code = "not_found"
+	CodeConflict        Code = "conflict"
+	CodeTooLarge        Code = "too_large"
+	CodeFutureTime      Code = "future_time"
+	CodeExpired         Code = "expired"
+	CodeOverloaded      Code = "overloaded"
+	CodeUnavailable     Code = "unavailable"
+)
+
+// Status returns the HTTP status that goes with the code.
+func (c Code) Status() int {
+	switch c {
+	case CodeInvalid:
+		return http.StatusBadRequest
+	case CodeUnauthenticated:
+		return http.StatusUnauthorized
+	case CodeForbidden:
+		return http.StatusForbidden
+	case CodeNotFound:
+		return http.StatusNotFound
+	case CodeConflict:
+		return http.StatusConflict
+	case CodeTooLarge:
+		return http.StatusRequestEntityTooLarge
+	case CodeFutureTime, CodeExpired:
+		return http.StatusUnprocessableEntity
+	case CodeOverloaded:
+		return http.StatusTooManyRequests
+	default:
+		return http.StatusServiceUnavailable
+	}
+}
+
+// An Error is a refusal.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+}
+
+// ErrorResponse is the body of every refusal.
+type ErrorResponse struct {
+	Error *Error `json:"error"`
+}
+
+// Errorf returns a refusal with a formatted message.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{code, fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

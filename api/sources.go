@@ -1,0 +1,53 @@
+package api
+
+import "time"
+
+// SourceKind says what a source sends.
+type SourceKind string
+
+// The kinds of source.
+const (
+	FlowSource  SourceKind = "flows"
+	LeaseSource SourceKind = "leases"
+)
+
+// SourceState says whether the watermarks wait for a source.
+type SourceState string
+
+// The states of a source.
+const (
+	SourceDeclared SourceState = "declared" // Awaited, and yet to report.
+	SourceActive   SourceState = "active"
+	SourceSilent   SourceState = "silent" // A flow source whose progress has stopped.
+	SourceEnded    SourceState = "ended"
+	SourceRetired  SourceState = "retired"
+)
+
+// A Source is a named sender of flows or lease events.
+type Source struct {
+	Name  string      `json:"name"`
+	Kind  SourceKind  `json:"kind"`
+	State SourceState `json:"state"`
+	// Progress is the event time before which the source is complete.
+	Progress time.Time `json:"progress"`
+	// Stated is false if the progress is inferred.
+	Stated bool `json:"stated"`
+	// IdleSeconds is how long the progress has stood still, outages left out.
+	IdleSeconds float64 `json:"idle_seconds"`
+}
+
+// SourceAction is what an operator does to a source.
+type SourceAction string
+
+// The actions.
+const (
+	Declare SourceAction = "declare"
+	Retire  SourceAction = "retire"
+)
+
+// SourceChange is the body of POST /v1/sources.
+type SourceChange struct {
+	Name   string       `json:"name"`
+	Kind   SourceKind   `json:"kind"`
+	Action SourceAction `json:"action"`
+}

@@ -1,0 +1,148 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+)
+
+// MaxNameBytes bounds the name of a source, run, service or workload. It fits a
+// Kubernetes namespace and name together.
+const MaxNameBytes = 512
+
+// Times are kept as nanoseconds in 63 bits, which reach the year 2262.
+var (
+	earliest = time.Unix(0, 0)
+	latest   = time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
+)
+
+// CheckName returns why name can't be the value of field.
+func CheckName(field, name string) error {
+	switch {
+	case name == "":
+		return fmt.Errorf("%s is missing", field)
+	case len(name) > MaxNameBytes:
+		return fmt.Errorf("%s is over %d bytes long", field, MaxNameBytes)
+	case name[0] == '(':
+		return fmt.Errorf("%s %q starts with \"(\", which is reserved", field, name)
+	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
+		return fmt.Errorf("%s %q has control characters or is not UTF-8", field, name)
+	}
+	return nil
+}
+
+// Check returns why the flow can't be stored.
+func (f Flow) Check() error {
+	return cmp.Or(checkTime("time", f.Time), checkAddress("src", f.Src.Addr()), checkAddress("dst", f.Dst.Addr()))
+}
+
+// Check returns why the event can't be stored.
+func (e Event) Check() error {
+	if err := checkTime("time", e.Time); err != nil {
+		return err
+	}
+	switch e.Kind {
+	case Acquire:
+		return cmp.Or(checkAddress("address", e.Address), CheckName("workload", e.Workload),
+			CheckName("service", e.Service), e.Role.check())
+	case Release:
+		return cmp.Or(checkAddress("address", e.Address), CheckName("workload", e.Workload))
+	case Route:
+		if e.Port == 0 {
+			return errors.New("port is missing")
+		}
+		return cmp.Or(CheckName("service", e.Service), checkOptionalName("backend", e.Backend))
+	}
+	return fmt.Errorf("kind %q is not acquire, release or route", e.Kind)
+}
+
+// Check returns the refusal that the request earns by its form alone, or nil.
+func (r *FlowRequest) Check() *Error {
+	if len(r.Flows) > MaxFlows {
+		return Errorf(CodeTooLarge, "%d flows in one batch; the limit is %d", len(r.Flows), MaxFlows)
+	}
+	err := cmp.Or(CheckName("source", r.Source), checkOptionalName("run", r.Run),
+		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock))
+	if err == nil && len(r.Flows) > 0 && (r.Run == "" || r.Seq == 0) {
+		err = errors.New("a batch with flows needs a run, and a seq that counts from 1")
+	}
+	return checkRecords(err, "flows", r.Flows)
+}
+
+// Check returns the refusal that the request earns by its form alone, or nil.
+func (r *LeaseRequest) Check() *Error {
+	if len(r.Events) > MaxEvents {
+		return Errorf(CodeTooLarge, "%d events in one request; the limit is %d", len(r.Events), MaxEvents)
+	}
+	err := cmp.Or(CheckName("source", r.Source), checkOptionalTime("now", r.Now),
+		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock))
+	return checkRecords(err, "events", r.Events)
+}
+
+// Check returns the refusal that the request earns by its form alone, or nil.
+func (c SourceChange) Check() *Error {
+	switch err := CheckName("name", c.Name); {
+	case err != nil:
+		return Errorf(CodeInvalid, "%v", err)
+	case c.Kind != FlowSource && c.Kind != LeaseSource:
+		return Errorf(CodeInvalid, "kind %q is not flows or leases", c.Kind)
+	case c.Action != Declare && c.Action != Retire:
+		return Errorf(CodeInvalid, "action %q is not declare or retire", c.Action)
+	}
+	return nil
+}
+
+func checkRecords[R interface{ Check() error }](header error, field string, records []R) *Error {
+	if header != nil {
+		return Errorf(CodeInvalid, "%v", header)
+	}
+	for i, r := range records {
+		if err := r.Check(); err != nil {
+			return Errorf(CodeInvalid, "%s[%d]: %v", field, i, err)
+		}
+	}
+	return nil
+}
+
+func (r Role) check() error {
+	if r == "" || r == RoleService || r == RoleProxy || r == RoleGateway {
+		return nil
+	}
+	return fmt.Errorf("role %q is not service, proxy or gateway", r)
+}
+
+func checkOptionalName(field, name string) error {
+	if name == "" {
+		return nil
+	}
+	return CheckName(field, name)
+}
+
+func checkTime(field string, t time.Time) error {
+	if t.IsZero() {
+		return fmt.Errorf("%s is missing", field)
+	}
+	return checkOptionalTime(field, t)
+}
+
+func checkOptionalTime(field string, t time.Time) error {
+	if !t.IsZero() && (t.Before(earliest) || !t.Before(latest)) {
+		return fmt.Errorf("%s %s is outside the years 1970 to 2199", field, t.Format(time.RFC3339))
+	}
+	return nil
+}
+
+func checkAddress(field string, a netip.Addr) error {
+	switch {
+	case !a.IsValid():
+		return fmt.Errorf("%s is missing", field)
+	case a.Zone() != "":
+		return fmt.Errorf("%s %s has a zone, which means nothing outside one machine", field, a)
+	}
+	return nil
+}

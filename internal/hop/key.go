@@ -1,0 +1,78 @@
+// Package hop holds what the stages pass to each other: windows, hops, their
+// signed counts, and the numbered steps that carry those from flow logs to shards.
+package hop
+
+// A ServiceID stands for a service's name. The control log assigns them, so they
+// are the same on every node.
+type ServiceID uint32
+
+// Unattributed owns every address that no single lease claims.
+const Unattributed ServiceID = 0
+
+// MaxServices is what fits in a Key: two parties and a port share 64 bits.
+const MaxServices = 1 << (partyBits - roleBits)
+
+// Role is what a lease says its service does with connections.
+type Role uint8
+
+// The roles. Proxies and gateways are middleboxes.
+const (
+	Plain Role = iota
+	Proxy
+	Gateway
+)
+
+const (
+	roleBits  = 2
+	partyBits = 24
+	portBits  = 16
+)
+
+// A Party is one end of a hop: a service, in the role that its lease gave it.
+// The zero Party is Unattributed.
+type Party uint32
+
+// NewParty returns service s in role r.
+func NewParty(s ServiceID, r Role) Party { return Party(s)<<roleBits | Party(r) }
+
+// Service returns the party's service.
+func (p Party) Service() ServiceID { return ServiceID(p >> roleBits) }
+
+// Role returns the party's role.
+func (p Party) Role() Role { return Role(p & (1<<roleBits - 1)) }
+
+// Middlebox reports whether the party is a proxy or a gateway.
+func (p Party) Middlebox() bool { return p.Role() != Plain }
+
+// A Key names a hop. Keys sort by callee, then port, then caller, so the callers
+// of a service, or of one port of a middlebox, are adjacent.
+type Key uint64
+
+// NewKey names a hop. The port counts only if the callee is a middlebox.
+func NewKey(caller, callee Party, port uint16) Key {
+	if !callee.Middlebox() {
+		port = 0
+	}
+	return Key(callee)<<(portBits+partyBits) | Key(port)<<partyBits | Key(caller)
+}
+
+// Caller returns the party that opened the connections.
+func (k Key) Caller() Party { return Party(k & (1<<partyBits - 1)) }
+
+// Callee returns the party that they were opened to.
+func (k Key) Callee() Party { return Party(k >> (portBits + partyBits)) }
+
+// Port returns the callee's port, or 0 unless the callee is a middlebox.
+func (k Key) Port() uint16 { return uint16(k >> partyBits) }
+
+// Shard returns which of n shards counts the hop. It hashes the whole hop, so a
+// service with many callers or callees is spread over all of them. Stored data
+// depends on this function.
+func (k Key) Shard(n int) int {
+	h := (uint64(k) ^ uint64(k)>>29) * 0x9E3779B97F4A7C15
+	return int(h >> 32 * uint64(n) >> 32)
+}
+
+// Evidence reports whether every shard gets a copy of the hop. A proxy's own hops
+// show where it forwards to, and each shard needs that to collapse its hops.
+func (k Key) Evidence() bool { return k.Caller().Role() == Proxy }

@@ -1,0 +1,82 @@
+package hop
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+const stepVersion = 1
+
+// A Step is one shard's share of one numbered piece of a flow log's work. A shard
+// applies each log's steps whole, in order and once, so a reader never sees half
+// of a correction within a shard and no count goes negative.
+type Step struct {
+	Log    uint16
+	Number uint64 // From 1, without gaps.
+
+	// With this step applied, the shard has all that the log acknowledged before
+	// AsOf on the cluster's clock. No lease will move the log's flows in windows
+	// before Settled, and it will add none to windows before Closed.
+	AsOf, Settled, Closed Time
+
+	Deltas []Delta
+}
+
+// A Delta is a step's changes to one window.
+type Delta struct {
+	Window Window
+	// Late rows come from the late ledger. They are positive, and are kept apart
+	// from the window's totals.
+	Late bool
+	Rows []Row // Strictly rising by key, and none is zero.
+}
+
+// Append appends the step's encoding to dst.
+func (s *Step) Append(dst []byte) []byte {
+	dst = append(dst, stepVersion)
+	for _, v := range []uint64{
+		uint64(s.Log), s.Number, uint64(s.AsOf), uint64(s.Settled), uint64(s.Closed), uint64(len(s.Deltas)),
+	} {
+		dst = binary.AppendUvarint(dst, v)
+	}
+	for _, d := range s.Deltas {
+		tag := uint64(d.Window) << 1
+		if d.Late {
+			tag |= 1
+		}
+		dst = AppendRows(binary.AppendUvarint(dst, tag), d.Rows)
+	}
+	return dst
+}
+
+// Decode replaces s with the step in data, reusing the memory of s's rows.
+func (s *Step) Decode(data []byte) error {
+	if len(data) == 0 {
+		return ErrMalformed
+	}
+	if data[0] != stepVersion {
+		return fmt.Errorf("step has format version %d, and this release reads version %d", data[0], stepVersion)
+	}
+	r := reader{data: data, at: 1}
+	s.Log, s.Number = uint16(r.uvarint()), r.uvarint()
+	s.AsOf, s.Settled, s.Closed = Time(r.uvarint()), Time(r.uvarint()), Time(r.uvarint())
+	spare := s.Deltas[:cap(s.Deltas)]
+	s.Deltas = s.Deltas[:0]
+	for i, n := 0, r.uvarint(); uint64(i) < n && !r.failed; i++ {
+		var rows []Row
+		if i < len(spare) {
+			rows = spare[i].Rows[:0]
+		}
+		tag := r.uvarint()
+		rows, rest, err := DecodeRows(rows, data[r.at:])
+		if err != nil {
+			return err
+		}
+		r.at = len(data) - len(rest)
+		s.Deltas = append(s.Deltas, Delta{Window(tag >> 1), tag&1 == 1, rows})
+	}
+	if r.failed || r.at != len(data) {
+		return ErrMalformed
+	}
+	return nil
+}
