@@ -1,0 +1,141 @@
+// Package roster keeps the cluster's members and decides which of them hold each
+// replicated group. It is pure: a View and a Command give the next View.
+package roster
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A NodeID names a member for as long as it is one, whatever disk it runs on. Zero is nobody.
+type NodeID uint32
+
+// A StoreID names one formatting of one disk. It is the Raft ID of all that store's replicas.
+type StoreID uint64
+
+// A Kind is a family of groups that run the same state machine. Zero is the roster's own.
+type Kind uint8
+
+// A GroupID names a replicated group: the Nth of its kind, from 0.
+type GroupID struct {
+	Kind Kind
+	N    uint16
+}
+
+// Group is the group that replicates the roster itself.
+var Group = GroupID{}
+
+// Compare orders groups by kind, then number.
+func (g GroupID) Compare(other GroupID) int {
+	return cmp.Or(cmp.Compare(g.Kind, other.Kind), cmp.Compare(g.N, other.N))
+}
+
+// State is where a member is in its life.
+type State string
+
+// The states of a member.
+const (
+	Active   State = "active"
+	Down     State = "down"     // Away for so long that its copies are rebuilt elsewhere.
+	Draining State = "draining" // Handing its copies over, at an operator's request.
+	Removed  State = "removed"  // Gone for good. Its store may never come back.
+)
+
+// A Member is one node of the cluster.
+type Member struct {
+	ID         NodeID
+	Name       string
+	PeerAddr   string
+	ClientAddr string
+	Zone       string
+	State      State
+	Store      StoreID
+}
+
+// KindInfo says how many groups of a kind there are, and where they live.
+type KindInfo struct {
+	Kind       Kind
+	Name       string
+	Everywhere bool // Every member has a replica; those beyond the voters are learners.
+	PerNode    bool // Count grows to the number of members, and never shrinks.
+	Founding   int  // Count when the cluster was created.
+	Count      int
+}
+
+// A Placement is where a group should be, and where it last reported that it is.
+type Placement struct {
+	ID GroupID
+	// Replicas are the members that should vote. The first should lead.
+	Replicas []NodeID
+	// Founders are the voters that the group's log starts from.
+	Founders []StoreID
+	// Voters and Learners are the group's own configuration as of its entry ConfIndex.
+	Voters, Learners []StoreID
+	ConfIndex        uint64
+}
+
+// A View is the roster at one moment. It is immutable.
+type View struct {
+	// Index is the entry of the roster's log that made this view.
+	Index   uint64
+	Cluster uint64
+	Members []Member    // Member i has ID i+1. Removed members stay listed.
+	Kinds   []KindInfo  // In order of Kind.
+	Groups  []Placement // In order of ID.
+}
+
+// Member returns the member with the given ID.
+func (v *View) Member(id NodeID) (Member, bool) {
+	if id == 0 || int(id) > len(v.Members) {
+		return Member{}, false
+	}
+	return v.Members[id-1], true
+}
+
+// Named returns the current member with the given name.
+func (v *View) Named(name string) (Member, bool) {
+	return v.find(func(m *Member) bool { return m.Name == name })
+}
+
+// Holder returns the current member that runs the given store.
+func (v *View) Holder(store StoreID) (Member, bool) {
+	return v.find(func(m *Member) bool { return m.Store == store })
+}
+
+func (v *View) find(match func(*Member) bool) (Member, bool) {
+	for i := range v.Members {
+		if m := &v.Members[i]; m.State != Removed && match(m) {
+			return *m, true
+		}
+	}
+	return Member{}, false
+}
+
+// Kind returns what is known of a kind, which has no groups if it is unknown.
+func (v *View) Kind(kind Kind) KindInfo {
+	for _, k := range v.Kinds {
+		if k.Kind == kind {
+			return k
+		}
+	}
+	return KindInfo{}
+}
+
+// Count returns how many groups of a kind there are now.
+func (v *View) Count(kind Kind) int { return v.Kind(kind).Count }
+
+// Founding returns how many groups of a kind the cluster was created with.
+func (v *View) Founding(kind Kind) int { return v.Kind(kind).Founding }
+
+// Group returns a group's placement.
+func (v *View) Group(id GroupID) (Placement, bool) {
+	i, ok := v.groupIndex(id)
+	if !ok {
+		return Placement{}, false
+	}
+	return v.Groups[i], true
+}
+
+func (v *View) groupIndex(id GroupID) (int, bool) {
+	return slices.BinarySearchFunc(v.Groups, id, func(p Placement, id GroupID) int { return p.ID.Compare(id) })
+}
