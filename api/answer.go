@@ -1,0 +1,86 @@
+package api
+
+import "time"
+
+// Defaults of the query parameters.
+const (
+	DefaultRange = 5 * time.Minute
+	DefaultLimit = 1000
+)
+
+// Coverage opens every answer about a range of time, and says how far to trust it.
+//
+// The range comes from these parameters:
+//
+//	to     RFC 3339; the default is now
+//	from   RFC 3339; the default is since before to
+//	since  a duration such as 90s, 5m, 24h or 7d, in place of from; the default is 5m
+type Coverage struct {
+	// From and To are the range asked for, widened to whole windows or to the
+	// grain of older history.
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+	// SettledBefore and FinalBefore are the Unix epoch until the first window
+	// reaches that state.
+	SettledBefore time.Time `json:"settled_before"`
+	FinalBefore   time.Time `json:"final_before"`
+	// AsOf says that the answer covers all flows acknowledged before it.
+	AsOf time.Time `json:"as_of"`
+	// Stale is true unless the answer covers all that was acknowledged 5 s ago.
+	Stale bool `json:"stale"`
+	// Partial is true if some of the data could not be reached.
+	Partial bool `json:"partial"`
+	// Warnings name whatever could hide a caller. Show them first.
+	Warnings []Warning `json:"warnings"`
+	// Windows cover the range, in order. In a long range, neighbours with the same
+	// state and notices are joined into one entry.
+	Windows []Window `json:"windows"`
+}
+
+// WindowState says whether a window can still change.
+type WindowState string
+
+// The states, in the order that a window passes through them.
+const (
+	Open    WindowState = "open"    // Late leases may still move its flows.
+	Settled WindowState = "settled" // Flows may still be added.
+	Final   WindowState = "final"   // It never changes again.
+)
+
+// A Window is the event times in [Start, End).
+type Window struct {
+	Start time.Time   `json:"start"`
+	End   time.Time   `json:"end"`
+	State WindowState `json:"state"`
+	// Notices say why the window may differ from what really happened.
+	Notices []Warning `json:"notices"`
+}
+
+// A Warning is a reason to doubt an answer or a window.
+type Warning struct {
+	Code    WarningCode `json:"code"`
+	Message string      `json:"message"`
+}
+
+// WarningCode names a kind of warning. A window's notices are repeated among the
+// answer's warnings, under their own codes.
+type WarningCode string
+
+// The warnings that are not notices.
+const (
+	WarnPartial           WarningCode = "partial"
+	WarnStale             WarningCode = "stale"
+	WarnIngestRefusing    WarningCode = "ingest_refusing"
+	WarnNoFlowSources     WarningCode = "no_flow_sources"
+	WarnSourcesSilent     WarningCode = "sources_silent"
+	WarnSourcesBehind     WarningCode = "sources_behind"
+	WarnNoLeaseSource     WarningCode = "no_lease_source"
+	WarnLeaseSourceBehind WarningCode = "lease_source_behind"
+	WarnCorrectionsQueued WarningCode = "corrections_queued"
+	WarnAddressChurn      WarningCode = "address_churn"
+	WarnUnattributed      WarningCode = "unattributed_share"
+	WarnUnknownService    WarningCode = "unknown_service"
+	WarnOutsideRetention  WarningCode = "outside_retention"
+	WarnLateFlows         WarningCode = "late_flows"
+	WarnSamplesMissing    WarningCode = "samples_missing"
+)

@@ -1,0 +1,97 @@
+package api
+
+import "time"
+
+// EdgesAnswer is the answer to GET /v1/edges. Its parameters are the range's and:
+//
+//	caller, callee  a service's name or (unattributed); either or both may be left out
+//	limit           the most rows in each list; the default is 1000, and 0 means all
+type EdgesAnswer struct {
+	Coverage
+	// Total and Flows count the edges and their flows before the limit.
+	Total int   `json:"total"`
+	Flows int64 `json:"flows"`
+	// Unconfirmed is how many of the Total are not confirmed.
+	Unconfirmed int `json:"unconfirmed"`
+	// UnattributedFlows is how many of the Flows have an end that no lease claims.
+	UnattributedFlows int64 `json:"unattributed_flows"`
+	// Edges are sorted by flows, most first. Asked about a middlebox as callee, they
+	// include the edges that pass through it.
+	Edges           []Edge           `json:"edges"`
+	Relays          []Relay          `json:"relays"`
+	PossibleCallers []PossibleCaller `json:"possible_callers"`
+	// TotalPossible counts the possible callers before the limit.
+	TotalPossible int `json:"total_possible"`
+	// Late holds the flows that came after their windows closed. They are in no total.
+	Late []LateHop `json:"late"`
+	// Suggestions are services with similar names, if no lease names the one asked for.
+	Suggestions []string `json:"suggestions,omitempty"`
+}
+
+// An Edge is the flows from a caller to the service that it really called.
+type Edge struct {
+	Caller string `json:"caller"`
+	Callee string `json:"callee"`
+	// Via lists the middleboxes between them, from the caller's side.
+	Via              []string `json:"via"`
+	Flows            int64    `json:"flows"`
+	ProvisionalFlows int64    `json:"provisional_flows"`
+	// Provisional is true if any flow is in a window that is not final.
+	Provisional bool `json:"provisional"`
+	// Confirmed is true if this caller and callee were seen in a settled window, in
+	// the range or the hour before it. If not, the caller is new or is a ghost of an
+	// address's previous tenant.
+	Confirmed bool `json:"confirmed"`
+	// Unresolved is true if the callee is a middlebox, and nothing shows where it
+	// sent these flows.
+	Unresolved bool `json:"unresolved"`
+	// FirstSeen is the start of the first window with flows, and LastSeen the end
+	// of the last.
+	FirstSeen time.Time `json:"first_seen"`
+	LastSeen  time.Time `json:"last_seen"`
+}
+
+// A Relay is the flows that a middlebox sent. They are never added to the edges.
+type Relay struct {
+	Caller      string `json:"caller"`
+	Callee      string `json:"callee"`
+	Flows       int64  `json:"flows"`
+	Provisional bool   `json:"provisional"`
+}
+
+// A PossibleCaller's edges stopped unresolved at Via, which relays to the callee.
+type PossibleCaller struct {
+	Caller string `json:"caller"`
+	Via    string `json:"via"`
+}
+
+// A LateHop is flows from the late ledger.
+type LateHop struct {
+	Caller string `json:"caller"`
+	Callee string `json:"callee"`
+	// Via is as in an Edge.
+	Via   []string `json:"via"`
+	Port  uint16   `json:"port"`
+	Flows int64    `json:"flows"`
+}
+
+// HopsAnswer is the answer to GET /v1/hops, which takes the parameters of /v1/edges.
+type HopsAnswer struct {
+	Coverage
+	// Total and Flows count the hops and their flows before the limit.
+	Total       int       `json:"total"`
+	Flows       int64     `json:"flows"`
+	Hops        []Hop     `json:"hops"`
+	Late        []LateHop `json:"late"`
+	Suggestions []string  `json:"suggestions,omitempty"`
+}
+
+// A Hop is the flows from one service to another, as seen on the wire.
+type Hop struct {
+	Caller string `json:"caller"`
+	Callee string `json:"callee"`
+	// Port is 0 unless the callee is a middlebox.
+	Port        uint16 `json:"port"`
+	Flows       int64  `json:"flows"`
+	Provisional bool   `json:"provisional"`
+}

@@ -1,0 +1,197 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+)
+
+// ServicesAnswer is the answer to GET /v1/services. Its parameters are:
+//
+//	q      part of a name, in any case; without it, every service matches
+//	limit  the default is 1000, and 0 means all
+type ServicesAnswer struct {
+	// Total counts the matches before the limit.
+	Total int `json:"total"`
+	// Services are the matches, best first.
+	Services []Service `json:"services"`
+	// Suggestions are services with similar names, if nothing matches.
+	Suggestions []string `json:"suggestions"`
+	// Warnings say why this node may not know every service.
+	Warnings []Warning `json:"warnings"`
+}
+
+// A Service is a name that a lease has used.
+type Service struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+}
+
+// SeriesAnswer is the answer to GET /v1/series: edges' flows over time. Its
+// parameters are the range's and:
+//
+//	caller, callee  as for /v1/edges; at least one is needed
+//	points          the most points wanted; the default is 60, and the limit 360
+//	limit           how many of the busiest pairs get a series; the default is 20, and the limit 200
+type SeriesAnswer struct {
+	Coverage
+	// Points are the stretches of the range, in order. They may differ in length.
+	Points []Point `json:"points"`
+	// Total counts the pairs before the limit.
+	Total  int      `json:"total"`
+	Series []Series `json:"series"`
+}
+
+// A Point is a stretch of time, with the flows of all matching edges in it.
+type Point struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	// State is that of its last window.
+	State WindowState `json:"state"`
+	Flows int64       `json:"flows"`
+}
+
+// A Series is one pair's flows, by whatever path, at each of the answer's points.
+type Series struct {
+	Caller string  `json:"caller"`
+	Callee string  `json:"callee"`
+	Flows  []int64 `json:"flows"`
+}
+
+// BlastAnswer is the answer to GET /v1/blast: the services that call one, directly
+// or through others. Its parameters are the range's and:
+//
+//	service  the failing service
+//	depth    the most calls between it and a caller; the default is 3, and the limit 8
+//	limit    the most rows in each list; the default is 1000, and 0 means all
+type BlastAnswer struct {
+	Coverage
+	Service string `json:"service"`
+	// Depths counts the callers at each depth, from 1, before the limit.
+	Depths []Depth `json:"depths"`
+	// Confirmed callers have a path of confirmed edges. Both lists are sorted by
+	// depth, then by flows, and no service is in both.
+	Confirmed []Dependent `json:"confirmed"`
+	// Doubtful callers are reached only through an unconfirmed or possible edge.
+	Doubtful    []Dependent `json:"doubtful"`
+	Suggestions []string    `json:"suggestions,omitempty"`
+}
+
+// A Depth counts the callers that are so many calls away.
+type Depth struct {
+	Depth     int `json:"depth"`
+	Confirmed int `json:"confirmed"`
+	Doubtful  int `json:"doubtful"`
+}
+
+// Certainty says how sure a call or a path is.
+type Certainty string
+
+// The certainties, from most sure to least.
+const (
+	Confirmed   Certainty = "confirmed"
+	Unconfirmed Certainty = "unconfirmed"
+	Possible    Certainty = "possible"
+)
+
+// A Dependent is a service in the blast radius.
+type Dependent struct {
+	Service string `json:"service"`
+	Depth   int    `json:"depth"`
+	// Path is a shortest chain of calls, from this service to the failing one.
+	Path []string `json:"path"`
+	// Certainty is that of the least sure call on the path.
+	Certainty Certainty `json:"certainty"`
+	// Flows counts the path's first call. A possible call has no count.
+	Flows int64 `json:"flows"`
+}
+
+// ChangesAnswer is the answer to GET /v1/changes: how the edges in a range differ
+// from those in an earlier one. Its parameters are those of /v1/edges and:
+//
+//	base_from, base_to  the earlier range; the default is as long as the range, and ends where it starts
+//	factor              how many times a rate must rise or fall to be listed; the default is 2
+type ChangesAnswer struct {
+	// Coverage is the range's, with the warnings of both ranges.
+	Coverage
+	BaseFrom time.Time `json:"base_from"`
+	BaseTo   time.Time `json:"base_to"`
+	// The totals count each list before the limit.
+	TotalNew      int `json:"total_new"`
+	TotalVanished int `json:"total_vanished"`
+	TotalChanged  int `json:"total_changed"`
+	// Each list is sorted by the difference in rate, largest first.
+	New         []Change `json:"new"`
+	Vanished    []Change `json:"vanished"`
+	Changed     []Change `json:"changed"`
+	Suggestions []string `json:"suggestions,omitempty"`
+}
+
+// A Change compares one pair's flows, by whatever path, in two ranges.
+type Change struct {
+	Caller    string `json:"caller"`
+	Callee    string `json:"callee"`
+	Flows     int64  `json:"flows"`
+	BaseFlows int64  `json:"base_flows"`
+	// The rates are flows a second, over the part of each range that has passed.
+	Rate     float64 `json:"rate"`
+	BaseRate float64 `json:"base_rate"`
+	// Provisional and Confirmed are as in an Edge, over both ranges.
+	Provisional bool `json:"provisional"`
+	Confirmed   bool `json:"confirmed"`
+}
+
+// ExplainAnswer is the answer to GET /v1/explain: the evidence for an edge. Its
+// parameters are the range's and:
+//
+//	caller, callee  both are needed
+//	limit           the most samples and addresses; the default is 10, and the limit 100
+type ExplainAnswer struct {
+	Coverage
+	// Edges holds the edge once for each path that it took.
+	Edges []Edge `json:"edges"`
+	// Forwards are the steps through middleboxes that led to the callee.
+	Forwards []Forward `json:"forwards"`
+	// Samples are some of the edge's flows, newest first. Raw flows are kept only as
+	// long as the disk budget allows, and a warning says when they are gone.
+	Samples []Sample `json:"samples"`
+	// Unattributed lists the sampled addresses that had no owner, busiest first.
+	Unattributed []UnownedAddress `json:"unattributed"`
+	Suggestions  []string         `json:"suggestions,omitempty"`
+}
+
+// Evidence says why a hop to a middlebox was followed.
+type Evidence string
+
+// The kinds of evidence.
+const (
+	ByRoute Evidence = "route" // The port had one route through the whole window.
+	ByProxy Evidence = "proxy" // The proxy's own hops went to one service.
+)
+
+// A Forward is one step of an edge through a middlebox.
+type Forward struct {
+	Middlebox   string   `json:"middlebox"`
+	Port        uint16   `json:"port"`
+	Backend     string   `json:"backend"`
+	BackendPort uint16   `json:"backend_port"`
+	Evidence    Evidence `json:"evidence"`
+	// Since is the time of the route.
+	Since time.Time `json:"since,omitzero"`
+}
+
+// A Sample is a flow, with the leases that held its ends at its time.
+type Sample struct {
+	Flow
+	// Source is the probe that reported it.
+	Source    string `json:"source"`
+	SrcHolder Holder `json:"src_holder"`
+	DstHolder Holder `json:"dst_holder"`
+}
+
+// An UnownedAddress is an end of sampled flows that no single lease claimed.
+type UnownedAddress struct {
+	Address netip.Addr `json:"address"`
+	Reason  Reason     `json:"reason"`
+	// Samples is in how many of the sampled flows it appears.
+	Samples int `json:"samples"`
+}

@@ -1,0 +1,113 @@
+package api
+
+import "time"
+
+// Status is the answer to GET /v1/status, which is 200 whether or not the cluster
+// is healthy. GET /livez and GET /readyz are about one node, and need no token.
+type Status struct {
+	// Healthy is true when every part has all its copies and takes writes.
+	Healthy bool `json:"healthy"`
+	// Problems say why the cluster is not healthy.
+	Problems []string `json:"problems"`
+	// Warnings are those that an answer about the last 5 minutes would carry.
+	Warnings []Warning `json:"warnings"`
+	// Node is the name of the node that answered.
+	Node string `json:"node"`
+	// Clock is the cluster's.
+	Clock         time.Time `json:"clock"`
+	SettledBefore time.Time `json:"settled_before"`
+	FinalBefore   time.Time `json:"final_before"`
+	AsOf          time.Time `json:"as_of"`
+	// HoldingBack lists the sources that the watermarks wait for, furthest behind first.
+	HoldingBack []Source `json:"holding_back"`
+	// Flows and LateFlows count all that the cluster has acknowledged, and put in
+	// the late ledger.
+	Flows     uint64 `json:"flows"`
+	LateFlows uint64 `json:"late_flows"`
+	// FlowSources counts the probes that hold the watermarks, and SilentSources
+	// those among them that have stopped.
+	FlowSources   int `json:"flow_sources"`
+	SilentSources int `json:"silent_sources"`
+	// CorrectionLagSeconds is the age of the oldest lease change that is not yet
+	// applied, and CorrectionBacklog the flows that wait to be checked against it.
+	CorrectionLagSeconds float64 `json:"correction_lag_seconds"`
+	CorrectionBacklog    int64   `json:"correction_backlog"`
+	// AddressChurn is how many addresses changed hands in the last minute.
+	AddressChurn int `json:"address_churn"`
+
+	Nodes  []NodeStatus  `json:"nodes"`
+	Groups []GroupStatus `json:"groups"`
+}
+
+// NodeStatus is a member of the cluster, as the answering node sees it.
+type NodeStatus struct {
+	Name string `json:"name"`
+	// Address is the HOST:PORT of its HTTP API.
+	Address string `json:"address"`
+	Zone    string `json:"zone"`
+	// State is its place in the cluster, such as active or draining.
+	State string `json:"state"`
+	Up    bool   `json:"up"`
+	// Copies counts the groups that it holds, and Leads those that it leads.
+	Copies int `json:"copies"`
+	Leads  int `json:"leads"`
+}
+
+// GroupStatus is one replicated part of the cluster.
+type GroupStatus struct {
+	Name string `json:"name"`
+	// Leader is a node's name, or empty while there is none.
+	Leader   string   `json:"leader"`
+	Replicas []string `json:"replicas"`
+	// Lag is how many committed entries the answering node has yet to apply, if it
+	// holds a copy.
+	Lag uint64 `json:"lag"`
+}
+
+// SourcesAnswer is the answer to GET /v1/sources. Its parameters are:
+//
+//	kind   flows or leases; the default is both
+//	state  only sources in this state
+//	limit  the default is 1000, and 0 means all
+type SourcesAnswer struct {
+	// Total counts the sources before the limit.
+	Total int `json:"total"`
+	// Sources lists the lease sources, then the flow sources, furthest behind first.
+	Sources []Source `json:"sources"`
+}
+
+// NodeAction is what an operator does to a node.
+type NodeAction string
+
+// The actions.
+const (
+	// Drain moves a node's copies to the others, and leaves it a member.
+	Drain NodeAction = "drain"
+	// Remove takes a node out of the cluster for good.
+	Remove NodeAction = "remove"
+	// Override tells a restarted node to stop waiting for peers to vouch for its
+	// disk. It must be sent to that node. If the disk is old, data can be lost.
+	Override NodeAction = "override"
+)
+
+// NodeChange is the body of POST /v1/nodes.
+type NodeChange struct {
+	Name   string     `json:"name"`
+	Action NodeAction `json:"action"`
+}
+
+// Check returns the refusal that the request earns by its form alone, or nil.
+func (c NodeChange) Check() *Error {
+	switch err := CheckName("name", c.Name); {
+	case err != nil:
+		return Errorf(CodeInvalid, "%v", err)
+	case c.Action != Drain && c.Action != Remove && c.Action != Override:
+		return Errorf(CodeInvalid, "action %q is not drain, remove or override", c.Action)
+	}
+	return nil
+}
+
+// Done is the answer to a request that has nothing else to report. Its Status is "ok".
+type Done struct {
+	Status string `json:"status"`
+}

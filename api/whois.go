@@ -1,0 +1,57 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+)
+
+// Reason says why an address had no owner.
+type Reason string
+
+// The reasons.
+const (
+	NeverLeased    Reason = "never_leased"
+	BetweenTenants Reason = "between_tenants"
+	TwoClaims      Reason = "two_claims"
+)
+
+// A Holder is who held an address, or why nobody did.
+type Holder struct {
+	// Service is Unattributed, and Workload empty, if there is a Reason.
+	Service  string `json:"service"`
+	Workload string `json:"workload"`
+	Role     Role   `json:"role,omitempty"`
+	// From and Until bound the tenure or the gap. Either is left out if it has no
+	// known bound.
+	From   time.Time `json:"from,omitzero"`
+	Until  time.Time `json:"until,omitzero"`
+	Reason Reason    `json:"reason,omitempty"`
+}
+
+// WhoisAnswer is the answer to GET /v1/whois. Its parameters are:
+//
+//	address  an IP address
+//	at       RFC 3339; the default is now
+type WhoisAnswer struct {
+	Address netip.Addr `json:"address"`
+	At      time.Time  `json:"at"`
+	Holder
+	// Settled is true if no late lease can change the answer.
+	Settled bool `json:"settled"`
+	// Stale is true unless the node has the leases acknowledged up to 5 s ago.
+	Stale    bool      `json:"stale"`
+	Warnings []Warning `json:"warnings"`
+}
+
+// HistoryAnswer is the answer to GET /v1/whois/history: who held an address over
+// time. Its parameters are address, and the range's; since defaults to 24h.
+type HistoryAnswer struct {
+	Address       netip.Addr `json:"address"`
+	From          time.Time  `json:"from"`
+	To            time.Time  `json:"to"`
+	SettledBefore time.Time  `json:"settled_before"`
+	Stale         bool       `json:"stale"`
+	Warnings      []Warning  `json:"warnings"`
+	// Holders are the tenures and the gaps between them, oldest first.
+	Holders []Holder `json:"holders"`
+}
