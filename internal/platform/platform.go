@@ -6,8 +6,12 @@ package platform
 import (
 	"io"
 	"log/slog"
+	"syscall"
 	"time"
 )
+
+// ErrNoSpace matches, with errors.Is, the error of a write to a full disk.
+var ErrNoSpace error = syscall.ENOSPC
 
 // A Lane runs functions one at a time, in the order they were posted. State that
 // only one lane touches needs no lock. Both methods are safe from anywhere, never
@@ -38,10 +42,14 @@ type Env interface {
 // FS is a node's data directory. Names are slash-separated and relative to it. A
 // missing file gives an error that matches fs.ErrNotExist.
 type FS interface {
-	// Create makes or empties a file, and its parent directories.
+	// Create makes or empties a file, and its parent directories. The directories
+	// are durable at once; the file's name is after SyncDir.
 	Create(name string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(name string) (File, error)
+	// OpenDirect is Open without the page cache. Offsets and lengths must be
+	// multiples of BlockBytes, and buffers must come from AlignedBuffer.
+	OpenDirect(name string) (File, error)
 	Rename(from, to string) error
 	// Remove deletes a file, or a directory with all in it.
 	Remove(name string) error
@@ -60,5 +68,8 @@ type File interface {
 	io.Closer
 	Size() (int64, error)
 	Truncate(size int64) error
+	// Allocate grows the file to at least size with zeros, and reserves the disk
+	// space, so that writes below size can't fail with ErrNoSpace.
+	Allocate(size int64) error
 	Sync() error
 }
