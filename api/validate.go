@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -29,11 +30,19 @@ func CheckName(field, name string) error {
 	case len(name) > MaxNameBytes:
 		return fmt.Errorf("%s is over %d bytes long", field, MaxNameBytes)
 	case name[0] == '(':
-		return fmt.Errorf("%s %q starts with \"(\", which is reserved", field, name)
+		return fmt.Errorf("%s %s starts with \"(\", which is reserved", field, strconv.Quote(name))
 	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
-		return fmt.Errorf("%s %q has control characters or is not UTF-8", field, name)
+		return fmt.Errorf("%s %s has control characters or is not UTF-8", field, strconv.Quote(name))
 	}
 	return nil
+}
+
+// CheckBatchName returns why a batch with that many flows can't have this name.
+func CheckBatchName(source, run string, seq uint64, flows int) error {
+	if flows > 0 && (run == "" || seq == 0) {
+		return errors.New("a batch with flows needs a run, and a seq that counts from 1")
+	}
+	return cmp.Or(CheckName("source", source), checkOptionalName("run", run))
 }
 
 // Check returns why the flow can't be stored.
@@ -66,11 +75,8 @@ func (r *FlowRequest) Check() *Error {
 	if len(r.Flows) > MaxFlows {
 		return Errorf(CodeTooLarge, "%d flows in one batch; the limit is %d", len(r.Flows), MaxFlows)
 	}
-	err := cmp.Or(CheckName("source", r.Source), checkOptionalName("run", r.Run),
+	err := cmp.Or(CheckBatchName(r.Source, r.Run, r.Seq, len(r.Flows)),
 		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock))
-	if err == nil && len(r.Flows) > 0 && (r.Run == "" || r.Seq == 0) {
-		err = errors.New("a batch with flows needs a run, and a seq that counts from 1")
-	}
 	return checkRecords(err, "flows", r.Flows)
 }
 

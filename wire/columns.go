@@ -1,0 +1,134 @@
+package wire
+
+import (
+	"errors"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// Columns decodes the fields of one batch at a time, each only when asked for. A
+// returned slice has a value per flow, belongs to the Columns, and may be changed
+// until the next Open. The zero Columns is ready to use.
+type Columns struct {
+	flows    int
+	earliest int64
+	columns  [columnCount]column
+
+	times              []int64
+	srcs, dsts         []Addr
+	srcPorts, dstPorts []uint32
+	words              []uint32
+}
+
+// Open finds the columns of b.
+func (c *Columns) Open(b *Batch) error {
+	c.flows, c.earliest = 0, b.Earliest
+	if b.Flows > api.MaxFlows {
+		return errColumns
+	}
+	rest := b.content[countBytes:]
+	if b.Flows > 0 {
+		rest = b.content[columnsAt:]
+		for i := range c.columns {
+			var ok bool
+			if rest, ok = c.columns[i].parse(rest, b.Flows); !ok {
+				return errColumns
+			}
+		}
+	}
+	if len(rest) != 0 {
+		return errColumns
+	}
+	c.flows = b.Flows
+	return nil
+}
+
+// Check opens b, and returns the refusal that it earns by its form alone, or nil.
+func (c *Columns) Check(b *Batch) *api.Error {
+	if refusal := b.checkHeader(); refusal != nil {
+		return refusal
+	}
+	if err := errors.Join(c.Open(b), c.checkTimes(b.Latest)); err != nil {
+		return api.Errorf(api.CodeInvalid, "%v", err)
+	}
+	return nil
+}
+
+// checkTimes makes sure that the header's times can be trusted without decoding.
+func (c *Columns) checkTimes(latest int64) error {
+	if c.flows == 0 {
+		return nil
+	}
+	// Neither sum can overflow, since each adds at most 2^17 numbers of 32 bits.
+	low, high := c.sum(gapLow), c.sum(gapHigh)
+	if latest < c.earliest || high>>31 != 0 || high<<32+low != uint64(latest-c.earliest) {
+		return errors.New("the batch's times don't run from its earliest to its latest")
+	}
+	return nil
+}
+
+func (c *Columns) sum(column int) (sum uint64) {
+	if col := &c.columns[column]; col.constant() {
+		return uint64(col.base) * uint64(c.flows)
+	}
+	for _, v := range c.unpack(&c.words, column) {
+		sum += uint64(v)
+	}
+	return sum
+}
+
+// Times returns the flows' times, which never fall.
+func (c *Columns) Times() []int64 {
+	c.times = resize(c.times, c.flows)
+	times, t := c.times, c.earliest
+	for i, gap := range c.unpack(&c.words, gapLow) {
+		t += int64(gap)
+		times[i] = t
+	}
+	if high := &c.columns[gapHigh]; !high.constant() || high.base != 0 {
+		var carried int64
+		for i, gap := range c.unpack(&c.words, gapHigh) {
+			carried += int64(gap) << 32
+			times[i] += carried
+		}
+	}
+	return times
+}
+
+// Srcs returns the flows' source addresses.
+func (c *Columns) Srcs() []Addr { return c.addresses(&c.srcs, srcWords) }
+
+// Dsts returns the flows' destination addresses.
+func (c *Columns) Dsts() []Addr { return c.addresses(&c.dsts, dstWords) }
+
+// SrcPorts returns the flows' source ports. Only the low 16 bits count.
+func (c *Columns) SrcPorts() []uint32 { return c.unpack(&c.srcPorts, srcPort) }
+
+// DstPorts returns the flows' destination ports. Only the low 16 bits count.
+func (c *Columns) DstPorts() []uint32 { return c.unpack(&c.dstPorts, dstPort) }
+
+func (c *Columns) addresses(buf *[]Addr, first int) []Addr {
+	*buf = resize(*buf, c.flows)
+	addrs, words := *buf, c.columns[first:first+4]
+	// The leading words are constant in an IPv4 batch, and are filled with the last.
+	w0, w1, w2 := words[0].base, words[1].base, words[2].base
+	for i, w3 := range c.unpack(&c.words, first+3) {
+		a := &addrs[i]
+		a[0], a[1], a[2], a[3] = w0, w1, w2, w3
+	}
+	for word := range 3 {
+		if !words[word].constant() {
+			for i, w := range c.unpack(&c.words, first+word) {
+				addrs[i][word] = w
+			}
+		}
+	}
+	return addrs
+}
+
+func (c *Columns) unpack(buf *[]uint32, column int) []uint32 {
+	if *buf = resize(*buf, c.flows); c.flows > 0 {
+		c.columns[column].unpack(*buf)
+	}
+	return *buf
+}

@@ -1,0 +1,101 @@
+package wire
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// An Encoder writes batches, and reuses its memory between them. The same header
+// and flows always give the same bytes. The zero Encoder is ready to use.
+type Encoder struct {
+	sorted  []Flow
+	columns [columnCount][]uint32
+	writer  columnWriter
+}
+
+// AppendRequest appends r, which must have passed its Check, as a batch.
+func (e *Encoder) AppendRequest(dst []byte, r *api.FlowRequest) []byte {
+	e.sorted = resize(e.sorted, len(r.Flows))
+	for i, f := range r.Flows {
+		e.sorted[i] = FlowFrom(f)
+	}
+	h := Header{r.Source, r.Run, r.Seq, nanos(r.CompleteBefore), nanos(r.Clock), r.Last, r.Lost}
+	return e.Append(dst, h, e.sorted)
+}
+
+// Append appends a batch to dst. The flows may be in any order, and are left so.
+func (e *Encoder) Append(dst []byte, h Header, flows []Flow) []byte {
+	le := binary.LittleEndian
+	var flags byte
+	if h.Last {
+		flags = lastFlag
+	}
+	dst = append(dst, version, flags)
+	dst = le.AppendUint16(le.AppendUint16(dst, uint16(len(h.Source))), uint16(len(h.Run)))
+	dst = le.AppendUint64(dst, h.Seq)
+	dst = le.AppendUint64(le.AppendUint64(dst, uint64(h.CompleteBefore)), uint64(h.Clock))
+	dst = le.AppendUint32(dst, uint32(min(h.Lost, math.MaxUint32)))
+	dst = append(append(dst, h.Source...), h.Run...)
+
+	dst = le.AppendUint32(dst, uint32(len(flows)))
+	if len(flows) == 0 {
+		return dst
+	}
+	flows = e.inTimeOrder(flows)
+	dst = le.AppendUint64(le.AppendUint64(dst, uint64(flows[0].Time)), uint64(flows[len(flows)-1].Time))
+	e.transpose(flows)
+	for _, values := range e.columns {
+		dst = e.writer.append(dst, values)
+	}
+	return dst
+}
+
+func (e *Encoder) inTimeOrder(flows []Flow) []Flow {
+	for i := 1; i < len(flows); i++ {
+		if flows[i].Time < flows[i-1].Time {
+			e.sorted = append(e.sorted[:0], flows...)
+			slices.SortStableFunc(e.sorted, func(a, b Flow) int { return cmp.Compare(a.Time, b.Time) })
+			return e.sorted
+		}
+	}
+	return flows
+}
+
+func (e *Encoder) transpose(flows []Flow) {
+	c := &e.columns
+	for i := range c {
+		c[i] = resize(c[i], len(flows))
+	}
+	previous := flows[0].Time
+	for i := range flows {
+		f := &flows[i]
+		gap := uint64(f.Time - previous)
+		previous = f.Time
+		c[gapLow][i], c[gapHigh][i] = uint32(gap), uint32(gap>>32)
+		c[srcWords][i], c[srcWords+1][i], c[srcWords+2][i], c[srcWords+3][i] = f.Src[0], f.Src[1], f.Src[2], f.Src[3]
+		c[dstWords][i], c[dstWords+1][i], c[dstWords+2][i], c[dstWords+3][i] = f.Dst[0], f.Dst[1], f.Dst[2], f.Dst[3]
+		c[srcPort][i], c[dstPort][i] = uint32(f.SrcPort), uint32(f.DstPort)
+	}
+}
+
+// Restamp replaces a batch's CompleteBefore and Clock in place. They are not part of
+// its content, so a retry may carry new ones.
+func Restamp(batch []byte, completeBefore, clock int64) {
+	binary.LittleEndian.PutUint64(batch[completeBeforeAt:], uint64(completeBefore))
+	binary.LittleEndian.PutUint64(batch[clockAt:], uint64(clock))
+}
+
+// nanos keeps zero for a time that is left out, so the epoch itself becomes 1 ns.
+func nanos(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return max(1, t.UnixNano())
+}
+
+func timeFrom(nanos int64) time.Time { return time.Unix(0, nanos).UTC() }

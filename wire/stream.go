@@ -1,0 +1,89 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A stream starts as GET StreamPath with the headers "Connection: Upgrade" and
+// "Upgrade: " + StreamProtocol. After the 101 answer, the client sends a batch in a
+// frame and the node answers with a Reply in a frame, one at a time.
+const (
+	StreamPath     = "/v1/flows/stream"
+	StreamProtocol = "leasemap-flows/1"
+)
+
+// FrameHeaderBytes is the size of the length that starts a frame.
+const FrameHeaderBytes = 4
+
+// MaxReplyBytes bounds a Reply. A message quotes at most a few names.
+const MaxReplyBytes = 16 << 10
+
+// ErrFrameTooLarge means that a frame announced more bytes than its reader takes.
+var ErrFrameTooLarge = errors.New("frame is too large")
+
+// AppendFrame appends payload after its length.
+func AppendFrame(dst, payload []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(dst, uint32(len(payload))), payload...)
+}
+
+// FrameSize returns the length of the payload that follows header.
+func FrameSize(header []byte) int { return int(binary.LittleEndian.Uint32(header)) }
+
+// ReadFrame reads one frame and returns its payload, in buf if that has room.
+func ReadFrame(r io.Reader, buf []byte, limit int) ([]byte, error) {
+	buf = resize(buf, FrameHeaderBytes)
+	if _, err := io.ReadFull(r, buf); err != nil {
+		return nil, err
+	}
+	size := FrameSize(buf)
+	if size > limit {
+		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrFrameTooLarge, size, limit)
+	}
+	buf = resize(buf, size)
+	_, err := io.ReadFull(r, buf)
+	return buf, err
+}
+
+// A Reply is the fate of one attempt to send a batch: a Status or an Err.
+type Reply struct {
+	Status api.Verdict
+	Err    *api.Error
+	// Forwarded says that the node does not lead the source's log, so the
+	// client's routing is out of date.
+	Forwarded bool
+}
+
+// verdicts are indexed by a reply's first byte, in which 0 stands for a refusal.
+var verdicts = []api.Verdict{"", api.Saved, api.Duplicate, api.Late}
+
+// Append appends the reply's encoding to dst.
+func (r Reply) Append(dst []byte) []byte {
+	var forwarded byte
+	if r.Forwarded {
+		forwarded = 1
+	}
+	if r.Err == nil {
+		return append(dst, byte(slices.Index(verdicts, r.Status)), forwarded)
+	}
+	dst = append(dst, 0, forwarded, byte(len(r.Err.Code)))
+	return append(append(dst, r.Err.Code...), r.Err.Message...)
+}
+
+// ParseReply reads what Append wrote.
+func ParseReply(data []byte) (Reply, error) {
+	if len(data) < 2 || int(data[0]) >= len(verdicts) || data[0] == 0 && (len(data) < 3 || len(data) < 3+int(data[2])) {
+		return Reply{}, errors.New("malformed reply")
+	}
+	r := Reply{Status: verdicts[data[0]], Forwarded: data[1] == 1}
+	if data[0] == 0 {
+		end := 3 + int(data[2])
+		r.Err = &api.Error{Code: api.Code(data[3:end]), Message: string(data[end:])}
+	}
+	return r, nil
+}
