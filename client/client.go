@@ -1,0 +1,128 @@
+// Package client feeds and asks a leasemap cluster.
+//
+// A [Client] knows the cluster's nodes and is shared by everything in a process.
+// A [Probe] takes flows one by one and gets them counted exactly once. A
+// [LeaseSource] sends lease events and states their progress. A [Sender] is for
+// callers that batch and number flows themselves.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+)
+
+// A Transport is a way of carrying batches of flows.
+type Transport string
+
+// The transports.
+const (
+	Stream Transport = "stream" // Binary batches on a long-lived connection. The default.
+	HTTP   Transport = "http"   // One POST for each binary batch, for use behind an HTTP proxy.
+	JSON   Transport = "json"   // One POST for each batch, as JSON.
+)
+
+// Config says how to reach a cluster.
+type Config struct {
+	// Nodes gives the HOST:PORT of one or more nodes. The client learns the rest.
+	// An https:// prefix turns TLS on, with the system's roots unless TLS is set.
+	Nodes []string
+	// Token is sent as a bearer token, if set.
+	Token string
+	// TLS turns TLS on. See [LoadCA].
+	TLS *tls.Config
+	// Transport carries flows. The default is [Stream].
+	Transport Transport
+	// OnlyNodes keeps the client to Nodes, where it would otherwise go to the
+	// addresses that the cluster advertises. Set it behind a load balancer or tunnel.
+	OnlyNodes bool
+}
+
+// A Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	token     string
+	tls       *tls.Config
+	transport Transport
+	http      *http.Client
+	router    *router
+}
+
+// dialTimeout bounds connecting and the TLS handshake: it allows for one lost SYN.
+const dialTimeout = 2 * time.Second
+
+// New returns a client. It connects only when it is first used.
+func New(cfg Config) (*Client, error) {
+	c := &Client{token: cfg.Token, tls: cfg.TLS, transport: cfg.Transport}
+	switch c.transport {
+	case "":
+		c.transport = Stream
+	case Stream, HTTP, JSON:
+	default:
+		return nil, fmt.Errorf("transport %q is not stream, http or json", cfg.Transport)
+	}
+	if len(cfg.Nodes) == 0 {
+		return nil, errors.New("no node was given; name at least one as HOST:PORT")
+	}
+	seeds := make([]string, len(cfg.Nodes))
+	for i, node := range cfg.Nodes {
+		rest, secure := strings.CutPrefix(strings.TrimSpace(node), "https://")
+		if secure && c.tls == nil {
+			c.tls = &tls.Config{MinVersion: tls.VersionTLS12}
+		}
+		seeds[i] = strings.TrimSuffix(strings.TrimPrefix(rest, "http://"), "/")
+		if _, port, err := net.SplitHostPort(seeds[i]); err != nil || port == "" {
+			return nil, fmt.Errorf("node %q is not HOST:PORT", node)
+		}
+	}
+	c.http = &http.Client{Transport: c.newHTTPTransport(sharedIdleConnections)}
+	c.router = newRouter(seeds, cfg.OnlyNodes, c.routingFrom)
+	return c, nil
+}
+
+// Close ends the client's background work and closes its idle connections. Close
+// its probes and senders first.
+func (c *Client) Close() {
+	c.router.close()
+	c.http.CloseIdleConnections()
+}
+
+// LoadCA returns a TLS configuration that trusts the certificates in a PEM file.
+func LoadCA(path string) (*tls.Config, error) {
+	pem, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the CA certificate: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}, nil
+}
+
+// sharedIdleConnections is how many connections to each node are kept for queries.
+const sharedIdleConnections = 64
+
+func (c *Client) newHTTPTransport(idle int) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     c.tls,
+		TLSHandshakeTimeout: dialTimeout,
+		MaxIdleConnsPerHost: idle,
+		IdleConnTimeout:     time.Minute,
+	}
+}
+
+func (c *Client) dial(ctx context.Context, node string, deadline time.Time) (net.Conn, error) {
+	dialer := &net.Dialer{Deadline: deadline}
+	if c.tls == nil {
+		return dialer.DialContext(ctx, "tcp", node)
+	}
+	return (&tls.Dialer{NetDialer: dialer, Config: c.tls}).DialContext(ctx, "tcp", node)
+}

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// SendLeases sends a request until the cluster acknowledges it or firmly refuses
+// it, or ctx ends. A Clock in the request is moved on for each retry.
+func (c *Client) SendLeases(ctx context.Context, req api.LeaseRequest) (api.LeaseResponse, error) {
+	var answer api.LeaseResponse
+	if refusal := req.Check(); refusal != nil {
+		return answer, refusal
+	}
+	var wait patience
+	node, clock, began := c.router.inOrder()[0], req.Clock, time.Now()
+	for failures := 1; ; failures++ {
+		if !clock.IsZero() {
+			req.Clock = clock.Add(time.Since(began))
+		}
+		err := c.postLeases(ctx, node, &req, &wait, &answer)
+		if err == nil || !retryable(err) {
+			return answer, err
+		}
+		if !pause(ctx, failures, err) {
+			return answer, fmt.Errorf("%w; the last attempt: %w", context.Cause(ctx), err)
+		}
+		node = c.router.next(node)
+	}
+}
+
+func (c *Client) postLeases(ctx context.Context, node string, req *api.LeaseRequest, wait *patience, answer *api.LeaseResponse) error {
+	r, err := jsonRequest("/v1/leases", req)
+	if err != nil {
+		return err
+	}
+	start, timeout := time.Now(), wait.timeout(len(r.body))
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	body, err := c.ask(ctx, c.http, node, r)
+	wait.observe(time.Since(start), timeout, err)
+	if err != nil {
+		return err
+	}
+	return decodeAnswer(body, answer)
+}
+
+// leaseChunk is the most events that a LeaseSource puts in one request. At about
+// 150 bytes each, a request stays near 1.5 MB and does not hold up other sources.
+const leaseChunk = 10_000
+
+// A LeaseSource sends the lease events of one source, and states its progress only
+// when every event before it is acknowledged. It is safe for concurrent use.
+//
+// Windows settle only as the source states progress, so call Send every few
+// seconds even with no events, and Close when there will be no more.
+type LeaseSource struct {
+	client *Client
+	name   string
+
+	mu      sync.Mutex
+	pending []api.Event // Given to Send, and not yet acknowledged.
+}
+
+// A TooLate event is from before the settled time. It counts only for flows from
+// EffectiveFrom on.
+type TooLate struct {
+	Event         api.Event
+	EffectiveFrom time.Time
+}
+
+// NewLeaseSource returns the sender for a source of lease events.
+func (c *Client) NewLeaseSource(name string) *LeaseSource {
+	return &LeaseSource{client: c, name: name}
+}
+
+// Send sends any number of events, then states that the source has sent every
+// event from before completeBefore, unless that is zero.
+//
+// If an event is malformed, Send takes none of them. After any other error, the
+// events that were not acknowledged are kept, and go first in the next call.
+func (s *LeaseSource) Send(ctx context.Context, events []api.Event, completeBefore time.Time) ([]TooLate, error) {
+	return s.send(ctx, events, api.LeaseRequest{CompleteBefore: completeBefore})
+}
+
+// Close sends any kept events, and ends the source's hold on the watermarks.
+func (s *LeaseSource) Close(ctx context.Context) ([]TooLate, error) {
+	return s.send(ctx, nil, api.LeaseRequest{Last: true})
+}
+
+// send sends the pending events in chunks, the last of them with final's statement.
+func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.LeaseRequest) ([]TooLate, error) {
+	for i, e := range events {
+		if err := e.Check(); err != nil {
+			return nil, api.Errorf(api.CodeInvalid, "events[%d]: %v", i, err)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pending = append(s.pending, events...)
+	var tooLate []TooLate
+	for done := false; !done; {
+		var req api.LeaseRequest
+		if done = len(s.pending) <= leaseChunk; done {
+			req = final
+		}
+		req.Source, req.Clock, req.Events = s.name, time.Now(), s.pending[:min(len(s.pending), leaseChunk)]
+		answer, err := s.client.SendLeases(ctx, req)
+		if err != nil {
+			return tooLate, err
+		}
+		for _, late := range answer.TooLate {
+			if late.Index >= 0 && late.Index < len(req.Events) {
+				tooLate = append(tooLate, TooLate{req.Events[late.Index], late.EffectiveFrom})
+			}
+		}
+		s.pending = s.pending[len(req.Events):]
+	}
+	s.pending = nil
+	return tooLate, nil
+}

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"errors"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A Fate says what became of a batch.
+type Fate string
+
+// The fates.
+const (
+	Saved     Fate = Fate(api.Saved)     // Acknowledged: it counts once.
+	Duplicate Fate = Fate(api.Duplicate) // Acknowledged by an earlier attempt: it counts once.
+	Late      Fate = Fate(api.Late)      // In the late ledger, apart from its windows' totals.
+	Refused   Fate = "refused"           // Nothing was saved.
+	Unknown   Fate = "unknown"           // It counts whole or not at all. Sending it again is safe.
+)
+
+// Acknowledged reports whether the batch counts in its windows' totals.
+func (f Fate) Acknowledged() bool { return f == Saved || f == Duplicate }
+
+// Stored reports whether the cluster surely holds the batch.
+func (f Fate) Stored() bool { return f.Acknowledged() || f == Late }
+
+// An Outcome is the end of the attempts to send one batch.
+type Outcome struct {
+	Fate Fate
+	// Err says why the batch was not stored. A refusal by the cluster is an [*api.Error].
+	Err error
+	// Attempts counts the tries, and Overloads those of them answered with 429.
+	Attempts, Overloads int
+}
+
+// codeOf returns the code of the cluster's refusal in err, or "" if there is none.
+func codeOf(err error) api.Code {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
+
+func overloaded(err error) bool { return codeOf(err) == api.CodeOverloaded }

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	flowsPath = "/v1/flows"
+	// forwardedHeader is set on an answer by a node that does not lead the source's log.
+	forwardedHeader = "Leasemap-Forwarded"
+)
+
+// An httpLink posts each batch, over connections that no other link uses.
+type httpLink struct {
+	client *Client
+	http   *http.Client
+}
+
+func newHTTPLink(c *Client) *httpLink {
+	transport := c.newHTTPTransport(1)
+	transport.MaxIdleConns = 1
+	return &httpLink{c, &http.Client{Transport: transport}}
+}
+
+func (l *httpLink) exchange(ctx context.Context, node string, batch []byte, timeout time.Duration) (wire.Reply, error) {
+	r, err := l.request(batch)
+	if err != nil {
+		return wire.Reply{}, api.Errorf(api.CodeInvalid, "%v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	body, header, err := l.client.roundTrip(ctx, l.http, node, r)
+	var answer api.FlowResponse
+	if err == nil {
+		err = decodeAnswer(body, &answer)
+	}
+	return wire.Reply{Status: answer.Status, Forwarded: header.Get(forwardedHeader) != ""}, err
+}
+
+func (l *httpLink) request(batch []byte) (request, error) {
+	if l.client.transport == HTTP {
+		// net/http may read the body after a timeout, while the batch is being restamped.
+		return request{http.MethodPost, flowsPath, wire.ContentType, slices.Clone(batch)}, nil
+	}
+	parsed, err := wire.Parse(batch)
+	if err != nil {
+		return request{}, err
+	}
+	if refusal := new(wire.Columns).Check(&parsed); refusal != nil {
+		return request{}, refusal
+	}
+	h := parsed.Header()
+	req := api.FlowRequest{
+		Source: h.Source, Run: h.Run, Seq: h.Seq, Last: h.Last, Lost: h.Lost,
+		CompleteBefore: optionalTime(h.CompleteBefore), Clock: optionalTime(h.Clock), Flows: apiFlows(batch),
+	}
+	return jsonRequest(flowsPath, req)
+}
+
+func (l *httpLink) close() { l.http.CloseIdleConnections() }
+
+// apiFlows returns the flows of a batch, or none if it is malformed.
+func apiFlows(batch []byte) []api.Flow {
+	flows := []api.Flow{}
+	if parsed, err := wire.Parse(batch); err == nil {
+		for _, f := range parsed.AppendFlows(nil) {
+			flows = append(flows, f.API())
+		}
+	}
+	return flows
+}
+
+func optionalTime(nanos int64) time.Time {
+	if nanos == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, nanos).UTC()
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// All is the limit that asks for every row.
+const All = -1
+
+// A Query holds the parameters of a question. Each call uses those that its
+// answer's type lists, and a zero field takes the cluster's default.
+type Query struct {
+	Caller, Callee string
+	// From and To bound the range. Since stands in for From, counting back from To.
+	From, To time.Time
+	Since    time.Duration
+	// Limit is the most rows in each list, or [All].
+	Limit int
+	// Points is for [Client.Series], and Depth for [Client.Blast].
+	Points, Depth int
+	// BaseFrom, BaseTo and Factor are for [Client.Changes].
+	BaseFrom, BaseTo time.Time
+	Factor           float64
+}
+
+// Values returns the query as URL parameters.
+func (q Query) Values() url.Values {
+	v := url.Values{}
+	set := func(given bool, name, value string) {
+		if given {
+			v.Set(name, value)
+		}
+	}
+	set(q.Caller != "", "caller", q.Caller)
+	set(q.Callee != "", "callee", q.Callee)
+	set(q.Since != 0, "since", q.Since.String())
+	set(q.Limit != 0, "limit", strconv.Itoa(max(q.Limit, 0)))
+	set(q.Points != 0, "points", strconv.Itoa(q.Points))
+	set(q.Depth != 0, "depth", strconv.Itoa(q.Depth))
+	set(q.Factor != 0, "factor", strconv.FormatFloat(q.Factor, 'f', -1, 64))
+	for name, t := range map[string]time.Time{"from": q.From, "to": q.To, "base_from": q.BaseFrom, "base_to": q.BaseTo} {
+		setTime(v, name, t)
+	}
+	return v
+}
+
+func setTime(v url.Values, name string, t time.Time) {
+	if !t.IsZero() {
+		v.Set(name, t.UTC().Format(time.RFC3339Nano))
+	}
+}
+
+// with returns the query's parameters and further pairs of name and value.
+func (q Query) with(pairs ...string) url.Values {
+	v := q.Values()
+	for i := 0; i < len(pairs); i += 2 {
+		if pairs[i+1] != "" {
+			v.Set(pairs[i], pairs[i+1])
+		}
+	}
+	return v
+}
+
+func get[A any](ctx context.Context, c *Client, path string, v url.Values) (A, error) {
+	var answer A
+	err := c.Get(ctx, path, v, &answer)
+	return answer, err
+}
+
+// Edges returns who called whom, with middleboxes collapsed.
+func (c *Client) Edges(ctx context.Context, q Query) (api.EdgesAnswer, error) {
+	return get[api.EdgesAnswer](ctx, c, "/v1/edges", q.Values())
+}
+
+// Hops returns the flows between services as seen on the wire.
+func (c *Client) Hops(ctx context.Context, q Query) (api.HopsAnswer, error) {
+	return get[api.HopsAnswer](ctx, c, "/v1/hops", q.Values())
+}
+
+// Series returns edges' flows over time.
+func (c *Client) Series(ctx context.Context, q Query) (api.SeriesAnswer, error) {
+	return get[api.SeriesAnswer](ctx, c, "/v1/series", q.Values())
+}
+
+// Blast returns the services that call one, directly or through others.
+func (c *Client) Blast(ctx context.Context, service string, q Query) (api.BlastAnswer, error) {
+	return get[api.BlastAnswer](ctx, c, "/v1/blast", q.with("service", service))
+}
+
+// Changes returns how the edges in a range differ from those in an earlier one.
+func (c *Client) Changes(ctx context.Context, q Query) (api.ChangesAnswer, error) {
+	return get[api.ChangesAnswer](ctx, c, "/v1/changes", q.Values())
+}
+
+// Explain returns the evidence for the edge from q.Caller to q.Callee.
+func (c *Client) Explain(ctx context.Context, q Query) (api.ExplainAnswer, error) {
+	return get[api.ExplainAnswer](ctx, c, "/v1/explain", q.Values())
+}
+
+// Services returns the services whose names contain part, or all if it is empty.
+func (c *Client) Services(ctx context.Context, part string, limit int) (api.ServicesAnswer, error) {
+	return get[api.ServicesAnswer](ctx, c, "/v1/services", Query{Limit: limit}.with("q", part))
+}
+
+// Whois returns who held an address at a time, or now if at is zero.
+func (c *Client) Whois(ctx context.Context, address netip.Addr, at time.Time) (api.WhoisAnswer, error) {
+	v := url.Values{"address": {address.String()}}
+	setTime(v, "at", at)
+	return get[api.WhoisAnswer](ctx, c, "/v1/whois", v)
+}
+
+// History returns who held an address over the query's range.
+func (c *Client) History(ctx context.Context, address netip.Addr, q Query) (api.HistoryAnswer, error) {
+	return get[api.HistoryAnswer](ctx, c, "/v1/whois/history", q.with("address", address.String()))
+}
+
+// Status returns the cluster's health, as the first node to answer sees it.
+func (c *Client) Status(ctx context.Context) (api.Status, error) {
+	return get[api.Status](ctx, c, "/v1/status", nil)
+}
+
+// Routing returns the cluster's nodes, and which of them leads each flow log.
+func (c *Client) Routing(ctx context.Context) (api.Routing, error) {
+	return get[api.Routing](ctx, c, routingPath, nil)
+}
+
+// Sources lists the sources of a kind in a state. Either may be empty, for any.
+func (c *Client) Sources(ctx context.Context, kind api.SourceKind, state api.SourceState, limit int) (api.SourcesAnswer, error) {
+	return get[api.SourcesAnswer](ctx, c, "/v1/sources", Query{Limit: limit}.with("kind", string(kind), "state", string(state)))
+}
+
+// ChangeSource declares or retires a source.
+func (c *Client) ChangeSource(ctx context.Context, change api.SourceChange) error {
+	return c.Post(ctx, "/v1/sources", change, nil)
+}
+
+// ChangeNode drains or removes a node, or overrides its wait for its peers. An
+// override goes to the first of the configured nodes and to no other, so that
+// must be the node that it names.
+func (c *Client) ChangeNode(ctx context.Context, change api.NodeChange) error {
+	r, err := jsonRequest("/v1/nodes", change)
+	if err != nil {
+		return err
+	}
+	if change.Action != api.Override {
+		return c.askAny(ctx, r, nil)
+	}
+	_, _, err = c.roundTrip(ctx, c.http, c.router.seeds[0], r)
+	return err
+}
+
+// Ready returns nil if the node at HOST:PORT is ready for requests, and else why not.
+func (c *Client) Ready(ctx context.Context, node string) error {
+	_, _, err := c.roundTrip(ctx, c.http, node, request{method: http.MethodGet, target: "/readyz"})
+	return err
+}

@@ -1,0 +1,203 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+const (
+	// hedgeDelay is how long a request waits for one node before it also asks the
+	// next. A slow answer is still taken, so a large query needs no timeout.
+	hedgeDelay = time.Second
+	// requestTimeout bounds a request to one node, for callers without a deadline.
+	requestTimeout = 2 * time.Minute
+	// maxRefusalBytes bounds how much of a refusal's body is read.
+	maxRefusalBytes = 64 << 10
+
+	jsonContentType = "application/json"
+	routingPath     = "/v1/routing"
+)
+
+// A request is an HTTP request that can be sent to any node.
+type request struct {
+	method, target string
+	contentType    string
+	body           []byte
+}
+
+// A throttled error is a 429 with the wait that its node asked for.
+type throttled struct {
+	error
+	wait time.Duration
+}
+
+func (t throttled) Unwrap() error { return t.error }
+
+// Get decodes the JSON answer to a GET of path into answer, which may be a
+// [*json.RawMessage]. It turns to the next node when one fails or is slow.
+func (c *Client) Get(ctx context.Context, path string, query url.Values, answer any) error {
+	if len(query) > 0 {
+		path += "?" + query.Encode()
+	}
+	return c.askAny(ctx, request{method: http.MethodGet, target: path}, answer)
+}
+
+// Post is like [Client.Get] for a POST of body as JSON. The request must be safe
+// to repeat. A nil answer is not decoded.
+func (c *Client) Post(ctx context.Context, path string, body, answer any) error {
+	r, err := jsonRequest(path, body)
+	if err != nil {
+		return err
+	}
+	return c.askAny(ctx, r, answer)
+}
+
+func jsonRequest(path string, body any) (request, error) {
+	data, err := json.Marshal(body)
+	return request{http.MethodPost, path, jsonContentType, data}, err
+}
+
+// askAny returns the first answer or firm refusal of any node.
+func (c *Client) askAny(ctx context.Context, r request, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	type reply struct {
+		body []byte
+		err  error
+	}
+	nodes := c.router.inOrder()
+	replies := make(chan reply, len(nodes))
+	var failures []error
+	for asked := 0; len(failures) < len(nodes); {
+		var hedge <-chan time.Time
+		if asked < len(nodes) {
+			node := nodes[asked]
+			asked++
+			hedge = time.After(hedgeDelay)
+			go func() {
+				body, err := c.ask(ctx, c.http, node, r)
+				replies <- reply{body, err}
+			}()
+		}
+		select {
+		case <-hedge:
+			c.router.failed(nodes[asked-1])
+		case got := <-replies:
+			if got.err == nil {
+				return decodeAnswer(got.body, answer)
+			}
+			if ctx.Err() != nil || !retryable(got.err) {
+				return got.err
+			}
+			failures = append(failures, got.err)
+		}
+	}
+	return fmt.Errorf("no node could answer: %w", errors.Join(failures...))
+}
+
+func decodeAnswer(body []byte, answer any) error {
+	if answer == nil {
+		return nil
+	}
+	if err := json.Unmarshal(body, answer); err != nil {
+		return fmt.Errorf("the answer is not leasemap's: %w", err)
+	}
+	return nil
+}
+
+// ask returns the body of one node's answer, and keeps the router informed.
+func (c *Client) ask(ctx context.Context, via *http.Client, node string, r request) ([]byte, error) {
+	body, _, err := c.roundTrip(ctx, via, node, r)
+	switch {
+	case err == nil:
+		c.router.answered(node)
+	case codeOf(err) == "" && !errors.Is(ctx.Err(), context.Canceled):
+		c.router.failed(node)
+	}
+	return body, err
+}
+
+func (c *Client) roundTrip(ctx context.Context, via *http.Client, node string, r request) ([]byte, http.Header, error) {
+	req, err := c.newRequest(ctx, node, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	resp, err := via.Do(req)
+	if err != nil {
+		if wrapped, ok := errors.AsType[*url.Error](err); ok {
+			err = wrapped.Err
+		}
+		return nil, nil, fmt.Errorf("%s: %w", node, err)
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		return nil, resp.Header, readRefusal(node, resp)
+	}
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", node, err)
+	}
+	return body, resp.Header, nil
+}
+
+func (c *Client) newRequest(ctx context.Context, node string, r request) (*http.Request, error) {
+	scheme := "http://"
+	if c.tls != nil {
+		scheme = "https://"
+	}
+	req, err := http.NewRequestWithContext(ctx, r.method, scheme+node+r.target, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	if r.contentType != "" {
+		req.Header.Set("Content-Type", r.contentType)
+	}
+	if c.token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	return req, nil
+}
+
+// readRefusal returns the error that an unsuccessful response stands for. Only
+// leasemap's own refusals say that nothing was saved; a proxy's page does not.
+func readRefusal(node string, resp *http.Response) error {
+	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxRefusalBytes))
+	var refusal api.ErrorResponse
+	if json.Unmarshal(body, &refusal) != nil || refusal.Error == nil || refusal.Error.Code == "" {
+		return fmt.Errorf("%s answered %s: %.200q", node, resp.Status, strings.TrimSpace(string(body)))
+	}
+	if seconds, err := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16); err == nil {
+		return throttled{refusal.Error, time.Duration(seconds) * time.Second}
+	}
+	return refusal.Error
+}
+
+// retryable reports whether the same request could succeed later or elsewhere.
+func retryable(err error) bool {
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		return false
+	}
+	code := codeOf(err)
+	return code == "" || code.Status() == http.StatusTooManyRequests || code.Status() == http.StatusServiceUnavailable
+}
+
+func (c *Client) routingFrom(ctx context.Context, node string) (api.Routing, error) {
+	var routing api.Routing
+	body, _, err := c.roundTrip(ctx, c.http, node, request{method: http.MethodGet, target: routingPath})
+	if err == nil {
+		err = decodeAnswer(body, &routing)
+	}
+	return routing, err
+}

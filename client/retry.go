@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// minPatience is the shortest wait for an answer. A healthy cluster answers in
+	// milliseconds, and takes about this long to replace a leader.
+	minPatience = time.Second
+	maxPatience = 30 * time.Second
+	// slowestBytesPerSecond lengthens the wait for a large request.
+	slowestBytesPerSecond = 2 << 20
+
+	// The pause between attempts doubles from minPause. It stays under
+	// maxFailurePause while nodes fail, since a new leader is soon ready, and under
+	// maxOverloadPause while they push back.
+	minPause         = 25 * time.Millisecond
+	maxFailurePause  = 500 * time.Millisecond
+	maxOverloadPause = 5 * time.Second
+)
+
+// patience decides how long to wait for an answer, from how long answers have taken.
+type patience struct {
+	slow     time.Duration // The slowest recent answer, fading.
+	timeouts int           // Timeouts since the last answer.
+}
+
+func (p *patience) timeout(bytes int) time.Duration {
+	wait := max(minPatience, 3*p.slow)
+	// The first timeout is blamed on the node, and later ones on a slow cluster.
+	for i := 1; i < p.timeouts && wait < maxPatience; i++ {
+		wait += wait / 2
+	}
+	return min(wait, maxPatience) + time.Duration(bytes)*time.Second/slowestBytesPerSecond
+}
+
+// observe records how an attempt that was given timeout ended.
+func (p *patience) observe(took, timeout time.Duration, err error) {
+	switch {
+	case err == nil:
+		p.slow, p.timeouts = max(took, p.slow-p.slow/4), 0
+	case took >= timeout:
+		p.timeouts++
+	}
+}
+
+// pause waits before the attempt that follows a number of failures, the last of
+// which was err. It returns false if ctx ends first.
+func pause(ctx context.Context, failures int, err error) bool {
+	wait := minPause << min(failures-1, 8)
+	if asked, ok := errors.AsType[throttled](err); ok {
+		wait = min(max(asked.wait, minPause), maxOverloadPause)
+	} else if overloaded(err) {
+		wait = min(4*wait, 2*maxFailurePause)
+	} else {
+		wait = min(wait, maxFailurePause) / 2
+	}
+	return sleep(ctx, wait+rand.N(wait))
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-timer.C:
+		return ctx.Err() == nil
+	}
+}

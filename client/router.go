@@ -1,0 +1,182 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// refreshGap is the least time between two requests for the routing, however
+	// many senders ask for one.
+	refreshGap = 250 * time.Millisecond
+	// refreshTimeout bounds one such request, which a node answers from memory.
+	refreshTimeout = time.Second
+	// suspicion is how long a node that failed to answer is passed over. It is
+	// longer than an election, so a dead leader is replaced before it is tried again.
+	suspicion = 3 * time.Second
+)
+
+// A router chooses the node for each attempt. Everything that uses one Client
+// shares it, so one sender's timeout spares the others theirs.
+type router struct {
+	seeds     []string
+	onlySeeds bool
+	fetch     func(ctx context.Context, node string) (api.Routing, error)
+	ctx       context.Context
+	cancel    context.CancelFunc
+	refresher sync.WaitGroup
+
+	mu         sync.Mutex
+	routing    api.Routing
+	nodes      []string // The seeds, then the other nodes of the routing.
+	failedAt   map[string]time.Time
+	refreshing bool
+	refreshed  time.Time
+	turn       int
+}
+
+func newRouter(seeds []string, onlySeeds bool, fetch func(context.Context, string) (api.Routing, error)) *router {
+	r := &router{seeds: seeds, onlySeeds: onlySeeds, fetch: fetch, nodes: seeds, failedAt: map[string]time.Time{}}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	return r
+}
+
+func (r *router) close() {
+	r.mu.Lock()
+	r.cancel()
+	r.mu.Unlock()
+	r.refresher.Wait()
+}
+
+// forSlot returns the node for a batch: its log's leader if that is known and in
+// good standing, else the current node, else any other. It never returns avoid
+// while there is a choice.
+func (r *router) forSlot(slot int, current, avoid string) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if leader := r.leaderLocked(slot); r.usableLocked(leader, avoid) {
+		return leader
+	}
+	r.refreshLocked()
+	if r.usableLocked(current, avoid) {
+		return current
+	}
+	return r.nextLocked(avoid)
+}
+
+func (r *router) usableLocked(node, avoid string) bool {
+	return node != "" && node != avoid && !r.suspectLocked(node)
+}
+
+func (r *router) leaderLocked(slot int) string {
+	if len(r.routing.Slots) != wire.Slots || int(r.routing.Slots[slot]) >= len(r.routing.Leaders) {
+		return ""
+	}
+	return r.routing.Leaders[r.routing.Slots[slot]]
+}
+
+// next returns a node other than avoid, if there is one.
+func (r *router) next(avoid string) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.nextLocked(avoid)
+}
+
+// nextLocked takes the nodes in turn, those in good standing first.
+func (r *router) nextLocked(avoid string) string {
+	r.turn++
+	best := avoid
+	for i := range r.nodes {
+		switch node := r.nodes[(r.turn+i)%len(r.nodes)]; {
+		case node == avoid:
+		case !r.suspectLocked(node):
+			return node
+		case best == avoid || r.failedAt[node].Before(r.failedAt[best]):
+			best = node
+		}
+	}
+	return best
+}
+
+// inOrder returns every known node: the seeds first, and the suspects last.
+func (r *router) inOrder() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var good, suspect []string
+	for _, node := range r.nodes {
+		if r.suspectLocked(node) {
+			suspect = append(suspect, node)
+		} else {
+			good = append(good, node)
+		}
+	}
+	return append(good, suspect...)
+}
+
+func (r *router) suspectLocked(node string) bool {
+	at, failed := r.failedAt[node]
+	return failed && time.Since(at) < suspicion
+}
+
+// failed records that node gave no answer.
+func (r *router) failed(node string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.failedAt[node] = time.Now()
+	r.refreshLocked()
+}
+
+// answered clears node of suspicion, so that one sender's timeout does not drive
+// the others off a leader that is only slow.
+func (r *router) answered(node string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.failedAt, node)
+	if r.refreshed.IsZero() {
+		r.refreshLocked()
+	}
+}
+
+// refresh asks for the routing in the background, unless that was just done.
+func (r *router) refresh() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.refreshLocked()
+}
+
+func (r *router) refreshLocked() {
+	if r.onlySeeds || r.refreshing || time.Since(r.refreshed) < refreshGap || r.ctx.Err() != nil {
+		return
+	}
+	r.refreshing = true
+	node := r.nextLocked("")
+	r.refresher.Go(func() {
+		ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+		defer cancel()
+		routing, err := r.fetch(ctx, node)
+		r.adopt(node, routing, err)
+	})
+}
+
+func (r *router) adopt(from string, routing api.Routing, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.refreshing, r.refreshed = false, time.Now()
+	if err != nil {
+		if codeOf(err) == "" {
+			r.failedAt[from] = time.Now()
+		}
+		return
+	}
+	r.routing, r.nodes = routing, slices.Clone(r.seeds)
+	for _, node := range routing.Nodes {
+		if node != "" && !slices.Contains(r.nodes, node) {
+			r.nodes = append(r.nodes, node)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"cmp"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/leasemap/leasemap/client"
+)
+
+const defaultNodes = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
+
+// clusterFlags are the flags of every command that talks to a cluster.
+type clusterFlags struct {
+	to    []string
+	token string
+	ca    string
+}
+
+// register adds --to, --token and --ca to cmd.
+func (f *clusterFlags) register(cmd *cobra.Command) {
+	nodes := strings.Split(cmp.Or(os.Getenv("LEASEMAP_TO"), defaultNodes), ",")
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.to, "to", nodes, "the `HOST:PORT` of one or more nodes, with commas between (or $LEASEMAP_TO)")
+	flags.StringVar(&f.token, "token", "", "the access `TOKEN`, or @FILE to read it from a file (or $LEASEMAP_TOKEN)")
+	flags.StringVar(&f.ca, "ca", "", "turn TLS on, and trust the CA certificate in this `FILE` (or $LEASEMAP_CA)")
+}
+
+// config returns the client configuration that the flags ask for.
+func (f *clusterFlags) config() (client.Config, error) {
+	cfg := client.Config{Nodes: f.to, Token: cmp.Or(f.token, os.Getenv("LEASEMAP_TOKEN"))}
+	if path, ok := strings.CutPrefix(cfg.Token, "@"); ok {
+		token, err := os.ReadFile(path)
+		if err != nil {
+			return cfg, err
+		}
+		cfg.Token = strings.TrimSpace(string(token))
+	}
+	var err error
+	if ca := cmp.Or(f.ca, os.Getenv("LEASEMAP_CA")); ca != "" {
+		cfg.TLS, err = client.LoadCA(ca)
+	}
+	return cfg, err
+}
+
+// connect returns a client for the cluster that the flags name. The caller closes it.
+func (f *clusterFlags) connect() (*client.Client, error) {
+	cfg, err := f.config()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(cfg)
+}

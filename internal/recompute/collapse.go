@@ -1,0 +1,121 @@
+package recompute
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// maxSteps is how many middleboxes an edge may pass through.
+const maxSteps = 8
+
+// A stop is a party's port, on the way from a caller to the service that it called.
+type stop struct {
+	party
+	port uint16
+}
+
+// A collapser follows the hops of one window.
+type collapser struct {
+	*Map
+	start, end time.Time
+	// sent holds, for each proxy, the stops of known services that its own hops go to.
+	sent map[string][]stop
+}
+
+func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
+	c := collapser{m, start, start.Add(WindowLength), map[string][]stop{}}
+	for h := range hops {
+		if h.caller.role == api.RoleProxy && h.callee != nobody {
+			c.sent[h.caller.service] = append(c.sent[h.caller.service], stop{h.callee, h.port})
+		}
+	}
+	w := Window{start, NewCounts()}
+	for h, flows := range hops {
+		w.Hops[Hop{h.caller.service, h.callee.service, h.port}] += flows
+		if h.caller.middlebox() {
+			w.Relays[Relay{h.caller.service, h.callee.service}] += flows
+		} else {
+			w.Edges[c.follow(h)] += flows
+		}
+	}
+	return w
+}
+
+// follow returns the edge that begins with a hop.
+func (c collapser) follow(h wireHop) Edge {
+	at := stop{h.callee, h.port}
+	var passed []stop
+	var via []string
+	for at.middlebox() && len(passed) < maxSteps {
+		next, ok := c.routed(at)
+		if !ok {
+			next, ok = c.proxied(at)
+		}
+		if !ok || next == at || slices.Contains(passed, next) {
+			break
+		}
+		passed, via, at = append(passed, at), append(via, at.service), next
+	}
+	return Edge{h.caller.service, at.service, Via(via...), at.middlebox()}
+}
+
+// routed returns where a route leads, if it is the same all through the window.
+func (c collapser) routed(from stop) (stop, bool) {
+	events := c.routes[listener{from.service, from.port}]
+	backend := routeAt(events, c.start)
+	for _, e := range events {
+		for _, t := range []time.Time{e.Time, e.effective} {
+			if t.After(c.start) && t.Before(c.end) && routeAt(events, t) != backend {
+				return stop{}, false
+			}
+		}
+	}
+	return stop{party{backend.service, c.role(backend.service)}, backend.port}, backend.service != ""
+}
+
+// routeAt returns the backend at t, or the zero listener if there is none.
+func routeAt(events []event, t time.Time) listener {
+	var backend listener
+	for i, e := range newest(events, api.Route, t) {
+		next := listener{e.Backend, e.BackendPort}
+		if e.Backend == "" || i > 0 && next != backend {
+			return listener{}
+		}
+		backend = next
+	}
+	return backend
+}
+
+// role returns the role of a service that is known only by its name.
+func (c collapser) role(service string) api.Role {
+	for _, role := range []api.Role{api.RoleGateway, api.RoleProxy} {
+		if first, ok := c.roles[party{service, role}]; ok && first.Before(c.end) {
+			return role
+		}
+	}
+	return api.RoleService
+}
+
+// proxied returns the one service that a proxy's own hops go to. Its port is 0,
+// which has no route, unless they all go to one.
+func (c collapser) proxied(from stop) (stop, bool) {
+	sent := c.sent[from.service]
+	if from.role != api.RoleProxy || len(sent) == 0 {
+		return stop{}, false
+	}
+	next := sent[0]
+	for _, to := range sent {
+		if to.service != next.service {
+			return stop{}, false
+		}
+		if to.port != sent[0].port {
+			next.port = 0
+		}
+		if to.role == api.RoleGateway || next.role == api.RoleService {
+			next.role = to.role
+		}
+	}
+	return next, true
+}

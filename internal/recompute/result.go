@@ -1,0 +1,176 @@
+package recompute
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A Hop is flows as seen on the wire. Port is 0 unless the callee is a middlebox.
+type Hop struct {
+	Caller, Callee string
+	Port           uint16
+}
+
+// An Edge is flows from a caller to the service that it really called.
+type Edge struct {
+	Caller, Callee string
+	Via            Path
+	Unresolved     bool
+}
+
+// A Relay is flows that a middlebox sent.
+type Relay struct{ Caller, Callee string }
+
+// A Path is a list of middleboxes, in a form that can be part of a map's key.
+type Path string
+
+// pathSeparator is a control character, so it is in no name.
+const pathSeparator = "\n"
+
+// Via returns the path through the middleboxes.
+func Via(middleboxes ...string) Path { return Path(strings.Join(middleboxes, pathSeparator)) }
+
+// Names returns the path's middleboxes.
+func (p Path) Names() []string {
+	if p == "" {
+		return []string{}
+	}
+	return strings.Split(string(p), pathSeparator)
+}
+
+func (h Hop) String() string {
+	if h.Port == 0 {
+		return h.Caller + " -> " + h.Callee
+	}
+	return fmt.Sprintf("%s -> %s:%d", h.Caller, h.Callee, h.Port)
+}
+
+func (e Edge) String() string {
+	s := e.Caller + " -> " + e.Callee
+	if e.Via != "" {
+		s += " via " + strings.Join(e.Via.Names(), ",")
+	}
+	if e.Unresolved {
+		s += " (unresolved)"
+	}
+	return s
+}
+
+func (r Relay) String() string { return r.Caller + " -> " + r.Callee }
+
+// Counts holds the flows of each hop, edge and relay.
+type Counts struct {
+	Hops   map[Hop]int64
+	Edges  map[Edge]int64
+	Relays map[Relay]int64
+}
+
+// NewCounts returns counts with no rows.
+func NewCounts() Counts { return Counts{map[Hop]int64{}, map[Edge]int64{}, map[Relay]int64{}} }
+
+// FromAnswers returns the counts in a cluster's two answers about one range.
+func FromAnswers(hops api.HopsAnswer, edges api.EdgesAnswer) Counts {
+	c := NewCounts()
+	for _, h := range hops.Hops {
+		c.Hops[Hop{h.Caller, h.Callee, h.Port}] += h.Flows
+	}
+	for _, e := range edges.Edges {
+		c.Edges[Edge{e.Caller, e.Callee, Via(e.Via...), e.Unresolved}] += e.Flows
+	}
+	for _, r := range edges.Relays {
+		c.Relays[Relay{r.Caller, r.Callee}] += r.Flows
+	}
+	return c
+}
+
+// Flows returns the number of flows counted.
+func (c Counts) Flows() int64 {
+	var total int64
+	for _, flows := range c.Hops {
+		total += flows
+	}
+	return total
+}
+
+// A Window is the counts of the event times in [Start, Start+WindowLength).
+type Window struct {
+	Start time.Time
+	Counts
+}
+
+// A Result is the windows that have flows, in order.
+type Result []Window
+
+// Span returns the start of the first window and the end of the last. Both are
+// zero if there is none.
+func (r Result) Span() (from, to time.Time) {
+	if len(r) == 0 {
+		return from, to
+	}
+	return r[0].Start, r[len(r)-1].Start.Add(WindowLength)
+}
+
+// Total returns the sum of all windows.
+func (r Result) Total() Counts { return r.Sum(r.Span()) }
+
+// Sum returns the sum of the windows that start in [from, to).
+func (r Result) Sum(from, to time.Time) Counts {
+	sum := NewCounts()
+	for _, w := range r {
+		if !w.Start.Before(from) && w.Start.Before(to) {
+			add(sum.Hops, w.Hops)
+			add(sum.Edges, w.Edges)
+			add(sum.Relays, w.Relays)
+		}
+	}
+	return sum
+}
+
+func add[K comparable](sum, rows map[K]int64) {
+	for row, flows := range rows {
+		sum[row] += flows
+	}
+}
+
+// A Row is a hop, an edge or a relay.
+type Row interface {
+	comparable
+	fmt.Stringer
+}
+
+// Sorted returns the rows by flows, most first, and then by name.
+func Sorted[R Row](rows map[R]int64) []R {
+	return slices.SortedFunc(maps.Keys(rows), func(a, b R) int {
+		if rows[a] != rows[b] {
+			return cmp.Compare(rows[b], rows[a])
+		}
+		return strings.Compare(a.String(), b.String())
+	})
+}
+
+// Diff returns a line for each row whose count in got is not that in c.
+func (c Counts) Diff(got Counts) []string {
+	return slices.Concat(diff("hop", c.Hops, got.Hops), diff("edge", c.Edges, got.Edges), diff("relay", c.Relays, got.Relays))
+}
+
+func diff[R Row](kind string, want, got map[R]int64) []string {
+	var lines []string
+	for row, flows := range want {
+		if got[row] != flows {
+			lines = append(lines, fmt.Sprintf("%s %v: recomputed %d, found %d", kind, row, flows, got[row]))
+		}
+	}
+	for row, flows := range got {
+		if _, expected := want[row]; !expected {
+			lines = append(lines, fmt.Sprintf("%s %v: recomputed none, found %d", kind, row, flows))
+		}
+	}
+	slices.Sort(lines)
+	return lines
+}
