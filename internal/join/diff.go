@@ -1,0 +1,90 @@
+package join
+
+import (
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A change is an address whose owners differ between two positions.
+type change struct {
+	addr wire.Addr
+	id   addrID
+	// The owners agree outside [from, until).
+	from, until hop.Time
+	was         []lease.Span
+}
+
+// A diff is how the lease table at position from differs from that at position to,
+// for times from floor on.
+type diff struct {
+	from, to lease.Position
+	floor    hop.Time
+	changes  []change
+	// indexOf gives, by addrID, one more than the address's index in changes.
+	indexOf []int32
+}
+
+// update makes d the difference between position from and o's own.
+func (d *diff) update(o *owners, from lease.Position) {
+	if d.from == from && d.to == o.position && d.floor == o.floor {
+		return
+	}
+	for _, c := range d.changes {
+		d.indexOf[c.id] = 0
+	}
+	d.from, d.to, d.floor, d.changes = from, o.position, o.floor, d.changes[:0]
+	var is []lease.Span
+	for _, event := range o.leases.Changes(nil, from, o.position) {
+		c := change{addr: wire.AddrFrom(event.Addr)}
+		if c.id = o.intern(&c.addr).id; d.find(c.id) != nil {
+			continue
+		}
+		c.was, is = o.timeline(nil, c.addr, from, d.floor), o.timeline(is[:0], c.addr, d.to, d.floor)
+		if c.from, c.until = differences(c.was, is); c.from < c.until {
+			d.changes = append(d.changes, c)
+			d.indexOf = append(d.indexOf, make([]int32, max(0, int(c.id)+1-len(d.indexOf)))...)
+			d.indexOf[c.id] = int32(len(d.changes))
+		}
+	}
+}
+
+func (d *diff) find(id addrID) *change {
+	if int(id) >= len(d.indexOf) || d.indexOf[id] == 0 {
+		return nil
+	}
+	return &d.changes[d.indexOf[id]-1]
+}
+
+// partyWas returns who owned address id at time t by the earlier position, given
+// who does by the later.
+func (d *diff) partyWas(id addrID, t hop.Time, is hop.Party) hop.Party {
+	if c := d.find(id); c != nil && t >= c.from && t < c.until {
+		return c.was[spanAt(c.was, t)].Party
+	}
+	return is
+}
+
+func (c *change) touches(b Block) bool { return c.from <= b.Latest && c.until > b.Earliest }
+
+// differences returns the shortest interval outside which two timelines agree.
+// They must start at the same time.
+func differences(a, b []lease.Span) (from, until hop.Time) {
+	from = hop.Forever
+	for t := a[0].From; t != hop.Forever; {
+		i, j := spanAt(a, t), spanAt(b, t)
+		next := min(spanEnd(a, i), spanEnd(b, j))
+		if a[i].Party != b[j].Party {
+			from, until = min(from, t), next
+		}
+		t = next
+	}
+	return from, until
+}
+
+func spanEnd(spans []lease.Span, i int) hop.Time {
+	if i+1 == len(spans) {
+		return hop.Forever
+	}
+	return spans[i+1].From
+}

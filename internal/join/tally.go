@@ -1,0 +1,198 @@
+package join
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/hop"
+)
+
+// A Tally sums signed counts by window and hop, so that a hot hop leaves stage 1 as
+// one row however many flows it had. The zero Tally is empty.
+type Tally struct {
+	// counters is keyed by twice the window, plus one for late flows.
+	counters map[int64]*counter
+	spare    []*counter
+
+	rows, scratch []hop.Row
+	digits        []uint32
+}
+
+// maxSpare keeps enough emptied counters for the windows that corrections touch.
+const maxSpare = 16
+
+func (t *Tally) counter(w hop.Window, late bool) *counter {
+	key := int64(w) << 1
+	if late {
+		key |= 1
+	}
+	if c := t.counters[key]; c != nil {
+		return c
+	}
+	if t.counters == nil {
+		t.counters = map[int64]*counter{}
+	}
+	c := new(counter)
+	if n := len(t.spare); n > 0 {
+		c, t.spare = t.spare[n-1], t.spare[:n-1]
+	}
+	t.counters[key] = c
+	return c
+}
+
+// Rows returns how many rows the tally holds, zeros included.
+func (t *Tally) Rows() (n int) {
+	for _, c := range t.counters {
+		n += c.used
+	}
+	return n
+}
+
+// Drain empties the tally, and returns the deltas for each of n shards.
+func (t *Tally) Drain(n int) [][]hop.Delta {
+	deltas := make([][]hop.Delta, n)
+	for _, key := range slices.Sorted(maps.Keys(t.counters)) {
+		c := t.counters[key]
+		t.rows = c.drain(t.rows[:0])
+		t.sortRows()
+		for shard, rows := range partition(t.rows, n) {
+			if len(rows) > 0 {
+				deltas[shard] = append(deltas[shard], hop.Delta{Window: hop.Window(key >> 1), Late: key&1 == 1, Rows: rows})
+			}
+		}
+		if len(t.spare) < maxSpare {
+			t.spare = append(t.spare, c)
+		}
+	}
+	clear(t.counters)
+	// The largest counter goes to the first window of the next step.
+	slices.SortStableFunc(t.spare, func(a, b *counter) int { return len(a.cells) - len(b.cells) })
+	return deltas
+}
+
+func partition(rows []hop.Row, n int) [][]hop.Row {
+	shards := make([][]hop.Row, n)
+	for i := range shards {
+		shards[i] = make([]hop.Row, 0, len(rows)/n+len(rows)/(8*n))
+	}
+	for _, r := range rows {
+		if !r.Key.Evidence() {
+			i := r.Key.Shard(n)
+			shards[i] = append(shards[i], r)
+			continue
+		}
+		for i := range shards {
+			shards[i] = append(shards[i], r)
+		}
+	}
+	return shards
+}
+
+// sortRows is a radix sort that skips the bits in which no two keys differ.
+func (t *Tally) sortRows() {
+	var varying hop.Key
+	for _, r := range t.rows {
+		varying |= r.Key ^ t.rows[0].Key
+	}
+	width := min(max(bits.Len(uint(len(t.rows))), 4), 16)
+	mask := hop.Key(1)<<width - 1
+	t.digits = slices.Grow(t.digits[:0], 1<<width)[:1<<width]
+	t.scratch = slices.Grow(t.scratch[:0], len(t.rows))[:len(t.rows)]
+	for varying != 0 {
+		shift := bits.TrailingZeros64(uint64(varying))
+		varying &^= mask << shift
+		clear(t.digits)
+		for _, r := range t.rows {
+			t.digits[r.Key>>shift&mask]++
+		}
+		startsFromCounts(t.digits)
+		for _, r := range t.rows {
+			at := &t.digits[r.Key>>shift&mask]
+			t.scratch[*at] = r
+			*at++
+		}
+		t.rows, t.scratch = t.scratch, t.rows
+	}
+}
+
+// startsFromCounts replaces each count by the sum of those before it.
+func startsFromCounts(counts []uint32) {
+	var sum uint32
+	for i, n := range counts {
+		counts[i], sum = sum, sum+n
+	}
+}
+
+// A counter is an open-addressed table of one window's rows, at most half full.
+// Keys are stored inverted, so that a zero cell is empty.
+type counter struct {
+	cells []hop.Row
+	used  int
+	// touched keeps the loads that warm the cache from being optimized away.
+	touched hop.Key
+}
+
+func (c *counter) home(k hop.Key) uint64 {
+	at, _ := bits.Mul64(uint64(k^k>>32)*0x9E3779B97F4A7C15, uint64(len(c.cells)))
+	return at
+}
+
+func (c *counter) add(keys []hop.Key, flows int64) {
+	if need := 2 * (c.used + len(keys)); need >= len(c.cells) {
+		c.resize(max(need+1, 2*len(c.cells)))
+	}
+	var touched hop.Key
+	for _, k := range keys {
+		touched += c.cells[c.home(k)].Key
+	}
+	c.touched = touched
+	for _, k := range keys {
+		c.cell(k).Flows += flows
+	}
+}
+
+func (c *counter) cell(k hop.Key) *hop.Row {
+	for at := c.home(k); ; at++ {
+		if at == uint64(len(c.cells)) {
+			at = 0
+		}
+		cell := &c.cells[at]
+		if cell.Key == 0 {
+			cell.Key = ^k
+			c.used++
+		}
+		if cell.Key == ^k {
+			return cell
+		}
+	}
+}
+
+func (c *counter) resize(size int) {
+	old := c.cells
+	c.cells, c.used = make([]hop.Row, size), 0
+	for _, r := range old {
+		if r.Flows != 0 {
+			c.cell(^r.Key).Flows = r.Flows
+		}
+	}
+}
+
+// drain appends the rows that are not zero to dst, and empties the counter.
+func (c *counter) drain(dst []hop.Row) []hop.Row {
+	n := len(dst)
+	dst = slices.Grow(dst, c.used+1)[:n+c.used+1]
+	for _, r := range c.cells {
+		dst[n] = hop.Row{Key: ^r.Key, Flows: r.Flows}
+		if r.Flows != 0 {
+			n++
+		}
+	}
+	if len(c.cells) > 32*c.used {
+		c.cells = make([]hop.Row, len(c.cells)/2)
+	} else {
+		clear(c.cells)
+	}
+	c.used = 0
+	return dst[:n]
+}
