@@ -1,0 +1,247 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/report"
+)
+
+// A doubt is why an answer that was printed in full still ends in failure. Its
+// value is the exit code.
+type doubt int
+
+const (
+	errIncomplete doubt = 3
+	errUnhealthy  doubt = 4
+)
+
+func (d doubt) exitCode() int { return int(d) }
+
+func (d doubt) Error() string {
+	if d == errUnhealthy {
+		return "the cluster is not healthy"
+	}
+	return "the answer is stale or partial, so it may lack something"
+}
+
+const incompleteHelp = "\n\nThe exit code is 3 if the answer is stale or partial."
+
+func doubtIf(cond bool, d doubt) error {
+	if cond {
+		return d
+	}
+	return nil
+}
+
+// A reply is one answer, ready to be printed either way.
+type reply struct {
+	answer any
+	print  func(*report.Page)
+	doubt  error
+}
+
+// covered is the reply for an answer about a range.
+func covered(answer any, c api.Coverage, page func(*report.Page)) reply {
+	return reply{answer, page, doubtIf(c.Stale || c.Partial, errIncomplete)}
+}
+
+// A question is asked once, or again and again under --watch.
+type question func(context.Context, *client.Client) (reply, error)
+
+// askFlags are the flags of every command that prints an answer.
+type askFlags struct {
+	clusterFlags
+	json, watch bool
+	every       time.Duration
+	limit       int
+	limitGiven  bool
+}
+
+const (
+	// defaultRows lets the warnings and all tables of a page share one screen or two.
+	defaultRows = 20
+	// minWatchInterval keeps a forgotten --watch from loading the cluster.
+	minWatchInterval = 100 * time.Millisecond
+)
+
+func (f *askFlags) register(cmd *cobra.Command) {
+	f.clusterFlags.register(cmd)
+	flags := cmd.Flags()
+	flags.BoolVar(&f.json, "json", false, "print the HTTP API's answer; under --watch, one a line")
+	flags.BoolVarP(&f.watch, "watch", "w", false, "ask again and again, until Ctrl-C")
+	flags.DurationVar(&f.every, "every", 2*time.Second, "how often --watch asks")
+}
+
+func (f *askFlags) registerLimit(cmd *cobra.Command) {
+	cmd.Flags().IntVarP(&f.limit, "limit", "n", defaultRows, "the most rows in each table, or 0 for all; --json has 1000 unless told")
+}
+
+// rows is the limit to ask the cluster for.
+func (f *askFlags) rows() int {
+	switch {
+	case f.json && !f.limitGiven:
+		return 0
+	case f.limit == 0:
+		return client.All
+	}
+	return f.limit
+}
+
+// splitRows is like rows, for a list that the page splits into several tables.
+// The busiest rows could all belong to one of them, so the page needs every row.
+func (f *askFlags) splitRows() int {
+	if f.json {
+		return f.rows()
+	}
+	return client.All
+}
+
+func (f *askFlags) check(cmd *cobra.Command) error {
+	f.limitGiven = cmd.Flags().Changed("limit")
+	switch {
+	case f.limit < 0:
+		return errors.New("--limit can't be negative; 0 shows all rows")
+	case f.every < minWatchInterval:
+		return fmt.Errorf("--every must be at least %v", minWatchInterval)
+	}
+	return nil
+}
+
+// ask puts the question to the cluster and prints the reply.
+func (f *askFlags) ask(cmd *cobra.Command, q question) error {
+	if err := f.check(cmd); err != nil {
+		return err
+	}
+	return withCluster(&f.clusterFlags, func(c *client.Client) error {
+		if f.watch {
+			return f.keepAsking(cmd, c, q)
+		}
+		r, err := q(cmd.Context(), c)
+		if err != nil {
+			return err
+		}
+		if err := f.show(cmd.OutOrStdout(), r); err != nil {
+			return err
+		}
+		return r.doubt
+	})
+}
+
+// keepAsking outlives failures, since that is when people watch, but never leaves
+// an old answer on the screen as if it were current.
+func (f *askFlags) keepAsking(cmd *cobra.Command, c *client.Client, q question) error {
+	ctx := cmd.Context()
+	tick := time.NewTicker(f.every)
+	defer tick.Stop()
+	for {
+		r, err := q(ctx, c)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case isFirmRefusal(err):
+			return err
+		case err != nil:
+			r = failure(err)
+		}
+		if err := f.show(cmd.OutOrStdout(), r); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick.C:
+		}
+	}
+}
+
+func isFirmRefusal(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Code != api.CodeUnavailable && refusal.Code != api.CodeOverloaded
+}
+
+func failure(err error) reply {
+	return reply{
+		answer: api.ErrorResponse{Error: api.Errorf(api.CodeUnavailable, "%v", err)},
+		print:  func(p *report.Page) { p.Failure(err) },
+	}
+}
+
+func (f *askFlags) show(w io.Writer, r reply) error {
+	text, err := f.render(w, r)
+	if err != nil {
+		return err
+	}
+	_, err = io.WriteString(w, text)
+	return err
+}
+
+func (f *askFlags) render(w io.Writer, r reply) (string, error) {
+	if f.json {
+		document, err := json.Marshal(r.answer)
+		if err != nil {
+			return "", err
+		}
+		return report.JSON(document, f.watch)
+	}
+	height, terminal := terminalHeight(w)
+	page := report.NewPage(report.Options{Rows: f.limit, Color: terminal && os.Getenv("NO_COLOR") == ""})
+	r.print(page)
+	switch {
+	case f.watch && terminal:
+		return page.Screen(height), nil
+	case f.watch:
+		return page.String() + "\n", nil
+	}
+	return page.String(), nil
+}
+
+// terminalHeight returns the rows of the terminal that w is, if it is one.
+func terminalHeight(w io.Writer) (int, bool) {
+	file, ok := w.(*os.File)
+	if !ok || os.Getenv("TERM") == "dumb" {
+		return 0, false
+	}
+	_, height, err := term.GetSize(int(file.Fd()))
+	return height, err == nil
+}
+
+// withCluster runs use with a client. Its error may quote the cluster, and so is
+// made safe for the terminal.
+func withCluster(f *clusterFlags, use func(*client.Client) error) error {
+	if _, err := parseMoment(strings.Join(f.to, ",")); err == nil {
+		return errors.New("--to names a node; the end of the range is --to-time")
+	}
+	c, err := f.connect()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := use(c); err != nil {
+		return escapedError{err}
+	}
+	return nil
+}
+
+type escapedError struct{ error }
+
+func (e escapedError) Unwrap() error { return e.error }
+
+func (e escapedError) Error() string {
+	lines := strings.Split(e.error.Error(), "\n")
+	for i, line := range lines {
+		lines[i] = report.Safe(line)
+	}
+	return strings.Join(lines, "\n")
+}

@@ -1,0 +1,179 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/report"
+)
+
+func newNodesCommand() *cobra.Command {
+	const about = "List the cluster's nodes, and the replicated groups that they hold."
+	cmd := statusView((*report.Page).Nodes, &cobra.Command{
+		Use:   "nodes",
+		Short: "List, drain, remove and replace the cluster's nodes",
+		Long:  about + ` To add a node, start it with "leasemap serve --peers".`,
+	})
+	cmd.AddCommand(
+		statusView((*report.Page).Nodes, &cobra.Command{Use: "list", Short: "List the nodes and their groups", Long: about}),
+		nodeCommand(1, drainNode, &cobra.Command{
+			Use:   "drain NAME",
+			Short: "Move a node's copies to the others",
+			Long:  "Move a node's copies to the others, and wait until that is done. It stays a member.\nCtrl-C ends the wait, and the move goes on.",
+		}),
+		nodeCommand(1, removeNode, &cobra.Command{
+			Use:   "remove NAME",
+			Short: "Take a node out of the cluster for good",
+			Long:  "Take a node out of the cluster for good, and wait until the others hold its copies.\nKeep it running until then, if it still runs.",
+		}),
+		nodeCommand(2, replaceNode, &cobra.Command{
+			Use:   "replace OLD NEW",
+			Short: "Swap a node for a new one",
+			Long: `Wait until NEW has joined, then remove OLD. Start NEW with "leasemap serve --peers",
+before or after this command. A node that only lost its disk needs no command: start it
+again under its old name, and it catches up.`,
+		}),
+		newOverrideCommand(),
+	)
+	return cmd
+}
+
+// An operation changes the cluster's members, and says how it goes.
+type operation struct {
+	*client.Client
+	cmd *cobra.Command
+}
+
+func nodeCommand(names int, run func(operation, []string) error, cmd *cobra.Command) *cobra.Command {
+	var f clusterFlags
+	f.register(cmd)
+	cmd.Args = cobra.ExactArgs(names)
+	cmd.ValidArgsFunction = completeFrom(&f, listNodes, names)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return withCluster(&f, func(c *client.Client) error { return run(operation{c, cmd}, args) })
+	}
+	return cmd
+}
+
+func listNodes(ctx context.Context, c *client.Client, _ string) ([]string, error) {
+	status, err := c.Status(ctx)
+	var names []string
+	for _, n := range status.Nodes {
+		names = append(names, n.Name)
+	}
+	return names, err
+}
+
+func drainNode(op operation, names []string) error {
+	return op.empty(names[0], api.Drain, "%s holds no copies of its own any more, and can be stopped.")
+}
+
+func removeNode(op operation, names []string) error {
+	return op.empty(names[0], api.Remove, "%s is out of the cluster. Stop it, if it still runs.")
+}
+
+func replaceNode(op operation, names []string) error {
+	if names[0] == names[1] {
+		return errors.New("a node can't replace itself; start it again under its old name, and it catches up")
+	}
+	err := op.await(func(s *api.Status) string {
+		if n, member := findNode(s, names[1]); !member || !n.Up {
+			return "Waiting for " + names[1] + " to join."
+		}
+		return ""
+	})
+	if err != nil {
+		return err
+	}
+	return removeNode(op, names[:1])
+}
+
+// empty asks for an action that moves a node's copies away, and waits for that.
+func (op operation) empty(name string, action api.NodeAction, outcome string) error {
+	if err := op.ChangeNode(op.cmd.Context(), api.NodeChange{Name: name, Action: action}); err != nil {
+		return err
+	}
+	err := op.await(func(s *api.Status) string {
+		n, member := findNode(s, name)
+		switch {
+		case len(s.Nodes) == 0:
+			return "Waiting for a node that knows the members."
+		case member && (n.Copies > 0 || action == api.Remove):
+			return fmt.Sprintf("%s is %s, with %d copies left.", name, n.State, n.Copies)
+		}
+		return ""
+	})
+	if err == nil {
+		op.say(fmt.Sprintf(outcome, name))
+	}
+	return err
+}
+
+// await polls the status until pending has nothing to say, and prints each new thing that it says.
+func (op operation) await(pending func(*api.Status) string) error {
+	const interval = 500 * time.Millisecond
+	ctx := op.cmd.Context()
+	for said := ""; ; {
+		status, err := op.Status(ctx)
+		if isFirmRefusal(err) {
+			return err
+		}
+		news := "Waiting for the cluster to answer."
+		if err == nil {
+			news = pending(&status)
+		}
+		if news == "" {
+			return nil
+		}
+		if news != said && ctx.Err() == nil {
+			op.say(news)
+			said = news
+		}
+		select {
+		case <-ctx.Done():
+			return errors.New(`stopped waiting; "leasemap nodes" shows how things stand`)
+		case <-time.After(interval):
+		}
+	}
+}
+
+func (op operation) say(text string) { fmt.Fprintln(op.cmd.OutOrStdout(), report.Safe(text)) }
+
+func findNode(s *api.Status, name string) (api.NodeStatus, bool) {
+	i := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == name })
+	if i < 0 {
+		return api.NodeStatus{}, false
+	}
+	return s.Nodes[i], true
+}
+
+func newOverrideCommand() *cobra.Command {
+	var accepted bool
+	cmd := nodeCommand(1, func(op operation, names []string) error {
+		if !accepted {
+			return errors.New("if this node's disk is old, an override loses acknowledged data; give --accept-data-loss to go on")
+		}
+		if err := op.ChangeNode(op.cmd.Context(), api.NodeChange{Name: names[0], Action: api.Override}); err != nil {
+			return err
+		}
+		op.say(names[0] + " no longer waits for its peers.")
+		return nil
+	}, &cobra.Command{
+		Use:   "override NAME --to HOST:PORT --accept-data-loss",
+		Short: "Make a restarted node trust its own disk",
+		Long: `A node that restarts while another holder of its data is unreachable can't prove that
+its disk is current, so it waits. If that other node is gone for good, this ends the wait.
+NAME and --to are those of the node that waits.
+
+If its disk is older than what it once acknowledged, that data may be lost.`,
+	})
+	cmd.Flags().BoolVar(&accepted, "accept-data-loss", false, "go on, although data is lost if the disk is old")
+	return cmd
+}

@@ -1,0 +1,82 @@
+package report
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// Status prints the cluster's health, how far its answers reach, and who holds them back.
+func (p *Page) Status(s *api.Status) {
+	p.Warnings(s.Warnings)
+	p.health(s)
+	p.heading(plain, "Answers reach  %s", behind(s.AsOf, s.Clock))
+	p.line(plain, "Settled before %s", behind(s.SettledBefore, s.Clock))
+	p.line(plain, "Final before   %s", behind(s.FinalBefore, s.Clock))
+	p.line(plain, "Flows          %s acknowledged, %s late", count(s.Flows), count(s.LateFlows))
+	p.line(plain, "Probes         %s, %s silent", count(s.FlowSources), count(s.SilentSources))
+	p.line(plain, "Corrections    %s behind, %s to check", duration(s.CorrectionLagSeconds), several(s.CorrectionBacklog, "flow"))
+	p.line(plain, "Addresses      %s changed hands in the last minute", count(s.AddressChurn))
+	p.section(sourceTable(s.HoldingBack), "Sources that finality waits for, furthest behind first")
+	p.section(nodeTable(s.Nodes), "Nodes")
+}
+
+// Nodes prints the cluster's members, and the groups that they hold.
+func (p *Page) Nodes(s *api.Status) {
+	p.health(s)
+	p.section(nodeTable(s.Nodes), "Nodes")
+	p.section(tabulate(s.Groups, []string{"GROUP", "LEADER", "COPIES ON", ">LAG HERE"}, func(g api.GroupStatus) []string {
+		return []string{g.Name, cmp.Or(g.Leader, "NONE"), strings.Join(g.Replicas, ", "), count(g.Lag)}
+	}), "Groups")
+}
+
+// Sources prints the senders of leases and flows.
+func (p *Page) Sources(a *api.SourcesAnswer) {
+	if a.Total == 0 {
+		p.line(plain, "No sources.")
+	}
+	p.section(sourceTable(a.Sources).of(a.Total), "%s, furthest behind first", several(a.Total, "source"))
+}
+
+func (p *Page) health(s *api.Status) {
+	if s.Healthy {
+		p.heading(strong, "Healthy, says %s", s.Node)
+		return
+	}
+	p.heading(alarm, "NOT HEALTHY, says %s", s.Node)
+	for _, problem := range s.Problems {
+		p.line(notice, "  %s", problem)
+	}
+}
+
+func behind(t, now time.Time) string {
+	switch {
+	case !isSet(t):
+		return "nothing yet"
+	case !isSet(now) || t.After(now):
+		return instant(t)
+	}
+	return instant(t) + ", " + duration(now.Sub(t).Seconds()) + " ago"
+}
+
+func nodeTable(nodes []api.NodeStatus) table {
+	return tabulate(nodes, []string{"NODE", "ADDRESS", "ZONE", "STATE", "REACHED", ">COPIES", ">LEADS"}, func(n api.NodeStatus) []string {
+		reached := "DOWN"
+		if n.Up {
+			reached = "up"
+		}
+		return []string{n.Name, n.Address, n.Zone, n.State, reached, count(n.Copies), count(n.Leads)}
+	})
+}
+
+func sourceTable(sources []api.Source) table {
+	return tabulate(sources, []string{"SOURCE", "KIND", "STATE", "COMPLETE BEFORE", "PROGRESS", ">IDLE"}, func(s api.Source) []string {
+		progress := "inferred"
+		if s.Stated {
+			progress = "stated"
+		}
+		return []string{s.Name, string(s.Kind), string(s.State), instant(s.Progress), progress, duration(s.IdleSeconds)}
+	})
+}

@@ -1,0 +1,140 @@
+package report
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A Side says which end of a service's edges a page lists.
+type Side string
+
+// The sides.
+const (
+	Callers Side = "caller"
+	Callees Side = "callee"
+)
+
+func (s Side) pick(caller, callee string) string {
+	if s == Callers {
+		return caller
+	}
+	return callee
+}
+
+// Edges prints a service's callers or callees. The series may be nil.
+func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.SeriesAnswer) {
+	p.open(side.pick("Callers", "Callees")+" of "+service, a.Coverage, a.Suggestions)
+	if a.Total > 0 {
+		p.line(plain, "%s in %s; %s unattributed", several(a.Flows, "flow"), several(a.Total, "edge"), percent(a.UnattributedFlows, a.Flows))
+	} else {
+		p.nothing(string(side)+"s", a.Coverage)
+	}
+	var confirmed, unconfirmed []api.Edge
+	for _, e := range a.Edges {
+		if e.Confirmed {
+			confirmed = append(confirmed, e)
+		} else {
+			unconfirmed = append(unconfirmed, e)
+		}
+	}
+	headers := []string{strings.ToUpper(string(side)), ">FLOWS", ">PER SEC", ">SHARE", "TREND", "STATE", "VIA", "NOTE"}
+	trends := sparklines(series)
+	row := func(e api.Edge) []string {
+		return []string{
+			side.pick(e.Caller, e.Callee), count(e.Flows), averageRate(e.Flows, a.Coverage), percent(e.Flows, a.Flows),
+			trends[[2]string{e.Caller, e.Callee}], edgeState(e), path(e.Via), edgeNote(e, service, side),
+		}
+	}
+	sure := a.Total - a.Unconfirmed
+	p.section(tabulate(confirmed, headers, row).of(sure), "Confirmed (%s)", count(sure))
+	p.section(tabulate(unconfirmed, headers, row).of(a.Unconfirmed).doubted(),
+		"Unconfirmed (%s): new, or the ghost of an address's previous tenant", count(a.Unconfirmed))
+	p.possibleCallers(service, a)
+	p.relays(a.Relays)
+	p.late(a.Late)
+}
+
+func sparklines(a *api.SeriesAnswer) map[[2]string]string {
+	lines := map[[2]string]string{}
+	if a != nil {
+		for _, s := range a.Series {
+			lines[[2]string{s.Caller, s.Callee}] = sparkline(s.Flows, a)
+		}
+	}
+	return lines
+}
+
+// state gives the one word that says how far to trust a count.
+func state(confirmed, provisional bool) string {
+	switch {
+	case !confirmed:
+		return "unconfirmed"
+	case provisional:
+		return "provisional"
+	}
+	return "final"
+}
+
+func edgeState(e api.Edge) string { return state(e.Confirmed, e.Provisional) }
+
+func edgeNote(e api.Edge, service string, side Side) string {
+	switch {
+	case side == Callers && e.Callee != service:
+		return "passes through to " + e.Callee
+	case e.Unresolved:
+		return "unresolved: not known where " + e.Callee + " sent it"
+	}
+	return ""
+}
+
+func (p *Page) possibleCallers(service string, a *api.EdgesAnswer) {
+	t := tabulate(a.PossibleCallers, []string{"CALLER", "STATE", "STOPPED AT"}, func(c api.PossibleCaller) []string {
+		return []string{c.Caller, string(api.Possible), c.Via}
+	}).of(a.TotalPossible).doubted()
+	p.section(t, "Possible callers (%s): their flows stopped at a middlebox that relays to %s", count(t.total), service)
+}
+
+func (p *Page) relays(relays []api.Relay) {
+	p.section(tabulate(relays, []string{"MIDDLEBOX", "TO", ">FLOWS", "STATE"}, func(r api.Relay) []string {
+		return []string{r.Caller, r.Callee, count(r.Flows), state(true, r.Provisional)}
+	}), "Relays: what middleboxes sent on, never added to the edges")
+}
+
+func (p *Page) late(hops []api.LateHop) {
+	p.section(tabulate(hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", "VIA"}, func(h api.LateHop) []string {
+		return []string{h.Caller, h.Callee, port(h.Port), count(h.Flows), path(h.Via)}
+	}), "Late: flows that came after their windows closed, in no total above")
+}
+
+func port(n uint16) string {
+	if n == 0 {
+		return ""
+	}
+	return strconv.Itoa(int(n))
+}
+
+// Hops prints hops as they were seen on the wire.
+func (p *Page) Hops(caller, callee string, a *api.HopsAnswer) {
+	p.open("Hops"+between(caller, callee), a.Coverage, a.Suggestions)
+	if a.Total == 0 {
+		p.nothing("hops", a.Coverage)
+	}
+	p.section(tabulate(a.Hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", ">PER SEC", "STATE"}, func(h api.Hop) []string {
+		return []string{h.Caller, h.Callee, port(h.Port), count(h.Flows), averageRate(h.Flows, a.Coverage), state(true, h.Provisional)}
+	}).of(a.Total), "%s in %s. A provisional hop may be a ghost; only edges are confirmed.", several(a.Flows, "flow"), several(a.Total, "hop"))
+	p.late(a.Late)
+}
+
+// between words a question's ends, either of which may be missing.
+func between(caller, callee string) string {
+	var text string
+	if caller != "" {
+		text += " from " + caller
+	}
+	if callee != "" {
+		text += " to " + callee
+	}
+	return text
+}

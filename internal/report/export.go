@@ -1,0 +1,155 @@
+package report
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// Formats gives the writer of each export format.
+var Formats = map[string]func(*Graph, io.Writer) error{
+	"csv":     (*Graph).WriteCSV,
+	"dot":     (*Graph).WriteDOT,
+	"grafana": (*Graph).WriteGrafana,
+}
+
+// WriteCSV writes a row for each link. Each row repeats the range and the codes of
+// the warnings, so that they survive sorting and filtering.
+func (g *Graph) WriteCSV(w io.Writer) error {
+	var codes []string
+	for _, warning := range g.Warnings {
+		codes = append(codes, string(warning.Code))
+	}
+	rows := [][]string{{"caller", "callee", "kind", "state", "flows", "via", "port", "unresolved", "from", "to", "warnings"}}
+	for _, l := range g.links {
+		var flows string
+		if l.flows > 0 {
+			flows = strconv.FormatInt(l.flows, 10)
+		}
+		rows = append(rows, []string{
+			cell(l.caller), cell(l.callee), l.kind, cell(l.state), flows, cell(path(l.via)), port(l.port),
+			strconv.FormatBool(l.unresolved), exact(g.From), exact(g.To), cell(strings.Join(codes, " ")),
+		})
+	}
+	return csv.NewWriter(w).WriteAll(rows)
+}
+
+// formulaStarts begin a formula in one spreadsheet or another.
+const formulaStarts = "=+-@＝＋－＠"
+
+// cell puts an apostrophe before text that a spreadsheet would run. Where the list
+// separator is a semicolon, a new cell starts after each one, quoted or not.
+func cell(text string) string {
+	parts := strings.Split(Safe(text), ";")
+	for i, part := range parts {
+		if strings.IndexAny(strings.TrimLeft(part, ` "`), formulaStarts) == 0 {
+			parts[i] = "'" + part
+		}
+	}
+	return strings.Join(parts, ";")
+}
+
+// label says in words what a link's line style says.
+func (l link) label() string {
+	var words []string
+	if l.flows > 0 {
+		words = append(words, count(l.flows))
+	}
+	if l.kind == "relay" {
+		words = append(words, "relayed")
+	}
+	words = append(words, l.state)
+	if l.unresolved {
+		words = append(words, "unresolved")
+	}
+	if l.port != 0 {
+		words = append(words, "port "+port(l.port))
+	}
+	if len(l.via) > 0 {
+		words = append(words, "via "+path(l.via))
+	}
+	return strings.Join(words, " ")
+}
+
+var dotEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, `&`, `&amp;`)
+
+func dotText(s string) string { return dotEscaper.Replace(Safe(s)) }
+
+// WriteDOT writes a Graphviz graph, with the warnings in its title.
+func (g *Graph) WriteDOT(w io.Writer) error {
+	var out strings.Builder
+	out.WriteString("digraph leasemap {\n  rankdir=LR;\n  labelloc=t;\n  label=\"")
+	for _, warning := range g.Warnings {
+		fmt.Fprintf(&out, `WARNING: %s\l`, dotText(warning.Message))
+	}
+	fmt.Fprintf(&out, "%s\\l\";\n  node [shape=box, style=rounded];\n", span(g.From, g.To))
+	for _, l := range g.links {
+		style := "solid"
+		switch {
+		case l.state == string(api.Unconfirmed):
+			style = "dashed, arrowhead=empty"
+		case l.state == string(api.Possible):
+			style = "dotted, arrowhead=empty"
+		case l.kind == "relay" || l.kind == "late":
+			style = "solid, color=gray"
+		}
+		fmt.Fprintf(&out, "  \"%s\" -> \"%s\" [label=\"%s\", style=%s];\n", dotText(l.caller), dotText(l.callee), dotText(l.label()), style)
+	}
+	out.WriteString("}\n")
+	_, err := io.WriteString(w, out.String())
+	return err
+}
+
+// The fields of Grafana's node graph panel.
+type (
+	grafanaNode struct {
+		ID    string `json:"id"`
+		Title string `json:"title"`
+	}
+	grafanaEdge struct {
+		ID            string `json:"id"`
+		Source        string `json:"source"`
+		Target        string `json:"target"`
+		MainStat      int64  `json:"mainstat,omitempty"`
+		SecondaryStat string `json:"secondarystat"`
+		Dashes        string `json:"strokeDasharray,omitempty"`
+		Kind          string `json:"detail__kind"`
+		Summary       string `json:"detail__summary"`
+	}
+)
+
+// WriteGrafana writes the two tables of Grafana's node graph panel, and the warnings.
+func (g *Graph) WriteGrafana(w io.Writer) error {
+	nodes, edges := []grafanaNode{}, []grafanaEdge{}
+	for _, name := range g.services() {
+		nodes = append(nodes, grafanaNode{ID: name, Title: name})
+	}
+	for i, l := range g.links {
+		edge := grafanaEdge{
+			ID: strconv.Itoa(i), Source: l.caller, Target: l.callee,
+			MainStat: l.flows, SecondaryStat: l.state, Kind: l.kind, Summary: l.label(),
+		}
+		if l.doubtful() {
+			edge.Dashes = "5 5"
+		}
+		edges = append(edges, edge)
+	}
+	document, err := json.Marshal(map[string]any{
+		"from": g.From, "to": g.To, "stale": g.Stale, "partial": g.Partial,
+		"warnings": append([]api.Warning{}, g.Warnings...), "nodes": nodes, "edges": edges,
+	})
+	if err != nil {
+		return err
+	}
+	text, err := JSON(document, false)
+	if err != nil {
+		return err
+	}
+	_, err = io.WriteString(w, text)
+	return err
+}

@@ -1,0 +1,129 @@
+// Package report renders the cluster's answers for a terminal, and exports them
+// for other tools. It does no I/O of its own beyond the writer that it is given.
+//
+// Every page starts with its warnings, keeps doubtful rows under a heading and a
+// mark of their own, and says how many rows it leaves out. Colour only repeats
+// what the text says. All text passes through [Safe] on its way out.
+package report
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// Options say how a page looks.
+type Options struct {
+	// Rows is the most rows in each table; 0 means all.
+	Rows int
+	// Color turns terminal colours on.
+	Color bool
+}
+
+// A Page collects the text of one answer.
+type Page struct {
+	opts Options
+	text strings.Builder
+}
+
+// NewPage returns an empty page.
+func NewPage(opts Options) *Page { return &Page{opts: opts} }
+
+// String returns the page's text.
+func (p *Page) String() string { return p.text.String() }
+
+// A tone is the terminal's SGR parameter for a whole line.
+type tone string
+
+const (
+	plain  tone = ""
+	strong tone = "1"
+	faint  tone = "2"
+	alarm  tone = "1;31"
+	notice tone = "33"
+	unsure tone = "35"
+)
+
+// line is the only way onto a page, so no text can reach the terminal unescaped.
+func (p *Page) line(t tone, format string, args ...any) {
+	text := Safe(fmt.Sprintf(format, args...))
+	if p.opts.Color && t != plain {
+		text = "\x1b[" + string(t) + "m" + text + "\x1b[0m"
+	}
+	p.text.WriteString(text + "\n")
+}
+
+// heading starts a section, a blank line below what came before.
+func (p *Page) heading(t tone, format string, args ...any) {
+	if p.text.Len() > 0 {
+		p.text.WriteByte('\n')
+	}
+	p.line(t, format, args...)
+}
+
+// Warnings prints each warning on a line.
+func (p *Page) Warnings(warnings []api.Warning) {
+	for _, w := range warnings {
+		t := notice
+		if w.Code == api.WarnStale || w.Code == api.WarnPartial {
+			t = alarm
+		}
+		p.line(t, "WARNING %s: %s", w.Code, w.Message)
+	}
+}
+
+// Failure prints why there is no answer.
+func (p *Page) Failure(err error) { p.heading(alarm, "NO ANSWER: %v", err) }
+
+// open starts the page of an answer about a range.
+func (p *Page) open(title string, c api.Coverage, suggestions []string) {
+	p.Warnings(c.Warnings)
+	if len(suggestions) > 0 {
+		p.line(notice, "Did you mean %s?", strings.Join(suggestions, ", "))
+	}
+	p.heading(strong, "%s, %s", title, span(c.From, c.To))
+	p.line(faint, "%s", finality(c))
+}
+
+// finality says which stretches of a range can still change.
+func finality(c api.Coverage) string {
+	var parts []string
+	for i, w := range c.Windows {
+		if i+1 == len(c.Windows) || c.Windows[i+1].State != w.State {
+			parts = append(parts, fmt.Sprintf("%s to %s", w.State, clock(w.End, c.To)))
+		}
+	}
+	text := "No windows"
+	if len(parts) > 0 {
+		text = "Windows: " + strings.Join(parts, ", then ")
+	}
+	if c.Stale {
+		text += "; STALE, as of " + instant(c.AsOf)
+	}
+	if c.Partial {
+		text += "; PARTIAL"
+	}
+	return text
+}
+
+// nothing says that a list is empty, without making that an all-clear.
+func (p *Page) nothing(what string, c api.Coverage) {
+	if len(c.Warnings) > 0 || c.Stale || c.Partial {
+		p.heading(notice, "No %s found, but see the warnings above: some may be hidden.", what)
+		return
+	}
+	p.heading(plain, "No %s in this range.", what)
+}
+
+// Screen returns what replaces a terminal's contents with the page. A page that is
+// too tall loses its end, so that the warnings never scroll away.
+func (p *Page) Screen(height int) string {
+	const wipe = "\x1b[H\x1b[2J"
+	lines := strings.SplitAfter(p.String(), "\n")
+	// Long warnings wrap, so leave a quarter of the screen spare.
+	if keep := height * 3 / 4; keep > 0 && len(lines) > keep+1 {
+		lines = append(lines[:keep], fmt.Sprintf("... %s below; a lower --limit fits more tables in\n", several(len(lines)-1-keep, "more line")))
+	}
+	return wipe + strings.Join(lines, "")
+}
