@@ -51,7 +51,7 @@ type FS interface {
 	// multiples of BlockBytes, and buffers must come from AlignedBuffer.
 	OpenDirect(name string) (File, error)
 	Rename(from, to string) error
-	// Remove deletes a file, or a directory with all in it.
+	// Remove deletes a file, or a directory with all in it. It may be missing.
 	Remove(name string) error
 	// List returns the sorted names in dir, and none if dir is missing.
 	List(dir string) ([]string, error)

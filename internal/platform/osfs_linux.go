@@ -1,0 +1,37 @@
+package platform
+
+import (
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+const directFlag = unix.O_DIRECT
+
+// Sync leaves out the file's times, which saves a journal commit when overwriting.
+func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
+
+func (f osFile) Allocate(size int64) error {
+	if size == 0 {
+		return nil
+	}
+	err := f.call("fallocate", func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.fill(size)
+	}
+	return err
+}
+
+// call makes a system call on the file, again if a signal interrupts it.
+func (f osFile) call(op string, syscall func(fd int) error) error {
+	for {
+		err := syscall(int(f.Fd()))
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &fs.PathError{Op: op, Path: f.Name(), Err: err}
+		}
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package platform
+
+// Outside Linux, direct files go through the page cache like any other.
+const directFlag = 0
+
+func (f osFile) Allocate(size int64) error { return f.fill(size) }

@@ -1,0 +1,64 @@
+package sim
+
+import "time"
+
+// A lane runs one function per event, after a random wait, so that the seed decides
+// how lanes interleave.
+//
+// A function takes no virtual time, so a slow disk is charged afterwards: the lane
+// stays busy for the stall, and what the function posted or sent waits as long.
+type lane struct {
+	process   *process
+	queue     []task
+	busyUntil time.Duration
+	scheduled bool
+	closed    bool
+}
+
+type task struct {
+	notBefore time.Duration
+	run       func()
+}
+
+func (l *lane) Do(f func()) {
+	if l.closed || l.process.dead {
+		return
+	}
+	w := l.process.world
+	l.queue = append(l.queue, task{w.now + w.stall, f})
+	if !l.scheduled {
+		l.schedule()
+	}
+}
+
+func (l *lane) After(d time.Duration, f func()) {
+	w := l.process.world
+	l.process.at(w.now+w.stall+max(d, 0), func() { l.Do(f) })
+}
+
+func (l *lane) Close() { l.closed, l.queue = true, nil }
+
+func (l *lane) schedule() {
+	w := l.process.world
+	most := w.LaneDelay
+	if w.Chance(0.01) {
+		most *= 100
+	}
+	l.scheduled = true
+	l.process.at(max(w.now, l.busyUntil, l.queue[0].notBefore)+w.Between(0, most), l.step)
+}
+
+func (l *lane) step() {
+	if l.closed {
+		return
+	}
+	next := l.queue[0]
+	l.queue[0] = task{}
+	l.queue = l.queue[1:]
+	next.run()
+	w := l.process.world
+	l.busyUntil, l.scheduled = w.now+w.stall, false
+	if len(l.queue) > 0 {
+		l.schedule()
+	}
+}
