@@ -15,6 +15,8 @@ const (
 	classes
 )
 
+func (c Class) String() string { return [classes]string{"control", "bulk", "transfer"}[c] }
+
 // MaxFrameBytes bounds a frame, and so what one length field can make a node
 // allocate. Send refuses larger frames: split them.
 const MaxFrameBytes = 64 << 20

@@ -13,7 +13,7 @@ import (
 // An osFS is a directory of the operating system's.
 type osFS string
 
-// DirFS returns an existing directory as an FS, without locking it.
+// DirFS returns a directory as an FS, without locking it.
 func DirFS(dir string) FS { return osFS(dir) }
 
 // path refuses names that lead outside the directory, since some come from peers.
