@@ -59,7 +59,8 @@ func (s Settings) WithDefaults() Settings {
 // retreat, and are 0 until they start.
 type View struct {
 	Position lease.Position
-	// Clock is the cluster's clock at the newest tick.
+	// Clock is the cluster's clock at the newest tick. It retreats only if the
+	// cluster's clock was set back by seconds.
 	Clock    hop.Time
 	Settings Settings
 
@@ -133,9 +134,13 @@ type SlotMove struct {
 // A Report sums up a flow log for the watermarks. Its leader submits one about
 // twice a second, or once a second when idle.
 type Report struct {
+	_   struct{} `cbor:",toarray"`
 	Log uint16
 	// Step is the log's newest step. A report with a lower one than the last is ignored.
 	Step uint64
+	// Seen is the position of a view that the log read before it summed up its
+	// sources. It shows that the report is newer than that entry.
+	Seen lease.Position
 	// Settled and Closed are as of a step that every shard has applied.
 	Settled, Closed hop.Time
 	// OldestPosition is the least position that the log may still ask the table about.
@@ -168,23 +173,4 @@ type Report struct {
 	Notices []Notice
 	// Adopted is the ID of the last slot move that this log received.
 	Adopted uint64
-}
-
-// A NoticeCode says why some windows deserve less trust.
-type NoticeCode string
-
-// The codes.
-const (
-	SourcesSilent NoticeCode = "sources_silent" // Closed without a silent flow source.
-	LeaseTooLate  NoticeCode = "lease_too_late" // Settled before a lease event that might have changed them.
-	ClockSkew     NoticeCode = "clock_skew"     // A source's clock was off.
-	FlowsLost     NoticeCode = "flows_lost"     // A probe said that it missed flows.
-)
-
-// A Notice marks the windows that touch [From, To).
-type Notice struct {
-	Code NoticeCode
-	// Source is empty if the notice is about several.
-	Source   string
-	From, To hop.Time
 }

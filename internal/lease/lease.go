@@ -34,6 +34,7 @@ const (
 	NeverLeased    Reason = "never leased"
 	BetweenTenants Reason = "between tenants"
 	TwoClaims      Reason = "two claims"
+	Forgotten      Reason = "older than all history"
 )
 
 // A Holder is who the flows of an address are charged to over [From, Until).

@@ -1,0 +1,176 @@
+package control
+
+import (
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/platform"
+	"github.com/leasemap/leasemap/internal/replica"
+)
+
+const (
+	// tickInterval is how often the leader logs the clock. Once nothing has come in
+	// for idleAfter it does so only every idleTickInterval, to spare every node a sync.
+	tickInterval     = 250 * time.Millisecond
+	idleTickInterval = time.Second
+	idleAfter        = 10 * time.Second
+)
+
+// A Group is what a Machine uses of its *replica.Group.
+type Group interface {
+	Lane() platform.Lane
+	Dir() string
+	Propose(data []byte, done func(result []byte, err error))
+	Repair(file string, done func(error))
+	Discard(files ...string)
+}
+
+// Config is what a Machine needs from its node.
+type Config struct {
+	Env platform.Env
+	// Settings are logged while this node leads. Zeros take the defaults.
+	Settings Settings
+	// Clock returns the cluster's clock, and false while that is unknown.
+	Clock func() (time.Time, bool)
+	// Logs returns the number of flow logs in the roster, and 0 while that is unknown.
+	Logs func() int
+	// Changed, if set, is called on the group's lane with each new view. It must not block.
+	Changed func(*View)
+}
+
+// A Machine is one replica of the control group: the shell that gives the core its
+// entries, its ticks and its disk. View, Leases and EncodeLeases are safe from any
+// goroutine, and the rest is replica.Machine.
+type Machine struct {
+	group     Group
+	config    Config
+	core      *core
+	archivist *archivist
+	view      atomic.Pointer[View]
+
+	// term changes with the leadership, which ends the ticks of the term before.
+	term int
+	// flows is the total of the logs' last reports. It or a lease request last changed
+	// things at busyAt, and the last tick was proposed at tickedAt, both in uptime.
+	flows            uint64
+	busyAt, tickedAt time.Duration
+}
+
+// New returns an empty replica. Call it on the group's lane.
+func New(g Group, config Config) *Machine {
+	config.Settings = config.Settings.WithDefaults()
+	table := lease.NewTable(config.Env.FS(), g.Dir())
+	return &Machine{group: g, config: config, core: newCore(table), archivist: newArchivist(g, config.Env, table)}
+}
+
+// View returns the newest state, or nil until the first tick has been applied.
+func (m *Machine) View() *View { return m.view.Load() }
+
+// Leases returns the lease table, which is the same one for the machine's whole life.
+// It holds at least the events up to the position of any view already returned.
+func (m *Machine) Leases() *lease.Table { return m.core.table }
+
+// EncodeLeases returns the entry for a request that passed its Check, given the
+// cluster's clock as it arrived. It reads the disk if events are older than the horizon.
+func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *api.Error) {
+	return encodeLeases(m.Leases(), req, clock)
+}
+
+// Apply implements replica.Machine.
+func (m *Machine) Apply(index uint64, data []byte) []byte {
+	answer, err := m.core.apply(lease.Position(index), data)
+	if err != nil {
+		// Passing over it would leave this replica unlike those that can read it.
+		m.config.Env.Fail(err)
+		return nil
+	}
+	if answer != nil {
+		m.busyAt = m.config.Env.Uptime()
+	}
+	m.publish()
+	return answer
+}
+
+func (m *Machine) publish() {
+	view := m.core.view()
+	m.view.Store(view)
+	if view != nil && m.config.Changed != nil {
+		m.config.Changed(view)
+	}
+}
+
+// Lead implements replica.Machine.
+func (m *Machine) Lead(leading bool) {
+	m.term++
+	if leading {
+		m.busyAt = m.config.Env.Uptime()
+		m.tick(m.term)
+	}
+}
+
+// tick logs the clock if that is due, and comes again. Only one tick is in flight,
+// so a group that can't commit shows a gap.
+func (m *Machine) tick(term int) {
+	if term != m.term {
+		return
+	}
+	now := m.config.Env.Uptime()
+	again := func([]byte, error) {
+		m.group.Lane().After(max(0, now+tickInterval-m.config.Env.Uptime()), func() { m.tick(term) })
+	}
+	clock, known := m.config.Clock()
+	logs := m.config.Logs()
+	if !known || logs == 0 || m.idle(now) && now < m.tickedAt+idleTickInterval-tickInterval/2 {
+		again(nil, nil)
+		return
+	}
+	t := &tick{Clock: max(1, hop.At(clock)), Logs: uint16(logs)}
+	if m.config.Settings != m.core.Settings {
+		t.Settings = &m.config.Settings
+	}
+	m.tickedAt = now
+	m.group.Propose(entry{Tick: t}.encode(), again)
+}
+
+func (m *Machine) idle(now time.Duration) bool {
+	var flows uint64
+	for _, log := range m.core.Logs {
+		flows += log.Report.Flows
+	}
+	if flows != m.flows {
+		m.flows, m.busyAt = flows, now
+	}
+	return now > m.busyAt+idleAfter
+}
+
+// Serve implements replica.Machine. Every node has a replica, so none needs to ask.
+func (m *Machine) Serve(_ uint8, _ []byte, reply func([]byte, error)) {
+	reply(nil, errors.New("the control group serves no calls"))
+}
+
+// Snapshot implements replica.Machine.
+func (m *Machine) Snapshot() replica.Snapshot {
+	write, files := m.core.snapshot()
+	return replica.Snapshot{Write: write, Files: files}
+}
+
+// Restore implements replica.Machine.
+func (m *Machine) Restore(r io.Reader) error {
+	if err := m.core.restore(r); err != nil {
+		return err
+	}
+	m.archivist.restored()
+	m.publish()
+	return nil
+}
+
+// Close implements replica.Machine.
+func (m *Machine) Close() {
+	m.term++
+	m.archivist.close()
+}
