@@ -71,6 +71,7 @@ const (
 	WarnPartial           WarningCode = "partial"
 	WarnStale             WarningCode = "stale"
 	WarnIngestRefusing    WarningCode = "ingest_refusing"
+	WarnRecovering        WarningCode = "recovering"
 	WarnNoFlowSources     WarningCode = "no_flow_sources"
 	WarnSourcesSilent     WarningCode = "sources_silent"
 	WarnSourcesBehind     WarningCode = "sources_behind"
@@ -82,5 +83,6 @@ const (
 	WarnUnknownService    WarningCode = "unknown_service"
 	WarnOutsideRetention  WarningCode = "outside_retention"
 	WarnLateFlows         WarningCode = "late_flows"
+	WarnEmptyBase         WarningCode = "empty_base"
 	WarnSamplesMissing    WarningCode = "samples_missing"
 )

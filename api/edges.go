@@ -6,6 +6,7 @@ import "time"
 //
 //	caller, callee  a service's name or (unattributed); either or both may be left out
 //	limit           the most rows in each list; the default is 1000, and 0 means all
+//	confirmed       true or false lists only such edges; the totals still count all
 type EdgesAnswer struct {
 	Coverage
 	// Total and Flows count the edges and their flows before the limit.
@@ -73,9 +74,11 @@ type LateHop struct {
 	Via   []string `json:"via"`
 	Port  uint16   `json:"port"`
 	Flows int64    `json:"flows"`
+	// Relay is true, in /v1/edges, if the caller is a middlebox.
+	Relay bool `json:"relay,omitempty"`
 }
 
-// HopsAnswer is the answer to GET /v1/hops, which takes the parameters of /v1/edges.
+// HopsAnswer is the answer to GET /v1/hops, which takes the range, caller, callee and limit.
 type HopsAnswer struct {
 	Coverage
 	// Total and Flows count the hops and their flows before the limit.

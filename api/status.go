@@ -83,6 +83,8 @@ type NodeAction string
 const (
 	// Drain moves a node's copies to the others, and leaves it a member.
 	Drain NodeAction = "drain"
+	// Resume undoes Drain.
+	Resume NodeAction = "resume"
 	// Remove takes a node out of the cluster for good.
 	Remove NodeAction = "remove"
 	// Override tells a restarted node to stop waiting for peers to vouch for its
@@ -101,8 +103,8 @@ func (c NodeChange) Check() *Error {
 	switch err := CheckName("name", c.Name); {
 	case err != nil:
 		return Errorf(CodeInvalid, "%v", err)
-	case c.Action != Drain && c.Action != Remove && c.Action != Override:
-		return Errorf(CodeInvalid, "action %q is not drain, remove or override", c.Action)
+	case c.Action != Drain && c.Action != Resume && c.Action != Remove && c.Action != Override:
+		return Errorf(CodeInvalid, "action %q is not drain, resume, remove or override", c.Action)
 	}
 	return nil
 }
