@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/lease"
@@ -110,6 +111,10 @@ func (a *archivist) run(chore *lease.Chore, done func(error)) {
 		err := chore.Run()
 		names, _ := a.env.FS().List(a.group.Dir()) // If it fails, the next chore tidies up.
 		a.onLane(func() {
+			if errors.Is(err, platform.ErrSync) && !errors.Is(err, platform.ErrNoSpace) {
+				a.env.Fail(err)
+				return
+			}
 			if err != nil {
 				a.env.Log().Warn("upkeep of the lease archive failed, and will be tried again", "file", chore.File(), "error", err)
 			} else {

@@ -36,9 +36,9 @@ type state struct {
 	Clock    hop.Time
 	// Served is the time for which the group has been ticking, outages left out.
 	Served time.Duration
-	// OutagePause is what is left of the pause after a gap in the ticks, and
-	// RefusalPause of the one after flow logs refused.
-	OutagePause, RefusalPause time.Duration
+	// OutagePause is what is left of the pause after a gap in the ticks. Flow logs
+	// keep account of their own outages.
+	OutagePause time.Duration
 	// Overdue says that a request arrived long after the last tick, so that the
 	// next tick will show an outage.
 	Overdue bool
@@ -125,11 +125,6 @@ func (c *core) tick(t *tick) {
 	default:
 		c.Served += elapsed
 		c.OutagePause = max(0, c.OutagePause-elapsed)
-		if c.refusing() {
-			c.RefusalPause = min(c.RefusalPause+elapsed, c.Settings.OutagePause)
-		} else {
-			c.RefusalPause = max(0, c.RefusalPause-elapsed)
-		}
 	}
 	c.Clock = t.Clock
 }
@@ -164,7 +159,7 @@ func (c *core) view() *View {
 	return &View{
 		Position: c.Position, Clock: c.Clock, Settings: c.Settings,
 		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
-		SkipSilent: c.SkipSilent, PausedFor: max(c.OutagePause, c.RefusalPause),
+		SkipSilent: c.SkipSilent, PausedFor: c.OutagePause,
 		Logs: c.Logs, Slots: c.Slots, Move: c.Move,
 		LeaseSources: c.sourceList, Notices: c.Notices, Churn: events, Handovers: handovers,
 	}

@@ -32,9 +32,6 @@ func (s *leaseSource) holds() bool {
 	return s.State == api.SourceActive || s.State == api.SourceDeclared
 }
 
-// claim is what the source's progress is judged by.
-func (s *leaseSource) claim() hop.Time { return cmp.Or(s.Stated, s.Newest) }
-
 func (c *core) findSource(name string) (int, bool) {
 	return slices.BinarySearchFunc(c.Sources, name, func(s leaseSource, name string) int { return cmp.Compare(s.Name, name) })
 }
@@ -104,23 +101,30 @@ func (c *core) leases(r *leaseRequest) result {
 	c.Churn.add(max(c.Clock, r.Arrived), outcome)
 	c.noteLeases(r, outcome)
 
-	s := c.source(r.Source)
-	claimed := s.claim()
+	c.noteProgress(c.source(r.Source), r, newest)
+	return result{TooLate: outcome.TooLate}
+}
+
+// noteProgress records what a request, whose newest time is given, says of its source.
+func (c *core) noteProgress(s *leaseSource, r *leaseRequest, newest hop.Time) {
+	// A source that had left is back only if it has got further, or a stray repeat of
+	// an old request would hold the watermarks for ever. One that was retired for
+	// stating no progress must state some.
+	further := r.CompleteBefore > s.Stated || newest > s.Newest && (s.Stated == 0 || s.State == api.SourceEnded)
+	if further || s.State == api.SourceDeclared {
+		s.State = api.SourceActive
+	}
+	if s.Stated == 0 && r.CompleteBefore > 0 {
+		s.Progress = 0 // What was inferred no longer counts.
+	}
 	s.Stated, s.Newest = max(s.Stated, r.CompleteBefore), max(s.Newest, newest)
-	switch {
-	case r.Last && s.State != api.SourceRetired:
+	c.raise(s, s.Stated)
+	if r.Last && s.State != api.SourceRetired {
 		s.State = api.SourceEnded
 		if s.Newest > 0 {
 			c.raise(s, s.Newest.Window().End())
 		}
-	case r.Last:
-	case s.State == api.SourceDeclared || s.claim() > claimed:
-		// A source that had left is back only if it has got further. A stray repeat of
-		// an old request would otherwise hold the watermarks for ever.
-		s.State = api.SourceActive
 	}
-	c.raise(s, s.Stated)
-	return result{TooLate: outcome.TooLate}
 }
 
 // checkTimes returns the newest time that the request sends, or its refusal.

@@ -75,7 +75,7 @@ type View struct {
 	SkipSilent  bool
 	// FinalBefore is the least that the active logs have closed.
 	FinalBefore hop.Time
-	// PausedFor is what is left of the pause that follows an outage.
+	// PausedFor is what is left of the pause that follows an outage of the control group.
 	PausedFor time.Duration
 
 	// Logs is indexed by log number. No element is nil.

@@ -29,7 +29,7 @@ type fleet struct {
 	skipped, furthest hop.Time
 	sources, quiet    int
 	seen              lease.Position
-	paused, refusing  bool
+	paused            bool
 }
 
 func (c *core) fleet() fleet {
@@ -46,12 +46,10 @@ func (c *core) fleet() fleet {
 		f.holdAll, f.holdLive = min(f.holdAll, r.HoldAll), min(f.holdLive, r.HoldLive)
 		f.skipped, f.furthest = min(f.skipped, r.SkippedFrom), max(f.furthest, r.Furthest)
 		f.sources, f.quiet = f.sources+r.Sources, f.quiet+r.Quiet
-		f.paused, f.refusing = f.paused || r.Paused, f.refusing || r.Refusing != ""
+		f.paused = f.paused || r.Paused || r.Refusing != ""
 	}
 	return f
 }
-
-func (c *core) refusing() bool { return c.fleet().refusing }
 
 func (c *core) report(r *Report) {
 	if int(r.Log) >= len(c.Logs) {
@@ -85,9 +83,8 @@ func (c *core) noteSkipped(skipped, from, to hop.Time) {
 func (c *core) advance() {
 	f := c.fleet()
 	outage := c.Overdue || c.OutagePause > 0
-	// Settling goes on while logs refuse, since it is what frees their disks.
-	infer := !outage && (c.RefusalPause == 0 || f.refusing)
-	c.FixedBefore = max(c.FixedBefore, min(c.leasesCompleteBefore(infer, f.furthest), c.Clock).Floor())
+	// Settling goes on while flow logs refuse, since it is what frees their disks.
+	c.FixedBefore = max(c.FixedBefore, min(c.leasesCompleteBefore(!outage, f.furthest), c.Clock).Floor())
 	c.SettledBefore = max(c.SettledBefore, f.settled)
 	c.FinalBefore = max(c.FinalBefore, f.closed)
 
@@ -97,7 +94,7 @@ func (c *core) advance() {
 		hold = f.holdLive
 	}
 	allowed := c.agree(max(0, min(hold, f.furthest)).Floor(), f.seen)
-	if outage || c.RefusalPause > 0 || f.refusing || f.paused || c.Move != nil {
+	if outage || f.paused || c.Move != nil {
 		return
 	}
 	if before := min(allowed, c.SettledBefore, c.Clock.Add(-c.Settings.CloseDelay)).Floor(); before > c.CloseBefore {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"iter"
 	"slices"
@@ -35,9 +34,6 @@ type block struct {
 }
 
 var (
-	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
-	errChecksum = errors.New("checksum mismatch")
-
 	// The options are constant and valid, so neither constructor can fail.
 	compressor = sync.OnceValue(func() *zstd.Encoder {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(2*blockBytes), zstd.WithEncoderCRC(false))
@@ -62,7 +58,7 @@ func encodeFile(w io.Writer, cuts cutRange, records iter.Seq2[record, error]) er
 		_, _ = out.Write(compressed)
 		index = append(append(index, first[:]...), last[:]...)
 		index = binary.LittleEndian.AppendUint32(index, uint32(len(compressed)))
-		index = binary.LittleEndian.AppendUint32(index, crc32.Checksum(compressed, castagnoli))
+		index = binary.LittleEndian.AppendUint32(index, platform.Checksum(0, compressed))
 		packed = packed[:0]
 	}
 	for r, err := range records {
@@ -80,7 +76,7 @@ func encodeFile(w io.Writer, cuts cutRange, records iter.Seq2[record, error]) er
 	tail := binary.LittleEndian.AppendUint64(index, cuts.First)
 	tail = binary.LittleEndian.AppendUint64(tail, cuts.Last)
 	tail = binary.LittleEndian.AppendUint32(tail, uint32(len(index)/indexEntryBytes))
-	tail = binary.LittleEndian.AppendUint32(tail, crc32.Checksum(tail, castagnoli))
+	tail = binary.LittleEndian.AppendUint32(tail, platform.Checksum(0, tail))
 	_, _ = out.Write(append(append(tail, fileMagic...), fileVersion))
 	return out.Flush()
 }
@@ -103,8 +99,8 @@ func decodeIndex(f io.ReaderAt, size int64, cuts cutRange) ([]block, error) {
 	if err != nil {
 		return nil, err
 	}
-	if crc32.Checksum(index, castagnoli) != binary.LittleEndian.Uint32(footer[20:]) {
-		return nil, fmt.Errorf("index: %w", errChecksum)
+	if platform.Checksum(0, index) != binary.LittleEndian.Uint32(footer[20:]) {
+		return nil, fmt.Errorf("index: %w", platform.ErrDamaged)
 	}
 	if has := (cutRange{binary.LittleEndian.Uint64(footer), binary.LittleEndian.Uint64(footer[8:])}); has != cuts {
 		return nil, fmt.Errorf("holds the records of %s", has.name())
@@ -125,8 +121,8 @@ func (b block) read(f io.ReaderAt) (packed []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if crc32.Checksum(compressed, castagnoli) != b.checksum {
-		return nil, fmt.Errorf("block at byte %d: %w", b.offset, errChecksum)
+	if platform.Checksum(0, compressed) != b.checksum {
+		return nil, fmt.Errorf("block at byte %d: %w", b.offset, platform.ErrDamaged)
 	}
 	return decompressor().DecodeAll(compressed, make([]byte, 0, blockBytes+2*maxRecordBytes))
 }

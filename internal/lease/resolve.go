@@ -25,19 +25,15 @@ type turn struct {
 	count, id int
 }
 
-// appendClaims sorts one address's records and appends a claim for each distinct
-// acquire, with its index in records as the id.
+// appendClaims sorts one address's records and appends a claim for each acquire,
+// with its index in records as the id.
 func appendClaims(dst []claim, records []record) []claim {
 	slices.SortFunc(records, record.compare)
 	released := hop.Forever
 	for i := len(records) - 1; i >= 0; i-- {
 		r := &records[i]
-		if i+1 < len(records) {
-			if next := &records[i+1]; !bytes.Equal(r.workload, next.workload) {
-				released = hop.Forever
-			} else if r.compare(*next) == 0 {
-				continue
-			}
+		if i+1 < len(records) && !bytes.Equal(r.workload, records[i+1].workload) {
+			released = hop.Forever
 		}
 		switch {
 		case r.release:

@@ -43,8 +43,8 @@ func (r cutRange) parent() (cutRange, bool) {
 // segmentInfo is what a snapshot says of a segment.
 type segmentInfo struct {
 	cutRange
-	// The records' times lie in [Oldest, Horizon), and no later time needs them.
-	Oldest, Horizon hop.Time
+	// The records count from before Horizon, and no time from then on needs them.
+	Horizon hop.Time
 	// Packed holds the sorted records until they are in a file.
 	Packed []byte
 }
@@ -60,21 +60,21 @@ type segment struct {
 
 func newSegment(cut uint64, horizon hop.Time, records []record) *segment {
 	slices.SortFunc(records, record.compare)
-	s := &segment{segmentInfo: segmentInfo{cutRange: cutRange{cut, cut}, Oldest: hop.Forever, Horizon: horizon}}
+	s := &segment{segmentInfo: segmentInfo{cutRange: cutRange{cut, cut}, Horizon: horizon}}
 	for _, r := range records {
-		s.Oldest, s.Packed = min(s.Oldest, r.time), r.append(s.Packed)
+		s.Packed = r.append(s.Packed)
 	}
 	return s
 }
 
-// readArchive returns the sorted addresses' archived records that may matter in [from, to).
-func (t *Table) readArchive(segments []*segment, addresses []address, from, to hop.Time) ([]record, error) {
+// readArchive returns the address's archived records that may matter from from on.
+func (t *Table) readArchive(segments []*segment, a address, from hop.Time) ([]record, error) {
 	var found []record
 	for _, s := range segments {
-		if s.Horizon <= from || s.Oldest >= to {
+		if s.Horizon <= from {
 			continue
 		}
-		err := t.readSegment(s, addresses, func(_ address, records []record) {
+		err := t.readSegment(s, []address{a}, func(_ address, records []record) {
 			for _, r := range records {
 				r.workload = bytes.Clone(r.workload) // Or it would pin its whole block.
 				found = append(found, r)

@@ -52,7 +52,7 @@ func NewTable(fs platform.FS, dir string) *Table {
 // at positions up to v. The first span starts at or before from, and neighbours
 // differ. It reads the disk only if from is before Horizon.
 func (t *Table) Timeline(dst []Span, a netip.Addr, v Position, from hop.Time) ([]Span, error) {
-	records, forgotten, err := t.appendRecords(make([]record, 0, usualEvents), a.As16(), v, from, hop.Forever)
+	records, forgotten, err := t.appendRecords(make([]record, 0, usualEvents), a.As16(), v, from)
 	if err != nil {
 		return dst, err
 	}
@@ -74,9 +74,9 @@ func (t *Table) Timeline(dst []Span, a netip.Addr, v Position, from hop.Time) ([
 	return dst, nil
 }
 
-// appendRecords appends all that decides the address's owner in [from, to), perhaps
-// with repeats. It also returns the time before which nothing is known.
-func (t *Table) appendRecords(dst []record, a address, v Position, from, to hop.Time) ([]record, hop.Time, error) {
+// appendRecords appends all that decides the address's owner from from on. It also
+// returns the time before which nothing is known.
+func (t *Table) appendRecords(dst []record, a address, v Position, from hop.Time) ([]record, hop.Time, error) {
 	for {
 		t.mu.RLock()
 		records := t.store.appendRecords(dst, t.store.last(a), v)
@@ -85,7 +85,7 @@ func (t *Table) appendRecords(dst []record, a address, v Position, from, to hop.
 		if from >= horizon {
 			return records, forgotten, nil
 		}
-		archived, err := t.readArchive(segments, []address{a}, from, to)
+		archived, err := t.readArchive(segments, a, from)
 		if err == nil || t.isCurrent(segments) {
 			return append(records, archived...), forgotten, err
 		}

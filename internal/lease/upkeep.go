@@ -1,11 +1,12 @@
 package lease
 
 import (
-	"errors"
 	"io"
 	"iter"
-	"path"
 	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/internal/platform"
 )
 
 // A Chore is slow work on one file of the archive. The table's writer gets it and
@@ -77,7 +78,10 @@ func (t *Table) within(r cutRange) []*segment {
 // Run does the work. A new file is read back before its inputs may go.
 func (c *Chore) Run() error {
 	if c.inputs != nil {
-		if err := c.write(); err != nil {
+		err := platform.WriteAtomic(c.table.fs, c.table.path(c.result), func(w io.Writer) error {
+			return encodeFile(w, c.result, c.table.merged(c.inputs))
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -90,25 +94,6 @@ func (c *Chore) Run() error {
 		}
 	}
 	return nil
-}
-
-func (c *Chore) write() error {
-	t := c.table
-	temporary := path.Join(t.dir, "leases.tmp")
-	f, err := t.fs.Create(temporary)
-	if err != nil {
-		return err
-	}
-	if err = encodeFile(io.NewOffsetWriter(f, 0), c.result, t.merged(c.inputs)); err == nil {
-		err = f.Sync()
-	}
-	if err = errors.Join(err, f.Close()); err != nil {
-		return errors.Join(err, t.fs.Remove(temporary))
-	}
-	if err := t.fs.Rename(temporary, t.path(c.result)); err != nil {
-		return err
-	}
-	return t.fs.SyncDir(t.dir)
 }
 
 // merged yields the records of all the segments in order.
@@ -144,10 +129,7 @@ func (c *Chore) Finish() {
 	if c.checked != nil || len(parts) == 0 || parts[0].First != c.result.First || parts[len(parts)-1].Last != c.result.Last {
 		return
 	}
-	whole := &segment{segmentInfo: segmentInfo{cutRange: c.result, Oldest: parts[0].Oldest}}
-	for _, s := range parts {
-		whole.Oldest, whole.Horizon = min(whole.Oldest, s.Oldest), s.Horizon
-	}
+	whole := &segment{segmentInfo: segmentInfo{cutRange: c.result, Horizon: parts[len(parts)-1].Horizon}}
 	i := slices.Index(t.segments, parts[0])
 	segments := slices.Replace(slices.Clone(t.segments), i, i+len(parts), whole)
 	t.mu.Lock()
@@ -163,7 +145,7 @@ func (t *Table) Obsolete(names []string) []string {
 		first = t.segments[0].First
 	}
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		r, ok := parseName(name)
+		r, ok := parseName(strings.TrimSuffix(name, platform.TempSuffix))
 		merged := slices.ContainsFunc(t.segments, func(s *segment) bool { return s.cutRange != r && s.contains(r) })
 		return !ok || !merged && r.Last >= first
 	})

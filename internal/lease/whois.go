@@ -39,7 +39,7 @@ func (t *Table) History(a netip.Addr, from, to hop.Time) ([]Holder, error) {
 
 // holders returns holders for all time, of which those from since on are right.
 func (t *Table) holders(a netip.Addr, since hop.Time) ([]Holder, error) {
-	records, forgotten, err := t.appendRecords(nil, a.As16(), newest, since, hop.Forever)
+	records, forgotten, err := t.appendRecords(nil, a.As16(), newest, since)
 	if err != nil {
 		return nil, err
 	}

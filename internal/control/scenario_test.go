@@ -1,0 +1,162 @@
+package control
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/lease"
+)
+
+// epoch is second 0 of every scenario.
+var epoch = hop.At(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
+
+func sec(n int) hop.Time { return epoch.Add(time.Duration(n) * time.Second) }
+
+func at(n int) time.Time { return sec(n).UTC() }
+
+// unset stands for a watermark that has not started.
+var unset = -int(epoch / hop.Time(time.Second))
+
+// A scenario drives a core, with flow logs that do at once what the view says.
+type scenario struct {
+	testing.TB
+	*core
+	now  int
+	logs []Report
+	// log is every entry so far.
+	log [][]byte
+}
+
+// newScenario starts a cluster of three logs without sources, at second 1000.
+func newScenario(tb testing.TB) *scenario {
+	s := &scenario{TB: tb, core: newCore(lease.NewTable(nil, "")), now: 1000}
+	s.grow(3)
+	s.run(1)
+	return s
+}
+
+func idleLog(n int) Report {
+	return Report{Log: uint16(n), HoldAll: hop.Forever, HoldLive: hop.Forever, SkippedFrom: hop.Forever}
+}
+
+func (s *scenario) grow(logs int) {
+	for len(s.logs) < logs {
+		s.logs = append(s.logs, idleLog(len(s.logs)))
+	}
+}
+
+// commit applies an entry, and checks what holds after every one.
+func (s *scenario) commit(data []byte) []byte {
+	s.Helper()
+	old := s.state
+	answer, err := s.apply(s.Position+1, data)
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.log = append(s.log, data)
+	before, after := watermarks(&old), watermarks(&s.state)
+	for i, w := range after {
+		if w < before[i] || w != w.Floor() || i > 0 && w > after[i-1] {
+			s.Fatalf("fixed, settled, close and final went from %v to %v", before, after)
+		}
+	}
+	return answer
+}
+
+func watermarks(s *state) [4]hop.Time {
+	return [4]hop.Time{s.FixedBefore, s.SettledBefore, s.CloseBefore, s.FinalBefore}
+}
+
+func (s *scenario) sendTick() {
+	s.commit(entry{Tick: &tick{Clock: sec(s.now), Logs: uint16(len(s.logs))}}.encode())
+}
+
+// nextReport returns what a log would report now.
+func (s *scenario) nextReport(log int) []byte {
+	r := &s.logs[log]
+	hold := r.HoldAll
+	if s.SkipSilent {
+		hold = r.HoldLive
+	}
+	r.Step, r.Seen, r.OldestPosition = r.Step+1, s.Position, s.Position
+	r.Settled, r.Closed = s.FixedBefore, max(r.Closed, min(s.CloseBefore, hold).Floor())
+	return EncodeReport(*r)
+}
+
+// run lets seconds pass, each with a tick and two reports from every log.
+func (s *scenario) run(seconds int) {
+	s.Helper()
+	for range seconds {
+		s.now++
+		s.sendTick()
+		for i := range 2 * len(s.logs) {
+			s.commit(s.nextReport(i % len(s.logs)))
+		}
+	}
+}
+
+// probes gives a log n live sources, all complete before the given second.
+func (s *scenario) probes(log, n, progress int) {
+	r := &s.logs[log]
+	r.Sources, r.Quiet, r.Silent, r.SkippedFrom = n, 0, 0, hop.Forever
+	r.HoldAll, r.HoldLive, r.Furthest = sec(progress), sec(progress), sec(progress)
+}
+
+// silence makes n of a log's sources silent since the given second.
+func (s *scenario) silence(log, n, since int) {
+	r := &s.logs[log]
+	r.Quiet, r.Silent, r.HoldAll, r.SkippedFrom = n, n, sec(since), sec(since)
+}
+
+func (s *scenario) try(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {
+	s.Helper()
+	data, refusal := encodeLeases(s.table, &req, sec(s.now))
+	if refusal != nil {
+		s.Fatal(refusal)
+	}
+	return DecodeLeaseResult(s.commit(data))
+}
+
+func (s *scenario) send(req api.LeaseRequest) []api.TooLate {
+	s.Helper()
+	response, refusal := s.try(req)
+	if refusal != nil {
+		s.Fatal(refusal)
+	}
+	return response.TooLate
+}
+
+func (s *scenario) states(source string, progress int) {
+	s.Helper()
+	s.send(api.LeaseRequest{Source: source, CompleteBefore: at(progress)})
+}
+
+func (s *scenario) change(action api.SourceAction, source string) *api.Error {
+	return DecodeSourceResult(s.commit(EncodeSourceChange(api.SourceChange{Name: source, Kind: api.LeaseSource, Action: action})))
+}
+
+func acquired(second int, workload string) []api.Event {
+	return []api.Event{{Kind: api.Acquire, Time: at(second), Address: netip.MustParseAddr("10.0.0.7"), Workload: workload, Service: "cart"}}
+}
+
+// want lets two seconds pass, and compares the watermarks.
+func (s *scenario) want(settled, final int) {
+	s.Helper()
+	s.run(2)
+	if v := s.view(); v.SettledBefore != sec(settled) || v.FinalBefore != sec(final) {
+		s.Fatalf("at %d s: settled before %v and final before %v, want %d and %d",
+			s.now, time.Duration(v.SettledBefore-epoch).Seconds(), time.Duration(v.FinalBefore-epoch).Seconds(), settled, final)
+	}
+}
+
+func snapshotOf(tb testing.TB, c *core) []byte {
+	var buf bytes.Buffer
+	if write, _ := c.snapshot(); write(&buf) != nil {
+		tb.Fatal("the snapshot was not written")
+	}
+	return buf.Bytes()
+}
