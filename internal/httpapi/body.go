@@ -1,0 +1,183 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+const (
+	// maxBodyBytes fits api.MaxFlows IPv6 flows in indented JSON, at 300 bytes each.
+	// It bounds a body both as sent and after gzip.
+	maxBodyBytes = 32 << 20
+	// maxOrderBytes bounds an operator's order, which is a name and a verb.
+	maxOrderBytes = freeBytes
+	// freeBytes of each body need no room, so a heartbeat always gets in. It is
+	// what net/http already spends on a connection's read buffer.
+	freeBytes = 4 << 10
+	// flowRoomBytes and leaseRoomBytes bound the bodies in flight: four of the
+	// largest flow bodies, and two of the largest lease bodies. Once the room is
+	// taken, further bodies get 429.
+	flowRoomBytes  = 4 * maxBodyBytes
+	leaseRoomBytes = 2 * maxBodyBytes
+	// growth is how much larger than the bytes received a buffer may be, so that
+	// room is paid for by sending and can't be reserved by a Content-Length.
+	growth = 8
+)
+
+// patience says how long a body may take.
+type patience struct {
+	// stall is the longest gap between reads, and the head start that a body gets.
+	stall time.Duration
+	// perByte is the time that each byte buys.
+	perByte time.Duration
+}
+
+// defaultPatience takes bodies that arrive at 100 kB/s or more.
+var defaultPatience = patience{stall: 5 * time.Second, perByte: 10 * time.Microsecond}
+
+// A room is the memory for one kind of request's bodies.
+type room struct {
+	bytes    *semaphore.Weighted
+	maxBody  int
+	patience patience
+}
+
+func newRoom(size int64, maxBody int, p patience) *room {
+	return &room{semaphore.NewWeighted(size), maxBody, p}
+}
+
+// A body holds its share of a room until it is released.
+type body struct {
+	data []byte
+	room *room
+	held int64
+}
+
+func (b *body) release() {
+	if b.held > 0 {
+		b.room.bytes.Release(b.held)
+	}
+	b.data, b.held = nil, 0
+}
+
+// grow makes the buffer hold size bytes, if the room has them.
+func (b *body) grow(size int) bool {
+	if more := int64(size-freeBytes-1) - b.held; more > 0 {
+		if !b.room.bytes.TryAcquire(more) {
+			return false
+		}
+		b.held += more
+	}
+	b.data = append(make([]byte, 0, size), b.data...)
+	return true
+}
+
+// read returns the request's body, without its gzip. The caller releases it.
+func (m *room) read(w http.ResponseWriter, r *http.Request) (*body, *api.Error) {
+	if r.ContentLength > int64(m.maxBody) {
+		return nil, m.tooLarge()
+	}
+	paced := &pacedReader{from: r.Body, conn: http.NewResponseController(w), patience: m.patience, start: time.Now()}
+	b := &body{room: m}
+	var refusal *api.Error
+	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); {
+	case encoding == "gzip":
+		refusal = b.fillGzip(http.MaxBytesReader(w, io.NopCloser(paced), int64(m.maxBody)))
+	case encoding != "" && encoding != "identity":
+		refusal = api.Errorf(api.CodeInvalid, "Content-Encoding %q is not supported; send gzip or none", encoding)
+	case r.ContentLength >= 0:
+		refusal = b.fill(paced, int(r.ContentLength))
+	default:
+		refusal = b.fill(paced, m.maxBody)
+	}
+	if refusal != nil {
+		b.release()
+		return nil, refusal
+	}
+	return b, nil
+}
+
+// gzipBytes is about what a decompressor's window and tables take.
+const gzipBytes = 64 << 10
+
+func (b *body) fillGzip(compressed io.Reader) *api.Error {
+	if !b.room.bytes.TryAcquire(gzipBytes) {
+		return noRoom()
+	}
+	defer b.room.bytes.Release(gzipBytes)
+	plain, err := gzip.NewReader(compressed)
+	if err != nil {
+		return b.room.unreadable(err)
+	}
+	return b.fill(plain, b.room.maxBody)
+}
+
+// fill reads to the end of a body of at most limit bytes.
+func (b *body) fill(from io.Reader, limit int) *api.Error {
+	for {
+		// One spare byte lets the last read see the end, or that there is too much.
+		if len(b.data) == cap(b.data) && !b.grow(min(limit, max(freeBytes, growth*len(b.data)))+1) {
+			return noRoom()
+		}
+		n, err := from.Read(b.data[len(b.data):cap(b.data)])
+		b.data = b.data[:len(b.data)+n]
+		switch {
+		case len(b.data) > limit:
+			return b.room.tooLarge()
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return b.room.unreadable(err)
+		}
+	}
+}
+
+func noRoom() *api.Error {
+	return api.Errorf(api.CodeOverloaded, "this node's memory for request bodies is taken; nothing was saved")
+}
+
+func (m *room) tooLarge() *api.Error {
+	return api.Errorf(api.CodeTooLarge, "the body is over %d bytes; split it", m.maxBody)
+}
+
+func (m *room) unreadable(err error) *api.Error {
+	if _, over := errors.AsType[*http.MaxBytesError](err); over {
+		return m.tooLarge()
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		// Not invalid: the sender may only have been paused, and must not drop the batch.
+		return api.Errorf(api.CodeOverloaded, "the body arrived too slowly; nothing was saved")
+	}
+	return api.Errorf(api.CodeInvalid, "the body can't be read: %v", err)
+}
+
+// A pacedReader fails a body that stalls or trickles.
+type pacedReader struct {
+	from     io.Reader
+	conn     *http.ResponseController
+	patience patience
+	start    time.Time
+	received int
+}
+
+func (p *pacedReader) Read(buf []byte) (int, error) {
+	now := time.Now()
+	behind := max(0, now.Sub(p.start)-time.Duration(p.received)*p.patience.perByte)
+	// Only a ResponseWriter without a connection can't take a deadline.
+	_ = p.conn.SetReadDeadline(now.Add(p.patience.stall - behind))
+	n, err := p.from.Read(buf)
+	p.received += n
+	if err == io.EOF {
+		_ = p.conn.SetReadDeadline(time.Time{})
+	}
+	return n, err
+}

@@ -1,0 +1,249 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// decodeOptions read times with parseTime.
+var decodeOptions = json.WithUnmarshalers(json.UnmarshalFromFunc(func(d *jsontext.Decoder, t *time.Time) error {
+	return readText(d, func(text []byte) (err error) {
+		*t, err = parseTime(text)
+		return err
+	})
+}))
+
+func decodeFlows(data []byte) (*api.FlowRequest, *api.Error) {
+	var in struct {
+		api.FlowRequest
+		Flows records[api.Flow] `json:"flows"`
+	}
+	in.Flows = records[api.Flow]{limit: api.MaxFlows, read: readFlow, list: make([]api.Flow, 0, min(len(data)/flowJSONBytes, api.MaxFlows))}
+	if err := decode(data, &in); err != nil {
+		return nil, err
+	}
+	if err := in.Flows.checkSpelling(data, &in); err != nil {
+		return nil, err
+	}
+	in.FlowRequest.Flows = in.Flows.list
+	return &in.FlowRequest, in.Check()
+}
+
+// flowJSONBytes is about the least that a flow takes in JSON.
+const flowJSONBytes = 75
+
+func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
+	var in struct {
+		api.LeaseRequest
+		Events records[api.Event] `json:"events"`
+	}
+	in.Events = records[api.Event]{limit: api.MaxEvents, read: func(d *jsontext.Decoder, e *api.Event) error {
+		return json.UnmarshalDecode(d, e)
+	}}
+	if err := decode(data, &in); err != nil {
+		return nil, err
+	}
+	if err := in.Events.checkSpelling(data, &in); err != nil {
+		return nil, err
+	}
+	in.LeaseRequest.Events = in.Events.list
+	return &in.LeaseRequest, in.Check()
+}
+
+func decode(data []byte, into any, options ...json.Options) *api.Error {
+	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	if len(bytes.TrimSpace(data)) == 0 {
+		return api.Errorf(api.CodeInvalid, "the body is empty; send a JSON object")
+	}
+	if err := json.Unmarshal(data, into, append(options, decodeOptions)...); err != nil {
+		return describe(err)
+	}
+	return nil
+}
+
+// records is a JSON array that is checked as it is read, so that a body of
+// millions of empty objects is refused before it takes their memory.
+type records[R interface{ Check() error }] struct {
+	list  []R
+	limit int
+	read  func(*jsontext.Decoder, *R) error
+	seen  bool
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (rs *records[R]) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	rs.seen = true
+	switch token, err := d.ReadToken(); {
+	case err != nil || token.Kind() == 'n':
+		return err
+	case token.Kind() != '[':
+		return errors.New("is not a list")
+	}
+	for d.PeekKind() != ']' {
+		if len(rs.list) == rs.limit {
+			return api.Errorf(api.CodeTooLarge, "over %d records in one request; split it", rs.limit)
+		}
+		rs.list = append(rs.list, *new(R))
+		record := &rs.list[len(rs.list)-1]
+		err := rs.read(d, record)
+		if err == nil {
+			err = (*record).Check()
+		}
+		if err != nil {
+			return locate(d, err)
+		}
+	}
+	_, err := d.ReadToken()
+	return err
+}
+
+// locate ties err to the value just read, unless it knows its own place.
+func locate(d *jsontext.Decoder, err error) error {
+	_, syntactic := errors.AsType[*jsontext.SyntacticError](err)
+	_, semantic := errors.AsType[*json.SemanticError](err)
+	if syntactic || semantic {
+		return err
+	}
+	return &json.SemanticError{JSONPointer: d.StackPointer(), Err: err}
+}
+
+// checkSpelling refuses a request that has unknown fields in place of its list.
+// Unknown fields are otherwise ignored, and this one would be acknowledged as a
+// heartbeat while its records were dropped.
+func (rs *records[R]) checkSpelling(data []byte, request any) *api.Error {
+	if rs.seen {
+		return nil
+	}
+	return decode(data, request, json.RejectUnknownMembers(true))
+}
+
+// readFlow takes about half the time of json.UnmarshalDecode.
+func readFlow(d *jsontext.Decoder, f *api.Flow) error {
+	switch token, err := d.ReadToken(); {
+	case err != nil:
+		return err
+	case token.Kind() != '{':
+		return errors.New("is not an object")
+	}
+	for d.PeekKind() != '}' {
+		name, err := d.ReadValue()
+		if err != nil {
+			return err
+		}
+		switch string(unquote(name)) {
+		case "time":
+			err = readText(d, func(text []byte) (err error) {
+				f.Time, err = parseTime(text)
+				return err
+			})
+		case "src":
+			err = readText(d, f.Src.UnmarshalText)
+		case "dst":
+			err = readText(d, f.Dst.UnmarshalText)
+		default:
+			err = d.SkipValue()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := d.ReadToken()
+	return err
+}
+
+// readText passes the next string to parse, and skips a null.
+func readText(d *jsontext.Decoder, parse func([]byte) error) error {
+	switch value, err := d.ReadValue(); {
+	case err != nil || value.Kind() == 'n':
+		return err
+	case value.Kind() != '"':
+		return errors.New("is not a string")
+	default:
+		return parse(unquote(value))
+	}
+}
+
+// unquote returns the text of a valid JSON string.
+func unquote(quoted []byte) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
+	}
+	text, _ := jsontext.AppendUnquote(nil, quoted)
+	return text
+}
+
+// parseTime reads RFC 3339, which also allows a lower-case T and Z.
+func parseTime(text []byte) (t time.Time, err error) {
+	if t.UnmarshalText(text) != nil && t.UnmarshalText(bytes.ToUpper(text)) != nil {
+		return t, fmt.Errorf("%.60q is not an RFC 3339 time such as 2027-01-05T03:00:00Z", text)
+	}
+	return t, nil
+}
+
+// describe turns a decoding error into a refusal that names the record and the cause.
+func describe(err error) *api.Error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal
+	}
+	if bad, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		if errors.Is(bad.Err, io.ErrUnexpectedEOF) {
+			return api.Errorf(api.CodeInvalid, "%s: the JSON is cut short", place(bad.JSONPointer))
+		}
+		return api.Errorf(api.CodeInvalid, "%s: malformed JSON at byte %d: %.200v", place(bad.JSONPointer), bad.ByteOffset, bad.Err)
+	}
+	bad, ok := errors.AsType[*json.SemanticError](err)
+	if !ok {
+		return api.Errorf(api.CodeInvalid, "%.200v", err)
+	}
+	if bad.Err == nil || errors.Is(bad.Err, strconv.ErrSyntax) || errors.Is(bad.Err, strconv.ErrRange) {
+		return api.Errorf(api.CodeInvalid, "%s: is not %s", place(bad.JSONPointer), kindOf(bad.GoType))
+	}
+	return api.Errorf(api.CodeInvalid, "%s: %.200v", place(bad.JSONPointer), bad.Err)
+}
+
+// place writes /flows/3/src as flows[3].src.
+func place(p jsontext.Pointer) string {
+	path := ""
+	for token := range p.Tokens() {
+		if _, err := strconv.Atoi(token); err == nil {
+			path += "[" + token + "]"
+		} else {
+			path += "." + token
+		}
+		if len(path) > 100 {
+			return path[1:100] + "..."
+		}
+	}
+	if path == "" {
+		return "the body"
+	}
+	return strings.TrimPrefix(path, ".")
+}
+
+func kindOf(t reflect.Type) string {
+	switch {
+	case t == nil:
+		return "of the right type"
+	case t.Kind() == reflect.String || t.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
+		return "a string"
+	case t.Kind() == reflect.Bool:
+		return "true or false"
+	case t.Kind() == reflect.Uint16:
+		return "a whole number from 0 to 65535"
+	case t.Kind() == reflect.Uint64:
+		return "a whole number from 0 up"
+	}
+	return "an object"
+}

@@ -1,0 +1,90 @@
+package httpapi
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// edgeJSONBytes is what an edge takes with names of a usual length.
+const edgeJSONBytes = 250
+
+// encodeEdges gives the bytes that encoding/json would, several times faster. It
+// writes the edges by hand, as they are most of the bytes that a node serves.
+func encodeEdges(a *api.EdgesAnswer) []byte {
+	rest := *a
+	rest.Edges, rest.PossibleCallers = []api.Edge{}, []api.PossibleCaller{}
+	// A string can't hold these marks, because its quotes are escaped.
+	head, tail, _ := bytes.Cut(marshal(&rest), []byte(`"edges":[`))
+	middle, tail, _ := bytes.Cut(tail, []byte(`"possible_callers":[`))
+
+	out := make([]byte, 0, len(head)+len(middle)+len(tail)+64+edgeJSONBytes*len(a.Edges)+edgeJSONBytes/4*len(a.PossibleCallers))
+	out = append(append(out, head...), `"edges":[`...)
+	var times timeCache
+	for i := range a.Edges {
+		out = appendEdge(appendComma(out, i), &a.Edges[i], &times)
+	}
+	out = append(append(out, middle...), `"possible_callers":[`...)
+	for i, p := range a.PossibleCallers {
+		out = appendString(append(appendComma(out, i), `{"caller":`...), p.Caller)
+		out = append(appendString(append(out, `,"via":`...), p.Via), '}')
+	}
+	return append(append(out, tail...), '\n')
+}
+
+func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
+	out = appendString(append(out, `{"caller":`...), e.Caller)
+	out = appendString(append(out, `,"callee":`...), e.Callee)
+	out = append(out, `,"via":[`...)
+	for i, name := range e.Via {
+		out = appendString(appendComma(out, i), name)
+	}
+	out = strconv.AppendInt(append(out, `],"flows":`...), e.Flows, 10)
+	out = strconv.AppendInt(append(out, `,"provisional_flows":`...), e.ProvisionalFlows, 10)
+	out = strconv.AppendBool(append(out, `,"provisional":`...), e.Provisional)
+	out = strconv.AppendBool(append(out, `,"confirmed":`...), e.Confirmed)
+	out = strconv.AppendBool(append(out, `,"unresolved":`...), e.Unresolved)
+	out = times.append(append(out, `,"first_seen":"`...), e.FirstSeen)
+	out = times.append(append(out, `","last_seen":"`...), e.LastSeen)
+	return append(out, `"}`...)
+}
+
+func appendComma(out []byte, index int) []byte {
+	if index == 0 {
+		return out
+	}
+	return append(out, ',')
+}
+
+func appendString(out []byte, s string) []byte {
+	for i := range len(s) {
+		if !plainBytes[s[i]] {
+			return append(out, marshal(s)...)
+		}
+	}
+	return append(append(append(out, '"'), s...), '"')
+}
+
+// plainBytes are those that encoding/json never escapes.
+var plainBytes = func() (plain [256]bool) {
+	for c := byte(' '); c <= '~'; c++ {
+		plain[c] = bytes.IndexByte([]byte(`"\<>&`), c) < 0
+	}
+	return plain
+}()
+
+// A timeCache formats each of an answer's few window boundaries once.
+type timeCache [64]struct {
+	at   time.Time
+	text []byte
+}
+
+func (c *timeCache) append(out []byte, t time.Time) []byte {
+	slot := &c[uint64(t.Unix())/10%uint64(len(c))]
+	if slot.text == nil || slot.at != t {
+		slot.at, slot.text = t, t.AppendFormat(slot.text[:0], time.RFC3339Nano)
+	}
+	return append(out, slot.text...)
+}

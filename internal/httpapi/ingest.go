@@ -1,0 +1,57 @@
+package httpapi
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// forwardedHeader tells the Go client that its routing is out of date.
+const forwardedHeader = "Leasemap-Forwarded"
+
+var verdicts = map[api.Verdict]reply{
+	api.Saved:     answer(api.FlowResponse{Status: api.Saved}),
+	api.Duplicate: answer(api.FlowResponse{Status: api.Duplicate}),
+	api.Late:      {status: http.StatusAccepted, body: encode(api.FlowResponse{Status: api.Late})},
+}
+
+var encoders = sync.Pool{New: func() any { return new(wire.Encoder) }}
+
+func (s *server) postFlows(w http.ResponseWriter, r *http.Request, b *body) reply {
+	batch := b.data
+	if !strings.HasPrefix(r.Header.Get("Content-Type"), wire.ContentType) {
+		request, refusal := decodeFlows(b.data)
+		if refusal != nil {
+			return refuse(refusal)
+		}
+		encoder := encoders.Get().(*wire.Encoder)
+		batch = encoder.AppendRequest(b.data[:0], request) // The request shares no memory with the body.
+		encoders.Put(encoder)
+	}
+	fate, refusal := await(r.Context(), func(done func(wire.Reply, *api.Error)) {
+		s.Node.Ingest(batch, func(fate wire.Reply) { done(fate, fate.Err) })
+		b.release() // The node has its own copy, under its own bounds.
+	})
+	if fate.Forwarded {
+		w.Header().Set(forwardedHeader, "true")
+	}
+	if refusal != nil {
+		return refuse(refusal)
+	}
+	return verdicts[fate.Status]
+}
+
+func (s *server) postLeases(_ http.ResponseWriter, r *http.Request, b *body) reply {
+	request, refusal := decodeLeases(b.data)
+	if refusal != nil {
+		return refuse(refusal)
+	}
+	response, refusal := await(r.Context(), func(done func(api.LeaseResponse, *api.Error)) { s.Node.SubmitLeases(*request, done) })
+	if response.TooLate == nil {
+		response.TooLate = []api.TooLate{}
+	}
+	return outcome(response, refusal)
+}

@@ -1,0 +1,91 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/query"
+)
+
+// lightRange is the longest range of a light question.
+const lightRange = time.Hour
+
+// later returns a function that puts a question to the engine and waits. It ignores
+// the asker's context, as others may share the answer.
+func later[T any](ask func(done func(T, *api.Error))) func() reply {
+	return func() reply { return outcome(await(context.Background(), ask)) }
+}
+
+// gateFor calls a question heavy if it is about every service, or a long range.
+func (s *server) gateFor(f query.Filter) *gate {
+	length := f.Since
+	if !f.From.IsZero() {
+		length = time.Since(f.From)
+		if !f.To.IsZero() {
+			length = f.To.Sub(f.From)
+		}
+	}
+	if (f.Caller == "" && f.Callee == "") || length > lightRange {
+		return s.heavy
+	}
+	return s.light
+}
+
+func (s *server) askEdges(p *params) (*gate, func() reply) {
+	f := query.EdgeFilter{Filter: p.filter(p.limit())}
+	if text := oneOf(p, "confirmed", "true", "false"); text != "" {
+		f.Confirmed = new(text == "true")
+	}
+	return s.gateFor(f.Filter), later(func(done func(*api.EdgesAnswer, *api.Error)) { s.engine.Edges(f, done) })
+}
+
+func (s *server) askHops(p *params) (*gate, func() reply) {
+	f := p.filter(p.limit())
+	return s.gateFor(f), later(func(done func(*api.HopsAnswer, *api.Error)) { s.engine.Hops(f, done) })
+}
+
+func (s *server) askSeries(p *params) (*gate, func() reply) {
+	f := p.filter(p.cappedLimit(query.DefaultSeries, query.MaxSeries))
+	points := p.count("points", query.DefaultPoints, 1, query.MaxPoints)
+	return s.heavy, later(func(done func(*api.SeriesAnswer, *api.Error)) { s.engine.Series(f, points, done) })
+}
+
+func (s *server) askBlast(p *params) (*gate, func() reply) {
+	f := query.Filter{Callee: p.required("service"), Range: p.timeRange(), Limit: p.limit()}
+	depth := p.count("depth", query.DefaultDepth, 1, query.MaxDepth)
+	return s.heavy, later(func(done func(*api.BlastAnswer, *api.Error)) { s.engine.Blast(f, depth, done) })
+}
+
+func (s *server) askChanges(p *params) (*gate, func() reply) {
+	c := query.Comparison{Filter: p.filter(p.limit()), Base: query.Range{From: p.time("base_from"), To: p.time("base_to")}, Factor: p.factor()}
+	return s.heavy, later(func(done func(*api.ChangesAnswer, *api.Error)) { s.engine.Changes(c, done) })
+}
+
+func (s *server) askExplain(p *params) (*gate, func() reply) {
+	f := query.Filter{
+		Caller: p.required("caller"), Callee: p.required("callee"), Range: p.timeRange(), Limit: p.cappedLimit(query.DefaultSamples, query.MaxSamples),
+	}
+	return s.scans, later(func(done func(*api.ExplainAnswer, *api.Error)) { s.engine.Explain(f, done) })
+}
+
+func (s *server) askServices(p *params) (*gate, func() reply) {
+	typed, limit := p.text("q"), p.limit()
+	return s.light, func() reply { return answer(s.engine.Services(typed, limit)) }
+}
+
+func (s *server) askWhois(p *params) (*gate, func() reply) {
+	address, at := p.address(), p.time("at")
+	return s.light, func() reply { return outcome(s.engine.Whois(address, at)) }
+}
+
+func (s *server) askHistory(p *params) (*gate, func() reply) {
+	address, r := p.address(), p.timeRange()
+	return s.light, func() reply { return outcome(s.engine.History(address, r)) }
+}
+
+// askStatus has no gate to wait at: it matters most when the others are full, and
+// as all share one answer, only one is ever computed at a time.
+func (s *server) askStatus(*params) (*gate, func() reply) {
+	return newGate(1, 0, 0), later(s.engine.Status)
+}

@@ -1,0 +1,142 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/query"
+)
+
+const (
+	// shareFor is how long after its computing began an answer is given to others.
+	// It must stay within query.LabelMargin, so that "stale": false is still true.
+	shareFor = query.LabelMargin / 2
+	// maxSharedBytes bounds the answers kept; further ones are not kept. It holds
+	// 250 answers of 1,000 edges, more than a node computes in shareFor.
+	maxSharedBytes = 64 << 20
+	// gzipFromBytes is the size from which compressing pays on a real network.
+	gzipFromBytes = 8 << 10
+)
+
+// shared computes identical questions once. In an incident most people ask the same one.
+type shared struct {
+	keepFor time.Duration
+
+	mu      sync.Mutex
+	answers map[string]*sharedAnswer
+	bytes   int
+}
+
+type sharedAnswer struct {
+	ready   chan struct{} // Closed once plain is set.
+	plain   reply
+	gzipped func() reply
+	expires time.Time // Guarded by shared.mu, and zero until ready.
+}
+
+// get returns the answer for key, and whether another request computed it.
+func (s *shared) get(key string, compute func() reply) (*sharedAnswer, bool) {
+	began := time.Now()
+	s.mu.Lock()
+	if a := s.answers[key]; a != nil && (a.expires.IsZero() || began.Before(a.expires)) {
+		s.mu.Unlock()
+		<-a.ready
+		return a, true
+	}
+	a := &sharedAnswer{ready: make(chan struct{})}
+	a.gzipped = sync.OnceValue(func() reply { return compress(a.plain) })
+	s.answers[key] = a
+	s.mu.Unlock()
+
+	defer s.publish(key, a, began.Add(s.keepFor)) // Even after a panic, so that nobody waits for ever.
+	a.plain = replyToPanic
+	a.plain = compute()
+	return a, false
+}
+
+var replyToPanic = refuse(api.Errorf(api.CodeUnavailable, "this node failed to compute the answer; its log says why"))
+
+func (s *shared) publish(key string, a *sharedAnswer, expires time.Time) {
+	size := cap(a.plain.body) + len(key)
+	s.mu.Lock()
+	a.expires = expires
+	s.bytes += size
+	if a.plain.status != http.StatusOK || s.bytes > maxSharedBytes {
+		a.expires = time.Now()
+	}
+	left := time.Until(a.expires)
+	s.mu.Unlock()
+	close(a.ready)
+	time.AfterFunc(left, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.bytes -= size
+		if s.answers[key] == a {
+			delete(s.answers, key)
+		}
+	})
+}
+
+var gzipWriters = sync.Pool{New: func() any {
+	w, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed)
+	return w
+}}
+
+func compress(plain reply) reply {
+	var out bytes.Buffer
+	w := gzipWriters.Get().(*gzip.Writer)
+	defer gzipWriters.Put(w)
+	w.Reset(&out)
+	_, _ = w.Write(plain.body) // A bytes.Buffer never fails.
+	_ = w.Close()
+	return reply{status: plain.status, body: out.Bytes(), gzipped: true}
+}
+
+// A gate bounds how many questions of one kind are computed at once.
+type gate struct {
+	slots   chan struct{}
+	waiting atomic.Int64
+	// A question is refused if maxWaiting others wait, or once it has waited maxWait.
+	maxWaiting int64
+	maxWait    time.Duration
+}
+
+func newGate(slots, maxWaiting int, maxWait time.Duration) *gate {
+	return &gate{slots: make(chan struct{}, slots), maxWaiting: int64(maxWaiting), maxWait: maxWait}
+}
+
+// pass runs compute in a slot, or refuses.
+func (g *gate) pass(compute func() reply) reply {
+	if !g.enter() {
+		return refuse(api.Errorf(api.CodeOverloaded, "this node is busy with questions of this kind; ask again, or ask another node"))
+	}
+	defer func() { <-g.slots }()
+	return compute()
+}
+
+func (g *gate) enter() bool {
+	select {
+	case g.slots <- struct{}{}:
+		return true
+	default:
+	}
+	defer g.waiting.Add(-1)
+	if g.waiting.Add(1) > g.maxWaiting {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), g.maxWait)
+	defer cancel()
+	select {
+	case g.slots <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,147 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+const (
+	// staleAfter is the promise: a fresh answer covers all acknowledged this long ago.
+	staleAfter = 5 * time.Second
+	// LabelMargin is how long an answer's "stale": false stays true after it is made.
+	LabelMargin = 400 * time.Millisecond
+	// maxListedWindows is the longest range whose windows are listed one by one:
+	// six hours, or 200 kB of JSON.
+	maxListedWindows = 2160
+)
+
+func (e *Engine) coverage(r *reading) api.Coverage {
+	now, _ := e.now()
+	q := r.question
+	c := api.Coverage{
+		From: q.From.Start().UTC(), To: q.To.Start().UTC(),
+		SettledBefore: q.Settled.Start().UTC(), FinalBefore: r.final().Start().UTC(),
+		AsOf: r.asOf.UTC(), Partial: r.missing != nil,
+	}
+	var w warnings
+	if c.Partial {
+		w.add(api.WarnPartial, "Some data could not be read, so callers may be missing: %v.", r.missing)
+	}
+	why := e.whyStale(r.view, r.asOf)
+	if c.Stale = c.Partial || why != ""; why != "" {
+		w.add(api.WarnStale, "%s", why)
+	}
+	var notices []control.Notice
+	if r.view != nil {
+		notices = r.view.NoticesIn(q.From.Start(), q.To.Start())
+		f := sumReports(r.view)
+		if q.Final < q.To {
+			w.ofIngest(r.view, f, e.cfg.Host.Pressure())
+			w.ofProbes(r.view, f, q.To.Start(), hop.At(now))
+		}
+		if q.Settled < q.To {
+			w.ofLeaseSources(r.view, q.To.Start(), hop.At(now))
+			w.ofCorrections(r.view, f, r.table)
+		}
+	}
+	w.ofReading(r)
+	c.Warnings = append(append([]api.Warning{}, w...), summarize(notices)...)
+	c.Windows = r.windows(notices)
+	return c
+}
+
+// whyStale returns "" if the node knows that data which reaches asOf is fresh.
+func (e *Engine) whyStale(view *control.View, asOf hop.Time) string {
+	now, known := e.now()
+	fresh := hop.At(now.Add(LabelMargin - staleAfter))
+	switch {
+	case view == nil:
+		return "This node has not caught up with the cluster; ask another."
+	case !known:
+		return "This node can't reach enough others to know the time, so it can't tell how old its data is."
+	case view.Clock < fresh:
+		return fmt.Sprintf("This node has had no news of leases or watermarks for %s; it may be cut off.", age(hop.At(now), view.Clock))
+	case asOf == 0:
+		return "Not every flow log has reached the shards that were read."
+	case asOf < fresh:
+		return fmt.Sprintf("Flows from the last %s may be missing.", age(hop.At(now), asOf))
+	}
+	return ""
+}
+
+// state returns the state of the window before end.
+func (r *reading) state(end hop.Window) api.WindowState {
+	switch {
+	case end <= r.final():
+		return api.Final
+	case end <= r.question.Settled:
+		return api.Settled
+	}
+	return api.Open
+}
+
+// windows lists the range. It is cut wherever the state or the notices change, and
+// then, if it is short, into single windows as far back as history keeps those.
+func (r *reading) windows(notices []control.Notice) []api.Window {
+	q := r.question
+	fine := shard.RetentionOf(r.view).Fine
+	if q.To-q.From > maxListedWindows {
+		fine = q.To
+	}
+	cuts := []hop.Window{q.From, q.To, r.final(), q.Settled, fine}
+	for _, n := range notices {
+		cuts = append(cuts, n.From.Window(), (n.To-1).Window()+1)
+	}
+	cuts = slices.DeleteFunc(cuts, func(w hop.Window) bool { return w < q.From || w > q.To })
+	slices.Sort(cuts)
+	cuts = slices.Compact(cuts)
+
+	list := make([]api.Window, 0, len(cuts)+int(max(0, q.To-max(fine, q.From))))
+	var active []control.Notice
+	for i, end := range cuts[1:] {
+		start := cuts[i]
+		for ; len(notices) > 0 && notices[0].From < end.Start(); notices = notices[1:] {
+			active = append(active, notices[0])
+		}
+		active = slices.DeleteFunc(active, func(n control.Notice) bool { return n.To <= start.Start() })
+		step, summary := end-start, summarize(active)
+		if start >= fine {
+			step = 1
+		}
+		for w := start; w < end; w += step {
+			list = append(list, api.Window{Start: w.Start().UTC(), End: (w + step).Start().UTC(), State: r.state(end), Notices: summary})
+		}
+	}
+	return list
+}
+
+// summarize gives one warning for each code among the notices.
+func summarize(notices []control.Notice) []api.Warning {
+	summary := []api.Warning{}
+	notices = slices.Clone(notices)
+	slices.SortStableFunc(notices, func(a, b control.Notice) int { return cmp.Compare(a.Code, b.Code) })
+	for len(notices) > 0 {
+		first, alike := notices[0], 1
+		for alike < len(notices) && notices[alike].Code == first.Code {
+			alike++
+		}
+		message := first.Message()
+		if alike > 1 {
+			message += fmt.Sprintf(" (And %d more like this.)", alike-1)
+		}
+		summary = append(summary, api.Warning{Code: api.WarningCode(first.Code), Message: message})
+		notices = notices[alike:]
+	}
+	return summary
+}
+
+func stamp(t hop.Time) string { return t.UTC().Format(time.RFC3339) }
+
+func age(now, then hop.Time) time.Duration { return time.Duration(now - then).Round(time.Second) }

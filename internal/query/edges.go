@@ -1,0 +1,178 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/collapse"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+// An EdgeFilter picks edges.
+type EdgeFilter struct {
+	Filter
+	// Confirmed, unless nil, lists only the edges that are so. The totals count all.
+	Confirmed *bool
+}
+
+// Edges answers GET /v1/edges.
+func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
+	p, refusal := e.plan(shard.Edges, f.Filter)
+	if refusal != nil {
+		done(nil, refusal)
+		return
+	}
+	e.read(p, func(r *reading) {
+		e.findStops(r, func(found []*stops) { done(e.edgesAnswer(r, found, f), nil) })
+	})
+}
+
+// mergeSpace holds buffers for merged edges, of which an answer shows only a few.
+var mergeSpace = sync.Pool{New: func() any { return new([]shard.Edge) }}
+
+func (e *Engine) edgesAnswer(r *reading, found []*stops, f EdgeFilter) *api.EdgesAnswer {
+	space := mergeSpace.Get().(*[]shard.Edge)
+	defer mergeSpace.Put(space)
+	edges := r.edges((*space)[:0])
+	*space = edges
+
+	a := &api.EdgesAnswer{Total: len(edges), Suggestions: r.suggestions()}
+	for i := range edges {
+		edge := &edges[i]
+		a.Flows += edge.Flows
+		if !edge.Confirmed {
+			a.Unconfirmed++
+		}
+		if edge.Pair.Caller() == hop.Unattributed || edge.Pair.Callee() == hop.Unattributed {
+			a.UnattributedFlows += edge.Flows
+		}
+	}
+	if f.Confirmed != nil {
+		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed != *f.Confirmed })
+	}
+	a.Edges = r.listEdges(edges, f.Limit)
+	a.Relays = r.listRelays(f.Limit)
+	a.PossibleCallers, a.TotalPossible = r.listPossible(found, f.Limit)
+	late := mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late }))
+	a.Late = r.listLate(late, f.Limit)
+	a.Coverage = e.coverage(r)
+	a.Warnings = r.appendOwnShare(a.Warnings, a.UnattributedFlows, a.Flows)
+	return a
+}
+
+func (r *reading) listEdges(edges []shard.Edge, limit int) []api.Edge {
+	ranks := r.busiest(edges, limit)
+	list := make([]api.Edge, len(ranks))
+	vias := map[collapse.Via][]string{}
+	for i, rank := range ranks {
+		e := &edges[rank.row]
+		via, ok := vias[e.Via]
+		if !ok {
+			via = r.via(e.Via)
+			vias[e.Via] = via
+		}
+		provisional := r.provisional(e.Counts)
+		list[i] = api.Edge{
+			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()], Via: via,
+			Flows: e.Flows, ProvisionalFlows: provisional, Provisional: provisional > 0,
+			Confirmed: e.Confirmed, Unresolved: e.Unresolved,
+			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(),
+		}
+	}
+	return list
+}
+
+func (r *reading) listRelays(limit int) []api.Relay {
+	relays, list := r.relays(), []api.Relay{}
+	for _, rank := range r.busiest(relays, limit) {
+		e := &relays[rank.row]
+		list = append(list, api.Relay{
+			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()], Flows: e.Flows, Provisional: r.provisional(e.Counts) > 0,
+		})
+	}
+	return list
+}
+
+func (r *reading) listLate(late []shard.Edge, limit int) []api.LateHop {
+	list := []api.LateHop{}
+	for _, rank := range r.busiest(late, limit) {
+		e := &late[rank.row]
+		list = append(list, api.LateHop{
+			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()], Via: r.via(e.Via), Flows: e.Flows, Relay: e.Relay,
+		})
+	}
+	return list
+}
+
+// Hops answers GET /v1/hops.
+func (e *Engine) Hops(f Filter, done func(*api.HopsAnswer, *api.Error)) {
+	p, refusal := e.plan(shard.Hops, f)
+	if refusal != nil {
+		done(nil, refusal)
+		return
+	}
+	e.read(p, func(r *reading) {
+		hops := mergeHops(collect(r.parts, func(p *shard.Part) []shard.Hop { return p.Hops }))
+		late := mergeHops(collect(r.parts, func(p *shard.Part) []shard.Hop { return p.LateHops }))
+		a := &api.HopsAnswer{
+			Coverage: e.coverage(r), Total: len(hops), Hops: r.listHops(hops, f.Limit), Late: []api.LateHop{}, Suggestions: r.suggestions(),
+		}
+		var unattributed int64
+		for _, h := range hops {
+			a.Flows += h.Flows
+			if h.pair.Caller() == hop.Unattributed || h.pair.Callee() == hop.Unattributed {
+				unattributed += h.Flows
+			}
+		}
+		a.Warnings = r.appendOwnShare(a.Warnings, unattributed, a.Flows)
+		for _, h := range r.listHops(late, f.Limit) {
+			a.Late = append(a.Late, api.LateHop{Caller: h.Caller, Callee: h.Callee, Via: []string{}, Port: h.Port, Flows: h.Flows})
+		}
+		done(a, nil)
+	})
+}
+
+// A hopRow is a hop without its ends' roles, which answers don't show.
+type hopRow struct {
+	pair shard.Pair
+	port uint16
+	shard.Counts
+}
+
+func mergeHops(lists [][]shard.Hop) []hopRow {
+	var rows []hopRow
+	for _, list := range lists {
+		rows = slices.Grow(rows, len(list))
+		for _, h := range list {
+			rows = append(rows, hopRow{shard.NewPair(h.Key.Caller().Service(), h.Key.Callee().Service()), h.Key.Port(), h.Counts})
+		}
+	}
+	slices.SortFunc(rows, func(a, b hopRow) int { return cmp.Or(cmp.Compare(a.pair, b.pair), cmp.Compare(a.port, b.port)) })
+	merged := rows[:0]
+	for _, row := range rows {
+		if last := len(merged) - 1; last >= 0 && merged[last].pair == row.pair && merged[last].port == row.port {
+			merged[last].Add(row.Counts)
+		} else {
+			merged = append(merged, row)
+		}
+	}
+	return merged
+}
+
+func (r *reading) listHops(hops []hopRow, limit int) []api.Hop {
+	ranks := heaviest(len(hops), limit, func(i int) int64 { return hops[i].Flows }, func(i, j int) int {
+		return cmp.Or(r.comparePairs(hops[i].pair, hops[j].pair), cmp.Compare(hops[i].port, hops[j].port))
+	})
+	list := make([]api.Hop, len(ranks))
+	for i, rank := range ranks {
+		h := &hops[rank.row]
+		list[i] = api.Hop{
+			Caller: r.names[h.pair.Caller()], Callee: r.names[h.pair.Callee()], Port: h.port,
+			Flows: h.Flows, Provisional: r.provisional(h.Counts) > 0,
+		}
+	}
+	return list
+}

@@ -1,0 +1,95 @@
+// Package query turns the shards' parts into answers, and labels each with how far
+// it can be trusted. It starts no goroutines and reads no clock of its own, so a
+// seeded simulation can ask it the same questions as a user.
+package query
+
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/join"
+	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/replica"
+	"github.com/leasemap/leasemap/internal/roster"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+// Node is the data that answers are made from.
+type Node interface {
+	// View is nil until the node has caught up with the control log.
+	View() *control.View
+	Leases() *lease.Table
+	Shards() int
+	ReadShard(shard int, q shard.Question, done func(shard.Part, error))
+	Sample(q join.SampleQuery, done func(join.Samples, error))
+}
+
+// Host is what the node knows of the cluster. A *replica.Host is one.
+type Host interface {
+	Clock() (time.Time, bool)
+	Pressure() error
+	Status() replica.Status
+	Health() []string
+	Roster() *roster.View
+	Leader(replica.GroupID) (replica.NodeID, bool)
+}
+
+// Config is what an Engine needs.
+type Config struct {
+	Node Node
+	Host Host
+	// Now is this machine's clock, used while the cluster's is unknown.
+	Now func() time.Time
+	// Resume runs the rest of a question once another node has answered, so that
+	// merging never holds up the lane that got the answer. If nil, it runs in place.
+	Resume func(func())
+}
+
+// An Engine answers questions. Its methods are safe from any goroutine, and call
+// done exactly once.
+type Engine struct {
+	cfg    Config
+	stops  recent[*stops]
+	graphs recent[*graph]
+}
+
+// New returns an engine.
+func New(cfg Config) *Engine {
+	if cfg.Resume == nil {
+		cfg.Resume = func(f func()) { f() }
+	}
+	return &Engine{cfg: cfg, stops: recent[*stops]{most: maxRecentStops}, graphs: recent[*graph]{most: 1}}
+}
+
+// A Range is the times [From, To). A zero To means now, and a zero From means
+// Since before To.
+type Range struct {
+	From, To time.Time
+	Since    time.Duration
+}
+
+// A Filter picks rows. An empty name matches every service, and a zero Limit
+// keeps every row.
+type Filter struct {
+	Caller, Callee string
+	Range
+	Limit int
+}
+
+func (e *Engine) now() (now time.Time, known bool) {
+	if now, known = e.cfg.Host.Clock(); !known {
+		now = e.cfg.Now()
+	}
+	return now, known
+}
+
+// head returns the first limit rows, or all of them if limit is zero.
+func head[T any](rows []T, limit int) []T {
+	if rows == nil {
+		return []T{}
+	}
+	if limit > 0 && len(rows) > limit {
+		return rows[:limit]
+	}
+	return rows
+}

@@ -1,0 +1,157 @@
+package query
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+// collect returns one list of each part.
+func collect[T any](parts []shard.Part, list func(*shard.Part) []T) [][]T {
+	lists := make([][]T, 0, len(parts))
+	for i := range parts {
+		if l := list(&parts[i]); len(l) > 0 {
+			lists = append(lists, l)
+		}
+	}
+	return lists
+}
+
+// mergeEdges appends the sum of sorted lists to dst, in the same order. It consumes lists.
+func mergeEdges(dst []shard.Edge, lists [][]shard.Edge) []shard.Edge {
+	const exhausted = shard.Pair(math.MaxUint64)
+	heads, rows := make([]shard.Pair, len(lists)), 0
+	for i, list := range lists {
+		heads[i], rows = list[0].Pair, rows+len(list)
+	}
+	dst = slices.Grow(dst, rows)
+	for range rows {
+		next := 0
+		for i, pair := range heads[1:] {
+			if pair < heads[next] || (pair == heads[next] && pair != exhausted && lists[i+1][0].Compare(&lists[next][0]) < 0) {
+				next = i + 1
+			}
+		}
+		e := &lists[next][0]
+		if lists[next], heads[next] = lists[next][1:], exhausted; len(lists[next]) > 0 {
+			heads[next] = lists[next][0].Pair
+		}
+		if last := len(dst) - 1; last >= 0 && dst[last].Pair == e.Pair && dst[last].Compare(e) == 0 {
+			dst[last].Add(e.Counts)
+			dst[last].Confirmed = dst[last].Confirmed || e.Confirmed
+		} else {
+			dst = append(dst, *e)
+		}
+	}
+	return dst
+}
+
+// edges appends the reading's edges to dst, sorted by pair. Those that pass through
+// the callee are among them.
+func (r *reading) edges(dst []shard.Edge) []shard.Edge {
+	dst = mergeEdges(dst, append(
+		collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Edges }),
+		collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Through })...))
+	for from := 0; from < len(dst); {
+		to, confirmed := from, false
+		for ; to < len(dst) && dst[to].Pair == dst[from].Pair; to++ {
+			confirmed = confirmed || dst[to].Confirmed
+		}
+		confirmed = confirmed || r.vouched(dst[from].Pair)
+		for ; from < to; from++ {
+			dst[from].Confirmed = confirmed
+		}
+	}
+	return dst
+}
+
+func (r *reading) vouched(pair shard.Pair) bool {
+	for i := range r.parts {
+		if _, found := slices.BinarySearch(r.parts[i].Vouched, pair); found {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *reading) relays() []shard.Edge {
+	return mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Relays }))
+}
+
+// byPair sums, in place, the ways of each pair of sorted edges.
+func byPair(edges []shard.Edge) []shard.Edge {
+	pairs := edges[:0]
+	for _, e := range edges {
+		if last := len(pairs) - 1; last >= 0 && pairs[last].Pair == e.Pair {
+			pairs[last].Add(e.Counts)
+		} else {
+			pairs = append(pairs, shard.Edge{Pair: e.Pair, Counts: e.Counts, Confirmed: e.Confirmed})
+		}
+	}
+	return pairs
+}
+
+// A rank is a row's place in its list, and its weight.
+type rank struct {
+	weight int64
+	row    int
+}
+
+// heaviest returns the limit heaviest of n rows, or all if limit is zero. Ties go
+// by order. Counting the rows of each magnitude first spares sorting the others.
+func heaviest(n, limit int, weight func(row int) int64, order func(a, b int) int) []rank {
+	least, kept := 0, n
+	if limit > 0 && n > limit {
+		var counts [magnitudes]int32
+		for row := range n {
+			counts[magnitude(weight(row))]++
+		}
+		for least, kept = magnitudes, 0; kept < limit; kept += int(counts[least]) {
+			least--
+		}
+	}
+	ranks := make([]rank, 0, kept)
+	for row := range n {
+		if w := weight(row); magnitude(w) >= least {
+			ranks = append(ranks, rank{w, row})
+		}
+	}
+	slices.SortFunc(ranks, func(a, b rank) int {
+		if a.weight != b.weight {
+			return cmp.Compare(b.weight, a.weight)
+		}
+		return order(a.row, b.row)
+	})
+	return head(ranks, limit)
+}
+
+const magnitudes = 64 << 4
+
+// magnitude rises with a weight of zero or more, in 16 steps for each doubling.
+func magnitude(weight int64) int {
+	shift := max(0, bits.Len64(uint64(weight))-5)
+	return shift<<4 + int(weight>>shift)
+}
+
+// busiest ranks edges by flows. Ties go by name, so that the order doesn't depend
+// on which lease arrived first.
+func (r *reading) busiest(edges []shard.Edge, limit int) []rank {
+	return heaviest(len(edges), limit, func(i int) int64 { return edges[i].Flows }, func(i, j int) int {
+		a, b := &edges[i], &edges[j]
+		if a.Pair != b.Pair {
+			return r.comparePairs(a.Pair, b.Pair)
+		}
+		return cmp.Or(slices.Compare(r.via(a.Via), r.via(b.Via)), a.Compare(b))
+	})
+}
+
+func (r *reading) comparePairs(a, b shard.Pair) int {
+	if a.Caller() != b.Caller() {
+		return strings.Compare(r.names[a.Caller()], r.names[b.Caller()])
+	}
+	return strings.Compare(r.names[a.Callee()], r.names[b.Callee()])
+}

@@ -1,0 +1,217 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/history"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+// maxAsks bounds how often a question is put to the shards. The second time, every
+// replica can meet its watermarks, unless a slower one has taken a replica's place.
+const maxAsks = 3
+
+// lastTime is after every time that ingest takes, and far from overflow.
+var lastTime = hop.At(time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC))
+
+// A plan is a question, with the state that it was framed in. The view is taken
+// before any name is looked up, so the table knows every service that has a flow
+// in a window that the view calls settled.
+type plan struct {
+	view     *control.View // Nil while the node is not ready, and then so is table.
+	table    *lease.Table
+	question shard.Question
+	// clipped means that the range began before the oldest history.
+	clipped bool
+	// unknown lists the names asked about that no lease has used.
+	unknown []string
+	// empty means that a name has no id, so that no row can match.
+	empty bool
+}
+
+// A reading is all shards' parts of one answer, drawn at the same watermarks.
+type reading struct {
+	plan
+	parts []shard.Part
+	// names is indexed by service id, and covers every id in parts.
+	names      []string
+	asOf       hop.Time
+	totals     history.Totals
+	overBudget bool
+	// missing is why some data could not be reached.
+	missing error
+}
+
+func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {
+	if r.To.IsZero() {
+		r.To = now
+	}
+	if r.From.IsZero() {
+		r.From = r.To.Add(-cmp.Or(r.Since, fallback))
+	}
+	if r.From.After(r.To) {
+		return 0, 0, api.Errorf(api.CodeInvalid, "the range starts at %s, after it ends at %s", stamp(hop.At(r.From)), stamp(hop.At(r.To)))
+	}
+	return min(hop.At(r.From), lastTime), min(hop.At(r.To), lastTime), nil
+}
+
+func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
+	now, _ := e.now()
+	from, to, refusal := f.resolve(now, api.DefaultRange)
+	p := plan{view: e.cfg.Node.View(), question: shard.Question{Kind: kind}}
+	retention := shard.RetentionOf(p.view)
+	p.question.From, p.question.To = retention.Cover(from, to)
+	p.clip(retention.Start)
+	if p.view != nil {
+		p.table = e.cfg.Node.Leases()
+		p.question.Settled, p.question.Final = p.view.SettledBefore.Window(), p.view.FinalBefore.Window()
+		p.question.Caller, p.question.Callee = p.lookUp(f.Caller), p.lookUp(f.Callee)
+	}
+	return p, refusal
+}
+
+// clip leaves out the windows before start. They are gone, so they can't be called final.
+func (p *plan) clip(start hop.Window) {
+	if q := &p.question; q.From < start {
+		q.From, p.clipped = min(start, q.To), true
+	}
+}
+
+func (p *plan) lookUp(name string) hop.ServiceID {
+	switch name {
+	case "":
+		return shard.Any
+	case api.Unattributed:
+		return hop.Unattributed
+	}
+	id, ok := p.table.Service(name)
+	if !ok || !p.table.Leased(id) {
+		p.unknown = append(p.unknown, name)
+	}
+	p.empty = p.empty || !ok
+	return id
+}
+
+// read puts the plan's question to every shard.
+func (e *Engine) read(p plan, done func(*reading)) {
+	if p.view == nil {
+		done(&reading{plan: p, missing: errors.New(e.NotReady().Message)})
+		return
+	}
+	e.ask(p, maxAsks, done)
+}
+
+// NotReady is the refusal of a node that has yet to catch up.
+func (e *Engine) NotReady() *api.Error {
+	return api.Errorf(api.CodeUnavailable, "this node is not ready: %s", cmp.Or(e.cfg.Host.Status().Waiting, "it is catching up with the cluster"))
+}
+
+func (e *Engine) ask(p plan, asks int, done func(*reading)) {
+	q := p.question
+	if p.empty { // Only the labels are wanted, so ask for next to nothing.
+		q.Kind, q.Caller, q.Callee, q.Step = shard.Hops, hop.Unattributed, hop.Unattributed, 0
+	}
+	n := e.cfg.Node.Shards()
+	parts, failures := make([]shard.Part, n), make([]error, n)
+	e.gather(n, func(i int, finish func()) {
+		e.cfg.Node.ReadShard(i, q, func(part shard.Part, err error) {
+			parts[i], failures[i] = part, err
+			finish()
+		})
+	}, func() {
+		r := combine(p, parts, failures)
+		switch {
+		case r.question == p.question:
+		case asks > 1:
+			e.ask(r.plan, asks-1, done)
+			return
+		default:
+			r.miss(errors.New("the shards' replicas disagree on how far they have got"))
+		}
+		r.resolveNames()
+		done(r)
+	})
+}
+
+// gather starts n tasks, and calls then once all have finished.
+func (e *Engine) gather(n int, start func(i int, finish func()), then func()) {
+	var pending atomic.Int64
+	pending.Store(int64(n) + 1)
+	finish := func() {
+		if pending.Add(-1) == 0 {
+			e.cfg.Resume(then)
+		}
+	}
+	for i := range n {
+		start(i, finish)
+	}
+	if pending.Add(-1) == 0 {
+		then()
+	}
+}
+
+// combine lowers the question to what every part could meet.
+func combine(p plan, parts []shard.Part, failures []error) *reading {
+	r := &reading{plan: p, parts: parts[:0], asOf: hop.Forever}
+	for i, part := range parts {
+		if failures[i] != nil {
+			r.miss(fmt.Errorf("shard %d: %w", i, failures[i]))
+			continue
+		}
+		r.asOf = min(r.asOf, part.AsOf)
+		r.question.Settled, r.question.Final = min(r.question.Settled, part.Settled), min(r.question.Final, part.Final)
+		r.clip(part.HistoryStart)
+		r.overBudget = r.overBudget || part.OverBudget
+		r.totals.Add(part.Totals)
+		if !p.empty {
+			r.parts = append(r.parts, part)
+		}
+	}
+	if len(parts) == 0 {
+		r.miss(errors.New("this node does not know the shards yet"))
+	}
+	if r.asOf == hop.Forever {
+		r.asOf = 0
+	}
+	if p.empty { // The service may be in leases that this node has yet to see.
+		r.asOf = min(r.asOf, p.view.Clock)
+	}
+	return r
+}
+
+func (r *reading) miss(why error) {
+	if r.missing == nil {
+		r.missing = why
+	}
+}
+
+// final returns the first window that is not final. A missing part may have had
+// flows in any window of the range, so then none is.
+func (r *reading) final() hop.Window {
+	if r.missing != nil {
+		return min(r.question.Final, r.question.From)
+	}
+	return r.question.Final
+}
+
+// provisional returns how many of a row's flows are in windows that are not final.
+func (r *reading) provisional(c shard.Counts) int64 {
+	if r.missing != nil {
+		return c.Flows
+	}
+	return c.Provisional
+}
+
+// include makes the labels of r cover another reading that its answer drew on.
+func (r *reading) include(asOf hop.Time, missing error) {
+	r.asOf = min(r.asOf, asOf)
+	r.miss(missing)
+}

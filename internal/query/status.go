@@ -1,0 +1,101 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/replica"
+	"github.com/leasemap/leasemap/internal/roster"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+// maxHoldingBack bounds the sources of each kind in a status.
+const maxHoldingBack = 10
+
+// Status answers GET /v1/status.
+func (e *Engine) Status(done func(*api.Status, *api.Error)) {
+	p, _ := e.plan(shard.Hops, Filter{}) // The default range is never refused.
+	p.empty = true
+	e.read(p, func(r *reading) { done(e.status(r), nil) })
+}
+
+func (e *Engine) status(r *reading) *api.Status {
+	now, _ := e.now()
+	local, c := e.cfg.Host.Status(), e.coverage(r)
+	s := &api.Status{
+		Node: local.Name, Clock: now.UTC(), AsOf: c.AsOf, Warnings: c.Warnings, SettledBefore: c.SettledBefore, FinalBefore: c.FinalBefore,
+		Problems: append([]string{}, e.cfg.Host.Health()...), HoldingBack: []api.Source{},
+	}
+	s.Nodes, s.Groups = e.layout(local)
+	if r.missing != nil {
+		s.Problems = append(s.Problems, r.missing.Error())
+	} else if why := e.whyStale(r.view, r.asOf); why != "" {
+		s.Problems = append(s.Problems, why)
+	}
+	if r.view != nil {
+		f := sumReports(r.view)
+		if why := f.refusal(e.cfg.Host.Pressure()); why != "" {
+			s.Problems = append(s.Problems, "ingest is refusing: "+why)
+		}
+		s.FinalBefore = r.question.Final.Start().UTC()
+		s.Flows, s.LateFlows, s.AddressChurn = f.Flows, f.LateFlows, r.view.Handovers
+		s.FlowSources, s.SilentSources = f.Sources+f.Abandoned, f.Silent+f.Abandoned
+		s.CorrectionLagSeconds, s.CorrectionBacklog = f.CorrectionLag.Seconds(), f.CorrectionBacklog
+		s.HoldingBack = append(append(s.HoldingBack, head(holdingLeaseSources(r.view), maxHoldingBack)...), head(f.Behind, maxHoldingBack)...)
+		slices.SortStableFunc(s.HoldingBack, byProgress)
+	}
+	s.Healthy = len(s.Problems) == 0
+	return s
+}
+
+// layout lists the members, and the groups that they hold.
+func (e *Engine) layout(local replica.Status) ([]api.NodeStatus, []api.GroupStatus) {
+	nodes, groups := []api.NodeStatus{}, []api.GroupStatus{}
+	view := e.cfg.Host.Roster()
+	if view == nil {
+		return nodes, groups
+	}
+	name := func(id roster.NodeID) string {
+		member, _ := view.Member(id)
+		return member.Name
+	}
+	copies, leads := map[roster.NodeID]int{}, map[roster.NodeID]int{}
+	for _, placement := range view.Groups {
+		g := api.GroupStatus{Name: groupName(view, placement.ID), Replicas: []string{}}
+		if leader, ok := e.cfg.Host.Leader(placement.ID); ok {
+			g.Leader = name(leader)
+			leads[leader]++
+		}
+		for _, id := range placement.Replicas {
+			g.Replicas = append(g.Replicas, name(id))
+			copies[id]++
+		}
+		if i := slices.IndexFunc(local.Groups, func(own replica.GroupStatus) bool { return own.ID == placement.ID }); i >= 0 {
+			own := local.Groups[i]
+			g.Lag = own.Commit - min(own.Commit, own.Applied)
+		}
+		groups = append(groups, g)
+	}
+	for _, m := range view.Members {
+		if m.State == roster.Removed {
+			continue
+		}
+		up := m.ID == local.Node || slices.ContainsFunc(local.Peers, func(p replica.PeerStatus) bool { return p.Node == m.ID && p.Up })
+		nodes = append(nodes, api.NodeStatus{
+			Name: m.Name, Address: m.ClientAddr, Zone: m.Zone, State: string(m.State), Up: up, Copies: copies[m.ID], Leads: leads[m.ID],
+		})
+	}
+	return nodes, groups
+}
+
+func groupName(view *roster.View, id roster.GroupID) string {
+	switch kind := view.Kind(id.Kind); {
+	case id == roster.Group:
+		return "roster"
+	case kind.Everywhere:
+		return kind.Name
+	default:
+		return fmt.Sprintf("%s %d", kind.Name, id.N)
+	}
+}

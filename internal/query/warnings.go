@@ -1,0 +1,201 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+// A warning that is always on teaches people to ignore it, so each of these lies
+// just past what a healthy fleet does.
+const (
+	// sourceLag is how far a source may trail the clock, beyond any slack.
+	sourceLag = 20 * time.Second
+	// correctionLag is how long a lease change may wait to be applied.
+	correctionLag = 2 * time.Second
+	// churnPercent of the addresses, and at least churnAddresses, may change hands in a minute.
+	churnPercent   = 1
+	churnAddresses = 10
+	// unattributedPercent of the flows may have an end without an owner.
+	unattributedPercent = 5
+	// namedSources is how many sources a warning names.
+	namedSources = 3
+)
+
+type warnings []api.Warning
+
+func (w *warnings) add(code api.WarningCode, format string, args ...any) {
+	*w = append(*w, api.Warning{Code: code, Message: fmt.Sprintf(format, args...)})
+}
+
+// fleet is the flow logs' reports, added up.
+type fleet struct {
+	control.Report
+	// mute lists the logs that have stopped reporting.
+	mute []int
+}
+
+func sumReports(view *control.View) fleet {
+	var f fleet
+	for n, log := range view.Logs {
+		if !log.Active {
+			continue
+		}
+		if log.ReportedAt < view.Clock.Add(-staleAfter) {
+			f.mute = append(f.mute, n)
+		}
+		r := &log.Report
+		f.Sources, f.Quiet = f.Sources+r.Sources, f.Quiet+r.Quiet
+		f.Silent, f.Abandoned = f.Silent+r.Silent, f.Abandoned+r.Abandoned
+		f.Flows, f.LateFlows = f.Flows+r.Flows, f.LateFlows+r.LateFlows
+		f.CorrectionLag, f.CorrectionBacklog = max(f.CorrectionLag, r.CorrectionLag), f.CorrectionBacklog+r.CorrectionBacklog
+		f.Furthest, f.Paused, f.Refusing = max(f.Furthest, r.Furthest), f.Paused || r.Paused, cmp.Or(f.Refusing, r.Refusing)
+		f.Behind = append(f.Behind, r.Behind...)
+	}
+	slices.SortFunc(f.Behind, byProgress)
+	return f
+}
+
+func byProgress(a, b api.Source) int {
+	return cmp.Or(a.Progress.Compare(b.Progress), strings.Compare(a.Name, b.Name))
+}
+
+// refusal says why some batches are being refused, or "".
+func (f fleet) refusal(pressure error) string {
+	switch {
+	case f.Refusing != "":
+		return f.Refusing
+	case pressure != nil:
+		return pressure.Error()
+	case len(f.mute) > 0:
+		return fmt.Sprintf("flow logs %v have stopped reporting", f.mute)
+	}
+	return ""
+}
+
+func (w *warnings) ofIngest(view *control.View, f fleet, pressure error) {
+	if why := f.refusal(pressure); why != "" {
+		w.add(api.WarnIngestRefusing, "Ingest is refusing batches, so their flows are still with the probes: %s.", why)
+	} else if f.Paused || view.PausedFor > 0 {
+		w.add(api.WarnRecovering, "Ingest was down or refusing a short while ago, and sources may still be sending their backlogs.")
+	}
+}
+
+// ofProbes warns of the flow sources that may hold flows from before to.
+func (w *warnings) ofProbes(view *control.View, f fleet, to, now hop.Time) {
+	due := min(to, now.Add(-sourceLag))
+	var silent, behind []api.Source
+	for _, s := range f.Behind {
+		reach := hop.At(s.Progress)
+		if !s.Stated && reach > 0 {
+			reach = reach.Add(view.Settings.Slack)
+		}
+		if s.State == api.SourceSilent {
+			silent = append(silent, s)
+		} else if reach < due {
+			behind = append(behind, s)
+		}
+	}
+	if n := f.Silent + f.Abandoned; n > 0 {
+		w.add(api.WarnSourcesSilent, "%d of %d probes are silent, so their callers are missing%s.", n, f.Sources+f.Abandoned, naming(silent))
+	}
+	switch quiet := f.Quiet - f.Silent; {
+	case len(behind) > 0 || quiet > 0:
+		w.add(api.WarnSourcesBehind, "At least %d of %d probes are behind, so their newer flows are missing%s.",
+			max(len(behind), quiet), f.Sources, naming(behind))
+	case f.Sources == 0 && f.Furthest < to:
+		w.add(api.WarnNoFlowSources, "No probe is reporting, so no caller can show.")
+	}
+}
+
+// ofLeaseSources warns of the lease sources that may hold events from before to.
+// Leases may be late by the slack, so a source is behind only beyond that.
+func (w *warnings) ofLeaseSources(view *control.View, to, now hop.Time) {
+	holding := holdingLeaseSources(view)
+	if len(holding) == 0 {
+		w.add(api.WarnNoLeaseSource, "No lease source is reporting, so an address that changes hands keeps its old owner.")
+	}
+	behind := slices.DeleteFunc(holding, func(s api.Source) bool {
+		progress := hop.At(s.Progress)
+		stuck := s.IdleSeconds > sourceLag.Seconds() && progress < now.Add(-sourceLag)
+		return progress >= to || (!stuck && progress >= now.Add(-view.Settings.Slack-sourceLag))
+	})
+	if len(behind) > 0 {
+		w.add(api.WarnLeaseSourceBehind, "Leases are behind, so flows may be charged to previous tenants%s.", naming(behind))
+	}
+}
+
+func holdingLeaseSources(view *control.View) []api.Source {
+	holding := slices.DeleteFunc(slices.Clone(view.LeaseSources), func(s api.Source) bool {
+		return s.State == api.SourceEnded || s.State == api.SourceRetired
+	})
+	slices.SortFunc(holding, byProgress)
+	return holding
+}
+
+func (w *warnings) ofCorrections(view *control.View, f fleet, table *lease.Table) {
+	if f.CorrectionLag > correctionLag {
+		w.add(api.WarnCorrectionsQueued, "Late leases have waited %s to be applied, so some flows are still charged to previous tenants.",
+			f.CorrectionLag.Round(time.Second))
+	}
+	if view.Handovers < churnAddresses {
+		return
+	}
+	if addresses, _, _ := table.Size(); view.Handovers*100 > addresses*churnPercent {
+		w.add(api.WarnAddressChurn, "%d addresses changed hands in the last minute, so unconfirmed edges may be ghosts of previous tenants.", view.Handovers)
+	}
+}
+
+func (w *warnings) ofReading(r *reading) {
+	for _, name := range r.unknown {
+		w.add(api.WarnUnknownService, "No lease names the service %q, so no flow can be charged to it.", name)
+	}
+	if r.clipped {
+		why := "retention"
+		if r.overBudget {
+			why = "the disk budget"
+		}
+		w.add(api.WarnOutsideRetention, "The range reaches further back than %s keeps; nothing before %s is covered.", why, stamp(r.question.From.Start()))
+	}
+	if highShare(r.totals.Unattributed, r.totals.Flows) {
+		w.add(api.WarnUnattributed, "%d%% of all flows in the range have an end that no lease claims.", 100*r.totals.Unattributed/r.totals.Flows)
+	}
+	if slices.ContainsFunc(r.parts, func(p shard.Part) bool { return len(p.Late)+len(p.LateHops) > 0 }) {
+		w.add(api.WarnLateFlows, "Some flows came after their windows closed. They are listed under late, and are in no total.")
+	}
+}
+
+// appendOwnShare warns if the answer's own flows are much less attributed than the fleet's.
+func (r *reading) appendOwnShare(w warnings, unattributed, flows int64) []api.Warning {
+	asked := r.question.Caller == hop.Unattributed || r.question.Callee == hop.Unattributed
+	if !asked && highShare(unattributed, flows) && !highShare(r.totals.Unattributed, r.totals.Flows) {
+		w.add(api.WarnUnattributed, "%d%% of these flows have an end that no lease claims.", 100*unattributed/flows)
+	}
+	return w
+}
+
+func highShare(unattributed, flows int64) bool { return unattributed*100 > flows*unattributedPercent }
+
+// naming ends a sentence with the first few sources, and how far each has got.
+func naming(sources []api.Source) string {
+	if len(sources) == 0 {
+		return ""
+	}
+	var parts []string
+	for _, s := range head(sources, namedSources) {
+		if progress := hop.At(s.Progress); progress > 0 {
+			parts = append(parts, fmt.Sprintf("%s is complete to %s", s.Name, stamp(progress)))
+		} else {
+			parts = append(parts, s.Name+" has yet to state any progress")
+		}
+	}
+	return ": " + strings.Join(parts, ", ")
+}
