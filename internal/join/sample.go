@@ -17,8 +17,9 @@ type SampleQuery struct {
 
 // A Sample is a raw flow and the hop that it belongs to now.
 type Sample struct {
-	Flow wire.Flow
-	Hop  hop.Key
+	Flow   wire.Flow
+	Hop    hop.Key
+	Source string
 }
 
 // Samples is what a search found. The newest flows are searched first.
@@ -46,7 +47,7 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 					found.Flows = append(found.Flows, Sample{wire.Flow{
 						Time: int64(t), Src: f.srcs[i], Dst: f.dsts[i],
 						SrcPort: uint16(j.columns.SrcPorts()[at+i]), DstPort: uint16(f.ports[i]),
-					}, key})
+					}, key, string(batch.Source)})
 				}
 			}
 			at += len(f.times)

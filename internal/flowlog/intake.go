@@ -1,0 +1,195 @@
+package flowlog
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/replica"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// beat is how long a busy log gathers batches for one entry. Beats fall on the
+	// wall clock, so that one sync on a node tends to serve several logs.
+	beat = 10 * time.Millisecond
+	// entryBytes is the size at which an entry goes without waiting for the beat.
+	entryBytes = 1 << 20
+	// maxUnsaved bounds the bytes that are taken and not yet committed: over a second
+	// of a log's share of 5M flows a second. Past it, batches are refused.
+	maxUnsaved = 32 << 20
+	// heartbeatRoom is more room, beyond that, for requests without flows.
+	heartbeatRoom = 4 << 20
+	// holderRoom is how many bytes each tick still takes, while refusing, of batches
+	// that a settled window is waiting for.
+	holderRoom = 256 << 10
+)
+
+// intake gathers batches from any goroutine into entries.
+type intake struct {
+	l *leader
+
+	mu      sync.Mutex
+	stopped bool
+	open    *gathering
+	// unsaved is the bytes of the open entry and of those being committed.
+	unsaved int
+	// lastBatches and lastBytes describe the entry before the open one.
+	lastBatches, lastBytes int
+	// refusal is why the leader wants no more flows, or nil. Refused is the last
+	// refusal that a batch got.
+	refusal, refused *api.Error
+	settled          hop.Time
+	holderRoom       int
+}
+
+// A gathering is an entry and those who wait for it.
+type gathering struct {
+	entry   []byte
+	waiters []waiter
+}
+
+type waiter struct {
+	flows int
+	done  func(wire.Reply, error)
+}
+
+var errQueueFull = api.Errorf(api.CodeOverloaded, "batches are arriving faster than they can be saved")
+
+func (in *intake) add(data []byte, b *wire.Batch, done func(wire.Reply, error)) bool {
+	in.mu.Lock()
+	if in.stopped {
+		in.mu.Unlock()
+		return false
+	}
+	refusal := in.admit(len(data), b)
+	if refusal == nil {
+		in.gather(data, waiter{b.Flows, done})
+	} else {
+		in.refused = refusal
+	}
+	in.mu.Unlock()
+	if refusal != nil {
+		in.l.m.cfg.Counters.RefusedBatches.Add(1)
+		done(wire.Reply{Err: refusal}, nil)
+	}
+	return true
+}
+
+func (in *intake) admit(size int, b *wire.Batch) *api.Error {
+	switch {
+	case b.Flows == 0 && in.unsaved+size <= maxUnsaved+heartbeatRoom:
+		return nil
+	case in.unsaved+size > maxUnsaved:
+		return errQueueFull
+	case in.refusal != nil && hop.Time(b.Earliest) < in.settled && in.holderRoom > 0:
+		in.holderRoom -= size
+		return nil
+	}
+	return in.refusal
+}
+
+func (in *intake) gather(data []byte, w waiter) {
+	lane := in.l.m.group.Lane()
+	g := in.open
+	if g == nil {
+		g = &gathering{
+			entry:   make([]byte, batchesAt, min(in.lastBytes+in.lastBytes/4, entryBytes)+len(data)+batchesAt),
+			waiters: make([]waiter, 0, in.lastBatches+in.lastBatches/4+1),
+		}
+		in.open = g
+		// A lone sender that waits for each answer gains nothing from the beat.
+		if flush := func() { in.flush(g) }; in.unsaved == 0 && in.lastBatches <= 1 {
+			lane.Do(flush)
+		} else {
+			lane.After(beat-time.Duration(in.l.m.cfg.Env.Now().UnixNano())%beat, flush)
+		}
+	}
+	g.entry, g.waiters = wire.AppendFrame(g.entry, data), append(g.waiters, w)
+	in.unsaved += wire.FrameHeaderBytes + len(data)
+	if len(g.entry) >= entryBytes {
+		in.close()
+		lane.Do(func() { in.propose(g) })
+	}
+}
+
+func (in *intake) close() {
+	in.lastBatches, in.lastBytes, in.open = len(in.open.waiters), len(in.open.entry), nil
+}
+
+// flush proposes g, unless it has gone already.
+func (in *intake) flush(g *gathering) {
+	in.mu.Lock()
+	open := in.open == g
+	if open {
+		in.close()
+	}
+	in.mu.Unlock()
+	if open {
+		in.propose(g)
+	}
+}
+
+func (in *intake) propose(g *gathering) {
+	clock, _ := in.l.m.cfg.Cluster.Clock()
+	stampBatches(g.entry, clock)
+	in.l.m.group.Propose(g.entry, func(verdicts []byte, err error) {
+		in.mu.Lock()
+		in.unsaved -= len(g.entry) - batchesAt
+		if errors.Is(err, replica.ErrOverloaded) {
+			in.refused = errQueueFull
+		}
+		in.mu.Unlock()
+		for i, w := range g.waiters {
+			if err != nil {
+				w.done(wire.Reply{}, err)
+			} else {
+				w.done(in.reply(verdicts[i], w.flows))
+			}
+		}
+	})
+}
+
+func (in *intake) reply(v verdict, flows int) (wire.Reply, error) {
+	counters := in.l.m.cfg.Counters
+	switch v {
+	case saved:
+		counters.SavedBatches.Add(1)
+		counters.SavedFlows.Add(uint64(flows))
+		return wire.Reply{Status: api.Saved}, nil
+	case duplicate:
+		counters.DuplicateBatches.Add(1)
+		return wire.Reply{Status: api.Duplicate}, nil
+	case late, lateAgain:
+		counters.LateBatches.Add(1)
+		return wire.Reply{Status: api.Late}, nil
+	case conflict:
+		return wire.Reply{Err: api.Errorf(api.CodeConflict,
+			"this source, run and seq were used for other flows; start a new run when seq starts again")}, nil
+	}
+	return wire.Reply{}, replica.ErrNotLeader
+}
+
+// steer sets what to refuse until the next call, and returns the last refusal that
+// a batch got since the one before.
+func (in *intake) steer(refusal *api.Error, settled hop.Time) (refused *api.Error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.refusal, in.settled, in.holderRoom = refusal, settled, min(in.holderRoom+holderRoom, holderRoom)
+	refused, in.refused = in.refused, nil
+	return refused
+}
+
+func (in *intake) stop() {
+	in.mu.Lock()
+	g := in.open
+	in.stopped, in.open = true, nil
+	in.mu.Unlock()
+	if g != nil {
+		for _, w := range g.waiters {
+			w.done(wire.Reply{}, replica.ErrNotLeader)
+		}
+	}
+}

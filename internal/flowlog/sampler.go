@@ -1,0 +1,54 @@
+package flowlog
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/codec"
+	"github.com/leasemap/leasemap/internal/join"
+	"github.com/leasemap/leasemap/internal/platform"
+	"github.com/leasemap/leasemap/internal/replica"
+)
+
+// SampleTime is how long a search for raw flows may take, waiting included.
+const SampleTime = 1200 * time.Millisecond
+
+// A sampler searches a replica's raw flows, one search at a time and on a lane of its
+// own, so that explaining an edge never delays a step.
+type sampler struct {
+	cfg    Config
+	lane   platform.Lane
+	reader entryReader
+}
+
+func (s *sampler) serve(all []block, request []byte, reply func([]byte, error)) {
+	var q join.SampleQuery
+	view, leases := s.cfg.Cluster.View()
+	if err := codec.Decode(request, &q); err != nil || view == nil {
+		reply(nil, errors.Join(err, replica.ErrUnavailable))
+		return
+	}
+	slices.Sort(q.Hops)
+	var blocks []block
+	for _, k := range slices.Backward(all) {
+		if k.Earliest < q.To && k.Latest >= q.From {
+			blocks = append(blocks, k)
+		}
+	}
+	deadline := s.cfg.Env.Uptime() + SampleTime
+	s.lane.Do(func() {
+		var found join.Samples
+		joiner := join.New(leases)
+		joiner.Seek(view.Position, max(q.From, view.FinalBefore).Floor())
+		overdue := func() bool { return s.cfg.Env.Uptime() > deadline }
+		for _, k := range blocks {
+			err := joiner.Search(&found, s.reader.forJoin(k), q, overdue)
+			found.Truncated = found.Truncated || err != nil && !errors.Is(err, replica.ErrCompacted)
+			if err != nil || found.Truncated || len(found.Flows) >= q.Limit {
+				break
+			}
+		}
+		reply(codec.Append(nil, found), nil)
+	})
+}

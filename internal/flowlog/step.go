@@ -1,0 +1,151 @@
+package flowlog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/lease"
+)
+
+const (
+	// outageGap is the longest time between counts that is not an outage. An idle
+	// log counts once a second.
+	outageGap = 3 * time.Second
+	// keptBlocks is how many settled blocks stay listed, so that their flows can be
+	// sampled while the disk budget keeps them: at least 15 minutes' worth.
+	keptBlocks = 4500
+)
+
+// A step is a numbered piece of stage 1's work. Its deltas follow from this record,
+// the log's entries and the lease table, so they are not stored here.
+type step struct {
+	Number                uint64
+	AsOf, Settled, Closed hop.Time
+	// The step counts the block that starts at entry Count, if that is not zero, at
+	// position At. It moves each of Moves to that position.
+	At    lease.Position
+	Count uint64
+	Moves []blockAt
+}
+
+func (s *state) lastStep() step {
+	if n := len(s.Pending); n > 0 {
+		return s.Pending[n-1]
+	}
+	return s.Delivered
+}
+
+func (s *state) block(first uint64) *block {
+	i, found := slices.BinarySearchFunc(s.Blocks, first, func(k block, first uint64) int { return cmp.Compare(k.First, first) })
+	if !found {
+		return nil
+	}
+	return &s.Blocks[i]
+}
+
+// count makes the step that counts the open block, and closes what windows it can.
+// Every batch that was saved in time is in this step or an earlier one, so the step
+// may tell the shards that those windows are closed.
+func (s *state) count(c *countCommand) bool {
+	if c.At.Position < s.At.Position {
+		return false
+	}
+	s.Settings, s.At = c.Settings, c.At
+	s.passTime(c.Clock, c.Down)
+	s.deliver(c.Delivered)
+	if c.CloseBefore > s.Closed && s.Paused == 0 {
+		s.Closed = max(s.Closed, min(c.CloseBefore, s.summarize().hold(c.SkipSilent).Floor()))
+	}
+	if c.Final > s.Final {
+		s.Final = c.Final
+		s.forget(c.Expiry)
+	}
+	next := step{Number: s.lastStep().Number + 1, AsOf: c.Clock, At: c.At.Position, Count: s.Open.First}
+	if s.Open.First != 0 {
+		s.Open.At, s.Open.Step = c.At, next.Number
+		s.Blocks, s.Open = append(s.Blocks, s.Open), block{}
+	}
+	s.record(next)
+	return true
+}
+
+// move makes the step that moves some blocks, unless one is no longer where the
+// proposer found it.
+func (s *state) move(c *moveCommand) bool {
+	for _, b := range c.Blocks {
+		if k := s.block(b.First); k == nil || k.At.Position != b.Position || b.Position > c.To.Position {
+			return false
+		}
+	}
+	last := s.lastStep()
+	for _, b := range c.Blocks {
+		k := s.block(b.First)
+		k.At, k.Step = c.To, last.Number+1
+	}
+	s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: c.To.Position, Moves: c.Blocks})
+	return true
+}
+
+func (s *state) record(next step) {
+	next.Settled, next.Closed = s.At.Fixed, s.Closed
+	for i := range s.Blocks {
+		if k := &s.Blocks[i]; !k.settled() {
+			next.Settled = min(next.Settled, max(k.At.Fixed, k.Earliest.Floor()))
+		}
+	}
+	s.Pending = append(s.Pending, next)
+}
+
+// passTime books the time since the last count as uptime or as an outage.
+func (s *state) passTime(clock hop.Time, down bool) {
+	switch gap := time.Duration(max(0, clock-s.Clock)); {
+	case s.Clock == 0:
+	case down || gap > outageGap:
+		s.Paused = min(s.Paused+gap, s.Settings.OutagePause)
+	default:
+		s.Uptime, s.Paused = s.Uptime+gap, max(0, s.Paused-gap)
+	}
+	s.Clock = clock
+}
+
+func (s *state) deliver(number uint64) {
+	for len(s.Pending) > 0 && s.Pending[0].Number <= number {
+		s.Delivered, s.Pending = s.Pending[0], s.Pending[1:]
+		s.Delivered.Moves = nil
+	}
+	for len(s.Blocks) > keptBlocks && !s.needs(&s.Blocks[0]) {
+		s.Blocks = s.Blocks[1:]
+	}
+}
+
+// needs reports whether a step may still have to read the block.
+func (s *state) needs(k *block) bool { return !k.settled() || k.Step > s.Delivered.Number }
+
+// firstNeeded returns the first entry that a step may still read, or 0.
+func (s *state) firstNeeded() uint64 {
+	for i := range s.Blocks {
+		if k := &s.Blocks[i]; s.needs(k) {
+			return k.First
+		}
+	}
+	return s.Open.First
+}
+
+// oldestPosition returns the least lease position that a step may still use.
+func (s *state) oldestPosition() lease.Position {
+	oldest := s.Delivered.At
+	for i := range s.Blocks {
+		if k := &s.Blocks[i]; s.needs(k) {
+			oldest = min(oldest, k.At.Position)
+		}
+	}
+	for _, p := range s.Pending {
+		oldest = min(oldest, p.At)
+		for _, b := range p.Moves {
+			oldest = min(oldest, b.Position)
+		}
+	}
+	return oldest
+}
