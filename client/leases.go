@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -27,7 +26,7 @@ func (c *Client) SendLeases(ctx context.Context, req api.LeaseRequest) (api.Leas
 			return answer, err
 		}
 		if !pause(ctx, failures, err) {
-			return answer, fmt.Errorf("%w; the last attempt: %w", context.Cause(ctx), err)
+			return answer, gaveUp(ctx, err)
 		}
 		node = c.router.next(node)
 	}

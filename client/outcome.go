@@ -42,3 +42,13 @@ func codeOf(err error) api.Code {
 }
 
 func overloaded(err error) bool { return codeOf(err) == api.CodeOverloaded }
+
+// aboutContent reports whether the cluster refused a batch for what it holds, so
+// that other batches may still get through.
+func aboutContent(err error) bool {
+	switch codeOf(err) {
+	case api.CodeInvalid, api.CodeTooLarge, api.CodeConflict, api.CodeFutureTime, api.CodeExpired:
+		return true
+	}
+	return false
+}

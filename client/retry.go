@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 )
@@ -71,4 +72,12 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	case <-timer.C:
 		return ctx.Err() == nil
 	}
+}
+
+// gaveUp returns why ctx ended, with the last failure before that if there was one.
+func gaveUp(ctx context.Context, last error) error {
+	if last == nil || errors.Is(last, ctx.Err()) {
+		return context.Cause(ctx)
+	}
+	return fmt.Errorf("%w; the last failure: %w", context.Cause(ctx), last)
 }

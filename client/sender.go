@@ -46,32 +46,35 @@ func (s *Sender) Close() { s.link.close() }
 // refuses it, or ctx ends. Before each retry it moves the batch's clock on, in
 // place, by the time that has passed.
 func (s *Sender) Send(ctx context.Context, batch []byte) Outcome {
-	return s.send(ctx, batch, nil)
+	outcome := Outcome{Fate: Refused}
+	s.send(ctx, batch, &outcome, func(error) {})
+	return outcome
 }
 
-// send is Send, and also tells failed, if set, of each attempt that it will repeat.
-func (s *Sender) send(ctx context.Context, batch []byte, failed func(error)) Outcome {
-	outcome := Outcome{Fate: Refused, Err: ctx.Err()}
-	if outcome.Err != nil {
-		return outcome
+// send adds its attempts to outcome, and tells failed of each that it will repeat.
+func (s *Sender) send(ctx context.Context, batch []byte, outcome *Outcome, failed func(error)) {
+	if outcome.Err = context.Cause(ctx); outcome.Err != nil {
+		return
 	}
-	for avoid, stamped := "", time.Now(); ; stamped = advanceClock(batch, stamped) {
+	avoid, stamped := "", time.Now()
+	for failures := 1; ; failures++ {
 		verdict, err := s.attempt(ctx, batch, avoid)
 		outcome.record(verdict, err)
 		if err == nil || !retryable(err) {
-			return outcome
+			return
 		}
-		if failed != nil && ctx.Err() == nil {
+		if ctx.Err() == nil {
 			failed(err)
 		}
-		if !pause(ctx, outcome.Attempts, err) {
-			outcome.Err = fmt.Errorf("%w; the last attempt: %w", context.Cause(ctx), err)
-			return outcome
+		if !pause(ctx, failures, err) {
+			outcome.Err = gaveUp(ctx, err)
+			return
 		}
 		// Going round an overloaded leader only adds a hop, so that is tried seldom.
-		if avoid = s.node; overloaded(err) && outcome.Overloads%3 != 0 {
+		if avoid = s.node; overloaded(err) && failures%3 != 0 {
 			avoid = ""
 		}
+		stamped = advanceClock(batch, stamped)
 	}
 }
 

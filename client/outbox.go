@@ -1,0 +1,253 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/leasemap/leasemap/wire"
+)
+
+// An outbox holds a probe's batches until the cluster has them. This file is what
+// the probe calls; delivery.go sends.
+type outbox struct {
+	client *Client
+	cfg    ProbeConfig
+	spool  *spool // Nil if batches wait in memory.
+	ctx    context.Context
+	cancel context.CancelFunc
+	work   sync.WaitGroup
+
+	callbacks sync.Mutex
+
+	mu      sync.Mutex
+	changed *sync.Cond
+	backlog
+	voices  []*voice
+	idle    map[string][]*Sender
+	stated  int64  // The greatest progress put in any request.
+	lost    uint64 // Flows to report as lost.
+	trouble error  // The latest failure, until a batch is stored.
+	ending  bool
+}
+
+func openOutbox(c *Client, cfg ProbeConfig, names []string) (*outbox, error) {
+	o := &outbox{client: c, cfg: cfg, idle: map[string][]*Sender{}}
+	o.changed = sync.NewCond(&o.mu)
+	for _, name := range names {
+		o.voices = append(o.voices, &voice{name: name})
+	}
+	if cfg.SpoolDir != "" {
+		var found []*parcel
+		var err error
+		if o.spool, found, err = openSpool(cfg.SpoolDir); err != nil {
+			return nil, fmt.Errorf("open the spool: %w", err)
+		}
+		for _, p := range found {
+			o.add(p)
+		}
+	}
+	o.ctx, o.cancel = context.WithCancel(context.Background())
+	o.push(nil, 0)
+	return o, nil
+}
+
+// push queues batches, which hold every flow from before complete that no earlier
+// batch did. Calls must not overlap.
+func (o *outbox) push(batches [][]byte, complete int64) {
+	parcels := make([]*parcel, len(batches))
+	for i, batch := range batches {
+		parcels[i] = o.store(batch)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, p := range parcels {
+		o.add(p)
+	}
+	o.complete = complete
+	o.dispatchLocked()
+}
+
+// store puts a batch in the spool. If there is none, or it fails, the batch waits in memory.
+func (o *outbox) store(batch []byte) *parcel {
+	parsed, err := wire.Parse(batch)
+	if err != nil {
+		panic("BUG: a batch that was just encoded does not parse: " + err.Error())
+	}
+	p := newParcel(parsed, len(batch))
+	if o.spool != nil {
+		if err = o.spool.put(p, batch); err == nil {
+			return p
+		}
+		o.failed(fmt.Errorf("a batch waits in memory, since the spool failed: %w", err))
+	}
+	p.data = slices.Clone(batch)
+	return p
+}
+
+// await returns when ready does, which is called with mu held.
+func (o *outbox) await(ctx context.Context, ready func() bool) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.ctx.Err() == nil && ready() {
+		return nil
+	}
+	defer context.AfterFunc(ctx, o.wake)()
+	defer context.AfterFunc(o.ctx, o.wake)()
+	for o.ctx.Err() == nil {
+		switch {
+		case ready():
+			return nil
+		case ctx.Err() != nil:
+			return gaveUp(ctx, o.trouble)
+		}
+		o.changed.Wait()
+	}
+	return ErrStopped
+}
+
+func (o *outbox) wake() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.changed.Broadcast()
+}
+
+// awaitRoom waits for room, unless only batches that will never leave take it up.
+func (o *outbox) awaitRoom(ctx context.Context) error {
+	var full bool
+	err := o.await(ctx, func() bool {
+		full = o.memoryBytes >= o.cfg.MemoryBytes || o.spoolBytes >= o.cfg.SpoolBytes
+		return !full || len(o.waiting)+len(o.flying) == 0 &&
+			!slices.ContainsFunc(o.kept, func(p *parcel) bool { return !p.retryAt.IsZero() })
+	})
+	if err == nil && full {
+		return fmt.Errorf("no room for more flows: %w", ErrKept)
+	}
+	return err
+}
+
+func (o *outbox) awaitSent(ctx context.Context) error {
+	return o.awaitAnswers(ctx, func(*parcel) bool { return true })
+}
+
+func (o *outbox) awaitSafe(ctx context.Context) error {
+	return o.awaitAnswers(ctx, func(p *parcel) bool { return p.file == "" })
+}
+
+// awaitAnswers waits until the cluster has answered for each matching parcel that
+// the outbox has now, and returns ErrKept if it refused any.
+func (o *outbox) awaitAnswers(ctx context.Context, matches func(*parcel) bool) error {
+	o.mu.Lock()
+	upTo := o.added
+	o.mu.Unlock()
+	if err := o.await(ctx, func() bool { return !o.unanswered(upTo, matches) }); err != nil {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, p := range o.all() {
+		if p.refused && matches(p) {
+			return ErrKept
+		}
+	}
+	return nil
+}
+
+func (o *outbox) statedProgress() int64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.stated
+}
+
+func (o *outbox) addLost(flows uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.lost += flows
+}
+
+func (o *outbox) takeLost() (flows uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	flows, o.lost = o.lost, 0
+	return flows
+}
+
+func (o *outbox) dropKept() (flows int) {
+	o.mu.Lock()
+	dropped := o.kept
+	o.kept = nil
+	for _, p := range dropped {
+		o.forget(p)
+		flows += p.flows
+	}
+	o.lost += uint64(flows)
+	o.changed.Broadcast()
+	o.mu.Unlock()
+	for _, p := range dropped {
+		o.unspool(p)
+	}
+	return flows
+}
+
+func (o *outbox) unspool(p *parcel) {
+	if p.file == "" {
+		return
+	}
+	if err := o.spool.remove(p); err != nil {
+		o.failed(err)
+	}
+}
+
+// close follows cancel. It reports the batches that have had no report.
+func (o *outbox) close() error {
+	o.wake() // Whoever holds mu now may still start work; nobody after will.
+	o.work.Wait()
+	o.mu.Lock()
+	left, idle := o.all(), o.idle
+	o.backlog, o.idle = backlog{}, nil
+	o.mu.Unlock()
+	for _, senders := range idle {
+		for _, s := range senders {
+			s.Close()
+		}
+	}
+	givenUp := 0
+	for _, p := range left {
+		if p.file == "" {
+			givenUp += p.flows
+		}
+		if !p.refused {
+			p.outcome.Err = errors.Join(ErrStopped, p.outcome.Err)
+			o.tell(p.report(p.data, p.file != ""))
+		}
+	}
+	var err error
+	if givenUp > 0 {
+		err = fmt.Errorf("the probe stopped with %d flows that are in no spool and were not acknowledged", givenUp)
+	}
+	if o.spool != nil {
+		err = errors.Join(err, o.spool.close())
+	}
+	return err
+}
+
+func (o *outbox) tell(r Report) {
+	if o.cfg.OnBatch != nil {
+		o.callbacks.Lock()
+		defer o.callbacks.Unlock()
+		o.cfg.OnBatch(r)
+	}
+}
+
+func (o *outbox) failed(err error) {
+	o.mu.Lock()
+	o.trouble = err
+	o.mu.Unlock()
+	if o.cfg.OnError != nil {
+		o.callbacks.Lock()
+		defer o.callbacks.Unlock()
+		o.cfg.OnError(err)
+	}
+}

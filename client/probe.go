@@ -1,0 +1,248 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// ProbeConfig describes a probe. Only Source is needed.
+type ProbeConfig struct {
+	// Source names the probe. Keep it the same across restarts, and use it in one
+	// process at a time.
+	Source string
+	// Spread shares the batches among this many source names, so that a hot probe
+	// loads several flow logs. They are Source, Source#2, Source#3 and so on.
+	Spread int
+	// A batch is sent when it has BatchFlows flows (default 10,000), or after
+	// BatchDelay (default 1 s).
+	BatchFlows int
+	BatchDelay time.Duration
+	// InFlight is the most batches that are being sent at once. The default is 4
+	// for each source name.
+	InFlight int
+	// MemoryBytes bounds the batches that wait in memory (default 64 MiB).
+	MemoryBytes int64
+	// SpoolDir, if set, is where batches wait instead, so that they outlast the
+	// process. SpoolBytes bounds them (default 1 GiB).
+	SpoolDir   string
+	SpoolBytes int64
+	// OnBatch is told the fate of each batch, and OnError of each failure that the
+	// probe will work around. They are called one at a time, and must not call the probe.
+	OnBatch func(Report)
+	OnError func(error)
+}
+
+// A Report tells the fate of one batch. A batch that is kept and later stored has
+// a second report.
+type Report struct {
+	Source, Run string
+	Seq         uint64
+	// Count is how many flows the batch has.
+	Count int
+	Outcome
+	// Kept is true if the batch was not stored, and the probe or its spool still has it.
+	Kept bool
+
+	batch []byte
+}
+
+// Flows decodes the batch's flows. It returns none if the batch was not in memory,
+// which happens only to one that stays in the spool or was damaged there.
+func (r Report) Flows() []api.Flow { return apiFlows(r.batch) }
+
+// Errors of a probe.
+var (
+	// ErrStopped means that the probe has been closed or stopped.
+	ErrStopped = errors.New("the probe has stopped")
+	// ErrKept means that the cluster refused batches, which the probe keeps. See [Probe.DropKept].
+	ErrKept = errors.New("the probe keeps batches that the cluster refused")
+)
+
+const (
+	defaultBatchFlows = 10_000
+	defaultInFlight   = 4
+	// At about 12 bytes a flow, these hold 5 million and 90 million flows.
+	defaultMemoryBytes = 64 << 20
+	defaultSpoolBytes  = 1 << 30
+	// strayAhead is how far past the probe's clock a flow is a stray. It is half of
+	// what a cluster allows by default.
+	strayAhead = 30 * time.Second
+)
+
+// A Probe batches flows, and sends each batch until the cluster has it. It is safe
+// for concurrent use.
+type Probe struct {
+	cfg    ProbeConfig
+	names  []string
+	run    string
+	outbox *outbox
+	ticker sync.WaitGroup
+
+	mu       sync.Mutex
+	open     []wire.Flow
+	complete int64 // Every flow before this has been added.
+	cuts     uint64
+	encoder  wire.Encoder
+	closed   bool
+}
+
+// NewProbe starts a probe. If its spool holds batches, it sends those first. The
+// caller must end it with [Probe.Close] or [Probe.Stop].
+func (c *Client) NewProbe(cfg ProbeConfig) (*Probe, error) {
+	if min(cfg.Spread, cfg.BatchFlows, cfg.InFlight) < 0 || min(int64(cfg.BatchDelay), cfg.MemoryBytes, cfg.SpoolBytes) < 0 {
+		return nil, errors.New("a probe's settings can't be negative")
+	}
+	p := &Probe{names: []string{cfg.Source}, run: rand.Text()[:16]}
+	for i := 2; i <= cfg.Spread; i++ {
+		p.names = append(p.names, fmt.Sprintf("%s#%d", cfg.Source, i))
+	}
+	if err := cmp.Or(api.CheckName("source", cfg.Source), api.CheckName("source", p.names[len(p.names)-1])); err != nil {
+		return nil, err
+	}
+	cfg.BatchFlows = min(cmp.Or(cfg.BatchFlows, defaultBatchFlows), api.MaxFlows)
+	cfg.BatchDelay = cmp.Or(cfg.BatchDelay, time.Second)
+	cfg.InFlight = cmp.Or(cfg.InFlight, defaultInFlight*len(p.names))
+	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, defaultMemoryBytes)
+	cfg.SpoolBytes = cmp.Or(cfg.SpoolBytes, defaultSpoolBytes)
+	var err error
+	if p.outbox, err = openOutbox(c, cfg, p.names); err != nil {
+		return nil, err
+	}
+	p.cfg = cfg
+	p.ticker.Go(func() {
+		for sleep(p.outbox.ctx, cfg.BatchDelay) {
+			p.cut()
+			p.outbox.tick()
+		}
+	})
+	return p, nil
+}
+
+// Add takes all of the flows or, with an error, none. It waits while the batches
+// that are not yet stored fill their bound.
+func (p *Probe) Add(ctx context.Context, flows ...api.Flow) error {
+	for i, f := range flows {
+		if err := f.Check(); err != nil {
+			return api.Errorf(api.CodeInvalid, "flows[%d]: %v", i, err)
+		}
+	}
+	if err := p.outbox.awaitRoom(ctx); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return ErrStopped
+	}
+	for _, f := range flows {
+		if p.open = append(p.open, wire.FlowFrom(f)); len(p.open) == p.cfg.BatchFlows {
+			p.cutLocked()
+		}
+	}
+	return nil
+}
+
+// Advance says that Add has taken every flow from before t. The probe tells the
+// cluster as those flows are stored, which lets their windows become final. Call
+// it every second or so, even with no traffic.
+func (p *Probe) Advance(t time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if t.Unix() > 0 {
+		p.complete = max(p.complete, t.UnixNano())
+	}
+}
+
+// Lost tells the cluster that the caller missed some flows, so that answers about
+// that time carry a notice.
+func (p *Probe) Lost(flows uint64) { p.outbox.addLost(flows) }
+
+// Sync returns once every flow that Add has taken would outlast a power cut: it is
+// in the spool, or the cluster has it.
+func (p *Probe) Sync(ctx context.Context) error {
+	p.cut()
+	return p.outbox.awaitSafe(ctx)
+}
+
+// Flush returns once the cluster has stored or refused every flow that Add has
+// taken. It returns [ErrKept] if the probe keeps any that were refused.
+func (p *Probe) Flush(ctx context.Context) error {
+	p.cut()
+	return p.outbox.awaitSent(ctx)
+}
+
+// DropKept discards the batches that the cluster refused, and reports their flows
+// as lost. It returns how many flows that is.
+func (p *Probe) DropKept() int { return p.outbox.dropKept() }
+
+// Close flushes the probe, tells the cluster that its source has ended, and stops
+// it. If ctx ends first, it is like Stop.
+func (p *Probe) Close(ctx context.Context) error {
+	p.refuseFlows()
+	err := p.outbox.awaitSent(ctx)
+	if err == nil || errors.Is(err, ErrKept) {
+		err = errors.Join(err, p.outbox.end(ctx))
+	}
+	return errors.Join(err, p.Stop())
+}
+
+// Stop stops the probe at once, for a restart: the cluster goes on waiting for its
+// source. Batches that are not yet stored stay in the spool. Without one they are
+// reported and given up, and Stop returns an error.
+func (p *Probe) Stop() error {
+	p.refuseFlows()
+	p.outbox.cancel()
+	p.ticker.Wait()
+	return p.outbox.close()
+}
+
+func (p *Probe) refuseFlows() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.cutLocked()
+	p.closed = true
+}
+
+func (p *Probe) cut() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.cutLocked()
+}
+
+// cutLocked hands the open flows to the outbox. A batch is late or refused as a
+// whole, so strays from the past or the future go in batches of their own.
+func (p *Probe) cutLocked() {
+	if p.closed {
+		return
+	}
+	from, until := p.outbox.statedProgress(), time.Now().Add(strayAhead).UnixNano()
+	var past, future []wire.Flow
+	timely := slices.DeleteFunc(p.open, func(f wire.Flow) bool {
+		if f.Time < from {
+			past = append(past, f)
+		} else if f.Time > until {
+			future = append(future, f)
+		}
+		return f.Time < from || f.Time > until
+	})
+	var batches [][]byte
+	for _, flows := range [][]wire.Flow{timely, past, future} {
+		if len(flows) > 0 {
+			names := uint64(len(p.names))
+			h := wire.Header{Source: p.names[p.cuts%names], Run: p.run, Seq: p.cuts/names + 1, Lost: p.outbox.takeLost()}
+			batches = append(batches, p.encoder.Append(nil, h, flows))
+			p.cuts++
+		}
+	}
+	p.open = p.open[:0]
+	p.outbox.push(batches, p.complete)
+}

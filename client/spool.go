@@ -1,0 +1,204 @@
+package client
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/leasemap/leasemap/wire"
+)
+
+// docs/formats/spool.md gives the bytes.
+const (
+	spoolMagic   = "LMSP"
+	spoolVersion = 1
+	// The checksum follows the magic, and covers the version and the batch.
+	spoolVersionAt = len(spoolMagic) + 4
+	spoolBatchAt   = spoolVersionAt + 1
+
+	spoolName     = "%016x-%d.batch" // The file's place in the spool, and its count of flows.
+	partialSuffix = ".partial"
+	damagedSuffix = ".damaged"
+	// diskBlock is the least that a file takes on disk, and so of the spool's bound.
+	diskBlock = 4 << 10
+)
+
+var (
+	errDamaged = errors.New("the spool file is damaged")
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// A spool is a directory with a file for each batch that the cluster has not yet
+// stored. A file holds the batch's name with its flows, so sending it again after
+// a restart can only be a duplicate.
+type spool struct {
+	dir  string
+	lock *flock.Flock
+	next uint64 // Only put uses it, and puts do not overlap.
+}
+
+// openSpool locks a directory, and returns the parcels in it, oldest first.
+func openSpool(dir string) (*spool, []*parcel, error) {
+	if err := makeDir(dir); err != nil {
+		return nil, nil, err
+	}
+	s := &spool{dir: dir, lock: flock.New(filepath.Join(dir, "lock"))}
+	if locked, err := s.lock.TryLock(); err != nil {
+		return nil, nil, err
+	} else if !locked {
+		return nil, nil, fmt.Errorf("another probe is using %s", dir)
+	}
+	parcels, err := s.scan()
+	if err != nil {
+		return nil, nil, errors.Join(err, s.close())
+	}
+	return s, parcels, nil
+}
+
+func (s *spool) close() error { return s.lock.Unlock() }
+
+func (s *spool) scan() ([]*parcel, error) {
+	entries, err := os.ReadDir(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	var parcels []*parcel
+	for _, entry := range entries {
+		var number uint64
+		var flows uint32
+		if _, err := fmt.Sscanf(entry.Name(), spoolName, &number, &flows); err != nil {
+			continue
+		}
+		s.next = max(s.next, number+1)
+		switch file := filepath.Join(s.dir, entry.Name()); filepath.Ext(file) {
+		case partialSuffix:
+			err = os.Remove(file)
+		case filepath.Ext(spoolName):
+			var p *parcel
+			p, err = describe(file, int(flows))
+			parcels = append(parcels, p)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return parcels, nil
+}
+
+// describe returns the parcel for a file that an earlier run may have sent. A
+// damaged file gets one too, so that it is reported in its turn.
+func describe(file string, flows int) (*parcel, error) {
+	batch, parsed, err := readSpoolFile(file)
+	if err != nil && !errors.Is(err, errDamaged) {
+		return nil, err
+	}
+	p := newParcel(parsed, 0)
+	p.file, p.flows, p.bytes, p.outcome.Fate = file, flows, sizeOnDisk(batch), Unknown
+	return p, nil
+}
+
+// put returns once the parcel's batch would outlast a power cut.
+func (s *spool) put(p *parcel, batch []byte) error {
+	file := filepath.Join(s.dir, fmt.Sprintf(spoolName, s.next, p.flows))
+	s.next++
+	err := writeSynced(file+partialSuffix, encodeSpoolFile(batch))
+	if err == nil {
+		err = os.Rename(file+partialSuffix, file)
+	}
+	if err == nil {
+		err = syncDir(s.dir)
+	}
+	if err != nil {
+		_, _ = os.Remove(file+partialSuffix), os.Remove(file)
+		return err
+	}
+	p.file, p.bytes = file, sizeOnDisk(batch)
+	return nil
+}
+
+// get returns a parcel's batch. It sets a damaged file aside for a person to see.
+func (s *spool) get(p *parcel) ([]byte, error) {
+	batch, _, err := readSpoolFile(p.file)
+	if errors.Is(err, errDamaged) {
+		_ = os.Rename(p.file, p.file+damagedSuffix)
+	}
+	return batch, err
+}
+
+// remove needs no sync: a file that comes back is sent again, as a duplicate.
+func (s *spool) remove(p *parcel) error { return os.Remove(p.file) }
+
+func sizeOnDisk(batch []byte) int64 {
+	return int64(spoolBatchAt+len(batch)+diskBlock-1) / diskBlock * diskBlock
+}
+
+func encodeSpoolFile(batch []byte) []byte {
+	data := make([]byte, spoolBatchAt, spoolBatchAt+len(batch))
+	copy(data, spoolMagic)
+	data[spoolVersionAt] = spoolVersion
+	data = append(data, batch...)
+	binary.LittleEndian.PutUint32(data[len(spoolMagic):], crc32.Checksum(data[spoolVersionAt:], castagnoli))
+	return data
+}
+
+func decodeSpoolFile(data []byte) ([]byte, wire.Batch, error) {
+	if len(data) < spoolBatchAt || string(data[:len(spoolMagic)]) != spoolMagic ||
+		binary.LittleEndian.Uint32(data[len(spoolMagic):]) != crc32.Checksum(data[spoolVersionAt:], castagnoli) {
+		return nil, wire.Batch{}, errDamaged
+	}
+	if version := data[spoolVersionAt]; version != spoolVersion {
+		return nil, wire.Batch{}, fmt.Errorf("it has spool format version %d, and this release reads version %d", version, spoolVersion)
+	}
+	parsed, err := wire.Parse(data[spoolBatchAt:])
+	return data[spoolBatchAt:], parsed, err
+}
+
+func readSpoolFile(file string) ([]byte, wire.Batch, error) {
+	data, err := os.ReadFile(file)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, wire.Batch{}, err
+	}
+	batch, parsed, err := decodeSpoolFile(data)
+	if err != nil {
+		return nil, wire.Batch{}, fmt.Errorf("%s: %w", file, err)
+	}
+	return batch, parsed, nil
+}
+
+func writeSynced(file string, data []byte) error {
+	f, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// makeDir is os.MkdirAll, with each new directory synced into its parent.
+func makeDir(dir string) error {
+	parent := filepath.Dir(filepath.Clean(dir))
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := makeDir(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDir(parent)
+}
