@@ -5,6 +5,8 @@ package history
 
 import (
 	"fmt"
+	"strings"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/hop"
 )
@@ -34,10 +36,10 @@ func (s Span) End() hop.Window { return s.Start + s.Length }
 
 // Name returns the file's name, which is the same on every replica.
 func (s Span) Name() string {
-	return fmt.Sprintf("%s-%ds%s", s.Start.Start().UTC().Format("20060102T1504Z"), int64(s.Length.Start())/1e9, suffix)
+	return fmt.Sprintf("%s-%ds.hist", s.Start.Start().UTC().Format(nameLayout), int64(s.Length.Start())/1e9)
 }
 
-const suffix = ".hist"
+const nameLayout = "20060102T1504Z"
 
 // Totals sums hops, for the unattributed share.
 type Totals struct {
@@ -57,4 +59,24 @@ func (t *Totals) Count(k hop.Key, flows int64) {
 	if k.Caller().Service() == hop.Unattributed || k.Callee().Service() == hop.Unattributed {
 		t.Unattributed += flows
 	}
+}
+
+// cells returns how many counts a row of the span's file has.
+func (s Span) cells() int {
+	if s.Length == Minute {
+		return int(Minute)
+	}
+	return 1
+}
+
+// ParseName returns the span of a file from Span.Name, whatever follows that name.
+func ParseName(name string) (Span, bool) {
+	stamp, _, _ := strings.Cut(name, "-")
+	start, err := time.Parse(nameLayout, stamp)
+	for _, length := range Lengths {
+		if s := (Span{hop.At(start).Window(), length}); err == nil && strings.HasPrefix(name, s.Name()) {
+			return s, true
+		}
+	}
+	return Span{}, false
 }

@@ -69,3 +69,10 @@ func (q Question) Point(i int) (from, to hop.Window) {
 	start := history.Floor(q.From, q.Step) + hop.Window(i)*q.Step
 	return max(start, q.From), min(start+q.Step, q.To)
 }
+
+// historyStart returns the oldest window that a replica answers for, and whether it
+// is the disk budget that sets it.
+func historyStart(catalog *history.Catalog, view *control.View) (start hop.Window, overBudget bool) {
+	kept := RetentionOf(view).Start
+	return max(kept, catalog.Start), catalog.Trimmed == catalog.Start && catalog.Start > kept
+}

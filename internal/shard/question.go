@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"math"
 
 	"github.com/leasemap/leasemap/internal/collapse"
 	"github.com/leasemap/leasemap/internal/history"
@@ -11,17 +10,17 @@ import (
 
 // Any stands for every service at one end of a Question. The zero ServiceID is not
 // a wildcard: it is (unattributed).
-const Any hop.ServiceID = math.MaxUint32
+const Any = collapse.Any
 
 // LookBack is how far before its range a question looks for evidence: one hour.
-const LookBack hop.Window = 360
+const LookBack = history.Hour
 
 // Kind says which lists of a Part a Question fills.
 type Kind uint8
 
 const (
-	// Edges fills Edges, Vouched, Relays and Late and, for one callee, Through and
-	// Relayers.
+	// Edges fills Edges, Vouched, Relays and Late and, for one callee, Through. For one
+	// callee and Any caller it fills Relayers too.
 	Edges Kind = iota
 	// Hops fills Hops and LateHops.
 	Hops
@@ -31,7 +30,7 @@ const (
 	// is the same for all callees behind it, so keep its answer for a moment.
 	Stops
 	// Sources fills Hops with the first hops of the edges from Caller to Callee, a
-	// row for each way that a hop was followed.
+	// row for each way that a hop was followed, and with the relays between them.
 	Sources
 )
 

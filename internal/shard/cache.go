@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/leasemap/leasemap/internal/collapse"
+	"github.com/leasemap/leasemap/internal/history"
+	"github.com/leasemap/leasemap/internal/hop"
+)
+
+const (
+	// cacheBytes bounds the digests of one copy of all the shards. The last 5 minutes
+	// and their look-back take 72 bytes an edge, which is 22 MB for all of Kestrel's
+	// callees, and as much again for the whole graph. The least recently used goes.
+	cacheBytes = 64 << 20
+
+	// cachedRoutes bounds the route sets that stay indexed: one for each of the 30
+	// windows of the usual range, should routes change in all of them.
+	cachedRoutes = 32
+)
+
+// A digest is what a stretch of settled windows adds to an answer. It is immutable.
+type digest struct {
+	table  collapse.Table
+	totals history.Totals
+	// For a look-back, in place of the table.
+	pairs, relayers []sighting
+}
+
+func (d *digest) bytes() int {
+	const entry, path, row, seen = 400, 32, 32, 16
+	return entry + path*len(d.table.Paths) + row*len(d.table.Rows) + seen*(len(d.pairs)+len(d.relayers))
+}
+
+// A digestKey holds all that a digest depends on, so none is ever out of date.
+type digestKey struct {
+	of       digestKind
+	filter   collapse.Filter
+	from, to hop.Window
+	// Final windows never change. For others, stamp names their versions.
+	final bool
+	stamp uint64
+}
+
+type digestKind uint8
+
+const (
+	ofRows digestKind = iota
+	ofSightings
+	ofLateRows
+)
+
+type cache struct {
+	limit int
+
+	mu      sync.Mutex
+	digests *simplelru.LRU[digestKey, *digest]
+	bytes   int
+}
+
+func newCache(limit int) *cache {
+	c := &cache{limit: limit}
+	c.digests = must(simplelru.NewLRU(math.MaxInt, func(_ digestKey, d *digest) { c.bytes -= d.bytes() }))
+	return c
+}
+
+// get returns key's digest, which it makes if need be.
+func (c *cache) get(key digestKey, build func() (*digest, error)) (*digest, error) {
+	c.mu.Lock()
+	d, ok := c.digests.Get(key)
+	c.mu.Unlock()
+	if ok {
+		return d, nil
+	}
+	d, err := build()
+	if err != nil || d.bytes() > c.limit/2 {
+		return d, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.digests.Contains(key) {
+		c.digests.Add(key, d)
+		for c.bytes += d.bytes(); c.bytes > c.limit; {
+			c.digests.RemoveOldest()
+		}
+	}
+	return d, nil
+}
+
+// A routeCache indexes each set of routes once, however many windows share it.
+type routeCache struct {
+	source  func(hop.Window) routeSet
+	indexed *lru.Cache[routeSet, *collapse.Routes]
+}
+
+func newRouteCache(source func(hop.Window) routeSet) *routeCache {
+	return &routeCache{source, must(lru.New[routeSet, *collapse.Routes](cachedRoutes))}
+}
+
+func (c *routeCache) at(w hop.Window) *collapse.Routes {
+	set := c.source(w)
+	routes, ok := c.indexed.Get(set)
+	if !ok {
+		routes = collapse.NewRoutes(set.All(), set.Role)
+		c.indexed.Add(set, routes)
+	}
+	return routes
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("BUG: %v", err))
+	}
+	return v
+}

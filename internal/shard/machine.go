@@ -1,0 +1,235 @@
+// Package shard counts hops. A shard is a replicated state machine that applies the
+// flow logs' steps to its share of each window, seals final windows into history,
+// and answers questions about both.
+package shard
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"sync/atomic"
+
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/history"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/platform"
+	"github.com/leasemap/leasemap/internal/replica"
+)
+
+const (
+	// DefaultHistoryBudget is what 30 days of the Kestrel load are promised to fit in.
+	DefaultHistoryBudget = 20e9
+
+	// defaultResidentRows is 256 MB. A healthy cluster holds 19 windows of 300,000
+	// rows, and 750,000 at a redeploy's peak, which is 14M.
+	defaultResidentRows = 16 << 20
+
+	// maxWaitingReads bounds the remote reads queued on one lane: an eighth of a
+	// second of an incident's 2,000 queries a second. More are refused.
+	maxWaitingReads = 256
+)
+
+// The methods of Serve.
+const (
+	// MethodRead takes Question.Append's bytes, and answers with Part.Append's.
+	MethodRead uint8 = iota + 1
+	// MethodApplied takes a log's number, in 2 little-endian bytes, and answers as
+	// Apply does.
+	MethodApplied
+)
+
+// Group is what a shard uses of its replica.Group.
+type Group interface {
+	Lane() platform.Lane
+	Dir() string
+	Repair(file string, done func(error))
+	Discard(files ...string)
+}
+
+// Config says which shard a Machine is, and what it reads.
+type Config struct {
+	Env           platform.Env
+	Shard, Shards int
+
+	// View and Leases may lag behind the shard's log, and View may return nil. Apply
+	// uses neither; sealing waits for them, and reads are labelled by them.
+	View   func() *control.View
+	Leases *lease.Table
+
+	// HistoryBudget bounds the bytes of history in one copy of all the shards. Past
+	// it the oldest hours go, and answers say so. Zero is DefaultHistoryBudget.
+	HistoryBudget int64
+	// ResidentRows bounds the rows in memory in one copy of all the shards. Past it,
+	// windows that are not sealed move to disk. Zero is the default.
+	ResidentRows int
+}
+
+// A Machine is one replica of a shard. Read and Stats are safe from any goroutine,
+// and the rest is a replica.Machine.
+type Machine struct {
+	config  Config
+	group   Group
+	store   *history.Store
+	routes  *routeCache
+	state   atomic.Pointer[state]
+	metrics metrics
+
+	// Slow reads have a lane of their own, so that they hold up no quick ones.
+	quickReads, slowReads readLane
+
+	// The rest belongs to the group's lane.
+	keeper
+	step    hop.Step
+	proxied []hop.Row
+}
+
+type readLane struct {
+	platform.Lane
+	waiting atomic.Int32
+}
+
+// New returns an empty replica. It must be called on the group's lane.
+func New(group Group, config Config) *Machine {
+	return newMachine(group, config, func(w hop.Window) routeSet { return config.Leases.Routes(w) })
+}
+
+// A routeSet is what a shard uses of lease.Routes.
+type routeSet interface {
+	All() iter.Seq[lease.Route]
+	Role(hop.ServiceID) hop.Role
+}
+
+func newMachine(group Group, config Config, routes func(hop.Window) routeSet) *Machine {
+	config.HistoryBudget = cmp.Or(config.HistoryBudget, DefaultHistoryBudget)
+	config.ResidentRows = cmp.Or(config.ResidentRows, defaultResidentRows)
+	m := &Machine{
+		config: config, group: group, routes: newRouteCache(routes),
+		store: history.NewStore(config.Env.FS(), group.Dir()),
+	}
+	lane := func(job string) platform.Lane { return config.Env.NewLane(fmt.Sprintf("shard-%d-%s", config.Shard, job)) }
+	m.quickReads.Lane, m.slowReads.Lane = lane("read"), lane("scan")
+	m.keeper = keeper{files: lane("files"), repairing: map[history.Span]bool{}}
+	_ = config.Env.FS().Remove(m.scratchDir()) // Only to free space: no name in it is used again.
+	m.state.Store(m.newState())
+	group.Lane().After(keepEvery, m.tick)
+	return m
+}
+
+func (m *Machine) scratchDir() string { return fmt.Sprintf("scratch/shard-%d", m.config.Shard) }
+
+func (m *Machine) newState() *state {
+	return &state{
+		fs: m.config.Env.FS(), scratch: fmt.Sprintf("%s/%016x", m.scratchDir(), m.config.Env.Random()),
+		cache: newCache(cacheBytes / m.config.Shards), catalog: &history.Catalog{},
+	}
+}
+
+// Apply applies a hop.Step if it is its log's next, and otherwise ignores it. It
+// returns the number of that log's last applied step, in 8 little-endian bytes.
+func (m *Machine) Apply(index uint64, data []byte) []byte {
+	if err := m.step.Decode(data); err != nil {
+		m.config.Env.Fail(fmt.Errorf("entry %d of shard %d: %w", index, m.config.Shard, err))
+		return nil
+	}
+	s := m.state.Load()
+	if m.step.Number == s.progress(m.step.Log).Number+1 {
+		for _, d := range m.step.Deltas {
+			if err := m.add(s, d.Window, d.Late, m.sortOut(d.Rows)); err != nil {
+				m.config.Env.Fail(fmt.Errorf("shard %d: %w", m.config.Shard, err))
+				return nil
+			}
+			m.metrics.rowsApplied.Add(uint64(len(d.Rows)))
+		}
+		s.advance(&m.step)
+	}
+	return m.applied(m.step.Log)
+}
+
+func (m *Machine) applied(log uint16) []byte {
+	return binary.LittleEndian.AppendUint64(nil, m.state.Load().progress(log).Number)
+}
+
+// sortOut parts a delta's rows, in place, into those that this shard counts and those
+// that it keeps as evidence. A row may be both.
+func (m *Machine) sortOut(rows []hop.Row) counts {
+	home, proxied := rows[:0], m.proxied[:0]
+	for _, r := range rows {
+		if r.Key.Evidence() {
+			if proxied = append(proxied, r); r.Key.Shard(m.config.Shards) != m.config.Shard {
+				continue
+			}
+		}
+		home = append(home, r)
+	}
+	m.proxied = proxied
+	return counts{home, proxied}
+}
+
+// add changes a window, and then keeps the state within its memory. A full disk is
+// no reason to stop: ingest is refusing by then, so the excess is small.
+func (m *Machine) add(s *state, w hop.Window, late bool, change counts) error {
+	if err := s.add(w, late, change); err != nil || m.spillFailed {
+		return err
+	}
+	if err := s.shrink(m.config.ResidentRows / m.config.Shards); err != nil {
+		m.spillFailed = true
+		m.warn("can't move a window to disk", err)
+	}
+	return nil
+}
+
+// Lead does nothing: every replica seals and answers by itself.
+func (m *Machine) Lead(bool) {}
+
+// Serve answers another node.
+func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
+	switch {
+	case method == MethodRead:
+		m.serveRead(request, reply)
+	case method == MethodApplied && len(request) == 2:
+		reply(m.applied(binary.LittleEndian.Uint16(request)), nil)
+	default:
+		reply(nil, fmt.Errorf("a shard has no method %d that takes %d bytes", method, len(request)))
+	}
+}
+
+func (m *Machine) serveRead(request []byte, reply func([]byte, error)) {
+	q, err := DecodeQuestion(request)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	lane := &m.slowReads
+	if q.Callee != Any && q.Kind != Stops && q.Step == 0 && q.To-q.From <= history.Hour {
+		lane = &m.quickReads
+	}
+	if lane.waiting.Load() >= maxWaitingReads {
+		reply(nil, fmt.Errorf("shard %d has %d reads waiting: %w", m.config.Shard, maxWaitingReads, replica.ErrOverloaded))
+		return
+	}
+	lane.waiting.Add(1)
+	lane.Do(func() {
+		defer lane.waiting.Add(-1)
+		part, err := m.Read(q)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		reply(part.Append(nil), nil)
+	})
+}
+
+// ErrClosed means that the replica has stopped, or has just been replaced by a snapshot.
+var ErrClosed = errors.New("the shard's replica is closed")
+
+// Close stops the machine. Reads under way finish, and later ones fail.
+func (m *Machine) Close() {
+	m.closed = true
+	m.quickReads.Close()
+	m.slowReads.Close()
+	m.files.Close()
+	m.state.Load().retire()
+}

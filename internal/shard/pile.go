@@ -1,0 +1,128 @@
+package shard
+
+import (
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/leasemap/leasemap/internal/collapse"
+	"github.com/leasemap/leasemap/internal/history"
+	"github.com/leasemap/leasemap/internal/hop"
+)
+
+// A pile is one version of a window's counts, or of its late counts.
+//
+// Readers pin it, and read it with no lock. Apply changes a pile in place only while
+// nobody has it pinned, and otherwise makes a new version, so neither waits long.
+type pile struct {
+	window hop.Window
+	// stamp is greater for each later change to any pile of the shard.
+	stamp uint64
+	// refs counts the pins, and one for being the current version.
+	refs atomic.Int32
+
+	counts          // Empty if the pile is spilled.
+	spilled  *spill // Nil unless it is.
+	totals   history.Totals
+	evidence collapse.Evidence // The keys of proxied.
+}
+
+// counts are sorted and positive.
+type counts struct {
+	rows    []hop.Row // The hops whose home is this shard.
+	proxied []hop.Row // The hops from proxies, wherever their home is.
+}
+
+func (c counts) clone() counts { return counts{slices.Clone(c.rows), slices.Clone(c.proxied)} }
+
+// weight is the memory that c holds, in rows.
+func (c counts) weight() int { return cap(c.rows) + cap(c.proxied) }
+
+// successor returns the next version of p, which holds c.
+func (p *pile) successor(c counts) *pile {
+	next := &pile{window: p.window, stamp: p.stamp, counts: c, totals: p.totals, evidence: p.evidence}
+	next.refs.Store(1)
+	return next
+}
+
+func (p *pile) release() {
+	if p.refs.Add(-1) == 0 && p.spilled != nil {
+		p.spilled.remove()
+	}
+}
+
+// load returns all the counts. They are the pile's own unless it is spilled.
+func (p *pile) load() (counts, error) {
+	if p.spilled != nil {
+		return p.spilled.load()
+	}
+	return p.counts, nil
+}
+
+// visit passes on the rows in each of the rising ranges, in order.
+func (p *pile) visit(ranges []collapse.KeyRange, use func([]hop.Row)) error {
+	rows := p.rows
+	if p.spilled != nil {
+		var err error
+		if rows, err = p.spilled.read(ranges); err != nil {
+			return err
+		}
+	}
+	for _, r := range ranges {
+		use(r.Rows(rows))
+	}
+	return nil
+}
+
+// add merges a change into the pile, which must be unpinned and in memory.
+func (p *pile) add(change counts, m *merger) {
+	for _, r := range change.rows {
+		p.totals.Count(r.Key, r.Flows)
+	}
+	p.rows, _ = m.merge(p.rows, change.rows)
+	var rekeyed bool
+	if p.proxied, rekeyed = m.merge(p.proxied, change.proxied); rekeyed {
+		keys := make([]hop.Key, len(p.proxied))
+		for i, r := range p.proxied {
+			keys[i] = r.Key
+		}
+		p.evidence = collapse.NewEvidence(keys)
+	}
+}
+
+// piles are sorted by window.
+type piles []*pile
+
+// search returns the number of piles before w.
+func (ps piles) search(w hop.Window) int {
+	return sort.Search(len(ps), func(i int) bool { return ps[i].window >= w })
+}
+
+// in returns the piles of the windows [from, to).
+func (ps piles) in(from, to hop.Window) piles {
+	ps = ps[ps.search(from):]
+	return ps[:ps.search(to)]
+}
+
+// pin keeps the piles as they are until the result is released. The caller holds
+// the state's lock.
+func (ps piles) pin() piles {
+	for _, p := range ps {
+		p.refs.Add(1)
+	}
+	return slices.Clone(ps)
+}
+
+func (ps piles) release() {
+	for _, p := range ps {
+		p.release()
+	}
+}
+
+// stamp changes whenever a pile is added or changed.
+func (ps piles) stamp() (newest uint64) {
+	for _, p := range ps {
+		newest = max(newest, p.stamp)
+	}
+	return newest
+}

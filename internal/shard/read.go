@@ -1,0 +1,176 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/collapse"
+	"github.com/leasemap/leasemap/internal/history"
+	"github.com/leasemap/leasemap/internal/hop"
+)
+
+const (
+	// maxSeriesPoints is a point a day over all the times that there are.
+	maxSeriesPoints = 1 << 17
+	// maxSeriesCells bounds Part.EdgeSeries at 32 MB: 23,000 edges of 181 points.
+	maxSeriesCells = 4 << 20
+)
+
+// Read answers a question from this replica. If it lacks some of the data it fails,
+// so that another is asked, and repairs itself.
+func (m *Machine) Read(q Question) (Part, error) {
+	if err := q.validate(); err != nil {
+		return Part{}, err
+	}
+	m.metrics.reads.Add(1)
+	view, s := m.config.View(), m.state.Load()
+	s.mu.Lock()
+	if s.retired {
+		s.mu.Unlock()
+		return Part{}, ErrClosed
+	}
+	r := reading{
+		machine: m, cache: s.cache, catalog: s.catalog, own: s.marksLocked(view),
+		live: s.live.in(lookBackStart(q), q.To).pin(), late: s.late.in(q.From, q.To).pin(),
+	}
+	s.mu.Unlock()
+	r.scratch = scratches.Get().(*scratch)
+	defer r.close()
+
+	part := Part{AsOf: r.own.asOf, Final: min(q.Final, r.own.final)}
+	part.Settled = max(part.Final, min(q.Settled, r.own.settled))
+	part.HistoryStart, part.OverBudget = historyStart(r.catalog, view)
+	r.start = part.HistoryStart
+	if err := r.answer(q, &part); err != nil {
+		m.report(s, err)
+		return Part{}, fmt.Errorf("shard %d: %w", m.config.Shard, err)
+	}
+	return part, nil
+}
+
+func (q Question) validate() error {
+	known := func(s hop.ServiceID) bool { return s == Any || s < hop.MaxServices }
+	if q.Kind > Sources || !known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.Callee == Any ||
+		min(q.From, q.Settled, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
+		q.Points() > maxSeriesPoints {
+		return fmt.Errorf("no shard can answer the question %+v", q)
+	}
+	return nil
+}
+
+func (q Question) filter() collapse.Filter {
+	f := collapse.Filter{Caller: q.Caller, Callee: q.Callee, Through: q.Kind == Edges || q.Kind == Hops}
+	if q.Kind == Stops {
+		f.Caller = Any // For the relayers.
+	}
+	return f
+}
+
+// A picker says which rows belong in one of a Part's lists.
+type picker func(path *collapse.Path, caller hop.Party) bool
+
+func (q Question) endsAtCallee(path *collapse.Path, _ hop.Party) bool {
+	return q.Callee == Any || path.Callee == q.Callee
+}
+
+func (q Question) isEdge(path *collapse.Path, caller hop.Party) bool {
+	return !caller.Middlebox() && q.endsAtCallee(path, caller)
+}
+
+func (q Question) isRelay(path *collapse.Path, caller hop.Party) bool {
+	return caller.Middlebox() && q.endsAtCallee(path, caller)
+}
+
+func (q Question) passesThrough(path *collapse.Path, caller hop.Party) bool {
+	return !q.endsAtCallee(path, caller)
+}
+
+func (q Question) isStop(path *collapse.Path, caller hop.Party) bool {
+	return path.Unresolved && q.isEdge(path, caller) && (q.Caller == Any || caller.Service() == q.Caller)
+}
+
+func (q Question) isHop(path *collapse.Path, _ hop.Party) bool {
+	return q.Callee == Any || path.Entry.Service() == q.Callee
+}
+
+func (r *reading) answer(q Question, part *Part) error {
+	if err := r.sumRange(q, part); err != nil {
+		return err
+	}
+	rows := counted{r.sum.Table, r.provisional}
+	switch q.Kind {
+	case Sources:
+		part.Hops = r.hops(rows, q.endsAtCallee, true)
+		return nil
+	case Stops:
+		part.Edges = r.edges(rows, q.isStop)
+		return r.lookBack(q, part, r.edges(rows, q.isRelay))
+	}
+	late, err := r.lateRows(q.filter(), q.From, q.To)
+	if err != nil {
+		return err
+	}
+	if q.Kind == Hops {
+		part.Hops, part.LateHops = r.hops(rows, q.isHop, false), r.hops(counted{Table: late}, q.isHop, false)
+		return nil
+	}
+	part.Edges, part.Relays = r.edges(rows, q.isEdge), r.edges(rows, q.isRelay)
+	part.Through, part.Late = r.edges(rows, q.passesThrough), r.edges(counted{Table: late}, q.endsAtCallee)
+	if err := r.lookBack(q, part, part.Relays); err != nil {
+		return err
+	}
+	return r.series(q, part)
+}
+
+// sumRange leaves the question's rows in r.sum and r.provisional.
+func (r *reading) sumRange(q Question, part *Part) error {
+	r.sum.Reset()
+	if err := r.gather(&part.Totals, q.filter(), max(q.From, part.Final), q.To); err != nil {
+		return err
+	}
+	r.provisional = r.provisional[:0]
+	for _, row := range r.sum.Rows {
+		r.provisional = append(r.provisional, row.Flows)
+	}
+	return r.gather(&part.Totals, q.filter(), q.From, min(q.To, part.Final))
+}
+
+func (r *reading) series(q Question, part *Part) error {
+	points := q.Points()
+	if points == 0 {
+		return nil
+	}
+	part.Series = make([]int64, points)
+	if q.PerEdge {
+		if points*len(part.Edges) > maxSeriesCells {
+			return fmt.Errorf("%d series of %d points are too many for one answer", len(part.Edges), points)
+		}
+		part.EdgeSeries = make([]int64, points*len(part.Edges))
+	}
+	filter := collapse.Filter{Caller: q.Caller, Callee: q.Callee}
+	for i := range points {
+		from, to := q.Point(i)
+		r.piece.Reset()
+		if _, err := r.scan(&r.piece, filter, max(from, r.start), to); err != nil {
+			return err
+		}
+		for _, row := range r.piece.Rows {
+			if row.Caller.Middlebox() {
+				continue
+			}
+			part.Series[i] += row.Flows
+			if q.PerEdge {
+				// An edge is missing only if a route has changed during this read.
+				edge := edgeOf(&r.piece.Paths[row.Path], row.Caller)
+				if at, ok := slices.BinarySearchFunc(part.Edges, edge, compareEdges); ok {
+					part.EdgeSeries[at*points+i] += row.Flows
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// lookBackStart is the first window that a question reads. It is a whole hour, since
+// that is cheapest; Last says which rows are within the look-back itself.
+func lookBackStart(q Question) hop.Window { return history.Floor(q.From-LookBack, history.Hour) }
