@@ -22,7 +22,7 @@ func (s *scenario) stir(rng *rand.Rand) {
 	case 2, 3:
 		s.send(api.LeaseRequest{Source: source, Now: at(recent), Last: rng.IntN(4) == 0, Events: acquired(recent-rng.IntN(400), source)})
 	case 4:
-		s.change([]api.SourceAction{api.Declare, api.Retire, api.Retire}[rng.IntN(3)], source)
+		_ = s.tryChange([]api.SourceAction{api.Declare, api.Retire, api.Retire}[rng.IntN(3)], source)
 	case 5, 6, 7:
 		s.probes(log, rng.IntN(200), recent)
 	case 8:

@@ -135,7 +135,14 @@ func (s *scenario) states(source string, progress int) {
 	s.send(api.LeaseRequest{Source: source, CompleteBefore: at(progress)})
 }
 
-func (s *scenario) change(action api.SourceAction, source string) *api.Error {
+func (s *scenario) change(action api.SourceAction, source string) {
+	s.Helper()
+	if refusal := s.tryChange(action, source); refusal != nil {
+		s.Fatal(refusal)
+	}
+}
+
+func (s *scenario) tryChange(action api.SourceAction, source string) *api.Error {
 	return DecodeSourceResult(s.commit(EncodeSourceChange(api.SourceChange{Name: source, Kind: api.LeaseSource, Action: action})))
 }
 

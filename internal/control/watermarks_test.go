@@ -30,7 +30,7 @@ func TestNoTimerAloneMovesAWatermark(t *testing.T) {
 
 func TestSettlingWaitsForEveryLeaseSourceUntilItIsRetired(t *testing.T) {
 	s := newScenario(t)
-	if refusal := s.change(api.Retire, "b"); refusal == nil || refusal.Code != api.CodeNotFound {
+	if refusal := s.tryChange(api.Retire, "b"); refusal == nil || refusal.Code != api.CodeNotFound {
 		t.Errorf("retiring a stranger: %v", refusal)
 	}
 	s.change(api.Declare, "b")

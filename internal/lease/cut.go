@@ -114,14 +114,8 @@ func (c *cut) remainder() store {
 	for _, r := range c.archived {
 		workloadBytes -= len(r.workload)
 	}
-	s := newStore(len(c.fates)-len(c.archived), workloadBytes)
-	for i, fate := range c.fates {
-		if fate != archive {
-			e := &c.store.events[i]
-			r := c.store.record(e)
-			r.ended = r.ended || fate == keepEnded
-			s.add(r, e.at)
-		}
-	}
-	return s
+	return c.store.filter(len(c.fates)-len(c.archived), workloadBytes, func(i int, e *event) bool {
+		e.ended = e.ended || c.fates[i] == keepEnded
+		return c.fates[i] != archive
+	})
 }

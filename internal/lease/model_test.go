@@ -65,12 +65,12 @@ func (m model) owner(a netip.Addr, t hop.Time, v Position) (api.Event, Reason) {
 	return api.Event{Service: api.Unattributed}, TwoClaims
 }
 
-func (m model) route(service string, port uint16, t hop.Time) (backend string, backendPort uint16) {
+func (m model) route(service string, port uint16, t hop.Time) (backend string) {
 	found := m.latest(t, newest, func(e *modelEvent) bool { return e.Kind == api.Route && e.Service == service && e.Port == port })
 	if len(found) != 1 {
-		return "", 0
+		return ""
 	}
-	return found[0].Backend, found[0].BackendPort
+	return found[0].Backend
 }
 
 func (m model) role(service string, w hop.Window) hop.Role {

@@ -83,8 +83,8 @@ func (s *scenario) wantRoutes(m model, w hop.Window) {
 			s.Fatalf("role of %s in window %d: got %d, want %d", service, w, got, want)
 		}
 		for port := range uint16(3) {
-			want, _ := m.route(service, port, w.Start())
-			later, _ := m.route(service, port, w.Start()+sec(grain))
+			want := m.route(service, port, w.Start())
+			later := m.route(service, port, w.Start()+sec(grain))
 			got, _, ok := routes.Lookup(hop.ServiceID(id), port)
 			if ok != (want != "" && want == later) || ok && s.Name(got) != want {
 				s.Fatalf("%s:%d in window %d: got %s, want %q then %q", service, port, w, s.Name(got), want, later)
@@ -152,7 +152,8 @@ func TestArchivingAndRestoringChangeNoAnswer(t *testing.T) {
 				s.fixed = max(s.fixed, sec(now-10*rng.IntN(4)))
 				oldest = max(oldest, s.at-min(s.at, Position(rng.IntN(6))))
 				s.Archive(s.fixed-sec(10*rng.IntN(3)), oldest)
-				for rng.IntN(3) > 0 && s.chore() {
+				for more := true; more && rng.IntN(3) > 0; {
+					more = s.chore()
 				}
 				if rng.IntN(8) == 0 {
 					s.restart()

@@ -86,7 +86,8 @@ func (s *scenario) send(events ...api.Event) Outcome {
 func (s *scenario) archive(horizon int) {
 	s.fixed = max(s.fixed, sec(horizon))
 	s.Archive(sec(horizon), s.at)
-	for s.chore() {
+	for more := true; more; {
+		more = s.chore()
 	}
 }
 

@@ -93,7 +93,7 @@ func (h *snapshotHeader) contents() (contents, error) {
 }
 
 func readStore(in *bufio.Reader, events, services int) (store, error) {
-	s, at := newStore(0, 0), Position(0)
+	s, at := newStore(), Position(0)
 	for i := range events {
 		delta, err := binary.ReadUvarint(in)
 		if err != nil {

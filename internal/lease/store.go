@@ -16,6 +16,8 @@ type event struct {
 	workload uint64
 	// previous refers to the address's event before this one.
 	previous ref
+	// hash is record.hash, kept so that rebuilding a table reads no names.
+	hash uint32
 }
 
 const lengthBits = 16
@@ -35,10 +37,9 @@ type store struct {
 	addresses      int
 }
 
-// newStore returns a store with room for the given events and bytes of workloads.
-func newStore(events, workloadBytes int) store {
+func newStore() store {
 	var s store
-	s.reserve(events, workloadBytes)
+	s.reserve(0, 0)
 	return s
 }
 
@@ -52,11 +53,35 @@ func (s *store) reserve(events, workloadBytes int) {
 		return
 	}
 	size := 1 << bits.Len(uint(need+1))
-	s.newest, s.copies = make([]ref, size), make([]ref, size)
-	for i := range s.events {
-		r := s.record(&s.events[i])
-		*s.newestSlot(r.addr), *s.copySlot(r) = ref(i+1), ref(i+1)
+	s.newest, s.copies, s.addresses = make([]ref, size), make([]ref, size), 0
+	// All keys differ, so no insert compares any, and their cache misses overlap.
+	for i, followed := range s.followed() {
+		e := &s.events[i]
+		*emptySlot(s.copies, e.hash) = ref(i + 1)
+		if !followed {
+			*emptySlot(s.newest, e.addr.hash()) = ref(i + 1)
+			s.addresses++
+		}
 	}
+}
+
+// filter returns a new store with the given number of events and bytes of workloads:
+// those for which keep, which may change its copy of the event, returns true.
+func (s *store) filter(events, workloadBytes int, keep func(i int, e *event) bool) store {
+	next := store{events: grow([]event(nil), events+1), workloads: grow([]byte(nil), workloadBytes)}
+	// moved gives the new ref of each event, or of the last one kept before it at its address.
+	moved := make([]ref, len(s.events)+1)
+	for i := range s.events {
+		next.events = append(next.events, s.events[i])
+		e := &next.events[len(next.events)-1]
+		if e.previous = moved[e.previous]; keep(i, e) {
+			e.workload, moved[i+1] = next.addWorkload(s.record(e).workload), ref(len(next.events))
+		} else {
+			moved[i+1], next.events = e.previous, next.events[:len(next.events)-1]
+		}
+	}
+	next.reserve(0, 0)
+	return next
 }
 
 // grow makes room for n more, with a quarter to spare.
@@ -71,10 +96,16 @@ func grow[T any](s []T, n int) []T {
 func (s *store) add(r record, at Position) {
 	newest := s.newestSlot(r.addr)
 	s.addresses += int(bit(*newest == 0))
-	s.events = append(s.events, event{r.fact, at, uint64(len(s.workloads))<<lengthBits | uint64(len(r.workload)), *newest})
-	s.workloads = append(s.workloads, r.workload...)
+	hash := r.hash()
+	s.events = append(s.events, event{r.fact, at, s.addWorkload(r.workload), *newest, hash})
 	*newest = ref(len(s.events))
-	*s.copySlot(r) = *newest
+	*emptySlot(s.copies, hash) = *newest
+}
+
+func (s *store) addWorkload(name []byte) uint64 {
+	offset := len(s.workloads)
+	s.workloads = append(s.workloads, name...)
+	return uint64(offset)<<lengthBits | uint64(len(name))
 }
 
 func (s *store) event(r ref) *event {
@@ -91,7 +122,13 @@ func (s *store) record(e *event) record {
 }
 
 // find returns the first copy of r, or nil.
-func (s *store) find(r record) *event { return s.event(*s.copySlot(r)) }
+func (s *store) find(r record) *event {
+	hash := r.hash()
+	return s.event(*probe(s.copies, hash, func(i ref) bool {
+		e := s.event(i)
+		return e.hash == hash && s.record(e).compare(r) == 0
+	}))
+}
 
 // last returns the address's newest event, or nil.
 func (s *store) last(a address) *event { return s.event(*s.newestSlot(a)) }
@@ -117,25 +154,29 @@ func (s *store) followed() []bool {
 }
 
 func (s *store) newestSlot(a address) *ref {
-	return probe(s.newest, xxhash.Sum64(a[:]), func(i ref) bool { return s.event(i).addr == a })
+	return probe(s.newest, a.hash(), func(i ref) bool { return s.event(i).addr == a })
 }
 
-func (s *store) copySlot(r record) *ref {
+func (a address) hash() uint32 { return uint32(xxhash.Sum64(a[:])) }
+
+// hash is the same for copies of one event.
+func (r record) hash() uint32 {
 	var key [36]byte
 	copy(key[:], r.addr[:])
 	binary.LittleEndian.PutUint64(key[16:], uint64(r.time))
 	binary.LittleEndian.PutUint64(key[24:], xxhash.Sum64(r.workload))
 	binary.LittleEndian.PutUint32(key[32:], uint32(r.party))
-	return probe(s.copies, xxhash.Sum64(key[:]), func(i ref) bool {
-		e := s.event(i)
-		return e.time == r.time && s.record(e).compare(r) == 0
-	})
+	return uint32(xxhash.Sum64(key[:]))
+}
+
+func emptySlot(table []ref, hash uint32) *ref {
+	return probe(table, hash, func(ref) bool { return false })
 }
 
 // probe returns the slot that matches, or the empty one where it belongs.
-func probe(table []ref, hash uint64, matches func(ref) bool) *ref {
+func probe(table []ref, hash uint32, matches func(ref) bool) *ref {
 	for ; ; hash++ {
-		if slot := &table[hash&uint64(len(table)-1)]; *slot == 0 || matches(*slot) {
+		if slot := &table[hash&uint32(len(table)-1)]; *slot == 0 || matches(*slot) {
 			return slot
 		}
 	}

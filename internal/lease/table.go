@@ -44,7 +44,7 @@ type contents struct {
 // touched until Archive has been called.
 func NewTable(fs platform.FS, dir string) *Table {
 	return &Table{fs: fs, dir: dir, maxServices: hop.MaxServices, contents: contents{
-		store: newStore(0, 0), services: newServices(), routes: newRouteTable(),
+		store: newStore(), services: newServices(), routes: newRouteTable(),
 	}}
 }
 
@@ -170,13 +170,11 @@ func newServices() services {
 	return s
 }
 
-func (s *services) intern(name string) hop.ServiceID {
-	id, ok := s.ids[name]
-	if !ok {
-		id = hop.ServiceID(len(s.names))
-		s.ids[name], s.names, s.roles = id, append(s.names, name), append(s.roles, neverLeased)
+func (s *services) intern(name string) {
+	if _, ok := s.ids[name]; !ok {
+		s.ids[name] = hop.ServiceID(len(s.names))
+		s.names, s.roles = append(s.names, name), append(s.roles, neverLeased)
 	}
-	return id
 }
 
 // Names returns every service's name, indexed by its id. The caller must not change it.
