@@ -28,7 +28,7 @@ type move struct {
 }
 
 // Routes holds the routes that are the same through a whole window, indexed both
-// ways. It is immutable.
+// ways. It is immutable, and the zero value has none.
 type Routes struct {
 	from map[listener]move
 	into map[hop.ServiceID][]lease.Route

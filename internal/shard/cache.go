@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/collapse"
 	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/lease"
 )
 
 const (
@@ -94,16 +95,20 @@ func (c *cache) get(key digestKey, build func() (*digest, error)) (*digest, erro
 
 // A routeCache indexes each set of routes once, however many windows share it.
 type routeCache struct {
-	source  func(hop.Window) routeSet
-	indexed *lru.Cache[routeSet, *collapse.Routes]
+	leases  func() *lease.Table
+	indexed *lru.Cache[*lease.Routes, *collapse.Routes]
 }
 
-func newRouteCache(source func(hop.Window) routeSet) *routeCache {
-	return &routeCache{source, must(lru.New[routeSet, *collapse.Routes](cachedRoutes))}
+func newRouteCache(leases func() *lease.Table) *routeCache {
+	return &routeCache{leases, must(lru.New[*lease.Routes, *collapse.Routes](cachedRoutes))}
 }
 
 func (c *routeCache) at(w hop.Window) *collapse.Routes {
-	set := c.source(w)
+	table := c.leases()
+	if table == nil {
+		return &collapse.Routes{}
+	}
+	set := table.Routes(w)
 	routes, ok := c.indexed.Get(set)
 	if !ok {
 		routes = collapse.NewRoutes(set.All(), set.Role)

@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"sync/atomic"
 
 	"github.com/leasemap/leasemap/internal/control"
@@ -54,10 +53,10 @@ type Config struct {
 	Env           platform.Env
 	Shard, Shards int
 
-	// View and Leases may lag behind the shard's log, and View may return nil. Apply
-	// uses neither; sealing waits for them, and reads are labelled by them.
+	// View and Leases may lag behind the shard's log, and return nil at the start.
+	// Apply uses neither; sealing waits for them, and reads are labelled by them.
 	View   func() *control.View
-	Leases *lease.Table
+	Leases func() *lease.Table
 
 	// HistoryBudget bounds the bytes of history in one copy of all the shards. Past
 	// it the oldest hours go, and answers say so. Zero is DefaultHistoryBudget.
@@ -93,23 +92,15 @@ type readLane struct {
 
 // New returns an empty replica. It must be called on the group's lane.
 func New(group Group, config Config) *Machine {
-	return newMachine(group, config, func(w hop.Window) routeSet { return config.Leases.Routes(w) })
-}
-
-// A routeSet is what a shard uses of lease.Routes.
-type routeSet interface {
-	All() iter.Seq[lease.Route]
-	Role(hop.ServiceID) hop.Role
-}
-
-func newMachine(group Group, config Config, routes func(hop.Window) routeSet) *Machine {
 	config.HistoryBudget = cmp.Or(config.HistoryBudget, DefaultHistoryBudget)
 	config.ResidentRows = cmp.Or(config.ResidentRows, defaultResidentRows)
 	m := &Machine{
-		config: config, group: group, routes: newRouteCache(routes),
+		config: config, group: group, routes: newRouteCache(config.Leases),
 		store: history.NewStore(config.Env.FS(), group.Dir()),
 	}
-	lane := func(job string) platform.Lane { return config.Env.NewLane(fmt.Sprintf("shard-%d-%s", config.Shard, job)) }
+	lane := func(job string) platform.Lane {
+		return config.Env.NewLane(fmt.Sprintf("shard-%d-%s", config.Shard, job))
+	}
 	m.quickReads.Lane, m.slowReads.Lane = lane("read"), lane("scan")
 	m.keeper = keeper{files: lane("files"), repairing: map[history.Span]bool{}}
 	_ = config.Env.FS().Remove(m.scratchDir()) // Only to free space: no name in it is used again.

@@ -87,8 +87,8 @@ type Part struct {
 	// Hops are sorted by key, then Via. Two keys differ if a service's role does.
 	Hops, LateHops []Hop
 
-	// Series has the flows of Edges at each of Question.Points. EdgeSeries has such
-	// a series for each of Edges, one after another.
+	// Series has the flows of Edges and Through at each of Question.Points. EdgeSeries
+	// has such a series for each of Edges and then of Through, one after another.
 	Series, EdgeSeries []int64
 }
 

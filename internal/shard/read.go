@@ -2,18 +2,10 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/leasemap/leasemap/internal/collapse"
 	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/hop"
-)
-
-const (
-	// maxSeriesPoints is a point a day over all the times that there are.
-	maxSeriesPoints = 1 << 17
-	// maxSeriesCells bounds Part.EdgeSeries at 32 MB: 23,000 edges of 181 points.
-	maxSeriesCells = 4 << 20
 )
 
 // Read answers a question from this replica. If it lacks some of the data it fails,
@@ -133,42 +125,6 @@ func (r *reading) sumRange(q Question, part *Part) error {
 		r.provisional = append(r.provisional, row.Flows)
 	}
 	return r.gather(&part.Totals, q.filter(), q.From, min(q.To, part.Final))
-}
-
-func (r *reading) series(q Question, part *Part) error {
-	points := q.Points()
-	if points == 0 {
-		return nil
-	}
-	part.Series = make([]int64, points)
-	if q.PerEdge {
-		if points*len(part.Edges) > maxSeriesCells {
-			return fmt.Errorf("%d series of %d points are too many for one answer", len(part.Edges), points)
-		}
-		part.EdgeSeries = make([]int64, points*len(part.Edges))
-	}
-	filter := collapse.Filter{Caller: q.Caller, Callee: q.Callee}
-	for i := range points {
-		from, to := q.Point(i)
-		r.piece.Reset()
-		if _, err := r.scan(&r.piece, filter, max(from, r.start), to); err != nil {
-			return err
-		}
-		for _, row := range r.piece.Rows {
-			if row.Caller.Middlebox() {
-				continue
-			}
-			part.Series[i] += row.Flows
-			if q.PerEdge {
-				// An edge is missing only if a route has changed during this read.
-				edge := edgeOf(&r.piece.Paths[row.Path], row.Caller)
-				if at, ok := slices.BinarySearchFunc(part.Edges, edge, compareEdges); ok {
-					part.EdgeSeries[at*points+i] += row.Flows
-				}
-			}
-		}
-	}
-	return nil
 }
 
 // lookBackStart is the first window that a question reads. It is a whole hour, since
