@@ -5,6 +5,7 @@ import "github.com/spf13/cobra"
 func commands() []*cobra.Command {
 	return []*cobra.Command{
 		// Each command is listed here.
+		newCredentialsCommand(),
 		newCallersCommand(),
 		newCalleesCommand(),
 		newHopsCommand(),
@@ -18,5 +19,8 @@ func commands() []*cobra.Command {
 		newExportCommand(),
 		newUpCommand(),
 		newDownCommand(),
+		newDemoCommand(),
+		newSimulateCommand(),
+		newBenchCommand(),
 	}
 }

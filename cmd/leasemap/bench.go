@@ -1,0 +1,183 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/bench"
+	"github.com/leasemap/leasemap/internal/fleet"
+	"github.com/leasemap/leasemap/internal/local"
+)
+
+const benchHelp = `Starts a cluster, plays the Kestrel fleet into it with readers beside it, and checks
+every final window against what the fleet really did. It fails if one differs. Then
+it stops the cluster and deletes its data. A run takes its duration and about a minute.
+
+It prints flows per server CPU-second (all nodes, from the kernel's accounting),
+memory, disk bytes a flow, and waits. Waits run from the scheduled send, so refusals
+count. A redeploy runs from 20 s to 80 s, and its last leases arrive at 170 s.
+
+Scenarios:
+  steady       the Kestrel load
+  hot-key      40% of flows go to one address, then one pair, moving every 20 s;
+               one probe sends a fifth of all flows
+  memory       every lease is 85 to 90 s late; add --cgroup to cap each node's memory
+  corrections  90 s of a redeploy's leases land at once, the gateway's among them
+  overload     refused batches are given up, so the offered --rate stays
+
+With --to it uses a running cluster that nothing else feeds, and an admin token. To
+generate from n machines, give each the same flags and --start, and its own --part.
+Each prints one line, and "leasemap bench verify" makes the report from those.`
+
+type benchFlags struct {
+	cluster         clusterFlags
+	load            loadFlags
+	options         bench.Options
+	settings        func() map[string]string
+	shape, scenario string
+	warmup          time.Duration
+	memoryCapMiB    int64
+	asJSON          bool
+}
+
+func newBenchCommand() *cobra.Command {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a cluster under a simulated fleet, and check its final windows",
+		Long:  benchHelp,
+		Example: "  leasemap bench --rate 5000000\n  leasemap bench --scenario corrections\n" +
+			"  leasemap bench --duration 5m --fault kill --fault-at 2m --fault-until 3m",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	f.cluster.register(cmd)
+	cmd.Flag("to").Usage, cmd.Flag("to").DefValue = "use the running cluster with nodes at these `HOST:PORT`s", "[]"
+	f.load.register(cmd, 1_000_000, 3*time.Minute)
+	flags, rig := cmd.Flags(), &f.options.Local
+	flags.DurationVar(&f.warmup, "warmup", 0, "how much of the start to leave out of the figures (default 20s, or a quarter of a short run)")
+	flags.IntVar(&f.options.Queries, "queries", 200, "queries a second, for the callers of a service over 5 minutes")
+	flags.StringVar(&f.shape, "shape", "kestrel", "kestrel, uniform, ipv6, addresses10x or json")
+	flags.StringVar(&f.scenario, "scenario", "steady", "steady, hot-key, memory, corrections or overload")
+	flags.StringVar(&f.options.ProfileDir, "profiles", "", "save each node's CPU profile of the last 30 s, and its heap profile, in `DIR`")
+	flags.BoolVar(&f.asJSON, "json", false, "print the report as JSON")
+	flags.IntVar(&rig.Nodes, "nodes", local.MinNodes, "number of nodes")
+	flags.IntVar(&rig.Port, "port", 0, "HTTP port of node 0 (default: any that is free)")
+	flags.StringVar(&rig.Dir, "dir", "", "put the cluster's files inside `DIR` (default: the system's temporary directory)")
+	flags.BoolVar(&rig.Keep, "keep", false, "keep the cluster's files and logs")
+	flags.StringVar(&rig.Binary, "binary", "", "run the nodes from this `PROGRAM`, to compare two builds under one load")
+	flags.IntVar(&rig.Pin, "pin", 0, "give each node `N` cores, and the generators the rest (needs taskset)")
+	flags.StringVar(&rig.Cgroup, "cgroup", "", "cap each node's memory in a new cgroup inside this cgroup `DIR`")
+	flags.Int64Var(&f.memoryCapMiB, "memory-cap", 4096, "the cap with --cgroup, in `MiB`, page cache included")
+	flags.StringVar(&rig.Fault.Kind, "fault", "", "kill or pause a node, and bring it back")
+	flags.IntVar(&rig.Fault.Node, "fault-node", 1, "the node that fails")
+	flags.DurationVar(&rig.Fault.At, "fault-at", 0, "when it fails (default: a third of the way)")
+	flags.DurationVar(&rig.Fault.Until, "fault-until", 0, "when it comes back (default: two thirds of the way)")
+	f.settings = addNodeSettings(cmd)
+	cmd.AddCommand(newBenchVerifyCommand(), &cobra.Command{
+		Use: "probes", Short: "Play the job on standard input; bench runs this itself", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return bench.PlayJob(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	})
+	return cmd
+}
+
+// complete fills in the options that no flag sets directly.
+func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
+	o := &f.options
+	if o.Plan, err = f.load.plan(); err != nil {
+		return err
+	}
+	if o.Plan.Warmup = f.warmup; !cmd.Flags().Changed("warmup") {
+		o.Plan.Warmup = min(fleet.FirstRedeploy, o.Plan.Duration/4).Truncate(time.Second)
+	}
+	if f.shape == "json" {
+		f.shape, f.load.transport = "kestrel", string(client.JSON)
+	}
+	if cmd.Flags().Changed("to") {
+		if o.Target, err = benchTarget(&f.cluster); err != nil {
+			return err
+		}
+	}
+	o.Part, o.Log, o.Target.Transport = f.load.part, cmd.ErrOrStderr(), client.Transport(f.load.transport)
+	o.Local.Settings, o.Local.MemoryCap = f.settings(), f.memoryCapMiB<<20
+	fault := &o.Local.Fault
+	fault.At, fault.Until = cmp.Or(fault.At, o.Plan.Duration/3), cmp.Or(fault.Until, 2*o.Plan.Duration/3)
+	self, err := os.Executable()
+	o.ProbeCommand = []string{self, "bench", "probes"}
+	return cmp.Or(err, bench.Vary(o.Plan, f.shape), bench.Stage(o.Plan, f.scenario))
+}
+
+func (f *benchFlags) run(cmd *cobra.Command) error {
+	if err := f.complete(cmd); err != nil {
+		return err
+	}
+	if cmd.Flags().Changed("part") && cmd.Flags().Changed("to") {
+		result, err := bench.RunPart(cmd.Context(), f.options)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+	}
+	report, err := bench.Run(cmd.Context(), f.options)
+	if report == nil {
+		return err
+	}
+	return errors.Join(printBenchReport(cmd, report, f.asJSON), err)
+}
+
+func newBenchVerifyCommand() *cobra.Command {
+	var (
+		cluster clusterFlags
+		asJSON  bool
+	)
+	cmd := &cobra.Command{
+		Use:     "verify --to HOST:PORT,... < RESULTS",
+		Short:   "Add up the parts of a run, check the cluster against them, and print the report",
+		Example: "  cat part-*.json | leasemap bench verify --to 10.0.0.1:7400",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			target, err := benchTarget(&cluster)
+			if err != nil {
+				return err
+			}
+			results, err := bench.ReadResults(cmd.InOrStdin())
+			if err != nil {
+				return err
+			}
+			report, err := bench.Verify(cmd.Context(), target, results, cmd.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			return printBenchReport(cmd, report, asJSON)
+		},
+	}
+	cluster.register(cmd)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	return cmd
+}
+
+func benchTarget(f *clusterFlags) (bench.Target, error) {
+	config, err := f.config()
+	return bench.Target{Nodes: config.Nodes, Token: config.Token, CA: cmp.Or(f.ca, os.Getenv("LEASEMAP_CA"))}, err
+}
+
+func printBenchReport(cmd *cobra.Command, report *bench.Report, asJSON bool) (err error) {
+	if asJSON {
+		err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+	} else {
+		_, err = fmt.Fprint(cmd.OutOrStdout(), report)
+	}
+	if !report.Exact {
+		return errors.New("the final windows differ from the truth, or could not be read")
+	}
+	return err
+}

@@ -1,0 +1,25 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/leasemap/leasemap/internal/demo"
+	"github.com/leasemap/leasemap/internal/local"
+)
+
+func newDemoCommand() *cobra.Command {
+	var port int
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "See the map at work, on a throwaway cluster with a simulated fleet",
+		Long: `Starts three nodes and a small simulated fleet, replays a few minutes of history,
+and prints the map's address. Once a minute a redeploy reuses addresses, and false
+callers of checkout appear as unconfirmed until the late leases remove them.
+
+Ctrl-C stops the nodes and deletes their data.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), port, cmd.OutOrStdout()) },
+	}
+	cmd.Flags().IntVar(&port, "port", local.DefaultPort, "HTTP port of node 0; if it is taken, a free one is used")
+	return cmd
+}

@@ -1,0 +1,159 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/fleet"
+)
+
+const (
+	// fleetProbes is how many probes the Kestrel fleet has.
+	fleetProbes = 20_000
+	// partsWithin is how far apart in time parts may be started by hand.
+	partsWithin = time.Minute
+)
+
+type simulateFlags struct {
+	cluster clusterFlags
+	load    loadFlags
+	scale   float64
+}
+
+func newSimulateCommand() *cobra.Command {
+	var f simulateFlags
+	cmd := &cobra.Command{
+		Use:   "simulate --to HOST:PORT,... --rate N --duration 60s",
+		Short: "Play a simulated fleet into a cluster, in real time",
+		Long: `Plays the Kestrel fleet: 9,000 services on 350,000 containers, whose addresses
+pass to other services within seconds. One gateway is on 40% of the flows. Lease
+events come up to 90 s late, out of order and repeated, and every 5 minutes a
+redeploy moves 20,000 addresses in one minute. Ask about "checkout".
+
+Each probe has its own connection and sends one batch a second. At the end every
+source says that it has ended, so the last windows become final in about 35 s.
+
+With --part, n processes share one fleet. Give each the same flags: --rate is the
+whole fleet's. Part 0 also sends the lease events. Start the parts within a minute
+of each other, or give them the same --start. The first redeploy begins 20 s into
+the run; parts that have no --start use the clock's multiples of 5 minutes.`,
+		Example: "  leasemap simulate --rate 100000 --duration 5m\n" +
+			"  leasemap simulate --to 10.0.0.1:7400 --rate 5000000 --duration 15m --part 0/2",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	f.cluster.register(cmd)
+	f.load.register(cmd, 100_000, time.Minute)
+	cmd.Flags().Float64Var(&f.scale, "scale", 1, "size of the fleet, as a multiple of Kestrel's")
+	return cmd
+}
+
+func (f *simulateFlags) plan(cmd *cobra.Command) (*fleet.Plan, error) {
+	plan, err := f.load.plan()
+	if err != nil {
+		return nil, err
+	}
+	if !(f.scale > 0) {
+		return nil, errors.New("--scale must be above 0")
+	}
+	plan.Shape = plan.Shape.Scaled(f.scale)
+	if !cmd.Flags().Changed("batch") {
+		probes := min(fleetProbes, fleet.SourcesPerProcess*f.load.part.Of)
+		plan.Batch = max(plan.Batch, (plan.Rate+probes-1)/probes)
+	}
+	if plan.Start.IsZero() && f.load.part != fleet.Whole {
+		plan.Start, plan.Preroll = time.Now().Add(time.Second), partsWithin
+	} else {
+		plan.Schedule(time.Second)
+	}
+	return plan, plan.Check()
+}
+
+func (f *simulateFlags) run(cmd *cobra.Command) error {
+	plan, err := f.plan(cmd)
+	if err != nil {
+		return err
+	}
+	config, err := f.cluster.config()
+	if err != nil {
+		return err
+	}
+	config.Transport = client.Transport(f.load.transport)
+	c, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	// A refusal shows that a node is there: a token for flows may not read the status.
+	if _, err := c.Status(cmd.Context()); err != nil && !errors.As(err, new(*api.Error)) {
+		return err
+	}
+
+	out := cmd.OutOrStdout()
+	fmt.Fprintf(out, "Playing part %v of %d flows/s from %d probes, for %v.\n", f.load.part, plan.Rate, plan.Sources(), plan.Duration)
+	report := func(t fleet.Tally) {
+		fmt.Fprintf(out, "%6v  %d flows acknowledged, %d late; %d refusals; waits p50 %v, p99 %v\n",
+			time.Since(plan.Start).Round(time.Second), t.Acknowledged, t.Late, t.Refusals,
+			t.Waits.Quantile(0.5).Round(time.Millisecond), t.Waits.Quantile(0.99).Round(time.Millisecond))
+	}
+	tally, err := fleet.Play(cmd.Context(), plan, f.load.part, c, report)
+	report(tally)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+// loadFlags are the flags that simulate and bench share.
+type loadFlags struct {
+	rate, batch         int
+	duration            time.Duration
+	seed                uint64
+	part                fleet.Part
+	start               string
+	progress, transport string
+}
+
+func (f *loadFlags) register(cmd *cobra.Command, rate int, duration time.Duration) {
+	f.part = fleet.Whole
+	flags := cmd.Flags()
+	flags.IntVar(&f.rate, "rate", rate, "flows a second, from the whole fleet")
+	flags.DurationVar(&f.duration, "duration", duration, "how long the probes send")
+	flags.IntVar(&f.batch, "batch", fleet.DefaultBatch, "flows in a batch; there are rate/batch probes")
+	flags.Uint64Var(&f.seed, "seed", 1, "the same seed gives the same fleet")
+	flags.Var(&f.part, "part", "play only share i of n, counted from 0")
+	flags.StringVar(&f.start, "start", "", "the `TIME` of the first flows, in RFC 3339 or as Unix seconds (default: at once)")
+	flags.StringVar(&f.progress, "progress", "inferred", "inferred: leases come up to 90 s late; stated: they are prompt, and sources state their progress")
+	flags.StringVar(&f.transport, "transport", string(client.Stream), "how probes send: stream, http or json")
+}
+
+// plan returns the plan that the flags ask for. Its Start is zero unless --start is set.
+func (f *loadFlags) plan() (*fleet.Plan, error) {
+	plan := &fleet.Plan{
+		Shape: fleet.Kestrel(f.seed), Rate: f.rate, Batch: f.batch,
+		Duration: f.duration.Truncate(time.Second), MaxLate: fleet.MaxLateness,
+	}
+	switch f.progress {
+	case "inferred":
+	case "stated":
+		plan.Stated, plan.MaxLate = true, time.Second
+	default:
+		return nil, fmt.Errorf("--progress %q is not inferred or stated", f.progress)
+	}
+	if f.start == "" {
+		return plan, nil
+	}
+	if seconds, err := strconv.ParseInt(f.start, 10, 64); err == nil {
+		plan.Start = time.Unix(seconds, 0)
+	} else if plan.Start, err = time.Parse(time.RFC3339, f.start); err != nil {
+		return nil, fmt.Errorf("--start %q is neither an RFC 3339 time nor Unix seconds", f.start)
+	}
+	return plan, nil
+}

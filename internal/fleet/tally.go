@@ -1,0 +1,41 @@
+package fleet
+
+import "cmp"
+
+// A Tally is what became of the batches of some probes. Counts are of flows.
+type Tally struct {
+	// Truth covers exactly the acknowledged batches.
+	Truth        Truth `json:"truth"`
+	Acknowledged int64 `json:"acknowledged"`
+	// Steady counts the flows whose acknowledgement came in the plan's steady span,
+	// and Waits times the batches that were due in it, from when they were due.
+	Steady int64     `json:"steady"`
+	Waits  Histogram `json:"waits"`
+	// Late flows went to the late ledger. GivenUp ones were dropped under overload.
+	Late    int64 `json:"late,omitempty"`
+	GivenUp int64 `json:"given_up,omitempty"`
+	// Failed flows were refused for good, or their fate is unknown. Failure is the
+	// reason for one of them.
+	Failed  int64  `json:"failed,omitempty"`
+	Failure string `json:"failure,omitempty"`
+	// Refusals counts the attempts that were answered 429, and Retries all repeats.
+	Refusals int64 `json:"refusals,omitempty"`
+	Retries  int64 `json:"retries,omitempty"`
+}
+
+// Add adds the tally of other probes.
+func (t *Tally) Add(other Tally) {
+	if t.Truth == nil {
+		t.Truth = Truth{}
+	}
+	t.Truth.Add(other.Truth)
+	t.Waits.Add(other.Waits)
+	t.Acknowledged += other.Acknowledged
+	t.Steady += other.Steady
+	t.Late += other.Late
+	t.GivenUp += other.GivenUp
+	t.Failed += other.Failed
+	t.Failure = cmp.Or(t.Failure, other.Failure)
+	t.Refusals += other.Refusals
+	t.Retries += other.Retries
+}

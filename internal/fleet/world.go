@@ -1,0 +1,180 @@
+package fleet
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
+)
+
+type serviceID uint32
+
+// The first services are special. Proxies follow them, and then the ordinary ones,
+// from the most called to the least.
+const (
+	outside serviceID = iota // Machines that no scheduler knows.
+	gateway
+	dns
+	firstProxy
+)
+
+const (
+	servicesPerProxy = 200
+	outsideAddresses = 1 << 16
+)
+
+type service struct {
+	name string
+	role api.Role
+	port uint16
+	// Its containers are World.seats[first : first+size].
+	first, size uint32
+}
+
+// A World is a fleet built from a Shape. It is immutable.
+type World struct {
+	shape    Shape
+	services []service
+	ordinary serviceID // The first service that is neither special nor a proxy.
+	checkout serviceID
+	// seats lists each service's seats together, and owners maps a seat back.
+	// Seats are numbered in the order that they restart.
+	seats            []uint32
+	owners           []serviceID
+	redeploy, steady ring
+	traffic
+}
+
+// NewWorld builds the fleet. The same shape always gives the same fleet.
+func NewWorld(shape Shape) (*World, error) {
+	if err := shape.check(); err != nil {
+		return nil, err
+	}
+	w := &World{shape: shape}
+	random := rand.New(rand.NewPCG(shape.Seed, 0))
+	w.nameServices(random)
+	w.sizeServices(random)
+	w.seatContainers(random)
+	w.traffic = newTraffic(w, random)
+	return w, nil
+}
+
+func (w *World) nameServices(random *rand.Rand) {
+	w.ordinary = firstProxy + serviceID(1+w.shape.Services/servicesPerProxy)
+	w.checkout = w.ordinary + serviceID(max(12, w.shape.Services/100))
+	w.services = make([]service, 1+w.shape.Services)
+	w.services[outside] = service{name: api.Unattributed, role: api.RoleService, port: 443, size: outsideAddresses}
+	w.services[gateway] = service{name: Gateway, role: api.RoleGateway, port: unroutedPort}
+	w.services[dns] = service{name: DNS, role: api.RoleService, port: 53}
+	ports := []uint16{80, 443, 3306, 5432, 6379, 8080, 8080, 8080, 8443, 9090, 9092, 11211, 50051}
+	named := 0
+	for id := w.ordinary; int(id) < len(w.services); id++ {
+		s := service{role: api.RoleService, port: ports[random.IntN(len(ports))]}
+		switch id {
+		case w.checkout:
+			s.name, s.port = Checkout, 8080
+		case w.cart():
+			s.name = Cart
+		default:
+			s.name = serviceName(named)
+			named++
+		}
+		w.services[id] = s
+	}
+	for id := firstProxy; id < w.ordinary; id++ {
+		w.services[id] = service{name: w.services[w.fronted(id)].name + "-lb", role: api.RoleProxy, port: 443}
+	}
+}
+
+// cart returns checkout's busiest caller.
+func (w *World) cart() serviceID { return w.checkout + 1 }
+
+// fronted returns the service behind a proxy. The first proxy fronts checkout.
+func (w *World) fronted(proxy serviceID) serviceID { return w.checkout + 2*(proxy-firstProxy) }
+
+// sizeServices gives each service one container, and the rest by a power law.
+func (w *World) sizeServices(random *rand.Rand) {
+	leased := w.services[gateway:]
+	weights := powerLaw(len(leased), 0.8, 1)
+	// The gateway, the cart and checkout are large but not the largest.
+	large := weights[len(weights)/60+4]
+	random.Shuffle(len(weights), func(i, j int) { weights[i], weights[j] = weights[j], weights[i] })
+	for _, id := range []serviceID{gateway, w.cart(), w.checkout} {
+		weights[id-gateway] = large
+	}
+	sizes := newLottery(weights)
+	for range w.shape.Containers - len(leased) {
+		leased[sizes.draw(random.Uint64())].size++
+	}
+	first := uint32(0)
+	for i := range leased {
+		leased[i].first, leased[i].size = first, leased[i].size+1
+		first += leased[i].size
+	}
+}
+
+// seatContainers puts the containers in a random order of restarts. Those at the
+// front of it belong to the redeploy.
+func (w *World) seatContainers(random *rand.Rand) {
+	type container struct {
+		index uint32
+		owner serviceID
+	}
+	redeploy := w.shape.Redeploy
+	w.redeploy = newRing(redeploy.Containers, redeploy.At, redeploy.Every, redeploy.Length/time.Duration(redeploy.Containers))
+	var order, early []container
+	for id := gateway; int(id) < len(w.services); id++ {
+		s, list := w.services[id], &order
+		if slices.Contains(redeploy.Early, s.name) {
+			list = &early
+		}
+		for i := range s.size {
+			*list = append(*list, container{s.first + i, id})
+		}
+	}
+	random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	// The very first restarts get addresses that have been free since the last redeploy.
+	order = slices.Insert(order, int(w.redeploy.addresses-w.redeploy.seats), early...)
+	w.seats, w.owners = make([]uint32, len(order)), make([]serviceID, len(order))
+	for seat, c := range order {
+		w.seats[c.index], w.owners[seat] = uint32(seat), c.owner
+	}
+
+	others := len(order) - redeploy.Containers
+	w.steady = newRing(others, time.Unix(0, 0), time.Duration(others)*w.shape.ChurnEvery, w.shape.ChurnEvery)
+	w.steady.firstSeat, w.steady.firstAddress = uint32(w.redeploy.seats), uint32(w.redeploy.addresses)
+}
+
+// A network is the first byte of a range of 2²⁴ addresses.
+type network uint32
+
+const (
+	containerNetwork network = 10
+	outsideNetwork   network = 11
+	canaryNetwork    network = 12
+)
+
+// address returns a network's nth address. Neighbours in n are far apart, and an
+// IPv6 address has a random subnet and interface.
+func (w *World) address(net network, n uint32) wire.Addr {
+	const mask = 1<<24 - 1
+	n = (n + uint32(w.shape.Seed)) * 0x9E3779 & mask // Each step maps 24 bits one to one.
+	n = (n ^ n>>12) * 0x5BD1E9 & mask
+	n = uint32(net)<<24 | (n ^ n>>11)
+	if !w.shape.IPv6 {
+		return wire.Addr4(n)
+	}
+	noise := mix(uint64(n))
+	return wire.Addr{0xfd4b_6573, 0x7472_0000 | uint32(noise>>48), uint32(noise), n * 0x9E3779B1}
+}
+
+// addressAt returns the address that a seat's container holds at t.
+func (w *World) addressAt(seat uint32, t int64) wire.Addr {
+	r := &w.steady
+	if seat < r.firstSeat {
+		r = &w.redeploy
+	}
+	return w.address(containerNetwork, r.address(r.tenure(seat, t)))
+}
