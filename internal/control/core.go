@@ -111,7 +111,7 @@ func (c *core) tick(t *tick) {
 	if !c.started() {
 		c.Clock = t.Clock
 	}
-	c.addLogs(int(t.Logs))
+	c.addLogs(int(t.Logs), int(t.Founding))
 	c.Overdue, c.sourceList = false, nil
 
 	elapsed := time.Duration(t.Clock - c.Clock)

@@ -23,8 +23,9 @@ type entry struct {
 type tick struct {
 	_     struct{} `cbor:",toarray"`
 	Clock hop.Time
-	// Logs is the number of flow logs in the roster.
-	Logs uint16
+	// Logs is the number of flow logs in the roster, and Founding the number that the
+	// cluster was created with.
+	Logs, Founding uint16
 	// Settings is nil while they are as the log has them.
 	Settings *Settings
 }
@@ -55,8 +56,8 @@ func decodeEntry(data []byte) (entry, error) {
 		return e, err
 	case e == entry{}:
 		return e, errors.New("its kind is unknown to this release")
-	case e.Tick != nil && (e.Tick.Logs == 0 || e.Tick.Clock <= 0):
-		return e, errors.New("a tick lacks its clock or its count of logs")
+	case e.Tick != nil && (e.Tick.Founding == 0 || e.Tick.Founding > e.Tick.Logs || e.Tick.Clock <= 0):
+		return e, errors.New("a tick lacks its clock or its counts of logs")
 	case e.Leases != nil:
 		return e, e.Leases.Batch.Check()
 	}
@@ -69,8 +70,11 @@ func EncodeReport(r Report) []byte { return entry{Report: &r}.encode() }
 // EncodeSourceChange returns the entry that declares or retires a lease source.
 func EncodeSourceChange(c api.SourceChange) []byte { return entry{Source: &c}.encode() }
 
-// encodeLeases returns the entry for a request that passed its Check.
+// encodeLeases returns the entry for a request.
 func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) ([]byte, *api.Error) {
+	if refusal := req.Check(); refusal != nil {
+		return nil, refusal // An entry that can't be applied would stop every node.
+	}
 	batch, err := table.Prepare(req.Events)
 	if err != nil {
 		return nil, api.Errorf(api.CodeOverloaded, "this node can't check old events until it has repaired a file; try another: %v", err)

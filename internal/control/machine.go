@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"sync/atomic"
@@ -39,6 +40,9 @@ type Config struct {
 	Clock func() (time.Time, bool)
 	// Logs returns the number of flow logs in the roster, and 0 while that is unknown.
 	Logs func() int
+	// FoundingLogs is how many the cluster was created with. If it is 0, they are
+	// those that the roster has at the first tick.
+	FoundingLogs int
 	// Changed, if set, is called on the group's lane with each new view. It must not block.
 	Changed func(*View)
 }
@@ -75,8 +79,8 @@ func (m *Machine) View() *View { return m.view.Load() }
 // It holds at least the events up to the position of any view already returned.
 func (m *Machine) Leases() *lease.Table { return m.core.table }
 
-// EncodeLeases returns the entry for a request that passed its Check, given the
-// cluster's clock as it arrived. It reads the disk if events are older than the horizon.
+// EncodeLeases returns the entry for a request, given the cluster's clock as it
+// arrived. It reads the disk if events are older than the horizon.
 func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *api.Error) {
 	return encodeLeases(m.Leases(), req, clock)
 }
@@ -129,7 +133,7 @@ func (m *Machine) tick(term int) {
 		again(nil, nil)
 		return
 	}
-	t := &tick{Clock: max(1, hop.At(clock)), Logs: uint16(logs)}
+	t := &tick{Clock: max(1, hop.At(clock)), Logs: uint16(logs), Founding: uint16(min(logs, cmp.Or(m.config.FoundingLogs, logs)))}
 	if m.config.Settings != m.core.Settings {
 		t.Settings = &m.config.Settings
 	}

@@ -72,7 +72,7 @@ func watermarks(s *state) [4]hop.Time {
 }
 
 func (s *scenario) sendTick() {
-	s.commit(entry{Tick: &tick{Clock: sec(s.now), Logs: uint16(len(s.logs))}}.encode())
+	s.commit(entry{Tick: &tick{Clock: sec(s.now), Logs: uint16(len(s.logs)), Founding: 3}}.encode())
 }
 
 // nextReport returns what a log would report now.

@@ -17,16 +17,15 @@ const (
 	freshReport = 3 * time.Second
 )
 
-// addLogs grows the cluster to n flow logs. The first ones share the slots.
-func (c *core) addLogs(n int) {
-	first := !c.started()
+// addLogs grows the cluster to n flow logs. The founding ones share the slots.
+func (c *core) addLogs(n, founding int) {
 	for len(c.Logs) < n {
-		c.Logs = append(slices.Clip(c.Logs), &LogState{Active: first})
+		c.Logs = append(slices.Clip(c.Logs), &LogState{Active: len(c.Logs) < founding})
 	}
-	if first {
+	if !c.started() {
 		c.Slots = new([wire.Slots]uint16)
 		for slot := range c.Slots {
-			c.Slots[slot] = uint16(slot % n)
+			c.Slots[slot] = uint16(slot % founding)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/lease"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -271,6 +272,14 @@ func TestEndedSourceMakesRoomForANewOne(t *testing.T) {
 	s.states("more", 100)
 	if _, known := s.findSource("host-7"); known || len(s.Sources) != maxLeaseSources {
 		t.Errorf("%d sources, host-7 among them: %v", len(s.Sources), known)
+	}
+}
+
+func TestLogAddedBeforeTheFirstTickGetsNoSlotsForFree(t *testing.T) {
+	s := &scenario{TB: t, core: newCore(lease.NewTable(nil, ""))}
+	s.grow(4)
+	if s.sendTick(); slices.Max(s.Slots[:]) != 2 || s.Logs[3].Active {
+		t.Errorf("log 3 is %+v, and the slots start %v", s.Logs[3], s.Slots[:8])
 	}
 }
 
