@@ -1,0 +1,152 @@
+package join
+
+import (
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A handover gives an address to a party from a time on. The ith is at position i+1.
+type handover struct {
+	addr wire.Addr
+	lease.Span
+}
+
+type handovers []handover
+
+func (h handovers) owner(a wire.Addr, v lease.Position, t hop.Time) hop.Party {
+	var latest lease.Span
+	for _, e := range h[:v] {
+		if e.addr == a && e.From <= t && e.From >= latest.From {
+			latest = e.Span
+		}
+	}
+	return latest.Party
+}
+
+func (h handovers) Timeline(dst []lease.Span, a netip.Addr, v lease.Position, from hop.Time) ([]lease.Span, error) {
+	times := []hop.Time{from}
+	for _, e := range h[:v] {
+		if e.addr.Netip() == a && e.From > from {
+			times = append(times, e.From)
+		}
+	}
+	slices.Sort(times)
+	for i, t := range times {
+		if p := h.owner(wire.AddrFrom(a), v, t); i == 0 || p != dst[len(dst)-1].Party {
+			dst = append(dst, lease.Span{From: t, Party: p})
+		}
+	}
+	return dst, nil
+}
+
+func (h handovers) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {
+	for at := u + 1; at <= v; at++ {
+		dst = append(dst, lease.Change{Addr: h[at-1].addr.Netip(), At: at})
+	}
+	return dst
+}
+
+type cell struct {
+	window hop.Window
+	key    hop.Key
+}
+
+func blockOf(t testing.TB, flows []wire.Flow, batchFlows int) Block {
+	k := Block{Earliest: hop.Forever, Flows: int64(len(flows))}
+	var batches []wire.Batch
+	for part := range slices.Chunk(flows, batchFlows) {
+		b, err := wire.Parse(new(wire.Encoder).Append(nil, wire.Header{Source: "probe"}, part))
+		if err != nil {
+			t.Fatal(err)
+		}
+		k.Earliest, k.Latest = min(k.Earliest, hop.Time(b.Earliest)), max(k.Latest, hop.Time(b.Latest))
+		batches = append(batches, b)
+	}
+	k.Read = func(visit func(*wire.Batch, bool) bool) error {
+		for i := range batches {
+			if !visit(&batches[i], false) {
+				break
+			}
+		}
+		return nil
+	}
+	return k
+}
+
+// drainInto adds the tally to totals as the shards would.
+func drainInto(t *testing.T, totals map[cell]int64, tally *Tally, shards int) {
+	for shard, deltas := range tally.Drain(shards) {
+		for _, d := range deltas {
+			for i, r := range d.Rows {
+				if r.Flows == 0 || i > 0 && r.Key <= d.Rows[i-1].Key {
+					t.Fatalf("row %d of %v is zero or out of order", i, d.Rows)
+				}
+				if c := (cell{d.Window, r.Key}); r.Key.Shard(shards) == shard {
+					if totals[c] += r.Flows; totals[c] == 0 {
+						delete(totals, c)
+					}
+				}
+			}
+		}
+	}
+}
+
+// Whatever positions a block is counted at and moved through, and whichever joiner
+// does it, the totals equal a plain join at the last position.
+func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
+	for seed := range uint64(150) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		// Few distinct instants make flows land exactly on handovers and windows' ends.
+		grain, addresses := []int64{1, 1e6, 5e9}[r.IntN(3)], 2+r.Uint32N(90)
+		when := func() int64 { return 1e18 + r.Int64N(40e9/grain)*grain - r.Int64N(2) }
+		address := func() wire.Addr { n := r.Uint32N(addresses); return wire.Addr{n % 2, 0, 0xffff, n} }
+		leases := make(handovers, 60)
+		for i := range leases {
+			leases[i] = handover{address(), lease.Span{From: hop.Time(when()), Party: hop.NewParty(hop.ServiceID(r.IntN(9)), hop.Role(r.IntN(3)))}}
+		}
+		var flows []wire.Flow
+		var blocks []Block
+		var at []lease.Position
+		var tally Tally
+		j, shards, got := New(leases), 1+r.IntN(7), map[cell]int64{}
+		for v := lease.Position(0); v <= 60; v += 10 {
+			if r.IntN(4) == 0 {
+				j = New(leases)
+			}
+			fresh := make([]wire.Flow, 1+r.IntN(600))
+			for i := range fresh {
+				fresh[i] = wire.Flow{Time: when(), Src: address(), Dst: address(), DstPort: uint16(r.IntN(3) * 30000)}
+			}
+			flows, blocks, at = append(flows, fresh...), append(blocks, blockOf(t, fresh, 1+r.IntN(700))), append(at, v-min(v, 5))
+			j.Seek(at[len(at)-1], 0)
+			if err := j.Count(&tally, blocks[len(blocks)-1]); err != nil {
+				t.Fatal(err)
+			}
+			j.Seek(v, 0)
+			for i, k := range blocks {
+				if v == 60 || r.IntN(2) == 0 {
+					if err := j.Move(&tally, k, at[i]); err != nil {
+						t.Fatal(err)
+					}
+					at[i] = v
+				}
+			}
+			drainInto(t, got, &tally, shards)
+		}
+		want := map[cell]int64{}
+		for _, f := range flows {
+			when := hop.Time(f.Time)
+			want[cell{when.Window(), hop.NewKey(leases.owner(f.Src, 60, when), leases.owner(f.Dst, 60, when), f.DstPort)}]++
+		}
+		if !maps.Equal(got, want) {
+			t.Fatalf("seed %d: got %v, want %v", seed, got, want)
+		}
+	}
+}
