@@ -29,8 +29,8 @@ type hello struct {
 	addr  string
 }
 
-func (h hello) append(b []byte) []byte {
-	b = le.AppendUint16(append(b, magic...), version)
+func (h hello) encode() []byte {
+	b := le.AppendUint16([]byte(magic), version)
 	return append(append(b, byte(h.class), byte(len(h.addr))), h.addr...)
 }
 

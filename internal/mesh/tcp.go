@@ -116,7 +116,7 @@ func (t *TCP) greet(c *conn, class Class) (hello, error) {
 	if err := c.SetDeadline(time.Now().Add(greetingTimeout)); err != nil {
 		return hello{}, err
 	}
-	if _, err := c.Write(hello{class, t.config.Addr}.append(nil)); err != nil {
+	if _, err := c.Write(hello{class, t.config.Addr}.encode()); err != nil {
 		return hello{}, err
 	}
 	theirs, err := readHello(c)

@@ -41,7 +41,7 @@ func (l *Log) flush() error {
 		l.post(wait, l.flush)
 		return nil
 	}
-	b := l.gather()
+	b, segment := l.gather(), l.writer.last
 	var stored []Stored
 	if b.bytes > 0 {
 		var err error
@@ -58,17 +58,24 @@ func (l *Log) flush() error {
 		}
 	}
 	l.finish(b, l.env.Uptime()-start)
+	b.answer(l.writer.mark, stored)
+	if l.writer.last != segment {
+		return l.checkDisk() // The batch took a spare.
+	}
+	return nil
+}
+
+func (b batch) answer(mark Mark, stored []Stored) {
 	for _, r := range b.requests {
 		if r.done != nil {
 			locations := make([]Location, len(r.records))
 			for i := range locations {
 				locations[i] = stored[i].Location
 			}
-			r.done(l.writer.mark, locations)
+			r.done(mark, locations)
 		}
 		stored = stored[len(r.records):]
 	}
-	return nil
 }
 
 // A batch is the front of the queue, and all that it saves.
@@ -151,25 +158,27 @@ func (l *Log) watchDisk() error {
 // checkDisk keeps the reserve of spares, and notes whether the disk is nearly full.
 func (l *Log) checkDisk() error {
 	w := l.writer
-	var full error
-	for len(w.spares) < minSpares && full == nil {
-		if err := w.addSpare(w.segmentBytes); errors.Is(err, platform.ErrNoSpace) {
-			full = fmt.Errorf("%w: no room for the log's reserve", ErrDiskFull)
-		} else if err != nil {
-			return err
-		}
-	}
 	free, _, err := w.fs.Space()
 	if err != nil {
 		return err
+	}
+	for ; len(w.spares) < minSpares && free >= w.segmentBytes; free -= w.segmentBytes {
+		if err := w.addSpare(w.segmentBytes); errors.Is(err, platform.ErrNoSpace) {
+			break
+		} else if err != nil {
+			return err
+		}
 	}
 	for ; free < l.options.MinFreeBytes && len(w.spares) > minSpares; free += w.segmentBytes {
 		if err := w.removeSpare(); err != nil {
 			return err
 		}
 	}
+	var full error
 	if free < l.options.MinFreeBytes {
 		full = fmt.Errorf("%w: %d MiB free, and %d MiB needed", ErrDiskFull, free>>20, l.options.MinFreeBytes>>20)
+	} else if len(w.spares) < minSpares {
+		full = fmt.Errorf("%w: no room for the log's reserve", ErrDiskFull)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

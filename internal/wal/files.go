@@ -52,23 +52,42 @@ func listFiles(fsys platform.FS, dir string) (*files, error) {
 			if f.last != 0 && Segment(n) != f.last+1 {
 				return nil, fmt.Errorf("%w: segment %d is missing", ErrCorrupt, f.last+1)
 			}
-			if err := f.found(Segment(n)); err != nil {
+			size, err := f.size(path.Join(dir, name))
+			if err != nil {
 				return nil, err
 			}
+			f.push(Segment(n), size)
 		}
 	}
 	return f, nil
 }
 
-func (f *files) found(s Segment) error {
-	file, err := f.fs.Open(segmentName(f.dir, s))
+func (f *files) size(name string) (int64, error) {
+	file, err := f.fs.Open(name)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer file.Close()
-	size, err := file.Size()
-	f.push(s, size)
-	return err
+	return file.Size()
+}
+
+// dropShortSpares removes spares whose allocation a crash has undone. They would
+// pass for a reserve without holding any space.
+func (f *files) dropShortSpares(want int64) error {
+	var kept []int
+	for _, n := range f.spares {
+		size, err := f.size(f.spareName(n))
+		if err != nil {
+			return err
+		}
+		if size >= want {
+			kept = append(kept, n)
+		} else if err := f.fs.Remove(f.spareName(n)); err != nil {
+			return err
+		}
+	}
+	f.spares = kept
+	return nil
 }
 
 func (f *files) push(s Segment, size int64) {
@@ -98,7 +117,7 @@ func (f *files) addSpare(size int64) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.Allocate(size), file.Close()); err != nil {
+	if err := errors.Join(file.Allocate(size), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, f.fs.Remove(f.spareName(n)))
 	}
 	f.spares = slices.Insert(f.spares, 0, n)

@@ -41,6 +41,9 @@ func recoverLog(fsys platform.FS, o Options) (*writer, *Recovered, error) {
 // readable from a cache without being on the disk, and after a failed sync another
 // sync alone would not put it there. So it is written again.
 func (w *writer) resume(t tail) (err error) {
+	if err := w.dropShortSpares(w.segmentBytes); err != nil {
+		return err
+	}
 	if t.segment != w.last {
 		if err := w.removeLast(); err != nil {
 			return err
