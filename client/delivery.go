@@ -98,7 +98,7 @@ func (o *outbox) sendParcel(p *parcel, sender *Sender, progress int64) []byte {
 		}
 		if p.outcome.Err = err; err == nil {
 			wire.Restamp(batch, progress, time.Now().UnixNano())
-			sender.send(o.ctx, batch, &p.outcome, o.failed)
+			sender.send(o.ctx, batch, &p.outcome, o.persist)
 		}
 		if err = p.outcome.Err; err == nil || errors.Is(err, errDamaged) || aboutContent(err) || o.ctx.Err() != nil {
 			return batch
@@ -108,6 +108,12 @@ func (o *outbox) sendParcel(p *parcel, sender *Sender, progress int64) []byte {
 			return batch
 		}
 	}
+}
+
+// persist reports a failed attempt, and always wants another.
+func (o *outbox) persist(err error) bool {
+	o.failed(err)
+	return true
 }
 
 // tick retries kept parcels, and sends a heartbeat for each quiet voice with news.
@@ -138,7 +144,7 @@ func (o *outbox) tick() {
 func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Header) error {
 	h.Clock = time.Now().UnixNano()
 	var outcome Outcome
-	sender.send(ctx, new(wire.Encoder).Append(nil, h, nil), &outcome, o.failed)
+	sender.send(ctx, new(wire.Encoder).Append(nil, h, nil), &outcome, o.persist)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if outcome.Err == nil {

@@ -47,12 +47,21 @@ func (s *Sender) Close() { s.link.close() }
 // place, by the time that has passed.
 func (s *Sender) Send(ctx context.Context, batch []byte) Outcome {
 	outcome := Outcome{Fate: Refused}
-	s.send(ctx, batch, &outcome, func(error) {})
+	s.send(ctx, batch, &outcome, func(error) bool { return true })
 	return outcome
 }
 
-// send adds its attempts to outcome, and tells failed of each that it will repeat.
-func (s *Sender) send(ctx context.Context, batch []byte, outcome *Outcome, failed func(error)) {
+// Offer is like Send, but takes a 429 as the last word unless an earlier attempt
+// may have been saved. It is for callers that must hold their rate.
+func (s *Sender) Offer(ctx context.Context, batch []byte) Outcome {
+	outcome := Outcome{Fate: Refused}
+	s.send(ctx, batch, &outcome, func(err error) bool { return !overloaded(err) || outcome.Fate == Unknown })
+	return outcome
+}
+
+// send adds its attempts to outcome. After a failure that a retry could cure, it
+// asks again whether to make one.
+func (s *Sender) send(ctx context.Context, batch []byte, outcome *Outcome, again func(error) bool) {
 	if outcome.Err = context.Cause(ctx); outcome.Err != nil {
 		return
 	}
@@ -60,11 +69,8 @@ func (s *Sender) send(ctx context.Context, batch []byte, outcome *Outcome, faile
 	for failures := 1; ; failures++ {
 		verdict, err := s.attempt(ctx, batch, avoid)
 		outcome.record(verdict, err)
-		if err == nil || !retryable(err) {
+		if err == nil || !retryable(err) || ctx.Err() == nil && !again(err) {
 			return
-		}
-		if ctx.Err() == nil {
-			failed(err)
 		}
 		if !pause(ctx, failures, err) {
 			outcome.Err = gaveUp(ctx, err)
