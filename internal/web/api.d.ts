@@ -1,0 +1,78 @@
+// The parts of the HTTP API's answers that the map reads. The Go package api
+// documents each field, and TestTypesMatchTheAPI keeps the two in step.
+declare namespace api {
+  type WindowState = "open" | "settled" | "final";
+  type Certainty = "confirmed" | "unconfirmed" | "possible";
+  type Reason = "never_leased" | "between_tenants" | "two_claims";
+
+  interface Warning { code: string; message: string }
+  interface Window { start: string; end: string; state: WindowState; notices: Warning[] }
+  interface Coverage {
+    from: string; to: string; as_of: string; stale: boolean; partial: boolean;
+    warnings: Warning[]; windows: Window[];
+  }
+
+  interface Edge {
+    caller: string; callee: string; via: string[]; flows: number; provisional_flows: number;
+    provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string;
+  }
+  interface Relay { caller: string; callee: string; flows: number; provisional: boolean }
+  interface PossibleCaller { caller: string; via: string }
+  interface LateHop { caller: string; callee: string; flows: number }
+  interface EdgesAnswer extends Coverage {
+    total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number;
+    edges: Edge[]; relays: Relay[]; possible_callers: PossibleCaller[]; late: LateHop[]; suggestions?: string[];
+  }
+  interface Hop { caller: string; callee: string; port: number; flows: number; provisional: boolean }
+  interface HopsAnswer extends Coverage { total: number; flows: number; hops: Hop[] }
+
+  interface Service { name: string; role: string }
+  interface ServicesAnswer { total: number; services: Service[]; suggestions: string[] }
+
+  interface Point { start: string; end: string; state: WindowState; flows: number }
+  interface Series { caller: string; callee: string; flows: number[] }
+  interface SeriesAnswer extends Coverage { points: Point[]; series: Series[] }
+
+  interface Depth { depth: number; confirmed: number; doubtful: number }
+  interface Dependent { service: string; depth: number; path: string[]; certainty: Certainty; flows: number }
+  interface BlastAnswer extends Coverage { depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[] }
+
+  interface Change { caller: string; callee: string; rate: number; base_rate: number; provisional: boolean; confirmed: boolean }
+  interface ChangesAnswer extends Coverage {
+    base_from: string; base_to: string; total_new: number; total_vanished: number; total_changed: number;
+    new: Change[]; vanished: Change[]; changed: Change[];
+  }
+
+  interface Holder { service: string; workload: string; role?: string; from?: string; until?: string; reason?: Reason }
+  interface Forward { middlebox: string; port: number; backend: string; backend_port: number; evidence: string; since?: string }
+  interface Sample { time: string; src: string; dst: string; source: string; src_holder: Holder; dst_holder: Holder }
+  interface UnownedAddress { address: string; reason: Reason; samples: number }
+  interface ExplainAnswer extends Coverage { edges: Edge[]; forwards: Forward[]; samples: Sample[]; unattributed: UnownedAddress[] }
+  interface WhoisAnswer extends Holder { address: string; at: string; settled: boolean; warnings: Warning[] }
+  interface HistoryAnswer { from: string; to: string; settled_before: string; warnings: Warning[]; holders: Holder[] }
+
+  interface Source { name: string; kind: string; state: string; progress: string; stated: boolean; idle_seconds: number }
+  interface NodeStatus { name: string; address: string; zone: string; state: string; up: boolean; copies: number; leads: number }
+  interface GroupStatus { name: string; leader: string; replicas: string[]; lag: number }
+  interface Status {
+    healthy: boolean; problems: string[]; warnings: Warning[]; node: string;
+    clock: string; settled_before: string; final_before: string; as_of: string; holding_back: Source[];
+    flows: number; late_flows: number; flow_sources: number; silent_sources: number;
+    correction_lag_seconds: number; correction_backlog: number; address_churn: number;
+    nodes: NodeStatus[]; groups: GroupStatus[];
+  }
+}
+
+/** The answer at each path under /v1/. */
+interface Answers {
+  edges: api.EdgesAnswer;
+  hops: api.HopsAnswer;
+  series: api.SeriesAnswer;
+  blast: api.BlastAnswer;
+  changes: api.ChangesAnswer;
+  explain: api.ExplainAnswer;
+  services: api.ServicesAnswer;
+  whois: api.WhoisAnswer;
+  "whois/history": api.HistoryAnswer;
+  status: api.Status;
+}

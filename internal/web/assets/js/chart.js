@@ -1,0 +1,35 @@
+// Rates over time.
+
+import { h } from "./dom.js";
+import { secondsCovered } from "./format.js";
+
+/**
+ * Turns counts into rates at shares of the answer's range. A point that the answer
+ * reaches less than half of is left out: it would read as a drop in traffic.
+ * @param {api.SeriesAnswer} answer @param {number[]} flows
+ */
+export function rates(answer, flows) {
+  const [from, to, asOf] = [answer.from, answer.to, answer.as_of].map(Date.parse);
+  return answer.points.flatMap((point, i) => {
+    const middle = (Date.parse(point.start) + Date.parse(point.end)) / 2;
+    if (asOf > from && middle > asOf) return [];
+    return { x: (middle - from) / (to - from), rate: flows[i] / secondsCovered(point.start, point.end, answer.as_of) };
+  });
+}
+
+/** Draws rates against their own peak, to fill whatever box it is put in. @param {{x: number, rate: number}[]} points */
+export function plot(points) {
+  if (points.length === 0) return null;
+  const peak = Math.max(...points.map((p) => p.rate)) || 1;
+  const xs = points.map((p) => (100 * p.x).toFixed(2));
+  const line = points.map((p, i) => `${xs[i]} ${(98 - (92 * p.rate) / peak).toFixed(1)}`).join("L");
+  return h("svg.plot", { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": "true" },
+    h("path.area", { d: `M${xs[0]} 100L${line}L${xs.at(-1)} 100Z` }),
+    h("path.line", { d: `M${line}` }));
+}
+
+/** Places a stretch of time within a longer one. @param {number} start @param {number} end @param {number} from @param {number} to */
+export function extent(start, end, from, to) {
+  const share = (/** @type {number} */ time) => 100 * Math.min(Math.max((time - from) / (to - from), 0), 1);
+  return { left: `${share(start)}%`, width: `${share(end) - share(start)}%` };
+}

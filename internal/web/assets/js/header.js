@@ -1,0 +1,91 @@
+// The bar at the top of every page: search, time, sharing and the cluster's health.
+
+import { h, redraw, typed } from "./dom.js";
+import { duration, iso } from "./format.js";
+import { picker } from "./parts.js";
+import { adjust, here, link, rangeLengths, route } from "./route.js";
+import { searchBox } from "./search.js";
+import { isPaused } from "./store.js";
+import { clusterStatus, goLive, moveTo, pinned, togglePause } from "./time.js";
+
+const themeKey = "leasemap.theme";
+const toastMillis = 6000;
+
+/** @type {{url: string, copied: boolean} | null} */
+let shared = null;
+let toastTimer = 0;
+
+/**
+ * @param {{search: boolean, ranged: boolean}} has
+ * @param {Partial<api.Coverage> | undefined} shown The answer whose range a pause or a link pins.
+ * @param {boolean} cutOff The page has no current answer.
+ */
+export function header(has, shown, cutOff) {
+  return h("header.bar", {},
+    h("a.brand", { href: link({}) }, h("img", { src: "assets/icon.svg", alt: "" }), "leasemap"),
+    has.search && searchBox(),
+    h("div.controls", {},
+      has.ranged && timeControls(shown, cutOff),
+      health(cutOff),
+      h("button.round", { key: "theme", onclick: switchTheme, title: "Light or dark", "aria-label": "Light or dark", "aria-keyshortcuts": "t" }, h("i.contrast")),
+      h("button.round", { key: "help", popovertarget: "help", title: "Keyboard", "aria-label": "Keyboard", "aria-keyshortcuts": "?" }, "?")),
+    shared && h("div.toast", { role: "status" },
+      shared.copied ? "Copied a link to this view and time:" : "Copy this link to this view and time:", h("code", { id: "shared" }, shared.url)));
+}
+
+/** @param {Partial<api.Coverage> | undefined} shown @param {boolean} cutOff */
+function timeControls(shown, cutOff) {
+  const lengths = [...new Set([...rangeLengths, route.seconds])].sort((a, b) => a - b);
+  const live = route.to === null;
+  // Pausing pins the range too, so a live page is never paused.
+  const mode = live ? (cutOff ? "waiting" : "live") : (isPaused() ? "paused" : "pinned");
+  const onchange = (/** @type {Event} */ event) => typed(event) && moveTo(Date.parse(`${typed(event)}Z`));
+  return [
+    h("span.mode", { class: mode }, mode),
+    picker("Length of the range", route.seconds, lengths.map((s) => [s, `${live ? "Last " : ""}${duration(s)}${live ? "" : " to"}`]),
+      (value) => adjust({ seconds: Number(value) })),
+    route.to !== null && [
+      h("input.end", { type: "datetime-local", step: 1, value: iso(route.to).slice(0, 19), onchange, "aria-label": "End of the range, in UTC", title: "UTC" }),
+      h("button", { key: "live", onclick: goLive, "aria-keyshortcuts": "l" }, "Go live"),
+    ],
+    h("button", { key: "pause", onclick: () => togglePause(shown), "aria-keyshortcuts": "p" }, isPaused() ? "Resume" : "Pause"),
+    h("button", { key: "share", onclick: () => share(shown), "aria-keyshortcuts": "c" }, "Copy link"),
+  ];
+}
+
+/** @param {boolean} cutOff */
+function health(cutOff) {
+  const status = clusterStatus();
+  const state = !status || cutOff ? "unknown" : (status.healthy ? "healthy" : "unhealthy");
+  return h("a.health", { href: link({ view: "status" }), class: state, "aria-keyshortcuts": "s" }, `Cluster ${state}`);
+}
+
+/** @param {Partial<api.Coverage>} [shown] */
+async function share(shown) {
+  const url = location.origin + here(pinned(shown));
+  let copied = true;
+  try {
+    await navigator.clipboard.writeText(url);
+  } catch {
+    copied = false; // The browser may refuse; the link is shown either way.
+  }
+  shared = { url, copied };
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => {
+    shared = null;
+    redraw();
+  }, copied ? toastMillis : 3 * toastMillis);
+  redraw();
+}
+
+/** Applies the theme that the reader chose, if not the system's. */
+export function applyTheme() {
+  document.documentElement.style.colorScheme = localStorage.getItem(themeKey) ?? "";
+}
+
+function switchTheme() {
+  const system = matchMedia("(prefers-color-scheme: dark)").matches ? "dark" : "light";
+  if (localStorage.getItem(themeKey)) localStorage.removeItem(themeKey);
+  else localStorage.setItem(themeKey, system === "dark" ? "light" : "dark");
+  applyTheme();
+}

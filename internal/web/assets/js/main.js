@@ -1,0 +1,87 @@
+// Draws the page that the route names, whenever anything changes.
+
+import { h, onRedraw, redraw, render } from "./dom.js";
+import { applyTheme, header } from "./header.js";
+import { onShortcut, shortcutHelp } from "./keys.js";
+import { go, placeName, route } from "./route.js";
+import { fetchAsked, isPaused, setPaused, standing, tokenWanted } from "./store.js";
+import { addressView } from "./views/address.js";
+import { explainView } from "./views/explain.js";
+import { homeView, tokenView } from "./views/home.js";
+import { serviceView } from "./views/service.js";
+import { statusView } from "./views/status.js";
+import { warnings } from "./warnings.js";
+import { drawWires } from "./wires.js";
+
+/**
+ * @typedef {object} View
+ * @property {string} title
+ * @property {import("./dom.js").Child} body
+ * @property {boolean} [ranged] It is about a range of time.
+ * @property {boolean} [door] It is one field to fill in, and has no other search box.
+ */
+
+/** How often to look for answers that are due. */
+const tickMillis = 500;
+
+const app = /** @type {HTMLElement} */ (document.getElementById("app"));
+let placeDrawn = "";
+
+/** @returns {View} */
+function currentView() {
+  if (tokenWanted) return tokenView();
+  if (route.view === "status") return statusView();
+  if (route.caller && route.callee) return explainView(route.caller, route.callee);
+  if (route.address) return addressView(route.address);
+  if (route.service) return serviceView(route.service);
+  return homeView();
+}
+
+function draw() {
+  const place = placeName() + tokenWanted;
+  const { title, body, ranged = false, door = false } = currentView();
+  // A pause holds a pinned range. Where there is none, as after the Back button, it ends.
+  if (isPaused() && (route.to === null || !ranged)) setPaused(false);
+  const page = standing();
+  const cutOff = page.errors.length > 0 || page.age > 0;
+  const focus = document.activeElement;
+  render(app, [
+    header({ search: !door, ranged }, page.answers.find((answer) => answer.from), cutOff),
+    h("main", { tabindex: -1 },
+      warnings(page),
+      h("div.view", { key: place, class: page.age > 0 && "outdated", "aria-busy": String(page.loading) }, body)),
+    shortcutHelp(),
+  ]);
+  document.title = title ? `${title} · leasemap` : "leasemap";
+  placeFocus(focus, place !== placeDrawn);
+  placeDrawn = place;
+  drawWires();
+  fetchAsked();
+}
+
+/** @param {Element | null} before @param {boolean} arrived */
+function placeFocus(before, arrived) {
+  if (arrived) {
+    scrollTo(0, 0);
+    const start = /** @type {HTMLElement} */ (app.querySelector(".door input") ?? app.querySelector("main"));
+    start.focus({ preventScroll: true });
+  } else if (before instanceof HTMLElement && before.isConnected && before !== document.activeElement) {
+    before.focus({ preventScroll: true }); // Its row changed places.
+  }
+}
+
+/** Follows the map's own links without loading the page again. @param {MouseEvent} event */
+function onClick(event) {
+  const anchor = /** @type {Element} */ (event.target).closest("a");
+  if (!anchor || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
+  event.preventDefault();
+  go(anchor.href);
+}
+
+applyTheme();
+onRedraw(draw);
+addEventListener("click", onClick);
+addEventListener("keydown", onShortcut);
+addEventListener("resize", drawWires);
+setInterval(() => document.hidden || redraw(), tickMillis);
+redraw();

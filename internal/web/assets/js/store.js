@@ -1,0 +1,143 @@
+// Views call ask() while they are drawn, and get the latest answer if there is one.
+// The store fetches what was asked for, keeps it fresh, and forgets the rest.
+
+import { redraw } from "./dom.js";
+
+/**
+ * @typedef {object} Slot One question, and what has come of it.
+ * @property {string} url
+ * @property {boolean} main Its warnings and failures go at the top of the page.
+ * @property {number} every Milliseconds from one answer to the next request.
+ * @property {any} [answer]
+ * @property {string} [answered] The url that the answer is to.
+ * @property {number} answeredAt
+ * @property {number} triedAt
+ * @property {string} [error]
+ * @property {AbortController} [request]
+ */
+
+/** @typedef {Record<string, string | number | boolean | undefined>} Params */
+
+export const quick = 2000;
+export const slow = 10_000;
+const requestTimeout = 15_000;
+/** An answer that is this much overdue is called old, as the cluster does after 5 s. */
+const grace = 5000;
+/** An answer may stay on show, dimmed, while one that differs only in these is fetched. */
+const lensParams = ["from", "to", "since", "base_from", "base_to", "limit", "points", "q"];
+const tokenKey = "leasemap.token";
+
+/** @type {Map<string, Slot>} */
+let slots = new Map();
+/** @type {Map<string, Slot>} */
+let asked = new Map();
+let paused = false;
+/** Set for the one drawing in which a pause pins the range: the answers on show already fit it. */
+let keepAnswers = false;
+
+/** Why the cluster wants a token, or "" if it doesn't. */
+export let tokenWanted = "";
+
+/**
+ * @template {keyof Answers} Path
+ * @param {Path} path
+ * @param {Params} params
+ * @param {{every?: number, aside?: string}} [options] An aside names a question that only supports the page.
+ * @returns {Answers[Path] | undefined}
+ */
+export function ask(path, params, { every = quick, aside = "" } = {}) {
+  const pairs = Object.entries(params).filter(([, value]) => value !== undefined).map(([name, value]) => [name, String(value)]);
+  const url = `v1/${path}?${new URLSearchParams(pairs)}`;
+  const key = JSON.stringify([path, aside, pairs.filter(([name]) => !lensParams.includes(name))]);
+  const slot = slots.get(key) ?? asked.get(key) ?? { url, main: !aside, every, answeredAt: 0, triedAt: -Infinity };
+  if (slot.url !== url) {
+    if (keepAnswers && slot.answered === slot.url) slot.answered = url;
+    else slot.triedAt = -Infinity;
+    slot.url = url;
+  }
+  asked.set(key, slot);
+  return slot.answer;
+}
+
+/** Ends a drawing: drops the questions that it did not ask, and sends those that are due. */
+export function fetchAsked() {
+  for (const [key, slot] of slots) {
+    if (!asked.has(key)) slot.request?.abort();
+  }
+  [slots, asked, keepAnswers] = [asked, new Map(), false];
+  if (tokenWanted) return;
+  const refreshing = !paused && !document.hidden;
+  for (const slot of slots.values()) {
+    const due = slot.triedAt === -Infinity || (refreshing && performance.now() - slot.triedAt >= slot.every);
+    // One request at a time, so that scrubbing or a slow node can't pile them up.
+    if (due && !slot.request) load(slot);
+  }
+}
+
+/** @param {Slot} slot */
+async function load(slot) {
+  const { url } = slot;
+  const request = (slot.request = new AbortController());
+  try {
+    slot.answer = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
+    Object.assign(slot, { answered: url, answeredAt: performance.now(), error: undefined });
+  } catch (error) {
+    if (!request.signal.aborted) slot.error = error instanceof Refusal ? error.message : "The node that serves this page does not answer.";
+    // An answer about another range must not stand in for this one.
+    if (slot.answered !== url) slot.answer = undefined;
+  }
+  slot.request = undefined;
+  const lost = request.signal.aborted && !slot.answer;
+  if (slot.url === url) slot.triedAt = lost ? -Infinity : performance.now();
+  redraw();
+}
+
+class Refusal extends Error {}
+
+/** @param {string} url @param {AbortSignal} signal */
+async function get(url, signal) {
+  const token = sessionStorage.getItem(tokenKey);
+  const response = await fetch(url, { signal, cache: "no-store", headers: token ? { Authorization: `Bearer ${token}` } : {} });
+  // Go writes an empty list as null, and no answer has any other null.
+  const body = JSON.parse(await response.text(), (_, value) => value ?? []);
+  if (response.ok) return body;
+  if (response.status === 401 || (response.status === 403 && token)) {
+    tokenWanted = token ? "That token was refused. The map needs the read token." : "This cluster needs its read token.";
+  }
+  throw new Refusal(body.error?.message ?? response.statusText);
+}
+
+/** Keeps a token until the tab is closed. @param {string} token */
+export function useToken(token) {
+  sessionStorage.setItem(tokenKey, token);
+  tokenWanted = "";
+  slots.clear();
+  redraw();
+}
+
+export const isPaused = () => paused;
+
+/** Stops or restarts all refreshing. @param {boolean} pause */
+export function setPaused(pause) {
+  paused = keepAnswers = pause;
+  for (const slot of slots.values()) {
+    if (!pause) slot.triedAt = -Infinity;
+    else if (slot.answered === slot.url) slot.request?.abort();
+  }
+  redraw();
+}
+
+/** Sums up the main questions of the drawing under way, for the top of the page. */
+export function standing() {
+  const main = [...asked.values()].filter((slot) => slot.main);
+  const shown = main.filter((slot) => slot.answer);
+  const overdue = shown.filter((slot) => !paused && performance.now() - slot.answeredAt > slot.every + grace);
+  return {
+    /** @type {Partial<api.Coverage>[]} */
+    answers: shown.map((slot) => slot.answer),
+    errors: [...new Set(main.flatMap((slot) => slot.error ?? []))],
+    /** The age in seconds of the oldest answer that should have been replaced by now, or 0. */
+    age: Math.max(0, ...overdue.map((slot) => (performance.now() - slot.answeredAt) / 1000)),
+    loading: main.some((slot) => slot.answered !== slot.url && !slot.error),
+  };
+}

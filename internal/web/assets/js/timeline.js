@@ -1,0 +1,116 @@
+// The timeline: traffic over twice the range, which stretches of it can still
+// change, and the range itself as a handle to drag.
+
+import { extent, plot, rates } from "./chart.js";
+import { h, redraw } from "./dom.js";
+import { clock, rate, span } from "./format.js";
+import { range, route } from "./route.js";
+import { ask } from "./store.js";
+import { goLive, moveTo, now, step } from "./time.js";
+
+/** @type {Record<api.WindowState, string>} */
+const meanings = {
+  final: "Final: these windows never change again.",
+  settled: "Settled: their leases are complete, but flows may still be added.",
+  open: "Open: late leases may still move their flows.",
+};
+
+/** @type {Record<string, () => void>} */
+const keys = {
+  ArrowLeft: () => step(-1 / 30),
+  ArrowRight: () => step(1 / 30),
+  PageDown: () => step(-1),
+  PageUp: () => step(1),
+  End: goLive,
+};
+
+/** How many pixels the pointer may stray in a click. */
+const clickSlop = 3;
+
+/** The scale stands still during a drag, or the handle would slip from the pointer.
+ * @type {{x: number, to: number, scaleEnd: number, moved: boolean} | null} */
+let drag = null;
+
+/** Returns the end of the scale, or null if it follows the clock. */
+function scaleEnd() {
+  if (drag) return drag.scaleEnd;
+  if (route.to === null) return null;
+  const end = route.to + route.seconds * 500;
+  return end < now() ? end : null;
+}
+
+/** @param {string} title @param {{caller?: string, callee?: string}} ends */
+export function timeline(title, ends) {
+  const scale = { seconds: 2 * route.seconds, to: scaleEnd() };
+  const answer = ask("series", { ...ends, ...range(scale), points: 120, limit: 1 }, { aside: "timeline" });
+  const to = answer ? Date.parse(answer.to) : (scale.to ?? now());
+  const from = answer ? Date.parse(answer.from) : to - scale.seconds * 1000;
+  const end = route.to ?? to;
+  const start = end - route.seconds * 1000;
+  const points = answer && !answer.partial ? rates(answer, answer.points.map((p) => p.flows)) : [];
+  return h("section.timeline", {},
+    h("div.caption", {},
+      h("span", {}, title, points.length > 0 && ` · peak ${rate(Math.max(...points.map((p) => p.rate)))}/s`,
+        answer?.partial && " · not drawn, as some data can't be reached"),
+      h("span.range", {}, span(start, end))),
+    h("div.track", {
+      role: "slider", tabindex: 0, "aria-label": "End of the range", "aria-valuetext": span(start, end),
+      "aria-valuemin": from, "aria-valuemax": to, "aria-valuenow": end, onkeydown, ...dragHandlers(from, to, end),
+    },
+    h("div.traffic", {}, plot(points)),
+    h("div.stretches", {}, stretches(answer?.windows ?? [], from, to)),
+    h("div.handle", { style: extent(start, end, from, to) })),
+    h("div.ticks", { "aria-hidden": "true" }, [0, 1, 2, 3, 4].map((i) => h("span", {}, clock(from + ((to - from) * i) / 4)))));
+}
+
+/** @param {api.Window[]} windows @param {number} from @param {number} to */
+function stretches(windows, from, to) {
+  const place = (/** @type {api.Window} */ first, /** @type {api.Window} */ last) =>
+    extent(Date.parse(first.start), Date.parse(last.end), from, to);
+  const firsts = windows.filter((w, i) => w.state !== windows[i - 1]?.state);
+  const lasts = windows.filter((w, i) => w.state !== windows[i + 1]?.state);
+  return [
+    firsts.map((first, i) =>
+      h("div.stretch", { class: first.state, style: place(first, lasts[i]), title: meanings[first.state] }, h("span", {}, first.state))),
+    windows.filter((w) => w.notices.length > 0).map((w) =>
+      h("div.noticed", { style: place(w, w), title: w.notices.map((n) => n.message).join("\n") })),
+  ];
+}
+
+/** @param {KeyboardEvent} event */
+function onkeydown(event) {
+  if (!Object.hasOwn(keys, event.key) || event.altKey || event.metaKey) return;
+  event.preventDefault();
+  keys[event.key]();
+}
+
+/** Dragging moves the range, and a click makes it end there. @param {number} from @param {number} to @param {number} end */
+function dragHandlers(from, to, end) {
+  const track = (/** @type {Event} */ event) => /** @type {HTMLElement} */ (event.currentTarget);
+  /** @param {PointerEvent} event @param {number} x */
+  const timeFrom = (event, x) => ((event.clientX - x) / track(event).clientWidth) * (to - from);
+  const release = () => {
+    drag = null;
+    redraw();
+  };
+  return {
+    /** @param {PointerEvent} event */
+    onpointerdown(event) {
+      if (event.button !== 0) return;
+      track(event).setPointerCapture(event.pointerId);
+      drag = { x: event.clientX, to: end, scaleEnd: to, moved: false };
+    },
+    /** @param {PointerEvent} event */
+    onpointermove(event) {
+      if (!drag || (!drag.moved && Math.abs(event.clientX - drag.x) <= clickSlop)) return;
+      drag.moved = true;
+      moveTo(drag.to + timeFrom(event, drag.x));
+    },
+    /** @param {PointerEvent} event */
+    onpointerup(event) {
+      if (drag && !drag.moved) moveTo(from + timeFrom(event, track(event).getBoundingClientRect().left));
+      release();
+    },
+    onpointercancel: release,
+  };
+}

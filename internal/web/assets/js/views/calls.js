@@ -1,0 +1,159 @@
+// Callers on one side of a service, and callees on the other.
+
+import { plot, rates } from "../chart.js";
+import { h } from "../dom.js";
+import { averageRate, count, percent, several } from "../format.js";
+import { badge, hideButton, legend, nothing, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
+import { range } from "../route.js";
+import { ask, quick } from "../store.js";
+import { filterBox, rowLimit, table } from "../table.js";
+import { wired, wireLayer } from "../wires.js";
+
+/** @import {Child} from "../dom.js" */
+/** @import {Column} from "../table.js" */
+/** @typedef {"caller" | "callee"} Side The end of the edges at which the listed services stand. */
+
+/** So many rows of each kind let all three kinds show on a laptop's first screen. */
+const firstRows = { confirmed: 8, unconfirmed: 4, other: 3 };
+
+/** Returns the parameter that asks for one side of a service. @param {string} service @param {Side} side */
+export const about = (service, side) => (side === "caller" ? { callee: service } : { caller: service });
+
+/** @param {string} service @param {api.EdgesAnswer} [inbound] */
+export function callsTab(service, inbound) {
+  const outbound = ask("edges", { caller: service, ...range(), limit: rowLimit("callee") });
+  return [
+    map(service, { caller: inbound, callee: outbound }, (side, answer) => edgeGroups(service, side, answer)),
+    legend(),
+  ];
+}
+
+/**
+ * Lays out two sides around a service.
+ * @template {api.Coverage & {flows: number}} Answer
+ * @param {string} service
+ * @param {Record<Side, Answer | undefined>} answers
+ * @param {(side: Side, answer: Answer) => Child} groups
+ */
+export function map(service, answers, groups) {
+  const panel = (/** @type {Side} */ side, /** @type {string} */ title) =>
+    h("section.side.panel", { key: side, id: `${side}s` },
+      h("div.top", {}, h("h2", {}, title), filterBox(side, `Filter ${side}s`)),
+      answers[side] ? groups(side, answers[side]) : waiting());
+  const flow = (/** @type {Answer | undefined} */ answer, /** @type {string} */ direction) =>
+    h("span.note", {}, answer && `${averageRate(answer.flows, answer)}/s ${direction}`);
+  return h("div.map", {},
+    wireLayer(),
+    panel("caller", "Callers"),
+    h("div.hub", {}, h("strong", {}, service), flow(answers.caller, "in"), flow(answers.callee, "out")),
+    panel("callee", "Callees"));
+}
+
+/** @param {string} service @param {Side} side @param {api.EdgesAnswer} answer */
+function edgeGroups(service, side, answer) {
+  const busiest = answer.edges[0]?.flows ?? 1;
+  const shared = {
+    columns: edgeColumns(service, side, answer),
+    filter: side,
+    key: (/** @type {api.Edge} */ e) => JSON.stringify([e.caller, e.callee, e.via, e.unresolved]),
+    service: (/** @type {api.Edge} */ e) => e[side],
+    weight: (/** @type {api.Edge} */ e) => e.flows,
+    props: (/** @type {api.Edge} */ e) => wired(stateOf(e), e.flows / busiest),
+  };
+  return [
+    answer.total === 0 && nothing(`${side}s`, answer),
+    table({
+      ...shared, ...edgesThatAre(true, service, side, answer), id: `confirmed-${side}s`, title: "Confirmed", first: firstRows.confirmed,
+      note: answer.unattributed_flows > 0 && `${percent(answer.unattributed_flows, answer.flows)} of flows unattributed`,
+    }),
+    table({
+      ...shared, ...edgesThatAre(false, service, side, answer), id: `unconfirmed-${side}s`, title: "Unconfirmed", first: firstRows.unconfirmed,
+      doubtful: true, note: "new, or a previous tenant's ghost",
+    }),
+    possibleCallers(answer),
+    besideEdges(side, answer),
+  ];
+}
+
+/**
+ * Returns the confirmed or the unconfirmed edges. The busiest rows may all be of the
+ * other kind, and a quiet new caller must still show, so this may ask again.
+ * @param {boolean} confirmed @param {string} service @param {Side} side @param {api.EdgesAnswer} answer
+ */
+function edgesThatAre(confirmed, service, side, answer) {
+  const total = confirmed ? answer.total - answer.unconfirmed : answer.unconfirmed;
+  const limit = rowLimit(side);
+  const among = (/** @type {api.EdgesAnswer} */ a) => a.edges.filter((e) => e.confirmed === confirmed);
+  const rows = among(answer);
+  // All but the last 100 or so of the limit are rows that the reader has asked to see.
+  if (rows.length >= Math.min(total, limit - 100)) return { rows, total };
+  const again = ask("edges", { ...about(service, side), ...range(), confirmed, limit });
+  return { rows: again ? among(again) : rows, total };
+}
+
+/** @param {string} service @param {Side} side @param {api.EdgesAnswer} answer @returns {Column<api.Edge>[]} */
+function edgeColumns(service, side, answer) {
+  const history = ask("series", { ...about(service, side), ...range(), points: 30, limit: 200 }, { every: 2 * quick, aside: "trends" });
+  const trends = new Map(history?.series.map((s) => [`${s.caller}\n${s.callee}`, s.flows]));
+  const trend = (/** @type {api.Edge} */ e) => {
+    const flows = trends.get(`${e.caller}\n${e.callee}`);
+    return history && flows && !history.partial && plot(rates(history, flows));
+  };
+  const tally = (/** @type {api.Edge} */ e) =>
+    `${several(e.flows, "flow")}, ${percent(e.flows, answer.flows)} of all; ${count(e.provisional_flows)} not final`;
+  return [
+    { title: "Service", kind: "subject", cell: (e) => [serviceLink(e[side]), way(e, service, side)] },
+    { title: "Trend", kind: "trend", cell: trend },
+    { title: "Flows/s", kind: "number", cell: (e) => h("span", { title: tally(e) }, averageRate(e.flows, answer)) },
+    { title: "State", kind: "state", cell: (e) => badge(stateOf(e)) },
+    { title: "", kind: "actions", cell: (e) => [whyLink(e.caller, e.callee), hideButton(e[side])] },
+  ];
+}
+
+/** Says how an edge went, if not straight. @param {api.Edge} edge @param {string} service @param {Side} side */
+function way(edge, service, side) {
+  const onward = side === "caller" && edge.callee !== service;
+  const via = edge.via.filter((name) => name !== service);
+  return [
+    via.length > 0 && h("span.via", {}, "via ", via.map((name, i) => [i > 0 && " → ", serviceLink(name)])),
+    onward && h("span.via", {}, "on to ", serviceLink(edge.callee)),
+    edge.unresolved && h("span.tag", { title: `Nothing shows where ${edge.callee} sent these flows.` }, "unresolved"),
+  ];
+}
+
+/** @param {api.EdgesAnswer} answer */
+function possibleCallers(answer) {
+  return table({
+    id: "possible-callers", title: "Possible", note: "stopped at a middlebox that relays here", doubtful: true, first: firstRows.other,
+    rows: answer.possible_callers, total: answer.total_possible, filter: "caller",
+    key: (p) => `${p.caller}\n${p.via}`, service: (p) => p.caller, props: () => wired("possible", 0),
+    columns: [
+      { title: "Service", kind: "subject", cell: (p) => [serviceLink(p.caller), h("span.via", {}, "reached ", serviceLink(p.via))] },
+      { title: "State", kind: "state", cell: () => badge("possible") },
+      { title: "", kind: "actions", cell: (p) => [whyLink(p.caller, p.via), hideButton(p.caller)] },
+    ],
+  });
+}
+
+/** Lists the flows that are never added to the edges. @param {Side} side @param {api.EdgesAnswer} answer */
+function besideEdges(side, answer) {
+  /** @typedef {api.Relay | api.LateHop} Row */
+  const shared = { first: firstRows.other, filter: side, key: (/** @type {Row} */ r) => r[side], service: (/** @type {Row} */ r) => r[side] };
+  /** @type {Column<Row>} */
+  const name = { title: "Service", kind: "subject", cell: (r) => serviceLink(r[side]) };
+  return [
+    table({
+      ...shared, id: `relayed-${side}s`, title: "Relays", note: "sent on by middleboxes; not added to the edges", rows: answer.relays,
+      columns: [
+        name,
+        { title: "Flows/s", kind: "number", cell: (r) => averageRate(r.flows, answer) },
+        { title: "State", kind: "state", cell: (r) => badge(stateOf(r)) },
+        { title: "", kind: "actions", cell: (r) => hideButton(r[side]) },
+      ],
+    }),
+    table({
+      ...shared, id: `late-${side}s`, title: "Late", note: "came after their windows closed; in no total", rows: answer.late,
+      columns: [name, { title: "Flows", kind: "state", cell: (r) => several(r.flows, "flow") }],
+    }),
+  ];
+}

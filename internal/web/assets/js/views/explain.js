@@ -1,0 +1,102 @@
+// Why an edge is on the map: its paths, the routes that it took, and sample flows
+// with the leases at both ends.
+
+import { h } from "../dom.js";
+import { clock, count, isSet, reasons, several, span } from "../format.js";
+import { addressLink, badge, chain, nothing, serviceLink, stateOf, waiting } from "../parts.js";
+import { range } from "../route.js";
+import { ask, slow } from "../store.js";
+import { table } from "../table.js";
+import { timeline } from "../timeline.js";
+
+/** @import {View} from "../main.js" */
+
+/** @param {string} caller @param {string} callee @returns {View} */
+export function explainView(caller, callee) {
+  const answer = ask("explain", { caller, callee, ...range(), limit: 20 }, { every: slow });
+  return {
+    title: `${caller} → ${callee}`,
+    ranged: true,
+    body: [
+      h("div.heading", {}, h("h1", {}, chain([serviceLink(caller), serviceLink(callee)]))),
+      answer && answer.edges.length > 0 && h("p.verdict", {}, verdict(answer.edges)),
+      timeline("Flows on this edge", { caller, callee }),
+      h("section.panel", {}, h("div.top", {}, h("h2", {}, "Why this edge")), answer ? evidence(answer) : waiting()),
+    ],
+  };
+}
+
+/** @param {api.Edge[]} edges */
+function verdict(edges) {
+  if (edges.some((e) => !e.confirmed)) {
+    return [badge("unconfirmed"), "No settled window has this pair. Either the call is new, or an address below has changed hands and its lease is still on the way. In that case the edge will go."];
+  }
+  if (edges.some((e) => e.provisional)) {
+    return [badge("provisional"), "The call is real: a settled window has it. Late leases or flows may still change its newest counts."];
+  }
+  return [badge("final"), "Every flow is in a final window, so these counts will never change."];
+}
+
+/** @param {api.ExplainAnswer} answer */
+function evidence(answer) {
+  return [paths(answer.edges) ?? nothing("such edge", answer), forwards(answer.forwards), unowned(answer.unattributed), samples(answer.samples)];
+}
+
+/** @param {api.Edge[]} rows */
+function paths(rows) {
+  return table({
+    id: "paths", title: "Paths", rows, key: (e) => JSON.stringify([e.via, e.callee]),
+    columns: [
+      { title: "Path", kind: "subject", cell: (e) => [chain([e.caller, ...e.via, e.callee].map(serviceLink)), e.unresolved && h("span.tag", {}, "unresolved")] },
+      { title: "Seen", cell: (e) => span(e.first_seen, e.last_seen) },
+      { title: "Flows", kind: "number wide", cell: (e) => count(e.flows) },
+      { title: "Not final", kind: "number wide", cell: (e) => count(e.provisional_flows) },
+      { title: "State", kind: "state", cell: (e) => badge(stateOf(e)) },
+    ],
+  });
+}
+
+/** @param {api.Forward[]} rows */
+function forwards(rows) {
+  const end = (/** @type {string} */ name, /** @type {number} */ port) => [serviceLink(name), port > 0 && h("span.code", {}, `:${port}`)];
+  const route = (/** @type {api.Forward} */ f) => (f.since && isSet(f.since) ? `A route, since ${clock(f.since)} UTC` : "A route");
+  return table({
+    id: "forwards", title: "Through middleboxes", rows, key: (f) => JSON.stringify(f),
+    columns: [
+      { title: "Step", kind: "subject", cell: (f) => chain([end(f.middlebox, f.port), end(f.backend, f.backend_port)]) },
+      { title: "Evidence", cell: (f) => (f.evidence === "route" ? route(f) : "The proxy sent to no other service") },
+    ],
+  });
+}
+
+/** @param {api.UnownedAddress[]} rows */
+function unowned(rows) {
+  return table({
+    id: "unowned", title: "Addresses with no owner", rows, key: (u) => u.address + u.reason,
+    columns: [
+      { title: "Address", cell: (u) => addressLink(u.address) },
+      { title: "Reason", cell: (u) => reasons[u.reason] },
+      { title: "Seen in", cell: (u) => several(u.samples, "sample") },
+    ],
+  });
+}
+
+/** @param {api.Sample[]} rows */
+function samples(rows) {
+  return table({
+    id: "samples", title: "Sample flows", note: "newest first, with the lease that held each end", rows, first: 8,
+    key: (s) => s.time + s.src + s.dst,
+    columns: [
+      { title: "Time, UTC", kind: "moment", cell: (s) => [h("span.code", { title: s.time }, clock(s.time, 3)), h("small", {}, s.source)] },
+      { title: "From", cell: (s) => [addressLink(s.src, s.time), lease(s.src_holder)] },
+      { title: "To", cell: (s) => [addressLink(s.dst, s.time), lease(s.dst_holder)] },
+    ],
+  });
+}
+
+/** @param {api.Holder} holder */
+function lease(holder) {
+  const who = holder.reason ? reasons[holder.reason] : holder.workload;
+  return h("small", {}, serviceLink(holder.service), ` · ${who}`,
+    holder.from && ` · since ${clock(holder.from, 3)}`, holder.until && ` · until ${clock(holder.until, 3)}`);
+}

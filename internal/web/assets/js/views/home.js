@@ -1,0 +1,58 @@
+// The first page, which is a search box and never the whole graph, and the page
+// that asks for a token.
+
+import { h } from "../dom.js";
+import { several } from "../format.js";
+import { legend, serviceLink } from "../parts.js";
+import { searchBox } from "../search.js";
+import { ask, slow, tokenWanted, useToken } from "../store.js";
+
+/** @import {View} from "../main.js" */
+
+const recentKey = "leasemap.recent";
+const maxRecent = 6;
+
+/** A name has no control characters, so lines keep them apart. */
+const recent = () => localStorage.getItem(recentKey)?.split("\n") ?? [];
+
+/** Puts a service first among those offered on the first page. @param {string} service */
+export function noteVisit(service) {
+  const names = recent();
+  if (names[0] !== service) localStorage.setItem(recentKey, [...new Set([service, ...names])].slice(0, maxRecent).join("\n"));
+}
+
+/** @returns {View} */
+export function homeView() {
+  ask("status", {}); // For its warnings.
+  const known = ask("services", { limit: 1 }, { every: slow, aside: "count" });
+  const names = recent();
+  return {
+    title: "",
+    door: true,
+    body: h("div.door", {},
+      h("h1", {}, "Who calls…"),
+      searchBox(),
+      h("p.hint", {}, known && (known.total > 0 ? `${several(known.total, "service")} on the map` : "No lease has named a service yet.")),
+      names.length > 0 && h("p.chips", {}, h("span.note", {}, "Recent"), names.map(serviceLink)),
+      legend()),
+  };
+}
+
+/** @returns {View} */
+export function tokenView() {
+  const onsubmit = (/** @type {SubmitEvent} */ event) => {
+    event.preventDefault();
+    useToken(String(new FormData(/** @type {HTMLFormElement} */ (event.target)).get("token")).trim());
+  };
+  return {
+    title: "Token",
+    door: true,
+    body: h("form.door", { onsubmit },
+      h("h1", {}, tokenWanted),
+      h("div.search", {}, h("input", {
+        name: "token", type: "password", required: true, pattern: " *[!-~]+ *", autocomplete: "off", placeholder: "Read token", "aria-label": "Read token",
+      })),
+      h("p.hint", {}, "It is kept in this tab only, and is never put in a link."),
+      h("button", { type: "submit" }, "Open the map")),
+  };
+}

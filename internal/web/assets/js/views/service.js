@@ -1,0 +1,107 @@
+// A service's page. Its four tabs each give their answer in short, so the first
+// screen says who calls it, how sure that is, what changed and what else breaks.
+
+import { h } from "../dom.js";
+import { averageRate, count, percent, several } from "../format.js";
+import { figure, serviceLink } from "../parts.js";
+import { adjust, link, range, route } from "../route.js";
+import { ask, slow } from "../store.js";
+import { rowLimit } from "../table.js";
+import { timeline } from "../timeline.js";
+import { askBlast, blastTab, blastTotals } from "./blast.js";
+import { callsTab } from "./calls.js";
+import { askChanges, changesTab } from "./changes.js";
+import { noteVisit } from "./home.js";
+import { hopsTab } from "./hops.js";
+
+/** @import {Child} from "../dom.js" */
+/** @import {View} from "../main.js" */
+
+const unknown = "…";
+
+/** @param {string} service @returns {View} */
+export function serviceView(service) {
+  const inbound = ask("edges", { callee: service, ...range(), limit: rowLimit("caller") });
+  if (inbound && inbound.total > 0) noteVisit(service);
+  const tabs = [
+    { view: undefined, summary: callsSummary(inbound), body: () => callsTab(service, inbound) },
+    { view: "changes", summary: changesSummary(service), body: () => changesTab(service) },
+    { view: "blast", summary: blastSummary(service), body: () => blastTab(service) },
+    { view: "hops", summary: hopsSummary(inbound), body: () => hopsTab(service) },
+  ];
+  const current = tabs.find((tab) => tab.view === route.view) ?? tabs[0];
+  return {
+    title: service,
+    ranged: true,
+    body: [
+      h("div.heading", {}, h("h1", {}, service), role(service), suggestions(inbound?.suggestions ?? []), hiddenServices()),
+      h("nav.tabs", { "aria-label": "Views of this service" }, tabs.map((tab, i) =>
+        h("a.figure", { href: link({ service, view: tab.view }), "aria-current": tab === current && "page", "aria-keyshortcuts": i + 1 }, tab.summary))),
+      timeline("Flows in", { callee: service }),
+      current.body(),
+    ],
+  };
+}
+
+/** @param {string} service */
+function role(service) {
+  const match = ask("services", { q: service, limit: 1 }, { every: 6 * slow, aside: "role" })?.services[0];
+  return match?.name === service && match.role !== "service" && h("span.tag", {}, match.role);
+}
+
+/** @param {string[]} names */
+function suggestions(names) {
+  return names.length > 0 && h("p.chips", { id: "suggestions" }, h("span.note", {}, "Did you mean"), names.map(serviceLink));
+}
+
+function hiddenServices() {
+  const show = (/** @type {string} */ name) => () => adjust({ hide: route.hide.filter((other) => other !== name) });
+  return route.hide.length > 0 && h("p.chips.muted", {}, h("span.note", {}, "Hidden"),
+    route.hide.map((name) => h("button", { key: name, onclick: show(name), title: `Show ${name} again` }, `${name} ×`)));
+}
+
+/** @param {number} n @param {string} what */
+const amount = (n, what) => h("span.amount", {}, h("b", {}, count(n)), ` ${what}`);
+
+/** @param {number} n @param {string} what */
+const doubt = (n, what) => n > 0 && h("span.doubt", {}, `+ ${count(n)} ${what}`);
+
+/** Marks figures that may be too low, even while their own tab is not the one open. @param {api.Coverage} answer */
+const caveat = (answer) => (answer.stale || answer.partial) && h("span.caveat", {}, "incomplete");
+
+/** @param {api.EdgesAnswer} [answer] @returns {Child} */
+function callsSummary(answer) {
+  if (!answer) return figure("Who calls it", unknown);
+  const { total, unconfirmed, total_possible: possible } = answer;
+  return figure("Who calls it", [amount(total - unconfirmed, "confirmed"), caveat(answer)],
+    unconfirmed + possible > 0 ? [doubt(unconfirmed, "unconfirmed"), doubt(possible, "possible")] : "none unconfirmed");
+}
+
+/** @param {string} service @returns {Child} */
+function changesSummary(service) {
+  const answer = askChanges({ callee: service }, "summary");
+  if (!answer) return figure("What changed", unknown);
+  const ghosts = answer.new.filter((change) => !change.confirmed).length;
+  // Past the limit, it is not known which of the new callers are confirmed.
+  const sure = answer.new.length - ghosts;
+  const rest = answer.total_new - sure;
+  return figure("What changed",
+    [amount(sure, "new"), amount(answer.total_vanished, "gone"), amount(answer.total_changed, "sharply"), caveat(answer)],
+    rest > 0 ? doubt(rest, rest === ghosts ? "new but unconfirmed" : "more new, confirmed or not") : "callers, against the range before");
+}
+
+/** @param {string} service @returns {Child} */
+function blastSummary(service) {
+  const answer = askBlast(service, "summary");
+  if (!answer) return figure("What else breaks", unknown);
+  const { confirmed, doubtful } = blastTotals(answer);
+  return figure("What else breaks", [amount(confirmed, confirmed === 1 ? "service" : "services"), caveat(answer)],
+    [h("span", {}, `within ${several(Number(route.depth ?? 3), "call")}`), doubt(doubtful, "doubtful")]);
+}
+
+/** @param {api.EdgesAnswer} [answer] @returns {Child} */
+function hopsSummary(answer) {
+  if (!answer) return figure("On the wire", unknown);
+  return figure("On the wire", [h("span.amount", {}, h("b", {}, averageRate(answer.flows, answer)), " flows/s in"), caveat(answer)],
+    `${percent(answer.unattributed_flows, answer.flows)} unattributed`);
+}

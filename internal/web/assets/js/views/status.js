@@ -1,0 +1,90 @@
+// The cluster: its health, how far its answers reach, and who holds them back.
+
+import { h } from "../dom.js";
+import { clock, count, duration, isSet, several } from "../format.js";
+import { figure, waiting } from "../parts.js";
+import { ask } from "../store.js";
+import { table } from "../table.js";
+
+/** @import {Child} from "../dom.js" */
+/** @import {View} from "../main.js" */
+
+/** @returns {View} */
+export function statusView() {
+  const status = ask("status", {});
+  return { title: "Cluster", body: status ? report(status) : waiting() };
+}
+
+/** @param {api.Status} status */
+function report(status) {
+  return [
+    h("div.heading", {}, h("h1", {}, status.healthy ? "The cluster is healthy" : "The cluster is not healthy"), h("span.note", {}, `says ${status.node}`)),
+    h("div.warnings", { id: "problems" }, status.problems.map((problem) => h("p.warning.grave", {}, h("strong", {}, "Problem"), h("span", {}, problem)))),
+    h("div.figures", {}, figures(status).map((content) => h("div.figure", {}, content))),
+    h("section.panel", {}, sources(status), nodes(status.nodes), groups(status.groups)),
+  ];
+}
+
+/** @param {string} time @param {api.Status} status */
+const behind = (time, status) => duration((Date.parse(status.clock) - Date.parse(time)) / 1000);
+
+/** @param {api.Status} s */
+function figures(s) {
+  const big = (/** @type {string} */ text) => h("b", {}, text);
+  const watermark = (/** @type {string} */ label, /** @type {string} */ time) =>
+    isSet(time) ? figure(label, [big(behind(time, s)), " ago"], `${clock(time)} UTC`) : figure(label, big("nothing yet"));
+  return [
+    watermark("Answers reach", s.as_of),
+    watermark("Settled up to", s.settled_before),
+    watermark("Final up to", s.final_before),
+    figure("Corrections", [big(duration(s.correction_lag_seconds)), " behind"], `${several(s.correction_backlog, "flow")} to check`),
+    figure("Flows acknowledged", big(count(s.flows)), `${count(s.late_flows)} late`),
+    figure("Probes", big(count(s.flow_sources)), `${count(s.silent_sources)} silent`),
+    figure("Addresses changing hands", big(count(s.address_churn)), "in the last minute"),
+    figure("Nodes up", [big(count(s.nodes.filter((n) => n.up).length)), ` of ${s.nodes.length}`], several(s.groups.length, "replicated group")),
+  ];
+}
+
+/** @param {boolean} fine @param {string} text @returns {Child} */
+const flagged = (fine, text) => (fine ? text : h("span.caveat", {}, text));
+
+/** @param {api.Status} status */
+function sources(status) {
+  return table({
+    id: "holding-back", title: "Finality waits for", note: "furthest behind first", rows: status.holding_back, first: 6, key: (s) => s.kind + s.name,
+    columns: [
+      { title: "Source", cell: (s) => s.name },
+      { title: "Sends", cell: (s) => s.kind },
+      { title: "State", cell: (s) => flagged(s.state !== "silent", s.state) },
+      { title: "Complete up to", cell: (s) => (isSet(s.progress) ? `${behind(s.progress, status)} ago, ${s.stated ? "stated" : "inferred"}` : "nothing yet") },
+      { title: "Stood still for", cell: (s) => duration(s.idle_seconds) },
+    ],
+  });
+}
+
+/** @param {api.NodeStatus[]} rows */
+function nodes(rows) {
+  return table({
+    id: "nodes", title: "Nodes", rows: rows.toSorted((a, b) => Number(a.up) - Number(b.up)), key: (n) => n.name,
+    columns: [
+      { title: "Node", cell: (n) => n.name },
+      { title: "Address", cell: (n) => h("span.code", {}, n.address) },
+      { title: "State", cell: (n) => flagged(n.up, `${n.up ? "up" : "down"}, ${n.state}`) },
+      { title: "Zone", cell: (n) => n.zone },
+      { title: "Holds", cell: (n) => `${several(n.copies, "group")}, leads ${n.leads}` },
+    ],
+  });
+}
+
+/** @param {api.GroupStatus[]} rows */
+function groups(rows) {
+  return table({
+    id: "groups", title: "Groups", rows: rows.toSorted((a, b) => Number(Boolean(a.leader)) - Number(Boolean(b.leader))), key: (g) => g.name,
+    columns: [
+      { title: "Group", cell: (g) => g.name },
+      { title: "Leader", cell: (g) => flagged(g.leader !== "", g.leader || "none") },
+      { title: "Copies on", kind: "double", cell: (g) => g.replicas.join(", ") },
+      { title: "Entries to apply here", cell: (g) => count(g.lag) },
+    ],
+  });
+}

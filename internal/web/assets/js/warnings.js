@@ -1,0 +1,31 @@
+// The top of every page: whatever could make the rest of it mislead.
+
+import { h } from "./dom.js";
+import { duration } from "./format.js";
+
+/** @import {standing} from "./store.js" */
+
+const grave = ["stale", "partial", "ingest_refusing"];
+
+/** @param {ReturnType<typeof standing>} page */
+export function warnings({ answers, errors, age }) {
+  /** @type {Map<string, api.Warning>} */
+  const distinct = new Map();
+  for (const answer of answers) {
+    // Answers a moment apart give the same warning with other figures. Keep one answer's.
+    const known = new Set(distinct.keys());
+    (answer.warnings ?? []).forEach((warning, i) => {
+      const gist = warning.code + warning.message.replace(/[\d.,]+/g, "");
+      if (!known.has(gist)) distinct.set(distinct.has(gist) ? gist + i : gist, warning);
+    });
+  }
+  return h("div.warnings", { role: "region", "aria-label": "Warnings" },
+    errors.map((error) => line("No answer", error, true)),
+    age > 0 && line("Out of date", `What you see was fetched ${duration(age)} ago.`, true),
+    [...distinct.values()].map(({ code, message }) => line(code.replaceAll("_", " "), message, grave.includes(code))));
+}
+
+/** @param {string} title @param {string} message @param {boolean} isGrave */
+function line(title, message, isGrave) {
+  return h("p.warning", { key: title, class: isGrave && "grave", role: isGrave && "alert" }, h("strong", {}, title), h("span", {}, message));
+}
