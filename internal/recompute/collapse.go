@@ -43,20 +43,21 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 	return w
 }
 
-// follow returns the edge that begins with a hop.
+// follow returns the edge that begins with a hop. A loop ends at the first port
+// that is reached twice.
 func (c collapser) follow(h wireHop) Edge {
 	at := stop{h.callee, h.port}
-	var passed []stop
+	var passed []listener
 	var via []string
-	for at.middlebox() && len(passed) < maxSteps {
+	for at.middlebox() && len(passed) < maxSteps && !slices.Contains(passed, listener{at.service, at.port}) {
 		next, ok := c.routed(at)
 		if !ok {
 			next, ok = c.proxied(at)
 		}
-		if !ok || next == at || slices.Contains(passed, next) {
+		if !ok {
 			break
 		}
-		passed, via, at = append(passed, at), append(via, at.service), next
+		passed, via, at = append(passed, listener{at.service, at.port}), append(via, at.service), next
 	}
 	return Edge{h.caller.service, at.service, Via(via...), at.middlebox()}
 }

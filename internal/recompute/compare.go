@@ -2,6 +2,7 @@ package recompute
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -70,3 +71,37 @@ func ask(ctx context.Context, cluster Cluster, from, to time.Time) (Counts, api.
 }
 
 func isFinal(c api.Coverage) bool { return !c.Partial && !c.FinalBefore.Before(c.To) }
+
+// pollEvery is how often AwaitFinal asks.
+const pollEvery = 250 * time.Millisecond
+
+// AwaitFinal returns when the result's last window is final in the cluster, or
+// when patience has run out, which is no error.
+func (r Result) AwaitFinal(ctx context.Context, cluster Cluster, patience time.Duration) error {
+	_, to := r.Span()
+	for deadline := time.Now().Add(patience); len(r) > 0 && time.Now().Before(deadline); {
+		answer, err := cluster.Hops(ctx, client.Query{From: to.Add(-WindowLength), To: to, Limit: 1})
+		if err == nil && isFinal(answer.Coverage) {
+			break
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollEvery):
+		}
+	}
+	return nil
+}
+
+// Err returns nil if some windows were compared, and all of them were equal.
+func (c Comparison) Err() error {
+	switch {
+	case len(c.Differences) > 0:
+		return fmt.Errorf("the cluster differs from the recomputation in %d rows", len(c.Differences))
+	case c.Compared+c.NotFinal == 0:
+		return errors.New("the files have no flows, so nothing was compared")
+	case c.Compared == 0:
+		return errors.New("none of the files' windows is final, so nothing was compared; leasemap status says why")
+	}
+	return nil
+}

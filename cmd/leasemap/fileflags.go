@@ -1,0 +1,84 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"time"
+	_ "time/tzdata" // --timezone must work where the system has no zone files.
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/leasemap/leasemap/internal/records"
+)
+
+const fileFormatsHelp = `Files may come in any order, gzipped or not, and - is standard input. Each is one of:
+
+  JSON Lines  flows, lease events or whole request bodies of the HTTP API
+  CSV         time,src,dst
+              time,src_ip,src_port,dst_ip,dst_port
+              kind,time,address,workload,service,role[,port,backend,backend_port]
+  Hubble      the output of "hubble observe -o jsonpb"`
+
+// fileFlags are the flags of the commands that read files of flows and leases.
+type fileFlags struct {
+	zone, dateOrder string
+	hubbleLeases    bool
+}
+
+func (f *fileFlags) register(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.zone, "timezone", "", "the `ZONE` of times that name none: UTC, Local, Europe/Paris or +02:00")
+	flags.StringVar(&f.dateOrder, "date-order", "", "the `ORDER` of dates such as 01/02/2027: dmy or mdy")
+	flags.BoolVar(&f.hubbleLeases, "hubble-leases", false, "take leases from the pod names in Hubble's events")
+	cmd.Args = func(cmd *cobra.Command, paths []string) error {
+		if len(paths) == 0 {
+			return fmt.Errorf("%s needs one or more files, or - for standard input", cmd.Name())
+		}
+		return nil
+	}
+}
+
+// load reads the files, and prints what was left out. A zero notAfter allows any time.
+func (f *fileFlags) load(cmd *cobra.Command, paths []string, notAfter time.Time) (*records.Set, error) {
+	opts := records.Options{HubbleLeases: f.hubbleLeases, NotAfter: notAfter}
+	if err := opts.SetTimes(f.zone, f.dateOrder); err != nil {
+		return nil, err
+	}
+	bar := newProgressBar(cmd, "Reading", totalBytes(paths), progressbar.OptionShowBytes(true))
+	opts.OnRead = func(n int) { _ = bar.Add(n) }
+	set, err := records.Load(cmd.Context(), paths, cmd.InOrStdin(), opts)
+	_ = bar.Finish()
+	if err != nil {
+		return nil, err
+	}
+	for _, note := range set.Notes() {
+		cmd.PrintErrln("note:", note)
+	}
+	return set, nil
+}
+
+// totalBytes returns the size of the files, or -1 if one of them has none.
+func totalBytes(paths []string) int64 {
+	var total int64
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil || !info.Mode().IsRegular() {
+			return -1
+		}
+		total += info.Size()
+	}
+	return total
+}
+
+// newProgressBar returns a bar that shows only on a terminal, and clears itself.
+func newProgressBar(cmd *cobra.Command, doing string, total int64, opts ...progressbar.Option) *progressbar.ProgressBar {
+	to := io.Discard
+	if f, ok := cmd.ErrOrStderr().(*os.File); ok && term.IsTerminal(int(f.Fd())) {
+		to = f
+	}
+	return progressbar.NewOptions64(total, append(opts, progressbar.OptionSetWriter(to), progressbar.OptionSetDescription(doing),
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish(), progressbar.OptionSetSpinnerChangeInterval(0))...)
+}

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/leasemap/leasemap/internal/recompute"
+)
+
+func newRecomputeCommand() *cobra.Command {
+	var cluster clusterFlags
+	var files fileFlags
+	var asJSON, byWindow bool
+	var wait time.Duration
+	cmd := &cobra.Command{
+		Use:   "recompute FILE...",
+		Short: "Work out the map from files alone, or check a cluster against it",
+		Long: `Recompute works out hops, edges and relays from files of flows and lease events,
+slowly and with none of the cluster's code.
+
+With --to, it compares them with a cluster's final windows instead. It fails if
+any row differs, or if no window is final.
+
+` + fileFormatsHelp,
+		Example: `  leasemap recompute leases.csv flows.csv
+  leasemap recompute --to 127.0.0.1:7400 --wait 1m leases.csv flows.csv`,
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			compare := cmd.Flags().Changed("to")
+			if !compare && cmd.Flags().Changed("wait") {
+				return fmt.Errorf("--wait needs --to")
+			}
+			set, err := files.load(cmd, paths, time.Time{})
+			if err != nil {
+				return err
+			}
+			defer set.Close()
+			result, err := recompute.FromSet(cmd.Context(), set)
+			switch {
+			case err != nil:
+				return err
+			case compare:
+				return compareWithCluster(cmd, &cluster, result, wait)
+			case asJSON:
+				return result.WriteJSON(cmd.OutOrStdout(), byWindow)
+			}
+			return result.WriteText(cmd.OutOrStdout(), byWindow)
+		},
+	}
+	cluster.register(cmd)
+	files.register(cmd)
+	to := cmd.Flags().Lookup("to")
+	to.Usage, to.DefValue = "compare with the cluster at this `HOST:PORT`, or several with commas between", "[]"
+	cmd.Flags().DurationVar(&wait, "wait", 0, "with --to, wait this long for every window to be final, and fail if one is not")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.Flags().BoolVar(&byWindow, "windows", false, "print each window apart")
+	cmd.MarkFlagsMutuallyExclusive("to", "json")
+	cmd.MarkFlagsMutuallyExclusive("to", "windows")
+	return cmd
+}
+
+func compareWithCluster(cmd *cobra.Command, cluster *clusterFlags, result recompute.Result, wait time.Duration) error {
+	c, err := cluster.connect()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := result.AwaitFinal(cmd.Context(), c, wait); err != nil {
+		return err
+	}
+	comparison, err := result.Compare(cmd.Context(), c)
+	if err != nil {
+		return err
+	}
+	comparison.Print(cmd.OutOrStdout())
+	if err = comparison.Err(); err == nil && wait > 0 && comparison.NotFinal > 0 {
+		err = fmt.Errorf("not every window was final after %v; leasemap status says why", wait)
+	}
+	return err
+}

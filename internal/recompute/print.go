@@ -1,0 +1,90 @@
+package recompute
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+)
+
+// maxPrinted bounds the differences that a comparison prints.
+const maxPrinted = 50
+
+// Print says what was compared, and lists the first differences.
+func (c Comparison) Print(w io.Writer) {
+	for _, line := range c.Differences[:min(len(c.Differences), maxPrinted)] {
+		fmt.Fprintln(w, line)
+	}
+	fmt.Fprintf(w, "Final windows compared: %d, with %d flows. Rows that differ: %d.\n", c.Compared, c.Flows, len(c.Differences))
+	if c.NotFinal > 0 {
+		fmt.Fprintf(w, "Windows not final yet, and so not compared: %d.\n", c.NotFinal)
+	}
+}
+
+// parts returns the result's windows one by one, or else the whole of it.
+func (r Result) parts(byWindow bool) []Result {
+	if !byWindow {
+		return []Result{r}
+	}
+	parts := make([]Result, len(r))
+	for i := range r {
+		parts[i] = r[i : i+1]
+	}
+	return parts
+}
+
+// WriteText lists the hops, edges and relays, summed or for each window.
+func (r Result) WriteText(w io.Writer, byWindow bool) error {
+	out := bufio.NewWriter(w)
+	if len(r) == 0 {
+		fmt.Fprintln(out, "No flows.")
+		return out.Flush()
+	}
+	for i, part := range r.parts(byWindow) {
+		if i > 0 {
+			fmt.Fprintln(out)
+		}
+		from, to := part.Span()
+		sum := part.Total()
+		fmt.Fprintf(out, "Flows from %s to %s: %d\n", from.Format(time.RFC3339), to.Format(time.RFC3339), sum.Flows())
+		writeRows(out, "Edges", sum.Edges)
+		writeRows(out, "Relays", sum.Relays)
+		writeRows(out, "Hops", sum.Hops)
+	}
+	return out.Flush()
+}
+
+func writeRows[R Row](w io.Writer, title string, rows map[R]int64) {
+	if len(rows) > 0 {
+		fmt.Fprintf(w, "\n%s\n", title)
+	}
+	for _, row := range Sorted(rows) {
+		fmt.Fprintf(w, "%10d  %v\n", rows[row], row)
+	}
+}
+
+// WriteJSON writes one line of JSON for the sum, or one for each window. Its fields
+// have the names that they have in the HTTP API.
+func (r Result) WriteJSON(w io.Writer, byWindow bool) error {
+	type object = map[string]any
+	for _, part := range r.parts(byWindow) {
+		from, to := part.Span()
+		sum := part.Total()
+		hops, edges, relays := []object{}, []object{}, []object{}
+		for _, h := range Sorted(sum.Hops) {
+			hops = append(hops, object{"caller": h.Caller, "callee": h.Callee, "port": h.Port, "flows": sum.Hops[h]})
+		}
+		for _, e := range Sorted(sum.Edges) {
+			edges = append(edges, object{"caller": e.Caller, "callee": e.Callee, "via": e.Via.Names(), "unresolved": e.Unresolved, "flows": sum.Edges[e]})
+		}
+		for _, relay := range Sorted(sum.Relays) {
+			relays = append(relays, object{"caller": relay.Caller, "callee": relay.Callee, "flows": sum.Relays[relay]})
+		}
+		err := json.NewEncoder(w).Encode(object{"from": from, "to": to, "flows": sum.Flows(), "hops": hops, "edges": edges, "relays": relays})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
