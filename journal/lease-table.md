@@ -1,0 +1,68 @@
+# The lease table: an append-only array, and an archive that Apply never reads
+
+## The problem
+
+Every node keeps the owner of 350,000 addresses by event time and by log position. The
+table shares a heap with the join, is read on the join's path, and is snapshotted while
+requests go on. At 300 events a second, 30 days are 780M events, so most must be on
+disk. Yet a repeat of any of them must get its first verdict, and a new event older than
+the horizon must not revive an address whose later tenants were archived.
+
+## Memory
+
+Events sit in one array in log order, 64 pointer-free bytes each, chained by address.
+Workload names sit in one byte array. Two open-addressing tables of 4-byte references find
+an address's newest event and an event's first copy. Nothing is changed in place, so a
+snapshot is a copy of two slice headers and `Changes` is a binary search. Owners are
+worked out on each read; nothing derived is stored, so nothing can go stale.
+
+A map of per-address slices was not built: it would give the collector a pointer for each
+address to follow, and a snapshot would have to copy it under the lock.
+
+The price is that archiving builds a new array, inside Apply. Readers are not held up, but
+the control log is. The first version inserted each event again with key comparisons.
+Keeping a hash in the event's padding and inserting without comparisons halved the time.
+
+`go test -bench Table ./internal/lease`, 4 threads of a shared AMD EPYC VM, with 50,000
+superseded leases beside the live ones. The slow rows are means of 1 to 12 runs.
+
+| | 350,000 addresses | 3.5M |
+|---|---|---|
+| Heap | 51 MB | 393 MB |
+| Timeline, scattered addresses, no allocation | 0.42 µs | 0.45 µs |
+| Apply 50,000 new events, 512 to a hold of the lock | 86 ms | 101 ms |
+| Archive, first version | 150 ms | 1,580 ms |
+| Archive, now (once in 3 minutes) | 63 ms | 740 ms |
+| Write a snapshot | 11 ms, 17 MB | 110 ms, 145 MB |
+| Restore | 0.19 s | 3.2 s |
+| Whois from one file, on a disk in memory | 90 µs | 88 µs |
+
+A file takes 15 bytes an event with the benchmark's names. Past 3.5M addresses the cut
+would near the 2 s that counts as an outage; splitting the store by address is the remedy.
+
+## Old events
+
+| Option | Verdict |
+|---|---|
+| Apply reads the archive | One damaged file stops that replica, since Apply can't wait for a repair. A resent listing of old events stalls the watermarks on every node. |
+| Keep a hash of each event in memory | 6 GB for 30 days at 8 bytes each, and it still doesn't say whether an old acquire was superseded. |
+| The proposer reads the archive and logs what it found | Chosen. |
+
+The entry names the count of cuts that the proposer saw. If a cut comes in between and the
+request depends on the archive, it gets 429. An old acquire that the archive ends is stored
+with an `ended` mark, so memory alone is right from the horizon on. A cut must set the same
+mark on too-late acquires that stay behind; without that, the model test fails.
+
+Cuts are replicated state, and files are local. A file's name gives its cuts, so a replica
+can be repaired from any other. They merge at their own pace, so repair also accepts the
+merged file, and retention drops only whole runs of 144 cuts.
+
+Routes stay in memory for the whole retention: a lagging shard must collapse an old window
+without a chance of error. A sender that restated every route each minute with new times
+would make that large.
+
+## Checks
+
+Seeded tests compare owners, reasons, verdicts, routes and changes with a plain list and the
+rules, through cuts, merges and power cuts. Eight faults were planted in the
+table, such as a lost `ended` mark and a stale route cache, and each failed a test.
