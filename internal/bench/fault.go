@@ -81,7 +81,7 @@ func (r *run) injectFault(ctx context.Context) error {
 // guardNodes stops the run if a node exits that no fault was aimed at.
 func (r *run) guardNodes(ctx context.Context, stop context.CancelCauseFunc) {
 	for fleet.SleepUntil(ctx, time.Now().Add(time.Second)) {
-		for node := range r.rig.Cluster.Nodes() {
+		for node := range r.rig.Nodes() {
 			excused := func() bool { return r.away.Load() && node == r.Local.Fault.Node }
 			if excused() {
 				continue

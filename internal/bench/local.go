@@ -44,7 +44,7 @@ type rig struct {
 
 func startRig(ctx context.Context, l Local) (r *rig, err error) {
 	r = &rig{Local: l}
-	options := &r.Local.Options
+	options := &r.Options
 	if options.Port == 0 {
 		if options.Port, err = local.FreePort(0, options.Nodes); err != nil {
 			return nil, err
@@ -92,8 +92,8 @@ func (r *rig) findCores() error {
 	if err != nil {
 		return err
 	}
-	if have := len(status.CpusAllowedList); have <= r.Pin*r.Cluster.Nodes() {
-		return fmt.Errorf("%d nodes of %d cores leave none of the %d for the generators", r.Cluster.Nodes(), r.Pin, have)
+	if have := len(status.CpusAllowedList); have <= r.Pin*r.Nodes() {
+		return fmt.Errorf("%d nodes of %d cores leave none of the %d for the generators", r.Nodes(), r.Pin, have)
 	}
 	for _, core := range status.CpusAllowedList {
 		r.cores = append(r.cores, strconv.FormatUint(core, 10))
@@ -102,7 +102,7 @@ func (r *rig) findCores() error {
 }
 
 func (r *rig) makeCgroups() error {
-	for node := 0; r.Cgroup != "" && node < r.Cluster.Nodes(); node++ {
+	for node := 0; r.Cgroup != "" && node < r.Nodes(); node++ {
 		dir := filepath.Join(r.Cgroup, fmt.Sprintf("%s-node-%d", filepath.Base(r.Dir), node))
 		if err := os.Mkdir(dir, 0o755); err != nil {
 			return fmt.Errorf("make a cgroup: %w", err)
@@ -151,7 +151,7 @@ func (r *rig) wrapGenerator() []string {
 	if r == nil || r.cores == nil {
 		return nil
 	}
-	return taskset(r.cores[r.Cluster.Nodes()*r.Pin:])
+	return taskset(r.cores[r.Nodes()*r.Pin:])
 }
 
 func taskset(cores []string) []string { return []string{"taskset", "-c", strings.Join(cores, ",")} }

@@ -124,7 +124,7 @@ func fetchFinal(ctx context.Context, node *client.Client, window hop.Window) (ho
 	if hops, err = node.Hops(ctx, query); err != nil {
 		return hops, edges, err
 	}
-	if edges, err = node.Edges(ctx, query); err == nil && !(isFinal(hops.Coverage) && isFinal(edges.Coverage)) {
+	if edges, err = node.Edges(ctx, query); err == nil && (!isFinal(hops.Coverage) || !isFinal(edges.Coverage)) {
 		err = errors.New("part of it could not be read")
 	}
 	return hops, edges, err

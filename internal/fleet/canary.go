@@ -92,7 +92,7 @@ func isCanary(e api.Edge) bool {
 }
 
 // canaryAddress returns a slot's address. The slot after the last is the callee's.
-func (w *World) canaryAddress(second, slot int) wire.Addr {
+func (w *World) canaryAddress(second, slot int) address {
 	return w.address(canaryNetwork, uint32((second+canarySinks)%canarySinks*(canariesPerSecond+1)+slot))
 }
 
@@ -101,16 +101,16 @@ func (w *World) canaryFlow(second, slot int, t int64, truth Truth) wire.Flow {
 	caller, callee := canaryCaller(second, slot), canaryCallee(second)
 	truth.add(hop.Time(t).Window(), DigestOf(
 		[]api.Hop{{Caller: caller, Callee: callee, Flows: 1}}, []api.Edge{{Caller: caller, Callee: callee, Flows: 1}}, nil))
-	return wire.Flow{
-		Time: t, Src: w.canaryAddress(second, slot), Dst: w.canaryAddress(second, canariesPerSecond),
-		SrcPort: firstEphemeralPort, DstPort: 443,
-	}
+	flow := wire.Flow{Time: t, SrcPort: firstEphemeralPort, DstPort: 443}
+	w.spell(&flow.Src, w.canaryAddress(second, slot))
+	w.spell(&flow.Dst, w.canaryAddress(second, canariesPerSecond))
+	return flow
 }
 
 // canaryLease returns the event by which a service takes a slot's address.
 func (w *World) canaryLease(second, slot int, service string, at time.Time) api.Event {
 	return api.Event{
-		Kind: api.Acquire, Time: at, Address: w.canaryAddress(second, slot).Netip(),
+		Kind: api.Acquire, Time: at, Address: w.netip(w.canaryAddress(second, slot)),
 		Service: service, Workload: fmt.Sprintf("%s-%d-%d", service, at.Unix(), second+canarySinks),
 	}
 }

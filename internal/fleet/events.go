@@ -74,7 +74,7 @@ func (s *scheduler) census(yield func(api.Event) bool) {
 func (w *World) leaseEvent(kind api.EventKind, r *ring, tenure int64, at time.Time) api.Event {
 	s := &w.services[w.owners[r.seat(tenure)]]
 	e := api.Event{
-		Kind: kind, Time: at.UTC(), Address: w.address(containerNetwork, r.address(tenure)).Netip(),
+		Kind: kind, Time: at.UTC(), Address: w.netip(w.address(containerNetwork, r.address(tenure))),
 		// Seats of the two rings differ, so the seat and the lap name one life.
 		Workload: s.name + "-" + strconv.FormatInt(tenure/r.seats, 36) + "-" + strconv.FormatInt(int64(r.seat(tenure)), 36),
 	}

@@ -22,16 +22,17 @@ type generator struct {
 	world  *World
 	source rand.PCG
 	random *rand.Rand
+	luck   []uint64
 	drafts []draft
 	flows  []wire.Flow
 }
 
 // A draft is a flow before its ends have addresses.
 type draft struct {
+	call
 	elapsed float64 // Since the batch began, in mean gaps between flows.
-	call    uint32
-	// src and dst are random bits that choose among a service's containers, and then
-	// the chosen seats.
+	// src and dst are first random bits that choose among a service's containers, and
+	// in the end the chosen seats.
 	src, dst uint32
 }
 
@@ -84,10 +85,19 @@ func (g *generator) drawTimes(from, until int64) {
 }
 
 func (g *generator) drawCalls() {
+	g.luck = g.luck[:0]
 	for i := range g.drafts {
-		d, ends := &g.drafts[i], g.source.Uint64()
-		d.call, d.src, d.dst = g.world.odds.draw(g.source.Uint64()), uint32(ends), uint32(ends>>32)
+		ends := g.source.Uint64()
+		g.drafts[i].src, g.drafts[i].dst = uint32(ends), uint32(ends>>32)
 		g.flows[i].SrcPort = uint16(firstEphemeralPort + below(uint32(mix(ends)), ephemeralPorts))
+		g.luck = append(g.luck, g.source.Uint64())
+	}
+	odds, calls, luck, drafts := g.world.odds, g.world.calls, g.luck, g.drafts
+	for i, bits := range luck {
+		luck[i] = uint64(odds.draw(bits))
+	}
+	for i, drawn := range luck {
+		drafts[i].call = calls[drawn]
 	}
 }
 
@@ -101,46 +111,42 @@ func (g *generator) heat() {
 		d, period := &g.drafts[i], g.flows[i].Time/int64(hotPeriod)
 		calls := g.world.hot[period%hotSpots]
 		if period%2 == 0 {
-			d.call, d.dst = calls[g.random.IntN(len(calls))], 0
+			d.call, d.dst = g.world.calls[calls[g.random.IntN(len(calls))]], 0
 		} else {
-			d.call, d.src, d.dst = calls[0], 0, 0
+			d.call, d.src, d.dst = g.world.calls[calls[0]], 0, 0
 		}
 	}
 }
 
 func (g *generator) chooseSeats() {
-	w := g.world
-	for i := range g.drafts {
-		d := &g.drafts[i]
-		if relay := w.calls[d.call].relay; relay != 0 && i+1 == len(g.drafts) {
-			d.call = relay // There is no room for both.
-		} else if relay != 0 {
-			g.drafts[i+1].call, g.flows[i+1].Time = relay, g.flows[i].Time
+	w, drafts := g.world, g.drafts
+	for i := range drafts {
+		d := &drafts[i]
+		if d.relay != 0 && i+1 == len(drafts) {
+			d.call = w.calls[d.relay] // There is no room for both.
+		} else if d.relay != 0 {
+			drafts[i+1].call, g.flows[i+1].Time = w.calls[d.relay], g.flows[i].Time
 		}
-		c := &w.calls[d.call]
-		d.src, d.dst = w.chooseSeat(c.caller, d.src), w.chooseSeat(c.callee, d.dst)
+		from, to := &w.services[d.caller], &w.services[d.callee]
+		d.src, d.dst = from.first+below(d.src, from.size), to.first+below(d.dst, to.size)
 	}
-}
-
-// chooseSeat returns one of a service's seats, or the number of an outside address.
-func (w *World) chooseSeat(id serviceID, bits uint32) uint32 {
-	s := &w.services[id]
-	if id == outside {
-		return below(bits, s.size)
+	for i := range drafts {
+		d := &drafts[i]
+		d.src, d.dst = w.seats[d.src], w.seats[d.dst]
 	}
-	return w.seats[s.first+below(bits, s.size)]
 }
 
 func (g *generator) fillAddresses() {
 	w := g.world
 	for i := range g.flows {
 		d, f := &g.drafts[i], &g.flows[i]
-		c := &w.calls[d.call]
-		f.Src, f.Dst, f.DstPort = w.endAt(c.caller, d.src, f.Time), w.endAt(c.callee, d.dst, f.Time), c.port
+		w.spell(&f.Src, w.endAt(d.caller, d.src, f.Time))
+		w.spell(&f.Dst, w.endAt(d.callee, d.dst, f.Time))
+		f.DstPort = d.port
 	}
 }
 
-func (w *World) endAt(id serviceID, seat uint32, t int64) wire.Addr {
+func (w *World) endAt(id serviceID, seat uint32, t int64) address {
 	if id == outside {
 		return w.address(outsideNetwork, seat)
 	}
@@ -152,7 +158,7 @@ func (g *generator) count(truth Truth) {
 		var digest Digest
 		window := hop.Time(g.flows[i].Time).Window()
 		for end := int64(window.End()); i < len(g.flows) && g.flows[i].Time < end; i++ {
-			digest.count(&g.world.calls[g.drafts[i].call])
+			digest.count(&g.drafts[i].call)
 		}
 		truth.add(window, digest)
 	}

@@ -142,7 +142,7 @@ func (p *probe) sendBatch(ctx context.Context, k int) error {
 			p.record(k, p.size, client.Outcome{Fate: client.Refused}, true)
 			return nil
 		}
-		send = p.sender.Send
+		send = p.sender.Offer
 	}
 
 	bench := p.benches.Get().(*workbench)

@@ -62,13 +62,12 @@ func newLottery(weights []float64) lottery {
 	return tickets
 }
 
+// draw has no branch on the ticket, so that a loop of draws overlaps its cache misses.
 func (l lottery) draw(bits uint64) uint32 {
 	i := below(uint32(bits>>32), uint32(len(l)))
 	t := l[i]
-	if uint32(bits) >= t.keep {
-		i = t.alias
-	}
-	return i
+	kept := uint32((int64(uint32(bits)) - int64(t.keep)) >> 63)
+	return i&kept | t.alias&^kept
 }
 
 // Popularity returns a source of the services that readers ask about: checkout most

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -65,7 +66,8 @@ func (w *World) nameServices(random *rand.Rand) {
 	w.ordinary = firstProxy + serviceID(1+w.shape.Services/servicesPerProxy)
 	w.checkout = w.ordinary + serviceID(max(12, w.shape.Services/100))
 	w.services = make([]service, 1+w.shape.Services)
-	w.services[outside] = service{name: api.Unattributed, role: api.RoleService, port: 443, size: outsideAddresses}
+	w.services[outside] = service{name: api.Unattributed, role: api.RoleService, port: 443}
+	w.services[outside].size = uint32(min(outsideAddresses, w.shape.Containers)) // Borrowed seats number its addresses.
 	w.services[gateway] = service{name: Gateway, role: api.RoleGateway, port: unroutedPort}
 	w.services[dns] = service{name: DNS, role: api.RoleService, port: 53}
 	ports := []uint16{80, 443, 3306, 5432, 6379, 8080, 8080, 8080, 8443, 9090, 9092, 11211, 50051}
@@ -156,25 +158,39 @@ const (
 	canaryNetwork    network = 12
 )
 
-// address returns a network's nth address. Neighbours in n are far apart, and an
-// IPv6 address has a random subnet and interface.
-func (w *World) address(net network, n uint32) wire.Addr {
+// An address is a network's byte and 24 scattered bits, whichever IP version it takes.
+type address uint32
+
+// address returns a network's nth address. Neighbours in n are far apart.
+func (w *World) address(net network, n uint32) address {
 	const mask = 1<<24 - 1
 	n = (n + uint32(w.shape.Seed)) * 0x9E3779 & mask // Each step maps 24 bits one to one.
 	n = (n ^ n>>12) * 0x5BD1E9 & mask
-	n = uint32(net)<<24 | (n ^ n>>11)
-	if !w.shape.IPv6 {
-		return wire.Addr4(n)
-	}
-	noise := mix(uint64(n))
-	return wire.Addr{0xfd4b_6573, 0x7472_0000 | uint32(noise>>48), uint32(noise), n * 0x9E3779B1}
+	return address(uint32(net)<<24 | (n ^ n>>11))
 }
 
 // addressAt returns the address that a seat's container holds at t.
-func (w *World) addressAt(seat uint32, t int64) wire.Addr {
+func (w *World) addressAt(seat uint32, t int64) address {
 	r := &w.steady
 	if seat < r.firstSeat {
 		r = &w.redeploy
 	}
 	return w.address(containerNetwork, r.address(r.tenure(seat, t)))
+}
+
+// spell writes a in the fleet's IP version. An IPv6 address has a random subnet and
+// interface. Returning the array instead stalled on store forwarding for every flow.
+func (w *World) spell(dst *wire.Addr, a address) {
+	if !w.shape.IPv6 {
+		dst[0], dst[1], dst[2], dst[3] = 0, 0, 0xffff, uint32(a)
+		return
+	}
+	noise := mix(uint64(a))
+	dst[0], dst[1], dst[2], dst[3] = 0xfd4b_6573, 0x7472_0000|uint32(noise>>48), uint32(noise), uint32(a)*0x9E3779B1
+}
+
+func (w *World) netip(a address) netip.Addr {
+	var spelt wire.Addr
+	w.spell(&spelt, a)
+	return spelt.Netip()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/fleet/fleettest"
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/recompute"
 	"github.com/leasemap/leasemap/wire"
@@ -72,22 +73,9 @@ func recomputed(t *testing.T, events []api.Event, flows []wire.Flow) recompute.R
 	return m.Result()
 }
 
-func rowsOf(c recompute.Counts) (hops []api.Hop, edges []api.Edge, relays []api.Relay) {
-	for h, flows := range c.Hops {
-		hops = append(hops, api.Hop{Caller: h.Caller, Callee: h.Callee, Port: h.Port, Flows: flows})
-	}
-	for e, flows := range c.Edges {
-		edges = append(edges, api.Edge{Caller: e.Caller, Callee: e.Callee, Via: e.Via.Names(), Unresolved: e.Unresolved, Flows: flows})
-	}
-	for r, flows := range c.Relays {
-		relays = append(relays, api.Relay{Caller: r.Caller, Callee: r.Callee, Flows: flows})
-	}
-	return hops, edges, relays
-}
-
 func wrongWindows(result recompute.Result, truth Truth) (wrong int) {
 	for _, w := range result {
-		if DigestOf(rowsOf(w.Counts)) != truth[hop.At(w.Start).Window()] {
+		if DigestOf(fleettest.Rows(w.Counts, "")) != truth[hop.At(w.Start).Window()] {
 			wrong++
 		}
 	}
@@ -115,7 +103,7 @@ func TestTruthEqualsRecomputation(t *testing.T) {
 			if wrong := wrongWindows(result, truth); wrong > 0 || len(result) < 8 {
 				t.Errorf("%d of %d windows differ from the truth", wrong, len(result))
 			}
-			_, edges, _ := rowsOf(result.Total())
+			_, edges, _ := fleettest.Rows(result.Total(), "")
 			if isReal := w.RealEdges(); slices.ContainsFunc(edges, func(e api.Edge) bool { return !isReal(e) }) {
 				t.Error("a recomputed edge is called false")
 			}
@@ -127,7 +115,7 @@ func TestLeasesStillInTransitDrawFalseEdges(t *testing.T) {
 	p := smallPlan(1)
 	w, truth := mustWorld(t, p.Shape), Truth{}
 	result := recomputed(t, arrivedBy(w, p, p.End()), allFlows(w, p, Whole, truth))
-	_, edges, _ := rowsOf(result.Total())
+	_, edges, _ := fleettest.Rows(result.Total(), "")
 	if ghosts := slices.DeleteFunc(edges, w.RealEdges()); wrongWindows(result, truth) == 0 || len(ghosts) == 0 {
 		t.Error("the truth agrees with a map that lacks the late leases")
 	}
@@ -158,7 +146,7 @@ func TestKestrelHasItsStatedShape(t *testing.T) {
 	flows := g.generate(0, testStart.UnixNano(), testStart.UnixNano()+1e9, n, Truth{})
 	counts := map[string]float64{}
 	for i, d := range g.drafts {
-		c := w.calls[d.call]
+		c := d.call
 		for what, is := range map[string]bool{
 			"gateway":  c.caller == gateway || c.callee == gateway,
 			"unrouted": c.callee == gateway && c.port == unroutedPort,
@@ -177,7 +165,7 @@ func TestKestrelHasItsStatedShape(t *testing.T) {
 			t.Errorf("%s is on %.3f of the flows, want %.3f", what, got, want)
 		}
 	}
-	names, addresses := map[string]bool{}, map[wire.Addr]bool{}
+	names, addresses := map[string]bool{}, map[address]bool{}
 	for _, s := range w.services[gateway:] {
 		names[s.name] = true
 	}

@@ -1,0 +1,81 @@
+package local
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+)
+
+const (
+	statusTimeout = 3 * time.Second
+	// quoteBytes is how much of a log or a status an error quotes.
+	quoteBytes = 1500
+)
+
+// WaitHealthy returns once every node has reported a healthy cluster. It fails at
+// once if a node has exited, and quotes the end of that node's log.
+func (c *Cluster) WaitHealthy(ctx context.Context) error {
+	var problem error
+	for ready := 0; ready < c.Nodes(); {
+		for node := range c.Nodes() {
+			if _, running := c.PID(node); !running {
+				return fmt.Errorf("%s has exited; %s ends with:\n%s", nodeName(node), c.LogFile(node), c.LogTail(node))
+			}
+		}
+		err := checkHealth(ctx, c.Addr(ready))
+		if err == nil {
+			ready, problem = ready+1, nil
+			continue
+		}
+		if problem == nil || ctx.Err() == nil {
+			problem = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("stopped waiting for %s (its log is %s): %w", nodeName(ready), c.LogFile(ready), problem)
+		case <-time.After(2 * pollEvery):
+		}
+	}
+	return nil
+}
+
+func checkHealth(ctx context.Context, addr string) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+"/v1/status", nil)
+	if err != nil {
+		return err
+	}
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	var status struct{ Healthy bool }
+	if json.Unmarshal(body, &status) != nil || !status.Healthy {
+		return fmt.Errorf("the cluster is not healthy: %s", body[:min(len(body), quoteBytes)])
+	}
+	return nil
+}
+
+// LogTail returns the last lines of a node's log.
+func (c *Cluster) LogTail(node int) string {
+	log, err := os.ReadFile(c.LogFile(node))
+	if err != nil {
+		return err.Error()
+	}
+	if len(log) > quoteBytes {
+		_, log, _ = bytes.Cut(log[len(log)-quoteBytes:], []byte("\n"))
+	}
+	return string(bytes.TrimSpace(log))
+}
