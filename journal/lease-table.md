@@ -37,6 +37,9 @@ superseded leases beside the live ones. The slow rows are means of 1 to 12 runs.
 | Restore | 0.19 s | 3.2 s |
 | Whois from one file, on a disk in memory | 90 µs | 88 µs |
 
+Eight simulated hours of 400 events a second on 350,000 addresses (`-bench Steady`) left the
+heap at 71.6 MB after both the first hour and the last, just after a cut, with 3 files.
+
 A file takes 15 bytes an event with the benchmark's names. Past 3.5M addresses the cut
 would near the 2 s that counts as an outage; splitting the store by address is the remedy.
 

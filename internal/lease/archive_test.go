@@ -27,7 +27,7 @@ func TestMemoryAndFilesStayFlatPastRetention(t *testing.T) {
 	s := newScenario(t)
 	s.churn(4*day/180, day)
 	_, listed := s.Snapshot()
-	if _, events, _ := s.Size(); events != 1 || len(s.routes.records) > 510 || len(listed) > 4+2*mergeWidth || len(s.disk.Files()) != len(listed) {
+	if _, events, _ := s.Size(); events != 1 || len(s.routes.records) > (day+int(forgetGrace.Seconds()))/180+10 || len(listed) > 4+2*mergeWidth || len(s.disk.Files()) != len(listed) {
 		t.Errorf("%d events and %d routes in memory; %d files listed of %d", events, len(s.routes.records), len(listed), len(s.disk.Files()))
 	}
 	addr := netip.MustParseAddr(pod)

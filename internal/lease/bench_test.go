@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/netip"
 	"runtime"
 	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/platform"
 )
 
 func scattered(i int) netip.Addr {
@@ -98,4 +100,45 @@ func benchmarkTable(b *testing.B, n int) {
 			}
 		}
 	})
+}
+
+// realDisk keeps files out of the heap.
+func realDisk(b *testing.B) platform.FS {
+	machine, err := platform.Open(b.TempDir(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { machine.Close() })
+	return machine.FS()
+}
+
+// BenchmarkSteadyChurn plays 8 hours of 400 events a second on 350,000 addresses,
+// and reports the heap after the first hour and after the last.
+func BenchmarkSteadyChurn(b *testing.B) {
+	const addresses, perStep, step = 350_000, 36_000, 180
+	for b.Loop() {
+		s, live := newScenario(b), tenants(addresses, 1)
+		s.Table = NewTable(realDisk(b), testDir)
+		before := liveHeap()
+		for events := range slices.Chunk(live, api.MaxEvents) {
+			s.send(events...)
+		}
+		for now := step; now <= 8*3600; now += step {
+			for i := range perStep {
+				n := (now/step*perStep + i) * 7919 % addresses
+				e, gone := &live[n], live[n]
+				e.Time = sec(now + i*step/perStep).UTC()
+				e.Workload = fmt.Sprintf("%s-%08x", e.Service, uint32(n+now<<16)*40503)
+				gone.Kind, gone.Time = api.Release, e.Time
+				s.send(gone, *e)
+			}
+			s.archive(max(0, now-2*step))
+			if now == 3600 || now == 8*3600 {
+				b.ReportMetric(liveHeap()-before, fmt.Sprintf("heap-MB-at-%dh", now/3600))
+			}
+		}
+		_, events, files := s.Size()
+		b.ReportMetric(float64(events), "events")
+		b.ReportMetric(float64(files), "files")
+	}
 }

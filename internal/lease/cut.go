@@ -8,8 +8,9 @@ import (
 )
 
 // forgetGrace keeps expired history a while longer, for a late batch or a lagging
-// shard that was admitted just before it expired.
-const forgetGrace = time.Hour
+// shard that was admitted just before it expired. Shards expire by whole hours, so
+// one of the two is for them.
+const forgetGrace = 2 * time.Hour
 
 // Expire refuses new events from before the given time. Archive forgets the old ones.
 func (t *Table) Expire(before hop.Time) {
