@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
-	"slices"
 	"syscall"
 	"time"
 
@@ -78,8 +77,7 @@ func (r *run) runGenerator(ctx context.Context, part fleet.Part, tally *fleet.Ta
 	if err != nil {
 		return err
 	}
-	args := slices.Concat(r.rig.wrapGenerator(), r.ProbeCommand)
-	child := exec.CommandContext(ctx, args[0], args[1:]...)
+	child := exec.CommandContext(ctx, r.ProbeCommand[0], r.ProbeCommand[1:]...)
 	var complaint bytes.Buffer
 	child.Stdin, child.Stderr, child.SysProcAttr = bytes.NewReader(input), &complaint, local.Background(true)
 	child.Cancel, child.WaitDelay = func() error { return child.Process.Signal(syscall.SIGTERM) }, generatorGrace

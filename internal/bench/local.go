@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -25,7 +26,7 @@ type Local struct {
 	local.Options
 	// Keep leaves the directory behind.
 	Keep bool
-	// Pin, if set, gives each node so many cores, and the generators the rest.
+	// Pin, if set, gives each node so many cores, and this process and the generators the rest.
 	Pin int
 	// Cgroup, if set, is a memory cgroup in which each node gets its own, with a cap
 	// of MemoryCap bytes that includes the page cache.
@@ -59,7 +60,7 @@ func startRig(ctx context.Context, l Local) (r *rig, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()
-	if err = cmp.Or(r.findCores(), r.makeCgroups()); err == nil {
+	if err = cmp.Or(r.divideCores(), r.makeCgroups()); err == nil {
 		err = r.Up(ctx)
 	}
 	if err != nil {
@@ -80,7 +81,7 @@ func (r *rig) close() (err error) {
 	return err
 }
 
-func (r *rig) findCores() error {
+func (r *rig) divideCores() error {
 	if r.Pin <= 0 {
 		return nil
 	}
@@ -98,7 +99,7 @@ func (r *rig) findCores() error {
 	for _, core := range status.CpusAllowedList {
 		r.cores = append(r.cores, strconv.FormatUint(core, 10))
 	}
-	return nil
+	return r.leaveCores()
 }
 
 func (r *rig) makeCgroups() error {
@@ -141,17 +142,16 @@ func (r *rig) wrapNode(node int) (command []string) {
 		command = []string{"sh", "-c", `echo $$ >"$0" && exec "$@"`, filepath.Join(r.cgroups[node], "cgroup.procs")}
 	}
 	if r.cores != nil {
-		command = append(command, taskset(r.cores[node*r.Pin:][:r.Pin])...)
+		command = append(command, "taskset", "-c", strings.Join(r.cores[node*r.Pin:][:r.Pin], ","))
 	}
 	return command
 }
 
-// wrapGenerator returns the command that keeps a generator off the nodes' cores.
-func (r *rig) wrapGenerator() []string {
-	if r == nil || r.cores == nil {
-		return nil
+// leaveCores moves this process, and so the generators that it starts, off the nodes' cores.
+func (r *rig) leaveCores() error {
+	rest := strings.Join(r.cores[r.Nodes()*r.Pin:], ",")
+	if output, err := exec.Command("taskset", "-acp", rest, strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
+		return fmt.Errorf("pin the generators: %w: %s", err, output)
 	}
-	return taskset(r.cores[r.Nodes()*r.Pin:])
+	return nil
 }
-
-func taskset(cores []string) []string { return []string{"taskset", "-c", strings.Join(cores, ",")} }

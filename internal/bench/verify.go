@@ -117,7 +117,9 @@ func (c *checker) fetch(ctx context.Context, window hop.Window) (hops api.HopsAn
 
 func fetchFinal(ctx context.Context, node *client.Client, window hop.Window) (hops api.HopsAnswer, edges api.EdgesAnswer, err error) {
 	query := client.Query{From: window.Start().UTC(), To: window.End().UTC(), Callee: fleet.Checkout, Limit: 1}
-	if hops, err = node.Hops(ctx, query); err != nil || !isFinal(hops.Coverage) {
+	glance, cancel := context.WithTimeout(ctx, queryLimit)
+	defer cancel()
+	if hops, err = node.Hops(glance, query); err != nil || !isFinal(hops.Coverage) {
 		return hops, edges, errors.Join(err, errors.New("it is not final"))
 	}
 	query.Callee, query.Limit = "", client.All

@@ -16,6 +16,8 @@ const (
 	leaseTick = 200 * time.Millisecond
 	// censusChunk keeps each request of the first leases near 1.5 MB.
 	censusChunk = 10_000
+	// censusLead is how early they may go: a cluster refuses times over 60 s ahead.
+	censusLead = 50 * time.Second
 )
 
 // Leases plays a plan's lease events. One generator plays them for the whole fleet.
@@ -40,6 +42,9 @@ func NewLeases(w *World, plan *Plan, c *client.Client) *Leases {
 // reaches the sender. When the plan ends, or ctx does, it sends what is still in
 // transit and ends the source.
 func (l *Leases) Play(ctx context.Context) error {
+	if !SleepUntil(ctx, l.plan.Start.Add(-censusLead)) {
+		return ctx.Err()
+	}
 	err := l.sendCensus(ctx)
 	for next := time.Now(); err == nil && next.Before(l.plan.End()) && SleepUntil(ctx, next); next = next.Add(leaseTick) {
 		next = time.Now()

@@ -1,0 +1,61 @@
+# The simulated fleet and the benchmark's check
+
+## The problem
+
+A benchmark of 50M flows a second needs generators on many machines. They must agree on who holds each of 350,000
+addresses at every nanosecond, cost far less than the cluster does, and afterwards say what each window should hold,
+for exactly the batches that were acknowledged.
+
+## Ownership is arithmetic
+
+A container sits in a numbered seat, and seats restart in turn. Life n sits in seat n mod S and holds address
+n mod (S + H), so a freed address goes to another seat H restarts later, about 3 s. One such ring churns steadily,
+and a second one, of 20,000 seats, runs for a minute in every five. Seats are shuffled over services.
+
+The alternative was a table of owners that each generator updates from a seeded event stream. It needs a history per
+address, because a batch spans a second and a delayed probe works on older seconds, and it needs a lock or a copy for
+each thread. It was not built. With rings, an address at a time is two divisions, the world is immutable, and parts
+agree without even sharing a start time.
+
+The price: each redeploy restarts the same 20,000 seats, though onto other addresses; an address is never claimed
+twice at once; and routes never change. Those corners are left to the tests of the lease table and of collapse.
+
+## Truth is a linear digest
+
+Counting each of 300,000 kinds of call per window would make a part's result megabytes long. Each kind of call
+instead carries the hash of its hop and of its edge or relay, worked out from the fleet's topology. A window's truth
+is the sum of those hashes over its flows. A batch's sum is added when it is acknowledged, parts add up, and the same
+sum is taken from the cluster's rows.
+
+A digest says that a window is wrong, and not which row. So the check also compares flow totals, and names any edge
+that the fleet never makes. `leasemap recompute` is the tool for a row-by-row difference.
+
+A proxy's edge collapses only if the proxy's own hop is in the same window. At low rates, or when batches are given up,
+independent draws would break that. So each flow into a proxy is followed by its relay, at the same instant in the same
+batch, and every call's true edge is a constant.
+
+The tests compare the digests with `internal/recompute` for seven variants of the load. Seven planted faults, among them
+one flow moved between two real edges, must each fail the benchmark's check.
+
+## Cost of a flow
+
+`go test ./internal/fleet -run xx -bench Batch`, on one core of a shared AMD EPYC machine, Kestrel fleet, 250 flows a batch:
+
+| Version | ns a flow | With encoding |
+|---|---|---|
+| Three passes, addresses returned by value | 149 to 186 | 234 |
+| Each large table read in a pass of its own, with no branch; addresses written in place | 51 | 88 |
+
+The guess was that the divisions would cost most. They were about 4% of the first profile. The time went to cache misses that
+mispredicted branches kept from overlapping (40%), and to the chain of calls that returned 16-byte addresses (37%).
+
+## Waits
+
+Twenty canary flows a second ride in ordinary probes' batches, chosen by hash, so they reach every log. Their schedule is
+a function of the plan, so a watcher on another machine knows when each was due. Each comes from an address whose lease
+arrives 4 to 90 s later. One flow therefore times both a new edge and a correction.
+
+A second's canaries share a callee, so one small query looks for all twenty. It repeats every 50 ms, which is the
+resolution of those two figures, and its cost is inside the measured CPU, on top of the readers' queries.
+
+Finality is timed only while the load runs, because ending the sources makes the last windows final early.
