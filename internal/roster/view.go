@@ -4,6 +4,7 @@ package roster
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -49,7 +50,11 @@ type Member struct {
 	ClientAddr string
 	Zone       string
 	State      State
-	Store      StoreID
+	// Silent is set while the roster's leader has not heard from it for a few seconds.
+	Silent bool
+	Store  StoreID
+	// Former are the stores that it has given up. None of them may come back.
+	Former []StoreID
 }
 
 // KindInfo says how many groups of a kind there are, and where they live.
@@ -69,9 +74,29 @@ type Placement struct {
 	Replicas []NodeID
 	// Founders are the voters that the group's log starts from.
 	Founders []StoreID
-	// Voters and Learners are the group's own configuration as of its entry ConfIndex.
+	// Changed is the Index of the view in which the set of Replicas last changed.
+	Changed uint64
+	Report
+}
+
+// A Report is what a group's leader last said about the group.
+type Report struct {
+	Leader NodeID
+	Term   uint64
+	// Voters and Learners are the group's own configuration as of its entry
+	// ConfIndex. A group that is everywhere leaves its learners out.
 	Voters, Learners []StoreID
 	ConfIndex        uint64
+	// Lagging are the voters that are far behind.
+	Lagging []StoreID
+	// Seen is the value of Changed that the leader was working towards.
+	Seen uint64
+}
+
+// Equal reports whether two reports say the same.
+func (r Report) Equal(other Report) bool {
+	return r.Leader == other.Leader && r.Term == other.Term && r.ConfIndex == other.ConfIndex &&
+		r.Seen == other.Seen && slices.Equal(r.Lagging, other.Lagging)
 }
 
 // A View is the roster at one moment. It is immutable.
@@ -138,4 +163,47 @@ func (v *View) Group(id GroupID) (Placement, bool) {
 
 func (v *View) groupIndex(id GroupID) (int, bool) {
 	return slices.BinarySearchFunc(v.Groups, id, func(p Placement, id GroupID) int { return p.ID.Compare(id) })
+}
+
+// Name returns a group's name for people, such as "shard 3".
+func (v *View) Name(id GroupID) string {
+	kind := v.Kind(id.Kind)
+	if kind.Count == 1 {
+		return kind.Name
+	}
+	return fmt.Sprintf("%s %d", kind.Name, id.N)
+}
+
+// Stores returns the current stores of the given members.
+func (v *View) Stores(nodes []NodeID) []StoreID {
+	stores := make([]StoreID, len(nodes))
+	for i, id := range nodes {
+		stores[i] = v.Members[id-1].Store
+	}
+	return stores
+}
+
+// Settled reports whether a group votes exactly where it is placed.
+func (v *View) Settled(p Placement) bool {
+	if p.Seen < p.Changed || len(p.Voters) != len(p.Replicas) {
+		return false
+	}
+	return !slices.ContainsFunc(p.Replicas, func(id NodeID) bool { return !slices.Contains(p.Voters, v.Members[id-1].Store) })
+}
+
+// Holds reports whether a member has a copy of a group, or is to get one. The
+// learners of a group that is everywhere don't count.
+func (p Placement) Holds(m Member) bool {
+	return slices.Contains(p.Replicas, m.ID) || slices.Contains(p.Voters, m.Store) || slices.Contains(p.Learners, m.Store)
+}
+
+// Held returns the groups that a member Holds.
+func (v *View) Held(m Member) []GroupID {
+	var held []GroupID
+	for _, p := range v.Groups {
+		if p.Holds(m) {
+			held = append(held, p.ID)
+		}
+	}
+	return held
 }

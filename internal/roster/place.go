@@ -1,0 +1,241 @@
+package roster
+
+import (
+	"slices"
+)
+
+const (
+	// wideCopies is how many members vote in a group that is everywhere, once there are that many.
+	wideCopies = 5
+	// arrivalsMax bounds the copies on their way to one member, so that catching them
+	// up leaves room on its network and disk. Further moves wait their turn.
+	arrivalsMax = 2
+)
+
+// A planner takes one view a step towards the ideal: every copy on an active member,
+// in as many zones as possible, and each kind's copies and leaders evenly spread.
+// Its slices are indexed by NodeID.
+type planner struct {
+	*View
+	spare    []NodeID // Members that may be given a copy.
+	active   int
+	total    []int
+	ofKind   map[Kind][]int
+	arrivals []int
+}
+
+// place is run after every command, so each finished move starts the next.
+func (v *View) place() {
+	n := len(v.Members) + 1
+	pl := planner{View: v, total: make([]int, n), arrivals: make([]int, n), ofKind: map[Kind][]int{}}
+	for _, m := range v.Members {
+		if m.State == Active {
+			pl.active++
+		}
+		if pl.serving(m.ID) {
+			pl.spare = append(pl.spare, m.ID)
+		}
+	}
+	for _, kind := range v.Kinds {
+		pl.ofKind[kind.Kind] = make([]int, n)
+	}
+	for _, p := range v.Groups {
+		pl.tally(p, 1)
+	}
+	pl.grow()
+	pl.placeWide()
+	pl.each(pl.repair)
+	// A silent member may be about to need repairs, and those go first.
+	if len(pl.spare) == pl.active {
+		pl.each(pl.improve)
+	}
+	for _, kind := range v.Kinds {
+		if !kind.Everywhere {
+			pl.spreadLeaders(kind.Kind)
+		}
+	}
+}
+
+func (pl *planner) serving(id NodeID) bool {
+	m := &pl.Members[id-1]
+	return m.State == Active && !m.Silent
+}
+
+// tally adds a group's copies to the members' loads, or takes them off.
+func (pl *planner) tally(p Placement, sign int) {
+	for _, id := range p.Replicas {
+		pl.total[id] += sign
+		pl.ofKind[p.ID.Kind][id] += sign
+		if !slices.Contains(p.Voters, pl.Members[id-1].Store) {
+			pl.arrivals[id] += sign
+		}
+	}
+}
+
+// each calls f for the groups that are not everywhere.
+func (pl *planner) each(f func(*Placement)) {
+	for i := range pl.Groups {
+		if p := &pl.Groups[i]; !pl.Kind(p.ID.Kind).Everywhere {
+			f(p)
+		}
+	}
+}
+
+func (pl *planner) assign(p *Placement, replicas []NodeID) {
+	pl.tally(*p, -1)
+	p.Replicas, p.Changed = replicas, pl.Index
+	pl.tally(*p, 1)
+}
+
+// grow makes the groups that are missing: all at founding, and later one of each
+// PerNode kind for each new member.
+func (pl *planner) grow() {
+	for i := range pl.Kinds {
+		kind := &pl.Kinds[i]
+		want := kind.Founding
+		if kind.PerNode {
+			want = max(want, len(pl.spare))
+		}
+		for ; kind.Count < want && len(pl.spare) >= Copies; kind.Count++ {
+			p := Placement{ID: GroupID{kind.Kind, uint16(kind.Count)}, Changed: pl.Index}
+			if kind.Everywhere {
+				p.Replicas = pl.wideReplicas()
+			} else {
+				p.Replicas = pl.fill(kind.Kind, nil, Copies)
+			}
+			p.Founders = pl.Stores(p.Replicas)
+			p.Voters = slices.Sorted(slices.Values(p.Founders))
+			at, _ := pl.groupIndex(p.ID)
+			pl.Groups = slices.Insert(pl.Groups, at, p)
+			pl.tally(p, 1)
+		}
+	}
+}
+
+// fill adds the best spare members to replicas until there are n, if it can.
+func (pl *planner) fill(kind Kind, replicas []NodeID, n int) []NodeID {
+	for len(replicas) < n {
+		id := pl.best(kind, replicas)
+		if id == 0 {
+			break
+		}
+		replicas = append(replicas, id)
+	}
+	return replicas
+}
+
+// best returns the spare member that best adds to the given copies, or zero.
+func (pl *planner) best(kind Kind, others []NodeID) NodeID {
+	var best NodeID
+	var least [3]int
+	load := pl.ofKind[kind]
+	for _, id := range pl.spare {
+		if slices.Contains(others, id) {
+			continue
+		}
+		cost := [3]int{pl.crowding(id, others), load[id], pl.total[id]}
+		if best == 0 || slices.Compare(cost[:], least[:]) < 0 {
+			best, least = id, cost
+		}
+	}
+	return best
+}
+
+// crowding counts the others that share a member's zone. A member without one shares with nobody.
+func (pl *planner) crowding(id NodeID, others []NodeID) int {
+	n := 0
+	if zone := pl.Members[id-1].Zone; zone != "" {
+		for _, other := range others {
+			if other != id && pl.Members[other-1].Zone == zone {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// wideReplicas returns the voters for the groups that are everywhere. They all share
+// them, so that one frame carries the heartbeats of all.
+func (pl *planner) wideReplicas() []NodeID {
+	n := Copies
+	if pl.active >= wideCopies {
+		n = wideCopies
+	}
+	current, _ := pl.Group(Group)
+	kept := slices.DeleteFunc(slices.Clone(current.Replicas), func(id NodeID) bool { return pl.Members[id-1].State != Active })
+	for len(kept) > n {
+		kept = without(kept, pl.mostCrowded(kept))
+	}
+	if kept = pl.fill(Group.Kind, kept, n); len(kept) < n {
+		return current.Replicas
+	}
+	if !pl.Settled(current) {
+		return kept
+	}
+	crowded := pl.mostCrowded(kept)
+	rest := without(kept, crowded)
+	if to := pl.best(Group.Kind, rest); to != 0 && pl.crowding(to, rest) < pl.crowding(crowded, rest) {
+		return append(rest, to)
+	}
+	return kept
+}
+
+// mostCrowded returns the last of the replicas that share their zone with most others.
+func (pl *planner) mostCrowded(replicas []NodeID) NodeID {
+	worst := replicas[0]
+	for _, id := range replicas {
+		if pl.crowding(id, replicas) >= pl.crowding(worst, replicas) {
+			worst = id
+		}
+	}
+	return worst
+}
+
+func (pl *planner) placeWide() {
+	replicas := pl.wideReplicas()
+	for i := range pl.Groups {
+		if p := &pl.Groups[i]; pl.Kind(p.ID.Kind).Everywhere && !slices.Equal(p.Replicas, replicas) {
+			pl.assign(p, replicas)
+		}
+	}
+}
+
+// repair moves a group's copies off members that are down, draining or removed.
+func (pl *planner) repair(p *Placement) {
+	for _, from := range p.Replicas {
+		if pl.Members[from-1].State != Active {
+			pl.move(p, from, pl.best(p.ID.Kind, without(p.Replicas, from)))
+		}
+	}
+}
+
+// improve moves one copy of a settled group, if that spreads it over more zones or
+// evens out its kind's load. Every such move lowers a bounded sum, so they end.
+func (pl *planner) improve(p *Placement) {
+	if !pl.Settled(*p) {
+		return
+	}
+	load := pl.ofKind[p.ID.Kind]
+	var from, to NodeID
+	most := [2]int{0, 1} // A move must gain more than this: a difference of one only swaps places.
+	for _, id := range slices.Backward(p.Replicas) {
+		rest := without(p.Replicas, id)
+		if candidate := pl.best(p.ID.Kind, rest); candidate != 0 && candidate != id {
+			gain := [2]int{pl.crowding(id, rest) - pl.crowding(candidate, rest), load[id] - load[candidate]}
+			if slices.Compare(gain[:], most[:]) > 0 {
+				from, to, most = id, candidate, gain
+			}
+		}
+	}
+	pl.move(p, from, to)
+}
+
+func (pl *planner) move(p *Placement, from, to NodeID) {
+	if to != 0 && pl.arrivals[to] < arrivalsMax {
+		pl.assign(p, append(without(p.Replicas, from), to))
+	}
+}
+
+func without(ids []NodeID, id NodeID) []NodeID {
+	return slices.DeleteFunc(slices.Clone(ids), func(other NodeID) bool { return other == id })
+}

@@ -1,0 +1,34 @@
+package roster
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Problems lists what the roster knows to be wrong, for the person on call. A copy
+// that is being moved while all the old ones serve is no problem.
+func (v *View) Problems() []string {
+	var problems []string
+	for _, m := range v.Members {
+		if m.State == Down {
+			problems = append(problems, fmt.Sprintf("node %s is down", m.Name))
+		} else if m.Silent && m.State != Removed {
+			problems = append(problems, fmt.Sprintf("node %s is not answering", m.Name))
+		}
+	}
+	for _, p := range v.Groups {
+		if leader, ok := v.Member(p.Leader); !ok || leader.Silent {
+			problems = append(problems, v.Name(p.ID)+" has no leader")
+		}
+		if current := v.CurrentCopies(p); current < len(p.Replicas) {
+			problems = append(problems, fmt.Sprintf("%s has %d of %d copies current", v.Name(p.ID), current, len(p.Replicas)))
+		}
+	}
+	return problems
+}
+
+// CurrentCopies counts a group's voters that answer and are not far behind.
+func (v *View) CurrentCopies(p Placement) int {
+	p.Voters = slices.DeleteFunc(slices.Clone(p.Voters), func(s StoreID) bool { return slices.Contains(p.Lagging, s) })
+	return v.liveVoters(p)
+}
