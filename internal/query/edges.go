@@ -26,7 +26,46 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 		return
 	}
 	e.read(p, func(r *reading) {
-		e.findStops(r, func(found []*stops) { done(e.edgesAnswer(r, found, f), nil) })
+		e.confirmThrough(r, func() {
+			e.findStops(r, func(found []*stops) { done(e.edgesAnswer(r, found, f), nil) })
+		})
+	})
+}
+
+// maxBackendsChecked bounds the further questions of confirmThrough. In a redeploy
+// a large gateway has ghosts to every backend, and checking them all would cost as
+// much as the whole graph. The edges then stay unconfirmed, which is the safe side.
+const maxBackendsChecked = 16
+
+// confirmThrough looks for the pairs that only now pass through the reading's
+// callee, but were seen before by another way.
+func (e *Engine) confirmThrough(r *reading, done func()) {
+	var backends []hop.ServiceID
+	for _, through := range collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Through }) {
+		for i := 0; i < len(through) && len(backends) <= maxBackendsChecked; i++ {
+			if pair := through[i].Pair; !through[i].Confirmed && !slices.Contains(backends, pair.Callee()) && !r.vouched(pair) {
+				backends = append(backends, pair.Callee())
+			}
+		}
+	}
+	if len(backends) > maxBackendsChecked {
+		backends = nil
+	}
+	witnesses := make([]shard.Part, len(backends))
+	e.gather(len(backends), func(i int, finish func()) {
+		p := r.plan
+		p.question.Callee = backends[i]
+		e.read(p, func(backend *reading) {
+			for _, edge := range backend.edges(nil) {
+				if edge.Confirmed {
+					witnesses[i].Vouched = append(witnesses[i].Vouched, edge.Pair)
+				}
+			}
+			finish()
+		})
+	}, func() {
+		r.parts = append(r.parts, witnesses...)
+		done()
 	})
 }
 

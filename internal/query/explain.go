@@ -108,7 +108,9 @@ func (r *reading) describeSamples(a *api.ExplainAnswer, samples []join.Sample, l
 	}
 	for _, s := range samples {
 		flow := s.Flow.API()
-		sample := api.Sample{Flow: flow, SrcHolder: holder(flow.Src.Addr(), s.Flow.Time), DstHolder: holder(flow.Dst.Addr(), s.Flow.Time)}
+		sample := api.Sample{
+			Flow: flow, Source: s.Source, SrcHolder: holder(flow.Src.Addr(), s.Flow.Time), DstHolder: holder(flow.Dst.Addr(), s.Flow.Time),
+		}
 		if failure != nil {
 			return failure
 		}

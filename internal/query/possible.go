@@ -32,7 +32,8 @@ func (r *reading) relayers() []hop.ServiceID {
 // findStops walks back from the reading's callee through the middleboxes that
 // relayed to it, and passes on the stops at each. The reading's labels then cover them.
 func (e *Engine) findStops(r *reading, done func([]*stops)) {
-	seen := map[hop.ServiceID]bool{r.question.Callee: true}
+	callee := r.question.Callee
+	seen := map[hop.ServiceID]bool{}
 	var found []*stops
 	var visit func(middleboxes []hop.ServiceID)
 	visit = func(middleboxes []hop.ServiceID) {
@@ -42,7 +43,7 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 			return before
 		})
 		if len(middleboxes) == 0 {
-			done(found)
+			done(slices.DeleteFunc(found, func(s *stops) bool { return s.at == callee })) // Those are edges.
 			return
 		}
 		level := make([]*stops, len(middleboxes))
@@ -61,6 +62,11 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 			visit(next)
 		})
 	}
+	if r.question.Caller != shard.Any && callee != shard.Any && len(r.parts) > 0 {
+		visit([]hop.ServiceID{callee}) // A question about one caller lists no relayers.
+		return
+	}
+	seen[callee] = true
 	visit(r.relayers())
 }
 

@@ -117,7 +117,7 @@ func (e *Engine) NotReady() *api.Error {
 func (e *Engine) ask(p plan, asks int, done func(*reading)) {
 	q := p.question
 	if p.empty { // Only the labels are wanted, so ask for next to nothing.
-		q.Kind, q.Caller, q.Callee, q.Step = shard.Hops, hop.Unattributed, hop.Unattributed, 0
+		q.Kind, q.Caller, q.Callee, q.Step = shard.Hops, shard.Any, hop.MaxServices-1, 0
 	}
 	n := e.cfg.Node.Shards()
 	parts, failures := make([]shard.Part, n), make([]error, n)

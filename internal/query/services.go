@@ -34,7 +34,9 @@ func matches(table *lease.Table, measure func(lowerName string) (distance int, o
 			found = append(found, match{hop.ServiceID(id), name, distance})
 		}
 	}
-	slices.SortFunc(found, func(a, b match) int { return cmp.Or(cmp.Compare(a.distance, b.distance), strings.Compare(a.name, b.name)) })
+	slices.SortFunc(found, func(a, b match) int {
+		return cmp.Or(cmp.Compare(a.distance, b.distance), strings.Compare(a.name, b.name))
+	})
 	return found
 }
 

@@ -1,0 +1,133 @@
+package query
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+func TestWhateverCouldHideACallerIsWarnedOf(t *testing.T) {
+	type node = *querytest.Node
+	report := func(n node) *control.Report { return &n.Control.Logs[0].Report }
+	probe := func(behind int, stated bool) func(node) {
+		return func(n node) {
+			report(n).Behind = []api.Source{{Name: "probe-7", State: api.SourceActive, Progress: ago(behind).UTC(), Stated: stated}}
+		}
+	}
+	for _, c := range []struct {
+		name, want string
+		change     func(node)
+	}{
+		{"healthy", "", func(node) {}},
+		{"inferred progress trails by its slack", "", probe(102, false)},
+		{"a few handovers", "", func(n node) { n.Control.Handovers = 3 }},
+		{"log refuses", "ingest_refusing", func(n node) { report(n).Refusing = "a shard is behind" }},
+		{"disk is full", "ingest_refusing", func(n node) { n.Full = errors.New("disk is full") }},
+		{"log is down", "ingest_refusing", func(n node) { n.Control.Logs[0].ReportedAt = ago(9) }},
+		{"after an outage", "recovering", func(n node) { report(n).Paused = true }},
+		{"silent probe", "sources_silent", func(n node) { report(n).Silent, report(n).Quiet = 1, 1 }},
+		{"abandoned probe", "sources_silent", func(n node) { report(n).Abandoned = 1 }},
+		{"stated probe cut off", "sources_behind", probe(30, true)},
+		{"inferred probe cut off", "sources_behind", probe(130, false)},
+		{"no probes", "no_flow_sources", func(n node) { report(n).Sources = 0 }},
+		{"no scheduler", "no_lease_source", func(n node) { n.Control.LeaseSources[0].State = api.SourceRetired }},
+		{"scheduler down", "lease_source_behind", func(n node) { n.Control.LeaseSources[0].IdleSeconds = 25 }},
+		{"scheduler slow", "lease_source_behind", func(n node) { n.Control.LeaseSources[0].Progress = ago(130).UTC() }},
+		{"corrections wait", "corrections_queued", func(n node) { report(n).CorrectionLag = 4 * time.Second }},
+		{"redeploy", "address_churn", func(n node) { n.Control.Handovers = 40 }},
+		{"fleet unattributed", "unattributed_share", func(n node) { n.Add(0, ago(20), 900, api.Unattributed, "web") }},
+		{"own callers unattributed", "unattributed_share", func(n node) { n.Add(0, ago(20), 9, api.Unattributed, "checkout") }},
+		{"cut off from control", "stale", func(n node) { n.Control.Clock = ago(6) }},
+		{"clock unknown", "stale", func(n node) { n.ClockUnknown = true }},
+		{"about to turn stale", "stale", func(n node) { n.Parts[1].AsOf = ago(5).Add(shareMargin) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			n := newShop()
+			n.Add(0, ago(20), 1000, "web", "cart")
+			n.Add(0, ago(20), 10, "cart", "checkout")
+			c.change(n)
+			want(t, codes(edgesOf(t, n, Filter{Callee: "checkout"}).Warnings), "["+c.want+"]")
+		})
+	}
+}
+
+const shareMargin = LabelMargin / 2
+
+func TestTodaysTroubleDoesNotTaintFinalWindows(t *testing.T) {
+	n := newShop()
+	n.Control.Logs[0].Report.Refusing, n.Control.Handovers = "overloaded", 500
+	want(t, edgesOf(t, n, Filter{Range: Range{To: ago(600).UTC()}}).Warnings, "[]")
+}
+
+func TestNoticesMarkOnlyTheWindowsThatTheyTouch(t *testing.T) {
+	n := newShop()
+	n.Control.Notices = []control.Notice{
+		{Code: control.FlowsLost, Source: "old", From: ago(900), To: ago(800)},
+		{Code: control.ClockSkew, Source: "a", From: ago(45), To: ago(30)},
+		{Code: control.ClockSkew, Source: "b", From: ago(40), To: ago(39)},
+		{Code: control.FlowsLost, Source: "a", From: ago(31), To: ago(29)},
+	}
+	a := edgesOf(t, n, Filter{Range: Range{Since: time.Minute}})
+	var got []any
+	for _, w := range a.Windows {
+		got = append(got, codes(w.Notices))
+	}
+	want(t, got, "[[] [clock_skew] [clock_skew flows_lost] [flows_lost] [] []]")
+	want(t, codes(a.Warnings), "[clock_skew flows_lost]")
+}
+
+func TestRangeWidensToWholeWindows(t *testing.T) {
+	a := edgesOf(t, newShop(), Filter{Range: Range{From: ago(25).UTC(), To: ago(19).UTC()}})
+	want(t, []any{a.From, a.To, len(a.Windows)}, fmt.Sprint([]any{ago(30).UTC(), ago(10).UTC(), 2}))
+}
+
+func TestRangeOfCenturiesIsCutToRetentionAndListedBriefly(t *testing.T) {
+	n := newShop()
+	a := edgesOf(t, n, Filter{Range: Range{From: time.Unix(0, 0), To: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}})
+	want(t, []any{states(a.Windows), codes(a.Warnings)}, "[fso [outside_retention]]")
+	want(t, a.Windows[0].Start, shard.RetentionOf(n.Control).Start.Start().UTC().String())
+}
+
+func TestWindowsThatOneShardDroppedAreNotCalledFinal(t *testing.T) {
+	n := newShop()
+	n.Add(0, ago(7000), 5, "cart", "checkout")
+	n.Parts[1].HistoryStart = ago(3600)
+	a := edgesOf(t, n, Filter{Range: Range{Since: 2 * time.Hour}})
+	want(t, []any{a.From, a.Edges, codes(a.Warnings)}, fmt.Sprintf("[%v [] [outside_retention]]", ago(3600).UTC()))
+}
+
+func TestStatusIsHealthyOnlyWithAllCopiesTakingWrites(t *testing.T) {
+	for problem, change := range map[string]func(*querytest.Node){
+		"":             func(*querytest.Node) {},
+		"2 of 3":       func(n *querytest.Node) { n.Problems = []string{"shard 1 has 2 of 3 copies"} },
+		"disk is full": func(n *querytest.Node) { n.Control.Logs[0].Report.Refusing = "disk is full" },
+		"not ready":    func(n *querytest.Node) { n.Control = nil },
+		"cut off":      func(n *querytest.Node) { n.Control.Clock = ago(60) },
+	} {
+		n := newShop()
+		change(n)
+		s := ask(t, engineOf(n).Status)
+		if s.Healthy != (problem == "") || !strings.Contains(fmt.Sprint(s.Problems), problem) {
+			t.Errorf("%q: healthy %v, problems %q", problem, s.Healthy, s.Problems)
+		}
+		want(t, []any{s.Nodes, s.Groups}, "[[{node-0   active true 1 1} {node-1   active false 1 0}] [{roster node-0 [node-0 node-1] 0}]]")
+	}
+}
+
+func TestKeptReadingIsRefreshedByOneAsker(t *testing.T) {
+	c, q, start := recent[string]{most: 1}, shard.Question{}, querytest.Now
+	c.put(q, "old", start)
+	var got []bool
+	for _, age := range []time.Duration{0, keepFor + 1, keepFor + 2, 2*keepFor + 1} {
+		_, ok := c.get(q, start.Add(age))
+		got = append(got, ok)
+	}
+	want(t, got, "[true false true false]")
+}

@@ -1,0 +1,139 @@
+package query
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/join"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+	"github.com/leasemap/leasemap/wire"
+)
+
+func TestBlastRadiusKeepsDoubtfulPathsApart(t *testing.T) {
+	n := querytest.New(3, "checkout", "cart", "search", "web", "mobile", "gw", "tv", "batch", "ads")
+	n.Add(0, ago(200), 50, "cart", "checkout")
+	n.Add(1, ago(200), 40, "web", "gw", "cart")
+	n.Add(1, ago(200), 1, "checkout", "web")   // A cycle.
+	n.Add(2, ago(10), 90, "web", "checkout")   // A shorter path, but maybe a ghost.
+	n.Add(2, ago(10), 3, "search", "checkout") // A ghost, which tv really calls.
+	n.Add(0, ago(200), 7, "tv", "search")
+	n.Add(0, ago(200), 40, "gw", "cart").Relay = true
+	n.Add(1, ago(200), 2, "mobile", "gw").Unresolved = true
+	n.Add(1, ago(200), 1, api.Unattributed, "checkout")
+	n.Add(1, ago(200), 1, "batch", api.Unattributed)
+	n.Add(1, ago(200), 1, "ads", "web")
+
+	blast := func(depth int) (paths [2][]string, a *api.BlastAnswer) {
+		a = ask(t, func(done func(*api.BlastAnswer, *api.Error)) {
+			engineOf(n).Blast(Filter{Callee: "checkout"}, depth, done)
+		})
+		for i, list := range [][]api.Dependent{a.Confirmed, a.Doubtful} {
+			for _, d := range list {
+				paths[i] = append(paths[i], strings.Join(d.Path, ">")+":"+string(d.Certainty[0]))
+			}
+		}
+		return paths, a
+	}
+	paths, a := blast(3)
+	want(t, paths[0], "[cart>checkout:c (unattributed)>checkout:c web>cart>checkout:c ads>web>cart>checkout:c]")
+	want(t, paths[1], "[search>checkout:u tv>search>checkout:u mobile>cart>checkout:p]")
+	want(t, a.Depths, "[{1 2 1} {2 1 2} {3 1 0}]")
+	paths, _ = blast(1)
+	want(t, paths[1], "[web>checkout:u search>checkout:u]")
+}
+
+func TestChangesListNewVanishedAndSharpEdges(t *testing.T) {
+	n := newShop()
+	for caller, flows := range map[string][2]int64{"cart": {300, 310}, "web": {300, 30}, "gw": {1, 4}, "search": {60, 0}, "mobile": {0, 5}} {
+		for i, at := range []int{400, 20} {
+			if flows[i] > 0 {
+				n.Add(i, ago(at), flows[i], caller, "checkout")
+			}
+		}
+	}
+	changes := func(base Range) *api.ChangesAnswer {
+		return ask(t, func(done func(*api.ChangesAnswer, *api.Error)) {
+			engineOf(n).Changes(Comparison{Filter{Callee: "checkout"}, base, DefaultFactor}, done)
+		})
+	}
+	a := changes(Range{})
+	var got []string
+	for _, list := range [][]api.Change{a.New, a.Vanished, a.Changed} {
+		for _, c := range list {
+			got = append(got, fmt.Sprintf("%s %.1f>%.1f %v", c.Caller, c.BaseRate, c.Rate, c.Confirmed))
+		}
+	}
+	want(t, got, "[mobile 0.0>0.0 false search 0.2>0.0 true web 1.0>0.1 true]")
+	want(t, []any{a.TotalNew, a.TotalVanished, a.TotalChanged, a.BaseFrom}, fmt.Sprint([]any{1, 1, 1, ago(600).UTC()}))
+	want(t, codes(changes(Range{To: ago(5000).UTC()}).Warnings), "[empty_base]")
+}
+
+func TestSeriesSumsShardsAndWays(t *testing.T) {
+	n := newShop()
+	n.Add(0, ago(295), 1, "cart", "checkout")
+	n.Add(1, ago(205), 2, "cart", "gw", "checkout")
+	n.Add(1, ago(5), 8, "cart", "checkout")
+	n.Add(2, ago(150), 4, "web", "checkout")
+	a := ask(t, func(done func(*api.SeriesAnswer, *api.Error)) {
+		engineOf(n).Series(Filter{Callee: "checkout", Limit: 1}, 3, done)
+	})
+	want(t, []any{a.Total, a.Series}, "[2 [{cart checkout [3 0 8]}]]")
+	var points []any
+	for _, p := range a.Points {
+		points = append(points, p.End.Sub(p.Start), p.State, p.Flows)
+	}
+	want(t, points, "[1m40s final 3 1m40s settled 4 1m40s open 8]")
+}
+
+func TestExplainShowsTheRouteAndWhyACallerHasNoName(t *testing.T) {
+	n := newShop()
+	n.Lease(api.Event{Kind: api.Route, Time: ago(999).UTC(), Service: "gw", Port: 443, Backend: "lb", BackendPort: 80},
+		api.Event{Kind: api.Release, Time: ago(60).UTC(), Address: netip.MustParseAddr("10.0.0.2"), Workload: "w-2"})
+	key := querytest.FirstHop(*n.Add(0, ago(20), 3, api.Unattributed, "gw", "lb", "checkout"))
+	explain := func() *api.ExplainAnswer {
+		return ask(t, func(done func(*api.ExplainAnswer, *api.Error)) {
+			engineOf(n).Explain(Filter{Caller: api.Unattributed, Callee: "checkout", Limit: 2}, done)
+		})
+	}
+	want(t, codes(explain().Warnings), "[unattributed_share samples_missing]")
+
+	for i, src := range []uint32{0x0a000002, 0x08080808, 0x08080808} {
+		flow := wire.Flow{Time: int64(ago(19 - i)), Src: wire.Addr4(src), Dst: wire.Addr4(0x0a000006), SrcPort: uint16(i), DstPort: 443}
+		n.Raw.Flows = append(n.Raw.Flows, join.Sample{Flow: flow, Hop: key})
+	}
+	a := explain()
+	want(t, a.Forwards, fmt.Sprintf("[{gw 443 lb 80 route %v} {lb 80 checkout 0 proxy %v}]", ago(999).UTC(), time.Time{}))
+	want(t, a.Unattributed, "[{8.8.8.8 never_leased 2} {10.0.0.2 between_tenants 1}]")
+	want(t, []any{len(a.Samples), a.Samples[0].Src, a.Samples[0].DstHolder.Workload}, "[2 8.8.8.8:2 w-6]")
+}
+
+func TestWhoisIsSettledOnlyBeforeTheWatermark(t *testing.T) {
+	n, address := newShop(), netip.MustParseAddr("10.0.0.2")
+	n.Lease(api.Event{Kind: api.Acquire, Time: ago(100).UTC(), Address: address, Workload: "search-9", Service: "search"})
+	for at, text := range map[int]string{101: "[cart w-2 true]", 100: "[search search-9 false]", 9000: "[(unattributed)  true]"} {
+		a, refusal := engineOf(n).Whois(address, ago(at).UTC())
+		if refusal != nil {
+			t.Fatal(refusal)
+		}
+		want(t, []any{a.Service, a.Workload, a.Settled}, text)
+	}
+	history, _ := engineOf(n).History(address, Range{})
+	want(t, []any{len(history.Holders), history.Holders[0].Reason, history.Holders[1].Until}, fmt.Sprint([]any{3, api.NeverLeased, ago(100).UTC()}))
+
+	n.Control = nil
+	if _, refusal := engineOf(n).Whois(address, time.Time{}); refusal == nil || refusal.Code != api.CodeUnavailable {
+		t.Errorf("a node without leases said %v", refusal)
+	}
+}
+
+func TestSearchRanksPrefixesFirstAndForgivesSlips(t *testing.T) {
+	e := engineOf(querytest.New(1, "shop/checkout", "checkout-lb", "Checkout", "cart"))
+	want(t, e.Services("check", 0).Services, "[{Checkout service} {checkout-lb service} {shop/checkout service}]")
+	want(t, e.Services("chekout", 0).Suggestions, "[Checkout shop/checkout]")
+	all := e.Services("", 1)
+	want(t, []any{all.Total, len(all.Services)}, "[4 1]")
+}

@@ -1,0 +1,153 @@
+// Package querytest is a node made by hand, for tests of what is built on one.
+package querytest
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/collapse"
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/join"
+	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/replica"
+	"github.com/leasemap/leasemap/internal/roster"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+// Now is the node's clock. It is the start of a window.
+var Now = time.Date(2027, 1, 5, 3, 0, 0, 0, time.UTC)
+
+// Ago returns the time so many seconds before Now.
+func Ago(seconds int) hop.Time { return hop.At(Now.Add(-time.Duration(seconds) * time.Second)) }
+
+// A Node is a query.Node and a query.Host. It starts healthy, settled up to 100 s
+// ago and final up to 120 s ago. Tests change its fields before they ask.
+type Node struct {
+	Control *control.View
+	Table   *lease.Table
+	Parts   []Shard
+	Raw     join.Samples
+
+	ClockUnknown bool
+	Full         error
+	Problems     []string
+	Local        replica.Status
+
+	position lease.Position
+}
+
+// A Shard holds rows, and reads them in the slow and obvious way.
+type Shard struct {
+	Rows []Row
+	// AsOf, Settled and Final are how far the replica has got.
+	AsOf, Settled, Final hop.Time
+	HistoryStart         hop.Time
+	Down                 error
+}
+
+// A Row is one edge's or relay's flows in one window.
+type Row struct {
+	shard.Edge
+	Late bool
+}
+
+// New returns a node whose lease table has the services, at 10.0.0.1 and up.
+func New(shards int, services ...string) *Node {
+	n := &Node{
+		Table: lease.NewTable(nil, ""), Local: replica.Status{Node: 1, Name: "node-0", Ready: true},
+		Parts: slices.Repeat([]Shard{{AsOf: Ago(1), Settled: Ago(100), Final: Ago(120)}}, shards),
+		Control: &control.View{
+			Clock: Ago(0), Settings: control.Settings{}.WithDefaults(), SettledBefore: Ago(100), FinalBefore: Ago(120),
+			Logs:         []*control.LogState{{Active: true, ReportedAt: Ago(0), Report: control.Report{Sources: 10}}},
+			LeaseSources: []api.Source{{Name: "scheduler", Kind: api.LeaseSource, State: api.SourceActive, Progress: Ago(100).UTC()}},
+		},
+	}
+	for i, name := range services {
+		n.Lease(api.Event{
+			Kind: api.Acquire, Time: Ago(7200).UTC(), Address: netip.AddrFrom4([4]byte{10, 0, byte((i + 1) >> 8), byte(i + 1)}),
+			Workload: fmt.Sprintf("w-%d", i+1), Service: name,
+		})
+	}
+	return n
+}
+
+// Lease applies lease events.
+func (n *Node) Lease(events ...api.Event) {
+	n.position++
+	batch, err := n.Table.Prepare(events)
+	if err != nil {
+		panic("BUG: " + err.Error())
+	}
+	if _, refusal := n.Table.Apply(n.position, batch, 0); refusal != nil {
+		panic("BUG: " + refusal.Error())
+	}
+}
+
+// ID returns a service's id, or that of (unattributed) if it has none.
+func (n *Node) ID(name string) hop.ServiceID {
+	id, _ := n.Table.Service(name)
+	return id
+}
+
+// Add gives a shard flows along a path, from caller to callee. The row stays valid
+// until the next Add.
+func (n *Node) Add(part int, at hop.Time, flows int64, path ...string) *Row {
+	ids := make([]hop.ServiceID, len(path))
+	for i, name := range path {
+		ids[i] = n.ID(name)
+	}
+	rows := &n.Parts[part].Rows
+	*rows = append(*rows, Row{Edge: shard.Edge{
+		Pair: shard.NewPair(ids[0], ids[len(ids)-1]), Via: collapse.NewVia(ids[1 : len(ids)-1]...),
+		Counts: shard.Counts{Flows: flows, First: at.Window(), Last: at.Window()},
+	}})
+	return &(*rows)[len(*rows)-1]
+}
+
+// View implements query.Node.
+func (n *Node) View() *control.View { return n.Control }
+
+// Leases implements query.Node.
+func (n *Node) Leases() *lease.Table { return n.Table }
+
+// Shards implements query.Node.
+func (n *Node) Shards() int { return len(n.Parts) }
+
+// ReadShard implements query.Node.
+func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	done(n.Parts[i].read(q), n.Parts[i].Down)
+}
+
+// Sample implements query.Node.
+func (n *Node) Sample(_ join.SampleQuery, done func(join.Samples, error)) {
+	found := n.Raw
+	found.Flows = slices.Clone(found.Flows)
+	done(found, nil)
+}
+
+// Clock implements query.Host.
+func (n *Node) Clock() (time.Time, bool) { return Now, !n.ClockUnknown }
+
+// Pressure implements query.Host.
+func (n *Node) Pressure() error { return n.Full }
+
+// Status implements query.Host.
+func (n *Node) Status() replica.Status { return n.Local }
+
+// Health implements query.Host.
+func (n *Node) Health() []string { return n.Problems }
+
+// Roster implements query.Host.
+func (n *Node) Roster() *roster.View {
+	return &roster.View{
+		Members: []roster.Member{{ID: 1, Name: "node-0", State: roster.Active}, {ID: 2, Name: "node-1", State: roster.Active}},
+		Groups:  []roster.Placement{{Replicas: []roster.NodeID{1, 2}}},
+	}
+}
+
+// Leader implements query.Host.
+func (n *Node) Leader(replica.GroupID) (replica.NodeID, bool) { return 1, true }

@@ -1,0 +1,82 @@
+package querytest
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+func (s *Shard) read(q shard.Question) shard.Part {
+	p := shard.Part{
+		AsOf: s.AsOf, Settled: min(q.Settled, s.Settled.Window()), Final: min(q.Final, s.Final.Window()),
+		HistoryStart: s.HistoryStart.Window(), Series: make([]int64, q.Points()),
+	}
+	rows := slices.Clone(s.Rows)
+	slices.SortStableFunc(rows, func(a, b Row) int { return a.Compare(&b.Edge) })
+	for _, row := range rows {
+		w := row.First
+		if w < q.From-shard.LookBack || w >= q.To {
+			continue
+		}
+		if row.Relay && row.Pair.Callee() == q.Callee && q.Caller == shard.Any {
+			p.Relayers = append(p.Relayers, row.Pair.Caller())
+		}
+		if w < p.Settled && !row.Relay && !row.Late && (q.Callee == shard.Any || q.Callee == row.Pair.Callee() || row.Via.Contains(q.Callee)) {
+			p.Vouched = append(p.Vouched, row.Pair)
+		}
+		if w >= p.Final {
+			row.Provisional = row.Flows
+		}
+		if w >= q.From {
+			count(&p, q, row)
+		}
+	}
+	return p
+}
+
+// count adds a row of the range to the list that the question has for it.
+func count(p *shard.Part, q shard.Question, row Row) {
+	caller, callee := row.Pair.Caller(), row.Pair.Callee()
+	if p.Totals.Flows += row.Flows; caller == hop.Unattributed || callee == hop.Unattributed {
+		p.Totals.Unattributed += row.Flows
+	}
+	switch {
+	case q.Caller != shard.Any && q.Caller != caller:
+	case q.Callee != shard.Any && q.Callee != callee:
+		if q.Kind == shard.Edges && row.Via.Contains(q.Callee) {
+			p.Through = add(p.Through, row.Edge)
+		}
+	case q.Kind == shard.Hops || q.Kind == shard.Sources:
+		p.Hops = append(p.Hops, shard.Hop{Key: FirstHop(row), Via: row.Via, Counts: row.Counts})
+	case row.Late:
+		p.Late = add(p.Late, row.Edge)
+	case row.Relay:
+		p.Relays = add(p.Relays, row.Edge)
+	case q.Kind == shard.Edges || row.Unresolved:
+		p.Edges = add(p.Edges, row.Edge)
+		if n := q.Points(); n > 0 {
+			point := int(row.First/q.Step - q.From/q.Step)
+			p.EdgeSeries = append(p.EdgeSeries, make([]int64, n*len(p.Edges)-len(p.EdgeSeries))...)
+			p.EdgeSeries[len(p.EdgeSeries)-n+point] += row.Flows
+			p.Series[point] += row.Flows
+		}
+	}
+}
+
+// FirstHop returns the hop that starts a row. Middleboxes listen on port 443.
+func FirstHop(row Row) hop.Key {
+	callee := hop.NewParty(row.Pair.Callee(), hop.Plain)
+	if row.Via.Len() > 0 {
+		callee = hop.NewParty(row.Via.At(0), hop.Gateway)
+	}
+	return hop.NewKey(hop.NewParty(row.Pair.Caller(), hop.Plain), callee, 443)
+}
+
+func add(sorted []shard.Edge, e shard.Edge) []shard.Edge {
+	if last := len(sorted) - 1; last >= 0 && sorted[last].Compare(&e) == 0 {
+		sorted[last].Add(e.Counts)
+		return sorted
+	}
+	return append(sorted, e)
+}
