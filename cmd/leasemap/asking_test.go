@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A scriptedNode gives each path's answers in turn, and then repeats the last.
+type scriptedNode struct {
+	mu      sync.Mutex
+	answers map[string][]any
+	queries map[string]url.Values
+	changes []api.NodeChange
+}
+
+func (n *scriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.queries[r.URL.Path] = r.URL.Query()
+	var answer any = api.Errorf(api.CodeNotFound, "not in the script")
+	if script := n.answers[r.URL.Path]; len(script) > 0 {
+		answer = script[0]
+		n.answers[r.URL.Path] = script[min(1, len(script)-1):]
+	}
+	if change := (api.NodeChange{}); r.URL.Path == "/v1/nodes" && json.NewDecoder(r.Body).Decode(&change) == nil {
+		n.changes, answer = append(n.changes, change), api.Done{}
+	}
+	if refusal, ok := answer.(*api.Error); ok {
+		w.WriteHeader(refusal.Code.Status())
+		answer = api.ErrorResponse{Error: refusal}
+	}
+	_ = json.NewEncoder(w).Encode(answer)
+}
+
+// runAgainst runs a command line against a node with these answers.
+func runAgainst(t *testing.T, answers map[string][]any, args ...string) (node *scriptedNode, out string, err error) {
+	t.Helper()
+	node = &scriptedNode{answers: answers, queries: map[string]url.Values{}}
+	server := httptest.NewServer(node)
+	defer server.Close()
+	t.Setenv("LEASEMAP_TO", server.Listener.Addr().String())
+	var printed strings.Builder
+	root := &cobra.Command{SilenceErrors: true, SilenceUsage: true}
+	root.AddCommand(commands()...)
+	root.SetOut(&printed)
+	root.SetErr(&printed)
+	root.SetArgs(args)
+	err = root.ExecuteContext(context.Background())
+	return node, printed.String(), err
+}
+
+func oneCaller(c api.Coverage) api.EdgesAnswer {
+	return api.EdgesAnswer{Coverage: c, Total: 1, Edges: []api.Edge{{Caller: "cart", Callee: "checkout", Flows: 1, Confirmed: true}}}
+}
+
+func TestDoubtfulAnswerIsPrintedAndHasItsOwnExitCode(t *testing.T) {
+	for _, args := range [][]string{{"callers", "checkout"}, {"callers", "checkout", "--json"}, {"export"}} {
+		for _, c := range []api.Coverage{{}, {Stale: true}, {Partial: true}} {
+			_, out, err := runAgainst(t, map[string][]any{"/v1/edges": {oneCaller(c)}}, args...)
+			coded, failed := errors.AsType[exitCoder](err)
+			if failed != (c.Stale || c.Partial) || failed && coded.exitCode() != 3 || !strings.Contains(out, "cart") {
+				t.Errorf("%q, stale %t, partial %t: ended with %v after:\n%s", args, c.Stale, c.Partial, err, out)
+			}
+		}
+	}
+}
+
+func TestFlagsBecomeParameters(t *testing.T) {
+	for line, want := range map[string]string{
+		"callers checkout --json":                                       "/v1/edges?callee=checkout",
+		"callers checkout --json --limit 0 --since 7d":                  "/v1/edges?callee=checkout&limit=0&since=168h0m0s",
+		"callees checkout --json --to-time 2027-01-05T04:00:00+01:00":   "/v1/edges?caller=checkout&to=2027-01-05T03%3A00%3A00Z",
+		"hops --callee edge-gw":                                         "/v1/hops?callee=edge-gw&limit=20",
+		"blast checkout --depth 2":                                      "/v1/blast?depth=2&limit=20&service=checkout",
+		"changes checkout --factor 3":                                   "/v1/changes?callee=checkout&factor=3&limit=0",
+		"explain cart checkout":                                         "/v1/explain?callee=checkout&caller=cart&limit=10",
+		"whois [2001:db8::2]:443 --at 2027-01-05T03:00:00.000000001Z":   "/v1/whois?address=2001%3Adb8%3A%3A2&at=2027-01-05T03%3A00%3A00.000000001Z",
+		"whois 10.4.0.7 --since 1h":                                     "/v1/whois/history?address=10.4.0.7&since=1h0m0s",
+		"sources list --kind flows --state silent":                      "/v1/sources?kind=flows&limit=20&state=silent",
+		"export --blast checkout --from 2027-01-05T03:00:00Z --depth 1": "/v1/blast?depth=1&from=2027-01-05T03%3A00%3A00Z&limit=0&service=checkout",
+	} {
+		path, _, _ := strings.Cut(want, "?")
+		node, _, err := runAgainst(t, map[string][]any{path: {struct{}{}}}, strings.Fields(line)...)
+		if got := path + "?" + node.queries[path].Encode(); got != want || err != nil {
+			t.Errorf("%s asked %s, want %s (%v)", line, got, want, err)
+		}
+	}
+}
+
+func TestMistakesNameTheirRemedy(t *testing.T) {
+	for line, want := range map[string]string{
+		"callers checkout --to 2027-01-05T03:00:00Z": "--to-time",
+		"callers checkout --since -5m":               "such as 90s",
+		"callers checkout --from yesterday":          "a time ago",
+		"callers ":                                   "can't be empty",
+		"whois checkout":                             "not an IP address",
+		"export --format xls":                        "not csv, dot or grafana",
+		"nodes override node-1":                      "--accept-data-loss",
+	} {
+		node, _, err := runAgainst(t, nil, strings.Split(line, " ")...)
+		if err == nil || !strings.Contains(err.Error(), want) || len(node.changes) > 0 {
+			t.Errorf("%s: got %v, want %q in it", line, err, want)
+		}
+	}
+}
+
+func TestWatchOutlivesAnOutageButNotARefusal(t *testing.T) {
+	_, out, err := runAgainst(t, map[string][]any{"/v1/edges": {
+		oneCaller(api.Coverage{}),
+		api.Errorf(api.CodeUnavailable, "no quorum"),
+		oneCaller(api.Coverage{Stale: true}),
+		api.Errorf(api.CodeForbidden, "wrong \x1b[2J token"),
+	}}, "callers", "checkout", "--watch", "--json", "--every", "100ms")
+	lines := strings.Split(strings.TrimSpace(out), "\n")
+	if len(lines) != 3 || !strings.Contains(lines[1], "no quorum") || !strings.Contains(lines[2], `"stale":true`) {
+		t.Errorf("printed:\n%s", out)
+	}
+	if err == nil || !strings.Contains(err.Error(), `wrong \x1b[2J token`) {
+		t.Errorf("ended with %q", err)
+	}
+}
+
+func TestShellCompletesServiceNames(t *testing.T) {
+	services := api.ServicesAnswer{Services: []api.Service{{Name: "checkout"}, {Name: "fraud-check"}, {Name: "check$(reboot)"}}}
+	_, out, err := runAgainst(t, map[string][]any{"/v1/services": {services}}, cobra.ShellCompRequestCmd, "explain", "cart", "check")
+	if offered, _, _ := strings.Cut(out, ":"); offered != "checkout\n" || err != nil {
+		t.Errorf("offered %q (%v)", offered, err)
+	}
+}
+
+func TestReplaceRemovesTheOldNodeOnlyOnceTheNewOneIsUp(t *testing.T) {
+	old, joined := api.NodeStatus{Name: "old", State: "leaving", Copies: 2}, api.NodeStatus{Name: "new", Up: true}
+	members := func(nodes ...api.NodeStatus) any { return api.Status{Nodes: nodes} }
+	node, out, err := runAgainst(t, map[string][]any{
+		"/v1/status": {members(old), members(old, joined), members(old, joined), members(joined)},
+	}, "nodes", "replace", "old", "new")
+	want := "Waiting for new to join.\nold is leaving, with 2 copies left.\nold is out of the cluster. Stop it, if it still runs.\n"
+	if err != nil || out != want || len(node.changes) != 1 || node.changes[0] != (api.NodeChange{Name: "old", Action: api.Remove}) {
+		t.Errorf("sent %v and ended with %v after:\n%s", node.changes, err, out)
+	}
+}

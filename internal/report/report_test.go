@@ -1,0 +1,225 @@
+package report
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func at(seconds int) time.Time { return time.Date(2027, 1, 5, 3, 0, seconds, 0, time.UTC) }
+
+// redeploy is checkout's callers while a ghost is busier than any real caller.
+func redeploy() *api.EdgesAnswer {
+	return &api.EdgesAnswer{
+		Coverage: api.Coverage{
+			From: at(0), To: at(30), AsOf: at(25),
+			Warnings: []api.Warning{{Code: api.WarnAddressChurn, Message: "20,000 addresses changed hands"}},
+			Windows: []api.Window{
+				{Start: at(0), End: at(10), State: api.Final},
+				{Start: at(10), End: at(20), State: api.Open},
+				{Start: at(20), End: at(30), State: api.Open},
+			},
+		},
+		Total: 6, Unconfirmed: 1, Flows: 4000, UnattributedFlows: 2, TotalPossible: 1,
+		Edges: []api.Edge{
+			{Caller: "thumbnailer", Callee: "checkout", Flows: 2500, Provisional: true},
+			{Caller: "cart", Callee: "checkout", Via: []string{"edge-gw"}, Flows: 1000, Provisional: true, Confirmed: true},
+			{Caller: "検索", Callee: "checkout", Flows: 100, Confirmed: true},
+			{Caller: "wallet", Callee: "checkout", Flows: 50, Confirmed: true},
+		},
+		Relays:          []api.Relay{{Caller: "edge-gw", Callee: "checkout", Flows: 1100, Provisional: true}},
+		PossibleCallers: []api.PossibleCaller{{Caller: "ads", Via: "edge-gw"}},
+		Late:            []api.LateHop{{Caller: "cron", Callee: "checkout", Flows: 7}},
+	}
+}
+
+func wantPage(t *testing.T, draw func(*Page), want string) {
+	t.Helper()
+	p := NewPage(Options{Rows: 2})
+	draw(p)
+	if got := "\n" + p.String(); got != want {
+		t.Errorf("got:%s\nwant:%s", got, want)
+	}
+}
+
+func TestGhostIsKeptApartThoughItIsTheBusiest(t *testing.T) {
+	series := &api.SeriesAnswer{
+		Coverage: api.Coverage{AsOf: at(25)},
+		Points:   []api.Point{{Start: at(0), End: at(10)}, {Start: at(10), End: at(20)}, {Start: at(20), End: at(30)}},
+		Series: []api.Series{
+			{Caller: "cart", Callee: "checkout", Flows: []int64{400, 400, 200}}, // Steady: the last window is half over.
+			{Caller: "thumbnailer", Callee: "checkout", Flows: []int64{0, 500, 2000}},
+		},
+	}
+	wantPage(t, func(p *Page) { p.Edges("checkout", Callers, redeploy(), series) }, `
+WARNING address_churn: 20,000 addresses changed hands
+
+Callers of checkout, 2027-01-05 03:00:00 to 03:00:30 UTC
+Windows: final to 03:00:10, then open to 03:00:30
+4,000 flows in 6 edges; <0.1% unattributed
+
+Confirmed (5)
+  CALLER  FLOWS  PER SEC  SHARE  TREND  STATE        VIA
+  cart    1,000       40  25.0%  ███    provisional  edge-gw
+  検索      100     4.00   2.5%         final
+  ... 3 more rows hidden; --limit 0 shows all
+
+Unconfirmed (1): new, or the ghost of an address's previous tenant
+  CALLER       FLOWS  PER SEC  SHARE  TREND  STATE
+? thumbnailer  2,500      100  62.5%  ·▂█    unconfirmed
+
+Possible callers (1): their flows stopped at a middlebox that relays to checkout
+  CALLER  STATE     STOPPED AT
+? ads     possible  edge-gw
+
+Relays: what middleboxes sent on, never added to the edges
+  MIDDLEBOX  TO        FLOWS  STATE
+  edge-gw    checkout  1,100  provisional
+
+Late: flows that came after their windows closed, in no total above
+  CALLER  CALLEE    FLOWS
+  cron    checkout      7
+`)
+}
+
+func TestEmptyAnswerWithAWarningIsNoAllClear(t *testing.T) {
+	a := &api.EdgesAnswer{Suggestions: []string{"checkout"}, Coverage: api.Coverage{
+		From: at(0), To: at(10), AsOf: at(2), Stale: true,
+		Warnings: []api.Warning{{Code: api.WarnUnknownService, Message: "no lease names it"}},
+		Windows:  []api.Window{{Start: at(0), End: at(10), State: api.Open}},
+	}}
+	wantPage(t, func(p *Page) { p.Edges("chekout", Callers, a, nil) }, `
+WARNING unknown_service: no lease names it
+Did you mean checkout?
+
+Callers of chekout, 2027-01-05 03:00:00 to 03:00:10 UTC
+Windows: open to 03:00:10; STALE, as of 2027-01-05 03:00:02 UTC
+
+No callers found, but see the warnings above: some may be hidden.
+`)
+}
+
+func TestAddressTimelineShowsGapsAndWhatMayChange(t *testing.T) {
+	a := &api.HistoryAnswer{From: at(0), To: at(50), SettledBefore: at(15), Holders: []api.Holder{
+		{Service: "thumbnailer", Workload: "t-1", From: at(1), Until: at(10)},
+		{Service: api.Unattributed, Reason: api.BetweenTenants, From: at(10), Until: at(20)},
+		{Service: "cart", Workload: "c-2", From: at(20)},
+	}}
+	if err := a.Address.UnmarshalText([]byte("10.4.0.7")); err != nil {
+		t.Fatal(err)
+	}
+	wantPage(t, func(p *Page) { p.History(a) }, `
+Holders of 10.4.0.7, 2027-01-05 03:00:00 to 03:00:50 UTC
+  FROM                  UNTIL                 SERVICE         WORKLOAD         STATE
+  2027-01-05T03:00:20Z  -                     cart            c-2              may change
+  2027-01-05T03:00:10Z  2027-01-05T03:00:20Z  (unattributed)  between tenants  settled to 03:00:15
+  ... 1 more row hidden; --limit 0 shows all
+`)
+}
+
+func TestWatchedScreenKeepsItsWarnings(t *testing.T) {
+	p := NewPage(Options{})
+	p.Edges("checkout", Callers, redeploy(), nil)
+	screen := p.Screen(12)
+	if strings.Count(screen, "\n") >= 12 || !strings.Contains(screen, "WARNING") || !strings.Contains(screen, "more lines below") {
+		t.Errorf("a screen of 12 lines is:\n%s", screen)
+	}
+}
+
+func exported(t *testing.T, format string, a *api.EdgesAnswer) string {
+	t.Helper()
+	var out strings.Builder
+	if err := Formats[format](EdgeGraph("checkout", a), &out); err != nil {
+		t.Fatal(err)
+	}
+	return out.String()
+}
+
+func TestExportsKeepDoubtAndWarnings(t *testing.T) {
+	for format, parts := range map[string][]string{
+		"csv": {
+			"thumbnailer,checkout,edge,unconfirmed,2500,,,false,2027-01-05T03:00:00Z,2027-01-05T03:00:30Z,address_churn rows_hidden\n",
+			"ads,checkout,possible,possible,,edge-gw,", "edge-gw,checkout,relay,provisional,1100,",
+		},
+		"dot": {
+			`WARNING: 20,000 addresses changed hands\l`,
+			`"thumbnailer" -> "checkout" [label="2,500 unconfirmed", style=dashed`,
+			`"cart" -> "checkout" [label="1,000 provisional via edge-gw", style=solid]`,
+		},
+		"grafana": {`"code": "address_churn"`, `"secondarystat": "unconfirmed",` + "\n" + `      "strokeDasharray": "5 5"`, `"id": "ads"`},
+	} {
+		text := exported(t, format, redeploy())
+		for _, part := range parts {
+			if !strings.Contains(text, part) {
+				t.Errorf("%s lacks %q:\n%s", format, part, text)
+			}
+		}
+	}
+}
+
+func TestNamesCannotBecomeFormulasOrDOT(t *testing.T) {
+	for name, want := range map[string]string{
+		"=1+1": "'=1+1", "+a": "'+a", "-a": "'-a", "@SUM(1)": "'@SUM(1)", " =1": "' =1", "＝1": "'＝1",
+		"\t=1": `\t=1`, "a;=1": "a;'=1", "a-b=c": "a-b=c", `a,"b"`: `a,"b"`,
+	} {
+		rows, err := csv.NewReader(strings.NewReader(exported(t, "csv", &api.EdgesAnswer{Edges: []api.Edge{{Caller: name}}}))).ReadAll()
+		if err != nil || rows[1][0] != want {
+			t.Errorf("the cell for %q is in %q, want %q (%v)", name, rows, want, err)
+		}
+	}
+	dot := exported(t, "dot", &api.EdgesAnswer{Edges: []api.Edge{{Caller: `a\" -> "b`, Callee: "c"}}})
+	if want := `"a\\\" -> \"b" -> "c"`; !strings.Contains(dot, want) {
+		t.Errorf("want %s in:\n%s", want, dot)
+	}
+}
+
+// everyPage puts text in each place that the cluster's users can fill.
+func everyPage(text string) *Page {
+	p := NewPage(Options{})
+	names := []string{text, text}
+	c := api.Coverage{Warnings: []api.Warning{{Message: text}}}
+	edges := []api.Edge{{Caller: text, Callee: text, Via: names, Unresolved: true}}
+	holder := api.Holder{Service: text, Workload: text}
+	sources := []api.Source{{Name: text}}
+	status := &api.Status{Problems: names, HoldingBack: sources, Nodes: []api.NodeStatus{{Name: text}}, Groups: []api.GroupStatus{{Replicas: names}}}
+	p.Edges(text, Callees, &api.EdgesAnswer{Coverage: c, Edges: edges, Suggestions: names}, nil)
+	p.Hops(text, text, &api.HopsAnswer{Hops: []api.Hop{{Caller: text}}})
+	p.Blast(&api.BlastAnswer{Service: text, Depths: []api.Depth{{Doubtful: 1}}, Doubtful: []api.Dependent{{Service: text, Path: names}}})
+	p.Changes(text, text, &api.ChangesAnswer{New: []api.Change{{Caller: text}}})
+	p.Explain(text, text, &api.ExplainAnswer{Edges: edges, Forwards: []api.Forward{{Backend: text}}, Samples: []api.Sample{{Source: text, SrcHolder: holder}}})
+	p.Whois(&api.WhoisAnswer{Holder: holder})
+	p.History(&api.HistoryAnswer{Holders: []api.Holder{holder}})
+	p.Sources(&api.SourcesAnswer{Sources: sources})
+	p.Status(status)
+	p.Nodes(status)
+	return p
+}
+
+func FuzzTextCannotSteerTheTerminal(f *testing.F) {
+	for _, text := range []string{"\x1b]0;title\a", "\u009b2J", "\x9b2J", "a\nWARNING forged", "a\rb", "\u202egpj.exe", "\x7f", "\U000e0001", "%s%!"} {
+		f.Add(text)
+	}
+	lines := strings.Count(everyPage("x").String(), "\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		document, _ := json.Marshal([]string{text})
+		laidOut, err := JSON(document, false)
+		var before, after []string
+		if err != nil || json.Unmarshal(document, &before) != nil || json.Unmarshal([]byte(laidOut), &after) != nil || !slices.Equal(before, after) {
+			t.Errorf("%s became %s (%v)", document, laidOut, err)
+		}
+		page := everyPage("x" + text).String()
+		if got := strings.Count(page, "\n"); got != lines {
+			t.Errorf("the text made %d lines of %d", got, lines)
+		}
+		all := page + laidOut + exported(t, "dot", &api.EdgesAnswer{Edges: []api.Edge{{Caller: text}}})
+		if i := strings.IndexFunc(all, func(r rune) bool { return r != '\n' && !strconv.IsPrint(r) }); i >= 0 {
+			t.Errorf("printed %q", all[i:min(i+10, len(all))])
+		}
+	})
+}
