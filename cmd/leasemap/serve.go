@@ -1,0 +1,187 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/leasemap/leasemap/internal/access"
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/httpapi"
+	"github.com/leasemap/leasemap/internal/mesh"
+	"github.com/leasemap/leasemap/internal/metrics"
+	"github.com/leasemap/leasemap/internal/node"
+	"github.com/leasemap/leasemap/internal/platform"
+	"github.com/leasemap/leasemap/internal/stream"
+)
+
+// stopTimeout bounds the handing over of leadership, and then the last requests.
+const stopTimeout = 5 * time.Second
+
+type serveOptions struct {
+	data, listen, peerListen, advertise, credentials string
+	insecure                                         bool
+	node                                             node.Config
+}
+
+func newServeCommand() *cobra.Command {
+	var o serveOptions
+	cmd := &cobra.Command{
+		Use:   "serve --data DIR",
+		Short: "Run one node",
+		Long: `Runs one node in the foreground, and logs to standard error as JSON.
+
+To create a cluster, start at least three nodes with --create and the same --peers,
+which lists all of them. To add a node, start it with an empty --data and with --peers
+naming any member. Later starts need neither flag.
+
+A node that listens anywhere but on loopback needs --credentials, which
+"leasemap credentials" makes.`,
+		Example: `  leasemap serve --data /var/lib/leasemap --credentials /etc/leasemap \
+    --listen :7400 --peer-listen :7500 --advertise a.example \
+    --create --peers a.example:7500,b.example:7500,c.example:7500`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return o.serve(cmd.Context()) },
+	}
+	host, _ := os.Hostname()
+	f, r := cmd.Flags(), &o.node.Replica
+	f.StringVar(&o.data, "data", "", "directory for all of the node's state")
+	f.StringVar(&r.Name, "name", host, "the node's name, unique in the cluster")
+	f.StringVar(&o.listen, "listen", "127.0.0.1:7400", "address for clients")
+	f.StringVar(&o.peerListen, "peer-listen", "127.0.0.1:7500", "address for the other nodes")
+	f.StringVar(&o.advertise, "advertise", "", "host name at which others reach this node (default: the one it listens on)")
+	f.StringVar(&r.Zone, "zone", "", "the node's zone; copies are spread over zones")
+	f.StringSliceVar(&r.Peers, "peers", nil, "peer addresses of the founders, or of members to join through")
+	f.BoolVar(&r.Create, "create", false, "found a cluster with --peers, unless it exists")
+	f.StringVar(&o.credentials, "credentials", "", "directory with this host's certificate and the tokens")
+	f.BoolVar(&o.insecure, "insecure", false, "listen beyond loopback without TLS or tokens; anyone who can connect can do anything")
+	f.IntVar(&o.node.Shards, "shards", node.DefaultShards, "hop shards of a new cluster")
+	f.Int64Var(&r.DiskBudget, "disk-budget", 0, "bytes of raw flows to keep beyond need, for explain (default 4 GiB, or a tenth of the disk)")
+	f.Int64Var(&o.node.HistoryBudget, "history-budget", 0, "bytes of history to keep, for one copy of all shards (default 20 GB)")
+	f.DurationVar(&r.RebuildAfter, "rebuild-after", 5*time.Minute, "how long a node may be down before its copies are rebuilt elsewhere")
+	addSettings(f, &o.node.Settings)
+	_ = cmd.MarkFlagRequired("data")
+	return cmd
+}
+
+func addSettings(f *pflag.FlagSet, s *control.Settings) {
+	d := control.Settings{}.WithDefaults()
+	f.DurationVar(&s.Slack, "slack", d.Slack, "how far inferred progress stays behind a source's newest time")
+	f.DurationVar(&s.CloseDelay, "close-delay", d.CloseDelay, "how far behind the clock windows close")
+	f.DurationVar(&s.Silence, "silence", d.Silence, "how long a stuck flow source holds windows open")
+	f.DurationVar(&s.MassSilence, "mass-silence", d.MassSilence, "the same while over 1% of the sources are stuck")
+	f.DurationVar(&s.OutagePause, "outage-pause", d.OutagePause, "the longest that closing pauses after an outage")
+	f.DurationVar(&s.FutureLimit, "future-limit", d.FutureLimit, "how far ahead of the cluster's clock a record may be")
+	f.DurationVar(&s.Retention, "retention", d.Retention, "how far history reaches back from the final watermark")
+	f.DurationVar(&s.FineRetention, "fine-retention", d.FineRetention, "how much of history keeps single windows")
+}
+
+func (o *serveOptions) serve(ctx context.Context) error {
+	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", o.node.Replica.Name)
+	clients, err := net.Listen("tcp", o.listen)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	peers, err := net.Listen("tcp", o.peerListen)
+	if err != nil {
+		return err
+	}
+	defer peers.Close()
+	credentials, err := o.secure(clients, peers)
+	if err != nil {
+		return err
+	}
+	r := &o.node.Replica
+	if r.ClientAddr, err = o.advertised(o.listen, clients); err != nil {
+		return err
+	}
+	if r.PeerAddr, err = o.advertised(o.peerListen, peers); err != nil {
+		return err
+	}
+	host, _, _ := net.SplitHostPort(r.ClientAddr)
+	if credentials != nil {
+		if err := credentials.Covers(host); err != nil {
+			return err
+		}
+	}
+
+	env, err := platform.Open(o.data, log)
+	if err != nil {
+		return err
+	}
+	defer env.Close()
+	network := mesh.NewTCP(peers, mesh.Config{Addr: r.PeerAddr, TLS: credentials.PeerTLS(), Log: log})
+	defer network.Close()
+	n, err := node.Start(env, network, o.node)
+	if err != nil {
+		return err
+	}
+	server := httpapi.NewServer(httpapi.New(httpapi.Config{
+		Node: n, Host: n.Host(), Credentials: credentials, Stream: stream.NewServer(n.Ingest), Hosts: []string{host},
+		Counters: func() (counters []metrics.Counter) {
+			for _, total := range n.Totals() {
+				counters = append(counters, metrics.Counter(total))
+			}
+			return counters
+		},
+	}), log)
+	server.TLSConfig = credentials.ServerTLS()
+	log.Info("serving", "clients", r.ClientAddr, "peers", r.PeerAddr)
+	return serveUntilDone(ctx, server, clients, n)
+}
+
+func serveUntilDone(ctx context.Context, server *http.Server, clients net.Listener, n *node.Node) error {
+	failed := make(chan error, 1)
+	go func() {
+		if server.TLSConfig != nil {
+			failed <- server.ServeTLS(clients, "", "")
+		} else {
+			failed <- server.Serve(clients)
+		}
+	}()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	stopping, stopped := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
+	defer stopped()
+	n.Stop(stopped)
+	<-stopping.Done()
+	return server.Close()
+}
+
+// secure returns the node's credentials, which are nil if it may do without.
+func (o *serveOptions) secure(listeners ...net.Listener) (*access.Credentials, error) {
+	if o.credentials != "" {
+		return access.Load(o.credentials)
+	}
+	for _, l := range listeners {
+		if !o.insecure && !l.Addr().(*net.TCPAddr).IP.IsLoopback() {
+			return nil, fmt.Errorf("%s is not a loopback address, so this node needs --credentials; "+
+				"\"leasemap credentials\" makes them", l.Addr())
+		}
+	}
+	return nil, nil
+}
+
+// advertised returns the address at which others reach a listener.
+func (o *serveOptions) advertised(flag string, l net.Listener) (string, error) {
+	bound := l.Addr().(*net.TCPAddr)
+	host, _, _ := net.SplitHostPort(flag)
+	if o.advertise != "" {
+		host = o.advertise
+	} else if bound.IP.IsUnspecified() {
+		return "", errors.New("this node listens on every address, so --advertise must say which the others should use")
+	}
+	return net.JoinHostPort(host, fmt.Sprint(bound.Port)), nil
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/join"
+)
+
+// stepTimeout is how long a flow log waits for another group before it sends again.
+const stepTimeout = 2 * time.Second
+
+// cluster is the rest of the cluster, as this node's flow logs see it.
+type cluster struct{ n *Node }
+
+func (c cluster) View() (*control.View, join.Leases) {
+	if m := c.n.control.Load(); m != nil {
+		return m.View(), m.Leases()
+	}
+	return nil, nil
+}
+
+func (c cluster) Pressure() error { return c.n.Host().Pressure() }
+
+func (c cluster) Clock() (hop.Time, bool) {
+	now, known := c.n.Host().Clock()
+	return hop.At(now), known
+}
+
+func (c cluster) SubmitToShard(shard int, step []byte, done func([]byte, error)) {
+	c.n.Host().Submit(shardGroup(shard), step, stepTimeout, done)
+}
+
+func (c cluster) SubmitToLog(log uint16, entry []byte, done func([]byte, error)) {
+	c.n.Host().Submit(logGroup(int(log)), entry, stepTimeout, done)
+}
+
+// Report needs no retry, since another follows within a second.
+func (c cluster) Report(r control.Report) {
+	c.n.Host().Submit(controlGroup, control.EncodeReport(r), stepTimeout, func([]byte, error) {})
+}

@@ -1,0 +1,168 @@
+// Package node is one member of a cluster. It runs the control log, the flow logs and
+// the hop shards on a replica host, and takes each request to the group that it is for.
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/flowlog"
+	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/mesh"
+	"github.com/leasemap/leasemap/internal/platform"
+	"github.com/leasemap/leasemap/internal/replica"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+// The kinds of replicated group. Stored data depends on these numbers.
+const (
+	controlKind replica.Kind = iota + 1
+	logKind
+	shardKind
+)
+
+// DefaultShards is the number of hop shards in a new cluster. A shard's work grows
+// with the number of logs and of hops, and hardly with the rate of flows.
+const DefaultShards = 6
+
+var controlGroup = replica.GroupID{Kind: controlKind}
+
+func logGroup(n int) replica.GroupID   { return replica.GroupID{Kind: logKind, N: uint16(n)} }
+func shardGroup(n int) replica.GroupID { return replica.GroupID{Kind: shardKind, N: uint16(n)} }
+
+// Config is what a node is told at start. Zero values take the defaults.
+type Config struct {
+	Replica  replica.Config
+	Settings control.Settings
+	// Shards counts only when the cluster is created.
+	Shards int
+	// HistoryBudget bounds the bytes of one copy of all history.
+	HistoryBudget int64
+}
+
+// A Node's methods are safe from any goroutine. Each done is called once, on any
+// lane, and must not block.
+type Node struct {
+	cfg      Config
+	env      platform.Env
+	timers   platform.Lane
+	host     atomic.Pointer[replica.Host]
+	counters flowlog.Counters
+
+	// machines has the local replicas' machines, by replica.GroupID.
+	machines sync.Map
+	control  atomic.Pointer[control.Machine]
+}
+
+// Start returns at once. The node checks its disk and joins in the background, and
+// until then it refuses writes.
+func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
+	if cfg.Shards == 0 {
+		cfg.Shards = DefaultShards
+	}
+	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry")}
+	host, err := replica.Start(env, net, cfg.Replica, []replica.KindSpec{
+		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.hosted(n.newControl)},
+		{Kind: logKind, Name: "flow log", PerNode: true, New: n.hosted(n.newLog)},
+		{Kind: shardKind, Name: "shard", Count: cfg.Shards, New: n.hosted(n.newShard)},
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.host.Store(host)
+	return n, nil
+}
+
+// Stop hands over what the node leads, closes its files, and calls done.
+func (n *Node) Stop(done func()) {
+	n.Host().Stop(func() {
+		n.timers.Close()
+		done()
+	})
+}
+
+// hosted lists each machine that build makes, for as long as it runs.
+func (n *Node) hosted(build func(*replica.Group) replica.Machine) func(*replica.Group) replica.Machine {
+	return func(g *replica.Group) replica.Machine {
+		n.host.Store(g.Host()) // A group may start before replica.Start returns.
+		m := build(g)
+		n.machines.Store(g.ID(), m)
+		return listed{m, func() {
+			n.machines.CompareAndDelete(g.ID(), m)
+			if c, ok := m.(*control.Machine); ok {
+				n.control.CompareAndSwap(c, nil)
+			}
+		}}
+	}
+}
+
+type listed struct {
+	replica.Machine
+	unlist func()
+}
+
+func (l listed) Close() {
+	l.unlist()
+	l.Machine.Close()
+}
+
+func local[M replica.Machine](n *Node, g replica.GroupID) (M, bool) {
+	found, _ := n.machines.Load(g)
+	m, ok := found.(M)
+	return m, ok
+}
+
+func (n *Node) newControl(g *replica.Group) replica.Machine {
+	m := control.New(g, control.Config{
+		Env: n.env, Settings: n.cfg.Settings, FoundingLogs: g.Host().Roster().Founding(logKind),
+		Clock: func() (time.Time, bool) { return g.Host().Clock() },
+		Logs:  func() int { return n.count(logKind) },
+	})
+	n.control.Store(m)
+	return m
+}
+
+func (n *Node) newLog(g *replica.Group) replica.Machine {
+	return flowlog.New(g, flowlog.Config{
+		Env: n.env, Cluster: cluster{n}, Counters: &n.counters,
+		Log: int(g.ID().N), FoundingLogs: g.Host().Roster().Founding(logKind), Shards: n.Shards(),
+	})
+}
+
+func (n *Node) newShard(g *replica.Group) replica.Machine {
+	return shard.New(g, shard.Config{
+		Env: n.env, Shard: int(g.ID().N), Shards: n.Shards(),
+		View: n.View, Leases: n.Leases, HistoryBudget: n.cfg.HistoryBudget,
+	})
+}
+
+func (n *Node) count(kind replica.Kind) int {
+	if roster := n.Host().Roster(); roster != nil {
+		return roster.Count(kind)
+	}
+	return 0
+}
+
+// Host returns the node's replica host.
+func (n *Node) Host() *replica.Host { return n.host.Load() }
+
+// Shards returns the number of hop shards, or 0 until the node has joined.
+func (n *Node) Shards() int { return n.count(shardKind) }
+
+// View returns the control state as this node knows it, or nil if it has none yet.
+func (n *Node) View() *control.View {
+	if m := n.control.Load(); m != nil {
+		return m.View()
+	}
+	return nil
+}
+
+// Leases returns this node's copy of the lease table. It may be nil while View is.
+func (n *Node) Leases() *lease.Table {
+	if m := n.control.Load(); m != nil {
+		return m.Leases()
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/codec"
+	"github.com/leasemap/leasemap/internal/flowlog"
+	"github.com/leasemap/leasemap/internal/join"
+	"github.com/leasemap/leasemap/internal/replica"
+	"github.com/leasemap/leasemap/internal/roster"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+// readTimeout is how long a read waits for another node.
+const readTimeout = 2 * time.Second
+
+// ReadShard puts a question to a replica of a shard. A local one is read before it returns.
+func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	if m, ok := local[*shard.Machine](n, shardGroup(i)); ok && n.Host().Current(shardGroup(i)) {
+		if part, err := m.Read(q); err == nil {
+			done(part, nil)
+			return
+		}
+	}
+	n.Host().Call(shardGroup(i), replica.AnyReplica, shard.MethodRead, q.Append(nil), readTimeout, func(reply []byte, err error) {
+		if err != nil {
+			done(shard.Part{}, err)
+		} else {
+			done(shard.DecodePart(reply))
+		}
+	})
+}
+
+// askLogs calls the leader of every flow log, and gives done their answers in order,
+// with a zero in place of each that failed.
+func askLogs[T any](n *Node, method uint8, request []byte, done func([]T, error)) {
+	logs := n.count(logKind)
+	if logs == 0 {
+		done(nil, replica.ErrUnavailable)
+		return
+	}
+	answers, errs := make([]T, logs), make([]error, logs)
+	var answered atomic.Int64
+	for i := range logs {
+		n.Host().Call(logGroup(i), replica.Leader, method, request, readTimeout, func(reply []byte, err error) {
+			if errs[i] = err; err == nil {
+				errs[i] = codec.Decode(reply, &answers[i])
+			}
+			if answered.Add(1) == int64(logs) {
+				done(answers, errors.Join(errs...))
+			}
+		})
+	}
+}
+
+// FlowSources lists the flow sources by name.
+func (n *Node) FlowSources(done func([]api.Source, *api.Error)) {
+	askLogs(n, flowlog.MethodSources, nil, func(byLog [][]api.Source, err error) {
+		if err != nil {
+			done(nil, api.Errorf(api.CodeUnavailable, "a flow log did not list its sources: %v", err))
+			return
+		}
+		sources := slices.Concat(byLog...)
+		slices.SortFunc(sources, func(a, b api.Source) int { return cmp.Compare(a.Name, b.Name) })
+		done(sources, nil)
+	})
+}
+
+// Sample searches the logs for raw flows, and gives them newest first.
+func (n *Node) Sample(q join.SampleQuery, done func(join.Samples, error)) {
+	askLogs(n, flowlog.MethodSample, codec.Append(nil, q), func(byLog []join.Samples, err error) {
+		all := join.Samples{Truncated: err != nil}
+		for _, found := range byLog {
+			all.Flows, all.Searched = append(all.Flows, found.Flows...), all.Searched+found.Searched
+			all.Truncated = all.Truncated || found.Truncated
+		}
+		slices.SortStableFunc(all.Flows, func(a, b join.Sample) int { return cmp.Compare(b.Flow.Time, a.Flow.Time) })
+		done(all, nil)
+	})
+}
+
+// Routing says where each source's batches are best sent. Its lists are empty until
+// the node has joined.
+func (n *Node) Routing() api.Routing {
+	r := api.Routing{Slots: []uint16{}, Leaders: []string{}, Nodes: []string{}}
+	view, members := n.View(), n.Host().Roster()
+	if view == nil || members == nil {
+		return r
+	}
+	r.Slots = view.Slots[:]
+	for i := range view.Logs {
+		id, _ := n.Host().Leader(logGroup(i))
+		leader, _ := members.Member(id)
+		r.Leaders = append(r.Leaders, leader.ClientAddr)
+	}
+	for _, m := range members.Members {
+		if m.State != roster.Removed {
+			r.Nodes = append(r.Nodes, m.ClientAddr)
+		}
+	}
+	return r
+}

@@ -1,0 +1,178 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/flowlog"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/replica"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// writeTimeout is how long a write waits for a leader on another node.
+	writeTimeout = 4 * time.Second
+	// A write that finds no leader tries again for leaderWait, which covers most elections.
+	leaderWait  = 1500 * time.Millisecond
+	leaderRetry = 50 * time.Millisecond
+)
+
+var errStarting = api.Errorf(api.CodeOverloaded, "this node is starting, or can't reach enough of the others; see /v1/status")
+
+var columnsPool = sync.Pool{New: func() any { return new(wire.Columns) }}
+
+// Ingest checks and stores one binary batch. It does not keep the bytes.
+func (n *Node) Ingest(data []byte, done func(wire.Reply)) {
+	b, err := wire.Parse(data)
+	if err != nil {
+		done(wire.Reply{Err: api.Errorf(api.CodeInvalid, "%v", err)})
+		return
+	}
+	view := n.View()
+	if refusal := n.check(&b, view); refusal != nil {
+		done(wire.Reply{Err: refusal})
+		return
+	}
+	slot := wire.Slot(string(b.Source))
+	m, ok := local[*flowlog.Machine](n, logGroup(int(view.Slots[slot])))
+	if !ok || !m.Ingest(data, &b, func(r wire.Reply, err error) { done(withError(r, err)) }) {
+		n.forward(slot, slices.Clone(data), done)
+	}
+}
+
+func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
+	columns := columnsPool.Get().(*wire.Columns)
+	defer columnsPool.Put(columns)
+	if refusal := columns.Check(b); refusal != nil {
+		return refusal
+	}
+	clock, known := cluster{n}.Clock()
+	if view == nil || !known {
+		return errStarting
+	}
+	if t := hop.Time(max(b.Latest, b.CompleteBefore)); t > clock.Add(view.Settings.FutureLimit) {
+		return api.Errorf(api.CodeFutureTime, "%s is over %v ahead of the cluster's clock, %s",
+			show(t), view.Settings.FutureLimit, show(clock))
+	}
+	if t := hop.Time(b.Earliest); b.Flows > 0 && t < view.ExpiredBefore() {
+		return api.Errorf(api.CodeExpired, "a flow at %s is older than all history, which starts at %s",
+			show(t), show(view.ExpiredBefore()))
+	}
+	return nil
+}
+
+func show(t hop.Time) string { return t.UTC().Format(time.RFC3339) }
+
+func (n *Node) forward(slot int, data []byte, done func(wire.Reply)) {
+	n.untilLed(func(done func([]byte, error)) {
+		n.Host().Call(n.logOf(slot), replica.Leader, flowlog.MethodIngest, data, writeTimeout, done)
+	}, func(result []byte, err error) {
+		var r wire.Reply
+		if err == nil {
+			r, err = wire.ParseReply(result)
+		}
+		r.Forwarded = true
+		done(withError(r, err))
+	})
+}
+
+// logOf returns the log that has slot. Without a view it guesses, and the log refuses.
+func (n *Node) logOf(slot int) replica.GroupID {
+	if view := n.View(); view != nil {
+		return logGroup(int(view.Slots[slot]))
+	}
+	return logGroup(0)
+}
+
+// untilLed repeats attempt for a short while, as long as it finds no leader.
+func (n *Node) untilLed(attempt func(done func([]byte, error)), done func([]byte, error)) {
+	deadline := n.env.Uptime() + leaderWait
+	var try func()
+	try = func() {
+		attempt(func(result []byte, err error) {
+			if errors.Is(err, replica.ErrNotLeader) && n.env.Uptime() < deadline {
+				n.timers.After(leaderRetry, try)
+			} else {
+				done(result, err)
+			}
+		})
+	}
+	try()
+}
+
+func withError(r wire.Reply, err error) wire.Reply {
+	if err != nil {
+		return wire.Reply{Err: refusalFor(err), Forwarded: r.Forwarded || errors.Is(err, replica.ErrNotLeader)}
+	}
+	return r
+}
+
+// refusalFor tells a write that surely saved nothing from one that may have.
+func refusalFor(err error) *api.Error {
+	if errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrOverloaded) {
+		return api.Errorf(api.CodeOverloaded, "nothing was saved: %v", err)
+	}
+	return api.Errorf(api.CodeUnavailable, "send the same request again: %v", err)
+}
+
+func (n *Node) submit(g replica.GroupID, entry []byte, done func([]byte, *api.Error)) {
+	n.untilLed(func(done func([]byte, error)) { n.Host().Submit(g, entry, writeTimeout, done) },
+		func(result []byte, err error) {
+			if err != nil {
+				done(nil, refusalFor(err))
+			} else {
+				done(result, nil)
+			}
+		})
+}
+
+// SubmitLeases checks and stores a lease request. It may read the disk before it returns.
+func (n *Node) SubmitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *api.Error)) {
+	entry, refusal := n.leaseEntry(&req)
+	if refusal != nil {
+		done(api.LeaseResponse{}, refusal)
+		return
+	}
+	n.submit(controlGroup, entry, func(result []byte, refusal *api.Error) {
+		if refusal != nil {
+			done(api.LeaseResponse{}, refusal)
+		} else {
+			done(control.DecodeLeaseResult(result))
+		}
+	})
+}
+
+func (n *Node) leaseEntry(req *api.LeaseRequest) ([]byte, *api.Error) {
+	if refusal := req.Check(); refusal != nil {
+		return nil, refusal
+	}
+	m := n.control.Load()
+	clock, known := cluster{n}.Clock()
+	if m == nil || !known {
+		return nil, errStarting
+	}
+	return m.EncodeLeases(req, clock)
+}
+
+// ChangeSource declares or retires a source.
+func (n *Node) ChangeSource(c api.SourceChange, done func(*api.Error)) {
+	if refusal := c.Check(); refusal != nil {
+		done(refusal)
+		return
+	}
+	group, encode, decode := controlGroup, control.EncodeSourceChange, control.DecodeSourceResult
+	if c.Kind == api.FlowSource {
+		group, encode, decode = n.logOf(wire.Slot(c.Name)), flowlog.EncodeSourceChange, flowlog.DecodeSourceResult
+	}
+	n.submit(group, encode(c), func(result []byte, refusal *api.Error) {
+		if refusal == nil {
+			refusal = decode(result)
+		}
+		done(refusal)
+	})
+}
