@@ -46,7 +46,7 @@ one flow moved between two real edges, must each fail the benchmark's check.
 | Three passes, addresses returned by value | 149 to 186 | 234 |
 | Each large table read in a pass of its own, with no branch; addresses written in place | 51 | 88 |
 
-The guess was that the divisions would cost most. They were about 4% of the first profile. The time went to cache misses that
+The guess was that the divisions would cost most. They were under 3% of the first profile. The time went to cache misses that
 mispredicted branches kept from overlapping (40%), and to the chain of calls that returned 16-byte addresses (37%).
 
 ## Waits

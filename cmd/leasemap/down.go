@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/leasemap/leasemap/internal/local"
+)
+
+func newDownCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "down --dir DIR",
+		Short: `Stop a cluster that "up" started, and keep its data`,
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cluster, err := local.Open(local.Options{Dir: dir})
+			if err != nil {
+				return err
+			}
+			if !cluster.Exists() {
+				return fmt.Errorf(`%s holds no cluster; give the --dir that "leasemap up" had`, dir)
+			}
+			stopped, err := cluster.Down()
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Stopped %d of %d nodes. The data stays in %s.\n", stopped, cluster.Nodes(), dir)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "directory of the nodes' files")
+	_ = cmd.MarkFlagRequired("dir")
+	return cmd
+}

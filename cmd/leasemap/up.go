@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/leasemap/leasemap/internal/local"
+)
+
+func newUpCommand() *cobra.Command {
+	var (
+		options local.Options
+		timeout time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Start a cluster on this machine, in the background",
+		Long: `Starts each node as its own background process, and returns when the cluster
+takes writes.
+
+Node i serves HTTP on 127.0.0.1 at port+i, and talks to its peers at port+100+i.
+DIR/node-i holds its state (data), its process id (pid) and its output (log).
+
+Run again, it starts the nodes that are down, and a larger --nodes adds nodes. The
+port, the number of nodes and the settings are remembered in DIR. A changed setting
+reaches each node when that node next starts.`,
+		Example: "  leasemap up --dir ./cluster\n  leasemap up --dir ./cluster --nodes 5 --close-delay 10s",
+		Args:    cobra.NoArgs,
+	}
+	cmd.Flags().StringVar(&options.Dir, "dir", "", "directory for the nodes' files")
+	cmd.Flags().IntVar(&options.Nodes, "nodes", 0, fmt.Sprintf("number of nodes (default %d)", local.MinNodes))
+	cmd.Flags().IntVar(&options.Port, "port", 0, fmt.Sprintf("HTTP port of node 0 (default %d)", local.DefaultPort))
+	cmd.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for a healthy cluster")
+	_ = cmd.MarkFlagRequired("dir")
+	settings := addNodeSettings(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		options.Settings = settings()
+		cluster, err := local.Open(options)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+		defer cancel()
+		if err := cluster.Up(ctx); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%d nodes are up: %s\nThe map is at http://%s/\n",
+			cluster.Nodes(), strings.Join(cluster.Addrs(), ","), cluster.Addr(0))
+		return nil
+	}
+	return cmd
+}
+
+// addNodeSettings gives cmd the flags of serve that are the same on every node of a
+// local cluster. The result returns those that the user has set.
+func addNodeSettings(cmd *cobra.Command) func() map[string]string {
+	perNode := map[string]bool{
+		"data": true, "name": true, "listen": true, "peer-listen": true, "advertise": true,
+		"zone": true, "peers": true, "create": true, "credentials": true, "insecure": true,
+	}
+	var shared []*pflag.Flag
+	newServeCommand().Flags().VisitAll(func(flag *pflag.Flag) {
+		if !perNode[flag.Name] && cmd.Flags().Lookup(flag.Name) == nil {
+			cmd.Flags().AddFlag(flag)
+			shared = append(shared, flag)
+		}
+	})
+	return func() map[string]string {
+		settings := map[string]string{}
+		for _, flag := range shared {
+			if flag.Changed {
+				settings[flag.Name] = flag.Value.String()
+			}
+		}
+		return settings
+	}
+}
