@@ -49,7 +49,7 @@ func portKeys(middlebox hop.Party, port uint16) KeyRange {
 
 // Rows returns those of the sorted rows that are in r.
 func (r KeyRange) Rows(rows []hop.Row) []hop.Row {
-	rows = rows[search(rows, r.First):]
+	rows = rows[rowsBefore(rows, r.First):]
 	if r.Last == AllKeys.Last {
 		return rows
 	}
@@ -58,11 +58,11 @@ func (r KeyRange) Rows(rows []hop.Row) []hop.Row {
 	for limit < len(rows) && rows[limit].Key <= r.Last {
 		limit *= 2
 	}
-	return rows[:search(rows[:min(limit, len(rows))], r.Last+1)]
+	return rows[:rowsBefore(rows[:min(limit, len(rows))], r.Last+1)]
 }
 
-// search returns the number of rows that sort before k.
-func search(rows []hop.Row, k hop.Key) int {
+// rowsBefore returns the number of rows that sort before k.
+func rowsBefore(rows []hop.Row, k hop.Key) int {
 	lo, hi := 0, len(rows)
 	for lo < hi {
 		if mid := (lo + hi) / 2; rows[mid].Key < k {
