@@ -129,7 +129,7 @@ func (rs *records[R]) checkSpelling(data []byte, request any) *api.Error {
 	return decode(data, request, json.RejectUnknownMembers(true))
 }
 
-// readFlow takes about half the time of json.UnmarshalDecode.
+// readFlow is json.UnmarshalDecode without the reflection.
 func readFlow(d *jsontext.Decoder, f *api.Flow) error {
 	switch token, err := d.ReadToken(); {
 	case err != nil:

@@ -4,9 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -18,9 +21,15 @@ const (
 	// take to read an answer.
 	writeTimeout     = 10 * time.Second
 	writeTimePerByte = time.Microsecond
-	// unreadTimeout is how long net/http may spend on the rest of a refused body,
-	// which it reads so that the sender gets to see the refusal.
-	unreadTimeout = time.Second
+	// unreadTimeout and maxUnreadBytes bound the dropping of a refused body.
+	unreadTimeout  = time.Second
+	maxUnreadBytes = 8 * maxBodyBytes
+
+	// outboxBytes holds 500 answers of 1,000 edges, or one whole graph of 500,000.
+	outboxBytes      = 128 << 20
+	usualAnswerBytes = 1 << 20
+	// smallAnswerBytes fit a socket's buffer, so they never wait for the reader.
+	smallAnswerBytes = 32 << 10
 )
 
 // A reply is a status and a JSON body.
@@ -83,12 +92,44 @@ func (re reply) write(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(re.body) // A client that has gone needs no answer.
 }
 
-// skipBody makes the reply go out at once although the body was not read.
-func skipBody(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength != 0 {
-		w.Header().Set("Connection", "close")
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(unreadTimeout))
+// withoutBody runs respond for a request whose body, if it has one, won't be used.
+// The response goes out at once. The rest of the body is then dropped for a moment,
+// as a sender that is still writing would otherwise see a reset and not the reason.
+func withoutBody(w http.ResponseWriter, r *http.Request, respond func()) {
+	if r.ContentLength == 0 {
+		respond()
+		return
 	}
+	conn := http.NewResponseController(w)
+	w.Header().Set("Connection", "close")
+	_ = conn.EnableFullDuplex()
+	_ = conn.SetReadDeadline(time.Now().Add(unreadTimeout))
+	respond()
+	_ = conn.Flush()
+	_, _ = io.CopyN(io.Discard, r.Body, maxUnreadBytes)
+}
+
+// An outbox bounds the memory that answers hold while slow clients read them.
+// Answers of a usual size have their own share, which whole graphs can't take.
+type outbox struct{ usual, large *semaphore.Weighted }
+
+func newOutbox() outbox {
+	return outbox{semaphore.NewWeighted(outboxBytes), semaphore.NewWeighted(outboxBytes)}
+}
+
+// hold returns re and the function that frees its room, or else a refusal.
+func (o outbox) hold(re reply) (reply, func()) {
+	room, size := o.usual, min(int64(len(re.body)), outboxBytes)
+	if size > usualAnswerBytes {
+		room = o.large
+	}
+	switch {
+	case size <= smallAnswerBytes:
+		return re, func() {}
+	case room.TryAcquire(size):
+		return re, func() { room.Release(size) }
+	}
+	return refuse(api.Errorf(api.CodeOverloaded, "this node's memory for answers is taken by slow readers; ask again, or for fewer rows")), func() {}
 }
 
 // await starts a call that ends in a callback, and waits for it.

@@ -58,6 +58,7 @@ type server struct {
 
 	flowRoom, leaseRoom, orderRoom *room
 	answers                        shared
+	outbox                         outbox
 	// Light questions mostly wait for other nodes, so many may run at once. Heavy
 	// ones get a quarter of the cores, and the rest are ingest's. Scans of raw flows
 	// are slow, so they have their own gate and hold up nothing else.
@@ -75,6 +76,7 @@ func newServer(cfg Config, p patience) *server {
 		leaseRoom: newRoom(leaseRoomBytes, maxBodyBytes, p),
 		orderRoom: newRoom(0, maxOrderBytes, p),
 		answers:   shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}},
+		outbox:    newOutbox(),
 		light:     newGate(64, 1024, 2*time.Second),
 		heavy:     newGate(min(max(1, runtime.GOMAXPROCS(0)/4), 4), 32, 2*time.Second),
 		scans:     newGate(2, 8, 2*time.Second),
@@ -113,17 +115,15 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		re = refuse(api.Errorf(api.CodeInvalid, "%s takes only %s", rt.path, strings.Join(allowed, " and ")))
 		re.status = http.StatusMethodNotAllowed
 	case rt.raw != nil:
-		skipBody(w, r)
-		rt.raw.ServeHTTP(w, r)
+		withoutBody(w, r, func() { rt.raw.ServeHTTP(w, r) })
 		return
 	default:
 		re = s.serve(w, r, rt)
 	}
-	if re.status >= http.StatusBadRequest || rt.room == nil {
-		skipBody(w, r)
-	}
-	re.write(w, r)
+	re, free := s.outbox.hold(re)
+	defer free()
 	s.metrics.Request(rt.path, re.status, time.Since(began))
+	withoutBody(w, r, func() { re.write(w, r) })
 }
 
 // find returns the request's route. If only its method is wrong, allowed lists the right ones.
@@ -153,7 +153,7 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request, rt *route) reply 
 		return refuse(refusal)
 	}
 	defer b.release()
-	r.ContentLength = 0 // Nothing is left for skipBody, so a refusal keeps the connection.
+	r.ContentLength = 0 // Nothing is left for withoutBody to drop, so the connection is kept.
 	return rt.post(w, r, b)
 }
 

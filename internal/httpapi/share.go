@@ -21,6 +21,10 @@ const (
 	// maxSharedBytes bounds the answers kept; further ones are not kept. It holds
 	// 250 answers of 1,000 edges, more than a node computes in shareFor.
 	maxSharedBytes = 64 << 20
+	// An answer is kept if it has keepFromBytes or took keepFromTime. Others are
+	// cheap, and better fresh.
+	keepFromBytes = 16 << 10
+	keepFromTime  = 2 * time.Millisecond
 	// gzipFromBytes is the size from which compressing pays on a real network.
 	gzipFromBytes = 8 << 10
 )
@@ -55,7 +59,7 @@ func (s *shared) get(key string, compute func() reply) (*sharedAnswer, bool) {
 	s.answers[key] = a
 	s.mu.Unlock()
 
-	defer s.publish(key, a, began.Add(s.keepFor)) // Even after a panic, so that nobody waits for ever.
+	defer s.publish(key, a, began) // Even after a panic, so that nobody waits for ever.
 	a.plain = replyToPanic
 	a.plain = compute()
 	return a, false
@@ -63,18 +67,19 @@ func (s *shared) get(key string, compute func() reply) (*sharedAnswer, bool) {
 
 var replyToPanic = refuse(api.Errorf(api.CodeUnavailable, "this node failed to compute the answer; its log says why"))
 
-func (s *shared) publish(key string, a *sharedAnswer, expires time.Time) {
+func (s *shared) publish(key string, a *sharedAnswer, began time.Time) {
 	size := cap(a.plain.body) + len(key)
+	costly := size >= keepFromBytes || time.Since(began) >= keepFromTime
 	s.mu.Lock()
-	a.expires = expires
-	s.bytes += size
-	if a.plain.status != http.StatusOK || s.bytes > maxSharedBytes {
-		a.expires = time.Now()
-	}
-	left := time.Until(a.expires)
-	s.mu.Unlock()
+	defer s.mu.Unlock()
 	close(a.ready)
-	time.AfterFunc(left, func() {
+	if !costly || a.plain.status != http.StatusOK || s.bytes+size > maxSharedBytes {
+		delete(s.answers, key)
+		return
+	}
+	a.expires = began.Add(s.keepFor)
+	s.bytes += size
+	time.AfterFunc(time.Until(a.expires), func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.bytes -= size
