@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -139,14 +140,17 @@ func TestShellCompletesServiceNames(t *testing.T) {
 	}
 }
 
-func TestReplaceRemovesTheOldNodeOnlyOnceTheNewOneIsUp(t *testing.T) {
-	old, joined := api.NodeStatus{Name: "old", State: "leaving", Copies: 2}, api.NodeStatus{Name: "new", Up: true}
-	members := func(nodes ...api.NodeStatus) any { return api.Status{Nodes: nodes} }
+func TestReplaceWaitsForTheNewNodeThenForTheDrain(t *testing.T) {
+	joined := api.NodeStatus{Name: "new", Up: true}
+	members := func(copies int, others ...api.NodeStatus) any {
+		return api.Status{Nodes: append(others, api.NodeStatus{Name: "old", Up: true, Copies: copies})}
+	}
 	node, out, err := runAgainst(t, map[string][]any{
-		"/v1/status": {members(old), members(old, joined), members(old, joined), members(joined)},
+		"/v1/status": {members(2), members(2, joined), members(1, joined), members(0, joined)},
 	}, "nodes", "replace", "old", "new")
-	want := "Waiting for new to join.\nold is leaving, with 2 copies left.\nold is out of the cluster. Stop it, if it still runs.\n"
-	if err != nil || out != want || len(node.changes) != 1 || node.changes[0] != (api.NodeChange{Name: "old", Action: api.Remove}) {
+	steps := "Waiting for new to join.\nold is draining.\nCopies left on old: 1\nold is out of the cluster."
+	orders := []api.NodeChange{{Name: "old", Action: api.Drain}, {Name: "old", Action: api.Remove}}
+	if err != nil || !strings.HasPrefix(out, steps) || !slices.Equal(node.changes, orders) {
 		t.Errorf("sent %v and ended with %v after:\n%s", node.changes, err, out)
 	}
 }

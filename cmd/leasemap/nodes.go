@@ -28,10 +28,11 @@ func newNodesCommand() *cobra.Command {
 			Short: "Move a node's copies to the others",
 			Long:  "Move a node's copies to the others, and wait until that is done. It stays a member.\nCtrl-C ends the wait, and the move goes on.",
 		}),
+		nodeCommand(1, resumeNode, &cobra.Command{Use: "resume NAME", Short: "Undo a drain"}),
 		nodeCommand(1, removeNode, &cobra.Command{
 			Use:   "remove NAME",
 			Short: "Take a node out of the cluster for good",
-			Long:  "Take a node out of the cluster for good, and wait until the others hold its copies.\nKeep it running until then, if it still runs.",
+			Long:  "Drain a node, then take it out of the cluster for good. Keep it running until this ends.\nA node that is down is taken out at once, and the others rebuild its copies.",
 		}),
 		nodeCommand(2, replaceNode, &cobra.Command{
 			Use:   "replace OLD NEW",
@@ -72,11 +73,22 @@ func listNodes(ctx context.Context, c *client.Client, _ string) ([]string, error
 }
 
 func drainNode(op operation, names []string) error {
-	return op.empty(names[0], api.Drain, "%s holds no copies of its own any more, and can be stopped.")
+	if err := op.drain(names[0], false); err != nil {
+		return err
+	}
+	op.say(names[0] + " holds no copies any more, and can be stopped.")
+	return nil
+}
+
+func resumeNode(op operation, names []string) error {
+	return op.order(names[0], api.Resume, "takes copies again.")
 }
 
 func removeNode(op operation, names []string) error {
-	return op.empty(names[0], api.Remove, "%s is out of the cluster. Stop it, if it still runs.")
+	if err := op.drain(names[0], true); err != nil {
+		return err
+	}
+	return op.order(names[0], api.Remove, `is out of the cluster. "leasemap status" is healthy once all copies are whole.`)
 }
 
 func replaceNode(op operation, names []string) error {
@@ -95,25 +107,30 @@ func replaceNode(op operation, names []string) error {
 	return removeNode(op, names[:1])
 }
 
-// empty asks for an action that moves a node's copies away, and waits for that.
-func (op operation) empty(name string, action api.NodeAction, outcome string) error {
-	if err := op.ChangeNode(op.cmd.Context(), api.NodeChange{Name: name, Action: action}); err != nil {
+// order asks for an action, and on success says the node's name and the outcome.
+func (op operation) order(name string, action api.NodeAction, outcome string) error {
+	err := op.ChangeNode(op.cmd.Context(), api.NodeChange{Name: name, Action: action})
+	if err == nil {
+		op.say(name + " " + outcome)
+	}
+	return err
+}
+
+// drain has a node's copies moved, and waits until they are or, if orDown, until
+// the node is down and so has nothing to hand over.
+func (op operation) drain(name string, orDown bool) error {
+	if err := op.order(name, api.Drain, "is draining."); err != nil {
 		return err
 	}
-	err := op.await(func(s *api.Status) string {
-		n, member := findNode(s, name)
-		switch {
-		case len(s.Nodes) == 0:
-			return "Waiting for a node that knows the members."
-		case member && (n.Copies > 0 || action == api.Remove):
-			return fmt.Sprintf("%s is %s, with %d copies left.", name, n.State, n.Copies)
+	return op.await(func(s *api.Status) string {
+		switch n, member := findNode(s, name); {
+		case !member:
+			return "Waiting for a node that knows " + name + "."
+		case n.Copies > 0 && (n.Up || !orDown):
+			return fmt.Sprintf("Copies left on %s: %d", name, n.Copies)
 		}
 		return ""
 	})
-	if err == nil {
-		op.say(fmt.Sprintf(outcome, name))
-	}
-	return err
 }
 
 // await polls the status until pending has nothing to say, and prints each new thing that it says.
@@ -160,11 +177,7 @@ func newOverrideCommand() *cobra.Command {
 		if !accepted {
 			return errors.New("if this node's disk is old, an override loses acknowledged data; give --accept-data-loss to go on")
 		}
-		if err := op.ChangeNode(op.cmd.Context(), api.NodeChange{Name: names[0], Action: api.Override}); err != nil {
-			return err
-		}
-		op.say(names[0] + " no longer waits for its peers.")
-		return nil
+		return op.order(names[0], api.Override, "no longer waits for its peers.")
 	}, &cobra.Command{
 		Use:   "override NAME --to HOST:PORT --accept-data-loss",
 		Short: "Make a restarted node trust its own disk",

@@ -165,7 +165,7 @@ func TestExportsKeepDoubtAndWarnings(t *testing.T) {
 
 func TestNamesCannotBecomeFormulasOrDOT(t *testing.T) {
 	for name, want := range map[string]string{
-		"=1+1": "'=1+1", "+a": "'+a", "-a": "'-a", "@SUM(1)": "'@SUM(1)", " =1": "' =1", "＝1": "'＝1",
+		"=1+1": "'=1+1", "+a": "'+a", "-a": "'-a", "@SUM(1)": "'@SUM(1)", "  =1": "'  =1", "＝1": "'＝1",
 		"\t=1": `\t=1`, "a;=1": "a;'=1", "a-b=c": "a-b=c", `a,"b"`: `a,"b"`,
 	} {
 		rows, err := csv.NewReader(strings.NewReader(exported(t, "csv", &api.EdgesAnswer{Edges: []api.Edge{{Caller: name}}}))).ReadAll()

@@ -35,8 +35,8 @@ import { placeName, route } from "./route.js";
 
 const firstRows = 12;
 const moreRows = 50;
-/** The fewest rows to fetch: one "show more" needs no request, and the answer stays near 50 KB. */
-const fetchedRows = 200;
+/** Rows to fetch beyond those drawn: "show more" needs no wait, and an answer stays near 40 KB. */
+const spareRows = 150;
 /** A row passes the one above it only when it is this many times as heavy. */
 const overtake = 1.25;
 
@@ -57,11 +57,11 @@ function remembered() {
   return memory;
 }
 
-/** Returns the limit to ask the API for, so that tables can be filled and filtered. @param {string} filter */
-export function rowLimit(filter) {
-  const { extra, filters } = remembered();
-  return filters.get(filter) ? 0 : fetchedRows + Math.max(0, ...extra.values());
-}
+/** Returns how many rows fill any table of this place, allowing for those that the reader hid. */
+export const rowsWanted = () => 2 * firstRows + route.hide.length + Math.max(0, ...remembered().extra.values());
+
+/** Returns the limit to ask the API for. A filter needs every row. @param {string} filter */
+export const rowLimit = (filter) => (remembered().filters.get(filter) ? 0 : rowsWanted() + spareRows);
 
 /** @param {string} id @param {string} label */
 export function filterBox(id, label) {

@@ -6,7 +6,7 @@ import { averageRate, count, percent, several } from "../format.js";
 import { badge, hideButton, legend, nothing, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
 import { range } from "../route.js";
 import { ask, quick } from "../store.js";
-import { filterBox, rowLimit, table } from "../table.js";
+import { filterBox, rowLimit, rowsWanted, table } from "../table.js";
 import { wired, wireLayer } from "../wires.js";
 
 /** @import {Child} from "../dom.js" */
@@ -30,7 +30,7 @@ export function callsTab(service, inbound) {
 
 /**
  * Lays out two sides around a service.
- * @template {api.Coverage & {flows: number}} Answer
+ * @template {api.Coverage & {flows: number, unattributed_flows?: number}} Answer
  * @param {string} service
  * @param {Record<Side, Answer | undefined>} answers
  * @param {(side: Side, answer: Answer) => Child} groups
@@ -38,7 +38,7 @@ export function callsTab(service, inbound) {
 export function map(service, answers, groups) {
   const panel = (/** @type {Side} */ side, /** @type {string} */ title) =>
     h("section.side.panel", { key: side, id: `${side}s` },
-      h("div.top", {}, h("h2", {}, title), filterBox(side, `Filter ${side}s`)),
+      h("div.top", {}, h("h2", {}, title), unattributedShare(answers[side]), filterBox(side, `Filter ${side}s`)),
       answers[side] ? groups(side, answers[side]) : waiting());
   const flow = (/** @type {Answer | undefined} */ answer, /** @type {string} */ direction) =>
     h("span.note", {}, answer && `${averageRate(answer.flows, answer)}/s ${direction}`);
@@ -47,6 +47,11 @@ export function map(service, answers, groups) {
     panel("caller", "Callers"),
     h("div.hub", {}, h("strong", {}, service), flow(answers.caller, "in"), flow(answers.callee, "out")),
     panel("callee", "Callees"));
+}
+
+/** @param {{flows: number, unattributed_flows?: number}} [answer] */
+function unattributedShare(answer) {
+  return answer?.unattributed_flows ? h("small", {}, `${percent(answer.unattributed_flows, answer.flows)} of flows unattributed`) : null;
 }
 
 /** @param {string} service @param {Side} side @param {api.EdgesAnswer} answer */
@@ -64,7 +69,7 @@ function edgeGroups(service, side, answer) {
     answer.total === 0 && nothing(`${side}s`, answer),
     table({
       ...shared, ...edgesThatAre(true, service, side, answer), id: `confirmed-${side}s`, title: "Confirmed", first: firstRows.confirmed,
-      note: answer.unattributed_flows > 0 && `${percent(answer.unattributed_flows, answer.flows)} of flows unattributed`,
+      note: "seen in a settled window",
     }),
     table({
       ...shared, ...edgesThatAre(false, service, side, answer), id: `unconfirmed-${side}s`, title: "Unconfirmed", first: firstRows.unconfirmed,
@@ -82,12 +87,10 @@ function edgeGroups(service, side, answer) {
  */
 function edgesThatAre(confirmed, service, side, answer) {
   const total = confirmed ? answer.total - answer.unconfirmed : answer.unconfirmed;
-  const limit = rowLimit(side);
   const among = (/** @type {api.EdgesAnswer} */ a) => a.edges.filter((e) => e.confirmed === confirmed);
   const rows = among(answer);
-  // All but the last 100 or so of the limit are rows that the reader has asked to see.
-  if (rows.length >= Math.min(total, limit - 100)) return { rows, total };
-  const again = ask("edges", { ...about(service, side), ...range(), confirmed, limit });
+  if (rows.length >= Math.min(total, rowsWanted())) return { rows, total };
+  const again = ask("edges", { ...about(service, side), ...range(), confirmed, limit: rowLimit(side) });
   return { rows: again ? among(again) : rows, total };
 }
 

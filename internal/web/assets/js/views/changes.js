@@ -46,7 +46,7 @@ function groups(side, answer) {
     { title: "Service", kind: "subject", cell: (c) => serviceLink(c[side]) },
     { title: "Before", kind: "number", cell: (c) => rate(c.base_rate) },
     { title: "Flows/s", kind: "number", cell: (c) => rate(c.rate) },
-    { title: "Change", kind: "number", cell: difference },
+    { title: "Change", kind: "number wide", cell: difference },
     { title: "State", kind: "state", cell: (c) => badge(stateOf(c)) },
     { title: "", kind: "actions", cell: (c) => [c.rate > 0 && whyLink(c.caller, c.callee), hideButton(c[side])] },
   ];

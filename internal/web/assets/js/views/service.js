@@ -86,7 +86,7 @@ function changesSummary(service) {
   const sure = answer.new.length - ghosts;
   const rest = answer.total_new - sure;
   return figure("What changed",
-    [amount(sure, "new"), amount(answer.total_vanished, "gone"), amount(answer.total_changed, "sharply"), caveat(answer)],
+    [amount(sure, "new"), amount(answer.total_vanished, "gone"), amount(answer.total_changed, "up or down"), caveat(answer)],
     rest > 0 ? doubt(rest, rest === ghosts ? "new but unconfirmed" : "more new, confirmed or not") : "callers, against the range before");
 }
 
