@@ -26,6 +26,7 @@ func run() int {
 	root := &cobra.Command{
 		Use:           "leasemap",
 		Short:         "A live service dependency map that stays right when addresses are reused",
+		Version:       buildVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
