@@ -65,6 +65,7 @@ type Machine interface {
 
 // A Snapshot is a machine's state as of the last entry that it applied.
 type Snapshot struct {
+	// Write is called once.
 	Write func(io.Writer) error
 	// Keep, unless zero, is the first entry that must stay readable. Entries from
 	// there on travel with the snapshot to a new or lagging replica.
@@ -104,6 +105,8 @@ type Config struct {
 	SnapshotBytes int64
 	// SegmentBytes is the size of the log's files.
 	SegmentBytes int64
+	// SyncPace is the least time between two syncs of the log. It trades delay for CPU.
+	SyncPace time.Duration
 
 	// SkipDiskCheck takes out the check for an old disk, so that tests can prove
 	// that they would notice. Acknowledged entries can then be lost.
@@ -130,6 +133,7 @@ type GroupStatus struct {
 	Name    string // Such as "shard 3".
 	Role    string // "leader", "follower", "candidate", "learner" or "waiting".
 	Leader  NodeID
+	Current bool // See Host.Current.
 	Term    uint64
 	Commit  uint64
 	Applied uint64

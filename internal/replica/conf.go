@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/leasemap/leasemap/internal/roster"
+)
+
+func (c conf) state() *pb.ConfState {
+	return &pb.ConfState{Voters: convert[uint64](c.Voters), Learners: convert[uint64](c.Learners)}
+}
+
+func (c conf) has(store roster.StoreID) bool {
+	return slices.Contains(c.Voters, store) || slices.Contains(c.Learners, store)
+}
+
+func convert[To, From ~uint64](from []From) []To {
+	to := make([]To, len(from))
+	for i, n := range from {
+		to[i] = To(n)
+	}
+	return to
+}
+
+// reconfigure takes the group one step towards its placement: add a learner, promote
+// it once it keeps up, and only then remove the voter that it replaces. So a move
+// never lowers the number of copies.
+func (r *replica) reconfigure() {
+	h, l := r.host, r.lead
+	// Raft turns a change that it won't have into an empty entry, without saying so.
+	if (l.changeAt != 0 && h.now-l.changeAt < 2*second) || h.view.Index < r.conf.View {
+		return
+	}
+	l.changeAt = 0
+	typ, store := r.nextChange()
+	if store == 0 {
+		return
+	}
+	if store == h.store.id {
+		if h.now-l.handoverAt >= second {
+			r.handOver()
+		}
+		return
+	}
+	change := &pb.ConfChange{Type: &typ, NodeId: new(uint64(store)), Context: binary.AppendUvarint(nil, h.view.Index)}
+	if r.raft.ProposeConfChange(change) == nil {
+		l.changeAt = h.now
+	}
+}
+
+// nextChange returns a zero store if there is nothing to do for now.
+func (r *replica) nextChange() (pb.ConfChangeType, roster.StoreID) {
+	view := r.host.view
+	p, _ := view.Group(r.id)
+	voters := view.Stores(p.Replicas)
+	wanted := voters
+	if r.everywhere {
+		wanted = nil
+		for _, m := range view.Members {
+			wanted = append(wanted, m.Store)
+		}
+	}
+	wanted = slices.DeleteFunc(slices.Clone(wanted), func(s roster.StoreID) bool { _, ok := view.Holder(s); return !ok })
+	for _, store := range wanted {
+		if !r.conf.has(store) {
+			return pb.ConfChangeAddLearnerNode, store
+		}
+	}
+	for _, store := range r.conf.Learners {
+		if !slices.Contains(wanted, store) {
+			return pb.ConfChangeRemoveNode, store
+		}
+		if slices.Contains(voters, store) && r.keepsUp(store) && r.hasQuorum(append(slices.Clone(r.conf.Voters), store)) {
+			return pb.ConfChangeAddNode, store
+		}
+	}
+	store := r.surplusVoter(voters)
+	if slices.Contains(wanted, store) {
+		return pb.ConfChangeAddLearnerNode, store
+	}
+	return pb.ConfChangeRemoveNode, store
+}
+
+// surplusVoter returns a voter that the group can now do without, or zero. One that
+// doesn't keep up goes first, and this replica last.
+func (r *replica) surplusVoter(wanted []roster.StoreID) roster.StoreID {
+	if len(r.conf.Voters) <= len(wanted) {
+		return 0
+	}
+	rank := func(s roster.StoreID) int { return int(bit(r.keepsUp(s)) + bit(s == r.host.store.id)) }
+	surplus := slices.MinFunc(without(r.conf.Voters, wanted...), func(a, b roster.StoreID) int { return rank(a) - rank(b) })
+	rest := without(r.conf.Voters, surplus)
+	if !r.hasQuorum(rest) || (r.keepsUp(surplus) && r.keepingUp(rest) < roster.Copies) {
+		return 0
+	}
+	return surplus
+}
+
+func (r *replica) keepingUp(stores []roster.StoreID) int {
+	n := 0
+	for _, store := range stores {
+		n += int(bit(r.keepsUp(store)))
+	}
+	return n
+}
+
+func (r *replica) hasQuorum(voters []roster.StoreID) bool { return r.keepingUp(voters) > len(voters)/2 }
+
+func without[T comparable](list []T, unwanted ...T) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(v T) bool { return slices.Contains(unwanted, v) })
+}
+
+func (r *replica) applyConfChange(e *pb.Entry) {
+	r.advance() // A snapshot that Raft has just taken in brings a later configuration.
+	if e.GetIndex() <= r.conf.Index {
+		return
+	}
+	change := new(pb.ConfChange)
+	if err := proto.Unmarshal(e.Data, change); err != nil {
+		panic(fmt.Sprintf("BUG: entry %d of group %v: %v", e.GetIndex(), r.id, err))
+	}
+	state := r.raft.ApplyConfChange(change)
+	view, _ := binary.Uvarint(change.Context)
+	r.conf = conf{convert[roster.StoreID](state.Voters), convert[roster.StoreID](state.Learners), e.GetIndex(), max(view, r.conf.View)}
+	r.dirty = true
+	if l := r.lead; l != nil {
+		if store := roster.StoreID(change.GetNodeId()); !r.conf.has(store) {
+			delete(l.followers, store)
+		}
+		l.changeAt = 0
+		// Raft allows the next change once it has heard that this one is applied.
+		r.post(func() {
+			if r.lead == l && l.settled {
+				r.reconfigure()
+			}
+		})
+	}
+}

@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/leasemap/leasemap/internal/mesh"
+	"github.com/leasemap/leasemap/internal/roster"
+)
+
+// Raft leaves some fields of heartbeats unused, and they carry our own news: a
+// heartbeat's Index is the leader's commit index, once that is sure to be the group's;
+// a response's Index is what the follower has applied, its Reject says that it would
+// rather not lead, and its RejectHint that its disk is under pressure.
+
+// crowd is the number of replicas beyond which a group is spared needless messages:
+// proposals go out together once a tick, and learners get fewer heartbeats.
+const crowd = 8
+
+func (r *replica) crowded() bool { return len(r.conf.Voters)+len(r.conf.Learners) > crowd }
+
+// receive passes a peer's message to Raft, if it is safe to.
+func (r *replica) receive(from *peer, m *pb.Message) {
+	if r.lead != nil && m.GetTerm() == r.lead.term {
+		r.follower(from.store).hear(r.host.now, m)
+	}
+	switch m.GetType() {
+	case pb.MsgVote, pb.MsgPreVote:
+		if r.belowFloor(m) {
+			return
+		}
+	case pb.MsgHeartbeat:
+		if !r.checkHeartbeat(from, m) {
+			return
+		}
+	case pb.MsgApp:
+		if r.host.refusesEntries(r, m.Entries) {
+			return
+		}
+	case pb.MsgSnap:
+		r.receiveOffer(from, m)
+		return
+	case pb.MsgAppResp, pb.MsgVoteResp, pb.MsgPreVoteResp, pb.MsgHeartbeatResp, pb.MsgTimeoutNow:
+	default:
+		return
+	}
+	r.step(m)
+}
+
+// belowFloor reports whether a candidate may lack entries that this store has forgotten.
+func (r *replica) belowFloor(vote *pb.Message) bool {
+	last := position{vote.GetLogTerm(), vote.GetIndex()}
+	return last.less(r.host.check.floors[r.id]) || last.less(r.dropped)
+}
+
+// checkHeartbeat catches a store that has lost entries which the leader knows it had.
+func (r *replica) checkHeartbeat(from *peer, m *pb.Message) bool {
+	r.advance()
+	if r.closed {
+		return false
+	}
+	if m.GetTerm() < r.hard.term {
+		return true
+	}
+	if last := r.log.last().Index; m.GetCommit() > last {
+		if p, _ := r.host.view.Group(r.id); m.GetTerm() >= p.Term && !r.host.cfg.SkipDiskCheck {
+			r.host.retire(fmt.Errorf("the disk is old: %s knows that it had entry %d of %s, and it has %d",
+				from.addr, m.GetCommit(), r.host.view.Name(r.id), last))
+		}
+		return false
+	}
+	// A goal that took long to reach would be stale by then, so it keeps moving.
+	if !r.current && m.GetIndex() != 0 && (r.goal == 0 || r.host.now-r.goalAt > 2*second) {
+		r.goal, r.goalAt = m.GetIndex(), r.host.now
+		r.noteCurrent()
+	}
+	return true
+}
+
+// send passes one of Raft's messages to a peer.
+func (r *replica) send(m *pb.Message) {
+	h := r.host
+	switch m.GetType() {
+	case pb.MsgVote, pb.MsgPreVote:
+		if r.belowFloor(m) || h.stopping {
+			return
+		}
+	case pb.MsgHeartbeatResp:
+		m.Index, m.Reject, m.RejectHint = new(r.applied), new(r.unfit()), new(bit(r.log.wal.Pressure() != nil))
+	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
+		if r.lead != nil && m.GetTerm() == r.lead.term {
+			r.sendAsLeader(r.follower(roster.StoreID(m.GetTo())), m)
+		}
+		return
+	}
+	r.transmit(m, mesh.Control, nil)
+}
+
+func (r *replica) transmit(m *pb.Message, class mesh.Class, dropped func()) {
+	r.host.send(r.host.peer(roster.StoreID(m.GetTo())).addr, class, item{typ: itemRaft, group: r.id, raft: m}, dropped)
+}
+
+func (r *replica) sendAsLeader(f *follower, m *pb.Message) {
+	switch {
+	case m.GetType() == pb.MsgSnap:
+		r.startSending(f)
+	case m.GetType() == pb.MsgHeartbeat:
+		if r.crowded() && f.heardAt != 0 && r.host.now-f.beatAt < second && !slices.Contains(r.conf.Voters, f.store) {
+			return
+		}
+		if r.lead.settled {
+			m.Index = new(r.hard.commit)
+		}
+		f.beatAt = r.host.now
+		r.transmit(m, mesh.Control, nil)
+	case len(m.Entries) == 0 && (!r.everywhere || r.crowded()):
+		// It only moves the commit index, which the next entries will do for free.
+		f.held = m
+	default:
+		f.held = nil
+		r.queueAppend(f, m)
+	}
+}
+
+// A throttle paces what is read from disk to catch other nodes up.
+type throttle struct {
+	credit  int64
+	waiting []throttled
+}
+
+type throttled struct {
+	bytes int64
+	run   func()
+}
+
+// do runs f once the bytes are within the rate.
+func (t *throttle) do(bytes int64, f func()) {
+	t.waiting = append(t.waiting, throttled{bytes, f})
+	t.release()
+}
+
+func (t *throttle) refill(rate int64) {
+	share := rate / int64(second)
+	t.credit = min(t.credit+share, share)
+	t.release()
+}
+
+func (t *throttle) release() {
+	for len(t.waiting) > 0 && t.credit > 0 {
+		next := t.waiting[0]
+		t.waiting = t.waiting[1:]
+		t.credit -= next.bytes
+		next.run()
+	}
+}
+
+// queueAppend sends entries in order, though some must first be read from disk.
+func (r *replica) queueAppend(f *follower, m *pb.Message) {
+	if len(f.queue) >= 2*inflightMessages {
+		r.raft.ReportUnreachable(uint64(f.store))
+		return
+	}
+	if f.queue = append(f.queue, m); len(f.queue) == 1 {
+		r.drainQueue(f)
+	}
+}
+
+func (r *replica) drainQueue(f *follower) {
+	for ; len(f.queue) > 0; f.queue = f.queue[1:] {
+		m := f.queue[0]
+		if slices.ContainsFunc(m.Entries, isHollow) {
+			r.host.throttle.do(payloadBytes(m.Entries), func() { r.host.fileLane.Do(func() { r.loadAppend(f, m) }) })
+			return
+		}
+		r.transmit(m, mesh.Bulk, func() { r.unreachable(f) })
+		f.queue[0] = nil
+	}
+}
+
+// loadAppend runs on the file lane, for the message at the head of a follower's queue.
+func (r *replica) loadAppend(f *follower, m *pb.Message) {
+	entries := make([]*pb.Entry, len(m.Entries))
+	for i, e := range m.Entries {
+		var err error
+		if entries[i], err = r.log.load(e); err != nil {
+			r.post(func() {
+				f.queue = nil
+				r.unreachable(f)
+				r.lost(e.GetIndex(), err)
+			})
+			return
+		}
+	}
+	r.post(func() {
+		if m.Entries = entries; r.lead != nil && r.lead.followers[f.store] == f {
+			r.drainQueue(f)
+		}
+	})
+}
+
+// unreachable has Raft start again from what a follower has acknowledged.
+func (r *replica) unreachable(f *follower) {
+	if !r.closed {
+		r.dirty = true
+		r.raft.ReportUnreachable(uint64(f.store))
+	}
+}
+
+func payloadBytes(entries []*pb.Entry) int64 {
+	var n int64
+	for _, e := range entries {
+		n += int64(len(e.Data))
+	}
+	return n
+}

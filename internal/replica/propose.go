@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// proposedBytes bounds a group's proposals that are not yet applied: three
+	// seconds of a full flow log. More are refused.
+	proposedBytes = 64 << 20
+	// proposalCost is counted for each beside its payload, which bounds their number.
+	proposalCost = 1 << 10
+	// outcomeWait is how long a deposed leader waits to learn its proposals' fate.
+	// After a handover it learns at once.
+	outcomeWait = second / 2
+)
+
+// A proposal is an entry on its way into the log. Done runs on the group's lane.
+type proposal struct {
+	data []byte
+	term uint64 // The only term in which it may be proposed, or 0 for any.
+	at   position
+	done func([]byte, error)
+}
+
+type proposals struct {
+	queued  []proposal
+	pending []proposal // In the log, in order.
+	bytes   int
+	due     bool // A crowded group's may go out.
+	ledAt   tick
+}
+
+func errTooLarge(data []byte) error {
+	return fmt.Errorf("%w: %d bytes is more than the limit of %d", ErrOverloaded, len(data), MaxEntryBytes)
+}
+
+func (r *replica) propose(p proposal) {
+	switch {
+	case r.lead == nil || (p.term != 0 && p.term != r.lead.term):
+		r.refuse(p, ErrNotLeader)
+	case len(p.data) > MaxEntryBytes:
+		r.refuse(p, errTooLarge(p.data))
+	case len(p.data) == 0:
+		r.refuse(p, fmt.Errorf("%w: an entry can't be empty", ErrOverloaded))
+	case r.proposals.bytes+len(p.data) > proposedBytes:
+		r.refuse(p, fmt.Errorf("%w: %s is not keeping up", ErrOverloaded, r.host.view.Name(r.id)))
+	default:
+		r.proposals.bytes += len(p.data) + proposalCost
+		r.proposals.queued = append(r.proposals.queued, p)
+		r.dirty = true
+	}
+}
+
+func (r *replica) refuse(p proposal, err error) { r.group.lane.Do(func() { p.done(nil, err) }) }
+
+// giveUp ends proposals that were accepted.
+func (r *replica) giveUp(list []proposal, err error) {
+	for _, p := range list {
+		r.proposals.bytes -= len(p.data) + proposalCost
+		r.refuse(p, err)
+	}
+}
+
+// proposeQueued appends an empty entry for each queued proposal, because Raft would
+// copy a payload. The caller must fillIn the entries of the very next Ready.
+// During a handover proposals stay queued: it may yet be called off.
+func (r *replica) proposeQueued() []proposal {
+	q := &r.proposals
+	if len(q.queued) == 0 || (r.crowded() && !q.due) {
+		return nil
+	}
+	if s := r.raft.BasicStatus(); s.RaftState != raft.StateLeader || s.GetTerm() != r.lead.term {
+		return nil
+	}
+	n, bytes := 0, 0
+	for ; n < len(q.queued) && bytes < messageBytes; n++ {
+		bytes += len(q.queued[n].data)
+	}
+	entries := make([]*pb.Entry, n)
+	for i := range entries {
+		entries[i] = &pb.Entry{}
+	}
+	if r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(r.host.store.id)), Entries: entries}) != nil {
+		return nil
+	}
+	proposed := q.queued[:n:n]
+	if q.queued = q.queued[n:]; len(q.queued) == 0 {
+		q.queued, q.due = nil, false
+	} else {
+		r.dirty = true
+	}
+	return proposed
+}
+
+func (r *replica) fillIn(proposed []proposal, entries []*pb.Entry) {
+	for i, e := range entries[len(entries)-len(proposed):] {
+		p := proposed[i]
+		e.Data, p.at = p.data, position{e.GetTerm(), e.GetIndex()}
+		r.proposals.pending = append(r.proposals.pending, p)
+	}
+}
+
+// A committed entry is ready to be applied, and may have a proposer waiting.
+type committed struct {
+	*pb.Entry
+	done func([]byte, error)
+}
+
+// claim matches committed entries with their proposals.
+func (r *replica) claim(entries []*pb.Entry) []committed {
+	work := make([]committed, len(entries))
+	q := &r.proposals
+	for i, e := range entries {
+		work[i].Entry = e
+		for len(q.pending) > 0 && q.pending[0].at.Index <= e.GetIndex() {
+			if p := q.pending[0]; p.at == (position{e.GetTerm(), e.GetIndex()}) {
+				work[i].done = p.done
+				q.bytes -= len(p.data) + proposalCost
+			} else {
+				r.giveUp(q.pending[:1], fmt.Errorf("%w: the leader changed", ErrUnknown))
+			}
+			q.pending[0] = proposal{}
+			q.pending = q.pending[1:]
+		}
+	}
+	return work
+}
+
+func (r *replica) tickProposals() {
+	r.proposals.due = len(r.proposals.queued) > 0
+	if r.lead != nil {
+		r.proposals.ledAt = r.host.now
+	} else if r.host.now-r.proposals.ledAt > outcomeWait {
+		r.abandonPending()
+	}
+}
+
+func (r *replica) abandonPending() {
+	if len(r.proposals.pending) > 0 {
+		r.giveUp(r.proposals.pending, fmt.Errorf("%w: the leader changed", ErrUnknown))
+		r.proposals.pending = nil
+	}
+}
