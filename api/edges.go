@@ -60,7 +60,7 @@ type Relay struct {
 	Provisional bool   `json:"provisional"`
 }
 
-// A PossibleCaller's edges stopped unresolved at Via, which relays to the callee.
+// A PossibleCaller has edges that stopped unresolved at Via, which relays to the callee.
 type PossibleCaller struct {
 	Caller string `json:"caller"`
 	Via    string `json:"via"`

@@ -3,7 +3,6 @@
 package httpapi
 
 import (
-	"log/slog"
 	"net/http"
 	"runtime"
 	"strings"
@@ -84,23 +83,6 @@ func newServer(cfg Config, p patience) *server {
 	s.metrics = metrics.New(s.snapshot)
 	s.routes = s.table()
 	return s
-}
-
-// NewServer returns a server with the limits that the API counts on. Bodies and
-// answers have their own deadlines, which depend on their size.
-func NewServer(h http.Handler, log *slog.Logger) *http.Server {
-	// HTTP/2 is off: a stream is an upgraded connection, and a slow body is cut off
-	// through its connection's deadline.
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	return &http.Server{
-		Handler:           h,
-		Protocols:         &protocols,
-		ReadHeaderTimeout: 5 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
-	}
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
