@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/leasemap/leasemap/internal/roster"
+	"github.com/leasemap/leasemap/internal/wal"
 )
 
 func (c conf) state() *pb.ConfState {
@@ -28,8 +29,8 @@ func convert[To, From ~uint64](from []From) []To {
 }
 
 // reconfigure takes the group one step towards its placement: add a learner, promote
-// it once it keeps up, and only then remove the voter that it replaces. So a move
-// never lowers the number of copies.
+// it once it keeps up, and remove the voter that it replaces. A move never lowers the
+// number of copies that are current.
 func (r *replica) reconfigure() {
 	h, l := r.host, r.lead
 	// Raft turns a change that it won't have into an empty entry, without saying so.
@@ -71,34 +72,45 @@ func (r *replica) nextChange() (pb.ConfChangeType, roster.StoreID) {
 			return pb.ConfChangeAddLearnerNode, store
 		}
 	}
-	for _, store := range r.conf.Learners {
-		if !slices.Contains(wanted, store) {
-			return pb.ConfChangeRemoveNode, store
-		}
-		if slices.Contains(voters, store) && r.keepsUp(store) && r.hasQuorum(append(slices.Clone(r.conf.Voters), store)) {
-			return pb.ConfChangeAddNode, store
-		}
+	if unwanted := without(r.conf.Learners, wanted...); len(unwanted) > 0 {
+		return pb.ConfChangeRemoveNode, unwanted[0]
 	}
-	store := r.surplusVoter(voters)
-	if slices.Contains(wanted, store) {
-		return pb.ConfChangeAddLearnerNode, store
+	ready := slices.DeleteFunc(without(voters, r.conf.Voters...), func(s roster.StoreID) bool { return !r.conf.has(s) || !r.keepsUp(s) })
+	switch surplus := r.surplusVoter(voters, len(ready)); {
+	case slices.Contains(wanted, surplus):
+		return pb.ConfChangeAddLearnerNode, surplus
+	case surplus == 0 && len(ready) > 0 && r.hasQuorum(append(slices.Clone(r.conf.Voters), ready[0])):
+		return pb.ConfChangeAddNode, ready[0]
+	default:
+		return pb.ConfChangeRemoveNode, surplus
 	}
-	return pb.ConfChangeRemoveNode, store
 }
 
-// surplusVoter returns a voter that the group can now do without, or zero. One that
-// doesn't keep up goes first, and this replica last.
-func (r *replica) surplusVoter(wanted []roster.StoreID) roster.StoreID {
-	if len(r.conf.Voters) <= len(wanted) {
+// surplusVoter returns a voter that the group can now do without, or zero.
+//
+// One that is gone goes before its successor is promoted: four voters of which one is
+// gone would need all the other three, and be stuck for good if the new disk failed too.
+// One that keeps up goes only afterwards, and this replica last of all.
+func (r *replica) surplusVoter(wanted []roster.StoreID, successors int) roster.StoreID {
+	unwanted := without(r.conf.Voters, wanted...)
+	if len(unwanted) == 0 || len(r.conf.Voters)+successors <= len(wanted) {
 		return 0
 	}
 	rank := func(s roster.StoreID) int { return int(bit(r.keepsUp(s)) + bit(s == r.host.store.id)) }
-	surplus := slices.MinFunc(without(r.conf.Voters, wanted...), func(a, b roster.StoreID) int { return rank(a) - rank(b) })
+	surplus := slices.MinFunc(unwanted, func(a, b roster.StoreID) int { return rank(a) - rank(b) })
 	rest := without(r.conf.Voters, surplus)
-	if !r.hasQuorum(rest) || (r.keepsUp(surplus) && r.keepingUp(rest) < roster.Copies) {
+	if len(rest) < 2 || !r.hasQuorum(rest) || (r.keepsUp(surplus) && r.keepingUp(rest) < len(wanted)) {
 		return 0
 	}
 	return surplus
+}
+
+// confSaved reports whether every voter would find the present configuration after a
+// power cut. Until then they may need the vote of one that it left out.
+func (r *replica) confSaved() bool {
+	return r.unsavedConfs == 0 && !slices.ContainsFunc(r.conf.Voters, func(s roster.StoreID) bool {
+		return s != r.host.store.id && r.follower(s).applied < r.conf.Index
+	})
 }
 
 func (r *replica) keepingUp(stores []roster.StoreID) int {
@@ -128,6 +140,8 @@ func (r *replica) applyConfChange(e *pb.Entry) {
 	view, _ := binary.Uvarint(change.Context)
 	r.conf = conf{convert[roster.StoreID](state.Voters), convert[roster.StoreID](state.Learners), e.GetIndex(), max(view, r.conf.View)}
 	r.dirty = true
+	r.unsavedConfs++
+	r.write(nil, []wal.Value{r.hardValue()}, func([]wal.Location) { r.unsavedConfs-- })
 	if l := r.lead; l != nil {
 		if store := roster.StoreID(change.GetNodeId()); !r.conf.has(store) {
 			delete(l.followers, store)

@@ -226,7 +226,10 @@ func (r *replica) report() {
 		return
 	}
 	p, _ := h.view.Group(r.id)
-	now := roster.Report{Leader: h.self, Term: l.term, Voters: r.conf.Voters, ConfIndex: r.conf.Index, Lagging: r.lagging(), Seen: p.Changed}
+	now := roster.Report{Leader: h.self, Term: l.term, Voters: r.conf.Voters, ConfIndex: r.conf.Index, Lagging: r.lagging()}
+	if r.confSaved() || (p.ConfIndex == r.conf.Index && p.Seen == p.Changed) {
+		now.Seen = p.Changed
+	}
 	if !r.everywhere {
 		now.Learners = r.conf.Learners
 	}

@@ -88,7 +88,10 @@ func (r *replica) send(m *pb.Message) {
 			return
 		}
 	case pb.MsgHeartbeatResp:
-		m.Index, m.Reject, m.RejectHint = new(r.applied), new(r.unfit()), new(bit(r.log.wal.Pressure() != nil))
+		if r.unsavedConfs == 0 {
+			r.announced = r.applied
+		}
+		m.Index, m.Reject, m.RejectHint = new(r.announced), new(r.unfit()), new(bit(r.log.wal.Pressure() != nil))
 	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
 		if r.lead != nil && m.GetTerm() == r.lead.term {
 			r.sendAsLeader(r.follower(roster.StoreID(m.GetTo())), m)

@@ -53,8 +53,10 @@ type replica struct {
 	goal    uint64
 	goalAt  tick
 
-	writes    int  // Appends that are not yet durable.
-	writtenAt tick // When one last finished, or the first of them began.
+	unsavedConfs int    // Changes that are applied, but whose commit is not yet durable.
+	announced    uint64 // What it last told the leader that it had applied.
+	writes       int    // Appends that are not yet durable.
+	writtenAt    tick   // When one last finished, or the first of them began.
 
 	proposals proposals
 	snapshots snapshots

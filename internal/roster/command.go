@@ -44,7 +44,7 @@ func Found(cluster uint64, founders []Member, kinds []KindInfo) (*View, error) {
 	if len(founders) < Copies {
 		return nil, fmt.Errorf("a cluster needs at least %d nodes to keep its copies, and %d were named", Copies, len(founders))
 	}
-	v := &View{Cluster: cluster}
+	v := &View{Index: 1, Cluster: cluster} // Entry 1 is always Raft's own.
 	// Shorter names first, so that node-9 comes before node-10.
 	byName := func(a, b Member) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))

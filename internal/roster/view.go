@@ -89,7 +89,8 @@ type Report struct {
 	ConfIndex        uint64
 	// Lagging are the voters that are far behind.
 	Lagging []StoreID
-	// Seen is the value of Changed that the leader was working towards.
+	// Seen is the value of Changed that the leader was working towards, or zero until
+	// all voters have saved the configuration.
 	Seen uint64
 }
 
@@ -185,7 +186,7 @@ func (v *View) Stores(nodes []NodeID) []StoreID {
 
 // Settled reports whether a group votes exactly where it is placed.
 func (v *View) Settled(p Placement) bool {
-	if p.Seen < p.Changed || len(p.Voters) != len(p.Replicas) {
+	if p.Seen != p.Changed || len(p.Voters) != len(p.Replicas) {
 		return false
 	}
 	return !slices.ContainsFunc(p.Replicas, func(id NodeID) bool { return !slices.Contains(p.Voters, v.Members[id-1].Store) })
