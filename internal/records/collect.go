@@ -42,6 +42,7 @@ func newCollector(s *Set, name string) *collector {
 }
 
 func (c *collector) take(p parsed) error {
+	c.file.IgnoredColumns = p.ignored
 	c.addFlows(p.flows)
 	for _, r := range p.requests {
 		sum := xxhash.Sum64(c.bytesOf(r.flows))

@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"github.com/leasemap/leasemap/api"
 )
 
 // maxTitleLines is how far down a header is looked for.
@@ -93,8 +95,11 @@ func (f csvFormat) parse(b block) (parsed, error) {
 	var r row
 	cells := make([]*cell, len(f.columns))
 	for i, name := range f.columns {
-		cells[i] = r.field(name)
+		if cells[i] = r.field(name); cells[i] == nil && name != "" {
+			p.ignored = append(p.ignored, name)
+		}
 	}
+	hasBackend := slices.Contains(cells, &r.Backend)
 	for reader := f.reader(b.text); ; {
 		values, err := reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -106,6 +111,9 @@ func (f csvFormat) parse(b block) (parsed, error) {
 		r = row{}
 		if err = fill(cells, values); err == nil && slices.ContainsFunc(values, notBlank) {
 			err = r.addTo(&p, f.opts)
+		}
+		if err == nil && !hasBackend && strings.EqualFold(string(r.Kind), string(api.Route)) {
+			err = errors.New("a route needs the column backend; leave its value empty to remove the route")
 		}
 		if err != nil && !f.isAside(values) {
 			line, _ := reader.FieldPos(0)

@@ -16,6 +16,7 @@ func (s *Set) Notes() []string {
 			}
 		}
 		note(f.Flows+f.Events+h.Connections == 0, "it has no flows and no lease events")
+		note(len(f.IgnoredColumns) > 0, "columns ignored: %q", f.IgnoredColumns)
 		note(f.SameAs != "", "it has the same flows as %s, so they count once", f.SameAs)
 		note(f.RepeatedRequests > 0, "repeats of an earlier batch, counted once: %d", f.RepeatedRequests)
 		note(h.Events > 0, "%d Hubble events on %d connections; %d connections are counted, as %d flows",

@@ -71,6 +71,7 @@ type parsed struct {
 	events   []Event
 	requests []namedBatch
 	hubble   hubbleEvents
+	ignored  []string // Columns that mean nothing here.
 }
 
 // A namedBatch is the flows of one request body, which a file may repeat.

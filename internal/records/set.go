@@ -52,6 +52,7 @@ type File struct {
 	Batches []*Batch
 	// RepeatedRequests counts request bodies left out because their batch came earlier.
 	RepeatedRequests int
+	IgnoredColumns   []string
 	Hubble           Capture
 }
 

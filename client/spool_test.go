@@ -1,0 +1,150 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/ingesttest"
+)
+
+func spoolFiles(t *testing.T, dir, pattern string) []string {
+	files, err := filepath.Glob(filepath.Join(dir, pattern))
+	check(t, err)
+	return files
+}
+
+// spooled returns a spool that holds the first 30 flows in three batches.
+func spooled(t *testing.T, cluster *ingesttest.Cluster) ProbeConfig {
+	cfg := ProbeConfig{SpoolDir: filepath.Join(t.TempDir(), "a", "spool"), BatchFlows: 10}
+	cluster.Inject(down)
+	r := newRig(t, cluster, cfg)
+	r.add(0, 30)
+	check(t, r.Stop())
+	cluster.Inject(nil)
+	return cfg
+}
+
+func TestSpoolRidesOutRestartsInAnOutage(t *testing.T) {
+	t.Parallel()
+	cluster, random := ingesttest.Start(t), rand.New(rand.NewPCG(7, 0))
+	cfg := ProbeConfig{SpoolDir: t.TempDir(), BatchFlows: 20}
+	for life := range 10 {
+		cluster.Inject([]func(attempt) fault{down, randomFaults(uint64(life))}[random.IntN(2)])
+		cfg.Spread = 1 + random.IntN(3)
+		r := newRig(t, cluster, cfg)
+		r.add(life*90, life*90+90)
+		time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond)
+		check(t, r.Stop())
+	}
+	cluster.Inject(nil)
+	check(t, newRig(t, cluster, cfg).Close(t.Context()))
+	wantExactly(t, cluster, 900)
+	if left := spoolFiles(t, cfg.SpoolDir, "*.batch*"); len(left) > 0 {
+		t.Fatalf("left in the spool: %v", left)
+	}
+}
+
+// A power cut can undo removals, and leave a file half written.
+func TestPowerCutBringsBackSentBatchesAndATornOne(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cfg := spooled(t, cluster)
+	before := filepath.Join(t.TempDir(), "spool")
+	check(t, os.CopyFS(before, os.DirFS(cfg.SpoolDir)))
+	check(t, newRig(t, cluster, cfg).Flush(t.Context()))
+
+	check(t, os.WriteFile(filepath.Join(before, "0000000000000003-10.batch.partial"), []byte("LMSP\x00"), 0o600))
+	r := newRig(t, cluster, ProbeConfig{SpoolDir: before})
+	r.add(30, 40)
+	check(t, r.Close(t.Context()))
+	wantExactly(t, cluster, 40)
+	if fates := r.fates(); fates[Duplicate] != 30 || r.source().Lost != 0 {
+		t.Fatalf("fates %v, source %+v", fates, r.source())
+	}
+}
+
+func TestDamagedFileIsSetAsideAndReportedLost(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cfg := spooled(t, cluster)
+	last := spoolFiles(t, cfg.SpoolDir, "*.batch")[2]
+	data, err := os.ReadFile(last)
+	check(t, err)
+	data[len(data)-1] ^= 1
+	check(t, os.WriteFile(last, data, 0o600))
+	r := newRig(t, cluster, cfg)
+	check(t, r.Close(t.Context()))
+	wantExactly(t, cluster, 20)
+	if fates := r.fates(); fates[Unknown] != 10 || r.source().Lost != 10 || len(spoolFiles(t, cfg.SpoolDir, "*.damaged")) != 1 {
+		t.Fatalf("fates %v, source %+v", fates, r.source())
+	}
+}
+
+func TestSpoolOfALaterReleaseOrAnotherProbeIsLeftAlone(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	c, cfg := connect(t, Config{Nodes: cluster.Nodes}), ProbeConfig{Source: "p", SpoolDir: t.TempDir()}
+	first := newRig(t, cluster, cfg)
+	if _, err := c.NewProbe(cfg); err == nil || !strings.Contains(err.Error(), "another probe") {
+		t.Fatalf("got %v", err)
+	}
+	check(t, first.Stop())
+
+	data := encodeSpoolFile(batchOf("p", 1))
+	data[spoolVersionAt]++
+	binary.LittleEndian.PutUint32(data[len(spoolMagic):], crc32.Checksum(data[spoolVersionAt:], castagnoli))
+	check(t, os.WriteFile(filepath.Join(cfg.SpoolDir, "0000000000000000-1.batch"), data, 0o600))
+	if _, err := c.NewProbe(cfg); err == nil || !strings.Contains(err.Error(), "version 2") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestFullSpoolPushesBack(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(down)
+	r := newRig(t, cluster, ProbeConfig{SpoolDir: t.TempDir(), SpoolBytes: 2 * diskBlock, BatchFlows: 10})
+	r.add(0, 20)
+	check(t, r.Sync(t.Context()))
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := r.Add(ctx, flow(20)); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestBrokenSpoolStillSendsButPromisesNothing(t *testing.T) {
+	cluster, dir := ingesttest.Start(t), t.TempDir()
+	cluster.Inject(down)
+	r := newRig(t, cluster, ProbeConfig{SpoolDir: dir})
+	check(t, os.RemoveAll(dir))
+	r.add(0, 10)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := r.Sync(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("got %v", err)
+	}
+	cluster.Inject(nil)
+	check(t, r.Sync(t.Context()))
+	wantExactly(t, cluster, 10)
+}
+
+func FuzzSpoolFile(f *testing.F) {
+	f.Add(encodeSpoolFile(batchOf("probe", 1)))
+	f.Add(batchOf("probe", 1))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		// The second form has a good checksum, so the fuzzer gets past that too.
+		for _, file := range [][]byte{data, encodeSpoolFile(data)} {
+			batch, _, err := decodeSpoolFile(file)
+			if err == nil && !bytes.Equal(encodeSpoolFile(batch), file) {
+				t.Fatal("the decoder took bytes that the encoder would not write")
+			}
+			apiFlows(batch)
+		}
+	})
+}

@@ -1,0 +1,176 @@
+// Package ingesttest is a stand-in for a cluster's ingest, for testing senders. It
+// stores each batch once, injects faults, and notes each promise that a sender breaks.
+package ingesttest
+
+import (
+	"fmt"
+	"maps"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A Fault is what happens to one attempt. The zero Fault is none.
+type Fault struct {
+	// Save stores the batch in spite of the fields below.
+	Save bool
+	// Refuse answers with this code.
+	Refuse api.Code
+	// Cut closes the connection, and Hang leaves it open with no answer.
+	Cut, Hang bool
+	// Late answers 202, and counts nothing.
+	Late bool
+}
+
+// An Attempt is a request as a node received it. Kind says which fields are set.
+type Attempt struct {
+	Node int
+	Kind api.SourceKind
+	wire.Header
+	Flows  []wire.Flow
+	Events []api.Event
+}
+
+// A Source is what the cluster has taken from one sender.
+type Source struct {
+	Progress int64
+	Ended    bool
+	Lost     uint64
+}
+
+// State is all that the cluster has taken.
+type State struct {
+	Flows   []wire.Flow
+	Events  []api.Event
+	Sources map[string]Source
+	// Attempts lists every request, and Taken those that took effect, in order.
+	Attempts, Taken []Attempt
+	// Broken lists the promises that senders have broken.
+	Broken []string
+	// Routings counts the requests for the routing.
+	Routings int
+}
+
+type batchName struct {
+	source, run string
+	seq         uint64
+}
+
+// A Cluster is some nodes with one state. Node 0 leads at first.
+type Cluster struct {
+	// Nodes gives the HOST:PORT of each node.
+	Nodes   []string
+	servers []*httptest.Server
+	done    chan struct{}
+
+	mu      sync.Mutex
+	leader  int
+	faults  func(Attempt) Fault
+	batches map[batchName][]wire.Flow
+	state   State
+}
+
+// Start starts a cluster that is closed when the test ends.
+func Start(t testing.TB) *Cluster {
+	c := New()
+	t.Cleanup(c.Close)
+	return c
+}
+
+// New starts a cluster of three nodes.
+func New() *Cluster {
+	c := &Cluster{done: make(chan struct{}), batches: map[batchName][]wire.Flow{}, state: State{Sources: map[string]Source{}}}
+	for node := range 3 {
+		server := httptest.NewUnstartedServer(c.handler(node))
+		c.servers, c.Nodes = append(c.servers, server), append(c.Nodes, server.Listener.Addr().String())
+	}
+	for _, server := range c.servers {
+		server.Start()
+	}
+	return c
+}
+
+// Close stops the nodes.
+func (c *Cluster) Close() {
+	close(c.done)
+	for _, server := range c.servers {
+		server.Close()
+	}
+}
+
+// Inject makes faults decide what happens to each attempt from now on. It is called
+// for one attempt at a time, and nil ends the faults.
+func (c *Cluster) Inject(faults func(Attempt) Fault) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.faults = faults
+}
+
+// Lead makes a node the leader.
+func (c *Cluster) Lead(node int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.leader = node
+}
+
+// Stop makes a node refuse new connections.
+func (c *Cluster) Stop(node int) { c.servers[node].Close() }
+
+// State returns a copy of the state.
+func (c *Cluster) State() State {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.state
+	s.Flows, s.Sources = slices.Clone(s.Flows), maps.Clone(s.Sources)
+	return s
+}
+
+// take applies an attempt, and returns its reply unless its connection is to close.
+func (c *Cluster) take(a Attempt) (wire.Reply, bool) {
+	c.mu.Lock()
+	var fault Fault
+	if c.faults != nil {
+		fault = c.faults(a)
+	}
+	c.state.Attempts = append(c.state.Attempts, a)
+	reply := wire.Reply{Status: api.Late, Forwarded: a.Node != c.leader}
+	if fault.Save || fault == (Fault{}) {
+		reply.Status, reply.Err = c.save(a)
+	}
+	c.mu.Unlock()
+	if fault.Refuse != "" {
+		reply.Err = api.Errorf(fault.Refuse, "injected")
+	}
+	if fault.Hang {
+		<-c.done
+	}
+	return reply, !fault.Cut && !fault.Hang
+}
+
+func (c *Cluster) save(a Attempt) (api.Verdict, *api.Error) {
+	name, source, verdict := batchName{a.Source, a.Run, a.Seq}, c.state.Sources[a.Source], api.Saved
+	switch earlier, seen := c.batches[name]; {
+	case len(a.Flows) == 0:
+	case seen && !slices.Equal(earlier, a.Flows):
+		c.broke("%v names two different batches", name)
+		return "", api.Errorf(api.CodeConflict, "the name was used for other flows")
+	case seen:
+		verdict = api.Duplicate
+	default:
+		if a.Flows[0].Time < source.Progress || source.Ended {
+			c.broke("%v came after its source had said that it was complete", name)
+		}
+		c.batches[name], c.state.Flows = a.Flows, append(c.state.Flows, a.Flows...)
+	}
+	c.state.Events, c.state.Taken = append(c.state.Events, a.Events...), append(c.state.Taken, a)
+	c.state.Sources[a.Source] = Source{max(source.Progress, a.CompleteBefore), a.Last || source.Ended && verdict == api.Duplicate, source.Lost + a.Lost}
+	return verdict, nil
+}
+
+func (c *Cluster) broke(format string, args ...any) {
+	c.state.Broken = append(c.state.Broken, fmt.Sprintf(format, args...))
+}

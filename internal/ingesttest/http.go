@@ -1,0 +1,91 @@
+package ingesttest
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
+)
+
+func (c *Cluster) handler(node int) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /v1/routing", func(w http.ResponseWriter, _ *http.Request) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.state.Routings++
+		_ = json.NewEncoder(w).Encode(api.Routing{Slots: make([]uint16, wire.Slots), Leaders: []string{c.Nodes[c.leader]}, Nodes: c.Nodes})
+	})
+	mux.HandleFunc("GET "+wire.StreamPath, func(w http.ResponseWriter, _ *http.Request) { c.serveStream(w, node) })
+	mux.HandleFunc("POST /v1/flows", func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if r.Header.Get("Content-Type") != wire.ContentType {
+			var req api.FlowRequest
+			must(json.Unmarshal(body, &req))
+			body = new(wire.Encoder).AppendRequest(nil, &req)
+		}
+		reply, ok := c.take(flowAttempt(node, body))
+		answer(w, reply, ok, api.FlowResponse{Status: reply.Status})
+	})
+	mux.HandleFunc("POST /v1/leases", func(w http.ResponseWriter, r *http.Request) {
+		var req api.LeaseRequest
+		must(json.NewDecoder(r.Body).Decode(&req))
+		a := Attempt{Node: node, Kind: api.LeaseSource, Header: wire.Header{Source: req.Source, Last: req.Last}, Events: req.Events}
+		if !req.CompleteBefore.IsZero() {
+			a.CompleteBefore = req.CompleteBefore.UnixNano()
+		}
+		reply, ok := c.take(a)
+		var verdicts api.LeaseResponse
+		for i := 0; reply.Status == api.Late && i < len(req.Events); i++ {
+			verdicts.TooLate = append(verdicts.TooLate, api.TooLate{Index: i, EffectiveFrom: req.Clock})
+		}
+		answer(w, reply, ok, verdicts)
+	})
+	return mux
+}
+
+// must drops the connection of a request that was cut off or makes no sense.
+func must(err error) {
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func flowAttempt(node int, data []byte) Attempt {
+	batch, err := wire.Parse(data)
+	must(err)
+	return Attempt{Node: node, Kind: api.FlowSource, Header: batch.Header(), Flows: batch.AppendFlows(nil)}
+}
+
+func answer(w http.ResponseWriter, reply wire.Reply, ok bool, body any) {
+	if !ok {
+		panic(http.ErrAbortHandler)
+	}
+	if reply.Forwarded {
+		w.Header().Set("Leasemap-Forwarded", "true")
+	}
+	if reply.Err != nil {
+		w.WriteHeader(reply.Err.Code.Status())
+		body = api.ErrorResponse{Error: reply.Err}
+	}
+	_ = json.NewEncoder(w).Encode(body)
+}
+
+func (c *Cluster) serveStream(w http.ResponseWriter, node int) {
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	must(err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+wire.StreamProtocol+"\r\n\r\n")
+	for err == nil {
+		var frame []byte
+		if frame, err = wire.ReadFrame(buffered, nil, wire.MaxBatchBytes); err != nil {
+			return
+		}
+		reply, ok := c.take(flowAttempt(node, frame))
+		if !ok {
+			return
+		}
+		_, err = conn.Write(wire.AppendFrame(nil, reply.Append(nil)))
+	}
+}

@@ -1,0 +1,168 @@
+package recompute
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+)
+
+var epoch = time.Date(2024, 5, 1, 3, 0, 0, 0, time.UTC)
+
+func at(seconds string) time.Time {
+	d, _ := time.ParseDuration(seconds + "s")
+	return epoch.Add(d)
+}
+
+func port(s string) uint16 {
+	n, _ := strconv.Atoi(s)
+	return uint16(n)
+}
+
+// play adds lines of these forms, where an address is its last byte:
+//
+//	acquire TIME[@EFFECTIVE] ADDRESS WORKLOAD SERVICE [ROLE]
+//	release TIME[@EFFECTIVE] ADDRESS WORKLOAD
+//	route   TIME[@EFFECTIVE] SERVICE PORT [BACKEND BACKEND_PORT]
+//	flow    TIME SRC DST [PORT]
+func play(lines []string) Result {
+	m := New()
+	address := func(s string) netip.Addr { return netip.MustParseAddr("10.0.0." + s) }
+	for _, line := range lines {
+		w := append(strings.Fields(line), "", "", "")
+		when, effective, tooLate := strings.Cut(w[1], "@")
+		e, from := api.Event{Kind: api.EventKind(w[0]), Time: at(when)}, time.Time{}
+		if tooLate {
+			from = at(effective)
+		}
+		switch e.Kind {
+		case api.Route:
+			e.Service, e.Port, e.Backend, e.BackendPort = w[2], port(w[3]), w[4], port(w[5])
+		case api.Acquire, api.Release:
+			e.Address, e.Workload, e.Service, e.Role = address(w[2]), w[3], w[4], api.Role(w[5])
+		default:
+			mapped := netip.AddrFrom16(address(w[2]).As16())
+			m.AddFlow(api.Flow{Time: e.Time, Src: netip.AddrPortFrom(mapped, 1), Dst: netip.AddrPortFrom(address(w[3]), port(w[4]))})
+			continue
+		}
+		m.AddEvent(e, from)
+	}
+	return m.Result()
+}
+
+const fleet = "acquire 0 1 web-1 web; acquire 0 2 co-1 checkout; acquire 0 3 gw-1 gw gateway; acquire 0 4 lb-1 lb proxy; "
+
+func TestIncidents(t *testing.T) {
+	var chain strings.Builder
+	for i := range 9 {
+		fmt.Fprintf(&chain, "route 0 gw %d gw %d; ", i+1, i+2)
+	}
+	for name, tc := range map[string]struct{ events, edges string }{
+		"a handover at the flow's instant":     {"acquire 5 1 cart-1 cart; flow 4.999999999 1 2; flow 5 1 2", "cart -> checkout 1; web -> checkout 1"},
+		"between tenants":                      {"release 5 1 web-1; flow 5 1 2", "(unattributed) -> checkout 1"},
+		"a release ends only its own lease":    {"acquire 3 1 cart-1 cart; release 4 1 web-1; flow 5 1 2", "cart -> checkout 1"},
+		"an older lease does not come back":    {"acquire 3 1 cart-1 cart; release 4 1 cart-1; flow 5 1 2", "(unattributed) -> checkout 1"},
+		"two claims until one is released":     {"acquire 0 1 cart-1 cart; release 6 1 web-1; flow 5 1 2; flow 6 1 2", "(unattributed) -> checkout 1; cart -> checkout 1"},
+		"a workload takes its address again":   {"release 2 1 web-1; acquire 4 1 web-1 web; flow 5 1 2", "web -> checkout 1"},
+		"a too-late lease spares the past":     {"acquire 2@10 1 cart-1 cart; flow 5 1 2; flow 15 1 2", "cart -> checkout 1; web -> checkout 1"},
+		"a too-late lease keeps its own time":  {"acquire 2@10 1 cart-1 cart; acquire 3 1 ads-1 ads; flow 15 1 2", "ads -> checkout 1"},
+		"a gateway is not followed on traffic": {"flow 5 1 3 443; flow 5 3 2", "web -> gw (unresolved) 1"},
+		"a route that starts in mid window":    {"route 1 gw 443 checkout 80; flow 5 1 3 443; flow 15 1 3 443", "web -> checkout via gw 1; web -> gw (unresolved) 1"},
+		"a route that is said again":           {"route 0 gw 443 checkout 80; route 4 gw 443 checkout 80; flow 5 1 3 443", "web -> checkout via gw 1"},
+		"a route that flaps":                   {"route 0 gw 443 checkout 80; route 7 gw 443; route 8 gw 443 checkout 80; flow 5 1 3 443", "web -> gw (unresolved) 1"},
+		"two routes at one instant":            {"route 0 gw 443 checkout 80; route 0 gw 443 checkout 81; flow 5 1 3 443", "web -> gw (unresolved) 1"},
+		"a too-late route":                     {"route 0@10 gw 443 checkout 80; flow 5 1 3 443; flow 15 1 3 443", "web -> checkout via gw 1; web -> gw (unresolved) 1"},
+		"a route to a proxy":                   {"route 0 gw 443 lb 80; flow 5 1 3 443; flow 5 4 2; flow 5 4 99", "web -> checkout via gw,lb 1"},
+		"a proxy with two backends":            {"flow 5 1 4 80; flow 5 4 2; flow 5 4 1", "web -> lb (unresolved) 1"},
+		"a proxy in front of a gateway":        {"route 0 gw 443 checkout 80; flow 5 1 4 80; flow 5 4 3 443", "web -> checkout via lb,gw 1"},
+		"a proxy that uses two of its ports":   {"route 0 gw 443 checkout 80; flow 5 1 4 80; flow 5 4 3 443; flow 5 4 3 444", "web -> gw via lb (unresolved) 1"},
+		"a loop":                               {"route 0 gw 443 lb 80; route 0 lb 80 gw 443; flow 5 1 3 443", "web -> gw via gw,lb (unresolved) 1"},
+		"too many steps":                       {chain.String() + "flow 5 1 3 1", "web -> gw via gw,gw,gw,gw,gw,gw,gw,gw (unresolved) 1"},
+	} {
+		for seed := range uint64(5) {
+			lines := strings.Split(fleet+tc.events, "; ")
+			for _, line := range slices.Clone(lines) {
+				if seed%2 == 1 && !strings.HasPrefix(line, "flow") {
+					lines = append(lines, line)
+				}
+			}
+			rand.New(rand.NewPCG(seed, 0)).Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+			total := play(lines).Total()
+			var edges []string
+			var flows int64
+			for _, e := range Sorted(total.Edges) {
+				edges, flows = append(edges, fmt.Sprint(e, " ", total.Edges[e])), flows+total.Edges[e]
+			}
+			for _, relayed := range total.Relays {
+				flows += relayed
+			}
+			if got := strings.Join(edges, "; "); got != tc.edges || flows != total.Flows() || int(flows) != strings.Count(tc.events, "flow") {
+				t.Errorf("%s, seed %d: got %s, with %d flows; want %s", name, seed, got, flows, tc.edges)
+			}
+		}
+	}
+}
+
+// A replay answers from a result, as a cluster with some grain of history would.
+type replay struct {
+	Result
+	grain       time.Duration
+	finalBefore time.Time
+}
+
+func (r replay) cover(q client.Query) (api.Coverage, Counts) {
+	c := api.Coverage{From: q.From.Truncate(r.grain), To: q.To.Add(r.grain - 1).Truncate(r.grain), FinalBefore: r.finalBefore}
+	return c, r.Sum(c.From, c.To)
+}
+
+func (r replay) Hops(_ context.Context, q client.Query) (a api.HopsAnswer, _ error) {
+	var sum Counts
+	a.Coverage, sum = r.cover(q)
+	for h, flows := range sum.Hops {
+		a.Hops = append(a.Hops, api.Hop{Caller: h.Caller, Callee: h.Callee, Port: h.Port, Flows: flows})
+	}
+	return a, nil
+}
+
+func (r replay) Edges(_ context.Context, q client.Query) (a api.EdgesAnswer, _ error) {
+	var sum Counts
+	a.Coverage, sum = r.cover(q)
+	for e, flows := range sum.Edges {
+		a.Edges = append(a.Edges, api.Edge{Caller: e.Caller, Callee: e.Callee, Via: e.Via.Names(), Unresolved: e.Unresolved, Flows: flows})
+	}
+	for relay, flows := range sum.Relays {
+		a.Relays = append(a.Relays, api.Relay{Caller: relay.Caller, Callee: relay.Callee, Flows: flows})
+	}
+	return a, nil
+}
+
+func TestComparisonFindsPlantedFaults(t *testing.T) {
+	const truth = fleet + "route 0 gw 443 checkout 80; flow 5 1 3 443; flow 15 3 2; flow 95 1 2"
+	for name, tc := range map[string]struct {
+		events, finalBefore             string
+		grain                           time.Duration
+		compared, notFinal, differences int
+	}{
+		"equal":                   {truth, "120", WindowLength, 3, 0, 0},
+		"rolled up":               {truth, "120", time.Minute, 3, 0, 0},
+		"not all final":           {truth + "; flow 96 1 2", "90", WindowLength, 2, 1, 0},
+		"counted twice":           {truth + "; flow 95 1 2", "120", WindowLength, 3, 0, 2},
+		"a flow in an empty gap":  {truth + "; flow 55 1 2", "120", WindowLength, 3, 0, 2},
+		"in the next window":      {strings.Replace(truth, "flow 15", "flow 25", 1), "120", WindowLength, 3, 0, 4},
+		"collapsed the wrong way": {truth + "; route 0 gw 443", "120", WindowLength, 3, 0, 2},
+	} {
+		cluster := replay{play(strings.Split(tc.events, "; ")), tc.grain, at(tc.finalBefore)}
+		got, err := play(strings.Split(truth, "; ")).Compare(t.Context(), cluster)
+		if err != nil || got.Compared != tc.compared || got.NotFinal != tc.notFinal || len(got.Differences) != tc.differences || (got.Err() != nil) != (tc.differences > 0) {
+			t.Errorf("%s: got %+v, %v", name, got, err)
+		}
+	}
+}
