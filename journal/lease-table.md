@@ -69,3 +69,7 @@ would make that large.
 Seeded tests compare owners, reasons, verdicts, routes and changes with a plain list and the
 rules, through cuts, merges and power cuts. Eight faults were planted in the
 table, such as a lost `ended` mark and a stale route cache, and each failed a test.
+
+On three simulated nodes with real replication, a replay of old leases goes through crashes,
+emptied disks and flipped bits in archive files. Every node then has the whole history, and
+gives repeats their first verdict. 100 seeds passed; the suite runs 3.

@@ -86,11 +86,16 @@ func (g *soloGroup) live(minutes int) {
 		data, _ := g.machine.EncodeLeases(&api.LeaseRequest{Source: "a", CompleteBefore: now, Events: events}, hop.At(now))
 		g.commit(data)
 		for range 3 {
-			v, r := g.machine.View(), idleLog(0)
-			r.Seen, r.OldestPosition, r.Settled, r.Closed, r.Furthest = v.Position, v.Position, v.FixedBefore, v.CloseBefore, v.Clock
-			g.commit(EncodeReport(r))
+			g.commit(reportOf(g.machine.View()))
 		}
 	}
+}
+
+// reportOf returns the report of a sole flow log that has done all that v allows.
+func reportOf(v *View) []byte {
+	r := idleLog(0)
+	r.Seen, r.OldestPosition, r.Settled, r.Closed, r.Furthest = v.Position, v.Position, v.FixedBefore, v.CloseBefore, v.Clock
+	return EncodeReport(r)
 }
 
 func (g *soloGroup) firstTenant() (string, error) {
