@@ -1,6 +1,7 @@
 package collapse
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -36,6 +37,7 @@ type Sum struct {
 	// number plus one, or zero.
 	slots []uint32
 	shift uint
+	next  int // The place after the row that was last added to.
 }
 
 const (
@@ -66,29 +68,41 @@ func (s *Sum) Intern(p Path) PathID {
 	return id
 }
 
-// Add adds r to the row with the same path and caller, and returns that row's
-// place in Rows.
-func (s *Sum) Add(r Row) int {
+// Add adds flows, seen from first to last, to the row of path and caller. It returns
+// that row's place in Rows.
+func (s *Sum) Add(path PathID, caller hop.Party, flows int64, first, last hop.Window) int {
+	// Windows list much the same rows in the same order, so try the next row first.
+	n := s.next
+	if n >= len(s.Rows) || s.Rows[n].Path != path || s.Rows[n].Caller != caller {
+		n = s.find(path, caller)
+	}
+	s.next = n + 1
+	r := &s.Rows[n]
+	r.Flows, r.First, r.Last = r.Flows+flows, min(r.First, first), max(r.Last, last)
+	return n
+}
+
+// find returns the place of a row, which it adds, empty, if it is new.
+func (s *Sum) find(path PathID, caller hop.Party) int {
 	if 2*len(s.Rows) >= len(s.slots) {
 		s.grow()
 	}
-	for i := s.home(r.Path, r.Caller); ; i = (i + 1) & (len(s.slots) - 1) {
-		n := int(s.slots[i]) - 1
-		if n < 0 {
-			s.Rows = append(s.Rows, r)
-			s.slots[i] = uint32(len(s.Rows))
-			return len(s.Rows) - 1
-		}
-		if have := &s.Rows[n]; have.Path == r.Path && have.Caller == r.Caller {
-			have.Flows += r.Flows
-			have.First, have.Last = min(have.First, r.First), max(have.Last, r.Last)
+	i := s.home(path, caller)
+	for ; s.slots[i] != 0; i = (i + 1) & (len(s.slots) - 1) {
+		if n := int(s.slots[i]) - 1; s.Rows[n].Path == path && s.Rows[n].Caller == caller {
 			return n
 		}
 	}
+	s.Rows = append(s.Rows, Row{Path: path, Caller: caller, First: math.MaxInt64})
+	s.slots[i] = uint32(len(s.Rows))
+	return len(s.Rows) - 1
 }
 
+// home must have nothing in common with hop.Key.Shard, or a shard's rows, which all
+// agree on that hash, crowd into a few slots.
 func (s *Sum) home(path PathID, caller hop.Party) int {
-	return int((uint64(path)*0xC2B2AE3D27D4EB4F + uint64(caller>>2)*0x9E3779B97F4A7C15) >> (s.shift & 63))
+	h := (uint64(path)<<32 | uint64(caller)) * 0xBF58476D1CE4E5B9
+	return int((h ^ h>>31) * 0x94D049BB133111EB >> (s.shift & 63))
 }
 
 func (s *Sum) grow() {
@@ -112,8 +126,7 @@ func (s *Sum) AddTable(t Table) {
 		ids[i] = s.Intern(p)
 	}
 	for _, r := range t.Rows {
-		r.Path = ids[r.Path]
-		s.Add(r)
+		s.Add(ids[r.Path], r.Caller, r.Flows, r.First, r.Last)
 	}
 }
 
@@ -145,27 +158,35 @@ func (s *Sum) addDoor(w hop.Window, hops []hop.Row, f Forwarding, filter Filter)
 		followed = f.Follow(hops[0].Key)
 	}
 	if followed.Via == "" {
-		s.addRun(w, hops, direct, filter, func(hop.Party) bool { return true })
+		s.addRun(w, hops, direct, filter, edges|relays)
 		return
 	}
-	s.addRun(w, hops, direct, filter, hop.Party.Middlebox)
-	s.addRun(w, hops, followed, filter, func(caller hop.Party) bool { return !caller.Middlebox() })
+	s.addRun(w, hops, direct, filter, relays)
+	s.addRun(w, hops, followed, filter, edges)
 }
 
+// A roleSet has a bit for each role that a caller may have.
+type roleSet uint8
+
+const (
+	edges  roleSet = 1 << hop.Plain
+	relays roleSet = 1<<hop.Proxy | 1<<hop.Gateway
+)
+
 // addRun adds the hops whose callers take the path.
-func (s *Sum) addRun(w hop.Window, hops []hop.Row, path Path, filter Filter, takes func(hop.Party) bool) {
+func (s *Sum) addRun(w hop.Window, hops []hop.Row, path Path, filter Filter, callers roleSet) {
 	if !filter.MatchesPath(path) {
 		return
 	}
 	var id PathID
 	interned := false
 	for _, h := range hops {
-		if !takes(h.Key.Caller()) {
+		if callers>>h.Key.Caller().Role()&1 == 0 {
 			continue
 		}
 		if !interned {
 			id, interned = s.Intern(path), true
 		}
-		s.Add(Row{id, h.Key.Caller(), h.Flows, w, w})
+		s.Add(id, h.Key.Caller(), h.Flows, w, w)
 	}
 }

@@ -36,8 +36,7 @@ func (b *Builder) AddWindow(w hop.Window, t collapse.Table, evidence collapse.Ev
 	}
 	for _, r := range t.Rows {
 		b.totals[cell].Count(t.Paths[r.Path].Hop(r.Caller), r.Flows)
-		r.Path = ids[r.Path]
-		n := b.sum.Add(r)
+		n := b.sum.Add(ids[r.Path], r.Caller, r.Flows, r.First, r.Last)
 		if b.span.Length == Minute {
 			if n == len(b.windows) {
 				b.windows = append(b.windows, [Minute]int64{})

@@ -57,7 +57,7 @@ func (r *reader) addRows(dst *collapse.Sum, filter collapse.Filter, from, to hop
 		if interned != int(target) {
 			id, interned = dst.Intern(r.path(target)), int(target)
 		}
-		dst.Add(collapse.Row{Path: id, Caller: hop.Party(caller), Flows: flows, First: first, Last: last})
+		dst.Add(id, hop.Party(caller), flows, first, last)
 	})
 }
 

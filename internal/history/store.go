@@ -120,6 +120,7 @@ func (s *Store) Verify(span Span) error {
 func (s *Store) each(spans []Span, use func(*reader) error) error {
 	for _, span := range spans {
 		if err := s.read(span, true, use); err != nil {
+			s.footers.Remove(span)
 			return &FileError{span, err}
 		}
 	}

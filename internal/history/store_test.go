@@ -41,7 +41,7 @@ func randomWindow(random *rand.Rand, w hop.Window, n, services int) collapse.Tab
 			path = collapse.Path{Via: collapse.NewVia(gatewayID), Callee: callee, Entry: gateway, Port: uint16(random.IntN(3))}
 		}
 		flows := 1 + random.Int64N(1<<random.IntN(40))
-		sum.Add(collapse.Row{Path: sum.Intern(path), Caller: hop.NewParty(caller, hop.Plain), Flows: flows, First: w, Last: w})
+		sum.Add(sum.Intern(path), hop.NewParty(caller, hop.Plain), flows, w, w)
 	}
 	return sum.Table
 }

@@ -115,7 +115,7 @@ func (k *kestrel) play(r *testReplica, windows, settled, final hop.Window) {
 	}
 }
 
-// BenchmarkApply plays windows in 40 steps each, about 12,000 rows a step.
+// BenchmarkApply plays windows in 40 steps each, about 27,000 rows a step.
 func BenchmarkApply(b *testing.B) {
 	const steps = 40
 	k := newKestrel(b)
@@ -162,13 +162,21 @@ func BenchmarkSnapshot(b *testing.B) {
 	}
 }
 
+// now is how many windows the reading benchmarks play: over an hour.
+const now = 500
+
 // BenchmarkLastFiveMinutes reads 17 final windows, 13 that are not, and the look-back.
-// A cold read is the first in each minute.
-func BenchmarkLastFiveMinutes(b *testing.B) {
-	const now = 500
+func BenchmarkLastFiveMinutes(b *testing.B) { benchmarkReads(b, now-11, now-13) }
+
+// BenchmarkHeldOpen reads the same while a lease source has been down all along, so that
+// nothing has settled and most windows are on disk.
+func BenchmarkHeldOpen(b *testing.B) { benchmarkReads(b, 0, 0) }
+
+// benchmarkReads asks about the last 5 minutes. A cold read finds no digest cached.
+func benchmarkReads(b *testing.B, settled, final hop.Window) {
 	k := newKestrel(b)
 	r := k.start(b)
-	k.play(r, now, now-11, now-13)
+	k.play(r, now, settled, final)
 	ask := func(kind Kind, caller, callee hop.ServiceID, step hop.Window) Question {
 		q := callersOf(callee, day+now-30, day+now)
 		q.Kind, q.Caller, q.Step, q.PerEdge = kind, caller, step, step > 0
@@ -196,6 +204,7 @@ func BenchmarkLastFiveMinutes(b *testing.B) {
 					must(r.Read(c.Question))
 				}
 				b.ReportMetric(float64(len(part.Edges)), "edges")
+				b.ReportMetric(float64(r.Stats().ResidentRows)*16/1e6, "MB-of-rows")
 			})
 		}
 	}

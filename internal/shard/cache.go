@@ -25,7 +25,7 @@ const (
 	cachedRoutes = 32
 )
 
-// A digest is what a stretch of settled windows adds to an answer. It is immutable.
+// A digest is what a stretch of windows adds to an answer. It is immutable.
 type digest struct {
 	table  collapse.Table
 	totals history.Totals
@@ -40,11 +40,10 @@ func (d *digest) bytes() int {
 
 // A digestKey holds all that a digest depends on, so none is ever out of date.
 type digestKey struct {
-	of       digestKind
-	filter   collapse.Filter
-	from, to hop.Window
+	of     digestKind
+	filter collapse.Filter
+	stretch
 	// Final windows never change. For others, stamp names their versions.
-	final bool
 	stamp uint64
 }
 

@@ -17,6 +17,10 @@ const (
 	// keepEvery is how often history is tended. No answer waits for it: a final window
 	// is read from memory until its minute is sealed.
 	keepEvery = time.Second
+	// sealTurns spreads a node's shards over that many ticks. A minute ends for all of
+	// them at once, and sealing together they would take every core for a moment. A shard
+	// that is over a minute behind does not wait for its turn.
+	sealTurns = 6
 	// scrubEvery is the ticks between two files that are checked. A shard has about
 	// 2,300 files of 1 MB, so each is read twice a day.
 	scrubEvery = 20
@@ -76,7 +80,8 @@ func (m *Machine) keep() {
 
 	// A roll-up may be waiting for a repair, and must not hold up sealing then.
 	minute := history.Span{Start: catalog.Sealed, Length: history.Minute}
-	sealable := minute.End() <= final
+	turns := min(m.config.Shards, sealTurns)
+	sealable := minute.End()+history.Minute <= final || minute.End() <= final && m.ticks%turns == m.config.Shard%turns
 	if span, ok := catalog.NextRollUp(); ok && (!sealable || len(m.repairing) == 0) {
 		m.write(s, func() (history.File, error) { return m.store.RollUp(catalog, span) })
 	} else if sealable {

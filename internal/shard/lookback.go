@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/collapse"
@@ -20,24 +21,22 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 	wantPairs := q.Kind == Edges && q.To > part.Settled
 	wantRelayers := q.Callee != Any && q.filter().Caller == Any
 	var seen []Pair
-	if wantPairs || wantRelayers {
-		// The long first stretch stays the same for a minute, and so stays cached.
-		first, settled := lookBackStart(q), min(q.From, part.Settled)
-		cuts := [...]hop.Window{first, history.Floor(settled, history.Minute), settled, q.From}
-		for i := range len(cuts) - 1 {
-			for s := range r.stretches(max(first, cuts[i]), cuts[i+1]) {
-				d, err := r.digest(ofSightings, q.filter(), s, r.sightings)
-				if err != nil {
-					return err
-				}
-				if wantPairs && s.to <= settled {
-					seen = union(seen, d.pairs, q.From-LookBack)
-				}
-				for _, relay := range d.relayers {
-					if wantRelayers && relay.pair.Callee() == q.Callee && relay.last >= q.From-LookBack {
-						part.Relayers = append(part.Relayers, relay.pair.Caller())
-					}
-				}
+	since := q.From - LookBack
+	for s := range r.lookBackStretches(q, part.Settled) {
+		usePairs := wantPairs && s.to <= part.Settled
+		if s.to <= since || !usePairs && !wantRelayers {
+			continue
+		}
+		d, err := r.digest(ofSightings, q.filter(), s, r.sightings)
+		if err != nil {
+			return err
+		}
+		if usePairs {
+			seen = union(seen, d.pairs, since)
+		}
+		for _, relay := range d.relayers {
+			if wantRelayers && relay.pair.Callee() == q.Callee && relay.last >= since {
+				part.Relayers = append(part.Relayers, relay.pair.Caller())
 			}
 		}
 	}
@@ -52,6 +51,35 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 		part.Vouched = confirm(part.Through, confirm(part.Edges, seen, part.Settled), part.Settled)
 	}
 	return nil
+}
+
+// lookBackStart is the first window that a question may read. It is a whole hour, since
+// that is cheapest; a sighting says whether it is within the look-back itself.
+func lookBackStart(q Question) hop.Window { return history.Floor(q.From-LookBack, history.Hour) }
+
+// lookBackStretches cuts the look-back at the settled mark, and wherever that keeps most
+// of it cached as time moves on. The final part, in a few files, stays the same for a
+// minute. Windows that are held short of final are read one by one, perhaps from disk,
+// so those go in pieces of ten minutes, which stay the same for good.
+func (r *reading) lookBackStretches(q Question, settled hop.Window) iter.Seq[stretch] {
+	return func(yield func(stretch) bool) {
+		from := lookBackStart(q)
+		cuts := [...]hop.Window{history.Floor(q.From, history.Minute), min(q.From, settled), q.From}
+		slices.Sort(cuts[:])
+		for _, cut := range cuts {
+			for s := range r.stretches(from, cut) {
+				for end := s.to; s.from < end; s.from = s.to {
+					if !s.final {
+						s.to = min(end, history.Floor(s.from, history.TenMinutes)+history.TenMinutes)
+					}
+					if !yield(s) {
+						return
+					}
+				}
+			}
+			from = max(from, cut)
+		}
+	}
 }
 
 // sightings sums up a table by pair, the edges apart from the relays.

@@ -122,8 +122,8 @@ func TestReplicaWithNoViewAppliesButWaitsToSeal(t *testing.T) {
 	s.wantEdges(s.read(callersOf(checkout, day, day+60)).Edges, "cart > gateway > checkout 1 confirmed")
 }
 
-func sealedScenario(t *testing.T, config Config) *scenario {
-	s := newScenario(t, config)
+func sealedScenario(t *testing.T) *scenario {
+	s := newScenario(t, Config{})
 	s.count(day, flows{direct(cart, checkout): 5})
 	s.advance(day+6, day+6)
 	return s
@@ -136,7 +136,7 @@ func TestDamagedOrMissingFileFailsTheReadAndIsRepaired(t *testing.T) {
 		"missing": func(s *scenario) { _ = s.a.node.Disk.Remove(name) },
 	} {
 		t.Run(fault, func(t *testing.T) {
-			s := sealedScenario(t, Config{})
+			s := sealedScenario(t)
 			inflict(s)
 			s.a.peer = nil
 			q := callersOf(checkout, day, day+6)
@@ -152,7 +152,7 @@ func TestDamagedOrMissingFileFailsTheReadAndIsRepaired(t *testing.T) {
 }
 
 func TestDamageThatNobodyReadsIsFoundAndRepaired(t *testing.T) {
-	s := sealedScenario(t, Config{})
+	s := sealedScenario(t)
 	s.a.node.Disk.Corrupt(path.Join("shard", firstMinute), 2)
 	s.world.Run(time.Minute)
 	if got, want := must(s.a.file(firstMinute)), must(s.b.file(firstMinute)); !bytes.Equal(got, want) {
@@ -161,7 +161,7 @@ func TestDamageThatNobodyReadsIsFoundAndRepaired(t *testing.T) {
 }
 
 func TestSealingGoesOnWhileARollUpWaitsForARepair(t *testing.T) {
-	s := sealedScenario(t, Config{})
+	s := sealedScenario(t)
 	s.a.node.Disk.Corrupt(path.Join("shard", firstMinute), 2)
 	s.a.peer = nil
 	s.count(day+70, flows{direct(cart, checkout): 1})
@@ -270,7 +270,7 @@ func TestWindowsYearsApartCostAFewFiles(t *testing.T) {
 }
 
 func TestRangeThatCutsAnOldHourIsRefused(t *testing.T) {
-	s := sealedScenario(t, Config{})
+	s := sealedScenario(t)
 	s.advance(day+3*history.Day, day+3*history.Day)
 	if _, err := s.a.Read(callersOf(checkout, day+1, day+history.Hour)); !errors.Is(err, history.ErrCoarse) {
 		t.Fatalf("got error %v", err)
@@ -292,7 +292,7 @@ func TestSnapshotIsOfTheMomentItWasTaken(t *testing.T) {
 }
 
 func TestServeAnswersAsReadDoes(t *testing.T) {
-	s := sealedScenario(t, Config{})
+	s := sealedScenario(t)
 	var part Part
 	s.a.Serve(MethodRead, callersOf(checkout, day, day+6).Append(nil), func(reply []byte, err error) {
 		part = must(DecodePart(must(reply, err)))

@@ -130,7 +130,7 @@ type Edge struct {
 	Unresolved bool
 	Relay      bool // The caller is a middlebox.
 	// Confirmed means that this shard saw the pair, by any way, in a settled window
-	// of the range or the look-back.
+	// of the range or the look-back. In Through, only ways by that middlebox count.
 	Confirmed bool
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/leasemap/leasemap/internal/collapse"
-	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/hop"
 )
 
@@ -126,7 +125,3 @@ func (r *reading) sumRange(q Question, part *Part) error {
 	}
 	return r.gather(&part.Totals, q.filter(), q.From, min(q.To, part.Final))
 }
-
-// lookBackStart is the first window that a question reads. It is a whole hour, since
-// that is cheapest; Last says which rows are within the look-back itself.
-func lookBackStart(q Question) hop.Window { return history.Floor(q.From-LookBack, history.Hour) }

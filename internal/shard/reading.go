@@ -58,10 +58,14 @@ func (r *reading) stretches(from, to hop.Window) iter.Seq[stretch] {
 	}
 }
 
-// digest returns what build makes of a stretch's rows. It is cached if the stretch is
-// settled; an open one changes too often, and its routes may change too.
+// digest returns what build makes of a stretch's rows, from the cache if it can. An
+// open window's routes may change while its stamp does not, so only its relays hold.
 func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build func(collapse.Table) *digest) (*digest, error) {
-	fresh := func() (*digest, error) {
+	key := digestKey{of: of, filter: filter, stretch: s}
+	if !s.final {
+		key.stamp = r.live.in(s.from, s.to).stamp()
+	}
+	return r.cache.get(key, func() (*digest, error) {
 		r.piece.Reset()
 		totals, err := r.scan(&r.piece, filter, s.from, s.to)
 		if err != nil {
@@ -70,15 +74,7 @@ func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build
 		d := build(r.piece.Table)
 		d.totals = totals
 		return d, nil
-	}
-	if !s.settled {
-		return fresh()
-	}
-	key := digestKey{of: of, filter: filter, from: s.from, to: s.to, final: s.final}
-	if !s.final {
-		key.stamp = r.live.in(s.from, s.to).stamp()
-	}
-	return r.cache.get(key, fresh)
+	})
 }
 
 // gather adds the matching rows of [from, to) to r.sum, and all rows to totals.
@@ -144,7 +140,7 @@ func (r *reading) lateRows(filter collapse.Filter, from, to hop.Window) (collaps
 	var d *digest
 	var err error
 	if to <= r.own.final {
-		d, err = r.cache.get(digestKey{ofLateRows, filter, from, to, true, late.stamp()}, build)
+		d, err = r.cache.get(digestKey{ofLateRows, filter, stretch{from, to, true, true}, late.stamp()}, build)
 	} else {
 		d, err = build()
 	}
