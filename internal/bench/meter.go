@@ -14,8 +14,6 @@ import (
 
 const (
 	readEvery = 5 * time.Second
-	// logEvery is how many readings make one line of progress.
-	logEvery = 4
 
 	logBytesMetric = "leasemap_wal_written_bytes_total"
 )
@@ -68,6 +66,16 @@ type meter struct {
 
 func newMeter(r *rig, s *scraper) *meter {
 	return &meter{rig: r, scraper: s, accounts: make([]account, len(s.nodes))}
+}
+
+// totals returns all nodes' CPU seconds and the highest RSS, as of the last reading.
+func (m *meter) totals() (cpu, peak float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, a := range m.accounts {
+		cpu, peak = cpu+a.cpu.total, max(peak, a.peak)
+	}
+	return cpu, peak
 }
 
 // read brings the accounts up to date, and returns a copy of them.
@@ -123,26 +131,14 @@ func (m *meter) readKernel(node int, a *account) bool {
 func (a *account) addRSS(bytes float64) { a.rss, a.peak = append(a.rss, bytes), max(a.peak, bytes) }
 
 // measure records each node's usage over the plan's steady span.
-func (m *meter) measure(ctx context.Context, plan *fleet.Plan, observed *Observed, logf func(string, ...any)) error {
+func (m *meter) measure(ctx context.Context, plan *fleet.Plan, observed *Observed) error {
 	from, until := plan.Steady()
 	if !fleet.SleepUntil(ctx, from) {
 		return ctx.Err()
 	}
 	first := m.read(ctx)
-	logged := first
-	for n := 1; from.Add(time.Duration(n) * readEvery).Before(until); n++ {
-		if !fleet.SleepUntil(ctx, from.Add(time.Duration(n)*readEvery)) {
-			return ctx.Err()
-		}
-		if now := m.read(ctx); n%logEvery == 0 {
-			cpu, peak := 0.0, 0.0
-			for node, a := range now {
-				cpu, peak = cpu+a.cpu.total-logged[node].cpu.total, max(peak, a.peak)
-			}
-			logf("%v: the nodes use %.2f cores; peak RSS %s", time.Since(plan.Start).Round(time.Second),
-				cpu/(logEvery*readEvery).Seconds(), formatBytes(peak))
-			logged = now
-		}
+	for t := from.Add(readEvery); t.Before(until) && fleet.SleepUntil(ctx, t); t = t.Add(readEvery) {
+		m.read(ctx)
 	}
 	if !fleet.SleepUntil(ctx, until) {
 		return ctx.Err()

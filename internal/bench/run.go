@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,9 @@ const (
 	// so that the generators are ready and the first leases are in.
 	startLead        = 2 * time.Second
 	leadPerContainer = 10 * time.Microsecond
+
+	// Progress is logged just after every fourth reading of the meter.
+	logEvery = 4 * readEvery
 )
 
 // A run is a benchmark in progress.
@@ -142,7 +146,8 @@ func (r *run) conduct(ctx context.Context) (err error) {
 	tasks.Go(func() error { return watch.newEdges(ctx) })
 	tasks.Go(func() error { return watch.finality(ctx) })
 	tasks.Go(func() error { return watch.queries(ctx, r.Queries, r.world.Popularity()) })
-	tasks.Go(func() error { return r.meter.measure(ctx, r.Plan, &r.observed, r.logf) })
+	tasks.Go(func() error { return r.meter.measure(ctx, r.Plan, &r.observed) })
+	tasks.Go(func() error { return r.logProgress(ctx) })
 	if r.ProfileDir != "" {
 		tasks.Go(func() error { return r.saveProfiles(ctx, nodes) })
 	}
@@ -150,4 +155,26 @@ func (r *run) conduct(ctx context.Context) (err error) {
 		tasks.Go(func() error { return r.injectFault(ctx) })
 	}
 	return tasks.Wait()
+}
+
+// logProgress tells how the cluster is doing, so that a bad run can be stopped early.
+func (r *run) logProgress(ctx context.Context) error {
+	from, until := r.Plan.Steady()
+	var before float64
+	for t := from.Add(time.Second / 2); t.Before(until) && fleet.SleepUntil(ctx, t); t = t.Add(logEvery) {
+		asking, cancel := context.WithTimeout(ctx, queryLimit)
+		status, err := r.client.Status(asking)
+		cancel()
+		if err != nil {
+			status.Problems = []string{err.Error()}
+		}
+		cpu, peak := r.meter.totals()
+		line := fmt.Sprintf("%v: %d flows", t.Sub(r.Plan.Start).Truncate(time.Second), status.Flows)
+		if before > 0 {
+			line += fmt.Sprintf(", %.2f cores, peak RSS %s", (cpu-before)/logEvery.Seconds(), formatBytes(peak))
+		}
+		r.logf("%.300s", strings.Join(append([]string{line}, status.Problems...), "; "))
+		before = cpu
+	}
+	return ctx.Err()
 }
