@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -70,8 +71,8 @@ func (h *Host) openCall(to *peer, req *request, deadline time.Duration, done fun
 // the host's lane. ErrUnavailable means that the request never left.
 func (h *Host) ask(to *peer, addr string, req request, deadline time.Duration, done func(reply)) {
 	h.openCall(to, &req, deadline, done)
-	if to != nil && to.askedAt == 0 {
-		to.askedAt = h.now
+	if to != nil {
+		req.boot, to.askedAt = to.boot, cmp.Or(to.askedAt, h.now)
 	}
 	h.send(addr, classOf(req.body), item{typ: itemRequest, request: req}, func() {
 		h.failCall(req.id, fmt.Errorf("%w: can't send to %s", ErrUnavailable, addr))
@@ -148,6 +149,9 @@ func (h *Host) serve(from *peer, req request, respond func(reply)) {
 	switch {
 	case req.service == serviceGreet:
 		now(h.serveGreeting(req.body))
+	case req.service == serviceSubmit && from != nil && req.boot != h.store.boot:
+		// It may be a repeat of one that an earlier opening took.
+		now(nil, fmt.Errorf("%w: %s has restarted", ErrUnknown, h.cfg.Name))
 	case r == nil:
 		now(nil, ErrUnavailable)
 	case req.service == serviceFetch && from != nil:

@@ -67,6 +67,11 @@ func (r *replica) nextChange() (pb.ConfChangeType, roster.StoreID) {
 		}
 	}
 	wanted = slices.DeleteFunc(slices.Clone(wanted), func(s roster.StoreID) bool { _, ok := view.Holder(s); return !ok })
+	// A retired voter goes before its successor comes: four voters of which one is gone
+	// would need all the other three, and be stuck for good if the new disk failed too.
+	if i := slices.IndexFunc(r.conf.Voters, view.Retired); i >= 0 && len(r.conf.Voters) >= roster.Copies {
+		return pb.ConfChangeRemoveNode, r.conf.Voters[i]
+	}
 	for _, store := range wanted {
 		if !r.conf.has(store) {
 			return pb.ConfChangeAddLearnerNode, store
@@ -86,11 +91,9 @@ func (r *replica) nextChange() (pb.ConfChangeType, roster.StoreID) {
 	}
 }
 
-// surplusVoter returns a voter that the group can now do without, or zero.
-//
-// One that is gone goes before its successor is promoted: four voters of which one is
-// gone would need all the other three, and be stuck for good if the new disk failed too.
-// One that keeps up goes only afterwards, and this replica last of all.
+// surplusVoter returns a voter that the group can now do without, or zero. One that
+// doesn't keep up goes as soon as its successor is ready; one that does goes after
+// the promotion, and this replica last of all.
 func (r *replica) surplusVoter(wanted []roster.StoreID, successors int) roster.StoreID {
 	unwanted := without(r.conf.Voters, wanted...)
 	if len(unwanted) == 0 || len(r.conf.Voters)+successors <= len(wanted) {

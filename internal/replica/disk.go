@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/leasemap/leasemap/internal/wal"
@@ -87,8 +89,9 @@ func (h *Host) truncate(cut, first wal.Segment) {
 		base := min(r.snapshots.durable.Base.Index, r.applied)
 		r.log.compact(min(base, max(r.log.lastBefore(cut), base-min(base, entriesMax))))
 	}
-	// A replica that is closing may not have saved that it needs nothing.
-	if cut > first && len(h.closing) == 0 {
+	// Only open replicas were asked what they need.
+	unasked := func(g *groupStore) bool { return h.closing[g.id] || (len(g.log.slots) > 0 && h.replica(g.id) == nil) }
+	if cut > first && !slices.ContainsFunc(h.store.sortedGroups(), unasked) {
 		h.store.wal.DeleteBefore(cut)
 	}
 }

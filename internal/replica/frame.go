@@ -58,6 +58,7 @@ type request struct {
 	service service
 	group   GroupID
 	method  uint8
+	boot    uint64 // The opening of the receiver's store that it is meant for.
 	body    []byte
 }
 
@@ -118,7 +119,7 @@ func (w *frameWriter) add(it item) {
 			w.bytes(e.Data)
 		}
 	case itemRequest:
-		w.numbers(it.request.id, uint64(it.request.service), packGroup(it.request.group), uint64(it.request.method))
+		w.numbers(it.request.id, uint64(it.request.service), packGroup(it.request.group), uint64(it.request.method), it.request.boot)
 		w.bytes(it.request.body)
 	case itemReply:
 		w.numbers(it.reply.id, uint64(it.reply.status), uint64(it.reply.leader))
@@ -200,7 +201,7 @@ func (r *frameReader) item(from roster.StoreID) item {
 		it.group = unpackGroup(r.number())
 		it.raft = r.raftMessage(uint64(from))
 	case itemRequest:
-		it.request = request{r.number(), service(r.number()), unpackGroup(r.number()), uint8(r.number()), r.bytes()}
+		it.request = request{r.number(), service(r.number()), unpackGroup(r.number()), uint8(r.number()), r.number(), r.bytes()}
 	case itemReply:
 		it.reply = reply{r.number(), uint8(r.number()), NodeID(r.number()), r.bytes()}
 	case itemStale:

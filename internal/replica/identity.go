@@ -120,7 +120,7 @@ func (h *Host) removeRetiredStores() {
 		return
 	}
 	for _, p := range h.view.Groups {
-		if slices.ContainsFunc(p.Voters, func(s roster.StoreID) bool { return slices.Contains(me.Former, s) }) {
+		if !h.view.Settled(p) {
 			return
 		}
 	}

@@ -80,7 +80,10 @@ func (s *search) next() (NodeID, *peer) {
 		}
 		s.tried = append(s.tried, id)
 		p := h.peer(m.Store)
-		if id == h.self || (!h.suspect(p) && (!m.Silent || h.now-p.heardAt < second)) {
+		// A submission to a node that turns out to be gone has an unknown outcome, so
+		// it first waits for a sign of life.
+		alive := p.heardAt != 0 && h.now-p.heardAt < 2*second
+		if id == h.self || (!h.suspect(p) && (alive || (!m.Silent && s.req.service != serviceSubmit))) {
 			return id, p
 		}
 		h.ping(p)
