@@ -92,7 +92,8 @@ func (d *delivery) send(shard int) {
 func (d *delivery) advance() {
 	before := d.delivered
 	for all := slices.Min(d.applied); len(d.queue) > 0 && d.queue[0].Number <= all; {
-		d.delivered, d.queue = d.queue[0].step, slices.Delete(d.queue, 0, 1)
+		d.delivered = d.queue[0].step
+		d.queue = slices.Delete(d.queue, 0, 1)
 	}
 	if d.delivered.Settled > before.Settled || d.delivered.Closed > before.Closed ||
 		d.delivered.Number > before.Number && d.l.now()-d.l.reportedAt >= reportEvery {
