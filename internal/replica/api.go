@@ -153,7 +153,8 @@ type PeerStatus struct {
 
 // DiskStatus describes a node's disk.
 type DiskStatus struct {
-	Free, Total int64
-	LogBytes    int64
-	Pressure    string // Why the node wants no more bulk writes, or "".
+	Free, Total  int64
+	LogBytes     int64
+	WrittenBytes int64  // To the log, since the store was opened.
+	Pressure     string // Why the node wants no more bulk writes, or "".
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -114,9 +115,28 @@ func (h *Host) question(w *witness, answered func()) {
 	})
 }
 
+// positions is this node's answer as a witness. Where it is sure to have no vote it
+// counts only committed entries: it can't be elected, so a floor that only it could
+// reach would keep the group from ever having a leader.
+func (h *Host) positions() []groupPosition {
+	var positions []groupPosition
+	for _, s := range h.store.sortedGroups() {
+		r := h.replica(s.id)
+		if r != nil {
+			r.advance()
+		}
+		last := s.reached()
+		if r != nil && r.applied == r.hard.commit && !slices.Contains(r.conf.Voters, h.store.id) {
+			last = r.log.position(r.hard.commit)
+		}
+		positions = append(positions, groupPosition{s.id, s.hard.term, last})
+	}
+	return positions
+}
+
 // furthest returns the highest term and log that the witnesses reported for a group.
-func (c *diskCheck) furthest(g GroupID) (term uint64, last position) {
-	for _, w := range c.witnesses {
+func furthest(witnesses []*witness, g GroupID) (term uint64, last position) {
+	for _, w := range witnesses {
 		for _, p := range w.positions {
 			if p.Group == g && !w.skipped {
 				term = max(term, p.Term)
@@ -133,8 +153,9 @@ func (h *Host) passCheck() {
 	h.stage, h.check.floors = passing, map[GroupID]position{}
 	me, _ := h.view.Holder(h.store.id)
 	values := []wal.Value{viewValue(h.view)}
+	witnesses, _ := h.witnesses()
 	for _, p := range h.view.Groups {
-		term, last := h.check.furthest(p.ID)
+		term, last := furthest(witnesses, p.ID)
 		if term == 0 || !h.involved(p, me) {
 			continue
 		}
@@ -171,15 +192,22 @@ func (h *Host) refreshFloors() {
 	}
 	list, _ := h.witnesses()
 	for _, w := range list {
-		h.question(w, h.lowerFloors)
+		h.question(w, func() {
+			w.rounds++
+			h.lowerFloors()
+		})
 	}
 }
 
 func (h *Host) belowFloor(r *replica) bool { return r.log.last().less(h.check.floors[r.id]) }
 
 func (h *Host) lowerFloors() {
+	witnesses, _ := h.witnesses()
+	if slices.ContainsFunc(witnesses, func(w *witness) bool { return w.rounds == 0 && !w.skipped }) {
+		return
+	}
 	for g, floor := range h.check.floors {
-		if _, last := h.check.furthest(g); last.less(floor) {
+		if _, last := furthest(witnesses, g); last.less(floor) {
 			h.check.floors[g] = last
 		}
 	}
@@ -205,7 +233,7 @@ func (h *Host) Override(name string, done func(error)) {
 	h.post(func() {
 		silent := slices.DeleteFunc(h.silentWitnesses(), func(w *witness) bool { return name != "" && w.Name != name })
 		if len(silent) == 0 {
-			done(fmt.Errorf("%s is not waiting for %s", h.cfg.Name, map[bool]string{true: "any node", false: name}[name == ""]))
+			done(fmt.Errorf("%s is not waiting for %s", h.cfg.Name, cmp.Or(name, "any node")))
 			return
 		}
 		for _, w := range silent {

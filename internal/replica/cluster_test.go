@@ -273,9 +273,11 @@ func (c *cluster) describe() string {
 			continue
 		}
 		s := n.host.Status()
-		fmt.Fprintf(&b, "%s %q %+v\n", n.Addr, s.Waiting, s.Disk)
+		fmt.Fprintf(&b, "%s %x %q %+v\n", n.Addr, n.host.identity.Store, s.Waiting, s.Disk)
 		for _, g := range s.Groups {
-			fmt.Fprintf(&b, "  %+v\n", g)
+			if r := n.host.replica(g.ID); r != nil {
+				fmt.Fprintf(&b, "  %+v %x, log %v to %v, floor %v\n", g, r.conf, r.log.base, r.log.last(), n.host.check.floors[g.ID])
+			}
 		}
 	}
 	return b.String()

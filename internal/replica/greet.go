@@ -87,12 +87,7 @@ func (h *Host) serveGreeting(body []byte) ([]byte, error) {
 		w.View = h.view
 	}
 	if g.Positions {
-		for _, r := range h.replicas {
-			r.advance()
-		}
-		for _, s := range h.store.sortedGroups() {
-			w.Positions = append(w.Positions, groupPosition{s.id, s.hard.term, s.reached()})
-		}
+		w.Positions = h.positions()
 	}
 	if g.Join != nil && h.stage == running && h.view.CanJoin(*g.Join) == nil {
 		h.command(roster.Command{Join: g.Join}, func(error) {})

@@ -93,7 +93,8 @@ func (h *Host) publish() {
 	}
 	if h.store != nil {
 		p.wal = h.store.wal
-		p.status.Disk = DiskStatus{Free: h.disk.free, Total: h.disk.total, LogBytes: p.wal.Stats().DiskBytes}
+		stats := p.wal.Stats()
+		p.status.Disk = DiskStatus{Free: h.disk.free, Total: h.disk.total, LogBytes: stats.DiskBytes, WrittenBytes: stats.WrittenBytes}
 		if err := p.wal.Pressure(); err != nil {
 			p.status.Disk.Pressure = err.Error()
 		}
