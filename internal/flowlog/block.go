@@ -62,7 +62,7 @@ const readBuffer = 2 * entryBytes
 
 // forJoin returns the block as stage 1 reads it.
 func (r *entryReader) forJoin(k block) join.Block {
-	return join.Block{Earliest: k.Earliest, Latest: k.Latest, Flows: k.Flows,
+	return join.Block{ID: k.First, Earliest: k.Earliest, Latest: k.Latest, Flows: k.Flows,
 		Read: func(visit func(*wire.Batch, bool) bool) error { return r.read(k, visit) }}
 }
 

@@ -59,7 +59,7 @@ func newLeader(m *Machine) *leader {
 func (l *leader) stop() {
 	l.intake.stop()
 	if l.worker != nil {
-		l.worker.lane.Close()
+		l.worker.stop()
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *sampler) serve(all []block, request []byte, reply func([]byte, error)) 
 	deadline := s.cfg.Env.Uptime() + SampleTime
 	s.lane.Do(func() {
 		var found join.Samples
-		joiner := join.New(leases)
+		joiner := join.New(leases, nil, "") // A search makes no index.
 		joiner.Seek(view.Position, max(q.From, view.FinalBefore).Floor())
 		overdue := func() bool { return s.cfg.Env.Uptime() > deadline }
 		for _, k := range blocks {

@@ -1,6 +1,7 @@
 package flowlog
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/hop"
@@ -8,6 +9,10 @@ import (
 	"github.com/leasemap/leasemap/internal/lease"
 	"github.com/leasemap/leasemap/internal/platform"
 )
+
+// IndexDir holds the address indexes of the logs that a node leads. Nothing in it
+// outlives the process that wrote it, so a starting node deletes it.
+const IndexDir = "index"
 
 // retryAfter is the pause after a read of the log or the lease table has failed.
 const retryAfter = 500 * time.Millisecond
@@ -17,13 +22,24 @@ const retryAfter = 500 * time.Millisecond
 type worker struct {
 	l      *leader
 	lane   platform.Lane
+	dir    string
 	reader entryReader
 	joiner *join.Joiner
 	tally  join.Tally
 }
 
 func newWorker(l *leader, leases join.Leases) *worker {
-	return &worker{l: l, lane: l.m.cfg.Env.NewLane("join"), reader: entryReader{group: l.m.group}, joiner: join.New(leases)}
+	env := l.m.cfg.Env
+	dir := fmt.Sprintf("%s/%016x", IndexDir, env.Random())
+	return &worker{l: l, lane: env.NewLane("join"), dir: dir, reader: entryReader{group: l.m.group}, joiner: join.New(leases, env.FS(), dir)}
+}
+
+func (w *worker) stop() {
+	w.lane.Do(func() {
+		w.lane.Close()
+		w.joiner.Close()
+		_ = w.l.m.cfg.Env.FS().Remove(w.dir)
+	})
 }
 
 // A stepJob is a step with copies of its blocks, or with its deltas if they are known.
@@ -34,11 +50,11 @@ type stepJob struct {
 }
 
 func (w *worker) seek(v lease.Position) {
-	var final hop.Time
+	var settled hop.Time
 	if view, _ := w.l.m.cfg.Cluster.View(); view != nil {
-		final = view.FinalBefore
+		settled = view.SettledBefore
 	}
-	w.joiner.Seek(v, final)
+	w.joiner.Seek(v, settled)
 }
 
 func (w *worker) workOut(job stepJob) {

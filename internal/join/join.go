@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/platform"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -17,12 +18,9 @@ import (
 // fetch, 16 KiB for each end, stay in the first-level cache until they are used.
 const chunkFlows = 256
 
-// maxStrays bounds the addresses that a joiner remembers beyond those that the
-// fleet uses: at 70 bytes each, 280 MB. Past it the joiner starts afresh.
-const maxStrays = 4 << 20
-
 // A Block is a run of stored batches, which are all counted at one lease position.
 type Block struct {
+	ID uint64
 	// Earliest and Latest bound the times of its Flows, late ones left out.
 	Earliest, Latest hop.Time
 	Flows            int64
@@ -30,26 +28,60 @@ type Block struct {
 	Read func(visit func(b *wire.Batch, late bool) bool) error
 }
 
+// spareFiles is how many emptied index files are kept to be written over. Windows
+// settle ten seconds at a time, which frees about that many.
+const spareFiles = 5
+
 // A Joiner attributes flows as of one lease position. It belongs to one lane.
 type Joiner struct {
-	owners *owners
-	diff   diff
+	owners  *owners
+	diff    diff
+	indexes map[uint64]*index // By block.
+	scratch scratch
 
-	columns  wire.Columns
-	src, dst ends
-	keys     [chunkFlows]hop.Key
+	// The rest is memory that calls reuse.
+	columns    wire.Columns
+	src, dst   ends
+	keys       [chunkFlows]hop.Key
+	indexer    indexer
+	changed    []addrID
+	buckets    []int
+	readBuffer []byte
+	found      []record
+	moves
 }
 
-// New returns a Joiner, which must Seek before it is used.
-func New(leases Leases) *Joiner { return &Joiner{owners: newOwners(leases)} }
+// New returns a Joiner that keeps its indexes in dir. It must Seek before it is used.
+func New(leases Leases, fs platform.FS, dir string) *Joiner {
+	return &Joiner{owners: newOwners(leases), indexes: map[uint64]*index{}, scratch: scratch{fs: fs, dir: dir}}
+}
 
-// Seek makes v the position that flows are attributed at. No flow that is still to
-// be moved may be from before floor.
+// Seek makes v the position that flows are attributed at. No lease may differ before
+// floor between v and a position that a block is moved from.
 func (j *Joiner) Seek(v lease.Position, floor hop.Time) {
-	if j.owners.err != nil || len(j.owners.slotOf) > maxStrays {
+	switch {
+	case j.owners.err != nil || j.owners.cluttered():
+		j.dropIndexes(hop.Forever, spareFiles) // They name addresses by the old table's ids.
 		j.owners, j.diff = newOwners(j.owners.leases), diff{}
+	case floor > j.owners.floor:
+		j.dropIndexes(floor, spareFiles)
 	}
 	j.owners.seek(v, floor)
+}
+
+// Close deletes the indexes.
+func (j *Joiner) Close() { j.dropIndexes(hop.Forever, 0) }
+
+func (j *Joiner) dropIndexes(before hop.Time, spare int) {
+	for block, ix := range j.indexes {
+		if ix.latest < before {
+			j.dropIndex(block)
+		}
+	}
+	if len(j.indexes) == 0 || !j.scratch.hasRoom() {
+		spare = 0
+	}
+	j.scratch.trim(spare)
 }
 
 // flows is some flows, a column at a time and in time order.
@@ -105,18 +137,50 @@ func (j *Joiner) read(b Block, visit func(*wire.Batch, bool) bool) error {
 
 // Count adds the block's flows to t. After an error, t holds only some of them.
 func (j *Joiner) Count(t *Tally, b Block) error {
-	var counted int64
+	return j.attributeBlock(b, func(w hop.Window, late bool, _ flows, hops []hop.Key) { t.counter(w, late).add(hops, 1) })
+}
+
+// attributeBlock visits each chunk of the block with its hops, and indexes the block
+// if a lease could still move its flows.
+func (j *Joiner) attributeBlock(b Block, visit func(w hop.Window, late bool, f flows, hops []hop.Key)) error {
+	indexed := !rescan && b.Flows > 0 && b.Latest >= j.owners.floor
+	if indexed {
+		j.indexer.start(b)
+	}
+	var seen int64
 	err := j.read(b, func(batch *wire.Batch, late bool) bool {
 		for w, f := range j.decode(batch).chunks {
-			t.counter(w, late).add(j.attribute(f), 1)
+			hops := j.attribute(f)
+			if !late && indexed {
+				j.indexer.add(f, &j.src, &j.dst)
+			}
+			visit(w, late, f, hops)
 		}
 		if !late {
-			counted += int64(batch.Flows)
+			seen += int64(batch.Flows)
 		}
 		return true
 	})
-	if err == nil && counted != b.Flows {
-		panic(fmt.Sprintf("BUG: counted %d of a block's %d flows", counted, b.Flows))
+	if err != nil {
+		return err
 	}
-	return err
+	if seen != b.Flows {
+		panic(fmt.Sprintf("BUG: read %d of a block's %d flows", seen, b.Flows))
+	}
+	if indexed {
+		j.dropIndex(b.ID)
+		ix, records := j.indexer.finish(b, len(j.owners.slotOf))
+		// Without its index a block is only slower to correct.
+		if ix.place, err = j.scratch.write(records); err == nil {
+			j.indexes[b.ID] = ix
+		}
+	}
+	return nil
+}
+
+func (j *Joiner) dropIndex(block uint64) {
+	if ix := j.indexes[block]; ix != nil {
+		ix.place.file.indexes--
+		delete(j.indexes, block)
+	}
 }

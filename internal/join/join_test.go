@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/platform/sim"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -99,7 +100,7 @@ func drainInto(t *testing.T, totals map[cell]int64, tally *Tally, shards int) {
 }
 
 // Whatever positions a block is counted at and moved through, and whichever joiner
-// does it, the totals equal a plain join at the last position.
+// does it, with a damaged index or none, the totals equal a plain join at the last position.
 func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
 	for seed := range uint64(150) {
 		r := rand.New(rand.NewPCG(seed, 1))
@@ -115,19 +116,25 @@ func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
 		var blocks []Block
 		var at []lease.Position
 		var tally Tally
-		j, shards, got := New(leases), 1+r.IntN(7), map[cell]int64{}
+		disk := sim.NewDisk()
+		j, shards, got := New(leases, disk, "index"), 1+r.IntN(7), map[cell]int64{}
 		for v := lease.Position(0); v <= 60; v += 10 {
 			if r.IntN(4) == 0 {
-				j = New(leases)
+				j.Close()
+				j = New(leases, disk, "index")
 			}
 			fresh := make([]wire.Flow, 1+r.IntN(600))
 			for i := range fresh {
 				fresh[i] = wire.Flow{Time: when(), Src: address(), Dst: address(), DstPort: uint16(r.IntN(3) * 30000)}
 			}
 			flows, blocks, at = append(flows, fresh...), append(blocks, blockOf(t, fresh, 1+r.IntN(700))), append(at, v-min(v, 5))
+			blocks[len(blocks)-1].ID = uint64(v)
 			j.Seek(at[len(at)-1], 0)
 			if err := j.Count(&tally, blocks[len(blocks)-1]); err != nil {
 				t.Fatal(err)
+			}
+			if files := disk.Files(); r.IntN(4) == 0 {
+				disk.Corrupt(files[0], r.Uint64())
 			}
 			j.Seek(v, 0)
 			for i, k := range blocks {

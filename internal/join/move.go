@@ -1,77 +1,57 @@
 package join
 
 import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/lease"
-	"github.com/leasemap/leasemap/wire"
 )
 
-// filterBits sizes the filter of changed addresses to the first-level cache.
-const filterBits = 18
-
-// A filter passes every address that was added, and few others.
-type filter [1 << filterBits / 64]uint64
-
-func (f *filter) add(a *wire.Addr) {
-	bit := hashAddr(a) >> (64 - filterBits)
-	f[bit/64] |= 1 << (bit % 64)
-}
-
-func (f *filter) test(a *wire.Addr) uint64 {
-	bit := hashAddr(a) >> (64 - filterBits)
-	return f[bit/64] >> (bit % 64) & 1
-}
+// errTooCoarse means that an owner changed within the tick of an indexed flow.
+var errTooCoarse = errors.New("the address index can't tell which side of a change a flow is on")
 
 // Move adds to t the corrections for a block that was last attributed at position
 // from: for each flow whose hop has changed, -1 on the old and +1 on the new. Both
 // ends of a flow are judged together. After an error, t holds only some of them.
+//
+// It uses the block's index. If that is missing, damaged or too coarse, it attributes
+// the whole block again, which also makes a new index.
 func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 	j.diff.update(j.owners, from)
-	var changed filter
-	touched := false
+	j.changed = j.changed[:0]
 	for i := range j.diff.changes {
 		if c := &j.diff.changes[i]; c.touches(b) {
-			changed.add(&c.addr)
-			touched = true
+			j.changed = append(j.changed, c.id)
 		}
 	}
-	if !touched {
+	if len(j.changed) == 0 {
 		return j.owners.err
 	}
-	return j.read(b, func(batch *wire.Batch, late bool) bool {
-		if !late {
-			for w, f := range j.suspects(batch, &changed).chunks {
-				j.correct(t.counter(w, false), f)
-			}
+	if rescan {
+		return j.rescan(t, b)
+	}
+	slices.Sort(j.changed)
+	if ix := j.indexes[b.ID]; ix != nil && j.lookUp(ix, b) == nil {
+		for _, m := range j.moved {
+			c := t.counter(m.window, false)
+			c.add(j.was[m.from:m.to], -1)
+			c.add(j.is[m.from:m.to], 1)
 		}
-		return true
+		return j.owners.err
+	}
+	return j.attributeBlock(b, func(w hop.Window, late bool, f flows, is []hop.Key) {
+		if !late && w.Start() >= j.diff.floor {
+			j.correct(t.counter(w, false), f, is)
+		}
 	})
 }
 
-// suspects returns the batch's flows that may have a changed address at either end.
-func (j *Joiner) suspects(b *wire.Batch, changed *filter) flows {
-	j.open(b)
-	f := flows{srcs: j.columns.Srcs(), dsts: j.columns.Dsts()}
-	n := 0
-	for i := range f.srcs {
-		if changed.test(&f.srcs[i])|changed.test(&f.dsts[i]) == 0 {
-			continue
-		}
-		if f.times == nil {
-			f.times, f.ports = j.columns.Times(), j.columns.DstPorts()
-		}
-		if hop.Time(f.times[i]) >= j.diff.floor {
-			f.times[n], f.srcs[n], f.dsts[n], f.ports[n] = f.times[i], f.srcs[i], f.dsts[i], f.ports[i]
-			n++
-		}
-	}
-	f.times = f.times[:n]
-	return f
-}
-
-func (j *Joiner) correct(c *counter, f flows) {
+// correct moves the flows of the chunk that was attributed last, to the hops is.
+func (j *Joiner) correct(c *counter, f flows, is []hop.Key) {
 	var was [chunkFlows]hop.Key
-	is, n := j.attribute(f), 0
+	n := 0
 	for i, key := range is {
 		t := hop.Time(f.times[i])
 		old := hop.NewKey(j.diff.partyWas(j.src.ids[i], t, key.Caller()),
@@ -83,4 +63,98 @@ func (j *Joiner) correct(c *counter, f flows) {
 	}
 	c.add(was[:n], -1)
 	c.add(is[:n], 1)
+}
+
+// moves is what a lookup has found: flow i goes from hop was[i] to hop is[i].
+type moves struct {
+	was, is []hop.Key
+	moved   []movedRun
+}
+
+// A movedRun is the moves [from, to), which are all in one window.
+type movedRun struct {
+	window   hop.Window
+	from, to int
+}
+
+func (m *moves) add(w hop.Window, was, is hop.Key) {
+	if n := len(m.moved); n == 0 || m.moved[n-1].window != w || m.moved[n-1].to-m.moved[n-1].from == chunkFlows {
+		m.moved = append(m.moved, movedRun{w, len(m.was), len(m.was)})
+	}
+	m.was, m.is = append(m.was, was), append(m.is, is)
+	m.moved[len(m.moved)-1].to++
+}
+
+func (j *Joiner) lookUp(ix *index, b Block) error {
+	j.was, j.is, j.moved, j.found = j.was[:0], j.is[:0], j.moved[:0], j.found[:0]
+	j.buckets = ix.buckets(j.buckets[:0], j.changed)
+	touches := func(id addrID) bool { c := j.diff.find(id); return c != nil && c.touches(b) }
+	err := ix.read(&j.readBuffer, j.buckets, func(bucket int, records []byte) error {
+		for ; len(records) > 0; records = records[recordBytes:] {
+			word := binary.LittleEndian.Uint64(records)
+			if !touches(ix.own(bucket, word)) {
+				continue
+			}
+			// A flow with a change at both ends is found twice, and moved by its source.
+			if r := ix.unpack(bucket, word); r.last >= j.diff.floor && (!r.ownIsDst || !touches(r.other)) {
+				j.found = append(j.found, r)
+			}
+		}
+		if len(j.found) < chunkFlows {
+			return nil
+		}
+		return j.moveFound()
+	})
+	if err != nil {
+		return err
+	}
+	return j.moveFound()
+}
+
+func (j *Joiner) moveFound() error {
+	for found := range slices.Chunk(j.found, chunkFlows) {
+		// As in resolve, fetch the other ends' slots first, so that the misses overlap.
+		for i := range found {
+			j.dst.ids[i] = j.owners.byID(found[i].other).id
+		}
+		for i := range found {
+			r := &found[i]
+			src, dst := r.own, r.other
+			if r.ownIsDst {
+				src, dst = dst, src
+			}
+			srcWas, srcIs, srcSure := j.partiesDuring(src, r)
+			dstWas, dstIs, dstSure := j.partiesDuring(dst, r)
+			if !srcSure || !dstSure || r.first.Window() != r.last.Window() {
+				return errTooCoarse
+			}
+			if was, is := hop.NewKey(srcWas, dstWas, r.port), hop.NewKey(srcIs, dstIs, r.port); was != is {
+				j.moves.add(r.first.Window(), was, is)
+			}
+		}
+	}
+	j.found = j.found[:0]
+	return nil
+}
+
+// partiesDuring returns who had an address at a record's time by the earlier position
+// and by the later, and false if either changes within its tick.
+func (j *Joiner) partiesDuring(id addrID, r *record) (was, is hop.Party, sure bool) {
+	s := j.owners.byID(id)
+	is, sure = j.owners.partyAt(s, r.first), true
+	if r.first < s.since {
+		sure = steady(j.owners.earlier[id], r)
+	}
+	c := j.diff.find(id)
+	if c == nil {
+		return is, is, sure
+	}
+	if r.first < j.diff.floor {
+		return 0, 0, false
+	}
+	return c.was[spanAt(c.was, r.first)].Party, is, sure && steady(c.was, r)
+}
+
+func steady(spans []lease.Span, r *record) bool {
+	return spanEnd(spans, spanAt(spans, r.first)) > r.last
 }

@@ -1,6 +1,7 @@
 package join
 
 import (
+	"maps"
 	"math/bits"
 	"net/netip"
 	"sort"
@@ -42,12 +43,19 @@ type owners struct {
 	slotOf []uint32 // By addrID.
 	// earlier has the whole timeline of each address with more than one span.
 	earlier map[addrID][]lease.Span
+	// lookedAt is how many addresses there were at the last look for clutter.
+	lookedAt int
 
 	spans   []lease.Span
 	changes []lease.Change
 }
 
-const minSlots = 64
+const (
+	minSlots = 64
+	// clutter is how many unheld addresses a table may have beyond one for each held:
+	// at about 80 bytes each, 80 MB.
+	clutter = 1 << 20
+)
 
 func newOwners(leases Leases) *owners {
 	return &owners{leases: leases, slots: make([]slot, minSlots), slotOf: []uint32{0}, earlier: map[addrID][]lease.Span{}}
@@ -91,6 +99,25 @@ func (o *owners) intern(a *wire.Addr) *slot {
 	return s
 }
 
+func (o *owners) byID(id addrID) *slot { return &o.slots[o.slotOf[id]] }
+
+// cluttered reports whether most of the table is addresses that nobody holds, such as
+// those of the internet or of containers that are long gone. Starting afresh is the
+// only way that addresses leave it.
+func (o *owners) cluttered() bool {
+	if len(o.slotOf) < o.lookedAt+clutter {
+		return false
+	}
+	o.lookedAt = len(o.slotOf)
+	held := 0
+	for i := range o.slots {
+		if o.slots[i].party != 0 {
+			held++
+		}
+	}
+	return len(o.slotOf) > 2*held+clutter
+}
+
 func (o *owners) rehash(size int) {
 	old := o.slots
 	o.slots = make([]slot, size)
@@ -126,6 +153,9 @@ func (o *owners) load(s *slot, from hop.Time) {
 
 // seek brings the table to position v, which may be earlier than its own.
 func (o *owners) seek(v lease.Position, floor hop.Time) {
+	if floor > o.floor {
+		maps.DeleteFunc(o.earlier, func(id addrID, _ []lease.Span) bool { return o.byID(id).since <= floor })
+	}
 	u := o.position
 	o.position, o.floor = v, floor
 	if u == v || len(o.slotOf) == 1 {

@@ -3,6 +3,8 @@
 package node
 
 import (
+	"errors"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,6 +63,9 @@ type Node struct {
 func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 	if cfg.Shards == 0 {
 		cfg.Shards = DefaultShards
+	}
+	if err := env.FS().Remove(flowlog.IndexDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry")}
 	host, err := replica.Start(env, net, cfg.Replica, []replica.KindSpec{
