@@ -125,8 +125,13 @@ func (o *serveOptions) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	streams, err := stream.NewServer(n.Ingest)
+	if err != nil {
+		return err
+	}
+	defer streams.Close()
 	server := httpapi.NewServer(httpapi.New(httpapi.Config{
-		Node: n, Host: n.Host(), Credentials: credentials, Stream: stream.NewServer(n.Ingest), Hosts: []string{host},
+		Node: n, Host: n.Host(), Credentials: credentials, Stream: streams, Hosts: []string{host},
 		Counters: func() (counters []metrics.Counter) {
 			for _, total := range n.Totals() {
 				counters = append(counters, metrics.Counter(total))
@@ -136,7 +141,7 @@ func (o *serveOptions) serve(ctx context.Context) error {
 	}), log)
 	server.TLSConfig = credentials.ServerTLS()
 	log.Info("serving", "clients", r.ClientAddr, "peers", r.PeerAddr)
-	return serveUntilDone(ctx, server, clients, n)
+	return serveUntilDone(ctx, server, stream.Listen(clients), n)
 }
 
 func serveUntilDone(ctx context.Context, server *http.Server, clients net.Listener, n *node.Node) error {

@@ -1,33 +1,74 @@
 // Package stream serves the long-lived connections on which probes send binary batches.
+//
+// A node has thousands of them, each with a batch a second. Waking a goroutine for
+// each batch would cost more than all else that is done with it, so the sockets are
+// taken from Go's own poller, and one loop reads all that are ready in turn.
 package stream
 
 import (
-	"bufio"
-	"errors"
-	"net"
+	"crypto/tls"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
 )
 
 const (
-	// idleTimeout is how long a stream may go without a whole batch.
-	idleTimeout = 2 * time.Minute
-	// writeTimeout is how long a probe may leave its reply unread.
-	writeTimeout = 5 * time.Second
+	// roundGap is the pause between rounds of reading, in which batches pile up.
+	roundGap = 4 * time.Millisecond
+	// roundBytes is the buffer that a batch is read into if it arrives in one round.
+	roundBytes = 512 << 10
+	// maxPartialBytes bounds the memory of all batches that are still arriving.
+	maxPartialBytes = 128 << 20
+
+	// idleTimeout is how long a stream may go without a batch, and frameTimeout how
+	// long a batch may take to arrive.
+	idleTimeout  = 2 * time.Minute
+	frameTimeout = 15 * time.Second
+	sweepEvery   = time.Second
 )
+
+const switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + wire.StreamProtocol + "\r\n\r\n"
 
 // Ingest stores a batch, which it must not keep, and calls done once from anywhere.
 type Ingest func(batch []byte, done func(wire.Reply))
 
-// A Server turns requests for wire.StreamPath into streams.
-type Server struct{ ingest Ingest }
+// A Server turns requests for wire.StreamPath into streams. The requests must come
+// through a listener from Listen.
+type Server struct {
+	ingest Ingest
+	poller *poller
+	done   chan struct{}
 
-// NewServer returns a Server that gives each batch to ingest.
-func NewServer(ingest Ingest) *Server { return &Server{ingest} }
+	mu      sync.Mutex
+	closed  bool
+	streams map[int]*stream // By file descriptor.
+
+	// These belong to the loop.
+	buf          []byte
+	partialBytes int
+}
+
+// NewServer starts a Server that gives each batch to ingest.
+func NewServer(ingest Ingest) (*Server, error) {
+	p, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{ingest: ingest, poller: p, done: make(chan struct{}), streams: map[int]*stream{}, buf: make([]byte, roundBytes)}
+	go s.loop()
+	return s, nil
+}
+
+// Close ends all streams.
+func (s *Server) Close() {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
+	<-s.done
+}
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !strings.EqualFold(r.Header.Get("Upgrade"), wire.StreamProtocol) {
@@ -40,28 +81,79 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "a stream needs HTTP/1.1", http.StatusHTTPVersionNotSupported)
 		return
 	}
-	go s.serve(conn, buffered.Reader)
+	inner := conn
+	if secure, ok := conn.(*tls.Conn); ok {
+		inner = secure.NetConn()
+	}
+	sock := inner.(*socket)
+	if buffered.Reader.Buffered() > 0 || sock.detach() != nil || !s.add(newStream(conn, sock.fd)) {
+		_ = conn.Close()
+	}
 }
 
-func (s *Server) serve(conn net.Conn, in *bufio.Reader) {
-	defer conn.Close()
-	out := []byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + wire.StreamProtocol + "\r\n\r\n")
-	replies := make(chan wire.Reply, 1)
-	var batch []byte
-	for readErr := error(nil); ; {
-		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if _, err := conn.Write(out); err != nil || readErr != nil {
-			return
-		}
-		_ = conn.SetReadDeadline(time.Now().Add(idleTimeout))
-		switch batch, readErr = wire.ReadFrame(in, batch, wire.MaxBatchBytes); {
-		case readErr == nil:
-			s.ingest(batch, func(r wire.Reply) { replies <- r })
-		case errors.Is(readErr, wire.ErrFrameTooLarge):
-			replies <- wire.Reply{Err: api.Errorf(api.CodeTooLarge, "%v", readErr)}
-		default:
-			return
-		}
-		out = wire.AppendFrame(out[:0], (<-replies).Append(nil))
+func (s *Server) add(st *stream) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, err := st.conn.Write([]byte(switching)); err != nil || s.closed || s.poller.add(st.fd) != nil {
+		return false
 	}
+	s.streams[st.fd] = st
+	return true
+}
+
+func (s *Server) loop() {
+	defer close(s.done)
+	defer s.poller.close()
+	var ready []*stream
+	for swept := time.Now(); ; {
+		fds := s.poller.wait(sweepEvery / 4)
+		now := time.Now()
+		s.mu.Lock()
+		ready = ready[:0]
+		for _, fd := range fds {
+			ready = append(ready, s.streams[fd])
+		}
+		closed := s.closed
+		s.mu.Unlock()
+		large := false // A large batch arrives only as fast as it is read.
+		for _, st := range ready {
+			if !s.read(st, now) {
+				s.drop(st)
+			}
+			large = large || len(st.partial) > smallFrame
+		}
+		if closed || now.Sub(swept) >= sweepEvery {
+			s.sweep(now, closed)
+			swept = now
+		}
+		if closed {
+			return
+		}
+		if len(fds) < maxReady && !large {
+			time.Sleep(roundGap)
+		}
+	}
+}
+
+func (s *Server) sweep(now time.Time, all bool) {
+	var overdue []*stream
+	s.mu.Lock()
+	for _, st := range s.streams {
+		if all || now.After(st.deadline) {
+			overdue = append(overdue, st)
+		}
+	}
+	s.mu.Unlock()
+	for _, st := range overdue {
+		s.drop(st)
+	}
+}
+
+func (s *Server) drop(st *stream) {
+	s.keepPartial(st, nil)
+	s.mu.Lock()
+	delete(s.streams, st.fd)
+	s.poller.remove(st.fd)
+	s.mu.Unlock()
+	st.close()
 }
