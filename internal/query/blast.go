@@ -68,17 +68,12 @@ func (e *Engine) readGraph(r *reading, needed bool, done func(*graph)) {
 	p := r.plan
 	p.question.Callee = shard.Any
 	now, _ := e.now()
-	if g, ok := e.graphs.get(p.question, now); ok {
-		withNames(*g)
-		return
-	}
-	e.read(p, func(all *reading) {
-		g := &graph{edges: all.edges(nil), relays: all.relays(), asOf: all.asOf, missing: all.missing}
-		if g.missing == nil && len(g.edges) >= keepFromRows {
-			e.graphs.put(p.question, g, now)
-		}
-		withNames(*g)
-	})
+	e.graphs.get(p.question, now, func(loaded func(graph, bool)) {
+		e.read(p, func(all *reading) {
+			all.mustBeAsFinal(p)
+			loaded(graph{edges: all.edges(nil), relays: all.relays(), asOf: all.asOf, missing: all.missing}, all.worthKeeping())
+		})
+	}, withNames)
 }
 
 // doubt orders the certainties.

@@ -121,13 +121,26 @@ func TestStatusIsHealthyOnlyWithAllCopiesTakingWrites(t *testing.T) {
 	}
 }
 
-func TestKeptReadingIsRefreshedByOneAsker(t *testing.T) {
-	c, q, start := recent[string]{most: 1}, shard.Question{}, querytest.Now
-	c.put(q, "old", start)
-	var got []bool
-	for _, age := range []time.Duration{0, keepFor + 1, keepFor + 2, 2*keepFor + 1} {
-		_, ok := c.get(q, start.Add(age))
-		got = append(got, ok)
+func TestCostlyReadingIsSharedAndRefreshedInTheBackground(t *testing.T) {
+	var loads []func(string, bool)
+	var got []string
+	c := newRecent[string](4, func(f func()) { f() })
+	get := func(age time.Duration, q shard.Question) {
+		c.get(q, querytest.Now.Add(age), func(done func(string, bool)) { loads = append(loads, done) }, func(v string) { got = append(got, v) })
 	}
-	want(t, got, "[true false true false]")
+	open, final := shard.Question{To: 5, Final: 4}, shard.Question{To: 5, Final: 5}
+	get(0, open)
+	get(0, open)
+	loads[0]("first", true)
+	get(keepFor+1, open)
+	get(keepFor+2, open)
+	want(t, []any{len(loads), got}, "[2 [first first first first]]")
+
+	got = nil
+	get(keepFor+3, final)
+	loads[2]("final", true)
+	get(2*keepFor+1, open) // The refresh hangs, and the first value is now too old.
+	loads[3]("partial", false)
+	get(2*keepFor+2, open)
+	want(t, []any{len(loads), got}, "[5 [final partial]]")
 }

@@ -49,8 +49,8 @@ type Config struct {
 // done exactly once.
 type Engine struct {
 	cfg    Config
-	stops  recent[*stops]
-	graphs recent[*graph]
+	stops  *recent[*stops]
+	graphs *recent[graph]
 }
 
 // New returns an engine.
@@ -58,7 +58,7 @@ func New(cfg Config) *Engine {
 	if cfg.Resume == nil {
 		cfg.Resume = func(f func()) { f() }
 	}
-	return &Engine{cfg: cfg, stops: recent[*stops]{most: maxRecentStops}, graphs: recent[*graph]{most: 1}}
+	return &Engine{cfg: cfg, stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](1, cfg.Resume)}
 }
 
 // A Range is the times [From, To). A zero To means now, and a zero From means

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"errors"
 	"slices"
 	"strings"
 
@@ -10,8 +9,9 @@ import (
 	"github.com/leasemap/leasemap/internal/shard"
 )
 
-// maxRecentStops covers the large gateways of a fleet, over a few ranges.
-const maxRecentStops = 32
+// maxRecentStops covers a few hundred middleboxes over a few ranges. Only a large
+// gateway's stops take more than a few hundred bytes.
+const maxRecentStops = 1024
 
 // stops says whose edges ended unresolved at one middlebox. It is immutable.
 type stops struct {
@@ -74,23 +74,18 @@ func (e *Engine) readStops(p plan, middlebox hop.ServiceID, done func(*stops)) {
 	q := &p.question
 	q.Kind, q.Caller, q.Callee = shard.Stops, shard.Any, middlebox
 	now, _ := e.now()
-	if s, ok := e.stops.get(*q, now); ok {
-		done(s)
-		return
-	}
+	e.stops.get(*q, now, func(loaded func(*stops, bool)) { e.loadStops(p, loaded) }, done)
+}
+
+func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
 	e.read(p, func(r *reading) {
-		if r.final() < min(q.Final, q.To) {
-			r.miss(errors.New("a replica that is behind answered for the possible callers"))
-		}
-		s := &stops{at: middlebox, relayers: r.relayers(), names: r.names, asOf: r.asOf, missing: r.missing}
+		r.mustBeAsFinal(p)
+		s := &stops{at: p.question.Callee, relayers: r.relayers(), names: r.names, asOf: r.asOf, missing: r.missing}
 		for _, edge := range byPair(mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Edges }))) {
 			s.callers = append(s.callers, edge.Pair.Caller())
 		}
 		slices.SortFunc(s.callers, func(a, b hop.ServiceID) int { return strings.Compare(r.names[a], r.names[b]) })
-		if s.missing == nil && len(s.callers) >= keepFromRows {
-			e.stops.put(*q, s, now)
-		}
-		done(s)
+		done(s, r.worthKeeping())
 	})
 }
 

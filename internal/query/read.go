@@ -215,3 +215,11 @@ func (r *reading) include(asOf hop.Time, missing error) {
 	r.asOf = min(r.asOf, asOf)
 	r.miss(missing)
 }
+
+// mustBeAsFinal is for a reading that adds to an answer whose labels come from
+// another, planned as p. If those call the range final, so must this one.
+func (r *reading) mustBeAsFinal(p plan) {
+	if q := p.question; q.Final >= q.To && r.final() < q.To {
+		r.miss(errors.New("a replica that is behind answered part of the question"))
+	}
+}

@@ -1,61 +1,106 @@
 package query
 
 import (
-	"slices"
+	"maps"
 	"sync"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/shard"
 )
 
 const (
-	// keepFor is how long a large reading serves other questions. It keeps its own
-	// as_of, so answers that draw on it stay truthfully labelled.
+	// keepFor is how long a reading serves other questions before it is read again.
+	// It serves them for at most twice as long, and keeps its own as_of, so answers
+	// that draw on it stay truthfully labelled.
 	keepFor = time.Second
-	// keepFromRows is the size from which a reading is worth keeping. Smaller ones
-	// are cheap, and better fresh.
-	keepFromRows = 500
+	// keepFromFlows is how many flows a range must have for its readings to be kept.
+	// With fewer they are cheap, and better fresh.
+	keepFromFlows = 100_000
 )
 
-// recent keeps the last few values that were costly to read.
+// recent shares what many questions need, and is costly to read.
 type recent[V any] struct {
 	most int
+	// spawn runs a refresh, off the path of the question that noticed the need.
+	spawn func(func())
 
 	mu      sync.Mutex
-	entries []recentEntry[V] // Oldest first.
+	entries map[recentKey]*recentEntry[V]
+}
+
+// A recentKey names a question. Its watermarks matter only once they cover the
+// range: a final answer must not draw on what was read before.
+type recentKey struct {
+	callee   hop.ServiceID
+	from, to hop.Window
+	final    bool
 }
 
 type recentEntry[V any] struct {
-	question   shard.Question
-	value      V
-	read       time.Time
-	refreshing bool
+	value   V
+	read    time.Time // When the reading of value began.
+	filled  bool
+	reading bool
+	waiting []func(V)
 }
 
-// get misses once when a value turns old, and gives the old value to those who ask
-// while that caller reads a new one.
-func (c *recent[V]) get(q shard.Question, now time.Time) (value V, ok bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.entries = slices.DeleteFunc(c.entries, func(e recentEntry[V]) bool { return now.Sub(e.read).Abs() > 2*keepFor })
-	for i := range c.entries {
-		if e := &c.entries[i]; e.question == q {
-			if now.Sub(e.read) > keepFor && !e.refreshing {
-				e.refreshing = true
-				return value, false
-			}
-			return e.value, true
-		}
-	}
-	return value, false
+// A loader reads a value, and says whether it is worth keeping.
+type loader[V any] func(done func(value V, keep bool))
+
+func newRecent[V any](most int, spawn func(func())) *recent[V] {
+	return &recent[V]{most: most, spawn: spawn, entries: map[recentKey]*recentEntry[V]{}}
 }
 
-func (c *recent[V]) put(q shard.Question, value V, read time.Time) {
+// get passes done a recent value for q. One load runs for all who ask meanwhile.
+func (c *recent[V]) get(q shard.Question, now time.Time, load loader[V], done func(V)) {
+	key := recentKey{q.Callee, q.From, q.To, q.Final >= q.To}
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.entries = slices.DeleteFunc(c.entries, func(e recentEntry[V]) bool { return e.question == q })
-	if len(c.entries) == c.most {
-		c.entries = slices.Delete(c.entries, 0, 1)
+	e := c.entryLocked(key, now)
+	value, filled := e.value, e.filled
+	start := !e.reading && (!filled || now.Sub(e.read) > keepFor)
+	if e.reading = e.reading || start; !filled {
+		e.waiting = append(e.waiting, done)
 	}
-	c.entries = append(c.entries, recentEntry[V]{question: q, value: value, read: read})
+	c.mu.Unlock()
+
+	read := func() { load(func(value V, keep bool) { c.fill(key, e, value, now, keep) }) }
+	switch {
+	case start && filled:
+		c.spawn(read)
+	case start:
+		read()
+	}
+	if filled {
+		done(value)
+	}
 }
+
+func (c *recent[V]) entryLocked(key recentKey, now time.Time) *recentEntry[V] {
+	expired := func(_ recentKey, e *recentEntry[V]) bool { return now.Sub(e.read).Abs() > 2*keepFor }
+	if e := c.entries[key]; e != nil && !expired(key, e) {
+		return e
+	}
+	if maps.DeleteFunc(c.entries, expired); len(c.entries) >= c.most {
+		clear(c.entries)
+	}
+	e := &recentEntry[V]{read: now}
+	c.entries[key] = e
+	return e
+}
+
+func (c *recent[V]) fill(key recentKey, e *recentEntry[V], value V, read time.Time, keep bool) {
+	c.mu.Lock()
+	waiting := e.waiting
+	*e = recentEntry[V]{value: value, read: read, filled: true}
+	if !keep && c.entries[key] == e {
+		delete(c.entries, key)
+	}
+	c.mu.Unlock()
+	for _, done := range waiting {
+		done(value)
+	}
+}
+
+// worthKeeping reports whether the reading is whole, and was costly.
+func (r *reading) worthKeeping() bool { return r.missing == nil && r.totals.Flows >= keepFromFlows }
