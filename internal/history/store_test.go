@@ -234,3 +234,17 @@ func FuzzFile(f *testing.F) {
 		}
 	})
 }
+
+func TestDetailOutlivesItsRetentionUntilItIsRolledUp(t *testing.T) {
+	store, b := NewStore(sim.NewDisk(), "history"), NewBuilder(Span{day, Minute})
+	window := randomWindow(rand.New(rand.NewPCG(1, 0)), day, 20, 5)
+	b.AddWindow(day, window, proxied)
+	c := (&Catalog{}).With(must(store.Write(b))).SealedTo(day + Day) // A replay jumps a day ahead.
+
+	c = rollUp(store, c.Expire(0, day+Day, 1<<30)).Expire(0, day+Day, 1<<30)
+	var sum collapse.Sum
+	must(store.Sum(&sum, c, collapse.Everything, day, day+Hour))
+	if c.Has(Span{day, Minute}) || !maps.Equal(byName(sum.Table, collapse.Everything), byName(window, collapse.Everything)) {
+		t.Fatalf("the catalog %+v has %d of %d rows", c, len(sum.Rows), len(window.Rows))
+	}
+}

@@ -98,14 +98,17 @@ func TestBrokenStepsStopTheNodeBeforeItAnswers(t *testing.T) {
 }
 
 func TestLaggingReplicaNeitherSealsNorCallsFinal(t *testing.T) {
-	s := newScenario(t, Config{})
-	s.count(day, flows{direct(cart, checkout): 1})
-	s.publish(day+60, day+60) // The other replicas have applied steps that this one lacks.
-	s.world.Run(time.Minute)
-	part := s.read(callersOf(checkout, day, day+60))
-	s.wantEdges(part.Edges, "cart > checkout 1 provisional=1")
-	if part.Final != 0 || s.a.Stats().HistoryFiles != 0 {
-		t.Fatalf("final before %d, with %+v", part.Final, s.a.Stats())
+	for _, settled := range []hop.Window{0, day + 60} {
+		s := newScenario(t, Config{})
+		s.last.Settled = settled.Start()
+		s.count(day, flows{direct(cart, checkout): 1})
+		s.publish(day+60, day+60) // The other replicas have applied steps that this one lacks.
+		s.world.Run(time.Minute)
+		part := s.read(callersOf(checkout, day, day+60))
+		if part.Final != 0 || part.Settled != settled || part.Edges[0].Provisional != 1 ||
+			part.Edges[0].Confirmed != (settled > 0) || s.a.Stats().HistoryFiles != 0 {
+			t.Fatalf("the answer is %+v, with %+v", part, s.a.Stats())
+		}
 	}
 }
 
@@ -299,4 +302,16 @@ func TestServeAnswersAsReadDoes(t *testing.T) {
 	})
 	s.world.Run(time.Second)
 	s.wantEdges(part.Edges, "cart > checkout 5 confirmed")
+}
+
+func TestCachedAnswersFollowFlowsAddedToSettledAndLateWindows(t *testing.T) {
+	s := newScenario(t, Config{})
+	s.advance(day+2, day+1)
+	rows := sortedRows(flows{direct(cart, checkout): 1})
+	for n := 1; n <= 2; n++ {
+		s.step(hop.Delta{Window: day, Late: true, Rows: rows}, hop.Delta{Window: day + 1, Rows: rows})
+		part := s.read(callersOf(checkout, day, day+2))
+		s.wantEdges(part.Edges, fmt.Sprintf("cart > checkout %d provisional=%[1]d confirmed", n))
+		s.wantEdges(part.Late, fmt.Sprintf("cart > checkout %d", n))
+	}
 }

@@ -86,6 +86,9 @@ func (tr *trial) run() {
 			tr.check(tr.asked[max(0, len(tr.asked)-1-tr.random.IntN(4))]) // Its digests may be cached.
 		}
 		tr.world.Run(tr.world.Between(0, pick(tr.random, time.Millisecond, time.Second)))
+		for _, s := range tr.shards {
+			tr.watchFiles(s)
+		}
 	}
 	for _, s := range tr.shards {
 		if err := s.node.Failure(); err != nil || len(s.written) == 0 {
@@ -173,8 +176,8 @@ func (tr *trial) advance() {
 	tr.publish(tr.settled, tr.final)
 }
 
-// disturb takes a snapshot, or cuts the power and replays the log.
-func (tr *trial) disturb(s *trialShard) {
+// watchFiles checks that a file that a crash made the shard write again is the same.
+func (tr *trial) watchFiles(s *trialShard) {
 	for f := range s.state.Load().catalog.All() {
 		data := must(s.file(f.Name()))
 		if first, ok := s.written[f.Name()]; ok && !bytes.Equal(first, data) {
@@ -182,6 +185,10 @@ func (tr *trial) disturb(s *trialShard) {
 		}
 		s.written[f.Name()] = data
 	}
+}
+
+// disturb takes a snapshot, or cuts the power and replays the log.
+func (tr *trial) disturb(s *trialShard) {
 	if tr.random.IntN(2) == 0 {
 		s.snapshot, s.since = s.testReplica.snapshot(tr.T), nil
 		return
