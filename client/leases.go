@@ -86,6 +86,15 @@ func (s *LeaseSource) Send(ctx context.Context, events []api.Event, completeBefo
 	return s.send(ctx, events, api.LeaseRequest{CompleteBefore: completeBefore})
 }
 
+// TakeKept returns the kept events, and forgets them. Use it when the cluster will
+// never take one of them, as after an expired refusal, and send the others again.
+func (s *LeaseSource) TakeKept() (events []api.Event) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	events, s.pending = s.pending, nil
+	return events
+}
+
 // Close sends any kept events, and ends the source's hold on the watermarks.
 func (s *LeaseSource) Close(ctx context.Context) ([]TooLate, error) {
 	return s.send(ctx, nil, api.LeaseRequest{Last: true})

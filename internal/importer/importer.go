@@ -4,11 +4,8 @@ package importer
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -75,8 +72,12 @@ type importer struct {
 	client  *client.Client
 	set     *records.Set
 	sources []source
-	leases  *client.LeaseSource // Nil if the set has no events.
 	holdAt  int64
+
+	// These are zero if the set has no events.
+	leases      *client.LeaseSource
+	leaseSource string
+	oldestEvent api.Event
 
 	mu     sync.Mutex
 	result Result
@@ -92,28 +93,47 @@ func Import(ctx context.Context, c *client.Client, set *records.Set, opts Option
 	first, last := set.FlowSpan()
 	im.result = Result{Flows: map[client.Fate]int{}, From: first.Truncate(time.Second), To: last.Truncate(time.Second).Add(time.Second)}
 	// Any refusal shows that a node is there. A wrong address should not take Patience.
-	if _, err := c.Routing(ctx); err != nil {
-		if _, answered := errors.AsType[*api.Error](err); !answered {
-			return im.result, err
+	if _, err := c.Routing(ctx); err != nil && (codeOf(err) == "" || codeOf(err) == api.CodeUnauthenticated) {
+		return im.result, err
+	}
+	if err := im.surveyEvents(); err != nil {
+		return im.result, err
+	}
+	err := inOrder(ctx, im.holdFlows, im.holdLeases)
+	if codeOf(err) == api.CodeExpired && im.leases != nil {
+		// No later run could finish this import, and none of it is in, so its holds go.
+		im.leases.TakeKept()
+		if inOrder(ctx, im.endFlows, im.endLeases) == nil {
+			return im.result, fmt.Errorf("the earliest lease event is too old for this cluster; use a new one, or give it a later time: %w", err)
 		}
 	}
-	left := &Unfinished{}
-	if _, events := set.Totals(); events > 0 {
-		var err error
-		if left.LeaseSource, err = leaseSourceName(set); err != nil {
-			return im.result, err
-		}
-		im.leases = c.NewLeaseSource(left.LeaseSource)
+	if err == nil {
+		err = inOrder(ctx, im.sendEvents, im.sendFlows, im.endFlows, im.endLeases)
 	}
+	if err == nil {
+		return im.result, nil
+	}
+	left := &Unfinished{Err: err, LeaseSource: im.leaseSource}
 	for _, s := range im.sources {
 		left.FlowSources = append(left.FlowSources, s.name)
 	}
-	for _, step := range []func(context.Context) error{im.holdFlows, im.sendEvents, im.sendFlows, im.endFlows, im.endLeases} {
-		if left.Err = step(ctx); left.Err != nil {
-			return im.result, left
+	return im.result, left
+}
+
+func inOrder(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
 		}
 	}
-	return im.result, nil
+	return nil
+}
+
+func codeOf(err error) api.Code {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal.Code
+	}
+	return ""
 }
 
 func sourcesOf(set *records.Set) []source {
@@ -130,27 +150,6 @@ func sourcesOf(set *records.Set) []source {
 		all = append(all, sources...)
 	}
 	return all
-}
-
-// leaseSourceName depends only on the set's contents, so that running a failed
-// import again ends the hold that it left.
-func leaseSourceName(set *records.Set) (string, error) {
-	var parts []string
-	for events, err := range set.Events() {
-		if err != nil {
-			return "", err
-		}
-		digest := sha256.New()
-		for _, e := range events {
-			fmt.Fprintln(digest, e.Kind, e.Time.UnixNano(), e.Address, e.Workload, e.Service, e.Port)
-		}
-		parts = append(parts, string(digest.Sum(nil)))
-	}
-	for _, f := range set.Files {
-		parts = append(parts, f.ID)
-	}
-	slices.Sort(parts)
-	return fmt.Sprintf("import-%.6x", sha256.Sum256([]byte(strings.Join(slices.Compact(parts), "")))), nil
 }
 
 func (im *importer) holdFlows(ctx context.Context) error {
@@ -185,58 +184,6 @@ func (im *importer) send(ctx context.Context, sender *client.Sender, batch []byt
 
 func (im *importer) patiently(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeoutCause(ctx, im.Patience, fmt.Errorf("the cluster did not take a request within %v", im.Patience))
-}
-
-// sendEvents goes before the flows, so that the cluster has nothing to correct.
-// Each of its requests states the hold.
-func (im *importer) sendEvents(ctx context.Context) error {
-	if im.leases == nil {
-		return nil
-	}
-	if err := im.sendLeases(ctx, nil); err != nil {
-		return err
-	}
-	for events, err := range im.set.Events() {
-		if err != nil {
-			return err
-		}
-		if err := im.sendLeases(ctx, events); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (im *importer) sendLeases(ctx context.Context, events []records.Event) error {
-	plain := make([]api.Event, len(events))
-	for i, e := range events {
-		plain[i] = e.Event
-	}
-	ctx, cancel := im.patiently(ctx)
-	defer cancel()
-	tooLate, err := im.leases.Send(ctx, plain, time.Unix(0, im.holdAt))
-	if err != nil {
-		return err
-	}
-	im.result.Events += len(events)
-	im.result.TooLate += len(tooLate)
-	for _, late := range tooLate {
-		if late.EffectiveFrom.After(im.result.EffectiveFrom) {
-			im.result.EffectiveFrom = late.EffectiveFrom
-		}
-	}
-	im.sent(len(events))
-	return nil
-}
-
-func (im *importer) endLeases(ctx context.Context) error {
-	if im.leases == nil {
-		return nil
-	}
-	ctx, cancel := im.patiently(ctx)
-	defer cancel()
-	_, err := im.leases.Close(ctx)
-	return err
 }
 
 func (im *importer) sendFlows(ctx context.Context) error {
@@ -274,7 +221,7 @@ func (im *importer) sendEvery(ctx context.Context, s source, first, step int) (e
 
 // record counts a batch's fate. It returns an error unless that is its last word.
 func (im *importer) record(o client.Outcome, flows int) error {
-	if refusal, ok := errors.AsType[*api.Error](o.Err); o.Err != nil && (!ok || refusal.Code != api.CodeExpired) {
+	if o.Err != nil && codeOf(o.Err) != api.CodeExpired {
 		return o.Err
 	}
 	im.sent(flows)

@@ -79,7 +79,7 @@ func TestEverySourceHoldsTheWatermarksUntilAllIsIn(t *testing.T) {
 		t.Error("a source ended before all the data was in")
 	}
 	for name, s := range state.Sources {
-		if !slices.ContainsFunc(state.Taken[:firstData], func(a ingesttest.Attempt) bool { return a.Source == name }) || s.Progress != (start-1)*1e9 {
+		if !slices.ContainsFunc(state.Taken[:firstData+1], func(a ingesttest.Attempt) bool { return a.Source == name }) || s.Progress != (start-1)*1e9 {
 			t.Errorf("%s did not hold from the start at the earliest record: %+v", name, s)
 		}
 	}
@@ -142,4 +142,19 @@ func TestLateAndRefusedRecordsAreReported(t *testing.T) {
 			t.Errorf("no %q in:\n%s", want, &out)
 		}
 	}
+}
+
+func TestLeasesOlderThanHistorySendNothingAndLeaveNoHold(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
+		if len(a.Events) > 0 {
+			f.Refuse = api.CodeExpired
+		}
+		return f
+	})
+	_, err := importTexts(t, cluster, leases, flows(10, 80))
+	if _, unfinished := errors.AsType[*Unfinished](err); unfinished || codeOf(err) != api.CodeExpired {
+		t.Fatalf("got %v", err)
+	}
+	wantAllEnded(t, cluster.State(), 0)
 }
