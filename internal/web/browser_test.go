@@ -108,7 +108,7 @@ func markupStaysText(s scene) {
 
 func otherTabs(s scene) {
 	page := s.open("?service=checkout")
-	page.wantText(".tabs", "3 confirmed+ 1 possible")
+	page.wantText(".tabs", "3 confirmed edges+ 1 possible")
 	page.press("2")
 	page.wantRows("vanished-callers", "old-cron")
 	page.press("3")

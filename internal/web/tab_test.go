@@ -9,17 +9,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 )
 
 // patience is how long a test waits for something to show before it fails. It is
 // no claim about speed.
-const patience = time.Minute
+const patience = 30 * time.Second
 
 // startBrowser runs Chromium, or skips the test if there is none. The default
 // options turn background networking off, and the sandbox only for root.
 func startBrowser(tb testing.TB) context.Context {
 	tb.Helper()
+	if testing.Short() {
+		tb.Skip("skipping the browser tests: -short")
+	}
 	program, err := exec.LookPath("chromium")
 	if err != nil {
 		tb.Skip("skipping the browser tests: chromium is not on PATH")
@@ -73,9 +79,21 @@ func (t tab) do(action chromedp.Action[chromedp.Void]) {
 	check(t.tb, chromedp.Do(ctx, action))
 }
 
+// press sends each key's text with its key-down, as a keyboard does. Sent apart,
+// as chromedp.KeyEvent does it, a shortcut would also be typed.
 func (t tab) press(keys string) {
 	t.tb.Helper()
-	t.do(chromedp.KeyEvent(keys))
+	for _, key := range keys {
+		events := kb.Encode(key)
+		down, up := events[0], events[len(events)-1]
+		down.Text = events[1].Text
+		for _, event := range []*input.DispatchKeyEventParams{down, up} {
+			t.do(chromedp.Func(func(ctx context.Context, target *chromedp.Target) error {
+				_, err := cdp.Call(ctx, target, input.DispatchKeyEvent, *event)
+				return err
+			}))
+		}
+	}
 }
 
 func (t tab) click(selector string) {

@@ -13,19 +13,26 @@ export function rates(answer, flows) {
   return answer.points.flatMap((point, i) => {
     const middle = (Date.parse(point.start) + Date.parse(point.end)) / 2;
     if (asOf > from && middle > asOf) return [];
-    return { x: (middle - from) / (to - from), rate: flows[i] / secondsCovered(point.start, point.end, answer.as_of) };
+    const rate = flows[i] / secondsCovered(point.start, point.end, answer.as_of);
+    return { x: (middle - from) / (to - from), rate, open: point.state === "open" };
   });
 }
 
-/** Draws rates against their own peak, to fill whatever box it is put in. @param {{x: number, rate: number}[]} points */
+/**
+ * Draws rates against their own peak, to fill whatever box it is put in. The line is
+ * dashed over open windows: a dip there may only be flows charged to a ghost.
+ * @param {{x: number, rate: number, open: boolean}[]} points
+ */
 export function plot(points) {
   if (points.length === 0) return null;
   const peak = Math.max(...points.map((p) => p.rate)) || 1;
   const xs = points.map((p) => (100 * p.x).toFixed(2));
-  const line = points.map((p, i) => `${xs[i]} ${(98 - (92 * p.rate) / peak).toFixed(1)}`).join("L");
+  const corners = points.map((p, i) => `${xs[i]} ${(98 - (92 * p.rate) / peak).toFixed(1)}`);
+  const firm = points.findLastIndex((p) => !p.open) + 1;
   return h("svg.plot", { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": "true" },
-    h("path.area", { d: `M${xs[0]} 100L${line}L${xs.at(-1)} 100Z` }),
-    h("path.line", { d: `M${line}` }));
+    h("path.area", { d: `M${xs[0]} 100L${corners.join("L")}L${xs.at(-1)} 100Z` }),
+    firm > 0 && h("path.line", { d: `M${corners.slice(0, firm).join("L")}` }),
+    h("path.line.open", { d: `M${corners.slice(Math.max(firm - 1, 0)).join("L")}` }));
 }
 
 /** Places a stretch of time within a longer one. @param {number} start @param {number} end @param {number} from @param {number} to */

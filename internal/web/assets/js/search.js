@@ -7,6 +7,7 @@ import { go, link, route } from "./route.js";
 import { ask, slow } from "./store.js";
 
 /** @typedef {{text: string, note: string, href: string}} Match */
+/** @typedef {{matches: Match[], footer: string}} Found */
 
 const maxMatches = 8;
 const hour = 3600;
@@ -14,34 +15,36 @@ const hour = 3600;
 let text = "";
 let chosen = 0;
 let focused = false;
+/** Enter waits for the matches of what was typed, so a quick typist never lands on those of a prefix. */
+let entered = false;
+/** Stays on show until the next matches come. @type {Found} */
+let lastFound = { matches: [], footer: "" };
 
 /** @param {string} value */
 function setText(value) {
-  [text, chosen] = [value, 0];
+  [text, chosen, entered] = [value, 0, false];
   redraw();
 }
 
 /** @param {string} name @param {string} note @returns {Match} */
 const serviceMatch = (name, note) => ({ text: name, note, href: link({ service: name }) });
 
-/** @param {string} query @returns {{matches: Match[], footer: string}} */
+/** @param {string} query @returns {Found | undefined} */
 function find(query) {
+  if (!query) return { matches: [], footer: "" };
   const address = addressIn(query);
   if (address) {
     const href = link({ address, seconds: Math.max(route.seconds, hour) });
     return { matches: [{ text: address, note: "who held this address", href }], footer: "" };
   }
   const answer = ask("services", { q: query, limit: maxMatches }, { every: slow, aside: "search" });
-  if (answer?.total === 0) {
+  if (!answer) return undefined;
+  if (answer.total === 0) {
     return { matches: answer.suggestions.map((name) => serviceMatch(name, "did you mean this?")), footer: "No service has that in its name." };
   }
-  // The answer may be to what was typed a moment ago. Enter must never pick from that.
-  const services = (answer?.services ?? []).filter((s) => s.name.toLowerCase().includes(query.toLowerCase()));
-  const more = answer ? answer.total - answer.services.length : 0;
+  const more = answer.total - answer.services.length;
   return {
-    matches: services
-      .toSorted((a, b) => Number(b.name === query) - Number(a.name === query))
-      .map((s) => serviceMatch(s.name, s.role === "service" ? "" : s.role)),
+    matches: answer.services.map((s) => serviceMatch(s.name, s.role === "service" ? "" : s.role)),
     footer: more > 0 ? `${count(more)} more; keep typing` : "",
   };
 }
@@ -60,7 +63,8 @@ function onKey(event, matches) {
     chosen = (chosen + (event.key === "ArrowDown" ? 1 : -1) + matches.length) % matches.length || 0;
     redraw();
   } else if (event.key === "Enter" && text.trim()) {
-    open((matches[chosen] ?? serviceMatch(text.trim(), "")).href);
+    entered = true;
+    redraw();
   } else if (event.key === "Escape") {
     setText("");
     /** @type {HTMLElement} */ (event.target).blur();
@@ -74,7 +78,13 @@ const setFocused = (value) => () => {
 };
 
 export function searchBox() {
-  const { matches, footer } = text.trim() ? find(text.trim()) : { matches: [], footer: "" };
+  const found = find(text.trim());
+  const { matches, footer } = (lastFound = found ?? lastFound);
+  if (found && entered) {
+    const { href } = matches[chosen] ?? serviceMatch(text.trim(), "");
+    entered = false;
+    queueMicrotask(() => open(href));
+  }
   const listed = focused && (matches.length > 0 || footer !== "");
   return h("div.search", { role: "search" },
     h("input", {

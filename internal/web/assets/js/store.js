@@ -2,6 +2,7 @@
 // The store fetches what was asked for, keeps it fresh, and forgets the rest.
 
 import { redraw } from "./dom.js";
+import { route } from "./route.js";
 
 /**
  * @typedef {object} Slot One question, and what has come of it.
@@ -20,11 +21,13 @@ import { redraw } from "./dom.js";
 
 export const quick = 2000;
 export const slow = 10_000;
+/** A range of more seconds than this costs more to read, and barely changes in 2 s. */
+const longRange = 3600;
 const requestTimeout = 15_000;
 /** An answer that is this much overdue is called old, as the cluster does after 5 s. */
 const grace = 5000;
 /** An answer may stay on show, dimmed, while one that differs only in these is fetched. */
-const lensParams = ["from", "to", "since", "base_from", "base_to", "limit", "points", "q"];
+const lensParams = ["from", "to", "since", "base_from", "base_to", "limit", "points"];
 const tokenKey = "leasemap.token";
 
 /** @type {Map<string, Slot>} */
@@ -55,6 +58,7 @@ export function ask(path, params, { every = quick, aside = "" } = {}) {
     else slot.triedAt = -Infinity;
     slot.url = url;
   }
+  slot.every = (params.since ?? params.from) && route.seconds > longRange ? Math.max(every, slow) : every;
   asked.set(key, slot);
   return slot.answer;
 }
@@ -82,13 +86,14 @@ async function load(slot) {
     slot.answer = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
     Object.assign(slot, { answered: url, answeredAt: performance.now(), error: undefined });
   } catch (error) {
-    if (!request.signal.aborted) slot.error = error instanceof Refusal ? error.message : "The node that serves this page does not answer.";
-    // An answer about another range must not stand in for this one.
-    if (slot.answered !== url) slot.answer = undefined;
+    if (!request.signal.aborted) {
+      slot.error = error instanceof Refusal ? error.message : "The node that serves this page does not answer.";
+      // An old answer may stay only if it is to this question, and the page will say that it is old.
+      if (slot.answered !== url || !slot.main) slot.answer = slot.answered = undefined;
+    }
   }
   slot.request = undefined;
-  const lost = request.signal.aborted && !slot.answer;
-  if (slot.url === url) slot.triedAt = lost ? -Infinity : performance.now();
+  if (slot.url === url) slot.triedAt = performance.now();
   redraw();
 }
 
@@ -122,7 +127,7 @@ export function setPaused(pause) {
   paused = keepAnswers = pause;
   for (const slot of slots.values()) {
     if (!pause) slot.triedAt = -Infinity;
-    else if (slot.answered === slot.url) slot.request?.abort();
+    else if (slot.answer && slot.answered === slot.url) slot.request?.abort();
   }
   redraw();
 }

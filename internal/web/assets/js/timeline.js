@@ -24,6 +24,9 @@ const keys = {
   End: goLive,
 };
 
+const maxTicks = 7;
+const tickGaps = [10, 30, 60, 120, 300, 600, 1800, 3600, 3 * 3600, 12 * 3600, 86400, 3 * 86400, 10 * 86400, 30 * 86400];
+
 /** How many pixels the pointer may stray in a click. */
 const clickSlop = 3;
 
@@ -52,6 +55,7 @@ export function timeline(title, ends) {
     h("div.caption", {},
       h("span", {}, title, points.length > 0 && ` · peak ${rate(Math.max(...points.map((p) => p.rate)))}/s`,
         answer?.partial && " · not drawn, as some data can't be reached"),
+      h("span.key", {}, Object.entries(meanings).map(([state, title]) => h("span", { title }, h("i", { class: state }), state))),
       h("span.range", {}, span(start, end))),
     h("div.track", {
       role: "slider", tabindex: 0, "aria-label": "End of the range", "aria-valuetext": span(start, end),
@@ -60,7 +64,15 @@ export function timeline(title, ends) {
     h("div.traffic", {}, plot(points)),
     h("div.stretches", {}, stretches(answer?.windows ?? [], from, to)),
     h("div.handle", { style: extent(start, end, from, to) })),
-    h("div.ticks", { "aria-hidden": "true" }, [0, 1, 2, 3, 4].map((i) => h("span", {}, clock(from + ((to - from) * i) / 4)))));
+    h("div.ticks", { "aria-hidden": "true" }, ticks(from, to)));
+}
+
+/** Labels round times. @param {number} from @param {number} to */
+function ticks(from, to) {
+  const gap = 1000 * (tickGaps.find((seconds) => to - from <= seconds * 1000 * maxTicks) ?? 180 * 86400);
+  const first = Math.ceil(from / gap) * gap;
+  return Array.from({ length: Math.floor((to - first) / gap) + 1 }, (_, i) => first + i * gap).map((time) =>
+    h("span", { key: time, style: { left: extent(time, time, from, to).left } }, gap < 60_000 ? clock(time) : clock(time).slice(0, -3)));
 }
 
 /** @param {api.Window[]} windows @param {number} from @param {number} to */

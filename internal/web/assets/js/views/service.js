@@ -73,7 +73,7 @@ const caveat = (answer) => (answer.stale || answer.partial) && h("span.caveat", 
 function callsSummary(answer) {
   if (!answer) return figure("Who calls it", unknown);
   const { total, unconfirmed, total_possible: possible } = answer;
-  return figure("Who calls it", [amount(total - unconfirmed, "confirmed"), caveat(answer)],
+  return figure("Who calls it", [amount(total - unconfirmed, total - unconfirmed === 1 ? "confirmed edge" : "confirmed edges"), caveat(answer)],
     unconfirmed + possible > 0 ? [doubt(unconfirmed, "unconfirmed"), doubt(possible, "possible")] : "none unconfirmed");
 }
 
@@ -81,6 +81,7 @@ function callsSummary(answer) {
 function changesSummary(service) {
   const answer = askChanges({ callee: service }, "summary");
   if (!answer) return figure("What changed", unknown);
+  if (answer.warnings.some((warning) => warning.code === "empty_base")) return figure("What changed", "Nothing to compare with", "the earlier range has no flows");
   const ghosts = answer.new.filter((change) => !change.confirmed).length;
   // Past the limit, it is not known which of the new callers are confirmed.
   const sure = answer.new.length - ghosts;
