@@ -80,29 +80,28 @@ func (r *replica) nextChange() (pb.ConfChangeType, roster.StoreID) {
 	if unwanted := without(r.conf.Learners, wanted...); len(unwanted) > 0 {
 		return pb.ConfChangeRemoveNode, unwanted[0]
 	}
-	ready := slices.DeleteFunc(without(voters, r.conf.Voters...), func(s roster.StoreID) bool { return !r.conf.has(s) || !r.keepsUp(s) })
-	switch surplus := r.surplusVoter(voters, len(ready)); {
-	case slices.Contains(wanted, surplus):
-		return pb.ConfChangeAddLearnerNode, surplus
-	case surplus == 0 && len(ready) > 0 && r.hasQuorum(append(slices.Clone(r.conf.Voters), ready[0])):
-		return pb.ConfChangeAddNode, ready[0]
-	default:
-		return pb.ConfChangeRemoveNode, surplus
+	for _, store := range without(voters, r.conf.Voters...) {
+		if r.conf.has(store) && r.keepsUp(store) && r.hasQuorum(append(slices.Clone(r.conf.Voters), store)) {
+			return pb.ConfChangeAddNode, store
+		}
 	}
+	surplus := r.surplusVoter(voters)
+	if slices.Contains(wanted, surplus) {
+		return pb.ConfChangeAddLearnerNode, surplus
+	}
+	return pb.ConfChangeRemoveNode, surplus
 }
 
 // surplusVoter returns a voter that the group can now do without, or zero. One that
-// doesn't keep up goes as soon as its successor is ready; one that does goes after
-// the promotion, and this replica last of all.
-func (r *replica) surplusVoter(wanted []roster.StoreID, successors int) roster.StoreID {
-	unwanted := without(r.conf.Voters, wanted...)
-	if len(unwanted) == 0 || len(r.conf.Voters)+successors <= len(wanted) {
+// doesn't keep up goes first, and this replica last.
+func (r *replica) surplusVoter(wanted []roster.StoreID) roster.StoreID {
+	if len(r.conf.Voters) <= len(wanted) {
 		return 0
 	}
 	rank := func(s roster.StoreID) int { return int(bit(r.keepsUp(s)) + bit(s == r.host.store.id)) }
-	surplus := slices.MinFunc(unwanted, func(a, b roster.StoreID) int { return rank(a) - rank(b) })
+	surplus := slices.MinFunc(without(r.conf.Voters, wanted...), func(a, b roster.StoreID) int { return rank(a) - rank(b) })
 	rest := without(r.conf.Voters, surplus)
-	if len(rest) < 2 || !r.hasQuorum(rest) || (r.keepsUp(surplus) && r.keepingUp(rest) < len(wanted)) {
+	if !r.hasQuorum(rest) || (r.keepsUp(surplus) && r.keepingUp(rest) < len(wanted)) {
 		return 0
 	}
 	return surplus

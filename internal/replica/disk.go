@@ -64,6 +64,9 @@ func (h *Host) manageDisk() {
 		if r.wantsSnapshot(needed < soon && cut > stats.First, needed < stats.Last, room < budget) {
 			r.takeSnapshot()
 		}
+		if r.snapshots.durable.Keeps && stats.Last-needed > max(2, min(budget, room)/2) {
+			r.carryForward()
+		}
 		r.sweep()
 	}
 	for _, r := range h.replicas {
@@ -102,6 +105,32 @@ func (r *replica) neededSegment(head wal.Segment) wal.Segment {
 		return 0 // The snapshot that replaces its old entries is not durable yet.
 	}
 	return r.log.segment(r.snapshots.durable.Base.Index+1, head)
+}
+
+// carryForward writes a quiet group's kept entries again at the head of the log, if
+// they are few. Otherwise they would pin all that busier groups have written since.
+func (r *replica) carryForward() {
+	s, last := &r.snapshots, r.log.last()
+	first := s.durable.Base.Index + 1
+	if s.carrying || last.Index-first >= entriesMax {
+		return
+	}
+	entries, err := r.log.Entries(first, last.Index+1, uint64(r.host.cfg.SegmentBytes))
+	if err != nil || len(entries) == 0 || entries[len(entries)-1].GetIndex() != last.Index {
+		return
+	}
+	s.carrying = true
+	r.load(entries, func(loaded []*pb.Entry) {
+		// To a restart they overwrite themselves, so they must still be the log's end.
+		if loaded == nil || r.log.last() != last || r.snapshot.Base.Index >= first {
+			s.carrying = false
+			return
+		}
+		r.write(r.records(loaded), nil, func(at []wal.Location) {
+			r.log.locate(loaded, at)
+			s.carrying = false
+		})
+	})
 }
 
 // followersSegment returns the oldest segment that a follower which answers has yet to get.

@@ -59,6 +59,8 @@ func (o *oracle) sawApply(g GroupID, state ledgerState, data []byte) {
 	}
 	if first, ok := o.applied[g][state.Index]; ok && first != state {
 		o.failf("replicas of %v disagree: %+v and %+v", g, first, state)
+	} else if !ok && state.Count != uint64(len(o.applied[g]))+1 {
+		o.failf("a replica of %v reaches %+v without an entry that was applied before", g, state)
 	}
 	o.applied[g][state.Index], o.entries[g][state.Index] = state, data
 	id := binary.LittleEndian.Uint64(data)

@@ -148,9 +148,7 @@ func (r *replica) persist(m *pb.Message, voted bool, responses []*pb.Message) {
 	if len(m.Entries) > 0 {
 		r.log.append(m.Entries)
 	}
-	for _, e := range m.Entries {
-		records = append(records, r.record(uint8(e.GetType()), position{e.GetTerm(), e.GetIndex()}, e.Data))
-	}
+	records = append(records, r.records(m.Entries)...)
 	if voted || len(records) > 0 {
 		values = append(values, r.hardValue())
 	}

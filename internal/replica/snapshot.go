@@ -20,6 +20,7 @@ type snapshots struct {
 	writing   *snapshotInfo // That one, while its file is written.
 	takenAt   tick
 	offerable bool // The newest is fresh, and no transfer of it has failed.
+	carrying  bool // Its kept entries are being written again.
 	restoring int  // Snapshots that the machine has yet to start from.
 
 	entries, bytes int64 // Applied since the newest.

@@ -234,6 +234,14 @@ func (g *groupStore) record(typ uint8, at position, data []byte) wal.Record {
 	return wal.Record{Label: wal.Label{Group: uint32(packGroup(g.id)), Type: typ, Index: at.Index, Term: at.Term}, Data: data}
 }
 
+func (g *groupStore) records(entries []*pb.Entry) []wal.Record {
+	records := make([]wal.Record, len(entries))
+	for i, e := range entries {
+		records[i] = g.record(uint8(e.GetType()), position{e.GetTerm(), e.GetIndex()}, e.Data)
+	}
+	return records
+}
+
 // drop forgets a group's entries and snapshot, but not its term, vote or position.
 func (g *groupStore) drop() ([]wal.Record, []wal.Value) {
 	g.dropped = g.reached()
