@@ -1,0 +1,63 @@
+package main
+
+import (
+	"cmp"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/client"
+)
+
+// sourceFlags are the flags of every command: each is one source of a cluster.
+type sourceFlags struct {
+	to, token, ca string
+	name, dir     string
+}
+
+func (f *sourceFlags) register(cmd *cobra.Command, defaultName string) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.to, "to", cmp.Or(os.Getenv("LEASEMAP_TO"), "127.0.0.1:7400"), "the `HOST:PORT` of one or more nodes, with commas between (or $LEASEMAP_TO)")
+	flags.StringVar(&f.token, "token", "", "the access `TOKEN`, or @FILE to read it from a file (or $LEASEMAP_TOKEN)")
+	flags.StringVar(&f.ca, "ca", os.Getenv("LEASEMAP_CA"), "turn TLS on, and trust the CA certificate in this `FILE` (or $LEASEMAP_CA)")
+	flags.StringVar(&f.name, "source", defaultName, "the source's `NAME`: unique in the cluster, and the same after a restart")
+	flags.StringVar(&f.dir, "dir", "", "`DIR` for what must outlast a restart")
+	_ = cmd.MarkFlagRequired("dir")
+}
+
+// run returns a command's action, which is given a client for the cluster.
+func (f *sourceFlags) run(action func(*cobra.Command, *client.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		cfg, err := f.clientConfig()
+		if err != nil {
+			return err
+		}
+		c, err := client.New(cfg)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return action(cmd, c, args)
+	}
+}
+
+func (f *sourceFlags) leaseSource(c *client.Client, delay time.Duration) ledger.Config {
+	return ledger.Config{Source: f.name, Dir: f.dir, Delay: delay, Interval: time.Second, Sink: ledger.To(c, f.name), Log: slog.Default()}
+}
+
+func (f *sourceFlags) clientConfig() (cfg client.Config, err error) {
+	cfg.Nodes, cfg.Token = strings.Split(f.to, ","), cmp.Or(f.token, os.Getenv("LEASEMAP_TOKEN"))
+	if strings.HasPrefix(cfg.Token, "@") {
+		var token []byte
+		token, err = os.ReadFile(cfg.Token[1:])
+		cfg.Token = strings.TrimSpace(string(token))
+	}
+	if err == nil && f.ca != "" {
+		cfg.TLS, err = client.LoadCA(f.ca)
+	}
+	return cfg, err
+}

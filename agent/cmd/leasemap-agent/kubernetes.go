@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+	"k8s.io/client-go/tools/clientcmd"
+
+	"github.com/leasemap/leasemap/agent/internal/kube"
+	"github.com/leasemap/leasemap/client"
+)
+
+func newKubernetesCommand() *cobra.Command {
+	var (
+		source       sourceFlags
+		serviceLabel string
+		delay        time.Duration
+		overrides    clientcmd.ConfigOverrides
+	)
+	rules := clientcmd.NewDefaultClientConfigLoadingRules()
+	cmd := &cobra.Command{
+		Use:   "kubernetes --dir DIR",
+		Short: "Send the leases of a Kubernetes cluster's pods, nodes and Services",
+		Long: `Follows a Kubernetes cluster, and says which workload held each address and when.
+
+A pod belongs to the service NAMESPACE/NAME of its top controller. The pod annotations
+leasemap/role (proxy or gateway) and leasemap/routes (8443=checkout:8080, ...) mark a
+middlebox.
+
+Run one for each Kubernetes cluster. It only lists and watches. While it is stopped
+or can't reach the API server, no window settles.`,
+		Example: "  leasemap-agent kubernetes --dir ./leases --to 127.0.0.1:7400 --service-label app.kubernetes.io/name",
+		Args:    cobra.NoArgs,
+		RunE: source.run(func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			if delay < 0 {
+				return errors.New("--delay can't be negative")
+			}
+			config, err := clientcmd.NewNonInteractiveDeferredLoadingClientConfig(rules, &overrides).ClientConfig()
+			if clientcmd.IsEmptyConfig(err) {
+				return errors.New("no Kubernetes cluster is named; run in a pod, or give --kubeconfig")
+			} else if err != nil {
+				return fmt.Errorf("load the Kubernetes configuration: %w", err)
+			}
+			cluster, err := kube.New(config, serviceLabel, slog.Default())
+			if err != nil {
+				return err
+			}
+			return cluster.Run(cmd.Context(), source.leaseSource(c, delay))
+		}),
+	}
+	source.register(cmd, "kubernetes")
+	flags := cmd.Flags()
+	flags.StringVar(&rules.ExplicitPath, "kubeconfig", "", "kubeconfig `FILE` (default: as for kubectl, or the pod's own account)")
+	flags.StringVar(&overrides.CurrentContext, "context", "", "the kubeconfig's context to use")
+	flags.StringVar(&serviceLabel, "service-label", "", "name a pod that has this `LABEL` by its value, and not by its controller")
+	flags.DurationVar(&delay, "delay", 30*time.Second, "how late a kubelet may report a pod's start or end; settling trails by it")
+	return cmd
+}

@@ -1,0 +1,227 @@
+package kube
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	"k8s.io/apimachinery/pkg/api/meta"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/apimachinery/pkg/util/resourceversion"
+	"k8s.io/apimachinery/pkg/watch"
+)
+
+const (
+	// watchSeconds is how long each watch lasts. The API server sends a bookmark 2 s
+	// before a watch times out, and otherwise only once a minute.
+	watchSeconds = 4
+	// stallLimit is how long a watch may stay behind before a new list replaces it.
+	stallLimit = 30 * time.Second
+	// requestTimeout bounds each request, so that a dead connection is given up.
+	requestTimeout = 15 * time.Second
+	listPage       = 1000
+	retryPause     = time.Second
+	// maxDeleted bounds the deleted objects that wait for a snapshot, at about 500
+	// bytes each. Further ones count as having vanished unseen.
+	maxDeleted = 200_000
+)
+
+// errRelist means that the watch can't bring the mirror up to date.
+var errRelist = errors.New("the watch can't catch up")
+
+// A resource is the client of one kind of object, in all namespaces.
+type resource struct {
+	name  string
+	list  func(context.Context, metav1.ListOptions) (runtime.Object, error)
+	watch func(context.Context, metav1.ListOptions) (watch.Interface, error)
+}
+
+type listWatcher[L runtime.Object] interface {
+	List(context.Context, metav1.ListOptions) (L, error)
+	Watch(context.Context, metav1.ListOptions) (watch.Interface, error)
+}
+
+func resourceOf[L runtime.Object](name string, c listWatcher[L]) resource {
+	return resource{name, func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		return c.List(ctx, o)
+	}, c.Watch}
+}
+
+// A mark ties a time to a resource version: every change made before the time has
+// that version or a lower one. Nothing that a watch sends can do that.
+type mark struct {
+	at      time.Time
+	version string
+}
+
+// A mirror follows a resource, as an informer does, and also knows up to what time
+// it has every change. It keeps only the part T of each object.
+type mirror[T any] struct {
+	resource
+	reduce func(runtime.Object) T
+	log    *slog.Logger
+
+	// The goroutine of run owns these.
+	version string // Empty if a list is needed.
+	marks   []mark // Not yet reached, oldest first.
+
+	mu      sync.Mutex
+	objects map[types.UID]T
+	deleted []T
+	known   time.Time
+	failure error
+}
+
+// A view is a mirror's content at one moment.
+type view[T any] struct {
+	objects map[types.UID]T
+	// deleted holds the last state of the objects that went since the previous view.
+	deleted []T
+	known   time.Time
+}
+
+func (m *mirror[T]) take() view[T] {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	v := view[T]{maps.Clone(m.objects), m.deleted, m.known}
+	m.deleted = nil
+	return v
+}
+
+// problem returns why the mirror is not following its resource, or nil.
+func (m *mirror[T]) problem() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.failure != nil {
+		return fmt.Errorf("follow %s: %w", m.name, m.failure)
+	} else if m.known.IsZero() {
+		return fmt.Errorf("%s are not listed yet", m.name)
+	}
+	return nil
+}
+
+func (m *mirror[T]) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		began := time.Now()
+		var err error
+		if m.version == "" {
+			err = m.relist(ctx)
+		} else {
+			err = m.follow(ctx)
+		}
+		if errors.Is(err, errRelist) || apierrors.IsResourceExpired(err) || apierrors.IsGone(err) {
+			m.log.Debug("listing again", "resource", m.name, "reason", err)
+			m.version, err = "", nil
+		}
+		m.mu.Lock()
+		m.failure = err
+		m.mu.Unlock()
+		select {
+		case <-ctx.Done():
+		case <-time.After(retryPause - time.Since(began)):
+		}
+	}
+}
+
+// relist replaces the content. A list that names no version is a consistent read.
+func (m *mirror[T]) relist(ctx context.Context) error {
+	began, objects := time.Now(), map[types.UID]T{}
+	for options := (metav1.ListOptions{Limit: listPage}); ; {
+		list, err := m.list(ctx, options)
+		if err != nil {
+			return err
+		}
+		if err := meta.EachListItem(list, func(o runtime.Object) error {
+			objects[o.(metav1.Object).GetUID()] = m.reduce(o)
+			return nil
+		}); err != nil {
+			return err
+		}
+		page := list.(metav1.ListInterface)
+		if options.Continue = page.GetContinue(); options.Continue == "" {
+			m.version, m.marks = page.GetResourceVersion(), nil
+			break
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.objects, m.known = objects, began
+	return nil
+}
+
+// follow sets a mark, and then watches for a few seconds.
+func (m *mirror[T]) follow(ctx context.Context) error {
+	if len(m.marks) > 0 && time.Since(m.marks[0].at) > stallLimit {
+		return errRelist
+	}
+	began := time.Now()
+	head, err := m.list(ctx, metav1.ListOptions{Limit: 1})
+	if err != nil {
+		return err
+	}
+	newest := head.(metav1.ListInterface).GetResourceVersion()
+	if newest != m.version && atLeast(m.version, newest) {
+		return errRelist // The store has been restored from a backup.
+	}
+	m.marks = append(m.marks, mark{began, newest})
+	m.reach(m.version)
+
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	w, err := m.watch(ctx, metav1.ListOptions{ResourceVersion: m.version, AllowWatchBookmarks: true, TimeoutSeconds: new(int64(watchSeconds))})
+	if err != nil {
+		return err
+	}
+	defer w.Stop()
+	for event := range w.ResultChan() {
+		if event.Type == watch.Error {
+			return apierrors.FromObject(event.Object)
+		}
+		m.apply(event)
+	}
+	return nil
+}
+
+func (m *mirror[T]) apply(event watch.Event) {
+	object := event.Object.(metav1.Object)
+	m.mu.Lock()
+	switch event.Type {
+	case watch.Added, watch.Modified:
+		m.objects[object.GetUID()] = m.reduce(event.Object)
+	case watch.Deleted:
+		delete(m.objects, object.GetUID())
+		if len(m.deleted) < maxDeleted {
+			m.deleted = append(m.deleted, m.reduce(event.Object))
+		}
+	}
+	m.mu.Unlock()
+	if !atLeast(m.version, object.GetResourceVersion()) {
+		m.reach(object.GetResourceVersion())
+	}
+}
+
+// reach records that the mirror has every change up to a version.
+func (m *mirror[T]) reach(version string) {
+	m.version = version
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for len(m.marks) > 0 && atLeast(version, m.marks[0].version) {
+		m.known, m.marks = m.marks[0].at, slices.Delete(m.marks, 0, 1)
+	}
+}
+
+// atLeast compares resource versions. Ones that are not numbers can only be equal.
+func atLeast(a, b string) bool {
+	order, err := resourceversion.CompareResourceVersion(a, b)
+	return a == b || err == nil && order >= 0
+}
