@@ -57,7 +57,8 @@ type Machine interface {
 	Serve(method uint8, request []byte, reply func([]byte, error))
 	// Snapshot must be quick: its Write runs later, on another lane.
 	Snapshot() Snapshot
-	// Restore replaces all state. The snapshot's files are in Group.Dir by then.
+	// Restore replaces all state. The snapshot's files are in Group.Dir by then;
+	// any others there are for the machine to Discard.
 	Restore(io.Reader) error
 	// Close ends the machine: the node is stopping, or the replica has moved or is being rebuilt.
 	Close()

@@ -26,7 +26,6 @@ type Group struct {
 	machine  Machine
 	applied  uint64
 	awaited  *snapshotInfo // To be restored once the log has reached it.
-	obsolete []string      // Files to discard after that.
 	broken   bool          // Something could not be read, so nothing more is applied until a snapshot comes.
 	leadTerm uint64
 }
@@ -106,14 +105,13 @@ func (g *Group) Discard(files ...string) {
 }
 
 // startFrom has the machine go on from a snapshot. It is called on the host's lane.
-func (g *Group) startFrom(s snapshotInfo, obsolete []string) {
+func (g *Group) startFrom(s snapshotInfo) {
 	g.replica.snapshots.restoring++
 	g.lane.Do(func() {
 		if g.awaited != nil {
 			g.replica.post(g.replica.restored) // Superseded.
 		}
 		g.awaited, g.applied, g.broken = &s, s.Base.Index, false
-		g.obsolete = append(g.obsolete, obsolete...)
 		g.restoreIfReached()
 	})
 }
@@ -147,10 +145,7 @@ func (g *Group) restoreIfReached() {
 	if err := g.machine.Restore(f); err != nil {
 		g.broken = true
 		g.host.env.Fail(fmt.Errorf("restore snapshot %s: %w", s.File, err))
-		return
 	}
-	g.Discard(slices.DeleteFunc(g.obsolete, func(name string) bool { return slices.Contains(s.Files, name) })...)
-	g.obsolete = nil
 }
 
 // apply runs committed entries through the machine, and returns those that change the

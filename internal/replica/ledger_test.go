@@ -171,6 +171,8 @@ func (l *ledger) Restore(r io.Reader) error {
 	if want := l.oracle.applied[l.group.ID()][l.state.Index]; err == nil && want != l.state {
 		l.oracle.failf("%v is restored to %+v, not %+v", l.group.ID(), l.state, want)
 	}
+	names, _ := l.fs.List(l.group.Dir())
+	l.group.Discard(without(names, l.files()...)...)
 	return err
 }
 

@@ -159,7 +159,7 @@ func (r *replica) replaceSnapshot(info snapshotInfo) (saved func()) {
 // install goes on from the snapshot that Raft has just taken in.
 func (r *replica) install() func() {
 	s := &r.snapshots
-	info, obsolete := s.receiving.local, r.snapshot.Files
+	info := s.receiving.local
 	r.host.log.Info("installing a snapshot", "group", r.host.view.Name(r.id), "index", info.Index, "bytes", info.Bytes, "files", len(info.Files))
 	s.discarded = append(s.discarded, without(s.fetched, info.Files...)...)
 	s.receiving, s.fetched, s.entries, s.bytes = nil, nil, 0, 0
@@ -172,7 +172,7 @@ func (r *replica) install() func() {
 	return func() {
 		saved()
 		s.restoring--
-		r.group.startFrom(info, obsolete)
+		r.group.startFrom(info)
 	}
 }
 
