@@ -28,7 +28,7 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 	p.open(side.pick("Callers", "Callees")+" of "+service, a.Coverage, a.Suggestions)
 	if a.Total > 0 {
 		p.line(plain, "%s in %s; %s unattributed", several(a.Flows, "flow"), several(a.Total, "edge"), percent(a.UnattributedFlows, a.Flows))
-	} else {
+	} else if len(a.Relays) == 0 {
 		p.nothing(string(side)+"s", a.Coverage)
 	}
 	var confirmed, unconfirmed []api.Edge

@@ -55,7 +55,7 @@ export function timeline(title, ends) {
     h("div.caption", {},
       h("span", {}, title, points.length > 0 && ` · peak ${rate(Math.max(...points.map((p) => p.rate)))}/s`,
         answer?.partial && " · not drawn, as some data can't be reached"),
-      h("span.key", {}, Object.entries(meanings).map(([state, title]) => h("span", { title }, h("i", { class: state }), state))),
+      h("span.key", {}, Object.entries(meanings).map(([state, meaning]) => h("span", { title: meaning }, h("i", { class: state }), state))),
       h("span.range", {}, span(start, end))),
     h("div.track", {
       role: "slider", tabindex: 0, "aria-label": "End of the range", "aria-valuetext": span(start, end),

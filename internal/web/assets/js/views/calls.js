@@ -41,7 +41,7 @@ export function map(service, answers, groups) {
       h("div.top", {}, h("h2", {}, title), unattributedShare(answers[side]), filterBox(side, `Filter ${side}s`)),
       answers[side] ? groups(side, answers[side]) : waiting());
   const flow = (/** @type {Answer | undefined} */ answer, /** @type {string} */ direction) =>
-    h("span.note", {}, answer && `${averageRate(answer.flows, answer)}/s ${direction}`);
+    h("span.note", {}, answer && answer.flows > 0 && `${averageRate(answer.flows, answer)}/s ${direction}`);
   return h("div.map", {},
     wireLayer(),
     panel("caller", "Callers"),
@@ -66,7 +66,7 @@ function edgeGroups(service, side, answer) {
     props: (/** @type {api.Edge} */ e) => wired(stateOf(e), e.flows / busiest),
   };
   return [
-    answer.total === 0 && nothing(`${side}s`, answer),
+    answer.total + answer.relays.length === 0 && nothing(`${side}s`, answer),
     table({
       ...shared, ...edgesThatAre(true, service, side, answer), id: `confirmed-${side}s`, title: "Confirmed", first: firstRows.confirmed,
       note: "seen in a settled window",
@@ -147,6 +147,8 @@ function besideEdges(side, answer) {
   return [
     table({
       ...shared, id: `relayed-${side}s`, title: "Relays", note: "sent on by middleboxes; not added to the edges", rows: answer.relays,
+      // A middlebox has no callees but these.
+      ...(answer.total === 0 && { first: firstRows.confirmed, props: (r) => wired(stateOf(r), r.flows / answer.relays[0].flows) }),
       columns: [
         name,
         { title: "Flows/s", kind: "number", cell: (r) => averageRate(r.flows, answer) },

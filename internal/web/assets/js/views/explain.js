@@ -3,7 +3,7 @@
 
 import { h } from "../dom.js";
 import { clock, count, isSet, reasons, several, span } from "../format.js";
-import { addressLink, badge, chain, nothing, serviceLink, stateOf, waiting } from "../parts.js";
+import { addressIn, addressLink, badge, chain, nothing, serviceLink, stateOf, waiting } from "../parts.js";
 import { range } from "../route.js";
 import { ask, slow } from "../store.js";
 import { table } from "../table.js";
@@ -84,7 +84,8 @@ function unowned(rows) {
 /** @param {api.Sample[]} rows */
 function samples(rows) {
   return table({
-    id: "samples", title: "Sample flows", note: "newest first, with the lease that held each end", rows, first: 8,
+    id: "samples", title: "Sample flows", rows, first: 8,
+    note: `newest first; from ${spread(rows.map((s) => s.src))} to ${spread(rows.map((s) => s.dst))}`,
     key: (s) => s.time + s.src + s.dst,
     columns: [
       { title: "Time, UTC", kind: "moment", cell: (s) => [h("span.code", { title: s.time }, clock(s.time, 3)), h("small", {}, s.source)] },
@@ -92,6 +93,12 @@ function samples(rows) {
       { title: "To", cell: (s) => [addressLink(s.dst, s.time), lease(s.dst_holder)] },
     ],
   });
+}
+
+/** Counts the addresses at one end: a ghost comes from the few that changed hands. @param {string[]} ends */
+function spread(ends) {
+  const n = new Set(ends.map(addressIn)).size;
+  return n === 1 ? "1 address" : `${n} addresses`;
 }
 
 /** @param {api.Holder} holder */
