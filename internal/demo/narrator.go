@@ -15,7 +15,7 @@ import (
 )
 
 const welcome = `
-  The map:  http://%[1]s/
+  The map:  http://%[1]s/?service=checkout
   Or ask:   leasemap callers checkout --to %[1]s --watch
 
 Look at checkout. Once a minute, cart is redeployed onto addresses that other
