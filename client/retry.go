@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"time"
 )
 
@@ -76,7 +77,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 // gaveUp returns why ctx ended, with the last failure before that if there was one.
 func gaveUp(ctx context.Context, last error) error {
-	if last == nil || errors.Is(last, ctx.Err()) {
+	if last == nil || errors.Is(last, ctx.Err()) || errors.Is(last, net.ErrClosed) {
 		return context.Cause(ctx)
 	}
 	return fmt.Errorf("%w; the last failure: %w", context.Cause(ctx), last)

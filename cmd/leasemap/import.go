@@ -54,6 +54,6 @@ file that is imported twice counts once.
 	}
 	cluster.register(cmd)
 	files.register(cmd)
-	cmd.Flags().DurationVar(&opts.Patience, "timeout", 2*time.Minute, "give up when the cluster takes no request for this long")
+	cmd.Flags().DurationVar(&opts.Patience, "timeout", 2*time.Minute, "give up after retrying one request for this long")
 	return cmd
 }
