@@ -16,9 +16,10 @@ import (
 
 const (
 	// cacheBytes bounds the digests of one copy of all the shards. The last 5 minutes
-	// and their look-back take 72 bytes an edge, which is 22 MB for all of Kestrel's
-	// callees, and as much again for the whole graph. The least recently used goes.
-	cacheBytes = 64 << 20
+	// and their look-back take 64 bytes an edge, so 19 MB for Kestrel's whole graph, and
+	// the popular services a few more. The least recently used goes. Most keys are of
+	// no use after a minute, so a larger cache would only fill with those.
+	cacheBytes = 40 << 20
 
 	// cachedRoutes bounds the route sets that stay indexed: one for each of the 30
 	// windows of the usual range, should routes change in all of them.

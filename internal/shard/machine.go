@@ -6,7 +6,6 @@ package shard
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -212,9 +211,6 @@ func (m *Machine) serveRead(request []byte, reply func([]byte, error)) {
 		reply(part.Append(nil), nil)
 	})
 }
-
-// ErrClosed means that the replica has stopped, or has just been replaced by a snapshot.
-var ErrClosed = errors.New("the shard's replica is closed")
 
 // Close stops the machine. Reads under way finish, and later ones fail.
 func (m *Machine) Close() {

@@ -13,6 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/platform"
+	"github.com/leasemap/leasemap/internal/replica"
 )
 
 type flows = map[hop.Key]int64
@@ -143,8 +144,8 @@ func TestDamagedOrMissingFileFailsTheReadAndIsRepaired(t *testing.T) {
 			inflict(s)
 			s.a.peer = nil
 			q := callersOf(checkout, day, day+6)
-			if part, err := s.a.Read(q); err == nil {
-				t.Fatalf("read %+v", part)
+			if part, err := s.a.Read(q); !errors.Is(err, replica.ErrUnavailable) {
+				t.Fatalf("read %+v with error %v, on which no other replica is asked", part, err)
 			}
 			s.world.Run(3 * time.Second)
 			s.a.peer = s.b // The first attempts found no peer.
@@ -314,4 +315,15 @@ func TestCachedAnswersFollowFlowsAddedToSettledAndLateWindows(t *testing.T) {
 		s.wantEdges(part.Edges, fmt.Sprintf("cart > checkout %d provisional=%[1]d confirmed", n))
 		s.wantEdges(part.Late, fmt.Sprintf("cart > checkout %d", n))
 	}
+}
+
+func TestLateRowsFollowRoutesThatARestartedNodeLearnsLater(t *testing.T) {
+	s := sealedScenario(t)
+	s.step(hop.Delta{Window: day, Late: true, Rows: sortedRows(flows{hop.NewKey(plain(cart), gateway, 443): 4})})
+	s.publish(0, 0) // The shard's snapshot is ahead of this node's control log.
+	s.wantEdges(s.read(callersOf(Any, day, day+6)).Late, "cart > gateway 4 unresolved")
+
+	s.route(1, gatewayID, 443, checkout, 80)
+	s.publish(day+6, day+6)
+	s.wantEdges(s.read(callersOf(Any, day, day+6)).Late, "cart > gateway > checkout 4")
 }

@@ -1,14 +1,25 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/leasemap/leasemap/internal/collapse"
+	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/replica"
 )
 
-// Read answers a question from this replica. If it lacks some of the data it fails,
-// so that another is asked, and repairs itself.
+// A localFault is a failure that another replica may not share. It matches
+// replica.ErrUnavailable, on which Host.Call goes on to the next one.
+type localFault struct{ error }
+
+func (f localFault) Unwrap() []error { return []error{f.error, replica.ErrUnavailable} }
+
+var errClosed = localFault{errors.New("the shard's replica has stopped, or is being replaced")}
+
+// Read answers a question from this replica. If it lacks some of the data it fails
+// with replica.ErrUnavailable, so that another is asked, and repairs itself.
 func (m *Machine) Read(q Question) (Part, error) {
 	if err := q.validate(); err != nil {
 		return Part{}, err
@@ -18,10 +29,10 @@ func (m *Machine) Read(q Question) (Part, error) {
 	s.mu.Lock()
 	if s.retired {
 		s.mu.Unlock()
-		return Part{}, ErrClosed
+		return Part{}, errClosed
 	}
 	r := reading{
-		machine: m, cache: s.cache, catalog: s.catalog, own: s.marksLocked(view),
+		machine: m, view: view, cache: s.cache, catalog: s.catalog, own: s.marksLocked(view),
 		live: s.live.in(lookBackStart(q), q.To).pin(), late: s.late.in(q.From, q.To).pin(),
 	}
 	s.mu.Unlock()
@@ -33,7 +44,10 @@ func (m *Machine) Read(q Question) (Part, error) {
 	part.HistoryStart, part.OverBudget = historyStart(r.catalog, view)
 	r.start = part.HistoryStart
 	if err := r.answer(q, &part); err != nil {
-		m.report(s, err)
+		if _, file := errors.AsType[*history.FileError](err); file || errors.Is(err, errSpill) {
+			m.report(s, err)
+			err = localFault{err}
+		}
 		return Part{}, fmt.Errorf("shard %d: %w", m.config.Shard, err)
 	}
 	return part, nil

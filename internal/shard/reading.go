@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/leasemap/leasemap/internal/collapse"
+	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/hop"
 )
@@ -13,6 +14,7 @@ import (
 // A reading is one question's unchanging picture of a replica.
 type reading struct {
 	machine    *Machine
+	view       *control.View // May be nil.
 	cache      *cache
 	catalog    *history.Catalog
 	live, late piles // Pinned.
@@ -139,7 +141,8 @@ func (r *reading) lateRows(filter collapse.Filter, from, to hop.Window) (collaps
 	}
 	var d *digest
 	var err error
-	if to <= r.own.final {
+	// A window may be final here, from a snapshot, before this node has all its routes.
+	if r.view != nil && to <= min(r.own.final, r.view.FinalBefore.Window()) {
 		d, err = r.cache.get(digestKey{ofLateRows, filter, stretch{from, to, true, true}, late.stamp()}, build)
 	} else {
 		d, err = build()
