@@ -60,10 +60,10 @@ func (h *Host) timekeepers() []roster.Member {
 	return members
 }
 
-// sampleClocks greets each timekeeper once a second, which also shows a node that
-// has lost touch the newest view.
+// sampleClocks greets each timekeeper every second, or less often in a large cluster.
+// That also shows a node that has lost touch the newest view.
 func (h *Host) sampleClocks() {
-	if h.stage == joining || (!h.every(second) && h.clockBase.Load() != 0) {
+	if h.stage == joining || (!h.every(second*tick(1+len(h.view.Members)/crowd)) && h.clockBase.Load() != 0) {
 		return
 	}
 	for _, m := range h.timekeepers() {

@@ -184,6 +184,7 @@ func (h *Host) tickRunning() {
 		h.manageDisk()
 	}
 	if h.every(second) {
+		h.placeReplicas()
 		h.updateAddresses()
 		h.removeRetiredStores()
 	}

@@ -136,7 +136,7 @@ func (r *replica) tickFollower(f *follower, snapshotting bool) {
 	} else {
 		f.laggedAt = r.host.now
 	}
-	if f.held != nil {
+	if f.held != nil && len(r.proposals.queued) == 0 {
 		r.queueAppend(f, f.held)
 		f.held = nil
 	}

@@ -16,7 +16,7 @@ import (
 // rather not lead, and its RejectHint that its disk is under pressure.
 
 // crowd is the number of replicas beyond which a group is spared needless messages:
-// proposals go out together once a tick, and learners get fewer heartbeats.
+// proposals go out together, and learners get fewer heartbeats.
 const crowd = 8
 
 func (r *replica) crowded() bool { return len(r.conf.Voters)+len(r.conf.Learners) > crowd }

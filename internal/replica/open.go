@@ -89,6 +89,9 @@ func (h *Host) dropReplica(r *replica) {
 	for _, name := range r.snapshotFiles() {
 		files = append(files, r.snapshotPath(name))
 	}
+	if floor := h.check.floors[r.id]; r.dropped.less(floor) {
+		r.dropped = floor
+	}
 	delete(h.check.floors, r.id)
 	h.closeReplica(r, func(finish func()) {
 		records, values := r.drop()

@@ -30,7 +30,7 @@ type proposals struct {
 	queued  []proposal
 	pending []proposal // In the log, in order.
 	bytes   int
-	due     bool // A crowded group's may go out.
+	due     bool // The queued ones may go out.
 	ledAt   tick
 }
 
@@ -51,8 +51,16 @@ func (r *replica) propose(p proposal) {
 	default:
 		r.proposals.bytes += len(p.data) + proposalCost
 		r.proposals.queued = append(r.proposals.queued, p)
+		r.proposals.due = r.proposals.due || !r.canWait(p)
 		r.dirty = true
 	}
+}
+
+// canWait reports whether a proposal may wait for the next heartbeat, to share its
+// frames and syncs. In a large cluster every node sends small entries to the same few
+// groups, and a crowded group sends each entry to every node.
+func (r *replica) canWait(p proposal) bool {
+	return r.crowded() || (p.term == 0 && len(p.data) < inlineBytes && len(r.host.view.Members) > crowd)
 }
 
 func (r *replica) refuse(p proposal, err error) { r.group.lane.Do(func() { p.done(nil, err) }) }
@@ -70,7 +78,7 @@ func (r *replica) giveUp(list []proposal, err error) {
 // During a handover proposals stay queued: it may yet be called off.
 func (r *replica) proposeQueued() []proposal {
 	q := &r.proposals
-	if len(q.queued) == 0 || (r.crowded() && !q.due) {
+	if len(q.queued) == 0 || !q.due {
 		return nil
 	}
 	if s := r.raft.BasicStatus(); s.RaftState != raft.StateLeader || s.GetTerm() != r.lead.term {
@@ -131,7 +139,9 @@ func (r *replica) claim(entries []*pb.Entry) []committed {
 }
 
 func (r *replica) tickProposals() {
-	r.proposals.due = len(r.proposals.queued) > 0
+	if len(r.proposals.queued) > 0 && r.host.every(heartbeatTicks) {
+		r.proposals.due = true
+	}
 	if r.lead != nil {
 		r.proposals.ledAt = r.host.now
 	} else if r.host.now-r.proposals.ledAt > outcomeWait {
