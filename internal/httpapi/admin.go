@@ -99,7 +99,7 @@ func (s *server) askSources(p *params) (*gate, func() reply) {
 }
 
 func (s *server) sources(kind api.SourceKind) ([]api.Source, *api.Error) {
-	view, sources := s.Node.View(), []api.Source{}
+	view, sources := s.engine.View(), []api.Source{}
 	if view == nil {
 		return nil, s.engine.NotReady()
 	}
@@ -115,9 +115,14 @@ func (s *server) sources(kind api.SourceKind) ([]api.Source, *api.Error) {
 
 // unready says why this node should get no traffic yet. It looks at this node
 // alone: if readiness followed the cluster's health, one lost node would take all
-// the others out of service.
+// the others out of service. For the same reason it stays ready while it takes on
+// further copies.
 func (s *server) unready() *api.Error {
-	if !s.Host.Status().Ready || s.Node.View() == nil {
+	local := s.Host.Status()
+	if !slices.ContainsFunc(local.Groups, func(g replica.GroupStatus) bool { return !g.Current }) && local.Ready && s.engine.View() != nil {
+		s.caughtUp.Store(true)
+	}
+	if !s.caughtUp.Load() {
 		return s.engine.NotReady()
 	}
 	return nil

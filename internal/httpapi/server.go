@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -54,6 +55,8 @@ type server struct {
 	engine  *query.Engine
 	metrics *metrics.Metrics
 	routes  []*route
+	// caughtUp is set once all of this node's replicas have been current.
+	caughtUp atomic.Bool
 
 	flowRoom, leaseRoom, orderRoom *room
 	answers                        shared

@@ -16,6 +16,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/access"
+	"github.com/leasemap/leasemap/internal/replica"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -91,6 +92,19 @@ func TestLostPeerLeavesANodeReadyButTheClusterUnhealthy(t *testing.T) {
 		`leasemap_http_requests_total{code="404",route="other"} 1`,
 	} {
 		f.want(200, "\n"+line+"\n", "GET /metrics", "")
+	}
+}
+
+func TestRestartedNodeIsReadyOnceEveryCopyHasCaughtUp(t *testing.T) {
+	f := newFixture(t, nil)
+	f.node.Local.Groups = []replica.GroupStatus{{ID: replica.GroupID{Kind: 2}}}
+	var ready []bool
+	for _, current := range []bool{false, true, false} { // The last is a copy that moves in later.
+		f.node.Local.Groups[0].Current = current
+		ready = append(ready, f.server.unready() == nil)
+	}
+	if fmt.Sprint(ready) != "[false true true]" {
+		t.Error(ready)
 	}
 }
 

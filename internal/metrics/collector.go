@@ -64,6 +64,7 @@ func (out sink) local(s replica.Status) {
 	out.gauge("disk_free_bytes", "Free bytes on the data directory's disk.", float64(s.Disk.Free))
 	out.gauge("disk_size_bytes", "Size of the data directory's disk.", float64(s.Disk.Total))
 	out.gauge("log_bytes", "Bytes of write-ahead log kept, raw flows included.", float64(s.Disk.LogBytes))
+	out.send(prometheus.CounterValue, "wal_written_bytes_total", "Bytes written to the write-ahead log.", float64(s.Disk.WrittenBytes), nil)
 	out.gauge("disk_pressure", "1 while this node's disk is too full or too slow for more flows.", flag(s.Disk.Pressure != ""))
 	for _, g := range s.Groups {
 		group := prometheus.Labels{"group": g.Name}

@@ -57,7 +57,7 @@ func (e *Engine) Blast(f Filter, depth int, done func(*api.BlastAnswer, *api.Err
 func (e *Engine) readGraph(r *reading, needed bool, done func(*graph)) {
 	withNames := func(g graph) {
 		if r.table != nil {
-			g.names = r.table.Names() // They only grow, so these cover every reading so far.
+			g.names = e.names.of(r.table) // They only grow, so these cover every reading so far.
 		}
 		done(&g)
 	}

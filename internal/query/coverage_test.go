@@ -10,6 +10,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/query/querytest"
+	"github.com/leasemap/leasemap/internal/replica"
 	"github.com/leasemap/leasemap/internal/shard"
 )
 
@@ -109,6 +110,7 @@ func TestStatusIsHealthyOnlyWithAllCopiesTakingWrites(t *testing.T) {
 		"2 of 3":       func(n *querytest.Node) { n.Problems = []string{"shard 1 has 2 of 3 copies"} },
 		"disk is full": func(n *querytest.Node) { n.Control.Logs[0].Report.Refusing = "disk is full" },
 		"not ready":    func(n *querytest.Node) { n.Control = nil },
+		"catching up":  func(n *querytest.Node) { n.Local.Groups = []replica.GroupStatus{{ID: replica.GroupID{Kind: 1}}} },
 		"cut off":      func(n *querytest.Node) { n.Control.Clock = ago(60) },
 	} {
 		n := newShop()
@@ -117,7 +119,7 @@ func TestStatusIsHealthyOnlyWithAllCopiesTakingWrites(t *testing.T) {
 		if s.Healthy != (problem == "") || !strings.Contains(fmt.Sprint(s.Problems), problem) {
 			t.Errorf("%q: healthy %v, problems %q", problem, s.Healthy, s.Problems)
 		}
-		want(t, []any{s.Nodes, s.Groups}, "[[{node-0   active true 1 1} {node-1   active false 1 0}] [{roster node-0 [node-0 node-1] 0}]]")
+		want(t, []any{s.Nodes, s.Groups}, "[[{node-0   active true 1 1} {node-1   active false 1 0}] [{shard 0 node-0 [node-0 node-1] 0}]]")
 	}
 }
 

@@ -4,6 +4,7 @@
 package query
 
 import (
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/control"
@@ -16,7 +17,7 @@ import (
 
 // Node is the data that answers are made from.
 type Node interface {
-	// View is nil until the node has caught up with the control log.
+	// View is nil until the node has applied some of the control log.
 	View() *control.View
 	Leases() *lease.Table
 	Shards() int
@@ -49,6 +50,7 @@ type Config struct {
 // done exactly once.
 type Engine struct {
 	cfg    Config
+	names  packedNames
 	stops  *recent[*stops]
 	graphs *recent[graph]
 }
@@ -74,6 +76,18 @@ type Filter struct {
 	Caller, Callee string
 	Range
 	Limit int
+}
+
+// View returns the control state, or nil until this node's copy has caught up. One
+// that was only read back from disk may lack leases that were acknowledged.
+func (e *Engine) View() *control.View {
+	members := e.cfg.Host.Roster()
+	if members == nil || slices.ContainsFunc(e.cfg.Host.Status().Groups, func(g replica.GroupStatus) bool {
+		return !g.Current && members.Kind(g.ID.Kind).Everywhere
+	}) {
+		return nil
+	}
+	return e.cfg.Node.View()
 }
 
 func (e *Engine) now() (now time.Time, known bool) {

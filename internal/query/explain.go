@@ -87,7 +87,7 @@ func appendSampleWarning(w warnings, found join.Samples, short bool, err error) 
 	case err != nil:
 		w.add(api.WarnSamplesMissing, "The raw flows could not be read: %v.", err)
 	case found.Truncated && short:
-		w.add(api.WarnSamplesMissing, "The search for samples stopped after %d flows; a narrower range may find more.", found.Searched)
+		w.add(api.WarnSamplesMissing, "The search for samples ran out of time, or could not reach a flow log, after %d flows.", found.Searched)
 	case len(found.Flows) == 0:
 		w.add(api.WarnSamplesMissing, "This edge's raw flows are no longer kept. Its counts are not affected.")
 	}

@@ -3,18 +3,42 @@ package query
 import (
 	"errors"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/leasemap/leasemap/internal/collapse"
 	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/lease"
 	"github.com/leasemap/leasemap/internal/shard"
 )
 
 var errNamesBehind = errors.New("this node's lease table is behind the shards, and can't name every service")
 
+// packedNames is a copy of the table's names, side by side in memory. The table's
+// own lie all over the heap, and an answer that reads a thousand of them would
+// miss the processor's cache for each.
+type packedNames struct {
+	mu    sync.Mutex
+	names []string
+}
+
+// of returns the table's names, indexed by id. An id never changes its name.
+func (p *packedNames) of(table *lease.Table) []string {
+	current := table.Names()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	added := current[min(len(p.names), len(current)):]
+	text := strings.Join(added, "")
+	for _, name := range added {
+		p.names, text = append(p.names, text[:len(name)]), text[len(name):]
+	}
+	return p.names[:len(current):len(current)]
+}
+
 // resolveNames takes the table's names, and drops the rows that they don't cover.
 // A shard can be ahead of this node's copy of the control log.
-func (r *reading) resolveNames() {
-	r.names = r.table.Names()
+func (r *reading) resolveNames(names []string) {
+	r.names = names
 	known := hop.ServiceID(len(r.names))
 	dropped := false
 	nameless := func(caller, callee hop.ServiceID, via collapse.Via) bool {

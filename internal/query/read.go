@@ -66,7 +66,7 @@ func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time
 func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
 	now, _ := e.now()
 	from, to, refusal := f.resolve(now, api.DefaultRange)
-	p := plan{view: e.cfg.Node.View(), question: shard.Question{Kind: kind}}
+	p := plan{view: e.View(), question: shard.Question{Kind: kind}}
 	retention := shard.RetentionOf(p.view)
 	p.question.From, p.question.To = retention.Cover(from, to)
 	p.clip(retention.Start)
@@ -136,7 +136,7 @@ func (e *Engine) ask(p plan, asks int, done func(*reading)) {
 		default:
 			r.miss(errors.New("the shards' replicas disagree on how far they have got"))
 		}
-		r.resolveNames()
+		r.resolveNames(e.names.of(p.table))
 		done(r)
 	})
 }

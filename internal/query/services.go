@@ -42,7 +42,7 @@ func matches(table *lease.Table, measure func(lowerName string) (distance int, o
 
 // Services answers GET /v1/services.
 func (e *Engine) Services(typed string, limit int) *api.ServicesAnswer {
-	view := e.cfg.Node.View()
+	view := e.View()
 	a := &api.ServicesAnswer{Services: []api.Service{}, Suggestions: []string{}}
 	a.Warnings, _ = e.leaseWarnings(view, 0)
 	if view == nil {

@@ -60,7 +60,7 @@ func (e *Engine) layout(local replica.Status) ([]api.NodeStatus, []api.GroupStat
 		member, _ := view.Member(id)
 		return member.Name
 	}
-	copies, leads := map[roster.NodeID]int{}, map[roster.NodeID]int{}
+	leads := map[roster.NodeID]int{}
 	for _, placement := range view.Groups {
 		g := api.GroupStatus{Name: groupName(view, placement.ID), Replicas: []string{}}
 		if leader, ok := e.cfg.Host.Leader(placement.ID); ok {
@@ -69,7 +69,6 @@ func (e *Engine) layout(local replica.Status) ([]api.NodeStatus, []api.GroupStat
 		}
 		for _, id := range placement.Replicas {
 			g.Replicas = append(g.Replicas, name(id))
-			copies[id]++
 		}
 		if i := slices.IndexFunc(local.Groups, func(own replica.GroupStatus) bool { return own.ID == placement.ID }); i >= 0 {
 			own := local.Groups[i]
@@ -83,7 +82,7 @@ func (e *Engine) layout(local replica.Status) ([]api.NodeStatus, []api.GroupStat
 		}
 		up := m.ID == local.Node || slices.ContainsFunc(local.Peers, func(p replica.PeerStatus) bool { return p.Node == m.ID && p.Up })
 		nodes = append(nodes, api.NodeStatus{
-			Name: m.Name, Address: m.ClientAddr, Zone: m.Zone, State: string(m.State), Up: up, Copies: copies[m.ID], Leads: leads[m.ID],
+			Name: m.Name, Address: m.ClientAddr, Zone: m.Zone, State: string(m.State), Up: up, Copies: len(view.Held(m)), Leads: leads[m.ID],
 		})
 	}
 	return nodes, groups

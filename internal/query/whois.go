@@ -14,7 +14,7 @@ const defaultHistory = 24 * time.Hour
 
 // Whois answers GET /v1/whois. A zero at means now.
 func (e *Engine) Whois(address netip.Addr, at time.Time) (*api.WhoisAnswer, *api.Error) {
-	view := e.cfg.Node.View()
+	view := e.View()
 	if view == nil { // "Nobody" would be a guess.
 		return nil, e.NotReady()
 	}
@@ -37,7 +37,7 @@ func (e *Engine) Whois(address netip.Addr, at time.Time) (*api.WhoisAnswer, *api
 
 // History answers GET /v1/whois/history.
 func (e *Engine) History(address netip.Addr, r Range) (*api.HistoryAnswer, *api.Error) {
-	view := e.cfg.Node.View()
+	view := e.View()
 	if view == nil {
 		return nil, e.NotReady()
 	}
