@@ -49,6 +49,10 @@ one flow moved between two real edges, must each fail the benchmark's check.
 The guess was that the divisions would cost most. They were under 3% of the first profile. The time went to cache misses that
 mispredicted branches kept from overlapping (40%), and to the chain of calls that returned 16-byte addresses (37%).
 
+Sockets and scheduling cost more than the flows. One `simulate` process with 5,000 probes sent 10M flows in 8 s for 9.5
+and 9.4 CPU-seconds with 32 threads, and for 4.8 and 4.6 with two, start-up included, on a busy machine. So a generator
+limits its own threads. At that cost, 50M flows a second take about 24 cores in batches of 250.
+
 ## Waits
 
 Twenty canary flows a second ride in ordinary probes' batches, chosen by hash, so they reach every log. Their schedule is

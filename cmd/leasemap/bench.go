@@ -18,7 +18,8 @@ import (
 
 const benchHelp = `Starts a cluster, plays the Kestrel fleet into it with readers beside it, and checks
 every final window against what the fleet really did. It fails if one differs. Then
-it stops the cluster and deletes its data. A run takes its duration and about a minute.
+it stops the cluster and deletes its data. A run takes its duration and about a minute,
+and the three copies need up to 45 bytes of disk for each flow that they still hold.
 
 It prints flows per server CPU-second (all nodes, from the kernel's accounting),
 memory, disk bytes a flow, and waits. Waits run from the scheduled send, so refusals

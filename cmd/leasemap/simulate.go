@@ -96,6 +96,7 @@ func (f *simulateFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 
+	fleet.LimitThreads(plan, f.load.part, config.Transport)
 	out := cmd.OutOrStdout()
 	fmt.Fprintf(out, "Playing part %v of %d flows/s from %d probes, for %v.\n", f.load.part, plan.Rate, plan.Sources(), plan.Duration)
 	report := func(t fleet.Tally) {

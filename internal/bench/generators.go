@@ -36,6 +36,9 @@ func PlayJob(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err := json.NewDecoder(in).Decode(&j); err != nil {
 		return fmt.Errorf("read the job: %w", err)
 	}
+	if err := j.Plan.Check(); err != nil {
+		return err
+	}
 	world, err := fleet.NewWorld(j.Plan.Shape)
 	if err != nil {
 		return err
@@ -45,6 +48,7 @@ func PlayJob(ctx context.Context, in io.Reader, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
+	fleet.LimitThreads(j.Plan, j.Part, j.Target.Transport)
 	probes := fleet.NewProbes(world, j.Plan, c)
 	if err := probes.Play(ctx, j.Part); err != nil {
 		return err

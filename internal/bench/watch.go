@@ -139,6 +139,12 @@ func (w *watcher) finality(ctx context.Context) error {
 			w.record(func(waits *Waits) { waits.Finality.Record(time.Since(next.End().UTC())) })
 		}
 	}
+	// A watermark that stalled must not be judged only by the windows before the stall.
+	w.record(func(waits *Waits) {
+		if waited := until.Sub(next.End().UTC()); waits.Finality.Count > 0 && waited > waits.Finality.Max {
+			waits.Finality.Record(waited)
+		}
+	})
 	return ctx.Err()
 }
 

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,18 @@ import (
 // SourcesPerProcess is the most sources that one process should play. Each has a
 // connection, and systems commonly allow a process 20,000 files or a little less.
 const SourcesPerProcess = 10_000
+
+// A part gets two threads, and one more for so many flows a second or so many streams.
+const flowsPerThread, streamsPerThread = 3_000_000, 4_000
+
+// LimitThreads gives this process only the threads that a part needs. On a large
+// machine, waking idle ones for each batch costs more than making the batch.
+func LimitThreads(plan *Plan, part Part, transport client.Transport) {
+	if transport == client.Stream {
+		need := 2 + (plan.Rate/flowsPerThread+plan.Sources()/streamsPerThread)/part.Of
+		runtime.GOMAXPROCS(min(need, runtime.GOMAXPROCS(0)))
+	}
+}
 
 // progressEvery is how often Play reports.
 const progressEvery = 5 * time.Second
