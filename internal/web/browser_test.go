@@ -47,6 +47,7 @@ func TestInBrowser(t *testing.T) {
 		{"markup in a name stays text", markupStaysText},
 		{"changes, blast radius and hops", otherTabs},
 		{"a ghost comes, is explained and goes", ghostComesAndGoes},
+		{"near equals keep their places", rowsHoldStill},
 		{"a shared link pins the time", sharedLinkPinsTime},
 		{"the timeline scrubs into the past", timelineScrubs},
 		{"a quiet new caller shows among 9,000", quietCallerInCrowd},
@@ -63,7 +64,7 @@ func TestInBrowser(t *testing.T) {
 
 func searchLeadsToCallers(s scene) {
 	page := s.open("")
-	page.wantText(".hint", "9,011 services")
+	page.wantText(".hint", "9,014 services")
 	page.wantAll("table")
 	page.press("heckou")
 	page.wantAll(".match .name", "checkout")
@@ -153,6 +154,16 @@ func ghostComesAndGoes(s scene) {
 	paused.press("p")
 	paused.wantAll("#unconfirmed-callers")
 	paused.wantAll(".mode", "live")
+}
+
+func rowsHoldStill(s scene) {
+	page := s.open("?service=ledger")
+	page.wantRows("confirmed-callers", "east", "west")
+	s.sendFlows(s.calls(8, s.settled, "west", "ledger", 80)) // 44 against 40.
+	page.wantText("#confirmed-callers", "provisional")
+	page.wantAll("#confirmed-callers .badge", "final", "provisional")
+	s.sendFlows(s.calls(16, s.settled, "west", "ledger", 80)) // 60 against 40.
+	page.wantRows("confirmed-callers", "west", "east")
 }
 
 func sharedLinkPinsTime(s scene) {

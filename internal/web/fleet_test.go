@@ -70,7 +70,7 @@ func (f *fleet) writeHistory() {
 		f.deploy("edge-gw", api.RoleGateway),
 		{Kind: api.Route, Time: f.settled.Add(-time.Hour), Service: "edge-gw", Port: 443, Backend: "checkout", BackendPort: 80},
 	}
-	for _, name := range []string{"checkout", "cart", "storefront", "mobile", "search", "payments", "old-cron", "thumbnailer", "dns", markup} {
+	for _, name := range []string{"checkout", "cart", "storefront", "mobile", "search", "payments", "old-cron", "thumbnailer", "dns", "east", "west", "ledger", markup} {
 		events = append(events, f.deploy(name, api.RoleService))
 	}
 	then := f.settled.Add(-10 * time.Second)
@@ -85,6 +85,8 @@ func (f *fleet) writeHistory() {
 	call(3, then, markup, "checkout", 80)
 	call(30, then, "checkout", "payments", 80)
 	call(40, then, "storefront", "cart", 80)
+	call(40, then, "east", "ledger", 80)
+	call(36, then, "west", "ledger", 80)
 	call(9, f.settled.Add(-6*time.Minute), "old-cron", "checkout", 80)
 	for i := range crowd {
 		name := fmt.Sprintf("job-%04d", i)

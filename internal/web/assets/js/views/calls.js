@@ -56,14 +56,14 @@ function unattributedShare(answer) {
 
 /** @param {string} service @param {Side} side @param {api.EdgesAnswer} answer */
 function edgeGroups(service, side, answer) {
-  const busiest = answer.edges[0]?.flows ?? 1;
+  const busiest = answer.edges.find((e) => e.confirmed)?.flows ?? Infinity;
   const shared = {
     columns: edgeColumns(service, side, answer),
     filter: side,
     key: (/** @type {api.Edge} */ e) => JSON.stringify([e.caller, e.callee, e.via, e.unresolved]),
     service: (/** @type {api.Edge} */ e) => e[side],
     weight: (/** @type {api.Edge} */ e) => e.flows,
-    props: (/** @type {api.Edge} */ e) => wired(stateOf(e), e.flows / busiest),
+    props: (/** @type {api.Edge} */ e) => wired(stateOf(e), e.confirmed ? e.flows / busiest : 0),
   };
   return [
     answer.total + answer.relays.length === 0 && nothing(`${side}s`, answer),
