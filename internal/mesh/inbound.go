@@ -43,7 +43,8 @@ func (t *TCP) serve(raw net.Conn) error {
 	}
 	frames := frameReader{r: c.bufferReads()}
 	t.running.Go(func() {
-		for sleep(ctx, pulseInterval) {
+		// All connections pulse at the same instant, so an idle process wakes once for them.
+		for sleep(ctx, time.Until(time.Now().Truncate(pulseInterval).Add(pulseInterval))) {
 			if _, err := c.Write([]byte{0}); err != nil {
 				drop(err)
 			}

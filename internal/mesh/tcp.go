@@ -18,7 +18,7 @@ const (
 	redialDelay = 100 * time.Millisecond
 	// The accepting end sends a byte every pulseInterval. A dialer that hears none
 	// for pulseTimeout gives the connection up, long before TCP would.
-	pulseInterval = 500 * time.Millisecond
+	pulseInterval = time.Second
 	pulseTimeout  = 3 * time.Second
 	// idleTimeout ends an unused link, such as one to a node that has left.
 	idleTimeout = time.Minute
