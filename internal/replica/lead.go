@@ -44,6 +44,7 @@ type follower struct {
 	reporting       bool
 
 	held    *pb.Message   // An append without entries, for the next tick.
+	parked  []*pb.Message // Appends for an onlooker.
 	queue   []*pb.Message // Appends behind one that is being read from disk.
 	sending *sending
 }
@@ -136,9 +137,8 @@ func (r *replica) tickFollower(f *follower, snapshotting bool) {
 	} else {
 		f.laggedAt = r.host.now
 	}
-	if f.held != nil && len(r.proposals.queued) == 0 {
-		r.queueAppend(f, f.held)
-		f.held = nil
+	if !r.onlooker(f) || r.host.now%onlookerTicks == 1 {
+		r.releaseAppends(f)
 	}
 	if f.sending != nil {
 		r.tickSending(f, snapshotting)

@@ -21,6 +21,14 @@ const crowd = 8
 
 func (r *replica) crowded() bool { return len(r.conf.Voters)+len(r.conf.Learners) > crowd }
 
+// onlooker reports whether a follower is one of a crowd's learners. It gets its
+// entries once in onlookerTicks, just after the voters have committed some.
+func (r *replica) onlooker(f *follower) bool {
+	return r.crowded() && !slices.Contains(r.conf.Voters, f.store)
+}
+
+const onlookerTicks = 2 * heartbeatTicks
+
 // receive passes a peer's message to Raft, if it is safe to.
 func (r *replica) receive(from *peer, m *pb.Message) {
 	if r.lead != nil && m.GetTerm() == r.lead.term {
@@ -110,7 +118,7 @@ func (r *replica) sendAsLeader(f *follower, m *pb.Message) {
 	case m.GetType() == pb.MsgSnap:
 		r.startSending(f)
 	case m.GetType() == pb.MsgHeartbeat:
-		if r.crowded() && f.heardAt != 0 && r.host.now-f.beatAt < second && !slices.Contains(r.conf.Voters, f.store) {
+		if r.onlooker(f) && f.heardAt != 0 && r.host.now-f.beatAt < second {
 			return
 		}
 		if r.lead.settled {
@@ -121,8 +129,22 @@ func (r *replica) sendAsLeader(f *follower, m *pb.Message) {
 	case len(m.Entries) == 0 && (!r.everywhere || r.crowded()):
 		// It only moves the commit index, which the next entries will do for free.
 		f.held = m
+	case r.onlooker(f):
+		f.held, f.parked = nil, append(f.parked, m)
 	default:
 		f.held = nil
+		r.releaseAppends(f)
 		r.queueAppend(f, m)
 	}
+}
+
+// releaseAppends sends what was put off for a follower, in one frame.
+func (r *replica) releaseAppends(f *follower) {
+	for _, m := range f.parked {
+		r.queueAppend(f, m)
+	}
+	if f.held != nil {
+		r.queueAppend(f, f.held)
+	}
+	f.parked, f.held = nil, nil
 }
