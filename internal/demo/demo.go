@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	history = 4 * time.Minute
+	// history fills the map's default range, and the one before that it is compared with.
+	history = 11 * time.Minute
 	// firstIncident gives the user time to open the map.
 	firstIncident = 15 * time.Second
 	startLimit    = time.Minute
@@ -86,7 +87,7 @@ func play(ctx context.Context, cluster *local.Cluster, out io.Writer) error {
 	})
 	tasks.Go(func() error {
 		n := narrator{client: c, out: out}
-		n.narrate(ctx, plan.Start.Add(history/2), cluster.Addr(0))
+		n.narrate(ctx, plan.Start.Add(history-2*time.Minute), cluster.Addr(0))
 		return nil
 	})
 	return tasks.Wait()
