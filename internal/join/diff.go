@@ -18,39 +18,44 @@ type change struct {
 // A diff is how the lease table at position from differs from that at position to,
 // for times from floor on.
 type diff struct {
-	from, to lease.Position
-	floor    hop.Time
-	changes  []change
+	from, to   lease.Position
+	floor      hop.Time
+	generation int
+	changes    []change
 	// indexOf gives, by addrID, one more than the address's index in changes.
 	indexOf []int32
 }
 
 // update makes d the difference between position from and o's own.
 func (d *diff) update(o *owners, from lease.Position) {
-	if d.from == from && d.to == o.position && d.floor == o.floor {
+	if d.from == from && d.to == o.position && d.floor == o.floor && d.generation == o.generation {
 		return
 	}
+	events := o.leases.Changes(nil, from, o.position)
+	o.reserve(len(events) + 2*chunkFlows)
 	for _, c := range d.changes {
 		d.indexOf[c.id] = 0
 	}
-	d.from, d.to, d.floor, d.changes = from, o.position, o.floor, d.changes[:0]
+	if len(d.indexOf) != len(o.slots) {
+		d.indexOf = make([]int32, len(o.slots))
+	}
+	d.from, d.to, d.floor, d.generation, d.changes = from, o.position, o.floor, o.generation, d.changes[:0]
 	var is []lease.Span
-	for _, event := range o.leases.Changes(nil, from, o.position) {
+	for _, event := range events {
 		c := change{addr: wire.AddrFrom(event.Addr)}
-		if c.id = o.intern(&c.addr).id; d.find(c.id) != nil {
+		if c.id = o.intern(&c.addr); d.find(c.id) != nil {
 			continue
 		}
 		c.was, is = o.timeline(nil, c.addr, from, d.floor), o.timeline(is[:0], c.addr, d.to, d.floor)
 		if c.from, c.until = differences(c.was, is); c.from < c.until {
 			d.changes = append(d.changes, c)
-			d.indexOf = append(d.indexOf, make([]int32, max(0, int(c.id)+1-len(d.indexOf)))...)
 			d.indexOf[c.id] = int32(len(d.changes))
 		}
 	}
 }
 
 func (d *diff) find(id addrID) *change {
-	if int(id) >= len(d.indexOf) || d.indexOf[id] == 0 {
+	if d.indexOf[id] == 0 {
 		return nil
 	}
 	return &d.changes[d.indexOf[id]-1]
@@ -60,7 +65,8 @@ func (d *diff) find(id addrID) *change {
 // who does by the later.
 func (d *diff) partyWas(id addrID, t hop.Time, is hop.Party) hop.Party {
 	if c := d.find(id); c != nil && t >= c.from && t < c.until {
-		return c.was[spanAt(c.was, t)].Party
+		was, _ := spanAt(c.was, t)
+		return was
 	}
 	return is
 }
@@ -72,19 +78,13 @@ func (c *change) touches(b Block) bool { return c.from <= b.Latest && c.until > 
 func differences(a, b []lease.Span) (from, until hop.Time) {
 	from = hop.Forever
 	for t := a[0].From; t != hop.Forever; {
-		i, j := spanAt(a, t), spanAt(b, t)
-		next := min(spanEnd(a, i), spanEnd(b, j))
-		if a[i].Party != b[j].Party {
+		partyA, endA := spanAt(a, t)
+		partyB, endB := spanAt(b, t)
+		next := min(endA, endB)
+		if partyA != partyB {
 			from, until = min(from, t), next
 		}
 		t = next
 	}
 	return from, until
-}
-
-func spanEnd(spans []lease.Span, i int) hop.Time {
-	if i+1 == len(spans) {
-		return hop.Forever
-	}
-	return spans[i+1].From
 }

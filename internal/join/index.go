@@ -34,6 +34,8 @@ type index struct {
 	layout
 	place  place
 	latest hop.Time
+	// generation is that of the ids in the records.
+	generation int
 	// Bucket i has records [starts[i], starts[i+1]), whose checksum is sums[i].
 	starts, sums []uint32
 }
@@ -123,7 +125,10 @@ func (x *indexer) finish(b Block, ids int) (*index, []byte) {
 		next[i] += next[i-1]
 	}
 	size := 2 * recordBytes * len(x.flows)
-	x.records = slices.Grow(x.records[:0], size)[:size]
+	if cap(x.records) < size {
+		x.records = platform.MakeTable[byte](size + size/4)
+	}
+	x.records = x.records[:size]
 	records, mask, otherAt, tickAt := x.records, addrID(1)<<low-1, (low+1+portBits)&63, l.tickAt()&63
 	for _, f := range x.flows {
 		both := uint64(f.tick>>drop)<<tickAt | uint64(f.port)<<(low+1)

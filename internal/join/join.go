@@ -53,17 +53,16 @@ type Joiner struct {
 
 // New returns a Joiner that keeps its indexes in dir. It must Seek before it is used.
 func New(leases Leases, fs platform.FS, dir string) *Joiner {
-	return &Joiner{owners: newOwners(leases), indexes: map[uint64]*index{}, scratch: scratch{fs: fs, dir: dir}}
+	return &Joiner{owners: &owners{leases: leases}, indexes: map[uint64]*index{}, scratch: scratch{fs: fs, dir: dir}}
 }
 
 // Seek makes v the position that flows are attributed at. No lease may differ before
 // floor between v and a position that a block is moved from.
 func (j *Joiner) Seek(v lease.Position, floor hop.Time) {
-	switch {
-	case j.owners.err != nil || j.owners.cluttered():
-		j.dropIndexes(hop.Forever, spareFiles) // They name addresses by the old table's ids.
-		j.owners, j.diff = newOwners(j.owners.leases), diff{}
-	case floor > j.owners.floor:
+	if j.owners.err != nil {
+		j.owners.table, j.owners.err = table{}, nil
+	}
+	if floor > j.owners.floor {
 		j.dropIndexes(floor, spareFiles)
 	}
 	j.owners.seek(v, floor)
@@ -119,6 +118,7 @@ func (j *Joiner) decode(b *wire.Batch) flows {
 
 // attribute returns the hop of each flow in a chunk, and leaves its ends in j.
 func (j *Joiner) attribute(f flows) []hop.Key {
+	j.owners.reserve(2 * len(f.times))
 	j.owners.resolve(&j.src, f.srcs, f.times)
 	j.owners.resolve(&j.dst, f.dsts, f.times)
 	keys := j.keys[:len(f.ports)]
@@ -147,6 +147,8 @@ func (j *Joiner) attributeBlock(b Block, visit func(w hop.Window, late bool, f f
 	if indexed {
 		j.indexer.start(b)
 	}
+	j.owners.reserve(2 * chunkFlows)
+	generation := j.owners.generation
 	var seen int64
 	err := j.read(b, func(batch *wire.Batch, late bool) bool {
 		for w, f := range j.decode(batch).chunks {
@@ -167,9 +169,10 @@ func (j *Joiner) attributeBlock(b Block, visit func(w hop.Window, late bool, f f
 	if seen != b.Flows {
 		panic(fmt.Sprintf("BUG: read %d of a block's %d flows", seen, b.Flows))
 	}
-	if indexed {
+	if indexed && generation == j.owners.generation {
 		j.dropIndex(b.ID)
-		ix, records := j.indexer.finish(b, len(j.owners.slotOf))
+		ix, records := j.indexer.finish(b, len(j.owners.slots))
+		ix.generation = generation
 		// Without its index a block is only slower to correct.
 		if ix.place, err = j.scratch.write(records); err == nil {
 			j.indexes[b.ID] = ix

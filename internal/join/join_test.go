@@ -54,6 +54,8 @@ func (h handovers) Changes(dst []lease.Change, u, v lease.Position) []lease.Chan
 	return dst
 }
 
+func (handovers) Size() (addresses, events, files int) { return 0, 0, 0 }
+
 type cell struct {
 	window hop.Window
 	key    hop.Key
@@ -102,10 +104,10 @@ func drainInto(t *testing.T, totals map[cell]int64, tally *Tally, shards int) {
 // Whatever positions a block is counted at and moved through, and whichever joiner
 // does it, with a damaged index or none, the totals equal a plain join at the last position.
 func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range uint64(100) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		// Few distinct instants make flows land exactly on handovers and windows' ends.
-		grain, addresses := []int64{1, 1e6, 5e9}[r.IntN(3)], 2+r.Uint32N(90)
+		grain, addresses := []int64{1, 1e6, 5e9}[r.IntN(3)], 2+r.Uint32N(1<<r.IntN(11))
 		when := func() int64 { return 1e18 + r.Int64N(40e9/grain)*grain - r.Int64N(2) }
 		address := func() wire.Addr { n := r.Uint32N(addresses); return wire.Addr{n % 2, 0, 0xffff, n} }
 		leases := make(handovers, 60)

@@ -33,7 +33,7 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 		return j.rescan(t, b)
 	}
 	slices.Sort(j.changed)
-	if ix := j.indexes[b.ID]; ix != nil && j.lookUp(ix, b) == nil {
+	if ix := j.indexes[b.ID]; ix != nil && ix.generation == j.owners.generation && j.lookUp(ix, b) == nil {
 		for _, m := range j.moved {
 			c := t.counter(m.window, false)
 			c.add(j.was[m.from:m.to], -1)
@@ -43,6 +43,7 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 	}
 	return j.attributeBlock(b, func(w hop.Window, late bool, f flows, is []hop.Key) {
 		if !late && w.Start() >= j.diff.floor {
+			j.diff.update(j.owners, from) // The addresses may have new ids.
 			j.correct(t.counter(w, false), f, is)
 		}
 	})
@@ -115,7 +116,7 @@ func (j *Joiner) moveFound() error {
 	for found := range slices.Chunk(j.found, chunkFlows) {
 		// As in resolve, fetch the other ends' slots first, so that the misses overlap.
 		for i := range found {
-			j.dst.ids[i] = j.owners.byID(found[i].other).id
+			j.dst.parties[i] = j.owners.slots[found[i].other].party()
 		}
 		for i := range found {
 			r := &found[i]
@@ -123,9 +124,12 @@ func (j *Joiner) moveFound() error {
 			if r.ownIsDst {
 				src, dst = dst, src
 			}
+			if r.first.Window() != r.last.Window() {
+				return errTooCoarse
+			}
 			srcWas, srcIs, srcSure := j.partiesDuring(src, r)
 			dstWas, dstIs, dstSure := j.partiesDuring(dst, r)
-			if !srcSure || !dstSure || r.first.Window() != r.last.Window() {
+			if !srcSure || !dstSure {
 				return errTooCoarse
 			}
 			if was, is := hop.NewKey(srcWas, dstWas, r.port), hop.NewKey(srcIs, dstIs, r.port); was != is {
@@ -140,21 +144,11 @@ func (j *Joiner) moveFound() error {
 // partiesDuring returns who had an address at a record's time by the earlier position
 // and by the later, and false if either changes within its tick.
 func (j *Joiner) partiesDuring(id addrID, r *record) (was, is hop.Party, sure bool) {
-	s := j.owners.byID(id)
-	is, sure = j.owners.partyAt(s, r.first), true
-	if r.first < s.since {
-		sure = steady(j.owners.earlier[id], r)
-	}
+	is, until := j.owners.partyAt(id, r.first)
 	c := j.diff.find(id)
 	if c == nil {
-		return is, is, sure
+		return is, is, until > r.last
 	}
-	if r.first < j.diff.floor {
-		return 0, 0, false
-	}
-	return c.was[spanAt(c.was, r.first)].Party, is, sure && steady(c.was, r)
-}
-
-func steady(spans []lease.Span, r *record) bool {
-	return spanEnd(spans, spanAt(spans, r.first)) > r.last
+	was, wasUntil := spanAt(c.was, r.first)
+	return was, is, min(until, wasUntil) > r.last
 }

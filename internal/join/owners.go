@@ -2,7 +2,6 @@ package join
 
 import (
 	"maps"
-	"math/bits"
 	"net/netip"
 	"sort"
 
@@ -15,118 +14,54 @@ import (
 type Leases interface {
 	Timeline(dst []lease.Span, a netip.Addr, v lease.Position, from hop.Time) ([]lease.Span, error)
 	Changes(dst []lease.Change, u, v lease.Position) []lease.Change
+	Size() (addresses, events, files int)
 }
 
-// An addrID numbers an address within one owners table, from 1.
-type addrID uint32
-
-// A slot answers for one address from since on. Two fit a cache line.
-type slot struct {
-	addr  wire.Addr
-	id    addrID // Zero in an empty slot.
-	party hop.Party
-	since hop.Time
-}
+// clutter is how many unheld addresses a table may have beyond one for each held: at
+// up to 100 bytes each, 100 MB.
+const clutter = 1 << 20
 
 // owners is a flat cache of the lease table at one position. An address enters it
 // when a flow first names it.
 type owners struct {
+	table
 	leases   Leases
 	position lease.Position
-	// floor is the time from which timelines are loaded. An earlier flow is still
-	// resolved, at the cost of loading more.
-	floor hop.Time
+	// From floor on, an address has the party in its slot, unless it is in changing.
+	floor    hop.Time
+	changing map[addrID][]lease.Span
+	// past has the timelines that flows from before floor have needed.
+	past map[addrID][]lease.Span
 	// err is the first failure to read the lease table. Answers are void after it.
 	err error
-
-	slots  []slot   // Open addressing, at most half full.
-	slotOf []uint32 // By addrID.
-	// earlier has the whole timeline of each address with more than one span.
-	earlier map[addrID][]lease.Span
-	// lookedAt is how many addresses there were at the last look for clutter.
-	lookedAt int
+	// generation rises whenever the addresses get new ids.
+	generation int
 
 	spans   []lease.Span
 	changes []lease.Change
 }
 
-const (
-	minSlots = 64
-	// clutter is how many unheld addresses a table may have beyond one for each held:
-	// at about 80 bytes each, 80 MB.
-	clutter = 1 << 20
-)
-
-func newOwners(leases Leases) *owners {
-	return &owners{leases: leases, slots: make([]slot, minSlots), slotOf: []uint32{0}, earlier: map[addrID][]lease.Span{}}
+// reserve makes room for n more addresses, by starting afresh if it must. That is
+// also the only way that addresses leave, such as those of the internet or of
+// containers that are long gone.
+func (o *owners) reserve(n int) {
+	if o.hasRoom(n) {
+		return
+	}
+	held, _, _ := o.leases.Size()
+	o.table = newTable(n + max(held+held/4, min(2*o.used, 2*held+clutter)))
+	o.changing, o.past = map[addrID][]lease.Span{}, map[addrID][]lease.Span{}
+	o.generation++
 }
 
-func hashAddr(a *wire.Addr) uint64 {
-	high, low := uint64(a[0])<<32|uint64(a[1]), uint64(a[2])<<32|uint64(a[3])
-	return (high*0xC2B2AE3D27D4EB4F>>32 + high<<32 + low) * 0x9E3779B97F4A7C15
-}
-
-func home(a *wire.Addr, slots int) uint32 {
-	at, _ := bits.Mul64(hashAddr(a), uint64(slots))
-	return uint32(at)
-}
-
-// probe returns a's slot, or the empty one where it would go.
-func (o *owners) probe(a *wire.Addr) uint32 {
-	at := home(a, len(o.slots))
-	for o.slots[at].id != 0 && o.slots[at].addr != *a {
-		if at++; int(at) == len(o.slots) {
-			at = 0
-		}
+// intern returns a's id. There must be room for it.
+func (o *owners) intern(a *wire.Addr) addrID {
+	id, found := o.find(a)
+	if !found {
+		o.insert(id, a)
+		o.load(id)
 	}
-	return at
-}
-
-// intern returns a's slot, which stays valid until the next call.
-func (o *owners) intern(a *wire.Addr) *slot {
-	at := o.probe(a)
-	if o.slots[at].id != 0 {
-		return &o.slots[at]
-	}
-	if 2*len(o.slotOf) > len(o.slots) {
-		o.rehash(len(o.slots) * 3 / 2)
-		at = o.probe(a)
-	}
-	s := &o.slots[at]
-	s.addr, s.id = *a, addrID(len(o.slotOf))
-	o.slotOf = append(o.slotOf, at)
-	o.load(s, o.floor)
-	return s
-}
-
-func (o *owners) byID(id addrID) *slot { return &o.slots[o.slotOf[id]] }
-
-// cluttered reports whether most of the table is addresses that nobody holds, such as
-// those of the internet or of containers that are long gone. Starting afresh is the
-// only way that addresses leave it.
-func (o *owners) cluttered() bool {
-	if len(o.slotOf) < o.lookedAt+clutter {
-		return false
-	}
-	o.lookedAt = len(o.slotOf)
-	held := 0
-	for i := range o.slots {
-		if o.slots[i].party != 0 {
-			held++
-		}
-	}
-	return len(o.slotOf) > 2*held+clutter
-}
-
-func (o *owners) rehash(size int) {
-	old := o.slots
-	o.slots = make([]slot, size)
-	for i := range old {
-		if s := &old[i]; s.id != 0 {
-			at := o.probe(&s.addr)
-			o.slots[at], o.slotOf[s.id] = *s, at
-		}
-	}
+	return id
 }
 
 // timeline returns a's owners at position v. The first span starts at from.
@@ -140,50 +75,66 @@ func (o *owners) timeline(dst []lease.Span, a wire.Addr, v lease.Position, from 
 	return spans
 }
 
-func (o *owners) load(s *slot, from hop.Time) {
-	o.spans = o.timeline(o.spans[:0], s.addr, o.position, from)
-	last := o.spans[len(o.spans)-1]
-	s.party, s.since = last.Party, last.From
-	if len(o.spans) == 1 {
-		delete(o.earlier, s.id)
+func (o *owners) load(id addrID) {
+	o.spans = o.timeline(o.spans[:0], o.addrs[id], o.position, o.floor)
+	o.slots[id].setOwner(o.spans[len(o.spans)-1].Party, len(o.spans) > 1)
+	if len(o.spans) > 1 {
+		o.changing[id] = append(o.changing[id][:0], o.spans...)
 	} else {
-		o.earlier[s.id] = append(o.earlier[s.id][:0], o.spans...)
+		delete(o.changing, id)
 	}
+	delete(o.past, id)
 }
 
 // seek brings the table to position v, which may be earlier than its own.
 func (o *owners) seek(v lease.Position, floor hop.Time) {
 	if floor > o.floor {
-		maps.DeleteFunc(o.earlier, func(id addrID, _ []lease.Span) bool { return o.byID(id).since <= floor })
+		o.floor = floor
+		clear(o.past)
+		maps.DeleteFunc(o.changing, func(id addrID, spans []lease.Span) bool {
+			last := spans[len(spans)-1]
+			o.slots[id].setOwner(last.Party, last.From > floor)
+			return last.From <= floor
+		})
 	}
 	u := o.position
-	o.position, o.floor = v, floor
-	if u == v || len(o.slotOf) == 1 {
+	if o.position = v; u == v || o.used == 0 {
 		return
 	}
 	o.changes = o.leases.Changes(o.changes[:0], min(u, v), max(u, v))
 	for _, c := range o.changes {
 		a := wire.AddrFrom(c.Addr)
-		if s := &o.slots[o.probe(&a)]; s.id != 0 {
-			o.load(s, floor)
+		if id, found := o.find(&a); found {
+			o.load(id)
 		}
 	}
 }
 
-func (o *owners) partyAt(s *slot, t hop.Time) hop.Party {
-	if t >= s.since {
-		return s.party
+// partyAt returns the owner of an address at t, and how long that lasts.
+func (o *owners) partyAt(id addrID, t hop.Time) (party hop.Party, until hop.Time) {
+	var spans []lease.Span
+	switch s := o.slots[id]; {
+	case t < o.floor:
+		if spans = o.past[id]; spans == nil || t < spans[0].From {
+			spans = o.timeline(spans[:0], o.addrs[id], o.position, t.Floor())
+			o.past[id] = spans
+		}
+	case s.changing():
+		spans = o.changing[id]
+	default:
+		return s.party(), hop.Forever
 	}
-	if spans := o.earlier[s.id]; len(spans) > 0 && t >= spans[0].From {
-		return spans[spanAt(spans, t)].Party
-	}
-	o.load(s, t.Floor())
-	return o.partyAt(s, t)
+	return spanAt(spans, t)
 }
 
-// spanAt returns the index of the span that holds t, which is not before the first.
-func spanAt(spans []lease.Span, t hop.Time) int {
-	return sort.Search(len(spans), func(i int) bool { return spans[i].From > t }) - 1
+// spanAt returns the party of the span that holds t, which is not before the first,
+// and the span's end.
+func spanAt(spans []lease.Span, t hop.Time) (party hop.Party, until hop.Time) {
+	if last := spans[len(spans)-1]; t >= last.From {
+		return last.Party, hop.Forever
+	}
+	next := sort.Search(len(spans), func(i int) bool { return spans[i].From > t })
+	return spans[next-1].Party, spans[next].From
 }
 
 // ends is one end of a chunk of flows.
@@ -192,25 +143,21 @@ type ends struct {
 	parties [chunkFlows]hop.Party
 }
 
-// resolve fills e with the owner of each address at the time beside it.
+// resolve fills e with the owner of each address at the time beside it. The times
+// never fall, and there must be room for the addresses.
 func (o *owners) resolve(e *ends, addrs []wire.Addr, times []int64) {
-	// This loop has no branch that depends on the table, so its cache misses overlap.
-	var homes [chunkFlows]uint32
-	slots := o.slots
-	for i := range addrs {
-		at := home(&addrs[i], len(slots))
-		homes[i], e.ids[i] = at, slots[at].id
-	}
-	for i := range addrs {
-		a, t := &addrs[i], hop.Time(times[i])
-		s := &o.slots[homes[i]]
-		if s.addr != *a || s.id == 0 {
-			s = o.intern(a)
+	ids, slots, past := e.ids[:len(addrs)], o.slots, hop.Time(times[0]) < o.floor
+	o.guess(ids, addrs)
+	for i, id := range ids {
+		if id == noGuess {
+			id = o.intern(&addrs[i])
+			ids[i] = id
 		}
-		party := s.party
-		if t < s.since {
-			party = o.partyAt(s, t)
+		s := slots[id]
+		party := s.party()
+		if s.changing() || past {
+			party, _ = o.partyAt(id, hop.Time(times[i]))
 		}
-		e.ids[i], e.parties[i] = s.id, party
+		e.parties[i] = party
 	}
 }

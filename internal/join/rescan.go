@@ -14,12 +14,12 @@ const filterBits = 18
 type filter [1 << filterBits / 64]uint64
 
 func (f *filter) add(a *wire.Addr) {
-	bit := hashAddr(a) >> (64 - filterBits)
+	bit := uint64(identify(a)) * 0x9E3779B97F4A7C15 >> (64 - filterBits)
 	f[bit/64] |= 1 << (bit % 64)
 }
 
 func (f *filter) test(a *wire.Addr) uint64 {
-	bit := hashAddr(a) >> (64 - filterBits)
+	bit := uint64(identify(a)) * 0x9E3779B97F4A7C15 >> (64 - filterBits)
 	return f[bit/64] >> (bit % 64) & 1
 }
 
@@ -41,7 +41,9 @@ func (j *Joiner) rescan(t *Tally, b Block) error {
 	return j.read(b, func(batch *wire.Batch, late bool) bool {
 		if !late {
 			for w, f := range j.suspects(batch, &changed).chunks {
-				j.correct(t.counter(w, false), f, j.attribute(f))
+				is := j.attribute(f)
+				j.diff.update(j.owners, j.diff.from)
+				j.correct(t.counter(w, false), f, is)
 			}
 		}
 		return true

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/platform"
 )
 
 // A Tally sums signed counts by window and hop, so that a hot hop leaves stage 1 as
@@ -170,7 +171,7 @@ func (c *counter) cell(k hop.Key) *hop.Row {
 
 func (c *counter) resize(size int) {
 	old := c.cells
-	c.cells, c.used = make([]hop.Row, size), 0
+	c.cells, c.used = platform.MakeTable[hop.Row](size), 0
 	for _, r := range old {
 		if r.Flows != 0 {
 			c.cell(^r.Key).Flows = r.Flows
@@ -189,7 +190,7 @@ func (c *counter) drain(dst []hop.Row) []hop.Row {
 		}
 	}
 	if len(c.cells) > 32*c.used {
-		c.cells = make([]hop.Row, len(c.cells)/2)
+		c.cells = platform.MakeTable[hop.Row](len(c.cells) / 2)
 	} else {
 		clear(c.cells)
 	}
