@@ -1,0 +1,154 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// examplesShown bounds the breaches printed for each promise.
+const examplesShown = 4
+
+// A report is the outcome of checking a record.
+type report struct {
+	breaches map[string][]string // By promise.
+	counts   map[string]int
+}
+
+// A checker compares a record with the promises.
+type checker struct {
+	plan
+	report
+	model    *model
+	batches  map[batchID]*story
+	windows  map[time.Time]*window
+	progress []*source
+	cuts     []*entry
+}
+
+// A window has the batches that touch it, and what its final answer must be.
+type window struct {
+	shares []share
+	hops   map[hop]int
+	edges  map[edge]int
+	relays map[hop]int
+}
+
+// A share is one batch's hops in one window.
+type share struct {
+	*story
+	hops map[hop]int
+}
+
+func check(entries []entry) report {
+	c := &checker{
+		plan:    *entries[0].Plan,
+		report:  report{breaches: map[string][]string{}, counts: map[string]int{}},
+		batches: map[batchID]*story{},
+		windows: map[time.Time]*window{},
+	}
+	c.model = newModel(c.checkLeases(entries))
+	c.checkBatches(entries)
+	c.recompute()
+	c.progress = c.followSources(entries)
+	for i := range entries {
+		switch e := &entries[i]; {
+		case e.Broken != nil:
+			c.breach(e.Broken.Code, e, "%s", e.Broken.Message)
+		case e.CutOff:
+			c.cuts = append(c.cuts, e)
+		case e.Fault != "":
+			c.counts["fault steps"]++
+		}
+	}
+	for i := range entries {
+		e := &entries[i]
+		if e.Batch == nil && e.Leases == nil && e.Question == nil {
+			continue
+		}
+		c.checkStatus(e)
+		c.checkMinority(e)
+		if e.Question != nil && e.Status == http.StatusOK {
+			c.checkAnswer(e)
+		}
+	}
+	if c.counts["answers at the end"] == 0 {
+		c.breach("recovery", &entries[len(entries)-1], "the record has no closing answers")
+	}
+	return c.report
+}
+
+func (c *checker) recompute() {
+	for _, s := range c.batches {
+		for start, hops := range s.hops {
+			w := c.window(start)
+			w.shares = append(w.shares, share{s, hops})
+			if s.fate == counted {
+				addAll(w.hops, hops, nil)
+			}
+		}
+	}
+	for start, w := range c.windows {
+		w.edges, w.relays = c.model.collapse(start, w.hops)
+	}
+}
+
+func (c *checker) window(start time.Time) *window {
+	if c.windows[start] == nil {
+		c.windows[start] = &window{hops: map[hop]int{}}
+	}
+	return c.windows[start]
+}
+
+func (c *checker) breach(promise string, e *entry, format string, args ...any) {
+	where := stamp(e.Sent) + " " + e.Node
+	if q := e.Question; q != nil {
+		where += fmt.Sprintf(" %s caller=%s callee=%s [%s, %s)", q.Path, q.Caller, q.Callee, stamp(q.From), stamp(q.To))
+	}
+	c.breaches[promise] = append(c.breaches[promise], where+": "+fmt.Sprintf(format, args...))
+}
+
+func (r report) print(out io.Writer) {
+	for _, name := range slices.Sorted(maps.Keys(r.counts)) {
+		fmt.Fprintf(out, "%9d  %s\n", r.counts[name], name)
+	}
+	for _, promise := range slices.Sorted(maps.Keys(r.breaches)) {
+		all := r.breaches[promise]
+		fmt.Fprintf(out, "BROKEN %s, %d times\n", promise, len(all))
+		for i := range min(len(all), examplesShown) {
+			fmt.Fprintf(out, "    %.600s\n", all[i*len(all)/min(len(all), examplesShown)])
+		}
+	}
+	if len(r.breaches) == 0 {
+		fmt.Fprintln(out, "No promise was broken.")
+	}
+}
+
+// addAll adds to sum the counts whose keys pass keep, or all of them if it is nil.
+func addAll[K comparable](sum, counts map[K]int, keep func(K) bool) {
+	for k, n := range counts {
+		if keep == nil || keep(k) {
+			sum[k] += n
+		}
+	}
+}
+
+// outside lists the keys whose count is not between its bounds.
+func outside[K comparable](got, least, most map[K]int) []string {
+	var wrong []string
+	for k, n := range got {
+		if n < least[k] || n > most[k] {
+			wrong = append(wrong, fmt.Sprintf("%v has %d, not %d to %d", k, n, least[k], most[k]))
+		}
+	}
+	for k, n := range least {
+		if _, ok := got[k]; !ok && n > 0 {
+			wrong = append(wrong, fmt.Sprintf("%v has 0, not %d to %d", k, n, most[k]))
+		}
+	}
+	slices.Sort(wrong)
+	return wrong
+}

@@ -1,0 +1,214 @@
+package main
+
+import (
+	"net/http"
+	"slices"
+	"time"
+)
+
+// A batchID tells apart two contents under one name, by their markers.
+type batchID struct {
+	source, run string
+	seq         int
+	marker      string
+}
+
+type fate string
+
+const (
+	counted fate = "counted"
+	ledger  fate = "in the late ledger"
+	absent  fate = "absent"
+)
+
+// A story is all that happened to one batch.
+type story struct {
+	attempts  []*entry
+	hops      map[time.Time]map[hop]int // By window.
+	firstSent time.Time
+	stored    time.Time // When it was first answered 200 or 202.
+	fate      fate
+}
+
+// checkLeases returns each acknowledged event, with its effective_from if it came too late.
+func (c *checker) checkLeases(entries []entry) map[event]time.Time {
+	verdicts := map[event]time.Time{}
+	for i := range entries {
+		e := &entries[i]
+		if e.Leases == nil || e.Status != http.StatusOK {
+			continue
+		}
+		tooLate := map[int]time.Time{}
+		for _, v := range e.Reply.TooLate {
+			tooLate[v.Index] = v.EffectiveFrom
+		}
+		for index, ev := range e.Leases.Events {
+			effective := tooLate[index]
+			if first, ok := verdicts[ev]; ok {
+				c.counts["lease events repeated"]++
+				if !first.Equal(effective) {
+					c.breach("same-verdict", e, "%+v was effective from %s, and now from %s", ev, stamp(first), stamp(effective))
+				}
+				continue
+			}
+			verdicts[ev] = effective
+			c.counts["lease events"]++
+			if effective.IsZero() {
+				continue
+			}
+			c.counts["lease events too late"]++
+			if e.Intent != straggling && !ev.Time.Before(c.Start) {
+				c.breach("nothing-early", e, "%+v kept to its source's progress, but was too late", ev)
+			}
+		}
+	}
+	return verdicts
+}
+
+func (c *checker) checkBatches(entries []entry) {
+	seen := map[hop]fate{} // Markers that any answer showed.
+	for i := range entries {
+		e := &entries[i]
+		if e.Question != nil && e.Question.Path == "hops" {
+			for _, r := range e.Reply.Hops {
+				seen[r.hop()] = counted
+			}
+			for _, r := range e.Reply.Late {
+				seen[r.hop()] = ledger
+			}
+		}
+		if b := e.Batch; b != nil && len(b.Flows) > 0 {
+			id := batchID{b.Source, b.Run, b.Seq, b.Flows[0].Dst}
+			if c.batches[id] == nil {
+				c.batches[id] = &story{hops: c.hopsOf(b), firstSent: e.Sent}
+			}
+			s := c.batches[id]
+			s.attempts, s.firstSent = append(s.attempts, e), earlier(s.firstSent, e.Sent)
+		}
+	}
+	for _, s := range c.batches {
+		c.judge(s, seen)
+	}
+}
+
+func (c *checker) hopsOf(b *batch) map[time.Time]map[hop]int {
+	hops := map[time.Time]map[hop]int{}
+	for _, f := range b.Flows {
+		if h, ok := c.model.hop(f); ok {
+			w := windowOf(f.Time)
+			if hops[w] == nil {
+				hops[w] = map[hop]int{}
+			}
+			hops[w][h]++
+		}
+	}
+	return hops
+}
+
+// judge settles a batch's fate. If no answer told it, the marker does, and the rest of the batch must agree.
+func (c *checker) judge(s *story, seen map[hop]fate) {
+	unknown := false
+	for _, e := range s.attempts {
+		switch e.Status {
+		case http.StatusOK:
+			c.noteStored(s, e, counted)
+		case http.StatusAccepted:
+			c.noteStored(s, e, ledger)
+		case noAnswer, http.StatusServiceUnavailable:
+			unknown = true
+		}
+	}
+	first := s.attempts[0]
+	switch {
+	case s.fate != "":
+		c.counts["batches answered, "+string(s.fate)]++
+	case unknown && (first.Intent == "" || first.Intent == straggling):
+		marker, _ := c.model.hop(first.Batch.Flows[0])
+		if s.fate = seen[marker]; s.fate == "" {
+			s.fate = absent
+		}
+		c.counts["batches of unknown outcome, "+string(s.fate)]++
+	default:
+		s.fate = absent
+		c.counts["batches refused"]++
+	}
+	if s.fate == counted {
+		c.counts["flows counted"] += len(first.Batch.Flows)
+	}
+}
+
+func (c *checker) noteStored(s *story, e *entry, told fate) {
+	b := e.Batch
+	switch {
+	case e.Intent != "" && e.Intent != straggling:
+		c.breach("refusals", e, "%s batch %s/%d was answered %q", e.Intent, b.Source, b.Seq, e.Reply.Status)
+	case s.fate != "" && s.fate != told:
+		c.breach("same-verdict", e, "batch %s/%s/%d was %s, and is now %q", b.Source, b.Run, b.Seq, s.fate, e.Reply.Status)
+	case e.Reply.Status == "saved" && s.fate != "" && s.stored.Before(e.Sent):
+		c.breach("same-verdict", e, "batch %s/%s/%d was saved again", b.Source, b.Run, b.Seq)
+	case e.Reply.Status == "duplicate" && len(s.attempts) == 1:
+		c.breach("same-verdict", e, "batch %s/%s/%d was sent once, but is a duplicate", b.Source, b.Run, b.Seq)
+	case told == ledger && e.Intent != straggling:
+		c.breach("nothing-early", e, "batch %s/%s/%d kept to its probe's progress, but was late", b.Source, b.Run, b.Seq)
+	}
+	if e.Reply.Status == "duplicate" {
+		c.counts["duplicates"]++
+	}
+	if s.fate == "" {
+		s.fate, s.stored = told, e.Done
+	}
+}
+
+// An outcome is an HTTP status, with the error code or batch status that goes with it.
+type outcome struct {
+	status int
+	word   string
+}
+
+// checkStatus holds each answer to the statuses that the API allows for its request.
+func (c *checker) checkStatus(e *entry) {
+	if e.Status == noAnswer || e.Status == neverSent {
+		c.counts["requests with no answer"]++
+		return
+	}
+	allowed := []outcome{{429, "overloaded"}, {503, "unavailable"}}
+	switch {
+	case e.Batch == nil:
+		allowed = append(allowed, outcome{200, ""})
+	case e.Intent == conflicting:
+		allowed = append(allowed, outcome{409, "conflict"})
+	case e.Intent == invalid:
+		allowed = []outcome{{400, "invalid"}, {429, "overloaded"}}
+	case e.Intent == futuristic:
+		allowed = append(allowed, outcome{422, "future_time"})
+	default:
+		allowed = append(allowed, outcome{200, "saved"}, outcome{200, "duplicate"}, outcome{202, "late"})
+	}
+	got := outcome{e.Status, e.Reply.Status + e.Reply.Error.Code}
+	if !slices.Contains(allowed, got) || e.Failure != "" || got.status == http.StatusTooManyRequests && e.RetryAfter == "" {
+		c.breach("refusals", e, "%v, Retry-After %q: %s %s", got, e.RetryAfter, e.Reply.Error.Message, e.Failure)
+	}
+	if e.Status >= http.StatusBadRequest {
+		c.counts["requests refused as "+got.word]++
+	}
+}
+
+// checkMinority checks a request that a node handled while it could reach no peer.
+func (c *checker) checkMinority(e *entry) {
+	for _, cut := range c.cuts {
+		if cut.Node != e.Node || e.Sent.Before(cut.Sent) || e.Done.After(cut.Done) {
+			continue
+		}
+		c.counts["requests to a cut-off node"]++
+		switch q := e.Question; {
+		case q == nil:
+			if e.Reply.Status == "saved" || e.Leases != nil && e.Status == http.StatusOK {
+				c.breach("minority", e, "a node that was cut off acknowledged a write")
+			}
+		case e.Status != http.StatusOK:
+			c.breach("minority", e, "a node that was cut off gave no answer: %d %s %s", e.Status, e.Reply.Error.Message, e.Failure)
+		case q.Path != "whois" && !e.Reply.Stale && e.Sent.Sub(cut.Sent) > freshness+c.ClockError:
+			c.breach("minority", e, "not stale, %v after the cut", e.Sent.Sub(cut.Sent))
+		}
+	}
+}

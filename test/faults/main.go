@@ -1,0 +1,88 @@
+// Faults checks leasemap's promises from outside. It plays a small fleet through the JSON API
+// while nodes fail, records all that its clients send and get back, and checks the record
+// against its own recomputation. docs/promises.md says how to run it.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"time"
+)
+
+// options are the flags.
+type options struct {
+	plan
+	record, check      string
+	to, ca, token      string
+	duration, patience time.Duration
+}
+
+var errBroken = errors.New("promises were broken")
+
+func main() {
+	var o options
+	flag.StringVar(&o.record, "record", "record.jsonl.gz", "file to write the record to")
+	flag.StringVar(&o.check, "check", "", "only check this record")
+	flag.StringVar(&o.to, "to", "", "use this running cluster, HOST:PORT,..., and inject no faults")
+	flag.StringVar(&o.ca, "ca", "", "with -to: the CA certificate's file")
+	flag.StringVar(&o.token, "token", "", "with -to: the admin token, or @FILE")
+	flag.BoolVar(&o.Shared, "shared", false, "with -to: others send to the cluster too")
+	flag.DurationVar(&o.duration, "duration", time.Minute, "how long to send; at most 3h")
+	flag.DurationVar(&o.patience, "patience", 10*time.Minute, "how long the cluster may take to recover")
+	flag.DurationVar(&o.Slack, "slack", 100*time.Second, "the cluster's --slack")
+	flag.DurationVar(&o.CloseDelay, "close-delay", 30*time.Second, "the cluster's --close-delay")
+	flag.DurationVar(&o.ClockError, "clock-error", 50*time.Millisecond, "how far this machine's clock may be from the cluster's")
+	flag.Parse()
+	if err := run(o); err != nil {
+		fmt.Fprintln(os.Stderr, "faults:", err)
+		os.Exit(1)
+	}
+}
+
+func run(o options) error {
+	if o.check == "" {
+		if err := playRemote(o); err != nil {
+			return err
+		}
+		o.check = o.record
+	}
+	entries, err := readRecord(o.check)
+	if err != nil {
+		return err
+	}
+	r := check(entries)
+	r.print(os.Stdout)
+	if len(r.breaches) > 0 {
+		return errBroken
+	}
+	return nil
+}
+
+func playRemote(o options) error {
+	record, err := newRecorder(o.record)
+	if err != nil {
+		return err
+	}
+	c, err := newCaller(strings.Split(o.to, ","), o.ca, o.token, record)
+	if err != nil {
+		return err
+	}
+	newWorkload(o.plan, c).play(o.patience, func() {
+		fmt.Println(stamp(now()), "sending")
+		time.Sleep(o.duration)
+		fmt.Println(stamp(now()), "waiting for the last windows to be final")
+	})
+	return record.close()
+}
+
+// newWorkload begins the record. The run starts with a window of its own.
+func newWorkload(p plan, c *caller) *workload {
+	p.Version, p.Prefix = recordVersion, fmt.Sprintf("f%03x-", rand.IntN(1<<12))
+	p.Start = windowOf(now().Add(2 * time.Second)).Add(windowLength)
+	c.record.add(entry{Sent: now(), Plan: &p})
+	return &workload{plan: p, caller: c, fleet: &fleet{plan: p}}
+}

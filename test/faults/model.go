@@ -1,0 +1,168 @@
+package main
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A model works out owners, hops and edges the slow way, straight from the rules.
+type model struct {
+	leases map[netip.Addr][]fact
+	routes []fact
+	roles  map[string]string // No service of the fleet changes its role.
+}
+
+// A fact is an acknowledged event. One that came too late counts only from effective on.
+type fact struct {
+	event
+	effective time.Time
+}
+
+type hop struct {
+	caller, callee string
+	port           int
+}
+
+type edge struct {
+	caller, callee, via string
+	unresolved          bool
+}
+
+func newModel(verdicts map[event]time.Time) *model {
+	m := &model{leases: map[netip.Addr][]fact{}, roles: map[string]string{}}
+	for e, effective := range verdicts {
+		if e.Kind == "route" {
+			m.routes = append(m.routes, fact{e, effective})
+			continue
+		}
+		address := netip.MustParseAddr(e.Address).Unmap()
+		m.leases[address] = append(m.leases[address], fact{e, effective})
+		if e.Role == "proxy" || e.Role == "gateway" {
+			m.roles[e.Service] = e.Role
+		}
+	}
+	return m
+}
+
+func (m *model) middlebox(service string) bool { return m.roles[service] != "" }
+
+// latest gives those of the facts that pass keep and have the greatest time up to t.
+func latest(facts []fact, t time.Time, keep func(*fact) bool) []fact {
+	var found []fact
+	for i := range facts {
+		switch f := &facts[i]; {
+		case f.Time.After(t) || f.effective.After(t) || !keep(f):
+		case len(found) == 0 || f.Time.After(found[0].Time):
+			found = append(found[:0], *f)
+		case f.Time.Equal(found[0].Time):
+			found = append(found, *f)
+		}
+	}
+	return found
+}
+
+func (m *model) owner(address netip.Addr, t time.Time) (service, workload string) {
+	facts := m.leases[address.Unmap()]
+	claims := latest(facts, t, func(f *fact) bool { return f.Kind == "acquire" })
+	claims = slices.DeleteFunc(claims, func(claim fact) bool {
+		return len(latest(facts, t, func(f *fact) bool {
+			return f.Workload == claim.Workload && f.Kind == "release" && !f.Time.Before(claim.Time)
+		})) > 0
+	})
+	if len(claims) != 1 {
+		return unattributed, ""
+	}
+	return claims[0].Service, claims[0].Workload
+}
+
+// hop fails only for a flow that is invalid on purpose.
+func (m *model) hop(f flow) (hop, bool) {
+	src, srcErr := netip.ParseAddrPort(f.Src)
+	dst, dstErr := netip.ParseAddrPort(f.Dst)
+	if srcErr != nil || dstErr != nil {
+		return hop{}, false
+	}
+	var h hop
+	h.caller, _ = m.owner(src.Addr(), f.Time)
+	h.callee, _ = m.owner(dst.Addr(), f.Time)
+	if m.middlebox(h.callee) {
+		h.port = int(dst.Port())
+	}
+	return h, true
+}
+
+// A target is a service and a port, or 0 if the port is not known.
+type target struct {
+	service string
+	port    int
+}
+
+func (m *model) routeAt(from target, t time.Time) target {
+	routes := latest(m.routes, t, func(f *fact) bool { return f.Service == from.service && f.Port == from.port })
+	if len(routes) != 1 || routes[0].Backend == "" {
+		return target{}
+	}
+	return target{routes[0].Backend, routes[0].BackendPort}
+}
+
+// next gives where a middlebox sent a window's flows, or no service if nothing shows it.
+func (m *model) next(from target, window time.Time, hops map[hop]int) target {
+	route := m.routeAt(from, window)
+	for _, f := range m.routes {
+		if at := later(f.Time, f.effective); windowOf(at).Equal(window) && m.routeAt(from, at) != route {
+			route = target{}
+			break
+		}
+	}
+	if route.service != "" || m.roles[from.service] != "proxy" {
+		return route
+	}
+	var only target
+	for h := range hops {
+		switch {
+		case h.caller != from.service || h.callee == unattributed:
+		case only.service == "":
+			only = target{h.callee, h.port}
+		case only.service != h.callee:
+			return target{}
+		default:
+			only.port = 0
+		}
+	}
+	return only
+}
+
+// collapse turns one window's hops into edges and relays. The fleet has no loops.
+func (m *model) collapse(window time.Time, hops map[hop]int) (edges map[edge]int, relays map[hop]int) {
+	edges, relays = map[edge]int{}, map[hop]int{}
+	for h, n := range hops {
+		if m.middlebox(h.caller) {
+			relays[hop{caller: h.caller, callee: h.callee}] += n
+			continue
+		}
+		at, via := target{h.callee, h.port}, []string(nil)
+		for m.middlebox(at.service) && len(via) < 8 {
+			next := m.next(at, window, hops)
+			if next.service == "" {
+				break
+			}
+			via, at = append(via, at.service), next
+		}
+		edges[edge{h.caller, at.service, strings.Join(via, ">"), m.middlebox(at.service)}] += n
+	}
+	return edges, relays
+}
+
+func (r row) hop() hop   { return hop{r.Caller, r.Callee, r.Port} }
+func (r row) edge() edge { return edge{r.Caller, r.Callee, strings.Join(r.Via, ">"), r.Unresolved} }
+
+func (q *question) wantsHop(h hop) bool {
+	return (q.Caller == "" || q.Caller == h.caller) && (q.Callee == "" || q.Callee == h.callee)
+}
+
+func (q *question) wantsEdge(e edge) bool {
+	return (q.Caller == "" || q.Caller == e.caller) &&
+		(q.Callee == "" || q.Callee == e.callee || slices.Contains(strings.Split(e.via, ">"), q.Callee))
+}

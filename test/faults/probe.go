@@ -1,0 +1,218 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	batchEvery    = 250 * time.Millisecond
+	flowsPerBatch = 24
+	batchesPerRun = 200 // Then a probe that states progress counts from 1 again.
+	inFlight      = 6
+	retryPause    = 150 * time.Millisecond
+)
+
+// Two probes differ from the rest, which state their progress and keep to it.
+const (
+	inferredProbe   = 0 // States nothing, so it may leave no gap in its seqs.
+	stragglingProbe = 1 // Sends flows into the windows that are closing.
+)
+
+// A probe sends batches. In each window that a batch touches it puts one marker: a flow to a
+// port of the tally gateway that no other batch of the probe uses. A hop into a gateway keeps
+// its port, so an answer shows which batches it counted, and how often.
+type probe struct {
+	*workload
+	index      int
+	seq, marks int
+	run        int
+
+	mu      sync.Mutex
+	pending map[*parcel]bool
+}
+
+// A parcel is a batch for the stretch [from, to), and what to do with it.
+type parcel struct {
+	batch
+	from, to time.Time
+	intent   intent
+	rival    []flow // Other content to offer under the same name, once it is saved.
+}
+
+func (p *probe) next() batch {
+	if p.seq++; p.seq > batchesPerRun && p.index != inferredProbe {
+		p.run, p.seq = p.run+1, 1
+	}
+	return batch{Source: fmt.Sprintf("%sprobe%d", p.Prefix, p.index), Run: fmt.Sprint("r", p.run), Seq: p.seq, Flows: []flow{}}
+}
+
+func (p *probe) content(from, to time.Time) []flow {
+	p.marks++
+	var flows []flow
+	for w := windowOf(from); w.Before(to); w = w.Add(windowLength) {
+		flows = append(flows, flow{Time: later(w, from), Src: endpoint(probeAddress(p.index), 1), Dst: endpoint(tallyAddress, p.marks)})
+	}
+	return append(flows, p.fleet.flows(from, to, flowsPerBatch)...)
+}
+
+func (p *probe) pack(from, to time.Time) *parcel {
+	c := &parcel{batch: p.next(), from: from, to: to}
+	if p.index == stragglingProbe && chance(0.5) {
+		c.intent = straggling
+		from = p.near(&p.finalBefore)
+		to = from.Add(time.Second)
+	}
+	c.Flows = p.content(from, to)
+	switch last := &c.Flows[len(c.Flows)-1]; {
+	case p.index == inferredProbe || c.intent != "":
+	case chance(0.02):
+		c.rival = p.content(from, to)
+	case chance(0.01):
+		c.intent, last.Dst = invalid, "nowhere"
+	case chance(0.01):
+		c.intent, last.Time = futuristic, to.Add(time.Hour)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pending[c] = true
+	return c
+}
+
+// announce makes the watermarks wait for this probe, and returns where its flows go on from.
+func (p *probe) announce(ctx context.Context) time.Time {
+	if p.index != inferredProbe {
+		b := p.next()
+		b.CompleteBefore = p.Start
+		p.insist(ctx, b)
+		return p.Start
+	}
+	to := p.Start.Add(time.Millisecond)
+	p.deliver(ctx, p.pack(p.Start, to))
+	return to
+}
+
+// play makes batches until running ends, and sends them until they are done or ctx ends.
+func (p *probe) play(ctx, running context.Context, from time.Time) {
+	backlog := make(chan *parcel, 1<<16) // A probe has no more markers than this.
+	var senders sync.WaitGroup
+	for range inFlight {
+		senders.Go(func() {
+			for c := range backlog {
+				p.deliver(ctx, c)
+			}
+		})
+	}
+	for sleep(running, batchEvery) {
+		to := now()
+		backlog <- p.pack(from, to)
+		from = to
+	}
+	close(backlog)
+	senders.Wait()
+}
+
+func (p *probe) finish(ctx context.Context, end time.Time) {
+	b := p.next()
+	if b.Last = true; p.index != inferredProbe {
+		b.CompleteBefore = end
+	}
+	p.insist(ctx, b)
+}
+
+func (p *probe) insist(ctx context.Context, b batch) {
+	for p.sendBatch(b, "", writeTimeout).Status != http.StatusOK && sleep(ctx, retryPause) {
+	}
+}
+
+// progress is what an attempt to send c may state.
+func (p *probe) progress(c *parcel) time.Time {
+	if p.index == inferredProbe {
+		return time.Time{}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	before := c.to
+	for other := range p.pending {
+		if other != c || c.rival != nil { // A conflict is promised only until the window is final.
+			before = earlier(before, other.from)
+		}
+	}
+	return before
+}
+
+func (p *probe) deliver(ctx context.Context, c *parcel) {
+	fickle := p.index != inferredProbe && chance(0.15) // Gives up at the first failure.
+	for ctx.Err() == nil {
+		if p.probesCut.Load() && p.index%2 == 0 {
+			sleep(ctx, retryPause)
+			continue
+		}
+		if chance(0.05) {
+			sleep(ctx, rand.N(time.Second)) // Later batches overtake it.
+		}
+		status := p.attempt(c, fickle)
+		stored := status == http.StatusOK || status == http.StatusAccepted
+		if stored {
+			p.follow(c)
+		}
+		if stored || fickle || c.intent == invalid || c.intent == futuristic {
+			break
+		}
+		sleep(ctx, retryPause)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.pending, c)
+}
+
+func (p *probe) attempt(c *parcel, fickle bool) int {
+	b, timeout := c.batch, writeTimeout
+	b.CompleteBefore = p.progress(c)
+	if chance(0.03) || fickle && chance(0.2) {
+		timeout = rand.N(8 * time.Millisecond) // Hangs up about when the batch is being stored.
+	}
+	var twin sync.WaitGroup
+	defer twin.Wait()
+	if chance(0.05) {
+		twin.Go(func() { p.sendBatch(b, c.intent, writeTimeout) })
+	}
+	return p.sendBatch(b, c.intent, timeout).Status
+}
+
+// follow sends a stored batch's rival, and keeps some batches to be sent again much later.
+func (p *probe) follow(c *parcel) {
+	if c.rival != nil {
+		b := c.batch
+		b.Flows = c.rival
+		p.sendBatch(b, conflicting, writeTimeout)
+	}
+	if chance(0.1) {
+		p.echoes.add(c)
+	}
+}
+
+// echoes are stored batches, kept to be repeated.
+type echoes struct {
+	mu      sync.Mutex
+	parcels []*parcel
+}
+
+func (e *echoes) add(c *parcel) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.parcels = append(e.parcels, c)
+}
+
+func (e *echoes) any() *parcel {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(e.parcels) == 0 {
+		return nil
+	}
+	return pick(e.parcels)
+}

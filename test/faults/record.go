@@ -1,0 +1,147 @@
+package main
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+)
+
+const recordVersion = 1
+
+// Statuses of requests that had no HTTP answer.
+const (
+	noAnswer  = 0  // The outcome is unknown.
+	neverSent = -1 // No connection was made.
+)
+
+// A plan is what the checker must know about a run. It is the record's first entry.
+type plan struct {
+	Version    int
+	Prefix     string // Starts every name of this run.
+	Shared     bool   // Others send to the cluster too, so totals are not ours alone.
+	Start      time.Time
+	Slack      time.Duration
+	CloseDelay time.Duration
+	ClockError time.Duration // How far our clock may be from the cluster's.
+}
+
+func (p plan) tally() string { return p.Prefix + "tally" }
+
+// A question is a GET of edges, hops or whois.
+type question struct {
+	Path           string
+	Caller, Callee string    `json:",omitempty"`
+	From, To       time.Time `json:",omitzero"`
+	Address        string    `json:",omitempty"` // For whois, at From.
+	Closing        bool      `json:",omitempty"` // Asked at the end, when all must be final.
+}
+
+// An entry is one line of the record: a request with its answer, or a remark.
+type entry struct {
+	Sent, Done time.Time
+	Node       string `json:",omitempty"`
+
+	Plan     *plan         `json:",omitempty"`
+	Batch    *batch        `json:",omitempty"`
+	Leases   *leaseRequest `json:",omitempty"`
+	Question *question     `json:",omitempty"`
+	Intent   intent        `json:",omitempty"`
+
+	Status     int    `json:",omitempty"`
+	RetryAfter string `json:",omitempty"`
+	Reply      reply  `json:",omitzero"`
+	Failure    string `json:",omitempty"` // Why there was no answer.
+
+	Fault  string `json:",omitempty"` // Began at Sent.
+	CutOff bool   `json:",omitempty"` // Node reached no peer from Sent to Done.
+	Broken *coded `json:",omitempty"` // A promise that was seen to break during the run.
+}
+
+// An intent says how a request departs from good behaviour, if it does.
+type intent string
+
+const (
+	straggling  intent = "straggling" // Older than its source's stated progress.
+	conflicting intent = "conflicting"
+	invalid     intent = "invalid"
+	futuristic  intent = "future"
+)
+
+// A recorder appends entries to a file of gzipped JSON lines.
+type recorder struct {
+	mu   sync.Mutex
+	file *os.File
+	zip  *gzip.Writer
+	err  error
+}
+
+func newRecorder(path string) (*recorder, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	zip, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
+	return &recorder{file: file, zip: zip}, err
+}
+
+func (r *recorder) add(e entry) {
+	line, err := json.Marshal(e)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil {
+		_, err = r.zip.Write(append(line, '\n'))
+	}
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+func (r *recorder) fault(format string, args ...any) {
+	text := fmt.Sprintf(format, args...)
+	fmt.Println(stamp(now()), text)
+	r.add(entry{Sent: now(), Fault: text})
+}
+
+func (r *recorder) broken(promise, format string, args ...any) {
+	text := fmt.Sprintf(format, args...)
+	fmt.Println(stamp(now()), "BROKEN", promise+":", text)
+	r.add(entry{Sent: now(), Broken: &coded{Code: promise, Message: text}})
+}
+
+func (r *recorder) close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return errors.Join(r.err, r.zip.Close(), r.file.Close())
+}
+
+// readRecord returns a record's entries in the order in which they ended.
+func readRecord(path string) ([]entry, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	zip, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	var entries []entry
+	for decoder := json.NewDecoder(zip); ; {
+		var e entry
+		if err := decoder.Decode(&e); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, fmt.Errorf("%s, entry %d: %w", path, len(entries), err)
+		}
+		entries = append(entries, e)
+	}
+	if len(entries) == 0 || entries[0].Plan == nil || entries[0].Plan.Version != recordVersion {
+		return nil, fmt.Errorf("%s is not a record of version %d", path, recordVersion)
+	}
+	return entries, nil
+}

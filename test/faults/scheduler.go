@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const leasesEvery = 300 * time.Millisecond
+
+// A scheduler is a lease source whose events reach it late, out of order and more than once.
+type scheduler struct {
+	*workload
+	name     string
+	states   bool // It states its progress, and otherwise only sends "now".
+	lateness time.Duration
+	down     *atomic.Bool
+
+	mu     sync.Mutex
+	coming []arrival
+	sent   []event
+}
+
+type arrival struct {
+	event
+	due time.Time
+}
+
+// churn changes the fleet until ctx ends, and faster during the redeploy of every half minute.
+func (w *workload) churn(ctx context.Context, a, b *scheduler) {
+	for {
+		pause := 300 * time.Millisecond
+		if time.Since(w.Start)%(30*time.Second) > 15*time.Second {
+			pause = 30 * time.Millisecond
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+		a.mu.Lock() // Neither may state progress between the change and its queueing.
+		b.mu.Lock()
+		for _, e := range w.fleet.change(now()) {
+			s := pick([]*scheduler{a, b})
+			delay := time.Duration(0)
+			if chance(0.5) {
+				delay = rand.N(s.lateness)
+			}
+			s.coming = append(s.coming, arrival{e, e.Time.Add(delay)})
+		}
+		b.mu.Unlock()
+		a.mu.Unlock()
+	}
+}
+
+// request takes the events that have arrived, or all of them.
+func (s *scheduler) request(all bool) leaseRequest {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r, at := leaseRequest{Source: s.Prefix + s.name, Events: []event{}}, now()
+	complete := at
+	s.coming = slices.DeleteFunc(s.coming, func(a arrival) bool {
+		if a.due.After(at) && !all {
+			complete = earlier(complete, a.Time)
+			return false
+		}
+		r.Events = append(r.Events, a.event)
+		return true
+	})
+	s.sent = append(s.sent, r.Events...)
+	if len(s.sent) > 0 && chance(0.3) {
+		r.Events = append(r.Events, pick(s.sent))
+	}
+	rand.Shuffle(len(r.Events), func(i, j int) { r.Events[i], r.Events[j] = r.Events[j], r.Events[i] })
+	if s.states {
+		r.CompleteBefore = complete
+	} else {
+		r.Now = at
+	}
+	return r
+}
+
+func (s *scheduler) play(ctx, running context.Context) {
+	for sleep(running, leasesEvery) {
+		if s.down == nil || !s.down.Load() {
+			s.sendLeases(ctx, s.request(false), "")
+		}
+	}
+	s.sendLeases(ctx, s.request(true), "")
+}
+
+// straggle sends lease events from about the settled time, so that some come too late.
+func (w *workload) straggle(ctx, running context.Context) {
+	var sent []event
+	for sleep(running, time.Second) {
+		sent = append(sent, w.fleet.afterthought(w.near(&w.settledBefore), sent))
+		events := []event{sent[len(sent)-1], pick(sent)}
+		w.sendLeases(ctx, leaseRequest{Source: w.Prefix + "straggler", CompleteBefore: now(), Events: events}, straggling)
+	}
+}
+
+// afterthought makes up an event in the past: a route, a claim, or the release of an earlier claim.
+func (f *fleet) afterthought(at time.Time, before []event) event {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n := len(before); n > 0 && before[n-1].Kind == "acquire" && chance(0.3) {
+		return event{Kind: "release", Time: at, Address: before[n-1].Address, Workload: before[n-1].Workload}
+	}
+	if chance(0.03) {
+		return f.route(at, changingPort, f.service(4))
+	}
+	return f.acquire(at, poolAddress(rand.IntN(poolSize)), f.service(rand.IntN(serviceCount)), "")
+}

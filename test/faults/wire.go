@@ -1,0 +1,137 @@
+package main
+
+import "time"
+
+// The JSON of the HTTP API, written from its documentation. Nothing here comes from the
+// product's packages, so that a mistake in them can't hide in both the system and its test.
+
+const (
+	unattributed = "(unattributed)"
+	windowLength = 10 * time.Second
+	freshness    = 5 * time.Second // An answer that is not stale reaches at least this close.
+)
+
+type flow struct {
+	Time time.Time `json:"time"`
+	Src  string    `json:"src"`
+	Dst  string    `json:"dst"`
+}
+
+type batch struct {
+	Source         string    `json:"source"`
+	Run            string    `json:"run"`
+	Seq            int       `json:"seq"`
+	CompleteBefore time.Time `json:"complete_before,omitzero"`
+	Last           bool      `json:"last,omitempty"`
+	Flows          []flow    `json:"flows"`
+}
+
+type event struct {
+	Kind        string    `json:"kind"`
+	Time        time.Time `json:"time"`
+	Address     string    `json:"address,omitempty"`
+	Workload    string    `json:"workload,omitempty"`
+	Service     string    `json:"service,omitempty"`
+	Role        string    `json:"role,omitempty"`
+	Port        int       `json:"port,omitempty"`
+	Backend     string    `json:"backend,omitempty"`
+	BackendPort int       `json:"backend_port,omitempty"`
+}
+
+type leaseRequest struct {
+	Source         string    `json:"source"`
+	Now            time.Time `json:"now,omitzero"`
+	CompleteBefore time.Time `json:"complete_before,omitzero"`
+	Last           bool      `json:"last,omitempty"`
+	Events         []event   `json:"events"`
+}
+
+type verdict struct {
+	Index         int       `json:"index"`
+	EffectiveFrom time.Time `json:"effective_from"`
+}
+
+type coded struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// A row is an edge, hop, relay or late row.
+type row struct {
+	Caller           string   `json:"caller"`
+	Callee           string   `json:"callee"`
+	Port             int      `json:"port,omitempty"`
+	Via              []string `json:"via,omitempty"`
+	Flows            int      `json:"flows"`
+	ProvisionalFlows int      `json:"provisional_flows,omitempty"`
+	Provisional      bool     `json:"provisional,omitempty"`
+	Confirmed        bool     `json:"confirmed,omitempty"`
+	Unresolved       bool     `json:"unresolved,omitempty"`
+}
+
+type windowLabel struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	State string    `json:"state"`
+}
+
+type possibleCaller struct {
+	Caller string `json:"caller"`
+	Via    string `json:"via"`
+}
+
+// A reply has the fields of every answer that the test reads.
+type reply struct {
+	Status  string    `json:"status,omitempty"`
+	TooLate []verdict `json:"too_late,omitempty"`
+	Error   coded     `json:"error,omitzero"`
+
+	From          time.Time        `json:"from,omitzero"`
+	To            time.Time        `json:"to,omitzero"`
+	SettledBefore time.Time        `json:"settled_before,omitzero"`
+	FinalBefore   time.Time        `json:"final_before,omitzero"`
+	AsOf          time.Time        `json:"as_of,omitzero"`
+	Stale         bool             `json:"stale,omitempty"`
+	Partial       bool             `json:"partial,omitempty"`
+	Warnings      []coded          `json:"warnings,omitempty"`
+	Windows       []windowLabel    `json:"windows,omitempty"`
+	Edges         []row            `json:"edges,omitempty"`
+	Hops          []row            `json:"hops,omitempty"`
+	Relays        []row            `json:"relays,omitempty"`
+	Late          []row            `json:"late,omitempty"`
+	Possible      []possibleCaller `json:"possible_callers,omitempty"`
+
+	Service  string `json:"service,omitempty"`
+	Workload string `json:"workload,omitempty"`
+	Settled  bool   `json:"settled,omitempty"`
+
+	Healthy  bool    `json:"healthy,omitempty"`
+	Problems []any   `json:"problems,omitempty"`
+	Groups   []group `json:"groups,omitempty"`
+}
+
+type group struct {
+	Name   string `json:"name"`
+	Leader string `json:"leader"`
+}
+
+// now is the wall clock in the form that survives JSON unchanged.
+func now() time.Time { return time.Now().UTC().Round(0) }
+
+func windowOf(t time.Time) time.Time { return t.Truncate(windowLength) }
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+func stamp(t time.Time) string { return t.Format("15:04:05.000") }

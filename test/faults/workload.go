@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A workload is all the clients of one run.
+type workload struct {
+	plan
+	*caller
+	fleet  *fleet
+	echoes echoes
+
+	probesCut  atomic.Bool // Half of the probes can't send.
+	leasesDown atomic.Bool // One lease source can't.
+
+	settledBefore, finalBefore watermark // The furthest that a reader has seen.
+}
+
+type watermark struct{ nanos atomic.Int64 }
+
+func (m *watermark) get() time.Time { return time.Unix(0, m.nanos.Load()).UTC() }
+
+func (m *watermark) raise(t time.Time) {
+	if t.After(m.get()) {
+		m.nanos.Store(t.UnixNano()) // Readers may race; it only aims the stragglers.
+	}
+}
+
+// near gives a time of this run just before or after a watermark.
+func (w *workload) near(m *watermark) time.Time {
+	at := m.get().Add(rand.N(20*time.Second) - 8*time.Second)
+	return later(w.Start, earlier(at, now().Add(-time.Second))).Add(rand.N(time.Millisecond))
+}
+
+// play runs the clients for as long as during takes. It then ends every source, waits up to
+// patience for all windows to be final, and reads them from every node.
+func (w *workload) play(patience time.Duration, during func()) {
+	ctx, giveUp := context.WithCancel(context.Background())
+	defer giveUp()
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+
+	stated := &scheduler{workload: w, name: "stated", states: true, lateness: min(8*time.Second, w.Slack), down: &w.leasesDown}
+	inferred := &scheduler{workload: w, name: "inferred", lateness: w.Slack * 9 / 10}
+	deadline := time.AfterFunc(patience, giveUp)
+	probes, resume := w.begin(ctx, stated, inferred)
+	if !deadline.Stop() {
+		w.record.broken("recovery", "the cluster took no writes for %v", patience)
+		return
+	}
+
+	var senders, readers sync.WaitGroup
+	for i, p := range probes {
+		senders.Go(func() { p.play(ctx, running, resume[i]) })
+	}
+	churning, stopChurn := context.WithCancel(ctx)
+	var churner sync.WaitGroup
+	churner.Go(func() { w.churn(churning, stated, inferred) })
+	senders.Go(func() { stated.play(ctx, running) })
+	senders.Go(func() { inferred.play(ctx, running) })
+	senders.Go(func() { w.straggle(ctx, running) })
+	senders.Go(func() { w.echo(running) })
+	for i := range readerCount {
+		readers.Go(func() { w.read(ctx, i) })
+	}
+
+	during()
+	stopChurn()
+	churner.Wait()
+	stop()
+	deadline.Reset(patience)
+	defer deadline.Stop()
+	end := windowOf(now().Add(time.Second)).Add(windowLength)
+	senders.Wait()
+	for _, p := range probes {
+		p.finish(ctx, end)
+	}
+	for _, name := range []string{"stated", "inferred", "straggler"} {
+		w.sendLeases(ctx, leaseRequest{Source: w.Prefix + name, CompleteBefore: end, Last: true, Events: []event{}}, "")
+	}
+	w.readEverything(ctx, end)
+	giveUp()
+	readers.Wait()
+}
+
+// begin makes every source known to the cluster before any of them lets a window of the run go.
+func (w *workload) begin(ctx context.Context, stated, inferred *scheduler) (probes []*probe, resume []time.Time) {
+	listed := now()
+	w.sendLeases(ctx, leaseRequest{Source: w.Prefix + stated.name, CompleteBefore: listed, Events: w.fleet.listing(listed)}, "")
+	w.sendLeases(ctx, leaseRequest{Source: w.Prefix + "straggler", CompleteBefore: listed, Events: []event{}}, "")
+	w.sendLeases(ctx, inferred.request(false), "")
+	sleep(ctx, later(w.Start, now().Add(time.Second)).Sub(now()))
+	for i := range probeCount {
+		p := &probe{workload: w, index: i, pending: map[*parcel]bool{}}
+		probes, resume = append(probes, p), append(resume, p.announce(ctx))
+	}
+	return probes, resume
+}
+
+// echo repeats batches that were stored at any time in the run.
+func (w *workload) echo(ctx context.Context) {
+	for sleep(ctx, batchEvery) {
+		if c := w.echoes.any(); c != nil && !w.probesCut.Load() {
+			w.sendBatch(c.batch, c.intent, writeTimeout)
+		}
+	}
+}
