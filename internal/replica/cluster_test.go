@@ -249,7 +249,7 @@ func (c *cluster) verifyCopy(n *node, l *ledger) {
 	if all := uint64(len(c.oracle.applied[g])); l.state.Index < c.oracle.acked[g] || l.state.Count != all {
 		c.t.Fatalf("%s has %+v of %v, but entry %d was acknowledged and %d were applied", n.Addr, l.state, g, c.oracle.acked[g], all)
 	}
-	if err := l.checkKept(); err != nil && !errors.Is(err, errUnreadable) {
+	if err := l.checkKept(); err != nil && !isDamage(err) {
 		c.t.Fatalf("%s has lost a kept entry of %v: %v", n.Addr, g, err)
 	}
 }

@@ -176,7 +176,7 @@ func (l *entryLog) read(index uint64, buf []byte) (*pb.Entry, error) {
 	case index < first:
 		return nil, ErrCompacted
 	case s.term == 0:
-		return nil, fmt.Errorf("entry %d is beyond the end of the log", index)
+		return nil, fmt.Errorf("entry %d is %w", index, errBeyondLog)
 	case s.at.Size == 0:
 		return newEntry(position{s.term, index}, s.typ, nil), nil
 	}
@@ -184,12 +184,12 @@ func (l *entryLog) read(index uint64, buf []byte) (*pb.Entry, error) {
 	if errors.Is(err, wal.ErrDeleted) {
 		return nil, ErrCompacted
 	} else if err != nil {
-		return nil, fmt.Errorf("read entry %d: %w: %w", index, errUnreadable, err)
+		return nil, fmt.Errorf("read entry %d: %w", index, err)
 	}
 	return newEntry(position{s.term, index}, s.typ, data), nil
 }
 
-var errUnreadable = errors.New("the disk has lost it")
+var errBeyondLog = errors.New("beyond the end of the log")
 
 // load returns e with its payload. It gives ErrCompacted if e has left the log.
 func (l *entryLog) load(e *pb.Entry) (*pb.Entry, error) {
@@ -197,12 +197,10 @@ func (l *entryLog) load(e *pb.Entry) (*pb.Entry, error) {
 		return e, nil
 	}
 	full, err := l.read(e.GetIndex(), nil)
-	if errors.Is(err, errUnreadable) {
-		return nil, err
-	} else if err != nil || full.GetTerm() != e.GetTerm() {
+	if errors.Is(err, errBeyondLog) || (err == nil && full.GetTerm() != e.GetTerm()) {
 		return nil, ErrCompacted
 	}
-	return full, nil
+	return full, err
 }
 
 // Entries implements raft.Storage.

@@ -130,9 +130,9 @@ func (g *Group) restoreIfReached() {
 	}
 	f, err := platform.OpenChecked(g.host.env.FS(), path.Join(g.snapshotDir, s.File))
 	if err != nil {
-		g.broken = true
+		g.breakOn(err)
 		r.post(func() {
-			if r.snapshot.File == s.File {
+			if isDamage(err) && r.snapshot.File == s.File {
 				r.host.retire(fmt.Errorf("%s: %w", r.host.view.Name(r.id), err))
 			}
 		})
@@ -180,7 +180,7 @@ func (g *Group) applyOne(e *pb.Entry, confChanges *[]*pb.Entry) ([]byte, error) 
 	}
 	e, err := g.log.load(e)
 	if err != nil {
-		g.broken = true
+		g.breakOn(err)
 		g.replica.post(func() { g.replica.lost(index, err) })
 		return nil, errors.Join(ErrUnknown, err)
 	}
@@ -191,6 +191,15 @@ func (g *Group) applyOne(e *pb.Entry, confChanges *[]*pb.Entry) ([]byte, error) 
 		return g.machine.Apply(index, e.Data), nil
 	}
 	return nil, nil
+}
+
+// breakOn stops applying. A snapshot or a new store makes up for data that is gone;
+// for any other failure to read, a restart is the way to try again.
+func (g *Group) breakOn(err error) {
+	g.broken = true
+	if !isDamage(err) && !errors.Is(err, ErrCompacted) {
+		g.host.env.Fail(err)
+	}
 }
 
 func (g *Group) stopLeading() {

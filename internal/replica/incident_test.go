@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -234,5 +235,27 @@ func TestStartRefusesWhatCannotWork(t *testing.T) {
 	env, net := c.nodes[0].Boot()
 	if _, err := Start(env, net, Config{Name: "node-0"}, nil); err == nil || !strings.Contains(err.Error(), "no peers") {
 		t.Errorf("an empty disk without peers gave %v", err)
+	}
+}
+
+func TestDamagedKeptEntryIsNeverReturned(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	n := c.others(c.leaderOf(keeper))[0]
+	for range keptEntries {
+		if err := c.await(func(done func(error)) { c.submit(n, keeper, 10_000, done) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.settle()
+	store, at := n.host.store.id, n.host.replica(keeper).log.slot(10).at
+	if !n.Disk.Corrupt(fmt.Sprintf("%s/wal/%010d.wal", storeDir(store), at.Segment), uint64(at.Offset)) {
+		t.Fatal("the segment is not where it was expected")
+	}
+	if err := n.ledgers[keeper].checkKept(); !isDamage(err) {
+		t.Fatalf("reading it gave %v", err)
+	}
+	c.verify()
+	if err := n.ledgers[keeper].checkKept(); err != nil || n.host.store.id == store {
+		t.Fatalf("the store was not replaced: %v", err)
 	}
 }

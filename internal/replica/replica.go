@@ -3,11 +3,13 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/leasemap/leasemap/internal/platform"
 	"github.com/leasemap/leasemap/internal/roster"
 	"github.com/leasemap/leasemap/internal/wal"
 )
@@ -158,6 +160,7 @@ func (r *replica) persist(m *pb.Message, voted bool, responses []*pb.Message) {
 	}
 	r.write(records, values, func(at []wal.Location) {
 		r.log.locate(m.Entries, at[len(at)-len(m.Entries):])
+		r.trimCache()
 		installed()
 		r.deliver(responses)
 	})
@@ -219,6 +222,10 @@ func (r *replica) noteApplied(entries, confChanges []*pb.Entry) {
 		r.applyConfChange(e)
 	}
 	r.noteCurrent()
+	r.trimCache()
+}
+
+func (r *replica) trimCache() {
 	switch {
 	case r.lead != nil:
 		r.log.evict(leaderCacheBytes)
@@ -236,11 +243,17 @@ func (r *replica) noteCurrent() {
 	}
 }
 
+// isDamage tells lost data from troubles, such as too many open files, that may strike
+// every node at once and must never cost a store.
+func isDamage(err error) bool {
+	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, platform.ErrDamaged) || errors.Is(err, fs.ErrNotExist)
+}
+
 // lost handles an entry that the disk could not give back. If no snapshot needs it,
 // it is only forgotten; otherwise the store is no longer to be trusted.
 func (r *replica) lost(index uint64, err error) {
 	switch {
-	case !errors.Is(err, errUnreadable) || index <= r.log.base.Index:
+	case !isDamage(err) || index <= r.log.base.Index:
 	case index <= r.snapshots.durable.Base.Index && index <= r.applied:
 		r.host.warn("forgetting old entries that can't be read", err)
 		r.log.compact(index)

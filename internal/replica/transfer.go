@@ -110,13 +110,14 @@ func (r *replica) fetchAttached(from *peer, files []string) {
 	sources := append([]roster.StoreID{from.store}, without(s.receiving.local.Conf.Voters, from.store, r.host.store.id)...)
 	sources = slices.DeleteFunc(sources, r.host.view.Retired)
 	r.fetch(fetchRequest{Name: files[0]}, sources, func(err error) {
-		if errors.Is(err, errNobodyHasIt) {
+		switch {
+		case errors.Is(err, errNobodyHasIt):
 			// Waiting would not bring it back. The machine finds it missing, as the others do.
 			r.host.log.Error("no replica has a file that a snapshot lists", "group", r.host.view.Name(r.id), "file", files[0])
-		} else if err != nil {
+		case err != nil:
 			r.finishReceiving(err)
 			return
-		} else {
+		default:
 			s.fetched = append(s.fetched, files[0])
 		}
 		r.fetchAttached(from, files[1:])
