@@ -20,8 +20,9 @@ type block struct {
 	// saved. It is only ever appended to.
 	Exceptions []exception
 
-	// At is the lease position that the shards have the block's flows at, as of Step.
-	At   mark
+	// At is the lease position that the steps so far leave the block's flows at.
+	At mark
+	// Step is the one that counts it.
 	Step uint64
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/control"
-	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/join"
 )
 
@@ -18,7 +17,7 @@ const (
 	passShare  = 8
 
 	// A long pass makes a step whenever it has this many rows or has run this long.
-	// That bounds a step to a few megabytes, and what a new leader must redo.
+	// That bounds a step to a few megabytes.
 	moveRows = 500_000
 	moveTime = 500 * time.Millisecond
 
@@ -35,9 +34,6 @@ type corrections struct {
 	running bool
 	// startedAt is when the last pass started, and took how long it ran.
 	startedAt, took time.Duration
-	// The deltas of the move that is being committed.
-	token  uint64
-	deltas [][]hop.Delta
 
 	backlog atomic.Int64 // Flows that the running pass has yet to look at.
 	tally   join.Tally   // Belongs to the worker's lane.
@@ -109,17 +105,16 @@ func (c *corrections) moveBlock(p *pass) {
 		c.resume(p)
 		return
 	}
-	deltas := c.tally.Drain(cfg.Shards)
+	deltas := w.drain(&c.tally)
 	c.l.post(func() { c.propose(p, deltas) })
 }
 
-func (c *corrections) propose(p *pass, deltas [][]hop.Delta) {
+func (c *corrections) propose(p *pass, deltas [][]byte) {
 	if _, waiting := c.l.delivery.backlog(); waiting > moveTime {
 		c.l.after(tickEvery, func() { c.propose(p, deltas) }) // The shards' time goes to live steps first.
 		return
 	}
-	c.token, c.deltas = c.l.m.cfg.Env.Random()|1, deltas
-	move := &moveCommand{Token: c.token, To: p.to, Blocks: p.done}
+	move := &moveCommand{To: p.to, Blocks: p.done, Deltas: deltas}
 	c.l.m.group.Propose(command{Move: move}.encode(), func(_ []byte, err error) {
 		if err != nil || len(p.todo) == 0 {
 			c.finish()
@@ -133,12 +128,4 @@ func (c *corrections) propose(p *pass, deltas [][]hop.Delta) {
 func (c *corrections) finish() {
 	c.running, c.took = false, c.l.now()-c.startedAt
 	c.backlog.Store(0)
-}
-
-// take returns the deltas that were proposed under token, or nil.
-func (c *corrections) take(token uint64) (deltas [][]hop.Delta) {
-	if token == c.token {
-		deltas, c.deltas = c.deltas, nil
-	}
-	return deltas
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/hop"
 )
 
 const (
@@ -50,11 +52,16 @@ func (d *delivery) expect(p step, flows int64) {
 	d.queue = append(d.queue, outgoing{step: p, flows: flows, since: d.l.now()})
 }
 
-func (d *delivery) ready(number uint64, parts [][]byte) {
-	if o := d.find(number); o != nil {
-		o.parts = parts
+func (d *delivery) ready(number uint64, deltas [][]byte) {
+	o := d.find(number)
+	if o == nil {
+		return // The shards had it from an earlier leader.
 	}
-	for shard := range parts {
+	header := hop.Step{Log: d.l.m.number, Number: number, AsOf: o.AsOf, Settled: o.Settled, Closed: o.Closed}
+	for _, encoded := range deltas {
+		o.parts = append(o.parts, append(header.AppendHeader(nil), encoded...))
+	}
+	for shard := range deltas {
 		d.send(shard)
 	}
 }

@@ -100,10 +100,11 @@ func markOf(v *control.View) mark { return mark{Position: v.Position, Fixed: v.F
 
 // A moveCommand makes a step that brings some blocks to a later lease position.
 type moveCommand struct {
-	// Token lets the proposer find the deltas that it has already worked out.
-	Token  uint64
 	To     mark
 	Blocks []blockAt
+	// Deltas is encoded, by shard. A new leader could work them out again, but it
+	// would first have to index every block, and live steps would wait for that.
+	Deltas [][]byte
 }
 
 // A blockAt names a block by its first entry, and gives its lease position.

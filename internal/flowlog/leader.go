@@ -2,7 +2,6 @@ package flowlog
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -108,14 +107,13 @@ func (l *leader) tick() {
 // log has used. The first time, it starts on the steps that the shards may lack.
 func (l *leader) ready(view *control.View, leases join.Leases) bool {
 	s := l.m.state
-	ahead := func(p step) bool { return p.At > view.Position }
-	if view.Position < s.At.Position || slices.ContainsFunc(s.Pending, ahead) || len(view.Logs) <= l.m.cfg.Log {
+	if view.Position < s.At.Position || len(view.Logs) <= l.m.cfg.Log {
 		return false
 	}
 	if l.worker == nil {
 		l.worker = newWorker(l, leases)
 		for _, p := range s.Pending {
-			l.workOut(p, 0)
+			l.deliver(p)
 		}
 	}
 	return true
@@ -166,24 +164,19 @@ func (l *leader) count(view *control.View) {
 	})
 }
 
-// workOut has a committed step's deltas made and delivered. If token is not zero,
-// they may have been made already.
-func (l *leader) workOut(p step, token uint64) {
-	if l.worker == nil {
-		return // ready will find the step.
+// deliver sends a committed step to the shards, once its deltas are known.
+func (l *leader) deliver(p step) {
+	if p.Moved != nil {
+		l.delivery.expect(p, 0)
+		l.delivery.ready(p.Number, p.Moved)
+		return
 	}
-	job := stepJob{step: p, blocks: map[uint64]block{}}
-	var flows int64
+	var k block
 	if p.Count != 0 {
-		job.blocks[p.Count] = *l.m.state.block(p.Count)
-		flows = job.blocks[p.Count].Flows
+		k = *l.m.state.block(p.Count)
 	}
-	for _, b := range p.Moves {
-		job.blocks[b.First] = *l.m.state.block(b.First)
-	}
-	job.deltas = l.corrections.take(token)
-	l.delivery.expect(p, flows)
-	l.worker.lane.Do(func() { l.worker.workOut(job) })
+	l.delivery.expect(p, k.Flows)
+	l.worker.lane.Do(func() { l.worker.count(p, k) })
 }
 
 func (l *leader) report() {

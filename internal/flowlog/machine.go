@@ -102,12 +102,11 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	} else if err := codec.Decode(data[1:], &c); err != nil {
 		m.cfg.Env.Fail(fmt.Errorf("flow log %d: entry %d: %w", m.number, index, err))
 	}
-	l := m.leader.Load()
 	switch {
-	case c.Count != nil && m.state.count(c.Count) && l != nil:
-		l.workOut(m.state.lastStep(), 0)
-	case c.Move != nil && m.state.move(c.Move) && l != nil:
-		l.workOut(m.state.lastStep(), c.Move.Token)
+	case c.Count != nil && m.state.count(c.Count), c.Move != nil && m.state.move(c.Move):
+		if l := m.leader.Load(); l != nil && l.worker != nil {
+			l.deliver(m.state.lastStep())
+		}
 	case c.Source != nil:
 		return codec.Append(nil, m.state.changeSource(c.Source))
 	case c.Fence != nil:

@@ -96,8 +96,8 @@ func (s *state) dropSources(drop func(*source) bool) {
 func (s *state) applyBatches(index uint64, entry []byte) []verdict {
 	verdicts := make([]verdict, 0, 128)
 	for i, b := range batchesOf(entry) {
-		v := misplaced
-		if src := s.source(b.Source); src != nil {
+		v, src := misplaced, s.source(b.Source)
+		if src != nil {
 			v = src.take(b, s.Closed, s.Uptime)
 		}
 		verdicts = append(verdicts, v)
@@ -105,7 +105,7 @@ func (s *state) applyBatches(index uint64, entry []byte) []verdict {
 		switch v {
 		case saved:
 			s.Flows += uint64(b.Flows)
-			s.noteDoubts(b, clockOf(entry))
+			s.noteDoubts(src, b, clockOf(entry))
 		case late:
 			s.LateFlows += uint64(b.Flows)
 		}
@@ -113,7 +113,7 @@ func (s *state) applyBatches(index uint64, entry []byte) []verdict {
 	return verdicts
 }
 
-func (s *state) noteDoubts(b *wire.Batch, clock hop.Time) {
+func (s *state) noteDoubts(src *source, b *wire.Batch, clock hop.Time) {
 	from, to := hop.Time(b.Earliest), hop.Time(b.Latest)
 	if b.Flows == 0 {
 		from, to = clock, clock
@@ -121,7 +121,7 @@ func (s *state) noteDoubts(b *wire.Batch, clock hop.Time) {
 	if b.Lost > 0 {
 		s.note(control.FlowsLost, b.Source, from, to)
 	}
-	if b.Flows > 0 && b.Clock != 0 && time.Duration(hop.Time(b.Clock)-clock).Abs() > s.Settings.ClockTolerance {
+	if b.Clock != 0 && src.clockIsOff(time.Duration(hop.Time(b.Clock)-clock), s.Settings.ClockTolerance) && b.Flows > 0 {
 		s.note(control.ClockSkew, b.Source, from, to)
 	}
 }

@@ -164,8 +164,11 @@ func TestWindowsSettleOnlyAfterTheirBlocksHaveMoved(t *testing.T) {
 	if c.pass(1, false); c.lastStep().Settled != at(10) {
 		t.Fatalf("settled before %v with a block yet to move", c.lastStep().Settled.UTC())
 	}
+	if c.firstNeeded() != 1 {
+		t.Fatal("a block that is yet to move does not pin the log")
+	}
 	move := &moveCommand{To: c.view.At, Blocks: []blockAt{{First: 1, Position: lease.Position(0)}}}
-	if !c.move(move) || c.move(move) || c.lastStep().Settled != at(60) || c.firstNeeded() != 1 {
+	if !c.move(move) || c.move(move) || c.lastStep().Settled != at(60) {
 		t.Fatalf("after the move: %+v", c.lastStep())
 	}
 	if c.pass(1, false); c.firstNeeded() != 0 {
@@ -192,4 +195,15 @@ func TestARetryMeetsItsOriginalAfterItsSlotHasMoved(t *testing.T) {
 func (s *state) handoverWithIndex() *handover {
 	s.reindex()
 	return s.handover()
+}
+
+func TestOneDelayedBatchIsNotASlowClock(t *testing.T) {
+	c := newIncident(t, 0)
+	for i, behind := range []int{0, 5, 0, 5, 5} {
+		h := batch("a", uint64(i+1))
+		h.Clock = int64(at(c.clock - behind))
+		if c.send(h, saved, 5); (len(c.Notices) > 0) != (i == 4) {
+			t.Fatalf("after batch %d the notices are %v", i+1, c.Notices)
+		}
+	}
 }

@@ -18,16 +18,16 @@ const (
 	keptBlocks = 4500
 )
 
-// A step is a numbered piece of stage 1's work. Its deltas follow from this record,
-// the log's entries and the lease table, so they are not stored here.
+// A step is a numbered piece of stage 1's work: a count or a move.
 type step struct {
 	Number                uint64
 	AsOf, Settled, Closed hop.Time
-	// The step counts the block that starts at entry Count, if that is not zero, at
-	// position At. It moves each of Moves to that position.
+	// A count's deltas are those of the block that starts at entry Count, if that is
+	// not zero, at position At. Any replica can work them out.
 	At    lease.Position
 	Count uint64
-	Moves []blockAt
+	// Moved has a move's deltas, encoded, by shard.
+	Moved [][]byte
 }
 
 func (s *state) lastStep() step {
@@ -81,10 +81,9 @@ func (s *state) move(c *moveCommand) bool {
 	}
 	last := s.lastStep()
 	for _, b := range c.Blocks {
-		k := s.block(b.First)
-		k.At, k.Step = c.To, last.Number+1
+		s.block(b.First).At = c.To
 	}
-	s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: c.To.Position, Moves: c.Blocks})
+	s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Moved: c.Deltas})
 	return true
 }
 
@@ -112,8 +111,9 @@ func (s *state) passTime(clock hop.Time, down bool) {
 
 func (s *state) deliver(number uint64) {
 	for len(s.Pending) > 0 && s.Pending[0].Number <= number {
-		s.Delivered, s.Pending = s.Pending[0], s.Pending[1:]
-		s.Delivered.Moves = nil
+		s.Delivered = s.Pending[0]
+		s.Pending = slices.Delete(s.Pending, 0, 1)
+		s.Delivered.Moved = nil
 	}
 	for len(s.Blocks) > keptBlocks && !s.needs(&s.Blocks[0]) {
 		s.Blocks = s.Blocks[1:]
@@ -139,12 +139,6 @@ func (s *state) oldestPosition() lease.Position {
 	for i := range s.Blocks {
 		if k := &s.Blocks[i]; s.needs(k) {
 			oldest = min(oldest, k.At.Position)
-		}
-	}
-	for _, p := range s.Pending {
-		oldest = min(oldest, p.At)
-		for _, b := range p.Moves {
-			oldest = min(oldest, b.Position)
 		}
 	}
 	return oldest

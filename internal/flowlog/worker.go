@@ -42,13 +42,6 @@ func (w *worker) stop() {
 	})
 }
 
-// A stepJob is a step with copies of its blocks, or with its deltas if they are known.
-type stepJob struct {
-	step
-	blocks map[uint64]block
-	deltas [][]hop.Delta
-}
-
 func (w *worker) seek(v lease.Position) {
 	var settled hop.Time
 	if view, _ := w.l.m.cfg.Cluster.View(); view != nil {
@@ -57,40 +50,32 @@ func (w *worker) seek(v lease.Position) {
 	w.joiner.Seek(v, settled)
 }
 
-func (w *worker) workOut(job stepJob) {
+// count works out the deltas of a count, whose block is k unless it has none.
+func (w *worker) count(p step, k block) {
 	cfg := w.l.m.cfg
-	if job.deltas == nil {
-		err := w.tallyStep(job)
-		deltas := w.tally.Drain(cfg.Shards)
-		if err != nil {
-			cfg.Env.Log().Warn("can't work out a step yet", "log", cfg.Log, "step", job.Number, "error", err)
-			w.lane.After(retryAfter, func() { w.workOut(job) })
+	w.seek(p.At)
+	if k.First != 0 {
+		if err := w.joiner.Count(&w.tally, w.reader.forJoin(k)); err != nil {
+			cfg.Env.Log().Warn("can't count a block yet", "log", cfg.Log, "step", p.Number, "error", err)
+			w.tally = join.Tally{}
+			w.lane.After(retryAfter, func() { w.count(p, k) })
 			return
 		}
-		job.deltas = deltas
+		cfg.Counters.CountedFlows.Add(uint64(k.Flows))
 	}
-	parts := make([][]byte, cfg.Shards)
-	for shard, deltas := range job.deltas {
-		part := hop.Step{Log: w.l.m.number, Number: job.Number, AsOf: job.AsOf, Settled: job.Settled, Closed: job.Closed, Deltas: deltas}
-		parts[shard] = part.Append(nil)
+	deltas := w.drain(&w.tally)
+	w.l.post(func() { w.l.delivery.ready(p.Number, deltas) })
+}
+
+// drain empties a tally, and returns each shard's deltas, encoded.
+func (w *worker) drain(t *join.Tally) [][]byte {
+	cfg := w.l.m.cfg
+	encoded := make([][]byte, cfg.Shards)
+	for shard, deltas := range t.Drain(cfg.Shards) {
+		encoded[shard] = hop.AppendDeltas(nil, deltas)
 		for _, d := range deltas {
 			cfg.Counters.Rows.Add(uint64(len(d.Rows)))
 		}
 	}
-	w.l.post(func() { w.l.delivery.ready(job.Number, parts) })
-}
-
-func (w *worker) tallyStep(job stepJob) error {
-	w.seek(job.At)
-	for _, b := range job.Moves {
-		if err := w.joiner.Move(&w.tally, w.reader.forJoin(job.blocks[b.First]), b.Position); err != nil {
-			return err
-		}
-	}
-	if job.Count == 0 {
-		return nil
-	}
-	k := job.blocks[job.Count]
-	w.l.m.cfg.Counters.CountedFlows.Add(uint64(k.Flows))
-	return w.joiner.Count(&w.tally, w.reader.forJoin(k))
+	return encoded
 }

@@ -32,14 +32,21 @@ type Delta struct {
 }
 
 // Append appends the step's encoding to dst.
-func (s *Step) Append(dst []byte) []byte {
+func (s *Step) Append(dst []byte) []byte { return AppendDeltas(s.AppendHeader(dst), s.Deltas) }
+
+// AppendHeader appends the part of the encoding that comes before the deltas.
+func (s *Step) AppendHeader(dst []byte) []byte {
 	dst = append(dst, stepVersion)
-	for _, v := range []uint64{
-		uint64(s.Log), s.Number, uint64(s.AsOf), uint64(s.Settled), uint64(s.Closed), uint64(len(s.Deltas)),
-	} {
+	for _, v := range []uint64{uint64(s.Log), s.Number, uint64(s.AsOf), uint64(s.Settled), uint64(s.Closed)} {
 		dst = binary.AppendUvarint(dst, v)
 	}
-	for _, d := range s.Deltas {
+	return dst
+}
+
+// AppendDeltas appends the rest of a step's encoding.
+func AppendDeltas(dst []byte, deltas []Delta) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(deltas)))
+	for _, d := range deltas {
 		tag := uint64(d.Window) << 1
 		if d.Late {
 			tag |= 1

@@ -41,7 +41,7 @@ func (n *Node) Ingest(data []byte, done func(wire.Reply)) {
 	slot := wire.Slot(string(b.Source))
 	m, ok := local[*flowlog.Machine](n, logGroup(int(view.Slots[slot])))
 	if !ok || !m.Ingest(data, &b, func(r wire.Reply, err error) { done(withError(r, err)) }) {
-		n.forward(slot, slices.Clone(data), done)
+		n.forward(slot, slices.Clone(data), b.CompleteBefore, b.Clock, done)
 	}
 }
 
@@ -68,8 +68,14 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 
 func show(t hop.Time) string { return t.UTC().Format(time.RFC3339) }
 
-func (n *Node) forward(slot int, data []byte, done func(wire.Reply)) {
+func (n *Node) forward(slot int, data []byte, completeBefore, clock int64, done func(wire.Reply)) {
+	arrived, first := n.env.Uptime(), true
 	n.untilLed(func(done func([]byte, error)) {
+		if !first && clock != 0 { // The wait for a leader must not pass for a slow clock.
+			data = slices.Clone(data)
+			wire.Restamp(data, completeBefore, clock+int64(n.env.Uptime()-arrived))
+		}
+		first = false
 		n.Host().Call(n.logOf(slot), replica.Leader, flowlog.MethodIngest, data, writeTimeout, done)
 	}, func(result []byte, err error) {
 		var r wire.Reply
