@@ -22,11 +22,11 @@ type report struct {
 type checker struct {
 	plan
 	report
-	model    *model
-	batches  map[batchID]*story
-	windows  map[time.Time]*window
-	progress []*source
-	cuts     []*entry
+	model       *model
+	batches     map[batchID]*story
+	windows     map[time.Time]*window
+	progress    []*source
+	cuts, calms []*entry
 }
 
 // A window has the batches that touch it, and what its final answer must be.
@@ -60,6 +60,8 @@ func check(entries []entry) report {
 			c.breach(e.Broken.Code, e, "%s", e.Broken.Message)
 		case e.CutOff:
 			c.cuts = append(c.cuts, e)
+		case e.Calm:
+			c.calms = append(c.calms, e)
 		case e.Fault != "":
 			c.counts["fault steps"]++
 		}
@@ -71,6 +73,7 @@ func check(entries []entry) report {
 		}
 		c.checkStatus(e)
 		c.checkMinority(e)
+		c.checkCalm(e)
 		if e.Question != nil && e.Status == http.StatusOK {
 			c.checkAnswer(e)
 		}

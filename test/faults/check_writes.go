@@ -212,3 +212,17 @@ func (c *checker) checkMinority(e *entry) {
 		}
 	}
 }
+
+// checkCalm checks that a healthy cluster takes writes and gives fresh answers, so that new edges show within 5 s.
+func (c *checker) checkCalm(e *entry) {
+	for _, calm := range c.calms {
+		if e.Sent.Before(calm.Sent) || e.Done.After(calm.Done) {
+			continue
+		}
+		c.counts["requests to a healthy cluster"]++
+		timedOut := e.Status == noAnswer && e.Done.Sub(e.Sent) >= writeTimeout
+		if timedOut || e.Reply.Stale || e.Status == neverSent || e.Status == http.StatusTooManyRequests || e.Status == http.StatusServiceUnavailable {
+			c.breach("undisturbed", e, "status %d, stale %v: %s %s", e.Status, e.Reply.Stale, e.Reply.Error.Message, e.Failure)
+		}
+	}
+}

@@ -16,16 +16,22 @@ import (
 // options are the flags.
 type options struct {
 	plan
-	record, check      string
+	recordFile, check  string
 	to, ca, token      string
 	duration, patience time.Duration
+
+	binary, dir, serveFlags string
+	isolate, aim            bool
+	faultNames              string
+	shortest, longest       time.Duration
+	load                    int
 }
 
 var errBroken = errors.New("promises were broken")
 
 func main() {
 	var o options
-	flag.StringVar(&o.record, "record", "record.jsonl.gz", "file to write the record to")
+	flag.StringVar(&o.recordFile, "record", "record.jsonl.gz", "file to write the record to")
 	flag.StringVar(&o.check, "check", "", "only check this record")
 	flag.StringVar(&o.to, "to", "", "use this running cluster, HOST:PORT,..., and inject no faults")
 	flag.StringVar(&o.ca, "ca", "", "with -to: the CA certificate's file")
@@ -36,6 +42,15 @@ func main() {
 	flag.DurationVar(&o.Slack, "slack", 100*time.Second, "the cluster's --slack")
 	flag.DurationVar(&o.CloseDelay, "close-delay", 30*time.Second, "the cluster's --close-delay")
 	flag.DurationVar(&o.ClockError, "clock-error", 50*time.Millisecond, "how far this machine's clock may be from the cluster's")
+	flag.StringVar(&o.binary, "leasemap", "leasemap", "the program to start nodes with")
+	flag.StringVar(&o.dir, "dir", "faults-run", "new directory for the nodes' disks and logs")
+	flag.StringVar(&o.serveFlags, "serve", "", "more flags for leasemap serve")
+	flag.BoolVar(&o.isolate, "isolate", false, "give each node its own network and disk, for partitions and disk faults; needs root on Linux")
+	flag.StringVar(&o.faultNames, "faults", "", "faults to inject, with commas between (default: all short ones)")
+	flag.BoolVar(&o.aim, "aim", true, "time half of the faults to the closing of a window")
+	flag.DurationVar(&o.shortest, "shortest", 2*time.Second, "the shortest that a fault lasts")
+	flag.DurationVar(&o.longest, "longest", 12*time.Second, "the longest that a fault lasts")
+	flag.IntVar(&o.load, "load", 0, "flows a second to add with leasemap simulate")
 	flag.Parse()
 	if err := run(o); err != nil {
 		fmt.Fprintln(os.Stderr, "faults:", err)
@@ -45,10 +60,10 @@ func main() {
 
 func run(o options) error {
 	if o.check == "" {
-		if err := playRemote(o); err != nil {
+		if err := play(o); err != nil {
 			return err
 		}
-		o.check = o.record
+		o.check = o.recordFile
 	}
 	entries, err := readRecord(o.check)
 	if err != nil {
@@ -62,8 +77,20 @@ func run(o options) error {
 	return nil
 }
 
+func play(o options) error {
+	if o.to != "" {
+		return playRemote(o)
+	}
+	if o.isolate {
+		if err := enterNamespaces(); err != nil {
+			return err
+		}
+	}
+	return playLocal(o)
+}
+
 func playRemote(o options) error {
-	record, err := newRecorder(o.record)
+	record, err := newRecorder(o.recordFile)
 	if err != nil {
 		return err
 	}

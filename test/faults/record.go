@@ -59,6 +59,7 @@ type entry struct {
 
 	Fault  string `json:",omitempty"` // Began at Sent.
 	CutOff bool   `json:",omitempty"` // Node reached no peer from Sent to Done.
+	Calm   bool   `json:",omitempty"` // Nothing should have troubled the clients from Sent to Done.
 	Broken *coded `json:",omitempty"` // A promise that was seen to break during the run.
 }
 

@@ -111,8 +111,9 @@ type reply struct {
 }
 
 type group struct {
-	Name   string `json:"name"`
-	Leader string `json:"leader"`
+	Name     string   `json:"name"`
+	Leader   string   `json:"leader"`
+	Replicas []string `json:"replicas"`
 }
 
 // now is the wall clock in the form that survives JSON unchanged.

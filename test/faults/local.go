@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// playLocal starts a cluster in an empty directory, and injects faults while the workload runs.
+func playLocal(o options) (err error) {
+	if err := os.Mkdir(o.dir, 0o755); err != nil {
+		return err
+	}
+	record, err := newRecorder(o.recordFile)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, record.close()) }()
+	o.Shared = o.load > 0
+	c, err := newCluster(o, record)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	t := &trial{cluster: c, work: newWorkload(o.plan, c.caller), log: record}
+	chosen, err := t.chosenFaults()
+	if err != nil || !c.awaitHealth() {
+		return err
+	}
+	loading, stopLoad := context.WithCancel(context.Background())
+	defer stopLoad()
+	t.work.play(o.patience, func() {
+		end := time.Now().Add(o.duration)
+		if o.load > 0 {
+			go t.simulate(loading, o.duration)
+		}
+		time.Sleep(3 * time.Second)
+		t.torment(chosen, end)
+	})
+	return nil
+}
+
+// torment goes through the faults once, and on in random order until end.
+func (t *trial) torment(chosen []fault, end time.Time) {
+	for round := 0; ; round++ {
+		for _, f := range chosen {
+			if round > 0 && time.Now().After(end) {
+				return
+			}
+			if t.strike(f); !t.awaitHealth() {
+				return
+			}
+			time.Sleep(rand.N(t.longest/2+1) % windowLength)
+		}
+		rand.Shuffle(len(chosen), func(i, j int) { chosen[i], chosen[j] = chosen[j], chosen[i] })
+	}
+}
+
+func (t *trial) usable(all []fault) []fault {
+	return slices.DeleteFunc(slices.Clone(all), func(f fault) bool { return f.isolate && !t.isolate })
+}
+
+func (t *trial) chosenFaults() ([]fault, error) {
+	if t.faultNames == "" {
+		return t.usable(faults), nil
+	}
+	var chosen []fault
+	known := t.usable(slices.Concat(faults, longFaults))
+	for name := range strings.SplitSeq(t.faultNames, ",") {
+		i := slices.IndexFunc(known, func(f fault) bool { return f.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("fault %q is unknown, or needs -isolate", name)
+		}
+		chosen = append(chosen, known[i])
+	}
+	return chosen, nil
+}
+
+// simulate adds the product's own simulated fleet as load. Its names and addresses are not ours.
+func (t *trial) simulate(ctx context.Context, duration time.Duration) {
+	args := []string{
+		"simulate", "--to", strings.Join(t.allNodes(), ","), "--rate", strconv.Itoa(t.load), "--batch", "2000",
+		"--duration", duration.String(), "--progress", "stated", "--scale", "0.1",
+	}
+	if t.isolate {
+		args = append(args, "--ca", t.ca, "--token", t.options.token)
+	}
+	log, err := os.Create(filepath.Join(t.dir, "simulate.log"))
+	must(err)
+	defer log.Close()
+	command := exec.CommandContext(ctx, t.binary, args...)
+	command.Stdout, command.Stderr = log, log
+	if err := command.Run(); err != nil && ctx.Err() == nil {
+		t.log.fault("simulate ended with %v", err)
+	}
+}
