@@ -195,26 +195,27 @@ func (f *askFlags) render(w io.Writer, r reply) (string, error) {
 		}
 		return report.JSON(document, f.watch)
 	}
-	height, terminal := terminalHeight(w)
-	page := report.NewPage(report.Options{Rows: f.limit, Color: terminal && os.Getenv("NO_COLOR") == ""})
+	screen, terminal := screenOf(w)
+	opts := report.Options{Rows: f.limit, Color: terminal && os.Getenv("NO_COLOR") == ""}
+	if f.watch && terminal {
+		return screen.Fill(opts, r.print), nil
+	}
+	page := report.NewPage(opts)
 	r.print(page)
-	switch {
-	case f.watch && terminal:
-		return page.Screen(height), nil
-	case f.watch:
+	if f.watch {
 		return page.String() + "\n", nil
 	}
 	return page.String(), nil
 }
 
-// terminalHeight returns the rows of the terminal that w is, if it is one.
-func terminalHeight(w io.Writer) (int, bool) {
+// screenOf returns the size of the terminal that w is, if it is one.
+func screenOf(w io.Writer) (report.Screen, bool) {
 	file, ok := w.(*os.File)
 	if !ok || os.Getenv("TERM") == "dumb" {
-		return 0, false
+		return report.Screen{}, false
 	}
-	_, height, err := term.GetSize(int(file.Fd()))
-	return height, err == nil
+	width, height, err := term.GetSize(int(file.Fd()))
+	return report.Screen{Width: width, Height: height}, err == nil && width > 0 && height > 0
 }
 
 // withCluster runs use with a client. Its error may quote the cluster, and so is

@@ -27,7 +27,8 @@ func (s Side) pick(caller, callee string) string {
 func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.SeriesAnswer) {
 	p.open(side.pick("Callers", "Callees")+" of "+service, a.Coverage, a.Suggestions)
 	if a.Total > 0 {
-		p.line(plain, "%s in %s; %s unattributed", several(a.Flows, "flow"), several(a.Total, "edge"), percent(a.UnattributedFlows, a.Flows))
+		p.line(plain, "%s in %s, %s unconfirmed; %s of flows unattributed",
+			several(a.Flows, "flow"), several(a.Total, "edge"), count(a.Unconfirmed), percent(a.UnattributedFlows, a.Flows))
 	} else if len(a.Relays) == 0 {
 		p.nothing(string(side)+"s", a.Coverage)
 	}

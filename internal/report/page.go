@@ -115,15 +115,3 @@ func (p *Page) nothing(what string, c api.Coverage) {
 	}
 	p.heading(plain, "No %s in this range.", what)
 }
-
-// Screen returns what replaces a terminal's contents with the page. A page that is
-// too tall loses its end, so that the warnings never scroll away.
-func (p *Page) Screen(height int) string {
-	const wipe = "\x1b[H\x1b[2J"
-	lines := strings.SplitAfter(p.String(), "\n")
-	// Long warnings wrap, so leave a quarter of the screen spare.
-	if keep := height * 3 / 4; keep > 0 && len(lines) > keep+1 {
-		lines = append(lines[:keep], fmt.Sprintf("... %s below; a lower --limit fits more tables in\n", several(len(lines)-1-keep, "more line")))
-	}
-	return wipe + strings.Join(lines, "")
-}

@@ -62,7 +62,7 @@ WARNING address_churn: 20,000 addresses changed hands
 
 Callers of checkout, 2027-01-05 03:00:00 to 03:00:30 UTC
 Windows: final to 03:00:10, then open to 03:00:30
-4,000 flows in 6 edges; <0.1% unattributed
+4,000 flows in 6 edges, 1 unconfirmed; <0.1% of flows unattributed
 
 Confirmed (5)
   CALLER  FLOWS  PER SEC  SHARE  TREND  STATE        VIA
@@ -123,12 +123,17 @@ Holders of 10.4.0.7, 2027-01-05 03:00:00 to 03:00:50 UTC
 `)
 }
 
-func TestWatchedScreenKeepsItsWarnings(t *testing.T) {
-	p := NewPage(Options{})
-	p.Edges("checkout", Callers, redeploy(), nil)
-	screen := p.Screen(12)
-	if strings.Count(screen, "\n") >= 12 || !strings.Contains(screen, "WARNING") || !strings.Contains(screen, "more lines below") {
-		t.Errorf("a screen of 12 lines is:\n%s", screen)
+func TestWatchedScreenKeepsItsWarningsAndItsGhosts(t *testing.T) {
+	a := redeploy()
+	a.Edges = append(a.Edges, slices.Repeat(a.Edges[1:2], 100)...)
+	for _, s := range []Screen{{Width: 120, Height: 40}, {Width: 80, Height: 24}, {Width: 50, Height: 24}} {
+		text := s.Fill(Options{Color: true}, func(p *Page) { p.Edges("checkout", Callers, a, nil) })
+		if strings.Count(text, "\n") >= s.Height || !strings.Contains(text, "WARNING") || !strings.Contains(text, "? thumbnailer") {
+			t.Errorf("a screen of %+v is:\n%s", s, text)
+		}
+		if cut := strings.Contains(text, "does not fit"); cut == strings.Contains(text, "cron") {
+			t.Errorf("a screen of %+v must hold the last table or say that it is cut:\n%s", s, text)
+		}
 	}
 }
 
