@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -97,7 +98,8 @@ func gzippedSpaces(mebibytes int) string {
 	var out bytes.Buffer
 	zip := gzip.NewWriter(&out)
 	for range mebibytes {
-		zip.Write(bytes.Repeat([]byte(" "), 1<<20))
+		_, err := zip.Write(bytes.Repeat([]byte(" "), 1<<20))
+		must(err)
 	}
 	must(zip.Close())
 	return out.String()
@@ -126,8 +128,8 @@ func badRequests(t *trial, n *node) {
 	senders.Wait()
 	calm.Done = now()
 	t.log.add(calm)
-	var peak int
-	fmt.Sscan(shell("awk '/VmHWM/ {print $2}' /proc/%d/status", n.process.Pid), &peak)
+	peak, err := strconv.Atoi(shell("awk '/VmHWM/ {print $2}' /proc/%d/status", n.process.Pid))
+	must(err)
 	if t.log.fault("  %d kinds; %s peaked at %d MiB", len(requests), n.name, peak>>10); peak<<10 > memoryCap {
 		t.log.broken("bad-requests", "%s used %d MiB", n.name, peak>>10)
 	}

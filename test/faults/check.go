@@ -22,19 +22,21 @@ type report struct {
 type checker struct {
 	plan
 	report
-	model       *model
-	batches     map[batchID]*story
-	windows     map[time.Time]*window
-	progress    []*source
-	cuts, calms []*entry
+	model    *model
+	batches  map[batchID]*story
+	windows  map[time.Time]*window
+	progress []*source
+
+	cuts, calms, mutes []*entry // Remarks about stretches of time.
 }
 
 // A window has the batches that touch it, and what its final answer must be.
 type window struct {
-	shares []share
-	hops   map[hop]int
-	edges  map[edge]int
-	relays map[hop]int
+	shares  []share
+	hops    map[hop]int
+	edges   map[edge]int
+	relays  map[hop]int
+	notices []string
 }
 
 // A share is one batch's hops in one window.
@@ -50,10 +52,6 @@ func check(entries []entry) report {
 		batches: map[batchID]*story{},
 		windows: map[time.Time]*window{},
 	}
-	c.model = newModel(c.checkLeases(entries))
-	c.checkBatches(entries)
-	c.recompute()
-	c.progress = c.followSources(entries)
 	for i := range entries {
 		switch e := &entries[i]; {
 		case e.Broken != nil:
@@ -62,10 +60,16 @@ func check(entries []entry) report {
 			c.cuts = append(c.cuts, e)
 		case e.Calm:
 			c.calms = append(c.calms, e)
-		case e.Fault != "":
-			c.counts["fault steps"]++
+		case e.Muted:
+			c.mutes = append(c.mutes, e)
+		case e.Fault != "" && e.Fault[0] != ' ':
+			c.counts["faults"]++
 		}
 	}
+	c.model = newModel(c.checkLeases(entries))
+	c.checkBatches(entries)
+	c.recompute()
+	c.progress = c.followSources(entries)
 	for i := range entries {
 		e := &entries[i]
 		if e.Batch == nil && e.Leases == nil && e.Question == nil {

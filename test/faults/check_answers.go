@@ -26,6 +26,7 @@ func (c *checker) checkAnswer(e *entry) {
 	c.checkFinal(a)
 	c.checkLate(a)
 	c.checkConfirmed(a)
+	c.checkNotices(a)
 	if !a.allFinal() {
 		c.checkCoverage(a)
 	}
@@ -57,7 +58,7 @@ func (c *checker) checkLabels(e *entry) answer {
 	}
 	var want []windowLabel
 	for at := q.From; at.Before(q.To); at = at.Add(windowLength) {
-		label := windowLabel{at, at.Add(windowLength), "open"}
+		label := windowLabel{Start: at, End: at.Add(windowLength), State: "open"}
 		switch {
 		case !label.End.After(r.FinalBefore):
 			label.State, a.final = "final", append(a.final, at)
@@ -68,7 +69,8 @@ func (c *checker) checkLabels(e *entry) answer {
 		}
 		a.all, want = append(a.all, at), append(want, label)
 	}
-	if !slices.Equal(r.Windows, want) {
+	same := func(a, b windowLabel) bool { return a.Start.Equal(b.Start) && a.End.Equal(b.End) && a.State == b.State }
+	if !slices.EqualFunc(r.Windows, want, same) {
 		c.breach("labels", e, "final before %s and settled before %s, but the windows are %v", stamp(r.FinalBefore), stamp(r.SettledBefore), r.Windows)
 	}
 	if r.Partial && (len(a.final) > 0 || !r.Stale) {

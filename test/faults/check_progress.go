@@ -84,7 +84,7 @@ func (c *checker) checkWatermarks(e *entry) {
 		if last.ended || last.sent.IsZero() {
 			continue
 		}
-		if mark.After(later(last.progress, c.Start)) {
+		if mark.After(later(last.progress, c.Start)) && (s.leases || !c.silenceExcuses(mark, e.Done)) {
 			c.breach("nothing-early", e, "a watermark is at %s, but %s only at %s", stamp(mark), s.name, stamp(last.progress))
 		}
 		if e.Sent.Sub(last.sent) > noticedWithin && r.To.After(last.sent) {

@@ -57,6 +57,7 @@ func (c *checker) checkLeases(entries []entry) map[event]time.Time {
 				continue
 			}
 			c.counts["lease events too late"]++
+			c.expectNotice("lease_too_late", ev.Time, effective)
 			if e.Intent != straggling && !ev.Time.Before(c.Start) {
 				c.breach("nothing-early", e, "%+v kept to its source's progress, but was too late", ev)
 			}
@@ -148,6 +149,8 @@ func (c *checker) noteStored(s *story, e *entry, told fate) {
 		c.breach("same-verdict", e, "batch %s/%s/%d was saved again", b.Source, b.Run, b.Seq)
 	case e.Reply.Status == "duplicate" && len(s.attempts) == 1:
 		c.breach("same-verdict", e, "batch %s/%s/%d was sent once, but is a duplicate", b.Source, b.Run, b.Seq)
+	case told == ledger && e.Intent != straggling && c.silenceExcuses(b.Flows[0].Time, e.Done):
+		c.expectNotice("sources_silent", b.Flows[0].Time, b.Flows[0].Time.Add(1))
 	case told == ledger && e.Intent != straggling:
 		c.breach("nothing-early", e, "batch %s/%s/%d kept to its probe's progress, but was late", b.Source, b.Run, b.Seq)
 	}

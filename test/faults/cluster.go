@@ -104,6 +104,7 @@ func (c *cluster) addNode() (*node, error) {
 	n.command = append([]string{
 		c.binary, "serve", "--data", n.data(), "--name", n.name, "--listen", n.address, "--peer-listen", peer,
 		"--peers", c.peers, "--slack", c.Slack.String(), "--close-delay", c.CloseDelay.String(),
+		"--mass-silence", c.Silence.String(), "--silence", min(c.Silence, 5*time.Minute).String(),
 	}, strings.Fields(c.serveFlags)...)
 	if n.index < founders {
 		n.command = append(n.command, "--create")
@@ -147,9 +148,9 @@ func (c *cluster) start(n *node) {
 		text, _ := os.ReadFile(n.log())
 		text = text[min(before.Size(), int64(len(text))):]
 		if at := max(bytes.Index(text, []byte("\npanic: ")), bytes.Index(text, []byte("\nfatal error: "))); at >= 0 {
-			c.caller.record.broken("no-crash", "%s: %.900s", n.name, text[at:])
+			c.record.broken("no-crash", "%s: %.900s", n.name, text[at:])
 		} else if !n.exitExpected.Load() {
-			c.caller.record.broken("no-crash", "%s ended with %v: %s", n.name, err, text[max(0, len(text)-400):])
+			c.record.broken("no-crash", "%s ended with %v: %s", n.name, err, text[max(0, len(text)-400):])
 		}
 	}()
 }
@@ -190,11 +191,11 @@ func (c *cluster) awaitHealth() bool {
 			}
 		}
 		if trouble == "" {
-			c.caller.record.fault("  healthy after %.1f s", time.Since(began).Seconds())
+			c.record.fault("  healthy after %.1f s", time.Since(began).Seconds())
 			return true
 		}
 		if time.Since(began) > c.patience {
-			c.caller.record.broken("recovery", "not healthy after %v: %s", c.patience, trouble)
+			c.record.broken("recovery", "not healthy after %v: %s", c.patience, trouble)
 			return false
 		}
 		time.Sleep(500 * time.Millisecond)

@@ -62,7 +62,7 @@ func (c *cluster) isolateNode(n *node) {
 		ip netns exec %[1]s nft 'add table ip cut; add chain ip cut in { type filter hook input priority 0; }'`, n.name, host(n.index))
 	shell("truncate -s %s %[2]q; mkfs.ext4 -q -m 0 %[2]q", diskSize, n.image())
 	n.mount()
-	n.command = append([]string{"ip", "netns", "exec", n.name}, n.command...)
+	n.command = append([]string{"nsenter", "--net=/run/netns/" + n.name}, n.command...)
 	n.command = append(n.command, "--credentials", filepath.Join(c.dir, "credentials", "hosts", host(n.index)))
 }
 

@@ -41,6 +41,7 @@ func main() {
 	flag.DurationVar(&o.patience, "patience", 10*time.Minute, "how long the cluster may take to recover")
 	flag.DurationVar(&o.Slack, "slack", 100*time.Second, "the cluster's --slack")
 	flag.DurationVar(&o.CloseDelay, "close-delay", 30*time.Second, "the cluster's --close-delay")
+	flag.DurationVar(&o.Silence, "silence", time.Hour, "the cluster's --mass-silence")
 	flag.DurationVar(&o.ClockError, "clock-error", 50*time.Millisecond, "how far this machine's clock may be from the cluster's")
 	flag.StringVar(&o.binary, "leasemap", "leasemap", "the program to start nodes with")
 	flag.StringVar(&o.dir, "dir", "faults-run", "new directory for the nodes' disks and logs")

@@ -68,13 +68,13 @@ func (p *probe) pack(from, to time.Time) *parcel {
 		to = from.Add(time.Second)
 	}
 	c.Flows = p.content(from, to)
-	switch last := &c.Flows[len(c.Flows)-1]; {
+	switch last, percent := &c.Flows[len(c.Flows)-1], rand.IntN(100); {
 	case p.index == inferredProbe || c.intent != "":
-	case chance(0.02):
+	case percent < 2:
 		c.rival = p.content(from, to)
-	case chance(0.01):
+	case percent == 2:
 		c.intent, last.Dst = invalid, "nowhere"
-	case chance(0.01):
+	case percent == 3:
 		c.intent, last.Time = futuristic, to.Add(time.Hour)
 	}
 	p.mu.Lock()
@@ -125,7 +125,8 @@ func (p *probe) finish(ctx context.Context, end time.Time) {
 }
 
 func (p *probe) insist(ctx context.Context, b batch) {
-	for p.sendBatch(b, "", writeTimeout).Status != http.StatusOK && sleep(ctx, retryPause) {
+	for ctx.Err() == nil && p.sendBatch(b, "", writeTimeout).Status != http.StatusOK {
+		sleep(ctx, retryPause)
 	}
 }
 

@@ -27,6 +27,7 @@ type plan struct {
 	Start      time.Time
 	Slack      time.Duration
 	CloseDelay time.Duration
+	Silence    time.Duration // How long the cluster waits when many probes are stuck.
 	ClockError time.Duration // How far our clock may be from the cluster's.
 }
 
@@ -57,9 +58,10 @@ type entry struct {
 	Reply      reply  `json:",omitzero"`
 	Failure    string `json:",omitempty"` // Why there was no answer.
 
-	Fault  string `json:",omitempty"` // Began at Sent.
+	Fault  string `json:",omitempty"` // Began at Sent. A detail of the last fault starts with a space.
 	CutOff bool   `json:",omitempty"` // Node reached no peer from Sent to Done.
 	Calm   bool   `json:",omitempty"` // Nothing should have troubled the clients from Sent to Done.
+	Muted  bool   `json:",omitempty"` // Half of the probes sent nothing from Sent to Done.
 	Broken *coded `json:",omitempty"` // A promise that was seen to break during the run.
 }
 

@@ -70,9 +70,10 @@ type row struct {
 }
 
 type windowLabel struct {
-	Start time.Time `json:"start"`
-	End   time.Time `json:"end"`
-	State string    `json:"state"`
+	Start   time.Time `json:"start"`
+	End     time.Time `json:"end"`
+	State   string    `json:"state"`
+	Notices []any     `json:"notices,omitempty"`
 }
 
 type possibleCaller struct {
