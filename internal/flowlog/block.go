@@ -22,8 +22,11 @@ type block struct {
 
 	// At is the lease position that the steps so far leave the block's flows at.
 	At mark
-	// Step is the one that counts it.
+	// Step is the last that reads it.
 	Step uint64
+	// LateDue is the time before which leases must be fixed for its late flows to be
+	// counted. It is zero if it has none, or once a step counts them.
+	LateDue hop.Time
 }
 
 type exception struct {
@@ -41,6 +44,9 @@ func (k *block) add(entry uint64, i int, b *wire.Batch, v verdict) {
 		k.First, k.Earliest = entry, hop.Forever
 	}
 	k.Last = entry
+	if v == late {
+		k.LateDue = max(k.LateDue, hop.Time(b.Latest)+1)
+	}
 	if v != saved {
 		k.Exceptions = append(k.Exceptions, exception{Entry: entry, Batch: i, Late: v == late})
 		return
@@ -65,6 +71,18 @@ const readBuffer = 2 * entryBytes
 func (r *entryReader) forJoin(k block) join.Block {
 	return join.Block{ID: k.First, Earliest: k.Earliest, Latest: k.Latest, Flows: k.Flows,
 		Read: func(visit func(*wire.Batch, bool) bool) error { return r.read(k, visit) }}
+}
+
+// part returns only the block's late batches, or only the others.
+func (r *entryReader) part(k block, late bool) join.Block {
+	if late {
+		k.Flows = 0
+	}
+	part := r.forJoin(k)
+	part.Read = func(visit func(*wire.Batch, bool) bool) error {
+		return r.read(k, func(b *wire.Batch, isLate bool) bool { return isLate != late || visit(b, late) })
+	}
+	return part
 }
 
 func (r *entryReader) read(k block, visit func(b *wire.Batch, late bool) bool) error {

@@ -175,8 +175,12 @@ func (l *leader) deliver(p step) {
 	if p.Count != 0 {
 		k = *l.m.state.block(p.Count)
 	}
+	late := make([]block, len(p.Late))
+	for i, first := range p.Late {
+		late[i] = *l.m.state.block(first)
+	}
 	l.delivery.expect(p, k.Flows)
-	l.worker.lane.Do(func() { l.worker.count(p, k) })
+	l.worker.lane.Do(func() { l.worker.count(p, k, late) })
 }
 
 func (l *leader) report() {

@@ -116,6 +116,25 @@ func TestABatchForAClosedWindowIsLateOnceAndWhole(t *testing.T) {
 	}
 }
 
+// A late batch may reach into windows whose leases are still on their way.
+func TestLateFlowsAreCountedOnlyOnceTheirLeasesAreFixed(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(stating(batch("a", 1), 25), saved)
+	c.view.At = mark{Position: 1, Fixed: at(20)}
+	c.closeTo(20, 20)
+	c.send(batch("b", 1), late, 19, 30)
+	for _, fixed := range []int{20, 30, 40} {
+		c.view.At.Fixed = at(fixed)
+		c.pass(1, false)
+		if counted := len(c.lastStep().Late) > 0; counted != (fixed == 40) || c.firstNeeded() != c.index {
+			t.Fatalf("with leases fixed before %d: step %+v, and the log is kept from entry %d", fixed, c.lastStep(), c.firstNeeded())
+		}
+	}
+	if c.pass(1, false); len(c.lastStep().Late) > 0 || c.firstNeeded() != 0 {
+		t.Fatalf("after the late flows were counted: step %+v, and the log is kept from entry %d", c.lastStep(), c.firstNeeded())
+	}
+}
+
 func TestInferredProgressAndLastWaitForAMissingSeq(t *testing.T) {
 	c := newIncident(t, 0)
 	c.send(batch("a", 1), saved, 135)

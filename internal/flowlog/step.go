@@ -26,6 +26,9 @@ type step struct {
 	// not zero, at position At. Any replica can work them out.
 	At    lease.Position
 	Count uint64
+	// Late names the blocks whose late flows a count adds too. Those are never
+	// corrected, so they wait until their leases are fixed.
+	Late []uint64
 	// Moved has a move's deltas, encoded, by shard.
 	Moved [][]byte
 }
@@ -66,6 +69,11 @@ func (s *state) count(c *countCommand) bool {
 	if s.Open.First != 0 {
 		s.Open.At, s.Open.Step = c.At, next.Number
 		s.Blocks, s.Open = append(s.Blocks, s.Open), block{}
+	}
+	for i := range s.Blocks {
+		if k := &s.Blocks[i]; k.LateDue != 0 && k.LateDue <= c.At.Fixed {
+			k.LateDue, k.Step, next.Late = 0, next.Number, append(next.Late, k.First)
+		}
 	}
 	s.record(next)
 	return true
@@ -121,7 +129,9 @@ func (s *state) deliver(number uint64) {
 }
 
 // needs reports whether a step may still have to read the block.
-func (s *state) needs(k *block) bool { return !k.settled() || k.Step > s.Delivered.Number }
+func (s *state) needs(k *block) bool {
+	return !k.settled() || k.LateDue != 0 || k.Step > s.Delivered.Number
+}
 
 // firstNeeded returns the first entry that a step may still read, or 0.
 func (s *state) firstNeeded() uint64 {

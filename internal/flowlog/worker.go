@@ -50,19 +50,25 @@ func (w *worker) seek(v lease.Position) {
 	w.joiner.Seek(v, settled)
 }
 
-// count works out the deltas of a count, whose block is k unless it has none.
-func (w *worker) count(p step, k block) {
+// count works out the deltas of a count, whose block is k unless it has none, and
+// which adds the late flows of some blocks.
+func (w *worker) count(p step, k block, late []block) {
 	cfg := w.l.m.cfg
 	w.seek(p.At)
-	if k.First != 0 {
-		if err := w.joiner.Count(&w.tally, w.reader.forJoin(k)); err != nil {
-			cfg.Env.Log().Warn("can't count a block yet", "log", cfg.Log, "step", p.Number, "error", err)
-			w.tally = join.Tally{}
-			w.lane.After(retryAfter, func() { w.count(p, k) })
-			return
-		}
-		cfg.Counters.CountedFlows.Add(uint64(k.Flows))
+	var err error
+	if k.Flows > 0 {
+		err = w.joiner.Count(&w.tally, w.reader.part(k, false))
 	}
+	for i := 0; i < len(late) && err == nil; i++ {
+		err = w.joiner.Count(&w.tally, w.reader.part(late[i], true))
+	}
+	if err != nil {
+		cfg.Env.Log().Warn("can't count a block yet", "log", cfg.Log, "step", p.Number, "error", err)
+		w.tally = join.Tally{}
+		w.lane.After(retryAfter, func() { w.count(p, k, late) })
+		return
+	}
+	cfg.Counters.CountedFlows.Add(uint64(k.Flows))
 	deltas := w.drain(&w.tally)
 	w.l.post(func() { w.l.delivery.ready(p.Number, deltas) })
 }
