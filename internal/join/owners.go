@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/platform"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -28,7 +29,9 @@ type owners struct {
 	leases   Leases
 	position lease.Position
 	// From floor on, an address has the party in its slot, unless it is in changing.
+	// Then it has that party from its time in since.
 	floor    hop.Time
+	since    []hop.Time
 	changing map[addrID][]lease.Span
 	// past has the timelines that flows from before floor have needed.
 	past map[addrID][]lease.Span
@@ -51,6 +54,7 @@ func (o *owners) reserve(n int) {
 	held, _, _ := o.leases.Size()
 	o.table = newTable(n + max(held+held/4, min(2*o.used, 2*held+clutter)))
 	o.changing, o.past = map[addrID][]lease.Span{}, map[addrID][]lease.Span{}
+	o.since = platform.MakeTable[hop.Time](len(o.slots))
 	o.generation++
 }
 
@@ -79,7 +83,7 @@ func (o *owners) load(id addrID) {
 	o.spans = o.timeline(o.spans[:0], o.addrs[id], o.position, o.floor)
 	o.slots[id].setOwner(o.spans[len(o.spans)-1].Party, len(o.spans) > 1)
 	if len(o.spans) > 1 {
-		o.changing[id] = append(o.changing[id][:0], o.spans...)
+		o.changing[id], o.since[id] = append(o.changing[id][:0], o.spans...), o.spans[len(o.spans)-1].From
 	} else {
 		delete(o.changing, id)
 	}
@@ -119,7 +123,7 @@ func (o *owners) partyAt(id addrID, t hop.Time) (party hop.Party, until hop.Time
 			spans = o.timeline(spans[:0], o.addrs[id], o.position, t.Floor())
 			o.past[id] = spans
 		}
-	case s.changing():
+	case s.changing() && t < o.since[id]:
 		spans = o.changing[id]
 	default:
 		return s.party(), hop.Forever
@@ -155,7 +159,7 @@ func (o *owners) resolve(e *ends, addrs []wire.Addr, times []int64) {
 		}
 		s := slots[id]
 		party := s.party()
-		if s.changing() || past {
+		if past || s.changing() && hop.Time(times[i]) < o.since[id] {
 			party, _ = o.partyAt(id, hop.Time(times[i]))
 		}
 		e.parties[i] = party
