@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -216,7 +215,7 @@ func (m *mirror[T]) reach(version string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for len(m.marks) > 0 && atLeast(version, m.marks[0].version) {
-		m.known, m.marks = m.marks[0].at, slices.Delete(m.marks, 0, 1)
+		m.known, m.marks = m.marks[0].at, m.marks[1:]
 	}
 }
 

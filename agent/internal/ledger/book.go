@@ -218,6 +218,22 @@ func (r *round) route(routes map[Listener]Backend) {
 	r.routes = routes
 }
 
+// postpone moves the oldest pending events halfway to the promised progress. The
+// cluster refuses what is older than its history, and a pod may be older than that.
+func (b *book) postpone() {
+	oldest := b.Complete
+	for _, e := range b.pending {
+		oldest = earlier(oldest, e.Time)
+	}
+	cutoff := oldest.Add(b.Complete.Sub(oldest) / 2).UTC()
+	for i, e := range b.pending {
+		b.pending[i].Time, b.changed = later(e.Time, cutoff), true
+		for j, l := range b.leases[e.Workload] {
+			b.leases[e.Workload][j].Since = later(l.Since, cutoff)
+		}
+	}
+}
+
 func (b *book) emit(e api.Event) {
 	e.Time = e.Time.UTC()
 	b.pending, b.changed = append(b.pending, e), true

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -104,6 +105,9 @@ func (s *source) step(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	tooLate, err := s.Sink(ctx, s.book.pending, s.book.Complete)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
+		s.book.postpone()
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,76 @@
+package rig
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+)
+
+// A Cluster is three leasemap nodes on loopback.
+type Cluster struct {
+	*client.Client
+	// Addresses gives each node's HOST:PORT.
+	Addresses []string
+	Nodes     []*Process
+
+	program string
+	args    [][]string
+}
+
+// StartCluster builds leasemap, and returns a healthy cluster that closes windows soon.
+func StartCluster(t *testing.T) *Cluster {
+	t.Helper()
+	c := &Cluster{program: Build(t, ".", "leasemap"), Nodes: make([]*Process, 3)}
+	peers := []string{FreeAddress(t), FreeAddress(t), FreeAddress(t)}
+	for i, peer := range peers {
+		c.Addresses = append(c.Addresses, FreeAddress(t))
+		c.args = append(c.args, []string{
+			"serve", "--data", t.TempDir(), "--name", fmt.Sprint("node-", i), "--listen", c.Addresses[i], "--peer-listen", peer,
+			"--create", "--peers", strings.Join(peers, ","), "--close-delay", "2s", "--outage-pause", "2s",
+		})
+		c.StartNode(t, i)
+	}
+	var err error
+	c.Client, err = client.New(client.Config{Nodes: c.Addresses})
+	Check(t, err)
+	t.Cleanup(c.Close)
+	Eventually(t, func() error {
+		status, err := c.Status(t.Context())
+		return Unless(status.Healthy, "the cluster is not healthy: %v, %+v", err, status)
+	})
+	return c
+}
+
+// StartNode starts a node that is not running.
+func (c *Cluster) StartNode(t *testing.T, i int) { c.Nodes[i] = Start(t, c.program, c.args[i]...) }
+
+// To returns the value for a --to flag.
+func (c *Cluster) To() string { return strings.Join(c.Addresses, ",") }
+
+// Final waits until every window from from to now is final, and returns their edges.
+func (c *Cluster) Final(t *testing.T, from time.Time) (answer api.EdgesAnswer) {
+	t.Helper()
+	query := client.Query{From: from, To: time.Now()}
+	Eventually(t, func() (err error) {
+		answer, err = c.Edges(t.Context(), query)
+		return Unless(err == nil && !answer.Partial && !answer.FinalBefore.Before(answer.To), "not final: %v, %+v", err, answer)
+	})
+	return answer
+}
+
+// WantEdges compares an answer with flows by "caller -> callee".
+func WantEdges(t *testing.T, answer api.EdgesAnswer, want map[string]int64) {
+	t.Helper()
+	got := map[string]int64{}
+	for _, e := range answer.Edges {
+		got[strings.Join(append(append([]string{e.Caller}, e.Via...), e.Callee), " -> ")] += e.Flows
+	}
+	if !maps.Equal(got, want) || len(answer.Late) > 0 {
+		t.Errorf("got the edges %v and the late flows %v, want only %v", got, answer.Late, want)
+	}
+}

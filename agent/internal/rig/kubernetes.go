@@ -1,0 +1,111 @@
+package rig
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	authenticationv1 "k8s.io/api/authentication/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/util/yaml"
+	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/rest"
+	"k8s.io/client-go/restmapper"
+)
+
+// Kubernetes is a real API server and etcd, with deploy/kubernetes applied. It has
+// no kubelet or controller, so tests write what those would.
+type Kubernetes struct {
+	// Clientset may do anything.
+	*kubernetes.Clientset
+	// Agent is the lease source's service account, with only what the manifests grant.
+	Agent *rest.Config
+	// Manifests are the objects as the API server stored them, by "Kind/name".
+	Manifests map[string]*unstructured.Unstructured
+}
+
+// StartKubernetes starts one for a test.
+func StartKubernetes(t *testing.T) *Kubernetes {
+	t.Helper()
+	Need(t, "etcd", "kube-apiserver")
+	dir, etcd, api, token := t.TempDir(), "http://"+FreeAddress(t), FreeAddress(t), rand.Text()
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	Check(t, err)
+	keyFile, tokenFile := filepath.Join(dir, "accounts.key"), filepath.Join(dir, "tokens.csv")
+	Check(t, os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)}), 0o600))
+	Check(t, os.WriteFile(tokenFile, []byte(token+",admin,admin,system:masters\n"), 0o600))
+
+	// kubeadm asks etcd for the same notices, every 5 s.
+	Start(t, "etcd", "--data-dir", filepath.Join(dir, "etcd"), "--listen-client-urls", etcd, "--advertise-client-urls", etcd,
+		"--listen-peer-urls", "http://"+FreeAddress(t), "--experimental-watch-progress-notify-interval", "1s")
+	host, port, _ := net.SplitHostPort(api)
+	Start(t, "kube-apiserver", "--etcd-servers", etcd, "--cert-dir", dir, "--bind-address", host, "--secure-port", port,
+		"--advertise-address", host, "--endpoint-reconciler-type", "none", "--service-cluster-ip-range", "10.96.0.0/16",
+		"--token-auth-file", tokenFile, "--authorization-mode", "RBAC", "--disable-admission-plugins", "ServiceAccount",
+		"--service-account-issuer", "test", "--service-account-key-file", keyFile, "--service-account-signing-key-file", keyFile)
+
+	admin := &rest.Config{Host: "https://" + api, BearerToken: token, QPS: -1}
+	admin.CAFile = filepath.Join(dir, "apiserver.crt")
+	k := &Kubernetes{Manifests: map[string]*unstructured.Unstructured{}}
+	Eventually(t, func() error {
+		if k.Clientset, err = kubernetes.NewForConfig(admin); err != nil {
+			return err
+		}
+		return k.RESTClient().Get().AbsPath("/readyz").Do(t.Context()).Error()
+	})
+	k.applyManifests(t, admin)
+	account, err := k.CoreV1().ServiceAccounts("leasemap").CreateToken(t.Context(), "leasemap-leases", &authenticationv1.TokenRequest{}, metav1.CreateOptions{})
+	Check(t, err)
+	k.Agent = &rest.Config{Host: admin.Host, TLSClientConfig: admin.TLSClientConfig, BearerToken: account.Status.Token}
+	return k
+}
+
+// warningsFail fails the test on a warning, such as for a broken pod security standard.
+type warningsFail struct{ t *testing.T }
+
+func (w warningsFail) HandleWarningHeader(_ int, _, text string) {
+	w.t.Error("the API server warns:", text)
+}
+
+func (k *Kubernetes) applyManifests(t *testing.T, admin *rest.Config) {
+	strict := rest.CopyConfig(admin)
+	strict.WarningHandler = warningsFail{t}
+	groups, err := restmapper.GetAPIGroupResources(k)
+	Check(t, err)
+	mapper, objects := restmapper.NewDiscoveryRESTMapper(groups), dynamic.NewForConfigOrDie(strict)
+	files, err := filepath.Glob(Repo("deploy/kubernetes/*.yaml"))
+	Check(t, err)
+	for _, file := range files {
+		for _, o := range readManifest(t, file) {
+			kind, err := mapper.RESTMapping(o.GroupVersionKind().GroupKind(), o.GroupVersionKind().Version)
+			Check(t, err)
+			k.Manifests[o.GetKind()+"/"+o.GetName()], err = objects.Resource(kind.Resource).Namespace(o.GetNamespace()).
+				Create(t.Context(), o, metav1.CreateOptions{FieldValidation: metav1.FieldValidationStrict})
+			Check(t, err)
+		}
+	}
+}
+
+func readManifest(t *testing.T, file string) (objects []*unstructured.Unstructured) {
+	text, err := os.ReadFile(file)
+	Check(t, err)
+	for documents := yaml.NewYAMLToJSONDecoder(bytes.NewReader(text)); ; {
+		o := &unstructured.Unstructured{}
+		if err := documents.Decode(o); errors.Is(err, io.EOF) {
+			return objects
+		} else if err != nil {
+			t.Fatalf("%s: %v", file, err)
+		}
+		objects = append(objects, o)
+	}
+}

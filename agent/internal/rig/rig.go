@@ -1,0 +1,124 @@
+// Package rig starts the real programs that the agent's tests run against.
+package rig
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// patience is how long a test waits for something before it fails. It is no claim
+// about speed.
+const patience = 2 * time.Minute
+
+// Unsupported skips a test that can't run on this machine. In CI it fails it.
+func Unsupported(t *testing.T, why string) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatal(why)
+	}
+	t.Skip(why)
+}
+
+// Need calls Unsupported unless the programs are on PATH.
+func Need(t *testing.T, programs ...string) {
+	t.Helper()
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			Unsupported(t, "this test needs "+program+" on PATH")
+		}
+	}
+}
+
+// Check ends the test if err is not nil.
+func Check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Eventually waits until try returns nil.
+func Eventually(t *testing.T, try func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		if err := try(); err == nil {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+}
+
+// Unless returns an error unless ok.
+func Unless(ok bool, format string, args ...any) error {
+	if ok {
+		return nil
+	}
+	return fmt.Errorf(format, args...)
+}
+
+// Repo returns the path of a file in the repository.
+func Repo(parts ...string) string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(file), "../../..", filepath.Join(parts...))
+}
+
+// Run runs a program to its end.
+func Run(t *testing.T, program string, args ...string) {
+	t.Helper()
+	if out, err := exec.Command(program, args...).CombinedOutput(); err != nil {
+		t.Fatalf("%s %v: %v\n%s", program, args, err, out)
+	}
+}
+
+// Build builds the program in cmd/name of a module, and returns its path.
+func Build(t *testing.T, module, name string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), name)
+	Run(t, "go", "build", "-C", Repo(module), "-buildvcs=false", "-o", path, "./cmd/"+name)
+	return path
+}
+
+// A Process is a program that runs until it is stopped or the test ends.
+type Process struct{ cmd *exec.Cmd }
+
+// Start starts a program. If the test fails, the end of its output is logged.
+func Start(t *testing.T, program string, args ...string) *Process {
+	t.Helper()
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	Check(t, err)
+	defer output.Close()
+	p := &Process{exec.Command(program, args...)}
+	p.cmd.Stdout, p.cmd.Stderr = output, output
+	Check(t, p.cmd.Start())
+	t.Cleanup(func() {
+		_ = p.Stop(syscall.SIGKILL)
+		if text, _ := os.ReadFile(output.Name()); t.Failed() {
+			t.Logf("%s said:\n%s", filepath.Base(program), text[max(0, len(text)-1500):])
+		}
+	})
+	return p
+}
+
+// Signal sends the process a signal.
+func (p *Process) Signal(s os.Signal) error { return p.cmd.Process.Signal(s) }
+
+// Stop sends a signal, and returns how the process ended.
+func (p *Process) Stop(s os.Signal) error { return errors.Join(p.Signal(s), p.cmd.Wait()) }
+
+// FreeAddress returns a HOST:PORT on loopback that nothing listens on.
+func FreeAddress(t *testing.T) string {
+	t.Helper()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	Check(t, err)
+	defer l.Close()
+	return l.Addr().String()
+}

@@ -1,0 +1,15 @@
+apiVersion: v1
+kind: Namespace
+metadata:
+  name: leasemap
+  labels:
+    pod-security.kubernetes.io/enforce: restricted
+    pod-security.kubernetes.io/warn: restricted
+---
+# The probe needs its node's network, so it is kept apart from the cluster's keys.
+apiVersion: v1
+kind: Namespace
+metadata:
+  name: leasemap-probe
+  labels:
+    pod-security.kubernetes.io/enforce: privileged

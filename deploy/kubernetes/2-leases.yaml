@@ -1,0 +1,92 @@
+# The lease source. It needs the Secret leasemap-leases; see docs/connecting.md.
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: leasemap-leases
+  namespace: leasemap
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata:
+  name: leasemap-leases
+rules:
+  - apiGroups: [""]
+    resources: [pods, nodes, services]
+    verbs: [list, watch]
+  # Only their metadata is read, to find each pod's top controller.
+  - apiGroups: [apps]
+    resources: [replicasets, deployments, statefulsets, daemonsets]
+    verbs: [list, watch]
+  - apiGroups: [batch]
+    resources: [jobs, cronjobs]
+    verbs: [list, watch]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata:
+  name: leasemap-leases
+roleRef:
+  apiGroup: rbac.authorization.k8s.io
+  kind: ClusterRole
+  name: leasemap-leases
+subjects:
+  - { kind: ServiceAccount, name: leasemap-leases, namespace: leasemap }
+---
+# Remembers what was claimed, so that a pod that ends during a restart is released.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: leasemap-leases
+  namespace: leasemap
+spec:
+  accessModes: [ReadWriteOnce]
+  resources:
+    requests: { storage: 1Gi }
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: leasemap-leases
+  namespace: leasemap
+spec:
+  replicas: 1
+  strategy: { type: Recreate }
+  selector:
+    matchLabels:
+      app.kubernetes.io/name: leasemap-leases
+  template:
+    metadata:
+      labels:
+        app.kubernetes.io/name: leasemap-leases
+    spec:
+      serviceAccountName: leasemap-leases
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        fsGroup: 65532
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: leases
+          image: leasemap:local
+          command: [/leasemap-agent]
+          args:
+            - kubernetes
+            - --dir=/data/leases
+            - --to=map.leasemap.svc:7400
+            - --ca=/credentials/ca.pem
+            - --token=@/credentials/leases.token
+          resources:
+            requests: { cpu: 100m, memory: 256Mi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: data, mountPath: /data }
+            - { name: credentials, mountPath: /credentials, readOnly: true }
+      volumes:
+        - name: data
+          persistentVolumeClaim: { claimName: leasemap-leases }
+        - name: credentials
+          secret: { secretName: leasemap-leases }

@@ -1,0 +1,56 @@
+# A probe on each node. It needs the Secret leasemap-probe; see docs/connecting.md.
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: leasemap-probe
+  namespace: leasemap-probe
+spec:
+  selector:
+    matchLabels:
+      app.kubernetes.io/name: leasemap-probe
+  template:
+    metadata:
+      labels:
+        app.kubernetes.io/name: leasemap-probe
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
+      nodeSelector:
+        kubernetes.io/os: linux
+      tolerations:
+        - operator: Exists
+      containers:
+        - name: probe
+          image: leasemap:local
+          command: [/leasemap-agent]
+          args:
+            - probe
+            - --source=probe-$(NODE_NAME)
+            - --dir=/data
+            - --to=map.leasemap.svc:7400
+            - --ca=/credentials/ca.pem
+            - --token=@/credentials/flows.token
+          env:
+            - name: NODE_NAME
+              valueFrom:
+                fieldRef: { fieldPath: spec.nodeName }
+          resources:
+            requests: { cpu: 50m, memory: 128Mi }
+          securityContext:
+            # Kubernetes gives an added capability only to root.
+            runAsUser: 0
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL], add: [NET_ADMIN] }
+            seccompProfile: { type: RuntimeDefault }
+          volumeMounts:
+            - { name: data, mountPath: /data }
+            - { name: credentials, mountPath: /credentials, readOnly: true }
+      volumes:
+        # The spool outlasts the pod.
+        - name: data
+          hostPath: { path: /var/lib/leasemap-probe, type: DirectoryOrCreate }
+        - name: credentials
+          secret: { secretName: leasemap-probe }

@@ -1,0 +1,82 @@
+# Alerts for a scrape job named leasemap. docs/runbook.md says what to do about each.
+groups:
+  - name: leasemap
+    rules:
+      - alert: LeasemapNodeDown
+        expr: up{job="leasemap"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: LeasemapNodeNotReady
+        expr: leasemap_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but has not caught up"
+      - alert: LeasemapUnhealthy
+        expr: min by (job) (leasemap_healthy) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A part of the cluster lacks a copy or takes no writes"
+      - alert: LeasemapIngestRefusing
+        expr: max by (job) (leasemap_warning{code="ingest_refusing"}) == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The cluster refuses flows, so new callers don't show"
+      - alert: LeasemapAnswersDegraded
+        expr: leasemap_warning{code=~"stale|partial"} == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Answers from {{ $labels.instance }} are {{ $labels.code }}"
+      - alert: LeasemapLeasesBehind
+        expr: max by (job) (leasemap_warning{code=~"lease_source_behind|no_lease_source"}) == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Leases are missing, so edges may belong to previous tenants"
+      - alert: LeasemapProbesMissing
+        expr: max by (job) (leasemap_warning{code=~"sources_silent|sources_behind|no_flow_sources"}) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Probes are silent or behind, so callers may be missing"
+      - alert: LeasemapFinalityBehind
+        expr: min by (job) (leasemap_final_lag_seconds) > 900
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The newest final window is {{ $value | humanizeDuration }} old"
+      - alert: LeasemapCorrectionsBehind
+        expr: max by (job) (leasemap_correction_lag_seconds) > 60
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Late leases wait {{ $value | humanizeDuration }} to be applied"
+      - alert: LeasemapUnattributed
+        expr: max by (job) (leasemap_warning{code="unattributed_share"}) == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Many flows have an end that no lease names"
+      - alert: LeasemapLateFlows
+        expr: max by (job) (rate(leasemap_cluster_late_flows_total[10m])) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Flows keep coming after their windows have closed"
+      - alert: LeasemapDiskLow
+        expr: leasemap_disk_free_bytes / leasemap_disk_size_bytes < 0.15 or leasemap_disk_pressure == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full or too slow"
+      - alert: LeasemapClockSkew
+        expr: leasemap_clock_offset_seconds > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A peer's clock is over a second from that of {{ $labels.instance }}"
