@@ -45,3 +45,5 @@ Headless Chromium 156 with an empty cache, from the start of loading until the c
 The benchmark polls from outside the browser and ran at another moment, so it can't be compared with the first two rows. The page was not measured at 5M flows/s.
 
 Four faults were planted together to check the browser tests: a pause that goes on refreshing, rows that swap at any difference, a link without its time, and no second request for unconfirmed rows. Each failed its own story, and the other eight passed.
+
+A run on two cores failed the token story. A slow refusal of the wrong token can arrive after the right one is in, and it brought the form back. The test now forces that order; it failed the same way until the page learnt to ignore refusals of a token no longer in use.

@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -228,11 +229,23 @@ func hideService(s scene) {
 	page.wantRows("confirmed-callers", "cart", "mobile", markup)
 }
 
-// A cluster on loopback needs no token, so a gate in front of it asks for one.
+// A cluster on loopback needs no token, so a gate in front of it asks for one. It
+// refuses the wrong token once more after the right one is in, as a slow network may.
 func tokenIsAskedFor(s scene) {
+	admitted := make(chan struct{})
+	admit := sync.OnceFunc(func() { close(admitted) })
 	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.cluster.Addr(0)})
 	gate := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, "/v1/") && r.Header.Get("Authorization") != "Bearer sesame" {
+		token := r.Header.Get("Authorization")
+		if token == "Bearer sesame" {
+			admit()
+		} else if strings.HasPrefix(r.URL.Path, "/v1/") {
+			if token != "" && r.URL.Path == "/v1/status" {
+				select {
+				case <-admitted:
+				case <-r.Context().Done():
+				}
+			}
 			w.WriteHeader(http.StatusUnauthorized)
 			_ = json.NewEncoder(w).Encode(api.ErrorResponse{Error: api.Errorf(api.CodeUnauthenticated, "no")})
 			return

@@ -106,7 +106,9 @@ async function get(url, signal) {
   // Go writes an empty list as null, and no answer has any other null.
   const body = JSON.parse(await response.text(), (_, value) => value ?? []);
   if (response.ok) return body;
-  if (response.status === 401 || (response.status === 403 && token)) {
+  // A slow refusal of an earlier token says nothing about the one in use.
+  const current = token === sessionStorage.getItem(tokenKey);
+  if (current && (response.status === 401 || (response.status === 403 && token))) {
     tokenWanted = token ? "That token was refused. The map needs the read token." : "This cluster needs its read token.";
   }
   throw new Refusal(body.error?.message ?? response.statusText);
