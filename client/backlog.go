@@ -29,10 +29,14 @@ type parcel struct {
 }
 
 func newParcel(b wire.Batch, bytes int) *parcel {
-	return &parcel{
+	p := &parcel{
 		source: string(b.Source), run: string(b.Run), seq: b.Seq, flows: b.Flows,
 		earliest: b.Earliest, bytes: int64(bytes), outcome: Outcome{Fate: Refused},
 	}
+	if b.Lost > 0 {
+		p.earliest = 0 // The lost flows may be of any time, so progress waits for it.
+	}
+	return p
 }
 
 func (p *parcel) report(batch []byte, kept bool) Report {

@@ -31,7 +31,12 @@ func (o *outbox) dispatchLocked() {
 	}
 }
 
+// progressLocked returns the progress to put in a request. None is stated ahead of a
+// report of lost flows, or their windows could become final without a notice.
 func (o *outbox) progressLocked(sending *parcel) int64 {
+	if o.lost > 0 || o.reporting > 0 {
+		return 0
+	}
 	progress := o.progress(sending)
 	o.stated = max(o.stated, progress)
 	return progress
@@ -125,11 +130,12 @@ func (o *outbox) tick() {
 	}
 	o.retryKept(time.Now())
 	o.dispatchLocked()
-	progress := o.progressLocked(nil)
 	for _, v := range o.voices {
-		if !v.spoke && !v.beating && (progress > v.heard || o.lost > 0) {
-			h, sender := wire.Header{Source: v.name, CompleteBefore: progress, Lost: o.lost}, o.senderLocked(v.name)
+		if !v.spoke && !v.beating && (o.progressLocked(nil) > v.heard || o.lost > 0) {
+			h, sender := wire.Header{Source: v.name, Lost: o.lost}, o.senderLocked(v.name)
 			v.beating, o.lost = true, 0
+			h.CompleteBefore = o.progressLocked(nil)
+			o.reporting += h.Lost
 			o.work.Go(func() {
 				if err := o.beat(o.ctx, v, sender, h); err != nil && o.ctx.Err() == nil {
 					o.failed(err)
@@ -152,7 +158,7 @@ func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Head
 	} else {
 		o.lost += h.Lost
 	}
-	v.beating = false
+	v.beating, o.reporting = false, o.reporting-h.Lost
 	o.idle[v.name] = append(o.idle[v.name], sender)
 	o.changed.Broadcast()
 	return outcome.Err

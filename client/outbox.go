@@ -25,12 +25,13 @@ type outbox struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 	backlog
-	voices  []*voice
-	idle    map[string][]*Sender
-	stated  int64  // The greatest progress put in any request.
-	lost    uint64 // Flows to report as lost.
-	trouble error  // The latest failure, until a batch is stored.
-	ending  bool
+	voices    []*voice
+	idle      map[string][]*Sender
+	stated    int64  // The greatest progress put in any request.
+	lost      uint64 // Flows to report as lost.
+	reporting uint64 // Those that heartbeats in flight report.
+	trouble   error  // The latest failure, until a batch is stored.
+	ending    bool
 }
 
 func openOutbox(c *Client, cfg ProbeConfig, names []string) (*outbox, error) {

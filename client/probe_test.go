@@ -212,6 +212,27 @@ func TestExpiredBatchesAreKeptUntilDropped(t *testing.T) {
 	}
 }
 
+func TestProgressDoesNotOvertakeAReportOfLostFlows(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(func(a attempt) fault {
+		if a.Lost > 0 {
+			return down(a)
+		}
+		return fault{}
+	})
+	r := newRig(t, cluster, ProbeConfig{BatchFlows: 10})
+	r.Lost(1)
+	r.add(100, 130)
+	eventually(t, "later batches are stored", func() bool { return r.fates()[Saved] >= 20 })
+	r.add(130, 140)
+	eventually(t, "one more is stored", func() bool { return r.fates()[Saved] >= 30 })
+	if got := r.source(); got.Progress > at(0).UnixNano() {
+		t.Fatalf("progress was stated before the loss: %+v", got)
+	}
+	cluster.Inject(nil)
+	eventually(t, "progress follows the loss", func() bool { return r.source().Lost == 1 && r.source().Progress == at(140).UnixNano() })
+}
+
 func TestStoppingWithoutASpoolReportsEveryBatch(t *testing.T) {
 	cluster := ingesttest.Start(t)
 	cluster.Inject(down)
