@@ -1,0 +1,170 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/local"
+)
+
+// patience bounds every wait. It is far longer than any should take.
+const patience = 90 * time.Second
+
+// program is the built leasemap.
+var program string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "leasemap-e2e")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	program = filepath.Join(dir, "leasemap")
+	if out, err := exec.Command("go", "build", "-o", program, "../../cmd/leasemap").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build: %v\n%s", err, out))
+	}
+	m.Run()
+}
+
+// run runs a command of the program, which must succeed, and returns its output.
+func run(t *testing.T, args ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), patience)
+	defer cancel()
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("leasemap %s: %v\n%s%s", strings.Join(args, " "), err, out, &stderr)
+	}
+	return string(out)
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A cluster is three nodes that end with the test. Its requests take them in turn.
+type cluster struct {
+	*local.Cluster
+	t    *testing.T
+	dir  string
+	port int
+	turn int
+}
+
+func planCluster(t *testing.T, settings map[string]string) *cluster {
+	t.Helper()
+	c := &cluster{t: t, dir: filepath.Join(t.TempDir(), "cluster"), port: must(local.FreePort(0, local.MinNodes))}
+	c.Cluster = must(local.Open(local.Options{Dir: c.dir, Binary: program, Port: c.port, Settings: settings, Attached: true}))
+	t.Cleanup(func() {
+		for node := 0; node < c.Nodes() && t.Failed(); node++ {
+			t.Logf("node %d's log ends with:\n%s", node, c.LogTail(node))
+		}
+		if err := c.Destroy(); err != nil {
+			t.Error(err)
+		}
+	})
+	return c
+}
+
+func startCluster(t *testing.T) *cluster {
+	t.Helper()
+	c := planCluster(t, map[string]string{"outage-pause": "1s"})
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := c.Up(ctx); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// eventually waits until obstacle has nothing to report.
+func eventually(t *testing.T, obstacle func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		if err := obstacle(); err == nil {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+}
+
+// call makes a request, again while the contract says to, and returns the last answer.
+// A nil body means GET, and a string is sent as it is.
+func (c *cluster) call(path string, body any) (status int, answer []byte) {
+	c.t.Helper()
+	method, text := http.MethodPost, ""
+	switch body := body.(type) {
+	case nil:
+		method = http.MethodGet
+	case string:
+		text = body
+	default:
+		text = string(must(json.Marshal(body)))
+	}
+	eventually(c.t, func() error {
+		c.turn++
+		request := must(http.NewRequestWithContext(c.t.Context(), method, "http://"+c.Addr(c.turn%c.Nodes())+path, strings.NewReader(text)))
+		request.Header.Set("Content-Type", "application/json")
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		status, answer = response.StatusCode, must(io.ReadAll(response.Body))
+		if status == http.StatusTooManyRequests && response.Header.Get("Retry-After") == "" {
+			c.t.Errorf("a 429 has no Retry-After: %s", answer)
+		}
+		if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+			return fmt.Errorf("%s: %d %s", path, status, answer)
+		}
+		return nil
+	})
+	return status, answer
+}
+
+// ok makes a request that must get 200, and decodes its answer.
+func ok[T any](c *cluster, path string, body any) (answer T) {
+	c.t.Helper()
+	status, text := c.call(path, body)
+	if err := json.Unmarshal(text, &answer); err != nil || status != http.StatusOK {
+		c.t.Fatalf("%s: %d %s", path, status, text)
+	}
+	return answer
+}
+
+func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+
+// edges asks about a range until the answer is fresh, and satisfies ready.
+func (c *cluster) edges(from, to time.Time, ready func(api.EdgesAnswer) bool) (a api.EdgesAnswer) {
+	c.t.Helper()
+	eventually(c.t, func() error {
+		if a = ok[api.EdgesAnswer](c, "/v1/edges?from="+stamp(from)+"&to="+stamp(to), nil); a.Stale || !ready(a) {
+			return fmt.Errorf("the answer is still %+v", a)
+		}
+		return nil
+	})
+	return a
+}
+
+func final(a api.EdgesAnswer) bool { return !a.FinalBefore.Before(a.To) }
+
+// hoursAgo returns the start of a window in the past, so that no test waits for the clock.
+func hoursAgo(n time.Duration) time.Time { return time.Now().Add(-n * time.Hour).Truncate(time.Minute) }
