@@ -135,3 +135,20 @@ func powerCut(t *trial, nodes ...*node) {
 		n.remount()
 	}
 }
+
+// allDownDisk stops all nodes at once. One of them is first to return, with an old, empty or damaged disk.
+func allDownDisk(t *trial, n *node) {
+	restore := backUp(n)
+	time.Sleep(t.shortest)
+	killAll(t, n)
+	switch restore(); rand.IntN(3) {
+	case 0:
+		t.log.fault("  and the disk is empty")
+		emptyDisk(t, n)
+	case 1:
+		damagedDisk(t, n)
+	}
+	t.start(n)
+	t.start(pick(t.others(n)))
+	t.hold()
+}

@@ -30,6 +30,8 @@ var faults = []fault{
 	{"kill-all", false, killAll},
 	{"old-disk", false, oldDisk},
 	{"old-disk-alone", false, oldDiskAlone},
+	{"all-down-disk", false, allDownDisk},
+	{"storm", false, storm},
 	{"empty-disk", false, emptyDisk},
 	{"damaged-disk", false, damagedDisk},
 	{"partition", true, partition},
@@ -50,6 +52,7 @@ var longFaults = []fault{
 	{"probes-cut", false, cutProbes},
 	{"leases-down", false, func(t *trial, _ *node) { t.work.leasesDown.Store(true); t.hold(); t.work.leasesDown.Store(false) }},
 	{"resize", false, resize},
+	{"grow", false, func(t *trial, _ *node) { t.grow() }},
 	{"replace", false, replace},
 	{"bad-requests", false, badRequests},
 }
@@ -140,4 +143,36 @@ func cutProbes(t *trial, _ *node) {
 	t.work.probesCut.Store(false)
 	e.Done = now()
 	t.log.add(e)
+}
+
+// storm gives the nodes no time to recover between one blow and the next. It spares their disks.
+func storm(t *trial, _ *node) {
+	for end := time.Now().Add(2 * t.longest); time.Now().Before(end); time.Sleep(rand.N(1200 * time.Millisecond)) {
+		switch n, blow := pick(t.nodes), rand.IntN(8); {
+		case blow < 2:
+			n.kill()
+			t.start(n)
+		case blow == 2:
+			n.signal(syscall.SIGSTOP)
+		case blow == 3 && t.isolate:
+			deafen(n, pick(t.others(n)))
+		case blow == 4 && t.isolate:
+			n.cutPower()
+			n.kill()
+			n.remount()
+			t.start(n)
+		default:
+			t.relent()
+		}
+	}
+	t.relent()
+}
+
+func (t *trial) relent() {
+	for _, n := range t.nodes {
+		n.signal(syscall.SIGCONT)
+	}
+	if t.isolate {
+		t.heal()
+	}
 }

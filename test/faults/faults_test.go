@@ -34,12 +34,12 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	}
 	r := check(entries)
 	if r.print(os.Stdout); len(r.breaches) > 0 {
-		t.Fatal(errBroken)
+		t.Error(errBroken)
 	}
 	for _, p := range plants {
 		t.Run("the checker notices "+p.name, func(t *testing.T) {
 			t.Parallel()
-			p.mustBeNoticed(t, o.recordFile)
+			p.mustBeNoticed(t, o.recordFile, r)
 		})
 	}
 }
@@ -50,7 +50,7 @@ type plant struct {
 	spoil         func(e *entry) bool
 }
 
-func (p plant) mustBeNoticed(t *testing.T, recordFile string) {
+func (p plant) mustBeNoticed(t *testing.T, recordFile string, before report) {
 	entries, err := readRecord(recordFile)
 	if err != nil {
 		t.Fatal(err)
@@ -61,7 +61,7 @@ func (p plant) mustBeNoticed(t *testing.T, recordFile string) {
 			spoilt++
 		}
 	}
-	if r := check(entries); len(r.breaches[p.promise]) == 0 {
+	if r := check(entries); len(r.breaches[p.promise]) <= len(before.breaches[p.promise]) {
 		t.Errorf("%d entries were spoilt, but %q seems kept", spoilt, p.promise)
 	}
 }

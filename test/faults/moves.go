@@ -10,7 +10,7 @@ import (
 // resize grows the cluster to six nodes and shrinks it to three, with faults during the moves.
 func resize(t *trial, _ *node) {
 	during := slices.DeleteFunc(t.usable(faults), func(f fault) bool {
-		return !slices.Contains([]string{"kill", "crash-loop", "pause", "deaf", "mute", "power"}, f.name)
+		return !slices.Contains([]string{"kill", "crash-loop", "pause", "deaf", "mute", "power", "storm"}, f.name)
 	})
 	disturb := func() bool {
 		time.Sleep(rand.N(2 * time.Second))
@@ -18,10 +18,7 @@ func resize(t *trial, _ *node) {
 		return t.awaitHealth()
 	}
 	for range founders {
-		n, err := t.addNode()
-		must(err)
-		t.log.fault("  added %s", n.name)
-		if !disturb() {
+		if t.grow(); !disturb() {
 			return
 		}
 	}
@@ -38,9 +35,7 @@ func resize(t *trial, _ *node) {
 func replace(t *trial, n *node) {
 	t.destroy(n)
 	t.hold()
-	added, err := t.addNode()
-	must(err)
-	t.log.fault("  added %s", added.name)
+	t.grow()
 	t.administer(n, "remove")
 }
 
@@ -79,4 +74,10 @@ func (t *trial) await(what string, try func() (done bool, state string)) bool {
 			return false
 		}
 	}
+}
+
+func (t *trial) grow() {
+	n, err := t.addNode()
+	must(err)
+	t.log.fault("  added %s", n.name)
 }
