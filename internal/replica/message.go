@@ -73,7 +73,9 @@ func (r *replica) checkHeartbeat(from *peer, m *pb.Message) bool {
 		return true
 	}
 	if last := r.log.last().Index; m.GetCommit() > last {
-		if p, _ := r.host.view.Group(r.id); m.GetTerm() >= p.Term && !r.host.cfg.SkipDiskCheck {
+		// A replica that has just moved back may get heartbeats meant for the one it dropped.
+		delayed := m.GetCommit() <= r.dropped.Index && r.host.now-r.openedAt < 10*second
+		if p, _ := r.host.view.Group(r.id); !delayed && m.GetTerm() >= p.Term && !r.host.cfg.SkipDiskCheck {
 			r.host.retire(fmt.Errorf("the disk is old: %s knows that it had entry %d of %s, and it has %d",
 				from.addr, m.GetCommit(), r.host.view.Name(r.id), last))
 		}

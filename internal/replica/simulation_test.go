@@ -30,6 +30,14 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// A copy moved away from a paused node and straight back, and a heartbeat from before
+// the move made its disk look old.
+func TestCopyThatMovesStraightBackKeepsItsStore(t *testing.T) {
+	s := newStorm(t, 965)
+	s.rage(25)
+	s.verify()
+}
+
 func TestSimulationReplays(t *testing.T) {
 	run := func() string {
 		s := newStorm(t, 7)
