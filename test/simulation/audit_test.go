@@ -1,0 +1,237 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/recompute"
+)
+
+// freshness is the contract's bound on an answer that is not stale.
+const freshness = 5 * time.Second
+
+// audit runs once all is final. It settles the doubtful batches, asks every node
+// for everything, and checks each answer that was ever given.
+func (s *schedule) audit() {
+	s.resolveDoubts()
+	s.Run(2 * time.Second)
+	counted, late := s.oracle(api.Saved), s.oracle(api.Late)
+	everything := query.Filter{Range: query.Range{From: s.fleet.start, To: s.newestStored().Add(1)}}
+	for _, m := range s.present() {
+		if diff := sumHops(late.Total().Hops).Diff(sumHops(lateHops(s.askFinal(m, everything, true)))); len(diff) > 0 {
+			s.failf("the late ledger on %s is wrong:\n%s", m.Addr, strings.Join(diff, "\n"))
+		}
+		s.askFinal(m, everything, false)
+	}
+	for _, i := range s.Rand.Perm(len(counted))[:min(len(counted), 12)] {
+		window := query.Filter{Range: query.Range{From: counted[i].Start, To: counted[i].Start.Add(1)}}
+		s.askFinal(pick(s.Rand, s.present()...), window, s.Chance(0.5))
+	}
+	for _, a := range s.answers {
+		if wrong := slices.Concat(s.checkFreshness(a), checkLabels(a), checkCounts(a, counted, late)); len(wrong) > 0 {
+			s.failf("the answer of %s, asked at %v about %+v, is wrong:\n%s\n%+v",
+				a.node, a.askedAt.Sub(s.Now())+s.Elapsed(), a.filter, strings.Join(wrong, "\n"), a.Coverage)
+		}
+	}
+	s.checkWatermarks()
+	s.checkLateness()
+}
+
+// resolveDoubts sends again each batch that was given up. Its windows are closed, so
+// it can't be saved now: "duplicate" says that it counts, and "late" that it does not.
+func (s *schedule) resolveDoubts() {
+	for _, b := range s.batches {
+		if b.verdict != "" {
+			continue
+		}
+		if _, latest := b.span(); !latest.Before(s.view().FinalBefore.UTC()) {
+			continue // No stored batch reaches its window, so it stays out of the oracle.
+		}
+		refused := b.inDoubt == 0
+		s.await(0, func() string {
+			if b.verdict == "" {
+				s.attempt(b, func() {})
+			}
+			return unless(b.verdict != "", b.String()+" has no answer")
+		})
+		if refused && b.verdict == api.Saved {
+			s.failf("%v was refused each time, and yet was saved", b)
+		}
+	}
+}
+
+// newestStored returns the time of the newest flow that is known to be stored.
+func (s *schedule) newestStored() time.Time {
+	newest := s.fleet.start
+	for _, b := range s.batches {
+		if b.verdict != "" && len(b.flows) > 0 {
+			if _, latest := b.span(); latest.After(newest) {
+				newest = latest
+			}
+		}
+	}
+	return newest
+}
+
+func (s *schedule) oracle(verdict api.Verdict) recompute.Result {
+	m := recompute.New()
+	for e, from := range s.effective {
+		m.AddEvent(e, from)
+	}
+	m.LeasesComplete()
+	for _, b := range s.batches {
+		if b.verdict == verdict {
+			for _, f := range b.flows {
+				m.AddFlow(f)
+			}
+		}
+	}
+	return m.Result()
+}
+
+// askFinal asks until a node's answer is whole, fresh and final as far as the flows go.
+func (s *schedule) askFinal(m *member, f query.Filter, hops bool) (got answer) {
+	s.await(0, func() string {
+		answered := false
+		m.clients.Do(func() { s.ask(m, f, hops, func(a answer) { got, answered = a, true }) })
+		s.RunUntil(clientTimeout, func() bool { return answered })
+		return unless(answered && !got.Stale && !got.FinalBefore.Before(f.To), fmt.Sprintf("%s answers %+v", m.Addr, got.Warnings))
+	})
+	return got
+}
+
+// checkFreshness bounds the flows between the anchors: an answer has all that it
+// claims to reach, and never one that does not count.
+func (s *schedule) checkFreshness(a answer) []string {
+	if a.filter.Caller != "" || a.filter.Callee != "" && a.filter.Callee != anchorCallee {
+		return nil
+	}
+	var due, all int64
+	for _, b := range s.batches {
+		for _, f := range b.flows {
+			if f.Dst.Addr() == anchorTo && b.verdict == api.Saved && !f.Time.Before(a.From) && f.Time.Before(a.To) {
+				if all++; !a.Stale && b.storedAt.Before(a.askedAt.Add(-freshness)) {
+					due++
+				}
+			}
+		}
+	}
+	found := a.counts()
+	got := found.Hops[recompute.Hop{Caller: anchorCaller, Callee: anchorCallee}] + found.Edges[recompute.Edge{Caller: anchorCaller, Callee: anchorCallee}]
+	if got < due || got > all {
+		return []string{fmt.Sprintf("it has %d flows between the anchors; %d were due, and %d count", got, due, all)}
+	}
+	return nil
+}
+
+func (a answer) counts() recompute.Counts {
+	return recompute.FromAnswers(*cmp.Or(a.hops, &api.HopsAnswer{}), *cmp.Or(a.edges, &api.EdgesAnswer{}))
+}
+
+func checkLabels(a answer) (wrong []string) {
+	for _, w := range a.Windows {
+		if (w.State == api.Final) != !w.End.After(a.FinalBefore) || w.State == api.Final && a.Partial {
+			wrong = append(wrong, fmt.Sprintf("the window of %v is called %s", w.Start, w.State))
+		}
+	}
+	if (a.Stale || a.Partial) && len(a.Warnings) == 0 {
+		wrong = append(wrong, "it has no warning")
+	}
+	c := a.counts()
+	for _, flows := range slices.Concat(slices.Collect(maps.Values(c.Hops)), slices.Collect(maps.Values(c.Edges)), slices.Collect(maps.Values(c.Relays))) {
+		if flows <= 0 {
+			wrong = append(wrong, fmt.Sprintf("a row has %d flows", flows))
+		}
+	}
+	return wrong
+}
+
+// checkCounts compares what an answer calls final or settled with the oracle.
+func checkCounts(a answer, counted, late recompute.Result) (wrong []string) {
+	got, want := a.counts(), a.narrow(counted.Sum(a.From, a.To))
+	if a.hops != nil {
+		wrong = exceeding("late hop", lateHops(a), late.Sum(a.From, a.To).Hops)
+	}
+	switch {
+	case !a.FinalBefore.Before(a.To):
+		return append(wrong, want.Diff(got)...)
+	case a.hops != nil && !a.SettledBefore.Before(a.To):
+		return append(wrong, exceeding("settled hop", got.Hops, want.Hops)...)
+	case a.edges != nil:
+		got, want = recompute.NewCounts(), a.narrow(counted.Sum(a.From, a.FinalBefore))
+		want.Relays = nil
+		for _, e := range a.edges.Edges {
+			if final := e.Flows - e.ProvisionalFlows; final != 0 {
+				got.Edges[recompute.Edge{Caller: e.Caller, Callee: e.Callee, Via: recompute.Via(e.Via...), Unresolved: e.Unresolved}] += final
+			}
+		}
+		return want.Diff(got)
+	}
+	return wrong
+}
+
+// narrow leaves the rows that the question was about.
+func (a answer) narrow(c recompute.Counts) recompute.Counts {
+	other := func(caller, callee string) bool {
+		return cmp.Or(a.filter.Caller, caller) != caller || cmp.Or(a.filter.Callee, callee) != callee
+	}
+	maps.DeleteFunc(c.Hops, func(h recompute.Hop, _ int64) bool { return a.hops == nil || other(h.Caller, h.Callee) })
+	maps.DeleteFunc(c.Edges, func(e recompute.Edge, _ int64) bool { return a.edges == nil || other(e.Caller, e.Callee) })
+	maps.DeleteFunc(c.Relays, func(r recompute.Relay, _ int64) bool { return a.edges == nil || other(r.Caller, r.Callee) })
+	return c
+}
+
+func sumHops(hops map[recompute.Hop]int64) recompute.Counts { return recompute.Counts{Hops: hops} }
+
+func lateHops(a answer) map[recompute.Hop]int64 {
+	hops := map[recompute.Hop]int64{}
+	for _, h := range a.hops.Late {
+		hops[recompute.Hop{Caller: h.Caller, Callee: h.Callee, Port: h.Port}] += h.Flows
+	}
+	return hops
+}
+
+func exceeding(kind string, got, most map[recompute.Hop]int64) (wrong []string) {
+	for _, h := range recompute.Sorted(got) {
+		if got[h] <= 0 || got[h] > most[h] {
+			wrong = append(wrong, fmt.Sprintf("%s %v: found %d of %d", kind, h, got[h], most[h]))
+		}
+	}
+	return wrong
+}
+
+func (s *schedule) checkWatermarks() {
+	before := watermarks(&control.View{})
+	for _, position := range slices.Sorted(maps.Keys(s.views)) {
+		now := watermarks(s.views[position])
+		for i := range now {
+			if now[i] < before[i] || i > 0 && now[i] > now[i-1] {
+				s.failf("at position %d the watermarks went from %v to %v", position, before, now)
+			}
+		}
+		before = now
+	}
+}
+
+// checkLateness fails if a window closed without a source that it should have
+// awaited, and does not say so.
+func (s *schedule) checkLateness() {
+	for _, b := range s.batches {
+		if b.verdict != api.Late || !b.punctual {
+			continue
+		}
+		earliest, _ := b.span()
+		notices := s.view().NoticesIn(hop.At(earliest), hop.At(earliest)+1)
+		if s.calm || !slices.ContainsFunc(notices, func(n control.Notice) bool { return n.Code == control.SourcesSilent }) {
+			s.failf("%v, with a flow at %v, is late, and its window has the notices %v", b, earliest, notices)
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package simulation
+
+import (
+	"fmt"
+	"hash"
+	"hash/fnv"
+	"math/rand/v2"
+	"os"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/node"
+	"github.com/leasemap/leasemap/internal/platform/sim"
+	"github.com/leasemap/leasemap/internal/replica"
+)
+
+const (
+	// playFor is how long the fleet runs, and the faults with it.
+	playFor = 50 * time.Second
+	// playFrom leaves time to found the cluster and declare the sources.
+	playFrom = 5 * time.Second
+	// clientTimeout is how long a sender waits for an answer.
+	clientTimeout = 6 * time.Second
+)
+
+// A plan says what one schedule is made of.
+type plan struct {
+	// fleetSeed decides what happened, and seed how the cluster comes to hear of it.
+	fleetSeed, seed uint64
+	// calm leaves out the faults, and all that may keep a record from counting.
+	calm bool
+}
+
+// A schedule is one run of a cluster, its clients and its faults.
+type schedule struct {
+	*sim.World
+	plan
+	t     *testing.T
+	trace hash.Hash64
+
+	config  node.Config
+	members []*member
+	newest  *control.View
+	// victim is the node whose disk may have forgotten something, and rotten says
+	// that it may not have noticed. skewed is the node whose clock may be wrong.
+	victim, skewed *member
+	rotten         bool
+	movesHit       uint64
+
+	fleet *fleet
+	// speed is how much faster than the clock event time runs, as in a replay of old data.
+	speed      time.Duration
+	probes     []*probe
+	schedulers []*scheduler
+	record
+}
+
+// play runs a schedule to its end, and checks all that its clients were told.
+func play(t *testing.T, p plan) *schedule {
+	t.Helper()
+	cryptotest.SetGlobalRandom(t, p.seed) // Raft draws its timeouts from crypto/rand.
+	s := &schedule{World: sim.NewWorld(p.seed), plan: p, t: t, trace: fnv.New64a(), newest: &control.View{}, record: newRecord()}
+	if *showLogs {
+		s.Logs = os.Stdout
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.Fatalf("seed %d: panic at %v: %v\n%s", p.seed, s.Elapsed(), cause, debug.Stack())
+		}
+	}()
+	r := rand.New(rand.NewPCG(p.fleetSeed, 2))
+	// The faster ones reach the lease archive, and then the roll-ups of history.
+	s.speed = pick[time.Duration](r, 1, 1, 1, 4, 20, 200)
+	s.fleet = newFleet(r, sim.Start.Add(playFrom+playFor-s.speed*playFor), s.speed*playFor)
+	s.found()
+	s.hireSenders()
+	s.watch()
+	if !p.calm {
+		s.storm(playFrom + playFor)
+	}
+	s.repair(nil)
+	s.await(0, s.unfinished)
+	s.await(time.Second, s.trouble)
+	s.audit()
+	return s
+}
+
+func (s *schedule) found() {
+	s.config = node.Config{
+		Shards: pick(s.Rand, 1, 1, 2, 3, 5),
+		Replica: replica.Config{
+			SegmentBytes: 64 << 10, SnapshotBytes: pick[int64](s.Rand, 2<<10, 8<<10, 32<<10), DiskBudget: pick[int64](s.Rand, 1, 256<<10),
+			RebuildAfter: pick(s.Rand, 6*time.Second, time.Minute),
+		},
+		Settings: control.Settings{
+			Slack: 6 * time.Second * s.speed, CloseDelay: 2 * time.Second, OutagePause: pick(s.Rand, time.Second, 4*time.Second),
+			Silence: 10 * time.Second, MassSilence: 20 * time.Second, FineRetention: pick(s.Rand, 10*time.Minute, 24*time.Hour),
+		},
+	}
+	if s.calm {
+		s.config.Settings.Silence, s.config.Settings.MassSilence, s.config.Settings.FineRetention = 0, 0, 0
+	}
+	for range pick(s.Rand, 3, 3, 3, 3, 4, 5) {
+		s.config.Replica.Peers = append(s.config.Replica.Peers, s.addMember().Addr)
+	}
+	s.repair(nil)
+	s.await(0, s.trouble)
+}
+
+func (s *schedule) hireSenders() {
+	for i := range 1 + s.Rand.IntN(6) {
+		p := &probe{
+			schedule: s, name: fmt.Sprintf("probe-%d-%d", i, s.Rand.IntN(1000)), states: s.Chance(0.6),
+			declared: s.calm || s.Chance(0.8), abandons: !s.calm && s.Chance(0.3),
+		}
+		// Without statements, only "last" can finish the newest windows.
+		if p.ends = !p.states || s.Chance(0.5); p.declared {
+			s.declare(api.FlowSource, p.name)
+		}
+		s.probes = append(s.probes, p)
+	}
+	for i := range 1 + s.Rand.IntN(3) {
+		c := &scheduler{schedule: s, name: fmt.Sprint("scheduler-", i), states: s.Chance(0.6), ends: s.speed > 1 || s.Chance(0.5)}
+		s.declare(api.LeaseSource, c.name)
+		s.schedulers = append(s.schedulers, c)
+	}
+	s.schedulers[0].submit(&report{events: s.fleet.fixtures, punctual: true})
+	s.await(0, func() string { return unless(len(s.effective) > 0, "the first leases are not acknowledged") })
+
+	for _, f := range s.fleet.flows {
+		p := pick(s.Rand, s.probes...)
+		p.feed.waiting = append(p.feed.waiting, delay(s, f, f.Time, 0.02))
+	}
+	for _, e := range s.fleet.events {
+		for range pick(s.Rand, 1, 1, 1, 2) {
+			c := pick(s.Rand, s.schedulers...)
+			c.feed.waiting = append(c.feed.waiting, delay(s, e, e.Time, 0.1))
+		}
+	}
+	for _, p := range s.probes {
+		s.After(s.Between(0, pick(s.Rand, time.Second, time.Second, 20*time.Second)), p.tick)
+	}
+	for _, c := range s.schedulers {
+		c.tick()
+	}
+}
+
+// delay decides when a record reaches its sender. Only a tardy one takes longer than the slack.
+func delay[T any](s *schedule, record T, at time.Time, tardiness float64) arrival[T] {
+	longest, tardy := s.config.Settings.Slack-1, !s.calm && s.Chance(tardiness)
+	if tardy {
+		longest = s.speed * playFor
+	}
+	return arrival[T]{record: record, time: at, arrives: earlier(at.Add(s.Between(0, longest)), s.fleet.end), tardy: tardy}
+}
+
+func (s *schedule) declare(kind api.SourceKind, name string) {
+	declared := false
+	s.await(0, func() string {
+		if !declared {
+			s.viaAny(func(m *member) {
+				m.node.ChangeSource(api.SourceChange{Name: name, Kind: kind, Action: api.Declare}, func(refusal *api.Error) { declared = declared || refusal == nil })
+			})
+		}
+		return unless(declared, name+" is not declared")
+	})
+}
+
+// eventTime is the fleet's own clock. A replay's slows down once it has caught up.
+func (s *schedule) eventTime() time.Time {
+	if late := s.Elapsed() - playFrom - playFor; late > 0 {
+		return s.fleet.end.Add(late)
+	}
+	return s.fleet.start.Add((s.Elapsed() - playFrom) * s.speed)
+}
+
+// request runs send on a random node, and calls then once: on the answer or the timeout.
+func (s *schedule) request(then func(), send func(m *member, done func())) {
+	finished := false
+	finish := func() {
+		if !finished {
+			finished = true
+			then()
+		}
+	}
+	wait := clientTimeout
+	if !s.viaAny(func(m *member) { send(m, func() { s.After(0, finish) }) }) {
+		wait = time.Millisecond
+	}
+	s.After(wait, finish)
+}
+
+// unfinished says what keeps the fleet's windows from all being final, or "".
+func (s *schedule) unfinished() string {
+	switch {
+	case slices.ContainsFunc(s.probes, func(p *probe) bool { return !p.feed.empty() || len(p.unacked) > 0 }):
+		return "flows are not acknowledged"
+	case slices.ContainsFunc(s.schedulers, func(c *scheduler) bool { return !c.feed.empty() || len(c.unacked) > 0 }):
+		return "lease events are not acknowledged"
+	}
+	return unless(s.view().FinalBefore.UTC().After(s.newestStored()), "windows are not final")
+}
+
+func unless(ok bool, obstacle string) string {
+	if ok {
+		return ""
+	}
+	return obstacle
+}
+
+// logf adds to the trace, which a replay must repeat.
+func (s *schedule) logf(format string, args ...any) {
+	line := fmt.Appendf(fmt.Appendf(nil, "== %v ", s.Elapsed()), format+"\n", args...)
+	if _, _ = s.trace.Write(line); *showLogs {
+		_, _ = os.Stdout.Write(line)
+	}
+}
+
+func (s *schedule) failf(format string, args ...any) {
+	s.t.Helper()
+	s.t.Fatalf("seed %d: at %v: %s\n%s", s.seed, s.Elapsed(), fmt.Sprintf(format, args...), s.describe())
+}

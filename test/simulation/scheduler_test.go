@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A scheduler sends its share of the fleet's lease events, and never gives one up.
+type scheduler struct {
+	*schedule
+	name         string
+	feed         feed[api.Event]
+	states, ends bool
+	unacked      []*report
+}
+
+// A report is one lease request.
+type report struct {
+	events   []api.Event
+	punctual bool
+	// since is the event time before which the scheduler had sent all that reached it.
+	since time.Time
+	acked bool
+}
+
+func (c *scheduler) tick() {
+	c.After(c.Between(0, 1500*time.Millisecond), c.tick)
+	since := c.feed.takenAt
+	punctual, tardy := c.feed.take(c.eventTime())
+	c.submit(&report{events: punctual, since: since, punctual: true})
+	if len(tardy) > 0 {
+		c.submit(&report{events: tardy, since: since})
+	}
+}
+
+// submit sends r once all that was taken with it is listed as unacknowledged.
+func (c *scheduler) submit(r *report) {
+	if len(r.events) > 0 {
+		c.unacked = append(c.unacked, r)
+	}
+	c.After(0, func() { c.send(r) })
+}
+
+func (c *scheduler) frame(r *report) api.LeaseRequest {
+	now, complete, alone := c.feed.takenAt, c.feed.completeBefore(c.eventTime()), true
+	for _, other := range c.unacked {
+		if other == r {
+			continue
+		}
+		now, alone = earlier(now, other.since), false
+		for _, e := range other.events {
+			complete = earlier(complete, e.Time)
+		}
+	}
+	req := api.LeaseRequest{Source: c.name, Events: slices.Clone(r.events), Last: c.ends && alone && c.feed.empty()}
+	if c.states {
+		req.CompleteBefore = complete
+	} else {
+		req.Now = now
+	}
+	return req
+}
+
+func (c *scheduler) send(r *report) {
+	again := func() {
+		if len(r.events) > 0 && (!r.acked || c.Chance(0.15)) {
+			c.After(c.Between(0, pick(c.Rand, time.Second, time.Second, 10*time.Second)), func() { c.send(r) })
+		}
+	}
+	// An event's own time counts as inferred progress, so those must go in order.
+	if !c.states && !r.acked && len(r.events) > 0 && c.unacked[0] != r {
+		c.After(100*time.Millisecond, func() { c.send(r) })
+		return
+	}
+	req := c.frame(r)
+	c.request(again, func(m *member, done func()) {
+		m.node.SubmitLeases(req, func(answer api.LeaseResponse, refusal *api.Error) {
+			c.logf("%d events of %s via %s: %v %v", len(r.events), c.name, m.Addr, answer.TooLate, refusal)
+			if refusal == nil {
+				r.acked = true
+				c.unacked = slices.DeleteFunc(c.unacked, func(other *report) bool { return other == r })
+				c.sawEvents(r, answer)
+			} else {
+				c.checkRefusal(c.name, refusal)
+			}
+			done()
+		})
+	})
+}
+
+func (s *schedule) sawEvents(r *report, answer api.LeaseResponse) {
+	from := make([]time.Time, len(r.events))
+	for _, late := range answer.TooLate {
+		if from[late.Index] = late.EffectiveFrom; r.punctual {
+			s.failf("%+v is too late, though its source never claimed to be past it", r.events[late.Index])
+		}
+	}
+	for i, e := range r.events {
+		if first, seen := s.effective[e]; seen && !first.Equal(from[i]) {
+			s.failf("%+v counted from %v, and its repeat from %v", e, first, from[i])
+		}
+		s.effective[e] = from[i]
+	}
+}
