@@ -19,6 +19,8 @@ func commands() []*cobra.Command {
 		newSourcesCommand(),
 		newNodesCommand(),
 		newExportCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newUpCommand(),
 		newDownCommand(),
 		newDemoCommand(),

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/leasemap/leasemap/internal/access"
+	"github.com/leasemap/leasemap/internal/backup"
 	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/httpapi"
 	"github.com/leasemap/leasemap/internal/mesh"
@@ -131,7 +132,7 @@ func (o *serveOptions) serve(ctx context.Context) error {
 	}
 	defer streams.Close()
 	server := httpapi.NewServer(httpapi.New(httpapi.Config{
-		Node: n, Host: n.Host(), Credentials: credentials, Stream: streams, Hosts: []string{host},
+		Node: n, Host: n.Host(), Credentials: credentials, Stream: streams, Backup: backup.Handler(n), Hosts: []string{host},
 		Counters: func() (counters []metrics.Counter) {
 			for _, total := range n.Totals() {
 				counters = append(counters, metrics.Counter(total))

@@ -59,6 +59,8 @@ type state struct {
 	Churn   churn
 	// ArchivedAt is Served as the horizon last moved.
 	ArchivedAt time.Duration
+	// Restored is set in a backup, until the new cluster's first tick.
+	Restored bool `cbor:",omitempty"`
 }
 
 // A core applies entries. It has no clock and does no I/O, so its state is a
@@ -89,6 +91,8 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.report(e.Report)
 	case e.Leases != nil:
 		answer = codec.Append(nil, c.leases(e.Leases))
+	case e.Barrier:
+		answer = codec.Append(nil, at)
 	case e.Source != nil:
 		answer = codec.Append(nil, result{Refusal: c.changeSource(*e.Source)})
 	}
@@ -107,6 +111,9 @@ func (c *core) started() bool { return c.Slots != nil }
 func (c *core) tick(t *tick) {
 	if t.Settings != nil {
 		c.Settings = t.Settings.WithDefaults()
+	}
+	if c.Restored {
+		c.resume(t.Clock)
 	}
 	if !c.started() {
 		c.Clock = t.Clock

@@ -17,6 +17,8 @@ type entry struct {
 	Report *Report           `cbor:"2,keyasint,omitempty"`
 	Leases *leaseRequest     `cbor:"3,keyasint,omitempty"`
 	Source *api.SourceChange `cbor:"4,keyasint,omitempty"`
+	// Barrier asks for its own position.
+	Barrier bool `cbor:"5,keyasint,omitempty"`
 }
 
 // A tick brings the leader's knowledge of the world into the log.

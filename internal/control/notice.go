@@ -17,6 +17,7 @@ const (
 	LeaseTooLate  NoticeCode = "lease_too_late" // Settled before a lease event that might have changed them.
 	ClockSkew     NoticeCode = "clock_skew"     // A source's clock was off.
 	FlowsLost     NoticeCode = "flows_lost"     // A probe said that it missed flows.
+	Restored      NoticeCode = "restored"       // Between a backup's watermark and its restore.
 )
 
 // A Notice marks the windows that touch [From, To).
@@ -38,6 +39,8 @@ func (n Notice) Message() string {
 		return fmt.Sprintf("lease events from %s came after settling, so flows may be charged to the wrong service", who)
 	case ClockSkew:
 		return fmt.Sprintf("the clock of %s was off, so flows near a change of owner may be charged to the wrong service", who)
+	case Restored:
+		return "the cluster was restored from an earlier backup, so flows and leases that were not sent again are missing"
 	case FlowsLost:
 		return fmt.Sprintf("%s missed flows, so callers may be missing", who)
 	}

@@ -82,7 +82,7 @@ func newFixture(t *testing.T, credentials *access.Credentials) *fixture {
 	n := &fakeNode{Node: querytest.New(2, "checkout", "cart", "<script>"), fate: wire.Reply{Status: api.Saved}}
 	n.Add(0, querytest.Ago(20), 5, "cart", "checkout")
 	stream := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
-	f := &fixture{t: t, node: n, server: newServer(Config{Node: n, Host: n, Credentials: credentials, Stream: stream}, defaultPatience)}
+	f := &fixture{t: t, node: n, server: newServer(Config{Node: n, Host: n, Credentials: credentials, Stream: stream, Backup: stream}, defaultPatience)}
 	f.start = sync.OnceValue(func() *httptest.Server {
 		listener := httptest.NewUnstartedServer(nil)
 		listener.Config = NewServer(f.server, slog.New(slog.DiscardHandler))

@@ -30,7 +30,7 @@ func TestOpenAPI(t *testing.T) {
 	d := &description{t: t, schemas: object{}, comments: map[string]string{}, enums: map[string][]string{}}
 	d.readSource("../../api/*.go")
 	paths := map[string]object{}
-	for _, rt := range newServer(Config{Stream: http.NotFoundHandler()}, defaultPatience).routes {
+	for _, rt := range newServer(Config{Stream: http.NotFoundHandler(), Backup: http.NotFoundHandler()}, defaultPatience).routes {
 		if rt.summary == "" {
 			continue
 		}
@@ -115,6 +115,8 @@ func (d *description) operation(rt *route) object {
 	case "/v1/flows":
 		responses["202"] = object{"description": "In the late ledger", "content": content(rt.answer)}
 		op["requestBody"].(object)["content"].(object)[wire.ContentType] = object{}
+	case api.BackupPath:
+		responses["200"] = object{"description": "The archive", "content": object{"application/x-tar": object{}}}
 	case wire.StreamPath:
 		responses["101"] = object{"description": "Upgraded to " + wire.StreamProtocol}
 		delete(responses, "200")

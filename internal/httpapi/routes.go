@@ -108,6 +108,9 @@ func (s *server) table() []*route {
 		path: "/v1/nodes", summary: "Drain, resume or remove a node, or override its wait",
 		post: s.postNode, room: s.orderRoom, request: api.NodeChange{}, answer: api.Done{},
 	})
+	if s.Backup != nil {
+		add(http.MethodGet, []access.Scope{access.Admin}, &route{path: api.BackupPath, summary: "Download history and leases, as a tar archive", raw: s.Backup})
+	}
 	add(http.MethodGet, []access.Scope{access.Admin}, &route{path: "/debug/pprof/", subtree: true, raw: profiles()})
 	add(http.MethodGet, nil, &route{
 		path: "/livez", summary: "Whether this node's process runs",

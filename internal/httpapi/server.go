@@ -46,6 +46,8 @@ type Config struct {
 	Hosts []string
 	// Stream serves wire.StreamPath.
 	Stream http.Handler
+	// Backup serves api.BackupPath.
+	Backup http.Handler
 	// Counters, unless nil, adds the stages' totals to /metrics.
 	Counters func() []metrics.Counter
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/backup"
 	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/flowlog"
 	"github.com/leasemap/leasemap/internal/lease"
@@ -64,20 +65,26 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 	if cfg.Shards == 0 {
 		cfg.Shards = DefaultShards
 	}
-	if err := env.FS().Remove(flowlog.IndexDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	for _, dir := range []string{flowlog.IndexDir, backup.ScratchDir} {
+		if err := env.FS().Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
 	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry")}
-	host, err := replica.Start(env, net, cfg.Replica, []replica.KindSpec{
-		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.hosted(n.newControl)},
-		{Kind: logKind, Name: "flow log", PerNode: true, New: n.hosted(n.newLog)},
-		{Kind: shardKind, Name: "shard", Count: cfg.Shards, New: n.hosted(n.newShard)},
-	})
+	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
 		return nil, err
 	}
 	n.host.Store(host)
 	return n, nil
+}
+
+func (n *Node) kinds() []replica.KindSpec {
+	return []replica.KindSpec{
+		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.hosted(n.newControl)},
+		{Kind: logKind, Name: "flow log", PerNode: true, New: n.hosted(n.newLog)},
+		{Kind: shardKind, Name: "shard", Count: n.cfg.Shards, New: n.hosted(n.newShard)},
+	}
 }
 
 // Stop hands over what the node leads, closes its files, and calls done.
@@ -89,12 +96,13 @@ func (n *Node) Stop(done func()) {
 }
 
 // hosted lists each machine that build makes, for as long as it runs.
-func (n *Node) hosted(build func(*replica.Group) replica.Machine) func(*replica.Group) replica.Machine {
+func (n *Node) hosted(build func(*backup.Donor) replica.Machine) func(*replica.Group) replica.Machine {
 	return func(g *replica.Group) replica.Machine {
 		n.host.Store(g.Host()) // A group may start before replica.Start returns.
-		m := build(g)
+		donor := backup.NewDonor(g, n.env)
+		m := build(donor)
 		n.machines.Store(g.ID(), m)
-		return listed{m, func() {
+		return listed{m, donor, func() {
 			n.machines.CompareAndDelete(g.ID(), m)
 			if c, ok := m.(*control.Machine); ok {
 				n.control.CompareAndSwap(c, nil)
@@ -105,11 +113,21 @@ func (n *Node) hosted(build func(*replica.Group) replica.Machine) func(*replica.
 
 type listed struct {
 	replica.Machine
+	donor  *backup.Donor
 	unlist func()
+}
+
+func (l listed) Serve(method uint8, request []byte, reply func([]byte, error)) {
+	if method == backup.Method {
+		l.donor.Serve(l.Machine, request, reply)
+	} else {
+		l.Machine.Serve(method, request, reply)
+	}
 }
 
 func (l listed) Close() {
 	l.unlist()
+	l.donor.Close()
 	l.Machine.Close()
 }
 
@@ -119,7 +137,7 @@ func local[M replica.Machine](n *Node, g replica.GroupID) (M, bool) {
 	return m, ok
 }
 
-func (n *Node) newControl(g *replica.Group) replica.Machine {
+func (n *Node) newControl(g *backup.Donor) replica.Machine {
 	m := control.New(g, control.Config{
 		Env: n.env, Settings: n.cfg.Settings, FoundingLogs: g.Host().Roster().Founding(logKind),
 		Clock: func() (time.Time, bool) { return g.Host().Clock() },
@@ -129,14 +147,14 @@ func (n *Node) newControl(g *replica.Group) replica.Machine {
 	return m
 }
 
-func (n *Node) newLog(g *replica.Group) replica.Machine {
+func (n *Node) newLog(g *backup.Donor) replica.Machine {
 	return flowlog.New(g, flowlog.Config{
 		Env: n.env, Cluster: cluster{n}, Counters: &n.counters,
 		Log: int(g.ID().N), FoundingLogs: g.Host().Roster().Founding(logKind), Shards: n.Shards(),
 	})
 }
 
-func (n *Node) newShard(g *replica.Group) replica.Machine {
+func (n *Node) newShard(g *backup.Donor) replica.Machine {
 	return shard.New(g, shard.Config{
 		Env: n.env, Shard: int(g.ID().N), Shards: n.Shards(),
 		View: n.View, Leases: n.Leases, HistoryBudget: n.cfg.HistoryBudget,

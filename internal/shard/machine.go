@@ -82,6 +82,7 @@ type Machine struct {
 	keeper
 	step    hop.Step
 	proxied []hop.Row
+	holds   []*Hold // Those that collect late rows.
 }
 
 type readLane struct {
@@ -127,6 +128,9 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	s := m.state.Load()
 	if m.step.Number == s.progress(m.step.Log).Number+1 {
 		for _, d := range m.step.Deltas {
+			if d.Late {
+				m.noteLate(d)
+			}
 			if err := m.add(s, d.Window, d.Late, m.sortOut(d.Rows)); err != nil {
 				m.config.Env.Fail(fmt.Errorf("shard %d: %w", m.config.Shard, err))
 				return nil

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+const (
+	// backupAttempts, with backupRetry between them, outlast an election or a repair.
+	backupAttempts = 10
+	backupRetry    = time.Second
+	// backupStall is how long a node may send nothing before the next is tried.
+	backupStall = time.Minute
+)
+
+// Backup passes an archive of the cluster's history and leases to save, as it arrives.
+// It needs the admin token. If the download breaks, it turns to another node and calls
+// save again with a new archive. Any other error of save ends it.
+func (c *Client) Backup(ctx context.Context, save func(io.Reader) error) error {
+	nodes := c.router.inOrder()
+	for attempt := 1; ; attempt++ {
+		saveErr, err := c.backupFrom(ctx, nodes[(attempt-1)%len(nodes)], save)
+		if err == nil {
+			return saveErr
+		}
+		if attempt == backupAttempts || !retryable(err) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(backupRetry):
+		}
+	}
+}
+
+// backupFrom returns what save did, and what went wrong with the download.
+func (c *Client) backupFrom(ctx context.Context, node string, save func(io.Reader) error) (saveErr, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stall := time.AfterFunc(backupStall, func() { cancel(fmt.Errorf("nothing came for %v", backupStall)) })
+	defer stall.Stop()
+	req, err := c.newRequest(ctx, node, request{method: http.MethodGet, target: api.BackupPath})
+	if err != nil {
+		return nil, err
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, readRefusal(node, resp)
+	}
+	d := &download{resp: resp, stall: stall}
+	if saveErr = save(d); d.err != nil {
+		return saveErr, fmt.Errorf("%s: the backup broke off: %w", node, d.err)
+	}
+	return saveErr, nil
+}
+
+// A download remembers why it ended early.
+type download struct {
+	resp  *http.Response
+	stall *time.Timer
+	err   error
+}
+
+func (d *download) Read(p []byte) (int, error) {
+	n, err := d.resp.Body.Read(p)
+	d.stall.Reset(backupStall)
+	if !errors.Is(err, io.EOF) {
+		d.err = err
+	} else if why := d.resp.Trailer.Get(api.BackupErrorTrailer); why != "" {
+		d.err = errors.New(why)
+	} else {
+		return n, err
+	}
+	return n, d.err
+}

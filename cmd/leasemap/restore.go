@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/leasemap/leasemap/internal/backup"
+	"github.com/leasemap/leasemap/internal/local"
+	"github.com/leasemap/leasemap/internal/node"
+	"github.com/leasemap/leasemap/internal/platform"
+	"github.com/leasemap/leasemap/internal/roster"
+)
+
+// restoredStartTimeout is how long a restored local cluster may take to be healthy.
+const restoredStartTimeout = 2 * time.Minute
+
+type restoreOptions struct {
+	cmd     *cobra.Command
+	archive string
+	backup  backup.Summary
+
+	data, name string
+	founders   []string
+	local      local.Options
+}
+
+func newRestoreCommand() *cobra.Command {
+	var o restoreOptions
+	cmd := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Make a new cluster from a backup",
+		Long: `Makes a new cluster from a backup. It never changes a cluster that exists.
+
+On real machines, run it on each of at least three with the same FILE and --founders,
+and that machine's own --name and empty --data. Then start "leasemap serve" on each,
+with that --name and --data. With --dir, it restores and starts a cluster on this
+machine, as "leasemap up" would. With --check, it only checks FILE.`,
+		Example: `  leasemap restore monday.tar --data /var/lib/leasemap --name a \
+    --founders a=a.example:7500,b=b.example:7500,c=c.example:7500
+  leasemap restore monday.tar --dir ./cluster`,
+		Args: cobra.ExactArgs(1),
+	}
+	f := cmd.Flags()
+	f.StringVar(&o.data, "data", "", "this node's data directory")
+	f.StringVar(&o.name, "name", "", "this node's name")
+	f.StringSliceVar(&o.founders, "founders", nil, "every node of the new cluster, as `NAME=HOST:PORT` with its peer address")
+	f.StringVar(&o.local.Dir, "dir", "", "directory for a cluster on this machine")
+	f.IntVar(&o.local.Nodes, "nodes", 0, fmt.Sprintf("with --dir: number of nodes (default %d)", local.MinNodes))
+	f.IntVar(&o.local.Port, "port", 0, fmt.Sprintf("with --dir: HTTP port of node 0 (default %d)", local.DefaultPort))
+	check := f.Bool("check", false, "check the backup, and restore nothing")
+	settings := addNodeSettings(cmd)
+	cmd.MarkFlagsOneRequired("data", "dir", "check")
+	cmd.MarkFlagsMutuallyExclusive("data", "dir", "check")
+	cmd.MarkFlagsRequiredTogether("data", "name", "founders")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		o.cmd, o.archive, o.local.Settings = cmd, args[0], settings()
+		if o.data != "" && len(o.local.Settings) > 0 {
+			return fmt.Errorf("with --data, give the settings to %q", "leasemap serve")
+		}
+		if o.backup, err = backup.VerifyFile(o.archive); err != nil {
+			return err
+		}
+		switch describeBackup(cmd, o.archive, o.backup); {
+		case *check:
+			return nil
+		case o.data != "":
+			return o.restoreOne()
+		}
+		return o.restoreLocal()
+	}
+	return cmd
+}
+
+func (o *restoreOptions) retention() (all, fine time.Duration) {
+	return time.Duration(o.backup.RetentionSeconds) * time.Second, time.Duration(o.backup.FineRetentionSeconds) * time.Second
+}
+
+func (o *restoreOptions) restoreOne() error {
+	var founders []roster.Member
+	for _, text := range o.founders {
+		name, addr, _ := strings.Cut(text, "=")
+		if _, _, err := net.SplitHostPort(addr); err != nil || name == "" {
+			return fmt.Errorf("--founders: %q is not NAME=HOST:PORT", text)
+		}
+		founders = append(founders, roster.Member{Name: name, PeerAddr: addr})
+	}
+	if err := o.fill(o.data, o.name, founders); err != nil {
+		return err
+	}
+	all, fine := o.retention()
+	fmt.Fprintf(o.cmd.OutOrStdout(), "%s is ready. To keep all its history, give \"leasemap serve\" at least --retention %v --fine-retention %v.\n",
+		o.data, all, fine)
+	return nil
+}
+
+func (o *restoreOptions) restoreLocal() error {
+	all, fine := o.retention()
+	for name, was := range map[string]time.Duration{"retention": all, "fine-retention": fine} {
+		if _, given := o.local.Settings[name]; !given {
+			o.local.Settings[name] = was.String()
+		}
+	}
+	cluster, err := local.Open(o.local)
+	if err != nil {
+		return err
+	}
+	if cluster.Exists() {
+		return fmt.Errorf("%s already holds a cluster; choose a new directory", o.local.Dir)
+	}
+	founders := cluster.Members()
+	for i, m := range founders {
+		if err := o.fill(cluster.DataDir(i), m.Name, founders); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(o.cmd.Context(), restoredStartTimeout)
+	defer cancel()
+	if err := cluster.Up(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintf(o.cmd.OutOrStdout(), "%d nodes are up: %s\n", cluster.Nodes(), strings.Join(cluster.Addrs(), ","))
+	return nil
+}
+
+func (o *restoreOptions) fill(data, name string, founders []roster.Member) error {
+	archive, err := os.Open(o.archive)
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	env, err := platform.Open(data, slog.New(slog.NewTextHandler(o.cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})))
+	if err != nil {
+		return err
+	}
+	defer env.Close()
+	done := make(chan error, 1)
+	node.Restore(env, node.Restoration{Backup: o.backup, Name: name, Founders: founders}, archive, func(err error) { done <- err })
+	if err := <-done; err != nil {
+		return fmt.Errorf("restore into %s: %w", data, err)
+	}
+	return nil
+}

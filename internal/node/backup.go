@@ -1,0 +1,86 @@
+package node
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/backup"
+	"github.com/leasemap/leasemap/internal/flowlog"
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/platform"
+	"github.com/leasemap/leasemap/internal/replica"
+	"github.com/leasemap/leasemap/internal/roster"
+)
+
+func groupOf(p backup.Part) replica.GroupID {
+	if p == backup.Control {
+		return controlGroup
+	}
+	return shardGroup(int(p))
+}
+
+// CallDonor implements backup.Cluster.
+func (n *Node) CallDonor(p backup.Part, request []byte, timeout time.Duration, done func([]byte, error)) {
+	n.Host().Call(groupOf(p), replica.Leader, backup.Method, request, timeout, done)
+}
+
+// SubmitToControl implements backup.Cluster.
+func (n *Node) SubmitToControl(entry []byte, done func([]byte, error)) {
+	n.Host().Submit(controlGroup, entry, writeTimeout, done)
+}
+
+// A Restoration says which founder of which new cluster a disk is for.
+type Restoration struct {
+	// Backup is what backup.Verify found.
+	Backup   backup.Summary
+	Name     string
+	Founders []roster.Member
+}
+
+// Restore fills an empty data directory with its share of a backup. No node may be
+// running on it. Done is called once, on any lane.
+func Restore(env platform.Env, r Restoration, archive io.Reader, done func(error)) {
+	n := &Node{cfg: Config{Shards: r.Backup.Shards}}
+	f, err := replica.NewFounding(env, r.Backup.ID, r.Name, r.Founders, n.kinds())
+	if err != nil {
+		done(err)
+		return
+	}
+	if err := r.fill(f, archive); err != nil {
+		f.Abandon()
+		done(err)
+		return
+	}
+	f.Finish(done)
+}
+
+// fill starts every log at the backup's position, since leases are known by theirs.
+func (r Restoration) fill(f *replica.Founding, archive io.Reader) error {
+	found, err := backup.Read(archive, func(item backup.Item, content io.Reader) error {
+		write := func(w io.Writer) error {
+			_, err := io.Copy(w, content)
+			return err
+		}
+		switch g := groupOf(item.Part); {
+		case !f.Holds(g):
+			return nil
+		case item.File == "":
+			return f.SetState(g, r.Backup.Position, write)
+		default:
+			return f.AddFile(g, item.File, write)
+		}
+	})
+	if err == nil && found.ID != r.Backup.ID {
+		err = errors.New("the backup changed while it was being read")
+	}
+	for log := 0; log < len(r.Founders) && err == nil; log++ {
+		if f.Holds(logGroup(log)) {
+			err = f.SetState(logGroup(log), r.Backup.Position, func(w io.Writer) error {
+				_, err := w.Write(flowlog.RestoredState(log, len(r.Founders), hop.At(r.Backup.FinalBefore)))
+				return err
+			})
+		}
+	}
+	return err
+}
