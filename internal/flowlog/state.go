@@ -1,6 +1,7 @@
 package flowlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -96,34 +97,37 @@ func (s *state) dropSources(drop func(*source) bool) {
 func (s *state) applyBatches(index uint64, entry []byte) []verdict {
 	verdicts := make([]verdict, 0, 128)
 	for i, b := range batchesOf(entry) {
-		v, src := misplaced, s.source(b.Source)
-		if src != nil {
-			v = src.take(b, s.Closed, s.Uptime)
-		}
-		verdicts = append(verdicts, v)
+		v := s.applyBatch(b, clockOf(entry))
 		s.Open.add(index, i, b, v)
-		switch v {
-		case saved:
-			s.Flows += uint64(b.Flows)
-			s.noteDoubts(src, b, clockOf(entry))
-		case late:
-			s.LateFlows += uint64(b.Flows)
-		}
+		verdicts = append(verdicts, v)
 	}
 	return verdicts
 }
 
-func (s *state) noteDoubts(src *source, b *wire.Batch, clock hop.Time) {
+func (s *state) applyBatch(b *wire.Batch, clock hop.Time) verdict {
+	src := s.source(b.Source)
+	if src == nil {
+		return misplaced
+	}
+	reached := cmp.Or(src.Stated, src.Newest)
+	v := src.take(b, s.Closed, s.Uptime)
+	switch v {
+	case saved:
+		s.Flows += uint64(b.Flows)
+	case late:
+		s.LateFlows += uint64(b.Flows)
+	default:
+		return v
+	}
 	from, to := hop.Time(b.Earliest), hop.Time(b.Latest)
-	if b.Flows == 0 {
-		from, to = clock, clock
-	}
-	if b.Lost > 0 {
-		s.note(control.FlowsLost, b.Source, from, to)
-	}
 	if b.Clock != 0 && src.clockIsOff(time.Duration(hop.Time(b.Clock)-clock), s.Settings.ClockTolerance) && b.Flows > 0 {
 		s.note(control.ClockSkew, b.Source, from, to)
 	}
+	if b.Lost > 0 { // They went missing at some time since the source last reported.
+		to = cmp.Or(max(to, hop.Time(b.CompleteBefore)), clock)
+		s.note(control.FlowsLost, b.Source, min(cmp.Or(from, to), cmp.Or(reached, to)), to)
+	}
+	return v
 }
 
 func (s *state) note(code control.NoticeCode, name []byte, from, to hop.Time) {

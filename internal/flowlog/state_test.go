@@ -226,3 +226,12 @@ func TestOneDelayedBatchIsNotASlowClock(t *testing.T) {
 		}
 	}
 }
+
+func TestLostFlowsMarkEveryWindowSinceTheSourceLastReported(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(stating(batch("a", 1), 12), saved, 5)
+	c.send(wire.Header{Source: "a", Run: "r", Seq: 2, Lost: 7}, saved, 55)
+	if want := (control.Notice{Code: control.FlowsLost, Source: "a", From: at(10), To: at(60)}); c.Notices[0] != want {
+		t.Fatalf("got %+v, want %+v", c.Notices, want)
+	}
+}
