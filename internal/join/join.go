@@ -148,6 +148,7 @@ func (j *Joiner) attributeBlock(b Block, visit func(w hop.Window, late bool, f f
 		j.indexer.start(b)
 	}
 	j.owners.reserve(2 * chunkFlows)
+	j.owners.age(b.Latest.Add(-freshTime))
 	generation := j.owners.generation
 	var seen int64
 	err := j.read(b, func(batch *wire.Batch, late bool) bool {

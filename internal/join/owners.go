@@ -3,7 +3,9 @@ package join
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"sort"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/lease"
@@ -22,6 +24,9 @@ type Leases interface {
 // up to 100 bytes each, 100 MB.
 const clutter = 1 << 20
 
+// freshTime is how far behind a block's newest flow nearly all the others are.
+const freshTime = 4 * time.Second
+
 // owners is a flat cache of the lease table at one position. An address enters it
 // when a flow first names it.
 type owners struct {
@@ -33,6 +38,10 @@ type owners struct {
 	floor    hop.Time
 	since    []hop.Time
 	changing map[addrID][]lease.Span
+	// fresh lists the addresses whose since is after recent. Flows from after recent,
+	// which nearly all are, need the slot alone for any other address.
+	recent hop.Time
+	fresh  []addrID
 	// past has the timelines that flows from before floor have needed.
 	past map[addrID][]lease.Span
 	// err is the first failure to read the lease table. Answers are void after it.
@@ -54,7 +63,7 @@ func (o *owners) reserve(n int) {
 	held, _, _ := o.leases.Size()
 	o.table = newTable(n + max(held+held/4, min(2*o.used, 2*held+clutter)))
 	o.changing, o.past = map[addrID][]lease.Span{}, map[addrID][]lease.Span{}
-	o.since = platform.MakeTable[hop.Time](len(o.slots))
+	o.fresh, o.since = nil, platform.MakeTable[hop.Time](len(o.slots))
 	o.generation++
 }
 
@@ -81,9 +90,13 @@ func (o *owners) timeline(dst []lease.Span, a wire.Addr, v lease.Position, from 
 
 func (o *owners) load(id addrID) {
 	o.spans = o.timeline(o.spans[:0], o.addrs[id], o.position, o.floor)
-	o.slots[id].setOwner(o.spans[len(o.spans)-1].Party, len(o.spans) > 1)
-	if len(o.spans) > 1 {
-		o.changing[id], o.since[id] = append(o.changing[id][:0], o.spans...), o.spans[len(o.spans)-1].From
+	last, s := o.spans[len(o.spans)-1], &o.slots[id]
+	*s = *s&(identity|freshFlag) | slot(last.Party)<<partyAt
+	if o.since[id] = last.From; len(o.spans) > 1 {
+		if *s&freshFlag == 0 && last.From > o.recent {
+			o.fresh, *s = append(o.fresh, id), *s|freshFlag
+		}
+		o.changing[id], *s = append(o.changing[id][:0], o.spans...), *s|changingFlag
 	} else {
 		delete(o.changing, id)
 	}
@@ -95,11 +108,7 @@ func (o *owners) seek(v lease.Position, floor hop.Time) {
 	if floor > o.floor {
 		o.floor = floor
 		clear(o.past)
-		maps.DeleteFunc(o.changing, func(id addrID, spans []lease.Span) bool {
-			last := spans[len(spans)-1]
-			o.slots[id].setOwner(last.Party, last.From > floor)
-			return last.From <= floor
-		})
+		maps.DeleteFunc(o.changing, func(id addrID, _ []lease.Span) bool { return o.unflag(id, changingFlag, floor) })
 	}
 	u := o.position
 	if o.position = v; u == v || o.used == 0 {
@@ -114,6 +123,23 @@ func (o *owners) seek(v lease.Position, floor hop.Time) {
 	}
 }
 
+// age brings the recent time forward to t.
+func (o *owners) age(t hop.Time) {
+	if t > o.recent {
+		o.recent = t
+		o.fresh = slices.DeleteFunc(o.fresh, func(id addrID) bool { return o.unflag(id, freshFlag, t) })
+	}
+}
+
+// unflag clears a flag of an address, and returns true, if it last changed hands by t.
+func (o *owners) unflag(id addrID, flag slot, t hop.Time) bool {
+	if o.since[id] > t {
+		return false
+	}
+	o.slots[id] &^= flag
+	return true
+}
+
 // partyAt returns the owner of an address at t, and how long that lasts.
 func (o *owners) partyAt(id addrID, t hop.Time) (party hop.Party, until hop.Time) {
 	var spans []lease.Span
@@ -123,7 +149,7 @@ func (o *owners) partyAt(id addrID, t hop.Time) (party hop.Party, until hop.Time
 			spans = o.timeline(spans[:0], o.addrs[id], o.position, t.Floor())
 			o.past[id] = spans
 		}
-	case s.changing() && t < o.since[id]:
+	case s&changingFlag != 0 && t < o.since[id]:
 		spans = o.changing[id]
 	default:
 		return s.party(), hop.Forever
@@ -150,7 +176,12 @@ type ends struct {
 // resolve fills e with the owner of each address at the time beside it. The times
 // never fall, and there must be room for the addresses.
 func (o *owners) resolve(e *ends, addrs []wire.Addr, times []int64) {
-	ids, slots, past := e.ids[:len(addrs)], o.slots, hop.Time(times[0]) < o.floor
+	ids, slots, doubtful := e.ids[:len(addrs)], o.slots, freshFlag
+	if t := hop.Time(times[0]); t < o.floor {
+		doubtful = usedFlag
+	} else if t < o.recent {
+		doubtful = changingFlag
+	}
 	o.guess(ids, addrs)
 	for i, id := range ids {
 		if id == noGuess {
@@ -159,7 +190,7 @@ func (o *owners) resolve(e *ends, addrs []wire.Addr, times []int64) {
 		}
 		s := slots[id]
 		party := s.party()
-		if past || s.changing() && hop.Time(times[i]) < o.since[id] {
+		if s&doubtful != 0 {
 			party, _ = o.partyAt(id, hop.Time(times[i]))
 		}
 		e.parties[i] = party

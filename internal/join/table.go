@@ -23,20 +23,16 @@ const (
 	// wideFlag says that the tag is only a hash of the address. Otherwise the tag is
 	// the IPv4 address itself.
 	wideFlag
+	// changingFlag says that the party is not the only owner from the table's floor
+	// on, and freshFlag that it is not so even from its recent time on.
 	changingFlag
+	freshFlag
 
 	identity = changingFlag - 1 // The tag and the flags that describe it.
 	partyAt  = 40
 )
 
 func (s slot) party() hop.Party { return hop.Party(s >> partyAt) }
-func (s slot) changing() bool   { return s&changingFlag != 0 }
-
-func (s *slot) setOwner(p hop.Party, changing bool) {
-	if *s = *s&identity | slot(p)<<partyAt; changing {
-		*s |= changingFlag
-	}
-}
 
 // A table maps addresses to slots by open addressing. It is probed twice for every
 // flow, so what counts is how few cache lines it has: 7 MB for 350,000 addresses.
@@ -118,7 +114,7 @@ func (t *table) guess(ids []addrID, addrs []wire.Addr) {
 		return
 	}
 	for i, id := range ids {
-		if id != noGuess && t.addrs[id] != addrs[i] {
+		if wanted[i]&wideFlag != 0 && id != noGuess && t.addrs[id] != addrs[i] {
 			ids[i] = noGuess
 		}
 	}
