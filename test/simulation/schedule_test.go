@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// playFor is how long the fleet runs, and the faults with it.
-	playFor = 50 * time.Second
 	// playFrom leaves time to found the cluster and declare the sources.
 	playFrom = 5 * time.Second
 	// clientTimeout is how long a sender waits for an answer.
@@ -53,6 +51,8 @@ type schedule struct {
 	movesHit       uint64
 
 	fleet *fleet
+	// playFor is how long the fleet runs, and the faults with it.
+	playFor time.Duration
 	// speed is how much faster than the clock event time runs, as in a replay of old data.
 	speed      time.Duration
 	probes     []*probe
@@ -74,14 +74,15 @@ func play(t *testing.T, p plan) *schedule {
 		}
 	}()
 	r := rand.New(rand.NewPCG(p.fleetSeed, 2))
+	s.playFor = pick[time.Duration](r, 20, 20, 30, 70) * time.Second
 	// The faster ones reach the lease archive, and then the roll-ups of history.
 	s.speed = pick[time.Duration](r, 1, 1, 1, 4, 20, 200)
-	s.fleet = newFleet(r, sim.Start.Add(playFrom+playFor-s.speed*playFor), s.speed*playFor)
+	s.fleet = newFleet(r, sim.Start.Add(playFrom+s.playFor-s.speed*s.playFor), s.speed*s.playFor)
 	s.found()
 	s.hireSenders()
 	s.watch()
 	if !p.calm {
-		s.storm(playFrom + playFor)
+		s.storm(playFrom + s.playFor)
 	}
 	s.repair(nil)
 	s.await(0, s.unfinished)
@@ -154,7 +155,7 @@ func (s *schedule) hireSenders() {
 func delay[T any](s *schedule, record T, at time.Time, tardiness float64) arrival[T] {
 	longest, tardy := s.config.Settings.Slack-1, !s.calm && s.Chance(tardiness)
 	if tardy {
-		longest = s.speed * playFor
+		longest = s.speed * s.playFor
 	}
 	return arrival[T]{record: record, time: at, arrives: earlier(at.Add(s.Between(0, longest)), s.fleet.end), tardy: tardy}
 }
@@ -173,7 +174,7 @@ func (s *schedule) declare(kind api.SourceKind, name string) {
 
 // eventTime is the fleet's own clock. A replay's slows down once it has caught up.
 func (s *schedule) eventTime() time.Time {
-	if late := s.Elapsed() - playFrom - playFor; late > 0 {
+	if late := s.Elapsed() - playFrom - s.playFor; late > 0 {
 		return s.fleet.end.Add(late)
 	}
 	return s.fleet.start.Add((s.Elapsed() - playFrom) * s.speed)

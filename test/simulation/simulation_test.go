@@ -43,8 +43,10 @@ func shareOut(t *testing.T) {
 		group.Go(func() error {
 			cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSchedules$", "-test.timeout=10m",
 				fmt.Sprint("-seed=", first), fmt.Sprint("-seeds=", min(share, end-first)))
-			cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
-			if out, err := cmd.CombinedOutput(); err != nil {
+			cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=800")
+			if out, err := cmd.CombinedOutput(); err == nil {
+				t.Logf("from seed %d: passed", first)
+			} else {
 				failed.Add(int64(max(1, strings.Count(string(out), "--- FAIL: TestSchedules/"))))
 				t.Errorf("from seed %d: %v\n%s", first, err, out)
 			}
