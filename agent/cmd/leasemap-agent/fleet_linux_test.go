@@ -34,6 +34,7 @@ func newSite(t *testing.T) *site {
 	t.Parallel()
 	s := &site{t: t, router: rig.NewRouter(t), probeDir: t.TempDir()}
 	s.Cluster, s.agent = rig.StartCluster(t), rig.Build(t, "agent", "leasemap-agent")
+	s.router.Set("netfilter/nf_conntrack_timestamp", "1")
 	s.router.Guest("10.0.0.9").Serve("10.0.0.9:8080")
 	s.billing = s.router.Guest("10.0.0.5")
 	file := filepath.Join(t.TempDir(), "machines")
@@ -115,6 +116,29 @@ func TestSpoolOutlastsAnOutageAndAKilledProbe(t *testing.T) {
 			t.Errorf("the window in which the probe was down has no notice: %+v", answer.Windows)
 		}
 	}
+}
+
+func TestEachConnectionCountsOnceWhileNodesFail(t *testing.T) {
+	s := newSite(t)
+	var calls int64
+	callFor := func(d time.Duration) {
+		for end := time.Now().Add(d); time.Now().Before(end); calls += 20 {
+			s.billing.Call("10.96.0.1:80", 20)
+			time.Sleep(20 * time.Millisecond) // At most 1,000 a second, which the source ports can bear.
+		}
+	}
+	for i, node := range s.Nodes {
+		rig.Check(t, node.Signal(syscall.SIGSTOP))
+		callFor(2 * time.Second)
+		rig.Check(t, node.Signal(syscall.SIGCONT))
+		callFor(time.Second)
+		_ = node.Stop(syscall.SIGKILL)
+		callFor(2 * time.Second)
+		s.StartNode(t, i)
+		callFor(time.Second)
+	}
+	t.Log(calls, "connections")
+	rig.WantEdges(t, s.Final(t, s.began), map[string]int64{"billing -> checkout": calls})
 }
 
 func TestPodsNameRealConnections(t *testing.T) {
