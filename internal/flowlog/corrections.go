@@ -93,7 +93,7 @@ func (p *pass) next() (k block) {
 func (c *corrections) moveBlock(p *pass) {
 	w, cfg, k := c.l.worker, c.l.m.cfg, p.next()
 	w.seek(p.to.Position)
-	if err := w.joiner.Move(&c.tally, w.reader.forJoin(k), k.At.Position); err != nil {
+	if err := w.joiner.Move(&c.tally, w.reader.block(k), k.At.Position); err != nil {
 		cfg.Env.Log().Warn("can't correct a block yet", "log", cfg.Log, "entry", k.First, "error", err)
 		c.tally = join.Tally{}
 		c.l.after(retryAfter, c.finish)

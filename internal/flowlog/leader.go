@@ -175,12 +175,12 @@ func (l *leader) deliver(p step) {
 	if p.Count != 0 {
 		k = *l.m.state.block(p.Count)
 	}
-	late := make([]block, len(p.Late))
-	for i, first := range p.Late {
-		late[i] = *l.m.state.block(first)
+	flows := k.Flows
+	for _, b := range p.Late {
+		flows += b.Flows
 	}
-	l.delivery.expect(p, k.Flows)
-	l.worker.lane.Do(func() { l.worker.count(p, k, late) })
+	l.delivery.expect(p, flows)
+	l.worker.lane.Do(func() { l.worker.count(p, k) })
 }
 
 func (l *leader) report() {

@@ -43,7 +43,7 @@ func (s *sampler) serve(all []block, request []byte, reply func([]byte, error)) 
 		joiner.Seek(view.Position, max(q.From, view.FinalBefore).Floor())
 		overdue := func() bool { return s.cfg.Env.Uptime() > deadline }
 		for _, k := range blocks {
-			err := joiner.Search(&found, s.reader.forJoin(k), q, overdue)
+			err := joiner.Search(&found, s.reader.block(k), q, overdue)
 			found.Truncated = found.Truncated || err != nil && !errors.Is(err, replica.ErrCompacted)
 			if err != nil || found.Truncated || len(found.Flows) >= q.Limit {
 				break

@@ -37,6 +37,8 @@ type state struct {
 	// Open has the batches since the last count, and Blocks those before it.
 	Open   block
 	Blocks []block
+	// Ledger has the late batches that are yet to be attributed, in log order.
+	Ledger []lateBatch
 	// Delivered is the last step that every shard is known to have, and Pending those after it.
 	Delivered step
 	Pending   []step
@@ -97,8 +99,10 @@ func (s *state) dropSources(drop func(*source) bool) {
 func (s *state) applyBatches(index uint64, entry []byte) []verdict {
 	verdicts := make([]verdict, 0, 128)
 	for i, b := range batchesOf(entry) {
-		v := s.applyBatch(b, clockOf(entry))
-		s.Open.add(index, i, b, v)
+		at, v := batchAt{Entry: index, Batch: i}, s.applyBatch(b, clockOf(entry))
+		if s.Open.add(at, b, v); v == late {
+			s.Ledger = append(s.Ledger, lateBatch{At: at, Latest: hop.Time(b.Latest), Flows: int64(b.Flows)})
+		}
 		verdicts = append(verdicts, v)
 	}
 	return verdicts
@@ -182,5 +186,6 @@ func (s *state) clone() *state {
 		c.Sources[i] = src.clone()
 	}
 	c.Blocks, c.Pending, c.Notices = slices.Clone(s.Blocks), slices.Clone(s.Pending), slices.Clone(s.Notices)
+	c.Ledger = slices.Clone(s.Ledger)
 	return &c
 }

@@ -235,3 +235,15 @@ func TestLostFlowsMarkEveryWindowSinceTheSourceLastReported(t *testing.T) {
 		t.Fatalf("got %+v, want %+v", c.Notices, want)
 	}
 }
+
+func TestALateBatchDoesNotWaitForOneThatCameWithIt(t *testing.T) {
+	c := newIncident(t, 0)
+	c.view.At = mark{Position: 1, Fixed: at(20)}
+	c.send(stating(batch("a", 1), 20), saved)
+	c.closeTo(20, 20)
+	c.send(batch("b", 1), late, 19, 21)
+	c.send(batch("b", 2), late, 19)
+	if c.pass(1, false); len(c.lastStep().Late) != 1 || c.lastStep().Late[0].At.Entry != c.index {
+		t.Fatalf("attributed %+v, want only the batch that ends before 20 s", c.lastStep().Late)
+	}
+}

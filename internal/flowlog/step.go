@@ -23,12 +23,10 @@ type step struct {
 	Number                uint64
 	AsOf, Settled, Closed hop.Time
 	// A count's deltas are those of the block that starts at entry Count, if that is
-	// not zero, at position At. Any replica can work them out.
+	// not zero, and of the Late batches, at position At. Any replica can work them out.
 	At    lease.Position
 	Count uint64
-	// Late names the blocks whose late flows a count adds too. Those are never
-	// corrected, so they wait until their leases are fixed.
-	Late []uint64
+	Late  []lateBatch
 	// Moved has a move's deltas, encoded, by shard.
 	Moved [][]byte
 }
@@ -70,11 +68,13 @@ func (s *state) count(c *countCommand) bool {
 		s.Open.At, s.Open.Step = c.At, next.Number
 		s.Blocks, s.Open = append(s.Blocks, s.Open), block{}
 	}
-	for i := range s.Blocks {
-		if k := &s.Blocks[i]; k.LateDue != 0 && k.LateDue <= c.At.Fixed {
-			k.LateDue, k.Step, next.Late = 0, next.Number, append(next.Late, k.First)
+	s.Ledger = slices.DeleteFunc(s.Ledger, func(b lateBatch) bool {
+		if b.Latest >= c.At.Fixed {
+			return false
 		}
-	}
+		next.Late = append(next.Late, b)
+		return true
+	})
 	s.record(next)
 	return true
 }
@@ -121,7 +121,7 @@ func (s *state) deliver(number uint64) {
 	for len(s.Pending) > 0 && s.Pending[0].Number <= number {
 		s.Delivered = s.Pending[0]
 		s.Pending = slices.Delete(s.Pending, 0, 1)
-		s.Delivered.Moved = nil
+		s.Delivered.Late, s.Delivered.Moved = nil, nil
 	}
 	for len(s.Blocks) > keptBlocks && !s.needs(&s.Blocks[0]) {
 		s.Blocks = s.Blocks[1:]
@@ -129,18 +129,27 @@ func (s *state) deliver(number uint64) {
 }
 
 // needs reports whether a step may still have to read the block.
-func (s *state) needs(k *block) bool {
-	return !k.settled() || k.LateDue != 0 || k.Step > s.Delivered.Number
-}
+func (s *state) needs(k *block) bool { return !k.settled() || k.Step > s.Delivered.Number }
 
 // firstNeeded returns the first entry that a step may still read, or 0.
 func (s *state) firstNeeded() uint64 {
+	first := s.Open.First
+	need := func(entry uint64) { first = min(cmp.Or(first, entry), entry) }
 	for i := range s.Blocks {
 		if k := &s.Blocks[i]; s.needs(k) {
-			return k.First
+			need(k.First)
+			break
 		}
 	}
-	return s.Open.First
+	if len(s.Ledger) > 0 {
+		need(s.Ledger[0].At.Entry)
+	}
+	for _, p := range s.Pending {
+		if len(p.Late) > 0 {
+			need(p.Late[0].At.Entry)
+		}
+	}
+	return first
 }
 
 // oldestPosition returns the least lease position that a step may still use.

@@ -1,6 +1,7 @@
 package flowlog
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -50,22 +51,15 @@ func (w *worker) seek(v lease.Position) {
 	w.joiner.Seek(v, settled)
 }
 
-// count works out the deltas of a count, whose block is k unless it has none, and
-// which adds the late flows of some blocks.
-func (w *worker) count(p step, k block, late []block) {
+// count works out the deltas of a count, whose block is k unless it has none.
+func (w *worker) count(p step, k block) {
 	cfg := w.l.m.cfg
 	w.seek(p.At)
-	var err error
-	if k.Flows > 0 {
-		err = w.joiner.Count(&w.tally, w.reader.part(k, false))
-	}
-	for i := 0; i < len(late) && err == nil; i++ {
-		err = w.joiner.Count(&w.tally, w.reader.part(late[i], true))
-	}
+	err := cmp.Or(w.joiner.Count(&w.tally, w.reader.block(k)), w.joiner.CountLate(&w.tally, w.reader.late(p.Late)))
 	if err != nil {
 		cfg.Env.Log().Warn("can't count a block yet", "log", cfg.Log, "step", p.Number, "error", err)
 		w.tally = join.Tally{}
-		w.lane.After(retryAfter, func() { w.count(p, k, late) })
+		w.lane.After(retryAfter, func() { w.count(p, k) })
 		return
 	}
 	cfg.Counters.CountedFlows.Add(uint64(k.Flows))

@@ -18,14 +18,16 @@ import (
 // fetch, 16 KiB for each end, stay in the first-level cache until they are used.
 const chunkFlows = 256
 
+// Batches visits some stored batches in order, until visit returns false.
+type Batches func(visit func(*wire.Batch) bool) error
+
 // A Block is a run of stored batches, which are all counted at one lease position.
 type Block struct {
 	ID uint64
-	// Earliest and Latest bound the times of its Flows, late ones left out.
+	// Earliest and Latest bound the times of its Flows.
 	Earliest, Latest hop.Time
 	Flows            int64
-	// Read visits each batch in order, until visit returns false.
-	Read func(visit func(b *wire.Batch, late bool) bool) error
+	Read             Batches
 }
 
 // spareFiles is how many emptied index files are kept to be written over. Windows
@@ -128,8 +130,8 @@ func (j *Joiner) attribute(f flows) []hop.Key {
 	return keys
 }
 
-func (j *Joiner) read(b Block, visit func(*wire.Batch, bool) bool) error {
-	if err := b.Read(visit); err != nil {
+func (j *Joiner) read(batches Batches, visit func(*wire.Batch) bool) error {
+	if err := batches(visit); err != nil {
 		return err
 	}
 	return j.owners.err
@@ -137,12 +139,22 @@ func (j *Joiner) read(b Block, visit func(*wire.Batch, bool) bool) error {
 
 // Count adds the block's flows to t. After an error, t holds only some of them.
 func (j *Joiner) Count(t *Tally, b Block) error {
-	return j.attributeBlock(b, func(w hop.Window, late bool, _ flows, hops []hop.Key) { t.counter(w, late).add(hops, 1) })
+	return j.attributeBlock(b, func(w hop.Window, _ flows, hops []hop.Key) { t.counter(w, false).add(hops, 1) })
+}
+
+// CountLate is Count for batches of the late ledger, which are never moved.
+func (j *Joiner) CountLate(t *Tally, batches Batches) error {
+	return j.read(batches, func(batch *wire.Batch) bool {
+		for w, f := range j.decode(batch).chunks {
+			t.counter(w, true).add(j.attribute(f), 1)
+		}
+		return true
+	})
 }
 
 // attributeBlock visits each chunk of the block with its hops, and indexes the block
 // if a lease could still move its flows.
-func (j *Joiner) attributeBlock(b Block, visit func(w hop.Window, late bool, f flows, hops []hop.Key)) error {
+func (j *Joiner) attributeBlock(b Block, visit func(w hop.Window, f flows, hops []hop.Key)) error {
 	indexed := !rescan && b.Flows > 0 && b.Latest >= j.owners.floor
 	if indexed {
 		j.indexer.start(b)
@@ -151,17 +163,15 @@ func (j *Joiner) attributeBlock(b Block, visit func(w hop.Window, late bool, f f
 	j.owners.age(b.Latest.Add(-freshTime))
 	generation := j.owners.generation
 	var seen int64
-	err := j.read(b, func(batch *wire.Batch, late bool) bool {
+	err := j.read(b.Read, func(batch *wire.Batch) bool {
 		for w, f := range j.decode(batch).chunks {
 			hops := j.attribute(f)
-			if !late && indexed {
+			if indexed {
 				j.indexer.add(f, &j.src, &j.dst)
 			}
-			visit(w, late, f, hops)
+			visit(w, f, hops)
 		}
-		if !late {
-			seen += int64(batch.Flows)
-		}
+		seen += int64(batch.Flows)
 		return true
 	})
 	if err != nil {

@@ -41,8 +41,8 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 		}
 		return j.owners.err
 	}
-	return j.attributeBlock(b, func(w hop.Window, late bool, f flows, is []hop.Key) {
-		if !late && w.Start() >= j.diff.floor {
+	return j.attributeBlock(b, func(w hop.Window, f flows, is []hop.Key) {
+		if w.Start() >= j.diff.floor {
 			j.diff.update(j.owners, from) // The addresses may have new ids.
 			j.correct(t.counter(w, false), f, is)
 		}

@@ -38,13 +38,11 @@ func (j *Joiner) rescan(t *Tally, b Block) error {
 	if !touched {
 		return j.owners.err
 	}
-	return j.read(b, func(batch *wire.Batch, late bool) bool {
-		if !late {
-			for w, f := range j.suspects(batch, &changed).chunks {
-				is := j.attribute(f)
-				j.diff.update(j.owners, j.diff.from)
-				j.correct(t.counter(w, false), f, is)
-			}
+	return j.read(b.Read, func(batch *wire.Batch) bool {
+		for w, f := range j.suspects(batch, &changed).chunks {
+			is := j.attribute(f)
+			j.diff.update(j.owners, j.diff.from)
+			j.correct(t.counter(w, false), f, is)
 		}
 		return true
 	})

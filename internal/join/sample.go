@@ -35,7 +35,7 @@ type Samples struct {
 // Search adds the block's flows that match q to found, until there are q.Limit or
 // stop returns true. The hops of q must be sorted.
 func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool) error {
-	return j.read(b, func(batch *wire.Batch, _ bool) bool {
+	return j.read(b.Read, func(batch *wire.Batch) bool {
 		if hop.Time(batch.Latest) < q.From || hop.Time(batch.Earliest) >= q.To {
 			return true
 		}
