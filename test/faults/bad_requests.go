@@ -20,9 +20,10 @@ import (
 
 const (
 	quickly      = 3 * time.Second
-	slowCutOff   = 5*time.Second + quickly // The documents allow a sender gaps of 5 s.
-	memoryCap    = 1 << 30                 // Five times the 192 MiB of bodies that a node may hold.
-	copiesAtOnce = 8                       // Of each bad request.
+	slowCutOff   = 5*time.Second + quickly          // The documents allow a sender gaps of 5 s.
+	memoryCap    = 1 << 30                          // Five times the 192 MiB of bodies that a node may hold.
+	copiesAtOnce = 8                                // Of each bad request.
+	bystander    = "2,000 good flows and a bad one" // Its 400 shows that a large body got in.
 	hungUp       = 0
 )
 
@@ -57,6 +58,7 @@ func (t *trial) badRequests() []badRequest {
 		post("port 70000", "/v1/flows", "", flows(`{`+at+`,"src":"198.19.9.1:70000","dst":"198.19.9.2:1"}`), 400),
 		post("no time", "/v1/flows", "", flows(`{"src":"198.19.9.1:1","dst":"198.19.9.2:1"}`), 400),
 		post("year 9999", "/v1/flows", "", flows(`{"time":"9999-01-01T00:00:00Z","src":"198.19.9.1:1","dst":"198.19.9.2:1"}`), 400, 422),
+		post(bystander, "/v1/flows", "", flows(strings.Repeat(one+",", 2000)+"{}"), 400, 429),
 		post("misspelt list", "/v1/flows", "", `{"source":"bad","run":"r","seq":1,"flow":[`+one+`]}`, 400),
 		post("deep nesting", "/v1/flows", "", `{"x":`+strings.Repeat("[", 1<<20), 400, 429),
 		post("junk as binary", "/v1/flows", "Content-Type: application/vnd.leasemap.flows\r\n", "\x01"+strings.Repeat("\xff", 999), 400, 413),
@@ -105,10 +107,33 @@ func gzippedSpaces(mebibytes int) string {
 	return out.String()
 }
 
-// badRequests sends a node all of them at once, again and again, while the workload goes on.
+// badRequests sends a node all of them at once, while the workload goes on. It then sends only the
+// stalled ones, which must leave room for a large batch.
 func badRequests(t *trial, n *node) {
 	requests := t.badRequests()
 	calm := entry{Sent: now(), Calm: true}
+	t.pester(n, requests)
+	var stalled []badRequest
+	for _, r := range requests {
+		if r.name == bystander {
+			r.statuses = []int{400}
+		}
+		if r.name == bystander || r.within == slowCutOff {
+			stalled = append(stalled, r)
+		}
+	}
+	t.pester(n, stalled)
+	calm.Done = now()
+	t.log.add(calm)
+	peak, err := strconv.Atoi(shell("awk '/VmHWM/ {print $2}' /proc/%d/status", n.process.Pid))
+	must(err)
+	if t.log.fault("  %d kinds; %s peaked at %d MiB", len(requests), n.name, peak>>10); peak<<10 > memoryCap {
+		t.log.broken("bad-requests", "%s used %d MiB", n.name, peak>>10)
+	}
+}
+
+// pester sends all the requests at once, again and again.
+func (t *trial) pester(n *node, requests []badRequest) {
 	end := time.Now().Add(t.longest)
 	var senders sync.WaitGroup
 	for _, r := range requests {
@@ -126,13 +151,6 @@ func badRequests(t *trial, n *node) {
 		}
 	}
 	senders.Wait()
-	calm.Done = now()
-	t.log.add(calm)
-	peak, err := strconv.Atoi(shell("awk '/VmHWM/ {print $2}' /proc/%d/status", n.process.Pid))
-	must(err)
-	if t.log.fault("  %d kinds; %s peaked at %d MiB", len(requests), n.name, peak>>10); peak<<10 > memoryCap {
-		t.log.broken("bad-requests", "%s used %d MiB", n.name, peak>>10)
-	}
 }
 
 func (t *trial) sendRaw(n *node, r badRequest) (status int, took time.Duration) {
