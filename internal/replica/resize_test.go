@@ -61,8 +61,9 @@ func TestDeadNodesCopiesAreRebuilt(t *testing.T) {
 		t.Fatalf("too soon, it is %+v", m)
 	}
 	c.Run(30 * time.Second)
-	if health := via.host.Health(); len(health) != 1 || health[0] != "node node-0 is down" {
-		t.Fatalf("health is %q", health)
+	m, _ := c.view().Named(dead.Addr)
+	if health := via.host.Health(); len(health) != 0 || m.State != roster.Down || len(c.view().Held(m)) != 0 {
+		t.Fatalf("health is %q, and it is %+v", health, m)
 	}
 	c.nodes[2].Kill()
 	for _, g := range c.groups() {

@@ -6,13 +6,17 @@ import (
 )
 
 // Problems lists what the roster knows to be wrong, for the person on call. A copy
-// that is being moved while all the old ones serve is no problem.
+// that is being moved while all the old ones serve is no problem, and neither is an
+// absent member whose copies have all been rebuilt.
 func (v *View) Problems() []string {
 	var problems []string
 	for _, m := range v.Members {
+		if !m.Silent || m.State == Removed || len(v.Held(m)) == 0 {
+			continue
+		}
 		if m.State == Down {
 			problems = append(problems, fmt.Sprintf("node %s is down", m.Name))
-		} else if m.Silent && m.State != Removed {
+		} else {
 			problems = append(problems, fmt.Sprintf("node %s is not answering", m.Name))
 		}
 	}
