@@ -31,16 +31,17 @@ func (s *sampler) serve(all []block, request []byte, reply func([]byte, error)) 
 	}
 	slices.Sort(q.Hops)
 	var blocks []block
+	searchedFrom := q.To
 	for _, k := range slices.Backward(all) {
 		if k.Earliest < q.To && k.Latest >= q.From {
-			blocks = append(blocks, k)
+			blocks, searchedFrom = append(blocks, k), min(searchedFrom, k.Earliest)
 		}
 	}
 	deadline := s.cfg.Env.Uptime() + SampleTime
 	s.lane.Do(func() {
 		var found join.Samples
 		joiner := join.New(leases, nil, "") // A search makes no index.
-		joiner.Seek(view.Position, max(q.From, view.FinalBefore).Floor())
+		joiner.Seek(view.Position, 0, searchedFrom.Floor())
 		overdue := func() bool { return s.cfg.Env.Uptime() > deadline }
 		for _, k := range blocks {
 			err := joiner.Search(&found, s.reader.block(k), q, overdue)

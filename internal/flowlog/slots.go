@@ -78,7 +78,7 @@ func (l *leader) giveSlots(view *control.View) {
 	case move != nil && move.From == l.m.number && move.ID > s.Fenced:
 		l.givingSlots = true
 		l.m.group.Propose(command{Fence: move}.encode(), done)
-	case s.Giving == nil:
+	case s.Giving == nil || int(s.Giving.To) >= len(view.Logs):
 	case view.Logs[s.Giving.To].Report.Adopted >= s.Giving.ID:
 		l.givingSlots = true
 		l.m.group.Propose(command{Drop: s.Giving.ID}.encode(), done)

@@ -44,11 +44,11 @@ func (w *worker) stop() {
 }
 
 func (w *worker) seek(v lease.Position) {
-	var settled hop.Time
+	var settled, final hop.Time
 	if view, _ := w.l.m.cfg.Cluster.View(); view != nil {
-		settled = view.SettledBefore
+		settled, final = view.SettledBefore, view.FinalBefore
 	}
-	w.joiner.Seek(v, settled)
+	w.joiner.Seek(v, settled, final)
 }
 
 // count works out the deltas of a count, whose block is k unless it has none.

@@ -27,8 +27,8 @@ type diff struct {
 }
 
 // update makes d the difference between position from and o's own.
-func (d *diff) update(o *owners, from lease.Position) {
-	if d.from == from && d.to == o.position && d.floor == o.floor && d.generation == o.generation {
+func (d *diff) update(o *owners, from lease.Position, floor hop.Time) {
+	if d.from == from && d.to == o.position && d.floor == floor && d.generation == o.generation {
 		return
 	}
 	events := o.leases.Changes(nil, from, o.position)
@@ -39,7 +39,7 @@ func (d *diff) update(o *owners, from lease.Position) {
 	if len(d.indexOf) != len(o.slots) {
 		d.indexOf = make([]int32, len(o.slots))
 	}
-	d.from, d.to, d.floor, d.generation, d.changes = from, o.position, o.floor, o.generation, d.changes[:0]
+	d.from, d.to, d.floor, d.generation, d.changes = from, o.position, floor, o.generation, d.changes[:0]
 	var is []lease.Span
 	for _, event := range events {
 		c := change{addr: wire.AddrFrom(event.Addr)}

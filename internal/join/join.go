@@ -37,6 +37,7 @@ const spareFiles = 5
 // A Joiner attributes flows as of one lease position. It belongs to one lane.
 type Joiner struct {
 	owners  *owners
+	settled hop.Time
 	diff    diff
 	indexes map[uint64]*index // By block.
 	scratch scratch
@@ -59,15 +60,17 @@ func New(leases Leases, fs platform.FS, dir string) *Joiner {
 }
 
 // Seek makes v the position that flows are attributed at. No lease may differ before
-// floor between v and a position that a block is moved from.
-func (j *Joiner) Seek(v lease.Position, floor hop.Time) {
+// settled between v and a position that a block is moved from. Flows from before final
+// are rare, and slower to attribute.
+func (j *Joiner) Seek(v lease.Position, settled, final hop.Time) {
 	if j.owners.err != nil {
 		j.owners.table, j.owners.err = table{}, nil
 	}
-	if floor > j.owners.floor {
-		j.dropIndexes(floor, spareFiles)
+	if settled > j.settled {
+		j.settled = settled
+		j.dropIndexes(settled, spareFiles)
 	}
-	j.owners.seek(v, floor)
+	j.owners.seek(v, final)
 }
 
 // Close deletes the indexes.
@@ -155,7 +158,7 @@ func (j *Joiner) CountLate(t *Tally, batches Batches) error {
 // attributeBlock visits each chunk of the block with its hops, and indexes the block
 // if a lease could still move its flows.
 func (j *Joiner) attributeBlock(b Block, visit func(w hop.Window, f flows, hops []hop.Key)) error {
-	indexed := !rescan && b.Flows > 0 && b.Latest >= j.owners.floor
+	indexed := !rescan && b.Flows > 0 && b.Latest >= j.settled
 	if indexed {
 		j.indexer.start(b)
 	}

@@ -118,7 +118,7 @@ func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
 		var blocks []Block
 		var at []lease.Position
 		var tally Tally
-		disk := sim.NewDisk()
+		disk, final := sim.NewDisk(), hop.Time(r.Int64N(2)*when()).Floor()
 		j, shards, got := New(leases, disk, "index"), 1+r.IntN(7), map[cell]int64{}
 		for v := lease.Position(0); v <= 60; v += 10 {
 			if r.IntN(4) == 0 {
@@ -131,14 +131,14 @@ func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
 			}
 			flows, blocks, at = append(flows, fresh...), append(blocks, blockOf(t, fresh, 1+r.IntN(700))), append(at, v-min(v, 5))
 			blocks[len(blocks)-1].ID = uint64(v)
-			j.Seek(at[len(at)-1], 0)
+			j.Seek(at[len(at)-1], 0, final)
 			if err := j.Count(&tally, blocks[len(blocks)-1]); err != nil {
 				t.Fatal(err)
 			}
-			if files := disk.Files(); r.IntN(4) == 0 {
+			if files := disk.Files(); r.IntN(4) == 0 && len(files) > 0 {
 				disk.Corrupt(files[0], r.Uint64())
 			}
-			j.Seek(v, 0)
+			j.Seek(v, 0, final)
 			for i, k := range blocks {
 				if v == 60 || r.IntN(2) == 0 {
 					if err := j.Move(&tally, k, at[i]); err != nil {

@@ -19,7 +19,7 @@ var errTooCoarse = errors.New("the address index can't tell which side of a chan
 // It uses the block's index. If that is missing, damaged or too coarse, it attributes
 // the whole block again, which also makes a new index.
 func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
-	j.diff.update(j.owners, from)
+	j.diff.update(j.owners, from, j.settled)
 	j.changed = j.changed[:0]
 	for i := range j.diff.changes {
 		if c := &j.diff.changes[i]; c.touches(b) {
@@ -43,7 +43,7 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 	}
 	return j.attributeBlock(b, func(w hop.Window, f flows, is []hop.Key) {
 		if w.Start() >= j.diff.floor {
-			j.diff.update(j.owners, from) // The addresses may have new ids.
+			j.diff.update(j.owners, from, j.settled) // The addresses may have new ids.
 			j.correct(t.counter(w, false), f, is)
 		}
 	})

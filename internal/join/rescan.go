@@ -41,7 +41,7 @@ func (j *Joiner) rescan(t *Tally, b Block) error {
 	return j.read(b.Read, func(batch *wire.Batch) bool {
 		for w, f := range j.suspects(batch, &changed).chunks {
 			is := j.attribute(f)
-			j.diff.update(j.owners, j.diff.from)
+			j.diff.update(j.owners, j.diff.from, j.settled)
 			j.correct(t.counter(w, false), f, is)
 		}
 		return true
