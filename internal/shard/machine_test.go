@@ -14,6 +14,7 @@ import (
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/platform"
 	"github.com/leasemap/leasemap/internal/replica"
+	"github.com/leasemap/leasemap/wire"
 )
 
 type flows = map[hop.Key]int64
@@ -326,4 +327,21 @@ func TestLateRowsFollowRoutesThatARestartedNodeLearnsLater(t *testing.T) {
 	s.route(1, gatewayID, 443, checkout, 80)
 	s.publish(day+6, day+6)
 	s.wantEdges(s.read(callersOf(Any, day, day+6)).Late, "cart > gateway > checkout 4")
+}
+
+func TestNewLogMakesAnswersStaleOnlyOnceItHasSlots(t *testing.T) {
+	s := newScenario(t, Config{})
+	s.last.AsOf = day.End()
+	s.count(day, flows{direct(cart, checkout): 1})
+	s.logs = 2
+	s.publish(0, 0)
+	view, q := s.view.Load(), callersOf(checkout, day, day+1)
+	view.Clock, view.Slots = day.End(), new([wire.Slots]uint16)
+	if asOf := s.read(q).AsOf; asOf != day.End() {
+		t.Errorf("a log without slots holds as_of at %v", asOf.UTC())
+	}
+	view.Slots[5] = 1
+	if asOf := s.read(q).AsOf; asOf != 0 {
+		t.Errorf("as_of is %v, though a log with a slot has sent no step", asOf.UTC())
+	}
 }

@@ -52,6 +52,9 @@ func (s *state) marksLocked(view *control.View) marks {
 		asOf, settled, final = hop.Forever, view.SettledBefore, view.FinalBefore
 		for n, log := range view.Logs {
 			if p := s.progress(uint16(n)); log.Active {
+				if p.Number == 0 && view.Slots != nil && !slices.Contains(view.Slots[:], uint16(n)) {
+					p.AsOf = view.Clock // A new node's log takes no flows until it is given slots.
+				}
 				asOf, settled, final = min(asOf, p.AsOf), min(settled, p.Settled), min(final, p.Closed)
 			}
 		}
