@@ -69,7 +69,8 @@ func jsonRequest(path string, body any) (request, error) {
 	return request{http.MethodPost, path, jsonContentType, data}, err
 }
 
-// askAny returns the first answer or firm refusal of any node.
+// askAny returns the first answer or firm refusal of any node. A node that is starting
+// or stopping gives partial answers, so one of those first gets a second opinion.
 func (c *Client) askAny(ctx context.Context, r request, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -80,8 +81,12 @@ func (c *Client) askAny(ctx context.Context, r request, answer any) error {
 	nodes := c.router.inOrder()
 	replies := make(chan reply, len(nodes))
 	var failures []error
+	var partial []byte
 	for asked := 0; len(failures) < len(nodes); {
 		var hedge <-chan time.Time
+		if partial != nil {
+			hedge = time.After(hedgeDelay)
+		}
 		if asked < len(nodes) {
 			node := nodes[asked]
 			asked++
@@ -93,18 +98,31 @@ func (c *Client) askAny(ctx context.Context, r request, answer any) error {
 		}
 		select {
 		case <-hedge:
-			c.router.failed(nodes[asked-1])
-		case got := <-replies:
-			if got.err == nil {
-				return decodeAnswer(got.body, answer)
+			if c.router.failed(nodes[asked-1]); partial != nil {
+				return decodeAnswer(partial, answer)
 			}
-			if ctx.Err() != nil || !retryable(got.err) {
+		case got := <-replies:
+			switch {
+			case got.err == nil && partial == nil && isPartial(got.body):
+				partial = got.body
+			case got.err == nil:
+				return decodeAnswer(got.body, answer)
+			case partial == nil && (ctx.Err() != nil || !retryable(got.err)):
 				return got.err
 			}
 			failures = append(failures, got.err)
 		}
 	}
+	if partial != nil {
+		return decodeAnswer(partial, answer)
+	}
 	return fmt.Errorf("no node could answer: %w", errors.Join(failures...))
+}
+
+// isPartial looks only at an answer's start, where its api.Coverage has no free text yet.
+func isPartial(body []byte) bool {
+	const coverageBytes = 300
+	return bytes.Contains(body[:min(len(body), coverageBytes)], []byte(`,"partial":true,`))
 }
 
 func decodeAnswer(body []byte, answer any) error {

@@ -97,3 +97,25 @@ func TestLeaseSourceStatesNoProgressPastAnUnacknowledgedEvent(t *testing.T) {
 		t.Fatalf("%d events, and %+v", len(state.Events), got)
 	}
 }
+
+func TestPartialAnswerGetsASecondOpinion(t *testing.T) {
+	t.Parallel()
+	answering := func(partial bool, total int) string {
+		return node(t, func(w http.ResponseWriter, _ *http.Request) {
+			at := epoch.Add(time.Nanosecond)
+			coverage := api.Coverage{From: at, To: at, SettledBefore: at, FinalBefore: at, AsOf: at, Partial: partial}
+			_ = json.NewEncoder(w).Encode(api.EdgesAnswer{Coverage: coverage, Total: total})
+		})
+	}
+	paused := node(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	for want, nodes := range [][]string{
+		{answering(true, 9), answering(false, 0)},
+		{answering(true, 1), node(t, refusing(api.CodeUnavailable))},
+		{answering(true, 2), paused},
+		{answering(true, 9), answering(true, 3), answering(false, 9)},
+	} {
+		if got, err := connect(t, Config{Nodes: nodes, OnlyNodes: true}).Edges(t.Context(), Query{}); err != nil || got.Total != want {
+			t.Errorf("got answer %d and %v, want answer %d", got.Total, err, want)
+		}
+	}
+}
