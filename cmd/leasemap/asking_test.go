@@ -35,7 +35,9 @@ func (n *scriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		n.answers[r.URL.Path] = script[min(1, len(script)-1):]
 	}
 	if change := (api.NodeChange{}); r.URL.Path == "/v1/nodes" && json.NewDecoder(r.Body).Decode(&change) == nil {
-		n.changes, answer = append(n.changes, change), api.Done{}
+		if n.changes = append(n.changes, change); n.answers[r.URL.Path] == nil {
+			answer = api.Done{}
+		}
 	}
 	if refusal, ok := answer.(*api.Error); ok {
 		w.WriteHeader(refusal.Code.Status())
@@ -151,6 +153,16 @@ func TestReplaceWaitsForTheNewNodeThenForTheDrain(t *testing.T) {
 	steps := "Waiting for new to join.\nold is draining.\nCopies left on old: 1\nold is out of the cluster."
 	orders := []api.NodeChange{{Name: "old", Action: api.Drain}, {Name: "old", Action: api.Remove}}
 	if err != nil || !strings.HasPrefix(out, steps) || !slices.Equal(node.changes, orders) {
+		t.Errorf("sent %v and ended with %v after:\n%s", node.changes, err, out)
+	}
+}
+
+func TestRemovingADeadNodeWaitsUntilTheClusterKnowsItIsDead(t *testing.T) {
+	node, out, err := runAgainst(t, map[string][]any{
+		"/v1/status": {api.Status{Nodes: []api.NodeStatus{{Name: "dead", Copies: 2}}}},
+		"/v1/nodes":  {api.Done{}, api.Errorf(api.CodeConflict, "dead still holds 2 copies"), api.Done{}},
+	}, "nodes", "remove", "dead")
+	if err != nil || len(node.changes) != 3 || !strings.Contains(out, "out of the cluster") {
 		t.Errorf("sent %v and ended with %v after:\n%s", node.changes, err, out)
 	}
 }

@@ -88,7 +88,14 @@ func removeNode(op operation, names []string) error {
 	if err := op.drain(names[0], true); err != nil {
 		return err
 	}
-	return op.order(names[0], api.Remove, `is out of the cluster. "leasemap status" is healthy once all copies are whole.`)
+	// One node may see that it is down a few seconds before the cluster has agreed on that.
+	const patience, interval = 10 * time.Second, 500 * time.Millisecond
+	for deadline := time.Now().Add(patience); ; time.Sleep(interval) {
+		err := op.order(names[0], api.Remove, `is out of the cluster. "leasemap status" is healthy once all copies are whole.`)
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code == api.CodeNotFound || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 func replaceNode(op operation, names []string) error {
