@@ -15,16 +15,21 @@ import (
 	"github.com/leasemap/leasemap/internal/recompute"
 )
 
-// freshness is the contract's bound on an answer that is not stale.
-const freshness = 5 * time.Second
+const (
+	// freshness is the contract's bound on an answer that is not stale.
+	freshness = 5 * time.Second
+	// clockError is how far off the cluster's clock, and so as_of, may be.
+	clockError = time.Second
+)
 
 // audit runs once all is final. It settles the doubtful batches, asks every node
 // for everything, and checks each answer that was ever given.
 func (s *schedule) audit() {
+	everything := query.Filter{Range: query.Range{From: s.fleet.start, To: s.newestStored().Add(1)}}
+	s.checkRefusedAreNotLate(s.askFinal(s.present()[0], everything, true))
 	s.resolveDoubts()
 	s.Run(2 * time.Second)
 	counted, late := s.oracle(api.Saved), s.oracle(api.Late)
-	everything := query.Filter{Range: query.Range{From: s.fleet.start, To: s.newestStored().Add(1)}}
 	for _, m := range s.present() {
 		if diff := sumHops(late.Total().Hops).Diff(sumHops(lateHops(s.askFinal(m, everything, true)))); len(diff) > 0 {
 			s.failf("the late ledger on %s is wrong:\n%s", m.Addr, strings.Join(diff, "\n"))
@@ -43,6 +48,18 @@ func (s *schedule) audit() {
 	}
 	s.checkWatermarks()
 	s.checkLateness()
+}
+
+func (s *schedule) checkRefusedAreNotLate(a answer) {
+	found, most := sumHops(lateHops(a)).Flows(), 0
+	for _, b := range s.batches {
+		if b.verdict == api.Late || b.verdict == "" && b.inDoubt > 0 {
+			most += len(b.flows)
+		}
+	}
+	if found > int64(most) {
+		s.failf("the late ledger has %d flows, and only %d may be there", found, most)
+	}
 }
 
 // resolveDoubts sends again each batch that was given up. Its windows are closed, so
@@ -115,10 +132,17 @@ func (s *schedule) checkFreshness(a answer) []string {
 		return nil
 	}
 	var due, all int64
+	var reach time.Time
+	if !a.Partial {
+		reach = a.AsOf.Add(-clockError)
+	}
+	if fresh := a.askedAt.Add(-freshness); !a.Stale && fresh.After(reach) {
+		reach = fresh
+	}
 	for _, b := range s.batches {
 		for _, f := range b.flows {
 			if f.Dst.Addr() == anchorTo && b.verdict == api.Saved && !f.Time.Before(a.From) && f.Time.Before(a.To) {
-				if all++; !a.Stale && b.storedAt.Before(a.askedAt.Add(-freshness)) {
+				if all++; b.storedAt.Before(reach) {
 					due++
 				}
 			}

@@ -22,7 +22,7 @@ var errSyncFailed = errors.New("planted sync failure")
 func (s *schedule) storm(until time.Duration) {
 	all := []func(*member){
 		s.crash, s.crash, s.stop, s.powerCut, s.pause, s.partition, s.badNetwork, s.slowDisk, s.fullDisk, s.failSync,
-		s.skewClock, s.backUp, s.damageDisk, s.damageDisk, s.oldDiskTrap, s.rot, s.join, s.join, s.drain,
+		s.skewClock, s.backUp, s.damageDisk, s.damageDisk, s.oldDiskTrap, s.rot, s.join, s.join, s.drain, s.lose,
 	}
 	// Each schedule leaves some kinds out, so that the others come thicker.
 	faults := append(slices.DeleteFunc(all, func(func(*member)) bool { return s.Chance(0.3) }), s.crash)
@@ -243,27 +243,47 @@ func (s *schedule) join(*member) {
 	}
 }
 
-// drain takes a node a step towards removal, or back.
+func (s *schedule) draining(m *member) bool {
+	listed, _ := s.roster().Named(m.Addr)
+	return listed.State == roster.Draining
+}
+
+// drain starts to move a node's copies away, or undoes that.
 func (s *schedule) drain(m *member) {
-	v, ignore := s.roster(), func(error) {}
-	switch listed, _ := v.Named(m.Addr); {
-	case listed.State != roster.Draining:
-		s.logf("drain %s", m.Addr)
-		s.viaAny(func(via *member) { via.node.Host().Drain(m.Addr, ignore) })
-	case s.Chance(0.3):
+	if s.draining(m) {
 		s.logf("resume %s", m.Addr)
-		s.viaAny(func(via *member) { via.node.Host().Resume(m.Addr, ignore) })
-	case len(v.Held(listed)) == 0 && !slices.Contains(s.config.Replica.Peers, m.Addr) && m != s.victim:
-		s.logf("remove %s", m.Addr)
-		m.Kill()
-		m.removed = true
-		s.repair(nil)
-		s.await(0, func() string {
-			if now, named := s.roster().Named(m.Addr); len(s.roster().Members) > 0 && (!named || now.State == roster.Removed) {
-				return ""
-			}
-			s.viaAny(func(via *member) { via.node.Host().Remove(m.Addr, ignore) })
-			return m.Addr + " is a member"
-		})
+		s.viaAny(func(via *member) { via.node.Host().Resume(m.Addr, func(error) {}) })
+	} else {
+		s.logf("drain %s", m.Addr)
+		s.viaAny(func(via *member) { via.node.Host().Drain(m.Addr, func(error) {}) })
 	}
+}
+
+// lose destroys a node for good, drained or not, and has it removed. The first node
+// is spared, so that others can join through it.
+func (s *schedule) lose(m *member) {
+	active := 0
+	for _, other := range s.present() {
+		if listed, named := s.roster().Named(other.Addr); named && listed.State == roster.Active && other != m {
+			active++
+		}
+	}
+	if _, named := s.roster().Named(m.Addr); !named || active < roster.Copies || m == s.members[0] || s.victim != nil {
+		return
+	}
+	s.logf("lose %s", m.Addr)
+	m.Kill()
+	s.victim, m.removed = m, true
+	s.repair(nil)
+	s.await(0, func() string {
+		s.viaAny(func(via *member) {
+			via.node.Host().Remove(m.Addr, func(error) {})
+			// A drain that was on its way may have left too few nodes.
+			if other := pick(s.Rand, s.present()...); s.draining(other) {
+				s.drain(other)
+			}
+		})
+		listed, named := s.roster().Named(m.Addr)
+		return unless(len(s.roster().Members) > 0 && (!named || listed.State == roster.Removed), m.Addr+" is a member")
+	})
 }

@@ -43,7 +43,7 @@ func (f *feed[T]) completeBefore(now time.Time) time.Time {
 	return now
 }
 
-func (f *feed[T]) empty() bool { return len(f.waiting) == 0 }
+func (f *feed[T]) exhausted() bool { return len(f.waiting) == 0 && !f.takenAt.IsZero() }
 
 func earlier(a, b time.Time) time.Time {
 	if b.Before(a) {

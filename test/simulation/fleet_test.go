@@ -53,6 +53,12 @@ func newFleet(r *rand.Rand, start time.Time, length time.Duration) *fleet {
 	for range 100 + r.IntN(900) {
 		f.flow(r, pick(r, addresses...), pick(r, addresses...))
 	}
+	if r.IntN(8) == 0 { // A burst fills batches beyond what the join takes at once.
+		for at, n := f.instant(r), 0; n < 4000; n++ {
+			f.flow(r, pick(r, addresses...), pick(r, addresses...))
+			f.flows[len(f.flows)-1].Time = earlier(at.Add(upTo(r, time.Second)), f.end)
+		}
+	}
 	for range 200 {
 		f.flow(r, anchorFrom, anchorTo)
 	}

@@ -48,7 +48,7 @@ func (b *batch) span() (earliest, latest time.Time) {
 func (p *probe) tick() {
 	p.After(p.Between(0, 1500*time.Millisecond), p.tick)
 	punctual, tardy := p.feed.take(p.eventTime())
-	last := p.ends && !p.ended && p.feed.empty()
+	last := p.ends && !p.ended && p.feed.exhausted()
 	if len(punctual) > 0 {
 		p.newBatch(punctual, true)
 	}

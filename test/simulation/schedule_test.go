@@ -199,9 +199,9 @@ func (s *schedule) request(then func(), send func(m *member, done func())) {
 // unfinished says what keeps the fleet's windows from all being final, or "".
 func (s *schedule) unfinished() string {
 	switch {
-	case slices.ContainsFunc(s.probes, func(p *probe) bool { return !p.feed.empty() || len(p.unacked) > 0 }):
+	case slices.ContainsFunc(s.probes, func(p *probe) bool { return !p.feed.exhausted() || len(p.unacked) > 0 }):
 		return "flows are not acknowledged"
-	case slices.ContainsFunc(s.schedulers, func(c *scheduler) bool { return !c.feed.empty() || len(c.unacked) > 0 }):
+	case slices.ContainsFunc(s.schedulers, func(c *scheduler) bool { return !c.feed.exhausted() || len(c.unacked) > 0 }):
 		return "lease events are not acknowledged"
 	}
 	return unless(s.view().FinalBefore.UTC().After(s.newestStored()), "windows are not final")

@@ -54,7 +54,7 @@ func (c *scheduler) frame(r *report) api.LeaseRequest {
 			complete = earlier(complete, e.Time)
 		}
 	}
-	req := api.LeaseRequest{Source: c.name, Events: slices.Clone(r.events), Last: c.ends && alone && c.feed.empty()}
+	req := api.LeaseRequest{Source: c.name, Events: slices.Clone(r.events), Last: c.ends && alone && c.feed.exhausted()}
 	if c.states {
 		req.CompleteBefore = complete
 	} else {
