@@ -168,10 +168,10 @@ func TestADeclaredSourceHoldsWindowsUntilItIsRetired(t *testing.T) {
 	c := newIncident(t, 0)
 	c.send(stating(batch("a", 1), 10), saved, 5)
 	c.closeTo(10, 10)
-	c.changeSource(&api.SourceChange{Name: "b", Action: api.Declare})
+	_ = c.changeSource(&api.SourceChange{Name: "b", Action: api.Declare})
 	c.send(stating(batch("a", 2), 50), saved)
 	c.closeTo(50, 10)
-	c.changeSource(&api.SourceChange{Name: "b", Action: api.Retire})
+	_ = c.changeSource(&api.SourceChange{Name: "b", Action: api.Retire})
 	c.closeTo(50, 50)
 }
 
