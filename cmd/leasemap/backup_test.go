@@ -175,9 +175,11 @@ func (s *site) playMorning(final time.Time) {
 		a := s.edges(morning, final)
 		return lateFlows(a) == 4*63 && len(a.Windows[0].Notices) > 0
 	})
-	s.until("history files", func() bool {
-		return len(must(filepath.Glob(filepath.Join(s.DataDir(1), "*/groups/*/*-3600s.hist")))) == 2
-	})
+	s.until("history files", func() bool { return len(s.hourFiles(1))+len(s.hourFiles(2)) == 4 })
+}
+
+func (s *site) hourFiles(node int) []string {
+	return must(filepath.Glob(filepath.Join(s.DataDir(node), "*/groups/*/*-3600s.hist")))
 }
 
 func lateFlows(a api.EdgesAnswer) (total int64) {
@@ -192,8 +194,14 @@ func TestRestoredClusterAnswersAsTheOriginalAndCarriesOn(t *testing.T) {
 	old := planSite(t, 3).up()
 	old.playMorning(final)
 	want, perWindow := old.answers(final), old.edges(minutes(70), minutes(70.5)).Flows
-	if err := old.Kill(0); err != nil { // The backup finds its way without it.
+	// The backup finds its way without one node, and past a damaged file on another.
+	if err := old.Kill(0); err != nil {
 		t.Fatal(err)
+	}
+	for _, file := range old.hourFiles(1) {
+		if err := os.Truncate(file, 100); err != nil {
+			t.Fatal(err)
+		}
 	}
 	if out, err := old.run("backup", archive, "--to", strings.Join(old.Addrs(), ",")); err != nil {
 		t.Fatalf("%v: %s", err, out)

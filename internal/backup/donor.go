@@ -64,6 +64,8 @@ type read struct {
 type piece struct {
 	Size int64 // Of the whole.
 	Data []byte
+	// Damage says what is wrong with the file, which is now being repaired.
+	Damage string
 }
 
 // A Donor lends a replica's state to backups. The machine gets it in place of its
@@ -209,7 +211,7 @@ func (d *Donor) read(m replica.Machine, l *loan, r read, answer func(any, error)
 	l.disk.Do(func() {
 		if r.File != "" && r.Offset == 0 {
 			if err := verifyFile(m, r.File); err != nil {
-				answer(nil, err)
+				answer(piece{Damage: err.Error()}, nil)
 				return
 			}
 		}

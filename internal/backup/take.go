@@ -23,6 +23,9 @@ const (
 	// cutTimeout is how long the parts may take to reach the cut, asked each cutRetry.
 	cutTimeout = 10 * time.Second
 	cutRetry   = 50 * time.Millisecond
+	// repairTimeout is how long a damaged file may take to be fetched from another replica.
+	repairTimeout = 20 * time.Second
+	repairRetry   = 250 * time.Millisecond
 )
 
 // Cluster is a running cluster, as one of its nodes sees it. Done may run on any lane.
@@ -178,10 +181,7 @@ func (b *Backup) Write(ctx context.Context, out io.Writer) error {
 	for _, p := range b.parts {
 		for _, file := range append([]string{""}, b.files[p]...) {
 			item := Item{p, file}
-			r := &remote{fetch: func(offset int64) (next piece, err error) {
-				err = b.call(ctx, p, request{Read: &read{file, offset}}, &next)
-				return next, err
-			}}
+			r := &remote{fetch: func(offset int64) (piece, error) { return b.fetch(ctx, item, offset) }}
 			if err := r.next(); err != nil {
 				return err
 			}
@@ -191,6 +191,19 @@ func (b *Backup) Write(ctx context.Context, out io.Writer) error {
 		}
 	}
 	return w.close()
+}
+
+// fetch reads a piece, and waits for the repair of a damaged file.
+func (b *Backup) fetch(ctx context.Context, item Item, offset int64) (piece, error) {
+	for deadline := time.Now().Add(repairTimeout); ; time.Sleep(repairRetry) {
+		var p piece
+		if err := b.call(ctx, item.Part, request{Read: &read{item.File, offset}}, &p); err != nil || p.Damage == "" {
+			return p, err
+		}
+		if time.Now().After(deadline) {
+			return p, fmt.Errorf("%v: no other replica has a whole copy: %s", item.Part, p.Damage)
+		}
+	}
 }
 
 // A remote reads an item piece by piece.
