@@ -28,6 +28,7 @@ func (s *schedule) audit() {
 	everything := query.Filter{Range: query.Range{From: s.fleet.start, To: s.newestStored().Add(1)}}
 	s.checkRefusedAreNotLate(s.askFinal(s.present()[0], everything, true))
 	s.resolveDoubts()
+	everything.To = s.newestStored().Add(1)
 	s.Run(2 * time.Second)
 	counted, late := s.oracle(api.Saved), s.oracle(api.Late)
 	for _, m := range s.present() {

@@ -278,6 +278,11 @@ func (s *schedule) lose(m *member) {
 	s.await(0, func() string {
 		s.viaAny(func(via *member) {
 			via.node.Host().Remove(m.Addr, func(error) {})
+			// A node that restarted can't have its disk confirmed, so the operator vouches for it.
+			if slices.Equal(via.node.Host().Status().WaitingFor, []string{m.Addr}) {
+				s.logf("override %s", via.Addr)
+				via.node.Host().Override(m.Addr, func(error) {})
+			}
 			// A drain that was on its way may have left too few nodes.
 			if other := pick(s.Rand, s.present()...); s.draining(other) {
 				s.drain(other)
