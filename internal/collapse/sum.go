@@ -130,7 +130,8 @@ func (s *Sum) AddTable(t Table) {
 	}
 }
 
-// AddHops collapses sorted hops of window w, and adds those that match the filter.
+// AddHops collapses sorted hops of window w, and adds those that have flows and match
+// the filter.
 func (s *Sum) AddHops(w hop.Window, hops []hop.Row, f Forwarding, filter Filter) {
 	if filter.Caller != Any {
 		for i, h := range hops {
@@ -181,7 +182,7 @@ func (s *Sum) addRun(w hop.Window, hops []hop.Row, path Path, filter Filter, cal
 	var id PathID
 	interned := false
 	for _, h := range hops {
-		if callers>>h.Key.Caller().Role()&1 == 0 {
+		if callers>>h.Key.Caller().Role()&1 == 0 || h.Flows == 0 {
 			continue
 		}
 		if !interned {

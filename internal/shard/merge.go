@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/hop"
@@ -18,23 +19,25 @@ type insert struct {
 	row hop.Row
 }
 
-// merge returns rows with delta added and zero counts dropped, and whether any key
-// came or went. Most changes find their row, so it first updates those, and then
-// moves the rest of the rows at most once each way.
-func (m *merger) merge(rows, delta []hop.Row) (merged []hop.Row, rekeyed bool) {
+// merge returns rows with delta added, and how many counts fell to zero. Those rows
+// stay. Most changes find their row, so it first updates those, and then moves each
+// row at most once to make room for the rest.
+func (m *merger) merge(rows, delta []hop.Row) (merged []hop.Row, emptied int) {
 	m.inserts = m.inserts[:0]
-	at, emptied := 0, false
+	at := 0
 	for _, d := range delta {
 		at = seek(rows, at, d.Key)
 		flows := d.Flows
 		if at < len(rows) && rows[at].Key == d.Key {
 			flows += rows[at].Flows
 			rows[at].Flows = flows
-			emptied = emptied || flows == 0
-		} else if flows != 0 {
+			at++
+		} else {
 			m.inserts = append(m.inserts, insert{at, d})
 		}
-		if flows < 0 {
+		if flows == 0 {
+			emptied++
+		} else if flows < 0 {
 			panic(fmt.Sprintf("BUG: a step leaves the hop from service %d to %d with %d flows",
 				d.Key.Caller().Service(), d.Key.Callee().Service(), flows))
 		}
@@ -45,22 +48,32 @@ func (m *merger) merge(rows, delta []hop.Row) (merged []hop.Row, rekeyed bool) {
 		copy(rows[in.at+i+1:], rows[in.at:end])
 		rows[in.at+i], end = in.row, in.at
 	}
-	if emptied {
-		rows = dropZeros(rows)
-	}
-	return rows, emptied || len(m.inserts) > 0
+	return rows, emptied
 }
 
-// seek returns the first place from at on whose key is not below k.
+// seek returns the first place from at on whose key is not below k. A count's rows are
+// a few places apart, so it counts the lesser of the next eight keys, which takes no
+// branch to mispredict. A correction's rows are far apart, so it strides first.
 func seek(rows []hop.Row, at int, k hop.Key) int {
-	const stride = 16
-	for at+stride < len(rows) && rows[at+stride].Key < k {
-		at += stride
+	const near, far = 8, 64
+	for at+far < len(rows) && rows[at+far].Key < k {
+		at += far
+	}
+	for ; at+near <= len(rows); at += near {
+		if r := (*[near]hop.Row)(rows[at:]); r[near-1].Key >= k {
+			return at + below(r[0], k) + below(r[1], k) + below(r[2], k) + below(r[3], k) + below(r[4], k) + below(r[5], k) + below(r[6], k)
+		}
 	}
 	for at < len(rows) && rows[at].Key < k {
 		at++
 	}
 	return at
+}
+
+// below is 1 if r sorts before k, and otherwise 0.
+func below(r hop.Row, k hop.Key) int {
+	_, borrow := bits.Sub64(uint64(r.Key), uint64(k), 0)
+	return int(borrow)
 }
 
 // dropZeros is slices.DeleteFunc without a branch, which a correction's scattered

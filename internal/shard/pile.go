@@ -25,9 +25,14 @@ type pile struct {
 	spilled  *spill // Nil unless it is.
 	totals   history.Totals
 	evidence collapse.Evidence // The keys of proxied.
+	emptied  int               // At least the number of zeros in rows.
 }
 
-// counts are sorted and positive.
+// zeroShare bounds the rows that corrections have emptied at one in so many. Dropping
+// them at once would take a pass over the window for every few rows corrected.
+const zeroShare = 8
+
+// counts are sorted and never negative. Only rows may hold zeros, which count as absent.
 type counts struct {
 	rows    []hop.Row // The hops whose home is this shard.
 	proxied []hop.Row // The hops from proxies, wherever their home is.
@@ -40,7 +45,7 @@ func (c counts) weight() int { return cap(c.rows) + cap(c.proxied) }
 
 // successor returns the next version of p, which holds c.
 func (p *pile) successor(c counts) *pile {
-	next := &pile{window: p.window, stamp: p.stamp, counts: c, totals: p.totals, evidence: p.evidence}
+	next := &pile{window: p.window, stamp: p.stamp, counts: c, totals: p.totals, evidence: p.evidence, emptied: p.emptied}
 	next.refs.Store(1)
 	return next
 }
@@ -79,9 +84,14 @@ func (p *pile) add(change counts, m *merger) {
 	for _, r := range change.rows {
 		p.totals.Count(r.Key, r.Flows)
 	}
-	p.rows, _ = m.merge(p.rows, change.rows)
-	var rekeyed bool
-	if p.proxied, rekeyed = m.merge(p.proxied, change.proxied); rekeyed {
+	var emptied int
+	p.rows, emptied = m.merge(p.rows, change.rows)
+	if p.emptied += emptied; p.emptied*zeroShare > len(p.rows) {
+		p.rows, p.emptied = dropZeros(p.rows), 0
+	}
+	before := len(p.proxied)
+	if p.proxied, emptied = m.merge(p.proxied, change.proxied); emptied > 0 || len(p.proxied) > before {
+		p.proxied = dropZeros(p.proxied)
 		keys := make([]hop.Key, len(p.proxied))
 		for i, r := range p.proxied {
 			keys[i] = r.Key

@@ -56,12 +56,14 @@ func writeSnapshot(w io.Writer, header snapshotHeader, pinned piles) error {
 	if err := writeFrame(w, frame); err != nil {
 		return err
 	}
+	var rows []hop.Row
 	for _, p := range pinned {
 		c, err := p.load()
 		if err != nil {
 			return err
 		}
-		frame = hop.AppendRows(hop.AppendRows(packed.Append(frame[:0], uint64(p.window)), c.rows), c.proxied)
+		rows = dropZeros(append(rows[:0], c.rows...))
+		frame = hop.AppendRows(hop.AppendRows(packed.Append(frame[:0], uint64(p.window)), rows), c.proxied)
 		if err := writeFrame(w, frame); err != nil {
 			return err
 		}
