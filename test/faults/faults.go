@@ -24,7 +24,7 @@ type fault struct {
 // faults are those that a run draws from, unless -faults names others.
 var faults = []fault{
 	{"kill", false, func(t *trial, n *node) { n.kill(); t.hold() }},
-	{"restart", false, func(_ *trial, n *node) { n.stop(syscall.SIGTERM) }},
+	{"restart", false, restart},
 	{"crash-loop", false, crashLoop},
 	{"pause", false, func(t *trial, n *node) { n.signal(syscall.SIGSTOP); t.hold(); n.signal(syscall.SIGCONT) }},
 	{"kill-all", false, killAll},
@@ -74,6 +74,14 @@ func (t *trial) strike(f fault) {
 	}
 	t.log.fault("%s: %s", f.name, why)
 	f.inject(t, n)
+}
+
+func restart(t *trial, n *node) {
+	const promised = 5 * time.Second
+	began := time.Now()
+	if n.stop(syscall.SIGTERM); time.Since(began) > promised {
+		t.log.broken("prompt-exit", "%s took %v to stop", n.name, time.Since(began))
+	}
 }
 
 func crashLoop(t *trial, n *node) {
