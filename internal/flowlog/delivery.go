@@ -58,6 +58,7 @@ func (d *delivery) ready(number uint64, deltas [][]byte) {
 		return // The shards had it from an earlier leader.
 	}
 	header := hop.Step{Log: d.l.m.number, Number: number, AsOf: o.AsOf, Settled: o.Settled, Closed: o.Closed}
+	header.Move = slices.ContainsFunc(o.Moved, hop.HasDeltas)
 	for _, encoded := range deltas {
 		o.parts = append(o.parts, append(header.AppendHeader(nil), encoded...))
 	}

@@ -53,8 +53,7 @@ func DecodeRows(dst []Row, data []byte) (rows []Row, rest []byte, err error) {
 			key = (last>>partyBits+rise>>1)<<partyBits | Key(r.uvarint())
 		}
 		r.failed = r.failed || i > 0 && key <= last
-		flows := r.uvarint()
-		dst = append(dst, Row{key, int64(flows>>1) ^ -int64(flows&1)})
+		dst = append(dst, Row{key, r.varint()})
 		last = key
 	}
 	if r.failed {
@@ -82,4 +81,9 @@ func (r *reader) uvarint() uint64 {
 	}
 	r.failed = true
 	return 0
+}
+
+func (r *reader) varint() int64 {
+	v := r.uvarint()
+	return int64(v>>1) ^ -int64(v&1)
 }

@@ -3,9 +3,11 @@ package hop
 import (
 	"encoding/binary"
 	"fmt"
+
+	"github.com/leasemap/leasemap/internal/packed"
 )
 
-const stepVersion = 1
+const stepVersion = 2
 
 // A Step is one shard's share of one numbered piece of a flow log's work. A shard
 // applies each log's steps whole, in order and once, so a reader never sees half
@@ -13,6 +15,9 @@ const stepVersion = 1
 type Step struct {
 	Log    uint16
 	Number uint64 // From 1, without gaps.
+	// Move means that the step takes flows from some hops and gives them to others, in
+	// this shard or another. Its deltas are never late.
+	Move bool
 
 	// With this step applied, the shard has all that the log acknowledged before
 	// AsOf on the cluster's clock. No lease will move the log's flows in windows
@@ -37,7 +42,7 @@ func (s *Step) Append(dst []byte) []byte { return AppendDeltas(s.AppendHeader(ds
 // AppendHeader appends the part of the encoding that comes before the deltas.
 func (s *Step) AppendHeader(dst []byte) []byte {
 	dst = append(dst, stepVersion)
-	for _, v := range []uint64{uint64(s.Log), s.Number, uint64(s.AsOf), uint64(s.Settled), uint64(s.Closed)} {
+	for _, v := range []uint64{uint64(s.Log)<<1 | packed.Bit(s.Move), s.Number, uint64(s.AsOf), uint64(s.Settled), uint64(s.Closed)} {
 		dst = binary.AppendUvarint(dst, v)
 	}
 	return dst
@@ -47,14 +52,13 @@ func (s *Step) AppendHeader(dst []byte) []byte {
 func AppendDeltas(dst []byte, deltas []Delta) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(deltas)))
 	for _, d := range deltas {
-		tag := uint64(d.Window) << 1
-		if d.Late {
-			tag |= 1
-		}
-		dst = AppendRows(binary.AppendUvarint(dst, tag), d.Rows)
+		dst = appendChanges(binary.AppendUvarint(dst, uint64(d.Window)<<1|packed.Bit(d.Late)), d.Rows)
 	}
 	return dst
 }
+
+// HasDeltas reports whether AppendDeltas was given any.
+func HasDeltas(encoded []byte) bool { return len(encoded) > 1 }
 
 // Decode replaces s with the step in data, reusing the memory of s's rows.
 func (s *Step) Decode(data []byte) error {
@@ -65,7 +69,8 @@ func (s *Step) Decode(data []byte) error {
 		return fmt.Errorf("step has format version %d, and this release reads version %d", data[0], stepVersion)
 	}
 	r := reader{data: data, at: 1}
-	s.Log, s.Number = uint16(r.uvarint()), r.uvarint()
+	log := r.uvarint()
+	s.Log, s.Move, s.Number = uint16(log>>1), log&1 == 1, r.uvarint()
 	s.AsOf, s.Settled, s.Closed = Time(r.uvarint()), Time(r.uvarint()), Time(r.uvarint())
 	spare := s.Deltas[:cap(s.Deltas)]
 	s.Deltas = s.Deltas[:0]
@@ -75,12 +80,7 @@ func (s *Step) Decode(data []byte) error {
 			rows = spare[i].Rows[:0]
 		}
 		tag := r.uvarint()
-		rows, rest, err := DecodeRows(rows, data[r.at:])
-		if err != nil {
-			return err
-		}
-		r.at = len(data) - len(rest)
-		s.Deltas = append(s.Deltas, Delta{Window(tag >> 1), tag&1 == 1, rows})
+		s.Deltas = append(s.Deltas, Delta{Window(tag >> 1), tag&1 == 1, r.changes(rows)})
 	}
 	if r.failed || r.at != len(data) {
 		return ErrMalformed

@@ -1,11 +1,13 @@
 package hop
 
 import (
+	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 )
 
-var sample = Step{Log: 3, Number: 9, AsOf: 1e18, Settled: 2e10, Closed: 1e10, Deltas: []Delta{
+var sample = Step{Log: 3, Number: 9, Move: true, AsOf: 1e18, Settled: 2e10, Closed: 1e10, Deltas: []Delta{
 	{Window: 7, Rows: []Row{
 		{NewKey(0, 0, 0), 1},
 		{NewKey(NewParty(5, Proxy), 0, 80), -3},
@@ -18,6 +20,23 @@ func TestAStepSurvivesEncoding(t *testing.T) {
 	var got Step
 	if err := got.Decode(sample.Append(nil)); err != nil || !reflect.DeepEqual(got, sample) {
 		t.Fatalf("got %+v, %v; want %+v", got, err, sample)
+	}
+}
+
+func TestChangesOfAnySizeAndSpacingSurviveEncoding(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	anyWidth := func(most int) uint64 { return random.Uint64() >> (64 - random.IntN(most+1)) }
+	for range 2000 {
+		var rows []Row
+		width, door := random.IntN(partyBits+1), Key(0)
+		for range 50 {
+			door += 1<<serviceShift + Key(anyWidth(5))<<serviceShift + Key(anyWidth(1)*anyWidth(17))<<partyBits
+			rows = append(rows, Row{door | Key(anyWidth(width)), int64(anyWidth(40)) - int64(anyWidth(20))})
+		}
+		var got Step
+		if err := got.Decode((&Step{Deltas: []Delta{{Rows: rows}}}).Append(nil)); err != nil || !slices.Equal(got.Deltas[0].Rows, rows) {
+			t.Fatalf("got %v, %v; want %v", got.Deltas, err, rows)
+		}
 	}
 }
 

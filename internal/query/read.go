@@ -15,10 +15,6 @@ import (
 	"github.com/leasemap/leasemap/internal/shard"
 )
 
-// maxAsks bounds how often a question is put to the shards. The second time, every
-// replica can meet its watermarks, unless a slower one has taken a replica's place.
-const maxAsks = 3
-
 // lastTime is after every time that ingest takes, and far from overflow.
 var lastTime = hop.At(time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC))
 
@@ -106,39 +102,12 @@ func (e *Engine) read(p plan, done func(*reading)) {
 		done(&reading{plan: p, missing: errors.New(e.NotReady().Message)})
 		return
 	}
-	e.ask(p, maxAsks, done)
+	e.ask(p, done)
 }
 
 // NotReady is the refusal of a node that has yet to catch up.
 func (e *Engine) NotReady() *api.Error {
 	return api.Errorf(api.CodeUnavailable, "this node is not ready: %s", cmp.Or(e.cfg.Host.Status().Waiting, "it is catching up with the cluster"))
-}
-
-func (e *Engine) ask(p plan, asks int, done func(*reading)) {
-	q := p.question
-	if p.empty { // Only the labels are wanted, so ask for next to nothing.
-		q.Kind, q.Caller, q.Callee, q.Step = shard.Hops, shard.Any, hop.MaxServices-1, 0
-	}
-	n := e.cfg.Node.Shards()
-	parts, failures := make([]shard.Part, n), make([]error, n)
-	e.gather(n, func(i int, finish func()) {
-		e.cfg.Node.ReadShard(i, q, func(part shard.Part, err error) {
-			parts[i], failures[i] = part, err
-			finish()
-		})
-	}, func() {
-		r := combine(p, parts, failures)
-		switch {
-		case r.question == p.question:
-		case asks > 1:
-			e.ask(r.plan, asks-1, done)
-			return
-		default:
-			r.miss(errors.New("the shards' replicas disagree on how far they have got"))
-		}
-		r.resolveNames(e.names.of(p.table))
-		done(r)
-	})
 }
 
 // gather starts n tasks, and calls then once all have finished.
@@ -160,7 +129,7 @@ func (e *Engine) gather(n int, start func(i int, finish func()), then func()) {
 
 // combine lowers the question to what every part could meet.
 func combine(p plan, parts []shard.Part, failures []error) *reading {
-	r := &reading{plan: p, parts: parts[:0], asOf: hop.Forever}
+	r := &reading{plan: p, parts: make([]shard.Part, 0, len(parts)), asOf: hop.Forever}
 	for i, part := range parts {
 		if failures[i] != nil {
 			r.miss(fmt.Errorf("shard %d: %w", i, failures[i]))

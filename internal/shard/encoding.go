@@ -11,7 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/packed"
 )
 
-const partVersion = 1
+const partVersion = 2
 
 // Append appends the question's encoding to dst.
 func (q Question) Append(dst []byte) []byte { return codec.Append(dst, q) }
@@ -50,6 +50,7 @@ func (p *Part) Append(dst []byte) []byte {
 			dst = last.append(dst, uint64(h.Key), h.Via, packed.Bit(h.Unresolved)*flagUnresolved, h.Counts)
 		}
 	}
+	dst = appendNumbers(dst, p.Moves, false)
 	dst = appendNumbers(appendNumbers(dst, p.Vouched, true), p.Relayers, true)
 	return appendNumbers(appendNumbers(dst, p.Series, false), p.EdgeSeries, false)
 }
@@ -81,6 +82,9 @@ func DecodePart(data []byte) (Part, error) {
 			key, via, flags, counts := last.read(r)
 			(*hops)[i] = Hop{hop.Key(key), via, counts, flags&flagUnresolved != 0}
 		}
+	}
+	if p.Moves = readNumbers[uint64](r, false); len(p.Moves) == 0 {
+		p.Moves = nil
 	}
 	p.Vouched, p.Relayers = readNumbers[Pair](r, true), readNumbers[hop.ServiceID](r, true)
 	p.Series, p.EdgeSeries = readNumbers[int64](r, false), readNumbers[int64](r, false)

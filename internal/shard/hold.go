@@ -59,7 +59,7 @@ func (m *Machine) Hold() *Hold {
 func (m *Machine) noteLate(d hop.Delta) {
 	for _, h := range m.holds {
 		if h.rows += len(d.Rows); h.rows <= maxHeldRows {
-			p := (&pile{window: d.Window}).successor(m.sortOut(slices.Clone(d.Rows)).clone())
+			p := (&pile{window: d.Window}).successor(m.config.sortOut(slices.Clone(d.Rows), nil))
 			h.since = append(h.since, lateChange{m.step.Log, m.step.Number, p})
 		}
 	}

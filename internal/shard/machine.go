@@ -127,52 +127,66 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	}
 	s := m.state.Load()
 	if m.step.Number == s.progress(m.step.Log).Number+1 {
-		for _, d := range m.step.Deltas {
-			if d.Late {
-				m.noteLate(d)
-			}
-			if err := m.add(s, d.Window, d.Late, m.sortOut(d.Rows)); err != nil {
-				m.config.Env.Fail(fmt.Errorf("shard %d: %w", m.config.Shard, err))
-				return nil
-			}
-			m.metrics.rowsApplied.Add(uint64(len(d.Rows)))
+		if err := m.applyStep(s, data); err != nil {
+			m.config.Env.Fail(fmt.Errorf("shard %d: %w", m.config.Shard, err))
+			return nil
 		}
-		s.advance(&m.step)
+		m.shrink(s)
 	}
 	return m.applied(m.step.Log)
+}
+
+// applyStep applies m.step, which data encodes. Readers see all of it or none.
+func (m *Machine) applyStep(s *state, data []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range m.step.Deltas {
+		if d.Late {
+			m.noteLate(d)
+		}
+		change := m.config.sortOut(d.Rows, m.proxied)
+		m.proxied = change.proxied
+		if err := s.addLocked(d.Window, d.Late, change); err != nil {
+			s.retired = true // Half a step must not be read while the node stops.
+			return err
+		}
+		m.metrics.rowsApplied.Add(uint64(len(d.Rows)))
+	}
+	s.advanceLocked(&m.step, data)
+	s.moves.trim(m.step.AsOf, keptMoveBytes/m.config.Shards)
+	return nil
 }
 
 func (m *Machine) applied(log uint16) []byte {
 	return binary.LittleEndian.AppendUint64(nil, m.state.Load().progress(log).Number)
 }
 
-// sortOut parts a delta's rows, in place, into those that this shard counts and those
-// that it keeps as evidence. A row may be both.
-func (m *Machine) sortOut(rows []hop.Row) counts {
-	home, proxied := rows[:0], m.proxied[:0]
+// sortOut parts a delta's rows into those that this shard counts, in place, and those
+// that it keeps as evidence, in spare's memory. A row may be both.
+func (c *Config) sortOut(rows, spare []hop.Row) counts {
+	home, proxied := 0, spare[:0]
 	for _, r := range rows {
 		if r.Key.Evidence() {
-			if proxied = append(proxied, r); r.Key.Shard(m.config.Shards) != m.config.Shard {
+			if proxied = append(proxied, r); r.Key.Shard(c.Shards) != c.Shard {
 				continue
 			}
 		}
-		home = append(home, r)
+		rows[home] = r
+		home++
 	}
-	m.proxied = proxied
-	return counts{home, proxied}
+	return counts{rows[:home], proxied}
 }
 
-// add changes a window, and then keeps the state within its memory. A full disk is
-// no reason to stop: ingest is refusing by then, so the excess is small.
-func (m *Machine) add(s *state, w hop.Window, late bool, change counts) error {
-	if err := s.add(w, late, change); err != nil || m.spillFailed {
-		return err
+// shrink keeps the state within its memory. A full disk is no reason to stop: ingest is
+// refusing by then, so the excess is small.
+func (m *Machine) shrink(s *state) {
+	if m.spillFailed {
+		return
 	}
 	if err := s.shrink(m.config.ResidentRows / m.config.Shards); err != nil {
 		m.spillFailed = true
 		m.warn("can't move a window to disk", err)
 	}
-	return nil
 }
 
 // Lead does nothing: every replica seals and answers by itself.

@@ -86,3 +86,16 @@ func dropZeros(rows []hop.Row) []hop.Row {
 	}
 	return rows[:kept]
 }
+
+// sumRows returns the sum of two sorted lists of signed changes.
+func sumRows(a, b []hop.Row) []hop.Row {
+	sum := make([]hop.Row, 0, len(a)+len(b))
+	for _, r := range b {
+		n := seek(a, 0, r.Key)
+		if sum, a = append(sum, a[:n]...), a[n:]; len(a) > 0 && a[0].Key == r.Key {
+			r.Flows, a = r.Flows+a[0].Flows, a[1:]
+		}
+		sum = append(sum, r)
+	}
+	return append(sum, a...)
+}

@@ -25,6 +25,7 @@ type pile struct {
 	spilled  *spill // Nil unless it is.
 	totals   history.Totals
 	evidence collapse.Evidence // The keys of proxied.
+	amends   []hop.Row         // Signed changes to rows, in a pile that only one reading has.
 	emptied  int               // At least the number of zeros in rows.
 }
 
@@ -74,22 +75,44 @@ func (p *pile) visit(ranges []collapse.KeyRange, use func([]hop.Row)) error {
 		}
 	}
 	for _, r := range ranges {
-		use(r.Rows(rows))
+		found := r.Rows(rows)
+		if amends := r.Rows(p.amends); len(amends) > 0 {
+			found, _ = new(merger).merge(slices.Clone(found), amends)
+		}
+		use(found)
 	}
 	return nil
 }
 
 // add merges a change into the pile, which must be unpinned and in memory.
 func (p *pile) add(change counts, m *merger) {
-	for _, r := range change.rows {
-		p.totals.Count(r.Key, r.Flows)
-	}
 	var emptied int
 	p.rows, emptied = m.merge(p.rows, change.rows)
 	if p.emptied += emptied; p.emptied*zeroShare > len(p.rows) {
 		p.rows, p.emptied = dropZeros(p.rows), 0
 	}
-	before := len(p.proxied)
+	p.account(change, m)
+}
+
+// amended returns a pinned pile with a change, for one reading. It shares p's rows.
+func (p *pile) amended(change counts) (*pile, error) {
+	c, err := p.load()
+	next := p.successor(counts{c.rows, slices.Clone(c.proxied)})
+	next.amends = sumRows(p.amends, change.rows)
+	if err == nil {
+		next.account(change, new(merger))
+	}
+	return next, err
+}
+
+// account brings all but the rows up to date with a change.
+func (p *pile) account(change counts, m *merger) {
+	totals := p.totals
+	for _, r := range change.rows {
+		totals.Count(r.Key, r.Flows)
+	}
+	p.totals = totals
+	before, emptied := len(p.proxied), 0
 	if p.proxied, emptied = m.merge(p.proxied, change.proxied); emptied > 0 || len(p.proxied) > before {
 		p.proxied = dropZeros(p.proxied)
 		keys := make([]hop.Key, len(p.proxied))

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -29,6 +30,7 @@ type trial struct {
 	numbers             [propertyLogs]uint64
 	now, settled, final hop.Window
 	asked               []Question
+	moving              bool
 }
 
 type trialShard struct {
@@ -69,7 +71,7 @@ func newTrial(t *testing.T, seed uint64) *trial {
 
 func (tr *trial) run() {
 	for range 250 {
-		switch tr.random.IntN(12) {
+		switch tr.random.IntN(13) {
 		case 0, 1, 2, 3:
 			tr.change()
 		case 4:
@@ -80,6 +82,8 @@ func (tr *trial) run() {
 			tr.advance()
 		case 8:
 			tr.disturb(pick(tr.random, tr.shards...))
+		case 9:
+			tr.lookPastMoves()
 		default:
 			tr.asked = append(tr.asked, tr.question())
 			tr.check(tr.asked[len(tr.asked)-1])
@@ -126,13 +130,45 @@ func (tr *trial) change() {
 	for range tr.random.IntN(20) {
 		delta[tr.key()] += 1 + tr.random.Int64N(1<<tr.random.IntN(40))
 	}
+	tr.record(tr.model.live, hop.Delta{Window: w, Rows: sortedRows(delta)})
+	if w >= tr.settled {
+		tr.move(w, false)
+	}
+}
+
+// move gives some of a window's flows to other hops.
+func (tr *trial) move(w hop.Window, marked bool) {
+	delta := flows{}
 	for _, row := range sortedRows(tr.model.live[w]) {
-		if w >= tr.settled && tr.random.IntN(4) == 0 {
+		if tr.random.IntN(4) == 0 {
 			delta[row.Key] -= row.Flows
 			delta[tr.key()] += row.Flows
 		}
 	}
+	tr.moving = marked
 	tr.record(tr.model.live, hop.Delta{Window: w, Rows: sortedRows(delta)})
+	tr.moving = false
+}
+
+// lookPastMoves asks one question before some moves, without them, and with them.
+func (tr *trial) lookPastMoves() {
+	q := tr.question()
+	q.To = tr.now + 1
+	tr.check(q)
+	earlier := tr.model.live
+	q.Moves = must(tr.shards[0].Read(callersOf(Any, tr.now, tr.now+1))).Moves
+	later := map[hop.Window]flows{}
+	for w, hops := range earlier {
+		later[w] = maps.Clone(hops)
+	}
+	tr.model.live = later
+	for range 1 + tr.random.IntN(4) {
+		tr.move(tr.openWindow(), true)
+	}
+	tr.model.live = earlier
+	tr.check(q)
+	tr.model.live, q.Moves = later, nil
+	tr.check(q)
 }
 
 func (tr *trial) addLate() {
@@ -155,7 +191,7 @@ func (tr *trial) record(windows map[hop.Window]flows, d hop.Delta) {
 func (tr *trial) send(log int, deltas []hop.Delta) {
 	tr.numbers[log]++
 	for i, s := range tr.shards {
-		step := hop.Step{Log: uint16(log), Number: tr.numbers[log], Settled: tr.settled.Start(), Closed: tr.final.Start()}
+		step := hop.Step{Log: uint16(log), Number: tr.numbers[log], Move: tr.moving, Settled: tr.settled.Start(), Closed: tr.final.Start()}
 		for _, d := range deltas {
 			d.Rows = slices.DeleteFunc(slices.Clone(d.Rows), func(r hop.Row) bool { return !r.Key.Evidence() && r.Key.Shard(len(tr.shards)) != i })
 			step.Deltas = append(step.Deltas, d)

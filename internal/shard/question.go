@@ -34,7 +34,7 @@ const (
 	Sources
 )
 
-// A Question is put to every shard alike. It is comparable.
+// A Question is put to every shard alike.
 type Question struct {
 	Kind           Kind
 	Caller, Callee hop.ServiceID // Or Any.
@@ -45,6 +45,8 @@ type Question struct {
 	// The asker's watermarks. A shard treats no later window as settled or final, so
 	// that all parts of an answer draw the lines at the same place.
 	Settled, Final hop.Window
+	// Moves, unless nil, asks the shard to leave out any later moves if it still can.
+	Moves Moves
 
 	// Step, if not zero, asks an Edges question for Part.Series, in points of that
 	// many windows. Take it from SeriesStep. PerEdge asks for Part.EdgeSeries too.
@@ -60,6 +62,8 @@ type Part struct {
 	// The watermarks that were used: the question's, or the replica's own if those
 	// are earlier.
 	Settled, Final hop.Window
+	// Moves are those that the part includes, or nil if no move can change the range.
+	Moves Moves
 	// HistoryStart is the oldest window that retention has kept. OverBudget means
 	// that the disk budget has put it later than retention would.
 	HistoryStart hop.Window

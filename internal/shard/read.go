@@ -33,17 +33,24 @@ func (m *Machine) Read(q Question) (Part, error) {
 	}
 	r := reading{
 		machine: m, view: view, cache: s.cache, catalog: s.catalog, own: s.marksLocked(view),
-		live: s.live.in(lookBackStart(q), q.To).pin(), late: s.late.in(q.From, q.To).pin(),
+		pinned: s.live.in(lookBackStart(q), q.To).pin(), late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
+	}
+	var (
+		part Part
+		undo []keptMove
+	)
+	if q.To > min(q.Settled, r.own.settled) {
+		part.Moves, undo = s.movesLocked(q.Moves)
 	}
 	s.mu.Unlock()
-	r.scratch = scratches.Get().(*scratch)
+	r.live, r.scratch = r.pinned, scratches.Get().(*scratch)
 	defer r.close()
 
-	part := Part{AsOf: r.own.asOf, Final: min(q.Final, r.own.final)}
-	part.Settled = max(part.Final, min(q.Settled, r.own.settled))
-	part.HistoryStart, part.OverBudget = historyStart(r.catalog, view)
-	r.start = part.HistoryStart
-	if err := r.answer(q, &part); err != nil {
+	err := r.rewind(undo, part.Moves)
+	if err == nil {
+		err = r.answer(q, &part)
+	}
+	if err != nil {
 		if _, file := errors.AsType[*history.FileError](err); file || errors.Is(err, errSpill) {
 			m.report(s, err)
 			err = localFault{err}
@@ -99,6 +106,10 @@ func (q Question) isHop(path *collapse.Path, _ hop.Party) bool {
 }
 
 func (r *reading) answer(q Question, part *Part) error {
+	part.AsOf, part.Final = r.own.asOf, min(q.Final, r.own.final)
+	part.Settled = max(part.Final, min(q.Settled, r.own.settled))
+	part.HistoryStart, part.OverBudget = historyStart(r.catalog, r.view)
+	r.start = part.HistoryStart
 	if err := r.sumRange(q, part); err != nil {
 		return err
 	}

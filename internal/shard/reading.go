@@ -13,11 +13,14 @@ import (
 
 // A reading is one question's unchanging picture of a replica.
 type reading struct {
-	machine    *Machine
-	view       *control.View // May be nil.
-	cache      *cache
-	catalog    *history.Catalog
-	live, late piles // Pinned.
+	machine *Machine
+	view    *control.View // May be nil.
+	cache   *cache
+	catalog *history.Catalog
+	pinned  piles
+	// Live is pinned, but for the piles that rewind has amended, from window rewound on.
+	live, late piles
+	rewound    hop.Window
 	own        marks
 	start      hop.Window // Nothing older is read.
 	*scratch
@@ -33,7 +36,7 @@ type scratch struct {
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (r *reading) close() {
-	r.live.release()
+	r.pinned.release()
 	r.late.release()
 	scratches.Put(r.scratch)
 }
@@ -67,7 +70,7 @@ func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build
 	if !s.final {
 		key.stamp = r.live.in(s.from, s.to).stamp()
 	}
-	return r.cache.get(key, func() (*digest, error) {
+	load := func() (*digest, error) {
 		r.piece.Reset()
 		totals, err := r.scan(&r.piece, filter, s.from, s.to)
 		if err != nil {
@@ -76,7 +79,11 @@ func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build
 		d := build(r.piece.Table)
 		d.totals = totals
 		return d, nil
-	})
+	}
+	if s.to > r.rewound {
+		return load()
+	}
+	return r.cache.get(key, load)
 }
 
 // gather adds the matching rows of [from, to) to r.sum, and all rows to totals.

@@ -127,9 +127,10 @@ func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
 		if err != nil {
 			return err
 		}
-		if err := m.add(s, w, i >= header.Live, c); err != nil {
+		if err := s.addLocked(w, i >= header.Live, c); err != nil { // Nobody else has s yet.
 			return err
 		}
+		m.shrink(s)
 	}
 	return nil
 }

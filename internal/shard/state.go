@@ -15,6 +15,7 @@ import (
 type progress struct {
 	Number                uint64
 	AsOf, Settled, Closed hop.Time
+	Moved                 uint64 // The number of its last move.
 }
 
 // marks are a replica's own watermarks.
@@ -35,6 +36,7 @@ type state struct {
 	mu      sync.Mutex
 	retired bool
 	logs    []progress // By log number.
+	moves   keptMoves
 	// Live has the windows from catalog.Sealed on, so a few that are already final.
 	live, late piles
 	catalog    *history.Catalog
@@ -78,14 +80,17 @@ func (s *state) progress(log uint16) progress {
 	return progress{}
 }
 
-func (s *state) advance(step *hop.Step) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+// advanceLocked notes that a step, which data encodes, has been applied.
+func (s *state) advanceLocked(step *hop.Step, data []byte) {
 	for len(s.logs) <= int(step.Log) {
 		s.logs = append(s.logs, progress{})
 	}
 	p := &s.logs[step.Log]
-	*p = progress{step.Number, max(p.AsOf, step.AsOf), max(p.Settled, step.Settled), max(p.Closed, step.Closed)}
+	*p = progress{step.Number, max(p.AsOf, step.AsOf), max(p.Settled, step.Settled), max(p.Closed, step.Closed), p.Moved}
+	if step.Move {
+		s.moves.add(step, p.Moved, data)
+		p.Moved = step.Number
+	}
 }
 
 func (s *state) piles(late bool) *piles {
@@ -95,8 +100,8 @@ func (s *state) piles(late bool) *piles {
 	return &s.live
 }
 
-// add merges a change into a window. Readers see all of it or none.
-func (s *state) add(w hop.Window, late bool, change counts) error {
+// addLocked merges a change into a window.
+func (s *state) addLocked(w hop.Window, late bool, change counts) error {
 	if late && w < s.catalog.Start {
 		return nil
 	}
@@ -110,9 +115,6 @@ func (s *state) add(w hop.Window, late bool, change counts) error {
 			return err
 		}
 	}
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if !late && w < s.marks.final {
 		panic(fmt.Sprintf("BUG: a step changes the window of %s, which is final", w.Start().UTC()))
 	}

@@ -1,0 +1,122 @@
+package query
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+// maxAsks bounds how often a question is put to the shards: once, again at the lowest
+// watermarks, again to those that are ahead in their moves, and all that once more in
+// case a slower replica has taken one's place.
+const maxAsks = 5
+
+var errApart = errors.New("its replica is too far from the others in applying late leases")
+
+// A poll collects parts that add up: they have the same watermarks and the same moves.
+type poll struct {
+	engine   *Engine
+	plan     plan
+	asks     int
+	done     func(*reading)
+	parts    []shard.Part
+	failures []error
+
+	mu sync.Mutex
+	// shared has the moves that all parts so far have. Each shard is asked to leave out
+	// the others, so of those that answer in turn, few need asking again.
+	shared shard.Moves
+}
+
+func (e *Engine) ask(p plan, done func(*reading)) {
+	n := e.cfg.Node.Shards()
+	(&poll{engine: e, plan: p, done: done, parts: make([]shard.Part, n), failures: make([]error, n)}).askAll()
+}
+
+func (p *poll) askAll() {
+	all := make([]int, len(p.parts))
+	for i := range all {
+		all[i] = i
+	}
+	p.shared = nil
+	p.ask(all)
+}
+
+func (p *poll) ask(shards []int) {
+	p.asks++
+	p.engine.gather(len(shards), func(i int, finish func()) {
+		p.engine.cfg.Node.ReadShard(shards[i], p.question(), func(part shard.Part, err error) {
+			p.parts[shards[i]], p.failures[shards[i]] = part, err
+			p.mu.Lock()
+			p.shared = p.shared.Shared(part.Moves)
+			p.mu.Unlock()
+			finish()
+		})
+	}, func() { p.review(len(shards) == len(p.parts)) })
+}
+
+func (p *poll) question() shard.Question {
+	q := p.plan.question
+	if p.plan.empty { // Only the labels are wanted, so ask for next to nothing.
+		q.Kind, q.Caller, q.Callee, q.Step = shard.Hops, shard.Any, hop.MaxServices-1, 0
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	q.Moves = p.shared
+	return q
+}
+
+// review asks again if the parts don't add up, and otherwise passes them on.
+func (p *poll) review(askedAll bool) {
+	var ahead []int
+	for i := range p.parts {
+		if p.parts[i].Moves.Beyond(p.shared) {
+			ahead = append(ahead, i)
+		}
+	}
+	last := p.asks == maxAsks
+	if last && len(ahead) > 0 {
+		p.keepLargestAgreement()
+	}
+	r := combine(p.plan, p.parts, p.failures)
+	was, is := p.plan.question, r.question
+	lowered := is.From != was.From || is.Settled != was.Settled || is.Final != was.Final
+	switch {
+	case !last && (lowered || len(ahead) > 0 && !askedAll):
+		p.plan = r.plan
+		p.askAll()
+	case !last && len(ahead) > 0:
+		p.ask(ahead)
+	default:
+		if lowered {
+			r.miss(errors.New("the shards' replicas disagree on how far they have got"))
+		}
+		r.resolveNames(p.engine.names.of(r.table))
+		p.done(r)
+	}
+}
+
+// keepLargestAgreement gives up on all parts but the most that have the same moves. The
+// answer is then partial, but it counts no flow twice.
+func (p *poll) keepLargestAgreement() {
+	var kept []int
+	for i := range p.parts {
+		var alike []int
+		for j := range p.parts {
+			if a, b := p.parts[i].Moves, p.parts[j].Moves; p.failures[j] == nil && !a.Beyond(b) && !b.Beyond(a) {
+				alike = append(alike, j)
+			}
+		}
+		if len(alike) > len(kept) {
+			kept = alike
+		}
+	}
+	for i, err := range p.failures {
+		if err == nil && !slices.Contains(kept, i) {
+			p.failures[i] = errApart
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package query
+
+import (
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+// midMove is a node caught in a move, which gives a ghost's flows to the real caller.
+// The shards in moved have applied it.
+type midMove struct {
+	*querytest.Node
+	after   *querytest.Node
+	moved   [3]bool
+	forgets bool // They can't leave it out.
+}
+
+func (n midMove) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	from, moves := n.Node, shard.Moves{4, 0}
+	if later := (shard.Moves{4, 7}); n.moved[i] && (n.forgets || q.Moves == nil || !later.Beyond(q.Moves)) {
+		from, moves = n.after, later
+	}
+	from.ReadShard(i, q, func(part shard.Part, err error) {
+		part.Moves = moves
+		done(part, err)
+	})
+}
+
+func TestFlowsThatAreBeingMovedCountOnce(t *testing.T) {
+	before, after := querytest.New(3, "checkout", "ghost", "cart"), querytest.New(3, "checkout", "ghost", "cart")
+	before.Add(0, ago(10), 9, "ghost", "checkout")
+	after.Add(1, ago(10), 9, "cart", "checkout")
+	for _, c := range []struct {
+		moved   [3]bool
+		forgets bool
+		want    string
+	}{
+		{[3]bool{true, false, false}, false, "[9 ghost false]"},
+		{[3]bool{false, true, true}, false, "[9 ghost false]"},
+		{[3]bool{true, true, false}, false, "[9 ghost false]"},
+		{[3]bool{true, true, true}, false, "[9 cart false]"},
+		{[3]bool{false, true, true}, true, "[9 cart true]"},
+	} {
+		var a *api.EdgesAnswer
+		New(Config{Node: midMove{before, after, c.moved, c.forgets}, Host: before}).
+			Edges(EdgeFilter{}, func(got *api.EdgesAnswer, _ *api.Error) { a = got })
+		want(t, []any{a.Flows, a.Edges[0].Caller, a.Partial}, c.want)
+	}
+}

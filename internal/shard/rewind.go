@@ -1,0 +1,142 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/hop"
+)
+
+const (
+	// keepMovesFor is how far apart the replicas that answer one question may be. It is
+	// measured by the steps, so a node that is cut off keeps what it has.
+	keepMovesFor = 15 * time.Second
+	// keptMoveBytes bounds the moves kept by one copy of all the shards. A redeploy makes
+	// about 1 MB a second, and the worst burst of corrections 12 MB.
+	keptMoveBytes = 32 << 20
+)
+
+// Moves has the number of each flow log's last move, or zero. A move takes flows from
+// a hop in one shard and gives them to a hop in another, so parts add up only if their
+// Moves are the same. Logs past the end of the list have made none.
+type Moves []uint64
+
+func (m Moves) of(log int) uint64 {
+	if log < len(m) {
+		return m[log]
+	}
+	return 0
+}
+
+// Shared returns the moves that both have. A nil list has every move. It may return either.
+func (m Moves) Shared(other Moves) Moves {
+	switch {
+	case m == nil:
+		return other
+	case other == nil || !m.Beyond(other):
+		return m
+	}
+	shared := make(Moves, len(m))
+	for log, last := range m {
+		shared[log] = min(last, other.of(log))
+	}
+	return shared
+}
+
+// Beyond reports whether m has a move that other lacks.
+func (m Moves) Beyond(other Moves) bool {
+	for log, last := range m {
+		if last > other.of(log) {
+			return true
+		}
+	}
+	return false
+}
+
+// A keptMove is a step that a reading may have to leave out.
+type keptMove struct {
+	log              uint16
+	number, previous uint64
+	applied          hop.Time
+	data             []byte
+}
+
+// keptMoves are a replica's newest moves, in the order that it applied them.
+type keptMoves struct {
+	list  []keptMove
+	bytes int
+	now   hop.Time // The latest AsOf of any step.
+}
+
+func (k *keptMoves) add(step *hop.Step, previous uint64, data []byte) {
+	k.list = append(k.list, keptMove{step.Log, step.Number, previous, max(k.now, step.AsOf), bytes.Clone(data)})
+	k.bytes += len(data)
+}
+
+func (k *keptMoves) trim(asOf hop.Time, limit int) {
+	k.now = max(k.now, asOf)
+	for len(k.list) > 0 && (k.bytes > limit || k.list[0].applied.Add(keepMovesFor) < k.now) {
+		k.bytes -= len(k.list[0].data)
+		k.list[0], k.list = keptMove{}, k.list[1:]
+	}
+}
+
+// movesLocked returns the moves that the state has, and the steps to undo so that it
+// has none beyond limit, newest first. It returns no steps unless it still has them all.
+func (s *state) movesLocked(limit Moves) (has Moves, undo []keptMove) {
+	has = make(Moves, max(1, len(s.logs))) // Never nil.
+	for log, p := range s.logs {
+		has[log] = p.Moved
+	}
+	if limit == nil || !has.Beyond(limit) {
+		return has, nil
+	}
+	left := slices.Clone(has)
+	for _, move := range slices.Backward(s.moves.list) {
+		if move.number > limit.of(int(move.log)) {
+			left[move.log], undo = move.previous, append(undo, move)
+			if !left.Beyond(limit) {
+				return has, undo
+			}
+		}
+	}
+	return has, nil
+}
+
+// rewind takes moves out of the reading's picture, and out of has. It does nothing if
+// one of their windows is sealed. The reading's watermarks retreat to where they were.
+func (r *reading) rewind(undo []keptMove, has Moves) error {
+	var changes []hop.Delta
+	for _, move := range undo {
+		var step hop.Step
+		if err := step.Decode(move.data); err != nil {
+			return err
+		}
+		changes = append(changes, step.Deltas...)
+	}
+	if slices.ContainsFunc(changes, func(d hop.Delta) bool { return d.Window < r.catalog.Sealed }) {
+		return nil
+	}
+	for _, move := range undo {
+		has[move.log] = move.previous
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	r.live = slices.Clone(r.live)
+	for _, d := range changes {
+		r.own.settled, r.own.final = min(r.own.settled, d.Window), min(r.own.final, d.Window)
+		r.rewound = min(r.rewound, d.Window)
+		for i := range d.Rows {
+			d.Rows[i].Flows = -d.Rows[i].Flows
+		}
+		if place := r.live.in(d.Window, d.Window+1); len(place) > 0 {
+			var err error
+			if place[0], err = place[0].amended(r.machine.config.sortOut(d.Rows, nil)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
