@@ -13,7 +13,7 @@ const (
 	// fuller and not more frequent. They start passShare times their own length
 	// apart, within these bounds.
 	minPassGap = 300 * time.Millisecond
-	maxPassGap = 2 * time.Second
+	maxPassGap = time.Second
 	passShare  = 8
 
 	// A long pass makes a step whenever it has this many rows or has run this long.

@@ -2,8 +2,11 @@ package flowlog
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/hop"
@@ -14,7 +17,10 @@ import (
 const (
 	// beat is how long a busy log gathers batches for one entry. Beats fall on the
 	// wall clock, so that one sync on a node tends to serve several logs.
-	beat = 10 * time.Millisecond
+	beat = 20 * time.Millisecond
+	// A sender that sends again as soon as it is answered would be held to a batch a
+	// beat. An entry that such a one opens gathers only for eagerWait.
+	eagerWait = time.Millisecond
 	// entryBytes is the size at which an entry goes without waiting for the beat.
 	entryBytes = 1 << 20
 	// maxUnsaved bounds the bytes that are taken and not yet committed: over a second
@@ -38,6 +44,9 @@ type intake struct {
 	unsaved int
 	// lastBatches and lastBytes describe the entry before the open one.
 	lastBatches, lastBytes int
+	// recent has the newest batches' senders, in a ring.
+	recent   [128]arrival
+	arrivals int
 	// refusal is why the leader wants no more flows, or nil. Refused is the last
 	// refusal that a batch got.
 	refusal, refused *api.Error
@@ -49,6 +58,11 @@ type intake struct {
 type gathering struct {
 	entry   []byte
 	waiters []waiter
+}
+
+type arrival struct {
+	source uint64 // A hash of its name.
+	at     time.Duration
 }
 
 type waiter struct {
@@ -66,7 +80,7 @@ func (in *intake) add(data []byte, b *wire.Batch, done func(wire.Reply, error)) 
 	}
 	refusal := in.admit(len(data), b)
 	if refusal == nil {
-		in.gather(data, waiter{b.Flows, done})
+		in.gather(data, arrival{xxhash.Sum64(b.Source), in.l.now()}, waiter{b.Flows, done})
 	} else {
 		in.refused = refusal
 	}
@@ -91,7 +105,7 @@ func (in *intake) admit(size int, b *wire.Batch) *api.Error {
 	return in.refusal
 }
 
-func (in *intake) gather(data []byte, w waiter) {
+func (in *intake) gather(data []byte, a arrival, w waiter) {
 	lane := in.l.m.group.Lane()
 	g := in.open
 	if g == nil {
@@ -100,19 +114,25 @@ func (in *intake) gather(data []byte, w waiter) {
 			waiters: make([]waiter, 0, in.lastBatches+in.lastBatches/4+1),
 		}
 		in.open = g
-		// A lone sender that waits for each answer gains nothing from the beat.
-		if flush := func() { in.flush(g) }; in.unsaved == 0 && in.lastBatches <= 1 {
-			lane.Do(flush)
-		} else {
-			lane.After(beat-time.Duration(in.l.m.cfg.Env.Now().UnixNano())%beat, flush)
-		}
+		lane.After(in.wait(a), func() { in.flush(g) })
 	}
+	in.recent[in.arrivals%len(in.recent)] = a
+	in.arrivals++
 	g.entry, g.waiters = wire.AppendFrame(g.entry, data), append(g.waiters, w)
 	in.unsaved += wire.FrameHeaderBytes + len(data)
 	if len(g.entry) >= entryBytes {
 		in.close()
 		lane.Do(func() { in.propose(g) })
 	}
+}
+
+// wait returns how long to gather an entry whose first batch is a.
+func (in *intake) wait(a arrival) time.Duration {
+	eager := func(b arrival) bool { return b.source == a.source && a.at-b.at < 3*beat }
+	if slices.ContainsFunc(in.recent[:], eager) {
+		return eagerWait
+	}
+	return beat - time.Duration(in.l.m.cfg.Env.Now().UnixNano())%beat
 }
 
 func (in *intake) close() {

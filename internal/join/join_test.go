@@ -105,57 +105,61 @@ func drainInto(t *testing.T, totals map[cell]int64, tally *Tally, shards int) {
 // does it, with a damaged index or none, the totals equal a plain join at the last position.
 func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
 	for seed := range uint64(100) {
-		r := rand.New(rand.NewPCG(seed, 1))
-		// Few distinct instants make flows land exactly on handovers and windows' ends.
-		grain, addresses := []int64{1, 1e6, 5e9}[r.IntN(3)], 2+r.Uint32N(1<<r.IntN(11))
-		when := func() int64 { return 1e18 + r.Int64N(40e9/grain)*grain - r.Int64N(2) }
-		address := func() wire.Addr { n := r.Uint32N(addresses); return wire.Addr{n % 2, 0, 0xffff, n} }
-		leases := make(handovers, 60)
-		for i := range leases {
-			leases[i] = handover{address(), lease.Span{From: hop.Time(when()), Party: hop.NewParty(hop.ServiceID(r.IntN(9)), hop.Role(r.IntN(3)))}}
+		countAndMove(t, seed)
+	}
+}
+
+func countAndMove(t *testing.T, seed uint64) {
+	r := rand.New(rand.NewPCG(seed, 1))
+	// Few distinct instants make flows land exactly on handovers and windows' ends.
+	grain, addresses := []int64{1, 1e6, 5e9}[r.IntN(3)], 2+r.Uint32N(1<<r.IntN(11))
+	when := func() int64 { return 1e18 + r.Int64N(40e9/grain)*grain - r.Int64N(2) }
+	address := func() wire.Addr { n := r.Uint32N(addresses); return wire.Addr{n % 2, 0, 0xffff, n} }
+	leases := make(handovers, 60)
+	for i := range leases {
+		leases[i] = handover{address(), lease.Span{From: hop.Time(when()), Party: hop.NewParty(hop.ServiceID(r.IntN(9)), hop.Role(r.IntN(3)))}}
+	}
+	var flows []wire.Flow
+	var blocks []Block
+	var at []lease.Position
+	var tally Tally
+	disk, final := sim.NewDisk(), hop.Time(r.Int64N(2)*when()).Floor()
+	j, shards, got := New(leases, disk, "index"), 1+r.IntN(7), map[cell]int64{}
+	for v := lease.Position(0); v <= 60; v += 10 {
+		if r.IntN(4) == 0 {
+			j.Close()
+			j = New(leases, disk, "index")
 		}
-		var flows []wire.Flow
-		var blocks []Block
-		var at []lease.Position
-		var tally Tally
-		disk, final := sim.NewDisk(), hop.Time(r.Int64N(2)*when()).Floor()
-		j, shards, got := New(leases, disk, "index"), 1+r.IntN(7), map[cell]int64{}
-		for v := lease.Position(0); v <= 60; v += 10 {
-			if r.IntN(4) == 0 {
-				j.Close()
-				j = New(leases, disk, "index")
-			}
-			fresh := make([]wire.Flow, 1+r.IntN(600))
-			for i := range fresh {
-				fresh[i] = wire.Flow{Time: when(), Src: address(), Dst: address(), DstPort: uint16(r.IntN(3) * 30000)}
-			}
-			flows, blocks, at = append(flows, fresh...), append(blocks, blockOf(t, fresh, 1+r.IntN(700))), append(at, v-min(v, 5))
-			blocks[len(blocks)-1].ID = uint64(v)
-			j.Seek(at[len(at)-1], 0, final)
-			if err := j.Count(&tally, blocks[len(blocks)-1]); err != nil {
-				t.Fatal(err)
-			}
-			if files := disk.Files(); r.IntN(4) == 0 && len(files) > 0 {
-				disk.Corrupt(files[0], r.Uint64())
-			}
-			j.Seek(v, 0, final)
-			for i, k := range blocks {
-				if v == 60 || r.IntN(2) == 0 {
-					if err := j.Move(&tally, k, at[i]); err != nil {
-						t.Fatal(err)
-					}
-					at[i] = v
+		fresh := make([]wire.Flow, 1+r.IntN(600))
+		for i := range fresh {
+			fresh[i] = wire.Flow{Time: when(), Src: address(), Dst: address(), DstPort: uint16(r.IntN(3) * 30000)}
+		}
+		flows, blocks, at = append(flows, fresh...), append(blocks, blockOf(t, fresh, 1+r.IntN(700))), append(at, v-min(v, 5))
+		blocks[len(blocks)-1].ID = uint64(v)
+		j.Seek(at[len(at)-1], 0, final)
+		if err := j.Count(&tally, blocks[len(blocks)-1]); err != nil {
+			t.Fatal(err)
+		}
+		if files := disk.Files(); r.IntN(4) == 0 && len(files) > 0 {
+			disk.Corrupt(files[0], r.Uint64())
+		}
+		j.Seek(v, 0, final)
+		for i, k := range blocks {
+			if v == 60 || r.IntN(2) == 0 {
+				if err := j.Move(&tally, k, at[i]); err != nil {
+					t.Fatal(err)
 				}
+				at[i] = v
 			}
-			drainInto(t, got, &tally, shards)
 		}
-		want := map[cell]int64{}
-		for _, f := range flows {
-			when := hop.Time(f.Time)
-			want[cell{when.Window(), hop.NewKey(leases.owner(f.Src, 60, when), leases.owner(f.Dst, 60, when), f.DstPort)}]++
-		}
-		if !maps.Equal(got, want) {
-			t.Fatalf("seed %d: got %v, want %v", seed, got, want)
-		}
+		drainInto(t, got, &tally, shards)
+	}
+	want := map[cell]int64{}
+	for _, f := range flows {
+		when := hop.Time(f.Time)
+		want[cell{when.Window(), hop.NewKey(leases.owner(f.Src, 60, when), leases.owner(f.Dst, 60, when), f.DstPort)}]++
+	}
+	if !maps.Equal(got, want) {
+		t.Fatalf("seed %d: got %v, want %v", seed, got, want)
 	}
 }

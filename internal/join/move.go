@@ -78,7 +78,7 @@ type movedRun struct {
 	from, to int
 }
 
-func (m *moves) add(w hop.Window, was, is hop.Key) {
+func (m *moves) addMove(w hop.Window, was, is hop.Key) {
 	if n := len(m.moved); n == 0 || m.moved[n-1].window != w || m.moved[n-1].to-m.moved[n-1].from == chunkFlows {
 		m.moved = append(m.moved, movedRun{w, len(m.was), len(m.was)})
 	}
@@ -133,7 +133,7 @@ func (j *Joiner) moveFound() error {
 				return errTooCoarse
 			}
 			if was, is := hop.NewKey(srcWas, dstWas, r.port), hop.NewKey(srcIs, dstIs, r.port); was != is {
-				j.moves.add(r.first.Window(), was, is)
+				j.addMove(r.first.Window(), was, is)
 			}
 		}
 	}

@@ -61,7 +61,7 @@ func (o *owners) reserve(n int) {
 		return
 	}
 	held, _, _ := o.leases.Size()
-	o.table = newTable(n + max(held+held/4, min(2*o.used, 2*held+clutter)))
+	o.table = newTable(n + max(held+held/4, min(o.used+o.used/4, 2*held+clutter)))
 	o.changing, o.past = map[addrID][]lease.Span{}, map[addrID][]lease.Span{}
 	o.fresh, o.since = nil, platform.MakeTable[hop.Time](len(o.slots))
 	o.generation++

@@ -47,13 +47,13 @@ type table struct {
 // lineSlots is the slots in a cache line. A probe starts at the first of one.
 const lineSlots = 8
 
-// newTable returns a table with room for n addresses.
+// newTable returns a table that n addresses fill by half. It takes half as many again.
 func newTable(n int) table {
 	size := (2*n/lineSlots + 1) * lineSlots
 	return table{slots: platform.MakeTable[slot](size), addrs: platform.MakeTable[wire.Addr](size)}
 }
 
-func (t *table) hasRoom(n int) bool { return 2*(t.used+n) <= len(t.slots) }
+func (t *table) hasRoom(n int) bool { return 4*(t.used+n) <= 3*len(t.slots) }
 
 func identify(a *wire.Addr) slot {
 	if a[0]|a[1]|(a[2]^0xffff) == 0 {

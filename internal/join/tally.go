@@ -125,7 +125,7 @@ func startsFromCounts(counts []uint32) {
 	}
 }
 
-// A counter is an open-addressed table of one window's rows, at most half full.
+// A counter is an open-addressed table of one window's rows, at most two thirds full.
 // Keys are stored inverted, so that a zero cell is empty.
 type counter struct {
 	cells []hop.Row
@@ -140,8 +140,8 @@ func (c *counter) home(k hop.Key) uint64 {
 }
 
 func (c *counter) add(keys []hop.Key, flows int64) {
-	if need := 2 * (c.used + len(keys)); need >= len(c.cells) {
-		c.resize(max(need+1, 2*len(c.cells)))
+	if need := (c.used + len(keys)) * 3 / 2; need >= len(c.cells) {
+		c.resize(need + need/3 + 1)
 	}
 	var touched hop.Key
 	for _, k := range keys {

@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/internal/backup"
 	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/flowlog"
+	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/lease"
 	"github.com/leasemap/leasemap/internal/mesh"
 	"github.com/leasemap/leasemap/internal/platform"
@@ -45,8 +46,8 @@ type Config struct {
 	HistoryBudget int64
 }
 
-// A Node's methods are safe from any goroutine. Each done is called once, on any
-// lane, and must not block.
+// A Node is a running member. Its methods are safe from any goroutine. Each done is
+// called once, on any lane, and must not block.
 type Node struct {
 	cfg      Config
 	env      platform.Env
@@ -81,9 +82,9 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 
 func (n *Node) kinds() []replica.KindSpec {
 	return []replica.KindSpec{
-		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.hosted(n.newControl)},
+		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.hosted(n.newControl), CheckFile: lease.CheckFile},
 		{Kind: logKind, Name: "flow log", PerNode: true, New: n.hosted(n.newLog)},
-		{Kind: shardKind, Name: "shard", Count: n.cfg.Shards, New: n.hosted(n.newShard)},
+		{Kind: shardKind, Name: "shard", Count: n.cfg.Shards, New: n.hosted(n.newShard), CheckFile: history.CheckFile},
 	}
 }
 
