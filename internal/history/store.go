@@ -1,6 +1,8 @@
 package history
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -18,6 +20,14 @@ import (
 // 200 KB. The least recently used goes first.
 const cachedFooters = 40
 
+// The newest minutes are read by nearly every question, a block or two from each, and
+// opening a file costs more than decoding those. So their rows by callee stay in memory,
+// at about 400 KB a minute. The last 5 minutes have up to 4 that are sealed.
+const (
+	heldMinutes  = 5
+	maxHeldBytes = 4 << 20 // For one minute.
+)
+
 // A FileError says which file could not be read, so that it can be repaired.
 type FileError struct {
 	Span Span
@@ -34,16 +44,24 @@ type Store struct {
 	fs      platform.FS
 	dir     string
 	footers *lru.Cache[Span, *footer]
+	held    *lru.Cache[Span, heldFile]
 	readers sync.Pool
+}
+
+// A heldFile is a file's footer, and the blocks by callee that it starts with.
+type heldFile struct {
+	*footer
+	byCallee io.ReaderAt
 }
 
 // NewStore returns the store in dir.
 func NewStore(fs platform.FS, dir string) *Store {
-	footers, err := lru.New[Span, *footer](cachedFooters)
-	if err != nil {
+	footers, footersErr := lru.New[Span, *footer](cachedFooters)
+	held, heldErr := lru.New[Span, heldFile](heldMinutes)
+	if err := errors.Join(footersErr, heldErr); err != nil {
 		panic(fmt.Sprintf("BUG: %v", err))
 	}
-	return &Store{fs: fs, dir: dir, footers: footers, readers: sync.Pool{New: func() any { return new(reader) }}}
+	return &Store{fs: fs, dir: dir, footers: footers, held: held, readers: sync.Pool{New: func() any { return new(reader) }}}
 }
 
 // Write durably stores the file that b has built.
@@ -64,11 +82,43 @@ func (s *Store) Sum(dst *collapse.Sum, c *Catalog, filter collapse.Filter, from,
 	if err != nil {
 		return totals, err
 	}
-	err = s.each(spans, func(r *reader) error {
+	add := func(r *reader) error {
 		r.addTotals(&totals, from, to)
 		return r.addRows(dst, filter, from, to)
-	})
+	}
+	oneCallee := filter.Caller == collapse.Any && filter.Callee != collapse.Any
+	for i, span := range spans {
+		if oneCallee && span.Length == Minute && span.Start >= c.Sealed-heldMinutes*Minute {
+			err = s.readHeld(span, add)
+		} else {
+			err = s.each(spans[i:i+1], add)
+		}
+		if err != nil {
+			break
+		}
+	}
 	return totals, err
+}
+
+// readHeld lets use read a file's blocks by callee, from memory if they fit.
+func (s *Store) readHeld(span Span, use func(*reader) error) error {
+	if h, ok := s.held.Get(span); ok {
+		if err := s.withReader(h.footer, h.byCallee, use); err != nil {
+			return s.failed(span, err)
+		}
+		return nil
+	}
+	return s.each([]Span{span}, func(r *reader) error {
+		if len(r.byCaller) > 0 && r.byCaller[0].offset <= maxHeldBytes {
+			data := make([]byte, r.byCaller[0].offset)
+			if err := readAt(r.file, data, 0); err != nil {
+				return err
+			}
+			r.file = bytes.NewReader(data)
+			s.held.Add(span, heldFile{r.footer, r.file})
+		}
+		return use(r)
+	})
 }
 
 // AppendEvidence appends the hops that proxies made in w or, where only hours are
@@ -117,14 +167,26 @@ func (s *Store) Verify(span Span) error {
 	return nil
 }
 
+// CheckFile is Verify for a file that no store has yet.
+func CheckFile(fs platform.FS, dir, name string) error {
+	span, _ := ParseName(name)
+	return NewStore(fs, dir).Verify(span)
+}
+
 func (s *Store) each(spans []Span, use func(*reader) error) error {
 	for _, span := range spans {
 		if err := s.read(span, true, use); err != nil {
-			s.footers.Remove(span)
-			return &FileError{span, err}
+			return s.failed(span, err)
 		}
 	}
 	return nil
+}
+
+// failed forgets a file that could not be read, since a repair will replace it.
+func (s *Store) failed(span Span, err error) error {
+	s.footers.Remove(span)
+	s.held.Remove(span)
+	return &FileError{span, err}
 }
 
 func (s *Store) read(span Span, cached bool, use func(*reader) error) error {
@@ -149,6 +211,10 @@ func (s *Store) read(span Span, cached bool, use func(*reader) error) error {
 			s.footers.Add(span, f)
 		}
 	}
+	return s.withReader(f, file, use)
+}
+
+func (s *Store) withReader(f *footer, file io.ReaderAt, use func(*reader) error) error {
 	r := s.readers.Get().(*reader)
 	defer s.readers.Put(r)
 	r.footer, r.file = f, file

@@ -3,7 +3,6 @@ package lease
 import (
 	"bufio"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -88,10 +87,10 @@ func decodeIndex(f io.ReaderAt, size int64, cuts cutRange) ([]block, error) {
 		return nil, err
 	}
 	if string(footer[24:footerBytes-1]) != fileMagic {
-		return nil, errors.New("not a lease archive, or cut short")
+		return nil, fmt.Errorf("%w: not a lease archive, or cut short", platform.ErrDamaged)
 	}
 	if version := footer[footerBytes-1]; version != fileVersion {
-		return nil, fmt.Errorf("format version %d, and this release reads version %d", version, fileVersion)
+		return nil, fmt.Errorf("%w, or has format version %d, and this release reads version %d", platform.ErrDamaged, version, fileVersion)
 	}
 	indexBytes := int64(binary.LittleEndian.Uint32(footer[16:])) * indexEntryBytes
 	end := size - int64(footerBytes) - indexBytes
@@ -103,7 +102,7 @@ func decodeIndex(f io.ReaderAt, size int64, cuts cutRange) ([]block, error) {
 		return nil, fmt.Errorf("index: %w", platform.ErrDamaged)
 	}
 	if has := (cutRange{binary.LittleEndian.Uint64(footer), binary.LittleEndian.Uint64(footer[8:])}); has != cuts {
-		return nil, fmt.Errorf("holds the records of %s", has.name())
+		return nil, fmt.Errorf("%w: it holds the records of %s", platform.ErrDamaged, has.name())
 	}
 	blocks, offset := make([]block, 0, indexBytes/indexEntryBytes), int64(0)
 	for e := range slices.Chunk(index[:indexBytes], indexEntryBytes) {
@@ -111,7 +110,7 @@ func decodeIndex(f io.ReaderAt, size int64, cuts cutRange) ([]block, error) {
 		blocks, offset = append(blocks, b), offset+int64(b.size)
 	}
 	if offset != end {
-		return nil, errors.New("the blocks do not fill the file")
+		return nil, fmt.Errorf("%w: the blocks do not fill it", platform.ErrDamaged)
 	}
 	return blocks, nil
 }
@@ -129,7 +128,7 @@ func (b block) read(f io.ReaderAt) (packed []byte, err error) {
 
 func readAt(f io.ReaderAt, offset, size int64) ([]byte, error) {
 	if offset < 0 {
-		return nil, io.ErrUnexpectedEOF
+		return nil, fmt.Errorf("%w: it is cut short", platform.ErrDamaged)
 	}
 	data := make([]byte, size)
 	_, err := io.ReadFull(io.NewSectionReader(f, offset, size), data)

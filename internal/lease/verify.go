@@ -1,6 +1,13 @@
 package lease
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/leasemap/leasemap/internal/platform"
+)
+
+// CheckFile reads all of an archive's file that no table has yet.
+func CheckFile(fs platform.FS, dir, name string) error { return NewTable(fs, dir).VerifyFile(name) }
 
 // VerifyFile reads all of a file of the archive. A failure also shows in Repairs,
 // unless the file has been merged into another by then. It is safe from any goroutine.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/platform"
 	"github.com/leasemap/leasemap/internal/roster"
 )
 
@@ -44,6 +45,9 @@ type KindSpec struct {
 	PerNode    bool // At least as many groups as members.
 	// New makes a replica's machine, on the group's lane. Host.Roster is not nil by then.
 	New func(*Group) Machine
+	// CheckFile, if set, reads all of a file that came from a peer, on any lane. If it
+	// returns platform.ErrDamaged, another peer's copy is tried, so rot never spreads.
+	CheckFile func(fsys platform.FS, dir, name string) error
 }
 
 // A Machine is the state that a group replicates. Every method runs on Group.Lane.

@@ -21,7 +21,7 @@ const (
 	pieceAttempts = 3
 )
 
-var errNobodyHasIt = fmt.Errorf("no other replica has it: %w", fs.ErrNotExist)
+var errNobodyHasIt = fmt.Errorf("no other replica has it whole: %w", fs.ErrNotExist)
 
 // A fetchRequest asks for a piece of a snapshot, or of a file of the group's directory.
 type fetchRequest struct {
@@ -89,11 +89,12 @@ func (r *replica) otherVoters(turn int) []roster.StoreID {
 // A download copies one file from the first source that has it.
 type download struct {
 	*replica
-	req        fetchRequest
+	req fetchRequest
+	// The file grows in the directory temp, and is moved to name once it is checked.
 	name, temp string
 	sources    []roster.StoreID
 	attempts   int
-	err        error // The first failure other than a missing file.
+	err        error // The first failure other than a missing or damaged file.
 	done       func(error)
 }
 
@@ -138,32 +139,50 @@ func (d *download) askForPiece() {
 			if d.err == nil && !errors.Is(err, fs.ErrNotExist) {
 				d.err = err
 			}
-			d.sources, d.req.Offset, d.attempts = d.sources[1:], 0, 0
-			d.askForPiece()
+			d.tryNextSource()
 		}
 	})
+}
+
+func (d *download) tryNextSource() {
+	d.sources, d.req.Offset, d.attempts = d.sources[1:], 0, 0
+	d.askForPiece()
 }
 
 func (d *download) save(piece []byte) {
 	offset, last := d.req.Offset, len(piece) < pieceBytes
 	d.req.Offset += int64(len(piece))
 	d.host.fileLane.Do(func() {
-		fsys := d.host.env.FS()
-		err := writePiece(fsys, d.temp, offset, piece, last)
+		err := writePiece(d.host.env.FS(), path.Join(d.temp, d.req.Name), offset, piece, last)
 		if err == nil && last {
-			err = moveDurably(fsys, d.temp, d.name)
+			err = d.accept()
 		}
 		d.post(func() {
 			switch {
+			case errors.Is(err, platform.ErrDamaged):
+				d.host.warn("a peer's copy of a file is damaged", err)
+				d.tryNextSource()
 			case err != nil:
 				d.fail(err)
 			case last:
+				d.host.removeFile(d.temp)
 				d.done(nil)
 			default:
 				d.askForPiece()
 			}
 		})
 	})
+}
+
+// accept puts the whole file in its place, unless it is damaged.
+func (d *download) accept() error {
+	fsys := d.host.env.FS()
+	if d.checkFile != nil && !d.req.Snapshot {
+		if err := d.checkFile(fsys, d.temp, d.req.Name); err != nil {
+			return err
+		}
+	}
+	return moveDurably(fsys, path.Join(d.temp, d.req.Name), d.name)
 }
 
 func (d *download) fail(err error) {

@@ -159,6 +159,24 @@ func TestRepairFetchesAFileFromWhoeverHasIt(t *testing.T) {
 	}
 }
 
+// Were it passed on, one flipped bit would reach every copy as nodes are replaced.
+func TestALeadersRottenFileIsNotPassedOn(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.write(c.nodes[0], filer, 20*fileEvery)
+	c.settle()
+	leader := c.leaderOf(filer)
+	for _, name := range leader.ledgers[filer].files() {
+		leader.Disk.Corrupt(path.Join(leader.ledgers[filer].group.Dir(), name), 0)
+	}
+	for _, n := range c.others(leader) {
+		n.Kill()
+		n.SetDisk(sim.NewDisk())
+		c.start(n)
+		c.settle()
+		c.verifyFiles(n)
+	}
+}
+
 func TestFullDisksGivePressureAndRecover(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	leader := c.leaderOf(keeper)

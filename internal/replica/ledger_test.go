@@ -116,6 +116,15 @@ func (l *ledger) Apply(index uint64, data []byte) []byte {
 
 func fileName(n uint64) string { return fmt.Sprint("file-", n) }
 
+// checkFile expects a file to hold its own name.
+func checkFile(fsys platform.FS, dir, name string) error {
+	data, err := platform.ReadFile(fsys, path.Join(dir, name))
+	if err == nil && string(data) != name {
+		return platform.ErrDamaged
+	}
+	return err
+}
+
 func (l *ledger) files() (names []string) {
 	for n := l.state.Count / fileEvery; l.group.ID().Kind == kindFiler && n > 0 && len(names) < keptFiles; n-- {
 		names = append(names, fileName(n))

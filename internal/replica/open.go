@@ -53,7 +53,7 @@ func (h *Host) openReplica(p roster.Placement) {
 	if err != nil {
 		panic(fmt.Sprintf("BUG: %v", err))
 	}
-	r.group = newGroup(r, h.kinds[i].New)
+	r.group, r.checkFile = newGroup(r, h.kinds[i].New), h.kinds[i].CheckFile
 	r.group.startFrom(r.snapshot)
 	at, _ := slices.BinarySearchFunc(h.replicas, p.ID, func(r *replica, id GroupID) int { return r.id.Compare(id) })
 	h.replicas = slices.Insert(slices.Clone(h.replicas), at, r)

@@ -39,6 +39,7 @@ type replica struct {
 	*groupStore
 	host       *Host
 	group      *Group
+	checkFile  func(fsys platform.FS, dir, name string) error
 	raft       *raft.RawNode
 	everywhere bool
 	openedAt   tick

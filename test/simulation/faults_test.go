@@ -10,10 +10,7 @@ import (
 	"github.com/leasemap/leasemap/internal/roster"
 )
 
-const (
-	maxMembers   = 6
-	historyFiles = ".hist"
-)
+const maxMembers = 6
 
 var errSyncFailed = errors.New("planted sync failure")
 
@@ -222,8 +219,9 @@ func (s *schedule) oldDiskTrap(m *member) {
 func (s *schedule) rot(m *member) {
 	m = s.chooseVictim(m)
 	files := m.Disk.Files()
-	if history := slices.DeleteFunc(slices.Clone(files), func(name string) bool { return !strings.Contains(name, historyFiles) }); len(history) > 0 && s.Chance(0.6) {
-		files = history
+	kind := pick(s.Rand, ".hist", ".hist", "leases-", "")
+	if some := slices.DeleteFunc(slices.Clone(files), func(name string) bool { return !strings.Contains(name, kind) }); len(some) > 0 {
+		files = some
 	}
 	if len(files) == 0 {
 		return
