@@ -1,0 +1,34 @@
+# The simulation of the whole cluster
+
+## Design
+
+**Answers are checked at the end.** A batch that its sender gave up may or may not count, so no oracle exists while the run goes on. Every answer is recorded. Once all is final, each doubtful batch is sent again: its windows are closed, so `duplicate` means that it counts and `late` that it does not. That gives one exact oracle, and a node that lies here disagrees with its own totals.
+
+**Freshness is checked on two anchor services,** whose addresses never change hands. A correction reaches the shards one at a time, so the total of an open window can be briefly low or high, and bounds on it would be false alarms.
+
+**Event time runs up to 200 times faster than the clock.** Otherwise a schedule of a minute would never reach the lease archive or the roll-ups of history.
+
+**Senders know whether they told the truth.** A punctual record that is answered as late is a failure, unless its window has a notice. Without this, a watermark that moves too early passes: the oracle just follows the verdicts.
+
+## Bugs it found
+
+| Bug | How often | Fix |
+|---|---|---|
+| A late batch was attributed on arrival, and never corrected. Its flows in open windows could stay with an address's previous tenant, under `late`. | 3 of the first 12 schedules | A block's late flows are counted by the first step whose leases are fixed past them |
+| A snapshot's files were copied unread. One flipped bit in a leader's history file reached all three copies as replicas moved, and that minute was lost. Answers about it were labelled partial. | 1 of about 3,000 | The receiver checks each file, and turns to another voter |
+
+Slot moves were the main suspect, and showed no fault.
+
+## Mistakes in the test itself
+
+Each was a sender or operator that broke the contract, and was mended without loosening a check.
+
+- A sender stated progress past records that it had taken but not yet listed as unacknowledged.
+- A scheduler said `last` before it had been given its events.
+- After a fast replay, records were due at event times that took 20 minutes to come.
+- The last question left out the batches that had just been resolved.
+- A node was destroyed while another was restarting, and no operator overrode the wait.
+
+## Proof that it notices
+
+`scripts/sabotage` takes out syncs, deduplication, step numbering, the old-disk check, corrections, or the batch names that move with a slot. Each failed the first schedule. Without syncs the cluster mostly stops for good, because the old-disk check catches the lost writes. Without that check, 3 of 16 schedules failed, 2 of them with nodes that disagreed on the control log.
