@@ -12,17 +12,23 @@ import (
 const edgeJSONBytes = 250
 
 // encodeEdges gives the bytes that encoding/json would, several times faster. It
-// writes the edges by hand, as they are most of the bytes that a node serves.
+// writes the long lists by hand, as they are most of the bytes that a node serves.
 func encodeEdges(a *api.EdgesAnswer) []byte {
 	rest := *a
-	rest.Edges, rest.PossibleCallers = []api.Edge{}, []api.PossibleCaller{}
+	rest.Windows, rest.Edges, rest.PossibleCallers = []api.Window{}, []api.Edge{}, []api.PossibleCaller{}
 	// A string can't hold these marks, because its quotes are escaped.
-	head, tail, _ := bytes.Cut(marshal(&rest), []byte(`"edges":[`))
+	marshaled := marshal(&rest)
+	start, tail, _ := bytes.Cut(marshaled, []byte(`"windows":[`))
+	head, tail, _ := bytes.Cut(tail, []byte(`"edges":[`))
 	middle, tail, _ := bytes.Cut(tail, []byte(`"possible_callers":[`))
 
-	out := make([]byte, 0, len(head)+len(middle)+len(tail)+64+edgeJSONBytes*len(a.Edges)+edgeJSONBytes/4*len(a.PossibleCallers))
-	out = append(append(out, head...), `"edges":[`...)
+	out := make([]byte, 0, len(marshaled)+1+edgeJSONBytes*len(a.Edges)+edgeJSONBytes/2*len(a.Windows)+edgeJSONBytes/4*len(a.PossibleCallers))
+	out = append(append(out, start...), `"windows":[`...)
 	var times timeCache
+	for i := range a.Windows {
+		out = appendWindow(appendComma(out, i), &a.Windows[i], &times)
+	}
+	out = append(append(out, head...), `"edges":[`...)
 	for i := range a.Edges {
 		out = appendEdge(appendComma(out, i), &a.Edges[i], &times)
 	}
@@ -32,6 +38,16 @@ func encodeEdges(a *api.EdgesAnswer) []byte {
 		out = append(appendString(append(out, `,"via":`...), p.Via), '}')
 	}
 	return append(append(out, tail...), '\n')
+}
+
+func appendWindow(out []byte, w *api.Window, times *timeCache) []byte {
+	if w.Notices == nil || len(w.Notices) > 0 {
+		return append(out, marshal(w)...)
+	}
+	out = times.append(append(out, `{"start":"`...), w.Start)
+	out = times.append(append(out, `","end":"`...), w.End)
+	out = appendString(append(out, `","state":`...), string(w.State))
+	return append(out, `,"notices":[]}`...)
 }
 
 func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
@@ -78,13 +94,17 @@ var plainBytes = func() (plain [256]bool) {
 // A timeCache formats each of an answer's few window boundaries once.
 type timeCache [64]struct {
 	at   time.Time
-	text []byte
+	size int
+	text [len(time.RFC3339Nano)]byte
 }
 
 func (c *timeCache) append(out []byte, t time.Time) []byte {
 	slot := &c[uint64(t.Unix())/10%uint64(len(c))]
-	if slot.text == nil || slot.at != t {
-		slot.at, slot.text = t, t.AppendFormat(slot.text[:0], time.RFC3339Nano)
+	if slot.size > 0 && slot.at == t {
+		return append(out, slot.text[:slot.size]...)
 	}
-	return append(out, slot.text...)
+	start := len(out)
+	out = t.AppendFormat(out, time.RFC3339Nano)
+	slot.at, slot.size = t, copy(slot.text[:], out[start:])
+	return out
 }

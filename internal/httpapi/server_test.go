@@ -243,6 +243,10 @@ func TestLargeAnswerIsCompressedOnlyForOtherMachines(t *testing.T) {
 func answerWith(name string, n int) *api.EdgesAnswer {
 	at := time.Date(2027, 1, 5, 3, 0, 0, 0, time.UTC)
 	a := &api.EdgesAnswer{Coverage: api.Coverage{Warnings: []api.Warning{{Message: name}}}, Relays: []api.Relay{{Caller: name}}}
+	notices := [][]api.Warning{{}, nil, a.Warnings}
+	for i, end := range []time.Time{at, at.Add(time.Nanosecond).In(time.FixedZone("", 3600)), at} {
+		a.Windows = append(a.Windows, api.Window{Start: at, End: end, State: api.Open, Notices: notices[i]}, api.Window{End: end, Notices: notices[0]})
+	}
 	for i := range n {
 		a.PossibleCallers = append(a.PossibleCallers, api.PossibleCaller{Caller: name, Via: "gw"})
 		a.Edges = append(a.Edges, api.Edge{
@@ -254,7 +258,7 @@ func answerWith(name string, n int) *api.EdgesAnswer {
 }
 
 func FuzzEncodeEdges(f *testing.F) {
-	for _, name := range []string{"cart", "<script>", `"edges":[`, `"possible_callers":[`, "é\u2028\\\x7f\xff"} {
+	for _, name := range []string{"cart", "<script>", `"windows":[`, `"edges":[`, `"possible_callers":[`, "é\u2028\\\x7f\xff"} {
 		f.Add(name)
 	}
 	f.Fuzz(func(t *testing.T, name string) {

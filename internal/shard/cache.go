@@ -17,9 +17,11 @@ import (
 const (
 	// cacheBytes bounds the digests of one copy of all the shards. The last 5 minutes
 	// and their look-back take 64 bytes an edge, so 19 MB for Kestrel's whole graph, and
-	// the popular services a few more. The least recently used goes. Most keys are of
-	// no use after a minute, so a larger cache would only fill with those.
+	// the popular services a few more. The least recently used goes.
 	cacheBytes = 40 << 20
+	// idleTicks is how long a digest stays unused before it goes. Most keys name a range
+	// that ends now, and are of no use 10 s later.
+	idleTicks = 20
 
 	// cachedRoutes bounds the route sets that stay indexed: one for each of the 30
 	// windows of the usual range, should routes change in all of them.
@@ -60,23 +62,32 @@ type cache struct {
 	limit int
 
 	mu      sync.Mutex
-	digests *simplelru.LRU[digestKey, *digest]
+	digests *simplelru.LRU[digestKey, *cached]
 	bytes   int
+	ticks   int
+}
+
+type cached struct {
+	*digest
+	used int // The tick of its last use.
 }
 
 func newCache(limit int) *cache {
 	c := &cache{limit: limit}
-	c.digests = must(simplelru.NewLRU(math.MaxInt, func(_ digestKey, d *digest) { c.bytes -= d.bytes() }))
+	c.digests = must(simplelru.NewLRU(math.MaxInt, func(_ digestKey, d *cached) { c.bytes -= d.bytes() }))
 	return c
 }
 
 // get returns key's digest, which it makes if need be.
 func (c *cache) get(key digestKey, build func() (*digest, error)) (*digest, error) {
 	c.mu.Lock()
-	d, ok := c.digests.Get(key)
+	found, ok := c.digests.Get(key)
+	if ok {
+		found.used = c.ticks
+	}
 	c.mu.Unlock()
 	if ok {
-		return d, nil
+		return found.digest, nil
 	}
 	d, err := build()
 	if err != nil || d.bytes() > c.limit/2 {
@@ -85,12 +96,25 @@ func (c *cache) get(key digestKey, build func() (*digest, error)) (*digest, erro
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.digests.Contains(key) {
-		c.digests.Add(key, d)
+		c.digests.Add(key, &cached{d, c.ticks})
 		for c.bytes += d.bytes(); c.bytes > c.limit; {
 			c.digests.RemoveOldest()
 		}
 	}
 	return d, nil
+}
+
+// tick drops the digests that have gone unused.
+func (c *cache) tick() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ticks++
+	for {
+		if _, oldest, ok := c.digests.GetOldest(); !ok || c.ticks-oldest.used <= idleTicks {
+			return
+		}
+		c.digests.RemoveOldest()
+	}
 }
 
 // A routeCache indexes each set of routes once, however many windows share it.

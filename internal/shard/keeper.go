@@ -48,6 +48,7 @@ func (m *Machine) tick() {
 	m.group.Lane().After(keepEvery, m.tick)
 	m.spillFailed = false
 	m.ticks++
+	m.state.Load().cache.tick()
 	if m.keep(); !m.busy && m.ticks%scrubEvery == 0 {
 		m.scrub()
 	}
@@ -92,23 +93,30 @@ func (m *Machine) keep() {
 			defer windows.release()
 			return m.seal(minute, windows)
 		})
+	} else if old := s.lastSeen; old.to < catalog.Sealed && len(m.repairing) == 0 {
+		runJob(m, s, func() (*lastSeen, error) { return old.extended(m.store, catalog) }, s.setLastSeen)
 	}
 }
 
 // write runs a job that writes a file, and adds that file to s's catalog.
 func (m *Machine) write(s *state, job func() (history.File, error)) {
+	runJob(m, s, job, func(file history.File) { s.setCatalog(s.catalog.With(file)) })
+}
+
+// runJob runs job on the files lane, and takes its result unless s is gone by then.
+func runJob[T any](m *Machine, s *state, job func() (T, error), take func(T)) {
 	m.busy = true
 	m.files.Do(func() {
-		file, err := job()
+		result, err := job()
 		m.group.Lane().Do(func() {
 			m.busy = false
 			switch {
 			case m.closed || s != m.state.Load():
 			case err != nil:
-				m.warn("can't write history", err)
+				m.warn("can't tend history", err)
 				m.mend(s, err)
 			default:
-				s.setCatalog(s.catalog.With(file))
+				take(result)
 				m.keep()
 			}
 		})

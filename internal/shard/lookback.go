@@ -21,24 +21,31 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 	wantPairs := q.Kind == Edges && q.To > part.Settled
 	wantRelayers := q.Callee != Any && q.filter().Caller == Any
 	var seen []Pair
-	since := q.From - LookBack
-	for s := range r.lookBackStretches(q, part.Settled) {
-		usePairs := wantPairs && s.to <= part.Settled
-		if s.to <= since || !usePairs && !wantRelayers {
+	since, from := max(q.From-LookBack, r.start), lookBackStart(q)
+	use := func(pairs, relayers []sighting, settled bool) {
+		if wantPairs && settled {
+			seen = union(seen, pairs, since)
+		}
+		for _, relay := range into(relayers, q.Callee) {
+			if wantRelayers && relay.last >= since {
+				part.Relayers = append(part.Relayers, relay.pair.Caller())
+			}
+		}
+	}
+	if l := r.lastSeen; l.serves(q.filter(), since, min(q.To, part.Settled)) {
+		use(into(l.pairs, q.Callee), l.relayers, true)
+		from = max(from, l.to)
+	}
+	for s := range r.lookBackStretches(from, q.From, part.Settled) {
+		settled := s.to <= part.Settled
+		if s.to <= since || !(wantPairs && settled) && !wantRelayers {
 			continue
 		}
 		d, err := r.digest(ofSightings, q.filter(), s, r.sightings)
 		if err != nil {
 			return err
 		}
-		if usePairs {
-			seen = union(seen, d.pairs, since)
-		}
-		for _, relay := range d.relayers {
-			if wantRelayers && relay.pair.Callee() == q.Callee && relay.last >= since {
-				part.Relayers = append(part.Relayers, relay.pair.Caller())
-			}
-		}
+		use(d.pairs, d.relayers, settled)
 	}
 	if wantRelayers {
 		for _, relay := range relays {
@@ -61,10 +68,10 @@ func lookBackStart(q Question) hop.Window { return history.Floor(q.From-LookBack
 // of it cached as time moves on. The final part, in a few files, stays the same for a
 // minute. Windows that are held short of final are read one by one, perhaps from disk,
 // so those go in pieces of ten minutes, which stay the same for good.
-func (r *reading) lookBackStretches(q Question, settled hop.Window) iter.Seq[stretch] {
+func (r *reading) lookBackStretches(from, to, settled hop.Window) iter.Seq[stretch] {
 	return func(yield func(stretch) bool) {
-		from := lookBackStart(q)
-		cuts := [...]hop.Window{history.Floor(q.From, history.Minute), min(q.From, settled), q.From}
+		from := from
+		cuts := [...]hop.Window{history.Floor(to, history.Minute), min(to, settled), to}
 		slices.Sort(cuts[:])
 		for _, cut := range cuts {
 			for s := range r.stretches(from, cut) {
@@ -83,9 +90,9 @@ func (r *reading) lookBackStretches(q Question, settled hop.Window) iter.Seq[str
 }
 
 // sightings sums up a table by pair, the edges apart from the relays.
-func (r *reading) sightings(t collapse.Table) *digest {
+func (s *scratch) sightings(t collapse.Table) *digest {
 	list := func(relays bool) []sighting {
-		order := r.sorted(t, func(_ *collapse.Path, caller hop.Party) bool { return caller.Middlebox() == relays }, pairKey)
+		order := s.sorted(t, func(_ *collapse.Path, caller hop.Party) bool { return caller.Middlebox() == relays }, pairKey)
 		seen := make([]sighting, 0, len(order))
 		for _, o := range order {
 			if n := len(seen) - 1; n >= 0 && seen[n].pair == Pair(o.key) {

@@ -40,6 +40,7 @@ type state struct {
 	// Live has the windows from catalog.Sealed on, so a few that are already final.
 	live, late piles
 	catalog    *history.Catalog
+	lastSeen   *lastSeen
 	marks      marks
 	resident   int // The weight of all piles.
 }
@@ -172,6 +173,12 @@ func (s *state) setCatalog(c *history.Catalog) {
 	dropped := append(s.dropLocked(&s.live, c.Sealed), s.dropLocked(&s.late, c.Start)...)
 	s.mu.Unlock()
 	dropped.release()
+}
+
+func (s *state) setLastSeen(l *lastSeen) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastSeen = l
 }
 
 // dropLocked takes out the piles before w, for the caller to release.
