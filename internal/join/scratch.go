@@ -48,20 +48,23 @@ func (p place) read(buf []byte, at int) error {
 	return err
 }
 
-func (s *scratch) write(records []byte) (place, error) {
+// next returns the place of what is written from now on.
+func (s *scratch) next() (place, error) {
 	if s.filling == nil || s.filling.used >= scratchFileBytes {
 		if err := s.nextFile(); err != nil {
 			return place{}, err
 		}
 	}
-	f := s.filling
-	p := place{f, f.used}
-	if _, err := f.WriteAt(records, f.used); err != nil {
-		return place{}, err
+	return place{s.filling, s.filling.used}, nil
+}
+
+func (s *scratch) write(records []byte) error {
+	if len(records) == 0 {
+		return nil
 	}
-	f.used += int64(len(records))
-	f.indexes++
-	return p, nil
+	n, err := s.filling.WriteAt(records, s.filling.used)
+	s.filling.used += int64(n)
+	return err
 }
 
 func (s *scratch) nextFile() error {
