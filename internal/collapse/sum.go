@@ -1,8 +1,6 @@
 package collapse
 
 import (
-	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/hop"
@@ -20,7 +18,7 @@ type Row struct {
 	First, Last hop.Window
 }
 
-// A Table is a list of rows in no order, with the paths that they name.
+// A Table is a list of rows in the order that they were first added, with the paths that they name.
 type Table struct {
 	Paths []Path
 	Rows  []Row
@@ -30,21 +28,27 @@ type Table struct {
 func (t Table) Clone() Table { return Table{slices.Clone(t.Paths), slices.Clone(t.Rows)} }
 
 // A Sum adds up rows by path and caller. The zero value is empty and ready.
+//
+// Windows and files list each path's callers in order. So each path has a sorted chain
+// of its rows, and adding a run of callers is one walk along it. A caller that is out of
+// order starts the walk again.
 type Sum struct {
 	Table
-	ids map[Path]PathID
-	// An open-addressed index of Rows, at most half full. Each slot holds a row's
-	// number plus one, or zero.
-	slots []uint32
-	shift uint
-	next  int // The place after the row that was last added to.
+	// Most paths go straight to a plain service. Direct has their ids plus one, by that
+	// service, and ids has the rest.
+	direct []PathID
+	ids    map[Path]PathID
+
+	heads []link // Beside Paths.
+	nexts []link // Beside Rows.
+	last  link   // The row that was last added to.
 }
 
-const (
-	minSlots = 64
-	// A map keeps its size when it is cleared, and then clearing it again is slow.
-	maxReusedPaths = 256
-)
+// A link is a place in Rows plus one, or zero at the end of a chain.
+type link uint32
+
+// A map keeps its size when it is cleared, and then clearing it again is slow.
+const maxReusedPaths = 256
 
 // Reset empties s, and keeps its memory.
 func (s *Sum) Reset() {
@@ -52,71 +56,66 @@ func (s *Sum) Reset() {
 		s.ids = nil
 	}
 	clear(s.ids)
-	s.Paths, s.Rows, s.slots = s.Paths[:0], s.Rows[:0], s.slots[:0]
+	for i := range s.Paths {
+		if p := &s.Paths[i]; !p.Entry.Middlebox() {
+			s.direct[p.Callee] = 0
+		}
+	}
+	s.Paths, s.Rows, s.heads, s.nexts, s.last = s.Paths[:0], s.Rows[:0], s.heads[:0], s.nexts[:0], 0
 }
 
 // Intern returns p's id, adding p to Paths if it is new.
 func (s *Sum) Intern(p Path) PathID {
+	if !p.Entry.Middlebox() {
+		if lacking := int(p.Callee) + 1 - len(s.direct); lacking > 0 {
+			s.direct = append(s.direct, make([]PathID, lacking)...)
+		}
+		if s.direct[p.Callee] == 0 {
+			s.direct[p.Callee] = s.addPath(p) + 1
+		}
+		return s.direct[p.Callee] - 1
+	}
 	id, ok := s.ids[p]
 	if !ok {
 		if s.ids == nil {
 			s.ids = map[Path]PathID{}
 		}
-		id = PathID(len(s.Paths))
-		s.ids[p], s.Paths = id, append(s.Paths, p)
+		id = s.addPath(p)
+		s.ids[p] = id
 	}
 	return id
+}
+
+func (s *Sum) addPath(p Path) PathID {
+	s.Paths, s.heads = append(s.Paths, p), append(s.heads, 0)
+	return PathID(len(s.Paths) - 1)
 }
 
 // Add adds flows, seen from first to last, to the row of path and caller. It returns
 // that row's place in Rows.
 func (s *Sum) Add(path PathID, caller hop.Party, flows int64, first, last hop.Window) int {
-	// Windows list much the same rows in the same order, so try the next row first.
-	n := s.next
-	if n >= len(s.Rows) || s.Rows[n].Path != path || s.Rows[n].Caller != caller {
-		n = s.find(path, caller)
-	}
-	s.next = n + 1
-	r := &s.Rows[n]
-	r.Flows, r.First, r.Last = r.Flows+flows, min(r.First, first), max(r.Last, last)
-	return n
-}
-
-// find returns the place of a row, which it adds, empty, if it is new.
-func (s *Sum) find(path PathID, caller hop.Party) int {
-	if 2*len(s.Rows) >= len(s.slots) {
-		s.grow()
-	}
-	i := s.home(path, caller)
-	for ; s.slots[i] != 0; i = (i + 1) & (len(s.slots) - 1) {
-		if n := int(s.slots[i]) - 1; s.Rows[n].Path == path && s.Rows[n].Caller == caller {
-			return n
+	at := &s.heads[path]
+	if s.last != 0 {
+		if r := &s.Rows[s.last-1]; r.Path == path && r.Caller < caller {
+			at = &s.nexts[s.last-1]
 		}
 	}
-	s.Rows = append(s.Rows, Row{Path: path, Caller: caller, First: math.MaxInt64})
-	s.slots[i] = uint32(len(s.Rows))
-	return len(s.Rows) - 1
-}
-
-// home must have nothing in common with hop.Key.Shard, or a shard's rows, which all
-// agree on that hash, crowd into a few slots.
-func (s *Sum) home(path PathID, caller hop.Party) int {
-	h := (uint64(path)<<32 | uint64(caller)) * 0xBF58476D1CE4E5B9
-	return int((h ^ h>>31) * 0x94D049BB133111EB >> (s.shift & 63))
-}
-
-func (s *Sum) grow() {
-	size := max(minSlots, 4*len(s.slots))
-	s.slots = slices.Grow(s.slots[:0], size)[:size]
-	clear(s.slots)
-	s.shift = uint(64 - bits.TrailingZeros(uint(size)))
-	for n, r := range s.Rows {
-		i := s.home(r.Path, r.Caller)
-		for s.slots[i] != 0 {
-			i = (i + 1) & (size - 1)
+	for ; *at != 0; at = &s.nexts[*at-1] {
+		r := &s.Rows[*at-1]
+		if r.Caller == caller {
+			r.Flows, r.First, r.Last = r.Flows+flows, min(r.First, first), max(r.Last, last)
+			s.last = *at
+			return int(s.last) - 1
 		}
-		s.slots[i] = uint32(n + 1)
+		if r.Caller > caller {
+			break
+		}
 	}
+	next := *at
+	s.last = link(len(s.Rows) + 1)
+	*at = s.last
+	s.Rows, s.nexts = append(s.Rows, Row{path, caller, flows, first, last}), append(s.nexts, next)
+	return int(s.last) - 1
 }
 
 // AddTable adds every row of t.
