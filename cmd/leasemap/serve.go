@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -69,7 +68,6 @@ A node that listens anywhere but on loopback needs --credentials, which
 	f.Int64Var(&r.DiskBudget, "disk-budget", 0, "bytes of raw flows to keep beyond need, for explain (default 4 GiB, or a tenth of the disk)")
 	f.Int64Var(&o.node.HistoryBudget, "history-budget", 0, "bytes of history to keep, for one copy of all shards (default 20 GB)")
 	f.DurationVar(&r.RebuildAfter, "rebuild-after", 5*time.Minute, "how long a node may be down before its copies are rebuilt elsewhere")
-	o.node.HotCallees = strings.Fields(os.Getenv("LEASEMAP_HOT_CALLEES")) // An experiment; see hop.HotCallee.
 	addSettings(f, &o.node.Settings)
 	_ = cmd.MarkFlagRequired("data")
 	return cmd

@@ -69,14 +69,7 @@ func (k Key) Port() uint16 { return uint16(k >> partyBits) }
 // service with many callers or callees is spread over all of them. Stored data
 // depends on this function.
 func (k Key) Shard(n int) int {
-	if HotCallee != nil && k.placedByCallee() {
-		return CalleeShard(k.Callee().Service(), k.Port(), n)
-	}
-	return spread(uint64(k), n)
-}
-
-func spread(v uint64, n int) int {
-	h := (v ^ v>>29) * 0x9E3779B97F4A7C15
+	h := (uint64(k) ^ uint64(k)>>29) * 0x9E3779B97F4A7C15
 	return int(h >> 32 * uint64(n) >> 32)
 }
 

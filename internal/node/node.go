@@ -44,8 +44,6 @@ type Config struct {
 	Shards int
 	// HistoryBudget bounds the bytes of one copy of all history.
 	HistoryBudget int64
-	// HotCallees, unless empty, has hops placed by callee, and names those to split.
-	HotCallees []string
 }
 
 // A Node is a running member. Its methods are safe from any goroutine. Each done is
@@ -74,9 +72,6 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 		}
 	}
 	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry")}
-	if len(cfg.HotCallees) > 0 {
-		n.placeByCallee(cfg.HotCallees)
-	}
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
 		return nil, err

@@ -1,10 +1,6 @@
 package node
 
-import (
-	"fmt"
-
-	"github.com/leasemap/leasemap/internal/shard"
-)
+import "github.com/leasemap/leasemap/internal/shard"
 
 // A Total counts what a stage has done on this node since it started.
 type Total struct {
@@ -15,16 +11,14 @@ type Total struct {
 // Totals follows the flows from stage to stage.
 func (n *Node) Totals() []Total {
 	var shards shard.Stats
-	var each []Total
 	for i := range n.Shards() {
 		if m, ok := local[*shard.Machine](n, shardGroup(i)); ok {
 			s := m.Stats()
-			each = append(each, Total{fmt.Sprintf("shard_%d_rows", i), "Rows that this replica has applied.", s.RowsApplied})
 			shards.RowsApplied, shards.Reads, shards.Repairs = shards.RowsApplied+s.RowsApplied, shards.Reads+s.Reads, shards.Repairs+s.Repairs
 		}
 	}
 	c := &n.counters
-	return append(each, []Total{
+	return []Total{
 		{"batches_saved", "Batches that logs led by this node have saved.", c.SavedBatches.Load()},
 		{"batches_duplicate", "Batches that those logs had saved before.", c.DuplicateBatches.Load()},
 		{"batches_late", "Batches that those logs answered as late.", c.LateBatches.Load()},
@@ -36,5 +30,5 @@ func (n *Node) Totals() []Total {
 		{"rows_applied", "Rows that this node's shard replicas have applied.", shards.RowsApplied},
 		{"shard_reads", "Questions that those replicas have answered.", shards.Reads},
 		{"history_repairs", "Damaged history files that those replicas have found.", shards.Repairs},
-	}...)
+	}
 }

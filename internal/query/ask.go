@@ -18,7 +18,6 @@ var errApart = errors.New("its replica is too far from the others in applying la
 
 // A poll collects parts that add up: they have the same watermarks and the same moves.
 type poll struct {
-	shards   []int // The shard of each part.
 	engine   *Engine
 	plan     plan
 	asks     int
@@ -33,9 +32,8 @@ type poll struct {
 }
 
 func (e *Engine) ask(p plan, done func(*reading)) {
-	shards := p.shardsFor(e.cfg.Node.Shards())
-	n := len(shards)
-	(&poll{engine: e, plan: p, done: done, shards: shards, parts: make([]shard.Part, n), failures: make([]error, n)}).askAll()
+	n := e.cfg.Node.Shards()
+	(&poll{engine: e, plan: p, done: done, parts: make([]shard.Part, n), failures: make([]error, n)}).askAll()
 }
 
 func (p *poll) askAll() {
@@ -50,7 +48,7 @@ func (p *poll) askAll() {
 func (p *poll) ask(shards []int) {
 	p.asks++
 	p.engine.gather(len(shards), func(i int, finish func()) {
-		p.engine.cfg.Node.ReadShard(p.shards[shards[i]], p.question(), func(part shard.Part, err error) {
+		p.engine.cfg.Node.ReadShard(shards[i], p.question(), func(part shard.Part, err error) {
 			p.parts[shards[i]], p.failures[shards[i]] = part, err
 			p.mu.Lock()
 			p.shared = p.shared.Shared(part.Moves)
@@ -87,9 +85,6 @@ func (p *poll) review(askedAll bool) {
 	was, is := p.plan.question, r.question
 	lowered := is.From != was.From || is.Settled != was.Settled || is.Final != was.Final
 	switch {
-	case len(p.shards) < p.engine.cfg.Node.Shards() && r.behindProxy():
-		p.plan.everyShard = true
-		p.engine.ask(p.plan, p.done)
 	case !last && (lowered || len(ahead) > 0 && !askedAll):
 		p.plan = r.plan
 		p.askAll()

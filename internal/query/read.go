@@ -31,8 +31,6 @@ type plan struct {
 	unknown []string
 	// empty means that a name has no id, so that no row can match.
 	empty bool
-	// everyShard is set once a proxy turns out to lead to the callee.
-	everyShard bool
 }
 
 // A reading is all shards' parts of one answer, drawn at the same watermarks.
