@@ -142,7 +142,9 @@ func (l *leader) countIsDue(view *control.View) bool {
 	case s.Open.Flows >= busyFlows:
 		return since >= busyStep
 	case s.Open.First != 0 || view.FixedBefore > s.At.Fixed || view.CloseBefore > s.Closed:
-		return since >= quietStep
+		// In a large cluster a shard takes small steps only as often as they are made here,
+		// so a queue would never drain.
+		return since >= busyStep || since >= quietStep && len(l.delivery.queue) == 0
 	}
 	return since >= idleStep
 }
