@@ -41,22 +41,35 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 		done(nil, api.Errorf(refusal.Code, "base: %s", refusal.Message))
 		return
 	}
-	e.read(basePlan, func(base *reading) {
-		before := byPair(base.edges(nil))
-		baseCoverage := e.coverage(base)
-		base.parts = nil
-		e.read(p, func(r *reading) {
-			r.miss(base.missing)
-			if len(base.names) > len(r.names) {
-				r.names = base.names
-			}
-			a := compare(base, r, before, c)
-			a.Coverage, a.BaseFrom, a.BaseTo = e.coverage(r), baseCoverage.From, baseCoverage.To
-			a.Stale = a.Stale || baseCoverage.Stale
-			a.Warnings = withBaseWarnings(a.Warnings, baseCoverage.Warnings, base)
-			done(a, nil)
+	// The ranges are read side by side, as each may be the whole graph.
+	plans := [...]plan{basePlan, p}
+	var sides [len(plans)]side
+	e.gather(len(plans), func(i int, finish func()) {
+		e.cfg.Resume(func() {
+			e.read(plans[i], func(r *reading) {
+				sides[i] = side{r, byPair(r.edges(nil))}
+				finish()
+			})
 		})
-	})
+	}, func() { done(e.changesAnswer(sides[0], sides[1], c), nil) })
+}
+
+// A side is one of the two ranges, summed by pair.
+type side struct {
+	*reading
+	pairs []shard.Edge
+}
+
+func (e *Engine) changesAnswer(base, r side, c Comparison) *api.ChangesAnswer {
+	r.miss(base.missing)
+	if len(base.names) > len(r.names) {
+		r.names = base.names
+	}
+	a, baseCoverage := compare(base, r, c), e.coverage(base.reading)
+	a.Coverage, a.BaseFrom, a.BaseTo = e.coverage(r.reading), baseCoverage.From, baseCoverage.To
+	a.Stale = a.Stale || baseCoverage.Stale
+	a.Warnings = withBaseWarnings(a.Warnings, baseCoverage.Warnings, base.reading)
+	return a
 }
 
 func withBaseWarnings(w warnings, ofBase []api.Warning, base *reading) []api.Warning {
@@ -84,10 +97,10 @@ type difference struct {
 	provisional, confirmed bool
 }
 
-func compare(base, r *reading, before []shard.Edge, c Comparison) *api.ChangesAnswer {
+func compare(base, r side, c Comparison) *api.ChangesAnswer {
 	seconds, baseSeconds := r.seconds(), base.seconds()
 	var added, vanished, changed []difference
-	for now := byPair(r.edges(nil)); len(before)+len(now) > 0; {
+	for before, now := base.pairs, r.pairs; len(before)+len(now) > 0; {
 		var was, is shard.Edge
 		switch {
 		case len(now) == 0 || (len(before) > 0 && before[0].Pair < now[0].Pair):

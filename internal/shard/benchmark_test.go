@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +14,8 @@ import (
 	"github.com/leasemap/leasemap/internal/collapse"
 	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/platform"
+	"github.com/leasemap/leasemap/internal/replica"
 )
 
 // The benchmarks run one of six shards, under its share of the Kestrel load.
@@ -172,6 +176,44 @@ func BenchmarkLastFiveMinutes(b *testing.B) { benchmarkReads(b, now-11, now-13) 
 // nothing has settled and most windows are on disk.
 func BenchmarkHeldOpen(b *testing.B) { benchmarkReads(b, 0, 0) }
 
+// BenchmarkHeldOpenSnapshot saves and restores those windows. It reports the heap that a
+// replica holds after counting them, and after restoring them.
+func BenchmarkHeldOpenSnapshot(b *testing.B) {
+	k := newKestrel(b)
+	r := k.start(b)
+	before := liveHeap()
+	k.play(r, now, 0, 0)
+	held := liveHeap() - before
+	save := func(w io.Writer) error {
+		var snapshot replica.Snapshot
+		r.onLane(func() { snapshot = r.Snapshot() })
+		return snapshot.Write(w)
+	}
+	b.Run("save", func(b *testing.B) {
+		for b.Loop() {
+			must(0, platform.WriteChecked(r.env.FS(), "snapshot", save))
+		}
+		b.ReportMetric(held, "heap-MB")
+	})
+	b.Run("restore", func(b *testing.B) {
+		var saved bytes.Buffer
+		must(0, save(&saved))
+		other, before := k.start(b), liveHeap()
+		for b.Loop() {
+			other.onLane(func() { must(0, other.Restore(bytes.NewReader(saved.Bytes()))) })
+		}
+		b.ReportMetric(liveHeap()-before, "heap-MB")
+		b.ReportMetric(float64(saved.Len())/1e6, "snapshot-MB")
+	})
+}
+
+func liveHeap() (megabytes float64) {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc) / 1e6
+}
+
 // benchmarkReads asks about the last 5 minutes. A cold read finds no digest cached.
 func benchmarkReads(b *testing.B, settled, final hop.Window) {
 	k := newKestrel(b)
@@ -222,14 +264,14 @@ func BenchmarkThirtyDays(b *testing.B) {
 	k.view.Store(nil) // Keep the keeper out of it.
 	catalog := &history.Catalog{Start: kept.Start, Fine: kept.Fine - history.Hour}
 	for level, length := range history.Lengths {
-		var bytes int64
+		var size int64
 		for start := history.Ceil(kept.Start, length); start+length <= end; start += length {
 			if span := (history.Span{Start: start, Length: length}); !catalog.Expired(span) {
 				file := must(r.store.Write(k.build(r, span)))
-				catalog, bytes = catalog.With(file), bytes+file.Bytes
+				catalog, size = catalog.With(file), size+file.Bytes
 			}
 		}
-		b.Logf("%d files of %d windows: %.2f GB over all shards", len(catalog.Levels[level]), length, float64(bytes)*kestrelShards/1e9)
+		b.Logf("%d files of %d windows: %.2f GB over all shards", len(catalog.Levels[level]), length, float64(size)*kestrelShards/1e9)
 	}
 	r.onLane(func() { r.state.Load().setCatalog(catalog) })
 	for _, c := range []struct {
