@@ -36,6 +36,7 @@ type keeper struct {
 	busy, closed bool
 	spillFailed  bool // Since the last tick.
 	ticks        int
+	nextRestart  int       // The first tick at which the held windows' lastSeen may start again.
 	swept        Retention // What the directory was last cleared up to.
 	repairing    map[history.Span]bool
 	nextWarning  time.Duration
@@ -61,7 +62,8 @@ func (m *Machine) keep() {
 		return
 	}
 	s := m.state.Load()
-	final, kept := s.currentMarks(view).final, RetentionOf(view)
+	marks := s.currentMarks(view)
+	final, kept := marks.final, RetentionOf(view)
 
 	// Minutes with no flows need no file, nor do the whole hours that are past retention.
 	kept.Start = min(kept.Start, history.Floor(final, history.Hour))
@@ -93,8 +95,8 @@ func (m *Machine) keep() {
 			defer windows.release()
 			return m.seal(minute, windows)
 		})
-	} else if old := s.lastSeen; old.to < catalog.Sealed && len(m.repairing) == 0 {
-		runJob(m, s, func() (*lastSeen, error) { return old.extended(m.store, catalog) }, s.setLastSeen)
+	} else if len(m.repairing) == 0 {
+		m.keepLastSeen(s, marks.settled)
 	}
 }
 

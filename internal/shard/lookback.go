@@ -32,7 +32,7 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 			}
 		}
 	}
-	if l := r.lastSeen; l.serves(q.filter(), since, min(q.To, part.Settled)) {
+	if l := r.lastSeen(q, since, part.Settled); l != nil {
 		use(into(l.pairs, q.Callee), l.relayers, true)
 		from = max(from, l.to)
 	}

@@ -114,7 +114,7 @@ func (m *Machine) scratchDir() string { return fmt.Sprintf("scratch/shard-%d", m
 func (m *Machine) newState() *state {
 	return &state{
 		fs: m.config.Env.FS(), scratch: fmt.Sprintf("%s/%016x", m.scratchDir(), m.config.Env.Random()),
-		cache: newCache(cacheBytes / m.config.Shards), catalog: &history.Catalog{}, lastSeen: &lastSeen{},
+		cache: newCache(cacheBytes / m.config.Shards), catalog: &history.Catalog{}, seen: lastSeens{sealed: &lastSeen{}},
 	}
 }
 

@@ -32,7 +32,7 @@ func (m *Machine) Read(q Question) (Part, error) {
 		return Part{}, errClosed
 	}
 	r := reading{
-		machine: m, view: view, cache: s.cache, catalog: s.catalog, lastSeen: s.lastSeen, own: s.marksLocked(view),
+		machine: m, view: view, cache: s.cache, catalog: s.catalog, seen: s.seen, own: s.marksLocked(view),
 		pinned: s.live.in(lookBackStart(q), q.To).pin(), late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
 	}
 	var (

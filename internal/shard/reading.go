@@ -13,12 +13,12 @@ import (
 
 // A reading is one question's unchanging picture of a replica.
 type reading struct {
-	machine  *Machine
-	view     *control.View // May be nil.
-	cache    *cache
-	lastSeen *lastSeen
-	catalog  *history.Catalog
-	pinned   piles
+	machine *Machine
+	view    *control.View // May be nil.
+	cache   *cache
+	seen    lastSeens
+	catalog *history.Catalog
+	pinned  piles
 	// Live is pinned, but for the piles that rewind has amended, from window rewound on.
 	live, late piles
 	rewound    hop.Window

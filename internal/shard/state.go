@@ -40,7 +40,7 @@ type state struct {
 	// Live has the windows from catalog.Sealed on, so a few that are already final.
 	live, late piles
 	catalog    *history.Catalog
-	lastSeen   *lastSeen
+	seen       lastSeens
 	marks      marks
 	resident   int // The weight of all piles.
 }
@@ -175,10 +175,10 @@ func (s *state) setCatalog(c *history.Catalog) {
 	dropped.release()
 }
 
-func (s *state) setLastSeen(l *lastSeen) {
+func (s *state) setSeen(seen lastSeens) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lastSeen = l
+	s.seen = seen
 }
 
 // dropLocked takes out the piles before w, for the caller to release.
