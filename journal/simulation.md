@@ -4,7 +4,7 @@
 
 **Answers are checked at the end.** A batch that its sender gave up may or may not count, so no oracle exists while the run goes on. Every answer is recorded. Once all is final, each doubtful batch is sent again: its windows are closed, so `duplicate` means that it counts and `late` that it does not. That gives one exact oracle, and a node that lies here disagrees with its own totals.
 
-**Freshness is checked on two anchor services,** whose addresses never change hands. A correction reaches the shards one at a time, so the total of an open window can be briefly low or high, and bounds on it would be false alarms.
+**Open windows are bounded, not compared.** An answer's total, and its flows between two anchor services whose addresses never change hands, must lie between what it claims to reach and what counts in the end.
 
 **Event time runs up to 200 times faster than the clock.** Otherwise a schedule of a minute would never reach the lease archive or the roll-ups of history.
 
@@ -27,8 +27,9 @@ Each was a sender or operator that broke the contract, and was mended without lo
 - A scheduler said `last` before it had been given its events.
 - After a fast replay, records were due at event times that took 20 minutes to come.
 - The last question left out the batches that had just been resolved.
+- A doubtful batch beyond the last final window was left out of the oracle, though it had been saved.
 - A node was destroyed while another was restarting, and no operator overrode the wait.
 
 ## Proof that it notices
 
-`scripts/sabotage` takes out syncs, deduplication, step numbering, the old-disk check, corrections, or the batch names that move with a slot. Each failed the first schedule. Without syncs the cluster mostly stops for good, because the old-disk check catches the lost writes. Without that check, 3 of 16 schedules failed, 2 of them with nodes that disagreed on the control log.
+`scripts/sabotage` takes out syncs, deduplication, step numbering, the old-disk check, corrections, or the batch names that move with a slot. Each failed the first or second schedule. Without syncs the cluster mostly stops for good, because the old-disk check catches the lost writes. Without that check, 3 of 16 schedules failed, 2 of them with nodes that disagreed on the control log.

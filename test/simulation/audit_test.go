@@ -63,17 +63,17 @@ func (s *schedule) checkRefusedAreNotLate(a answer) {
 	}
 }
 
-// resolveDoubts sends again each batch that was given up. Its windows are closed, so
-// it can't be saved now: "duplicate" says that it counts, and "late" that it does not.
+// resolveDoubts sends again each batch that was given up. If its windows are closed it
+// can't be saved now: "duplicate" says that it counts, and "late" that it does not.
 func (s *schedule) resolveDoubts() {
 	for _, b := range s.batches {
 		if b.verdict != "" {
 			continue
 		}
-		if _, latest := b.span(); !latest.Before(s.view().FinalBefore.UTC()) {
-			continue // No stored batch reaches its window, so it stays out of the oracle.
-		}
 		refused := b.inDoubt == 0
+		if earliest, _ := b.span(); refused && !earliest.Before(s.view().FinalBefore.UTC()) {
+			continue // Sending it would save it. It stays out of the oracle.
+		}
 		s.await(0, func() string {
 			if b.verdict == "" {
 				s.attempt(b, func() {})
@@ -84,6 +84,7 @@ func (s *schedule) resolveDoubts() {
 			s.failf("%v was refused each time, and yet was saved", b)
 		}
 	}
+	s.await(0, s.unfinished)
 }
 
 // newestStored returns the time of the newest flow that is known to be stored.
@@ -126,13 +127,9 @@ func (s *schedule) askFinal(m *member, f query.Filter, hops bool) (got answer) {
 	return got
 }
 
-// checkFreshness bounds the flows between the anchors: an answer has all that it
-// claims to reach, and never one that does not count.
-func (s *schedule) checkFreshness(a answer) []string {
-	if a.filter.Caller != "" || a.filter.Callee != "" && a.filter.Callee != anchorCallee {
-		return nil
-	}
-	var due, all int64
+// checkFreshness bounds an answer's total, and its flows between the anchors, in open
+// windows too: it has all that it claims to reach, and never one that does not count.
+func (s *schedule) checkFreshness(a answer) (wrong []string) {
 	var reach time.Time
 	if !a.Partial {
 		reach = a.AsOf.Add(-clockError)
@@ -140,21 +137,37 @@ func (s *schedule) checkFreshness(a answer) []string {
 	if fresh := a.askedAt.Add(-freshness); !a.Stale && fresh.After(reach) {
 		reach = fresh
 	}
-	for _, b := range s.batches {
-		for _, f := range b.flows {
-			if f.Dst.Addr() == anchorTo && b.verdict == api.Saved && !f.Time.Before(a.From) && f.Time.Before(a.To) {
-				if all++; b.storedAt.Before(reach) {
-					due++
+	bound := func(what string, got int64, matches func(api.Flow) bool) {
+		var due, all int64
+		for _, b := range s.batches {
+			for _, f := range b.flows {
+				if b.verdict == api.Saved && matches(f) && !f.Time.Before(a.From) && f.Time.Before(a.To) {
+					if all++; b.storedAt.Before(reach) {
+						due++
+					}
 				}
 			}
 		}
+		if got < due || got > all {
+			wrong = append(wrong, fmt.Sprintf("it has %d flows %s; %d were due, and %d count", got, what, due, all))
+		}
 	}
 	found := a.counts()
-	got := found.Hops[recompute.Hop{Caller: anchorCaller, Callee: anchorCallee}] + found.Edges[recompute.Edge{Caller: anchorCaller, Callee: anchorCallee}]
-	if got < due || got > all {
-		return []string{fmt.Sprintf("it has %d flows between the anchors; %d were due, and %d count", got, due, all)}
+	if a.filter.Caller == "" && a.filter.Callee == "" {
+		bound("in all", found.Flows()+sum(found.Edges)+sum(found.Relays), func(api.Flow) bool { return true })
 	}
-	return nil
+	if a.filter.Caller == "" && cmp.Or(a.filter.Callee, anchorCallee) == anchorCallee {
+		got := found.Hops[recompute.Hop{Caller: anchorCaller, Callee: anchorCallee}] + found.Edges[recompute.Edge{Caller: anchorCaller, Callee: anchorCallee}]
+		bound("between the anchors", got, func(f api.Flow) bool { return f.Dst.Addr() == anchorTo })
+	}
+	return wrong
+}
+
+func sum[Row comparable](rows map[Row]int64) (total int64) {
+	for _, flows := range rows {
+		total += flows
+	}
+	return total
 }
 
 func (a answer) counts() recompute.Counts {
