@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -66,6 +67,7 @@ func (c *Cluster) spawn(node int) error {
 	args := c.commandLine(node)
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pidFile}
+	cmd.Env = append(c.coreShare(), os.Environ()...) // A later value wins.
 	cmd.SysProcAttr = Background(c.options.Attached)
 	if err := cmd.Start(); err != nil {
 		return err
@@ -73,6 +75,16 @@ func (c *Cluster) spawn(node int) error {
 	_, err = fmt.Fprintln(pidFile, cmd.Process.Pid)
 	go func() { _ = cmd.Wait() }() // Reaps the node if it ends before this process does.
 	return err
+}
+
+// coreShare keeps each node of a large cluster to its share of the cores. A runtime that
+// counts on them all spends a third of a quiet node's time waking its threads.
+func (c *Cluster) coreShare() []string {
+	const large = 16
+	if c.Nodes() < large {
+		return nil
+	}
+	return []string{"GOMAXPROCS=" + strconv.Itoa((runtime.NumCPU()+c.Nodes()-1)/c.Nodes())}
 }
 
 func (c *Cluster) commandLine(node int) []string {
