@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
@@ -17,19 +16,34 @@ const (
 	MaxDepth     = 8
 )
 
-// A graph is every edge and relay of a range, sorted by callee. It is immutable.
+// A graph is every edge and relay of a range. It is immutable.
 type graph struct {
-	edges, relays []shard.Edge
+	edges, relays byCallee
 	names         []string
 	asOf          hop.Time
 	missing       error
 }
 
-// into returns the rows whose callee is s.
-func into(rows []shard.Edge, s hop.ServiceID) []shard.Edge {
-	from := sort.Search(len(rows), func(i int) bool { return rows[i].Pair.Callee() >= s })
-	to := sort.Search(len(rows), func(i int) bool { return rows[i].Pair.Callee() > s })
-	return rows[from:to]
+// byCallee has the rows into each service, at its id.
+type byCallee [][]shard.Edge
+
+func indexByCallee(sorted []shard.Edge, services int) byCallee {
+	index := make(byCallee, services)
+	for len(sorted) > 0 {
+		callee, n := sorted[0].Pair.Callee(), 1
+		for n < len(sorted) && sorted[n].Pair.Callee() == callee {
+			n++
+		}
+		index[callee], sorted = sorted[:n], sorted[n:]
+	}
+	return index
+}
+
+func (index byCallee) into(s hop.ServiceID) []shard.Edge {
+	if int(s) < len(index) {
+		return index[s]
+	}
+	return nil
 }
 
 // Blast answers GET /v1/blast for the filter's callee.
@@ -71,7 +85,8 @@ func (e *Engine) readGraph(r *reading, needed bool, done func(*graph)) {
 	e.graphs.get(p.question, now, func(loaded func(graph, bool)) {
 		e.read(p, func(all *reading) {
 			all.mustBeAsFinal(p)
-			loaded(graph{edges: all.edges(nil), relays: all.relays(), asOf: all.asOf, missing: all.missing}, all.worthKeeping())
+			edges, relays := indexByCallee(all.edges(nil), len(all.names)), indexByCallee(all.relays(), len(all.names))
+			loaded(graph{edges: edges, relays: relays, asOf: all.asOf, missing: all.missing}, all.worthKeeping())
 		})
 	}, withNames)
 }
@@ -146,7 +161,7 @@ func (b *blast) search(most doubt) []reach {
 		for _, callee := range level {
 			if depth == 1 {
 				calls = append(calls, b.first...)
-			} else if calls = appendCalls(calls[:0], into(b.edges, callee)); most == possible {
+			} else if calls = appendCalls(calls[:0], b.edges.into(callee)); most == possible {
 				calls = b.appendPossible(calls, callee, expanded)
 			}
 			for _, c := range calls {
@@ -169,10 +184,10 @@ func (b *blast) search(most doubt) []reach {
 // appendPossible appends the callee's possible callers, except those at middleboxes
 // that the search has been through.
 func (b *blast) appendPossible(dst []call, callee hop.ServiceID, expanded map[hop.ServiceID]bool) []call {
-	for _, relay := range into(b.relays, callee) {
+	for _, relay := range b.relays.into(callee) {
 		if m := relay.Pair.Caller(); !expanded[m] {
 			expanded[m] = true
-			for _, e := range into(b.edges, m) {
+			for _, e := range b.edges.into(m) {
 				if e.Unresolved {
 					dst = append(dst, call{caller: e.Pair.Caller(), doubt: possible})
 				}
