@@ -158,7 +158,7 @@ func (j *Joiner) CountLate(t *Tally, batches Batches) error {
 // attributeBlock visits each chunk of the block with its hops, and indexes the block
 // if a lease could still move its flows.
 func (j *Joiner) attributeBlock(b Block, visit func(w hop.Window, f flows, hops []hop.Key)) error {
-	indexed := !rescan && b.Flows > 0 && b.Latest >= j.settled
+	indexed := b.Flows > 0 && b.Latest >= j.settled
 	j.owners.reserve(2 * chunkFlows)
 	if indexed {
 		j.indexer.start(b, len(j.owners.slots))

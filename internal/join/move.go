@@ -29,9 +29,6 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 	if len(j.changed) == 0 {
 		return j.owners.err
 	}
-	if rescan {
-		return j.rescan(t, b)
-	}
 	slices.Sort(j.changed)
 	if ix := j.indexes[b.ID]; ix != nil && ix.generation == j.owners.generation && j.lookUp(ix, b) == nil {
 		for _, m := range j.moved {
