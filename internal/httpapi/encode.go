@@ -100,7 +100,7 @@ type timeCache [64]struct {
 
 func (c *timeCache) append(out []byte, t time.Time) []byte {
 	slot := &c[uint64(t.Unix())/10%uint64(len(c))]
-	if slot.size > 0 && slot.at == t {
+	if slot.size > 0 && slot.at == t { //nolint:staticcheck // The zone is part of the text.
 		return append(out, slot.text[:slot.size]...)
 	}
 	start := len(out)

@@ -44,14 +44,20 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 	// The ranges are read side by side, as each may be the whole graph.
 	plans := [...]plan{basePlan, p}
 	var sides [len(plans)]side
+	spaces := [...]*[]shard.Edge{mergeSpace.Get().(*[]shard.Edge), mergeSpace.Get().(*[]shard.Edge)}
 	e.gather(len(plans), func(i int, finish func()) {
 		e.cfg.Resume(func() {
 			e.read(plans[i], func(r *reading) {
-				sides[i] = side{r, byPair(r.edges(nil))}
+				*spaces[i] = r.edges((*spaces[i])[:0])
+				sides[i] = side{r, byPair(*spaces[i])}
 				finish()
 			})
 		})
-	}, func() { done(e.changesAnswer(sides[0], sides[1], c), nil) })
+	}, func() {
+		defer mergeSpace.Put(spaces[0])
+		defer mergeSpace.Put(spaces[1])
+		done(e.changesAnswer(sides[0], sides[1], c), nil)
+	})
 }
 
 // A side is one of the two ranges, summed by pair.
@@ -99,7 +105,10 @@ type difference struct {
 
 func compare(base, r side, c Comparison) *api.ChangesAnswer {
 	seconds, baseSeconds := r.seconds(), base.seconds()
-	var added, vanished, changed []difference
+	// In a redeploy, half of all pairs are ghosts that come or go.
+	growth := len(r.pairs) - len(base.pairs)
+	added, vanished := make([]difference, 0, max(0, growth)*9/8), make([]difference, 0, max(0, -growth)*9/8)
+	var changed []difference
 	for before, now := base.pairs, r.pairs; len(before)+len(now) > 0; {
 		var was, is shard.Edge
 		switch {

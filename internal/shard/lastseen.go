@@ -50,7 +50,7 @@ func (r *reading) lastSeen(q Question, since, settled hop.Window) *lastSeen {
 		if l == nil || filter.Caller != Any || l.from > since || l.to > min(q.To, r.rewound) {
 			continue
 		}
-		if _, passed := l.passed[filter.Callee]; !(passed && filter.Through) && l.current(r.catalog, r.live, settled) {
+		if _, passed := l.passed[filter.Callee]; (!passed || !filter.Through) && l.current(r.catalog, r.live, settled) {
 			return l
 		}
 	}

@@ -38,7 +38,7 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 	}
 	for s := range r.lookBackStretches(from, q.From, part.Settled) {
 		settled := s.to <= part.Settled
-		if s.to <= since || !(wantPairs && settled) && !wantRelayers {
+		if wanted := wantRelayers || wantPairs && settled; s.to <= since || !wanted {
 			continue
 		}
 		d, err := r.digest(ofSightings, q.filter(), s, r.sightings)

@@ -75,13 +75,29 @@ func (p *pile) visit(ranges []collapse.KeyRange, use func([]hop.Row)) error {
 		}
 	}
 	for _, r := range ranges {
-		found := r.Rows(rows)
 		if amends := r.Rows(p.amends); len(amends) > 0 {
-			found, _ = new(merger).merge(slices.Clone(found), amends)
+			visitAmended(r.Rows(rows), amends, use)
+		} else {
+			use(r.Rows(rows))
 		}
-		use(found)
 	}
 	return nil
+}
+
+// visitAmended passes on the sum of rows and amends in pieces, so that it copies little.
+func visitAmended(rows, amends []hop.Row, use func([]hop.Row)) {
+	const pieceRows = 1024
+	var (
+		m   merger
+		sum []hop.Row
+	)
+	for piece := range slices.Chunk(rows, pieceRows) {
+		within := collapse.KeyRange{Last: piece[len(piece)-1].Key}.Rows(amends)
+		sum, _ = m.merge(append(sum[:0], piece...), within)
+		amends = amends[len(within):]
+		use(sum)
+	}
+	use(amends)
 }
 
 // add merges a change into the pile, which must be unpinned and in memory.

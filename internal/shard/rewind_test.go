@@ -51,3 +51,21 @@ func TestWhatWasCachedWithAMoveIsNotServedWithoutIt(t *testing.T) {
 		t.Fatalf("relayers are %v with the move, and %v without", with, without)
 	}
 }
+
+func TestAMoveIsLeftOutOfALargeWindow(t *testing.T) {
+	s := newScenario(t, Config{})
+	counted, moved := flows{}, flows{}
+	for caller := range hop.ServiceID(5000) {
+		counted[direct(caller, checkout)] = 2
+		moved[direct(caller, checkout)] = -int64(caller % 3)
+		moved[direct(caller/3, cart)] += int64(caller % 3)
+	}
+	s.count(day, counted)
+	q := callersOf(Any, day, day+1)
+	want := s.read(q)
+	s.last.Move, q.Moves = true, want.Moves
+	s.count(day, moved)
+	if got := s.read(q); !slices.Equal(got.Edges, want.Edges) || got.Totals != want.Totals {
+		t.Fatalf("got %d edges and %+v, want %d and %+v", len(got.Edges), got.Totals, len(want.Edges), want.Totals)
+	}
+}
