@@ -17,6 +17,8 @@
 | A late batch was attributed on arrival, and never corrected. Its flows in open windows could stay with an address's previous tenant, under `late`. | 3 of the first 12 schedules | A block's late flows are counted by the first step whose leases are fixed past them |
 | A snapshot's files were copied unread. One flipped bit in a leader's history file reached all three copies as replicas moved, and that minute was lost. Answers about it were labelled partial. | 1 of about 3,000 | The receiver checks each file, and turns to another voter |
 
+One failure is not fixed, and the test still reports it, about once in 10,000 schedules. A node with an empty disk whose `--peers` have all been removed from the cluster waits for ever, and says for whom. No data is at risk, and restarting it with a living member in `--peers` should end the wait. It could greet the members that still send to its address, but then a stale cluster could also capture the founders of a new one.
+
 Slot moves were the main suspect, and showed no fault.
 
 ## Mistakes in the test itself
@@ -28,6 +30,7 @@ Each was a sender or operator that broke the contract, and was mended without lo
 - After a fast replay, records were due at event times that took 20 minutes to come.
 - The last question left out the batches that had just been resolved.
 - A doubtful batch beyond the last final window was left out of the oracle, though it had been saved.
+- The anchors' first flows could be counted before a log had their leases, and were then rightly `(unattributed)` until corrected.
 - A node was destroyed while another was restarting, and no operator overrode the wait.
 
 ## Proof that it notices

@@ -132,6 +132,12 @@ func (s *schedule) hireSenders() {
 	}
 	s.schedulers[0].submit(&report{events: s.fleet.fixtures, punctual: true})
 	s.await(0, func() string { return unless(len(s.effective) > 0, "the first leases are not acknowledged") })
+	// Until a log counts with those leases, even the anchors' flows may need correcting.
+	leased := s.view().Position
+	s.await(0, func() string {
+		behind := func(log *control.LogState) bool { return log.Report.OldestPosition < leased }
+		return unless(!slices.ContainsFunc(s.view().Logs, behind), "a log lacks the first leases")
+	})
 
 	for _, f := range s.fleet.flows {
 		p := pick(s.Rand, s.probes...)
