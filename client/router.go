@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,11 @@ const (
 	// suspicion is how long a node that failed to answer is passed over. It is
 	// longer than an election, so a dead leader is replaced before it is tried again.
 	suspicion = 3 * time.Second
+	// A node that has answered any sender within alive is slow at worst.
+	alive = minPatience / 2
+	// A sender whose node forwards its batches moves to the leader with one attempt in
+	// moveEvery, so that a fleet does not reconnect all at once.
+	moveEvery = 8
 )
 
 // A router chooses the node for each attempt. Everything that uses one Client
@@ -35,13 +41,14 @@ type router struct {
 	routing    api.Routing
 	nodes      []string // The seeds, then the other nodes of the routing.
 	failedAt   map[string]time.Time
+	answeredAt map[string]time.Time
 	refreshing bool
 	refreshed  time.Time
 	turn       int
 }
 
 func newRouter(seeds []string, onlySeeds bool, fetch func(context.Context, string) (api.Routing, error)) *router {
-	r := &router{seeds: seeds, onlySeeds: onlySeeds, fetch: fetch, nodes: seeds, failedAt: map[string]time.Time{}}
+	r := &router{seeds: seeds, onlySeeds: onlySeeds, fetch: fetch, nodes: seeds, failedAt: map[string]time.Time{}, answeredAt: map[string]time.Time{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }
@@ -60,6 +67,9 @@ func (r *router) forSlot(slot int, current, avoid string) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if leader := r.leaderLocked(slot); r.usableLocked(leader, avoid) {
+		if leader != current && r.usableLocked(current, avoid) && rand.N(moveEvery) != 0 {
+			return current
+		}
 		return leader
 	}
 	r.refreshLocked()
@@ -127,8 +137,17 @@ func (r *router) suspectLocked(node string) bool {
 func (r *router) failed(node string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.failedAt[node] = time.Now()
-	r.refreshLocked()
+	if time.Since(r.answeredAt[node]) >= alive {
+		r.failedAt[node] = time.Now()
+		r.refreshLocked()
+	}
+}
+
+// isAlive reports whether node has just answered some sender.
+func (r *router) isAlive(node string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.answeredAt[node]) < alive
 }
 
 // answered clears node of suspicion, so that one sender's timeout does not drive
@@ -137,6 +156,7 @@ func (r *router) answered(node string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.failedAt, node)
+	r.answeredAt[node] = time.Now()
 	if r.refreshed.IsZero() {
 		r.refreshLocked()
 	}

@@ -77,7 +77,7 @@ func (s *Sender) send(ctx context.Context, batch []byte, outcome *Outcome, again
 			return
 		}
 		// Going round an overloaded leader only adds a hop, so that is tried seldom.
-		if avoid = s.node; overloaded(err) && failures%3 != 0 {
+		if avoid = s.node; overloaded(err) && (failures%3 != 0 || s.router.isAlive(s.node)) {
 			avoid = ""
 		}
 		stamped = advanceClock(batch, stamped)

@@ -3,9 +3,11 @@ package client
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -14,6 +16,9 @@ import (
 
 // replyBufferBytes takes any verdict in one read, and keeps an idle stream small.
 const replyBufferBytes = 128
+
+// maxExtensions lets a slow node have 5 s more.
+const maxExtensions = 10
 
 // frames holds buffers for the moment of a write, so that no stream owns one.
 var frames = sync.Pool{New: func() any { return new([]byte) }}
@@ -28,16 +33,15 @@ type streamLink struct {
 }
 
 func (l *streamLink) exchange(ctx context.Context, node string, batch []byte, timeout time.Duration) (wire.Reply, error) {
-	deadline := time.Now().Add(timeout)
 	if l.conn == nil || l.node != node {
 		l.close()
-		if err := l.open(ctx, node, deadline); err != nil {
+		if err := l.open(ctx, node, time.Now().Add(max(timeout, dialTimeout))); err != nil {
 			l.close()
 			return wire.Reply{}, unsent{err}
 		}
 	}
 	var reply wire.Reply
-	err := l.within(ctx, deadline, func() (err error) {
+	err := l.within(ctx, time.Now().Add(timeout), func() (err error) {
 		reply, err = l.roundTrip(batch)
 		return err
 	})
@@ -70,10 +74,27 @@ func (l *streamLink) roundTrip(batch []byte) (wire.Reply, error) {
 	if err != nil {
 		return wire.Reply{}, err
 	}
+	if err := l.awaitReply(); err != nil {
+		return wire.Reply{}, err
+	}
 	if l.reply, err = wire.ReadFrame(l.reader, l.reply, wire.MaxReplyBytes); err != nil {
 		return wire.Reply{}, err
 	}
 	return wire.ParseReply(l.reply)
+}
+
+// awaitReply waits past the deadline while the node answers other senders. Leaving a
+// node that is only slow would cost it, or another, a new connection.
+func (l *streamLink) awaitReply() error {
+	for extensions := 0; ; extensions++ {
+		_, err := l.reader.Peek(1)
+		if !errors.Is(err, os.ErrDeadlineExceeded) || extensions == maxExtensions || !l.client.router.isAlive(l.node) {
+			return err
+		}
+		if err := l.conn.SetDeadline(time.Now().Add(alive)); err != nil {
+			return err
+		}
+	}
 }
 
 func (l *streamLink) open(ctx context.Context, node string, deadline time.Time) error {

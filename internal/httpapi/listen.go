@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -27,8 +29,21 @@ func NewServer(h http.Handler, log *slog.Logger) *http.Server {
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		ConnState:         limitConnections(maxConnections),
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(&sampled{Handler: log.Handler()}, slog.LevelWarn),
 	}
+}
+
+// sampled logs one failed handshake a second, since a fleet can fail thousands.
+type sampled struct {
+	slog.Handler
+	second atomic.Int64
+}
+
+func (s *sampled) Handle(ctx context.Context, r slog.Record) error {
+	if now := r.Time.Unix(); strings.Contains(r.Message, "TLS handshake error") && s.second.Swap(now) == now {
+		return nil
+	}
+	return s.Handler.Handle(ctx, r)
 }
 
 // limitConnections closes each new connection while the most are open, so that

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -11,16 +13,34 @@ import (
 )
 
 // Listen returns l with connections that a Server can take over.
-func Listen(l net.Listener) net.Listener { return listener{l} }
+//
+// It also makes TLS handshakes take turns on half the cores. When a node fails, its
+// probes all reconnect at once, and thousands of runnable handshakes would starve the
+// streams that are up, until those timed out and reconnected too.
+func Listen(l net.Listener) net.Listener {
+	return listener{l, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+}
 
-type listener struct{ net.Listener }
+type listener struct {
+	net.Listener
+	turns chan struct{}
+}
+
+const (
+	// turnWait is how long a handshake waits for its turn. Soon after, its client gives up.
+	turnWait = 1500 * time.Millisecond
+	// tlsHandshake is the first byte that a TLS client sends.
+	tlsHandshake = 0x16
+)
+
+var errTooManyHandshakes = errors.New("too many clients are connecting at once")
 
 func (l listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &socket{TCPConn: conn.(*net.TCPConn), fd: -1}, nil
+	return &socket{TCPConn: conn.(*net.TCPConn), fd: -1, turns: l.turns}, nil
 }
 
 // A socket is an ordinary connection until it is detached. From then on it never
@@ -28,6 +48,38 @@ func (l listener) Accept() (net.Conn, error) {
 type socket struct {
 	*net.TCPConn
 	fd int
+
+	// The costly part of a handshake runs from reading the client's hello to writing
+	// the answer. Past it, or without TLS, a socket is free.
+	turns         chan struct{}
+	greeted       bool
+	hasTurn, free atomic.Bool
+}
+
+func (s *socket) readHello(p []byte) (int, error) {
+	s.endTurn()
+	n, err := s.TCPConn.Read(p)
+	if n == 0 {
+		return n, err
+	}
+	if !s.greeted && p[0] != tlsHandshake {
+		s.free.Store(true)
+		return n, err
+	}
+	s.greeted = true
+	select {
+	case s.turns <- struct{}{}:
+		s.hasTurn.Store(true)
+		return n, err
+	case <-time.After(turnWait):
+		return 0, errTooManyHandshakes
+	}
+}
+
+func (s *socket) endTurn() {
+	if s.hasTurn.Swap(false) {
+		<-s.turns
+	}
 }
 
 // detach moves the socket to a descriptor that Go's poller does not watch.
@@ -42,6 +94,9 @@ func (s *socket) detach() error {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if !s.free.Load() {
+		return s.readHello(p)
+	}
 	if s.fd < 0 {
 		return s.TCPConn.Read(p)
 	}
@@ -54,6 +109,8 @@ func (s *socket) Read(p []byte) (int, error) {
 
 func (s *socket) Write(p []byte) (int, error) {
 	if s.fd < 0 {
+		s.free.Store(true)
+		s.endTurn()
 		return s.TCPConn.Write(p)
 	}
 	n, err := unix.Write(s.fd, p)
@@ -73,6 +130,7 @@ func (s *socket) SetWriteDeadline(t time.Time) error {
 
 func (s *socket) Close() error {
 	if s.fd < 0 {
+		s.endTurn()
 		return s.TCPConn.Close()
 	}
 	return syscall.Close(s.fd)
