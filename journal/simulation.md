@@ -36,3 +36,10 @@ Each was a sender or operator that broke the contract, and was mended without lo
 ## Proof that it notices
 
 `scripts/sabotage` takes out syncs, deduplication, step numbering, the old-disk check, corrections, or the batch names that move with a slot. Each failed the first or second schedule. Without syncs the cluster mostly stops for good, because the old-disk check catches the lost writes. Without that check, 3 of 16 schedules failed, 2 of them with nodes that disagreed on the control log.
+
+## Runs
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `da3e327`, with both fixes | 1 to 10,000, in 16 minutes on 8 processes | 2: the node with no living peer (8244), and the oracle's missing batch (2216) |
+| `ac15de2`, which also bounds open windows' totals | 30,001 to 31,200 | 0 |
