@@ -75,7 +75,6 @@ func New(cfg Config) http.Handler { return newServer(cfg, defaultPatience) }
 func newServer(cfg Config, p patience) *server {
 	s := &server{
 		Config:    cfg,
-		engine:    query.New(query.Config{Node: cfg.Node, Host: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() }}),
 		flowRoom:  newRoom(flowRoomBytes, maxBodyBytes, p),
 		leaseRoom: newRoom(leaseRoomBytes, maxBodyBytes, p),
 		orderRoom: newRoom(0, maxOrderBytes, p),
@@ -85,6 +84,11 @@ func newServer(cfg Config, p patience) *server {
 		heavy:     newGate(min(max(1, runtime.GOMAXPROCS(0)/4), 4), 32, 2*time.Second),
 		scans:     newGate(2, 8, 2*time.Second),
 	}
+	s.engine = query.New(query.Config{
+		Node: cfg.Node, Host: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
+		// A lone heavy question is hurried. A burst of them keeps to its slots.
+		Spare: func() bool { return s.heavy.waiting.Load() == 0 && len(s.heavy.slots) <= 1 },
+	})
 	s.metrics = metrics.New(s.snapshot)
 	s.routes = s.table()
 	return s

@@ -47,7 +47,11 @@ func (p *poll) askAll() {
 
 func (p *poll) ask(shards []int) {
 	p.asks++
-	p.engine.gather(len(shards), func(i int, finish func()) {
+	gather := p.engine.gather
+	if q := p.question(); q.Caller == shard.Any && q.Callee == shard.Any && q.To > q.Final {
+		gather = p.engine.gatherInHalves // No cache holds the whole graph's open windows.
+	}
+	gather(len(shards), func(i int, finish func()) {
 		p.engine.cfg.Node.ReadShard(shards[i], p.question(), func(part shard.Part, err error) {
 			p.parts[shards[i]], p.failures[shards[i]] = part, err
 			p.mu.Lock()

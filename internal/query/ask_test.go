@@ -1,6 +1,7 @@
 package query
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -47,5 +48,23 @@ func TestFlowsThatAreBeingMovedCountOnce(t *testing.T) {
 		New(Config{Node: midMove{before, after, c.moved, c.forgets}, Host: before}).
 			Edges(EdgeFilter{}, func(got *api.EdgesAnswer, _ *api.Error) { a = got })
 		want(t, []any{a.Flows, a.Edges[0].Caller, a.Partial}, c.want)
+	}
+}
+
+func TestASpareCoreChangesNoAnswer(t *testing.T) {
+	n := querytest.New(3, "checkout", "cart", "search", "web")
+	for i, caller := range []string{"cart", "search", "web"} {
+		n.Add(i, ago(10), 100<<i, caller, "checkout")
+		n.Add(i, ago(400), 30, caller, "checkout")
+	}
+	changes := func(cfg Config) *api.ChangesAnswer {
+		answer := make(chan *api.ChangesAnswer, 1)
+		New(cfg).Changes(Comparison{Factor: DefaultFactor}, func(a *api.ChangesAnswer, _ *api.Error) { answer <- a })
+		return <-answer
+	}
+	alone := changes(Config{Node: n, Host: n})
+	split := changes(Config{Node: n, Host: n, Resume: func(f func()) { go f() }, Spare: func() bool { return true }})
+	if alone.TotalChanged != 3 || !reflect.DeepEqual(alone, split) {
+		t.Fatalf("got %+v, and on one core %+v", split, alone)
 	}
 }

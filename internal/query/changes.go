@@ -41,17 +41,14 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 		done(nil, api.Errorf(refusal.Code, "base: %s", refusal.Message))
 		return
 	}
-	// The ranges are read side by side, as each may be the whole graph.
 	plans := [...]plan{basePlan, p}
 	var sides [len(plans)]side
 	spaces := [...]*[]shard.Edge{mergeSpace.Get().(*[]shard.Edge), mergeSpace.Get().(*[]shard.Edge)}
-	e.gather(len(plans), func(i int, finish func()) {
-		e.cfg.Resume(func() {
-			e.read(plans[i], func(r *reading) {
-				*spaces[i] = r.edges((*spaces[i])[:0])
-				sides[i] = side{r, byPair(*spaces[i])}
-				finish()
-			})
+	e.gatherInHalves(len(plans), func(i int, finish func()) {
+		e.read(plans[i], func(r *reading) {
+			*spaces[i] = r.edges((*spaces[i])[:0])
+			sides[i] = side{r, byPair(*spaces[i])}
+			finish()
 		})
 	}, func() {
 		defer mergeSpace.Put(spaces[0])

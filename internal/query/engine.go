@@ -42,9 +42,11 @@ type Config struct {
 	// Now is this machine's clock, used while the cluster's is unknown.
 	Now func() time.Time
 	// Resume runs the rest of a question once another node has answered, so that
-	// merging never holds up the lane that got the answer. It also runs what can be done
-	// side by side. If nil, all runs in place.
+	// merging never holds up the lane that got the answer. If nil, it runs in place.
 	Resume func(func())
+	// Spare, unless nil, reports whether a costly question may take more than one core,
+	// through Resume.
+	Spare func() bool
 }
 
 // An Engine answers questions. Its methods are safe from any goroutine, and call

@@ -127,6 +127,21 @@ func (e *Engine) gather(n int, start func(i int, finish func()), then func()) {
 	}
 }
 
+// gatherInHalves is gather for costly tasks. If there is a core to spare, it starts half
+// of them there.
+func (e *Engine) gatherInHalves(n int, start func(i int, finish func()), then func()) {
+	if e.cfg.Spare == nil || !e.cfg.Spare() {
+		e.gather(n, start, then)
+		return
+	}
+	e.gather(2, func(half int, finishHalf func()) {
+		from, to := half*n/2, (half+1)*n/2
+		e.cfg.Resume(func() {
+			e.gather(to-from, func(i int, finish func()) { start(from+i, finish) }, finishHalf)
+		})
+	}, then)
+}
+
 // combine lowers the question to what every part could meet.
 func combine(p plan, parts []shard.Part, failures []error) *reading {
 	r := &reading{plan: p, parts: make([]shard.Part, 0, len(parts)), asOf: hop.Forever}
