@@ -16,33 +16,39 @@ Every node applies about a million changed rows a second to some 16 windows of 3
 
 **Spilled windows are scratch.** Replicas seal at different moments, so they would not agree on spill files, and those could not be repaired from a peer. Snapshots copy the spilled rows, the files are never synced, and a restart rebuilds them. The price is that a snapshot grows for as long as windows are held.
 
+**One cut of the moves.** A move takes flows from a hop in one shard and gives them to a hop in another. The fault test found 11 to 41 answers a run that had read one shard before a move and another after it, and so counted flows twice or not at all. Now a part lists each log's last move, and a shard that is ahead is asked again to leave its newest out. It keeps 15 s of them encoded, so applying pays only for a copy. Counts in flight need no cut, because `as_of` covers them. The control log could name a cut beforehand, but every correction would then show about half a second later, and every read would pay for undoing. Waiting for the shards to agree would never end with 64 logs. Leaving moves out took 5% of the questions' CPU outside a redeploy. It was not measured with more than three logs.
+
+**An index for the look-back.** Half of the questions are the first in 10 s about their service, and each opened a dozen files in each shard. Now a shard keeps when it last saw each pair, in 1 MB, and the newest five minutes' rows by callee, in 2 MB. Rebuilding a whole-graph digest every 10 s was estimated to cost more than the reads that it would save.
+
 ## What went wrong
 
-The first version took 2.9 ms a shard for the service with 9,000 callers, about 110 ns a row. The table that sums rows hashed with the same multiplier as the function that assigns hops to shards, so one shard's rows, which all agree on that hash, crowded into a part of the table. Another hash, and trying the next row before hashing at all, brought it to 0.25 ms.
+The first version took 2.9 ms a shard for the service with 9,000 callers, about 110 ns a row. The table that sums rows hashed with the same multiplier as the function that assigns hops to shards, so one shard's rows, which all agree on that hash, crowded into a part of the table. Another hash, and trying the next row before hashing at all, brought it to 0.25 ms. The hash is now gone: every source lists a path's callers in order, so a sorted chain for each path finds the row. That took a third off a whole-graph read.
 
-With a lease source down, nothing settles, and at first nothing that was open was cached, so every question read an hour of spilled windows for its look-back. Relays don't depend on routes, so that part is now cached in pieces of ten minutes.
+With a lease source down, nothing settles, and at first nothing that was open was cached, so every question read an hour of spilled windows for its look-back. Relays don't depend on routes, so that part is now cached in pieces of ten minutes. That still left 17 ms a shard for the first question about each service, which at 200 questions a second is several cores. So the index of last sightings now goes on into the windows that are held, and that question takes 0.02 ms.
+
+A decoder for varints without branches gained nothing: 13.9 ns a row against 14.6. It traded two mispredictions for about 80 instructions, on cores that other work shares. A format of one 32-bit word a row takes 3.5 ns, for 4.06 bytes a row against 3.68, so steps use that. History keeps the varints.
 
 ## Measured
 
-`go test ./internal/shard -run xxx -bench 'Apply|Snapshot|LastFive|HeldOpen'`, on a shared 32-core AMD EPYC VM. **One shard of six** of a synthetic Kestrel load, so a node that reads its own six pays six times as much. The reads are over the last 5 minutes. Cold means that no digest is cached; the files are in the page cache. The same few windows are read again and again, which flatters the processor's caches.
+All on a 32-core AMD EPYC VM that others were using, at load averages of 50 to 100, so only figures that were taken together compare.
 
-Applying takes 23 ns a row, decoding included, in steps of 27,000 rows. Encoding a snapshot of 16 windows takes 6 ms.
+**Applying.** The steps that one node got in 75 s of the Kestrel load were replayed, alternately into both builds. A row took 52 to 53 ns before, and 28 to 32 ns after the word format, a seek without branches, and leaving emptied rows in place until they are an eighth of a window. Most of those rows were counts. Corrections gain more: in two live clusters at 1.5M flows a second, profiled together, applying took 0.79 s and 0.38 s of 10 s, though they were not at the same point of a redeploy. What is left is the merge itself, about 20 ns. Inlining its seek gained nothing.
+
+**Reading.** `go test ./internal/shard -run xxx -bench 'LastFive|HeldOpen'` runs **one shard of six** of a synthetic Kestrel load, over the last 5 minutes. Cold means that no digest is cached; the files are in the page cache. The same few windows are read again and again, which flatters the processor's caches.
 
 | ms a shard | Healthy: warm | cold | 83 minutes held open: warm | cold |
 |---|---|---|---|---|
-| callers of the service with 9,000 | 0.28 | 1.7 | 0.46 | 20 |
-| callers of a small service | 0.003 | 0.12 | 0.016 | 6.2 |
-| callees of a service | 0.23 | 0.41 | 0.97 | 1.7 |
-| unresolved edges at the gateway | 0.22 | 0.70 | 0.56 | 33 |
-| a series for each of the 9,000 callers | 10 | 12 | 9.1 | 30 |
-| the whole graph | 23 | 101 | 30 | 38 |
+| callers of the service with 9,000 | 0.65 | 1.2 | 0.72 | 0.97 |
+| callers of a small service | 0.007 | 0.017 | 0.021 | 0.020 |
+| callees of a service | 0.48 | 1.4 | 2.5 | 2.5 |
+| unresolved edges at the gateway | 0.47 | 0.89 | 0.60 | 0.68 |
+| a series for each of the 9,000 callers | 19 | 19 | 15 | not repeated |
+| the whole graph | 30 | 51 | 48 | 31 |
 
-With 83 minutes held, the shard kept 44 MB of rows in memory.
-
-In one run of `leasemap bench --rate 2000000 --batch 500 --duration 200s`, on the same machine while it was busy, a profile of one node over the last 30 s gave 0.032 of a core to applying, 0.042 to reading and 0.010 to sealing. All 21 final windows were exact.
+**Holding windows open.** With 83 minutes held, a shard's live heap was 44 MB, and 48 MB after a restore, so about 280 MB a node. Its snapshot was 89 MB, took 1.4 s to write and 2.4 s to restore. It is written a window at a time and off the group's lane, so applying goes on meanwhile. No real cluster was held open for that long.
 
 ## Left open
 
 - Callees of a service scan every open window whole. Only history has an index by caller.
-- While windows are held for most of an hour, the first question about each service reads them all from disk.
-- Corrections were measured only as part of that whole run.
+- A change to a window that has long been held makes the index of held windows start again. Until it is done, the first question about each service reads the spills, at about 17 ms a shard for 83 minutes. So does any question about one caller or about the edges through a middlebox.
+- Late rows are never rolled up. They stay by window until retention ends, and are copied into every snapshot. They spill like other windows, but each keeps a small index in memory.
