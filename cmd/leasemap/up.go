@@ -49,8 +49,9 @@ reaches each node when that node next starts.`,
 		if err := cluster.Up(ctx); err != nil {
 			return err
 		}
+		serving := cluster.Serving()
 		fmt.Fprintf(cmd.OutOrStdout(), "%d nodes are up: %s\nThe map is at http://%s/\n",
-			cluster.Nodes(), strings.Join(cluster.Addrs(), ","), cluster.Addr(0))
+			len(serving), strings.Join(serving, ","), serving[0])
 		return nil
 	}
 	return cmd

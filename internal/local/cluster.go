@@ -50,6 +50,7 @@ type Options struct {
 type Cluster struct {
 	options Options
 	layout  layout
+	serving []string
 }
 
 // Open reads or plans the cluster in o.Dir. It starts nothing.

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -17,10 +19,14 @@ const (
 	quoteBytes = 1500
 )
 
-// WaitHealthy returns once every node has reported a healthy cluster. It fails at
-// once if a node has exited, and quotes the end of that node's log.
+// errRemoved says that a node was taken out of the cluster, and will never be healthy.
+var errRemoved = errors.New("removed from the cluster")
+
+// WaitHealthy returns once every node has reported a healthy cluster, or that it was
+// removed. It fails at once if a node has exited, and quotes the end of that node's log.
 func (c *Cluster) WaitHealthy(ctx context.Context) error {
 	var problem error
+	c.serving = nil
 	for ready := 0; ready < c.Nodes(); {
 		for node := range c.Nodes() {
 			if _, running := c.PID(node); !running {
@@ -29,6 +35,9 @@ func (c *Cluster) WaitHealthy(ctx context.Context) error {
 		}
 		err := checkHealth(ctx, c.Addr(ready))
 		if err == nil {
+			c.serving = append(c.serving, c.Addr(ready))
+		}
+		if err == nil || errors.Is(err, errRemoved) {
 			ready, problem = ready+1, nil
 			continue
 		}
@@ -41,8 +50,14 @@ func (c *Cluster) WaitHealthy(ctx context.Context) error {
 		case <-time.After(2 * pollEvery):
 		}
 	}
+	if len(c.serving) == 0 {
+		return errors.New("every node was removed from the cluster")
+	}
 	return nil
 }
+
+// Serving returns the Addr of each node that WaitHealthy last found in the cluster.
+func (c *Cluster) Serving() []string { return c.serving }
 
 func checkHealth(ctx context.Context, addr string) error {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
@@ -61,8 +76,15 @@ func checkHealth(ctx context.Context, addr string) error {
 	if err != nil {
 		return err
 	}
-	var status struct{ Healthy bool }
+	var status struct {
+		Healthy  bool
+		Node     string
+		Problems []string
+	}
 	if json.Unmarshal(body, &status) != nil || !status.Healthy {
+		if slices.Contains(status.Problems, fmt.Sprintf("node %s is %v", status.Node, errRemoved)) {
+			return errRemoved
+		}
 		return fmt.Errorf("the cluster is not healthy: %s", body[:min(len(body), quoteBytes)])
 	}
 	return nil

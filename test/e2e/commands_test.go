@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/local"
 )
 
 func TestImportAskStopAndAskAgain(t *testing.T) {
@@ -62,4 +63,18 @@ acquire,T0,10.0.0.2,mobile-1,mobile,service
 	run(t, up...)
 	run(t, "import", to, leases, flows)
 	checkCallers("after a restart and a second import")
+}
+
+func TestUpDoesNotWaitForANodeThatWasRemoved(t *testing.T) {
+	t.Parallel()
+	const nodes = 4
+	dir, port := filepath.Join(t.TempDir(), "cluster"), must(local.FreePort(0, nodes))
+	t.Cleanup(func() { run(t, "down", "--dir", dir) })
+	run(t, "up", "--dir", dir, "--port", fmt.Sprint(port), "--nodes", fmt.Sprint(nodes))
+	survivor := fmt.Sprint("127.0.0.1:", port+1)
+	run(t, "nodes", "remove", "node-0", "--to", survivor)
+	run(t, "down", "--dir", dir)
+	if out := run(t, "up", "--dir", dir); !strings.HasPrefix(out, "3 nodes are up: "+survivor) {
+		t.Errorf("up names the wrong nodes:\n%s", out)
+	}
 }
