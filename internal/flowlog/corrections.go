@@ -1,11 +1,13 @@
 package flowlog
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/join"
+	"github.com/leasemap/leasemap/internal/replica"
 )
 
 const (
@@ -110,12 +112,16 @@ func (c *corrections) moveBlock(p *pass) {
 }
 
 func (c *corrections) propose(p *pass, deltas [][]byte) {
-	if _, waiting := c.l.delivery.backlog(); waiting > moveTime {
-		c.l.after(tickEvery, func() { c.propose(p, deltas) }) // The shards' time goes to live steps first.
+	if _, waiting := c.l.delivery.backlog(); waiting > moveTime && c.l.now()-p.began < 2*moveTime+maxPassGap {
+		// The shards' time goes to live steps first, but not all of it, or nothing would settle.
+		c.l.after(tickEvery, func() { c.propose(p, deltas) })
 		return
 	}
 	move := &moveCommand{To: p.to, Blocks: p.done, Deltas: deltas}
 	c.l.m.group.Propose(command{Move: move}.encode(), func(_ []byte, err error) {
+		if errors.Is(err, replica.ErrOverloaded) {
+			c.l.m.cfg.Env.Log().Warn("can't store a correction yet", "log", c.l.m.cfg.Log, "error", err)
+		}
 		if err != nil || len(p.todo) == 0 {
 			c.finish()
 			return

@@ -8,6 +8,7 @@ import (
 	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/join"
+	"github.com/leasemap/leasemap/internal/lease"
 )
 
 const (
@@ -190,6 +191,9 @@ func (l *leader) report() {
 	r := s.summarize().Report
 	r.Log, r.Step, r.Settled, r.Closed = l.m.number, s.lastStep().Number, delivered.Settled, delivered.Closed
 	r.OldestPosition, r.Paused, r.Adopted = s.oldestPosition(), s.Paused > 0, s.Adopted
+	if l.worker != nil { // Its joiner has yet to learn the changes since its own position.
+		r.OldestPosition = min(r.OldestPosition, lease.Position(l.worker.position.Load()))
+	}
 	r.Flows, r.LateFlows = s.Flows, s.LateFlows
 	if view, _ := l.m.cfg.Cluster.View(); view != nil {
 		r.Seen = view.Position

@@ -11,8 +11,8 @@ import (
 	"github.com/leasemap/leasemap/internal/replica"
 )
 
-// SampleTime is how long a search for raw flows may take, waiting included.
-const SampleTime = 1200 * time.Millisecond
+// sampleTime is how long a search for raw flows may take, waiting included.
+const sampleTime = 1200 * time.Millisecond
 
 // A sampler searches a replica's raw flows, one search at a time and on a lane of its
 // own, so that explaining an edge never delays a step.
@@ -37,7 +37,7 @@ func (s *sampler) serve(all []block, request []byte, reply func([]byte, error)) 
 			blocks, searchedFrom = append(blocks, k), min(searchedFrom, k.Earliest)
 		}
 	}
-	deadline := s.cfg.Env.Uptime() + SampleTime
+	deadline := s.cfg.Env.Uptime() + sampleTime
 	s.lane.Do(func() {
 		var found join.Samples
 		joiner := join.New(leases, nil, "") // A search makes no index.

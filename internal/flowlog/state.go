@@ -11,7 +11,8 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
-// maxNotices is how many notices a log keeps for its reports. Control keeps them for good.
+// maxNotices is how many notices a log keeps for its reports. Past it, the one about
+// the oldest windows goes. Control keeps them for good.
 const maxNotices = 16
 
 // state is what a flow log replicates. It does no I/O, and changes only by entries.
@@ -146,7 +147,10 @@ func (s *state) note(code control.NoticeCode, name []byte, from, to hop.Time) {
 		}
 	}
 	s.Notices = append(s.Notices, control.Notice{Code: code, Source: string(name), From: from, To: to})
-	s.Notices = s.Notices[max(0, len(s.Notices)-maxNotices):]
+	if len(s.Notices) > maxNotices {
+		oldest := slices.Index(s.Notices, slices.MinFunc(s.Notices, func(a, b control.Notice) int { return cmp.Compare(a.To, b.To) }))
+		s.Notices = slices.Delete(s.Notices, oldest, oldest+1)
+	}
 }
 
 func (s *state) changeSource(c *api.SourceChange) *api.Error {

@@ -247,3 +247,20 @@ func TestALateBatchDoesNotWaitForOneThatCameWithIt(t *testing.T) {
 		t.Fatalf("attributed %+v, want only the batch that ends before 20 s", c.lastStep().Late)
 	}
 }
+
+func TestLateBatchesDoNotCrowdOutALiveNotice(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(stating(batch("a", 1), 900), saved)
+	c.closeTo(900, 900)
+	lossy := batch("a", 2)
+	lossy.Lost = 1
+	c.send(lossy, saved, 950)
+	for seq := range uint64(2 * maxNotices) {
+		slow := batch("b", seq+1)
+		slow.Clock = int64(at(100))
+		c.send(slow, late, 100)
+	}
+	if len(c.Notices) != maxNotices || c.Notices[0].Code != control.FlowsLost {
+		t.Errorf("the notices are %+v", c.Notices)
+	}
+}

@@ -3,6 +3,7 @@ package flowlog
 import (
 	"cmp"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/hop"
@@ -27,12 +28,17 @@ type worker struct {
 	reader entryReader
 	joiner *join.Joiner
 	tally  join.Tally
+	// position is the joiner's. It may trail every step that the log still lists, when
+	// the shards had those from an earlier leader.
+	position atomic.Uint64
 }
 
 func newWorker(l *leader, leases join.Leases) *worker {
 	env := l.m.cfg.Env
 	dir := fmt.Sprintf("%s/%016x", IndexDir, env.Random())
-	return &worker{l: l, lane: env.NewLane("join"), dir: dir, reader: entryReader{group: l.m.group}, joiner: join.New(leases, env.FS(), dir)}
+	w := &worker{l: l, lane: env.NewLane("join"), dir: dir, reader: entryReader{group: l.m.group}, joiner: join.New(leases, env.FS(), dir)}
+	w.position.Store(uint64(l.m.state.oldestPosition()))
+	return w
 }
 
 func (w *worker) stop() {
@@ -49,6 +55,7 @@ func (w *worker) seek(v lease.Position) {
 		settled, final = view.SettledBefore, view.FinalBefore
 	}
 	w.joiner.Seek(v, settled, final)
+	w.position.Store(uint64(v))
 }
 
 // count works out the deltas of a count, whose block is k unless it has none.
@@ -59,7 +66,11 @@ func (w *worker) count(p step, k block) {
 	if err != nil {
 		cfg.Env.Log().Warn("can't count a block yet", "log", cfg.Log, "step", p.Number, "error", err)
 		w.tally = join.Tally{}
-		w.lane.After(retryAfter, func() { w.count(p, k) })
+		w.l.after(retryAfter, func() {
+			if w.l.delivery.find(p.Number) != nil { // Otherwise its entries may be gone.
+				w.lane.Do(func() { w.count(p, k) })
+			}
+		})
 		return
 	}
 	cfg.Counters.CountedFlows.Add(uint64(k.Flows))
