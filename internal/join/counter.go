@@ -14,10 +14,17 @@ const (
 	counterBits = 5
 	// queueKeys bounds a queue, at 256 KiB.
 	queueKeys = 32 << 10
+	// fewKeys is how many flows a window may have before it gets the parts, which take
+	// 3 KB. A step of old, sparse data can have a million windows.
+	fewKeys = 64
 )
 
 // A counter sums one window's flows by hop.
-type counter [1 << counterBits]counterPart
+type counter struct {
+	// few has all the flows while parts is nil.
+	few   counterPart
+	parts *[1 << counterBits]counterPart
+}
 
 type counterPart struct {
 	// added and taken are the hops of flows that are not yet in cells.
@@ -32,8 +39,17 @@ func hashKey(k hop.Key) uint64 { return uint64(k^k>>32) * 0x9E3779B97F4A7C15 }
 
 // add counts a flow for each key.
 func (c *counter) add(keys []hop.Key) {
+	parts := c.parts
+	if parts == nil {
+		c.few.added = append(c.few.added, keys...)
+		if few := c.few; len(few.added)+len(few.taken) > fewKeys {
+			*c = counter{parts: new([1 << counterBits]counterPart)}
+			c.move(few.taken, few.added)
+		}
+		return
+	}
 	for _, k := range keys {
-		p := &c[hashKey(k)>>(64-counterBits)]
+		p := &parts[hashKey(k)>>(64-counterBits)]
 		if p.added = append(p.added, k); len(p.added) == queueKeys {
 			p.flush()
 		}
@@ -42,8 +58,11 @@ func (c *counter) add(keys []hop.Key) {
 
 // move takes a flow from each of was, and gives one to each of is.
 func (c *counter) move(was, is []hop.Key) {
+	if c.parts == nil {
+		c.few.taken, was = append(c.few.taken, was...), nil
+	}
 	for _, k := range was {
-		p := &c[hashKey(k)>>(64-counterBits)]
+		p := &c.parts[hashKey(k)>>(64-counterBits)]
 		if p.taken = append(p.taken, k); len(p.taken) == queueKeys {
 			p.flush()
 		}
@@ -51,20 +70,38 @@ func (c *counter) move(was, is []hop.Key) {
 	c.add(is)
 }
 
+// all yields the parts that are in use.
+func (c *counter) all(yield func(*counterPart) bool) {
+	if c.parts == nil {
+		yield(&c.few)
+		return
+	}
+	for i := range c.parts {
+		if !yield(&c.parts[i]) {
+			return
+		}
+	}
+}
+
 // rows counts a queued flow as a quarter of a row, which is about what corrections come to.
 func (c *counter) rows() (n int) {
-	for i := range c {
-		n += c[i].used + (len(c[i].added)+len(c[i].taken))/4
+	for p := range c.all {
+		n += p.used + (len(p.added)+len(p.taken)+3)/4
 	}
 	return n
 }
 
-func (c *counter) size() int { return len(c[0].cells) }
+func (c *counter) size() (cells int) {
+	for p := range c.all {
+		cells += len(p.cells)
+	}
+	return cells
+}
 
 // drain appends the rows that are not zero to dst, and empties the counter.
 func (c *counter) drain(dst []hop.Row) []hop.Row {
-	for i := range c {
-		dst = c[i].drain(dst)
+	for p := range c.all {
+		dst = p.drain(dst)
 	}
 	return dst
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -104,12 +105,16 @@ func drainInto(t *testing.T, totals map[cell]int64, tally *Tally, shards int) {
 // Whatever positions a block is counted at and moved through, and whichever joiner
 // does it, with a damaged index or none, the totals equal a plain join at the last position.
 func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
-	for seed := range uint64(100) {
-		countAndMove(t, seed)
+	damaged := 0
+	for seed := range uint64(150) {
+		damaged += countAndMove(t, seed)
+	}
+	if damaged < 100 {
+		t.Errorf("only %d indexes were damaged", damaged)
 	}
 }
 
-func countAndMove(t *testing.T, seed uint64) {
+func countAndMove(t *testing.T, seed uint64) (damaged int) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	// Few distinct instants make flows land exactly on handovers and windows' ends.
 	grain, addresses := []int64{1, 1e6, 5e9}[r.IntN(3)], 2+r.Uint32N(1<<r.IntN(11))
@@ -142,6 +147,7 @@ func countAndMove(t *testing.T, seed uint64) {
 		}
 		if files := disk.Files(); r.IntN(4) == 0 && len(files) > 0 {
 			disk.Corrupt(files[0], r.Uint64())
+			damaged++
 		}
 		j.Seek(v, 0, final)
 		for i, k := range blocks {
@@ -161,5 +167,26 @@ func countAndMove(t *testing.T, seed uint64) {
 	}
 	if !maps.Equal(got, want) {
 		t.Fatalf("seed %d: got %v, want %v", seed, got, want)
+	}
+	return damaged
+}
+
+// A sparse file of a few years once took gigabytes in one step.
+func TestWindowWithOneFlowTakesLittleMemory(t *testing.T) {
+	flows := make([]wire.Flow, 20_000)
+	for i := range flows {
+		flows[i].Time = 1e18 + int64(i)*int64(hop.WindowLength)
+	}
+	var tally Tally
+	var before, after runtime.MemStats
+	j, block := New(handovers{}, sim.NewDisk(), "index"), blockOf(t, flows, 1000)
+	j.Seek(0, hop.Forever, 0)
+	runtime.ReadMemStats(&before)
+	if err := j.Count(&tally, block); err != nil {
+		t.Fatal(err)
+	}
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / uint64(len(flows)); each > 400 || len(tally.Drain(1)[0]) != len(flows) {
+		t.Errorf("a window takes %d bytes, or some are missing", each)
 	}
 }
