@@ -36,6 +36,9 @@ type router struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	refresher sync.WaitGroup
+	// asked ends once the first request for the routing has, well or badly.
+	asked     context.Context
+	markAsked context.CancelFunc
 
 	mu         sync.Mutex
 	routing    api.Routing
@@ -50,7 +53,21 @@ type router struct {
 func newRouter(seeds []string, onlySeeds bool, fetch func(context.Context, string) (api.Routing, error)) *router {
 	r := &router{seeds: seeds, onlySeeds: onlySeeds, fetch: fetch, nodes: seeds, failedAt: map[string]time.Time{}, answeredAt: map[string]time.Time{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.asked, r.markAsked = context.WithCancel(r.ctx)
 	return r
+}
+
+// awaitFirst waits for the first request for the routing, so that a new sender
+// connects once, to the right node.
+func (r *router) awaitFirst(ctx context.Context) {
+	if r.onlySeeds || r.asked.Err() != nil {
+		return
+	}
+	r.refresh()
+	select {
+	case <-r.asked.Done():
+	case <-ctx.Done():
+	}
 }
 
 func (r *router) close() {
@@ -180,6 +197,7 @@ func (r *router) refreshLocked() {
 		defer cancel()
 		routing, err := r.fetch(ctx, node)
 		r.adopt(node, routing, err)
+		r.markAsked()
 	})
 }
 

@@ -66,6 +66,7 @@ func (s *Sender) send(ctx context.Context, batch []byte, outcome *Outcome, again
 		return
 	}
 	avoid, stamped := "", time.Now()
+	s.router.awaitFirst(ctx)
 	for failures := 1; ; failures++ {
 		verdict, err := s.attempt(ctx, batch, avoid)
 		outcome.record(verdict, err)
