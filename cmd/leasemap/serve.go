@@ -141,6 +141,9 @@ func (o *serveOptions) serve(ctx context.Context) error {
 		},
 	}), log)
 	server.TLSConfig = credentials.ServerTLS()
+	if os.Getenv("GOGC") == "" {
+		go platform.PaceHeap(ctx)
+	}
 	log.Info("serving", "clients", r.ClientAddr, "peers", r.PeerAddr)
 	return serveUntilDone(ctx, server, stream.Listen(clients), n)
 }
