@@ -23,6 +23,10 @@ which saves the address index a further table.
 
 ## What failed
 
+- Queueing hops and index records by hash, so that each queue is counted or sorted within the
+  second-level cache (commit f00759b), gained nothing: 118, 112 and 131 ns a flow before, and
+  111, 121 and 142 after, alternating on a quiet VM. Writing to many queues costs what the
+  random accesses did. It was taken out again.
 - Huge pages alone did nothing that could be measured. They stay because they are one call.
 - The first 8-byte version sent every address that had changed hands since the final
   watermark through a Go map. The benchmark's leases never change, so it missed this. On a

@@ -9,91 +9,77 @@ import (
 	"github.com/leasemap/leasemap/internal/platform"
 )
 
-const (
-	// tickAlign divides a window's length, so no tick of up to that size spans two windows.
-	tickAlign = 1 << 10
-	// Records are first queued by the top bits of their bucket. Each queue is then small
-	// enough to be sorted, summed and written within the second-level cache.
-	queueBits = 6
-)
-
 // An indexer gathers a block's flows as they are attributed, and sorts them into an index.
 type indexer struct {
-	index *index
-	// A queue takes 2^queueShift buckets.
-	queues     [1 << queueBits][]queued
-	queueShift uint
-	sorted     []byte
+	flows   []indexedFlow
+	records []byte
+	// base and shift fit the block's times in 32 bits.
+	base  hop.Time
+	shift uint
 }
 
-// queued is a record and its bucket, in 12 bytes.
-type queued struct{ low, high, bucket uint32 }
+type indexedFlow struct {
+	src, dst addrID
+	tick     uint32
+	port     uint16
+}
 
-// start begins the index of a block, for ids below ids.
-func (x *indexer) start(b Block, ids int) {
-	l := layout{idBits: uint(bits.Len(uint(ids - 1))), base: b.Earliest &^ (tickAlign - 1)}
-	l.lowBits = uint(max(0, int(l.idBits)-bits.Len64(uint64(b.Flows/bucketFlows))))
-	l.lowBits = min(l.lowBits, 63-1-portBits-l.idBits)
-	l.tickShift = uint(max(0, bits.Len64(uint64(b.Latest-l.base))-int(64-l.tickAt())))
-	buckets := (ids-1)>>l.lowBits + 1
-	x.index = &index{layout: l, latest: b.Latest, starts: make([]uint32, buckets+1), sums: make([]uint32, buckets)}
-	x.queueShift = uint(max(0, bits.Len(uint(buckets-1))-queueBits))
-	for i := range x.queues {
-		x.queues[i] = x.queues[i][:0]
-	}
+// tickAlign divides a window's length, so no tick of up to that size spans two windows.
+const tickAlign = 1 << 10
+
+func (x *indexer) start(b Block) {
+	x.base = b.Earliest &^ (tickAlign - 1)
+	x.shift = uint(max(0, bits.Len64(uint64(b.Latest-x.base))-32))
+	x.flows = slices.Grow(x.flows[:0], int(b.Flows))
 }
 
 func (x *indexer) add(f flows, src, dst *ends) {
-	l := x.index.layout
-	low, tickShift, queueShift := l.lowBits&31, l.tickShift&63, x.queueShift&31
-	mask, otherAt, tickAt := addrID(1)<<low-1, (low+1+portBits)&63, l.tickAt()&63
-	queue := func(own addrID, word uint64) {
-		word |= uint64(own & mask)
-		q := &x.queues[own>>low>>queueShift%(1<<queueBits)]
-		*q = append(*q, queued{uint32(word), uint32(word >> 32), uint32(own >> low)})
-	}
+	n := len(x.flows)
+	x.flows = x.flows[:n+len(f.times)]
+	added := x.flows[n:]
 	for i, t := range f.times {
-		both := uint64(hop.Time(t)-l.base)>>tickShift<<tickAt | uint64(uint16(f.ports[i]))<<(low+1)
-		queue(src.ids[i], both|uint64(dst.ids[i])<<otherAt)
-		queue(dst.ids[i], both|uint64(src.ids[i])<<otherAt|1<<low)
+		added[i] = indexedFlow{src.ids[i], dst.ids[i], uint32((hop.Time(t) - x.base) >> (x.shift & 63)), uint16(f.ports[i])}
 	}
 }
 
-// finish writes the records of what was added to s, and returns their index.
-func (x *indexer) finish(s *scratch) (ix *index, err error) {
-	ix = x.index
-	if ix.place, err = s.next(); err != nil {
-		return nil, err
+// finish returns the index of what was added, and its records. Ids are below ids.
+func (x *indexer) finish(b Block, ids int) (*index, []byte) {
+	l := layout{idBits: uint(bits.Len(uint(ids))), base: x.base}
+	l.lowBits = uint(max(0, int(l.idBits)-bits.Len(uint(len(x.flows)/bucketFlows))))
+	if l.tickAt() >= 64 {
+		l.lowBits = 0
 	}
-	for i, first := 0, 0; first < len(ix.sums); i, first = i+1, first+1<<x.queueShift {
-		if err := s.write(x.sort(x.queues[i], first, min(first+1<<x.queueShift, len(ix.sums)))); err != nil {
-			return nil, err
-		}
-	}
-	return ix, nil
-}
+	drop := uint(max(0, bits.Len64(uint64(b.Latest-x.base)>>x.shift)-(64-int(l.tickAt()))))
+	l.tickShift = x.shift + drop
 
-// sort returns the records of a queue, which has the buckets [first, end), in order.
-func (x *indexer) sort(queue []queued, first, end int) []byte {
-	ix := x.index
-	// While records are placed, next[b] is where bucket b's next one goes. It ends as
-	// the start of bucket b+1.
-	next, base := ix.starts[1:], ix.starts[first]
-	for _, r := range queue {
-		next[r.bucket]++
+	// While records are placed, next[i+1] is where bucket i's next one goes. It ends
+	// as the start of bucket i+1.
+	next, low := make([]uint32, ids>>l.lowBits+3), l.lowBits&31
+	for _, f := range x.flows {
+		next[f.src>>low+2]++
+		next[f.dst>>low+2]++
 	}
-	startsFromCounts(next[first:end])
-	x.sorted = slices.Grow(x.sorted[:0], recordBytes*len(queue))[:recordBytes*len(queue)]
-	sorted := x.sorted
-	for _, r := range queue {
-		at := &next[r.bucket]
-		binary.LittleEndian.PutUint64(sorted[recordBytes*int(*at):], uint64(r.high)<<32|uint64(r.low))
+	for i := 1; i < len(next); i++ {
+		next[i] += next[i-1]
+	}
+	size := 2 * recordBytes * len(x.flows)
+	if cap(x.records) < size {
+		x.records = platform.MakeTable[byte](size + size/4)
+	}
+	x.records = x.records[:size]
+	records, mask, otherAt, tickAt := x.records, addrID(1)<<low-1, (low+1+portBits)&63, l.tickAt()&63
+	for _, f := range x.flows {
+		both := uint64(f.tick>>drop)<<tickAt | uint64(f.port)<<(low+1)
+		at := &next[f.src>>low+1]
+		binary.LittleEndian.PutUint64(records[recordBytes*int(*at):], both|uint64(f.dst)<<otherAt|uint64(f.src&mask))
+		*at++
+		at = &next[f.dst>>low+1]
+		binary.LittleEndian.PutUint64(records[recordBytes*int(*at):], both|uint64(f.src)<<otherAt|uint64(f.dst&mask)|1<<low)
 		*at++
 	}
-	for b, from := first, uint32(0); b < end; b++ {
-		ix.sums[b] = platform.Checksum(0, sorted[recordBytes*int(from):recordBytes*int(next[b])])
-		from = next[b]
-		next[b] += base
+	ix := &index{layout: l, latest: b.Latest, starts: next[:len(next)-1], sums: make([]uint32, len(next)-2)}
+	for i := range ix.sums {
+		ix.sums[i] = platform.Checksum(0, records[ix.offset(i):ix.offset(i+1)])
 	}
-	return sorted
+	return ix, records
 }

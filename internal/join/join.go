@@ -142,14 +142,14 @@ func (j *Joiner) read(batches Batches, visit func(*wire.Batch) bool) error {
 
 // Count adds the block's flows to t. After an error, t holds only some of them.
 func (j *Joiner) Count(t *Tally, b Block) error {
-	return j.attributeBlock(b, func(w hop.Window, _ flows, hops []hop.Key) { t.counter(w, false).add(hops) })
+	return j.attributeBlock(b, func(w hop.Window, _ flows, hops []hop.Key) { t.counter(w, false).add(hops, 1) })
 }
 
 // CountLate is Count for batches of the late ledger, which are never moved.
 func (j *Joiner) CountLate(t *Tally, batches Batches) error {
 	return j.read(batches, func(batch *wire.Batch) bool {
 		for w, f := range j.decode(batch).chunks {
-			t.counter(w, true).add(j.attribute(f))
+			t.counter(w, true).add(j.attribute(f), 1)
 		}
 		return true
 	})
@@ -159,17 +159,17 @@ func (j *Joiner) CountLate(t *Tally, batches Batches) error {
 // if a lease could still move its flows.
 func (j *Joiner) attributeBlock(b Block, visit func(w hop.Window, f flows, hops []hop.Key)) error {
 	indexed := b.Flows > 0 && b.Latest >= j.settled
-	j.owners.reserve(2 * chunkFlows)
 	if indexed {
-		j.indexer.start(b, len(j.owners.slots))
+		j.indexer.start(b)
 	}
+	j.owners.reserve(2 * chunkFlows)
 	j.owners.age(b.Latest.Add(-freshTime))
 	generation := j.owners.generation
 	var seen int64
 	err := j.read(b.Read, func(batch *wire.Batch) bool {
 		for w, f := range j.decode(batch).chunks {
 			hops := j.attribute(f)
-			if indexed = indexed && generation == j.owners.generation; indexed {
+			if indexed {
 				j.indexer.add(f, &j.src, &j.dst)
 			}
 			visit(w, f, hops)
@@ -183,12 +183,13 @@ func (j *Joiner) attributeBlock(b Block, visit func(w hop.Window, f flows, hops 
 	if seen != b.Flows {
 		panic(fmt.Sprintf("BUG: read %d of a block's %d flows", seen, b.Flows))
 	}
-	if indexed {
+	if indexed && generation == j.owners.generation {
 		j.dropIndex(b.ID)
+		ix, records := j.indexer.finish(b, len(j.owners.slots))
+		ix.generation = generation
 		// Without its index a block is only slower to correct.
-		if ix, err := j.indexer.finish(&j.scratch); err == nil {
-			ix.generation, j.indexes[b.ID] = generation, ix
-			ix.place.file.indexes++
+		if ix.place, err = j.scratch.write(records); err == nil {
+			j.indexes[b.ID] = ix
 		}
 	}
 	return nil

@@ -32,7 +32,9 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 	slices.Sort(j.changed)
 	if ix := j.indexes[b.ID]; ix != nil && ix.generation == j.owners.generation && j.lookUp(ix, b) == nil {
 		for _, m := range j.moved {
-			t.counter(m.window, false).move(j.was[m.from:m.to], j.is[m.from:m.to])
+			c := t.counter(m.window, false)
+			c.add(j.was[m.from:m.to], -1)
+			c.add(j.is[m.from:m.to], 1)
 		}
 		return j.owners.err
 	}
@@ -57,7 +59,8 @@ func (j *Joiner) correct(c *counter, f flows, is []hop.Key) {
 			n++
 		}
 	}
-	c.move(was[:n], is[:n])
+	c.add(was[:n], -1)
+	c.add(is[:n], 1)
 }
 
 // moves is what a lookup has found: flow i goes from hop was[i] to hop is[i].
@@ -73,7 +76,7 @@ type movedRun struct {
 }
 
 func (m *moves) addMove(w hop.Window, was, is hop.Key) {
-	if n := len(m.moved); n == 0 || m.moved[n-1].window != w {
+	if n := len(m.moved); n == 0 || m.moved[n-1].window != w || m.moved[n-1].to-m.moved[n-1].from == chunkFlows {
 		m.moved = append(m.moved, movedRun{w, len(m.was), len(m.was)})
 	}
 	m.was, m.is = append(m.was, was), append(m.is, is)

@@ -48,23 +48,20 @@ func (p place) read(buf []byte, at int) error {
 	return err
 }
 
-// next returns the place of what is written from now on.
-func (s *scratch) next() (place, error) {
+func (s *scratch) write(records []byte) (place, error) {
 	if s.filling == nil || s.filling.used >= scratchFileBytes {
 		if err := s.nextFile(); err != nil {
 			return place{}, err
 		}
 	}
-	return place{s.filling, s.filling.used}, nil
-}
-
-func (s *scratch) write(records []byte) error {
-	if len(records) == 0 {
-		return nil
+	f := s.filling
+	p := place{f, f.used}
+	if _, err := f.WriteAt(records, f.used); err != nil {
+		return place{}, err
 	}
-	n, err := s.filling.WriteAt(records, s.filling.used)
-	s.filling.used += int64(n)
-	return err
+	f.used += int64(len(records))
+	f.indexes++
+	return p, nil
 }
 
 func (s *scratch) nextFile() error {

@@ -41,10 +41,10 @@ func (t *Tally) counter(w hop.Window, late bool) *counter {
 	return c
 }
 
-// Rows returns about how many rows the tally holds.
+// Rows returns how many rows the tally holds, zeros included.
 func (t *Tally) Rows() (n int) {
 	for _, c := range t.counters {
-		n += c.rows()
+		n += c.used
 	}
 	return n
 }
@@ -67,7 +67,7 @@ func (t *Tally) Drain(n int) [][]hop.Delta {
 	}
 	clear(t.counters)
 	// The largest counter goes to the first window of the next step.
-	slices.SortStableFunc(t.spare, func(a, b *counter) int { return a.size() - b.size() })
+	slices.SortStableFunc(t.spare, func(a, b *counter) int { return len(a.cells) - len(b.cells) })
 	return deltas
 }
 
@@ -106,20 +106,15 @@ func (t *Tally) sortRows() {
 		for _, r := range t.rows {
 			t.digits[r.Key>>shift&mask]++
 		}
-		startsFromCounts(t.digits)
+		var start uint32
+		for digit, n := range t.digits {
+			t.digits[digit], start = start, start+n
+		}
 		for _, r := range t.rows {
 			at := &t.digits[r.Key>>shift&mask]
 			t.scratch[*at] = r
 			*at++
 		}
 		t.rows, t.scratch = t.scratch, t.rows
-	}
-}
-
-// startsFromCounts replaces each count by the sum of those before it.
-func startsFromCounts(counts []uint32) {
-	var sum uint32
-	for i, n := range counts {
-		counts[i], sum = sum, sum+n
 	}
 }
