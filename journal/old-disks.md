@@ -44,7 +44,7 @@ file does now.
 
 | Variant | Seeds | Replicas diverged | Never recovered |
 |---|---|---|---|
-| Check taken out (`-unchecked`) | 400 | 55 | 18 |
+| Check taken out (`-unchecked`, at `85d7a0b`) | 400 | 55 | 18 |
 | As built | 3,000 | 0 | 0 |
 
 ## What is still not covered

@@ -112,10 +112,6 @@ type Config struct {
 	SegmentBytes int64
 	// SyncPace is the least time between two syncs of the log. It trades delay for CPU.
 	SyncPace time.Duration
-
-	// SkipDiskCheck takes out the check for an old disk, so that tests can prove
-	// that they would notice. Acknowledged entries can then be lost.
-	SkipDiskCheck bool
 }
 
 // Status describes one node.

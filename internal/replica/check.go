@@ -87,7 +87,7 @@ func (h *Host) checkDisk() {
 		return
 	}
 	awaited, round := h.awaited()
-	if len(awaited) == 0 || h.fresh || h.cfg.SkipDiskCheck {
+	if len(awaited) == 0 || h.fresh {
 		h.passCheck()
 		return
 	}

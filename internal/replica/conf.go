@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/leasemap/leasemap/internal/packed"
 	"github.com/leasemap/leasemap/internal/roster"
 	"github.com/leasemap/leasemap/internal/wal"
 )
@@ -98,7 +99,7 @@ func (r *replica) surplusVoter(wanted []roster.StoreID) roster.StoreID {
 	if len(r.conf.Voters) <= len(wanted) {
 		return 0
 	}
-	rank := func(s roster.StoreID) int { return int(bit(r.keepsUp(s)) + bit(s == r.host.store.id)) }
+	rank := func(s roster.StoreID) int { return int(packed.Bit(r.keepsUp(s)) + packed.Bit(s == r.host.store.id)) }
 	surplus := slices.MinFunc(without(r.conf.Voters, wanted...), func(a, b roster.StoreID) int { return rank(a) - rank(b) })
 	rest := without(r.conf.Voters, surplus)
 	if !r.hasQuorum(rest) || (r.keepsUp(surplus) && r.keepingUp(rest) < len(wanted)) {
@@ -118,7 +119,7 @@ func (r *replica) confSaved() bool {
 func (r *replica) keepingUp(stores []roster.StoreID) int {
 	n := 0
 	for _, store := range stores {
-		n += int(bit(r.keepsUp(store)))
+		n += int(packed.Bit(r.keepsUp(store)))
 	}
 	return n
 }

@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/leasemap/leasemap/internal/packed"
 	"github.com/leasemap/leasemap/internal/roster"
 	"github.com/leasemap/leasemap/internal/wal"
 )
@@ -88,11 +90,7 @@ type frameWriter struct {
 
 func (w *frameWriter) len() int { return w.size + len(w.tail) }
 
-func (w *frameWriter) numbers(numbers ...uint64) {
-	for _, n := range numbers {
-		w.tail = binary.AppendUvarint(w.tail, n)
-	}
-}
+func (w *frameWriter) numbers(numbers ...uint64) { w.tail = packed.Append(w.tail, numbers...) }
 
 func (w *frameWriter) bytes(data []byte) {
 	w.numbers(uint64(len(data)))
@@ -111,7 +109,7 @@ func (w *frameWriter) add(it item) {
 	case itemRaft:
 		m := it.raft
 		w.numbers(packGroup(it.group), uint64(m.GetType()), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(),
-			m.GetCommit(), bit(m.GetReject()), m.GetRejectHint())
+			m.GetCommit(), packed.Bit(m.GetReject()), m.GetRejectHint())
 		w.bytes(m.Context)
 		w.numbers(uint64(len(m.Entries)))
 		for _, e := range m.Entries {
@@ -144,33 +142,15 @@ const headerBytes = 1 + 5*8
 
 var errBadFrame = errors.New("malformed frame")
 
-// A frameReader's first failure sticks, and later reads give zeros.
-type frameReader struct {
-	rest []byte
-	bad  bool
-}
+// A frameReader reads a frame's items.
+type frameReader struct{ packed.Reader }
 
-func (r *frameReader) number() uint64 {
-	n, size := binary.Uvarint(r.rest)
-	if size <= 0 {
-		r.rest, r.bad = nil, true
-		return 0
-	}
-	r.rest = r.rest[size:]
-	return n
-}
-
+// bytes gives nil for an empty payload.
 func (r *frameReader) bytes() []byte {
-	n := r.number()
-	if n > uint64(len(r.rest)) {
-		r.rest, r.bad = nil, true
+	if n := r.Count(1); n > 0 {
+		return slices.Clip(r.Bytes(n))
 	}
-	if r.bad || n == 0 {
-		return nil
-	}
-	data := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return data
+	return nil
 }
 
 // parseFrame decodes a frame. Payloads point into it.
@@ -183,31 +163,31 @@ func parseFrame(frame []byte) (header, []item, error) {
 	}
 	word := func(i int) uint64 { return binary.LittleEndian.Uint64(frame[1+8*i:]) }
 	h := header{word(0), roster.StoreID(word(1)), word(2), wal.Mark(word(3)), wal.Mark(word(4))}
-	r := frameReader{rest: frame[headerBytes:]}
+	r := frameReader{packed.Reader{Rest: frame[headerBytes:]}}
 	var items []item
-	for len(r.rest) > 0 && !r.bad {
+	for len(r.Rest) > 0 {
 		items = append(items, r.item(h.store))
 	}
-	if r.bad {
+	if r.Failed {
 		return header{}, nil, errBadFrame
 	}
 	return h, items, nil
 }
 
 func (r *frameReader) item(from roster.StoreID) item {
-	it := item{typ: uint8(r.number())}
+	it := item{typ: uint8(r.Uint())}
 	switch it.typ {
 	case itemRaft:
-		it.group = unpackGroup(r.number())
+		it.group = unpackGroup(r.Uint())
 		it.raft = r.raftMessage(uint64(from))
 	case itemRequest:
-		it.request = request{r.number(), service(r.number()), unpackGroup(r.number()), uint8(r.number()), r.number(), r.bytes()}
+		it.request = request{r.Uint(), service(r.Uint()), unpackGroup(r.Uint()), uint8(r.Uint()), r.Uint(), r.bytes()}
 	case itemReply:
-		it.reply = reply{r.number(), uint8(r.number()), NodeID(r.number()), r.bytes()}
+		it.reply = reply{r.Uint(), uint8(r.Uint()), NodeID(r.Uint()), r.bytes()}
 	case itemStale:
-		it.boot = r.number()
+		it.boot = r.Uint()
 	default:
-		r.bad = true
+		r.Fail()
 	}
 	return it
 }
@@ -219,13 +199,13 @@ func (r *frameReader) raftMessage(from uint64) *pb.Message {
 		to, term, logTerm, index, commit uint64
 		reject                           bool
 		rejectHint, from                 uint64
-	}{pb.MessageType(r.number()), r.number(), r.number(), r.number(), r.number(), r.number(), r.number() != 0, r.number(), from}
+	}{pb.MessageType(r.Uint()), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint() != 0, r.Uint(), from}
 	m := &pb.Message{
 		Type: &f.typ, To: &f.to, From: &f.from, Term: &f.term, LogTerm: &f.logTerm, Index: &f.index,
 		Commit: &f.commit, Reject: &f.reject, RejectHint: &f.rejectHint, Context: r.bytes(),
 	}
-	for n, i := r.number(), uint64(1); i <= n && !r.bad; i++ {
-		m.Entries = append(m.Entries, newEntry(position{r.number(), f.index + i}, pb.EntryType(r.number()), r.bytes()))
+	for n, i := r.Uint(), uint64(1); i <= n && !r.Failed; i++ {
+		m.Entries = append(m.Entries, newEntry(position{r.Uint(), f.index + i}, pb.EntryType(r.Uint()), r.bytes()))
 	}
 	return m
 }
@@ -237,10 +217,3 @@ func newEntry(at position, typ pb.EntryType, data []byte) *pb.Entry {
 func packGroup(g GroupID) uint64 { return uint64(g.Kind)<<16 | uint64(g.N) }
 
 func unpackGroup(n uint64) GroupID { return GroupID{Kind: Kind(n >> 16), N: uint16(n)} }
-
-func bit(b bool) uint64 {
-	if b {
-		return 1
-	}
-	return 0
-}

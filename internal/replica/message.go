@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/leasemap/leasemap/internal/mesh"
+	"github.com/leasemap/leasemap/internal/packed"
 	"github.com/leasemap/leasemap/internal/roster"
 )
 
@@ -75,7 +76,7 @@ func (r *replica) checkHeartbeat(from *peer, m *pb.Message) bool {
 	if last := r.log.last().Index; m.GetCommit() > last {
 		// A replica that has just moved back may get heartbeats meant for the one it dropped.
 		delayed := m.GetCommit() <= r.dropped.Index && r.host.now-r.openedAt < 10*second
-		if p, _ := r.host.view.Group(r.id); !delayed && m.GetTerm() >= p.Term && !r.host.cfg.SkipDiskCheck {
+		if p, _ := r.host.view.Group(r.id); !delayed && m.GetTerm() >= p.Term {
 			r.host.retire(fmt.Errorf("the disk is old: %s knows that it had entry %d of %s, and it has %d",
 				from.addr, m.GetCommit(), r.host.view.Name(r.id), last))
 		}
@@ -101,7 +102,7 @@ func (r *replica) send(m *pb.Message) {
 		if r.unsavedConfs == 0 {
 			r.announced = r.applied
 		}
-		m.Index, m.Reject, m.RejectHint = new(r.announced), new(r.unfit()), new(bit(r.log.wal.Pressure() != nil))
+		m.Index, m.Reject, m.RejectHint = new(r.announced), new(r.unfit()), new(packed.Bit(r.log.wal.Pressure() != nil))
 	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
 		if r.lead != nil && m.GetTerm() == r.lead.term {
 			r.sendAsLeader(r.follower(roster.StoreID(m.GetTo())), m)

@@ -29,11 +29,12 @@ func forgetOneWrite(c *cluster) (leader, forgetful, lagging *node) {
 }
 
 // electWithoutLeader gives the two that lack the write every chance to carry on alone.
-func electWithoutLeader(c *cluster) {
+func electWithoutLeader(c *cluster, checked bool) {
 	leader, forgetful, lagging := forgetOneWrite(c)
-	c.start(forgetful)
-	c.start(lagging)
-	c.start(leader)
+	for _, n := range []*node{forgetful, lagging, leader} {
+		c.start(n)
+		n.host.fresh = !checked // A store that has just been formatted is not checked.
+	}
 	c.RunUntil(time.Second, func() bool { return forgetful.host.stage >= passing && lagging.host.stage >= passing })
 	c.isolate(leader)
 	c.Run(5 * time.Second)
@@ -45,7 +46,7 @@ func electWithoutLeader(c *cluster) {
 func TestFloorsSaveWhatMarksMiss(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	before := c.view().Members
-	electWithoutLeader(c)
+	electWithoutLeader(c, true)
 	c.verify()
 	for i, m := range c.view().Members {
 		if m.Store != before[i].Store {
@@ -55,8 +56,8 @@ func TestFloorsSaveWhatMarksMiss(t *testing.T) {
 }
 
 func TestWithoutTheCheckAWriteIsLost(t *testing.T) {
-	c := newCluster(t, 1, 3, func(cfg *Config) { cfg.SkipDiskCheck = true })
-	electWithoutLeader(c)
+	c := newCluster(t, 1, 3)
+	electWithoutLeader(c, false)
 	if c.oracle.broken == nil {
 		t.Fatal("the oracle noticed nothing")
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/leasemap/leasemap/internal/mesh"
+	"github.com/leasemap/leasemap/internal/packed"
 	"github.com/leasemap/leasemap/internal/roster"
 	"github.com/leasemap/leasemap/internal/wal"
 )
@@ -85,13 +86,13 @@ func (h *Host) admit(addr string, head header) *peer {
 		return nil
 	}
 	p := h.peer(head.store)
-	if head.boot != p.boot && head.bootMark < p.mark && !h.cfg.SkipDiskCheck {
+	if head.boot != p.boot && head.bootMark < p.mark {
 		h.send(addr, mesh.Control, item{typ: itemStale, boot: head.boot}, nil)
 		return nil
 	}
 	if head.boot != p.boot || head.mark > p.mark {
 		p.boot, p.mark = head.boot, max(p.mark, head.mark)
-		v := numberedValue(keyPeer, uint64(p.store), packNumbers(p.boot, uint64(p.mark)))
+		v := numberedValue(keyPeer, uint64(p.store), packed.Append(nil, p.boot, uint64(p.mark)))
 		h.store.wal.SetLazily(v.Key, v.Data)
 	}
 	p.addr, p.heardAt, p.askedAt = addr, h.now, 0

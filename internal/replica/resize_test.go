@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/platform/sim"
 	"github.com/leasemap/leasemap/internal/roster"
 )
 
@@ -51,6 +53,26 @@ func TestGrowToSixAndBack(t *testing.T) {
 	}
 }
 
+func TestEmptyDiskWhosePeersHaveLeftSaysWhatToDo(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.write(c.nodes[1], keeper, 3)
+	n, founders := c.nodes[0], c.config.Peers
+	for _, peers := range [][]string{{"gone"}, {n.Addr, "gone", "gone-too"}} {
+		n.Kill()
+		n.SetDisk(sim.NewDisk())
+		c.config.Peers = peers
+		c.start(n)
+		c.Run(10 * time.Second)
+		if w := n.host.Status().Waiting; !strings.Contains(w, "gone") || !strings.Contains(w, "--peers naming a current member") {
+			t.Errorf("with the peers %v, it is %s", peers, w)
+		}
+	}
+	n.Kill()
+	c.config.Peers = founders[1:2]
+	c.start(n)
+	c.verify()
+}
+
 func TestDeadNodesCopiesAreRebuilt(t *testing.T) {
 	c := newCluster(t, 1, 5, func(cfg *Config) { cfg.RebuildAfter = 20 * time.Second })
 	dead, via := c.nodes[0], c.nodes[1]
@@ -59,6 +81,9 @@ func TestDeadNodesCopiesAreRebuilt(t *testing.T) {
 	c.Run(15 * time.Second)
 	if m, _ := c.view().Named(dead.Addr); m.State != roster.Active || !m.Silent {
 		t.Fatalf("too soon, it is %+v", m)
+	}
+	if health := via.host.Health(); !slices.Contains(health, "node node-0 is not answering") {
+		t.Fatalf("while it has copies, health is %q", health)
 	}
 	c.Run(30 * time.Second)
 	m, _ := c.view().Named(dead.Addr)

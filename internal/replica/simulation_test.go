@@ -14,7 +14,6 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of TestSimulation")
-	unchecked = flag.Bool("unchecked", false, "take the old-disk check out of TestSimulation, which should then fail")
 	seeds     = flag.Uint64("seeds", 12, "how many seeds TestSimulation runs")
 )
 
@@ -64,7 +63,7 @@ func newStorm(t *testing.T, seed uint64) *storm {
 	if seed%25 == 9 {
 		founders = crowd + 2
 	}
-	c := newCluster(t, seed, founders, func(cfg *Config) { cfg.RebuildAfter, cfg.SkipDiskCheck = 6*time.Second, *unchecked })
+	c := newCluster(t, seed, founders, func(cfg *Config) { cfg.RebuildAfter = 6 * time.Second })
 	return &storm{cluster: c, backups: map[*node][]*sim.Disk{}, paused: map[*node]bool{}}
 }
 

@@ -89,7 +89,9 @@ func (h *Host) publish() {
 		p.status.WaitingFor = append(p.status.WaitingFor, w.Name)
 	}
 	if old := h.published.Load(); old != nil {
-		p.view = old.view
+		if p.view = old.view; p.status.Waiting != old.status.Waiting && p.status.Waiting != "" {
+			h.log.Info("this node is " + p.status.Waiting)
+		}
 	}
 	if h.store != nil {
 		p.wal = h.store.wal
@@ -162,10 +164,14 @@ func (h *Host) waiting() string {
 		return "removed from the cluster"
 	case h.stage == joining && h.join.refusal != nil:
 		return "unable to join: " + h.join.refusal.Error()
+	case h.stage == joining && h.view == nil && h.cfg.Create:
+		return strings.TrimSuffix("waiting for the founders to create the cluster: "+strings.Join(h.missingFounders(), ", "), ": ") +
+			"; if it exists and they have left it, restart this node without --create and with --peers naming a current member"
+	case h.stage == joining && h.view == nil:
+		return "waiting to hear of the cluster from " + strings.Join(h.cfg.Peers, ", ") +
+			"; if they have left it, restart this node with --peers naming a current member"
 	case h.retiredFor != nil:
 		return "rejoining with a new store, because " + h.retiredFor.Error()
-	case h.stage == joining && h.view == nil && h.cfg.Create:
-		return strings.TrimSuffix("waiting for the founders to create the cluster: "+strings.Join(h.missingFounders(), ", "), ": ")
 	case h.stage == joining:
 		return "waiting for the cluster to admit it"
 	}

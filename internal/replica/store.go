@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,6 +12,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/leasemap/leasemap/internal/codec"
+	"github.com/leasemap/leasemap/internal/packed"
 	"github.com/leasemap/leasemap/internal/platform"
 	"github.com/leasemap/leasemap/internal/roster"
 	"github.com/leasemap/leasemap/internal/wal"
@@ -125,7 +125,7 @@ func (h *Host) openStore() error {
 func (h *Host) recoverValue(s *store, key string, data []byte) error {
 	kind, suffix, _ := strings.Cut(key, "/")
 	n, _ := strconv.ParseUint(suffix, 16, 64)
-	r := frameReader{rest: data}
+	r := packed.Reader{Rest: data}
 	switch kind {
 	case keyView:
 		var v roster.View
@@ -137,16 +137,16 @@ func (h *Host) recoverValue(s *store, key string, data []byte) error {
 	case keySnapshot:
 		return codec.Decode(data, &s.group(unpackGroup(n)).snapshot)
 	case keyHard:
-		s.group(unpackGroup(n)).hard = hardState{r.number(), r.number(), r.number()}
+		s.group(unpackGroup(n)).hard = hardState{r.Uint(), r.Uint(), r.Uint()}
 	case keyDropped:
-		s.group(unpackGroup(n)).dropped = position{r.number(), r.number()}
+		s.group(unpackGroup(n)).dropped = position{r.Uint(), r.Uint()}
 	case keyPeer:
 		p := h.peer(roster.StoreID(n))
-		p.boot, p.mark = r.number(), wal.Mark(r.number())
+		p.boot, p.mark = r.Uint(), wal.Mark(r.Uint())
 	default:
-		r.bad = true
+		r.Fail()
 	}
-	if r.bad {
+	if r.Failed {
 		return fmt.Errorf("this release can't read the log's value %q", key)
 	}
 	return nil
@@ -212,18 +212,10 @@ func numberedValue(kind string, n uint64, data []byte) wal.Value {
 	return wal.Value{Key: kind + "/" + strconv.FormatUint(n, 16), Data: data}
 }
 
-func packNumbers(numbers ...uint64) []byte {
-	data := make([]byte, 0, len(numbers)*binary.MaxVarintLen64)
-	for _, n := range numbers {
-		data = binary.AppendUvarint(data, n)
-	}
-	return data
-}
-
 func viewValue(v *roster.View) wal.Value { return wal.Value{Key: keyView, Data: codec.Append(nil, v)} }
 
 func (g *groupStore) hardValue() wal.Value {
-	return numberedValue(keyHard, packGroup(g.id), packNumbers(g.hard.term, g.hard.vote, g.hard.commit))
+	return numberedValue(keyHard, packGroup(g.id), packed.Append(nil, g.hard.term, g.hard.vote, g.hard.commit))
 }
 
 func (g *groupStore) snapshotValue() wal.Value {
@@ -247,7 +239,7 @@ func (g *groupStore) drop() ([]wal.Record, []wal.Value) {
 	g.dropped = g.reached()
 	g.log.reset(position{})
 	g.snapshot, g.hard.commit = snapshotInfo{}, 0
-	dropped := numberedValue(keyDropped, packGroup(g.id), packNumbers(g.dropped.Term, g.dropped.Index))
+	dropped := numberedValue(keyDropped, packGroup(g.id), packed.Append(nil, g.dropped.Term, g.dropped.Index))
 	return []wal.Record{g.record(recordReset, position{}, nil)}, []wal.Value{g.hardValue(), g.snapshotValue(), dropped}
 }
 
