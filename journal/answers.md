@@ -21,6 +21,42 @@ The p99 at 2,000 a second misses the 10 ms aim in all three runs, and the 50 ms 
 
 At 200 a second, shard reads are about half of a question's CPU, merging and ranking a fifth, and JSON a sixth. Merging 9,000 callers and ranking 1,000 takes about 0.5 ms. Reading service names showed as cache misses, so the engine keeps a packed copy; its gain was not measured apart.
 
+### Without opening files
+
+A profile with some history showed the largest cost to be opening history files: a dozen a shard for each service's first question. The [index of last sightings](live-windows.md) and the newest minutes in memory removed that. Two clusters at 1.5M flows a second were then asked the same questions at the same time, the old build with 16 minutes of history and the new with 3. One node of each:
+
+| Questions a second at the node | CPU in HTTP handlers: before | after | p99, ms: before | after |
+|---|---|---|---|---|
+| 67, for 30 s | 4.7 s | 2.4 s | 26 | 11 |
+| 667, for 10 s | 9.6 s | 5.6 s | 9.3 | 6.6 |
+
+The shorter history flatters the new build somewhat. Of what is left, over four tenths is shard reads, mostly cache misses in each open window, and three tenths is `net/http` and the socket.
+
+At 5M flows a second, with four processors a node and a load average of 16, 2,000 questions a second had a p99 of 3.1 ms, and of 5.1 to 5.8 ms in a redeploy. Their popularity was Zipf over the services in random order, so an answer averaged 27 to 37 kB. That is lighter than the first load above, which was not repeated.
+
+## Heavy questions
+
+The same 5M flows a second. Each node was asked a heavy question about once a second, too seldom for the graph to stay cached. With about 50 of each kind in a run, the greatest stands in for the p99.
+
+| ms: median, greatest | Blast radius | Changes, unfiltered | Explain |
+|---|---|---|---|
+| steady, 4 minutes of history | 190, 452 | 183, 593 | 725, 1,214 |
+| redeploy, 6 minutes | 257, 591 | 272, 512 | 518, 1,166 |
+| with a second core; after a redeploy, 2 minutes | 182, 446 | 181, 512 | 595, 1,212 |
+
+So the medians are well within 500 ms and the tail is not. Reading the whole graph in a redeploy takes about 235 ms of CPU. A lone heavy question now splits that over two cores. A burst does not, so that ingest keeps its own.
+
+Bursts were switched on and off every few seconds, while a probe timed acknowledgements and new edges:
+
+| p99, ms | Acknowledged: between bursts | in them | New edge: between | in them |
+|---|---|---|---|---|
+| 4 askers a node, blast radius and changes | 25 | 35 | 681 | 783 |
+| 4 askers a node, explain | 25 | 26 | 681 | 640 |
+| 8 askers a node, all three, load average 50 | 54 | 109 | 854 | 979 |
+| 8 askers a node, all three, load average 27 | 77 or more | 139 | 861 or more | 980 |
+
+In the last run the disk stalled between two bursts, and acknowledgements took up to 2.3 s. Explain takes over 2 s in a burst, because it waits its turn. In one further run counting fell behind from the first second, before any question was asked, and ingest refused for a minute; the same build did not do it again, and the cause is not known.
+
 ## JSON
 
 | | `encoding/json` | json v2 | Ours |
@@ -28,7 +64,7 @@ At 200 a second, shard reads are about half of a question's CPU, merging and ran
 | Decode, ns a flow | 1,330 to 1,350 | 700 to 720 | 550 to 615 |
 | Encode 1,000 edges, µs | 920 to 1,150 | not measured | 210 to 305 |
 
-Flows are read with json v2's tokenizer. It gives the place of an error, and lets each record be checked as it is read: 32 MiB of `{},` would otherwise become ten million flows before the first was refused. Only the edges and possible callers are encoded by hand, and a fuzz test holds that to the bytes of `encoding/json`.
+Flows are read with json v2's tokenizer. It gives the place of an error, and lets each record be checked as it is read: 32 MiB of `{},` would otherwise become ten million flows before the first was refused. Only the windows, edges and possible callers are encoded by hand, and a fuzz test holds that to the bytes of `encoding/json`.
 
 ## Sharing answers
 
