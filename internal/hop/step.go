@@ -7,7 +7,7 @@ import (
 	"github.com/leasemap/leasemap/internal/packed"
 )
 
-const stepVersion = 2
+const stepVersion = 1
 
 // A Step is one shard's share of one numbered piece of a flow log's work. A shard
 // applies each log's steps whole, in order and once, so a reader never sees half
@@ -41,11 +41,8 @@ func (s *Step) Append(dst []byte) []byte { return AppendDeltas(s.AppendHeader(ds
 
 // AppendHeader appends the part of the encoding that comes before the deltas.
 func (s *Step) AppendHeader(dst []byte) []byte {
-	dst = append(dst, stepVersion)
-	for _, v := range []uint64{uint64(s.Log)<<1 | packed.Bit(s.Move), s.Number, uint64(s.AsOf), uint64(s.Settled), uint64(s.Closed)} {
-		dst = binary.AppendUvarint(dst, v)
-	}
-	return dst
+	return packed.Append(append(dst, stepVersion),
+		uint64(s.Log)<<1|packed.Bit(s.Move), s.Number, uint64(s.AsOf), uint64(s.Settled), uint64(s.Closed))
 }
 
 // AppendDeltas appends the rest of a step's encoding.

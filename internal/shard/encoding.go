@@ -11,7 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/packed"
 )
 
-const partVersion = 2
+const partVersion = 1
 
 // Append appends the question's encoding to dst.
 func (q Question) Append(dst []byte) []byte { return codec.Append(dst, q) }

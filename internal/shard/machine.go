@@ -30,14 +30,9 @@ const (
 	maxWaitingReads = 256
 )
 
-// The methods of Serve.
-const (
-	// MethodRead takes Question.Append's bytes, and answers with Part.Append's.
-	MethodRead uint8 = iota + 1
-	// MethodApplied takes a log's number, in 2 little-endian bytes, and answers as
-	// Apply does.
-	MethodApplied
-)
+// MethodRead is the method of Serve. It takes Question.Append's bytes, and answers with
+// Part.Append's.
+const MethodRead uint8 = 1
 
 // Group is what a shard uses of its replica.Group.
 type Group interface {
@@ -194,17 +189,10 @@ func (m *Machine) Lead(bool) {}
 
 // Serve answers another node.
 func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
-	switch {
-	case method == MethodRead:
-		m.serveRead(request, reply)
-	case method == MethodApplied && len(request) == 2:
-		reply(m.applied(binary.LittleEndian.Uint16(request)), nil)
-	default:
-		reply(nil, fmt.Errorf("a shard has no method %d that takes %d bytes", method, len(request)))
+	if method != MethodRead {
+		reply(nil, fmt.Errorf("a shard has no method %d", method))
+		return
 	}
-}
-
-func (m *Machine) serveRead(request []byte, reply func([]byte, error)) {
 	q, err := DecodeQuestion(request)
 	if err != nil {
 		reply(nil, err)
