@@ -32,10 +32,8 @@ func (c *Client) Backup(ctx context.Context, save func(io.Reader) error) error {
 		if attempt == backupAttempts || !retryable(err) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep(ctx, backupRetry) {
 			return ctx.Err()
-		case <-time.After(backupRetry):
 		}
 	}
 }

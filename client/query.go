@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"net/http"
 	"net/netip"
 	"net/url"
 	"strconv"
@@ -153,11 +152,5 @@ func (c *Client) ChangeNode(ctx context.Context, change api.NodeChange) error {
 		return c.askAny(ctx, r, nil)
 	}
 	_, _, err = c.roundTrip(ctx, c.http, c.router.seeds[0], r)
-	return err
-}
-
-// Ready returns nil if the node at HOST:PORT is ready for requests, and else why not.
-func (c *Client) Ready(ctx context.Context, node string) error {
-	_, _, err := c.roundTrip(ctx, c.http, node, request{method: http.MethodGet, target: "/readyz"})
 	return err
 }

@@ -154,15 +154,6 @@ func (c *Credentials) PeerTLS() *tls.Config {
 	}
 }
 
-// ClientTLS is for a client that trusts only the authority in caFile.
-func ClientTLS(caFile string) (*tls.Config, error) {
-	pool, err := readAuthority(caFile)
-	if err != nil {
-		return nil, err
-	}
-	return &tls.Config{RootCAs: pool, MinVersion: tls.VersionTLS12}, nil
-}
-
 func readAuthority(file string) (*x509.CertPool, error) {
 	b, err := os.ReadFile(file)
 	if err != nil {

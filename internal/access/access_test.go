@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/leasemap/leasemap/client"
 )
 
 func issueAndLoad(t *testing.T, dir string, h Host) *Credentials {
@@ -65,11 +67,11 @@ func TestHostAddedLaterJoinsTheSameCluster(t *testing.T) {
 	dir := t.TempDir()
 	first := issueAndLoad(t, dir, Host{"a.test"})
 	later := issueAndLoad(t, dir, Host{"b.test", "192.0.2.7"})
-	client, err := ClientTLS(filepath.Join(dir, CAFile))
+	probe, err := client.LoadCA(filepath.Join(dir, CAFile))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := errors.Join(handshake(first.PeerTLS(), later.PeerTLS(), "192.0.2.7"), handshake(client, later.ServerTLS(), "b.test")); err != nil {
+	if err := errors.Join(handshake(first.PeerTLS(), later.PeerTLS(), "192.0.2.7"), handshake(probe, later.ServerTLS(), "b.test")); err != nil {
 		t.Fatal(err)
 	}
 	if first.tokens[Flows] != later.tokens[Flows] {

@@ -162,13 +162,12 @@ func (c *core) view() *View {
 	if c.sourceList == nil {
 		c.sourceList = c.describeSources()
 	}
-	events, handovers := c.Churn.total(c.Clock)
 	return &View{
 		Position: c.Position, Clock: c.Clock, Settings: c.Settings,
 		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
 		SkipSilent: c.SkipSilent, PausedFor: c.OutagePause,
 		Logs: c.Logs, Slots: c.Slots, Move: c.Move,
-		LeaseSources: c.sourceList, Notices: c.Notices, Churn: events, Handovers: handovers,
+		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock),
 	}
 }
 
@@ -201,27 +200,26 @@ func (c *core) restore(r io.Reader) error {
 	return nil
 }
 
-// churn counts lease events by the window of the cluster's clock in which they came,
+// churn counts handovers by the window of the cluster's clock in which they came,
 // for the current window and the six before it.
 type churn [7]struct {
-	Window            hop.Window
-	Events, Handovers int
+	Window    hop.Window
+	Handovers int
 }
 
 func (c *churn) add(now hop.Time, o lease.Outcome) {
 	b := &c[uint64(now.Window())%uint64(len(c))]
 	if b.Window != now.Window() {
-		b.Window, b.Events, b.Handovers = now.Window(), 0, 0
+		b.Window, b.Handovers = now.Window(), 0
 	}
-	b.Events += o.Churn
 	b.Handovers += o.Handovers
 }
 
-func (c *churn) total(now hop.Time) (events, handovers int) {
+func (c *churn) total(now hop.Time) (handovers int) {
 	for _, b := range c {
 		if now.Window()-b.Window < hop.Window(len(c)) {
-			events, handovers = events+b.Events, handovers+b.Handovers
+			handovers += b.Handovers
 		}
 	}
-	return events, handovers
+	return handovers
 }

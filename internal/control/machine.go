@@ -43,8 +43,6 @@ type Config struct {
 	// FoundingLogs is how many the cluster was created with. If it is 0, they are
 	// those that the roster has at the first tick.
 	FoundingLogs int
-	// Changed, if set, is called on the group's lane with each new view. It must not block.
-	Changed func(*View)
 }
 
 // A Machine is one replica of the control group: the shell that gives the core its
@@ -96,16 +94,8 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	if answer != nil {
 		m.busyAt = m.config.Env.Uptime()
 	}
-	m.publish()
+	m.view.Store(m.core.view())
 	return answer
-}
-
-func (m *Machine) publish() {
-	view := m.core.view()
-	m.view.Store(view)
-	if view != nil && m.config.Changed != nil {
-		m.config.Changed(view)
-	}
 }
 
 // Lead implements replica.Machine.
@@ -169,7 +159,7 @@ func (m *Machine) Restore(r io.Reader) error {
 		return err
 	}
 	m.archivist.restored()
-	m.publish()
+	m.view.Store(m.core.view())
 	return nil
 }
 

@@ -89,9 +89,9 @@ type View struct {
 	LeaseSources []api.Source
 	// Notices is sorted by From.
 	Notices []Notice
-	// Churn is how many acquires and releases came in about the last minute, and
-	// Handovers how many of them gave an address that had been leased to a new tenant.
-	Churn, Handovers int
+	// Handovers is how many acquires of about the last minute gave an address that had
+	// been leased to a new tenant.
+	Handovers int
 }
 
 // ExpiredBefore is the time before which history is gone, or 0.

@@ -215,11 +215,11 @@ func TestTooLateLeaseGetsOneVerdictAndANotice(t *testing.T) {
 		}
 	}
 	s.wantNotices(Notice{Code: LeaseTooLate, Source: "a", From: sec(250), To: sec(500)})
-	if v := s.view(); v.Churn != 2 || v.Handovers != 1 {
-		t.Errorf("churn %d, handovers %d", v.Churn, v.Handovers)
+	if v := s.view(); v.Handovers != 1 {
+		t.Errorf("%d handovers", v.Handovers)
 	}
-	if s.run(70); s.view().Churn != 0 {
-		t.Errorf("churn is still %d", s.view().Churn)
+	if s.run(70); s.view().Handovers != 0 {
+		t.Errorf("churn is still %d", s.view().Handovers)
 	}
 }
 

@@ -20,9 +20,9 @@ type Outcome struct {
 	// Added counts the new events, whose times lie in [Oldest, Newest].
 	Added          int
 	Oldest, Newest hop.Time
-	// Churn counts the new acquires and releases, and Handovers the acquires of an
-	// address whose previous event named another workload.
-	Churn, Handovers int
+	// Handovers counts the new acquires of an address whose previous event named
+	// another workload.
+	Handovers int
 }
 
 // A Verdict says that the batch's event Index counts only for flows from From on.
@@ -114,7 +114,6 @@ func (t *Table) addLease(e *Event, at Position, from hop.Time, out *Outcome) {
 	t.internNames(e)
 	r := t.services.record(e)
 	r.from = from
-	out.Churn++
 	if !r.release {
 		if last := t.store.last(r.addr); last != nil && !bytes.Equal(t.store.record(last).workload, r.workload) {
 			out.Handovers++

@@ -37,7 +37,7 @@ func TestMemoryAndFilesStayFlatPastRetention(t *testing.T) {
 	if h, err := s.Whois(addr, sec(day)); err != nil || h.Reason != Forgotten {
 		t.Errorf("long before retention: %+v, %v", h, err)
 	}
-	if backend, _, _ := s.Routes(sec(3*day).Window()).Lookup(2, 80); s.Name(backend) != "a" {
+	if backend, _ := s.Routes(sec(3*day).Window()).backend(2, 80); s.Name(backend) != "a" {
 		t.Errorf("at the start of retention the route goes to %s", s.Name(backend))
 	}
 }
@@ -132,7 +132,7 @@ func FuzzRestore(f *testing.F) {
 		if s.Restore(bytes.NewReader(data)) != nil {
 			return
 		}
-		for _, c := range s.Addresses(nil) {
+		for _, c := range s.Changes(nil, 0, ^Position(0)) {
 			_, _ = s.Whois(c.Addr, 0)
 		}
 		s.Routes(20)

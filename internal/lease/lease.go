@@ -48,8 +48,6 @@ type Holder struct {
 	// Acquired is the time of the owner's acquire. It is before From if the
 	// acquire came too late, or if a rival claim had to be released first.
 	Acquired hop.Time
-	// Released is the time of the owner's own release, or 0 if none is known.
-	Released hop.Time
 	Reason   Reason
 }
 

@@ -85,7 +85,7 @@ func (s *scenario) wantRoutes(m model, w hop.Window) {
 		for port := range uint16(3) {
 			want := m.route(service, port, w.Start())
 			later := m.route(service, port, w.Start()+sec(grain))
-			got, _, ok := routes.Lookup(hop.ServiceID(id), port)
+			got, ok := routes.backend(hop.ServiceID(id), port)
 			if ok != (want != "" && want == later) || ok && s.Name(got) != want {
 				s.Fatalf("%s:%d in window %d: got %s, want %q then %q", service, port, w, s.Name(got), want, later)
 			}
@@ -106,13 +106,6 @@ func (s *scenario) wantChanges(m model, u, v Position) {
 	}
 	if got := s.Changes(nil, u, v); !slices.Equal(got, want) {
 		s.Fatalf("changes in (%d, %d]: got %v, want %v", u, v, got, want)
-	}
-	addresses := s.Addresses(nil)
-	for i, c := range want {
-		isLast := !slices.ContainsFunc(want[i+1:], func(o Change) bool { return o.Addr == c.Addr })
-		if v == s.at && isLast != slices.Contains(addresses, c) {
-			s.Fatalf("addresses are %v, and changes %v", addresses, want)
-		}
 	}
 }
 

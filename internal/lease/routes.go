@@ -3,7 +3,6 @@ package lease
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -14,14 +13,7 @@ import (
 // Routes is how the middleboxes forward during one window. It is immutable.
 type Routes struct {
 	sorted []Route
-	byPort map[port]Route
 	roles  []hop.Role
-}
-
-// Lookup returns where a port forwards to, if that is the same through the window.
-func (r *Routes) Lookup(s hop.ServiceID, number uint16) (backend hop.ServiceID, backendPort uint16, ok bool) {
-	route, ok := r.byPort[newPort(s, number)]
-	return route.Backend, route.BackendPort, ok
 }
 
 // Role returns a service's role as the backend of a route. It is a gateway or a
@@ -181,7 +173,7 @@ func (t *Table) Routes(w hop.Window) *Routes {
 }
 
 func (t *routeTable) build(w hop.Window, roles []roleTimes) cachedRoutes {
-	r := &Routes{byPort: map[port]Route{}}
+	r := new(Routes)
 	c := cachedRoutes{routes: r, until: hop.Forever}
 	changesAt := func(at hop.Time) {
 		switch {
@@ -193,7 +185,7 @@ func (t *routeTable) build(w hop.Window, roles []roleTimes) cachedRoutes {
 			c.from, c.until = w.Start(), w.End()
 		}
 	}
-	for p, history := range t.ports {
+	for _, history := range t.ports {
 		spans := history.spans
 		next := sort.Search(len(spans), func(i int) bool { return spans[i].From > w.Start() })
 		changesAt(spanStart(spans, next))
@@ -202,10 +194,10 @@ func (t *routeTable) build(w hop.Window, roles []roleTimes) cachedRoutes {
 		}
 		changesAt(spans[next-1].From)
 		if route := spans[next-1].Route; route.Backend != hop.Unattributed && spanStart(spans, next) >= w.End() {
-			r.byPort[p] = route
+			r.sorted = append(r.sorted, route)
 		}
 	}
-	r.sorted = slices.SortedFunc(maps.Values(r.byPort), compareRoutes)
+	slices.SortFunc(r.sorted, compareRoutes)
 	r.roles = make([]hop.Role, len(roles))
 	for s, since := range roles {
 		for _, role := range []hop.Role{hop.Proxy, hop.Gateway} {

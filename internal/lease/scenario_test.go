@@ -141,3 +141,13 @@ func (s *scenario) wantVerdicts(got Outcome, want ...Verdict) {
 		s.Errorf("too late: got %v, want %v", got.TooLate, want)
 	}
 }
+
+// backend returns where a port forwards to, if that is the same through the window.
+func (r *Routes) backend(s hop.ServiceID, number uint16) (hop.ServiceID, bool) {
+	for route := range r.All() {
+		if route.Service == s && route.Port == number {
+			return route.Backend, true
+		}
+	}
+	return 0, false
+}

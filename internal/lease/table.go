@@ -115,19 +115,6 @@ func (t *Table) Changes(dst []Change, u, v Position) []Change {
 	return dst
 }
 
-// Addresses appends each address in memory with the position of its newest event,
-// in position order. Any other address has no owner from Horizon on.
-func (t *Table) Addresses(dst []Change) []Change {
-	s := t.currentStore()
-	dst = slices.Grow(dst, s.addresses)
-	for i, followed := range s.followed() {
-		if !followed {
-			dst = append(dst, Change{s.events[i].addr.netip(), s.events[i].at})
-		}
-	}
-	return dst
-}
-
 // currentStore returns a store whose events, but not hash tables, may be read
 // without the lock.
 func (t *Table) currentStore() store {

@@ -31,7 +31,7 @@ func TestTwoClaimsLastUntilOneIsReleased(t *testing.T) {
 	s.send(acquired(10, pod, "cart-1"), acquired(10, pod, "search-1"), released(15, pod, "cart-1"), released(40, pod, "search-1"))
 	s.wantHistory(pod, "0 never leased", "10 two claims", "15 search-1", "40 between tenants")
 	got, err := s.Whois(netip.MustParseAddr(pod), sec(20))
-	want := Holder{From: sec(15), Until: sec(40), Service: "search", Workload: "search-1", Acquired: sec(10), Released: sec(40)}
+	want := Holder{From: sec(15), Until: sec(40), Service: "search", Workload: "search-1", Acquired: sec(10)}
 	if err != nil || got != want {
 		t.Errorf("got %+v, %v; want %+v", got, err, want)
 	}
@@ -117,7 +117,7 @@ func TestRouteHoldsOnlyForWindowsThatItSpans(t *testing.T) {
 	}
 	gw, _ := s.Service("gw")
 	for w, want := range []string{api.Unattributed, "cart", "cart", api.Unattributed, "search", "search", api.Unattributed} {
-		if backend, _, _ := s.Routes(hop.Window(w)).Lookup(gw, 443); s.Name(backend) != want {
+		if backend, _ := s.Routes(hop.Window(w)).backend(gw, 443); s.Name(backend) != want {
 			t.Errorf("window %d goes to %s, want %s", w, s.Name(backend), want)
 		}
 	}
@@ -139,11 +139,11 @@ func TestReadersSeeWholeLeasesWhileTheTableGrowsAndArchives(t *testing.T) {
 			default:
 			}
 			spans, err := s.Timeline(nil, netip.MustParseAddr(pod), newest, 0)
-			if _, _, routed := s.Routes(0).Lookup(2, 443); err != nil || len(spans) != 1 || spans[0].Party.Service() != 1 || !routed {
+			if _, routed := s.Routes(0).backend(2, 443); err != nil || len(spans) != 1 || spans[0].Party.Service() != 1 || !routed {
 				t.Errorf("got %v, %v; routed %v", spans, err, routed)
 				return
 			}
-			s.Addresses(s.Changes(nil, 0, newest))
+			s.Changes(nil, 0, newest)
 		}
 	})
 	for round := 1; round <= 30; round++ {

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"bytes"
 	"math"
 	"net/netip"
 	"slices"
@@ -77,18 +76,8 @@ func (t *Table) holder(turn turn, records []record) Holder {
 		return Holder{From: turn.at, Service: api.Unattributed, Reason: TwoClaims}
 	}
 	owner := records[turn.id]
-	h := Holder{
+	return Holder{
 		From: turn.at, Acquired: owner.time,
 		Service: t.Name(owner.party.Service()), Workload: string(owner.workload), Role: owner.party.Role(),
 	}
-	for _, r := range records[turn.id:] {
-		if !bytes.Equal(r.workload, owner.workload) || !r.release && r.time > owner.time {
-			break
-		}
-		if r.release {
-			h.Released = r.time
-			break
-		}
-	}
-	return h
 }

@@ -124,15 +124,6 @@ func (m *Map) Result() Result {
 	return result
 }
 
-// Owner returns the service and workload that held an address at a time. If
-// nobody did, they are api.Unattributed and "".
-func (m *Map) Owner(address netip.Addr, at time.Time) (service, workload string) {
-	if lease, ok := m.lease(address, at); ok {
-		return lease.Service, lease.Workload
-	}
-	return api.Unattributed, ""
-}
-
 func (m *Map) owner(address netip.Addr, at time.Time) party {
 	if lease, ok := m.lease(address, at); ok {
 		return party{lease.Service, lease.Role}

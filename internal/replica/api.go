@@ -104,14 +104,10 @@ type Config struct {
 	DiskBudget int64
 	// RebuildAfter is how long a node may be down before its copies are rebuilt elsewhere.
 	RebuildAfter time.Duration
-	// TransferRate caps the bytes a second that this node sends to catch others up.
-	TransferRate int64
 	// SnapshotBytes is the least log that a group writes between snapshots.
 	SnapshotBytes int64
 	// SegmentBytes is the size of the log's files.
 	SegmentBytes int64
-	// SyncPace is the least time between two syncs of the log. It trades delay for CPU.
-	SyncPace time.Duration
 }
 
 // Status describes one node.

@@ -134,8 +134,8 @@ func (h *Host) serveRemote(from *peer, req request) {
 // serve answers a request. Respond runs on the host's lane.
 func (h *Host) serve(from *peer, req request, respond func(reply)) {
 	now := func(body []byte, err error) {
-		if len(body) > MaxEntryBytes && from != nil {
-			err = fmt.Errorf("the answer has %d bytes, and at most %d can be sent", len(body), MaxEntryBytes)
+		if len(body) > maxEntryBytes && from != nil {
+			err = fmt.Errorf("the answer has %d bytes, and at most %d can be sent", len(body), maxEntryBytes)
 		}
 		r := replyOf(body, err)
 		r.id = req.id

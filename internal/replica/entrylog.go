@@ -13,13 +13,13 @@ import (
 	"github.com/leasemap/leasemap/internal/wal"
 )
 
-// MaxEntryBytes bounds a proposal, so that it fits a frame with room to spare.
-const MaxEntryBytes = 48 << 20
+// maxEntryBytes bounds a proposal, so that it fits a frame with room to spare.
+const maxEntryBytes = 48 << 20
 
 // hollow stands in for a payload that is only on disk. Raft looks at nothing but a
 // payload's length, so it never waits for a read; whoever sends or applies the entry
 // loads it on another lane. Nothing touches these bytes, so they take no memory.
-var hollow [MaxEntryBytes]byte
+var hollow [maxEntryBytes]byte
 
 func isHollow(e *pb.Entry) bool { return len(e.Data) > 0 && &e.Data[0] == &hollow[0] }
 

@@ -78,13 +78,6 @@ func (g *Group) ReadEntry(index uint64, buf []byte) ([]byte, error) {
 	return e.Data, nil
 }
 
-// FirstIndex returns the oldest entry that can be read. Those before the snapshot's
-// Keep stay as long as the disk budget allows.
-func (g *Group) FirstIndex() uint64 {
-	first, _ := g.log.FirstIndex()
-	return first
-}
-
 // Repair replaces a damaged or missing file of Dir with another replica's. That copy
 // is not checked; calling again tries a different replica first. Done runs on the lane.
 func (g *Group) Repair(file string, done func(error)) {

@@ -107,14 +107,19 @@ func Start(env platform.Env, net mesh.Network, cfg Config, kinds []KindSpec) (*H
 	return h, nil
 }
 
+const (
+	// transferRate caps the bytes a second that a node sends to catch others up. It is
+	// twice what a node takes in at full load, so that a replica gains on the log.
+	transferRate = 128 << 20
+	// syncPace is the least time between two syncs of the log. Most of a sync's cost is
+	// fixed, so a little waiting saves much CPU.
+	syncPace = 4 * time.Millisecond
+)
+
 func (c *Config) complete() error {
 	c.RebuildAfter = cmp.Or(c.RebuildAfter, 5*time.Minute)
-	// Twice what a node takes in at full load, so that a replica gains on the log.
-	c.TransferRate = cmp.Or(c.TransferRate, 128<<20)
 	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, 128<<20)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 32<<20)
-	// Most of a sync's cost is fixed, so a little waiting saves much CPU.
-	c.SyncPace = cmp.Or(c.SyncPace, 4*time.Millisecond)
 	c.Peers = slices.Compact(slices.Sorted(slices.Values(c.Peers)))
 	switch {
 	case c.Name == "":
@@ -175,7 +180,7 @@ func (h *Host) tick() {
 }
 
 func (h *Host) tickRunning() {
-	h.throttle.refill(h.cfg.TransferRate)
+	h.throttle.refill(transferRate)
 	for _, r := range h.replicas {
 		r.tick()
 	}

@@ -124,7 +124,7 @@ func TestLongAbsenceIsMadeUpByASnapshot(t *testing.T) {
 	c.start(away)
 	c.verify()
 	c.verifyFiles(away)
-	if first := away.ledgers[keeper].group.FirstIndex(); first < 300 {
+	if first, _ := away.ledgers[keeper].group.log.FirstIndex(); first < 300 {
 		t.Errorf("it has entries from %d on, so it got no snapshot", first)
 	}
 	c.Run(2 * time.Minute)

@@ -35,14 +35,14 @@ type proposals struct {
 }
 
 func errTooLarge(data []byte) error {
-	return fmt.Errorf("%w: %d bytes is more than the limit of %d", ErrOverloaded, len(data), MaxEntryBytes)
+	return fmt.Errorf("%w: %d bytes is more than the limit of %d", ErrOverloaded, len(data), maxEntryBytes)
 }
 
 func (r *replica) propose(p proposal) {
 	switch {
 	case r.lead == nil || (p.term != 0 && p.term != r.lead.term):
 		r.refuse(p, ErrNotLeader)
-	case len(p.data) > MaxEntryBytes:
+	case len(p.data) > maxEntryBytes:
 		r.refuse(p, errTooLarge(p.data))
 	case len(p.data) == 0:
 		r.refuse(p, fmt.Errorf("%w: an entry can't be empty", ErrOverloaded))

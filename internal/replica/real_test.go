@@ -71,7 +71,7 @@ func feed(tb testing.TB, hosts []*Host, n, size int, interval time.Duration) {
 		wg.Go(func() {
 			g, data, start := keeper, make([]byte, size), time.Now()
 			for _, p := range host.Roster().Groups {
-				if p.ID.Kind == kindKeeper && p.Replicas[0] == host.Self() {
+				if p.ID.Kind == kindKeeper && p.Replicas[0] == host.Status().Node {
 					g = p.ID
 				}
 			}

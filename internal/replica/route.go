@@ -32,7 +32,7 @@ func (h *Host) Call(g GroupID, to Target, method uint8, body []byte, timeout tim
 }
 
 func (h *Host) route(req request, timeout time.Duration, done func([]byte, error)) {
-	if len(req.body) > MaxEntryBytes {
+	if len(req.body) > maxEntryBytes {
 		done(nil, errTooLarge(req.body))
 		return
 	}

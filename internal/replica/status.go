@@ -24,9 +24,6 @@ type published struct {
 // Roster returns the newest view. It is nil until the node has first become ready.
 func (h *Host) Roster() *roster.View { return h.published.Load().view }
 
-// Self returns this node's ID, or zero until it has joined.
-func (h *Host) Self() NodeID { return h.published.Load().status.Node }
-
 // Leader returns who leads a group, as far as this node knows.
 func (h *Host) Leader(g GroupID) (NodeID, bool) {
 	id := h.published.Load().leaders[g]

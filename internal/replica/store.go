@@ -100,7 +100,7 @@ func (s *store) sortedGroups() []*groupStore {
 // The error matches wal.ErrCorrupt if something that it needs is gone.
 func (h *Host) openStore() error {
 	log, found, err := wal.Open(h.env, wal.Options{
-		Dir: path.Join(storeDir(h.identity.Store), "wal"), SegmentBytes: h.cfg.SegmentBytes, MinFreeBytes: h.cfg.reserveBytes(), Pace: h.cfg.SyncPace,
+		Dir: path.Join(storeDir(h.identity.Store), "wal"), SegmentBytes: h.cfg.SegmentBytes, MinFreeBytes: h.cfg.reserveBytes(), Pace: syncPace,
 	})
 	if err != nil {
 		return err

@@ -57,7 +57,7 @@ func (l *Log) flush() error {
 			l.nextBatch = start + l.options.Pace
 		}
 	}
-	l.finish(b, l.env.Uptime()-start)
+	l.finish(b)
 	b.answer(l.writer.mark, stored)
 	if l.writer.last != segment {
 		return l.checkDisk() // The batch took a spare.
@@ -104,7 +104,7 @@ func (l *Log) gather() batch {
 }
 
 // finish takes a saved batch off the queue.
-func (l *Log) finish(b batch, took time.Duration) {
+func (l *Log) finish(b batch) {
 	l.publish()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -112,7 +112,6 @@ func (l *Log) finish(b batch, took time.Duration) {
 	if b.bytes > 0 {
 		l.stats.QueuedBytes -= b.bytes
 		l.stats.Syncs++
-		l.stats.SyncTime += took
 	}
 	if l.scheduled = len(l.queue) > 0; l.scheduled {
 		l.post(0, l.flush)

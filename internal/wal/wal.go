@@ -90,5 +90,4 @@ type Stats struct {
 	QueuedBytes  int64   // appended but not yet synced
 	WrittenBytes int64   // since Open, padding included
 	Syncs        int64   // since Open
-	SyncTime     time.Duration
 }
