@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -32,7 +33,7 @@ func (c *Client) Backup(ctx context.Context, save func(io.Reader) error) error {
 		if attempt == backupAttempts || !retryable(err) {
 			return err
 		}
-		if !sleep(ctx, backupRetry) {
+		if !wait.For(ctx, backupRetry) {
 			return ctx.Err()
 		}
 	}

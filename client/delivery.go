@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/wait"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -109,7 +110,7 @@ func (o *outbox) sendParcel(p *parcel, sender *Sender, progress int64) []byte {
 			return batch
 		}
 		o.failed(err)
-		if !sleep(o.ctx, retryRefused) {
+		if !wait.For(o.ctx, retryRefused) {
 			return batch
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/wait"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -119,7 +120,7 @@ func (c *Client) NewProbe(cfg ProbeConfig) (*Probe, error) {
 	}
 	p.cfg = cfg
 	p.ticker.Go(func() {
-		for sleep(p.outbox.ctx, cfg.BatchDelay) {
+		for wait.For(p.outbox.ctx, cfg.BatchDelay) {
 			p.cut()
 			p.outbox.tick()
 		}

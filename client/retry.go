@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -53,26 +55,15 @@ func (p *patience) observe(took, timeout time.Duration, err error) {
 // pause waits before the attempt that follows a number of failures, the last of
 // which was err. It returns false if ctx ends first.
 func pause(ctx context.Context, failures int, err error) bool {
-	wait := minPause << min(failures-1, 8)
+	gap := minPause << min(failures-1, 8)
 	if asked, ok := errors.AsType[throttled](err); ok {
-		wait = min(max(asked.wait, minPause), maxOverloadPause)
+		gap = min(max(asked.wait, minPause), maxOverloadPause)
 	} else if overloaded(err) {
-		wait = min(4*wait, 2*maxFailurePause)
+		gap = min(4*gap, 2*maxFailurePause)
 	} else {
-		wait = min(wait, maxFailurePause) / 2
+		gap = min(gap, maxFailurePause) / 2
 	}
-	return sleep(ctx, wait+rand.N(wait))
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-timer.C:
-		return ctx.Err() == nil
-	}
+	return wait.For(ctx, gap+rand.N(gap))
 }
 
 // gaveUp returns why ctx ended, with the last failure before that if there was one.

@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/report"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 func newNodesCommand() *cobra.Command {
@@ -160,10 +161,8 @@ func (op operation) await(pending func(*api.Status) string) error {
 			op.say(news)
 			said = news
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, interval) {
 			return errors.New(`stopped waiting; "leasemap nodes" shows how things stand`)
-		case <-time.After(interval):
 		}
 	}
 }

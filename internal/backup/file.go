@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/google/renameio/v2"
 )
 
 // Save durably replaces a file with an archive, unless that fails its checks.
@@ -19,22 +21,21 @@ func Save(name string, archive io.Reader) (Summary, error) {
 	if old, err := os.Stat(name); err == nil && !old.Mode().IsRegular() {
 		return Summary{}, fmt.Errorf("%s is not a regular file", name)
 	}
-	temp, err := os.CreateTemp(dir.Name(), filepath.Base(name)+".*.partial")
+	temp, err := renameio.NewPendingFile(name, renameio.WithTempDir(dir.Name()), renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return Summary{}, err
 	}
-	defer os.Remove(temp.Name())
-	defer temp.Close()
+	defer func() { _ = temp.Cleanup() }() // It does nothing once the file is in place.
 	out := bufio.NewWriterSize(temp, pieceBytes)
 	summary, err := Verify(io.TeeReader(archive, out))
 	if err != nil {
 		return summary, err
 	}
 	_, err = io.Copy(out, archive) // What ends a tar file.
-	if err = errors.Join(err, out.Flush(), temp.Sync()); err != nil {
+	if err = errors.Join(err, out.Flush()); err != nil {
 		return summary, err
 	}
-	return summary, errors.Join(os.Rename(temp.Name(), name), dir.Sync())
+	return summary, errors.Join(temp.CloseAtomicallyReplace(), dir.Sync())
 }
 
 // VerifyFile checks the archive in a file.

@@ -15,6 +15,7 @@ import (
 	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -146,13 +147,8 @@ func (b *Backup) each(f func(Part) error) error {
 
 // renew keeps the loans of the parts that wait for their turn.
 func (b *Backup) renew(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(loanTimeout / 4):
-			b.tellAll(request{Renew: true})
-		}
+	for wait.For(ctx, loanTimeout/4) {
+		b.tellAll(request{Renew: true})
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/fleet"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 // The kinds of fault.
@@ -45,7 +45,7 @@ func (f Fault) check(nodes int, duration time.Duration) error {
 // injectFault plays the rig's fault, and returns once the cluster is healthy again.
 func (r *run) injectFault(ctx context.Context) error {
 	f := r.Local.Fault
-	if !fleet.SleepUntil(ctx, r.Plan.Start.Add(f.At)) {
+	if !wait.Until(ctx, r.Plan.Start.Add(f.At)) {
 		return ctx.Err()
 	}
 	r.logf("%s node %d", f.Kind, f.Node)
@@ -60,7 +60,7 @@ func (r *run) injectFault(ctx context.Context) error {
 	if err := leave(); err != nil {
 		return err
 	}
-	if !fleet.SleepUntil(ctx, r.Plan.Start.Add(f.Until)) {
+	if !wait.Until(ctx, r.Plan.Start.Add(f.Until)) {
 		return ctx.Err()
 	}
 	r.logf("bring node %d back", f.Node)
@@ -80,7 +80,7 @@ func (r *run) injectFault(ctx context.Context) error {
 
 // guardNodes stops the run if a node exits that no fault was aimed at.
 func (r *run) guardNodes(ctx context.Context, stop context.CancelCauseFunc) {
-	for fleet.SleepUntil(ctx, time.Now().Add(time.Second)) {
+	for wait.For(ctx, time.Second) {
 		for node := range r.rig.Nodes() {
 			excused := func() bool { return r.away.Load() && node == r.Local.Fault.Node }
 			if excused() {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/leasemap/leasemap/internal/fleet"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -133,14 +134,14 @@ func (a *account) addRSS(bytes float64) { a.rss, a.peak = append(a.rss, bytes), 
 // measure records each node's usage over the plan's steady span.
 func (m *meter) measure(ctx context.Context, plan *fleet.Plan, observed *Observed) error {
 	from, until := plan.Steady()
-	if !fleet.SleepUntil(ctx, from) {
+	if !wait.Until(ctx, from) {
 		return ctx.Err()
 	}
 	first := m.read(ctx)
-	for t := from.Add(readEvery); t.Before(until) && fleet.SleepUntil(ctx, t); t = t.Add(readEvery) {
+	for t := from.Add(readEvery); t.Before(until) && wait.Until(ctx, t); t = t.Add(readEvery) {
 		m.read(ctx)
 	}
-	if !fleet.SleepUntil(ctx, until) {
+	if !wait.Until(ctx, until) {
 		return ctx.Err()
 	}
 	for node, a := range m.read(ctx) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/fleet"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -161,7 +162,7 @@ func (r *run) conduct(ctx context.Context) (err error) {
 func (r *run) logProgress(ctx context.Context) error {
 	from, until := r.Plan.Steady()
 	var before float64
-	for t := from.Add(time.Second / 2); t.Before(until) && fleet.SleepUntil(ctx, t); t = t.Add(logEvery) {
+	for t := from.Add(time.Second / 2); t.Before(until) && wait.Until(ctx, t); t = t.Add(logEvery) {
 		asking, cancel := context.WithTimeout(ctx, queryLimit)
 		status, err := r.client.Status(asking)
 		cancel()

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/fleet"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -104,7 +104,7 @@ func (r *run) saveProfiles(ctx context.Context, s *scraper) error {
 	}
 	from, until := r.Plan.Steady()
 	length := max(time.Second, min(profileLength, until.Sub(from)))
-	if !fleet.SleepUntil(ctx, until.Add(-length)) {
+	if !wait.Until(ctx, until.Add(-length)) {
 		return ctx.Err()
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*profileLength)

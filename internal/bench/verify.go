@@ -16,6 +16,7 @@ import (
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/fleet"
 	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -107,7 +108,7 @@ func (c *checker) fetch(ctx context.Context, window hop.Window) (hops api.HopsAn
 		if hops, edges, err = fetchFinal(ctx, node, window); err == nil {
 			return hops, edges, nil
 		}
-		if time.Now().After(deadline) || !fleet.SleepUntil(ctx, time.Now().Add(finalityPoll)) {
+		if time.Now().After(deadline) || !wait.For(ctx, finalityPoll) {
 			status, _ := node.Status(ctx)
 			return hops, edges, fmt.Errorf("%s: %w; problems: %q; held back by: %v",
 				windowName(window), err, status.Problems, status.HoldingBack[:min(2, len(status.HoldingBack))])

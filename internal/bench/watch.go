@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/fleet"
 	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -65,7 +66,7 @@ func (w *watcher) newEdges(ctx context.Context) error {
 	var seconds sync.WaitGroup
 	for second := int(w.plan.Warmup / time.Second); second < w.plan.Seconds(); second++ {
 		c := w.plan.CanariesOf(second)
-		if !fleet.SleepUntil(ctx, c.Flows[0].Due) {
+		if !wait.Until(ctx, c.Flows[0].Due) {
 			break
 		}
 		seconds.Go(func() {
@@ -101,7 +102,7 @@ func (w *watcher) await(ctx context.Context, second int, began time.Time,
 	canaries := w.plan.CanariesOf(second)
 	query := client.Query{Callee: canaries.Callee, From: canaries.From, To: canaries.Until}
 	waiting := canaries.Flows
-	for len(waiting) > 0 && fleet.SleepUntil(ctx, time.Now().Add(max(canaryPoll, (time.Since(began)-time.Second)/10))) {
+	for len(waiting) > 0 && wait.Until(ctx, time.Now().Add(max(canaryPoll, (time.Since(began)-time.Second)/10))) {
 		callers := map[string]bool{}
 		for _, edge := range w.ask(ctx, second, query).Edges {
 			callers[edge.Caller] = true
@@ -134,7 +135,7 @@ func (w *watcher) finality(ctx context.Context) error {
 	_, until := w.plan.Steady()
 	query := client.Query{Callee: w.plan.CanariesOf(0).Callee, Since: hop.WindowLength}
 	next := hop.At(w.plan.Start).Window()
-	for turn := 0; time.Now().Before(until) && fleet.SleepUntil(ctx, time.Now().Add(finalityPoll)); turn++ {
+	for turn := 0; time.Now().Before(until) && wait.For(ctx, finalityPoll); turn++ {
 		for final := hop.At(w.ask(ctx, turn, query).FinalBefore); next.End() <= final; next++ {
 			w.record(func(waits *Waits) { waits.Finality.Record(time.Since(next.End().UTC())) })
 		}
@@ -154,7 +155,7 @@ func (w *watcher) queries(ctx context.Context, rate int, service func() string) 
 	asking.SetLimit(queriesInFlight)
 	for n := range rate * w.plan.Seconds() {
 		due, name := w.plan.Start.Add(time.Duration(n)*time.Second/time.Duration(rate)), service()
-		if !fleet.SleepUntil(ctx, due) {
+		if !wait.Until(ctx, due) {
 			break
 		}
 		asking.Go(func() error {

@@ -6,8 +6,8 @@ import (
 	"github.com/leasemap/leasemap/internal/hop"
 )
 
-// MaxSteps is how many middleboxes a hop is followed through.
-const MaxSteps = 8
+// maxSteps is how many middleboxes a hop is followed through.
+const maxSteps = 8
 
 // Forwarding is all that is known of where middleboxes sent flows in one window.
 type Forwarding struct {
@@ -19,9 +19,9 @@ type Forwarding struct {
 // port. A loop ends at the first middlebox that is entered twice by the same port.
 func (f Forwarding) Follow(k hop.Key) Path {
 	path := Unfollowed(k)
-	var passed [MaxSteps]listener
+	var passed [maxSteps]listener
 	at := door{k.Callee(), k.Port()}
-	for steps := 0; at.party.Middlebox() && steps < MaxSteps; steps++ {
+	for steps := 0; at.party.Middlebox() && steps < maxSteps; steps++ {
 		next, ok := f.next(at)
 		if !ok || slices.Contains(passed[:steps], at.listener()) {
 			break
@@ -55,7 +55,7 @@ func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {
 		return append(dst[:0], AllKeys)
 	}
 	dst = append(dst[:0], serviceKeys(filter.Callee))
-	reached := append(make([]hop.ServiceID, 0, MaxSteps), filter.Callee)
+	reached := append(make([]hop.ServiceID, 0, maxSteps), filter.Callee)
 	reach := func(s hop.ServiceID) {
 		if !slices.Contains(reached, s) {
 			reached = append(reached, s)

@@ -59,7 +59,7 @@ func TestFollow(t *testing.T) {
 		hops   = []hop.Key
 		via    = []hop.ServiceID
 	)
-	eightTimes := slices.Repeat(via{gw}, MaxSteps)
+	eightTimes := slices.Repeat(via{gw}, maxSteps)
 	for name, c := range map[string]struct {
 		routes   routes
 		evidence hops

@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/fleet"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const welcome = `
@@ -44,13 +45,13 @@ type narrator struct {
 // tells of each change until ctx ends.
 func (n *narrator) narrate(ctx context.Context, replayed time.Time, addr string) {
 	welcomed := false
-	for wait := replayPoll; fleet.SleepUntil(ctx, time.Now().Add(wait)); {
+	for gap := replayPoll; wait.For(ctx, gap); {
 		answer, err := n.client.Edges(ctx, client.Query{Callee: fleet.Checkout})
 		switch {
 		case err != nil || answer.Partial || answer.FinalBefore.Before(replayed):
 		case !welcomed:
 			fmt.Fprintf(n.out, welcome, addr)
-			welcomed, wait = true, storyPoll
+			welcomed, gap = true, storyPoll
 		default:
 			for _, line := range n.changes(answer.Edges) {
 				fmt.Fprintln(n.out, time.Now().Format(time.TimeOnly), line)

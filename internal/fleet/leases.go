@@ -8,6 +8,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -42,11 +43,11 @@ func NewLeases(w *World, plan *Plan, c *client.Client) *Leases {
 // reaches the sender. When the plan ends, or ctx does, it sends what is still in
 // transit and ends the source.
 func (l *Leases) Play(ctx context.Context) error {
-	if !SleepUntil(ctx, l.plan.Start.Add(-censusLead)) {
+	if !wait.Until(ctx, l.plan.Start.Add(-censusLead)) {
 		return ctx.Err()
 	}
 	err := l.sendCensus(ctx)
-	for next := time.Now(); err == nil && next.Before(l.plan.End()) && SleepUntil(ctx, next); next = next.Add(leaseTick) {
+	for next := time.Now(); err == nil && next.Before(l.plan.End()) && wait.Until(ctx, next); next = next.Add(leaseTick) {
 		next = time.Now()
 		err = l.tick(ctx, next)
 	}

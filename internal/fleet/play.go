@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 // SourcesPerProcess is the most sources that one process should play. Each has a
@@ -47,7 +48,7 @@ func Play(ctx context.Context, plan *Plan, part Part, c *client.Client, progress
 	}
 	if progress != nil {
 		players.Go(func() error {
-			for t := plan.Start.Add(progressEvery); t.Before(plan.End()) && SleepUntil(ctx, t); t = t.Add(progressEvery) {
+			for t := plan.Start.Add(progressEvery); t.Before(plan.End()) && wait.Until(ctx, t); t = t.Add(progressEvery) {
 				progress(probes.Tally())
 			}
 			return nil

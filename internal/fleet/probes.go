@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/wait"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -99,7 +100,7 @@ type probe struct {
 func (p *probe) play(ctx context.Context) error {
 	defer p.sender.Close()
 	err := p.greet(ctx)
-	for k := 0; err == nil && k < p.batches && SleepUntil(ctx, p.due(k)); k++ {
+	for k := 0; err == nil && k < p.batches && wait.Until(ctx, p.due(k)); k++ {
 		err = p.sendBatch(ctx, k)
 	}
 	if ctx.Err() != nil {
@@ -190,17 +191,6 @@ func (p *probe) record(k, flows int, outcome client.Outcome, givenUp bool) {
 	default:
 		t.Add(Tally{Failed: n, Failure: fmt.Sprintf("%s: %v", outcome.Fate, outcome.Err)})
 	}
-}
-
-// SleepUntil returns true at t, or false as soon as ctx ends.
-func SleepUntil(ctx context.Context, t time.Time) bool {
-	timer := time.NewTimer(time.Until(t))
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-timer.C:
-	}
-	return ctx.Err() == nil
 }
 
 // farewell returns ctx, or a short-lived stand-in if ctx has ended.

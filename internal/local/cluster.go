@@ -21,8 +21,8 @@ const (
 	DefaultPort = 7400
 	// MinNodes is the fewest nodes that keep two copies with one of them down.
 	MinNodes = 3
-	// MaxNodes is how many HTTP ports fit below the first peer port.
-	MaxNodes = 100
+	// maxNodes is how many HTTP ports fit below the first peer port.
+	maxNodes = 100
 
 	// stopGrace is how long a node may take to stop before it is killed.
 	stopGrace = 10 * time.Second
@@ -83,8 +83,8 @@ func (c *Cluster) Addrs() []string { return addresses(c.layout.Port, c.Nodes()) 
 // DataDir returns the directory that holds all of a node's state.
 func (c *Cluster) DataDir(node int) string { return c.path(node, "data") }
 
-// LogFile returns the file that takes a node's output.
-func (c *Cluster) LogFile(node int) string { return c.path(node, "log") }
+// logFile returns the file that takes a node's output.
+func (c *Cluster) logFile(node int) string { return c.path(node, "log") }
 
 func (c *Cluster) path(node int, name string) string {
 	return filepath.Join(c.options.Dir, nodeName(node), name)

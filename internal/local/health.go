@@ -11,6 +11,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -30,7 +32,7 @@ func (c *Cluster) WaitHealthy(ctx context.Context) error {
 	for ready := 0; ready < c.Nodes(); {
 		for node := range c.Nodes() {
 			if _, running := c.PID(node); !running {
-				return fmt.Errorf("%s has exited; %s ends with:\n%s", nodeName(node), c.LogFile(node), c.LogTail(node))
+				return fmt.Errorf("%s has exited; %s ends with:\n%s", nodeName(node), c.logFile(node), c.LogTail(node))
 			}
 		}
 		err := checkHealth(ctx, c.Addr(ready))
@@ -44,10 +46,8 @@ func (c *Cluster) WaitHealthy(ctx context.Context) error {
 		if problem == nil || ctx.Err() == nil {
 			problem = err
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("stopped waiting for %s (its log is %s): %w", nodeName(ready), c.LogFile(ready), problem)
-		case <-time.After(2 * pollEvery):
+		if !wait.For(ctx, 2*pollEvery) {
+			return fmt.Errorf("stopped waiting for %s (its log is %s): %w", nodeName(ready), c.logFile(ready), problem)
 		}
 	}
 	if len(c.serving) == 0 {
@@ -92,7 +92,7 @@ func checkHealth(ctx context.Context, addr string) error {
 
 // LogTail returns the last lines of a node's log.
 func (c *Cluster) LogTail(node int) string {
-	log, err := os.ReadFile(c.LogFile(node))
+	log, err := os.ReadFile(c.logFile(node))
 	if err != nil {
 		return err.Error()
 	}

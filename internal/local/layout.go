@@ -9,6 +9,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+
+	"github.com/google/renameio/v2"
 )
 
 const (
@@ -46,16 +48,16 @@ func readLayout(dir string) (layout, error) {
 }
 
 func (l *layout) update(o Options) error {
-	if o.Nodes != 0 && (o.Nodes < MinNodes || o.Nodes > MaxNodes) {
+	if o.Nodes != 0 && (o.Nodes < MinNodes || o.Nodes > maxNodes) {
 		return fmt.Errorf("a local cluster has %d to %d nodes, not %d: every batch is saved on two, even with one down",
-			MinNodes, MaxNodes, o.Nodes)
+			MinNodes, maxNodes, o.Nodes)
 	}
 	if l.Port != 0 && o.Port != 0 && o.Port != l.Port {
 		return fmt.Errorf("the cluster in %s was created on port %d and can't move to %d", o.Dir, l.Port, o.Port)
 	}
 	l.Nodes = max(l.Nodes, o.Nodes, MinNodes)
 	l.Port = cmp.Or(l.Port, o.Port, DefaultPort)
-	if highest := math.MaxUint16 - MaxNodes - l.Nodes + 1; l.Port < 1 || l.Port > highest {
+	if highest := math.MaxUint16 - maxNodes - l.Nodes + 1; l.Port < 1 || l.Port > highest {
 		return fmt.Errorf("port %d is not between 1 and %d", l.Port, highest)
 	}
 	settings := map[string]string{}
@@ -70,9 +72,5 @@ func (l *layout) write(dir string) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(dir, layoutFile)
-	if err := os.WriteFile(path+".new", append(data, '\n'), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return renameio.WriteFile(filepath.Join(dir, layoutFile), append(data, '\n'), 0o644)
 }

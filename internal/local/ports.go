@@ -17,7 +17,7 @@ const (
 	searchAttempts       = 100
 )
 
-func (c *Cluster) peerPort(node int) int { return c.layout.Port + MaxNodes + node }
+func (c *Cluster) peerPort(node int) int { return c.layout.Port + maxNodes + node }
 
 func (c *Cluster) checkPorts(node int) error {
 	deadline := time.Now().Add(portGrace)
@@ -48,7 +48,7 @@ func FreePort(preferred, nodes int) (int, error) {
 
 // tryPorts binds and frees the HTTP and peer ports of some nodes.
 func tryPorts(first, nodes int) error {
-	for _, addr := range append(addresses(first, nodes), addresses(first+MaxNodes, nodes)...) {
+	for _, addr := range append(addresses(first, nodes), addresses(first+maxNodes, nodes)...) {
 		listener, err := net.Listen("tcp", addr)
 		if err != nil {
 			return err

@@ -50,7 +50,7 @@ func (c *Cluster) spawn(node int) error {
 	if err := os.MkdirAll(c.DataDir(node), 0o755); err != nil {
 		return err
 	}
-	log, err := os.OpenFile(c.LogFile(node), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	log, err := os.OpenFile(c.logFile(node), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 func (t *TCP) accept(listener net.Listener) {
@@ -16,7 +18,7 @@ func (t *TCP) accept(listener net.Listener) {
 			return
 		case err != nil: // Perhaps out of file descriptors, for now.
 			t.complain(listener.Addr(), err)
-			if !sleep(t.ctx, redialDelay) {
+			if !wait.For(t.ctx, redialDelay) {
 				return
 			}
 		case t.inbound.Load() >= maxInbound:
@@ -44,7 +46,7 @@ func (t *TCP) serve(raw net.Conn) error {
 	frames := frameReader{r: c.bufferReads()}
 	t.running.Go(func() {
 		// All connections pulse at the same instant, so an idle process wakes once for them.
-		for sleep(ctx, time.Until(time.Now().Truncate(pulseInterval).Add(pulseInterval))) {
+		for wait.Until(ctx, time.Now().Truncate(pulseInterval).Add(pulseInterval)) {
 			if _, err := c.Write([]byte{0}); err != nil {
 				drop(err)
 			}

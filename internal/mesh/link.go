@@ -8,6 +8,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 // queueBytes bounds what waits for one peer, by class; as much again may be being
@@ -86,7 +88,7 @@ func (l *link) run() {
 		}
 		l.failing = true
 		l.refuse(true)
-		sleep(l.tcp.ctx, redialDelay)
+		wait.For(l.tcp.ctx, redialDelay)
 		l.refuse(false)
 	}
 }

@@ -135,13 +135,3 @@ func (t *TCP) hold(raw net.Conn) (context.Context, context.CancelCauseFunc) {
 	})
 	return ctx, drop
 }
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

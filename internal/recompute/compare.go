@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 // A Cluster answers questions. A *client.Client is one.
@@ -84,10 +85,8 @@ func (r Result) AwaitFinal(ctx context.Context, cluster Cluster, patience time.D
 		if err == nil && isFinal(answer.Coverage) {
 			break
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, pollEvery) {
 			return ctx.Err()
-		case <-time.After(pollEvery):
 		}
 	}
 	return nil

@@ -32,14 +32,7 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 	} else if len(a.Relays) == 0 {
 		p.nothing(string(side)+"s", a.Coverage)
 	}
-	var confirmed, unconfirmed []api.Edge
-	for _, e := range a.Edges {
-		if e.Confirmed {
-			confirmed = append(confirmed, e)
-		} else {
-			unconfirmed = append(unconfirmed, e)
-		}
-	}
+	confirmed, unconfirmed := partition(a.Edges, func(e api.Edge) bool { return e.Confirmed })
 	headers := []string{strings.ToUpper(string(side)), ">FLOWS", ">PER SEC", ">SHARE", "TREND", "STATE", "VIA", "NOTE"}
 	trends := sparklines(series)
 	row := func(e api.Edge) []string {

@@ -13,14 +13,14 @@ import (
 
 // Formats gives the writer of each export format.
 var Formats = map[string]func(*Graph, io.Writer) error{
-	"csv":     (*Graph).WriteCSV,
-	"dot":     (*Graph).WriteDOT,
-	"grafana": (*Graph).WriteGrafana,
+	"csv":     (*Graph).writeCSV,
+	"dot":     (*Graph).writeDOT,
+	"grafana": (*Graph).writeGrafana,
 }
 
-// WriteCSV writes a row for each link. Each row repeats the range and the codes of
+// writeCSV writes a row for each link. Each row repeats the range and the codes of
 // the warnings, so that they survive sorting and filtering.
-func (g *Graph) WriteCSV(w io.Writer) error {
+func (g *Graph) writeCSV(w io.Writer) error {
 	var codes []string
 	for _, warning := range g.Warnings {
 		codes = append(codes, string(warning.Code))
@@ -80,8 +80,8 @@ var dotEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, `&`, `&amp;`)
 
 func dotText(s string) string { return dotEscaper.Replace(Safe(s)) }
 
-// WriteDOT writes a Graphviz graph, with the warnings in its title.
-func (g *Graph) WriteDOT(w io.Writer) error {
+// writeDOT writes a Graphviz graph, with the warnings in its title.
+func (g *Graph) writeDOT(w io.Writer) error {
 	var out strings.Builder
 	out.WriteString("digraph leasemap {\n  rankdir=LR;\n  labelloc=t;\n  label=\"")
 	for _, warning := range g.Warnings {
@@ -123,8 +123,8 @@ type (
 	}
 )
 
-// WriteGrafana writes the two tables of Grafana's node graph panel, and the warnings.
-func (g *Graph) WriteGrafana(w io.Writer) error {
+// writeGrafana writes the two tables of Grafana's node graph panel, and the warnings.
+func (g *Graph) writeGrafana(w io.Writer) error {
 	nodes, edges := []grafanaNode{}, []grafanaEdge{}
 	for _, name := range g.services() {
 		nodes = append(nodes, grafanaNode{ID: name, Title: name})

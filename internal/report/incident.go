@@ -43,14 +43,7 @@ func (p *Page) Changes(caller, callee string, a *api.ChangesAnswer) {
 		p.nothing("changes", a.Coverage)
 	}
 	headers := []string{"CALLER", "CALLEE", ">BEFORE/S", ">NOW/S", ">CHANGE", "STATE"}
-	var confirmed, unconfirmed []api.Change
-	for _, c := range a.New {
-		if c.Confirmed {
-			confirmed = append(confirmed, c)
-		} else {
-			unconfirmed = append(unconfirmed, c)
-		}
-	}
+	confirmed, unconfirmed := partition(a.New, func(c api.Change) bool { return c.Confirmed })
 	// The answer does not say whether the new pairs past its limit are confirmed.
 	p.section(tabulate(confirmed, headers, changeRow), "New (%s)", count(len(confirmed)))
 	p.section(tabulate(a.Vanished, headers, changeRow).of(a.TotalVanished), "Vanished (%s)", count(a.TotalVanished))

@@ -100,3 +100,15 @@ func (t table) layout(row []string, widths []int) string {
 	}
 	return strings.TrimRight(strings.Join(cells, "  "), " ")
 }
+
+// partition divides rows, keeping their order.
+func partition[Row any](rows []Row, test func(Row) bool) (passed, failed []Row) {
+	for _, row := range rows {
+		if test(row) {
+			passed = append(passed, row)
+		} else {
+			failed = append(failed, row)
+		}
+	}
+	return passed, failed
+}

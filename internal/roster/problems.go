@@ -24,15 +24,15 @@ func (v *View) Problems() []string {
 		if leader, ok := v.Member(p.Leader); !ok || leader.Silent {
 			problems = append(problems, v.Name(p.ID)+" has no leader")
 		}
-		if current := v.CurrentCopies(p); current < len(p.Replicas) {
+		if current := v.currentCopies(p); current < len(p.Replicas) {
 			problems = append(problems, fmt.Sprintf("%s has %d of %d copies current", v.Name(p.ID), current, len(p.Replicas)))
 		}
 	}
 	return problems
 }
 
-// CurrentCopies counts a group's voters that answer and are not far behind.
-func (v *View) CurrentCopies(p Placement) int {
+// currentCopies counts a group's voters that answer and are not far behind.
+func (v *View) currentCopies(p Placement) int {
 	p.Voters = slices.DeleteFunc(slices.Clone(p.Voters), func(s StoreID) bool { return slices.Contains(p.Lagging, s) })
 	return v.liveVoters(p)
 }

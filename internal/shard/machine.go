@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// DefaultHistoryBudget is what 30 days of the Kestrel load are promised to fit in.
-	DefaultHistoryBudget = 20e9
+	// defaultHistoryBudget is what 30 days of the Kestrel load are promised to fit in.
+	defaultHistoryBudget = 20e9
 
 	// defaultResidentRows is 256 MB. A healthy cluster holds 19 windows of 300,000
 	// rows, and 750,000 at a redeploy's peak, which is 14M.
@@ -53,7 +53,7 @@ type Config struct {
 	Leases func() *lease.Table
 
 	// HistoryBudget bounds the bytes of history in one copy of all the shards. Past
-	// it the oldest hours go, and answers say so. Zero is DefaultHistoryBudget.
+	// it the oldest hours go, and answers say so. Zero is defaultHistoryBudget.
 	HistoryBudget int64
 	// ResidentRows bounds the rows in memory in one copy of all the shards. Past it,
 	// windows that are not sealed move to disk. Zero is the default.
@@ -87,7 +87,7 @@ type readLane struct {
 
 // New returns an empty replica. It must be called on the group's lane.
 func New(group Group, config Config) *Machine {
-	config.HistoryBudget = cmp.Or(config.HistoryBudget, DefaultHistoryBudget)
+	config.HistoryBudget = cmp.Or(config.HistoryBudget, defaultHistoryBudget)
 	config.ResidentRows = cmp.Or(config.ResidentRows, defaultResidentRows)
 	m := &Machine{
 		config: config, group: group, routes: newRouteCache(config.Leases),

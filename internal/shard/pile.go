@@ -25,7 +25,7 @@ type pile struct {
 	spilled  *spill // Nil unless it is.
 	totals   history.Totals
 	evidence collapse.Evidence // The keys of proxied.
-	amends   []hop.Row         // Signed changes to rows, in a pile that only one reading has.
+	amends   [][]hop.Row       // Signed changes to rows, in a pile that only one reading has.
 	emptied  int               // At least the number of zeros in rows.
 }
 
@@ -75,7 +75,13 @@ func (p *pile) visit(ranges []collapse.KeyRange, use func([]hop.Row)) error {
 		}
 	}
 	for _, r := range ranges {
-		if amends := r.Rows(p.amends); len(amends) > 0 {
+		var amends []hop.Row
+		for _, change := range p.amends {
+			if within := r.Rows(change); len(within) > 0 {
+				amends = sumRows(amends, within)
+			}
+		}
+		if len(amends) > 0 {
 			visitAmended(r.Rows(rows), amends, use)
 		} else {
 			use(r.Rows(rows))
@@ -110,13 +116,18 @@ func (p *pile) add(change counts, m *merger) {
 	p.account(change, m)
 }
 
-// amended returns a pinned pile with a change, for one reading. It shares p's rows.
-func (p *pile) amended(change counts) (*pile, error) {
+// amended returns a pinned pile with some changes, for one reading. It shares p's rows,
+// and the changes are summed only where the reading looks.
+func (p *pile) amended(changes []counts) (*pile, error) {
 	c, err := p.load()
 	next := p.successor(counts{c.rows, slices.Clone(c.proxied)})
-	next.amends = sumRows(p.amends, change.rows)
+	var proxied []hop.Row
+	for _, change := range changes {
+		next.amends, proxied = append(next.amends, change.rows), sumRows(proxied, change.proxied)
+		next.account(counts{rows: change.rows}, new(merger))
+	}
 	if err == nil {
-		next.account(change, new(merger))
+		next.account(counts{proxied: dropZeros(proxied)}, new(merger))
 	}
 	return next, err
 }

@@ -124,16 +124,20 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	r.live = slices.Clone(r.live)
+	byWindow := map[hop.Window][]counts{}
 	for _, d := range changes {
 		r.own.settled, r.own.final = min(r.own.settled, d.Window), min(r.own.final, d.Window)
 		r.rewound = min(r.rewound, d.Window)
 		for i := range d.Rows {
 			d.Rows[i].Flows = -d.Rows[i].Flows
 		}
-		if place := r.live.in(d.Window, d.Window+1); len(place) > 0 {
+		byWindow[d.Window] = append(byWindow[d.Window], r.machine.config.sortOut(d.Rows, nil))
+	}
+	r.live = slices.Clone(r.live)
+	for i, p := range r.live {
+		if changes := byWindow[p.window]; changes != nil {
 			var err error
-			if place[0], err = place[0].amended(r.machine.config.sortOut(d.Rows, nil)); err != nil {
+			if r.live[i], err = p.amended(changes); err != nil {
 				return err
 			}
 		}

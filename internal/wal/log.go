@@ -17,8 +17,8 @@ const (
 	// maxBatchBytes is where a batch stops taking further appends. It bounds the
 	// write buffer, and how long a small append waits behind large ones.
 	maxBatchBytes = 4 << 20
-	// MaxAppendBytes bounds the payloads of one Append, so that offsets fit 32 bits.
-	MaxAppendBytes = 1 << 30
+	// maxAppendBytes bounds the payloads of one Append, so that offsets fit 32 bits.
+	maxAppendBytes = 1 << 30
 )
 
 // A Log is an open write-ahead log. Its methods are safe from any lane. A failed
@@ -93,7 +93,7 @@ func (l *Log) Append(records []Record, values []Value, done func(Mark, []Locatio
 	for _, value := range values {
 		r.bytes += valueBytes + int64(len(value.Key)+len(value.Data))
 	}
-	if r.bytes > MaxAppendBytes {
+	if r.bytes > maxAppendBytes {
 		panic(fmt.Sprintf("BUG: append of %d bytes", r.bytes))
 	}
 	l.queue = append(l.queue, r)

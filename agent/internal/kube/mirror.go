@@ -16,6 +16,8 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/apimachinery/pkg/util/resourceversion"
 	"k8s.io/apimachinery/pkg/watch"
+
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -125,10 +127,7 @@ func (m *mirror[T]) run(ctx context.Context) {
 		m.mu.Lock()
 		m.failure = err
 		m.mu.Unlock()
-		select {
-		case <-ctx.Done():
-		case <-time.After(retryPause - time.Since(began)):
-		}
+		wait.For(ctx, retryPause-time.Since(began))
 	}
 }
 

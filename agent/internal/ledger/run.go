@@ -13,6 +13,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -71,10 +72,8 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 		if err := s.step(ctx); ctx.Err() == nil {
 			s.report(err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, cfg.Interval) {
 			return nil
-		case <-time.After(cfg.Interval):
 		}
 	}
 }

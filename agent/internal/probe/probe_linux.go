@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasemap/leasemap/agent/internal/netns"
+	"github.com/leasemap/leasemap/internal/wait"
 )
 
 const (
@@ -100,8 +101,8 @@ func (p *probe) reportOpenings(ctx context.Context) error {
 			return err
 		}
 		p.sink.Advance(time.Unix(0, min(p.events.emptied.UnixNano(), p.swept.Load())).Add(-progressMargin))
-		wait := pollEvery - time.Since(p.events.emptied)
-		if !sleep(ctx, wait) {
+		gap := pollEvery - time.Since(p.events.emptied)
+		if !wait.For(ctx, gap) {
 			return nil
 		}
 	}
@@ -110,7 +111,7 @@ func (p *probe) reportOpenings(ctx context.Context) error {
 // reportBusy reports again the connections that carried packets since the last sweep.
 func (p *probe) reportBusy(ctx context.Context) error {
 	var last sweep
-	for first := true; first || sleep(ctx, p.Sweep); first = false {
+	for first := true; first || wait.For(ctx, p.Sweep); first = false {
 		began := time.Now()
 		entries, err := p.table.Dump(nil)
 		if err != nil {
@@ -134,12 +135,4 @@ func (p *probe) reportBusy(ctx context.Context) error {
 		p.swept.Store(last.ended.UnixNano())
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }
