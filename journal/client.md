@@ -8,6 +8,8 @@
 
 **Timeouts.** An attempt waits 1 s, or three times the slowest recent answer, and longer from the second timeout in a row. A node that times out is passed over by all of a client's senders for 3 s, but any answer from it clears that, so one slow batch does not move thousands of streams.
 
+**Reconnecting.** Moving at once was the wrong guess. With TLS and 20,000 probes, handshakes starved the open streams, which timed out and reconnected in turn. Now handshakes take turns on half a node's cores, a stream waits for a node that is answering other senders, and a sender whose batches are forwarded moves to the leader with one attempt in eight (commit 2727651).
+
 **Spool.** One file a batch, synced and renamed, was chosen over a segmented log, without measuring the latter. A probe makes about one batch a second, so two syncs a batch are affordable, a torn write differs from damage by its name, and nothing needs compacting.
 
 **Measured,** once each, with three nodes on loopback on a shared 32-core machine at a load average near 80. Each probe sent 1,000 flows at a time over six source names.

@@ -11,11 +11,15 @@ failovers, at 20,000 batches a second. Anything logged is written and sent three
 dictionary where one pays. Byte-wide fields would have taken 14 bytes a flow before any
 header; the log takes 12.5 with 10,000-flow batches whose addresses are scattered over a /8.
 
+**An entry gathers for 20 ms.** At 10 ms, an entry's fixed cost in wake-ups and syncs was a
+tenth of all CPU. A sender that waits for each answer would be held to 50 batches a second,
+so an entry that such a one opens gathers for 1 ms.
+
 **A count logs no deltas.** Any replica can work them out from the entries and a lease
 position, and a new leader redoes one or two counts.
 
-**A move logs its deltas.** The first version worked those out again too, as the starting
-design says. With one node paused at 1M flows a second, new edges then stopped for over 8 s:
+**A move logs its deltas.** The first version worked those out again too.
+With one node paused at 1M flows a second, new edges then stopped for over 8 s:
 a pending move touches every open block, the new leader had to read them all, and live steps
 are numbered after it. With the deltas in the entry, the new leader only forwards them.
 

@@ -9,7 +9,7 @@ no error. `TestWithoutTheCheckAWriteIsLost` shows it.
 ## What was built
 
 The recipe is in `docs/formats/replication.md`: store IDs, marks, two rounds of questions,
-floors, and retirement. It departs from the researched recipe in four places.
+floors, and retirement. Four choices were added to the first plan.
 
 - **Every frame is checked, not only the handshake.** With moves, an old disk may not know
   who its peers now are. Each frame carries the mark that its sender booted with, so any

@@ -1,6 +1,6 @@
 # Placing hops: by the whole hop, or by callee
 
-**Problem.** Hashing the whole hop spreads rows evenly, but every question asks every shard. Placing by callee lets one shard answer most questions, if the hot callees are split. The design left this to measurement.
+**Problem.** Hashing the whole hop spreads rows evenly, but every question asks every shard. Placing by callee lets one shard answer most questions, if the hot callees are split. Both were built and measured.
 
 **The alternative** is in commit 78d56e9, behind `LEASEMAP_HOT_CALLEES`; e72894e removes it.
 

@@ -17,13 +17,13 @@
 | A late batch was attributed on arrival, and never corrected. Its flows in open windows could stay with an address's previous tenant, under `late`. | 3 of the first 12 schedules | A block's late flows are counted by the first step whose leases are fixed past them |
 | A snapshot's files were copied unread. One flipped bit in a leader's history file reached all three copies as replicas moved, and that minute was lost. Answers about it were labelled partial. | 1 of about 3,000 | The receiver checks each file, and turns to another voter |
 
-One failure is not fixed, and the test still reports it, about once in 10,000 schedules. A node with an empty disk whose `--peers` have all been removed from the cluster waits for ever, and says for whom. No data is at risk, and restarting it with a living member in `--peers` should end the wait. It could greet the members that still send to its address, but then a stale cluster could also capture the founders of a new one.
+One failure is not fixed, and the test still reports it, about once in 10,000 schedules. A node with an empty disk whose `--peers` have all been removed from the cluster waits for ever, and says for whom. No data is at risk, and restarting it with a living member in `--peers` ends the wait. It could greet the members that still send to its address, but then a stale cluster could also capture the founders of a new one.
 
 Slot moves were the main suspect, and showed no fault.
 
 ## Mistakes in the test itself
 
-Each was a sender or operator that broke the contract, and was mended without loosening a check.
+Each was a sender or operator that broke the API's rules, and was mended without loosening a check.
 
 - A sender stated progress past records that it had taken but not yet listed as unacknowledged.
 - A scheduler said `last` before it had been given its events.

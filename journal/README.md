@@ -1,0 +1,31 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, and the wrong guesses. The figures are
+from when each decision was taken, mostly on a busy machine. [Performance](../docs/performance.md) has the current ones.
+
+The *Kestrel load* is the simulated fleet's: 5M flows a second from 20,000 probes, among 9,000 services on 350,000
+containers, with leases up to 90 s late.
+
+| Part | Decision |
+|---|---|
+| The whole | [Copy leases to every node, attribute at once, and retract](shape.md) |
+| Ingest | [How a probe states progress, retries and spools](client.md) |
+| | [What a flow log stores, and what it works out again](flow-log.md) |
+| Join | [An append-only lease table, with an archive](lease-table.md) |
+| | [Eight-byte slots for addresses](join-table.md) |
+| | [How the watermarks move](watermarks.md) |
+| Aggregation | [Place hops by the whole hop, not by callee](placing-hops.md) |
+| | [Sorted live windows, pinned by readers](live-windows.md) |
+| | [A history file a minute, collapsed at sealing](history.md) |
+| Answers | [Merging, encoding and sharing answers](answers.md) |
+| | [Keep doubtful callers in tables of their own](showing-doubt.md) |
+| Replication | [Direct writes to reused segments](wal.md) |
+| | [Check a disk before trusting it](old-disks.md) |
+| | [Placing and moving copies](placement.md) |
+| | [What grows with the cluster](scaling.md) |
+| | [Restore by preparing the founders' disks](backup.md) |
+| Real inputs | [Knowing that a Kubernetes watch is current](kubernetes-leases.md) |
+| | [The times of conntrack's flows](probe.md) |
+| | [Naming and holding an import](import.md) |
+| Testing | [A fleet whose truth is arithmetic](fleet.md) |
+| | [Simulating the whole cluster](simulation.md) |
