@@ -7,7 +7,7 @@ import (
 	"github.com/leasemap/leasemap/internal/lease"
 )
 
-// massSilenceShare is the contract's 1%: with more than one source in this many
+// massSilenceShare is 1%: with more than one source in this many
 // stuck, the cause is likely shared, and they are all awaited.
 const massSilenceShare = 100
 

@@ -156,7 +156,7 @@ func (w *warnings) ofCorrections(view *control.View, f fleet, table *lease.Table
 
 func (w *warnings) ofReading(r *reading) {
 	for _, name := range r.unknown {
-		w.add(api.WarnUnknownService, "No lease names the service %q, so no flow can be charged to it.", name)
+		w.add(api.WarnUnknownService, "No lease names the service %q, so flows reach it only by a route, if at all.", name)
 	}
 	if r.clipped {
 		why := "retention"

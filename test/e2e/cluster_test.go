@@ -106,7 +106,7 @@ func eventually(t *testing.T, obstacle func() error) {
 	}
 }
 
-// call makes a request, again while the contract says to, and returns the last answer.
+// call makes a request, again while the answer says to, and returns the last answer.
 // A nil body means GET, and a string is sent as it is.
 func (c *cluster) call(path string, body any) (status int, answer []byte) {
 	c.t.Helper()

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// freshness is the contract's bound on an answer that is not stale.
+	// freshness is the promised bound on an answer that is not stale.
 	freshness = 5 * time.Second
 	// clockError is how far off the cluster's clock, and so as_of, may be.
 	clockError = time.Second
