@@ -36,6 +36,7 @@ type leader struct {
 	m           *Machine
 	intake      intake
 	worker      *worker
+	holder      holder
 	delivery    delivery
 	corrections corrections
 
@@ -183,7 +184,13 @@ func (l *leader) deliver(p step) {
 		flows += b.Flows
 	}
 	l.delivery.expect(p, flows)
-	l.worker.lane.Do(func() { l.worker.count(p, k) })
+	held := l.holder.take()
+	l.worker.lane.Do(func() {
+		l.worker.reader.held = held
+		l.worker.count(p, k)
+		l.worker.reader.held = nil
+		l.holder.release(held)
+	})
 }
 
 func (l *leader) report() {

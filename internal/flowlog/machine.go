@@ -93,6 +93,10 @@ func (m *Machine) Ingest(data []byte, b *wire.Batch, done func(wire.Reply, error
 
 // Apply implements replica.Machine.
 func (m *Machine) Apply(index uint64, data []byte) []byte {
+	l := m.leader.Load()
+	if l != nil {
+		l.holder.hold(index, data)
+	}
 	if len(data) >= batchesAt && data[0] == batchesEntry {
 		return m.state.applyBatches(index, data)
 	}
@@ -104,7 +108,7 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	}
 	switch {
 	case c.Count != nil && m.state.count(c.Count), c.Move != nil && m.state.move(c.Move):
-		if l := m.leader.Load(); l != nil && l.worker != nil {
+		if l != nil && l.worker != nil {
 			l.deliver(m.state.lastStep())
 		}
 	case c.Source != nil:

@@ -2,6 +2,7 @@ package flowlog
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/leasemap/leasemap/internal/join"
 	"github.com/leasemap/leasemap/wire"
@@ -11,6 +12,8 @@ import (
 type entryReader struct {
 	group Group
 	buf   []byte
+	// held has entries that need not be read, by index.
+	held map[uint64][]byte
 }
 
 // readBuffer holds most entries, so that reading one from disk allocates nothing.
@@ -21,9 +24,12 @@ func (r *entryReader) entry(index uint64, visit func(batchAt, *wire.Batch) bool)
 	if r.buf == nil {
 		r.buf = make([]byte, readBuffer)
 	}
-	entry, err := r.group.ReadEntry(index, r.buf)
-	if err != nil {
-		return false, fmt.Errorf("read entry %d: %w", index, err)
+	entry, held := r.held[index]
+	if !held {
+		var err error
+		if entry, err = r.group.ReadEntry(index, r.buf); err != nil {
+			return false, fmt.Errorf("read entry %d: %w", index, err)
+		}
 	}
 	if len(entry) == 0 || entry[0] != batchesEntry {
 		return true, nil
@@ -67,5 +73,39 @@ func (r *entryReader) late(batches []lateBatch) join.Batches {
 			})
 		}
 		return err
+	}
+}
+
+// maxHeld bounds the bytes of entries that a leader holds until they are counted, which
+// is maxUncounted IPv4 flows. Further ones are read back from the disk.
+const maxHeld = 112 << 20
+
+// A holder keeps a leader's new entries in memory until they are counted. Reading them
+// back is slower than they arrive, so a worker that fell behind would stay behind.
+type holder struct {
+	entries map[uint64][]byte
+	bytes   atomic.Int64
+}
+
+func (h *holder) hold(index uint64, entry []byte) {
+	if h.bytes.Load() >= maxHeld {
+		return
+	}
+	if h.entries == nil {
+		h.entries = map[uint64][]byte{}
+	}
+	h.entries[index] = entry
+	h.bytes.Add(int64(cap(entry)))
+}
+
+// take returns the entries held since the last call. Release them from any lane.
+func (h *holder) take() (entries map[uint64][]byte) {
+	entries, h.entries = h.entries, nil
+	return entries
+}
+
+func (h *holder) release(entries map[uint64][]byte) {
+	for _, entry := range entries {
+		h.bytes.Add(-int64(cap(entry)))
 	}
 }

@@ -183,6 +183,13 @@ func (o *owners) resolve(e *ends, addrs []wire.Addr, times []int64) {
 		doubtful = changingFlag
 	}
 	o.guess(ids, addrs)
+	if doubtful == changingFlag { // A backlog needs since for many, so let those misses overlap too.
+		for _, id := range ids {
+			if id != noGuess && slots[id]&changingFlag != 0 {
+				o.touched += slot(o.since[id])
+			}
+		}
+	}
 	for i, id := range ids {
 		if id == noGuess {
 			id = o.intern(&addrs[i])
