@@ -127,7 +127,7 @@ func (p *pile) amended(changes []counts) (*pile, error) {
 		next.account(counts{rows: change.rows}, new(merger))
 	}
 	if err == nil {
-		next.account(counts{proxied: dropZeros(proxied)}, new(merger))
+		next.account(counts{proxied: proxied}, new(merger))
 	}
 	return next, err
 }
