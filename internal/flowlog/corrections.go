@@ -22,10 +22,9 @@ const (
 	// That bounds a step to a few megabytes.
 	moveRows = 500_000
 	moveTime = 500 * time.Millisecond
-
-	// oldestEvery gives the oldest blocks their share of a pass, so that windows
-	// settle. The rest goes to the newest, which people are looking at.
-	oldestEvery = 4
+	// A pass that has run for maxPassTime gives way to one with newer leases. That happens
+	// when blocks have no index, as after a failover, and windows must go on settling.
+	maxPassTime = 3 * time.Second
 )
 
 // corrections schedules the passes that bring unsettled blocks to the newest lease
@@ -36,6 +35,9 @@ type corrections struct {
 	running bool
 	// startedAt is when the last pass started, and took how long it ran.
 	startedAt, took time.Duration
+	// behind is set from the start of a pass, at behindSince, until one gets to its end.
+	behind      bool
+	behindSince time.Duration
 
 	backlog atomic.Int64 // Flows that the running pass has yet to look at.
 	tally   join.Tally   // Belongs to the worker's lane.
@@ -43,19 +45,23 @@ type corrections struct {
 
 // A pass belongs to the worker's lane.
 type pass struct {
-	to    mark
-	todo  []block // In log order.
-	taken int
+	to mark
+	// Blocking has the blocks that keep windows from settling, and others the rest. Both
+	// are in log order. The oldest blocking ones get half of the time, and the newest
+	// others, which people are looking at, the other half.
+	blocking, others []block
+	// owed is how much longer the others have had than the blocking ones.
+	owed time.Duration
 	// done has the blocks in the tally, which has been filling since began.
 	done  []blockAt
 	began time.Duration
 }
 
 func (c *corrections) lag() time.Duration {
-	if !c.running {
+	if !c.behind {
 		return 0
 	}
-	return c.l.now() - c.startedAt
+	return c.l.now() - c.behindSince
 }
 
 func (c *corrections) tick(view *control.View, leases join.Leases) {
@@ -67,43 +73,75 @@ func (c *corrections) tick(view *control.View, leases join.Leases) {
 	var flows int64
 	for i := range c.l.m.state.Blocks {
 		if k := &c.l.m.state.Blocks[i]; !k.settled() && k.At.Position < p.to.Position {
-			p.todo, flows = append(p.todo, *k), flows+k.Flows
+			p.add(*k)
+			flows += k.Flows
 			oldest.Position, oldest.Fixed = min(oldest.Position, k.At.Position), min(oldest.Fixed, k.At.Fixed)
 		}
 	}
 	if oldest.Fixed == p.to.Fixed && len(leases.Changes(nil, oldest.Position, p.to.Position)) == 0 {
+		c.behind = false
+		c.backlog.Store(0)
 		return
 	}
 	c.running, c.startedAt = true, c.l.now()
+	if !c.behind {
+		c.behind, c.behindSince = true, c.startedAt
+	}
 	c.backlog.Store(flows)
 	c.l.m.cfg.Counters.Passes.Add(1)
 	c.resume(p)
 }
 
-func (c *corrections) resume(p *pass) { c.l.worker.lane.Do(func() { c.moveBlock(p) }) }
-
-func (p *pass) next() (k block) {
-	if p.taken++; p.taken%oldestEvery == 0 {
-		k, p.todo = p.todo[0], p.todo[1:]
+func (p *pass) add(k block) {
+	if max(k.Earliest, k.At.Fixed) < p.to.Fixed {
+		p.blocking = append(p.blocking, k)
 	} else {
-		k, p.todo = p.todo[len(p.todo)-1], p.todo[:len(p.todo)-1]
+		p.others = append(p.others, k)
 	}
-	return k
 }
 
-// moveBlock runs on the worker's lane.
-func (c *corrections) moveBlock(p *pass) {
-	w, cfg, k := c.l.worker, c.l.m.cfg, p.next()
+func (p *pass) left() int { return len(p.blocking) + len(p.others) }
+
+// next returns the block to move, and the sign with which its time counts towards owed.
+func (p *pass) next() (k block, sign time.Duration) {
+	if n := len(p.others); len(p.blocking) == 0 || n > 0 && p.owed < 0 {
+		k, p.others = p.others[n-1], p.others[:n-1]
+		return k, 1
+	}
+	k, p.blocking = p.blocking[0], p.blocking[1:]
+	return k, -1
+}
+
+// resume moves the next block on the worker's lane.
+func (c *corrections) resume(p *pass) {
+	w := c.l.worker
+	w.lane.Do(func() {
+		k, sign := p.next()
+		start := c.l.now()
+		move := func(entries map[uint64][]byte) {
+			w.holding(entries, func() { c.moveBlock(p, k, sign, start) })
+		}
+		if w.seek(p.to.Position); w.joiner.MustRead(w.reader.block(k), k.At.Position) {
+			w.fetch(k, move)
+		} else {
+			move(nil)
+		}
+	})
+}
+
+func (c *corrections) moveBlock(p *pass, k block, sign, start time.Duration) {
+	w, cfg := c.l.worker, c.l.m.cfg
 	w.seek(p.to.Position)
 	if err := w.joiner.Move(&c.tally, w.reader.block(k), k.At.Position); err != nil {
 		cfg.Env.Log().Warn("can't correct a block yet", "log", cfg.Log, "entry", k.First, "error", err)
 		c.tally = join.Tally{}
-		c.l.after(retryAfter, c.finish)
+		c.l.after(retryAfter, func() { c.finish(false) })
 		return
 	}
 	c.backlog.Add(-k.Flows)
+	p.owed += sign * (c.l.now() - start)
 	p.done = append(p.done, blockAt{First: k.First, Position: k.At.Position})
-	if len(p.todo) > 0 && c.tally.Rows() < moveRows && c.l.now()-p.began < moveTime {
+	if p.left() > 0 && c.tally.Rows() < moveRows && c.l.now()-p.began < moveTime {
 		c.resume(p)
 		return
 	}
@@ -122,8 +160,8 @@ func (c *corrections) propose(p *pass, deltas [][]byte) {
 		if errors.Is(err, replica.ErrOverloaded) {
 			c.l.m.cfg.Env.Log().Warn("can't store a correction yet", "log", c.l.m.cfg.Log, "error", err)
 		}
-		if err != nil || len(p.todo) == 0 {
-			c.finish()
+		if err != nil || p.left() == 0 || c.l.now()-c.startedAt > maxPassTime {
+			c.finish(err == nil && p.left() == 0)
 			return
 		}
 		p.done, p.began = nil, c.l.now()
@@ -131,7 +169,10 @@ func (c *corrections) propose(p *pass, deltas [][]byte) {
 	})
 }
 
-func (c *corrections) finish() {
+func (c *corrections) finish(whole bool) {
 	c.running, c.took = false, c.l.now()-c.startedAt
-	c.backlog.Store(0)
+	if whole {
+		c.behind = false
+		c.backlog.Store(0)
+	}
 }

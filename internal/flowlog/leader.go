@@ -186,9 +186,7 @@ func (l *leader) deliver(p step) {
 	l.delivery.expect(p, flows)
 	held := l.holder.take()
 	l.worker.lane.Do(func() {
-		l.worker.reader.held = held
-		l.worker.count(p, k)
-		l.worker.reader.held = nil
+		l.worker.holding(held, func() { l.worker.count(p, k) })
 		l.holder.release(held)
 	})
 }

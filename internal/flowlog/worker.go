@@ -22,12 +22,13 @@ const retryAfter = 500 * time.Millisecond
 // A worker runs stage 1 for a leader, on a lane of its own. Corrections reach that
 // lane a block at a time, so a live step waits for one block at most.
 type worker struct {
-	l      *leader
-	lane   platform.Lane
-	dir    string
-	reader entryReader
-	joiner *join.Joiner
-	tally  join.Tally
+	l        *leader
+	lane     platform.Lane
+	dir      string
+	reader   entryReader
+	joiner   *join.Joiner
+	fetchers []platform.Lane
+	tally    join.Tally
 	// position is the joiner's. It may trail every step that the log still lists, when
 	// the shards had those from an earlier leader.
 	position atomic.Uint64
@@ -43,7 +44,9 @@ func newWorker(l *leader, leases join.Leases) *worker {
 
 func (w *worker) stop() {
 	w.lane.Do(func() {
-		w.lane.Close()
+		for _, lane := range append(w.fetchers, w.lane) {
+			lane.Close()
+		}
 		w.joiner.Close()
 		_ = w.l.m.cfg.Env.FS().Remove(w.dir)
 	})

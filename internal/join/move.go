@@ -19,18 +19,11 @@ var errTooCoarse = errors.New("the address index can't tell which side of a chan
 // It uses the block's index. If that is missing, damaged or too coarse, it attributes
 // the whole block again, which also makes a new index.
 func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
-	j.diff.update(j.owners, from, j.settled)
-	j.changed = j.changed[:0]
-	for i := range j.diff.changes {
-		if c := &j.diff.changes[i]; c.touches(b) {
-			j.changed = append(j.changed, c.id)
-		}
-	}
-	if len(j.changed) == 0 {
+	if !j.findChanged(b, from) {
 		return j.owners.err
 	}
 	slices.Sort(j.changed)
-	if ix := j.indexes[b.ID]; ix != nil && ix.generation == j.owners.generation && j.lookUp(ix, b) == nil {
+	if ix := j.index(b); ix != nil && j.lookUp(ix, b) == nil {
 		for _, m := range j.moved {
 			c := t.counter(m.window, false)
 			c.add(j.was[m.from:m.to], -1)
@@ -44,6 +37,31 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 			j.correct(t.counter(w, false), f, is)
 		}
 	})
+}
+
+// MustRead reports whether Move is sure to read the whole block from the log.
+func (j *Joiner) MustRead(b Block, from lease.Position) bool {
+	return j.index(b) == nil && j.findChanged(b, from)
+}
+
+func (j *Joiner) index(b Block) *index {
+	if ix := j.indexes[b.ID]; ix != nil && ix.generation == j.owners.generation {
+		return ix
+	}
+	return nil
+}
+
+// findChanged lists the addresses whose owners differ, during the block, from those
+// at position from. It reports whether there are any.
+func (j *Joiner) findChanged(b Block, from lease.Position) bool {
+	j.diff.update(j.owners, from, j.settled)
+	j.changed = j.changed[:0]
+	for i := range j.diff.changes {
+		if c := &j.diff.changes[i]; c.touches(b) {
+			j.changed = append(j.changed, c.id)
+		}
+	}
+	return len(j.changed) > 0
 }
 
 // correct moves the flows of the chunk that was attributed last, to the hops is.

@@ -14,7 +14,7 @@ const (
 	scratchFileBytes = 64 << 20
 	// Indexes leave this share of the disk, up to freeBytes, to data that can't be recomputed.
 	freeShare = 10
-	freeBytes = 4 << 30
+	freeBytes = 1 << 30
 )
 
 var errNoRoom = errors.New("the disk has no room to spare for an address index")
