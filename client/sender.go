@@ -39,6 +39,12 @@ func (c *Client) NewSender(source string) *Sender {
 	return s
 }
 
+// streams reports whether refusals say if they come from the leader, as only a stream's do.
+func (s *Sender) streams() bool {
+	_, ok := s.link.(*streamLink)
+	return ok
+}
+
 // Close closes the sender's connection.
 func (s *Sender) Close() { s.link.close() }
 
@@ -73,12 +79,13 @@ func (s *Sender) send(ctx context.Context, batch []byte, outcome *Outcome, again
 		if err == nil || !retryable(err) || ctx.Err() == nil && !again(err) {
 			return
 		}
+		alive := s.router.isAlive(s.node)
 		if !pause(ctx, failures, err) {
 			outcome.Err = gaveUp(ctx, err)
 			return
 		}
 		// Going round an overloaded leader only adds a hop, so that is tried seldom.
-		if avoid = s.node; overloaded(err) && (failures%3 != 0 || s.router.isAlive(s.node)) {
+		if avoid = s.node; overloaded(err) && (failures%3 != 0 || alive) {
 			avoid = ""
 		}
 		stamped = advanceClock(batch, stamped)
@@ -95,7 +102,8 @@ func (s *Sender) attempt(ctx context.Context, batch []byte, avoid string) (api.V
 	took := time.Since(start)
 	s.patience.observe(took, timeout, err)
 	switch {
-	case err == nil:
+	case err == nil, overloaded(err) && !reply.Forwarded && s.streams():
+		// Every other node would pass on this leader's refusal, after a new handshake.
 		s.router.answered(s.node)
 	case codeOf(err) == "" && ctx.Err() == nil && (took >= timeout || neverSent(err)):
 		// A connection that merely broke, such as an idle one, is no sign of a bad node.

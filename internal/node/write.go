@@ -35,7 +35,7 @@ func (n *Node) Ingest(data []byte, done func(wire.Reply)) {
 	}
 	view := n.View()
 	if refusal := n.check(&b, view); refusal != nil {
-		done(wire.Reply{Err: refusal})
+		done(wire.Reply{Err: refusal, Forwarded: refusal == errStarting})
 		return
 	}
 	slot := wire.Slot(string(b.Source))
