@@ -118,13 +118,13 @@ func (p *pile) add(change counts, m *merger) {
 
 // amended returns a pinned pile with some changes, for one reading. It shares p's rows,
 // and the changes are summed only where the reading looks.
-func (p *pile) amended(changes []counts) (*pile, error) {
+func (p *pile) amended(changes []amendment) (*pile, error) {
 	c, err := p.load()
 	next := p.successor(counts{c.rows, slices.Clone(c.proxied)})
 	var proxied []hop.Row
 	for _, change := range changes {
 		next.amends, proxied = append(next.amends, change.rows), sumRows(proxied, change.proxied)
-		next.account(counts{rows: change.rows}, new(merger))
+		next.totals.Add(change.totals)
 	}
 	if err == nil {
 		next.account(counts{proxied: proxied}, new(merger))

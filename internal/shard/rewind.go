@@ -3,8 +3,11 @@ package shard
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"time"
+	"weak"
 
+	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/hop"
 )
 
@@ -59,7 +62,48 @@ type keptMove struct {
 	log              uint16
 	number, previous uint64
 	applied          hop.Time
-	data             []byte
+	*undoing
+}
+
+// An undoing gives a move's opposite. In a large cluster nearly every reading needs a
+// few, so each is worked out once and kept until the next garbage collection.
+type undoing struct {
+	data []byte
+
+	mu      sync.Mutex
+	decoded weak.Pointer[[]amendment]
+}
+
+// An amendment is a signed change to one window.
+type amendment struct {
+	window hop.Window
+	counts
+	totals history.Totals
+}
+
+func (u *undoing) amendments(c *Config) ([]amendment, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if known := u.decoded.Value(); known != nil {
+		return *known, nil
+	}
+	var step hop.Step
+	if err := step.Decode(u.data); err != nil {
+		return nil, err
+	}
+	list := make([]amendment, len(step.Deltas))
+	for i, d := range step.Deltas {
+		for j := range d.Rows {
+			d.Rows[j].Flows = -d.Rows[j].Flows
+		}
+		a := &list[i]
+		a.window, a.counts = d.Window, c.sortOut(d.Rows, nil)
+		for _, r := range a.rows {
+			a.totals.Count(r.Key, r.Flows)
+		}
+	}
+	u.decoded = weak.Make(&list)
+	return list, nil
 }
 
 // keptMoves are a replica's newest moves, in the order that it applied them.
@@ -70,7 +114,7 @@ type keptMoves struct {
 }
 
 func (k *keptMoves) add(step *hop.Step, previous uint64, data []byte) {
-	k.list = append(k.list, keptMove{step.Log, step.Number, previous, max(k.now, step.AsOf), bytes.Clone(data)})
+	k.list = append(k.list, keptMove{step.Log, step.Number, previous, max(k.now, step.AsOf), &undoing{data: bytes.Clone(data)}})
 	k.bytes += len(data)
 }
 
@@ -107,32 +151,26 @@ func (s *state) movesLocked(limit Moves) (has Moves, undo []keptMove) {
 // rewind takes moves out of the reading's picture, and out of has. It does nothing if
 // one of their windows is sealed. The reading's watermarks retreat to where they were.
 func (r *reading) rewind(undo []keptMove, has Moves) error {
-	var changes []hop.Delta
+	byWindow, first := map[hop.Window][]amendment{}, r.rewound
 	for _, move := range undo {
-		var step hop.Step
-		if err := step.Decode(move.data); err != nil {
+		list, err := move.amendments(&r.machine.config)
+		if err != nil {
 			return err
 		}
-		changes = append(changes, step.Deltas...)
+		for _, a := range list {
+			byWindow[a.window], first = append(byWindow[a.window], a), min(first, a.window)
+		}
 	}
-	if slices.ContainsFunc(changes, func(d hop.Delta) bool { return d.Window < r.catalog.Sealed }) {
+	if first < r.catalog.Sealed {
 		return nil
 	}
 	for _, move := range undo {
 		has[move.log] = move.previous
 	}
-	if len(changes) == 0 {
+	if len(byWindow) == 0 {
 		return nil
 	}
-	byWindow := map[hop.Window][]counts{}
-	for _, d := range changes {
-		r.own.settled, r.own.final = min(r.own.settled, d.Window), min(r.own.final, d.Window)
-		r.rewound = min(r.rewound, d.Window)
-		for i := range d.Rows {
-			d.Rows[i].Flows = -d.Rows[i].Flows
-		}
-		byWindow[d.Window] = append(byWindow[d.Window], r.machine.config.sortOut(d.Rows, nil))
-	}
+	r.own.settled, r.own.final, r.rewound = min(r.own.settled, first), min(r.own.final, first), first
 	r.live = slices.Clone(r.live)
 	for i, p := range r.live {
 		if changes := byWindow[p.window]; changes != nil {
