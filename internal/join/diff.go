@@ -22,8 +22,11 @@ type diff struct {
 	floor      hop.Time
 	generation int
 	changes    []change
-	// indexOf gives, by addrID, one more than the address's index in changes.
+	// indexOf gives, by addrID, the index in changes of each address that is there.
 	indexOf []int32
+	// listed has a bit for each of those. It is small enough to stay in the cache, and
+	// answers for the far end of nearly every flow that moves.
+	listed []uint64
 }
 
 // update makes d the difference between position from and o's own.
@@ -33,11 +36,9 @@ func (d *diff) update(o *owners, from lease.Position, floor hop.Time) {
 	}
 	events := o.leases.Changes(nil, from, o.position)
 	o.reserve(len(events) + 2*chunkFlows)
-	for _, c := range d.changes {
-		d.indexOf[c.id] = 0
-	}
+	clear(d.listed)
 	if len(d.indexOf) != len(o.slots) {
-		d.indexOf = make([]int32, len(o.slots))
+		d.indexOf, d.listed = make([]int32, len(o.slots)), make([]uint64, len(o.slots)/64+1)
 	}
 	d.from, d.to, d.floor, d.generation, d.changes = from, o.position, floor, o.generation, d.changes[:0]
 	var is []lease.Span
@@ -48,17 +49,18 @@ func (d *diff) update(o *owners, from lease.Position, floor hop.Time) {
 		}
 		c.was, is = o.timeline(nil, c.addr, from, d.floor), o.timeline(is[:0], c.addr, d.to, d.floor)
 		if c.from, c.until = differences(c.was, is); c.from < c.until {
-			d.changes = append(d.changes, c)
 			d.indexOf[c.id] = int32(len(d.changes))
+			d.listed[c.id/64] |= 1 << (c.id % 64)
+			d.changes = append(d.changes, c)
 		}
 	}
 }
 
 func (d *diff) find(id addrID) *change {
-	if d.indexOf[id] == 0 {
+	if d.listed[id/64]>>(id%64)&1 == 0 {
 		return nil
 	}
-	return &d.changes[d.indexOf[id]-1]
+	return &d.changes[d.indexOf[id]]
 }
 
 // partyWas returns who owned address id at time t by the earlier position, given
