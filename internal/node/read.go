@@ -19,15 +19,35 @@ import (
 // readTimeout is how long a read waits for another node.
 const readTimeout = 2 * time.Second
 
+// maxReplicaLag is how far behind the clock a local replica may be and still be read
+// before the leader. One that is catching up gives a stale answer, and makes every
+// other shard leave out all the moves that it lacks.
+const maxReplicaLag = 3 * time.Second
+
 // ReadShard puts a question to a replica of a shard. A local one is read before it returns.
 func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
-	if m, ok := local[*shard.Machine](n, shardGroup(i)); ok && n.Host().Current(shardGroup(i)) {
-		if part, err := m.Read(q); err == nil {
+	g := shardGroup(i)
+	orAnyReplica := func(part shard.Part, err error) {
+		if err == nil {
 			done(part, nil)
-			return
+		} else {
+			n.callShard(g, replica.AnyReplica, q, done)
 		}
 	}
-	n.Host().Call(shardGroup(i), replica.AnyReplica, shard.MethodRead, q.Append(nil), readTimeout, func(reply []byte, err error) {
+	m, ok := local[*shard.Machine](n, g)
+	clock, _ := cluster{n}.Clock()
+	switch leader, led := n.Host().Leader(g); {
+	case !ok || !n.Host().Current(g):
+		n.callShard(g, replica.AnyReplica, q, done)
+	case led && leader != n.Host().Status().Node && m.AsOf().Add(maxReplicaLag) < clock:
+		n.callShard(g, replica.Leader, q, orAnyReplica)
+	default:
+		orAnyReplica(m.Read(q))
+	}
+}
+
+func (n *Node) callShard(g replica.GroupID, to replica.Target, q shard.Question, done func(shard.Part, error)) {
+	n.Host().Call(g, to, shard.MethodRead, q.Append(nil), readTimeout, func(reply []byte, err error) {
 		if err != nil {
 			done(shard.Part{}, err)
 		} else {

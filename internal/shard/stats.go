@@ -1,6 +1,10 @@
 package shard
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/leasemap/leasemap/internal/hop"
+)
 
 type metrics struct {
 	rowsApplied, reads, damaged atomic.Uint64
@@ -29,3 +33,6 @@ func (m *Machine) Stats() Stats {
 	}
 	return stats
 }
+
+// AsOf returns how far the replica's data reaches, on the cluster's clock.
+func (m *Machine) AsOf() hop.Time { return m.state.Load().currentMarks(m.config.View()).asOf }
