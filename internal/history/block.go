@@ -15,12 +15,15 @@ const blockRows = 128
 
 // A file's rows are keyed by two numbers, a target and a caller, in either order.
 // They are packed like a hop.Key's callee and caller, so hop.AppendRows codes them.
-const minorBits = 24
+const (
+	minorBits = 24
+	maxNumber = 1<<minorBits - 1
+)
 
 func rowKey(major, minor uint32) hop.Key { return hop.Key(major)<<minorBits | hop.Key(minor) }
 
 func splitKey(k hop.Key) (major, minor uint32) {
-	return uint32(k >> minorBits), uint32(k & (1<<minorBits - 1))
+	return uint32(k >> minorBits), uint32(k & maxNumber)
 }
 
 // A count is a row's value: in a minute's file the flows of each window, and in a

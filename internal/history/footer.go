@@ -152,6 +152,7 @@ func (f *footer) parsePaths(r *packed.Reader) {
 				f.passed[p.Via.At(j)] = true
 			}
 		}
+		r.Failed = r.Failed || p.Callee > maxNumber
 		f.paths[i] = p
 	}
 }

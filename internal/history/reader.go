@@ -63,7 +63,7 @@ func (r *reader) addRows(dst *collapse.Sum, filter collapse.Filter, from, to hop
 
 // majors holds the keys whose major number is from first to last.
 func majors(first, last int) collapse.KeyRange {
-	return collapse.KeyRange{First: rowKey(uint32(first), 0), Last: rowKey(uint32(last), 1<<minorBits-1)}
+	return collapse.KeyRange{First: rowKey(uint32(first), 0), Last: rowKey(uint32(last), maxNumber)}
 }
 
 // calleeRanges returns exactly the keys of byCallee whose paths match the filter.
@@ -121,6 +121,10 @@ func (r *reader) scanBlock(b block, data []byte, ranges []collapse.KeyRange, vis
 		return err
 	}
 	if r.heads, data, err = hop.DecodeRows(r.heads[:0], data); err != nil {
+		return errBlock
+	}
+	// Keys rise, and a sum sizes its tables by the numbers in them.
+	if n := len(r.heads); n > 0 && r.heads[n-1].Key > rowKey(maxNumber, maxNumber) {
 		return errBlock
 	}
 	tails := &packed.Reader{Rest: data}
