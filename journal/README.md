@@ -23,6 +23,7 @@ containers, with leases up to 90 s late.
 | | [Check a disk before trusting it](old-disks.md) |
 | | [Placing and moving copies](placement.md) |
 | | [What grows with the cluster](scaling.md) |
+| | [Falling behind, and catching up](under-pressure.md) |
 | | [Restore by preparing the founders' disks](backup.md) |
 | Real inputs | [Knowing that a Kubernetes watch is current](kubernetes-leases.md) |
 | | [The times of conntrack's flows](probe.md) |

@@ -41,7 +41,7 @@ that hold settling back get half of the time. In the same test, settling stayed 
 normal and a node held at most 18 GB.
 
 The wrong guess was that a share of the *blocks*, one in four, would keep the oldest moving. A
-block without an index costs a hundred times one with, so the share has to be of time.
+block without an index costs far more than one with, so the share has to be of time.
 
 ## A lagging replica slowed every query
 
