@@ -9,10 +9,13 @@ containers, with leases up to 90 s late.
 | Part | Decision |
 |---|---|
 | The whole | [Copy leases to every node, attribute at once, and retract](shape.md) |
+| | [The baseline, and the gain over it](baseline.md) |
 | Ingest | [How a probe states progress, retries and spools](client.md) |
+| | [Streams, not HTTP, for probes](probe-transport.md) |
 | | [What a flow log stores, and what it works out again](flow-log.md) |
 | Join | [An append-only lease table, with an archive](lease-table.md) |
 | | [Eight-byte slots for addresses](join-table.md) |
+| | [An address index, not a rescan, finds flows to retract](finding-flows-to-retract.md) |
 | | [How the watermarks move](watermarks.md) |
 | Aggregation | [Place hops by the whole hop, not by callee](placing-hops.md) |
 | | [Sorted live windows, pinned by readers](live-windows.md) |
