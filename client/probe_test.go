@@ -193,7 +193,13 @@ func TestStraysDoNotTakeTheirBatchWithThem(t *testing.T) {
 
 func TestExpiredBatchesAreKeptUntilDropped(t *testing.T) {
 	cluster := ingesttest.Start(t)
-	cluster.Inject(inTurn(fault{Refuse: api.CodeExpired}))
+	once := inTurn(fault{Refuse: api.CodeExpired})
+	cluster.Inject(func(a attempt) fault {
+		if len(a.Flows) == 0 { // A heartbeat may arrive before the batch.
+			return fault{}
+		}
+		return once(a)
+	})
 	r := newRig(t, cluster, ProbeConfig{BatchFlows: 10, MemoryBytes: 1})
 	r.add(0, 10)
 	if err := r.Add(t.Context(), flow(10)); !errors.Is(err, ErrKept) {

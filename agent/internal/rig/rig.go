@@ -4,11 +4,13 @@ package rig
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -114,11 +116,25 @@ func (p *Process) Signal(s os.Signal) error { return p.cmd.Process.Signal(s) }
 // Stop sends a signal, and returns how the process ended.
 func (p *Process) Stop(s os.Signal) error { return errors.Join(p.Signal(s), p.cmd.Wait()) }
 
+// Ports are handed out in turn from below the kernel's own range. One that the kernel
+// picked could be picked again, for a parallel test, before its process listens on it.
+const firstPort, portCount = 10_000, 20_000
+
+var (
+	portOffset = rand.Int32N(portCount)
+	portsGiven atomic.Int32
+)
+
 // FreeAddress returns a HOST:PORT on loopback that nothing listens on.
 func FreeAddress(t *testing.T) string {
 	t.Helper()
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	Check(t, err)
-	defer l.Close()
-	return l.Addr().String()
+	for range portCount {
+		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+portsGiven.Add(1))%portCount)
+		if l, err := net.Listen("tcp", address); err == nil {
+			Check(t, l.Close())
+			return address
+		}
+	}
+	t.Fatal("no port is free")
+	return ""
 }
