@@ -57,10 +57,15 @@ func newRoom(size int64, maxBody int, p patience) *room {
 
 // A body holds its share of a room until it is released.
 type body struct {
-	data []byte
-	room *room
-	held int64
+	data  []byte
+	room  *room
+	held  int64
+	began time.Time
 }
+
+// arrived moves a sender's clock on by the time taken to read and decode its body, which
+// must not pass for a slow clock.
+func (b *body) arrived(clock time.Time) time.Time { return clock.Add(time.Since(b.began)) }
 
 func (b *body) release() {
 	if b.held > 0 {
@@ -87,7 +92,7 @@ func (m *room) read(w http.ResponseWriter, r *http.Request) (*body, *api.Error) 
 		return nil, m.tooLarge()
 	}
 	paced := &pacedReader{from: r.Body, conn: http.NewResponseController(w), patience: m.patience, start: time.Now()}
-	b := &body{room: m}
+	b := &body{room: m, began: paced.start}
 	var refusal *api.Error
 	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); {
 	case encoding == "gzip":

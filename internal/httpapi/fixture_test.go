@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -23,6 +24,7 @@ type fakeNode struct {
 
 	mu     sync.Mutex
 	orders []string
+	clock  atomic.Int64 // In the last request.
 }
 
 func (n *fakeNode) record(format string, args ...any) {
@@ -43,11 +45,13 @@ func (n *fakeNode) Ingest(data []byte, done func(wire.Reply)) {
 		done(wire.Reply{Err: api.Errorf(api.CodeInvalid, "%v", err)})
 		return
 	}
+	n.clock.Store(batch.Clock)
 	n.record("%s sent %d", batch.Source, batch.Flows)
 	done(n.fate)
 }
 
 func (n *fakeNode) SubmitLeases(r api.LeaseRequest, done func(api.LeaseResponse, *api.Error)) {
+	n.clock.Store(r.Clock.UnixNano())
 	n.record("%s leased %d", r.Source, len(r.Events))
 	done(api.LeaseResponse{}, nil)
 }

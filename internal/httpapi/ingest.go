@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
@@ -31,6 +32,9 @@ func (s *server) postFlows(w http.ResponseWriter, r *http.Request, b *body) repl
 		batch = encoder.AppendRequest(b.data[:0], request) // The request shares no memory with the body.
 		encoders.Put(encoder)
 	}
+	if h, err := wire.Parse(batch); err == nil && h.Clock > 0 {
+		wire.Restamp(batch, h.CompleteBefore, max(h.Clock, b.arrived(time.Unix(0, h.Clock)).UnixNano()))
+	}
 	fate, refusal := await(r.Context(), func(done func(wire.Reply, *api.Error)) {
 		s.Node.Ingest(batch, func(fate wire.Reply) { done(fate, fate.Err) })
 		b.release() // The node has its own copy, under its own bounds.
@@ -48,6 +52,9 @@ func (s *server) postLeases(_ http.ResponseWriter, r *http.Request, b *body) rep
 	request, refusal := decodeLeases(b.data)
 	if refusal != nil {
 		return refuse(refusal)
+	}
+	if !request.Clock.IsZero() {
+		request.Clock = b.arrived(request.Clock)
 	}
 	response, refusal := await(r.Context(), func(done func(api.LeaseResponse, *api.Error)) { s.Node.SubmitLeases(*request, done) })
 	if response.TooLate == nil {
