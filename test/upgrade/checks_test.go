@@ -1,0 +1,122 @@
+package upgrade
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/recompute"
+)
+
+// checkCounts compares a node's windows with a recomputation. Final ones must agree at
+// once, and the others when their corrections are done.
+func (c *cluster) checkCounts(node *client.Client, final time.Time) {
+	c.t.Helper()
+	want := c.recompute(false)
+	comparison := must(want.Compare(c.ctx(), node))
+	if err := comparison.Err(); err != nil {
+		c.t.Fatalf("%v:\n%s", err, strings.Join(comparison.Differences, "\n"))
+	}
+	for _, window := range want[comparison.Compared:] {
+		if window.Start.Before(final) {
+			c.t.Fatalf("the window at %v is not final", window.Start)
+		}
+		c.eventually(func() error {
+			q := client.Query{From: window.Start, To: window.Start.Add(recompute.WindowLength), Limit: client.All}
+			got := recompute.FromAnswers(must(node.Hops(c.t.Context(), q)), must(node.Edges(c.t.Context(), q)))
+			return differences(fmt.Sprint("the window at ", window.Start), window.Diff(got))
+		})
+	}
+}
+
+// checkLate waits until a node shows the late batches that have no flow after settled.
+func (c *cluster) checkLate(node *client.Client, settled time.Time) {
+	c.t.Helper()
+	shown := record{Leases: c.Leases, Batches: slices.DeleteFunc(slices.Clone(c.Batches), func(b batch) bool {
+		return slices.ContainsFunc(b.Request.Flows, func(f api.Flow) bool { return !f.Time.Before(settled) })
+	})}
+	want := recompute.Counts{Hops: shown.recompute(true).Total().Hops}
+	c.eventually(func() error {
+		got := recompute.NewCounts()
+		for _, h := range c.hops(node, lastDay, c.Next).Late {
+			got.Hops[recompute.Hop{Caller: h.Caller, Callee: h.Callee, Port: h.Port}] += h.Flows
+		}
+		return differences("the late ledger", want.Diff(got))
+	})
+}
+
+func differences(what string, lines []string) error {
+	if len(lines) > 0 {
+		return fmt.Errorf("%s differs from the recomputation:\n%s", what, strings.Join(lines, "\n"))
+	}
+	return nil
+}
+
+// checkAnswers compares a node's answers with those that the release gave.
+func (c *cluster) checkAnswers(node *client.Client) {
+	c.t.Helper()
+	got, want := c.ask(node, c.Said.To), c.Said
+	if !got.SettledBefore.Equal(want.SettledBefore) || !got.FinalBefore.Equal(want.FinalBefore) {
+		c.t.Errorf("windows are settled to %v and final to %v, and were to %v and %v", got.SettledBefore, got.FinalBefore, want.SettledBefore, want.FinalBefore)
+	}
+	if !slices.Equal(got.Services, want.Services) {
+		c.t.Errorf("the services are %v, and were %v", got.Services, want.Services)
+	}
+	if len(got.Notices) != len(want.Notices) {
+		c.t.Errorf("%d windows have notices, and %d had", len(got.Notices), len(want.Notices))
+	}
+	checkKept(c, "notices", got.Notices, want.Notices)
+	checkKept(c, "holders", got.Holders, want.Holders)
+	checkKept(c, "state and progress", got.Sources[api.LeaseSource], want.Sources[api.LeaseSource])
+	if c.t.Failed() {
+		c.t.FailNow()
+	}
+}
+
+func checkKept[K comparable, V any](c *cluster, what string, got, want map[K]V) {
+	c.t.Helper()
+	for key, was := range want {
+		if !reflect.DeepEqual(got[key], was) {
+			c.t.Errorf("the %s of %v are %v, and were %v", what, key, got[key], was)
+			return
+		}
+	}
+}
+
+// checkLeaseRepeats sends every lease request again. Each must get its first verdict.
+func (c *cluster) checkLeaseRepeats() {
+	c.t.Helper()
+	for i, call := range c.Leases {
+		var again api.LeaseResponse
+		if c.check(c.post("/v1/leases", call.Request, &again)); !slices.Equal(again.TooLate, call.Response.TooLate) {
+			c.t.Fatalf("a repeat of lease request %d gets %v, and the first got %v", i, again, call.Response)
+		}
+	}
+}
+
+// checkBatchRepeats sends every batch again, and then other flows under the newest name.
+func (c *cluster) checkBatchRepeats() {
+	c.t.Helper()
+	var requests []api.FlowRequest
+	for _, b := range c.Batches {
+		requests = append(requests, b.Request)
+	}
+	for i, response := range c.deliver(requests) {
+		want := api.Duplicate
+		if c.Batches[i].Late {
+			want = api.Late
+		}
+		if response.Status != want {
+			c.t.Fatalf("a repeat of batch %d of %s is %s, want %s", requests[i].Seq, requests[i].Source, response.Status, want)
+		}
+	}
+	reused := requests[len(requests)-1]
+	reused.Flows = reused.Flows[1:]
+	if err := c.post("/v1/flows", reused, nil); codeOf(err) != api.CodeConflict {
+		c.t.Fatalf("other flows under an old name get %v, want a conflict", err)
+	}
+}

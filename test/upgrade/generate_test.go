@@ -1,0 +1,259 @@
+package upgrade
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/local"
+	"github.com/leasemap/leasemap/wire"
+)
+
+var (
+	release = flag.String("release", "", "have a release write its fixtures, under testdata/`VERSION`")
+	program = flag.String("program", "", "with -release: the absolute path of that release's leasemap")
+)
+
+// A variant is one way for a cluster to come to its end.
+type variant struct {
+	name string
+	port int
+	// snapshots makes every group take one. Otherwise all state is in entries.
+	snapshots bool
+	// killAfter is how long after a slot move's fence the nodes are killed.
+	killAfter time.Duration
+}
+
+var variants = []variant{
+	{name: "entries", port: 17000},
+	{name: "snapshots", port: 17200, snapshots: true, killAfter: 150 * time.Millisecond},
+}
+
+func TestGenerate(t *testing.T) {
+	if *release == "" {
+		t.Skip("needs -release and -program")
+	}
+	for _, v := range variants {
+		t.Run(v.name, func(t *testing.T) {
+			t.Parallel()
+			v.generate(t)
+		})
+	}
+}
+
+func fixturePath(name string) string { return filepath.Join("testdata", *release, name+fixtureSuffix) }
+
+func (v variant) generate(t *testing.T) {
+	dir := t.TempDir()
+	settings := map[string]string{"outage-pause": "1s", "shards": "2"}
+	if v.snapshots {
+		settings["disk-budget"] = "1" // So a full segment of the log forces them.
+	}
+	c := openCluster(t, local.Options{Dir: filepath.Join(dir, clusterDir), Binary: *program, Port: v.port, Settings: settings}, &record{Port: v.port})
+	spooled := flowsIn(lastDay.Add(11*time.Minute), 20)
+	c.spool(filepath.Join(dir, spoolDir), spooled)
+	c.up()
+	c.makeHistory()
+	if v.snapshots {
+		c.packBackup()
+	}
+	c.useEverySlot()
+	c.grow()
+	c.leaveWindowsOpen()
+	if v.snapshots {
+		c.forceSnapshots()
+	}
+	c.playRound(c.Next)
+	c.sendTooLate(lastDay.Add(5*time.Minute + 15*time.Second))
+	c.storeSpooled(filepath.Join(dir, spoolDir))
+	c.Spooled, c.Said = spooled, c.ask(c.client, c.Next)
+	c.crashDuringMove(v.killAfter)
+	c.Unsent = flowsIn(c.Next, 20)
+	c.spool(filepath.Join(dir, spoolDir), c.Unsent)
+	c.Next = c.Next.Add(roundLength)
+	for _, path := range slices.Concat(c.files("../log"), c.files("store-*/wal/*.spare")) {
+		c.check(os.Remove(path)) // Their content means nothing.
+	}
+	c.pack(dir, fixturePath(v.name))
+}
+
+// files returns the paths that match a pattern in any node's data directory.
+func (c *cluster) files(pattern string) (paths []string) {
+	for node := range c.Nodes() {
+		paths = append(paths, must(filepath.Glob(filepath.Join(c.DataDir(node), pattern)))...)
+	}
+	return paths
+}
+
+// awaitFile waits until each of the founders has a file.
+func (c *cluster) awaitFile(pattern string) {
+	c.t.Helper()
+	c.eventually(func() error {
+		if found := c.files(pattern); len(found) < local.MinNodes {
+			return fmt.Errorf("the only files like %s are %v", pattern, found)
+		}
+		return nil
+	})
+}
+
+// makeHistory leaves history files of every span, a lease archive, late flows, and notices.
+func (c *cluster) makeHistory() {
+	c.advance(firstDay, firstDay)
+	c.sendLeases(api.LeaseRequest{Source: scheduler, Events: []api.Event{
+		acquire(firstDay, gateway, "gateway", api.RoleGateway), acquire(firstDay, proxy, "proxy", api.RoleProxy),
+		acquire(firstDay, backend, "database", ""), route(firstDay, "checkout"),
+	}})
+	c.sendLeases(api.LeaseRequest{Source: "importer", Last: true, Events: churn(firstDay)})
+	lossy, skewed := c.nextBatch("lossy", flowsIn(lastDay, 3)), c.nextBatch("skewed", flowsIn(lastDay.Add(5*time.Minute), 3))
+	lossy.Lost, lossy.Last, skewed.Clock = 7, true, time.Now().Add(time.Hour)
+	c.send(false, lossy, skewed)
+	c.check(c.post("/v1/sources", api.SourceChange{Name: "skewed", Kind: api.FlowSource, Action: api.Retire}, nil))
+	for _, start := range []time.Time{firstDay, firstDay.Add(30 * time.Hour), lastDay, lastDay.Add(5 * time.Minute), lastDay.Add(10 * time.Minute)} {
+		c.playRound(start)
+	}
+	c.advance(c.Next, c.Next)
+	c.awaitWatermarks(c.Next, c.Next)
+	c.sendTooLate(lastDay.Add(5 * time.Minute))
+	c.send(true, c.nextBatch(probeName(0), flowsIn(lastDay, 10)))
+	c.awaitFile("store-*/groups/*/leases-*[0-9]")
+	c.awaitFile("store-*/groups/*/*-86400s.hist")
+}
+
+func (c *cluster) packBackup() {
+	dir := c.t.TempDir()
+	c.checkLate(c.client, c.Next)
+	c.run("backup", filepath.Join(dir, backupFile), "--to", c.Addr(0))
+	c.Said = c.ask(c.client, c.Next)
+	c.pack(dir, fixturePath("backup"))
+}
+
+// namesBySlot returns a source's name for each slot.
+func namesBySlot(prefix string) (names [wire.Slots]string) {
+	for i, found := 0, 0; found < wire.Slots; i++ {
+		if name := fmt.Sprint(prefix, i); names[wire.Slot(name)] == "" {
+			names[wire.Slot(name)] = name
+			found++
+		}
+	}
+	return names
+}
+
+func (c *cluster) useEverySlot() {
+	var requests []api.FlowRequest
+	flows := flowsIn(c.Next, 1)
+	for _, name := range namesBySlot("job-") {
+		requests = append(requests, api.FlowRequest{Source: name, Run: "run", Seq: 1, Last: true, Flows: flows})
+	}
+	c.send(false, requests...)
+}
+
+func (c *cluster) addNode() {
+	c.options.Nodes = c.Nodes() + 1
+	c.Cluster = must(local.Open(c.options))
+	c.check(c.Up(c.ctx()))
+}
+
+func (c *cluster) slots() []uint16 { return must(c.client.Routing(c.t.Context())).Slots }
+
+// grow adds a node, and waits until its log has most of its share of the slots.
+func (c *cluster) grow() {
+	c.addNode()
+	c.eventually(func() error {
+		others := slices.DeleteFunc(c.slots(), func(log uint16) bool { return int(log) == c.Nodes()-1 })
+		if moved := wire.Slots - len(others); moved < wire.Slots/c.Nodes()*9/10 {
+			return fmt.Errorf("%d slots have moved", moved)
+		}
+		return nil
+	})
+}
+
+// leaveWindowsOpen leaves settled windows, open ones, and a late batch that waits for its leases.
+func (c *cluster) leaveWindowsOpen() {
+	final := c.Next
+	c.playRound(c.Next)
+	c.advance(c.Next, final)
+	c.awaitWatermarks(c.Next, final)
+	c.send(true, c.nextBatch(probeName(1), slices.Concat(flowsIn(lastDay, 3), flowsIn(c.Next, 3))))
+	c.playRound(c.Next)
+}
+
+// forceSnapshots fills a segment of each node's log with repeats, which compress well.
+func (c *cluster) forceSnapshots() {
+	var bulk []api.FlowRequest
+	flows := slices.Repeat(wideFlows(c.Next), 8)
+	for i := range probes {
+		bulk = append(bulk, c.nextBatch(probeName(i), flows))
+	}
+	c.send(false, bulk...)
+	for len(c.files("store-*/wal/*02.wal")) < c.Nodes() {
+		c.deliver(bulk)
+	}
+	for _, kind := range []string{"1", "2", "3"} {
+		c.awaitFile("store-*/snapshots/" + kind + "-0-*[^p]")
+	}
+}
+
+const spooledSource = "spooled"
+
+// spool adds flows to a spool while the cluster is down.
+func (c *cluster) spool(dir string, flows []api.Flow) {
+	probe := must(c.client.NewProbe(client.ProbeConfig{Source: spooledSource, SpoolDir: dir}))
+	c.check(errors.Join(probe.Add(c.ctx(), flows...), probe.Sync(c.ctx()), probe.Stop()))
+}
+
+// storeSpooled leaves a batch in the spool that the cluster has, as a power cut may.
+func (c *cluster) storeSpooled(dir string) {
+	twin := c.t.TempDir()
+	c.check(os.CopyFS(twin, os.DirFS(dir)))
+	probe := must(c.client.NewProbe(client.ProbeConfig{Source: spooledSource, SpoolDir: twin}))
+	c.check(errors.Join(probe.Flush(c.ctx()), probe.Stop()))
+}
+
+// crashDuringMove adds a node, and kills all once a flow log has fenced the slots that it gives.
+// A last batch and lease get in just before.
+func (c *cluster) crashDuringMove(after time.Duration) {
+	c.addNode()
+	names := namesBySlot("nobody-")
+	var slots []uint16
+	c.eventually(func() error {
+		slots = c.slots()
+		for log := range uint16(c.Nodes() - 1) {
+			// A move takes a log's lowest slots. Retiring an unknown source changes nothing.
+			change := api.SourceChange{Name: names[slices.Index(slots, log)], Kind: api.FlowSource, Action: api.Retire}
+			if isMoving(c.Addr(0), change) {
+				return nil
+			}
+		}
+		return errors.New("no slot is moving")
+	})
+	time.Sleep(after)
+	last := c.nextBatch(namesBySlot("last-")[wire.Slots-1], flowsIn(c.Next, 10))
+	last.Last = true
+	c.send(false, last)
+	c.sendLeases(api.LeaseRequest{Source: scheduler, Events: []api.Event{acquire(c.Next, unleased, "mail", "")}})
+	if !slices.Equal(slots, c.slots()) {
+		c.t.Fatal("the move ended too soon; generate again")
+	}
+	c.crash()
+}
+
+func isMoving(addr string, change api.SourceChange) bool {
+	response, err := http.Post("http://"+addr+"/v1/sources", "application/json", bytes.NewReader(must(json.Marshal(change))))
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return strings.Contains(string(must(io.ReadAll(response.Body))), "is moving")
+}

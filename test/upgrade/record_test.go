@@ -1,0 +1,154 @@
+package upgrade
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/recompute"
+)
+
+// A record is what a cluster was sent, and what it said. Each fixture has one, so
+// fields may be added here but never renamed.
+type record struct {
+	Port    int
+	Batches []batch
+	Leases  []leaseCall
+	// Spooled has the flows from the spool that the cluster has, and Unsent the others.
+	Spooled, Unsent []api.Flow
+	// Next is a time after every flow and lease event.
+	Next time.Time
+	Said answers
+}
+
+type batch struct {
+	Request api.FlowRequest
+	Late    bool
+}
+
+type leaseCall struct {
+	Request  api.LeaseRequest
+	Response api.LeaseResponse
+}
+
+// answers has what can't be recomputed from flows and leases, and holds while none come.
+type answers struct {
+	// To is the end of the range that was asked about.
+	To, SettledBefore, FinalBefore time.Time
+	Holders                        map[netip.Addr][]api.Holder
+	// Notices has the codes on each window of the last day.
+	Notices  map[time.Time][]api.WarningCode
+	Services []api.Service
+	// Sources has each source's state and progress, by kind and name.
+	Sources map[api.SourceKind]map[string]string
+}
+
+// senders is how many requests are under way at once.
+const senders = 64
+
+// deliver sends batches, and returns their verdicts.
+func (c *cluster) deliver(requests []api.FlowRequest) []api.FlowResponse {
+	c.t.Helper()
+	responses := make([]api.FlowResponse, len(requests))
+	var group errgroup.Group
+	group.SetLimit(senders)
+	for i, request := range requests {
+		group.Go(func() error {
+			if err := c.post("/v1/flows", request, &responses[i]); err != nil {
+				return fmt.Errorf("batch %d of %s: %w", request.Seq, request.Source, err)
+			}
+			return nil
+		})
+	}
+	c.check(group.Wait())
+	return responses
+}
+
+// send sends new batches, which must be late or not as told, and records them.
+func (c *cluster) send(late bool, requests ...api.FlowRequest) {
+	c.t.Helper()
+	for i, response := range c.deliver(requests) {
+		if (response.Status == api.Late) != late {
+			c.t.Fatalf("batch %d of %s is %s", requests[i].Seq, requests[i].Source, response.Status)
+		}
+		c.Batches = append(c.Batches, batch{requests[i], late})
+	}
+}
+
+func (c *cluster) sendLeases(request api.LeaseRequest) (response api.LeaseResponse) {
+	c.t.Helper()
+	c.check(c.post("/v1/leases", request, &response))
+	c.Leases = append(c.Leases, leaseCall{request, response})
+	return response
+}
+
+// recompute returns what the batches that were late, or the others, must add up to.
+func (r *record) recompute(late bool) recompute.Result {
+	m := recompute.New()
+	for _, call := range r.Leases {
+		effective := make([]time.Time, len(call.Request.Events))
+		for _, verdict := range call.Response.TooLate {
+			effective[verdict.Index] = verdict.EffectiveFrom
+		}
+		for i, event := range call.Request.Events {
+			m.AddEvent(event, effective[i])
+		}
+	}
+	m.LeasesComplete()
+	for _, b := range append(slices.Clip(r.Batches), batch{Request: api.FlowRequest{Flows: r.Spooled}}) {
+		for _, flow := range b.Request.Flows {
+			if b.Late == late {
+				m.AddFlow(flow)
+			}
+		}
+	}
+	return m.Result()
+}
+
+// ask returns a node's answers about the times before to.
+func (c *cluster) ask(node *client.Client, to time.Time) answers {
+	ctx := c.ctx()
+	hops := c.hops(node, lastDay, to)
+	a := answers{
+		To: to, SettledBefore: hops.SettledBefore, FinalBefore: hops.FinalBefore,
+		Holders: map[netip.Addr][]api.Holder{}, Notices: map[time.Time][]api.WarningCode{},
+		Services: must(node.Services(ctx, "", client.All)).Services, Sources: map[api.SourceKind]map[string]string{},
+	}
+	for _, window := range hops.Windows {
+		for _, notice := range window.Notices {
+			a.Notices[window.Start] = append(a.Notices[window.Start], notice.Code)
+		}
+		slices.Sort(a.Notices[window.Start])
+	}
+	for _, address := range addresses {
+		holders := must(node.History(ctx, address, client.Query{From: firstDay, To: to})).Holders
+		if last := &holders[len(holders)-1]; !last.Until.Before(to) {
+			last.Until = time.Time{}
+		}
+		a.Holders[address] = holders
+	}
+	for _, kind := range []api.SourceKind{api.FlowSource, api.LeaseSource} {
+		a.Sources[kind] = map[string]string{}
+		for _, s := range must(node.Sources(ctx, kind, "", client.All)).Sources {
+			a.Sources[kind][s.Name] = fmt.Sprint(s.State, " ", s.Progress.UTC().Format(time.RFC3339))
+		}
+	}
+	return a
+}
+
+// hops returns the first answer that is whole and fresh.
+func (c *cluster) hops(node *client.Client, from, to time.Time) (a api.HopsAnswer) {
+	c.t.Helper()
+	c.eventually(func() (err error) {
+		if a, err = node.Hops(c.t.Context(), client.Query{From: from, To: to, Limit: client.All}); err == nil && a.Stale {
+			err = fmt.Errorf("the answer is stale: %v", a.Warnings)
+		}
+		return err
+	})
+	return a
+}

@@ -1,0 +1,107 @@
+package upgrade
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/local"
+)
+
+func TestWhatReleasesStored(t *testing.T) {
+	fixtures := must(filepath.Glob(filepath.Join("testdata", "*", "*"+fixtureSuffix)))
+	if len(fixtures) == 0 {
+		t.Fatal("there are no fixtures")
+	}
+	for _, fixture := range fixtures {
+		name := strings.TrimSuffix(must(filepath.Rel("testdata", fixture)), fixtureSuffix)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			if r := must(unpack(fixture, dir)); filepath.Base(name) == "backup" {
+				restoreBackup(t, dir, r)
+			} else {
+				resumeCluster(t, dir, r)
+			}
+		})
+	}
+}
+
+func resumeCluster(t *testing.T, dir string, r *record) {
+	c := openCluster(t, local.Options{Dir: filepath.Join(dir, clusterDir), Binary: today}, r)
+	c.up()
+	c.checkEveryNode()
+	c.checkBatchRepeats()
+	c.checkLeaseRepeats()
+	c.drainSpool(filepath.Join(dir, spoolDir))
+	c.carryOn()
+
+	// The logs now have the entries of two releases.
+	c.crash()
+	c.up()
+	c.checkBatchRepeats()
+	c.checkEveryNode()
+}
+
+func restoreBackup(t *testing.T, dir string, r *record) {
+	r.Port = must(local.FreePort(0, local.MinNodes))
+	c := openCluster(t, local.Options{
+		Dir: filepath.Join(dir, clusterDir), Binary: today, Port: r.Port, Settings: map[string]string{"outage-pause": "1s"},
+	}, r)
+	var founders []string
+	for _, m := range c.Members() {
+		founders = append(founders, m.Name+"="+m.PeerAddr)
+	}
+	for node, m := range c.Members() {
+		c.run("restore", filepath.Join(dir, backupFile), "--data", c.DataDir(node), "--name", m.Name, "--founders", strings.Join(founders, ","))
+	}
+	delete(r.Said.Sources, api.FlowSource) // A backup has none.
+	c.up()
+	c.checkEveryNode()
+	c.checkLeaseRepeats()
+	c.carryOn()
+	c.checkEveryNode()
+}
+
+func (c *cluster) checkEveryNode() {
+	c.t.Helper()
+	c.awaitWatermarks(c.Said.SettledBefore, c.Said.FinalBefore)
+	for _, addr := range c.Addrs() {
+		node := c.connect(addr)
+		c.checkAnswers(node)
+		c.checkCounts(node, c.Said.FinalBefore)
+		c.checkLate(node, c.Said.SettledBefore)
+	}
+}
+
+// drainSpool has today's client send what the release's left, and end the source.
+func (c *cluster) drainSpool(dir string) {
+	c.t.Helper()
+	stored := 0
+	probe := must(c.client.NewProbe(client.ProbeConfig{Source: spooledSource, SpoolDir: dir, OnBatch: func(r client.Report) {
+		if r.Fate.Acknowledged() {
+			stored += r.Count
+		}
+	}}))
+	c.check(probe.Close(c.ctx()))
+	if c.Spooled = append(c.Spooled, c.Unsent...); stored != len(c.Spooled) {
+		c.t.Fatalf("%d flows from the spool were acknowledged, want %d", stored, len(c.Spooled))
+	}
+}
+
+// carryOn corrects the old open windows, sends more of everything, and makes it all final.
+func (c *cluster) carryOn() {
+	c.t.Helper()
+	if from := c.sendTooLate(lastDay.Add(time.Minute)); !from.Equal(c.Said.SettledBefore) {
+		c.t.Fatalf("a too-late lease counts from %v, want %v", from, c.Said.SettledBefore)
+	}
+	c.sendLeases(api.LeaseRequest{Source: scheduler, Events: churn(c.Said.SettledBefore)})
+	c.playRound(c.Next)
+	c.send(true, c.nextBatch(probeName(2), flowsIn(lastDay, 10)))
+	c.advance(c.Next, c.Next)
+	c.awaitWatermarks(c.Next, c.Next)
+	c.Said = c.ask(c.client, c.Next)
+}
