@@ -23,6 +23,7 @@ func (h *Host) Remove(name string, done func(error)) { h.command(roster.Command{
 
 // command submits a change of the roster. Done runs on the host's lane.
 func (h *Host) command(c roster.Command, done func(error)) {
+	c.Rules = roster.CurrentRules
 	h.Submit(roster.Group, codec.Append(nil, c), commandTimeout, func(refusal []byte, err error) {
 		if len(refusal) > 0 {
 			err = errors.New(string(refusal))

@@ -277,3 +277,17 @@ func TestDamagedKeptEntryIsNeverReturned(t *testing.T) {
 		t.Fatalf("the store was not replaced: %v", err)
 	}
 }
+
+func TestTheHeirWinsTheElection(t *testing.T) {
+	for seed := range uint64(8) {
+		c := newCluster(t, seed, 3)
+		p, _ := c.view().Group(keeper)
+		heir, _ := c.view().Member(c.view().Heir(keeper, p.Leader))
+		leader := c.leaderOf(keeper)
+		leader.Kill()
+		c.Run(1100 * time.Millisecond)
+		if got := c.leaderOf(keeper); got.Addr != heir.Name {
+			t.Errorf("seed %d: %s leads, and the heir is %s", seed, got.Addr, heir.Name)
+		}
+	}
+}

@@ -35,6 +35,9 @@ func (r *replica) receive(from *peer, m *pb.Message) {
 	if r.lead != nil && m.GetTerm() == r.lead.term {
 		r.follower(from.store).hear(r.host.now, m)
 	}
+	if t := m.GetType(); (t == pb.MsgHeartbeat || t == pb.MsgApp) && m.GetTerm() >= r.hard.term {
+		r.vigil = vigil{from.store, m.GetTerm(), r.host.now}
+	}
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
 		if r.belowFloor(m) {
@@ -95,7 +98,7 @@ func (r *replica) send(m *pb.Message) {
 	h := r.host
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
-		if r.belowFloor(m) || h.stopping {
+		if r.belowFloor(m) || h.stopping || (m.GetType() == pb.MsgPreVote && r.defersToHeir()) {
 			return
 		}
 	case pb.MsgHeartbeatResp:

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A follower stands for election after 0.8 to 1.6 s without a leader, which is
-	// four missed heartbeats at least. Heartbeats wait for no disk and no machine.
+	// A follower stands for election after 0.8 s without a leader at the soonest,
+	// which is four missed heartbeats. Heartbeats wait for no disk and no machine.
 	heartbeatTicks = 2
 	electionTicks  = 8
 
@@ -50,6 +50,7 @@ type replica struct {
 	state   raft.StateType
 	leader  roster.StoreID
 	lead    *leadership // Nil unless this replica leads.
+	vigil   vigil
 	applied uint64
 	// current is set once applied has reached goal, a leader's commit index.
 	current bool
@@ -88,15 +89,8 @@ func (r *replica) tick() {
 		r.tickLeader()
 	} else if r.host.now-r.openedAt < electionTicks && r.host.every(heartbeatTicks) {
 		r.campaignIfPreferred()
-	}
-}
-
-// campaignIfPreferred spares a group that has just started an election's wait. It
-// deposes nobody, since voters that hear from a leader ignore it.
-func (r *replica) campaignIfPreferred() {
-	p, _ := r.host.view.Group(r.id)
-	if p.Replicas[0] == r.host.self && r.leader == 0 && r.state != raft.StateCandidate {
-		_ = r.raft.Campaign()
+	} else {
+		r.standIfDue()
 	}
 }
 

@@ -10,8 +10,20 @@ import (
 // Copies is how many members hold each group, and so the least size of a cluster.
 const Copies = 3
 
-// A Command changes the roster. Exactly one of its fields is set.
+// Rules is a version of the placement rules. A command names those that follow it, so
+// that it has the same effect whenever it is replayed.
+type Rules uint8
+
+const (
+	// mindLeaders keeps the lead where an election put it, and gives new copies to members that lead little.
+	mindLeaders Rules = 1
+	// CurrentRules is for new commands.
+	CurrentRules = mindLeaders
+)
+
+// A Command changes the roster. Beside Rules, exactly one of its fields is set.
 type Command struct {
+	Rules    Rules        `cbor:",omitempty"`
 	Join     *Join        `cbor:",omitempty"`
 	Presence *Presence    `cbor:",omitempty"`
 	Report   *GroupReport `cbor:",omitempty"`
@@ -63,7 +75,7 @@ func Found(cluster uint64, founders []Member, kinds []KindInfo) (*View, error) {
 		v.Kinds = append(v.Kinds, kind)
 	}
 	slices.SortFunc(v.Kinds, func(a, b KindInfo) int { return cmp.Compare(a.Kind, b.Kind) })
-	v.place()
+	v.place(CurrentRules)
 	return v, nil
 }
 
@@ -74,7 +86,7 @@ func (v *View) Apply(index uint64, c Command) (*View, error) {
 	if err := next.obey(c); err != nil {
 		return nil, err
 	}
-	next.place()
+	next.place(c.Rules)
 	return next, nil
 }
 

@@ -17,17 +17,22 @@ const (
 // Its slices are indexed by NodeID.
 type planner struct {
 	*View
+	rules    Rules
 	spare    []NodeID // Members that may be given a copy.
 	active   int
 	total    []int
 	ofKind   map[Kind][]int
 	arrivals []int
+	burdens  []burden // As they were before this step.
 }
 
 // place is run after every command, so each finished move starts the next.
-func (v *View) place() {
+func (v *View) place(rules Rules) {
 	n := len(v.Members) + 1
-	pl := planner{View: v, total: make([]int, n), arrivals: make([]int, n), ofKind: map[Kind][]int{}}
+	pl := planner{View: v, rules: rules, total: make([]int, n), arrivals: make([]int, n), ofKind: map[Kind][]int{}, burdens: make([]burden, n)}
+	if rules >= mindLeaders {
+		pl.burdens = v.burdens()
+	}
 	for _, m := range v.Members {
 		if m.State == Active {
 			pl.active++
@@ -127,13 +132,13 @@ func (pl *planner) fill(kind Kind, replicas []NodeID, n int) []NodeID {
 // best returns the spare member that best adds to the given copies, or zero.
 func (pl *planner) best(kind Kind, others []NodeID) NodeID {
 	var best NodeID
-	var least [3]int
+	var least [4]int
 	load := pl.ofKind[kind]
 	for _, id := range pl.spare {
 		if slices.Contains(others, id) {
 			continue
 		}
-		cost := [3]int{pl.crowding(id, others), load[id], pl.total[id]}
+		cost := [4]int{pl.crowding(id, others), load[id], max(1, pl.burdens[id][0]), pl.total[id]}
 		if best == 0 || slices.Compare(cost[:], least[:]) < 0 {
 			best, least = id, cost
 		}
@@ -231,9 +236,15 @@ func (pl *planner) improve(p *Placement) {
 }
 
 func (pl *planner) move(p *Placement, from, to NodeID) {
-	if to != 0 && pl.arrivals[to] < arrivalsMax {
-		pl.assign(p, append(without(p.Replicas, from), to))
+	if to == 0 || pl.arrivals[to] >= arrivalsMax {
+		return
 	}
+	rest := without(p.Replicas, from)
+	// A change of leader is costly, so one that stood in for the first replica succeeds it.
+	if pl.rules >= mindLeaders && from == p.Replicas[0] && slices.Contains(rest, p.Leader) {
+		rest = append([]NodeID{p.Leader}, without(rest, p.Leader)...)
+	}
+	pl.assign(p, append(rest, to))
 }
 
 func without(ids []NodeID, id NodeID) []NodeID {

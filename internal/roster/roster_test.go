@@ -23,6 +23,7 @@ type cluster struct {
 	t     *testing.T
 	zones int
 	moves int
+	rules Rules
 }
 
 func (c *cluster) member(i int) Member {
@@ -34,7 +35,7 @@ func (c *cluster) member(i int) Member {
 }
 
 func newCluster(t *testing.T, nodes, zones int) *cluster {
-	c := &cluster{t: t, zones: zones}
+	c := &cluster{t: t, zones: zones, rules: CurrentRules}
 	var founders []Member
 	for i := range nodes {
 		founders = append(founders, c.member(i))
@@ -53,6 +54,7 @@ func newCluster(t *testing.T, nodes, zones int) *cluster {
 // try applies a command, and checks that the old view is left as it was.
 func (c *cluster) try(command Command) error {
 	old, before := c.View, codec.Append(nil, c.View)
+	command.Rules = c.rules
 	v, err := c.Apply(c.Index+1, command)
 	if !slices.Equal(codec.Append(nil, old), before) {
 		c.t.Fatalf("%+v changed the old view", command)
@@ -218,6 +220,47 @@ func TestAnyHistoryEndsWithWholeGroupsOnActiveMembers(t *testing.T) {
 		var decoded View
 		if err := codec.Decode(codec.Append(nil, c.View), &decoded); err != nil || !reflect.DeepEqual(&decoded, c.View) {
 			t.Fatalf("seed %d: the view does not survive encoding: %v", seed, err)
+		}
+	}
+}
+
+// elect reports that a member has won a group's election.
+func (c *cluster) elect(g GroupID, leader NodeID) {
+	p, _ := c.Group(g)
+	p.Leader = leader
+	c.do(Command{Report: &GroupReport{g, p.Report}})
+}
+
+// Rebuilding a dead leader's copies used to pass the lead on a second time, whenever the
+// last replica had won the election. Commands from then must still do so.
+func TestRepairKeepsTheElectedLeader(t *testing.T) {
+	for rules, want := range map[Rules]int{0: 1, CurrentRules: 2} {
+		c := newCluster(t, 9, 3)
+		c.rules = rules
+		before, _ := c.Group(GroupID{Kind: logs, N: 4})
+		c.elect(before.ID, before.Replicas[2])
+		c.do(Command{Presence: &Presence{c.Members[before.Replicas[0]-1].Store, true, true}})
+		c.settle()
+		if after, _ := c.Group(before.ID); after.Replicas[0] != before.Replicas[want] {
+			t.Errorf("by rules %d, the replicas went from %v to %v", rules, before.Replicas, after.Replicas)
+		}
+	}
+}
+
+func TestHeirsAreTheLeastBusyAndShareTheEstate(t *testing.T) {
+	c := newCluster(t, 24, 3)
+	for _, log := range c.Groups {
+		if log.ID.Kind != logs {
+			continue
+		}
+		heir := c.Heir(log.ID, log.Leader)
+		if heir == log.Leader || !slices.Contains(log.Replicas, heir) {
+			t.Fatalf("%s is on %v, and its heir is %d", c.Name(log.ID), log.Replicas, heir)
+		}
+		for _, p := range c.Groups {
+			if p.ID.Kind == shards && (p.Leader == heir || (p.Leader == log.Leader && c.Heir(p.ID, p.Leader) == heir)) {
+				t.Errorf("member %d would lead two logs and %s", heir, c.Name(p.ID))
+			}
 		}
 	}
 }
