@@ -55,7 +55,7 @@ func (h *Host) greet(to *peer, addr string, g greeting, done func(*welcome)) {
 			w = nil
 		} else {
 			h.noteClock(h.peer(w.Member.Store), w, sent)
-			if w.View != nil && h.store == store {
+			if w.View != nil && h.store == store && h.mayJoin(w.View, addr) {
 				h.learn(w.View)
 			}
 		}

@@ -15,6 +15,17 @@ type joinState struct {
 	refusal  error
 }
 
+// strandedAfter is how long a node with an empty disk waits for those in Config.Peers,
+// before it turns to members that still write to it.
+const strandedAfter = 5 * second
+
+// mayJoin reports whether a view from addr can be trusted to be of this node's cluster.
+// A stranger's must list this node, since addresses are reused.
+func (h *Host) mayJoin(v *roster.View, addr string) bool {
+	me, _ := v.Named(h.cfg.Name)
+	return h.view != nil || slices.Contains(h.cfg.Peers, addr) || me.PeerAddr == h.cfg.PeerAddr
+}
+
 // tryJoining takes a step towards having this store in the roster.
 func (h *Host) tryJoining() {
 	if h.stopping {

@@ -114,6 +114,8 @@ func (h *Host) handle(from *peer, it item) {
 		} else if h.stage != removed {
 			h.ping(from) // It may know a newer view.
 		}
+	case it.typ == itemRaft && h.view == nil && h.now > strandedAfter:
+		h.ping(from) // It is writing to the store that this node has lost.
 	}
 }
 

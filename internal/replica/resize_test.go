@@ -53,24 +53,36 @@ func TestGrowToSixAndBack(t *testing.T) {
 	}
 }
 
-func TestEmptyDiskWhosePeersHaveLeftSaysWhatToDo(t *testing.T) {
+// Such a node used to wait for ever, although the members kept writing to it.
+func TestEmptyDiskWhosePeersHaveLeftRejoins(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.write(c.nodes[1], keeper, 3)
-	n, founders := c.nodes[0], c.config.Peers
+	n := c.nodes[0]
 	for _, peers := range [][]string{{"gone"}, {n.Addr, "gone", "gone-too"}} {
 		n.Kill()
 		n.SetDisk(sim.NewDisk())
 		c.config.Peers = peers
 		c.start(n)
+		c.verify()
+	}
+}
+
+func TestStrangerAtAMembersAddressSaysWhatToDo(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	n := c.nodes[0]
+	for _, peers := range [][]string{{"gone"}, {n.Addr, "gone", "gone-too"}} {
+		n.Kill()
+		n.SetDisk(sim.NewDisk())
+		env, net := n.Boot()
+		host, err := Start(env, net, Config{Name: "stranger", Peers: peers, Create: len(peers) > 1, SegmentBytes: 64 << 10}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
 		c.Run(10 * time.Second)
-		if w := n.host.Status().Waiting; !strings.Contains(w, "gone") || !strings.Contains(w, "--peers naming a current member") {
+		if w := host.Status().Waiting; !strings.Contains(w, "gone") || !strings.Contains(w, "--peers naming a current member") {
 			t.Errorf("with the peers %v, it is %s", peers, w)
 		}
 	}
-	n.Kill()
-	c.config.Peers = founders[1:2]
-	c.start(n)
-	c.verify()
 }
 
 func TestDeadNodesCopiesAreRebuilt(t *testing.T) {
