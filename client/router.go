@@ -20,6 +20,9 @@ const (
 	// suspicion is how long a node that failed to answer is passed over. It is
 	// longer than an election, so a dead leader is replaced before it is tried again.
 	suspicion = 3 * time.Second
+	// shunned is how long it is then passed over when any node would do. Each try of a
+	// dead machine costs a batch the whole dialTimeout.
+	shunned = time.Minute
 	// A node that has answered any sender within alive is slow at worst.
 	alive = minPatience / 2
 	// A sender whose node forwards its batches moves to the leader with one attempt in
@@ -121,7 +124,7 @@ func (r *router) nextLocked(avoid string) string {
 	for i := range r.nodes {
 		switch node := r.nodes[(r.turn+i)%len(r.nodes)]; {
 		case node == avoid:
-		case !r.suspectLocked(node):
+		case !r.failedWithinLocked(node, shunned):
 			return node
 		case best == avoid || r.failedAt[node].Before(r.failedAt[best]):
 			best = node
@@ -145,9 +148,11 @@ func (r *router) inOrder() []string {
 	return append(good, suspect...)
 }
 
-func (r *router) suspectLocked(node string) bool {
+func (r *router) suspectLocked(node string) bool { return r.failedWithinLocked(node, suspicion) }
+
+func (r *router) failedWithinLocked(node string, d time.Duration) bool {
 	at, failed := r.failedAt[node]
-	return failed && time.Since(at) < suspicion
+	return failed && time.Since(at) < d
 }
 
 // failed records that node gave no answer.

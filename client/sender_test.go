@@ -195,3 +195,14 @@ func TestPatienceGrowsForASlowClusterAndShrinksAfter(t *testing.T) {
 		t.Fatalf("the timeout stays at %v", p.timeout(0))
 	}
 }
+
+func TestDeadNodeIsNotTriedAgainWhileOthersWouldDo(t *testing.T) {
+	r := newRouter([]string{"a:1", "b:1", "dead:1"}, true, nil)
+	defer r.close()
+	r.failedAt["dead:1"] = time.Now().Add(-2 * suspicion)
+	for range 6 {
+		if node := r.next("a:1"); node != "b:1" {
+			t.Fatalf("the next node is %s", node)
+		}
+	}
+}

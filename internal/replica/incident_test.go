@@ -291,3 +291,22 @@ func TestTheHeirWinsTheElection(t *testing.T) {
 		}
 	}
 }
+
+// The roster takes a moment to learn of an election. A call made in that moment used to go
+// to the dead leader, and fail after more than a second.
+func TestCallFindsANewLeaderBeforeTheRosterDoes(t *testing.T) {
+	c := newCluster(t, 1, 12)
+	p, _ := c.view().Group(GroupID{Kind: kindKeeper, N: 7})
+	leader, via := c.leaderOf(p.ID), c.nodes[11]
+	if via.ledgers[p.ID] != nil {
+		t.Fatal("the caller has a replica")
+	}
+	c.Run(3 * time.Second)
+	c.isolate(leader)
+	c.Run(900 * time.Millisecond)
+	if err := c.await(func(done func(error)) {
+		via.host.Call(p.ID, Leader, 0, nil, 3*time.Second, func(_ []byte, err error) { done(err) })
+	}); err != nil {
+		t.Fatal(err)
+	}
+}

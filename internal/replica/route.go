@@ -80,15 +80,20 @@ func (s *search) next() (NodeID, *peer) {
 		}
 		s.tried = append(s.tried, id)
 		p := h.peer(m.Store)
-		// A submission to a node that turns out to be gone has an unknown outcome, so
-		// it first waits for a sign of life.
 		alive := p.heardAt != 0 && h.now-p.heardAt < 2*second
-		if id == h.self || (!h.suspect(p) && (alive || (!m.Silent && s.req.service != serviceSubmit))) {
+		if id == h.self || (!h.suspect(p) && (alive || (!m.Silent && s.mayGamble()))) {
 			return id, p
 		}
 		h.ping(p)
 	}
 	return 0, nil
+}
+
+// mayGamble reports whether the request may go to a node that has shown no sign of life.
+// If that node is gone, a submission has an unknown outcome, and a call for the leader
+// waits out suspectAfter while another may lead already.
+func (s *search) mayGamble() bool {
+	return s.req.service == serviceCallAny || (s.req.service == serviceCallLeader && s.giveUp-s.host.env.Uptime() < searchMax/2)
 }
 
 func (s *search) candidates() []NodeID {
