@@ -16,7 +16,8 @@ func EncodeBarrier() []byte { return entry{Barrier: true}.encode() }
 func (m *Machine) Cut(final hop.Time) replica.Snapshot {
 	c := core{state: m.core.state, table: m.core.table}
 	c.CloseBefore, c.FinalBefore, c.Restored = final, final, true
-	c.Logs, c.Slots, c.Move, c.Moves, c.Round = nil, nil, nil, 0, round{}
+	c.version1, c.Active, c.Fleet, c.Mute = version1{}, nil, Report{}, nil
+	c.Slots, c.Moving, c.Moves, c.Round = nil, nil, 0, round{}
 	write, files := c.snapshot()
 	return replica.Snapshot{Write: write, Files: files}
 }

@@ -109,7 +109,8 @@ func TestOldLeasesSurviveCrashesEmptyDisksAndRot(t *testing.T) {
 				n := c.nodes[round%3]
 				c.send(n, api.LeaseRequest{Source: "a", CompleteBefore: at(second + 10), Events: events})
 				for range 4 {
-					c.submit(n, func(m *Machine) []byte { return reportOf(m.View()) })
+					n.host.Call(controlGroup, replica.Leader, MethodReport, reportOf(n.machine.View()), time.Second, func([]byte, error) {})
+					c.Run(time.Second)
 				}
 				switch victim := c.nodes[c.Rand.IntN(3)]; round % 4 {
 				case 1:

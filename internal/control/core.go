@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// stateVersion is the format of the state in a snapshot. Version 1 does not state its own.
+	stateVersion = 2
 	// outageGap is the longest time between ticks that is no outage: twice the idle
 	// interval.
 	outageGap = 2 * idleTickInterval
@@ -31,6 +33,9 @@ const (
 // state is all that control replicates, apart from the lease table. Slices and
 // pointers that views share are replaced, never changed.
 type state struct {
+	Version int
+	version1
+
 	Position lease.Position
 	Settings Settings
 	Clock    hop.Time
@@ -48,10 +53,12 @@ type state struct {
 	Round                                                round
 
 	Sources []leaseSource
-	Logs    []*LogState
+	Active  []bool
+	Fleet   Report
+	Mute    []uint16
 	Slots   *[wire.Slots]uint16
-	Move    *SlotMove
-	// Moves counts the moves begun, and MovedAt is Served as the last one ended.
+	Moving  []SlotMove
+	// Moves is the ID of the newest moves, and MovedAt is Served as the last one ended.
 	Moves   uint64
 	MovedAt time.Duration
 
@@ -73,7 +80,7 @@ type core struct {
 }
 
 func newCore(table *lease.Table) *core {
-	return &core{table: table, state: state{Settings: Settings{}.WithDefaults()}}
+	return &core{table: table, state: state{Version: stateVersion, Settings: Settings{}.WithDefaults()}}
 }
 
 // apply returns the entry's result, or an error if this release can't read it.
@@ -86,9 +93,13 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	var answer []byte
 	switch {
 	case e.Tick != nil:
-		c.tick(e.Tick)
-	case e.Report != nil:
-		c.report(e.Report)
+		c.version1 = version1{}
+		c.tick(&e.Tick.Tick)
+		c.absorb(&e.Tick.Digest)
+	case e.TickV1 != nil:
+		c.tickV1(e.TickV1)
+	case e.ReportV1 != nil:
+		c.reportV1(e.ReportV1)
 	case e.Leases != nil:
 		answer = codec.Append(nil, c.leases(e.Leases))
 	case e.Barrier:
@@ -99,14 +110,16 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if c.started() {
 		c.advance()
 	}
-	if e.Tick != nil {
-		c.planMove()
+	if e.TickV1 != nil {
+		c.planV1()
+	}
+	if e.tick() != nil {
 		c.tidy()
 	}
 	return answer, nil
 }
 
-func (c *core) started() bool { return c.Slots != nil }
+func (s *state) started() bool { return s.Slots != nil }
 
 func (c *core) tick(t *tick) {
 	if t.Settings != nil {
@@ -146,9 +159,9 @@ func (c *core) tidy() {
 	if horizon < c.table.Horizon().Add(archiveStep) || c.Served < c.ArchivedAt+archiveSpacing {
 		return
 	}
-	oldest := c.Position
-	for _, log := range c.Logs {
-		oldest = min(oldest, log.Report.OldestPosition)
+	oldest := min(c.Position, c.Fleet.OldestPosition)
+	if slices.Contains(c.Active, false) {
+		oldest = 0 // A new log has not said what it needs.
 	}
 	c.table.Archive(horizon, oldest)
 	c.ArchivedAt = c.Served
@@ -166,7 +179,7 @@ func (c *core) view() *View {
 		Position: c.Position, Clock: c.Clock, Settings: c.Settings,
 		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
 		SkipSilent: c.SkipSilent, PausedFor: c.OutagePause,
-		Logs: c.Logs, Slots: c.Slots, Move: c.Move,
+		Active: c.Active, Fleet: c.Fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
 		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock),
 	}
 }
@@ -174,7 +187,7 @@ func (c *core) view() *View {
 // snapshot returns a function that writes the state as it is now, and its files.
 func (c *core) snapshot() (write func(io.Writer) error, files []string) {
 	s := c.state
-	s.Sources = slices.Clone(s.Sources)
+	s.Sources, s.Logs = slices.Clone(s.Sources), slices.Clone(s.Logs)
 	writeTable, files := c.table.Snapshot()
 	return func(w io.Writer) error {
 		if err := lease.WriteSection(w, s); err != nil {
@@ -189,6 +202,12 @@ func (c *core) restore(r io.Reader) error {
 	var s state
 	if err := lease.ReadSection(r, &s); err != nil {
 		return fmt.Errorf("control snapshot: %w", err)
+	}
+	if s.Version == 0 {
+		s.upgrade()
+	}
+	if s.Version != stateVersion {
+		return fmt.Errorf("control snapshot has format version %d, and this release reads up to version %d", s.Version, stateVersion)
 	}
 	if !s.logsAreSound() {
 		return errors.New("control snapshot: its slots name flow logs that it lacks")

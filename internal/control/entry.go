@@ -13,12 +13,27 @@ import (
 
 // An entry of the control log has exactly one of its fields.
 type entry struct {
-	Tick   *tick             `cbor:"1,keyasint,omitempty"`
-	Report *Report           `cbor:"2,keyasint,omitempty"`
-	Leases *leaseRequest     `cbor:"3,keyasint,omitempty"`
-	Source *api.SourceChange `cbor:"4,keyasint,omitempty"`
+	TickV1   *tick             `cbor:"1,keyasint,omitempty"`
+	ReportV1 *Report           `cbor:"2,keyasint,omitempty"`
+	Leases   *leaseRequest     `cbor:"3,keyasint,omitempty"`
+	Source   *api.SourceChange `cbor:"4,keyasint,omitempty"`
 	// Barrier asks for its own position.
-	Barrier bool `cbor:"5,keyasint,omitempty"`
+	Barrier bool       `cbor:"5,keyasint,omitempty"`
+	Tick    *tickEntry `cbor:"6,keyasint,omitempty"`
+}
+
+// tick returns the entry's tick, of either version, or nil.
+func (e entry) tick() *tick {
+	if e.Tick != nil {
+		return &e.Tick.Tick
+	}
+	return e.TickV1
+}
+
+type tickEntry struct {
+	_      struct{} `cbor:",toarray"`
+	Tick   tick
+	Digest digest
 }
 
 // A tick brings the leader's knowledge of the world into the log.
@@ -53,21 +68,19 @@ func (e entry) encode() []byte { return codec.Append(nil, e) }
 
 func decodeEntry(data []byte) (entry, error) {
 	var e entry
-	switch err := codec.Decode(data, &e); {
+	err := codec.Decode(data, &e)
+	switch t := e.tick(); {
 	case err != nil:
 		return e, err
 	case e == entry{}:
 		return e, errors.New("its kind is unknown to this release")
-	case e.Tick != nil && (e.Tick.Founding == 0 || e.Tick.Founding > e.Tick.Logs || e.Tick.Clock <= 0):
+	case t != nil && (t.Founding == 0 || t.Founding > t.Logs || t.Clock <= 0):
 		return e, errors.New("a tick lacks its clock or its counts of logs")
 	case e.Leases != nil:
 		return e, e.Leases.Batch.Check()
 	}
 	return e, nil
 }
-
-// EncodeReport returns the entry for a flow log's report. Its result is empty.
-func EncodeReport(r Report) []byte { return entry{Report: &r}.encode() }
 
 // EncodeSourceChange returns the entry that declares or retires a lease source.
 func EncodeSourceChange(c api.SourceChange) []byte { return entry{Source: &c}.encode() }

@@ -1,8 +1,7 @@
 package control
 
 import (
-	"cmp"
-	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -12,14 +11,6 @@ import (
 	"github.com/leasemap/leasemap/internal/lease"
 	"github.com/leasemap/leasemap/internal/platform"
 	"github.com/leasemap/leasemap/internal/replica"
-)
-
-const (
-	// tickInterval is how often the leader logs the clock. Once nothing has come in
-	// for idleAfter it does so only every idleTickInterval, to spare every node a sync.
-	tickInterval     = 250 * time.Millisecond
-	idleTickInterval = time.Second
-	idleAfter        = 10 * time.Second
 )
 
 // A Group is what a Machine uses of its *replica.Group.
@@ -54,13 +45,8 @@ type Machine struct {
 	core      *core
 	archivist *archivist
 	view      atomic.Pointer[View]
-
-	// term changes with the leadership, which ends the ticks of the term before.
-	term int
-	// flows is the total of the logs' last reports. It or a lease request last changed
-	// things at busyAt, and the last tick was proposed at tickedAt, both in uptime.
-	flows            uint64
-	busyAt, tickedAt time.Duration
+	// leader is nil unless this replica leads.
+	leader *leader
 }
 
 // New returns an empty replica. Call it on the group's lane.
@@ -91,8 +77,8 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 		m.config.Env.Fail(err)
 		return nil
 	}
-	if answer != nil {
-		m.busyAt = m.config.Env.Uptime()
+	if answer != nil && m.leader != nil {
+		m.leader.busyAt = m.config.Env.Uptime()
 	}
 	m.view.Store(m.core.view())
 	return answer
@@ -100,51 +86,22 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 
 // Lead implements replica.Machine.
 func (m *Machine) Lead(leading bool) {
-	m.term++
-	if leading {
-		m.busyAt = m.config.Env.Uptime()
-		m.tick(m.term)
+	if m.leader = nil; leading {
+		m.leader = &leader{m: m, board: newBoard(&m.core.state), busyAt: m.config.Env.Uptime()}
+		m.leader.run()
 	}
 }
 
-// tick logs the clock if that is due, and comes again. Only one tick is in flight,
-// so a group that can't commit shows a gap.
-func (m *Machine) tick(term int) {
-	if term != m.term {
-		return
+// Serve implements replica.Machine. Every node has a replica, so none needs to read another's.
+func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
+	switch {
+	case method != MethodReport:
+		reply(nil, fmt.Errorf("the control group has no method %d", method))
+	case m.leader == nil:
+		reply(nil, replica.ErrNotLeader)
+	default:
+		reply(nil, m.leader.hear(request))
 	}
-	now := m.config.Env.Uptime()
-	again := func([]byte, error) {
-		m.group.Lane().After(max(0, now+tickInterval-m.config.Env.Uptime()), func() { m.tick(term) })
-	}
-	clock, known := m.config.Clock()
-	logs := m.config.Logs()
-	if !known || logs == 0 || m.idle(now) && now < m.tickedAt+idleTickInterval-tickInterval/2 {
-		again(nil, nil)
-		return
-	}
-	t := &tick{Clock: max(1, hop.At(clock)), Logs: uint16(logs), Founding: uint16(min(logs, cmp.Or(m.config.FoundingLogs, logs)))}
-	if m.config.Settings != m.core.Settings {
-		t.Settings = &m.config.Settings
-	}
-	m.tickedAt = now
-	m.group.Propose(entry{Tick: t}.encode(), again)
-}
-
-func (m *Machine) idle(now time.Duration) bool {
-	var flows uint64
-	for _, log := range m.core.Logs {
-		flows += log.Report.Flows
-	}
-	if flows != m.flows {
-		m.flows, m.busyAt = flows, now
-	}
-	return now > m.busyAt+idleAfter
-}
-
-// Serve implements replica.Machine. Every node has a replica, so none needs to ask.
-func (m *Machine) Serve(_ uint8, _ []byte, reply func([]byte, error)) {
-	reply(nil, errors.New("the control group serves no calls"))
 }
 
 // Snapshot implements replica.Machine.
@@ -165,6 +122,6 @@ func (m *Machine) Restore(r io.Reader) error {
 
 // Close implements replica.Machine.
 func (m *Machine) Close() {
-	m.term++
+	m.leader = nil
 	m.archivist.close()
 }

@@ -79,15 +79,15 @@ func (g *soloGroup) Discard(files ...string) {
 // live gives the address a new tenant each minute, with a flow log that keeps up.
 func (g *soloGroup) live(minutes int) {
 	for range minutes {
-		g.world.Run(time.Minute)
+		for range 3 {
+			g.world.Run(20 * time.Second)
+			g.machine.Serve(MethodReport, reportOf(g.machine.View()), func([]byte, error) {})
+		}
 		now := g.env.Now()
 		events := acquired(0, now.Format("cart-1504"))
 		events[0].Time = now
 		data, _ := g.machine.EncodeLeases(&api.LeaseRequest{Source: "a", CompleteBefore: now, Events: events}, hop.At(now))
 		g.commit(data)
-		for range 3 {
-			g.commit(reportOf(g.machine.View()))
-		}
 	}
 }
 
@@ -95,7 +95,7 @@ func (g *soloGroup) live(minutes int) {
 func reportOf(v *View) []byte {
 	r := idleLog(0)
 	r.Seen, r.OldestPosition, r.Settled, r.Closed, r.Furthest = v.Position, v.Position, v.FixedBefore, v.CloseBefore, v.Clock
-	return EncodeReport(r)
+	return EncodeReport(r, Load{})
 }
 
 func (g *soloGroup) firstTenant() (string, error) {

@@ -61,9 +61,7 @@ func (all notices) with(n Notice) notices {
 		return all
 	}
 	n.From, n.To = n.From.Floor(), (min(n.To, hop.Forever.Floor()) - 1).Window().End()
-	if slices.ContainsFunc(all, func(o Notice) bool {
-		return o.From <= n.From && n.To <= o.To && o.Code == n.Code && (o.Source == n.Source || o.Source == "")
-	}) {
+	if all.cover(n) {
 		return all
 	}
 	next := make(notices, 0, len(all)+1)
@@ -79,6 +77,18 @@ func (all notices) with(n Notice) notices {
 		return next.blurred()
 	}
 	return next
+}
+
+// cover reports whether one of the notices says all that n does.
+func (all notices) cover(n Notice) bool {
+	return slices.ContainsFunc(all, func(o Notice) bool {
+		return o.From <= n.From && n.To <= o.To && o.Code == n.Code && (o.Source == n.Source || o.Source == "")
+	})
+}
+
+// withSkipped marks the windows in [from, to) that a source stuck at skipped lacks.
+func (all notices) withSkipped(skipped, from, to hop.Time) notices {
+	return all.with(Notice{Code: SourcesSilent, From: max(from, skipped), To: to})
 }
 
 func byFrom(a, b Notice) int { return cmp.Compare(a.From, b.From) }

@@ -31,11 +31,12 @@ func (s *scenario) stir(rng *rand.Rand) {
 		s.now += rng.IntN(10) - 3
 	case 10:
 		s.grow(len(s.logs) + rng.IntN(20)/19)
-		if s.Move != nil {
-			s.logs[s.Move.To].Adopted = s.Move.ID
+		s.adopt()
+		if rng.IntN(4) == 0 {
+			s.board = newBoard(&s.state)
 		}
 	case 11:
-		s.commit(s.nextReport(log))
+		s.hear(s.nextReport(log))
 	default:
 		s.run(rng.IntN(15))
 	}
@@ -106,10 +107,12 @@ func busyScenario(tb testing.TB) *scenario {
 func FuzzEntry(f *testing.F) {
 	s := busyScenario(f)
 	for i, data := range s.log {
-		if e, _ := decodeEntry(data); e.Report == nil && e.Tick == nil || i < 2 {
+		if e, _ := decodeEntry(data); e.Tick == nil || e.Tick.Digest.Plan != nil || i < 3 {
 			f.Add(data)
 		}
 	}
+	f.Add(entry{TickV1: &tick{Clock: sec(s.now), Logs: 4, Founding: 3}}.encode())
+	f.Add(entry{ReportV1: &s.logs[0]}.encode())
 	snapshot := snapshotOf(f, s.core)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := newCore(lease.NewTable(nil, ""))
@@ -143,21 +146,24 @@ func FuzzSnapshot(f *testing.F) {
 	})
 }
 
-func BenchmarkReport(b *testing.B) {
-	s := newScenario(b)
-	s.grow(64)
-	s.run(1)
-	for i := range 3 {
-		s.logs[0].Behind = append(s.logs[0].Behind, api.Source{Name: fmt.Sprint("probe-1000", i), Kind: api.FlowSource, State: api.SourceActive, Progress: at(900)})
+// BenchmarkTick is the leader's work for one tick of a busy cluster. Only the entry reaches the other nodes.
+func BenchmarkTick(b *testing.B) {
+	for _, logs := range []int{3, 64, 1000} {
+		b.Run(fmt.Sprint("logs=", logs), func(b *testing.B) {
+			s := newScenario(b)
+			s.grow(logs)
+			for log := range s.logs {
+				for i := range 3 {
+					s.logs[log].Behind = append(s.logs[log].Behind, api.Source{Name: fmt.Sprint("probe-", log, i), Kind: api.FlowSource, State: api.SourceActive, Progress: at(900)})
+				}
+				s.probes(log, 300, 900)
+			}
+			s.run(2)
+			for b.Loop() {
+				s.log = s.log[:0]
+				s.sendTick()
+			}
+			b.ReportMetric(float64(len(s.log[0])), "B/entry")
+		})
 	}
-	s.probes(0, 300, 900)
-	data := s.nextReport(0)
-	b.ReportAllocs()
-	for b.Loop() {
-		if _, err := s.apply(s.Position+1, data); err != nil {
-			b.Fatal(err)
-		}
-		s.view()
-	}
-	b.ReportMetric(float64(len(data)), "B/entry")
 }

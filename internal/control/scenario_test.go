@@ -9,6 +9,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/wire"
 )
 
 // epoch is second 0 of every scenario.
@@ -27,6 +28,11 @@ type scenario struct {
 	*core
 	now  int
 	logs []Report
+	// board is the control leader's. Leaders has each log's node and term, and rates each
+	// slot's flows a second.
+	board   *board
+	leaders []Load
+	rates   [wire.Slots]int64
 	// log is every entry so far.
 	log [][]byte
 }
@@ -34,6 +40,7 @@ type scenario struct {
 // newScenario starts a cluster of three logs without sources, at second 1000.
 func newScenario(tb testing.TB) *scenario {
 	s := &scenario{TB: tb, core: newCore(lease.NewTable(nil, "")), now: 1000}
+	s.board = newBoard(&s.state)
 	s.grow(3)
 	s.run(1)
 	return s
@@ -45,6 +52,7 @@ func idleLog(n int) Report {
 
 func (s *scenario) grow(logs int) {
 	for len(s.logs) < logs {
+		s.leaders = append(s.leaders, Load{Node: uint32(len(s.logs) + 1), Led: time.Hour})
 		s.logs = append(s.logs, idleLog(len(s.logs)))
 	}
 }
@@ -72,29 +80,46 @@ func watermarks(s *state) [4]hop.Time {
 }
 
 func (s *scenario) sendTick() {
-	s.commit(entry{Tick: &tick{Clock: sec(s.now), Logs: uint16(len(s.logs)), Founding: 3}}.encode())
+	t := tick{Clock: sec(s.now), Logs: uint16(len(s.logs)), Founding: 3}
+	s.commit(entry{Tick: &tickEntry{Tick: t, Digest: s.board.digest(t.Clock)}}.encode())
+}
+
+// hear gives the leader a report of the last half second, and lets it tick.
+func (s *scenario) hear(r Report) {
+	s.tell(r)
+	s.sendTick()
+}
+
+func (s *scenario) tell(r Report) {
+	load := s.leaders[r.Log]
+	load.Flows, load.Elapsed = map[uint16]int64{}, time.Second/2
+	for slot, log := range s.Slots {
+		if log == r.Log && s.rates[slot] > 0 {
+			load.Flows[uint16(slot)] = s.rates[slot] / 2
+		}
+	}
+	s.board.take(&r, load, sec(s.now))
 }
 
 // nextReport returns what a log would report now.
-func (s *scenario) nextReport(log int) []byte {
+func (s *scenario) nextReport(log int) Report {
 	r := &s.logs[log]
-	hold := r.HoldAll
-	if s.SkipSilent {
-		hold = r.HoldLive
-	}
 	r.Step, r.Seen, r.OldestPosition = r.Step+1, s.Position, s.Position
-	r.Settled, r.Closed = s.FixedBefore, max(r.Closed, min(s.CloseBefore, hold).Floor())
-	return EncodeReport(*r)
+	r.Settled, r.Closed = s.FixedBefore, max(r.Closed, min(s.CloseBefore, r.Hold(s.SkipSilent)).Floor())
+	return *r
 }
 
-// run lets seconds pass, each with a tick and two reports from every log.
+// run lets seconds pass, each with three ticks and two reports from every log.
 func (s *scenario) run(seconds int) {
 	s.Helper()
 	for range seconds {
 		s.now++
 		s.sendTick()
-		for i := range 2 * len(s.logs) {
-			s.commit(s.nextReport(i % len(s.logs)))
+		for range 2 {
+			for log := range s.logs {
+				s.tell(s.nextReport(log))
+			}
+			s.sendTick()
 		}
 	}
 }

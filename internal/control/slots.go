@@ -2,25 +2,39 @@ package control
 
 import (
 	"slices"
-	"time"
 
+	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/wire"
 )
 
-const (
-	// maxMoveSlots bounds the duplicate state handed over at once: an eighth of the
-	// sources, 2,500 of 20,000.
-	maxMoveSlots = wire.Slots / 8
-	// moveSpacing leaves time between moves for closing, which waits during them.
-	moveSpacing = 3 * time.Second
-	// freshReport is how recently both logs must have reported for a move to start.
-	freshReport = 3 * time.Second
-)
+// A SlotMove hands Slots from one log to another. It is done, and View.Slots changes,
+// when log To reports Adopted == ID. Moves that begin together share an ID, which counts
+// from 1. Among them a log gives, or takes from one other, and never both.
+type SlotMove struct {
+	ID       uint64
+	From, To uint16
+	Slots    []uint16
+}
+
+// A plan is the moves that begin together.
+type plan struct {
+	_     struct{} `cbor:",toarray"`
+	Moves []SlotMove
+	// CloseBefore is how far the takers had closed. If closing has gone on since, the plan is void.
+	CloseBefore hop.Time
+}
+
+// An arrival says that log To has its slots of the moves with this ID.
+type arrival struct {
+	_  struct{} `cbor:",toarray"`
+	ID uint64
+	To uint16
+}
 
 // addLogs grows the cluster to n flow logs. The founding ones share the slots.
 func (c *core) addLogs(n, founding int) {
-	for len(c.Logs) < n {
-		c.Logs = append(slices.Clip(c.Logs), &LogState{Active: len(c.Logs) < founding})
+	for len(c.Active) < n {
+		c.Active = append(slices.Clip(c.Active), len(c.Active) < founding)
 	}
 	if !c.started() {
 		c.Slots = new([wire.Slots]uint16)
@@ -30,68 +44,46 @@ func (c *core) addLogs(n, founding int) {
 	}
 }
 
-// planMove starts to move slots from the fullest log to the emptiest, unless they
-// are even or it is a bad time.
-func (c *core) planMove() {
-	if c.Move != nil || c.Served < c.MovedAt+moveSpacing || c.OutagePause > 0 {
-		return
-	}
-	counts := make([]int, len(c.Logs))
-	for _, log := range c.Slots {
-		counts[log]++
-	}
-	from, to, active := 0, 0, 0
-	for i, log := range c.Logs {
-		if !log.Active {
-			continue
-		}
-		active++
-		if counts[i] > counts[from] {
-			from = i
-		}
-		if counts[i] < counts[to] {
-			to = i
-		}
-	}
-	if counts[from]-counts[to] < 2 || !c.canMove(from) || !c.canMove(to) {
-		return
-	}
-	share := wire.Slots / active
-	n := min(maxMoveSlots, max(1, min(counts[from]-share, share-counts[to])))
-	c.Moves++
-	c.Move = &SlotMove{ID: c.Moves, From: uint16(from), To: uint16(to)}
-	for slot, log := range c.Slots {
-		if int(log) == from && len(c.Move.Slots) < n {
-			c.Move.Slots = append(c.Move.Slots, uint16(slot))
-		}
+func (c *core) activate(log uint16) {
+	if int(log) < len(c.Active) && !c.Active[log] {
+		c.Active = slices.Clone(c.Active)
+		c.Active[log] = true
 	}
 }
 
-// canMove reports whether a log can take part in a move. Both must have closed the
-// same windows, or a source would find one shut or reopened on arrival.
-func (c *core) canMove(log int) bool {
-	s := c.Logs[log]
-	return s.ReportedAt.Add(freshReport) >= c.Clock && s.Report.Closed >= c.CloseBefore
+// beginMoves starts a plan, unless the state has changed since it was made.
+func (c *core) beginMoves(p *plan) {
+	stale := func(m SlotMove) bool { return m.ID != c.Moves+1 || !c.isSound(m) }
+	if len(c.Moving) == 0 && p.CloseBefore == c.CloseBefore && !slices.ContainsFunc(p.Moves, stale) {
+		c.Moves, c.Moving = c.Moves+1, p.Moves
+	}
 }
 
-func (c *core) finishMove() {
+func (c *core) finishMove(a arrival) {
+	i := slices.IndexFunc(c.Moving, func(m SlotMove) bool { return m.ID == a.ID && m.To == a.To })
+	if i < 0 {
+		return
+	}
 	slots := *c.Slots
-	for _, slot := range c.Move.Slots {
-		slots[slot] = c.Move.To
+	for _, slot := range c.Moving[i].Slots {
+		slots[slot] = a.To
 	}
-	c.Slots, c.Move, c.MovedAt = &slots, nil, c.Served
+	c.Slots, c.Moving, c.MovedAt = &slots, append(c.Moving[:i:i], c.Moving[i+1:]...), c.Served
 	// For a moment the moving sources may have been in neither log's report.
 	c.Round = round{}
+}
+
+// isSound reports whether a move is between active logs, and of slots that exist.
+func (s *state) isSound(m SlotMove) bool {
+	return int(max(m.From, m.To)) < len(s.Active) && s.Active[m.From] && s.Active[m.To] &&
+		!slices.ContainsFunc(m.Slots, func(slot uint16) bool { return slot >= wire.Slots })
 }
 
 // logsAreSound reports whether every log that a restored state refers to exists.
 func (s *state) logsAreSound() bool {
 	if s.Slots == nil {
-		return len(s.Logs) == 0 && s.Move == nil
+		return len(s.Active) == 0 && len(s.Moving) == 0
 	}
-	if slices.Contains(s.Logs, nil) || int(slices.Max(s.Slots[:])) >= len(s.Logs) || !s.Logs[0].Active {
-		return false
-	}
-	return s.Move == nil || int(max(s.Move.From, s.Move.To)) < len(s.Logs) &&
-		!slices.ContainsFunc(s.Move.Slots, func(slot uint16) bool { return slot >= wire.Slots })
+	return int(slices.Max(s.Slots[:])) < len(s.Active) && s.Active[0] &&
+		!slices.ContainsFunc(s.Moving, func(m SlotMove) bool { return !s.isSound(m) })
 }

@@ -78,12 +78,20 @@ type View struct {
 	// PausedFor is what is left of the pause that follows an outage of the control group.
 	PausedFor time.Duration
 
-	// Logs is indexed by log number. No element is nil.
-	Logs []*LogState
+	// Active says, by log number, which flow logs count toward the watermarks. The
+	// cluster's first logs do from the start, and later ones from their first report.
+	Active []bool
+	// Fleet is the sum of the active logs' newest reports, without their notices. Mute
+	// lists the logs that have stopped reporting.
+	Fleet Report
+	Mute  []uint16
+
 	// Slots gives the log of each slot.
 	Slots *[wire.Slots]uint16
-	// Move is the slot move under way, or nil. Closing waits for it.
-	Move *SlotMove
+	// Moving has the slot moves under way, and closing waits for them. LastMove is the ID
+	// of the newest that began.
+	Moving   []SlotMove
+	LastMove uint64
 
 	// LeaseSources is sorted by name.
 	LeaseSources []api.Source
@@ -110,67 +118,4 @@ func (v *View) NoticesIn(from, to hop.Time) []Notice {
 		}
 	}
 	return found
-}
-
-// LogState is what control knows of one flow log.
-type LogState struct {
-	// Active logs count toward the watermarks. The cluster's first logs are active
-	// from the start, and later ones from their first report.
-	Active bool
-	// Report is the newest, without its notices.
-	Report Report
-	// ReportedAt is the cluster's clock when it came, or 0 if none has.
-	ReportedAt hop.Time
-}
-
-// A SlotMove hands Slots from one log to another. It is done, and View.Slots
-// changes, when log To reports Adopted == ID. IDs count from 1.
-type SlotMove struct {
-	ID       uint64
-	From, To uint16
-	Slots    []uint16
-}
-
-// A Report sums up a flow log for the watermarks. Its leader submits one about
-// twice a second, or once a second when idle.
-type Report struct {
-	_   struct{} `cbor:",toarray"`
-	Log uint16
-	// Step is the log's newest step. A report with a lower one than the last is ignored.
-	Step uint64
-	// Seen is the position of a view that the log read before it summed up its
-	// sources. It shows that the report is newer than that entry.
-	Seen lease.Position
-	// Settled and Closed are as of a step that every shard has applied.
-	Settled, Closed hop.Time
-	// OldestPosition is the least position that the log may still ask the table about.
-	OldestPosition lease.Position
-
-	// Sources counts those that hold windows: not ended, retired or abandoned. Of
-	// them, Quiet have not advanced for half of Silence and Silent for all of it.
-	// Abandoned have not for MassSilence. Time in outages is left out.
-	Sources, Quiet, Silent, Abandoned int
-	// HoldAll is the least progress of the holding sources, and HoldLive of those
-	// not silent. SkippedFrom is the least of the silent and the abandoned. Each
-	// is hop.Forever if there are none.
-	HoldAll, HoldLive, SkippedFrom hop.Time
-	// Furthest is the greatest progress of any source, ended ones too.
-	Furthest hop.Time
-	// Behind lists the few sources that hold the most.
-	Behind []api.Source
-
-	// Paused is set during the pause after an outage. Closing waits for it.
-	Paused bool
-	// Refusing says why ingest refuses, and is empty if it does not.
-	Refusing string
-	// CorrectionLag is the age of the oldest lease change not yet applied, and
-	// CorrectionBacklog the flows in the blocks that wait.
-	CorrectionLag     time.Duration
-	CorrectionBacklog int64
-	// Flows and LateFlows are the totals stored.
-	Flows, LateFlows uint64
-	// Notices are the log's recent ones. Repeating them is harmless.
-	Notices []Notice
-	// Adopted is the ID of the last slot move that this log received.
-	Adopted uint64
 }

@@ -1,8 +1,6 @@
 package control
 
 import (
-	"slices"
-
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/lease"
 )
@@ -22,83 +20,22 @@ type round struct {
 	Agreed hop.Time
 }
 
-// fleet sums up the active logs' reports.
-type fleet struct {
-	settled, closed   hop.Time
-	holdAll, holdLive hop.Time
-	skipped, furthest hop.Time
-	sources, quiet    int
-	seen              lease.Position
-	paused            bool
-}
-
-func (c *core) fleet() fleet {
-	f := fleet{
-		settled: hop.Forever, closed: hop.Forever, holdAll: hop.Forever, holdLive: hop.Forever, skipped: hop.Forever,
-		seen: c.Position,
-	}
-	for _, log := range c.Logs {
-		if !log.Active {
-			continue
-		}
-		r := &log.Report
-		f.settled, f.closed, f.seen = min(f.settled, r.Settled), min(f.closed, r.Closed), min(f.seen, r.Seen)
-		f.holdAll, f.holdLive = min(f.holdAll, r.HoldAll), min(f.holdLive, r.HoldLive)
-		f.skipped, f.furthest = min(f.skipped, r.SkippedFrom), max(f.furthest, r.Furthest)
-		f.sources, f.quiet = f.sources+r.Sources, f.quiet+r.Quiet
-		f.paused = f.paused || r.Paused || r.Refusing != ""
-	}
-	return f
-}
-
-func (c *core) report(r *Report) {
-	if int(r.Log) >= len(c.Logs) {
-		return
-	}
-	old := &c.Logs[r.Log].Report
-	if r.Step < old.Step || r.Step == old.Step && r.Seen < old.Seen {
-		return
-	}
-	r.Settled = max(old.Settled, min(r.Settled, c.FixedBefore)).Floor()
-	r.Closed = max(old.Closed, min(r.Closed, c.CloseBefore)).Floor()
-	for _, n := range r.Notices {
-		c.Notices = c.Notices.with(n)
-	}
-	// A log that held back for a source may pass it over later than the others did.
-	c.noteSkipped(r.SkippedFrom, max(old.Closed, c.FinalBefore), r.Closed)
-	r.Notices = nil
-	c.Logs = slices.Clone(c.Logs)
-	c.Logs[r.Log] = &LogState{Active: true, Report: *r, ReportedAt: c.Clock}
-	if c.Move != nil && c.Move.To == r.Log && c.Move.ID == r.Adopted {
-		c.finishMove()
-	}
-}
-
-// noteSkipped marks the windows in [from, to) that a source stuck at skipped lacks.
-func (c *core) noteSkipped(skipped, from, to hop.Time) {
-	c.Notices = c.Notices.with(Notice{Code: SourcesSilent, From: max(from, skipped), To: to})
-}
-
 // advance moves each watermark as far as it may go.
 func (c *core) advance() {
-	f := c.fleet()
+	f := &c.Fleet
 	outage := c.Overdue || c.OutagePause > 0
 	// Settling goes on while flow logs refuse, since it is what frees their disks.
-	c.FixedBefore = max(c.FixedBefore, min(c.leasesCompleteBefore(!outage, f.furthest), c.Clock).Floor())
-	c.SettledBefore = max(c.SettledBefore, f.settled)
-	c.FinalBefore = max(c.FinalBefore, f.closed)
+	c.FixedBefore = max(c.FixedBefore, min(c.leasesCompleteBefore(!outage, f.Furthest), c.Clock).Floor())
+	c.SettledBefore = max(c.SettledBefore, min(f.Settled, c.FixedBefore).Floor())
+	c.FinalBefore = max(c.FinalBefore, min(f.Closed, c.CloseBefore).Floor())
 
-	c.SkipSilent = f.quiet*massSilenceShare <= f.sources
-	hold := f.holdAll
-	if c.SkipSilent {
-		hold = f.holdLive
-	}
-	allowed := c.agree(max(0, min(hold, f.furthest)).Floor(), f.seen)
-	if outage || f.paused || c.Move != nil {
+	c.SkipSilent = f.Quiet*massSilenceShare <= f.Sources
+	allowed := c.agree(max(0, min(f.Hold(c.SkipSilent), f.Furthest)).Floor(), min(f.Seen, c.Position))
+	if outage || f.Paused || f.Refusing != "" || len(c.Moving) > 0 {
 		return
 	}
 	if before := min(allowed, c.SettledBefore, c.Clock.Add(-c.Settings.CloseDelay)).Floor(); before > c.CloseBefore {
-		c.noteSkipped(f.skipped, c.CloseBefore, before)
+		c.Notices = c.Notices.withSkipped(f.SkippedFrom, c.CloseBefore, before)
 		c.CloseBefore = before
 	}
 }

@@ -8,8 +8,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/hop"
-	"github.com/leasemap/leasemap/internal/lease"
-	"github.com/leasemap/leasemap/wire"
 )
 
 func (s *scenario) wantNotices(want ...Notice) {
@@ -106,9 +104,9 @@ func TestReportInFlightDoesNotLetANewProbeBeOvertaken(t *testing.T) {
 	s.probes(0, 1, 100)
 	s.probes(1, 1, 900)
 	for _, log := range []int{1, 2, 1, 2} {
-		s.commit(s.nextReport(log))
+		s.hear(s.nextReport(log))
 	}
-	s.commit(delayed)
+	s.hear(delayed)
 	s.want(900, 100)
 	if s.CloseBefore != sec(100) {
 		t.Errorf("other logs may close before %v", s.CloseBefore.UTC())
@@ -120,7 +118,7 @@ func TestReportOfAnOlderStepIsIgnored(t *testing.T) {
 	old := s.nextReport(0)
 	s.probes(0, 1, 100)
 	s.run(1)
-	if s.commit(old); s.view().Logs[0].Report.Sources != 1 {
+	if s.hear(old); s.view().Fleet.Sources != 1 {
 		t.Error("the old report replaced the new one")
 	}
 }
@@ -143,7 +141,7 @@ func TestProbePassedOverByItsOwnLogAloneStillLeavesANotice(t *testing.T) {
 	s.states("a", 900)
 	s.probes(1, 500, 900)
 	for s.CloseBefore == 0 {
-		s.commit(s.nextReport(int(s.Position) % 3))
+		s.hear(s.nextReport(int(s.Position) % 3))
 	}
 	s.probes(0, 1, 300)
 	s.want(900, 300)
@@ -272,43 +270,5 @@ func TestEndedSourceMakesRoomForANewOne(t *testing.T) {
 	s.states("more", 100)
 	if _, known := s.findSource("host-7"); known || len(s.Sources) != maxLeaseSources {
 		t.Errorf("%d sources, host-7 among them: %v", len(s.Sources), known)
-	}
-}
-
-func TestLogAddedBeforeTheFirstTickGetsNoSlotsForFree(t *testing.T) {
-	s := &scenario{TB: t, core: newCore(lease.NewTable(nil, ""))}
-	s.grow(4)
-	if s.sendTick(); slices.Max(s.Slots[:]) != 2 || s.Logs[3].Active {
-		t.Errorf("log 3 is %+v, and the slots start %v", s.Logs[3], s.Slots[:8])
-	}
-}
-
-func TestSlotsEvenOutOverNewLogsAndClosingWaitsForEachMove(t *testing.T) {
-	for _, logs := range []int{4, 7, 64} {
-		s := newScenario(t)
-		s.grow(logs)
-		for range 8 * logs {
-			s.states("a", s.now-100)
-			s.probes(0, 1, s.now)
-			if s.run(1); s.Move == nil {
-				continue
-			}
-			move, slots, closed := s.Move, *s.Slots, s.CloseBefore
-			s.states("a", s.now-50)
-			if s.run(1); s.CloseBefore != closed || *s.Slots != slots || s.Move != move {
-				t.Fatal("something changed before the slots were adopted")
-			}
-			s.logs[move.To].Adopted = move.ID
-			if s.run(1); s.Move != nil || slots[move.Slots[0]] != move.From || s.Slots[move.Slots[0]] != move.To {
-				t.Fatalf("move %+v did not finish", move)
-			}
-		}
-		counts := make([]int, logs)
-		for _, log := range s.Slots {
-			counts[log]++
-		}
-		if slices.Min(counts) != wire.Slots/logs || slices.Max(counts) > wire.Slots/logs+1 || s.FinalBefore < sec(s.now-120) {
-			t.Errorf("after %d moves the slots are %v, and final is %v at %v", s.Moves, counts, s.FinalBefore.UTC(), at(s.now))
-		}
 	}
 }

@@ -87,6 +87,9 @@ type countCommand struct {
 	CloseBefore, Final, Expiry hop.Time
 	SkipSilent                 bool
 	Settings                   control.Settings
+	// Giving says that slots wait to leave the log, which must first close as far as their
+	// takers have. It does so even in a pause, or an overloaded log could never shed them.
+	Giving bool `cbor:",omitempty"`
 }
 
 // A mark is a lease position, and the time before which no later one differs from it.

@@ -52,6 +52,10 @@ type intake struct {
 	refusal, refused *api.Error
 	settled          hop.Time
 	holderRoom       int
+	// owned is the state's, so that a batch of a slot that has left is not stored in vain.
+	owned [wire.Slots]bool
+	// taken has the flows since the last report, by slot.
+	taken [wire.Slots]int64
 }
 
 // A gathering is an entry and those who wait for it.
@@ -72,14 +76,15 @@ type waiter struct {
 
 var errQueueFull = api.Errorf(api.CodeOverloaded, "batches are arriving faster than they can be saved")
 
-func (in *intake) add(data []byte, b *wire.Batch, done func(wire.Reply, error)) bool {
+func (in *intake) add(data []byte, b *wire.Batch, slot int, done func(wire.Reply, error)) bool {
 	in.mu.Lock()
-	if in.stopped {
+	if in.stopped || !in.owned[slot] {
 		in.mu.Unlock()
 		return false
 	}
 	refusal := in.admit(len(data), b)
 	if refusal == nil {
+		in.taken[slot] += int64(b.Flows)
 		in.gather(data, arrival{xxhash.Sum64(b.Source), in.l.now()}, waiter{b.Flows, done})
 	} else {
 		in.refused = refusal
@@ -200,6 +205,27 @@ func (in *intake) steer(refusal *api.Error, settled hop.Time) (refused *api.Erro
 	in.refusal, in.settled, in.holderRoom = refusal, settled, min(in.holderRoom+holderRoom, holderRoom)
 	refused, in.refused = in.refused, nil
 	return refused
+}
+
+// drainLoad returns the flows taken since the last call, by slot.
+func (in *intake) drainLoad() map[uint16]int64 {
+	in.mu.Lock()
+	taken := in.taken
+	clear(in.taken[:])
+	in.mu.Unlock()
+	load := map[uint16]int64{}
+	for slot, flows := range &taken {
+		if flows > 0 {
+			load[uint16(slot)] = flows
+		}
+	}
+	return load
+}
+
+func (in *intake) own(slots *[wire.Slots]bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.owned = *slots
 }
 
 func (in *intake) stop() {

@@ -40,10 +40,15 @@ type leader struct {
 	delivery    delivery
 	corrections corrections
 
-	counting    bool // A count is being committed.
-	givingSlots bool
-	countedAt   time.Duration
-	reportedAt  time.Duration
+	counting   bool // A count is being committed.
+	countedAt  time.Duration
+	reportedAt time.Duration
+	// since is when the spell began.
+	since time.Duration
+	// committingSlots says that a fence or a drop is being committed. Handed has, by taker,
+	// the last move whose sources were sent without an error.
+	committingSlots bool
+	handed          map[uint16]uint64
 	// down says that ingest has been down or refusing since the last count, and
 	// refusing why it did before that count.
 	down              bool
@@ -51,8 +56,10 @@ type leader struct {
 }
 
 func newLeader(m *Machine) *leader {
-	l := &leader{m: m, down: true, countedAt: -idleStep}
+	l := &leader{m: m, down: true, countedAt: -idleStep, handed: map[uint16]uint64{}}
+	l.since = l.now()
 	l.intake.l, l.corrections.l = l, l
+	l.intake.own(&m.state.Owned)
 	l.delivery = newDelivery(l)
 	return l
 }
@@ -109,7 +116,7 @@ func (l *leader) tick() {
 // log has used. The first time, it starts on the steps that the shards may lack.
 func (l *leader) ready(view *control.View, leases join.Leases) bool {
 	s := l.m.state
-	if view.Position < s.At.Position || len(view.Logs) <= l.m.cfg.Log {
+	if view.Position < s.At.Position || len(view.Active) <= l.m.cfg.Log {
 		return false
 	}
 	if l.worker == nil {
@@ -159,7 +166,7 @@ func (l *leader) count(view *control.View) {
 	c := &countCommand{
 		Clock: clock, Down: l.down, Delivered: l.delivery.delivered.Number, At: markOf(view),
 		CloseBefore: view.CloseBefore, Final: view.FinalBefore, Expiry: view.ExpiredBefore(),
-		SkipSilent: view.SkipSilent, Settings: view.Settings,
+		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
 	}
 	l.counting, l.countedAt = true, l.now()
 	l.down, l.refusing, l.refused = false, l.refused, nil
@@ -193,7 +200,7 @@ func (l *leader) deliver(p step) {
 
 func (l *leader) report() {
 	s, delivered := l.m.state, l.delivery.delivered
-	r := s.summarize().Report
+	r := s.summarize()
 	r.Log, r.Step, r.Settled, r.Closed = l.m.number, s.lastStep().Number, delivered.Settled, delivered.Closed
 	r.OldestPosition, r.Paused, r.Adopted = s.oldestPosition(), s.Paused > 0, s.Adopted
 	if l.worker != nil { // Its joiner has yet to learn the changes since its own position.
@@ -212,6 +219,8 @@ func (l *leader) report() {
 			r.Notices = append(r.Notices, n)
 		}
 	}
-	l.reportedAt = l.now()
-	l.m.cfg.Cluster.Report(r)
+	now := l.now()
+	load := control.Load{Led: now - l.since, Flows: l.intake.drainLoad(), Elapsed: now - max(l.reportedAt, l.since)}
+	l.reportedAt = now
+	l.m.cfg.Cluster.Report(*r, load)
 }

@@ -84,7 +84,7 @@ func (c *takeover) ReadEntry(index uint64, _ []byte) ([]byte, error) {
 }
 
 func (c *takeover) View() (*control.View, join.Leases) {
-	return &control.View{Position: 30, FixedBefore: at(10), Logs: make([]*control.LogState, 1)}, c
+	return &control.View{Position: 30, FixedBefore: at(10), Active: []bool{true}}, c
 }
 
 func (c *takeover) SubmitToShard(_ int, data []byte, done func([]byte, error)) {
@@ -97,8 +97,10 @@ func (c *takeover) SubmitToShard(_ int, data []byte, done func([]byte, error)) {
 func (c *takeover) Clock() (hop.Time, bool)                         { return at(20), true }
 func (c *takeover) Pressure() error                                 { return nil }
 func (c *takeover) SubmitToLog(uint16, []byte, func([]byte, error)) {}
-func (c *takeover) Report(r control.Report)                         { c.released = max(c.released, r.OldestPosition) }
-func (c *takeover) Size() (addresses, events, files int)            { return 0, 0, 0 }
+func (c *takeover) Report(r control.Report, _ control.Load) {
+	c.released = max(c.released, r.OldestPosition)
+}
+func (c *takeover) Size() (addresses, events, files int) { return 0, 0, 0 }
 
 func (c *takeover) Timeline(dst []lease.Span, _ netip.Addr, _ lease.Position, from hop.Time) ([]lease.Span, error) {
 	return append(dst, lease.Span{From: from}), nil

@@ -38,7 +38,8 @@ type Cluster interface {
 
 	SubmitToShard(shard int, step []byte, done func([]byte, error))
 	SubmitToLog(log uint16, entry []byte, done func([]byte, error))
-	Report(control.Report)
+	// Report fills in the load's node.
+	Report(control.Report, control.Load)
 }
 
 // Config is what a Machine needs from its node.
@@ -61,7 +62,7 @@ type Counters struct {
 
 // The methods of Serve.
 const (
-	MethodIngest  = iota + 1 // A checked batch gives a wire.Reply. Leader only.
+	MethodIngest  = iota + 1 // A checked batch gives a wire.Reply, or nothing if its slot is elsewhere. Leader only.
 	MethodSources            // Gives []api.Source.
 	MethodSample             // A join.SampleQuery gives join.Samples.
 )
@@ -84,11 +85,11 @@ func New(group Group, cfg Config) *Machine {
 }
 
 // Ingest stores a batch that has passed its checks, and is safe from any goroutine.
-// It returns false, without calling done, if this replica does not lead. Done gets
-// replica.ErrNotLeader if the batch was not stored and another leader may take it.
-func (m *Machine) Ingest(data []byte, b *wire.Batch, done func(wire.Reply, error)) bool {
+// It returns false, without calling done, if this replica does not lead the batch's slot.
+// Done gets replica.ErrNotLeader if the batch was not stored and another leader may take it.
+func (m *Machine) Ingest(data []byte, b *wire.Batch, slot int, done func(wire.Reply, error)) bool {
 	l := m.leader.Load()
-	return l != nil && l.intake.add(data, b, done)
+	return l != nil && l.intake.add(data, b, slot, done)
 }
 
 // Apply implements replica.Machine.
@@ -120,6 +121,10 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	case c.Drop != 0:
 		m.state.drop(c.Drop)
 	}
+	if l != nil && (c.Fence != nil || c.Adopt != nil) {
+		l.intake.own(&m.state.Owned)
+		l.report()
+	}
 	return nil
 }
 
@@ -142,8 +147,8 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 		b, err := wire.Parse(request)
 		if err != nil {
 			reply(nil, err)
-		} else if !m.Ingest(request, &b, func(r wire.Reply, err error) { reply(r.Append(nil), err) }) {
-			reply(nil, replica.ErrNotLeader)
+		} else if !m.Ingest(request, &b, wire.Slot(string(b.Source)), func(r wire.Reply, err error) { reply(r.Append(nil), err) }) {
+			reply(nil, nil)
 		}
 	case MethodSources:
 		var sources []api.Source

@@ -4,12 +4,14 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/wire"
 )
 
 // A slot moves in three entries. The giver commits a fence, after which it takes no
 // batch of the slot. The taker commits the giver's sources, and control then routes
 // the slot to it. Only then does the giver drop them, so they hold the watermarks
-// throughout. The flows stay where they were stored.
+// throughout. The flows stay where they were stored. One fence serves all the takers
+// of a plan.
 
 func (s *state) fence(m *control.SlotMove) {
 	if m.ID <= s.Fenced {
@@ -24,11 +26,15 @@ func (s *state) fence(m *control.SlotMove) {
 
 func (s *state) unowned(src *source) bool { return !s.Owned[s.byName[src.Name].slot] }
 
-// handover returns what the taker needs. It shares memory with s.
-func (s *state) handover() *handover {
-	h := &handover{Move: *s.Giving, Uptime: s.Uptime, Closed: s.Closed, Position: s.At.Position}
+// handover returns what the taker of a fenced move needs. It shares memory with s.
+func (s *state) handover(m control.SlotMove) *handover {
+	h := &handover{Move: m, Uptime: s.Uptime, Closed: s.Closed, Position: s.At.Position}
+	var moving [wire.Slots]bool
+	for _, slot := range m.Slots {
+		moving[slot] = true
+	}
 	for _, src := range s.Sources {
-		if s.unowned(src) {
+		if moving[s.byName[src.Name].slot] {
 			h.Sources = append(h.Sources, src)
 		}
 	}
@@ -39,7 +45,7 @@ func (s *state) adopt(h *handover) {
 	if h.Move.ID <= s.Adopted {
 		return
 	}
-	s.drop(s.Fenced) // Moves run one at a time, so the last that this log gave has ended.
+	s.drop(s.Fenced) // A newer ID means that the last moves that this log gave have ended.
 	s.Adopted = h.Move.ID
 	if !slices.Contains(s.Owned[:], true) {
 		// Windows may have become final before control began to wait for this log.
@@ -67,23 +73,64 @@ func (s *state) drop(id uint64) {
 	}
 }
 
-// giveSlots does this log's next part in the slot move of view, if it has one.
+// outgoing returns the slot moves under way that this log gives.
+func (l *leader) outgoing(view *control.View) []control.SlotMove {
+	return slices.DeleteFunc(slices.Clone(view.Moving), func(m control.SlotMove) bool { return m.From != l.m.number })
+}
+
+// giveSlots does this log's next part in the slot moves of view, if it has one.
 func (l *leader) giveSlots(view *control.View) {
-	s, move := l.m.state, view.Move
-	if l.givingSlots {
+	s, moves := l.m.state, l.outgoing(view)
+	switch {
+	case len(moves) == 0:
+		if s.Giving != nil && view.LastMove >= s.Giving.ID {
+			l.commitSlots(command{Drop: s.Giving.ID})
+		}
+	case moves[0].ID > s.Fenced:
+		if s.Closed >= view.CloseBefore {
+			l.commitSlots(command{Fence: merged(moves)})
+		}
+	case s.Giving != nil && moves[0].ID == s.Giving.ID:
+		for _, m := range moves {
+			l.handOver(m)
+		}
+	}
+}
+
+// merged returns one move with all the slots of some that share an ID.
+func merged(moves []control.SlotMove) *control.SlotMove {
+	all := moves[0]
+	for _, m := range moves[1:] {
+		all.Slots = slices.Concat(all.Slots, m.Slots)
+	}
+	return &all
+}
+
+// commitSlots proposes a fence or a drop, unless one is under way, and goes straight on.
+func (l *leader) commitSlots(c command) {
+	if l.committingSlots {
 		return
 	}
-	done := func([]byte, error) { l.post(func() { l.givingSlots = false }) }
-	switch {
-	case move != nil && move.From == l.m.number && move.ID > s.Fenced:
-		l.givingSlots = true
-		l.m.group.Propose(command{Fence: move}.encode(), done)
-	case s.Giving == nil || int(s.Giving.To) >= len(view.Logs):
-	case view.Logs[s.Giving.To].Report.Adopted >= s.Giving.ID:
-		l.givingSlots = true
-		l.m.group.Propose(command{Drop: s.Giving.ID}.encode(), done)
-	default:
-		l.givingSlots = true
-		l.m.cfg.Cluster.SubmitToLog(s.Giving.To, command{Adopt: s.handover()}.encode(), done)
+	l.committingSlots = true
+	l.m.group.Propose(c.encode(), func(_ []byte, err error) {
+		l.committingSlots = false
+		if view, _ := l.m.cfg.Cluster.View(); err == nil && view != nil {
+			l.post(func() { l.giveSlots(view) })
+		}
+	})
+}
+
+// handOver sends a taker its sources, unless they are on their way or have arrived.
+func (l *leader) handOver(m control.SlotMove) {
+	if l.handed[m.To] >= m.ID {
+		return
 	}
+	l.handed[m.To] = m.ID
+	l.m.cfg.Cluster.SubmitToLog(m.To, command{Adopt: l.m.state.handover(m)}.encode(), func(_ []byte, err error) {
+		l.post(func() {
+			if err != nil && l.handed[m.To] == m.ID {
+				delete(l.handed, m.To)
+			}
+		})
+	})
 }

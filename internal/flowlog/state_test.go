@@ -213,7 +213,7 @@ func TestARetryMeetsItsOriginalAfterItsSlotHasMoved(t *testing.T) {
 
 func (s *state) handoverWithIndex() *handover {
 	s.reindex()
-	return s.handover()
+	return s.handover(*s.Giving)
 }
 
 func TestOneDelayedBatchIsNotASlowClock(t *testing.T) {

@@ -56,8 +56,8 @@ func (s *state) count(c *countCommand) bool {
 	s.Settings, s.At = c.Settings, c.At
 	s.passTime(c.Clock, c.Down)
 	s.deliver(c.Delivered)
-	if c.CloseBefore > s.Closed && s.Paused == 0 {
-		s.Closed = max(s.Closed, min(c.CloseBefore, s.summarize().hold(c.SkipSilent).Floor()))
+	if c.CloseBefore > s.Closed && (s.Paused == 0 || c.Giving) {
+		s.Closed = max(s.Closed, min(c.CloseBefore, s.summarize().Hold(c.SkipSilent).Floor()))
 	}
 	if c.Final > s.Final {
 		s.Final = c.Final

@@ -8,24 +8,15 @@ import (
 	"github.com/leasemap/leasemap/internal/hop"
 )
 
-// namedBehind is how many of the sources that hold the most a report names.
+// namedBehind is how many of the sources that hold the most a report names, of each standing.
 const namedBehind = 3
-
-// A summary is the part of a report that sums up the sources.
-type summary struct{ control.Report }
-
-func (m summary) hold(skipSilent bool) hop.Time {
-	if skipSilent {
-		return m.HoldLive
-	}
-	return m.HoldAll
-}
 
 func (s *state) progress(src *source) hop.Time { return src.progress(s.Clock, s.Settings.Slack) }
 
-func (s *state) summarize() summary {
-	r := control.Report{HoldAll: hop.Forever, HoldLive: hop.Forever, SkippedFrom: hop.Forever}
-	var behind []*source
+// summarize returns the part of a report that sums up the sources.
+func (s *state) summarize() *control.Report {
+	r := &control.Report{HoldAll: hop.Forever, HoldLive: hop.Forever, SkippedFrom: hop.Forever}
+	var behind [control.Standings][]*source
 	for _, src := range s.Sources {
 		progress, idle := s.progress(src), s.Uptime-src.AdvancedAt
 		r.Furthest = max(r.Furthest, progress)
@@ -47,12 +38,13 @@ func (s *state) summarize() summary {
 		}
 		r.Sources++
 		r.HoldAll = min(r.HoldAll, progress)
-		behind = s.rank(behind, src, progress)
+		alike := &behind[control.StandingOf(idle >= s.Settings.Silence, src.Stated > 0)]
+		*alike = s.rank(*alike, src, progress)
 	}
-	for _, src := range behind {
+	for _, src := range slices.Concat(behind[:]...) {
 		r.Behind = append(r.Behind, s.describe(src))
 	}
-	return summary{r}
+	return r
 }
 
 // rank puts src among the few sources with the least progress, if it is one of them.

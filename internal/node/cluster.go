@@ -6,6 +6,7 @@ import (
 	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/join"
+	"github.com/leasemap/leasemap/internal/replica"
 )
 
 // stepTimeout is how long a flow log waits for another group before it sends again.
@@ -37,6 +38,7 @@ func (c cluster) SubmitToLog(log uint16, entry []byte, done func([]byte, error))
 }
 
 // Report needs no retry, since another follows within a second.
-func (c cluster) Report(r control.Report) {
-	c.n.Host().Submit(controlGroup, control.EncodeReport(r), stepTimeout, func([]byte, error) {})
+func (c cluster) Report(r control.Report, load control.Load) {
+	load.Node = uint32(c.n.Host().Status().Node)
+	c.n.Host().Call(controlGroup, replica.Leader, control.MethodReport, control.EncodeReport(r, load), stepTimeout, func([]byte, error) {})
 }

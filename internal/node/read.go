@@ -113,7 +113,7 @@ func (n *Node) Routing() api.Routing {
 		return r
 	}
 	r.Slots = view.Slots[:]
-	for i := range view.Logs {
+	for i := range view.Active {
 		id, _ := n.Host().Leader(logGroup(i))
 		leader, _ := members.Member(id)
 		r.Leaders = append(r.Leaders, leader.ClientAddr)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,8 @@ const (
 
 var errStarting = api.Errorf(api.CodeOverloaded, "this node is starting, or can't reach enough of the others; see /v1/status")
 
+var errSlotMoving = fmt.Errorf("the source's slot is moving to another log, so %w", replica.ErrNotLeader)
+
 var columnsPool = sync.Pool{New: func() any { return new(wire.Columns) }}
 
 // Ingest checks and stores one binary batch. It does not keep the bytes.
@@ -40,7 +43,7 @@ func (n *Node) Ingest(data []byte, done func(wire.Reply)) {
 	}
 	slot := wire.Slot(string(b.Source))
 	m, ok := local[*flowlog.Machine](n, logGroup(int(view.Slots[slot])))
-	if !ok || !m.Ingest(data, &b, func(r wire.Reply, err error) { done(withError(r, err)) }) {
+	if !ok || !m.Ingest(data, &b, slot, func(r wire.Reply, err error) { done(withError(r, err)) }) {
 		n.forward(slot, slices.Clone(data), b.CompleteBefore, b.Clock, done)
 	}
 }
@@ -76,7 +79,12 @@ func (n *Node) forward(slot int, data []byte, completeBefore, clock int64, done 
 			wire.Restamp(data, completeBefore, clock+int64(n.env.Uptime()-arrived))
 		}
 		first = false
-		n.Host().Call(n.logOf(slot), replica.Leader, flowlog.MethodIngest, data, writeTimeout, done)
+		n.Host().Call(n.logOf(slot), replica.Leader, flowlog.MethodIngest, data, writeTimeout, func(result []byte, err error) {
+			if err == nil && len(result) == 0 {
+				err = errSlotMoving
+			}
+			done(result, err)
+		})
 	}, func(result []byte, err error) {
 		var r wire.Reply
 		if err == nil {

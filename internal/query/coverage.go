@@ -41,14 +41,13 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 	var notices []control.Notice
 	if r.view != nil {
 		notices = r.view.NoticesIn(q.From.Start(), q.To.Start())
-		f := sumReports(r.view)
 		if q.Final < q.To {
-			w.ofIngest(r.view, f, e.cfg.Host.Pressure())
-			w.ofProbes(r.view, f, q.To.Start(), hop.At(now))
+			w.ofIngest(r.view, e.cfg.Host.Pressure())
+			w.ofProbes(r.view, q.To.Start(), hop.At(now))
 		}
 		if q.Settled < q.To {
 			w.ofLeaseSources(r.view, q.To.Start(), hop.At(now))
-			w.ofCorrections(r.view, f, r.table)
+			w.ofCorrections(r.view, r.table)
 		}
 	}
 	w.ofReading(r)

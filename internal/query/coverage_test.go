@@ -16,7 +16,7 @@ import (
 
 func TestWhateverCouldHideACallerIsWarnedOf(t *testing.T) {
 	type node = *querytest.Node
-	report := func(n node) *control.Report { return &n.Control.Logs[0].Report }
+	report := func(n node) *control.Report { return &n.Control.Fleet }
 	probe := func(behind int, stated bool) func(node) {
 		return func(n node) {
 			report(n).Behind = []api.Source{{Name: "probe-7", State: api.SourceActive, Progress: ago(behind).UTC(), Stated: stated}}
@@ -31,7 +31,7 @@ func TestWhateverCouldHideACallerIsWarnedOf(t *testing.T) {
 		{"a few handovers", "", func(n node) { n.Control.Handovers = 3 }},
 		{"log refuses", "ingest_refusing", func(n node) { report(n).Refusing = "a shard is behind" }},
 		{"disk is full", "ingest_refusing", func(n node) { n.Full = errors.New("disk is full") }},
-		{"log is down", "ingest_refusing", func(n node) { n.Control.Logs[0].ReportedAt = ago(9) }},
+		{"log is down", "ingest_refusing", func(n node) { n.Control.Mute = []uint16{0} }},
 		{"after an outage", "recovering", func(n node) { report(n).Paused = true }},
 		{"silent probe", "sources_silent", func(n node) { report(n).Silent, report(n).Quiet = 1, 1 }},
 		{"abandoned probe", "sources_silent", func(n node) { report(n).Abandoned = 1 }},
@@ -63,7 +63,7 @@ const shareMargin = LabelMargin / 2
 
 func TestTodaysTroubleDoesNotTaintFinalWindows(t *testing.T) {
 	n := newShop()
-	n.Control.Logs[0].Report.Refusing, n.Control.Handovers = "overloaded", 500
+	n.Control.Fleet.Refusing, n.Control.Handovers = "overloaded", 500
 	want(t, edgesOf(t, n, Filter{Range: Range{To: ago(600).UTC()}}).Warnings, "[]")
 }
 
@@ -108,7 +108,7 @@ func TestStatusIsHealthyOnlyWithAllCopiesTakingWrites(t *testing.T) {
 	for problem, change := range map[string]func(*querytest.Node){
 		"":             func(*querytest.Node) {},
 		"2 of 3":       func(n *querytest.Node) { n.Problems = []string{"shard 1 has 2 of 3 copies"} },
-		"disk is full": func(n *querytest.Node) { n.Control.Logs[0].Report.Refusing = "disk is full" },
+		"disk is full": func(n *querytest.Node) { n.Control.Fleet.Refusing = "disk is full" },
 		"not ready":    func(n *querytest.Node) { n.Control = nil },
 		"catching up":  func(n *querytest.Node) { n.Local.Groups = []replica.GroupStatus{{ID: replica.GroupID{Kind: 1}}} },
 		"cut off":      func(n *querytest.Node) { n.Control.Clock = ago(60) },

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/replica"
 	"github.com/leasemap/leasemap/internal/roster"
 	"github.com/leasemap/leasemap/internal/shard"
@@ -34,8 +35,8 @@ func (e *Engine) status(r *reading) *api.Status {
 		s.Problems = append(s.Problems, why)
 	}
 	if r.view != nil {
-		f := sumReports(r.view)
-		if why := f.refusal(e.cfg.Host.Pressure()); why != "" {
+		f := &r.view.Fleet
+		if why := refusal(r.view, e.cfg.Host.Pressure()); why != "" {
 			s.Problems = append(s.Problems, "ingest is refusing: "+why)
 		}
 		s.FinalBefore = r.question.Final.Start().UTC()
@@ -43,7 +44,7 @@ func (e *Engine) status(r *reading) *api.Status {
 		s.FlowSources, s.SilentSources = f.Sources+f.Abandoned, f.Silent+f.Abandoned
 		s.CorrectionLagSeconds, s.CorrectionBacklog = f.CorrectionLag.Seconds(), f.CorrectionBacklog
 		s.HoldingBack = append(append(s.HoldingBack, head(holdingLeaseSources(r.view), maxHoldingBack)...), head(f.Behind, maxHoldingBack)...)
-		slices.SortStableFunc(s.HoldingBack, byProgress)
+		slices.SortStableFunc(s.HoldingBack, control.ByProgress)
 	}
 	s.Healthy = len(s.Problems) == 0
 	return s

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -36,62 +35,30 @@ func (w *warnings) add(code api.WarningCode, format string, args ...any) {
 	*w = append(*w, api.Warning{Code: code, Message: fmt.Sprintf(format, args...)})
 }
 
-// fleet is the flow logs' reports, added up.
-type fleet struct {
-	control.Report
-	// mute lists the logs that have stopped reporting.
-	mute []int
-}
-
-func sumReports(view *control.View) fleet {
-	var f fleet
-	for n, log := range view.Logs {
-		if !log.Active {
-			continue
-		}
-		if log.ReportedAt < view.Clock.Add(-staleAfter) {
-			f.mute = append(f.mute, n)
-		}
-		r := &log.Report
-		f.Sources, f.Quiet = f.Sources+r.Sources, f.Quiet+r.Quiet
-		f.Silent, f.Abandoned = f.Silent+r.Silent, f.Abandoned+r.Abandoned
-		f.Flows, f.LateFlows = f.Flows+r.Flows, f.LateFlows+r.LateFlows
-		f.CorrectionLag, f.CorrectionBacklog = max(f.CorrectionLag, r.CorrectionLag), f.CorrectionBacklog+r.CorrectionBacklog
-		f.Furthest, f.Paused, f.Refusing = max(f.Furthest, r.Furthest), f.Paused || r.Paused, cmp.Or(f.Refusing, r.Refusing)
-		f.Behind = append(f.Behind, r.Behind...)
-	}
-	slices.SortFunc(f.Behind, byProgress)
-	return f
-}
-
-func byProgress(a, b api.Source) int {
-	return cmp.Or(a.Progress.Compare(b.Progress), strings.Compare(a.Name, b.Name))
-}
-
 // refusal says why some batches are being refused, or "".
-func (f fleet) refusal(pressure error) string {
+func refusal(view *control.View, pressure error) string {
 	switch {
-	case f.Refusing != "":
-		return f.Refusing
+	case view.Fleet.Refusing != "":
+		return view.Fleet.Refusing
 	case pressure != nil:
 		return pressure.Error()
-	case len(f.mute) > 0:
-		return fmt.Sprintf("flow logs %v have stopped reporting", f.mute)
+	case len(view.Mute) > 0:
+		return fmt.Sprintf("flow logs %v have stopped reporting", view.Mute)
 	}
 	return ""
 }
 
-func (w *warnings) ofIngest(view *control.View, f fleet, pressure error) {
-	if why := f.refusal(pressure); why != "" {
+func (w *warnings) ofIngest(view *control.View, pressure error) {
+	if why := refusal(view, pressure); why != "" {
 		w.add(api.WarnIngestRefusing, "Ingest is refusing batches, so their flows are still with the probes: %s.", why)
-	} else if f.Paused || view.PausedFor > 0 {
+	} else if view.Fleet.Paused || view.PausedFor > 0 {
 		w.add(api.WarnRecovering, "Ingest was down or refusing a short while ago, and sources may still be sending their backlogs.")
 	}
 }
 
 // ofProbes warns of the flow sources that may hold flows from before to.
-func (w *warnings) ofProbes(view *control.View, f fleet, to, now hop.Time) {
-	due := min(to, now.Add(-sourceLag))
+func (w *warnings) ofProbes(view *control.View, to, now hop.Time) {
+	f, due := &view.Fleet, min(to, now.Add(-sourceLag))
 	var silent, behind []api.Source
 	for _, s := range f.Behind {
 		reach := hop.At(s.Progress)
@@ -137,14 +104,14 @@ func holdingLeaseSources(view *control.View) []api.Source {
 	holding := slices.DeleteFunc(slices.Clone(view.LeaseSources), func(s api.Source) bool {
 		return s.State == api.SourceEnded || s.State == api.SourceRetired
 	})
-	slices.SortFunc(holding, byProgress)
+	slices.SortFunc(holding, control.ByProgress)
 	return holding
 }
 
-func (w *warnings) ofCorrections(view *control.View, f fleet, table *lease.Table) {
-	if f.CorrectionLag > correctionLag {
+func (w *warnings) ofCorrections(view *control.View, table *lease.Table) {
+	if lag := view.Fleet.CorrectionLag; lag > correctionLag {
 		w.add(api.WarnCorrectionsQueued, "Late leases have waited %s to be applied, so some flows are still charged to previous tenants.",
-			f.CorrectionLag.Round(time.Second))
+			lag.Round(time.Second))
 	}
 	if view.Handovers < churnAddresses {
 		return

@@ -85,7 +85,7 @@ func (c *fakeControl) route(at hop.Time, from hop.ServiceID, port uint16, to hop
 func (c *fakeControl) publish(settled, final hop.Window) {
 	view := &control.View{Settings: c.settings, SettledBefore: settled.Start(), FinalBefore: final.Start()}
 	for range c.logs {
-		view.Logs = append(view.Logs, &control.LogState{Active: true})
+		view.Active = append(view.Active, true)
 	}
 	c.view.Store(view)
 }

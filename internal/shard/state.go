@@ -51,10 +51,10 @@ type state struct {
 // behind that, or ahead of its copy of the control log, so it takes the lesser.
 func (s *state) marksLocked(view *control.View) marks {
 	var asOf, settled, final hop.Time
-	if view != nil && len(view.Logs) > 0 {
+	if view != nil && len(view.Active) > 0 {
 		asOf, settled, final = hop.Forever, view.SettledBefore, view.FinalBefore
-		for n, log := range view.Logs {
-			if p := s.progress(uint16(n)); log.Active {
+		for n, active := range view.Active {
+			if p := s.progress(uint16(n)); active {
 				if p.Number == 0 && view.Slots != nil && !slices.Contains(view.Slots[:], uint16(n)) {
 					p.AsOf = view.Clock // A new node's log takes no flows until it is given slots.
 				}

@@ -148,9 +148,7 @@ func (s *schedule) describe() string {
 	}
 	v := s.view()
 	fmt.Fprintf(&b, "at %d: fixed %v, settled %v, close %v, final %v, move %v, paused %v\n%+v\n", v.Position,
-		v.FixedBefore.UTC(), v.SettledBefore.UTC(), v.CloseBefore.UTC(), v.FinalBefore.UTC(), v.Move != nil, v.PausedFor, v.LeaseSources)
-	for _, log := range v.Logs {
-		fmt.Fprintf(&b, "%+v\n", *log)
-	}
+		v.FixedBefore.UTC(), v.SettledBefore.UTC(), v.CloseBefore.UTC(), v.FinalBefore.UTC(), v.Moving, v.PausedFor, v.LeaseSources)
+	fmt.Fprintf(&b, "active %v, mute %v, %+v\n", v.Active, v.Mute, v.Fleet)
 	return b.String()
 }

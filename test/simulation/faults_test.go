@@ -43,8 +43,8 @@ func (s *schedule) linger(d time.Duration) {
 	const every = 40 * time.Millisecond
 	for end := s.Elapsed() + d; s.Elapsed() < end; {
 		s.Run(min(every, end-s.Elapsed()))
-		if move := s.view().Move; move != nil && move.ID > s.movesHit && s.Chance(0.2) {
-			s.movesHit = move.ID
+		if v := s.view(); len(v.Moving) > 0 && v.LastMove > s.movesHit && s.Chance(0.2) {
+			s.movesHit = v.LastMove
 			pick(s.Rand, s.crash, s.pause, s.partition, s.powerCut, s.badNetwork)(s.target())
 		}
 	}

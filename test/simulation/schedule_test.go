@@ -135,8 +135,7 @@ func (s *schedule) hireSenders() {
 	// Until a log counts with those leases, even the anchors' flows may need correcting.
 	leased := s.view().Position
 	s.await(0, func() string {
-		behind := func(log *control.LogState) bool { return log.Report.OldestPosition < leased }
-		return unless(!slices.ContainsFunc(s.view().Logs, behind), "a log lacks the first leases")
+		return unless(s.view().Fleet.OldestPosition >= leased, "a log lacks the first leases")
 	})
 
 	for _, f := range s.fleet.flows {

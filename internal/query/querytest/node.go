@@ -62,7 +62,7 @@ func New(shards int, services ...string) *Node {
 		Parts: slices.Repeat([]Shard{{AsOf: Ago(1), Settled: Ago(100), Final: Ago(120)}}, shards),
 		Control: &control.View{
 			Clock: Ago(0), Settings: control.Settings{}.WithDefaults(), SettledBefore: Ago(100), FinalBefore: Ago(120),
-			Logs:         []*control.LogState{{Active: true, ReportedAt: Ago(0), Report: control.Report{Sources: 10}}},
+			Active: []bool{true}, Fleet: control.Report{Sources: 10},
 			LeaseSources: []api.Source{{Name: "scheduler", Kind: api.LeaseSource, State: api.SourceActive, Progress: Ago(100).UTC()}},
 		},
 	}
