@@ -39,8 +39,16 @@ func (r *replica) reconfigure() {
 		return
 	}
 	l.changeAt = 0
+	// For a group that is everywhere, nextChange takes time with the square of the members.
+	now := [2]uint64{h.view.Index, r.conf.Index}
+	if l.placedAt == now {
+		return
+	}
 	typ, store := r.nextChange()
 	if store == 0 {
+		if p, _ := h.view.Group(r.id); h.view.Settled(p) && p.ConfIndex == r.conf.Index {
+			l.placedAt = now
+		}
 		return
 	}
 	if store == h.store.id {

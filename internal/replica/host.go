@@ -73,7 +73,8 @@ type Host struct {
 
 	peers    map[roster.StoreID]*peer
 	outboxes []*outbox
-	flushing bool // A flush is posted.
+	filling  map[connection]*outbox // The last of each connection's outboxes.
+	flushing bool                   // A flush is posted.
 	calls    calls
 	hints    map[GroupID]NodeID // Leaders of groups held elsewhere, where the view is behind.
 	throttle throttle
@@ -89,7 +90,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config, kinds []KindSpec) (*H
 	h := &Host{
 		env: env, net: net, cfg: cfg, log: env.Log(), now: 1,
 		closing: map[GroupID]bool{}, peers: map[roster.StoreID]*peer{}, hints: map[GroupID]NodeID{}, warned: map[string]tick{},
-		calls: calls{next: env.Random() >> 16, open: map[uint64]*call{}},
+		filling: map[connection]*outbox{}, calls: calls{next: env.Random() >> 16, open: map[uint64]*call{}},
 	}
 	for i, kind := range kinds {
 		if kind.Kind == roster.Group.Kind || slices.ContainsFunc(kinds[:i], func(k KindSpec) bool { return k.Kind == kind.Kind }) {

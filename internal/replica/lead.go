@@ -30,6 +30,8 @@ type leadership struct {
 	handoverAt     tick
 	changeAt       tick // When the configuration change now under way was proposed, or 0.
 	reporting      bool
+	// placedAt is the index of the view, and of the configuration, that were last found to agree.
+	placedAt [2]uint64
 }
 
 // A follower is another replica, as its leader sees it.

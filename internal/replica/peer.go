@@ -119,10 +119,14 @@ func (h *Host) handle(from *peer, it item) {
 	}
 }
 
+type connection struct {
+	addr  string
+	class mesh.Class
+}
+
 // An outbox gathers the items for one connection until the next flush.
 type outbox struct {
-	addr   string
-	class  mesh.Class
+	connection
 	frame  frameWriter
 	onDrop []func()
 }
@@ -130,15 +134,11 @@ type outbox struct {
 // send queues an item. If the network refuses it, so that it surely won't arrive,
 // dropped is called later, unless it is nil.
 func (h *Host) send(addr string, class mesh.Class, it item, dropped func()) {
-	var box *outbox
-	for _, b := range h.outboxes {
-		if b.class == class && b.addr == addr && b.frame.len() < frameBytes {
-			box = b
-		}
-	}
-	if box == nil {
-		box = &outbox{addr: addr, class: class}
-		h.outboxes = append(h.outboxes, box)
+	to := connection{addr, class}
+	box := h.filling[to]
+	if box == nil || box.frame.len() >= frameBytes {
+		box = &outbox{connection: to}
+		h.outboxes, h.filling[to] = append(h.outboxes, box), box
 	}
 	box.frame.add(it)
 	if dropped != nil {
@@ -149,6 +149,7 @@ func (h *Host) send(addr string, class mesh.Class, it item, dropped func()) {
 func (h *Host) sendOutboxes() {
 	boxes := h.outboxes
 	h.outboxes = nil
+	clear(h.filling)
 	if len(boxes) == 0 || h.store == nil {
 		return
 	}
