@@ -41,6 +41,9 @@ func (l *leader) hear(request []byte) error {
 	if err := codec.Decode(request, &call); err != nil {
 		return err
 	}
+	for slot := range call.Load.Flows {
+		call.Load.Flows[slot] *= max(1, l.m.config.FlowWeight)
+	}
 	if clock, known := l.m.config.Clock(); known {
 		l.board.take(&call.Report, call.Load, hop.At(clock))
 		l.hurry()

@@ -44,6 +44,8 @@ type Config struct {
 	Shards int
 	// HistoryBudget bounds the bytes of one copy of all history.
 	HistoryBudget int64
+	// FlowWeight is for simulations; see control.Config.
+	FlowWeight int64
 }
 
 // A Node is a running member. Its methods are safe from any goroutine. Each done is
@@ -140,7 +142,7 @@ func local[M replica.Machine](n *Node, g replica.GroupID) (M, bool) {
 
 func (n *Node) newControl(g *backup.Donor) replica.Machine {
 	m := control.New(g, control.Config{
-		Env: n.env, Settings: n.cfg.Settings, FoundingLogs: g.Host().Roster().Founding(logKind),
+		Env: n.env, Settings: n.cfg.Settings, FlowWeight: n.cfg.FlowWeight, FoundingLogs: g.Host().Roster().Founding(logKind),
 		Clock: func() (time.Time, bool) { return g.Host().Clock() },
 		Logs:  func() int { return n.count(logKind) },
 	})

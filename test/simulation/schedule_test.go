@@ -103,6 +103,9 @@ func (s *schedule) found() {
 			Silence: 10 * time.Second, MassSilence: 20 * time.Second, FineRetention: pick(s.Rand, 10*time.Minute, 24*time.Hour),
 		},
 	}
+	if s.seed%2 == 1 { // Each probe is then a heavy load, and its slot moves with every change of leader.
+		s.config.FlowWeight = 20_000
+	}
 	if s.calm {
 		s.config.Settings.Silence, s.config.Settings.MassSilence, s.config.Settings.FineRetention = 0, 0, 0
 	}
