@@ -156,7 +156,7 @@ func (c *corrections) propose(p *pass, deltas [][]byte) {
 		return
 	}
 	move := &moveCommand{To: p.to, Blocks: p.done, Deltas: deltas}
-	c.l.m.group.Propose(command{Move: move}.encode(), func(_ []byte, err error) {
+	c.l.m.sendCommand(command{Move: move}, c.l.m.group.Propose, func(_ []byte, err error) {
 		if errors.Is(err, replica.ErrOverloaded) {
 			c.l.m.cfg.Env.Log().Warn("can't store a correction yet", "log", c.l.m.cfg.Log, "error", err)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/piece"
 )
 
 const (
@@ -22,22 +23,25 @@ type delivery struct {
 	// delivered is the last step that every shard has, and queue has those after it.
 	delivered step
 	queue     []outgoing
-	// By shard: the last step that it has, and whether one is on its way.
+	// By shard: the last step that it has, whether a piece of one is on its way, and
+	// how many pieces of the next it has taken.
 	applied []uint64
 	sending []bool
+	taken   []int
 }
 
 type outgoing struct {
 	step
 	flows int64
 	since time.Duration
-	parts [][]byte // By shard, and nil until the worker has made them.
+	// parts has each shard's pieces, and is nil until the worker has made them.
+	parts [][][]byte
 }
 
 func newDelivery(l *leader) delivery {
 	delivered, shards := l.m.state.Delivered, l.m.cfg.Shards
 	return delivery{l: l, delivered: delivered,
-		applied: slices.Repeat([]uint64{delivered.Number}, shards), sending: make([]bool, shards)}
+		applied: slices.Repeat([]uint64{delivered.Number}, shards), sending: make([]bool, shards), taken: make([]int, shards)}
 }
 
 func (d *delivery) find(number uint64) *outgoing {
@@ -60,7 +64,7 @@ func (d *delivery) ready(number uint64, deltas [][]byte) {
 	header := hop.Step{Log: d.l.m.number, Number: number, AsOf: o.AsOf, Settled: o.Settled, Closed: o.Closed}
 	header.Move = slices.ContainsFunc(o.Moved, hop.HasDeltas)
 	for _, encoded := range deltas {
-		o.parts = append(o.parts, append(header.AppendHeader(nil), encoded...))
+		o.parts = append(o.parts, piece.Split(header.Log, append(header.AppendHeader(nil), encoded...)))
 	}
 	for shard := range deltas {
 		d.send(shard)
@@ -84,17 +88,31 @@ func (d *delivery) send(shard int) {
 		return
 	}
 	d.sending[shard] = true
-	d.l.m.cfg.Cluster.SubmitToShard(shard, o.parts[shard], func(result []byte, err error) {
-		pause, applied := resendAfter, uint64(0)
-		if err == nil && len(result) == 8 {
-			pause, applied = 0, binary.LittleEndian.Uint64(result)
+	// If the shard has taken every piece and still lacks the step, a piece from an
+	// earlier leader came in between, so they all go again.
+	pieces := o.parts[shard]
+	d.l.m.cfg.Cluster.SubmitToShard(shard, pieces[d.taken[shard]%len(pieces)], func(result []byte, err error) {
+		if err != nil {
+			d.l.after(resendAfter, func() { d.resume(shard) })
+		} else {
+			d.l.post(func() { d.stored(shard, result) })
 		}
-		d.l.after(pause, func() {
-			d.sending[shard], d.applied[shard] = false, max(d.applied[shard], applied)
-			d.advance()
-			d.send(shard)
-		})
 	})
+}
+
+// stored takes a shard's answer, which is its last step unless it waits for more pieces.
+func (d *delivery) stored(shard int, result []byte) {
+	d.taken[shard]++
+	if len(result) == 8 {
+		d.applied[shard], d.taken[shard] = max(d.applied[shard], binary.LittleEndian.Uint64(result)), 0
+	}
+	d.advance()
+	d.resume(shard)
+}
+
+func (d *delivery) resume(shard int) {
+	d.sending[shard] = false
+	d.send(shard)
 }
 
 func (d *delivery) advance() {

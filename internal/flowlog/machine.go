@@ -101,10 +101,8 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	if len(data) >= batchesAt && data[0] == batchesEntry {
 		return m.state.applyBatches(index, data)
 	}
-	var c command
-	if len(data) == 0 || data[0] != commandEntry {
-		m.cfg.Env.Fail(fmt.Errorf("flow log %d: entry %d is of a kind that this release can't read", m.number, index))
-	} else if err := codec.Decode(data[1:], &c); err != nil {
+	c, err := m.receiveCommand(data)
+	if err != nil {
 		m.cfg.Env.Fail(fmt.Errorf("flow log %d: entry %d: %w", m.number, index, err))
 	}
 	switch {
@@ -124,6 +122,9 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	if l != nil && (c.Fence != nil || c.Adopt != nil) {
 		l.intake.own(&m.state.Owned)
 		l.report()
+	}
+	if c.Adopt != nil {
+		return adopted
 	}
 	return nil
 }

@@ -13,6 +13,10 @@ import (
 // throughout. The flows stay where they were stored. One fence serves all the takers
 // of a plan.
 
+// adopted is the result of an Adopt. A piece has none if it was stored in vain, as when
+// one from an earlier leader came in between.
+var adopted = []byte{1}
+
 func (s *state) fence(m *control.SlotMove) {
 	if m.ID <= s.Fenced {
 		return
@@ -126,9 +130,10 @@ func (l *leader) handOver(m control.SlotMove) {
 		return
 	}
 	l.handed[m.To] = m.ID
-	l.m.cfg.Cluster.SubmitToLog(m.To, command{Adopt: l.m.state.handover(m)}.encode(), func(_ []byte, err error) {
+	submit := func(entry []byte, done func([]byte, error)) { l.m.cfg.Cluster.SubmitToLog(m.To, entry, done) }
+	l.m.sendCommand(command{Adopt: l.m.state.handover(m)}, submit, func(result []byte, _ error) {
 		l.post(func() {
-			if err != nil && l.handed[m.To] == m.ID {
+			if !slices.Equal(result, adopted) && l.handed[m.To] == m.ID {
 				delete(l.handed, m.To)
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/piece"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -43,6 +44,8 @@ type state struct {
 	// Delivered is the last step that every shard is known to have, and Pending those after it.
 	Delivered step
 	Pending   []step
+	// Unfinished has the first pieces of large commands.
+	Unfinished piece.Joiner `cbor:",omitempty"`
 
 	Notices          []control.Notice
 	Flows, LateFlows uint64
@@ -190,6 +193,6 @@ func (s *state) clone() *state {
 		c.Sources[i] = src.clone()
 	}
 	c.Blocks, c.Pending, c.Notices = slices.Clone(s.Blocks), slices.Clone(s.Pending), slices.Clone(s.Notices)
-	c.Ledger = slices.Clone(s.Ledger)
+	c.Ledger, c.Unfinished = slices.Clone(s.Ledger), s.Unfinished.Clone()
 	return &c
 }

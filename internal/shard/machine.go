@@ -114,14 +114,20 @@ func (m *Machine) newState() *state {
 }
 
 // Apply applies a hop.Step if it is its log's next, and otherwise ignores it. It
-// returns the number of that log's last applied step, in 8 little-endian bytes.
-func (m *Machine) Apply(index uint64, data []byte) []byte {
-	if err := m.step.Decode(data); err != nil {
+// returns the number of that log's last applied step, in 8 little-endian bytes,
+// or nothing for a piece that completes no step.
+func (m *Machine) Apply(index uint64, entry []byte) []byte {
+	s := m.state.Load()
+	data, err := s.unfinished.Add(entry)
+	if data == nil && err == nil {
+		return nil
+	}
+	if err := cmp.Or(err, m.step.Decode(data)); err != nil {
 		m.config.Env.Fail(fmt.Errorf("entry %d of shard %d: %w", index, m.config.Shard, err))
 		return nil
 	}
-	s := m.state.Load()
 	if m.step.Number == s.progress(m.step.Log).Number+1 {
+		s.unfinished.Forget(m.step.Log)
 		if err := m.applyStep(s, data); err != nil {
 			m.config.Env.Fail(fmt.Errorf("shard %d: %w", m.config.Shard, err))
 			return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/packed"
+	"github.com/leasemap/leasemap/internal/piece"
 	"github.com/leasemap/leasemap/internal/replica"
 )
 
@@ -24,13 +25,14 @@ type snapshotHeader struct {
 	Logs          []progress
 	Catalog       history.Catalog
 	Live, Late    int
+	Unfinished    piece.Joiner `cbor:",omitempty"`
 }
 
 // Snapshot pins the piles, so it copies nothing.
 func (m *Machine) Snapshot() replica.Snapshot {
 	s := m.state.Load()
 	s.mu.Lock()
-	header := snapshotHeader{snapshotVersion, m.config.Shard, m.config.Shards, slices.Clone(s.logs), *s.catalog, len(s.live), len(s.late)}
+	header := snapshotHeader{snapshotVersion, m.config.Shard, m.config.Shards, slices.Clone(s.logs), *s.catalog, len(s.live), len(s.late), s.unfinished.Clone()}
 	pinned := append(s.live.pin(), s.late.pin()...)
 	s.mu.Unlock()
 
@@ -118,7 +120,7 @@ func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
 	if header.Shard != m.config.Shard || header.Shards != m.config.Shards {
 		return fmt.Errorf("the snapshot is of shard %d of %d", header.Shard, header.Shards)
 	}
-	s.logs, s.catalog = header.Logs, &header.Catalog
+	s.logs, s.catalog, s.unfinished = header.Logs, &header.Catalog, header.Unfinished
 	for i := range header.Live + header.Late {
 		if err := readFrame(r, &frame); err != nil {
 			return err

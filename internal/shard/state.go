@@ -8,6 +8,7 @@ import (
 	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/piece"
 	"github.com/leasemap/leasemap/internal/platform"
 )
 
@@ -32,6 +33,8 @@ type state struct {
 	cache   *cache
 	merger  merger
 	stamp   uint64
+	// unfinished has the first pieces of large steps.
+	unfinished piece.Joiner
 
 	mu      sync.Mutex
 	retired bool
