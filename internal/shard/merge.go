@@ -11,6 +11,8 @@ import (
 // A merger adds sorted changes to sorted rows, in place. It keeps scratch memory.
 type merger struct {
 	inserts []insert
+	places  []int
+	shifted []hop.Row
 }
 
 // An insert is a new row, and the number of old rows that sort before it.
@@ -19,28 +21,20 @@ type insert struct {
 	row hop.Row
 }
 
-// merge returns rows with delta added, and how many counts fell to zero. Those rows
-// stay. Most changes find their row, so it first updates those, and then moves each
-// row at most once to make room for the rest.
-func (m *merger) merge(rows, delta []hop.Row) (merged []hop.Row, emptied int) {
-	m.inserts = m.inserts[:0]
-	at := 0
-	for _, d := range delta {
-		at = seek(rows, at, d.Key)
-		flows := d.Flows
-		if at < len(rows) && rows[at].Key == d.Key {
-			flows += rows[at].Flows
-			rows[at].Flows = flows
-			at++
-		} else {
-			m.inserts = append(m.inserts, insert{at, d})
-		}
-		if flows == 0 {
-			emptied++
-		} else if flows < 0 {
-			panic(fmt.Sprintf("BUG: a step leaves the hop from service %d to %d with %d flows",
-				d.Key.Caller().Service(), d.Key.Callee().Service(), flows))
-		}
+const (
+	// A change is sparse if the rows are sparseFrom times as many, as a correction's are.
+	sparseFrom = 16
+	// With gapsEach zeros for each new row, filling them moves at most about an eighth of
+	// the rows, which beats copying all of them in bulk.
+	gapsEach = 8
+)
+
+// merge returns rows with delta added. Rows whose counts fall to zero stay. It is given
+// at least the number of zeros, and returns the same for the result.
+func (m *merger) merge(rows, delta []hop.Row, zeros int) ([]hop.Row, int) {
+	zeros += m.update(rows, delta)
+	if len(m.inserts)*gapsEach <= zeros {
+		return m.fillGaps(rows, zeros)
 	}
 	end := len(rows)
 	rows = slices.Grow(rows, len(m.inserts))[:end+len(m.inserts)]
@@ -48,17 +42,66 @@ func (m *merger) merge(rows, delta []hop.Row) (merged []hop.Row, emptied int) {
 		copy(rows[in.at+i+1:], rows[in.at:end])
 		rows[in.at+i], end = in.row, in.at
 	}
-	return rows, emptied
+	return rows, zeros
+}
+
+// update makes the changes that find their row, and leaves the rest in m.inserts. It
+// returns how many counts fell to zero.
+func (m *merger) update(rows, delta []hop.Row) (emptied int) {
+	m.inserts = m.inserts[:0]
+	at, sparse := 0, len(delta)*sparseFrom < len(rows)
+	if sparse {
+		m.locateAll(rows, delta)
+	}
+	for i, d := range delta {
+		if sparse {
+			at = m.places[i]
+		} else {
+			at = seek(rows, at, d.Key)
+		}
+		if at < len(rows) && rows[at].Key == d.Key {
+			d.Flows += rows[at].Flows
+			rows[at].Flows = d.Flows
+			at++
+		} else {
+			m.inserts = append(m.inserts, insert{at, d})
+		}
+		if emptied += int(uint64(d.Flows-1) >> 63); d.Flows < 0 {
+			panic(fmt.Sprintf("BUG: a step leaves the hop from service %d to %d with %d flows",
+				d.Key.Caller().Service(), d.Key.Callee().Service(), d.Flows))
+		}
+	}
+	return emptied
+}
+
+// fillGaps makes room for each of m.inserts by moving only the rows up to the next zero.
+func (m *merger) fillGaps(rows []hop.Row, zeros int) ([]hop.Row, int) {
+	for inserts := m.inserts; len(inserts) > 0; {
+		start, shifted := inserts[0].at, m.shifted[:0]
+		for at := start; at == start || start+len(shifted) > at; at++ {
+			for ; len(inserts) > 0 && inserts[0].at == at; inserts = inserts[1:] {
+				shifted = append(shifted, inserts[0].row)
+			}
+			if at == len(rows) {
+				return append(rows[:start], shifted...), zeros
+			}
+			if rows[at].Flows != 0 {
+				shifted = append(shifted, rows[at])
+			} else {
+				zeros--
+			}
+		}
+		copy(rows[start:], shifted)
+		m.shifted = shifted
+	}
+	return rows, zeros
 }
 
 // seek returns the first place from at on whose key is not below k. A count's rows are
 // a few places apart, so it counts the lesser of the next eight keys, which takes no
-// branch to mispredict. A correction's rows are far apart, so it strides first.
+// branch to mispredict.
 func seek(rows []hop.Row, at int, k hop.Key) int {
-	const near, far = 8, 64
-	for at+far < len(rows) && rows[at+far].Key < k {
-		at += far
-	}
+	const near = 8
 	for ; at+near <= len(rows); at += near {
 		if r := (*[near]hop.Row)(rows[at:]); r[near-1].Key >= k {
 			return at + below(r[0], k) + below(r[1], k) + below(r[2], k) + below(r[3], k) + below(r[4], k) + below(r[5], k) + below(r[6], k)
@@ -68,6 +111,40 @@ func seek(rows []hop.Row, at int, k hop.Key) int {
 		at++
 	}
 	return at
+}
+
+// locateAll leaves in m.places how many rows sort before each change. It finds every
+// lockstep'th, and then those in between.
+func (m *merger) locateAll(rows, delta []hop.Row) {
+	m.places = slices.Grow(m.places[:0], len(delta))[:len(delta)]
+	for i := 0; i < len(delta); i += lockstep * lockstep {
+		locate(m.places[i:], rows, 0, delta[i:], lockstep)
+	}
+	for i := 0; i < len(delta); i += lockstep {
+		end := len(rows)
+		if i+lockstep < len(delta) {
+			end = m.places[i+lockstep]
+		}
+		locate(m.places[i:], rows[:end], m.places[i], delta[i:], 1)
+	}
+}
+
+// lockstep is how many searches run side by side. One alone waits for memory at each step.
+const lockstep = 16
+
+// locate sets every stride'th of places, for up to lockstep of them, to the number of
+// rows that sort before that key. None is less than from.
+func locate(places []int, rows []hop.Row, from int, keys []hop.Row, stride int) {
+	end := min(len(keys), lockstep*stride)
+	for i := 0; i < end; i += stride {
+		places[i] = from
+	}
+	for left := len(rows) - from; left > 0; left /= 2 {
+		probes, half := rows[(left-1)/2:], (left+1)/2
+		for i := 0; i < end; i += stride {
+			places[i] += half & -below(probes[places[i]], keys[i].Key)
+		}
+	}
 }
 
 // below is 1 if r sorts before k, and otherwise 0.
@@ -91,8 +168,10 @@ func dropZeros(rows []hop.Row) []hop.Row {
 func sumRows(a, b []hop.Row) []hop.Row {
 	sum := make([]hop.Row, 0, len(a)+len(b))
 	for _, r := range b {
-		n := seek(a, 0, r.Key)
-		if sum, a = append(sum, a[:n]...), a[n:]; len(a) > 0 && a[0].Key == r.Key {
+		for ; len(a) > 0 && a[0].Key < r.Key; a = a[1:] {
+			sum = append(sum, a[0])
+		}
+		if len(a) > 0 && a[0].Key == r.Key {
 			r.Flows, a = r.Flows+a[0].Flows, a[1:]
 		}
 		sum = append(sum, r)

@@ -99,7 +99,7 @@ func visitAmended(rows, amends []hop.Row, use func([]hop.Row)) {
 	)
 	for piece := range slices.Chunk(rows, pieceRows) {
 		within := collapse.KeyRange{Last: piece[len(piece)-1].Key}.Rows(amends)
-		sum, _ = m.merge(append(sum[:0], piece...), within)
+		sum, _ = m.merge(append(sum[:0], piece...), within, 0)
 		amends = amends[len(within):]
 		use(sum)
 	}
@@ -108,9 +108,7 @@ func visitAmended(rows, amends []hop.Row, use func([]hop.Row)) {
 
 // add merges a change into the pile, which must be unpinned and in memory.
 func (p *pile) add(change counts, m *merger) {
-	var emptied int
-	p.rows, emptied = m.merge(p.rows, change.rows)
-	if p.emptied += emptied; p.emptied*zeroShare > len(p.rows) {
+	if p.rows, p.emptied = m.merge(p.rows, change.rows, p.emptied); p.emptied*zeroShare > len(p.rows) {
 		p.rows, p.emptied = dropZeros(p.rows), 0
 	}
 	p.account(change, m)
@@ -139,8 +137,8 @@ func (p *pile) account(change counts, m *merger) {
 		totals.Count(r.Key, r.Flows)
 	}
 	p.totals = totals
-	before, emptied := len(p.proxied), 0
-	if p.proxied, emptied = m.merge(p.proxied, change.proxied); emptied > 0 || len(p.proxied) > before {
+	var emptied int
+	if p.proxied, emptied = m.merge(p.proxied, change.proxied, 0); emptied > 0 || len(m.inserts) > 0 {
 		p.proxied = dropZeros(p.proxied)
 		keys := make([]hop.Key, len(p.proxied))
 		for i, r := range p.proxied {
