@@ -40,7 +40,7 @@ superseded leases beside the live ones. The slow rows are means of 1 to 12 runs.
 Eight simulated hours of 400 events a second on 350,000 addresses (`-bench Steady`) left the
 heap at 71.6 MB after both the first hour and the last, just after a cut, with 3 files.
 
-A file takes 15 bytes an event with the benchmark's names. Past 3.5M addresses the cut
+Past 3.5M addresses the cut
 would near the 2 s that counts as an outage; splitting the store by address is the remedy.
 
 ## Old events
@@ -63,6 +63,32 @@ merged file, and retention drops only whole runs of 144 cuts.
 Routes stay in memory for the whole retention: a lagging shard must collapse an old window
 without a chance of error. A sender that restated every route each minute with new times
 would make that large.
+
+## The archive's size
+
+Every node keeps all of the retention, and a full disk stops ingest. Version 1 compressed
+whole records, and took 15 bytes an event in a small file with the benchmark's names. That
+was too hopeful: `-bench FileSize` makes what a merged file holds, with random names and times.
+Version 2 keeps columns, rises of time, and a workload's name once for its acquire and release.
+
+| Bytes an event | Version 1 | Version 2 | 30 days at 300 a second |
+|---|---|---|---|
+| Names that start with the service's, times in nanoseconds | 18.3 | 12.2 | 14.2 GB to 9.5 GB |
+| The same, whole seconds | 17.2 | 8.3 | 13.3 GB to 6.4 GB |
+| Random ids of 128 bits, nanoseconds | 21.9 | 15.7 | 17.0 GB to 12.2 GB |
+| The same, whole seconds | 21.0 | 11.8 | 16.4 GB to 9.2 GB |
+| One acquire an address, as in `-bench Table` | 15.3 | 14.2 | |
+
+The first try made the ids larger, at 24.6: by default the compressor stores a block with no
+matches as it is. Its best level gained nothing, and blocks four times as large 2 to 7%. The ids
+alone are 8 bytes an event, so no format does much better. The price is a lookup in one file of
+270 µs where it was 100 µs, each measured once on a shared machine.
+
+A budget in bytes was not built. History's files can go on one replica's say, but the archive
+decides verdicts and attributes late batches. So the log would have to record the cut, old flows
+would have to be refused while their windows are still shown, and a file could go only when no
+flow log has a late batch left that needs it. It would also have to be off by default, or an
+upgrade would delete leases.
 
 ## Checks
 

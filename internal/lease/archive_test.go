@@ -151,15 +151,18 @@ func FuzzArchiveFile(f *testing.F) {
 	s.must(encodeFile(&file, segment.cutRange, s.records(segment, nil)))
 	f.Add(file.Bytes())
 	f.Add(segment.Packed)
+	var fields columns
+	fields.add(record{fact{time: 1, from: 2, party: 4}, []byte("cart-1")}, record{})
+	plain, err := decompressor().DecodeAll(fields.compress(nil), nil)
+	s.must(err)
+	f.Add(plain)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if r, _, err := parseRecord(data); err == nil {
 			if again, _, err := parseRecord(r.append(nil)); err != nil || again.fact != r.fact || again.compare(r) != 0 {
 				t.Errorf("%+v came back as %+v, %v", r, again, err)
 			}
 		}
-		blocks, _ := decodeIndex(bytes.NewReader(data), int64(len(data)), segment.cutRange)
-		for _, b := range blocks {
-			_, _ = b.read(bytes.NewReader(data))
-		}
+		_, _ = unpackColumns(data)
+		_, _ = decoded(data)
 	})
 }

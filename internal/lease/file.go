@@ -14,10 +14,12 @@ import (
 	"github.com/leasemap/leasemap/internal/platform"
 )
 
-// An archive file is blocks, their index and a footer. See docs/formats/control.md.
+// An archive file is blocks, their index and a footer. See docs/formats/lease-archive.md.
 const (
 	fileMagic   = "LMLEASE"
-	fileVersion = 1
+	fileVersion = 2
+	// rowsVersion is only read. Its blocks are packed records, not columns.
+	rowsVersion = 1
 	// blockBytes of records are compressed together. A lookup unpacks one block, and
 	// the index of 30 days at 300 events a second takes about 20 MB.
 	blockBytes      = 64 << 10
@@ -30,12 +32,14 @@ type block struct {
 	first, last    address
 	offset         int64
 	size, checksum uint32
+	version        byte
 }
 
 var (
 	// The options are constant and valid, so neither constructor can fail.
 	compressor = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(2*blockBytes), zstd.WithEncoderCRC(false))
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(2*blockBytes),
+			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
 		return e
 	})
 	decompressor = sync.OnceValue(func() *zstd.Decoder {
@@ -48,17 +52,19 @@ var (
 func encodeFile(w io.Writer, cuts cutRange, records iter.Seq2[record, error]) error {
 	out := bufio.NewWriterSize(w, 4*blockBytes) // It keeps its first error for Flush.
 	var packed, compressed, index []byte
-	var first, last address
+	var fields columns
+	var first address
+	var last record
 	flush := func() {
 		if len(packed) == 0 {
 			return
 		}
-		compressed = compressor().EncodeAll(packed, compressed[:0])
+		compressed = fields.compress(compressed[:0])
 		_, _ = out.Write(compressed)
-		index = append(append(index, first[:]...), last[:]...)
+		index = append(append(index, first[:]...), last.addr[:]...)
 		index = binary.LittleEndian.AppendUint32(index, uint32(len(compressed)))
 		index = binary.LittleEndian.AppendUint32(index, platform.Checksum(0, compressed))
-		packed = packed[:0]
+		packed, fields, last = packed[:0], columns{}, record{}
 	}
 	for r, err := range records {
 		if err != nil {
@@ -67,7 +73,8 @@ func encodeFile(w io.Writer, cuts cutRange, records iter.Seq2[record, error]) er
 		if len(packed) == 0 {
 			first = r.addr
 		}
-		if last, packed = r.addr, r.append(packed); len(packed) >= blockBytes {
+		fields.add(r, last)
+		if last, packed = r, r.append(packed); len(packed) >= blockBytes {
 			flush()
 		}
 	}
@@ -75,9 +82,14 @@ func encodeFile(w io.Writer, cuts cutRange, records iter.Seq2[record, error]) er
 	tail := binary.LittleEndian.AppendUint64(index, cuts.First)
 	tail = binary.LittleEndian.AppendUint64(tail, cuts.Last)
 	tail = binary.LittleEndian.AppendUint32(tail, uint32(len(index)/indexEntryBytes))
-	tail = binary.LittleEndian.AppendUint32(tail, platform.Checksum(0, tail))
+	tail = binary.LittleEndian.AppendUint32(tail, indexChecksum(fileVersion, tail))
 	_, _ = out.Write(append(append(tail, fileMagic...), fileVersion))
 	return out.Flush()
+}
+
+// indexChecksum starts from the version, so that a file can't pass for the other.
+func indexChecksum(version byte, index []byte) uint32 {
+	return platform.Checksum(uint32(version-rowsVersion), index)
 }
 
 // decodeIndex reads and checks the index of a file that should hold cuts.
@@ -89,8 +101,9 @@ func decodeIndex(f io.ReaderAt, size int64, cuts cutRange) ([]block, error) {
 	if string(footer[24:footerBytes-1]) != fileMagic {
 		return nil, fmt.Errorf("%w: not a lease archive, or cut short", platform.ErrDamaged)
 	}
-	if version := footer[footerBytes-1]; version != fileVersion {
-		return nil, fmt.Errorf("%w, or has format version %d, and this release reads version %d", platform.ErrDamaged, version, fileVersion)
+	version := footer[footerBytes-1]
+	if version != fileVersion && version != rowsVersion {
+		return nil, fmt.Errorf("%w, or has format version %d, and this release reads up to version %d", platform.ErrDamaged, version, fileVersion)
 	}
 	indexBytes := int64(binary.LittleEndian.Uint32(footer[16:])) * indexEntryBytes
 	end := size - int64(footerBytes) - indexBytes
@@ -98,7 +111,7 @@ func decodeIndex(f io.ReaderAt, size int64, cuts cutRange) ([]block, error) {
 	if err != nil {
 		return nil, err
 	}
-	if platform.Checksum(0, index) != binary.LittleEndian.Uint32(footer[20:]) {
+	if indexChecksum(version, index) != binary.LittleEndian.Uint32(footer[20:]) {
 		return nil, fmt.Errorf("index: %w", platform.ErrDamaged)
 	}
 	if has := (cutRange{binary.LittleEndian.Uint64(footer), binary.LittleEndian.Uint64(footer[8:])}); has != cuts {
@@ -106,7 +119,7 @@ func decodeIndex(f io.ReaderAt, size int64, cuts cutRange) ([]block, error) {
 	}
 	blocks, offset := make([]block, 0, indexBytes/indexEntryBytes), int64(0)
 	for e := range slices.Chunk(index[:indexBytes], indexEntryBytes) {
-		b := block{address(e), address(e[16:]), offset, binary.LittleEndian.Uint32(e[32:]), binary.LittleEndian.Uint32(e[36:])}
+		b := block{address(e), address(e[16:]), offset, binary.LittleEndian.Uint32(e[32:]), binary.LittleEndian.Uint32(e[36:]), version}
 		blocks, offset = append(blocks, b), offset+int64(b.size)
 	}
 	if offset != end {
@@ -123,7 +136,11 @@ func (b block) read(f io.ReaderAt) (packed []byte, err error) {
 	if platform.Checksum(0, compressed) != b.checksum {
 		return nil, fmt.Errorf("block at byte %d: %w", b.offset, platform.ErrDamaged)
 	}
-	return decompressor().DecodeAll(compressed, make([]byte, 0, blockBytes+2*maxRecordBytes))
+	data, err := decompressor().DecodeAll(compressed, make([]byte, 0, blockBytes+2*maxRecordBytes))
+	if err != nil || b.version == rowsVersion {
+		return data, err
+	}
+	return unpackColumns(data)
 }
 
 func readAt(f io.ReaderAt, offset, size int64) ([]byte, error) {

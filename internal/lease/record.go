@@ -62,15 +62,18 @@ const maxRecordBytes = 1 + 16 + 8 + 8 + 4 + 2 + api.MaxNameBytes
 
 var errBadRecord = errors.New("malformed lease record")
 
+func (r record) flags() byte {
+	return flagRelease*bit(r.release) | flagEnded*bit(r.ended) | flagTooLate*bit(r.from != r.time) | flagIPv4*bit(r.addr.netip().Is4())
+}
+
 func (r record) append(dst []byte) []byte {
-	addr, ipv4, tooLate := r.addr[:], r.addr.netip().Is4(), r.from != r.time
-	if ipv4 {
+	addr, flags := r.addr[:], r.flags()
+	if flags&flagIPv4 != 0 {
 		addr = addr[12:]
 	}
-	dst = append(dst, flagRelease*bit(r.release)|flagEnded*bit(r.ended)|flagTooLate*bit(tooLate)|flagIPv4*bit(ipv4))
-	dst = append(dst, addr...)
+	dst = append(append(dst, flags), addr...)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(r.time))
-	if tooLate {
+	if flags&flagTooLate != 0 {
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(r.from))
 	}
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.party))
