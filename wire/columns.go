@@ -16,6 +16,7 @@ type Columns struct {
 
 	times              []int64
 	srcs, dsts         []Addr
+	srcs4, dsts4       []uint32
 	srcPorts, dstPorts []uint32
 	words              []uint32
 }
@@ -100,6 +101,18 @@ func (c *Columns) Srcs() []Addr { return c.addresses(&c.srcs, srcWords) }
 
 // Dsts returns the flows' destination addresses.
 func (c *Columns) Dsts() []Addr { return c.addresses(&c.dsts, dstWords) }
+
+// IPv4 returns the flows' addresses as numbers, if the columns' headers show that all
+// are IPv4. That is quicker than Srcs and Dsts.
+func (c *Columns) IPv4() (srcs, dsts []uint32, ok bool) {
+	for word, want := range [...]uint32{0, 0, 0xffff} {
+		src, dst := &c.columns[srcWords+word], &c.columns[dstWords+word]
+		if !src.constant() || !dst.constant() || src.base != want || dst.base != want {
+			return nil, nil, false
+		}
+	}
+	return c.unpack(&c.srcs4, srcWords+3), c.unpack(&c.dsts4, dstWords+3), true
+}
 
 // SrcPorts returns the flows' source ports. Only the low 16 bits count.
 func (c *Columns) SrcPorts() []uint32 { return c.unpack(&c.srcPorts, srcPort) }

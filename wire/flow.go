@@ -29,6 +29,9 @@ type Addr [4]uint32
 // Addr4 returns the IPv4 address a.
 func Addr4(a uint32) Addr { return Addr{0, 0, 0xffff, a} }
 
+// Is4 reports whether a is an IPv4 address.
+func (a *Addr) Is4() bool { return a[0]|a[1]|(a[2]^0xffff) == 0 }
+
 // AddrFrom converts a.
 func AddrFrom(a netip.Addr) Addr {
 	b, be := a.As16(), binary.BigEndian

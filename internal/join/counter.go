@@ -15,6 +15,8 @@ type counter struct {
 	used  int
 	// touched keeps the loads that warm the cache from being optimized away.
 	touched hop.Key
+	// queues has flows that are yet to be summed, by a hash of their hops.
+	queues *[queueCount][]hop.Key
 }
 
 func (c *counter) home(k hop.Key) uint64 {
@@ -34,6 +36,46 @@ func (c *counter) add(keys []hop.Key, flows int64) {
 	for _, k := range keys {
 		c.cell(k).Flows += flows
 	}
+}
+
+// A window with over busyRows rows has more than the processor's cache holds. Its further
+// flows wait in queues, and each of those is summed alone, in a table that fits.
+const (
+	busyRows   = 4096
+	queueBits  = 4
+	queueCount = 1 << queueBits
+)
+
+// count is add for one flow of each key. It takes 8 bytes for each until the drain.
+func (c *counter) count(keys []hop.Key) {
+	if c.used < busyRows {
+		c.add(keys, 1)
+		return
+	}
+	if c.queues == nil {
+		c.queues = new([queueCount][]hop.Key)
+	}
+	for _, k := range keys {
+		q := &c.queues[uint64(k^k>>32)*0xC2B2AE3D27D4EB4F>>(64-queueBits)]
+		*q = append(*q, k)
+	}
+}
+
+// drainQueues appends the sums of the queues to dst, and empties them. Sum is its memory.
+func (c *counter) drainQueues(dst []hop.Row, sum *counter) []hop.Row {
+	if c.queues == nil {
+		return dst
+	}
+	for i, q := range c.queues {
+		for keys := range slices.Chunk(q, chunkFlows) {
+			sum.add(keys, 1)
+		}
+		dst = sum.drain(dst)
+		if c.queues[i] = q[:0]; cap(q) > 8*len(q) {
+			c.queues[i] = nil
+		}
+	}
+	return dst
 }
 
 func (c *counter) cell(k hop.Key) *hop.Row {

@@ -10,7 +10,6 @@ import (
 
 const (
 	recordBytes = 8
-	portBits    = 16
 	// bucketFlows sets the number of buckets, a power of two. Each then has 64 to 128
 	// records on average, and costs 8 bytes of memory.
 	bucketFlows = 64

@@ -3,83 +3,93 @@ package join
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/platform"
 )
 
-// An indexer gathers a block's flows as they are attributed, and sorts them into an index.
+// An indexer sorts a block's joined flows into an index.
 type indexer struct {
-	flows   []indexedFlow
+	layout
+	latest hop.Time
+	// While records are placed, next[i+1] is where bucket i's next one goes. It ends as
+	// the start of bucket i+1. Before that, next[i+2] counts the records of bucket i.
+	next    []uint32
 	records []byte
-	// base and shift fit the block's times in 32 bits.
-	base  hop.Time
-	shift uint
-}
-
-type indexedFlow struct {
-	src, dst addrID
-	tick     uint32
-	port     uint16
 }
 
 // tickAlign divides a window's length, so no tick of up to that size spans two windows.
 const tickAlign = 1 << 10
 
-func (x *indexer) start(b Block) {
-	x.base = b.Earliest &^ (tickAlign - 1)
-	x.shift = uint(max(0, bits.Len64(uint64(b.Latest-x.base))-32))
-	x.flows = slices.Grow(x.flows[:0], int(b.Flows))
-}
-
-func (x *indexer) add(f flows, src, dst *ends) {
-	n := len(x.flows)
-	x.flows = x.flows[:n+len(f.times)]
-	added := x.flows[n:]
-	for i, t := range f.times {
-		added[i] = indexedFlow{src.ids[i], dst.ids[i], uint32((hop.Time(t) - x.base) >> (x.shift & 63)), uint16(f.ports[i])}
-	}
-}
-
-// finish returns the index of what was added, and its records. Ids are below ids.
-func (x *indexer) finish(b Block, ids int) (*index, []byte) {
-	l := layout{idBits: uint(bits.Len(uint(ids))), base: x.base}
-	l.lowBits = uint(max(0, int(l.idBits)-bits.Len(uint(len(x.flows)/bucketFlows))))
+// start begins a block whose ids are below ids.
+func (x *indexer) start(b Block, ids int) {
+	l := layout{idBits: uint(bits.Len(uint(ids))), base: b.Earliest &^ (tickAlign - 1)}
+	l.lowBits = uint(max(0, int(l.idBits)-bits.Len(uint(b.Flows/bucketFlows))))
 	if l.tickAt() >= 64 {
 		l.lowBits = 0
 	}
-	drop := uint(max(0, bits.Len64(uint64(b.Latest-x.base)>>x.shift)-(64-int(l.tickAt()))))
-	l.tickShift = x.shift + drop
+	l.tickShift = uint(max(0, bits.Len64(uint64(b.Latest-l.base))-(64-int(l.tickAt()))))
+	x.layout, x.latest, x.next = l, b.Latest, make([]uint32, ids>>l.lowBits+3)
+}
 
-	// While records are placed, next[i+1] is where bucket i's next one goes. It ends
-	// as the start of bucket i+1.
-	next, low := make([]uint32, ids>>l.lowBits+3), l.lowBits&31
-	for _, f := range x.flows {
-		next[f.src>>low+2]++
-		next[f.dst>>low+2]++
+// note counts one end of some flows, once that has been joined.
+func (x *indexer) note(flows []flow, e end) {
+	counts, low := x.next[2:], x.lowBits&31
+	e &= 1
+	for i := range flows {
+		counts[flows[i].ends[e].id()>>low]++
 	}
+}
+
+// finish returns the index of the flows that were noted, and its records.
+func (x *indexer) finish(g *grid) (*index, []byte) {
+	next := x.next
 	for i := 1; i < len(next); i++ {
 		next[i] += next[i-1]
 	}
-	size := 2 * recordBytes * len(x.flows)
+	size := recordBytes * int(next[len(next)-1])
 	if cap(x.records) < size {
-		x.records = platform.MakeTable[byte](size + size/4)
+		x.records = platform.MakeTable[byte](size + size/8)
 	}
 	x.records = x.records[:size]
-	records, mask, otherAt, tickAt := x.records, addrID(1)<<low-1, (low+1+portBits)&63, l.tickAt()&63
-	for _, f := range x.flows {
-		both := uint64(f.tick>>drop)<<tickAt | uint64(f.port)<<(low+1)
-		at := &next[f.src>>low+1]
-		binary.LittleEndian.PutUint64(records[recordBytes*int(*at):], both|uint64(f.dst)<<otherAt|uint64(f.src&mask))
-		*at++
-		at = &next[f.dst>>low+1]
-		binary.LittleEndian.PutUint64(records[recordBytes*int(*at):], both|uint64(f.src)<<otherAt|uint64(f.dst&mask)|1<<low)
-		*at++
+	for s := range stripes {
+		buckets := stripeOf(next, s)
+		if len(buckets) > 0 {
+			platform.Warm(x.records[recordBytes*int(buckets[0]) : recordBytes*int(buckets[len(buckets)-1])])
+		}
+		for _, e := range [...]end{source, destination} {
+			for chunk := range g.stripe(e, s) {
+				x.place(chunk, e)
+			}
+		}
 	}
-	ix := &index{layout: l, latest: b.Latest, starts: next[:len(next)-1], sums: make([]uint32, len(next)-2)}
+	ix := &index{layout: x.layout, latest: x.latest, starts: next[:len(next)-1], sums: make([]uint32, len(next)-2)}
 	for i := range ix.sums {
-		ix.sums[i] = platform.Checksum(0, records[ix.offset(i):ix.offset(i+1)])
+		ix.sums[i] = platform.Checksum(0, x.records[ix.offset(i):ix.offset(i+1)])
 	}
-	return ix, records
+	return ix, x.records
+}
+
+func (x *indexer) place(flows []flow, e end) {
+	var words [chunkFlows]uint64
+	var buckets [chunkFlows]uint32
+	e &= 1
+	// Multiplying by these is quicker than shifting by a variable.
+	low := x.lowBits & 31
+	side, other, tick := uint64(1)<<low, uint64(1)<<(low+1+portBits), uint64(1)<<x.tickAt()
+	for i := range flows {
+		f := &flows[i]
+		words[uint8(i)] = uint64(f.time-x.base)>>(x.tickShift&63)*tick + uint64(f.ends[e^1].id())*other + (uint64(f.port())<<1|uint64(e))*side
+	}
+	for i := range flows {
+		id := flows[i].ends[e].id()
+		words[uint8(i)] |= uint64(id) & (side - 1)
+		buckets[uint8(i)] = uint32(id >> low)
+	}
+	records, next := x.records, x.next[1:]
+	for i, bucket := range buckets[:len(flows)] {
+		at := recordBytes * int(next[bucket])
+		next[bucket]++
+		binary.LittleEndian.PutUint64(records[at:at+recordBytes:at+recordBytes], words[i])
+	}
 }

@@ -7,16 +7,13 @@ package join
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/lease"
 	"github.com/leasemap/leasemap/internal/platform"
 	"github.com/leasemap/leasemap/wire"
 )
-
-// chunkFlows is how many flows are joined at a time. The cache lines that they
-// fetch, 16 KiB for each end, stay in the first-level cache until they are used.
-const chunkFlows = 256
 
 // Batches visits some stored batches in order, until visit returns false.
 type Batches func(visit func(*wire.Batch) bool) error
@@ -34,6 +31,10 @@ type Block struct {
 // settle ten seconds at a time, which frees about that many.
 const spareFiles = 5
 
+// A stripe of the table is fetched whole for a block with a flow for every warmShare slots.
+// That block needs about a quarter of its cache lines.
+const warmShare = 32
+
 // A Joiner attributes flows as of one lease position. It belongs to one lane.
 type Joiner struct {
 	owners  *owners
@@ -44,7 +45,9 @@ type Joiner struct {
 
 	// The rest is memory that calls reuse.
 	columns    wire.Columns
-	src, dst   ends
+	grid       grid
+	wide       wideAddrs
+	chunk      [chunkFlows]flow
 	keys       [chunkFlows]hop.Key
 	indexer    indexer
 	changed    []addrID
@@ -88,49 +91,47 @@ func (j *Joiner) dropIndexes(before hop.Time, spare int) {
 	j.scratch.trim(spare)
 }
 
-// flows is some flows, a column at a time and in time order.
-type flows struct {
-	times      []int64
-	srcs, dsts []wire.Addr
-	ports      []uint32
-}
-
-// chunks yields f in pieces that fit an ends and lie within one window.
-func (f flows) chunks(yield func(hop.Window, flows) bool) {
-	for from := 0; from < len(f.times); {
-		w := hop.Time(f.times[from]).Window()
-		to := min(from+chunkFlows, len(f.times))
-		for hop.Time(f.times[to-1]) >= w.End() {
-			to--
-		}
-		if !yield(w, flows{f.times[from:to], f.srcs[from:to], f.dsts[from:to], f.ports[from:to]}) {
-			return
-		}
-		from = to
-	}
-}
-
 func (j *Joiner) open(b *wire.Batch) {
 	if err := j.columns.Open(b); err != nil {
 		panic(fmt.Sprintf("BUG: stored batch %d of %q: %v", b.Seq, b.Source, err))
 	}
 }
 
-func (j *Joiner) decode(b *wire.Batch) flows {
-	j.open(b)
-	return flows{j.columns.Times(), j.columns.Srcs(), j.columns.Dsts(), j.columns.DstPorts()}
+// attribute joins one batch, and yields its flows in order, with the place of each
+// chunk's first. It leaves the batch open.
+func (j *Joiner) attribute(b *wire.Batch) iter.Seq2[int, []flow] {
+	return func(yield func(int, []flow) bool) {
+		j.open(b)
+		times, srcs, dsts, ports := j.columns.Times(), j.columns.Srcs(), j.columns.Dsts(), j.columns.DstPorts()
+		for from := 0; from < len(times); from += chunkFlows {
+			flows := j.chunk[:min(chunkFlows, len(times)-from)]
+			j.wide = j.wide[:0]
+			for i := range flows {
+				j.wide.fill(&flows[i], times[from+i], &srcs[from+i], &dsts[from+i], ports[from+i])
+			}
+			j.owners.reserve(2 * len(flows))
+			j.owners.resolve(flows, source, j.wide)
+			j.owners.resolve(flows, destination, j.wide)
+			if !yield(from, flows) {
+				return
+			}
+		}
+	}
 }
 
-// attribute returns the hop of each flow in a chunk, and leaves its ends in j.
-func (j *Joiner) attribute(f flows) []hop.Key {
-	j.owners.reserve(2 * len(f.times))
-	j.owners.resolve(&j.src, f.srcs, f.times)
-	j.owners.resolve(&j.dst, f.dsts, f.times)
-	keys := j.keys[:len(f.ports)]
-	for i, port := range f.ports {
-		keys[i] = hop.NewKey(j.src.parties[i], j.dst.parties[i], uint16(port))
+// count adds a chunk of joined flows to t.
+func (j *Joiner) count(t *Tally, late bool, chunk []flow) {
+	for w, flows := range byWindow(chunk) {
+		keys := j.keys[:len(flows)]
+		for i := range flows {
+			keys[i] = flows[i].hop()
+		}
+		if c := t.counter(w, late); late { // Nothing bounds their number, so they don't queue.
+			c.add(keys, 1)
+		} else {
+			c.count(keys)
+		}
 	}
-	return keys
 }
 
 func (j *Joiner) read(batches Batches, visit func(*wire.Batch) bool) error {
@@ -142,57 +143,89 @@ func (j *Joiner) read(batches Batches, visit func(*wire.Batch) bool) error {
 
 // Count adds the block's flows to t. After an error, t holds only some of them.
 func (j *Joiner) Count(t *Tally, b Block) error {
-	return j.attributeBlock(b, func(w hop.Window, _ flows, hops []hop.Key) { t.counter(w, false).add(hops, 1) })
+	if err := j.attributeBlock(b, func() {}); err != nil {
+		return err
+	}
+	for chunk := range j.grid.all {
+		j.count(t, false, chunk)
+	}
+	return nil
 }
 
 // CountLate is Count for batches of the late ledger, which are never moved.
 func (j *Joiner) CountLate(t *Tally, batches Batches) error {
 	return j.read(batches, func(batch *wire.Batch) bool {
-		for w, f := range j.decode(batch).chunks {
-			t.counter(w, true).add(j.attribute(f), 1)
+		for _, chunk := range j.attribute(batch) {
+			j.count(t, true, chunk)
 		}
 		return true
 	})
 }
 
-// attributeBlock visits each chunk of the block with its hops, and indexes the block
-// if a lease could still move its flows.
-func (j *Joiner) attributeBlock(b Block, visit func(w hop.Window, f flows, hops []hop.Key)) error {
-	indexed := b.Flows > 0 && b.Latest >= j.settled
-	if indexed {
-		j.indexer.start(b)
-	}
+// attributeBlock leaves the block's flows in the grid, joined. If a lease could still
+// move them, it indexes them. Prepare may intern addresses, and runs again if they get new ids.
+func (j *Joiner) attributeBlock(b Block, prepare func()) error {
 	j.owners.reserve(2 * chunkFlows)
 	j.owners.age(b.Latest.Add(-freshTime))
-	generation := j.owners.generation
-	var seen int64
-	err := j.read(b.Read, func(batch *wire.Batch) bool {
-		for w, f := range j.decode(batch).chunks {
-			hops := j.attribute(f)
-			if indexed {
-				j.indexer.add(f, &j.src, &j.dst)
-			}
-			visit(w, f, hops)
+	// The first time that the table is full, it may be of addresses that are long gone.
+	// After that it must grow.
+	for room := 0; ; room = 2 * j.owners.used {
+		if err := j.fillGrid(b); err != nil {
+			return err
 		}
-		seen += int64(batch.Flows)
-		return true
-	})
-	if err != nil {
-		return err
+		prepare()
+		if j.resolveGrid(b) {
+			break
+		}
+		j.owners.reserve(room + 2*chunkFlows)
 	}
-	if seen != b.Flows {
-		panic(fmt.Sprintf("BUG: read %d of a block's %d flows", seen, b.Flows))
-	}
-	if indexed && generation == j.owners.generation {
+	if j.owners.err == nil && b.Flows > 0 && b.Latest >= j.settled {
 		j.dropIndex(b.ID)
-		ix, records := j.indexer.finish(b, len(j.owners.slots))
-		ix.generation = generation
+		ix, records := j.indexer.finish(&j.grid)
+		ix.generation = j.owners.generation
 		// Without its index a block is only slower to correct.
+		var err error
 		if ix.place, err = j.scratch.write(records); err == nil {
 			j.indexes[b.ID] = ix
 		}
 	}
-	return nil
+	return j.owners.err
+}
+
+func (j *Joiner) fillGrid(b Block) error {
+	j.grid.reset(int(b.Flows))
+	j.wide = j.wide[:0]
+	var seen int64
+	err := j.read(b.Read, func(batch *wire.Batch) bool {
+		j.open(batch)
+		j.grid.add(&j.columns, &j.wide)
+		seen += int64(batch.Flows)
+		return true
+	})
+	if err == nil && seen != b.Flows {
+		panic(fmt.Sprintf("BUG: read %d of a block's %d flows", seen, b.Flows))
+	}
+	return err
+}
+
+// resolveGrid returns false if the table has no room for the block's addresses.
+func (j *Joiner) resolveGrid(b Block) bool {
+	j.indexer.start(b, len(j.owners.slots))
+	for _, e := range [...]end{source, destination} {
+		for s := range stripes {
+			if int(b.Flows) > len(j.owners.slots)/warmShare {
+				platform.Warm(stripeOf(j.owners.slots, s))
+			}
+			for chunk := range j.grid.stripe(e, s) {
+				if !j.owners.hasRoom(len(chunk)) {
+					return false
+				}
+				j.owners.resolve(chunk, e, j.wide)
+				j.indexer.note(chunk, e)
+			}
+		}
+	}
+	return true
 }
 
 func (j *Joiner) dropIndex(block uint64) {

@@ -107,19 +107,26 @@ func drainInto(t *testing.T, totals map[cell]int64, tally *Tally, shards int) {
 func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
 	damaged := 0
 	for seed := range uint64(150) {
-		damaged += countAndMove(t, seed)
+		damaged += countAndMove(t, seed, 1, 3)
 	}
 	if damaged < 100 {
 		t.Errorf("only %d indexes were damaged", damaged)
 	}
 }
 
-func countAndMove(t *testing.T, seed uint64) (damaged int) {
+// The same holds for blocks that fill a grid's tiles, with enough hops to be queued.
+func TestLargeBlocksAddUpToAPlainJoin(t *testing.T) {
+	for seed := range uint64(6) {
+		countAndMove(t, seed, tiledFlows, 1<<16)
+	}
+}
+
+func countAndMove(t *testing.T, seed uint64, leastFlows, ports int) (damaged int) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	// Few distinct instants make flows land exactly on handovers and windows' ends.
 	grain, addresses := []int64{1, 1e6, 5e9}[r.IntN(3)], 2+r.Uint32N(1<<r.IntN(11))
 	when := func() int64 { return 1e18 + r.Int64N(40e9/grain)*grain - r.Int64N(2) }
-	address := func() wire.Addr { n := r.Uint32N(addresses); return wire.Addr{n % 2, 0, 0xffff, n} }
+	address := func() wire.Addr { n := r.Uint32N(addresses); return wire.Addr{n % 2 * uint32(seed%2), 0, 0xffff, n} }
 	leases := make(handovers, 60)
 	for i := range leases {
 		leases[i] = handover{address(), lease.Span{From: hop.Time(when()), Party: hop.NewParty(hop.ServiceID(r.IntN(9)), hop.Role(r.IntN(3)))}}
@@ -135,9 +142,9 @@ func countAndMove(t *testing.T, seed uint64) (damaged int) {
 			j.Close()
 			j = New(leases, disk, "index")
 		}
-		fresh := make([]wire.Flow, 1+r.IntN(600))
+		fresh := make([]wire.Flow, leastFlows+r.IntN(600))
 		for i := range fresh {
-			fresh[i] = wire.Flow{Time: when(), Src: address(), Dst: address(), DstPort: uint16(r.IntN(3) * 30000)}
+			fresh[i] = wire.Flow{Time: when(), Src: address(), Dst: address(), DstPort: uint16(r.IntN(ports) * 30001)}
 		}
 		flows, blocks, at = append(flows, fresh...), append(blocks, blockOf(t, fresh, 1+r.IntN(700))), append(at, v-min(v, 5))
 		blocks[len(blocks)-1].ID = uint64(v)

@@ -50,6 +50,12 @@ func BenchmarkCount(b *testing.B) {
 	j := New(leases, platform.DirFS(b.TempDir()), "index")
 	defer j.Close()
 	var tally Tally
+	for _, k := range blocks { // Fills the table.
+		if err := j.Count(&tally, k); err != nil {
+			b.Fatal(err)
+		}
+		tally.Drain(6)
+	}
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
 		if err := j.Count(&tally, blocks[i%len(blocks)]); err != nil {

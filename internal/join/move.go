@@ -31,12 +31,17 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 		}
 		return j.owners.err
 	}
-	return j.attributeBlock(b, func(w hop.Window, f flows, is []hop.Key) {
-		if w.Start() >= j.diff.floor {
-			j.diff.update(j.owners, from, j.settled) // The addresses may have new ids.
-			j.correct(t.counter(w, false), f, is)
+	if err := j.attributeBlock(b, func() { j.diff.update(j.owners, from, j.settled) }); err != nil {
+		return err
+	}
+	for chunk := range j.grid.all {
+		for w, flows := range byWindow(chunk) {
+			if w.Start() >= j.diff.floor {
+				j.correct(t.counter(w, false), flows)
+			}
 		}
-	})
+	}
+	return j.owners.err
 }
 
 // MustRead reports whether Move is sure to read the whole block from the log.
@@ -64,15 +69,15 @@ func (j *Joiner) findChanged(b Block, from lease.Position) bool {
 	return len(j.changed) > 0
 }
 
-// correct moves the flows of the chunk that was attributed last, to the hops is.
-func (j *Joiner) correct(c *counter, f flows, is []hop.Key) {
-	var was [chunkFlows]hop.Key
+// correct moves a chunk of joined flows from the hops that they had before the diff.
+func (j *Joiner) correct(c *counter, flows []flow) {
+	var was, is [chunkFlows]hop.Key
 	n := 0
-	for i, key := range is {
-		t := hop.Time(f.times[i])
-		old := hop.NewKey(j.diff.partyWas(j.src.ids[i], t, key.Caller()),
-			j.diff.partyWas(j.dst.ids[i], t, key.Callee()), uint16(f.ports[i]))
-		if old != key {
+	for i := range flows {
+		f := &flows[i]
+		old := hop.NewKey(j.diff.partyWas(f.ends[source].id(), f.time, f.ends[source].party()),
+			j.diff.partyWas(f.ends[destination].id(), f.time, f.ends[destination].party()), f.port())
+		if key := f.hop(); old != key {
 			was[n], is[n] = old, key
 			n++
 		}
@@ -131,7 +136,7 @@ func (j *Joiner) moveFound() error {
 	for found := range slices.Chunk(j.found, chunkFlows) {
 		// As in resolve, fetch the other ends' slots first, so that the misses overlap.
 		for i := range found {
-			j.dst.parties[i] = j.owners.slots[found[i].other].party()
+			j.owners.touched += j.owners.slots[found[i].other]
 		}
 		for i := range found {
 			r := &found[i]

@@ -49,8 +49,9 @@ type owners struct {
 	// generation rises whenever the addresses get new ids.
 	generation int
 
-	spans   []lease.Span
-	changes []lease.Change
+	spans    []lease.Span
+	changes  []lease.Change
+	uncommon [chunkFlows]wire.Addr
 }
 
 // reserve makes room for n more addresses, by starting afresh if it must. That is
@@ -167,39 +168,24 @@ func spanAt(spans []lease.Span, t hop.Time) (party hop.Party, until hop.Time) {
 	return spans[next-1].Party, spans[next].From
 }
 
-// ends is one end of a chunk of flows.
-type ends struct {
-	ids     [chunkFlows]addrID
-	parties [chunkFlows]hop.Party
-}
-
-// resolve fills e with the owner of each address at the time beside it. The times
-// never fall, and there must be room for the addresses.
-func (o *owners) resolve(e *ends, addrs []wire.Addr, times []int64) {
-	ids, slots, doubtful := e.ids[:len(addrs)], o.slots, freshFlag
-	if t := hop.Time(times[0]); t < o.floor {
-		doubtful = usedFlag
-	} else if t < o.recent {
-		doubtful = changingFlag
+// resolve joins one end of a chunk of flows. There must be room for the addresses.
+func (o *owners) resolve(flows []flow, e end, wide wideAddrs) {
+	var places [chunkFlows]uint8
+	rest := o.resolveCommon(places[:0], flows, e, max(o.recent, o.floor))
+	for k, i := range rest {
+		wide.read(&o.uncommon[k], flows[i].ends[e])
 	}
-	o.guess(ids, addrs)
-	if doubtful == changingFlag { // A backlog needs since for many, so let those misses overlap too.
-		for _, id := range ids {
-			if id != noGuess && slots[id]&changingFlag != 0 {
-				o.touched += slot(o.since[id])
-			}
+	// No branch in this loop waits for the table, so its cache misses overlap.
+	for k := range rest {
+		home := o.home(identify(&o.uncommon[k]))
+		o.touched += o.slots[home]
+		if len(wide) > 0 {
+			o.touched += slot(o.addrs[home][0])
 		}
 	}
-	for i, id := range ids {
-		if id == noGuess {
-			id = o.intern(&addrs[i])
-			ids[i] = id
-		}
-		s := slots[id]
-		party := s.party()
-		if s&doubtful != 0 {
-			party, _ = o.partyAt(id, hop.Time(times[i]))
-		}
-		e.parties[i] = party
+	for k, i := range rest {
+		f, id := &flows[i], o.intern(&o.uncommon[k])
+		party, _ := o.partyAt(id, f.time)
+		f.ends[e] = f.ends[e].joined(id, party)
 	}
 }

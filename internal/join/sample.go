@@ -39,18 +39,16 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 		if hop.Time(batch.Latest) < q.From || hop.Time(batch.Earliest) >= q.To {
 			return true
 		}
-		at := 0
-		for _, f := range j.decode(batch).chunks {
-			for i, key := range j.attribute(f) {
-				t := hop.Time(f.times[i])
-				if _, wanted := slices.BinarySearch(q.Hops, key); wanted && t >= q.From && t < q.To && len(found.Flows) < q.Limit {
+		for at, flows := range j.attribute(batch) {
+			for i := range flows {
+				f := &flows[i]
+				if _, wanted := slices.BinarySearch(q.Hops, f.hop()); wanted && f.time >= q.From && f.time < q.To && len(found.Flows) < q.Limit {
 					found.Flows = append(found.Flows, Sample{wire.Flow{
-						Time: int64(t), Src: f.srcs[i], Dst: f.dsts[i],
-						SrcPort: uint16(j.columns.SrcPorts()[at+i]), DstPort: uint16(f.ports[i]),
-					}, key, string(batch.Source)})
+						Time: int64(f.time), Src: j.owners.addrs[f.ends[source].id()], Dst: j.owners.addrs[f.ends[destination].id()],
+						SrcPort: uint16(j.columns.SrcPorts()[at+i]), DstPort: f.port(),
+					}, f.hop(), string(batch.Source)})
 				}
 			}
-			at += len(f.times)
 		}
 		found.Searched += int64(batch.Flows)
 		found.Truncated = stop()

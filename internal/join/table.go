@@ -11,9 +11,6 @@ import (
 // An addrID is an address's place in one table.
 type addrID uint32
 
-// noGuess stands for an address that guess did not find.
-const noGuess = ^addrID(0)
-
 // A slot is all that most flows need to know of an address. Its low half is the tag.
 // From bit 32 up it has the flags, and from bit 40 the party.
 type slot uint64
@@ -34,6 +31,8 @@ const (
 
 func (s slot) party() hop.Party { return hop.Party(s >> partyAt) }
 
+func (s slot) hash() uint32 { return uint32(s) * 0x9E3779B1 }
+
 // A table maps addresses to slots by open addressing. It is probed twice for every
 // flow, so what counts is how few cache lines it has: 7 MB for 350,000 addresses.
 type table struct {
@@ -44,19 +43,20 @@ type table struct {
 	touched slot
 }
 
-// lineSlots is the slots in a cache line. A probe starts at the first of one.
-const lineSlots = 8
+// groupSlots is how many slots are compared without a branch. A probe starts at the
+// first of a group.
+const groupSlots = 4
 
 // newTable returns a table that n addresses fill by half. It takes half as many again.
 func newTable(n int) table {
-	size := (2*n/lineSlots + 1) * lineSlots
+	size := (2*n/groupSlots + 1) * groupSlots
 	return table{slots: platform.MakeTable[slot](size), addrs: platform.MakeTable[wire.Addr](size)}
 }
 
 func (t *table) hasRoom(n int) bool { return 4*(t.used+n) <= 3*len(t.slots) }
 
 func identify(a *wire.Addr) slot {
-	if a[0]|a[1]|(a[2]^0xffff) == 0 {
+	if a.Is4() {
 		return usedFlag | slot(a[3])
 	}
 	high, low := bits.Mul64(uint64(a[0])<<32|uint64(a[1])^0x9E3779B97F4A7C15, uint64(a[2])<<32|uint64(a[3])^0xC2B2AE3D27D4EB4F)
@@ -64,14 +64,14 @@ func identify(a *wire.Addr) slot {
 }
 
 func (t *table) home(s slot) addrID {
-	return addrID(uint64(uint32(s)*0x9E3779B1)*uint64(len(t.slots)/lineSlots)>>32) * lineSlots
+	return addrID(uint64(s.hash())*uint64(len(t.slots)/groupSlots)>>32) * groupSlots
 }
 
 // find returns a's id, or the one that it would get.
 func (t *table) find(a *wire.Addr) (id addrID, found bool) {
 	want := identify(a)
 	for id = t.home(want); t.slots[id] != 0; {
-		if t.slots[id]&identity == want && t.addrs[id] == *a {
+		if t.slots[id]&identity == want && (want&wideFlag == 0 || t.addrs[id] == *a) {
 			return id, true
 		}
 		if id++; int(id) == len(t.slots) {
@@ -86,36 +86,31 @@ func (t *table) insert(id addrID, a *wire.Addr) {
 	t.used++
 }
 
-// guess fills ids for the addresses that are in the first cache line of their probe,
-// which nearly all are, and gives the rest noGuess. No branch in its loops waits for
-// the table, so their cache misses overlap.
-func (t *table) guess(ids []addrID, addrs []wire.Addr) {
-	var wanted [chunkFlows]slot
-	var all slot
-	for i := range ids {
-		want := identify(&addrs[i])
-		wanted[i], ids[i], all = want, t.home(want), all|want
-	}
-	var touched slot
-	for _, id := range ids {
-		touched += t.slots[id]
-	}
-	t.touched = touched
-	for i, first := range ids {
-		line, want, id := (*[lineSlots]slot)(t.slots[first:]), wanted[i], noGuess
-		for k := range addrID(lineSlots) {
-			if line[k]&identity == want {
-				id = first + k
-			}
+// resolveCommon joins one end of the flows that nearly all are: it is an IPv4 address, in
+// the first group of its probe, and its slot has its party at the flow's time, given that
+// this is not before recent. It appends the places of the other flows to rest.
+func (t *table) resolveCommon(rest []uint8, flows []flow, e end, recent hop.Time) []uint8 {
+	slots, groups := t.slots, uint64(len(t.slots)/groupSlots)
+	e &= 1
+	for i := range flows {
+		w := flows[i].ends[e]
+		first := uint64(slot(w).hash()) * groups >> 32 * groupSlots
+		group := (*[groupSlots]slot)(slots[first : first+groupSlots : first+groupSlots])
+		// This is written out so that it compiles to no loop and no branch.
+		k := is(group[1], w) | is(group[2], w)*2 | is(group[3], w)*3
+		s := group[k%groupSlots]
+		if s&(identity|freshFlag) != slot(w&^portMask)|usedFlag || flows[i].time < recent {
+			rest = append(rest, uint8(i))
+			continue
 		}
-		ids[i] = id
+		flows[i].ends[e] = w.joined(addrID(first+k), s.party())
 	}
-	if all&wideFlag == 0 {
-		return
+	return rest
+}
+
+func is(s slot, w endWord) uint64 {
+	if uint32(s) == uint32(w) {
+		return 1
 	}
-	for i, id := range ids {
-		if wanted[i]&wideFlag != 0 && id != noGuess && t.addrs[id] != addrs[i] {
-			ids[i] = noGuess
-		}
-	}
+	return 0
 }

@@ -15,6 +15,7 @@ type Tally struct {
 	counters map[int64]*counter
 	spare    []*counter
 
+	sum           counter
 	rows, scratch []hop.Row
 	digits        []uint32
 }
@@ -54,8 +55,9 @@ func (t *Tally) Drain(n int) [][]hop.Delta {
 	deltas := make([][]hop.Delta, n)
 	for _, key := range slices.Sorted(maps.Keys(t.counters)) {
 		c := t.counters[key]
-		t.rows = c.drain(t.rows[:0])
+		t.rows = c.drainQueues(c.drain(t.rows[:0]), &t.sum)
 		t.sortRows()
+		t.rows = combine(t.rows)
 		for shard, rows := range partition(t.rows, n) {
 			if len(rows) > 0 {
 				deltas[shard] = append(deltas[shard], hop.Delta{Window: hop.Window(key >> 1), Late: key&1 == 1, Rows: rows})
@@ -69,6 +71,20 @@ func (t *Tally) Drain(n int) [][]hop.Delta {
 	// The largest counter goes to the first window of the next step.
 	slices.SortStableFunc(t.spare, func(a, b *counter) int { return len(a.cells) - len(b.cells) })
 	return deltas
+}
+
+// combine adds up the sorted rows that have the same key, of which there are two at most.
+func combine(rows []hop.Row) []hop.Row {
+	n := 0
+	for _, r := range rows {
+		if n == 0 || rows[n-1].Key != r.Key {
+			rows[n] = r
+			n++
+		} else if rows[n-1].Flows += r.Flows; rows[n-1].Flows == 0 {
+			n--
+		}
+	}
+	return rows[:n]
 }
 
 func partition(rows []hop.Row, n int) [][]hop.Row {
