@@ -68,6 +68,7 @@ func New(leases Leases, fs platform.FS, dir string) *Joiner {
 func (j *Joiner) Seek(v lease.Position, settled, final hop.Time) {
 	if j.owners.err != nil {
 		j.owners.table, j.owners.err = table{}, nil
+		j.owners.generation++ // That voids the indexes and the diff too.
 	}
 	if settled > j.settled {
 		j.settled = settled
