@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 )
 
@@ -12,7 +13,7 @@ const (
 	// portGrace covers a killed node whose sockets the system has yet to close.
 	portGrace = time.Second
 
-	// FreePort searches below the ports that systems give to outgoing connections.
+	// Searches stay below the ports that systems give to outgoing connections.
 	searchFrom, searchTo = 21000, 32000
 	searchAttempts       = 100
 )
@@ -22,7 +23,7 @@ func (c *Cluster) peerPort(node int) int { return c.layout.Port + maxNodes + nod
 func (c *Cluster) checkPorts(node int) error {
 	deadline := time.Now().Add(portGrace)
 	for {
-		err := tryPorts(c.layout.Port+node, 1)
+		err := tryListening(clusterAddresses(c.layout.Port+node, 1))
 		if err == nil {
 			return nil
 		}
@@ -33,22 +34,59 @@ func (c *Cluster) checkPorts(node int) error {
 	}
 }
 
-// FreePort returns a port at which a cluster of so many nodes can start: preferred
-// if it is free, and otherwise, or if preferred is 0, a random one.
+// FreePort returns a port at which a cluster of so many nodes can start: preferred if
+// it is free, and otherwise, or if preferred is 0, a random one that it reserves.
 func FreePort(preferred, nodes int) (int, error) {
-	port := preferred
+	if preferred != 0 && tryListening(clusterAddresses(preferred, nodes)) == nil {
+		return preferred, nil
+	}
+	return search(func(port int) []string { return clusterAddresses(port, nodes) })
+}
+
+// FreeAddress reserves one port on loopback, and returns its HOST:PORT.
+func FreeAddress() (string, error) {
+	port, err := search(func(port int) []string { return addresses(port, 1) })
+	return loopback(port), err
+}
+
+func search(needs func(port int) []string) (int, error) {
 	for range searchAttempts {
-		if port != 0 && tryPorts(port, nodes) == nil {
+		if port := searchFrom + rand.IntN(searchTo-searchFrom); reserve(needs(port)) {
 			return port, nil
 		}
-		port = searchFrom + rand.IntN(searchTo-searchFrom)
 	}
 	return 0, errors.New("found no free ports on 127.0.0.1")
 }
 
-// tryPorts binds and frees the HTTP and peer ports of some nodes.
-func tryPorts(first, nodes int) error {
-	for _, addr := range append(addresses(first, nodes), addresses(first+maxNodes, nodes)...) {
+// reservations keeps its sockets open until this process ends.
+var reservations struct {
+	sync.Mutex
+	sockets []net.PacketConn
+}
+
+// reserve keeps other searches, in any process, off some free TCP addresses while their
+// programs start or are down. It holds the same UDP addresses, which stops no listener.
+func reserve(addrs []string) bool {
+	var sockets []net.PacketConn
+	for _, addr := range addrs {
+		if socket, err := net.ListenPacket("udp", addr); err == nil {
+			sockets = append(sockets, socket)
+		}
+	}
+	if len(sockets) < len(addrs) || tryListening(addrs) != nil {
+		for _, socket := range sockets {
+			socket.Close()
+		}
+		return false
+	}
+	reservations.Lock()
+	defer reservations.Unlock()
+	reservations.sockets = append(reservations.sockets, sockets...)
+	return true
+}
+
+func tryListening(addrs []string) error {
+	for _, addr := range addrs {
 		listener, err := net.Listen("tcp", addr)
 		if err != nil {
 			return err
@@ -56,6 +94,11 @@ func tryPorts(first, nodes int) error {
 		listener.Close()
 	}
 	return nil
+}
+
+// clusterAddresses returns the HTTP and peer addresses of some nodes.
+func clusterAddresses(firstPort, nodes int) []string {
+	return append(addresses(firstPort, nodes), addresses(firstPort+maxNodes, nodes)...)
 }
 
 func addresses(firstPort, n int) []string {

@@ -4,16 +4,15 @@ package rig
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/local"
 )
 
 // patience is how long a test waits for something before it fails. It is no claim
@@ -116,25 +115,10 @@ func (p *Process) Signal(s os.Signal) error { return p.cmd.Process.Signal(s) }
 // Stop sends a signal, and returns how the process ended.
 func (p *Process) Stop(s os.Signal) error { return errors.Join(p.Signal(s), p.cmd.Wait()) }
 
-// Ports are handed out in turn from below the kernel's own range. One that the kernel
-// picked could be picked again, for a parallel test, before its process listens on it.
-const firstPort, portCount = 10_000, 20_000
-
-var (
-	portOffset = rand.Int32N(portCount)
-	portsGiven atomic.Int32
-)
-
-// FreeAddress returns a HOST:PORT on loopback that nothing listens on.
+// FreeAddress returns a HOST:PORT on loopback that no other test is given.
 func FreeAddress(t *testing.T) string {
 	t.Helper()
-	for range portCount {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+portsGiven.Add(1))%portCount)
-		if l, err := net.Listen("tcp", address); err == nil {
-			Check(t, l.Close())
-			return address
-		}
-	}
-	t.Fatal("no port is free")
-	return ""
+	address, err := local.FreeAddress()
+	Check(t, err)
+	return address
 }
