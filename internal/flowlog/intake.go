@@ -85,7 +85,7 @@ func (in *intake) add(data []byte, b *wire.Batch, slot int, done func(wire.Reply
 	refusal := in.admit(len(data), b)
 	if refusal == nil {
 		in.taken[slot] += int64(b.Flows)
-		in.gather(data, arrival{xxhash.Sum64(b.Source), in.l.now()}, waiter{b.Flows, done})
+		in.gather(data, b, arrival{xxhash.Sum64(b.Source), in.l.now()}, waiter{b.Flows, done})
 	} else {
 		in.refused = refusal
 	}
@@ -110,7 +110,7 @@ func (in *intake) admit(size int, b *wire.Batch) *api.Error {
 	return in.refusal
 }
 
-func (in *intake) gather(data []byte, a arrival, w waiter) {
+func (in *intake) gather(data []byte, b *wire.Batch, a arrival, w waiter) {
 	lane := in.l.m.group.Lane()
 	g := in.open
 	if g == nil {
@@ -124,6 +124,7 @@ func (in *intake) gather(data []byte, a arrival, w waiter) {
 	in.recent[in.arrivals%len(in.recent)] = a
 	in.arrivals++
 	g.entry, g.waiters = wire.AppendFrame(g.entry, data), append(g.waiters, w)
+	wire.Restamp(g.entry[len(g.entry)-len(data):], b.CompleteBefore, b.Clock) // Now a ClockOffset.
 	in.unsaved += wire.FrameHeaderBytes + len(data)
 	if len(g.entry) >= entryBytes {
 		in.close()

@@ -21,9 +21,8 @@ type source struct {
 	Newest, Unbroken hop.Time
 	// AdvancedAt is the log's uptime when the progress last moved.
 	AdvancedAt time.Duration
-	// InTime says that the clock in its last batch agreed with the cluster's.
-	InTime bool
-	Runs   []run
+	Clock      clockCheck
+	Runs       []run
 }
 
 func (s *source) run(name []byte) *run {
@@ -94,14 +93,6 @@ func (s *source) enter(state api.SourceState, now time.Duration) {
 	if s.State != state {
 		s.State, s.AdvancedAt = state, now
 	}
-}
-
-// clockIsOff judges a source whose clock seems to be ahead by that much. A batch that
-// was held up on its way looks like a slow clock, so one that follows a good one passes.
-func (s *source) clockIsOff(ahead, tolerance time.Duration) bool {
-	wasInTime := s.InTime
-	s.InTime = ahead.Abs() <= tolerance
-	return !s.InTime && (ahead > 0 || !wasInTime)
 }
 
 func (s *source) stopped() bool { return s.State == api.SourceEnded || s.State == api.SourceRetired }

@@ -119,6 +119,7 @@ func (s *state) applyBatch(b *wire.Batch, clock hop.Time) verdict {
 	}
 	reached := cmp.Or(src.Stated, src.Newest)
 	v := src.take(b, s.Closed, s.Uptime)
+	s.judgeClock(src, b, v == saved || v == late, clock)
 	switch v {
 	case saved:
 		s.Flows += uint64(b.Flows)
@@ -128,9 +129,6 @@ func (s *state) applyBatch(b *wire.Batch, clock hop.Time) verdict {
 		return v
 	}
 	from, to := hop.Time(b.Earliest), hop.Time(b.Latest)
-	if b.Clock != 0 && src.clockIsOff(time.Duration(hop.Time(b.Clock)-clock), s.Settings.ClockTolerance) && b.Flows > 0 {
-		s.note(control.ClockSkew, b.Source, from, to)
-	}
 	if b.Lost > 0 { // They went missing at some time since the source last reported.
 		to = cmp.Or(max(to, hop.Time(b.CompleteBefore)), clock)
 		s.note(control.FlowsLost, b.Source, min(cmp.Or(from, to), cmp.Or(reached, to)), to)

@@ -216,6 +216,7 @@ func (s *state) handoverWithIndex() *handover {
 	return s.handover(*s.Giving)
 }
 
+// The entries of release 0.1.0 hold the sender's own clock, and keep their rule.
 func TestOneDelayedBatchIsNotASlowClock(t *testing.T) {
 	c := newIncident(t, 0)
 	for i, behind := range []int{0, 5, 0, 5, 5} {

@@ -54,11 +54,13 @@ func (s *state) count(c *countCommand) bool {
 		return false
 	}
 	s.Settings, s.At = c.Settings, c.At
+	uptime := s.Uptime
 	s.passTime(c.Clock, c.Down)
 	s.deliver(c.Delivered)
 	if c.CloseBefore > s.Closed && (s.Paused == 0 || c.Giving) {
 		s.Closed = max(s.Closed, min(c.CloseBefore, s.summarize().Hold(c.SkipSilent).Floor()))
 	}
+	s.ageDoubts(s.Uptime - uptime)
 	if c.Final > s.Final {
 		s.Final = c.Final
 		s.forget(c.Expiry)

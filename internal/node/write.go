@@ -44,10 +44,13 @@ func (n *Node) Ingest(data []byte, done func(wire.Reply)) {
 	slot := wire.Slot(string(b.Source))
 	m, ok := local[*flowlog.Machine](n, logGroup(int(view.Slots[slot])))
 	if !ok || !m.Ingest(data, &b, slot, func(r wire.Reply, err error) { done(withError(r, err)) }) {
-		n.forward(slot, slices.Clone(data), b.CompleteBefore, b.Clock, done)
+		data = slices.Clone(data)
+		wire.Restamp(data, b.CompleteBefore, b.Clock)
+		n.forward(slot, data, done)
 	}
 }
 
+// check returns why b is refused. Otherwise it turns b's clock into an offset.
 func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 	columns := columnsPool.Get().(*wire.Columns)
 	defer columnsPool.Put(columns)
@@ -66,19 +69,14 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 		return api.Errorf(api.CodeExpired, "a flow at %s is older than all history, which starts at %s",
 			show(t), show(view.ExpiredBefore()))
 	}
+	b.Clock = flowlog.ClockOffset(b.Clock, clock)
 	return nil
 }
 
 func show(t hop.Time) string { return t.UTC().Format(time.RFC3339) }
 
-func (n *Node) forward(slot int, data []byte, completeBefore, clock int64, done func(wire.Reply)) {
-	arrived, first := n.env.Uptime(), true
+func (n *Node) forward(slot int, data []byte, done func(wire.Reply)) {
 	n.untilLed(func(done func([]byte, error)) {
-		if !first && clock != 0 { // The wait for a leader must not pass for a slow clock.
-			data = slices.Clone(data)
-			wire.Restamp(data, completeBefore, clock+int64(n.env.Uptime()-arrived))
-		}
-		first = false
 		n.Host().Call(n.logOf(slot), replica.Leader, flowlog.MethodIngest, data, writeTimeout, func(result []byte, err error) {
 			if err == nil && len(result) == 0 {
 				err = errSlotMoving
