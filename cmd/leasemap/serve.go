@@ -64,7 +64,7 @@ A node that listens anywhere but on loopback needs --credentials, which
 	f.BoolVar(&r.Create, "create", false, "found a cluster with --peers, unless it exists")
 	f.StringVar(&o.credentials, "credentials", "", "directory with this host's certificate and the tokens")
 	f.BoolVar(&o.insecure, "insecure", false, "listen beyond loopback without TLS or tokens; anyone who can connect can do anything")
-	f.IntVar(&o.node.Shards, "shards", node.DefaultShards, "hop shards of a new cluster")
+	f.IntVar(&o.node.Shards, "shards", 0, "hop shards that a new cluster starts with (default 6 for every 18 founders)")
 	f.Int64Var(&r.DiskBudget, "disk-budget", 0, "bytes of raw flows to keep beyond need, for explain (default 4 GiB, or a tenth of the disk)")
 	f.Int64Var(&o.node.HistoryBudget, "history-budget", 0, "bytes of history to keep, for one copy of all shards (default 20 GB)")
 	f.DurationVar(&r.RebuildAfter, "rebuild-after", 5*time.Minute, "how long a node may be down before its copies are rebuilt elsewhere")

@@ -42,7 +42,9 @@ type request struct {
 
 // A cut is where all parts are copied at.
 type cut struct {
-	Final hop.Window
+	// Shards is how many the backup has.
+	Shards int
+	Final  hop.Window
 	// Steps are for the shards, and Barrier is the least position for control.
 	Steps   []uint64
 	Barrier lease.Position
@@ -170,6 +172,8 @@ func (d *Donor) cut(m replica.Machine, l *loan, at *cut, answer func(any, error)
 	case *control.Machine:
 		if view := m.View(); view == nil || view.Position < at.Barrier {
 			err = shard.ErrBehind
+		} else if view.Layout.Shards() > at.Shards {
+			err = errors.New("shards have just been added")
 		} else {
 			state, reply.Position, reply.Settings = m.Cut(at.Final.Start()), view.Position, view.Settings
 		}

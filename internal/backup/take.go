@@ -82,7 +82,7 @@ func Take(ctx context.Context, c Cluster) (*Backup, error) {
 
 // hold starts every loan, and returns a cut that all shards can make.
 func (b *Backup) hold(ctx context.Context) (cut, error) {
-	at := cut{Final: hop.Forever.Window()}
+	at := cut{Final: hop.Forever.Window(), Shards: b.manifest.Shards}
 	var mu sync.Mutex
 	err := b.each(func(p Part) error {
 		var reach shard.Reach

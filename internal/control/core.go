@@ -62,6 +62,9 @@ type state struct {
 	Moves   uint64
 	MovedAt time.Duration
 
+	Layout       hop.Layout
+	LayoutBefore hop.Time
+
 	Notices notices
 	Churn   churn
 	// ArchivedAt is Served as the horizon last moved.
@@ -95,6 +98,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	case e.Tick != nil:
 		c.version1 = version1{}
 		c.tick(&e.Tick.Tick)
+		c.layOut(e.Tick.Shards)
 		c.absorb(&e.Tick.Digest)
 	case e.TickV1 != nil:
 		c.tickV1(e.TickV1)
@@ -180,6 +184,7 @@ func (c *core) view() *View {
 		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
 		SkipSilent: c.SkipSilent, PausedFor: c.OutagePause,
 		Active: c.Active, Fleet: c.Fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
+		Layout: c.Layout, LayoutBefore: c.LayoutBefore,
 		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock),
 	}
 }

@@ -33,6 +33,7 @@ func (e entry) tick() *tick {
 type tickEntry struct {
 	_      struct{} `cbor:",toarray"`
 	Tick   tick
+	Shards shardCounts
 	Digest digest
 }
 
@@ -76,6 +77,8 @@ func decodeEntry(data []byte) (entry, error) {
 		return e, errors.New("its kind is unknown to this release")
 	case t != nil && (t.Founding == 0 || t.Founding > t.Logs || t.Clock <= 0):
 		return e, errors.New("a tick lacks its clock or its counts of logs")
+	case e.Tick != nil && e.Tick.Shards.Founding == 0:
+		return e, errors.New("a tick lacks its count of shards")
 	case e.Leases != nil:
 		return e, e.Leases.Batch.Check()
 	}

@@ -74,7 +74,8 @@ func (l *leader) tick() {
 		return
 	}
 	l.ticking, l.tickedAt = true, now
-	l.m.group.Propose(entry{Tick: &tickEntry{Tick: t, Digest: d}}.encode(), func(_ []byte, err error) {
+	shards := shardCounts{Count: uint16(config.Shards()), Founding: uint16(config.FoundingShards)}
+	l.m.group.Propose(entry{Tick: &tickEntry{Tick: t, Shards: shards, Digest: d}}.encode(), func(_ []byte, err error) {
 		if l.ticking = false; err == nil {
 			l.hurry()
 		}

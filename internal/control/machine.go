@@ -34,6 +34,10 @@ type Config struct {
 	// FoundingLogs is how many the cluster was created with. If it is 0, they are
 	// those that the roster has at the first tick.
 	FoundingLogs int
+	// Shards returns the number of hop shards in the roster, and FoundingShards is how
+	// many the cluster was created with.
+	Shards         func() int
+	FoundingShards int
 	// FlowWeight is how many flows each counts as when slots are balanced, and 1 if it is 0.
 	// It lets a simulation's few flows move slots as a full load would.
 	FlowWeight int64

@@ -40,7 +40,7 @@ func newSoloGroup(t *testing.T) *soloGroup {
 	g.lane = g.env.NewLane("control")
 	g.machine = New(g, Config{
 		Env: g.env, Settings: Settings{CloseDelay: time.Second},
-		Clock: func() (time.Time, bool) { return g.env.Now(), true }, Logs: func() int { return 1 },
+		Clock: func() (time.Time, bool) { return g.env.Now(), true }, Logs: func() int { return 1 }, Shards: func() int { return 1 }, FoundingShards: 1,
 	})
 	g.lane.Do(func() { g.machine.Lead(true) })
 	return g

@@ -26,8 +26,9 @@ var unset = -int(epoch / hop.Time(time.Second))
 type scenario struct {
 	testing.TB
 	*core
-	now  int
-	logs []Report
+	now    int
+	shards uint16
+	logs   []Report
 	// board is the control leader's. Leaders has each log's node and term, and rates each
 	// slot's flows a second.
 	board   *board
@@ -81,7 +82,7 @@ func watermarks(s *state) [4]hop.Time {
 
 func (s *scenario) sendTick() {
 	t := tick{Clock: sec(s.now), Logs: uint16(len(s.logs)), Founding: 3}
-	s.commit(entry{Tick: &tickEntry{Tick: t, Digest: s.board.digest(t.Clock)}}.encode())
+	s.commit(entry{Tick: &tickEntry{Tick: t, Shards: shardCounts{Count: s.shards, Founding: 2}, Digest: s.board.digest(t.Clock)}}.encode())
 }
 
 // hear gives the leader a report of the last half second, and lets it tick.

@@ -93,6 +93,11 @@ type View struct {
 	Moving   []SlotMove
 	LastMove uint64
 
+	// Layout spreads hops over the shards. No later one differs from it before LayoutBefore.
+	// It is empty until a cluster from version 1 of the format has ticked.
+	Layout       hop.Layout
+	LayoutBefore hop.Time
+
 	// LeaseSources is sorted by name.
 	LeaseSources []api.Source
 	// Notices is sorted by From.

@@ -1,6 +1,7 @@
 package flowlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -23,25 +24,41 @@ type delivery struct {
 	// delivered is the last step that every shard has, and queue has those after it.
 	delivered step
 	queue     []outgoing
-	// By shard: the last step that it has, whether a piece of one is on its way, and
-	// how many pieces of the next it has taken.
-	applied []uint64
-	sending []bool
-	taken   []int
+	shards    []recipient
+}
+
+// A recipient is a shard, as one log's leader sees it.
+type recipient struct {
+	// applied is the last step that it has, or is not owed.
+	applied uint64
+	// sending says that a piece of the next is on its way, and taken how many it has.
+	sending bool
+	taken   int
 }
 
 type outgoing struct {
 	step
-	flows int64
-	since time.Duration
+	// Of the shards that get the step, those from known on get no earlier one.
+	known, width int
+	flows        int64
+	since        time.Duration
 	// parts has each shard's pieces, and is nil until the worker has made them.
 	parts [][][]byte
 }
 
 func newDelivery(l *leader) delivery {
-	delivered, shards := l.m.state.Delivered, l.m.cfg.Shards
-	return delivery{l: l, delivered: delivered,
-		applied: slices.Repeat([]uint64{delivered.Number}, shards), sending: make([]bool, shards), taken: make([]int, shards)}
+	d := delivery{l: l, delivered: l.m.state.Delivered}
+	if d.delivered.Number > 0 {
+		d.widen(d.delivered, d.delivered.Number)
+	}
+	return d
+}
+
+// widen adds the shards that p goes to, if they are new, as having the given step.
+func (d *delivery) widen(p step, applied uint64) {
+	for len(d.shards) < cmp.Or(p.Shards, d.l.m.cfg.FoundingShards) {
+		d.shards = append(d.shards, recipient{applied: applied})
+	}
 }
 
 func (d *delivery) find(number uint64) *outgoing {
@@ -53,20 +70,27 @@ func (d *delivery) find(number uint64) *outgoing {
 
 // expect queues the next step, whose parts are yet to be made.
 func (d *delivery) expect(p step, flows int64) {
-	d.queue = append(d.queue, outgoing{step: p, flows: flows, since: d.l.now()})
+	known := len(d.shards)
+	d.widen(p, p.Number-1)
+	d.queue = append(d.queue, outgoing{step: p, known: known, width: len(d.shards), flows: flows, since: d.l.now()})
 }
 
+// ready takes a step's encoded deltas, by shard. A shard past their end has none.
 func (d *delivery) ready(number uint64, deltas [][]byte) {
 	o := d.find(number)
 	if o == nil {
 		return // The shards had it from an earlier leader.
 	}
 	header := hop.Step{Log: d.l.m.number, Number: number, AsOf: o.AsOf, Settled: o.Settled, Closed: o.Closed}
-	header.Move = slices.ContainsFunc(o.Moved, hop.HasDeltas)
-	for _, encoded := range deltas {
+	header.Move, header.Layout = o.Widens || slices.ContainsFunc(o.Moved, hop.HasDeltas), d.l.layout().UpTo(o.width)
+	for shard := range o.width {
+		encoded := hop.AppendDeltas(nil, nil)
+		if header.First = shard >= o.known; shard < len(deltas) {
+			encoded = deltas[shard]
+		}
 		o.parts = append(o.parts, piece.Split(header.Log, append(header.AppendHeader(nil), encoded...)))
 	}
-	for shard := range deltas {
+	for shard := range o.width {
 		d.send(shard)
 	}
 }
@@ -83,15 +107,15 @@ func (d *delivery) backlog() (uncounted int64, waiting time.Duration) {
 }
 
 func (d *delivery) send(shard int) {
-	o := d.find(d.applied[shard] + 1)
-	if d.sending[shard] || o == nil || o.parts == nil {
+	o := d.find(d.shards[shard].applied + 1)
+	if d.shards[shard].sending || o == nil || o.parts == nil {
 		return
 	}
-	d.sending[shard] = true
+	d.shards[shard].sending = true
 	// If the shard has taken every piece and still lacks the step, a piece from an
 	// earlier leader came in between, so they all go again.
 	pieces := o.parts[shard]
-	d.l.m.cfg.Cluster.SubmitToShard(shard, pieces[d.taken[shard]%len(pieces)], func(result []byte, err error) {
+	d.l.m.cfg.Cluster.SubmitToShard(shard, pieces[d.shards[shard].taken%len(pieces)], func(result []byte, err error) {
 		if err != nil {
 			d.l.after(resendAfter, func() { d.resume(shard) })
 		} else {
@@ -102,22 +126,23 @@ func (d *delivery) send(shard int) {
 
 // stored takes a shard's answer, which is its last step unless it waits for more pieces.
 func (d *delivery) stored(shard int, result []byte) {
-	d.taken[shard]++
+	d.shards[shard].taken++
 	if len(result) == 8 {
-		d.applied[shard], d.taken[shard] = max(d.applied[shard], binary.LittleEndian.Uint64(result)), 0
+		d.shards[shard].applied, d.shards[shard].taken = max(d.shards[shard].applied, binary.LittleEndian.Uint64(result)), 0
 	}
 	d.advance()
 	d.resume(shard)
 }
 
 func (d *delivery) resume(shard int) {
-	d.sending[shard] = false
+	d.shards[shard].sending = false
 	d.send(shard)
 }
 
 func (d *delivery) advance() {
 	before := d.delivered
-	for all := slices.Min(d.applied); len(d.queue) > 0 && d.queue[0].Number <= all; {
+	slowest := slices.MinFunc(d.shards, func(a, b recipient) int { return cmp.Compare(a.applied, b.applied) })
+	for len(d.queue) > 0 && d.queue[0].Number <= slowest.applied {
 		d.delivered = d.queue[0].step
 		d.queue = slices.Delete(d.queue, 0, 1)
 	}

@@ -87,6 +87,10 @@ type countCommand struct {
 	CloseBefore, Final, Expiry hop.Time
 	SkipSilent                 bool
 	Settings                   control.Settings
+	// Shards is the layout's, which holds for flows before LayoutBefore. Both are 0 in
+	// an entry from before shards could be added.
+	Shards       int      `cbor:",omitempty"`
+	LayoutBefore hop.Time `cbor:",omitempty"`
 	// Giving says that slots wait to leave the log, which must first close as far as their
 	// takers have. It does so even in a pause, or an overloaded log could never shed them.
 	Giving bool `cbor:",omitempty"`

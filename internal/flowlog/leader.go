@@ -2,6 +2,7 @@ package flowlog
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -49,6 +50,8 @@ type leader struct {
 	// the last move whose sources were sent without an error.
 	committingSlots bool
 	handed          map[uint16]uint64
+	// newestLayout agrees with the one that each step was made by, on that step's windows.
+	newestLayout atomic.Pointer[hop.Layout]
 	// down says that ingest has been down or refusing since the last count, and
 	// refusing why it did before that count.
 	down              bool
@@ -58,6 +61,7 @@ type leader struct {
 func newLeader(m *Machine) *leader {
 	l := &leader{m: m, down: true, countedAt: -idleStep, handed: map[uint16]uint64{}}
 	l.since = l.now()
+	l.newestLayout.Store(new(hop.Layout))
 	l.intake.l, l.corrections.l = l, l
 	l.intake.own(&m.state.Owned)
 	l.delivery = newDelivery(l)
@@ -89,6 +93,9 @@ func (l *leader) after(d time.Duration, f func()) {
 
 func (l *leader) now() time.Duration { return l.m.cfg.Env.Uptime() }
 
+// layout is safe from any lane.
+func (l *leader) layout() hop.Layout { return *l.newestLayout.Load() }
+
 func (l *leader) tick() {
 	l.after(tickEvery, l.tick)
 	view, leases := l.m.cfg.Cluster.View()
@@ -116,8 +123,11 @@ func (l *leader) tick() {
 // log has used. The first time, it starts on the steps that the shards may lack.
 func (l *leader) ready(view *control.View, leases join.Leases) bool {
 	s := l.m.state
-	if view.Position < s.At.Position || len(view.Active) <= l.m.cfg.Log {
+	if view.Position < s.At.Position || len(view.Active) <= l.m.cfg.Log || len(view.Layout) == 0 {
 		return false
+	}
+	if len(view.Layout) > len(l.layout()) {
+		l.newestLayout.Store(new(view.Layout))
 	}
 	if l.worker == nil {
 		l.worker = newWorker(l, leases)
@@ -167,6 +177,7 @@ func (l *leader) count(view *control.View) {
 		Clock: clock, Down: l.down, Delivered: l.delivery.delivered.Number, At: markOf(view),
 		CloseBefore: view.CloseBefore, Final: view.FinalBefore, Expiry: view.ExpiredBefore(),
 		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
+		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore,
 	}
 	l.counting, l.countedAt = true, l.now()
 	l.down, l.refusing, l.refused = false, l.refused, nil
@@ -177,7 +188,7 @@ func (l *leader) count(view *control.View) {
 
 // deliver sends a committed step to the shards, once its deltas are known.
 func (l *leader) deliver(p step) {
-	if p.Moved != nil {
+	if p.Moved != nil || p.Widens {
 		l.delivery.expect(p, 0)
 		l.delivery.ready(p.Number, p.Moved)
 		return

@@ -36,7 +36,7 @@ func takeOver(t *testing.T) *takeover {
 	c := &takeover{T: t, world: sim.NewWorld(1), entries: [][]byte{nil}, applied: 3}
 	c.Env, _ = c.world.Node("a").Boot()
 	c.lane = c.Env.NewLane("log")
-	c.machine = New(c, Config{Env: c, Cluster: c, FoundingLogs: 1, Shards: 1, Counters: new(Counters)})
+	c.machine = New(c, Config{Env: c, Cluster: c, FoundingLogs: 1, FoundingShards: 1, Counters: new(Counters)})
 	for seq := range uint64(3) {
 		data := new(wire.Encoder).Append(nil, batch("a", seq+1), []wire.Flow{{Time: int64(at(0))}})
 		entry := wire.AppendFrame(make([]byte, batchesAt), data)
@@ -84,7 +84,7 @@ func (c *takeover) ReadEntry(index uint64, _ []byte) ([]byte, error) {
 }
 
 func (c *takeover) View() (*control.View, join.Leases) {
-	return &control.View{Position: 30, FixedBefore: at(10), Active: []bool{true}}, c
+	return &control.View{Position: 30, FixedBefore: at(10), Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}, c
 }
 
 func (c *takeover) SubmitToShard(_ int, data []byte, done func([]byte, error)) {

@@ -46,10 +46,9 @@ type Cluster interface {
 type Config struct {
 	Env     platform.Env
 	Cluster Cluster
-	// Log is this log's number, and FoundingLogs how many the cluster started with.
-	Log, FoundingLogs int
-	Shards            int
-	Counters          *Counters
+	// Log is this log's number. The cluster was created with FoundingLogs and FoundingShards.
+	Log, FoundingLogs, FoundingShards int
+	Counters                          *Counters
 }
 
 // Counters are totals over the logs that a node has led.

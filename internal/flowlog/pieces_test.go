@@ -43,10 +43,10 @@ type scan struct {
 
 func startScan(t *testing.T) *scan {
 	s := &scan{takeover: &takeover{T: t, world: sim.NewWorld(1), entries: [][]byte{nil}}, counts: map[hop.ServiceID]int64{}}
-	s.view = control.View{Position: 1, Active: []bool{true}}
+	s.view = control.View{Position: 1, Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}
 	s.Env, _ = s.world.Node("a").Boot()
 	s.lane = s.Env.NewLane("log")
-	s.machine = New(s, Config{Env: s.Env, Cluster: s, FoundingLogs: 1, Shards: 1, Counters: new(Counters)})
+	s.machine = New(s, Config{Env: s.Env, Cluster: s, FoundingLogs: 1, FoundingShards: 1, Counters: new(Counters)})
 	flows := make([]wire.Flow, ports)
 	for n := 1; n <= *scanners; n++ {
 		for port := range flows {

@@ -29,6 +29,11 @@ type step struct {
 	Late  []lateBatch
 	// Moved has a move's deltas, encoded, by shard.
 	Moved [][]byte
+	// Shards is how many get the step, or 0 for as many as the cluster was created with.
+	// The first step with more Widens: it is an empty move, so that from it on all shards
+	// agree on the log's last move.
+	Shards int  `cbor:",omitempty"`
+	Widens bool `cbor:",omitempty"`
 }
 
 func (s *state) lastStep() step {
@@ -48,15 +53,20 @@ func (s *state) block(first uint64) *block {
 
 // count makes the step that counts the open block, and closes what windows it can.
 // Every batch that was saved in time is in this step or an earlier one, so the step
-// may tell the shards that those windows are closed.
+// may tell the shards that those windows are closed. If shards have been added, it makes
+// the step that brings them in instead.
 func (s *state) count(c *countCommand) bool {
-	if c.At.Position < s.At.Position {
+	if c.At.Position < s.At.Position || c.Shards > 0 && s.Open.Latest >= c.LayoutBefore {
 		return false
 	}
 	s.Settings, s.At = c.Settings, c.At
 	uptime := s.Uptime
 	s.passTime(c.Clock, c.Down)
 	s.deliver(c.Delivered)
+	if last := s.lastStep(); last.Number > 0 && c.Shards > last.Shards {
+		s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Shards: c.Shards, Widens: true})
+		return true
+	}
 	if c.CloseBefore > s.Closed && (s.Paused == 0 || c.Giving) {
 		s.Closed = max(s.Closed, min(c.CloseBefore, s.summarize().Hold(c.SkipSilent).Floor()))
 	}
@@ -65,7 +75,7 @@ func (s *state) count(c *countCommand) bool {
 		s.Final = c.Final
 		s.forget(c.Expiry)
 	}
-	next := step{Number: s.lastStep().Number + 1, AsOf: c.Clock, At: c.At.Position, Count: s.Open.First}
+	next := step{Number: s.lastStep().Number + 1, AsOf: c.Clock, At: c.At.Position, Count: s.Open.First, Shards: c.Shards}
 	if s.Open.First != 0 {
 		s.Open.At, s.Open.Step = c.At, next.Number
 		s.Blocks, s.Open = append(s.Blocks, s.Open), block{}
@@ -93,7 +103,7 @@ func (s *state) move(c *moveCommand) bool {
 	for _, b := range c.Blocks {
 		s.block(b.First).At = c.To
 	}
-	s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Moved: c.Deltas})
+	s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Moved: c.Deltas, Shards: last.Shards})
 	return true
 }
 

@@ -84,8 +84,9 @@ func (w *worker) count(p step, k block) {
 // drain empties a tally, and returns each shard's deltas, encoded.
 func (w *worker) drain(t *join.Tally) [][]byte {
 	cfg := w.l.m.cfg
-	encoded := make([][]byte, cfg.Shards)
-	for shard, deltas := range t.Drain(cfg.Shards) {
+	layout := w.l.layout()
+	encoded := make([][]byte, layout.Shards())
+	for shard, deltas := range t.Drain(layout) {
 		encoded[shard] = hop.AppendDeltas(nil, deltas)
 		for _, d := range deltas {
 			cfg.Counters.Rows.Add(uint64(len(d.Rows)))

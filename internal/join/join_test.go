@@ -86,7 +86,7 @@ func blockOf(t testing.TB, flows []wire.Flow, batchFlows int) Block {
 
 // drainInto adds the tally to totals as the shards would.
 func drainInto(t *testing.T, totals map[cell]int64, tally *Tally, shards int) {
-	for shard, deltas := range tally.Drain(shards) {
+	for shard, deltas := range tally.Drain(hop.NewLayout(shards)) {
 		for _, d := range deltas {
 			for i, r := range d.Rows {
 				if r.Flows == 0 || i > 0 && r.Key <= d.Rows[i-1].Key {
@@ -193,7 +193,7 @@ func TestWindowWithOneFlowTakesLittleMemory(t *testing.T) {
 		t.Fatal(err)
 	}
 	runtime.ReadMemStats(&after)
-	if each := (after.TotalAlloc - before.TotalAlloc) / uint64(len(flows)); each > 400 || len(tally.Drain(1)[0]) != len(flows) {
+	if each := (after.TotalAlloc - before.TotalAlloc) / uint64(len(flows)); each > 400 || len(tally.Drain(hop.NewLayout(1))[0]) != len(flows) {
 		t.Errorf("a window takes %d bytes, or some are missing", each)
 	}
 }

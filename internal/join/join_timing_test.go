@@ -54,14 +54,14 @@ func BenchmarkCount(b *testing.B) {
 		if err := j.Count(&tally, k); err != nil {
 			b.Fatal(err)
 		}
-		tally.Drain(6)
+		tally.Drain(hop.NewLayout(6))
 	}
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
 		if err := j.Count(&tally, blocks[i%len(blocks)]); err != nil {
 			b.Fatal(err)
 		}
-		tally.Drain(6)
+		tally.Drain(hop.NewLayout(6))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*blockFlows), "ns/flow")
 }

@@ -50,15 +50,15 @@ func (t *Tally) Rows() (n int) {
 	return n
 }
 
-// Drain empties the tally, and returns the deltas for each of n shards.
-func (t *Tally) Drain(n int) [][]hop.Delta {
-	deltas := make([][]hop.Delta, n)
+// Drain empties the tally, and returns the deltas for each shard.
+func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
+	deltas := make([][]hop.Delta, layout.Shards())
 	for _, key := range slices.Sorted(maps.Keys(t.counters)) {
 		c := t.counters[key]
 		t.rows = c.drainQueues(c.drain(t.rows[:0]), &t.sum)
 		t.sortRows()
 		t.rows = combine(t.rows)
-		for shard, rows := range partition(t.rows, n) {
+		for shard, rows := range partition(t.rows, layout.At(hop.Window(key>>1))) {
 			if len(rows) > 0 {
 				deltas[shard] = append(deltas[shard], hop.Delta{Window: hop.Window(key >> 1), Late: key&1 == 1, Rows: rows})
 			}

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/leasemap/leasemap/internal/mesh"
 	"github.com/leasemap/leasemap/internal/platform"
 	"github.com/leasemap/leasemap/internal/replica"
+	"github.com/leasemap/leasemap/internal/roster"
 	"github.com/leasemap/leasemap/internal/shard"
 )
 
@@ -27,9 +29,13 @@ const (
 	shardKind
 )
 
-// DefaultShards is the number of hop shards in a new cluster. A shard's work grows
-// with the number of logs and of hops, and hardly with the rate of flows.
-const DefaultShards = 6
+// shardsFor returns the number of hop shards for so many nodes: about one copy a node, since
+// a shard's work grows with the number of logs. They come six at a time, because every
+// question asks them all.
+func shardsFor(nodes int) int {
+	const step = 6
+	return max(1, (nodes+step*roster.Copies-1)/(step*roster.Copies)) * step
+}
 
 var controlGroup = replica.GroupID{Kind: controlKind}
 
@@ -40,12 +46,14 @@ func shardGroup(n int) replica.GroupID { return replica.GroupID{Kind: shardKind,
 type Config struct {
 	Replica  replica.Config
 	Settings control.Settings
-	// Shards counts only when the cluster is created.
+	// Shards is the number that a new cluster starts with. By default it depends on the founders.
 	Shards int
 	// HistoryBudget bounds the bytes of one copy of all history.
 	HistoryBudget int64
-	// FlowWeight is for simulations; see control.Config.
+	// FlowWeight is for simulations; see control.Config. So is ShardsFor, which replaces the
+	// rule for how many shards so many nodes need.
 	FlowWeight int64
+	ShardsFor  func(nodes int) int
 }
 
 // A Node is a running member. Its methods are safe from any goroutine. Each done is
@@ -65,9 +73,10 @@ type Node struct {
 // Start returns at once. The node checks its disk and joins in the background, and
 // until then it refuses writes.
 func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
-	if cfg.Shards == 0 {
-		cfg.Shards = DefaultShards
+	if cfg.ShardsFor == nil {
+		cfg.ShardsFor = shardsFor
 	}
+	cfg.Shards = cmp.Or(cfg.Shards, cfg.ShardsFor(len(cfg.Replica.Peers)))
 	for _, dir := range []string{flowlog.IndexDir, backup.ScratchDir} {
 		if err := env.FS().Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -86,7 +95,7 @@ func (n *Node) kinds() []replica.KindSpec {
 	return []replica.KindSpec{
 		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.hosted(n.newControl), CheckFile: lease.CheckFile},
 		{Kind: logKind, Name: "flow log", PerNode: true, New: n.hosted(n.newLog)},
-		{Kind: shardKind, Name: "shard", Count: n.cfg.Shards, New: n.hosted(n.newShard), CheckFile: history.CheckFile},
+		{Kind: shardKind, Name: "shard", Count: n.cfg.Shards, CountFor: n.cfg.ShardsFor, New: n.hosted(n.newShard), CheckFile: history.CheckFile},
 	}
 }
 
@@ -143,8 +152,9 @@ func local[M replica.Machine](n *Node, g replica.GroupID) (M, bool) {
 func (n *Node) newControl(g *backup.Donor) replica.Machine {
 	m := control.New(g, control.Config{
 		Env: n.env, Settings: n.cfg.Settings, FlowWeight: n.cfg.FlowWeight, FoundingLogs: g.Host().Roster().Founding(logKind),
-		Clock: func() (time.Time, bool) { return g.Host().Clock() },
-		Logs:  func() int { return n.count(logKind) },
+		Clock:  func() (time.Time, bool) { return g.Host().Clock() },
+		Logs:   func() int { return n.count(logKind) },
+		Shards: n.Shards, FoundingShards: g.Host().Roster().Founding(shardKind),
 	})
 	n.control.Store(m)
 	return m
@@ -153,13 +163,13 @@ func (n *Node) newControl(g *backup.Donor) replica.Machine {
 func (n *Node) newLog(g *backup.Donor) replica.Machine {
 	return flowlog.New(g, flowlog.Config{
 		Env: n.env, Cluster: cluster{n}, Counters: &n.counters,
-		Log: int(g.ID().N), FoundingLogs: g.Host().Roster().Founding(logKind), Shards: n.Shards(),
+		Log: int(g.ID().N), FoundingLogs: g.Host().Roster().Founding(logKind), FoundingShards: g.Host().Roster().Founding(shardKind),
 	})
 }
 
 func (n *Node) newShard(g *backup.Donor) replica.Machine {
 	return shard.New(g, shard.Config{
-		Env: n.env, Shard: int(g.ID().N), Shards: n.Shards(),
+		Env: n.env, Shard: int(g.ID().N), Shards: g.Host().Roster().Founding(shardKind),
 		View: n.View, Leases: n.Leases, HistoryBudget: n.cfg.HistoryBudget,
 	})
 }

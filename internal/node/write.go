@@ -65,6 +65,9 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 		return api.Errorf(api.CodeFutureTime, "%s is over %v ahead of the cluster's clock, %s",
 			show(t), view.Settings.FutureLimit, show(clock))
 	}
+	if b.Flows > 0 && hop.Time(b.Latest) >= view.LayoutBefore {
+		return errStarting // It has had no news of control for too long to know the flows' shards.
+	}
 	if t := hop.Time(b.Earliest); b.Flows > 0 && t < view.ExpiredBefore() {
 		return api.Errorf(api.CodeExpired, "a flow at %s is older than all history, which starts at %s",
 			show(t), show(view.ExpiredBefore()))

@@ -32,7 +32,8 @@ type poll struct {
 }
 
 func (e *Engine) ask(p plan, done func(*reading)) {
-	n := e.cfg.Node.Shards()
+	// Shards that were added for later windows have no part, and may still be starting.
+	n := p.view.Layout.At(p.question.To - 1)
 	(&poll{engine: e, plan: p, done: done, parts: make([]shard.Part, n), failures: make([]error, n)}).askAll()
 }
 

@@ -20,7 +20,6 @@ type Node interface {
 	// View is nil until the node has applied some of the control log.
 	View() *control.View
 	Leases() *lease.Table
-	Shards() int
 	ReadShard(shard int, q shard.Question, done func(shard.Part, error))
 	Sample(q join.SampleQuery, done func(join.Samples, error))
 }

@@ -119,3 +119,27 @@ func (r *replica) noteSilences() {
 		}
 	}
 }
+
+// addGroups runs on the roster's leader, and asks for the groups that members who joined call for.
+func (r *replica) addGroups() {
+	h := r.host
+	if !h.every(second) {
+		return
+	}
+	active := 0
+	for _, m := range h.view.Members {
+		if m.State == roster.Active {
+			active++
+		}
+	}
+	for _, spec := range h.kinds {
+		if spec.CountFor == nil {
+			continue
+		}
+		kind, want := h.view.Kind(spec.Kind), spec.CountFor(active)
+		// A small cluster keeps the number that it was created with, however low.
+		if want > max(kind.Count, kind.Wanted, spec.CountFor(roster.Copies)) {
+			h.command(roster.Command{Grow: &roster.Growth{Kind: spec.Kind, Count: want}}, func(error) {})
+		}
+	}
+}

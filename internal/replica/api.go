@@ -43,6 +43,9 @@ type KindSpec struct {
 	Everywhere bool // Every node has a replica.
 	Count      int
 	PerNode    bool // At least as many groups as members.
+	// CountFor, if set, says how many groups so many active members need. When members have
+	// joined, groups are added up to that. None is ever taken away.
+	CountFor func(members int) int
 	// New makes a replica's machine, on the group's lane. Host.Roster is not nil by then.
 	New func(*Group) Machine
 	// CheckFile, if set, reads all of a file that came from a peer, on any lane. If it

@@ -130,6 +130,7 @@ func (r *replica) tickLeader() {
 	r.report()
 	if r.id == roster.Group {
 		r.noteSilences()
+		r.addGroups()
 	}
 }
 

@@ -27,6 +27,7 @@ type Command struct {
 	Join     *Join        `cbor:",omitempty"`
 	Presence *Presence    `cbor:",omitempty"`
 	Report   *GroupReport `cbor:",omitempty"`
+	Grow     *Growth      `cbor:",omitempty"`
 	// These name a member. Resume undoes Drain.
 	Drain, Resume, Remove string `cbor:",omitempty"`
 }
@@ -49,6 +50,12 @@ type Presence struct {
 type GroupReport struct {
 	Group GroupID
 	Report
+}
+
+// A Growth asks for at least Count groups of a kind.
+type Growth struct {
+	Kind  Kind
+	Count int
 }
 
 // Found returns the first view of a new cluster.
@@ -100,6 +107,8 @@ func (v *View) obey(c Command) error {
 		return v.notice(*c.Presence)
 	case c.Report != nil:
 		return v.report(*c.Report)
+	case c.Grow != nil:
+		return v.want(*c.Grow)
 	case c.Drain != "":
 		return v.change(c.Drain, v.drain)
 	case c.Resume != "":
@@ -108,6 +117,15 @@ func (v *View) obey(c Command) error {
 		return v.change(c.Remove, v.remove)
 	}
 	return errors.New("the command names no node")
+}
+
+func (v *View) want(g Growth) error {
+	i := slices.IndexFunc(v.Kinds, func(k KindInfo) bool { return k.Kind == g.Kind })
+	if i < 0 {
+		return fmt.Errorf("there is no kind %d", g.Kind)
+	}
+	v.Kinds[i].Wanted = max(v.Kinds[i].Wanted, g.Count)
+	return nil
 }
 
 func (v *View) admit(m Member) {

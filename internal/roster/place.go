@@ -97,7 +97,7 @@ func (pl *planner) assign(p *Placement, replicas []NodeID) {
 func (pl *planner) grow() {
 	for i := range pl.Kinds {
 		kind := &pl.Kinds[i]
-		want := kind.Founding
+		want := max(kind.Founding, kind.Wanted)
 		if kind.PerNode {
 			want = max(want, len(pl.spare))
 		}

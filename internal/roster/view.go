@@ -64,6 +64,7 @@ type KindInfo struct {
 	Everywhere bool // Every member has a replica; those beyond the voters are learners.
 	PerNode    bool // Count grows to the number of members, and never shrinks.
 	Founding   int  // Count when the cluster was created.
+	Wanted     int  `cbor:",omitempty"` // The most that a Growth has asked for.
 	Count      int
 }
 

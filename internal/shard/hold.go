@@ -59,7 +59,8 @@ func (m *Machine) Hold() *Hold {
 func (m *Machine) noteLate(d hop.Delta) {
 	for _, h := range m.holds {
 		if h.rows += len(d.Rows); h.rows <= maxHeldRows {
-			p := (&pile{window: d.Window}).successor(m.config.sortOut(slices.Clone(d.Rows), nil))
+			own := hop.Delta{Window: d.Window, Rows: slices.Clone(d.Rows)}
+			p := (&pile{window: d.Window}).successor(m.config.sortOut(m.step.Layout, own, nil))
 			h.since = append(h.since, lateChange{m.step.Log, m.step.Number, p})
 		}
 	}

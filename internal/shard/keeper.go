@@ -71,9 +71,11 @@ func (m *Machine) keep() {
 	if wanted := s.live[s.live.search(kept.Start):]; len(wanted) > 0 {
 		through = min(through, wanted[0].window)
 	}
+	// The budget is shared among the shards that there were when the oldest kept window was written.
+	sharers := m.config.shardsAt(view.Layout, max(kept.Start, view.Layout.Start(m.config.Shard)))
 	// Detail stays an hour longer than askers expect, since their view may be older.
 	catalog := s.catalog.SealedTo(history.Floor(through, history.Minute)).
-		Expire(kept.Start, kept.Fine-history.Hour, m.config.HistoryBudget/int64(m.config.Shards))
+		Expire(kept.Start, kept.Fine-history.Hour, m.config.HistoryBudget/int64(sharers))
 	if catalog.Trimmed > s.catalog.Trimmed {
 		m.config.Env.Log().Warn("history has reached its disk budget, so its oldest hours are dropped",
 			"shard", m.config.Shard, "starts", catalog.Start.Start().UTC())

@@ -44,7 +44,8 @@ type Group interface {
 
 // Config says which shard a Machine is, and what it reads.
 type Config struct {
-	Env           platform.Env
+	Env platform.Env
+	// Shards is how many the cluster was created with. Each takes that share of the bounds on memory.
 	Shard, Shards int
 
 	// View and Leases may lag behind the shard's log, and return nil at the start.
@@ -108,7 +109,7 @@ func (m *Machine) scratchDir() string { return fmt.Sprintf("scratch/shard-%d", m
 
 func (m *Machine) newState() *state {
 	return &state{
-		fs: m.config.Env.FS(), scratch: fmt.Sprintf("%s/%016x", m.scratchDir(), m.config.Env.Random()),
+		shard: m.config.Shard, fs: m.config.Env.FS(), scratch: fmt.Sprintf("%s/%016x", m.scratchDir(), m.config.Env.Random()),
 		cache: newCache(cacheBytes / m.config.Shards), catalog: &history.Catalog{}, seen: lastSeens{sealed: &lastSeen{}},
 	}
 }
@@ -126,7 +127,7 @@ func (m *Machine) Apply(index uint64, entry []byte) []byte {
 		m.config.Env.Fail(fmt.Errorf("entry %d of shard %d: %w", index, m.config.Shard, err))
 		return nil
 	}
-	if m.step.Number == s.progress(m.step.Log).Number+1 {
+	if last := s.progress(m.step.Log).Number; m.step.Number == last+1 || m.step.First && last == 0 {
 		s.unfinished.Forget(m.step.Log)
 		if err := m.applyStep(s, data); err != nil {
 			m.config.Env.Fail(fmt.Errorf("shard %d: %w", m.config.Shard, err))
@@ -145,7 +146,7 @@ func (m *Machine) applyStep(s *state, data []byte) error {
 		if d.Late {
 			m.noteLate(d)
 		}
-		change := m.config.sortOut(d.Rows, m.proxied)
+		change := m.config.sortOut(m.step.Layout, d, m.proxied)
 		m.proxied = change.proxied
 		if err := s.addLocked(d.Window, d.Late, change); err != nil {
 			s.retired = true // Half a step must not be read while the node stops.
@@ -164,11 +165,12 @@ func (m *Machine) applied(log uint16) []byte {
 
 // sortOut parts a delta's rows into those that this shard counts, in place, and those
 // that it keeps as evidence, in spare's memory. A row may be both.
-func (c *Config) sortOut(rows, spare []hop.Row) counts {
+func (c *Config) sortOut(layout hop.Layout, d hop.Delta, spare []hop.Row) counts {
+	rows, shards := d.Rows, c.shardsAt(layout, d.Window)
 	home, proxied := 0, spare[:0]
 	for _, r := range rows {
 		if r.Key.Evidence() {
-			if proxied = append(proxied, r); r.Key.Shard(c.Shards) != c.Shard {
+			if proxied = append(proxied, r); r.Key.Shard(shards) != c.Shard {
 				continue
 			}
 		}
@@ -177,6 +179,9 @@ func (c *Config) sortOut(rows, spare []hop.Row) counts {
 	}
 	return counts{rows[:home], proxied}
 }
+
+// shardsAt returns how many shards share a window. Version 1 of the formats has no layout.
+func (c *Config) shardsAt(layout hop.Layout, w hop.Window) int { return cmp.Or(layout.At(w), c.Shards) }
 
 // shrink keeps the state within its memory. A full disk is no reason to stop: ingest is
 // refusing by then, so the excess is small.

@@ -97,7 +97,7 @@ func (u *undoing) amendments(c *Config) ([]amendment, error) {
 			d.Rows[j].Flows = -d.Rows[j].Flows
 		}
 		a := &list[i]
-		a.window, a.counts = d.Window, c.sortOut(d.Rows, nil)
+		a.window, a.counts = d.Window, c.sortOut(step.Layout, d, nil)
 		for _, r := range a.rows {
 			a.totals.Count(r.Key, r.Flows)
 		}

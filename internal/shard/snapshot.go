@@ -117,8 +117,8 @@ func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
 	if header.Version != snapshotVersion {
 		return fmt.Errorf("the snapshot has format version %d, and this release reads version %d", header.Version, snapshotVersion)
 	}
-	if header.Shard != m.config.Shard || header.Shards != m.config.Shards {
-		return fmt.Errorf("the snapshot is of shard %d of %d", header.Shard, header.Shards)
+	if header.Shard != m.config.Shard {
+		return fmt.Errorf("the snapshot is of shard %d", header.Shard)
 	}
 	s.logs, s.catalog, s.unfinished = header.Logs, &header.Catalog, header.Unfinished
 	for i := range header.Live + header.Late {

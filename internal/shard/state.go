@@ -28,6 +28,7 @@ type marks struct {
 // A state is all that a snapshot replaces. Only the group's lane changes it, apart
 // from marks, so that lane reads it without the lock.
 type state struct {
+	shard   int
 	fs      platform.FS
 	scratch string // The start of each spill's name.
 	cache   *cache
@@ -64,6 +65,9 @@ func (s *state) marksLocked(view *control.View) marks {
 				asOf, settled, final = min(asOf, p.AsOf), min(settled, p.Settled), min(final, p.Closed)
 			}
 		}
+		// A shard that was added has nothing to wait for in the windows before its first.
+		start := view.Layout.Start(s.shard).Start()
+		settled, final = max(settled, min(start, view.SettledBefore)), max(final, min(start, view.FinalBefore))
 	}
 	s.marks.asOf = asOf
 	s.marks.final = max(s.marks.final, s.catalog.Sealed, min(final, settled).Window())

@@ -103,6 +103,10 @@ func (s *schedule) found() {
 			Silence: 10 * time.Second, MassSilence: 20 * time.Second, FineRetention: pick(s.Rand, 10*time.Minute, 24*time.Hour),
 		},
 	}
+	if s.seed%4 >= 2 { // Each node that joins brings shards, and they soon get windows.
+		s.config.ShardsFor = func(nodes int) int { return s.config.Shards + 2*max(0, nodes-3) }
+		s.config.Settings.FutureLimit = 2 * time.Second
+	}
 	if s.seed%2 == 1 { // Each probe is then a heavy load, and its slot moves with every change of leader.
 		s.config.FlowWeight = 20_000
 	}

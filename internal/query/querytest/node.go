@@ -62,7 +62,7 @@ func New(shards int, services ...string) *Node {
 		Parts: slices.Repeat([]Shard{{AsOf: Ago(1), Settled: Ago(100), Final: Ago(120)}}, shards),
 		Control: &control.View{
 			Clock: Ago(0), Settings: control.Settings{}.WithDefaults(), SettledBefore: Ago(100), FinalBefore: Ago(120),
-			Active: []bool{true}, Fleet: control.Report{Sources: 10},
+			Active: []bool{true}, Layout: hop.NewLayout(shards), Fleet: control.Report{Sources: 10},
 			LeaseSources: []api.Source{{Name: "scheduler", Kind: api.LeaseSource, State: api.SourceActive, Progress: Ago(100).UTC()}},
 		},
 	}
@@ -113,9 +113,6 @@ func (n *Node) View() *control.View { return n.Control }
 
 // Leases implements query.Node.
 func (n *Node) Leases() *lease.Table { return n.Table }
-
-// Shards implements query.Node.
-func (n *Node) Shards() int { return len(n.Parts) }
 
 // ReadShard implements query.Node.
 func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
