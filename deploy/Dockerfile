@@ -9,6 +9,8 @@ RUN --mount=type=cache,target=/go/pkg/mod --mount=type=cache,target=/root/.cache
     for module in . agent; do \
       go build -C "$module" -trimpath -ldflags "-s -w -X main.version=$VERSION" -o /out/ ./cmd/... || exit; \
     done
+# The commands import, recompute and demo need /tmp.
+RUN mkdir -m 1777 /out/tmp
 
 FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
