@@ -11,4 +11,6 @@
 
 Only the last was built. Pieces are 4 MiB, so that one also fits beside 32 MiB of batches in a group's 64 MiB of proposals, and is stored within the 2 s after which a step is sent again.
 
+**On real nodes.** Three nodes with 64 shards took 524,280 flows to a gateway's ports, and then the leases that made their callers proxies. The correction was 126 MB. Release 0.1.0 never stored it. With pieces it showed within the 20 s that were allowed, also after the stalled cluster was upgraded. With 48-byte pieces, 400 simulated schedules passed.
+
 **What it leaves.** A step is still worked out and applied in memory, so its size is bounded only by ingest's refusal at 8 million uncounted flows.
