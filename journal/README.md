@@ -18,6 +18,8 @@ containers, with leases up to 90 s late.
 | | [An address index, not a rescan, finds flows to retract](finding-flows-to-retract.md) |
 | | [How the watermarks move](watermarks.md) |
 | Aggregation | [Place hops by the whole hop, not by callee](placing-hops.md) |
+| | [Add shards for later windows only](adding-shards.md) |
+| | [Large steps travel in pieces](large-steps.md) |
 | | [Sorted live windows, pinned by readers](live-windows.md) |
 | | [A history file a minute, collapsed at sealing](history.md) |
 | Answers | [Merging, encoding and sharing answers](answers.md) |
