@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	version      = 1
+	version      = 2
 	manifestName = "leasemap-backup.json"
 	sumsName     = "SHA256SUMS"
 	// maxManifestBytes is far above the 300 that one takes.
@@ -216,8 +216,8 @@ func (r *reader) readManifest() error {
 	err = json.Unmarshal(data.Bytes(), &r.Manifest)
 	switch {
 	case r.Version > version:
-		return fmt.Errorf("the backup has format version %d, and this release reads version %d; use a newer leasemap", r.Version, version)
-	case err != nil || r.Version != version || r.Shards < 1 || r.Shards > math.MaxUint16 || r.Position == 0:
+		return fmt.Errorf("the backup has format version %d, and this release reads up to version %d; use a newer leasemap", r.Version, version)
+	case err != nil || r.Version < 1 || r.Shards < 1 || r.Shards > math.MaxUint16 || r.Position == 0:
 		return fmt.Errorf("%w: its manifest is malformed", ErrDamaged)
 	}
 	return nil

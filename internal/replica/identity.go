@@ -13,7 +13,12 @@ import (
 	"github.com/leasemap/leasemap/internal/wal"
 )
 
-const identityFile = "identity"
+const (
+	identityFile = "identity"
+	// storeVersion covers all that is in a data directory. It rises when a release writes
+	// anything that the one before would misread.
+	storeVersion = 2
+)
 
 // An identity says which store in the data directory is the current one.
 type identity struct {
@@ -25,7 +30,7 @@ type identity struct {
 }
 
 func (h *Host) saveIdentity(id identity) error {
-	if err := platform.WriteFile(h.env.FS(), identityFile, codec.Append(nil, id)); err != nil {
+	if err := platform.WriteFile(h.env.FS(), identityFile, codec.Append([]byte{storeVersion}, id)); err != nil {
 		return err
 	}
 	h.identity = id
@@ -42,7 +47,7 @@ func (h *Host) openDisk() error {
 		return h.format()
 	}
 	if err == nil {
-		err = codec.Decode(data, &h.identity)
+		err = h.readIdentity(data)
 	}
 	if err != nil {
 		return fmt.Errorf("read the store's identity: %w", err)
@@ -59,6 +64,20 @@ func (h *Host) openDisk() error {
 	}
 	h.stage = joining
 	return err
+}
+
+// readIdentity also marks a store of version 1 as this version's, before anything is added to it.
+func (h *Host) readIdentity(data []byte) error {
+	switch {
+	case len(data) > 0 && data[0] > storeVersion:
+		return fmt.Errorf("the store has format version %d, and this release reads up to version %d", data[0], storeVersion)
+	case len(data) > 0 && data[0] == storeVersion:
+		return codec.Decode(data[1:], &h.identity)
+	}
+	if err := codec.Decode(data, &h.identity); err != nil {
+		return err
+	}
+	return h.saveIdentity(h.identity)
 }
 
 // format makes a new store. Naming it in the identity file is what retires the old one.
