@@ -55,10 +55,13 @@ const senders = 64
 func (c *cluster) deliver(requests []api.FlowRequest) []api.FlowResponse {
 	c.t.Helper()
 	responses := make([]api.FlowResponse, len(requests))
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(c.t.Context())
 	group.SetLimit(senders)
 	for i, request := range requests {
 		group.Go(func() error {
+			if ctx.Err() != nil { // Each failure may take all our patience, so one is enough.
+				return ctx.Err()
+			}
 			if err := c.post("/v1/flows", request, &responses[i]); err != nil {
 				return fmt.Errorf("batch %d of %s: %w", request.Seq, request.Source, err)
 			}
