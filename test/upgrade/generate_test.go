@@ -1,17 +1,12 @@
 package upgrade
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -32,13 +27,13 @@ type variant struct {
 	port int
 	// snapshots makes every group take one. Otherwise all state is in entries.
 	snapshots bool
-	// killAfter is how long after a slot move's fence the nodes are killed.
-	killAfter time.Duration
+	// stage is how many entries of a slot move its taker's node has when all are killed.
+	stage int
 }
 
 var variants = []variant{
-	{name: "entries", port: 17000},
-	{name: "snapshots", port: 17200, snapshots: true, killAfter: 150 * time.Millisecond},
+	{name: "entries", port: 17000, stage: 1},
+	{name: "snapshots", port: 17200, snapshots: true, stage: 2},
 }
 
 func TestGenerate(t *testing.T) {
@@ -79,7 +74,7 @@ func (v variant) generate(t *testing.T) {
 	c.sendTooLate(lastDay.Add(5*time.Minute + 15*time.Second))
 	c.storeSpooled(filepath.Join(dir, spoolDir))
 	c.Spooled, c.Said = spooled, c.ask(c.client, c.Next)
-	c.crashDuringMove(v.killAfter)
+	c.crashDuringMove(v.stage)
 	c.Unsent = flowsIn(c.Next, 20)
 	c.spool(filepath.Join(dir, spoolDir), c.Unsent)
 	c.Next = c.Next.Add(roundLength)
@@ -140,9 +135,9 @@ func (c *cluster) packBackup() {
 }
 
 // namesBySlot returns a source's name for each slot.
-func namesBySlot(prefix string) (names [wire.Slots]string) {
+func namesBySlot() (names [wire.Slots]string) {
 	for i, found := 0, 0; found < wire.Slots; i++ {
-		if name := fmt.Sprint(prefix, i); names[wire.Slot(name)] == "" {
+		if name := fmt.Sprint("job-", i); names[wire.Slot(name)] == "" {
 			names[wire.Slot(name)] = name
 			found++
 		}
@@ -153,7 +148,7 @@ func namesBySlot(prefix string) (names [wire.Slots]string) {
 func (c *cluster) useEverySlot() {
 	var requests []api.FlowRequest
 	flows := flowsIn(c.Next, 1)
-	for _, name := range namesBySlot("job-") {
+	for _, name := range namesBySlot() {
 		requests = append(requests, api.FlowRequest{Source: name, Run: "run", Seq: 1, Last: true, Flows: flows})
 	}
 	c.send(false, requests...)
@@ -167,12 +162,12 @@ func (c *cluster) addNode() {
 
 func (c *cluster) slots() []uint16 { return must(c.client.Routing(c.t.Context())).Slots }
 
-// grow adds a node, and waits until its log has most of its share of the slots.
+// grow adds a node, and waits until its log has half of its share of the slots.
 func (c *cluster) grow() {
 	c.addNode()
 	c.eventually(func() error {
 		others := slices.DeleteFunc(c.slots(), func(log uint16) bool { return int(log) == c.Nodes()-1 })
-		if moved := wire.Slots - len(others); moved < wire.Slots/c.Nodes()*9/10 {
+		if moved := wire.Slots - len(others); moved < wire.Slots/c.Nodes()/2 {
 			return fmt.Errorf("%d slots have moved", moved)
 		}
 		return nil
@@ -219,41 +214,4 @@ func (c *cluster) storeSpooled(dir string) {
 	c.check(os.CopyFS(twin, os.DirFS(dir)))
 	probe := must(c.client.NewProbe(client.ProbeConfig{Source: spooledSource, SpoolDir: twin}))
 	c.check(errors.Join(probe.Flush(c.ctx()), probe.Stop()))
-}
-
-// crashDuringMove adds a node, and kills all once a flow log has fenced the slots that it gives.
-// A last batch and lease get in just before.
-func (c *cluster) crashDuringMove(after time.Duration) {
-	c.addNode()
-	names := namesBySlot("nobody-")
-	var slots []uint16
-	c.eventually(func() error {
-		slots = c.slots()
-		for log := range uint16(c.Nodes() - 1) {
-			// A move takes a log's lowest slots. Retiring an unknown source changes nothing.
-			change := api.SourceChange{Name: names[slices.Index(slots, log)], Kind: api.FlowSource, Action: api.Retire}
-			if isMoving(c.Addr(0), change) {
-				return nil
-			}
-		}
-		return errors.New("no slot is moving")
-	})
-	time.Sleep(after)
-	last := c.nextBatch(namesBySlot("last-")[wire.Slots-1], flowsIn(c.Next, 10))
-	last.Last = true
-	c.send(false, last)
-	c.sendLeases(api.LeaseRequest{Source: scheduler, Events: []api.Event{acquire(c.Next, unleased, "mail", "")}})
-	if !slices.Equal(slots, c.slots()) {
-		c.t.Fatal("the move ended too soon; generate again")
-	}
-	c.crash()
-}
-
-func isMoving(addr string, change api.SourceChange) bool {
-	response, err := http.Post("http://"+addr+"/v1/sources", "application/json", bytes.NewReader(must(json.Marshal(change))))
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	return strings.Contains(string(must(io.ReadAll(response.Body))), "is moving")
 }
