@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -53,8 +54,14 @@ type cluster struct {
 	client *client.Client
 }
 
+// portLocks has a mutex for each first port, since the fixtures of two releases use the same.
+var portLocks sync.Map
+
 // openCluster starts nothing.
 func openCluster(t *testing.T, o local.Options, r *record) *cluster {
+	lock, _ := portLocks.LoadOrStore(r.Port, new(sync.Mutex))
+	lock.(*sync.Mutex).Lock()
+	t.Cleanup(lock.(*sync.Mutex).Unlock)
 	o.Attached = true
 	c := &cluster{Cluster: must(local.Open(o)), record: r, t: t, options: o}
 	c.client = c.connect(c.Addrs()...)

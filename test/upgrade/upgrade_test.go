@@ -46,8 +46,11 @@ func resumeCluster(t *testing.T, dir string, r *record) {
 	c.checkEveryNode()
 }
 
+// restoredPort is clear of the ports of the fixtures' clusters.
+const restoredPort = 17400
+
 func restoreBackup(t *testing.T, dir string, r *record) {
-	r.Port = must(local.FreePort(0, local.MinNodes))
+	r.Port = restoredPort
 	c := openCluster(t, local.Options{
 		Dir: filepath.Join(dir, clusterDir), Binary: today, Port: r.Port, Settings: map[string]string{"outage-pause": "1s"},
 	}, r)
