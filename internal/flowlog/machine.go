@@ -152,10 +152,8 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 		}
 	case MethodSources:
 		var sources []api.Source
-		for _, src := range m.state.Sources {
-			if !m.state.unowned(src) {
-				sources = append(sources, m.state.describe(src))
-			}
+		for _, src := range m.state.Sources { // Also those being given, which the taker may still lack.
+			sources = append(sources, m.state.describe(src))
 		}
 		reply(codec.Append(nil, sources), nil)
 	case MethodSample:

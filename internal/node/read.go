@@ -85,9 +85,12 @@ func (n *Node) FlowSources(done func([]api.Source, *api.Error)) {
 			done(nil, api.Errorf(api.CodeUnavailable, "a flow log did not list its sources: %v", err))
 			return
 		}
+		// Both logs may list a source that is moving. The copy that is further on counts.
 		sources := slices.Concat(byLog...)
-		slices.SortFunc(sources, func(a, b api.Source) int { return cmp.Compare(a.Name, b.Name) })
-		done(sources, nil)
+		slices.SortFunc(sources, func(a, b api.Source) int {
+			return cmp.Or(cmp.Compare(a.Name, b.Name), b.Progress.Compare(a.Progress), cmp.Compare(a.IdleSeconds, b.IdleSeconds))
+		})
+		done(slices.CompactFunc(sources, func(a, b api.Source) bool { return a.Name == b.Name }), nil)
 	})
 }
 

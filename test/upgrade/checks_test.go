@@ -71,7 +71,9 @@ func (c *cluster) checkAnswers(node *client.Client) {
 	}
 	checkKept(c, "notices", got.Notices, want.Notices)
 	checkKept(c, "holders", got.Holders, want.Holders)
-	checkKept(c, "state and progress", got.Sources[api.LeaseSource], want.Sources[api.LeaseSource])
+	for kind := range want.Sources { // Slots are moving, and their sources must be listed all the same.
+		checkKept(c, "state and progress", got.Sources[kind], want.Sources[kind])
+	}
 	if c.t.Failed() {
 		c.t.FailNow()
 	}
