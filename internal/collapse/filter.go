@@ -42,6 +42,11 @@ func serviceKeys(s hop.ServiceID) KeyRange {
 	}
 }
 
+// Into holds the hops into one party.
+func Into(callee hop.Party) KeyRange {
+	return KeyRange{hop.NewKey(0, callee, 0), hop.NewKey(lastParty, callee, math.MaxUint16)}
+}
+
 // portKeys holds the hops into one port of a middlebox.
 func portKeys(middlebox hop.Party, port uint16) KeyRange {
 	return KeyRange{hop.NewKey(0, middlebox, port), hop.NewKey(lastParty, middlebox, port)}

@@ -16,36 +16,6 @@ const (
 	MaxDepth     = 8
 )
 
-// A graph is every edge and relay of a range. It is immutable.
-type graph struct {
-	edges, relays byCallee
-	names         []string
-	asOf          hop.Time
-	missing       error
-}
-
-// byCallee has the rows into each service, at its id.
-type byCallee [][]shard.Edge
-
-func indexByCallee(sorted []shard.Edge, services int) byCallee {
-	index := make(byCallee, services)
-	for len(sorted) > 0 {
-		callee, n := sorted[0].Pair.Callee(), 1
-		for n < len(sorted) && sorted[n].Pair.Callee() == callee {
-			n++
-		}
-		index[callee], sorted = sorted[:n], sorted[n:]
-	}
-	return index
-}
-
-func (index byCallee) into(s hop.ServiceID) []shard.Edge {
-	if int(s) < len(index) {
-		return index[s]
-	}
-	return nil
-}
-
 // Blast answers GET /v1/blast for the filter's callee.
 func (e *Engine) Blast(f Filter, depth int, done func(*api.BlastAnswer, *api.Error)) {
 	p, refusal := e.plan(shard.Edges, f)
@@ -57,8 +27,7 @@ func (e *Engine) Blast(f Filter, depth int, done func(*api.BlastAnswer, *api.Err
 	e.read(p, func(r *reading) {
 		e.findStops(r, func(found []*stops) {
 			first := r.firstCalls(found)
-			e.readGraph(r, depth > 1 && len(first) > 0, func(g *graph) {
-				r.include(g.asOf, g.missing)
+			e.readFurther(r, depth > 1 && len(first) > 0, func(g *graph) {
 				a := (&blast{graph: g, root: r.question.Callee, first: first, depth: depth}).answer(f.Limit)
 				a.Coverage, a.Service, a.Suggestions = e.coverage(r), f.Callee, r.suggestions()
 				done(a, nil)
@@ -67,8 +36,9 @@ func (e *Engine) Blast(f Filter, depth int, done func(*api.BlastAnswer, *api.Err
 	})
 }
 
-// readGraph reads the whole graph of r's range, or passes on an empty one if it is not needed.
-func (e *Engine) readGraph(r *reading, needed bool, done func(*graph)) {
+// readFurther reads the whole graph of r's range, or passes on an empty one if it is not
+// needed. The reading's labels then cover it.
+func (e *Engine) readFurther(r *reading, needed bool, done func(*graph)) {
 	withNames := func(g graph) {
 		if r.table != nil {
 			g.names = e.names.of(r.table) // They only grow, so these cover every reading so far.
@@ -76,19 +46,16 @@ func (e *Engine) readGraph(r *reading, needed bool, done func(*graph)) {
 		done(&g)
 	}
 	if !needed {
-		withNames(graph{asOf: r.asOf})
+		withNames(graph{})
 		return
 	}
 	p := r.plan
 	p.question.Callee = shard.Any
-	now, _ := e.now()
-	e.graphs.get(p.question, now, func(loaded func(graph, bool)) {
-		e.read(p, func(all *reading) {
-			all.mustBeAsFinal(p)
-			edges, relays := indexByCallee(all.edges(nil), len(all.names)), indexByCallee(all.relays(), len(all.names))
-			loaded(graph{edges: edges, relays: relays, asOf: all.asOf, missing: all.missing}, all.worthKeeping())
-		})
-	}, withNames)
+	e.readGraph(p, func(g graph) {
+		g.mustBeAsFinal(p)
+		r.include(g.asOf, g.missing)
+		withNames(g)
+	})
 }
 
 // doubt orders the certainties.
@@ -109,16 +76,13 @@ type call struct {
 	flows  int64
 }
 
-func appendCalls(dst []call, edges []shard.Edge) []call {
-	for i := range edges {
-		e := &edges[i]
-		c := call{e.Pair.Caller(), unconfirmed, e.Flows}
-		if e.Confirmed {
+func appendCalls(dst []call, links []shard.Link) []call {
+	for _, l := range links {
+		c := call{l.Caller, unconfirmed, l.Flows}
+		if l.Marks&shard.Confirmed != 0 {
 			c.doubt = confirmed
 		}
-		if i > 0 && edges[i-1].Pair == e.Pair {
-			dst[len(dst)-1].flows += c.flows
-		} else {
+		if l.Marks&shard.Relay == 0 {
 			dst = append(dst, c)
 		}
 	}
@@ -126,7 +90,7 @@ func appendCalls(dst []call, edges []shard.Edge) []call {
 }
 
 func (r *reading) firstCalls(found []*stops) []call {
-	calls := appendCalls(nil, r.edges(nil))
+	calls := appendCalls(nil, shard.SumLinks(shard.LinksOf(r.edges(nil))))
 	for _, s := range found {
 		for _, caller := range s.callers {
 			calls = append(calls, call{caller: caller, doubt: possible})
@@ -161,7 +125,7 @@ func (b *blast) search(most doubt) []reach {
 		for _, callee := range level {
 			if depth == 1 {
 				calls = append(calls, b.first...)
-			} else if calls = appendCalls(calls[:0], b.edges.into(callee)); most == possible {
+			} else if calls = appendCalls(calls[:0], b.into(callee)); most == possible {
 				calls = b.appendPossible(calls, callee, expanded)
 			}
 			for _, c := range calls {
@@ -176,6 +140,7 @@ func (b *blast) search(most doubt) []reach {
 				*r = reach{depth, callee, c.flows}
 			}
 		}
+		slices.Sort(next) // A callee's links are in no order, and ties must not depend on that.
 		level = next
 	}
 	return reached
@@ -184,12 +149,12 @@ func (b *blast) search(most doubt) []reach {
 // appendPossible appends the callee's possible callers, except those at middleboxes
 // that the search has been through.
 func (b *blast) appendPossible(dst []call, callee hop.ServiceID, expanded map[hop.ServiceID]bool) []call {
-	for _, relay := range b.relays.into(callee) {
-		if m := relay.Pair.Caller(); !expanded[m] {
+	for _, relay := range b.into(callee) {
+		if m := relay.Caller; relay.Marks&shard.Relay != 0 && !expanded[m] {
 			expanded[m] = true
-			for _, e := range b.edges.into(m) {
-				if e.Unresolved {
-					dst = append(dst, call{caller: e.Pair.Caller(), doubt: possible})
+			for _, l := range b.into(m) {
+				if l.Marks&shard.Unresolved != 0 {
+					dst = append(dst, call{caller: l.Caller, doubt: possible})
 				}
 			}
 			dst = b.appendPossible(dst, m, expanded)

@@ -1,11 +1,13 @@
 package query
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/shard"
 )
 
@@ -42,36 +44,24 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 		return
 	}
 	plans := [...]plan{basePlan, p}
-	var sides [len(plans)]side
-	spaces := [...]*[]shard.Edge{mergeSpace.Get().(*[]shard.Edge), mergeSpace.Get().(*[]shard.Edge)}
+	var sides [len(plans)]graph
 	e.gatherInHalves(len(plans), func(i int, finish func()) {
-		e.read(plans[i], func(r *reading) {
-			*spaces[i] = r.edges((*spaces[i])[:0])
-			sides[i] = side{r, byPair(*spaces[i])}
+		e.readGraph(plans[i], func(g graph) {
+			sides[i] = g
 			finish()
 		})
-	}, func() {
-		defer mergeSpace.Put(spaces[0])
-		defer mergeSpace.Put(spaces[1])
-		done(e.changesAnswer(sides[0], sides[1], c), nil)
-	})
+	}, func() { done(e.changesAnswer(&sides[0], &sides[1], c), nil) })
 }
 
-// A side is one of the two ranges, summed by pair.
-type side struct {
-	*reading
-	pairs []shard.Edge
-}
-
-func (e *Engine) changesAnswer(base, r side, c Comparison) *api.ChangesAnswer {
+func (e *Engine) changesAnswer(base, r *graph, c Comparison) *api.ChangesAnswer {
 	r.miss(base.missing)
 	if len(base.names) > len(r.names) {
 		r.names = base.names
 	}
-	a, baseCoverage := compare(base, r, c), e.coverage(base.reading)
-	a.Coverage, a.BaseFrom, a.BaseTo = e.coverage(r.reading), baseCoverage.From, baseCoverage.To
+	a, baseCoverage := compare(base, r, c), e.coverage(&base.reading)
+	a.Coverage, a.BaseFrom, a.BaseTo = e.coverage(&r.reading), baseCoverage.From, baseCoverage.To
 	a.Stale = a.Stale || baseCoverage.Stale
-	a.Warnings = withBaseWarnings(a.Warnings, baseCoverage.Warnings, base.reading)
+	a.Warnings = withBaseWarnings(a.Warnings, baseCoverage.Warnings, &base.reading)
 	return a
 }
 
@@ -100,25 +90,45 @@ type difference struct {
 	provisional, confirmed bool
 }
 
-func compare(base, r side, c Comparison) *api.ChangesAnswer {
+// pairs yields the edges of each pair in both graphs. One that lacks the pair gives a zero.
+func pairs(base, r *graph) iter.Seq2[shard.Link, shard.Link] {
+	return func(yield func(was, is shard.Link) bool) {
+		earlier := make([]shard.Link, len(r.names)) // By caller.
+		for callee := range hop.ServiceID(len(r.names)) {
+			for _, was := range base.into(callee) {
+				if was.Marks&shard.Relay == 0 {
+					earlier[was.Caller] = was
+				}
+			}
+			take := func(caller hop.ServiceID) (was shard.Link) {
+				was, earlier[caller] = earlier[caller], was
+				return was
+			}
+			for _, is := range r.into(callee) {
+				if is.Marks&shard.Relay == 0 && !yield(take(is.Caller), is) {
+					return
+				}
+			}
+			for _, l := range base.into(callee) {
+				if was := take(l.Caller); was.Flows > 0 && !yield(was, shard.Link{}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func compare(base, r *graph, c Comparison) *api.ChangesAnswer {
 	seconds, baseSeconds := r.seconds(), base.seconds()
 	// In a redeploy, half of all pairs are ghosts that come or go.
-	growth := len(r.pairs) - len(base.pairs)
+	growth := len(r.links) - len(base.links)
 	added, vanished := make([]difference, 0, max(0, growth)*9/8), make([]difference, 0, max(0, -growth)*9/8)
 	var changed []difference
-	for before, now := base.pairs, r.pairs; len(before)+len(now) > 0; {
-		var was, is shard.Edge
-		switch {
-		case len(now) == 0 || (len(before) > 0 && before[0].Pair < now[0].Pair):
-			was, before = before[0], before[1:]
-		case len(before) == 0 || now[0].Pair < before[0].Pair:
-			is, now = now[0], now[1:]
-		default:
-			was, is, before, now = before[0], now[0], before[1:], now[1:]
-		}
+	for was, is := range pairs(base, r) {
+		marks := was.Marks | is.Marks
 		d := difference{
-			pair: max(was.Pair, is.Pair), flows: is.Flows, baseFlows: was.Flows,
-			provisional: base.provisional(was.Counts)+r.provisional(is.Counts) > 0, confirmed: was.Confirmed || is.Confirmed,
+			pair: shard.NewPair(max(was.Caller, is.Caller), max(was.Callee, is.Callee)), flows: is.Flows, baseFlows: was.Flows,
+			provisional: marks&shard.Provisional != 0 || r.missing != nil, confirmed: marks&shard.Confirmed != 0,
 		}
 		rate, baseRate := float64(is.Flows)/seconds, float64(was.Flows)/baseSeconds
 		switch high := max(rate, baseRate); {

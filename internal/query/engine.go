@@ -62,7 +62,7 @@ func New(cfg Config) *Engine {
 	if cfg.Resume == nil {
 		cfg.Resume = func(f func()) { f() }
 	}
-	return &Engine{cfg: cfg, stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](1, cfg.Resume)}
+	return &Engine{cfg: cfg, stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil)}
 }
 
 // A Range is the times [From, To). A zero To means now, and a zero From means

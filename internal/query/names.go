@@ -60,6 +60,7 @@ func (r *reading) resolveNames(names []string) {
 				return nameless(h.Key.Caller().Service(), h.Key.Callee().Service(), h.Via)
 			})
 		}
+		part.Links = slices.DeleteFunc(part.Links, func(l shard.Link) bool { return nameless(l.Caller, l.Callee, "") })
 		part.Relayers = slices.DeleteFunc(part.Relayers, func(s hop.ServiceID) bool { return nameless(s, s, "") })
 		if len(part.Edges)+len(part.Through) != before {
 			part.EdgeSeries = nil // Its rows no longer line up.

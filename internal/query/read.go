@@ -203,7 +203,12 @@ func (r *reading) include(asOf hop.Time, missing error) {
 // mustBeAsFinal is for a reading that adds to an answer whose labels come from
 // another, planned as p. If those call the range final, so must this one.
 func (r *reading) mustBeAsFinal(p plan) {
-	if q := p.question; q.Final >= q.To && r.final() < q.To {
+	if !r.asFinalAs(p) {
 		r.miss(errors.New("a replica that is behind answered part of the question"))
 	}
+}
+
+func (r *reading) asFinalAs(p plan) bool {
+	q := p.question
+	return q.Final < q.To || r.final() >= q.To
 }

@@ -22,7 +22,8 @@ const (
 // recent shares what many questions need, and is costly to read.
 type recent[V any] struct {
 	most int
-	// spawn runs a refresh, off the path of the question that noticed the need.
+	// spawn runs a refresh, off the path of the question that noticed the need. If it
+	// is nil there are no refreshes, so all reading is done in some asker's turn.
 	spawn func(func())
 
 	mu      sync.Mutex
@@ -77,7 +78,11 @@ func (c *recent[V]) get(q shard.Question, now time.Time, load loader[V], done fu
 }
 
 func (c *recent[V]) entryLocked(key recentKey, now time.Time) *recentEntry[V] {
-	expired := func(_ recentKey, e *recentEntry[V]) bool { return now.Sub(e.read).Abs() > 2*keepFor }
+	life := keepFor
+	if c.spawn != nil {
+		life *= 2
+	}
+	expired := func(_ recentKey, e *recentEntry[V]) bool { return now.Sub(e.read).Abs() > life }
 	if e := c.entries[key]; e != nil && !expired(key, e) {
 		return e
 	}

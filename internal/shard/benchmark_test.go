@@ -234,6 +234,7 @@ func benchmarkReads(b *testing.B, settled, final hop.Window) {
 		{"gateway stops", ask(Stops, Any, gatewayID, 0)},
 		{"popular series", ask(Edges, Any, popular, 1)},
 		{"whole graph", ask(Edges, Any, Any, 0)},
+		{"links", ask(Graph, Any, Any, 0)},
 	} {
 		for _, temperature := range []string{"warm", "cold"} {
 			b.Run(c.name+"/"+temperature, func(b *testing.B) {
@@ -245,7 +246,7 @@ func benchmarkReads(b *testing.B, settled, final hop.Window) {
 					}
 					must(r.Read(c.Question))
 				}
-				b.ReportMetric(float64(len(part.Edges)), "edges")
+				b.ReportMetric(float64(len(part.Edges)+len(part.Links)), "edges")
 				b.ReportMetric(float64(r.Stats().ResidentRows)*16/1e6, "MB-of-rows")
 			})
 		}

@@ -34,11 +34,12 @@ type digest struct {
 	totals history.Totals
 	// For a look-back, in place of the table.
 	pairs, relayers []sighting
+	links           []Link // For the whole graph, in place of the table.
 }
 
 func (d *digest) bytes() int {
-	const entry, path, row, seen = 400, 32, 32, 16
-	return entry + path*len(d.table.Paths) + row*len(d.table.Rows) + seen*(len(d.pairs)+len(d.relayers))
+	const entry, path, row, seen, link = 400, 32, 32, 16, 24
+	return entry + path*len(d.table.Paths) + row*len(d.table.Rows) + seen*(len(d.pairs)+len(d.relayers)) + link*len(d.links)
 }
 
 // A digestKey holds all that a digest depends on, so none is ever out of date.
@@ -56,6 +57,7 @@ const (
 	ofRows digestKind = iota
 	ofSightings
 	ofLateRows
+	ofLinks
 )
 
 type cache struct {

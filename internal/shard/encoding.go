@@ -3,23 +3,49 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
 
-	"github.com/leasemap/leasemap/internal/codec"
 	"github.com/leasemap/leasemap/internal/collapse"
 	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/packed"
 )
 
-const partVersion = 1
+const (
+	questionVersion = 2
+	partVersion     = 2
+)
 
 // Append appends the question's encoding to dst.
-func (q Question) Append(dst []byte) []byte { return codec.Append(dst, q) }
+func (q Question) Append(dst []byte) []byte {
+	dst = packed.Append(append(slices.Grow(dst, 48+4*len(q.Moves)), questionVersion), uint64(q.Kind), uint64(q.Caller), uint64(q.Callee),
+		uint64(q.From), uint64(q.To), uint64(q.Settled), uint64(q.Final), uint64(q.Step), packed.Bit(q.PerEdge))
+	return appendNumbers(dst, q.Moves, false)
+}
 
 // DecodeQuestion reads what Question.Append wrote.
-func DecodeQuestion(data []byte) (q Question, err error) {
-	err = codec.Decode(data, &q)
-	return q, err
+func DecodeQuestion(data []byte) (Question, error) {
+	if len(data) > 0 && data[0] != questionVersion {
+		return Question{}, fmt.Errorf("a question has format version %d, and this release reads version %d", data[0], questionVersion)
+	}
+	r := &packed.Reader{Rest: data}
+	r.Bytes(1)
+	q := Question{
+		Kind: Kind(r.Uint()), Caller: hop.ServiceID(r.Uint()), Callee: hop.ServiceID(r.Uint()),
+		From: hop.Window(r.Uint()), To: hop.Window(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
+		Step: hop.Window(r.Uint()), PerEdge: r.Uint() == 1, Moves: readMoves(r),
+	}
+	if !r.Done() {
+		return Question{}, errors.New("a question to a shard is malformed")
+	}
+	return q, nil
+}
+
+func readMoves(r *packed.Reader) Moves {
+	if moves := readNumbers[uint64](r, false); len(moves) > 0 {
+		return moves
+	}
+	return nil
 }
 
 // The flags of an encoded row.
@@ -50,7 +76,7 @@ func (p *Part) Append(dst []byte) []byte {
 			dst = last.append(dst, uint64(h.Key), h.Via, packed.Bit(h.Unresolved)*flagUnresolved, h.Counts)
 		}
 	}
-	dst = appendNumbers(dst, p.Moves, false)
+	dst = appendNumbers(appendLinks(dst, p.Links), p.Moves, false)
 	dst = appendNumbers(appendNumbers(dst, p.Vouched, true), p.Relayers, true)
 	return appendNumbers(appendNumbers(dst, p.Series, false), p.EdgeSeries, false)
 }
@@ -83,9 +109,7 @@ func DecodePart(data []byte) (Part, error) {
 			(*hops)[i] = Hop{hop.Key(key), via, counts, flags&flagUnresolved != 0}
 		}
 	}
-	if p.Moves = readNumbers[uint64](r, false); len(p.Moves) == 0 {
-		p.Moves = nil
-	}
+	p.Links, p.Moves = readLinks(r), readMoves(r)
 	p.Vouched, p.Relayers = readNumbers[Pair](r, true), readNumbers[hop.ServiceID](r, true)
 	p.Series, p.EdgeSeries = readNumbers[int64](r, false), readNumbers[int64](r, false)
 	if !r.Done() {
@@ -94,7 +118,32 @@ func DecodePart(data []byte) (Part, error) {
 	return p, nil
 }
 
-const minRowBytes = 6
+const (
+	minRowBytes  = 6
+	minLinkBytes = 3
+	markBits     = 4
+)
+
+func appendLinks(dst []byte, links []Link) []byte {
+	dst = packed.Append(slices.Grow(dst, 2*minLinkBytes*len(links)), uint64(len(links)))
+	var callee hop.ServiceID
+	for _, l := range links {
+		dst, callee = packed.Append(dst, uint64(l.Callee-callee)<<markBits|uint64(l.Marks), uint64(l.Caller), uint64(l.Flows)), l.Callee
+	}
+	return dst
+}
+
+func readLinks(r *packed.Reader) []Link {
+	links, callee := make([]Link, r.Count(minLinkBytes)), uint64(0)
+	for i := range links {
+		head, caller := r.Uint(), r.Uint()
+		if callee += head >> markBits; max(callee, caller) >= hop.MaxServices {
+			r.Fail()
+		}
+		links[i] = Link{hop.ServiceID(callee), hop.ServiceID(caller), int64(r.Uint()), Marks(head % (1 << markBits))}
+	}
+	return links
+}
 
 // A rowCoder codes each row of a list against the one before.
 type rowCoder struct {

@@ -12,7 +12,8 @@ import (
 
 func FuzzDecodePart(f *testing.F) {
 	edge := Edge{Pair: NewPair(cart, checkout), Via: collapse.NewVia(gatewayID), Counts: Counts{9, 2, day, day + 3}, Confirmed: true}
-	f.Add((&Part{Edges: []Edge{edge}, Hops: []Hop{{Key: 7}}, Vouched: []Pair{1, 5}, Series: []int64{4, 0}}).Append(nil))
+	f.Add((&Part{Edges: []Edge{edge}, Links: LinksOf([]Edge{edge}), Hops: []Hop{{Key: 7}},
+		Vouched: []Pair{1, 5}, Series: []int64{4, 0}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		part, err := DecodePart(data)
 		if err != nil {

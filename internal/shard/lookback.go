@@ -18,7 +18,7 @@ type sighting struct {
 // lookBack reads the hour before the range, to confirm the part's edges and to list
 // who relayed to the callee. Relays are those of the range itself.
 func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
-	wantPairs := q.Kind == Edges && q.To > part.Settled
+	wantPairs := q.Kind != Stops && q.To > part.Settled
 	wantRelayers := q.Callee != Any && q.filter().Caller == Any
 	var seen []Pair
 	since, from := max(q.From-LookBack, r.start), lookBackStart(q)
@@ -54,7 +54,7 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 		slices.Sort(part.Relayers)
 		part.Relayers = slices.Compact(part.Relayers)
 	}
-	if q.Kind == Edges {
+	if q.Kind != Stops {
 		part.Vouched = confirm(part.Through, confirm(part.Edges, seen, part.Settled), part.Settled)
 	}
 	return nil

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -265,7 +266,7 @@ func (tr *trial) check(q Question) {
 	}
 	var parts []Part
 	for _, s := range tr.shards {
-		part, err := s.Read(q)
+		part, err := s.Read(must(DecodeQuestion(q.Append(nil))))
 		if err != nil {
 			tr.Fatalf("%+v: %v", q, err)
 		}
@@ -276,11 +277,44 @@ func (tr *trial) check(q Question) {
 		}
 		parts = append(parts, must(DecodePart(part.Append(nil))))
 	}
+	if q.Kind == Edges && q.Caller == Any && q.Callee == Any {
+		tr.checkGraph(q, parts)
+	}
 	got, want := mergeParts(q, parts), tr.model.answer(q, kept.Start)
 	if q.From < kept.Fine && q.Kind == Edges {
 		got.Late, want.Late = nil, nil // They have a whole hour's evidence there, which the model lacks.
 	}
 	if !reflect.DeepEqual(got, want) {
 		tr.Fatalf("%+v\n got %+v\nwant %+v", q, got, want)
+	}
+}
+
+// checkGraph holds each shard's links to its edges, which the model checks.
+func (tr *trial) checkGraph(q Question, parts []Part) {
+	q.Kind = Graph
+	for i, s := range tr.shards {
+		graph, edges := must(s.Read(q)), parts[i]
+		graph = must(DecodePart(graph.Append(nil)))
+		got, want := map[Link]Link{}, map[Link]Link{}
+		add := func(to map[Link]Link, l Link) {
+			key := Link{Callee: l.Callee, Caller: l.Caller, Marks: l.Marks & Relay}
+			if key.Marks == Relay {
+				l.Marks &^= Confirmed
+			}
+			to[key] = Link{Flows: to[key].Flows + l.Flows, Marks: to[key].Marks | l.Marks}
+		}
+		for _, l := range graph.Links {
+			add(got, l)
+		}
+		for _, l := range slices.Concat(LinksOf(edges.Edges), LinksOf(edges.Relays)) {
+			add(want, l)
+		}
+		for _, pair := range edges.Vouched {
+			add(want, Link{pair.Callee(), pair.Caller(), 0, Confirmed})
+		}
+		inOrder := slices.IsSortedFunc(graph.Links, func(a, b Link) int { return cmp.Compare(a.Callee, b.Callee) })
+		if !maps.Equal(got, want) || len(got) != len(graph.Links) || !inOrder || graph.Totals != edges.Totals || !slices.Equal(graph.Late, edges.Late) {
+			tr.Fatalf("%+v\n got %+v\nwant %+v", q, graph, edges)
+		}
 	}
 }

@@ -32,6 +32,8 @@ const (
 	// Sources fills Hops with the first hops of the edges from Caller to Callee, a
 	// row for each way that a hop was followed, and with the relays between them.
 	Sources
+	// Graph is about all services. It fills Links and Late, at a fraction of the cost of Edges.
+	Graph
 )
 
 // A Question is put to every shard alike.
@@ -77,6 +79,9 @@ type Part struct {
 	Through []Edge // Those with the callee in their Via.
 	Relays  []Edge // Via is empty and Unresolved false.
 	Late    []Edge // Edges and relays from the late ledger, by Relay.
+
+	// Links has the edges and the relays. One without flows only vouches for its pair.
+	Links []Link
 
 	// Vouched lists, in order, the pairs that this shard saw in a settled window of
 	// the range or the look-back, and has no edge for in Edges or Through. A pair is

@@ -62,7 +62,8 @@ func (m *Machine) Read(q Question) (Part, error) {
 
 func (q Question) validate() error {
 	known := func(s hop.ServiceID) bool { return s == Any || s < hop.MaxServices }
-	if q.Kind > Sources || !known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.Callee == Any ||
+	if q.Kind > Graph || q.Kind == Graph && q.filter() != collapse.Everything ||
+		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.Callee == Any ||
 		min(q.From, q.Settled, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
 		q.Points() > maxSeriesPoints {
 		return fmt.Errorf("no shard can answer the question %+v", q)
@@ -110,6 +111,14 @@ func (r *reading) answer(q Question, part *Part) error {
 	part.Settled = max(part.Final, min(q.Settled, r.own.settled))
 	part.HistoryStart, part.OverBudget = historyStart(r.catalog, r.view)
 	r.start = part.HistoryStart
+	late, err := r.lateRows(q)
+	if err != nil {
+		return err
+	}
+	if q.Kind == Graph {
+		part.Late = r.edges(counted{Table: late}, q.endsAtCallee)
+		return r.graph(q, part)
+	}
 	if err := r.sumRange(q, part); err != nil {
 		return err
 	}
@@ -121,12 +130,7 @@ func (r *reading) answer(q Question, part *Part) error {
 	case Stops:
 		part.Edges = r.edges(rows, q.isStop)
 		return r.lookBack(q, part, r.edges(rows, q.isRelay))
-	}
-	late, err := r.lateRows(q.filter(), q.From, q.To)
-	if err != nil {
-		return err
-	}
-	if q.Kind == Hops {
+	case Hops:
 		part.Hops, part.LateHops = r.hops(rows, q.isHop, false), r.hops(counted{Table: late}, q.isHop, false)
 		return nil
 	}

@@ -29,9 +29,11 @@ type reading struct {
 
 // scratch is the memory that a reading works in.
 type scratch struct {
-	sum, piece   collapse.Sum
-	provisional  []int64 // Beside the first of sum.Rows.
-	order, spare []ordered
+	sum, piece     collapse.Sum
+	provisional    []int64 // Beside the first of sum.Rows.
+	order, spare   []ordered
+	direct, merged linkSum
+	vouched        []Link
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -126,14 +128,14 @@ func addPile(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.
 	return p.visit(f.Candidates(ranges[:], filter), func(rows []hop.Row) { dst.AddHops(p.window, rows, f, filter) })
 }
 
-// lateRows returns the matching late rows of [from, to). They are followed on the
+// lateRows returns the matching late rows, if q lists any. They are followed on the
 // evidence of their window's hops and its late hops together.
-func (r *reading) lateRows(filter collapse.Filter, from, to hop.Window) (collapse.Table, error) {
-	late := r.late.in(max(from, r.start), to)
-	if len(late) == 0 {
+func (r *reading) lateRows(q Question) (collapse.Table, error) {
+	late, filter := r.late.in(max(q.From, r.start), q.To), q.filter()
+	if len(late) == 0 || q.Kind == Stops || q.Kind == Sources {
 		return collapse.Table{}, nil
 	}
-	from, to = late[0].window, late[len(late)-1].window+1
+	from, to := late[0].window, late[len(late)-1].window+1
 	build := func() (*digest, error) {
 		r.piece.Reset()
 		for _, p := range late {

@@ -1,6 +1,7 @@
 package querytest
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/hop"
@@ -8,6 +9,9 @@ import (
 )
 
 func (s *Shard) read(q shard.Question) shard.Part {
+	if q.Kind == shard.Graph {
+		return s.readGraph(q)
+	}
 	p := shard.Part{
 		AsOf: s.AsOf, Settled: min(q.Settled, s.Settled.Window()), Final: min(q.Final, s.Final.Window()),
 		HistoryStart: s.HistoryStart.Window(), Series: make([]int64, q.Points()),
@@ -32,6 +36,18 @@ func (s *Shard) read(q shard.Question) shard.Part {
 			count(&p, q, row)
 		}
 	}
+	return p
+}
+
+func (s *Shard) readGraph(q shard.Question) shard.Part {
+	q.Kind = shard.Edges
+	p := s.read(q)
+	p.Links = slices.Concat(shard.LinksOf(p.Edges), shard.LinksOf(p.Relays))
+	for _, pair := range p.Vouched {
+		p.Links = append(p.Links, shard.Link{Callee: pair.Callee(), Caller: pair.Caller(), Marks: shard.Confirmed})
+	}
+	slices.SortFunc(p.Links, func(a, b shard.Link) int { return cmp.Compare(a.Callee, b.Callee) })
+	p.Edges, p.Relays, p.Vouched = nil, nil, nil
 	return p
 }
 

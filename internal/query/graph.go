@@ -1,0 +1,61 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/shard"
+)
+
+// maxRecentGraphs holds a range and the one before it, as both move on. In a redeploy
+// each takes 20 MB.
+const maxRecentGraphs = 4
+
+// A graph is a reading's edges and relays, summed by pair. Its links are immutable.
+type graph struct {
+	reading
+	links []shard.Link
+	// starts has the place of each service's callers in links, and one more for the end.
+	starts []int32
+}
+
+// graphOf sums lists of links. The graph keeps of r's parts only what labels need.
+func graphOf(r *reading, lists ...[]shard.Link) graph {
+	g := graph{reading: *r, links: shard.SumLinks(lists...), starts: make([]int32, len(r.names)+1)}
+	g.parts = []shard.Part{{Late: slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })...)}}
+	at := 0
+	for s := range g.starts {
+		for at < len(g.links) && int(g.links[at].Callee) < s {
+			at++
+		}
+		g.starts[s] = int32(at)
+	}
+	return g
+}
+
+func (g *graph) into(s hop.ServiceID) []shard.Link {
+	if int(s)+1 < len(g.starts) {
+		return g.links[g.starts[s]:g.starts[s+1]]
+	}
+	return nil
+}
+
+// readGraph reads the links that p picks. The whole graph is shared with those who ask
+// about the same range.
+func (e *Engine) readGraph(p plan, done func(graph)) {
+	if q := p.question; p.view == nil || p.empty || q.Caller != shard.Any || q.Callee != shard.Any {
+		e.read(p, func(r *reading) { done(graphOf(r, shard.LinksOf(r.edges(nil)))) })
+		return
+	}
+	p.question.Kind = shard.Graph
+	now, _ := e.now()
+	e.graphs.get(p.question, now, func(loaded func(graph, bool)) {
+		e.read(p, func(r *reading) {
+			g := graphOf(r, collect(r.parts, func(p *shard.Part) []shard.Link { return p.Links })...)
+			loaded(g, r.worthKeeping() && r.asFinalAs(p))
+		})
+	}, func(g graph) {
+		g.view, g.clipped = p.view, g.clipped || p.clipped // Its warnings are as of now.
+		done(g)
+	})
+}
