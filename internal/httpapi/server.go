@@ -84,6 +84,7 @@ func newServer(cfg Config, p patience) *server {
 		heavy:     newGate(min(max(1, runtime.GOMAXPROCS(0)/4), 4), 32, 2*time.Second),
 		scans:     newGate(2, 8, 2*time.Second),
 	}
+	s.heavy.maxRest = 100 * time.Millisecond
 	s.engine = query.New(query.Config{
 		Node: cfg.Node, Host: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
 		// A lone heavy question is hurried. A burst of them keeps to its slots.

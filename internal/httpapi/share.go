@@ -111,6 +111,9 @@ type gate struct {
 	// A question is refused if maxWaiting others wait, or once it has waited maxWait.
 	maxWaiting int64
 	maxWait    time.Duration
+	// maxRest bounds how long a slot stays idle after a question that others waited for.
+	// It rests as long as it worked, so a burst takes half a core a slot.
+	maxRest time.Duration
 }
 
 func newGate(slots, maxWaiting int, maxWait time.Duration) *gate {
@@ -122,8 +125,16 @@ func (g *gate) pass(compute func() reply) reply {
 	if !g.enter() {
 		return refuse(api.Errorf(api.CodeOverloaded, "this node is busy with questions of this kind; ask again, or ask another node"))
 	}
-	defer func() { <-g.slots }()
+	defer g.leave(time.Now())
 	return compute()
+}
+
+func (g *gate) leave(entered time.Time) {
+	if g.maxRest == 0 || g.waiting.Load() == 0 {
+		<-g.slots
+		return
+	}
+	time.AfterFunc(min(time.Since(entered), g.maxRest), func() { <-g.slots })
 }
 
 func (g *gate) enter() bool {
