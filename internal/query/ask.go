@@ -34,15 +34,16 @@ type poll struct {
 func (e *Engine) ask(p plan, done func(*reading)) {
 	// Shards that were added for later windows have no part, and may still be starting.
 	n := p.view.Layout.At(p.question.To - 1)
-	(&poll{engine: e, plan: p, done: done, parts: make([]shard.Part, n), failures: make([]error, n)}).askAll()
+	(&poll{engine: e, plan: p, done: done, parts: make([]shard.Part, n), failures: make([]error, n)}).askAll(p.question.Moves)
 }
 
-func (p *poll) askAll() {
+// askAll asks every shard for the moves up to cut, or for all if that is nil.
+func (p *poll) askAll(cut shard.Moves) {
 	all := make([]int, len(p.parts))
 	for i := range all {
 		all[i] = i
 	}
-	p.shared = nil
+	p.shared = cut
 	p.ask(all)
 }
 
@@ -83,7 +84,7 @@ func (p *poll) review(askedAll bool) {
 		}
 	}
 	last := p.asks == maxAsks
-	if last && len(ahead) > 0 {
+	if last {
 		p.keepLargestAgreement()
 	}
 	r := combine(p.plan, p.parts, p.failures)
@@ -92,13 +93,15 @@ func (p *poll) review(askedAll bool) {
 	switch {
 	case !last && (lowered || len(ahead) > 0 && !askedAll):
 		p.plan = r.plan
-		p.askAll()
+		p.askAll(nil)
 	case !last && len(ahead) > 0:
 		p.ask(ahead)
 	default:
 		if lowered {
 			r.miss(errors.New("the shards' replicas disagree on how far they have got"))
 		}
+		// Every shard has these moves, so a question that follows from this one needs one round.
+		r.question.Moves = p.shared
 		r.resolveNames(p.engine.names.of(r.table))
 		p.done(r)
 	}
@@ -111,7 +114,7 @@ func (p *poll) keepLargestAgreement() {
 	for i := range p.parts {
 		var alike []int
 		for j := range p.parts {
-			if a, b := p.parts[i].Moves, p.parts[j].Moves; p.failures[j] == nil && !a.Beyond(b) && !b.Beyond(a) {
+			if a, b := p.parts[i].Moves, p.parts[j].Moves; p.failures[j] == nil && (a == nil) == (b == nil) && !a.Beyond(b) && !b.Beyond(a) {
 				alike = append(alike, j)
 			}
 		}

@@ -68,3 +68,51 @@ func TestASpareCoreChangesNoAnswer(t *testing.T) {
 		t.Fatalf("got %+v, and on one core %+v", split, alone)
 	}
 }
+
+// fallingBack is midMove, with a first shard that each time is read from an older replica.
+// The last of those is not settled, while the other shards are, and so name no moves.
+type fallingBack struct {
+	midMove
+	asks *int
+}
+
+func (n fallingBack) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	n.midMove.ReadShard(i, q, func(part shard.Part, err error) {
+		if part.Moves = nil; i == 0 {
+			*n.asks++
+			if part.Final = q.Final - 1; *n.asks == maxAsks {
+				part.Moves = shard.Moves{0}
+			}
+		}
+		done(part, err)
+	})
+}
+
+func TestAPartThatIsSettledDoesNotAddUpWithOneThatIsNot(t *testing.T) {
+	before, after := querytest.New(3, "checkout", "ghost", "cart"), querytest.New(3, "checkout", "ghost", "cart")
+	before.Add(0, ago(10), 9, "ghost", "checkout")
+	after.Add(1, ago(10), 9, "cart", "checkout")
+	var a *api.EdgesAnswer
+	New(Config{Node: fallingBack{midMove{before, after, [3]bool{false, true, true}, true}, new(int)}, Host: before}).
+		Edges(EdgeFilter{}, func(got *api.EdgesAnswer, _ *api.Error) { a = got })
+	want(t, []any{a.Flows, a.Partial}, "[9 true]")
+}
+
+// countedReads counts the reads of each kind.
+type countedReads struct {
+	midMove
+	reads map[shard.Kind]int
+}
+
+func (n countedReads) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	n.reads[q.Kind]++
+	n.midMove.ReadShard(i, q, done)
+}
+
+func TestAQuestionThatFollowsFromAnotherTakesOneRound(t *testing.T) {
+	node := querytest.New(3, "checkout", "cart")
+	node.Add(0, ago(10), 9, "cart", "checkout")
+	n := countedReads{midMove{node, node, [3]bool{true, true, false}, false}, map[shard.Kind]int{}}
+	New(Config{Node: n, Host: node}).Blast(Filter{Callee: "checkout"}, DefaultDepth, func(*api.BlastAnswer, *api.Error) {})
+	want(t, []any{n.reads[shard.Edges], n.reads[shard.Graph]}, "[5 3]")
+}
