@@ -53,8 +53,10 @@ func portKeys(middlebox hop.Party, port uint16) KeyRange {
 }
 
 // Rows returns those of the sorted rows that are in r.
-func (r KeyRange) Rows(rows []hop.Row) []hop.Row {
-	rows = rows[rowsBefore(rows, r.First):]
+func (r KeyRange) Rows(rows []hop.Row) []hop.Row { return r.Leading(rows[rowsBefore(rows, r.First):]) }
+
+// Leading is Rows for a list that has none before r.
+func (r KeyRange) Leading(rows []hop.Row) []hop.Row {
 	if r.Last == AllKeys.Last {
 		return rows
 	}

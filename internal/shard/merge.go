@@ -11,7 +11,6 @@ import (
 // A merger adds sorted changes to sorted rows, in place. It keeps scratch memory.
 type merger struct {
 	inserts []insert
-	places  []int
 	shifted []hop.Row
 }
 
@@ -22,18 +21,19 @@ type insert struct {
 }
 
 const (
-	// A change is sparse if the rows are sparseFrom times as many, as a correction's are.
-	sparseFrom = 16
+	// A change is sparse if the rows are sparseFrom times as many. Short of that, walking
+	// along them beats searching, since the processor fetches them ahead.
+	sparseFrom = 256
 	// With gapsEach zeros for each new row, filling them moves at most about an eighth of
 	// the rows, which beats copying all of them in bulk.
 	gapsEach = 8
 )
 
 // merge returns rows with delta added. Rows whose counts fall to zero stay. It is given
-// at least the number of zeros, and returns the same for the result.
+// the number of zeros, and returns the same for the result.
 func (m *merger) merge(rows, delta []hop.Row, zeros int) ([]hop.Row, int) {
 	zeros += m.update(rows, delta)
-	if len(m.inserts)*gapsEach <= zeros {
+	if len(m.inserts) == 0 || len(m.inserts)*gapsEach <= zeros {
 		return m.fillGaps(rows, zeros)
 	}
 	end := len(rows)
@@ -46,33 +46,38 @@ func (m *merger) merge(rows, delta []hop.Row, zeros int) ([]hop.Row, int) {
 }
 
 // update makes the changes that find their row, and leaves the rest in m.inserts. It
-// returns how many counts fell to zero.
+// returns by how many the zeros have grown.
 func (m *merger) update(rows, delta []hop.Row) (emptied int) {
 	m.inserts = m.inserts[:0]
 	at, sparse := 0, len(delta)*sparseFrom < len(rows)
-	if sparse {
-		m.locateAll(rows, delta)
-	}
+	var places [lockstep]int
 	for i, d := range delta {
-		if sparse {
-			at = m.places[i]
-		} else {
+		if !sparse {
 			at = seek(rows, at, d.Key)
+		} else {
+			if i%lockstep == 0 {
+				locate(&places, rows, at, delta[i:min(len(delta), i+lockstep)])
+			}
+			at = places[i%lockstep]
 		}
 		if at < len(rows) && rows[at].Key == d.Key {
+			emptied -= isZero(rows[at].Flows)
 			d.Flows += rows[at].Flows
 			rows[at].Flows = d.Flows
 			at++
 		} else {
 			m.inserts = append(m.inserts, insert{at, d})
 		}
-		if emptied += int(uint64(d.Flows-1) >> 63); d.Flows < 0 {
+		if emptied += isZero(d.Flows); d.Flows < 0 {
 			panic(fmt.Sprintf("BUG: a step leaves the hop from service %d to %d with %d flows",
 				d.Key.Caller().Service(), d.Key.Callee().Service(), d.Flows))
 		}
 	}
 	return emptied
 }
+
+// isZero is 1 for a count of zero, and otherwise 0.
+func isZero(flows int64) int { return int(uint64(flows-1) >> 63) }
 
 // fillGaps makes room for each of m.inserts by moving only the rows up to the next zero.
 func (m *merger) fillGaps(rows []hop.Row, zeros int) ([]hop.Row, int) {
@@ -83,6 +88,7 @@ func (m *merger) fillGaps(rows []hop.Row, zeros int) ([]hop.Row, int) {
 				shifted = append(shifted, inserts[0].row)
 			}
 			if at == len(rows) {
+				m.shifted = shifted
 				return append(rows[:start], shifted...), zeros
 			}
 			if rows[at].Flows != 0 {
@@ -113,35 +119,17 @@ func seek(rows []hop.Row, at int, k hop.Key) int {
 	return at
 }
 
-// locateAll leaves in m.places how many rows sort before each change. It finds every
-// lockstep'th, and then those in between.
-func (m *merger) locateAll(rows, delta []hop.Row) {
-	m.places = slices.Grow(m.places[:0], len(delta))[:len(delta)]
-	for i := 0; i < len(delta); i += lockstep * lockstep {
-		locate(m.places[i:], rows, 0, delta[i:], lockstep)
-	}
-	for i := 0; i < len(delta); i += lockstep {
-		end := len(rows)
-		if i+lockstep < len(delta) {
-			end = m.places[i+lockstep]
-		}
-		locate(m.places[i:], rows[:end], m.places[i], delta[i:], 1)
-	}
-}
-
 // lockstep is how many searches run side by side. One alone waits for memory at each step.
 const lockstep = 16
 
-// locate sets every stride'th of places, for up to lockstep of them, to the number of
-// rows that sort before that key. None is less than from.
-func locate(places []int, rows []hop.Row, from int, keys []hop.Row, stride int) {
-	end := min(len(keys), lockstep*stride)
-	for i := 0; i < end; i += stride {
+// locate finds how many rows sort before each of keys. None has fewer than from.
+func locate(places *[lockstep]int, rows []hop.Row, from int, keys []hop.Row) {
+	for i := range keys {
 		places[i] = from
 	}
 	for left := len(rows) - from; left > 0; left /= 2 {
 		probes, half := rows[(left-1)/2:], (left+1)/2
-		for i := 0; i < end; i += stride {
+		for i := range keys {
 			places[i] += half & -below(probes[places[i]], keys[i].Key)
 		}
 	}
@@ -164,8 +152,11 @@ func dropZeros(rows []hop.Row) []hop.Row {
 	return rows[:kept]
 }
 
-// sumRows returns the sum of two sorted lists of signed changes.
+// sumRows returns the sum of two sorted lists of signed changes. It may be one of them.
 func sumRows(a, b []hop.Row) []hop.Row {
+	if len(a) == 0 {
+		return b
+	}
 	sum := make([]hop.Row, 0, len(a)+len(b))
 	for _, r := range b {
 		for ; len(a) > 0 && a[0].Key < r.Key; a = a[1:] {

@@ -26,7 +26,7 @@ type pile struct {
 	totals   history.Totals
 	evidence collapse.Evidence // The keys of proxied.
 	amends   [][]hop.Row       // Signed changes to rows, in a pile that only one reading has.
-	emptied  int               // At least the number of zeros in rows.
+	emptied  int               // The number of zeros in rows.
 }
 
 // zeroShare bounds the rows that corrections have emptied at one in so many. Dropping
@@ -75,19 +75,24 @@ func (p *pile) visit(ranges []collapse.KeyRange, use func([]hop.Row)) error {
 		}
 	}
 	for _, r := range ranges {
-		var amends []hop.Row
-		for _, change := range p.amends {
-			if within := r.Rows(change); len(within) > 0 {
-				amends = sumRows(amends, within)
-			}
-		}
-		if len(amends) > 0 {
-			visitAmended(r.Rows(rows), amends, use)
-		} else {
-			use(r.Rows(rows))
-		}
+		p.visitRange(r, r.Rows(rows), use)
 	}
 	return nil
+}
+
+// visitRange passes on the pile's rows in a range, which are given, with their amends.
+func (p *pile) visitRange(keys collapse.KeyRange, rows []hop.Row, use func([]hop.Row)) {
+	var amends []hop.Row
+	for _, change := range p.amends {
+		if within := keys.Rows(change); len(within) > 0 {
+			amends = sumRows(amends, within)
+		}
+	}
+	if len(amends) > 0 {
+		visitAmended(rows, amends, use)
+	} else {
+		use(rows)
+	}
 }
 
 // visitAmended passes on the sum of rows and amends in pieces, so that it copies little.
@@ -116,18 +121,29 @@ func (p *pile) add(change counts, m *merger) {
 
 // amended returns a pinned pile with some changes, for one reading. It shares p's rows,
 // and the changes are summed only where the reading looks.
-func (p *pile) amended(changes []amendment) (*pile, error) {
+func (p *pile) amended(changes []*amendment) (*pile, error) {
 	c, err := p.load()
-	next := p.successor(counts{c.rows, slices.Clone(c.proxied)})
+	if err != nil {
+		return nil, err
+	}
+	next := p.successor(counts{rows: c.rows})
+	next.amends = make([][]hop.Row, len(changes))
 	var proxied []hop.Row
-	for _, change := range changes {
-		next.amends, proxied = append(next.amends, change.rows), sumRows(proxied, change.proxied)
+	for i, change := range changes {
+		if next.amends[i] = change.rows; len(change.proxied) > 0 {
+			proxied = sumRows(proxied, change.proxied)
+		}
 		next.totals.Add(change.totals)
 	}
-	if err == nil {
+	// A reading needs only the keys of proxied, and most moves change none.
+	if slices.ContainsFunc(proxied, func(change hop.Row) bool {
+		had := collapse.KeyRange{First: change.Key, Last: change.Key}.Rows(c.proxied)
+		return len(had) == 0 || had[0].Flows+change.Flows == 0
+	}) {
+		next.proxied = slices.Clone(c.proxied)
 		next.account(counts{proxied: proxied}, new(merger))
 	}
-	return next, err
+	return next, nil
 }
 
 // account brings all but the rows up to date with a change.

@@ -114,13 +114,11 @@ func (r *reading) scan(dst *collapse.Sum, filter collapse.Filter, from, to hop.W
 	if err != nil {
 		return totals, err
 	}
-	for _, p := range r.live.in(from, to) {
-		if err := addPile(dst, p, r.machine.forwarding(p.window, p.evidence), filter); err != nil {
-			return totals, err
-		}
+	live := r.live.in(from, to)
+	for _, p := range live {
 		totals.Add(p.totals)
 	}
-	return totals, nil
+	return totals, r.machine.addPiles(dst, live, filter)
 }
 
 func addPile(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.Filter) error {

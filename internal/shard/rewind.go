@@ -151,14 +151,14 @@ func (s *state) movesLocked(limit Moves) (has Moves, undo []keptMove) {
 // rewind takes moves out of the reading's picture, and out of has. It does nothing if
 // one of their windows is sealed. The reading's watermarks retreat to where they were.
 func (r *reading) rewind(undo []keptMove, has Moves) error {
-	byWindow, first := map[hop.Window][]amendment{}, r.rewound
-	for _, move := range undo {
-		list, err := move.amendments(&r.machine.config)
-		if err != nil {
+	lists, first := make([][]amendment, len(undo)), r.rewound
+	for i, move := range undo {
+		var err error
+		if lists[i], err = move.amendments(&r.machine.config); err != nil {
 			return err
 		}
-		for _, a := range list {
-			byWindow[a.window], first = append(byWindow[a.window], a), min(first, a.window)
+		for j := range lists[i] {
+			first = min(first, lists[i][j].window)
 		}
 	}
 	if first < r.catalog.Sealed {
@@ -167,18 +167,30 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 	for _, move := range undo {
 		has[move.log] = move.previous
 	}
-	if len(byWindow) == 0 {
+	if first == r.rewound {
 		return nil
 	}
 	r.own.settled, r.own.final, r.rewound = min(r.own.settled, first), min(r.own.final, first), first
 	r.live = slices.Clone(r.live)
-	for i, p := range r.live {
-		if changes := byWindow[p.window]; changes != nil {
+	changes := make([]*amendment, 0, len(undo))
+	for i := r.live.search(first); i < len(r.live); i++ {
+		if changes = appendAmendments(changes[:0], lists, r.live[i].window); len(changes) > 0 {
 			var err error
-			if r.live[i], err = p.amended(changes); err != nil {
+			if r.live[i], err = r.live[i].amended(changes); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func appendAmendments(dst []*amendment, lists [][]amendment, w hop.Window) []*amendment {
+	for _, list := range lists {
+		for i := range list {
+			if list[i].window == w {
+				dst = append(dst, &list[i])
+			}
+		}
+	}
+	return dst
 }
