@@ -28,7 +28,7 @@ func (c *tenancy) Timeline(dst []lease.Span, _ netip.Addr, _ lease.Position, fro
 	return append(dst, lease.Span{From: from, Party: hop.NewParty(c.owner, hop.Plain)}), nil
 }
 
-func (c *tenancy) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {
+func (c *tenancy) Changes(dst []lease.Change, _, _ lease.Position) []lease.Change {
 	return append(dst, c.changes...)
 }
 
