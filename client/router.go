@@ -26,8 +26,9 @@ const (
 	// A node that has answered any sender within alive is slow at worst.
 	alive = minPatience / 2
 	// A sender whose node forwards its batches moves to the leader with one attempt in
-	// moveEvery, so that a fleet does not reconnect all at once.
-	moveEvery = 8
+	// moveEvery. A node that inherits 6,000 probes, each with a batch a second, then makes
+	// 200 handshakes a second at most, which is a tenth of a core.
+	moveEvery = 32
 )
 
 // A router chooses the node for each attempt. Everything that uses one Client
@@ -80,19 +81,18 @@ func (r *router) close() {
 	r.refresher.Wait()
 }
 
-// forSlot returns the node for a batch: its log's leader if that is known and in
-// good standing, else the current node, else any other. It never returns avoid
+// forSlot returns the node for a batch. A sender starts at its log's leader, if that is
+// known and in good standing. When it must leave a node it goes to any other, so that
+// all share the handshakes, and finds the leader again in time. It never returns avoid
 // while there is a choice.
 func (r *router) forSlot(slot int, current, avoid string) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if leader := r.leaderLocked(slot); r.usableLocked(leader, avoid) {
-		if leader != current && r.usableLocked(current, avoid) && rand.N(moveEvery) != 0 {
-			return current
-		}
+	if leader := r.leaderLocked(slot); !r.usableLocked(leader, avoid) {
+		r.refreshLocked()
+	} else if current == "" || current == leader || rand.N(moveEvery) == 0 {
 		return leader
 	}
-	r.refreshLocked()
 	if r.usableLocked(current, avoid) {
 		return current
 	}

@@ -206,3 +206,19 @@ func TestDeadNodeIsNotTriedAgainWhileOthersWouldDo(t *testing.T) {
 		}
 	}
 }
+
+// They used to go straight to the new leader, which had the least time for handshakes.
+func TestSendersThatLoseTheirNodeSpreadOut(t *testing.T) {
+	nodes := []string{"dead:1", "heir:1", "a:1", "b:1"}
+	r := newRouter(nodes, true, nil)
+	defer r.close()
+	r.adopt("a:1", api.Routing{Slots: make([]uint16, wire.Slots), Leaders: []string{"heir:1"}, Nodes: nodes}, nil)
+	r.failed("dead:1")
+	chosen := map[string]int{}
+	for range 1000 {
+		chosen[r.forSlot(0, "dead:1", "dead:1")]++
+	}
+	if chosen["dead:1"] > 0 || chosen["heir:1"] > 600 {
+		t.Fatalf("they went to %v", chosen)
+	}
+}

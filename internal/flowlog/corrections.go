@@ -25,6 +25,10 @@ const (
 	// A pass that has run for maxPassTime gives way to one with newer leases. That happens
 	// when blocks have no index, as after a failover, and windows must go on settling.
 	maxPassTime = 3 * time.Second
+	// A pass yields to live steps after turnTime or turnBlocks. On a busy node each turn
+	// waits for a count or several, so one block a turn would get nowhere.
+	turnTime   = 20 * time.Millisecond
+	turnBlocks = 16
 )
 
 // corrections schedules the passes that bring unsettled blocks to the newest lease
@@ -55,6 +59,9 @@ type pass struct {
 	// done has the blocks in the tally, which has been filling since began.
 	done  []blockAt
 	began time.Duration
+	// turnAt is when its turn on the lane started, and turnBlocks how many it has moved since.
+	turnAt     time.Duration
+	turnBlocks int
 }
 
 func (c *corrections) lag() time.Duration {
@@ -112,21 +119,34 @@ func (p *pass) next() (k block, sign time.Duration) {
 	return k, -1
 }
 
-// resume moves the next block on the worker's lane.
+// resume takes a turn on the worker's lane.
 func (c *corrections) resume(p *pass) {
-	w := c.l.worker
-	w.lane.Do(func() {
-		k, sign := p.next()
-		start := c.l.now()
-		move := func(entries map[uint64][]byte) {
-			w.holding(entries, func() { c.moveBlock(p, k, sign, start) })
-		}
-		if w.seek(p.to.Position); w.joiner.MustRead(w.reader.block(k), k.At.Position) {
-			w.fetch(k, move)
-		} else {
-			move(nil)
-		}
+	c.l.worker.lane.Do(func() {
+		p.turnAt, p.turnBlocks = c.l.now(), 0
+		c.moveNext(p)
 	})
+}
+
+// moveNext moves blocks until the turn is over. Starting a read is no use of the turn.
+func (c *corrections) moveNext(p *pass) {
+	w := c.l.worker
+	k, sign := p.next()
+	start := c.l.now()
+	w.seek(p.to.Position)
+	switch {
+	case w.joiner.MustRead(w.reader.block(k), k.At.Position):
+		w.fetch(k, func(entries map[uint64][]byte) {
+			w.holding(entries, func() { c.moveBlock(p, k, sign, start) })
+		})
+	case p.turnBlocks < turnBlocks && start-p.turnAt < turnTime:
+		p.turnBlocks++
+		c.moveBlock(p, k, sign, start)
+	default:
+		w.lane.Do(func() {
+			p.turnAt, p.turnBlocks = c.l.now(), 1
+			c.moveBlock(p, k, sign, c.l.now())
+		})
+	}
 }
 
 func (c *corrections) moveBlock(p *pass, k block, sign, start time.Duration) {
@@ -142,7 +162,7 @@ func (c *corrections) moveBlock(p *pass, k block, sign, start time.Duration) {
 	p.owed += sign * (c.l.now() - start)
 	p.done = append(p.done, blockAt{First: k.First, Position: k.At.Position})
 	if p.left() > 0 && c.tally.Rows() < moveRows && c.l.now()-p.began < moveTime {
-		c.resume(p)
+		c.moveNext(p)
 		return
 	}
 	deltas := w.drain(&c.tally)
