@@ -16,6 +16,7 @@ import (
 	"github.com/leasemap/leasemap/internal/access"
 	"github.com/leasemap/leasemap/internal/backup"
 	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/flowlog"
 	"github.com/leasemap/leasemap/internal/httpapi"
 	"github.com/leasemap/leasemap/internal/mesh"
 	"github.com/leasemap/leasemap/internal/metrics"
@@ -126,7 +127,7 @@ func (o *serveOptions) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	streams, err := stream.NewServer(n.Ingest)
+	streams, err := stream.NewServer(stream.Config{Ingest: n.Ingest, Flush: n.Flush, Beat: flowlog.Beat})
 	if err != nil {
 		return err
 	}

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// beat is how long a busy log gathers batches for one entry. Beats fall on the
+	// Beat is how long a busy log gathers batches for one entry. Beats fall on the
 	// wall clock, so that one sync on a node tends to serve several logs.
-	beat = 20 * time.Millisecond
+	Beat = 20 * time.Millisecond
 	// A sender that sends again as soon as it is answered would be held to a batch a
 	// beat. An entry that such a one opens gathers only for eagerWait.
 	eagerWait = time.Millisecond
@@ -111,7 +111,6 @@ func (in *intake) admit(size int, b *wire.Batch) *api.Error {
 }
 
 func (in *intake) gather(data []byte, b *wire.Batch, a arrival, w waiter) {
-	lane := in.l.m.group.Lane()
 	g := in.open
 	if g == nil {
 		g = &gathering{
@@ -119,7 +118,7 @@ func (in *intake) gather(data []byte, b *wire.Batch, a arrival, w waiter) {
 			waiters: make([]waiter, 0, in.lastBatches+in.lastBatches/4+1),
 		}
 		in.open = g
-		lane.After(in.wait(a), func() { in.flush(g) })
+		in.l.m.group.Lane().After(in.wait(a), func() { in.flush(g) })
 	}
 	in.recent[in.arrivals%len(in.recent)] = a
 	in.arrivals++
@@ -127,18 +126,17 @@ func (in *intake) gather(data []byte, b *wire.Batch, a arrival, w waiter) {
 	wire.Restamp(g.entry[len(g.entry)-len(data):], b.CompleteBefore, b.Clock) // Now a ClockOffset.
 	in.unsaved += wire.FrameHeaderBytes + len(data)
 	if len(g.entry) >= entryBytes {
-		in.close()
-		lane.Do(func() { in.propose(g) })
+		in.closeEarly()
 	}
 }
 
 // wait returns how long to gather an entry whose first batch is a.
 func (in *intake) wait(a arrival) time.Duration {
-	eager := func(b arrival) bool { return b.source == a.source && a.at-b.at < 3*beat }
+	eager := func(b arrival) bool { return b.source == a.source && a.at-b.at < 3*Beat }
 	if slices.ContainsFunc(in.recent[:], eager) {
 		return eagerWait
 	}
-	return beat - time.Duration(in.l.m.cfg.Env.Now().UnixNano())%beat
+	return Beat - time.Duration(in.l.m.cfg.Env.Now().UnixNano())%Beat
 }
 
 func (in *intake) close() {
@@ -156,6 +154,21 @@ func (in *intake) flush(g *gathering) {
 	if open {
 		in.propose(g)
 	}
+}
+
+// flushNow is flush for the open entry, from any goroutine.
+func (in *intake) flushNow() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.open != nil {
+		in.closeEarly()
+	}
+}
+
+func (in *intake) closeEarly() {
+	g := in.open
+	in.close()
+	in.l.m.group.Lane().Do(func() { in.propose(g) })
 }
 
 func (in *intake) propose(g *gathering) {

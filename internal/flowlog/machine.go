@@ -91,6 +91,14 @@ func (m *Machine) Ingest(data []byte, b *wire.Batch, slot int, done func(wire.Re
 	return l != nil && l.intake.add(data, b, slot, done)
 }
 
+// Flush stores the batches that Ingest has taken without waiting for the beat. It is
+// safe from any goroutine.
+func (m *Machine) Flush() {
+	if l := m.leader.Load(); l != nil {
+		l.intake.flushNow()
+	}
+}
+
 // Apply implements replica.Machine.
 func (m *Machine) Apply(index uint64, data []byte) []byte {
 	l := m.leader.Load()

@@ -50,6 +50,15 @@ func (n *Node) Ingest(data []byte, done func(wire.Reply)) {
 	}
 }
 
+// Flush stores the batches that Ingest has taken without waiting for the beat.
+func (n *Node) Flush() {
+	for log := range n.count(logKind) {
+		if m, ok := local[*flowlog.Machine](n, logGroup(log)); ok {
+			m.Flush()
+		}
+	}
+}
+
 // check returns why b is refused. Otherwise it turns b's clock into an offset.
 func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 	columns := columnsPool.Get().(*wire.Columns)

@@ -22,8 +22,9 @@ type stream struct {
 	reply   func(wire.Reply)
 
 	// These belong to the loop. Partial is the start of a frame that is still arriving.
-	partial  []byte
-	deadline time.Time
+	partial   []byte
+	deadline  time.Time
+	lastBatch time.Time
 
 	mu     sync.Mutex
 	closed bool // Its descriptor may belong to another stream by now.
@@ -85,8 +86,9 @@ func (s *Server) read(st *stream, now time.Time) bool {
 		case len(data) == size:
 			s.keepPartial(st, nil)
 			st.waiting.Store(true)
-			st.deadline = now.Add(idleTimeout)
-			s.ingest(data[wire.FrameHeaderBytes:], st.reply)
+			s.pace.arrived(now, st.lastBatch)
+			st.deadline, st.lastBatch = now.Add(idleTimeout), now
+			s.cfg.Ingest(data[wire.FrameHeaderBytes:], st.reply)
 			return true
 		case errors.Is(err, syscall.EAGAIN):
 			return s.await(st, data, now)

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// roundGap is the pause between rounds of reading, in which batches pile up.
-	roundGap = 4 * time.Millisecond
 	// roundBytes is the buffer that a batch is read into if it arrives in one round.
 	roundBytes = 512 << 10
 	// maxPartialBytes bounds the memory of all batches that are still arriving.
@@ -32,13 +30,19 @@ const (
 
 const switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + wire.StreamProtocol + "\r\n\r\n"
 
-// Ingest stores a batch, which it must not keep, and calls done once from anywhere.
-type Ingest func(batch []byte, done func(wire.Reply))
+// Config says where a Server's batches go.
+type Config struct {
+	// Ingest stores a batch, which it must not keep, and calls done once from anywhere.
+	// It gathers batches until the wall clock's next multiple of Beat, or until Flush.
+	Ingest func(batch []byte, done func(wire.Reply))
+	Flush  func()
+	Beat   time.Duration
+}
 
 // A Server turns requests for wire.StreamPath into streams. The requests must come
 // through a listener from Listen.
 type Server struct {
-	ingest Ingest
+	cfg    Config
 	poller *poller
 	done   chan struct{}
 
@@ -49,15 +53,16 @@ type Server struct {
 	// These belong to the loop.
 	buf          []byte
 	partialBytes int
+	pace         pace
 }
 
-// NewServer starts a Server that gives each batch to ingest.
-func NewServer(ingest Ingest) (*Server, error) {
+// NewServer starts a Server.
+func NewServer(cfg Config) (*Server, error) {
 	p, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{ingest: ingest, poller: p, done: make(chan struct{}), streams: map[int]*stream{}, buf: make([]byte, roundBytes)}
+	s := &Server{cfg: cfg, pace: pace{beat: cfg.Beat}, poller: p, done: make(chan struct{}), streams: map[int]*stream{}, buf: make([]byte, roundBytes)}
 	go s.loop()
 	return s, nil
 }
@@ -129,8 +134,12 @@ func (s *Server) loop() {
 		if closed {
 			return
 		}
-		if len(fds) < maxReady && !large {
-			time.Sleep(roundGap)
+		more := len(fds) >= maxReady || large
+		if s.pace.flushDue(now, more) {
+			s.cfg.Flush()
+		}
+		if !more {
+			time.Sleep(s.pace.rest(now, time.Now()))
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
@@ -20,9 +21,9 @@ import (
 
 // serve starts a server that answers each batch with its checksum, and returns a dialer.
 func serve(t *testing.T, secure bool) func() net.Conn {
-	streams, err := NewServer(func(batch []byte, done func(wire.Reply)) {
+	streams, err := NewServer(Config{Beat: 20 * time.Millisecond, Flush: func() {}, Ingest: func(batch []byte, done func(wire.Reply)) {
 		go done(wire.Reply{Err: api.Errorf(api.CodeInvalid, "%d", crc32.ChecksumIEEE(batch))})
-	})
+	}})
 	if err != nil {
 		t.Fatal(err)
 	}
