@@ -19,16 +19,20 @@ const IndexDir = "index"
 // retryAfter is the pause after a read of the log or the lease table has failed.
 const retryAfter = 500 * time.Millisecond
 
+// writeBackGap spaces the pieces in which old indexes go to the disk.
+const writeBackGap = 20 * time.Millisecond
+
 // A worker runs stage 1 for a leader, on a lane of its own. Corrections reach that
 // lane a block at a time, so a live step waits for one block at most.
 type worker struct {
-	l        *leader
-	lane     platform.Lane
-	dir      string
-	reader   entryReader
-	joiner   *join.Joiner
-	fetchers []platform.Lane
-	tally    join.Tally
+	l           *leader
+	lane        platform.Lane
+	dir         string
+	reader      entryReader
+	joiner      *join.Joiner
+	fetchers    []platform.Lane
+	tally       join.Tally
+	writingBack bool
 	// position is the joiner's. It may trail every step that the log still lists, when
 	// the shards had those from an earlier leader.
 	position atomic.Uint64
@@ -79,6 +83,15 @@ func (w *worker) count(p step, k block) {
 	cfg.Counters.CountedFlows.Add(uint64(k.Flows))
 	deltas := w.drain(&w.tally)
 	w.l.post(func() { w.l.delivery.ready(p.Number, deltas) })
+	if !w.writingBack {
+		w.writeBack()
+	}
+}
+
+func (w *worker) writeBack() {
+	if w.writingBack = w.joiner.WriteBack(); w.writingBack {
+		w.lane.After(writeBackGap, w.writeBack)
+	}
 }
 
 // drain empties a tally, and returns each shard's deltas, encoded.

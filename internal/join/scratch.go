@@ -22,8 +22,9 @@ var errNoRoom = errors.New("the disk has no room to spare for an address index")
 // scratch keeps indexes in files that are never synced, and mean nothing to any other
 // joiner. An emptied file is written over, which spares the kernel finding new pages.
 type scratch struct {
-	fs    platform.FS
-	dir   string
+	fs  platform.FS
+	dir string
+	// files is in the order that they were filled.
 	files []*scratchFile
 	// filling is the file that takes the next index.
 	filling *scratchFile
@@ -32,9 +33,10 @@ type scratch struct {
 
 type scratchFile struct {
 	platform.File
-	name    string
-	used    int64
-	indexes int
+	name string
+	// Of the used bytes, the first written are on their way to the disk.
+	used, written int64
+	indexes       int
 }
 
 // A place is where one index's records are.
@@ -66,7 +68,9 @@ func (s *scratch) write(records []byte) (place, error) {
 
 func (s *scratch) nextFile() error {
 	if i := slices.IndexFunc(s.files, func(f *scratchFile) bool { return f.indexes == 0 }); i >= 0 {
-		s.filling, s.files[i].used = s.files[i], 0
+		f := s.files[i]
+		f.used, f.written = 0, 0
+		s.filling, s.files = f, append(slices.Delete(s.files, i, i+1), f)
 		return nil
 	}
 	if !s.hasRoom() {

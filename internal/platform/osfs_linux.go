@@ -12,6 +12,14 @@ const directFlag = unix.O_DIRECT
 // Sync leaves out the file's times, which saves a journal commit when overwriting.
 func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
 
+// StartWriting asks the kernel to write part of f to the disk, and does not wait for
+// that. It promises nothing, so it has no error.
+func StartWriting(f File, offset, n int64) {
+	if f, ok := f.(osFile); ok {
+		_ = unix.SyncFileRange(int(f.Fd()), offset, n, unix.SYNC_FILE_RANGE_WRITE)
+	}
+}
+
 func (f osFile) Allocate(size int64) error {
 	if size == 0 {
 		return nil

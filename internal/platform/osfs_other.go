@@ -6,3 +6,6 @@ package platform
 const directFlag = 0
 
 func (f osFile) Allocate(size int64) error { return f.fill(size) }
+
+// StartWriting does nothing on this system.
+func StartWriting(File, int64, int64) {}
