@@ -34,12 +34,14 @@ type owners struct {
 	leases   Leases
 	position lease.Position
 	// From floor on, an address has the party in its slot, unless it is in changing.
-	// Then it has that party from its time in since.
-	floor    hop.Time
-	since    []hop.Time
-	changing map[addrID][]lease.Span
-	// fresh lists the addresses whose since is after recent. Flows from after recent,
-	// which nearly all are, need the slot alone for any other address.
+	// Then its last handover says what it had before, or its timeline does if it has one.
+	// When a cluster starts, all addresses are changing, so they hold no pointers.
+	floor     hop.Time
+	changing  []addrID
+	last      []lastHandover // By id.
+	timelines map[addrID][]lease.Span
+	// fresh lists the addresses that changed hands after recent. Flows from after
+	// that, which nearly all are, need the slot alone for any other address.
 	recent hop.Time
 	fresh  []addrID
 	// past has the timelines that flows from before floor have needed.
@@ -54,6 +56,14 @@ type owners struct {
 	uncommon [chunkFlows]wire.Addr
 }
 
+// A lastHandover is when an address got the party in its slot, and who had it before.
+type lastHandover struct {
+	at     hop.Time
+	before hop.Party
+	// only says that there is no other from the table's floor on.
+	only bool
+}
+
 // reserve makes room for n more addresses, by starting afresh if it must. That is
 // also the only way that addresses leave, such as those of the internet or of
 // containers that are long gone.
@@ -63,8 +73,8 @@ func (o *owners) reserve(n int) {
 	}
 	held, _, _ := o.leases.Size()
 	o.table = newTable(n + max(held+held/4, min(o.used+o.used/4, 2*held+clutter)))
-	o.changing, o.past = map[addrID][]lease.Span{}, map[addrID][]lease.Span{}
-	o.fresh, o.since = nil, platform.MakeTable[hop.Time](len(o.slots))
+	o.timelines, o.past = map[addrID][]lease.Span{}, map[addrID][]lease.Span{}
+	o.changing, o.fresh, o.last = nil, nil, platform.MakeTable[lastHandover](len(o.slots))
 	o.generation++
 }
 
@@ -92,14 +102,18 @@ func (o *owners) timeline(dst []lease.Span, a wire.Addr, v lease.Position, from 
 func (o *owners) load(id addrID) {
 	o.spans = o.timeline(o.spans[:0], o.addrs[id], o.position, o.floor)
 	last, s := o.spans[len(o.spans)-1], &o.slots[id]
-	*s = *s&(identity|freshFlag) | slot(last.Party)<<partyAt
-	if o.since[id] = last.From; len(o.spans) > 1 {
-		if *s&freshFlag == 0 && last.From > o.recent {
-			o.fresh, *s = append(o.fresh, id), *s|freshFlag
-		}
-		o.changing[id], *s = append(o.changing[id][:0], o.spans...), *s|changingFlag
+	*s = *s&(identity|changingFlag|freshFlag) | slot(last.Party)<<partyAt
+	o.last[id] = lastHandover{last.From, o.spans[0].Party, len(o.spans) <= 2}
+	if len(o.spans) > 1 && *s&changingFlag == 0 {
+		o.changing, *s = append(o.changing, id), *s|changingFlag
+	}
+	if len(o.spans) > 1 && *s&freshFlag == 0 && last.From > o.recent {
+		o.fresh, *s = append(o.fresh, id), *s|freshFlag
+	}
+	if len(o.spans) > 2 {
+		o.timelines[id] = append(o.timelines[id][:0], o.spans...)
 	} else {
-		delete(o.changing, id)
+		delete(o.timelines, id)
 	}
 	delete(o.past, id)
 }
@@ -109,7 +123,8 @@ func (o *owners) seek(v lease.Position, floor hop.Time) {
 	if floor > o.floor {
 		o.floor = floor
 		clear(o.past)
-		maps.DeleteFunc(o.changing, func(id addrID, _ []lease.Span) bool { return o.unflag(id, changingFlag, floor) })
+		o.changing = slices.DeleteFunc(o.changing, func(id addrID) bool { return o.unflag(id, changingFlag, floor) })
+		maps.DeleteFunc(o.timelines, func(id addrID, _ []lease.Span) bool { return o.slots[id]&changingFlag == 0 })
 	}
 	u := o.position
 	if o.position = v; u == v || o.used == 0 {
@@ -134,7 +149,7 @@ func (o *owners) age(t hop.Time) {
 
 // unflag clears a flag of an address, and returns true, if it last changed hands by t.
 func (o *owners) unflag(id addrID, flag slot, t hop.Time) bool {
-	if o.since[id] > t {
+	if o.last[id].at > t {
 		return false
 	}
 	o.slots[id] &^= flag
@@ -150,10 +165,12 @@ func (o *owners) partyAt(id addrID, t hop.Time) (party hop.Party, until hop.Time
 			spans = o.timeline(spans[:0], o.addrs[id], o.position, t.Floor())
 			o.past[id] = spans
 		}
-	case s&changingFlag != 0 && t < o.since[id]:
-		spans = o.changing[id]
-	default:
+	case s&changingFlag == 0 || t >= o.last[id].at:
 		return s.party(), hop.Forever
+	case o.last[id].only:
+		return o.last[id].before, o.last[id].at
+	default:
+		spans = o.timelines[id]
 	}
 	return spanAt(spans, t)
 }

@@ -20,8 +20,8 @@ const (
 	// wideFlag says that the tag is only a hash of the address. Otherwise the tag is
 	// the IPv4 address itself.
 	wideFlag
-	// changingFlag says that the party is not the only owner from the table's floor
-	// on, and freshFlag that it is not so even from its recent time on.
+	// changingFlag says that the party may not be the only owner from the table's floor
+	// on, and freshFlag that this is so even from its recent time on.
 	changingFlag
 	freshFlag
 
