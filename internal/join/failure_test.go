@@ -59,3 +59,23 @@ func TestMoveIsRightAfterAFailedReadOfTheLeases(t *testing.T) {
 		})
 	}
 }
+
+// The emptied table once still listed its changing addresses, and the next final window
+// looked them up in it.
+func TestFinalTimeRisesAfterAFailedReadOfTheLeases(t *testing.T) {
+	src := wire.Addr4(1)
+	leases := &unreadable{handovers: handovers{{src, lease.Span{From: 6e17, Party: hop.NewParty(1, hop.Plain)}}}}
+	block, late := blockOf(t, []wire.Flow{{Time: 1e18, Src: src}}, 1), blockOf(t, []wire.Flow{{Time: 1e17, Src: src}}, 1)
+	j := New(leases, sim.NewDisk(), "index")
+	j.Seek(1, 5e17, 5e17)
+	counted := j.Count(new(Tally), block)
+	leases.broken = true
+	if failed := j.CountLate(new(Tally), late.Read); counted != nil || failed == nil {
+		t.Fatalf("the counts gave %v and %v, want only the second to fail", counted, failed)
+	}
+	leases.broken = false
+	j.Seek(1, 7e17, 7e17)
+	if err := j.Count(new(Tally), block); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -67,8 +67,7 @@ func New(leases Leases, fs platform.FS, dir string) *Joiner {
 // are rare, and slower to attribute.
 func (j *Joiner) Seek(v lease.Position, settled, final hop.Time) {
 	if j.owners.err != nil {
-		j.owners.table, j.owners.err = table{}, nil
-		j.owners.generation++ // That voids the indexes and the diff too.
+		j.owners.forget()
 	}
 	if settled > j.settled {
 		j.settled = settled

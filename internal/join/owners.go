@@ -78,6 +78,12 @@ func (o *owners) reserve(n int) {
 	o.generation++
 }
 
+// forget empties the table after a failure. That voids the indexes and the diff too.
+func (o *owners) forget() {
+	o.table, o.changing, o.fresh, o.timelines, o.err = table{}, nil, nil, nil, nil
+	o.generation++
+}
+
 // intern returns a's id. There must be room for it.
 func (o *owners) intern(a *wire.Addr) addrID {
 	id, found := o.find(a)
