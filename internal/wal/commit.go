@@ -13,6 +13,10 @@ import (
 // 16 MiB is written in that time, well inside the reserve.
 const diskCheckInterval = 250 * time.Millisecond
 
+// paceBurst is how many batches may follow each other at once after a rest. The logs'
+// entries come together, on a beat, and each is waited for.
+const paceBurst = 3
+
 // post runs a step on the log's lane, and stops the node if it fails.
 func (l *Log) post(after time.Duration, step func() error) {
 	run := func() {
@@ -54,7 +58,7 @@ func (l *Log) flush() error {
 			return err
 		}
 		if b.bytes < maxBatchBytes {
-			l.nextBatch = start + l.options.Pace
+			l.nextBatch = max(l.nextBatch, start-(paceBurst-1)*l.options.Pace) + l.options.Pace
 		}
 	}
 	l.finish(b)

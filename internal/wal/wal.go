@@ -67,8 +67,8 @@ type Options struct {
 	// MinFreeBytes is the free disk space below which Pressure reports ErrDiskFull.
 	// The default is 8 segments.
 	MinFreeBytes int64
-	// Pace is the least time from the start of one batch to the start of the next.
-	// It trades up to that much delay for fewer syncs.
+	// Pace is the least time between the starts of batches, on average. It trades up
+	// to that much delay for fewer syncs.
 	Pace time.Duration
 }
 
