@@ -116,6 +116,20 @@ func TestPaceLimitsSyncs(t *testing.T) {
 	}
 }
 
+func TestPaceAllowsABurstAfterARest(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.Pace = time.Second
+	r.restart()
+	r.world.Run(time.Minute)
+	for i := range 2 * paceBurst {
+		r.start(record(uint64(i), 10))
+		r.world.Run(100 * time.Millisecond)
+	}
+	if stats := r.log.Stats(); stats.Syncs != paceBurst {
+		t.Fatalf("appends within one pace left %+v, want %d syncs", stats, paceBurst)
+	}
+}
+
 func TestValuesOutliveTheirSegments(t *testing.T) {
 	r := newRig(t, 1)
 	first := r.save(record(0, 100), Value{"vote", []byte("b")}, Value{"gone", []byte("x")})
