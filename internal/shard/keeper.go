@@ -36,8 +36,9 @@ type keeper struct {
 	busy, closed bool
 	spillFailed  bool // Since the last tick.
 	ticks        int
-	nextRestart  int       // The first tick at which the held windows' lastSeen may start again.
-	swept        Retention // What the directory was last cleared up to.
+	nextRestart  int        // The first tick at which the held windows' lastSeen may start again.
+	lateFrom     hop.Window // Where the roll-up of late windows goes on.
+	swept        Retention  // What the directory was last cleared up to.
 	repairing    map[history.Span]bool
 	nextWarning  time.Duration
 }
@@ -53,6 +54,12 @@ func (m *Machine) tick() {
 	if m.keep(); !m.busy && m.ticks%scrubEvery == 0 {
 		m.scrub()
 	}
+	s := m.state.Load()
+	if err := m.rollUpLate(s); err != nil {
+		m.warn("can't roll up late flows", err)
+		m.mend(s, err)
+	}
+	m.shrink(s)
 }
 
 // keep starts the next job that history needs, unless one is running.

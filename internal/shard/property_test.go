@@ -284,6 +284,13 @@ func (tr *trial) check(q Question) {
 	if q.From < kept.Fine && q.Kind == Edges {
 		got.Late, want.Late = nil, nil // They have a whole hour's evidence there, which the model lacks.
 	}
+	if q.From < kept.Fine { // Late windows are summed there, and no answer shows a late row's times.
+		for _, hops := range []map[Hop]Counts{got.LateHops, want.LateHops} {
+			for h, c := range hops {
+				hops[h] = Counts{Flows: c.Flows}
+			}
+		}
+	}
 	if !reflect.DeepEqual(got, want) {
 		tr.Fatalf("%+v\n got %+v\nwant %+v", q, got, want)
 	}
