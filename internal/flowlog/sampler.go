@@ -38,8 +38,7 @@ type sampler struct {
 
 type search struct {
 	query    join.SampleQuery
-	blocks   []block  // Those still to search, newest first.
-	from     hop.Time // Before all their flows.
+	blocks   []block // Those still to search, newest first.
 	deadline time.Duration
 	found    join.Samples
 	reply    func([]byte, error)
@@ -54,7 +53,7 @@ type keptJoiner struct {
 }
 
 func (s *sampler) serve(all []block, request []byte, reply func([]byte, error)) {
-	next := &search{from: hop.Forever, deadline: s.cfg.Env.Uptime() + sampleTime, reply: reply}
+	next := &search{deadline: s.cfg.Env.Uptime() + sampleTime, reply: reply}
 	q := &next.query
 	if view, _ := s.cfg.Cluster.View(); view == nil {
 		reply(nil, replica.ErrUnavailable)
@@ -67,7 +66,7 @@ func (s *sampler) serve(all []block, request []byte, reply func([]byte, error)) 
 	slices.Sort(q.Hops)
 	for _, k := range slices.Backward(all) {
 		if k.Earliest < q.To && k.Latest >= q.From {
-			next.blocks, next.from = append(next.blocks, k), min(next.from, k.Earliest.Floor())
+			next.blocks = append(next.blocks, k)
 		}
 	}
 	s.lane.Do(func() {
@@ -95,7 +94,7 @@ func (s *sampler) resume() {
 
 // searchBlock searches q's next block, and reports whether to go on.
 func (s *sampler) searchBlock(q *search) bool {
-	joiner := s.joiner(q.from)
+	joiner := s.joiner(q.blocks[0].Earliest)
 	if joiner == nil {
 		q.found.Truncated = true
 		return false
@@ -117,7 +116,10 @@ func (s *sampler) joiner(from hop.Time) *join.Joiner {
 	// such windows are final the table may archive them, and no longer lists them as changes.
 	k := s.kept
 	if k == nil || k.leases != leases || from < k.floor || view.FinalBefore > k.at.Fixed {
-		k = &keptJoiner{Joiner: join.New(leases, nil, ""), leases: leases, floor: from} // A search makes no index.
+		// Owners from long before the final time are read from disk, address by address. So the
+		// floor starts there, and goes twice as far back each time that a search passes it.
+		floor := max(0, view.FinalBefore-2*max(0, view.FinalBefore-from)).Floor()
+		k = &keptJoiner{Joiner: join.New(leases, nil, ""), leases: leases, floor: floor} // A search makes no index.
 		s.kept = k
 		s.joiners++
 		number := s.joiners // The timer must not hold k, which may be replaced much sooner.
@@ -127,7 +129,9 @@ func (s *sampler) joiner(from hop.Time) *join.Joiner {
 			}
 		})
 	}
-	k.at = markOf(view)
+	if k.at = markOf(view); from >= view.FinalBefore {
+		k.floor = max(k.floor, view.FinalBefore)
+	}
 	k.Seek(view.Position, 0, k.floor)
 	return k.Joiner
 }

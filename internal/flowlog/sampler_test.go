@@ -19,12 +19,13 @@ type tenancy struct {
 	owner   hop.ServiceID
 	changes []lease.Change
 	lookups int
+	since   hop.Time // The time from which the last lookup asked.
 }
 
 func (c *tenancy) View() (*control.View, join.Leases) { return &c.view, c }
 
 func (c *tenancy) Timeline(dst []lease.Span, _ netip.Addr, _ lease.Position, from hop.Time) ([]lease.Span, error) {
-	c.lookups++
+	c.lookups, c.since = c.lookups+1, from
 	return append(dst, lease.Span{From: from, Party: hop.NewParty(c.owner, hop.Plain)}), nil
 }
 
@@ -33,7 +34,7 @@ func (c *tenancy) Changes(dst []lease.Change, _, _ lease.Position) []lease.Chang
 }
 
 func TestSearchesShareAJoinerWhileItsLeasesCanBeKeptCurrent(t *testing.T) {
-	c := &tenancy{takeover: takeOver(t), view: control.View{Position: 30, FixedBefore: at(0)}, owner: 1}
+	c := &tenancy{takeover: takeOver(t), view: control.View{Position: 30, FixedBefore: at(0), FinalBefore: at(-10)}, owner: 1}
 	s := &sampler{cfg: Config{Env: c, Cluster: c}, reader: entryReader{group: c}, lane: c.Env.NewLane("sample")}
 	blocks := c.machine.state.clone().Blocks
 	search := func(what string, wantLookups int) {
@@ -54,6 +55,9 @@ func TestSearchesShareAJoinerWhileItsLeasesCanBeKeptCurrent(t *testing.T) {
 		}
 	}
 	search("at first", 1)
+	if c.since != c.view.FinalBefore {
+		t.Fatalf("flows that are not final needed the owners since %v", c.since.UTC())
+	}
 	search("again", 0)
 	c.owner, c.view.Position, c.changes = 2, 31, []lease.Change{{Addr: netip.IPv6Unspecified()}}
 	search("after a late lease", 1)
