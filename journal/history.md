@@ -42,5 +42,5 @@ Sealing a minute takes 61 ms a shard (`-bench SealAMinute`), 0.006 of a core for
 ## Left open
 
 - Reads from a cold disk were not measured. The long range opens about 90 files a shard.
-- Late rows are never rolled up. A probe whose clock stays an hour behind adds a window of them every 10 s to each snapshot, until retention ends.
+- Late rows stay in the snapshots, and have no files. After a day they are summed by the hour, so a probe whose clock stays an hour behind leaves about 9,700 windows of them, and not 259,000.
 - The disk budget drops whole hours, oldest first. Dropping detail first would keep more days, but every shard must agree on the grain without asking the others.

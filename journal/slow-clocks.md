@@ -1,0 +1,28 @@
+# A slow clock, or a slow path
+
+## The problem
+
+A batch carries its sender's clock, and a source that is over a second off gets a notice. Release 0.1.0 compared that clock with the time at which the batch's entry was proposed, and forgave one slow batch after a good one. Stopping a node for 2.4 s while a probe with a right clock sent it four batches raised `clock_skew`.
+
+One batch can't settle it: a delay and a slow clock give the same offset. Only a fast clock is certain.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Measure on arrival, and nothing more | Needed, but a batch also waits in the kernel and the network, where a stalled node can't see it. |
+| Let the client time its round trips | Exact, but no help to JSON senders or to released clients. |
+| Bound the stamp by the connection's last answer | A probe that sends every 10 s could then be 10 s slow unseen. |
+| Let the leader decide in memory | A change of leader loses the doubt, just when delays happen. |
+| **Measure on arrival, and keep a doubt in the log's state** | Chosen. |
+
+Delays only ever make a clock look slower, so one batch in time clears all before it. That alone would also clear a clock that was wrong for a few seconds and then set. So a doubt whose offsets were steady stands: queues are not.
+
+A stored offset is negative, and a sender's clock never is. That tells new entries from those of 0.1.0, which keep their rule, without a new kind of entry.
+
+## The price, and what is left
+
+- The notice for a slow clock comes 5 to 30 s later than it did, on the same windows.
+- A path that delays every batch by over a second for that long, while ingest is not refusing, still raises one.
+- A clock that is slow for fewer than three batches, or for under 30 s on an uneven path, and is then set right, raises none.
+- A lease request is still judged alone. Reading its body no longer counts, but a wait in the kernel or the network does.
