@@ -1,12 +1,15 @@
 package flowlog
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/control"
 	"github.com/leasemap/leasemap/internal/join"
+	"github.com/leasemap/leasemap/internal/lease"
 	"github.com/leasemap/leasemap/internal/replica"
 )
 
@@ -29,6 +32,10 @@ const (
 	// waits for a count or several, so one block a turn would get nowhere.
 	turnTime   = 20 * time.Millisecond
 	turnBlocks = 16
+
+	// A block without an index is sifted, in a fraction of the time that indexing it takes. One
+	// in indexEvery is indexed instead, so that passes get cheaper even if nothing settles.
+	indexEvery = 32
 )
 
 // corrections schedules the passes that bring unsettled blocks to the newest lease
@@ -44,15 +51,17 @@ type corrections struct {
 	behindSince time.Duration
 
 	backlog atomic.Int64 // Flows that the running pass has yet to look at.
-	tally   join.Tally   // Belongs to the worker's lane.
+
+	// These belong to the worker's lane.
+	tally join.Tally
+	reads int // Of blocks without an index.
 }
 
 // A pass belongs to the worker's lane.
 type pass struct {
 	to mark
-	// Blocking has the blocks that keep windows from settling, and others the rest. Both
-	// are in log order. The oldest blocking ones get half of the time, and the newest
-	// others, which people are looking at, the other half.
+	// Blocking has the blocks that keep windows from settling, and others the rest. The oldest
+	// blocking ones get half of the time, and the others, from the last, the other half.
 	blocking, others []block
 	// owed is how much longer the others have had than the blocking ones.
 	owed time.Duration
@@ -62,6 +71,8 @@ type pass struct {
 	// turnAt is when its turn on the lane started, and turnBlocks how many it has moved since.
 	turnAt     time.Duration
 	turnBlocks int
+	// ahead is the read of the last of the others, if that has begun.
+	ahead *fetch
 }
 
 func (c *corrections) lag() time.Duration {
@@ -96,7 +107,20 @@ func (c *corrections) tick(view *control.View, leases join.Leases) {
 	}
 	c.backlog.Store(flows)
 	c.l.m.cfg.Counters.Passes.Add(1)
+	c.l.worker.lane.Do(func() { p.order(c.l.worker) })
 	c.resume(p)
+}
+
+// order puts the other blocks that have an index first in line, since they take little time.
+// The rest follow by how long they have waited, so that passes which give way reach them all.
+func (p *pass) order(w *worker) {
+	rank := func(k block) lease.Position {
+		if w.joiner.Indexed(join.Block{ID: k.First}) {
+			return 0
+		}
+		return 1 + k.At.Position
+	}
+	slices.SortStableFunc(p.others, func(a, b block) int { return cmp.Compare(rank(b), rank(a)) })
 }
 
 func (p *pass) add(k block) {
@@ -119,6 +143,23 @@ func (p *pass) next() (k block, sign time.Duration) {
 	return k, -1
 }
 
+// fetch returns the read of k, and starts that of the next block which looks sure to need one.
+func (p *pass) fetch(w *worker, k block) *fetch {
+	f := p.ahead
+	if f != nil && f.block == k.First {
+		p.ahead = nil
+	} else {
+		f = w.fetch(k)
+	}
+	if n := len(p.others); n > 0 && p.ahead == nil {
+		// From the same position, the joiner has the changes at hand.
+		if next := p.others[n-1]; next.At.Position == k.At.Position && w.joiner.MustRead(w.reader.block(next), next.At.Position) {
+			p.ahead = w.fetch(next)
+		}
+	}
+	return f
+}
+
 // resume takes a turn on the worker's lane.
 func (c *corrections) resume(p *pass) {
 	c.l.worker.lane.Do(func() {
@@ -135,9 +176,7 @@ func (c *corrections) moveNext(p *pass) {
 	w.seek(p.to.Position)
 	switch {
 	case w.joiner.MustRead(w.reader.block(k), k.At.Position):
-		w.fetch(k, func(entries map[uint64][]byte) {
-			w.holding(entries, func() { c.moveBlock(p, k, sign, start) })
-		})
+		w.await(p.fetch(w, k), func() { c.moveBlock(p, k, sign, start) })
 	case p.turnBlocks < turnBlocks && start-p.turnAt < turnTime:
 		p.turnBlocks++
 		c.moveBlock(p, k, sign, start)
@@ -152,7 +191,7 @@ func (c *corrections) moveNext(p *pass) {
 func (c *corrections) moveBlock(p *pass, k block, sign, start time.Duration) {
 	w, cfg := c.l.worker, c.l.m.cfg
 	w.seek(p.to.Position)
-	if err := w.joiner.Move(&c.tally, w.reader.block(k), k.At.Position); err != nil {
+	if err := c.move(w.reader.block(k), k.At.Position); err != nil {
 		cfg.Env.Log().Warn("can't correct a block yet", "log", cfg.Log, "entry", k.First, "error", err)
 		c.tally = join.Tally{}
 		c.l.after(retryAfter, func() { c.finish(false) })
@@ -167,6 +206,16 @@ func (c *corrections) moveBlock(p *pass, k block, sign, start time.Duration) {
 	}
 	deltas := w.drain(&c.tally)
 	c.l.post(func() { c.propose(p, deltas) })
+}
+
+func (c *corrections) move(b join.Block, from lease.Position) error {
+	joiner := c.l.worker.joiner
+	if joiner.MustRead(b, from) {
+		if c.reads++; c.reads%indexEvery != 0 {
+			return joiner.Sift(&c.tally, b, from)
+		}
+	}
+	return joiner.Move(&c.tally, b, from)
 }
 
 func (c *corrections) propose(p *pass, deltas [][]byte) {

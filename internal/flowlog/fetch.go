@@ -3,26 +3,41 @@ package flowlog
 // fetchLanes is how many reads of one log may wait for the disk at once.
 const fetchLanes = 4
 
-// fetch reads a block's entries on lanes of their own, and runs done with them on the
-// worker's. Meanwhile the worker goes on counting. An entry that can't be read is left
-// out, so its error comes up when it is needed.
-func (w *worker) fetch(k block, done func(entries map[uint64][]byte)) {
+// A fetch is a block's entries on their way from the disk. It belongs to the worker's lane.
+// An entry that can't be read is left out, so its error comes up when it is needed.
+type fetch struct {
+	block   uint64
+	entries map[uint64][]byte
+	missing uint64
+	done    func()
+}
+
+// fetch starts to read a block on lanes of their own. Meanwhile the worker goes on counting.
+func (w *worker) fetch(k block) *fetch {
 	for len(w.fetchers) < fetchLanes {
 		w.fetchers = append(w.fetchers, w.l.m.cfg.Env.NewLane("fetch"))
 	}
-	entries, missing := map[uint64][]byte{}, k.Last-k.First+1
+	f := &fetch{block: k.First, entries: map[uint64][]byte{}, missing: k.Last - k.First + 1}
 	for index := k.First; index <= k.Last; index++ {
 		w.fetchers[index%fetchLanes].Do(func() {
 			entry, err := w.reader.group.ReadEntry(index, nil)
 			w.lane.Do(func() {
 				if err == nil {
-					entries[index] = entry
+					f.entries[index] = entry
 				}
-				if missing--; missing == 0 {
-					done(entries)
+				if f.missing--; f.missing == 0 && f.done != nil {
+					f.done()
 				}
 			})
 		})
+	}
+	return f
+}
+
+// await runs use in a later turn of the worker's lane, while its reader holds the entries.
+func (w *worker) await(f *fetch, use func()) {
+	if f.done = func() { w.holding(f.entries, use) }; f.missing == 0 {
+		w.lane.Do(f.done)
 	}
 }
 

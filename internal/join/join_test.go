@@ -159,7 +159,11 @@ func countAndMove(t *testing.T, seed uint64, leastFlows, ports int) (damaged int
 		j.Seek(v, 0, final)
 		for i, k := range blocks {
 			if v == 60 || r.IntN(2) == 0 {
-				if err := j.Move(&tally, k, at[i]); err != nil {
+				move := j.Move
+				if (int(seed)+i)%3 == 0 {
+					move = j.Sift
+				}
+				if err := move(&tally, k, at[i]); err != nil {
 					t.Fatal(err)
 				}
 				at[i] = v

@@ -35,13 +35,17 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 		return err
 	}
 	for chunk := range j.grid.all {
-		for w, flows := range byWindow(chunk) {
-			if w.Start() >= j.diff.floor {
-				j.correct(t.counter(w, false), flows)
-			}
-		}
+		j.correctChunk(t, chunk)
 	}
 	return j.owners.err
+}
+
+func (j *Joiner) correctChunk(t *Tally, chunk []flow) {
+	for w, flows := range byWindow(chunk) {
+		if w.Start() >= j.diff.floor {
+			j.correct(t.counter(w, false), flows)
+		}
+	}
 }
 
 // MustRead reports whether Move is sure to read the whole block from the log.

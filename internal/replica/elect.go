@@ -2,6 +2,7 @@ package replica
 
 import (
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/leasemap/leasemap/internal/roster"
 )
@@ -15,6 +16,8 @@ type vigil struct {
 	leader  roster.StoreID
 	term    uint64
 	heardAt tick
+	// outranks is set once a voter with a shorter log has asked to succeed it.
+	outranks bool
 }
 
 // vacancy returns for how long that leader has been overdue, which is negative while
@@ -24,7 +27,20 @@ func (r *replica) vacancy() (tick, bool) {
 	return r.host.now - v.heardAt - electionTicks, v.leader != 0 && v.term == r.hard.term && !r.everywhere
 }
 
+// watch follows a peer's message, before Raft does.
+func (r *replica) watch(from roster.StoreID, m *pb.Message) {
+	switch t := m.GetType(); {
+	case (t == pb.MsgHeartbeat || t == pb.MsgApp) && m.GetTerm() >= r.hard.term:
+		r.vigil = vigil{leader: from, term: m.GetTerm(), heardAt: r.host.now}
+	case t == pb.MsgPreVote && position{m.GetLogTerm(), m.GetIndex()}.less(r.log.last()):
+		r.vigil.outranks = true
+	}
+}
+
 func (r *replica) isHeir() bool {
+	if r.vigil.outranks {
+		return true
+	}
 	view := r.host.view
 	leader, _ := view.Holder(r.vigil.leader)
 	return view.Heir(r.id, leader.ID) == r.host.self

@@ -310,3 +310,17 @@ func TestCallFindsANewLeaderBeforeTheRosterDoes(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestNobodyWaitsForAnHeirThatLacksAnEntry(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	p, _ := c.view().Group(keeper)
+	heir, _ := c.view().Member(c.view().Heir(keeper, p.Leader))
+	leader := c.leaderOf(keeper)
+	c.Partition([]string{leader.Addr}, []string{heir.Name})
+	c.write(leader, keeper, 1)
+	leader.Kill()
+	c.Run(time.Second)
+	if c.leaderOf(keeper).Addr == heir.Name {
+		t.Fatal("the heir leads without the entry")
+	}
+}

@@ -35,9 +35,7 @@ func (r *replica) receive(from *peer, m *pb.Message) {
 	if r.lead != nil && m.GetTerm() == r.lead.term {
 		r.follower(from.store).hear(r.host.now, m)
 	}
-	if t := m.GetType(); (t == pb.MsgHeartbeat || t == pb.MsgApp) && m.GetTerm() >= r.hard.term {
-		r.vigil = vigil{from.store, m.GetTerm(), r.host.now}
-	}
+	r.watch(from.store, m)
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
 		if r.belowFloor(m) {

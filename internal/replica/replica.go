@@ -85,11 +85,12 @@ func (r *replica) tick() {
 	r.dirty = true
 	r.raft.Tick()
 	r.tickProposals()
-	if r.lead != nil {
+	switch {
+	case r.lead != nil:
 		r.tickLeader()
-	} else if r.host.now-r.openedAt < electionTicks && r.host.every(heartbeatTicks) {
+	case r.host.now-r.openedAt < electionTicks && r.host.every(heartbeatTicks):
 		r.campaignIfPreferred()
-	} else {
+	default:
 		r.standIfDue()
 	}
 }
