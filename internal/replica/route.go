@@ -12,6 +12,9 @@ const (
 	// handover, but not an election: then the caller had better know at once.
 	searchMax   = 400 * time.Millisecond
 	searchPause = 25 * time.Millisecond
+	// overdueAfter is how long a peer may leave requests unanswered and still count as
+	// alive. It has been pinged by then.
+	overdueAfter = second / 2
 )
 
 // Submit proposes data on a group's leader, wherever it is. Data must never change
@@ -80,7 +83,7 @@ func (s *search) next() (NodeID, *peer) {
 		}
 		s.tried = append(s.tried, id)
 		p := h.peer(m.Store)
-		alive := p.heardAt != 0 && h.now-p.heardAt < 2*second
+		alive := p.heardAt != 0 && h.now-p.heardAt < 2*second && (p.askedAt == 0 || h.now-p.askedAt < overdueAfter)
 		if id == h.self || (!h.suspect(p) && (alive || (!m.Silent && s.mayGamble()))) {
 			return id, p
 		}

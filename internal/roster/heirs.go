@@ -3,8 +3,8 @@ package roster
 import "slices"
 
 // A burden ranks members by their work: the PerNode groups that they lead, each of
-// which is most of a node's load, then the other groups that they lead, then their copies.
-type burden [3]int
+// which is most of a node's load, then their copies and other leads, which cost about alike.
+type burden [2]int
 
 func (b *burden) addLead(kind KindInfo) {
 	if kind.PerNode {
@@ -20,7 +20,7 @@ func (v *View) burdens() []burden {
 	for _, p := range v.Groups {
 		burdens[p.Leader].addLead(v.Kind(p.ID.Kind))
 		for _, id := range p.Replicas {
-			burdens[id][2]++
+			burdens[id][1]++
 		}
 	}
 	return burdens
