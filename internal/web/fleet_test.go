@@ -3,7 +3,6 @@ package web_test
 import (
 	"fmt"
 	"net/netip"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/local"
+	"github.com/leasemap/leasemap/internal/programtest"
 )
 
 // markup is a service's name that would run, and fetch, if it were ever parsed.
@@ -35,11 +35,9 @@ type fleet struct {
 func startFleet(tb testing.TB) *fleet {
 	tb.Helper()
 	dir := tb.TempDir()
-	binary := filepath.Join(dir, "leasemap")
-	if out, err := exec.CommandContext(tb.Context(), "go", "build", "-o", binary, "../../cmd/leasemap").CombinedOutput(); err != nil {
-		tb.Fatalf("build the program: %v\n%s", err, out)
-	}
-	port, err := local.FreePort(18000, 3)
+	binary, err := programtest.Build(dir)
+	check(tb, err)
+	port, err := local.FreePort(0, 3)
 	check(tb, err)
 	cluster, err := local.Open(local.Options{Dir: filepath.Join(dir, "cluster"), Binary: binary, Nodes: 3, Port: port, Attached: true})
 	check(tb, err)

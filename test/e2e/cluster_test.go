@@ -11,18 +11,20 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/local"
+	"github.com/leasemap/leasemap/internal/programtest"
 )
 
 // patience bounds every wait. It is far longer than any should take.
 const patience = 90 * time.Second
 
-// program is the built leasemap.
-var program string
+// program returns the built leasemap.
+var program func() string
 
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "leasemap-e2e")
@@ -30,20 +32,18 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(dir)
-	program = filepath.Join(dir, "leasemap")
-	if out, err := exec.Command("go", "build", "-o", program, "../../cmd/leasemap").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build: %v\n%s", err, out))
-	}
+	program = sync.OnceValue(func() string { return must(programtest.Build(dir)) })
 	m.Run()
 }
 
 // run runs a command of the program, which must succeed, and returns its output.
 func run(t *testing.T, args ...string) string {
 	t.Helper()
+	binary := program()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), patience)
 	defer cancel()
 	var stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, program, args...)
+	cmd := exec.CommandContext(ctx, binary, args...)
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
@@ -71,7 +71,7 @@ type cluster struct {
 func planCluster(t *testing.T, settings map[string]string) *cluster {
 	t.Helper()
 	c := &cluster{t: t, dir: filepath.Join(t.TempDir(), "cluster"), port: must(local.FreePort(0, local.MinNodes))}
-	c.Cluster = must(local.Open(local.Options{Dir: c.dir, Binary: program, Port: c.port, Settings: settings, Attached: true}))
+	c.Cluster = must(local.Open(local.Options{Dir: c.dir, Binary: program(), Port: c.port, Settings: settings, Attached: true}))
 	t.Cleanup(func() {
 		for node := 0; node < c.Nodes() && t.Failed(); node++ {
 			t.Logf("node %d's log ends with:\n%s", node, c.LogTail(node))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -16,13 +15,14 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/local"
+	"github.com/leasemap/leasemap/internal/programtest"
 )
 
 // patience bounds every wait. It is far longer than any should take.
 const patience = 90 * time.Second
 
-// today is the program, built from this tree.
-var today string
+// today returns the program, built from this tree.
+var today func() string
 
 func TestMain(m *testing.M) {
 	if status, ran := runIsolated(); ran {
@@ -30,10 +30,7 @@ func TestMain(m *testing.M) {
 	}
 	dir := must(os.MkdirTemp("", "leasemap-upgrade"))
 	defer os.RemoveAll(dir)
-	today = filepath.Join(dir, "leasemap")
-	if out, err := exec.Command("go", "build", "-o", today, "../../cmd/leasemap").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build: %v\n%s", err, out))
-	}
+	today = sync.OnceValue(func() string { return must(programtest.Build(dir)) })
 	m.Run()
 }
 

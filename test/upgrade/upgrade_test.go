@@ -31,7 +31,7 @@ func TestWhatReleasesStored(t *testing.T) {
 }
 
 func resumeCluster(t *testing.T, dir string, r *record) {
-	c := openCluster(t, local.Options{Dir: filepath.Join(dir, clusterDir), Binary: today}, r)
+	c := openCluster(t, local.Options{Dir: filepath.Join(dir, clusterDir), Binary: today()}, r)
 	c.up()
 	c.checkEveryNode()
 	c.checkBatchRepeats()
@@ -52,7 +52,7 @@ const restoredPort = 17400
 func restoreBackup(t *testing.T, dir string, r *record) {
 	r.Port = restoredPort
 	c := openCluster(t, local.Options{
-		Dir: filepath.Join(dir, clusterDir), Binary: today, Port: r.Port, Settings: map[string]string{"outage-pause": "1s"},
+		Dir: filepath.Join(dir, clusterDir), Binary: today(), Port: r.Port, Settings: map[string]string{"outage-pause": "1s"},
 	}, r)
 	var founders []string
 	for _, m := range c.Members() {
