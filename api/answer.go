@@ -37,6 +37,9 @@ type Coverage struct {
 	Windows []Window `json:"windows"`
 }
 
+// IsFinal reports whether the answer is whole, and its totals will never change.
+func (c *Coverage) IsFinal() bool { return !c.Partial && !c.FinalBefore.Before(c.To) }
+
 // WindowState says whether a window can still change.
 type WindowState string
 

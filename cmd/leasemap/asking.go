@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,33 +16,6 @@ import (
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/report"
 )
-
-// A doubt is why an answer that was printed in full still ends in failure. Its
-// value is the exit code.
-type doubt int
-
-const (
-	errIncomplete doubt = 3
-	errUnhealthy  doubt = 4
-)
-
-func (d doubt) exitCode() int { return int(d) }
-
-func (d doubt) Error() string {
-	if d == errUnhealthy {
-		return "the cluster is not healthy"
-	}
-	return "the answer is stale or partial, so it may lack something"
-}
-
-const incompleteHelp = "\n\nThe exit code is 3 if the answer is stale or partial."
-
-func doubtIf(cond bool, d doubt) error {
-	if cond {
-		return d
-	}
-	return nil
-}
 
 // A reply is one answer, ready to be printed either way.
 type reply struct {
@@ -167,8 +139,8 @@ func (f *askFlags) keepAsking(cmd *cobra.Command, c *client.Client, q question) 
 }
 
 func isFirmRefusal(err error) bool {
-	refusal, ok := errors.AsType[*api.Error](err)
-	return ok && refusal.Code != api.CodeUnavailable && refusal.Code != api.CodeOverloaded
+	code := api.CodeOf(err)
+	return code != "" && code != api.CodeUnavailable && code != api.CodeOverloaded
 }
 
 func failure(err error) reply {
@@ -216,33 +188,4 @@ func screenOf(w io.Writer) (report.Screen, bool) {
 	}
 	width, height, err := term.GetSize(int(file.Fd()))
 	return report.Screen{Width: width, Height: height}, err == nil && width > 0 && height > 0
-}
-
-// withCluster runs use with a client. Its error may quote the cluster, and so is
-// made safe for the terminal.
-func withCluster(f *clusterFlags, use func(*client.Client) error) error {
-	if _, err := parseMoment(strings.Join(f.to, ",")); err == nil {
-		return errors.New("--to names a node; the end of the range is --to-time")
-	}
-	c, err := f.connect()
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	if err := use(c); err != nil {
-		return escapedError{err}
-	}
-	return nil
-}
-
-type escapedError struct{ error }
-
-func (e escapedError) Unwrap() error { return e.error }
-
-func (e escapedError) Error() string {
-	lines := strings.Split(e.error.Error(), "\n")
-	for i, line := range lines {
-		lines[i] = report.Safe(line)
-	}
-	return strings.Join(lines, "\n")
 }

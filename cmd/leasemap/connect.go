@@ -2,12 +2,14 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/report"
 )
 
 const defaultNodes = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
@@ -52,4 +54,33 @@ func (f *clusterFlags) connect() (*client.Client, error) {
 		return nil, err
 	}
 	return client.New(cfg)
+}
+
+// withCluster runs use with a client. Its error may quote the cluster, and so is
+// made safe for the terminal.
+func withCluster(f *clusterFlags, use func(*client.Client) error) error {
+	if _, err := parseMoment(strings.Join(f.to, ",")); err == nil {
+		return errors.New("--to names a node; the end of the range is --to-time")
+	}
+	c, err := f.connect()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := use(c); err != nil {
+		return escapedError{err}
+	}
+	return nil
+}
+
+type escapedError struct{ error }
+
+func (e escapedError) Unwrap() error { return e.error }
+
+func (e escapedError) Error() string {
+	lines := strings.Split(e.error.Error(), "\n")
+	for i, line := range lines {
+		lines[i] = report.Safe(line)
+	}
+	return strings.Join(lines, "\n")
 }

@@ -93,7 +93,7 @@ func removeNode(op operation, names []string) error {
 	const patience, interval = 10 * time.Second, 500 * time.Millisecond
 	for deadline := time.Now().Add(patience); ; time.Sleep(interval) {
 		err := op.order(names[0], api.Remove, `is out of the cluster. "leasemap status" is healthy once all copies are whole.`)
-		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code == api.CodeNotFound || time.Now().After(deadline) {
+		if code := api.CodeOf(err); code == "" || code == api.CodeNotFound || time.Now().After(deadline) {
 			return err
 		}
 	}

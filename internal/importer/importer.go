@@ -4,7 +4,6 @@ package importer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -93,14 +92,14 @@ func Import(ctx context.Context, c *client.Client, set *records.Set, opts Option
 	first, last := set.FlowSpan()
 	im.result = Result{Flows: map[client.Fate]int{}, From: first.Truncate(time.Second), To: last.Truncate(time.Second).Add(time.Second)}
 	// Any refusal shows that a node is there. A wrong address should not take Patience.
-	if _, err := c.Routing(ctx); err != nil && (codeOf(err) == "" || codeOf(err) == api.CodeUnauthenticated) {
+	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
 		return im.result, err
 	}
 	if err := im.surveyEvents(); err != nil {
 		return im.result, err
 	}
 	err := inOrder(ctx, im.holdFlows, im.holdLeases)
-	if codeOf(err) == api.CodeExpired && im.leases != nil {
+	if api.CodeOf(err) == api.CodeExpired && im.leases != nil {
 		// No later run could finish this import, and none of it is in, so its holds go.
 		im.leases.TakeKept()
 		if inOrder(ctx, im.endFlows, im.endLeases) == nil {
@@ -127,13 +126,6 @@ func inOrder(ctx context.Context, steps ...func(context.Context) error) error {
 		}
 	}
 	return nil
-}
-
-func codeOf(err error) api.Code {
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
-		return refusal.Code
-	}
-	return ""
 }
 
 func sourcesOf(set *records.Set) []source {
@@ -221,7 +213,7 @@ func (im *importer) sendEvery(ctx context.Context, s source, first, step int) (e
 
 // record counts a batch's fate. It returns an error unless that is its last word.
 func (im *importer) record(o client.Outcome, flows int) error {
-	if o.Err != nil && codeOf(o.Err) != api.CodeExpired {
+	if o.Err != nil && api.CodeOf(o.Err) != api.CodeExpired {
 		return o.Err
 	}
 	im.sent(flows)

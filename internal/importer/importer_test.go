@@ -153,7 +153,7 @@ func TestLeasesOlderThanHistorySendNothingAndLeaveNoHold(t *testing.T) {
 		return f
 	})
 	_, err := importTexts(t, cluster, leases, flows(10, 80))
-	if _, unfinished := errors.AsType[*Unfinished](err); unfinished || codeOf(err) != api.CodeExpired {
+	if _, unfinished := errors.AsType[*Unfinished](err); unfinished || api.CodeOf(err) != api.CodeExpired {
 		t.Fatalf("got %v", err)
 	}
 	wantAllEnded(t, cluster.State(), 0)

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"github.com/leasemap/leasemap/internal/roster"
 )
 
 const (
@@ -79,6 +81,15 @@ func (c *Cluster) Addr(node int) string { return loopback(c.layout.Port + node) 
 
 // Addrs returns every node's Addr.
 func (c *Cluster) Addrs() []string { return addresses(c.layout.Port, c.Nodes()) }
+
+// Members returns each node's name and peer address, in order.
+func (c *Cluster) Members() []roster.Member {
+	members := make([]roster.Member, c.Nodes())
+	for node := range members {
+		members[node] = roster.Member{Name: nodeName(node), PeerAddr: loopback(c.peerPort(node))}
+	}
+	return members
+}
 
 // DataDir returns the directory that holds all of a node's state.
 func (c *Cluster) DataDir(node int) string { return c.path(node, "data") }

@@ -68,10 +68,8 @@ func ask(ctx context.Context, cluster Cluster, from, to time.Time) (Counts, api.
 	if err == nil && (hops.To.Before(to) || !edges.From.Equal(hops.From) || !edges.To.Equal(hops.To)) {
 		err = fmt.Errorf("the cluster's answers about %s cover different ranges; compare again", from.Format(time.RFC3339))
 	}
-	return FromAnswers(hops, edges), hops.Coverage, isFinal(hops.Coverage) && isFinal(edges.Coverage), err
+	return FromAnswers(hops, edges), hops.Coverage, hops.IsFinal() && edges.IsFinal(), err
 }
-
-func isFinal(c api.Coverage) bool { return !c.Partial && !c.FinalBefore.Before(c.To) }
 
 // pollEvery is how often AwaitFinal asks.
 const pollEvery = 250 * time.Millisecond
@@ -82,7 +80,7 @@ func (r Result) AwaitFinal(ctx context.Context, cluster Cluster, patience time.D
 	_, to := r.Span()
 	for deadline := time.Now().Add(patience); len(r) > 0 && time.Now().Before(deadline); {
 		answer, err := cluster.Hops(ctx, client.Query{From: to.Add(-WindowLength), To: to, Limit: 1})
-		if err == nil && isFinal(answer.Coverage) {
+		if err == nil && answer.IsFinal() {
 			break
 		}
 		if !wait.For(ctx, pollEvery) {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -104,7 +103,7 @@ func (s *source) step(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	tooLate, err := s.Sink(ctx, s.book.pending, s.book.Complete)
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeExpired {
+	if api.CodeOf(err) == api.CodeExpired {
 		s.book.postpone()
 	}
 	if err != nil {

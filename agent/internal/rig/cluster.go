@@ -58,7 +58,7 @@ func (c *Cluster) Final(t *testing.T, from time.Time) (answer api.EdgesAnswer) {
 	query := client.Query{From: from, To: time.Now()}
 	Eventually(t, func() (err error) {
 		answer, err = c.Edges(t.Context(), query)
-		return Unless(err == nil && !answer.Partial && !answer.FinalBefore.Before(answer.To), "not final: %v, %+v", err, answer)
+		return Unless(err == nil && answer.IsFinal(), "not final: %v, %+v", err, answer)
 	})
 	return answer
 }

@@ -1,0 +1,28 @@
+package main
+
+// A doubt is why an answer that was printed in full still ends in failure. Its
+// value is the exit code.
+type doubt int
+
+const (
+	errIncomplete doubt = 3
+	errUnhealthy  doubt = 4
+)
+
+func (d doubt) exitCode() int { return int(d) }
+
+func (d doubt) Error() string {
+	if d == errUnhealthy {
+		return "the cluster is not healthy"
+	}
+	return "the answer is stale or partial, so it may lack something"
+}
+
+const incompleteHelp = "\n\nThe exit code is 3 if the answer is stale or partial."
+
+func doubtIf(cond bool, d doubt) error {
+	if cond {
+		return d
+	}
+	return nil
+}
