@@ -169,7 +169,7 @@ func (j *Joiner) attributeBlock(b Block, prepare func()) error {
 	j.owners.age(b.Latest.Add(-freshTime))
 	// The first time that the table is full, it may be of addresses that are long gone.
 	// After that it must grow.
-	for room := 0; ; room = 2 * j.owners.used {
+	for growth := 0; ; growth = 1 {
 		if err := j.fillGrid(b); err != nil {
 			return err
 		}
@@ -177,7 +177,7 @@ func (j *Joiner) attributeBlock(b Block, prepare func()) error {
 		if j.resolveGrid(b) {
 			break
 		}
-		j.owners.reserve(room + 2*chunkFlows)
+		j.owners.reserve(growth*j.owners.crowd() + 2*chunkFlows)
 	}
 	if j.owners.err == nil && b.Flows > 0 && b.Latest >= j.settled {
 		j.dropIndex(b.ID)

@@ -72,7 +72,7 @@ func (o *owners) reserve(n int) {
 		return
 	}
 	held, _, _ := o.leases.Size()
-	o.table = newTable(n + max(held+held/4, min(o.used+o.used/4, 2*held+clutter)))
+	o.table = newTable(n + max(held+held/4, min(o.crowd()+o.crowd()/4, 2*held+clutter)))
 	o.timelines, o.past = map[addrID][]lease.Span{}, map[addrID][]lease.Span{}
 	o.changing, o.fresh, o.last = nil, nil, platform.MakeTable[lastHandover](len(o.slots))
 	o.generation++

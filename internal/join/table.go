@@ -39,6 +39,9 @@ type table struct {
 	slots []slot
 	addrs []wire.Addr // By id. An IPv4 flow never needs them.
 	used  int
+	// inStripe counts the addresses whose home is in each stripe, and fullest is the most of those.
+	inStripe [stripes]int
+	fullest  int
 	// touched keeps the loads that warm the cache from being optimized away.
 	touched slot
 }
@@ -53,7 +56,11 @@ func newTable(n int) table {
 	return table{slots: platform.MakeTable[slot](size), addrs: platform.MakeTable[wire.Addr](size)}
 }
 
-func (t *table) hasRoom(n int) bool { return 4*(t.used+n) <= 3*len(t.slots) }
+// crowd is how many addresses the table has, or would have if all stripes were like the
+// fullest. A block fills one stripe at a time, and probes grow long in one that overflows.
+func (t *table) crowd() int { return max(t.used, (t.fullest-chunkFlows)*stripes) }
+
+func (t *table) hasRoom(n int) bool { return 4*(t.crowd()+n) <= 3*len(t.slots) }
 
 func identify(a *wire.Addr) slot {
 	if a.Is4() {
@@ -84,6 +91,9 @@ func (t *table) find(a *wire.Addr) (id addrID, found bool) {
 func (t *table) insert(id addrID, a *wire.Addr) {
 	t.slots[id], t.addrs[id] = identify(a), *a
 	t.used++
+	stripe := t.slots[id].hash() >> (32 - stripeBits)
+	t.inStripe[stripe]++
+	t.fullest = max(t.fullest, t.inStripe[stripe])
 }
 
 // resolveCommon joins one end of the flows that nearly all are: it is an IPv4 address, in
