@@ -120,20 +120,18 @@ func fetchFinal(ctx context.Context, node *client.Client, window hop.Window) (ho
 	query := client.Query{From: window.Start().UTC(), To: window.End().UTC(), Callee: fleet.Checkout, Limit: 1}
 	glance, cancel := context.WithTimeout(ctx, queryLimit)
 	defer cancel()
-	if hops, err = node.Hops(glance, query); err != nil || !isFinal(hops.Coverage) {
+	if hops, err = node.Hops(glance, query); err != nil || !hops.Coverage.IsFinal() {
 		return hops, edges, errors.Join(err, errors.New("it is not final"))
 	}
 	query.Callee, query.Limit = "", client.All
 	if hops, err = node.Hops(ctx, query); err != nil {
 		return hops, edges, err
 	}
-	if edges, err = node.Edges(ctx, query); err == nil && (!isFinal(hops.Coverage) || !isFinal(edges.Coverage)) {
+	if edges, err = node.Edges(ctx, query); err == nil && (!hops.Coverage.IsFinal() || !edges.Coverage.IsFinal()) {
 		err = errors.New("part of it could not be read")
 	}
 	return hops, edges, err
 }
-
-func isFinal(c api.Coverage) bool { return !c.Partial && !c.FinalBefore.Before(c.To) }
 
 func (c *checker) compare(window hop.Window, want fleet.Digest, hops api.HopsAnswer, edges api.EdgesAnswer) Check {
 	got := fleet.DigestOf(hops.Hops, edges.Edges, edges.Relays)

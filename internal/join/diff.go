@@ -1,6 +1,8 @@
 package join
 
 import (
+	"slices"
+
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/lease"
 	"github.com/leasemap/leasemap/wire"
@@ -24,10 +26,21 @@ type diff struct {
 	changes    []change
 	// indexOf gives, by addrID, the index in changes of each address that is there.
 	indexOf []int32
-	// listed has a bit for each of those. It is small enough to stay in the cache, and
-	// answers for the far end of nearly every flow that moves.
-	listed []uint64
+	// listed has those, and answers for the far end of nearly every flow that moves.
+	listed idSet
 }
+
+// An idSet has a bit for each id of a table, so it is small enough to stay in the cache.
+type idSet []uint64
+
+// reset empties the set, and makes room for the ids below n.
+func (s *idSet) reset(n int) {
+	*s = slices.Grow((*s)[:0], n/64+1)[:n/64+1]
+	clear(*s)
+}
+
+func (s idSet) add(id addrID)      { s[id/64] |= 1 << (id % 64) }
+func (s idSet) has(id addrID) bool { return s[id/64]>>(id%64)&1 == 1 }
 
 // update makes d the difference between position from and o's own.
 func (d *diff) update(o *owners, from lease.Position, floor hop.Time) {
@@ -36,9 +49,9 @@ func (d *diff) update(o *owners, from lease.Position, floor hop.Time) {
 	}
 	events := o.leases.Changes(nil, from, o.position)
 	o.reserve(len(events) + 2*chunkFlows)
-	clear(d.listed)
+	d.listed.reset(len(o.slots))
 	if len(d.indexOf) != len(o.slots) {
-		d.indexOf, d.listed = make([]int32, len(o.slots)), make([]uint64, len(o.slots)/64+1)
+		d.indexOf = make([]int32, len(o.slots))
 	}
 	d.from, d.to, d.floor, d.generation, d.changes = from, o.position, floor, o.generation, d.changes[:0]
 	var is []lease.Span
@@ -50,14 +63,14 @@ func (d *diff) update(o *owners, from lease.Position, floor hop.Time) {
 		c.was, is = o.timeline(nil, c.addr, from, d.floor), o.timeline(is[:0], c.addr, d.to, d.floor)
 		if c.from, c.until = differences(c.was, is); c.from < c.until {
 			d.indexOf[c.id] = int32(len(d.changes))
-			d.listed[c.id/64] |= 1 << (c.id % 64)
+			d.listed.add(c.id)
 			d.changes = append(d.changes, c)
 		}
 	}
 }
 
 func (d *diff) find(id addrID) *change {
-	if d.listed[id/64]>>(id%64)&1 == 0 {
+	if !d.listed.has(id) {
 		return nil
 	}
 	return &d.changes[d.indexOf[id]]

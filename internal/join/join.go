@@ -51,6 +51,7 @@ type Joiner struct {
 	keys       [chunkFlows]hop.Key
 	indexer    indexer
 	changed    []addrID
+	touched    idSet // The same.
 	buckets    []int
 	readBuffer []byte
 	found      []record

@@ -113,18 +113,12 @@ func (m *moves) addMove(w hop.Window, was, is hop.Key) {
 func (j *Joiner) lookUp(ix *index, b Block) error {
 	j.was, j.is, j.moved, j.found = j.was[:0], j.is[:0], j.moved[:0], j.found[:0]
 	j.buckets = ix.buckets(j.buckets[:0], j.changed)
-	touches := func(id addrID) bool { c := j.diff.find(id); return c != nil && c.touches(b) }
+	j.touched.reset(len(j.owners.slots))
+	for _, id := range j.changed {
+		j.touched.add(id)
+	}
 	err := ix.read(&j.readBuffer, j.buckets, func(bucket int, records []byte) error {
-		for ; len(records) > 0; records = records[recordBytes:] {
-			word := binary.LittleEndian.Uint64(records)
-			if !touches(ix.own(bucket, word)) {
-				continue
-			}
-			// A flow with a change at both ends is found twice, and moved by its source.
-			if r := ix.unpack(bucket, word); r.last >= j.diff.floor && (!r.ownIsDst || !touches(r.other)) {
-				j.found = append(j.found, r)
-			}
-		}
+		j.findIn(ix.layout, bucket, records)
 		if len(j.found) < chunkFlows {
 			return nil
 		}
@@ -136,11 +130,26 @@ func (j *Joiner) lookUp(ix *index, b Block) error {
 	return j.moveFound()
 }
 
+// findIn adds to found the records of one bucket whose own address is in touched.
+func (j *Joiner) findIn(l layout, bucket int, records []byte) {
+	touched, first, mask := j.touched, l.own(bucket, 0), addrID(1)<<l.lowBits-1
+	for ; len(records) >= recordBytes; records = records[recordBytes:] {
+		word := binary.LittleEndian.Uint64(records)
+		if !touched.has(first | addrID(word)&mask) {
+			continue
+		}
+		// A flow with a change at both ends is found twice, and moved by its source.
+		if r := l.unpack(bucket, word); r.last >= j.diff.floor && (!r.ownIsDst || !touched.has(r.other)) {
+			j.found = append(j.found, r)
+		}
+	}
+}
+
 func (j *Joiner) moveFound() error {
 	for found := range slices.Chunk(j.found, chunkFlows) {
 		// As in resolve, fetch the other ends' slots first, so that the misses overlap.
 		for i := range found {
-			j.owners.touched += j.owners.slots[found[i].other]
+			j.owners.touched += j.owners.slots[found[i].other] + slot(j.owners.last[found[i].other].at)
 		}
 		for i := range found {
 			r := &found[i]
