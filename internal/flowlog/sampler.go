@@ -18,8 +18,6 @@ const (
 	// keepJoinerFor is how long one joiner serves searches. Filling it takes about 0.4 s
 	// for Kestrel's addresses, and it holds some 50 MB.
 	keepJoinerFor = time.Minute
-	// maxRest bounds the pause after a block, so that a queue's answers still come in time.
-	maxRest = 200 * time.Millisecond
 )
 
 // A sampler searches a replica's raw flows, one search at a time and on a lane of its
@@ -85,9 +83,11 @@ func (s *sampler) resume() {
 		s.queue = slices.Delete(s.queue, 0, 1)
 	}
 	switch {
+	case len(s.queue) == 0:
 	case queued:
-		s.lane.After(min(s.cfg.Env.Uptime()-began, maxRest), s.resume)
-	case len(s.queue) > 0:
+		now := s.cfg.Env.Uptime()
+		s.lane.After(max(0, min(now-began, s.queue[0].deadline-now)), s.resume)
+	default:
 		s.lane.Do(s.resume)
 	}
 }

@@ -96,35 +96,62 @@ func appendSampleWarning(w warnings, found join.Samples, short bool, err error) 
 
 func (r *reading) describeSamples(a *api.ExplainAnswer, samples []join.Sample, limit int) error {
 	slices.SortStableFunc(samples, func(a, b join.Sample) int { return cmp.Compare(b.Flow.Time, a.Flow.Time) })
-	unowned := map[api.UnownedAddress]int{}
-	var failure error
-	holder := func(addr netip.Addr, at int64) api.Holder {
-		h, err := r.table.Whois(addr, hop.Time(at))
-		failure = cmp.Or(failure, err)
-		if err == nil && h.Reason != lease.Owned {
-			unowned[api.UnownedAddress{Address: addr, Reason: reasons[h.Reason]}]++
-		}
-		return describeHolder(h)
-	}
-	for _, s := range samples {
+	for _, s := range head(samples, limit) {
 		flow := s.Flow.API()
-		sample := api.Sample{
-			Flow: flow, Source: s.Source, SrcHolder: holder(flow.Src.Addr(), s.Flow.Time), DstHolder: holder(flow.Dst.Addr(), s.Flow.Time),
+		src, srcErr := r.table.Whois(flow.Src.Addr(), hop.Time(s.Flow.Time))
+		dst, dstErr := r.table.Whois(flow.Dst.Addr(), hop.Time(s.Flow.Time))
+		if err := cmp.Or(srcErr, dstErr); err != nil {
+			return err
 		}
-		if failure != nil {
-			return failure
-		}
-		if len(a.Samples) < limit {
-			a.Samples = append(a.Samples, sample)
-		}
+		a.Samples = append(a.Samples, api.Sample{Flow: flow, Source: s.Source, SrcHolder: describeHolder(src), DstHolder: describeHolder(dst)})
 	}
-	for _, u := range head(slices.SortedFunc(maps.Keys(unowned), func(a, b api.UnownedAddress) int {
-		return cmp.Or(cmp.Compare(unowned[b], unowned[a]), a.Address.Compare(b.Address), cmp.Compare(a.Reason, b.Reason))
+	unowned, err := r.busiestUnowned(samples, limit)
+	a.Unattributed = append(a.Unattributed, unowned...)
+	return err
+}
+
+// busiestUnowned lists the addresses at the samples' unattributed ends. Finding a reason
+// may read the whole lease archive, so it ranks them first.
+func (r *reading) busiestUnowned(samples []join.Sample, limit int) ([]api.UnownedAddress, error) {
+	seen := unownedEnds(samples)
+	var list []api.UnownedAddress
+	for _, addr := range head(slices.SortedFunc(maps.Keys(seen), func(a, b netip.Addr) int {
+		return cmp.Or(cmp.Compare(len(seen[b]), len(seen[a])), a.Compare(b))
 	}), limit) {
-		u.Samples = unowned[u]
-		a.Unattributed = append(a.Unattributed, u)
+		var h lease.Holder
+		counts := map[api.Reason]int{}
+		for _, at := range seen[addr] {
+			if at < h.From || at >= h.Until {
+				var err error
+				if h, err = r.table.Whois(addr, at); err != nil {
+					return nil, err
+				}
+			}
+			if h.Reason != lease.Owned { // A lease may have come since the search.
+				counts[reasons[h.Reason]]++
+			}
+		}
+		for _, reason := range slices.Sorted(maps.Keys(counts)) {
+			list = append(list, api.UnownedAddress{Address: addr, Reason: reason, Samples: counts[reason]})
+		}
 	}
-	return nil
+	slices.SortStableFunc(list, func(a, b api.UnownedAddress) int { return cmp.Compare(b.Samples, a.Samples) })
+	return head(list, limit), nil
+}
+
+// unownedEnds returns the times at which each address was an unattributed end.
+func unownedEnds(samples []join.Sample) map[netip.Addr][]hop.Time {
+	seen := map[netip.Addr][]hop.Time{}
+	for _, s := range samples {
+		add := func(party hop.Party, addr netip.Addr) {
+			if party.Service() == hop.Unattributed {
+				seen[addr] = append(seen[addr], hop.Time(s.Flow.Time))
+			}
+		}
+		add(s.Hop.Caller(), s.Flow.Src.Netip())
+		add(s.Hop.Callee(), s.Flow.Dst.Netip())
+	}
+	return seen
 }
 
 // forwards retraces each hop's way through the middleboxes, in its last window.
