@@ -81,7 +81,10 @@ func (c *caller) exchange(ctx context.Context, e *entry, path string, body any) 
 	if c.tls != nil {
 		scheme = "https://"
 	}
-	if body != nil {
+	kind := "application/json"
+	if b, ok := body.(batch); ok && b.Copies > 0 {
+		method, kind, content = http.MethodPost, "application/vnd.leasemap.flows", b.packed()
+	} else if body != nil {
 		var err error
 		if content, err = json.Marshal(body); err != nil {
 			panic(fmt.Sprint("BUG: ", err))
@@ -92,7 +95,7 @@ func (c *caller) exchange(ctx context.Context, e *entry, path string, body any) 
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Content-Type", kind)
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
@@ -110,13 +113,6 @@ func (c *caller) exchange(ctx context.Context, e *entry, path string, body any) 
 		e.Failure = fmt.Sprintf("%v in %.200q", err, text)
 	}
 	return nil
-}
-
-func (c *caller) sendBatch(b batch, why intent, timeout time.Duration) entry {
-	e := c.do(c.anyNode(), "/v1/flows", b, timeout)
-	e.Batch, e.Intent = &b, why
-	c.record.add(e)
-	return e
 }
 
 // sendLeases repeats a request until it is acknowledged, or ctx ends.
@@ -140,8 +136,11 @@ func (c *caller) ask(node string, q question) entry {
 	if q.Callee != "" {
 		v.Set("callee", q.Callee)
 	}
-	if q.Path == "whois" {
+	switch q.Path {
+	case "whois":
 		v = url.Values{"address": {q.Address}, "at": {q.From.Format(time.RFC3339Nano)}}
+	case "sources":
+		v = url.Values{"kind": {"flows"}, "limit": {"0"}}
 	}
 	e := c.do(node, "/v1/"+q.Path+"?"+v.Encode(), nil, readTimeout)
 	e.Question = &q

@@ -22,10 +22,11 @@ type report struct {
 type checker struct {
 	plan
 	report
-	model    *model
-	batches  map[batchID]*story
-	windows  map[time.Time]*window
-	progress []*source
+	model     *model
+	tallyName string
+	batches   map[batchID]*story
+	windows   map[time.Time]*window
+	progress  []*source
 
 	cuts, calms, mutes []*entry // Remarks about stretches of time.
 }
@@ -47,10 +48,11 @@ type share struct {
 
 func check(entries []entry) report {
 	c := &checker{
-		plan:    *entries[0].Plan,
-		report:  report{breaches: map[string][]string{}, counts: map[string]int{}},
-		batches: map[batchID]*story{},
-		windows: map[time.Time]*window{},
+		plan:      *entries[0].Plan,
+		report:    report{breaches: map[string][]string{}, counts: map[string]int{}},
+		tallyName: entries[0].Plan.tally(),
+		batches:   map[batchID]*story{},
+		windows:   map[time.Time]*window{},
 	}
 	for i := range entries {
 		switch e := &entries[i]; {
@@ -60,6 +62,8 @@ func check(entries []entry) report {
 			c.cuts = append(c.cuts, e)
 		case e.Calm:
 			c.calms = append(c.calms, e)
+		case e.Moved != "":
+			c.counts["moves of a probe's slot"]++
 		case e.Muted:
 			c.mutes = append(c.mutes, e)
 		case e.Fault != "" && e.Fault[0] != ' ':
@@ -84,6 +88,9 @@ func check(entries []entry) report {
 	}
 	if c.counts["answers at the end"] == 0 {
 		c.breach("recovery", &entries[len(entries)-1], "the record has no closing answers")
+	}
+	if c.Heavy && c.counts["moves of a probe's slot"] == 0 {
+		c.breach("slots-move", &entries[len(entries)-1], "one node had most of the load, but no slot of it moved")
 	}
 	return c.report
 }

@@ -17,8 +17,12 @@ type answer struct {
 func (a answer) allFinal() bool { return len(a.final) == len(a.all) }
 
 func (c *checker) checkAnswer(e *entry) {
-	if e.Question.Path == "whois" {
+	switch e.Question.Path {
+	case "whois":
 		c.checkWhois(e)
+		return
+	case "sources":
+		c.checkListed(e)
 		return
 	}
 	a := c.checkLabels(e)
@@ -27,6 +31,7 @@ func (c *checker) checkAnswer(e *entry) {
 	c.checkLate(a)
 	c.checkConfirmed(a)
 	c.checkNotices(a)
+	c.checkClocks(a)
 	if !a.allFinal() {
 		c.checkCoverage(a)
 	}
@@ -158,7 +163,7 @@ func (c *checker) checkCoverage(a answer) {
 			got[everything] += row.Flows
 		}
 	}
-	whole := q.Caller == "" && q.Callee == "" && !c.Shared && !r.Partial
+	whole := (q.Caller == "" && q.Callee == "" && !c.Shared || q.Callee == c.sink()) && !r.Partial
 	if n := got[everything]; whole && (n < least[everything] || n > most[everything]) {
 		c.breach("conservation", a.entry, "%d flows in all, not %d to %d; settled %v, stale %v", n, least[everything], most[everything], a.settled, r.Stale)
 	}
@@ -174,9 +179,12 @@ var everything = hop{caller: "(all)"}
 
 // countAs adds a hop's flows to the total, and to the row that must show them if there is one.
 func (c *checker) countAs(a answer, counts map[hop]int, h hop, n int) {
+	if !a.Question.wantsHop(h) {
+		return
+	}
 	counts[everything] += n
-	marker := h.callee == c.tally()
-	if !a.Question.wantsHop(h) || !marker && !a.settled {
+	marker := h.callee == c.tallyName
+	if !marker && !a.settled {
 		return
 	}
 	if a.Question.Path == "edges" {

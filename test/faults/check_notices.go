@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +25,34 @@ func (c *checker) expectNotice(code string, from, to time.Time) {
 	}
 }
 
+// expectBatchNotices notes what a batch that was saved must leave on its windows. A clock is
+// surely fast if it was ahead even of the answer.
+func (c *checker) expectBatchNotices(e *entry) {
+	const allowed = time.Second
+	b := e.Batch
+	wrongClock := b.Clock.Sub(e.Done) > allowed+c.ClockError || !b.Clock.IsZero() && e.Sent.Sub(b.Clock) > wrongBy-c.ClockError
+	for _, f := range b.Flows {
+		if wrongClock {
+			c.expectNotice("clock_skew", f.Time, f.Time.Add(1))
+		}
+		if b.Lost > 0 {
+			c.expectNotice("flows_lost", f.Time, f.Time.Add(1))
+		}
+	}
+}
+
+// checkClocks checks that no notice blames a probe whose clock is right, however long its batches waited.
+func (c *checker) checkClocks(a answer) {
+	for _, label := range a.Reply.Windows {
+		for _, n := range label.Notices {
+			ours := !c.Shared || strings.Contains(n.Message, c.Prefix) // A notice about several names none.
+			if n.Code == "clock_skew" && ours && !strings.Contains(n.Message, c.probeName(skewedProbe)) {
+				c.breach("right-clock", a.entry, "the window at %s says: %s", stamp(label.Start), n.Message)
+			}
+		}
+	}
+}
+
 func (c *checker) checkNotices(a answer) {
 	if !a.Question.Closing {
 		return
@@ -33,7 +60,7 @@ func (c *checker) checkNotices(a answer) {
 	for _, label := range a.Reply.Windows {
 		for _, code := range c.window(label.Start).notices {
 			c.counts["notices due"]++
-			if !strings.Contains(fmt.Sprint(label.Notices), code) || !a.Reply.warns(code) {
+			if !slices.ContainsFunc(label.Notices, func(n coded) bool { return n.Code == code }) || !a.Reply.warns(code) {
 				c.breach("notices", a.entry, "the window at %s lacks %s: %v, %v", stamp(label.Start), code, label.Notices, a.Reply.Warnings)
 			}
 		}

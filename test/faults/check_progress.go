@@ -2,6 +2,7 @@ package main
 
 import (
 	"maps"
+	"net/http"
 	"slices"
 	"sort"
 	"time"
@@ -15,7 +16,8 @@ const noticedWithin = 20*time.Second + 2*freshness
 type source struct {
 	name   string
 	leases bool
-	steps  []step // By time sent.
+	known  time.Time // When a request of it was first acknowledged.
+	steps  []step    // By time sent.
 }
 
 type step struct {
@@ -28,6 +30,9 @@ func (c *checker) followSources(entries []entry) []*source {
 	note := func(e *entry, name string, stated, newest time.Time, last bool) {
 		if sources[name] == nil {
 			sources[name] = &source{name: name, leases: e.Leases != nil}
+		}
+		if s := sources[name]; s.known.IsZero() && e.Status == http.StatusOK {
+			s.known = e.Done
 		}
 		if stated.IsZero() && e.Intent == "" && !newest.IsZero() {
 			stated = newest.Add(-c.Slack)

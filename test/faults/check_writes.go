@@ -100,7 +100,7 @@ func (c *checker) hopsOf(b *batch) map[time.Time]map[hop]int {
 			if hops[w] == nil {
 				hops[w] = map[hop]int{}
 			}
-			hops[w][h]++
+			hops[w][h] += max(b.Copies, 1)
 		}
 	}
 	return hops
@@ -134,7 +134,7 @@ func (c *checker) judge(s *story, seen map[hop]fate) {
 		c.counts["batches refused"]++
 	}
 	if s.fate == counted {
-		c.counts["flows counted"] += len(first.Batch.Flows)
+		c.counts["flows counted"] += max(first.Batch.Copies, len(first.Batch.Flows))
 	}
 }
 
@@ -153,6 +153,9 @@ func (c *checker) noteStored(s *story, e *entry, told fate) {
 		c.expectNotice("sources_silent", b.Flows[0].Time, b.Flows[0].Time.Add(1))
 	case told == ledger && e.Intent != straggling:
 		c.breach("nothing-early", e, "batch %s/%s/%d kept to its probe's progress, but was late", b.Source, b.Run, b.Seq)
+	}
+	if e.Reply.Status == "saved" {
+		c.expectBatchNotices(e)
 	}
 	if e.Reply.Status == "duplicate" {
 		c.counts["duplicates"]++
@@ -208,9 +211,10 @@ func (c *checker) checkMinority(e *entry) {
 			if e.Reply.Status == "saved" || e.Leases != nil && e.Status == http.StatusOK {
 				c.breach("minority", e, "a node that was cut off acknowledged a write")
 			}
+		case q.Path == "sources" && e.Status == http.StatusServiceUnavailable: // A list has no label to say that it is partial.
 		case e.Status != http.StatusOK:
 			c.breach("minority", e, "a node that was cut off gave no answer: %d %s %s", e.Status, e.Reply.Error.Message, e.Failure)
-		case q.Path != "whois" && !e.Reply.Stale && e.Sent.Sub(cut.Sent) > freshness+c.ClockError:
+		case !q.To.IsZero() && !e.Reply.Stale && e.Sent.Sub(cut.Sent) > freshness+c.ClockError:
 			c.breach("minority", e, "not stale, %v after the cut", e.Sent.Sub(cut.Sent))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -71,34 +72,51 @@ func newCluster(o options, record *recorder) (*cluster, error) {
 		peers = append(peers, peer)
 	}
 	c.peers = strings.Join(peers, ",")
-	for range founders {
-		if _, err := c.addNode(); err != nil {
-			return c, err
-		}
+	for range max(founders, o.size) {
+		c.start(c.makeNode())
 	}
 	return c, nil
 }
 
-// loopbackAddresses gives each node two free ports.
+// loopbackAddresses gives each node two ports of its own.
 func loopbackAddresses() func(int) (string, string) {
-	var addresses []string
-	for range 2 * maxNodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		must(err)
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
+	var held []net.PacketConn
+	return func(i int) (string, string) {
+		for len(held) < 2*(i+1) {
+			held = append(held, reservePort())
+		}
+		return held[2*i].LocalAddr().String(), held[2*i+1].LocalAddr().String()
 	}
-	return func(i int) (string, string) { return addresses[2*i], addresses[2*i+1] }
 }
 
-func (c *cluster) addNode() (*node, error) {
-	n := &node{index: c.made, name: fmt.Sprint("node-", c.made)}
+// reservePort finds a TCP port below those that outgoing connections get, so that none takes it
+// while its node is down. Holding the same UDP port keeps other runs off it.
+func reservePort() net.PacketConn {
+	const first, count = 21_000, 2_000
+	for range count {
+		address := fmt.Sprint("127.0.0.1:", first+rand.IntN(count))
+		hold, err := net.ListenPacket("udp", address)
+		if err != nil {
+			continue
+		}
+		if listener, err := net.Listen("tcp", address); err == nil {
+			must(listener.Close())
+			return hold
+		}
+		must(hold.Close())
+	}
+	panic("the test rig failed: no port is free")
+}
+
+func nodeName(index int) string { return fmt.Sprint("node-", index) }
+
+// makeNode adds a member that has yet to be started.
+func (c *cluster) makeNode() *node {
+	n := &node{index: c.made, name: nodeName(c.made)}
 	c.made++
 	n.dir = filepath.Join(c.dir, n.name)
 	n.disk = filepath.Join(n.dir, "disk")
-	if err := os.MkdirAll(n.disk, 0o755); err != nil {
-		return nil, err
-	}
+	must(os.MkdirAll(n.disk, 0o755))
 	var peer string
 	n.address, peer = c.listen(n.index)
 	n.command = append([]string{
@@ -113,8 +131,7 @@ func (c *cluster) addNode() (*node, error) {
 		c.isolateNode(n)
 	}
 	c.setMembers(append(c.nodes, n))
-	c.start(n)
-	return n, nil
+	return n
 }
 
 func (c *cluster) setMembers(nodes []*node) {
@@ -162,9 +179,10 @@ func (n *node) signal(s syscall.Signal) {
 }
 
 func (n *node) stop(s syscall.Signal) {
-	n.exitExpected.Store(true)
-	n.signal(s)
-	<-n.exited
+	if n.exitExpected.Store(true); n.running() {
+		n.signal(s)
+		<-n.exited
+	}
 }
 
 func (n *node) kill() { n.stop(syscall.SIGKILL) }

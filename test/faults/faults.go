@@ -3,6 +3,7 @@ package main
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -12,6 +13,8 @@ type trial struct {
 	*cluster
 	work *workload
 	log  *recorder
+
+	archives []archive
 }
 
 // A fault breaks something, holds it so for a while, and takes the cause away again.
@@ -49,8 +52,18 @@ var faults = []fault{
 // longFaults run only when -faults names them.
 var longFaults = []fault{
 	{"calm", false, calm},
-	{"probes-cut", false, cutProbes},
-	{"leases-down", false, func(t *trial, _ *node) { t.work.leasesDown.Store(true); t.hold(); t.work.leasesDown.Store(false) }},
+	{"probes-cut", false, func(t *trial, _ *node) { t.cutProbes(t.hold) }},
+	{"leases-down", false, func(t *trial, _ *node) { while(&t.work.leasesDown, t.hold) }},
+	{"probes-cut-failover", false, func(t *trial, _ *node) { t.cutProbes(t.houndControl) }},
+	{"leases-down-failover", false, func(t *trial, _ *node) { while(&t.work.leasesDown, t.houndControl) }},
+	{"slow-clock", false, slowClock},
+	{"move-giver", false, inAMove(theGiver)},
+	{"move-taker", false, inAMove(theTaker)},
+	{"move-control", false, inAMove(theControl)},
+	{"move-failover", false, inAFailover},
+	{"outgrow", false, outgrow},
+	{"scan", false, scan},
+	{"backup", false, func(t *trial, _ *node) { t.takeBackup(false) }},
 	{"resize", false, resize},
 	{"grow", false, func(t *trial, _ *node) { t.grow() }},
 	{"replace", false, replace},
@@ -144,11 +157,21 @@ func calm(t *trial, _ *node) {
 	t.log.add(e)
 }
 
-func cutProbes(t *trial, _ *node) {
+func while(flag *atomic.Bool, during func()) {
+	flag.Store(true)
+	defer flag.Store(false)
+	during()
+}
+
+// slowClock lasts twice the 2 s after which a slow clock is told from a delay.
+func slowClock(t *trial, _ *node) {
+	while(&t.work.clockSlow, func() { time.Sleep(4 * time.Second) })
+	time.Sleep(time.Second) // The right clock gets through before the next fault.
+}
+
+func (t *trial) cutProbes(during func()) {
 	e := entry{Sent: now(), Muted: true}
-	t.work.probesCut.Store(true)
-	t.hold()
-	t.work.probesCut.Store(false)
+	while(&t.work.probesCut, during)
 	e.Done = now()
 	t.log.add(e)
 }

@@ -17,9 +17,9 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	}
 	dir := t.TempDir()
 	o := options{
-		plan:   plan{Slack: 3 * time.Second, CloseDelay: 2 * time.Second, Silence: time.Hour, ClockError: 50 * time.Millisecond},
+		plan:   plan{Slack: 3 * time.Second, CloseDelay: 2 * time.Second, Silence: time.Hour, ClockError: 50 * time.Millisecond, Heavy: true},
 		binary: filepath.Join(dir, "leasemap"), dir: filepath.Join(dir, "nodes"), recordFile: filepath.Join(dir, "record.jsonl.gz"),
-		serveFlags: "--outage-pause 2s", faultNames: "kill,pause,old-disk-alone,empty-disk,damaged-disk,kill-all",
+		serveFlags: "--outage-pause 2s", faultNames: "move-giver,slow-clock,kill,pause,old-disk-alone,empty-disk,damaged-disk,kill-all",
 		shortest: time.Second, longest: 3 * time.Second, patience: 2 * time.Minute,
 	}
 	if out, err := exec.Command("go", "build", "-o", o.binary, "../../cmd/leasemap").CombinedOutput(); err != nil {
@@ -36,12 +36,44 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	if r.print(os.Stdout); len(r.breaches) > 0 {
 		t.Error(errBroken)
 	}
+	entries = sample(entries)
+	r = check(entries)
 	for _, p := range plants {
 		t.Run("the checker notices "+p.name, func(t *testing.T) {
 			t.Parallel()
-			p.mustBeNoticed(t, o.recordFile, r)
+			p.mustBeNoticed(t, entries, r)
 		})
 	}
+}
+
+// sample shortens a record, which is checked again for each plant. It keeps all the writes, one
+// node's closing answers, and a tenth of the other answers about ranges.
+func sample(entries []entry) (kept []entry) {
+	last := entries[len(entries)-1].Node
+	for i, e := range entries {
+		if q := e.Question; q == nil || q.To.IsZero() || q.Closing && e.Node == last || !q.Closing && i%10 == 0 {
+			kept = append(kept, e)
+		}
+	}
+	return kept
+}
+
+// clone copies all that a plant may change.
+func (e entry) clone() entry {
+	if e.Batch != nil {
+		b := *e.Batch
+		b.Flows, e.Batch = slices.Clone(b.Flows), &b
+	}
+	if e.Leases != nil {
+		l := *e.Leases
+		l.Events, e.Leases = slices.Clone(l.Events), &l
+	}
+	r := &e.Reply
+	r.Hops, r.Edges, r.Sources, r.Windows = slices.Clone(r.Hops), slices.Clone(r.Edges), slices.Clone(r.Sources), slices.Clone(r.Windows)
+	for i := range r.Windows {
+		r.Windows[i].Notices = slices.Clone(r.Windows[i].Notices)
+	}
+	return e
 }
 
 // A plant is a lie to put into a good record. spoil reports whether it could use the entry.
@@ -50,14 +82,10 @@ type plant struct {
 	spoil         func(e *entry) bool
 }
 
-func (p plant) mustBeNoticed(t *testing.T, recordFile string, before report) {
-	entries, err := readRecord(recordFile)
-	if err != nil {
-		t.Fatal(err)
-	}
-	spoilt := 0
+func (p plant) mustBeNoticed(t *testing.T, good []entry, before report) {
+	entries, spoilt := make([]entry, len(good)), 0
 	for i := range entries {
-		if p.spoil(&entries[i]) {
+		if entries[i] = good[i].clone(); p.spoil(&entries[i]) {
 			spoilt++
 		}
 	}
@@ -89,6 +117,16 @@ func finalHops(e *entry) bool  { return finalRows(e, e.Reply.Hops) }
 func finalEdges(e *entry) bool { return finalRows(e, e.Reply.Edges) }
 func saved(e *entry) bool      { return e.Reply.Status == "saved" && e.Intent == "" && e.Batch.Seq == 7 }
 func repeated(e *entry) bool   { return e.Reply.Status == "duplicate" }
+
+func listing(e *entry) bool { return len(e.Reply.Sources) > 1 }
+
+func withoutNotice(code string) func(*entry) bool {
+	return when(finalHops, func(e *entry) {
+		for i, w := range e.Reply.Windows {
+			e.Reply.Windows[i].Notices = slices.DeleteFunc(w.Notices, func(n coded) bool { return n.Code == code })
+		}
+	})
+}
 
 var plants = []plant{
 	{"a lost flow", "final-exact", when(finalHops, func(e *entry) { e.Reply.Hops[0].Flows-- })},
@@ -129,6 +167,20 @@ var plants = []plant{
 		e.Reply.Warnings = nil
 		return true
 	}},
+	{"a slow clock that goes unnoticed", "notices", withoutNotice("clock_skew")},
+	{"lost flows that go unnoticed", "notices", func(e *entry) bool {
+		if saved(e) {
+			e.Batch.Lost = 1
+		}
+		return withoutNotice("flows_lost")(e)
+	}},
+	{"a right clock that is blamed", "right-clock", when(finalHops, func(e *entry) {
+		e.Reply.Windows[0].Notices = []coded{{"clock_skew", "the clock of one or more sources was off"}}
+	})},
+	{"a source that is missing", "sources-listed", when(listing, func(e *entry) { e.Reply.Sources = e.Reply.Sources[1:] })},
+	{"a source that is listed twice", "sources-listed", when(listing, func(e *entry) { e.Reply.Sources[0] = e.Reply.Sources[1] })},
+	{"progress from nowhere", "sources-listed", when(listing, func(e *entry) { e.Reply.Sources[0].Progress = e.Done.Add(time.Second) })},
+	{"slots that never move", "slots-move", when(func(e *entry) bool { return e.Moved != "" }, func(e *entry) { e.Moved = "" })},
 	{"a wrong owner", "whois", when(func(e *entry) bool { return e.Question != nil && e.Question.Path == "whois" },
 		func(e *entry) { e.Reply.Settled, e.Reply.Workload = true, "x" })},
 	{"an undocumented status", "refusals", when(repeated, func(e *entry) { e.Status = 500 })},

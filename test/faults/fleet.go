@@ -21,6 +21,7 @@ var (
 	databaseAddress = netip.MustParseAddr("198.19.1.3")
 	tallyAddress    = netip.MustParseAddr("198.19.1.4")
 	strangerAddress = netip.MustParseAddr("198.19.1.5") // Never leased.
+	sinkAddress     = netip.MustParseAddr("198.19.1.6")
 )
 
 // The gateway's ports.
@@ -63,7 +64,7 @@ func (f *fleet) services() []string {
 	for i := range serviceCount {
 		names = append(names, f.service(i))
 	}
-	for i := range probeCount {
+	for i := range f.probes() {
 		names = append(names, f.marker(i))
 	}
 	return names
@@ -94,11 +95,12 @@ func (f *fleet) listing(at time.Time) []event {
 		f.acquire(at, proxyAddress, f.Prefix+"proxy", "proxy"),
 		f.acquire(at, databaseAddress, f.Prefix+"db", "service"),
 		f.acquire(at, tallyAddress, f.tally(), "gateway"),
+		f.acquire(at, sinkAddress, f.sink(), "gateway"),
 		f.route(at, steadyPort, f.service(1)),
 		f.route(at, changingPort, f.service(2)),
 		f.route(at, proxiedPort, f.Prefix+"proxy"),
 	}
-	for i := range probeCount {
+	for i := range f.probes() {
 		events = append(events, f.acquire(at, probeAddress(i), f.marker(i), ""))
 	}
 	for i := range f.pool {

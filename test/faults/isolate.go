@@ -16,7 +16,7 @@ import (
 // credentials, and an ext4 disk on a loop device.
 
 const (
-	maxNodes  = 24
+	maxNodes  = 100
 	diskSize  = "4G"
 	insideEnv = "FAULTS_IN_NAMESPACES"
 	blkio     = "/sys/fs/cgroup/blkio"

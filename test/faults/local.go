@@ -24,7 +24,8 @@ func playLocal(o options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, record.close()) }()
-	o.Shared = o.load > 0
+	o.Scanned = slices.Contains(strings.Split(o.faultNames, ","), "scan")
+	o.Shared = o.load > 0 || o.Scanned
 	c, err := newCluster(o, record)
 	if err != nil {
 		return err
@@ -37,7 +38,7 @@ func playLocal(o options) (err error) {
 	}
 	loading, stopLoad := context.WithCancel(context.Background())
 	defer stopLoad()
-	t.work.play(o.patience, func() {
+	finished := t.work.play(o.patience, func() {
 		end := time.Now().Add(o.duration)
 		if o.load > 0 {
 			go t.simulate(loading, o.duration)
@@ -45,6 +46,10 @@ func playLocal(o options) (err error) {
 		time.Sleep(3 * time.Second)
 		t.torment(chosen, end)
 	})
+	if finished {
+		t.takeBackup(true)
+		t.restoreAll()
+	}
 	return nil
 }
 
@@ -68,6 +73,11 @@ func (t *trial) usable(all []fault) []fault {
 	return slices.DeleteFunc(slices.Clone(all), func(f fault) bool { return f.isolate && !t.isolate })
 }
 
+// named gives those of some short faults that this run can inject.
+func (t *trial) named(names ...string) []fault {
+	return slices.DeleteFunc(t.usable(faults), func(f fault) bool { return !slices.Contains(names, f.name) })
+}
+
 func (t *trial) chosenFaults() ([]fault, error) {
 	if t.faultNames == "" {
 		return t.usable(faults), nil
@@ -79,24 +89,30 @@ func (t *trial) chosenFaults() ([]fault, error) {
 		if i < 0 {
 			return nil, fmt.Errorf("fault %q is unknown, or needs -isolate", name)
 		}
+		if strings.HasPrefix(name, "move-") && !t.Heavy {
+			return nil, fmt.Errorf("fault %q needs -heavy", name)
+		}
 		chosen = append(chosen, known[i])
 	}
 	return chosen, nil
 }
 
-// simulate adds the product's own simulated fleet as load. Its names and addresses are not ours.
-func (t *trial) simulate(ctx context.Context, duration time.Duration) {
-	args := []string{
-		"simulate", "--to", strings.Join(t.allNodes(), ","), "--rate", strconv.Itoa(t.load), "--batch", "2000",
-		"--duration", duration.String(), "--progress", "stated", "--scale", "0.1",
-	}
+// client prepares a command that talks to the cluster.
+func (t *trial) client(ctx context.Context, args ...string) *exec.Cmd {
+	args = append(args, "--to", strings.Join(t.allNodes(), ","))
 	if t.isolate {
 		args = append(args, "--ca", t.ca, "--token", t.options.token)
 	}
+	return exec.CommandContext(ctx, t.binary, args...)
+}
+
+// simulate adds the product's own simulated fleet as load. Its names and addresses are not ours.
+func (t *trial) simulate(ctx context.Context, duration time.Duration) {
 	log, err := os.Create(filepath.Join(t.dir, "simulate.log"))
 	must(err)
 	defer log.Close()
-	command := exec.CommandContext(ctx, t.binary, args...)
+	command := t.client(ctx, "simulate", "--rate", strconv.Itoa(t.load), "--batch", "2000",
+		"--duration", duration.String(), "--progress", "stated", "--scale", "0.1")
 	command.Stdout, command.Stderr = log, log
 	if err := command.Run(); err != nil && ctx.Err() == nil {
 		t.log.fault("simulate ended with %v", err)

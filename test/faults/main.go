@@ -24,7 +24,7 @@ type options struct {
 	isolate, aim            bool
 	faultNames              string
 	shortest, longest       time.Duration
-	load                    int
+	load, size              int
 }
 
 var errBroken = errors.New("promises were broken")
@@ -37,6 +37,7 @@ func main() {
 	flag.StringVar(&o.ca, "ca", "", "with -to: the CA certificate's file")
 	flag.StringVar(&o.token, "token", "", "with -to: the admin token, or @FILE")
 	flag.BoolVar(&o.Shared, "shared", false, "with -to: others send to the cluster too")
+	flag.BoolVar(&o.Heavy, "heavy", false, "keep one node overloaded by 800,000 flows a second or more, so that slots keep moving")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long to send; at most 3h")
 	flag.DurationVar(&o.patience, "patience", 10*time.Minute, "how long the cluster may take to recover")
 	flag.DurationVar(&o.Slack, "slack", 100*time.Second, "the cluster's --slack")
@@ -51,6 +52,7 @@ func main() {
 	flag.BoolVar(&o.aim, "aim", true, "time half of the faults to the closing of a window")
 	flag.DurationVar(&o.shortest, "shortest", 2*time.Second, "the shortest that a fault lasts")
 	flag.DurationVar(&o.longest, "longest", 12*time.Second, "the longest that a fault lasts")
+	flag.IntVar(&o.size, "nodes", founders, "nodes to start with")
 	flag.IntVar(&o.load, "load", 0, "flows a second to add with leasemap simulate")
 	flag.Parse()
 	if err := run(o); err != nil {

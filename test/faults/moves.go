@@ -4,27 +4,61 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 )
 
+// nodesPerShards is how many nodes a cluster has before it adds hop shards, and again before it adds more.
+const nodesPerShards = 18
+
+// disturb injects a fault soon, and reports whether the cluster recovered.
+func (t *trial) disturb() bool {
+	time.Sleep(rand.N(2 * time.Second))
+	t.strike(pick(t.named("kill", "crash-loop", "pause", "deaf", "mute", "partition", "power", "storm")))
+	return t.awaitHealth()
+}
+
+// outgrow takes the cluster past its next number of shards. Faults go on until the new shards have
+// final windows, if --future-limit and --slack are short. One backup is from before that.
+func outgrow(t *trial, _ *node) {
+	const sharedWithin = 4 * windowLength
+	shards := func() int {
+		return len(slices.DeleteFunc(t.status(t.anyNode()).Groups, func(g group) bool { return !strings.HasPrefix(g.Name, "shard") }))
+	}
+	before := shards()
+	if len(t.nodes) > 2*nodesPerShards {
+		return
+	}
+	for len(t.nodes)%nodesPerShards != 0 {
+		t.grow()
+	}
+	if !t.disturb() {
+		return
+	}
+	t.grow()
+	time.Sleep(rand.N(time.Second))
+	if !t.strikeControl() || !t.await("adding shards", func() (bool, string) { return shards() > before, fmt.Sprint("there are ", shards()) }) {
+		return
+	}
+	t.log.fault("  %d nodes have %d shards", len(t.nodes), shards())
+	t.takeBackup(false)
+	for end := time.Now().Add(sharedWithin); time.Now().Before(end); {
+		if !t.disturb() {
+			return
+		}
+	}
+}
+
 // resize grows the cluster to six nodes and shrinks it to three, with faults during the moves.
 func resize(t *trial, _ *node) {
-	during := slices.DeleteFunc(t.usable(faults), func(f fault) bool {
-		return !slices.Contains([]string{"kill", "crash-loop", "pause", "deaf", "mute", "power", "storm"}, f.name)
-	})
-	disturb := func() bool {
-		time.Sleep(rand.N(2 * time.Second))
-		t.strike(pick(during))
-		return t.awaitHealth()
-	}
 	for range founders {
-		if t.grow(); !disturb() {
+		if t.grow(); !t.disturb() {
 			return
 		}
 	}
 	for range founders {
 		n := pick(t.nodes)
-		if !t.administer(n, "drain") || !disturb() || !t.awaitDrained(n) || !t.administer(n, "remove") {
+		if !t.administer(n, "drain") || !t.disturb() || !t.awaitDrained(n) || !t.administer(n, "remove") {
 			return
 		}
 		t.destroy(n)
@@ -77,7 +111,7 @@ func (t *trial) await(what string, try func() (done bool, state string)) bool {
 }
 
 func (t *trial) grow() {
-	n, err := t.addNode()
-	must(err)
+	n := t.makeNode()
+	t.start(n)
 	t.log.fault("  added %s", n.name)
 }

@@ -14,13 +14,16 @@ const (
 	flowsPerBatch = 24
 	batchesPerRun = 200 // Then a probe that states progress counts from 1 again.
 	inFlight      = 6
+	wrongBy       = 3 * time.Second // How far off a wrong clock is.
 	retryPause    = 150 * time.Millisecond
 )
 
-// Two probes differ from the rest, which state their progress and keep to it.
+// Some probes differ from the rest, which state their progress and keep to it.
 const (
 	inferredProbe   = 0 // States nothing, so it may leave no gap in its seqs.
 	stragglingProbe = 1 // Sends flows into the windows that are closing.
+	skewedProbe     = 3 // Its clock is sometimes wrong.
+	lossyProbe      = 5 // Now and then it says that it has missed flows.
 )
 
 // A probe sends batches. In each window that a batch touches it puts one marker: a flow to a
@@ -29,6 +32,7 @@ const (
 type probe struct {
 	*workload
 	index      int
+	name       string
 	seq, marks int
 	run        int
 
@@ -44,11 +48,13 @@ type parcel struct {
 	rival    []flow // Other content to offer under the same name, once it is saved.
 }
 
+func (p *probe) isTwin() bool { return p.index >= probeCount }
+
 func (p *probe) next() batch {
 	if p.seq++; p.seq > batchesPerRun && p.index != inferredProbe {
 		p.run, p.seq = p.run+1, 1
 	}
-	return batch{Source: fmt.Sprintf("%sprobe%d", p.Prefix, p.index), Run: fmt.Sprint("r", p.run), Seq: p.seq, Flows: []flow{}}
+	return batch{Source: p.name, Run: fmt.Sprint("r", p.run), Seq: p.seq, Flows: []flow{}}
 }
 
 func (p *probe) content(from, to time.Time) []flow {
@@ -56,6 +62,9 @@ func (p *probe) content(from, to time.Time) []flow {
 	var flows []flow
 	for w := windowOf(from); w.Before(to); w = w.Add(windowLength) {
 		flows = append(flows, flow{Time: later(w, from), Src: endpoint(probeAddress(p.index), 1), Dst: endpoint(tallyAddress, p.marks)})
+	}
+	if p.isTwin() {
+		return flows[:1]
 	}
 	return append(flows, p.fleet.flows(from, to, flowsPerBatch)...)
 }
@@ -68,10 +77,19 @@ func (p *probe) pack(from, to time.Time) *parcel {
 		to = from.Add(time.Second)
 	}
 	c.Flows = p.content(from, to)
+	if p.isTwin() {
+		if c.Copies = 1; p.weighted[p.index-probeCount].Load() {
+			c.Copies = heavyCopies
+		}
+	}
+	if p.index == lossyProbe && chance(0.01) {
+		c.Lost = 1
+	}
 	switch last, percent := &c.Flows[len(c.Flows)-1], rand.IntN(100); {
 	case p.index == inferredProbe || c.intent != "":
 	case percent < 2:
 		c.rival = p.content(from, to)
+	case p.isTwin():
 	case percent == 2:
 		c.intent, last.Dst = invalid, "nowhere"
 	case percent == 3:
@@ -124,8 +142,8 @@ func (p *probe) finish(ctx context.Context, end time.Time) {
 	p.insist(ctx, b)
 }
 
-func (p *probe) insist(ctx context.Context, b batch) {
-	for ctx.Err() == nil && p.sendBatch(b, "", writeTimeout).Status != http.StatusOK {
+func (w *workload) insist(ctx context.Context, b batch) {
+	for ctx.Err() == nil && w.sendBatch(b, "", writeTimeout).Status != http.StatusOK {
 		sleep(ctx, retryPause)
 	}
 }
@@ -149,7 +167,7 @@ func (p *probe) progress(c *parcel) time.Time {
 func (p *probe) deliver(ctx context.Context, c *parcel) {
 	fickle := p.index != inferredProbe && chance(0.15) // Gives up at the first failure.
 	for ctx.Err() == nil {
-		if p.probesCut.Load() && p.index%2 == 0 {
+		if p.probesCut.Load() && p.index%2 == 0 && !p.isTwin() {
 			sleep(ctx, retryPause)
 			continue
 		}
@@ -185,9 +203,27 @@ func (p *probe) attempt(c *parcel, fickle bool) int {
 	return p.sendBatch(b, c.intent, timeout).Status
 }
 
+// sendBatch makes one attempt, with the probe's clock as it reads now.
+func (w *workload) sendBatch(b batch, why intent, timeout time.Duration) entry {
+	switch b.Clock = now(); {
+	case b.Source != w.probeName(skewedProbe):
+	case w.clockSlow.Load():
+		b.Clock = b.Clock.Add(-wrongBy)
+	case chance(0.01):
+		b.Clock = b.Clock.Add(wrongBy)
+	}
+	e := w.do(w.anyNode(), "/v1/flows", b, timeout)
+	e.Batch, e.Intent = &b, why
+	w.record.add(e)
+	return e
+}
+
 // follow sends a stored batch's rival, and keeps some batches to be sent again much later.
 func (p *probe) follow(c *parcel) {
 	if c.rival != nil {
+		if p.Heavy {
+			time.Sleep(rand.N(3 * time.Second)) // The slot may move meanwhile.
+		}
 		b := c.batch
 		b.Flows = c.rival
 		p.sendBatch(b, conflicting, writeTimeout)

@@ -4,11 +4,15 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 )
 
 const (
 	readerCount = 6
+	listerCount = 3 // So that one that waits for a dead leader does not miss the move that follows.
+	vigilEvery  = 20 * time.Millisecond
 	readEvery   = 300 * time.Millisecond
 )
 
@@ -27,6 +31,24 @@ func (w *workload) read(ctx context.Context, index int) {
 	}
 }
 
+// keepVigil asks one node about the present so often that a short lapse shows.
+func (w *workload) keepVigil(ctx context.Context, node string) {
+	for sleep(ctx, vigilEvery) {
+		from := windowOf(now())
+		w.record.add(w.ask(node, question{Path: "edges", Callee: w.Prefix + "db", From: from, To: from.Add(windowLength)}))
+	}
+}
+
+// listSources records which of our probes the nodes list.
+func (w *workload) listSources(ctx context.Context) {
+	for pause := readEvery; sleep(ctx, rand.N(pause)); {
+		e := w.ask(w.anyNode(), question{Path: "sources"})
+		pause = readEvery + time.Duration(len(e.Reply.Sources))*100*time.Microsecond // Others' sources may be many.
+		e.Reply.Sources = slices.DeleteFunc(e.Reply.Sources, func(s listedSource) bool { return !strings.HasPrefix(s.Name, w.Prefix) })
+		w.record.add(e)
+	}
+}
+
 func (w *workload) anyQuestion() question {
 	at := pick([]time.Time{
 		now(), now().Add(-freshness), w.near(&w.settledBefore), w.near(&w.finalBefore),
@@ -40,6 +62,8 @@ func (w *workload) anyQuestion() question {
 	q := question{Path: pick([]string{"hops", "edges"}), From: from, To: to}
 	switch {
 	case !w.Shared && chance(0.6):
+	case w.Scanned && chance(0.3):
+		q.Path, q.Callee = "edges", w.sink()
 	case chance(0.3):
 		q.Callee = w.tally()
 	case chance(0.7):
@@ -51,12 +75,16 @@ func (w *workload) anyQuestion() question {
 }
 
 // readEverything asks about each window of the run, and each node about each service over the whole run.
-func (w *workload) readEverything(ctx context.Context, end time.Time) {
+// With closing, the cluster must have every notice and late batch.
+func (w *workload) readEverything(ctx context.Context, end time.Time, closing bool) {
 	var filters []question
 	for _, name := range w.fleet.services() {
-		filters = append(filters, question{Caller: name}, question{Callee: name})
+		filters = append(filters, question{Caller: name, Closing: closing}, question{Callee: name, Closing: closing})
 	}
-	whole := question{}
+	if w.Scanned {
+		filters = append(filters, question{Path: "edges", Callee: w.sink(), Closing: closing})
+	}
+	whole := question{Closing: closing}
 	if w.Shared {
 		whole.Callee = w.tally()
 	}
@@ -74,14 +102,17 @@ func (w *workload) readEverything(ctx context.Context, end time.Time) {
 	}
 }
 
-// readFinal asks for hops and edges until the range is final, and its late batches have had time to show.
+// readFinal asks for hops and edges, or for the one that q names, until the range is final, and its late batches have had time to show.
 func (w *workload) readFinal(ctx context.Context, node string, q question, from, to time.Time) bool {
 	q.From, q.To = from, to
-	for _, q.Path = range []string{"hops", "edges"} {
+	paths := []string{"hops", "edges"}
+	if q.Path != "" {
+		paths = []string{q.Path}
+	}
+	for _, q.Path = range paths {
 		for {
 			e := w.ask(node, q)
-			e.Question.Closing = e.Status == http.StatusOK && !e.Reply.FinalBefore.Before(to) && !e.Reply.Stale
-			if e.Question.Closing {
+			if e.Status == http.StatusOK && !e.Reply.FinalBefore.Before(to) && !e.Reply.Stale {
 				w.record.add(e)
 				break
 			}

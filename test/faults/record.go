@@ -24,6 +24,8 @@ type plan struct {
 	Version    int
 	Prefix     string // Starts every name of this run.
 	Shared     bool   // Others send to the cluster too, so totals are not ours alone.
+	Heavy      bool   // Each probe has a twin, whose load makes slots move.
+	Scanned    bool   // The sink is scanned, so that there are too many hops to ask for all.
 	Start      time.Time
 	Slack      time.Duration
 	CloseDelay time.Duration
@@ -33,7 +35,10 @@ type plan struct {
 
 func (p plan) tally() string { return p.Prefix + "tally" }
 
-// A question is a GET of edges, hops or whois.
+// sink is the gateway that is scanned. The checker does not tell its ports apart, so only its edges are asked for.
+func (p plan) sink() string { return p.Prefix + "sink" }
+
+// A question is a GET of edges, hops, whois or sources.
 type question struct {
 	Path           string
 	Caller, Callee string    `json:",omitempty"`
@@ -62,6 +67,7 @@ type entry struct {
 	CutOff bool   `json:",omitempty"` // Node reached no peer from Sent to Done.
 	Calm   bool   `json:",omitempty"` // Nothing should have troubled the clients from Sent to Done.
 	Muted  bool   `json:",omitempty"` // Half of the probes sent nothing from Sent to Done.
+	Moved  string `json:",omitempty"` // A probe's slot was seen on another log.
 	Broken *coded `json:",omitempty"` // A promise that was seen to break during the run.
 }
 

@@ -23,7 +23,11 @@ type batch struct {
 	Seq            int       `json:"seq"`
 	CompleteBefore time.Time `json:"complete_before,omitzero"`
 	Last           bool      `json:"last,omitempty"`
+	Clock          time.Time `json:"clock,omitzero"`
+	Lost           int       `json:"lost,omitempty"`
 	Flows          []flow    `json:"flows"`
+	Copies         int       `json:"copies,omitempty"` // If set, it travels in binary, with its one flow so many times.
+	Scan           bool      `json:"scan,omitempty"`   // Each copy goes to the next port.
 }
 
 type event struct {
@@ -73,7 +77,7 @@ type windowLabel struct {
 	Start   time.Time `json:"start"`
 	End     time.Time `json:"end"`
 	State   string    `json:"state"`
-	Notices []any     `json:"notices,omitempty"`
+	Notices []coded   `json:"notices,omitempty"`
 }
 
 type possibleCaller struct {
@@ -106,9 +110,18 @@ type reply struct {
 	Workload string `json:"workload,omitempty"`
 	Settled  bool   `json:"settled,omitempty"`
 
+	Sources []listedSource `json:"sources,omitempty"`
+	Slots   []int          `json:"slots,omitempty"`
+	Leaders []string       `json:"leaders,omitempty"`
+
 	Healthy  bool    `json:"healthy,omitempty"`
 	Problems []any   `json:"problems,omitempty"`
 	Groups   []group `json:"groups,omitempty"`
+}
+
+type listedSource struct {
+	Name     string    `json:"name"`
+	Progress time.Time `json:"progress"`
 }
 
 type group struct {

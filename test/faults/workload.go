@@ -15,8 +15,10 @@ type workload struct {
 	fleet  *fleet
 	echoes echoes
 
-	probesCut  atomic.Bool // Half of the probes can't send.
-	leasesDown atomic.Bool // One lease source can't.
+	probesCut  atomic.Bool             // Half of the probes can't send.
+	leasesDown atomic.Bool             // One lease source can't.
+	clockSlow  atomic.Bool             // One probe's clock is behind.
+	weighted   [probeCount]atomic.Bool // Whose twins send heavy batches.
 
 	settledBefore, finalBefore watermark // The furthest that a reader has seen.
 }
@@ -38,8 +40,8 @@ func (w *workload) near(m *watermark) time.Time {
 }
 
 // play runs the clients for as long as during takes. It then ends every source, waits up to
-// patience for all windows to be final, and reads them from every node.
-func (w *workload) play(patience time.Duration, during func()) {
+// patience for all windows to be final, and reads them from every node. It reports whether it could.
+func (w *workload) play(patience time.Duration, during func()) bool {
 	ctx, giveUp := context.WithCancel(context.Background())
 	defer giveUp()
 	running, stop := context.WithCancel(ctx)
@@ -51,7 +53,7 @@ func (w *workload) play(patience time.Duration, during func()) {
 	probes, resume := w.begin(ctx, stated, inferred)
 	if !deadline.Stop() {
 		w.record.broken("recovery", "the cluster took no writes for %v", patience)
-		return
+		return false
 	}
 
 	var senders, readers sync.WaitGroup
@@ -65,6 +67,10 @@ func (w *workload) play(patience time.Duration, during func()) {
 	senders.Go(func() { inferred.play(ctx, running) })
 	senders.Go(func() { w.straggle(ctx, running) })
 	senders.Go(func() { w.echo(running) })
+	senders.Go(func() { w.followSlots(running) })
+	for range listerCount {
+		readers.Go(func() { w.listSources(ctx) })
+	}
 	for i := range readerCount {
 		readers.Go(func() { w.read(ctx, i) })
 	}
@@ -77,15 +83,19 @@ func (w *workload) play(patience time.Duration, during func()) {
 	defer deadline.Stop()
 	end := windowOf(now().Add(time.Second)).Add(windowLength)
 	senders.Wait()
+	sleep(ctx, time.Until(end)-time.Second) // A short --future-limit would refuse the end.
 	for _, p := range probes {
 		p.finish(ctx, end)
 	}
 	for _, name := range []string{"stated", "inferred", "straggler"} {
 		w.sendLeases(ctx, leaseRequest{Source: w.Prefix + name, CompleteBefore: end, Last: true, Events: []event{}}, "")
 	}
-	w.readEverything(ctx, end)
+	w.readEverything(ctx, end, true)
+	w.finalBefore.raise(end)
+	finished := ctx.Err() == nil
 	giveUp()
 	readers.Wait()
+	return finished
 }
 
 // begin makes every source known to the cluster before any of them lets a window of the run go.
@@ -95,8 +105,8 @@ func (w *workload) begin(ctx context.Context, stated, inferred *scheduler) (prob
 	w.sendLeases(ctx, leaseRequest{Source: w.Prefix + "straggler", CompleteBefore: listed, Events: []event{}}, "")
 	w.sendLeases(ctx, inferred.request(false), "")
 	sleep(ctx, later(w.Start, now().Add(time.Second)).Sub(now()))
-	for i := range probeCount {
-		p := &probe{workload: w, index: i, pending: map[*parcel]bool{}}
+	for i := range w.probes() {
+		p := &probe{workload: w, index: i, name: w.probeName(i), pending: map[*parcel]bool{}}
 		probes, resume = append(probes, p), append(resume, p.announce(ctx))
 	}
 	return probes, resume
