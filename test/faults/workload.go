@@ -100,7 +100,7 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 
 // begin makes every source known to the cluster before any of them lets a window of the run go.
 func (w *workload) begin(ctx context.Context, stated, inferred *scheduler) (probes []*probe, resume []time.Time) {
-	listed := now()
+	listed := earlier(now(), w.Start) // A new cluster may be up only later, and a marker with no owner tells nothing.
 	w.sendLeases(ctx, leaseRequest{Source: w.Prefix + stated.name, CompleteBefore: listed, Events: w.fleet.listing(listed)}, "")
 	w.sendLeases(ctx, leaseRequest{Source: w.Prefix + "straggler", CompleteBefore: listed, Events: []event{}}, "")
 	w.sendLeases(ctx, inferred.request(false), "")
