@@ -57,6 +57,24 @@ Bursts were switched on and off every few seconds, while a probe timed acknowled
 
 In the last run the disk stalled between two bursts, and acknowledgements took up to 2.3 s. Explain takes over 2 s in a burst, because it waits its turn. In one further run counting fell behind from the first second, before any question was asked, and ingest refused for a minute; the same build did not do it again, and the cause is not known.
 
+### Links, a kept joiner, and rests
+
+Summing windows was only a third of a whole-graph read. The rest was sorting each shard's rows into edges with their ways and times, and merging those, although blast radius and changes use neither. They now ask for *links*: a pair's flows and four marks, with a callee's callers in no order, summed through a table indexed by caller. One shard's read fell from 12.9 to 7.6 ms, and from 27 to 21 ms with nothing cached.
+
+The guess was that this read was what took ingest's CPU. The profile of a burst showed explain taking more, a third of the node. Each search filled a new joiner from the start of its range, which after six minutes meant a read of the lease archive for each address. Now one joiner serves a minute, and starts at the final time. With that fixed, looking up both ends of 1,500 samples was the next cost, so addresses are ranked first. While heavy questions or searches queue, each rests as long as it worked.
+
+Three nodes with four processors each, 2.5M flows a second, in the second redeploy of a 7-minute run. Other work shared the same 16 cores.
+
+| ms | Load average | Blast radius: median, greatest | Changes | Explain | Acknowledged, p99: between bursts, in them |
+|---|---|---|---|---|---|
+| Release 0.1.0 | 20 | 181, 328 | 177, 368 | 389, 1,611 | 39, 205 |
+| Links and rests | 18 | 163, 217 | 142, 232 | 1,246, 1,331 | 27, 42 |
+| With the fixes to explain too | 29 | 211, 326 | 207, 344 | 212, 1,203 | 27, 58 |
+| Before, at the same time as the next row | 41 | 599, 1,288 | 690, 1,300 | 1,405, 1,975 | 178, 302 |
+| All but the ranking of addresses | 41 | 334, 605 | 422, 755 | 1,523, 2,685 | 264, 196 |
+
+Only the last two rows compare directly, and there the cores were overcommitted. A burst is 8 askers a node. They pay for the rests: their slowest blast radius and changes took 1.2 and 1.5 s, and a third of their explains were refused, where a quarter had been. None of this was repeated at 5M flows a second.
+
 ## JSON
 
 | | `encoding/json` | json v2 | Ours |
