@@ -120,14 +120,14 @@ func fetchFinal(ctx context.Context, node *client.Client, window hop.Window) (ho
 	query := client.Query{From: window.Start().UTC(), To: window.End().UTC(), Callee: fleet.Checkout, Limit: 1}
 	glance, cancel := context.WithTimeout(ctx, queryLimit)
 	defer cancel()
-	if hops, err = node.Hops(glance, query); err != nil || !hops.Coverage.IsFinal() {
+	if hops, err = node.Hops(glance, query); err != nil || !hops.IsFinal() {
 		return hops, edges, errors.Join(err, errors.New("it is not final"))
 	}
 	query.Callee, query.Limit = "", client.All
 	if hops, err = node.Hops(ctx, query); err != nil {
 		return hops, edges, err
 	}
-	if edges, err = node.Edges(ctx, query); err == nil && (!hops.Coverage.IsFinal() || !edges.Coverage.IsFinal()) {
+	if edges, err = node.Edges(ctx, query); err == nil && (!hops.IsFinal() || !edges.IsFinal()) {
 		err = errors.New("part of it could not be read")
 	}
 	return hops, edges, err

@@ -23,7 +23,7 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 		return j.owners.err
 	}
 	slices.Sort(j.changed)
-	if ix := j.index(b); ix != nil && j.lookUp(ix, b) == nil {
+	if ix := j.index(b); ix != nil && j.lookUp(ix) == nil {
 		for _, m := range j.moved {
 			c := t.counter(m.window, false)
 			c.add(j.was[m.from:m.to], -1)
@@ -110,7 +110,7 @@ func (m *moves) addMove(w hop.Window, was, is hop.Key) {
 	m.moved[len(m.moved)-1].to++
 }
 
-func (j *Joiner) lookUp(ix *index, b Block) error {
+func (j *Joiner) lookUp(ix *index) error {
 	j.was, j.is, j.moved, j.found = j.was[:0], j.is[:0], j.moved[:0], j.found[:0]
 	j.buckets = ix.buckets(j.buckets[:0], j.changed)
 	j.touched.reset(len(j.owners.slots))

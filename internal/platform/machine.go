@@ -42,6 +42,7 @@ func Open(dir string, log *slog.Logger) (*Machine, error) {
 	if !locked {
 		return nil, fmt.Errorf("the data directory %s is in use by another process: stop it, or choose another directory", dir)
 	}
+	shareOneCore()
 	return &Machine{dir: osFS(dir), log: log, lock: lock, started: time.Now(), lanes: map[*goLane]struct{}{}}, nil
 }
 
