@@ -223,7 +223,7 @@ func (c *checker) checkMinority(e *entry) {
 // checkCalm checks that a healthy cluster takes writes and gives fresh answers, so that new edges show within 5 s.
 func (c *checker) checkCalm(e *entry) {
 	for _, calm := range c.calms {
-		if e.Sent.Before(calm.Sent) || e.Done.After(calm.Done) {
+		if e.Sent.Before(calm.Sent) || e.Done.After(calm.Done) || calm.Among != nil && !slices.Contains(calm.Among, e.Node) {
 			continue
 		}
 		c.counts["requests to a healthy cluster"]++

@@ -62,6 +62,7 @@ var longFaults = []fault{
 	{"move-control", false, inAMove(theControl)},
 	{"move-failover", false, inAFailover},
 	{"outgrow", false, outgrow},
+	{"outgrow-calmly", false, outgrowCalmly},
 	{"scan", false, scan},
 	{"backup", false, func(t *trial, _ *node) { t.takeBackup(false) }},
 	{"resize", false, resize},

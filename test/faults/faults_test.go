@@ -184,5 +184,6 @@ var plants = []plant{
 	{"a wrong owner", "whois", when(func(e *entry) bool { return e.Question != nil && e.Question.Path == "whois" },
 		func(e *entry) { e.Reply.Settled, e.Reply.Workload = true, "x" })},
 	{"an undocumented status", "refusals", when(repeated, func(e *entry) { e.Status = 500 })},
+	{"a stale answer in a healthy cluster", "undisturbed", when(openHops, func(e *entry) { e.Calm, e.Among, e.Reply.Stale = true, []string{e.Node}, true })},
 	{"a cut-off node that acknowledges", "minority", when(saved, func(e *entry) { e.CutOff = true })},
 }

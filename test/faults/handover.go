@@ -2,20 +2,20 @@ package main
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // Routing shows a move only when it is over. But a moving slot's batches wait, so a move is under
-// way when one slot's heartbeat is held while the same node answers another's.
+// way when one slot's heartbeat is held while the same node passes on another's.
 
 const (
 	heldFor    = 10 * time.Millisecond
-	moveWithin = 30 * time.Second // At 800,000 flows a second too many, it takes about 7 s.
+	moveWithin = 30 * time.Second // With -heavy, a slot moves every few seconds.
 )
 
 // A handover is a move that was caught under way.
@@ -85,28 +85,28 @@ func (t *trial) catchMove() (h handover, ok bool) {
 			time.Sleep(heldFor)
 			continue
 		}
-		led := t.work.byLeader(h.routing)
-		if len(led) == 0 {
-			continue
-		}
-		leader := slices.MaxFunc(slices.Collect(maps.Keys(led)), func(a, b string) int { return len(led[a]) - len(led[b]) })
-		h.giver = t.nodeAt(leader, nil)
-		if h.probe, ok = t.heldProbe(leader, led[leader]); ok && h.giver != nil {
+		if h.probe, ok = t.heldProbe(h.routing); ok {
+			h.giver = t.nodeAt(t.work.leaderOf(h.routing, h.probe), h.control)
 			return h, true
 		}
 	}
 	return h, false
 }
 
-// heldProbe gives a probe whose heartbeat waits while another's is answered three times over.
-func (t *trial) heldProbe(leader string, probes []int) (probe int, ok bool) {
-	answered := make(chan int, len(probes))
-	for _, i := range probes {
-		go func() {
-			if t.heartbeat(leader, i) {
-				answered <- i
-			}
-		}()
+// heldProbe gives a probe whose heartbeat waits while its leader gets another's through twice.
+func (t *trial) heldProbe(routing reply) (probe int, ok bool) {
+	var waiting [probeCount]atomic.Bool
+	answered := make(chan int, probeCount)
+	for leader, probes := range t.work.byLeader(routing) {
+		for _, i := range probes {
+			waiting[i].Store(true)
+			go func() {
+				defer waiting[i].Store(false)
+				if t.heartbeat(leader, i) {
+					answered <- i
+				}
+			}()
+		}
 	}
 	var free int
 	select {
@@ -115,17 +115,16 @@ func (t *trial) heldProbe(leader string, probes []int) (probe int, ok bool) {
 		return 0, false
 	}
 	time.Sleep(heldFor)
-	for range 2 {
-		if !t.heartbeat(leader, free) {
-			return 0, false
+	for _, i := range rand.Perm(probeCount) {
+		passed := 0
+		for ; passed < 2 && waiting[i].Load() && t.heartbeat(t.work.leaderOf(routing, i), free); passed++ {
+			time.Sleep(heldFor)
+		}
+		if passed == 2 && waiting[i].Load() {
+			return i, true
 		}
 	}
-	done := []int{free}
-	for len(answered) > 0 {
-		done = append(done, <-answered)
-	}
-	at := slices.IndexFunc(probes, func(i int) bool { return !slices.Contains(done, i) })
-	return probes[max(at, 0)], at >= 0
+	return 0, false
 }
 
 // heartbeat repeats the first request of a probe's twin, which changes nothing.
@@ -141,9 +140,8 @@ func (t *trial) awaitTaker(ctx context.Context, h handover, struck *node) string
 		if !ok || t.work.logOf(r, h.probe) == t.work.logOf(h.routing, h.probe) {
 			continue
 		}
-		if log := t.work.logOf(r, h.probe); log < len(h.routing.Leaders) {
-			return t.nodeAt(h.routing.Leaders[log], &node{name: "unknown"}).name
-		}
+		r.Leaders = h.routing.Leaders
+		return t.nodeAt(t.work.leaderOf(r, h.probe), &node{name: "unknown"}).name
 	}
 	return "not seen"
 }

@@ -46,12 +46,20 @@ func (p plan) probeName(index int) string {
 // logOf gives the log of a probe and its twin.
 func (w *workload) logOf(r reply, probe int) int { return r.Slots[slotOf(w.probeName(probe))] }
 
+// leaderOf gives the address of the node that leads a probe's log, or "".
+func (w *workload) leaderOf(r reply, probe int) string {
+	if log := w.logOf(r, probe); log < len(r.Leaders) {
+		return r.Leaders[log]
+	}
+	return ""
+}
+
 // byLeader groups the probes by the node that leads their log, if one does.
 func (w *workload) byLeader(r reply) map[string][]int {
 	led := map[string][]int{}
 	for i := range probeCount {
-		if log := w.logOf(r, i); log < len(r.Leaders) && r.Leaders[log] != "" {
-			led[r.Leaders[log]] = append(led[r.Leaders[log]], i)
+		if leader := w.leaderOf(r, i); leader != "" {
+			led[leader] = append(led[leader], i)
 		}
 	}
 	return led

@@ -8,8 +8,10 @@ import (
 	"time"
 )
 
-// nodesPerShards is how many nodes a cluster has before it adds hop shards, and again before it adds more.
-const nodesPerShards = 18
+const (
+	nodesPerShards = 18               // A cluster adds hop shards each time it grows past a multiple of this.
+	sharedWithin   = 4 * windowLength // By then they have final windows, if --future-limit and --slack are short.
+)
 
 // disturb injects a fault soon, and reports whether the cluster recovered.
 func (t *trial) disturb() bool {
@@ -18,35 +20,51 @@ func (t *trial) disturb() bool {
 	return t.awaitHealth()
 }
 
-// outgrow takes the cluster past its next number of shards. Faults go on until the new shards have
-// final windows, if --future-limit and --slack are short. One backup is from before that.
+// outgrow takes the cluster past its next number of shards, with faults until the new ones have
+// final windows. One backup is from before that.
 func outgrow(t *trial, _ *node) {
-	const sharedWithin = 4 * windowLength
-	shards := func() int {
-		return len(slices.DeleteFunc(t.status(t.anyNode()).Groups, func(g group) bool { return !strings.HasPrefix(g.Name, "shard") }))
-	}
-	before := shards()
-	if len(t.nodes) > 2*nodesPerShards {
+	if !t.addShards(t.disturb, func() bool { time.Sleep(rand.N(time.Second)); return t.strikeControl() }) {
 		return
 	}
-	for len(t.nodes)%nodesPerShards != 0 {
-		t.grow()
-	}
-	if !t.disturb() {
-		return
-	}
-	t.grow()
-	time.Sleep(rand.N(time.Second))
-	if !t.strikeControl() || !t.await("adding shards", func() (bool, string) { return shards() > before, fmt.Sprint("there are ", shards()) }) {
-		return
-	}
-	t.log.fault("  %d nodes have %d shards", len(t.nodes), shards())
 	t.takeBackup(false)
 	for end := time.Now().Add(sharedWithin); time.Now().Before(end); {
 		if !t.disturb() {
 			return
 		}
 	}
+}
+
+// outgrowCalmly does so with no faults, so the clients of the older nodes must notice nothing.
+func outgrowCalmly(t *trial, _ *node) {
+	e := entry{Sent: now(), Calm: true, Among: t.allNodes()}
+	if t.addShards(t.awaitHealth, t.awaitHealth) {
+		time.Sleep(sharedWithin)
+		e.Done = now()
+		t.log.add(e)
+	}
+}
+
+// addShards adds nodes until there are more shards, twice in a run at most. It calls before and
+// after around the last node's start.
+func (t *trial) addShards(before, after func() bool) bool {
+	shards := func() int {
+		return len(slices.DeleteFunc(t.status(t.nodes[0].address).Groups, func(g group) bool { return !strings.HasPrefix(g.Name, "shard") }))
+	}
+	had := shards()
+	if len(t.nodes) > 2*nodesPerShards {
+		return false
+	}
+	for len(t.nodes)%nodesPerShards != 0 {
+		t.grow()
+	}
+	if !before() {
+		return false
+	}
+	if t.grow(); !after() || !t.await("adding shards", func() (bool, string) { return shards() > had, fmt.Sprint("there are ", had) }) {
+		return false
+	}
+	t.log.fault("  %d nodes have %d shards", len(t.nodes), shards())
+	return true
 }
 
 // resize grows the cluster to six nodes and shrinks it to three, with faults during the moves.
