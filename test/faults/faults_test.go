@@ -2,12 +2,13 @@ package main
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/programtest"
 )
 
 // TestPromisesHoldThroughFaults takes about a minute. It leaves out the faults that need root.
@@ -16,14 +17,15 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 		t.Skip("runs a real cluster for a minute")
 	}
 	dir := t.TempDir()
+	binary, err := programtest.Build(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
 	o := options{
 		plan:   plan{Slack: 3 * time.Second, CloseDelay: 2 * time.Second, Silence: time.Hour, ClockError: 50 * time.Millisecond, Heavy: true},
-		binary: filepath.Join(dir, "leasemap"), dir: filepath.Join(dir, "nodes"), recordFile: filepath.Join(dir, "record.jsonl.gz"),
+		binary: binary, dir: filepath.Join(dir, "nodes"), recordFile: filepath.Join(dir, "record.jsonl.gz"),
 		serveFlags: "--outage-pause 2s", faultNames: "move-giver,slow-clock,kill,pause,old-disk-alone,empty-disk,damaged-disk,kill-all",
 		shortest: time.Second, longest: 3 * time.Second, patience: 2 * time.Minute,
-	}
-	if out, err := exec.Command("go", "build", "-o", o.binary, "../../cmd/leasemap").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
 	}
 	if err := playLocal(o); err != nil {
 		t.Fatal(err)

@@ -37,7 +37,7 @@ func main() {
 	flag.StringVar(&o.ca, "ca", "", "with -to: the CA certificate's file")
 	flag.StringVar(&o.token, "token", "", "with -to: the admin token, or @FILE")
 	flag.BoolVar(&o.Shared, "shared", false, "with -to: others send to the cluster too")
-	flag.BoolVar(&o.Heavy, "heavy", false, "keep one node overloaded by 800,000 flows a second or more, so that slots keep moving")
+	flag.BoolVar(&o.Heavy, "heavy", false, "keep one node overloaded by 800,000 flows a second or more, so that slots keep moving; for up to five nodes")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long to send; at most 3h")
 	flag.DurationVar(&o.patience, "patience", 10*time.Minute, "how long the cluster may take to recover")
 	flag.DurationVar(&o.Slack, "slack", 100*time.Second, "the cluster's --slack")
