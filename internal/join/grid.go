@@ -106,7 +106,7 @@ func (g *grid) stripe(e end, s int) iter.Seq[[]flow] {
 				t = &g.tiles[other*stripes+s]
 			}
 			for _, chunk := range t.full {
-				if platform.Warm(chunk[:]); !yield(chunk[:]) {
+				if !yield(chunk[:]) {
 					return
 				}
 			}
