@@ -124,7 +124,7 @@ func (b *backlog) progress(sending *parcel) int64 {
 		}
 	}
 	for _, p := range b.kept {
-		if codeOf(p.outcome.Err) != api.CodeExpired {
+		if api.CodeOf(p.outcome.Err) != api.CodeExpired {
 			earliest = min(earliest, p.earliest)
 		}
 	}

@@ -84,7 +84,7 @@ func (o *outbox) deliver(p *parcel, sender *Sender, progress int64) {
 		o.lost += uint64(p.flows)
 	case refused:
 		p.refused, p.retryAt = true, time.Now().Add(retryRefused)
-		if codeOf(p.outcome.Err) == api.CodeExpired {
+		if api.CodeOf(p.outcome.Err) == api.CodeExpired {
 			p.retryAt = time.Time{}
 		}
 	}

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"errors"
-
 	"github.com/leasemap/leasemap/api"
 )
 
@@ -33,20 +31,12 @@ type Outcome struct {
 	Attempts, Overloads int
 }
 
-// codeOf returns the code of the cluster's refusal in err, or "" if there is none.
-func codeOf(err error) api.Code {
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
-		return refusal.Code
-	}
-	return ""
-}
-
-func overloaded(err error) bool { return codeOf(err) == api.CodeOverloaded }
+func overloaded(err error) bool { return api.CodeOf(err) == api.CodeOverloaded }
 
 // aboutContent reports whether the cluster refused a batch for what it holds, so
 // that other batches may still get through.
 func aboutContent(err error) bool {
-	switch codeOf(err) {
+	switch api.CodeOf(err) {
 	case api.CodeInvalid, api.CodeTooLarge, api.CodeConflict, api.CodeFutureTime, api.CodeExpired:
 		return true
 	}

@@ -141,7 +141,7 @@ func (c *Client) ask(ctx context.Context, via *http.Client, node string, r reque
 	switch {
 	case err == nil:
 		c.router.answered(node)
-	case codeOf(err) == "" && !errors.Is(ctx.Err(), context.Canceled):
+	case api.CodeOf(err) == "" && !errors.Is(ctx.Err(), context.Canceled):
 		c.router.failed(node)
 	}
 	return body, err
@@ -207,7 +207,7 @@ func retryable(err error) bool {
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 		return false
 	}
-	code := codeOf(err)
+	code := api.CodeOf(err)
 	return code == "" || code.Status() == http.StatusTooManyRequests || code.Status() == http.StatusServiceUnavailable
 }
 

@@ -49,7 +49,7 @@ func TestQueryPassesOverPausedAndFailingNodes(t *testing.T) {
 
 func TestFirmRefusalIsNotAskedElsewhere(t *testing.T) {
 	c := connect(t, Config{Nodes: []string{node(t, refusing(api.CodeForbidden)), node(t, echo)}, OnlyNodes: true})
-	if _, err := c.Status(t.Context()); codeOf(err) != api.CodeForbidden {
+	if _, err := c.Status(t.Context()); api.CodeOf(err) != api.CodeForbidden {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -211,7 +211,7 @@ func (r *router) adopt(from string, routing api.Routing, err error) {
 	defer r.mu.Unlock()
 	r.refreshing, r.refreshed = false, time.Now()
 	if err != nil {
-		if codeOf(err) == "" {
+		if api.CodeOf(err) == "" {
 			r.failedAt[from] = time.Now()
 		}
 		return

@@ -105,7 +105,7 @@ func (s *Sender) attempt(ctx context.Context, batch []byte, avoid string) (api.V
 	case err == nil, overloaded(err) && !reply.Forwarded && s.streams():
 		// Every other node would pass on this leader's refusal, after a new handshake.
 		s.router.answered(s.node)
-	case codeOf(err) == "" && ctx.Err() == nil && (took >= timeout || neverSent(err)):
+	case api.CodeOf(err) == "" && ctx.Err() == nil && (took >= timeout || neverSent(err)):
 		// A connection that merely broke, such as an idle one, is no sign of a bad node.
 		s.router.failed(s.node)
 	}
@@ -120,7 +120,7 @@ func (s *Sender) attempt(ctx context.Context, batch []byte, avoid string) (api.V
 func (o *Outcome) record(verdict api.Verdict, err error) {
 	o.Attempts++
 	o.Err = err
-	switch code := codeOf(err); {
+	switch code := api.CodeOf(err); {
 	case err == nil:
 		o.Fate = Fate(verdict)
 	case code == api.CodeOverloaded:

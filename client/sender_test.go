@@ -102,7 +102,7 @@ func TestFateTellsWhatTheClusterHolds(t *testing.T) {
 				cluster := ingesttest.Start(t)
 				cluster.Inject(inTurn(tc.faults...))
 				got := newSender(t, Config{Nodes: cluster.Nodes, Transport: transport}).Send(t.Context(), batchOf("probe", 1))
-				if flows := len(cluster.State().Flows); got.Fate != tc.want || codeOf(got.Err) != tc.code || flows != tc.flows {
+				if flows := len(cluster.State().Flows); got.Fate != tc.want || api.CodeOf(got.Err) != tc.code || flows != tc.flows {
 					t.Fatalf("got %+v with %d flows stored; want %s, code %q, %d flows", got, flows, tc.want, tc.code, tc.flows)
 				}
 			})

@@ -12,6 +12,7 @@ containers, with leases up to 90 s late.
 | | [The baseline, and the gain over it](baseline.md) |
 | Ingest | [How a probe states progress, retries and spools](client.md) |
 | | [Streams, not HTTP, for probes](probe-transport.md) |
+| | [A slow clock, or a slow path](slow-clocks.md) |
 | | [What a flow log stores, and what it works out again](flow-log.md) |
 | Join | [An append-only lease table, with an archive](lease-table.md) |
 | | [Eight-byte slots for addresses](join-table.md) |
@@ -29,6 +30,8 @@ containers, with leases up to 90 s late.
 | | [Placing and moving copies](placement.md) |
 | | [What grows with the cluster](scaling.md) |
 | | [Falling behind, and catching up](under-pressure.md) |
+| | [Move slots by load](balancing.md) |
+| | [What a node's death costs](losing-a-node.md) |
 | | [Restore by preparing the founders' disks](backup.md) |
 | Real inputs | [Knowing that a Kubernetes watch is current](kubernetes-leases.md) |
 | | [The times of conntrack's flows](probe.md) |
