@@ -73,6 +73,9 @@ func (l *leader) tick() {
 	if l.idle(&d, now) && now < l.tickedAt+idleTickInterval-tickInterval/2 {
 		return
 	}
+	if d.Plan != nil {
+		config.Env.Log().Info("moving slots to even out the load", "moves", d.Plan.String())
+	}
 	l.ticking, l.tickedAt = true, now
 	shards := shardCounts{Count: uint16(config.Shards()), Founding: uint16(config.FoundingShards)}
 	l.m.group.Propose(entry{Tick: &tickEntry{Tick: t, Shards: shards, Digest: d}}.encode(), func(_ []byte, err error) {

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/wire"
@@ -22,6 +24,14 @@ type plan struct {
 	Moves []SlotMove
 	// CloseBefore is how far the takers had closed. If closing has gone on since, the plan is void.
 	CloseBefore hop.Time
+}
+
+func (p *plan) String() string {
+	var parts []string
+	for _, m := range p.Moves {
+		parts = append(parts, fmt.Sprintf("%d from log %d to %d", len(m.Slots), m.From, m.To))
+	}
+	return strings.Join(parts, ", ")
 }
 
 // An arrival says that log To has its slots of the moves with this ID.

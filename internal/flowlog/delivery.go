@@ -106,16 +106,38 @@ func (d *delivery) backlog() (uncounted int64, waiting time.Duration) {
 	return uncounted, waiting
 }
 
+// next returns the entry that a shard is to get now, or nil: all the steps that it lacks, or
+// a piece of the first.
+func (d *delivery) next(shard int) []byte {
+	var whole [][]byte
+	for number := d.shards[shard].applied + 1; ; number++ {
+		o := d.find(number)
+		ready := o != nil && o.parts != nil
+		switch {
+		case ready && len(o.parts[shard]) == 1:
+			whole = append(whole, o.parts[shard][0])
+		case len(whole) > 0:
+			return piece.Bundle(whole)
+		case ready:
+			// If the shard has taken every piece and still lacks the step, a piece from an
+			// earlier leader came in between, so they all go again.
+			return o.parts[shard][d.shards[shard].taken%len(o.parts[shard])]
+		default:
+			return nil
+		}
+	}
+}
+
 func (d *delivery) send(shard int) {
-	o := d.find(d.shards[shard].applied + 1)
-	if d.shards[shard].sending || o == nil || o.parts == nil {
+	if d.shards[shard].sending {
+		return
+	}
+	entry := d.next(shard)
+	if entry == nil {
 		return
 	}
 	d.shards[shard].sending = true
-	// If the shard has taken every piece and still lacks the step, a piece from an
-	// earlier leader came in between, so they all go again.
-	pieces := o.parts[shard]
-	d.l.m.cfg.Cluster.SubmitToShard(shard, pieces[d.shards[shard].taken%len(pieces)], func(result []byte, err error) {
+	d.l.m.cfg.Cluster.SubmitToShard(shard, entry, func(result []byte, err error) {
 		if err != nil {
 			d.l.after(resendAfter, func() { d.resume(shard) })
 		} else {

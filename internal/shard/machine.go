@@ -13,6 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/history"
 	"github.com/leasemap/leasemap/internal/hop"
 	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/piece"
 	"github.com/leasemap/leasemap/internal/platform"
 	"github.com/leasemap/leasemap/internal/replica"
 )
@@ -114,28 +115,37 @@ func (m *Machine) newState() *state {
 	}
 }
 
-// Apply applies a hop.Step if it is its log's next, and otherwise ignores it. It
-// returns the number of that log's last applied step, in 8 little-endian bytes,
+// Apply applies each hop.Step in an entry if it is its log's next, and otherwise ignores it.
+// It returns the number of that log's last applied step, in 8 little-endian bytes,
 // or nothing for a piece that completes no step.
 func (m *Machine) Apply(index uint64, entry []byte) []byte {
 	s := m.state.Load()
-	data, err := s.unfinished.Add(entry)
-	if data == nil && err == nil {
+	whole, err := s.unfinished.Add(entry)
+	if whole == nil && err == nil {
 		return nil
 	}
-	if err := cmp.Or(err, m.step.Decode(data)); err != nil {
-		m.config.Env.Fail(fmt.Errorf("entry %d of shard %d: %w", index, m.config.Shard, err))
-		return nil
+	for data := range piece.Unbundle(whole) {
+		if err = cmp.Or(err, m.offer(s, data)); err != nil {
+			m.config.Env.Fail(fmt.Errorf("entry %d of shard %d: %w", index, m.config.Shard, err))
+			return nil
+		}
+	}
+	return m.applied(m.step.Log)
+}
+
+// offer applies the step that data encodes, if it is due.
+func (m *Machine) offer(s *state, data []byte) error {
+	if err := m.step.Decode(data); err != nil {
+		return err
 	}
 	if last := s.progress(m.step.Log).Number; m.step.Number == last+1 || m.step.First && last == 0 {
 		s.unfinished.Forget(m.step.Log)
 		if err := m.applyStep(s, data); err != nil {
-			m.config.Env.Fail(fmt.Errorf("shard %d: %w", m.config.Shard, err))
-			return nil
+			return err
 		}
 		m.shrink(s)
 	}
-	return m.applied(m.step.Log)
+	return nil
 }
 
 // applyStep applies m.step, which data encodes. Readers see all of it or none.
