@@ -36,6 +36,7 @@ type balancer struct {
 	slots [wire.Slots]struct{ flows, seconds float64 }
 	// leaders has the newest load of each log, without its flows.
 	leaders map[uint16]Load
+	efforts map[uint32]*effort // By node.
 	// strain is the flows by which the most uneven node has been off, up to Served at.
 	strain float64
 	at     time.Duration
@@ -51,8 +52,12 @@ func (b *balancer) measure(log uint16, load Load, slots *[wire.Slots]uint16) {
 		}
 	}
 	if b.leaders == nil {
-		b.leaders = map[uint16]Load{}
+		b.leaders, b.efforts = map[uint16]Load{}, map[uint32]*effort{}
 	}
+	if b.efforts[load.Node] == nil {
+		b.efforts[load.Node] = new(effort)
+	}
+	b.efforts[load.Node].add(load)
 	load.Flows = nil
 	b.leaders[log] = load
 }
@@ -110,5 +115,6 @@ func (b *balancer) survey(s *state, logs []logState, now hop.Time) (*spread, boo
 			c.hold(uint16(slot), b.rate(slot))
 		}
 	}
+	b.weigh(sp)
 	return sp, len(sp.nodes) > 1
 }

@@ -65,6 +65,8 @@ type Load struct {
 	// Node is the member that leads the log, and has for Led.
 	Node uint32
 	Led  time.Duration
+	// CPU is the time that the node's process had used at its Uptime, or 0 if it can't tell.
+	CPU, Uptime time.Duration
 	// Flows has the flows taken in the last Elapsed, by slot.
 	Flows   map[uint16]int64
 	Elapsed time.Duration

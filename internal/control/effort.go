@@ -1,0 +1,48 @@
+package control
+
+import (
+	"math"
+	"time"
+)
+
+// busyRate is the flows a second a node above which CPU time says more than noise and idling do.
+const busyRate = 300_000
+
+// An effort is what one node has spent on the flows that it led. Its sums decay like a slot's.
+type effort struct {
+	cpu, flows, seconds float64
+	// spent is the process's CPU time at its uptime at.
+	spent, at time.Duration
+}
+
+func (e *effort) add(load Load) {
+	if elapsed := load.Uptime - e.at; e.at == 0 || elapsed < 0 || elapsed > muteAfter {
+		*e = effort{}
+	} else {
+		kept := math.Exp(-elapsed.Seconds() / rateMemory.Seconds())
+		e.cpu, e.flows, e.seconds = e.cpu*kept+(load.CPU-e.spent).Seconds(), e.flows*kept, e.seconds*kept+elapsed.Seconds()
+		for _, flows := range load.Flows {
+			e.flows += float64(flows)
+		}
+	}
+	e.spent, e.at = load.CPU, load.Uptime
+}
+
+// weigh adds to each node's rate the CPU that it spends beyond what its flows cost elsewhere,
+// in flows. That is its shards, its copies and questions, and a slow processor.
+func (b *balancer) weigh(sp *spread) {
+	var cpu, flows float64
+	for _, n := range sp.nodes {
+		if e := b.efforts[n.id]; e.seconds > rateMemory.Seconds()/2 {
+			cpu, flows = cpu+e.cpu/e.seconds, flows+e.flows/e.seconds
+		}
+	}
+	if cpu == 0 || flows < busyRate*float64(len(sp.nodes)) {
+		return
+	}
+	for _, n := range sp.nodes {
+		if e := b.efforts[n.id]; e.seconds > rateMemory.Seconds()/2 && n.rate > 0 {
+			n.rate += (e.cpu*flows/cpu - e.flows) / e.seconds
+		}
+	}
+}
