@@ -40,7 +40,7 @@ type balancer struct {
 	// strain is the flows by which the most uneven node has been off, up to Served at.
 	strain float64
 	at     time.Duration
-	// unfinished says that the last plan was cut short, so the next need not wait for strain.
+	// unfinished says that an empty node is still being filled, so the next plan need not wait for strain.
 	unfinished bool
 }
 
@@ -84,7 +84,7 @@ func (b *balancer) plan(s *state, logs []logState, now hop.Time) *plan {
 		return nil
 	}
 	moves, whole := spread.even(s.Moves + 1)
-	if b.strain, b.unfinished = 0, !whole; len(moves) == 0 {
+	if b.strain, b.unfinished = 0, !whole && (empty || b.unfinished); len(moves) == 0 {
 		return nil
 	}
 	return &plan{Moves: moves, CloseBefore: s.CloseBefore}

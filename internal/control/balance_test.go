@@ -48,13 +48,21 @@ func loaded(t *testing.T, nodes int) *scenario {
 	return s
 }
 
+// led returns the flows a second that each node leads.
+func (s *scenario) led() map[uint32]int64 {
+	byNode := map[uint32]int64{}
+	for slot, log := range s.Slots {
+		byNode[s.leaders[log].Node] += s.rates[slot] + idleRate
+	}
+	return byNode
+}
+
 // wantEven checks that so many nodes lead flows, and that none leads a tenth over the mean.
 func (s *scenario) wantEven(nodes int) {
 	s.Helper()
-	byNode, total := map[uint32]int64{}, int64(0)
-	for slot, log := range s.Slots {
-		byNode[s.leaders[log].Node] += s.rates[slot] + idleRate
-		total += s.rates[slot] + idleRate
+	byNode, total := s.led(), int64(0)
+	for _, rate := range byNode {
+		total += rate
 	}
 	for _, rate := range byNode {
 		if len(byNode) != nodes || rate*int64(nodes)*10 > total*11 {
@@ -103,6 +111,19 @@ func TestBusyProbesAreSpreadByTheirFlowsNotTheirNumber(t *testing.T) {
 	}
 	s.balance(30)
 	s.wantEven(3)
+}
+
+func TestNodeThatSpendsMoreCPUIsGivenFewerFlowsAndThenLeftAlone(t *testing.T) {
+	s := loaded(t, 5)
+	s.cost = func(node uint32, rate int64) float64 {
+		others := map[uint32]float64{1: 0.7, 2: 3} // One leads a shard, and one is very slow.
+		return max(others[node], 0.4) + float64(rate)/3e6
+	}
+	s.balance(120)
+	plans, led := s.Moves, s.led()
+	if s.balance(120); s.Moves != plans || led[2] > led[1] || led[1] > led[3] || led[2] < 800_000 || led[3] > 2_100_000 {
+		t.Errorf("after %d plans the nodes lead %v, and then came %d more", plans, led, s.Moves-plans)
+	}
 }
 
 func TestOneProbeTooBusyToShareDoesNotKeepSlotsMoving(t *testing.T) {

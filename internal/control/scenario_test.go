@@ -34,6 +34,8 @@ type scenario struct {
 	board   *board
 	leaders []Load
 	rates   [wire.Slots]int64
+	// cost, if set, gives the cores that a node spends on that many flows a second.
+	cost func(node uint32, rate int64) float64
 	// log is every entry so far.
 	log [][]byte
 }
@@ -98,6 +100,11 @@ func (s *scenario) tell(r Report) {
 		if log == r.Log && s.rates[slot] > 0 {
 			load.Flows[uint16(slot)] = s.rates[slot] / 2
 		}
+	}
+	if own := &s.leaders[r.Log]; s.cost != nil {
+		own.Uptime += load.Elapsed
+		own.CPU += time.Duration(s.cost(own.Node, s.led()[own.Node]) * float64(load.Elapsed))
+		load.Uptime, load.CPU = own.Uptime, own.CPU
 	}
 	s.board.take(&r, load, sec(s.now))
 }

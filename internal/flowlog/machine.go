@@ -38,7 +38,7 @@ type Cluster interface {
 
 	SubmitToShard(shard int, step []byte, done func([]byte, error))
 	SubmitToLog(log uint16, entry []byte, done func([]byte, error))
-	// Report fills in the load's node.
+	// Report fills in what the load says of the node.
 	Report(control.Report, control.Load)
 }
 

@@ -39,9 +39,6 @@ func (c cluster) SubmitToLog(log uint16, entry []byte, done func([]byte, error))
 
 // Report needs no retry, since another follows within a second.
 func (c cluster) Report(r control.Report, load control.Load) {
-	load.Node, load.Uptime = uint32(c.n.Host().Status().Node), c.n.env.Uptime()
-	if meter, ok := c.n.env.(interface{ CPU() time.Duration }); ok {
-		load.CPU = meter.CPU()
-	}
+	load.Node, load.CPU, load.Uptime = uint32(c.n.Host().Status().Node), c.n.env.CPU(), c.n.env.Uptime()
 	c.n.Host().Call(controlGroup, replica.Leader, control.MethodReport, control.EncodeReport(r, load), stepTimeout, func([]byte, error) {})
 }

@@ -31,6 +31,8 @@ type Env interface {
 	Now() time.Time
 	// Uptime is monotonic, and keeps running while the process is paused.
 	Uptime() time.Duration
+	// CPU is the processor time that the process has used. A simulation uses none.
+	CPU() time.Duration
 	Random() uint64
 	FS() FS
 	Log() *slog.Logger
