@@ -33,6 +33,31 @@ cgroups peaked at 3.1 GiB with the index and 0.9 GiB without. These runs ended b
 not test it. Longer runs of the memory scenario reached it, and [refused batches](../docs/performance.md#misses). The
 rescan was not run in that scenario.
 
+## Writing it back early
+
+Under the cap nearly all of the index's cache was dirty, and acknowledgements took 321 ms at p99. All but the newest
+512 MiB now goes to the disk, a megabyte every 20 ms (commit 1b71138). One run of
+`--scenario memory --duration 170s --close-delay 2s --cgroup DIR` at 2d51c7e then gave 39 ms at p99 and 429 ms at worst,
+with no refusals. Other changes lie between the two runs, and they were on different VMs.
+
+All writes rose from 18.2 to 19.6 bytes a flow a copy in runs of 150 s. That VM's kernel waits 10 minutes to write a
+page, so an index that was written over used to be counted once. With the usual 30 s, all of it reached the disk anyway.
+
+## Why it is not smaller
+
+The target is 14 bytes a flow a copy, and the log takes 13.8. None of these was built; the figures are arithmetic.
+
+| Option | Bytes a copy, with the log | Price |
+|---|---|---|
+| Today's 8-byte records | 19.1 | |
+| 7 bytes, with a dictionary of ports | 18.5 | A lookup for each flow |
+| 6 bytes, with 12 bits of time too | 17.8 | In a redeploy, two or three blocks a second must be read for exact times |
+| Positions into the log, 11 bits an end | 14.7 | About 150,000 random reads a second for each log in a redeploy |
+| 6 bytes, and a log that codes addresses by a shared dictionary | About 16 | A stored batch no longer stands alone |
+
+A flow's time, source port and two scattered addresses take about 11 of the log's bytes, so a batch that stands alone
+can shrink by a byte or so.
+
 ## Wrong guesses
 
 - The record was planned at 12 bytes. It was cut to 8 so that the open indexes fit under a 4 GiB cap.

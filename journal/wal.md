@@ -26,7 +26,7 @@ cheapest, and they bypass the page cache with no eviction logic. The price is pa
 was 0.55% here, and a whole block for each batch of an idle node.
 
 Three times the bytes cost about 1.6 times the CPU, so most of a small batch's cost is fixed. Hence `Options.Pace`,
-which spaces batches out. The benchmark writes back to back; a node that sleeps between batches was not measured.
+which spaces batches out, [but for a burst of three](wake-ups.md). The benchmark writes back to back; a node that sleeps between batches was not measured.
 
 ## Where the index goes
 
