@@ -10,7 +10,7 @@ two copies are on their way to one node.
 Copies are placed greedily: fewest in the same zone, then fewest of that kind, then fewest
 in all. Leaders are spread with a search for chains of handovers, because a greedy choice
 can leave one node with two flow logs and another with none. Load is counted in groups,
-not bytes: slots and hops are hashed, so groups of one kind are alike.
+not bytes. What that leaves uneven is made up for by [moving slots](balancing.md).
 
 ## Kept entries travel as ordinary replication
 

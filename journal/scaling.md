@@ -8,7 +8,7 @@ All of this ran on one shared 32-core machine, at load averages from 35 to 150, 
 
 **Corrections starved.** The first run was exact too, but corrections took 38 s at p99. Above eight nodes, small proposals wait for the next heartbeat, so a shard takes five of a log's steps a second. A quiet log also made five counts a second, so a queue never drained and corrections found no room. A log now counts twice a second while steps wait. Side by side on 24 nodes, that took corrections from 58 s to 1.4 s at p99, and new edges from 0.91 s to 0.51 s at p50.
 
-**Idle,** the median node uses 2.5% of a core, and 63 use at most 4.1%. The control leader uses 6.2%, which misses the target of 5%.
+**Idle,** the median node uses 2.5% of a core, and 63 use at most 4.1%. The control leader used 6.2%, which missed the target of 5%, until [reports left the control log](balancing.md).
 
 | Tried, in percent of a core | Median | Fifth busiest | Control leader |
 |---|---|---|---|
@@ -39,10 +39,11 @@ With N nodes, and so N flow logs. These are from reading the code, except where 
 
 | Cost | On whom | Grows as |
 |---|---|---|
-| Reports: about 2 a second from each log, and applying one looks at every log | Every node | N². One takes 3 µs with 64 logs and 18 µs with 1,000, so about 0.04% and 4% of a core |
-| Sending the control log | Its leader | N × (N + lease events) |
+| Reports: about 2 a second from each log, and planning from them at each tick | The control leader | N, and a small N² term: a tick takes 0.4 ms with 64 logs and 6 ms with 1,000 |
+| Sending the control log | Its leader | N × lease events |
+| Placing copies | Every node | N², but only when the roster changes |
 | Applying leases, and finding the flows that they move | Every node | The fleet's churn, not N or the rate of flows |
-| Steps | Each shard's replicas | N in number. Their rows grow with the cluster's rate until each step has most hops, so shards must grow with the cluster |
+| Steps | Each shard's replicas | N in number. Their rows grow with the cluster's rate until each step has most hops, so [shards are added](adding-shards.md) with the nodes |
 | Questions | The node that is asked | The number of shards; see [placing hops](placing-hops.md) |
 
-At 1,000 nodes the control leader would give out first, sending 2,000 reports a second to each node. Reports would have to go to the voters alone, and a summary to the rest. The number of shards is fixed at creation, and the 1,024 slots would be too few to even out.
+[Performance](../docs/performance.md#scaling-and-sizing) says what would give out at 1,000 nodes.

@@ -53,6 +53,4 @@ after, but the first run also had a third of its readers asking the nodes that w
 
 ## Left
 
-A dead node's log goes whole to one other node. At 1.5M flows a second a node on these VMs,
-that node can't carry both and rebuild their copies too. Moving some of its slots to other
-logs would spread the load; slots now move only when a log is added.
+A dead node's log went whole to one other node, which could not carry both. [Slots now move by load](balancing.md).
