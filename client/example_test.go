@@ -9,7 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/ingesttest"
+	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 )
 
 // connect stands in for client.New(client.Config{Nodes: []string{"127.0.0.1:7400"}}).

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/wait"
+	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/wire"
 )
 

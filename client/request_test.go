@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/ingesttest"
+	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 )
 
 func node(t *testing.T, h http.HandlerFunc) string {

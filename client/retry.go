@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/wait"
+	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
 const (

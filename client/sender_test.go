@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/ingesttest"
+	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 	"github.com/leasemap/leasemap/wire"
 )
 

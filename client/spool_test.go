@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/ingesttest"
+	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 )
 
 func spoolFiles(t *testing.T, dir, pattern string) []string {

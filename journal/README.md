@@ -13,6 +13,8 @@ containers, with leases up to 90 s late.
 | Ingest | [How a probe states progress, retries and spools](client.md) |
 | | [Streams, not HTTP, for probes](probe-transport.md) |
 | | [A slow clock, or a slow path](slow-clocks.md) |
+| | [Fewer wake-ups](wake-ups.md) |
+| | [What refusing costs](overload.md) |
 | | [What a flow log stores, and what it works out again](flow-log.md) |
 | Join | [An append-only lease table, with an archive](lease-table.md) |
 | | [Eight-byte slots for addresses](join-table.md) |

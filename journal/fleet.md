@@ -34,12 +34,12 @@ A proxy's edge collapses only if the proxy's own hop is in the same window. At l
 independent draws would break that. So each flow into a proxy is followed by its relay, at the same instant in the same
 batch, and every call's true edge is a constant.
 
-The tests compare the digests with `internal/recompute` for seven variants of the load. Seven planted faults, among them
+The tests compare the digests with `internal/tools/recompute` for seven variants of the load. Seven planted faults, among them
 one flow moved between two real edges, must each fail the benchmark's check.
 
 ## Cost of a flow
 
-`go test ./internal/fleet -run xx -bench Batch`, on one core of a shared AMD EPYC machine, Kestrel fleet, 250 flows a batch:
+`go test ./internal/tools/fleet -run xx -bench Batch`, on one core of a shared AMD EPYC machine, Kestrel fleet, 250 flows a batch:
 
 | Version | ns a flow | With encoding |
 |---|---|---|

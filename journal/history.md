@@ -20,7 +20,7 @@ Thirty days must fit in 20 GB a copy, with single windows for the last day, and 
 
 ## Measured
 
-`go test ./internal/shard -run xxx -bench ThirtyDays`, on a shared 32-core AMD EPYC VM, with the files in the page cache and no footer or digest cached. It writes every file of **one shard of six**, and sizes are that times six. The load is synthetic: 330,000 hops of which about 300,000 are in any window, 50M flows a window, Zipf callees and counts, Poisson noise. The set of hops does not drift over the month, which flatters the hour and day files. Roll-ups are drawn for their span, not summed from minutes.
+`go test ./internal/count/shard -run xxx -bench ThirtyDays`, on a shared 32-core AMD EPYC VM, with the files in the page cache and no footer or digest cached. It writes every file of **one shard of six**, and sizes are that times six. The load is synthetic: 330,000 hops of which about 300,000 are in any window, 50M flows a window, Zipf callees and counts, Poisson noise. The set of hops does not drift over the month, which flatters the hour and day files. Roll-ups are drawn for their span, not summed from minutes.
 
 | Files | Count a shard | GB a copy |
 |---|---|---|

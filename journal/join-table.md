@@ -7,7 +7,7 @@ largest single item. The loop does almost no arithmetic; it waits for memory.
 
 ## Options
 
-`BenchmarkCount` in `internal/join` decodes, joins, sums and indexes half-second blocks. The
+`BenchmarkCount` in `internal/ingest/join` decodes, joins, sums and indexes half-second blocks. The
 figures are from alternating runs on a 32-core VM that other work kept busy, so only their
 ratios mean much.
 

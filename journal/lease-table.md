@@ -23,7 +23,7 @@ The price is that archiving builds a new array, inside Apply. Readers are not he
 the control log is. The first version inserted each event again with key comparisons.
 Keeping a hash in the event's padding and inserting without comparisons halved the time.
 
-`go test -bench Table ./internal/lease`, 4 threads of a shared AMD EPYC VM, with 50,000
+`go test -bench Table ./internal/leases/lease`, 4 threads of a shared AMD EPYC VM, with 50,000
 superseded leases beside the live ones. The slow rows are means of 1 to 12 runs.
 
 | | 350,000 addresses | 3.5M |

@@ -45,7 +45,7 @@ All on a 32-core AMD EPYC VM that others were using, at load averages of 50 to 1
 
 The guess was that searches side by side would hide the cache misses. At that density the processor's own fetching ahead does better, and for counts they took 38 ns. They are kept for changes of under one row in 256, which is what many small logs send: with 24 local nodes at 1.5M flows a second, applying fell from 17.0 to 11.4 s of a 30 s profile. The first version of the gaps counted a zero that had come back to life as still there, looked for gaps to the end of the window, and doubled the cost of counts in `-bench ManyLogs`.
 
-**Reading.** `go test ./internal/shard -run xxx -bench 'LastFive|HeldOpen'` runs **one shard of six** of a synthetic Kestrel load, over the last 5 minutes. Cold means that no digest is cached; the files are in the page cache. The same few windows are read again and again, which flatters the processor's caches.
+**Reading.** `go test ./internal/count/shard -run xxx -bench 'LastFive|HeldOpen'` runs **one shard of six** of a synthetic Kestrel load, over the last 5 minutes. Cold means that no digest is cached; the files are in the page cache. The same few windows are read again and again, which flatters the processor's caches.
 
 | ms a shard | Healthy: warm | cold | 83 minutes held open: warm | cold |
 |---|---|---|---|---|

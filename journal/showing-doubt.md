@@ -40,7 +40,7 @@ Headless Chromium 156 with an empty cache, from the start of loading until the c
 |---|---|---|---|
 | dns, 8,953 edges in | Kestrel-sized fleet at 500,000 flows/s, two minutes in | 10 | median 192 ms, worst 248 ms |
 | edge-gw, 33,682 edges in or through | the same | 10 | median 218 ms, worst 450 ms |
-| dns, 9,000 callers (`go test ./internal/web -run xxx -bench CrowdedPage -benchtime 20x`) | idle | 20 | mean 483 ms, worst 826 ms |
+| dns, 9,000 callers (`go test ./internal/serve/web -run xxx -bench CrowdedPage -benchtime 20x`) | idle | 20 | mean 483 ms, worst 826 ms |
 
 The benchmark polls from outside the browser and ran at another moment, so it can't be compared with the first two rows. The page was not measured at 5M flows/s.
 

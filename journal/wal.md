@@ -8,7 +8,7 @@ on CPU for each batch, and on cache use.
 
 ## Options
 
-`go test ./internal/wal -run xxx -bench . -benchtime 1500x -count 3 -cpu 2`, with one 220 KB record for each synced
+`go test ./internal/cluster/wal -run xxx -bench . -benchtime 1500x -count 3 -cpu 2`, with one 220 KB record for each synced
 batch. The machine was a shared AMD EPYC virtual machine with ext4 on a virtual disk. CPU is the process's user and
 system time, so it leaves out the kernel's journal and writeback threads. All four use preallocated files. Each
 figure is the median of three. The two columns are runs four minutes apart, the second after the fixes below.
@@ -52,6 +52,6 @@ The full-disk test found two wrong guesses about the reserve:
 
 ## The peer network, for comparison
 
-`go test ./internal/mesh -run xxx -bench . -cpu 2` sends 220 KB frames over loopback, one at a time. Both ends
+`go test ./internal/cluster/mesh -run xxx -bench . -cpu 2` sends 220 KB frames over loopback, one at a time. Both ends
 together took 170 to 261 µs of CPU a frame, and 356 to 398 µs with TLS. Without TLS, 56% was system calls, 11%
 checksums and 9% zeroing the received frame's memory. So sending an entry to one follower costs more than syncing it.

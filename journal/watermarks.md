@@ -11,7 +11,7 @@ timer alone, and must follow a replay of old data within a second or two.
 **Time is in the log.** The leader logs the cluster's clock, and lease requests carry the
 clock of their arrival. The core has no clock, and recomputes all four watermarks after each
 entry. With 64 logs a report costs 4.5 µs to apply and publish, allocates 1.7 KB and takes 369
-bytes with three named sources (`go test -bench Report ./internal/control`, shared AMD EPYC
+bytes with three named sources (`go test -bench Report ./internal/leases/control`, shared AMD EPYC
 VM). At 128 reports a second that is under 0.1% of a core, so nothing is incremental.
 
 **A round before closing.** Log A acknowledges a probe that is far behind. A's last report,

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/backup"
+	"github.com/leasemap/leasemap/internal/node/backup"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/local"
+	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
 // TestMain lets the test binary be the program, so that tests can run real nodes.

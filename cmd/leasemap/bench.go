@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/bench"
-	"github.com/leasemap/leasemap/internal/fleet"
-	"github.com/leasemap/leasemap/internal/local"
+	"github.com/leasemap/leasemap/internal/tools/bench"
+	"github.com/leasemap/leasemap/internal/tools/fleet"
+	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
 const benchHelp = `Starts a cluster, plays the Kestrel fleet into it with readers beside it, and checks

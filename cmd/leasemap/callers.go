@@ -7,7 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/report"
+	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
 const statesHelp = `

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/report"
+	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
 const defaultNodes = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"

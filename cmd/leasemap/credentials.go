@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/leasemap/leasemap/internal/access"
+	"github.com/leasemap/leasemap/internal/serve/access"
 )
 
 func newCredentialsCommand() *cobra.Command {

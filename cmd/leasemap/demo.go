@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/leasemap/leasemap/internal/demo"
-	"github.com/leasemap/leasemap/internal/local"
+	"github.com/leasemap/leasemap/internal/tools/demo"
+	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/leasemap/leasemap/internal/records"
+	"github.com/leasemap/leasemap/internal/tools/records"
 )
 
 const fileFormatsHelp = `Files may come in any order, gzipped or not, and - is standard input. Each is one of:

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/leasemap/leasemap/internal/importer"
+	"github.com/leasemap/leasemap/internal/tools/importer"
 )
 
 // futureLimit is how far ahead of its clock a cluster takes a time, by default.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/fleet"
+	"github.com/leasemap/leasemap/internal/tools/fleet"
 )
 
 // loadFlags are the flags that simulate and bench share.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/report"
-	"github.com/leasemap/leasemap/internal/wait"
+	"github.com/leasemap/leasemap/internal/base/wait"
+	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
 func newNodesCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/leasemap/leasemap/internal/recompute"
+	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
 func newRecomputeCommand() *cobra.Command {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/leasemap/leasemap/internal/backup"
-	"github.com/leasemap/leasemap/internal/local"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/node"
-	"github.com/leasemap/leasemap/internal/platform"
-	"github.com/leasemap/leasemap/internal/roster"
+	"github.com/leasemap/leasemap/internal/node/backup"
+	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
 // restoredStartTimeout is how long a restored local cluster may take to be healthy.

@@ -13,16 +13,16 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/leasemap/leasemap/internal/access"
-	"github.com/leasemap/leasemap/internal/backup"
-	"github.com/leasemap/leasemap/internal/control"
-	"github.com/leasemap/leasemap/internal/flowlog"
-	"github.com/leasemap/leasemap/internal/httpapi"
-	"github.com/leasemap/leasemap/internal/mesh"
-	"github.com/leasemap/leasemap/internal/metrics"
+	"github.com/leasemap/leasemap/internal/cluster/mesh"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/node"
-	"github.com/leasemap/leasemap/internal/platform"
-	"github.com/leasemap/leasemap/internal/stream"
+	"github.com/leasemap/leasemap/internal/node/backup"
+	"github.com/leasemap/leasemap/internal/serve/access"
+	"github.com/leasemap/leasemap/internal/serve/httpapi"
+	"github.com/leasemap/leasemap/internal/serve/metrics"
+	"github.com/leasemap/leasemap/internal/serve/stream"
 )
 
 // stopTimeout bounds the handing over of leadership, and then the last requests.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/report"
+	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
 // completionTimeout is how long a shell may hang on a cluster that does not answer.

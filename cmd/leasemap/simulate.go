@@ -10,7 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/fleet"
+	"github.com/leasemap/leasemap/internal/tools/fleet"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/report"
+	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
 func newSourcesCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/leasemap/leasemap/internal/local"
+	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
 func newUpCommand() *cobra.Command {

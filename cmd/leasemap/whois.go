@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/report"
+	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
 func newWhoisCommand() *cobra.Command {

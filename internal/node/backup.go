@@ -5,12 +5,12 @@ import (
 	"io"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/backup"
-	"github.com/leasemap/leasemap/internal/flowlog"
-	"github.com/leasemap/leasemap/internal/hop"
-	"github.com/leasemap/leasemap/internal/platform"
-	"github.com/leasemap/leasemap/internal/replica"
-	"github.com/leasemap/leasemap/internal/roster"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
+	"github.com/leasemap/leasemap/internal/node/backup"
 )
 
 func groupOf(p backup.Part) replica.GroupID {

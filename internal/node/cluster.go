@@ -3,10 +3,10 @@ package node
 import (
 	"time"
 
-	"github.com/leasemap/leasemap/internal/control"
-	"github.com/leasemap/leasemap/internal/hop"
-	"github.com/leasemap/leasemap/internal/join"
-	"github.com/leasemap/leasemap/internal/replica"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/ingest/join"
+	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 // stepTimeout is how long a flow log waits for another group before it sends again.

@@ -10,16 +10,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/backup"
-	"github.com/leasemap/leasemap/internal/control"
-	"github.com/leasemap/leasemap/internal/flowlog"
-	"github.com/leasemap/leasemap/internal/history"
-	"github.com/leasemap/leasemap/internal/lease"
-	"github.com/leasemap/leasemap/internal/mesh"
-	"github.com/leasemap/leasemap/internal/platform"
-	"github.com/leasemap/leasemap/internal/replica"
-	"github.com/leasemap/leasemap/internal/roster"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/cluster/mesh"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/node/backup"
 )
 
 // The kinds of replicated group. Stored data depends on these numbers.

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/codec"
-	"github.com/leasemap/leasemap/internal/flowlog"
-	"github.com/leasemap/leasemap/internal/join"
-	"github.com/leasemap/leasemap/internal/replica"
-	"github.com/leasemap/leasemap/internal/roster"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
+	"github.com/leasemap/leasemap/internal/ingest/join"
 )
 
 // readTimeout is how long a read waits for another node.

@@ -1,6 +1,6 @@
 package node
 
-import "github.com/leasemap/leasemap/internal/shard"
+import "github.com/leasemap/leasemap/internal/count/shard"
 
 // A Total counts what a stage has done on this node since it started.
 type Total struct {

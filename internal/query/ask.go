@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/leasemap/leasemap/internal/hop"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
 // maxAsks bounds how often a question is put to the shards: once, again at the lowest

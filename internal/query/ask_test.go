@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/query/querytest"
-	"github.com/leasemap/leasemap/internal/shard"
 )
 
 // midMove is a node caught in a move, which gives a ghost's flows to the real caller.

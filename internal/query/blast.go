@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/hop"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
 // The default and the bound of a blast radius's depth.

@@ -6,9 +6,9 @@ import (
 	"sync"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/collapse"
-	"github.com/leasemap/leasemap/internal/hop"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
 // An EdgeFilter picks edges.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/query/querytest"
-	"github.com/leasemap/leasemap/internal/shard"
 )
 
 var ago = querytest.Ago

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/control"
-	"github.com/leasemap/leasemap/internal/join"
-	"github.com/leasemap/leasemap/internal/lease"
-	"github.com/leasemap/leasemap/internal/replica"
-	"github.com/leasemap/leasemap/internal/roster"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/ingest/join"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // Node is the data that answers are made from.

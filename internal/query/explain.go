@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/hop"
-	"github.com/leasemap/leasemap/internal/join"
-	"github.com/leasemap/leasemap/internal/lease"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/ingest/join"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // The default and the bound of the samples in an explanation.

@@ -3,8 +3,8 @@ package query
 import (
 	"slices"
 
-	"github.com/leasemap/leasemap/internal/hop"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
 // maxRecentGraphs holds a range and the one before it, as both move on. In a redeploy

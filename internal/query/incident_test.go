@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/join"
+	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 	"github.com/leasemap/leasemap/wire"
 )

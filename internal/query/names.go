@@ -6,10 +6,10 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/leasemap/leasemap/internal/collapse"
-	"github.com/leasemap/leasemap/internal/hop"
-	"github.com/leasemap/leasemap/internal/lease"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 var errNamesBehind = errors.New("this node's lease table is behind the shards, and can't name every service")

@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/hop"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
 // maxRecentStops covers a few hundred middleboxes over a few ranges. Only a large

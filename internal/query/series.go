@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
 // The defaults and bounds of a series answer.

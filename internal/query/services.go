@@ -8,8 +8,8 @@ import (
 	"github.com/agnivade/levenshtein"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/hop"
-	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 const (

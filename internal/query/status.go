@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/control"
-	"github.com/leasemap/leasemap/internal/replica"
-	"github.com/leasemap/leasemap/internal/roster"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 // maxHoldingBack bounds the sources of each kind in a status.

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/control"
-	"github.com/leasemap/leasemap/internal/hop"
-	"github.com/leasemap/leasemap/internal/lease"
-	"github.com/leasemap/leasemap/internal/shard"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // A warning that is always on teaches people to ignore it, so each of these lies

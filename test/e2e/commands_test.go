@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/local"
+	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
 func TestImportAskStopAndAskAgain(t *testing.T) {

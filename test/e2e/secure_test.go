@@ -13,7 +13,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/access"
+	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/wire"
 )
 

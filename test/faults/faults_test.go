@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/programtest"
+	"github.com/leasemap/leasemap/internal/testkit/programtest"
 )
 
 // TestPromisesHoldThroughFaults takes about a minute. It leaves out the faults that need root.

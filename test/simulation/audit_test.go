@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/control"
-	"github.com/leasemap/leasemap/internal/hop"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query"
-	"github.com/leasemap/leasemap/internal/recompute"
+	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
 const (

@@ -7,12 +7,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/node"
-	"github.com/leasemap/leasemap/internal/platform"
-	"github.com/leasemap/leasemap/internal/platform/sim"
 	"github.com/leasemap/leasemap/internal/query"
-	"github.com/leasemap/leasemap/internal/roster"
 )
 
 // A member is a simulated machine, and the process that last ran on it.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/platform/sim"
-	"github.com/leasemap/leasemap/internal/roster"
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
 const maxMembers = 6

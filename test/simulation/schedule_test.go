@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/control"
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/node"
-	"github.com/leasemap/leasemap/internal/platform/sim"
-	"github.com/leasemap/leasemap/internal/replica"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/control"
-	"github.com/leasemap/leasemap/internal/lease"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/query"
 )
 

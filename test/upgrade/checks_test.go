@@ -9,7 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/recompute"
+	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
 // checkCounts compares a node's windows with a recomputation. Final ones must agree at

@@ -14,8 +14,8 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/local"
-	"github.com/leasemap/leasemap/internal/programtest"
+	"github.com/leasemap/leasemap/internal/testkit/programtest"
+	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
 // patience bounds every wait. It is far longer than any should take.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/recompute"
+	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
 // A record is what a cluster was sent, and what it said. Each fixture has one, so

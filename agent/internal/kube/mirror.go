@@ -17,7 +17,7 @@ import (
 	"k8s.io/apimachinery/pkg/util/resourceversion"
 	"k8s.io/apimachinery/pkg/watch"
 
-	"github.com/leasemap/leasemap/internal/wait"
+	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasemap/leasemap/agent/internal/netns"
-	"github.com/leasemap/leasemap/internal/wait"
+	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/local"
+	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
 // patience is how long a test waits for something before it fails. It is no claim

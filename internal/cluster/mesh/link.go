@@ -1,0 +1,189 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/wait"
+)
+
+// queueBytes bounds what waits for one peer, by class; as much again may be being
+// written. Bulk's is about a second at full rate. Frames beyond it are dropped,
+// except that an empty queue takes a frame of any allowed size.
+var queueBytes = [classes]int{Control: 8 << 20, Bulk: 64 << 20, Transfer: 16 << 20}
+
+// frameOverhead is charged for each queued frame, so that tiny ones are bounded too.
+const frameOverhead = 64
+
+var errIdle = errors.New("idle")
+
+type route struct {
+	to    string
+	class Class
+}
+
+// A link sends one class of frames to one peer. Its goroutine dials when there is
+// something to send, and ends when the link has been idle for long.
+type link struct {
+	tcp *TCP
+	route
+	wake chan struct{}
+
+	// Guarded by tcp.mu.
+	queue    queue
+	refusing bool
+
+	// Owned by the goroutine.
+	sending queue
+	headers []byte
+	failing bool
+}
+
+// A queue holds frames as slices to write, with a gap for each frame's header.
+type queue struct {
+	parts  [][]byte
+	counts []int // each frame's parts, after its gap
+	bytes  int
+}
+
+func (q *queue) reset() {
+	clear(q.parts)
+	*q = queue{parts: q.parts[:0], counts: q.counts[:0]}
+}
+
+func (l *link) enqueueLocked(parts [][]byte) bool {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	q := &l.queue
+	if l.refusing || size > MaxFrameBytes || q.bytes > 0 && q.bytes+size > queueBytes[l.class] {
+		return false
+	}
+	q.parts = append(append(q.parts, nil), parts...)
+	q.counts = append(q.counts, len(parts))
+	q.bytes += size + frameOverhead
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+func (l *link) run() {
+	idle := time.NewTimer(idleTimeout)
+	defer idle.Stop()
+	for l.await(l.tcp.ctx, idle) == nil {
+		err := l.connect(idle)
+		if errors.Is(err, errIdle) || l.tcp.ctx.Err() != nil {
+			return
+		}
+		if !l.failing {
+			l.tcp.config.Log.Warn("can't reach a peer", "peer", l.to, "class", l.class, "error", err)
+		}
+		l.failing = true
+		l.refuse(true)
+		wait.For(l.tcp.ctx, redialDelay)
+		l.refuse(false)
+	}
+}
+
+// refuse drops the queue, whose frames would be stale by the time they were sent.
+func (l *link) refuse(refusing bool) {
+	l.tcp.mu.Lock()
+	defer l.tcp.mu.Unlock()
+	l.refusing = refusing
+	l.queue.reset()
+}
+
+// await returns nil when there may be frames to send. With errIdle, the link has
+// been forgotten, and the next Send makes a new one.
+func (l *link) await(ctx context.Context, idle *time.Timer) error {
+	idle.Reset(idleTimeout)
+	select {
+	case <-l.wake:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-idle.C:
+	}
+	l.tcp.mu.Lock()
+	defer l.tcp.mu.Unlock()
+	if l.queue.bytes > 0 {
+		return nil
+	}
+	delete(l.tcp.links, l.route)
+	return errIdle
+}
+
+// connect dials the peer and sends frames until that fails.
+func (l *link) connect(idle *time.Timer) error {
+	t := l.tcp
+	raw, err := (&net.Dialer{Timeout: greetingTimeout}).DialContext(t.ctx, "tcp", l.to)
+	if err != nil {
+		return err
+	}
+	ctx, drop := t.hold(raw)
+	defer drop(nil)
+	c := secure(raw, l.clientTLS(), tls.Client)
+	if _, err := t.greet(c, l.class); err != nil {
+		return err
+	}
+	if l.failing {
+		t.config.Log.Info("reached a peer", "peer", l.to, "class", l.class)
+	}
+	l.failing = false
+	c.bufferWrites()
+	t.running.Go(func() { drop(watchPulse(c)) })
+	for {
+		if err := l.flush(c); err != nil {
+			drop(err)
+			return context.Cause(ctx)
+		}
+		if err := l.await(ctx, idle); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *link) clientTLS() *tls.Config {
+	config := l.tcp.config.TLS.Clone()
+	if config != nil {
+		config.ServerName, _, _ = net.SplitHostPort(l.to) // Dialing has checked it.
+	}
+	return config
+}
+
+// flush writes all that is queued, in one system call if the socket has room.
+func (l *link) flush(c *conn) error {
+	l.tcp.mu.Lock()
+	l.sending, l.queue = l.queue, l.sending
+	l.tcp.mu.Unlock()
+	defer l.sending.reset()
+	l.headers = slices.Grow(l.headers[:0], frameHeaderBytes*len(l.sending.counts))
+	rest := l.sending.parts
+	for _, n := range l.sending.counts {
+		l.headers = appendFrameHeader(l.headers, rest[1:1+n])
+		rest[0] = l.headers[len(l.headers)-frameHeaderBytes:]
+		rest = rest[1+n:]
+	}
+	return c.writeAll(l.sending.parts)
+}
+
+// watchPulse returns when the peer closes the connection or goes silent.
+func watchPulse(c *conn) error {
+	pulses := make([]byte, 16)
+	for {
+		if err := c.SetReadDeadline(time.Now().Add(pulseTimeout)); err != nil {
+			return err
+		}
+		if _, err := c.Read(pulses); err != nil {
+			return fmt.Errorf("lost the connection: %w", err)
+		}
+	}
+}

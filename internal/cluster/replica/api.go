@@ -1,0 +1,160 @@
+// Package replica runs many Raft groups on one node, over one write-ahead log and
+// one network. It keeps each group on the members that the roster names, and keeps
+// a node whose disk is old, empty or damaged from voting or answering.
+package replica
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+)
+
+type (
+	// NodeID names a member of the cluster.
+	NodeID = roster.NodeID
+	// Kind is a family of groups. Applications number theirs from 1.
+	Kind = roster.Kind
+	// GroupID names a replicated group.
+	GroupID = roster.GroupID
+)
+
+// Errors of proposals, calls and reads. Test for them with errors.Is.
+var (
+	// ErrNotLeader means that no leader took the request, so it surely had no effect.
+	ErrNotLeader = errors.New("no leader is reachable")
+	// ErrOverloaded means that the request was refused, so it surely had no effect.
+	ErrOverloaded = errors.New("overloaded")
+	// ErrUnknown means that the request may have taken effect, or may yet.
+	ErrUnknown = errors.New("outcome unknown")
+	// ErrUnavailable means that no replica of the group could be reached.
+	ErrUnavailable = errors.New("no replica is reachable")
+	// ErrCompacted means that the entry is no longer kept.
+	ErrCompacted = errors.New("entry is no longer kept")
+)
+
+// A KindSpec declares a kind of group. The founders' Count, Everywhere and PerNode
+// are fixed in the roster; those of later nodes are ignored.
+type KindSpec struct {
+	Kind       Kind
+	Name       string
+	Everywhere bool // Every node has a replica.
+	Count      int
+	PerNode    bool // At least as many groups as members.
+	// CountFor, if set, says how many groups so many active members need. When members have
+	// joined, groups are added up to that. None is ever taken away.
+	CountFor func(members int) int
+	// New makes a replica's machine, on the group's lane. Host.Roster is not nil by then.
+	New func(*Group) Machine
+	// CheckFile, if set, reads all of a file that came from a peer, on any lane. If it
+	// returns platform.ErrDamaged, another peer's copy is tried, so rot never spreads.
+	CheckFile func(fsys platform.FS, dir, name string) error
+}
+
+// A Machine is the state that a group replicates. Every method runs on Group.Lane.
+type Machine interface {
+	// Apply gets each committed entry once it is durable here. Data is immutable and may be kept.
+	Apply(index uint64, data []byte) (result []byte)
+	// Lead is called with true once this replica leads and has applied all entries of
+	// earlier terms, and with false when it no longer does.
+	Lead(leading bool)
+	// Serve answers Host.Call. Reply may be called later, from any lane.
+	Serve(method uint8, request []byte, reply func([]byte, error))
+	// Snapshot must be quick: its Write runs later, on another lane.
+	Snapshot() Snapshot
+	// Restore replaces all state. The snapshot's files are in Group.Dir by then;
+	// any others there are for the machine to Discard.
+	Restore(io.Reader) error
+	// Close ends the machine: the node is stopping, or the replica has moved or is being rebuilt.
+	Close()
+}
+
+// A Snapshot is a machine's state as of the last entry that it applied.
+type Snapshot struct {
+	// Write is called once.
+	Write func(io.Writer) error
+	// Keep, unless zero, is the first entry that must stay readable. Entries from
+	// there on travel with the snapshot to a new or lagging replica.
+	Keep uint64
+	// Files are immutable, synced files that travel with the snapshot, named relative to Group.Dir.
+	Files []string
+}
+
+// A Target says which replica may serve a call.
+type Target uint8
+
+// The targets of a call.
+const (
+	Leader     Target = iota
+	AnyReplica        // The local one if there is one, else any that is up.
+)
+
+// Config is what a node is told at start. Zero values take the defaults.
+type Config struct {
+	Name       string
+	PeerAddr   string // Where other nodes reach this one.
+	ClientAddr string
+	Zone       string
+	// Peers are peer addresses: with Create, those of all founders, this one's
+	// among them; otherwise some members to join through.
+	Peers  []string
+	Create bool
+
+	// DiskBudget bounds the bytes of log that are kept although no snapshot needs
+	// them. By default it is 4 GiB, or a tenth of the disk if that is less.
+	DiskBudget int64
+	// RebuildAfter is how long a node may be down before its copies are rebuilt elsewhere.
+	RebuildAfter time.Duration
+	// SnapshotBytes is the least log that a group writes between snapshots.
+	SnapshotBytes int64
+	// SegmentBytes is the size of the log's files.
+	SegmentBytes int64
+}
+
+// Status describes one node.
+type Status struct {
+	Node NodeID // Zero until it has joined.
+	Name string
+	// Ready is true once the disk has been checked and the node is a member.
+	Ready bool
+	// Waiting says what keeps the node from being ready, and WaitingFor names the silent peers.
+	Waiting    string
+	WaitingFor []string
+	Groups     []GroupStatus
+	Peers      []PeerStatus
+	Disk       DiskStatus
+}
+
+// GroupStatus describes one of a node's replicas.
+type GroupStatus struct {
+	ID      GroupID
+	Name    string // Such as "shard 3".
+	Role    string // "leader", "follower", "candidate", "learner" or "waiting".
+	Leader  NodeID
+	Current bool // See Host.Current.
+	Term    uint64
+	Commit  uint64
+	Applied uint64
+	// Voters is the size of the group. Copies, which only a leader knows, counts
+	// the voters that are up and current.
+	Voters, Copies int
+}
+
+// PeerStatus describes another member as this node sees it.
+type PeerStatus struct {
+	Node NodeID
+	Name string
+	Up   bool
+	// ClockOffset is how far that node's clock is ahead of this one's, if it was sampled.
+	ClockOffset time.Duration
+}
+
+// DiskStatus describes a node's disk.
+type DiskStatus struct {
+	Free, Total  int64
+	LogBytes     int64
+	WrittenBytes int64  // To the log, since the store was opened.
+	Pressure     string // Why the node wants no more bulk writes, or "".
+}

@@ -1,0 +1,260 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/leasemap/leasemap/internal/cluster/wal"
+)
+
+// maxEntryBytes bounds a proposal, so that it fits a frame with room to spare.
+const maxEntryBytes = 48 << 20
+
+// hollow stands in for a payload that is only on disk. Raft looks at nothing but a
+// payload's length, so it never waits for a read; whoever sends or applies the entry
+// loads it on another lane. Nothing touches these bytes, so they take no memory.
+var hollow [maxEntryBytes]byte
+
+func isHollow(e *pb.Entry) bool { return len(e.Data) > 0 && &e.Data[0] == &hollow[0] }
+
+// A position names an entry. Positions order logs as Raft's elections do.
+type position struct{ Term, Index uint64 }
+
+func (p position) compare(other position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+func (p position) less(other position) bool { return p.compare(other) < 0 }
+
+// A slot locates an entry. Its segment is zero until the entry is durable.
+type slot struct {
+	term uint64
+	at   wal.Location
+	typ  pb.EntryType
+}
+
+// An entryLog indexes one group's entries in the shared log, and caches the newest.
+// Only the host's lane changes it, so that lane reads without the lock.
+type entryLog struct {
+	wal *wal.Log
+
+	mu         sync.RWMutex
+	base       position    // The entry before the first.
+	slots      []slot      // From base.Index+1.
+	cache      []*pb.Entry // The last len(cache) entries, and all that are not yet durable.
+	cacheBytes int
+}
+
+func (l *entryLog) last() position {
+	if len(l.slots) == 0 {
+		return l.base
+	}
+	return position{l.slots[len(l.slots)-1].term, l.base.Index + uint64(len(l.slots))}
+}
+
+// slot returns nil if the log has no such entry.
+func (l *entryLog) slot(index uint64) *slot {
+	if index <= l.base.Index || index > l.last().Index {
+		return nil
+	}
+	return &l.slots[index-l.base.Index-1]
+}
+
+func (l *entryLog) cached(index uint64) *pb.Entry {
+	if back := l.last().Index - index; back < uint64(len(l.cache)) {
+		return l.cache[len(l.cache)-1-int(back)]
+	}
+	return nil
+}
+
+// append adds entries, in place of any from the first one's index on.
+func (l *entryLog) append(entries []*pb.Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	overwritten := int(l.last().Index + 1 - entries[0].GetIndex())
+	l.slots = l.slots[:len(l.slots)-overwritten]
+	l.uncache(max(0, len(l.cache)-overwritten), len(l.cache))
+	for _, e := range entries {
+		l.slots = append(l.slots, slot{term: e.GetTerm(), typ: e.GetType()})
+		l.cache = append(l.cache, e)
+		l.cacheBytes += cacheCost(e)
+	}
+}
+
+// cacheCost counts an entry's own structures too, so that tiny ones are bounded.
+func cacheCost(e *pb.Entry) int { return len(e.Data) + 256 }
+
+// uncache drops a run at either end of the cache.
+func (l *entryLog) uncache(from, to int) {
+	for _, e := range l.cache[from:to] {
+		l.cacheBytes -= cacheCost(e)
+	}
+	clear(l.cache[from:to])
+	if from == 0 {
+		l.cache = l.cache[to:]
+	} else {
+		l.cache = l.cache[:from]
+	}
+}
+
+// locate notes where entries were written, unless they have been overwritten since.
+func (l *entryLog) locate(entries []*pb.Entry, at []wal.Location) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, e := range entries {
+		if s := l.slot(e.GetIndex()); s != nil && s.term == e.GetTerm() {
+			s.at = at[i]
+		}
+	}
+}
+
+// evict forgets the oldest durable payloads until at most limit bytes are cached.
+func (l *entryLog) evict(limit int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.cacheBytes > limit && l.slot(l.cache[0].GetIndex()).at.Segment != 0 {
+		l.uncache(0, 1)
+	}
+}
+
+// compact forgets the entries up to and including index.
+func (l *entryLog) compact(index uint64) {
+	s := l.slot(index)
+	if s == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.base, l.slots = position{s.term, index}, l.slots[index-l.base.Index:]
+	l.uncache(0, max(0, len(l.cache)-len(l.slots)))
+}
+
+// reset empties the log, which then goes on from base.
+func (l *entryLog) reset(base position) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.base, l.slots, l.cache, l.cacheBytes = base, nil, nil, 0
+}
+
+// segment returns where the entries from index on start, or head if none is on disk.
+func (l *entryLog) segment(index uint64, head wal.Segment) wal.Segment {
+	if s := l.slot(max(index, l.base.Index+1)); s != nil && s.at.Segment != 0 {
+		return s.at.Segment
+	}
+	return head
+}
+
+// lastBefore returns the index of the last entry that lies before a segment.
+func (l *entryLog) lastBefore(segment wal.Segment) uint64 {
+	n, _ := slices.BinarySearchFunc(l.slots, segment, func(s slot, segment wal.Segment) int {
+		if s.at.Segment != 0 && s.at.Segment < segment {
+			return -1
+		}
+		return 1
+	})
+	return l.base.Index + uint64(n)
+}
+
+// read returns an entry with its payload, from any lane. It may wait for the disk.
+func (l *entryLog) read(index uint64, buf []byte) (*pb.Entry, error) {
+	l.mu.RLock()
+	var s slot
+	if p := l.slot(index); p != nil {
+		s = *p
+	}
+	e, first := l.cached(index), l.base.Index+1
+	l.mu.RUnlock()
+	switch {
+	case e != nil:
+		return e, nil
+	case index < first:
+		return nil, ErrCompacted
+	case s.term == 0:
+		return nil, fmt.Errorf("entry %d is %w", index, errBeyondLog)
+	case s.at.Size == 0:
+		return newEntry(position{s.term, index}, s.typ, nil), nil
+	}
+	data, err := l.wal.Read(s.at, buf)
+	if errors.Is(err, wal.ErrDeleted) {
+		return nil, ErrCompacted
+	} else if err != nil {
+		return nil, fmt.Errorf("read entry %d: %w", index, err)
+	}
+	return newEntry(position{s.term, index}, s.typ, data), nil
+}
+
+var errBeyondLog = errors.New("beyond the end of the log")
+
+// load returns e with its payload. It gives ErrCompacted if e has left the log.
+func (l *entryLog) load(e *pb.Entry) (*pb.Entry, error) {
+	if !isHollow(e) {
+		return e, nil
+	}
+	full, err := l.read(e.GetIndex(), nil)
+	if errors.Is(err, errBeyondLog) || (err == nil && full.GetTerm() != e.GetTerm()) {
+		return nil, ErrCompacted
+	}
+	return full, err
+}
+
+// Entries implements raft.Storage.
+func (l *entryLog) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
+	if lo <= l.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	if hi > l.last().Index+1 {
+		return nil, raft.ErrUnavailable
+	}
+	const envelopeBytes = 32 // More than Raft counts for an entry beside its payload.
+	var entries []*pb.Entry
+	for size := uint64(0); lo < hi; lo++ {
+		e := l.cached(lo)
+		if e == nil {
+			s := l.slot(lo)
+			e = newEntry(position{s.term, lo}, s.typ, hollow[:s.at.Size])
+		}
+		if size += uint64(len(e.Data)) + envelopeBytes; size > maxSize && len(entries) > 0 {
+			break
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+// Term implements raft.Storage.
+func (l *entryLog) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.base.Index:
+		return 0, raft.ErrCompacted
+	case index == l.base.Index:
+		return l.base.Term, nil
+	case index > l.last().Index:
+		return 0, raft.ErrUnavailable
+	}
+	return l.slot(index).term, nil
+}
+
+// position returns where an entry from the base to the last stands.
+func (l *entryLog) position(index uint64) position {
+	term, err := l.Term(index)
+	if err != nil {
+		panic(fmt.Sprintf("BUG: entry %d is outside the log (%d, %d]", index, l.base.Index, l.last().Index))
+	}
+	return position{term, index}
+}
+
+// LastIndex implements raft.Storage.
+func (l *entryLog) LastIndex() (uint64, error) { return l.last().Index, nil }
+
+// FirstIndex implements raft.Storage, and is safe from any lane.
+func (l *entryLog) FirstIndex() (uint64, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.base.Index + 1, nil
+}

@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+)
+
+// forgetOneWrite leaves an acknowledged write on the leader alone: one follower was cut
+// off, and the other's disk is put back to just before it. Then all power is cut,
+// which takes the leader's memory of that follower's mark with it.
+func forgetOneWrite(c *cluster) (leader, forgetful, lagging *node) {
+	leader = c.leaderOf(keeper)
+	forgetful, lagging = c.others(leader)[0], c.others(leader)[1]
+	c.isolate(lagging)
+	old := forgetful.Disk.Clone()
+	if err := c.tryWrite(leader, keeper); err != nil {
+		c.t.Fatal(err)
+	}
+	for _, n := range c.nodes {
+		n.Crash()
+	}
+	forgetful.SetDisk(old)
+	c.Heal()
+	return leader, forgetful, lagging
+}
+
+// electWithoutLeader gives the two that lack the write every chance to carry on alone.
+func electWithoutLeader(c *cluster, checked bool) {
+	leader, forgetful, lagging := forgetOneWrite(c)
+	for _, n := range []*node{forgetful, lagging, leader} {
+		c.start(n)
+		n.host.fresh = !checked // A store that has just been formatted is not checked.
+	}
+	c.RunUntil(time.Second, func() bool { return forgetful.host.stage >= passing && lagging.host.stage >= passing })
+	c.isolate(leader)
+	c.Run(5 * time.Second)
+	_ = c.tryWrite(lagging, keeper)
+	c.Heal()
+	c.Run(5 * time.Second)
+}
+
+func TestFloorsSaveWhatMarksMiss(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	before := c.view().Members
+	electWithoutLeader(c, true)
+	c.verify()
+	for i, m := range c.view().Members {
+		if m.Store != before[i].Store {
+			t.Errorf("%s was retired, so the floors were not put to the test", m.Name)
+		}
+	}
+}
+
+func TestWithoutTheCheckAWriteIsLost(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	electWithoutLeader(c, false)
+	if c.oracle.broken == nil {
+		t.Fatal("the oracle noticed nothing")
+	}
+}
+
+func TestRestartedNodeWaitsForASilentPeerUntilOverridden(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.write(c.nodes[0], keeper, 3)
+	c.nodes[2].Kill()
+	n := c.nodes[1]
+	n.Kill()
+	c.start(n)
+	c.Run(time.Minute)
+	if s := n.host.Status(); s.Ready || len(n.ledgers) > 0 || !slices.Equal(s.WaitingFor, []string{"node-2"}) {
+		t.Fatalf("it has %d machines, and says %+v", len(n.ledgers), s)
+	}
+	if err := c.await(func(done func(error)) { n.host.Override("node-0", done) }); err == nil {
+		t.Error("it skipped a peer that answers")
+	}
+	if err := c.await(func(done func(error)) { n.host.Override("node-2", done) }); err != nil {
+		t.Fatal(err)
+	}
+	c.write(n, keeper, 3)
+	c.start(c.nodes[2])
+	c.verify()
+}
+
+func TestBadDiskIsReplacedWhileTheClusterGoesOn(t *testing.T) {
+	corrupt := func(part string) func(*node, *sim.Disk) {
+		return func(n *node, _ *sim.Disk) {
+			for _, name := range n.Disk.Files() {
+				if strings.Contains(name, part) {
+					n.Disk.Corrupt(name, 20)
+				}
+			}
+		}
+	}
+	for name, spoil := range map[string]func(n *node, old *sim.Disk){
+		"old":              func(n *node, old *sim.Disk) { n.SetDisk(old) },
+		"empty":            func(n *node, _ *sim.Disk) { n.SetDisk(sim.NewDisk()) },
+		"damaged log":      corrupt("/wal/"),
+		"damaged snapshot": corrupt("/snapshots/"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 3)
+			n, via := c.nodes[0], c.nodes[1]
+			c.write(via, filer, 30)
+			old, store := n.Disk.Clone(), n.host.store.id
+			c.write(via, filer, 100)
+			c.write(via, keeper, 100)
+			n.Kill()
+			spoil(n, old)
+			c.start(n)
+			if state, err := c.read(n, filer); err == nil && state.Count != 130 {
+				t.Errorf("it answered %+v", state)
+			}
+			c.write(via, keeper, 20)
+			c.verify()
+			c.verifyFiles(n)
+			if dirs, _ := n.Disk.List("."); n.host.store.id == store || slices.Contains(dirs, storeDir(store)) {
+				t.Errorf("store %x is still there: %q", store, dirs)
+			}
+		})
+	}
+}
+
+func TestHonestRestartsRetireNothing(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	before := c.view().Members
+	for range 5 {
+		c.write(c.nodes[0], keeper, 20)
+		for _, n := range c.nodes {
+			n.Crash()
+		}
+		for _, n := range c.nodes {
+			c.start(n)
+			c.Run(c.Between(0, time.Second))
+		}
+		c.verify()
+	}
+	for i, m := range c.view().Members {
+		if m.Store != before[i].Store {
+			t.Errorf("%s was retired", m.Name)
+		}
+	}
+}

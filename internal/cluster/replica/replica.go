@@ -1,0 +1,259 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/cluster/wal"
+)
+
+const (
+	// A follower stands for election after 0.8 s without a leader at the soonest,
+	// which is four missed heartbeats. Heartbeats wait for no disk and no machine.
+	heartbeatTicks = 2
+	electionTicks  = 8
+
+	messageBytes = 1 << 20
+	// inflightBytes carries 400 MB/s over a round trip, with its sync, of 20 ms.
+	inflightBytes    = 8 << 20
+	inflightMessages = 128
+	// applyingBytes bounds what waits on a machine's lane. The rest waits on disk.
+	applyingBytes = 16 << 20
+
+	// A leader caches about 0.7 s of a full flow log, for followers that fall behind
+	// and for ReadEntry. A follower caches only what waits to be applied.
+	leaderCacheBytes   = 16 << 20
+	followerCacheBytes = 8 << 20
+	idleCacheBytes     = 64 << 10
+)
+
+// A replica drives one group's Raft on the host's lane. Its machine is in group.
+type replica struct {
+	*groupStore
+	host       *Host
+	group      *Group
+	checkFile  func(fsys platform.FS, dir, name string) error
+	raft       *raft.RawNode
+	everywhere bool
+	openedAt   tick
+	closed     bool
+	dirty      bool // Raft may have something ready.
+
+	conf    conf
+	state   raft.StateType
+	leader  roster.StoreID
+	lead    *leadership // Nil unless this replica leads.
+	vigil   vigil
+	applied uint64
+	// current is set once applied has reached goal, a leader's commit index.
+	current bool
+	goal    uint64
+	goalAt  tick
+
+	unsavedConfs int    // Changes that are applied, but whose commit is not yet durable.
+	announced    uint64 // What it last told the leader that it had applied.
+	writes       int    // Appends that are not yet durable.
+	writtenAt    tick   // When one last finished, or the first of them began.
+
+	proposals proposals
+	snapshots snapshots
+}
+
+// post runs f on the host's lane, unless the replica is closed by then.
+func (r *replica) post(f func()) {
+	r.host.post(func() {
+		if !r.closed {
+			r.dirty = true
+			f()
+		}
+	})
+}
+
+func (r *replica) step(m *pb.Message) {
+	r.dirty = true
+	_ = r.raft.Step(m) // It refuses only messages from stores that have left the group.
+}
+
+func (r *replica) tick() {
+	r.dirty = true
+	r.raft.Tick()
+	r.tickProposals()
+	switch {
+	case r.lead != nil:
+		r.tickLeader()
+	case r.host.now-r.openedAt < electionTicks && r.host.every(heartbeatTicks):
+		r.campaignIfPreferred()
+	default:
+		r.standIfDue()
+	}
+}
+
+// advance carries out all that Raft has ready.
+func (r *replica) advance() {
+	for r.dirty && !r.closed {
+		r.dirty = false
+		proposed := r.proposeQueued()
+		if !r.raft.HasReady() {
+			return
+		}
+		rd := r.raft.Ready()
+		r.fillIn(proposed, rd.Entries)
+		term, vote := r.hard.term, r.hard.vote
+		if !raft.IsEmptyHardState(rd.HardState) {
+			r.hard = hardState{rd.GetTerm(), rd.GetVote(), rd.GetCommit()}
+		}
+		if rd.SoftState != nil || term != r.hard.term {
+			r.noteRole()
+		}
+		r.dispatch(rd.Messages, term != r.hard.term || vote != r.hard.vote)
+	}
+}
+
+func (r *replica) dispatch(messages []*pb.Message, voted bool) {
+	var campaign []*pb.Message
+	for _, m := range messages {
+		switch m.GetType() {
+		case pb.MsgVote:
+			// A term that a crash could erase must not collect votes.
+			campaign = append(campaign, m)
+		case pb.MsgStorageAppend:
+			r.persist(m, voted, slices.Concat(campaign, m.Responses))
+		case pb.MsgStorageApply:
+			r.apply(m)
+		default:
+			r.send(m)
+		}
+	}
+}
+
+// persist saves what Raft asks, and delivers the responses once it is durable. A
+// change of the commit index alone is not worth a sync.
+func (r *replica) persist(m *pb.Message, voted bool, responses []*pb.Message) {
+	var records []wal.Record
+	var values []wal.Value
+	installed := func() {}
+	if m.Snapshot != nil {
+		installed = r.install()
+		records, values = append(records, r.record(recordReset, r.snapshot.Base, nil)), append(values, r.snapshotValue())
+	}
+	if len(m.Entries) > 0 {
+		r.log.append(m.Entries)
+	}
+	records = append(records, r.records(m.Entries)...)
+	if voted || len(records) > 0 {
+		values = append(values, r.hardValue())
+	}
+	if len(values) == 0 && (r.writes == 0 || len(responses) == 0) {
+		r.deliver(responses)
+		return
+	}
+	r.write(records, values, func(at []wal.Location) {
+		r.log.locate(m.Entries, at[len(at)-len(m.Entries):])
+		r.trimCache()
+		installed()
+		r.deliver(responses)
+	})
+}
+
+// write appends to the log, and runs done on the host's lane once that is durable.
+func (r *replica) write(records []wal.Record, values []wal.Value, done func([]wal.Location)) {
+	if r.writes++; r.writes == 1 {
+		r.writtenAt = r.host.now
+	}
+	r.log.wal.Append(records, values, func(_ wal.Mark, at []wal.Location) {
+		r.post(func() {
+			r.writes--
+			r.writtenAt = r.host.now
+			done(at)
+		})
+	})
+}
+
+func (r *replica) deliver(responses []*pb.Message) {
+	for _, m := range responses {
+		if m.GetTo() == uint64(r.host.store.id) {
+			r.step(m)
+		} else {
+			r.send(m)
+		}
+	}
+}
+
+// apply hands committed entries to the machine's lane.
+func (r *replica) apply(m *pb.Message) {
+	var leadTerm uint64
+	if r.lead != nil {
+		leadTerm = r.lead.term
+	}
+	work := r.claim(m.Entries)
+	r.group.lane.Do(func() {
+		changes, ok := r.group.apply(work, leadTerm)
+		r.post(func() {
+			if ok {
+				r.noteApplied(m.Entries, changes)
+			}
+			// Entries that could not be read are either replaced by a snapshot, or end the store.
+			if ok || m.Entries[len(m.Entries)-1].GetIndex() <= r.log.base.Index {
+				r.deliver(m.Responses)
+			}
+		})
+	})
+}
+
+func (r *replica) noteApplied(entries, confChanges []*pb.Entry) {
+	last := entries[len(entries)-1]
+	r.applied = max(r.applied, last.GetIndex())
+	r.snapshots.note(entries, r.snapshot.Index)
+	if r.lead != nil && last.GetTerm() == r.lead.term && !r.lead.settled {
+		r.lead.settled, r.goal = true, r.applied
+	}
+	for _, e := range confChanges {
+		r.applyConfChange(e)
+	}
+	r.noteCurrent()
+	r.trimCache()
+}
+
+func (r *replica) trimCache() {
+	switch {
+	case r.lead != nil:
+		r.log.evict(leaderCacheBytes)
+	case r.applied == r.log.last().Index:
+		r.log.evict(idleCacheBytes)
+	default:
+		r.log.evict(followerCacheBytes)
+	}
+}
+
+func (r *replica) noteCurrent() {
+	if !r.current && r.goal != 0 && r.applied >= max(r.goal, r.snapshot.Index) && r.snapshots.restoring == 0 {
+		r.current = true
+		r.host.publish()
+	}
+}
+
+// isDamage tells lost data from troubles, such as too many open files, that may strike
+// every node at once and must never cost a store.
+func isDamage(err error) bool {
+	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, platform.ErrDamaged) || errors.Is(err, fs.ErrNotExist)
+}
+
+// lost handles an entry that the disk could not give back. If no snapshot needs it,
+// it is only forgotten; otherwise the store is no longer to be trusted.
+func (r *replica) lost(index uint64, err error) {
+	switch {
+	case !isDamage(err) || index <= r.log.base.Index:
+	case index <= r.snapshots.durable.Base.Index && index <= r.applied:
+		r.host.warn("forgetting old entries that can't be read", err)
+		r.log.compact(index)
+	default:
+		r.host.retire(fmt.Errorf("%s: %w", r.host.view.Name(r.id), err))
+	}
+}

@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+)
+
+func TestGrowToSixAndBack(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	first := c.nodes[0]
+	c.write(first, filer, 35)
+	for range 3 {
+		c.start(c.newNode())
+	}
+	c.write(first, keeper, 100)
+	c.verify()
+	if v := c.view(); v.Count(kindKeeper) != 6 || v.Founding(kindKeeper) != 3 {
+		t.Fatalf("kinds are %+v", v.Kinds)
+	}
+	leaders := map[*node]bool{}
+	for n := range uint16(6) {
+		leaders[c.leaderOf(GroupID{Kind: kindKeeper, N: n})] = true
+	}
+	if len(leaders) != 6 {
+		t.Fatalf("only %d nodes lead a keeper", len(leaders))
+	}
+
+	last := c.nodes[5]
+	for _, n := range c.nodes[:3] {
+		remove := func(done func(error)) { last.host.Remove(n.Addr, done) }
+		if err := c.await(remove); err == nil || !strings.Contains(err.Error(), "drain it") {
+			t.Fatalf("removing a node with copies gave %v", err)
+		}
+		if err := c.await(func(done func(error)) { last.host.Drain(n.Addr, done) }); err != nil {
+			t.Fatal(err)
+		}
+		c.write(last, filer, 20)
+		c.settle()
+		if err := c.await(remove); err != nil {
+			t.Fatal(err)
+		}
+		n.gone = true
+	}
+	c.verify()
+	c.verifyFiles(last)
+	if s := first.host.Status(); s.Ready || !strings.Contains(s.Waiting, "removed") {
+		t.Errorf("a removed node says %+v", s)
+	}
+}
+
+// Such a node used to wait for ever, although the members kept writing to it.
+func TestEmptyDiskWhosePeersHaveLeftRejoins(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.write(c.nodes[1], keeper, 3)
+	n := c.nodes[0]
+	for _, peers := range [][]string{{"gone"}, {n.Addr, "gone", "gone-too"}} {
+		n.Kill()
+		n.SetDisk(sim.NewDisk())
+		c.config.Peers = peers
+		c.start(n)
+		c.verify()
+	}
+}
+
+func TestStrangerAtAMembersAddressSaysWhatToDo(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	n := c.nodes[0]
+	for _, peers := range [][]string{{"gone"}, {n.Addr, "gone", "gone-too"}} {
+		n.Kill()
+		n.SetDisk(sim.NewDisk())
+		env, net := n.Boot()
+		host, err := Start(env, net, Config{Name: "stranger", Peers: peers, Create: len(peers) > 1, SegmentBytes: 64 << 10}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Run(10 * time.Second)
+		if w := host.Status().Waiting; !strings.Contains(w, "gone") || !strings.Contains(w, "--peers naming a current member") {
+			t.Errorf("with the peers %v, it is %s", peers, w)
+		}
+	}
+}
+
+func TestDeadNodesCopiesAreRebuilt(t *testing.T) {
+	c := newCluster(t, 1, 5, func(cfg *Config) { cfg.RebuildAfter = 20 * time.Second })
+	dead, via := c.nodes[0], c.nodes[1]
+	c.write(via, keeper, 50)
+	dead.Kill()
+	c.Run(15 * time.Second)
+	if m, _ := c.view().Named(dead.Addr); m.State != roster.Active || !m.Silent {
+		t.Fatalf("too soon, it is %+v", m)
+	}
+	if health := via.host.Health(); !slices.Contains(health, "node node-0 is not answering") {
+		t.Fatalf("while it has copies, health is %q", health)
+	}
+	c.Run(30 * time.Second)
+	m, _ := c.view().Named(dead.Addr)
+	if health := via.host.Health(); len(health) != 0 || m.State != roster.Down || len(c.view().Held(m)) != 0 {
+		t.Fatalf("health is %q, and it is %+v", health, m)
+	}
+	c.nodes[2].Kill()
+	for _, g := range c.groups() {
+		c.write(via, g, 1)
+	}
+	c.start(c.nodes[2])
+	c.start(dead)
+	c.verify()
+}
+
+func TestSecondNodeCannotTakeALiveName(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	twin := c.Node("twin")
+	env, net := twin.Boot()
+	host, err := Start(env, net, Config{Name: "node-1", Peers: c.config.Peers, SegmentBytes: 64 << 10}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Run(10 * time.Second)
+	if waiting := host.Status().Waiting; !strings.Contains(waiting, "already running") {
+		t.Errorf("the twin is %q", waiting)
+	}
+	c.verify()
+}
+
+func TestManyNodes(t *testing.T) {
+	c := newCluster(t, 1, 12)
+	for range 8 {
+		c.start(c.newNode())
+	}
+	c.verify()
+	if groups := len(c.groups()); groups != 23 {
+		t.Errorf("there are %d groups", groups)
+	}
+}

@@ -1,0 +1,96 @@
+package collapse
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// Any stands for every service in a Filter.
+const Any hop.ServiceID = math.MaxUint32
+
+// A Filter picks rows by their caller and by where their path ends.
+type Filter struct {
+	Caller, Callee hop.ServiceID
+	// Through also picks the paths that have Callee in their Via.
+	Through bool
+}
+
+// Everything picks every row.
+var Everything = Filter{Caller: Any, Callee: Any}
+
+// MatchesPath reports whether the filter picks rows of p, for some caller.
+func (f Filter) MatchesPath(p Path) bool {
+	return f.Callee == Any || p.Callee == f.Callee || f.Through && p.Via.Contains(f.Callee)
+}
+
+// A KeyRange is the keys from First to Last, both included.
+type KeyRange struct{ First, Last hop.Key }
+
+// AllKeys holds every key.
+var AllKeys = KeyRange{0, math.MaxUint64}
+
+var lastParty = AllKeys.Last.Caller()
+
+// serviceKeys holds the hops into s, in any role.
+func serviceKeys(s hop.ServiceID) KeyRange {
+	return KeyRange{
+		hop.NewKey(0, hop.NewParty(s, hop.Plain), 0),
+		hop.NewKey(lastParty, hop.NewParty(s, hop.Gateway), math.MaxUint16),
+	}
+}
+
+// Into holds the hops into one party.
+func Into(callee hop.Party) KeyRange {
+	return KeyRange{hop.NewKey(0, callee, 0), hop.NewKey(lastParty, callee, math.MaxUint16)}
+}
+
+// portKeys holds the hops into one port of a middlebox.
+func portKeys(middlebox hop.Party, port uint16) KeyRange {
+	return KeyRange{hop.NewKey(0, middlebox, port), hop.NewKey(lastParty, middlebox, port)}
+}
+
+// Rows returns those of the sorted rows that are in r.
+func (r KeyRange) Rows(rows []hop.Row) []hop.Row { return r.Leading(rows[rowsBefore(rows, r.First):]) }
+
+// Leading is Rows for a list that has none before r.
+func (r KeyRange) Leading(rows []hop.Row) []hop.Row {
+	if r.Last == AllKeys.Last {
+		return rows
+	}
+	// Most ranges are short, so bracket the end first: that spares cache misses.
+	limit := 1
+	for limit < len(rows) && rows[limit].Key <= r.Last {
+		limit *= 2
+	}
+	return rows[:rowsBefore(rows[:min(limit, len(rows))], r.Last+1)]
+}
+
+// rowsBefore returns the number of rows that sort before k.
+func rowsBefore(rows []hop.Row, k hop.Key) int {
+	lo, hi := 0, len(rows)
+	for lo < hi {
+		if mid := (lo + hi) / 2; rows[mid].Key < k {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	return lo
+}
+
+// Coalesce sorts ranges in place, and joins those that overlap or touch.
+func Coalesce(ranges []KeyRange) []KeyRange {
+	slices.SortFunc(ranges, func(a, b KeyRange) int { return cmp.Compare(a.First, b.First) })
+	joined := ranges[:min(1, len(ranges))]
+	for _, r := range ranges[len(joined):] {
+		if last := &joined[len(joined)-1]; r.First <= last.Last || r.First-1 == last.Last {
+			last.Last = max(last.Last, r.Last)
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	return joined
+}

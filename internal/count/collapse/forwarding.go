@@ -1,0 +1,79 @@
+package collapse
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// maxSteps is how many middleboxes a hop is followed through.
+const maxSteps = 8
+
+// Forwarding is all that is known of where middleboxes sent flows in one window.
+type Forwarding struct {
+	Routes   *Routes
+	Evidence Evidence
+}
+
+// Follow returns the path of the flows that a plain service sent to k's callee and
+// port. A loop ends at the first middlebox that is entered twice by the same port.
+func (f Forwarding) Follow(k hop.Key) Path {
+	path := Unfollowed(k)
+	var passed [maxSteps]listener
+	at := door{k.Callee(), k.Port()}
+	for steps := 0; at.party.Middlebox() && steps < maxSteps; steps++ {
+		next, ok := f.next(at)
+		if !ok || slices.Contains(passed[:steps], at.listener()) {
+			break
+		}
+		passed[steps] = at.listener()
+		path.Via += next.through
+		at = next.to
+	}
+	path.Callee, path.Unresolved = at.party.Service(), at.party.Middlebox()
+	return path
+}
+
+func (f Forwarding) next(at door) (move, bool) {
+	if routed, ok := f.Routes.from[at.listener()]; ok {
+		return routed, true
+	}
+	if at.party.Role() != hop.Proxy {
+		return move{}, false
+	}
+	backend, ok := f.Evidence.backend(at.party)
+	if !ok {
+		return move{}, false
+	}
+	return move{NewVia(at.party.Service()), backend}, true
+}
+
+// Candidates returns, in dst's memory, rising and disjoint ranges that hold every
+// hop whose path can match the filter. They may hold others too.
+func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {
+	if filter.Callee == Any {
+		return append(dst[:0], AllKeys)
+	}
+	dst = append(dst[:0], serviceKeys(filter.Callee))
+	reached := append(make([]hop.ServiceID, 0, maxSteps), filter.Callee)
+	reach := func(s hop.ServiceID) {
+		if !slices.Contains(reached, s) {
+			reached = append(reached, s)
+		}
+	}
+	for i := 0; i < len(reached); i++ { //nolint:intrange // The list grows.
+		for _, route := range f.Routes.into[reached[i]] {
+			for _, role := range [...]hop.Role{hop.Proxy, hop.Gateway} {
+				dst = append(dst, portKeys(hop.NewParty(route.Service, role), route.Port))
+			}
+			reach(route.Service)
+		}
+		for _, k := range f.Evidence.into(reached[i]) {
+			if _, ok := f.Evidence.backend(k.Caller()); ok {
+				dst = append(dst, serviceKeys(k.Caller().Service()))
+				reach(k.Caller().Service())
+			}
+		}
+	}
+	return Coalesce(dst)
+}

@@ -1,0 +1,145 @@
+package collapse
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+const (
+	cart hop.ServiceID = iota + 1
+	checkout
+	search
+	gw
+	innerGW
+	lb
+	innerLB
+	services
+)
+
+func roleOf(s hop.ServiceID) hop.Role {
+	switch s {
+	case gw, innerGW:
+		return hop.Gateway
+	case lb, innerLB:
+		return hop.Proxy
+	}
+	return hop.Plain
+}
+
+func party(s hop.ServiceID) hop.Party { return hop.NewParty(s, roleOf(s)) }
+
+func key(caller, callee hop.ServiceID, port uint16) hop.Key {
+	return hop.NewKey(party(caller), party(callee), port)
+}
+
+func route(from hop.ServiceID, port uint16, to hop.ServiceID, toPort uint16) lease.Route {
+	return lease.Route{Service: from, Port: port, Backend: to, BackendPort: toPort}
+}
+
+func forwarding(routes []lease.Route, evidence []hop.Key) Forwarding {
+	return Forwarding{NewRoutes(slices.Values(routes), roleOf), NewEvidence(evidence)}
+}
+
+// chain passes through the gateway n times, from port 1 on, and then reaches checkout.
+func chain(n uint16) (routes []lease.Route) {
+	for port := uint16(1); port < n; port++ {
+		routes = append(routes, route(gw, port, gw, port+1))
+	}
+	return append(routes, route(gw, n, checkout, 80))
+}
+
+func TestFollow(t *testing.T) {
+	type (
+		routes = []lease.Route
+		hops   = []hop.Key
+		via    = []hop.ServiceID
+	)
+	eightTimes := slices.Repeat(via{gw}, maxSteps)
+	for name, c := range map[string]struct {
+		routes   routes
+		evidence hops
+		hop      hop.Key
+		via      via
+		callee   hop.ServiceID
+	}{
+		"a plain callee ends the edge, routes or not": {routes{route(checkout, 80, search, 80)}, nil, key(cart, checkout, 80), nil, checkout},
+		"a route is followed":                         {routes{route(gw, 443, checkout, 80)}, nil, key(cart, gw, 443), via{gw}, checkout},
+		"another port's route is not":                 {routes{route(gw, 443, checkout, 80)}, nil, key(cart, gw, 80), nil, gw},
+		"a proxy goes where its own hops go":          {nil, hops{key(lb, checkout, 80)}, key(cart, lb, 443), via{lb}, checkout},
+		"a route beats a proxy's own hops":            {routes{route(lb, 443, search, 80)}, hops{key(lb, checkout, 80)}, key(cart, lb, 443), via{lb}, search},
+		"a silent proxy is not followed":              {nil, hops{key(innerLB, checkout, 80)}, key(cart, lb, 443), nil, lb},
+		"nor is one with two backends":                {nil, hops{key(lb, checkout, 80), key(lb, search, 80)}, key(cart, lb, 443), nil, lb},
+		"an unattributed backend is no rival":         {nil, hops{key(lb, checkout, 80), key(lb, 0, 80)}, key(cart, lb, 443), via{lb}, checkout},
+		"and is no backend":                           {nil, hops{key(lb, 0, 80)}, key(cart, lb, 443), nil, lb},
+		"a proxy's one port leads on":                 {routes{route(gw, 443, checkout, 80)}, hops{key(lb, gw, 443)}, key(cart, lb, 80), via{lb, gw}, checkout},
+		"a proxy's two ports do not":                  {routes{route(gw, 443, checkout, 80)}, hops{key(lb, gw, 80), key(lb, gw, 443)}, key(cart, lb, 80), via{lb}, gw},
+		"a route leads on through a proxy":            {routes{route(gw, 443, lb, 80)}, hops{key(lb, checkout, 80)}, key(cart, gw, 443), via{gw, lb}, checkout},
+		"a loop ends where it closes":                 {routes{route(gw, 1, innerGW, 2), route(innerGW, 2, gw, 1)}, nil, key(cart, gw, 1), via{gw, innerGW}, gw},
+		"eight steps reach a service":                 {chain(8), nil, key(cart, gw, 1), eightTimes, checkout},
+		"nine do not":                                 {chain(9), nil, key(cart, gw, 1), eightTimes, gw},
+	} {
+		want := Path{NewVia(c.via...), c.callee, c.hop.Callee(), c.hop.Port(), party(c.callee).Middlebox()}
+		if got := forwarding(c.routes, c.evidence).Follow(c.hop); got != want {
+			t.Errorf("%s: got %#v, want %#v", name, got, want)
+		}
+	}
+}
+
+// TestFilteredSumsEqualFollowingEveryHop checks that searching backwards from a
+// callee misses no hop, and that edges and relays add up to the hops.
+func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
+	type row struct {
+		path   Path
+		caller hop.Party
+	}
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		service := func() hop.ServiceID { return hop.ServiceID(random.IntN(int(services))) }
+		port := func() uint16 { return []uint16{1, 2, 65535}[random.IntN(3)] }
+		var (
+			routes   []lease.Route
+			hops     []hop.Row
+			evidence []hop.Key
+		)
+		for s := gw; s < services; s++ {
+			routes = append(routes, route(s, port(), max(cart, service()), port()))
+		}
+		for range random.IntN(40) {
+			k := key(service(), service(), port())
+			if hops = append(hops, hop.Row{Key: k, Flows: 1 + random.Int64N(9)}); k.Evidence() {
+				evidence = append(evidence, k)
+			}
+		}
+		slices.SortFunc(hops, func(a, b hop.Row) int { return cmp.Compare(a.Key, b.Key) })
+		f := forwarding(routes, evidence)
+		filter := []Filter{Everything, {Any, service(), false}, {Any, service(), true}, {service(), Any, false}, {service(), service(), true}}[seed%5]
+
+		missing := map[row]int64{}
+		for _, h := range hops {
+			path := Unfollowed(h.Key)
+			if !h.Key.Caller().Middlebox() {
+				path = f.Follow(h.Key)
+			}
+			if filter.MatchesPath(path) && (filter.Caller == Any || filter.Caller == h.Key.Caller().Service()) {
+				missing[row{path, h.Key.Caller()}] += h.Flows
+			}
+		}
+		var sum Sum
+		for _, r := range f.Candidates(nil, filter) {
+			sum.AddHops(7, r.Rows(hops), f, filter)
+		}
+		for _, r := range sum.Rows {
+			missing[row{sum.Paths[r.Path], r.Caller}] -= r.Flows
+		}
+		for r, flows := range missing {
+			if flows != 0 {
+				t.Fatalf("seed %d, filter %+v: %#v is off by %d flows", seed, filter, r, flows)
+			}
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package collapse
+
+import (
+	"iter"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// A door is where a connection arrives. Port 0 means that the port is unknown,
+// and never has a route.
+type door struct {
+	party hop.Party
+	port  uint16
+}
+
+// A listener is a door without the role, which routes don't name.
+type listener uint64
+
+func listenerOf(s hop.ServiceID, port uint16) listener { return listener(s)<<16 | listener(port) }
+
+func (d door) listener() listener { return listenerOf(d.party.Service(), d.port) }
+
+// A move is one step of a path: through a middlebox to a door.
+type move struct {
+	through Via
+	to      door
+}
+
+// Routes holds the routes that are the same through a whole window, indexed both
+// ways. It is immutable, and the zero value has none.
+type Routes struct {
+	from map[listener]move
+	into map[hop.ServiceID][]lease.Route
+}
+
+// NewRoutes indexes routes. Role gives the role of each backend.
+func NewRoutes(routes iter.Seq[lease.Route], role func(hop.ServiceID) hop.Role) *Routes {
+	r := &Routes{from: map[listener]move{}, into: map[hop.ServiceID][]lease.Route{}}
+	var through Via
+	for route := range routes {
+		if through == "" || through.At(0) != route.Service {
+			through = NewVia(route.Service)
+		}
+		backend := hop.NewParty(route.Backend, role(route.Backend))
+		r.from[listenerOf(route.Service, route.Port)] = move{through, door{backend, route.BackendPort}}
+		r.into[route.Backend] = append(r.into[route.Backend], route)
+	}
+	return r
+}

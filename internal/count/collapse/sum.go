@@ -1,0 +1,192 @@
+package collapse
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A PathID is an index in Sum.Paths.
+type PathID uint32
+
+// A Row is the flows that one caller sent down one path, from window First to
+// window Last. A caller that is a middlebox makes it a relay.
+type Row struct {
+	Path        PathID
+	Caller      hop.Party
+	Flows       int64
+	First, Last hop.Window
+}
+
+// A Table is a list of rows in the order that they were first added, with the paths that they name.
+type Table struct {
+	Paths []Path
+	Rows  []Row
+}
+
+// Clone returns a copy that shares no memory with t.
+func (t Table) Clone() Table { return Table{slices.Clone(t.Paths), slices.Clone(t.Rows)} }
+
+// A Sum adds up rows by path and caller. The zero value is empty and ready.
+//
+// Windows and files list each path's callers in order. So each path has a sorted chain
+// of its rows, and adding a run of callers is one walk along it. A caller that is out of
+// order starts the walk again.
+type Sum struct {
+	Table
+	// Most paths go straight to a plain service. Direct has their ids plus one, by that
+	// service, and ids has the rest.
+	direct []PathID
+	ids    map[Path]PathID
+
+	heads []link // Beside Paths.
+	nexts []link // Beside Rows.
+	last  link   // The row that was last added to.
+}
+
+// A link is a place in Rows plus one, or zero at the end of a chain.
+type link uint32
+
+// A map keeps its size when it is cleared, and then clearing it again is slow.
+const maxReusedPaths = 256
+
+// Reset empties s, and keeps its memory.
+func (s *Sum) Reset() {
+	if len(s.ids) > maxReusedPaths {
+		s.ids = nil
+	}
+	clear(s.ids)
+	for i := range s.Paths {
+		if p := &s.Paths[i]; !p.Entry.Middlebox() {
+			s.direct[p.Callee] = 0
+		}
+	}
+	s.Paths, s.Rows, s.heads, s.nexts, s.last = s.Paths[:0], s.Rows[:0], s.heads[:0], s.nexts[:0], 0
+}
+
+// Intern returns p's id, adding p to Paths if it is new.
+func (s *Sum) Intern(p Path) PathID {
+	if !p.Entry.Middlebox() {
+		if lacking := int(p.Callee) + 1 - len(s.direct); lacking > 0 {
+			s.direct = append(s.direct, make([]PathID, lacking)...)
+		}
+		if s.direct[p.Callee] == 0 {
+			s.direct[p.Callee] = s.addPath(p) + 1
+		}
+		return s.direct[p.Callee] - 1
+	}
+	id, ok := s.ids[p]
+	if !ok {
+		if s.ids == nil {
+			s.ids = map[Path]PathID{}
+		}
+		id = s.addPath(p)
+		s.ids[p] = id
+	}
+	return id
+}
+
+func (s *Sum) addPath(p Path) PathID {
+	s.Paths, s.heads = append(s.Paths, p), append(s.heads, 0)
+	return PathID(len(s.Paths) - 1)
+}
+
+// Add adds flows, seen from first to last, to the row of path and caller. It returns
+// that row's place in Rows.
+func (s *Sum) Add(path PathID, caller hop.Party, flows int64, first, last hop.Window) int {
+	at := &s.heads[path]
+	if s.last != 0 {
+		if r := &s.Rows[s.last-1]; r.Path == path && r.Caller < caller {
+			at = &s.nexts[s.last-1]
+		}
+	}
+	for ; *at != 0; at = &s.nexts[*at-1] {
+		r := &s.Rows[*at-1]
+		if r.Caller == caller {
+			r.Flows, r.First, r.Last = r.Flows+flows, min(r.First, first), max(r.Last, last)
+			s.last = *at
+			return int(s.last) - 1
+		}
+		if r.Caller > caller {
+			break
+		}
+	}
+	next := *at
+	s.last = link(len(s.Rows) + 1)
+	*at = s.last
+	s.Rows, s.nexts = append(s.Rows, Row{path, caller, flows, first, last}), append(s.nexts, next)
+	return int(s.last) - 1
+}
+
+// AddTable adds every row of t.
+func (s *Sum) AddTable(t Table) {
+	ids := make([]PathID, len(t.Paths))
+	for i, p := range t.Paths {
+		ids[i] = s.Intern(p)
+	}
+	for _, r := range t.Rows {
+		s.Add(ids[r.Path], r.Caller, r.Flows, r.First, r.Last)
+	}
+}
+
+// AddHops collapses sorted hops of window w, and adds those that have flows and match
+// the filter.
+func (s *Sum) AddHops(w hop.Window, hops []hop.Row, f Forwarding, filter Filter) {
+	if filter.Caller != Any {
+		for i, h := range hops {
+			if h.Key.Caller().Service() == filter.Caller {
+				s.addDoor(w, hops[i:i+1], f, filter)
+			}
+		}
+		return
+	}
+	for len(hops) > 0 {
+		n := 1
+		for last := hops[0].Key | hop.Key(lastParty); n < len(hops) && hops[n].Key <= last; {
+			n++
+		}
+		s.addDoor(w, hops[:n], f, filter)
+		hops = hops[n:]
+	}
+}
+
+// addDoor adds hops that share their callee and port.
+func (s *Sum) addDoor(w hop.Window, hops []hop.Row, f Forwarding, filter Filter) {
+	direct := Unfollowed(hops[0].Key)
+	followed := direct
+	if direct.Unresolved {
+		followed = f.Follow(hops[0].Key)
+	}
+	if followed.Via == "" {
+		s.addRun(w, hops, direct, filter, edges|relays)
+		return
+	}
+	s.addRun(w, hops, direct, filter, relays)
+	s.addRun(w, hops, followed, filter, edges)
+}
+
+// A roleSet has a bit for each role that a caller may have.
+type roleSet uint8
+
+const (
+	edges  roleSet = 1 << hop.Plain
+	relays roleSet = 1<<hop.Proxy | 1<<hop.Gateway
+)
+
+// addRun adds the hops whose callers take the path.
+func (s *Sum) addRun(w hop.Window, hops []hop.Row, path Path, filter Filter, callers roleSet) {
+	if !filter.MatchesPath(path) {
+		return
+	}
+	var id PathID
+	interned := false
+	for _, h := range hops {
+		if callers>>h.Key.Caller().Role()&1 == 0 || h.Flows == 0 {
+			continue
+		}
+		if !interned {
+			id, interned = s.Intern(path), true
+		}
+		s.Add(id, h.Key.Caller(), h.Flows, w, w)
+	}
+}

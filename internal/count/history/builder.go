@@ -1,0 +1,140 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+)
+
+// A Builder makes one file. Its bytes depend only on what was added, not on the
+// order, so every replica makes the same file.
+type Builder struct {
+	span    Span
+	sum     collapse.Sum
+	windows [][Minute]int64 // Beside sum.Rows, for a minute.
+	totals  []Totals
+	// For each hop from a proxy, a bit for each cell that has it.
+	evidence map[hop.Key]int64
+}
+
+// NewBuilder starts the file of span.
+func NewBuilder(span Span) *Builder {
+	return &Builder{span: span, totals: make([]Totals, span.cells()), evidence: map[hop.Key]int64{}}
+}
+
+// AddWindow adds all the collapsed hops of w, and the evidence behind them.
+func (b *Builder) AddWindow(w hop.Window, t collapse.Table, evidence collapse.Evidence) {
+	cell := int(w-b.span.Start) % b.span.cells()
+	var ids []collapse.PathID
+	for _, p := range t.Paths {
+		ids = append(ids, b.sum.Intern(p))
+	}
+	for _, r := range t.Rows {
+		b.totals[cell].Count(t.Paths[r.Path].Hop(r.Caller), r.Flows)
+		n := b.sum.Add(ids[r.Path], r.Caller, r.Flows, r.First, r.Last)
+		if b.span.Length == Minute {
+			if n == len(b.windows) {
+				b.windows = append(b.windows, [Minute]int64{})
+			}
+			b.windows[n][cell] += r.Flows
+		}
+	}
+	for _, k := range evidence.Hops() {
+		b.evidence[k] |= 1 << cell
+	}
+}
+
+// Totals sums all that was added.
+func (b *Builder) Totals() (sum Totals) {
+	for _, t := range b.totals {
+		sum.Add(t)
+	}
+	return sum
+}
+
+// Bytes returns the file.
+func (b *Builder) Bytes() []byte {
+	b.mustBalance()
+	f := footer{span: b.span, totals: b.totals}
+	for _, p := range b.sum.Paths {
+		if p.Entry.Middlebox() {
+			f.paths = append(f.paths, p)
+		}
+	}
+	slices.SortFunc(f.paths, collapse.Path.Compare)
+	targets := make([]uint32, len(b.sum.Paths))
+	for id, p := range b.sum.Paths {
+		targets[id] = uint32(len(f.paths)) + uint32(p.Callee)
+	}
+	for target, p := range f.paths {
+		targets[b.sum.Intern(p)] = uint32(target)
+	}
+
+	var file []byte
+	file, f.byCallee = b.appendBlocks(file, func(r collapse.Row) hop.Key { return rowKey(targets[r.Path], uint32(r.Caller)) })
+	file, f.byCaller = b.appendBlocks(file, func(r collapse.Row) hop.Key { return rowKey(uint32(r.Caller), targets[r.Path]) })
+
+	var evidence []hop.Row
+	for _, k := range slices.Sorted(maps.Keys(b.evidence)) {
+		evidence = append(evidence, hop.Row{Key: k, Flows: b.evidence[k]})
+	}
+	start := len(file)
+	file = hop.AppendRows(file, evidence)
+	f.evidence = extentFrom(file, start)
+	return f.appendTo(file)
+}
+
+func (b *Builder) mustBalance() {
+	var flows int64
+	for _, r := range b.sum.Rows {
+		flows += r.Flows
+	}
+	if want := b.Totals().Flows; flows != want {
+		panic(fmt.Sprintf("BUG: the rows of %s have %d flows, and its totals %d", b.span.Name(), flows, want))
+	}
+}
+
+// appendBlocks appends every row, in the order of key.
+func (b *Builder) appendBlocks(file []byte, key func(collapse.Row) hop.Key) ([]byte, []block) {
+	type place struct {
+		key hop.Key
+		row int
+	}
+	order := make([]place, len(b.sum.Rows))
+	for n, r := range b.sum.Rows {
+		order[n] = place{key(r), n}
+	}
+	slices.SortFunc(order, func(a, b place) int { return cmp.Compare(a.key, b.key) })
+
+	var (
+		index []block
+		heads []hop.Row
+		tails []byte
+	)
+	for chunk := range slices.Chunk(order, blockRows) {
+		heads, tails = heads[:0], tails[:0]
+		for _, at := range chunk {
+			r := b.sum.Rows[at.row]
+			c := count{flows: r.Flows, first: r.First, last: r.Last}
+			if b.span.Length == Minute {
+				c.windows = b.windows[at.row]
+			}
+			head := hop.Row{Key: at.key}
+			head.Flows, tails = c.pack(b.span, tails)
+			heads = append(heads, head)
+		}
+		start := len(file)
+		file = append(hop.AppendRows(file, heads), tails...)
+		index = append(index, block{chunk[0].key, extentFrom(file, start)})
+	}
+	return file, index
+}
+
+func extentFrom(file []byte, start int) extent {
+	return extent{int64(start), uint32(len(file) - start), platform.Checksum(0, file[start:])}
+}

@@ -1,0 +1,164 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// ErrCoarse means that a range cuts through an hour that is kept only whole.
+var ErrCoarse = errors.New("history that old is kept only as whole hours")
+
+// A File is an entry in the catalog.
+type File struct {
+	Span
+	Bytes int64
+}
+
+// A Catalog lists a shard's files. It is immutable: each change returns a new one.
+// A span with no flows has no file, so years between two windows cost nothing.
+type Catalog struct {
+	// The files hold every window in [Start, Sealed), and those before Fine only as
+	// whole hours. Start and Fine are whole hours, and Sealed is a whole minute.
+	// None of them retreats.
+	Start, Fine, Sealed hop.Window
+	// Trimmed is how far the disk budget has pushed Start.
+	Trimmed hop.Window
+	// Levels has the files of each of Lengths, oldest first.
+	Levels [len(Lengths)][]File
+}
+
+func levelOf(s Span) int { return slices.Index(Lengths[:], s.Length) }
+
+// All yields every file.
+func (c *Catalog) All() iter.Seq[File] {
+	return slices.Values(slices.Concat(c.Levels[:]...))
+}
+
+// Bytes returns the size of all the files.
+func (c *Catalog) Bytes() (total int64) {
+	for f := range c.All() {
+		total += f.Bytes
+	}
+	return total
+}
+
+// from returns the files of a level that end after w.
+func (c *Catalog) from(level int, w hop.Window) []File {
+	files := c.Levels[level]
+	return files[sort.Search(len(files), func(i int) bool { return files[i].End() > w }):]
+}
+
+// Has reports whether s has a file.
+func (c *Catalog) Has(s Span) bool {
+	files := c.from(levelOf(s), s.Start)
+	return len(files) > 0 && files[0].Span == s
+}
+
+// With adds a file, which must be the newest of its length. A minute seals every
+// window before its end.
+func (c *Catalog) With(f File) *Catalog {
+	next, level := *c, levelOf(f.Span)
+	if len(c.from(level, f.Start)) > 0 {
+		panic(fmt.Sprintf("BUG: history file %s is out of order", f.Name()))
+	}
+	next.Levels[level] = append(slices.Clip(c.Levels[level]), f)
+	next.Sealed = max(c.Sealed, f.End())
+	return &next
+}
+
+// SealedTo records that no window before w, a whole minute, is still to be added.
+func (c *Catalog) SealedTo(w hop.Window) *Catalog {
+	next := *c
+	next.Sealed = max(c.Sealed, w)
+	return &next
+}
+
+// NextRollUp returns a span that is sealed, has flows and lacks its file. Shorter
+// ones come first, so that the longer can be made from them.
+func (c *Catalog) NextRollUp() (Span, bool) {
+	for level := 1; level < len(Lengths); level++ {
+		after := Ceil(c.Start, Lengths[level])
+		if files := c.Levels[level]; len(files) > 0 {
+			after = max(after, files[len(files)-1].End())
+		}
+		if parts := c.from(level-1, after); len(parts) > 0 {
+			if span := (Span{Floor(parts[0].Start, Lengths[level]), Lengths[level]}); span.End() <= c.Sealed {
+				return span, true
+			}
+		}
+	}
+	return Span{}, false
+}
+
+// Expired reports whether the file of s is of no further use. A day that has lost
+// its first hours is: no range holds all of it.
+func (c *Catalog) Expired(s Span) bool {
+	return s.Start < c.Start || s.Length < Hour && s.Start < c.Fine
+}
+
+// Expire drops the windows before start, the detail of those before fine, and then
+// the oldest hours until the files fit the budget. It never goes into the hour that
+// is being sealed, nor drops detail that is still to be rolled up.
+func (c *Catalog) Expire(start, fine hop.Window, budget int64) *Catalog {
+	next, limit := *c, Floor(c.Sealed, Hour)
+	next.Start = max(c.Start, min(start, limit))
+	if span, pending := next.NextRollUp(); pending && span.Length <= Hour {
+		fine = c.Fine
+	}
+	next.Fine = max(c.Fine, min(fine, limit))
+	next.dropExpired()
+	for next.Bytes() > budget {
+		oldest := limit
+		for f := range next.All() {
+			oldest = min(oldest, f.Start)
+		}
+		if oldest == limit {
+			break
+		}
+		next.Start = Floor(oldest, Hour) + Hour
+		next.Trimmed = next.Start
+		next.dropExpired()
+	}
+	return &next
+}
+
+func (c *Catalog) dropExpired() {
+	for level, files := range c.Levels {
+		c.Levels[level] = files[sort.Search(len(files), func(i int) bool { return !c.Expired(files[i].Span) }):]
+	}
+}
+
+// cover returns the fewest files that hold just the windows [from, to), apart from
+// the minutes at either end, which may hold more.
+func (c *Catalog) cover(from, to hop.Window) ([]Span, error) {
+	if from >= to {
+		return nil, nil
+	}
+	for _, w := range []hop.Window{from, to} {
+		if c.Start < w && w < c.Fine && w%Hour != 0 {
+			return nil, fmt.Errorf("%w, up to %s", ErrCoarse, c.Fine.Start().UTC())
+		}
+	}
+	return c.appendCover(nil, len(Lengths)-1, from, to), nil
+}
+
+func (c *Catalog) appendCover(dst []Span, level int, from, to hop.Window) []Span {
+	if level < 0 || from >= to {
+		return dst
+	}
+	for _, f := range c.from(level, from) {
+		if f.Start >= to {
+			break
+		}
+		if level == 0 || from <= f.Start && f.End() <= to {
+			dst = append(c.appendCover(dst, level-1, from, f.Start), f.Span)
+			from = f.End()
+		}
+	}
+	return c.appendCover(dst, level-1, from, to)
+}

@@ -1,0 +1,187 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+)
+
+// A file ends with its footer's length and CRC-32C, the magic and the version.
+const (
+	magic        = "LMH"
+	version      = 1
+	trailerBytes = 4 + 4 + len(magic) + 1
+)
+
+var errFooter = fmt.Errorf("%w: its footer is malformed", platform.ErrDamaged)
+
+// An extent is a checksummed piece of a file.
+type extent struct {
+	offset    int64
+	size, sum uint32
+}
+
+// A block is up to blockRows rows, from key first on.
+type block struct {
+	first hop.Key
+	extent
+}
+
+// A footer describes a file. It is immutable.
+type footer struct {
+	span   Span
+	totals []Totals // One for each window of a minute, and one in all for a roll-up.
+	// A target below len(paths) is an index here. Any other stands for the direct
+	// path to the plain service target-len(paths).
+	paths              []collapse.Path
+	byCallee, byCaller []block
+	evidence           extent
+
+	passed map[hop.ServiceID]bool // The services in any path's Via. Not stored.
+}
+
+func (f *footer) path(target uint32) collapse.Path {
+	if int(target) < len(f.paths) {
+		return f.paths[target]
+	}
+	callee := hop.ServiceID(int(target) - len(f.paths))
+	return collapse.Path{Callee: callee, Entry: hop.NewParty(callee, hop.Plain)}
+}
+
+// appendTo appends the footer and the trailer.
+func (f *footer) appendTo(file []byte) []byte {
+	start := len(file)
+	file = packed.Append(file, uint64(f.span.Start), uint64(f.span.Length))
+	for _, t := range f.totals {
+		file = packed.Append(file, uint64(t.Flows), uint64(t.Unattributed))
+	}
+	file = packed.Append(file, uint64(len(f.paths)))
+	var last collapse.Path
+	for _, p := range f.paths {
+		sameWay := p.Via == last.Via && p.Entry == last.Entry
+		file = packed.Append(file, uint64(p.Callee-last.Callee)<<2|packed.Bit(sameWay)<<1|packed.Bit(p.Unresolved), uint64(p.Port))
+		if !sameWay {
+			file = packed.AppendString(packed.Append(file, uint64(p.Entry)), string(p.Via))
+		}
+		last = p
+	}
+	for _, index := range [][]block{f.byCallee, f.byCaller} {
+		file = packed.Append(file, uint64(len(index)))
+		var first hop.Key
+		for _, b := range index {
+			file = packed.Append(file, uint64(b.first-first), uint64(b.size), uint64(b.sum))
+			first = b.first
+		}
+	}
+	file = packed.Append(file, uint64(f.evidence.size), uint64(f.evidence.sum))
+	body := file[start:]
+	file = binary.LittleEndian.AppendUint32(file, uint32(len(body)))
+	file = binary.LittleEndian.AppendUint32(file, platform.Checksum(0, body))
+	return append(append(file, magic...), version)
+}
+
+// readFooter reads the footer of a file of the given size, which must cover span.
+func readFooter(file io.ReaderAt, size int64, span Span) (*footer, error) {
+	trailer := make([]byte, trailerBytes)
+	end := size - int64(trailerBytes)
+	if err := readAt(file, trailer, end); err != nil {
+		return nil, err
+	}
+	if string(trailer[8:8+len(magic)]) != magic {
+		return nil, errFooter
+	}
+	if v := trailer[trailerBytes-1]; v != version {
+		return nil, fmt.Errorf("%w, or has format version %d, and this release reads version %d", platform.ErrDamaged, v, version)
+	}
+	at := extent{size: binary.LittleEndian.Uint32(trailer), sum: binary.LittleEndian.Uint32(trailer[4:])}
+	if at.offset = end - int64(at.size); at.offset < 0 {
+		return nil, errFooter
+	}
+	body, err := at.read(file, nil)
+	if err != nil {
+		return nil, err
+	}
+	return parseFooter(body, span, at.offset)
+}
+
+// parseFooter decodes a footer that follows dataBytes of blocks and evidence.
+func parseFooter(body []byte, span Span, dataBytes int64) (*footer, error) {
+	r := &packed.Reader{Rest: body}
+	f := &footer{span: Span{hop.Window(r.Uint()), hop.Window(r.Uint())}, totals: make([]Totals, span.cells())}
+	for i := range f.totals {
+		f.totals[i] = Totals{int64(r.Uint()), int64(r.Uint())}
+	}
+	f.parsePaths(r)
+	var offset int64
+	next := func() extent {
+		e := extent{offset, uint32(r.Uint()), uint32(r.Uint())}
+		offset += int64(e.size)
+		return e
+	}
+	for _, index := range []*[]block{&f.byCallee, &f.byCaller} {
+		*index = make([]block, r.Count(3))
+		var first hop.Key
+		for i := range *index {
+			first += hop.Key(r.Uint())
+			(*index)[i] = block{first, next()}
+		}
+	}
+	f.evidence = next()
+	if !r.Done() || f.span != span || offset != dataBytes {
+		return nil, errFooter
+	}
+	return f, nil
+}
+
+func (f *footer) parsePaths(r *packed.Reader) {
+	f.paths, f.passed = make([]collapse.Path, r.Count(2)), map[hop.ServiceID]bool{}
+	var p collapse.Path
+	for i := range f.paths {
+		tag := r.Uint()
+		p.Callee, p.Unresolved, p.Port = p.Callee+hop.ServiceID(tag>>2), tag&1 == 1, uint16(r.Uint())
+		if tag&2 == 0 {
+			p.Entry, p.Via = hop.Party(r.Uint()), collapse.Via(r.Text())
+			for j := range p.Via.Len() {
+				f.passed[p.Via.At(j)] = true
+			}
+		}
+		r.Failed = r.Failed || p.Callee > maxNumber
+		f.paths[i] = p
+	}
+}
+
+// read returns the extent's verified bytes, in buf's memory.
+func (e extent) read(file io.ReaderAt, buf []byte) ([]byte, error) {
+	buf = slices.Grow(buf[:0], int(e.size))[:e.size]
+	if err := readAt(file, buf, e.offset); err != nil {
+		return nil, err
+	}
+	return buf, e.verify(buf)
+}
+
+func (e extent) verify(data []byte) error {
+	if platform.Checksum(0, data) != e.sum {
+		return fmt.Errorf("%w: the %d bytes at offset %d fail their checksum", platform.ErrDamaged, e.size, e.offset)
+	}
+	return nil
+}
+
+func readAt(file io.ReaderAt, buf []byte, offset int64) error {
+	if offset >= 0 {
+		n, err := file.ReadAt(buf, offset)
+		if n == len(buf) {
+			return nil
+		}
+		if !errors.Is(err, io.EOF) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it is cut short", platform.ErrDamaged)
+}

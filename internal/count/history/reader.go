@@ -1,0 +1,183 @@
+package history
+
+import (
+	"fmt"
+	"io"
+	"sort"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+)
+
+// readAhead bounds one read of adjacent blocks. 64 KiB is 9,000 rows, so the cost of
+// the call is lost in the cost of decoding.
+const readAhead = 64 << 10
+
+var errBlock = fmt.Errorf("%w: a block is malformed", platform.ErrDamaged)
+
+// A reader reads one open file. Its buffers may be used again for another.
+type reader struct {
+	*footer
+	file  io.ReaderAt
+	buf   []byte
+	heads []hop.Row
+}
+
+// addTotals adds the totals of the windows [from, to), or of a whole roll-up.
+func (r *reader) addTotals(dst *Totals, from, to hop.Window) {
+	for i, t := range r.totals {
+		if w := r.span.Start + hop.Window(i); r.span.Length != Minute || from <= w && w < to {
+			dst.Add(t)
+		}
+	}
+}
+
+// addRows adds the matching rows of the windows [from, to), or of a whole roll-up.
+func (r *reader) addRows(dst *collapse.Sum, filter collapse.Filter, from, to hop.Window) error {
+	index, ranges, byCaller := r.byCallee, []collapse.KeyRange(nil), filter.Caller != collapse.Any
+	if byCaller {
+		first, last := hop.NewParty(filter.Caller, hop.Plain), hop.NewParty(filter.Caller, hop.Gateway)
+		index, ranges = r.byCaller, append(ranges, majors(int(first), int(last)))
+	} else {
+		ranges = r.calleeRanges(filter)
+	}
+	var id collapse.PathID
+	interned := -1 // The target that id stands for.
+	return r.scan(index, ranges, func(head hop.Row, tails *packed.Reader) {
+		flows, first, last := unpack(r.span, head.Flows, tails, from, to)
+		target, caller := splitKey(head.Key)
+		if byCaller {
+			target, caller = caller, target
+		}
+		if flows <= 0 || byCaller && !filter.MatchesPath(r.path(target)) {
+			return
+		}
+		if interned != int(target) {
+			id, interned = dst.Intern(r.path(target)), int(target)
+		}
+		dst.Add(id, hop.Party(caller), flows, first, last)
+	})
+}
+
+// majors holds the keys whose major number is from first to last.
+func majors(first, last int) collapse.KeyRange {
+	return collapse.KeyRange{First: rowKey(uint32(first), 0), Last: rowKey(uint32(last), maxNumber)}
+}
+
+// calleeRanges returns exactly the keys of byCallee whose paths match the filter.
+func (f *footer) calleeRanges(filter collapse.Filter) []collapse.KeyRange {
+	if filter.Callee == collapse.Any {
+		return []collapse.KeyRange{collapse.AllKeys}
+	}
+	direct := len(f.paths) + int(filter.Callee)
+	ranges := []collapse.KeyRange{majors(direct, direct)}
+	first, end := 0, len(f.paths)
+	if !filter.Through || !f.passed[filter.Callee] {
+		first = sort.Search(end, func(i int) bool { return f.paths[i].Callee >= filter.Callee })
+		end = sort.Search(end, func(i int) bool { return f.paths[i].Callee > filter.Callee })
+	}
+	for target := first; target < end; target++ {
+		if filter.MatchesPath(f.paths[target]) {
+			ranges = append(ranges, majors(target, target))
+		}
+	}
+	return collapse.Coalesce(ranges)
+}
+
+// scan visits the rows of index in the rising ranges. Visit must consume the row's tail.
+func (r *reader) scan(index []block, ranges []collapse.KeyRange, visit func(hop.Row, *packed.Reader)) error {
+	for len(ranges) > 0 && len(index) > 0 {
+		skip := sort.Search(len(index), func(i int) bool { return index[i].first > ranges[0].First })
+		index = index[max(0, skip-1):]
+		n, size := 1, int(index[0].size)
+		for ; n < len(index) && index[n].first <= ranges[0].Last && size < readAhead; n++ {
+			size += int(index[n].size)
+		}
+		if cap(r.buf) < size {
+			r.buf = make([]byte, size)
+		}
+		data := r.buf[:size]
+		if err := readAt(r.file, data, index[0].offset); err != nil {
+			return err
+		}
+		for _, b := range index[:n] {
+			if err := r.scanBlock(b, data[:b.size], ranges, visit); err != nil {
+				return err
+			}
+			data = data[b.size:]
+		}
+		for index = index[n:]; len(index) > 0 && len(ranges) > 0 && ranges[0].Last < index[0].first; {
+			ranges = ranges[1:]
+		}
+	}
+	return nil
+}
+
+func (r *reader) scanBlock(b block, data []byte, ranges []collapse.KeyRange, visit func(hop.Row, *packed.Reader)) error {
+	err := b.verify(data)
+	if err != nil {
+		return err
+	}
+	if r.heads, data, err = hop.DecodeRows(r.heads[:0], data); err != nil {
+		return errBlock
+	}
+	// Keys rise, and a sum sizes its tables by the numbers in them.
+	if n := len(r.heads); n > 0 && r.heads[n-1].Key > rowKey(maxNumber, maxNumber) {
+		return errBlock
+	}
+	tails := &packed.Reader{Rest: data}
+	for _, head := range r.heads {
+		for len(ranges) > 0 && ranges[0].Last < head.Key {
+			ranges = ranges[1:]
+		}
+		if len(ranges) == 0 {
+			break
+		}
+		if head.Key < ranges[0].First {
+			skipTail(r.span, head.Flows, tails)
+		} else {
+			visit(head, tails)
+		}
+	}
+	if tails.Failed {
+		return errBlock
+	}
+	return nil
+}
+
+// appendEvidence appends the hops that proxies made in [from, to), or in a whole roll-up.
+func (r *reader) appendEvidence(dst []hop.Key, from, to hop.Window) ([]hop.Key, error) {
+	data, err := r.evidence.read(r.file, r.buf)
+	if err != nil {
+		return dst, err
+	}
+	if r.heads, _, err = hop.DecodeRows(r.heads[:0], data); err != nil {
+		return dst, errBlock
+	}
+	cells := int64(1)
+	if r.span.Length == Minute {
+		cells = 1<<min(Minute, to-r.span.Start) - 1<<max(0, from-r.span.Start)
+	}
+	for _, row := range r.heads {
+		if row.Flows&cells != 0 {
+			dst = append(dst, row.Key)
+		}
+	}
+	return dst, nil
+}
+
+// verify checks every checksum in the file.
+func (r *reader) verify() error {
+	for _, index := range [][]block{r.byCallee, r.byCaller} {
+		err := r.scan(index, []collapse.KeyRange{collapse.AllKeys}, func(head hop.Row, tails *packed.Reader) {
+			skipTail(r.span, head.Flows, tails)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	_, err := r.evidence.read(r.file, r.buf)
+	return err
+}

@@ -1,0 +1,222 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+)
+
+// cachedFooters bounds the footers in memory. A question about the last minutes and
+// the hour before them reads up to 20 files, and a footer with 5,000 paths takes
+// 200 KB. The least recently used goes first.
+const cachedFooters = 40
+
+// The newest minutes are read by nearly every question, a block or two from each, and
+// opening a file costs more than decoding those. So their rows by callee stay in memory,
+// at about 400 KB a minute. The last 5 minutes have up to 4 that are sealed.
+const (
+	heldMinutes  = 5
+	maxHeldBytes = 4 << 20 // For one minute.
+)
+
+// A FileError says which file could not be read, so that it can be repaired.
+type FileError struct {
+	Span Span
+	Err  error
+}
+
+func (e *FileError) Error() string { return fmt.Sprintf("history file %s: %v", e.Span.Name(), e.Err) }
+
+func (e *FileError) Unwrap() error { return e.Err }
+
+// A Store reads and writes the files in one directory. It is safe for concurrent
+// use, and keeps a file open only while reading it.
+type Store struct {
+	fs      platform.FS
+	dir     string
+	footers *lru.Cache[Span, *footer]
+	held    *lru.Cache[Span, heldFile]
+	readers sync.Pool
+}
+
+// A heldFile is a file's footer, and the blocks by callee that it starts with.
+type heldFile struct {
+	*footer
+	byCallee io.ReaderAt
+}
+
+// NewStore returns the store in dir.
+func NewStore(fs platform.FS, dir string) *Store {
+	footers, footersErr := lru.New[Span, *footer](cachedFooters)
+	held, heldErr := lru.New[Span, heldFile](heldMinutes)
+	if err := errors.Join(footersErr, heldErr); err != nil {
+		panic(fmt.Sprintf("BUG: %v", err))
+	}
+	return &Store{fs: fs, dir: dir, footers: footers, held: held, readers: sync.Pool{New: func() any { return new(reader) }}}
+}
+
+// Write durably stores the file that b has built.
+func (s *Store) Write(b *Builder) (File, error) {
+	data := b.Bytes()
+	err := platform.WriteAtomic(s.fs, path.Join(s.dir, b.span.Name()), func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+	return File{b.span, int64(len(data))}, err
+}
+
+// Sum adds to dst the rows of the windows [from, to) that match the filter, and
+// returns the totals of all rows there.
+func (s *Store) Sum(dst *collapse.Sum, c *Catalog, filter collapse.Filter, from, to hop.Window) (Totals, error) {
+	var totals Totals
+	spans, err := c.cover(from, to)
+	if err != nil {
+		return totals, err
+	}
+	add := func(r *reader) error {
+		r.addTotals(&totals, from, to)
+		return r.addRows(dst, filter, from, to)
+	}
+	oneCallee := filter.Caller == collapse.Any && filter.Callee != collapse.Any
+	for i, span := range spans {
+		if oneCallee && span.Length == Minute && span.Start >= c.Sealed-heldMinutes*Minute {
+			err = s.readHeld(span, add)
+		} else {
+			err = s.each(spans[i:i+1], add)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return totals, err
+}
+
+// readHeld lets use read a file's blocks by callee, from memory if they fit.
+func (s *Store) readHeld(span Span, use func(*reader) error) error {
+	if h, ok := s.held.Get(span); ok {
+		if err := s.withReader(h.footer, h.byCallee, use); err != nil {
+			return s.failed(span, err)
+		}
+		return nil
+	}
+	return s.each([]Span{span}, func(r *reader) error {
+		if len(r.byCaller) > 0 && r.byCaller[0].offset <= maxHeldBytes {
+			data := make([]byte, r.byCaller[0].offset)
+			if err := readAt(r.file, data, 0); err != nil {
+				return err
+			}
+			r.file = bytes.NewReader(data)
+			s.held.Add(span, heldFile{r.footer, r.file})
+		}
+		return use(r)
+	})
+}
+
+// AppendEvidence appends the hops that proxies made in w or, where only hours are
+// kept, in its hour.
+func (s *Store) AppendEvidence(dst []hop.Key, c *Catalog, w hop.Window) ([]hop.Key, error) {
+	from, to := w, w+1
+	if w < c.Fine {
+		from, to = Floor(w, Hour), Floor(w, Hour)+Hour
+	}
+	spans, err := c.cover(from, to)
+	if err != nil {
+		return dst, err
+	}
+	err = s.each(spans, func(r *reader) (err error) {
+		dst, err = r.appendEvidence(dst, from, to)
+		return err
+	})
+	return dst, err
+}
+
+// RollUp writes the file of span, from the shorter ones in it.
+func (s *Store) RollUp(c *Catalog, span Span) (File, error) {
+	b := NewBuilder(span)
+	var evidence []hop.Key
+	err := s.each(c.appendCover(nil, levelOf(span)-1, span.Start, span.End()), func(r *reader) (err error) {
+		r.addTotals(&b.totals[0], span.Start, span.End())
+		if evidence, err = r.appendEvidence(evidence[:0], span.Start, span.End()); err != nil {
+			return err
+		}
+		for _, k := range evidence {
+			b.evidence[k] = 1
+		}
+		return r.addRows(&b.sum, collapse.Everything, span.Start, span.End())
+	})
+	if err != nil {
+		return File{}, err
+	}
+	return s.Write(b)
+}
+
+// Verify checks every byte of a file against its checksums.
+func (s *Store) Verify(span Span) error {
+	if err := s.read(span, false, (*reader).verify); err != nil {
+		return &FileError{span, err}
+	}
+	return nil
+}
+
+// CheckFile is Verify for a file that no store has yet.
+func CheckFile(fs platform.FS, dir, name string) error {
+	span, _ := ParseName(name)
+	return NewStore(fs, dir).Verify(span)
+}
+
+func (s *Store) each(spans []Span, use func(*reader) error) error {
+	for _, span := range spans {
+		if err := s.read(span, true, use); err != nil {
+			return s.failed(span, err)
+		}
+	}
+	return nil
+}
+
+// failed forgets a file that could not be read, since a repair will replace it.
+func (s *Store) failed(span Span, err error) error {
+	s.footers.Remove(span)
+	s.held.Remove(span)
+	return &FileError{span, err}
+}
+
+func (s *Store) read(span Span, cached bool, use func(*reader) error) error {
+	file, err := s.fs.Open(path.Join(s.dir, span.Name()))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var f *footer
+	if cached {
+		f, _ = s.footers.Get(span)
+	}
+	if f == nil {
+		size, err := file.Size()
+		if err != nil {
+			return err
+		}
+		if f, err = readFooter(file, size, span); err != nil {
+			return err
+		}
+		if cached {
+			s.footers.Add(span, f)
+		}
+	}
+	return s.withReader(f, file, use)
+}
+
+func (s *Store) withReader(f *footer, file io.ReaderAt, use func(*reader) error) error {
+	r := s.readers.Get().(*reader)
+	defer s.readers.Put(r)
+	r.footer, r.file = f, file
+	return use(r)
+}

@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+const (
+	// cacheBytes bounds the digests of one copy of all the shards. The last 5 minutes
+	// and their look-back take 64 bytes an edge, so 19 MB for Kestrel's whole graph, and
+	// the popular services a few more. The least recently used goes.
+	cacheBytes = 40 << 20
+	// idleTicks is how long a digest stays unused before it goes. Most keys name a range
+	// that ends now, and are of no use 10 s later.
+	idleTicks = 20
+
+	// cachedRoutes bounds the route sets that stay indexed: one for each of the 30
+	// windows of the usual range, should routes change in all of them.
+	cachedRoutes = 32
+)
+
+// A digest is what a stretch of windows adds to an answer. It is immutable.
+type digest struct {
+	table  collapse.Table
+	totals history.Totals
+	// For a look-back, in place of the table.
+	pairs, relayers []sighting
+	links           []Link // For the whole graph, in place of the table.
+}
+
+func (d *digest) bytes() int {
+	const entry, path, row, seen, link = 400, 32, 32, 16, 24
+	return entry + path*len(d.table.Paths) + row*len(d.table.Rows) + seen*(len(d.pairs)+len(d.relayers)) + link*len(d.links)
+}
+
+// A digestKey holds all that a digest depends on, so none is ever out of date.
+type digestKey struct {
+	of     digestKind
+	filter collapse.Filter
+	stretch
+	// Final windows never change. For others, stamp names their versions.
+	stamp uint64
+}
+
+type digestKind uint8
+
+const (
+	ofRows digestKind = iota
+	ofSightings
+	ofLateRows
+	ofLinks
+)
+
+type cache struct {
+	limit int
+
+	mu      sync.Mutex
+	digests *simplelru.LRU[digestKey, *cached]
+	bytes   int
+	ticks   int
+}
+
+type cached struct {
+	*digest
+	used int // The tick of its last use.
+}
+
+func newCache(limit int) *cache {
+	c := &cache{limit: limit}
+	c.digests = must(simplelru.NewLRU(math.MaxInt, func(_ digestKey, d *cached) { c.bytes -= d.bytes() }))
+	return c
+}
+
+// get returns key's digest, which it makes if need be.
+func (c *cache) get(key digestKey, build func() (*digest, error)) (*digest, error) {
+	c.mu.Lock()
+	found, ok := c.digests.Get(key)
+	if ok {
+		found.used = c.ticks
+	}
+	c.mu.Unlock()
+	if ok {
+		return found.digest, nil
+	}
+	d, err := build()
+	if err != nil || d.bytes() > c.limit/2 {
+		return d, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.digests.Contains(key) {
+		c.digests.Add(key, &cached{d, c.ticks})
+		for c.bytes += d.bytes(); c.bytes > c.limit; {
+			c.digests.RemoveOldest()
+		}
+	}
+	return d, nil
+}
+
+// tick drops the digests that have gone unused.
+func (c *cache) tick() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ticks++
+	for {
+		if _, oldest, ok := c.digests.GetOldest(); !ok || c.ticks-oldest.used <= idleTicks {
+			return
+		}
+		c.digests.RemoveOldest()
+	}
+}
+
+// A routeCache indexes each set of routes once, however many windows share it.
+type routeCache struct {
+	leases  func() *lease.Table
+	indexed *lru.Cache[*lease.Routes, *collapse.Routes]
+}
+
+func newRouteCache(leases func() *lease.Table) *routeCache {
+	return &routeCache{leases, must(lru.New[*lease.Routes, *collapse.Routes](cachedRoutes))}
+}
+
+func (c *routeCache) at(w hop.Window) *collapse.Routes {
+	table := c.leases()
+	if table == nil {
+		return &collapse.Routes{}
+	}
+	set := table.Routes(w)
+	routes, ok := c.indexed.Get(set)
+	if !ok {
+		routes = collapse.NewRoutes(set.All(), set.Role)
+		c.indexed.Add(set, routes)
+	}
+	return routes
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("BUG: %v", err))
+	}
+	return v
+}

@@ -1,0 +1,66 @@
+package shard
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+)
+
+func FuzzDecodePart(f *testing.F) {
+	edge := Edge{Pair: NewPair(cart, checkout), Via: collapse.NewVia(gatewayID), Counts: Counts{9, 2, day, day + 3}, Confirmed: true}
+	f.Add((&Part{Edges: []Edge{edge}, Links: LinksOf([]Edge{edge}), Hops: []Hop{{Key: 7}},
+		Vouched: []Pair{1, 5}, Series: []int64{4, 0}}).Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		part, err := DecodePart(data)
+		if err != nil {
+			return
+		}
+		if again := must(DecodePart(part.Append(nil))); !reflect.DeepEqual(part, again) {
+			t.Fatalf("%+v comes back as %+v", part, again)
+		}
+	})
+}
+
+func seededReplica(tb testing.TB) *testReplica {
+	r := bootReplica(sim.NewWorld(1).Node("a"), newControl(tb, 1, services), Config{Shards: 1})
+	rows := sortedRows(flows{hop.NewKey(plain(cart), proxy, 443): 2, hop.NewKey(proxy, plain(checkout), 0): 1})
+	r.apply(hop.Step{Number: 1, Deltas: []hop.Delta{{Window: day, Rows: rows}, {Window: day, Late: true, Rows: rows}}})
+	return r
+}
+
+// FuzzRestore checks that a snapshot is either taken whole, or changes nothing.
+func FuzzRestore(f *testing.F) {
+	f.Add(seededReplica(f).snapshot(f))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := seededReplica(t)
+		want := r.snapshot(t)
+		if r.Restore(bytes.NewReader(data)) == nil {
+			want = r.snapshot(t)
+			if err := r.Restore(bytes.NewReader(want)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !bytes.Equal(r.snapshot(t), want) {
+			t.Fatal("the state changed")
+		}
+	})
+}
+
+func FuzzQuestion(f *testing.F) {
+	f.Add(callersOf(checkout, day, day+6).Append(nil))
+	f.Add(Question{Caller: Any, Callee: Any, To: day + 6, Step: 8640, PerEdge: true}.Append(nil))
+	r := seededReplica(f)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		q, err := DecodeQuestion(data)
+		if err != nil {
+			return
+		}
+		if part, err := r.Read(q); err == nil && part.Totals.Flows != 0 && part.Totals.Flows != 3 {
+			t.Fatalf("%+v counts %d of 3 flows", q, part.Totals.Flows)
+		}
+	})
+}

@@ -1,0 +1,118 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+)
+
+// graph fills in the part's links.
+func (r *reading) graph(q Question, part *Part) error {
+	var sources []linkSource
+	for _, span := range [...]struct {
+		from, to hop.Window
+		marks    Marks
+	}{
+		{q.From, min(q.To, part.Final), Confirmed},
+		{max(q.From, part.Final), min(q.To, part.Settled), Confirmed | Provisional},
+		{max(q.From, part.Settled), q.To, Provisional},
+	} {
+		for s := range r.stretches(span.from, span.to) {
+			lists, err := r.linksIn(s, part)
+			if err != nil {
+				return err
+			}
+			for _, list := range lists {
+				sources = append(sources, linkSource{list, span.marks})
+			}
+		}
+	}
+	if err := r.lookBack(q, part, nil); err != nil {
+		return err
+	}
+	r.vouched = r.vouched[:0]
+	for _, pair := range part.Vouched {
+		r.vouched = append(r.vouched, Link{Callee: pair.Callee(), Caller: pair.Caller()})
+	}
+	r.merged.reset()
+	r.merged.merge(append(sources, linkSource{r.vouched, Confirmed}))
+	part.Links, part.Vouched = slices.Clone(r.merged.links), nil
+	return nil
+}
+
+// linksIn returns lists that add up to a stretch's links, and adds to the part's totals.
+// A reading has at most one open stretch, whose lists may be in its scratch memory.
+func (r *reading) linksIn(s stretch, part *Part) ([][]Link, error) {
+	if s.settled {
+		d, err := r.digest(ofLinks, collapse.Everything, s, func(t collapse.Table) *digest { return &digest{links: r.links(t)} })
+		if err != nil {
+			return nil, err
+		}
+		part.Totals.Add(d.totals)
+		return [][]Link{d.links}, nil
+	}
+	open := r.live.in(s.from, s.to)
+	var lists [][]hop.Row
+	for _, p := range open {
+		if part.Totals.Add(p.totals); p.spilled == nil {
+			lists = append(append(lists, p.rows), p.amends...)
+		}
+	}
+	middleboxes := r.direct.addDirect(lists)
+	r.sum.Reset()
+	for _, p := range open {
+		f, ranges := r.machine.forwarding(p.window, p.evidence), middleboxes
+		if p.spilled != nil {
+			ranges = []collapse.KeyRange{collapse.AllKeys}
+		}
+		if err := p.visit(ranges, func(rows []hop.Row) { r.sum.AddHops(p.window, rows, f, collapse.Everything) }); err != nil {
+			return nil, err
+		}
+	}
+	return [][]Link{r.direct.links, r.links(r.sum.Table)}, nil
+}
+
+// addDirect makes s the sum of the hops into plain services, which are the same links in
+// any window. It consumes the sorted lists, and returns ranges that hold their other hops.
+func (s *linkSum) addDirect(lists [][]hop.Row) (others []collapse.KeyRange) {
+	s.reset()
+	for keys := collapse.Into(0); ; {
+		next, callee := collapse.AllKeys.Last, keys.First.Callee()
+		s.first = len(s.links)
+		for i, rows := range lists {
+			if callee.Middlebox() {
+				rows = rows[len(keys.Rows(rows)):]
+			}
+			for ; len(rows) > 0 && rows[0].Key <= keys.Last; rows = rows[1:] {
+				caller := rows[0].Key.Caller()
+				s.add(Link{callee.Service(), caller.Service(), rows[0].Flows, Relay.when(caller.Middlebox())})
+			}
+			if lists[i] = rows; len(rows) > 0 {
+				next = min(next, rows[0].Key)
+			}
+		}
+		if callee.Middlebox() {
+			others = append(others, keys)
+		}
+		if next == collapse.AllKeys.Last {
+			s.links = slices.DeleteFunc(s.links, func(l Link) bool { return l.Flows == 0 })
+			return others
+		}
+		keys = collapse.Into(next.Callee())
+	}
+}
+
+// links lists a table's rows as links. A pair may have several.
+func (s *scratch) links(t collapse.Table) []Link {
+	order := s.sorted(t, func(*collapse.Path, hop.Party) bool { return true },
+		func(path *collapse.Path, _ hop.Party) uint64 { return uint64(path.Callee) })
+	links := make([]Link, len(order))
+	for i, o := range order {
+		row := &t.Rows[o.row]
+		relay := row.Caller.Middlebox()
+		marks := Relay.when(relay) | Unresolved.when(!relay && t.Paths[row.Path].Unresolved)
+		links[i] = Link{hop.ServiceID(o.key), row.Caller.Service(), row.Flows, marks}
+	}
+	return links
+}

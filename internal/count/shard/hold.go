@@ -1,0 +1,125 @@
+package shard
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+// maxHeldRows bounds the late rows that a hold collects, at 64 MB. It needs those of
+// the moment in which the other shards are held. Past the bound it fails.
+const maxHeldRows = 4 << 20
+
+// A Reach says how far a shard had come when it was held. It can be cut at any final
+// watermark from Sealed to Final, and at any steps from Steps on.
+type Reach struct {
+	Sealed, Final hop.Window
+	Steps         []uint64 // The last applied, by log.
+}
+
+// A Hold is a shard's state at one moment, kept for a backup. Shards can't all be held
+// at once, so it also collects the late rows that come afterwards. All can then be cut
+// at the same steps, and no late batch is in some shards but missing from others.
+// Its methods run on the group's lane.
+type Hold struct {
+	Reach
+	machine    *Machine
+	state      *state
+	catalog    *history.Catalog
+	live, late piles // Pinned.
+	since      []lateChange
+	rows       int
+}
+
+type lateChange struct {
+	log  uint16
+	step uint64
+	pile *pile
+}
+
+// Hold keeps the shard's state until Release.
+func (m *Machine) Hold() *Hold {
+	view, s := m.config.View(), m.state.Load()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := &Hold{machine: m, state: s, catalog: s.catalog, Reach: Reach{Sealed: s.catalog.Sealed, Final: s.marksLocked(view).final}}
+	h.live, h.late = s.live.in(0, h.Final).pin(), s.late.pin()
+	for _, p := range s.logs {
+		h.Steps = append(h.Steps, p.Number)
+	}
+	m.holds = append(m.holds, h)
+	return h
+}
+
+// noteLate gives the holds a copy of the current step's late rows.
+func (m *Machine) noteLate(d hop.Delta) {
+	for _, h := range m.holds {
+		if h.rows += len(d.Rows); h.rows <= maxHeldRows {
+			own := hop.Delta{Window: d.Window, Rows: slices.Clone(d.Rows)}
+			p := (&pile{window: d.Window}).successor(m.config.sortOut(m.step.Layout, own, nil))
+			h.since = append(h.since, lateChange{m.step.Log, m.step.Number, p})
+		}
+	}
+}
+
+// ErrBehind means that a shard has yet to apply the steps that it is to be cut at.
+var ErrBehind = errors.New("the shard is behind the others")
+
+// Cut returns the state that a new cluster's shard starts from: the windows before
+// final, and the late rows of the given steps and those before. It knows no flow log.
+// The snapshot is valid until Release.
+func (h *Hold) Cut(final hop.Window, steps []uint64) (replica.Snapshot, error) {
+	m := h.machine
+	switch {
+	case h.state != m.state.Load():
+		return replica.Snapshot{}, errClosed
+	case final < h.Sealed || final > h.Final:
+		return replica.Snapshot{}, errors.New("the shards' final watermarks were too far apart")
+	case h.rows > maxHeldRows:
+		return replica.Snapshot{}, errors.New("late flows are pouring in")
+	}
+	for log, step := range steps {
+		if h.state.progress(uint16(log)).Number < step {
+			return replica.Snapshot{}, ErrBehind
+		}
+	}
+	h.stopCollecting()
+	live, late := h.live.in(0, final), slices.Clone(h.late)
+	for _, c := range h.since {
+		if int(c.log) < len(steps) && c.step <= steps[c.log] {
+			late = append(late, c.pile) // Restore adds up the piles of one window.
+		}
+	}
+	header := snapshotHeader{
+		Version: snapshotVersion, Shard: m.config.Shard, Shards: m.config.Shards, Catalog: *h.catalog, Live: len(live), Late: len(late),
+	}
+	snapshot := replica.Snapshot{Write: func(w io.Writer) error { return writeSnapshot(w, header, slices.Concat(live, late)) }}
+	for f := range h.catalog.All() {
+		snapshot.Files = append(snapshot.Files, f.Name())
+	}
+	return snapshot, nil
+}
+
+func (h *Hold) stopCollecting() {
+	h.machine.holds = slices.DeleteFunc(h.machine.holds, func(other *Hold) bool { return other == h })
+}
+
+// Release ends the hold.
+func (h *Hold) Release() {
+	h.stopCollecting()
+	h.live.release()
+	h.late.release()
+}
+
+// VerifyFile checks a history file against its checksums, and has it repaired if it
+// fails. It is safe from any lane.
+func (m *Machine) VerifyFile(name string) error {
+	span, _ := history.ParseName(name)
+	err := m.store.Verify(span)
+	m.report(m.state.Load(), err)
+	return err
+}

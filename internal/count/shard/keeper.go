@@ -1,0 +1,238 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+const (
+	// keepEvery is how often history is tended. No answer waits for it: a final window
+	// is read from memory until its minute is sealed.
+	keepEvery = time.Second
+	// sealTurns spreads a node's shards over that many ticks. A minute ends for all of
+	// them at once, and sealing together they would take every core for a moment. A shard
+	// that is over a minute behind does not wait for its turn.
+	sealTurns = 6
+	// scrubEvery is the ticks between two files that are checked. A shard has about
+	// 2,300 files of 1 MB, so each is read twice a day.
+	scrubEvery = 20
+	// warnEvery keeps a lasting fault from filling the log.
+	warnEvery = 30 * time.Second
+)
+
+// A keeper is the part of a Machine that seals, rolls up, expires, checks and repairs
+// history. Each replica does all of it for itself. The group's lane decides, and one
+// job at a time runs on the files lane.
+type keeper struct {
+	files        platform.Lane
+	busy, closed bool
+	spillFailed  bool // Since the last tick.
+	ticks        int
+	nextRestart  int        // The first tick at which the held windows' lastSeen may start again.
+	lateFrom     hop.Window // Where the roll-up of late windows goes on.
+	swept        Retention  // What the directory was last cleared up to.
+	repairing    map[history.Span]bool
+	nextWarning  time.Duration
+}
+
+func (m *Machine) tick() {
+	if m.closed {
+		return
+	}
+	m.group.Lane().After(keepEvery, m.tick)
+	m.spillFailed = false
+	m.ticks++
+	m.state.Load().cache.tick()
+	if m.keep(); !m.busy && m.ticks%scrubEvery == 0 {
+		m.scrub()
+	}
+	s := m.state.Load()
+	if err := m.rollUpLate(s); err != nil {
+		m.warn("can't roll up late flows", err)
+		m.mend(s, err)
+	}
+	m.shrink(s)
+}
+
+// keep starts the next job that history needs, unless one is running.
+func (m *Machine) keep() {
+	view := m.config.View()
+	if m.busy || view == nil {
+		return
+	}
+	s := m.state.Load()
+	marks := s.currentMarks(view)
+	final, kept := marks.final, RetentionOf(view)
+
+	// Minutes with no flows need no file, nor do the whole hours that are past retention.
+	kept.Start = min(kept.Start, history.Floor(final, history.Hour))
+	through := final
+	if wanted := s.live[s.live.search(kept.Start):]; len(wanted) > 0 {
+		through = min(through, wanted[0].window)
+	}
+	// The budget is shared among the shards that there were when the oldest kept window was written.
+	sharers := m.config.shardsAt(view.Layout, max(kept.Start, view.Layout.Start(m.config.Shard)))
+	// Detail stays an hour longer than askers expect, since their view may be older.
+	catalog := s.catalog.SealedTo(history.Floor(through, history.Minute)).
+		Expire(kept.Start, kept.Fine-history.Hour, m.config.HistoryBudget/int64(sharers))
+	if catalog.Trimmed > s.catalog.Trimmed {
+		m.config.Env.Log().Warn("history has reached its disk budget, so its oldest hours are dropped",
+			"shard", m.config.Shard, "starts", catalog.Start.Start().UTC())
+	}
+	s.setCatalog(catalog)
+	m.sweep(catalog)
+
+	// A roll-up may be waiting for a repair, and must not hold up sealing then.
+	minute := history.Span{Start: catalog.Sealed, Length: history.Minute}
+	turns := min(m.config.Shards, sealTurns)
+	sealable := minute.End()+history.Minute <= final || minute.End() <= final && m.ticks%turns == m.config.Shard%turns
+	if span, ok := catalog.NextRollUp(); ok && (!sealable || len(m.repairing) == 0) {
+		m.write(s, func() (history.File, error) { return m.store.RollUp(catalog, span) })
+	} else if sealable {
+		s.mu.Lock()
+		windows := s.live.in(minute.Start, minute.End()).pin()
+		s.mu.Unlock()
+		m.write(s, func() (history.File, error) {
+			defer windows.release()
+			return m.seal(minute, windows)
+		})
+	} else if len(m.repairing) == 0 {
+		m.keepLastSeen(s, marks.settled)
+	}
+}
+
+// write runs a job that writes a file, and adds that file to s's catalog.
+func (m *Machine) write(s *state, job func() (history.File, error)) {
+	runJob(m, s, job, func(file history.File) { s.setCatalog(s.catalog.With(file)) })
+}
+
+// runJob runs job on the files lane, and takes its result unless s is gone by then.
+func runJob[T any](m *Machine, s *state, job func() (T, error), take func(T)) {
+	m.busy = true
+	m.files.Do(func() {
+		result, err := job()
+		m.group.Lane().Do(func() {
+			m.busy = false
+			switch {
+			case m.closed || s != m.state.Load():
+			case err != nil:
+				m.warn("can't tend history", err)
+				m.mend(s, err)
+			default:
+				take(result)
+				m.keep()
+			}
+		})
+	})
+}
+
+// seal collapses the final windows of a minute, and writes their file.
+func (m *Machine) seal(minute history.Span, windows piles) (history.File, error) {
+	b := history.NewBuilder(minute)
+	var (
+		sum     collapse.Sum
+		counted history.Totals
+	)
+	for _, p := range windows {
+		sum.Reset()
+		if err := addPile(&sum, p, m.forwarding(p.window, p.evidence), collapse.Everything); err != nil {
+			return history.File{}, err
+		}
+		b.AddWindow(p.window, sum.Table, p.evidence)
+		counted.Add(p.totals)
+	}
+	if b.Totals() != counted {
+		panic(fmt.Sprintf("BUG: the edges and relays of %s sum to %+v, and its hops to %+v", minute.Name(), b.Totals(), counted))
+	}
+	return m.store.Write(b)
+}
+
+func (m *Machine) forwarding(w hop.Window, evidence collapse.Evidence) collapse.Forwarding {
+	return collapse.Forwarding{Routes: m.routes.at(w), Evidence: evidence}
+}
+
+// sweep discards the files that have expired. Any other that the catalog lacks was
+// written just before a crash, and will be written again.
+func (m *Machine) sweep(catalog *history.Catalog) {
+	bounds := Retention{catalog.Start, catalog.Fine}
+	if bounds == m.swept {
+		return
+	}
+	names, err := m.config.Env.FS().List(m.group.Dir())
+	if err != nil {
+		m.warn("can't list history", err)
+		return
+	}
+	m.swept = bounds
+	m.group.Discard(slices.DeleteFunc(names, func(name string) bool {
+		span, ok := history.ParseName(name)
+		return !ok || !catalog.Expired(span)
+	})...)
+}
+
+// scrub checks a file, so that damage is repaired while peers still have it whole. It
+// draws the file at random: going in order would start over at each restart.
+func (m *Machine) scrub() {
+	s := m.state.Load()
+	files := slices.Collect(s.catalog.All())
+	if len(files) == 0 {
+		return
+	}
+	span := files[m.config.Env.Random()%uint64(len(files))].Span
+	m.files.Do(func() { m.report(s, m.store.Verify(span)) })
+}
+
+// report passes an error that came of reading s, on any lane, to mend.
+func (m *Machine) report(s *state, err error) {
+	if err != nil {
+		m.group.Lane().Do(func() { m.mend(s, err) })
+	}
+}
+
+// mend acts on an error of the disk: it fetches a history file from a peer, and stops
+// the node if that can't help.
+func (m *Machine) mend(s *state, err error) {
+	var file *history.FileError
+	switch {
+	case m.closed || s != m.state.Load():
+	case errors.As(err, &file):
+		m.repair(s, file)
+	case errors.Is(err, errSpill) && (errors.Is(err, platform.ErrDamaged) || errors.Is(err, fs.ErrNotExist)),
+		errors.Is(err, platform.ErrSync) && !errors.Is(err, platform.ErrNoSpace):
+		m.config.Env.Fail(fmt.Errorf("shard %d: %w", m.config.Shard, err))
+	}
+}
+
+func (m *Machine) repair(s *state, file *history.FileError) {
+	span := file.Span
+	if m.repairing[span] || !s.catalog.Has(span) {
+		return
+	}
+	m.warn("fetching a history file from a peer", file)
+	m.repairing[span] = true
+	m.metrics.damaged.Add(1)
+	m.group.Repair(span.Name(), func(err error) {
+		// The pause keeps a stream of reads from asking for the file without end.
+		m.group.Lane().After(keepEvery, func() {
+			delete(m.repairing, span)
+			if err != nil {
+				m.mend(m.state.Load(), &history.FileError{Span: span, Err: err})
+			}
+		})
+	})
+}
+
+func (m *Machine) warn(message string, err error) {
+	if now := m.config.Env.Uptime(); now >= m.nextWarning {
+		m.nextWarning = now + warnEvery
+		m.config.Env.Log().Warn(message, "shard", m.config.Shard, "error", err)
+	}
+}

@@ -1,0 +1,35 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+// A probe whose clock stays behind used to add a window to every snapshot each 10 s.
+func TestOldLateRowsAreSummedByHourAndRoute(t *testing.T) {
+	for _, resident := range []int{0, 20} {
+		s := newScenario(t, Config{ResidentRows: resident})
+		s.route(1, gatewayID, 443, checkout, 80)
+		s.route((day + 100).Start(), gatewayID, 443, payments, 80)
+		end := day + 2*history.Hour
+		s.advance(end, end)
+		for w := day; w < end; w++ {
+			s.step(hop.Delta{Window: w, Late: true, Rows: sortedRows(flows{hop.NewKey(plain(cart), gateway, 443): 1})})
+		}
+		for _, c := range []struct {
+			final hop.Window
+			piles int
+		}{{end, 720}, {end + history.Day, 3 + 359}, {end + history.Day + history.Hour, 3}} {
+			s.advance(c.final, c.final)
+			s.world.Run(time.Minute)
+			if got := len(s.a.state.Load().late); got != c.piles {
+				t.Fatalf("there are %d late piles, want %d", got, c.piles)
+			}
+			s.wantEdges(s.read(callersOf(Any, day, day+history.Hour)).Late, "cart > gateway > checkout 100", "cart > gateway > payments 260")
+			s.wantEdges(s.read(callersOf(Any, day+history.Hour, end)).Late, "cart > gateway > payments 360")
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package shard
+
+import (
+	"math"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A Link is all the edges, or all the relays, from one service to another. A list of
+// links is sorted by callee, and has each callee's callers in no particular order: sorting
+// those would be the greatest cost of reading the whole graph.
+type Link struct {
+	Callee, Caller hop.ServiceID
+	Flows          int64
+	Marks          Marks
+}
+
+// Marks describe a Link.
+type Marks uint8
+
+// A link has a mark if any of its flows earns it.
+const (
+	Relay Marks = 1 << iota
+	Unresolved
+	Provisional
+	Confirmed
+)
+
+// LinksOf returns a link for each of the sorted edges.
+func LinksOf(edges []Edge) []Link {
+	links := make([]Link, len(edges))
+	for i := range edges {
+		e := &edges[i]
+		marks := Relay.when(e.Relay) | Unresolved.when(e.Unresolved) | Provisional.when(e.Provisional > 0) | Confirmed.when(e.Confirmed)
+		links[i] = Link{e.Pair.Callee(), e.Pair.Caller(), e.Flows, marks}
+	}
+	return links
+}
+
+func (m Marks) when(earned bool) Marks {
+	if earned {
+		return m
+	}
+	return 0
+}
+
+// SumLinks returns the sum of some lists, without the links that have no flows.
+func SumLinks(lists ...[]Link) []Link {
+	var s linkSum
+	sources, rows := make([]linkSource, len(lists)), 0
+	for i, list := range lists {
+		sources[i].links, rows = list, rows+len(list)
+	}
+	s.links = make([]Link, 0, rows)
+	s.merge(sources)
+	return slices.DeleteFunc(s.links, func(l Link) bool { return l.Flows == 0 })
+}
+
+// A linkSum adds up links, one callee after another.
+type linkSum struct {
+	links []Link
+	first int // Where the links of the present callee start.
+	// places has, by caller and Relay mark, one more than the place of its newest link.
+	places []uint32
+}
+
+func (s *linkSum) reset() {
+	s.links, s.first = s.links[:0], 0
+	clear(s.places)
+}
+
+func (s *linkSum) add(l Link) {
+	slot := int(l.Caller)<<1 | int(l.Marks&Relay)
+	if slot >= len(s.places) {
+		s.places = append(s.places, make([]uint32, slot+1-len(s.places))...)
+	}
+	if at := int(s.places[slot]); at > s.first {
+		sum := &s.links[at-1]
+		sum.Flows, sum.Marks = sum.Flows+l.Flows, sum.Marks|l.Marks
+		return
+	}
+	s.links = append(s.links, l)
+	s.places[slot] = uint32(len(s.links))
+}
+
+// A linkSource is a list, and marks to give each of its links.
+type linkSource struct {
+	links []Link
+	marks Marks
+}
+
+const noCallee = hop.ServiceID(math.MaxUint32)
+
+// merge adds the sources, and consumes them.
+func (s *linkSum) merge(sources []linkSource) {
+	for callee := hop.ServiceID(0); callee != noCallee; {
+		next := noCallee
+		s.first = len(s.links)
+		for i := range sources {
+			links, marks := sources[i].links, sources[i].marks
+			for ; len(links) > 0 && links[0].Callee == callee; links = links[1:] {
+				l := links[0]
+				l.Marks |= marks
+				s.add(l)
+			}
+			if sources[i].links = links; len(links) > 0 {
+				next = min(next, links[0].Callee)
+			}
+		}
+		callee = next
+	}
+}

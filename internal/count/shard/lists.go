@@ -1,0 +1,138 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+)
+
+// counted is a table, with the provisional flows of its first rows.
+type counted struct {
+	collapse.Table
+	provisional []int64
+}
+
+func (c *counted) counts(n int) Counts {
+	row := &c.Rows[n]
+	counts := Counts{Flows: row.Flows, First: row.First, Last: row.Last}
+	if n < len(c.provisional) {
+		counts.Provisional = c.provisional[n]
+	}
+	return counts
+}
+
+func pairKey(path *collapse.Path, caller hop.Party) uint64 {
+	return uint64(NewPair(caller.Service(), path.Callee))
+}
+
+func hopKey(path *collapse.Path, caller hop.Party) uint64 { return uint64(path.Hop(caller)) }
+
+// edgeOf returns the edge or relay that a row belongs to, with no counts.
+func edgeOf(path *collapse.Path, caller hop.Party) Edge {
+	relay := caller.Middlebox()
+	return Edge{Pair: Pair(pairKey(path, caller)), Via: path.Via, Unresolved: path.Unresolved && !relay, Relay: relay}
+}
+
+func compareEdges(a, b Edge) int { return a.Compare(&b) }
+
+// edges lists the picked rows as edges. Rows that differ only in the port by which
+// they entered a middlebox are one edge.
+func (r *reading) edges(c counted, pick picker) []Edge {
+	order := r.sorted(c.Table, pick, pairKey)
+	edges := make([]Edge, 0, len(order))
+	first := 0 // The first edge of the last pair.
+	for _, o := range order {
+		row := &c.Rows[o.row]
+		edge := edgeOf(&c.Paths[row.Path], row.Caller)
+		edge.Counts = c.counts(o.row)
+		if len(edges) == 0 || edges[first].Pair != edge.Pair {
+			first, edges = len(edges), append(edges, edge)
+		} else if at, ok := slices.BinarySearchFunc(edges[first:], edge, compareEdges); ok {
+			edges[first+at].Add(edge.Counts)
+		} else {
+			edges = slices.Insert(edges, first+at, edge)
+		}
+	}
+	return edges
+}
+
+// hops lists the picked rows as hops: one for each way that it was followed if byWay
+// is set, and otherwise one in all.
+func (r *reading) hops(c counted, pick picker, byWay bool) []Hop {
+	order := r.sorted(c.Table, pick, hopKey)
+	hops := make([]Hop, 0, len(order))
+	for _, o := range order {
+		h := Hop{Key: hop.Key(o.key), Counts: c.counts(o.row)}
+		if byWay {
+			edge := edgeOf(&c.Paths[c.Rows[o.row].Path], h.Key.Caller())
+			h.Via, h.Unresolved = edge.Via, edge.Unresolved
+		}
+		hops = append(hops, h)
+	}
+	if byWay {
+		slices.SortFunc(hops, compareHops)
+	}
+	merged := hops[:0]
+	for _, h := range hops {
+		if n := len(merged) - 1; n >= 0 && merged[n].Key == h.Key && compareHops(merged[n], h) == 0 {
+			merged[n].Add(h.Counts)
+		} else {
+			merged = append(merged, h)
+		}
+	}
+	return merged
+}
+
+func compareHops(a, b Hop) int {
+	return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Via, b.Via), collapse.CompareFlags(a.Unresolved, b.Unresolved))
+}
+
+// An ordered is a row's place in a table, with the key that it is sorted by.
+type ordered struct {
+	key uint64
+	row int
+}
+
+// radixSortFrom is the length at which passes over 256 buckets beat comparing.
+const radixSortFrom = 48
+
+// sorted returns the picked rows in the order of key. The result is good until the
+// next call. Keys differ in only two to five of their bytes, so a radix sort that
+// skips the rest is several times quicker than comparing.
+func (s *scratch) sorted(t collapse.Table, pick picker, key func(*collapse.Path, hop.Party) uint64) []ordered {
+	s.order = s.order[:0]
+	var differs uint64
+	for n, row := range t.Rows {
+		if path := &t.Paths[row.Path]; pick(path, row.Caller) {
+			s.order = append(s.order, ordered{key(path, row.Caller), n})
+			differs |= s.order[0].key ^ s.order[len(s.order)-1].key
+		}
+	}
+	if len(s.order) < radixSortFrom {
+		slices.SortFunc(s.order, func(a, b ordered) int { return cmp.Compare(a.key, b.key) })
+		return s.order
+	}
+	s.spare = slices.Grow(s.spare[:0], len(s.order))[:len(s.order)]
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(differs>>shift) == 0 {
+			continue
+		}
+		var next [256]int
+		for _, o := range s.order {
+			next[byte(o.key>>shift)]++
+		}
+		at := 0
+		for b, n := range next {
+			next[b], at = at, at+n
+		}
+		for _, o := range s.order {
+			b := byte(o.key >> shift)
+			s.spare[next[b]] = o
+			next[b]++
+		}
+		s.order, s.spare = s.spare, s.order
+	}
+	return s.order
+}

@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+)
+
+// A lookup is a range of keys to find in a pile that is in memory.
+type lookup struct {
+	pile       *pile
+	forwarding collapse.Forwarding
+	keys       collapse.KeyRange
+}
+
+// addPiles adds the piles' matching rows to dst. A question's rows are seldom in the
+// processor's cache, so it searches several piles side by side.
+func (m *Machine) addPiles(dst *collapse.Sum, ps piles, filter collapse.Filter) error {
+	var (
+		ranges [8]collapse.KeyRange
+		space  [lockstep]lookup
+	)
+	lookups := space[:0]
+	for _, p := range ps {
+		f := m.forwarding(p.window, p.evidence)
+		if p.spilled != nil {
+			if err := addPile(dst, p, f, filter); err != nil {
+				return err
+			}
+			continue
+		}
+		for _, keys := range f.Candidates(ranges[:], filter) {
+			if lookups = append(lookups, lookup{p, f, keys}); len(lookups) == lockstep {
+				addLookups(dst, lookups, filter)
+				lookups = lookups[:0]
+			}
+		}
+	}
+	addLookups(dst, lookups, filter)
+	return nil
+}
+
+func addLookups(dst *collapse.Sum, lookups []lookup, filter collapse.Filter) {
+	var at, left [lockstep]int
+	longest := 0
+	for i, l := range lookups {
+		left[i], longest = len(l.pile.rows), max(longest, len(l.pile.rows))
+	}
+	for ; longest > 0; longest /= 2 {
+		for i := range lookups {
+			if l, n := &lookups[i], left[i]; n > 0 {
+				at[i] += (n + 1) / 2 & -below(l.pile.rows[at[i]+(n-1)/2], l.keys.First)
+				left[i] = n / 2
+			}
+		}
+	}
+	for i, l := range lookups {
+		l.pile.visitRange(l.keys, l.keys.Leading(l.pile.rows[at[i]:]), func(rows []hop.Row) {
+			dst.AddHops(l.pile.window, rows, l.forwarding, filter)
+		})
+	}
+}

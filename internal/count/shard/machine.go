@@ -1,0 +1,249 @@
+// Package shard counts hops. A shard is a replicated state machine that applies the
+// flow logs' steps to its share of each window, seals final windows into history,
+// and answers questions about both.
+package shard
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/piece"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+const (
+	// defaultHistoryBudget is what 30 days of the Kestrel load are promised to fit in.
+	defaultHistoryBudget = 20e9
+
+	// defaultResidentRows is 256 MB. A healthy cluster holds 19 windows of 300,000
+	// rows, and 750,000 at a redeploy's peak, which is 14M.
+	defaultResidentRows = 16 << 20
+
+	// maxWaitingReads bounds the remote reads queued on one lane: an eighth of a
+	// second of an incident's 2,000 queries a second. More are refused.
+	maxWaitingReads = 256
+)
+
+// MethodRead is the method of Serve. It takes Question.Append's bytes, and answers with
+// Part.Append's.
+const MethodRead uint8 = 1
+
+// Group is what a shard uses of its replica.Group.
+type Group interface {
+	Lane() platform.Lane
+	Dir() string
+	Repair(file string, done func(error))
+	Discard(files ...string)
+}
+
+// Config says which shard a Machine is, and what it reads.
+type Config struct {
+	Env platform.Env
+	// Shards is how many the cluster was created with. Each takes that share of the bounds on memory.
+	Shard, Shards int
+
+	// View and Leases may lag behind the shard's log, and return nil at the start.
+	// Apply uses neither; sealing waits for them, and reads are labelled by them.
+	View   func() *control.View
+	Leases func() *lease.Table
+
+	// HistoryBudget bounds the bytes of history in one copy of all the shards. Past
+	// it the oldest hours go, and answers say so. Zero is defaultHistoryBudget.
+	HistoryBudget int64
+	// ResidentRows bounds the rows in memory in one copy of all the shards. Past it,
+	// windows that are not sealed move to disk. Zero is the default.
+	ResidentRows int
+}
+
+// A Machine is one replica of a shard. Read and Stats are safe from any goroutine,
+// and the rest is a replica.Machine.
+type Machine struct {
+	config  Config
+	group   Group
+	store   *history.Store
+	routes  *routeCache
+	state   atomic.Pointer[state]
+	metrics metrics
+
+	// Slow reads have a lane of their own, so that they hold up no quick ones.
+	quickReads, slowReads readLane
+
+	// The rest belongs to the group's lane.
+	keeper
+	step    hop.Step
+	proxied []hop.Row
+	holds   []*Hold // Those that collect late rows.
+}
+
+type readLane struct {
+	platform.Lane
+	waiting atomic.Int32
+}
+
+// New returns an empty replica. It must be called on the group's lane.
+func New(group Group, config Config) *Machine {
+	config.HistoryBudget = cmp.Or(config.HistoryBudget, defaultHistoryBudget)
+	config.ResidentRows = cmp.Or(config.ResidentRows, defaultResidentRows)
+	m := &Machine{
+		config: config, group: group, routes: newRouteCache(config.Leases),
+		store: history.NewStore(config.Env.FS(), group.Dir()),
+	}
+	lane := func(job string) platform.Lane {
+		return config.Env.NewLane(fmt.Sprintf("shard-%d-%s", config.Shard, job))
+	}
+	m.quickReads.Lane, m.slowReads.Lane = lane("read"), lane("scan")
+	m.keeper = keeper{files: lane("files"), repairing: map[history.Span]bool{}}
+	_ = config.Env.FS().Remove(m.scratchDir()) // Only to free space: no name in it is used again.
+	m.state.Store(m.newState())
+	group.Lane().After(keepEvery, m.tick)
+	return m
+}
+
+func (m *Machine) scratchDir() string { return fmt.Sprintf("scratch/shard-%d", m.config.Shard) }
+
+func (m *Machine) newState() *state {
+	return &state{
+		shard: m.config.Shard, fs: m.config.Env.FS(), scratch: fmt.Sprintf("%s/%016x", m.scratchDir(), m.config.Env.Random()),
+		cache: newCache(cacheBytes / m.config.Shards), catalog: &history.Catalog{}, seen: lastSeens{sealed: &lastSeen{}},
+	}
+}
+
+// Apply applies each hop.Step in an entry if it is its log's next, and otherwise ignores it.
+// It returns the number of that log's last applied step, in 8 little-endian bytes,
+// or nothing for a piece that completes no step.
+func (m *Machine) Apply(index uint64, entry []byte) []byte {
+	s := m.state.Load()
+	whole, err := s.unfinished.Add(entry)
+	if whole == nil && err == nil {
+		return nil
+	}
+	for data := range piece.Unbundle(whole) {
+		if err = cmp.Or(err, m.offer(s, data)); err != nil {
+			m.config.Env.Fail(fmt.Errorf("entry %d of shard %d: %w", index, m.config.Shard, err))
+			return nil
+		}
+	}
+	return m.applied(m.step.Log)
+}
+
+// offer applies the step that data encodes, if it is due.
+func (m *Machine) offer(s *state, data []byte) error {
+	if err := m.step.Decode(data); err != nil {
+		return err
+	}
+	if last := s.progress(m.step.Log).Number; m.step.Number == last+1 || m.step.First && last == 0 {
+		s.unfinished.Forget(m.step.Log)
+		if err := m.applyStep(s, data); err != nil {
+			return err
+		}
+		m.shrink(s)
+	}
+	return nil
+}
+
+// applyStep applies m.step, which data encodes. Readers see all of it or none.
+func (m *Machine) applyStep(s *state, data []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range m.step.Deltas {
+		if d.Late {
+			m.noteLate(d)
+		}
+		change := m.config.sortOut(m.step.Layout, d, m.proxied)
+		m.proxied = change.proxied
+		if err := s.addLocked(d.Window, d.Late, change); err != nil {
+			s.retired = true // Half a step must not be read while the node stops.
+			return err
+		}
+		m.metrics.rowsApplied.Add(uint64(len(d.Rows)))
+	}
+	s.advanceLocked(&m.step, data)
+	s.moves.trim(m.step.AsOf, keptMoveBytes/m.config.Shards)
+	return nil
+}
+
+func (m *Machine) applied(log uint16) []byte {
+	return binary.LittleEndian.AppendUint64(nil, m.state.Load().progress(log).Number)
+}
+
+// sortOut parts a delta's rows into those that this shard counts, in place, and those
+// that it keeps as evidence, in spare's memory. A row may be both.
+func (c *Config) sortOut(layout hop.Layout, d hop.Delta, spare []hop.Row) counts {
+	rows, shards := d.Rows, c.shardsAt(layout, d.Window)
+	home, proxied := 0, spare[:0]
+	for _, r := range rows {
+		if r.Key.Evidence() {
+			if proxied = append(proxied, r); r.Key.Shard(shards) != c.Shard {
+				continue
+			}
+		}
+		rows[home] = r
+		home++
+	}
+	return counts{rows[:home], proxied}
+}
+
+// shardsAt returns how many shards share a window. Version 1 of the formats has no layout.
+func (c *Config) shardsAt(layout hop.Layout, w hop.Window) int { return cmp.Or(layout.At(w), c.Shards) }
+
+// shrink keeps the state within its memory. A full disk is no reason to stop: ingest is
+// refusing by then, so the excess is small.
+func (m *Machine) shrink(s *state) {
+	if m.spillFailed {
+		return
+	}
+	if err := s.shrink(m.config.ResidentRows / m.config.Shards); err != nil {
+		m.spillFailed = true
+		m.warn("can't move a window to disk", err)
+	}
+}
+
+// Lead does nothing: every replica seals and answers by itself.
+func (m *Machine) Lead(bool) {}
+
+// Serve answers another node.
+func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
+	if method != MethodRead {
+		reply(nil, fmt.Errorf("a shard has no method %d", method))
+		return
+	}
+	q, err := DecodeQuestion(request)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	lane := &m.slowReads
+	if q.Callee != Any && q.Kind != Stops && q.Step == 0 && q.To-q.From <= history.Hour {
+		lane = &m.quickReads
+	}
+	if lane.waiting.Load() >= maxWaitingReads {
+		reply(nil, fmt.Errorf("shard %d has %d reads waiting: %w", m.config.Shard, maxWaitingReads, replica.ErrOverloaded))
+		return
+	}
+	lane.waiting.Add(1)
+	lane.Do(func() {
+		defer lane.waiting.Add(-1)
+		part, err := m.Read(q)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		reply(part.Append(nil), nil)
+	})
+}
+
+// Close stops the machine. Reads under way finish, and later ones fail.
+func (m *Machine) Close() {
+	m.closed = true
+	m.quickReads.Close()
+	m.slowReads.Close()
+	m.files.Close()
+	m.state.Load().retire()
+}

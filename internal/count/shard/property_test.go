@@ -1,0 +1,327 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+const propertyLogs = 2
+
+// A trial plays random steps into shards, crashes them, and checks random questions
+// against the model.
+type trial struct {
+	*testing.T
+	*fakeControl
+	world  *sim.World
+	random *rand.Rand
+	model  model
+	shards []*trialShard
+
+	numbers             [propertyLogs]uint64
+	now, settled, final hop.Window
+	asked               []Question
+	moving              bool
+}
+
+type trialShard struct {
+	*testReplica
+	config   Config
+	snapshot []byte
+	since    []hop.Step // The log after the snapshot.
+	// written has the bytes that each file had when it was first seen.
+	written map[string][]byte
+}
+
+func TestShardsAgreeWithTheModelThroughRepeatsAndCrashes(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			newTrial(t, seed).run()
+		})
+	}
+}
+
+func newTrial(t *testing.T, seed uint64) *trial {
+	tr := &trial{T: t, fakeControl: newControl(t, propertyLogs, services), world: sim.NewWorld(seed), now: day, settled: day, final: day}
+	tr.random = tr.world.Rand
+	tr.model = model{tr.table, map[hop.Window]flows{}, map[hop.Window]flows{}}
+	tr.settings.FineRetention, tr.settings.Retention = 2*time.Hour, 50*time.Hour
+	n := 1 + int(seed%4)
+	for i := range n {
+		config := Config{Shard: i, Shards: n, ResidentRows: []int{0, 60}[seed/4%2]}
+		r := bootReplica(tr.world.Node(fmt.Sprint(i)), tr.fakeControl, config)
+		tr.shards = append(tr.shards, &trialShard{testReplica: r, config: config, written: map[string][]byte{}})
+	}
+	for log := range propertyLogs {
+		tr.send(log, nil)
+	}
+	tr.publish(day, day)
+	return tr
+}
+
+func (tr *trial) run() {
+	for range 250 {
+		switch tr.random.IntN(13) {
+		case 0, 1, 2, 3:
+			tr.change()
+		case 4:
+			tr.addLate()
+		case 5:
+			tr.route(tr.openWindow().Start()+hop.Time(tr.random.IntN(2)), tr.middlebox().Service(), tr.port(), max(cart, tr.party().Service()), tr.port())
+		case 6, 7:
+			tr.advance()
+		case 8:
+			tr.disturb(pick(tr.random, tr.shards...))
+		case 9:
+			tr.lookPastMoves()
+		default:
+			tr.asked = append(tr.asked, tr.question())
+			tr.check(tr.asked[len(tr.asked)-1])
+			tr.check(tr.asked[max(0, len(tr.asked)-1-tr.random.IntN(4))]) // Its digests may be cached.
+		}
+		tr.world.Run(tr.world.Between(0, pick(tr.random, time.Millisecond, time.Second)))
+		for _, s := range tr.shards {
+			tr.watchFiles(s)
+		}
+	}
+	for _, s := range tr.shards {
+		if err := s.node.Failure(); err != nil || len(s.written) == 0 {
+			tr.Fatalf("a shard wrote %d files, and failed with %v", len(s.written), err)
+		}
+	}
+}
+
+func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
+
+func (tr *trial) port() uint16         { return pick[uint16](tr.random, 80, 443) }
+func (tr *trial) middlebox() hop.Party { return pick(tr.random, gateway, proxy, sidedoor) }
+
+func (tr *trial) party() hop.Party {
+	if tr.random.IntN(3) == 0 {
+		return tr.middlebox()
+	}
+	return plain(pick(tr.random, hop.Unattributed, cart, search, checkout, payments, proxyID))
+}
+
+func (tr *trial) key() hop.Key { return hop.NewKey(tr.party(), tr.party(), tr.port()) }
+
+func (tr *trial) between(from, to hop.Window) hop.Window {
+	return from + hop.Window(tr.random.Int64N(int64(to-from+1)))
+}
+
+func (tr *trial) openWindow() hop.Window { return tr.between(max(tr.settled, tr.now-8), tr.now) }
+
+// change adds flows to a window and, unless it is settled, moves some.
+func (tr *trial) change() {
+	w, delta := tr.between(max(tr.final, tr.now-8), tr.now), flows{}
+	if tr.random.IntN(4) == 0 {
+		w = tr.between(tr.final, tr.now)
+	}
+	for range tr.random.IntN(20) {
+		delta[tr.key()] += 1 + tr.random.Int64N(1<<tr.random.IntN(40))
+	}
+	tr.record(tr.model.live, hop.Delta{Window: w, Rows: sortedRows(delta)})
+	if w >= tr.settled {
+		tr.move(w, false)
+	}
+}
+
+// move gives some of a window's flows to other hops.
+func (tr *trial) move(w hop.Window, marked bool) {
+	delta := flows{}
+	for _, row := range sortedRows(tr.model.live[w]) {
+		if tr.random.IntN(4) == 0 {
+			delta[row.Key] -= row.Flows
+			delta[tr.key()] += row.Flows
+		}
+	}
+	tr.moving = marked
+	tr.record(tr.model.live, hop.Delta{Window: w, Rows: sortedRows(delta)})
+	tr.moving = false
+}
+
+// lookPastMoves asks one question before some moves, without them, and with them.
+func (tr *trial) lookPastMoves() {
+	q := tr.question()
+	q.To = tr.now + 1
+	tr.check(q)
+	earlier := tr.model.live
+	q.Moves = must(tr.shards[0].Read(callersOf(Any, tr.now, tr.now+1))).Moves
+	later := map[hop.Window]flows{}
+	for w, hops := range earlier {
+		later[w] = maps.Clone(hops)
+	}
+	tr.model.live = later
+	for range 1 + tr.random.IntN(4) {
+		tr.move(tr.openWindow(), true)
+	}
+	tr.model.live = earlier
+	tr.check(q)
+	tr.model.live, q.Moves = later, nil
+	tr.check(q)
+}
+
+func (tr *trial) addLate() {
+	w := tr.final - tr.between(1, 20)
+	tr.record(tr.model.late, hop.Delta{Window: w, Late: true, Rows: sortedRows(flows{tr.key(): 1, tr.key(): 2})})
+}
+
+func (tr *trial) record(windows map[hop.Window]flows, d hop.Delta) {
+	if windows[d.Window] == nil {
+		windows[d.Window] = flows{}
+	}
+	for _, row := range d.Rows {
+		if windows[d.Window][row.Key] += row.Flows; windows[d.Window][row.Key] == 0 {
+			delete(windows[d.Window], row.Key)
+		}
+	}
+	tr.send(tr.random.IntN(propertyLogs), []hop.Delta{d})
+}
+
+func (tr *trial) send(log int, deltas []hop.Delta) {
+	tr.numbers[log]++
+	for i, s := range tr.shards {
+		step := hop.Step{Log: uint16(log), Number: tr.numbers[log], Move: tr.moving, Settled: tr.settled.Start(), Closed: tr.final.Start()}
+		for _, d := range deltas {
+			d.Rows = slices.DeleteFunc(slices.Clone(d.Rows), func(r hop.Row) bool { return !r.Key.Evidence() && r.Key.Shard(len(tr.shards)) != i })
+			step.Deltas = append(step.Deltas, d)
+		}
+		s.since = append(s.since, step)
+		s.apply(step)
+		s.apply(pick(tr.random, s.since...)) // A new leader of the log repeats a step.
+	}
+}
+
+func (tr *trial) advance() {
+	tr.now += tr.between(0, pick(tr.random, 3, 3, 10, 10, 100, history.Hour, 20*history.Hour))
+	tr.settled = tr.between(max(tr.settled, tr.now-pick[hop.Window](tr.random, 10, 500)), tr.now)
+	tr.final = tr.between(max(tr.final, tr.settled-pick[hop.Window](tr.random, 10, 500)), tr.settled)
+	for log := range propertyLogs {
+		tr.send(log, nil)
+	}
+	tr.publish(tr.settled, tr.final)
+}
+
+// watchFiles checks that a file that a crash made the shard write again is the same.
+func (tr *trial) watchFiles(s *trialShard) {
+	for f := range s.state.Load().catalog.All() {
+		data := must(s.file(f.Name()))
+		if first, ok := s.written[f.Name()]; ok && !bytes.Equal(first, data) {
+			tr.Fatalf("%s was written again with other bytes", f.Name())
+		}
+		s.written[f.Name()] = data
+	}
+}
+
+// disturb takes a snapshot, or cuts the power and replays the log.
+func (tr *trial) disturb(s *trialShard) {
+	if tr.random.IntN(2) == 0 {
+		s.snapshot, s.since = s.testReplica.snapshot(tr.T), nil
+		return
+	}
+	stored := s.stored
+	s.node.Crash()
+	s.testReplica = bootReplica(s.node, tr.fakeControl, s.config)
+	if s.stored = stored; s.snapshot != nil {
+		if err := s.Restore(bytes.NewReader(s.snapshot)); err != nil {
+			tr.Fatal(err)
+		}
+	}
+	for _, step := range s.since {
+		s.apply(step)
+	}
+}
+
+func (tr *trial) question() Question {
+	end := func() hop.ServiceID { return pick(tr.random, Any, tr.party().Service()) }
+	q := Question{Kind: pick(tr.random, Edges, Edges, Edges, Hops, Stops, Sources), Caller: pick(tr.random, Any, end()), Callee: end()}
+	if q.Kind == Stops {
+		q.Callee = tr.middlebox().Service()
+	}
+	q.From = tr.now - tr.between(0, pick(tr.random, 10, 30, history.Hour, 3*history.Day))
+	q.To = pick(tr.random, tr.now+1, tr.between(q.From, tr.now+1))
+	q.PerEdge = q.Kind == Edges && tr.random.IntN(3) == 0
+	return q
+}
+
+func (tr *trial) check(q Question) {
+	kept := RetentionOf(tr.view.Load())
+	q.From, q.To = kept.Cover(q.From.Start(), q.To.Start())
+	// The asker's view may be a little behind.
+	q.Settled = tr.settled - pick[hop.Window](tr.random, 0, 0, 3)
+	q.Final = min(q.Settled, tr.final-pick[hop.Window](tr.random, 0, 0, 7))
+	if q.PerEdge {
+		q.Step = kept.SeriesStep(q.From, q.To)
+	}
+	var parts []Part
+	for _, s := range tr.shards {
+		part, err := s.Read(must(DecodeQuestion(q.Append(nil))))
+		if err != nil {
+			tr.Fatalf("%+v: %v", q, err)
+		}
+		for _, edges := range [][]Edge{part.Edges, part.Through, part.Relays, part.Late} {
+			if !slices.IsSortedFunc(edges, compareEdges) {
+				tr.Fatalf("%+v: edges are out of order: %+v", q, edges)
+			}
+		}
+		parts = append(parts, must(DecodePart(part.Append(nil))))
+	}
+	if q.Kind == Edges && q.Caller == Any && q.Callee == Any {
+		tr.checkGraph(q, parts)
+	}
+	got, want := mergeParts(q, parts), tr.model.answer(q, kept.Start)
+	if q.From < kept.Fine && q.Kind == Edges {
+		got.Late, want.Late = nil, nil // They have a whole hour's evidence there, which the model lacks.
+	}
+	if q.From < kept.Fine { // Late windows are summed there, and no answer shows a late row's times.
+		for _, hops := range []map[Hop]Counts{got.LateHops, want.LateHops} {
+			for h, c := range hops {
+				hops[h] = Counts{Flows: c.Flows}
+			}
+		}
+	}
+	if !reflect.DeepEqual(got, want) {
+		tr.Fatalf("%+v\n got %+v\nwant %+v", q, got, want)
+	}
+}
+
+// checkGraph holds each shard's links to its edges, which the model checks.
+func (tr *trial) checkGraph(q Question, parts []Part) {
+	q.Kind = Graph
+	for i, s := range tr.shards {
+		graph, edges := must(s.Read(q)), parts[i]
+		graph = must(DecodePart(graph.Append(nil)))
+		got, want := map[Link]Link{}, map[Link]Link{}
+		add := func(to map[Link]Link, l Link) {
+			key := Link{Callee: l.Callee, Caller: l.Caller, Marks: l.Marks & Relay}
+			if key.Marks == Relay {
+				l.Marks &^= Confirmed
+			}
+			to[key] = Link{Flows: to[key].Flows + l.Flows, Marks: to[key].Marks | l.Marks}
+		}
+		for _, l := range graph.Links {
+			add(got, l)
+		}
+		for _, l := range slices.Concat(LinksOf(edges.Edges), LinksOf(edges.Relays)) {
+			add(want, l)
+		}
+		for _, pair := range edges.Vouched {
+			add(want, Link{pair.Callee(), pair.Caller(), 0, Confirmed})
+		}
+		inOrder := slices.IsSortedFunc(graph.Links, func(a, b Link) int { return cmp.Compare(a.Callee, b.Callee) })
+		if !maps.Equal(got, want) || len(got) != len(graph.Links) || !inOrder || graph.Totals != edges.Totals || !slices.Equal(graph.Late, edges.Late) {
+			tr.Fatalf("%+v\n got %+v\nwant %+v", q, graph, edges)
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package shard
+
+import (
+	"cmp"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+// Any stands for every service at one end of a Question. The zero ServiceID is not
+// a wildcard: it is (unattributed).
+const Any = collapse.Any
+
+// LookBack is how far before its range a question looks for evidence: one hour.
+const LookBack = history.Hour
+
+// Kind says which lists of a Part a Question fills.
+type Kind uint8
+
+const (
+	// Edges fills Edges, Vouched, Relays and Late and, for one callee, Through. For one
+	// callee and Any caller it fills Relayers too.
+	Edges Kind = iota
+	// Hops fills Hops and LateHops.
+	Hops
+	// Stops is about one callee, a middlebox. It fills Relayers, and Edges with the
+	// unresolved edges that end there. Asked of a callee's Relayers, and of theirs in
+	// turn, it gives the possible callers. It reads every hop into the middlebox and
+	// is the same for all callees behind it, so keep its answer for a moment.
+	Stops
+	// Sources fills Hops with the first hops of the edges from Caller to Callee, a
+	// row for each way that a hop was followed, and with the relays between them.
+	Sources
+	// Graph is about all services. It fills Links and Late, at a fraction of the cost of Edges.
+	Graph
+)
+
+// A Question is put to every shard alike.
+type Question struct {
+	Kind           Kind
+	Caller, Callee hop.ServiceID // Or Any.
+
+	// The windows in [From, To), as Cover returns them.
+	From, To hop.Window
+
+	// The asker's watermarks. A shard treats no later window as settled or final, so
+	// that all parts of an answer draw the lines at the same place.
+	Settled, Final hop.Window
+	// Moves, unless nil, asks the shard to leave out any later moves if it still can.
+	Moves Moves
+
+	// Step, if not zero, asks an Edges question for Part.Series, in points of that
+	// many windows. Take it from SeriesStep. PerEdge asks for Part.EdgeSeries too.
+	Step    hop.Window
+	PerEdge bool
+}
+
+// A Part is one shard's share of an answer. The same edge or relay may be in
+// several parts, and its counts add up. The caller owns the slices.
+type Part struct {
+	// AsOf is how far the replica's data reaches, on the cluster's clock.
+	AsOf hop.Time
+	// The watermarks that were used: the question's, or the replica's own if those
+	// are earlier.
+	Settled, Final hop.Window
+	// Moves are those that the part includes, or nil if no move can change the range.
+	Moves Moves
+	// HistoryStart is the oldest window that retention has kept. OverBudget means
+	// that the disk budget has put it later than retention would.
+	HistoryStart hop.Window
+	OverBudget   bool
+
+	// Totals covers all hops of the shard in the range, whatever was asked about.
+	Totals history.Totals
+
+	// Lists of edges are sorted by Edge.Compare.
+	Edges   []Edge
+	Through []Edge // Those with the callee in their Via.
+	Relays  []Edge // Via is empty and Unresolved false.
+	Late    []Edge // Edges and relays from the late ledger, by Relay.
+
+	// Links has the edges and the relays. One without flows only vouches for its pair.
+	Links []Link
+
+	// Vouched lists, in order, the pairs that this shard saw in a settled window of
+	// the range or the look-back, and has no edge for in Edges or Through. A pair is
+	// confirmed if any part vouches for it or has a Confirmed edge for it. The list
+	// is empty if the whole range is settled.
+	Vouched []Pair
+
+	// Relayers lists, in order, the middleboxes that relayed straight to the callee
+	// in the range or the look-back.
+	Relayers []hop.ServiceID
+
+	// Hops are sorted by key, then Via. Two keys differ if a service's role does.
+	Hops, LateHops []Hop
+
+	// Series has the flows of Edges and Through at each of Question.Points. EdgeSeries
+	// has such a series for each of Edges and then of Through, one after another.
+	Series, EdgeSeries []int64
+}
+
+// A Pair is a caller and a callee. Pairs sort by callee, then caller.
+type Pair uint64
+
+// NewPair returns the pair of caller and callee.
+func NewPair(caller, callee hop.ServiceID) Pair { return Pair(callee)<<32 | Pair(caller) }
+
+// Caller returns the service that called.
+func (p Pair) Caller() hop.ServiceID { return hop.ServiceID(p) }
+
+// Callee returns the service that was called.
+func (p Pair) Callee() hop.ServiceID { return hop.ServiceID(p >> 32) }
+
+// Counts sums a row over a range. Flows is positive.
+type Counts struct {
+	Flows       int64
+	Provisional int64      // Those in windows that are not final.
+	First, Last hop.Window // The first and last window with a flow.
+}
+
+// Add adds more to c, which may be zero.
+func (c *Counts) Add(more Counts) {
+	if c.Flows == 0 {
+		*c = more
+		return
+	}
+	c.Flows += more.Flows
+	c.Provisional += more.Provisional
+	c.First, c.Last = min(c.First, more.First), max(c.Last, more.Last)
+}
+
+// An Edge is the flows from a caller to a callee by one way.
+type Edge struct {
+	Pair Pair
+	Via  collapse.Via
+	Counts
+	Unresolved bool
+	Relay      bool // The caller is a middlebox.
+	// Confirmed means that this shard saw the pair, by any way, in a settled window
+	// of the range or the look-back. In Through, only ways by that middlebox count.
+	Confirmed bool
+}
+
+// Compare orders edges by pair, then way. Edges that compare equal are the same.
+func (e *Edge) Compare(f *Edge) int {
+	if e.Pair != f.Pair {
+		return cmp.Compare(e.Pair, f.Pair)
+	}
+	return cmp.Or(cmp.Compare(e.Via, f.Via),
+		collapse.CompareFlags(e.Unresolved, f.Unresolved), collapse.CompareFlags(e.Relay, f.Relay))
+}
+
+// A Hop is the flows of one hop. Via and Unresolved are set only for Sources.
+type Hop struct {
+	Key hop.Key
+	Via collapse.Via
+	Counts
+	Unresolved bool
+}

@@ -1,0 +1,156 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+// A localFault is a failure that another replica may not share. It matches
+// replica.ErrUnavailable, on which Host.Call goes on to the next one.
+type localFault struct{ error }
+
+func (f localFault) Unwrap() []error { return []error{f.error, replica.ErrUnavailable} }
+
+var errClosed = localFault{errors.New("the shard's replica has stopped, or is being replaced")}
+
+// Read answers a question from this replica. If it lacks some of the data it fails
+// with replica.ErrUnavailable, so that another is asked, and repairs itself.
+func (m *Machine) Read(q Question) (Part, error) {
+	if err := q.validate(); err != nil {
+		return Part{}, err
+	}
+	m.metrics.reads.Add(1)
+	view, s := m.config.View(), m.state.Load()
+	s.mu.Lock()
+	if s.retired {
+		s.mu.Unlock()
+		return Part{}, errClosed
+	}
+	r := reading{
+		machine: m, view: view, cache: s.cache, catalog: s.catalog, seen: s.seen, own: s.marksLocked(view),
+		pinned: s.live.in(lookBackStart(q), q.To).pin(), late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
+	}
+	var (
+		part Part
+		undo []keptMove
+	)
+	if q.To > min(q.Settled, r.own.settled) {
+		part.Moves, undo = s.movesLocked(q.Moves)
+	}
+	s.mu.Unlock()
+	r.live, r.scratch = r.pinned, scratches.Get().(*scratch)
+	defer r.close()
+
+	err := r.rewind(undo, part.Moves)
+	if err == nil {
+		err = r.answer(q, &part)
+	}
+	if err != nil {
+		if _, file := errors.AsType[*history.FileError](err); file || errors.Is(err, errSpill) {
+			m.report(s, err)
+			err = localFault{err}
+		}
+		return Part{}, fmt.Errorf("shard %d: %w", m.config.Shard, err)
+	}
+	return part, nil
+}
+
+func (q Question) validate() error {
+	known := func(s hop.ServiceID) bool { return s == Any || s < hop.MaxServices }
+	if q.Kind > Graph || q.Kind == Graph && q.filter() != collapse.Everything ||
+		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.Callee == Any ||
+		min(q.From, q.Settled, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
+		q.Points() > maxSeriesPoints {
+		return fmt.Errorf("no shard can answer the question %+v", q)
+	}
+	return nil
+}
+
+func (q Question) filter() collapse.Filter {
+	f := collapse.Filter{Caller: q.Caller, Callee: q.Callee, Through: q.Kind == Edges || q.Kind == Hops}
+	if q.Kind == Stops {
+		f.Caller = Any // For the relayers.
+	}
+	return f
+}
+
+// A picker says which rows belong in one of a Part's lists.
+type picker func(path *collapse.Path, caller hop.Party) bool
+
+func (q Question) endsAtCallee(path *collapse.Path, _ hop.Party) bool {
+	return q.Callee == Any || path.Callee == q.Callee
+}
+
+func (q Question) isEdge(path *collapse.Path, caller hop.Party) bool {
+	return !caller.Middlebox() && q.endsAtCallee(path, caller)
+}
+
+func (q Question) isRelay(path *collapse.Path, caller hop.Party) bool {
+	return caller.Middlebox() && q.endsAtCallee(path, caller)
+}
+
+func (q Question) passesThrough(path *collapse.Path, caller hop.Party) bool {
+	return !q.endsAtCallee(path, caller)
+}
+
+func (q Question) isStop(path *collapse.Path, caller hop.Party) bool {
+	return path.Unresolved && q.isEdge(path, caller) && (q.Caller == Any || caller.Service() == q.Caller)
+}
+
+func (q Question) isHop(path *collapse.Path, _ hop.Party) bool {
+	return q.Callee == Any || path.Entry.Service() == q.Callee
+}
+
+func (r *reading) answer(q Question, part *Part) error {
+	part.AsOf, part.Final = r.own.asOf, min(q.Final, r.own.final)
+	part.Settled = max(part.Final, min(q.Settled, r.own.settled))
+	part.HistoryStart, part.OverBudget = historyStart(r.catalog, r.view)
+	r.start = part.HistoryStart
+	late, err := r.lateRows(q)
+	if err != nil {
+		return err
+	}
+	if q.Kind == Graph {
+		part.Late = r.edges(counted{Table: late}, q.endsAtCallee)
+		return r.graph(q, part)
+	}
+	if err := r.sumRange(q, part); err != nil {
+		return err
+	}
+	rows := counted{r.sum.Table, r.provisional}
+	switch q.Kind {
+	case Sources:
+		part.Hops = r.hops(rows, q.endsAtCallee, true)
+		return nil
+	case Stops:
+		part.Edges = r.edges(rows, q.isStop)
+		return r.lookBack(q, part, r.edges(rows, q.isRelay))
+	case Hops:
+		part.Hops, part.LateHops = r.hops(rows, q.isHop, false), r.hops(counted{Table: late}, q.isHop, false)
+		return nil
+	}
+	part.Edges, part.Relays = r.edges(rows, q.isEdge), r.edges(rows, q.isRelay)
+	part.Through, part.Late = r.edges(rows, q.passesThrough), r.edges(counted{Table: late}, q.endsAtCallee)
+	if err := r.lookBack(q, part, part.Relays); err != nil {
+		return err
+	}
+	return r.series(q, part)
+}
+
+// sumRange leaves the question's rows in r.sum and r.provisional.
+func (r *reading) sumRange(q Question, part *Part) error {
+	r.sum.Reset()
+	if err := r.gather(&part.Totals, q.filter(), max(q.From, part.Final), q.To); err != nil {
+		return err
+	}
+	r.provisional = r.provisional[:0]
+	for _, row := range r.sum.Rows {
+		r.provisional = append(r.provisional, row.Flows)
+	}
+	return r.gather(&part.Totals, q.filter(), q.From, min(q.To, part.Final))
+}

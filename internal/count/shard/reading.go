@@ -1,0 +1,172 @@
+package shard
+
+import (
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/leases/control"
+)
+
+// A reading is one question's unchanging picture of a replica.
+type reading struct {
+	machine *Machine
+	view    *control.View // May be nil.
+	cache   *cache
+	seen    lastSeens
+	catalog *history.Catalog
+	pinned  piles
+	// Live is pinned, but for the piles that rewind has amended, from window rewound on.
+	live, late piles
+	rewound    hop.Window
+	own        marks
+	start      hop.Window // Nothing older is read.
+	*scratch
+}
+
+// scratch is the memory that a reading works in.
+type scratch struct {
+	sum, piece     collapse.Sum
+	provisional    []int64 // Beside the first of sum.Rows.
+	order, spare   []ordered
+	direct, merged linkSum
+	vouched        []Link
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func (r *reading) close() {
+	r.pinned.release()
+	r.late.release()
+	scratches.Put(r.scratch)
+}
+
+// A stretch is a run of windows in one state.
+type stretch struct {
+	from, to       hop.Window
+	settled, final bool
+}
+
+// stretches cuts [from, to) at the replica's watermarks.
+func (r *reading) stretches(from, to hop.Window) iter.Seq[stretch] {
+	from = max(from, r.start)
+	return func(yield func(stretch) bool) {
+		for _, s := range [...]stretch{
+			{from, min(to, r.own.final), true, true},
+			{max(from, r.own.final), min(to, r.own.settled), true, false},
+			{max(from, r.own.settled), to, false, false},
+		} {
+			if s.from < s.to && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// digest returns what build makes of a stretch's rows, from the cache if it can. An
+// open window's routes may change while its stamp does not, so only its relays hold.
+func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build func(collapse.Table) *digest) (*digest, error) {
+	key := digestKey{of: of, filter: filter, stretch: s}
+	if !s.final {
+		key.stamp = r.live.in(s.from, s.to).stamp()
+	}
+	load := func() (*digest, error) {
+		r.piece.Reset()
+		totals, err := r.scan(&r.piece, filter, s.from, s.to)
+		if err != nil {
+			return nil, err
+		}
+		d := build(r.piece.Table)
+		d.totals = totals
+		return d, nil
+	}
+	if s.to > r.rewound {
+		return load()
+	}
+	return r.cache.get(key, load)
+}
+
+// gather adds the matching rows of [from, to) to r.sum, and all rows to totals.
+func (r *reading) gather(totals *history.Totals, filter collapse.Filter, from, to hop.Window) error {
+	for s := range r.stretches(from, to) {
+		if !s.settled {
+			open, err := r.scan(&r.sum, filter, s.from, s.to)
+			totals.Add(open)
+			return err
+		}
+		d, err := r.digest(ofRows, filter, s, func(t collapse.Table) *digest { return &digest{table: t.Clone()} })
+		if err != nil {
+			return err
+		}
+		r.sum.AddTable(d.table)
+		totals.Add(d.totals)
+	}
+	return nil
+}
+
+// scan adds the matching rows of [from, to) to dst, from files and piles, and returns
+// the totals of all rows.
+func (r *reading) scan(dst *collapse.Sum, filter collapse.Filter, from, to hop.Window) (history.Totals, error) {
+	totals, err := r.machine.store.Sum(dst, r.catalog, filter, from, min(to, r.catalog.Sealed))
+	if err != nil {
+		return totals, err
+	}
+	live := r.live.in(from, to)
+	for _, p := range live {
+		totals.Add(p.totals)
+	}
+	return totals, r.machine.addPiles(dst, live, filter)
+}
+
+func addPile(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.Filter) error {
+	var ranges [8]collapse.KeyRange
+	return p.visit(f.Candidates(ranges[:], filter), func(rows []hop.Row) { dst.AddHops(p.window, rows, f, filter) })
+}
+
+// lateRows returns the matching late rows, if q lists any. They are followed on the
+// evidence of their window's hops and its late hops together.
+func (r *reading) lateRows(q Question) (collapse.Table, error) {
+	late, filter := r.late.in(max(q.From, r.start), q.To), q.filter()
+	if len(late) == 0 || q.Kind == Stops || q.Kind == Sources {
+		return collapse.Table{}, nil
+	}
+	from, to := late[0].window, late[len(late)-1].window+1
+	build := func() (*digest, error) {
+		r.piece.Reset()
+		for _, p := range late {
+			evidence, err := r.appendEvidence(slices.Clone(p.evidence.Hops()), p.window)
+			if err != nil {
+				return nil, err
+			}
+			if err := addPile(&r.piece, p, r.machine.forwarding(p.window, collapse.NewEvidence(evidence)), filter); err != nil {
+				return nil, err
+			}
+		}
+		return &digest{table: r.piece.Clone()}, nil
+	}
+	var d *digest
+	var err error
+	// A window may be final here, from a snapshot, before this node has all its routes.
+	if r.view != nil && to <= min(r.own.final, r.view.FinalBefore.Window()) {
+		d, err = r.cache.get(digestKey{ofLateRows, filter, stretch{from, to, true, true}, late.stamp()}, build)
+	} else {
+		d, err = build()
+	}
+	if err != nil {
+		return collapse.Table{}, err
+	}
+	return d.table, nil
+}
+
+func (r *reading) appendEvidence(dst []hop.Key, w hop.Window) ([]hop.Key, error) {
+	if w < r.catalog.Sealed {
+		return r.machine.store.AppendEvidence(dst, r.catalog, w)
+	}
+	for _, p := range r.live.in(w, w+1) {
+		dst = append(dst, p.evidence.Hops()...)
+	}
+	return dst, nil
+}

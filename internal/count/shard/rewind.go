@@ -1,0 +1,196 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+	"weak"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+const (
+	// keepMovesFor is how far apart the replicas that answer one question may be. It is
+	// measured by the steps, so a node that is cut off keeps what it has.
+	keepMovesFor = 15 * time.Second
+	// keptMoveBytes bounds the moves kept by one copy of all the shards. A redeploy makes
+	// about 1 MB a second, and the worst burst of corrections 12 MB.
+	keptMoveBytes = 32 << 20
+)
+
+// Moves has the number of each flow log's last move, or zero. A move takes flows from
+// a hop in one shard and gives them to a hop in another, so parts add up only if their
+// Moves are the same. Logs past the end of the list have made none.
+type Moves []uint64
+
+func (m Moves) of(log int) uint64 {
+	if log < len(m) {
+		return m[log]
+	}
+	return 0
+}
+
+// Shared returns the moves that both have. A nil list has every move. It may return either.
+func (m Moves) Shared(other Moves) Moves {
+	switch {
+	case m == nil:
+		return other
+	case other == nil || !m.Beyond(other):
+		return m
+	}
+	shared := make(Moves, len(m))
+	for log, last := range m {
+		shared[log] = min(last, other.of(log))
+	}
+	return shared
+}
+
+// Beyond reports whether m has a move that other lacks.
+func (m Moves) Beyond(other Moves) bool {
+	for log, last := range m {
+		if last > other.of(log) {
+			return true
+		}
+	}
+	return false
+}
+
+// A keptMove is a step that a reading may have to leave out.
+type keptMove struct {
+	log              uint16
+	number, previous uint64
+	applied          hop.Time
+	*undoing
+}
+
+// An undoing gives a move's opposite. In a large cluster nearly every reading needs a
+// few, so each is worked out once and kept until the next garbage collection.
+type undoing struct {
+	data []byte
+
+	mu      sync.Mutex
+	decoded weak.Pointer[[]amendment]
+}
+
+// An amendment is a signed change to one window.
+type amendment struct {
+	window hop.Window
+	counts
+	totals history.Totals
+}
+
+func (u *undoing) amendments(c *Config) ([]amendment, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if known := u.decoded.Value(); known != nil {
+		return *known, nil
+	}
+	var step hop.Step
+	if err := step.Decode(u.data); err != nil {
+		return nil, err
+	}
+	list := make([]amendment, len(step.Deltas))
+	for i, d := range step.Deltas {
+		for j := range d.Rows {
+			d.Rows[j].Flows = -d.Rows[j].Flows
+		}
+		a := &list[i]
+		a.window, a.counts = d.Window, c.sortOut(step.Layout, d, nil)
+		for _, r := range a.rows {
+			a.totals.Count(r.Key, r.Flows)
+		}
+	}
+	u.decoded = weak.Make(&list)
+	return list, nil
+}
+
+// keptMoves are a replica's newest moves, in the order that it applied them.
+type keptMoves struct {
+	list  []keptMove
+	bytes int
+	now   hop.Time // The latest AsOf of any step.
+}
+
+func (k *keptMoves) add(step *hop.Step, previous uint64, data []byte) {
+	k.list = append(k.list, keptMove{step.Log, step.Number, previous, max(k.now, step.AsOf), &undoing{data: bytes.Clone(data)}})
+	k.bytes += len(data)
+}
+
+func (k *keptMoves) trim(asOf hop.Time, limit int) {
+	k.now = max(k.now, asOf)
+	for len(k.list) > 0 && (k.bytes > limit || k.list[0].applied.Add(keepMovesFor) < k.now) {
+		k.bytes -= len(k.list[0].data)
+		k.list[0], k.list = keptMove{}, k.list[1:]
+	}
+}
+
+// movesLocked returns the moves that the state has, and the steps to undo so that it
+// has none beyond limit, newest first. It returns no steps unless it still has them all.
+func (s *state) movesLocked(limit Moves) (has Moves, undo []keptMove) {
+	has = make(Moves, max(1, len(s.logs))) // Never nil.
+	for log, p := range s.logs {
+		has[log] = p.Moved
+	}
+	if limit == nil || !has.Beyond(limit) {
+		return has, nil
+	}
+	left := slices.Clone(has)
+	for _, move := range slices.Backward(s.moves.list) {
+		if move.number > limit.of(int(move.log)) {
+			left[move.log], undo = move.previous, append(undo, move)
+			if !left.Beyond(limit) {
+				return has, undo
+			}
+		}
+	}
+	return has, nil
+}
+
+// rewind takes moves out of the reading's picture, and out of has. It does nothing if
+// one of their windows is sealed. The reading's watermarks retreat to where they were.
+func (r *reading) rewind(undo []keptMove, has Moves) error {
+	lists, first := make([][]amendment, len(undo)), r.rewound
+	for i, move := range undo {
+		var err error
+		if lists[i], err = move.amendments(&r.machine.config); err != nil {
+			return err
+		}
+		for j := range lists[i] {
+			first = min(first, lists[i][j].window)
+		}
+	}
+	if first < r.catalog.Sealed {
+		return nil
+	}
+	for _, move := range undo {
+		has[move.log] = move.previous
+	}
+	if first == r.rewound {
+		return nil
+	}
+	r.own.settled, r.own.final, r.rewound = min(r.own.settled, first), min(r.own.final, first), first
+	r.live = slices.Clone(r.live)
+	changes := make([]*amendment, 0, len(undo))
+	for i := r.live.search(first); i < len(r.live); i++ {
+		if changes = appendAmendments(changes[:0], lists, r.live[i].window); len(changes) > 0 {
+			var err error
+			if r.live[i], err = r.live[i].amended(changes); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func appendAmendments(dst []*amendment, lists [][]amendment, w hop.Window) []*amendment {
+	for _, list := range lists {
+		for i := range list {
+			if list[i].window == w {
+				dst = append(dst, &list[i])
+			}
+		}
+	}
+	return dst
+}

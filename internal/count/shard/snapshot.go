@@ -1,0 +1,155 @@
+package shard
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
+	"github.com/leasemap/leasemap/internal/cluster/piece"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+const snapshotVersion = 1
+
+// A snapshot is a header and then a frame for each pile, the live ones first.
+type snapshotHeader struct {
+	Version       int
+	Shard, Shards int
+	Logs          []progress
+	Catalog       history.Catalog
+	Live, Late    int
+	Unfinished    piece.Joiner `cbor:",omitempty"`
+}
+
+// Snapshot pins the piles, so it copies nothing.
+func (m *Machine) Snapshot() replica.Snapshot {
+	s := m.state.Load()
+	s.mu.Lock()
+	header := snapshotHeader{snapshotVersion, m.config.Shard, m.config.Shards, slices.Clone(s.logs), *s.catalog, len(s.live), len(s.late), s.unfinished.Clone()}
+	pinned := append(s.live.pin(), s.late.pin()...)
+	s.mu.Unlock()
+
+	written := false
+	snapshot := replica.Snapshot{Write: func(w io.Writer) error {
+		if written {
+			panic("BUG: a shard's snapshot is written twice")
+		}
+		written = true
+		defer pinned.release()
+		err := writeSnapshot(w, header, pinned)
+		m.report(s, err)
+		return err
+	}}
+	for f := range header.Catalog.All() {
+		snapshot.Files = append(snapshot.Files, f.Name())
+	}
+	return snapshot
+}
+
+func writeSnapshot(w io.Writer, header snapshotHeader, pinned piles) error {
+	frame := codec.Append(nil, header)
+	if err := writeFrame(w, frame); err != nil {
+		return err
+	}
+	var rows []hop.Row
+	for _, p := range pinned {
+		c, err := p.load()
+		if err != nil {
+			return err
+		}
+		rows = dropZeros(append(rows[:0], c.rows...))
+		frame = hop.AppendRows(hop.AppendRows(packed.Append(frame[:0], uint64(p.window)), rows), c.proxied)
+		if err := writeFrame(w, frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeFrame(w io.Writer, frame []byte) error {
+	if _, err := w.Write(packed.Append(nil, uint64(len(frame)))); err != nil {
+		return err
+	}
+	_, err := w.Write(frame)
+	return err
+}
+
+// readFrame fills frame. It grows with what arrives, so a wrong length is harmless.
+func readFrame(r *bufio.Reader, frame *bytes.Buffer) error {
+	frame.Reset()
+	size, err := binary.ReadUvarint(r)
+	if err == nil {
+		_, err = io.CopyN(frame, r, int64(size))
+	}
+	return err
+}
+
+// Restore replaces the state with a snapshot's. If it fails, nothing has changed.
+func (m *Machine) Restore(r io.Reader) error {
+	s := m.newState()
+	if err := m.readSnapshot(s, bufio.NewReader(r)); err != nil {
+		s.retire()
+		return fmt.Errorf("restore shard %d: %w", m.config.Shard, err)
+	}
+	m.state.Swap(s).retire()
+	m.swept = Retention{}
+	return nil
+}
+
+func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
+	var (
+		frame  bytes.Buffer
+		header snapshotHeader
+	)
+	if err := readFrame(r, &frame); err != nil {
+		return err
+	}
+	if err := codec.Decode(frame.Bytes(), &header); err != nil {
+		return err
+	}
+	if header.Version != snapshotVersion {
+		return fmt.Errorf("the snapshot has format version %d, and this release reads version %d", header.Version, snapshotVersion)
+	}
+	if header.Shard != m.config.Shard {
+		return fmt.Errorf("the snapshot is of shard %d", header.Shard)
+	}
+	s.logs, s.catalog, s.unfinished = header.Logs, &header.Catalog, header.Unfinished
+	for i := range header.Live + header.Late {
+		if err := readFrame(r, &frame); err != nil {
+			return err
+		}
+		w, c, err := decodePile(frame.Bytes())
+		if err != nil {
+			return err
+		}
+		if err := s.addLocked(w, i >= header.Live, c); err != nil { // Nobody else has s yet.
+			return err
+		}
+		m.shrink(s)
+	}
+	return nil
+}
+
+func decodePile(frame []byte) (w hop.Window, c counts, err error) {
+	r := packed.Reader{Rest: frame}
+	w = hop.Window(r.Uint())
+	for _, rows := range []*[]hop.Row{&c.rows, &c.proxied} {
+		if *rows, r.Rest, err = hop.DecodeRows(nil, r.Rest); err != nil {
+			return w, c, err
+		}
+		if slices.ContainsFunc(*rows, func(r hop.Row) bool { return r.Flows <= 0 }) {
+			r.Fail()
+		}
+	}
+	if !r.Done() || w < 0 {
+		return w, c, hop.ErrMalformed
+	}
+	return w, c, nil
+}

@@ -1,0 +1,209 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/piece"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/leases/control"
+)
+
+// progress is what a flow log's last applied step said.
+type progress struct {
+	Number                uint64
+	AsOf, Settled, Closed hop.Time
+	Moved                 uint64 // The number of its last move.
+}
+
+// marks are a replica's own watermarks.
+type marks struct {
+	asOf           hop.Time
+	settled, final hop.Window
+}
+
+// A state is all that a snapshot replaces. Only the group's lane changes it, apart
+// from marks, so that lane reads it without the lock.
+type state struct {
+	shard   int
+	fs      platform.FS
+	scratch string // The start of each spill's name.
+	cache   *cache
+	merger  merger
+	stamp   uint64
+	// unfinished has the first pieces of large steps.
+	unfinished piece.Joiner
+
+	mu      sync.Mutex
+	retired bool
+	logs    []progress // By log number.
+	moves   keptMoves
+	// Live has the windows from catalog.Sealed on, so a few that are already final.
+	live, late piles
+	catalog    *history.Catalog
+	seen       lastSeens
+	marks      marks
+	resident   int // The weight of all piles.
+}
+
+// marksLocked brings the watermarks up to date with view, which may be nil.
+//
+// The control log says how far every shard's leader has come. This replica may be
+// behind that, or ahead of its copy of the control log, so it takes the lesser.
+func (s *state) marksLocked(view *control.View) marks {
+	var asOf, settled, final hop.Time
+	if view != nil && len(view.Active) > 0 {
+		asOf, settled, final = hop.Forever, view.SettledBefore, view.FinalBefore
+		for n, active := range view.Active {
+			if p := s.progress(uint16(n)); active {
+				if p.Number == 0 && view.Slots != nil && !slices.Contains(view.Slots[:], uint16(n)) {
+					p.AsOf = view.Clock // A new node's log takes no flows until it is given slots.
+				}
+				asOf, settled, final = min(asOf, p.AsOf), min(settled, p.Settled), min(final, p.Closed)
+			}
+		}
+		// A shard that was added has nothing to wait for in the windows before its first.
+		start := view.Layout.Start(s.shard).Start()
+		settled, final = max(settled, min(start, view.SettledBefore)), max(final, min(start, view.FinalBefore))
+	}
+	s.marks.asOf = asOf
+	s.marks.final = max(s.marks.final, s.catalog.Sealed, min(final, settled).Window())
+	s.marks.settled = max(s.marks.settled, s.marks.final, settled.Window())
+	return s.marks
+}
+
+func (s *state) currentMarks(view *control.View) marks {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.marksLocked(view)
+}
+
+func (s *state) progress(log uint16) progress {
+	if int(log) < len(s.logs) {
+		return s.logs[log]
+	}
+	return progress{}
+}
+
+// advanceLocked notes that a step, which data encodes, has been applied.
+func (s *state) advanceLocked(step *hop.Step, data []byte) {
+	for len(s.logs) <= int(step.Log) {
+		s.logs = append(s.logs, progress{})
+	}
+	p := &s.logs[step.Log]
+	*p = progress{step.Number, max(p.AsOf, step.AsOf), max(p.Settled, step.Settled), max(p.Closed, step.Closed), p.Moved}
+	if step.Move {
+		s.moves.add(step, p.Moved, data)
+		p.Moved = step.Number
+	}
+}
+
+func (s *state) piles(late bool) *piles {
+	if late {
+		return &s.late
+	}
+	return &s.live
+}
+
+// addLocked merges a change into a window.
+func (s *state) addLocked(w hop.Window, late bool, change counts) error {
+	if late && w < s.catalog.Start {
+		return nil
+	}
+	list := s.piles(late)
+	at := list.search(w)
+	exists := at < len(*list) && (*list)[at].window == w
+	var loaded counts
+	if exists {
+		var err error
+		if loaded, err = (*list)[at].load(); err != nil {
+			return err
+		}
+	}
+	if !late && w < s.marks.final {
+		panic(fmt.Sprintf("BUG: a step changes the window of %s, which is final", w.Start().UTC()))
+	}
+	switch {
+	case !exists:
+		*list = slices.Insert(*list, at, (&pile{window: w}).successor(counts{}))
+	case (*list)[at].spilled != nil:
+		s.replaceLocked(&(*list)[at], (*list)[at].successor(loaded))
+	case (*list)[at].refs.Load() > 1:
+		s.replaceLocked(&(*list)[at], (*list)[at].successor(loaded.clone()))
+	}
+	p := (*list)[at]
+	s.resident -= p.weight()
+	p.add(change, &s.merger)
+	s.resident += p.weight()
+	s.stamp++
+	p.stamp = s.stamp
+	return nil
+}
+
+func (s *state) replaceLocked(place **pile, next *pile) {
+	s.resident += next.weight() - (*place).weight()
+	(*place).release()
+	*place = next
+}
+
+// shrink spills the piles that changed longest ago, until the rest fit in limit rows.
+func (s *state) shrink(limit int) error {
+	for s.resident > limit {
+		var coldest **pile
+		for _, list := range []piles{s.live, s.late} {
+			for i, p := range list {
+				if p.weight() > 0 && (coldest == nil || p.stamp < (*coldest).stamp) {
+					coldest = &list[i]
+				}
+			}
+		}
+		p := *coldest
+		next := p.successor(counts{})
+		var err error
+		if next.spilled, err = writeSpill(s.fs, fmt.Sprintf("%s-%d", s.scratch, p.stamp), p.counts); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		s.replaceLocked(coldest, next)
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+// setCatalog replaces the catalog, and drops the piles that it has sealed or expired.
+func (s *state) setCatalog(c *history.Catalog) {
+	s.mu.Lock()
+	s.catalog = c
+	dropped := append(s.dropLocked(&s.live, c.Sealed), s.dropLocked(&s.late, c.Start)...)
+	s.mu.Unlock()
+	dropped.release()
+}
+
+func (s *state) setSeen(seen lastSeens) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.seen = seen
+}
+
+// dropLocked takes out the piles before w, for the caller to release.
+func (s *state) dropLocked(list *piles, w hop.Window) piles {
+	n := list.search(w)
+	dropped := slices.Clone((*list)[:n])
+	for _, p := range dropped {
+		s.resident -= p.weight()
+	}
+	*list = slices.Delete(*list, 0, n)
+	return dropped
+}
+
+// retire frees the piles once their readers are done, and refuses new readers.
+func (s *state) retire() {
+	s.mu.Lock()
+	dropped := slices.Concat(s.live, s.late)
+	s.retired, s.live, s.late, s.resident = true, nil, nil, 0
+	s.mu.Unlock()
+	dropped.release()
+}

@@ -1,0 +1,109 @@
+package flowlog
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// clocked is a batch whose clock was so many milliseconds ahead as it arrived.
+func (c *incident) clocked(seq, ahead int) wire.Header {
+	h := batch("a", uint64(seq))
+	h.Clock = ClockOffset(int64(at(c.clock).Add(time.Duration(ahead)*time.Millisecond)), at(c.clock))
+	return h
+}
+
+// probe sends a batch a second, each with a flow of that second, and lets a minute pass.
+func (c *incident) probe(refusing bool, ahead ...int) {
+	for i, ms := range ahead {
+		c.send(c.clocked(i+1, ms), saved, c.clock)
+		c.pass(1, refusing)
+	}
+	c.pass(60, false)
+}
+
+func (c *incident) wantSkew(want string) {
+	c.Helper()
+	got := ""
+	for _, n := range c.Notices {
+		if n.Code == control.ClockSkew && n.Source == "a" {
+			got += fmt.Sprintf("%d-%d", (n.From-at(0))/1e9, (n.To-at(0))/1e9)
+		}
+	}
+	if got != want {
+		c.Fatalf("the windows with a notice are %q, want %q", got, want)
+	}
+}
+
+func TestDelaysDoNotPassForASlowClock(t *testing.T) {
+	inTime := []int{-3}
+	for name, c := range map[string]struct {
+		refusing bool
+		ahead    []int
+	}{
+		"a queue fills and drains":    {false, []int{-3, -1200, -2600, -4100, -2900, -1400, -200}},
+		"a queue just over the limit": {false, []int{-3, -1010, -1020, -1015, -1005, -990}},
+		"the first batches are held":  {false, []int{-3100, -2100, -1100, -100}},
+		"a last batch is held":        {false, []int{-3, -9000}},
+		"a long overload":             {true, slices.Concat(inTime, slices.Repeat([]int{-2000}, 90), inTime)},
+		"a start in an overload":      {true, slices.Concat(slices.Repeat([]int{-2000}, 90), inTime)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := newIncident(t, 0)
+			log.probe(c.refusing, c.ahead...)
+			log.wantSkew("")
+		})
+	}
+}
+
+func TestAWrongClockMarksAllItsWindows(t *testing.T) {
+	inTime := slices.Repeat([]int{-3}, 18) // Up to second 1018.
+	for name, c := range map[string]struct {
+		refusing bool
+		ahead    []int
+		want     string
+	}{
+		"fast, once":          {false, slices.Concat(inTime, []int{1100}, inTime), "1010-1020"},
+		"slow, and only once": {false, []int{-1100}, "1000-1010"},
+		"slow from the start": {false, slices.Repeat([]int{-1100}, 25), "1000-1030"},
+		"slow in an overload": {true, slices.Repeat([]int{-1100}, 25), "1000-1030"},
+		"set back":            {false, slices.Concat(inTime, []int{-5000, -5000}), "1010-1030"},
+		"slow on a bad link":  {false, slices.Concat(inTime, slices.Repeat([]int{-1100, -1900}, 20), inTime[:1]), "1010-1060"},
+		"set back, put right": {false, slices.Concat(inTime, []int{-5003, -5001, -5004}, inTime), "1010-1030"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := newIncident(t, 0)
+			log.probe(c.refusing, c.ahead...)
+			log.wantSkew(c.want)
+		})
+	}
+}
+
+func TestARepeatInTimeClearsItsDelayedOriginal(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(c.clocked(1, -4000), saved, 1000)
+	c.send(c.clocked(1, -2), duplicate, 1000)
+	c.send(c.clocked(1, -9000), duplicate, 1000)
+	c.send(c.clocked(1, -9000), duplicate, 1000)
+	c.pass(60, false)
+	c.wantSkew("")
+}
+
+func TestAReplayFromASlowClockIsMarkedAsItsWindowsClose(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(stating(c.clocked(1, -5000), 20), saved, 5)
+	c.closeTo(20, 20)
+	c.wantSkew("0-10")
+}
+
+func TestTheFirstReleasesClockCheckIsRead(t *testing.T) {
+	var c clockCheck
+	if err := codec.Decode(codec.Append(nil, true), &c); err != nil || c != (clockCheck{InTime: true}) {
+		t.Fatalf("got %+v, %v", c, err)
+	}
+}

@@ -1,0 +1,144 @@
+package flowlog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// An entry's first byte says what follows.
+const (
+	batchesEntry = 1 // The cluster's clock, then batches in frames.
+	commandEntry = 2 // A command.
+
+	batchesAt = 1 + 8
+)
+
+// A verdict is the fate of one batch of an entry. An entry's result has one for each.
+type verdict = byte
+
+const (
+	saved verdict = iota
+	late
+	duplicate
+	lateAgain
+	conflict
+	misplaced // Its slot belongs to another log.
+)
+
+// batchesOf yields the batches of a batchesEntry, which its leader has checked.
+// The batch is valid until the next one.
+func batchesOf(entry []byte) iter.Seq2[int, *wire.Batch] {
+	return func(yield func(int, *wire.Batch) bool) {
+		var b wire.Batch
+		for i, rest := 0, entry[batchesAt:]; len(rest) > 0; i++ {
+			end := wire.FrameHeaderBytes + wire.FrameSize(rest)
+			var err error
+			if b, err = wire.Parse(rest[wire.FrameHeaderBytes:end]); err != nil {
+				panic(fmt.Sprintf("BUG: stored batch: %v", err))
+			}
+			if !yield(i, &b) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}
+
+func clockOf(entry []byte) hop.Time { return hop.Time(binary.LittleEndian.Uint64(entry[1:])) }
+
+func stampBatches(entry []byte, clock hop.Time) {
+	entry[0] = batchesEntry
+	binary.LittleEndian.PutUint64(entry[1:], uint64(clock))
+}
+
+// A command has one of its fields set.
+type command struct {
+	Count  *countCommand     `cbor:",omitempty"`
+	Move   *moveCommand      `cbor:",omitempty"`
+	Source *api.SourceChange `cbor:",omitempty"`
+	Fence  *control.SlotMove `cbor:",omitempty"`
+	Adopt  *handover         `cbor:",omitempty"`
+	// Drop is the ID of a slot move that has ended.
+	Drop uint64 `cbor:",omitempty"`
+}
+
+func (c command) encode() []byte { return codec.Append([]byte{commandEntry}, c) }
+
+// A countCommand makes a step that counts the batches stored since the last one. It
+// also brings in all that the log needs to know of the world, so that replicas agree.
+type countCommand struct {
+	Clock hop.Time
+	// Down says that ingest was down or refusing at some time since the last count.
+	Down bool
+	// Delivered is the last step that every shard has applied.
+	Delivered uint64
+
+	// The rest is from one control.View.
+	At                         mark
+	CloseBefore, Final, Expiry hop.Time
+	SkipSilent                 bool
+	Settings                   control.Settings
+	// Shards is the layout's, which holds for flows before LayoutBefore. Both are 0 in
+	// an entry from before shards could be added.
+	Shards       int      `cbor:",omitempty"`
+	LayoutBefore hop.Time `cbor:",omitempty"`
+	// Giving says that slots wait to leave the log, which must first close as far as their
+	// takers have. It does so even in a pause, or an overloaded log could never shed them.
+	Giving bool `cbor:",omitempty"`
+}
+
+// A mark is a lease position, and the time before which no later one differs from it.
+type mark struct {
+	_        struct{} `cbor:",toarray"`
+	Position lease.Position
+	Fixed    hop.Time
+}
+
+func markOf(v *control.View) mark { return mark{Position: v.Position, Fixed: v.FixedBefore} }
+
+// A moveCommand makes a step that brings some blocks to a later lease position.
+type moveCommand struct {
+	To     mark
+	Blocks []blockAt
+	// Deltas is encoded, by shard. A new leader could work them out again, but it
+	// would first have to index every block, and live steps would wait for that.
+	Deltas [][]byte
+}
+
+// A blockAt names a block by its first entry, and gives its lease position.
+type blockAt struct {
+	_        struct{} `cbor:",toarray"`
+	First    uint64
+	Position lease.Position
+}
+
+// A handover carries some slots' sources from one log to another.
+type handover struct {
+	Move    control.SlotMove
+	Sources []*source
+	// The rest is the giver's.
+	Uptime   time.Duration
+	Closed   hop.Time
+	Position lease.Position
+}
+
+// EncodeSourceChange returns the entry that declares or retires a flow source.
+func EncodeSourceChange(c api.SourceChange) []byte { return command{Source: &c}.encode() }
+
+// DecodeSourceResult reads the result of such an entry.
+func DecodeSourceResult(result []byte) *api.Error {
+	var refusal *api.Error
+	if err := codec.Decode(result, &refusal); err != nil {
+		return api.Errorf(api.CodeUnavailable, "%v", err)
+	}
+	return refusal
+}

@@ -1,0 +1,255 @@
+package flowlog
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// Beat is how long a busy log gathers batches for one entry. Beats fall on the
+	// wall clock, so that one sync on a node tends to serve several logs.
+	Beat = 20 * time.Millisecond
+	// A sender that sends again as soon as it is answered would be held to a batch a
+	// beat. An entry that such a one opens gathers only for eagerWait.
+	eagerWait = time.Millisecond
+	// entryBytes is the size at which an entry goes without waiting for the beat.
+	entryBytes = 1 << 20
+	// maxUnsaved bounds the bytes that are taken and not yet committed: over a second
+	// of a log's share of 5M flows a second. Past it, batches are refused.
+	maxUnsaved = 32 << 20
+	// heartbeatRoom is more room, beyond that, for requests without flows.
+	heartbeatRoom = 4 << 20
+	// holderRoom is how many bytes each tick still takes, while refusing, of batches
+	// that a settled window is waiting for.
+	holderRoom = 256 << 10
+)
+
+// intake gathers batches from any goroutine into entries.
+type intake struct {
+	l *leader
+
+	mu      sync.Mutex
+	stopped bool
+	open    *gathering
+	// unsaved is the bytes of the open entry and of those being committed.
+	unsaved int
+	// lastBatches and lastBytes describe the entry before the open one.
+	lastBatches, lastBytes int
+	// recent has the newest batches' senders, in a ring.
+	recent   [128]arrival
+	arrivals int
+	// refusal is why the leader wants no more flows, or nil. Refused is the last
+	// refusal that a batch got.
+	refusal, refused *api.Error
+	settled          hop.Time
+	holderRoom       int
+	// owned is the state's, so that a batch of a slot that has left is not stored in vain.
+	owned [wire.Slots]bool
+	// taken has the flows since the last report, by slot.
+	taken [wire.Slots]int64
+}
+
+// A gathering is an entry and those who wait for it.
+type gathering struct {
+	entry   []byte
+	waiters []waiter
+}
+
+type arrival struct {
+	source uint64 // A hash of its name.
+	at     time.Duration
+}
+
+type waiter struct {
+	flows int
+	done  func(wire.Reply, error)
+}
+
+var errQueueFull = api.Errorf(api.CodeOverloaded, "batches are arriving faster than they can be saved")
+
+func (in *intake) add(data []byte, b *wire.Batch, slot int, done func(wire.Reply, error)) bool {
+	in.mu.Lock()
+	if in.stopped || !in.owned[slot] {
+		in.mu.Unlock()
+		return false
+	}
+	refusal := in.admit(len(data), b)
+	if refusal == nil {
+		in.taken[slot] += int64(b.Flows)
+		in.gather(data, b, arrival{xxhash.Sum64(b.Source), in.l.now()}, waiter{b.Flows, done})
+	} else {
+		in.refused = refusal
+	}
+	in.mu.Unlock()
+	if refusal != nil {
+		in.l.m.cfg.Counters.RefusedBatches.Add(1)
+		done(wire.Reply{Err: refusal}, nil)
+	}
+	return true
+}
+
+func (in *intake) admit(size int, b *wire.Batch) *api.Error {
+	switch {
+	case b.Flows == 0 && in.unsaved+size <= maxUnsaved+heartbeatRoom:
+		return nil
+	case in.unsaved+size > maxUnsaved:
+		return errQueueFull
+	case in.refusal != nil && hop.Time(b.Earliest) < in.settled && in.holderRoom > 0:
+		in.holderRoom -= size
+		return nil
+	}
+	return in.refusal
+}
+
+func (in *intake) gather(data []byte, b *wire.Batch, a arrival, w waiter) {
+	g := in.open
+	if g == nil {
+		g = &gathering{
+			entry:   make([]byte, batchesAt, min(in.lastBytes+in.lastBytes/4, entryBytes)+len(data)+batchesAt),
+			waiters: make([]waiter, 0, in.lastBatches+in.lastBatches/4+1),
+		}
+		in.open = g
+		in.l.m.group.Lane().After(in.wait(a), func() { in.flush(g) })
+	}
+	in.recent[in.arrivals%len(in.recent)] = a
+	in.arrivals++
+	g.entry, g.waiters = wire.AppendFrame(g.entry, data), append(g.waiters, w)
+	wire.Restamp(g.entry[len(g.entry)-len(data):], b.CompleteBefore, b.Clock) // Now a ClockOffset.
+	in.unsaved += wire.FrameHeaderBytes + len(data)
+	if len(g.entry) >= entryBytes {
+		in.closeEarly()
+	}
+}
+
+// wait returns how long to gather an entry whose first batch is a.
+func (in *intake) wait(a arrival) time.Duration {
+	eager := func(b arrival) bool { return b.source == a.source && a.at-b.at < 3*Beat }
+	if slices.ContainsFunc(in.recent[:], eager) {
+		return eagerWait
+	}
+	return Beat - time.Duration(in.l.m.cfg.Env.Now().UnixNano())%Beat
+}
+
+func (in *intake) close() {
+	in.lastBatches, in.lastBytes, in.open = len(in.open.waiters), len(in.open.entry), nil
+}
+
+// flush proposes g, unless it has gone already.
+func (in *intake) flush(g *gathering) {
+	in.mu.Lock()
+	open := in.open == g
+	if open {
+		in.close()
+	}
+	in.mu.Unlock()
+	if open {
+		in.propose(g)
+	}
+}
+
+// flushNow is flush for the open entry, from any goroutine.
+func (in *intake) flushNow() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.open != nil {
+		in.closeEarly()
+	}
+}
+
+func (in *intake) closeEarly() {
+	g := in.open
+	in.close()
+	in.l.m.group.Lane().Do(func() { in.propose(g) })
+}
+
+func (in *intake) propose(g *gathering) {
+	clock, _ := in.l.m.cfg.Cluster.Clock()
+	stampBatches(g.entry, clock)
+	in.l.m.group.Propose(g.entry, func(verdicts []byte, err error) {
+		in.mu.Lock()
+		in.unsaved -= len(g.entry) - batchesAt
+		if errors.Is(err, replica.ErrOverloaded) {
+			in.refused = errQueueFull
+		}
+		in.mu.Unlock()
+		for i, w := range g.waiters {
+			if err != nil {
+				w.done(wire.Reply{}, err)
+			} else {
+				w.done(in.reply(verdicts[i], w.flows))
+			}
+		}
+	})
+}
+
+func (in *intake) reply(v verdict, flows int) (wire.Reply, error) {
+	counters := in.l.m.cfg.Counters
+	switch v {
+	case saved:
+		counters.SavedBatches.Add(1)
+		counters.SavedFlows.Add(uint64(flows))
+		return wire.Reply{Status: api.Saved}, nil
+	case duplicate:
+		counters.DuplicateBatches.Add(1)
+		return wire.Reply{Status: api.Duplicate}, nil
+	case late, lateAgain:
+		counters.LateBatches.Add(1)
+		return wire.Reply{Status: api.Late}, nil
+	case conflict:
+		return wire.Reply{Err: api.Errorf(api.CodeConflict,
+			"this source, run and seq were used for other flows; start a new run when seq starts again")}, nil
+	}
+	return wire.Reply{}, replica.ErrNotLeader
+}
+
+// steer sets what to refuse until the next call, and returns the last refusal that
+// a batch got since the one before.
+func (in *intake) steer(refusal *api.Error, settled hop.Time) (refused *api.Error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.refusal, in.settled, in.holderRoom = refusal, settled, min(in.holderRoom+holderRoom, holderRoom)
+	refused, in.refused = in.refused, nil
+	return refused
+}
+
+// drainLoad returns the flows taken since the last call, by slot.
+func (in *intake) drainLoad() map[uint16]int64 {
+	in.mu.Lock()
+	taken := in.taken
+	clear(in.taken[:])
+	in.mu.Unlock()
+	load := map[uint16]int64{}
+	for slot, flows := range &taken {
+		if flows > 0 {
+			load[uint16(slot)] = flows
+		}
+	}
+	return load
+}
+
+func (in *intake) own(slots *[wire.Slots]bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.owned = *slots
+}
+
+func (in *intake) stop() {
+	in.mu.Lock()
+	g := in.open
+	in.stopped, in.open = true, nil
+	in.mu.Unlock()
+	if g != nil {
+		for _, w := range g.waiters {
+			w.done(wire.Reply{}, replica.ErrNotLeader)
+		}
+	}
+}

@@ -1,0 +1,237 @@
+package flowlog
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/ingest/join"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+const (
+	tickEvery = 100 * time.Millisecond
+
+	// A step sums its flows before they are shuffled, so a busy log makes few steps
+	// and a quiet one shows new edges sooner. An idle one still says how current it is.
+	quietStep  = 200 * time.Millisecond
+	busyStep   = 500 * time.Millisecond
+	idleStep   = time.Second
+	busyFlows  = 40_000
+	blockFlows = 1_500_000 // Enough for a step at once.
+
+	// Ingest refuses while stage 1 has maxUncounted flows to go, which is under a
+	// second's work, or the shards have lacked a step for maxUndelivered.
+	maxUncounted   = 8_000_000
+	maxUndelivered = 5 * time.Second
+	// maxPending bounds the steps that wait for a shard. Past it no more are made.
+	maxPending = 64
+)
+
+// A leader is one spell of leading a flow log. Apart from intake and the worker, it
+// belongs to the group's lane.
+type leader struct {
+	m           *Machine
+	intake      intake
+	worker      *worker
+	holder      holder
+	delivery    delivery
+	corrections corrections
+
+	counting   bool // A count is being committed.
+	countedAt  time.Duration
+	reportedAt time.Duration
+	// since is when the spell began.
+	since time.Duration
+	// committingSlots says that a fence or a drop is being committed. Handed has, by taker,
+	// the last move whose sources were sent without an error.
+	committingSlots bool
+	handed          map[uint16]uint64
+	// newestLayout agrees with the one that each step was made by, on that step's windows.
+	newestLayout atomic.Pointer[hop.Layout]
+	// down says that ingest has been down or refusing since the last count, and
+	// refusing why it did before that count.
+	down              bool
+	refused, refusing *api.Error
+}
+
+func newLeader(m *Machine) *leader {
+	l := &leader{m: m, down: true, countedAt: -idleStep, handed: map[uint16]uint64{}}
+	l.since = l.now()
+	l.newestLayout.Store(new(hop.Layout))
+	l.intake.l, l.corrections.l = l, l
+	l.intake.own(&m.state.Owned)
+	l.delivery = newDelivery(l)
+	return l
+}
+
+func (l *leader) stop() {
+	l.intake.stop()
+	if l.worker != nil {
+		l.worker.stop()
+	}
+}
+
+// post runs f on the group's lane, if this spell still lasts by then.
+func (l *leader) post(f func()) { l.after(0, f) }
+
+func (l *leader) after(d time.Duration, f func()) {
+	guarded := func() {
+		if l.m.leader.Load() == l {
+			f()
+		}
+	}
+	if d == 0 {
+		l.m.group.Lane().Do(guarded)
+	} else {
+		l.m.group.Lane().After(d, guarded)
+	}
+}
+
+func (l *leader) now() time.Duration { return l.m.cfg.Env.Uptime() }
+
+// layout is safe from any lane.
+func (l *leader) layout() hop.Layout { return *l.newestLayout.Load() }
+
+func (l *leader) tick() {
+	l.after(tickEvery, l.tick)
+	view, leases := l.m.cfg.Cluster.View()
+	if view == nil {
+		return
+	}
+	refusal := l.refusal()
+	if refused := cmp.Or(l.intake.steer(refusal, view.SettledBefore), refusal); refused != nil {
+		l.down, l.refused = true, refused
+	}
+	if !l.ready(view, leases) {
+		return
+	}
+	if len(l.m.state.Pending) < maxPending || l.delivery.delivered.Number > l.m.state.Delivered.Number {
+		l.count(view)
+		l.corrections.tick(view, leases)
+	}
+	l.giveSlots(view)
+	if l.now()-l.reportedAt > idleStep+2*tickEvery {
+		l.report()
+	}
+}
+
+// ready reports whether this node's lease table has reached every position that the
+// log has used. The first time, it starts on the steps that the shards may lack.
+func (l *leader) ready(view *control.View, leases join.Leases) bool {
+	s := l.m.state
+	if view.Position < s.At.Position || len(view.Active) <= l.m.cfg.Log || len(view.Layout) == 0 {
+		return false
+	}
+	if len(view.Layout) > len(l.layout()) {
+		l.newestLayout.Store(new(view.Layout))
+	}
+	if l.worker == nil {
+		l.worker = newWorker(l, leases)
+		for _, p := range s.Pending {
+			l.deliver(p)
+		}
+	}
+	return true
+}
+
+// refusal returns why ingest should refuse flows now, or nil.
+func (l *leader) refusal() *api.Error {
+	if err := l.m.cfg.Cluster.Pressure(); err != nil {
+		return api.Errorf(api.CodeOverloaded, "%v", err)
+	}
+	uncounted, waiting := l.delivery.backlog()
+	switch {
+	case uncounted+l.m.state.Open.Flows > maxUncounted:
+		return api.Errorf(api.CodeOverloaded, "flows are arriving faster than they can be counted")
+	case waiting > maxUndelivered:
+		return api.Errorf(api.CodeOverloaded, "a hop shard has been behind for %v", waiting.Round(time.Second))
+	}
+	return nil
+}
+
+func (l *leader) countIsDue(view *control.View) bool {
+	s, since := l.m.state, l.now()-l.countedAt+tickEvery/2
+	switch {
+	case s.Open.Flows >= blockFlows:
+		return true
+	case s.Open.Flows >= busyFlows:
+		return since >= busyStep
+	case s.Open.First != 0 || view.FixedBefore > s.At.Fixed || view.CloseBefore > s.Closed:
+		// In a large cluster a shard takes small steps only as often as they are made here,
+		// so a queue would never drain.
+		return since >= busyStep || since >= quietStep && len(l.delivery.queue) == 0
+	}
+	return since >= idleStep
+}
+
+func (l *leader) count(view *control.View) {
+	clock, known := l.m.cfg.Cluster.Clock()
+	if l.counting || !known || !l.countIsDue(view) {
+		return
+	}
+	c := &countCommand{
+		Clock: clock, Down: l.down, Delivered: l.delivery.delivered.Number, At: markOf(view),
+		CloseBefore: view.CloseBefore, Final: view.FinalBefore, Expiry: view.ExpiredBefore(),
+		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
+		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore,
+	}
+	l.counting, l.countedAt = true, l.now()
+	l.down, l.refusing, l.refused = false, l.refused, nil
+	l.m.group.Propose(command{Count: c}.encode(), func(_ []byte, err error) {
+		l.counting, l.down = false, l.down || err != nil
+	})
+}
+
+// deliver sends a committed step to the shards, once its deltas are known.
+func (l *leader) deliver(p step) {
+	if p.Moved != nil || p.Widens {
+		l.delivery.expect(p, 0)
+		l.delivery.ready(p.Number, p.Moved)
+		return
+	}
+	var k block
+	if p.Count != 0 {
+		k = *l.m.state.block(p.Count)
+	}
+	flows := k.Flows
+	for _, b := range p.Late {
+		flows += b.Flows
+	}
+	l.delivery.expect(p, flows)
+	held := l.holder.take()
+	l.worker.lane.Do(func() {
+		l.worker.holding(held, func() { l.worker.count(p, k) })
+		l.holder.release(held)
+	})
+}
+
+func (l *leader) report() {
+	s, delivered := l.m.state, l.delivery.delivered
+	r := s.summarize()
+	r.Log, r.Step, r.Settled, r.Closed = l.m.number, s.lastStep().Number, delivered.Settled, delivered.Closed
+	r.OldestPosition, r.Paused, r.Adopted = s.oldestPosition(), s.Paused > 0, s.Adopted
+	if l.worker != nil { // Its joiner has yet to learn the changes since its own position.
+		r.OldestPosition = min(r.OldestPosition, lease.Position(l.worker.position.Load()))
+	}
+	r.Flows, r.LateFlows = s.Flows, s.LateFlows
+	if view, _ := l.m.cfg.Cluster.View(); view != nil {
+		r.Seen = view.Position
+	}
+	r.CorrectionLag, r.CorrectionBacklog = l.corrections.lag(), l.corrections.backlog.Load()
+	if refused := cmp.Or(l.refused, l.refusing); refused != nil {
+		r.Refusing = refused.Message
+	}
+	for _, n := range s.Notices {
+		if n.To+hop.Time(s.Settings.Slack) >= s.Final {
+			r.Notices = append(r.Notices, n)
+		}
+	}
+	now := l.now()
+	load := control.Load{Led: now - l.since, Flows: l.intake.drainLoad(), Elapsed: now - max(l.reportedAt, l.since)}
+	l.reportedAt = now
+	l.m.cfg.Cluster.Report(*r, load)
+}

@@ -1,0 +1,131 @@
+package flowlog
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/ingest/join"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A takeover is a new leader whose predecessor delivered three steps, and did not live
+// to log that. It plays the leader's node, group, cluster and lease table.
+type takeover struct {
+	*testing.T
+	platform.Env
+	world   *sim.World
+	lane    platform.Lane
+	machine *Machine
+	entries [][]byte
+	// Entry compacted can't be read, and failedReads counts the attempts.
+	compacted, failedReads uint64
+	// applied is the shard's last step, and released the greatest OldestPosition reported.
+	applied  uint64
+	released lease.Position
+}
+
+func takeOver(t *testing.T) *takeover {
+	c := &takeover{T: t, world: sim.NewWorld(1), entries: [][]byte{nil}, applied: 3}
+	c.Env, _ = c.world.Node("a").Boot()
+	c.lane = c.Env.NewLane("log")
+	c.machine = New(c, Config{Env: c, Cluster: c, FoundingLogs: 1, FoundingShards: 1, Counters: new(Counters)})
+	for seq := range uint64(3) {
+		data := new(wire.Encoder).Append(nil, batch("a", seq+1), []wire.Flow{{Time: int64(at(0))}})
+		entry := wire.AppendFrame(make([]byte, batchesAt), data)
+		stampBatches(entry, at(0))
+		c.commit(entry)
+		c.commit(command{Count: &countCommand{At: mark{Position: lease.Position(10 + 10*seq), Fixed: at(10)}}}.encode())
+	}
+	c.lane.Do(func() { c.machine.Lead(true) })
+	return c
+}
+
+func (c *takeover) commit(entry []byte) []byte {
+	c.entries = append(c.entries, entry)
+	return c.machine.Apply(uint64(len(c.entries)-1), entry)
+}
+
+// A slowLane takes two seconds over each piece of work.
+type slowLane struct {
+	platform.Lane
+	env  platform.Env
+	free time.Duration
+}
+
+func (l *slowLane) Do(f func()) {
+	l.free = max(l.free, l.env.Uptime()) + 2*time.Second
+	l.After(l.free-l.env.Uptime(), f)
+}
+
+func (c *takeover) NewLane(name string) platform.Lane {
+	return &slowLane{Lane: c.Env.NewLane(name), env: c.Env}
+}
+
+func (c *takeover) Lane() platform.Lane { return c.lane }
+
+func (c *takeover) Propose(entry []byte, done func([]byte, error)) {
+	c.lane.Do(func() { done(c.commit(entry), nil) })
+}
+
+func (c *takeover) ReadEntry(index uint64, _ []byte) ([]byte, error) {
+	if index == c.compacted {
+		c.failedReads++
+		return nil, replica.ErrCompacted
+	}
+	return c.entries[index], nil
+}
+
+func (c *takeover) View() (*control.View, join.Leases) {
+	return &control.View{Position: 30, FixedBefore: at(10), Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}, c
+}
+
+func (c *takeover) SubmitToShard(_ int, data []byte, done func([]byte, error)) {
+	var s hop.Step
+	err := s.Decode(data)
+	c.applied = max(c.applied, s.Number)
+	done(binary.LittleEndian.AppendUint64(nil, c.applied), err)
+}
+
+func (c *takeover) Clock() (hop.Time, bool)                         { return at(20), true }
+func (c *takeover) Pressure() error                                 { return nil }
+func (c *takeover) SubmitToLog(uint16, []byte, func([]byte, error)) {}
+func (c *takeover) Report(r control.Report, _ control.Load) {
+	c.released = max(c.released, r.OldestPosition)
+}
+func (c *takeover) Size() (addresses, events, files int) { return 0, 0, 0 }
+
+func (c *takeover) Timeline(dst []lease.Span, _ netip.Addr, _ lease.Position, from hop.Time) ([]lease.Span, error) {
+	return append(dst, lease.Span{From: from}), nil
+}
+
+func (c *takeover) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {
+	if u < v && u < c.released && c.compacted == 0 {
+		c.Errorf("the changes since %d are asked for, but those up to %d may have been archived", u, c.released)
+	}
+	return dst
+}
+
+// Had a release been archived in between, the worker's cache would have kept the old
+// tenant for every later flow.
+func TestSlowWorkerHoldsOnToTheChangesThatItLacks(t *testing.T) {
+	c := takeOver(t)
+	if c.world.Run(time.Minute); c.released != 30 {
+		t.Errorf("the log lets go of position %d, not 30", c.released)
+	}
+}
+
+func TestStepThatTheShardsHaveIsNotCountedAgainForEver(t *testing.T) {
+	c := takeOver(t)
+	c.compacted = 3
+	if c.world.Run(time.Minute); c.failedReads != 1 || c.applied <= 3 {
+		t.Errorf("the compacted entry was read %d times, and the shard is at step %d", c.failedReads, c.applied)
+	}
+}

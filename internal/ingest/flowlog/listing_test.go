@@ -1,0 +1,31 @@
+package flowlog
+
+import (
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// Between the fence and the adoption, neither log listed the source.
+func TestGiverListsASourceUntilItDropsIt(t *testing.T) {
+	m := &Machine{state: newState(0, 1)}
+	listed := func() (sources []api.Source) {
+		m.Serve(MethodSources, nil, func(answer []byte, err error) {
+			if err != nil || codec.Decode(answer, &sources) != nil {
+				t.Fatalf("got %q, %v", answer, err)
+			}
+		})
+		return sources
+	}
+	m.state.source([]byte("probe"))
+	m.state.fence(&control.SlotMove{ID: 1, To: 1, Slots: []uint16{uint16(wire.Slot("probe"))}})
+	if got := listed(); len(got) != 1 {
+		t.Errorf("after the fence it lists %v", got)
+	}
+	if m.state.drop(1); len(listed()) != 0 {
+		t.Errorf("after the drop it lists %v", listed())
+	}
+}

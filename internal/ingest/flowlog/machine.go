@@ -1,0 +1,202 @@
+// Package flowlog is the replicated log that stores flow batches once each, tracks
+// their sources, and drives stage 1 in numbered steps that it delivers to the shards.
+//
+// Every replica keeps the state, which holds no flows: those stay in the log's
+// entries. Only the leader takes batches and works out the steps.
+package flowlog
+
+import (
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/ingest/join"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// Group is the part of a replica.Group that a flow log uses.
+type Group interface {
+	Lane() platform.Lane
+	Propose(data []byte, done func(result []byte, err error))
+	ReadEntry(index uint64, buf []byte) ([]byte, error)
+}
+
+// Cluster is the rest of the cluster, as a flow log's node sees it. Its methods are
+// safe from any goroutine, and done may be called on any lane.
+type Cluster interface {
+	// View is nil while the node has none. The table has reached the view's position.
+	View() (*control.View, join.Leases)
+	Clock() (hop.Time, bool)
+	// Pressure says why the node wants no more flows, or is nil.
+	Pressure() error
+
+	SubmitToShard(shard int, step []byte, done func([]byte, error))
+	SubmitToLog(log uint16, entry []byte, done func([]byte, error))
+	// Report fills in what the load says of the node.
+	Report(control.Report, control.Load)
+}
+
+// Config is what a Machine needs from its node.
+type Config struct {
+	Env     platform.Env
+	Cluster Cluster
+	// Log is this log's number. The cluster was created with FoundingLogs and FoundingShards.
+	Log, FoundingLogs, FoundingShards int
+	Counters                          *Counters
+}
+
+// Counters are totals over the logs that a node has led.
+type Counters struct {
+	SavedBatches, DuplicateBatches, LateBatches, RefusedBatches atomic.Uint64
+	SavedFlows, CountedFlows                                    atomic.Uint64
+	// Passes counts the passes of corrections, and Rows the rows sent to shards.
+	Passes, Rows atomic.Uint64
+}
+
+// The methods of Serve.
+const (
+	MethodIngest  = iota + 1 // A checked batch gives a wire.Reply, or nothing if its slot is elsewhere. Leader only.
+	MethodSources            // Gives []api.Source.
+	MethodSample             // A join.SampleQuery gives join.Samples.
+)
+
+// A Machine is one replica of a flow log.
+type Machine struct {
+	cfg     Config
+	number  uint16
+	group   Group
+	state   *state
+	leader  atomic.Pointer[leader]
+	sampler *sampler
+}
+
+// New returns an empty replica.
+func New(group Group, cfg Config) *Machine {
+	m := &Machine{cfg: cfg, number: uint16(cfg.Log), group: group, state: newState(cfg.Log, cfg.FoundingLogs)}
+	m.sampler = &sampler{cfg: cfg, reader: entryReader{group: group}, lane: cfg.Env.NewLane("sample")}
+	return m
+}
+
+// Ingest stores a batch that has passed its checks, and is safe from any goroutine.
+// It returns false, without calling done, if this replica does not lead the batch's slot.
+// Done gets replica.ErrNotLeader if the batch was not stored and another leader may take it.
+func (m *Machine) Ingest(data []byte, b *wire.Batch, slot int, done func(wire.Reply, error)) bool {
+	l := m.leader.Load()
+	return l != nil && l.intake.add(data, b, slot, done)
+}
+
+// Flush stores the batches that Ingest has taken without waiting for the beat. It is
+// safe from any goroutine.
+func (m *Machine) Flush() {
+	if l := m.leader.Load(); l != nil {
+		l.intake.flushNow()
+	}
+}
+
+// Apply implements replica.Machine.
+func (m *Machine) Apply(index uint64, data []byte) []byte {
+	l := m.leader.Load()
+	if l != nil {
+		l.holder.hold(index, data)
+	}
+	if len(data) >= batchesAt && data[0] == batchesEntry {
+		return m.state.applyBatches(index, data)
+	}
+	c, err := m.receiveCommand(data)
+	if err != nil {
+		m.cfg.Env.Fail(fmt.Errorf("flow log %d: entry %d: %w", m.number, index, err))
+	}
+	switch {
+	case c.Count != nil && m.state.count(c.Count), c.Move != nil && m.state.move(c.Move):
+		if l != nil && l.worker != nil {
+			l.deliver(m.state.lastStep())
+		}
+	case c.Source != nil:
+		return codec.Append(nil, m.state.changeSource(c.Source))
+	case c.Fence != nil:
+		m.state.fence(c.Fence)
+	case c.Adopt != nil:
+		m.state.adopt(c.Adopt)
+	case c.Drop != 0:
+		m.state.drop(c.Drop)
+	}
+	if l != nil && (c.Fence != nil || c.Adopt != nil) {
+		l.intake.own(&m.state.Owned)
+		l.report()
+	}
+	if c.Adopt != nil {
+		return adopted
+	}
+	return nil
+}
+
+// Lead implements replica.Machine.
+func (m *Machine) Lead(leading bool) {
+	if l := m.leader.Swap(nil); l != nil {
+		l.stop()
+	}
+	if leading {
+		l := newLeader(m)
+		m.leader.Store(l)
+		l.tick()
+	}
+}
+
+// Serve implements replica.Machine.
+func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
+	switch method {
+	case MethodIngest:
+		b, err := wire.Parse(request)
+		if err != nil {
+			reply(nil, err)
+		} else if !m.Ingest(request, &b, wire.Slot(string(b.Source)), func(r wire.Reply, err error) { reply(r.Append(nil), err) }) {
+			reply(nil, nil)
+		}
+	case MethodSources:
+		var sources []api.Source
+		for _, src := range m.state.Sources { // Also those being given, which the taker may still lack.
+			sources = append(sources, m.state.describe(src))
+		}
+		reply(codec.Append(nil, sources), nil)
+	case MethodSample:
+		m.sampler.serve(m.state.Blocks, request, reply)
+	default:
+		reply(nil, fmt.Errorf("flow logs have no method %d", method))
+	}
+}
+
+// Snapshot implements replica.Machine.
+func (m *Machine) Snapshot() replica.Snapshot {
+	s := m.state.clone()
+	return replica.Snapshot{Keep: s.firstNeeded(), Write: func(w io.Writer) error {
+		_, err := w.Write(codec.Append(nil, s))
+		return err
+	}}
+}
+
+// Restore implements replica.Machine.
+func (m *Machine) Restore(r io.Reader) error {
+	data, err := io.ReadAll(r)
+	if err != nil {
+		return err
+	}
+	s := new(state)
+	if err := codec.Decode(data, s); err != nil {
+		return fmt.Errorf("snapshot of flow log %d: %w", m.number, err)
+	}
+	s.reindex()
+	m.state = s
+	return nil
+}
+
+// Close implements replica.Machine.
+func (m *Machine) Close() {
+	m.Lead(false)
+	m.sampler.lane.Close()
+}

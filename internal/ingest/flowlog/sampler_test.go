@@ -1,0 +1,70 @@
+package flowlog
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/ingest/join"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// A tenancy is a lease table in which one service owns every address.
+type tenancy struct {
+	*takeover
+	view    control.View
+	owner   hop.ServiceID
+	changes []lease.Change
+	lookups int
+	since   hop.Time // The time from which the last lookup asked.
+}
+
+func (c *tenancy) View() (*control.View, join.Leases) { return &c.view, c }
+
+func (c *tenancy) Timeline(dst []lease.Span, _ netip.Addr, _ lease.Position, from hop.Time) ([]lease.Span, error) {
+	c.lookups, c.since = c.lookups+1, from
+	return append(dst, lease.Span{From: from, Party: hop.NewParty(c.owner, hop.Plain)}), nil
+}
+
+func (c *tenancy) Changes(dst []lease.Change, _, _ lease.Position) []lease.Change {
+	return append(dst, c.changes...)
+}
+
+func TestSearchesShareAJoinerWhileItsLeasesCanBeKeptCurrent(t *testing.T) {
+	c := &tenancy{takeover: takeOver(t), view: control.View{Position: 30, FixedBefore: at(0), FinalBefore: at(-10)}, owner: 1}
+	s := &sampler{cfg: Config{Env: c, Cluster: c}, reader: entryReader{group: c}, lane: c.Env.NewLane("sample")}
+	blocks := c.machine.state.clone().Blocks
+	search := func(what string, wantLookups int) {
+		t.Helper()
+		party, found := hop.NewParty(c.owner, hop.Plain), 0
+		request := codec.Append(nil, join.SampleQuery{Hops: []hop.Key{hop.NewKey(party, party, 0)}, To: at(10), Limit: 10})
+		c.lookups = 0
+		for range 4 { // They queue.
+			s.serve(blocks, request, func(reply []byte, err error) {
+				var samples join.Samples
+				if err == nil && codec.Decode(reply, &samples) == nil {
+					found += len(samples.Flows)
+				}
+			})
+		}
+		if c.world.Run(time.Second); found != 4*3 || c.lookups != wantLookups {
+			t.Fatalf("%s: %d samples from %d lookups, want 12 from %d", what, found, c.lookups, wantLookups)
+		}
+	}
+	search("at first", 1)
+	if c.since != c.view.FinalBefore {
+		t.Fatalf("flows that are not final needed the owners since %v", c.since.UTC())
+	}
+	search("again", 0)
+	c.owner, c.view.Position, c.changes = 2, 31, []lease.Change{{Addr: netip.IPv6Unspecified()}}
+	search("after a late lease", 1)
+	c.owner, c.view.Position, c.changes = 3, 32, nil
+	c.view.FixedBefore, c.view.FinalBefore = at(600), at(600)
+	search("after one that is already archived", 1)
+	if c.world.Run(keepJoinerFor); s.kept != nil {
+		t.Fatal("an idle sampler keeps its joiner")
+	}
+}

@@ -1,0 +1,124 @@
+package join
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+)
+
+// A counter is an open-addressed table of one window's rows, at most two thirds full.
+// Keys are stored inverted, so that a zero cell is empty.
+type counter struct {
+	cells []hop.Row
+	used  int
+	// touched keeps the loads that warm the cache from being optimized away.
+	touched hop.Key
+	// queues has flows that are yet to be summed, by a hash of their hops.
+	queues *[queueCount][]hop.Key
+}
+
+func (c *counter) home(k hop.Key) uint64 {
+	at, _ := bits.Mul64(uint64(k^k>>32)*0x9E3779B97F4A7C15, uint64(len(c.cells)))
+	return at
+}
+
+func (c *counter) add(keys []hop.Key, flows int64) {
+	if need := (c.used + len(keys)) * 3 / 2; need >= len(c.cells) {
+		c.resize(need + need/3 + 1)
+	}
+	var touched hop.Key
+	for _, k := range keys {
+		touched += c.cells[c.home(k)].Key
+	}
+	c.touched = touched
+	for _, k := range keys {
+		c.cell(k).Flows += flows
+	}
+}
+
+// A window with over busyRows rows has more than the processor's cache holds. Its further
+// flows wait in queues, and each of those is summed alone, in a table that fits.
+const (
+	busyRows   = 4096
+	queueBits  = 4
+	queueCount = 1 << queueBits
+)
+
+// count is add for one flow of each key. It takes 8 bytes for each until the drain.
+func (c *counter) count(keys []hop.Key) {
+	if c.used < busyRows {
+		c.add(keys, 1)
+		return
+	}
+	if c.queues == nil {
+		c.queues = new([queueCount][]hop.Key)
+	}
+	for _, k := range keys {
+		q := &c.queues[uint64(k^k>>32)*0xC2B2AE3D27D4EB4F>>(64-queueBits)]
+		*q = append(*q, k)
+	}
+}
+
+// drainQueues appends the sums of the queues to dst, and empties them. Sum is its memory.
+func (c *counter) drainQueues(dst []hop.Row, sum *counter) []hop.Row {
+	if c.queues == nil {
+		return dst
+	}
+	for i, q := range c.queues {
+		for keys := range slices.Chunk(q, chunkFlows) {
+			sum.add(keys, 1)
+		}
+		dst = sum.drain(dst)
+		if c.queues[i] = q[:0]; cap(q) > 8*len(q) {
+			c.queues[i] = nil
+		}
+	}
+	return dst
+}
+
+func (c *counter) cell(k hop.Key) *hop.Row {
+	for at := c.home(k); ; at++ {
+		if at == uint64(len(c.cells)) {
+			at = 0
+		}
+		cell := &c.cells[at]
+		if cell.Key == 0 {
+			cell.Key = ^k
+			c.used++
+		}
+		if cell.Key == ^k {
+			return cell
+		}
+	}
+}
+
+func (c *counter) resize(size int) {
+	old := c.cells
+	c.cells, c.used = platform.MakeTable[hop.Row](size), 0
+	for _, r := range old {
+		if r.Flows != 0 {
+			c.cell(^r.Key).Flows = r.Flows
+		}
+	}
+}
+
+// drain appends the rows that are not zero to dst, and empties the counter.
+func (c *counter) drain(dst []hop.Row) []hop.Row {
+	n := len(dst)
+	dst = slices.Grow(dst, c.used+1)[:n+c.used+1]
+	for _, r := range c.cells {
+		dst[n] = hop.Row{Key: ^r.Key, Flows: r.Flows}
+		if r.Flows != 0 {
+			n++
+		}
+	}
+	if len(c.cells) > 32*c.used {
+		c.cells = platform.MakeTable[hop.Row](len(c.cells) / 2)
+	} else {
+		clear(c.cells)
+	}
+	c.used = 0
+	return dst[:n]
+}

@@ -1,0 +1,31 @@
+package control
+
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+)
+
+// EncodeBarrier returns an entry that changes nothing. Its result is its lease.Position,
+// in the codec's form. A replica that has reached it knows all that any node knew before.
+func EncodeBarrier() []byte { return entry{Barrier: true}.encode() }
+
+// Cut returns the state that a new cluster starts from, when its shards have the
+// windows before final. It has all the leases, and knows no flow log.
+func (m *Machine) Cut(final hop.Time) replica.Snapshot {
+	c := core{state: m.core.state, table: m.core.table}
+	c.CloseBefore, c.FinalBefore, c.Restored = final, final, true
+	c.version1, c.Active, c.Fleet, c.Mute = version1{}, nil, Report{}, nil
+	c.Slots, c.Moving, c.Moves, c.Round = nil, nil, 0, round{}
+	write, files := c.snapshot()
+	return replica.Snapshot{Write: write, Files: files}
+}
+
+// resume starts a restored cluster. The time since its backup counts as an outage, and
+// is marked, so that windows whose flows went to the old cluster are no false all-clear.
+func (c *core) resume(now hop.Time) {
+	c.Restored = false
+	c.OutagePause = min(c.OutagePause+time.Duration(max(0, now-c.Clock)), c.Settings.OutagePause)
+	c.Notices = c.Notices.with(Notice{Code: Restored, From: c.FinalBefore, To: now})
+}

@@ -1,0 +1,249 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// stateVersion is the format of the state in a snapshot. Version 1 does not state its own.
+	stateVersion = 2
+	// outageGap is the longest time between ticks that is no outage: twice the idle
+	// interval.
+	outageGap = 2 * idleTickInterval
+	// archiveLag keeps the horizon behind FinalBefore, so that batches a little late
+	// are attributed from memory. The horizon moves in steps of archiveStep, so memory
+	// holds 3 to 6 minutes of events beyond those that open windows need.
+	archiveLag  = 3 * time.Minute
+	archiveStep = 3 * time.Minute
+	// archiveSpacing, by the cluster's clock, keeps a fast replay from cutting a file
+	// for each step.
+	archiveSpacing = 30 * time.Second
+)
+
+// state is all that control replicates, apart from the lease table. Slices and
+// pointers that views share are replaced, never changed.
+type state struct {
+	Version int
+	version1
+
+	Position lease.Position
+	Settings Settings
+	Clock    hop.Time
+	// Served is the time for which the group has been ticking, outages left out.
+	Served time.Duration
+	// OutagePause is what is left of the pause after a gap in the ticks. Flow logs
+	// keep account of their own outages.
+	OutagePause time.Duration
+	// Overdue says that a request arrived long after the last tick, so that the
+	// next tick will show an outage.
+	Overdue bool
+
+	FixedBefore, SettledBefore, CloseBefore, FinalBefore hop.Time
+	SkipSilent                                           bool
+	Round                                                round
+
+	Sources []leaseSource
+	Active  []bool
+	Fleet   Report
+	Mute    []uint16
+	Slots   *[wire.Slots]uint16
+	Moving  []SlotMove
+	// Moves is the ID of the newest moves, and MovedAt is Served as the last one ended.
+	Moves   uint64
+	MovedAt time.Duration
+
+	Layout       hop.Layout
+	LayoutBefore hop.Time
+
+	Notices notices
+	Churn   churn
+	// ArchivedAt is Served as the horizon last moved.
+	ArchivedAt time.Duration
+	// Restored is set in a backup, until the new cluster's first tick.
+	Restored bool `cbor:",omitempty"`
+}
+
+// A core applies entries. It has no clock and does no I/O, so its state is a
+// function of the log alone.
+type core struct {
+	state
+	table *lease.Table
+	// sourceList is View.LeaseSources, or nil if that must be made again.
+	sourceList []api.Source
+}
+
+func newCore(table *lease.Table) *core {
+	return &core{table: table, state: state{Version: stateVersion, Settings: Settings{}.WithDefaults()}}
+}
+
+// apply returns the entry's result, or an error if this release can't read it.
+func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
+	e, err := decodeEntry(data)
+	if err != nil {
+		return nil, fmt.Errorf("control log entry %d: %w", at, err)
+	}
+	c.Position = at
+	var answer []byte
+	switch {
+	case e.Tick != nil:
+		c.version1 = version1{}
+		c.tick(&e.Tick.Tick)
+		c.layOut(e.Tick.Shards)
+		c.absorb(&e.Tick.Digest)
+	case e.TickV1 != nil:
+		c.tickV1(e.TickV1)
+	case e.ReportV1 != nil:
+		c.reportV1(e.ReportV1)
+	case e.Leases != nil:
+		answer = codec.Append(nil, c.leases(e.Leases))
+	case e.Barrier:
+		answer = codec.Append(nil, at)
+	case e.Source != nil:
+		answer = codec.Append(nil, result{Refusal: c.changeSource(*e.Source)})
+	}
+	if c.started() {
+		c.advance()
+	}
+	if e.TickV1 != nil {
+		c.planV1()
+	}
+	if e.tick() != nil {
+		c.tidy()
+	}
+	return answer, nil
+}
+
+func (s *state) started() bool { return s.Slots != nil }
+
+func (c *core) tick(t *tick) {
+	if t.Settings != nil {
+		c.Settings = t.Settings.WithDefaults()
+	}
+	if c.Restored {
+		c.resume(t.Clock)
+	}
+	if !c.started() {
+		c.Clock = t.Clock
+	}
+	c.addLogs(int(t.Logs), int(t.Founding))
+	c.Overdue, c.sourceList = false, nil
+
+	elapsed := time.Duration(t.Clock - c.Clock)
+	switch {
+	case elapsed < -outageGap:
+		// The clock was set back. Waiting for it to return would close windows early.
+	case elapsed < 0:
+		return // Leaders' estimates of the clock differ a little.
+	case elapsed > outageGap:
+		c.OutagePause = min(c.OutagePause+elapsed, c.Settings.OutagePause)
+	default:
+		c.Served += elapsed
+		c.OutagePause = max(0, c.OutagePause-elapsed)
+	}
+	c.Clock = t.Clock
+}
+
+// tidy expires and archives what has grown old.
+func (c *core) tidy() {
+	expired := expiredBefore(c.FinalBefore, c.Settings)
+	c.table.Expire(expired)
+	c.Notices = c.Notices.since(expired)
+
+	horizon := c.FinalBefore.Add(-archiveLag)
+	if horizon < c.table.Horizon().Add(archiveStep) || c.Served < c.ArchivedAt+archiveSpacing {
+		return
+	}
+	oldest := min(c.Position, c.Fleet.OldestPosition)
+	if slices.Contains(c.Active, false) {
+		oldest = 0 // A new log has not said what it needs.
+	}
+	c.table.Archive(horizon, oldest)
+	c.ArchivedAt = c.Served
+}
+
+// view returns the state for readers, or nil before the first tick.
+func (c *core) view() *View {
+	if !c.started() {
+		return nil
+	}
+	if c.sourceList == nil {
+		c.sourceList = c.describeSources()
+	}
+	return &View{
+		Position: c.Position, Clock: c.Clock, Settings: c.Settings,
+		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
+		SkipSilent: c.SkipSilent, PausedFor: c.OutagePause,
+		Active: c.Active, Fleet: c.Fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
+		Layout: c.Layout, LayoutBefore: c.LayoutBefore,
+		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock),
+	}
+}
+
+// snapshot returns a function that writes the state as it is now, and its files.
+func (c *core) snapshot() (write func(io.Writer) error, files []string) {
+	s := c.state
+	s.Sources, s.Logs = slices.Clone(s.Sources), slices.Clone(s.Logs)
+	writeTable, files := c.table.Snapshot()
+	return func(w io.Writer) error {
+		if err := lease.WriteSection(w, s); err != nil {
+			return err
+		}
+		return writeTable(w)
+	}, files
+}
+
+// restore replaces the state. On error it changes nothing.
+func (c *core) restore(r io.Reader) error {
+	var s state
+	if err := lease.ReadSection(r, &s); err != nil {
+		return fmt.Errorf("control snapshot: %w", err)
+	}
+	if s.Version == 0 {
+		s.upgrade()
+	}
+	if s.Version != stateVersion {
+		return fmt.Errorf("control snapshot has format version %d, and this release reads up to version %d", s.Version, stateVersion)
+	}
+	if !s.logsAreSound() {
+		return errors.New("control snapshot: its slots name flow logs that it lacks")
+	}
+	if err := c.table.Restore(r); err != nil {
+		return err
+	}
+	c.state, c.sourceList = s, nil
+	return nil
+}
+
+// churn counts handovers by the window of the cluster's clock in which they came,
+// for the current window and the six before it.
+type churn [7]struct {
+	Window    hop.Window
+	Handovers int
+}
+
+func (c *churn) add(now hop.Time, o lease.Outcome) {
+	b := &c[uint64(now.Window())%uint64(len(c))]
+	if b.Window != now.Window() {
+		b.Window, b.Handovers = now.Window(), 0
+	}
+	b.Handovers += o.Handovers
+}
+
+func (c *churn) total(now hop.Time) (handovers int) {
+	for _, b := range c {
+		if now.Window()-b.Window < hop.Window(len(c)) {
+			handovers += b.Handovers
+		}
+	}
+	return handovers
+}

@@ -1,0 +1,131 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// An entry of the control log has exactly one of its fields.
+type entry struct {
+	TickV1   *tick             `cbor:"1,keyasint,omitempty"`
+	ReportV1 *Report           `cbor:"2,keyasint,omitempty"`
+	Leases   *leaseRequest     `cbor:"3,keyasint,omitempty"`
+	Source   *api.SourceChange `cbor:"4,keyasint,omitempty"`
+	// Barrier asks for its own position.
+	Barrier bool       `cbor:"5,keyasint,omitempty"`
+	Tick    *tickEntry `cbor:"6,keyasint,omitempty"`
+}
+
+// tick returns the entry's tick, of either version, or nil.
+func (e entry) tick() *tick {
+	if e.Tick != nil {
+		return &e.Tick.Tick
+	}
+	return e.TickV1
+}
+
+type tickEntry struct {
+	_      struct{} `cbor:",toarray"`
+	Tick   tick
+	Shards shardCounts
+	Digest digest
+}
+
+// A tick brings the leader's knowledge of the world into the log.
+type tick struct {
+	_     struct{} `cbor:",toarray"`
+	Clock hop.Time
+	// Logs is the number of flow logs in the roster, and Founding the number that the
+	// cluster was created with.
+	Logs, Founding uint16
+	// Settings is nil while they are as the log has them.
+	Settings *Settings
+}
+
+// A leaseRequest is an api.LeaseRequest, with 0 for a time that was left out.
+type leaseRequest struct {
+	_      struct{} `cbor:",toarray"`
+	Source string
+	// Arrived is the cluster's clock as the request came in.
+	Arrived                    hop.Time
+	Now, CompleteBefore, Clock hop.Time
+	Last                       bool
+	Batch                      lease.Batch
+}
+
+// A result answers a lease request or a change of source.
+type result struct {
+	TooLate []lease.Verdict `cbor:"1,keyasint,omitempty"`
+	Refusal *api.Error      `cbor:"2,keyasint,omitempty"`
+}
+
+func (e entry) encode() []byte { return codec.Append(nil, e) }
+
+func decodeEntry(data []byte) (entry, error) {
+	var e entry
+	err := codec.Decode(data, &e)
+	switch t := e.tick(); {
+	case err != nil:
+		return e, err
+	case e == entry{}:
+		return e, errors.New("its kind is unknown to this release")
+	case t != nil && (t.Founding == 0 || t.Founding > t.Logs || t.Clock <= 0):
+		return e, errors.New("a tick lacks its clock or its counts of logs")
+	case e.Tick != nil && e.Tick.Shards.Founding == 0:
+		return e, errors.New("a tick lacks its count of shards")
+	case e.Leases != nil:
+		return e, e.Leases.Batch.Check()
+	}
+	return e, nil
+}
+
+// EncodeSourceChange returns the entry that declares or retires a lease source.
+func EncodeSourceChange(c api.SourceChange) []byte { return entry{Source: &c}.encode() }
+
+// encodeLeases returns the entry for a request.
+func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) ([]byte, *api.Error) {
+	if refusal := req.Check(); refusal != nil {
+		return nil, refusal // An entry that can't be applied would stop every node.
+	}
+	batch, err := table.Prepare(req.Events)
+	if err != nil {
+		return nil, api.Errorf(api.CodeOverloaded, "this node can't check old events until it has repaired a file; try another: %v", err)
+	}
+	return entry{Leases: &leaseRequest{
+		Source: req.Source, Arrived: arrived, Last: req.Last, Batch: batch,
+		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
+	}}.encode(), nil
+}
+
+// optionalTime keeps a time that was given, even the epoch, apart from one that was not.
+func optionalTime(t time.Time) hop.Time {
+	if t.IsZero() {
+		return 0
+	}
+	return max(1, hop.At(t))
+}
+
+// DecodeLeaseResult reads the result of an entry from Machine.EncodeLeases.
+func DecodeLeaseResult(data []byte) (api.LeaseResponse, *api.Error) {
+	var r result
+	if err := codec.Decode(data, &r); err != nil {
+		r.Refusal = &api.Error{Code: api.CodeUnavailable, Message: fmt.Sprint("the control leader's answer is unreadable: ", err)}
+	}
+	response := api.LeaseResponse{TooLate: make([]api.TooLate, len(r.TooLate))}
+	for i, v := range r.TooLate {
+		response.TooLate[i] = api.TooLate{Index: v.Index, EffectiveFrom: v.From.UTC()}
+	}
+	return response, r.Refusal
+}
+
+// DecodeSourceResult reads the result of an entry from EncodeSourceChange.
+func DecodeSourceResult(data []byte) *api.Error {
+	_, refusal := DecodeLeaseResult(data)
+	return refusal
+}

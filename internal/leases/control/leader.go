@@ -1,0 +1,96 @@
+package control
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+const (
+	// tickInterval is how often the leader logs the clock. Once nothing has come in
+	// for idleAfter it does so only every idleTickInterval, to spare every node a sync.
+	tickInterval     = 250 * time.Millisecond
+	idleTickInterval = time.Second
+	idleAfter        = 10 * time.Second
+)
+
+// A leader is one spell of leading the control group. It hears the flow logs' reports,
+// and logs ticks. Only one tick is in flight, so a group that can't commit shows a gap.
+type leader struct {
+	m       *Machine
+	board   *board
+	ticking bool
+	// flows is the total in the last digest. It or a lease request last changed things at
+	// busyAt, and the last tick was proposed at tickedAt, both in uptime.
+	flows            uint64
+	busyAt, tickedAt time.Duration
+}
+
+// run ticks until the spell ends.
+func (l *leader) run() {
+	if l.m.leader == l {
+		l.m.group.Lane().After(tickInterval, l.run)
+		l.tick()
+	}
+}
+
+func (l *leader) hear(request []byte) error {
+	var call reportCall
+	if err := codec.Decode(request, &call); err != nil {
+		return err
+	}
+	for slot := range call.Load.Flows {
+		call.Load.Flows[slot] *= max(1, l.m.config.FlowWeight)
+	}
+	if clock, known := l.m.config.Clock(); known {
+		l.board.take(&call.Report, call.Load, hop.At(clock))
+		l.hurry()
+	}
+	return nil
+}
+
+// hurry ticks at once if a slot move has ended, since its probes are waiting.
+func (l *leader) hurry() {
+	if l.m.leader == l && len(l.board.arrivals()) > 0 {
+		l.tick()
+	}
+}
+
+func (l *leader) tick() {
+	config := &l.m.config
+	now, logs := config.Env.Uptime(), config.Logs()
+	clock, known := config.Clock()
+	if l.ticking || !known || logs == 0 {
+		return
+	}
+	t := tick{Clock: max(1, hop.At(clock)), Logs: uint16(logs), Founding: uint16(min(logs, cmp.Or(config.FoundingLogs, logs)))}
+	if config.Settings != l.m.core.Settings {
+		t.Settings = &config.Settings
+	}
+	d := l.board.digest(t.Clock)
+	if l.idle(&d, now) && now < l.tickedAt+idleTickInterval-tickInterval/2 {
+		return
+	}
+	if d.Plan != nil {
+		config.Env.Log().Info("moving slots to even out the load", "moves", d.Plan.String())
+	}
+	l.ticking, l.tickedAt = true, now
+	shards := shardCounts{Count: uint16(config.Shards()), Founding: uint16(config.FoundingShards)}
+	l.m.group.Propose(entry{Tick: &tickEntry{Tick: t, Shards: shards, Digest: d}}.encode(), func(_ []byte, err error) {
+		if l.ticking = false; err == nil {
+			l.hurry()
+		}
+	})
+}
+
+// idle reports whether nothing has come in for a while, and d would move nothing on.
+func (l *leader) idle(d *digest, now time.Duration) bool {
+	s, f := l.board.state, d.Fleet
+	if f != nil && f.Flows != l.flows {
+		l.flows, l.busyAt = f.Flows, now
+	}
+	moves := f != nil && (f.Settled > s.SettledBefore || f.Closed > s.FinalBefore) || len(d.Done) > 0 || d.Plan != nil
+	return now > l.busyAt+idleAfter && !moves
+}

@@ -1,0 +1,134 @@
+package control
+
+import (
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// A Group is what a Machine uses of its *replica.Group.
+type Group interface {
+	Lane() platform.Lane
+	Dir() string
+	Propose(data []byte, done func(result []byte, err error))
+	Repair(file string, done func(error))
+	Discard(files ...string)
+}
+
+// Config is what a Machine needs from its node.
+type Config struct {
+	Env platform.Env
+	// Settings are logged while this node leads. Zeros take the defaults.
+	Settings Settings
+	// Clock returns the cluster's clock, and false while that is unknown.
+	Clock func() (time.Time, bool)
+	// Logs returns the number of flow logs in the roster, and 0 while that is unknown.
+	Logs func() int
+	// FoundingLogs is how many the cluster was created with. If it is 0, they are
+	// those that the roster has at the first tick.
+	FoundingLogs int
+	// Shards returns the number of hop shards in the roster, and FoundingShards is how
+	// many the cluster was created with.
+	Shards         func() int
+	FoundingShards int
+	// FlowWeight is how many flows each counts as when slots are balanced, and 1 if it is 0.
+	// It lets a simulation's few flows move slots as a full load would.
+	FlowWeight int64
+}
+
+// A Machine is one replica of the control group: the shell that gives the core its
+// entries, its ticks and its disk. View, Leases and EncodeLeases are safe from any
+// goroutine, and the rest is replica.Machine.
+type Machine struct {
+	group     Group
+	config    Config
+	core      *core
+	archivist *archivist
+	view      atomic.Pointer[View]
+	// leader is nil unless this replica leads.
+	leader *leader
+}
+
+// New returns an empty replica. Call it on the group's lane.
+func New(g Group, config Config) *Machine {
+	config.Settings = config.Settings.WithDefaults()
+	table := lease.NewTable(config.Env.FS(), g.Dir())
+	return &Machine{group: g, config: config, core: newCore(table), archivist: newArchivist(g, config.Env, table)}
+}
+
+// View returns the newest state, or nil until the first tick has been applied.
+func (m *Machine) View() *View { return m.view.Load() }
+
+// Leases returns the lease table, which is the same one for the machine's whole life.
+// It holds at least the events up to the position of any view already returned.
+func (m *Machine) Leases() *lease.Table { return m.core.table }
+
+// EncodeLeases returns the entry for a request, given the cluster's clock as it
+// arrived. It reads the disk if events are older than the horizon.
+func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *api.Error) {
+	return encodeLeases(m.Leases(), req, clock)
+}
+
+// Apply implements replica.Machine.
+func (m *Machine) Apply(index uint64, data []byte) []byte {
+	answer, err := m.core.apply(lease.Position(index), data)
+	if err != nil {
+		// Passing over it would leave this replica unlike those that can read it.
+		m.config.Env.Fail(err)
+		return nil
+	}
+	if answer != nil && m.leader != nil {
+		m.leader.busyAt = m.config.Env.Uptime()
+	}
+	m.view.Store(m.core.view())
+	return answer
+}
+
+// Lead implements replica.Machine.
+func (m *Machine) Lead(leading bool) {
+	if m.leader = nil; leading {
+		m.leader = &leader{m: m, board: newBoard(&m.core.state), busyAt: m.config.Env.Uptime()}
+		m.leader.run()
+	}
+}
+
+// Serve implements replica.Machine. Every node has a replica, so none needs to read another's.
+func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
+	switch {
+	case method != MethodReport:
+		reply(nil, fmt.Errorf("the control group has no method %d", method))
+	case m.leader == nil:
+		reply(nil, replica.ErrNotLeader)
+	default:
+		reply(nil, m.leader.hear(request))
+	}
+}
+
+// Snapshot implements replica.Machine.
+func (m *Machine) Snapshot() replica.Snapshot {
+	write, files := m.core.snapshot()
+	return replica.Snapshot{Write: write, Files: files}
+}
+
+// Restore implements replica.Machine.
+func (m *Machine) Restore(r io.Reader) error {
+	if err := m.core.restore(r); err != nil {
+		return err
+	}
+	m.archivist.restored()
+	m.view.Store(m.core.view())
+	return nil
+}
+
+// Close implements replica.Machine.
+func (m *Machine) Close() {
+	m.leader = nil
+	m.archivist.close()
+}

@@ -1,0 +1,149 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// namedBehind is how many sources of each Standing the sum of the reports names.
+const namedBehind = 10
+
+// A Report sums up a flow log for the watermarks. Its leader sends one to control's about
+// twice a second, or once a second when idle. Only the sum of all logs' reports is logged.
+type Report struct {
+	_   struct{} `cbor:",toarray"`
+	Log uint16
+	// Step is the log's newest step. A report with a lower one than the last is ignored.
+	Step uint64
+	// Seen is the position of a view that the log read before it summed up its
+	// sources. It shows that the report is newer than that entry.
+	Seen lease.Position
+	// Settled and Closed are as of a step that every shard has applied.
+	Settled, Closed hop.Time
+	// OldestPosition is the least position that the log may still ask the table about.
+	OldestPosition lease.Position
+
+	// Sources counts those that hold windows: not ended, retired or abandoned. Of
+	// them, Quiet have not advanced for half of Silence and Silent for all of it.
+	// Abandoned have not for MassSilence. Time in outages is left out.
+	Sources, Quiet, Silent, Abandoned int
+	// HoldAll is the least progress of the holding sources, and HoldLive of those
+	// not silent. SkippedFrom is the least of the silent and the abandoned. Each
+	// is hop.Forever if there are none.
+	HoldAll, HoldLive, SkippedFrom hop.Time
+	// Furthest is the greatest progress of any source, ended ones too.
+	Furthest hop.Time
+	// Behind lists the few sources of each Standing that hold the most.
+	Behind []api.Source
+
+	// Paused is set during the pause after an outage. Closing waits for it.
+	Paused bool
+	// Refusing says why ingest refuses, and is empty if it does not.
+	Refusing string
+	// CorrectionLag is the age of the oldest lease change not yet applied, and
+	// CorrectionBacklog the flows in the blocks that wait.
+	CorrectionLag     time.Duration
+	CorrectionBacklog int64
+	// Flows and LateFlows are the totals stored.
+	Flows, LateFlows uint64
+	// Notices are the log's recent ones. Repeating them is harmless.
+	Notices []Notice
+	// Adopted is the ID of the last slot move that this log received.
+	Adopted uint64
+}
+
+// A Load says what a flow log's leader has carried since its last report.
+type Load struct {
+	_ struct{} `cbor:",toarray"`
+	// Node is the member that leads the log, and has for Led.
+	Node uint32
+	Led  time.Duration
+	// CPU is the time that the node's process had used at its Uptime, or 0 if it can't tell.
+	CPU, Uptime time.Duration
+	// Flows has the flows taken in the last Elapsed, by slot.
+	Flows   map[uint16]int64
+	Elapsed time.Duration
+}
+
+// MethodReport is the call that takes the result of EncodeReport to control's leader.
+const MethodReport = 1
+
+type reportCall struct {
+	_      struct{} `cbor:",toarray"`
+	Report Report
+	Load   Load
+}
+
+// EncodeReport returns the request for MethodReport.
+func EncodeReport(r Report, load Load) []byte {
+	return codec.Append(nil, reportCall{Report: r, Load: load})
+}
+
+// Hold returns the progress that closing waits for.
+func (r *Report) Hold(skipSilent bool) hop.Time {
+	if skipSilent {
+		return r.HoldLive
+	}
+	return r.HoldAll
+}
+
+// sumOf returns the report of all the given logs together.
+func sumOf(reports []*Report) Report {
+	sum := *reports[0]
+	sum.Log, sum.Step, sum.Adopted, sum.Behind = 0, 0, 0, slices.Clone(sum.Behind)
+	for _, r := range reports[1:] {
+		sum.Seen, sum.OldestPosition = min(sum.Seen, r.Seen), min(sum.OldestPosition, r.OldestPosition)
+		sum.Settled, sum.Closed = min(sum.Settled, r.Settled), min(sum.Closed, r.Closed)
+		sum.HoldAll, sum.HoldLive = min(sum.HoldAll, r.HoldAll), min(sum.HoldLive, r.HoldLive)
+		sum.SkippedFrom, sum.Furthest = min(sum.SkippedFrom, r.SkippedFrom), max(sum.Furthest, r.Furthest)
+		sum.Sources, sum.Quiet = sum.Sources+r.Sources, sum.Quiet+r.Quiet
+		sum.Silent, sum.Abandoned = sum.Silent+r.Silent, sum.Abandoned+r.Abandoned
+		sum.Paused, sum.Refusing = sum.Paused || r.Paused, cmp.Or(sum.Refusing, r.Refusing)
+		sum.CorrectionLag, sum.CorrectionBacklog = max(sum.CorrectionLag, r.CorrectionLag), sum.CorrectionBacklog+r.CorrectionBacklog
+		sum.Flows, sum.LateFlows = sum.Flows+r.Flows, sum.LateFlows+r.LateFlows
+		sum.Behind = append(sum.Behind, r.Behind...)
+	}
+	slices.SortFunc(sum.Behind, ByProgress)
+	var named [Standings]int
+	sum.Behind = slices.DeleteFunc(sum.Behind, func(s api.Source) bool {
+		n := &named[StandingOf(s.State == api.SourceSilent, s.Stated)]
+		*n++
+		return *n > namedBehind
+	})
+	return sum
+}
+
+// ByProgress orders sources with the one that holds the most first.
+func ByProgress(a, b api.Source) int {
+	return cmp.Or(a.Progress.Compare(b.Progress), strings.Compare(a.Name, b.Name))
+}
+
+// A Standing is a class of flow sources whose progress can be compared. Inferred progress
+// trails by the slack, so in one ranking healthy sources would hide a stuck one that states its own.
+type Standing int
+
+const (
+	inferred Standing = iota
+	stating
+	silenced
+	// Standings is how many there are.
+	Standings
+)
+
+// StandingOf returns a flow source's Standing.
+func StandingOf(silent, stated bool) Standing {
+	switch {
+	case silent:
+		return silenced
+	case stated:
+		return stating
+	}
+	return inferred
+}

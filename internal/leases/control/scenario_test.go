@@ -1,0 +1,202 @@
+package control
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// epoch is second 0 of every scenario.
+var epoch = hop.At(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
+
+func sec(n int) hop.Time { return epoch.Add(time.Duration(n) * time.Second) }
+
+func at(n int) time.Time { return sec(n).UTC() }
+
+// unset stands for a watermark that has not started.
+var unset = -int(epoch / hop.Time(time.Second))
+
+// A scenario drives a core, with flow logs that do at once what the view says.
+type scenario struct {
+	testing.TB
+	*core
+	now    int
+	shards uint16
+	logs   []Report
+	// board is the control leader's. Leaders has each log's node and term, and rates each
+	// slot's flows a second.
+	board   *board
+	leaders []Load
+	rates   [wire.Slots]int64
+	// cost, if set, gives the cores that a node spends on that many flows a second.
+	cost func(node uint32, rate int64) float64
+	// log is every entry so far.
+	log [][]byte
+}
+
+// newScenario starts a cluster of three logs without sources, at second 1000.
+func newScenario(tb testing.TB) *scenario {
+	s := &scenario{TB: tb, core: newCore(lease.NewTable(nil, "")), now: 1000}
+	s.board = newBoard(&s.state)
+	s.grow(3)
+	s.run(1)
+	return s
+}
+
+func idleLog(n int) Report {
+	return Report{Log: uint16(n), HoldAll: hop.Forever, HoldLive: hop.Forever, SkippedFrom: hop.Forever}
+}
+
+func (s *scenario) grow(logs int) {
+	for len(s.logs) < logs {
+		s.leaders = append(s.leaders, Load{Node: uint32(len(s.logs) + 1), Led: time.Hour})
+		s.logs = append(s.logs, idleLog(len(s.logs)))
+	}
+}
+
+// commit applies an entry, and checks what holds after every one.
+func (s *scenario) commit(data []byte) []byte {
+	s.Helper()
+	old := s.state
+	answer, err := s.apply(s.Position+1, data)
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.log = append(s.log, data)
+	before, after := watermarks(&old), watermarks(&s.state)
+	for i, w := range after {
+		if w < before[i] || w != w.Floor() || i > 0 && w > after[i-1] {
+			s.Fatalf("fixed, settled, close and final went from %v to %v", before, after)
+		}
+	}
+	return answer
+}
+
+func watermarks(s *state) [4]hop.Time {
+	return [4]hop.Time{s.FixedBefore, s.SettledBefore, s.CloseBefore, s.FinalBefore}
+}
+
+func (s *scenario) sendTick() {
+	t := tick{Clock: sec(s.now), Logs: uint16(len(s.logs)), Founding: 3}
+	s.commit(entry{Tick: &tickEntry{Tick: t, Shards: shardCounts{Count: s.shards, Founding: 2}, Digest: s.board.digest(t.Clock)}}.encode())
+}
+
+// hear gives the leader a report of the last half second, and lets it tick.
+func (s *scenario) hear(r Report) {
+	s.tell(r)
+	s.sendTick()
+}
+
+func (s *scenario) tell(r Report) {
+	load := s.leaders[r.Log]
+	load.Flows, load.Elapsed = map[uint16]int64{}, time.Second/2
+	for slot, log := range s.Slots {
+		if log == r.Log && s.rates[slot] > 0 {
+			load.Flows[uint16(slot)] = s.rates[slot] / 2
+		}
+	}
+	if own := &s.leaders[r.Log]; s.cost != nil {
+		own.Uptime += load.Elapsed
+		own.CPU += time.Duration(s.cost(own.Node, s.led()[own.Node]) * float64(load.Elapsed))
+		load.Uptime, load.CPU = own.Uptime, own.CPU
+	}
+	s.board.take(&r, load, sec(s.now))
+}
+
+// nextReport returns what a log would report now.
+func (s *scenario) nextReport(log int) Report {
+	r := &s.logs[log]
+	r.Step, r.Seen, r.OldestPosition = r.Step+1, s.Position, s.Position
+	r.Settled, r.Closed = s.FixedBefore, max(r.Closed, min(s.CloseBefore, r.Hold(s.SkipSilent)).Floor())
+	return *r
+}
+
+// run lets seconds pass, each with three ticks and two reports from every log.
+func (s *scenario) run(seconds int) {
+	s.Helper()
+	for range seconds {
+		s.now++
+		s.sendTick()
+		for range 2 {
+			for log := range s.logs {
+				s.tell(s.nextReport(log))
+			}
+			s.sendTick()
+		}
+	}
+}
+
+// probes gives a log n live sources, all complete before the given second.
+func (s *scenario) probes(log, n, progress int) {
+	r := &s.logs[log]
+	r.Sources, r.Quiet, r.Silent, r.SkippedFrom = n, 0, 0, hop.Forever
+	r.HoldAll, r.HoldLive, r.Furthest = sec(progress), sec(progress), sec(progress)
+}
+
+// silence makes n of a log's sources silent since the given second.
+func (s *scenario) silence(log, n, since int) {
+	r := &s.logs[log]
+	r.Quiet, r.Silent, r.HoldAll, r.SkippedFrom = n, n, sec(since), sec(since)
+}
+
+func (s *scenario) try(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {
+	s.Helper()
+	data, refusal := encodeLeases(s.table, &req, sec(s.now))
+	if refusal != nil {
+		s.Fatal(refusal)
+	}
+	return DecodeLeaseResult(s.commit(data))
+}
+
+func (s *scenario) send(req api.LeaseRequest) []api.TooLate {
+	s.Helper()
+	response, refusal := s.try(req)
+	if refusal != nil {
+		s.Fatal(refusal)
+	}
+	return response.TooLate
+}
+
+func (s *scenario) states(source string, progress int) {
+	s.Helper()
+	s.send(api.LeaseRequest{Source: source, CompleteBefore: at(progress)})
+}
+
+func (s *scenario) change(action api.SourceAction, source string) {
+	s.Helper()
+	if refusal := s.tryChange(action, source); refusal != nil {
+		s.Fatal(refusal)
+	}
+}
+
+func (s *scenario) tryChange(action api.SourceAction, source string) *api.Error {
+	return DecodeSourceResult(s.commit(EncodeSourceChange(api.SourceChange{Name: source, Kind: api.LeaseSource, Action: action})))
+}
+
+func acquired(second int, workload string) []api.Event {
+	return []api.Event{{Kind: api.Acquire, Time: at(second), Address: netip.MustParseAddr("10.0.0.7"), Workload: workload, Service: "cart"}}
+}
+
+// want lets two seconds pass, and compares the watermarks.
+func (s *scenario) want(settled, final int) {
+	s.Helper()
+	s.run(2)
+	if v := s.view(); v.SettledBefore != sec(settled) || v.FinalBefore != sec(final) {
+		s.Fatalf("at %d s: settled before %v and final before %v, want %d and %d",
+			s.now, time.Duration(v.SettledBefore-epoch).Seconds(), time.Duration(v.FinalBefore-epoch).Seconds(), settled, final)
+	}
+}
+
+func snapshotOf(tb testing.TB, c *core) []byte {
+	var buf bytes.Buffer
+	if write, _ := c.snapshot(); write(&buf) != nil {
+		tb.Fatal("the snapshot was not written")
+	}
+	return buf.Bytes()
+}

@@ -1,0 +1,126 @@
+// Package control is the control group's state machine. It owns the lease table,
+// judges the lease sources, decides the watermarks from what the flow logs report,
+// and says which log each slot belongs to.
+package control
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// Settings are the durations behind the watermarks. Those of the control leader
+// are logged, so every node uses the same.
+type Settings struct {
+	// Slack is how far inferred progress stays behind a source's newest time.
+	Slack time.Duration
+	// CloseDelay is how far closing stays behind the clock.
+	CloseDelay time.Duration
+	// Silence is how long a stuck flow source holds windows.
+	Silence time.Duration
+	// MassSilence replaces Silence while over 1% of the sources are stuck.
+	MassSilence time.Duration
+	// OutagePause is the longest pause after an outage.
+	OutagePause time.Duration
+	// FutureLimit is how far ahead of the clock a record may be.
+	FutureLimit time.Duration
+	// ClockTolerance is how far off a source's clock may be without a notice.
+	ClockTolerance time.Duration
+	// DuplicateMemory is how long a batch's name is remembered.
+	DuplicateMemory time.Duration
+	// Retention is how far history reaches back from FinalBefore.
+	Retention time.Duration
+	// FineRetention is how much of it keeps single windows.
+	FineRetention time.Duration
+}
+
+// WithDefaults returns s with the default in place of each zero.
+func (s Settings) WithDefaults() Settings {
+	return Settings{
+		Slack:           cmp.Or(s.Slack, 100*time.Second),
+		CloseDelay:      cmp.Or(s.CloseDelay, 30*time.Second),
+		Silence:         cmp.Or(s.Silence, 5*time.Minute),
+		MassSilence:     cmp.Or(s.MassSilence, time.Hour),
+		OutagePause:     cmp.Or(s.OutagePause, 5*time.Minute),
+		FutureLimit:     cmp.Or(s.FutureLimit, time.Minute),
+		ClockTolerance:  cmp.Or(s.ClockTolerance, time.Second),
+		DuplicateMemory: cmp.Or(s.DuplicateMemory, 25*time.Hour),
+		Retention:       cmp.Or(s.Retention, 30*24*time.Hour),
+		FineRetention:   cmp.Or(s.FineRetention, 24*time.Hour),
+	}
+}
+
+// A View is the control state as of one position. It is immutable, and shares what
+// did not change with the view before it. Watermarks are whole windows, never
+// retreat, and are 0 until they start.
+type View struct {
+	Position lease.Position
+	// Clock is the cluster's clock at the newest tick. It retreats only if the
+	// cluster's clock was set back by seconds.
+	Clock    hop.Time
+	Settings Settings
+
+	// FixedBefore is the time before which no later entry changes an owner or a
+	// route: an older event that comes now counts only from here on.
+	FixedBefore hop.Time
+	// SettledBefore is the least that the active logs have settled.
+	SettledBefore hop.Time
+	// CloseBefore is how far the logs may close. Each also stays behind its own
+	// sources, passing over the silent ones only if SkipSilent is set.
+	CloseBefore hop.Time
+	SkipSilent  bool
+	// FinalBefore is the least that the active logs have closed.
+	FinalBefore hop.Time
+	// PausedFor is what is left of the pause that follows an outage of the control group.
+	PausedFor time.Duration
+
+	// Active says, by log number, which flow logs count toward the watermarks. The
+	// cluster's first logs do from the start, and later ones from their first report.
+	Active []bool
+	// Fleet is the sum of the active logs' newest reports, without their notices. Mute
+	// lists the logs that have stopped reporting.
+	Fleet Report
+	Mute  []uint16
+
+	// Slots gives the log of each slot.
+	Slots *[wire.Slots]uint16
+	// Moving has the slot moves under way, and closing waits for them. LastMove is the ID
+	// of the newest that began.
+	Moving   []SlotMove
+	LastMove uint64
+
+	// Layout spreads hops over the shards. No later one differs from it before LayoutBefore.
+	// It is empty until a cluster from version 1 of the format has ticked.
+	Layout       hop.Layout
+	LayoutBefore hop.Time
+
+	// LeaseSources is sorted by name.
+	LeaseSources []api.Source
+	// Notices is sorted by From.
+	Notices []Notice
+	// Handovers is how many acquires of about the last minute gave an address that had
+	// been leased to a new tenant.
+	Handovers int
+}
+
+// ExpiredBefore is the time before which history is gone, or 0.
+func (v *View) ExpiredBefore() hop.Time { return expiredBefore(v.FinalBefore, v.Settings) }
+
+func expiredBefore(final hop.Time, s Settings) hop.Time {
+	return max(0, final.Add(-s.Retention)).Floor()
+}
+
+// NoticesIn returns the notices that touch [from, to).
+func (v *View) NoticesIn(from, to hop.Time) []Notice {
+	var found []Notice
+	for _, n := range v.Notices {
+		if n.From < to && n.To > from {
+			found = append(found, n)
+		}
+	}
+	return found
+}

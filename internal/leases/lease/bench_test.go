@@ -1,0 +1,144 @@
+package lease
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+)
+
+func scattered(i int) netip.Addr {
+	n := uint32(i) * 2654435761
+	return netip.AddrFrom4([4]byte{byte(n >> 24), byte(n >> 16), byte(n >> 8), byte(n)})
+}
+
+// tenants returns acquires of the first n addresses by new workloads of 9,000 services.
+func tenants(n, at int) []api.Event {
+	events := make([]api.Event, n)
+	for i := range events {
+		service := fmt.Sprint("service-", i%9000)
+		events[i] = api.Event{
+			Kind: api.Acquire, Time: sec(at).UTC(), Address: scattered(i),
+			Service: service, Workload: fmt.Sprintf("%s-%08x", service, uint32(i+at<<22)*40503),
+		}
+	}
+	return events
+}
+
+func liveHeap() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc) / 1e6
+}
+
+func BenchmarkTable(b *testing.B) {
+	for _, n := range []int{350_000, 3_500_000} {
+		b.Run(fmt.Sprint("addresses=", n), func(b *testing.B) { benchmarkTable(b, n) })
+	}
+}
+
+func benchmarkTable(b *testing.B, n int) {
+	s, before := newScenario(b), liveHeap()
+	for events := range slices.Chunk(tenants(n, 1), api.MaxEvents) {
+		s.send(events...)
+	}
+	s.send(tenants(api.MaxEvents, 2)...)
+	heap, snapshot := liveHeap()-before, s.snapshot()
+
+	b.Run("Timeline", func(b *testing.B) {
+		b.ReportAllocs()
+		var spans []Span
+		for i := 0; b.Loop(); i++ {
+			spans, _ = s.Timeline(spans[:0], scattered(i*7919%n), s.at, 0)
+		}
+		b.ReportMetric(heap, "heap-MB")
+	})
+	b.Run("WriteSnapshot", func(b *testing.B) {
+		for b.Loop() {
+			write, _ := s.Snapshot()
+			s.must(write(io.Discard))
+		}
+		b.ReportMetric(float64(len(snapshot))/1e6, "MB")
+	})
+	b.Run("Restore", func(b *testing.B) {
+		for b.Loop() {
+			s.must(s.Restore(bytes.NewReader(snapshot)))
+		}
+	})
+	b.Run("Archive50000", func(b *testing.B) {
+		whole := s.contents
+		for b.Loop() {
+			s.contents = whole
+			s.Archive(sec(10), s.at)
+		}
+	})
+	s.archive(10)
+	b.Run("WhoisFromFile", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			_, err := s.Whois(scattered(i%api.MaxEvents), sec(1))
+			s.must(err)
+		}
+		b.ReportMetric(float64(s.disk.Used())/api.MaxEvents, "file-B/event")
+	})
+	b.Run("Apply50000", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			batch, err := s.Prepare(tenants(api.MaxEvents, 10+int(s.at)))
+			s.must(err)
+			s.at++
+			b.StartTimer()
+			if _, refusal := s.Apply(s.at, batch, s.fixed); refusal != nil {
+				b.Fatal(refusal)
+			}
+		}
+	})
+}
+
+// realDisk keeps files out of the heap.
+func realDisk(b *testing.B) platform.FS {
+	machine, err := platform.Open(b.TempDir(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { machine.Close() })
+	return machine.FS()
+}
+
+// BenchmarkSteadyChurn plays 8 hours of 400 events a second on 350,000 addresses,
+// and reports the heap after the first hour and after the last.
+func BenchmarkSteadyChurn(b *testing.B) {
+	const addresses, perStep, step = 350_000, 36_000, 180
+	for b.Loop() {
+		s, live := newScenario(b), tenants(addresses, 1)
+		s.Table = NewTable(realDisk(b), testDir)
+		before := liveHeap()
+		for events := range slices.Chunk(live, api.MaxEvents) {
+			s.send(events...)
+		}
+		for now := step; now <= 8*3600; now += step {
+			for i := range perStep {
+				n := (now/step*perStep + i) * 7919 % addresses
+				e, gone := &live[n], live[n]
+				e.Time = sec(now + i*step/perStep).UTC()
+				e.Workload = fmt.Sprintf("%s-%08x", e.Service, uint32(n+now<<16)*40503)
+				gone.Kind, gone.Time = api.Release, e.Time
+				s.send(gone, *e)
+			}
+			s.archive(max(0, now-2*step))
+			if now == 3600 || now == 8*3600 {
+				b.ReportMetric(liveHeap()-before, fmt.Sprintf("heap-MB-at-%dh", now/3600))
+			}
+		}
+		_, events, files := s.Size()
+		b.ReportMetric(float64(events), "events")
+		b.ReportMetric(float64(files), "files")
+	}
+}

@@ -1,0 +1,111 @@
+package lease
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// everyKindOfRecord must stay as it is: release 0.1.0 wrote testdata/version-1 from it.
+func everyKindOfRecord() (records []record) {
+	addresses := []string{"::", "10.0.0.1", "10.0.0.2", "2001:db8::1"}
+	times := []hop.Time{0, 1, 2e3, 3e6, 4e9, 1.7e18, hop.Forever - 7}
+	for i := range len(addresses) * len(times) * 8 {
+		f := fact{addr: netip.MustParseAddr(addresses[i%4]).As16(), time: times[i%7], release: i/28&1 != 0, ended: i/28&2 != 0}
+		f.from, f.party = f.time+hop.Time(i/28&4), hop.Party(i*i*41)
+		records = append(records, record{f, bytes.Repeat([]byte("job-"), []int{1, 2, 128}[i%3])})
+	}
+	slices.SortFunc(records, record.compare)
+	return records
+}
+
+func yielding(records []record) iter.Seq2[record, error] {
+	return func(yield func(record, error) bool) {
+		for _, r := range records {
+			if !yield(r, nil) {
+				return
+			}
+		}
+	}
+}
+
+func encoded(tb testing.TB, records []record) []byte {
+	var file bytes.Buffer
+	if err := encodeFile(&file, cutRange{1, 1}, yielding(records)); err != nil {
+		tb.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func decoded(file []byte) (packed []byte, err error) {
+	blocks, err := decodeIndex(bytes.NewReader(file), int64(len(file)), cutRange{1, 1})
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		var more []byte
+		more, err = blocks[i].read(bytes.NewReader(file))
+		packed = append(packed, more...)
+	}
+	return packed, err
+}
+
+func TestFilesOfBothVersionsGiveEveryKindOfRecord(t *testing.T) {
+	old, err := os.ReadFile("testdata/version-1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := newSegment(1, 0, everyKindOfRecord()).Packed
+	for _, file := range [][]byte{old, encoded(t, everyKindOfRecord())} {
+		version := &file[len(file)-1]
+		if got, err := decoded(file); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("version %d gave %d bytes of records, %v; want %d", *version, len(got), err, len(want))
+		}
+		*version = rowsVersion + fileVersion - *version
+		if _, err := decodeIndex(bytes.NewReader(file), int64(len(file)), cutRange{1, 1}); err == nil {
+			t.Errorf("a file passes for version %d", *version)
+		}
+	}
+}
+
+// tenancies returns what a file of 144 cuts has for some addresses: 11 leases each, among 9,000 services.
+func tenancies(unit hop.Time, workload func(random *rand.Rand, service string) string) (records []record) {
+	random := rand.New(rand.NewPCG(1, 2))
+	words := make([]string, 300)
+	for i := range words {
+		for range 4 + random.IntN(5) {
+			words[i] += string(rune('a' + random.IntN(26)))
+		}
+	}
+	for a := range 5000 {
+		f := fact{addr: netip.AddrFrom4([4]byte{10, 0, byte(a >> 8), byte(a)}).As16(), time: 1.7e18}
+		for range 11 {
+			service := random.IntN(9000)
+			name := []byte(workload(random, words[service%300]+"-"+words[service/30]))
+			f.time += hop.Time(random.Int64N(20e9)) / unit * unit
+			records = append(records, record{fact{addr: f.addr, time: f.time, from: f.time, party: hop.Party(service * 4)}, name})
+			f.time += hop.Time(random.Int64N(4600e9)) / unit * unit
+			records = append(records, record{fact{addr: f.addr, time: f.time, from: f.time, release: true}, name})
+		}
+	}
+	slices.SortFunc(records, record.compare)
+	return records
+}
+
+func BenchmarkFileSize(b *testing.B) {
+	named := func(r *rand.Rand, service string) string { return fmt.Sprintf("%s-%06x", service, r.IntN(1<<24)) }
+	uid := func(r *rand.Rand, _ string) string { return fmt.Sprintf("%016x%016x", r.Uint64(), r.Uint64()) }
+	for name, records := range map[string][]record{
+		"names,ns": tenancies(1, named), "names,s": tenancies(second, named), "uids,ns": tenancies(1, uid), "uids,s": tenancies(second, uid),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.ReportMetric(float64(len(encoded(b, records)))/float64(len(records)), "B/event")
+			}
+		})
+	}
+}

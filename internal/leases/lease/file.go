@@ -1,0 +1,197 @@
+package lease
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+)
+
+// An archive file is blocks, their index and a footer. See docs/formats/lease-archive.md.
+const (
+	fileMagic   = "LMLEASE"
+	fileVersion = 2
+	// rowsVersion is only read. Its blocks are packed records, not columns.
+	rowsVersion = 1
+	// blockBytes of records are compressed together. A lookup unpacks one block, and
+	// the index of 30 days at 300 events a second takes about 20 MB.
+	blockBytes      = 64 << 10
+	indexEntryBytes = 16 + 16 + 4 + 4
+	footerBytes     = 8 + 8 + 4 + 4 + len(fileMagic) + 1
+)
+
+// A block holds the records of addresses first to last. One address may span blocks.
+type block struct {
+	first, last    address
+	offset         int64
+	size, checksum uint32
+	version        byte
+}
+
+var (
+	// The options are constant and valid, so neither constructor can fail.
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(2*blockBytes),
+			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
+		return e
+	})
+	decompressor = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(4*blockBytes))
+		return d
+	})
+)
+
+// encodeFile writes sorted records as an archive file.
+func encodeFile(w io.Writer, cuts cutRange, records iter.Seq2[record, error]) error {
+	out := bufio.NewWriterSize(w, 4*blockBytes) // It keeps its first error for Flush.
+	var packed, compressed, index []byte
+	var fields columns
+	var first address
+	var last record
+	flush := func() {
+		if len(packed) == 0 {
+			return
+		}
+		compressed = fields.compress(compressed[:0])
+		_, _ = out.Write(compressed)
+		index = append(append(index, first[:]...), last.addr[:]...)
+		index = binary.LittleEndian.AppendUint32(index, uint32(len(compressed)))
+		index = binary.LittleEndian.AppendUint32(index, platform.Checksum(0, compressed))
+		packed, fields, last = packed[:0], columns{}, record{}
+	}
+	for r, err := range records {
+		if err != nil {
+			return err
+		}
+		if len(packed) == 0 {
+			first = r.addr
+		}
+		fields.add(r, last)
+		if last, packed = r, r.append(packed); len(packed) >= blockBytes {
+			flush()
+		}
+	}
+	flush()
+	tail := binary.LittleEndian.AppendUint64(index, cuts.First)
+	tail = binary.LittleEndian.AppendUint64(tail, cuts.Last)
+	tail = binary.LittleEndian.AppendUint32(tail, uint32(len(index)/indexEntryBytes))
+	tail = binary.LittleEndian.AppendUint32(tail, indexChecksum(fileVersion, tail))
+	_, _ = out.Write(append(append(tail, fileMagic...), fileVersion))
+	return out.Flush()
+}
+
+// indexChecksum starts from the version, so that a file can't pass for the other.
+func indexChecksum(version byte, index []byte) uint32 {
+	return platform.Checksum(uint32(version-rowsVersion), index)
+}
+
+// decodeIndex reads and checks the index of a file that should hold cuts.
+func decodeIndex(f io.ReaderAt, size int64, cuts cutRange) ([]block, error) {
+	footer, err := readAt(f, size-int64(footerBytes), int64(footerBytes))
+	if err != nil {
+		return nil, err
+	}
+	if string(footer[24:footerBytes-1]) != fileMagic {
+		return nil, fmt.Errorf("%w: not a lease archive, or cut short", platform.ErrDamaged)
+	}
+	version := footer[footerBytes-1]
+	if version != fileVersion && version != rowsVersion {
+		return nil, fmt.Errorf("%w, or has format version %d, and this release reads up to version %d", platform.ErrDamaged, version, fileVersion)
+	}
+	indexBytes := int64(binary.LittleEndian.Uint32(footer[16:])) * indexEntryBytes
+	end := size - int64(footerBytes) - indexBytes
+	index, err := readAt(f, end, indexBytes+20)
+	if err != nil {
+		return nil, err
+	}
+	if indexChecksum(version, index) != binary.LittleEndian.Uint32(footer[20:]) {
+		return nil, fmt.Errorf("index: %w", platform.ErrDamaged)
+	}
+	if has := (cutRange{binary.LittleEndian.Uint64(footer), binary.LittleEndian.Uint64(footer[8:])}); has != cuts {
+		return nil, fmt.Errorf("%w: it holds the records of %s", platform.ErrDamaged, has.name())
+	}
+	blocks, offset := make([]block, 0, indexBytes/indexEntryBytes), int64(0)
+	for e := range slices.Chunk(index[:indexBytes], indexEntryBytes) {
+		b := block{address(e), address(e[16:]), offset, binary.LittleEndian.Uint32(e[32:]), binary.LittleEndian.Uint32(e[36:]), version}
+		blocks, offset = append(blocks, b), offset+int64(b.size)
+	}
+	if offset != end {
+		return nil, fmt.Errorf("%w: the blocks do not fill it", platform.ErrDamaged)
+	}
+	return blocks, nil
+}
+
+func (b block) read(f io.ReaderAt) (packed []byte, err error) {
+	compressed, err := readAt(f, b.offset, int64(b.size))
+	if err != nil {
+		return nil, err
+	}
+	if platform.Checksum(0, compressed) != b.checksum {
+		return nil, fmt.Errorf("block at byte %d: %w", b.offset, platform.ErrDamaged)
+	}
+	data, err := decompressor().DecodeAll(compressed, make([]byte, 0, blockBytes+2*maxRecordBytes))
+	if err != nil || b.version == rowsVersion {
+		return data, err
+	}
+	return unpackColumns(data)
+}
+
+func readAt(f io.ReaderAt, offset, size int64) ([]byte, error) {
+	if offset < 0 {
+		return nil, fmt.Errorf("%w: it is cut short", platform.ErrDamaged)
+	}
+	data := make([]byte, size)
+	_, err := io.ReadFull(io.NewSectionReader(f, offset, size), data)
+	return data, err
+}
+
+// readBlocks calls visit, until it returns false, with each block that may hold one
+// of the sorted addresses, or with all if those are nil.
+func (t *Table) readBlocks(s *segment, addresses []address, visit func(packed []byte) bool) error {
+	f, err := t.fs.Open(t.path(s.cutRange))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	index, err := s.loadIndex(f)
+	if err != nil {
+		return err
+	}
+	for _, b := range index {
+		if addresses != nil {
+			i, _ := slices.BinarySearchFunc(addresses, b.first, address.compare)
+			if i == len(addresses) {
+				break
+			}
+			if addresses[i].compare(b.last) > 0 {
+				continue
+			}
+		}
+		if packed, err := b.read(f); err != nil || !visit(packed) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *segment) loadIndex(f platform.File) ([]block, error) {
+	if index := s.index.Load(); index != nil {
+		return *index, nil
+	}
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	index, err := decodeIndex(f, size, s.cutRange)
+	if err == nil {
+		s.index.Store(&index)
+	}
+	return index, err
+}

@@ -1,0 +1,235 @@
+package lease
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// Routes is how the middleboxes forward during one window. It is immutable.
+type Routes struct {
+	sorted []Route
+	roles  []hop.Role
+}
+
+// Role returns a service's role as the backend of a route. It is a gateway or a
+// proxy from its first acquire with that role on, and gateway wins.
+func (r *Routes) Role(s hop.ServiceID) hop.Role {
+	if int(s) < len(r.roles) {
+		return r.roles[s]
+	}
+	return hop.Plain
+}
+
+// All yields the routes by service and then port.
+func (r *Routes) All() iter.Seq[Route] { return slices.Values(r.sorted) }
+
+// A port is a middlebox and one of its listening ports.
+type port uint64
+
+func newPort(s hop.ServiceID, number uint16) port { return port(s)<<16 | port(number) }
+
+// A routeEvent sets a route at Time. A Backend of hop.Unattributed removes it.
+type routeEvent struct {
+	Route Route
+	Time  hop.Time
+}
+
+func (e routeEvent) port() port { return newPort(e.Route.Service, e.Route.Port) }
+
+// A routeRecord is a route event with the first instant for which it counts.
+type routeRecord struct {
+	Event routeEvent
+	From  hop.Time
+}
+
+// maxCachedRoutes covers an hour of windows in which routes change every half
+// minute. Beyond it the oldest entry goes, and costs one pass over the ports.
+const maxCachedRoutes = 256
+
+// A routeTable keeps every route event of the retention in memory: there are few,
+// and collapse must never wait for a disk. Table.mu guards it.
+type routeTable struct {
+	// records is only appended to, so a snapshot can share it.
+	records []routeRecord
+	from    map[routeEvent]hop.Time
+	ports   map[port]*portHistory
+
+	// cacheMu is for readers, who share Table.mu.
+	cacheMu sync.Mutex
+	cache   []cachedRoutes
+}
+
+type portHistory struct {
+	// claims have their index in routeTable.records as id.
+	claims []claim
+	spans  []RouteSpan
+}
+
+// cachedRoutes holds for the windows within [from, until).
+type cachedRoutes struct {
+	routes      *Routes
+	from, until hop.Time
+}
+
+func newRouteTable(records ...routeRecord) *routeTable {
+	t := &routeTable{from: map[routeEvent]hop.Time{}, ports: map[port]*portHistory{}}
+	for _, r := range records {
+		t.add(r)
+	}
+	for p := range t.ports {
+		t.setSpans(p, t.resolve(p))
+	}
+	return t
+}
+
+// add stores a new event. It counts once its port's spans have been set again.
+func (t *routeTable) add(r routeRecord) {
+	history := t.ports[r.Event.port()]
+	if history == nil {
+		history = &portHistory{}
+		t.ports[r.Event.port()] = history
+	}
+	history.claims = append(history.claims, claim{r.Event.Time, r.From, hop.Forever, len(t.records)})
+	t.records, t.from[r.Event] = append(t.records, r), r.From
+}
+
+func (t *routeTable) resolve(p port) []RouteSpan {
+	var spans []RouteSpan
+	for _, turn := range appendTurns(nil, t.ports[p].claims) {
+		span := RouteSpan{Route: Route{Service: hop.ServiceID(p >> 16), Port: uint16(p)}, Disputed: true}
+		if turn.count == 1 {
+			span = RouteSpan{Route: t.records[turn.id].Event.Route}
+		}
+		if n := len(spans); n == 0 || spans[n-1].Route != span.Route || spans[n-1].Disputed != span.Disputed {
+			span.From = turn.at
+			spans = append(spans, span)
+		}
+	}
+	return spans
+}
+
+func (t *routeTable) setSpans(p port, spans []RouteSpan) {
+	old, same := t.ports[p].spans, 0
+	for same < min(len(old), len(spans)) && old[same] == spans[same] {
+		same++
+	}
+	t.invalidate(min(spanStart(old, same), spanStart(spans, same)))
+	t.ports[p].spans = spans
+}
+
+func spanStart(spans []RouteSpan, i int) hop.Time {
+	if i < len(spans) {
+		return spans[i].From
+	}
+	return hop.Forever
+}
+
+// invalidate forgets what is cached for times from at on.
+func (t *routeTable) invalidate(at hop.Time) {
+	for i := range t.cache {
+		t.cache[i].until = min(t.cache[i].until, at)
+	}
+}
+
+// without returns the table less the events that no time from before on needs.
+func (t *routeTable) without(before hop.Time) *routeTable {
+	latest := map[port]hop.Time{}
+	for _, r := range t.records {
+		if r.From < before {
+			latest[r.Event.port()] = max(latest[r.Event.port()], r.Event.Time)
+		}
+	}
+	needless := func(r routeRecord) bool { return r.From < before && r.Event.Time < latest[r.Event.port()] }
+	if !slices.ContainsFunc(t.records, needless) {
+		return t
+	}
+	return newRouteTable(slices.DeleteFunc(slices.Clone(t.records), needless)...)
+}
+
+// Routes returns the routes of a window. Windows between which no route or role
+// changes get the same pointer.
+func (t *Table) Routes(w hop.Window) *Routes {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	r := t.routes
+	r.cacheMu.Lock()
+	defer r.cacheMu.Unlock()
+	for _, c := range slices.Backward(r.cache) {
+		if c.from <= w.Start() && w.End() <= c.until {
+			return c.routes
+		}
+	}
+	if len(r.cache) == maxCachedRoutes {
+		r.cache = slices.Delete(r.cache, 0, 1)
+	}
+	built := r.build(w, t.services.roles)
+	r.cache = append(r.cache, built)
+	return built.routes
+}
+
+func (t *routeTable) build(w hop.Window, roles []roleTimes) cachedRoutes {
+	r := new(Routes)
+	c := cachedRoutes{routes: r, until: hop.Forever}
+	changesAt := func(at hop.Time) {
+		switch {
+		case at <= w.Start():
+			c.from = max(c.from, at)
+		case at >= w.End():
+			c.until = min(c.until, at)
+		default:
+			c.from, c.until = w.Start(), w.End()
+		}
+	}
+	for _, history := range t.ports {
+		spans := history.spans
+		next := sort.Search(len(spans), func(i int) bool { return spans[i].From > w.Start() })
+		changesAt(spanStart(spans, next))
+		if next == 0 {
+			continue
+		}
+		changesAt(spans[next-1].From)
+		if route := spans[next-1].Route; route.Backend != hop.Unattributed && spanStart(spans, next) >= w.End() {
+			r.sorted = append(r.sorted, route)
+		}
+	}
+	slices.SortFunc(r.sorted, compareRoutes)
+	r.roles = make([]hop.Role, len(roles))
+	for s, since := range roles {
+		for _, role := range []hop.Role{hop.Proxy, hop.Gateway} {
+			changesAt(since[role])
+			if since[role] < w.End() {
+				r.roles[s] = role
+			}
+		}
+	}
+	return c
+}
+
+func compareRoutes(a, b Route) int {
+	return cmp.Compare(newPort(a.Service, a.Port), newPort(b.Service, b.Port))
+}
+
+// RouteHistory returns the spans of a middlebox's ports that overlap [from, to), by
+// port and then time.
+func (t *Table) RouteHistory(s hop.ServiceID, from, to hop.Time) []RouteSpan {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	var found []RouteSpan
+	for _, history := range t.routes.ports {
+		for i, span := range history.spans {
+			if span.Service != s {
+				break
+			}
+			if span.From < to && spanStart(history.spans, i+1) > from {
+				found = append(found, span)
+			}
+		}
+	}
+	slices.SortStableFunc(found, func(a, b RouteSpan) int { return compareRoutes(a.Route, b.Route) })
+	return found
+}

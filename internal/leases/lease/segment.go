@@ -1,0 +1,153 @@
+package lease
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"path"
+	"slices"
+	"sync/atomic"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A file holds 1, 12 or 144 consecutive cuts. With a cut every 3 minutes the largest
+// covers 7.2 hours, so 30 days take 100 of those and at most 22 smaller ones.
+const (
+	mergeWidth  = 12
+	largestFile = mergeWidth * mergeWidth
+)
+
+// A cutRange is the cuts First to Last, both included. They count from 1. It names
+// a file: any replica's file of that name holds the same records.
+type cutRange struct{ First, Last uint64 }
+
+const fileNameFormat = "leases-%010d-%010d"
+
+func (r cutRange) name() string { return fmt.Sprintf(fileNameFormat, r.First, r.Last) }
+
+func parseName(name string) (r cutRange, ok bool) {
+	_, err := fmt.Sscanf(name, fileNameFormat, &r.First, &r.Last)
+	return r, err == nil && r.name() == name
+}
+
+func (r cutRange) contains(o cutRange) bool { return r.First <= o.First && o.Last <= r.Last }
+
+// parent returns the range that r gets merged into, if there is one.
+func (r cutRange) parent() (cutRange, bool) {
+	width := (r.Last - r.First + 1) * mergeWidth
+	first := (r.First-1)/width*width + 1
+	return cutRange{first, first + width - 1}, width <= largestFile
+}
+
+// segmentInfo is what a snapshot says of a segment.
+type segmentInfo struct {
+	cutRange
+	// The records count from before Horizon, and no time from then on needs them.
+	Horizon hop.Time
+	// Packed holds the sorted records until they are in a file.
+	Packed []byte
+}
+
+// A segment is a part of the archive. Only its atomic fields change.
+type segment struct {
+	segmentInfo
+	// index is the file's, loaded on first use.
+	index atomic.Pointer[[]block]
+	// damaged is set by whoever fails to read the file.
+	damaged atomic.Bool
+}
+
+func newSegment(cut uint64, horizon hop.Time, records []record) *segment {
+	slices.SortFunc(records, record.compare)
+	s := &segment{segmentInfo: segmentInfo{cutRange: cutRange{cut, cut}, Horizon: horizon}}
+	for _, r := range records {
+		s.Packed = r.append(s.Packed)
+	}
+	return s
+}
+
+// readArchive returns the address's archived records that may matter from from on.
+func (t *Table) readArchive(segments []*segment, a address, from hop.Time) ([]record, error) {
+	var found []record
+	for _, s := range segments {
+		if s.Horizon <= from {
+			continue
+		}
+		err := t.readSegment(s, []address{a}, func(_ address, records []record) {
+			for _, r := range records {
+				r.workload = bytes.Clone(r.workload) // Or it would pin its whole block.
+				found = append(found, r)
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// readSegment calls visit with the sorted records of each of the sorted addresses
+// that has any. The slice is reused.
+func (t *Table) readSegment(s *segment, addresses []address, visit func(address, []record)) error {
+	if len(addresses) == 0 {
+		return nil
+	}
+	var group []record
+	flush := func() {
+		if len(group) > 0 {
+			visit(group[0].addr, group)
+			group = group[:0]
+		}
+	}
+	rest := addresses
+	for r, err := range t.records(s, addresses) {
+		if err != nil {
+			return err
+		}
+		for len(rest) > 0 && rest[0].compare(r.addr) < 0 {
+			flush()
+			rest = rest[1:]
+		}
+		if len(rest) == 0 {
+			break
+		}
+		if r.addr == rest[0] {
+			group = append(group, r)
+		}
+	}
+	flush()
+	return nil
+}
+
+// records yields, in order, the records of the blocks that may hold one of the
+// sorted addresses, or of all blocks if those are nil. An error ends it.
+func (t *Table) records(s *segment, addresses []address) iter.Seq2[record, error] {
+	return func(yield func(record, error) bool) {
+		var malformed error
+		visit := func(packed []byte) bool {
+			for len(packed) > 0 {
+				var r record
+				if r, packed, malformed = parseRecord(packed); malformed != nil || !yield(r, nil) {
+					return false
+				}
+			}
+			return true
+		}
+		var err error
+		if s.Packed != nil {
+			visit(s.Packed)
+		} else {
+			err = t.readBlocks(s, addresses, visit)
+		}
+		if err == nil {
+			err = malformed
+		}
+		if err != nil {
+			s.damaged.Store(true)
+			yield(record{}, fmt.Errorf("read lease archive %s: %w", t.path(s.cutRange), err))
+		}
+	}
+}
+
+func (t *Table) path(r cutRange) string { return path.Join(t.dir, r.name()) }

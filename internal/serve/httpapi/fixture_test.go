@@ -1,0 +1,138 @@
+package httpapi
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+	"github.com/leasemap/leasemap/internal/serve/access"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A fakeNode records what it is told to do.
+type fakeNode struct {
+	*querytest.Node
+	fate wire.Reply
+
+	mu     sync.Mutex
+	orders []string
+	clock  atomic.Int64 // In the last request.
+}
+
+func (n *fakeNode) record(format string, args ...any) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.orders = append(n.orders, fmt.Sprintf(format, args...))
+}
+
+func (n *fakeNode) told() string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return strings.Join(n.orders, "; ")
+}
+
+func (n *fakeNode) Ingest(data []byte, done func(wire.Reply)) {
+	batch, err := wire.Parse(data)
+	if err != nil {
+		done(wire.Reply{Err: api.Errorf(api.CodeInvalid, "%v", err)})
+		return
+	}
+	n.clock.Store(batch.Clock)
+	n.record("%s sent %d", batch.Source, batch.Flows)
+	done(n.fate)
+}
+
+func (n *fakeNode) SubmitLeases(r api.LeaseRequest, done func(api.LeaseResponse, *api.Error)) {
+	n.clock.Store(r.Clock.UnixNano())
+	n.record("%s leased %d", r.Source, len(r.Events))
+	done(api.LeaseResponse{}, nil)
+}
+
+func (n *fakeNode) ChangeSource(c api.SourceChange, done func(*api.Error)) {
+	n.record("%s %s", c.Action, c.Name)
+	done(nil)
+}
+
+func (n *fakeNode) FlowSources(done func([]api.Source, *api.Error)) {
+	done([]api.Source{{Name: "probe", Kind: api.FlowSource, State: api.SourceSilent}}, nil)
+}
+
+func (n *fakeNode) Routing() api.Routing {
+	return api.Routing{Slots: []uint16{}, Leaders: []string{}, Nodes: []string{}}
+}
+
+func (n *fakeNode) Drain(name string, done func(error))    { n.record("drain %s", name); done(nil) }
+func (n *fakeNode) Resume(name string, done func(error))   { n.record("resume %s", name); done(nil) }
+func (n *fakeNode) Remove(name string, done func(error))   { n.record("remove %s", name); done(nil) }
+func (n *fakeNode) Override(peer string, done func(error)) { n.record("override %q", peer); done(nil) }
+
+// A fixture is the API of a fake node, on a real listener once it is first asked.
+type fixture struct {
+	t      *testing.T
+	node   *fakeNode
+	server *server
+	start  func() *httptest.Server
+}
+
+func newFixture(t *testing.T, credentials *access.Credentials) *fixture {
+	n := &fakeNode{Node: querytest.New(2, "checkout", "cart", "<script>"), fate: wire.Reply{Status: api.Saved}}
+	n.Add(0, querytest.Ago(20), 5, "cart", "checkout")
+	stream := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
+	f := &fixture{t: t, node: n, server: newServer(Config{Node: n, Host: n, Credentials: credentials, Stream: stream, Backup: stream}, defaultPatience)}
+	f.start = sync.OnceValue(func() *httptest.Server {
+		listener := httptest.NewUnstartedServer(nil)
+		listener.Config = NewServer(f.server, slog.New(slog.DiscardHandler))
+		listener.Start()
+		t.Cleanup(listener.Close)
+		return listener
+	})
+	return f
+}
+
+type response struct {
+	status int
+	header http.Header
+	body   string
+}
+
+// do sends "METHOD /path" with the headers, which come as names and values.
+func (f *fixture) do(line, body string, headers ...string) response {
+	f.t.Helper()
+	method, path, _ := strings.Cut(line, " ")
+	r, err := http.NewRequest(method, f.start().URL+path, strings.NewReader(body))
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	for i := 0; i < len(headers); i += 2 {
+		r.Header.Set(headers[i], headers[i+1])
+	}
+	r.Host = r.Header.Get("Host")
+	got, err := f.start().Client().Do(r)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	defer got.Body.Close()
+	data, err := io.ReadAll(got.Body)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return response{got.StatusCode, got.Header, string(data)}
+}
+
+// want checks a request's status, and that its answer holds some text.
+func (f *fixture) want(status int, text, line, body string, headers ...string) response {
+	f.t.Helper()
+	got := f.do(line, body, headers...)
+	if got.status != status || !strings.Contains(got.body, text) {
+		f.t.Errorf("%s %q:\n got %d %.400s\nwant %d with %s", line, headers, got.status, got.body, status, text)
+	}
+	return got
+}

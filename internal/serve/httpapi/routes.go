@@ -1,0 +1,133 @@
+package httpapi
+
+import (
+	_ "embed"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/serve/access"
+	"github.com/leasemap/leasemap/internal/serve/web"
+	"github.com/leasemap/leasemap/wire"
+)
+
+//go:generate go test -run TestOpenAPI -update
+//go:embed openapi.json
+var openAPI []byte
+
+// A route is one method on one path. Exactly one of ask, get, post and raw is set.
+type route struct {
+	method, path string
+	subtree      bool // The route also takes the paths below its own.
+	// Any of the scopes admits a request. A route without any needs no token.
+	scopes []access.Scope
+
+	// ask reads a question's params, and says how to answer it and within which gate.
+	ask      func(*params) (*gate, func() reply)
+	params   []string
+	unshared bool // Each request gets its own answer.
+	get      func(*http.Request) reply
+	post     func(http.ResponseWriter, *http.Request, *body) reply
+	room     *room
+	raw      http.Handler
+
+	// These describe the route in openapi.json, which leaves out those without a summary.
+	summary         string
+	request, answer any
+}
+
+var notFound = &route{path: "other", get: func(r *http.Request) reply {
+	return refuse(api.Errorf(api.CodeNotFound, "there is nothing at %.100q; /v1/openapi.json lists the paths", r.URL.Path))
+}}
+
+func (s *server) table() []*route {
+	read := []access.Scope{access.Read}
+	var routes []*route
+	add := func(method string, scopes []access.Scope, rts ...*route) {
+		for _, rt := range rts {
+			rt.method, rt.scopes = method, scopes
+		}
+		routes = append(routes, rts...)
+	}
+	ranged := func(names ...string) []string { return slices.Concat(names, []string{"from", "to", "since"}) }
+
+	add(http.MethodPost, []access.Scope{access.Flows}, &route{
+		path: "/v1/flows", summary: "Send a batch of flows, or a heartbeat",
+		post: s.postFlows, room: s.flowRoom, request: api.FlowRequest{}, answer: api.FlowResponse{},
+	})
+	add(http.MethodPost, []access.Scope{access.Leases}, &route{
+		path: "/v1/leases", summary: "Send lease events, or a heartbeat",
+		post: s.postLeases, room: s.leaseRoom, request: api.LeaseRequest{}, answer: api.LeaseResponse{},
+	})
+	add(http.MethodGet, read, &route{
+		path: "/v1/edges", summary: "Who calls what, with middleboxes collapsed",
+		ask: s.askEdges, params: ranged("caller", "callee", "limit", "confirmed"), answer: api.EdgesAnswer{},
+	}, &route{
+		path: "/v1/hops", summary: "Who connects to what, as seen on the wire",
+		ask: s.askHops, params: ranged("caller", "callee", "limit"), answer: api.HopsAnswer{},
+	}, &route{
+		path: "/v1/series", summary: "Edges' flows over time",
+		ask: s.askSeries, params: ranged("caller", "callee", "limit", "points"), answer: api.SeriesAnswer{},
+	}, &route{
+		path: "/v1/blast", summary: "The services that call one, directly or through others",
+		ask: s.askBlast, params: ranged("service", "depth", "limit"), answer: api.BlastAnswer{},
+	}, &route{
+		path: "/v1/changes", summary: "New, vanished and sharply changed edges",
+		ask: s.askChanges, params: ranged("caller", "callee", "limit", "factor", "base_from", "base_to"), answer: api.ChangesAnswer{},
+	}, &route{
+		path: "/v1/explain", summary: "The flows, leases and routes behind an edge",
+		ask: s.askExplain, params: ranged("caller", "callee", "limit"), answer: api.ExplainAnswer{},
+	}, &route{
+		path: "/v1/services", summary: "Search the services' names",
+		ask: s.askServices, params: []string{"q", "limit"}, answer: api.ServicesAnswer{},
+	}, &route{
+		path: "/v1/whois", summary: "Who held an address at a time",
+		ask: s.askWhois, params: []string{"address", "at"}, unshared: true, answer: api.WhoisAnswer{},
+	}, &route{
+		path: "/v1/whois/history", summary: "Who held an address over a range",
+		ask: s.askHistory, params: ranged("address"), unshared: true, answer: api.HistoryAnswer{},
+	}, &route{
+		path: "/v1/sources", summary: "The sources and their progress",
+		ask: s.askSources, params: []string{"kind", "state", "limit"}, unshared: true, answer: api.SourcesAnswer{},
+	}, &route{
+		path: "/v1/status", summary: "The cluster's health, and what holds the watermarks back",
+		ask: s.askStatus, answer: api.Status{},
+	}, &route{path: "/metrics", summary: "This node's metrics, for Prometheus", raw: s.metrics.Handler()})
+	add(http.MethodGet, []access.Scope{access.Flows, access.Leases, access.Read}, &route{
+		path: "/v1/routing", summary: "Which node leads each source's log",
+		get: func(*http.Request) reply { return answer(s.Node.Routing()) }, answer: api.Routing{},
+	})
+	if s.Stream != nil {
+		add(http.MethodGet, []access.Scope{access.Flows}, &route{path: wire.StreamPath, summary: "Open a stream of binary batches", raw: s.Stream})
+	}
+	add(http.MethodPost, []access.Scope{access.Admin}, &route{
+		path: "/v1/sources", summary: "Declare or retire a source",
+		post: s.postSource, room: s.orderRoom, request: api.SourceChange{}, answer: api.Done{},
+	}, &route{
+		path: "/v1/nodes", summary: "Drain, resume or remove a node, or override its wait",
+		post: s.postNode, room: s.orderRoom, request: api.NodeChange{}, answer: api.Done{},
+	})
+	if s.Backup != nil {
+		add(http.MethodGet, []access.Scope{access.Admin}, &route{path: api.BackupPath, summary: "Download history and leases, as a tar archive", raw: s.Backup})
+	}
+	add(http.MethodGet, []access.Scope{access.Admin}, &route{path: "/debug/pprof/", subtree: true, raw: profiles()})
+	add(http.MethodGet, nil, &route{
+		path: "/livez", summary: "Whether this node's process runs",
+		get: func(*http.Request) reply { return done(nil) }, answer: api.Done{},
+	}, &route{
+		path: "/readyz", summary: "Whether this node has caught up", get: s.getReady, answer: api.Done{},
+	}, &route{
+		path: "/v1/openapi.json", summary: "This description",
+		get: func(*http.Request) reply { return reply{status: http.StatusOK, body: openAPI} },
+	}, &route{path: "/", raw: web.Handler()}, &route{path: "/assets/", subtree: true, raw: web.Handler()})
+	return routes
+}
+
+func profiles() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}

@@ -1,0 +1,179 @@
+// Package httpapi is a node's HTTP API. It checks who is asking, bounds what a
+// request may cost, and leaves the rest to the node and the query engine.
+package httpapi
+
+import (
+	"net/http"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/serve/access"
+	"github.com/leasemap/leasemap/internal/serve/metrics"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// Node is the node behind the API. Callbacks may run on any goroutine.
+type Node interface {
+	query.Node
+	Ingest(batch []byte, done func(wire.Reply))
+	SubmitLeases(api.LeaseRequest, func(api.LeaseResponse, *api.Error))
+	ChangeSource(api.SourceChange, func(*api.Error))
+	FlowSources(func([]api.Source, *api.Error))
+	Routing() api.Routing
+}
+
+// Host runs the node's replicas. A *replica.Host is one.
+type Host interface {
+	query.Host
+	Drain(name string, done func(error))
+	Resume(name string, done func(error))
+	Remove(name string, done func(error))
+	Override(peer string, done func(error))
+}
+
+// Config is what the API needs.
+type Config struct {
+	Node Node
+	Host Host
+	// Credentials, unless nil, make every request about the cluster need a token.
+	Credentials *access.Credentials
+	// Hosts are the names, besides localhost and IP addresses, that a node without
+	// credentials answers to.
+	Hosts []string
+	// Stream serves wire.StreamPath.
+	Stream http.Handler
+	// Backup serves api.BackupPath.
+	Backup http.Handler
+	// Counters, unless nil, adds the stages' totals to /metrics.
+	Counters func() []metrics.Counter
+}
+
+type server struct {
+	Config
+	engine  *query.Engine
+	metrics *metrics.Metrics
+	routes  []*route
+	// caughtUp is set once all of this node's replicas have been current.
+	caughtUp atomic.Bool
+
+	flowRoom, leaseRoom, orderRoom *room
+	answers                        shared
+	outbox                         outbox
+	// Light questions mostly wait for other nodes, so many may run at once. Heavy
+	// ones get a quarter of the cores, and the rest are ingest's. Scans of raw flows
+	// are slow, so they have their own gate and hold up nothing else.
+	light, heavy, scans *gate
+}
+
+// New returns the handler of everything that a node serves over HTTP.
+func New(cfg Config) http.Handler { return newServer(cfg, defaultPatience) }
+
+func newServer(cfg Config, p patience) *server {
+	s := &server{
+		Config:    cfg,
+		flowRoom:  newRoom(flowRoomBytes, maxBodyBytes, p),
+		leaseRoom: newRoom(leaseRoomBytes, maxBodyBytes, p),
+		orderRoom: newRoom(0, maxOrderBytes, p),
+		answers:   shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}},
+		outbox:    newOutbox(),
+		light:     newGate(64, 1024, 2*time.Second),
+		heavy:     newGate(min(max(1, runtime.GOMAXPROCS(0)/4), 4), 32, 2*time.Second),
+		scans:     newGate(2, 8, 2*time.Second),
+	}
+	s.heavy.maxRest = 100 * time.Millisecond
+	s.engine = query.New(query.Config{
+		Node: cfg.Node, Host: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
+		// A lone heavy question is hurried. A burst of them keeps to its slots.
+		Spare: func() bool { return s.heavy.waiting.Load() == 0 && len(s.heavy.slots) <= 1 },
+	})
+	s.metrics = metrics.New(s.snapshot)
+	s.routes = s.table()
+	return s
+}
+
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	began := time.Now()
+	rt, allowed := s.find(r)
+	var re reply
+	switch refusal := s.admit(r, rt); {
+	case refusal != nil:
+		re = refuse(refusal)
+	case allowed != nil:
+		w.Header().Set("Allow", strings.Join(allowed, ", "))
+		re = refuse(api.Errorf(api.CodeInvalid, "%s takes only %s", rt.path, strings.Join(allowed, " and ")))
+		re.status = http.StatusMethodNotAllowed
+	case rt.raw != nil:
+		withoutBody(w, r, func() { rt.raw.ServeHTTP(w, r) })
+		return
+	default:
+		re = s.serve(w, r, rt)
+	}
+	re, free := s.outbox.hold(re)
+	defer free()
+	s.metrics.Request(rt.path, re.status, time.Since(began))
+	withoutBody(w, r, func() { re.write(w, r) })
+}
+
+// find returns the request's route. If only its method is wrong, allowed lists the right ones.
+func (s *server) find(r *http.Request) (found *route, allowed []string) {
+	found = notFound
+	for _, rt := range s.routes {
+		if r.URL.Path != rt.path && (!rt.subtree || !strings.HasPrefix(r.URL.Path, rt.path)) {
+			continue
+		}
+		if r.Method == rt.method || (r.Method == http.MethodHead && rt.method == http.MethodGet) {
+			return rt, nil
+		}
+		found, allowed = rt, append(allowed, rt.method)
+	}
+	return found, allowed
+}
+
+func (s *server) serve(w http.ResponseWriter, r *http.Request, rt *route) reply {
+	switch {
+	case rt.ask != nil:
+		return s.question(r, rt)
+	case rt.room == nil:
+		return rt.get(r)
+	}
+	b, refusal := rt.room.read(w, r)
+	if refusal != nil {
+		return refuse(refusal)
+	}
+	defer b.release()
+	r.ContentLength = 0 // Nothing is left for withoutBody to drop, so the connection is kept.
+	return rt.post(w, r, b)
+}
+
+// question answers from the shared answers, or computes one within its gate.
+func (s *server) question(r *http.Request, rt *route) reply {
+	p := parseParams(r.URL.RawQuery, rt.params)
+	g, compute := rt.ask(p)
+	if p.refusal != nil {
+		return refuse(p.refusal)
+	}
+	if rt.unshared {
+		return g.pass(compute)
+	}
+	a, reused := s.answers.get(rt.path+"?"+r.URL.RawQuery, func() reply { return g.pass(compute) })
+	if reused {
+		s.metrics.Shared()
+	}
+	if len(a.plain.body) >= gzipFromBytes && acceptsGzip(r) && !fromLoopback(r) {
+		return a.gzipped()
+	}
+	return a.plain
+}
+
+func acceptsGzip(r *http.Request) bool {
+	for coding := range strings.SplitSeq(r.Header.Get("Accept-Encoding"), ",") {
+		if strings.TrimSpace(coding) == "gzip" {
+			return true
+		}
+	}
+	return false
+}

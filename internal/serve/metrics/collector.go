@@ -1,0 +1,116 @@
+package metrics
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+)
+
+// A Snapshot is a node's state at one scrape.
+type Snapshot struct {
+	// Cluster is nil if it could not be read in time.
+	Cluster  *api.Status
+	Local    replica.Status
+	Ready    bool
+	Counters []Counter
+}
+
+// A Counter is a total since the node started. It is shown as leasemap_<Name>_total.
+type Counter struct {
+	Name, Help string
+	Value      uint64
+}
+
+// alertable are the warnings that have a series even while they are off.
+var alertable = []api.WarningCode{
+	api.WarnPartial, api.WarnStale, api.WarnIngestRefusing, api.WarnRecovering, api.WarnNoFlowSources,
+	api.WarnSourcesSilent, api.WarnSourcesBehind, api.WarnNoLeaseSource, api.WarnLeaseSourceBehind,
+	api.WarnCorrectionsQueued, api.WarnAddressChurn, api.WarnUnattributed,
+}
+
+type collector func() Snapshot
+
+// Describe sends nothing, as the series follow the groups that the node holds.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (read collector) Collect(to chan<- prometheus.Metric) {
+	s, out := read(), sink(to)
+	out.gauge("ready", "1 if this node has caught up and answers.", flag(s.Ready))
+	out.gauge("healthy", "1 if, as this node sees it, every part has all its copies and takes writes.", flag(s.Cluster != nil && s.Cluster.Healthy))
+	for _, c := range s.Counters {
+		out.send(prometheus.CounterValue, c.Name+"_total", c.Help, float64(c.Value), nil)
+	}
+	out.local(s.Local)
+	if s.Cluster != nil {
+		out.cluster(s.Cluster)
+	}
+}
+
+type sink chan<- prometheus.Metric
+
+func (out sink) send(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("leasemap_"+name, help, nil, labels), kind, value)
+}
+
+func (out sink) gauge(name, help string, value float64) {
+	out.send(prometheus.GaugeValue, name, help, value, nil)
+}
+
+func (out sink) local(s replica.Status) {
+	out.gauge("disk_free_bytes", "Free bytes on the data directory's disk.", float64(s.Disk.Free))
+	out.gauge("disk_size_bytes", "Size of the data directory's disk.", float64(s.Disk.Total))
+	out.gauge("log_bytes", "Bytes of write-ahead log kept, raw flows included.", float64(s.Disk.LogBytes))
+	out.send(prometheus.CounterValue, "wal_written_bytes_total", "Bytes written to the write-ahead log.", float64(s.Disk.WrittenBytes), nil)
+	out.gauge("disk_pressure", "1 while this node's disk is too full or too slow for more flows.", flag(s.Disk.Pressure != ""))
+	for _, g := range s.Groups {
+		group := prometheus.Labels{"group": g.Name}
+		out.send(prometheus.GaugeValue, "group_leader", "1 if this node leads the group.", flag(g.Role == "leader"), group)
+		out.send(prometheus.GaugeValue, "group_term", "The group's Raft term, which rises with each election.", float64(g.Term), group)
+		out.send(prometheus.GaugeValue, "group_applied_index", "The last entry that this replica applied.", float64(g.Applied), group)
+		out.send(prometheus.GaugeValue, "group_lag_entries", "Committed entries that this replica has yet to apply.", float64(g.Commit-min(g.Commit, g.Applied)), group)
+		if g.Role == "leader" {
+			out.send(prometheus.GaugeValue, "group_missing_copies", "Voters that are down or behind, as the leader sees it.", float64(g.Voters-g.Copies), group)
+		}
+	}
+	down, offset := 0, time.Duration(0)
+	for _, p := range s.Peers {
+		if offset = max(offset, p.ClockOffset.Abs()); !p.Up {
+			down++
+		}
+	}
+	out.gauge("peers_down", "Members that this node can't reach.", float64(down))
+	out.gauge("clock_offset_seconds", "The furthest that a peer's clock is from this node's.", offset.Seconds())
+}
+
+func (out sink) cluster(s *api.Status) {
+	lag := func(name, help string, t time.Time) {
+		if t.Unix() > 0 {
+			out.gauge(name, help, s.Clock.Sub(t).Seconds())
+		}
+	}
+	lag("answer_lag_seconds", "How far this node's answers trail what was acknowledged.", s.AsOf)
+	lag("settled_lag_seconds", "How far settled_before trails the clock. Absent until a window settles.", s.SettledBefore)
+	lag("final_lag_seconds", "How far final_before trails the clock. Absent until a window is final.", s.FinalBefore)
+	out.send(prometheus.CounterValue, "cluster_flows_total", "Flows that the whole cluster has acknowledged.", float64(s.Flows), nil)
+	out.send(prometheus.CounterValue, "cluster_late_flows_total", "Flows in the whole cluster's late ledger.", float64(s.LateFlows), nil)
+	out.gauge("flow_sources", "Probes that the watermarks wait for, silent ones included.", float64(s.FlowSources))
+	out.gauge("silent_sources", "Probes whose progress has stopped.", float64(s.SilentSources))
+	out.gauge("correction_lag_seconds", "Age of the oldest lease change that is not yet applied.", s.CorrectionLagSeconds)
+	out.gauge("correction_backlog_flows", "Flows that wait to be checked against changed leases.", float64(s.CorrectionBacklog))
+	out.gauge("address_churn", "Addresses that changed hands in the last minute.", float64(s.AddressChurn))
+	for _, code := range alertable {
+		on := slices.ContainsFunc(s.Warnings, func(w api.Warning) bool { return w.Code == code })
+		out.send(prometheus.GaugeValue, "warning", "1 while answers about the last 5 minutes carry the warning.", flag(on), prometheus.Labels{"code": string(code)})
+	}
+}
+
+func flag(on bool) float64 {
+	if on {
+		return 1
+	}
+	return 0
+}

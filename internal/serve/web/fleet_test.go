@@ -1,0 +1,146 @@
+package web_test
+
+import (
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/testkit/programtest"
+	"github.com/leasemap/leasemap/internal/tools/local"
+)
+
+// markup is a service's name that would run, and fetch, if it were ever parsed.
+const markup = `<script>document.title="run"</script><img src=x>`
+
+// crowd is how many services call dns.
+const crowd = 9000
+
+// A fleet is a real three-node cluster, and the sender of its flows and leases. It
+// states its progress, so the test decides what is settled and no timer does.
+type fleet struct {
+	tb      testing.TB
+	cluster *local.Cluster
+	client  *client.Client
+	// settled is where both watermarks stand. All that the test adds later is open.
+	settled   time.Time
+	addresses map[string]netip.Addr
+	last      netip.Addr
+	seq       uint64
+}
+
+func startFleet(tb testing.TB) *fleet {
+	tb.Helper()
+	dir := tb.TempDir()
+	binary, err := programtest.Build(dir)
+	check(tb, err)
+	port, err := local.FreePort(0, 3)
+	check(tb, err)
+	cluster, err := local.Open(local.Options{Dir: filepath.Join(dir, "cluster"), Binary: binary, Nodes: 3, Port: port, Attached: true})
+	check(tb, err)
+	tb.Cleanup(func() { check(tb, cluster.Destroy()) })
+	check(tb, cluster.Up(tb.Context()))
+	c, err := client.New(client.Config{Nodes: cluster.Addrs()})
+	check(tb, err)
+	tb.Cleanup(c.Close)
+
+	f := &fleet{
+		tb: tb, cluster: cluster, client: c, settled: time.Now().Add(-40 * time.Second).Truncate(10 * time.Second),
+		addresses: map[string]netip.Addr{}, last: netip.MustParseAddr("10.0.0.0"),
+	}
+	f.writeHistory()
+	return f
+}
+
+func check(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+// writeHistory sends the final past: a shop around checkout, and a crowd around dns.
+func (f *fleet) writeHistory() {
+	events := []api.Event{
+		f.deploy("edge-gw", api.RoleGateway),
+		{Kind: api.Route, Time: f.settled.Add(-time.Hour), Service: "edge-gw", Port: 443, Backend: "checkout", BackendPort: 80},
+	}
+	for _, name := range []string{"checkout", "cart", "storefront", "mobile", "search", "payments", "old-cron", "thumbnailer", "dns", "east", "west", "ledger", markup} {
+		events = append(events, f.deploy(name, api.RoleService))
+	}
+	then := f.settled.Add(-10 * time.Second)
+	var flows []api.Flow
+	call := func(n int, at time.Time, caller, callee string, port uint16) {
+		flows = append(flows, f.calls(n, at, caller, callee, port)...)
+	}
+	call(50, then, "cart", "checkout", 80)
+	call(20, then, "mobile", "edge-gw", 443)
+	call(5, then, "search", "edge-gw", 9999) // No route, so it is only a possible caller.
+	call(25, then, "edge-gw", "checkout", 80)
+	call(3, then, markup, "checkout", 80)
+	call(30, then, "checkout", "payments", 80)
+	call(40, then, "storefront", "cart", 80)
+	call(40, then, "east", "ledger", 80)
+	call(36, then, "west", "ledger", 80)
+	call(9, f.settled.Add(-6*time.Minute), "old-cron", "checkout", 80)
+	for i := range crowd {
+		name := fmt.Sprintf("job-%04d", i)
+		events = append(events, f.deploy(name, api.RoleService))
+		call(2, then, name, "dns", 53)
+	}
+	f.sendLeases(events...)
+	f.sendFlows(flows)
+	f.awaitFinal()
+}
+
+func (f *fleet) awaitFinal() {
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		answer, err := f.client.Edges(f.tb.Context(), client.Query{Callee: "checkout"})
+		if err == nil && !answer.FinalBefore.Before(f.settled) && !answer.Stale {
+			return
+		}
+		if time.Now().After(deadline) {
+			f.tb.Fatalf("the history did not become final: %v, %+v", err, answer.Warnings)
+		}
+	}
+}
+
+// deploy gives a service an address of its own, from an hour ago.
+func (f *fleet) deploy(service string, role api.Role) api.Event {
+	f.last = f.last.Next()
+	f.addresses[service] = f.last
+	return api.Event{Kind: api.Acquire, Time: f.settled.Add(-time.Hour), Address: f.last, Workload: service + "-1", Service: service, Role: role}
+}
+
+// calls returns n flows between the addresses that two services were deployed on.
+func (f *fleet) calls(n int, at time.Time, caller, callee string, port uint16) []api.Flow {
+	flows := make([]api.Flow, n)
+	for i := range flows {
+		flows[i] = api.Flow{Time: at, Src: netip.AddrPortFrom(f.addresses[caller], uint16(40000+i)), Dst: netip.AddrPortFrom(f.addresses[callee], port)}
+	}
+	return flows
+}
+
+func (f *fleet) sendLeases(events ...api.Event) {
+	response, err := f.client.SendLeases(f.tb.Context(), api.LeaseRequest{Source: "scheduler", CompleteBefore: f.settled, Events: events})
+	if err != nil || len(response.TooLate) > 0 {
+		f.tb.Fatalf("send leases: %v, %+v", err, response)
+	}
+}
+
+func (f *fleet) sendFlows(flows []api.Flow) {
+	f.seq++
+	var response api.FlowResponse
+	err := f.client.Post(f.tb.Context(), "/v1/flows", api.FlowRequest{Source: "probe", Run: "1", Seq: f.seq, CompleteBefore: f.settled, Flows: flows}, &response)
+	if err != nil || response.Status == api.Late {
+		f.tb.Fatalf("send flows: %v, %+v", err, response)
+	}
+}
+
+// url returns the address of the map on a node.
+func (f *fleet) url(node int, query string) string {
+	return "http://" + f.cluster.Addr(node) + "/" + query
+}

@@ -1,0 +1,144 @@
+// Package bench plays a simulated fleet into a cluster, measures what that costs and
+// how long everything takes, and checks every final window against the fleet's truth.
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/tools/fleet"
+)
+
+// Options describe one run.
+type Options struct {
+	// Plan is the load. If it has no Start, it starts when the cluster is ready.
+	Plan *fleet.Plan
+	// Part is this machine's share of the probes. Part 0 also plays the leases and
+	// the readers, and takes the measurements.
+	Part fleet.Part
+	// Queries is how many questions the readers ask a second.
+	Queries int
+	// Target is the cluster. If it has no nodes, a cluster is started as Local says.
+	Target Target
+	Local  Local
+	// ProbeCommand starts a process that calls [PlayJob] with its input and output.
+	ProbeCommand []string
+	// ProfileDir, if set, gets a CPU profile of each node.
+	ProfileDir string
+	// Log gets a line for each stage of the run.
+	Log io.Writer
+}
+
+// A Target says how to reach a cluster.
+type Target struct {
+	Nodes []string
+	// Token must allow sending, reading and administering. CA is a file's path.
+	Token, CA string
+	Transport client.Transport
+}
+
+func (t Target) config() (config client.Config, err error) {
+	config = client.Config{Nodes: t.Nodes, Token: t.Token, Transport: t.Transport}
+	if t.CA != "" {
+		config.TLS, err = client.LoadCA(t.CA)
+	}
+	return config, err
+}
+
+func (t Target) connect() (*client.Client, error) {
+	config, err := t.config()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
+// A panel has one client for each node.
+type panel []*client.Client
+
+// panel returns clients that each ask their own node. With failover, each turns to
+// the others when its own fails or is slow.
+func (t Target) panel(failover bool) (panel, error) {
+	config, err := t.config()
+	if err != nil {
+		return nil, err
+	}
+	config.OnlyNodes = true
+	clients := make(panel, len(t.Nodes))
+	for i, node := range t.Nodes {
+		if config.Nodes = []string{node}; failover {
+			config.Nodes = append(append(config.Nodes, t.Nodes[i+1:]...), t.Nodes[:i]...)
+		}
+		if clients[i], err = client.New(config); err != nil {
+			return nil, err
+		}
+	}
+	return clients, nil
+}
+
+func (p panel) inTurn(n int) *client.Client { return p[n%len(p)] }
+
+func (p panel) close() {
+	for _, c := range p {
+		c.Close()
+	}
+}
+
+// Vary changes a plan to one of the named shapes of traffic.
+func Vary(plan *fleet.Plan, shape string) error {
+	switch shape {
+	case "kestrel":
+	case "uniform":
+		plan.Shape.Uniform = true
+	case "ipv6":
+		plan.Shape.IPv6 = true
+	case "addresses10x":
+		plan.Shape.Containers *= 10
+	default:
+		return fmt.Errorf("shape %q is not kestrel, uniform, ipv6, addresses10x or json", shape)
+	}
+	return nil
+}
+
+// Stage changes a plan to one of the named scenarios.
+func Stage(plan *fleet.Plan, scenario string) error {
+	switch scenario {
+	case "steady":
+	case "hot-key":
+		plan.Shape.HotKey, plan.HotProbe = true, true
+	case "memory":
+		plan.MinLate, plan.MaxLate = fleet.MaxLateness-5*time.Second, fleet.MaxLateness
+	case "corrections":
+		plan.Burst, plan.MaxLate, plan.Shape.Redeploy.Early = true, fleet.MaxLateness, []string{fleet.Gateway}
+		if least := fleet.FirstRedeploy + plan.MaxLate + 30*time.Second; plan.Duration < least {
+			return fmt.Errorf("the corrections scenario needs a duration of at least %v", least)
+		}
+	case "overload":
+		plan.GiveUp = true
+	default:
+		return fmt.Errorf("scenario %q is not steady, hot-key, memory, corrections or overload", scenario)
+	}
+	return nil
+}
+
+func (o *Options) check() error {
+	remote := len(o.Target.Nodes) > 0
+	switch {
+	case o.Queries < 0:
+		return errors.New("the number of queries a second can't be negative")
+	case o.Plan.Warmup < 0 || o.Plan.Warmup >= o.Plan.Duration:
+		return errors.New("the warm-up must be shorter than the duration")
+	case o.Part != fleet.Whole && (!remote || o.Plan.Start.IsZero()):
+		return errors.New("parts need --to and --start, the same for each")
+	case remote && (o.Local.Fault.Kind != "" || o.Local.Pin != 0 || o.Local.Cgroup != ""):
+		return errors.New("faults, pinning and memory caps need a cluster that bench starts itself")
+	case !o.Plan.Start.IsZero() && time.Until(o.Plan.Start) < 0:
+		return fmt.Errorf("the start, %s, has passed", o.Plan.Start.Format(time.RFC3339))
+	}
+	return errors.Join(o.Plan.Check(), o.Local.Fault.check(o.Local.Nodes, o.Plan.Duration))
+}
+
+func (o *Options) logf(format string, args ...any) { fmt.Fprintf(o.Log, format+"\n", args...) }

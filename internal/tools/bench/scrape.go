@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/wait"
+)
+
+const (
+	scrapeLimit = time.Second
+	// profileLength is how much of the steady span's end a CPU profile covers.
+	profileLength = 30 * time.Second
+)
+
+// A scraper reads the pages that are about one node: its metrics and its profiles.
+type scraper struct {
+	nodes []string // Base URLs.
+	token string
+	http  *http.Client
+}
+
+// newScraper returns one for every node of the cluster, be it in the target or not.
+func newScraper(ctx context.Context, target Target, c *client.Client) (*scraper, error) {
+	config, err := target.config()
+	if err != nil {
+		return nil, err
+	}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	addresses := target.Nodes
+	if len(status.Nodes) > len(addresses) {
+		addresses = nil
+		for _, node := range status.Nodes {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	scheme := "http://"
+	if config.TLS != nil || strings.HasPrefix(target.Nodes[0], "https://") {
+		scheme = "https://"
+	}
+	s := &scraper{token: config.Token, http: &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS}}}
+	for _, address := range addresses {
+		if !strings.Contains(address, "://") {
+			address = scheme + address
+		}
+		s.nodes = append(s.nodes, address)
+	}
+	return s, nil
+}
+
+func (s *scraper) close() { s.http.CloseIdleConnections() }
+
+func (s *scraper) get(ctx context.Context, node int, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.nodes[node]+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	if s.token != "" {
+		request.Header.Set("Authorization", "Bearer "+s.token)
+	}
+	response, err := s.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answered %s", request.URL, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
+
+// metrics returns those of a node's metrics that have no labels.
+func (s *scraper) metrics(ctx context.Context, node int) (map[string]float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, scrapeLimit)
+	defer cancel()
+	page, err := s.get(ctx, node, "/metrics")
+	values := map[string]float64{}
+	for line := range strings.Lines(string(page)) {
+		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			values[name] = value
+		}
+	}
+	return values, err
+}
+
+// saveProfiles saves each node's CPU profile for the end of the steady span, and
+// then its heap profile. A node that can't give one does not spoil the run.
+func (r *run) saveProfiles(ctx context.Context, s *scraper) error {
+	if err := os.MkdirAll(r.ProfileDir, 0o755); err != nil {
+		return err
+	}
+	from, until := r.Plan.Steady()
+	length := max(time.Second, min(profileLength, until.Sub(from)))
+	if !wait.Until(ctx, until.Add(-length)) {
+		return ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*profileLength)
+	defer cancel()
+	save := func(node int, kind, page string) {
+		profile, err := s.get(ctx, node, "/debug/pprof/"+page)
+		if err == nil {
+			err = os.WriteFile(filepath.Join(r.ProfileDir, fmt.Sprintf("node-%d.%s.pprof", node, kind)), profile, 0o644)
+		}
+		if err != nil {
+			r.logf("no %s profile of node %d: %v", kind, node, err)
+		}
+	}
+	var nodes sync.WaitGroup
+	for node := range s.nodes {
+		nodes.Go(func() {
+			save(node, "cpu", fmt.Sprintf("profile?seconds=%.0f", length.Seconds()))
+			save(node, "heap", "heap")
+		})
+	}
+	nodes.Wait()
+	return nil
+}

@@ -1,0 +1,116 @@
+package fleet
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	canaryPrefix      = "canary-"
+	canariesPerSecond = 20
+	// canarySinks is how many seconds pass before a callee and its callers' addresses
+	// are used again. It is longer than any lease is late.
+	canarySinks = 200
+	// canaryTenants is how many services take turns at an address, so an edge is new
+	// for 32 × 200 s, which is longer than the hour that confirms one.
+	canaryTenants = 32
+	// minCanaryAge lets the flows arrive before the leases that correct them.
+	minCanaryAge = 4 * time.Second
+)
+
+// Canaries are one second's marked flows, each on a new edge into Callee. They ride
+// in the batches of ordinary probes, chosen afresh each second, so they reach every
+// flow log. Each comes from an address that has just changed hands, and the lease
+// events that say so arrive together, seconds later.
+type Canaries struct {
+	Callee string
+	// The flows' times are in [From, Until).
+	From, Until time.Time
+	Flows       []Canary
+}
+
+// A Canary is charged to Ghost until its lease event arrives, and then to Caller.
+type Canary struct {
+	Ghost, Caller string
+	// Due is when its batch is scheduled to be sent.
+	Due time.Time
+}
+
+// CanariesOf returns those of one of the plan's seconds, counted from 0.
+func (p *Plan) CanariesOf(second int) Canaries {
+	from := p.Start.Add(time.Duration(second) * time.Second)
+	c := Canaries{Callee: canaryCallee(second), From: from, Until: from.Add(2 * time.Second)}
+	for slot := range p.canarySlots() {
+		c.Flows = append(c.Flows, Canary{
+			Ghost:  canaryCaller(second-canarySinks, slot),
+			Caller: canaryCaller(second, slot),
+			Due:    p.schedule(p.canaryProbe(second, slot)).due(second),
+		})
+	}
+	return c
+}
+
+func (p *Plan) canarySlots() int {
+	if !p.Canaries {
+		return 0
+	}
+	return min(canariesPerSecond, p.ordinaryProbes())
+}
+
+// canaryProbe returns the probe that carries a canary. Each slot has its own range of probes.
+func (p *Plan) canaryProbe(second, slot int) int {
+	stride := p.ordinaryProbes() / p.canarySlots()
+	return slot*stride + int(mix(uint64(second*canariesPerSecond+slot))%uint64(stride))
+}
+
+// canaryIn returns the slot of the canary in a probe's batch, if it has one.
+func (p *Plan) canaryIn(probe, second int) (slot int, ok bool) {
+	if !p.Canaries {
+		return 0, false
+	}
+	slot = probe / (p.ordinaryProbes() / p.canarySlots())
+	return slot, slot < p.canarySlots() && p.canaryProbe(second, slot) == probe
+}
+
+func canaryCallee(second int) string {
+	return fmt.Sprintf("%ssink-%d", canaryPrefix, second%canarySinks)
+}
+
+// canaryCaller returns who takes a slot's address in the given second. The first
+// tenants have seconds from -canarySinks.
+func canaryCaller(second, slot int) string {
+	return fmt.Sprintf("%s%d-%d", canaryPrefix, slot, (second+canarySinks)/canarySinks%canaryTenants)
+}
+
+func isCanary(e api.Edge) bool {
+	return strings.HasPrefix(e.Caller, canaryPrefix) && strings.HasPrefix(e.Callee, canaryPrefix) && len(e.Via) == 0
+}
+
+// canaryAddress returns a slot's address. The slot after the last is the callee's.
+func (w *World) canaryAddress(second, slot int) address {
+	return w.address(canaryNetwork, uint32((second+canarySinks)%canarySinks*(canariesPerSecond+1)+slot))
+}
+
+// canaryFlow returns a canary's flow at t, and adds it to truth.
+func (w *World) canaryFlow(second, slot int, t int64, truth Truth) wire.Flow {
+	caller, callee := canaryCaller(second, slot), canaryCallee(second)
+	truth.add(hop.Time(t).Window(), DigestOf(
+		[]api.Hop{{Caller: caller, Callee: callee, Flows: 1}}, []api.Edge{{Caller: caller, Callee: callee, Flows: 1}}, nil))
+	flow := wire.Flow{Time: t, SrcPort: firstEphemeralPort, DstPort: 443}
+	w.spell(&flow.Src, w.canaryAddress(second, slot))
+	w.spell(&flow.Dst, w.canaryAddress(second, canariesPerSecond))
+	return flow
+}
+
+// canaryLease returns the event by which a service takes a slot's address.
+func (w *World) canaryLease(second, slot int, service string, at time.Time) api.Event {
+	return api.Event{
+		Kind: api.Acquire, Time: at, Address: w.netip(w.canaryAddress(second, slot)),
+		Service: service, Workload: fmt.Sprintf("%s-%d-%d", service, at.Unix(), second+canarySinks),
+	}
+}

@@ -1,0 +1,153 @@
+package fleet
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// repeatOneIn is how rarely the scheduler delivers an event a second time.
+const repeatOneIn = 20
+
+// A delivery is a lease event on its way from the scheduler.
+type delivery struct {
+	event   api.Event
+	arrives time.Time
+	// canaries is the second whose canaries the event corrects, or notCanary.
+	canaries int
+}
+
+const notCanary = -1
+
+// A scheduler knows every lease event, and when each reaches the sender.
+type scheduler struct {
+	world *World
+	plan  *Plan
+	// known is the time up to which events have been put in transit, and
+	// canarySeconds the number of seconds whose canaries' events have.
+	known         time.Time
+	canarySeconds int
+	transit       []delivery
+}
+
+func newScheduler(w *World, plan *Plan) *scheduler {
+	return &scheduler{world: w, plan: plan, known: plan.Start.Add(-plan.Preroll)}
+}
+
+// census yields the routes, and a lease for each container that runs as the plan begins.
+func (s *scheduler) census(yield func(api.Event) bool) {
+	w, at := s.world, s.plan.Start.Add(-s.plan.Preroll)
+	var events []api.Event
+	for i, backend := range w.routes {
+		events = append(events, api.Event{
+			Kind: api.Route, Time: hop.At(at).Floor().UTC(), // A route counts only in windows that it spans.
+			Service: Gateway, Port: uint16(firstRoutedPort + i),
+			Backend: w.services[backend].name, BackendPort: w.services[backend].port,
+		})
+	}
+	// The canaries' first tenants precede the start, when the first of them is replaced.
+	for second := 0; s.plan.Canaries && second < canarySinks; second++ {
+		before := at.Add(-time.Nanosecond)
+		events = append(events, w.canaryLease(second, canariesPerSecond, canaryCallee(second), before))
+		for slot := range s.plan.canarySlots() {
+			events = append(events, w.canaryLease(second-canarySinks, slot, canaryCaller(second-canarySinks, slot), before))
+		}
+	}
+	for _, e := range events {
+		if !yield(e) {
+			return
+		}
+	}
+	for _, r := range []*ring{&w.redeploy, &w.steady} {
+		newest := r.newest(at.UnixNano())
+		for tenure := newest - r.seats + 1; tenure <= newest; tenure++ {
+			if !yield(w.leaseEvent(api.Acquire, r, tenure, at)) {
+				return
+			}
+		}
+	}
+}
+
+func (w *World) leaseEvent(kind api.EventKind, r *ring, tenure int64, at time.Time) api.Event {
+	s := &w.services[w.owners[r.seat(tenure)]]
+	e := api.Event{
+		Kind: kind, Time: at.UTC(), Address: w.netip(w.address(containerNetwork, r.address(tenure))),
+		// Seats of the two rings differ, so the seat and the lap name one life.
+		Workload: s.name + "-" + strconv.FormatInt(tenure/r.seats, 36) + "-" + strconv.FormatInt(int64(r.seat(tenure)), 36),
+	}
+	if kind == api.Acquire {
+		e.Service = s.name
+		if s.role != api.RoleService {
+			e.Role = s.role
+		}
+	}
+	return e
+}
+
+// advance puts in transit the events that happen up to now.
+func (s *scheduler) advance(now time.Time) {
+	if !now.After(s.known) {
+		return
+	}
+	for _, r := range []*ring{&s.world.redeploy, &s.world.steady} {
+		for tenure, last := r.newest(s.known.UnixNano())+1, r.newest(now.UnixNano()); tenure <= last; tenure++ {
+			at := time.Unix(0, r.restartTime(tenure))
+			s.dispatch(s.world.leaseEvent(api.Release, r, tenure-r.seats, at), 2*uint64(tenure))
+			s.dispatch(s.world.leaseEvent(api.Acquire, r, tenure, at), 2*uint64(tenure)+1)
+		}
+	}
+	for ; s.plan.Canaries && s.canarySeconds < s.plan.Seconds(); s.canarySeconds++ {
+		if s.plan.Start.Add(time.Duration(s.canarySeconds) * time.Second).After(now) {
+			break
+		}
+		s.dispatchCanaries(s.canarySeconds)
+	}
+	s.known = now
+}
+
+func (s *scheduler) dispatch(e api.Event, id uint64) {
+	luck := mix(id ^ mix(s.plan.Shape.Seed+2))
+	s.transit = append(s.transit, delivery{e, s.arrival(e.Time, s.plan.MinLate, luck), notCanary})
+	if luck%repeatOneIn == 0 {
+		s.transit = append(s.transit, delivery{e, s.arrival(e.Time, s.plan.MinLate, mix(luck)), notCanary})
+	}
+}
+
+func (s *scheduler) dispatchCanaries(second int) {
+	c := s.plan.CanariesOf(second)
+	arrives := s.arrival(c.From, max(minCanaryAge, s.plan.MinLate), mix(uint64(second)^mix(s.plan.Shape.Seed+3)))
+	for slot, canary := range c.Flows {
+		s.transit = append(s.transit, delivery{s.world.canaryLease(second, slot, canary.Caller, c.From), arrives, second})
+	}
+}
+
+// arrival returns when an event of time t reaches the sender.
+func (s *scheduler) arrival(t time.Time, least time.Duration, luck uint64) time.Time {
+	redeploy := s.plan.Shape.Redeploy
+	if since := t.Sub(redeploy.At); s.plan.Burst && since >= 0 && since%redeploy.Every < s.plan.MaxLate {
+		return t.Add(s.plan.MaxLate - since%redeploy.Every)
+	}
+	spread := uint64(max(0, s.plan.MaxLate-least)) + 1
+	return t.Add(least + time.Duration(luck>>8%spread))
+}
+
+// take removes the deliveries that have arrived by now. It also returns the time
+// before which no event is still to come.
+func (s *scheduler) take(now time.Time) (arrived []delivery, completeBefore time.Time) {
+	completeBefore = s.known
+	s.transit = slices.DeleteFunc(s.transit, func(d delivery) bool {
+		if !d.arrives.After(now) {
+			arrived = append(arrived, d)
+			return true
+		}
+		if d.event.Time.Before(completeBefore) {
+			completeBefore = d.event.Time
+		}
+		return false
+	})
+	slices.SortStableFunc(arrived, func(a, b delivery) int { return a.arrives.Compare(b.arrives) })
+	return arrived, completeBefore
+}

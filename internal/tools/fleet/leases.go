@@ -1,0 +1,134 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/wait"
+)
+
+const (
+	leaseSource = "scheduler"
+	// leaseTick is how often the scheduler's sender passes on what has reached it.
+	leaseTick = 200 * time.Millisecond
+	// censusChunk keeps each request of the first leases near 1.5 MB.
+	censusChunk = 10_000
+	// censusLead is how early they may go: a cluster refuses times over 60 s ahead.
+	censusLead = 50 * time.Second
+)
+
+// Leases plays a plan's lease events. One generator plays them for the whole fleet.
+type Leases struct {
+	// OnCanaries, if set, hears that the leases of a second's canaries were acknowledged.
+	OnCanaries func(second int, at time.Time)
+	// Sent counts the acknowledged events, and TooLate those from before the settled
+	// time. Read them once Play has returned.
+	Sent, TooLate int
+
+	plan      *Plan
+	scheduler *scheduler
+	client    *client.Client
+}
+
+// NewLeases returns a sender of lease events through c. The world must have the plan's shape.
+func NewLeases(w *World, plan *Plan, c *client.Client) *Leases {
+	return &Leases{plan: plan, scheduler: newScheduler(w, plan), client: c}
+}
+
+// Play sends the leases of all running containers at once, and then each event as it
+// reaches the sender. When the plan ends, or ctx does, it sends what is still in
+// transit and ends the source.
+func (l *Leases) Play(ctx context.Context) error {
+	if !wait.Until(ctx, l.plan.Start.Add(-censusLead)) {
+		return ctx.Err()
+	}
+	err := l.sendCensus(ctx)
+	for next := time.Now(); err == nil && next.Before(l.plan.End()) && wait.Until(ctx, next); next = next.Add(leaseTick) {
+		next = time.Now()
+		err = l.tick(ctx, next)
+	}
+	if err == nil || ctx.Err() != nil {
+		err = l.end(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("send lease events: %w", err)
+	}
+	return ctx.Err()
+}
+
+func (l *Leases) sendCensus(ctx context.Context) error {
+	var chunk []api.Event
+	for e := range l.scheduler.census {
+		if chunk = append(chunk, e); len(chunk) == censusChunk {
+			if err := l.send(ctx, chunk, api.LeaseRequest{}); err != nil {
+				return err
+			}
+			chunk = chunk[:0]
+		}
+	}
+	return l.send(ctx, chunk, api.LeaseRequest{})
+}
+
+func (l *Leases) tick(ctx context.Context, now time.Time) error {
+	l.scheduler.advance(now)
+	arrived, completeBefore := l.scheduler.take(now)
+	progress := api.LeaseRequest{Now: now}
+	if l.plan.Stated {
+		// Before the start, the scheduler knows the future up to it.
+		progress = api.LeaseRequest{CompleteBefore: min(hop.At(completeBefore), hop.At(now)).UTC()}
+	}
+	if err := l.send(ctx, eventsOf(arrived), progress); err != nil {
+		l.scheduler.transit = append(l.scheduler.transit, arrived...)
+		return err
+	}
+	acknowledged, told := time.Now(), map[int]bool{notCanary: true}
+	for _, d := range arrived {
+		if !told[d.canaries] && l.OnCanaries != nil {
+			told[d.canaries] = true
+			l.OnCanaries(d.canaries, acknowledged)
+		}
+	}
+	return nil
+}
+
+// end sends every event up to the last flow, so that its window need not wait to settle.
+func (l *Leases) end(ctx context.Context) error {
+	last := hop.At(l.plan.End())
+	if ctx.Err() != nil {
+		last = min(last, hop.At(time.Now()))
+	}
+	ctx, cancel := farewell(ctx)
+	defer cancel()
+	l.scheduler.advance(last.UTC())
+	return l.send(ctx, eventsOf(l.scheduler.transit), api.LeaseRequest{CompleteBefore: last.UTC(), Last: true})
+}
+
+// send sends events in as few requests as may be. The last one carries progress.
+func (l *Leases) send(ctx context.Context, events []api.Event, progress api.LeaseRequest) error {
+	for done := false; !done; {
+		var request api.LeaseRequest
+		n := min(len(events), api.MaxEvents)
+		if done = n == len(events); done {
+			request = progress
+		}
+		request.Source, request.Clock, request.Events = leaseSource, time.Now(), events[:n]
+		response, err := l.client.SendLeases(ctx, request)
+		if err != nil {
+			return err
+		}
+		l.Sent, l.TooLate, events = l.Sent+n, l.TooLate+len(response.TooLate), events[n:]
+	}
+	return nil
+}
+
+func eventsOf(deliveries []delivery) []api.Event {
+	events := make([]api.Event, len(deliveries))
+	for i, d := range deliveries {
+		events[i] = d.event
+	}
+	return events
+}

@@ -1,0 +1,99 @@
+package fleet
+
+import (
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A rowHash stands for a row of an answer, without its count.
+type rowHash uint64
+
+func hashRow(fields ...string) rowHash {
+	row := make([]byte, 0, 128)
+	for _, field := range fields {
+		row = append(append(row, field...), 0)
+	}
+	return rowHash(xxhash.Sum64(row))
+}
+
+func hashHop(h api.Hop) rowHash { return hashRow("hop", h.Caller, h.Callee, strconv.Itoa(int(h.Port))) }
+
+func hashRelay(r api.Relay) rowHash { return hashRow("relay", r.Caller, r.Callee) }
+
+func hashEdge(e api.Edge) rowHash {
+	return hashRow(append([]string{"edge", e.Caller, e.Callee, strconv.FormatBool(e.Unresolved)}, e.Via...)...)
+}
+
+// A Sum condenses rows: their flows, and each row's hash times its flows, modulo 2⁶⁴.
+// Sums add up in any order and grouping, and one flow on a wrong row changes them.
+type Sum struct {
+	Flows int64  `json:"n"`
+	Hash  uint64 `json:"h,string"`
+}
+
+func (s *Sum) add(row rowHash, flows int64) {
+	s.Flows += flows
+	s.Hash += uint64(row) * uint64(flows)
+}
+
+func (s Sum) plus(t Sum) Sum { return Sum{s.Flows + t.Flows, s.Hash + t.Hash} }
+
+// A Digest condenses one window.
+type Digest struct {
+	Hops   Sum `json:"hops"`
+	Edges  Sum `json:"edges"`
+	Relays Sum `json:"relays"`
+}
+
+func (d *Digest) count(c *call) {
+	d.Hops.add(c.hop, 1)
+	if c.relayed {
+		d.Relays.add(c.path, 1)
+	} else {
+		d.Edges.add(c.path, 1)
+	}
+}
+
+// DigestOf condenses a window as a cluster reports it.
+func DigestOf(hops []api.Hop, edges []api.Edge, relays []api.Relay) Digest {
+	var d Digest
+	for _, h := range hops {
+		d.Hops.add(hashHop(h), h.Flows)
+	}
+	for _, e := range edges {
+		d.Edges.add(hashEdge(e), e.Flows)
+	}
+	for _, r := range relays {
+		d.Relays.add(hashRelay(r), r.Flows)
+	}
+	return d
+}
+
+// Truth is what each window must hold once it is final.
+type Truth map[hop.Window]Digest
+
+// Add adds the truth of other batches.
+func (t Truth) Add(other Truth) {
+	for window, d := range other {
+		t.add(window, d)
+	}
+}
+
+func (t Truth) add(window hop.Window, d Digest) {
+	sum := t[window]
+	t[window] = Digest{sum.Hops.plus(d.Hops), sum.Edges.plus(d.Edges), sum.Relays.plus(d.Relays)}
+}
+
+// RealEdges returns a test of whether the fleet ever makes an edge's call by that
+// path. An edge that fails it is false, whatever was acknowledged.
+func (w *World) RealEdges() func(api.Edge) bool {
+	paths := make(map[rowHash]bool, len(w.calls))
+	for i := range w.calls {
+		paths[w.calls[i].path] = true
+	}
+	return func(e api.Edge) bool { return paths[hashEdge(e)] || isCanary(e) }
+}

@@ -1,0 +1,262 @@
+package fleet
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/tools/fleet/fleettest"
+	"github.com/leasemap/leasemap/internal/tools/recompute"
+	"github.com/leasemap/leasemap/wire"
+)
+
+var testStart = time.Date(2027, 1, 5, 3, 0, 3, 7, time.UTC)
+
+// smallPlan has two redeploys, and enough churn that most addresses change hands.
+func smallPlan(seed uint64) *Plan {
+	p := &Plan{
+		Shape: Kestrel(seed).Scaled(0.025), Start: testStart, Duration: 70 * time.Second,
+		Rate: 600, Batch: 50, Canaries: true, MaxLate: MaxLateness,
+	}
+	p.Shape.Containers, p.Shape.ChurnEvery = 1500, 50*time.Millisecond
+	p.Shape.Redeploy.Every, p.Shape.Redeploy.Length = 35*time.Second, 20*time.Second
+	p.Schedule(0)
+	return p
+}
+
+func mustWorld(t testing.TB, shape Shape) *World {
+	t.Helper()
+	w, err := NewWorld(shape)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+// allFlows returns a part's flows, and adds them to truth.
+func allFlows(w *World, p *Plan, part Part, truth Truth) (flows []wire.Flow) {
+	g := newGenerator(w)
+	for n := part.Index; n < p.Sources(); n += part.Of {
+		s := p.schedule(n)
+		for k := range s.batches {
+			flows = append(flows, g.batch(p, s, k, truth)...)
+		}
+	}
+	return flows
+}
+
+// arrivedBy returns the lease events that have reached the sender by t.
+func arrivedBy(w *World, p *Plan, t time.Time) []api.Event {
+	s := newScheduler(w, p)
+	s.advance(t)
+	arrived, _ := s.take(t)
+	return append(slices.Collect(s.census), eventsOf(arrived)...)
+}
+
+func recomputed(t *testing.T, events []api.Event, flows []wire.Flow) recompute.Result {
+	t.Helper()
+	m := recompute.New()
+	for _, e := range events {
+		if err := e.Check(); err != nil {
+			t.Fatal(err)
+		}
+		m.AddEvent(e, time.Time{})
+	}
+	m.LeasesComplete()
+	for _, f := range flows {
+		m.AddFlow(f.API())
+	}
+	return m.Result()
+}
+
+func wrongWindows(result recompute.Result, truth Truth) (wrong int) {
+	for _, w := range result {
+		if DigestOf(fleettest.Rows(w.Counts, "")) != truth[hop.At(w.Start).Window()] {
+			wrong++
+		}
+	}
+	return wrong + max(0, len(truth)-len(result))
+}
+
+func TestTruthEqualsRecomputation(t *testing.T) {
+	variants := map[string]func(*Plan){
+		"kestrel": func(*Plan) {},
+		"uniform": func(p *Plan) { p.Shape.Uniform = true },
+		"ipv6":    func(p *Plan) { p.Shape.IPv6 = true },
+		"hot key": func(p *Plan) { p.Shape.HotKey, p.HotProbe = true, true },
+		"burst":   func(p *Plan) { p.Burst, p.Shape.Redeploy.Early = true, []string{Gateway} },
+		"preroll": func(p *Plan) { p.Preroll = time.Minute },
+		// Canaries reuse their addresses after 200 s, and proxies are seldom in a window.
+		"trickle": func(p *Plan) { p.Rate, p.Batch, p.Duration = 3, 1, 220*time.Second },
+	}
+	for name, vary := range variants {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := smallPlan(uint64(len(name)))
+			vary(p)
+			w, truth := mustWorld(t, p.Shape), Truth{}
+			result := recomputed(t, arrivedBy(w, p, p.End().Add(p.MaxLate)), allFlows(w, p, Whole, truth))
+			if wrong := wrongWindows(result, truth); wrong > 0 || len(result) < 8 {
+				t.Errorf("%d of %d windows differ from the truth", wrong, len(result))
+			}
+			_, edges, _ := fleettest.Rows(result.Total(), "")
+			if isReal := w.RealEdges(); slices.ContainsFunc(edges, func(e api.Edge) bool { return !isReal(e) }) {
+				t.Error("a recomputed edge is called false")
+			}
+		})
+	}
+}
+
+func TestLeasesStillInTransitDrawFalseEdges(t *testing.T) {
+	p := smallPlan(1)
+	w, truth := mustWorld(t, p.Shape), Truth{}
+	result := recomputed(t, arrivedBy(w, p, p.End()), allFlows(w, p, Whole, truth))
+	_, edges, _ := fleettest.Rows(result.Total(), "")
+	if ghosts := slices.DeleteFunc(edges, w.RealEdges()); wrongWindows(result, truth) == 0 || len(ghosts) == 0 {
+		t.Error("the truth agrees with a map that lacks the late leases")
+	}
+}
+
+func TestPartsAddUpToTheWhole(t *testing.T) {
+	p := smallPlan(2)
+	p.HotProbe, p.Rate, p.Duration = true, 1600, 12*time.Second
+	whole, parts := Truth{}, Truth{}
+	flows := allFlows(mustWorld(t, p.Shape), p, Whole, whole)
+	for _, half := range Whole.Split(2) {
+		for _, part := range half.Split(3) {
+			allFlows(mustWorld(t, p.Shape), p, part, parts)
+		}
+	}
+	if fmt.Sprint(whole) != fmt.Sprint(parts) {
+		t.Errorf("the parts give %v, and the whole %v", parts, whole)
+	}
+	if want := (p.Rate + canariesPerSecond) * p.Seconds(); len(flows) != want {
+		t.Errorf("%d flows, want %d", len(flows), want)
+	}
+}
+
+func TestKestrelHasItsStatedShape(t *testing.T) {
+	w := mustWorld(t, Kestrel(1))
+	const n = 90_000
+	g := newGenerator(w)
+	flows := g.generate(0, testStart.UnixNano(), testStart.UnixNano()+1e9, n, Truth{})
+	counts := map[string]float64{}
+	for i, d := range g.drafts {
+		c := d.call
+		for what, is := range map[string]bool{
+			"gateway":  c.caller == gateway || c.callee == gateway,
+			"unrouted": c.callee == gateway && c.port == unroutedPort,
+			"unknown":  c.caller == outside || c.callee == outside,
+		} {
+			if is {
+				counts[what]++
+			}
+		}
+		if i > 0 && flows[i].Time < flows[i-1].Time {
+			t.Fatalf("flow %d is out of order", i)
+		}
+	}
+	for what, want := range map[string]float64{"gateway": 0.4, "unrouted": 0.02, "unknown": 0.01} {
+		if got := counts[what] / n; math.Abs(got-want) > want/10 {
+			t.Errorf("%s is on %.3f of the flows, want %.3f", what, got, want)
+		}
+	}
+	names, addresses := map[string]bool{}, map[address]bool{}
+	for _, s := range w.services[gateway:] {
+		names[s.name] = true
+	}
+	for seat := range w.seats {
+		addresses[w.addressAt(uint32(seat), testStart.Add(30*time.Second).UnixNano())] = true
+	}
+	if len(names) != 9000 || !names[Checkout] || len(addresses) != 350_000 || len(w.calls) != 300_000 {
+		t.Errorf("%d names, %d addresses and %d calls", len(names), len(addresses), len(w.calls))
+	}
+	at := testStart.Truncate(5*time.Minute).UnixNano() - 1
+	if minute, lap := w.redeploy.newest(at+60e9), w.redeploy.newest(at+300e9); minute != lap || lap != w.redeploy.newest(at)+20_000 {
+		t.Error("a redeploy does not restart 20,000 containers in its first minute and none after")
+	}
+}
+
+func TestSchedulerKeepsItsWordAboutProgress(t *testing.T) {
+	p := smallPlan(3)
+	s := newScheduler(mustWorld(t, p.Shape), p)
+	var stated, previous time.Time
+	var reordered, repeated int
+	seen := map[api.Event]bool{}
+	for now := p.Start; now.Before(p.Start.Add(3 * time.Minute)); now = now.Add(time.Second) {
+		s.advance(now)
+		arrived, completeBefore := s.take(now)
+		for _, d := range arrived {
+			e := d.event
+			if e.Time.Before(stated) || d.arrives.Before(e.Time) || d.arrives.Sub(e.Time) > MaxLateness {
+				t.Fatalf("%+v arrives at %v, after a statement of %v", e, d.arrives, stated)
+			}
+			if seen[e] {
+				repeated++
+			} else if e.Time.Before(previous) {
+				reordered++
+			}
+			seen[e], previous = true, e.Time
+		}
+		stated = completeBefore
+	}
+	if repeated == 0 || reordered == 0 || !stated.After(p.Start.Add(time.Minute)) {
+		t.Errorf("%d repeats, %d events out of order, and progress to %v", repeated, reordered, stated)
+	}
+}
+
+func TestEverySmallFleetCanBeBuilt(t *testing.T) {
+	for seed := range uint64(40) {
+		shape := Kestrel(seed).Scaled(float64(seed*seed+1) / 50_000)
+		shape.HotKey = seed%2 == 0
+		if flows := newGenerator(mustWorld(t, shape)).generate(0, 1e18, 1e18+160e9, 500, Truth{}); len(flows) != 500 {
+			t.Errorf("seed %d gave %d flows", seed, len(flows))
+		}
+	}
+}
+
+func TestHistogramNeverFlatters(t *testing.T) {
+	var odd, all Histogram
+	for i := 1; i <= 1000; i += 2 {
+		odd.Record(time.Duration(i) * time.Millisecond)
+		all.Record(time.Duration(i+1) * time.Millisecond)
+	}
+	all.Add(odd)
+	for q, exact := range map[float64]time.Duration{0.5: 500 * time.Millisecond, 0.99: 990 * time.Millisecond, 1: time.Second} {
+		if got := all.Quantile(q); got < exact || got > exact*103/100 {
+			t.Errorf("quantile %v is %v, want %v or up to 3%% more", q, got, exact)
+		}
+	}
+}
+
+func TestPartParses(t *testing.T) {
+	for text, want := range map[string]Part{"0/4": {0, 4}, "3/4": {3, 4}, "4/4": {0, 4}, "5/4": {}, "1/0": {}, "1": {}, "1/2x": {}} {
+		var got Part
+		if err := got.Set(text); got != want || (err != nil) != (want == Part{}) {
+			t.Errorf("%q gives %v and %v, want %v", text, got, err, want)
+		}
+	}
+}
+
+func BenchmarkBatch(b *testing.B) {
+	p := &Plan{Shape: Kestrel(1), Start: testStart, Rate: 5_000_000, Batch: DefaultBatch}
+	g := newGenerator(mustWorld(b, p.Shape))
+	for _, encode := range []bool{false, true} {
+		b.Run(fmt.Sprintf("encode=%v", encode), func(b *testing.B) {
+			var encoder wire.Encoder
+			var batch []byte
+			truth := Truth{}
+			for n := 0; b.Loop(); n++ {
+				if flows := g.batch(p, p.schedule(n%p.Sources()), n/p.Sources(), truth); encode {
+					batch = encoder.Append(batch[:0], wire.Header{Source: "probe-1", Run: "run", Seq: 1}, flows)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*p.Batch), "ns/flow")
+			b.ReportMetric(float64(len(batch))/float64(p.Batch), "bytes/flow")
+		})
+	}
+}

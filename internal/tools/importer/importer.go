@@ -1,0 +1,233 @@
+// Package importer loads a set of records into a cluster, so that each flow counts
+// once and no window becomes final before all are in.
+package importer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/tools/records"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// sourcesPerFile spreads a large file over several flow logs. It is part of its
+	// batches' names, so a change would count a second import twice.
+	sourcesPerFile = 4
+	// inFlight batches of 250 KB keep three nodes busy, and leave room for probes.
+	inFlight = 12
+	// run is the same for every import, since a source's name stands for its flows.
+	run = "file"
+)
+
+// Options tune an import.
+type Options struct {
+	// Patience is how long one request is retried before the import gives up.
+	Patience time.Duration
+	// OnSent, if set, is told of each so many records sent, from several goroutines.
+	OnSent func(records int)
+}
+
+// A Result says what became of the records.
+type Result struct {
+	// Flows counts them by their batch's fate.
+	Flows map[client.Fate]int
+	// From and To are whole seconds that bound the flows' times.
+	From, To time.Time
+	// Events counts those acknowledged. TooLate of them count only from later on,
+	// at the latest from EffectiveFrom.
+	Events, TooLate int
+	EffectiveFrom   time.Time
+	// Refusal is the reason given for the first refused batch.
+	Refusal error
+}
+
+// An Unfinished import may have left sources that hold the watermarks back.
+type Unfinished struct {
+	Err         error
+	LeaseSource string
+	FlowSources []string
+}
+
+func (u *Unfinished) Error() string { return u.Err.Error() }
+func (u *Unfinished) Unwrap() error { return u.Err }
+
+// A source sends a share of one file's batches. It is named after the file's flows,
+// so the cluster knows them again whatever the file is called or imported with.
+type source struct {
+	name    string
+	batches []*records.Batch
+	lost    uint64
+}
+
+type importer struct {
+	Options
+	client  *client.Client
+	set     *records.Set
+	sources []source
+	holdAt  int64
+
+	// These are zero if the set has no events.
+	leases      *client.LeaseSource
+	leaseSource string
+	oldestEvent api.Event
+
+	mu     sync.Mutex
+	result Result
+}
+
+// Import sends a set. After an [*Unfinished] error, importing it again resumes.
+//
+// Every source first states that it is complete only before the set's earliest
+// record, and ends when everything is in. A flow log takes a source's statement and
+// its batches in order, so no batch can meet a window closed by this same import.
+func Import(ctx context.Context, c *client.Client, set *records.Set, opts Options) (Result, error) {
+	im := &importer{Options: opts, client: c, set: set, sources: sourcesOf(set), holdAt: max(1, set.Earliest())}
+	first, last := set.FlowSpan()
+	im.result = Result{Flows: map[client.Fate]int{}, From: first.Truncate(time.Second), To: last.Truncate(time.Second).Add(time.Second)}
+	// Any refusal shows that a node is there. A wrong address should not take Patience.
+	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
+		return im.result, err
+	}
+	if err := im.surveyEvents(); err != nil {
+		return im.result, err
+	}
+	err := inOrder(ctx, im.holdFlows, im.holdLeases)
+	if api.CodeOf(err) == api.CodeExpired && im.leases != nil {
+		// No later run could finish this import, and none of it is in, so its holds go.
+		im.leases.TakeKept()
+		if inOrder(ctx, im.endFlows, im.endLeases) == nil {
+			return im.result, fmt.Errorf("the earliest lease event is too old for this cluster; use a new one, or give it a later time: %w", err)
+		}
+	}
+	if err == nil {
+		err = inOrder(ctx, im.sendEvents, im.sendFlows, im.endFlows, im.endLeases)
+	}
+	if err == nil {
+		return im.result, nil
+	}
+	left := &Unfinished{Err: err, LeaseSource: im.leaseSource}
+	for _, s := range im.sources {
+		left.FlowSources = append(left.FlowSources, s.name)
+	}
+	return im.result, left
+}
+
+func inOrder(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func sourcesOf(set *records.Set) []source {
+	var all []source
+	for _, f := range set.Files {
+		sources := make([]source, min(len(f.Batches), sourcesPerFile))
+		for i, b := range f.Batches {
+			s := &sources[i%sourcesPerFile]
+			s.name, s.batches = fmt.Sprintf("import-%s-%d", f.ID, i%sourcesPerFile+1), append(s.batches, b)
+		}
+		if len(sources) > 0 {
+			sources[0].lost = f.Hubble.Lost
+		}
+		all = append(all, sources...)
+	}
+	return all
+}
+
+func (im *importer) holdFlows(ctx context.Context) error {
+	return im.state(ctx, wire.Header{CompleteBefore: im.holdAt})
+}
+
+func (im *importer) endFlows(ctx context.Context) error {
+	return im.state(ctx, wire.Header{CompleteBefore: im.holdAt, Last: true})
+}
+
+// state sends a request without flows from every source.
+func (im *importer) state(ctx context.Context, h wire.Header) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(inFlight)
+	for _, s := range im.sources {
+		h := h
+		h.Source = s.name
+		group.Go(func() error {
+			sender := im.client.NewSender(s.name)
+			defer sender.Close()
+			return im.send(ctx, sender, new(wire.Encoder).Append(nil, h, nil)).Err
+		})
+	}
+	return group.Wait()
+}
+
+func (im *importer) send(ctx context.Context, sender *client.Sender, batch []byte) client.Outcome {
+	ctx, cancel := im.patiently(ctx)
+	defer cancel()
+	return sender.Send(ctx, batch)
+}
+
+func (im *importer) patiently(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, im.Patience, fmt.Errorf("the cluster did not take a request within %v", im.Patience))
+}
+
+func (im *importer) sendFlows(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(inFlight)
+	const lanes = inFlight / sourcesPerFile
+	for _, s := range im.sources {
+		for lane := range min(lanes, len(s.batches)) {
+			group.Go(func() error { return im.sendEvery(ctx, s, lane, lanes) })
+		}
+	}
+	return group.Wait()
+}
+
+// sendEvery sends a source's batches from first on, a step apart.
+func (im *importer) sendEvery(ctx context.Context, s source, first, step int) (err error) {
+	sender := im.client.NewSender(s.name)
+	defer sender.Close()
+	var encoder wire.Encoder
+	var flows []wire.Flow
+	var batch []byte
+	for i := first; i < len(s.batches) && err == nil; i += step {
+		if flows, err = im.set.Flows(flows[:0], s.batches[i]); err != nil {
+			return err
+		}
+		h := wire.Header{Source: s.name, Run: run, Seq: uint64(i + 1), CompleteBefore: im.holdAt}
+		if i == 0 {
+			h.Lost = s.lost
+		}
+		batch = encoder.Append(batch[:0], h, flows)
+		err = im.record(im.send(ctx, sender, batch), len(flows))
+	}
+	return err
+}
+
+// record counts a batch's fate. It returns an error unless that is its last word.
+func (im *importer) record(o client.Outcome, flows int) error {
+	if o.Err != nil && api.CodeOf(o.Err) != api.CodeExpired {
+		return o.Err
+	}
+	im.sent(flows)
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	im.result.Flows[o.Fate] += flows
+	if im.result.Refusal == nil {
+		im.result.Refusal = o.Err
+	}
+	return nil
+}
+
+func (im *importer) sent(n int) {
+	if im.OnSent != nil {
+		im.OnSent(n)
+	}
+}

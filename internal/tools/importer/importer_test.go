@@ -1,0 +1,160 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+	"github.com/leasemap/leasemap/internal/tools/records"
+)
+
+const (
+	start  = 1714532400
+	leases = "kind,time,address,workload,service\nacquire,1714532399,10.0.0.1,web-1,web\n"
+)
+
+func flows(n, port int) string {
+	var b strings.Builder
+	b.WriteString("time,src,dst\n")
+	for i := range n {
+		fmt.Fprintf(&b, "%d,10.0.0.1:1,10.0.0.2:%d\n", start+i, port)
+	}
+	return b.String()
+}
+
+func importTexts(t *testing.T, cluster *ingesttest.Cluster, texts ...string) (Result, error) {
+	t.Helper()
+	var paths []string
+	for _, text := range texts {
+		paths = append(paths, filepath.Join(t.TempDir(), "file"))
+		if err := os.WriteFile(paths[len(paths)-1], []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	set, err := records.Load(t.Context(), paths, nil, records.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer set.Close()
+	c, err := client.New(client.Config{Nodes: cluster.Nodes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	return Import(t.Context(), c, set, Options{Patience: time.Minute})
+}
+
+func carriesData(a ingesttest.Attempt) bool { return len(a.Flows)+len(a.Events) > 0 }
+
+func wantAllEnded(t *testing.T, state ingesttest.State, flows int) {
+	t.Helper()
+	if len(state.Flows) != flows || len(state.Broken) > 0 {
+		t.Fatalf("the cluster has %d flows, want %d; broken promises: %q", len(state.Flows), flows, state.Broken)
+	}
+	for name, s := range state.Sources {
+		if !s.Ended {
+			t.Errorf("%s still holds the watermarks", name)
+		}
+	}
+}
+
+func TestEverySourceHoldsTheWatermarksUntilAllIsIn(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	got, err := importTexts(t, cluster, flows(90_000, 80), leases, flows(5, 81))
+	if err != nil || got.Flows[client.Saved]+got.Flows[client.Duplicate] != 90_005 || got.Events != 1 {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	state := cluster.State()
+	wantAllEnded(t, state, 90_005)
+	firstData, firstEnd := slices.IndexFunc(state.Taken, carriesData), slices.IndexFunc(state.Taken, func(a ingesttest.Attempt) bool { return a.Last })
+	if slices.ContainsFunc(state.Taken[firstEnd:], carriesData) {
+		t.Error("a source ended before all the data was in")
+	}
+	for name, s := range state.Sources {
+		if !slices.ContainsFunc(state.Taken[:firstData+1], func(a ingesttest.Attempt) bool { return a.Source == name }) || s.Progress != (start-1)*1e9 {
+			t.Errorf("%s did not hold from the start at the earliest record: %+v", name, s)
+		}
+	}
+}
+
+func TestFileCountsOnceBesideOtherFiles(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	if _, err := importTexts(t, cluster, flows(10, 80)); err != nil {
+		t.Fatal(err)
+	}
+	got, err := importTexts(t, cluster, leases, flows(5, 81), strings.ReplaceAll(flows(10, 80), ",", ";"))
+	if err != nil || got.Flows[client.Duplicate] < 10 {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	wantAllEnded(t, cluster.State(), 15)
+}
+
+func TestFailedImportKeepsItsHoldAndIsResumed(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
+		if len(a.Flows) == 5 {
+			f.Refuse = api.CodeForbidden
+		}
+		return f
+	})
+	_, err := importTexts(t, cluster, leases, flows(10, 80), flows(5, 81))
+	unfinished, ok := errors.AsType[*Unfinished](err)
+	if !ok {
+		t.Fatalf("got %v", err)
+	}
+	for name, s := range cluster.State().Sources {
+		if s.Ended || !strings.Contains(unfinished.Advice(), name) {
+			t.Errorf("%s: %+v, with the advice %q", name, s, unfinished.Advice())
+		}
+	}
+	cluster.Inject(nil)
+	if _, err := importTexts(t, cluster, flows(5, 81), flows(10, 80), leases); err != nil {
+		t.Fatal(err)
+	}
+	wantAllEnded(t, cluster.State(), 15)
+}
+
+func TestLateAndRefusedRecordsAreReported(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(func(a ingesttest.Attempt) ingesttest.Fault {
+		if len(a.Flows) == 5 {
+			return ingesttest.Fault{Refuse: api.CodeExpired}
+		}
+		return ingesttest.Fault{Late: carriesData(a)}
+	})
+	got, err := importTexts(t, cluster, leases, flows(1200, 80), flows(5, 81))
+	if err != nil || got.Refusal == nil {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	wantAllEnded(t, cluster.State(), 0)
+	var out strings.Builder
+	got.Print(&out)
+	for _, want := range []string{"Imported 0 flows", "LATE: 1,200 more flows", "TOO LATE: 1 of", "REFUSED: 5 flows"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("no %q in:\n%s", want, &out)
+		}
+	}
+}
+
+func TestLeasesOlderThanHistorySendNothingAndLeaveNoHold(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
+		if len(a.Events) > 0 {
+			f.Refuse = api.CodeExpired
+		}
+		return f
+	})
+	_, err := importTexts(t, cluster, leases, flows(10, 80))
+	if _, unfinished := errors.AsType[*Unfinished](err); unfinished || api.CodeOf(err) != api.CodeExpired {
+		t.Fatalf("got %v", err)
+	}
+	wantAllEnded(t, cluster.State(), 0)
+}
