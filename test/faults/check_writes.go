@@ -212,6 +212,8 @@ func (c *checker) checkMinority(e *entry) {
 				c.breach("minority", e, "a node that was cut off acknowledged a write")
 			}
 		case q.Path == "sources" && e.Status == http.StatusServiceUnavailable: // A list has no label to say that it is partial.
+		case q.Path == "sources" && e.Status == http.StatusOK && e.Sent.Sub(cut.Sent) > freshness:
+			c.breach("minority", e, "sources were listed %v after the cut", e.Sent.Sub(cut.Sent))
 		case e.Status != http.StatusOK:
 			c.breach("minority", e, "a node that was cut off gave no answer: %d %s %s", e.Status, e.Reply.Error.Message, e.Failure)
 		case !q.To.IsZero() && !e.Reply.Stale && e.Sent.Sub(cut.Sent) > freshness+c.ClockError:
