@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -32,6 +33,52 @@ func TestNewLeaderKeepsTheLastSumUntilEveryLogHasReported(t *testing.T) {
 	s.probes(2, 50, 900)
 	if s.want(900, 900); len(s.view().Mute) > 0 {
 		t.Errorf("logs %v are still mute", s.view().Mute)
+	}
+}
+
+func TestNewLeaderEndsAMoveWithoutOvertakingItsProbe(t *testing.T) {
+	s := newScenario(t)
+	s.states("a", 900)
+	s.probes(0, 1, 100)
+	s.probes(1, 1, 900)
+	s.want(900, 100)
+	s.beginMoves(&plan{Moves: []SlotMove{{ID: 1, From: 0, To: 2, Slots: []uint16{0}}}, CloseBefore: s.CloseBefore})
+	s.probes(0, 1, 900) // The slow probe is now in neither log's report.
+	s.run(3)
+
+	s.board = newBoard(&s.state)
+	s.probes(2, 1, 100)
+	s.adopt()
+	for range 4 { // The logged sum stays as it was, since two logs have yet to report.
+		s.hear(s.nextReport(2))
+	}
+	if len(s.Moving) > 0 || s.CloseBefore != sec(100) {
+		t.Errorf("the moves are %v, and logs may close before %v", s.Moving, s.CloseBefore.UTC())
+	}
+}
+
+func TestLogsWatermarksNeitherRetreatNorPassWhatControlAllows(t *testing.T) {
+	s := newScenario(t)
+	s.states("a", 900)
+	s.probes(0, 1, 500)
+	s.want(900, 500)
+	for _, claimed := range []int{100, 990} {
+		for log := range s.logs {
+			r := s.nextReport(log)
+			r.Settled, r.Closed = sec(claimed), sec(claimed)
+			s.hear(r)
+		}
+		if f := s.Fleet; f.Settled != sec(900) || f.Closed != sec(500) {
+			t.Errorf("after claims of %d, the sum has settled %v and closed %v", claimed, f.Settled.UTC(), f.Closed.UTC())
+		}
+	}
+}
+
+func TestSumIsAsFarAsTheSlowestLog(t *testing.T) {
+	ahead := &Report{Seen: 9, OldestPosition: 9, Settled: 9, Closed: 9, HoldAll: 9, HoldLive: 9, SkippedFrom: 9}
+	behind := &Report{Seen: 1, OldestPosition: 2, Settled: 3, Closed: 4, HoldAll: 5, HoldLive: 6, SkippedFrom: 7}
+	if sum := sumOf([]*Report{ahead, behind, ahead}); !reflect.DeepEqual(&sum, behind) {
+		t.Errorf("the sum is %+v", sum)
 	}
 }
 

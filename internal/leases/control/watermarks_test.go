@@ -113,13 +113,15 @@ func TestReportInFlightDoesNotLetANewProbeBeOvertaken(t *testing.T) {
 	}
 }
 
-func TestReportOfAnOlderStepIsIgnored(t *testing.T) {
+func TestOlderReportIsIgnored(t *testing.T) {
 	s := newScenario(t)
 	old := s.nextReport(0)
 	s.probes(0, 1, 100)
 	s.run(1)
-	if s.hear(old); s.view().Fleet.Sources != 1 {
-		t.Error("the old report replaced the new one")
+	for _, old.Step = range []uint64{old.Step, s.logs[0].Step} {
+		if s.hear(old); s.view().Fleet.Sources != 1 {
+			t.Errorf("the old report, at step %d, replaced the new one", old.Step)
+		}
 	}
 }
 
