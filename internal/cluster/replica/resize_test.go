@@ -83,6 +83,14 @@ func TestStrangerAtAMembersAddressSaysWhatToDo(t *testing.T) {
 			t.Errorf("with the peers %v, it is %s", peers, w)
 		}
 	}
+	n.Kill()
+	n.SetDisk(sim.NewDisk())
+	c.config.Peers = []string{c.nodes[1].Addr}
+	c.start(n)
+	c.verify()
+	if _, admitted := c.view().Named("stranger"); admitted {
+		t.Error("the stranger became a member")
+	}
 }
 
 func TestDeadNodesCopiesAreRebuilt(t *testing.T) {
