@@ -22,17 +22,18 @@ log has reported to it, and that the old planner stays, to replay old entries.
 
 ## What a node's load is
 
-Each row is one run on the same 33 VMs at 50M flows a second. The first two have the same seed, and lose the same node after two minutes.
+Each row is one run on the same 33 VMs at 50M flows a second. The first two have the same seed, and lose the same node after two minutes. The third loses it after
+six, and spends less of its time in a redeploy, so its cores are not comparable. In the first two minutes, the three used 33.2, 34.5 and 33.5.
 
 | A node is weighed by | Commit | Plans | Cores in all | Busiest node, cores | Refusals | Worst new edge |
 |---|---|---|---|---|---|---|
 | The flows that it leads | fda81c2 | 1 in 4 minutes | 30.6 | 1.36 | 18,164 | 2.0 s |
 | Its CPU time | d61057a | 37 in 4 minutes | 32.7 | 1.19 | 923 | 2.2 s |
-| Its CPU time, within 30% of an even share of the flows | 67eb4c2 | @ROW3 |
+| Its CPU time, within 30% of an even share of the flows | 67eb4c2 | 21 in 7.5 minutes | 29.4 | 1.06 | 696 | 1.8 s |
 
 Flows alone leave out shards, questions and slow processors. Before the failure, nodes used from 0.61 to 1.27 cores, and a cluster
 refuses when its busiest node does. CPU time alone narrowed that to 0.91 to 1.21, but it gave a quick node 3.2M flows a second and
-12,000 connections. It also moved slots every 4 s, and the forwarding that follows cost 7% more CPU. The bound keeps the first gain
+12,000 connections. It also moved slots every 4 s, and cost 7% more CPU, probably in the forwarding that follows. The bound keeps the first gain
 without most of that.
 
 ## Wrong guesses
