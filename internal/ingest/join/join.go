@@ -217,6 +217,9 @@ func (j *Joiner) resolveGrid(b Block) bool {
 			if int(b.Flows) > len(j.owners.slots)/warmShare {
 				platform.Warm(stripeOf(j.owners.slots, s))
 			}
+			if len(j.wide) > len(j.owners.slots)/warmShare {
+				platform.Warm(stripeOf(j.owners.addrs, s))
+			}
 			for chunk := range j.grid.stripe(e, s) {
 				if !j.owners.hasRoom(len(chunk)) {
 					return false

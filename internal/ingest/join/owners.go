@@ -194,7 +194,8 @@ func spanAt(spans []lease.Span, t hop.Time) (party hop.Party, until hop.Time) {
 // resolve joins one end of a chunk of flows. There must be room for the addresses.
 func (o *owners) resolve(flows []flow, e end, wide wideAddrs) {
 	var places [chunkFlows]uint8
-	rest := o.resolveCommon(places[:0], flows, e, max(o.recent, o.floor))
+	recent := max(o.recent, o.floor)
+	rest := o.resolveCommon(places[:0], flows, e, recent)
 	for k, i := range rest {
 		wide.read(&o.uncommon[k], flows[i].ends[e])
 	}
@@ -208,7 +209,10 @@ func (o *owners) resolve(flows []flow, e end, wide wideAddrs) {
 	}
 	for k, i := range rest {
 		f, id := &flows[i], o.intern(&o.uncommon[k])
-		party, _ := o.partyAt(id, f.time)
+		party := o.slots[id].party()
+		if o.slots[id]&freshFlag != 0 || f.time < recent {
+			party, _ = o.partyAt(id, f.time)
+		}
 		f.ends[e] = f.ends[e].joined(id, party)
 	}
 }

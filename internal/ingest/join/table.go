@@ -104,6 +104,10 @@ func (t *table) resolveCommon(rest []uint8, flows []flow, e end, recent hop.Time
 	e &= 1
 	for i := range flows {
 		w := flows[i].ends[e]
+		if w&wideMark != 0 { // Its number is no address, and would lead outside the stripe.
+			rest = append(rest, uint8(i))
+			continue
+		}
 		first := uint64(slot(w).hash()) * groups >> 32 * groupSlots
 		group := (*[groupSlots]slot)(slots[first : first+groupSlots : first+groupSlots])
 		// This is written out so that it compiles to no loop and no branch.
