@@ -30,7 +30,7 @@ fewer passes. It misses the 3 s even in its best case, so the index stays and th
 
 It takes 16 bytes a flow on the leader for the 100 s or so until its window settles, which the rescan does not. The
 cgroups peaked at 3.1 GiB with the index and 0.9 GiB without. These runs ended before the cap was reached, so they did
-not test it. Longer runs of the memory scenario reached it, and [refused batches](../docs/performance.md#misses). The
+not test it. Longer runs of the memory scenario reached it, and refused batches. The
 rescan was not run in that scenario.
 
 ## Writing it back early
