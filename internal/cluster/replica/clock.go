@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// roundTripMax keeps out samples that a pause has spoiled. A sample is off by at
-	// most half its round trip.
+	// roundTripMax keeps out samples that a pause has spoiled. A sample is behind by at
+	// most its round trip.
 	roundTripMax = 700 * time.Millisecond
 	// agreement is how close clocks must be to outvote those that can't be sampled.
 	agreement = 2 * time.Second
@@ -33,15 +33,21 @@ func (h *Host) Clock() (time.Time, bool) {
 	return time.Unix(0, base+int64(h.env.Uptime())), true
 }
 
+// noteClock takes the least that a peer's clock can be, since a clock that ran ahead would
+// let an answer claim flows that it lacks. A slow round trip, as with a resent packet, proves
+// little, so the last sample stands unless this one contradicts it.
 func (h *Host) noteClock(p *peer, w *welcome, sent time.Duration) {
-	roundTrip := h.env.Uptime() - sent
-	if roundTrip > roundTripMax {
+	received := h.env.Uptime()
+	if received-sent > roundTripMax {
 		return
 	}
-	middle := int64(sent + roundTrip/2)
-	p.clock = clockSample{own: w.Clock - middle, at: h.now}
+	own, least, most := p.clock.own, w.Clock-int64(received), w.Clock-int64(sent)
+	if own < least || own > most {
+		own = least
+	}
+	p.clock = clockSample{own: own, at: h.now}
 	if w.Cluster != 0 {
-		p.clock.cluster = w.Cluster - middle
+		p.clock.cluster = w.Cluster - int64(received)
 	}
 	h.updateClock()
 }

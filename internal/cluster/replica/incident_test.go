@@ -236,6 +236,21 @@ func TestOneBadClockChangesNothing(t *testing.T) {
 	}
 }
 
+// Answers say that they cover all before the clock, so it must never run ahead.
+func TestResentPacketsDoNotPutTheClockAhead(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.Run(5 * time.Second)
+	c.SetLink(sim.Link{Delay: time.Millisecond, Reorder: 0.2, Hold: 400 * time.Millisecond})
+	for range 600 {
+		c.Run(100 * time.Millisecond)
+		for _, n := range c.live() {
+			if now, _ := n.host.Clock(); now.After(c.Now()) || c.Now().Sub(now) > 20*time.Millisecond {
+				t.Fatalf("%s is off by %v", n.Addr, now.Sub(c.Now()))
+			}
+		}
+	}
+}
+
 func TestStartRefusesWhatCannotWork(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.nodes[0].Kill()
