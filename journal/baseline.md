@@ -54,3 +54,12 @@ That is 9% to 17% more flows for the CPU. Two other loads ran in alternation on 
 | The same: acknowledgement p99, ms | 32, 31, 120 | 196, 156, 27 |
 
 IPv6 was slower at 2f8137c in every pair, by 12% to 34%. The machine was busiest in the first two.
+The tiled join looked up each IPv6 end in the wrong stripe before it took the slow path. 7b86185 won most of that back. In three
+alternating 40 s runs on a quiet VM, all exact:
+
+| Flows per CPU-second | a956c84 | 7b86185 |
+|---|---|---|
+| Kestrel | 1.97M, 2.22M, 2.23M | 2.45M, 2.32M, 2.47M |
+| IPv6, still 3% slower | 1.73M, 1.74M, 1.72M | 1.70M, 1.68M, 1.63M |
+
+One IPv6 run of each commit had slow acknowledgements, 572 and 312 ms at p99, for a reason that was not found.
