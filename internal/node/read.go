@@ -80,13 +80,17 @@ func askLogs[T any](n *Node, method uint8, request []byte, done func([]T, error)
 
 // FlowSources lists the flow sources by name.
 func (n *Node) FlowSources(done func([]api.Source, *api.Error)) {
-	askLogs(n, flowlog.MethodSources, nil, func(byLog [][]api.Source, err error) {
+	askLogs(n, flowlog.MethodSources, nil, func(byLog []flowlog.Listing, err error) {
 		if err != nil {
 			done(nil, api.Errorf(api.CodeUnavailable, "a flow log did not list its sources: %v", err))
 			return
 		}
+		sources, whole := flowlog.Gather(byLog)
+		if !whole {
+			done(nil, api.Errorf(api.CodeUnavailable, "some sources moved to another flow log while they were being listed; try again"))
+			return
+		}
 		// Both logs may list a source that is moving. The copy that is further on counts.
-		sources := slices.Concat(byLog...)
 		slices.SortFunc(sources, func(a, b api.Source) int {
 			return cmp.Or(cmp.Compare(a.Name, b.Name), b.Progress.Compare(a.Progress), cmp.Compare(a.IdleSeconds, b.IdleSeconds))
 		})

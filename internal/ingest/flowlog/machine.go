@@ -10,7 +10,6 @@ import (
 	"io"
 	"sync/atomic"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
@@ -62,7 +61,7 @@ type Counters struct {
 // The methods of Serve.
 const (
 	MethodIngest  = iota + 1 // A checked batch gives a wire.Reply, or nothing if its slot is elsewhere. Leader only.
-	MethodSources            // Gives []api.Source.
+	MethodSources            // Gives a Listing.
 	MethodSample             // A join.SampleQuery gives join.Samples.
 )
 
@@ -159,11 +158,7 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 			reply(nil, nil)
 		}
 	case MethodSources:
-		var sources []api.Source
-		for _, src := range m.state.Sources { // Also those being given, which the taker may still lack.
-			sources = append(sources, m.state.describe(src))
-		}
-		reply(codec.Append(nil, sources), nil)
+		reply(codec.Append(nil, m.state.list()), nil)
 	case MethodSample:
 		m.sampler.serve(m.state.Blocks, request, reply)
 	default:

@@ -1,0 +1,42 @@
+package flowlog
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A Listing is one log's sources, and the slots that it has all the sources of.
+type Listing struct {
+	Sources []api.Source
+	Slots   [wire.Slots]bool
+}
+
+// list includes the sources being given, which the taker may still lack.
+func (s *state) list() Listing {
+	l := Listing{Slots: s.Owned}
+	for _, src := range s.Sources {
+		l.Sources = append(l.Sources, s.describe(src))
+	}
+	if s.Giving != nil {
+		for _, slot := range s.Giving.Slots {
+			l.Slots[slot] = true
+		}
+	}
+	return l
+}
+
+// Gather returns the sources of all logs, and whether those are all that there are. They
+// are not if a whole slot move fell between the taker's listing and the giver's.
+func Gather(listings []Listing) (sources []api.Source, whole bool) {
+	for slot := range wire.Slots {
+		if !slices.ContainsFunc(listings, func(l Listing) bool { return l.Slots[slot] }) {
+			return nil, false
+		}
+	}
+	for i := range listings {
+		sources = append(sources, listings[i].Sources...)
+	}
+	return sources, true
+}
