@@ -26,3 +26,9 @@ A stored offset is negative, and a sender's clock never is. That tells new entri
 - A path that delays every batch by over a second for that long, while ingest is not refusing, still raises one.
 - A clock that is slow for fewer than three batches, or for under 30 s on an uneven path, and is then set right, raises none.
 - A lease request is still judged alone. Reading its body no longer counts, but a wait in the kernel or the network does.
+
+## The cluster's own clock
+
+A node took a peer's clock to have been read halfway through a round trip. With one packet in five lost, that put it up to 101 ms ahead, and one answer lacked a batch acknowledged 75 ms before its `as_of`.
+
+Taking 350 ms off every `as_of` would have hidden this, and was not built. A node now takes the least that the peer's clock can be, and keeps its last sample unless a new one contradicts it (7bf8754). If every round trip is slow, its clock is behind by up to that long.
