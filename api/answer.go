@@ -30,6 +30,9 @@ type Coverage struct {
 	Stale bool `json:"stale"`
 	// Partial is true if some of the data could not be reached.
 	Partial bool `json:"partial"`
+	// WatchedSeconds is how much of the range has passed and had a flow source. Divide
+	// by it to get a rate.
+	WatchedSeconds float64 `json:"watched_seconds"`
 	// Warnings name whatever could hide a caller. Show them first.
 	Warnings []Warning `json:"warnings"`
 	// Windows cover the range, in order. In a long range, neighbours with the same
@@ -55,6 +58,9 @@ type Window struct {
 	Start time.Time   `json:"start"`
 	End   time.Time   `json:"end"`
 	State WindowState `json:"state"`
+	// Unwatched is true if no flow source covered the window. Its having no flows then
+	// says nothing about who called, whatever its state.
+	Unwatched bool `json:"unwatched,omitempty"`
 	// Notices say why the window may differ from what really happened.
 	Notices []Warning `json:"notices"`
 }
@@ -88,4 +94,9 @@ const (
 	WarnLateFlows         WarningCode = "late_flows"
 	WarnEmptyBase         WarningCode = "empty_base"
 	WarnSamplesMissing    WarningCode = "samples_missing"
+	WarnNotObserved       WarningCode = "not_observed"
+	WarnLeasesPending     WarningCode = "leases_pending"
+	WarnProbesBlind       WarningCode = "probes_blind"
+	WarnRivalLeaseSource  WarningCode = "rival_lease_source"
+	WarnNoReadyWorkloads  WarningCode = "no_ready_workloads"
 )

@@ -12,6 +12,8 @@ type EdgesAnswer struct {
 	// Total and Flows count the edges and their flows before the limit.
 	Total int   `json:"total"`
 	Flows int64 `json:"flows"`
+	// Failed is how many of the Flows failed.
+	Failed int64 `json:"failed"`
 	// Unconfirmed is how many of the Total are not confirmed.
 	Unconfirmed int `json:"unconfirmed"`
 	// UnattributedFlows is how many of the Flows have an end that no lease claims.
@@ -23,6 +25,16 @@ type EdgesAnswer struct {
 	PossibleCallers []PossibleCaller `json:"possible_callers"`
 	// TotalPossible counts the possible callers before the limit.
 	TotalPossible int `json:"total_possible"`
+	// QuietCallers are given in an answer about one callee, last seen first. TotalQuiet
+	// counts them before the limit.
+	QuietCallers []QuietCaller `json:"quiet_callers"`
+	TotalQuiet   int           `json:"total_quiet"`
+	// Failing lists the pairs that fail, most failed flows first. TotalFailing counts
+	// them before the limit.
+	Failing      []Failing `json:"failing"`
+	TotalFailing int       `json:"total_failing"`
+	// UnreadySince is set if the callee had no ready workloads at the end of the range.
+	UnreadySince time.Time `json:"unready_since,omitzero"`
 	// Late holds the flows that came after their windows closed. They are in no total.
 	Late []LateHop `json:"late"`
 	// Suggestions are services with similar names, if no lease names the one asked for.
@@ -50,6 +62,37 @@ type Edge struct {
 	// of the last.
 	FirstSeen time.Time `json:"first_seen"`
 	LastSeen  time.Time `json:"last_seen"`
+	// Failed is the part of Flows that was refused, or had no answer.
+	Failed int64 `json:"failed"`
+}
+
+// A QuietCaller had a confirmed edge to the callee in the hour before the range, and has
+// none in it. A caller's flows often stop when the service that it needs dies.
+type QuietCaller struct {
+	Caller string `json:"caller"`
+	// Via is that of its last edge, and LastSeen the end of that edge's last window.
+	Via      []string  `json:"via"`
+	LastSeen time.Time `json:"last_seen"`
+}
+
+// FailingPercent is the least share of a pair's flows that must fail for it to be Failing.
+const FailingPercent = 5
+
+// A Failing is a pair, by whatever path, of whose flows in the range at least
+// FailingPercent failed.
+type Failing struct {
+	Caller string `json:"caller"`
+	Callee string `json:"callee"`
+	Flows  int64  `json:"flows"`
+	Failed int64  `json:"failed"`
+	// Since is the start of the window in which the failures began or, if there were a
+	// few before, in which they rose. At the start of the range, it means then or earlier.
+	// LastFailed is the end of the last window with a failure. A comparison of the whole
+	// graph gives neither.
+	Since      time.Time `json:"since,omitzero"`
+	LastFailed time.Time `json:"last_failed,omitzero"`
+	// Confirmed is as in an Edge.
+	Confirmed bool `json:"confirmed"`
 }
 
 // A Relay is the flows that a middlebox sent. They are never added to the edges.
@@ -58,6 +101,8 @@ type Relay struct {
 	Callee      string `json:"callee"`
 	Flows       int64  `json:"flows"`
 	Provisional bool   `json:"provisional"`
+	// Failed is the part of Flows that was refused, or had no answer.
+	Failed int64 `json:"failed"`
 }
 
 // A PossibleCaller has edges that stopped unresolved at Via, which relays to the callee.
@@ -76,14 +121,17 @@ type LateHop struct {
 	Flows int64    `json:"flows"`
 	// Relay is true, in /v1/edges, if the caller is a middlebox.
 	Relay bool `json:"relay,omitempty"`
+	// Failed is the part of Flows that was refused, or had no answer.
+	Failed int64 `json:"failed"`
 }
 
 // HopsAnswer is the answer to GET /v1/hops, which takes the range, caller, callee and limit.
 type HopsAnswer struct {
 	Coverage
-	// Total and Flows count the hops and their flows before the limit.
+	// Total, Flows and Failed count the hops and their flows before the limit.
 	Total       int       `json:"total"`
 	Flows       int64     `json:"flows"`
+	Failed      int64     `json:"failed"`
 	Hops        []Hop     `json:"hops"`
 	Late        []LateHop `json:"late"`
 	Suggestions []string  `json:"suggestions,omitempty"`
@@ -97,4 +145,6 @@ type Hop struct {
 	Port        uint16 `json:"port"`
 	Flows       int64  `json:"flows"`
 	Provisional bool   `json:"provisional"`
+	// Failed is the part of Flows that was refused, or had no answer.
+	Failed int64 `json:"failed"`
 }

@@ -48,6 +48,10 @@ type Point struct {
 	// State is that of its last window.
 	State WindowState `json:"state"`
 	Flows int64       `json:"flows"`
+	// Failed is the part of Flows that was refused, or had no answer.
+	Failed int64 `json:"failed"`
+	// WatchedSeconds is as in a Coverage.
+	WatchedSeconds float64 `json:"watched_seconds"`
 }
 
 // A Series is one pair's flows, by whatever path, at each of the answer's points.
@@ -55,6 +59,8 @@ type Series struct {
 	Caller string  `json:"caller"`
 	Callee string  `json:"callee"`
 	Flows  []int64 `json:"flows"`
+	// Failed is the part of each of the Flows that failed.
+	Failed []int64 `json:"failed"`
 }
 
 // BlastAnswer is the answer to GET /v1/blast: the services that call one, directly
@@ -71,9 +77,13 @@ type BlastAnswer struct {
 	// Confirmed callers have a path of confirmed edges. Both lists are sorted by
 	// depth, then by flows, and no service is in both.
 	Confirmed []Dependent `json:"confirmed"`
-	// Doubtful callers are reached only through an unconfirmed or possible edge.
-	Doubtful    []Dependent `json:"doubtful"`
-	Suggestions []string    `json:"suggestions,omitempty"`
+	// Doubtful callers are reached only through an unconfirmed, possible or quiet call.
+	Doubtful []Dependent `json:"doubtful"`
+	// Failing, TotalFailing and UnreadySince are as in /v1/edges for the service as callee.
+	Failing      []Failing `json:"failing"`
+	TotalFailing int       `json:"total_failing"`
+	UnreadySince time.Time `json:"unready_since,omitzero"`
+	Suggestions  []string  `json:"suggestions,omitempty"`
 }
 
 // A Depth counts the callers that are so many calls away.
@@ -91,6 +101,7 @@ const (
 	Confirmed   Certainty = "confirmed"
 	Unconfirmed Certainty = "unconfirmed"
 	Possible    Certainty = "possible"
+	Quiet       Certainty = "quiet" // Confirmed in the hour before the range, and absent from it.
 )
 
 // A Dependent is a service in the blast radius.
@@ -101,8 +112,10 @@ type Dependent struct {
 	Path []string `json:"path"`
 	// Certainty is that of the least sure call on the path.
 	Certainty Certainty `json:"certainty"`
-	// Flows counts the path's first call. A possible call has no count.
+	// Flows counts the path's first call. A possible or quiet call has no count.
 	Flows int64 `json:"flows"`
+	// Failed is the part of Flows that was refused, or had no answer.
+	Failed int64 `json:"failed"`
 }
 
 // ChangesAnswer is the answer to GET /v1/changes: how the edges in a range differ
@@ -115,15 +128,35 @@ type ChangesAnswer struct {
 	Coverage
 	BaseFrom time.Time `json:"base_from"`
 	BaseTo   time.Time `json:"base_to"`
+	// BaseWatchedSeconds is to the earlier range what WatchedSeconds is to the range. If
+	// either is zero there is nothing to compare, and no change is listed.
+	BaseWatchedSeconds float64 `json:"base_watched_seconds"`
 	// The totals count each list before the limit.
 	TotalNew      int `json:"total_new"`
 	TotalVanished int `json:"total_vanished"`
 	TotalChanged  int `json:"total_changed"`
-	// Each list is sorted by the difference in rate, largest first.
-	New         []Change `json:"new"`
-	Vanished    []Change `json:"vanished"`
-	Changed     []Change `json:"changed"`
-	Suggestions []string `json:"suggestions,omitempty"`
+	// These are the sure changes. Each list is sorted by the difference in rate, largest first.
+	New      []Change        `json:"new"`
+	Vanished []Change        `json:"vanished"`
+	Changed  []Change        `json:"changed"`
+	Doubtful DoubtfulChanges `json:"doubtful"`
+	// Failing and TotalFailing are as in /v1/edges for the range. Failed flows never
+	// make a rise, so a caller's retries are listed here alone.
+	Failing      []Failing `json:"failing"`
+	TotalFailing int       `json:"total_failing"`
+	Suggestions  []string  `json:"suggestions,omitempty"`
+}
+
+// DoubtfulChanges are those that late leases could still undo, and the new or vanished
+// pairs too rare to have shown in the little that was watched of the other range. The
+// fields are as in a ChangesAnswer, and no pair is in both.
+type DoubtfulChanges struct {
+	TotalNew      int      `json:"total_new"`
+	TotalVanished int      `json:"total_vanished"`
+	TotalChanged  int      `json:"total_changed"`
+	New           []Change `json:"new"`
+	Vanished      []Change `json:"vanished"`
+	Changed       []Change `json:"changed"`
 }
 
 // A Change compares one pair's flows, by whatever path, in two ranges.
@@ -132,12 +165,18 @@ type Change struct {
 	Callee    string `json:"callee"`
 	Flows     int64  `json:"flows"`
 	BaseFlows int64  `json:"base_flows"`
-	// The rates are flows a second, over the part of each range that has passed.
+	// Failed and BaseFailed are the parts of those that failed.
+	Failed     int64 `json:"failed"`
+	BaseFailed int64 `json:"base_failed"`
+	// The rates are flows a second, over the part of each range that was watched.
 	Rate     float64 `json:"rate"`
 	BaseRate float64 `json:"base_rate"`
 	// Provisional and Confirmed are as in an Edge, over both ranges.
 	Provisional bool `json:"provisional"`
 	Confirmed   bool `json:"confirmed"`
+	// InSettled is true if the settled windows alone show the change too. A doubtful
+	// change without it may be no more than flows charged to a previous tenant.
+	InSettled bool `json:"in_settled"`
 }
 
 // ExplainAnswer is the answer to GET /v1/explain: the evidence for an edge. Its
@@ -191,7 +230,9 @@ type Sample struct {
 // An UnownedAddress is an end of sampled flows that no single lease claimed.
 type UnownedAddress struct {
 	Address netip.Addr `json:"address"`
-	Reason  Reason     `json:"reason"`
+	// Network is as in a Holder.
+	Network string `json:"network,omitempty"`
+	Reason  Reason `json:"reason"`
 	// Samples is in how many of the sampled flows it appears.
 	Samples int `json:"samples"`
 }

@@ -26,16 +26,31 @@ type Holder struct {
 	From   time.Time `json:"from,omitzero"`
 	Until  time.Time `json:"until,omitzero"`
 	Reason Reason    `json:"reason,omitempty"`
+	// Network is the address's, and is left out for the one that everybody shares.
+	Network string `json:"network,omitempty"`
+	// Range is the leased prefix that covers the address, if it has no owner of its own.
+	Range netip.Prefix `json:"range,omitzero"`
+	// Name and Node are the workload's labels, such as a pod's name and its machine.
+	Name string `json:"name,omitempty"`
+	Node string `json:"node,omitempty"`
 }
+
+// SharedNetwork names, in a question, the network that everybody shares.
+const SharedNetwork = "(shared)"
 
 // WhoisAnswer is the answer to GET /v1/whois. Its parameters are:
 //
 //	address  an IP address
+//	network  a network's name or (shared); the default is every network that has leased the address
 //	at       RFC 3339; the default is now
 type WhoisAnswer struct {
 	Address netip.Addr `json:"address"`
 	At      time.Time  `json:"at"`
+	// Holder is that in the network asked about. Without one, it is that in the only
+	// network that has leased the address, or else in the shared one.
 	Holder
+	// Networks has the holder in each network that the answer is about.
+	Networks []Holder `json:"networks"`
 	// Settled is true if no late lease can change the answer.
 	Settled bool `json:"settled"`
 	// Stale is true unless the node has the leases acknowledged up to 5 s ago.
@@ -44,7 +59,7 @@ type WhoisAnswer struct {
 }
 
 // HistoryAnswer is the answer to GET /v1/whois/history: who held an address over
-// time. Its parameters are address, and the range's; since defaults to 24h.
+// time. Its parameters are address, network, and the range's; since defaults to 24h.
 type HistoryAnswer struct {
 	Address       netip.Addr `json:"address"`
 	From          time.Time  `json:"from"`
@@ -52,6 +67,16 @@ type HistoryAnswer struct {
 	SettledBefore time.Time  `json:"settled_before"`
 	Stale         bool       `json:"stale"`
 	Warnings      []Warning  `json:"warnings"`
-	// Holders are the tenures and the gaps between them, oldest first.
+	// Holders are the tenures and the gaps between them, oldest first, in the network
+	// that a WhoisAnswer's Holder would be in.
+	Holders []Holder `json:"holders"`
+	// Networks has the history in each network that the answer is about.
+	Networks []NetworkHistory `json:"networks"`
+}
+
+// A NetworkHistory is who held an address in one network.
+type NetworkHistory struct {
+	// Network is as in a Holder.
+	Network string   `json:"network,omitempty"`
 	Holders []Holder `json:"holders"`
 }
