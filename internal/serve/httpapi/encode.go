@@ -41,7 +41,7 @@ func encodeEdges(a *api.EdgesAnswer) []byte {
 }
 
 func appendWindow(out []byte, w *api.Window, times *timeCache) []byte {
-	if w.Notices == nil || len(w.Notices) > 0 {
+	if w.Unwatched || w.Notices == nil || len(w.Notices) > 0 {
 		return append(out, marshal(w)...)
 	}
 	out = times.append(append(out, `{"start":"`...), w.Start)
@@ -64,7 +64,8 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	out = strconv.AppendBool(append(out, `,"unresolved":`...), e.Unresolved)
 	out = times.append(append(out, `,"first_seen":"`...), e.FirstSeen)
 	out = times.append(append(out, `","last_seen":"`...), e.LastSeen)
-	return append(out, `"}`...)
+	out = strconv.AppendInt(append(out, `","failed":`...), e.Failed, 10)
+	return append(out, '}')
 }
 
 func appendComma(out []byte, index int) []byte {
