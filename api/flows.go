@@ -13,6 +13,9 @@ type Flow struct {
 	Time time.Time      `json:"time"`
 	Src  netip.AddrPort `json:"src"`
 	Dst  netip.AddrPort `json:"dst"`
+	// Failed says that the attempt was refused, or that a TCP handshake had no answer
+	// in 3 s. UDP with no reply is not failed.
+	Failed bool `json:"failed,omitempty"`
 }
 
 // FlowRequest is the body of POST /v1/flows. Source, Run and Seq name the batch.
@@ -30,14 +33,20 @@ type FlowRequest struct {
 	// Clock is the sender's clock as it sends this attempt.
 	Clock time.Time `json:"clock,omitzero"`
 	// Lost counts flows that the probe missed since its previous batch.
-	Lost  uint64 `json:"lost,omitempty"`
+	Lost uint64 `json:"lost,omitempty"`
+	// WatchingSince is when the run began to watch. By default that is its first flow
+	// or first stated progress, whichever is earlier.
+	WatchingSince time.Time `json:"watching_since,omitzero"`
+	// Blind, unless empty, says why the probe is missing calls that it can't count.
+	Blind string `json:"blind,omitempty"`
+	Scope
 	Flows []Flow `json:"flows"`
 }
 
 // A Verdict says where a stored batch went.
 type Verdict string
 
-// The verdicts. Saved and Duplicate acknowledge the batch.
+// The verdicts. Saved and Duplicate acknowledge the whole batch.
 const (
 	Saved     Verdict = "saved"
 	Duplicate Verdict = "duplicate"
@@ -47,6 +56,9 @@ const (
 // FlowResponse is the answer to POST /v1/flows.
 type FlowResponse struct {
 	Status Verdict `json:"status"`
+	// ClosedBefore goes with Late. The batch's flows from before it are in the late
+	// ledger, and the others are acknowledged.
+	ClosedBefore time.Time `json:"closed_before,omitzero"`
 }
 
 // Routing is the answer to GET /v1/routing. Any node takes any batch, but one that

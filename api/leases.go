@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"net/netip"
 	"time"
 )
@@ -19,6 +20,10 @@ const (
 	Acquire EventKind = "acquire"
 	Release EventKind = "release"
 	Route   EventKind = "route"
+	// Unready says that Service has no ready workloads from Time on, as far as the
+	// source can see, and Ready that it has some. Neither changes an owner.
+	Unready EventKind = "unready"
+	Ready   EventKind = "ready"
 )
 
 // Role says what a service does with the connections that it takes.
@@ -31,7 +36,8 @@ const (
 	RoleGateway Role = "gateway"
 )
 
-// An Event starts or ends a workload's lease on an address, or sets a route.
+// An Event starts or ends a workload's lease on an address or a range, sets a route,
+// or says whether a service is ready.
 type Event struct {
 	Kind        EventKind  `json:"kind"`
 	Time        time.Time  `json:"time"`
@@ -42,6 +48,44 @@ type Event struct {
 	Port        uint16     `json:"port,omitempty"`
 	Backend     string     `json:"backend,omitempty"`
 	BackendPort uint16     `json:"backend_port,omitempty"`
+	// Prefix takes the place of Address in the lease of a range. In JSON both are "address".
+	Prefix netip.Prefix `json:"-"`
+	// UntilReleased says that the source always sends this acquire's release, so
+	// another source's acquire does not end the lease.
+	UntilReleased bool `json:"until_released,omitempty"`
+	// Name and Node label an acquire's workload for people, as a pod's name and its
+	// machine do. They are no part of the event's identity.
+	Name string `json:"name,omitempty"`
+	Node string `json:"node,omitempty"`
+}
+
+// eventFields is an Event without its methods.
+type eventFields Event
+
+// eventJSON has one field for Address and Prefix.
+type eventJSON struct {
+	*eventFields
+	Address string `json:"address,omitempty"`
+}
+
+// MarshalJSON implements [json.Marshaler].
+func (e Event) MarshalJSON() ([]byte, error) {
+	out := eventJSON{eventFields: (*eventFields)(&e)}
+	if e.Prefix.IsValid() {
+		out.Address = e.Prefix.String()
+	} else if e.Address.IsValid() {
+		out.Address = e.Address.String()
+	}
+	return json.Marshal(out)
+}
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (e *Event) UnmarshalJSON(data []byte) error {
+	in := eventJSON{eventFields: (*eventFields)(e)}
+	if err := json.Unmarshal(data, &in); err != nil {
+		return err
+	}
+	return e.SetAddress(in.Address)
 }
 
 // LeaseRequest is the body of POST /v1/leases. It is safe to repeat.
@@ -54,12 +98,22 @@ type LeaseRequest struct {
 	CompleteBefore time.Time `json:"complete_before,omitzero"`
 	Last           bool      `json:"last,omitempty"`
 	Clock          time.Time `json:"clock,omitzero"`
-	Events         []Event   `json:"events"`
+	// Instance tells apart senders that use one Source by mistake. Within a minute of
+	// one instance's last request, another is refused with CodeConflict.
+	Instance string `json:"instance,omitempty"`
+	Scope
+	Events []Event `json:"events"`
 }
 
 // LeaseResponse is the answer to POST /v1/leases.
 type LeaseResponse struct {
 	TooLate []TooLate `json:"too_late"`
+	// SettledBefore is the time before which a new event is too late. A new source can
+	// ask with a heartbeat, and start its first listing there.
+	SettledBefore time.Time `json:"settled_before,omitzero"`
+	// Progress is the source's own, after this request. A sender that has lost its
+	// state learns from it how far it had got.
+	Progress time.Time `json:"progress,omitzero"`
 }
 
 // TooLate names an event from before the settled time. It counts only for flows

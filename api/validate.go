@@ -27,15 +27,24 @@ func CheckName(field, name string) error {
 	switch {
 	case name == "":
 		return fmt.Errorf("%s is missing", field)
-	case len(name) > MaxNameBytes:
-		return fmt.Errorf("%s is over %d bytes long", field, MaxNameBytes)
-	case name[0] == '(':
+	case name[0] == '(' && len(name) <= MaxNameBytes:
 		return fmt.Errorf("%s %s starts with \"(\", which is reserved", field, strconv.Quote(name))
-	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
-		return fmt.Errorf("%s %s has control characters or is not UTF-8", field, strconv.Quote(name))
+	}
+	return checkOptionalLabel(field, name)
+}
+
+func checkOptionalLabel(field, text string) error {
+	switch {
+	case len(text) > MaxNameBytes:
+		return fmt.Errorf("%s is over %d bytes long", field, MaxNameBytes)
+	case !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl):
+		return fmt.Errorf("%s %s has control characters or is not UTF-8", field, strconv.Quote(text))
 	}
 	return nil
 }
+
+// CheckBlind returns why reason can't be a request's Blind.
+func CheckBlind(reason string) error { return checkOptionalLabel("blind", reason) }
 
 // CheckBatchName returns why a batch with that many flows can't have this name.
 func CheckBatchName(source, run string, seq uint64, flows int) error {
@@ -57,17 +66,40 @@ func (e Event) Check() error {
 	}
 	switch e.Kind {
 	case Acquire:
-		return cmp.Or(checkAddress("address", e.Address), CheckName("workload", e.Workload),
-			CheckName("service", e.Service), e.Role.check())
+		return cmp.Or(e.checkAddress(), CheckName("workload", e.Workload), e.checkOwner(), e.Role.check(),
+			checkOptionalLabel("name", e.Name), checkOptionalLabel("node", e.Node))
 	case Release:
-		return cmp.Or(checkAddress("address", e.Address), CheckName("workload", e.Workload))
+		return cmp.Or(e.checkAddress(), CheckName("workload", e.Workload))
 	case Route:
 		if e.Port == 0 {
 			return errors.New("port is missing")
 		}
 		return cmp.Or(CheckName("service", e.Service), checkOptionalName("backend", e.Backend))
+	case Unready, Ready:
+		return CheckName("service", e.Service)
 	}
-	return fmt.Errorf("kind %q is not acquire, release or route", e.Kind)
+	return fmt.Errorf("kind %q is not acquire, release, route, unready or ready", e.Kind)
+}
+
+func (e Event) checkAddress() error {
+	switch {
+	case e.Prefix == netip.Prefix{}:
+		return checkAddress("address", e.Address)
+	case e.Address.IsValid():
+		return errors.New("both Address and Prefix are set")
+	}
+	return checkPrefix("address", e.Prefix)
+}
+
+// checkOwner lets a range be leased to Unattributed, which keeps a wider range's name off it.
+func (e Event) checkOwner() error {
+	switch {
+	case e.Service != Unattributed || !e.Prefix.IsValid():
+		return CheckName("service", e.Service)
+	case e.Role != "" && e.Role != RoleService:
+		return fmt.Errorf("%s can't have the role %q", Unattributed, e.Role)
+	}
+	return nil
 }
 
 // Check returns the refusal that the request earns by its form alone, or nil.
@@ -76,7 +108,8 @@ func (r *FlowRequest) Check() *Error {
 		return Errorf(CodeTooLarge, "%d flows in one batch; the limit is %d", len(r.Flows), MaxFlows)
 	}
 	err := cmp.Or(CheckBatchName(r.Source, r.Run, r.Seq, len(r.Flows)),
-		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock))
+		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock),
+		checkOptionalTime("watching_since", r.WatchingSince), CheckBlind(r.Blind), r.Scope.Check())
 	return checkRecords(err, "flows", r.Flows)
 }
 
@@ -86,7 +119,8 @@ func (r *LeaseRequest) Check() *Error {
 		return Errorf(CodeTooLarge, "%d events in one request; the limit is %d", len(r.Events), MaxEvents)
 	}
 	err := cmp.Or(CheckName("source", r.Source), checkOptionalTime("now", r.Now),
-		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock))
+		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock),
+		checkOptionalLabel("instance", r.Instance), r.Scope.Check())
 	return checkRecords(err, "events", r.Events)
 }
 

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,12 +10,12 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// MaxBatchBytes fits api.MaxFlows flows at the widest, 44 bytes each.
+// MaxBatchBytes fits api.MaxFlows flows at the widest, under 45 bytes each.
 const MaxBatchBytes = 5 << 20
 
 const (
-	version  = 1
-	lastFlag = 1
+	// version 1 has no flag but lastFlag.
+	version = 2
 
 	seqAt            = 6
 	completeBeforeAt = 14
@@ -22,10 +23,24 @@ const (
 	lostAt           = 30
 	namesAt          = 34
 
-	// The content starts with the count, then the earliest and latest times.
+	// After its scope, the content has the count, then the earliest and latest times.
 	countBytes = 4
 	columnsAt  = countBytes + 16
 )
+
+// Each flag but lastFlag announces an optional part. A batch without them has the
+// content that it had in version 1, so a retry is known across an upgrade.
+const (
+	lastFlag = 1 << iota
+	watchingFlag
+	blindFlag
+	scopeFlag
+	marksFlag
+	knownFlags = marksFlag<<1 - 1
+)
+
+// MarkFailed is the bit of a flow's marks that says it failed. No other may be set.
+const MarkFailed = 1
 
 // The columns, in the order that they are stored.
 const (
@@ -35,7 +50,8 @@ const (
 	dstWords    = srcWords + 4
 	srcPort     = dstWords + 4
 	dstPort     = srcPort + 1
-	columnCount = dstPort + 1
+	marks       = dstPort + 1 // Only with marksFlag.
+	columnCount = marks + 1
 )
 
 var (
@@ -51,52 +67,73 @@ type Batch struct {
 	CompleteBefore, Clock int64
 	Last                  bool
 	Lost                  uint64
+	WatchingSince         int64
+	Blind                 []byte
+	// Scope has the bytes of a [Scope]. Equal scopes have equal bytes if an Encoder wrote them.
+	Scope []byte
 
 	// Flows is how many flows the batch has. If it has any, their times lie
 	// between Earliest and Latest, both included.
 	Flows            int
 	Earliest, Latest int64
 
-	content []byte
+	// content is what a retry must repeat, and body is the end of it, from the count on.
+	content, body []byte
+	marked        bool
 }
 
 // Parse reads a batch's header, in a time that does not depend on its flows. A
 // batch from outside must also pass Columns.Check.
 func Parse(data []byte) (Batch, error) {
 	le := binary.LittleEndian
-	if len(data) > 0 && data[0] != version {
-		return Batch{}, fmt.Errorf("the batch has format version %d, and this release reads version %d", data[0], version)
+	if len(data) > 0 && (data[0] == 0 || data[0] > version) {
+		return Batch{}, fmt.Errorf("the batch has format version %d, and this release reads up to version %d", data[0], version)
 	}
 	if len(data) < namesAt {
 		return Batch{}, errShort
 	}
-	runAt := namesAt + int(le.Uint16(data[2:]))
-	contentAt := runAt + int(le.Uint16(data[4:]))
-	if len(data) < contentAt+countBytes {
-		return Batch{}, errShort
+	flags := data[1]
+	if data[0] == 1 {
+		flags &= lastFlag
+	} else if flags&^knownFlags != 0 {
+		return Batch{}, fmt.Errorf("the batch has the unknown flags %#x", flags&^knownFlags)
 	}
+	r := cursor{rest: data[namesAt:]}
 	b := Batch{
-		Source: data[namesAt:runAt], Run: data[runAt:contentAt], Seq: le.Uint64(data[seqAt:]),
+		Source: r.take(int(le.Uint16(data[2:]))), Run: r.take(int(le.Uint16(data[4:]))), Seq: le.Uint64(data[seqAt:]),
 		CompleteBefore: int64(le.Uint64(data[completeBeforeAt:])), Clock: int64(le.Uint64(data[clockAt:])),
-		Last: data[1]&lastFlag != 0, Lost: uint64(le.Uint32(data[lostAt:])),
-		Flows: int(le.Uint32(data[contentAt:])), content: data[contentAt:],
+		Last: flags&lastFlag != 0, Lost: uint64(le.Uint32(data[lostAt:])), marked: flags&marksFlag != 0,
 	}
-	if b.Flows == 0 {
-		return b, nil
+	if flags&watchingFlag != 0 {
+		b.WatchingSince = r.time()
 	}
-	if len(b.content) < columnsAt {
+	if flags&blindFlag != 0 {
+		b.Blind = r.sized()
+	}
+	b.content = r.rest
+	if flags&scopeFlag != 0 {
+		b.Scope = r.sized()
+	}
+	b.body = r.rest
+	b.Flows = int(r.number(countBytes))
+	if b.Flows > 0 {
+		b.Earliest, b.Latest = r.time(), r.time()
+	}
+	if r.short {
 		return Batch{}, errShort
 	}
-	b.Earliest, b.Latest = int64(le.Uint64(b.content[countBytes:])), int64(le.Uint64(b.content[countBytes+8:]))
 	return b, nil
 }
 
 // Header returns a copy of the batch's header.
 func (b *Batch) Header() Header {
-	return Header{string(b.Source), string(b.Run), b.Seq, b.CompleteBefore, b.Clock, b.Last, b.Lost}
+	return Header{
+		Source: string(b.Source), Run: string(b.Run), Seq: b.Seq, CompleteBefore: b.CompleteBefore, Clock: b.Clock,
+		Last: b.Last, Lost: b.Lost, WatchingSince: b.WatchingSince, Blind: string(b.Blind), Scope: Scope(b.Scope),
+	}
 }
 
-// Checksum covers the flows alone. It tells a retry from a reuse of the name.
+// Checksum covers the flows and their scope. It tells a retry from a reuse of the name.
 func (b *Batch) Checksum() uint32 { return crc32.Checksum(b.content, castagnoli) }
 
 // AppendFlows appends the batch's flows in time order, or none if it is malformed.
@@ -106,9 +143,9 @@ func (b *Batch) AppendFlows(dst []Flow) []Flow {
 		return dst
 	}
 	times, srcs, dsts := c.Times(), c.Srcs(), c.Dsts()
-	srcPorts, dstPorts := c.SrcPorts(), c.DstPorts()
+	srcPorts, dstPorts, marks := c.SrcPorts(), c.DstPorts(), c.Marks()
 	for i, t := range times {
-		dst = append(dst, Flow{t, srcs[i], dsts[i], uint16(srcPorts[i]), uint16(dstPorts[i])})
+		dst = append(dst, Flow{t, srcs[i], dsts[i], uint16(srcPorts[i]), uint16(dstPorts[i]), marks[i]&MarkFailed != 0})
 	}
 	return dst
 }
@@ -118,10 +155,11 @@ func (b *Batch) checkHeader() *api.Error {
 	if b.Flows > api.MaxFlows {
 		return api.Errorf(api.CodeTooLarge, "%d flows in one batch; the limit is %d", b.Flows, api.MaxFlows)
 	}
-	if b.CompleteBefore < 0 || b.Clock < 0 || b.Earliest < 0 {
+	if b.CompleteBefore < 0 || b.Clock < 0 || b.WatchingSince < 0 || b.Earliest < 0 {
 		return api.Errorf(api.CodeInvalid, "the batch has a time before 1970")
 	}
-	if err := api.CheckBatchName(string(b.Source), string(b.Run), b.Seq, b.Flows); err != nil {
+	err := cmp.Or(api.CheckBatchName(string(b.Source), string(b.Run), b.Seq, b.Flows), api.CheckBlind(string(b.Blind)))
+	if err != nil {
 		return api.Errorf(api.CodeInvalid, "%v", err)
 	}
 	return nil

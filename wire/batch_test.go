@@ -2,13 +2,20 @@ package wire
 
 import (
 	"cmp"
+	"encoding/hex"
+	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
 )
+
+var east = ScopeFrom(api.Scope{Network: "east", Local: []netip.Prefix{
+	netip.MustParsePrefix("2001:db8::/32"), netip.MustParsePrefix("::ffff:10.244.0.0/112"),
+}})
 
 // randomFlows mixes the shapes that pick different column forms.
 func randomFlows(r *rand.Rand, n int) []Flow {
@@ -19,9 +26,10 @@ func randomFlows(r *rand.Rand, n int) []Flow {
 		}
 		return Addr{0x20010db8, r.Uint32N(addresses), r.Uint32(), r.Uint32()}
 	}
+	failures := []int{0, 1, 10}[r.IntN(3)]
 	flows := make([]Flow, n)
 	for i := range flows {
-		flows[i] = Flow{1e18 + r.Int64N(span), address(), address(), uint16(r.Uint32()), uint16(r.Uint32N(addresses) * 443)}
+		flows[i] = Flow{1e18 + r.Int64N(span), address(), address(), uint16(r.Uint32()), uint16(r.Uint32N(addresses) * 443), r.IntN(10) < failures}
 	}
 	return flows
 }
@@ -32,7 +40,10 @@ func TestBatchesKeepEveryFieldOfEveryFlow(t *testing.T) {
 	for seed := range uint64(500) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		flows := randomFlows(r, r.IntN(1<<r.IntN(12)))
-		h := Header{"probe", "run", seed + 1, 7, 8, seed%2 == 0, 9}
+		h := Header{"probe", "run", seed + 1, 7, 8, seed%2 == 0, 9, int64(seed % 3), "no rule"[:seed%5], ""}
+		if seed%7 < 3 && len(flows) > 0 {
+			h.Scope = east
+		}
 		b, err := Parse(slices.Clip(e.Append(nil, h, flows)))
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
@@ -47,6 +58,39 @@ func TestBatchesKeepEveryFieldOfEveryFlow(t *testing.T) {
 	}
 }
 
+func TestABatchOfVersion1IsARetryOfItsFormInVersion2(t *testing.T) {
+	old, _ := hex.DecodeString("010001000100010000000000000000000000000000000000000000000000000000007072020000000500000000000000090000000000000003002000000000000000ffff030201080000000000ffff03000203003807005000")
+	before, err := Parse(old)
+	flows := []Flow{{Time: 5, Src: Addr4(1), Dst: Addr4(2), DstPort: 80}, {Time: 9, Src: Addr4(3), Dst: Addr4(2), SrcPort: 7}}
+	if err != nil || !slices.Equal(before.AppendFlows(nil), flows) {
+		t.Fatalf("got %+v, %v", before, err)
+	}
+	checksum := func(h Header) uint32 {
+		b, _ := Parse(new(Encoder).Append(nil, h, flows))
+		return b.Checksum()
+	}
+	if checksum(Header{Source: "p", Run: "r", Seq: 1, WatchingSince: 3, Blind: "no rule"}) != before.Checksum() {
+		t.Error("the same flows have another checksum")
+	}
+	if checksum(Header{Scope: east}) == before.Checksum() {
+		t.Error("flows of another network have the same checksum")
+	}
+	flows[1].Failed = true
+	if checksum(Header{}) == before.Checksum() {
+		t.Error("failed flows have the same checksum")
+	}
+}
+
+func TestScopesKeepTheirRanges(t *testing.T) {
+	got, err := east.API()
+	if err != nil || fmt.Sprint(got) != "{east [10.244.0.0/16 2001:db8::/32]}" {
+		t.Fatalf("got %v, %v", got, err)
+	}
+	if _, err := east[:len(east)-1].API(); err == nil {
+		t.Error("a scope that is cut short was read")
+	}
+}
+
 func TestRestampingLeavesTheContentAlone(t *testing.T) {
 	data := new(Encoder).Append(nil, Header{Source: "p", Run: "r", Seq: 1}, []Flow{{Time: 5}})
 	before, _ := Parse(slices.Clone(data))
@@ -58,7 +102,7 @@ func TestRestampingLeavesTheContentAlone(t *testing.T) {
 }
 
 func TestRepliesSurviveTheStream(t *testing.T) {
-	for _, want := range []Reply{{Status: api.Late, Forwarded: true}, {Err: api.Errorf(api.CodeOverloaded, "the disk is full")}} {
+	for _, want := range []Reply{{Status: api.Late, Forwarded: true, ClosedBefore: 1e18}, {Err: api.Errorf(api.CodeOverloaded, "the disk is full")}} {
 		if got, err := ParseReply(want.Append(nil)); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, %v; want %+v", got, err, want)
 		}
@@ -69,7 +113,7 @@ func TestRepliesSurviveTheStream(t *testing.T) {
 func FuzzCheckedBatchesMatchTheirHeaders(f *testing.F) {
 	for seed := range uint64(8) {
 		flows := randomFlows(rand.New(rand.NewPCG(seed, 0)), int(seed*seed))
-		f.Add(new(Encoder).Append(nil, Header{Source: "p", Run: "r", Seq: 1}, flows))
+		f.Add(new(Encoder).Append(nil, Header{Source: "p", Run: "r", Seq: 1, Scope: east}, flows))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = ParseReply(data)

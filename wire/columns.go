@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -18,7 +19,9 @@ type Columns struct {
 	srcs, dsts         []Addr
 	srcs4, dsts4       []uint32
 	srcPorts, dstPorts []uint32
-	words              []uint32
+	marks, words       []uint32
+	// checked is the last scope that passed. A sender's batches all have the same.
+	checked Scope
 }
 
 // Open finds the columns of b.
@@ -27,12 +30,16 @@ func (c *Columns) Open(b *Batch) error {
 	if b.Flows > api.MaxFlows {
 		return errColumns
 	}
-	rest := b.content[countBytes:]
+	rest := b.body[countBytes:]
 	if b.Flows > 0 {
-		rest = b.content[columnsAt:]
-		for i := range c.columns {
+		rest = b.body[columnsAt:]
+		stored := c.columns[:]
+		if !b.marked {
+			stored, c.columns[marks] = c.columns[:marks], column{}
+		}
+		for i := range stored {
 			var ok bool
-			if rest, ok = c.columns[i].parse(rest, b.Flows); !ok {
+			if rest, ok = stored[i].parse(rest, b.Flows); !ok {
 				return errColumns
 			}
 		}
@@ -49,7 +56,7 @@ func (c *Columns) Check(b *Batch) *api.Error {
 	if refusal := b.checkHeader(); refusal != nil {
 		return refusal
 	}
-	if err := errors.Join(c.Open(b), c.checkTimes(b.Latest)); err != nil {
+	if err := errors.Join(c.Open(b), c.checkTimes(b.Latest), c.checkMarks(), c.checkScope(b.Scope)); err != nil {
 		return api.Errorf(api.CodeInvalid, "%v", err)
 	}
 	return nil
@@ -65,6 +72,25 @@ func (c *Columns) checkTimes(latest int64) error {
 	if latest < c.earliest || high>>31 != 0 || high<<32+low != uint64(latest-c.earliest) {
 		return errors.New("the batch's times don't run from its earliest to its latest")
 	}
+	return nil
+}
+
+// checkMarks keeps the other marks free for later releases to give a meaning.
+func (c *Columns) checkMarks() error {
+	if c.Marked() && slices.Max(c.Marks()) > MarkFailed {
+		return errors.New("a flow has an unknown mark")
+	}
+	return nil
+}
+
+func (c *Columns) checkScope(scope []byte) error {
+	if len(scope) == 0 || string(scope) == string(c.checked) {
+		return nil
+	}
+	if _, err := Scope(scope).API(); err != nil {
+		return err
+	}
+	c.checked = Scope(scope)
 	return nil
 }
 
@@ -119,6 +145,14 @@ func (c *Columns) SrcPorts() []uint32 { return c.unpack(&c.srcPorts, srcPort) }
 
 // DstPorts returns the flows' destination ports. Only the low 16 bits count.
 func (c *Columns) DstPorts() []uint32 { return c.unpack(&c.dstPorts, dstPort) }
+
+// Marked returns false if the columns' headers show that no flow has a mark.
+func (c *Columns) Marked() bool {
+	return c.flows > 0 && (!c.columns[marks].constant() || c.columns[marks].base != 0)
+}
+
+// Marks returns the flows' marks: MarkFailed or 0.
+func (c *Columns) Marks() []uint32 { return c.unpack(&c.marks, marks) }
 
 func (c *Columns) addresses(buf *[]Addr, first int) []Addr {
 	*buf = resize(*buf, c.flows)

@@ -24,23 +24,38 @@ func (e *Encoder) AppendRequest(dst []byte, r *api.FlowRequest) []byte {
 	for i, f := range r.Flows {
 		e.sorted[i] = FlowFrom(f)
 	}
-	h := Header{r.Source, r.Run, r.Seq, nanos(r.CompleteBefore), nanos(r.Clock), r.Last, r.Lost}
+	h := Header{
+		Source: r.Source, Run: r.Run, Seq: r.Seq, CompleteBefore: nanos(r.CompleteBefore), Clock: nanos(r.Clock), Last: r.Last,
+		Lost: r.Lost, WatchingSince: nanos(r.WatchingSince), Blind: r.Blind, Scope: ScopeFrom(r.Scope),
+	}
 	return e.Append(dst, h, e.sorted)
 }
 
 // Append appends a batch to dst. The flows may be in any order, and are left so.
 func (e *Encoder) Append(dst []byte, h Header, flows []Flow) []byte {
 	le := binary.LittleEndian
-	var flags byte
-	if h.Last {
-		flags = lastFlag
-	}
-	dst = append(dst, version, flags)
+	flagsAt := len(dst) + 1
+	dst = append(dst, version, 0)
 	dst = le.AppendUint16(le.AppendUint16(dst, uint16(len(h.Source))), uint16(len(h.Run)))
 	dst = le.AppendUint64(dst, h.Seq)
 	dst = le.AppendUint64(le.AppendUint64(dst, uint64(h.CompleteBefore)), uint64(h.Clock))
 	dst = le.AppendUint32(dst, uint32(min(h.Lost, math.MaxUint32)))
 	dst = append(append(dst, h.Source...), h.Run...)
+	if h.Last {
+		dst[flagsAt] |= lastFlag
+	}
+	if h.WatchingSince != 0 {
+		dst[flagsAt] |= watchingFlag
+		dst = le.AppendUint64(dst, uint64(h.WatchingSince))
+	}
+	if h.Blind != "" {
+		dst[flagsAt] |= blindFlag
+		dst = appendSized(dst, h.Blind)
+	}
+	if h.Scope != "" && len(flows) > 0 {
+		dst[flagsAt] |= scopeFlag
+		dst = appendSized(dst, string(h.Scope))
+	}
 
 	dst = le.AppendUint32(dst, uint32(len(flows)))
 	if len(flows) == 0 {
@@ -49,8 +64,12 @@ func (e *Encoder) Append(dst []byte, h Header, flows []Flow) []byte {
 	flows = e.inTimeOrder(flows)
 	dst = le.AppendUint64(le.AppendUint64(dst, uint64(flows[0].Time)), uint64(flows[len(flows)-1].Time))
 	e.transpose(flows)
-	for _, values := range e.columns {
+	for _, values := range e.columns[:marks] {
 		dst = e.writer.append(dst, values)
+	}
+	if slices.Max(e.columns[marks]) != 0 {
+		dst[flagsAt] |= marksFlag
+		dst = e.writer.append(dst, e.columns[marks])
 	}
 	return dst
 }
@@ -80,6 +99,10 @@ func (e *Encoder) transpose(flows []Flow) {
 		c[srcWords][i], c[srcWords+1][i], c[srcWords+2][i], c[srcWords+3][i] = f.Src[0], f.Src[1], f.Src[2], f.Src[3]
 		c[dstWords][i], c[dstWords+1][i], c[dstWords+2][i], c[dstWords+3][i] = f.Dst[0], f.Dst[1], f.Dst[2], f.Dst[3]
 		c[srcPort][i], c[dstPort][i] = uint32(f.SrcPort), uint32(f.DstPort)
+		c[marks][i] = 0
+		if f.Failed {
+			c[marks][i] = MarkFailed
+		}
 	}
 }
 

@@ -52,19 +52,21 @@ type Flow struct {
 	Time             int64
 	Src, Dst         Addr
 	SrcPort, DstPort uint16
+	Failed           bool
 }
 
 // FlowFrom converts f, which must have passed its Check.
 func FlowFrom(f api.Flow) Flow {
-	return Flow{f.Time.UnixNano(), AddrFrom(f.Src.Addr()), AddrFrom(f.Dst.Addr()), f.Src.Port(), f.Dst.Port()}
+	return Flow{f.Time.UnixNano(), AddrFrom(f.Src.Addr()), AddrFrom(f.Dst.Addr()), f.Src.Port(), f.Dst.Port(), f.Failed}
 }
 
 // API converts f.
 func (f Flow) API() api.Flow {
 	return api.Flow{
-		Time: timeFrom(f.Time),
-		Src:  netip.AddrPortFrom(f.Src.Netip(), f.SrcPort),
-		Dst:  netip.AddrPortFrom(f.Dst.Netip(), f.DstPort),
+		Time:   timeFrom(f.Time),
+		Src:    netip.AddrPortFrom(f.Src.Netip(), f.SrcPort),
+		Dst:    netip.AddrPortFrom(f.Dst.Netip(), f.DstPort),
+		Failed: f.Failed,
 	}
 }
 
@@ -76,4 +78,8 @@ type Header struct {
 	CompleteBefore, Clock int64
 	Last                  bool
 	Lost                  uint64
+	WatchingSince         int64
+	Blind                 string
+	// Scope is left out of a batch that has no flows.
+	Scope Scope
 }

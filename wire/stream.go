@@ -57,6 +57,8 @@ type Reply struct {
 	// Forwarded says that the node does not lead the source's log, so the
 	// client's routing is out of date.
 	Forwarded bool
+	// ClosedBefore goes with api.Late, and is as in an api.FlowResponse.
+	ClosedBefore int64
 }
 
 // verdicts are indexed by a reply's first byte, in which 0 stands for a refusal.
@@ -69,7 +71,11 @@ func (r Reply) Append(dst []byte) []byte {
 		forwarded = 1
 	}
 	if r.Err == nil {
-		return append(dst, byte(slices.Index(verdicts, r.Status)), forwarded)
+		dst = append(dst, byte(slices.Index(verdicts, r.Status)), forwarded)
+		if r.Status == api.Late {
+			dst = binary.LittleEndian.AppendUint64(dst, uint64(r.ClosedBefore))
+		}
+		return dst
 	}
 	dst = append(dst, 0, forwarded, byte(len(r.Err.Code)))
 	return append(append(dst, r.Err.Code...), r.Err.Message...)
@@ -84,6 +90,9 @@ func ParseReply(data []byte) (Reply, error) {
 	if data[0] == 0 {
 		end := 3 + int(data[2])
 		r.Err = &api.Error{Code: api.Code(data[3:end]), Message: string(data[end:])}
+	}
+	if r.Status == api.Late {
+		r.ClosedBefore = (&cursor{rest: data[2:]}).time()
 	}
 	return r, nil
 }

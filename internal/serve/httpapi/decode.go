@@ -49,9 +49,7 @@ func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
 		api.LeaseRequest
 		Events records[api.Event] `json:"events"`
 	}
-	in.Events = records[api.Event]{limit: api.MaxEvents, read: func(d *jsontext.Decoder, e *api.Event) error {
-		return json.UnmarshalDecode(d, e)
-	}}
+	in.Events = records[api.Event]{limit: api.MaxEvents, read: readEvent}
 	if err := decode(data, &in); err != nil {
 		return nil, err
 	}
@@ -152,6 +150,8 @@ func readFlow(d *jsontext.Decoder, f *api.Flow) error {
 			err = readText(d, f.Src.UnmarshalText)
 		case "dst":
 			err = readText(d, f.Dst.UnmarshalText)
+		case "failed":
+			err = json.UnmarshalDecode(d, &f.Failed)
 		default:
 			err = d.SkipValue()
 		}
@@ -161,6 +161,22 @@ func readFlow(d *jsontext.Decoder, f *api.Flow) error {
 	}
 	_, err := d.ReadToken()
 	return err
+}
+
+// readEvent does what the event's UnmarshalJSON does, with this package's times and errors.
+func readEvent(d *jsontext.Decoder, e *api.Event) error {
+	type fields api.Event
+	return json.UnmarshalDecode(d, &struct {
+		*fields
+		Address eventAddress `json:"address"`
+	}{(*fields)(e), eventAddress{e}})
+}
+
+type eventAddress struct{ event *api.Event }
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (a *eventAddress) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	return readText(d, func(text []byte) error { return a.event.SetAddress(string(text)) })
 }
 
 // readText passes the next string to parse, and skips a null.

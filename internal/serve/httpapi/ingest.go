@@ -16,7 +16,6 @@ const forwardedHeader = "Leasemap-Forwarded"
 var verdicts = map[api.Verdict]reply{
 	api.Saved:     answer(api.FlowResponse{Status: api.Saved}),
 	api.Duplicate: answer(api.FlowResponse{Status: api.Duplicate}),
-	api.Late:      {status: http.StatusAccepted, body: encode(api.FlowResponse{Status: api.Late})},
 }
 
 var encoders = sync.Pool{New: func() any { return new(wire.Encoder) }}
@@ -44,6 +43,10 @@ func (s *server) postFlows(w http.ResponseWriter, r *http.Request, b *body) repl
 	}
 	if refusal != nil {
 		return refuse(refusal)
+	}
+	if fate.Status == api.Late {
+		late := api.FlowResponse{Status: api.Late, ClosedBefore: time.Unix(0, fate.ClosedBefore).UTC()}
+		return reply{status: http.StatusAccepted, body: encode(late)}
 	}
 	return verdicts[fate.Status]
 }

@@ -40,12 +40,15 @@ func TestBatchArrivesAlikeInEveryForm(t *testing.T) {
 func TestEachFateHasItsStatus(t *testing.T) {
 	refused := func(code api.Code) wire.Reply { return wire.Reply{Err: api.Errorf(code, "why"), Forwarded: true} }
 	for status, fate := range map[int]wire.Reply{
-		200: {Status: api.Duplicate}, 202: {Status: api.Late}, 409: refused(api.CodeConflict),
+		200: {Status: api.Duplicate}, 202: {Status: api.Late, ClosedBefore: 1e18}, 409: refused(api.CodeConflict),
 		422: refused(api.CodeFutureTime), 429: refused(api.CodeOverloaded), 503: refused(api.CodeUnavailable),
 	} {
 		f, text := newFixture(t, nil), fmt.Sprintf(`{"status":%q}`, fate.Status)
 		if f.node.fate = fate; fate.Err != nil {
 			text = fmt.Sprintf(`{"error":{"code":%q,"message":"why"}}`, fate.Err.Code)
+		}
+		if fate.Status == api.Late {
+			text = `{"status":"late","closed_before":"2001-09-09T01:46:40Z"}`
 		}
 		h := f.want(status, text, "POST /v1/flows", batchOf(goodFlow)).header
 		if (h.Get("Retry-After") != "") != (status >= 429) || (h.Get(forwardedHeader) != "") != fate.Forwarded {
