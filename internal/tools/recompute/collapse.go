@@ -33,11 +33,15 @@ func (m *Map) collapse(start time.Time, hops map[wireHop]int64) Window {
 	}
 	w := Window{start, NewCounts()}
 	for h, flows := range hops {
-		w.Hops[Hop{h.caller.service, h.callee.service, h.port}] += flows
+		var failed int64
+		if h.failed {
+			failed = flows
+		}
+		w.AddHop(Hop{h.caller.service, h.callee.service, h.port}, flows, failed)
 		if h.caller.middlebox() {
-			w.Relays[Relay{h.caller.service, h.callee.service}] += flows
+			w.AddRelay(Relay{h.caller.service, h.callee.service}, flows, failed)
 		} else {
-			w.Edges[c.follow(h)] += flows
+			w.AddEdge(c.follow(h), flows, failed)
 		}
 	}
 	return w
@@ -79,7 +83,7 @@ func (c collapser) routed(from stop) (stop, bool) {
 // routeAt returns the backend at t, or the zero listener if there is none.
 func routeAt(events []event, t time.Time) listener {
 	var backend listener
-	for i, e := range newest(events, api.Route, t) {
+	for i, e := range newest(events, t) {
 		next := listener{e.Backend, e.BackendPort}
 		if e.Backend == "" || i > 0 && next != backend {
 			return listener{}
@@ -87,6 +91,21 @@ func routeAt(events []event, t time.Time) listener {
 		backend = next
 	}
 	return backend
+}
+
+// newest returns the events that have the greatest time up to t.
+func newest(events []event, t time.Time) []*event {
+	var found []*event
+	for i := range events {
+		switch e := &events[i]; {
+		case !e.counts(t):
+		case len(found) == 0 || e.Time.Equal(found[0].Time):
+			found = append(found, e)
+		case e.Time.After(found[0].Time):
+			found = append(found[:0], e)
+		}
+	}
+	return found
 }
 
 // role returns the role of a service that is known only by its name.

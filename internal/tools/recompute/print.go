@@ -48,19 +48,23 @@ func (r Result) WriteText(w io.Writer, byWindow bool) error {
 		from, to := part.Span()
 		sum := part.Total()
 		fmt.Fprintf(out, "Flows from %s to %s: %d\n", from.Format(time.RFC3339), to.Format(time.RFC3339), sum.Flows())
-		writeRows(out, "Edges", sum.Edges)
-		writeRows(out, "Relays", sum.Relays)
-		writeRows(out, "Hops", sum.Hops)
+		writeRows(out, "Edges", sum.Edges, sum.FailedEdges)
+		writeRows(out, "Relays", sum.Relays, sum.FailedRelays)
+		writeRows(out, "Hops", sum.Hops, sum.FailedHops)
 	}
 	return out.Flush()
 }
 
-func writeRows[R Row](w io.Writer, title string, rows map[R]int64) {
+func writeRows[R Row](w io.Writer, title string, rows, failed map[R]int64) {
 	if len(rows) > 0 {
 		fmt.Fprintf(w, "\n%s\n", title)
 	}
 	for _, row := range Sorted(rows) {
-		fmt.Fprintf(w, "%10d  %v\n", rows[row], row)
+		fmt.Fprintf(w, "%10d  %v", rows[row], row)
+		if failed[row] > 0 {
+			fmt.Fprintf(w, "  (%d failed)", failed[row])
+		}
+		fmt.Fprintln(w)
 	}
 }
 
@@ -73,13 +77,14 @@ func (r Result) WriteJSON(w io.Writer, byWindow bool) error {
 		sum := part.Total()
 		hops, edges, relays := []object{}, []object{}, []object{}
 		for _, h := range Sorted(sum.Hops) {
-			hops = append(hops, object{"caller": h.Caller, "callee": h.Callee, "port": h.Port, "flows": sum.Hops[h]})
+			hops = append(hops, object{"caller": h.Caller, "callee": h.Callee, "port": h.Port, "flows": sum.Hops[h], "failed": sum.FailedHops[h]})
 		}
 		for _, e := range Sorted(sum.Edges) {
-			edges = append(edges, object{"caller": e.Caller, "callee": e.Callee, "via": e.Via.Names(), "unresolved": e.Unresolved, "flows": sum.Edges[e]})
+			edges = append(edges, object{"caller": e.Caller, "callee": e.Callee, "via": e.Via.Names(), "unresolved": e.Unresolved,
+				"flows": sum.Edges[e], "failed": sum.FailedEdges[e]})
 		}
 		for _, relay := range Sorted(sum.Relays) {
-			relays = append(relays, object{"caller": relay.Caller, "callee": relay.Callee, "flows": sum.Relays[relay]})
+			relays = append(relays, object{"caller": relay.Caller, "callee": relay.Callee, "flows": sum.Relays[relay], "failed": sum.FailedRelays[relay]})
 		}
 		err := json.NewEncoder(w).Encode(object{"from": from, "to": to, "flows": sum.Flows(), "hops": hops, "edges": edges, "relays": relays})
 		if err != nil {

@@ -1,10 +1,9 @@
 // Package recompute works out hops, edges and relays from all flows and lease
 // events at once. It is the check on the cluster, so it is written to be obvious
-// rather than fast, and shares no join or collapse code with it.
+// rather than fast, and shares no ownership, join or collapse code with it.
 package recompute
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -24,60 +23,94 @@ var nobody = party{api.Unattributed, api.RoleService}
 
 func (p party) middlebox() bool { return p.role != api.RoleService }
 
-// A wireHop is a hop with its ends' roles, which decide how it collapses.
+// A wireHop is a hop with its ends' roles, which decide how it collapses. Failed
+// flows are counted apart from the others.
 type wireHop struct {
 	caller, callee party
 	port           uint16
+	failed         bool
 }
 
-// An event counts for flows from effective on, which may be the zero time.
+// A tally holds the flows of each hop, by its window's start in Unix seconds.
+type tally map[int64]map[wireHop]int64
+
+func (t tally) add(start int64, h wireHop, flows int64) {
+	if t[start] == nil {
+		t[start] = map[wireHop]int64{}
+	}
+	t[start][h] += flows
+}
+
+// An event is one copy, as a source sent it. It counts for flows from effective on,
+// which may be the zero time.
 type event struct {
 	api.Event
+	source    string
 	effective time.Time
 }
+
+// counts reports whether the event has happened, and is acknowledged, for flows at t.
+func (e *event) counts(t time.Time) bool { return !e.Time.After(t) && !e.effective.After(t) }
 
 type listener struct {
 	service string
 	port    uint16
 }
 
+type scopedFlow struct {
+	api.Flow
+	scope api.Scope
+}
+
 // A Map collects flows and events, in any order. It is not safe for concurrent use.
 type Map struct {
-	leases map[netip.Addr][]event
-	routes map[listener][]event
-	roles  map[party]time.Time // When each service first had each middlebox role.
+	leases        map[place]*history
+	prefixLengths []int // Those that any lease has, longest first.
+	retired       map[string][]retirement
+	routes        map[listener][]event
+	roles         map[party]time.Time // When each service first had each middlebox role.
 
 	leasesComplete bool
-	waiting        []api.Flow
-	hops           map[int64]map[wireHop]int64 // By the window's start, in Unix seconds.
+	waiting        []scopedFlow
+	hops           tally
 }
 
 // New returns an empty map.
 func New() *Map {
 	return &Map{
-		leases: map[netip.Addr][]event{},
-		routes: map[listener][]event{},
-		roles:  map[party]time.Time{},
-		hops:   map[int64]map[wireHop]int64{},
+		leases:  map[place]*history{},
+		retired: map[string][]retirement{},
+		routes:  map[listener][]event{},
+		roles:   map[party]time.Time{},
+		hops:    tally{},
 	}
 }
 
-// AddEvent adds a valid lease event. If the cluster answered that it came too
-// late, effectiveFrom is the time that it gave; otherwise it is zero.
+// AddEvent is [Map.AddEventFrom] for a fleet with one source and one network.
 func (m *Map) AddEvent(e api.Event, effectiveFrom time.Time) {
-	if m.leasesComplete {
-		panic("BUG: an event was added after LeasesComplete")
-	}
-	e.Address = e.Address.Unmap()
+	m.AddEventFrom("", api.Scope{}, e, effectiveFrom)
+}
+
+// AddEventFrom adds a valid lease event, with the source and scope of its request.
+// If the cluster answered that it came too late, effectiveFrom is the time that it
+// gave; otherwise it is zero. Add every source's copy of an event.
+func (m *Map) AddEventFrom(source string, scope api.Scope, e api.Event, effectiveFrom time.Time) {
+	m.mustTakeEvents()
 	if e.Role == "" {
 		e.Role = api.RoleService
 	}
-	if e.Kind == api.Route {
+	sent := event{e, source, effectiveFrom}
+	switch e.Kind {
+	case api.Route:
 		at := listener{e.Service, e.Port}
-		m.routes[at] = append(m.routes[at], event{e, effectiveFrom})
-		return
+		m.routes[at] = append(m.routes[at], sent)
+	case api.Acquire, api.Release:
+		at := placeOf(scope, e.Range())
+		if m.leases[at] == nil {
+			m.leases[at] = &history{retired: m.retired}
+		}
+		m.leases[at].events = append(m.leases[at].events, sent)
 	}
-	m.leases[e.Address] = append(m.leases[e.Address], event{e, effectiveFrom})
 	if p := (party{e.Service, e.Role}); e.Kind == api.Acquire && p.middlebox() {
 		from := slices.MaxFunc([]time.Time{e.Time, effectiveFrom}, time.Time.Compare)
 		if first, seen := m.roles[p]; !seen || from.Before(first) {
@@ -86,29 +119,58 @@ func (m *Map) AddEvent(e api.Event, effectiveFrom time.Time) {
 	}
 }
 
-// AddFlow adds a valid flow. It is held in memory until the leases are complete.
-func (m *Map) AddFlow(f api.Flow) {
-	if !m.leasesComplete {
-		m.waiting = append(m.waiting, f)
-		return
+// Retire says that a lease source was retired at that progress. That releases the
+// until_released leases that it had acquired by then, unless another source sent
+// them as such too. effectiveFrom is as for an event.
+func (m *Map) Retire(source string, progress, effectiveFrom time.Time) {
+	m.mustTakeEvents()
+	m.retired[source] = append(m.retired[source], retirement{progress, effectiveFrom})
+}
+
+func (m *Map) mustTakeEvents() {
+	if m.leasesComplete {
+		panic("BUG: an event was added after LeasesComplete")
 	}
-	h := wireHop{caller: m.owner(f.Src.Addr(), f.Time), callee: m.owner(f.Dst.Addr(), f.Time)}
+}
+
+// AddFlow is [Map.AddFlowIn] for a fleet with one network.
+func (m *Map) AddFlow(f api.Flow) { m.AddFlowIn(api.Scope{}, f) }
+
+// AddFlowIn adds a valid flow, with the scope of its request. It is held in memory
+// until the leases are complete.
+func (m *Map) AddFlowIn(scope api.Scope, f api.Flow) {
+	if m.leasesComplete {
+		m.count(m.hops, scope, f)
+	} else {
+		m.waiting = append(m.waiting, scopedFlow{f, scope})
+	}
+}
+
+// count needs complete leases. Calls with different tallies may run at once.
+func (m *Map) count(hops tally, scope api.Scope, f api.Flow) {
+	h := wireHop{caller: m.owner(scope, f.Src.Addr(), f.Time), callee: m.owner(scope, f.Dst.Addr(), f.Time), failed: f.Failed}
 	if h.callee.middlebox() {
 		h.port = f.Dst.Port()
 	}
-	start := f.Time.Unix() - f.Time.Unix()%int64(WindowLength/time.Second)
-	if m.hops[start] == nil {
-		m.hops[start] = map[wireHop]int64{}
-	}
-	m.hops[start][h]++
+	hops.add(f.Time.Truncate(WindowLength).Unix(), h, 1)
 }
 
 // LeasesComplete says that no more events will be added. From then on flows are
 // counted as they come, and take no memory.
 func (m *Map) LeasesComplete() {
+	if m.leasesComplete {
+		return
+	}
 	m.leasesComplete = true
+	for at, h := range m.leases {
+		h.complete()
+		if !slices.Contains(m.prefixLengths, at.prefix.Bits()) {
+			m.prefixLengths = append(m.prefixLengths, at.prefix.Bits())
+		}
+	}
+	slices.SortFunc(m.prefixLengths, func(a, b int) int { return b - a })
 	for _, f := range m.waiting {
-		m.AddFlow(f)
+		m.AddFlowIn(f.scope, f.Flow)
 	}
 	m.waiting = nil
 }
@@ -122,55 +184,4 @@ func (m *Map) Result() Result {
 	}
 	slices.SortFunc(result, func(a, b Window) int { return a.Start.Compare(b.Start) })
 	return result
-}
-
-func (m *Map) owner(address netip.Addr, at time.Time) party {
-	if lease, ok := m.lease(address, at); ok {
-		return party{lease.Service, lease.Role}
-	}
-	return nobody
-}
-
-// lease returns the one acquire that holds address at t, if there is just one.
-func (m *Map) lease(address netip.Addr, t time.Time) (*event, bool) {
-	events := m.leases[address.Unmap()]
-	var holder *event
-	for _, claim := range newest(events, api.Acquire, t) {
-		switch {
-		case released(events, claim, t):
-		case holder == nil:
-			holder = claim
-		case claim.Workload != holder.Workload || claim.Service != holder.Service || claim.Role != holder.Role:
-			return nil, false
-		}
-	}
-	return holder, holder != nil
-}
-
-// counts reports whether the event has happened, and is acknowledged, for flows at t.
-func (e *event) counts(t time.Time) bool { return !e.Time.After(t) && !e.effective.After(t) }
-
-// newest returns the events of a kind that have the greatest time up to t.
-func newest(events []event, kind api.EventKind, t time.Time) []*event {
-	var found []*event
-	for i := range events {
-		switch e := &events[i]; {
-		case e.Kind != kind || !e.counts(t):
-		case len(found) == 0 || e.Time.Equal(found[0].Time):
-			found = append(found, e)
-		case e.Time.After(found[0].Time):
-			found = append(found[:0], e)
-		}
-	}
-	return found
-}
-
-// released reports whether the claim's workload let go between the claim and t.
-func released(events []event, claim *event, t time.Time) bool {
-	for i := range events {
-		if e := &events[i]; e.Kind == api.Release && e.Workload == claim.Workload && e.counts(t) && !e.Time.Before(claim.Time) {
-			return true
-		}
-	}
-	return false
 }

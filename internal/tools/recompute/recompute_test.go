@@ -27,33 +27,63 @@ func port(s string) uint16 {
 	return uint16(n)
 }
 
-// play adds lines of these forms, where an address is its last byte:
+// play adds lines of these forms. An address is whole, or the last byte of 10.0.0.x.
 //
 //	acquire TIME[@EFFECTIVE] ADDRESS WORKLOAD SERVICE [ROLE]
+//	hold    the same, until released
 //	release TIME[@EFFECTIVE] ADDRESS WORKLOAD
 //	route   TIME[@EFFECTIVE] SERVICE PORT [BACKEND BACKEND_PORT]
-//	flow    TIME SRC DST [PORT]
+//	retire  TIME[@EFFECTIVE]
+//	flow    TIME SRC DST [PORT [failed]]
+//
+// A line may start with "SOURCE:". The sources east and west each have a network,
+// in which 10.244.0.0/16 is local, given as its two halves.
 func play(lines []string) Result {
 	m := New()
-	address := func(s string) netip.Addr { return netip.MustParseAddr("10.0.0." + s) }
+	address := func(s string) netip.Addr {
+		if !strings.ContainsAny(s, ".:") {
+			s = "10.0.0." + s
+		}
+		return netip.MustParseAddr(s)
+	}
 	for _, line := range lines {
-		w := append(strings.Fields(line), "", "", "")
+		w := append(strings.Fields(line), "", "", "", "")
+		var source string
+		var scope api.Scope
+		if strings.HasSuffix(w[0], ":") {
+			source, w = strings.TrimSuffix(w[0], ":"), w[1:]
+		}
+		if source == "east" || source == "west" {
+			scope = api.Scope{Network: source, Local: []netip.Prefix{netip.MustParsePrefix("10.244.0.0/17"), netip.MustParsePrefix("10.244.128.0/17")}}
+		}
 		when, effective, tooLate := strings.Cut(w[1], "@")
 		e, from := api.Event{Kind: api.EventKind(w[0]), Time: at(when)}, time.Time{}
 		if tooLate {
 			from = at(effective)
 		}
+		if e.Kind == "hold" {
+			e.Kind, e.UntilReleased = api.Acquire, true
+		}
 		switch e.Kind {
 		case api.Route:
 			e.Service, e.Port, e.Backend, e.BackendPort = w[2], port(w[3]), w[4], port(w[5])
 		case api.Acquire, api.Release:
-			e.Address, e.Workload, e.Service, e.Role = address(w[2]), w[3], w[4], api.Role(w[5])
+			e.Workload, e.Service, e.Role = w[3], w[4], api.Role(w[5])
+			if strings.Contains(w[2], "/") {
+				e.Prefix = netip.MustParsePrefix(w[2])
+			} else {
+				e.Address = address(w[2])
+			}
+		case "retire":
+			m.Retire(source, e.Time, from)
+			continue
 		default:
 			mapped := netip.AddrFrom16(address(w[2]).As16())
-			m.AddFlow(api.Flow{Time: e.Time, Src: netip.AddrPortFrom(mapped, 1), Dst: netip.AddrPortFrom(address(w[3]), port(w[4]))})
+			src, dst := netip.AddrPortFrom(mapped, 1), netip.AddrPortFrom(address(w[3]), port(w[4]))
+			m.AddFlowIn(scope, api.Flow{Time: e.Time, Src: src, Dst: dst, Failed: w[5] == "failed"})
 			continue
 		}
-		m.AddEvent(e, from)
+		m.AddEventFrom(source, scope, e, from)
 	}
 	return m.Result()
 }
@@ -87,28 +117,44 @@ func TestIncidents(t *testing.T) {
 		"a loop":                               {"route 0 gw 443 lb 80; route 0 lb 80 gw 443; flow 5 1 3 443", "web -> gw via gw,lb (unresolved) 1"},
 		"too many steps":                       {chain.String() + "flow 5 1 3 1", "web -> gw via gw,gw,gw,gw,gw,gw,gw,gw (unresolved) 1"},
 	} {
-		for seed := range uint64(5) {
-			lines := strings.Split(fleet+tc.events, "; ")
-			for _, line := range slices.Clone(lines) {
-				if seed%2 == 1 && !strings.HasPrefix(line, "flow") {
-					lines = append(lines, line)
-				}
-			}
-			rand.New(rand.NewPCG(seed, 0)).Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
-			total := play(lines).Total()
-			var edges []string
-			var flows int64
-			for _, e := range Sorted(total.Edges) {
-				edges, flows = append(edges, fmt.Sprint(e, " ", total.Edges[e])), flows+total.Edges[e]
-			}
-			for _, relayed := range total.Relays {
-				flows += relayed
-			}
-			if got := strings.Join(edges, "; "); got != tc.edges || flows != total.Flows() || int(flows) != strings.Count(tc.events, "flow") {
-				t.Errorf("%s, seed %d: got %s, with %d flows; want %s", name, seed, got, flows, tc.edges)
+		wantEdges(t, name, tc.events, tc.edges)
+	}
+}
+
+// wantEdges plays the events in several orders, with and without repeats.
+func wantEdges(t *testing.T, name, events, want string) {
+	t.Helper()
+	for seed := range uint64(5) {
+		lines := strings.Split(fleet+events, "; ")
+		for _, line := range slices.Clone(lines) {
+			if seed%2 == 1 && !strings.Contains(line, "flow") {
+				lines = append(lines, line)
 			}
 		}
+		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+		total := play(lines).Total()
+		var edges []string
+		var flows int64
+		for _, e := range Sorted(total.Edges) {
+			edge := fmt.Sprint(e, " ", total.Edges[e])
+			if total.FailedEdges[e] > 0 {
+				edge += fmt.Sprint(" failed ", total.FailedEdges[e])
+			}
+			edges, flows = append(edges, edge), flows+total.Edges[e]
+		}
+		for _, relayed := range total.Relays {
+			flows += relayed
+		}
+		if got := strings.Join(edges, "; "); got != want || flows != total.Flows() || int(flows) != strings.Count(events, "flow") {
+			t.Errorf("%s, seed %d: got %s, with %d flows; want %s", name, seed, got, flows, want)
+		}
 	}
+}
+
+func TestFailedFlowsArePartOfTheirRows(t *testing.T) {
+	wantEdges(t, "direct", "flow 5 1 2 80; flow 5 1 2 80 failed; flow 15 1 2 80 failed", "web -> checkout 3 failed 2")
+	wantEdges(t, "an edge has its first hop's", "flow 5 1 4 80 failed; flow 5 1 4 80; flow 5 4 2 80", "web -> checkout via lb 2 failed 1")
+	wantEdges(t, "a failed relay is evidence", "flow 5 1 4 80; flow 5 4 2 80 failed", "web -> checkout via lb 1")
 }
 
 // A replay answers from a result, as a cluster with some grain of history would.
@@ -127,7 +173,7 @@ func (r replay) Hops(_ context.Context, q client.Query) (a api.HopsAnswer, _ err
 	var sum Counts
 	a.Coverage, sum = r.cover(q)
 	for h, flows := range sum.Hops {
-		a.Hops = append(a.Hops, api.Hop{Caller: h.Caller, Callee: h.Callee, Port: h.Port, Flows: flows})
+		a.Hops = append(a.Hops, api.Hop{Caller: h.Caller, Callee: h.Callee, Port: h.Port, Flows: flows, Failed: sum.FailedHops[h]})
 	}
 	return a, nil
 }
@@ -136,10 +182,10 @@ func (r replay) Edges(_ context.Context, q client.Query) (a api.EdgesAnswer, _ e
 	var sum Counts
 	a.Coverage, sum = r.cover(q)
 	for e, flows := range sum.Edges {
-		a.Edges = append(a.Edges, api.Edge{Caller: e.Caller, Callee: e.Callee, Via: e.Via.Names(), Unresolved: e.Unresolved, Flows: flows})
+		a.Edges = append(a.Edges, api.Edge{Caller: e.Caller, Callee: e.Callee, Via: e.Via.Names(), Unresolved: e.Unresolved, Flows: flows, Failed: sum.FailedEdges[e]})
 	}
 	for relay, flows := range sum.Relays {
-		a.Relays = append(a.Relays, api.Relay{Caller: relay.Caller, Callee: relay.Callee, Flows: flows})
+		a.Relays = append(a.Relays, api.Relay{Caller: relay.Caller, Callee: relay.Callee, Flows: flows, Failed: sum.FailedRelays[relay]})
 	}
 	return a, nil
 }
@@ -157,6 +203,8 @@ func TestComparisonFindsPlantedFaults(t *testing.T) {
 		"counted twice":           {truth + "; flow 95 1 2", "120", WindowLength, 3, 0, 2},
 		"a flow in an empty gap":  {truth + "; flow 55 1 2", "120", WindowLength, 3, 0, 2},
 		"in the next window":      {strings.Replace(truth, "flow 15", "flow 25", 1), "120", WindowLength, 3, 0, 4},
+		"a good call as failed":   {truth + " 80 failed", "120", WindowLength, 3, 0, 2},
+		"a good relay as failed":  {strings.Replace(truth, "15 3 2", "15 3 2 80 failed", 1), "120", WindowLength, 3, 0, 2},
 		"collapsed the wrong way": {truth + "; route 0 gw 443", "120", WindowLength, 3, 0, 2},
 	} {
 		cluster := replay{play(strings.Split(tc.events, "; ")), tc.grain, at(tc.finalBefore)}

@@ -64,27 +64,50 @@ func (e Edge) String() string {
 
 func (r Relay) String() string { return r.Caller + " -> " + r.Callee }
 
-// Counts holds the flows of each hop, edge and relay.
+// Counts holds the flows of each hop, edge and relay, and the part of them that
+// failed. A row with no failed flows is not in the Failed maps.
 type Counts struct {
-	Hops   map[Hop]int64
-	Edges  map[Edge]int64
-	Relays map[Relay]int64
+	Hops, FailedHops     map[Hop]int64
+	Edges, FailedEdges   map[Edge]int64
+	Relays, FailedRelays map[Relay]int64
 }
 
 // NewCounts returns counts with no rows.
-func NewCounts() Counts { return Counts{map[Hop]int64{}, map[Edge]int64{}, map[Relay]int64{}} }
+func NewCounts() Counts {
+	return Counts{map[Hop]int64{}, map[Hop]int64{}, map[Edge]int64{}, map[Edge]int64{}, map[Relay]int64{}, map[Relay]int64{}}
+}
+
+// AddHop adds flows to a hop, of which some failed.
+func (c Counts) AddHop(h Hop, flows, failed int64) { addRow(c.Hops, c.FailedHops, h, flows, failed) }
+
+// AddEdge adds flows to an edge, of which some failed.
+func (c Counts) AddEdge(e Edge, flows, failed int64) {
+	addRow(c.Edges, c.FailedEdges, e, flows, failed)
+}
+
+// AddRelay adds flows to a relay, of which some failed.
+func (c Counts) AddRelay(r Relay, flows, failed int64) {
+	addRow(c.Relays, c.FailedRelays, r, flows, failed)
+}
+
+func addRow[R Row](all, failing map[R]int64, row R, flows, failed int64) {
+	all[row] += flows
+	if failed != 0 {
+		failing[row] += failed
+	}
+}
 
 // FromAnswers returns the counts in a cluster's two answers about one range.
 func FromAnswers(hops api.HopsAnswer, edges api.EdgesAnswer) Counts {
 	c := NewCounts()
 	for _, h := range hops.Hops {
-		c.Hops[Hop{h.Caller, h.Callee, h.Port}] += h.Flows
+		c.AddHop(Hop{h.Caller, h.Callee, h.Port}, h.Flows, h.Failed)
 	}
 	for _, e := range edges.Edges {
-		c.Edges[Edge{e.Caller, e.Callee, Via(e.Via...), e.Unresolved}] += e.Flows
+		c.AddEdge(Edge{e.Caller, e.Callee, Via(e.Via...), e.Unresolved}, e.Flows, e.Failed)
 	}
 	for _, r := range edges.Relays {
-		c.Relays[Relay{r.Caller, r.Callee}] += r.Flows
+		c.AddRelay(Relay{r.Caller, r.Callee}, r.Flows, r.Failed)
 	}
 	return c
 }
@@ -127,6 +150,9 @@ func (r Result) Sum(from, to time.Time) Counts {
 			add(sum.Hops, w.Hops)
 			add(sum.Edges, w.Edges)
 			add(sum.Relays, w.Relays)
+			add(sum.FailedHops, w.FailedHops)
+			add(sum.FailedEdges, w.FailedEdges)
+			add(sum.FailedRelays, w.FailedRelays)
 		}
 	}
 	return sum
@@ -154,9 +180,12 @@ func Sorted[R Row](rows map[R]int64) []R {
 	})
 }
 
-// Diff returns a line for each row whose count in got is not that in c.
+// Diff returns a line for each row whose flows in got are not those in c, and for
+// each whose failed flows are not.
 func (c Counts) Diff(got Counts) []string {
-	return slices.Concat(diff("hop", c.Hops, got.Hops), diff("edge", c.Edges, got.Edges), diff("relay", c.Relays, got.Relays))
+	return slices.Concat(diff("hop", c.Hops, got.Hops), diff("edge", c.Edges, got.Edges), diff("relay", c.Relays, got.Relays),
+		diff("failed flows of hop", c.FailedHops, got.FailedHops), diff("failed flows of edge", c.FailedEdges, got.FailedEdges),
+		diff("failed flows of relay", c.FailedRelays, got.FailedRelays))
 }
 
 func diff[R Row](kind string, want, got map[R]int64) []string {

@@ -1,0 +1,186 @@
+package recompute
+
+import (
+	"net/netip"
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A place is what a lease is on: a prefix in a network. An address is the longest
+// prefix, and the network that everybody shares has no name.
+type place struct {
+	network string
+	prefix  netip.Prefix
+}
+
+// placeOf returns the place that a request with that scope means by a prefix.
+func placeOf(scope api.Scope, prefix netip.Prefix) place {
+	prefix = canonical(prefix)
+	if inside(prefix, scope.Local) {
+		return place{scope.Network, prefix}
+	}
+	return place{"", prefix}
+}
+
+// inside reports whether the ranges, between them, hold every address of p.
+func inside(p netip.Prefix, ranges []netip.Prefix) bool {
+	partly := false
+	for _, r := range ranges {
+		r = canonical(r)
+		if r.Bits() <= p.Bits() && r.Contains(p.Addr()) {
+			return true
+		}
+		partly = partly || r.Overlaps(p)
+	}
+	if !partly {
+		return false
+	}
+	upperBytes := p.Addr().AsSlice()
+	upperBytes[p.Bits()/8] |= 0x80 >> (p.Bits() % 8)
+	upper, _ := netip.AddrFromSlice(upperBytes)
+	return inside(netip.PrefixFrom(p.Addr(), p.Bits()+1), ranges) && inside(netip.PrefixFrom(upper, p.Bits()+1), ranges)
+}
+
+// canonical writes IPv4-mapped prefixes as IPv4, so that no IPv6 prefix covers them.
+func canonical(p netip.Prefix) netip.Prefix {
+	const mappedBits = 96
+	if p.Addr().Is4In6() && p.Bits() >= mappedBits {
+		p = netip.PrefixFrom(p.Addr().Unmap(), p.Bits()-mappedBits)
+	}
+	return p.Masked()
+}
+
+// A Claim is a workload's hold on an address or a range.
+type Claim struct {
+	Workload, Service string
+	Role              api.Role
+}
+
+// Claims returns the claims that decide who owns an address of a network at t: its
+// own, or else those of the longest prefix that covers it and has any. The address
+// has an owner only if there is exactly one. Claims completes the leases.
+func (m *Map) Claims(network string, address netip.Addr, t time.Time) []Claim {
+	m.LeasesComplete()
+	address = address.Unmap()
+	for _, bits := range m.prefixLengths {
+		prefix, err := address.Prefix(bits)
+		if err != nil {
+			continue // It is longer than an IPv4 address.
+		}
+		if h := m.leases[place{network, prefix}]; h != nil {
+			if claims := h.claimsAt(t); len(claims) > 0 {
+				return claims
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Map) owner(scope api.Scope, address netip.Addr, t time.Time) party {
+	network := placeOf(scope, netip.PrefixFrom(address, address.BitLen())).network
+	claims := m.Claims(network, address, t)
+	if len(claims) != 1 || claims[0].Service == api.Unattributed {
+		return nobody
+	}
+	return party{claims[0].Service, claims[0].Role}
+}
+
+// A retirement releases a source's until_released leases at its progress.
+type retirement struct{ progress, effective time.Time }
+
+// A history is the acquires and releases of one place.
+type history struct {
+	events  []event
+	retired map[string][]retirement // Of all sources, by name.
+
+	// Claims change only at the instants, which are sorted. known[i] is nil until
+	// the claims from instants[i] on have been asked for.
+	instants []time.Time
+	known    []atomic.Pointer[[]Claim]
+}
+
+// complete is called once no more events or retirements will come.
+func (h *history) complete() {
+	for _, e := range h.events {
+		h.instants = append(h.instants, e.Time, e.effective)
+		for _, r := range h.retired[e.source] {
+			h.instants = append(h.instants, r.progress, r.effective)
+		}
+	}
+	slices.SortFunc(h.instants, time.Time.Compare)
+	h.instants = slices.CompactFunc(h.instants, time.Time.Equal)
+	h.known = make([]atomic.Pointer[[]Claim], len(h.instants))
+}
+
+// claimsAt remembers what claims returns.
+func (h *history) claimsAt(t time.Time) []Claim {
+	i := sort.Search(len(h.instants), func(i int) bool { return h.instants[i].After(t) }) - 1
+	if i < 0 {
+		return nil
+	}
+	if h.known[i].Load() == nil {
+		claims := h.claims(t)
+		h.known[i].Store(&claims)
+	}
+	return *h.known[i].Load()
+}
+
+// An acquire is what the copies of one acquire event have in common.
+type acquire struct {
+	Claim
+	time int64
+}
+
+// claims applies the contract's rules to the events that count at t.
+func (h *history) claims(t time.Time) []Claim {
+	copies := map[acquire][]event{}
+	var lastAcquire int64
+	lastAcquireFrom := map[string]int64{} // By source.
+	lastRelease := map[string]int64{}     // By workload.
+	for _, e := range h.events {
+		at := e.Time.UnixNano()
+		switch {
+		case !e.counts(t):
+		case e.Kind == api.Release:
+			lastRelease[e.Workload] = max(lastRelease[e.Workload], at)
+		default:
+			a := acquire{Claim{e.Workload, e.Service, e.Role}, at}
+			copies[a] = append(copies[a], e)
+			lastAcquire, lastAcquireFrom[e.source] = max(lastAcquire, at), max(lastAcquireFrom[e.source], at)
+		}
+	}
+
+	var holding []acquire
+	for a, sent := range copies {
+		releasedAt, released := lastRelease[a.Workload]
+		ended := lastAcquire > a.time
+		if slices.ContainsFunc(sent, func(e event) bool { return e.UntilReleased }) {
+			replaced := slices.ContainsFunc(sent, func(e event) bool { return lastAcquireFrom[e.source] > a.time })
+			vouchedFor := slices.ContainsFunc(sent, func(e event) bool { return e.UntilReleased && !h.retiredSince(e, t) })
+			ended = replaced || !vouchedFor
+		}
+		if !ended && (!released || releasedAt < a.time) {
+			holding = append(holding, a)
+		}
+	}
+
+	// One workload is one claim, as its newest acquire describes it.
+	var claims []Claim
+	for _, a := range holding {
+		if !slices.ContainsFunc(holding, func(b acquire) bool { return b.Workload == a.Workload && b.time > a.time }) {
+			claims = append(claims, a.Claim)
+		}
+	}
+	return claims
+}
+
+// retiredSince reports whether the event's source was retired between it and t.
+func (h *history) retiredSince(e event, t time.Time) bool {
+	return slices.ContainsFunc(h.retired[e.source], func(r retirement) bool {
+		return !r.progress.Before(e.Time) && !r.progress.After(t) && !r.effective.After(t)
+	})
+}
