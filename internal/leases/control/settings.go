@@ -3,10 +3,16 @@ package control
 import (
 	"cmp"
 	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// Settings are the durations behind the watermarks. Those of the control leader
-// are logged, so every node uses the same.
+// defaultHistoryBudget is what 30 days of the Kestrel load are promised to fit in.
+const defaultHistoryBudget = 20e9
+
+// Settings decide results or delete data, so they are replicated state. The first leader's
+// flags seed them, and after that only a SettingChange in the log alters one.
 type Settings struct {
 	// Slack is how far inferred progress stays behind a source's newest time.
 	Slack time.Duration
@@ -28,9 +34,15 @@ type Settings struct {
 	Retention time.Duration
 	// FineRetention is how much of it keeps single windows.
 	FineRetention time.Duration
+	// HistoryBudget bounds the bytes of one copy of all history. It is 0, which bounds
+	// nothing, in a cluster from a release that left it to each node's flag.
+	HistoryBudget int64 `cbor:",omitempty"`
+	// DeletedBefore is where history began as a setting was last changed. What a shorter
+	// retention deleted does not come back.
+	DeletedBefore hop.Time `cbor:",omitempty"`
 }
 
-// WithDefaults returns s with the default in place of each zero.
+// WithDefaults returns s with the default in place of each zero duration.
 func (s Settings) WithDefaults() Settings {
 	return Settings{
 		Slack:           cmp.Or(s.Slack, 100*time.Second),
@@ -43,5 +55,51 @@ func (s Settings) WithDefaults() Settings {
 		DuplicateMemory: cmp.Or(s.DuplicateMemory, 25*time.Hour),
 		Retention:       cmp.Or(s.Retention, 30*24*time.Hour),
 		FineRetention:   cmp.Or(s.FineRetention, 24*time.Hour),
+		HistoryBudget:   s.HistoryBudget,
+		DeletedBefore:   s.DeletedBefore,
 	}
+}
+
+// DefaultSettings are those of a new cluster whose nodes have no flags.
+func DefaultSettings() Settings { return Settings{}.seeded() }
+
+func (s Settings) seeded() Settings {
+	s.HistoryBudget = cmp.Or(s.HistoryBudget, defaultHistoryBudget)
+	return s.WithDefaults()
+}
+
+// ExpiredBefore returns the time before which history is gone, or 0, given the final watermark.
+func (s Settings) ExpiredBefore(final hop.Time) hop.Time {
+	return max(s.DeletedBefore, final.Add(-s.Retention)).Floor()
+}
+
+// seed returns what a leader with these flags puts in a tick. That is nil unless the
+// cluster is new: a restored one has its backup's settings.
+func (s *state) seed(flags Settings) *Settings {
+	if s.started() || s.Restored {
+		return nil
+	}
+	return new(flags.seeded())
+}
+
+// A SettingChange gives a setting the value To, if it still has the value From. So
+// nobody deletes more than the value that they saw would let them.
+type SettingChange struct {
+	_        struct{} `cbor:",toarray"`
+	Name     string
+	From, To int64
+}
+
+func (c *core) changeSetting(change SettingChange) *api.Error {
+	setting, refusal := FindSetting(change.Name)
+	if refusal != nil {
+		return refusal
+	}
+	value := setting.In(&c.Settings)
+	if *value != change.From && *value != change.To {
+		return api.Errorf(api.CodeConflict, "%s has just been changed to %s", change.Name, setting.Format(*value))
+	}
+	c.Settings.DeletedBefore = c.Settings.ExpiredBefore(c.FinalBefore)
+	*value = change.To
+	return nil
 }
