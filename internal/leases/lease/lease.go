@@ -7,6 +7,7 @@ package lease
 import (
 	"net/netip"
 
+	place "github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -17,12 +18,18 @@ type Position uint64
 type Span struct {
 	From  hop.Time
 	Party hop.Party
+	// Vacant says that no lease holds, so that a wider range decides. Without it, a
+	// zero Party ends the search: there are two claims, or a lease to api.Unattributed.
+	Vacant bool
 }
 
 // A Change says that Addr got a new event at position At.
 type Change struct {
-	Addr netip.Addr
-	At   Position
+	Addr    netip.Addr
+	Address place.Address
+	At      Position
+	// From is the earliest time whose owner the event can change.
+	From hop.Time
 }
 
 // A Reason says why an address has no owner.

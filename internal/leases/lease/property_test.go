@@ -100,7 +100,7 @@ func (s *scenario) wantRoutes(m model, w hop.Window) {
 func (s *scenario) wantChanges(m model, u, v Position) {
 	var want []Change
 	for _, e := range m {
-		if c := (Change{e.Address, e.at}); e.Kind != api.Route && u < e.at && e.at <= v && !slices.Contains(want, c) {
+		if c := (Change{e.Address, address(e.Address.As16()).place(), e.at, e.from}); e.Kind != api.Route && u < e.at && e.at <= v {
 			want = append(want, c)
 		}
 	}

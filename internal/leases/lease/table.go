@@ -1,12 +1,14 @@
 package lease
 
 import (
+	"iter"
 	"net/netip"
 	"slices"
 	"sort"
 	"sync"
 
 	"github.com/leasemap/leasemap/api"
+	place "github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
@@ -48,26 +50,32 @@ func NewTable(fs platform.FS, dir string) *Table {
 	}}
 }
 
-// Timeline appends the address's owners for all times from from on, given the events
-// at positions up to v. The first span starts at or before from, and neighbours
-// differ. It reads the disk only if from is before Horizon.
-func (t *Table) Timeline(dst []Span, a netip.Addr, v Position, from hop.Time) ([]Span, error) {
-	records, forgotten, err := t.appendRecords(make([]record, 0, usualEvents), a.As16(), v, from)
+// Spans appends who holds exactly this IP or range in [from, to), given the events
+// at positions up to v. The first span starts at from, and neighbours differ. It
+// reads the disk only if from is before Horizon.
+func (t *Table) Spans(dst []Span, a place.Address, v Position, from, to hop.Time) ([]Span, error) {
+	if a.IsRange() || a.Network != place.Shared {
+		return append(dst, Span{From: from, Vacant: true}), nil
+	}
+	records, forgotten, err := t.appendRecords(make([]record, 0, usualEvents), a.IP.Netip().As16(), v, from)
 	if err != nil {
 		return dst, err
 	}
 	claims := appendClaims(make([]claim, 0, usualEvents), records)
 	first := len(dst)
-	dst = append(dst, Span{From: from})
+	dst = append(dst, Span{From: from, Vacant: true})
 	for _, turn := range appendTurns(make([]turn, 0, 2*usualEvents), claims) {
-		span := Span{From: max(turn.at, from, forgotten)}
+		span := Span{From: max(turn.at, from, forgotten), Vacant: turn.count == 0}
+		if span.From >= to {
+			break
+		}
 		if turn.count == 1 {
 			span.Party = records[turn.id].party
 		}
 		if dst[len(dst)-1].From == span.From {
 			dst = dst[:len(dst)-1]
 		}
-		if len(dst) == first || dst[len(dst)-1].Party != span.Party {
+		if len(dst) == first || dst[len(dst)-1].Party != span.Party || dst[len(dst)-1].Vacant != span.Vacant {
 			dst = append(dst, span)
 		}
 	}
@@ -108,9 +116,7 @@ func (t *Table) Changes(dst []Change, u, v Position) []Change {
 	first := sort.Search(len(s.events), func(i int) bool { return s.events[i].at > u })
 	for i := first; i < len(s.events) && s.events[i].at <= v; i++ {
 		e := &s.events[i]
-		if previous := s.event(e.previous); previous == nil || previous.at != e.at {
-			dst = append(dst, Change{e.addr.netip(), e.at})
-		}
+		dst = append(dst, Change{e.addr.netip(), e.addr.place(), e.at, e.from})
 	}
 	return dst
 }
@@ -192,4 +198,43 @@ func (t *Table) Leased(id hop.ServiceID) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return int(id) < len(t.services.roles) && t.services.roles[id] != neverLeased
+}
+
+func (a address) place() place.Address { return place.From(place.Shared, a.netip()) }
+
+// Owners is Spans for the owner of an IP: its own, or else that of the longest prefix
+// that has one. No span is Vacant.
+func (t *Table) Owners(dst []Span, a place.Address, v Position, from, to hop.Time) ([]Span, error) {
+	spans, err := t.Spans(nil, a, v, from, to)
+	for _, s := range slices.CompactFunc(spans, func(a, b Span) bool { return a.Party == b.Party }) {
+		dst = append(dst, Span{From: s.From, Party: s.Party})
+	}
+	return dst, err
+}
+
+// Timeline is Owners for an IP of the shared network, from from on.
+func (t *Table) Timeline(dst []Span, a netip.Addr, v Position, from hop.Time) ([]Span, error) {
+	return t.Owners(dst, place.From(place.Shared, a), v, from, hop.Forever)
+}
+
+// Addresses yields, once each, the IPs and ranges that have an event in memory at a
+// position up to v. All others are vacant from Horizon on.
+func (t *Table) Addresses(v Position) iter.Seq[place.Address] {
+	events := t.currentStore().events
+	return func(yield func(place.Address) bool) {
+		for i := 0; i < len(events) && events[i].at <= v; i++ {
+			if events[i].previous == 0 && !yield(events[i].addr.place()) {
+				return
+			}
+		}
+	}
+}
+
+// Network returns a network's id, which never changes. It is address.Shared for "",
+// and address.Unleased until a lease uses the name.
+func (t *Table) Network(name string) place.Network {
+	if name == "" {
+		return place.Shared
+	}
+	return place.Unleased
 }
