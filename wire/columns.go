@@ -11,9 +11,10 @@ import (
 // returned slice has a value per flow, belongs to the Columns, and may be changed
 // until the next Open. The zero Columns is ready to use.
 type Columns struct {
-	flows    int
-	earliest int64
-	columns  [columnCount]column
+	// The batch's first flows are decoded, and all but the skipped ones returned.
+	flows, skipped int
+	earliest       int64
+	columns        [columnCount]column
 
 	times              []int64
 	srcs, dsts         []Addr
@@ -26,7 +27,7 @@ type Columns struct {
 
 // Open finds the columns of b.
 func (c *Columns) Open(b *Batch) error {
-	c.flows, c.earliest = 0, b.Earliest
+	c.flows, c.skipped, c.earliest = 0, 0, b.Earliest
 	if b.Flows > api.MaxFlows {
 		return errColumns
 	}
@@ -49,6 +50,16 @@ func (c *Columns) Open(b *Batch) error {
 	}
 	c.flows = b.Flows
 	return nil
+}
+
+// Narrow leaves out the flows whose times are not in [from, until), and returns how
+// many remain. The next Open ends its effect.
+func (c *Columns) Narrow(from, until int64) int {
+	times := c.Times()
+	end, _ := slices.BinarySearch(times, until)
+	start, _ := slices.BinarySearch(times[:end], from)
+	c.flows, c.skipped = c.skipped+end, c.skipped+start
+	return end - start
 }
 
 // Check opens b, and returns the refusal that it earns by its form alone, or nil.
@@ -98,7 +109,7 @@ func (c *Columns) sum(column int) (sum uint64) {
 	if col := &c.columns[column]; col.constant() {
 		return uint64(col.base) * uint64(c.flows)
 	}
-	for _, v := range c.unpack(&c.words, column) {
+	for _, v := range c.decode(&c.words, column) {
 		sum += uint64(v)
 	}
 	return sum
@@ -108,18 +119,18 @@ func (c *Columns) sum(column int) (sum uint64) {
 func (c *Columns) Times() []int64 {
 	c.times = resize(c.times, c.flows)
 	times, t := c.times, c.earliest
-	for i, gap := range c.unpack(&c.words, gapLow) {
+	for i, gap := range c.decode(&c.words, gapLow) {
 		t += int64(gap)
 		times[i] = t
 	}
 	if high := &c.columns[gapHigh]; !high.constant() || high.base != 0 {
 		var carried int64
-		for i, gap := range c.unpack(&c.words, gapHigh) {
+		for i, gap := range c.decode(&c.words, gapHigh) {
 			carried += int64(gap) << 32
 			times[i] += carried
 		}
 	}
-	return times
+	return times[c.skipped:]
 }
 
 // Srcs returns the flows' source addresses.
@@ -159,21 +170,25 @@ func (c *Columns) addresses(buf *[]Addr, first int) []Addr {
 	addrs, words := *buf, c.columns[first:first+4]
 	// The leading words are constant in an IPv4 batch, and are filled with the last.
 	w0, w1, w2 := words[0].base, words[1].base, words[2].base
-	for i, w3 := range c.unpack(&c.words, first+3) {
+	for i, w3 := range c.decode(&c.words, first+3) {
 		a := &addrs[i]
 		a[0], a[1], a[2], a[3] = w0, w1, w2, w3
 	}
 	for word := range 3 {
 		if !words[word].constant() {
-			for i, w := range c.unpack(&c.words, first+word) {
+			for i, w := range c.decode(&c.words, first+word) {
 				addrs[i][word] = w
 			}
 		}
 	}
-	return addrs
+	return addrs[c.skipped:]
 }
 
 func (c *Columns) unpack(buf *[]uint32, column int) []uint32 {
+	return c.decode(buf, column)[c.skipped:]
+}
+
+func (c *Columns) decode(buf *[]uint32, column int) []uint32 {
 	if *buf = resize(*buf, c.flows); c.flows > 0 {
 		c.columns[column].unpack(*buf)
 	}

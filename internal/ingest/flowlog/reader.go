@@ -44,7 +44,7 @@ func (r *entryReader) entry(index uint64, visit func(batchAt, *wire.Batch) bool)
 
 // block returns k as stage 1 reads it.
 func (r *entryReader) block(k block) join.Block {
-	read := func(visit func(*wire.Batch) bool) (err error) {
+	read := func(visit func(*wire.Batch, join.Period) bool) (err error) {
 		skipped, more := k.Skipped, k.Flows > 0
 		for index := k.First; more && index <= k.Last; index++ {
 			more, err = r.entry(index, func(at batchAt, b *wire.Batch) bool {
@@ -52,7 +52,7 @@ func (r *entryReader) block(k block) join.Block {
 					skipped = skipped[1:]
 					return true
 				}
-				return visit(b)
+				return visit(b, join.Always)
 			})
 		}
 		return err
@@ -62,14 +62,14 @@ func (r *entryReader) block(k block) join.Block {
 
 // late returns some late batches, which are in log order, as stage 1 reads them.
 func (r *entryReader) late(batches []lateBatch) join.Batches {
-	return func(visit func(*wire.Batch) bool) (err error) {
+	return func(visit func(*wire.Batch, join.Period) bool) (err error) {
 		for rest, more := batches, true; more && len(rest) > 0; {
 			more, err = r.entry(rest[0].At.Entry, func(at batchAt, b *wire.Batch) bool {
 				if len(rest) == 0 || rest[0].At != at {
 					return true
 				}
 				rest = rest[1:]
-				return visit(b)
+				return visit(b, join.Always)
 			})
 		}
 		return err

@@ -18,7 +18,7 @@ func TestBlockWithMoreAddressesThanTheTableKeepsIsCounted(t *testing.T) {
 	}
 	block, reads := blockOf(t, flows, 100_000), 0
 	read := block.Read
-	block.Read = func(visit func(*wire.Batch) bool) error {
+	block.Read = func(visit func(*wire.Batch, Period) bool) error {
 		if reads++; reads > 15 {
 			t.Fatal("the block is read again and again")
 		}

@@ -15,8 +15,15 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
-// Batches visits some stored batches in order, until visit returns false.
-type Batches func(visit func(*wire.Batch) bool) error
+// A Period is the times in [From, Until).
+type Period struct{ From, Until hop.Time }
+
+// Always has every time.
+var Always = Period{Until: hop.Forever}
+
+// Batches visits some stored batches in order, until visit returns false. Of each
+// batch, only the flows in its period are meant.
+type Batches func(visit func(*wire.Batch, Period) bool) error
 
 // A Block is a run of stored batches, which are all counted at one lease position.
 type Block struct {
@@ -92,17 +99,22 @@ func (j *Joiner) dropIndexes(before hop.Time, spare int) {
 	j.scratch.trim(spare)
 }
 
-func (j *Joiner) open(b *wire.Batch) {
+// open opens the batch's flows in p, and returns how many they are.
+func (j *Joiner) open(b *wire.Batch, p Period) int {
 	if err := j.columns.Open(b); err != nil {
 		panic(fmt.Sprintf("BUG: stored batch %d of %q: %v", b.Seq, b.Source, err))
 	}
+	if hop.Time(b.Earliest) >= p.From && hop.Time(b.Latest) < p.Until {
+		return b.Flows
+	}
+	return j.columns.Narrow(int64(p.From), int64(p.Until))
 }
 
 // attribute joins one batch, and yields its flows in order, with the place of each
 // chunk's first. It leaves the batch open.
-func (j *Joiner) attribute(b *wire.Batch) iter.Seq2[int, []flow] {
+func (j *Joiner) attribute(b *wire.Batch, p Period) iter.Seq2[int, []flow] {
 	return func(yield func(int, []flow) bool) {
-		j.open(b)
+		j.open(b, p)
 		times, srcs, dsts, ports := j.columns.Times(), j.columns.Srcs(), j.columns.Dsts(), j.columns.DstPorts()
 		for from := 0; from < len(times); from += chunkFlows {
 			flows := j.chunk[:min(chunkFlows, len(times)-from)]
@@ -135,7 +147,7 @@ func (j *Joiner) count(t *Tally, late bool, chunk []flow) {
 	}
 }
 
-func (j *Joiner) read(batches Batches, visit func(*wire.Batch) bool) error {
+func (j *Joiner) read(batches Batches, visit func(*wire.Batch, Period) bool) error {
 	if err := batches(visit); err != nil {
 		return err
 	}
@@ -155,8 +167,8 @@ func (j *Joiner) Count(t *Tally, b Block) error {
 
 // CountLate is Count for batches of the late ledger, which are never moved.
 func (j *Joiner) CountLate(t *Tally, batches Batches) error {
-	return j.read(batches, func(batch *wire.Batch) bool {
-		for _, chunk := range j.attribute(batch) {
+	return j.read(batches, func(batch *wire.Batch, p Period) bool {
+		for _, chunk := range j.attribute(batch, p) {
 			j.count(t, true, chunk)
 		}
 		return true
@@ -197,10 +209,9 @@ func (j *Joiner) fillGrid(b Block) error {
 	j.grid.reset(int(b.Flows))
 	j.wide = j.wide[:0]
 	var seen int64
-	err := j.read(b.Read, func(batch *wire.Batch) bool {
-		j.open(batch)
+	err := j.read(b.Read, func(batch *wire.Batch, p Period) bool {
+		seen += int64(j.open(batch, p))
 		j.grid.add(&j.columns, &j.wide)
-		seen += int64(batch.Flows)
 		return true
 	})
 	if err == nil && seen != b.Flows {

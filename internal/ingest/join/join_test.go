@@ -73,9 +73,9 @@ func blockOf(t testing.TB, flows []wire.Flow, batchFlows int) Block {
 		k.Earliest, k.Latest = min(k.Earliest, hop.Time(b.Earliest)), max(k.Latest, hop.Time(b.Latest))
 		batches = append(batches, b)
 	}
-	k.Read = func(visit func(*wire.Batch) bool) error {
+	k.Read = func(visit func(*wire.Batch, Period) bool) error {
 		for i := range batches {
-			if !visit(&batches[i]) {
+			if !visit(&batches[i], Always) {
 				break
 			}
 		}

@@ -35,11 +35,12 @@ type Samples struct {
 // Search adds the block's flows that match q to found, until there are q.Limit or
 // stop returns true. The hops of q must be sorted.
 func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool) error {
-	return j.read(b.Read, func(batch *wire.Batch) bool {
+	return j.read(b.Read, func(batch *wire.Batch, p Period) bool {
 		if hop.Time(batch.Latest) < q.From || hop.Time(batch.Earliest) >= q.To {
 			return true
 		}
-		for at, flows := range j.attribute(batch) {
+		for at, flows := range j.attribute(batch, p) {
+			found.Searched += int64(len(flows))
 			for i := range flows {
 				f := &flows[i]
 				if _, wanted := slices.BinarySearch(q.Hops, f.hop()); wanted && f.time >= q.From && f.time < q.To && len(found.Flows) < q.Limit {
@@ -50,7 +51,6 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 				}
 			}
 		}
-		found.Searched += int64(batch.Flows)
 		found.Truncated = stop()
 		return len(found.Flows) < q.Limit && !found.Truncated
 	})

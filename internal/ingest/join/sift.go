@@ -61,8 +61,8 @@ func (j *Joiner) Sift(t *Tally, b Block, from lease.Position) error {
 	}
 	var flows []flow
 	j.wide = j.wide[:0]
-	err := j.read(b.Read, func(batch *wire.Batch) bool {
-		j.open(batch)
+	err := j.read(b.Read, func(batch *wire.Batch, p Period) bool {
+		j.open(batch, p)
 		if flows = s.sift(flows, &j.columns, &j.wide); len(flows) >= chunkFlows {
 			j.moveSifted(t, flows, from)
 			flows, j.wide = flows[:0], j.wide[:0]
