@@ -71,7 +71,7 @@ func (r *reader) changes(dst []Row) []Row {
 		if key <= last && i > 0 {
 			r.failed = true
 		}
-		dst[i], last = Row{key, flows}, key
+		dst[i], last = Row{key, flows, 0}, key
 	}
 	return dst
 }

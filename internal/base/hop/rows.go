@@ -8,8 +8,8 @@ import (
 
 // A Row is a hop's count in one window, or a signed change to that count.
 type Row struct {
-	Key   Key
-	Flows int64
+	Key           Key
+	Flows, Failed int64
 }
 
 // ErrMalformed means that encoded rows or steps are cut short or out of order.
@@ -53,7 +53,7 @@ func DecodeRows(dst []Row, data []byte) (rows []Row, rest []byte, err error) {
 			key = (last>>partyBits+rise>>1)<<partyBits | Key(r.uvarint())
 		}
 		r.failed = r.failed || i > 0 && key <= last
-		dst = append(dst, Row{key, r.varint()})
+		dst = append(dst, Row{key, r.varint(), 0})
 		last = key
 	}
 	if r.failed {

@@ -9,11 +9,11 @@ import (
 
 var sample = Step{Log: 3, Number: 9, Move: true, AsOf: 1e18, Settled: 2e10, Closed: 1e10, Deltas: []Delta{
 	{Window: 7, Rows: []Row{
-		{NewKey(0, 0, 0), 1},
-		{NewKey(NewParty(5, Proxy), 0, 80), -3},
-		{NewKey(NewParty(1, Plain), NewParty(MaxServices-1, Gateway), 65535), 1 << 40},
+		{NewKey(0, 0, 0), 1, 0},
+		{NewKey(NewParty(5, Proxy), 0, 80), -3, 0},
+		{NewKey(NewParty(1, Plain), NewParty(MaxServices-1, Gateway), 65535), 1 << 40, 0},
 	}},
-	{Window: 8, Late: true, Rows: []Row{{NewKey(4, 8, 0), 2}}},
+	{Window: 8, Late: true, Rows: []Row{{NewKey(4, 8, 0), 2, 0}}},
 }}
 
 func TestAStepSurvivesEncoding(t *testing.T) {
@@ -31,7 +31,7 @@ func TestChangesOfAnySizeAndSpacingSurviveEncoding(t *testing.T) {
 		width, door := random.IntN(partyBits+1), Key(0)
 		for range 50 {
 			door += 1<<serviceShift + Key(anyWidth(5))<<serviceShift + Key(anyWidth(1)*anyWidth(17))<<partyBits
-			rows = append(rows, Row{door | Key(anyWidth(width)), int64(anyWidth(40)) - int64(anyWidth(20))})
+			rows = append(rows, Row{door | Key(anyWidth(width)), int64(anyWidth(40)) - int64(anyWidth(20)), 0})
 		}
 		var got Step
 		if err := got.Decode((&Step{Deltas: []Delta{{Rows: rows}}}).Append(nil)); err != nil || !slices.Equal(got.Deltas[0].Rows, rows) {

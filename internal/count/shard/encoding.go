@@ -140,7 +140,7 @@ func readLinks(r *packed.Reader) []Link {
 		if callee += head >> markBits; max(callee, caller) >= hop.MaxServices {
 			r.Fail()
 		}
-		links[i] = Link{hop.ServiceID(callee), hop.ServiceID(caller), int64(r.Uint()), Marks(head % (1 << markBits))}
+		links[i] = Link{hop.ServiceID(callee), hop.ServiceID(caller), int64(r.Uint()), 0, Marks(head % (1 << markBits)), 0}
 	}
 	return links
 }

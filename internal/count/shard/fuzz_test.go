@@ -11,7 +11,7 @@ import (
 )
 
 func FuzzDecodePart(f *testing.F) {
-	edge := Edge{Pair: NewPair(cart, checkout), Via: collapse.NewVia(gatewayID), Counts: Counts{9, 2, day, day + 3}, Confirmed: true}
+	edge := Edge{Pair: NewPair(cart, checkout), Via: collapse.NewVia(gatewayID), Counts: Counts{Flows: 9, Provisional: 2, First: day, Last: day + 3}, Confirmed: true}
 	f.Add((&Part{Edges: []Edge{edge}, Links: LinksOf([]Edge{edge}), Hops: []Hop{{Key: 7}},
 		Vouched: []Pair{1, 5}, Series: []int64{4, 0}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -86,7 +86,7 @@ func (s *linkSum) addDirect(lists [][]hop.Row) (others []collapse.KeyRange) {
 			}
 			for ; len(rows) > 0 && rows[0].Key <= keys.Last; rows = rows[1:] {
 				caller := rows[0].Key.Caller()
-				s.add(Link{callee.Service(), caller.Service(), rows[0].Flows, Relay.when(caller.Middlebox())})
+				s.add(Link{callee.Service(), caller.Service(), rows[0].Flows, 0, Relay.when(caller.Middlebox()), 0})
 			}
 			if lists[i] = rows; len(rows) > 0 {
 				next = min(next, rows[0].Key)
@@ -112,7 +112,7 @@ func (s *scratch) links(t collapse.Table) []Link {
 		row := &t.Rows[o.row]
 		relay := row.Caller.Middlebox()
 		marks := Relay.when(relay) | Unresolved.when(!relay && t.Paths[row.Path].Unresolved)
-		links[i] = Link{hop.ServiceID(o.key), row.Caller.Service(), row.Flows, marks}
+		links[i] = Link{hop.ServiceID(o.key), row.Caller.Service(), row.Flows, 0, marks, 0}
 	}
 	return links
 }

@@ -139,7 +139,7 @@ func (l *lastSeen) fill(older *lastSeen, s *scratch, settled bool) {
 	if !settled {
 		added.pairs = nil
 	}
-	l.pairs, l.relayers = latest(older.pairs, added.pairs, l.from), latest(older.relayers, added.relayers, l.from)
+	l.pairs, l.relayers = latestOf(older.pairs, added.pairs, l.from), latestOf(older.relayers, added.relayers, l.from)
 	l.passed = map[hop.ServiceID]hop.Window{}
 	maps.Copy(l.passed, older.passed)
 	maps.DeleteFunc(l.passed, func(_ hop.ServiceID, last hop.Window) bool { return last < l.from })
@@ -150,8 +150,8 @@ func (l *lastSeen) fill(older *lastSeen, s *scratch, settled bool) {
 	}
 }
 
-// latest merges two sorted lists, and leaves out what was last seen before since.
-func latest(older, newer []sighting, since hop.Window) []sighting {
+// latestOf merges two sorted lists, and leaves out what was last seen before since.
+func latestOf(older, newer []sighting, since hop.Window) []sighting {
 	all := make([]sighting, 0, max(len(older), len(newer))+len(newer)/8)
 	for len(older)+len(newer) > 0 {
 		var s sighting

@@ -12,9 +12,13 @@ import (
 // those would be the greatest cost of reading the whole graph.
 type Link struct {
 	Callee, Caller hop.ServiceID
-	Flows          int64
+	Flows, Failed  int64
 	Marks          Marks
+	firstFailed    uint32 // Every window fits, and a graph has up to a million links.
 }
+
+// FirstFailed returns the first window in which the link had a failed flow, if it had any.
+func (l Link) FirstFailed() hop.Window { return hop.Window(l.firstFailed) }
 
 // Marks describe a Link.
 type Marks uint8
@@ -33,7 +37,7 @@ func LinksOf(edges []Edge) []Link {
 	for i := range edges {
 		e := &edges[i]
 		marks := Relay.when(e.Relay) | Unresolved.when(e.Unresolved) | Provisional.when(e.Provisional > 0) | Confirmed.when(e.Confirmed)
-		links[i] = Link{e.Pair.Callee(), e.Pair.Caller(), e.Flows, marks}
+		links[i] = Link{e.Pair.Callee(), e.Pair.Caller(), e.Flows, e.Failed, marks, uint32(e.FirstFailed)}
 	}
 	return links
 }

@@ -317,7 +317,7 @@ func (tr *trial) checkGraph(q Question, parts []Part) {
 			add(want, l)
 		}
 		for _, pair := range edges.Vouched {
-			add(want, Link{pair.Callee(), pair.Caller(), 0, Confirmed})
+			add(want, Link{Callee: pair.Callee(), Caller: pair.Caller(), Marks: Confirmed})
 		}
 		inOrder := slices.IsSortedFunc(graph.Links, func(a, b Link) int { return cmp.Compare(a.Callee, b.Callee) })
 		if !maps.Equal(got, want) || len(got) != len(graph.Links) || !inOrder || graph.Totals != edges.Totals || !slices.Equal(graph.Late, edges.Late) {

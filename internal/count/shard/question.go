@@ -54,6 +54,8 @@ type Question struct {
 	// many windows. Take it from SeriesStep. PerEdge asks for Part.EdgeSeries too.
 	Step    hop.Window
 	PerEdge bool
+	// Quiet asks an Edges or Graph question for Part.Earlier.
+	Quiet bool
 }
 
 // A Part is one shard's share of an answer. The same edge or relay may be in
@@ -70,6 +72,10 @@ type Part struct {
 	// that the disk budget has put it later than retention would.
 	HistoryStart hop.Window
 	OverBudget   bool
+	// HistoryBytes is the size of the shard's history files. They may take the disk budget
+	// divided by BudgetShare.
+	HistoryBytes int64
+	BudgetShare  int
 
 	// Totals covers all hops of the shard in the range, whatever was asked about.
 	Totals history.Totals
@@ -93,12 +99,24 @@ type Part struct {
 	// in the range or the look-back.
 	Relayers []hop.ServiceID
 
+	// Earlier lists, in order, the pairs that had an edge in this shard in the look-back,
+	// and have none here in the range. QuietCallers decides which are quiet.
+	Earlier []Sighting
+
+	// SetAside lists, in order, the hops that proxies made in open windows of the range and
+	// were not followed on, as pairs of proxy and callee. Passed has the pairs of caller and
+	// proxy whose flows were followed past those. Such a caller is a possible caller of
+	// such a callee. Stops fills them for its middlebox, and Graph for all.
+	SetAside, Passed []Pair
+
 	// Hops are sorted by key, then Via. Two keys differ if a service's role does.
 	Hops, LateHops []Hop
 
 	// Series has the flows of Edges and Through at each of Question.Points. EdgeSeries
 	// has such a series for each of Edges and then of Through, one after another.
 	Series, EdgeSeries []int64
+	// Points and EdgePoints are the same with every measure.
+	Points, EdgePoints []hop.Count
 }
 
 // A Pair is a caller and a callee. Pairs sort by callee, then caller.
@@ -118,6 +136,9 @@ type Counts struct {
 	Flows       int64
 	Provisional int64      // Those in windows that are not final.
 	First, Last hop.Window // The first and last window with a flow.
+
+	Failed                  int64
+	FirstFailed, LastFailed hop.Window
 }
 
 // Add adds more to c, which may be zero.

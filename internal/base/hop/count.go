@@ -1,0 +1,70 @@
+package hop
+
+// A Count is a number of flows, and how many of those had each attribute. As a change to
+// another Count it is signed, and any of its measures may be zero.
+//
+// To add an attribute, give it a field here and in Total, and a case in their methods.
+// Every format and every sum goes through those.
+type Count struct {
+	Flows  int64
+	Failed int64
+}
+
+// Measures is the number of fields in a Count. Stored lists say how many they have, so a
+// measure that is added at the end reads as zero in older data.
+const Measures = 2
+
+// Measure returns the m'th field.
+func (c *Count) Measure(m int) *int64 {
+	if m == 0 {
+		return &c.Flows
+	}
+	return &c.Failed
+}
+
+// Plus returns the sum of c and d.
+func (c Count) Plus(d Count) Count { return Count{c.Flows + d.Flows, c.Failed + d.Failed} }
+
+// Minus returns c less d.
+func (c Count) Minus(d Count) Count { return Count{c.Flows - d.Flows, c.Failed - d.Failed} }
+
+// Valid reports whether some set of flows could have this count. A change need not be valid.
+func (c Count) Valid() bool { return c.Flows >= 0 && uint64(c.Failed) <= uint64(c.Flows) }
+
+// A Total is a Count over several windows, with the first and the last window in which
+// each measure was above zero. Both are zero for a measure that never was.
+type Total struct {
+	Count
+	First, Last             Window
+	FirstFailed, LastFailed Window
+}
+
+// Seen returns the first and the last window of the m'th measure.
+func (t *Total) Seen(m int) (first, last *Window) {
+	if m == 0 {
+		return &t.First, &t.Last
+	}
+	return &t.FirstFailed, &t.LastFailed
+}
+
+// In returns c, which must be valid, as the total of window w alone.
+func (c Count) In(w Window) Total {
+	return Total{c, w & above(c.Flows), w & above(c.Flows), w & above(c.Failed), w & above(c.Failed)}
+}
+
+// above has every bit set if n is above zero, and otherwise none. Whether a hop has failed
+// flows is a matter of chance, so a branch on it would often be mispredicted.
+func above(n int64) Window { return Window(-n >> 63) }
+
+// Add adds more to t. Either may be zero.
+func (t *Total) Add(more Total) {
+	t.First, t.Last = earlier(t.First, t.Flows, more.First, more.Flows), max(t.Last, more.Last)
+	t.FirstFailed, t.LastFailed = earlier(t.FirstFailed, t.Failed, more.FirstFailed, more.Failed), max(t.LastFailed, more.LastFailed)
+	t.Count = t.Plus(more.Count)
+}
+
+// earlier returns the earlier of the first windows of two measures, m and n. That of a
+// measure of zero is zero, and does not count.
+func earlier(a Window, m int64, b Window, n int64) Window {
+	return min(a|b&^above(m), b|a&^above(n))
+}

@@ -1,0 +1,128 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+)
+
+// A Sighting is the last window in which a pair was seen, and the way that it took then.
+// Of several ways in that window it has the least.
+type Sighting struct {
+	Pair Pair
+	Via  collapse.Via
+	Last hop.Window
+	// Confirmed means that the pair was seen in a settled window, by any way.
+	Confirmed bool
+}
+
+// add makes s the later of two sightings.
+func (s *Sighting) add(other Sighting) {
+	confirmed := s.Confirmed || other.Confirmed
+	if other.Last > s.Last || other.Last == s.Last && other.Via < s.Via {
+		*s = other
+	}
+	s.Confirmed = confirmed
+}
+
+// latest merges two lists that are sorted by pair, and leaves out what was last seen before
+// since. The result is a new list.
+func latest(a, b []Sighting, since hop.Window) []Sighting {
+	all := make([]Sighting, 0, max(len(a), len(b))+min(len(a), len(b))/8)
+	for len(a)+len(b) > 0 {
+		var s Sighting
+		if len(b) == 0 || len(a) > 0 && a[0].Pair < b[0].Pair {
+			s, a = a[0], a[1:]
+		} else {
+			s, b = b[0], b[1:]
+		}
+		switch n := len(all) - 1; {
+		case s.Last < since:
+		case n >= 0 && all[n].Pair == s.Pair:
+			all[n].add(s)
+		default:
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// QuietCallers returns, sorted by pair, those that had a confirmed edge in the look-back
+// and have no edge in the range. A pair's hops may be in several shards, so it takes all
+// the parts of a question that had Quiet set.
+//
+// For one callee it has each caller once, and counts the edges through the callee too. So
+// at a middlebox, a sighting's pair names the service that its caller last reached.
+func QuietCallers(q Question, parts []Part) []Sighting {
+	var quiet []Sighting
+	for i := range parts {
+		quiet = latest(quiet, parts[i].Earlier, 0)
+	}
+	quiet = slices.DeleteFunc(quiet, func(s Sighting) bool { return !s.Confirmed })
+	if q.Callee != Any {
+		return quietAtOneCallee(quiet, parts)
+	}
+	for i := range parts {
+		quiet = withoutLinked(withoutEdges(quiet, parts[i].Edges), parts[i].Links)
+	}
+	return quiet
+}
+
+func quietAtOneCallee(seen []Sighting, parts []Part) []Sighting {
+	if len(seen) == 0 {
+		return nil
+	}
+	byCaller := make(map[hop.ServiceID]Sighting, len(seen))
+	for _, s := range seen {
+		last, ok := byCaller[s.Pair.Caller()]
+		if !ok {
+			last = s
+		}
+		last.add(s)
+		byCaller[s.Pair.Caller()] = last
+	}
+	for i := range parts {
+		for _, edges := range [][]Edge{parts[i].Edges, parts[i].Through} {
+			for j := range edges {
+				delete(byCaller, edges[j].Pair.Caller())
+			}
+		}
+	}
+	return slices.DeleteFunc(seen, func(s Sighting) bool {
+		last, ok := byCaller[s.Pair.Caller()]
+		return !ok || last.Pair != s.Pair
+	})
+}
+
+// withoutEdges drops, in place, the sightings of the pairs that have one of the sorted edges.
+func withoutEdges(seen []Sighting, edges []Edge) []Sighting {
+	rest := seen[:0]
+	for _, s := range seen {
+		for len(edges) > 0 && edges[0].Pair < s.Pair {
+			edges = edges[1:]
+		}
+		if len(edges) == 0 || edges[0].Pair != s.Pair {
+			rest = append(rest, s)
+		}
+	}
+	return rest
+}
+
+// withoutLinked drops, in place, the sightings of the pairs whose edges have flows in links.
+func withoutLinked(seen []Sighting, links []Link) []Sighting {
+	var calls []hop.ServiceID // By caller, one more than the last callee that it has a link to.
+	rest := seen[:0]
+	for _, s := range seen {
+		for ; len(links) > 0 && links[0].Callee <= s.Pair.Callee(); links = links[1:] {
+			if l := &links[0]; l.Flows > 0 && l.Marks&Relay == 0 {
+				calls = append(calls, make([]hop.ServiceID, max(0, int(l.Caller)+1-len(calls)))...)
+				calls[l.Caller] = l.Callee + 1
+			}
+		}
+		if caller := int(s.Pair.Caller()); caller >= len(calls) || calls[caller] != s.Pair.Callee()+1 {
+			rest = append(rest, s)
+		}
+	}
+	return rest
+}
