@@ -14,7 +14,9 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"time"
 )
@@ -34,7 +36,7 @@ type Config struct {
 	// Nodes gives the HOST:PORT of one or more nodes. The client learns the rest.
 	// An https:// prefix turns TLS on, with the system's roots unless TLS is set.
 	Nodes []string
-	// Token is sent as a bearer token, if set.
+	// Token is sent as a bearer token, if set. Without TLS it goes only to loopback addresses.
 	Token string
 	// TLS turns TLS on. See [LoadCA].
 	TLS *tls.Config
@@ -52,14 +54,19 @@ type Client struct {
 	transport Transport
 	http      *http.Client
 	router    *router
+	// syncFile is how spools sync. A test replaces it to see what would outlast a power cut.
+	syncFile func(*os.File) error
 }
+
+// ErrClearText means that a token would cross the network without TLS.
+var ErrClearText = errors.New("the token would be sent in clear text")
 
 // dialTimeout bounds connecting and the TLS handshake: it allows for one lost SYN.
 const dialTimeout = 2 * time.Second
 
 // New returns a client. It connects only when it is first used.
 func New(cfg Config) (*Client, error) {
-	c := &Client{token: cfg.Token, tls: cfg.TLS, transport: cfg.Transport}
+	c := &Client{token: cfg.Token, tls: cfg.TLS, transport: cfg.Transport, syncFile: (*os.File).Sync}
 	switch c.transport {
 	case "":
 		c.transport = Stream
@@ -81,9 +88,28 @@ func New(cfg Config) (*Client, error) {
 			return nil, fmt.Errorf("node %q is not HOST:PORT", node)
 		}
 	}
-	c.http = &http.Client{Transport: c.newHTTPTransport(sharedIdleConnections)}
+	if i := slices.IndexFunc(seeds, c.exposesToken); i >= 0 {
+		return nil, fmt.Errorf("%w: %s is not a loopback address, and TLS is off", ErrClearText, seeds[i])
+	}
+	c.http = c.newHTTPClient(c.newHTTPTransport(sharedIdleConnections))
 	c.router = newRouter(seeds, cfg.OnlyNodes, c.routingFrom)
 	return c, nil
+}
+
+// exposesToken reports whether a request to node would show the token to the network.
+func (c *Client) exposesToken(node string) bool {
+	host, _, _ := net.SplitHostPort(node)
+	ip, _ := netip.ParseAddr(host)
+	return c.token != "" && c.tls == nil && !ip.Unmap().IsLoopback() && !strings.EqualFold(host, "localhost")
+}
+
+// newHTTPClient follows no redirect with a token, since that could lead from TLS to clear text.
+func (c *Client) newHTTPClient(transport *http.Transport) *http.Client {
+	client := &http.Client{Transport: transport}
+	if c.token != "" {
+		client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	}
+	return client
 }
 
 // Close ends the client's background work and closes its idle connections. Close

@@ -39,6 +39,10 @@ func (o *outbox) progressLocked(sending *parcel) int64 {
 		return 0
 	}
 	progress := o.progress(sending)
+	if sending != nil && sending.run != o.run.name {
+		// Progress also says how long a run watched, and this batch's run has stopped.
+		progress = min(progress, max(1, sending.earliest))
+	}
 	o.stated = max(o.stated, progress)
 	return progress
 }
@@ -132,9 +136,9 @@ func (o *outbox) tick() {
 	o.retryKept(time.Now())
 	o.dispatchLocked()
 	for _, v := range o.voices {
-		if !v.spoke && !v.beating && (o.progressLocked(nil) > v.heard || o.lost > 0) {
-			h, sender := wire.Header{Source: v.name, Lost: o.lost}, o.senderLocked(v.name)
-			v.beating, o.lost = true, 0
+		if !v.spoke && !v.beating && (o.progressLocked(nil) > v.heard || o.lost > 0 || o.run.isBlind()) {
+			h, sender := o.run.header(v.name), o.senderLocked(v.name)
+			h.Lost, o.lost, v.beating = o.lost, 0, true
 			h.CompleteBefore = o.progressLocked(nil)
 			o.reporting += h.Lost
 			o.work.Go(func() {
@@ -177,7 +181,9 @@ func (o *outbox) end(ctx context.Context) error {
 		}
 		lost := o.lost + uint64(o.refusedFlows())
 		for _, v := range o.voices {
-			headers = append(headers, wire.Header{Source: v.name, CompleteBefore: o.progress(nil), Last: true, Lost: lost})
+			h := o.run.header(v.name)
+			h.CompleteBefore, h.Last, h.Lost = o.progress(nil), true, lost
+			headers = append(headers, h)
 			senders, lost = append(senders, o.senderLocked(v.name)), 0
 		}
 		o.work.Add(1)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,6 +59,10 @@ const leaseChunk = 10_000
 // Windows settle only as the source states progress, so call Send every few
 // seconds even with no events, and Close when there will be no more.
 type LeaseSource struct {
+	// Scope and Instance go in each request. Set them before the first.
+	Scope    api.Scope
+	Instance string
+
 	client *Client
 	name   string
 
@@ -101,6 +106,9 @@ func (s *LeaseSource) Close(ctx context.Context) ([]TooLate, error) {
 }
 
 // send sends the pending events in chunks, the last of them with final's statement.
+//
+// The oldest go first, and no chunk states progress past the next one's first event. So
+// no chunk makes a later one too late, whether the progress is stated or inferred.
 func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.LeaseRequest) ([]TooLate, error) {
 	for i, e := range events {
 		if err := e.Check(); err != nil {
@@ -110,13 +118,19 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.pending = append(s.pending, events...)
+	if len(s.pending) > leaseChunk {
+		slices.SortStableFunc(s.pending, func(a, b api.Event) int { return a.Time.Compare(b.Time) })
+	}
 	var tooLate []TooLate
 	for done := false; !done; {
-		var req api.LeaseRequest
-		if done = len(s.pending) <= leaseChunk; done {
-			req = final
+		req := final
+		req.Source, req.Scope, req.Instance = s.name, s.Scope, s.Instance
+		req.Clock, req.Events = time.Now(), s.pending[:min(len(s.pending), leaseChunk)]
+		done = len(s.pending) <= leaseChunk
+		if !done {
+			req.Last = false
+			req.CompleteBefore = slices.MinFunc([]time.Time{final.CompleteBefore, s.pending[leaseChunk].Time}, time.Time.Compare)
 		}
-		req.Source, req.Clock, req.Events = s.name, time.Now(), s.pending[:min(len(s.pending), leaseChunk)]
 		answer, err := s.client.SendLeases(ctx, req)
 		if err != nil {
 			return tooLate, err

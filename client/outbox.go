@@ -16,6 +16,7 @@ type outbox struct {
 	client *Client
 	cfg    ProbeConfig
 	spool  *spool // Nil if batches wait in memory.
+	run    *run
 	ctx    context.Context
 	cancel context.CancelFunc
 	work   sync.WaitGroup
@@ -35,7 +36,7 @@ type outbox struct {
 }
 
 func openOutbox(c *Client, cfg ProbeConfig, names []string) (*outbox, error) {
-	o := &outbox{client: c, cfg: cfg, idle: map[string][]*Sender{}}
+	o := &outbox{client: c, cfg: cfg, run: newRun(cfg.WatchingSince), idle: map[string][]*Sender{}}
 	o.changed = sync.NewCond(&o.mu)
 	for _, name := range names {
 		o.voices = append(o.voices, &voice{name: name})
@@ -43,7 +44,7 @@ func openOutbox(c *Client, cfg ProbeConfig, names []string) (*outbox, error) {
 	if cfg.SpoolDir != "" {
 		var found []*parcel
 		var err error
-		if o.spool, found, err = openSpool(cfg.SpoolDir); err != nil {
+		if o.spool, found, err = openSpool(cfg.SpoolDir, c.syncFile); err != nil {
 			return nil, fmt.Errorf("open the spool: %w", err)
 		}
 		for _, p := range found {

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"github.com/leasemap/leasemap/api"
 )
 
@@ -11,12 +13,12 @@ type Fate string
 const (
 	Saved     Fate = Fate(api.Saved)     // Acknowledged: it counts once.
 	Duplicate Fate = Fate(api.Duplicate) // Acknowledged by an earlier attempt: it counts once.
-	Late      Fate = Fate(api.Late)      // In the late ledger, apart from its windows' totals.
+	Late      Fate = Fate(api.Late)      // Some flows are in the late ledger. See Outcome.ClosedBefore.
 	Refused   Fate = "refused"           // Nothing was saved.
 	Unknown   Fate = "unknown"           // It counts whole or not at all. Sending it again is safe.
 )
 
-// Acknowledged reports whether the batch counts in its windows' totals.
+// Acknowledged reports whether the whole batch counts in its windows' totals.
 func (f Fate) Acknowledged() bool { return f == Saved || f == Duplicate }
 
 // Stored reports whether the cluster surely holds the batch.
@@ -29,6 +31,9 @@ type Outcome struct {
 	Err error
 	// Attempts counts the tries, and Overloads those of them answered with 429.
 	Attempts, Overloads int
+	// ClosedBefore goes with Late. The batch's flows from before it are in the late
+	// ledger, apart from their windows' totals, and the others count once.
+	ClosedBefore time.Time
 }
 
 func overloaded(err error) bool { return api.CodeOf(err) == api.CodeOverloaded }

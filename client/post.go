@@ -25,7 +25,7 @@ type httpLink struct {
 func newHTTPLink(c *Client) *httpLink {
 	transport := c.newHTTPTransport(1)
 	transport.MaxIdleConns = 1
-	return &httpLink{c, &http.Client{Transport: transport}}
+	return &httpLink{c, c.newHTTPClient(transport)}
 }
 
 func (l *httpLink) exchange(ctx context.Context, node string, batch []byte, timeout time.Duration) (wire.Reply, error) {
@@ -40,7 +40,11 @@ func (l *httpLink) exchange(ctx context.Context, node string, batch []byte, time
 	if err == nil {
 		err = decodeAnswer(body, &answer)
 	}
-	return wire.Reply{Status: answer.Status, Forwarded: header.Get(forwardedHeader) != ""}, err
+	reply := wire.Reply{Status: answer.Status, Forwarded: header.Get(forwardedHeader) != ""}
+	if !answer.ClosedBefore.IsZero() {
+		reply.ClosedBefore = answer.ClosedBefore.UnixNano()
+	}
+	return reply, err
 }
 
 func (l *httpLink) request(batch []byte) (request, error) {
@@ -56,8 +60,10 @@ func (l *httpLink) request(batch []byte) (request, error) {
 		return request{}, refusal
 	}
 	h := parsed.Header()
+	scope, _ := h.Scope.API() // It has passed the check.
 	req := api.FlowRequest{
 		Source: h.Source, Run: h.Run, Seq: h.Seq, Last: h.Last, Lost: h.Lost,
+		WatchingSince: optionalTime(h.WatchingSince), Blind: h.Blind, Scope: scope,
 		CompleteBefore: optionalTime(h.CompleteBefore), Clock: optionalTime(h.Clock), Flows: apiFlows(batch),
 	}
 	return jsonRequest(flowsPath, req)

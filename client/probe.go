@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +19,12 @@ type ProbeConfig struct {
 	// Source names the probe. Keep it the same across restarts, and use it in one
 	// process at a time.
 	Source string
+	// Scope says which network the flows' addresses are in.
+	Scope api.Scope
+	// WatchingSince is when this run began to watch. The time since the source's last
+	// run stopped gets a notice. The default is the probe's start, or the earliest flow
+	// of its first batch if that is older.
+	WatchingSince time.Time
 	// Spread shares the batches among this many source names, so that a hot probe
 	// loads several flow logs. They are Source, Source#2, Source#3 and so on.
 	Spread int
@@ -84,7 +89,7 @@ const (
 type Probe struct {
 	cfg    ProbeConfig
 	names  []string
-	run    string
+	scope  wire.Scope
 	outbox *outbox
 	ticker sync.WaitGroup
 
@@ -102,13 +107,14 @@ func (c *Client) NewProbe(cfg ProbeConfig) (*Probe, error) {
 	if min(cfg.Spread, cfg.BatchFlows, cfg.InFlight) < 0 || min(int64(cfg.BatchDelay), cfg.MemoryBytes, cfg.SpoolBytes) < 0 {
 		return nil, errors.New("a probe's settings can't be negative")
 	}
-	p := &Probe{names: []string{cfg.Source}, run: rand.Text()[:16]}
+	p := &Probe{names: []string{cfg.Source}}
 	for i := 2; i <= cfg.Spread; i++ {
 		p.names = append(p.names, fmt.Sprintf("%s#%d", cfg.Source, i))
 	}
-	if err := cmp.Or(api.CheckName("source", cfg.Source), api.CheckName("source", p.names[len(p.names)-1])); err != nil {
+	if err := cmp.Or(api.CheckName("source", cfg.Source), api.CheckName("source", p.names[len(p.names)-1]), cfg.Scope.Check()); err != nil {
 		return nil, err
 	}
+	p.scope = wire.ScopeFrom(cfg.Scope)
 	cfg.BatchFlows = min(cmp.Or(cfg.BatchFlows, defaultBatchFlows), api.MaxFlows)
 	cfg.BatchDelay = cmp.Or(cfg.BatchDelay, time.Second)
 	cfg.InFlight = cmp.Or(cfg.InFlight, defaultInFlight*len(p.names))
@@ -167,6 +173,16 @@ func (p *Probe) Advance(t time.Time) {
 // that time carry a notice.
 func (p *Probe) Lost(flows uint64) { p.outbox.addLost(flows) }
 
+// SetBlind tells the cluster why the caller is missing calls that it can't count, so that
+// answers carry a notice until it is called with "". A long reason is refused.
+func (p *Probe) SetBlind(reason string) error {
+	if err := api.CheckBlind(reason); err != nil {
+		return err
+	}
+	p.outbox.run.setBlind(reason)
+	return nil
+}
+
 // Sync returns once every flow that Add has taken would outlast a power cut: it is
 // in the spool, or the cluster has it.
 func (p *Probe) Sync(ctx context.Context) error {
@@ -219,8 +235,8 @@ func (p *Probe) cut() {
 	p.cutLocked()
 }
 
-// cutLocked hands the open flows to the outbox. A batch is late or refused as a
-// whole, so strays from the past or the future go in batches of their own.
+// cutLocked hands the open flows to the outbox. A batch is refused as a whole,
+// so strays from the past or the future go in batches of their own.
 func (p *Probe) cutLocked() {
 	if p.closed {
 		return
@@ -239,7 +255,11 @@ func (p *Probe) cutLocked() {
 	for _, flows := range [][]wire.Flow{timely, past, future} {
 		if len(flows) > 0 {
 			names := uint64(len(p.names))
-			h := wire.Header{Source: p.names[p.cuts%names], Run: p.run, Seq: p.cuts/names + 1, Lost: p.outbox.takeLost()}
+			if p.cuts == 0 && p.cfg.WatchingSince.IsZero() {
+				p.outbox.run.beganBy(slices.MinFunc(flows, func(a, b wire.Flow) int { return cmp.Compare(a.Time, b.Time) }).Time)
+			}
+			h := p.outbox.run.header(p.names[p.cuts%names])
+			h.Seq, h.Lost, h.Scope = p.cuts/names+1, p.outbox.takeLost(), p.scope
 			batches = append(batches, p.encoder.Append(nil, h, flows))
 			p.cuts++
 		}

@@ -217,5 +217,13 @@ func (c *Client) routingFrom(ctx context.Context, node string) (api.Routing, err
 	if err == nil {
 		err = decodeAnswer(body, &routing)
 	}
+	// Through a tunnel on loopback, the cluster still advertises its own addresses.
+	for _, nodes := range [][]string{routing.Leaders, routing.Nodes} {
+		for i := range nodes {
+			if c.exposesToken(nodes[i]) {
+				nodes[i] = ""
+			}
+		}
+	}
 	return routing, err
 }

@@ -1,16 +1,20 @@
 package client
 
 import (
+	"cmp"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"io"
 	"log"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,7 +88,7 @@ func TestLeaseSourceStatesNoProgressPastAnUnacknowledgedEvent(t *testing.T) {
 		}
 		return fault{}
 	})
-	if _, err := source.Send(t.Context(), events, at(len(events))); err == nil || cluster.State().Sources["scheduler"].Progress != 0 {
+	if _, err := source.Send(t.Context(), events, at(len(events))); err == nil || cluster.State().Sources["scheduler"].Progress > events[leaseChunk].Time.UnixNano() {
 		t.Fatalf("got %v, and %+v", err, cluster.State().Sources)
 	}
 	cluster.Inject(inTurn(fault{Cut: true}, fault{Refuse: api.CodeOverloaded}))
@@ -95,6 +99,73 @@ func TestLeaseSourceStatesNoProgressPastAnUnacknowledgedEvent(t *testing.T) {
 	state := cluster.State()
 	if got := state.Sources["scheduler"]; !slices.Contains(state.Events, events[leaseChunk]) || !got.Ended || got.Progress != at(len(events)).UnixNano() {
 		t.Fatalf("%d events, and %+v", len(state.Events), got)
+	}
+}
+
+func TestNoChunkOfALargeListingMakesALaterOneTooLate(t *testing.T) {
+	t.Parallel()
+	const slack = 100 * time.Second
+	for _, completeBefore := range []time.Time{{}, epoch.Add(time.Hour), epoch.Add(1000 * time.Hour)} {
+		cluster := ingesttest.Start(t)
+		events := make([]api.Event, 3*leaseChunk+5)
+		for i, age := range rand.New(rand.NewPCG(1, 0)).Perm(len(events)) {
+			events[i] = api.Event{Kind: api.Acquire, Time: at(1000 * age), Address: flow(0).Src.Addr(), Workload: "w", Service: "s"}
+		}
+		_, err := connect(t, Config{Nodes: cluster.Nodes}).NewLeaseSource("scheduler").Send(t.Context(), events, completeBefore)
+		check(t, err)
+		var progress int64
+		for i, request := range cluster.State().Taken {
+			newest := epoch
+			for _, e := range request.Events {
+				if e.Time.UnixNano() < progress {
+					t.Fatalf("complete before %v: request %d has an event at %v, behind its source's progress", completeBefore, i, e.Time)
+				}
+				newest = slices.MaxFunc([]time.Time{newest, e.Time}, time.Time.Compare)
+			}
+			progress = max(progress, cmp.Or(request.CompleteBefore, newest.Add(-slack).UnixNano()))
+			if !completeBefore.IsZero() && progress > completeBefore.UnixNano() {
+				t.Fatalf("request %d takes the progress past %v", i, completeBefore)
+			}
+		}
+		if got := len(cluster.State().Events); got != len(events) {
+			t.Fatalf("%d of %d events arrived", got, len(events))
+		}
+	}
+}
+
+// No client here is used, so nothing is sent to these addresses.
+func TestATokenNeedsTLSBeyondLoopback(t *testing.T) {
+	for node, refused := range map[string]bool{
+		"a.example:7400": true, "http://192.0.2.1:7400": true, "[2001:db8::1]:7400": true, "localhost.example:7400": true,
+		"https://a.example:7400": false, "127.0.0.2:7400": false, "[::1]:7400": false, "localhost:7400": false,
+	} {
+		c, err := New(Config{Nodes: []string{"127.0.0.1:7400", node}, Token: "t"})
+		if errors.Is(err, ErrClearText) != refused || (err != nil) != refused {
+			t.Errorf("%s: got %v", node, err)
+		}
+		if err == nil {
+			c.Close()
+		}
+	}
+}
+
+func TestATokenIsNotLedAstrayByTheRoutingOrARedirect(t *testing.T) {
+	var followed atomic.Bool
+	elsewhere := node(t, func(http.ResponseWriter, *http.Request) { followed.Store(true) })
+	tunnel := strings.TrimPrefix(node(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != routingPath {
+			http.Redirect(w, r, elsewhere, http.StatusFound)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(api.Routing{Leaders: []string{"a.example:7400"}, Nodes: []string{"a.example:7400", r.Host}})
+	}), "http://")
+	c := connect(t, Config{Nodes: []string{tunnel}, Token: "t", OnlyNodes: true})
+	routing, err := c.routingFrom(t.Context(), tunnel)
+	if err != nil || routing.Leaders[0] != "" || !slices.Equal(routing.Nodes, []string{"", tunnel}) {
+		t.Errorf("got %+v, %v", routing, err)
+	}
+	if _, err := c.Status(t.Context()); err == nil || followed.Load() {
+		t.Errorf("the redirect was followed: %v", err)
 	}
 }
 

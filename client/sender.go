@@ -74,8 +74,8 @@ func (s *Sender) send(ctx context.Context, batch []byte, outcome *Outcome, again
 	avoid, stamped := "", time.Now()
 	s.router.awaitFirst(ctx)
 	for failures := 1; ; failures++ {
-		verdict, err := s.attempt(ctx, batch, avoid)
-		outcome.record(verdict, err)
+		reply, err := s.attempt(ctx, batch, avoid)
+		outcome.record(reply, err)
 		if err == nil || !retryable(err) || ctx.Err() == nil && !again(err) {
 			return
 		}
@@ -92,7 +92,7 @@ func (s *Sender) send(ctx context.Context, batch []byte, outcome *Outcome, again
 	}
 }
 
-func (s *Sender) attempt(ctx context.Context, batch []byte, avoid string) (api.Verdict, error) {
+func (s *Sender) attempt(ctx context.Context, batch []byte, avoid string) (wire.Reply, error) {
 	s.node = s.router.forSlot(s.slot, s.node, avoid)
 	start, timeout := time.Now(), s.patience.timeout(len(batch))
 	reply, err := s.link.exchange(ctx, s.node, batch, timeout)
@@ -112,17 +112,17 @@ func (s *Sender) attempt(ctx context.Context, batch []byte, avoid string) (api.V
 	if reply.Forwarded || err != nil && !overloaded(err) {
 		s.router.refresh()
 	}
-	return reply.Status, err
+	return reply, err
 }
 
 // record adds an attempt's result. Once an attempt may have been saved, only a
 // verdict, or a refusal that every attempt would have met, removes the doubt.
-func (o *Outcome) record(verdict api.Verdict, err error) {
+func (o *Outcome) record(reply wire.Reply, err error) {
 	o.Attempts++
 	o.Err = err
 	switch code := api.CodeOf(err); {
 	case err == nil:
-		o.Fate = Fate(verdict)
+		o.Fate, o.ClosedBefore = Fate(reply.Status), optionalTime(reply.ClosedBefore)
 	case code == api.CodeOverloaded:
 		o.Overloads++
 	case code == api.CodeInvalid || code == api.CodeTooLarge || code == api.CodeConflict:

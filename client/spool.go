@@ -40,15 +40,16 @@ var (
 type spool struct {
 	dir  string
 	lock *flock.Flock
+	sync func(*os.File) error
 	next uint64 // Only put uses it, and puts do not overlap.
 }
 
 // openSpool locks a directory, and returns the parcels in it, oldest first.
-func openSpool(dir string) (*spool, []*parcel, error) {
-	if err := makeDir(dir); err != nil {
+func openSpool(dir string, sync func(*os.File) error) (*spool, []*parcel, error) {
+	s := &spool{dir: dir, lock: flock.New(filepath.Join(dir, "lock")), sync: sync}
+	if err := s.makeDir(dir); err != nil {
 		return nil, nil, err
 	}
-	s := &spool{dir: dir, lock: flock.New(filepath.Join(dir, "lock"))}
 	if locked, err := s.lock.TryLock(); err != nil {
 		return nil, nil, err
 	} else if !locked {
@@ -107,12 +108,12 @@ func describe(file string, flows int) (*parcel, error) {
 func (s *spool) put(p *parcel, batch []byte) error {
 	file := filepath.Join(s.dir, fmt.Sprintf(spoolName, s.next, p.flows))
 	s.next++
-	err := writeSynced(file+partialSuffix, encodeSpoolFile(batch))
+	err := s.writeSynced(file+partialSuffix, encodeSpoolFile(batch))
 	if err == nil {
 		err = os.Rename(file+partialSuffix, file)
 	}
 	if err == nil {
-		err = syncDir(s.dir)
+		err = s.syncDir(s.dir)
 	}
 	if err != nil {
 		_, _ = os.Remove(file+partialSuffix), os.Remove(file)
@@ -171,34 +172,34 @@ func readSpoolFile(file string) ([]byte, wire.Batch, error) {
 	return batch, parsed, nil
 }
 
-func writeSynced(file string, data []byte) error {
+func (s *spool) writeSynced(file string, data []byte) error {
 	f, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = f.Write(data)
-	return errors.Join(err, f.Sync(), f.Close())
+	return errors.Join(err, s.sync(f), f.Close())
 }
 
-func syncDir(dir string) error {
+func (s *spool) syncDir(dir string) error {
 	f, err := os.Open(dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(s.sync(f), f.Close())
 }
 
 // makeDir is os.MkdirAll, with each new directory synced into its parent.
-func makeDir(dir string) error {
+func (s *spool) makeDir(dir string) error {
 	parent := filepath.Dir(filepath.Clean(dir))
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
 		return err
 	}
-	if err := makeDir(parent); err != nil {
+	if err := s.makeDir(parent); err != nil {
 		return err
 	}
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDir(parent)
+	return s.syncDir(parent)
 }

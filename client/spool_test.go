@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -51,6 +53,70 @@ func TestSpoolRidesOutRestartsInAnOutage(t *testing.T) {
 	if left := spoolFiles(t, cfg.SpoolDir, "*.batch*"); len(left) > 0 {
 		t.Fatalf("left in the spool: %v", left)
 	}
+}
+
+// A syncedDisk is what a power cut is sure to leave: each file's bytes and each
+// directory's entries, as they were at its last sync.
+type syncedDisk struct {
+	mu      sync.Mutex
+	bytes   map[uint64][]byte // By inode.
+	entries map[string]map[string]uint64
+}
+
+func inodeOf(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+
+func (d *syncedDisk) sync(f *os.File) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	info, err := f.Stat()
+	if err == nil && !info.IsDir() {
+		d.bytes[inodeOf(info)], err = os.ReadFile(f.Name())
+		return err
+	}
+	infos, err := f.Readdir(-1)
+	d.entries[f.Name()] = map[string]uint64{}
+	for _, info := range infos {
+		d.entries[f.Name()][info.Name()] = inodeOf(info)
+	}
+	return err
+}
+
+// cutPower returns a copy of what is left of dir, which was made below root.
+func (d *syncedDisk) cutPower(t *testing.T, root, dir string) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	left := t.TempDir()
+	for made := dir; made != root; made = filepath.Dir(made) {
+		if _, kept := d.entries[filepath.Dir(made)][filepath.Base(made)]; !kept {
+			return left
+		}
+	}
+	for name, inode := range d.entries[dir] {
+		check(t, os.WriteFile(filepath.Join(left, name), d.bytes[inode], 0o600))
+	}
+	return left
+}
+
+func TestWhatSyncPromisedOutlastsAPowerCut(t *testing.T) {
+	t.Parallel()
+	cluster, root := ingesttest.Start(t), t.TempDir()
+	cluster.Inject(down)
+	disk := &syncedDisk{bytes: map[uint64][]byte{}, entries: map[string]map[string]uint64{}}
+	c := connect(t, Config{Nodes: cluster.Nodes})
+	c.syncFile = disk.sync
+	dir := filepath.Join(root, "a", "spool")
+	probe, err := c.NewProbe(ProbeConfig{Source: "probe", SpoolDir: dir, BatchFlows: 10})
+	check(t, err)
+	for i := range 25 {
+		check(t, probe.Add(t.Context(), flow(i)))
+	}
+	check(t, probe.Sync(t.Context()))
+	left := disk.cutPower(t, root, dir)
+	check(t, probe.Stop())
+
+	cluster.Inject(nil)
+	check(t, newRig(t, cluster, ProbeConfig{SpoolDir: left}).Close(t.Context()))
+	wantExactly(t, cluster, 25)
 }
 
 // A power cut can undo removals, and leave a file half written.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 
@@ -53,7 +54,11 @@ func (f *clusterFlags) connect() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(cfg)
+	c, err := client.New(cfg)
+	if errors.Is(err, client.ErrClearText) {
+		err = fmt.Errorf("%w; give --ca, or write the node as https://HOST:PORT", err)
+	}
+	return c, err
 }
 
 // withCluster runs use with a client. Its error may quote the cluster, and so is
