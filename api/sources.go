@@ -34,6 +34,11 @@ type Source struct {
 	Stated bool `json:"stated"`
 	// IdleSeconds is how long the progress has stood still, outages left out.
 	IdleSeconds float64 `json:"idle_seconds"`
+	// Blind is why a flow source says that it is missing calls, if it does.
+	Blind string `json:"blind,omitempty"`
+	// Contested says that a second instance is sending leases under this name, and is
+	// being refused. Settling waits while that goes on.
+	Contested bool `json:"contested,omitempty"`
 }
 
 // SourceAction is what an operator does to a source.

@@ -1,6 +1,9 @@
 package flowlog
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -53,6 +56,21 @@ func (k *block) add(at batchAt, b *wire.Batch, v verdict) {
 	}
 	k.Earliest, k.Latest = min(k.Earliest, hop.Time(b.Earliest)), max(k.Latest, hop.Time(b.Latest))
 	k.Flows += int64(b.Flows)
+}
+
+// counted returns the flows of the batch at a place that are the block's, or nil if none are.
+func (k *block) counted(at batchAt, b *wire.Batch) *wire.Batch {
+	if _, skipped := slices.BinarySearchFunc(k.Skipped, at, batchAt.compare); skipped {
+		return nil
+	}
+	return b
+}
+
+// flows returns the flows of the batch at l.At that are in the ledger.
+func (l lateBatch) flows(b *wire.Batch) *wire.Batch { return b }
+
+func (a batchAt) compare(b batchAt) int {
+	return cmp.Or(cmp.Compare(a.Entry, b.Entry), cmp.Compare(a.Batch, b.Batch))
 }
 
 // settled reports whether no lease can move the block's flows any more.

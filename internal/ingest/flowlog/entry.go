@@ -34,6 +34,9 @@ const (
 	misplaced // Its slot belongs to another log.
 )
 
+// hasBatches reports whether batchesOf can read an entry.
+func hasBatches(entry []byte) bool { return len(entry) >= batchesAt && entry[0] == batchesEntry }
+
 // batchesOf yields the batches of a batchesEntry, which its leader has checked.
 // The batch is valid until the next one.
 func batchesOf(entry []byte) iter.Seq2[int, *wire.Batch] {

@@ -18,6 +18,9 @@ const (
 	ClockSkew     NoticeCode = "clock_skew"     // A source's clock was off.
 	FlowsLost     NoticeCode = "flows_lost"     // A probe said that it missed flows.
 	Restored      NoticeCode = "restored"       // Between a backup's watermark and its restore.
+
+	ProbeBlind        NoticeCode = "probe_blind"        // A probe said that it could not see all calls.
+	ConflictingLeases NoticeCode = "conflicting_leases" // Two sources held one address at once.
 )
 
 // A Notice marks the windows that touch [From, To).

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -56,6 +57,11 @@ type View struct {
 	Layout       hop.Layout
 	LayoutBefore hop.Time
 
+	// WatchedSpans has the windows that flow sources have vouched for. From WatchingFrom
+	// on, a source is watching still; it is hop.Forever if none is. See Watched.
+	WatchedSpans progress.Spans
+	WatchingFrom hop.Time
+
 	// LeaseSources is sorted by name.
 	LeaseSources []api.Source
 	// Notices is sorted by From.
@@ -70,6 +76,16 @@ func (v *View) ExpiredBefore() hop.Time { return expiredBefore(v.FinalBefore, v.
 
 func expiredBefore(final hop.Time, s Settings) hop.Time {
 	return max(0, final.Add(-s.Retention)).Floor()
+}
+
+// A Span is the event times in [From, To).
+type Span = progress.Span
+
+// Watched returns the parts of [from, to) in which the cluster had a flow source, in
+// order. They are whole windows, unless from or to cuts them. A source that is live
+// counts as watching without end, so to should not lie in the future.
+func (v *View) Watched(from, to hop.Time) []Span {
+	return v.WatchedSpans.Within(from, to).With(Span{From: max(from, v.WatchingFrom), To: to})
 }
 
 // NoticesIn returns the notices that touch [from, to).
