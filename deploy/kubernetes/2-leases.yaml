@@ -73,9 +73,10 @@ spec:
           args:
             - kubernetes
             - --dir=/data/leases
-            - --to=map.leasemap.svc:7400
             - --ca=/credentials/ca.pem
             - --token=@/credentials/leases.token
+          envFrom:
+            - configMapRef: { name: leasemap-settings }
           resources:
             requests: { cpu: 100m, memory: 256Mi }
           securityContext:

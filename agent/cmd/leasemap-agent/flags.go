@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 )
 
@@ -17,6 +20,10 @@ import (
 type sourceFlags struct {
 	to, token, ca string
 	name, dir     string
+	// cluster names the fleet, and local lists its ranges that another fleet may use too.
+	cluster, local string
+	// scope is what cluster and local come to. It is set before a command's action runs.
+	scope api.Scope
 }
 
 func (f *sourceFlags) register(cmd *cobra.Command, defaultName string) {
@@ -26,12 +33,19 @@ func (f *sourceFlags) register(cmd *cobra.Command, defaultName string) {
 	flags.StringVar(&f.ca, "ca", os.Getenv("LEASEMAP_CA"), "turn TLS on, and trust the CA certificate in this `FILE` (or $LEASEMAP_CA)")
 	flags.StringVar(&f.name, "source", defaultName, "the source's `NAME`: unique in the cluster, and the same after a restart")
 	flags.StringVar(&f.dir, "dir", "", "`DIR` for what must outlast a restart")
+	flags.StringVar(&f.cluster, "cluster", os.Getenv("LEASEMAP_CLUSTER"), "the `NAME` of this fleet, such as east; it goes into the default source name (or $LEASEMAP_CLUSTER)")
+	flags.StringVar(&f.local, "local", os.Getenv("LEASEMAP_LOCAL"), "`CIDR,...` that other fleets may use too; these addresses are in a network named by --cluster (or $LEASEMAP_LOCAL)")
 	_ = cmd.MarkFlagRequired("dir")
 }
 
 // run returns a command's action, which is given a client for the cluster.
 func (f *sourceFlags) run(action func(*cobra.Command, *client.Client, []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
+		var err error
+		f.scope, err = parseScope(f.cluster, f.local)
+		if err != nil {
+			return err
+		}
 		cfg, err := f.clientConfig()
 		if err != nil {
 			return err
@@ -43,6 +57,34 @@ func (f *sourceFlags) run(action func(*cobra.Command, *client.Client, []string) 
 		defer c.Close()
 		return action(cmd, c, args)
 	}
+}
+
+// parseScope returns the network that --cluster and --local describe. A fleet with no
+// local ranges has only shared addresses.
+func parseScope(cluster, local string) (api.Scope, error) {
+	if cluster != "" {
+		if err := api.CheckName("--cluster", cluster); err != nil {
+			return api.Scope{}, err
+		}
+	}
+	scope := api.Scope{Network: cluster}
+	for text := range strings.FieldsSeq(strings.ReplaceAll(local, ",", " ")) {
+		prefix, err := api.ParseRange(text)
+		if err != nil {
+			return api.Scope{}, fmt.Errorf("--local: %w", err)
+		}
+		scope.Local = append(scope.Local, prefix)
+	}
+	if len(scope.Local) == 0 {
+		return api.Scope{}, nil
+	}
+	if cluster == "" {
+		return api.Scope{}, errors.New("--local needs --cluster, which names the network of those ranges")
+	}
+	if err := scope.Check(); err != nil {
+		return api.Scope{}, err
+	}
+	return scope.Normal(), nil
 }
 
 func (f *sourceFlags) leaseSource(c *client.Client, delay time.Duration) ledger.Config {

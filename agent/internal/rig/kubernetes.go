@@ -16,6 +16,7 @@ import (
 	authenticationv1 "k8s.io/api/authentication/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/util/yaml"
 	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/kubernetes"
@@ -106,6 +107,13 @@ func readManifest(t *testing.T, file string) (objects []*unstructured.Unstructur
 		} else if err != nil {
 			t.Fatalf("%s: %v", file, err)
 		}
-		objects = append(objects, o)
+		if !o.IsList() {
+			objects = append(objects, o)
+			continue
+		}
+		Check(t, o.EachListItem(func(item runtime.Object) error {
+			objects = append(objects, item.(*unstructured.Unstructured))
+			return nil
+		}))
 	}
 }
