@@ -102,7 +102,7 @@ func (b *board) arrivals() (done []arrival) {
 // digest returns what a tick at now is to bring into the log.
 func (b *board) digest(now hop.Time) digest {
 	s := b.state
-	b.notices = slices.DeleteFunc(b.notices.since(expiredBefore(s.FinalBefore, s.Settings)), s.Notices.cover)
+	b.notices = slices.DeleteFunc(b.notices.since(s.Settings.ExpiredBefore(s.FinalBefore)), s.Notices.cover)
 	d := digest{Notices: b.notices, Done: b.arrivals()}
 	whole := s.started()
 	var joined []uint16

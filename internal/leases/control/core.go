@@ -110,6 +110,8 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		answer = codec.Append(nil, at)
 	case e.Source != nil:
 		answer = codec.Append(nil, result{Refusal: c.changeSource(*e.Source)})
+	case e.Setting != nil:
+		answer = codec.Append(nil, result{Refusal: c.changeSetting(*e.Setting)})
 	}
 	if c.started() {
 		c.advance()
@@ -148,14 +150,14 @@ func (c *core) tick(t *tick) {
 		c.OutagePause = min(c.OutagePause+elapsed, c.Settings.OutagePause)
 	default:
 		c.Served += elapsed
-		c.OutagePause = max(0, c.OutagePause-elapsed)
+		c.OutagePause = max(0, min(c.OutagePause, c.Settings.OutagePause)-elapsed)
 	}
 	c.Clock = t.Clock
 }
 
 // tidy expires and archives what has grown old.
 func (c *core) tidy() {
-	expired := expiredBefore(c.FinalBefore, c.Settings)
+	expired := c.Settings.ExpiredBefore(c.FinalBefore)
 	c.table.Expire(expired)
 	c.Notices = c.Notices.since(expired)
 

@@ -18,8 +18,9 @@ type entry struct {
 	Leases   *leaseRequest     `cbor:"3,keyasint,omitempty"`
 	Source   *api.SourceChange `cbor:"4,keyasint,omitempty"`
 	// Barrier asks for its own position.
-	Barrier bool       `cbor:"5,keyasint,omitempty"`
-	Tick    *tickEntry `cbor:"6,keyasint,omitempty"`
+	Barrier bool           `cbor:"5,keyasint,omitempty"`
+	Tick    *tickEntry     `cbor:"6,keyasint,omitempty"`
+	Setting *SettingChange `cbor:"7,keyasint,omitempty"`
 }
 
 // tick returns the entry's tick, of either version, or nil.
@@ -44,7 +45,7 @@ type tick struct {
 	// Logs is the number of flow logs in the roster, and Founding the number that the
 	// cluster was created with.
 	Logs, Founding uint16
-	// Settings is nil while they are as the log has them.
+	// Settings seed a new cluster, and are nil after its first tick.
 	Settings *Settings
 }
 
@@ -87,6 +88,9 @@ func decodeEntry(data []byte) (entry, error) {
 
 // EncodeSourceChange returns the entry that declares or retires a lease source.
 func EncodeSourceChange(c api.SourceChange) []byte { return entry{Source: &c}.encode() }
+
+// EncodeSettingChange returns the entry that changes a setting. DecodeSourceResult reads its result.
+func EncodeSettingChange(c SettingChange) []byte { return entry{Setting: &c}.encode() }
 
 // encodeLeases returns the entry for a request.
 func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) ([]byte, *api.Error) {

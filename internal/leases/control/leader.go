@@ -66,9 +66,7 @@ func (l *leader) tick() {
 		return
 	}
 	t := tick{Clock: max(1, hop.At(clock)), Logs: uint16(logs), Founding: uint16(min(logs, cmp.Or(config.FoundingLogs, logs)))}
-	if config.Settings != l.m.core.Settings {
-		t.Settings = &config.Settings
-	}
+	t.Settings = l.m.core.seed(config.Settings)
 	d := l.board.digest(t.Clock)
 	if l.idle(&d, now) && now < l.tickedAt+idleTickInterval-tickInterval/2 {
 		return

@@ -25,7 +25,7 @@ type Group interface {
 // Config is what a Machine needs from its node.
 type Config struct {
 	Env platform.Env
-	// Settings are logged while this node leads. Zeros take the defaults.
+	// Settings seed a new cluster. Zeros take the defaults.
 	Settings Settings
 	// Clock returns the cluster's clock, and false while that is unknown.
 	Clock func() (time.Time, bool)

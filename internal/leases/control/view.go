@@ -72,11 +72,7 @@ type View struct {
 }
 
 // ExpiredBefore is the time before which history is gone, or 0.
-func (v *View) ExpiredBefore() hop.Time { return expiredBefore(v.FinalBefore, v.Settings) }
-
-func expiredBefore(final hop.Time, s Settings) hop.Time {
-	return max(0, final.Add(-s.Retention)).Floor()
-}
+func (v *View) ExpiredBefore() hop.Time { return v.Settings.ExpiredBefore(v.FinalBefore) }
 
 // A Span is the event times in [From, To).
 type Span = progress.Span
