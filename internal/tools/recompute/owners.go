@@ -89,13 +89,9 @@ func (m *Map) owner(scope api.Scope, address netip.Addr, t time.Time) party {
 	return party{claims[0].Service, claims[0].Role}
 }
 
-// A retirement releases a source's until_released leases at its progress.
-type retirement struct{ progress, effective time.Time }
-
 // A history is the acquires and releases of one place.
 type history struct {
-	events  []event
-	retired map[string][]retirement // Of all sources, by name.
+	events []event
 
 	// Claims change only at the instants, which are sorted. known[i] is nil until
 	// the claims from instants[i] on have been asked for.
@@ -106,10 +102,7 @@ type history struct {
 // complete is called once no more events or retirements will come.
 func (h *history) complete() {
 	for _, e := range h.events {
-		h.instants = append(h.instants, e.Time, e.effective)
-		for _, r := range h.retired[e.source] {
-			h.instants = append(h.instants, r.progress, r.effective)
-		}
+		h.instants = append(h.instants, e.Time, e.effective, e.retired)
 	}
 	slices.SortFunc(h.instants, time.Time.Compare)
 	h.instants = slices.CompactFunc(h.instants, time.Time.Equal)
@@ -160,7 +153,7 @@ func (h *history) claims(t time.Time) []Claim {
 		ended := lastAcquire > a.time
 		if slices.ContainsFunc(sent, func(e event) bool { return e.UntilReleased }) {
 			replaced := slices.ContainsFunc(sent, func(e event) bool { return lastAcquireFrom[e.source] > a.time })
-			vouchedFor := slices.ContainsFunc(sent, func(e event) bool { return e.UntilReleased && !h.retiredSince(e, t) })
+			vouchedFor := slices.ContainsFunc(sent, func(e event) bool { return e.UntilReleased && (e.retired.IsZero() || e.retired.After(t)) })
 			ended = replaced || !vouchedFor
 		}
 		if !ended && (!released || releasedAt < a.time) {
@@ -176,11 +169,4 @@ func (h *history) claims(t time.Time) []Claim {
 		}
 	}
 	return claims
-}
-
-// retiredSince reports whether the event's source was retired between it and t.
-func (h *history) retiredSince(e event, t time.Time) bool {
-	return slices.ContainsFunc(h.retired[e.source], func(r retirement) bool {
-		return !r.progress.Before(e.Time) && !r.progress.After(t) && !r.effective.After(t)
-	})
 }

@@ -60,9 +60,16 @@ func TestRivalClaims(t *testing.T) {
 		"retiring leaves it to the rival":       {"b: acquire 2 7 ads-1 ads; a: retire 4", toAds},
 		"retiring spares a plain lease":         {"b: acquire 2 7 ads-1 ads; a: retire 4; b: retire 4", toAds},
 		"retiring spares another's copy":        {"b: hold 0 7 cart-1 cart; a: retire 2; b: retire 6; flow 6 7 2", thenToCart},
-		"retiring spares later acquires":        {"a: retire 1; a: hold 2 7 ads-1 ads", toAds},
+		"retiring reaches past the progress":    {"a: retire 1; a: hold 2 7 ads-1 ads", toNobody},
 		"retiring spares settled windows":       {"a: retire 1@10; flow 10 7 2", thenToCart},
 	} {
 		wantEdges(t, name, cart+tc.events, tc.edges)
+	}
+}
+
+func TestRetiringSparesWhatTheSourceSendsLater(t *testing.T) {
+	got := play([]string{"a: retire 1", "a: hold 2 7 ads-1 ads", "flow 5 7 7"}).Total().Hops
+	if got[Hop{Caller: "ads", Callee: "ads"}] != 1 {
+		t.Fatalf("got %v", got)
 	}
 }

@@ -47,6 +47,8 @@ type event struct {
 	api.Event
 	source    string
 	effective time.Time
+	// retired is when its source's retirement released it, or zero.
+	retired time.Time
 }
 
 // counts reports whether the event has happened, and is acknowledged, for flows at t.
@@ -62,11 +64,10 @@ type scopedFlow struct {
 	scope api.Scope
 }
 
-// A Map collects flows and events, in any order. It is not safe for concurrent use.
+// A Map collects flows and events, in any order but for Retire. It is not safe for concurrent use.
 type Map struct {
 	leases        map[place]*history
 	prefixLengths []int // Those that any lease has, longest first.
-	retired       map[string][]retirement
 	routes        map[listener][]event
 	roles         map[party]time.Time // When each service first had each middlebox role.
 
@@ -78,11 +79,10 @@ type Map struct {
 // New returns an empty map.
 func New() *Map {
 	return &Map{
-		leases:  map[place]*history{},
-		retired: map[string][]retirement{},
-		routes:  map[listener][]event{},
-		roles:   map[party]time.Time{},
-		hops:    tally{},
+		leases: map[place]*history{},
+		routes: map[listener][]event{},
+		roles:  map[party]time.Time{},
+		hops:   tally{},
 	}
 }
 
@@ -99,7 +99,7 @@ func (m *Map) AddEventFrom(source string, scope api.Scope, e api.Event, effectiv
 	if e.Role == "" {
 		e.Role = api.RoleService
 	}
-	sent := event{e, source, effectiveFrom}
+	sent := event{Event: e, source: source, effective: effectiveFrom}
 	switch e.Kind {
 	case api.Route:
 		at := listener{e.Service, e.Port}
@@ -107,7 +107,7 @@ func (m *Map) AddEventFrom(source string, scope api.Scope, e api.Event, effectiv
 	case api.Acquire, api.Release:
 		at := placeOf(scope, e.Range())
 		if m.leases[at] == nil {
-			m.leases[at] = &history{retired: m.retired}
+			m.leases[at] = new(history)
 		}
 		m.leases[at].events = append(m.leases[at].events, sent)
 	}
@@ -120,11 +120,18 @@ func (m *Map) AddEventFrom(source string, scope api.Scope, e api.Event, effectiv
 }
 
 // Retire says that a lease source was retired at that progress. That releases the
-// until_released leases that it had acquired by then, unless another source sent
-// them as such too. effectiveFrom is as for an event.
+// until_released leases that it has sent so far, unless another source sent them as
+// such too. So it must come after those events, and before any that the source sent
+// later. effectiveFrom is as for an event.
 func (m *Map) Retire(source string, progress, effectiveFrom time.Time) {
 	m.mustTakeEvents()
-	m.retired[source] = append(m.retired[source], retirement{progress, effectiveFrom})
+	for _, h := range m.leases {
+		for i := range h.events {
+			if e := &h.events[i]; e.source == source && e.retired.IsZero() {
+				e.retired = slices.MaxFunc([]time.Time{progress, effectiveFrom, e.Time}, time.Time.Compare)
+			}
+		}
+	}
 }
 
 func (m *Map) mustTakeEvents() {

@@ -132,6 +132,9 @@ func wantEdges(t *testing.T, name, events, want string) {
 			}
 		}
 		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+		// A retirement comes after what it releases.
+		retires := func(line string) int { return strings.Count(line, "retire") }
+		slices.SortStableFunc(lines, func(a, b string) int { return retires(a) - retires(b) })
 		total := play(lines).Total()
 		var edges []string
 		var flows int64
