@@ -9,23 +9,22 @@ import "time"
 // stays busy for the stall, and what the function posted or sent waits as long.
 type lane struct {
 	process   *process
-	queue     []task
+	queue     []func()
 	busyUntil time.Duration
 	scheduled bool
 	closed    bool
-}
-
-type task struct {
-	notBefore time.Duration
-	run       func()
 }
 
 func (l *lane) Do(f func()) {
 	if l.closed || l.process.dead {
 		return
 	}
-	w := l.process.world
-	l.queue = append(l.queue, task{w.now + w.stall, f})
+	if l.process.world.stall > 0 {
+		// It is posted only when the disk is done, and the lane is free until then.
+		l.After(0, f)
+		return
+	}
+	l.queue = append(l.queue, f)
 	if !l.scheduled {
 		l.schedule()
 	}
@@ -45,7 +44,7 @@ func (l *lane) schedule() {
 		most *= 100
 	}
 	l.scheduled = true
-	l.process.at(max(w.now, l.busyUntil, l.queue[0].notBefore)+w.Between(0, most), l.step)
+	l.process.at(max(w.now, l.busyUntil)+w.Between(0, most), l.step)
 }
 
 func (l *lane) step() {
@@ -53,9 +52,9 @@ func (l *lane) step() {
 		return
 	}
 	next := l.queue[0]
-	l.queue[0] = task{}
+	l.queue[0] = nil
 	l.queue = l.queue[1:]
-	next.run()
+	next()
 	w := l.process.world
 	l.busyUntil, l.scheduled = w.now+w.stall, false
 	if len(l.queue) > 0 {
