@@ -17,7 +17,8 @@ import (
 // below that, and never votes again in a term that a peer has seen.
 //
 // It asks twice. The first round fences off its earlier openings, so that none of
-// their acknowledgements can count after the second round's answers.
+// their acknowledgements can count after the second round's answers. One round would miss
+// an entry that a follower took after it had answered, and the leader lost before it did.
 type diskCheck struct {
 	witnesses map[roster.StoreID]*witness
 	floors    map[GroupID]position

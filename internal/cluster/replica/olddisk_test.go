@@ -63,6 +63,81 @@ func TestWithoutTheCheckAWriteIsLost(t *testing.T) {
 	}
 }
 
+// holdUpSyncs leaves all that a node writes from now on waiting behind one slow sync.
+func holdUpSyncs(c *cluster, n *node) {
+	n.Disk.SetSyncDelay(time.Minute)
+	c.submit(n, everywhere, 0, func(error) {})
+	c.Run(50 * time.Millisecond)
+}
+
+// The follower answers the check before it takes the write, and the leader after a power
+// cut has taken it. Only a second round of questions finds the write.
+func TestWriteThatPassesBetweenTwoAnswersIsKept(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader := c.leaderOf(keeper)
+	forgetful, follower := c.others(leader)[0], c.others(leader)[1]
+	holdUpSyncs(c, leader)
+	old, before := forgetful.Disk.Clone(), follower.ledgers[keeper].state.Count
+	c.isolate(follower)
+	c.submit(leader, keeper, 0, func(error) {})
+	c.Run(50 * time.Millisecond)
+
+	forgetful.Crash()
+	forgetful.SetDisk(old)
+	c.Heal()
+	c.isolate(leader)
+	c.start(forgetful)
+	answered := func() bool {
+		w := forgetful.host.check.witnesses[follower.host.store.id]
+		return w != nil && w.rounds > 0
+	}
+	if !c.RunUntil(time.Second/2, answered) {
+		t.Fatal("the follower did not answer the check")
+	}
+	c.Heal()
+	c.isolate(forgetful)
+	if !c.RunUntil(time.Second, func() bool { return follower.ledgers[keeper].state.Count > before }) {
+		t.Fatal("the write was not committed\n", c.describe())
+	}
+
+	leader.Crash()
+	leader.Disk.SetSyncDelay(0)
+	c.Heal()
+	c.isolate(follower)
+	c.start(leader)
+	c.Run(2 * time.Second)
+	// The leader's disk has all that it ever synced, so this override is a safe one.
+	if err := c.await(func(done func(error)) { leader.host.Override(follower.Addr, done) }); err != nil {
+		t.Fatal(err)
+	}
+	c.Run(5 * time.Second)
+	_ = c.tryWrite(leader, keeper)
+	c.Heal()
+	c.verify()
+}
+
+// A witness vouches for the votes that a node gave by the terms that it asked for them in.
+func TestNobodyVotesInATermThatItsCandidateCouldForget(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader := c.leaderOf(keeper)
+	candidate, voter := c.others(leader)[0], c.others(leader)[1]
+	holdUpSyncs(c, candidate)
+	store, term := candidate.host.store.id, candidate.host.replica(keeper).hard.term
+	leader.host.replica(keeper).post(func() { leader.host.replica(keeper).raft.TransferLeader(uint64(store)) })
+	if !c.RunUntil(time.Second, func() bool { return candidate.host.replica(keeper).hard.term > term }) {
+		t.Fatal("it did not stand\n", c.describe())
+	}
+	c.Run(200 * time.Millisecond)
+	given := voter.host.replica(keeper).hard
+
+	candidate.Crash()
+	c.isolate(candidate)
+	c.start(candidate)
+	if kept := candidate.host.store.group(keeper).hard.term; given.vote == uint64(store) && given.term > kept {
+		t.Fatalf("it has a vote in term %d, and its disk is at term %d", given.term, kept)
+	}
+}
+
 func TestRestartedNodeWaitsForASilentPeerUntilOverridden(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.write(c.nodes[0], keeper, 3)
