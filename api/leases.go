@@ -114,6 +114,9 @@ type LeaseResponse struct {
 	// Progress is the source's own, after this request. A sender that has lost its
 	// state learns from it how far it had got.
 	Progress time.Time `json:"progress,omitzero"`
+	// RetiredAt is the time at which retiring the source last released its leases, if ever.
+	// It stays set after the source is back. A sender that sees it change acquires them again.
+	RetiredAt time.Time `json:"retired_at,omitzero"`
 }
 
 // TooLate names an event from before the settled time. It counts only for flows
