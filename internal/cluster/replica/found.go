@@ -110,7 +110,7 @@ func (f *Founding) Finish(done func(error)) {
 		lane.Do(func() {
 			log.Close()
 			lane.Close()
-			done((&Host{env: f.env}).saveIdentity(identity{Name: f.me.Name, Store: f.me.Store, View: f.view}))
+			done((&Host{env: f.env, cfg: Config{Name: f.me.Name}}).saveIdentity(f.me.Store, f.view))
 		})
 	})
 }

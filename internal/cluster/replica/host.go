@@ -243,18 +243,20 @@ func (h *Host) setView(v *roster.View) {
 	clear(h.hints)
 }
 
-// leaveIfRetired stops using a store that the roster no longer has.
+// leaveIfRetired stops using a store that the roster no longer has. The directory of a
+// member that was removed stays out for good, whichever store it holds.
 func (h *Host) leaveIfRetired() bool {
-	if !h.view.Retired(h.store.id) {
+	me, _ := h.view.Member(h.identity.Member)
+	switch {
+	case me.State == roster.Removed:
+		h.log.Warn("this node has been removed from the cluster; only with an empty data directory can it join again")
+		h.stage = removed
+		h.closeReplicas()
+	case h.view.Retired(h.store.id):
+		h.retire(errors.New("the cluster has replaced it"))
+	default:
 		return false
 	}
-	if !slices.ContainsFunc(h.view.Members, func(m roster.Member) bool { return m.Store == h.store.id }) {
-		h.retire(errors.New("the cluster has replaced it"))
-		return true
-	}
-	h.log.Warn("this node has been removed from the cluster")
-	h.stage = removed
-	h.closeReplicas()
 	return true
 }
 

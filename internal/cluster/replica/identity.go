@@ -17,7 +17,7 @@ const (
 	identityFile = "identity"
 	// storeVersion covers all that is in a data directory. It rises when a release writes
 	// anything that the one before would misread.
-	storeVersion = 2
+	storeVersion = 3
 )
 
 // An identity says which store in the data directory is the current one.
@@ -27,9 +27,18 @@ type identity struct {
 	// View is the one that admitted the store or, if it is not yet admitted, the
 	// last that an earlier store knew. It is nil until the node has met a cluster.
 	View *roster.View
+	// Member is the one that the directory belongs to, or 0 until it knows. It outlasts
+	// the stores, so that a new store is no way back in for a member that was removed.
+	Member roster.NodeID
 }
 
-func (h *Host) saveIdentity(id identity) error {
+// saveIdentity makes store the directory's current one.
+func (h *Host) saveIdentity(store roster.StoreID, view *roster.View) error {
+	id := identity{h.cfg.Name, store, view, h.identity.Member}
+	if id.Member == 0 && view != nil {
+		me, _ := view.Named(id.Name)
+		id.Member = me.ID
+	}
 	if err := platform.WriteFile(h.env.FS(), identityFile, codec.Append([]byte{storeVersion}, id)); err != nil {
 		return err
 	}
@@ -55,6 +64,12 @@ func (h *Host) openDisk() error {
 	if h.identity.Name != h.cfg.Name {
 		return fmt.Errorf("the data directory belongs to node %q, not %q", h.identity.Name, h.cfg.Name)
 	}
+	if data[0] < storeVersion {
+		// It is marked as this version's before anything is added to it.
+		if err := h.saveIdentity(h.identity.Store, h.identity.View); err != nil {
+			return fmt.Errorf("upgrade the store's identity: %w", err)
+		}
+	}
 	if h.identity.View != nil {
 		h.setView(h.identity.View)
 	}
@@ -66,25 +81,21 @@ func (h *Host) openDisk() error {
 	return err
 }
 
-// readIdentity also marks a store of version 1 as this version's, before anything is added to it.
 func (h *Host) readIdentity(data []byte) error {
 	switch {
 	case len(data) > 0 && data[0] > storeVersion:
 		return fmt.Errorf("the store has format version %d, and this release reads up to version %d", data[0], storeVersion)
-	case len(data) > 0 && data[0] == storeVersion:
-		return codec.Decode(data[1:], &h.identity)
+	case len(data) > 0 && data[0] > 1:
+		data = data[1:] // Version 1 starts with the codec's own byte.
 	}
-	if err := codec.Decode(data, &h.identity); err != nil {
-		return err
-	}
-	return h.saveIdentity(h.identity)
+	return codec.Decode(data, &h.identity)
 }
 
 // format makes a new store. Naming it in the identity file is what retires the old one.
 func (h *Host) format() error {
 	// Raft keeps the highest IDs for itself, and zero is nobody.
 	id := roster.StoreID(h.env.Random()>>1 | 1)
-	if err := h.saveIdentity(identity{h.cfg.Name, id, h.view}); err != nil {
+	if err := h.saveIdentity(id, h.view); err != nil {
 		return err
 	}
 	if err := h.openStore(); err != nil {

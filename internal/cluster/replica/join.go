@@ -53,7 +53,7 @@ func (h *Host) tryJoining() {
 
 func (h *Host) joined(me roster.Member) {
 	if v := h.identity.View; v == nil || !slices.ContainsFunc(v.Members, func(m roster.Member) bool { return m.Store == me.Store }) {
-		if err := h.saveIdentity(identity{h.cfg.Name, me.Store, h.view}); err != nil {
+		if err := h.saveIdentity(me.Store, h.view); err != nil {
 			h.noteDiskError("save the store's identity", err)
 			return
 		}
@@ -123,7 +123,7 @@ func (h *Host) found() {
 	v, err := roster.Found(h.env.Random()|1, founders, kinds)
 	if err == nil {
 		// Saved before anyone hears of it, or a restart could found another.
-		err = h.saveIdentity(identity{h.cfg.Name, h.store.id, v})
+		err = h.saveIdentity(h.store.id, v)
 	}
 	if h.join.refusal = err; err != nil {
 		h.noteDiskError("found the cluster", err)

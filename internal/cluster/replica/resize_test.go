@@ -53,6 +53,51 @@ func TestGrowToSixAndBack(t *testing.T) {
 	}
 }
 
+func TestRemovedNodeStaysOutOnAnyCopyOfItsDisk(t *testing.T) {
+	c := newCluster(t, 1, 4)
+	n, via := c.nodes[3], c.nodes[0]
+	formerStore := n.Disk.Clone()
+	n.Kill()
+	n.SetDisk(sim.NewDisk())
+	c.start(n)
+	c.verify()
+	old, damaged := n.Disk.Clone(), n.Disk.Clone()
+	for _, name := range damaged.Files() {
+		if strings.Contains(name, "/wal/") {
+			damaged.Corrupt(name, 20)
+		}
+	}
+	c.write(via, everywhere, 20)
+	for _, order := range []func(string, func(error)){via.host.Drain, via.host.Remove} {
+		c.settle()
+		if err := c.await(func(done func(error)) { order(n.Addr, done) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.gone = true
+
+	for i, disk := range []*sim.Disk{old, formerStore, damaged} {
+		for range 2 {
+			n.Kill()
+			n.SetDisk(disk)
+			c.start(n)
+			c.Run(20 * time.Second)
+			if m, back := c.view().Named(n.Addr); back || !strings.Contains(n.host.Status().Waiting, "removed") {
+				t.Fatalf("on disk %d it is %+v, and says %q", i, m, n.host.Status().Waiting)
+			}
+		}
+	}
+	c.nodes[1].Kill()
+	c.start(c.nodes[1])
+	c.verify()
+
+	n.Kill()
+	n.SetDisk(sim.NewDisk())
+	n.gone = false
+	c.start(n)
+	c.verify()
+}
+
 // Such a node used to wait for ever, although the members kept writing to it.
 func TestEmptyDiskWhosePeersHaveLeftRejoins(t *testing.T) {
 	c := newCluster(t, 1, 3)
