@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -17,22 +18,28 @@ import (
 const fileFormatsHelp = `Files may come in any order, gzipped or not, and - is standard input. Each is one of:
 
   JSON Lines  flows, lease events or whole request bodies of the HTTP API
-  CSV         time,src,dst
-              time,src_ip,src_port,dst_ip,dst_port
+  CSV         time,src,dst[,failed]
+              time,src_ip,src_port,dst_ip,dst_port[,failed]
               kind,time,address,workload,service,role[,port,backend,backend_port]
-  Hubble      the output of "hubble observe -o jsonpb"`
+  Hubble      the output of "hubble observe -o jsonpb"
+
+Any row may have network and local. A lease's address may be a prefix, and its row
+may have end, source, until_released, name and node.`
 
 // fileFlags are the flags of the commands that read files of flows and leases.
 type fileFlags struct {
-	zone, dateOrder string
-	hubbleLeases    bool
+	zone, dateOrder, network string
+	local                    []string
+	hubbleLeases             bool
 }
 
 func (f *fileFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.zone, "timezone", "", "the `ZONE` of times that name none: UTC, Local, Europe/Paris or +02:00")
 	flags.StringVar(&f.dateOrder, "date-order", "", "the `ORDER` of dates such as 01/02/2027: dmy or mdy")
-	flags.BoolVar(&f.hubbleLeases, "hubble-leases", false, "take leases from the pod names in Hubble's events")
+	flags.BoolVar(&f.hubbleLeases, "hubble-leases", false, "take leases from the pods, nodes, Services and DNS names in Hubble's events")
+	flags.StringVar(&f.network, "network", "", "the network `NAME` of records that name none, for addresses inside --local")
+	flags.StringSliceVar(&f.local, "local", nil, "the `RANGES` that belong to the network, such as 10.244.0.0/16, for records that give none")
 	cmd.Args = func(cmd *cobra.Command, paths []string) error {
 		if len(paths) == 0 {
 			return fmt.Errorf("%s needs one or more files, or - for standard input", cmd.Name())
@@ -44,7 +51,7 @@ func (f *fileFlags) register(cmd *cobra.Command) {
 // load reads the files, and prints what was left out. A zero notAfter allows any time.
 func (f *fileFlags) load(cmd *cobra.Command, paths []string, notAfter time.Time) (*records.Set, error) {
 	opts := records.Options{HubbleLeases: f.hubbleLeases, NotAfter: notAfter}
-	if err := opts.SetTimes(f.zone, f.dateOrder); err != nil {
+	if err := errors.Join(opts.SetTimes(f.zone, f.dateOrder), opts.SetScope(f.network, f.local)); err != nil {
 		return nil, err
 	}
 	bar := newProgressBar(cmd, "Reading", totalBytes(paths), progressbar.OptionShowBytes(true))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/tools/records"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -36,7 +37,7 @@ type Options struct {
 
 // A Result says what became of the records.
 type Result struct {
-	// Flows counts them by their batch's fate.
+	// Flows counts them by their fate. Of a late batch, only those in closed windows are late.
 	Flows map[client.Fate]int
 	// From and To are whole seconds that bound the flows' times.
 	From, To time.Time
@@ -44,6 +45,8 @@ type Result struct {
 	// at the latest from EffectiveFrom.
 	Events, TooLate int
 	EffectiveFrom   time.Time
+	// ClosedBefore is the latest time before which flows were late.
+	ClosedBefore time.Time
 	// Refusal is the reason given for the first refused batch.
 	Refusal error
 }
@@ -64,6 +67,8 @@ type source struct {
 	name    string
 	batches []*records.Batch
 	lost    uint64
+	// watchingSince is the start of the window of the file's first flow.
+	watchingSince int64
 }
 
 type importer struct {
@@ -74,9 +79,10 @@ type importer struct {
 	holdAt  int64
 
 	// These are zero if the set has no events.
-	leases      *client.LeaseSource
 	leaseSource string
-	oldestEvent api.Event
+	oldestEvent records.Event
+	// live has the lease sources that were reporting to the cluster as the import began.
+	live map[string]bool
 
 	mu     sync.Mutex
 	result Result
@@ -89,19 +95,18 @@ type importer struct {
 // its batches in order, so no batch can meet a window closed by this same import.
 func Import(ctx context.Context, c *client.Client, set *records.Set, opts Options) (Result, error) {
 	im := &importer{Options: opts, client: c, set: set, sources: sourcesOf(set), holdAt: max(1, set.Earliest())}
-	first, last := set.FlowSpan()
+	first, last := records.FlowSpan(set.Files...)
 	im.result = Result{Flows: map[client.Fate]int{}, From: first.Truncate(time.Second), To: last.Truncate(time.Second).Add(time.Second)}
 	// Any refusal shows that a node is there. A wrong address should not take Patience.
 	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
 		return im.result, err
 	}
-	if err := im.surveyEvents(); err != nil {
+	if err := inOrder(ctx, im.surveyEvents, im.findLiveSources); err != nil {
 		return im.result, err
 	}
 	err := inOrder(ctx, im.holdFlows, im.holdLeases)
-	if api.CodeOf(err) == api.CodeExpired && im.leases != nil {
+	if api.CodeOf(err) == api.CodeExpired && im.leaseSource != "" {
 		// No later run could finish this import, and none of it is in, so its holds go.
-		im.leases.TakeKept()
 		if inOrder(ctx, im.endFlows, im.endLeases) == nil {
 			return im.result, fmt.Errorf("the earliest lease event is too old for this cluster; use a new one, or give it a later time: %w", err)
 		}
@@ -136,6 +141,10 @@ func sourcesOf(set *records.Set) []source {
 			s := &sources[i%sourcesPerFile]
 			s.name, s.batches = fmt.Sprintf("import-%s-%d", f.ID, i%sourcesPerFile+1), append(s.batches, b)
 		}
+		first, _ := records.FlowSpan(f)
+		for i := range sources {
+			sources[i].watchingSince = int64(hop.Time(first.UnixNano()).Window().Start())
+		}
 		if len(sources) > 0 {
 			sources[0].lost = f.Hubble.Lost
 		}
@@ -158,7 +167,7 @@ func (im *importer) state(ctx context.Context, h wire.Header) error {
 	group.SetLimit(inFlight)
 	for _, s := range im.sources {
 		h := h
-		h.Source = s.name
+		h.Source, h.Run, h.WatchingSince = s.name, run, s.watchingSince
 		group.Go(func() error {
 			sender := im.client.NewSender(s.name)
 			defer sender.Close()
@@ -201,29 +210,48 @@ func (im *importer) sendEvery(ctx context.Context, s source, first, step int) (e
 		if flows, err = im.set.Flows(flows[:0], s.batches[i]); err != nil {
 			return err
 		}
-		h := wire.Header{Source: s.name, Run: run, Seq: uint64(i + 1), CompleteBefore: im.holdAt}
+		h := wire.Header{Source: s.name, Run: run, Seq: uint64(i + 1), CompleteBefore: im.holdAt, WatchingSince: s.watchingSince, Scope: s.batches[i].Scope}
 		if i == 0 {
 			h.Lost = s.lost
 		}
 		batch = encoder.Append(batch[:0], h, flows)
-		err = im.record(im.send(ctx, sender, batch), len(flows))
+		err = im.record(im.send(ctx, sender, batch), flows)
 	}
 	return err
 }
 
 // record counts a batch's fate. It returns an error unless that is its last word.
-func (im *importer) record(o client.Outcome, flows int) error {
+func (im *importer) record(o client.Outcome, flows []wire.Flow) error {
 	if o.Err != nil && api.CodeOf(o.Err) != api.CodeExpired {
 		return o.Err
 	}
-	im.sent(flows)
+	im.sent(len(flows))
 	im.mu.Lock()
 	defer im.mu.Unlock()
-	im.result.Flows[o.Fate] += flows
+	counted := 0
+	if o.Fate == client.Late {
+		counted = countFrom(flows, o.ClosedBefore)
+		if o.ClosedBefore.After(im.result.ClosedBefore) {
+			im.result.ClosedBefore = o.ClosedBefore
+		}
+	}
+	im.result.Flows[client.Saved] += counted
+	im.result.Flows[o.Fate] += len(flows) - counted
 	if im.result.Refusal == nil {
 		im.result.Refusal = o.Err
 	}
 	return nil
+}
+
+// countFrom returns how many flows of a late batch were acknowledged. A node of
+// release 0.2.0 gives no time, and takes none of them.
+func countFrom(flows []wire.Flow, closedBefore time.Time) (n int) {
+	for i := range flows {
+		if !closedBefore.IsZero() && flows[i].Time >= closedBefore.UnixNano() {
+			n++
+		}
+	}
+	return n
 }
 
 func (im *importer) sent(n int) {

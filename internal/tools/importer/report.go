@@ -24,8 +24,9 @@ func (r Result) Print(w io.Writer) {
 	refused := r.Flows[client.Refused] + r.Flows[client.Unknown]
 	line(true, "Imported %d flows and %d lease events.", saved+duplicate, r.Events)
 	line(duplicate > 0, "%d of the flows were there already, and count once.", duplicate)
-	line(late > 0, "LATE: %d more flows went to the late ledger, since their batches reach into windows that had closed.\n"+
-		"Answers list them under \"late\", in no total. To count them, import into a cluster that has not passed their time.", late)
+	line(late > 0, "LATE: %d more flows went to the late ledger, since the windows before %s had closed.\n"+
+		"Answers list them under \"late\", in no total. To count them, import into a cluster that has not passed their time.",
+		late, r.ClosedBefore.UTC().Format(time.RFC3339))
 	line(r.TooLate > 0, "TOO LATE: %d of the lease events are from before the settled time, and count only for flows from %s on.",
 		r.TooLate, r.EffectiveFrom.UTC().Format(time.RFC3339))
 	line(refused > 0, "REFUSED: %d flows were not saved, since their batches reach back before the cluster's history.", refused)

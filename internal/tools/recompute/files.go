@@ -2,9 +2,12 @@ package recompute
 
 import (
 	"context"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasemap/leasemap/internal/tools/records"
-	"github.com/leasemap/leasemap/wire"
 )
 
 // FromSet returns the result for the records of some files.
@@ -15,24 +18,47 @@ func FromSet(ctx context.Context, set *records.Set) (Result, error) {
 			return nil, err
 		}
 		for _, e := range events {
-			m.AddEvent(e.Event, e.EffectiveFrom)
-		}
-	}
-	m.LeasesComplete()
-	var flows []wire.Flow
-	for _, file := range set.Files {
-		for _, batch := range file.Batches {
-			err := ctx.Err()
-			if err == nil {
-				flows, err = set.Flows(flows[:0], batch)
-			}
+			scope, err := e.Scope.API()
 			if err != nil {
 				return nil, err
 			}
-			for _, f := range flows {
-				m.AddFlow(f.API())
-			}
+			m.AddEventFrom(e.Source, scope, e.Event, e.EffectiveFrom)
 		}
 	}
+	m.LeasesComplete()
+
+	var mu sync.Mutex // Guards m.hops.
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, file := range set.Files {
+		for _, batch := range file.Batches {
+			group.Go(func() error {
+				hops, err := m.countBatch(ctx, set, batch)
+				mu.Lock()
+				defer mu.Unlock()
+				m.hops.merge(hops)
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
 	return m.Result(), nil
+}
+
+func (m *Map) countBatch(ctx context.Context, set *records.Set, batch *records.Batch) (tally, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	scope, err := batch.Scope.API()
+	if err != nil {
+		return nil, err
+	}
+	flows, err := set.Flows(nil, batch)
+	hops := tally{}
+	for _, f := range flows {
+		m.count(hops, scope, f.API())
+	}
+	return hops, err
 }

@@ -41,6 +41,14 @@ func (t tally) add(start int64, h wireHop, flows int64) {
 	t[start][h] += flows
 }
 
+func (t tally) merge(other tally) {
+	for start, hops := range other {
+		for h, flows := range hops {
+			t.add(start, h, flows)
+		}
+	}
+}
+
 // An event is one copy, as a source sent it. It counts for flows from effective on,
 // which may be the zero time.
 type event struct {

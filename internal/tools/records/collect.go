@@ -6,6 +6,8 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,59 +27,92 @@ var encoders = sync.Pool{New: func() any { return new(wire.Encoder) }}
 
 // A collector takes the blocks of one file in order, and stages them in a set.
 type collector struct {
-	set         *Set
-	file        *File
-	open        []wire.Flow
-	digest      hash.Hash
-	scratch     []byte
-	requests    map[batchName]uint64 // The checksum of each request body so far.
-	connections connections
-	staging     errgroup.Group
+	set      *Set
+	file     *File
+	streams  map[wire.Scope]*stream
+	scratch  []byte
+	requests map[batchName]uint64 // The checksum of each request body so far.
+	mirrors  mirrors
+	capture  capture
+	staging  errgroup.Group
+}
+
+// A stream is a file's flows of one scope. Its batches do not depend on where the
+// file's blocks end, or on the rows of other scopes.
+type stream struct {
+	scope   wire.Scope
+	open    []wire.Flow
+	batches []*Batch
+	digest  hash.Hash
 }
 
 func newCollector(s *Set, name string) *collector {
-	c := &collector{set: s, file: &File{Name: name}, digest: sha256.New(), requests: map[batchName]uint64{}}
+	c := &collector{set: s, file: &File{Name: name}, streams: map[wire.Scope]*stream{}, requests: map[batchName]uint64{}}
 	c.staging.SetLimit(maxParsers)
 	return c
 }
 
 func (c *collector) take(p parsed) error {
-	c.file.IgnoredColumns = p.ignored
-	c.addFlows(p.flows)
+	c.file.Ignored.add(p.ignored...)
+	for scope, flows := range p.flows {
+		c.mirrors.add(*flows)
+		c.addFlows(scope, *flows)
+	}
 	for _, r := range p.requests {
-		sum := xxhash.Sum64(c.bytesOf(r.flows))
-		switch earlier, seen := c.requests[r.name]; {
-		case !seen:
-			c.requests[r.name] = sum
-			c.addFlows(r.flows)
-		case earlier == sum:
-			c.file.RepeatedRequests++
-		default:
-			return &LineError{r.line, fmt.Errorf("source %s, run %q and seq %d name an earlier batch with other flows", r.name.source, r.name.run, r.name.seq)}
+		if err := c.addRequest(r); err != nil {
+			return err
 		}
 	}
-	c.connections.add(p.hubble)
-	c.set.addSightings(p.hubble.sightings)
+	if len(c.streams) > maxScopes {
+		return errTooManyScopes
+	}
+	c.capture.add(&p.hubble)
 	c.file.Events += len(p.events)
-	return c.set.addEvents(p.events)
+	return c.set.addLeases(&p)
 }
 
-func (c *collector) addFlows(flows []wire.Flow) {
+// addRequest leaves out a body that repeats an earlier one.
+func (c *collector) addRequest(r namedBatch) error {
+	var sum uint64
+	for scope, flows := range r.flows {
+		sum += xxhash.Sum64(append(c.bytesOf(*flows), scope...))
+	}
+	switch earlier, seen := c.requests[r.name]; {
+	case !seen || r.name.seq == 0:
+		c.requests[r.name] = sum
+		for scope, flows := range r.flows {
+			c.addFlows(scope, *flows)
+		}
+	case earlier == sum:
+		c.file.RepeatedRequests++
+	default:
+		return &LineError{r.line, fmt.Errorf("source %q, run %q and seq %d name an earlier batch with other flows", r.name.source, r.name.run, r.name.seq)}
+	}
+	return nil
+}
+
+func (c *collector) addFlows(scope wire.Scope, flows []wire.Flow) {
 	c.file.Flows += len(flows)
 	for len(flows) > 0 {
-		n := min(len(flows), batchFlows-len(c.open))
-		if c.open, flows = append(c.open, flows[:n]...), flows[n:]; len(c.open) == batchFlows {
-			c.cut()
-			c.open = make([]wire.Flow, 0, batchFlows)
+		s := c.streams[scope]
+		if s == nil {
+			s = &stream{scope: scope, digest: sha256.New()}
+			c.streams[scope] = s
+		}
+		n := min(len(flows), batchFlows-len(s.open))
+		s.open, flows = append(s.open, flows[:n]...), flows[n:]
+		if len(s.open) == batchFlows {
+			c.cut(s)
+			s.open = make([]wire.Flow, 0, batchFlows)
 		}
 	}
 }
 
-// cut stages the open flows, and gives up their slice.
-func (c *collector) cut() {
-	flows, b := c.open, &Batch{Flows: len(c.open)}
-	c.file.Batches = append(c.file.Batches, b)
-	c.digest.Write(c.bytesOf(flows))
+// cut stages a stream's open flows, and gives up their slice.
+func (c *collector) cut(s *stream) {
+	flows, b := s.open, &Batch{Flows: len(s.open), Scope: s.scope}
+	s.batches = append(s.batches, b)
+	s.digest.Write(c.bytesOf(flows))
 	c.staging.Go(func() error {
 		encoder := encoders.Get().(*wire.Encoder)
 		defer encoders.Put(encoder)
@@ -93,10 +128,15 @@ func (c *collector) cut() {
 
 // bytesOf returns flows in a fixed form for hashing, valid until the next call.
 func (c *collector) bytesOf(flows []wire.Flow) []byte {
+	const failedBit = 1 << 63 // No time has it.
 	le, b := binary.LittleEndian, c.scratch[:0]
 	for i := range flows {
 		f := &flows[i]
-		b = le.AppendUint16(le.AppendUint16(le.AppendUint64(b, uint64(f.Time)), f.SrcPort), f.DstPort)
+		when := uint64(f.Time)
+		if f.Failed {
+			when |= failedBit
+		}
+		b = le.AppendUint16(le.AppendUint16(le.AppendUint64(b, when), f.SrcPort), f.DstPort)
 		for word := range f.Src {
 			b = le.AppendUint32(le.AppendUint32(b, f.Src[word]), f.Dst[word])
 		}
@@ -105,13 +145,21 @@ func (c *collector) bytesOf(flows []wire.Flow) []byte {
 	return b
 }
 
-// finish waits for the staging, after adding the last flows if the file was whole.
-func (c *collector) finish(whole bool) error {
-	if whole {
-		if c.addFlows(c.connections.flows()); len(c.open) > 0 {
-			c.cut()
+// finish stages the last flows of a file that was read whole, and names the file.
+func (c *collector) finish(opts *Options) (err error) {
+	c.addFlows(opts.scope(), c.capture.flows())
+	c.file.Hubble = c.capture.Capture
+	var id []byte
+	for _, scope := range slices.Sorted(maps.Keys(c.streams)) {
+		s := c.streams[scope]
+		if len(s.open) > 0 {
+			c.cut(s)
 		}
-		c.file.ID, c.file.Hubble = hex.EncodeToString(c.digest.Sum(nil)[:idBytes]), c.connections.Capture
+		// With only the shared scope, this is the hash of the flows alone.
+		s.digest.Write(append(id, scope...))
+		id, c.file.Batches = s.digest.Sum(nil)[:idBytes], append(c.file.Batches, s.batches...)
 	}
-	return c.staging.Wait()
+	c.file.ID = hex.EncodeToString(id)
+	c.file.Mirrored, err = c.mirrors.check()
+	return err
 }

@@ -19,66 +19,67 @@ const maxTitleLines = 50
 type csvFormat struct {
 	opts      *Options
 	separator rune
-	columns   []string
+	columns   []column
+	// from gives the column that each field is read from, if it has one.
+	from [fieldCount]*column
 }
 
-// findHeader returns the format that a header gives, and the text after it.
-func findHeader(b block, opts *Options) (format, block, error) {
+// findHeader returns the format that a header gives, and the text after it. The
+// format is nil if there is no header.
+func findHeader(b block, opts *Options) (*csvFormat, block, error) {
 	for rest := b; len(rest.text) > 0 && rest.line <= maxTitleLines; {
 		line, after, _ := bytes.Cut(rest.text, newline)
 		rest = block{after, rest.line + 1}
 		for _, separator := range ",;\t|" {
-			f := csvFormat{opts: opts, separator: separator}
+			f := &csvFormat{opts: opts, separator: separator}
 			names, _ := f.reader(bytes.TrimLeft(line, "#")).Read()
-			f.columns = columnNames(names)
-			if isHeader, err := f.checkHeader(); err != nil {
-				return nil, rest, &LineError{rest.line - 1, err}
-			} else if isHeader {
+			twice := f.setColumns(names)
+			switch {
+			case !f.isHeader():
+			case twice != nil:
+				return nil, rest, &LineError{rest.line - 1, twice}
+			default:
 				return f, rest, nil
 			}
 		}
 	}
-	first, _, _ := bytes.Cut(bytes.TrimSpace(b.text), newline)
-	return nil, b, fmt.Errorf("this is not JSON, and has no CSV header such as time,src,dst or time,src_ip,src_port,dst_ip,dst_port "+
-		"or kind,time,address,workload,service,role; it starts with %.80q", bytes.TrimSpace(first))
+	return nil, b, nil
 }
 
-var nameSpelling = strings.NewReplacer(" ", "_", "-", "_", "\ufeff", "")
-
-func columnNames(header []string) []string {
-	names := make([]string, len(header))
-	for i, name := range header {
-		names[i] = nameSpelling.Replace(strings.ToLower(strings.TrimSpace(name)))
-	}
-	return names
-}
-
-// checkHeader reports whether the columns are those of flows or events.
-func (f csvFormat) checkHeader() (bool, error) {
-	var r row
-	var twice error
-	for _, name := range f.columns {
-		if c := r.field(name); c != nil {
-			if *c != "" {
-				twice = fmt.Errorf("the header has the columns %s and %s, which mean the same", *c, name)
-			}
-			*c = cell(name)
+// setColumns returns an error if two of the names are the same field's same name.
+func (f *csvFormat) setColumns(names []string) (twice error) {
+	f.columns = make([]column, len(names))
+	for i, name := range names {
+		f.columns[i] = columnNamed(name)
+		c := &f.columns[i]
+		switch rival := f.from[c.field]; {
+		case c.rank == 0:
+		case rival == nil || c.rank < rival.rank:
+			f.from[c.field] = c
+		case c.rank == rival.rank:
+			twice = fmt.Errorf("the header has the columns %s and %s, which mean the same", rival.name, c.name)
 		}
 	}
-	if r.Time == "" || !r.isFlow() && !r.isEvent() {
-		return false, nil
-	}
-	return true, twice
+	return twice
 }
 
-func (f csvFormat) reader(text []byte) *csv.Reader {
+// isHeader reports whether the columns are those of flows or events.
+func (f *csvFormat) isHeader() bool {
+	hasAny := func(fields ...field) bool {
+		return slices.ContainsFunc(fields, func(which field) bool { return f.from[which] != nil })
+	}
+	return hasAny(fieldTime, fieldStart, fieldDate) &&
+		(hasAny(fieldSrc, fieldSrcIP, fieldDst, fieldDstIP) || hasAny(fieldKind, fieldAddress) && hasAny(fieldWorkload, fieldService))
+}
+
+func (f *csvFormat) reader(text []byte) *csv.Reader {
 	r := csv.NewReader(bytes.NewReader(text))
 	r.Comma, r.FieldsPerRecord, r.ReuseRecord, r.TrimLeadingSpace = f.separator, -1, true, f.separator != '\t'
 	return r
 }
 
 // cut ends at the last line break that is outside quotes.
-func (f csvFormat) cut(text []byte) int {
+func (f *csvFormat) cut(text []byte) int {
 	quote := []byte(`"`)
 	quotes := bytes.Count(text, quote)
 	for end := len(text); ; {
@@ -90,54 +91,55 @@ func (f csvFormat) cut(text []byte) int {
 	}
 }
 
-func (f csvFormat) parse(b block) (parsed, error) {
-	var p parsed
-	var r row
-	cells := make([]*cell, len(f.columns))
-	for i, name := range f.columns {
-		if cells[i] = r.field(name); cells[i] == nil && name != "" {
-			p.ignored = append(p.ignored, name)
+func (f *csvFormat) parse(b block) (parsed, error) {
+	p := parser{Options: f.opts}
+	for i := range f.columns {
+		if c := &f.columns[i]; f.from[c.field] != c {
+			p.ignored.add(c.name)
 		}
 	}
-	hasBackend := slices.Contains(cells, &r.Backend)
+	r := row{from: f.from}
 	for reader := f.reader(b.text); ; {
 		values, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return p, nil
+			return p.parsed, nil
 		}
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			return p, &LineError{b.line + bad.StartLine - 1, bad.Err}
+			return p.parsed, &LineError{b.line + bad.StartLine - 1, bad.Err}
 		}
-		r = row{}
-		if err = fill(cells, values); err == nil && slices.ContainsFunc(values, notBlank) {
-			err = r.addTo(&p, f.opts)
-		}
-		if err == nil && !hasBackend && strings.EqualFold(string(r.Kind), string(api.Route)) {
-			err = errors.New("a route needs the column backend; leave its value empty to remove the route")
-		}
-		if err != nil && !f.isAside(values) {
+		if err := f.addRow(&p, &r, values); err != nil && !f.isAside(values) {
 			line, _ := reader.FieldPos(0)
-			return p, &LineError{b.line + line - 1, err}
+			return p.parsed, &LineError{b.line + line - 1, err}
 		}
 	}
 }
 
-func notBlank(value string) bool { return strings.TrimSpace(value) != "" }
-
-func fill(cells []*cell, values []string) error {
+// addRow adds the values, using r as scratch space.
+func (f *csvFormat) addRow(p *parser, r *row, values []string) error {
+	r.cells, r.read = [fieldCount]cell{}, 0
+	blank := true
 	for i, value := range values {
-		switch {
-		case i >= len(cells) && notBlank(value):
-			return fmt.Errorf("the row has %d values, and the header only %d columns", len(values), len(cells))
-		case i < len(cells) && cells[i] != nil:
-			*cells[i] = cell(strings.TrimSpace(value))
+		value = strings.TrimSpace(value)
+		switch blank = blank && value == ""; {
+		case value == "":
+		case i >= len(f.columns):
+			return fmt.Errorf("the row has %d values, and the header only %d columns", len(values), len(f.columns))
+		case f.from[f.columns[i].field] == &f.columns[i]:
+			r.cells[f.columns[i].field] = cell(value)
 		}
 	}
-	return nil
+	switch {
+	case blank:
+		return nil
+	case f.from[fieldBackend] == nil && r.kind() == api.Route:
+		return errors.New("a route needs the column backend; leave its value empty to remove the route")
+	}
+	return p.addRow(r)
 }
 
 // isAside reports whether a row that is no record is a comment, or the header
 // again, as in files that were joined. A spreadsheet's #REF! is no comment.
-func (f csvFormat) isAside(values []string) bool {
-	return strings.HasPrefix(values[0], "# ") || slices.Equal(columnNames(values), f.columns)
+func (f *csvFormat) isAside(values []string) bool {
+	return strings.HasPrefix(values[0], "# ") || strings.HasPrefix(values[0], fence) ||
+		slices.EqualFunc(values, f.columns, func(value string, c column) bool { return plainName(value) == c.plain })
 }

@@ -2,11 +2,15 @@ package records
 
 import (
 	"cmp"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
@@ -16,21 +20,15 @@ import (
 // which wrap the flow, or of the older `-o json`, which does not.
 type hubbleLine struct {
 	hubbleFlow
-	Flow *struct {
-		hubbleFlow
-		Time   cell           `json:"time"`
-		Source hubbleEndpoint `json:"source"`
-	} `json:"flow"`
+	Flow       *hubbleFlow `json:"flow"`
 	LostEvents *struct {
-		Count cell `json:"num_events_lost"`
+		Count jsontext.Value `json:"num_events_lost"`
 	} `json:"lost_events"`
-	NodeStatus *struct{} `json:"node_status"`
-	AgentEvent *struct{} `json:"agent_event"`
-	DebugEvent *struct{} `json:"debug_event"`
 }
 
 type hubbleFlow struct {
-	Verdict cell `json:"verdict"`
+	Time    jsontext.Value `json:"time"`
+	Verdict string         `json:"verdict"`
 	IP      *struct {
 		Source      cell `json:"source"`
 		Destination cell `json:"destination"`
@@ -38,116 +36,162 @@ type hubbleFlow struct {
 	L4 *struct {
 		TCP, UDP, SCTP *hubblePorts
 	} `json:"l4"`
-	L7          *struct{}       `json:"l7"`
-	Destination *hubbleEndpoint `json:"destination"`
+	L7 *struct{} `json:"l7"`
 	// IsReply is absent if the direction is unknown. Reply is its forerunner, which
 	// is false both for a call and for an unknown direction.
 	IsReply *bool `json:"is_reply"`
 	Reply   bool  `json:"reply"`
+
+	Source             hubbleEndpoint `json:"source"`
+	SourceService      hubbleService  `json:"source_service"`
+	SourceNames        []string       `json:"source_names"`
+	Destination        hubbleEndpoint `json:"destination"`
+	DestinationService hubbleService  `json:"destination_service"`
+	DestinationNames   []string       `json:"destination_names"`
+	// Node is the reporting node, which the label reserved:host stands for.
+	Node string `json:"node_name"`
+
+	SocketPoint  string         `json:"sock_xlate_point"`
+	SocketCookie jsontext.Value `json:"socket_cookie"`
 }
 
 type hubblePorts struct {
-	Source      uint16                  `json:"source_port"`
-	Destination uint16                  `json:"destination_port"`
-	Flags       struct{ SYN, ACK bool } `json:"flags"`
+	Source      hubblePort                   `json:"source_port"`
+	Destination hubblePort                   `json:"destination_port"`
+	Flags       struct{ SYN, ACK, RST bool } `json:"flags"`
+}
+
+// A hubblePort is read as a row's is, since tools such as pandas rewrite numbers.
+type hubblePort uint16
+
+func (p *hubblePort) UnmarshalJSON(data []byte) error {
+	if string(data) == "null" {
+		return nil
+	}
+	port, err := parsePort("", "port", cell(unquote(string(data))))
+	*p = hubblePort(port)
+	return err
 }
 
 type hubbleEndpoint struct {
-	Namespace string                  `json:"namespace"`
-	Pod       string                  `json:"pod_name"`
-	Labels    []string                `json:"labels"`
-	Workloads []struct{ Name string } `json:"workloads"`
+	Namespace string   `json:"namespace"`
+	Pod       string   `json:"pod_name"`
+	Labels    []string `json:"labels"`
+	Workloads []struct {
+		Name string `json:"name"`
+		Kind string `json:"kind"`
+	} `json:"workloads"`
 }
+
+type hubbleService struct {
+	Namespace string `json:"namespace"`
+	Name      string `json:"name"`
+}
+
+// hubbleOptions also take protobuf's other spelling, such as isReply.
+var hubbleOptions = json.JoinOptions(append([]json.Options{json.MatchCaseInsensitiveNames(true)}, lenientJSON...)...)
 
 // hubbleEvents is what a block holds of Hubble's.
 type hubbleEvents struct {
-	packets       []packet
-	sightings     []sighting
-	skipped, lost uint64
+	packets []packet
+	sockets []socketEvent
+	tenures tenures
+	skipped Skipped
+	lost    uint64
 }
 
-// A packet is one event on a connection. Its flow runs the way that it went.
-type packet struct {
-	wire.Flow
-	protocol uint8
-	evidence evidence
-	reply    bool
-}
-
-// evidence is how surely an event shows which end opened its connection.
-type evidence uint8
-
+// The socket events on the way out: before and after a Service's address is replaced by a backend's.
 const (
-	noEvidence evidence = iota
-	// byTracking is Hubble's is_reply, which comes from connection tracking.
-	byTracking
-	// byHandshake is a SYN. It outranks tracking, which may have begun midway.
-	byHandshake
+	beforeTranslation = "SOCK_XLATE_POINT_PRE_DIRECTION_FWD"
+	afterTranslation  = "SOCK_XLATE_POINT_POST_DIRECTION_FWD"
 )
 
-// A sighting is a pod that Hubble named at an address.
-type sighting struct {
-	address netip.Addr
-	time    int64
-	pod     string
-	service serviceName
-}
-
-// A serviceName has a rank, and the lowest that any event gives a pod is used.
-type serviceName struct {
-	rank int
-	name string
-}
+var hubbleMembers = []string{"flow", "ip", "l4", "verdict", "lostevents", "nodestatus", "agentevent", "debugevent"}
 
 func (o *object) isHubble() bool {
-	return o.Flow != nil || o.IP != nil || o.L4 != nil || o.Verdict != "" && !o.isFlow() ||
-		o.LostEvents != nil || o.NodeStatus != nil || o.AgentEvent != nil || o.DebugEvent != nil
+	return slices.ContainsFunc(o.others, func(m member) bool {
+		return slices.Contains(hubbleMembers, m.plain) && (m.text[0] == '{' || m.plain == "verdict")
+	})
 }
 
-func (o *object) addHubble(h *hubbleEvents, opts *Options) error {
-	switch {
-	case o.Flow != nil:
-		return o.Flow.addTo(h, opts, o.Flow.Time, &o.Flow.Source)
-	case o.LostEvents != nil:
-		lost, _ := strconv.ParseUint(string(o.LostEvents.Count), 10, 32)
-		h.lost += max(lost, 1)
-		return nil
+func (p *parser) addHubble(text []byte) error {
+	var line hubbleLine
+	err := json.Unmarshal(text, &line, hubbleOptions)
+	if wrong, ok := errors.AsType[*json.SemanticError](err); ok {
+		return fmt.Errorf("this looks like one of Hubble's events, but %s has a value that Hubble never writes", wrong.JSONPointer)
 	}
-	var source hubbleEndpoint
-	if o.Source != nil {
-		if err := json.Unmarshal(o.Source, &source); err != nil {
-			return fmt.Errorf("source is not one of Hubble's endpoints: %.40s", o.Source)
+	switch f := line.Flow; {
+	case err != nil:
+		return err
+	case f != nil && !f.isFlow():
+		return errNeither
+	case f != nil:
+		if f.Time == nil {
+			f.Time = line.Time
 		}
+		f.Node = cmp.Or(f.Node, line.Node)
+		return p.addHubbleFlow(f)
+	case line.isFlow():
+		return p.addHubbleFlow(&line.hubbleFlow)
+	case line.LostEvents != nil:
+		lost, _ := strconv.ParseUint(unquote(string(line.LostEvents.Count)), 10, 32)
+		p.hubble.lost += max(lost, 1)
+	default:
+		p.hubble.skipped[notTraffic]++
 	}
-	return o.hubbleFlow.addTo(h, opts, o.Time, &source)
+	return nil
 }
 
-func (f *hubbleFlow) addTo(h *hubbleEvents, opts *Options, when cell, source *hubbleEndpoint) error {
+func (f *hubbleFlow) isFlow() bool { return f.IP != nil || f.L4 != nil || f.Verdict != "" }
+
+func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 	protocol, ports := f.ports()
-	// A socket event has no source port, and repeats what its packets will show.
-	if f.IP == nil || ports == nil || ports.Source == 0 {
-		h.skipped++
+	toService := f.DestinationService.Name != "" && f.Destination.Pod == ""
+	usefulSocket := f.SocketPoint == beforeTranslation && toService || f.SocketPoint == afterTranslation
+	switch {
+	case f.IP == nil || f.IP.Source == "" || f.IP.Destination == "":
+		p.hubble.skipped[noAddress]++
+		return nil
+	case f.SocketPoint != "" && !usefulSocket:
+		p.hubble.skipped[socketOnly]++
+		return nil
+	case ports == nil || ports.Destination == 0 || ports.Source == 0 && !usefulSocket:
+		p.hubble.skipped[noPorts]++
 		return nil
 	}
-	at, timeErr := opts.recordTime(when)
+	at, timeErr := p.recordTime(cell(unquote(string(f.Time))))
 	src, srcErr := parseAddress("IP.source", f.IP.Source)
 	dst, dstErr := parseAddress("IP.destination", f.IP.Destination)
-	flow := api.Flow{Time: at, Src: netip.AddrPortFrom(src, ports.Source), Dst: netip.AddrPortFrom(dst, ports.Destination)}
-	if err := cmp.Or(timeErr, srcErr, dstErr, flow.Check()); err != nil {
+	checked := api.Flow{Time: at, Src: netip.AddrPortFrom(src, uint16(ports.Source)), Dst: netip.AddrPortFrom(dst, uint16(ports.Destination))}
+	if err := cmp.Or(timeErr, srcErr, dstErr, checked.Check()); err != nil {
 		return err
 	}
-	p := packet{Flow: wire.FlowFrom(flow), protocol: protocol}
-	p.evidence, p.reply = f.direction(ports)
-	h.packets = append(h.packets, p)
-	if !opts.HubbleLeases {
+	flow := wire.FlowFrom(checked)
+	if usefulSocket {
+		cookie, _ := strconv.ParseUint(unquote(string(f.SocketCookie)), 10, 64)
+		p.hubble.sockets = append(p.hubble.sockets, socketEvent{flow, protocol, cookie, f.SocketPoint == afterTranslation})
+	} else {
+		fromService := f.SourceService.Name != "" && f.Source.Pod == ""
+		evidence, reply := f.direction(ports)
+		p.hubble.packets = append(p.hubble.packets, packet{flow, protocol, evidence, reply, f.signs(ports), toService || fromService})
+	}
+	if !p.HubbleLeases {
 		return nil
 	}
-	return cmp.Or(h.sight(source, src, p.Time), h.sight(f.Destination, dst, p.Time))
+	return cmp.Or(
+		p.hubble.tenures.sight(src, flow.Time, f.Source.holder(f.SourceService, f.SourceNames, f.Node)),
+		p.hubble.tenures.sight(dst, flow.Time, f.Destination.holder(f.DestinationService, f.DestinationNames, f.Node)))
 }
+
+// The protocols, as ports numbers them.
+const (
+	tcp = iota
+	udp
+)
 
 func (f *hubbleFlow) ports() (protocol uint8, _ *hubblePorts) {
 	if f.L4 != nil {
-		for i, ports := range []*hubblePorts{f.L4.TCP, f.L4.UDP, f.L4.SCTP} {
+		for i, ports := range []*hubblePorts{tcp: f.L4.TCP, udp: f.L4.UDP, f.L4.SCTP} {
 			if ports != nil {
 				return uint8(i), ports
 			}
@@ -163,40 +207,24 @@ func (f *hubbleFlow) direction(ports *hubblePorts) (_ evidence, reply bool) {
 		return byHandshake, ports.Flags.ACK
 	case !reply && f.IsReply == nil:
 		return noEvidence, false
-	case reply && f.L7 != nil:
+	case f.L7 == nil:
+		return byTracking, reply
+	case reply:
 		// Here is_reply describes a message in a proxy's log, not the way that a packet went.
 		return noEvidence, false
 	}
-	return byTracking, reply
+	return byRequest, false
 }
 
-func (h *hubbleEvents) sight(e *hubbleEndpoint, address netip.Addr, at int64) error {
-	if e == nil || e.Pod == "" {
-		return nil
+func (f *hubbleFlow) signs(ports *hubblePorts) signs {
+	dropped := strings.EqualFold(f.Verdict, "DROPPED")
+	switch flags := ports.Flags; {
+	case flags.SYN && !flags.ACK && dropped:
+		return sawSYN | sawRefusal
+	case flags.SYN && !flags.ACK:
+		return sawSYN
+	case flags.RST || flags.SYN && dropped:
+		return sawRefusal
 	}
-	prefix := ""
-	if e.Namespace != "" {
-		prefix = e.Namespace + "/"
-	}
-	s := sighting{address.Unmap(), at, prefix + e.Pod, e.service()}
-	s.service.name = prefix + s.service.name
-	h.sightings = append(h.sightings, s)
-	return cmp.Or(api.CheckName("pod_name", s.pod), api.CheckName("the pod's service", s.service.name))
-}
-
-var serviceLabels = []string{"k8s:app.kubernetes.io/name=", "k8s:app=", "k8s:k8s-app="}
-
-// service names a pod's service after its workload, a label, or else the pod itself.
-func (e *hubbleEndpoint) service() serviceName {
-	if len(e.Workloads) > 0 && e.Workloads[0].Name != "" {
-		return serviceName{0, e.Workloads[0].Name}
-	}
-	for i, key := range serviceLabels {
-		for _, label := range e.Labels {
-			if name, ok := strings.CutPrefix(label, key); ok && name != "" {
-				return serviceName{1 + i, name}
-			}
-		}
-	}
-	return serviceName{1 + len(serviceLabels), e.Pod}
+	return sawTraffic
 }

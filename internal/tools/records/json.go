@@ -2,48 +2,20 @@ package records
 
 import (
 	"bytes"
-	"encoding/json"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // A jsonFormat is objects one after another, or in an array. They are usually one
 // to a line, but may be indented.
 type jsonFormat struct{ opts *Options }
-
-// An object is a row, a request's body or one of Hubble's events.
-type object struct {
-	row
-	hubbleLine
-
-	// Source is a request's name for its sender, or one end of a bare Hubble flow.
-	Source json.RawMessage `json:"source"`
-	Run    string          `json:"run"`
-	Seq    uint64          `json:"seq"`
-	Flows  []row           `json:"flows"`
-	Events []row           `json:"events"`
-}
-
-// UnmarshalJSON takes a string, a number or null.
-func (c *cell) UnmarshalJSON(data []byte) error {
-	var s string
-	switch {
-	case data[0] == '"' && bytes.IndexByte(data, '\\') < 0:
-		s = string(data[1 : len(data)-1])
-	case data[0] == '-' || data[0] >= '0' && data[0] <= '9':
-		s = string(data)
-	default:
-		var escaped string
-		if json.Unmarshal(data, &escaped) != nil {
-			return fmt.Errorf("%.40s is not a string or a number", data)
-		}
-		s = escaped
-	}
-	*c = cell(strings.TrimSpace(s))
-	return nil
-}
 
 // cut ends before the last line that starts an object right after one has ended.
 // With no comma between them, both are at the top level.
@@ -61,29 +33,161 @@ func (jsonFormat) cut(text []byte) int {
 
 const jsonSpace = " \t\r\n"
 
-func (f jsonFormat) parse(b block) (parsed, error) {
-	var p parsed
-	decoder := json.NewDecoder(bytes.NewReader(b.text))
-	line, counted, inArray := b.line, 0, false
+// lenientJSON leaves bad UTF-8 and repeated names to the code that knows whether they matter.
+var lenientJSON = []jsontext.Options{jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)}
+
+// An object is a row, a request's body or one of Hubble's events.
+type object struct {
+	row
+	// others are the members that are no field of a row.
+	others []member
+}
+
+type member struct {
+	*column
+	text string // The value, in JSON.
+}
+
+// other returns the value of a member that is no field, in JSON, or "".
+func (o *object) other(plainName string) string {
+	for _, m := range o.others {
+		if m.plain == plainName {
+			return m.text
+		}
+	}
+	return ""
+}
+
+// An objectReader reads objects from some JSON. Their cells are parts of its text.
+type objectReader struct {
+	jsontext.Decoder
+	data    []byte
+	text    string             // A copy of data.
+	base    int                // Where in them the decoder began.
+	columns map[string]*column // By the name in JSON, with its quotes.
+}
+
+func newObjectReader(data []byte, columns map[string]*column) *objectReader {
+	r := &objectReader{data: data, text: string(data), columns: columns}
+	r.seek(0)
+	return r
+}
+
+func (r *objectReader) seek(offset int) {
+	r.base = offset
+	r.Reset(bytes.NewBuffer(r.data[offset:]), lenientJSON...)
+}
+
+func (r *objectReader) offset() int { return r.base + int(r.InputOffset()) }
+
+// skipAsides passes what may stand between two records, and returns where the next starts.
+func (r *objectReader) skipAsides() int {
+	start := len(r.text) - len(afterAsides(r.text[r.offset():]))
+	if strings.TrimLeft(r.text[r.offset():start], jsonSpace) != "" {
+		r.seek(start)
+	}
+	return start
+}
+
+// afterAsides cuts spaces, commas, comments and Markdown's fences off the front of text.
+func afterAsides(text string) string {
 	for {
-		rest := bytes.TrimLeft(b.text[decoder.InputOffset():], jsonSpace+",")
-		start := len(b.text) - len(rest)
-		line, counted = line+bytes.Count(b.text[counted:start], newline), start
+		text = strings.TrimLeft(text, jsonSpace+",")
+		if !strings.HasPrefix(text, "#") && !strings.HasPrefix(text, "//") && !strings.HasPrefix(text, fence) {
+			return text
+		}
+		_, text, _ = strings.Cut(text, "\n")
+	}
+}
+
+const fence = "```"
+
+func (r *objectReader) value() (string, error) {
+	value, err := r.ReadValue()
+	end := r.offset()
+	return r.text[end-len(value) : end], err
+}
+
+// read replaces o with the next object.
+func (r *objectReader) read(o *object) error {
+	*o = object{others: o.others[:0]}
+	if r.PeekKind() != '{' {
+		value, err := r.value()
+		return cmp.Or(err, fmt.Errorf("a record must be an object, and this is %.40s", value))
+	}
+	_, err := r.ReadToken()
+	for err == nil && r.PeekKind() != '}' {
+		var name, value string
+		if name, err = r.value(); err != nil {
+			return err
+		}
+		if value, err = r.value(); err != nil {
+			return err
+		}
+		c := r.columns[name]
+		if c == nil {
+			named := columnNamed(unquote(name))
+			c, r.columns[name] = &named, &named
+		}
+		err = o.set(c, value)
+	}
+	if err == nil {
+		_, err = r.ReadToken()
+	}
+	return err
+}
+
+func (o *object) set(c *column, value string) error {
+	rival := o.from[c.field]
+	switch structured := value[0] == '{' || value[0] == '[' && c.field != fieldLocal; {
+	case value == "null":
+		return nil
+	case c.rank == 0 || structured || rival != nil && rival.rank < c.rank:
+		o.others = append(o.others, member{c, value})
+		return nil
+	case rival != nil && rival.rank == c.rank:
+		return fmt.Errorf("the object has both %s and %s, which mean the same", rival.name, c.name)
+	case rival != nil:
+		o.others = append(o.others, member{rival, strconv.Quote(string(o.cells[c.field]))})
+	}
+	o.cells[c.field], o.from[c.field] = cell(strings.TrimSpace(unquote(value))), c
+	return nil
+}
+
+// unquote returns the text of a valid JSON string, and any other value as it is.
+func unquote(value string) string {
+	switch {
+	case !strings.HasPrefix(value, `"`):
+		return value
+	case !strings.Contains(value, `\`):
+		return value[1 : len(value)-1]
+	}
+	// The only error left is bad UTF-8, which is replaced, and then refused in a name.
+	text, _ := jsontext.AppendUnquote(nil, []byte(value))
+	return string(text)
+}
+
+func (f jsonFormat) parse(b block) (parsed, error) {
+	p := parser{Options: f.opts}
+	r := newObjectReader(b.text, map[string]*column{})
+	var o object
+	for line, counted, inArray := b.line, 0, false; ; {
+		start := r.skipAsides()
+		line, counted = line+strings.Count(r.text[counted:start], "\n"), start
 		var err error
-		switch {
-		case len(rest) == 0 && !inArray:
-			return p, nil
-		case len(rest) > 0 && (rest[0] == '[' && !inArray || rest[0] == ']' && inArray):
-			_, err = decoder.Token()
+		switch rest := r.text[start:]; {
+		case rest == "" && !inArray:
+			return p.parsed, nil
+		case strings.HasPrefix(rest, "[") && !inArray || strings.HasPrefix(rest, "]") && inArray:
+			r.seek(start + 1)
 			inArray = !inArray
 		default:
-			var o object
-			if err = decoder.Decode(&o); err == nil {
-				err = o.addTo(&p, f.opts, line)
+			if err = r.read(&o); err == nil {
+				err = p.addObject(&o, b.text[start:r.offset()], line, r.columns)
 			}
 		}
 		if err != nil {
-			return p, &LineError{line, explainJSON(err)}
+			return p.parsed, &LineError{line, explainJSON(err)}
 		}
 	}
 }
@@ -92,44 +196,39 @@ func explainJSON(err error) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return errors.New("the JSON is cut short")
 	}
-	if _, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("this is not valid JSON: %w", err)
-	}
-	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		if wrong.Field == "" {
-			return fmt.Errorf("a record must be an object, and this is a JSON %s", wrong.Value)
-		}
-		return fmt.Errorf("%s can't be the JSON %s", wrong.Field[strings.LastIndex(wrong.Field, ".")+1:], wrong.Value)
+	if bad, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return fmt.Errorf("this is not valid JSON: %w", bad.Err)
 	}
 	return err
 }
 
-func (o *object) addTo(p *parsed, opts *Options, line int) error {
+// addObject adds o, whose whole text is given. What a row says decides first, so
+// no other member can make a flow or an event pass for something else.
+func (p *parser) addObject(o *object, text []byte, line int, columns map[string]*column) error {
 	switch {
+	case o.isFlow() || o.has(fieldAddress) || slices.Contains(eventKinds, o.kind()):
+	case o.isRequest():
+		return p.addRequest(o, line, columns)
 	case o.isHubble():
-		return o.addHubble(&p.hubble, opts)
-	case o.Flows == nil && o.Events == nil && (o.Source == nil || o.Time != "" || o.isFlow() || o.isEvent()):
-		return o.row.addTo(p, opts)
+		return p.addHubble(text)
+	case o.other("apiversion") != "":
+		return errKubernetes
 	}
-	batch := namedBatch{name: batchName{string(o.Source), o.Run, o.Seq}, line: line}
-	for i := range o.Flows {
-		f, err := o.Flows[i].flow(opts)
-		if err != nil {
-			return fmt.Errorf("flows[%d]: %w", i, err)
-		}
-		batch.flows = append(batch.flows, f)
+	return p.noteOthers(o, p.addRow(&o.row))
+}
+
+// noteOthers notes the members that a row did not use. If the row had an error,
+// they may be its cause.
+func (p *parser) noteOthers(o *object, err error) error {
+	unread := &p.ignored
+	if err != nil {
+		unread = new(ignored)
 	}
-	if o.Seq == 0 {
-		p.flows = append(p.flows, batch.flows...)
-	} else if len(batch.flows) > 0 {
-		p.requests = append(p.requests, batch)
+	for _, m := range o.others {
+		unread.add(m.name)
 	}
-	for i := range o.Events {
-		e, err := o.Events[i].event(opts)
-		if err != nil {
-			return fmt.Errorf("events[%d]: %w", i, err)
-		}
-		p.events = append(p.events, e)
+	if err != nil && len(*unread) > 0 {
+		return fmt.Errorf("%w (fields not read: %q)", err, *unread)
 	}
-	return nil
+	return err
 }

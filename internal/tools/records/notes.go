@@ -3,7 +3,16 @@ package records
 import (
 	"fmt"
 	"strings"
+
+	"github.com/leasemap/leasemap/wire"
 )
+
+var skipNotes = [skipCauses]string{
+	notTraffic: "Hubble events about its own nodes and agents, skipped",
+	noAddress:  "Hubble events without both addresses, skipped",
+	noPorts:    "Hubble events without both ports, such as ICMP, skipped",
+	socketOnly: "Hubble socket events, skipped since packets show those calls",
+}
 
 // Notes returns what a person should know about records that were left out or made up.
 func (s *Set) Notes() []string {
@@ -16,20 +25,48 @@ func (s *Set) Notes() []string {
 			}
 		}
 		note(f.Flows+f.Events+h.Connections == 0, "it has no flows and no lease events")
-		note(len(f.IgnoredColumns) > 0, "columns ignored: %q", f.IgnoredColumns)
+		note(len(f.Ignored) > 0, "fields ignored: %q", f.Ignored)
 		note(f.SameAs != "", "it has the same flows as %s, so they count once", f.SameAs)
 		note(f.RepeatedRequests > 0, "repeats of an earlier batch, counted once: %d", f.RepeatedRequests)
+		note(f.Mirrored != "", "a few connections have rows in both directions, and each row counts as a call, such as between %s", f.Mirrored)
 		note(h.Events > 0, "%d Hubble events on %d connections; %d connections are counted, as %d flows",
-			h.Events, h.Connections, h.Connections-h.Unknown, f.Flows)
+			h.Events, h.Connections, h.Connections-h.Unknown-h.Translated, f.Flows-h.NoBackend)
 		note(h.Unknown > 0, "connections of unknown direction, not counted: %d, such as between %s", h.Unknown, strings.Join(h.Examples, "; "))
-		note(h.Skipped > 0, "Hubble events without both ports, such as ICMP, skipped: %d", h.Skipped)
+		note(h.Translated > 0, "connections to a Service's address, counted only at the backend: %d", h.Translated)
+		note(h.NoBackend > 0, "calls to a Service for which Hubble shows no backend, counted as failed: %d", h.NoBackend)
+		for cause, n := range h.Skipped {
+			note(n > 0, "%s: %d", skipNotes[cause], n)
+		}
 		note(h.Lost > 0, "events that Hubble reports as lost, so calls may be missing: %d", h.Lost)
 	}
-	if s.PodLeases > 0 {
-		notes = append(notes, fmt.Sprintf("leases taken from Hubble's pod names: %d", s.PodLeases))
+	if unleased := s.unleasedNetworks(); len(unleased) > 0 {
+		notes = append(notes, fmt.Sprintf("networks that flows name and no lease event does (names are case-sensitive): %q", unleased))
 	}
-	if s.DisputedPods > 0 {
-		notes = append(notes, fmt.Sprintf("pods left without a lease, since another was seen at their address meanwhile: %d", s.DisputedPods))
+	if s.HubbleLeases > 0 {
+		notes = append(notes, fmt.Sprintf("leases taken from Hubble's names: %d", s.HubbleLeases))
+	}
+	if s.Disputed > 0 {
+		notes = append(notes, fmt.Sprintf("names left without a lease, since another was seen at their address meanwhile: %d", s.Disputed))
 	}
 	return notes
+}
+
+// unleasedNetworks returns those of flows that no event shares, if there are events.
+func (s *Set) unleasedNetworks() (names ignored) {
+	networkOf := func(scope wire.Scope) string {
+		checked, _ := scope.API()
+		return checked.Network
+	}
+	leased := map[string]bool{}
+	for scope := range s.leased {
+		leased[networkOf(scope)] = true
+	}
+	for _, f := range s.Files {
+		for _, b := range f.Batches {
+			if network := networkOf(b.Scope); len(leased) > 0 && !leased[network] {
+				names.add(network)
+			}
+		}
+	}
+	return names
 }

@@ -27,18 +27,24 @@ type Options struct {
 	Zone *time.Location
 	// DateOrder says how to read 01/02/2027. If it is empty, such a date is refused.
 	DateOrder DateOrder
-	// HubbleLeases takes leases from the pod names in Hubble's events.
+	// HubbleLeases takes leases from the names in Hubble's events.
 	HubbleLeases bool
+	// Scope is that of the records that name no network. Its Local also serves those
+	// that name only a network.
+	Scope api.Scope
 	// NotAfter, if set, refuses later times.
 	NotAfter time.Time
 	// OnRead, if set, is told of each so many bytes read, from several goroutines.
 	OnRead func(bytes int)
 }
 
-// An Event is a lease event, with the effective_from that a cluster gave it, if any.
+// An Event is a lease event, with what its request would say about it.
 type Event struct {
-	api.Event
-	EffectiveFrom time.Time `json:"effective_from,omitzero"`
+	Event  api.Event
+	Source string
+	Scope  wire.Scope
+	// EffectiveFrom is what a cluster answered, if the event came too late.
+	EffectiveFrom time.Time
 }
 
 // A LineError says what is wrong with a file, and where.
@@ -67,18 +73,27 @@ type block struct {
 
 // parsed is what a block holds.
 type parsed struct {
-	flows    []wire.Flow
+	flows    scopedFlows
 	events   []Event
 	requests []namedBatch
 	hubble   hubbleEvents
-	ignored  []string // Columns that mean nothing here.
+	ignored  ignored
+	// namesSources is as in a Set.
+	namesSources bool
+}
+
+// A parser reads one block.
+type parser struct {
+	*Options
+	parsed
+	scopes map[[2]cell]wire.Scope // By network and local, as written.
 }
 
 // A namedBatch is the flows of one request body, which a file may repeat.
 type namedBatch struct {
 	name  batchName
 	line  int
-	flows []wire.Flow
+	flows scopedFlows
 }
 
 type batchName struct {
@@ -198,24 +213,4 @@ func extend(text io.Reader, b block) (_ block, end bool, err error) {
 		return b, true, nil
 	}
 	return b, false, err
-}
-
-// detect returns the format of a file's first block, and the block without its header.
-func detect(b block, opts *Options) (format, block, error) {
-	start := bytes.TrimSpace(b.text)
-	if len(start) == 0 || start[0] == '{' {
-		return jsonFormat{opts}, b, nil
-	}
-	f, body, err := findHeader(b, opts)
-	switch {
-	case err == nil:
-		return f, body, nil
-	case start[0] == '[':
-		return jsonFormat{opts}, b, nil
-	case bytes.HasPrefix(start, []byte("PK\x03\x04")):
-		return nil, b, errors.New("this is a zip archive or a workbook; unpack it, or save it as CSV")
-	case bytes.IndexByte(start, 0) >= 0:
-		return nil, b, errors.New("this is not UTF-8 text, or UTF-16 with a byte order mark; save it as UTF-8, plain or gzipped")
-	}
-	return nil, b, err
 }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/netip"
-	"regexp"
-	"strconv"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -17,117 +15,174 @@ import (
 
 // A row is a flow or a lease event as written, in whichever format.
 type row struct {
-	Time    cell `json:"time"`
-	Src     cell `json:"src"`
-	SrcIP   cell `json:"src_ip"`
-	SrcPort cell `json:"src_port"`
-	Dst     cell `json:"dst"`
-	DstIP   cell `json:"dst_ip"`
-	DstPort cell `json:"dst_port"`
-
-	Kind          cell `json:"kind"`
-	Address       cell `json:"address"`
-	Workload      cell `json:"workload"`
-	Service       cell `json:"service"`
-	Role          cell `json:"role"`
-	Port          cell `json:"port"`
-	Backend       cell `json:"backend"`
-	BackendPort   cell `json:"backend_port"`
-	EffectiveFrom cell `json:"effective_from"`
+	cells [fieldCount]cell
+	from  [fieldCount]*column // The column that each cell came from.
+	// read has a bit for each field that take was asked for. The others get a note.
+	read uint32
 }
 
 // A cell is one value of a row, without the spaces around it.
 type cell string
 
-// field returns the cell for a column's name, or nil if no column has that name.
-func (r *row) field(name string) *cell {
-	return map[string]*cell{
-		"time": &r.Time, "timestamp": &r.Time,
-		"src": &r.Src, "src_ip": &r.SrcIP, "src_port": &r.SrcPort,
-		"dst": &r.Dst, "dst_ip": &r.DstIP, "dst_port": &r.DstPort,
-		"kind": &r.Kind, "address": &r.Address, "workload": &r.Workload, "service": &r.Service, "role": &r.Role,
-		"port": &r.Port, "backend": &r.Backend, "backend_port": &r.BackendPort, "effective_from": &r.EffectiveFrom,
-	}[name]
+func (r *row) take(f field) cell {
+	r.read |= 1 << f
+	return r.cells[f]
 }
+
+// takeFirst takes the first of the fields that has a value.
+func (r *row) takeFirst(fields ...field) cell {
+	for _, f := range fields {
+		if r.cells[f] != "" {
+			return r.take(f)
+		}
+	}
+	return ""
+}
+
+func (r *row) has(f field) bool { return r.cells[f] != "" }
+
+func (r *row) kind() api.EventKind { return api.EventKind(strings.ToLower(string(r.cells[fieldKind]))) }
+
+var eventKinds = []api.EventKind{api.Acquire, api.Release, api.Route, api.Unready, api.Ready}
 
 func (r *row) isFlow() bool {
-	return (r.Src != "" || r.SrcIP != "" || r.Dst != "" || r.DstIP != "") && r.Address == ""
+	return (r.has(fieldSrc) || r.has(fieldSrcIP) || r.has(fieldDst) || r.has(fieldDstIP)) && !slices.Contains(eventKinds, r.kind())
 }
 
-func (r *row) isEvent() bool { return r.Kind != "" || r.Address != "" }
+func (r *row) isEvent() bool { return r.has(fieldKind) || r.has(fieldAddress) }
 
-// addTo adds the row to p as a flow or an event.
-func (r *row) addTo(p *parsed, opts *Options) error {
+// An origin is what a request's body says about all of its rows.
+type origin struct{ source, network, local cell }
+
+var errNeither = errors.New("this is neither a flow (time, src, dst) nor a lease event (kind, time, address)")
+
+// addRow adds a flow or an event.
+func (p *parser) addRow(r *row) error {
 	switch {
 	case r.isFlow():
-		f, err := r.flow(opts)
-		if err == nil {
-			p.flows = append(p.flows, f)
-		}
-		return err
+		return p.addFlow(&p.flows, r, origin{})
 	case r.isEvent():
-		e, err := r.event(opts)
-		if err == nil {
-			p.events = append(p.events, e)
+		return p.addEvent(r, origin{})
+	}
+	return errNeither
+}
+
+// noteUnread is called once a row has been read without error.
+func (p *parser) noteUnread(r *row) {
+	for f := range fieldCount {
+		if r.read&(1<<f) == 0 && r.has(f) {
+			p.ignored.add(r.from[f].name)
 		}
+	}
+}
+
+func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
+	at, timeErr := p.recordTime(r.takeTime())
+	// The source port never matters, so it may be left out.
+	src, srcErr := endpoint("src", r.takeFirst(fieldSrc, fieldSrcIP, fieldSource), r.take(fieldSrcPort), r.read&(1<<fieldSrcIP) != 0, "0")
+	dstAddress, dstPort := r.takeFirst(fieldDst, fieldDstIP), r.take(fieldDstPort)
+	if dstPort == "" && r.has(fieldPort) && isBareAddress(dstAddress) {
+		dstPort = r.take(fieldPort)
+	}
+	dst, dstErr := endpoint("dst", dstAddress, dstPort, !r.has(fieldDst), "")
+	failed, failedErr := parseBool(fieldFailed, r.take(fieldFailed))
+	scope, scopeErr := p.scopeOf(r, o)
+	f := api.Flow{Time: at, Src: src, Dst: dst, Failed: failed}
+	if err := cmp.Or(timeErr, srcErr, dstErr, failedErr, scopeErr, f.Check()); err != nil {
 		return err
 	}
-	return errors.New("this is neither a flow (time, src, dst) nor a lease event (kind, time, address)")
+	to.add(scope, wire.FlowFrom(f))
+	p.noteUnread(r)
+	return nil
 }
 
-func (r *row) flow(opts *Options) (wire.Flow, error) {
-	at, timeErr := opts.recordTime(r.Time)
-	// The source port never matters, so it may be left out.
-	src, srcErr := endpoint("src", cmp.Or(r.Src, r.SrcIP), r.SrcPort, r.Src == "", "0")
-	dst, dstErr := endpoint("dst", cmp.Or(r.Dst, r.DstIP), r.DstPort, r.Dst == "", "")
-	f := api.Flow{Time: at, Src: src, Dst: dst}
-	if err := cmp.Or(timeErr, srcErr, dstErr, f.Check()); err != nil {
-		return wire.Flow{}, err
+// takeTime joins the date and the time of day, where each has a column.
+func (r *row) takeTime() cell {
+	when := r.takeFirst(fieldTime, fieldStart, fieldDate)
+	if colon := strings.IndexByte(string(when), ':'); r.has(fieldDate) && (colon == 1 || colon == 2) {
+		return r.take(fieldDate) + " " + when
 	}
-	return wire.FlowFrom(f), nil
+	return when
 }
 
-// endpoint reads an address with its port, which may be in a cell of its own.
-func endpoint(field string, address, port cell, apart bool, defaultPort cell) (netip.AddrPort, error) {
-	if !apart && port == "" {
-		both, err := netip.ParseAddrPort(string(address))
-		if err == nil {
-			return both, nil
-		}
-		// Without brackets, the last group of an IPv6 address might be a port.
-		if defaultPort == "" || strings.Contains(string(address), ":") {
-			return both, fmt.Errorf("%s %q is not an address and port, such as 10.4.0.7:443 or [2001:db8::2]:443", field, address)
+func (p *parser) addEvent(r *row, o origin) error {
+	e := Event{Source: string(cmp.Or(r.take(fieldSource), o.source))}
+	p.namesSources = p.namesSources || r.has(fieldSource)
+	var timeErr, effectiveErr, scopeErr, sourceErr error
+	e.Event.Time, timeErr = p.recordTime(r.takeTime())
+	if r.has(fieldEffectiveFrom) {
+		e.EffectiveFrom, effectiveErr = p.parseTime("effective_from", r.take(fieldEffectiveFrom))
+	}
+	e.Scope, scopeErr = p.scopeOf(r, o)
+	if e.Source != "" {
+		sourceErr = api.CheckName("source", e.Source)
+	}
+	kindErr := r.readKind(&e.Event)
+	if err := cmp.Or(timeErr, effectiveErr, scopeErr, sourceErr, kindErr, e.Event.Check()); err != nil {
+		return err
+	}
+	p.namesSources = p.namesSources || e.Event.UntilReleased
+	p.events = append(p.events, e)
+	if e.Event.Kind == api.Acquire && r.has(fieldEnd) {
+		if err := p.addEnd(e, r.take(fieldEnd)); err != nil {
+			return err
 		}
 	}
-	ip, ipErr := parseAddress(field, address)
-	number, portErr := parsePort(field, "_port", cmp.Or(port, defaultPort))
-	return netip.AddrPortFrom(ip, number), cmp.Or(ipErr, portErr)
+	p.noteUnread(r)
+	return nil
 }
 
-func (r *row) event(opts *Options) (Event, error) {
-	var e Event
-	var timeErr, effectiveErr, placeErr, backendErr error
-	e.Kind = api.EventKind(strings.ToLower(string(r.Kind)))
-	e.Time, timeErr = opts.recordTime(r.Time)
-	if r.EffectiveFrom != "" {
-		e.EffectiveFrom, effectiveErr = opts.parseTime("effective_from", r.EffectiveFrom)
+// readKind sets the kind of an event, and the fields that go with it.
+func (r *row) readKind(e *api.Event) error {
+	// A release often repeats these from its acquire, and loses nothing by them.
+	workload, service, role := r.take(fieldWorkload), r.take(fieldService), r.take(fieldRole)
+	name, node, untilReleased := r.take(fieldName), r.take(fieldNode), r.take(fieldUntilReleased)
+	var placeErr, otherErr error
+	r.take(fieldKind)
+	e.Kind = r.kind()
+	if e.Kind == "" && (r.from[fieldKind] == nil && r.from[fieldStart] != nil || r.has(fieldEnd)) {
+		e.Kind = api.Acquire // A row that is a whole lease.
 	}
 	switch e.Kind {
+	case "":
+		return errors.New("kind is missing; it is acquire, release or route")
 	case api.Acquire:
-		e.Service, e.Role = string(r.Service), api.Role(strings.ToLower(string(r.Role)))
-		fallthrough
+		e.Workload, e.Service, e.Role = string(workload), string(service), api.Role(strings.ToLower(string(role)))
+		e.Name, e.Node = string(name), string(node)
+		e.UntilReleased, otherErr = parseBool(fieldUntilReleased, untilReleased)
+		placeErr = setAddress(e, r.take(fieldAddress))
 	case api.Release:
-		e.Workload = string(r.Workload)
-		e.Address, placeErr = parseAddress("address", r.Address)
+		e.Workload = string(workload)
+		placeErr = setAddress(e, r.take(fieldAddress))
 	case api.Route:
-		e.Service, e.Backend = string(r.Service), string(r.Backend)
-		e.Port, placeErr = parsePort("", "port", r.Port)
-		e.BackendPort, backendErr = parsePort("backend", "_port", cmp.Or(r.BackendPort, "0"))
+		e.Service, e.Backend = string(service), string(r.take(fieldBackend))
+		e.Port, placeErr = parsePort("", "port", r.take(fieldPort))
+		e.BackendPort, otherErr = parsePort("backend", "_port", cmp.Or(r.take(fieldBackendPort), "0"))
+	default:
+		e.Service = string(service)
 	}
-	if names := e.Workload + e.Service + e.Backend; strings.ContainsRune(names, utf8.RuneError) {
-		return e, errors.New("a name is not valid UTF-8; save the file as UTF-8")
+	if strings.ContainsRune(e.Workload+e.Service+e.Backend+e.Name+e.Node, utf8.RuneError) {
+		return errors.New("a name is not valid UTF-8; save the file as UTF-8")
 	}
-	return e, cmp.Or(timeErr, effectiveErr, placeErr, backendErr, e.Check())
+	return cmp.Or(placeErr, otherErr)
+}
+
+// addEnd adds the release that an acquire's end stands for.
+func (p *parser) addEnd(acquire Event, end cell) error {
+	at, err := p.parseTime("end", end)
+	a := acquire.Event
+	switch {
+	case err != nil:
+		return err
+	case at.Before(a.Time):
+		return fmt.Errorf("end %q is before the lease's start", end)
+	case !p.NotAfter.IsZero() && at.After(p.NotAfter):
+		return fmt.Errorf("end %q is in the future, and a cluster would refuse it; leave it empty while the lease lasts", end)
+	}
+	release := acquire
+	release.Event = api.Event{Kind: api.Release, Time: at, Address: a.Address, Prefix: a.Prefix, Workload: a.Workload}
+	p.events = append(p.events, release)
+	return release.Event.Check()
 }
 
 func (o *Options) recordTime(c cell) (time.Time, error) {
@@ -136,39 +191,4 @@ func (o *Options) recordTime(c cell) (time.Time, error) {
 		err = fmt.Errorf("time %q is in the future, and a cluster would refuse it; check its zone", c)
 	}
 	return t, err
-}
-
-func parseAddress(field string, c cell) (netip.Addr, error) {
-	if c == "" {
-		return netip.Addr{}, fmt.Errorf("%s is missing", field)
-	}
-	a, err := netip.ParseAddr(strings.TrimSuffix(strings.TrimPrefix(string(c), "["), "]"))
-	if err != nil {
-		return a, fmt.Errorf("%s %q is not an IP address", field, c)
-	}
-	return a, nil
-}
-
-// spreadsheetPort matches a whole number with a thousands separator or empty decimals.
-var spreadsheetPort = regexp.MustCompile(`^(\d+)(?:([.,'’ \x{a0}\x{202f}])(\d{3}))?([.,]00?)?$`)
-
-// parsePort reads a port. Its field's name is in two parts, to be joined only on error.
-func parsePort(prefix, suffix string, c cell) (uint16, error) {
-	port, err := strconv.ParseUint(string(c), 10, 16)
-	if err == nil {
-		return uint16(port), nil
-	}
-	if c == "" {
-		return 0, fmt.Errorf("%s is missing", prefix+suffix)
-	}
-	if m := spreadsheetPort.FindStringSubmatch(string(c)); m != nil {
-		if m[3] == "000" && m[4] == "" && (m[2] == "." || m[2] == ",") {
-			return 0, fmt.Errorf("%s %q could be %s or %s000; write it without a separator", prefix+suffix, c, m[1], m[1])
-		}
-		port, err = strconv.ParseUint(m[1]+m[3], 10, 16)
-	}
-	if err != nil {
-		return 0, fmt.Errorf("%s %q is not a port from 0 to 65535", prefix+suffix, c)
-	}
-	return uint16(port), nil
 }

@@ -1,8 +1,10 @@
 package records
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +23,9 @@ import (
 // Stdin is the path that stands for standard input.
 const Stdin = "-"
 
+// DefaultSource is the source of the lease events that name none.
+const DefaultSource = "import"
+
 // parallelFiles is how many files are read at once, each by several goroutines.
 const parallelFiles = 4
 
@@ -28,9 +33,12 @@ const parallelFiles = 4
 // set of any size takes little memory.
 type Set struct {
 	Files []*File
-	// PodLeases counts the leases taken from Hubble's pod names, and DisputedPods the
-	// pods that got none because another was seen at their address meanwhile.
-	PodLeases, DisputedPods int
+	// HubbleLeases counts the leases taken from Hubble's names, and Disputed the names
+	// that got none because another was seen at their address meanwhile.
+	HubbleLeases, Disputed int
+	// NamesSources says that the events' sources matter: a row names its own, or an
+	// acquire is until_released.
+	NamesSources bool
 
 	stage *os.File
 
@@ -39,26 +47,32 @@ type Set struct {
 	events   []extent
 	earliest int64
 	tenures  tenures
+	leased   map[wire.Scope]bool // The scopes that events have.
 }
 
 // A File describes one file of a set.
 type File struct {
 	Name          string
 	Flows, Events int
-	// ID depends only on the file's flows and their order, not on its name or format.
+	// ID depends only on the file's flows, their scopes and their order, not on its name
+	// or format. It is empty if there are none.
 	ID string
 	// SameAs names an earlier file with the same flows. If it is set, this one has no batches.
 	SameAs  string
 	Batches []*Batch
 	// RepeatedRequests counts request bodies left out because their batch came earlier.
 	RepeatedRequests int
-	IgnoredColumns   []string
-	Hubble           Capture
+	// Ignored names the fields that had no effect.
+	Ignored ignored
+	// Mirrored names a connection that has rows in both directions, if a few have.
+	Mirrored string
+	Hubble   Capture
 }
 
 // A Batch is a run of a file's flows. The same flows are always cut the same way.
 type Batch struct {
 	Flows int
+	Scope wire.Scope
 	extent
 	earliest, latest int64
 }
@@ -74,7 +88,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	}
 	// Where an open file can be removed, nothing is left behind by a kill.
 	_ = os.Remove(stage.Name())
-	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, tenures: tenures{}}
+	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}}
 	failures := make([]error, len(paths))
 	var group errgroup.Group
 	group.SetLimit(parallelFiles)
@@ -93,7 +107,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 		err = errors.Join(failures...)
 	}
 	if err == nil {
-		err = s.finish()
+		err = s.finish(&opts)
 	}
 	if err != nil {
 		s.Close()
@@ -121,7 +135,11 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 	}
 	c := newCollector(s, path)
 	err := read(ctx, &meteredReader{ctx, input, opts.OnRead}, opts, c.take)
-	if err = errors.Join(err, c.finish(err == nil)); err == nil {
+	if err == nil {
+		err = c.finish(opts)
+	}
+	err = errors.Join(err, c.staging.Wait())
+	if err == nil {
 		return c.file, nil
 	}
 	if _, named := errors.AsType[*fs.PathError](err); named {
@@ -130,7 +148,7 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 	return nil, fmt.Errorf("%s: %w", path, err)
 }
 
-func (s *Set) finish() error {
+func (s *Set) finish(opts *Options) error {
 	first := map[string]string{}
 	for _, f := range s.Files {
 		if f.SameAs = first[f.ID]; f.SameAs != "" {
@@ -139,18 +157,22 @@ func (s *Set) finish() error {
 			first[f.ID] = f.Name
 		}
 	}
-	events, disputed := s.tenures.leases()
-	s.PodLeases, s.DisputedPods = len(events)/2, disputed
+	leases, disputed := s.tenures.leases()
+	s.HubbleLeases, s.Disputed = len(leases)/2, disputed
+	events, scope := make([]Event, len(leases)), opts.scope()
+	for i, e := range leases {
+		events[i] = Event{Event: e, Scope: scope}
+	}
 	return s.addEvents(events)
 }
 
 // Earliest returns the time of the set's earliest record, in Unix nanoseconds.
 func (s *Set) Earliest() int64 { return s.earliest }
 
-// FlowSpan returns the times of the first and last flows, if the set has any.
-func (s *Set) FlowSpan() (first, last time.Time) {
+// FlowSpan returns the times of the first and last flows of files that have some.
+func FlowSpan(files ...*File) (first, last time.Time) {
 	earliest, latest := int64(math.MaxInt64), int64(0)
-	for _, f := range s.Files {
+	for _, f := range files {
 		for _, b := range f.Batches {
 			earliest, latest = min(earliest, b.earliest), max(latest, b.latest)
 		}
@@ -165,7 +187,7 @@ func (s *Set) Totals() (flows, events int) {
 			flows += f.Flows
 		}
 	}
-	return flows, events + 2*s.PodLeases
+	return flows, events + 2*s.HubbleLeases
 }
 
 // Flows appends the flows of a batch to dst. It is safe for concurrent use.
@@ -185,13 +207,22 @@ func (s *Set) Events() iter.Seq2[[]Event, error] {
 			var events []Event
 			data, err := s.get(at)
 			if err == nil {
-				err = json.Unmarshal(data, &events)
+				err = gob.NewDecoder(bytes.NewReader(data)).Decode(&events)
 			}
 			if !yield(events, err) {
 				return
 			}
 		}
 	}
+}
+
+// addLeases takes what a block says about leases.
+func (s *Set) addLeases(p *parsed) error {
+	s.mu.Lock()
+	s.tenures.merge(p.hubble.tenures)
+	s.NamesSources = s.NamesSources || p.namesSources
+	s.mu.Unlock()
+	return s.addEvents(p.events)
 }
 
 func (s *Set) addEvents(events []Event) error {
@@ -201,26 +232,21 @@ func (s *Set) addEvents(events []Event) error {
 	earliest := int64(math.MaxInt64)
 	for i := range events {
 		e := &events[i]
-		e.Time, e.EffectiveFrom = e.Time.UTC(), e.EffectiveFrom.UTC()
-		earliest = min(earliest, e.Time.UnixNano())
+		e.Event.Time, e.EffectiveFrom, e.Source = e.Event.Time.UTC(), e.EffectiveFrom.UTC(), cmp.Or(e.Source, DefaultSource)
+		earliest = min(earliest, e.Event.Time.UnixNano())
 	}
-	data, err := json.Marshal(events)
-	if err != nil {
+	var data bytes.Buffer
+	if err := gob.NewEncoder(&data).Encode(events); err != nil {
 		return err
 	}
-	at, err := s.put(data, earliest)
+	at, err := s.put(data.Bytes(), earliest)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.events = append(s.events, at)
-	return err
-}
-
-func (s *Set) addSightings(sightings []sighting) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, sighted := range sightings {
-		s.tenures.add(sighted)
+	for i := range events {
+		s.leased[events[i].Scope] = true
 	}
+	return err
 }
 
 func (s *Set) put(data []byte, earliest int64) (extent, error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,7 +23,7 @@ var (
 	unixNumber = regexp.MustCompile(`^(\d+)(?:[.,](\d+))?$`)
 	// spelledTime matches a date, a time of day, AM or PM, and a zone.
 	spelledTime = regexp.MustCompile(`^(?:(?:MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*,? )?(.+?)(?:T|,? | AT |_)` +
-		`(\d{1,2}:\d\d(?::\d\d(?:[.,]\d+)?)?) ?(AM|PM)? ?(Z|UTC|GMT|(?:UTC|GMT)?[+-]\d\d(?::?\d\d)?(?: [A-Z]{3,5})?)?$`)
+		`(\d{1,2}:\d\d(?::\d\d(?:[.,]\d+)?)?) ?(AM|PM)? ?(Z|UTC|GMT|(?:UTC|GMT)?[+-]\d\d(?::?\d\d)?(?: [A-Z]{3,5})?|[A-Z]{3,5})?$`)
 	numericDate = regexp.MustCompile(`^(\d{1,2})([/.-])(\d{1,2})[/.-](\d\d|\d{4})$`)
 
 	dateLayouts = []string{
@@ -102,8 +103,11 @@ func (o *Options) parseSpelled(s string) (time.Time, error) {
 		return day, errNotATime
 	}
 	wall := time.Date(day.Year(), day.Month(), day.Day(), clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), time.UTC)
-	if m[4] == "" {
+	switch {
+	case m[4] == "":
 		return inZone(wall, o.Zone)
+	case m[4] != "Z" && m[4] != "UTC" && m[4] != "GMT" && !strings.ContainsAny(m[4], "+-"):
+		return inAbbreviatedZone(wall, m[4], o.Zone)
 	}
 	offset, _, _ := strings.Cut(strings.TrimLeft(m[4], "ZUTCGM"), " ")
 	seconds, ok := parseOffset(offset)
@@ -154,21 +158,38 @@ func inZone(wall time.Time, zone *time.Location) (time.Time, error) {
 	if zone == nil {
 		return wall, errors.New("has no time zone; give one, as in --timezone UTC or --timezone Europe/Paris")
 	}
-	var found time.Time
+	switch found := instants(wall, zone); len(found) {
+	case 0:
+		return wall, fmt.Errorf("never came in %s, since the clocks went forward; check --timezone", zone)
+	case 1:
+		return found[0], nil
+	}
+	return wall, fmt.Errorf("came twice in %s, when the clocks went back; write it with its offset", zone)
+}
+
+// inAbbreviatedZone reads a time such as 04:00 CET. Places share abbreviations, so it
+// needs a zone that was called that at the time.
+func inAbbreviatedZone(wall time.Time, abbreviation string, zone *time.Location) (time.Time, error) {
+	if zone == nil {
+		return wall, fmt.Errorf("has the zone abbreviation %s, and such names are not unique; name its place, as in --timezone Europe/Paris", abbreviation)
+	}
+	for _, t := range instants(wall, zone) {
+		if name, _ := t.In(zone).Zone(); strings.EqualFold(name, abbreviation) {
+			return t, nil
+		}
+	}
+	return wall, fmt.Errorf("has the zone abbreviation %s, which %s did not use at that time; give --timezone a place that did", abbreviation, zone)
+}
+
+// instants returns those at which the zone's clocks show wall.
+func instants(wall time.Time, zone *time.Location) (found []time.Time) {
 	// The offsets of a day before and a day after are all that it can have.
 	for _, near := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		_, offset := wall.Add(near).In(zone).Zone()
 		t := wall.Add(-time.Duration(offset) * time.Second)
-		if _, then := t.In(zone).Zone(); then != offset {
-			continue
+		if _, then := t.In(zone).Zone(); then == offset && !slices.ContainsFunc(found, t.Equal) {
+			found = append(found, t)
 		}
-		if !found.IsZero() && !found.Equal(t) {
-			return wall, fmt.Errorf("came twice in %s, when the clocks went back; write it with its offset", zone)
-		}
-		found = t
 	}
-	if found.IsZero() {
-		return wall, fmt.Errorf("never came in %s, since the clocks went forward; check --timezone", zone)
-	}
-	return found, nil
+	return found
 }

@@ -1,0 +1,200 @@
+package records
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// reportEvery is how often a busy connection makes a flow: once in each window.
+	reportEvery = int64(10 * time.Second)
+	// handshakePatience is how long a handshake may go unanswered before it has failed.
+	handshakePatience = int64(3 * time.Second)
+	// firstRetry is above the longest that a system waits to repeat its first SYN.
+	firstRetry = int64(4 * time.Second)
+)
+
+// A packet is one of Hubble's events on a connection. Its flow runs the way that it went.
+type packet struct {
+	wire.Flow
+	protocol uint8
+	evidence evidence
+	reply    bool
+	signs    signs
+	// atService says that one end is a Service's address, and not a backend's.
+	atService bool
+}
+
+// evidence is how surely an event shows which end opened its connection.
+type evidence uint8
+
+const (
+	noEvidence evidence = iota
+	// byTracking is Hubble's is_reply. Tracking that began in mid-connection takes
+	// whichever end spoke next for the opener.
+	byTracking
+	// byRequest is a request in a layer 7 proxy's log.
+	byRequest
+	byHandshake
+)
+
+// signs say how a connection was going.
+type signs uint8
+
+const (
+	sawSYN     signs = 1 << iota
+	sawRefusal       // A reset, or a dropped part of the handshake.
+	sawTraffic       // Anything else, so the connection was open.
+)
+
+// A connectionKey is a flow with no time, from the lesser end to the greater.
+type connectionKey struct {
+	wire.Flow
+	protocol uint8
+}
+
+// A connection sums up the events between two ports, which may come in any order.
+type connection struct {
+	evidence evidence
+	// forward and backward say that the best evidence has it opened that way.
+	forward, backward bool
+	answered          bool // An event was a reply.
+	atService         bool
+	windows           []activity
+}
+
+// activity is a connection's events in one window.
+type activity struct {
+	first, lastSYN int64
+	signs          signs
+}
+
+func (c *connection) add(p *packet, forward bool) {
+	if p.evidence > c.evidence {
+		c.evidence, c.forward, c.backward = p.evidence, false, false
+	}
+	if p.evidence == c.evidence && p.evidence != noEvidence {
+		c.forward, c.backward = c.forward || forward, c.backward || !forward
+	}
+	c.answered, c.atService = c.answered || p.reply, c.atService || p.atService
+	i, found := slices.BinarySearchFunc(c.windows, p.Time/reportEvery, func(a activity, window int64) int {
+		return cmp.Compare(a.first/reportEvery, window)
+	})
+	if !found {
+		c.windows = slices.Insert(c.windows, i, activity{first: p.Time})
+	}
+	a := &c.windows[i]
+	a.first, a.signs = min(a.first, p.Time), a.signs|p.signs
+	if p.signs&sawSYN != 0 {
+		a.lastSYN = max(a.lastSYN, p.Time)
+	}
+}
+
+// An end is one side of a connection.
+type end struct {
+	address  wire.Addr
+	port     uint16
+	protocol uint8
+}
+
+func (k connectionKey) src() end { return end{k.Src, k.SrcPort, k.protocol} }
+func (k connectionKey) dst() end { return end{k.Dst, k.DstPort, k.protocol} }
+
+// opened returns the key in the direction that the evidence gives, if it gives just one.
+func (c *connection) opened(key connectionKey) (connectionKey, bool) {
+	if c.backward {
+		key.Flow = reversed(key.Flow)
+	}
+	return key, c.forward != c.backward
+}
+
+// borneOut reports whether the direction that opened gave can be trusted. Tracking
+// alone needs support: a callee that took a handshake elsewhere in the capture, or
+// ports that look the part. Where those tell nothing, TCP needs a tracked reply.
+func (c *connection) borneOut(call connectionKey, listening map[end]bool) bool {
+	switch {
+	case c.evidence > byTracking:
+		return true
+	case listening[call.dst()] != listening[call.src()]:
+		return listening[call.dst()]
+	case portClass(call.SrcPort) != portClass(call.DstPort):
+		return portClass(call.SrcPort) > portClass(call.DstPort)
+	}
+	return c.answered || call.protocol == udp
+}
+
+// portClass is 0 for a system port, 2 for one that Linux gives to callers, and otherwise 1.
+func portClass(port uint16) int {
+	switch {
+	case port < 1024:
+		return 0
+	case port < 32768:
+		return 1
+	}
+	return 2
+}
+
+// appendFlows appends a flow for each window with events, except that a failed
+// attempt makes one flow however long it goes on.
+func (c *connection) appendFlows(dst []wire.Flow, call wire.Flow) []wire.Flow {
+	for rest := c.windows; len(rest) > 0; {
+		n, failed := 1, false
+		if rest[0].signs&(sawSYN|sawTraffic) == sawSYN {
+			n, failed = handshake(rest)
+		}
+		for _, a := range rest[:n] {
+			call.Time, call.Failed = a.first, failed
+			dst = append(dst, call)
+			if failed {
+				break
+			}
+		}
+		rest = rest[n:]
+	}
+	return dst
+}
+
+// handshake returns how many windows belong to the attempt that starts in the first,
+// and whether it failed. A SYN with nothing after it proves nothing, since a capture
+// may be filtered or may end. One that is repeated was not answered.
+func handshake(windows []activity) (n int, failed bool) {
+	began, last, refused := windows[0].first, windows[0].first, false
+	for _, a := range windows {
+		// The wait before each repeat at most doubles.
+		if a.first-last > last-began+firstRetry {
+			break
+		}
+		if a.signs&sawTraffic != 0 {
+			refused = false
+			break
+		}
+		n, last, refused = n+1, max(last, a.lastSYN), refused || a.signs&sawRefusal != 0
+	}
+	return n, refused || last-began >= handshakePatience
+}
+
+func reversed(f wire.Flow) wire.Flow {
+	return wire.Flow{Time: f.Time, Src: f.Dst, Dst: f.Src, SrcPort: f.DstPort, DstPort: f.SrcPort}
+}
+
+func compareFlows(a, b wire.Flow) int {
+	if a.Time != b.Time {
+		return cmp.Compare(a.Time, b.Time)
+	}
+	return cmp.Or(slices.Compare(a.Src[:], b.Src[:]), cmp.Compare(a.SrcPort, b.SrcPort),
+		slices.Compare(a.Dst[:], b.Dst[:]), cmp.Compare(a.DstPort, b.DstPort), compareBools(a.Failed, b.Failed))
+}
+
+// compareBools puts false first.
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}

@@ -1,0 +1,130 @@
+package records
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// A field is something that a row can say, as a column of CSV or a member in JSON.
+type field uint8
+
+const (
+	fieldTime field = iota
+	fieldStart
+	fieldDate
+	fieldSource
+	fieldNetwork
+	fieldLocal
+	fieldPort
+
+	fieldSrc
+	fieldSrcIP
+	fieldSrcPort
+	fieldDst
+	fieldDstIP
+	fieldDstPort
+	fieldFailed
+
+	fieldKind
+	fieldEnd
+	fieldAddress
+	fieldWorkload
+	fieldService
+	fieldRole
+	fieldUntilReleased
+	fieldName
+	fieldNode
+	fieldBackend
+	fieldBackendPort
+	fieldEffectiveFrom
+
+	fieldCount
+)
+
+// fieldNames gives each field's own name, then what other tools call it. Where a row
+// has several of them, the earliest in the list is read.
+var fieldNames = [fieldCount][]string{
+	fieldTime:    {"time", "timestamp", "ts", "datetime", "event_time"},
+	fieldStart:   {"start", "start_time", "started_at"},
+	fieldDate:    {"date"},
+	fieldSource:  {"source"},
+	fieldNetwork: {"network"},
+	fieldLocal:   {"local"},
+	fieldPort:    {"port"},
+
+	fieldSrc:     {"src"},
+	fieldSrcIP:   {"src_ip", "source_ip", "src_addr", "src_address", "source_addr", "source_address", "saddr", "client_ip", "id.orig_h"},
+	fieldSrcPort: {"src_port", "source_port", "sport", "client_port", "id.orig_p"},
+	fieldDst:     {"dst", "dest", "destination"},
+	fieldDstIP: {"dst_ip", "dest_ip", "destination_ip", "dst_addr", "dst_address", "dest_addr", "dest_address",
+		"destination_addr", "destination_address", "daddr", "server_ip", "id.resp_h"},
+	fieldDstPort: {"dst_port", "dest_port", "destination_port", "dport", "server_port", "id.resp_p"},
+	fieldFailed:  {"failed"},
+
+	fieldKind:          {"kind", "event", "event_type", "type", "action"},
+	fieldEnd:           {"end", "end_time", "ended_at", "until", "released_at"},
+	fieldAddress:       {"address", "ip", "ip_address", "addr", "prefix", "cidr"},
+	fieldWorkload:      {"workload", "workload_id"},
+	fieldService:       {"service", "service_name"},
+	fieldRole:          {"role"},
+	fieldUntilReleased: {"until_released"},
+	fieldName:          {"name"},
+	fieldNode:          {"node", "node_name"},
+	fieldBackend:       {"backend"},
+	fieldBackendPort:   {"backend_port"},
+	fieldEffectiveFrom: {"effective_from"},
+}
+
+func (f field) String() string { return fieldNames[f][0] }
+
+// A column is a name as a file writes it, and what it means.
+type column struct {
+	name string
+	// plain is the name's letters and digits, in lower case.
+	plain string
+	// rank is the name's place in its field's list, from 1. It is 0 if no field has it.
+	rank  uint8
+	field field
+}
+
+var knownColumns = func() map[string]column {
+	known := map[string]column{}
+	for f, names := range fieldNames {
+		for i, name := range names {
+			known[plainName(name)] = column{rank: uint8(i + 1), field: field(f)}
+		}
+	}
+	return known
+}()
+
+// columnNamed takes "Src IP", "src-ip" and "srcIP" for src_ip.
+func columnNamed(name string) column {
+	plain := plainName(name)
+	c := knownColumns[plain]
+	c.name, c.plain = strings.Clone(strings.TrimSpace(name)), plain
+	return c
+}
+
+func plainName(name string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, name)
+}
+
+// maxIgnored bounds the ignored fields that a note names.
+const maxIgnored = 30
+
+// ignored is the names of fields that had no effect, in the order first seen.
+type ignored []string
+
+func (i *ignored) add(names ...string) {
+	for _, name := range names {
+		if len(*i) < maxIgnored && name != "" && !slices.Contains(*i, name) {
+			*i = append(*i, name)
+		}
+	}
+}

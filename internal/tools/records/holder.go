@@ -1,0 +1,136 @@
+package records
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A holderKind is what Hubble says that an address is. An earlier kind is surer.
+type holderKind uint8
+
+const (
+	podHolder holderKind = iota
+	serviceHolder
+	// borrower is a pod's identity on an address that is not its own. That is how
+	// Cilium's layer 7 proxy calls from a node, and those calls are not the node's.
+	borrower
+	nodeHolder
+	apiServerHolder
+	dnsHolder
+	noHolder
+)
+
+// A holder is what an event names at one of its addresses.
+type holder struct {
+	holderID
+	service serviceName
+}
+
+type holderID struct {
+	kind     holderKind
+	workload string
+}
+
+// A serviceName has a rank, and the lowest that any event gives a holder is used.
+type serviceName struct {
+	rank int
+	name string
+}
+
+// byWorkload is the rank of a name that needs no guessing.
+const byWorkload = 0
+
+func named(kind holderKind, workload, service string) holder {
+	return holder{holderID{kind, workload}, serviceName{byWorkload, service}}
+}
+
+func inNamespace(namespace, name string) string {
+	if namespace == "" {
+		return name
+	}
+	return namespace + "/" + name
+}
+
+// holder names one end of an event, given the Service and the DNS names that Hubble
+// found for it, and the node that reported it.
+func (e *hubbleEndpoint) holder(service hubbleService, dnsNames []string, node string) holder {
+	hasLabel := func(prefix string) bool {
+		return slices.ContainsFunc(e.Labels, func(label string) bool { return strings.HasPrefix(label, prefix) })
+	}
+	switch onHost := hasLabel("reserved:host"); {
+	case e.Pod != "":
+		service := e.podService()
+		service.name = inNamespace(e.Namespace, service.name)
+		return holder{holderID{podHolder, inNamespace(e.Namespace, e.Pod)}, service}
+	case onHost && node != "":
+		name := "node:" + node[strings.LastIndexByte(node, '/')+1:] // A cluster's name may come first.
+		return named(nodeHolder, name, name)
+	case hasLabel("reserved:kube-apiserver"):
+		return named(apiServerHolder, "kube-apiserver", "kube-apiserver")
+	case onHost || hasLabel("reserved:remote-node"):
+		// A Service here is a node port, and the address is still the node's.
+	case service.Name != "":
+		name := inNamespace(service.Namespace, service.Name)
+		return named(serviceHolder, name+".svc", name)
+	case hasLabel("k8s:") && !hasLabel("reserved:"):
+		return holder{holderID: holderID{kind: borrower}}
+	case len(dnsNames) > 0:
+		// Of several names, nothing shows which was called.
+		name := strings.Join(slices.Compact(slices.Sorted(slices.Values(dnsNames))), "+")
+		if api.CheckName("name", name) == nil {
+			return named(dnsHolder, name, name)
+		}
+	}
+	return holder{holderID: holderID{kind: noHolder}}
+}
+
+var serviceLabels = []string{"k8s:app.kubernetes.io/name=", "k8s:app=", "k8s:k8s-app="}
+
+// podService names a pod's service after its workload, a label, or else the pod itself.
+func (e *hubbleEndpoint) podService() serviceName {
+	// A ReplicaSet's name changes with each rollout.
+	if len(e.Workloads) > 0 && e.Workloads[0].Name != "" && e.Workloads[0].Kind != "ReplicaSet" {
+		return serviceName{byWorkload, e.Workloads[0].Name}
+	}
+	for i, key := range serviceLabels {
+		for _, label := range e.Labels {
+			if name, ok := strings.CutPrefix(label, key); ok && name != "" {
+				return serviceName{1 + i, name}
+			}
+		}
+	}
+	return serviceName{1 + len(serviceLabels), e.Pod}
+}
+
+// Kubernetes draws the parts that it adds to a name from these characters.
+const generated = `[bcdfghjklmnpqrstvwxz2456789]`
+
+// generatedNames match a pod's name. The first group is what it shares with the other
+// pods of its controller, and the second is the workload's name.
+var generatedNames = []*regexp.Regexp{
+	// A Deployment adds a template's hash, and a CronJob a count of minutes.
+	regexp.MustCompile(`^((.+)-(?:[456789bcdf]{4,10}|[0-9a-f]{7,10}|` + generated + `{8,10}))-[a-z0-9]{5}$`),
+	// A DaemonSet or a Job adds only the random part, and a StatefulSet a number.
+	regexp.MustCompile(`^((.+))-(?:` + generated + `{5}|\d+)$`),
+}
+
+// cutName matches a name whose start was cut to fit the random part within 63 bytes.
+var cutName = regexp.MustCompile(`^((.+?)(?:-[456789bcdf]{0,10})?)` + generated + `{5}$`)
+
+// parsePodName splits NAMESPACE/POD if a controller made the name. Both results keep the namespace.
+func parsePodName(pod string) (siblings, workload string, ok bool) {
+	const maxNameBytes = 63
+	patterns := generatedNames
+	if len(pod)-strings.IndexByte(pod, '/')-1 == maxNameBytes {
+		patterns = append(slices.Clip(patterns), cutName)
+	}
+	for _, pattern := range patterns {
+		if m := pattern.FindStringSubmatch(pod); m != nil {
+			return m[1], m[2], true
+		}
+	}
+	return "", "", false
+}

@@ -1,0 +1,68 @@
+package records
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// These are the plain names of a request's members that are no field of a row.
+var (
+	requestMembers = []string{"flows", "events", "run", "seq"}
+	// statements are about the sender, and an import makes its own.
+	statements = []string{"completebefore", "now", "last", "clock", "lost", "instance", "watchingsince", "blind"}
+)
+
+// isRequest reports whether o is the body of a request, which may be a heartbeat.
+func (o *object) isRequest() bool {
+	if strings.HasPrefix(o.other("flows"), "[") || strings.HasPrefix(o.other("events"), "[") {
+		return true
+	}
+	foreign := func(m member) bool {
+		return !slices.Contains(requestMembers, m.plain) && !slices.Contains(statements, m.plain)
+	}
+	return o.has(fieldSource) && !o.has(fieldTime) && !o.isEvent() && !slices.ContainsFunc(o.others, foreign)
+}
+
+func (p *parser) addRequest(o *object, line int, columns map[string]*column) error {
+	from := origin{o.take(fieldSource), o.take(fieldNetwork), o.take(fieldLocal)}
+	seq, err := strconv.ParseUint(cmp.Or(unquote(o.other("seq")), "0"), 10, 64)
+	if err != nil {
+		return fmt.Errorf("seq %.40s is not a whole number", o.other("seq"))
+	}
+	batch := namedBatch{name: batchName{strings.Clone(string(from.source)), strings.Clone(unquote(o.other("run"))), seq}, line: line}
+	err = cmp.Or(
+		p.addList(o, "flows", columns, func(r *row) error { return p.addFlow(&batch.flows, r, from) }),
+		p.addList(o, "events", columns, func(r *row) error { return p.addEvent(r, from) }))
+	if len(batch.flows) > 0 {
+		p.requests = append(p.requests, batch)
+	}
+	p.noteUnread(&o.row)
+	o.others = slices.DeleteFunc(o.others, func(m member) bool { return slices.Contains(requestMembers, m.plain) })
+	return cmp.Or(err, p.noteOthers(o, nil))
+}
+
+// addList gives each row of one of a request's lists to add.
+func (p *parser) addList(request *object, name string, columns map[string]*column, add func(*row) error) error {
+	list := request.other(name)
+	switch {
+	case list == "":
+		return nil
+	case list[0] != '[':
+		return fmt.Errorf("%s must be a list, and is %.40s", name, list)
+	}
+	r := newObjectReader([]byte(list), columns)
+	_, err := r.ReadToken()
+	var o object
+	for i := 0; err == nil && r.PeekKind() != ']'; i++ {
+		if err = r.read(&o); err == nil {
+			err = p.noteOthers(&o, add(&o.row))
+		}
+		if err != nil {
+			return fmt.Errorf("%s[%d]: %w", name, i, err)
+		}
+	}
+	return err
+}

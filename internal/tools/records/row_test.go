@@ -1,0 +1,167 @@
+package records
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const (
+	fleetCSV = `kind,time,end,address,workload,service,until_released,name,node,source,network,local,src,dst,failed
+acquire,1714532400,1714532460,10.244.0.7,u1,cart,TRUE,cart-7f9c,n1,kube-east,east,10.244.0.0/16 fd00::/8
+acquire,1714532400,,203.0.113.0/24,pay,pay
+,1714532401,,,,,,,,,east,"fd00::/8,10.244.0.0/16",10.244.0.7:1,203.0.113.9:443,yes
+,1714532402,,,,,,,,,,,10.0.0.1:1,203.0.113.9:443,0
+`
+	fleetJSON = `{"source":"kube-east","network":"east","local":["10.244.0.0/16","fd00::/8"],"events":[
+	{"kind":"acquire","time":1714532400,"address":"10.244.0.7","workload":"u1","service":"cart","until_released":true,"name":"cart-7f9c","node":"n1"},
+	{"kind":"release","time":1714532460,"address":"10.244.0.7","workload":"u1"}]}
+{"kind":"acquire","time":1714532400,"address":"203.0.113.0\/24","workload":"pay","service":"pay","end":null}
+{"time":1714532402,"src":"10.0.0.1:1","dst":"203.0.113.9:443","failed":false}
+{"time":1714532401,"src":"10.244.0.7:1","dst":"203.0.113.9:443","failed":true,"network":"east","local":["10.244.0.0/16","fd00::/8"]}
+`
+)
+
+// scopesOf lists each batch's scope, then each event's.
+func scopesOf(t *testing.T, set *Set) string {
+	t.Helper()
+	var all []string
+	add := func(scope any, err error) {
+		all = append(all, fmt.Sprint(scope))
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, b := range set.Files[0].Batches {
+		add(b.Scope.API())
+	}
+	_, events := contents(t, set)
+	for _, e := range events {
+		add(e.Scope.API())
+	}
+	return strings.Join(all, "")
+}
+
+func TestFailuresRangesNetworksAndSourcesAreTheSameInCSVAndJSON(t *testing.T) {
+	fromCSV, fromJSON := mustLoad(t, fleetCSV, Options{}), mustLoad(t, fleetJSON, Options{})
+	flows, events := contents(t, fromCSV)
+	if otherFlows, otherEvents := contents(t, fromJSON); !reflect.DeepEqual(flows, otherFlows) || !reflect.DeepEqual(events, otherEvents) {
+		t.Fatalf("CSV gave %v and %v, and JSON %v and %v", flows, events, otherFlows, otherEvents)
+	}
+	if len(flows) != 2 || flows[0].Failed || !flows[1].Failed || fromCSV.Files[0].ID != fromJSON.Files[0].ID {
+		t.Errorf("got %v", flows)
+	}
+	var got []string
+	for _, record := range events {
+		e := record.Event
+		got = append(got, fmt.Sprintf("%s %s %d %v %v %q %q", record.Source, e.Kind, e.Time.Minute(), e.Range(), e.UntilReleased, e.Name, e.Node))
+	}
+	want := []string{`kube-east acquire 0 10.244.0.7/32 true "cart-7f9c" "n1"`, `kube-east release 1 10.244.0.7/32 false "" ""`, `import acquire 0 203.0.113.0/24 false "" ""`}
+	if !slices.Equal(got, want) || !fromCSV.NamesSources || !fromJSON.NamesSources || len(fromCSV.Notes())+len(fromJSON.Notes()) > 0 {
+		t.Errorf("got %q, with the notes %q and %q", got, fromCSV.Notes(), fromJSON.Notes())
+	}
+	const shared, east = "{ []}", "{east [10.244.0.0/16 fd00::/8]}"
+	if got := scopesOf(t, fromCSV); got != shared+east+east+east+shared {
+		t.Errorf("got the scopes %s", got)
+	}
+}
+
+func TestOptionsGiveTheScopeOfRowsThatNameNone(t *testing.T) {
+	var opts Options
+	if err := opts.SetScope("west", []string{"10.244.0.0/17", "10.244.128.0/17"}); err != nil {
+		t.Fatal(err)
+	}
+	opts.HubbleLeases = true
+	const west, east = "{west [10.244.0.0/16]}", "{east [10.244.0.0/16]}"
+	for text, want := range map[string]string{
+		flowsCSV:  west,
+		leasesCSV: west + west + west,
+		strings.Replace(flow1, "{", `{"network":"east",`, 1): east,
+		hubbleEvent(1, client, server, call, "SYN"):          strings.Repeat(west, 5),
+	} {
+		if got := scopesOf(t, mustLoad(t, text, opts)); got != want {
+			t.Errorf("%s: got %s, want %s", text, got, want)
+		}
+	}
+	if opts.SetScope("west", nil) == nil || opts.SetScope("west", []string{"10.0.0.1"}) == nil {
+		t.Error("a network without good ranges was taken")
+	}
+}
+
+// Otherwise the second of two such files would be taken for a repeat of the first.
+func TestFailuresAndNetworksArePartOfAFilesID(t *testing.T) {
+	ids := map[string]bool{}
+	for _, more := range []string{"", `"failed":true,`, `"network":"east","local":"10.0.0.0/8",`, `"network":"west","local":"10.0.0.0/8",`} {
+		ids[mustLoad(t, strings.Replace(flow1, "{", "{"+more, 1), Options{}).Files[0].ID] = true
+	}
+	if len(ids) != 4 {
+		t.Fatalf("got %v", ids)
+	}
+}
+
+func TestAMisspeltNetworkIsNoted(t *testing.T) {
+	notes := mustLoad(t, strings.Replace(fleetCSV, ",,east,", ",,East,", 1), Options{}).Notes()
+	if len(notes) != 1 || !strings.Contains(notes[0], `["East"]`) {
+		t.Fatalf("got %q", notes)
+	}
+}
+
+func TestATableOfWholeLeasesNeedsNoKind(t *testing.T) {
+	_, events := contents(t, mustLoad(t, "Start,End,IP,Workload,Service\n1714532400,1714532409,10.0.0.7,j1,job\n1714532410,,10.0.0.7,c1,cart\n", Options{}))
+	var got []string
+	for _, e := range events {
+		got = append(got, fmt.Sprint(e.Event.Kind, " ", e.Event.Time.Second(), " ", e.Event.Workload))
+	}
+	if want := []string{"acquire 0 j1", "release 9 j1", "acquire 10 c1"}; !slices.Equal(got, want) {
+		t.Fatalf("got %q", got)
+	}
+}
+
+func TestEveryFieldWithNoEffectIsNoted(t *testing.T) {
+	for text, want := range map[string]ignored{
+		`{"ts":1,"Bytes":9,"service":"x","end":1714532409,"meta":{},` + flow1[1:]:          {"end", "service", "Bytes", "meta", "ts"},
+		"ts,Bytes,service,time,src,dst\n1,9,x,1714532401,10.0.0.1:1,10.0.0.2:2":            {"ts", "Bytes", "service"},
+		`{"source":"p","lost":3,"flows":[{"proto":"tcp",` + flow1[1:] + `]}`:               {"proto", "lost"},
+		`{"kind":"release","time":1714532401,"address":"::1","workload":"w","why":"OOM"}`:  {"why"},
+		`{"kind":"release","time":1714532401,"address":"::1","workload":"w","service":""}`: nil,
+	} {
+		if got := mustLoad(t, text, Options{}).Files[0].Ignored; !slices.Equal(got, want) {
+			t.Errorf("%s: got %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestAFileWithBothDirectionsIsRefused(t *testing.T) {
+	rows := func(n int, format string) string {
+		var b strings.Builder
+		for i := range n {
+			fmt.Fprintf(&b, "1714532401,"+format+"\n", fmt.Sprintf("10.0.%d.1:%d", i/1000, 40000+i%1000))
+		}
+		return b.String()
+	}
+	const header, call, answer = "time,src,dst\n", "%s,10.1.0.2:5432", "10.1.0.2:5432,%s"
+	for name, tc := range map[string]struct {
+		text           string
+		refused, noted bool
+	}{
+		"one connection":         {text: rows(1, call) + rows(1, answer), refused: true},
+		"far apart":              {text: rows(3*maxSampled, call) + rows(3*maxSampled, answer), refused: true},
+		"one among many":         {text: rows(100, call) + rows(1, answer), noted: true},
+		"peers on one port":      {text: "1714532401,10.0.0.1:123,10.0.0.2:123\n1714532401,10.0.0.2:123,10.0.0.1:123\n"},
+		"each calls the other":   {text: "1714532401,10.0.0.1:40000,10.0.0.2:80\n1714532401,10.0.0.2:40000,10.0.0.1:80\n"},
+		"one reported ten times": {text: strings.Repeat(rows(1, call), 10)},
+	} {
+		set, err := loadText(header+tc.text, Options{})
+		if (err != nil) != tc.refused || err != nil && !strings.Contains(err.Error(), "both directions") {
+			t.Errorf("%s: got %v", name, err)
+		}
+		if err == nil {
+			if (len(set.Notes()) > 0) != tc.noted {
+				t.Errorf("%s: got the notes %q", name, set.Notes())
+			}
+			set.Close()
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package records
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A tenure is the time between the first and last sightings of a holder at an address.
+type tenure struct {
+	first, last int64
+	service     serviceName
+}
+
+// tenures holds those of each address, by holder.
+type tenures map[netip.Addr]map[holderID]tenure
+
+// sight notes that an event named a holder at an address.
+func (t *tenures) sight(address netip.Addr, at int64, h holder) error {
+	if h.kind == noHolder {
+		return nil
+	}
+	changed := t.add(address.Unmap(), h.holderID, tenure{at, at, h.service})
+	if !changed || h.kind == borrower {
+		return nil
+	}
+	return cmp.Or(api.CheckName("the name", h.workload), api.CheckName("the service", h.service.name))
+}
+
+// add reports whether the holder or its service's name is new.
+func (t *tenures) add(address netip.Addr, id holderID, seen tenure) bool {
+	if *t == nil {
+		*t = tenures{}
+	}
+	if (*t)[address] == nil {
+		(*t)[address] = map[holderID]tenure{}
+	}
+	known, ok := (*t)[address][id]
+	if ok {
+		seen.first, seen.last = min(seen.first, known.first), max(seen.last, known.last)
+		if cmp.Or(cmp.Compare(known.service.rank, seen.service.rank), cmp.Compare(known.service.name, seen.service.name)) < 0 {
+			seen.service = known.service
+		}
+	}
+	(*t)[address][id] = seen
+	return !ok || seen.service != known.service
+}
+
+func (t *tenures) merge(other tenures) {
+	for address, holders := range other {
+		for id, seen := range holders {
+			t.add(address, id, seen)
+		}
+	}
+}
+
+// leases claims only the time for which each holder surely had its address. One
+// that overlaps a surer holder gets none. Neither do equals that overlap, which
+// are counted as disputed.
+func (t tenures) leases() (events []api.Event, disputed int) {
+	t.namePods()
+	for _, address := range slices.SortedFunc(maps.Keys(t), netip.Addr.Compare) {
+		ids := slices.SortedFunc(maps.Keys(t[address]), func(a, b holderID) int {
+			return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.workload, b.workload))
+		})
+		for _, id := range ids {
+			switch own, rival := t[address][id], t.surestRival(address, id); {
+			case id.kind == borrower || rival < id.kind:
+			case rival == id.kind:
+				disputed++
+			default:
+				events = append(events,
+					api.Event{Kind: api.Acquire, Time: time.Unix(0, own.first), Address: address, Workload: id.workload, Service: own.service.name},
+					api.Event{Kind: api.Release, Time: time.Unix(0, own.last+1), Address: address, Workload: id.workload})
+			}
+		}
+	}
+	return events, disputed
+}
+
+func (t tenures) surestRival(address netip.Addr, id holderID) holderKind {
+	own, surest := t[address][id], noHolder
+	for otherID, other := range t[address] {
+		// A proxy's connections are on the node's address for longer than Hubble shows whose they are.
+		if otherID != id && (other.first <= own.last && own.first <= other.last || otherID.kind == borrower && id.kind == nodeHolder) {
+			surest = min(surest, otherID.kind)
+		}
+	}
+	return surest
+}
+
+// namePods gives the pods of one workload one service. Hubble names the workload
+// only for pods on the reporting node, so the others take it from a sibling, or
+// else from their own names.
+func (t tenures) namePods() {
+	ofSiblings := map[string]string{}
+	t.eachGeneratedPod(func(siblings, _ string, seen *tenure) {
+		if known, ok := ofSiblings[siblings]; seen.service.rank == byWorkload && (!ok || seen.service.name < known) {
+			ofSiblings[siblings] = seen.service.name
+		}
+	})
+	t.eachGeneratedPod(func(siblings, workload string, seen *tenure) {
+		if seen.service.rank != byWorkload {
+			seen.service.name = cmp.Or(ofSiblings[siblings], workload)
+		}
+	})
+}
+
+// eachGeneratedPod calls visit with what parsePodName finds. It may change the tenure.
+func (t tenures) eachGeneratedPod(visit func(siblings, workload string, seen *tenure)) {
+	for _, holders := range t {
+		for id, seen := range holders {
+			if siblings, workload, ok := parsePodName(id.workload); ok && id.kind == podHolder {
+				visit(siblings, workload, &seen)
+				holders[id] = seen
+			}
+		}
+	}
+}
