@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -84,6 +85,13 @@ type BlastAnswer struct {
 	TotalFailing int       `json:"total_failing"`
 	UnreadySince time.Time `json:"unready_since,omitzero"`
 	Suggestions  []string  `json:"suggestions,omitempty"`
+}
+
+// HasCallers reports whether anyone was seen to call the service in the range. Possible
+// and quiet callers were not.
+func (a *BlastAnswer) HasCallers() bool {
+	called := func(d Dependent) bool { return d.Depth == 1 && d.Flows > 0 }
+	return slices.ContainsFunc(a.Confirmed, called) || slices.ContainsFunc(a.Doubtful, called)
 }
 
 // A Depth counts the callers that are so many calls away.

@@ -27,6 +27,8 @@ type Query struct {
 	// BaseFrom, BaseTo and Factor are for [Client.Changes].
 	BaseFrom, BaseTo time.Time
 	Factor           float64
+	// Network is for [Client.History].
+	Network string
 }
 
 // Values returns the query as URL parameters.
@@ -39,6 +41,7 @@ func (q Query) Values() url.Values {
 	}
 	set(q.Caller != "", "caller", q.Caller)
 	set(q.Callee != "", "callee", q.Callee)
+	set(q.Network != "", "network", q.Network)
 	set(q.Since != 0, "since", q.Since.String())
 	set(q.Limit != 0, "limit", strconv.Itoa(max(q.Limit, 0)))
 	set(q.Points != 0, "points", strconv.Itoa(q.Points))
@@ -110,7 +113,12 @@ func (c *Client) Services(ctx context.Context, part string, limit int) (api.Serv
 
 // Whois returns who held an address at a time, or now if at is zero.
 func (c *Client) Whois(ctx context.Context, address netip.Addr, at time.Time) (api.WhoisAnswer, error) {
-	v := url.Values{"address": {address.String()}}
+	return c.WhoisIn(ctx, "", address, at)
+}
+
+// WhoisIn is like [Client.Whois] within one network, which may be [api.SharedNetwork].
+func (c *Client) WhoisIn(ctx context.Context, network string, address netip.Addr, at time.Time) (api.WhoisAnswer, error) {
+	v := Query{Network: network}.with("address", address.String())
 	setTime(v, "at", at)
 	return get[api.WhoisAnswer](ctx, c, "/v1/whois", v)
 }

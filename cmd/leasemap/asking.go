@@ -24,9 +24,9 @@ type reply struct {
 	doubt  error
 }
 
-// covered is the reply for an answer about a range.
-func covered(answer any, c api.Coverage, page func(*report.Page)) reply {
-	return reply{answer, page, doubtIf(c.Stale || c.Partial, errIncomplete)}
+// covered is the reply for an answer about a range, which is empty if it found nothing.
+func covered(answer any, c api.Coverage, empty bool, page func(*report.Page)) reply {
+	return reply{answer, page, doubtOf(c, empty)}
 }
 
 // A question is asked once, or again and again under --watch.

@@ -79,6 +79,28 @@ func TestDoubtfulAnswerIsPrintedAndHasItsOwnExitCode(t *testing.T) {
 	}
 }
 
+func TestFindingNothingUnderAWarningIsNoAllClear(t *testing.T) {
+	for line, path := range map[string]string{
+		"callers checkout": "/v1/edges", "callees checkout": "/v1/edges", "blast checkout": "/v1/blast",
+		"hops": "/v1/hops", "changes checkout": "/v1/changes", "explain cart checkout": "/v1/explain",
+	} {
+		for code, doubted := range map[api.WarningCode]bool{"": false, api.WarnUnknownService: false, api.WarnNotObserved: true, api.WarnLeasesPending: true} {
+			empty := api.ChangesAnswer{Coverage: api.Coverage{WatchedSeconds: 300}, BaseWatchedSeconds: 300}
+			if code != "" {
+				empty.Warnings = []api.Warning{{Code: code}}
+			}
+			var answer any = empty.Coverage
+			if path == "/v1/changes" {
+				answer = empty
+			}
+			_, out, err := runAgainst(t, map[string][]any{path: {answer}}, strings.Fields(line)...)
+			if errors.Is(err, errIncomplete) != doubted || strings.Contains(out, "NOT AN ALL-CLEAR") != (code != "") {
+				t.Errorf("%s under %q ended with %v after:\n%s", line, code, err, out)
+			}
+		}
+	}
+}
+
 func TestFlagsBecomeParameters(t *testing.T) {
 	for line, want := range map[string]string{
 		"callers checkout --json":                                       "/v1/edges?callee=checkout",
@@ -86,9 +108,11 @@ func TestFlagsBecomeParameters(t *testing.T) {
 		"callees checkout --json --to-time 2027-01-05T04:00:00+01:00":   "/v1/edges?caller=checkout&to=2027-01-05T03%3A00%3A00Z",
 		"hops --callee edge-gw":                                         "/v1/hops?callee=edge-gw&limit=20",
 		"blast checkout --depth 2":                                      "/v1/blast?depth=2&limit=20&service=checkout",
-		"changes checkout --factor 3":                                   "/v1/changes?callee=checkout&factor=3&limit=0",
+		"changes checkout --factor 3":                                   "/v1/changes?callee=checkout&factor=3&limit=20",
 		"explain cart checkout":                                         "/v1/explain?callee=checkout&caller=cart&limit=10",
 		"whois [2001:db8::2]:443 --at 2027-01-05T03:00:00.000000001Z":   "/v1/whois?address=2001%3Adb8%3A%3A2&at=2027-01-05T03%3A00%3A00.000000001Z",
+		"whois 10.4.0.7 --network east":                                 "/v1/whois?address=10.4.0.7&network=east",
+		"whois 10.4.0.7 --network east --timeline":                      "/v1/whois/history?address=10.4.0.7&network=east",
 		"whois 10.4.0.7 --since 1h":                                     "/v1/whois/history?address=10.4.0.7&since=1h0m0s",
 		"sources list --kind flows --state silent":                      "/v1/sources?kind=flows&limit=20&state=silent",
 		"export --blast checkout --from 2027-01-05T03:00:00Z --depth 1": "/v1/blast?depth=1&from=2027-01-05T03%3A00%3A00Z&limit=0&service=checkout",

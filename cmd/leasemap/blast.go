@@ -17,14 +17,14 @@ func newBlastCommand() *cobra.Command {
 		Aliases: []string{"blast-radius"},
 		Short:   "Show what else breaks if a service fails",
 		Long: `Show the services that call one, directly or through others, each with a path.
-Those reached only through an unconfirmed or possible call are listed apart.` + incompleteHelp,
+Those reached only through an unconfirmed, possible or quiet call are listed apart.` + incompleteHelp,
 		Example: "  leasemap blast checkout --depth 2",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
 				q := f.query("", "", f.rows())
 				q.Depth = depth
 				a, err := c.Blast(ctx, args[0], q)
-				return covered(a, a.Coverage, func(p *report.Page) { p.Blast(&a) }), err
+				return covered(a, a.Coverage, !a.HasCallers(), func(p *report.Page) { p.Blast(&a) }), err
 			})
 		},
 	}

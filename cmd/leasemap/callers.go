@@ -14,13 +14,15 @@ const statesHelp = `
 
   final        the count will never change
   provisional  the call is real, but late leases or flows may change its count
-  unconfirmed  a new call, or the ghost of an address's previous tenant; marked "?"`
+  unconfirmed  a new call, or the ghost of an address's previous tenant; marked "?"
+  failing      at least 5% of its flows were refused or had no answer; marked "!"`
 
 func newCallersCommand() *cobra.Command {
 	return sideCommand(report.Callers, &cobra.Command{
 		Use:   "callers SERVICE",
 		Short: "Show who calls a service, and how sure that is",
 		Long: "Show who calls a service, busiest first, with proxies and gateways looked through." + statesHelp + `
+  quiet        it called in the hour before the range, and not in it; marked "?"
   possible     its flows stopped at a middlebox that relays to the service; marked "?"` + incompleteHelp,
 		Example: `  leasemap callers checkout
   leasemap callers checkout --watch --since 1m
@@ -57,7 +59,7 @@ func sideCommand(side report.Side, cmd *cobra.Command) *cobra.Command {
 			if err == nil && !f.json && edges.Total > 0 {
 				series = trends(ctx, c, q, edges.Coverage)
 			}
-			return covered(edges, edges.Coverage, func(p *report.Page) { p.Edges(args[0], side, &edges, series) }), err
+			return covered(edges, edges.Coverage, side.FoundNone(&edges), func(p *report.Page) { p.Edges(args[0], side, &edges, series) }), err
 		})
 	}
 	return cmd

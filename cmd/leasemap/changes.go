@@ -19,7 +19,8 @@ func newChangesCommand() *cobra.Command {
 		Use:   "changes [SERVICE]",
 		Short: "Show the edges that are new, gone or sharply changed",
 		Long: `Compare the edges in a range with those in an earlier one, by default the one just
-before it. SERVICE is short for --callee; with neither end named, the whole fleet is compared.` + incompleteHelp,
+before it. SERVICE is short for --callee; with neither end named, the whole fleet is compared.
+Changes that late leases could still undo are listed apart, and so are failing calls.` + incompleteHelp,
 		Example: `  leasemap changes checkout
   leasemap changes --caller checkout --base-from 25h --base-to 24h`,
 		Args:              cobra.MaximumNArgs(1),
@@ -33,12 +34,9 @@ before it. SERVICE is short for --callee; with neither end named, the whole flee
 			}
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
 				q := f.query(ends.caller, ends.callee, f.rows())
-				if ends != (endFlags{}) {
-					q.Limit = f.splitRows()
-				}
 				q.BaseFrom, q.BaseTo, q.Factor = baseFrom.Time, baseTo.Time, factor
 				a, err := c.Changes(ctx, q)
-				return covered(a, a.Coverage, func(p *report.Page) { p.Changes(ends.caller, ends.callee, &a) }), err
+				return covered(a, a.Coverage, report.CountChanges(&a) == 0, func(p *report.Page) { p.Changes(ends.caller, ends.callee, &a) }), err
 			})
 		},
 	}

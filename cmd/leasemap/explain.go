@@ -23,7 +23,7 @@ addresses and why each had no owner.` + incompleteHelp,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
 				a, err := c.Explain(ctx, during.query(args[0], args[1], samples))
-				return covered(a, a.Coverage, func(p *report.Page) { p.Explain(args[0], args[1], &a) }), err
+				return covered(a, a.Coverage, len(a.Edges)+len(a.Samples) == 0, func(p *report.Page) { p.Explain(args[0], args[1], &a) }), err
 			})
 		},
 	}

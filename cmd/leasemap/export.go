@@ -61,7 +61,7 @@ func (f *exportFlags) export(cmd *cobra.Command) error {
 		if err := write(graph, cmd.OutOrStdout()); err != nil {
 			return err
 		}
-		return doubtIf(graph.Stale || graph.Partial, errIncomplete)
+		return doubtOf(graph.Coverage, graph.Empty())
 	})
 }
 

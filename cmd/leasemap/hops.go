@@ -22,7 +22,7 @@ func newHopsCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
 				a, err := c.Hops(ctx, f.query(ends.caller, ends.callee, f.rows()))
-				return covered(a, a.Coverage, func(p *report.Page) { p.Hops(ends.caller, ends.callee, &a) }), err
+				return covered(a, a.Coverage, a.Total == 0, func(p *report.Page) { p.Hops(ends.caller, ends.callee, &a) }), err
 			})
 		},
 	}

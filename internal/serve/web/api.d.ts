@@ -2,54 +2,67 @@
 // documents each field, and TestTypesMatchTheAPI keeps the two in step.
 declare namespace api {
   type WindowState = "open" | "settled" | "final";
-  type Certainty = "confirmed" | "unconfirmed" | "possible";
+  type Certainty = "confirmed" | "unconfirmed" | "possible" | "quiet";
   type Reason = "never_leased" | "between_tenants" | "two_claims";
 
   interface Warning { code: string; message: string }
-  interface Window { start: string; end: string; state: WindowState; notices: Warning[] }
+  interface Window { start: string; end: string; state: WindowState; unwatched?: boolean; notices: Warning[] }
   interface Coverage {
-    from: string; to: string; as_of: string; stale: boolean; partial: boolean;
+    from: string; to: string; as_of: string; stale: boolean; partial: boolean; watched_seconds: number;
     warnings: Warning[]; windows: Window[];
   }
 
   interface Edge {
-    caller: string; callee: string; via: string[]; flows: number; provisional_flows: number;
+    caller: string; callee: string; via: string[]; flows: number; failed: number; provisional_flows: number;
     provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string;
   }
-  interface Relay { caller: string; callee: string; flows: number; provisional: boolean }
+  interface Relay { caller: string; callee: string; flows: number; failed: number; provisional: boolean }
   interface PossibleCaller { caller: string; via: string }
-  interface LateHop { caller: string; callee: string; flows: number }
+  interface QuietCaller { caller: string; via: string[]; last_seen: string }
+  interface Failing { caller: string; callee: string; flows: number; failed: number; since?: string; last_failed?: string; confirmed: boolean }
+  interface LateHop { caller: string; callee: string; flows: number; failed: number }
   interface EdgesAnswer extends Coverage {
     total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number;
     edges: Edge[]; relays: Relay[]; possible_callers: PossibleCaller[]; late: LateHop[]; suggestions?: string[];
+    quiet_callers: QuietCaller[]; total_quiet: number; failing: Failing[]; total_failing: number; unready_since?: string;
   }
-  interface Hop { caller: string; callee: string; port: number; flows: number; provisional: boolean }
+  interface Hop { caller: string; callee: string; port: number; flows: number; failed: number; provisional: boolean }
   interface HopsAnswer extends Coverage { total: number; flows: number; hops: Hop[] }
 
   interface Service { name: string; role: string }
   interface ServicesAnswer { total: number; services: Service[]; suggestions: string[] }
 
-  interface Point { start: string; end: string; state: WindowState; flows: number }
-  interface Series { caller: string; callee: string; flows: number[] }
+  interface Point { start: string; end: string; state: WindowState; flows: number; failed: number; watched_seconds: number }
+  interface Series { caller: string; callee: string; flows: number[]; failed: number[] }
   interface SeriesAnswer extends Coverage { points: Point[]; series: Series[] }
 
   interface Depth { depth: number; confirmed: number; doubtful: number }
-  interface Dependent { service: string; depth: number; path: string[]; certainty: Certainty; flows: number }
-  interface BlastAnswer extends Coverage { depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[] }
-
-  interface Change { caller: string; callee: string; rate: number; base_rate: number; provisional: boolean; confirmed: boolean }
-  interface ChangesAnswer extends Coverage {
-    base_from: string; base_to: string; total_new: number; total_vanished: number; total_changed: number;
-    new: Change[]; vanished: Change[]; changed: Change[];
+  interface Dependent { service: string; depth: number; path: string[]; certainty: Certainty; flows: number; failed: number }
+  interface BlastAnswer extends Coverage {
+    depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[]; failing: Failing[]; total_failing: number;
   }
 
-  interface Holder { service: string; workload: string; role?: string; from?: string; until?: string; reason?: Reason }
+  interface Change {
+    caller: string; callee: string; flows: number; failed: number; rate: number; base_rate: number;
+    provisional: boolean; confirmed: boolean; in_settled: boolean;
+  }
+  interface DoubtfulChanges { total_new: number; total_vanished: number; total_changed: number; new: Change[]; vanished: Change[]; changed: Change[] }
+  interface ChangesAnswer extends Coverage {
+    base_from: string; base_to: string; base_watched_seconds: number; total_new: number; total_vanished: number; total_changed: number;
+    new: Change[]; vanished: Change[]; changed: Change[]; doubtful: DoubtfulChanges; failing: Failing[]; total_failing: number;
+  }
+
+  interface Holder {
+    service: string; workload: string; role?: string; from?: string; until?: string; reason?: Reason;
+    network?: string; range?: string; name?: string; node?: string;
+  }
   interface Forward { middlebox: string; port: number; backend: string; backend_port: number; evidence: string; since?: string }
-  interface Sample { time: string; src: string; dst: string; source: string; src_holder: Holder; dst_holder: Holder }
-  interface UnownedAddress { address: string; reason: Reason; samples: number }
+  interface Sample { time: string; src: string; dst: string; failed?: boolean; source: string; src_holder: Holder; dst_holder: Holder }
+  interface UnownedAddress { address: string; network?: string; reason: Reason; samples: number }
   interface ExplainAnswer extends Coverage { edges: Edge[]; forwards: Forward[]; samples: Sample[]; unattributed: UnownedAddress[] }
-  interface WhoisAnswer extends Holder { address: string; at: string; settled: boolean; warnings: Warning[] }
-  interface HistoryAnswer { from: string; to: string; settled_before: string; warnings: Warning[]; holders: Holder[] }
+  interface WhoisAnswer extends Holder { address: string; at: string; settled: boolean; warnings: Warning[]; networks: Holder[] }
+  interface NetworkHistory { network?: string; holders: Holder[] }
+  interface HistoryAnswer { from: string; to: string; settled_before: string; warnings: Warning[]; networks: NetworkHistory[] }
 
   interface Source { name: string; kind: string; state: string; progress: string; stated: boolean; idle_seconds: number }
   interface NodeStatus { name: string; address: string; zone: string; state: string; up: boolean; copies: number; leads: number }

@@ -23,21 +23,29 @@ func (s Side) pick(caller, callee string) string {
 	return callee
 }
 
+// FoundNone reports whether an answer has nobody on this side. A middlebox's callees
+// are its relays.
+func (s Side) FoundNone(a *api.EdgesAnswer) bool {
+	return a.Total == 0 && (s == Callers || len(a.Relays) == 0)
+}
+
 // Edges prints a service's callers or callees. The series may be nil.
 func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.SeriesAnswer) {
 	p.open(side.pick("Callers", "Callees")+" of "+service, a.Coverage, a.Suggestions)
+	p.unready(service, a.UnreadySince)
 	if a.Total > 0 {
 		p.line(plain, "%s in %s, %s unconfirmed; %s of flows unattributed",
 			several(a.Flows, "flow"), several(a.Total, "edge"), count(a.Unconfirmed), percent(a.UnattributedFlows, a.Flows))
-	} else if len(a.Relays) == 0 {
+	} else if side.FoundNone(a) {
 		p.nothing(string(side)+"s", a.Coverage)
 	}
+	p.failing(a.Failing, a.TotalFailing, a.Coverage)
 	confirmed, unconfirmed := partition(a.Edges, func(e api.Edge) bool { return e.Confirmed })
-	headers := []string{strings.ToUpper(string(side)), ">FLOWS", ">PER SEC", ">SHARE", "TREND", "STATE", "VIA", "NOTE"}
+	headers := []string{strings.ToUpper(string(side)), ">FLOWS", ">PER SEC", ">SHARE", ">FAILED", "TREND", "STATE", "VIA", "NOTE"}
 	trends := sparklines(series)
 	row := func(e api.Edge) []string {
 		return []string{
-			side.pick(e.Caller, e.Callee), count(e.Flows), averageRate(e.Flows, a.Coverage), percent(e.Flows, a.Flows),
+			side.pick(e.Caller, e.Callee), count(e.Flows), averageRate(e.Flows, a.Coverage), percent(e.Flows, a.Flows), failures(e.Failed),
 			trends[[2]string{e.Caller, e.Callee}], edgeState(e), path(e.Via), edgeNote(e, service, side),
 		}
 	}
@@ -45,6 +53,7 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 	p.section(tabulate(confirmed, headers, row).of(sure), "Confirmed (%s)", count(sure))
 	p.section(tabulate(unconfirmed, headers, row).of(a.Unconfirmed).doubted(),
 		"Unconfirmed (%s): new, or the ghost of an address's previous tenant", count(a.Unconfirmed))
+	p.quietCallers(a)
 	p.possibleCallers(service, a)
 	p.relays(a.Relays)
 	p.late(a.Late)
@@ -83,6 +92,13 @@ func edgeNote(e api.Edge, service string, side Side) string {
 	return ""
 }
 
+func (p *Page) quietCallers(a *api.EdgesAnswer) {
+	t := tabulate(a.QuietCallers, []string{"CALLER", "STATE", "LAST SEEN", "VIA"}, func(c api.QuietCaller) []string {
+		return []string{c.Caller, string(api.Quiet), clock(c.LastSeen, a.To), path(c.Via)}
+	}).of(a.TotalQuiet).doubted()
+	p.section(t, "Quiet callers (%s): seen in the hour before and not since, as happens when a service dies", count(t.total))
+}
+
 func (p *Page) possibleCallers(service string, a *api.EdgesAnswer) {
 	t := tabulate(a.PossibleCallers, []string{"CALLER", "STATE", "STOPPED AT"}, func(c api.PossibleCaller) []string {
 		return []string{c.Caller, string(api.Possible), c.Via}
@@ -91,14 +107,14 @@ func (p *Page) possibleCallers(service string, a *api.EdgesAnswer) {
 }
 
 func (p *Page) relays(relays []api.Relay) {
-	p.section(tabulate(relays, []string{"MIDDLEBOX", "TO", ">FLOWS", "STATE"}, func(r api.Relay) []string {
-		return []string{r.Caller, r.Callee, count(r.Flows), state(true, r.Provisional)}
+	p.section(tabulate(relays, []string{"MIDDLEBOX", "TO", ">FLOWS", ">FAILED", "STATE"}, func(r api.Relay) []string {
+		return []string{r.Caller, r.Callee, count(r.Flows), failures(r.Failed), state(true, r.Provisional)}
 	}), "Relays: what middleboxes sent on, never added to the edges")
 }
 
 func (p *Page) late(hops []api.LateHop) {
-	p.section(tabulate(hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", "VIA"}, func(h api.LateHop) []string {
-		return []string{h.Caller, h.Callee, port(h.Port), count(h.Flows), path(h.Via)}
+	p.section(tabulate(hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", ">FAILED", "VIA"}, func(h api.LateHop) []string {
+		return []string{h.Caller, h.Callee, port(h.Port), count(h.Flows), failures(h.Failed), path(h.Via)}
 	}), "Late: flows that came after their windows closed, in no total above")
 }
 
@@ -115,8 +131,8 @@ func (p *Page) Hops(caller, callee string, a *api.HopsAnswer) {
 	if a.Total == 0 {
 		p.nothing("hops", a.Coverage)
 	}
-	p.section(tabulate(a.Hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", ">PER SEC", "STATE"}, func(h api.Hop) []string {
-		return []string{h.Caller, h.Callee, port(h.Port), count(h.Flows), averageRate(h.Flows, a.Coverage), state(true, h.Provisional)}
+	p.section(tabulate(a.Hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", ">PER SEC", ">FAILED", "STATE"}, func(h api.Hop) []string {
+		return []string{h.Caller, h.Callee, port(h.Port), count(h.Flows), averageRate(h.Flows, a.Coverage), failures(h.Failed), state(true, h.Provisional)}
 	}).of(a.Total), "%s in %s. A provisional hop may be a ghost; only edges are confirmed.", several(a.Flows, "flow"), several(a.Total, "hop"))
 	p.late(a.Late)
 }

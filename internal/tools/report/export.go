@@ -25,15 +25,18 @@ func (g *Graph) writeCSV(w io.Writer) error {
 	for _, warning := range g.Warnings {
 		codes = append(codes, string(warning.Code))
 	}
-	rows := [][]string{{"caller", "callee", "kind", "state", "flows", "via", "port", "unresolved", "from", "to", "warnings"}}
+	rows := [][]string{{"caller", "callee", "kind", "state", "flows", "via", "port", "unresolved", "from", "to", "warnings", "failed", "last_seen"}}
 	for _, l := range g.links {
-		var flows string
+		var flows, failed, lastSeen string
 		if l.flows > 0 {
-			flows = strconv.FormatInt(l.flows, 10)
+			flows, failed = strconv.FormatInt(l.flows, 10), strconv.FormatInt(l.failed, 10)
+		}
+		if !l.lastSeen.IsZero() {
+			lastSeen = exact(l.lastSeen)
 		}
 		rows = append(rows, []string{
 			cell(l.caller), cell(l.callee), l.kind, cell(l.state), flows, cell(path(l.via)), port(l.port),
-			strconv.FormatBool(l.unresolved), exact(g.From), exact(g.To), cell(strings.Join(codes, " ")),
+			strconv.FormatBool(l.unresolved), exact(g.From), exact(g.To), cell(strings.Join(codes, " ")), failed, lastSeen,
 		})
 	}
 	return csv.NewWriter(w).WriteAll(rows)
@@ -59,6 +62,9 @@ func (l link) label() string {
 	var words []string
 	if l.flows > 0 {
 		words = append(words, count(l.flows))
+	}
+	if l.failed > 0 {
+		words = append(words, "("+count(l.failed)+" failed)")
 	}
 	if l.kind == "relay" {
 		words = append(words, "relayed")
@@ -93,7 +99,7 @@ func (g *Graph) writeDOT(w io.Writer) error {
 		switch {
 		case l.state == string(api.Unconfirmed):
 			style = "dashed, arrowhead=empty"
-		case l.state == string(api.Possible):
+		case l.doubtful():
 			style = "dotted, arrowhead=empty"
 		case l.kind == "relay" || l.kind == "late":
 			style = "solid, color=gray"
@@ -119,6 +125,7 @@ type (
 		SecondaryStat string `json:"secondarystat"`
 		Dashes        string `json:"strokeDasharray,omitempty"`
 		Kind          string `json:"detail__kind"`
+		Failed        int64  `json:"detail__failed,omitempty"`
 		Summary       string `json:"detail__summary"`
 	}
 )
@@ -132,7 +139,7 @@ func (g *Graph) writeGrafana(w io.Writer) error {
 	for i, l := range g.links {
 		edge := grafanaEdge{
 			ID: strconv.Itoa(i), Source: l.caller, Target: l.callee,
-			MainStat: l.flows, SecondaryStat: l.state, Kind: l.kind, Summary: l.label(),
+			MainStat: l.flows, SecondaryStat: l.state, Kind: l.kind, Failed: l.failed, Summary: l.label(),
 		}
 		if l.doubtful() {
 			edge.Dashes = "5 5"

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -16,18 +17,20 @@ type Graph struct {
 // A link is an arrow between two services.
 type link struct {
 	caller, callee string
-	// kind is edge, hop, relay, possible or late. Only edges add up with edges, and
+	// kind is edge, hop, relay, possible, quiet or late. Only edges add up with edges, and
 	// hops with hops.
 	kind       string
 	state      string
 	via        []string
 	port       uint16
 	flows      int64 // 0 if it has no count.
+	failed     int64
 	unresolved bool
+	lastSeen   time.Time // Zero if the answer does not give it.
 }
 
 func (l link) doubtful() bool {
-	return l.state == string(api.Unconfirmed) || l.state == string(api.Possible)
+	return l.state == string(api.Unconfirmed) || l.state == string(api.Possible) || l.state == string(api.Quiet)
 }
 
 // warnHidden names a warning of the export's own, since a file has no footer in
@@ -44,17 +47,23 @@ func newGraph(c api.Coverage, hidden int) *Graph {
 	return &Graph{Coverage: c}
 }
 
-// EdgeGraph holds an answer's edges, with its relays, possible callers and late flows.
+// EdgeGraph holds an answer's edges, with its relays, quiet and possible callers, and late flows.
 func EdgeGraph(callee string, a *api.EdgesAnswer) *Graph {
-	g := newGraph(a.Coverage, a.Total-len(a.Edges)+max(a.TotalPossible-len(a.PossibleCallers), 0))
+	g := newGraph(a.Coverage, a.Total-len(a.Edges)+max(a.TotalPossible-len(a.PossibleCallers), 0)+a.TotalQuiet-len(a.QuietCallers))
 	for _, e := range a.Edges {
-		g.links = append(g.links, link{caller: e.Caller, callee: e.Callee, kind: "edge", state: edgeState(e), via: e.Via, flows: e.Flows, unresolved: e.Unresolved})
+		g.links = append(g.links, link{
+			caller: e.Caller, callee: e.Callee, kind: "edge", state: edgeState(e), via: e.Via,
+			flows: e.Flows, failed: e.Failed, unresolved: e.Unresolved, lastSeen: e.LastSeen,
+		})
+	}
+	for _, c := range a.QuietCallers {
+		g.links = append(g.links, link{caller: c.Caller, callee: callee, kind: "quiet", state: string(api.Quiet), via: c.Via, lastSeen: c.LastSeen})
 	}
 	for _, c := range a.PossibleCallers {
 		g.links = append(g.links, link{caller: c.Caller, callee: callee, kind: "possible", state: string(api.Possible), via: []string{c.Via}})
 	}
 	for _, r := range a.Relays {
-		g.links = append(g.links, link{caller: r.Caller, callee: r.Callee, kind: "relay", state: state(true, r.Provisional), flows: r.Flows})
+		g.links = append(g.links, link{caller: r.Caller, callee: r.Callee, kind: "relay", state: state(true, r.Provisional), flows: r.Flows, failed: r.Failed})
 	}
 	g.addLate(a.Late)
 	return g
@@ -64,7 +73,7 @@ func EdgeGraph(callee string, a *api.EdgesAnswer) *Graph {
 func HopGraph(a *api.HopsAnswer) *Graph {
 	g := newGraph(a.Coverage, a.Total-len(a.Hops))
 	for _, h := range a.Hops {
-		g.links = append(g.links, link{caller: h.Caller, callee: h.Callee, kind: "hop", state: state(true, h.Provisional), port: h.Port, flows: h.Flows})
+		g.links = append(g.links, link{caller: h.Caller, callee: h.Callee, kind: "hop", state: state(true, h.Provisional), port: h.Port, flows: h.Flows, failed: h.Failed})
 	}
 	g.addLate(a.Late)
 	return g
@@ -82,9 +91,9 @@ func BlastGraph(a *api.BlastAnswer) *Graph {
 		if len(d.Path) < 2 {
 			continue
 		}
-		l := link{caller: d.Service, callee: d.Path[1], kind: "edge", state: string(d.Certainty), flows: d.Flows}
+		l := link{caller: d.Service, callee: d.Path[1], kind: "edge", state: string(d.Certainty), flows: d.Flows, failed: d.Failed}
 		if d.Flows == 0 {
-			l.kind = "possible"
+			l.kind = string(d.Certainty)
 		}
 		g.links = append(g.links, l)
 	}
@@ -93,8 +102,13 @@ func BlastGraph(a *api.BlastAnswer) *Graph {
 
 func (g *Graph) addLate(hops []api.LateHop) {
 	for _, h := range hops {
-		g.links = append(g.links, link{caller: h.Caller, callee: h.Callee, kind: "late", state: "late", via: h.Via, port: h.Port, flows: h.Flows})
+		g.links = append(g.links, link{caller: h.Caller, callee: h.Callee, kind: "late", state: "late", via: h.Via, port: h.Port, flows: h.Flows, failed: h.Failed})
 	}
+}
+
+// Empty reports whether no link of the graph has flows in the range.
+func (g *Graph) Empty() bool {
+	return !slices.ContainsFunc(g.links, func(l link) bool { return l.flows > 0 && l.kind != "late" })
 }
 
 // services returns the ends of the links, sorted.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -9,22 +10,23 @@ import (
 // Blast prints the services that call one, directly or through others.
 func (p *Page) Blast(a *api.BlastAnswer) {
 	p.open("Blast radius of "+a.Service, a.Coverage, a.Suggestions)
+	p.unready(a.Service, a.UnreadySince)
 	var confirmed, doubtful int
 	for _, d := range a.Depths {
 		confirmed += d.Confirmed
 		doubtful += d.Doubtful
 	}
-	if confirmed+doubtful == 0 {
+	if !a.HasCallers() {
 		p.nothing("callers", a.Coverage)
-		return
 	}
 	for _, d := range a.Depths {
 		p.line(plain, "%s away: %s confirmed, %s doubtful", several(d.Depth, "call"), count(d.Confirmed), count(d.Doubtful))
 	}
-	headers := []string{"SERVICE", ">DEPTH", ">FLOWS", "STATE", "PATH"}
+	p.failing(a.Failing, a.TotalFailing, a.Coverage)
+	headers := []string{"SERVICE", ">DEPTH", ">FLOWS", ">FAILED", "STATE", "PATH"}
 	p.section(tabulate(a.Confirmed, headers, dependentRow).of(confirmed), "Confirmed (%s): every call on the path is confirmed", count(confirmed))
 	p.section(tabulate(a.Doubtful, headers, dependentRow).of(doubtful).doubted(),
-		"Doubtful (%s): reached only through an unconfirmed or possible call", count(doubtful))
+		"Doubtful (%s): reached only through an unconfirmed, possible or quiet call", count(doubtful))
 }
 
 func dependentRow(d api.Dependent) []string {
@@ -32,35 +34,61 @@ func dependentRow(d api.Dependent) []string {
 	if d.Flows > 0 {
 		flows = count(d.Flows)
 	}
-	return []string{d.Service, count(d.Depth), flows, string(d.Certainty), path(d.Path)}
+	return []string{d.Service, count(d.Depth), flows, failures(d.Failed), string(d.Certainty), path(d.Path)}
 }
 
 // Changes prints how the edges of two ranges differ.
 func (p *Page) Changes(caller, callee string, a *api.ChangesAnswer) {
 	p.open("Changes"+between(caller, callee), a.Coverage, a.Suggestions)
 	p.line(faint, "Compared with %s", span(a.BaseFrom, a.BaseTo))
-	if a.TotalNew+a.TotalVanished+a.TotalChanged == 0 {
+	switch {
+	case a.WatchedSeconds == 0 || a.BaseWatchedSeconds == 0:
+		p.heading(alarm, "NOT AN ALL-CLEAR: nothing was compared, since no probe watched one of the two ranges.")
+	case CountChanges(a) == 0:
 		p.nothing("changes", a.Coverage)
 	}
-	headers := []string{"CALLER", "CALLEE", ">BEFORE/S", ">NOW/S", ">CHANGE", "STATE"}
-	confirmed, unconfirmed := partition(a.New, func(c api.Change) bool { return c.Confirmed })
-	// The answer does not say whether the new pairs past its limit are confirmed.
-	p.section(tabulate(confirmed, headers, changeRow), "New (%s)", count(len(confirmed)))
-	p.section(tabulate(a.Vanished, headers, changeRow).of(a.TotalVanished), "Vanished (%s)", count(a.TotalVanished))
-	p.section(tabulate(a.Changed, headers, changeRow).of(a.TotalChanged), "Sharply changed (%s)", count(a.TotalChanged))
-	p.section(tabulate(unconfirmed, headers, changeRow).doubted(),
-		"New but unconfirmed (%s): may be ghosts of previous tenants", count(len(unconfirmed)))
-	if unsent := a.TotalNew - len(a.New); unsent > 0 {
-		p.heading(faint, "... %s hidden; --limit 0 shows all", several(unsent, "more new edge"))
+	p.failing(a.Failing, a.TotalFailing, a.Coverage)
+	headers := []string{"CALLER", "CALLEE", ">BEFORE/S", ">NOW/S", ">CHANGE", ">FAILED", "STATE", "NOTE"}
+	sure := func(title string, changes []api.Change, total int) {
+		p.section(tabulate(changes, headers, func(c api.Change) []string {
+			return changeRow(c, state(c.Confirmed, c.Provisional), "")
+		}).of(total), "%s (%s)", title, count(total))
 	}
+	sure("New", a.New, a.TotalNew)
+	sure("Vanished", a.Vanished, a.TotalVanished)
+	sure("Sharply changed", a.Changed, a.TotalChanged)
+	doubtful := func(title string, changes []api.Change, total int) {
+		p.section(tabulate(changes, headers, doubtfulChangeRow).of(total).doubted(), "%s (%s): late leases could still undo these", title, count(total))
+	}
+	d := &a.Doubtful
+	doubtful("Perhaps new", d.New, d.TotalNew)
+	doubtful("Perhaps vanished", d.Vanished, d.TotalVanished)
+	doubtful("Perhaps changed", d.Changed, d.TotalChanged)
 }
 
-func changeRow(c api.Change) []string {
+// CountChanges counts all that a comparison found, sure or not.
+func CountChanges(a *api.ChangesAnswer) int {
+	d := &a.Doubtful
+	return a.TotalFailing + a.TotalNew + a.TotalVanished + a.TotalChanged + d.TotalNew + d.TotalVanished + d.TotalChanged
+}
+
+func doubtfulChangeRow(c api.Change) []string {
+	var note string
+	if c.InSettled {
+		note = "the settled windows show it too"
+	}
+	if !c.Confirmed {
+		return changeRow(c, string(api.Unconfirmed), note)
+	}
+	return changeRow(c, "doubtful", note)
+}
+
+func changeRow(c api.Change, state, note string) []string {
 	var factor string
 	if c.Rate > 0 && c.BaseRate > 0 {
 		factor = fmt.Sprintf("%+.0f%%", 100*(c.Rate/c.BaseRate-1))
 	}
-	return []string{c.Caller, c.Callee, rate(c.BaseRate), rate(c.Rate), factor, state(c.Confirmed, c.Provisional)}
+	return []string{c.Caller, c.Callee, rate(c.BaseRate), rate(c.Rate), factor, failures(c.Failed), state, note}
 }
 
 // Explain prints the evidence for an edge.
@@ -69,19 +97,26 @@ func (p *Page) Explain(caller, callee string, a *api.ExplainAnswer) {
 	if len(a.Edges) == 0 {
 		p.nothing("such edge", a.Coverage)
 	}
-	p.section(tabulate(a.Edges, []string{"PATH", ">FLOWS", ">NOT FINAL", "STATE", "SEEN"}, func(e api.Edge) []string {
+	p.section(tabulate(a.Edges, []string{"PATH", ">FLOWS", ">FAILED", ">NOT FINAL", "STATE", "SEEN"}, func(e api.Edge) []string {
 		stops := append(append([]string{e.Caller}, e.Via...), e.Callee)
-		return []string{path(stops), count(e.Flows), count(e.ProvisionalFlows), edgeState(e), span(e.FirstSeen, e.LastSeen)}
+		return []string{path(stops), count(e.Flows), failures(e.Failed), count(e.ProvisionalFlows), edgeState(e), span(e.FirstSeen, e.LastSeen)}
 	}), "Paths")
 	p.section(tabulate(a.Forwards, []string{"MIDDLEBOX", "FORWARDS TO", "EVIDENCE"}, forwardRow), "Through middleboxes")
-	p.section(tabulate(a.Unattributed, []string{"ADDRESS", ">SAMPLES", "REASON"}, func(u api.UnownedAddress) []string {
-		return []string{u.Address.String(), count(u.Samples), reason(u.Reason)}
+	p.section(tabulate(a.Unattributed, []string{"ADDRESS", "NETWORK", ">SAMPLES", "REASON"}, func(u api.UnownedAddress) []string {
+		return []string{u.Address.String(), u.Network, count(u.Samples), reason(u.Reason)}
 	}), "Addresses with no owner")
+	if slices.ContainsFunc(a.Unattributed, func(u api.UnownedAddress) bool { return u.Reason == api.NeverLeased }) {
+		p.line(faint, "  To name what no scheduler leases, lease its range, such as 203.0.113.0/24, to a service.")
+	}
 	if len(a.Samples) > 0 {
 		p.heading(plain, "Sample flows, newest first")
 	}
 	for _, s := range a.Samples {
-		p.line(plain, "  %s  %s > %s  (probe %s)", exact(s.Time), s.Src, s.Dst, s.Source)
+		var outcome string
+		if s.Failed {
+			outcome = "  FAILED"
+		}
+		p.line(plain, "  %s  %s > %s%s  (probe %s)", exact(s.Time), s.Src, s.Dst, outcome, s.Source)
 		p.line(faint, "      from %s", tenure(s.SrcHolder))
 		p.line(faint, "      to   %s", tenure(s.DstHolder))
 	}

@@ -90,8 +90,8 @@ func (p *Page) open(title string, c api.Coverage, suggestions []string) {
 func finality(c api.Coverage) string {
 	var parts []string
 	for i, w := range c.Windows {
-		if i+1 == len(c.Windows) || c.Windows[i+1].State != w.State {
-			parts = append(parts, fmt.Sprintf("%s to %s", w.State, clock(w.End, c.To)))
+		if i+1 == len(c.Windows) || standing(c.Windows[i+1]) != standing(w) {
+			parts = append(parts, fmt.Sprintf("%s to %s", standing(w), clock(w.End, c.To)))
 		}
 	}
 	text := "No windows"
@@ -107,10 +107,18 @@ func finality(c api.Coverage) string {
 	return text
 }
 
+// standing never calls a window final that nobody watched.
+func standing(w api.Window) string {
+	if w.Unwatched {
+		return "not watched"
+	}
+	return string(w.State)
+}
+
 // nothing says that a list is empty, without making that an all-clear.
 func (p *Page) nothing(what string, c api.Coverage) {
 	if len(c.Warnings) > 0 || c.Stale || c.Partial {
-		p.heading(notice, "No %s found, but see the warnings above: some may be hidden.", what)
+		p.heading(alarm, "NOT AN ALL-CLEAR: found no %s, but the warnings above say why some may be hidden.", what)
 		return
 	}
 	p.heading(plain, "No %s in this range.", what)

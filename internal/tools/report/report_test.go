@@ -3,6 +3,7 @@ package report
 import (
 	"encoding/csv"
 	"encoding/json"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,7 +19,7 @@ func at(seconds int) time.Time { return time.Date(2027, 1, 5, 3, 0, seconds, 0, 
 func redeploy() *api.EdgesAnswer {
 	return &api.EdgesAnswer{
 		Coverage: api.Coverage{
-			From: at(0), To: at(30), AsOf: at(25),
+			From: at(0), To: at(30), AsOf: at(25), WatchedSeconds: 25,
 			Warnings: []api.Warning{{Code: api.WarnAddressChurn, Message: "20,000 addresses changed hands"}},
 			Windows: []api.Window{
 				{Start: at(0), End: at(10), State: api.Final},
@@ -50,8 +51,7 @@ func wantPage(t *testing.T, draw func(*Page), want string) {
 
 func TestGhostIsKeptApartThoughItIsTheBusiest(t *testing.T) {
 	series := &api.SeriesAnswer{
-		Coverage: api.Coverage{AsOf: at(25)},
-		Points:   []api.Point{{Start: at(0), End: at(10)}, {Start: at(10), End: at(20)}, {Start: at(20), End: at(30)}},
+		Points: []api.Point{{WatchedSeconds: 10}, {WatchedSeconds: 10}, {WatchedSeconds: 5}},
 		Series: []api.Series{
 			{Caller: "cart", Callee: "checkout", Flows: []int64{400, 400, 200}}, // Steady: the last window is half over.
 			{Caller: "thumbnailer", Callee: "checkout", Flows: []int64{0, 500, 2000}},
@@ -101,7 +101,84 @@ Did you mean checkout?
 Callers of chekout, 2027-01-05 03:00:00 to 03:00:10 UTC
 Windows: open to 03:00:10; STALE, as of 2027-01-05 03:00:02 UTC
 
-No callers found, but see the warnings above: some may be hidden.
+NOT AN ALL-CLEAR: found no callers, but the warnings above say why some may be hidden.
+`)
+}
+
+// outage is checkout's callers some minutes after its last pod went, in a young cluster.
+func outage() *api.EdgesAnswer {
+	return &api.EdgesAnswer{
+		Coverage: api.Coverage{From: at(0), To: at(30), WatchedSeconds: 20, Windows: []api.Window{
+			{Start: at(0), End: at(10), State: api.Final, Unwatched: true}, {Start: at(10), End: at(30), State: api.Final},
+		}},
+		Total: 1, Flows: 100, Failed: 90, TotalQuiet: 1, TotalFailing: 1, UnreadySince: at(19),
+		Edges:        []api.Edge{{Caller: "wallet", Callee: "checkout", Flows: 100, Failed: 90, Confirmed: true, LastSeen: at(30)}},
+		Failing:      []api.Failing{{Caller: "wallet", Callee: "checkout", Flows: 100, Failed: 90, Since: at(20), LastFailed: at(30), Confirmed: true}},
+		QuietCallers: []api.QuietCaller{{Caller: "cart", Via: []string{"edge-gw"}, LastSeen: at(-60)}},
+	}
+}
+
+func TestOutageShowsItsVictims(t *testing.T) {
+	wantPage(t, func(p *Page) { p.Edges("checkout", Callers, outage(), nil) }, `
+Callers of checkout, 2027-01-05 03:00:00 to 03:00:30 UTC
+Windows: not watched to 03:00:10, then final to 03:00:30
+checkout has had no ready workloads since 2027-01-05 03:00:19 UTC.
+100 flows in 1 edge, 0 unconfirmed; 0% of flows unattributed
+
+Failing (1): calls that were refused or had no answer
+  CALLER  CALLEE    FAILED  OF FLOWS  SINCE     LAST FAILED
+! wallet  checkout      90     90.0%  03:00:20  03:00:30
+
+Confirmed (1)
+  CALLER  FLOWS  PER SEC   SHARE  FAILED  STATE
+  wallet    100     5.00  100.0%      90  final
+
+Quiet callers (1): seen in the hour before and not since, as happens when a service dies
+  CALLER  STATE  LAST SEEN  VIA
+? cart    quiet  02:59:00   edge-gw
+`)
+	for format, parts := range map[string][]string{
+		"csv":     {",90,2027-01-05T03:00:30Z\n", "cart,checkout,quiet,quiet,,edge-gw,", ",,2027-01-05T02:59:00Z\n"},
+		"dot":     {`label="100 (90 failed) final"`, `"cart" -> "checkout" [label="quiet via edge-gw", style=dotted`},
+		"grafana": {`"detail__failed": 90`, `"secondarystat": "quiet"`},
+	} {
+		wantExport(t, format, outage(), parts)
+	}
+}
+
+func TestDoubtfulChangesAreListedApart(t *testing.T) {
+	a := &api.ChangesAnswer{
+		Coverage: api.Coverage{From: at(30), To: at(60), WatchedSeconds: 30}, BaseFrom: at(0), BaseTo: at(30), BaseWatchedSeconds: 30,
+		TotalNew: 1, New: []api.Change{{Caller: "ads", Callee: "checkout", Rate: 2, Confirmed: true, Provisional: true, InSettled: true}},
+		Doubtful: api.DoubtfulChanges{TotalVanished: 3, Vanished: []api.Change{{Caller: "cart", Callee: "checkout", BaseRate: 5, Confirmed: true, InSettled: true}}},
+	}
+	wantPage(t, func(p *Page) { p.Changes("", "checkout", a) }, `
+Changes to checkout, 2027-01-05 03:00:30 to 03:01:00 UTC
+No windows
+Compared with 2027-01-05 03:00:00 to 03:00:30 UTC
+
+New (1)
+  CALLER  CALLEE    BEFORE/S  NOW/S  STATE
+  ads     checkout         0   2.00  provisional
+
+Perhaps vanished (3): late leases could still undo these
+  CALLER  CALLEE    BEFORE/S  NOW/S  STATE     NOTE
+? cart    checkout      5.00      0  doubtful  the settled windows show it too
+  ... 2 more rows hidden; --limit 0 shows all
+`)
+}
+
+func TestWhoisGivesEachNetworksHolder(t *testing.T) {
+	a := &api.WhoisAnswer{Address: netip.MustParseAddr("10.4.0.7"), At: at(0), Settled: true, Networks: []api.Holder{
+		{Service: "vpn", Workload: "office", Range: netip.MustParsePrefix("10.0.0.0/8")},
+		{Service: "cart", Workload: "3f2a", Name: "cart-7f9c", Node: "worker-2", Network: "east"},
+	}}
+	wantPage(t, func(p *Page) { p.Whois(a) }, `
+10.4.0.7 at 2027-01-05T03:00:00Z
+2 networks have leased this IP; --network picks one.
+vpn, workload office, by the range 10.0.0.0/8
+cart, workload 3f2a, named cart-7f9c, on node worker-2, in network east
+Settled: no late lease can change this.
 `)
 }
 
@@ -149,7 +226,7 @@ func exported(t *testing.T, format string, a *api.EdgesAnswer) string {
 func TestExportsKeepDoubtAndWarnings(t *testing.T) {
 	for format, parts := range map[string][]string{
 		"csv": {
-			"thumbnailer,checkout,edge,unconfirmed,2500,,,false,2027-01-05T03:00:00Z,2027-01-05T03:00:30Z,address_churn rows_hidden\n",
+			"thumbnailer,checkout,edge,unconfirmed,2500,,,false,2027-01-05T03:00:00Z,2027-01-05T03:00:30Z,address_churn rows_hidden,0,\n",
 			"ads,checkout,possible,possible,,edge-gw,", "edge-gw,checkout,relay,provisional,1100,",
 		},
 		"dot": {
@@ -159,11 +236,16 @@ func TestExportsKeepDoubtAndWarnings(t *testing.T) {
 		},
 		"grafana": {`"code": "address_churn"`, `"secondarystat": "unconfirmed",` + "\n" + `      "strokeDasharray": "5 5"`, `"id": "ads"`},
 	} {
-		text := exported(t, format, redeploy())
-		for _, part := range parts {
-			if !strings.Contains(text, part) {
-				t.Errorf("%s lacks %q:\n%s", format, part, text)
-			}
+		wantExport(t, format, redeploy(), parts)
+	}
+}
+
+func wantExport(t *testing.T, format string, a *api.EdgesAnswer, parts []string) {
+	t.Helper()
+	text := exported(t, format, a)
+	for _, part := range parts {
+		if !strings.Contains(text, part) {
+			t.Errorf("%s lacks %q:\n%s", format, part, text)
 		}
 	}
 }
@@ -190,7 +272,7 @@ func everyPage(text string) *Page {
 	names := []string{text, text}
 	c := api.Coverage{Warnings: []api.Warning{{Message: text}}}
 	edges := []api.Edge{{Caller: text, Callee: text, Via: names, Unresolved: true}}
-	holder := api.Holder{Service: text, Workload: text}
+	holder := api.Holder{Service: text, Workload: text, Name: text, Node: text, Network: text}
 	sources := []api.Source{{Name: text}}
 	status := &api.Status{Problems: names, HoldingBack: sources, Nodes: []api.NodeStatus{{Name: text}}, Groups: []api.GroupStatus{{Replicas: names}}}
 	p.Edges(text, Callees, &api.EdgesAnswer{Coverage: c, Edges: edges, Suggestions: names}, nil)

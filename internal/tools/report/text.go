@@ -92,18 +92,13 @@ func percent(part, whole int64) string {
 	return fmt.Sprintf("%.1f%%", 100*float64(part)/float64(whole))
 }
 
-// seconds is the length of the part of a stretch that the answer reaches, so that
-// a window that has only just begun does not dilute a rate.
-func seconds(from, to, asOf time.Time) float64 {
-	if asOf.After(from) && asOf.Before(to) {
-		to = asOf
-	}
-	return max(to.Sub(from).Seconds(), 1)
+// perSecond counts only the time that was watched, so that neither a young cluster nor a
+// window that has only just begun dilutes a rate.
+func perSecond(flows int64, watchedSeconds float64) float64 {
+	return float64(flows) / max(watchedSeconds, 1)
 }
 
-func averageRate(flows int64, c api.Coverage) string {
-	return rate(float64(flows) / seconds(c.From, c.To, c.AsOf))
-}
+func averageRate(flows int64, c api.Coverage) string { return rate(perSecond(flows, c.WatchedSeconds)) }
 
 // isSet is false for the zero time and for the epoch, which is a watermark's zero.
 func isSet(t time.Time) bool { return t.Unix() > 0 }
@@ -143,21 +138,26 @@ func path(names []string) string { return strings.Join(names, " > ") }
 
 var bars = []rune("▁▂▃▄▅▆▇█")
 
-// sparkline draws a series' rates against its own peak. A dot is no flows at all.
+// sparkline draws a series' rates against its own peak. A dot is no flows at all, and
+// a blank is time that was not watched.
 func sparkline(flows []int64, a *api.SeriesAnswer) string {
 	if len(flows) == 0 || len(flows) != len(a.Points) {
 		return ""
 	}
 	rates := make([]float64, len(flows))
 	for i, point := range a.Points {
-		rates[i] = float64(flows[i]) / seconds(point.Start, point.End, a.AsOf)
+		rates[i] = perSecond(flows[i], point.WatchedSeconds)
 	}
 	peak := slices.Max(rates)
 	line := make([]rune, len(rates))
 	for i, r := range rates {
-		line[i] = '·'
-		if r > 0 {
+		switch {
+		case r > 0:
 			line[i] = bars[int(r/peak*float64(len(bars)-1)+0.5)]
+		case a.Points[i].WatchedSeconds > 0:
+			line[i] = '·'
+		default:
+			line[i] = ' '
 		}
 	}
 	return string(line)

@@ -1,6 +1,9 @@
 package report
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/leasemap/leasemap/api"
 )
 
@@ -8,7 +11,15 @@ import (
 func (p *Page) Whois(a *api.WhoisAnswer) {
 	p.Warnings(a.Warnings)
 	p.heading(strong, "%s at %s", a.Address, exact(a.At))
-	p.line(plain, "%s", tenure(a.Holder))
+	holders := a.Networks
+	if len(holders) < 2 {
+		holders = []api.Holder{a.Holder}
+	} else {
+		p.line(plain, "%s have leased this IP; --network picks one.", several(len(holders), "network"))
+	}
+	for _, h := range holders {
+		p.line(plain, "%s", tenure(h))
+	}
 	if a.Settled {
 		p.line(faint, "Settled: no late lease can change this.")
 	} else {
@@ -19,10 +30,23 @@ func (p *Page) Whois(a *api.WhoisAnswer) {
 // History prints who held an address over time, newest first.
 func (p *Page) History(a *api.HistoryAnswer) {
 	p.Warnings(a.Warnings)
-	p.heading(strong, "Holders of %s, %s", a.Address, span(a.From, a.To))
-	t := table{headers: []string{"FROM", "UNTIL", "SERVICE", "WORKLOAD", "ROLE", "STATE"}, total: len(a.Holders)}
-	for i := range a.Holders {
-		h := a.Holders[len(a.Holders)-1-i]
+	networks := a.Networks
+	if len(networks) == 0 {
+		networks = []api.NetworkHistory{{Holders: a.Holders}}
+	}
+	for _, n := range networks {
+		var where string
+		if n.Network != "" || len(networks) > 1 {
+			where = " in network " + cmp.Or(n.Network, api.SharedNetwork)
+		}
+		p.heading(strong, "Holders of %s%s, %s", a.Address, where, span(a.From, a.To))
+		p.holders(n.Holders, a)
+	}
+}
+
+func (p *Page) holders(holders []api.Holder, a *api.HistoryAnswer) {
+	t := table{headers: []string{"FROM", "UNTIL", "SERVICE", "WORKLOAD", "NAME", "NODE", "RANGE", "ROLE", "STATE"}, total: len(holders)}
+	for _, h := range slices.Backward(holders) {
 		workload, state := h.Workload, "may change"
 		if h.Reason != "" {
 			workload = reason(h.Reason)
@@ -32,9 +56,16 @@ func (p *Page) History(a *api.HistoryAnswer) {
 		} else if h.From.Before(a.SettledBefore) && isSet(a.SettledBefore) {
 			state = "settled to " + clock(a.SettledBefore, a.To)
 		}
-		t.rows = append(t.rows, []string{exact(h.From), exact(h.Until), h.Service, workload, middleboxRole(h.Role), state})
+		t.rows = append(t.rows, []string{exact(h.From), exact(h.Until), h.Service, workload, h.Name, h.Node, leasedRange(h), middleboxRole(h.Role), state})
 	}
 	p.table(t)
+}
+
+func leasedRange(h api.Holder) string {
+	if !h.Range.IsValid() {
+		return ""
+	}
+	return h.Range.String()
 }
 
 func middleboxRole(role api.Role) string {
@@ -54,6 +85,11 @@ func tenure(h api.Holder) string {
 		text += ": " + reason(h.Reason)
 	} else {
 		text += ", workload " + h.Workload
+	}
+	for _, label := range [...][2]string{{"named", h.Name}, {"on node", h.Node}, {"by the range", leasedRange(h)}, {"in network", h.Network}} {
+		if label[1] != "" {
+			text += ", " + label[0] + " " + label[1]
+		}
 	}
 	if !h.From.IsZero() {
 		text += ", since " + exact(h.From)

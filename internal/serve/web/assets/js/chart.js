@@ -1,36 +1,38 @@
 // Rates over time.
 
 import { h } from "./dom.js";
-import { secondsCovered } from "./format.js";
+import { perSecond } from "./format.js";
 
 /**
  * Turns counts into rates at shares of the answer's range. A point that the answer
  * reaches less than half of is left out: it would read as a drop in traffic.
- * @param {api.SeriesAnswer} answer @param {number[]} flows
+ * @param {api.SeriesAnswer} answer @param {number[]} flows @param {number[]} failed
  */
-export function rates(answer, flows) {
+export function rates(answer, flows, failed) {
   const [from, to, asOf] = [answer.from, answer.to, answer.as_of].map(Date.parse);
   return answer.points.flatMap((point, i) => {
     const middle = (Date.parse(point.start) + Date.parse(point.end)) / 2;
     if (asOf > from && middle > asOf) return [];
-    const rate = flows[i] / secondsCovered(point.start, point.end, answer.as_of);
-    return { x: (middle - from) / (to - from), rate, open: point.state === "open" };
+    return { x: (middle - from) / (to - from), rate: perSecond(flows[i], point), failed: perSecond(failed[i], point), open: point.state === "open" };
   });
 }
 
 /**
  * Draws rates against their own peak, to fill whatever box it is put in. The line is
- * dashed over open windows: a dip there may only be flows charged to a ghost.
- * @param {{x: number, rate: number, open: boolean}[]} points
+ * dashed over open windows: a dip there may only be flows charged to a ghost. The
+ * part that failed is filled in.
+ * @param {{x: number, rate: number, failed: number, open: boolean}[]} points
  */
 export function plot(points) {
   if (points.length === 0) return null;
   const peak = Math.max(...points.map((p) => p.rate)) || 1;
   const xs = points.map((p) => (100 * p.x).toFixed(2));
-  const corners = points.map((p, i) => `${xs[i]} ${(98 - (92 * p.rate) / peak).toFixed(1)}`);
+  const outline = (/** @type {"rate" | "failed"} */ of) => points.map((p, i) => `${xs[i]} ${(98 - (92 * p[of]) / peak).toFixed(1)}`);
+  const corners = outline("rate");
   const firm = points.findLastIndex((p) => !p.open) + 1;
   return h("svg.plot", { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": "true" },
     h("path.area", { d: `M${xs[0]} 100L${corners.join("L")}L${xs.at(-1)} 100Z` }),
+    points.some((p) => p.failed > 0) && h("path.failed", { d: `M${xs[0]} 98L${outline("failed").join("L")}L${xs.at(-1)} 98Z` }),
     firm > 0 && h("path.line", { d: `M${corners.slice(0, firm).join("L")}` }),
     h("path.line.open", { d: `M${corners.slice(Math.max(firm - 1, 0)).join("L")}` }));
 }

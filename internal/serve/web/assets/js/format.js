@@ -2,6 +2,7 @@
 // so that two people in different places read the same page.
 
 export const unattributed = "(unattributed)";
+export const sharedNetwork = "(shared)";
 
 const whole = new Intl.NumberFormat("en");
 const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
@@ -26,17 +27,14 @@ export function percent(part, total) {
 }
 
 /**
- * Returns how many seconds of a stretch an answer reaches, so that a window that
- * has only just begun does not dilute a rate.
- * @param {string} from @param {string} to @param {string} asOf
+ * Counts only the time that was watched, so that neither a young cluster nor a window
+ * that has only just begun dilutes a rate.
+ * @param {number} flows @param {{watched_seconds: number}} stretch
  */
-export function secondsCovered(from, to, asOf) {
-  const [start, end, reach] = [from, to, asOf].map(Date.parse);
-  return Math.max(((reach > start ? Math.min(reach, end) : end) - start) / 1000, 1);
-}
+export const perSecond = (flows, stretch) => flows / Math.max(stretch.watched_seconds, 1);
 
 /** @param {number} flows @param {api.Coverage} answer */
-export const averageRate = (flows, answer) => rate(flows / secondsCovered(answer.from, answer.to, answer.as_of));
+export const averageRate = (flows, answer) => rate(perSecond(flows, answer));
 
 /** Is false for the zero time and the epoch, which stand for "never". @param {string | undefined} time */
 export const isSet = (time) => Date.parse(time ?? "") > 0;
@@ -73,3 +71,9 @@ export const reasons = {
   between_tenants: "between tenants",
   two_claims: "two workloads claimed it at once",
 };
+
+/** Says which workload a holder is, or why there is none. @param {api.Holder} holder */
+export function workload(holder) {
+  const who = holder.reason ? reasons[holder.reason] : holder.name ? `${holder.name} (${holder.workload})` : holder.workload;
+  return [who, holder.node && `on ${holder.node}`, holder.range && `by the range ${holder.range}`].filter(Boolean).join(", ");
+}

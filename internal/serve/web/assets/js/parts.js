@@ -5,7 +5,7 @@ import { unattributed } from "./format.js";
 import { adjust, link, route } from "./route.js";
 
 /** @import {Child} from "./dom.js" */
-/** @typedef {"final" | "provisional" | api.Certainty} State */
+/** @typedef {"final" | "provisional" | "doubtful" | api.Certainty} State */
 
 /** @type {Record<State, string>} */
 const meanings = {
@@ -13,6 +13,8 @@ const meanings = {
   provisional: "A real call, but late leases or flows may change its count.",
   unconfirmed: "A new call, or the ghost of an address's previous tenant.",
   possible: "Its flows stopped at a middlebox that relays here. It has no count.",
+  quiet: "It called in the hour before, and not in this range. Flows often stop when a service dies.",
+  doubtful: "A real call, but late leases could still undo this change.",
   confirmed: "Every call on the path was seen in a settled window.",
 };
 
@@ -28,7 +30,7 @@ export function badge(state) {
 }
 
 export function legend() {
-  const states = /** @type {const} */ (["final", "provisional", "unconfirmed", "possible"]);
+  const states = /** @type {const} */ (["final", "provisional", "unconfirmed", "quiet", "possible"]);
   return h("dl.legend", {}, states.map((state) => h("div", {}, h("dt", {}, badge(state)), h("dd", {}, meanings[state]))));
 }
 
@@ -37,9 +39,9 @@ export function serviceLink(service) {
   return h("a.name", { href: link({ service }), title: service, class: service === unattributed && "unowned" }, service);
 }
 
-/** Links to who held an address. @param {string} text An address, with or without a port. @param {string} [at] */
-export function addressLink(text, at) {
-  return h("a.code", { href: link({ address: addressIn(text), at }), title: "Who held this address?" }, text);
+/** Links to who held an address. @param {string} text An address, with or without a port. @param {string} [network] @param {string} [at] */
+export function addressLink(text, network, at) {
+  return h("a.code", { href: link({ address: addressIn(text), network, at }), title: "Who held this address?" }, text);
 }
 
 /** Returns the IP address that text looks like, without any port. @param {string} text */
@@ -72,7 +74,8 @@ export const waiting = () => h("p.empty.waiting", {}, "No answer yet…");
 /** Says that a list is empty, without making that an all-clear. @param {string} what @param {api.Coverage} answer */
 export function nothing(what, answer) {
   const doubt = answer.warnings.length > 0 || answer.stale || answer.partial;
-  return h("p.empty", {}, doubt ? `No ${what} found, but the warnings above may hide some.` : `No ${what} in this range.`);
+  if (!doubt) return h("p.empty", {}, `No ${what} in this range.`);
+  return h("p.empty", {}, h("strong.caveat", {}, "Not an all-clear. "), `No ${what} found, but the warnings above may hide some.`);
 }
 
 /** @param {string} label @param {Child} value @param {Child} [detail] */

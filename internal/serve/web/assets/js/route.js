@@ -11,6 +11,7 @@ import { iso } from "./format.js";
  * @property {string} [callee]
  * @property {string} [address]
  * @property {string} [at] The instant at which to ask about the address.
+ * @property {string} [network] The address's; every one that has leased it, if left out.
  * @property {string} [depth] Of the blast radius.
  * @property {string} [base] How many seconds earlier the range to compare with lies.
  */
@@ -24,7 +25,7 @@ import { iso } from "./format.js";
 
 /** @typedef {Place & Lens} Route */
 
-const placeKeys = /** @type {const} */ (["view", "service", "caller", "callee", "address", "at", "depth", "base"]);
+const placeKeys = /** @type {const} */ (["view", "service", "caller", "callee", "address", "network", "at", "depth", "base"]);
 const defaultSeconds = 300;
 const maxSeconds = 366 * 86400;
 

@@ -22,6 +22,7 @@ import { placeName, route } from "./route.js";
  * @property {string} title
  * @property {Child} [note]
  * @property {boolean} [doubtful] Its rows may not be real calls.
+ * @property {boolean} [alarming] Its rows are calls that fail.
  * @property {Column<Row>[]} columns
  * @property {Row[]} rows Best first.
  * @property {number} [total] How many rows exist, if the answer holds only some.
@@ -81,7 +82,7 @@ export function table(spec) {
   const room = (spec.first ?? firstRows) + (extra.get(spec.id) ?? 0);
   const { kept, muted, unmatched } = sift(spec);
   const rows = steady(spec, kept.slice(0, 2 * room)).slice(0, room);
-  return h("section.group", { key: spec.id, id: spec.id, class: spec.doubtful && "doubtful" },
+  return h("section.group", { key: spec.id, id: spec.id, class: spec.doubtful ? "doubtful" : spec.alarming && "alarming" },
     h("h3", {}, spec.title, h("span.tally", {}, count(total)), h("span.note", {}, spec.note)),
     h("table", { "aria-label": spec.title },
       h("thead", {}, h("tr", {}, spec.columns.map((c) => h("th", { scope: "col", class: c.kind }, c.title)))),

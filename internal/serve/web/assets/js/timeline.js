@@ -50,10 +50,11 @@ export function timeline(title, ends) {
   const from = answer ? Date.parse(answer.from) : to - scale.seconds * 1000;
   const end = route.to ?? to;
   const start = end - route.seconds * 1000;
-  const points = answer && !answer.partial ? rates(answer, answer.points.map((p) => p.flows)) : [];
+  const points = answer && !answer.partial ? rates(answer, answer.points.map((p) => p.flows), answer.points.map((p) => p.failed)) : [];
   return h("section.timeline", {},
     h("div.caption", {},
       h("span", {}, title, points.length > 0 && ` · peak ${rate(Math.max(...points.map((p) => p.rate)))}/s`,
+        points.some((p) => p.failed > 0) && h("span.failure", {}, " · filled: failed"),
         answer?.partial && " · not drawn, as some data can't be reached"),
       h("span.key", {}, Object.entries(meanings).map(([state, meaning]) => h("span", { title: meaning }, h("i", { class: state }), state))),
       h("span.range", {}, span(start, end))),
@@ -79,11 +80,13 @@ function ticks(from, to) {
 function stretches(windows, from, to) {
   const place = (/** @type {api.Window} */ first, /** @type {api.Window} */ last) =>
     extent(Date.parse(first.start), Date.parse(last.end), from, to);
-  const firsts = windows.filter((w, i) => w.state !== windows[i - 1]?.state);
-  const lasts = windows.filter((w, i) => w.state !== windows[i + 1]?.state);
+  const kinds = windows.map((w) => (w.unwatched ? "unwatched" : w.state));
+  const firsts = windows.filter((_, i) => kinds[i] !== kinds[i - 1]);
+  const lasts = windows.filter((_, i) => kinds[i] !== kinds[i + 1]);
   return [
-    firsts.map((first, i) =>
-      h("div.stretch", { class: first.state, style: place(first, lasts[i]), title: meanings[first.state] }, h("span", {}, first.state))),
+    firsts.map((first, i) => first.unwatched
+      ? h("div.stretch.unwatched", { style: place(first, lasts[i]), title: "No probe watched this time." }, h("span", {}, "not watched"))
+      : h("div.stretch", { class: first.state, style: place(first, lasts[i]), title: meanings[first.state] }, h("span", {}, first.state))),
     windows.filter((w) => w.notices.length > 0).map((w) =>
       h("div.noticed", { style: place(w, w), title: w.notices.map((n) => n.message).join("\n") })),
   ];

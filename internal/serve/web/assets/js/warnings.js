@@ -5,7 +5,7 @@ import { duration } from "./format.js";
 
 /** @import {standing} from "./store.js" */
 
-const grave = ["stale", "partial", "ingest_refusing"];
+const grave = ["stale", "partial", "ingest_refusing", "no_ready_workloads"];
 
 /** @param {ReturnType<typeof standing>} page */
 export function warnings({ answers, errors, age }) {

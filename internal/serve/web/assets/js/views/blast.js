@@ -1,6 +1,7 @@
 // The blast radius: the services that call one, directly or through others.
 
 import { h } from "../dom.js";
+import { failedShare, failingTable } from "../failing.js";
 import { averageRate, count, several } from "../format.js";
 import { badge, chain, hideButton, nothing, picker, serviceLink, waiting, whyLink } from "../parts.js";
 import { adjust, range, route } from "../route.js";
@@ -36,11 +37,11 @@ export function blastTab(service) {
 /** @param {api.BlastAnswer} answer */
 function dependents(answer) {
   const { confirmed, doubtful } = blastTotals(answer);
-  if (confirmed + doubtful === 0) return nothing("callers", answer);
+  const called = [...answer.confirmed, ...answer.doubtful].some((d) => d.depth === 1 && d.flows > 0);
   const name = (/** @type {api.Dependent} */ d) => d.service;
   /** @type {Column<api.Dependent>[]} */
   const columns = [
-    { title: "Path", kind: "subject path", cell: (d) => chain(d.path.map(serviceLink)) },
+    { title: "Path", kind: "subject path", cell: (d) => [chain(d.path.map(serviceLink)), failedShare(d)] },
     { title: "Calls away", kind: "number wide", cell: (d) => d.depth },
     { title: "Flows/s", kind: "number", cell: (d) => d.flows > 0 && averageRate(d.flows, answer) },
     { title: "State", kind: "state", cell: (d) => badge(d.certainty) },
@@ -48,11 +49,13 @@ function dependents(answer) {
   ];
   const shared = { columns, filter: "blast", key: name, service: name };
   return [
-    depthBars(answer.depths),
+    !called && nothing("callers", answer),
+    failingTable("caller", answer, "blast"),
+    answer.depths.length > 0 && depthBars(answer.depths),
     h("div.columns", {},
       table({ ...shared, id: "blast-confirmed", title: "Confirmed", note: "every call on the path is confirmed", rows: answer.confirmed, total: confirmed }),
       table({
-        ...shared, id: "blast-doubtful", title: "Doubtful", note: "only through an unconfirmed or possible call",
+        ...shared, id: "blast-doubtful", title: "Doubtful", note: "only through an unconfirmed, possible or quiet call",
         rows: answer.doubtful, total: doubtful, doubtful: true,
       })),
   ];

@@ -2,7 +2,8 @@
 
 import { plot, rates } from "../chart.js";
 import { h } from "../dom.js";
-import { averageRate, count, percent, several } from "../format.js";
+import { failedShare, failingTable } from "../failing.js";
+import { averageRate, clock, count, percent, several } from "../format.js";
 import { badge, hideButton, legend, nothing, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
 import { range } from "../route.js";
 import { ask, quick } from "../store.js";
@@ -66,7 +67,8 @@ function edgeGroups(service, side, answer) {
     props: (/** @type {api.Edge} */ e) => wired(stateOf(e), e.confirmed ? e.flows / busiest : 0),
   };
   return [
-    answer.total + answer.relays.length === 0 && nothing(`${side}s`, answer),
+    answer.total === 0 && (side === "caller" || answer.relays.length === 0) && nothing(`${side}s`, answer),
+    failingTable(side, answer, side),
     table({
       ...shared, ...edgesThatAre(true, service, side, answer), id: `confirmed-${side}s`, title: "Confirmed", first: firstRows.confirmed,
       note: "seen in a settled window",
@@ -75,6 +77,7 @@ function edgeGroups(service, side, answer) {
       ...shared, ...edgesThatAre(false, service, side, answer), id: `unconfirmed-${side}s`, title: "Unconfirmed", first: firstRows.unconfirmed,
       doubtful: true, note: "new, or a previous tenant's ghost",
     }),
+    quietCallers(answer),
     possibleCallers(answer),
     besideEdges(side, answer),
   ];
@@ -97,15 +100,15 @@ function edgesThatAre(confirmed, service, side, answer) {
 /** @param {string} service @param {Side} side @param {api.EdgesAnswer} answer @returns {Column<api.Edge>[]} */
 function edgeColumns(service, side, answer) {
   const history = ask("series", { ...about(service, side), ...range(), points: 30, limit: 200 }, { every: 2 * quick, aside: "trends" });
-  const trends = new Map(history?.series.map((s) => [`${s.caller}\n${s.callee}`, s.flows]));
+  const trends = new Map(history?.series.map((s) => [`${s.caller}\n${s.callee}`, s]));
   const trend = (/** @type {api.Edge} */ e) => {
-    const flows = trends.get(`${e.caller}\n${e.callee}`);
-    return history && flows && !history.partial && plot(rates(history, flows));
+    const series = trends.get(`${e.caller}\n${e.callee}`);
+    return history && series && !history.partial && plot(rates(history, series.flows, series.failed));
   };
   const tally = (/** @type {api.Edge} */ e) =>
     `${several(e.flows, "flow")}, ${percent(e.flows, answer.flows)} of all; ${count(e.provisional_flows)} not final`;
   return [
-    { title: "Service", kind: "subject", cell: (e) => [serviceLink(e[side]), way(e, service, side)] },
+    { title: "Service", kind: "subject", cell: (e) => [serviceLink(e[side]), failedShare(e), way(e, service, side)] },
     { title: "Trend", kind: "trend", cell: trend },
     { title: "Flows/s", kind: "number", cell: (e) => h("span", { title: tally(e) }, averageRate(e.flows, answer)) },
     { title: "State", kind: "state", cell: (e) => badge(stateOf(e)) },
@@ -116,12 +119,29 @@ function edgeColumns(service, side, answer) {
 /** Says how an edge went, if not straight. @param {api.Edge} edge @param {string} service @param {Side} side */
 function way(edge, service, side) {
   const onward = side === "caller" && edge.callee !== service;
-  const via = edge.via.filter((name) => name !== service);
   return [
-    via.length > 0 && h("span.via", {}, "via ", via.map((name, i) => [i > 0 && " → ", serviceLink(name)])),
+    through(edge.via.filter((name) => name !== service)),
     onward && h("span.via", {}, "on to ", serviceLink(edge.callee)),
     edge.unresolved && h("span.tag", { title: `Nothing shows where ${edge.callee} sent these flows.` }, "unresolved"),
   ];
+}
+
+/** @param {string[]} via */
+const through = (via) => via.length > 0 && h("span.via", {}, "via ", via.map((name, i) => [i > 0 && " → ", serviceLink(name)]));
+
+/** @param {api.EdgesAnswer} answer */
+function quietCallers(answer) {
+  return table({
+    id: "quiet-callers", title: "Quiet", note: "called in the hour before, and not since", doubtful: true, first: firstRows.unconfirmed,
+    rows: answer.quiet_callers, total: answer.total_quiet, filter: "caller",
+    key: (q) => q.caller, service: (q) => q.caller, props: () => wired("quiet", 0),
+    columns: [
+      { title: "Service", kind: "subject", cell: (q) => [serviceLink(q.caller), through(q.via)] },
+      { title: "Last seen", kind: "number wide", cell: (q) => h("span", { title: q.last_seen }, clock(q.last_seen).slice(-8)) },
+      { title: "State", kind: "state", cell: () => badge("quiet") },
+      { title: "", kind: "actions", cell: (q) => hideButton(q.caller) },
+    ],
+  });
 }
 
 /** @param {api.EdgesAnswer} answer */
@@ -143,7 +163,7 @@ function besideEdges(side, answer) {
   /** @typedef {api.Relay | api.LateHop} Row */
   const shared = { first: firstRows.other, filter: side, key: (/** @type {Row} */ r) => r[side], service: (/** @type {Row} */ r) => r[side] };
   /** @type {Column<Row>} */
-  const name = { title: "Service", kind: "subject", cell: (r) => serviceLink(r[side]) };
+  const name = { title: "Service", kind: "subject", cell: (r) => [serviceLink(r[side]), failedShare(r)] };
   return [
     table({
       ...shared, id: `relayed-${side}s`, title: "Relays", note: "sent on by middleboxes; not added to the edges", rows: answer.relays,

@@ -1,6 +1,7 @@
 // What changed between the range and an earlier one of the same length.
 
 import { h } from "../dom.js";
+import { failedShare, failingTable } from "../failing.js";
 import { count, rate, span } from "../format.js";
 import { badge, hideButton, nothing, picker, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
 import { adjust, range, route } from "../route.js";
@@ -15,11 +16,13 @@ import { about } from "./calls.js";
 /** @type {[string, string][]} */
 const baselines = [["", "the range before"], ["3600", "an hour earlier"], ["86400", "a day earlier"], ["604800", "a week earlier"]];
 
+const kinds = /** @type {const} */ ([["new", "New"], ["vanished", "Vanished"], ["changed", "Sharply changed"]]);
+
 /** @param {{caller?: string, callee?: string}} ends @param {string} [aside] Set if only the counts are wanted. */
 export function askChanges(ends, aside) {
   const baseTo = (route.to ?? now()) - Number(route.base) * 1000;
   const base = baseTo > route.seconds * 1000 ? range({ seconds: route.seconds, to: baseTo }) : null;
-  const params = { ...ends, ...range(), base_from: base?.from, base_to: base?.to, limit: aside ? undefined : rowLimit("changes") };
+  const params = { ...ends, ...range(), base_from: base?.from, base_to: base?.to, limit: aside ? 1 : rowLimit("changes") };
   return ask("changes", params, { every: slow, aside });
 }
 
@@ -37,31 +40,45 @@ export function changesTab(service) {
       h("div", {}, callees ? groups("callee", callees) : waiting())));
 }
 
+/** @param {api.DoubtfulChanges} lists */
+export const changeCount = (lists) => lists.total_new + lists.total_vanished + lists.total_changed;
+
+/** @param {api.ChangesAnswer} answer */
+export const compared = (answer) => answer.watched_seconds > 0 && answer.base_watched_seconds > 0;
+
 /** @param {Side} side @param {api.ChangesAnswer} answer */
 function groups(side, answer) {
-  if (answer.total_new + answer.total_vanished + answer.total_changed === 0) return nothing(`changes in ${side}s`, answer);
   const name = (/** @type {api.Change} */ c) => c[side];
-  /** @type {Column<api.Change>[]} */
-  const columns = [
-    { title: "Service", kind: "subject", cell: (c) => serviceLink(c[side]) },
-    { title: "Before", kind: "number", cell: (c) => rate(c.base_rate) },
-    { title: "Flows/s", kind: "number", cell: (c) => rate(c.rate) },
-    { title: "Change", kind: "number wide", cell: difference },
-    { title: "State", kind: "state", cell: (c) => badge(stateOf(c)) },
-    { title: "", kind: "actions", cell: (c) => [c.rate > 0 && whyLink(c.caller, c.callee), hideButton(c[side])] },
-  ];
-  const shared = { columns, first: 6, filter: "changes", key: name, service: name };
-  const sure = answer.new.filter((c) => c.confirmed);
-  const cut = answer.total_new > answer.new.length;
+  /** @param {api.DoubtfulChanges} lists @param {boolean} doubtful */
+  const tables = (lists, doubtful) => {
+    const shared = { columns: columns(side, doubtful), doubtful, first: 6, filter: "changes", key: name, service: name };
+    return kinds.map(([kind, word]) => table({
+      ...shared, id: `${doubtful ? "doubtful-" : ""}${kind}-${side}s`, rows: lists[kind], total: lists[`total_${kind}`],
+      title: doubtful ? `Perhaps ${word.toLowerCase()}` : `${word} ${side}s`, note: doubtful && `${side}s; late leases could still undo these`,
+    }));
+  };
+  const found = changeCount(answer) + changeCount(answer.doubtful) + answer.total_failing;
   return [
-    table({ ...shared, id: `new-${side}s`, title: `New ${side}s`, rows: sure }),
-    table({ ...shared, id: `vanished-${side}s`, title: `Vanished ${side}s`, rows: answer.vanished, total: answer.total_vanished }),
-    table({ ...shared, id: `changed-${side}s`, title: `Sharply changed ${side}s`, rows: answer.changed, total: answer.total_changed }),
-    table({
-      ...shared, id: `ghost-${side}s`, title: `New ${side}s, unconfirmed`, doubtful: true,
-      note: cut ? "the hidden ones may be confirmed" : "may be ghosts of previous tenants",
-      rows: answer.new.filter((c) => !c.confirmed), total: answer.total_new - sure.length,
-    }),
+    compared(answer)
+      ? found === 0 && nothing(`changes in ${side}s`, answer)
+      : h("p.empty", {}, h("strong.caveat", {}, "Not an all-clear. "), `No ${side}s were compared, since no probe watched one of the two ranges.`),
+    failingTable(side, answer, "changes"),
+    tables(answer, false),
+    tables(answer.doubtful, true),
+  ];
+}
+
+/** @param {Side} side @param {boolean} doubtful @returns {Column<api.Change>[]} */
+function columns(side, doubtful) {
+  const backed = (/** @type {api.Change} */ c) =>
+    doubtful && c.in_settled && h("span.via", { title: "The settled windows alone show this change too." }, "in settled windows too");
+  return [
+    { title: "Service", kind: "subject", cell: (c) => [serviceLink(c[side]), failedShare(c), backed(c)] },
+    { title: "Before", kind: "number minor", cell: (c) => rate(c.base_rate) },
+    { title: "Flows/s", kind: "number", cell: (c) => rate(c.rate) },
+    { title: "Change", kind: "number wide minor", cell: difference },
+    { title: "State", kind: "state", cell: (c) => badge(doubtful && c.confirmed ? "doubtful" : stateOf(c)) },
+    { title: "", kind: "actions", cell: (c) => [c.rate > 0 && whyLink(c.caller, c.callee), hideButton(c[side])] },
   ];
 }
 

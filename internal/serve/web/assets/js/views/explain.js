@@ -2,7 +2,8 @@
 // with the leases at both ends.
 
 import { h } from "../dom.js";
-import { clock, count, isSet, reasons, several, span } from "../format.js";
+import { failedShare } from "../failing.js";
+import { clock, count, isSet, reasons, several, span, workload } from "../format.js";
 import { addressIn, addressLink, badge, chain, nothing, serviceLink, stateOf, waiting } from "../parts.js";
 import { range } from "../route.js";
 import { ask, slow } from "../store.js";
@@ -47,7 +48,7 @@ function paths(rows) {
   return table({
     id: "paths", title: "Paths", rows, key: (e) => JSON.stringify([e.via, e.callee]),
     columns: [
-      { title: "Path", kind: "subject", cell: (e) => [chain([e.caller, ...e.via, e.callee].map(serviceLink)), e.unresolved && h("span.tag", {}, "unresolved")] },
+      { title: "Path", kind: "subject", cell: (e) => [chain([e.caller, ...e.via, e.callee].map(serviceLink)), e.unresolved && h("span.tag", {}, "unresolved"), failedShare(e)] },
       { title: "Seen", cell: (e) => span(e.first_seen, e.last_seen) },
       { title: "Flows", kind: "number wide", cell: (e) => count(e.flows) },
       { title: "Not final", kind: "number wide", cell: (e) => count(e.provisional_flows) },
@@ -58,12 +59,12 @@ function paths(rows) {
 
 /** @param {api.Forward[]} rows */
 function forwards(rows) {
-  const end = (/** @type {string} */ name, /** @type {number} */ port) => [serviceLink(name), port > 0 && h("span.code", {}, `:${port}`)];
+  const listener = (/** @type {string} */ name, /** @type {number} */ port) => [serviceLink(name), port > 0 && h("span.code", {}, `:${port}`)];
   const route = (/** @type {api.Forward} */ f) => (f.since && isSet(f.since) ? `A route, since ${clock(f.since)} UTC` : "A route");
   return table({
     id: "forwards", title: "Through middleboxes", rows, key: (f) => JSON.stringify(f),
     columns: [
-      { title: "Step", kind: "subject", cell: (f) => chain([end(f.middlebox, f.port), end(f.backend, f.backend_port)]) },
+      { title: "Step", kind: "subject", cell: (f) => chain([listener(f.middlebox, f.port), listener(f.backend, f.backend_port)]) },
       { title: "Evidence", cell: (f) => (f.evidence === "route" ? route(f) : "The proxy sent to no other service") },
     ],
   });
@@ -72,9 +73,10 @@ function forwards(rows) {
 /** @param {api.UnownedAddress[]} rows */
 function unowned(rows) {
   return table({
-    id: "unowned", title: "Addresses with no owner", rows, key: (u) => u.address + u.reason,
+    id: "unowned", title: "Addresses with no owner", rows, key: (u) => `${u.network} ${u.address} ${u.reason}`,
+    note: rows.some((u) => u.reason === "never_leased") && "to name what no scheduler leases, lease its range to a service",
     columns: [
-      { title: "Address", cell: (u) => addressLink(u.address) },
+      { title: "Address", cell: (u) => [addressLink(u.address, u.network), network(u)] },
       { title: "Reason", cell: (u) => reasons[u.reason] },
       { title: "Seen in", cell: (u) => several(u.samples, "sample") },
     ],
@@ -88,9 +90,9 @@ function samples(rows) {
     note: `newest first; from ${spread(rows.map((s) => s.src))} to ${spread(rows.map((s) => s.dst))}`,
     key: (s) => s.time + s.src + s.dst,
     columns: [
-      { title: "Time, UTC", kind: "moment", cell: (s) => [h("span.code", { title: s.time }, clock(s.time, 3)), h("small", {}, s.source)] },
-      { title: "From", cell: (s) => [addressLink(s.src, s.time), lease(s.src_holder)] },
-      { title: "To", cell: (s) => [addressLink(s.dst, s.time), lease(s.dst_holder)] },
+      { title: "Time, UTC", kind: "moment", cell: (s) => [h("span.code", { title: s.time }, clock(s.time, 3)), s.failed && h("span.via.failure", {}, "failed"), h("small", {}, s.source)] },
+      { title: "From", cell: (s) => end(s.src, s.time, s.src_holder) },
+      { title: "To", cell: (s) => end(s.dst, s.time, s.dst_holder) },
     ],
   });
 }
@@ -101,9 +103,14 @@ function spread(ends) {
   return n === 1 ? "1 address" : `${n} addresses`;
 }
 
+/** @param {{network?: string}} of */
+const network = (of) => of.network && h("span.tag", { title: "Its network" }, of.network);
+
+/** @param {string} address @param {string} time @param {api.Holder} holder */
+const end = (address, time, holder) => [addressLink(address, holder.network, time), network(holder), lease(holder)];
+
 /** @param {api.Holder} holder */
 function lease(holder) {
-  const who = holder.reason ? reasons[holder.reason] : holder.workload;
-  return h("small", {}, serviceLink(holder.service), ` · ${who}`,
+  return h("small", { title: workload(holder) }, serviceLink(holder.service), ` · ${workload(holder)}`,
     holder.from && ` · since ${clock(holder.from, 3)}`, holder.until && ` · until ${clock(holder.until, 3)}`);
 }

@@ -1,6 +1,7 @@
 // A service's flows as seen on the wire, with middleboxes as ends in their own right.
 
 import { h } from "../dom.js";
+import { failedShare } from "../failing.js";
 import { averageRate } from "../format.js";
 import { badge, hideButton, nothing, serviceLink, stateOf } from "../parts.js";
 import { range } from "../route.js";
@@ -25,7 +26,7 @@ function hopGroup(side, answer) {
     key: (hop) => `${hop.port} ${hop[side]}`, service: (hop) => hop[side], weight: (hop) => hop.flows,
     props: (hop) => wired(stateOf(hop), hop.flows / answer.hops[0].flows),
     columns: [
-      { title: "Service", kind: "subject", cell: (hop) => [serviceLink(hop[side]), hop.port > 0 && h("span.via", {}, `port ${hop.port}`)] },
+      { title: "Service", kind: "subject", cell: (hop) => [serviceLink(hop[side]), hop.port > 0 && h("span.via", {}, `port ${hop.port}`), failedShare(hop)] },
       { title: "Flows/s", kind: "number", cell: (hop) => averageRate(hop.flows, answer) },
       { title: "State", kind: "state", cell: (hop) => badge(stateOf(hop)) },
       { title: "", kind: "actions", cell: (hop) => hideButton(hop[side]) },

@@ -2,7 +2,7 @@
 // screen says who calls it, how sure that is, what changed and what else breaks.
 
 import { h } from "../dom.js";
-import { averageRate, count, percent, several } from "../format.js";
+import { averageRate, clock, count, percent, several } from "../format.js";
 import { figure, serviceLink } from "../parts.js";
 import { adjust, link, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
@@ -10,7 +10,7 @@ import { rowLimit } from "../table.js";
 import { timeline } from "../timeline.js";
 import { askBlast, blastTab, blastTotals } from "./blast.js";
 import { callsTab } from "./calls.js";
-import { askChanges, changesTab } from "./changes.js";
+import { askChanges, changeCount, changesTab, compared } from "./changes.js";
 import { noteVisit } from "./home.js";
 import { hopsTab } from "./hops.js";
 
@@ -34,7 +34,7 @@ export function serviceView(service) {
     title: service,
     ranged: true,
     body: [
-      h("div.heading", {}, h("h1", {}, service), role(service), suggestions(inbound?.suggestions ?? []), hiddenServices()),
+      h("div.heading", {}, h("h1", {}, service), role(service), unready(inbound), suggestions(inbound?.suggestions ?? []), hiddenServices()),
       h("nav.tabs", { "aria-label": "Views of this service" }, tabs.map((tab, i) =>
         h("a.figure", { href: link({ service, view: tab.view }), "aria-current": tab === current && "page", "aria-keyshortcuts": i + 1 }, tab.summary))),
       timeline("Flows in", { callee: service }),
@@ -47,6 +47,11 @@ export function serviceView(service) {
 function role(service) {
   const match = ask("services", { q: service, limit: 1 }, { every: 6 * slow, aside: "role" })?.services[0];
   return match?.name === service && match.role !== "service" && h("span.tag", {}, match.role);
+}
+
+/** @param {api.EdgesAnswer} [answer] */
+function unready(answer) {
+  return answer?.unready_since && h("span.caveat", { id: "unready" }, `No ready workloads since ${clock(answer.unready_since)} UTC`);
 }
 
 /** @param {string[]} names */
@@ -66,29 +71,39 @@ const amount = (n, what) => h("span.amount", {}, h("b", {}, count(n)), ` ${what}
 /** @param {number} n @param {string} what */
 const doubt = (n, what) => n > 0 && h("span.doubt", {}, `+ ${count(n)} ${what}`);
 
-/** Marks figures that may be too low, even while their own tab is not the one open. @param {api.Coverage} answer */
-const caveat = (answer) => (answer.stale || answer.partial) && h("span.caveat", {}, "incomplete");
+/** @param {{total_failing: number}} answer */
+const failing = (answer) => answer.total_failing > 0 && h("span.caveat", {}, `${count(answer.total_failing)} failing`);
+
+/**
+ * Marks figures that may be too low, even while their own tab is not the one open.
+ * @param {api.Coverage} answer @param {boolean} [empty] The figure is zero.
+ */
+function caveat(answer, empty) {
+  if (answer.stale || answer.partial) return h("span.caveat", {}, "incomplete");
+  return empty && answer.warnings.length > 0 && h("span.caveat", {}, "no all-clear");
+}
 
 /** @param {api.EdgesAnswer} [answer] @returns {Child} */
 function callsSummary(answer) {
   if (!answer) return figure("Who calls it", unknown);
-  const { total, unconfirmed, total_possible: possible } = answer;
-  return figure("Who calls it", [amount(total - unconfirmed, total - unconfirmed === 1 ? "confirmed edge" : "confirmed edges"), caveat(answer)],
-    unconfirmed + possible > 0 ? [doubt(unconfirmed, "unconfirmed"), doubt(possible, "possible")] : "none unconfirmed");
+  const { total, unconfirmed, total_quiet: quiet, total_possible: possible } = answer;
+  return figure("Who calls it", [amount(total - unconfirmed, total - unconfirmed === 1 ? "confirmed edge" : "confirmed edges"), caveat(answer, total === 0)],
+    answer.total_failing + unconfirmed + quiet + possible > 0
+      ? [failing(answer), doubt(unconfirmed, "unconfirmed"), doubt(quiet, "quiet"), doubt(possible, "possible")]
+      : "none unconfirmed");
 }
 
 /** @param {string} service @returns {Child} */
 function changesSummary(service) {
   const answer = askChanges({ callee: service }, "summary");
   if (!answer) return figure("What changed", unknown);
-  if (answer.warnings.some((warning) => warning.code === "empty_base")) return figure("What changed", "Nothing to compare with", "the earlier range has no flows");
-  const ghosts = answer.new.filter((change) => !change.confirmed).length;
-  // Past the limit, it is not known which of the new callers are confirmed.
-  const sure = answer.new.length - ghosts;
-  const rest = answer.total_new - sure;
+  if (!compared(answer)) return figure("What changed", "Nothing to compare with", "one of the ranges was not watched");
+  const { total_new: added, total_vanished: gone, total_changed: changed } = answer.doubtful;
   return figure("What changed",
-    [amount(sure, "new"), amount(answer.total_vanished, "gone"), amount(answer.total_changed, "up or down"), caveat(answer)],
-    rest > 0 ? doubt(rest, rest === ghosts ? "new but unconfirmed" : "more new, confirmed or not") : "callers, against the range before");
+    [amount(answer.total_new, "new"), amount(answer.total_vanished, "gone"), amount(answer.total_changed, "up or down"), caveat(answer)],
+    changeCount(answer.doubtful) + answer.total_failing > 0
+      ? [failing(answer), doubt(added, "perhaps new"), doubt(gone, "perhaps gone"), doubt(changed, "perhaps up or down")]
+      : "callers, against the range before");
 }
 
 /** @param {string} service @returns {Child} */
@@ -96,7 +111,7 @@ function blastSummary(service) {
   const answer = askBlast(service, "summary");
   if (!answer) return figure("What else breaks", unknown);
   const { confirmed, doubtful } = blastTotals(answer);
-  return figure("What else breaks", [amount(confirmed, confirmed === 1 ? "service" : "services"), caveat(answer)],
+  return figure("What else breaks", [amount(confirmed, confirmed === 1 ? "service" : "services"), caveat(answer, confirmed === 0)],
     [h("span", {}, `within ${several(Number(route.depth ?? 3), "call")}`), doubt(doubtful, "doubtful")]);
 }
 

@@ -1,0 +1,41 @@
+package report
+
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// failures is empty for none, so that a table without any loses the column.
+func failures(failed int64) string {
+	if failed == 0 {
+		return ""
+	}
+	return count(failed)
+}
+
+func (p *Page) unready(service string, since time.Time) {
+	if !since.IsZero() {
+		p.line(alarm, "%s has had no ready workloads since %s.", service, instant(since))
+	}
+}
+
+// failing says who is failing to reach whom, and since when.
+func (p *Page) failing(rows []api.Failing, total int, c api.Coverage) {
+	headers := []string{"CALLER", "CALLEE", ">FAILED", ">OF FLOWS", "SINCE", "LAST FAILED", "NOTE"}
+	t := tabulate(rows, headers, func(f api.Failing) []string {
+		var since, last, note string
+		if !f.Since.IsZero() {
+			since, last = clock(f.Since, c.To), clock(f.LastFailed, c.To)
+		}
+		if f.Since.Equal(c.From) {
+			since += " or earlier"
+		}
+		if !f.Confirmed {
+			note = "unconfirmed"
+		}
+		return []string{f.Caller, f.Callee, count(f.Failed), percent(f.Failed, f.Flows), since, last, note}
+	}).of(total)
+	t.tone, t.mark = alarm, "!"
+	p.section(t, "Failing (%s): calls that were refused or had no answer", count(t.total))
+}
