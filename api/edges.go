@@ -88,8 +88,8 @@ type Failing struct {
 	// Since is the start of the window in which the failures began or, if there were a
 	// few before, in which they rose. At the start of the range, it means then or earlier.
 	// LastFailed is the end of the last window with a failure. A comparison of the whole
-	// graph gives neither.
-	Since      time.Time `json:"since,omitzero"`
+	// graph leaves it out, and gives the first failure as Since.
+	Since      time.Time `json:"since"`
 	LastFailed time.Time `json:"last_failed,omitzero"`
 	// Confirmed is as in an Edge.
 	Confirmed bool `json:"confirmed"`

@@ -108,8 +108,8 @@ type Certainty string
 const (
 	Confirmed   Certainty = "confirmed"
 	Unconfirmed Certainty = "unconfirmed"
-	Possible    Certainty = "possible"
 	Quiet       Certainty = "quiet" // Confirmed in the hour before the range, and absent from it.
+	Possible    Certainty = "possible"
 )
 
 // A Dependent is a service in the blast radius.
@@ -157,7 +157,7 @@ type ChangesAnswer struct {
 
 // DoubtfulChanges are those that late leases could still undo, and the new or vanished
 // pairs too rare to have shown in the little that was watched of the other range. The
-// fields are as in a ChangesAnswer, and no pair is in both.
+// fields are as in a ChangesAnswer, and no pair is in both. Those that are InSettled come first.
 type DoubtfulChanges struct {
 	TotalNew      int      `json:"total_new"`
 	TotalVanished int      `json:"total_vanished"`

@@ -67,7 +67,7 @@ func (p *poll) ask(shards []int) {
 func (p *poll) question() shard.Question {
 	q := p.plan.question
 	if p.plan.empty { // Only the labels are wanted, so ask for next to nothing.
-		q.Kind, q.Caller, q.Callee, q.Step = shard.Hops, shard.Any, hop.MaxServices-1, 0
+		q.Kind, q.Caller, q.Callee, q.Step, q.Quiet = shard.Hops, shard.Any, hop.MaxServices-1, 0, false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

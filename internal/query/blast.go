@@ -23,14 +23,22 @@ func (e *Engine) Blast(f Filter, depth int, done func(*api.BlastAnswer, *api.Err
 		done(nil, refusal)
 		return
 	}
+	p.question.Quiet = true
 	// The first level is read as /v1/edges reads it, so the two never disagree.
 	e.read(p, func(r *reading) {
 		e.findStops(r, func(found []*stops) {
-			first := r.firstCalls(found)
+			edges := r.edges(nil)
+			first, failed := r.firstCalls(edges, found), failures(edges)
 			e.readFurther(r, depth > 1 && len(first) > 0, func(g *graph) {
 				a := (&blast{graph: g, root: r.question.Callee, first: first, depth: depth}).answer(f.Limit)
 				a.Coverage, a.Service, a.Suggestions = e.coverage(r), f.Callee, r.suggestions()
-				done(a, nil)
+				if len(edges) == 0 {
+					a.Warnings = r.appendPending(a.Warnings)
+				}
+				e.listFailing(r, failed, f.Limit, func(failing []api.Failing) {
+					a.Failing, a.TotalFailing = failing, len(failed)
+					done(a, nil)
+				})
 			})
 		})
 	})
@@ -64,21 +72,22 @@ type doubt int
 const (
 	confirmed doubt = iota
 	unconfirmed
+	quiet
 	possible
 )
 
-var certainties = [...]api.Certainty{api.Confirmed, api.Unconfirmed, api.Possible}
+var certainties = [...]api.Certainty{api.Confirmed, api.Unconfirmed, api.Quiet, api.Possible}
 
 // A call is a caller of some service.
 type call struct {
-	caller hop.ServiceID
-	doubt  doubt
-	flows  int64
+	caller        hop.ServiceID
+	doubt         doubt
+	flows, failed int64
 }
 
 func appendCalls(dst []call, links []shard.Link) []call {
 	for _, l := range links {
-		c := call{l.Caller, unconfirmed, l.Flows}
+		c := call{l.Caller, unconfirmed, l.Flows, l.Failed}
 		if l.Marks&shard.Confirmed != 0 {
 			c.doubt = confirmed
 		}
@@ -89,8 +98,15 @@ func appendCalls(dst []call, links []shard.Link) []call {
 	return dst
 }
 
-func (r *reading) firstCalls(found []*stops) []call {
-	calls := appendCalls(nil, shard.SumLinks(shard.LinksOf(r.edges(nil))))
+func appendQuiet(dst []call, seen []shard.Sighting) []call {
+	for _, s := range seen {
+		dst = append(dst, call{caller: s.Pair.Caller(), doubt: quiet})
+	}
+	return dst
+}
+
+func (r *reading) firstCalls(edges []shard.Edge, found []*stops) []call {
+	calls := appendQuiet(appendCalls(nil, shard.SumLinks(shard.LinksOf(edges))), r.quiet())
 	for _, s := range found {
 		for _, caller := range s.callers {
 			calls = append(calls, call{caller: caller, doubt: possible})
@@ -109,9 +125,9 @@ type blast struct {
 
 // A reach says how a search got to a service. Its depth is 0 if it didn't.
 type reach struct {
-	depth int
-	calls hop.ServiceID
-	flows int64
+	depth         int
+	calls         hop.ServiceID
+	flows, failed int64
 }
 
 // search finds a shortest path from each service over the calls with at most the given doubt.
@@ -125,7 +141,10 @@ func (b *blast) search(most doubt) []reach {
 		for _, callee := range level {
 			if depth == 1 {
 				calls = append(calls, b.first...)
-			} else if calls = appendCalls(calls[:0], b.into(callee)); most == possible {
+			} else {
+				calls = appendQuiet(appendCalls(calls[:0], b.into(callee)), b.quietInto(callee))
+			}
+			if depth > 1 && most == possible {
 				calls = b.appendPossible(calls, callee, expanded)
 			}
 			for _, c := range calls {
@@ -137,7 +156,7 @@ func (b *blast) search(most doubt) []reach {
 				if r.depth == 0 && c.caller != hop.Unattributed {
 					next = append(next, c.caller)
 				}
-				*r = reach{depth, callee, c.flows}
+				*r = reach{depth, callee, c.flows, c.failed}
 			}
 		}
 		slices.Sort(next) // A callee's links are in no order, and ties must not depend on that.
@@ -146,11 +165,18 @@ func (b *blast) search(most doubt) []reach {
 	return reached
 }
 
-// appendPossible appends the callee's possible callers, except those at middleboxes
-// that the search has been through.
+// appendPossible appends the callee's possible callers, except those that stopped at
+// middleboxes that the search has been through.
 func (b *blast) appendPossible(dst []call, callee hop.ServiceID, expanded map[hop.ServiceID]bool) []call {
 	for _, relay := range b.into(callee) {
-		if m := relay.Caller; relay.Marks&shard.Relay != 0 && !expanded[m] {
+		m := relay.Caller
+		if relay.Marks&shard.Relay == 0 {
+			continue
+		}
+		for _, caller := range b.detours.callers(m, callee) {
+			dst = append(dst, call{caller: caller, doubt: possible})
+		}
+		if !expanded[m] {
 			expanded[m] = true
 			for _, l := range b.into(m) {
 				if l.Marks&shard.Unresolved != 0 {
@@ -171,7 +197,7 @@ func (b *blast) answer(limit int) *api.BlastAnswer {
 		reach
 	}
 	a := &api.BlastAnswer{Depths: []api.Depth{}}
-	searches := [...][]reach{b.search(confirmed), b.search(unconfirmed), b.search(possible)}
+	searches := [...][]reach{b.search(confirmed), b.search(unconfirmed), b.search(quiet), b.search(possible)}
 	var sure, doubtful []row
 	for s := range b.names {
 		d := slices.IndexFunc(searches[:], func(reached []reach) bool { return reached[s].depth > 0 })
@@ -199,7 +225,9 @@ func (b *blast) answer(limit int) *api.BlastAnswer {
 				s = searches[r.doubt][s].calls
 				path = append(path, b.names[s])
 			}
-			dependents = append(dependents, api.Dependent{Service: path[0], Depth: r.depth, Path: path, Certainty: certainties[r.doubt], Flows: r.flows})
+			dependents = append(dependents, api.Dependent{
+				Service: path[0], Depth: r.depth, Path: path, Certainty: certainties[r.doubt], Flows: r.flows, Failed: r.failed,
+			})
 		}
 		return dependents
 	}

@@ -28,7 +28,7 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 	c := api.Coverage{
 		From: q.From.Start().UTC(), To: q.To.Start().UTC(),
 		SettledBefore: q.Settled.Start().UTC(), FinalBefore: r.final().Start().UTC(),
-		AsOf: r.asOf.UTC(), Partial: r.missing != nil,
+		AsOf: r.asOf.UTC(), Partial: r.missing != nil, WatchedSeconds: r.watchedSeconds(q.From, q.To),
 	}
 	var w warnings
 	if c.Partial {
@@ -41,6 +41,7 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 	var notices []control.Notice
 	if r.view != nil {
 		notices = r.view.NoticesIn(q.From.Start(), q.To.Start())
+		w.ofWatching(r)
 		if q.Final < q.To {
 			w.ofIngest(r.view, e.cfg.Host.Pressure())
 			w.ofProbes(r.view, q.To.Start(), hop.At(now))
@@ -86,8 +87,8 @@ func (r *reading) state(end hop.Window) api.WindowState {
 	return api.Open
 }
 
-// windows lists the range. It is cut wherever the state or the notices change, and
-// then, if it is short, into single windows as far back as history keeps those.
+// windows lists the range. It is cut wherever the state, the notices or the watching
+// change, and then, if it is short, into single windows as far back as history keeps those.
 func (r *reading) windows(notices []control.Notice) []api.Window {
 	q := r.question
 	fine := shard.RetentionOf(r.view).Fine
@@ -97,6 +98,13 @@ func (r *reading) windows(notices []control.Notice) []api.Window {
 	cuts := []hop.Window{q.From, q.To, r.final(), q.Settled, fine}
 	for _, n := range notices {
 		cuts = append(cuts, n.From.Window(), (n.To-1).Window()+1)
+	}
+	var unwatched []run
+	if r.view != nil {
+		unwatched = r.unwatched(q.From, q.To)
+	}
+	for _, gap := range unwatched {
+		cuts = append(cuts, gap.from, gap.to)
 	}
 	cuts = slices.DeleteFunc(cuts, func(w hop.Window) bool { return w < q.From || w > q.To })
 	slices.Sort(cuts)
@@ -110,12 +118,13 @@ func (r *reading) windows(notices []control.Notice) []api.Window {
 			active = append(active, notices[0])
 		}
 		active = slices.DeleteFunc(active, func(n control.Notice) bool { return n.To <= start.Start() })
+		inGap := slices.ContainsFunc(unwatched, func(gap run) bool { return gap.from <= start && start < gap.to })
 		step, summary := end-start, summarize(active)
 		if start >= fine {
 			step = 1
 		}
 		for w := start; w < end; w += step {
-			list = append(list, api.Window{Start: w.Start().UTC(), End: (w + step).Start().UTC(), State: r.state(end), Notices: summary})
+			list = append(list, api.Window{Start: w.Start().UTC(), End: (w + step).Start().UTC(), State: r.state(end), Unwatched: inGap, Notices: summary})
 		}
 	}
 	return list

@@ -92,7 +92,7 @@ func TestRangeWidensToWholeWindows(t *testing.T) {
 func TestRangeOfCenturiesIsCutToRetentionAndListedBriefly(t *testing.T) {
 	n := newShop()
 	a := edgesOf(t, n, Filter{Range: Range{From: time.Unix(0, 0), To: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}})
-	want(t, []any{states(a.Windows), codes(a.Warnings)}, "[fso [outside_retention]]")
+	want(t, []any{states(a.Windows), codes(a.Warnings)}, "[fsoo [not_observed outside_retention leases_pending]]")
 	want(t, a.Windows[0].Start, shard.RetentionOf(n.Control).Start.Start().UTC().String())
 }
 
@@ -101,7 +101,7 @@ func TestWindowsThatOneShardDroppedAreNotCalledFinal(t *testing.T) {
 	n.Add(0, ago(7000), 5, "cart", "checkout")
 	n.Parts[1].HistoryStart = ago(3600)
 	a := edgesOf(t, n, Filter{Range: Range{Since: 2 * time.Hour}})
-	want(t, []any{a.From, a.Edges, codes(a.Warnings)}, fmt.Sprintf("[%v [] [outside_retention]]", ago(3600).UTC()))
+	want(t, []any{a.From, a.Edges, codes(a.Warnings)}, fmt.Sprintf("[%v [] [outside_retention leases_pending]]", ago(3600).UTC()))
 }
 
 func TestStatusIsHealthyOnlyWithAllCopiesTakingWrites(t *testing.T) {

@@ -25,9 +25,16 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 		done(nil, refusal)
 		return
 	}
+	p.question.Quiet = f.Callee != ""
 	e.read(p, func(r *reading) {
 		e.confirmThrough(r, func() {
-			e.findStops(r, func(found []*stops) { done(e.edgesAnswer(r, found, f), nil) })
+			e.findStops(r, func(found []*stops) {
+				a, failed := e.edgesAnswer(r, found, f)
+				e.listFailing(r, failed, f.Limit, func(failing []api.Failing) {
+					a.Failing, a.TotalFailing = failing, len(failed)
+					done(a, nil)
+				})
+			})
 		})
 	})
 }
@@ -54,7 +61,7 @@ func (e *Engine) confirmThrough(r *reading, done func()) {
 	witnesses := make([]shard.Part, len(backends))
 	e.gather(len(backends), func(i int, finish func()) {
 		p := r.plan
-		p.question.Callee = backends[i]
+		p.question.Callee, p.question.Quiet = backends[i], false
 		e.read(p, func(backend *reading) {
 			for _, edge := range backend.edges(nil) {
 				if edge.Confirmed {
@@ -72,7 +79,7 @@ func (e *Engine) confirmThrough(r *reading, done func()) {
 // mergeSpace holds buffers for merged edges, of which an answer shows only a few.
 var mergeSpace = sync.Pool{New: func() any { return new([]shard.Edge) }}
 
-func (e *Engine) edgesAnswer(r *reading, found []*stops, f EdgeFilter) *api.EdgesAnswer {
+func (e *Engine) edgesAnswer(r *reading, found []*stops, f EdgeFilter) (*api.EdgesAnswer, []failure) {
 	space := mergeSpace.Get().(*[]shard.Edge)
 	defer mergeSpace.Put(space)
 	edges := r.edges((*space)[:0])
@@ -82,6 +89,7 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, f EdgeFilter) *api.Edge
 	for i := range edges {
 		edge := &edges[i]
 		a.Flows += edge.Flows
+		a.Failed += edge.Failed
 		if !edge.Confirmed {
 			a.Unconfirmed++
 		}
@@ -89,6 +97,11 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, f EdgeFilter) *api.Edge
 			a.UnattributedFlows += edge.Flows
 		}
 	}
+	var failed []failure
+	if a.Failed > 0 {
+		failed = failures(edges)
+	}
+	a.QuietCallers, a.TotalQuiet = r.listQuiet(f.Limit)
 	if f.Confirmed != nil {
 		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed != *f.Confirmed })
 	}
@@ -99,7 +112,10 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, f EdgeFilter) *api.Edge
 	a.Late = r.listLate(late, f.Limit)
 	a.Coverage = e.coverage(r)
 	a.Warnings = r.appendOwnShare(a.Warnings, a.UnattributedFlows, a.Flows)
-	return a
+	if a.Total == 0 && (f.Callee != "" || len(a.Relays) == 0) { // A middlebox's callees are its relays.
+		a.Warnings = r.appendPending(a.Warnings)
+	}
+	return a, failed
 }
 
 func (r *reading) listEdges(edges []shard.Edge, limit int) []api.Edge {
@@ -116,7 +132,7 @@ func (r *reading) listEdges(edges []shard.Edge, limit int) []api.Edge {
 		provisional := r.provisional(e.Counts)
 		list[i] = api.Edge{
 			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()], Via: via,
-			Flows: e.Flows, ProvisionalFlows: provisional, Provisional: provisional > 0,
+			Flows: e.Flows, Failed: e.Failed, ProvisionalFlows: provisional, Provisional: provisional > 0,
 			Confirmed: e.Confirmed, Unresolved: e.Unresolved,
 			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(),
 		}
@@ -129,7 +145,8 @@ func (r *reading) listRelays(limit int) []api.Relay {
 	for _, rank := range r.busiest(relays, limit) {
 		e := &relays[rank.row]
 		list = append(list, api.Relay{
-			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()], Flows: e.Flows, Provisional: r.provisional(e.Counts) > 0,
+			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()],
+			Flows: e.Flows, Failed: e.Failed, Provisional: r.provisional(e.Counts) > 0,
 		})
 	}
 	return list
@@ -140,7 +157,7 @@ func (r *reading) listLate(late []shard.Edge, limit int) []api.LateHop {
 	for _, rank := range r.busiest(late, limit) {
 		e := &late[rank.row]
 		list = append(list, api.LateHop{
-			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()], Via: r.via(e.Via), Flows: e.Flows, Relay: e.Relay,
+			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()], Via: r.via(e.Via), Flows: e.Flows, Failed: e.Failed, Relay: e.Relay,
 		})
 	}
 	return list
@@ -162,13 +179,17 @@ func (e *Engine) Hops(f Filter, done func(*api.HopsAnswer, *api.Error)) {
 		var unattributed int64
 		for _, h := range hops {
 			a.Flows += h.Flows
+			a.Failed += h.Failed
 			if h.pair.Caller() == hop.Unattributed || h.pair.Callee() == hop.Unattributed {
 				unattributed += h.Flows
 			}
 		}
 		a.Warnings = r.appendOwnShare(a.Warnings, unattributed, a.Flows)
+		if a.Total == 0 {
+			a.Warnings = r.appendPending(a.Warnings)
+		}
 		for _, h := range r.listHops(late, f.Limit) {
-			a.Late = append(a.Late, api.LateHop{Caller: h.Caller, Callee: h.Callee, Via: []string{}, Port: h.Port, Flows: h.Flows})
+			a.Late = append(a.Late, api.LateHop{Caller: h.Caller, Callee: h.Callee, Via: []string{}, Port: h.Port, Flows: h.Flows, Failed: h.Failed})
 		}
 		done(a, nil)
 	})
@@ -210,7 +231,7 @@ func (r *reading) listHops(hops []hopRow, limit int) []api.Hop {
 		h := &hops[rank.row]
 		list[i] = api.Hop{
 			Caller: r.names[h.pair.Caller()], Callee: r.names[h.pair.Callee()], Port: h.port,
-			Flows: h.Flows, Provisional: r.provisional(h.Counts) > 0,
+			Flows: h.Flows, Failed: h.Failed, Provisional: r.provisional(h.Counts) > 0,
 		}
 	}
 	return list

@@ -171,7 +171,7 @@ func TestLateFlowsStayOutOfTheTotals(t *testing.T) {
 	n := newShop()
 	n.Add(0, ago(200), 4, "cart", "checkout").Late = true
 	a := edgesOf(t, n, Filter{Callee: "checkout"})
-	want(t, []any{a.Total, a.Flows, a.Late, codes(a.Warnings)}, "[0 0 [{cart checkout [] 0 4 false}] [late_flows]]")
+	want(t, []any{a.Total, a.Flows, a.Late, codes(a.Warnings)}, "[0 0 [{cart checkout [] 0 4 false 0}] [late_flows leases_pending]]")
 }
 
 func TestMisspeltServiceIsNoAllClear(t *testing.T) {
@@ -179,7 +179,7 @@ func TestMisspeltServiceIsNoAllClear(t *testing.T) {
 	n.Add(0, ago(20), 4, api.Unattributed, api.Unattributed)
 	n.Add(0, ago(20), 400, "cart", "checkout")
 	a := edgesOf(t, n, Filter{Callee: "Chekcout"})
-	want(t, []any{a.Edges, codes(a.Warnings), a.Suggestions}, "[[] [unknown_service] [checkout]]")
+	want(t, []any{a.Edges, codes(a.Warnings), a.Suggestions}, "[[] [unknown_service leases_pending] [checkout]]")
 }
 
 func TestHopsAreSummedOverShards(t *testing.T) {
@@ -188,7 +188,7 @@ func TestHopsAreSummedOverShards(t *testing.T) {
 	n.Add(1, ago(20), 1, "cart", "gw", "search")
 	n.Add(1, ago(200), 9, "cart", "web")
 	a := ask(t, func(done func(*api.HopsAnswer, *api.Error)) { engineOf(n).Hops(Filter{Caller: "cart"}, done) })
-	want(t, []any{a.Hops, a.Total, a.Flows}, "[[{cart web 0 9 false} {cart gw 443 5 true}] 2 14]")
+	want(t, []any{a.Hops, a.Total, a.Flows}, "[[{cart web 0 9 false 0} {cart gw 443 5 true 0}] 2 14]")
 }
 
 func TestMergeOfAnySplitEqualsThePlainSum(t *testing.T) {
@@ -235,7 +235,9 @@ func BenchmarkCallersOfAPopularService(b *testing.B) {
 	r := rand.New(rand.NewPCG(1, 0))
 	for caller := range hop.ServiceID(len(names)) {
 		part := &n.parts[r.IntN(6)]
-		part.Edges = append(part.Edges, shard.Edge{Pair: shard.NewPair(caller, 1), Counts: shard.Counts{Flows: 1e6 / (1 + r.Int64N(9000))}, Confirmed: true})
+		edge := shard.Edge{Pair: shard.NewPair(caller, 1), Confirmed: true}
+		edge.Flows = 1e6 / (1 + r.Int64N(9000))
+		part.Edges = append(part.Edges, edge)
 	}
 	e := New(Config{Node: n, Host: n})
 	b.ReportAllocs()

@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -16,8 +17,14 @@ type graph struct {
 	reading
 	links []shard.Link
 	// starts has the place of each service's callers in links, and one more for the end.
-	starts []int32
+	starts   []int32
+	failures []failure
+	// Only the whole graph has these.
+	quiet   []shard.Sighting
+	detours detours
 }
+
+func isEdge(l shard.Link) bool { return l.Marks&shard.Relay == 0 }
 
 // graphOf sums lists of links. The graph keeps of r's parts only what labels need.
 func graphOf(r *reading, lists ...[]shard.Link) graph {
@@ -40,11 +47,23 @@ func (g *graph) into(s hop.ServiceID) []shard.Link {
 	return nil
 }
 
+// quietInto returns the pairs that called s only in the hour before.
+func (g *graph) quietInto(s hop.ServiceID) []shard.Sighting {
+	first := sort.Search(len(g.quiet), func(i int) bool { return g.quiet[i].Pair.Callee() >= s })
+	end := sort.Search(len(g.quiet), func(i int) bool { return g.quiet[i].Pair.Callee() > s })
+	return g.quiet[first:end]
+}
+
 // readGraph reads the links that p picks. The whole graph is shared with those who ask
 // about the same range.
 func (e *Engine) readGraph(p plan, done func(graph)) {
 	if q := p.question; p.view == nil || p.empty || q.Caller != shard.Any || q.Callee != shard.Any {
-		e.read(p, func(r *reading) { done(graphOf(r, shard.LinksOf(r.edges(nil)))) })
+		e.read(p, func(r *reading) {
+			edges := r.edges(nil)
+			g := graphOf(r, shard.LinksOf(edges))
+			g.failures = failures(edges)
+			done(g)
+		})
 		return
 	}
 	p.question.Kind = shard.Graph
@@ -52,10 +71,11 @@ func (e *Engine) readGraph(p plan, done func(graph)) {
 	e.graphs.get(p.question, now, func(loaded func(graph, bool)) {
 		e.read(p, func(r *reading) {
 			g := graphOf(r, collect(r.parts, func(p *shard.Part) []shard.Link { return p.Links })...)
+			g.failures, g.quiet, g.detours = linkFailures(g.links), r.quiet(), r.detours()
 			loaded(g, r.worthKeeping() && r.asFinalAs(p))
 		})
 	}, func(g graph) {
-		g.view, g.clipped = p.view, g.clipped || p.clipped // Its warnings are as of now.
+		g.view, g.now, g.asked, g.clipped = p.view, p.now, p.asked, g.clipped || p.clipped // Its warnings are as of now.
 		done(g)
 	})
 }

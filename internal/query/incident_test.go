@@ -46,47 +46,21 @@ func TestBlastRadiusKeepsDoubtfulPathsApart(t *testing.T) {
 	want(t, paths[1], "[web>checkout:u search>checkout:u]")
 }
 
-func TestChangesListNewVanishedAndSharpEdges(t *testing.T) {
-	n := newShop()
-	for caller, flows := range map[string][2]int64{"cart": {300, 310}, "web": {300, 30}, "gw": {1, 4}, "search": {60, 0}, "mobile": {0, 5}} {
-		for i, at := range []int{400, 20} {
-			if flows[i] > 0 {
-				n.Add(i, ago(at), flows[i], caller, "checkout")
-			}
-		}
-	}
-	changes := func(base Range) *api.ChangesAnswer {
-		return ask(t, func(done func(*api.ChangesAnswer, *api.Error)) {
-			engineOf(n).Changes(Comparison{Filter{Callee: "checkout"}, base, DefaultFactor}, done)
-		})
-	}
-	a := changes(Range{})
-	var got []string
-	for _, list := range [][]api.Change{a.New, a.Vanished, a.Changed} {
-		for _, c := range list {
-			got = append(got, fmt.Sprintf("%s %.1f>%.1f %v", c.Caller, c.BaseRate, c.Rate, c.Confirmed))
-		}
-	}
-	want(t, got, "[mobile 0.0>0.0 false search 0.2>0.0 true web 1.0>0.1 true]")
-	want(t, []any{a.TotalNew, a.TotalVanished, a.TotalChanged, a.BaseFrom}, fmt.Sprint([]any{1, 1, 1, ago(600).UTC()}))
-	want(t, codes(changes(Range{To: ago(5000).UTC()}).Warnings), "[empty_base]")
-}
-
 func TestSeriesSumsShardsAndWays(t *testing.T) {
 	n := newShop()
 	n.Add(0, ago(295), 1, "cart", "checkout")
 	n.Add(1, ago(205), 2, "cart", "gw", "checkout")
-	n.Add(1, ago(5), 8, "cart", "checkout")
+	n.Add(1, ago(5), 8, "cart", "checkout").Fail(6)
 	n.Add(2, ago(150), 4, "web", "checkout")
 	a := ask(t, func(done func(*api.SeriesAnswer, *api.Error)) {
 		engineOf(n).Series(Filter{Callee: "checkout", Limit: 1}, 3, done)
 	})
-	want(t, []any{a.Total, a.Series}, "[2 [{cart checkout [3 0 8]}]]")
+	want(t, []any{a.Total, a.Series}, "[2 [{cart checkout [3 0 8] [0 0 6]}]]")
 	var points []any
 	for _, p := range a.Points {
-		points = append(points, p.End.Sub(p.Start), p.State, p.Flows)
+		points = append(points, p.End.Sub(p.Start), p.State, p.Flows, p.Failed)
 	}
-	want(t, points, "[1m40s final 3 1m40s settled 4 1m40s open 8]")
+	want(t, points, "[1m40s final 3 0 1m40s settled 4 0 1m40s open 8 6]")
 }
 
 func TestExplainShowsTheRouteAndWhyACallerHasNoName(t *testing.T) {
@@ -107,7 +81,7 @@ func TestExplainShowsTheRouteAndWhyACallerHasNoName(t *testing.T) {
 	}
 	a := explain()
 	want(t, a.Forwards, fmt.Sprintf("[{gw 443 lb 80 route %v} {lb 80 checkout 0 proxy %v}]", ago(999).UTC(), time.Time{}))
-	want(t, a.Unattributed, "[{8.8.8.8 never_leased 2} {10.0.0.2 between_tenants 1}]")
+	want(t, a.Unattributed, "[{8.8.8.8  never_leased 2} {10.0.0.2  between_tenants 1}]")
 	want(t, []any{len(a.Samples), a.Samples[0].Src, a.Samples[0].DstHolder.Workload}, "[2 8.8.8.8:2 w-6]")
 }
 

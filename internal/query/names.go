@@ -61,9 +61,13 @@ func (r *reading) resolveNames(names []string) {
 			})
 		}
 		part.Links = slices.DeleteFunc(part.Links, func(l shard.Link) bool { return nameless(l.Caller, l.Callee, "") })
+		part.Earlier = slices.DeleteFunc(part.Earlier, func(s shard.Sighting) bool { return nameless(s.Pair.Caller(), s.Pair.Callee(), s.Via) })
+		for _, list := range []*[]shard.Pair{&part.SetAside, &part.Passed} {
+			*list = slices.DeleteFunc(*list, func(p shard.Pair) bool { return nameless(p.Caller(), p.Callee(), "") })
+		}
 		part.Relayers = slices.DeleteFunc(part.Relayers, func(s hop.ServiceID) bool { return nameless(s, s, "") })
 		if len(part.Edges)+len(part.Through) != before {
-			part.EdgeSeries = nil // Its rows no longer line up.
+			part.EdgePoints = nil // Its rows no longer line up.
 		}
 	}
 	if dropped {

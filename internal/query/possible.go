@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -18,15 +19,66 @@ type stops struct {
 	at       hop.ServiceID
 	callers  []hop.ServiceID // By name.
 	relayers []hop.ServiceID
+	detours  detours
 	names    []string
 	asOf     hop.Time
 	missing  error
 }
 
-func (r *reading) relayers() []hop.ServiceID {
-	all := slices.Concat(collect(r.parts, func(p *shard.Part) []hop.ServiceID { return p.Relayers })...)
+// detours are what the rule for proxies in open windows left in doubt. A proxy's hop that
+// is new is set aside, and its callers are followed past it to the usual backend. They
+// may have gone by that hop all the same. Both lists are sorted.
+type detours struct {
+	setAside []shard.Pair // From proxy to callee.
+	passed   []shard.Pair // From caller to proxy.
+}
+
+func (r *reading) detours() detours {
+	return detours{
+		setAside: union(collect(r.parts, func(p *shard.Part) []shard.Pair { return p.SetAside })),
+		passed:   union(collect(r.parts, func(p *shard.Part) []shard.Pair { return p.Passed })),
+	}
+}
+
+func union[T cmp.Ordered](lists [][]T) []T {
+	all := slices.Concat(lists...)
 	slices.Sort(all)
 	return slices.Compact(all)
+}
+
+// callers returns those who were followed past a proxy's hop to callee.
+func (d *detours) callers(proxy, callee hop.ServiceID) []hop.ServiceID {
+	if _, found := slices.BinarySearch(d.setAside, shard.NewPair(proxy, callee)); !found {
+		return nil
+	}
+	var callers []hop.ServiceID
+	first, _ := slices.BinarySearch(d.passed, shard.NewPair(0, proxy))
+	for i := first; i < len(d.passed) && d.passed[i].Callee() == proxy; i++ {
+		callers = append(callers, d.passed[i].Caller())
+	}
+	return callers
+}
+
+// withDetours returns s with the callers that may have gone on from it to one of the
+// services that lead to the callee.
+func (s *stops) withDetours(leading map[hop.ServiceID]bool) *stops {
+	for _, aside := range s.detours.setAside {
+		if next := aside.Callee(); next != s.at && leading[next] {
+			more := *s
+			more.callers = union([][]hop.ServiceID{s.callers, s.detours.callers(s.at, next)})
+			more.sortCallers()
+			return &more
+		}
+	}
+	return s
+}
+
+func (s *stops) sortCallers() {
+	slices.SortFunc(s.callers, func(a, b hop.ServiceID) int { return strings.Compare(s.names[a], s.names[b]) })
+}
+
+func (r *reading) relayers() []hop.ServiceID {
+	return union(collect(r.parts, func(p *shard.Part) []hop.ServiceID { return p.Relayers }))
 }
 
 // findStops walks back from the reading's callee through the middleboxes that
@@ -43,6 +95,9 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 			return before
 		})
 		if len(middleboxes) == 0 {
+			for i, s := range found {
+				found[i] = s.withDetours(seen)
+			}
 			done(slices.DeleteFunc(found, func(s *stops) bool { return s.at == callee })) // Those are edges.
 			return
 		}
@@ -72,7 +127,7 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 
 func (e *Engine) readStops(p plan, middlebox hop.ServiceID, done func(*stops)) {
 	q := &p.question
-	q.Kind, q.Caller, q.Callee = shard.Stops, shard.Any, middlebox
+	q.Kind, q.Caller, q.Callee, q.Quiet = shard.Stops, shard.Any, middlebox, false
 	now, _ := e.now()
 	e.stops.get(*q, now, func(loaded func(*stops, bool)) { e.loadStops(p, loaded) }, done)
 }
@@ -80,11 +135,11 @@ func (e *Engine) readStops(p plan, middlebox hop.ServiceID, done func(*stops)) {
 func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
 	e.read(p, func(r *reading) {
 		r.mustBeAsFinal(p)
-		s := &stops{at: p.question.Callee, relayers: r.relayers(), names: r.names, asOf: r.asOf, missing: r.missing}
+		s := &stops{at: p.question.Callee, relayers: r.relayers(), detours: r.detours(), names: r.names, asOf: r.asOf, missing: r.missing}
 		for _, edge := range byPair(mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Edges }))) {
 			s.callers = append(s.callers, edge.Pair.Caller())
 		}
-		slices.SortFunc(s.callers, func(a, b hop.ServiceID) int { return strings.Compare(r.names[a], r.names[b]) })
+		s.sortCallers()
 		done(s, r.worthKeeping())
 	})
 }

@@ -25,6 +25,9 @@ type plan struct {
 	view     *control.View // Nil while the node is not ready, and then so is table.
 	table    *lease.Table
 	question shard.Question
+	// asked is the range before it was widened or clipped, and now the clock at the time.
+	asked control.Span
+	now   hop.Time
 	// clipped means that the range began before the oldest history.
 	clipped bool
 	// unknown lists the names asked about that no lease has used.
@@ -62,7 +65,7 @@ func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time
 func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
 	now, _ := e.now()
 	from, to, refusal := f.resolve(now, api.DefaultRange)
-	p := plan{view: e.View(), question: shard.Question{Kind: kind}}
+	p := plan{view: e.View(), question: shard.Question{Kind: kind}, asked: control.Span{From: from, To: to}, now: hop.At(now)}
 	retention := shard.RetentionOf(p.view)
 	p.question.From, p.question.To = retention.Cover(from, to)
 	p.clip(retention.Start)

@@ -24,6 +24,8 @@ func (e *Engine) Status(done func(*api.Status, *api.Error)) {
 func (e *Engine) status(r *reading) *api.Status {
 	now, _ := e.now()
 	local, c := e.cfg.Host.Status(), e.coverage(r)
+	// A young cluster has watched little, and nothing is wrong with it.
+	c.Warnings = slices.DeleteFunc(c.Warnings, func(w api.Warning) bool { return w.Code == api.WarnNotObserved })
 	s := &api.Status{
 		Node: local.Name, Clock: now.UTC(), AsOf: c.AsOf, Warnings: c.Warnings, SettledBefore: c.SettledBefore, FinalBefore: c.FinalBefore,
 		Problems: append([]string{}, e.cfg.Host.Health()...), HoldingBack: []api.Source{},

@@ -29,6 +29,8 @@ const (
 	namedSources = 3
 )
 
+const unattributedAdvice = "Explain such an edge to see its addresses, and lease the ranges of those that are outside the fleet."
+
 type warnings []api.Warning
 
 func (w *warnings) add(code api.WarningCode, format string, args ...any) {
@@ -133,18 +135,36 @@ func (w *warnings) ofReading(r *reading) {
 		w.add(api.WarnOutsideRetention, "The range reaches further back than %s keeps; nothing before %s is covered.", why, stamp(r.question.From.Start()))
 	}
 	if highShare(r.totals.Unattributed, r.totals.Flows) {
-		w.add(api.WarnUnattributed, "%d%% of all flows in the range have an end that no lease claims.", 100*r.totals.Unattributed/r.totals.Flows)
+		w.add(api.WarnUnattributed, "%d%% of all flows in the range have an end that no lease claims. %s",
+			100*r.totals.Unattributed/r.totals.Flows, unattributedAdvice)
 	}
 	if slices.ContainsFunc(r.parts, func(p shard.Part) bool { return len(p.Late)+len(p.LateHops) > 0 }) {
 		w.add(api.WarnLateFlows, "Some flows came after their windows closed. They are listed under late, and are in no total.")
 	}
 }
 
+// appendPending is for an answer that found nothing. It warns if a late lease could
+// still move flows into it, and says when that will be known.
+func (r *reading) appendPending(w warnings) []api.Warning {
+	q := r.question
+	if r.view == nil || q.To <= max(q.From, q.Settled) {
+		return w
+	}
+	lag := min(time.Duration(r.now-q.Settled.Start()), r.view.Settings.Slack)
+	when := "once the lease sources have caught up"
+	if due := q.To.Start().Add(lag); due > r.now {
+		when = "at about " + stamp(due)
+	}
+	w.add(api.WarnLeasesPending, "Nothing was found, but a late lease may still move flows here from %s on. That will be known %s.",
+		stamp(max(q.From, q.Settled).Start()), when)
+	return w
+}
+
 // appendOwnShare warns if the answer's own flows are much less attributed than the fleet's.
 func (r *reading) appendOwnShare(w warnings, unattributed, flows int64) []api.Warning {
 	asked := r.question.Caller == hop.Unattributed || r.question.Callee == hop.Unattributed
 	if !asked && highShare(unattributed, flows) && !highShare(r.totals.Unattributed, r.totals.Flows) {
-		w.add(api.WarnUnattributed, "%d%% of these flows have an end that no lease claims.", 100*unattributed/flows)
+		w.add(api.WarnUnattributed, "%d%% of these flows have an end that no lease claims. %s", 100*unattributed/flows, unattributedAdvice)
 	}
 	return w
 }

@@ -47,6 +47,8 @@ type Shard struct {
 	AsOf, Settled, Final hop.Time
 	HistoryStart         hop.Time
 	Down                 error
+	// SetAside and Passed go into every part as they are.
+	SetAside, Passed []shard.Pair
 }
 
 // A Row is one edge's or relay's flows in one window.
@@ -54,6 +56,9 @@ type Row struct {
 	shard.Edge
 	Late bool
 }
+
+// Fail makes some of the row's flows failed ones.
+func (r *Row) Fail(flows int64) { r.Failed, r.FirstFailed, r.LastFailed = flows, r.First, r.Last }
 
 // New returns a node whose lease table has the services, at 10.0.0.1 and up.
 func New(shards int, services ...string) *Node {
@@ -63,6 +68,7 @@ func New(shards int, services ...string) *Node {
 		Control: &control.View{
 			Clock: Ago(0), Settings: control.Settings{}.WithDefaults(), SettledBefore: Ago(100), FinalBefore: Ago(120),
 			Active: []bool{true}, Layout: hop.NewLayout(shards), Fleet: control.Report{Sources: 10},
+			Watched:      []control.Span{{From: 1, To: hop.Forever}},
 			LeaseSources: []api.Source{{Name: "scheduler", Kind: api.LeaseSource, State: api.SourceActive, Progress: Ago(100).UTC()}},
 		},
 	}
@@ -103,9 +109,10 @@ func (n *Node) Add(part int, at hop.Time, flows int64, path ...string) *Row {
 	rows := &n.Parts[part].Rows
 	*rows = append(*rows, Row{Edge: shard.Edge{
 		Pair: shard.NewPair(ids[0], ids[len(ids)-1]), Via: collapse.NewVia(ids[1 : len(ids)-1]...),
-		Counts: shard.Counts{Flows: flows, First: at.Window(), Last: at.Window()},
 	}})
-	return &(*rows)[len(*rows)-1]
+	row := &(*rows)[len(*rows)-1]
+	row.Flows, row.First, row.Last = flows, at.Window(), at.Window()
+	return row
 }
 
 // View implements query.Node.

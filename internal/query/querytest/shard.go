@@ -14,7 +14,8 @@ func (s *Shard) read(q shard.Question) shard.Part {
 	}
 	p := shard.Part{
 		AsOf: s.AsOf, Settled: min(q.Settled, s.Settled.Window()), Final: min(q.Final, s.Final.Window()),
-		HistoryStart: s.HistoryStart.Window(), Series: make([]int64, q.Points()),
+		HistoryStart: s.HistoryStart.Window(), Points: make([]hop.Count, q.Points()),
+		SetAside: slices.Clone(s.SetAside), Passed: slices.Clone(s.Passed),
 	}
 	rows := slices.Clone(s.Rows)
 	slices.SortStableFunc(rows, func(a, b Row) int { return a.Compare(&b.Edge) })
@@ -32,11 +33,26 @@ func (s *Shard) read(q shard.Question) shard.Part {
 		if w >= p.Final {
 			row.Provisional = row.Flows
 		}
+		if w >= p.Settled {
+			row.Open = row.Flows
+		}
 		if w >= q.From {
 			count(&p, q, row)
+		} else if q.Quiet {
+			sight(&p, q, row)
 		}
 	}
 	return p
+}
+
+// sight notes a row from the hour before. QuietCallers merges a pair's sightings, and
+// drops those of pairs that have an edge.
+func sight(p *shard.Part, q shard.Question, row Row) {
+	from := q.Caller == shard.Any || q.Caller == row.Pair.Caller()
+	to := q.Callee == shard.Any || q.Callee == row.Pair.Callee() || row.Via.Contains(q.Callee)
+	if from && to && !row.Relay && !row.Late {
+		p.Earlier = append(p.Earlier, shard.Sighting{Pair: row.Pair, Via: row.Via, Last: row.Last, Confirmed: row.First < p.Settled})
+	}
 }
 
 func (s *Shard) readGraph(q shard.Question) shard.Part {
@@ -73,9 +89,10 @@ func count(p *shard.Part, q shard.Question, row Row) {
 		p.Edges = add(p.Edges, row.Edge)
 		if n := q.Points(); n > 0 {
 			point := int(row.First/q.Step - q.From/q.Step)
-			p.EdgeSeries = append(p.EdgeSeries, make([]int64, n*len(p.Edges)-len(p.EdgeSeries))...)
-			p.EdgeSeries[len(p.EdgeSeries)-n+point] += row.Flows
-			p.Series[point] += row.Flows
+			p.EdgePoints = append(p.EdgePoints, make([]hop.Count, n*len(p.Edges)-len(p.EdgePoints))...)
+			for _, sum := range []*hop.Count{&p.EdgePoints[len(p.EdgePoints)-n+point], &p.Points[point]} {
+				*sum = sum.Plus(hop.Count{Flows: row.Flows, Failed: row.Failed})
+			}
 		}
 	}
 }

@@ -19,7 +19,7 @@ declare namespace api {
   interface Relay { caller: string; callee: string; flows: number; failed: number; provisional: boolean }
   interface PossibleCaller { caller: string; via: string }
   interface QuietCaller { caller: string; via: string[]; last_seen: string }
-  interface Failing { caller: string; callee: string; flows: number; failed: number; since?: string; last_failed?: string; confirmed: boolean }
+  interface Failing { caller: string; callee: string; flows: number; failed: number; since: string; last_failed?: string; confirmed: boolean }
   interface LateHop { caller: string; callee: string; flows: number; failed: number }
   interface EdgesAnswer extends Coverage {
     total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number;

@@ -24,10 +24,11 @@ func (p *Page) unready(service string, since time.Time) {
 func (p *Page) failing(rows []api.Failing, total int, c api.Coverage) {
 	headers := []string{"CALLER", "CALLEE", ">FAILED", ">OF FLOWS", "SINCE", "LAST FAILED", "NOTE"}
 	t := tabulate(rows, headers, func(f api.Failing) []string {
-		var since, last, note string
-		if !f.Since.IsZero() {
-			since, last = clock(f.Since, c.To), clock(f.LastFailed, c.To)
+		var last, note string
+		if !f.LastFailed.IsZero() {
+			last = clock(f.LastFailed, c.To)
 		}
+		since := clock(f.Since, c.To)
 		if f.Since.Equal(c.From) {
 			since += " or earlier"
 		}

@@ -18,7 +18,7 @@ export function failedShare({ flows, failed }) {
  */
 export function failingTable(side, answer, filter) {
   const since = (/** @type {api.Failing} */ f) =>
-    f.since && f.last_failed && h("span", { title: `The last failure was by ${clock(f.last_failed)} UTC.` }, f.since === answer.from && "≤ ", clock(f.since));
+    h("span", { title: f.last_failed && `The last failure was by ${clock(f.last_failed)} UTC.` }, f.since === answer.from && "≤ ", clock(f.since));
   return table({
     id: `failing-${side}s`, title: `Failing ${side === "caller" ? "callers" : "to reach"}`, note: "refused, or no answer", alarming: true, first: 4,
     rows: answer.failing, total: answer.total_failing, filter, key: (f) => `${f.caller}\n${f.callee}`, service: (f) => f[side], weight: (f) => f.failed,

@@ -1,0 +1,205 @@
+package query
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+const (
+	// minChangedFlows keeps chance out of the changed list: one flow against three is not news.
+	minChangedFlows = 20
+	// minExpectedFlows is how many flows a pair must have been due in a range that was only
+	// partly watched, for their absence to mean something. Chance then hides 5% of such pairs.
+	minExpectedFlows = 3
+)
+
+// A side is what one range of a comparison can show.
+type side struct {
+	// seconds were watched, and settledSeconds of them are in settled windows.
+	seconds, settledSeconds float64
+	// margin is how many of the seconds may lack flows, as probes were starting or stopping.
+	// It is zero if the whole range was watched.
+	margin float64
+	// open means that a pair may yet gain flows here.
+	open bool
+}
+
+func sideOf(r *reading) side {
+	q := r.question
+	s := side{seconds: r.watchedSeconds(q.From, q.To), settledSeconds: r.watchedSeconds(q.From, min(q.To, q.Settled))}
+	s.open = s.settledSeconds < s.seconds || r.missing != nil
+	if s.seconds < time.Duration(min(q.To.Start(), r.reach())-q.From.Start()).Seconds() {
+		s.margin = time.Duration(hop.Window(1).Start()).Seconds()
+	}
+	return s
+}
+
+func (s side) rate(flows int64) float64 { return float64(flows) / max(s.seconds, 1) }
+
+func (s side) settled() side { return side{seconds: s.settledSeconds, margin: s.margin} }
+
+// A tally is a pair's flows on one side.
+type tally struct {
+	shard.Link
+	side
+}
+
+func (t *tally) settledFlows() int64 { return t.Flows - t.Open }
+
+// settledGood is the least that can have gone through in settled windows.
+func (t *tally) settledGood() int64 { return max(0, t.settledFlows()-t.Failed) }
+
+// A verdict says how far to trust a change.
+type verdict uint8
+
+const (
+	unchanged verdict = iota
+	inOpenWindows
+	inSettledWindowsToo
+	certain
+)
+
+// judge says whether a pair is much busier in one range than in the other.
+//
+// Late leases can take any flow out of an open window, and put any number into it. So a
+// change is certain only if the busier side's settled flows are enough for it, and the
+// other side has no open windows. Failed flows never make a side the busier: they are
+// the retries of a caller that is a victim.
+func judge(more, less *tally, factor float64) verdict {
+	var settled, proven bool
+	switch {
+	case less.Flows == 0:
+		due := less.margin == 0 || more.rate(more.Flows)*(less.seconds-less.margin) >= minExpectedFlows
+		proven = due && more.settledFlows() > 0
+		settled = proven && less.settledSeconds > 0
+	case exceeds(more.Flows-more.Failed, more.side, less.Flows, less.side, factor):
+		settled = exceeds(more.settledGood(), more.settled(), less.settledFlows(), less.settled(), factor)
+		proven = exceeds(more.settledGood(), more.side, less.Flows, less.side, factor)
+	default:
+		return unchanged
+	}
+	switch {
+	case proven && !less.open:
+		return certain
+	case settled:
+		return inSettledWindowsToo
+	}
+	return inOpenWindows
+}
+
+// exceeds reports whether one count's rate is factor times another's, and not by chance.
+func exceeds(high int64, highSide side, low int64, lowSide side, factor float64) bool {
+	rate, lowSeconds := highSide.rate(high), lowSide.seconds-lowSide.margin
+	return lowSeconds > 0 && rate*lowSeconds >= factor*float64(low) && rate*min(highSide.seconds, lowSide.seconds) >= minChangedFlows
+}
+
+// A difference is one pair in both ranges. It has no flows in a range that lacks it.
+type difference struct {
+	pair                                 shard.Pair
+	flows, baseFlows, failed, baseFailed int64
+	provisional, confirmed, inSettled    bool
+}
+
+// pairs yields the edges of each pair in both graphs. One that lacks the pair gives a zero.
+func pairs(base, r *graph) iter.Seq2[shard.Link, shard.Link] {
+	return func(yield func(was, is shard.Link) bool) {
+		earlier := make([]shard.Link, len(r.names)) // By caller.
+		for callee := range hop.ServiceID(len(r.names)) {
+			for _, was := range base.into(callee) {
+				if isEdge(was) {
+					earlier[was.Caller] = was
+				}
+			}
+			take := func(caller hop.ServiceID) (was shard.Link) {
+				was, earlier[caller] = earlier[caller], was
+				return was
+			}
+			for _, is := range r.into(callee) {
+				if isEdge(is) && !yield(take(is.Caller), is) {
+					return
+				}
+			}
+			for _, l := range base.into(callee) {
+				if was := take(l.Caller); was.Flows > 0 && !yield(was, shard.Link{}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// differences are the pairs that are new, vanished or sharply changed.
+type differences struct{ added, vanished, changed []difference }
+
+// compare returns the certain differences and the others. It finds none unless both
+// ranges were watched.
+func compare(base, r *graph, factor float64) (sure, doubtful differences) {
+	was, is := tally{side: sideOf(&base.reading)}, tally{side: sideOf(&r.reading)}
+	if was.seconds == 0 || is.seconds == 0 {
+		return sure, doubtful
+	}
+	for was.Link, is.Link = range pairs(base, r) {
+		more, less := &is, &was
+		if is.rate(is.Flows) < was.rate(was.Flows) {
+			more, less = less, more
+		}
+		v := judge(more, less, factor)
+		if v == unchanged {
+			continue
+		}
+		marks := was.Marks | is.Marks
+		d := difference{
+			pair:  shard.NewPair(more.Caller, more.Callee),
+			flows: is.Flows, baseFlows: was.Flows, failed: is.Failed, baseFailed: was.Failed,
+			provisional: marks&shard.Provisional != 0 || r.missing != nil, confirmed: marks&shard.Confirmed != 0, inSettled: v >= inSettledWindowsToo,
+		}
+		lists := &doubtful
+		if v == certain && r.missing == nil {
+			lists = &sure
+		}
+		switch {
+		case was.Flows == 0:
+			lists.added = append(lists.added, d)
+		case is.Flows == 0:
+			d.provisional = d.provisional || r.final() < r.question.To // Its flows may yet come.
+			lists.vanished = append(lists.vanished, d)
+		default:
+			lists.changed = append(lists.changed, d)
+		}
+	}
+	return sure, doubtful
+}
+
+// listChanges ranks by the difference in rate. Those that settled windows show come first,
+// so that a redeploy's ghosts can't push them past the limit.
+func (r *reading) listChanges(ds []difference, was, is side, limit int) []api.Change {
+	settled := 0
+	for i := range ds {
+		if ds[i].inSettled {
+			ds[i], ds[settled] = ds[settled], ds[i]
+			settled++
+		}
+	}
+	return head(append(r.rankChanges(ds[:settled], was, is, limit), r.rankChanges(ds[settled:], was, is, limit)...), limit)
+}
+
+func (r *reading) rankChanges(ds []difference, was, is side, limit int) []api.Change {
+	ranks := heaviest(len(ds), limit, func(i int) int64 {
+		return int64(math.Abs(is.rate(ds[i].flows)-was.rate(ds[i].baseFlows)) * 1e9) // Fine enough for one flow in 30 days.
+	}, func(i, j int) int { return r.comparePairs(ds[i].pair, ds[j].pair) })
+	list := make([]api.Change, len(ranks))
+	for i, rank := range ranks {
+		d := &ds[rank.row]
+		list[i] = api.Change{
+			Caller: r.names[d.pair.Caller()], Callee: r.names[d.pair.Callee()],
+			Flows: d.flows, BaseFlows: d.baseFlows, Failed: d.failed, BaseFailed: d.baseFailed, Rate: is.rate(d.flows), BaseRate: was.rate(d.baseFlows),
+			Provisional: d.provisional, Confirmed: d.confirmed, InSettled: d.inSettled,
+		}
+	}
+	return list
+}
