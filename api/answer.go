@@ -96,7 +96,6 @@ const (
 	WarnSamplesMissing    WarningCode = "samples_missing"
 	WarnNotObserved       WarningCode = "not_observed"
 	WarnLeasesPending     WarningCode = "leases_pending"
-	WarnProbesBlind       WarningCode = "probes_blind"
 	WarnRivalLeaseSource  WarningCode = "rival_lease_source"
 	WarnNoReadyWorkloads  WarningCode = "no_ready_workloads"
 )

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -117,7 +115,7 @@ func TestNoMoveAmongOpenWindowsUndoesASureChange(t *testing.T) {
 
 func TestComparisonUsesOnlyWatchedTime(t *testing.T) {
 	n := newShop()
-	n.Control.Watched = []control.Span{{From: ago(360), To: hop.Forever}}
+	n.Control.WatchingFrom = ago(360)
 	steady(n, "cart", 360, 0, 100, 0)
 	steady(n, "web", 300, 0, 100, 0)
 	n.Add(0, ago(200), 1, "search", "checkout") // It may call only every few minutes.
@@ -134,7 +132,7 @@ func TestComparisonUsesOnlyWatchedTime(t *testing.T) {
 
 func TestProbesStartingUpAreNoSurge(t *testing.T) {
 	n := newShop()
-	n.Control.Watched = []control.Span{{From: ago(312), To: hop.Forever}}
+	n.Control.WatchingFrom = ago(320)
 	n.Add(0, ago(311), 1, "cart", "checkout")
 	n.Add(0, ago(305), 30, "cart", "checkout")
 	steady(n, "cart", 300, 0, 100, 0)

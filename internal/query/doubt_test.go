@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query/querytest"
@@ -34,7 +33,7 @@ func showFailing(list []api.Failing) (lines []string) {
 
 func TestTimeThatNobodyWatchedIsNoAllClear(t *testing.T) {
 	n := newShop()
-	n.Control.Watched = []control.Span{{From: ago(2000), To: ago(1000)}, {From: ago(605), To: hop.Forever}}
+	n.Control.WatchedSpans, n.Control.WatchingFrom = []control.Span{{From: ago(2000), To: ago(1000)}}, ago(610)
 	n.Add(0, ago(5), 1, "cart", "checkout")
 	for _, c := range []struct {
 		name     string
@@ -43,12 +42,12 @@ func TestTimeThatNobodyWatchedIsNoAllClear(t *testing.T) {
 		seconds  float64
 	}{
 		{"watched throughout", 300, 0, false, 299},
-		{"from the window in which the probe began", 610, 0, false, 604},
+		{"from the window in which the probe began", 610, 0, false, 609},
 		{"a clock that is a little fast", 300, -10, false, 299},
-		{"a month of a young cluster", 30 * 86400, 0, true, 1604},
+		{"a month of a young cluster", 30 * 86400, 0, true, 1609},
 		{"before the first window", 3000, 2000, true, 0},
 		{"between two probes", 900, 700, true, 0},
-		{"over a gap", 1100, 500, true, 205},
+		{"over a gap", 1100, 500, true, 210},
 		{"into the future", 300, -11, true, 299},
 		{"all in the future", -600, -900, true, 0},
 	} {
@@ -59,13 +58,13 @@ func TestTimeThatNobodyWatchedIsNoAllClear(t *testing.T) {
 	}
 
 	a := edgesOf(t, n, Filter{Range: Range{From: ago(630).UTC(), To: ago(590).UTC()}})
-	want(t, a.Warnings[0].Message, "Part of the range had no probe. Callers and rates are those of the time that was watched: 2027-01-05T02:49:55Z to 2027-01-05T02:50:10Z.")
+	want(t, a.Warnings[0].Message, "Part of the range had no probe. Callers and rates are those of the time that was watched: 2027-01-05T02:49:50Z to 2027-01-05T02:50:10Z.")
 	want(t, []bool{a.Windows[0].Unwatched, a.Windows[1].Unwatched, a.Windows[2].Unwatched, a.Windows[3].Unwatched}, "[true true false false]")
 }
 
 func TestStatusDoesNotNagAYoungCluster(t *testing.T) {
 	n := newShop()
-	n.Control.Watched = []control.Span{{From: ago(60), To: hop.Forever}}
+	n.Control.WatchingFrom = ago(60)
 	want(t, ask(t, engineOf(n).Status).Warnings, "[]")
 }
 

@@ -92,6 +92,12 @@ func (w *warnings) ofLeaseSources(view *control.View, to, now hop.Time) {
 	if len(holding) == 0 {
 		w.add(api.WarnNoLeaseSource, "No lease source is reporting, so an address that changes hands keeps its old owner.")
 	}
+	for _, s := range holding {
+		if s.Contested {
+			w.add(api.WarnRivalLeaseSource, "A second sender of leases is being refused under the name %s, so its fleet's flows may be charged to the wrong owners, "+
+				"and no window settles. Give each cluster's agents a name of its own, and a network if their ranges overlap.", s.Name)
+		}
+	}
 	behind := slices.DeleteFunc(holding, func(s api.Source) bool {
 		progress := hop.At(s.Progress)
 		stuck := s.IdleSeconds > sourceLag.Seconds() && progress < now.Add(-sourceLag)

@@ -20,17 +20,10 @@ const (
 
 // watched returns the parts of [from, to) that had a flow source, in order.
 func (p *plan) watched(from, to hop.Time) []control.Span {
-	if p.view == nil {
+	if p.view == nil || from >= to {
 		return nil
 	}
-	var spans []control.Span
-	for _, s := range p.view.Watched {
-		s.From, s.To = max(s.From, from), min(s.To, to)
-		if s.From < s.To {
-			spans = append(spans, s)
-		}
-	}
-	return spans
+	return p.view.Watched(from, to)
 }
 
 // A run is the windows [from, to).

@@ -68,7 +68,6 @@ func New(shards int, services ...string) *Node {
 		Control: &control.View{
 			Clock: Ago(0), Settings: control.Settings{}.WithDefaults(), SettledBefore: Ago(100), FinalBefore: Ago(120),
 			Active: []bool{true}, Layout: hop.NewLayout(shards), Fleet: control.Report{Sources: 10},
-			Watched:      []control.Span{{From: 1, To: hop.Forever}},
 			LeaseSources: []api.Source{{Name: "scheduler", Kind: api.LeaseSource, State: api.SourceActive, Progress: Ago(100).UTC()}},
 		},
 	}

@@ -64,7 +64,9 @@ declare namespace api {
   interface NetworkHistory { network?: string; holders: Holder[] }
   interface HistoryAnswer { from: string; to: string; settled_before: string; warnings: Warning[]; networks: NetworkHistory[] }
 
-  interface Source { name: string; kind: string; state: string; progress: string; stated: boolean; idle_seconds: number }
+  interface Source {
+    name: string; kind: string; state: string; progress: string; stated: boolean; idle_seconds: number; blind?: string; contested?: boolean;
+  }
   interface NodeStatus { name: string; address: string; zone: string; state: string; up: boolean; copies: number; leads: number }
   interface GroupStatus { name: string; leader: string; replicas: string[]; lag: number }
   interface Status {

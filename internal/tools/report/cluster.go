@@ -72,11 +72,21 @@ func nodeTable(nodes []api.NodeStatus) table {
 }
 
 func sourceTable(sources []api.Source) table {
-	return tabulate(sources, []string{"SOURCE", "KIND", "STATE", "COMPLETE BEFORE", "PROGRESS", ">IDLE"}, func(s api.Source) []string {
+	return tabulate(sources, []string{"SOURCE", "KIND", "STATE", "COMPLETE BEFORE", "PROGRESS", ">IDLE", "NOTE"}, func(s api.Source) []string {
 		progress := "inferred"
 		if s.Stated {
 			progress = "stated"
 		}
-		return []string{s.Name, string(s.Kind), string(s.State), instant(s.Progress), progress, duration(s.IdleSeconds)}
+		return []string{s.Name, string(s.Kind), string(s.State), instant(s.Progress), progress, duration(s.IdleSeconds), sourceNote(s)}
 	})
+}
+
+func sourceNote(s api.Source) string {
+	switch {
+	case s.Contested:
+		return "CONTESTED: a second sender under this name is being refused"
+	case s.Blind != "":
+		return "BLIND: " + s.Blind
+	}
+	return ""
 }

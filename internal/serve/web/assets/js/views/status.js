@@ -48,6 +48,12 @@ function figures(s) {
 /** @param {boolean} fine @param {string} text @returns {Child} */
 const flagged = (fine, text) => (fine ? text : h("span.caveat", {}, text));
 
+/** @param {api.Source} source @returns {Child} */
+function sourceState({ state, blind, contested }) {
+  if (contested) return h("span.caveat", { title: "A second sender under this name is being refused." }, "contested");
+  return blind ? h("span.caveat", { title: blind }, `blind: ${blind}`) : flagged(state !== "silent", state);
+}
+
 /** @param {api.Status} status */
 function sources(status) {
   return table({
@@ -55,7 +61,7 @@ function sources(status) {
     columns: [
       { title: "Source", cell: (s) => s.name },
       { title: "Sends", cell: (s) => s.kind },
-      { title: "State", cell: (s) => flagged(s.state !== "silent", s.state) },
+      { title: "State", cell: (s) => sourceState(s) },
       { title: "Complete up to", cell: (s) => (isSet(s.progress) ? `${behind(s.progress, status)} ago, ${s.stated ? "stated" : "inferred"}` : "nothing yet") },
       { title: "Stood still for", cell: (s) => duration(s.idle_seconds) },
     ],
