@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/netip"
 	"net/url"
 	"strings"
 	"sync"
@@ -47,6 +48,9 @@ func TestInBrowser(t *testing.T) {
 		{"a misspelt name gets suggestions", misspeltName},
 		{"markup in a name stays text", markupStaysText},
 		{"changes, blast radius and hops", otherTabs},
+		{"an outage shows its victims", outageShowsVictims},
+		{"an empty list is no all-clear", noAllClear},
+		{"an address in two networks", twoNetworks},
 		{"a ghost comes, is explained and goes", ghostComesAndGoes},
 		{"near equals keep their places", rowsHoldStill},
 		{"a shared link pins the time", sharedLinkPinsTime},
@@ -65,7 +69,7 @@ func TestInBrowser(t *testing.T) {
 
 func searchLeadsToCallers(s scene) {
 	page := s.open("")
-	page.wantText(".hint", "9,014 services")
+	page.wantText(".hint", "9,018 services")
 	page.wantAll("table")
 	page.press("heckou")
 	page.wantAll(".match .name", "checkout")
@@ -76,7 +80,7 @@ func searchLeadsToCallers(s scene) {
 	page.wantRows("possible-callers", "search")
 	page.wantRows("relayed-callers", "edge-gw")
 	page.wantRows("confirmed-callees", "payments")
-	page.wantAll(".stretch", "final", "open")
+	page.wantAll(".stretch", "not watched", "final", "open")
 
 	page.press("jje") // The second row, which went through the gateway.
 	page.wantText("#forwards", "edge-gw:443→checkout:80")
@@ -110,17 +114,67 @@ func markupStaysText(s scene) {
 
 func otherTabs(s scene) {
 	page := s.open("?service=checkout")
-	page.wantText(".tabs", "3 confirmed edges+ 1 possible")
+	page.wantText(".tabs", "3 confirmed edges+ 1 quiet+ 1 possible")
 	page.press("2")
-	page.wantRows("vanished-callers", "old-cron")
+	page.wantRows("doubtful-vanished-callers", "old-cron")
 	page.press("3")
 	page.wantText("#blast-confirmed", "storefront→cart→checkout")
-	page.wantAll("#blast-doubtful .chain", "search→checkout")
+	page.wantAll("#blast-doubtful .chain", "old-cron→checkout", "search→checkout")
 	page.press("4")
 	page.wantRows("hop-callers", "cart", "edge-gw", markup)
 	page.press("s")
 	page.wantText("h1", "The cluster is healthy")
 	page.wantText("#holding-back", "scheduler")
+}
+
+func outageShowsVictims(s scene) {
+	page := s.open("?service=search-index")
+	page.wantText("#unready", s.settled.Add(-5*time.Minute).UTC().Format(time.TimeOnly))
+	page.wantRows("quiet-callers", "suggest")
+	page.wantRows("failing-callers", "indexer")
+	page.wantText("#failing-callers", "100.0%")
+	page.wantText("#failing-callers", s.settled.Add(-10*time.Second).UTC().Format(time.TimeOnly))
+	page.wantText(".tabs", "1 failing+ 1 quiet")
+	page.press("2")
+	page.wantRows("doubtful-vanished-callers", "suggest")
+	page.wantRows("failing-callers", "indexer")
+	page.wantAll("#changed-callers, #doubtful-changed-callers") // Its retries are no surge.
+	page.press("3")
+	page.wantAll("#blast-doubtful .chain", "suggest→search-index", "admin→suggest→search-index")
+	page.wantAll("#blast-doubtful .badge", "quiet", "quiet")
+	page.click("#failing-callers .why")
+	page.wantText("#samples .failure", "failed")
+}
+
+func noAllClear(s scene) {
+	page := s.open("?service=storefront")
+	page.wantText(".warning", "leases pending")
+	page.wantText("#callers .empty", "Not an all-clear")
+
+	page = s.open("?service=checkout&to=" + s.settled.Add(-24*time.Hour).UTC().Format(time.RFC3339))
+	page.wantText(".warning", "None of the range was watched")
+	page.wantText("#callers .empty", "Not an all-clear")
+	page.wantAll(".stretch", "not watched")
+	page.wantText(".tabs", "Nothing to compare with")
+
+	page = s.open("?service=storefront" + s.past())
+	page.wantAll("#callers .empty", "No callers in this range.")
+}
+
+func twoNetworks(s scene) {
+	ip := netip.MustParseAddr("10.244.0.7")
+	for network, service := range map[string]string{"eu": "cart", "us": "payments"} {
+		s.sendLeasesIn(api.Scope{Network: network, Local: []netip.Prefix{netip.MustParsePrefix("10.244.0.0/16")}}, api.Event{
+			Kind: api.Acquire, Time: s.settled, Address: ip, Workload: "uid-" + network, Service: service, Name: service + "-7f9c", Node: "worker-2",
+		})
+	}
+	s.sendLeases(api.Event{Kind: api.Acquire, Time: s.settled, Prefix: netip.MustParsePrefix("203.0.113.0/24"), Workload: "outside", Service: "ledger"})
+
+	page := s.open("?address=" + ip.String())
+	page.wantAll(".verdict .name", "cart", "payments")
+	page.wantText(".verdict", "in network eu it was held by cart, workload cart-7f9c (uid-eu), on worker-2.")
+	s.open("?network=us&address="+ip.String()).wantAll(".verdict .name", "payments")
+	s.open("?address=203.0.113.9").wantText(".verdict", "by the range 203.0.113.0/24")
 }
 
 func ghostComesAndGoes(s scene) {

@@ -68,7 +68,8 @@ func (f *fleet) writeHistory() {
 		f.deploy("edge-gw", api.RoleGateway),
 		{Kind: api.Route, Time: f.settled.Add(-time.Hour), Service: "edge-gw", Port: 443, Backend: "checkout", BackendPort: 80},
 	}
-	for _, name := range []string{"checkout", "cart", "storefront", "mobile", "search", "payments", "old-cron", "thumbnailer", "dns", "east", "west", "ledger", markup} {
+	for _, name := range []string{"checkout", "cart", "storefront", "mobile", "search", "payments", "old-cron", "thumbnailer", "dns", "east", "west", "ledger", markup,
+		"search-index", "indexer", "suggest", "admin"} {
 		events = append(events, f.deploy(name, api.RoleService))
 	}
 	then := f.settled.Add(-10 * time.Second)
@@ -86,6 +87,15 @@ func (f *fleet) writeHistory() {
 	call(40, then, "east", "ledger", 80)
 	call(36, then, "west", "ledger", 80)
 	call(9, f.settled.Add(-6*time.Minute), "old-cron", "checkout", 80)
+	// The search index went down. One caller has given up, and another keeps trying.
+	call(30, f.settled.Add(-6*time.Minute), "suggest", "search-index", 80)
+	call(10, f.settled.Add(-6*time.Minute), "indexer", "search-index", 80)
+	call(8, then, "admin", "suggest", 80)
+	for _, retry := range f.calls(400, then, "indexer", "search-index", 80) {
+		retry.Failed = true
+		flows = append(flows, retry)
+	}
+	events = append(events, api.Event{Kind: api.Unready, Time: f.settled.Add(-5 * time.Minute), Service: "search-index"})
 	for i := range crowd {
 		name := fmt.Sprintf("job-%04d", i)
 		events = append(events, f.deploy(name, api.RoleService))
@@ -125,7 +135,11 @@ func (f *fleet) calls(n int, at time.Time, caller, callee string, port uint16) [
 }
 
 func (f *fleet) sendLeases(events ...api.Event) {
-	response, err := f.client.SendLeases(f.tb.Context(), api.LeaseRequest{Source: "scheduler", CompleteBefore: f.settled, Events: events})
+	f.sendLeasesIn(api.Scope{}, events...)
+}
+
+func (f *fleet) sendLeasesIn(scope api.Scope, events ...api.Event) {
+	response, err := f.client.SendLeases(f.tb.Context(), api.LeaseRequest{Scope: scope, Source: "scheduler", CompleteBefore: f.settled, Events: events})
 	if err != nil || len(response.TooLate) > 0 {
 		f.tb.Fatalf("send leases: %v, %+v", err, response)
 	}
