@@ -64,7 +64,7 @@ func TestASpareCoreChangesNoAnswer(t *testing.T) {
 	}
 	alone := changes(Config{Node: n, Host: n})
 	split := changes(Config{Node: n, Host: n, Resume: func(f func()) { go f() }, Spare: func() bool { return true }})
-	if alone.TotalChanged != 3 || !reflect.DeepEqual(alone, split) {
+	if alone.Doubtful.TotalChanged != 3 || !reflect.DeepEqual(alone, split) {
 		t.Fatalf("got %+v, and on one core %+v", split, alone)
 	}
 }

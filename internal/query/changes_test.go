@@ -134,7 +134,7 @@ func TestProbesStartingUpAreNoSurge(t *testing.T) {
 	n := newShop()
 	n.Control.WatchingFrom = ago(320)
 	n.Add(0, ago(311), 1, "cart", "checkout")
-	n.Add(0, ago(305), 30, "cart", "checkout")
+	n.Add(0, ago(305), 80, "cart", "checkout")
 	steady(n, "cart", 300, 0, 100, 0)
 	want(t, verdicts(changesOf(t, n, Filter{})), "[]")
 }

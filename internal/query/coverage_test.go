@@ -82,7 +82,7 @@ func TestNoticesMarkOnlyTheWindowsThatTheyTouch(t *testing.T) {
 		got = append(got, codes(w.Notices))
 	}
 	want(t, got, "[[] [clock_skew] [clock_skew flows_lost] [flows_lost] [] []]")
-	want(t, codes(a.Warnings), "[clock_skew flows_lost]")
+	want(t, codes(a.Warnings), "[clock_skew flows_lost leases_pending]")
 }
 
 func TestRangeWidensToWholeWindows(t *testing.T) {

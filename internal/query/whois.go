@@ -27,6 +27,7 @@ func (e *Engine) Whois(address netip.Addr, at time.Time) (*api.WhoisAnswer, *api
 		return nil, api.Errorf(api.CodeUnavailable, "read the lease history: %v", err)
 	}
 	a := &api.WhoisAnswer{Address: address, At: t.UTC(), Holder: describeHolder(holder), Settled: t < view.SettledBefore}
+	a.Networks = []api.Holder{a.Holder}
 	a.Warnings, a.Stale = e.leaseWarnings(view, t+1)
 	if t < view.ExpiredBefore() {
 		a.Warnings, a.Settled = append(a.Warnings, expired(view)), false
@@ -59,6 +60,7 @@ func (e *Engine) History(address netip.Addr, r Range) (*api.HistoryAnswer, *api.
 	for _, h := range holders {
 		a.Holders = append(a.Holders, describeHolder(h))
 	}
+	a.Networks = []api.NetworkHistory{{Holders: a.Holders}}
 	return a, nil
 }
 

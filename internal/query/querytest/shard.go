@@ -33,9 +33,6 @@ func (s *Shard) read(q shard.Question) shard.Part {
 		if w >= p.Final {
 			row.Provisional = row.Flows
 		}
-		if w >= p.Settled {
-			row.Open = row.Flows
-		}
 		if w >= q.From {
 			count(&p, q, row)
 		} else if q.Quiet {
