@@ -18,6 +18,7 @@ func commands() []*cobra.Command {
 		newStatusCommand(),
 		newSourcesCommand(),
 		newNodesCommand(),
+		newSettingsCommand(),
 		newExportCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),

@@ -62,7 +62,7 @@ machine, as "leasemap up" would. With --check, it only checks FILE.`,
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		o.cmd, o.archive, o.local.Settings = cmd, args[0], settings()
 		if o.data != "" && len(o.local.Settings) > 0 {
-			return fmt.Errorf("with --data, give the settings to %q", "leasemap serve")
+			return fmt.Errorf("with --data, give the node's flags to %q", "leasemap serve")
 		}
 		if o.backup, err = backup.VerifyFile(o.archive); err != nil {
 			return err
@@ -78,10 +78,6 @@ machine, as "leasemap up" would. With --check, it only checks FILE.`,
 	return cmd
 }
 
-func (o *restoreOptions) retention() (all, fine time.Duration) {
-	return time.Duration(o.backup.RetentionSeconds) * time.Second, time.Duration(o.backup.FineRetentionSeconds) * time.Second
-}
-
 func (o *restoreOptions) restoreOne() error {
 	var founders []roster.Member
 	for _, text := range o.founders {
@@ -94,19 +90,11 @@ func (o *restoreOptions) restoreOne() error {
 	if err := o.fill(o.data, o.name, founders); err != nil {
 		return err
 	}
-	all, fine := o.retention()
-	fmt.Fprintf(o.cmd.OutOrStdout(), "%s is ready. To keep all its history, give \"leasemap serve\" at least --retention %v --fine-retention %v.\n",
-		o.data, all, fine)
+	fmt.Fprintf(o.cmd.OutOrStdout(), "%s is ready, with the backup's settings.\n", o.data)
 	return nil
 }
 
 func (o *restoreOptions) restoreLocal() error {
-	all, fine := o.retention()
-	for name, was := range map[string]time.Duration{"retention": all, "fine-retention": fine} {
-		if _, given := o.local.Settings[name]; !given {
-			o.local.Settings[name] = was.String()
-		}
-	}
 	cluster, err := local.Open(o.local)
 	if err != nil {
 		return err
@@ -126,7 +114,7 @@ func (o *restoreOptions) restoreLocal() error {
 		return err
 	}
 	fmt.Fprintf(o.cmd.OutOrStdout(), "%d nodes are up: %s\n", cluster.Nodes(), strings.Join(cluster.Addrs(), ","))
-	return nil
+	return tellOverruledFlags(ctx, o.cmd.ErrOrStderr(), cluster.Addrs())
 }
 
 func (o *restoreOptions) fill(data, name string, founders []roster.Member) error {

@@ -11,12 +11,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
-	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/node"
 	"github.com/leasemap/leasemap/internal/node/backup"
 	"github.com/leasemap/leasemap/internal/serve/access"
@@ -67,23 +65,10 @@ A node that listens anywhere but on loopback needs --credentials, which
 	f.BoolVar(&o.insecure, "insecure", false, "listen beyond loopback without TLS or tokens; anyone who can connect can do anything")
 	f.IntVar(&o.node.Shards, "shards", 0, "hop shards that a new cluster starts with (default 6 for every 18 founders)")
 	f.Int64Var(&r.DiskBudget, "disk-budget", 0, "bytes of raw flows to keep beyond need, for explain (default 4 GiB, or a tenth of the disk)")
-	f.Int64Var(&o.node.HistoryBudget, "history-budget", 0, "bytes of history to keep, for one copy of all shards (default 20 GB)")
 	f.DurationVar(&r.RebuildAfter, "rebuild-after", 5*time.Minute, "how long a node may be down before its copies are rebuilt elsewhere")
-	addSettings(f, &o.node.Settings)
+	addSettingFlags(f, &o.node.Settings)
 	_ = cmd.MarkFlagRequired("data")
 	return cmd
-}
-
-func addSettings(f *pflag.FlagSet, s *control.Settings) {
-	d := control.Settings{}.WithDefaults()
-	f.DurationVar(&s.Slack, "slack", d.Slack, "how far inferred progress stays behind a source's newest time")
-	f.DurationVar(&s.CloseDelay, "close-delay", d.CloseDelay, "how far behind the clock windows close")
-	f.DurationVar(&s.Silence, "silence", d.Silence, "how long a stuck flow source holds windows open")
-	f.DurationVar(&s.MassSilence, "mass-silence", d.MassSilence, "the same while over 1% of the sources are stuck")
-	f.DurationVar(&s.OutagePause, "outage-pause", d.OutagePause, "the longest that closing pauses after an outage")
-	f.DurationVar(&s.FutureLimit, "future-limit", d.FutureLimit, "how far ahead of the cluster's clock a record may be")
-	f.DurationVar(&s.Retention, "retention", d.Retention, "how far history reaches back from the final watermark")
-	f.DurationVar(&s.FineRetention, "fine-retention", d.FineRetention, "how much of history keeps single windows")
 }
 
 func (o *serveOptions) serve(ctx context.Context) error {

@@ -27,9 +27,9 @@ Node i serves HTTP on 127.0.0.1 at port+i, and talks to its peers at port+100+i.
 DIR/node-i holds its state (data), its process id (pid) and its output (log).
 
 Run again, it starts the nodes that are down, and a larger --nodes adds nodes. The
-port, the number of nodes and the settings are remembered in DIR. A changed setting
-reaches each node when that node next starts.`,
-		Example: "  leasemap up --dir ./cluster\n  leasemap up --dir ./cluster --nodes 5 --close-delay 10s",
+port, the number of nodes and the flags are remembered in DIR. The settings' flags
+only seed a new cluster; "leasemap settings set" changes one later.`,
+		Example: "  leasemap up --dir ./cluster\n  leasemap up --dir ./cluster --nodes 5",
 		Args:    cobra.NoArgs,
 	}
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "directory for the nodes' files")
@@ -52,7 +52,7 @@ reaches each node when that node next starts.`,
 		serving := cluster.Serving()
 		fmt.Fprintf(cmd.OutOrStdout(), "%d nodes are up: %s\nThe map is at http://%s/\n",
 			len(serving), strings.Join(serving, ","), serving[0])
-		return nil
+		return tellOverruledFlags(ctx, cmd.ErrOrStderr(), serving)
 	}
 	return cmd
 }

@@ -48,8 +48,6 @@ type Config struct {
 	Settings control.Settings
 	// Shards is the number that a new cluster starts with. By default it depends on the founders.
 	Shards int
-	// HistoryBudget bounds the bytes of one copy of all history.
-	HistoryBudget int64
 	// FlowWeight is for simulations; see control.Config. So is ShardsFor, which replaces the
 	// rule for how many shards so many nodes need.
 	FlowWeight int64
@@ -88,6 +86,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.host.Store(host)
+	n.timers.Do(n.checkFlags)
 	return n, nil
 }
 
@@ -170,7 +169,7 @@ func (n *Node) newLog(g *backup.Donor) replica.Machine {
 func (n *Node) newShard(g *backup.Donor) replica.Machine {
 	return shard.New(g, shard.Config{
 		Env: n.env, Shard: int(g.ID().N), Shards: g.Host().Roster().Founding(shardKind),
-		View: n.View, Leases: n.Leases, HistoryBudget: n.cfg.HistoryBudget,
+		View: n.View, Leases: n.Leases,
 	})
 }
 

@@ -18,27 +18,37 @@ import (
 // the 10 s that Prometheus gives it.
 const scrapeTimeout = 4 * time.Second
 
-func done(refusal *api.Error) reply { return outcome(api.Done{Status: "ok"}, refusal) }
+var okay = api.Done{Status: "ok"}
+
+func done(refusal *api.Error) reply { return outcome(okay, refusal) }
 
 // order decodes and checks an operator's order, then carries it out.
-func order[T interface{ Check() *api.Error }](r *http.Request, b *body, carryOut func(T, func(*api.Error))) reply {
+func order[T interface{ Check() *api.Error }, A any](r *http.Request, b *body, carryOut func(T, func(A, *api.Error))) reply {
 	var change T
 	refusal := decode(b.data, &change)
 	if refusal = cmp.Or(refusal, change.Check()); refusal != nil {
 		return refuse(refusal)
 	}
-	_, refusal = await(r.Context(), func(done func(struct{}, *api.Error)) {
-		carryOut(change, func(refusal *api.Error) { done(struct{}{}, refusal) })
-	})
-	return done(refusal)
+	return outcome(await(r.Context(), func(done func(A, *api.Error)) { carryOut(change, done) }))
+}
+
+// plainly adapts an order that has nothing to report.
+func plainly[T any](carryOut func(T, func(*api.Error))) func(T, func(api.Done, *api.Error)) {
+	return func(change T, done func(api.Done, *api.Error)) {
+		carryOut(change, func(refusal *api.Error) { done(okay, refusal) })
+	}
+}
+
+func (s *server) postSetting(_ http.ResponseWriter, r *http.Request, b *body) reply {
+	return order(r, b, s.Node.ChangeSetting)
 }
 
 func (s *server) postSource(_ http.ResponseWriter, r *http.Request, b *body) reply {
-	return order(r, b, s.Node.ChangeSource)
+	return order(r, b, plainly(s.Node.ChangeSource))
 }
 
 func (s *server) postNode(_ http.ResponseWriter, r *http.Request, b *body) reply {
-	return order(r, b, s.changeNode)
+	return order(r, b, plainly(s.changeNode))
 }
 
 func (s *server) changeNode(c api.NodeChange, done func(*api.Error)) {

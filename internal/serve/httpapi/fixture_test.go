@@ -65,6 +65,15 @@ func (n *fakeNode) FlowSources(done func([]api.Source, *api.Error)) {
 	done([]api.Source{{Name: "probe", Kind: api.FlowSource, State: api.SourceSilent}}, nil)
 }
 
+func (n *fakeNode) Settings() (api.SettingsAnswer, *api.Error) {
+	return api.SettingsAnswer{Settings: []api.Setting{}}, nil
+}
+
+func (n *fakeNode) ChangeSetting(c api.SettingChange, done func(api.SettingChanged, *api.Error)) {
+	n.record("set %s", c.Name)
+	done(api.SettingChanged{Name: c.Name, Value: c.Value}, nil)
+}
+
 func (n *fakeNode) Routing() api.Routing {
 	return api.Routing{Slots: []uint16{}, Leaders: []string{}, Nodes: []string{}}
 }

@@ -93,6 +93,9 @@ func (s *server) table() []*route {
 	}, &route{
 		path: "/v1/status", summary: "The cluster's health, and what holds the watermarks back",
 		ask: s.askStatus, answer: api.Status{},
+	}, &route{
+		path: "/v1/settings", summary: "The settings that decide results or delete data",
+		get: func(*http.Request) reply { return outcome(s.Node.Settings()) }, answer: api.SettingsAnswer{},
 	}, &route{path: "/metrics", summary: "This node's metrics, for Prometheus", raw: s.metrics.Handler()})
 	add(http.MethodGet, []access.Scope{access.Flows, access.Leases, access.Read}, &route{
 		path: "/v1/routing", summary: "Which node leads each source's log",
@@ -107,6 +110,9 @@ func (s *server) table() []*route {
 	}, &route{
 		path: "/v1/nodes", summary: "Drain, resume or remove a node, or override its wait",
 		post: s.postNode, room: s.orderRoom, request: api.NodeChange{}, answer: api.Done{},
+	}, &route{
+		path: "/v1/settings", summary: "Change a setting",
+		post: s.postSetting, room: s.orderRoom, request: api.SettingChange{}, answer: api.SettingChanged{},
 	})
 	if s.Backup != nil {
 		add(http.MethodGet, []access.Scope{access.Admin}, &route{path: api.BackupPath, summary: "Download history and leases, as a tar archive", raw: s.Backup})

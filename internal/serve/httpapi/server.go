@@ -24,6 +24,8 @@ type Node interface {
 	ChangeSource(api.SourceChange, func(*api.Error))
 	FlowSources(func([]api.Source, *api.Error))
 	Routing() api.Routing
+	Settings() (api.SettingsAnswer, *api.Error)
+	ChangeSetting(api.SettingChange, func(api.SettingChanged, *api.Error))
 }
 
 // Host runs the node's replicas. A *replica.Host is one.

@@ -1,0 +1,169 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/control"
+)
+
+// currentView returns the control state, or nil until this node's copy has caught up.
+func (n *Node) currentView() *control.View {
+	if !n.Host().Current(controlGroup) {
+		return nil
+	}
+	return n.View()
+}
+
+// Settings lists the cluster's settings, and this node's flags where they differ.
+func (n *Node) Settings() (api.SettingsAnswer, *api.Error) {
+	view := n.currentView()
+	if view == nil {
+		return api.SettingsAnswer{}, errStarting
+	}
+	a, defaults := api.SettingsAnswer{Node: n.cfg.Replica.Name}, control.DefaultSettings()
+	for _, s := range control.AllSettings() {
+		value, flag := *s.In(&view.Settings), *s.In(&n.cfg.Settings)
+		row := api.Setting{Name: s.Name, Value: s.Format(value), Default: s.Format(*s.In(&defaults)), Help: s.Help}
+		if flag != 0 && flag != value {
+			row.Flag = s.Format(flag)
+		}
+		a.Settings = append(a.Settings, row)
+	}
+	return a, nil
+}
+
+// checkFlags logs each flag that the cluster overrules, once the node has caught up. A
+// cluster from a release that kept no history budget takes the first that a flag offers.
+func (n *Node) checkFlags() {
+	again := func() { n.timers.After(time.Second, n.checkFlags) }
+	view, budget := n.currentView(), n.cfg.Settings.HistoryBudget
+	switch {
+	case view == nil:
+		again()
+	case view.Settings.HistoryBudget == 0 && budget != 0:
+		entry := control.EncodeSettingChange(control.SettingChange{Name: control.HistoryBudgetSetting, To: budget})
+		n.submit(controlGroup, entry, func([]byte, *api.Error) { again() })
+	default:
+		a, _ := n.Settings()
+		for _, s := range a.Settings {
+			if s.Flag != "" {
+				n.env.Log().Warn(`a flag differs from the cluster's setting, which counts; "leasemap settings set" changes that`,
+					"setting", s.Name, "flag", s.Flag, "cluster", s.Value)
+			}
+		}
+	}
+}
+
+// ChangeSetting changes a setting, unless that would delete history without c.Yes.
+func (n *Node) ChangeSetting(c api.SettingChange, done func(api.SettingChanged, *api.Error)) {
+	refuse := func(refusal *api.Error) { done(api.SettingChanged{}, refusal) }
+	setting, refusal := control.FindSetting(c.Name)
+	if refusal != nil {
+		refuse(refusal)
+		return
+	}
+	value, err := setting.Parse(c.Value)
+	if err != nil {
+		refuse(api.Errorf(api.CodeInvalid, "%s: %.200v", c.Name, err))
+		return
+	}
+	view := n.currentView()
+	if view == nil {
+		refuse(errStarting)
+		return
+	}
+	change := control.SettingChange{Name: c.Name, From: *setting.In(&view.Settings), To: value}
+	n.deletedBy(change, view, func(deletes string) {
+		if deletes != "" && !c.Yes {
+			refuse(api.Errorf(api.CodeConflict, "this would delete for good %s", deletes))
+			return
+		}
+		changed := api.SettingChanged{Name: c.Name, Was: setting.Format(change.From), Value: setting.Format(value), Deletes: deletes}
+		n.submit(controlGroup, control.EncodeSettingChange(change), func(result []byte, refusal *api.Error) {
+			if refusal == nil {
+				refusal = control.DecodeSourceResult(result)
+			}
+			if refusal != nil {
+				refuse(refusal)
+				return
+			}
+			n.env.Log().Warn("an operator has changed a setting", "setting", c.Name, "was", changed.Was, "now", changed.Value, "deletes", deletes)
+			n.awaitSetting(setting, value, n.env.Uptime()+leaderWait, func() { done(changed, nil) })
+		})
+	})
+}
+
+// awaitSetting lets this node's copy catch up, so that its next answer shows the change.
+func (n *Node) awaitSetting(s control.Setting, value int64, deadline time.Duration, done func()) {
+	view := n.View()
+	if view == nil || *s.In(&view.Settings) == value || n.env.Uptime() >= deadline {
+		done()
+		return
+	}
+	n.timers.After(leaderRetry, func() { n.awaitSetting(s, value, deadline, done) })
+}
+
+// deletedBy says what history a change would delete, or "".
+func (n *Node) deletedBy(change control.SettingChange, view *control.View, done func(string)) {
+	before := func(d int64) hop.Time { return view.FinalBefore.Add(-time.Duration(d)).Floor() }
+	switch {
+	case change.From != 0 && change.To >= change.From:
+		done("")
+	case change.Name == control.RetentionSetting:
+		done(describeHistory("all history", view, 0, before(change.To)))
+	case change.Name == control.FineRetentionSetting:
+		done(describeHistory("the single windows, but not the hourly sums,", view, before(change.From), before(change.To)))
+	case change.Name == control.HistoryBudgetSetting:
+		n.overBudget(change.To, done)
+	default:
+		done("")
+	}
+}
+
+func describeHistory(what string, view *control.View, from, to hop.Time) string {
+	// History is deleted by whole hours, so up to one more is still there.
+	from = max(from, view.ExpiredBefore()).Add(-time.Hour)
+	kept := view.Watched(max(0, from), to)
+	if len(kept) == 0 {
+		return ""
+	}
+	from, to = kept[0].From, kept[len(kept)-1].To
+	return fmt.Sprintf("%s from %s to %s (%.1f hours)", what, show(from), show(to), time.Duration(to-from).Hours())
+}
+
+// overBudget asks every shard what its history takes. One that can't say may lose anything.
+func (n *Node) overBudget(budget int64, done func(string)) {
+	var (
+		mu          sync.Mutex
+		waiting     = n.Shards()
+		total, over int64
+		failures    error
+	)
+	for i := range waiting {
+		n.ReadShard(i, shard.Question{Kind: shard.Hops, Caller: shard.Any}, func(part shard.Part, err error) {
+			mu.Lock()
+			defer mu.Unlock()
+			failures = errors.Join(failures, err)
+			total += part.HistoryBytes
+			over += max(0, part.HistoryBytes-budget/max(1, int64(part.BudgetShare)))
+			waiting--
+			switch {
+			case waiting > 0:
+			case failures != nil:
+				done(fmt.Sprintf("an unknown amount of history, since a shard can't be read: %v", failures))
+			case over > 0:
+				done(fmt.Sprintf("the oldest %s or so of the %s of history", humanize.Bytes(uint64(over)), humanize.Bytes(uint64(total))))
+			default:
+				done("")
+			}
+		})
+	}
+}
