@@ -71,17 +71,15 @@ func (c collapser) routed(from stop) (stop, bool) {
 	events := c.routes[listener{from.service, from.port}]
 	backend := routeAt(events, c.start)
 	for _, e := range events {
-		for _, t := range []time.Time{e.Time, e.effective} {
-			if t.After(c.start) && t.Before(c.end) && routeAt(events, t) != backend {
-				return stop{}, false
-			}
+		if e.from.After(c.start) && e.from.Before(c.end) && routeAt(events, e.from) != backend {
+			return stop{}, false
 		}
 	}
 	return stop{party{backend.service, c.role(backend.service)}, backend.port}, backend.service != ""
 }
 
 // routeAt returns the backend at t, or the zero listener if there is none.
-func routeAt(events []event, t time.Time) listener {
+func routeAt(events []route, t time.Time) listener {
 	var backend listener
 	for i, e := range newest(events, t) {
 		next := listener{e.Backend, e.BackendPort}
@@ -94,11 +92,11 @@ func routeAt(events []event, t time.Time) listener {
 }
 
 // newest returns the events that have the greatest time up to t.
-func newest(events []event, t time.Time) []*event {
-	var found []*event
+func newest(events []route, t time.Time) []*route {
+	var found []*route
 	for i := range events {
 		switch e := &events[i]; {
-		case !e.counts(t):
+		case e.from.After(t):
 		case len(found) == 0 || e.Time.Equal(found[0].Time):
 			found = append(found, e)
 		case e.Time.After(found[0].Time):

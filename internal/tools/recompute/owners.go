@@ -1,6 +1,7 @@
 package recompute
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"sort"
@@ -72,7 +73,7 @@ func (m *Map) Claims(network string, address netip.Addr, t time.Time) []Claim {
 			continue // It is longer than an IPv4 address.
 		}
 		if h := m.leases[place{network, prefix}]; h != nil {
-			if claims := h.claimsAt(t); len(claims) > 0 {
+			if claims := h.claimsAt(t.UnixNano()); len(claims) > 0 {
 				return claims
 			}
 		}
@@ -89,29 +90,44 @@ func (m *Map) owner(scope api.Scope, address netip.Addr, t time.Time) party {
 	return party{claims[0].Service, claims[0].Role}
 }
 
+// A leaseEvent is one copy of an acquire or a release, as a source sent it. Its
+// times are Unix nanoseconds.
+type leaseEvent struct {
+	Claim
+	source                 string
+	release, untilReleased bool
+	time                   int64
+	// from is when it starts to count: its time, unless it came too late.
+	from int64
+	// retired is when its source's retirement released it.
+	retired int64
+}
+
+const never = math.MaxInt64
+
 // A history is the acquires and releases of one place.
 type history struct {
-	events []event
+	events []leaseEvent
 
 	// Claims change only at the instants, which are sorted. known[i] is nil until
 	// the claims from instants[i] on have been asked for.
-	instants []time.Time
+	instants []int64
 	known    []atomic.Pointer[[]Claim]
 }
 
 // complete is called once no more events or retirements will come.
 func (h *history) complete() {
 	for _, e := range h.events {
-		h.instants = append(h.instants, e.Time, e.effective, e.retired)
+		h.instants = append(h.instants, e.from, e.retired)
 	}
-	slices.SortFunc(h.instants, time.Time.Compare)
-	h.instants = slices.CompactFunc(h.instants, time.Time.Equal)
+	slices.Sort(h.instants)
+	h.instants = slices.Clone(slices.Compact(h.instants))
 	h.known = make([]atomic.Pointer[[]Claim], len(h.instants))
 }
 
 // claimsAt remembers what claims returns.
-func (h *history) claimsAt(t time.Time) []Claim {
-	i := sort.Search(len(h.instants), func(i int) bool { return h.instants[i].After(t) }) - 1
+func (h *history) claimsAt(t int64) []Claim {
+	i := sort.Search(len(h.instants), func(i int) bool { return h.instants[i] > t }) - 1
 	if i < 0 {
 		return nil
 	}
@@ -129,21 +145,20 @@ type acquire struct {
 }
 
 // claims applies the contract's rules to the events that count at t.
-func (h *history) claims(t time.Time) []Claim {
-	copies := map[acquire][]event{}
+func (h *history) claims(t int64) []Claim {
+	copies := map[acquire][]leaseEvent{}
 	var lastAcquire int64
 	lastAcquireFrom := map[string]int64{} // By source.
 	lastRelease := map[string]int64{}     // By workload.
 	for _, e := range h.events {
-		at := e.Time.UnixNano()
 		switch {
-		case !e.counts(t):
-		case e.Kind == api.Release:
-			lastRelease[e.Workload] = max(lastRelease[e.Workload], at)
+		case e.from > t:
+		case e.release:
+			lastRelease[e.Workload] = max(lastRelease[e.Workload], e.time)
 		default:
-			a := acquire{Claim{e.Workload, e.Service, e.Role}, at}
+			a := acquire{e.Claim, e.time}
 			copies[a] = append(copies[a], e)
-			lastAcquire, lastAcquireFrom[e.source] = max(lastAcquire, at), max(lastAcquireFrom[e.source], at)
+			lastAcquire, lastAcquireFrom[e.source] = max(lastAcquire, e.time), max(lastAcquireFrom[e.source], e.time)
 		}
 	}
 
@@ -151,9 +166,9 @@ func (h *history) claims(t time.Time) []Claim {
 	for a, sent := range copies {
 		releasedAt, released := lastRelease[a.Workload]
 		ended := lastAcquire > a.time
-		if slices.ContainsFunc(sent, func(e event) bool { return e.UntilReleased }) {
-			replaced := slices.ContainsFunc(sent, func(e event) bool { return lastAcquireFrom[e.source] > a.time })
-			vouchedFor := slices.ContainsFunc(sent, func(e event) bool { return e.UntilReleased && (e.retired.IsZero() || e.retired.After(t)) })
+		if slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.untilReleased }) {
+			replaced := slices.ContainsFunc(sent, func(e leaseEvent) bool { return lastAcquireFrom[e.source] > a.time })
+			vouchedFor := slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.untilReleased && e.retired > t })
 			ended = replaced || !vouchedFor
 		}
 		if !ended && (!released || releasedAt < a.time) {

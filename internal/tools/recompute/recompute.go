@@ -49,18 +49,13 @@ func (t tally) merge(other tally) {
 	}
 }
 
-// An event is one copy, as a source sent it. It counts for flows from effective on,
-// which may be the zero time.
-type event struct {
+// A route counts for flows from its time on, or later if it came too late.
+type route struct {
 	api.Event
-	source    string
-	effective time.Time
-	// retired is when its source's retirement released it, or zero.
-	retired time.Time
+	from time.Time
 }
 
-// counts reports whether the event has happened, and is acknowledged, for flows at t.
-func (e *event) counts(t time.Time) bool { return !e.Time.After(t) && !e.effective.After(t) }
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 type listener struct {
 	service string
@@ -76,7 +71,7 @@ type scopedFlow struct {
 type Map struct {
 	leases        map[place]*history
 	prefixLengths []int // Those that any lease has, longest first.
-	routes        map[listener][]event
+	routes        map[listener][]route
 	roles         map[party]time.Time // When each service first had each middlebox role.
 
 	leasesComplete bool
@@ -88,7 +83,7 @@ type Map struct {
 func New() *Map {
 	return &Map{
 		leases: map[place]*history{},
-		routes: map[listener][]event{},
+		routes: map[listener][]route{},
 		roles:  map[party]time.Time{},
 		hops:   tally{},
 	}
@@ -107,20 +102,22 @@ func (m *Map) AddEventFrom(source string, scope api.Scope, e api.Event, effectiv
 	if e.Role == "" {
 		e.Role = api.RoleService
 	}
-	sent := event{Event: e, source: source, effective: effectiveFrom}
+	from := later(e.Time, effectiveFrom)
 	switch e.Kind {
 	case api.Route:
 		at := listener{e.Service, e.Port}
-		m.routes[at] = append(m.routes[at], sent)
+		m.routes[at] = append(m.routes[at], route{e, from})
 	case api.Acquire, api.Release:
 		at := placeOf(scope, e.Range())
 		if m.leases[at] == nil {
 			m.leases[at] = new(history)
 		}
-		m.leases[at].events = append(m.leases[at].events, sent)
+		m.leases[at].events = append(m.leases[at].events, leaseEvent{
+			Claim: Claim{e.Workload, e.Service, e.Role}, source: source, release: e.Kind == api.Release, untilReleased: e.UntilReleased,
+			time: e.Time.UnixNano(), from: from.UnixNano(), retired: never,
+		})
 	}
 	if p := (party{e.Service, e.Role}); e.Kind == api.Acquire && p.middlebox() {
-		from := slices.MaxFunc([]time.Time{e.Time, effectiveFrom}, time.Time.Compare)
 		if first, seen := m.roles[p]; !seen || from.Before(first) {
 			m.roles[p] = from
 		}
@@ -135,8 +132,8 @@ func (m *Map) Retire(source string, progress, effectiveFrom time.Time) {
 	m.mustTakeEvents()
 	for _, h := range m.leases {
 		for i := range h.events {
-			if e := &h.events[i]; e.source == source && e.retired.IsZero() {
-				e.retired = slices.MaxFunc([]time.Time{progress, effectiveFrom, e.Time}, time.Time.Compare)
+			if e := &h.events[i]; e.source == source && e.retired == never {
+				e.retired = later(later(progress, effectiveFrom), time.Unix(0, e.time)).UnixNano()
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package recompute
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -172,12 +171,21 @@ type Row interface {
 
 // Sorted returns the rows by flows, most first, and then by name.
 func Sorted[R Row](rows map[R]int64) []R {
-	return slices.SortedFunc(maps.Keys(rows), func(a, b R) int {
-		if rows[a] != rows[b] {
-			return cmp.Compare(rows[b], rows[a])
-		}
-		return strings.Compare(a.String(), b.String())
-	})
+	type ranked struct {
+		row   R
+		flows int64
+		name  string
+	}
+	all := make([]ranked, 0, len(rows))
+	for row, flows := range rows {
+		all = append(all, ranked{row, flows, row.String()})
+	}
+	slices.SortFunc(all, func(a, b ranked) int { return cmp.Or(cmp.Compare(b.flows, a.flows), strings.Compare(a.name, b.name)) })
+	sorted := make([]R, len(all))
+	for i := range all {
+		sorted[i] = all[i].row
+	}
+	return sorted
 }
 
 // Diff returns a line for each row whose flows in got are not those in c, and for
