@@ -38,14 +38,14 @@ generate from n machines, give each the same flags and --start, and its own --pa
 Each prints one line, and "leasemap bench verify" makes the report from those.`
 
 type benchFlags struct {
-	cluster         clusterFlags
-	load            loadFlags
-	options         bench.Options
-	settings        func() map[string]string
-	shape, scenario string
-	warmup          time.Duration
-	memoryCapMiB    int64
-	asJSON          bool
+	cluster      clusterFlags
+	load         loadFlags
+	options      bench.Options
+	settings     func() map[string]string
+	scenario     string
+	warmup       time.Duration
+	memoryCapMiB int64
+	asJSON       bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -65,7 +65,6 @@ func newBenchCommand() *cobra.Command {
 	flags, rig := cmd.Flags(), &f.options.Local
 	flags.DurationVar(&f.warmup, "warmup", 0, "how much of the start to leave out of the figures (default 20s, or a quarter of a short run)")
 	flags.IntVar(&f.options.Queries, "queries", 200, "queries a second, for the callers of a service over 5 minutes")
-	flags.StringVar(&f.shape, "shape", "kestrel", "kestrel, uniform, ipv6, addresses10x or json")
 	flags.StringVar(&f.scenario, "scenario", "steady", "steady, hot-key, memory, corrections or overload")
 	flags.StringVar(&f.options.ProfileDir, "profiles", "", "save each node's CPU profile of the last 30 s, and its heap profile, in `DIR`")
 	flags.BoolVar(&f.asJSON, "json", false, "print the report as JSON")
@@ -100,9 +99,6 @@ func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
 	if o.Plan.Warmup = f.warmup; !cmd.Flags().Changed("warmup") {
 		o.Plan.Warmup = min(fleet.FirstRedeploy, o.Plan.Duration/4).Truncate(time.Second)
 	}
-	if f.shape == "json" {
-		f.shape, f.load.transport = "kestrel", string(client.JSON)
-	}
 	if cmd.Flags().Changed("to") {
 		if o.Target, err = benchTarget(&f.cluster); err != nil {
 			return err
@@ -114,7 +110,7 @@ func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
 	fault.At, fault.Until = cmp.Or(fault.At, o.Plan.Duration/3), cmp.Or(fault.Until, 2*o.Plan.Duration/3)
 	self, err := os.Executable()
 	o.ProbeCommand = []string{self, "bench", "probes"}
-	return cmp.Or(err, bench.Vary(o.Plan, f.shape), bench.Stage(o.Plan, f.scenario))
+	return cmp.Or(err, bench.Stage(o.Plan, f.scenario))
 }
 
 func (f *benchFlags) run(cmd *cobra.Command) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/tools/bench"
 	"github.com/leasemap/leasemap/internal/tools/fleet"
 )
 
@@ -19,6 +20,7 @@ type loadFlags struct {
 	part                fleet.Part
 	start               string
 	progress, transport string
+	shape               string
 }
 
 func (f *loadFlags) register(cmd *cobra.Command, rate int, duration time.Duration) {
@@ -31,6 +33,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate int, duration time.Duratio
 	flags.Var(&f.part, "part", "play only share i of n, counted from 0")
 	flags.StringVar(&f.start, "start", "", "the `TIME` of the first flows, in RFC 3339 or as Unix seconds (default: at once)")
 	flags.StringVar(&f.progress, "progress", "inferred", "inferred: leases come up to 90 s late; stated: they are prompt, and sources state their progress")
+	flags.StringVar(&f.shape, "shape", "kestrel", "kestrel; clusters (8 networks, 10,000 ranges, 2% failed flows); uniform, ipv6, addresses10x or json")
 	flags.StringVar(&f.transport, "transport", string(client.Stream), "how probes send: stream, http or json")
 }
 
@@ -39,6 +42,12 @@ func (f *loadFlags) plan() (*fleet.Plan, error) {
 	plan := &fleet.Plan{
 		Shape: fleet.Kestrel(f.seed), Rate: f.rate, Batch: f.batch,
 		Duration: f.duration.Truncate(time.Second), MaxLate: fleet.MaxLateness,
+	}
+	if f.shape == "json" {
+		f.shape, f.transport = "kestrel", string(client.JSON)
+	}
+	if err := bench.Vary(plan, f.shape); err != nil {
+		return nil, err
 	}
 	switch f.progress {
 	case "inferred":

@@ -95,10 +95,12 @@ func Vary(plan *fleet.Plan, shape string) error {
 		plan.Shape.Uniform = true
 	case "ipv6":
 		plan.Shape.IPv6 = true
+	case "clusters":
+		plan.Shape.Networks, plan.Shape.Ranges, plan.Shape.FailedShare = 8, 10_000, 0.02
 	case "addresses10x":
 		plan.Shape.Containers *= 10
 	default:
-		return fmt.Errorf("shape %q is not kestrel, uniform, ipv6, addresses10x or json", shape)
+		return fmt.Errorf("shape %q is not kestrel, clusters, uniform, ipv6, addresses10x or json", shape)
 	}
 	return nil
 }

@@ -93,7 +93,7 @@ func isCanary(e api.Edge) bool {
 
 // canaryAddress returns a slot's address. The slot after the last is the callee's.
 func (w *World) canaryAddress(second, slot int) address {
-	return w.address(canaryNetwork, uint32((second+canarySinks)%canarySinks*(canariesPerSecond+1)+slot))
+	return w.address(canaryRange, uint32((second+canarySinks)%canarySinks*(canariesPerSecond+1)+slot))
 }
 
 // canaryFlow returns a canary's flow at t, and adds it to truth.

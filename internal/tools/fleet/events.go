@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -22,10 +23,12 @@ type delivery struct {
 
 const notCanary = -1
 
-// A scheduler knows every lease event, and when each reaches the sender.
+// A scheduler knows every lease event of one network, and when each reaches the sender.
+// The first also has what all networks share.
 type scheduler struct {
-	world *World
-	plan  *Plan
+	world   *World
+	plan    *Plan
+	network int
 	// known is the time up to which events have been put in transit, and
 	// canarySeconds the number of seconds whose canaries' events have.
 	known         time.Time
@@ -33,14 +36,21 @@ type scheduler struct {
 	transit       []delivery
 }
 
-func newScheduler(w *World, plan *Plan) *scheduler {
-	return &scheduler{world: w, plan: plan, known: plan.Start.Add(-plan.Preroll)}
+func newScheduler(w *World, plan *Plan, network int) *scheduler {
+	return &scheduler{world: w, plan: plan, network: network, known: plan.Start.Add(-plan.Preroll)}
 }
 
-// census yields the routes, and a lease for each container that runs as the plan begins.
-func (s *scheduler) census(yield func(api.Event) bool) {
-	w, at := s.world, s.plan.Start.Add(-s.plan.Preroll)
-	var events []api.Event
+// source returns the name that the scheduler sends under.
+func (s *scheduler) source() string {
+	if s.network == 0 {
+		return leaseSource
+	}
+	return fmt.Sprint(leaseSource, "-", s.network)
+}
+
+// shared returns the routes, and the canaries' first leases.
+func (s *scheduler) shared(at time.Time) (events []api.Event) {
+	w := s.world
 	for i, backend := range w.routes {
 		events = append(events, api.Event{
 			Kind: api.Route, Time: hop.At(at).Floor().UTC(), // A route counts only in windows that it spans.
@@ -56,6 +66,16 @@ func (s *scheduler) census(yield func(api.Event) bool) {
 			events = append(events, w.canaryLease(second-canarySinks, slot, canaryCaller(second-canarySinks, slot), before))
 		}
 	}
+	return events
+}
+
+// census yields the routes, the ranges, and a lease for each container that runs as the plan begins.
+func (s *scheduler) census(yield func(api.Event) bool) {
+	w, at := s.world, s.plan.Start.Add(-s.plan.Preroll)
+	events := w.rangeLeases(s.network, at)
+	if s.network == 0 {
+		events = append(events, s.shared(at)...)
+	}
 	for _, e := range events {
 		if !yield(e) {
 			return
@@ -64,22 +84,25 @@ func (s *scheduler) census(yield func(api.Event) bool) {
 	for _, r := range []*ring{&w.redeploy, &w.steady} {
 		newest := r.newest(at.UnixNano())
 		for tenure := newest - r.seats + 1; tenure <= newest; tenure++ {
-			if !yield(w.leaseEvent(api.Acquire, r, tenure, at)) {
+			if !yield(w.leaseEvent(s.network, api.Acquire, r, tenure, at)) {
 				return
 			}
 		}
 	}
 }
 
-func (w *World) leaseEvent(kind api.EventKind, r *ring, tenure int64, at time.Time) api.Event {
+func (w *World) leaseEvent(network int, kind api.EventKind, r *ring, tenure int64, at time.Time) api.Event {
 	s := &w.services[w.owners[r.seat(tenure)]]
 	e := api.Event{
-		Kind: kind, Time: at.UTC(), Address: w.netip(w.address(containerNetwork, r.address(tenure))),
+		Kind: kind, Time: at.UTC(), Address: w.netip(w.containerAddress(network, r.address(tenure))),
 		// Seats of the two rings differ, so the seat and the lap name one life.
 		Workload: s.name + "-" + strconv.FormatInt(tenure/r.seats, 36) + "-" + strconv.FormatInt(int64(r.seat(tenure)), 36),
 	}
+	if network > 0 {
+		e.Workload += "-" + strconv.Itoa(network)
+	}
 	if kind == api.Acquire {
-		e.Service = s.name
+		e.Service, e.UntilReleased = s.name, w.shape.Networks > 0
 		if s.role != api.RoleService {
 			e.Role = s.role
 		}
@@ -95,11 +118,11 @@ func (s *scheduler) advance(now time.Time) {
 	for _, r := range []*ring{&s.world.redeploy, &s.world.steady} {
 		for tenure, last := r.newest(s.known.UnixNano())+1, r.newest(now.UnixNano()); tenure <= last; tenure++ {
 			at := time.Unix(0, r.restartTime(tenure))
-			s.dispatch(s.world.leaseEvent(api.Release, r, tenure-r.seats, at), 2*uint64(tenure))
-			s.dispatch(s.world.leaseEvent(api.Acquire, r, tenure, at), 2*uint64(tenure)+1)
+			s.dispatch(s.world.leaseEvent(s.network, api.Release, r, tenure-r.seats, at), 2*uint64(tenure))
+			s.dispatch(s.world.leaseEvent(s.network, api.Acquire, r, tenure, at), 2*uint64(tenure)+1)
 		}
 	}
-	for ; s.plan.Canaries && s.canarySeconds < s.plan.Seconds(); s.canarySeconds++ {
+	for ; s.network == 0 && s.plan.Canaries && s.canarySeconds < s.plan.Seconds(); s.canarySeconds++ {
 		if s.plan.Start.Add(time.Duration(s.canarySeconds) * time.Second).After(now) {
 			break
 		}
@@ -109,7 +132,7 @@ func (s *scheduler) advance(now time.Time) {
 }
 
 func (s *scheduler) dispatch(e api.Event, id uint64) {
-	luck := mix(id ^ mix(s.plan.Shape.Seed+2))
+	luck := mix(id ^ uint64(s.network)<<56 ^ mix(s.plan.Shape.Seed+2))
 	s.transit = append(s.transit, delivery{e, s.arrival(e.Time, s.plan.MinLate, luck), notCanary})
 	if luck%repeatOneIn == 0 {
 		s.transit = append(s.transit, delivery{e, s.arrival(e.Time, s.plan.MinLate, mix(luck)), notCanary})

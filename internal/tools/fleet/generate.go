@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -66,7 +67,7 @@ func (g *generator) generate(probe uint64, from, until int64, n int, truth Truth
 		g.heat()
 	}
 	g.chooseSeats()
-	g.fillAddresses()
+	g.fillAddresses(g.world.networkOf(int(probe)))
 	g.count(truth)
 	return g.flows
 }
@@ -86,10 +87,12 @@ func (g *generator) drawTimes(from, until int64) {
 
 func (g *generator) drawCalls() {
 	g.luck = g.luck[:0]
+	failing := uint64(g.world.shape.FailedShare * (1 << 32))
 	for i := range g.drafts {
 		ends := g.source.Uint64()
 		g.drafts[i].src, g.drafts[i].dst = uint32(ends), uint32(ends>>32)
-		g.flows[i].SrcPort = uint16(firstEphemeralPort + below(uint32(mix(ends)), ephemeralPorts))
+		luck := mix(ends)
+		g.flows[i].SrcPort, g.flows[i].Failed = uint16(firstEphemeralPort+below(uint32(luck), ephemeralPorts)), luck>>32 < failing
 		g.luck = append(g.luck, g.source.Uint64())
 	}
 	odds, calls, luck, drafts := g.world.odds, g.world.calls, g.luck, g.drafts
@@ -136,21 +139,27 @@ func (g *generator) chooseSeats() {
 	}
 }
 
-func (g *generator) fillAddresses() {
+// networkOf returns the network that a probe is in.
+func (w *World) networkOf(probe int) int { return probe % w.shape.networks() }
+
+func (g *generator) fillAddresses(network int) {
 	w := g.world
 	for i := range g.flows {
 		d, f := &g.drafts[i], &g.flows[i]
-		w.spell(&f.Src, w.endAt(d.caller, d.src, f.Time))
-		w.spell(&f.Dst, w.endAt(d.callee, d.dst, f.Time))
+		w.spell(&f.Src, w.endAt(network, d.caller, d.src, f.Time))
+		w.spell(&f.Dst, w.endAt(network, d.callee, d.dst, f.Time))
 		f.DstPort = d.port
 	}
 }
 
-func (w *World) endAt(id serviceID, seat uint32, t int64) address {
-	if id == outside {
-		return w.address(outsideNetwork, seat)
+func (w *World) endAt(network int, id serviceID, seat uint32, t int64) address {
+	switch {
+	case id == outside:
+		return w.address(outsideRange, seat)
+	case id >= w.firstOutsider:
+		return w.outsiderAddress(id, mix(uint64(t)))
 	}
-	return w.addressAt(seat, t)
+	return w.addressAt(network, seat, t)
 }
 
 func (g *generator) count(truth Truth) {
@@ -158,7 +167,7 @@ func (g *generator) count(truth Truth) {
 		var digest Digest
 		window := hop.Time(g.flows[i].Time).Window()
 		for end := int64(window.End()); i < len(g.flows) && g.flows[i].Time < end; i++ {
-			digest.count(&g.drafts[i].call)
+			digest.count(&g.drafts[i].call, int64(packed.Bit(g.flows[i].Failed)))
 		}
 		truth.add(window, digest)
 	}

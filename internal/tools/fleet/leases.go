@@ -3,7 +3,10 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
@@ -29,14 +32,19 @@ type Leases struct {
 	// time. Read them once Play has returned.
 	Sent, TooLate int
 
-	plan      *Plan
-	scheduler *scheduler
-	client    *client.Client
+	plan       *Plan
+	schedulers []*scheduler // By network.
+	client     *client.Client
+	counting   sync.Mutex
 }
 
 // NewLeases returns a sender of lease events through c. The world must have the plan's shape.
 func NewLeases(w *World, plan *Plan, c *client.Client) *Leases {
-	return &Leases{plan: plan, scheduler: newScheduler(w, plan), client: c}
+	l := &Leases{plan: plan, client: c}
+	for network := range w.shape.networks() {
+		l.schedulers = append(l.schedulers, newScheduler(w, plan, network))
+	}
+	return l
 }
 
 // Play sends the leases of all running containers at once, and then each event as it
@@ -46,13 +54,18 @@ func (l *Leases) Play(ctx context.Context) error {
 	if !wait.Until(ctx, l.plan.Start.Add(-censusLead)) {
 		return ctx.Err()
 	}
-	err := l.sendCensus(ctx)
-	for next := time.Now(); err == nil && next.Before(l.plan.End()) && wait.Until(ctx, next); next = next.Add(leaseTick) {
-		next = time.Now()
-		err = l.tick(ctx, next)
+	var err error
+	for _, s := range l.schedulers {
+		if err == nil {
+			err = l.sendCensus(ctx, s)
+		}
 	}
 	if err == nil || ctx.Err() != nil {
-		err = l.end(ctx)
+		var following errgroup.Group
+		for _, s := range l.schedulers {
+			following.Go(func() error { return l.follow(ctx, s) })
+		}
+		err = following.Wait()
 	}
 	if err != nil {
 		return fmt.Errorf("send lease events: %w", err)
@@ -60,29 +73,40 @@ func (l *Leases) Play(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (l *Leases) sendCensus(ctx context.Context) error {
+func (l *Leases) follow(ctx context.Context, s *scheduler) (err error) {
+	for next := time.Now(); err == nil && next.Before(l.plan.End()) && wait.Until(ctx, next); next = next.Add(leaseTick) {
+		next = time.Now()
+		err = l.tick(ctx, s, next)
+	}
+	if err == nil || ctx.Err() != nil {
+		return l.end(ctx, s)
+	}
+	return err
+}
+
+func (l *Leases) sendCensus(ctx context.Context, s *scheduler) error {
 	var chunk []api.Event
-	for e := range l.scheduler.census {
+	for e := range s.census {
 		if chunk = append(chunk, e); len(chunk) == censusChunk {
-			if err := l.send(ctx, chunk, api.LeaseRequest{}); err != nil {
+			if err := l.send(ctx, s, chunk, api.LeaseRequest{}); err != nil {
 				return err
 			}
 			chunk = chunk[:0]
 		}
 	}
-	return l.send(ctx, chunk, api.LeaseRequest{})
+	return l.send(ctx, s, chunk, api.LeaseRequest{})
 }
 
-func (l *Leases) tick(ctx context.Context, now time.Time) error {
-	l.scheduler.advance(now)
-	arrived, completeBefore := l.scheduler.take(now)
+func (l *Leases) tick(ctx context.Context, s *scheduler, now time.Time) error {
+	s.advance(now)
+	arrived, completeBefore := s.take(now)
 	progress := api.LeaseRequest{Now: now}
 	if l.plan.Stated {
 		// Before the start, the scheduler knows the future up to it.
 		progress = api.LeaseRequest{CompleteBefore: min(hop.At(completeBefore), hop.At(now)).UTC()}
 	}
-	if err := l.send(ctx, eventsOf(arrived), progress); err != nil {
-		l.scheduler.transit = append(l.scheduler.transit, arrived...)
+	if err := l.send(ctx, s, eventsOf(arrived), progress); err != nil {
+		s.transit = append(s.transit, arrived...)
 		return err
 	}
 	acknowledged, told := time.Now(), map[int]bool{notCanary: true}
@@ -96,31 +120,34 @@ func (l *Leases) tick(ctx context.Context, now time.Time) error {
 }
 
 // end sends every event up to the last flow, so that its window need not wait to settle.
-func (l *Leases) end(ctx context.Context) error {
+func (l *Leases) end(ctx context.Context, s *scheduler) error {
 	last := hop.At(l.plan.End())
 	if ctx.Err() != nil {
 		last = min(last, hop.At(time.Now()))
 	}
 	ctx, cancel := farewell(ctx)
 	defer cancel()
-	l.scheduler.advance(last.UTC())
-	return l.send(ctx, eventsOf(l.scheduler.transit), api.LeaseRequest{CompleteBefore: last.UTC(), Last: true})
+	s.advance(last.UTC())
+	return l.send(ctx, s, eventsOf(s.transit), api.LeaseRequest{CompleteBefore: last.UTC(), Last: true})
 }
 
 // send sends events in as few requests as may be. The last one carries progress.
-func (l *Leases) send(ctx context.Context, events []api.Event, progress api.LeaseRequest) error {
+func (l *Leases) send(ctx context.Context, s *scheduler, events []api.Event, progress api.LeaseRequest) error {
 	for done := false; !done; {
 		var request api.LeaseRequest
 		n := min(len(events), api.MaxEvents)
 		if done = n == len(events); done {
 			request = progress
 		}
-		request.Source, request.Clock, request.Events = leaseSource, time.Now(), events[:n]
+		request.Source, request.Scope = s.source(), s.world.scope(s.network)
+		request.Clock, request.Events = time.Now(), events[:n]
 		response, err := l.client.SendLeases(ctx, request)
 		if err != nil {
 			return err
 		}
+		l.counting.Lock()
 		l.Sent, l.TooLate, events = l.Sent+n, l.TooLate+len(response.TooLate), events[n:]
+		l.counting.Unlock()
 	}
 	return nil
 }

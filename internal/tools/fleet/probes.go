@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -68,7 +69,8 @@ func (p *Probes) Play(ctx context.Context, part Part) error {
 	var probes []*probe
 	for n := part.Index; n < p.plan.Sources(); n += part.Of {
 		s := p.plan.schedule(n)
-		probes = append(probes, &probe{Probes: p, schedule: s, sender: p.client.NewSender(s.name), pending: Truth{}})
+		scope := wire.ScopeFrom(p.world.scope(p.world.networkOf(n)))
+		probes = append(probes, &probe{Probes: p, schedule: s, scope: scope, sender: p.client.NewSender(s.name), pending: Truth{}})
 	}
 	var playing sync.WaitGroup
 	var failure error
@@ -90,6 +92,7 @@ func (p *Probes) Play(ctx context.Context, part Part) error {
 type probe struct {
 	*Probes
 	schedule
+	scope  wire.Scope
 	sender *client.Sender
 	// stored counts the batches that have used up a sequence number.
 	stored  uint64
@@ -131,7 +134,7 @@ func (p *probe) end(ctx context.Context) error {
 }
 
 func (p *probe) heartbeat(ctx context.Context, h wire.Header) error {
-	h.Source = p.name
+	h.Source, h.Run = p.name, p.run
 	return p.sender.Send(ctx, new(wire.Encoder).Append(nil, h, nil)).Err
 }
 
@@ -149,7 +152,7 @@ func (p *probe) sendBatch(ctx context.Context, k int) error {
 	bench := p.benches.Get().(*workbench)
 	clear(p.pending)
 	flows := bench.batch(p.plan, p.schedule, k, p.pending)
-	header := wire.Header{Source: p.name, Run: p.run, Seq: p.stored + 1, Clock: time.Now().UnixNano()}
+	header := wire.Header{Source: p.name, Run: p.run, Seq: p.stored + 1, Clock: time.Now().UnixNano(), Scope: p.scope}
 	if p.plan.Stated {
 		header.CompleteBefore = p.due(k).UnixNano()
 	}
@@ -185,7 +188,7 @@ func (p *probe) record(k, flows int, outcome client.Outcome, givenUp bool) {
 			t.Waits.Record(now.Sub(p.due(k)))
 		}
 	case outcome.Fate == client.Late:
-		t.Late += n
+		t.addLate(p.pending, hop.At(outcome.ClosedBefore).Window())
 	case givenUp:
 		t.GivenUp += n
 	default:

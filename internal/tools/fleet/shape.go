@@ -27,6 +27,14 @@ type Shape struct {
 	// HotKey moves the gateway's share of flows to one address, then to one pair of
 	// addresses, and on to another every 20 s.
 	HotKey bool
+	// Networks, unless 0, spreads the containers over so many clusters with one pod range,
+	// each with a scheduler of its own.
+	Networks int `json:",omitempty"`
+	// Ranges, unless 0, leases the outside to named services in so many prefixes, and
+	// gives it five times the flows.
+	Ranges int `json:",omitempty"`
+	// FailedShare of the flows fail.
+	FailedShare float64 `json:",omitempty"`
 }
 
 // A Redeploy restarts many containers in a short time, again and again.
@@ -59,15 +67,18 @@ const (
 func (s Shape) Scaled(factor float64) Shape {
 	scale := func(n, least int) int { return max(least, int(float64(n)*factor)) }
 	s.Services = scale(s.Services, minServices)
-	s.Containers = scale(s.Containers, 4*s.Services)
+	s.Containers = scale(s.Containers, 4*s.Services*s.networks())
 	s.Edges = min(scale(s.Edges, 4*s.Services), s.Services*s.Services/8)
-	s.Redeploy.Containers = scale(s.Redeploy.Containers, 8)
+	s.Redeploy.Containers = scale(s.Redeploy.Containers, 8*s.networks())
 	s.ChurnEvery = time.Duration(float64(s.ChurnEvery) / factor)
 	return s
 }
 
 func (s Shape) check() error {
+	s = s.perNetwork()
 	switch r := s.Redeploy; {
+	case s.IPv6 && s.Networks+s.Ranges > 0, s.Ranges > maxRanges:
+		return errors.New("networks and ranges need IPv4, and there is room for 32,768 ranges")
 	case s.Services < minServices || s.Edges < 2*s.Services || s.Edges > s.Services*s.Services/8:
 		return errors.New("a fleet needs at least 40 services, and from 2 to services/8 edges for each")
 	case s.Containers < 2*s.Services || s.Containers > maxContainers:

@@ -1,10 +1,14 @@
 package fleet
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
 
 // A Tally is what became of the batches of some probes. Counts are of flows.
 type Tally struct {
-	// Truth covers exactly the acknowledged batches.
+	// Truth covers exactly the acknowledged flows.
 	Truth        Truth `json:"truth"`
 	Acknowledged int64 `json:"acknowledged"`
 	// Steady counts the flows whose acknowledgement came in the plan's steady span,
@@ -21,6 +25,18 @@ type Tally struct {
 	// Refusals counts the attempts that were answered 429, and Retries all repeats.
 	Refusals int64 `json:"refusals,omitempty"`
 	Retries  int64 `json:"retries,omitempty"`
+}
+
+// addLate adds a batch whose windows before open had closed.
+func (t *Tally) addLate(batch Truth, open hop.Window) {
+	for window, d := range batch {
+		if window < open {
+			t.Late += d.Hops.Flows
+		} else {
+			t.Truth.add(window, d)
+			t.Acknowledged += d.Hops.Flows
+		}
+	}
 }
 
 // Add adds the tally of other probes.

@@ -22,6 +22,7 @@ const (
 	dnsShare      = 0.05
 	proxyShare    = 0.015 // Inbound. Each such flow is followed by its relay.
 	outsideShare  = 0.01
+	rangesShare   = 0.05 // In its place, if the outside is leased.
 )
 
 // A call is one kind of flow, with the rows that each such flow adds to an answer.
@@ -58,7 +59,7 @@ type trafficBuilder struct {
 
 func newTraffic(w *World, random *rand.Rand) traffic {
 	b := trafficBuilder{world: w, random: random, seen: map[rowHash]bool{}, relays: map[serviceID]uint32{}}
-	b.popular = newLottery(powerLaw(len(w.services)-int(w.ordinary), 0.9, 1))
+	b.popular = newLottery(powerLaw(int(w.firstOutsider-w.ordinary), 0.9, 1))
 	shape := w.shape
 	viaGateway := gatewayShare
 	if shape.HotKey {
@@ -67,14 +68,18 @@ func newTraffic(w *World, random *rand.Rand) traffic {
 	b.addDNS()
 	b.addProxies()
 	b.addGateway(viaGateway / 2)
-	b.fill(shape.Edges/100+2, outsideShare, func(i int) {
+	viaOutside := outsideShare
+	if shape.Ranges > 0 {
+		viaOutside = rangesShare
+	}
+	b.fill(shape.Edges/100+2, viaOutside, func(i int) {
 		if i%2 == 0 {
-			b.addDirect(outside, b.popularService())
+			b.addDirect(b.anyOutsider(), b.popularService())
 		} else {
-			b.addDirect(b.anyService(), outside)
+			b.addDirect(b.anyService(), b.anyOutsider())
 		}
 	})
-	b.addOrdinary(1 - viaGateway - dnsShare - 2*proxyShare - outsideShare)
+	b.addOrdinary(1 - viaGateway - dnsShare - 2*proxyShare - viaOutside)
 	b.odds = newLottery(b.weights)
 	return b.traffic
 }
@@ -95,6 +100,16 @@ func (b *trafficBuilder) fill(n int, share float64, try func(i int)) {
 
 func (b *trafficBuilder) anyService() serviceID {
 	return b.world.ordinary + serviceID(b.random.IntN(len(b.popular)))
+}
+
+// anyOutsider returns the internet one time in four, if the outside is leased.
+func (b *trafficBuilder) anyOutsider() serviceID {
+	w := b.world
+	outsiders := len(w.services) - int(w.firstOutsider)
+	if outsiders == 0 {
+		return outside
+	}
+	return w.firstOutsider + serviceID(min(outsiders-1, b.random.IntN(outsiders*4/3+1)))
 }
 
 func (b *trafficBuilder) popularService() serviceID {

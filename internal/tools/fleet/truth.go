@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"math/bits"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,16 +29,16 @@ func hashEdge(e api.Edge) rowHash {
 	return hashRow(append([]string{"edge", e.Caller, e.Callee, strconv.FormatBool(e.Unresolved)}, e.Via...)...)
 }
 
-// A Sum condenses rows: their flows, and each row's hash times its flows, modulo 2⁶⁴.
+// A Sum condenses rows: their flows, and each row's hash times its counts, modulo 2⁶⁴.
 // Sums add up in any order and grouping, and one flow on a wrong row changes them.
 type Sum struct {
 	Flows int64  `json:"n"`
 	Hash  uint64 `json:"h,string"`
 }
 
-func (s *Sum) add(row rowHash, flows int64) {
+func (s *Sum) add(row rowHash, flows, failed int64) {
 	s.Flows += flows
-	s.Hash += uint64(row) * uint64(flows)
+	s.Hash += uint64(row)*uint64(flows) + bits.RotateLeft64(uint64(row), 32)*uint64(failed)
 }
 
 func (s Sum) plus(t Sum) Sum { return Sum{s.Flows + t.Flows, s.Hash + t.Hash} }
@@ -49,12 +50,12 @@ type Digest struct {
 	Relays Sum `json:"relays"`
 }
 
-func (d *Digest) count(c *call) {
-	d.Hops.add(c.hop, 1)
+func (d *Digest) count(c *call, failed int64) {
+	d.Hops.add(c.hop, 1, failed)
 	if c.relayed {
-		d.Relays.add(c.path, 1)
+		d.Relays.add(c.path, 1, failed)
 	} else {
-		d.Edges.add(c.path, 1)
+		d.Edges.add(c.path, 1, failed)
 	}
 }
 
@@ -62,13 +63,13 @@ func (d *Digest) count(c *call) {
 func DigestOf(hops []api.Hop, edges []api.Edge, relays []api.Relay) Digest {
 	var d Digest
 	for _, h := range hops {
-		d.Hops.add(hashHop(h), h.Flows)
+		d.Hops.add(hashHop(h), h.Flows, h.Failed)
 	}
 	for _, e := range edges {
-		d.Edges.add(hashEdge(e), e.Flows)
+		d.Edges.add(hashEdge(e), e.Flows, e.Failed)
 	}
 	for _, r := range relays {
-		d.Relays.add(hashRelay(r), r.Flows)
+		d.Relays.add(hashRelay(r), r.Flows, r.Failed)
 	}
 	return d
 }

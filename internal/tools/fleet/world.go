@@ -45,6 +45,10 @@ type World struct {
 	seats            []uint32
 	owners           []serviceID
 	redeploy, steady ring
+	// networkStride is how far each network's numbering of addresses is from the last one's.
+	networkStride uint32
+	// From firstOutsider on, services own ranges and have no containers.
+	firstOutsider serviceID
 	traffic
 }
 
@@ -53,11 +57,13 @@ func NewWorld(shape Shape) (*World, error) {
 	if err := shape.check(); err != nil {
 		return nil, err
 	}
-	w := &World{shape: shape}
+	w := &World{shape: shape.perNetwork()}
 	random := rand.New(rand.NewPCG(shape.Seed, 0))
 	w.nameServices(random)
 	w.sizeServices(random)
 	w.seatContainers(random)
+	w.networkStride = uint32(w.shape.Containers / shape.networks())
+	w.addOutsiders()
 	w.traffic = newTraffic(w, random)
 	return w, nil
 }
@@ -149,33 +155,35 @@ func (w *World) seatContainers(random *rand.Rand) {
 	w.steady.firstSeat, w.steady.firstAddress = uint32(w.redeploy.seats), uint32(w.redeploy.addresses)
 }
 
-// A network is the first byte of a range of 2²⁴ addresses.
-type network uint32
+// An octet is the first byte of a range of 2²⁴ addresses.
+type octet uint32
+
+func (o octet) first() address { return address(o) << 24 }
 
 const (
-	containerNetwork network = 10
-	outsideNetwork   network = 11
-	canaryNetwork    network = 12
+	containerRange octet = 10
+	outsideRange   octet = 11
+	canaryRange    octet = 12
 )
 
-// An address is a network's byte and 24 scattered bits, whichever IP version it takes.
+// An address is an octet and 24 scattered bits, whichever IP version it takes.
 type address uint32
 
-// address returns a network's nth address. Neighbours in n are far apart.
-func (w *World) address(net network, n uint32) address {
+// address returns a range's nth address. Neighbours in n are far apart.
+func (w *World) address(o octet, n uint32) address {
 	const mask = 1<<24 - 1
 	n = (n + uint32(w.shape.Seed)) * 0x9E3779 & mask // Each step maps 24 bits one to one.
 	n = (n ^ n>>12) * 0x5BD1E9 & mask
-	return address(uint32(net)<<24 | (n ^ n>>11))
+	return o.first() | address(n^n>>11)
 }
 
 // addressAt returns the address that a seat's container holds at t.
-func (w *World) addressAt(seat uint32, t int64) address {
+func (w *World) addressAt(network int, seat uint32, t int64) address {
 	r := &w.steady
 	if seat < r.firstSeat {
 		r = &w.redeploy
 	}
-	return w.address(containerNetwork, r.address(r.tenure(seat, t)))
+	return w.containerAddress(network, r.address(r.tenure(seat, t)))
 }
 
 // spell writes a in the fleet's IP version. An IPv6 address has a random subnet and

@@ -37,40 +37,41 @@ func mustWorld(t testing.TB, shape Shape) *World {
 	return w
 }
 
-// allFlows returns a part's flows, and adds them to truth.
-func allFlows(w *World, p *Plan, part Part, truth Truth) (flows []wire.Flow) {
+// allFlows returns a part's batches, and adds them to truth.
+func allFlows(w *World, p *Plan, part Part, truth Truth) (batches []api.FlowRequest) {
 	g := newGenerator(w)
 	for n := part.Index; n < p.Sources(); n += part.Of {
 		s := p.schedule(n)
 		for k := range s.batches {
-			flows = append(flows, g.batch(p, s, k, truth)...)
+			batch := api.FlowRequest{Scope: w.scope(w.networkOf(n))}
+			for _, f := range g.batch(p, s, k, truth) {
+				batch.Flows = append(batch.Flows, f.API())
+			}
+			batches = append(batches, batch)
 		}
 	}
-	return flows
+	return batches
 }
 
-// arrivedBy returns the lease events that have reached the sender by t.
-func arrivedBy(w *World, p *Plan, t time.Time) []api.Event {
-	s := newScheduler(w, p)
-	s.advance(t)
-	arrived, _ := s.take(t)
-	return append(slices.Collect(s.census), eventsOf(arrived)...)
+// arrivedBy returns the lease events that have reached the senders by t.
+func arrivedBy(w *World, p *Plan, t time.Time) (requests []api.LeaseRequest) {
+	for _, s := range NewLeases(w, p, nil).schedulers {
+		s.advance(t)
+		arrived, _ := s.take(t)
+		events := append(slices.Collect(s.census), eventsOf(arrived)...)
+		requests = append(requests, api.LeaseRequest{Source: s.source(), Scope: w.scope(s.network), Events: events})
+	}
+	return requests
 }
 
-func recomputed(t *testing.T, events []api.Event, flows []wire.Flow) recompute.Result {
+func recomputed(t *testing.T, leases []api.LeaseRequest, flows []api.FlowRequest) recompute.Result {
 	t.Helper()
-	m := recompute.New()
-	for _, e := range events {
-		if err := e.Check(); err != nil {
-			t.Fatal(err)
+	for _, r := range leases {
+		if refusal := r.Check(); refusal != nil {
+			t.Fatal(refusal)
 		}
-		m.AddEvent(e, time.Time{})
 	}
-	m.LeasesComplete()
-	for _, f := range flows {
-		m.AddFlow(f.API())
-	}
-	return m.Result()
+	return fleettest.Recompute(leases, flows)
 }
 
 func wrongWindows(result recompute.Result, truth Truth) (wrong int) {
@@ -84,12 +85,13 @@ func wrongWindows(result recompute.Result, truth Truth) (wrong int) {
 
 func TestTruthEqualsRecomputation(t *testing.T) {
 	variants := map[string]func(*Plan){
-		"kestrel": func(*Plan) {},
-		"uniform": func(p *Plan) { p.Shape.Uniform = true },
-		"ipv6":    func(p *Plan) { p.Shape.IPv6 = true },
-		"hot key": func(p *Plan) { p.Shape.HotKey, p.HotProbe = true, true },
-		"burst":   func(p *Plan) { p.Burst, p.Shape.Redeploy.Early = true, []string{Gateway} },
-		"preroll": func(p *Plan) { p.Preroll = time.Minute },
+		"kestrel":  func(*Plan) {},
+		"uniform":  func(p *Plan) { p.Shape.Uniform = true },
+		"ipv6":     func(p *Plan) { p.Shape.IPv6 = true },
+		"hot key":  func(p *Plan) { p.Shape.HotKey, p.HotProbe = true, true },
+		"burst":    func(p *Plan) { p.Burst, p.Shape.Redeploy.Early = true, []string{Gateway} },
+		"clusters": func(p *Plan) { p.Shape.Networks, p.Shape.Ranges, p.Shape.FailedShare = 3, 200, 0.02 },
+		"preroll":  func(p *Plan) { p.Preroll = time.Minute },
 		// Canaries reuse their addresses after 200 s, and proxies are seldom in a window.
 		"trickle": func(p *Plan) { p.Rate, p.Batch, p.Duration = 3, 1, 220*time.Second },
 	}
@@ -121,11 +123,35 @@ func TestLeasesStillInTransitDrawFalseEdges(t *testing.T) {
 	}
 }
 
+func TestTruthNeedsEachNetworkRangeAndFailure(t *testing.T) {
+	p := smallPlan(4)
+	p.Shape.Networks, p.Shape.Ranges, p.Shape.FailedShare, p.Duration = 3, 200, 0.02, 20*time.Second
+	for name, spoil := range map[string]func([]api.LeaseRequest, []api.FlowRequest){
+		"network": func(leases []api.LeaseRequest, flows []api.FlowRequest) { flows[0].Scope = leases[1].Scope },
+		"ranges": func(leases []api.LeaseRequest, _ []api.FlowRequest) {
+			leases[0].Events = slices.DeleteFunc(leases[0].Events, func(e api.Event) bool { return e.Prefix.Bits() == 26 })
+		},
+		"failure": func(_ []api.LeaseRequest, flows []api.FlowRequest) {
+			flows[0].Flows[0].Failed = !flows[0].Flows[0].Failed
+		},
+	} {
+		w, truth := mustWorld(t, p.Shape), Truth{}
+		leases, flows := arrivedBy(w, p, p.End().Add(p.MaxLate)), allFlows(w, p, Whole, truth)
+		spoil(leases, flows)
+		if wrongWindows(recomputed(t, leases, flows), truth) == 0 {
+			t.Errorf("the truth agrees with a map that has the wrong %s", name)
+		}
+	}
+}
+
 func TestPartsAddUpToTheWhole(t *testing.T) {
 	p := smallPlan(2)
 	p.HotProbe, p.Rate, p.Duration = true, 1600, 12*time.Second
 	whole, parts := Truth{}, Truth{}
-	flows := allFlows(mustWorld(t, p.Shape), p, Whole, whole)
+	flows := 0
+	for _, batch := range allFlows(mustWorld(t, p.Shape), p, Whole, whole) {
+		flows += len(batch.Flows)
+	}
 	for _, half := range Whole.Split(2) {
 		for _, part := range half.Split(3) {
 			allFlows(mustWorld(t, p.Shape), p, part, parts)
@@ -134,8 +160,8 @@ func TestPartsAddUpToTheWhole(t *testing.T) {
 	if fmt.Sprint(whole) != fmt.Sprint(parts) {
 		t.Errorf("the parts give %v, and the whole %v", parts, whole)
 	}
-	if want := (p.Rate + canariesPerSecond) * p.Seconds(); len(flows) != want {
-		t.Errorf("%d flows, want %d", len(flows), want)
+	if want := (p.Rate + canariesPerSecond) * p.Seconds(); flows != want {
+		t.Errorf("%d flows, want %d", flows, want)
 	}
 }
 
@@ -170,7 +196,7 @@ func TestKestrelHasItsStatedShape(t *testing.T) {
 		names[s.name] = true
 	}
 	for seat := range w.seats {
-		addresses[w.addressAt(uint32(seat), testStart.Add(30*time.Second).UnixNano())] = true
+		addresses[w.addressAt(0, uint32(seat), testStart.Add(30*time.Second).UnixNano())] = true
 	}
 	if len(names) != 9000 || !names[Checkout] || len(addresses) != 350_000 || len(w.calls) != 300_000 {
 		t.Errorf("%d names, %d addresses and %d calls", len(names), len(addresses), len(w.calls))
@@ -183,7 +209,7 @@ func TestKestrelHasItsStatedShape(t *testing.T) {
 
 func TestSchedulerKeepsItsWordAboutProgress(t *testing.T) {
 	p := smallPlan(3)
-	s := newScheduler(mustWorld(t, p.Shape), p)
+	s := newScheduler(mustWorld(t, p.Shape), p, 0)
 	var stated, previous time.Time
 	var reordered, repeated int
 	seen := map[api.Event]bool{}

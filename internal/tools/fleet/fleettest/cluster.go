@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -25,9 +26,8 @@ type Cluster struct {
 
 	mu       sync.Mutex
 	faults   Faults
-	flows    []api.Flow
-	events   []api.Event
-	early    int // How many of the events came before the lease source's last request.
+	flows    []api.FlowRequest
+	leases   []api.LeaseRequest
 	attempts int
 	seqs     map[string]uint64
 	holding  map[string]bool
@@ -99,9 +99,12 @@ func (c *Cluster) takeFlows(_ url.Values, body []byte) (any, *api.Error) {
 			return nil, api.Errorf(api.CodeInvalid, "seq %d after %d would stall inferred progress", h.Seq, last)
 		}
 		c.seqs[h.Source] = h.Seq
+		scope, _ := h.Scope.API()
+		request := api.FlowRequest{Scope: scope}
 		for _, f := range batch.AppendFlows(nil) {
-			c.flows = append(c.flows, f.API())
+			request.Flows = append(request.Flows, f.API())
 		}
+		c.flows = append(c.flows, request)
 	}
 	c.heard(h.Source, h.Last)
 	return api.FlowResponse{Status: api.Saved}, nil
@@ -112,9 +115,7 @@ func (c *Cluster) takeLeases(_ url.Values, body []byte) (any, *api.Error) {
 	if err := json.Unmarshal(body, &request); err != nil {
 		return nil, api.Errorf(api.CodeInvalid, "%v", err)
 	}
-	if c.events = append(c.events, request.Events...); !request.Last {
-		c.early = len(c.events)
-	}
+	c.leases = append(c.leases, request)
 	c.heard(request.Source, request.Last)
 	return api.LeaseResponse{}, nil
 }
@@ -127,17 +128,8 @@ func (c *Cluster) heard(source string, last bool) {
 
 func (c *Cluster) count(query url.Values) (recompute.Counts, api.Coverage) {
 	if c.result == nil {
-		m, events := recompute.New(), c.events
-		if c.faults.NoLastLeases {
-			events = events[:c.early]
-		}
-		for _, e := range events {
-			m.AddEvent(e, time.Time{})
-		}
-		for _, f := range c.flows {
-			m.AddFlow(f)
-		}
-		c.result = m.Result()
+		lost := func(r api.LeaseRequest) bool { return r.Last && c.faults.NoLastLeases }
+		c.result = Recompute(slices.DeleteFunc(slices.Clone(c.leases), lost), c.flows)
 	}
 	var coverage api.Coverage
 	if coverage.From, coverage.To = c.result.Span(); query.Has("from") {
@@ -171,22 +163,39 @@ func (c *Cluster) edges(query url.Values, _ []byte) (any, *api.Error) {
 	return answer, nil
 }
 
+// Recompute returns the windows that the requests come to.
+func Recompute(leases []api.LeaseRequest, flows []api.FlowRequest) recompute.Result {
+	m := recompute.New()
+	for _, r := range leases {
+		for _, e := range r.Events {
+			m.AddEventFrom(r.Source, r.Scope, e, time.Time{})
+		}
+	}
+	m.LeasesComplete()
+	for _, r := range flows {
+		for _, f := range r.Flows {
+			m.AddFlowIn(r.Scope, f)
+		}
+	}
+	return m.Result()
+}
+
 // Rows returns the rows into callee, or all of them if callee is empty.
 func Rows(c recompute.Counts, callee string) (hops []api.Hop, edges []api.Edge, relays []api.Relay) {
 	wanted := func(name string) bool { return callee == "" || name == callee }
 	for h, flows := range c.Hops {
 		if wanted(h.Callee) {
-			hops = append(hops, api.Hop{Caller: h.Caller, Callee: h.Callee, Port: h.Port, Flows: flows})
+			hops = append(hops, api.Hop{Caller: h.Caller, Callee: h.Callee, Port: h.Port, Flows: flows, Failed: c.FailedHops[h]})
 		}
 	}
 	for e, flows := range c.Edges {
 		if wanted(e.Callee) {
-			edges = append(edges, api.Edge{Caller: e.Caller, Callee: e.Callee, Via: e.Via.Names(), Unresolved: e.Unresolved, Flows: flows})
+			edges = append(edges, api.Edge{Caller: e.Caller, Callee: e.Callee, Via: e.Via.Names(), Unresolved: e.Unresolved, Flows: flows, Failed: c.FailedEdges[e]})
 		}
 	}
 	for r, flows := range c.Relays {
 		if wanted(r.Callee) {
-			relays = append(relays, api.Relay{Caller: r.Caller, Callee: r.Callee, Flows: flows})
+			relays = append(relays, api.Relay{Caller: r.Caller, Callee: r.Callee, Flows: flows, Failed: c.FailedRelays[r]})
 		}
 	}
 	return hops, edges, relays
