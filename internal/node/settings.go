@@ -120,7 +120,7 @@ func (n *Node) deletedBy(change control.SettingChange, view *control.View, done 
 	case change.Name == control.RetentionSetting:
 		done(describeHistory("all history", view, 0, before(change.To)))
 	case change.Name == control.FineRetentionSetting:
-		done(describeHistory("the single windows, but not the hourly sums,", view, before(change.From), before(change.To)))
+		done(describeHistory("the single windows, but not the hourly sums,", view, view.Settings.CoarseBefore(view.FinalBefore), before(change.To)))
 	case change.Name == control.HistoryBudgetSetting:
 		n.overBudget(change.To, done)
 	default:

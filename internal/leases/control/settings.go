@@ -37,9 +37,9 @@ type Settings struct {
 	// HistoryBudget bounds the bytes of one copy of all history. It is 0, which bounds
 	// nothing, in a cluster from a release that left it to each node's flag.
 	HistoryBudget int64 `cbor:",omitempty"`
-	// DeletedBefore is where history began as a setting was last changed. What a shorter
-	// retention deleted does not come back.
-	DeletedBefore hop.Time `cbor:",omitempty"`
+	// DeletedBefore and SummedBefore are where history and its single windows began as a
+	// setting was last changed. What a shorter retention deleted does not come back.
+	DeletedBefore, SummedBefore hop.Time `cbor:",omitempty"`
 }
 
 // WithDefaults returns s with the default in place of each zero duration.
@@ -57,6 +57,7 @@ func (s Settings) WithDefaults() Settings {
 		FineRetention:   cmp.Or(s.FineRetention, 24*time.Hour),
 		HistoryBudget:   s.HistoryBudget,
 		DeletedBefore:   s.DeletedBefore,
+		SummedBefore:    s.SummedBefore,
 	}
 }
 
@@ -71,6 +72,11 @@ func (s Settings) seeded() Settings {
 // ExpiredBefore returns the time before which history is gone, or 0, given the final watermark.
 func (s Settings) ExpiredBefore(final hop.Time) hop.Time {
 	return max(s.DeletedBefore, final.Add(-s.Retention)).Floor()
+}
+
+// CoarseBefore returns the time before which history has only whole hours, or 0.
+func (s Settings) CoarseBefore(final hop.Time) hop.Time {
+	return max(s.SummedBefore, final.Add(-s.FineRetention))
 }
 
 // seed returns what a leader with these flags puts in a tick. That is nil unless the
@@ -100,6 +106,7 @@ func (c *core) changeSetting(change SettingChange) *api.Error {
 		return api.Errorf(api.CodeConflict, "%s has just been changed to %s", change.Name, setting.Format(*value))
 	}
 	c.Settings.DeletedBefore = c.Settings.ExpiredBefore(c.FinalBefore)
+	c.Settings.SummedBefore = c.Settings.CoarseBefore(c.FinalBefore)
 	*value = change.To
 	return nil
 }
