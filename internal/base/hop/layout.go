@@ -32,6 +32,16 @@ func (l Layout) At(w Window) (shards int) {
 	return shards
 }
 
+// Since returns the first window of w's era. The shards that share w have shared all from then on.
+func (l Layout) Since(w Window) (from Window) {
+	for _, era := range l {
+		if era.From <= w {
+			from = era.From
+		}
+	}
+	return from
+}
+
 // Shards returns how many there are in all.
 func (l Layout) Shards() int { return l.At(math.MaxInt64) }
 
@@ -63,9 +73,9 @@ func (l Layout) appendTo(dst []byte) []byte {
 	return dst
 }
 
-func (r *reader) layout(dst Layout) Layout {
-	for n := r.uvarint(); n > 0 && !r.failed; n-- {
-		dst = append(dst, Era{From: Window(r.uvarint()), Shards: int(uint16(r.uvarint()))})
+func readLayout(r *packed.Reader, dst Layout) Layout {
+	for range r.Count(2) {
+		dst = append(dst, Era{From: Window(r.Uint()), Shards: int(uint16(r.Uint()))})
 	}
 	return dst
 }

@@ -1,14 +1,22 @@
 package hop
 
 import (
-	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/packed"
 )
 
-// stepVersion 1 has neither First nor Layout.
-const stepVersion = 2
+// stepVersion 1 has neither First nor Layout, and up to 2 the deltas have flows only.
+const stepVersion = 3
+
+// A flow log stores a move's deltas without their header, and may send them under a later
+// release's. So deltas have a version of their own, after a zero. Those of version 1 start
+// with their number instead, and a zero alone is no deltas in any version.
+const deltasVersion = 2
+
+// lateRows is the one kind of delta, besides the plain one, that there is so far.
+const lateRows = 1
 
 // A Step is one shard's share of one numbered piece of a flow log's work. A shard
 // applies each log's steps whole, in order and once, so a reader never sees half
@@ -32,13 +40,15 @@ type Step struct {
 	Deltas []Delta
 }
 
-// A Delta is a step's changes to one window.
+// A Delta is a step's changes to one kind of rows in one window. An attribute that only
+// some of a hop's flows have is a measure in their Count. One that keeps flows out of
+// their hop, as being late does, is a kind of Delta.
 type Delta struct {
 	Window Window
 	// Late rows come from the late ledger. They are positive, and are kept apart
 	// from the window's totals.
 	Late bool
-	Rows []Row // Strictly rising by key, and none is zero.
+	Rows []Row // Strictly rising by key, and none has a zero Count.
 }
 
 // Append appends the step's encoding to dst.
@@ -52,9 +62,17 @@ func (s *Step) AppendHeader(dst []byte) []byte {
 
 // AppendDeltas appends the rest of a step's encoding.
 func AppendDeltas(dst []byte, deltas []Delta) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(deltas)))
+	dst = append(dst, 0)
+	if len(deltas) == 0 {
+		return dst
+	}
+	rows := 0
 	for _, d := range deltas {
-		dst = appendChanges(binary.AppendUvarint(dst, uint64(d.Window)<<1|packed.Bit(d.Late)), d.Rows)
+		rows += len(d.Rows)
+	}
+	dst = packed.Append(slices.Grow(dst, 3*rows), deltasVersion, uint64(len(deltas)))
+	for _, d := range deltas {
+		dst = AppendRows(packed.Append(dst, uint64(d.Window), packed.Bit(d.Late)*lateRows), d.Rows)
 	}
 	return dst
 }
@@ -70,25 +88,46 @@ func (s *Step) Decode(data []byte) error {
 	if data[0] == 0 || data[0] > stepVersion {
 		return fmt.Errorf("step has format version %d, and this release reads up to version %d", data[0], stepVersion)
 	}
-	r := reader{data: data, at: 1}
-	log := r.uvarint()
-	s.Log, s.Move, s.Number = uint16(log>>1), log&1 == 1, r.uvarint()
-	s.AsOf, s.Settled, s.Closed = Time(r.uvarint()), Time(r.uvarint()), Time(r.uvarint())
-	if s.First, s.Layout = false, s.Layout[:0]; data[0] > 1 {
-		s.First, s.Layout = r.uvarint() == 1, r.layout(s.Layout)
+	r := &packed.Reader{Rest: data[1:]}
+	log := r.Uint()
+	s.Log, s.Move, s.Number = uint16(log>>1), log&1 == 1, r.Uint()
+	s.AsOf, s.Settled, s.Closed = Time(r.Uint()), Time(r.Uint()), Time(r.Uint())
+	s.First, s.Layout = false, s.Layout[:0]
+	if data[0] > 1 {
+		s.First, s.Layout = r.Uint() == 1, readLayout(r, s.Layout)
 	}
-	spare := s.Deltas[:cap(s.Deltas)]
-	s.Deltas = s.Deltas[:0]
-	for i, n := 0, r.uvarint(); uint64(i) < n && !r.failed; i++ {
-		var rows []Row
-		if i < len(spare) {
-			rows = spare[i].Rows[:0]
-		}
-		tag := r.uvarint()
-		s.Deltas = append(s.Deltas, Delta{Window(tag >> 1), tag&1 == 1, r.changes(rows)})
-	}
-	if r.failed || r.at != len(data) {
+	s.Deltas = readDeltas(r, s.Deltas)
+	if !r.Done() {
 		return ErrMalformed
 	}
 	return nil
+}
+
+// readDeltas reads all that is left of r, into the memory of spare and of its rows.
+func readDeltas(r *packed.Reader, spare []Delta) []Delta {
+	n, read := r.Count(2), readOldDelta
+	if n == 0 && len(r.Rest) > 0 {
+		if r.Uint() != deltasVersion {
+			r.Fail()
+		}
+		n, read = r.Count(3), readDelta
+	}
+	deltas := slices.Grow(spare[:0], n)[:n]
+	for i := range deltas {
+		deltas[i] = read(r, deltas[i].Rows[:0])
+	}
+	return deltas
+}
+
+func readDelta(r *packed.Reader, rows []Row) Delta {
+	w, kind := Window(r.Uint()), r.Uint()
+	if kind > lateRows {
+		r.Fail()
+	}
+	return Delta{w, kind == lateRows, ReadRows(r, rows)}
+}
+
+func readOldDelta(r *packed.Reader, rows []Row) Delta {
+	tag := r.Uint()
+	return Delta{Window(tag >> 1), tag&1 == 1, readOldChanges(r, rows)}
 }

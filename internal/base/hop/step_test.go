@@ -9,11 +9,11 @@ import (
 
 var sample = Step{Log: 3, Number: 9, Move: true, AsOf: 1e18, Settled: 2e10, Closed: 1e10, Deltas: []Delta{
 	{Window: 7, Rows: []Row{
-		{NewKey(0, 0, 0), 1, 0},
-		{NewKey(NewParty(5, Proxy), 0, 80), -3, 0},
-		{NewKey(NewParty(1, Plain), NewParty(MaxServices-1, Gateway), 65535), 1 << 40, 0},
+		{NewKey(0, 0, 0), Count{1, 1}},
+		{NewKey(NewParty(5, Proxy), 0, 80), Count{-3, 0}},
+		{NewKey(NewParty(1, Plain), NewParty(MaxServices-1, Gateway), 65535), Count{1 << 40, 1 << 39}},
 	}},
-	{Window: 8, Late: true, Rows: []Row{{NewKey(4, 8, 0), 2, 0}}},
+	{Window: 8, Late: true, Rows: []Row{{NewKey(4, 8, 0), Count{0, -2}}}},
 }}
 
 func TestAStepSurvivesEncoding(t *testing.T) {
@@ -26,12 +26,17 @@ func TestAStepSurvivesEncoding(t *testing.T) {
 func TestChangesOfAnySizeAndSpacingSurviveEncoding(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	anyWidth := func(most int) uint64 { return random.Uint64() >> (64 - random.IntN(most+1)) }
+	const serviceShift = partyBits + entranceBits
 	for range 2000 {
 		var rows []Row
 		width, door := random.IntN(partyBits+1), Key(0)
-		for range 50 {
+		for range 1 + random.IntN(300) {
+			if n := len(rows); n > 0 && random.IntN(2) == 0 && rows[n-1].Key.Caller() < 1<<23 {
+				rows = append(rows, Row{rows[n-1].Key + 1 + Key(anyWidth(20)), Count{Flows: 1}})
+				continue
+			}
 			door += 1<<serviceShift + Key(anyWidth(5))<<serviceShift + Key(anyWidth(1)*anyWidth(17))<<partyBits
-			rows = append(rows, Row{door | Key(anyWidth(width)), int64(anyWidth(40)) - int64(anyWidth(20)), 0})
+			rows = append(rows, Row{door | Key(anyWidth(width)), Count{int64(anyWidth(40)) - int64(anyWidth(20)), int64(anyWidth(64))}})
 		}
 		var got Step
 		if err := got.Decode((&Step{Deltas: []Delta{{Rows: rows}}}).Append(nil)); err != nil || !slices.Equal(got.Deltas[0].Rows, rows) {
@@ -43,7 +48,8 @@ func TestChangesOfAnySizeAndSpacingSurviveEncoding(t *testing.T) {
 func TestAStepThatIsCutShortIsRefused(t *testing.T) {
 	data := sample.Append(nil)
 	for n := range data {
-		if new(Step).Decode(data[:n]) == nil {
+		// The zero that starts the deltas is, alone, a step without any.
+		if new(Step).Decode(data[:n]) == nil && n != len(sample.AppendHeader(nil))+1 {
 			t.Errorf("the first %d of %d bytes were taken for a step", n, len(data))
 		}
 	}

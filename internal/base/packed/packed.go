@@ -1,4 +1,4 @@
-// Package packed reads and writes hand-packed formats made of varints.
+// Package packed reads and writes hand-packed formats: varints, and tables of packed bits.
 package packed
 
 import "encoding/binary"
@@ -31,6 +31,11 @@ type Reader struct {
 
 // Uint reads an unsigned varint.
 func (r *Reader) Uint() uint64 {
+	if len(r.Rest) > 0 && r.Rest[0] < 0x80 {
+		v := r.Rest[0]
+		r.Rest = r.Rest[1:]
+		return uint64(v)
+	}
 	v, n := binary.Uvarint(r.Rest)
 	if n <= 0 {
 		r.Fail()
@@ -60,6 +65,14 @@ func (r *Reader) Bytes(n int) []byte {
 	b := r.Rest[:n]
 	r.Rest = r.Rest[n:]
 	return b
+}
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if b := r.Bytes(1); len(b) > 0 {
+		return b[0]
+	}
+	return 0
 }
 
 // Text reads what AppendString wrote.

@@ -12,10 +12,25 @@ import (
 type Evidence struct {
 	hops    []hop.Key
 	byProxy []uint64 // The same keys, rotated so that they sort by caller.
+	mixed   bool
 }
 
 // callerBits is the width of the caller, which is the low end of a hop.Key.
 var callerBits = bits.Len32(uint32(hop.Key(1<<64 - 1).Caller()))
+
+// callerFirst returns a key rotated to sort by caller, and keyOf undoes that.
+func callerFirst(k hop.Key) uint64 { return bits.RotateLeft64(uint64(k), -callerBits) }
+func keyOf(rotated uint64) hop.Key { return hop.Key(bits.RotateLeft64(rotated, callerBits)) }
+
+// madeBy returns where a proxy's hops start and end in a sorted list of rotated keys.
+func madeBy(rotated []uint64, proxy hop.Party) (first, end int) {
+	first, _ = slices.BinarySearch(rotated, callerFirst(hop.Key(proxy)))
+	end = first
+	for end < len(rotated) && keyOf(rotated[end]).Caller() == proxy {
+		end++
+	}
+	return first, end
+}
 
 // NewEvidence keeps hops, in any order, whose callers must be proxies. Hops to
 // (unattributed) show nothing, and are left out. It takes over the slice.
@@ -25,24 +40,32 @@ func NewEvidence(hops []hop.Key) Evidence {
 	e := Evidence{hops: slices.Compact(hops)}
 	e.byProxy = make([]uint64, len(e.hops))
 	for i, k := range e.hops {
-		e.byProxy[i] = bits.RotateLeft64(uint64(k), -callerBits)
+		e.byProxy[i] = callerFirst(k)
 	}
 	slices.Sort(e.byProxy)
+	for i := 1; i < len(e.byProxy); i++ {
+		e.mixed = e.mixed || keyOf(e.byProxy[i]).Caller() == keyOf(e.byProxy[i-1]).Caller()
+	}
 	return e
 }
 
 // Hops returns the hops in order. The caller must not change them.
 func (e Evidence) Hops() []hop.Key { return e.hops }
 
-// backend returns where a proxy's hops went, if that is exactly one service. The
+// Mixed reports whether any proxy made more than one hop. If none did, Habits change nothing.
+func (e Evidence) Mixed() bool { return e.mixed }
+
+// of returns one proxy's hops, rotated.
+func (e Evidence) of(proxy hop.Party) []uint64 {
+	first, end := madeBy(e.byProxy, proxy)
+	return e.byProxy[first:end]
+}
+
+// backend returns where some hops of a proxy went, if that is exactly one service. The
 // port is 0 unless they agree on it. A service met in several roles gets the highest.
-func (e Evidence) backend(proxy hop.Party) (to door, ok bool) {
-	first, _ := slices.BinarySearch(e.byProxy, bits.RotateLeft64(uint64(proxy), -callerBits))
-	for _, rotated := range e.byProxy[first:] {
-		k := hop.Key(bits.RotateLeft64(rotated, callerBits))
-		switch {
-		case k.Caller() != proxy:
-			return to, ok
+func backend(hops []uint64) (to door, ok bool) {
+	for _, rotated := range hops {
+		switch k := keyOf(rotated); {
 		case !ok:
 			to, ok = door{k.Callee(), k.Port()}, true
 		case k.Callee().Service() != to.party.Service():

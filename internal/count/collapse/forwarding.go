@@ -13,6 +13,11 @@ const maxSteps = 8
 type Forwarding struct {
 	Routes   *Routes
 	Evidence Evidence
+	// Habits is set only for an open window. Those from window Since on count.
+	Habits *Habits
+	Since  hop.Window
+
+	unfollowed hop.Party // A proxy whose hops are ignored, or zero.
 }
 
 // Follow returns the path of the flows that a plain service sent to k's callee and
@@ -41,11 +46,20 @@ func (f Forwarding) next(at door) (move, bool) {
 	if at.party.Role() != hop.Proxy {
 		return move{}, false
 	}
-	backend, ok := f.Evidence.backend(at.party)
+	to, ok := f.backend(at.party)
 	if !ok {
 		return move{}, false
 	}
-	return move{NewVia(at.party.Service()), backend}, true
+	return move{NewVia(at.party.Service()), to}, true
+}
+
+// backend returns the one service that a proxy is followed to, if there is one.
+func (f Forwarding) backend(proxy hop.Party) (door, bool) {
+	if proxy == f.unfollowed {
+		return door{}, false
+	}
+	var space [4]uint64
+	return backend(f.Habits.narrow(space[:0], f.Evidence.of(proxy), f.Since))
 }
 
 // Candidates returns, in dst's memory, rising and disjoint ranges that hold every
@@ -69,7 +83,7 @@ func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {
 			reach(route.Service)
 		}
 		for _, k := range f.Evidence.into(reached[i]) {
-			if _, ok := f.Evidence.backend(k.Caller()); ok {
+			if to, ok := f.backend(k.Caller()); ok && to.party.Service() == reached[i] {
 				dst = append(dst, serviceKeys(k.Caller().Service()))
 				reach(k.Caller().Service())
 			}

@@ -42,7 +42,7 @@ func route(from hop.ServiceID, port uint16, to hop.ServiceID, toPort uint16) lea
 }
 
 func forwarding(routes []lease.Route, evidence []hop.Key) Forwarding {
-	return Forwarding{NewRoutes(slices.Values(routes), roleOf), NewEvidence(evidence)}
+	return Forwarding{Routes: NewRoutes(slices.Values(routes), roleOf), Evidence: NewEvidence(evidence)}
 }
 
 // chain passes through the gateway n times, from port 1 on, and then reaches checkout.
@@ -90,6 +90,37 @@ func TestFollow(t *testing.T) {
 	}
 }
 
+func TestAProxyInAnOpenWindowKeepsToItsHabits(t *testing.T) {
+	type (
+		hops   = []hop.Key
+		habits = map[hop.Key]hop.Window
+	)
+	const since = 10
+	usual, ghost, third := key(lb, checkout, 80), key(lb, search, 80), key(lb, cart, 80)
+	for name, c := range map[string]struct {
+		habits   habits
+		evidence hops
+		callee   hop.ServiceID
+		aside    hops
+	}{
+		"a ghost is set aside":                      {habits{usual: since}, hops{usual, ghost}, checkout, hops{ghost}},
+		"and so are two":                            {habits{usual: since}, hops{usual, ghost, third}, checkout, hops{third, ghost}},
+		"a habit lasts only an hour":                {habits{usual: since - 1}, hops{usual, ghost}, lb, nil},
+		"another proxy's habit is no guide":         {habits{key(innerLB, checkout, 80): since}, hops{usual, ghost}, lb, nil},
+		"two usual backends are still two":          {habits{usual: since, third: since}, hops{usual, ghost, third}, lb, nil},
+		"unless the window has only one of them":    {habits{usual: since, third: since}, hops{usual, ghost}, checkout, hops{ghost}},
+		"with no usual hop, a new one is followed":  {habits{usual: since}, hops{ghost}, search, nil},
+		"and two new ones are not":                  {habits{usual: since}, hops{ghost, third}, lb, nil},
+		"a ghost port does not hide the usual port": {habits{key(lb, gw, 443): since}, hops{key(lb, gw, 80), key(lb, gw, 443)}, checkout, hops{key(lb, gw, 80)}},
+	} {
+		f := forwarding([]lease.Route{route(gw, 443, checkout, 80)}, c.evidence)
+		f.Habits, f.Since = NewHabits(c.habits), since
+		if got, aside := f.Follow(key(cart, lb, 443)), f.SetAside(Any); got.Callee != c.callee || !slices.Equal(aside, c.aside) {
+			t.Errorf("%s: got %#v, with %v set aside", name, got, aside)
+		}
+	}
+}
+
 // TestFilteredSumsEqualFollowingEveryHop checks that searching backwards from a
 // callee misses no hop, and that edges and relays add up to the hops.
 func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
@@ -111,12 +142,19 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 		}
 		for range random.IntN(40) {
 			k := key(service(), service(), port())
-			if hops = append(hops, hop.Row{Key: k, Flows: 1 + random.Int64N(9)}); k.Evidence() {
+			if hops = append(hops, hop.Row{Key: k, Count: hop.Count{Flows: 1 + random.Int64N(9)}}); k.Evidence() {
 				evidence = append(evidence, k)
 			}
 		}
 		slices.SortFunc(hops, func(a, b hop.Row) int { return cmp.Compare(a.Key, b.Key) })
 		f := forwarding(routes, evidence)
+		if seed%2 == 1 {
+			usual := map[hop.Key]hop.Window{}
+			for _, k := range evidence {
+				usual[k] = hop.Window(random.IntN(3))
+			}
+			f.Habits, f.Since = NewHabits(usual), 2
+		}
 		filter := []Filter{Everything, {Any, service(), false}, {Any, service(), true}, {service(), Any, false}, {service(), service(), true}}[seed%5]
 
 		missing := map[row]int64{}

@@ -9,13 +9,12 @@ import (
 // A PathID is an index in Sum.Paths.
 type PathID uint32
 
-// A Row is the flows that one caller sent down one path, from window First to
-// window Last. A caller that is a middlebox makes it a relay.
+// A Row is the flows that one caller sent down one path. A caller that is a middlebox
+// makes it a relay.
 type Row struct {
-	Path        PathID
-	Caller      hop.Party
-	Flows       int64
-	First, Last hop.Window
+	Path   PathID
+	Caller hop.Party
+	hop.Total
 }
 
 // A Table is a list of rows in the order that they were first added, with the paths that they name.
@@ -91,9 +90,9 @@ func (s *Sum) addPath(p Path) PathID {
 	return PathID(len(s.Paths) - 1)
 }
 
-// Add adds flows, seen from first to last, to the row of path and caller. It returns
-// that row's place in Rows.
-func (s *Sum) Add(path PathID, caller hop.Party, flows int64, first, last hop.Window) int {
+// Row returns the place in Rows of the row of path and caller. If it has to add that row,
+// the caller must give it flows.
+func (s *Sum) Row(path PathID, caller hop.Party) int {
 	at := &s.heads[path]
 	if s.last != 0 {
 		if r := &s.Rows[s.last-1]; r.Path == path && r.Caller < caller {
@@ -103,7 +102,6 @@ func (s *Sum) Add(path PathID, caller hop.Party, flows int64, first, last hop.Wi
 	for ; *at != 0; at = &s.nexts[*at-1] {
 		r := &s.Rows[*at-1]
 		if r.Caller == caller {
-			r.Flows, r.First, r.Last = r.Flows+flows, min(r.First, first), max(r.Last, last)
 			s.last = *at
 			return int(s.last) - 1
 		}
@@ -114,8 +112,14 @@ func (s *Sum) Add(path PathID, caller hop.Party, flows int64, first, last hop.Wi
 	next := *at
 	s.last = link(len(s.Rows) + 1)
 	*at = s.last
-	s.Rows, s.nexts = append(s.Rows, Row{path, caller, flows, first, last}), append(s.nexts, next)
+	s.Rows, s.nexts = append(s.Rows, Row{Path: path, Caller: caller}), append(s.nexts, next)
 	return int(s.last) - 1
+}
+
+// Add adds flows to the row of path and caller.
+func (s *Sum) Add(path PathID, caller hop.Party, more *hop.Total) {
+	n := s.Row(path, caller)
+	s.Rows[n].Add(*more)
 }
 
 // AddTable adds every row of t.
@@ -124,8 +128,9 @@ func (s *Sum) AddTable(t Table) {
 	for i, p := range t.Paths {
 		ids[i] = s.Intern(p)
 	}
-	for _, r := range t.Rows {
-		s.Add(ids[r.Path], r.Caller, r.Flows, r.First, r.Last)
+	for i := range t.Rows {
+		r := &t.Rows[i]
+		s.Add(ids[r.Path], r.Caller, &r.Total)
 	}
 }
 
@@ -187,6 +192,7 @@ func (s *Sum) addRun(w hop.Window, hops []hop.Row, path Path, filter Filter, cal
 		if !interned {
 			id, interned = s.Intern(path), true
 		}
-		s.Add(id, h.Key.Caller(), h.Flows, w, w)
+		total := h.In(w)
+		s.Add(id, h.Key.Caller(), &total)
 	}
 }

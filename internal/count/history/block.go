@@ -11,10 +11,9 @@ import (
 
 // blockRows is how many rows share a checksum and an index entry. At about 7 bytes
 // a row, a lookup reads and decodes under 1 KiB, and the index is 1% of the file.
-const blockRows = 128
+const blockRows = packed.ChunkRows
 
 // A file's rows are keyed by two numbers, a target and a caller, in either order.
-// They are packed like a hop.Key's callee and caller, so hop.AppendRows codes them.
 const (
 	minorBits = 24
 	maxNumber = 1<<minorBits - 1
@@ -26,93 +25,173 @@ func splitKey(k hop.Key) (major, minor uint32) {
 	return uint32(k >> minorBits), uint32(k & maxNumber)
 }
 
-// A count is a row's value: in a minute's file the flows of each window, and in a
-// roll-up the flows of the span with the first and last window that had any.
-type count struct {
-	windows     [Minute]int64
-	flows       int64
-	first, last hop.Window
+// An entry is a row of a block, with a cell for each measure.
+type entry struct {
+	key   hop.Key
+	cells [hop.Measures]cell
 }
+
+// A cell is three numbers. In a roll-up they are the measure's sum, the windows before its
+// first, and those after its last. A minute's six counts are close to each other, so there
+// they are the least count, the width in bits of each one's excess over that, and the place
+// of those bits in the block. The place is not stored.
+type cell [3]uint64
 
 const (
-	widthBits = 6
-	// maxWidth lets a count and a partial byte share 64 bits. 2^56 flows are 450
-	// years of the Kestrel load.
-	maxWidth = 56
+	sumAt, beforeAt, afterAt  = 0, 1, 2
+	leastAt, widthAt, placeAt = 0, 1, 2
 )
 
-// pack returns the number that stands beside c's key, and appends the rest of c to
-// tails. A minute's counts are close to each other, so it keeps the least of them,
-// and just enough bits for each one's excess. A roll-up's row usually spans the
-// whole file, and then has no tail.
-func (c *count) pack(span Span, tails []byte) (head int64, _ []byte) {
-	if span.Length != Minute {
-		if c.first == span.Start && c.last == span.End()-1 {
-			return c.flows << 1, tails
-		}
-		return c.flows<<1 | 1, packed.Append(tails, uint64(c.first-span.Start), uint64(span.End()-1-c.last))
+// stored returns how many numbers of each cell are in the span's file.
+func (s Span) stored() int {
+	if s.Length == Minute {
+		return placeAt
 	}
-	least, most := slices.Min(c.windows[:]), slices.Max(c.windows[:])
-	if most >= 1<<maxWidth {
-		panic(fmt.Sprintf("BUG: a hop has %d flows in one window", most))
-	}
-	width := bits.Len64(uint64(most - least))
-	var pending uint64
-	held := 0
-	for _, flows := range c.windows {
-		pending |= uint64(flows-least) << held
-		for held += width; held >= 8; held -= 8 {
-			tails, pending = append(tails, byte(pending)), pending>>8
-		}
-	}
-	if held > 0 {
-		tails = append(tails, byte(pending))
-	}
-	return least<<widthBits | int64(width), tails
+	return len(cell{})
 }
 
-// skipTail passes over what pack appended for head.
-func skipTail(span Span, head int64, tails *packed.Reader) {
-	if span.Length == Minute {
-		tails.Bytes(tailBytes(head))
-	} else if head&1 == 1 {
-		tails.Uint()
-		tails.Uint()
+func minuteEntry(key hop.Key, windows *[Minute]hop.Count, excess *packed.BitWriter) entry {
+	e := entry{key: key}
+	for m := range e.cells {
+		var counts [Minute]uint64
+		for w := range windows {
+			counts[w] = uint64(*windows[w].Measure(m))
+		}
+		least, most := slices.Min(counts[:]), slices.Max(counts[:])
+		if most >= 1<<packed.MaxWidth { // That is 450 years of the Kestrel load.
+			panic(fmt.Sprintf("BUG: a hop has %d flows in one window", most))
+		}
+		for w := range counts {
+			counts[w] -= least
+		}
+		width := uint(bits.Len64(most - least))
+		excess.Write(width, counts[:]...)
+		e.cells[m] = cell{leastAt: least, widthAt: uint64(width)}
 	}
+	return e
 }
 
-func widthOf(head int64) int { return int(head & (1<<widthBits - 1)) }
-
-func tailBytes(head int64) int { return (widthOf(head)*int(Minute) + 7) / 8 }
-
-// unpack undoes pack, and sums the windows [from, to). A roll-up is summed whole.
-func unpack(span Span, head int64, tails *packed.Reader, from, to hop.Window) (flows int64, first, last hop.Window) {
-	if span.Length != Minute {
-		first, last = span.Start, span.End()-1
-		if head&1 == 1 {
-			first += hop.Window(tails.Uint())
-			last -= hop.Window(tails.Uint())
+func rollUpEntry(key hop.Key, t *hop.Total, span Span) entry {
+	e := entry{key: key}
+	for m := range e.cells {
+		if sum := *t.Measure(m); sum > 0 {
+			first, last := t.Seen(m)
+			e.cells[m] = cell{sumAt: uint64(sum), beforeAt: uint64(*first - span.Start), afterAt: uint64(span.End() - 1 - *last)}
 		}
-		return head >> 1, first, last
 	}
-	width, tail := widthOf(head), tails.Bytes(tailBytes(head))
-	if tails.Failed {
-		return 0, 0, 0
-	}
-	var pending uint64
-	held := 0
-	for w := span.Start; w < min(to, span.End()); w++ {
-		for ; held < width; held += 8 {
-			pending, tail = pending|uint64(tail[0])<<held, tail[1:]
-		}
-		n := head>>widthBits + int64(pending&(1<<width-1))
-		pending, held = pending>>width, held-width
-		if w >= from && n > 0 {
-			if flows == 0 {
-				first = w
+	return e
+}
+
+// sum sets t, which must be zero, to the total of the windows [from, to) of a minute, or of
+// a whole roll-up.
+func (e *entry) sum(t *hop.Total, span Span, excess []byte, from, to hop.Window) {
+	for m := range e.cells {
+		c := &e.cells[m]
+		first, last := t.Seen(m)
+		if span.Length != Minute {
+			if c[sumAt] > 0 {
+				*t.Measure(m), *first, *last = int64(c[sumAt]), span.Start+hop.Window(c[beforeAt]), span.End()-1-hop.Window(c[afterAt])
 			}
-			flows, last = flows+n, w
+			continue
+		}
+		var counts [Minute]uint64
+		packed.ReadBits(counts[:], excess, uint(c[placeAt]), uint(c[widthAt]))
+		var sum, seen uint64 // Seen has a bit for each window with a count.
+		for w := max(from-span.Start, 0); w < min(to-span.Start, Minute); w++ {
+			n := c[leastAt] + counts[w]
+			sum, seen = sum+n, seen|-n>>63<<uint(w&7)
+		}
+		if seen != 0 {
+			*t.Measure(m), *first, *last = int64(sum), span.Start+hop.Window(bits.TrailingZeros64(seen)), span.Start+hop.Window(bits.Len64(seen)-1)
 		}
 	}
-	return flows, first, last
+}
+
+// Entries are a table. Its first column is the rise of the key's major number, and its second
+// the minor number, or that one's rise if the first is zero. The cells' numbers follow.
+const keyColumns = 2
+
+func appendEntries(dst []byte, entries []entry, span Span) []byte {
+	var lastMajor, lastMinor uint32
+	stored := span.stored()
+	return packed.AppendTable(dst, entries, keyColumns+hop.Measures*stored, func(entries []entry, columns []packed.Column) {
+		for i := range entries {
+			major, minor := splitKey(entries[i].key)
+			if major != lastMajor {
+				lastMinor = 0
+			}
+			columns[0][i], columns[1][i] = uint64(major-lastMajor), uint64(minor-lastMinor)
+			lastMajor, lastMinor = major, minor
+			for m := range hop.Measures {
+				for n, v := range entries[i].cells[m][:stored] {
+					columns[keyColumns+m*stored+n][i] = v
+				}
+			}
+		}
+	})
+}
+
+// readEntries reads what appendEntries wrote, and leaves r at the excesses.
+func readEntries(r *packed.Reader, dst []entry, span Span) []entry {
+	var last hop.Key
+	stored := span.stored()
+	dst = packed.ReadTable(r, dst, keyColumns+hop.Measures*stored, func(entries []entry, columns []packed.Column) {
+		key := last
+		for i := range entries {
+			rise := hop.Key(columns[0][i])
+			key = key&^(maxNumber*min(rise, 1)) + rise<<minorBits + hop.Key(columns[1][i])
+			entries[i].key = key
+		}
+		last = key
+		for m := range hop.Measures {
+			for n := range stored {
+				for i, v := range columns[keyColumns+m*stored+n][:len(entries)] {
+					entries[i].cells[m][n] = v
+				}
+			}
+		}
+	})
+	if span.Length == Minute {
+		placeExcesses(r, dst, 1)
+	}
+	return dst
+}
+
+// placeExcesses works out where each cell's excesses are in the rest of r. Each row's are
+// padded to a multiple of align bits, a power of two.
+func placeExcesses(r *packed.Reader, entries []entry, align uint64) {
+	var place, widest uint64
+	for i := range entries {
+		for m := range hop.Measures {
+			c := &entries[i].cells[m]
+			c[placeAt], widest = place, max(widest, c[widthAt])
+			place += c[widthAt] * uint64(Minute)
+		}
+		place = (place + align - 1) &^ (align - 1)
+	}
+	if widest > packed.MaxWidth || (place+7)/8 != uint64(len(r.Rest)) {
+		r.Fail()
+	}
+}
+
+// readOldEntries is readEntries for a block of version 1, which has flows only. It starts with
+// a list of heads. A minute's head is least<<6|width. A roll-up's is sum<<1|short, and if the
+// row is short of the file's span, the rest of its cell is in r.
+func readOldEntries(r *packed.Reader, dst []entry, heads []hop.Row, span Span) []entry {
+	for _, row := range heads {
+		e, head := entry{key: row.Key}, uint64(row.Flows)
+		switch {
+		case span.Length == Minute:
+			e.cells[0] = cell{leastAt: head >> 6, widthAt: head & 63}
+		case head&1 == 1:
+			e.cells[0] = cell{head >> 1, r.Uint(), r.Uint()}
+		default:
+			e.cells[0] = cell{sumAt: head >> 1}
+		}
+		dst = append(dst, e)
+	}
+	if span.Length == Minute {
+		placeExcesses(r, dst, 8)
+	}
+	return dst
 }

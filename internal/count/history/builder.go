@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
@@ -16,7 +17,7 @@ import (
 type Builder struct {
 	span    Span
 	sum     collapse.Sum
-	windows [][Minute]int64 // Beside sum.Rows, for a minute.
+	windows [][Minute]hop.Count // Beside sum.Rows, for a minute.
 	totals  []Totals
 	// For each hop from a proxy, a bit for each cell that has it.
 	evidence map[hop.Key]int64
@@ -34,14 +35,16 @@ func (b *Builder) AddWindow(w hop.Window, t collapse.Table, evidence collapse.Ev
 	for _, p := range t.Paths {
 		ids = append(ids, b.sum.Intern(p))
 	}
-	for _, r := range t.Rows {
+	for i := range t.Rows {
+		r := &t.Rows[i]
 		b.totals[cell].Count(t.Paths[r.Path].Hop(r.Caller), r.Flows)
-		n := b.sum.Add(ids[r.Path], r.Caller, r.Flows, r.First, r.Last)
+		n := b.sum.Row(ids[r.Path], r.Caller)
+		b.sum.Rows[n].Add(r.Total)
 		if b.span.Length == Minute {
 			if n == len(b.windows) {
-				b.windows = append(b.windows, [Minute]int64{})
+				b.windows = append(b.windows, [Minute]hop.Count{})
 			}
-			b.windows[n][cell] += r.Flows
+			b.windows[n][cell] = b.windows[n][cell].Plus(r.Count)
 		}
 	}
 	for _, k := range evidence.Hops() {
@@ -76,12 +79,12 @@ func (b *Builder) Bytes() []byte {
 	}
 
 	var file []byte
-	file, f.byCallee = b.appendBlocks(file, func(r collapse.Row) hop.Key { return rowKey(targets[r.Path], uint32(r.Caller)) })
-	file, f.byCaller = b.appendBlocks(file, func(r collapse.Row) hop.Key { return rowKey(uint32(r.Caller), targets[r.Path]) })
+	file, f.byCallee = b.appendBlocks(file, func(r *collapse.Row) hop.Key { return rowKey(targets[r.Path], uint32(r.Caller)) })
+	file, f.byCaller = b.appendBlocks(file, func(r *collapse.Row) hop.Key { return rowKey(uint32(r.Caller), targets[r.Path]) })
 
 	var evidence []hop.Row
 	for _, k := range slices.Sorted(maps.Keys(b.evidence)) {
-		evidence = append(evidence, hop.Row{Key: k, Flows: b.evidence[k]})
+		evidence = append(evidence, hop.Row{Key: k, Count: hop.Count{Flows: b.evidence[k]}})
 	}
 	start := len(file)
 	file = hop.AppendRows(file, evidence)
@@ -100,36 +103,33 @@ func (b *Builder) mustBalance() {
 }
 
 // appendBlocks appends every row, in the order of key.
-func (b *Builder) appendBlocks(file []byte, key func(collapse.Row) hop.Key) ([]byte, []block) {
+func (b *Builder) appendBlocks(file []byte, key func(*collapse.Row) hop.Key) ([]byte, []block) {
 	type place struct {
 		key hop.Key
 		row int
 	}
 	order := make([]place, len(b.sum.Rows))
-	for n, r := range b.sum.Rows {
-		order[n] = place{key(r), n}
+	for n := range b.sum.Rows {
+		order[n] = place{key(&b.sum.Rows[n]), n}
 	}
 	slices.SortFunc(order, func(a, b place) int { return cmp.Compare(a.key, b.key) })
 
 	var (
-		index []block
-		heads []hop.Row
-		tails []byte
+		index   []block
+		entries []entry
+		excess  packed.BitWriter
 	)
 	for chunk := range slices.Chunk(order, blockRows) {
-		heads, tails = heads[:0], tails[:0]
+		entries, excess = entries[:0], packed.BitWriter{Bytes: excess.Bytes[:0]}
 		for _, at := range chunk {
-			r := b.sum.Rows[at.row]
-			c := count{flows: r.Flows, first: r.First, last: r.Last}
 			if b.span.Length == Minute {
-				c.windows = b.windows[at.row]
+				entries = append(entries, minuteEntry(at.key, &b.windows[at.row], &excess))
+			} else {
+				entries = append(entries, rollUpEntry(at.key, &b.sum.Rows[at.row].Total, b.span))
 			}
-			head := hop.Row{Key: at.key}
-			head.Flows, tails = c.pack(b.span, tails)
-			heads = append(heads, head)
 		}
 		start := len(file)
-		file = append(hop.AppendRows(file, heads), tails...)
+		file = append(appendEntries(file, entries, b.span), excess.Bytes...)
 		index = append(index, block{chunk[0].key, extentFrom(file, start)})
 	}
 	return file, index

@@ -41,8 +41,10 @@ func (c *Catalog) All() iter.Seq[File] {
 
 // Bytes returns the size of all the files.
 func (c *Catalog) Bytes() (total int64) {
-	for f := range c.All() {
-		total += f.Bytes
+	for _, files := range c.Levels {
+		for i := range files {
+			total += files[i].Bytes
+		}
 	}
 	return total
 }

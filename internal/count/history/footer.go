@@ -16,7 +16,7 @@ import (
 // A file ends with its footer's length and CRC-32C, the magic and the version.
 const (
 	magic        = "LMH"
-	version      = 1
+	version      = 2 // Version 1 differs in its blocks and its evidence.
 	trailerBytes = 4 + 4 + len(magic) + 1
 )
 
@@ -36,6 +36,7 @@ type block struct {
 
 // A footer describes a file. It is immutable.
 type footer struct {
+	old    bool // Of version 1.
 	span   Span
 	totals []Totals // One for each window of a minute, and one in all for a roll-up.
 	// A target below len(paths) is an index here. Any other stands for the direct
@@ -58,6 +59,7 @@ func (f *footer) path(target uint32) collapse.Path {
 // appendTo appends the footer and the trailer.
 func (f *footer) appendTo(file []byte) []byte {
 	start := len(file)
+	file = append(file, version) // Again, where the checksum covers it.
 	file = packed.Append(file, uint64(f.span.Start), uint64(f.span.Length))
 	for _, t := range f.totals {
 		file = packed.Append(file, uint64(t.Flows), uint64(t.Unattributed))
@@ -97,8 +99,9 @@ func readFooter(file io.ReaderAt, size int64, span Span) (*footer, error) {
 	if string(trailer[8:8+len(magic)]) != magic {
 		return nil, errFooter
 	}
-	if v := trailer[trailerBytes-1]; v != version {
-		return nil, fmt.Errorf("%w, or has format version %d, and this release reads version %d", platform.ErrDamaged, v, version)
+	v := trailer[trailerBytes-1]
+	if v == 0 || v > version {
+		return nil, fmt.Errorf("%w, or has format version %d, and this release reads up to version %d", platform.ErrDamaged, v, version)
 	}
 	at := extent{size: binary.LittleEndian.Uint32(trailer), sum: binary.LittleEndian.Uint32(trailer[4:])}
 	if at.offset = end - int64(at.size); at.offset < 0 {
@@ -108,13 +111,16 @@ func readFooter(file io.ReaderAt, size int64, span Span) (*footer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parseFooter(body, span, at.offset)
+	return parseFooter(body, span, at.offset, v)
 }
 
 // parseFooter decodes a footer that follows dataBytes of blocks and evidence.
-func parseFooter(body []byte, span Span, dataBytes int64) (*footer, error) {
+func parseFooter(body []byte, span Span, dataBytes int64, v byte) (*footer, error) {
 	r := &packed.Reader{Rest: body}
-	f := &footer{span: Span{hop.Window(r.Uint()), hop.Window(r.Uint())}, totals: make([]Totals, span.cells())}
+	if v > 1 && r.Byte() != v {
+		return nil, errFooter
+	}
+	f := &footer{old: v == 1, span: Span{hop.Window(r.Uint()), hop.Window(r.Uint())}, totals: make([]Totals, span.cells())}
 	for i := range f.totals {
 		f.totals[i] = Totals{int64(r.Uint()), int64(r.Uint())}
 	}

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"io"
+	"math/bits"
 	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -20,9 +21,10 @@ var errBlock = fmt.Errorf("%w: a block is malformed", platform.ErrDamaged)
 // A reader reads one open file. Its buffers may be used again for another.
 type reader struct {
 	*footer
-	file  io.ReaderAt
-	buf   []byte
-	heads []hop.Row
+	file    io.ReaderAt
+	buf     []byte
+	entries []entry
+	rows    []hop.Row
 }
 
 // addTotals adds the totals of the windows [from, to), or of a whole roll-up.
@@ -45,19 +47,20 @@ func (r *reader) addRows(dst *collapse.Sum, filter collapse.Filter, from, to hop
 	}
 	var id collapse.PathID
 	interned := -1 // The target that id stands for.
-	return r.scan(index, ranges, func(head hop.Row, tails *packed.Reader) {
-		flows, first, last := unpack(r.span, head.Flows, tails, from, to)
-		target, caller := splitKey(head.Key)
+	return r.scan(index, ranges, func(e *entry, excess []byte) {
+		var total hop.Total
+		e.sum(&total, r.span, excess, from, to)
+		target, caller := splitKey(e.key)
 		if byCaller {
 			target, caller = caller, target
 		}
-		if flows <= 0 || byCaller && !filter.MatchesPath(r.path(target)) {
+		if total.Flows <= 0 || byCaller && !filter.MatchesPath(r.path(target)) {
 			return
 		}
 		if interned != int(target) {
 			id, interned = dst.Intern(r.path(target)), int(target)
 		}
-		dst.Add(id, hop.Party(caller), flows, first, last)
+		dst.Add(id, hop.Party(caller), &total)
 	})
 }
 
@@ -86,8 +89,11 @@ func (f *footer) calleeRanges(filter collapse.Filter) []collapse.KeyRange {
 	return collapse.Coalesce(ranges)
 }
 
-// scan visits the rows of index in the rising ranges. Visit must consume the row's tail.
-func (r *reader) scan(index []block, ranges []collapse.KeyRange, visit func(hop.Row, *packed.Reader)) error {
+// A visitor is given a row, and the excesses of its block.
+type visitor func(e *entry, excess []byte)
+
+// scan visits the rows of index in the rising ranges.
+func (r *reader) scan(index []block, ranges []collapse.KeyRange, visit visitor) error {
 	for len(ranges) > 0 && len(index) > 0 {
 		skip := sort.Search(len(index), func(i int) bool { return index[i].first > ranges[0].First })
 		index = index[max(0, skip-1):]
@@ -115,65 +121,69 @@ func (r *reader) scan(index []block, ranges []collapse.KeyRange, visit func(hop.
 	return nil
 }
 
-func (r *reader) scanBlock(b block, data []byte, ranges []collapse.KeyRange, visit func(hop.Row, *packed.Reader)) error {
+func (r *reader) scanBlock(b block, data []byte, ranges []collapse.KeyRange, visit visitor) error {
 	err := b.verify(data)
 	if err != nil {
 		return err
 	}
-	if r.heads, data, err = hop.DecodeRows(r.heads[:0], data); err != nil {
+	block := &packed.Reader{Rest: data}
+	if r.old {
+		r.rows = hop.ReadOldRows(block, r.rows[:0])
+		r.entries = readOldEntries(block, r.entries[:0], r.rows, r.span)
+	} else {
+		r.entries = readEntries(block, r.entries[:0], r.span)
+	}
+	if block.Failed {
 		return errBlock
 	}
-	// Keys rise, and a sum sizes its tables by the numbers in them.
-	if n := len(r.heads); n > 0 && r.heads[n-1].Key > rowKey(maxNumber, maxNumber) {
-		return errBlock
-	}
-	tails := &packed.Reader{Rest: data}
-	for _, head := range r.heads {
-		for len(ranges) > 0 && ranges[0].Last < head.Key {
+	for i := range r.entries {
+		e := &r.entries[i]
+		for len(ranges) > 0 && ranges[0].Last < e.key {
 			ranges = ranges[1:]
 		}
-		if len(ranges) == 0 {
-			break
+		switch {
+		case len(ranges) == 0:
+			return nil
+		case e.key > rowKey(maxNumber, maxNumber): // A sum sizes its tables by the numbers in a key.
+			return errBlock
+		case e.key >= ranges[0].First:
+			visit(e, block.Rest)
 		}
-		if head.Key < ranges[0].First {
-			skipTail(r.span, head.Flows, tails)
-		} else {
-			visit(head, tails)
-		}
-	}
-	if tails.Failed {
-		return errBlock
 	}
 	return nil
 }
 
-// appendEvidence appends the hops that proxies made in [from, to), or in a whole roll-up.
-func (r *reader) appendEvidence(dst []hop.Key, from, to hop.Window) ([]hop.Key, error) {
+// visitEvidence passes on the hops that proxies made in the windows [from, to) of a minute,
+// each with the last of them that has it. Of a roll-up it passes on all, with its start.
+func (r *reader) visitEvidence(from, to hop.Window, visit func(hop.Key, hop.Window)) error {
 	data, err := r.evidence.read(r.file, r.buf)
 	if err != nil {
-		return dst, err
+		return err
 	}
-	if r.heads, _, err = hop.DecodeRows(r.heads[:0], data); err != nil {
-		return dst, errBlock
+	list, read := &packed.Reader{Rest: data}, hop.ReadRows
+	if r.old {
+		read = hop.ReadOldRows
+	}
+	r.rows = read(list, r.rows[:0])
+	if !list.Done() {
+		return errBlock
 	}
 	cells := int64(1)
 	if r.span.Length == Minute {
 		cells = 1<<min(Minute, to-r.span.Start) - 1<<max(0, from-r.span.Start)
 	}
-	for _, row := range r.heads {
-		if row.Flows&cells != 0 {
-			dst = append(dst, row.Key)
+	for _, row := range r.rows {
+		if has := uint64(row.Flows & cells); has != 0 {
+			visit(row.Key, r.span.Start+hop.Window(bits.Len64(has)-1))
 		}
 	}
-	return dst, nil
+	return nil
 }
 
 // verify checks every checksum in the file.
 func (r *reader) verify() error {
 	for _, index := range [][]block{r.byCallee, r.byCaller} {
-		err := r.scan(index, []collapse.KeyRange{collapse.AllKeys}, func(head hop.Row, tails *packed.Reader) {
-			skipTail(r.span, head.Flows, tails)
-		})
+		err := r.scan(index, []collapse.KeyRange{collapse.AllKeys}, func(*entry, []byte) {})
 		if err != nil {
 			return err
 		}

@@ -132,24 +132,27 @@ func (s *Store) AppendEvidence(dst []hop.Key, c *Catalog, w hop.Window) ([]hop.K
 	if err != nil {
 		return dst, err
 	}
-	err = s.each(spans, func(r *reader) (err error) {
-		dst, err = r.appendEvidence(dst, from, to)
-		return err
+	err = s.each(spans, func(r *reader) error {
+		return r.visitEvidence(from, to, func(k hop.Key, _ hop.Window) { dst = append(dst, k) })
 	})
 	return dst, err
+}
+
+// NoteEvidence sets, for each hop that a proxy made in [from, to), the last of those windows
+// that has it. It passes over the windows that are kept only as whole hours.
+func (s *Store) NoteEvidence(last map[hop.Key]hop.Window, c *Catalog, from, to hop.Window) error {
+	return s.each(c.appendCover(nil, levelOf(Span{Length: Minute}), from, to), func(r *reader) error {
+		return r.visitEvidence(from, to, func(k hop.Key, w hop.Window) { last[k] = w })
+	})
 }
 
 // RollUp writes the file of span, from the shorter ones in it.
 func (s *Store) RollUp(c *Catalog, span Span) (File, error) {
 	b := NewBuilder(span)
-	var evidence []hop.Key
-	err := s.each(c.appendCover(nil, levelOf(span)-1, span.Start, span.End()), func(r *reader) (err error) {
+	err := s.each(c.appendCover(nil, levelOf(span)-1, span.Start, span.End()), func(r *reader) error {
 		r.addTotals(&b.totals[0], span.Start, span.End())
-		if evidence, err = r.appendEvidence(evidence[:0], span.Start, span.End()); err != nil {
+		if err := r.visitEvidence(span.Start, span.End(), func(k hop.Key, _ hop.Window) { b.evidence[k] = 1 }); err != nil {
 			return err
-		}
-		for _, k := range evidence {
-			b.evidence[k] = 1
 		}
 		return r.addRows(&b.sum, collapse.Everything, span.Start, span.End())
 	})

@@ -41,7 +41,8 @@ func randomWindow(random *rand.Rand, w hop.Window, n, services int) collapse.Tab
 			path = collapse.Path{Via: collapse.NewVia(gatewayID), Callee: callee, Entry: gateway, Port: uint16(random.IntN(3))}
 		}
 		flows := 1 + random.Int64N(1<<random.IntN(40))
-		sum.Add(sum.Intern(path), hop.NewParty(caller, hop.Plain), flows, w, w)
+		failed := []int64{0, 0, 1, random.Int64N(flows), flows}[random.IntN(5)]
+		sum.Add(sum.Intern(path), hop.NewParty(caller, hop.Plain), new(hop.Count{Flows: flows, Failed: failed}.In(w)))
 	}
 	return sum.Table
 }
@@ -180,7 +181,7 @@ func TestEveryFlippedByteAndEveryCutIsNoticed(t *testing.T) {
 		t.Fatal("a file was taken for another minute's")
 	}
 	data[len(data)-1]++
-	if err := verify(data, span); err == nil || !strings.Contains(err.Error(), "format version 2") {
+	if err := verify(data, span); err == nil || !strings.Contains(err.Error(), "format version 3") {
 		t.Fatalf("a later version gives %v", err)
 	}
 }
@@ -207,11 +208,15 @@ func FuzzFile(f *testing.F) {
 		f.Add(data[:end], data[end:len(data)-trailerBytes], length == Minute)
 	}
 	f.Fuzz(func(t *testing.T, data, body []byte, minute bool) {
+		v := byte(1)
+		if bytes.HasPrefix(body, []byte{version}) {
+			v = version
+		}
 		span := Span{day, Hour}
 		if minute {
 			span.Length = Minute
 		}
-		footer, err := parseFooter(body, span, int64(len(data)))
+		footer, err := parseFooter(body, span, int64(len(data)), v)
 		if err != nil {
 			return
 		}
@@ -224,7 +229,7 @@ func FuzzFile(f *testing.F) {
 		bless(&footer.evidence)
 		r := reader{footer: footer, file: bytes.NewReader(data)}
 		var sum collapse.Sum
-		_, err = r.appendEvidence(nil, day, day+1)
+		err = r.visitEvidence(day, day+1, func(hop.Key, hop.Window) {})
 		err = errors.Join(err, r.verify(),
 			r.addRows(&sum, collapse.Everything, day, day+4),
 			r.addRows(&sum, collapse.Filter{Caller: 3, Callee: collapse.Any}, day, day+4),

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"flag"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -30,11 +31,14 @@ const (
 	popular = services
 )
 
+var failedShare = flag.Float64("failed", 0.02, "the share of the benchmarks' flows that fail")
+
 // kestrel makes one shard's rows. Callees and counts follow Zipf's law.
 type kestrel struct {
 	*fakeControl
-	random *rand.Rand
-	hops   []ratedHop
+	random  *rand.Rand
+	hops    []ratedHop
+	failing float64 // The share of the flows.
 }
 
 type ratedHop struct {
@@ -43,7 +47,7 @@ type ratedHop struct {
 }
 
 func newKestrel(tb testing.TB) *kestrel {
-	k := &kestrel{fakeControl: newControl(tb, 1, kestrelServices), random: rand.New(rand.NewPCG(1, 2))}
+	k := &kestrel{fakeControl: newControl(tb, 1, kestrelServices), random: rand.New(rand.NewPCG(1, 2)), failing: *failedShare}
 	for i := range hop.ServiceID(kestrelRoutes) {
 		k.route(1, gatewayID, 10_000+uint16(i), popular+i, 8080)
 	}
@@ -84,20 +88,26 @@ func (k *kestrel) zipf() hop.ServiceID {
 // rows draws the counts of so many windows, each close to Poisson.
 func (k *kestrel) rows(windows float64) (rows []hop.Row) {
 	for _, h := range k.hops {
-		mean := h.rate * windows
-		n := int64(mean + math.Sqrt(mean)*k.random.NormFloat64() + 0.5)
-		if mean < 10 {
-			for n = 0; ; n++ {
-				if mean -= k.random.ExpFloat64(); mean < 0 {
-					break
-				}
-			}
+		c := hop.Count{Flows: k.poisson(h.rate * windows * (1 - k.failing))}
+		if k.failing > 0 {
+			c.Failed = k.poisson(h.rate * windows * k.failing)
 		}
-		if n > 0 {
-			rows = append(rows, hop.Row{Key: h.key, Flows: n})
+		c.Flows += c.Failed
+		if c.Flows > 0 {
+			rows = append(rows, hop.Row{Key: h.key, Count: c})
 		}
 	}
 	return rows
+}
+
+func (k *kestrel) poisson(mean float64) (n int64) {
+	if mean >= 10 {
+		return max(0, int64(mean+math.Sqrt(mean)*k.random.NormFloat64()+0.5))
+	}
+	for mean -= k.random.ExpFloat64(); mean >= 0; mean -= k.random.ExpFloat64() {
+		n++
+	}
+	return n
 }
 
 func (k *kestrel) start(b *testing.B) *testReplica {
@@ -146,13 +156,50 @@ func BenchmarkApply(b *testing.B) {
 	b.ReportMetric(float64(rows/steps), "rows/step")
 }
 
+// BenchmarkEncodeAStep is the flow log's share of a step's cost.
+func BenchmarkEncodeAStep(b *testing.B) {
+	step := hop.Step{Deltas: []hop.Delta{{Window: day, Rows: newKestrel(b).rows(1.0 / 40)}}}
+	var data []byte
+	for b.Loop() {
+		data = step.Append(data[:0])
+	}
+	rows := len(step.Deltas[0].Rows)
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/row")
+	b.ReportMetric(float64(len(data))/float64(rows), "B/row")
+}
+
+// BenchmarkLateLeases corrects ten windows in turn, of which only some fit in memory.
+func BenchmarkLateLeases(b *testing.B) {
+	const windows = 10
+	k := newKestrel(b)
+	r := startReplica(openEnv(b), k.fakeControl, Config{Shards: kestrelShards, ResidentRows: windows * kestrelHops / 3})
+	b.Cleanup(func() { r.onLane(r.Close) })
+	k.play(r, windows, 0, 0)
+	var deltas []hop.Delta
+	rows := 0
+	for w := range hop.Window(windows) {
+		deltas = append(deltas, hop.Delta{Window: day + w, Rows: k.rows(1.0 / 2000)})
+		rows += len(deltas[w].Rows)
+	}
+	encoded, step := hop.AppendDeltas(nil, deltas), hop.Step{Number: windows}
+	r.onLane(func() {
+		for b.Loop() {
+			step.Number++
+			r.Apply(0, append(step.AppendHeader(nil), encoded...))
+		}
+	})
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/row")
+}
+
 func BenchmarkSealAMinute(b *testing.B) {
 	k := newKestrel(b)
 	r := k.start(b)
 	k.play(r, history.Minute, 0, 0)
+	var file history.File
 	for b.Loop() {
-		must(r.seal(history.Span{Start: day, Length: history.Minute}, r.state.Load().live))
+		file = must(r.seal(history.Span{Start: day, Length: history.Minute}, r.state.Load().live))
 	}
+	b.ReportMetric(float64(file.Bytes), "file-bytes")
 }
 
 func BenchmarkSnapshot(b *testing.B) {
@@ -224,17 +271,24 @@ func benchmarkReads(b *testing.B, settled, final hop.Window) {
 		q.Kind, q.Caller, q.Step, q.PerEdge = kind, caller, step, step > 0
 		return q
 	}
+	quiet := func(q Question) Question {
+		q.Quiet = true
+		return q
+	}
 	for _, c := range []struct {
 		name string
 		Question
 	}{
 		{"popular", ask(Edges, Any, popular, 0)},
 		{"typical", ask(Edges, Any, 3000, 0)},
+		{"popular and quiet", quiet(ask(Edges, Any, popular, 0))},
+		{"typical and quiet", quiet(ask(Edges, Any, 3000, 0))},
 		{"callees", ask(Edges, 3000, Any, 0)},
 		{"gateway stops", ask(Stops, Any, gatewayID, 0)},
 		{"popular series", ask(Edges, Any, popular, 1)},
 		{"whole graph", ask(Edges, Any, Any, 0)},
 		{"links", ask(Graph, Any, Any, 0)},
+		{"links and quiet", quiet(ask(Graph, Any, Any, 0))},
 	} {
 		for _, temperature := range []string{"warm", "cold"} {
 			b.Run(c.name+"/"+temperature, func(b *testing.B) {
@@ -247,7 +301,7 @@ func benchmarkReads(b *testing.B, settled, final hop.Window) {
 					must(r.Read(c.Question))
 				}
 				b.ReportMetric(float64(len(part.Edges)+len(part.Links)), "edges")
-				b.ReportMetric(float64(r.Stats().ResidentRows)*16/1e6, "MB-of-rows")
+				b.ReportMetric(float64(r.Stats().ResidentRows)*24/1e6, "MB-of-rows")
 			})
 		}
 	}

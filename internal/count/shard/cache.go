@@ -16,9 +16,9 @@ import (
 
 const (
 	// cacheBytes bounds the digests of one copy of all the shards. The last 5 minutes
-	// and their look-back take 64 bytes an edge, so 19 MB for Kestrel's whole graph, and
+	// and their look-back take 150 bytes an edge, so 45 MB for Kestrel's whole graph, and
 	// the popular services a few more. The least recently used goes.
-	cacheBytes = 40 << 20
+	cacheBytes = 80 << 20
 	// idleTicks is how long a digest stays unused before it goes. Most keys name a range
 	// that ends now, and are of no use 10 s later.
 	idleTicks = 20
@@ -33,13 +33,15 @@ type digest struct {
 	table  collapse.Table
 	totals history.Totals
 	// For a look-back, in place of the table.
-	pairs, relayers []sighting
+	pairs, relayers []Sighting
 	links           []Link // For the whole graph, in place of the table.
+	habits          *collapse.Habits
 }
 
 func (d *digest) bytes() int {
-	const entry, path, row, seen, link = 400, 32, 32, 16, 24
-	return entry + path*len(d.table.Paths) + row*len(d.table.Rows) + seen*(len(d.pairs)+len(d.relayers)) + link*len(d.links)
+	const entry, path, row, seen, link, habit = 400, 32, 56, 40, 40, 16
+	return entry + path*len(d.table.Paths) + row*len(d.table.Rows) + seen*(len(d.pairs)+len(d.relayers)) + link*len(d.links) +
+		habit*d.habits.Len()
 }
 
 // A digestKey holds all that a digest depends on, so none is ever out of date.
@@ -49,6 +51,11 @@ type digestKey struct {
 	stretch
 	// Final windows never change. For others, stamp names their versions.
 	stamp uint64
+	// How open windows are followed changes with the routes and with the proxies' habits.
+	routes *lease.Routes
+	habits *collapse.Habits
+	// sealed is where the piles start, if the stretch has both those and files.
+	sealed hop.Window
 }
 
 type digestKind uint8
@@ -56,6 +63,8 @@ type digestKind uint8
 const (
 	ofRows digestKind = iota
 	ofSightings
+	ofRelayers
+	ofHabits
 	ofLateRows
 	ofLinks
 )
@@ -129,12 +138,20 @@ func newRouteCache(leases func() *lease.Table) *routeCache {
 	return &routeCache{leases, must(lru.New[*lease.Routes, *collapse.Routes](cachedRoutes))}
 }
 
-func (c *routeCache) at(w hop.Window) *collapse.Routes {
+// version returns a value that changes whenever a route does in any window up to w.
+func (c *routeCache) version(w hop.Window) *lease.Routes {
 	table := c.leases()
 	if table == nil {
+		return nil
+	}
+	return table.Routes(w)
+}
+
+func (c *routeCache) at(w hop.Window) *collapse.Routes {
+	set := c.version(w)
+	if set == nil {
 		return &collapse.Routes{}
 	}
-	set := table.Routes(w)
 	routes, ok := c.indexed.Get(set)
 	if !ok {
 		routes = collapse.NewRoutes(set.All(), set.Role)

@@ -22,8 +22,8 @@ func RetentionOf(view *control.View) Retention {
 	if view == nil {
 		return Retention{}
 	}
-	start := history.Floor(view.FinalBefore.Add(-view.Settings.Retention).Window(), history.Hour)
-	fine := history.Floor(view.FinalBefore.Add(-view.Settings.FineRetention).Window(), history.Hour)
+	start := history.Floor(view.ExpiredBefore().Window(), history.Hour)
+	fine := history.Floor(view.Settings.CoarseBefore(view.FinalBefore).Window(), history.Hour)
 	return Retention{Start: start, Fine: max(start, fine)}
 }
 

@@ -24,7 +24,7 @@ func (r *reading) graph(q Question, part *Part) error {
 				return err
 			}
 			for _, list := range lists {
-				sources = append(sources, linkSource{list, span.marks})
+				sources = append(sources, linkSource{list, span.marks, span.marks&Confirmed == 0})
 			}
 		}
 	}
@@ -36,9 +36,10 @@ func (r *reading) graph(q Question, part *Part) error {
 		r.vouched = append(r.vouched, Link{Callee: pair.Callee(), Caller: pair.Caller()})
 	}
 	r.merged.reset()
-	r.merged.merge(append(sources, linkSource{r.vouched, Confirmed}))
+	r.merged.merge(append(sources, linkSource{links: r.vouched, marks: Confirmed}))
 	part.Links, part.Vouched = slices.Clone(r.merged.links), nil
-	return nil
+	part.Earlier = absentFrom(part, part.Earlier)
+	return r.setAside(q, part)
 }
 
 // linksIn returns lists that add up to a stretch's links, and adds to the part's totals.
@@ -53,16 +54,17 @@ func (r *reading) linksIn(s stretch, part *Part) ([][]Link, error) {
 		return [][]Link{d.links}, nil
 	}
 	open := r.live.in(s.from, s.to)
-	var lists [][]hop.Row
+	var lists []windowRows
 	for _, p := range open {
-		if part.Totals.Add(p.totals); p.spilled == nil {
-			lists = append(append(lists, p.rows), p.amends...)
+		part.Totals.Add(p.totals)
+		if p.spilled == nil {
+			lists = append(lists, windowRows{p.window, amendedRows(p.rows, p.amends)})
 		}
 	}
 	middleboxes := r.direct.addDirect(lists)
 	r.sum.Reset()
 	for _, p := range open {
-		f, ranges := r.machine.forwarding(p.window, p.evidence), middleboxes
+		f, ranges := r.forwarding(p), middleboxes
 		if p.spilled != nil {
 			ranges = []collapse.KeyRange{collapse.AllKeys}
 		}
@@ -73,22 +75,29 @@ func (r *reading) linksIn(s stretch, part *Part) ([][]Link, error) {
 	return [][]Link{r.direct.links, r.links(r.sum.Table)}, nil
 }
 
+type windowRows struct {
+	window hop.Window
+	rows   []hop.Row
+}
+
 // addDirect makes s the sum of the hops into plain services, which are the same links in
 // any window. It consumes the sorted lists, and returns ranges that hold their other hops.
-func (s *linkSum) addDirect(lists [][]hop.Row) (others []collapse.KeyRange) {
+func (s *linkSum) addDirect(lists []windowRows) (others []collapse.KeyRange) {
 	s.reset()
 	for keys := collapse.Into(0); ; {
 		next, callee := collapse.AllKeys.Last, keys.First.Callee()
 		s.first = len(s.links)
-		for i, rows := range lists {
+		for i := range lists {
+			rows := lists[i].rows
 			if callee.Middlebox() {
 				rows = rows[len(keys.Rows(rows)):]
 			}
 			for ; len(rows) > 0 && rows[0].Key <= keys.Last; rows = rows[1:] {
-				caller := rows[0].Key.Caller()
-				s.add(Link{callee.Service(), caller.Service(), rows[0].Flows, 0, Relay.when(caller.Middlebox()), 0})
+				caller, total := rows[0].Key.Caller(), rows[0].In(lists[i].window)
+				s.add(newLink(caller.Service(), callee.Service(), &total, Relay.when(caller.Middlebox())))
 			}
-			if lists[i] = rows; len(rows) > 0 {
+			lists[i].rows = rows
+			if len(rows) > 0 {
 				next = min(next, rows[0].Key)
 			}
 		}
@@ -112,7 +121,7 @@ func (s *scratch) links(t collapse.Table) []Link {
 		row := &t.Rows[o.row]
 		relay := row.Caller.Middlebox()
 		marks := Relay.when(relay) | Unresolved.when(!relay && t.Paths[row.Path].Unresolved)
-		links[i] = Link{hop.ServiceID(o.key), row.Caller.Service(), row.Flows, 0, marks, 0}
+		links[i] = newLink(row.Caller.Service(), hop.ServiceID(o.key), &row.Total, marks)
 	}
 	return links
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -170,10 +171,18 @@ func (r *testReplica) apply(step hop.Step) uint64 {
 	return binary.LittleEndian.Uint64(r.Apply(0, step.Append(nil)))
 }
 
-func sortedRows(counts map[hop.Key]int64) (rows []hop.Row) {
+func sortedRows(good flows) []hop.Row {
+	counts := hopCounts{}
+	for k, n := range good {
+		counts[k] = hop.Count{Flows: n}
+	}
+	return countedRows(counts)
+}
+
+func countedRows(counts hopCounts) (rows []hop.Row) {
 	for _, k := range slices.Sorted(maps.Keys(counts)) {
-		if counts[k] != 0 {
-			rows = append(rows, hop.Row{Key: k, Flows: counts[k]})
+		if counts[k] != (hop.Count{}) {
+			rows = append(rows, hop.Row{Key: k, Count: counts[k]})
 		}
 	}
 	return rows
@@ -230,16 +239,23 @@ func (s *scenario) read(q Question) Part {
 	return part
 }
 
+func way(pair Pair, via collapse.Via) string {
+	names := []string{"unattributed", "cart", "search", "checkout", "payments", "gateway", "proxy", "sidedoor"}
+	line := names[pair.Caller()]
+	for i := range via.Len() {
+		line += " > " + names[via.At(i)]
+	}
+	return line + " > " + names[pair.Callee()]
+}
+
 func (s *scenario) wantEdges(edges []Edge, want ...string) {
 	s.Helper()
-	names := []string{"unattributed", "cart", "search", "checkout", "payments", "gateway", "proxy", "sidedoor"}
 	var got []string
 	for _, e := range edges {
-		line := names[e.Pair.Caller()]
-		for i := range e.Via.Len() {
-			line += " > " + names[e.Via.At(i)]
+		line := fmt.Sprintf("%s %d", way(e.Pair, e.Via), e.Flows)
+		if e.Failed > 0 {
+			line += fmt.Sprintf(" failed=%d in %d..%d", e.Failed, e.FirstFailed-day, e.LastFailed-day)
 		}
-		line += fmt.Sprintf(" > %s %d", names[e.Pair.Callee()], e.Flows)
 		if e.Provisional > 0 {
 			line += fmt.Sprintf(" provisional=%d", e.Provisional)
 		}

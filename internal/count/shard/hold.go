@@ -10,7 +10,7 @@ import (
 	"github.com/leasemap/leasemap/internal/count/history"
 )
 
-// maxHeldRows bounds the late rows that a hold collects, at 64 MB. It needs those of
+// maxHeldRows bounds the late rows that a hold collects, at 100 MB. It needs those of
 // the moment in which the other shards are held. Past the bound it fails.
 const maxHeldRows = 4 << 20
 

@@ -70,25 +70,8 @@ func (m *Machine) keep() {
 	}
 	s := m.state.Load()
 	marks := s.currentMarks(view)
-	final, kept := marks.final, RetentionOf(view)
-
-	// Minutes with no flows need no file, nor do the whole hours that are past retention.
-	kept.Start = min(kept.Start, history.Floor(final, history.Hour))
-	through := final
-	if wanted := s.live[s.live.search(kept.Start):]; len(wanted) > 0 {
-		through = min(through, wanted[0].window)
-	}
-	// The budget is shared among the shards that there were when the oldest kept window was written.
-	sharers := m.config.shardsAt(view.Layout, max(kept.Start, view.Layout.Start(m.config.Shard)))
-	// Detail stays an hour longer than askers expect, since their view may be older.
-	catalog := s.catalog.SealedTo(history.Floor(through, history.Minute)).
-		Expire(kept.Start, kept.Fine-history.Hour, m.config.HistoryBudget/int64(sharers))
-	if catalog.Trimmed > s.catalog.Trimmed {
-		m.config.Env.Log().Warn("history has reached its disk budget, so its oldest hours are dropped",
-			"shard", m.config.Shard, "starts", catalog.Start.Start().UTC())
-	}
-	s.setCatalog(catalog)
-	m.sweep(catalog)
+	m.expire(s, view, marks.final)
+	catalog, final := s.catalog, marks.final
 
 	// A roll-up may be waiting for a repair, and must not hold up sealing then.
 	minute := history.Span{Start: catalog.Sealed, Length: history.Minute}
@@ -105,7 +88,7 @@ func (m *Machine) keep() {
 			return m.seal(minute, windows)
 		})
 	} else if len(m.repairing) == 0 {
-		m.keepLastSeen(s, marks.settled)
+		m.keepLastSeen(s, view, marks)
 	}
 }
 
@@ -153,10 +136,6 @@ func (m *Machine) seal(minute history.Span, windows piles) (history.File, error)
 		panic(fmt.Sprintf("BUG: the edges and relays of %s sum to %+v, and its hops to %+v", minute.Name(), b.Totals(), counted))
 	}
 	return m.store.Write(b)
-}
-
-func (m *Machine) forwarding(w hop.Window, evidence collapse.Evidence) collapse.Forwarding {
-	return collapse.Forwarding{Routes: m.routes.at(w), Evidence: evidence}
 }
 
 // sweep discards the files that have expired. Any other that the catalog lacks was

@@ -7,6 +7,8 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 const (
@@ -20,17 +22,19 @@ const (
 	restartTicks = 10
 )
 
-// A lastSeen says when each pair was last seen in the windows [from, to), in 16 bytes a
+// A lastSeen says when each pair was last seen in the windows [from, to), in 40 bytes a
 // pair. It spares the usual question the dozen files of its look-back or, while windows
 // are held open, hundreds of spills. It is immutable, and in no snapshot.
 type lastSeen struct {
 	from, to hop.Window
-	// The windows from sealed on were piles, none with a later stamp than this. Pairs
-	// leaves out those from settled on.
+	// The windows from sealed on were piles, none with a later stamp than this. Those from
+	// settled on were open, and were followed by this version of the routes.
 	sealed, settled hop.Window
 	stamp           uint64
+	routes          *lease.Routes
 
-	pairs, relayers []sighting
+	// Pairs has the edges of the settled windows, and open those of the others.
+	pairs, open, relayers []Sighting
 	// passed has, for each middlebox, a window after which no path went through it.
 	passed map[hop.ServiceID]hop.Window
 }
@@ -41,16 +45,21 @@ func (l *lastSeen) current(c *history.Catalog, live piles, settled hop.Window) b
 		(l.sealed == l.to || l.sealed == c.Sealed && live.in(l.sealed, l.to).stamp() <= l.stamp)
 }
 
-// lastSeen returns one that has every sighting from since to its end that the question
-// picks, or nil. Those within the question's own range do no harm: they are of pairs
-// that its part lists anyway.
-func (r *reading) lastSeen(q Question, since, settled hop.Window) *lastSeen {
-	filter := q.filter()
+// followsRoutes reports whether l's open sightings are still what the routes make them.
+func (l *lastSeen) followsRoutes(routes *routeCache) bool {
+	return l.settled == l.to || l.routes == routes.version(l.to-1)
+}
+
+// lastSeen returns one that has every sighting that a look picks, up to its end, or nil.
+// Those within the question's own range do no harm: they are of pairs that its part lists anyway.
+func (r *reading) lastSeen(at *look) *lastSeen {
+	filter := at.filter()
 	for _, l := range [...]*lastSeen{r.seen.held, r.seen.sealed} {
-		if l == nil || filter.Caller != Any || l.from > since || l.to > min(q.To, r.rewound) {
+		if l == nil || filter.Caller != Any || l.from > at.since || l.to > min(at.To, r.rewound) {
 			continue
 		}
-		if _, passed := l.passed[filter.Callee]; (!passed || !filter.Through) && l.current(r.catalog, r.live, settled) {
+		_, passed := l.passed[filter.Callee]
+		if (!passed || !filter.Through) && l.current(r.catalog, r.live, at.part.Settled) && (!at.quiet || l.followsRoutes(r.machine.routes)) {
 			return l
 		}
 	}
@@ -62,7 +71,7 @@ func (r *reading) lastSeen(q Question, since, settled hop.Window) *lastSeen {
 type lastSeens struct{ sealed, held *lastSeen }
 
 // keepLastSeen starts a job that brings one of s's up to date, if that is needed.
-func (m *Machine) keepLastSeen(s *state, settled hop.Window) {
+func (m *Machine) keepLastSeen(s *state, view *control.View, own marks) {
 	seen, catalog := s.seen, s.catalog
 	if seen.sealed.to < catalog.Sealed {
 		runJob(m, s, func() (*lastSeen, error) { return seen.sealed.withFiles(m.store, catalog) },
@@ -73,7 +82,7 @@ func (m *Machine) keepLastSeen(s *state, settled hop.Window) {
 		return
 	}
 	resting, base := history.Floor(s.live[len(s.live)-1].window-restingAfter, history.Minute), seen.held
-	if base == nil || !base.current(catalog, s.live, settled) {
+	if base == nil || !base.current(catalog, s.live, own.settled) || !base.followsRoutes(m.routes) {
 		if resting <= catalog.Sealed+history.Minute || m.ticks < m.nextRestart {
 			return
 		}
@@ -84,13 +93,20 @@ func (m *Machine) keepLastSeen(s *state, settled hop.Window) {
 		return
 	}
 	to := min(resting, todo[0].window+history.TenMinutes) // A short job holds up no sealing.
+	next := lastSeen{from: horizon(resting), to: to, sealed: base.sealed, settled: min(own.settled, to), stamp: s.stamp, routes: m.routes.version(to - 1)}
+	if !base.followsRoutes(m.routes) {
+		return // A route has changed this instant, and next has only the new version.
+	}
+	first := todo[0].window
+	r := &reading{machine: m, view: view, cache: s.cache, catalog: catalog, own: own}
+	r.start, _ = historyStart(catalog, view)
 	s.mu.Lock()
-	todo = todo.in(0, to).pin()
+	r.pinned = s.live.in(history.Floor(first-LookBack, history.TenMinutes), to).pin()
 	s.mu.Unlock()
-	next := lastSeen{from: horizon(resting), to: to, sealed: base.sealed, settled: min(settled, to), stamp: s.stamp}
 	runJob(m, s, func() (*lastSeen, error) {
-		defer todo.release()
-		return base.withPiles(m, next, todo)
+		r.live, r.scratch = r.pinned, scratches.Get().(*scratch)
+		defer r.close()
+		return base.withPiles(r, next, first)
 	}, func(l *lastSeen) { s.setSeen(lastSeens{seen.sealed, l}) })
 }
 
@@ -114,20 +130,20 @@ func (l *lastSeen) withFiles(store *history.Store, c *history.Catalog) (*lastSee
 	return &next, nil
 }
 
-// withPiles returns next, with the sightings of l and of the piles that follow it.
-func (l *lastSeen) withPiles(m *Machine, next lastSeen, todo piles) (*lastSeen, error) {
-	s := scratches.Get().(*scratch)
-	defer scratches.Put(s)
+// withPiles returns next, with the sightings of l and of the reading's piles from first on.
+func (l *lastSeen) withPiles(r *reading, next lastSeen, first hop.Window) (*lastSeen, error) {
+	if err := r.learnHabits(first, r.own.settled); err != nil {
+		return nil, err
+	}
 	next.from = max(next.from, l.from)
+	todo := r.live.in(first, next.to)
 	open := todo.search(next.settled)
 	for i, part := range [...]piles{todo[:open], todo[open:]} {
-		s.piece.Reset()
-		for _, p := range part {
-			if err := addPile(&s.piece, p, m.forwarding(p.window, p.evidence), collapse.Everything); err != nil {
-				return nil, err
-			}
+		r.piece.Reset()
+		if err := r.addPiles(&r.piece, part, collapse.Everything); err != nil {
+			return nil, err
 		}
-		next.fill(l, s, i == 0)
+		next.fill(l, r.scratch, i == 0)
 		l = new(next)
 	}
 	return l, nil
@@ -135,11 +151,13 @@ func (l *lastSeen) withPiles(m *Machine, next lastSeen, todo piles) (*lastSeen, 
 
 // fill gives l the sightings of older, and those of the later windows in s.piece.
 func (l *lastSeen) fill(older *lastSeen, s *scratch, settled bool) {
-	added := s.sightings(s.piece.Table)
+	added := s.sightings(s.piece.Table, settled)
+	var open []Sighting
 	if !settled {
-		added.pairs = nil
+		added.pairs, open = nil, added.pairs
 	}
-	l.pairs, l.relayers = latestOf(older.pairs, added.pairs, l.from), latestOf(older.relayers, added.relayers, l.from)
+	l.pairs, l.open = latest(older.pairs, added.pairs, l.from), latest(older.open, open, l.from)
+	l.relayers = latest(older.relayers, added.relayers, l.from)
 	l.passed = map[hop.ServiceID]hop.Window{}
 	maps.Copy(l.passed, older.passed)
 	maps.DeleteFunc(l.passed, func(_ hop.ServiceID, last hop.Window) bool { return last < l.from })
@@ -150,34 +168,14 @@ func (l *lastSeen) fill(older *lastSeen, s *scratch, settled bool) {
 	}
 }
 
-// latestOf merges two sorted lists, and leaves out what was last seen before since.
-func latestOf(older, newer []sighting, since hop.Window) []sighting {
-	all := make([]sighting, 0, max(len(older), len(newer))+len(newer)/8)
-	for len(older)+len(newer) > 0 {
-		var s sighting
-		switch {
-		case len(newer) == 0 || len(older) > 0 && older[0].pair < newer[0].pair:
-			s, older = older[0], older[1:]
-		case len(older) == 0 || newer[0].pair < older[0].pair:
-			s, newer = newer[0], newer[1:]
-		default:
-			s, older, newer = newer[0], older[1:], newer[1:]
-		}
-		if s.last >= since {
-			all = append(all, s)
-		}
-	}
-	return all
-}
-
 // into returns those of the sorted sightings whose callee is s, which may be Any.
-func into(seen []sighting, s hop.ServiceID) []sighting {
+func into(seen []Sighting, s hop.ServiceID) []Sighting {
 	if s == Any {
 		return seen
 	}
-	seen = seen[sort.Search(len(seen), func(i int) bool { return seen[i].pair.Callee() >= s }):]
+	seen = seen[sort.Search(len(seen), func(i int) bool { return seen[i].Pair.Callee() >= s }):]
 	end := 0
-	for end < len(seen) && seen[end].pair.Callee() == s {
+	for end < len(seen) && seen[end].Pair.Callee() == s {
 		end++
 	}
 	return seen[:end]

@@ -12,9 +12,21 @@ import (
 // those would be the greatest cost of reading the whole graph.
 type Link struct {
 	Callee, Caller hop.ServiceID
-	Flows, Failed  int64
-	Marks          Marks
-	firstFailed    uint32 // Every window fits, and a graph has up to a million links.
+	hop.Count
+	Open        int64 // The flows in windows that are not settled.
+	Marks       Marks
+	firstFailed uint32 // Every window fits, and a graph has up to a million links.
+}
+
+func newLink(caller, callee hop.ServiceID, t *hop.Total, marks Marks) Link {
+	return Link{Callee: callee, Caller: caller, Count: t.Count, Marks: marks, firstFailed: uint32(t.FirstFailed)}
+}
+
+func (l *Link) add(more *Link) {
+	// Subtracting one makes the zero of a link that never failed the greatest.
+	l.firstFailed = min(l.firstFailed-uint32(isZero(l.Failed)), more.firstFailed-uint32(isZero(more.Failed)))
+	l.Count, l.Open, l.Marks = l.Plus(more.Count), l.Open+more.Open, l.Marks|more.Marks
+	l.firstFailed += uint32(isZero(l.Failed))
 }
 
 // FirstFailed returns the first window in which the link had a failed flow, if it had any.
@@ -37,7 +49,8 @@ func LinksOf(edges []Edge) []Link {
 	for i := range edges {
 		e := &edges[i]
 		marks := Relay.when(e.Relay) | Unresolved.when(e.Unresolved) | Provisional.when(e.Provisional > 0) | Confirmed.when(e.Confirmed)
-		links[i] = Link{e.Pair.Callee(), e.Pair.Caller(), e.Flows, e.Failed, marks, uint32(e.FirstFailed)}
+		links[i] = newLink(e.Pair.Caller(), e.Pair.Callee(), &e.Total, marks)
+		links[i].Open = e.Open
 	}
 	return links
 }
@@ -80,8 +93,7 @@ func (s *linkSum) add(l Link) {
 		s.places = append(s.places, make([]uint32, slot+1-len(s.places))...)
 	}
 	if at := int(s.places[slot]); at > s.first {
-		sum := &s.links[at-1]
-		sum.Flows, sum.Marks = sum.Flows+l.Flows, sum.Marks|l.Marks
+		s.links[at-1].add(&l)
 		return
 	}
 	s.links = append(s.links, l)
@@ -92,6 +104,7 @@ func (s *linkSum) add(l Link) {
 type linkSource struct {
 	links []Link
 	marks Marks
+	open  bool // All its flows are in open windows.
 }
 
 const noCallee = hop.ServiceID(math.MaxUint32)
@@ -106,6 +119,9 @@ func (s *linkSum) merge(sources []linkSource) {
 			for ; len(links) > 0 && links[0].Callee == callee; links = links[1:] {
 				l := links[0]
 				l.Marks |= marks
+				if sources[i].open {
+					l.Open = l.Flows
+				}
 				s.add(l)
 			}
 			if sources[i].links = links; len(links) > 0 {

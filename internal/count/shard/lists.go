@@ -8,17 +8,19 @@ import (
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
-// counted is a table, with the provisional flows of its first rows.
+// counted is a table, with the provisional and the open flows of its first rows.
 type counted struct {
 	collapse.Table
-	provisional []int64
+	provisional, open []int64
 }
 
 func (c *counted) counts(n int) Counts {
-	row := &c.Rows[n]
-	counts := Counts{Flows: row.Flows, First: row.First, Last: row.Last}
+	counts := Counts{Total: c.Rows[n].Total}
 	if n < len(c.provisional) {
 		counts.Provisional = c.provisional[n]
+	}
+	if n < len(c.open) {
+		counts.Open = c.open[n]
 	}
 	return counts
 }
@@ -104,7 +106,8 @@ const radixSortFrom = 48
 func (s *scratch) sorted(t collapse.Table, pick picker, key func(*collapse.Path, hop.Party) uint64) []ordered {
 	s.order = s.order[:0]
 	var differs uint64
-	for n, row := range t.Rows {
+	for n := range t.Rows {
+		row := &t.Rows[n]
 		if path := &t.Paths[row.Path]; pick(path, row.Caller) {
 			s.order = append(s.order, ordered{key(path, row.Caller), n})
 			differs |= s.order[0].key ^ s.order[len(s.order)-1].key

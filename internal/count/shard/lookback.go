@@ -9,59 +9,75 @@ import (
 	"github.com/leasemap/leasemap/internal/count/history"
 )
 
-// A sighting is the last window in which a pair was seen.
-type sighting struct {
-	pair Pair
-	last hop.Window
+// A look is what a question finds in the hour before its range.
+type look struct {
+	Question
+	part  *Part
+	since hop.Window
+	// Whether the question needs the pairs of settled windows, those of all, and the relayers.
+	vouching, quiet, relaying bool
+	settled                   []Pair
 }
 
-// lookBack reads the hour before the range, to confirm the part's edges and to list
-// who relayed to the callee. Relays are those of the range itself.
+// lookBack reads the hour before the range, to confirm the part's edges and to list the
+// earlier callers and who relayed to the callee. Relays are those of the range itself.
 func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
-	wantPairs := q.Kind != Stops && q.To > part.Settled
-	wantRelayers := q.Callee != Any && q.filter().Caller == Any
-	var seen []Pair
-	since, from := max(q.From-LookBack, r.start), lookBackStart(q)
-	use := func(pairs, relayers []sighting, settled bool) {
-		if wantPairs && settled {
-			seen = union(seen, pairs, since)
-		}
-		for _, relay := range into(relayers, q.Callee) {
-			if wantRelayers && relay.last >= since {
-				part.Relayers = append(part.Relayers, relay.pair.Caller())
-			}
-		}
+	l := look{
+		Question: q, part: part, since: max(q.From-LookBack, r.start),
+		vouching: q.Kind != Stops && q.To > part.Settled, quiet: q.Kind != Stops && q.Quiet,
+		relaying: q.Callee != Any && q.filter().Caller == Any,
 	}
-	if l := r.lastSeen(q, since, part.Settled); l != nil {
-		use(into(l.pairs, q.Callee), l.relayers, true)
-		from = max(from, l.to)
+	from := lookBackStart(q)
+	if index := r.lastSeen(&l); index != nil {
+		l.add(into(index.pairs, q.Callee), index.relayers, true)
+		l.add(into(index.open, q.Callee), nil, false)
+		from = max(from, index.to)
 	}
 	for s := range r.lookBackStretches(from, q.From, part.Settled) {
-		settled := s.to <= part.Settled
-		if wanted := wantRelayers || wantPairs && settled; s.to <= since || !wanted {
+		s.settled = s.to <= part.Settled
+		of := ofRelayers
+		if l.quiet || s.settled {
+			of = ofSightings
+		}
+		if wanted := l.quiet || l.relaying || l.vouching && s.settled; s.to <= l.since || !wanted {
 			continue
 		}
-		d, err := r.digest(ofSightings, q.filter(), s, r.sightings)
+		d, err := r.digest(of, q.filter(), s, func(t collapse.Table) *digest { return r.sightings(t, s.settled) })
 		if err != nil {
 			return err
 		}
-		use(d.pairs, d.relayers, settled)
+		l.add(d.pairs, d.relayers, s.settled)
 	}
-	if wantRelayers {
-		for _, relay := range relays {
-			part.Relayers = append(part.Relayers, relay.Pair.Caller())
+	if l.relaying {
+		for i := range relays {
+			part.Relayers = append(part.Relayers, relays[i].Pair.Caller())
 		}
 		slices.Sort(part.Relayers)
 		part.Relayers = slices.Compact(part.Relayers)
 	}
 	if q.Kind != Stops {
-		part.Vouched = confirm(part.Through, confirm(part.Edges, seen, part.Settled), part.Settled)
+		part.Vouched = confirm(part.Through, confirm(part.Edges, l.settled, part.Settled), part.Settled)
 	}
 	return nil
 }
 
-// lookBackStart is the first window that a question may read. It is a whole hour, since
-// that is cheapest; a sighting says whether it is within the look-back itself.
+// add takes the sightings of some windows, which are all settled or all open.
+func (l *look) add(pairs, relayers []Sighting, settled bool) {
+	if l.vouching && settled {
+		l.settled = union(l.settled, pairs, l.since)
+	}
+	if l.quiet && len(pairs) > 0 {
+		l.part.Earlier = latest(l.part.Earlier, absentFrom(l.part, pairs), l.since)
+	}
+	for _, relay := range into(relayers, l.Callee) {
+		if l.relaying && relay.Last >= l.since {
+			l.part.Relayers = append(l.part.Relayers, relay.Pair.Caller())
+		}
+	}
+}
+
+// lookBackStart is the first window whose rows a question may read. It is a whole hour,
+// since that is cheapest; a sighting says whether it is within the look-back itself.
 func lookBackStart(q Question) hop.Window { return history.Floor(q.From-LookBack, history.Hour) }
 
 // lookBackStretches cuts the look-back at the settled mark, and wherever that keeps most
@@ -90,16 +106,13 @@ func (r *reading) lookBackStretches(from, to, settled hop.Window) iter.Seq[stret
 }
 
 // sightings sums up a table by pair, the edges apart from the relays.
-func (s *scratch) sightings(t collapse.Table) *digest {
-	list := func(relays bool) []sighting {
+func (s *scratch) sightings(t collapse.Table, settled bool) *digest {
+	list := func(relays bool) []Sighting {
 		order := s.sorted(t, func(_ *collapse.Path, caller hop.Party) bool { return caller.Middlebox() == relays }, pairKey)
-		seen := make([]sighting, 0, len(order))
+		seen := make([]Sighting, 0, len(order))
 		for _, o := range order {
-			if n := len(seen) - 1; n >= 0 && seen[n].pair == Pair(o.key) {
-				seen[n].last = max(seen[n].last, t.Rows[o.row].Last)
-			} else {
-				seen = append(seen, sighting{Pair(o.key), t.Rows[o.row].Last})
-			}
+			row := &t.Rows[o.row]
+			seen = appendSighting(seen, Sighting{Pair(o.key), t.Paths[row.Path].Via, row.Last, settled})
 		}
 		return seen
 	}
@@ -107,14 +120,18 @@ func (s *scratch) sightings(t collapse.Table) *digest {
 }
 
 // union returns the sorted pairs, with those of more that were seen since a window.
-func union(pairs []Pair, more []sighting, since hop.Window) []Pair {
+func union(pairs []Pair, more []Sighting, since hop.Window) []Pair {
+	if len(more) == 0 {
+		return pairs
+	}
 	all := make([]Pair, 0, max(len(pairs), len(more))+len(more)/8)
-	for _, s := range more {
-		for ; len(pairs) > 0 && pairs[0] < s.pair; pairs = pairs[1:] {
+	for i := range more {
+		s := &more[i]
+		for ; len(pairs) > 0 && pairs[0] < s.Pair; pairs = pairs[1:] {
 			all = append(all, pairs[0])
 		}
-		if s.last >= since && (len(pairs) == 0 || pairs[0] != s.pair) {
-			all = append(all, s.pair)
+		if s.Last >= since && (len(pairs) == 0 || pairs[0] != s.Pair) {
+			all = append(all, s.Pair)
 		}
 	}
 	return append(all, pairs...)

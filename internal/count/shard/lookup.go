@@ -14,14 +14,14 @@ type lookup struct {
 
 // addPiles adds the piles' matching rows to dst. A question's rows are seldom in the
 // processor's cache, so it searches several piles side by side.
-func (m *Machine) addPiles(dst *collapse.Sum, ps piles, filter collapse.Filter) error {
+func (r *reading) addPiles(dst *collapse.Sum, ps piles, filter collapse.Filter) error {
 	var (
 		ranges [8]collapse.KeyRange
 		space  [lockstep]lookup
 	)
 	lookups := space[:0]
 	for _, p := range ps {
-		f := m.forwarding(p.window, p.evidence)
+		f := r.forwarding(p)
 		if p.spilled != nil {
 			if err := addPile(dst, p, f, filter); err != nil {
 				return err
@@ -48,7 +48,7 @@ func addLookups(dst *collapse.Sum, lookups []lookup, filter collapse.Filter) {
 	for ; longest > 0; longest /= 2 {
 		for i := range lookups {
 			if l, n := &lookups[i], left[i]; n > 0 {
-				at[i] += (n + 1) / 2 & -below(l.pile.rows[at[i]+(n-1)/2], l.keys.First)
+				at[i] += (n + 1) / 2 & -below(&l.pile.rows[at[i]+(n-1)/2], l.keys.First)
 				left[i] = n / 2
 			}
 		}

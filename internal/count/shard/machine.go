@@ -6,6 +6,7 @@ package shard
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -19,10 +20,7 @@ import (
 )
 
 const (
-	// defaultHistoryBudget is what 30 days of the Kestrel load are promised to fit in.
-	defaultHistoryBudget = 20e9
-
-	// defaultResidentRows is 256 MB. A healthy cluster holds 19 windows of 300,000
+	// defaultResidentRows is 400 MB. A healthy cluster holds 19 windows of 300,000
 	// rows, and 750,000 at a redeploy's peak, which is 14M.
 	defaultResidentRows = 16 << 20
 
@@ -54,9 +52,6 @@ type Config struct {
 	View   func() *control.View
 	Leases func() *lease.Table
 
-	// HistoryBudget bounds the bytes of history in one copy of all the shards. Past
-	// it the oldest hours go, and answers say so. Zero is defaultHistoryBudget.
-	HistoryBudget int64
 	// ResidentRows bounds the rows in memory in one copy of all the shards. Past it,
 	// windows that are not sealed move to disk. Zero is the default.
 	ResidentRows int
@@ -89,7 +84,6 @@ type readLane struct {
 
 // New returns an empty replica. It must be called on the group's lane.
 func New(group Group, config Config) *Machine {
-	config.HistoryBudget = cmp.Or(config.HistoryBudget, defaultHistoryBudget)
 	config.ResidentRows = cmp.Or(config.ResidentRows, defaultResidentRows)
 	m := &Machine{
 		config: config, group: group, routes: newRouteCache(config.Leases),
@@ -202,6 +196,9 @@ func (m *Machine) shrink(s *state) {
 	if err := s.shrink(m.config.ResidentRows / m.config.Shards); err != nil {
 		m.spillFailed = true
 		m.warn("can't move a window to disk", err)
+		if errors.Is(err, errSpill) {
+			m.mend(s, err)
+		}
 	}
 }
 

@@ -17,7 +17,10 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
-type flows = map[hop.Key]int64
+type (
+	flows     = map[hop.Key]int64
+	hopCounts = map[hop.Key]hop.Count
+)
 
 func TestGhostEdgeIsUnconfirmedAndGoesWithItsCorrection(t *testing.T) {
 	s := newScenario(t, Config{})
@@ -84,6 +87,7 @@ func TestStepsApplyOnceAndInOrder(t *testing.T) {
 func TestBrokenStepsStopTheNodeBeforeItAnswers(t *testing.T) {
 	for name, change := range map[string]hop.Delta{
 		"a count below zero":         {Window: day + 9, Rows: sortedRows(flows{direct(cart, checkout): -1})},
+		"more failed than flows":     {Window: day + 9, Rows: countedRows(hopCounts{direct(cart, checkout): {Flows: 1, Failed: 2}})},
 		"a change to a final window": {Window: day, Rows: sortedRows(flows{direct(cart, checkout): 1})},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -248,7 +252,8 @@ func TestDamagedSpillStopsTheNodeRatherThanAnswer(t *testing.T) {
 
 func TestDiskBudgetDropsTheOldestHoursAndSaysSo(t *testing.T) {
 	const budget = 1000
-	s := newScenario(t, Config{HistoryBudget: budget})
+	s := newScenario(t, Config{})
+	s.settings.HistoryBudget = budget
 	for h := range hop.Window(20) {
 		s.count(day+h*history.Hour, flows{direct(cart, checkout): 1})
 	}

@@ -62,15 +62,16 @@ func (m *merger) update(rows, delta []hop.Row) (emptied int) {
 		}
 		if at < len(rows) && rows[at].Key == d.Key {
 			emptied -= isZero(rows[at].Flows)
-			d.Flows += rows[at].Flows
-			rows[at].Flows = d.Flows
+			d.Count = d.Plus(rows[at].Count)
+			rows[at].Count = d.Count
 			at++
 		} else {
 			m.inserts = append(m.inserts, insert{at, d})
 		}
-		if emptied += isZero(d.Flows); d.Flows < 0 {
-			panic(fmt.Sprintf("BUG: a step leaves the hop from service %d to %d with %d flows",
-				d.Key.Caller().Service(), d.Key.Callee().Service(), d.Flows))
+		emptied += isZero(d.Flows)
+		if !d.Valid() {
+			panic(fmt.Sprintf("BUG: a step leaves the hop from service %d to %d with %+v",
+				d.Key.Caller().Service(), d.Key.Callee().Service(), d.Count))
 		}
 	}
 	return emptied
@@ -110,7 +111,7 @@ func seek(rows []hop.Row, at int, k hop.Key) int {
 	const near = 8
 	for ; at+near <= len(rows); at += near {
 		if r := (*[near]hop.Row)(rows[at:]); r[near-1].Key >= k {
-			return at + below(r[0], k) + below(r[1], k) + below(r[2], k) + below(r[3], k) + below(r[4], k) + below(r[5], k) + below(r[6], k)
+			return at + below(&r[0], k) + below(&r[1], k) + below(&r[2], k) + below(&r[3], k) + below(&r[4], k) + below(&r[5], k) + below(&r[6], k)
 		}
 	}
 	for at < len(rows) && rows[at].Key < k {
@@ -130,13 +131,13 @@ func locate(places *[lockstep]int, rows []hop.Row, from int, keys []hop.Row) {
 	for left := len(rows) - from; left > 0; left /= 2 {
 		probes, half := rows[(left-1)/2:], (left+1)/2
 		for i := range keys {
-			places[i] += half & -below(probes[places[i]], keys[i].Key)
+			places[i] += half & -below(&probes[places[i]], keys[i].Key)
 		}
 	}
 }
 
 // below is 1 if r sorts before k, and otherwise 0.
-func below(r hop.Row, k hop.Key) int {
+func below(r *hop.Row, k hop.Key) int {
 	_, borrow := bits.Sub64(uint64(r.Key), uint64(k), 0)
 	return int(borrow)
 }
@@ -163,7 +164,7 @@ func sumRows(a, b []hop.Row) []hop.Row {
 			sum = append(sum, a[0])
 		}
 		if len(a) > 0 && a[0].Key == r.Key {
-			r.Flows, a = r.Flows+a[0].Flows, a[1:]
+			r.Count, a = r.Plus(a[0].Count), a[1:]
 		}
 		sum = append(sum, r)
 	}

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -12,7 +12,9 @@ import (
 // A model answers for all shards at once, by looking at every hop of every window.
 type model struct {
 	table      *lease.Table
-	live, late map[hop.Window]flows
+	live, late map[hop.Window]hopCounts
+	// sealed says whether a hop's shard has collapsed it for good.
+	sealed func(hop.Window, hop.Key) bool
 }
 
 // A fact is one hop of one window, collapsed.
@@ -20,37 +22,165 @@ type fact struct {
 	window hop.Window
 	key    hop.Key
 	edge   Edge
+	// passed has the proxies that the hop got through only because others were set aside.
+	passed []hop.ServiceID
 }
 
-func (m *model) facts(late bool, start, final hop.Window) (facts []fact) {
+// backends returns the known services that a proxy's hops go to.
+func backends(hops []hop.Key, proxy hop.Party) map[hop.ServiceID]bool {
+	found := map[hop.ServiceID]bool{}
+	for _, k := range hops {
+		if k.Caller() == proxy {
+			found[k.Callee().Service()] = true
+		}
+	}
+	return found
+}
+
+// evidenceIn returns the hops that proxies made in a window to known services.
+func evidenceIn(windows ...hopCounts) (hops []hop.Key) {
+	for _, window := range windows {
+		for k := range window {
+			if k.Evidence() && k.Callee().Service() != hop.Unattributed {
+				hops = append(hops, k)
+			}
+		}
+	}
+	return hops
+}
+
+// habitual parts the evidence of an open window into what its proxies are followed on, and
+// the hops that are set aside by those that then have one backend.
+func (m *model) habitual(w, start, settled hop.Window) (followed, aside []hop.Key) {
+	all := evidenceIn(m.live[w])
+	usual := slices.DeleteFunc(slices.Clone(all), func(k hop.Key) bool {
+		for earlier, hops := range m.live {
+			if hops[k].Flows > 0 && earlier >= max(start, w-LookBack) && earlier < settled {
+				return false
+			}
+		}
+		return true
+	})
+	for _, k := range all {
+		switch n := len(backends(usual, k.Caller())); {
+		case n == 0 || slices.Contains(usual, k):
+			followed = append(followed, k)
+		case n == 1:
+			aside = append(aside, k)
+		}
+	}
+	return followed, aside
+}
+
+func (m *model) follow(w hop.Window, k hop.Key, evidence []hop.Key) collapse.Path {
+	routes := m.table.Routes(w)
+	return collapse.Forwarding{Routes: collapse.NewRoutes(routes.All(), routes.Role), Evidence: collapse.NewEvidence(slices.Clone(evidence))}.Follow(k)
+}
+
+func (m *model) facts(late bool, q Question, start hop.Window) (facts []fact) {
 	windows := m.live
 	if late {
 		windows = m.late
 	}
 	for w, hops := range windows {
-		var evidence []hop.Key
-		for _, k := range slices.Concat(slices.Collect(maps.Keys(m.live[w])), slices.Collect(maps.Keys(hops))) {
-			if k.Evidence() {
-				evidence = append(evidence, k)
-			}
+		if w < max(start, q.From-LookBack) || w >= q.To {
+			continue
 		}
-		routes := m.table.Routes(w)
-		f := collapse.Forwarding{Routes: collapse.NewRoutes(routes.All(), routes.Role), Evidence: collapse.NewEvidence(evidence)}
-		for k, n := range hops {
-			e := Edge{Pair: NewPair(k.Caller().Service(), k.Callee().Service()), Relay: true}
+		whole := evidenceIn(m.live[w], hops)
+		usual, aside := m.habitual(w, start, q.Settled)
+		for k, c := range hops {
+			f := fact{window: w, key: k, edge: Edge{Pair: NewPair(k.Caller().Service(), k.Callee().Service()), Relay: true}}
 			if !k.Caller().Middlebox() {
-				path := f.Follow(k)
-				e = Edge{Pair: NewPair(k.Caller().Service(), path.Callee), Via: path.Via, Unresolved: path.Unresolved}
+				path := m.follow(w, k, whole)
+				if !late && w >= q.Settled && !m.sealed(w, k) {
+					path, f.passed = m.follow(w, k, usual), m.passed(w, k, usual, aside)
+				}
+				f.edge = Edge{Pair: NewPair(k.Caller().Service(), path.Callee), Via: path.Via, Unresolved: path.Unresolved}
 			}
-			if e.Counts = (Counts{Flows: n, First: w, Last: w}); w >= final && !late {
-				e.Provisional = n
-			}
-			if w >= start {
-				facts = append(facts, fact{w, k, e})
-			}
+			f.edge.Counts = countsIn(w, c, !late && w >= q.Final, !late && w >= q.Settled)
+			facts = append(facts, f)
 		}
 	}
 	return facts
+}
+
+func (m *model) passed(w hop.Window, k hop.Key, usual, aside []hop.Key) (proxies []hop.ServiceID) {
+	for _, a := range aside {
+		without := slices.DeleteFunc(slices.Clone(usual), func(u hop.Key) bool { return u.Caller() == a.Caller() })
+		if path := m.follow(w, k, without); path.Unresolved && path.Callee == a.Caller().Service() {
+			proxies = append(proxies, path.Callee)
+		}
+	}
+	return proxies
+}
+
+func countsIn(w hop.Window, c hop.Count, provisional, open bool) Counts {
+	counts := Counts{Total: hop.Total{Count: c, First: w, Last: w}}
+	if c.Failed > 0 {
+		counts.FirstFailed, counts.LastFailed = w, w
+	}
+	if provisional {
+		counts.Provisional = c.Flows
+	}
+	if open {
+		counts.Open = c.Flows
+	}
+	return counts
+}
+
+// setAside returns what a Stops or Graph question lists under that name, and under Passed.
+func (m *model) setAside(q Question, start, unsealed hop.Window) (aside, passed map[Pair]bool) {
+	aside, passed = map[Pair]bool{}, map[Pair]bool{}
+	for w := range m.live {
+		if w < max(q.From, q.Settled, start, unsealed) || w >= q.To {
+			continue
+		}
+		_, hops := m.habitual(w, start, q.Settled)
+		for _, k := range hops {
+			if matches(q.Callee, k.Caller().Service()) {
+				aside[NewPair(k.Caller().Service(), k.Callee().Service())] = true
+			}
+		}
+	}
+	for _, f := range m.facts(false, q, start) {
+		for _, proxy := range f.passed {
+			if caller := f.edge.Pair.Caller(); f.window >= q.From && matches(q.Callee, proxy) && matches(q.Caller, caller) {
+				passed[NewPair(caller, proxy)] = true
+			}
+		}
+	}
+	return aside, passed
+}
+
+// quiet returns what QuietCallers should.
+func (m *model) quiet(q Question, start hop.Window) (quiet []Sighting) {
+	subject := func(pair Pair) Pair {
+		if q.Callee != Any {
+			return NewPair(pair.Caller(), q.Callee)
+		}
+		return pair
+	}
+	var earlier []Sighting
+	calling, confirmed := map[Pair]bool{}, map[Pair]bool{}
+	for _, f := range m.facts(false, q, start) {
+		e := f.edge
+		if e.Relay || !matches(q.Caller, e.Pair.Caller()) || !matches(q.Callee, e.Pair.Callee()) && !e.Via.Contains(q.Callee) {
+			continue
+		}
+		calling[subject(e.Pair)] = calling[subject(e.Pair)] || f.window >= q.From
+		confirmed[e.Pair] = confirmed[e.Pair] || f.window < q.Settled
+		earlier = append(earlier, Sighting{e.Pair, e.Via, f.window, true})
+	}
+	slices.SortFunc(earlier, func(a, b Sighting) int {
+		return cmp.Or(cmp.Compare(b.Last, a.Last), cmp.Compare(a.Via, b.Via), cmp.Compare(a.Pair, b.Pair))
+	})
+	for _, s := range earlier {
+		if confirmed[s.Pair] && !calling[subject(s.Pair)] {
+			quiet, calling[subject(s.Pair)] = append(quiet, s), true
+		}
+	}
+	slices.SortFunc(quiet, func(a, b Sighting) int { return cmp.Compare(a.Pair, b.Pair) })
+	return quiet
 }
 
 // An answer is all the parts merged, in a form that has no order.
@@ -60,8 +190,8 @@ type answer struct {
 	Confirmed                    map[Pair]bool // Of the pairs in Edges.
 	Relayers                     map[hop.ServiceID]bool
 	Flows, Unattributed          int64
-	Series                       map[int]int64
-	EdgeSeries                   map[edgePoint]int64
+	Series                       map[int]hop.Count
+	EdgeSeries                   map[edgePoint]hop.Count
 }
 
 type edgePoint struct {
@@ -73,7 +203,7 @@ func newAnswer() *answer {
 	return &answer{
 		Edges: map[Edge]Counts{}, Through: map[Edge]Counts{}, Relays: map[Edge]Counts{}, Late: map[Edge]Counts{},
 		Hops: map[Hop]Counts{}, LateHops: map[Hop]Counts{}, Confirmed: map[Pair]bool{}, Relayers: map[hop.ServiceID]bool{},
-		Series: map[int]int64{}, EdgeSeries: map[edgePoint]int64{},
+		Series: map[int]hop.Count{}, EdgeSeries: map[edgePoint]hop.Count{},
 	}
 }
 
@@ -82,10 +212,19 @@ func bare(e Edge) Edge {
 	return e
 }
 
+// tally adds as Counts.Add should.
 func tally[K comparable](into map[K]Counts, key K, more Counts) {
-	sum := into[key]
-	sum.Add(more)
-	into[key] = sum
+	sum, known := into[key]
+	if known {
+		more.First, more.Last = min(more.First, sum.First), max(more.Last, sum.Last)
+	}
+	if sum.Failed > 0 && (more.Failed == 0 || sum.FirstFailed < more.FirstFailed) {
+		more.FirstFailed = sum.FirstFailed
+	}
+	more.LastFailed = max(more.LastFailed, sum.LastFailed)
+	more.Flows, more.Failed = more.Flows+sum.Flows, more.Failed+sum.Failed
+	more.Provisional, more.Open = more.Provisional+sum.Provisional, more.Open+sum.Open
+	into[key] = more
 }
 
 func matches(asked, s hop.ServiceID) bool { return asked == Any || asked == s }
@@ -93,11 +232,8 @@ func matches(asked, s hop.ServiceID) bool { return asked == Any || asked == s }
 func (m *model) answer(q Question, start hop.Window) *answer {
 	a := newAnswer()
 	seen := map[Pair]bool{}
-	for _, f := range m.facts(false, start, q.Final) {
+	for _, f := range m.facts(false, q, start) {
 		e := f.edge
-		if f.window < q.From-LookBack || f.window >= q.To {
-			continue
-		}
 		if !e.Relay && f.window < q.Settled {
 			seen[e.Pair] = true
 		}
@@ -116,7 +252,7 @@ func (m *model) answer(q Question, start hop.Window) *answer {
 	for e := range a.Edges {
 		a.Confirmed[e.Pair] = q.Kind == Edges && seen[e.Pair]
 	}
-	for _, f := range m.facts(true, start, q.Final) {
+	for _, f := range m.facts(true, q, start) {
 		switch {
 		case f.window < q.From || f.window >= q.To || !matches(q.Caller, f.edge.Pair.Caller()):
 		case q.Kind == Edges && matches(q.Callee, f.edge.Pair.Callee()):
@@ -147,8 +283,8 @@ func (a *answer) add(q Question, f fact) {
 		}
 		if q.Step > 0 {
 			point := int(f.window/q.Step - q.From/q.Step)
-			a.Series[point] += e.Flows
-			a.EdgeSeries[edgePoint{bare(e), point}] += e.Flows
+			addPoint(a.Series, point, e.Count)
+			addPoint(a.EdgeSeries, edgePoint{bare(e), point}, e.Count)
 		}
 	}
 }
@@ -180,15 +316,17 @@ func mergeParts(q Question, parts []Part) *answer {
 }
 
 func (a *answer) addSeries(q Question, p Part) {
-	for point, n := range p.Series {
-		if n != 0 {
-			a.Series[point] += n
-		}
+	for point, c := range p.Points {
+		addPoint(a.Series, point, c)
 	}
 	edges := slices.Concat(p.Edges, p.Through)
-	for i, n := range p.EdgeSeries {
-		if n != 0 {
-			a.EdgeSeries[edgePoint{bare(edges[i/q.Points()]), i % q.Points()}] += n
-		}
+	for i, c := range p.EdgePoints {
+		addPoint(a.EdgeSeries, edgePoint{bare(edges[i/q.Points()]), i % q.Points()}, c)
+	}
+}
+
+func addPoint[K comparable](series map[K]hop.Count, point K, c hop.Count) {
+	if c != (hop.Count{}) {
+		series[point] = series[point].Plus(c)
 	}
 }

@@ -14,7 +14,7 @@ func TestStepInPiecesShowsWholeAndSurvivesASnapshotMidway(t *testing.T) {
 	const ports, scanners = 1 << 16, 17
 	var rows []hop.Row
 	for i := range ports * scanners {
-		rows = append(rows, hop.Row{Key: hop.NewKey(plain(services+hop.ServiceID(i%scanners)), gateway, uint16(i/scanners)), Flows: 1})
+		rows = append(rows, hop.Row{Key: hop.NewKey(plain(services+hop.ServiceID(i%scanners)), gateway, uint16(i/scanners)), Count: hop.Count{Flows: 1 << 30}})
 	}
 	step := hop.Step{Number: 1, Deltas: []hop.Delta{{Window: day, Rows: rows}}}
 	pieces := piece.Split(step.Log, step.Append(nil))
@@ -27,7 +27,7 @@ func TestStepInPiecesShowsWholeAndSurvivesASnapshotMidway(t *testing.T) {
 		t.Fatalf("%d flows show before the last piece: %v", flows(), err)
 	}
 	for _, entry := range [][]byte{pieces[1], pieces[0], pieces[1]} { // The step, and then a repeat.
-		if result := s.a.Apply(2, entry); result != nil && binary.LittleEndian.Uint64(result) != 1 || flows() != ports*scanners {
+		if result := s.a.Apply(2, entry); result != nil && binary.LittleEndian.Uint64(result) != 1 || flows() != ports*scanners<<30 {
 			t.Fatalf("the answer is %v, and %d flows show", result, flows())
 		}
 	}

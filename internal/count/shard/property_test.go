@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -18,6 +19,8 @@ import (
 
 const propertyLogs = 2
 
+var trials = flag.Int("trials", 48, "how many seeds the shards are checked against the model with")
+
 // A trial plays random steps into shards, crashes them, and checks random questions
 // against the model.
 type trial struct {
@@ -32,6 +35,8 @@ type trial struct {
 	now, settled, final hop.Window
 	asked               []Question
 	moving              bool
+	// steady makes proxies keep mostly to one backend, so that their other hops are set aside.
+	steady bool
 }
 
 type trialShard struct {
@@ -44,7 +49,7 @@ type trialShard struct {
 }
 
 func TestShardsAgreeWithTheModelThroughRepeatsAndCrashes(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(*trials) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			newTrial(t, seed).run()
@@ -55,7 +60,10 @@ func TestShardsAgreeWithTheModelThroughRepeatsAndCrashes(t *testing.T) {
 func newTrial(t *testing.T, seed uint64) *trial {
 	tr := &trial{T: t, fakeControl: newControl(t, propertyLogs, services), world: sim.NewWorld(seed), now: day, settled: day, final: day}
 	tr.random = tr.world.Rand
-	tr.model = model{tr.table, map[hop.Window]flows{}, map[hop.Window]flows{}}
+	tr.steady = seed/24%2 == 1
+	tr.model = model{tr.table, map[hop.Window]hopCounts{}, map[hop.Window]hopCounts{}, func(w hop.Window, k hop.Key) bool {
+		return w < tr.shards[k.Shard(len(tr.shards))].state.Load().catalog.Sealed
+	}}
 	tr.settings.FineRetention, tr.settings.Retention = 2*time.Hour, 50*time.Hour
 	n := 1 + int(seed%4)
 	for i := range n {
@@ -114,7 +122,18 @@ func (tr *trial) party() hop.Party {
 	return plain(pick(tr.random, hop.Unattributed, cart, search, checkout, payments, proxyID))
 }
 
-func (tr *trial) key() hop.Key { return hop.NewKey(tr.party(), tr.party(), tr.port()) }
+func (tr *trial) key() hop.Key {
+	caller := tr.party()
+	if tr.steady && caller.Role() == hop.Proxy && tr.random.IntN(4) > 0 {
+		return hop.NewKey(caller, map[hop.Party]hop.Party{proxy: plain(checkout), sidedoor: proxy}[caller], 80)
+	}
+	return hop.NewKey(caller, tr.party(), tr.port())
+}
+
+// some returns a count of which none, some or all have failed.
+func (tr *trial) some(flows int64) hop.Count {
+	return hop.Count{Flows: flows, Failed: pick(tr.random, 0, 0, tr.random.Int64N(flows), flows)}
+}
 
 func (tr *trial) between(from, to hop.Window) hop.Window {
 	return from + hop.Window(tr.random.Int64N(int64(to-from+1)))
@@ -124,14 +143,15 @@ func (tr *trial) openWindow() hop.Window { return tr.between(max(tr.settled, tr.
 
 // change adds flows to a window and, unless it is settled, moves some.
 func (tr *trial) change() {
-	w, delta := tr.between(max(tr.final, tr.now-8), tr.now), flows{}
+	w, delta := tr.between(max(tr.final, tr.now-8), tr.now), hopCounts{}
 	if tr.random.IntN(4) == 0 {
 		w = tr.between(tr.final, tr.now)
 	}
 	for range tr.random.IntN(20) {
-		delta[tr.key()] += 1 + tr.random.Int64N(1<<tr.random.IntN(40))
+		k := tr.key()
+		delta[k] = delta[k].Plus(tr.some(1 + tr.random.Int64N(1<<tr.random.IntN(40))))
 	}
-	tr.record(tr.model.live, hop.Delta{Window: w, Rows: sortedRows(delta)})
+	tr.record(tr.model.live, hop.Delta{Window: w, Rows: countedRows(delta)})
 	if w >= tr.settled {
 		tr.move(w, false)
 	}
@@ -139,15 +159,26 @@ func (tr *trial) change() {
 
 // move gives some of a window's flows to other hops.
 func (tr *trial) move(w hop.Window, marked bool) {
-	delta := flows{}
-	for _, row := range sortedRows(tr.model.live[w]) {
-		if tr.random.IntN(4) == 0 {
-			delta[row.Key] -= row.Flows
-			delta[tr.key()] += row.Flows
+	delta, rows := hopCounts{}, countedRows(tr.model.live[w])
+	give := func(from, to hop.Key, c hop.Count) {
+		delta[from] = delta[from].Minus(c)
+		delta[to] = delta[to].Plus(c)
+	}
+	for _, row := range rows {
+		switch to := tr.key(); tr.random.IntN(12) {
+		case 0, 1, 2:
+			give(row.Key, to, row.Count)
+		case 3: // It trades a failed flow for a good one, so only Failed changes.
+			if other := tr.model.live[w][to]; row.Failed > 0 && other.Flows > other.Failed && len(delta) == 0 {
+				give(row.Key, to, hop.Count{Failed: 1})
+			}
+		}
+		if c := delta[row.Key]; c.Flows == 0 && c.Failed < 0 {
+			break
 		}
 	}
 	tr.moving = marked
-	tr.record(tr.model.live, hop.Delta{Window: w, Rows: sortedRows(delta)})
+	tr.record(tr.model.live, hop.Delta{Window: w, Rows: countedRows(delta)})
 	tr.moving = false
 }
 
@@ -158,7 +189,7 @@ func (tr *trial) lookPastMoves() {
 	tr.check(q)
 	earlier := tr.model.live
 	q.Moves = must(tr.shards[0].Read(callersOf(Any, tr.now, tr.now+1))).Moves
-	later := map[hop.Window]flows{}
+	later := map[hop.Window]hopCounts{}
 	for w, hops := range earlier {
 		later[w] = maps.Clone(hops)
 	}
@@ -174,15 +205,16 @@ func (tr *trial) lookPastMoves() {
 
 func (tr *trial) addLate() {
 	w := tr.final - tr.between(1, 20)
-	tr.record(tr.model.late, hop.Delta{Window: w, Late: true, Rows: sortedRows(flows{tr.key(): 1, tr.key(): 2})})
+	tr.record(tr.model.late, hop.Delta{Window: w, Late: true, Rows: countedRows(hopCounts{tr.key(): tr.some(1), tr.key(): tr.some(2)})})
 }
 
-func (tr *trial) record(windows map[hop.Window]flows, d hop.Delta) {
+func (tr *trial) record(windows map[hop.Window]hopCounts, d hop.Delta) {
 	if windows[d.Window] == nil {
-		windows[d.Window] = flows{}
+		windows[d.Window] = hopCounts{}
 	}
 	for _, row := range d.Rows {
-		if windows[d.Window][row.Key] += row.Flows; windows[d.Window][row.Key] == 0 {
+		windows[d.Window][row.Key] = windows[d.Window][row.Key].Plus(row.Count)
+		if windows[d.Window][row.Key].Flows == 0 {
 			delete(windows[d.Window], row.Key)
 		}
 	}
@@ -251,6 +283,7 @@ func (tr *trial) question() Question {
 	}
 	q.From = tr.now - tr.between(0, pick(tr.random, 10, 30, history.Hour, 3*history.Day))
 	q.To = pick(tr.random, tr.now+1, tr.between(q.From, tr.now+1))
+	q.Quiet = q.Kind == Edges && tr.random.IntN(4) > 0
 	q.PerEdge = q.Kind == Edges && tr.random.IntN(3) == 0
 	return q
 }
@@ -280,6 +313,10 @@ func (tr *trial) check(q Question) {
 	if q.Kind == Edges && q.Caller == Any && q.Callee == Any {
 		tr.checkGraph(q, parts)
 	}
+	if q.Kind == Stops {
+		tr.checkSetAside(q, parts)
+	}
+	tr.checkQuiet(q, parts)
 	got, want := mergeParts(q, parts), tr.model.answer(q, kept.Start)
 	if q.From < kept.Fine && q.Kind == Edges {
 		got.Late, want.Late = nil, nil // They have a whole hour's evidence there, which the model lacks.
@@ -287,7 +324,7 @@ func (tr *trial) check(q Question) {
 	if q.From < kept.Fine { // Late windows are summed there, and no answer shows a late row's times.
 		for _, hops := range []map[Hop]Counts{got.LateHops, want.LateHops} {
 			for h, c := range hops {
-				hops[h] = Counts{Flows: c.Flows}
+				hops[h] = Counts{Total: hop.Total{Count: c.Count}}
 			}
 		}
 	}
@@ -296,19 +333,51 @@ func (tr *trial) check(q Question) {
 	}
 }
 
+func (tr *trial) checkQuiet(q Question, parts []Part) {
+	var want []Sighting
+	if q.Quiet {
+		want = tr.model.quiet(q, parts[0].HistoryStart)
+	}
+	if got := QuietCallers(q, parts); !slices.Equal(got, want) {
+		tr.Fatalf("%+v\n quiet %+v\nwant %+v", q, got, want)
+	}
+}
+
+func (tr *trial) checkSetAside(q Question, parts []Part) {
+	aside, passed, unsealed := map[Pair]bool{}, map[Pair]bool{}, tr.now
+	for i, part := range parts {
+		unsealed = min(unsealed, tr.shards[i].state.Load().catalog.Sealed)
+		for _, pair := range part.SetAside {
+			aside[pair] = true
+		}
+		for _, pair := range part.Passed {
+			passed[pair] = true
+		}
+	}
+	if wantAside, wantPassed := tr.model.setAside(q, parts[0].HistoryStart, unsealed); !maps.Equal(aside, wantAside) || !maps.Equal(passed, wantPassed) {
+		tr.Fatalf("%+v\n set aside %v and passed %v\nwant %v and %v", q, aside, passed, wantAside, wantPassed)
+	}
+}
+
 // checkGraph holds each shard's links to its edges, which the model checks.
 func (tr *trial) checkGraph(q Question, parts []Part) {
 	q.Kind = Graph
+	var graphs []Part
 	for i, s := range tr.shards {
 		graph, edges := must(s.Read(q)), parts[i]
 		graph = must(DecodePart(graph.Append(nil)))
+		graphs = append(graphs, graph)
 		got, want := map[Link]Link{}, map[Link]Link{}
 		add := func(to map[Link]Link, l Link) {
 			key := Link{Callee: l.Callee, Caller: l.Caller, Marks: l.Marks & Relay}
 			if key.Marks == Relay {
 				l.Marks &^= Confirmed
 			}
-			to[key] = Link{Flows: to[key].Flows + l.Flows, Marks: to[key].Marks | l.Marks}
+			sum := to[key]
+			if sum.Failed == 0 || l.Failed > 0 && l.firstFailed < sum.firstFailed {
+				sum.firstFailed = l.firstFailed
+			}
+			to[key] = Link{Count: sum.Plus(l.Count), Open: sum.Open + l.Open, Marks: sum.Marks | l.Marks, firstFailed: sum.firstFailed}
 		}
 		for _, l := range graph.Links {
 			add(got, l)
@@ -324,4 +393,6 @@ func (tr *trial) checkGraph(q Question, parts []Part) {
 			tr.Fatalf("%+v\n got %+v\nwant %+v", q, graph, edges)
 		}
 	}
+	tr.checkQuiet(q, graphs)
+	tr.checkSetAside(q, graphs)
 }

@@ -24,15 +24,16 @@ const (
 	Edges Kind = iota
 	// Hops fills Hops and LateHops.
 	Hops
-	// Stops is about one callee, a middlebox. It fills Relayers, and Edges with the
-	// unresolved edges that end there. Asked of a callee's Relayers, and of theirs in
-	// turn, it gives the possible callers. It reads every hop into the middlebox and
-	// is the same for all callees behind it, so keep its answer for a moment.
+	// Stops is about one callee, a middlebox. It fills Relayers, SetAside and Passed,
+	// and Edges with the unresolved edges that end there. Asked of a callee's Relayers,
+	// and of theirs in turn, it gives the possible callers. It reads every hop into the
+	// middlebox and is the same for all callees behind it, so keep its answer for a moment.
 	Stops
 	// Sources fills Hops with the first hops of the edges from Caller to Callee, a
 	// row for each way that a hop was followed, and with the relays between them.
 	Sources
-	// Graph is about all services. It fills Links and Late, at a fraction of the cost of Edges.
+	// Graph is about all services. It fills Links, Late, SetAside and Passed, at a fraction
+	// of the cost of Edges.
 	Graph
 )
 
@@ -50,8 +51,8 @@ type Question struct {
 	// Moves, unless nil, asks the shard to leave out any later moves if it still can.
 	Moves Moves
 
-	// Step, if not zero, asks an Edges question for Part.Series, in points of that
-	// many windows. Take it from SeriesStep. PerEdge asks for Part.EdgeSeries too.
+	// Step, if not zero, asks an Edges question for Part.Points, each of that
+	// many windows. Take it from SeriesStep. PerEdge asks for Part.EdgePoints too.
 	Step    hop.Window
 	PerEdge bool
 	// Quiet asks an Edges or Graph question for Part.Earlier.
@@ -112,10 +113,8 @@ type Part struct {
 	// Hops are sorted by key, then Via. Two keys differ if a service's role does.
 	Hops, LateHops []Hop
 
-	// Series has the flows of Edges and Through at each of Question.Points. EdgeSeries
-	// has such a series for each of Edges and then of Through, one after another.
-	Series, EdgeSeries []int64
-	// Points and EdgePoints are the same with every measure.
+	// Points sums Edges and Through at each of Question.Points. EdgePoints has such a
+	// series for each of Edges and then of Through, one after another.
 	Points, EdgePoints []hop.Count
 }
 
@@ -133,23 +132,16 @@ func (p Pair) Callee() hop.ServiceID { return hop.ServiceID(p >> 32) }
 
 // Counts sums a row over a range. Flows is positive.
 type Counts struct {
-	Flows       int64
-	Provisional int64      // Those in windows that are not final.
-	First, Last hop.Window // The first and last window with a flow.
-
-	Failed                  int64
-	FirstFailed, LastFailed hop.Window
+	hop.Total
+	// The flows in windows that are not final, and those in windows that are not settled.
+	Provisional, Open int64
 }
 
 // Add adds more to c, which may be zero.
 func (c *Counts) Add(more Counts) {
-	if c.Flows == 0 {
-		*c = more
-		return
-	}
-	c.Flows += more.Flows
+	c.Total.Add(more.Total)
 	c.Provisional += more.Provisional
-	c.First, c.Last = min(c.First, more.First), max(c.Last, more.Last)
+	c.Open += more.Open
 }
 
 // An Edge is the flows from a caller to a callee by one way.

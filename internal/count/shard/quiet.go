@@ -37,15 +37,20 @@ func latest(a, b []Sighting, since hop.Window) []Sighting {
 		} else {
 			s, b = b[0], b[1:]
 		}
-		switch n := len(all) - 1; {
-		case s.Last < since:
-		case n >= 0 && all[n].Pair == s.Pair:
-			all[n].add(s)
-		default:
-			all = append(all, s)
+		if s.Last >= since {
+			all = appendSighting(all, s)
 		}
 	}
 	return all
+}
+
+// appendSighting adds s to a sorted list that has no later pair.
+func appendSighting(seen []Sighting, s Sighting) []Sighting {
+	if len(seen) == 0 || seen[len(seen)-1].Pair != s.Pair {
+		return append(seen, s)
+	}
+	seen[len(seen)-1].add(s)
+	return seen
 }
 
 // QuietCallers returns, sorted by pair, those that had a confirmed edge in the look-back
@@ -64,7 +69,7 @@ func QuietCallers(q Question, parts []Part) []Sighting {
 		return quietAtOneCallee(quiet, parts)
 	}
 	for i := range parts {
-		quiet = withoutLinked(withoutEdges(quiet, parts[i].Edges), parts[i].Links)
+		quiet = absentFrom(&parts[i], quiet)
 	}
 	return quiet
 }
@@ -95,34 +100,32 @@ func quietAtOneCallee(seen []Sighting, parts []Part) []Sighting {
 	})
 }
 
-// withoutEdges drops, in place, the sightings of the pairs that have one of the sorted edges.
-func withoutEdges(seen []Sighting, edges []Edge) []Sighting {
-	rest := seen[:0]
-	for _, s := range seen {
-		for len(edges) > 0 && edges[0].Pair < s.Pair {
-			edges = edges[1:]
-		}
-		if len(edges) == 0 || edges[0].Pair != s.Pair {
-			rest = append(rest, s)
-		}
-	}
-	return rest
-}
-
-// withoutLinked drops, in place, the sightings of the pairs whose edges have flows in links.
-func withoutLinked(seen []Sighting, links []Link) []Sighting {
+// absentFrom returns, in a new list, the sorted sightings whose pairs have no edge in a part.
+func absentFrom(part *Part, seen []Sighting) (absent []Sighting) {
+	edges, through, links := part.Edges, part.Through, part.Links
 	var calls []hop.ServiceID // By caller, one more than the last callee that it has a link to.
-	rest := seen[:0]
-	for _, s := range seen {
-		for ; len(links) > 0 && links[0].Callee <= s.Pair.Callee(); links = links[1:] {
+	for i := range seen {
+		pair := seen[i].Pair
+		for ; len(links) > 0 && links[0].Callee <= pair.Callee(); links = links[1:] {
 			if l := &links[0]; l.Flows > 0 && l.Marks&Relay == 0 {
 				calls = append(calls, make([]hop.ServiceID, max(0, int(l.Caller)+1-len(calls)))...)
 				calls[l.Caller] = l.Callee + 1
 			}
 		}
-		if caller := int(s.Pair.Caller()); caller >= len(calls) || calls[caller] != s.Pair.Callee()+1 {
-			rest = append(rest, s)
+		linked := int(pair.Caller()) < len(calls) && calls[pair.Caller()] == pair.Callee()+1
+		if !linked && !skipTo(&edges, pair) && !skipTo(&through, pair) {
+			absent = append(absent, seen[i])
 		}
 	}
-	return rest
+	return absent
+}
+
+// skipTo drops the sorted edges that are before a pair, and reports whether the next is its own.
+func skipTo(edges *[]Edge, pair Pair) bool {
+	rest := *edges
+	for len(rest) > 0 && rest[0].Pair < pair {
+		rest = rest[1:]
+	}
+	*edges = rest
+	return len(rest) > 0 && rest[0].Pair == pair
 }

@@ -33,12 +33,10 @@ func (m *Machine) Read(q Question) (Part, error) {
 	}
 	r := reading{
 		machine: m, view: view, cache: s.cache, catalog: s.catalog, seen: s.seen, own: s.marksLocked(view),
-		pinned: s.live.in(lookBackStart(q), q.To).pin(), late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
+		pinned: s.live.in(lookBackStart(q)-LookBack, q.To).pin(), late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
 	}
-	var (
-		part Part
-		undo []keptMove
-	)
+	part := Part{HistoryBytes: s.historyBytes, BudgetShare: m.config.budgetShare(view)}
+	var undo []keptMove
 	if q.To > min(q.Settled, r.own.settled) {
 		part.Moves, undo = s.movesLocked(q.Moves)
 	}
@@ -111,6 +109,12 @@ func (r *reading) answer(q Question, part *Part) error {
 	part.Settled = max(part.Final, min(q.Settled, r.own.settled))
 	part.HistoryStart, part.OverBudget = historyStart(r.catalog, r.view)
 	r.start = part.HistoryStart
+	// What is open to the asker is open here too, unless it has been collapsed for good.
+	r.own.settled = min(r.own.settled, max(part.Settled, r.catalog.Sealed))
+	r.own.final = min(r.own.final, r.own.settled)
+	if err := r.learnHabits(lookBackStart(q), part.Settled); err != nil {
+		return err
+	}
 	late, err := r.lateRows(q)
 	if err != nil {
 		return err
@@ -122,14 +126,17 @@ func (r *reading) answer(q Question, part *Part) error {
 	if err := r.sumRange(q, part); err != nil {
 		return err
 	}
-	rows := counted{r.sum.Table, r.provisional}
+	rows := counted{r.sum.Table, r.provisional, r.open}
 	switch q.Kind {
 	case Sources:
 		part.Hops = r.hops(rows, q.endsAtCallee, true)
 		return nil
 	case Stops:
 		part.Edges = r.edges(rows, q.isStop)
-		return r.lookBack(q, part, r.edges(rows, q.isRelay))
+		if err := r.lookBack(q, part, r.edges(rows, q.isRelay)); err != nil {
+			return err
+		}
+		return r.setAside(q, part)
 	case Hops:
 		part.Hops, part.LateHops = r.hops(rows, q.isHop, false), r.hops(counted{Table: late}, q.isHop, false)
 		return nil
@@ -142,15 +149,23 @@ func (r *reading) answer(q Question, part *Part) error {
 	return r.series(q, part)
 }
 
-// sumRange leaves the question's rows in r.sum and r.provisional.
+// sumRange leaves the question's rows in r.sum, r.provisional and r.open.
 func (r *reading) sumRange(q Question, part *Part) error {
 	r.sum.Reset()
-	if err := r.gather(&part.Totals, q.filter(), max(q.From, part.Final), q.To); err != nil {
+	if err := r.gather(&part.Totals, q.filter(), max(q.From, part.Settled), q.To); err != nil {
 		return err
 	}
-	r.provisional = r.provisional[:0]
-	for _, row := range r.sum.Rows {
-		r.provisional = append(r.provisional, row.Flows)
+	r.open = appendFlows(r.open[:0], r.sum.Rows)
+	if err := r.gather(&part.Totals, q.filter(), max(q.From, part.Final), min(q.To, part.Settled)); err != nil {
+		return err
 	}
+	r.provisional = appendFlows(r.provisional[:0], r.sum.Rows)
 	return r.gather(&part.Totals, q.filter(), q.From, min(q.To, part.Final))
+}
+
+func appendFlows(dst []int64, rows []collapse.Row) []int64 {
+	for i := range rows {
+		dst = append(dst, rows[i].Flows)
+	}
+	return dst
 }

@@ -23,17 +23,18 @@ type reading struct {
 	live, late piles
 	rewound    hop.Window
 	own        marks
-	start      hop.Window // Nothing older is read.
+	start      hop.Window       // Nothing older is read.
+	habits     *collapse.Habits // Nil unless an open window may need them.
 	*scratch
 }
 
 // scratch is the memory that a reading works in.
 type scratch struct {
-	sum, piece     collapse.Sum
-	provisional    []int64 // Beside the first of sum.Rows.
-	order, spare   []ordered
-	direct, merged linkSum
-	vouched        []Link
+	sum, piece        collapse.Sum
+	provisional, open []int64 // Beside the first of sum.Rows.
+	order, spare      []ordered
+	direct, merged    linkSum
+	vouched           []Link
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -66,12 +67,14 @@ func (r *reading) stretches(from, to hop.Window) iter.Seq[stretch] {
 	}
 }
 
-// digest returns what build makes of a stretch's rows, from the cache if it can. An
-// open window's routes may change while its stamp does not, so only its relays hold.
+// digest returns what build makes of a stretch's rows, from the cache if it can.
 func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build func(collapse.Table) *digest) (*digest, error) {
 	key := digestKey{of: of, filter: filter, stretch: s}
 	if !s.final {
 		key.stamp = r.live.in(s.from, s.to).stamp()
+	}
+	if s.to > r.own.settled && of != ofRelayers { // No relay is followed.
+		key.routes, key.habits = r.machine.routes.version(s.to-1), r.habits
 	}
 	load := func() (*digest, error) {
 		r.piece.Reset()
@@ -118,7 +121,7 @@ func (r *reading) scan(dst *collapse.Sum, filter collapse.Filter, from, to hop.W
 	for _, p := range live {
 		totals.Add(p.totals)
 	}
-	return totals, r.machine.addPiles(dst, live, filter)
+	return totals, r.addPiles(dst, live, filter)
 }
 
 func addPile(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.Filter) error {
@@ -151,7 +154,7 @@ func (r *reading) lateRows(q Question) (collapse.Table, error) {
 	var err error
 	// A window may be final here, from a snapshot, before this node has all its routes.
 	if r.view != nil && to <= min(r.own.final, r.view.FinalBefore.Window()) {
-		d, err = r.cache.get(digestKey{ofLateRows, filter, stretch{from, to, true, true}, late.stamp()}, build)
+		d, err = r.cache.get(digestKey{of: ofLateRows, filter: filter, stretch: stretch{from, to, true, true}, stamp: late.stamp()}, build)
 	} else {
 		d, err = build()
 	}

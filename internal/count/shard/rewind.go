@@ -94,7 +94,7 @@ func (u *undoing) amendments(c *Config) ([]amendment, error) {
 	list := make([]amendment, len(step.Deltas))
 	for i, d := range step.Deltas {
 		for j := range d.Rows {
-			d.Rows[j].Flows = -d.Rows[j].Flows
+			d.Rows[j].Count = hop.Count{}.Minus(d.Rows[j].Count)
 		}
 		a := &list[i]
 		a.window, a.counts = d.Window, c.sortOut(step.Layout, d, nil)

@@ -33,7 +33,7 @@ func (d *redeploy) fill() []byte {
 	for w := range hop.Window(openWindows) {
 		rows := make([]hop.Row, len(d.hops))
 		for i, h := range d.hops {
-			if rows[i] = (hop.Row{Key: h.key, Flows: manyLogs}); i%movedShare == 0 {
+			if rows[i] = (hop.Row{Key: h.key, Count: hop.Count{Flows: manyLogs}}); i%movedShare == 0 {
 				rows[i].Flows = 1
 			}
 		}

@@ -11,7 +11,7 @@ import (
 const (
 	// maxSeriesPoints is a point a day over all the times that there are.
 	maxSeriesPoints = 1 << 17
-	// maxSeriesCells bounds Part.EdgeSeries at 32 MB: 23,000 edges of 181 points.
+	// maxSeriesCells bounds Part.EdgePoints at 64 MB: 23,000 edges of 181 points.
 	maxSeriesCells = 4 << 20
 )
 
@@ -21,12 +21,12 @@ func (r *reading) series(q Question, part *Part) error {
 	if points == 0 {
 		return nil
 	}
-	part.Series = make([]int64, points)
+	part.Points = make([]hop.Count, points)
 	if q.PerEdge {
 		if points*edges > maxSeriesCells {
 			return fmt.Errorf("%d series of %d points are too many for one answer", edges, points)
 		}
-		part.EdgeSeries = make([]int64, points*edges)
+		part.EdgePoints = make([]hop.Count, points*edges)
 	}
 	for i := 0; i < points && edges > 0; i++ {
 		from, to := q.Point(i)
@@ -34,16 +34,17 @@ func (r *reading) series(q Question, part *Part) error {
 		if _, err := r.scan(&r.piece, q.filter(), max(from, r.start), to); err != nil {
 			return err
 		}
-		for _, row := range r.piece.Rows {
+		for n := range r.piece.Rows {
+			row := &r.piece.Rows[n]
 			if row.Caller.Middlebox() {
 				continue
 			}
-			part.Series[i] += row.Flows
+			part.Points[i] = part.Points[i].Plus(row.Count)
 			if !q.PerEdge {
 				continue
 			}
 			if at, ok := q.find(part, &r.piece.Paths[row.Path], row.Caller); ok {
-				part.EdgeSeries[at*points+i] += row.Flows
+				part.EdgePoints[at*points+i] = part.EdgePoints[at*points+i].Plus(row.Count)
 			}
 		}
 	}

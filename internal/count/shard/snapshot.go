@@ -16,7 +16,8 @@ import (
 	"github.com/leasemap/leasemap/internal/count/history"
 )
 
-const snapshotVersion = 1
+// snapshotVersion 1 has rows in their old form.
+const snapshotVersion = 2
 
 // A snapshot is a header and then a frame for each pile, the live ones first.
 type snapshotHeader struct {
@@ -114,18 +115,23 @@ func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
 	if err := codec.Decode(frame.Bytes(), &header); err != nil {
 		return err
 	}
-	if header.Version != snapshotVersion {
-		return fmt.Errorf("the snapshot has format version %d, and this release reads version %d", header.Version, snapshotVersion)
+	if header.Version < 1 || header.Version > snapshotVersion {
+		return fmt.Errorf("the snapshot has format version %d, and this release reads up to version %d", header.Version, snapshotVersion)
 	}
 	if header.Shard != m.config.Shard {
 		return fmt.Errorf("the snapshot is of shard %d", header.Shard)
 	}
-	s.logs, s.catalog, s.unfinished = header.Logs, &header.Catalog, header.Unfinished
+	s.logs, s.unfinished = header.Logs, header.Unfinished
+	s.setCatalog(&header.Catalog)
+	readRows := hop.ReadRows
+	if header.Version == 1 {
+		readRows = hop.ReadOldRows
+	}
 	for i := range header.Live + header.Late {
 		if err := readFrame(r, &frame); err != nil {
 			return err
 		}
-		w, c, err := decodePile(frame.Bytes())
+		w, c, err := decodePile(frame.Bytes(), readRows)
 		if err != nil {
 			return err
 		}
@@ -137,14 +143,12 @@ func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
 	return nil
 }
 
-func decodePile(frame []byte) (w hop.Window, c counts, err error) {
+func decodePile(frame []byte, readRows func(*packed.Reader, []hop.Row) []hop.Row) (w hop.Window, c counts, err error) {
 	r := packed.Reader{Rest: frame}
 	w = hop.Window(r.Uint())
 	for _, rows := range []*[]hop.Row{&c.rows, &c.proxied} {
-		if *rows, r.Rest, err = hop.DecodeRows(nil, r.Rest); err != nil {
-			return w, c, err
-		}
-		if slices.ContainsFunc(*rows, func(r hop.Row) bool { return r.Flows <= 0 }) {
+		*rows = readRows(&r, nil)
+		if slices.ContainsFunc(*rows, func(r hop.Row) bool { return r.Flows == 0 || !r.Valid() }) {
 			r.Fail()
 		}
 	}

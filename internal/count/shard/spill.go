@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
@@ -21,10 +23,11 @@ var errSpill = errors.New("a window that was moved to disk can't be read back")
 // A spill is a pile's counts in a scratch file. The file is never synced and never
 // outlives the process: its index and checksums are here, and snapshots copy its rows.
 type spill struct {
-	fs      platform.FS
-	name    string
-	blocks  []spillBlock
-	proxied spillBlock
+	fs       platform.FS
+	name     string
+	blocks   []spillBlock
+	proxied  spillBlock
+	versions atomic.Int32 // The versions of its pile that are in use.
 }
 
 type spillBlock struct {
@@ -35,6 +38,7 @@ type spillBlock struct {
 
 func writeSpill(fs platform.FS, name string, c counts) (*spill, error) {
 	s := &spill{fs: fs, name: name}
+	s.versions.Store(1)
 	var data []byte
 	add := func(rows []hop.Row, keys collapse.KeyRange) spillBlock {
 		start := len(data)
@@ -52,20 +56,17 @@ func writeSpill(fs platform.FS, name string, c counts) (*spill, error) {
 	}
 	_, err = file.WriteAt(data, 0)
 	if err = errors.Join(err, file.Close()); err != nil {
-		s.remove()
+		s.release()
 		return nil, err
 	}
 	return s, nil
 }
 
-// remove deletes the file. If it can't, the next start will.
-func (s *spill) remove() { _ = s.fs.Remove(s.name) }
-
-func (s *spill) load() (c counts, err error) {
-	if c.rows, err = s.readBlocks(s.blocks); err == nil {
-		c.proxied, err = s.readBlocks([]spillBlock{s.proxied})
+// release deletes the file once no version needs it. If it can't, the next start will.
+func (s *spill) release() {
+	if s.versions.Add(-1) == 0 {
+		_ = s.fs.Remove(s.name)
 	}
-	return c, err
 }
 
 // read returns the rows of every block that overlaps one of the rising ranges.
@@ -98,8 +99,10 @@ func (s *spill) readBlocks(blocks []spillBlock) ([]hop.Row, error) {
 		if platform.Checksum(0, data) != b.sum {
 			return nil, s.failed(platform.ErrDamaged)
 		}
-		if rows, _, err = hop.DecodeRows(rows, data); err != nil {
-			return nil, s.failed(err)
+		r := packed.Reader{Rest: data}
+		rows = hop.ReadRows(&r, rows)
+		if !r.Done() {
+			return nil, s.failed(hop.ErrMalformed)
 		}
 	}
 	return rows, nil

@@ -42,11 +42,12 @@ type state struct {
 	logs    []progress // By log number.
 	moves   keptMoves
 	// Live has the windows from catalog.Sealed on, so a few that are already final.
-	live, late piles
-	catalog    *history.Catalog
-	seen       lastSeens
-	marks      marks
-	resident   int // The weight of all piles.
+	live, late   piles
+	catalog      *history.Catalog
+	historyBytes int64 // Of the catalog.
+	seen         lastSeens
+	marks        marks
+	resident     int // The weight of all piles.
 }
 
 // marksLocked brings the watermarks up to date with view, which may be nil.
@@ -113,34 +114,24 @@ func (s *state) addLocked(w hop.Window, late bool, change counts) error {
 	if late && w < s.catalog.Start {
 		return nil
 	}
-	list := s.piles(late)
-	at := list.search(w)
-	exists := at < len(*list) && (*list)[at].window == w
-	var loaded counts
-	if exists {
-		var err error
-		if loaded, err = (*list)[at].load(); err != nil {
-			return err
-		}
-	}
 	if !late && w < s.marks.final {
 		panic(fmt.Sprintf("BUG: a step changes the window of %s, which is final", w.Start().UTC()))
 	}
+	list := s.piles(late)
+	at := list.search(w)
 	switch {
-	case !exists:
+	case at == len(*list) || (*list)[at].window != w:
 		*list = slices.Insert(*list, at, (&pile{window: w}).successor(counts{}))
-	case (*list)[at].spilled != nil:
-		s.replaceLocked(&(*list)[at], (*list)[at].successor(loaded))
 	case (*list)[at].refs.Load() > 1:
-		s.replaceLocked(&(*list)[at], (*list)[at].successor(loaded.clone()))
+		s.replaceLocked(&(*list)[at], (*list)[at].clone())
 	}
 	p := (*list)[at]
-	s.resident -= p.weight()
-	p.add(change, &s.merger)
-	s.resident += p.weight()
 	s.stamp++
 	p.stamp = s.stamp
-	return nil
+	s.resident -= p.weight()
+	err := p.add(change, &s.merger)
+	s.resident += p.weight()
+	return err
 }
 
 func (s *state) replaceLocked(place **pile, next *pile) {
@@ -149,21 +140,18 @@ func (s *state) replaceLocked(place **pile, next *pile) {
 	*place = next
 }
 
-// shrink spills the piles that changed longest ago, until the rest fit in limit rows.
+// shrink spills piles until what is left in memory fits in limit rows.
 func (s *state) shrink(limit int) error {
 	for s.resident > limit {
-		var coldest **pile
-		for _, list := range []piles{s.live, s.late} {
-			for i, p := range list {
-				if p.weight() > 0 && (coldest == nil || p.stamp < (*coldest).stamp) {
-					coldest = &list[i]
-				}
-			}
-		}
+		coldest := s.nextToSpill()
 		p := *coldest
+		c, err := p.load()
+		if err != nil {
+			return err
+		}
 		next := p.successor(counts{})
-		var err error
-		if next.spilled, err = writeSpill(s.fs, fmt.Sprintf("%s-%d", s.scratch, p.stamp), p.counts); err != nil {
+		next.spilled, err = writeSpill(s.fs, fmt.Sprintf("%s-%d", s.scratch, p.stamp), c)
+		if err != nil {
 			return err
 		}
 		s.mu.Lock()
@@ -173,10 +161,29 @@ func (s *state) shrink(limit int) error {
 	return nil
 }
 
+// nextToSpill returns the pile that changed longest ago, among those that take at least a
+// quarter as much memory as any. Spilling writes a whole window, so it must free enough to
+// be rare, even while every window gets a few changes with each step.
+func (s *state) nextToSpill() (coldest **pile) {
+	most := 0
+	for _, p := range slices.Concat(s.live, s.late) {
+		most = max(most, p.weight())
+	}
+	for _, list := range []piles{s.live, s.late} {
+		for i, p := range list {
+			if 4*p.weight() >= most && (coldest == nil || p.stamp < (*coldest).stamp) {
+				coldest = &list[i]
+			}
+		}
+	}
+	return coldest
+}
+
 // setCatalog replaces the catalog, and drops the piles that it has sealed or expired.
 func (s *state) setCatalog(c *history.Catalog) {
+	bytes := c.Bytes()
 	s.mu.Lock()
-	s.catalog = c
+	s.catalog, s.historyBytes = c, bytes
 	dropped := append(s.dropLocked(&s.live, c.Sealed), s.dropLocked(&s.late, c.Start)...)
 	s.mu.Unlock()
 	dropped.release()

@@ -13,7 +13,7 @@ type metrics struct {
 // Stats describes a replica, for metrics and status.
 type Stats struct {
 	// LiveWindows are those that are not sealed. ResidentRows is the memory that they
-	// and the late rows take, at 16 bytes a row.
+	// and the late rows take, at 24 bytes a row.
 	LiveWindows, ResidentRows int
 	HistoryFiles              int
 

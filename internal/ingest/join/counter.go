@@ -109,7 +109,7 @@ func (c *counter) drain(dst []hop.Row) []hop.Row {
 	n := len(dst)
 	dst = slices.Grow(dst, c.used+1)[:n+c.used+1]
 	for _, r := range c.cells {
-		dst[n] = hop.Row{Key: ^r.Key, Flows: r.Flows}
+		dst[n] = hop.Row{Key: ^r.Key, Count: r.Count}
 		if r.Flows != 0 {
 			n++
 		}

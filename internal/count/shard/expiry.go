@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"context"
+	"log/slog"
+	"math"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/leases/control"
+)
+
+// expire takes out of s what retention and the disk budget no longer keep, and logs that.
+// It also seals the minutes before final that need no file.
+//
+// The view may be an old one, on a node that is replaying the control log. Its retention
+// counts back from its own watermark, so it deletes only what was deleted then. Its budget
+// could cut into newer history, so that waits until the view has reached all that is sealed.
+func (m *Machine) expire(s *state, view *control.View, final hop.Window) {
+	kept := RetentionOf(view)
+	// Minutes with no flows need no file, nor do the whole hours that are past retention.
+	kept.Start = min(kept.Start, history.Floor(final, history.Hour))
+	through := final
+	if wanted := s.live[s.live.search(kept.Start):]; len(wanted) > 0 {
+		through = min(through, wanted[0].window)
+	}
+	budget := int64(math.MaxInt64)
+	if view.Settings.HistoryBudget > 0 && view.FinalBefore.Window() >= s.catalog.Sealed {
+		budget = view.Settings.HistoryBudget / int64(m.config.budgetShare(view))
+	}
+	before := s.catalog
+	// Detail stays an hour longer than askers expect, since their view may be older.
+	after := before.SealedTo(history.Floor(through, history.Minute)).Expire(kept.Start, kept.Fine-history.Hour, budget)
+	m.logExpiry(view.Settings, before, after, s.live.search(after.Sealed)+s.late.search(after.Start))
+	s.setCatalog(after)
+	m.sweep(after)
+}
+
+// budgetShare returns how many shards share the disk budget: those that there were when the
+// oldest window that this one keeps was written. The view may be nil.
+func (c *Config) budgetShare(view *control.View) int {
+	if view == nil {
+		return c.Shards
+	}
+	return c.shardsAt(view.Layout, max(RetentionOf(view).Start, view.Layout.Start(c.Shard)))
+}
+
+// logExpiry says what a change of catalog deletes, along with so many windows that are in no file.
+func (m *Machine) logExpiry(settings control.Settings, before, after *history.Catalog, windows int) {
+	if after.Start == before.Start && after.Fine == before.Fine && windows == 0 {
+		return
+	}
+	var (
+		files int
+		bytes int64
+	)
+	whole := windows > 0 // Whether more goes than detail.
+	for f := range before.All() {
+		if after.Expired(f.Span) {
+			files, bytes, whole = files+1, bytes+f.Bytes, whole || f.Start < after.Start
+		}
+	}
+	log := func(level slog.Level, message, setting string, value any) {
+		m.config.Env.Log().Log(context.Background(), level, message, "shard", m.config.Shard, setting, value,
+			"files", files, "bytes", bytes, "unfiled_windows", windows,
+			"starts", after.Start.Start().UTC(), "detail_starts", max(after.Start, after.Fine).Start().UTC())
+	}
+	switch {
+	case after.Trimmed > before.Trimmed:
+		log(slog.LevelWarn, "history has reached its disk budget, so its oldest hours are deleted", "history_budget", settings.HistoryBudget)
+	case whole:
+		log(slog.LevelInfo, "history that is past retention is deleted", "retention", settings.Retention)
+	case files > 0:
+		log(slog.LevelInfo, "windows that are past fine retention are deleted, and their hours are kept", "fine_retention", settings.FineRetention)
+	}
+}

@@ -1,0 +1,106 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+// How a pile's hops are followed depends on whether its window is open. If it is, a proxy
+// keeps to its habits: the hops that it also made in a settled window of the hour before.
+//
+// Every shard must follow a proxy alike, or only some of its callers would get through. So
+// habits are made of what all shards have: the hops from proxies, which each gets a copy of,
+// before the asker's settled mark, and since the last shard was added.
+
+// forwarding returns how the flows of a settled window are followed.
+func (m *Machine) forwarding(w hop.Window, evidence collapse.Evidence) collapse.Forwarding {
+	return collapse.Forwarding{Routes: m.routes.at(w), Evidence: evidence}
+}
+
+// forwarding returns how the flows of one of the reading's live piles are followed.
+func (r *reading) forwarding(p *pile) collapse.Forwarding {
+	f := r.machine.forwarding(p.window, p.evidence)
+	if p.window >= r.own.settled && r.habits != nil {
+		f.Habits, f.Since = r.habits, max(p.window-LookBack, r.start, r.view.Layout.Since(p.window))
+	}
+	return f
+}
+
+// learnHabits sets the habits of the windows before settled, if any open window from
+// first on could need them. The reading must have the piles of the hour before first.
+func (r *reading) learnHabits(first, settled hop.Window) error {
+	from := history.Floor(max(first, settled)-LookBack, history.TenMinutes)
+	open := r.live[r.live.search(max(first, r.own.settled)):]
+	if from >= settled || r.view == nil || !slices.ContainsFunc(open, func(p *pile) bool { return p.evidence.Mixed() }) {
+		return nil
+	}
+	sealed, unsealed := min(settled, r.catalog.Sealed), r.live.in(from, settled)
+	key := digestKey{of: ofHabits, stretch: stretch{from: from, to: settled}, sealed: sealed}
+	for _, p := range unsealed {
+		key.stamp = max(key.stamp, p.evidenceStamp)
+	}
+	d, err := r.cache.get(key, func() (*digest, error) {
+		last := map[hop.Key]hop.Window{}
+		for start := from; start < sealed; start += history.TenMinutes {
+			piece, err := r.sealedHabits(start, min(sealed, start+history.TenMinutes))
+			if err != nil {
+				return nil, err
+			}
+			piece.habits.CopyTo(last)
+		}
+		for _, p := range unsealed {
+			for _, k := range p.evidence.Hops() {
+				last[k] = p.window
+			}
+		}
+		return &digest{habits: collapse.NewHabits(last)}, nil
+	})
+	if err == nil {
+		r.habits = d.habits
+	}
+	return err
+}
+
+// sealedHabits reads the files of up to ten minutes, which stay the same as the hour moves on.
+func (r *reading) sealedHabits(from, to hop.Window) (*digest, error) {
+	return r.cache.get(digestKey{of: ofHabits, stretch: stretch{from, to, true, true}}, func() (*digest, error) {
+		last := map[hop.Key]hop.Window{}
+		err := r.machine.store.NoteEvidence(last, r.catalog, from, to)
+		return &digest{habits: collapse.NewHabits(last)}, err
+	})
+}
+
+// setAside fills in the part's SetAside and Passed, for the question's callee or for all proxies.
+func (r *reading) setAside(q Question, part *Part) error {
+	if r.habits == nil {
+		return nil
+	}
+	r.piece.Reset()
+	for _, p := range r.live.in(max(q.From, r.start, r.own.settled), q.To) {
+		f, done := r.forwarding(p), hop.Party(0)
+		for _, k := range f.SetAside(q.Callee) {
+			proxy := k.Caller()
+			part.SetAside = append(part.SetAside, NewPair(proxy.Service(), k.Callee().Service()))
+			if proxy == done {
+				continue
+			}
+			done = proxy
+			if err := addPile(&r.piece, p, f.StoppingAt(proxy), collapse.Filter{Caller: q.Caller, Callee: proxy.Service()}); err != nil {
+				return err
+			}
+		}
+	}
+	for i := range r.piece.Rows {
+		row := &r.piece.Rows[i]
+		if path := &r.piece.Paths[row.Path]; path.Unresolved && !row.Caller.Middlebox() {
+			part.Passed = append(part.Passed, Pair(pairKey(path, row.Caller)))
+		}
+	}
+	slices.Sort(part.SetAside)
+	slices.Sort(part.Passed)
+	part.SetAside, part.Passed = slices.Compact(part.SetAside), slices.Compact(part.Passed)
+	return nil
+}
