@@ -27,11 +27,12 @@ spec:
           command: [/leasemap-agent]
           args:
             - probe
-            - --source=probe-$(NODE_NAME)
+            - --node=$(NODE_NAME)
             - --dir=/data
-            - --to=map.leasemap.svc:7400
             - --ca=/credentials/ca.pem
             - --token=@/credentials/flows.token
+          envFrom:
+            - configMapRef: { name: leasemap-settings }
           env:
             - name: NODE_NAME
               valueFrom:

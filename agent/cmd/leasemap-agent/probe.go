@@ -24,6 +24,7 @@ const (
 type probeOptions struct {
 	sourceFlags
 	probe.Config
+	node       string
 	spoolBytes int64
 	last       bool
 }
@@ -49,8 +50,9 @@ their windows.`,
 		}),
 	}
 	host, _ := os.Hostname()
-	o.register(cmd, "probe-"+host)
+	o.register(cmd, "")
 	flags := cmd.Flags()
+	flags.StringVar(&o.node, "node", host, "this machine's `NAME`, which goes into the default source name")
 	flags.StringVar(&o.Namespace, "netns", "", "watch the network namespace at this `PATH`, and not the probe's own")
 	flags.DurationVar(&o.Sweep, "sweep", probe.DefaultSweep, "how often a busy connection is reported again")
 	flags.IntVar(&o.Buffer, "buffer", probe.DefaultBuffer, "`BYTES` of events that the kernel may queue")
@@ -64,11 +66,15 @@ func (o *probeOptions) report(ctx context.Context, c *client.Client) error {
 		return errors.New("--sweep must be at least 3s, and --buffer above 0")
 	}
 	o.Log = slog.Default()
-	spool := filepath.Join(o.dir, "spool")
+	spool := filepath.Join(o.dir, spoolDir)
 	_, err := os.Stat(spool)
 	restarted := err == nil
+	name, err := o.sourceName()
+	if err != nil {
+		return err
+	}
 	sender, err := c.NewProbe(client.ProbeConfig{
-		Source: o.name, SpoolDir: spool, SpoolBytes: o.spoolBytes,
+		Source: name, Scope: o.scope, SpoolDir: spool, SpoolBytes: o.spoolBytes,
 		OnError: func(err error) { o.Log.Warn("sending flows", "reason", err) },
 	})
 	if err != nil {
