@@ -55,6 +55,9 @@ func (s *server) table() []*route {
 	add(http.MethodPost, []access.Scope{access.Flows}, &route{
 		path: "/v1/flows", summary: "Send a batch of flows, or a heartbeat",
 		post: s.postFlows, room: s.flowRoom, request: api.FlowRequest{}, answer: api.FlowResponse{},
+	}, &route{
+		path: api.AnnouncePath, summary: "Say whose calls a probe reports, and hear the same of the others",
+		post: s.postAnnouncements, room: s.flowRoom, request: api.AnnounceRequest{}, answer: api.AnnounceResponse{},
 	})
 	add(http.MethodPost, []access.Scope{access.Leases}, &route{
 		path: "/v1/leases", summary: "Send lease events, or a heartbeat",
