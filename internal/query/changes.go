@@ -37,25 +37,15 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 		return
 	}
 	plans := [...]plan{basePlan, p}
-	var all, settled [len(plans)]graph
+	var sides [len(plans)]graph
 	e.gatherInHalves(len(plans), func(i int, finish func()) {
 		e.readGraph(plans[i], func(g graph) {
-			all[i] = g
-			e.readSettledPart(g, func(part graph) {
-				settled[i] = part
-				finish()
-			})
+			sides[i] = g
+			finish()
 		})
 	}, func() {
-		r := &all[1]
-		for _, other := range [...]*graph{&all[0], &settled[0], &settled[1]} {
-			r.miss(other.missing)
-			if len(other.names) > len(r.names) {
-				r.names = other.names
-			}
-		}
-		sideOf := func(i int) side { return side{newTally(&all[i], len(r.names)), newTally(&settled[i], len(r.names))} }
-		a := e.changesAnswer(&comparison{was: sideOf(0), is: sideOf(1), factor: c.Factor}, c.Limit)
+		base, r := &sides[0], &sides[1]
+		a := e.changesAnswer(base, r, c)
 		e.listFailing(&r.reading, r.failures, c.Limit, func(failing []api.Failing) {
 			a.Failing, a.TotalFailing = failing, len(r.failures)
 			done(a, nil)
@@ -63,33 +53,14 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 	})
 }
 
-// readSettledPart reads the links of those of g's windows that are settled.
-func (e *Engine) readSettledPart(g graph, done func(graph)) {
-	p := g.plan
-	q := &p.question
-	if q.To <= q.Settled {
-		done(g)
-		return
+func (e *Engine) changesAnswer(base, r *graph, c Comparison) *api.ChangesAnswer {
+	r.miss(base.missing)
+	if len(base.names) > len(r.names) {
+		r.names = base.names
 	}
-	q.To = max(q.From, q.Settled)
-	none := graph{reading: reading{plan: p}}
-	none.question.To = q.From
-	if q.To == q.From {
-		done(none)
-		return
-	}
-	e.readGraph(p, func(part graph) {
-		if part.question.Settled < part.question.To { // A replica that is behind answered.
-			part = none
-		}
-		done(part)
-	})
-}
-
-func (e *Engine) changesAnswer(c *comparison, limit int) *api.ChangesAnswer {
-	c.run()
-	base, r, sure, doubtful := c.was.all, c.is.all, &c.sure, &c.doubtful
-	list := func(ds []difference) []api.Change { return r.listChanges(ds, base.stretch, r.stretch, limit) }
+	was, is := sideOf(&base.reading), sideOf(&r.reading)
+	list := func(ds []difference) []api.Change { return r.listChanges(ds, was, is, c.Limit) }
+	sure, doubtful := compare(base, r, c.Factor)
 	earlier := e.coverage(&base.reading)
 	a := &api.ChangesAnswer{
 		Coverage: e.coverage(&r.reading), BaseFrom: earlier.From, BaseTo: earlier.To, BaseWatchedSeconds: earlier.WatchedSeconds,

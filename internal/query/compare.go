@@ -1,6 +1,7 @@
 package query
 
 import (
+	"iter"
 	"math"
 	"time"
 
@@ -17,55 +18,41 @@ const (
 	minExpectedFlows = 3
 )
 
-// A stretch is the watched time that some flows are spread over.
-type stretch struct {
-	seconds float64
+// A side is what one range of a comparison can show.
+type side struct {
+	// seconds were watched, and settledSeconds of them are in settled windows.
+	seconds, settledSeconds float64
 	// margin is how many of the seconds may lack flows, as probes were starting or stopping.
-	// It is zero if all of the range was watched.
+	// It is zero if the whole range was watched.
 	margin float64
+	// open means that a pair may yet gain flows here.
+	open bool
 }
 
-func stretchOf(r *reading) stretch {
+func sideOf(r *reading) side {
 	q := r.question
-	s := stretch{seconds: r.watchedSeconds(q.From, q.To)}
+	s := side{seconds: r.watchedSeconds(q.From, q.To), settledSeconds: r.watchedSeconds(q.From, min(q.To, q.Settled))}
+	s.open = s.settledSeconds < s.seconds || r.missing != nil
 	if s.seconds < time.Duration(min(q.To.Start(), r.reach())-q.From.Start()).Seconds() {
 		s.margin = time.Duration(hop.Window(1).Start()).Seconds()
 	}
 	return s
 }
 
-func (s stretch) rate(flows int64) float64 { return float64(flows) / max(s.seconds, 1) }
+func (s side) rate(flows int64) float64 { return float64(flows) / max(s.seconds, 1) }
 
-// A tally is a graph's flows into one callee at a time.
+func (s side) settled() side { return side{seconds: s.settledSeconds, margin: s.margin} }
+
+// A tally is a pair's flows on one side.
 type tally struct {
-	*graph
-	stretch
-	byCaller []shard.Link
+	shard.Link
+	side
 }
 
-func newTally(g *graph, services int) tally {
-	return tally{g, stretchOf(&g.reading), make([]shard.Link, services)}
-}
+func (t *tally) settledFlows() int64 { return t.Flows - t.Open }
 
-// turnTo replaces the edges into the callee before with those into this one.
-func (t *tally) turnTo(callee hop.ServiceID) {
-	if callee > 0 {
-		for _, l := range t.into(callee - 1) {
-			t.byCaller[l.Caller] = shard.Link{}
-		}
-	}
-	for _, l := range t.into(callee) {
-		if isEdge(l) {
-			t.byCaller[l.Caller] = l
-		}
-	}
-}
-
-// A side is one range of a comparison: all of it, and its settled windows alone.
-type side struct{ all, settled tally }
-
-// open reports whether a pair may yet gain flows on this side.
-func (s *side) open() bool { return s.settled.seconds < s.all.seconds }
+// settledGood is the least that can have gone through in settled windows.
+func (t *tally) settledGood() int64 { return max(0, t.settledFlows()-t.Failed) }
 
 // A verdict says how far to trust a change.
 type verdict uint8
@@ -83,22 +70,21 @@ const (
 // change is certain only if the busier side's settled flows are enough for it, and the
 // other side has no open windows. Failed flows never make a side the busier: they are
 // the retries of a caller that is a victim.
-func judge(more, less *side, caller hop.ServiceID, factor float64) verdict {
-	high, settledHigh, low := more.all.byCaller[caller], more.settled.byCaller[caller], less.all.byCaller[caller].Flows
+func judge(more, less *tally, factor float64) verdict {
 	var settled, proven bool
 	switch {
-	case low == 0:
-		due := less.all.margin == 0 || more.all.rate(settledHigh.Flows)*(less.all.seconds-less.all.margin) >= minExpectedFlows
-		proven = due && settledHigh.Flows > 0
-		settled = proven && less.settled.seconds > 0
-	case exceeds(high, more.all.stretch, low, less.all.stretch, factor):
-		settled = exceeds(settledHigh, more.settled.stretch, less.settled.byCaller[caller].Flows, less.settled.stretch, factor)
-		proven = exceeds(settledHigh, more.all.stretch, low, less.all.stretch, factor)
+	case less.Flows == 0:
+		due := less.margin == 0 || more.rate(more.Flows)*(less.seconds-less.margin) >= minExpectedFlows
+		proven = due && more.settledFlows() > 0
+		settled = proven && less.settledSeconds > 0
+	case exceeds(more.Flows-more.Failed, more.side, less.Flows, less.side, factor):
+		settled = exceeds(more.settledGood(), more.settled(), less.settledFlows(), less.settled(), factor)
+		proven = exceeds(more.settledGood(), more.side, less.Flows, less.side, factor)
 	default:
 		return unchanged
 	}
 	switch {
-	case proven && !less.open():
+	case proven && !less.open:
 		return certain
 	case settled:
 		return inSettledWindowsToo
@@ -106,11 +92,10 @@ func judge(more, less *side, caller hop.ServiceID, factor float64) verdict {
 	return inOpenWindows
 }
 
-// exceeds reports whether a link's good flows come factor times as fast as some others,
-// and not by chance.
-func exceeds(high shard.Link, highIn stretch, low int64, lowIn stretch, factor float64) bool {
-	rate, lowSeconds := highIn.rate(high.Flows-high.Failed), lowIn.seconds-lowIn.margin
-	return lowSeconds > 0 && rate*lowSeconds >= factor*float64(low) && rate*min(highIn.seconds, lowIn.seconds) >= minChangedFlows
+// exceeds reports whether one count's rate is factor times another's, and not by chance.
+func exceeds(high int64, highSide side, low int64, lowSide side, factor float64) bool {
+	rate, lowSeconds := highSide.rate(high), lowSide.seconds-lowSide.margin
+	return lowSeconds > 0 && rate*lowSeconds >= factor*float64(low) && rate*min(highSide.seconds, lowSide.seconds) >= minChangedFlows
 }
 
 // A difference is one pair in both ranges. It has no flows in a range that lacks it.
@@ -120,72 +105,79 @@ type difference struct {
 	provisional, confirmed, inSettled    bool
 }
 
+// pairs yields the edges of each pair in both graphs. One that lacks the pair gives a zero.
+func pairs(base, r *graph) iter.Seq2[shard.Link, shard.Link] {
+	return func(yield func(was, is shard.Link) bool) {
+		earlier := make([]shard.Link, len(r.names)) // By caller.
+		for callee := range hop.ServiceID(len(r.names)) {
+			for _, was := range base.into(callee) {
+				if isEdge(was) {
+					earlier[was.Caller] = was
+				}
+			}
+			take := func(caller hop.ServiceID) (was shard.Link) {
+				was, earlier[caller] = earlier[caller], was
+				return was
+			}
+			for _, is := range r.into(callee) {
+				if isEdge(is) && !yield(take(is.Caller), is) {
+					return
+				}
+			}
+			for _, l := range base.into(callee) {
+				if was := take(l.Caller); was.Flows > 0 && !yield(was, shard.Link{}) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // differences are the pairs that are new, vanished or sharply changed.
 type differences struct{ added, vanished, changed []difference }
 
-// A comparison sorts the pairs of two ranges.
-type comparison struct {
-	was, is        side
-	factor         float64
-	sure, doubtful differences
-}
-
-// run finds no differences unless both ranges were watched.
-func (c *comparison) run() {
-	was, is := &c.was.all, &c.is.all
+// compare returns the certain differences and the others. It finds none unless both
+// ranges were watched.
+func compare(base, r *graph, factor float64) (sure, doubtful differences) {
+	was, is := tally{side: sideOf(&base.reading)}, tally{side: sideOf(&r.reading)}
 	if was.seconds == 0 || is.seconds == 0 {
-		return
+		return sure, doubtful
 	}
-	for callee := range hop.ServiceID(len(is.byCaller)) {
-		for _, t := range [...]*tally{was, is, &c.was.settled, &c.is.settled} {
-			t.turnTo(callee)
+	for was.Link, is.Link = range pairs(base, r) {
+		more, less := &is, &was
+		if is.rate(is.Flows) < was.rate(was.Flows) {
+			more, less = less, more
 		}
-		for _, l := range is.into(callee) {
-			if isEdge(l) {
-				c.sort(l.Caller, callee)
-			}
+		v := judge(more, less, factor)
+		if v == unchanged {
+			continue
 		}
-		for _, l := range was.into(callee) {
-			if isEdge(l) && is.byCaller[l.Caller].Flows == 0 {
-				c.sort(l.Caller, callee)
-			}
+		marks := was.Marks | is.Marks
+		d := difference{
+			pair:  shard.NewPair(more.Caller, more.Callee),
+			flows: is.Flows, baseFlows: was.Flows, failed: is.Failed, baseFailed: was.Failed,
+			provisional: marks&shard.Provisional != 0 || r.missing != nil, confirmed: marks&shard.Confirmed != 0, inSettled: v >= inSettledWindowsToo,
+		}
+		lists := &doubtful
+		if v == certain && r.missing == nil {
+			lists = &sure
+		}
+		switch {
+		case was.Flows == 0:
+			lists.added = append(lists.added, d)
+		case is.Flows == 0:
+			d.provisional = d.provisional || r.final() < r.question.To // Its flows may yet come.
+			lists.vanished = append(lists.vanished, d)
+		default:
+			lists.changed = append(lists.changed, d)
 		}
 	}
-}
-
-func (c *comparison) sort(caller, callee hop.ServiceID) {
-	r, was, is := c.is.all.graph, c.was.all.byCaller[caller], c.is.all.byCaller[caller]
-	more, less := &c.is, &c.was
-	if c.is.all.rate(is.Flows) < c.was.all.rate(was.Flows) {
-		more, less = less, more
-	}
-	v := judge(more, less, caller, c.factor)
-	if v == unchanged {
-		return
-	}
-	marks := was.Marks | is.Marks
-	d := difference{
-		pair: shard.NewPair(caller, callee), flows: is.Flows, baseFlows: was.Flows, failed: is.Failed, baseFailed: was.Failed,
-		provisional: marks&shard.Provisional != 0 || r.missing != nil, confirmed: marks&shard.Confirmed != 0, inSettled: v >= inSettledWindowsToo,
-	}
-	lists := &c.doubtful
-	if v == certain && r.missing == nil {
-		lists = &c.sure
-	}
-	switch {
-	case was.Flows == 0:
-		lists.added = append(lists.added, d)
-	case is.Flows == 0:
-		d.provisional = d.provisional || r.final() < r.question.To // Its flows may yet come.
-		lists.vanished = append(lists.vanished, d)
-	default:
-		lists.changed = append(lists.changed, d)
-	}
+	return sure, doubtful
 }
 
 // listChanges ranks by the difference in rate. Those that settled windows show come first,
 // so that a redeploy's ghosts can't push them past the limit.
-func (r *reading) listChanges(ds []difference, was, is stretch, limit int) []api.Change {
+func (r *reading) listChanges(ds []difference, was, is side, limit int) []api.Change {
 	settled := 0
 	for i := range ds {
 		if ds[i].inSettled {
@@ -196,7 +188,7 @@ func (r *reading) listChanges(ds []difference, was, is stretch, limit int) []api
 	return head(append(r.rankChanges(ds[:settled], was, is, limit), r.rankChanges(ds[settled:], was, is, limit)...), limit)
 }
 
-func (r *reading) rankChanges(ds []difference, was, is stretch, limit int) []api.Change {
+func (r *reading) rankChanges(ds []difference, was, is side, limit int) []api.Change {
 	ranks := heaviest(len(ds), limit, func(i int) int64 {
 		return int64(math.Abs(is.rate(ds[i].flows)-was.rate(ds[i].baseFlows)) * 1e9) // Fine enough for one flow in 30 days.
 	}, func(i, j int) int { return r.comparePairs(ds[i].pair, ds[j].pair) })

@@ -8,9 +8,9 @@ import (
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
-// maxRecentGraphs holds a range, its settled part and the range before, and that of a
-// blast radius, as they move on. In a redeploy each takes up to 30 MB.
-const maxRecentGraphs = 6
+// maxRecentGraphs holds a range and the one before it, as both move on. In a redeploy
+// each takes up to 35 MB.
+const maxRecentGraphs = 4
 
 // A graph is a reading's edges and relays, summed by pair. Its links are immutable.
 type graph struct {

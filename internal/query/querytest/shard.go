@@ -33,6 +33,9 @@ func (s *Shard) read(q shard.Question) shard.Part {
 		if w >= p.Final {
 			row.Provisional = row.Flows
 		}
+		if w >= p.Settled {
+			row.Open = row.Flows
+		}
 		if w >= q.From {
 			count(&p, q, row)
 		} else if q.Quiet {
