@@ -60,6 +60,8 @@ type Node struct {
 	cfg      Config
 	env      platform.Env
 	timers   platform.Lane
+	surveys  platform.Lane
+	stalls   stalls
 	host     atomic.Pointer[replica.Host]
 	counters flowlog.Counters
 
@@ -80,19 +82,20 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 			return nil, err
 		}
 	}
-	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry")}
+	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry"), surveys: env.NewLane("survey")}
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
 		return nil, err
 	}
 	n.host.Store(host)
+	n.watchStalls()
 	n.timers.Do(n.checkFlags)
 	return n, nil
 }
 
 func (n *Node) kinds() []replica.KindSpec {
 	return []replica.KindSpec{
-		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.hosted(n.newControl), CheckFile: lease.CheckFile},
+		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.withBoard(n.hosted(n.newControl)), CheckFile: lease.CheckFile},
 		{Kind: logKind, Name: "flow log", PerNode: true, New: n.hosted(n.newLog)},
 		{Kind: shardKind, Name: "shard", Count: n.cfg.Shards, CountFor: n.cfg.ShardsFor, New: n.hosted(n.newShard), CheckFile: history.CheckFile},
 	}
@@ -102,6 +105,7 @@ func (n *Node) kinds() []replica.KindSpec {
 func (n *Node) Stop(done func()) {
 	n.Host().Stop(func() {
 		n.timers.Close()
+		n.surveys.Close()
 		done()
 	})
 }
@@ -153,6 +157,7 @@ func (n *Node) newControl(g *backup.Donor) replica.Machine {
 		Env: n.env, Settings: n.cfg.Settings, FlowWeight: n.cfg.FlowWeight, FoundingLogs: g.Host().Roster().Founding(logKind),
 		Clock:  func() (time.Time, bool) { return g.Host().Clock() },
 		Logs:   func() int { return n.count(logKind) },
+		Survey: n.survey,
 		Shards: n.Shards, FoundingShards: g.Host().Roster().Founding(shardKind),
 	})
 	n.control.Store(m)

@@ -81,6 +81,9 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 		return api.Errorf(api.CodeExpired, "a flow at %s is older than all history, which starts at %s",
 			show(t), show(view.ExpiredBefore()))
 	}
+	if n.heldUp(hop.Time(b.Clock), clock, view.Settings.ClockTolerance) {
+		b.Clock = 0
+	}
 	b.Clock = flowlog.ClockOffset(b.Clock, clock)
 	return nil
 }
@@ -179,6 +182,9 @@ func (n *Node) leaseEntry(req *api.LeaseRequest) ([]byte, *api.Error) {
 	clock, known := cluster{n}.Clock()
 	if m == nil || !known {
 		return nil, errStarting
+	}
+	if view := m.View(); view != nil && !req.Clock.IsZero() && n.heldUp(hop.At(req.Clock), clock, view.Settings.ClockTolerance) {
+		req.Clock = time.Time{}
 	}
 	return m.EncodeLeases(req, clock)
 }

@@ -54,8 +54,10 @@ func (s *schedule) audit() {
 func (s *schedule) checkRefusedAreNotLate(a answer) {
 	found, most := sumHops(lateHops(a)).Flows(), 0
 	for _, b := range s.batches {
-		if b.verdict == api.Late || b.verdict == "" && b.inDoubt > 0 {
-			most += len(b.flows)
+		for _, f := range b.flows {
+			if b.fate(f) == api.Late || b.verdict == "" && b.inDoubt > 0 {
+				most++
+			}
 		}
 	}
 	if found > int64(most) {
@@ -63,8 +65,8 @@ func (s *schedule) checkRefusedAreNotLate(a answer) {
 	}
 }
 
-// resolveDoubts sends again each batch that was given up. If its windows are closed it
-// can't be saved now: "duplicate" says that it counts, and "late" that it does not.
+// resolveDoubts sends again each batch that was given up. If its first window is closed it
+// can't be saved whole now: "duplicate" says that it counts, and "late" from when it does.
 func (s *schedule) resolveDoubts() {
 	for _, b := range s.batches {
 		if b.verdict != "" {
@@ -107,8 +109,8 @@ func (s *schedule) oracle(verdict api.Verdict) recompute.Result {
 	}
 	m.LeasesComplete()
 	for _, b := range s.batches {
-		if b.verdict == verdict {
-			for _, f := range b.flows {
+		for _, f := range b.flows {
+			if b.fate(f) == verdict {
 				m.AddFlow(f)
 			}
 		}
@@ -141,7 +143,7 @@ func (s *schedule) checkFreshness(a answer) (wrong []string) {
 		var due, all int64
 		for _, b := range s.batches {
 			for _, f := range b.flows {
-				if b.verdict == api.Saved && matches(f) && !f.Time.Before(a.From) && f.Time.Before(a.To) {
+				if b.fate(f) == api.Saved && matches(f) && !f.Time.Before(a.From) && f.Time.Before(a.To) {
 					if all++; b.storedAt.Before(reach) {
 						due++
 					}

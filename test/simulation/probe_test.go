@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -30,14 +31,24 @@ type batch struct {
 	// punctual says that its source never claimed to be past it.
 	punctual bool
 
-	verdict  api.Verdict // Saved, Late or not yet known.
-	storedAt time.Time
-	sawSaved bool
-	inDoubt  int // Attempts that were not firmly refused.
+	verdict api.Verdict // Saved, Late or not yet known.
+	// closedBefore goes with Late. The flows from then on are saved.
+	closedBefore time.Time
+	storedAt     time.Time
+	sawSaved     bool
+	inDoubt      int // Attempts that were not firmly refused.
 }
 
 func (b *batch) String() string {
 	return fmt.Sprintf("batch %s/%s/%d", b.header.Source, b.header.Run, b.header.Seq)
+}
+
+// fate says where one of the batch's flows went: Saved, Late or not yet known.
+func (b *batch) fate(f api.Flow) api.Verdict {
+	if b.verdict == api.Late && !f.Time.Before(b.closedBefore) {
+		return api.Saved
+	}
+	return b.verdict
 }
 
 func (b *batch) span() (earliest, latest time.Time) {
@@ -138,9 +149,25 @@ func (s *schedule) sawReply(b *batch, r wire.Reply) {
 	if b.verdict != "" && b.verdict != verdict || b.sawSaved && r.Status == api.Saved {
 		s.failf("%v was %s, and is now %s", b, b.verdict, r.Status)
 	}
-	if b.sawSaved = b.sawSaved || r.Status == api.Saved; b.verdict == "" {
+	b.sawSaved = b.sawSaved || r.Status == api.Saved
+	if verdict == api.Late {
+		s.sawLate(b, hop.Time(r.ClosedBefore))
+	}
+	if b.verdict == "" {
 		b.verdict, b.storedAt = verdict, s.Now()
 	}
+}
+
+// sawLate checks the time that divides a late batch.
+func (s *schedule) sawLate(b *batch, closed hop.Time) {
+	earliest, _ := b.span()
+	switch {
+	case b.verdict != "" && !b.closedBefore.Equal(closed.UTC()):
+		s.failf("%v was late before %v, and is now before %v", b, b.closedBefore, closed.UTC())
+	case closed != closed.Floor() || closed > s.view().CloseBefore || !earliest.Before(closed.UTC()):
+		s.failf("%v, from %v on, is late before %v, and windows may close before %v", b, earliest, closed.UTC(), s.view().CloseBefore.UTC())
+	}
+	b.closedBefore = closed.UTC()
 }
 
 // impersonate sends other flows under a stored batch's name.

@@ -2,9 +2,11 @@ package flowlog
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -24,6 +26,8 @@ type block struct {
 	At mark
 	// Step is the one that counts it.
 	Step uint64
+	// Cut lists, in order, the batches whose earlier flows were late. It too is only appended to.
+	Cut []cutBatch
 }
 
 // A batchAt names a batch by its entry and its place in that.
@@ -33,16 +37,50 @@ type batchAt struct {
 	Batch int
 }
 
-// A lateBatch waits in the late ledger until the leases of all its windows are fixed.
-// It is then attributed once, and never moved.
+// A cutBatch is in its block with only its flows from From on.
+type cutBatch struct {
+	_    struct{} `cbor:",toarray"`
+	At   batchAt
+	From hop.Time
+}
+
+// A lateBatch is the flows of a batch from before Before, or all if that is 0. It waits in
+// the late ledger until their leases are fixed. It is then attributed once, and never moved.
 type lateBatch struct {
 	_      struct{} `cbor:",toarray"`
 	At     batchAt
 	Latest hop.Time
 	Flows  int64
+	Before hop.Time
 }
 
-func (k *block) add(at batchAt, b *wire.Batch, v verdict) {
+// A part is the flows of a batch that are on one side of the closed time.
+type part struct {
+	flows            int64
+	earliest, latest hop.Time
+}
+
+func whole(b *wire.Batch) part {
+	return part{flows: int64(b.Flows), earliest: hop.Time(b.Earliest), latest: hop.Time(b.Latest)}
+}
+
+// split divides a batch that has a flow before closed.
+func split(b *wire.Batch, closed hop.Time) (before, from part) {
+	if hop.Time(b.Latest) < closed {
+		return whole(b), part{}
+	}
+	var columns wire.Columns
+	if err := columns.Open(b); err != nil {
+		panic(fmt.Sprintf("BUG: stored batch: %v", err))
+	}
+	times := columns.Times()
+	n, _ := slices.BinarySearch(times, int64(closed))
+	return part{flows: int64(n), earliest: hop.Time(times[0]), latest: hop.Time(times[n-1])},
+		part{flows: int64(len(times) - n), earliest: hop.Time(times[n]), latest: hop.Time(b.Latest)}
+}
+
+// add takes the part of a batch that is to be counted, which is its later flows, if any.
+func (k *block) add(at batchAt, b *wire.Batch, p part) {
 	if b.Flows == 0 {
 		return
 	}
@@ -50,24 +88,33 @@ func (k *block) add(at batchAt, b *wire.Batch, v verdict) {
 		k.First, k.Earliest = at.Entry, hop.Forever
 	}
 	k.Last = at.Entry
-	if v != saved {
+	if p.flows == 0 {
 		k.Skipped = append(k.Skipped, at)
 		return
 	}
-	k.Earliest, k.Latest = min(k.Earliest, hop.Time(b.Earliest)), max(k.Latest, hop.Time(b.Latest))
-	k.Flows += int64(b.Flows)
-}
-
-// counted returns the flows of the batch at a place that are the block's, or nil if none are.
-func (k *block) counted(at batchAt, b *wire.Batch) *wire.Batch {
-	if _, skipped := slices.BinarySearchFunc(k.Skipped, at, batchAt.compare); skipped {
-		return nil
+	if p.flows < int64(b.Flows) {
+		k.Cut = append(k.Cut, cutBatch{At: at, From: p.earliest})
 	}
-	return b
+	k.Earliest, k.Latest, k.Flows = min(k.Earliest, p.earliest), max(k.Latest, p.latest), k.Flows+p.flows
 }
 
-// flows returns the flows of the batch at l.At that are in the ledger.
-func (l lateBatch) flows(b *wire.Batch) *wire.Batch { return b }
+// period returns the times of the flows that are the block's, of the batch at a place.
+func (k *block) period(at batchAt) (p join.Period, counted bool) {
+	_, skipped := slices.BinarySearchFunc(k.Skipped, at, batchAt.compare)
+	i, cut := slices.BinarySearchFunc(k.Cut, at, func(c cutBatch, at batchAt) int { return c.At.compare(at) })
+	p = join.Always
+	if cut {
+		p.From = k.Cut[i].From
+	}
+	return p, !skipped
+}
+
+// period returns the times of the batch's flows that are in the ledger.
+func (l lateBatch) period() join.Period {
+	p := join.Always
+	p.Until = cmp.Or(l.Before, p.Until)
+	return p
+}
 
 func (a batchAt) compare(b batchAt) int {
 	return cmp.Or(cmp.Compare(a.Entry, b.Entry), cmp.Compare(a.Batch, b.Batch))

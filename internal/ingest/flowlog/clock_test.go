@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -50,6 +49,9 @@ func TestDelaysDoNotPassForASlowClock(t *testing.T) {
 		"a queue just over the limit": {false, []int{-3, -1010, -1020, -1015, -1005, -990}},
 		"the first batches are held":  {false, []int{-3100, -2100, -1100, -100}},
 		"a last batch is held":        {false, []int{-3, -9000}},
+		"a start behind a long queue": {false, []int{-2100, -3500, -5200, -8000, -12000, -11000, -9400, -7000, -4100, -1900, -300}},
+		"a queue that lasts a minute": {false, slices.Concat(inTime, slices.Repeat([]int{-1300, -2400, -4000}, 20), inTime)},
+		"the last batches are held":   {false, []int{-3, -3100, -2100, -1100}},
 		"a long overload":             {true, slices.Concat(inTime, slices.Repeat([]int{-2000}, 90), inTime)},
 		"a start in an overload":      {true, slices.Concat(slices.Repeat([]int{-2000}, 90), inTime)},
 	} {
@@ -73,7 +75,7 @@ func TestAWrongClockMarksAllItsWindows(t *testing.T) {
 		"slow from the start": {false, slices.Repeat([]int{-1100}, 25), "1000-1030"},
 		"slow in an overload": {true, slices.Repeat([]int{-1100}, 25), "1000-1030"},
 		"set back":            {false, slices.Concat(inTime, []int{-5000, -5000}), "1010-1030"},
-		"slow on a bad link":  {false, slices.Concat(inTime, slices.Repeat([]int{-1100, -1900}, 20), inTime[:1]), "1010-1060"},
+		"slow on a bad link":  {false, slices.Concat(inTime, slices.Repeat([]int{-1100, -1900}, 155), inTime[:1]), "1010-1330"},
 		"set back, put right": {false, slices.Concat(inTime, []int{-5003, -5001, -5004}, inTime), "1010-1030"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -99,11 +101,4 @@ func TestAReplayFromASlowClockIsMarkedAsItsWindowsClose(t *testing.T) {
 	c.send(stating(c.clocked(1, -5000), 20), saved, 5)
 	c.closeTo(20, 20)
 	c.wantSkew("0-10")
-}
-
-func TestTheFirstReleasesClockCheckIsRead(t *testing.T) {
-	var c clockCheck
-	if err := codec.Decode(codec.Append(nil, true), &c); err != nil || c != (clockCheck{InTime: true}) {
-		t.Fatalf("got %+v, %v", c, err)
-	}
 }

@@ -14,15 +14,20 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
-// An entry's first byte says what follows.
+// version is that of the entries and snapshots that this release writes.
+const version = 2
+
+// An entry's first byte says what follows, and which version's rules it is applied by.
 const (
-	batchesEntry = 1 // The cluster's clock, then batches in frames.
-	commandEntry = 2 // A command.
+	batchesEntryV1 = 1
+	commandEntryV1 = 2
+	batchesEntry   = 3 // The cluster's clock, then batches in frames.
+	commandEntry   = 4 // A command.
 
 	batchesAt = 1 + 8
 )
 
-// A verdict is the fate of one batch of an entry. An entry's result has one for each.
+// A verdict says where a batch went.
 type verdict = byte
 
 const (
@@ -34,8 +39,33 @@ const (
 	misplaced // Its slot belongs to another log.
 )
 
+// A fate is what came of one batch of an entry. An entry's result has one for each.
+type fate struct {
+	verdict verdict
+	// closed is the time before which a late batch's flows are in the late ledger, and
+	// counted how many of its others were saved now.
+	closed  hop.Time
+	counted int64
+}
+
+// isNew reports whether this copy of the batch is the one that was stored.
+func (f fate) isNew() bool { return f.verdict == saved || f.verdict == late }
+
+func (f fate) append(dst []byte) []byte {
+	return binary.AppendVarint(binary.AppendVarint(append(dst, f.verdict), int64(f.closed)), f.counted)
+}
+
+// nextFate reads the first of some encoded fates.
+func nextFate(fates []byte) (f fate, rest []byte) {
+	closed, n := binary.Varint(fates[1:])
+	counted, m := binary.Varint(fates[1+n:])
+	return fate{verdict: fates[0], closed: hop.Time(closed), counted: counted}, fates[1+n+m:]
+}
+
 // hasBatches reports whether batchesOf can read an entry.
-func hasBatches(entry []byte) bool { return len(entry) >= batchesAt && entry[0] == batchesEntry }
+func hasBatches(entry []byte) bool {
+	return len(entry) >= batchesAt && (entry[0] == batchesEntry || entry[0] == batchesEntryV1)
+}
 
 // batchesOf yields the batches of a batchesEntry, which its leader has checked.
 // The batch is valid until the next one.
@@ -97,6 +127,8 @@ type countCommand struct {
 	// Giving says that slots wait to leave the log, which must first close as far as their
 	// takers have. It does so even in a pause, or an overloaded log could never shed them.
 	Giving bool `cbor:",omitempty"`
+	// Noted lists the log's notices that the view has, so that the log need keep them no longer.
+	Noted control.Notices `cbor:",omitempty"`
 }
 
 // A mark is a lease position, and the time before which no later one differs from it.

@@ -69,10 +69,7 @@ type arrival struct {
 	at     time.Duration
 }
 
-type waiter struct {
-	flows int
-	done  func(wire.Reply, error)
-}
+type waiter func(wire.Reply, error)
 
 var errQueueFull = api.Errorf(api.CodeOverloaded, "batches are arriving faster than they can be saved")
 
@@ -85,7 +82,7 @@ func (in *intake) add(data []byte, b *wire.Batch, slot int, done func(wire.Reply
 	refusal := in.admit(len(data), b)
 	if refusal == nil {
 		in.taken[slot] += int64(b.Flows)
-		in.gather(data, b, arrival{xxhash.Sum64(b.Source), in.l.now()}, waiter{b.Flows, done})
+		in.gather(data, b, arrival{xxhash.Sum64(b.Source), in.l.now()}, done)
 	} else {
 		in.refused = refusal
 	}
@@ -174,36 +171,38 @@ func (in *intake) closeEarly() {
 func (in *intake) propose(g *gathering) {
 	clock, _ := in.l.m.cfg.Cluster.Clock()
 	stampBatches(g.entry, clock)
-	in.l.m.group.Propose(g.entry, func(verdicts []byte, err error) {
+	in.l.m.group.Propose(g.entry, func(fates []byte, err error) {
 		in.mu.Lock()
 		in.unsaved -= len(g.entry) - batchesAt
 		if errors.Is(err, replica.ErrOverloaded) {
 			in.refused = errQueueFull
 		}
 		in.mu.Unlock()
-		for i, w := range g.waiters {
+		for _, done := range g.waiters {
 			if err != nil {
-				w.done(wire.Reply{}, err)
-			} else {
-				w.done(in.reply(verdicts[i], w.flows))
+				done(wire.Reply{}, err)
+				continue
 			}
+			var f fate
+			f, fates = nextFate(fates)
+			done(in.reply(f))
 		}
 	})
 }
 
-func (in *intake) reply(v verdict, flows int) (wire.Reply, error) {
+func (in *intake) reply(f fate) (wire.Reply, error) {
 	counters := in.l.m.cfg.Counters
-	switch v {
+	counters.SavedFlows.Add(uint64(f.counted))
+	switch f.verdict {
 	case saved:
 		counters.SavedBatches.Add(1)
-		counters.SavedFlows.Add(uint64(flows))
 		return wire.Reply{Status: api.Saved}, nil
 	case duplicate:
 		counters.DuplicateBatches.Add(1)
 		return wire.Reply{Status: api.Duplicate}, nil
 	case late, lateAgain:
 		counters.LateBatches.Add(1)
-		return wire.Reply{Status: api.Late}, nil
+		return wire.Reply{Status: api.Late, ClosedBefore: int64(f.closed)}, nil
 	case conflict:
 		return wire.Reply{Err: api.Errorf(api.CodeConflict,
 			"this source, run and seq were used for other flows; start a new run when seq starts again")}, nil
@@ -248,8 +247,8 @@ func (in *intake) stop() {
 	in.stopped, in.open = true, nil
 	in.mu.Unlock()
 	if g != nil {
-		for _, w := range g.waiters {
-			w.done(wire.Reply{}, replica.ErrNotLeader)
+		for _, done := range g.waiters {
+			done(wire.Reply{}, replica.ErrNotLeader)
 		}
 	}
 }

@@ -179,6 +179,7 @@ func (l *leader) count(view *control.View) {
 		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
 		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore,
 	}
+	c.Noted = l.m.state.Notices.Without(func(n control.Notice) bool { return n.To > c.Expiry && !view.Notices.Cover(n) })
 	l.counting, l.countedAt = true, l.now()
 	l.down, l.refusing, l.refused = false, l.refused, nil
 	l.m.group.Propose(command{Count: c}.encode(), func(_ []byte, err error) {
@@ -211,6 +212,9 @@ func (l *leader) deliver(p step) {
 
 func (l *leader) report() {
 	s, delivered := l.m.state, l.delivery.delivered
+	if s.Version != version {
+		return // Its sources are not summed up by today's rules until it has counted.
+	}
 	r := s.summarize()
 	r.Log, r.Step, r.Settled, r.Closed = l.m.number, s.lastStep().Number, delivered.Settled, delivered.Closed
 	r.OldestPosition, r.Paused, r.Adopted = s.oldestPosition(), s.Paused > 0, s.Adopted
@@ -224,11 +228,6 @@ func (l *leader) report() {
 	r.CorrectionLag, r.CorrectionBacklog = l.corrections.lag(), l.corrections.backlog.Load()
 	if refused := cmp.Or(l.refused, l.refusing); refused != nil {
 		r.Refusing = refused.Message
-	}
-	for _, n := range s.Notices {
-		if n.To+hop.Time(s.Settings.Slack) >= s.Final {
-			r.Notices = append(r.Notices, n)
-		}
 	}
 	now := l.now()
 	load := control.Load{Led: now - l.since, Flows: l.intake.drainLoad(), Elapsed: now - max(l.reportedAt, l.since)}

@@ -104,12 +104,14 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	if l != nil {
 		l.holder.hold(index, data)
 	}
-	if len(data) >= batchesAt && data[0] == batchesEntry {
+	if hasBatches(data) {
 		return m.state.applyBatches(index, data)
 	}
 	c, err := m.receiveCommand(data)
 	if err != nil {
+		// Passing over it would leave this replica unlike those that can read it.
 		m.cfg.Env.Fail(fmt.Errorf("flow log %d: entry %d: %w", m.number, index, err))
+		return nil
 	}
 	switch {
 	case c.Count != nil && m.state.count(c.Count), c.Move != nil && m.state.move(c.Move):
@@ -184,6 +186,9 @@ func (m *Machine) Restore(r io.Reader) error {
 	s := new(state)
 	if err := codec.Decode(data, s); err != nil {
 		return fmt.Errorf("snapshot of flow log %d: %w", m.number, err)
+	}
+	if s.Version > version {
+		return fmt.Errorf("snapshot of flow log %d has format version %d, and this release reads up to version %d", m.number, s.Version, version)
 	}
 	s.reindex()
 	m.state = s

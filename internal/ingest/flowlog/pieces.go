@@ -3,6 +3,7 @@ package flowlog
 import (
 	"errors"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/cluster/piece"
 )
@@ -22,11 +23,17 @@ func (m *Machine) receiveCommand(entry []byte) (c command, err error) {
 	switch {
 	case whole == nil:
 		return c, err
-	case whole[0] != commandEntry:
+	case whole[0] != commandEntry && whole[0] != commandEntryV1:
 		return c, errUnknownKind
 	}
 	if err := codec.Decode(whole[1:], &c); err != nil {
 		return command{}, err
+	}
+	if c == (command{}) || c.Source != nil && c.Source.Action != api.Declare && c.Source.Action != api.Retire {
+		return command{}, errUnknownKind
+	}
+	if whole[0] == commandEntry {
+		m.state.upgrade()
 	}
 	switch {
 	case c.Move != nil:

@@ -30,7 +30,7 @@ const (
 	gatewayID = 1000
 )
 
-// A scan is a log whose one block has a flow from each scanner to each port of a gateway.
+// A scan is a log whose one block has a flow from each scanner to each port of its own gateway.
 // Address 10.0.0.N is scanner N's from position 2 on, and another service's before.
 type scan struct {
 	*takeover
@@ -50,7 +50,7 @@ func startScan(t *testing.T) *scan {
 	flows := make([]wire.Flow, ports)
 	for n := 1; n <= *scanners; n++ {
 		for port := range flows {
-			flows[port] = wire.Flow{Time: int64(at(0)), Src: scanAddr(0, n), Dst: scanAddr(1, 0), DstPort: uint16(port)}
+			flows[port] = wire.Flow{Time: int64(at(0)), Src: scanAddr(0, n), Dst: scanAddr(1, n), DstPort: uint16(port)}
 		}
 		entry := wire.AppendFrame(make([]byte, batchesAt), new(wire.Encoder).Append(nil, batch("a", uint64(n)), flows))
 		stampBatches(entry, at(0))
@@ -67,7 +67,7 @@ func scanAddr(subnet, host int) wire.Addr {
 func (s *scan) View() (*control.View, join.Leases) { return &s.view, s }
 
 func (s *scan) Timeline(dst []lease.Span, a netip.Addr, v lease.Position, from hop.Time) ([]lease.Span, error) {
-	party := hop.NewParty(gatewayID, hop.Gateway)
+	party := hop.NewParty(gatewayID+hop.ServiceID(a.As4()[3]), hop.Gateway)
 	if ip := a.As4(); ip[2] == 0 {
 		party = hop.NewParty(hop.ServiceID(ip[3])+256*hop.ServiceID(2-v), hop.Plain)
 	}

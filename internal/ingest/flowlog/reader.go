@@ -31,7 +31,7 @@ func (r *entryReader) entry(index uint64, visit func(batchAt, *wire.Batch) bool)
 			return false, fmt.Errorf("read entry %d: %w", index, err)
 		}
 	}
-	if len(entry) == 0 || entry[0] != batchesEntry {
+	if !hasBatches(entry) {
 		return true, nil
 	}
 	for i, b := range batchesOf(entry) {
@@ -45,14 +45,11 @@ func (r *entryReader) entry(index uint64, visit func(batchAt, *wire.Batch) bool)
 // block returns k as stage 1 reads it.
 func (r *entryReader) block(k block) join.Block {
 	read := func(visit func(*wire.Batch, join.Period) bool) (err error) {
-		skipped, more := k.Skipped, k.Flows > 0
+		more := k.Flows > 0
 		for index := k.First; more && index <= k.Last; index++ {
 			more, err = r.entry(index, func(at batchAt, b *wire.Batch) bool {
-				if len(skipped) > 0 && skipped[0] == at {
-					skipped = skipped[1:]
-					return true
-				}
-				return visit(b, join.Always)
+				period, counted := k.period(at)
+				return !counted || visit(b, period)
 			})
 		}
 		return err
@@ -68,8 +65,9 @@ func (r *entryReader) late(batches []lateBatch) join.Batches {
 				if len(rest) == 0 || rest[0].At != at {
 					return true
 				}
+				period := rest[0].period()
 				rest = rest[1:]
-				return visit(b, join.Always)
+				return visit(b, period)
 			})
 		}
 		return err

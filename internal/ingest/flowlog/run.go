@@ -1,11 +1,13 @@
 package flowlog
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -13,7 +15,7 @@ import (
 type run struct {
 	_    struct{} `cbor:",toarray"`
 	Name string
-	// Stored has the seq of every stored batch, and Late of those in the late ledger.
+	// Stored has the seq of every stored batch, and Late of those with flows in the late ledger.
 	Stored, Late stretches
 	// Pages has the checksums of the batches whose windows may not be final, by
 	// rising First. The batches of dropped pages had no flow after Forgotten.
@@ -21,6 +23,9 @@ type run struct {
 	Forgotten hop.Time
 	// LastSeq is the seq of the batch that said "last", if any.
 	LastSeq uint64
+	// Through is a seq up to which none is awaited, though some may be passed over or forgotten.
+	Through uint64
+	Watch   watch
 }
 
 // pageSeqs makes a batch cost under 5 bytes. An hour of 20,000 batches a second,
@@ -41,9 +46,17 @@ type stretch struct {
 	First, Last uint64
 	Latest      hop.Time      // Of its batches' flows.
 	StoredAt    time.Duration // The log's uptime when it last grew.
+
+	// In Stored, the seqs missing before First have been awaited since the uptime AwaitedAt,
+	// and their flows lie in Doubtful.
+	AwaitedAt time.Duration
+	Doubtful  progress.Span
+	// In Late, Closed is the time before which the batches' flows were late. It is 0 or
+	// hop.Forever for those of version 1.
+	Closed hop.Time
 }
 
-// stretches is a set of seqs, in order and with a gap between neighbours.
+// stretches is a set of seqs, in order. Neighbours have a gap between them, or differ in Closed.
 type stretches []stretch
 
 // search returns the index of the first stretch that does not end before seq.
@@ -56,27 +69,58 @@ func (s stretches) has(seq uint64) bool {
 	return i < len(s) && s[i].First <= seq
 }
 
-// with returns s with seq added, which must be new and not zero.
-func (s stretches) with(seq uint64, latest hop.Time, now time.Duration) stretches {
-	i := s.search(seq - 1)
-	if i == len(s) || s[i].First-1 > seq {
-		return slices.Insert(s, i, stretch{First: seq, Last: seq, Latest: latest, StoredAt: now})
+// with returns s with a stretch of one seq added, which must be new and not zero. A seq that
+// narrows a gap shows that the rest may yet come, so the wait for those starts again.
+func (s stretches) with(one stretch) stretches {
+	i := s.search(one.First)
+	if i < len(s) {
+		s[i].AwaitedAt = one.AwaitedAt
+		one.Doubtful.From = min(one.Doubtful.From, s[i].Doubtful.From)
 	}
-	at := &s[i]
-	at.First, at.Last, at.Latest, at.StoredAt = min(at.First, seq), max(at.Last, seq), max(at.Latest, latest), now
-	if i+1 < len(s) && s[i+1].First-1 == seq {
-		at.Last, at.Latest = s[i+1].Last, max(at.Latest, s[i+1].Latest)
+	if i > 0 && s[i-1].join(one) {
+		i--
+	} else {
+		s = slices.Insert(s, i, one)
+	}
+	if i+1 < len(s) && s[i].join(s[i+1]) {
 		return slices.Delete(s, i+1, i+2)
 	}
 	return s
 }
 
-// unbroken returns the stretch up to the first missing seq.
-func (r *run) unbroken() stretch {
-	if len(r.Stored) > 0 && r.Stored[0].First == 1 {
-		return r.Stored[0]
+// join extends s by next, if that follows it directly and is alike.
+func (s *stretch) join(next stretch) bool {
+	if s.Last+1 != next.First || s.Closed != next.Closed {
+		return false
 	}
-	return stretch{}
+	s.Last, s.Latest, s.StoredAt = next.Last, max(s.Latest, next.Latest), max(s.StoredAt, next.StoredAt)
+	return true
+}
+
+// unbroken returns the stretch that ends at the first seq that is awaited.
+func (r *run) unbroken() stretch {
+	i := r.Stored.search(r.Through)
+	if i < len(r.Stored) && r.Stored[i].First-1 <= r.Through {
+		return r.Stored[i]
+	}
+	return stretch{Last: r.Through}
+}
+
+// broken reports whether a seq is awaited that a stored one comes after.
+func (r *run) broken() bool {
+	return len(r.Stored) > 0 && r.Stored[len(r.Stored)-1].Last > r.unbroken().Last
+}
+
+// passOver stops awaiting the first missing seqs, if they have been awaited since the uptime
+// deadline, and returns the stretch after them.
+func (r *run) passOver(deadline time.Duration) (next stretch, overdue bool) {
+	r.Through = r.unbroken().Last
+	i := sort.Search(len(r.Stored), func(i int) bool { return r.Stored[i].First > r.Through })
+	if i == len(r.Stored) || r.Stored[i].AwaitedAt > deadline {
+		return stretch{}, false
+	}
+	r.Through = r.Stored[i].Last
+	return r.Stored[i], true
 }
 
 func (r *run) findPage(seq uint64) (int, bool) {
@@ -88,26 +132,30 @@ func (r *run) findPage(seq uint64) (int, bool) {
 	return i, i < len(r.Pages) && r.Pages[i].First == first
 }
 
-// repeated gives the verdict on a batch whose name is already stored.
-func (r *run) repeated(b *wire.Batch) verdict {
+// repeated gives the fate of a batch whose name is already stored.
+func (r *run) repeated(b *wire.Batch) fate {
 	same := hop.Time(b.Latest) <= r.Forgotten
 	if i, ok := r.findPage(b.Seq); ok && r.Pages[i].Have>>(b.Seq%pageSeqs)&1 == 1 {
 		same = r.Pages[i].Sums[b.Seq%pageSeqs] == b.Checksum()
 	}
 	switch {
 	case !same:
-		return conflict
-	case r.Late.has(b.Seq):
-		return lateAgain
+		return fate{verdict: conflict}
+	case !r.Late.has(b.Seq):
+		return fate{verdict: duplicate}
 	}
-	return duplicate
+	closed := cmp.Or(r.Late[r.Late.search(b.Seq)].Closed, hop.Forever)
+	if closed == hop.Forever { // All of it was late.
+		closed = hop.Time(b.Latest).Window().End()
+	}
+	return fate{verdict: lateAgain, closed: closed}
 }
 
-func (r *run) store(b *wire.Batch, isLate bool, now time.Duration) {
+func (r *run) store(b *wire.Batch, f fate, doubtful progress.Span, now time.Duration) {
 	latest := hop.Time(b.Latest)
-	r.Stored = r.Stored.with(b.Seq, latest, now)
-	if isLate {
-		r.Late = r.Late.with(b.Seq, latest, now)
+	r.Stored = r.Stored.with(stretch{First: b.Seq, Last: b.Seq, Latest: latest, StoredAt: now, AwaitedAt: now, Doubtful: doubtful})
+	if f.verdict == late {
+		r.Late = r.Late.with(stretch{First: b.Seq, Last: b.Seq, Closed: f.closed})
 	}
 	if b.Last {
 		r.LastSeq = b.Seq

@@ -59,10 +59,11 @@ func (s *state) adopt(h *handover) {
 		s.Owned[slot] = true
 	}
 	for _, src := range h.Sources {
-		src.AdvancedAt += s.Uptime - h.Uptime
+		src.Shift(s.Uptime - h.Uptime)
 		for _, r := range src.Runs {
 			for i := range r.Stored {
 				r.Stored[i].StoredAt += s.Uptime - h.Uptime
+				r.Stored[i].AwaitedAt += s.Uptime - h.Uptime
 			}
 		}
 	}
@@ -86,6 +87,7 @@ func (l *leader) outgoing(view *control.View) []control.SlotMove {
 func (l *leader) giveSlots(view *control.View) {
 	s, moves := l.m.state, l.outgoing(view)
 	switch {
+	case s.Version != version: // A taker could not tell that its sources are yet to be upgraded.
 	case len(moves) == 0:
 		if s.Giving != nil && view.LastMove >= s.Giving.ID {
 			l.commitSlots(command{Drop: s.Giving.ID})

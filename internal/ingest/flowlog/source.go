@@ -1,30 +1,28 @@
 package flowlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/wire"
 )
 
 // A source is what a log knows of one sender of flows.
 type source struct {
-	_     struct{} `cbor:",toarray"`
-	Name  string
-	State api.SourceState // Never SourceSilent, which depends on the time.
-	// Stated is the greatest complete_before, or zero if progress is inferred.
-	Stated hop.Time
-	// Newest is the latest flow of all, and Unbroken the latest before a run's
-	// first missing seq.
-	Newest, Unbroken hop.Time
-	// AdvancedAt is the log's uptime when the progress last moved.
-	AdvancedAt time.Duration
-	Clock      clockCheck
-	Runs       []run
+	Name string
+	progress.Source
+	Runs []run
+	// Accounted has the times that need no more notice of a gap between runs: those that
+	// have one, and those watched by runs that are forgotten or have no name.
+	Accounted progress.Spans `cbor:",omitempty"`
+	// Blind is the reason in its newest request.
+	Blind string `cbor:",omitempty"`
 }
 
+// run finds or adds a run. The result is valid until the next call.
 func (s *source) run(name []byte) *run {
 	for i := len(s.Runs) - 1; i >= 0; i-- {
 		if s.Runs[i].Name == string(name) {
@@ -35,78 +33,55 @@ func (s *source) run(name []byte) *run {
 	return &s.Runs[len(s.Runs)-1]
 }
 
-// take decides a batch's fate, and learns from it how far the source has come.
-func (s *source) take(b *wire.Batch, closed hop.Time, now time.Duration) verdict {
-	if b.Seq == 0 {
-		s.heartbeat(b, now)
-		return saved
-	}
-	r := s.run(b.Run)
+// take decides the fate of a batch of run r, and learns from it how far the source has
+// come. A flow before closed is late. If seqs before the batch are missing, their flows
+// are taken to lie in doubtful.
+func (s *source) take(r *run, b *wire.Batch, closed hop.Time, doubtful progress.Span, now time.Duration) fate {
+	request := progress.Request{Novelty: progress.FirstCopy, CompleteBefore: hop.Time(b.CompleteBefore), Newest: hop.Time(b.Latest)}
+	f := fate{verdict: saved}
 	if r.Stored.has(b.Seq) {
-		v := r.repeated(b)
-		if v != conflict {
-			s.state(hop.Time(b.CompleteBefore), now)
+		f, request.Novelty = r.repeated(b), progress.Repeat
+		if f.verdict == conflict {
+			return f
 		}
-		return v
-	}
-	isLate := b.Flows > 0 && hop.Time(b.Earliest) < closed
-	r.store(b, isLate, now)
-	s.Newest = max(s.Newest, hop.Time(b.Latest))
-	unbroken := r.unbroken()
-	if unbroken.Latest > s.Unbroken {
-		if s.Unbroken = unbroken.Latest; s.Stated == 0 {
-			s.AdvancedAt = now
-		}
-	}
-	s.state(hop.Time(b.CompleteBefore), now)
-	// Batches arrive in any order, so "last" waits for those numbered before it.
-	if b.Seq <= r.LastSeq && unbroken.Last >= r.LastSeq {
-		s.State = api.SourceEnded
 	} else {
-		s.enter(api.SourceActive, now)
+		if b.Flows > 0 && hop.Time(b.Earliest) < closed {
+			f = fate{verdict: late, closed: closed}
+		}
+		r.store(b, f, doubtful, now)
 	}
-	if isLate {
-		return late
-	}
-	return saved
+	r.Watch.learn(b)
+	request.Unbroken, request.Last = r.unbroken().Latest, b.Seq <= r.LastSeq && s.endedBy(r)
+	s.Hear(request, now)
+	return f
 }
 
-// heartbeat takes a request without a seq. Such a one can't be told from a delayed
-// repeat, so it revives a source that has stopped only if it states new progress.
-func (s *source) heartbeat(b *wire.Batch, now time.Duration) {
-	switch {
-	case b.Last:
-		s.State = api.SourceEnded
-	case s.State == api.SourceDeclared || hop.Time(b.CompleteBefore) > max(s.Stated, s.Newest):
-		s.enter(api.SourceActive, now)
-	}
-	s.state(hop.Time(b.CompleteBefore), now)
+// endedBy reports whether a run ends the source. Batches arrive in any order, so "last"
+// waits for those numbered before it, and says nothing of a run that began later.
+func (s *source) endedBy(r *run) bool {
+	return r.LastSeq != 0 && r.unbroken().Last >= r.LastSeq && !s.outlives(r)
 }
 
-func (s *source) state(completeBefore hop.Time, now time.Duration) {
-	if completeBefore > s.Stated {
-		s.Stated, s.AdvancedAt = completeBefore, now
-	}
+func (s *source) outlives(r *run) bool {
+	since := r.Watch.since()
+	return since != 0 && slices.ContainsFunc(s.Runs, func(later run) bool { return later.Watch.since() > since && !later.Watch.Ended })
 }
 
-func (s *source) enter(state api.SourceState, now time.Duration) {
-	if s.State != state {
-		s.State, s.AdvancedAt = state, now
+// heartbeat takes a request without a seq, of run r unless that is nil.
+func (s *source) heartbeat(r *run, b *wire.Batch, now time.Duration) {
+	request := progress.Request{CompleteBefore: hop.Time(b.CompleteBefore), Last: b.Last}
+	if r != nil {
+		r.Watch.learn(b)
+		request.Last = b.Last && !s.outlives(r)
 	}
+	if s.Stopped() && request.CompleteBefore <= s.Newest {
+		request.Novelty = progress.Repeat // It may well be older than the batch that stopped the source.
+	}
+	s.Hear(request, now)
 }
 
-func (s *source) stopped() bool { return s.State == api.SourceEnded || s.State == api.SourceRetired }
-
-// progress returns the time before which the source has no more flows to send.
-func (s *source) progress(clock hop.Time, slack time.Duration) hop.Time {
-	switch {
-	case s.State == api.SourceEnded && s.Newest > 0:
-		return max(s.Stated, s.Newest.Window().End())
-	case s.Stated > 0:
-		return s.Stated
-	}
-	return max(0, min(s.Unbroken, clock).Add(-slack))
-}
+// reached returns the time up to which the source has reported, or 0.
+func (s *source) reached() hop.Time { return cmp.Or(s.Stated, s.Newest) }
 
 func (s *source) clone() *source {
 	c := *s

@@ -1,29 +1,28 @@
 package flowlog
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/piece"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
 
-// maxNotices is how many notices a log keeps for its reports. Past it, the one about
-// the oldest windows goes. Control keeps them for good.
-const maxNotices = 16
+// maxNotices bounds the notices that wait for control to take them. Beyond it they are
+// blurred, which marks more windows and never fewer.
+const maxNotices = 256
 
 // state is what a flow log replicates. It does no I/O, and changes only by entries.
 type state struct {
+	// Version is 0 until the first entry that is not of version 1.
+	Version  int `cbor:",omitempty"`
 	Settings control.Settings
-	// Clock is the cluster's clock at the last count. Uptime leaves out outages, and
-	// Paused is what is left of the pause that follows one.
-	Clock          hop.Time
-	Uptime, Paused time.Duration
-	// Closed is the time before which a new batch is late.
+	// The Timekeeper reads the cluster's clock at each count.
+	progress.Timekeeper
+	// Closed is the time before which a new flow is late.
 	Closed, Final hop.Time
 	// At is the newest mark that a count has used.
 	At mark
@@ -47,7 +46,9 @@ type state struct {
 	// Unfinished has the first pieces of large commands.
 	Unfinished piece.Joiner `cbor:",omitempty"`
 
-	Notices          []control.Notice
+	// Watched has the windows that the sources have watched, until those are final.
+	Watched          progress.Spans `cbor:",omitempty"`
+	Notices          control.Notices
 	Flows, LateFlows uint64
 }
 
@@ -77,7 +78,7 @@ func (s *state) reindex() {
 func (s *state) source(name []byte) *source {
 	found, known := s.byName[string(name)]
 	if !known {
-		found.source = &source{Name: string(name), State: api.SourceDeclared, AdvancedAt: s.Uptime}
+		found.source = &source{Name: string(name), Source: progress.New(s.Uptime)}
 		found.slot = wire.Slot(found.Name)
 	}
 	if !s.Owned[found.slot] {
@@ -99,60 +100,8 @@ func (s *state) dropSources(drop func(*source) bool) {
 	})
 }
 
-// applyBatches decides the fate of each batch in an entry.
-func (s *state) applyBatches(index uint64, entry []byte) []verdict {
-	verdicts := make([]verdict, 0, 128)
-	for i, b := range batchesOf(entry) {
-		at, v := batchAt{Entry: index, Batch: i}, s.applyBatch(b, clockOf(entry))
-		if s.Open.add(at, b, v); v == late {
-			s.Ledger = append(s.Ledger, lateBatch{At: at, Latest: hop.Time(b.Latest), Flows: int64(b.Flows)})
-		}
-		verdicts = append(verdicts, v)
-	}
-	return verdicts
-}
-
-func (s *state) applyBatch(b *wire.Batch, clock hop.Time) verdict {
-	src := s.source(b.Source)
-	if src == nil {
-		return misplaced
-	}
-	reached := cmp.Or(src.Stated, src.Newest)
-	v := src.take(b, s.Closed, s.Uptime)
-	s.judgeClock(src, b, v == saved || v == late, clock)
-	switch v {
-	case saved:
-		s.Flows += uint64(b.Flows)
-	case late:
-		s.LateFlows += uint64(b.Flows)
-	default:
-		return v
-	}
-	from, to := hop.Time(b.Earliest), hop.Time(b.Latest)
-	if b.Lost > 0 { // They went missing at some time since the source last reported.
-		to = cmp.Or(max(to, hop.Time(b.CompleteBefore)), clock)
-		s.note(control.FlowsLost, b.Source, min(cmp.Or(from, to), cmp.Or(reached, to)), to)
-	}
-	return v
-}
-
-func (s *state) note(code control.NoticeCode, name []byte, from, to hop.Time) {
-	from, to = from.Floor(), to.Window().End()
-	for i := range s.Notices {
-		if n := &s.Notices[i]; n.Code == code && from <= n.To && to >= n.From && n.To >= s.Closed {
-			n.From, n.To = min(n.From, from), max(n.To, to)
-			if n.Source != string(name) {
-				n.Source = ""
-			}
-			return
-		}
-	}
-	s.Notices = append(s.Notices, control.Notice{Code: code, Source: string(name), From: from, To: to})
-	if len(s.Notices) > maxNotices {
-		oldest := slices.Index(s.Notices, slices.MinFunc(s.Notices, func(a, b control.Notice) int { return cmp.Compare(a.To, b.To) }))
-		s.Notices = slices.Delete(s.Notices, oldest, oldest+1)
-	}
-}
+// note keeps a notice until a count says that control has it.
+func (s *state) note(n control.Notice) { s.Notices = s.Notices.With(n).Within(maxNotices) }
 
 func (s *state) changeSource(c *api.SourceChange) *api.Error {
 	_, known := s.byName[c.Name]
@@ -162,25 +111,17 @@ func (s *state) changeSource(c *api.SourceChange) *api.Error {
 	case c.Action == api.Retire && !known:
 		return api.Errorf(api.CodeNotFound, "no flow source is named %q", c.Name)
 	}
-	switch src := s.source([]byte(c.Name)); {
+	src := s.source([]byte(c.Name))
+	switch {
 	case c.Action == api.Retire:
-		src.enter(api.SourceRetired, s.Uptime)
-	case src.stopped():
-		src.enter(api.SourceDeclared, s.Uptime)
+		src.Retire()
+		src.AdvancedAt = s.Uptime // It stays listed for as long as one that was at work until now.
+	case s.Version == version:
+		src.Declare(s.Uptime)
+	default:
+		s.declareV1(src)
 	}
 	return nil
-}
-
-// forget drops what the sources no longer need, and the sources that are long gone.
-func (s *state) forget(expiry hop.Time) {
-	longAgo := s.Uptime - s.Settings.DuplicateMemory
-	s.dropSources(func(src *source) bool {
-		for i := range src.Runs {
-			src.Runs[i].forget(s.Final, expiry, longAgo)
-		}
-		src.Runs = slices.DeleteFunc(src.Runs, func(r run) bool { return len(r.Stored) == 0 })
-		return len(src.Runs) == 0 && src.AdvancedAt < longAgo
-	})
 }
 
 // clone returns a copy that later entries do not change. It can only be encoded.
@@ -190,7 +131,7 @@ func (s *state) clone() *state {
 	for i, src := range s.Sources {
 		c.Sources[i] = src.clone()
 	}
-	c.Blocks, c.Pending, c.Notices = slices.Clone(s.Blocks), slices.Clone(s.Pending), slices.Clone(s.Notices)
+	c.Blocks, c.Pending = slices.Clone(s.Blocks), slices.Clone(s.Pending)
 	c.Ledger, c.Unfinished = slices.Clone(s.Ledger), s.Unfinished.Clone()
 	return &c
 }

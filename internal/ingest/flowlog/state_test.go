@@ -1,7 +1,9 @@
 package flowlog
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +25,8 @@ type incident struct {
 	index uint64
 	clock int
 	view  countCommand
+	// version1 makes the entries those of release 0.2.0.
+	version1 bool
 }
 
 func newIncident(t *testing.T, log int) *incident {
@@ -32,7 +36,7 @@ func newIncident(t *testing.T, log int) *incident {
 	return c
 }
 
-func (c *incident) send(h wire.Header, want verdict, seconds ...int) {
+func (c *incident) send(h wire.Header, want verdict, seconds ...int) fate {
 	c.Helper()
 	var flows []wire.Flow
 	for _, s := range seconds {
@@ -40,10 +44,15 @@ func (c *incident) send(h wire.Header, want verdict, seconds ...int) {
 	}
 	entry := wire.AppendFrame(make([]byte, batchesAt), new(wire.Encoder).Append(nil, h, flows))
 	stampBatches(entry, at(c.clock))
-	c.index++
-	if got := c.applyBatches(c.index, entry)[0]; got != want {
-		c.Fatalf("batch %+v got verdict %d, want %d", h, got, want)
+	if c.version1 {
+		entry[0] = batchesEntryV1
 	}
+	c.index++
+	got, _ := nextFate(c.applyBatches(c.index, entry))
+	if got.verdict != want {
+		c.Fatalf("batch %+v got verdict %d, want %d", h, got.verdict, want)
+	}
+	return got
 }
 
 func (c *incident) pass(seconds int, down bool) {
@@ -56,6 +65,9 @@ func (c *incident) pass(seconds int, down bool) {
 	for range seconds {
 		c.clock++
 		c.view.Clock, c.view.Down, c.view.Delivered = at(c.clock), down, c.lastStep().Number
+		if !c.version1 {
+			c.upgrade()
+		}
 		c.count(&c.view)
 	}
 }
@@ -65,6 +77,23 @@ func (c *incident) closeTo(seconds, want int) {
 	c.view.CloseBefore = at(seconds)
 	if c.pass(1, false); c.Closed != at(want) {
 		c.Fatalf("closed before %v, want %v", c.Closed.UTC(), at(want).UTC())
+	}
+}
+
+func describe(notices []control.Notice) string {
+	var lines []string
+	for _, n := range notices {
+		line := fmt.Sprintf("%s %s %d-%d %s", n.Code, n.Source, (n.From-at(0))/1e9, (n.To-at(0))/1e9, n.Detail)
+		lines = append(lines, strings.Join(strings.Fields(line), " "))
+	}
+	return strings.Join(lines, ", ")
+}
+
+// wantNotices compares the notices for good that the log reports.
+func (c *incident) wantNotices(want string) {
+	c.Helper()
+	if got := describe(c.summarize().Notices); got != want {
+		c.Fatalf("the notices are %q, want %q", got, want)
 	}
 }
 
@@ -103,36 +132,6 @@ func TestAReusedNameConflictsEvenAfterTheFirstBatchIsFinal(t *testing.T) {
 	c.closeTo(50, 50)
 	c.send(batch("a", 1), duplicate, 5)
 	c.send(batch("a", 1), conflict, 55)
-}
-
-func TestABatchForAClosedWindowIsLateOnceAndWhole(t *testing.T) {
-	c := newIncident(t, 0)
-	c.send(stating(batch("a", 1), 25), saved, 5)
-	c.closeTo(90, 20)
-	c.send(batch("b", 1), late, 19, 21)
-	c.send(batch("b", 1), lateAgain, 19, 21)
-	if c.Flows != 1 || c.LateFlows != 2 {
-		t.Fatalf("%d flows and %d late, want 1 and 2", c.Flows, c.LateFlows)
-	}
-}
-
-// A late batch may reach into windows whose leases are still on their way.
-func TestLateFlowsAreCountedOnlyOnceTheirLeasesAreFixed(t *testing.T) {
-	c := newIncident(t, 0)
-	c.send(stating(batch("a", 1), 25), saved)
-	c.view.At = mark{Position: 1, Fixed: at(20)}
-	c.closeTo(20, 20)
-	c.send(batch("b", 1), late, 19, 30)
-	for _, fixed := range []int{20, 30, 40} {
-		c.view.At.Fixed = at(fixed)
-		c.pass(1, false)
-		if counted := len(c.lastStep().Late) > 0; counted != (fixed == 40) || c.firstNeeded() != c.index {
-			t.Fatalf("with leases fixed before %d: step %+v, and the log is kept from entry %d", fixed, c.lastStep(), c.firstNeeded())
-		}
-	}
-	if c.pass(1, false); len(c.lastStep().Late) > 0 || c.firstNeeded() != 0 {
-		t.Fatalf("after the late flows were counted: step %+v, and the log is kept from entry %d", c.lastStep(), c.firstNeeded())
-	}
 }
 
 func TestInferredProgressAndLastWaitForAMissingSeq(t *testing.T) {
@@ -216,52 +215,9 @@ func (s *state) handoverWithIndex() *handover {
 	return s.handover(*s.Giving)
 }
 
-// The entries of release 0.1.0 hold the sender's own clock, and keep their rule.
-func TestOneDelayedBatchIsNotASlowClock(t *testing.T) {
-	c := newIncident(t, 0)
-	for i, behind := range []int{0, 5, 0, 5, 5} {
-		h := batch("a", uint64(i+1))
-		h.Clock = int64(at(c.clock - behind))
-		if c.send(h, saved, 5); (len(c.Notices) > 0) != (i == 4) {
-			t.Fatalf("after batch %d the notices are %v", i+1, c.Notices)
-		}
-	}
-}
-
 func TestLostFlowsMarkEveryWindowSinceTheSourceLastReported(t *testing.T) {
 	c := newIncident(t, 0)
 	c.send(stating(batch("a", 1), 12), saved, 5)
 	c.send(wire.Header{Source: "a", Run: "r", Seq: 2, Lost: 7}, saved, 55)
-	if want := (control.Notice{Code: control.FlowsLost, Source: "a", From: at(10), To: at(60)}); c.Notices[0] != want {
-		t.Fatalf("got %+v, want %+v", c.Notices, want)
-	}
-}
-
-func TestALateBatchDoesNotWaitForOneThatCameWithIt(t *testing.T) {
-	c := newIncident(t, 0)
-	c.view.At = mark{Position: 1, Fixed: at(20)}
-	c.send(stating(batch("a", 1), 20), saved)
-	c.closeTo(20, 20)
-	c.send(batch("b", 1), late, 19, 21)
-	c.send(batch("b", 2), late, 19)
-	if c.pass(1, false); len(c.lastStep().Late) != 1 || c.lastStep().Late[0].At.Entry != c.index {
-		t.Fatalf("attributed %+v, want only the batch that ends before 20 s", c.lastStep().Late)
-	}
-}
-
-func TestLateBatchesDoNotCrowdOutALiveNotice(t *testing.T) {
-	c := newIncident(t, 0)
-	c.send(stating(batch("a", 1), 900), saved)
-	c.closeTo(900, 900)
-	lossy := batch("a", 2)
-	lossy.Lost = 1
-	c.send(lossy, saved, 950)
-	for seq := range uint64(2 * maxNotices) {
-		slow := batch("b", seq+1)
-		slow.Clock = int64(at(100))
-		c.send(slow, late, 100)
-	}
-	if len(c.Notices) != maxNotices || c.Notices[0].Code != control.FlowsLost {
-		t.Errorf("the notices are %+v", c.Notices)
-	}
+	c.wantNotices("flows_lost a 10-60")
 }

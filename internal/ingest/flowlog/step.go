@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -60,17 +62,18 @@ func (s *state) count(c *countCommand) bool {
 		return false
 	}
 	s.Settings, s.At = c.Settings, c.At
-	uptime := s.Uptime
-	s.passTime(c.Clock, c.Down)
+	s.Notices = s.Notices.Without(func(n control.Notice) bool { return slices.Contains(c.Noted, n) })
+	s.Pass(c.Clock, c.Down, progress.Outages{Gap: outageGap, MaxPause: s.Settings.OutagePause})
 	s.deliver(c.Delivered)
 	if last := s.lastStep(); last.Number > 0 && c.Shards > last.Shards {
 		s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Shards: c.Shards, Widens: true})
 		return true
 	}
-	if c.CloseBefore > s.Closed && (s.Paused == 0 || c.Giving) {
-		s.Closed = max(s.Closed, min(c.CloseBefore, s.summarize().Hold(c.SkipSilent).Floor()))
+	if s.Version == version {
+		s.follow(c)
+	} else {
+		s.followV1(c)
 	}
-	s.ageDoubts(s.Uptime - uptime)
 	if c.Final > s.Final {
 		s.Final = c.Final
 		s.forget(c.Expiry)
@@ -115,18 +118,6 @@ func (s *state) record(next step) {
 		}
 	}
 	s.Pending = append(s.Pending, next)
-}
-
-// passTime books the time since the last count as uptime or as an outage.
-func (s *state) passTime(clock hop.Time, down bool) {
-	switch gap := time.Duration(max(0, clock-s.Clock)); {
-	case s.Clock == 0:
-	case down || gap > outageGap:
-		s.Paused = min(s.Paused+gap, s.Settings.OutagePause)
-	default:
-		s.Uptime, s.Paused = s.Uptime+gap, max(0, s.Paused-gap)
-	}
-	s.Clock = clock
 }
 
 func (s *state) deliver(number uint64) {

@@ -5,41 +5,31 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 // namedBehind is how many of the sources that hold the most a report names, of each standing.
 const namedBehind = 3
 
-func (s *state) progress(src *source) hop.Time { return src.progress(s.Clock, s.Settings.Slack) }
-
 // summarize returns the part of a report that sums up the sources.
 func (s *state) summarize() *control.Report {
-	r := &control.Report{HoldAll: hop.Forever, HoldLive: hop.Forever, SkippedFrom: hop.Forever}
+	r := &control.Report{
+		HoldAll: hop.Forever, HoldLive: hop.Forever, WatchingFrom: hop.Forever,
+		Onsets: progress.Onsets{}, Watched: s.Watched, Notices: s.Notices,
+	}
 	var behind [control.Standings][]*source
 	for _, src := range s.Sources {
-		progress, idle := s.progress(src), s.Uptime-src.AdvancedAt
-		r.Furthest = max(r.Furthest, progress)
-		switch {
-		case src.stopped():
-			continue
-		case idle >= s.Settings.MassSilence:
-			r.Abandoned++
-			r.SkippedFrom = min(r.SkippedFrom, progress)
-			continue
-		case idle >= s.Settings.Silence:
-			r.Silent++
-			r.SkippedFrom = min(r.SkippedFrom, progress)
-		default:
-			r.HoldLive = min(r.HoldLive, progress)
+		r.Furthest = max(r.Furthest, src.Progress)
+		for _, gap := range src.gaps() {
+			r.Gaps = r.Gaps.With(control.NewNotice(control.FlowsLost, src.Name, gap)).Within(control.MaxGaps)
 		}
-		if idle >= s.Settings.Silence/2 {
-			r.Quiet++
+		liveness := src.Liveness(s.Uptime, s.patience())
+		if liveness != progress.Stopped {
+			s.tally(r, src, liveness)
+			alike := &behind[control.StandingOf(liveness >= progress.Silent, src.Stated > 0)]
+			*alike = rank(*alike, src)
 		}
-		r.Sources++
-		r.HoldAll = min(r.HoldAll, progress)
-		alike := &behind[control.StandingOf(idle >= s.Settings.Silence, src.Stated > 0)]
-		*alike = s.rank(*alike, src, progress)
 	}
 	for _, src := range slices.Concat(behind[:]...) {
 		r.Behind = append(r.Behind, s.describe(src))
@@ -47,10 +37,32 @@ func (s *state) summarize() *control.Report {
 	return r
 }
 
+// tally counts a source that has not stopped.
+func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness) {
+	if liveness == progress.PassedOver {
+		r.Abandoned++
+		return
+	}
+	r.Sources++
+	r.HoldAll = min(r.HoldAll, src.Progress)
+	if liveness >= progress.Stuck {
+		r.Quiet++
+		r.Onsets.Add(s.Uptime-src.AdvancedAt, s.patience())
+	}
+	if liveness == progress.Silent {
+		r.Silent++
+		return
+	}
+	r.HoldLive = min(r.HoldLive, src.Progress)
+	if src.State == api.SourceActive {
+		r.WatchingFrom = min(r.WatchingFrom, max(src.watchingFrom(), s.Closed).Floor())
+	}
+}
+
 // rank puts src among the few sources with the least progress, if it is one of them.
-func (s *state) rank(behind []*source, src *source, progress hop.Time) []*source {
+func rank(behind []*source, src *source) []*source {
 	at := len(behind)
-	for at > 0 && progress < s.progress(behind[at-1]) {
+	for at > 0 && src.Progress < behind[at-1].Progress {
 		at--
 	}
 	if at == namedBehind {
@@ -61,13 +73,16 @@ func (s *state) rank(behind []*source, src *source, progress hop.Time) []*source
 }
 
 func (s *state) describe(src *source) api.Source {
-	idle := s.Uptime - src.AdvancedAt
-	d := api.Source{
-		Name: src.Name, Kind: api.FlowSource, State: src.State,
-		Progress: s.progress(src).UTC(), Stated: src.Stated > 0, IdleSeconds: idle.Seconds(),
+	d := src.Describe(src.Name, api.FlowSource, s.Uptime)
+	if s.Version != version {
+		d.Progress = s.progressV1(src).UTC()
 	}
-	if !src.stopped() && idle >= s.Settings.Silence {
+	switch src.Liveness(s.Uptime, s.patience()) {
+	case progress.Advancing, progress.Stuck:
+		d.Blind = src.Blind
+	case progress.Silent, progress.PassedOver:
 		d.State = api.SourceSilent
+	case progress.Stopped:
 	}
 	return d
 }

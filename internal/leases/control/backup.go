@@ -1,8 +1,6 @@
 package control
 
 import (
-	"time"
-
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 )
@@ -16,7 +14,8 @@ func EncodeBarrier() []byte { return entry{Barrier: true}.encode() }
 func (m *Machine) Cut(final hop.Time) replica.Snapshot {
 	c := core{state: m.core.state, table: m.core.table}
 	c.CloseBefore, c.FinalBefore, c.Restored = final, final, true
-	c.version1, c.Active, c.Fleet, c.Mute = version1{}, nil, Report{}, nil
+	c.Watched, c.Unsurveyed = c.Watched.Within(0, final), min(c.Unsurveyed, final)
+	c.Logs, c.Active, c.Fleet, c.Mute = nil, nil, Report{WatchingFrom: hop.Forever}, nil
 	c.Slots, c.Moving, c.Moves, c.Round = nil, nil, 0, round{}
 	write, files := c.snapshot()
 	return replica.Snapshot{Write: write, Files: files}
@@ -26,6 +25,6 @@ func (m *Machine) Cut(final hop.Time) replica.Snapshot {
 // is marked, so that windows whose flows went to the old cluster are no false all-clear.
 func (c *core) resume(now hop.Time) {
 	c.Restored = false
-	c.OutagePause = min(c.OutagePause+time.Duration(max(0, now-c.Clock)), c.Settings.OutagePause)
-	c.Notices = c.Notices.with(Notice{Code: Restored, From: c.FinalBefore, To: now})
+	c.Pass(now, true, c.outages())
+	c.note(Notice{Code: Restored, From: c.FinalBefore, To: now})
 }

@@ -70,8 +70,8 @@ func (b *balancer) rate(slot int) float64 {
 
 // plan returns the moves that should begin now, or nil.
 func (b *balancer) plan(s *state, logs []logState, now hop.Time) *plan {
-	elapsed := s.Served - cmp.Or(b.at, s.Served)
-	b.at = s.Served
+	elapsed := s.Uptime - cmp.Or(b.at, s.Uptime)
+	b.at = s.Uptime
 	spread, ok := b.survey(s, logs, now)
 	if !ok || len(s.Moving) > 0 {
 		return nil
@@ -80,7 +80,7 @@ func (b *balancer) plan(s *state, logs []logState, now hop.Time) *plan {
 	if b.strain += off * elapsed.Seconds(); off == 0 {
 		b.strain = 0
 	}
-	if b.strain < patienceFlows && !empty && !b.unfinished || s.Served < s.MovedAt+moveSpacing {
+	if b.strain < patienceFlows && !empty && !b.unfinished || s.Uptime < s.MovedAt+moveSpacing {
 		return nil
 	}
 	moves, whole := spread.even(s.Moves + 1)

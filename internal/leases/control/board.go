@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 )
 
 // muteAfter is how long a flow log may go without a report before answers say so.
@@ -14,26 +15,20 @@ const muteAfter = 5 * time.Second
 type logState struct {
 	// Active is set once its Report counts.
 	Active bool
-	// Report is the newest, without its notices.
+	// Report is the newest.
 	Report Report
 	// ReportedAt is the cluster's clock when it came, or 0 if none has.
 	ReportedAt hop.Time
 }
 
-// take keeps r unless it is out of date, and adds its notices to marks.
-func (l *logState) take(r *Report, now hop.Time, s *state, marks *notices) bool {
+// take keeps r unless it is out of date.
+func (l *logState) take(r *Report, now hop.Time, s *state) bool {
 	old := &l.Report
 	if r.Step < old.Step || r.Step == old.Step && r.Seen < old.Seen {
 		return false
 	}
 	r.Settled = max(old.Settled, min(r.Settled, s.FixedBefore)).Floor()
 	r.Closed = max(old.Closed, min(r.Closed, s.CloseBefore)).Floor()
-	for _, n := range r.Notices {
-		*marks = marks.with(n)
-	}
-	// A log that held back for a source may pass it over later than the others did.
-	*marks = marks.withSkipped(r.SkippedFrom, max(old.Closed, s.FinalBefore), r.Closed)
-	r.Notices = nil
 	*l = logState{Active: true, Report: *r, ReportedAt: now}
 	return true
 }
@@ -57,8 +52,8 @@ type board struct {
 	logs  []logState
 	// since is the clock of the last tick before this leader's.
 	since hop.Time
-	// notices has those that may not be logged yet.
-	notices  notices
+	// surveyed is the result of this leader's survey, once it has one.
+	surveyed *survey
 	balancer balancer
 }
 
@@ -69,10 +64,15 @@ type digest struct {
 	Fleet   *Report  `cbor:"1,keyasint,omitempty"`
 	Joined  []uint16 `cbor:"2,keyasint,omitempty"`
 	Mute    []uint16 `cbor:"3,keyasint,omitempty"`
-	Notices []Notice `cbor:"4,keyasint,omitempty"`
+	Notices Notices  `cbor:"4,keyasint,omitempty"`
 	// Done lists the slot moves that have ended, and Plan has the next.
 	Done []arrival `cbor:"5,keyasint,omitempty"`
 	Plan *plan     `cbor:"6,keyasint,omitempty"`
+	// SharedFault goes with Fleet, and says that silent sources are to be awaited.
+	SharedFault bool `cbor:"7,keyasint,omitempty"`
+	// Watched, like Notices, has only what the state lacks.
+	Watched progress.Spans `cbor:"8,keyasint,omitempty"`
+	Survey  *survey        `cbor:"9,keyasint,omitempty"`
 }
 
 func newBoard(s *state) *board { return &board{state: s, since: s.Clock} }
@@ -83,7 +83,8 @@ func (b *board) grow() {
 }
 
 func (b *board) take(r *Report, load Load, now hop.Time) {
-	if b.grow(); int(r.Log) < len(b.logs) && b.logs[r.Log].take(r, now, b.state, &b.notices) {
+	b.grow()
+	if int(r.Log) < len(b.logs) && b.logs[r.Log].take(r, now, b.state) {
 		b.balancer.measure(r.Log, load, b.state.Slots)
 	}
 }
@@ -102,8 +103,8 @@ func (b *board) arrivals() (done []arrival) {
 // digest returns what a tick at now is to bring into the log.
 func (b *board) digest(now hop.Time) digest {
 	s := b.state
-	b.notices = slices.DeleteFunc(b.notices.since(s.Settings.ExpiredBefore(s.FinalBefore)), s.Notices.cover)
-	d := digest{Notices: b.notices, Done: b.arrivals()}
+	d := digest{Done: b.arrivals()}
+	b.addNews(&d)
 	whole := s.started()
 	var joined []uint16
 	for n := range uint16(len(b.logs)) {
@@ -120,8 +121,44 @@ func (b *board) digest(now hop.Time) digest {
 	if whole {
 		fleet := sumLogs(b.logs)
 		d.Fleet, d.Joined, d.Plan = &fleet, joined, b.balancer.plan(s, b.logs, now)
+		d.SharedFault = b.onsets().SharedFault(fleet.Sources)
 	}
 	return d
+}
+
+// addNews gives d what the newest reports have and the state lacks. A log repeats its
+// notices until it sees them in a view, and its watched windows until they are final, so
+// neither a lost tick nor a new leader loses any. They are in the same tick as the closing
+// that they came with, so no window is final without them.
+func (b *board) addNews(d *digest) {
+	s := b.state
+	expired := s.Settings.ExpiredBefore(s.FinalBefore)
+	for i := range b.logs {
+		r := &b.logs[i].Report
+		for _, n := range r.Notices {
+			if n.To > expired && !s.Notices.Cover(n) {
+				d.Notices = d.Notices.With(n)
+			}
+		}
+		for _, span := range r.Watched {
+			if !s.Watched.Cover(span) {
+				d.Watched = d.Watched.With(span)
+			}
+		}
+	}
+	if s.Unsurveyed > 0 {
+		d.Survey = b.surveyed
+	}
+}
+
+func (b *board) onsets() progress.Onsets {
+	all := progress.Onsets{}
+	for i := range b.logs {
+		for step, sources := range b.logs[i].Report.Onsets {
+			all[step] += sources
+		}
+	}
+	return all
 }
 
 // lastHeard gives a log that was reporting to the leader before the benefit of the doubt.
@@ -135,10 +172,16 @@ func (b *board) lastHeard(log uint16) hop.Time {
 // absorb applies a digest.
 func (c *core) absorb(d *digest) {
 	for _, n := range d.Notices {
-		c.Notices = c.Notices.with(n)
+		c.note(n)
 	}
-	if c.Mute = d.Mute; d.Fleet != nil {
-		c.Fleet = *d.Fleet
+	c.watch(d.Watched)
+	if d.Survey != nil {
+		c.watch(d.Survey.Watched)
+		c.Unsurveyed = 0
+	}
+	c.Mute = d.Mute
+	if d.Fleet != nil {
+		c.Fleet, c.SkipSilent = *d.Fleet, !d.SharedFault
 	}
 	for _, log := range d.Joined {
 		c.activate(log)

@@ -14,7 +14,7 @@ func TestNewLeaderKeepsTheLastSumUntilEveryLogHasReported(t *testing.T) {
 	s.states("a", 900)
 	s.probes(0, 50, 900)
 	s.probes(2, 50, 900)
-	s.silence(2, 2, 505)
+	s.silence(2, 3, 505)
 	s.want(900, 500)
 
 	s.board = newBoard(&s.state)
@@ -22,7 +22,7 @@ func TestNewLeaderKeepsTheLastSumUntilEveryLogHasReported(t *testing.T) {
 		s.now++
 		s.hear(s.nextReport(0))
 		s.hear(s.nextReport(1))
-		if v := s.view(); v.Fleet.Silent != 2 || v.CloseBefore != sec(500) || slices.Equal(v.Mute, []uint16{2}) != (second >= 5) {
+		if v := s.view(); v.Fleet.Silent != 3 || v.CloseBefore != sec(500) || slices.Equal(v.Mute, []uint16{2}) != (second >= 5) {
 			t.Fatalf("after %d s without log 2, logs %v are mute, and the fleet is %+v", second+1, v.Mute, v.Fleet)
 		}
 	}
@@ -75,8 +75,8 @@ func TestLogsWatermarksNeitherRetreatNorPassWhatControlAllows(t *testing.T) {
 }
 
 func TestSumIsAsFarAsTheSlowestLog(t *testing.T) {
-	ahead := &Report{Seen: 9, OldestPosition: 9, Settled: 9, Closed: 9, HoldAll: 9, HoldLive: 9, SkippedFrom: 9}
-	behind := &Report{Seen: 1, OldestPosition: 2, Settled: 3, Closed: 4, HoldAll: 5, HoldLive: 6, SkippedFrom: 7}
+	ahead := &Report{Seen: 9, OldestPosition: 9, Settled: 9, Closed: 9, HoldAll: 9, HoldLive: 9, WatchingFrom: 9}
+	behind := &Report{Seen: 1, OldestPosition: 2, Settled: 3, Closed: 4, HoldAll: 5, HoldLive: 6, WatchingFrom: 7}
 	if sum := sumOf([]*Report{ahead, behind, ahead}); !reflect.DeepEqual(&sum, behind) {
 		t.Errorf("the sum is %+v", sum)
 	}
@@ -89,7 +89,7 @@ func TestNoticeOutlivesATickThatWasNotStored(t *testing.T) {
 	s.tell(r)
 	s.board.digest(sec(s.now))
 	if s.sendTick(); len(s.Notices) != 1 || len(s.board.digest(sec(s.now)).Notices) > 0 {
-		t.Errorf("the log has %v, and the leader still holds %v", s.Notices, s.board.notices)
+		t.Errorf("the log has %v, and the leader still holds %v", s.Notices, s.board.digest(sec(s.now)).Notices)
 	}
 }
 

@@ -10,13 +10,14 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
 )
 
 const (
 	// stateVersion is the format of the state in a snapshot. Version 1 does not state its own.
-	stateVersion = 2
+	stateVersion = 3
 	// outageGap is the longest time between ticks that is no outage: twice the idle
 	// interval.
 	outageGap = 2 * idleTickInterval
@@ -34,16 +35,12 @@ const (
 // pointers that views share are replaced, never changed.
 type state struct {
 	Version int
-	version1
+	earlier
 
 	Position lease.Position
 	Settings Settings
-	Clock    hop.Time
-	// Served is the time for which the group has been ticking, outages left out.
-	Served time.Duration
-	// OutagePause is what is left of the pause after a gap in the ticks. Flow logs
-	// keep account of their own outages.
-	OutagePause time.Duration
+	// The Timekeeper's outages are gaps in the ticks. Flow logs keep account of their own.
+	progress.Timekeeper
 	// Overdue says that a request arrived long after the last tick, so that the
 	// next tick will show an outage.
 	Overdue bool
@@ -58,16 +55,21 @@ type state struct {
 	Mute    []uint16
 	Slots   *[wire.Slots]uint16
 	Moving  []SlotMove
-	// Moves is the ID of the newest moves, and MovedAt is Served as the last one ended.
+	// Moves is the ID of the newest moves, and MovedAt is the uptime as the last one ended.
 	Moves   uint64
 	MovedAt time.Duration
 
 	Layout       hop.Layout
 	LayoutBefore hop.Time
 
-	Notices notices
+	// Watched has the windows in which the cluster had a flow source. It lacks those before
+	// Unsurveyed, which an earlier release stored, until the shards have been asked.
+	Watched    progress.Spans
+	Unsurveyed hop.Time `cbor:",omitempty"`
+
+	Notices Notices
 	Churn   churn
-	// ArchivedAt is Served as the horizon last moved.
+	// ArchivedAt is the uptime as the horizon last moved.
 	ArchivedAt time.Duration
 	// Restored is set in a backup, until the new cluster's first tick.
 	Restored bool `cbor:",omitempty"`
@@ -93,39 +95,54 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("control log entry %d: %w", at, err)
 	}
 	c.Position = at
-	var answer []byte
+	var answer *result
 	switch {
-	case e.Tick != nil:
-		c.version1 = version1{}
-		c.tick(&e.Tick.Tick)
-		c.layOut(e.Tick.Shards)
-		c.absorb(&e.Tick.Digest)
-	case e.TickV1 != nil:
-		c.tickV1(e.TickV1)
-	case e.ReportV1 != nil:
-		c.reportV1(e.ReportV1)
-	case e.Leases != nil:
-		answer = codec.Append(nil, c.leases(e.Leases))
 	case e.Barrier:
-		answer = codec.Append(nil, at)
-	case e.Source != nil:
-		answer = codec.Append(nil, result{Refusal: c.changeSource(*e.Source)})
-	case e.Setting != nil:
-		answer = codec.Append(nil, result{Refusal: c.changeSetting(*e.Setting)})
-	}
-	if c.started() {
 		c.advance()
+		return codec.Append(nil, at), nil
+	case e.Tick != nil:
+		c.upgrade()
+		c.digestTick(e.Tick)
+	case e.Leases != nil:
+		answer = c.leases(e.Leases, c.readClock)
+	case e.Source != nil:
+		answer = &result{Refusal: c.changeSource(*e.Source)}
+	case e.Setting != nil:
+		answer = &result{Refusal: c.changeSetting(*e.Setting)}
+	default:
+		answer = c.replay(e)
 	}
+	c.advance()
 	if e.TickV1 != nil {
 		c.planV1()
 	}
 	if e.tick() != nil {
+		c.reviewSources()
 		c.tidy()
 	}
-	return answer, nil
+	if answer == nil {
+		return nil, nil
+	}
+	if e.Leases != nil && answer.Refusal == nil {
+		s := c.source(e.Leases.Source)
+		answer.Fixed, answer.Progress, answer.RetiredAt = c.FixedBefore, s.Progress, s.RetiredAt
+	}
+	return codec.Append(nil, answer), nil
 }
 
 func (s *state) started() bool { return s.Slots != nil }
+
+func (s *state) outages() progress.Outages {
+	return progress.Outages{Gap: outageGap, MaxPause: s.Settings.OutagePause}
+}
+
+func (s *state) note(n Notice) { s.Notices = s.Notices.With(n) }
+
+func (c *core) digestTick(e *tickEntry) {
+	c.tick(&e.Tick)
+	c.layOut(e.Shards)
+	c.absorb(&e.Digest)
+}
 
 func (c *core) tick(t *tick) {
 	if t.Settings != nil {
@@ -134,35 +151,24 @@ func (c *core) tick(t *tick) {
 	if c.Restored {
 		c.resume(t.Clock)
 	}
-	if !c.started() {
-		c.Clock = t.Clock
-	}
 	c.addLogs(int(t.Logs), int(t.Founding))
 	c.Overdue, c.sourceList = false, nil
 
-	elapsed := time.Duration(t.Clock - c.Clock)
-	switch {
-	case elapsed < -outageGap:
-		// The clock was set back. Waiting for it to return would close windows early.
-	case elapsed < 0:
-		return // Leaders' estimates of the clock differ a little.
-	case elapsed > outageGap:
-		c.OutagePause = min(c.OutagePause+elapsed, c.Settings.OutagePause)
-	default:
-		c.Served += elapsed
-		c.OutagePause = max(0, min(c.OutagePause, c.Settings.OutagePause)-elapsed)
+	// Leaders' estimates of the clock differ a little, which is no step back.
+	if t.Clock >= c.Clock || t.Clock < c.Clock.Add(-outageGap) {
+		c.Pass(t.Clock, false, c.outages())
 	}
-	c.Clock = t.Clock
 }
 
 // tidy expires and archives what has grown old.
 func (c *core) tidy() {
 	expired := c.Settings.ExpiredBefore(c.FinalBefore)
 	c.table.Expire(expired)
-	c.Notices = c.Notices.since(expired)
+	c.Notices = c.Notices.Since(expired)
+	c.Watched = c.Watched.Since(expired)
 
 	horizon := c.FinalBefore.Add(-archiveLag)
-	if horizon < c.table.Horizon().Add(archiveStep) || c.Served < c.ArchivedAt+archiveSpacing {
+	if horizon < c.table.Horizon().Add(archiveStep) || c.Uptime < c.ArchivedAt+archiveSpacing {
 		return
 	}
 	oldest := min(c.Position, c.Fleet.OldestPosition)
@@ -170,7 +176,7 @@ func (c *core) tidy() {
 		oldest = 0 // A new log has not said what it needs.
 	}
 	c.table.Archive(horizon, oldest)
-	c.ArchivedAt = c.Served
+	c.ArchivedAt = c.Uptime
 }
 
 // view returns the state for readers, or nil before the first tick.
@@ -184,9 +190,10 @@ func (c *core) view() *View {
 	return &View{
 		Position: c.Position, Clock: c.Clock, Settings: c.Settings,
 		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
-		SkipSilent: c.SkipSilent, PausedFor: c.OutagePause,
+		SkipSilent: c.SkipSilent, PausedFor: c.Paused,
 		Active: c.Active, Fleet: c.Fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore,
+		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,
 		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock),
 	}
 }
@@ -210,9 +217,7 @@ func (c *core) restore(r io.Reader) error {
 	if err := lease.ReadSection(r, &s); err != nil {
 		return fmt.Errorf("control snapshot: %w", err)
 	}
-	if s.Version == 0 {
-		s.upgrade()
-	}
+	s.convert()
 	if s.Version != stateVersion {
 		return fmt.Errorf("control snapshot has format version %d, and this release reads up to version %d", s.Version, stateVersion)
 	}

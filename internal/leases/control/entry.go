@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -11,22 +12,25 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// An entry of the control log has exactly one of its fields.
+// An entry of the control log has exactly one of its fields. Those with a version in
+// their names were written by earlier releases, and are only replayed.
 type entry struct {
 	TickV1   *tick             `cbor:"1,keyasint,omitempty"`
 	ReportV1 *Report           `cbor:"2,keyasint,omitempty"`
-	Leases   *leaseRequest     `cbor:"3,keyasint,omitempty"`
+	LeasesV2 *leaseRequest     `cbor:"3,keyasint,omitempty"`
 	Source   *api.SourceChange `cbor:"4,keyasint,omitempty"`
 	// Barrier asks for its own position.
 	Barrier bool           `cbor:"5,keyasint,omitempty"`
-	Tick    *tickEntry     `cbor:"6,keyasint,omitempty"`
+	TickV2  *tickEntry     `cbor:"6,keyasint,omitempty"`
 	Setting *SettingChange `cbor:"7,keyasint,omitempty"`
+	Tick    *tickEntry     `cbor:"8,keyasint,omitempty"`
+	Leases  *leaseRequest  `cbor:"9,keyasint,omitempty"`
 }
 
-// tick returns the entry's tick, of either version, or nil.
+// tick returns the entry's tick, of any version, or nil.
 func (e entry) tick() *tick {
-	if e.Tick != nil {
-		return &e.Tick.Tick
+	if t := cmp.Or(e.Tick, e.TickV2); t != nil {
+		return &t.Tick
 	}
 	return e.TickV1
 }
@@ -58,12 +62,23 @@ type leaseRequest struct {
 	Now, CompleteBefore, Clock hop.Time
 	Last                       bool
 	Batch                      lease.Batch
+	Instance                   string
+}
+
+// UnmarshalCBOR also reads the requests of earlier releases, which have no Instance.
+func (r *leaseRequest) UnmarshalCBOR(data []byte) error {
+	type fields leaseRequest
+	return codec.DecodeGrown(data, (*fields)(r))
 }
 
 // A result answers a lease request or a change of source.
 type result struct {
 	TooLate []lease.Verdict `cbor:"1,keyasint,omitempty"`
 	Refusal *api.Error      `cbor:"2,keyasint,omitempty"`
+	// Fixed is FixedBefore after a lease request, and the rest are its source's.
+	Fixed     hop.Time `cbor:"3,keyasint,omitempty"`
+	Progress  hop.Time `cbor:"4,keyasint,omitempty"`
+	RetiredAt hop.Time `cbor:"5,keyasint,omitempty"`
 }
 
 func (e entry) encode() []byte { return codec.Append(nil, e) }
@@ -71,17 +86,20 @@ func (e entry) encode() []byte { return codec.Append(nil, e) }
 func decodeEntry(data []byte) (entry, error) {
 	var e entry
 	err := codec.Decode(data, &e)
-	switch t := e.tick(); {
+	t, digested, leases := e.tick(), cmp.Or(e.Tick, e.TickV2), cmp.Or(e.Leases, e.LeasesV2)
+	switch {
 	case err != nil:
 		return e, err
 	case e == entry{}:
 		return e, errors.New("its kind is unknown to this release")
 	case t != nil && (t.Founding == 0 || t.Founding > t.Logs || t.Clock <= 0):
 		return e, errors.New("a tick lacks its clock or its counts of logs")
-	case e.Tick != nil && e.Tick.Shards.Founding == 0:
+	case digested != nil && digested.Shards.Founding == 0:
 		return e, errors.New("a tick lacks its count of shards")
-	case e.Leases != nil:
-		return e, e.Leases.Batch.Check()
+	case e.Source != nil && e.Source.Action != api.Declare && e.Source.Action != api.Retire:
+		return e, errors.New("its change of source is unknown to this release")
+	case leases != nil:
+		return e, leases.Batch.Check()
 	}
 	return e, nil
 }
@@ -102,7 +120,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 		return nil, api.Errorf(api.CodeOverloaded, "this node can't check old events until it has repaired a file; try another: %v", err)
 	}
 	return entry{Leases: &leaseRequest{
-		Source: req.Source, Arrived: arrived, Last: req.Last, Batch: batch,
+		Source: req.Source, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
 	}}.encode(), nil
 }
@@ -115,6 +133,14 @@ func optionalTime(t time.Time) hop.Time {
 	return max(1, hop.At(t))
 }
 
+// givenTime undoes optionalTime.
+func givenTime(t hop.Time) time.Time {
+	if t == 0 {
+		return time.Time{}
+	}
+	return t.UTC()
+}
+
 // DecodeLeaseResult reads the result of an entry from Machine.EncodeLeases.
 func DecodeLeaseResult(data []byte) (api.LeaseResponse, *api.Error) {
 	var r result
@@ -122,6 +148,7 @@ func DecodeLeaseResult(data []byte) (api.LeaseResponse, *api.Error) {
 		r.Refusal = &api.Error{Code: api.CodeUnavailable, Message: fmt.Sprint("the control leader's answer is unreadable: ", err)}
 	}
 	response := api.LeaseResponse{TooLate: make([]api.TooLate, len(r.TooLate))}
+	response.SettledBefore, response.Progress, response.RetiredAt = givenTime(r.Fixed), givenTime(r.Progress), givenTime(r.RetiredAt)
 	for i, v := range r.TooLate {
 		response.TooLate[i] = api.TooLate{Index: v.Index, EffectiveFrom: v.From.UTC()}
 	}

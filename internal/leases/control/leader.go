@@ -19,9 +19,9 @@ const (
 // A leader is one spell of leading the control group. It hears the flow logs' reports,
 // and logs ticks. Only one tick is in flight, so a group that can't commit shows a gap.
 type leader struct {
-	m       *Machine
-	board   *board
-	ticking bool
+	m                  *Machine
+	board              *board
+	ticking, surveying bool
 	// flows is the total in the last digest. It or a lease request last changed things at
 	// busyAt, and the last tick was proposed at tickedAt, both in uptime.
 	flows            uint64
@@ -32,6 +32,7 @@ type leader struct {
 func (l *leader) run() {
 	if l.m.leader == l {
 		l.m.group.Lane().After(tickInterval, l.run)
+		l.survey()
 		l.tick()
 	}
 }
@@ -90,5 +91,6 @@ func (l *leader) idle(d *digest, now time.Duration) bool {
 		l.flows, l.busyAt = f.Flows, now
 	}
 	moves := f != nil && (f.Settled > s.SettledBefore || f.Closed > s.FinalBefore) || len(d.Done) > 0 || d.Plan != nil
+	moves = moves || len(d.Notices) > 0 || len(d.Watched) > 0
 	return now > l.busyAt+idleAfter && !moves
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -38,6 +39,9 @@ type Config struct {
 	// many the cluster was created with.
 	Shards         func() int
 	FoundingShards int
+	// Survey finds the times before a given one at which the shards have flows, in a cluster
+	// that an earlier release began. Done may be called on any lane.
+	Survey func(before hop.Time, done func(progress.Spans, error))
 	// FlowWeight is how many flows each counts as when slots are balanced, and 1 if it is 0.
 	// It lets a simulation's few flows move slots as a full load would.
 	FlowWeight int64

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -16,7 +17,7 @@ const (
 	SourcesSilent NoticeCode = "sources_silent" // Closed without a silent flow source.
 	LeaseTooLate  NoticeCode = "lease_too_late" // Settled before a lease event that might have changed them.
 	ClockSkew     NoticeCode = "clock_skew"     // A source's clock was off.
-	FlowsLost     NoticeCode = "flows_lost"     // A probe said that it missed flows.
+	FlowsLost     NoticeCode = "flows_lost"     // A probe missed flows, or was not running.
 	Restored      NoticeCode = "restored"       // Between a backup's watermark and its restore.
 
 	ProbeBlind        NoticeCode = "probe_blind"        // A probe said that it could not see all calls.
@@ -30,6 +31,20 @@ type Notice struct {
 	// Source is empty if the notice is about several.
 	Source   string
 	From, To hop.Time
+	// Detail is a blind probe's reason, or the other source of a conflict.
+	Detail string
+}
+
+// NewNotice returns a notice on the windows that s touches.
+func NewNotice(code NoticeCode, source string, s Span) Notice {
+	s = s.Windows()
+	return Notice{Code: code, Source: source, From: s.From, To: s.To}
+}
+
+// UnmarshalCBOR also reads the notices of earlier releases, which have no Detail.
+func (n *Notice) UnmarshalCBOR(data []byte) error {
+	type fields Notice
+	return codec.DecodeGrown(data, (*fields)(n))
 }
 
 // Message says what the notice means, for people.
@@ -46,89 +61,118 @@ func (n Notice) Message() string {
 		return "the cluster was restored from an earlier backup, so flows and leases that were not sent again are missing"
 	case FlowsLost:
 		return fmt.Sprintf("%s missed flows, so callers may be missing", who)
+	case ProbeBlind:
+		return fmt.Sprintf("%s could not see all calls, so callers may be missing: %s", who, cmp.Or(n.Detail, "the list of sources gives the reasons"))
+	case ConflictingLeases:
+		return fmt.Sprintf("%s and %s leased the same addresses at once, so those have no owner; if they are clusters whose "+
+			"ranges overlap, give each its own network (the agents' --cluster NAME with --local CIDR)", who, cmp.Or(n.Detail, "another"))
 	}
 	return fmt.Sprintf("%s: %s", n.Code, who)
 }
 
-// maxNotices bounds the notices of the whole retention: 24 KB to copy for each
-// change. Beyond it they are blurred, which marks more windows and never fewer.
-const maxNotices = 512
+// saysTheSame reports whether the two differ only in their windows.
+func (n Notice) saysTheSame(o Notice) bool {
+	return n.Code == o.Code && n.Source == o.Source && n.Detail == o.Detail
+}
 
-// notices are whole windows, sorted by From. Those of one code and source do not
-// touch. Views share the slice, so it is replaced and never changed.
-type notices []Notice
+// maxNotices bounds the notices of the whole retention: 64 KB to copy for each change.
+const maxNotices = 1024
 
-// with returns the notices and n. Adding a notice again changes nothing.
-func (all notices) with(n Notice) notices {
-	if n.From = max(n.From, 0); n.To <= n.From {
+// Notices are whole windows, sorted by From. No method but Since unmarks a window: where
+// there are too many they are blurred, which marks more windows and never fewer. Views and
+// snapshots share the slice, so it is replaced and never changed.
+type Notices []Notice
+
+// With returns the notices and n. Adding a notice again changes nothing.
+func (all Notices) With(n Notice) Notices {
+	windows := Span{From: n.From, To: n.To}.Windows()
+	n.From, n.To = windows.From, windows.To
+	if windows.Empty() || all.Cover(n) {
 		return all
 	}
-	n.From, n.To = n.From.Floor(), (min(n.To, hop.Forever.Floor()) - 1).Window().End()
-	if all.cover(n) {
-		return all
-	}
-	next := make(notices, 0, len(all)+1)
+	next := make(Notices, 0, len(all)+1)
 	for _, o := range all {
-		if o.From <= n.To && n.From <= o.To && o.Code == n.Code && o.Source == n.Source {
+		if o.From <= n.To && n.From <= o.To && o.saysTheSame(n) {
 			n.From, n.To = min(n.From, o.From), max(n.To, o.To)
 		} else {
 			next = append(next, o)
 		}
 	}
 	i, _ := slices.BinarySearchFunc(next, n, byFrom)
-	if next = slices.Insert(next, i, n); len(next) > maxNotices {
-		return next.blurred()
-	}
-	return next
+	return slices.Insert(next, i, n).Within(maxNotices)
 }
 
-// cover reports whether one of the notices says all that n does.
-func (all notices) cover(n Notice) bool {
+// Cover reports whether one of the notices says all that n does.
+func (all Notices) Cover(n Notice) bool {
 	return slices.ContainsFunc(all, func(o Notice) bool {
-		return o.From <= n.From && n.To <= o.To && o.Code == n.Code && (o.Source == n.Source || o.Source == "")
+		return o.From <= n.From && n.To <= o.To && (o.saysTheSame(n) || o.Code == n.Code && o.Source == "")
 	})
-}
-
-// withSkipped marks the windows in [from, to) that a source stuck at skipped lacks.
-func (all notices) withSkipped(skipped, from, to hop.Time) notices {
-	return all.with(Notice{Code: SourcesSilent, From: max(from, skipped), To: to})
 }
 
 func byFrom(a, b Notice) int { return cmp.Compare(a.From, b.From) }
 
-// blurred merges the commonest code's notices until at most half of them are left.
-// It drops their sources first, and then bridges ever wider gaps.
-func (all notices) blurred() notices {
-	counts, code := map[NoticeCode]int{}, NoticeCode("")
+// Within returns the notices, blurred until there are at most limit, or one of each code.
+func (all Notices) Within(limit int) Notices {
+	for len(all) > limit {
+		code, count := all.commonest()
+		if count == 1 {
+			break
+		}
+		all = all.blurred(code, max(2, count/2))
+	}
+	return all
+}
+
+func (all Notices) commonest() (code NoticeCode, count int) {
+	counts := map[NoticeCode]int{}
 	for _, n := range all {
-		if counts[n.Code]++; counts[n.Code] > counts[code] {
-			code = n.Code
+		counts[n.Code]++
+		if counts[n.Code] > count {
+			code, count = n.Code, counts[n.Code]
 		}
 	}
+	return code, count
+}
+
+// blurred merges the oldest count notices of a code into at most half as many. It drops
+// their sources first, and then bridges ever wider gaps. The newer ones, which live answers
+// show, stay exact.
+func (all Notices) blurred(code NoticeCode, count int) Notices {
 	for gap := hop.Time(0); ; gap = 2*min(gap, hop.Forever/4) + hop.Time(hop.WindowLength) {
-		next, last, left := notices(nil), -1, 0
+		var next Notices
+		seen, left, last := 0, 0, -1
 		for _, n := range all {
+			if n.Code != code {
+				next = append(next, n)
+				continue
+			}
+			seen++
 			switch {
-			case n.Code != code:
+			case last >= 0 && n.To <= next[last].To: // It is covered.
+			case seen > count:
 				next = append(next, n)
 			case last >= 0 && (n.From-next[last].To <= gap || gap > hop.Forever/4):
-				next[last].To = max(next[last].To, n.To)
+				next[last].To = n.To
 			default:
-				n.Source, last, left = "", len(next), left+1
-				next = append(next, n)
+				left, last = left+1, len(next)
+				next = append(next, Notice{Code: code, From: n.From, To: n.To})
 			}
 		}
-		if left <= (counts[code]+1)/2 {
+		if left <= count/2 {
 			return next
 		}
 	}
 }
 
-// since returns the notices that reach past t.
-func (all notices) since(t hop.Time) notices {
-	expired := func(n Notice) bool { return n.To <= t }
-	if !slices.ContainsFunc(all, expired) {
+// Since returns the notices that reach past t.
+func (all Notices) Since(t hop.Time) Notices {
+	return all.Without(func(n Notice) bool { return n.To <= t })
+}
+
+// Without returns the notices for which drop is false.
+func (all Notices) Without(drop func(Notice) bool) Notices {
+	if !slices.ContainsFunc(all, drop) {
 		return all
 	}
-	return slices.DeleteFunc(slices.Clone(all), expired)
+	return slices.DeleteFunc(slices.Clone(all), drop)
 }

@@ -77,13 +77,13 @@ func TestReplicasAgreeWhereverTheyRestore(t *testing.T) {
 func TestNoticesStayBoundedAndNeverUnmarkAWindow(t *testing.T) {
 	for seed := range uint64(4) {
 		rng := rand.New(rand.NewPCG(seed, 2))
-		var all notices
+		var all Notices
 		var added []Notice
 		for range 3000 {
 			from := sec(rng.IntN(1000 << (4 * seed)))
 			n := Notice{Code: []NoticeCode{ClockSkew, FlowsLost}[rng.IntN(2)], Source: fmt.Sprint(rng.IntN(400)), From: from, To: from + 1 + hop.Time(rng.IntN(30e9))}
-			all, added = all.with(n), append(added, n)
-			if again := all.with(n); len(all) > maxNotices || &again[0] != &all[0] || !slices.IsSortedFunc(all, byFrom) {
+			all, added = all.With(n), append(added, n)
+			if again := all.With(n); len(all) > maxNotices || &again[0] != &all[0] || !slices.IsSortedFunc(all, byFrom) {
 				t.Fatalf("seed %d: %d notices, unsorted or changed by a repeat", seed, len(all))
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -30,14 +31,14 @@ type Report struct {
 	// OldestPosition is the least position that the log may still ask the table about.
 	OldestPosition lease.Position
 
-	// Sources counts those that hold windows: not ended, retired or abandoned. Of
-	// them, Quiet have not advanced for half of Silence and Silent for all of it.
-	// Abandoned have not for MassSilence. Time in outages is left out.
+	// Sources counts those that may hold windows. Of them, Quiet are progress.Stuck or
+	// Silent, and Silent the latter. Abandoned counts those that are progress.PassedOver.
 	Sources, Quiet, Silent, Abandoned int
-	// HoldAll is the least progress of the holding sources, and HoldLive of those
-	// not silent. SkippedFrom is the least of the silent and the abandoned. Each
-	// is hop.Forever if there are none.
-	HoldAll, HoldLive, SkippedFrom hop.Time
+	// HoldAll is the least progress of the Sources, and HoldLive of those not silent.
+	// Each is hop.Forever if there are none.
+	HoldAll, HoldLive hop.Time
+	// SkippedFrom counts only in the entries of earlier releases; see earlier.go.
+	SkippedFrom hop.Time
 	// Furthest is the greatest progress of any source, ended ones too.
 	Furthest hop.Time
 	// Behind lists the few sources of each Standing that hold the most.
@@ -53,10 +54,29 @@ type Report struct {
 	CorrectionBacklog int64
 	// Flows and LateFlows are the totals stored.
 	Flows, LateFlows uint64
-	// Notices are the log's recent ones. Repeating them is harmless.
-	Notices []Notice
+	// Notices are those that the log has not yet seen in a view.
+	Notices Notices
 	// Adopted is the ID of the last slot move that this log received.
 	Adopted uint64
+
+	// Onsets says when the Quiet sources got stuck.
+	Onsets progress.Onsets
+	// Watched has the windows that the log's sources have vouched for, unless they are
+	// final. WatchingFrom is the earliest that a live one goes on from, or hop.Forever.
+	Watched      progress.Spans
+	WatchingFrom hop.Time
+	// Gaps marks the open windows between a source's runs. Batches that are still on their
+	// way may fill those, so they become Notices only as the windows close.
+	Gaps Notices
+}
+
+// MaxGaps bounds Report.Gaps, which every tick repeats.
+const MaxGaps = 16
+
+// UnmarshalCBOR also reads the reports of earlier releases, which end at Adopted.
+func (r *Report) UnmarshalCBOR(data []byte) error {
+	type fields Report
+	return codec.DecodeGrown(data, (*fields)(r))
 }
 
 // A Load says what a flow log's leader has carried since its last report.
@@ -94,10 +114,11 @@ func (r *Report) Hold(skipSilent bool) hop.Time {
 	return r.HoldAll
 }
 
-// sumOf returns the report of all the given logs together.
+// sumOf returns what is logged of all the given logs' reports together.
 func sumOf(reports []*Report) Report {
 	sum := *reports[0]
 	sum.Log, sum.Step, sum.Adopted, sum.Behind = 0, 0, 0, slices.Clone(sum.Behind)
+	sum.Notices, sum.Onsets, sum.Watched = nil, nil, nil // The board deals with these.
 	for _, r := range reports[1:] {
 		sum.Seen, sum.OldestPosition = min(sum.Seen, r.Seen), min(sum.OldestPosition, r.OldestPosition)
 		sum.Settled, sum.Closed = min(sum.Settled, r.Settled), min(sum.Closed, r.Closed)
@@ -109,6 +130,10 @@ func sumOf(reports []*Report) Report {
 		sum.CorrectionLag, sum.CorrectionBacklog = max(sum.CorrectionLag, r.CorrectionLag), sum.CorrectionBacklog+r.CorrectionBacklog
 		sum.Flows, sum.LateFlows = sum.Flows+r.Flows, sum.LateFlows+r.LateFlows
 		sum.Behind = append(sum.Behind, r.Behind...)
+		sum.WatchingFrom = min(sum.WatchingFrom, r.WatchingFrom)
+		for _, gap := range r.Gaps {
+			sum.Gaps = sum.Gaps.With(gap).Within(MaxGaps)
+		}
 	}
 	slices.SortFunc(sum.Behind, ByProgress)
 	var named [Standings]int

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -50,7 +51,7 @@ func newScenario(tb testing.TB) *scenario {
 }
 
 func idleLog(n int) Report {
-	return Report{Log: uint16(n), HoldAll: hop.Forever, HoldLive: hop.Forever, SkippedFrom: hop.Forever}
+	return Report{Log: uint16(n), HoldAll: hop.Forever, HoldLive: hop.Forever, WatchingFrom: hop.Forever}
 }
 
 func (s *scenario) grow(logs int) {
@@ -135,14 +136,14 @@ func (s *scenario) run(seconds int) {
 // probes gives a log n live sources, all complete before the given second.
 func (s *scenario) probes(log, n, progress int) {
 	r := &s.logs[log]
-	r.Sources, r.Quiet, r.Silent, r.SkippedFrom = n, 0, 0, hop.Forever
+	r.Sources, r.Quiet, r.Silent, r.Onsets = n, 0, 0, nil
 	r.HoldAll, r.HoldLive, r.Furthest = sec(progress), sec(progress), sec(progress)
 }
 
 // silence makes n of a log's sources silent since the given second.
 func (s *scenario) silence(log, n, since int) {
 	r := &s.logs[log]
-	r.Quiet, r.Silent, r.HoldAll, r.SkippedFrom = n, n, sec(since), sec(since)
+	r.Quiet, r.Silent, r.HoldAll, r.Onsets = n, n, sec(since), progress.Onsets{10: n}
 }
 
 func (s *scenario) try(req api.LeaseRequest) (api.LeaseResponse, *api.Error) {

@@ -78,7 +78,7 @@ func (c *core) finishMove(a arrival) {
 	for _, slot := range c.Moving[i].Slots {
 		slots[slot] = a.To
 	}
-	c.Slots, c.Moving, c.MovedAt = &slots, append(c.Moving[:i:i], c.Moving[i+1:]...), c.Served
+	c.Slots, c.Moving, c.MovedAt = &slots, append(c.Moving[:i:i], c.Moving[i+1:]...), c.Uptime
 	// For a moment the moving sources may have been in neither log's report.
 	c.Round = round{}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -15,22 +16,27 @@ import (
 // bound a new source takes the place of one that has ended, or is refused.
 const maxLeaseSources = 4096
 
+// instanceHold is how long, in uptime, an instance keeps a source's name after its last
+// request, and how long a refused one counts as still trying.
+const instanceHold = time.Minute
+
 // A leaseSource is a named sender of lease events.
 type leaseSource struct {
-	Name  string
-	State api.SourceState
-	// Stated is its greatest complete_before, or 0 if it has never stated progress.
-	Stated hop.Time
-	// Newest is the greatest time that it has sent, in an event or as now.
-	Newest   hop.Time
-	Progress hop.Time
-	// AdvancedAt is state.Served as Progress last rose.
-	AdvancedAt time.Duration
+	Name string
+	progress.Source
+	// Holder is the instance whose requests are taken, and Rival the last that was refused.
+	Holder, Rival instance `cbor:",omitzero"`
+	// RetiredAt is the time at which retiring it last released its leases.
+	RetiredAt hop.Time `cbor:",omitempty"`
 }
 
-func (s *leaseSource) holds() bool {
-	return s.State == api.SourceActive || s.State == api.SourceDeclared
+// An instance is one sender under a source's name, and the uptime of its last request.
+type instance struct {
+	Name    string
+	HeardAt time.Duration
 }
+
+func (i instance) live(now time.Duration) bool { return i.Name != "" && now-i.HeardAt < instanceHold }
 
 func (c *core) findSource(name string) (int, bool) {
 	return slices.BinarySearchFunc(c.Sources, name, func(s leaseSource, name string) int { return cmp.Compare(s.Name, name) })
@@ -41,7 +47,7 @@ func (c *core) findSource(name string) (int, bool) {
 func (c *core) oldestIdleSource() int {
 	oldest := -1
 	for i, s := range c.Sources {
-		if !s.holds() && (oldest < 0 || s.AdvancedAt < c.Sources[oldest].AdvancedAt) {
+		if s.Stopped() && (oldest < 0 || s.AdvancedAt < c.Sources[oldest].AdvancedAt) {
 			oldest = i
 		}
 	}
@@ -65,66 +71,77 @@ func (c *core) source(name string) *leaseSource {
 			c.Sources = slices.Delete(c.Sources, idle, idle+1)
 			i, _ = c.findSource(name)
 		}
-		c.Sources = slices.Insert(c.Sources, i, leaseSource{Name: name, State: api.SourceDeclared, AdvancedAt: c.Served})
+		c.Sources = slices.Insert(c.Sources, i, leaseSource{Name: name, Source: progress.New(c.Uptime)})
 	}
 	return &c.Sources[i]
 }
 
 func (c *core) changeSource(change api.SourceChange) *api.Error {
 	if change.Action == api.Retire {
-		if _, known := c.findSource(change.Name); !known {
-			return api.Errorf(api.CodeNotFound, "no lease source is named %q", change.Name)
-		}
-		c.source(change.Name).State = api.SourceRetired
-		return nil
+		return c.retire(change.Name)
 	}
 	if refusal := c.checkRoom(change.Name); refusal != nil {
 		return refusal
 	}
-	if s := c.source(change.Name); !s.holds() {
-		*s = leaseSource{Name: s.Name, State: api.SourceDeclared, AdvancedAt: c.Served}
-	}
+	c.source(change.Name).Declare(c.Uptime)
 	return nil
 }
 
-// leases applies a request. Its events go in before its progress counts.
-func (c *core) leases(r *leaseRequest) result {
+func (c *core) retire(name string) *api.Error {
+	if _, known := c.findSource(name); !known {
+		return api.Errorf(api.CodeNotFound, "no lease source is named %q", name)
+	}
+	s := c.source(name)
+	s.Retire()
+	s.Holder, s.Rival = instance{}, instance{}
+	return nil
+}
+
+// leases applies a request. Its events go in before its progress counts, so that they
+// are never too late by its own statement.
+func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Reading)) *result {
 	newest, refusal := c.checkTimes(r)
-	if refusal = cmp.Or(refusal, c.checkRoom(r.Source)); refusal != nil {
-		return result{Refusal: refusal}
+	refusal = cmp.Or(refusal, c.checkRoom(r.Source), c.checkInstance(r))
+	if refusal != nil {
+		return &result{Refusal: refusal}
 	}
 	outcome, refusal := c.table.Apply(c.Position, r.Batch, c.FixedBefore)
 	if refusal != nil {
-		return result{Refusal: refusal}
+		return &result{Refusal: refusal}
 	}
 	c.Overdue = c.Overdue || r.Arrived > c.Clock.Add(outageGap)
 	c.Churn.add(max(c.Clock, r.Arrived), outcome)
-	c.noteLeases(r, outcome)
+	c.noteTooLate(r.Source, outcome)
 
-	c.noteProgress(c.source(r.Source), r, newest)
-	return result{TooLate: outcome.TooLate}
+	s := c.source(r.Source)
+	s.Hear(progress.Request{CompleteBefore: r.CompleteBefore, Newest: newest, Unbroken: newest, Last: r.Last}, c.Uptime)
+	if r.Instance != "" {
+		s.Holder = instance{Name: r.Instance, HeardAt: c.Uptime}
+	}
+	if s.Rival.Name == s.Holder.Name { // It has taken over.
+		s.Rival = instance{}
+	}
+	if r.Clock != 0 {
+		reading := progress.Reading{Offset: time.Duration(r.Clock - r.Arrived), Records: Span{From: outcome.Oldest, To: outcome.Newest + 1}}
+		if len(r.Batch.Events) == 0 {
+			reading.Records = Span{From: r.Arrived, To: r.Arrived + 1}
+		}
+		readClock(s, reading)
+	}
+	return &result{TooLate: outcome.TooLate}
 }
 
-// noteProgress records what a request, whose newest time is given, says of its source.
-func (c *core) noteProgress(s *leaseSource, r *leaseRequest, newest hop.Time) {
-	// A source that had left is back only if it has got further, or a stray repeat of
-	// an old request would hold the watermarks for ever. One that was retired for
-	// stating no progress must state some.
-	further := r.CompleteBefore > s.Stated || newest > s.Newest && (s.Stated == 0 || s.State == api.SourceEnded)
-	if further || s.State == api.SourceDeclared {
-		s.State = api.SourceActive
+// checkInstance refuses a second sender under one name, whose progress would vouch for the
+// other's events, and remembers it. A request that names no instance is not checked.
+func (c *core) checkInstance(r *leaseRequest) *api.Error {
+	i, known := c.findSource(r.Source)
+	if !known || r.Instance == "" || r.Instance == c.Sources[i].Holder.Name || !c.Sources[i].Holder.live(c.Uptime) {
+		return nil
 	}
-	if s.Stated == 0 && r.CompleteBefore > 0 {
-		s.Progress = 0 // What was inferred no longer counts.
-	}
-	s.Stated, s.Newest = max(s.Stated, r.CompleteBefore), max(s.Newest, newest)
-	c.raise(s, s.Stated)
-	if r.Last && s.State != api.SourceRetired {
-		s.State = api.SourceEnded
-		if s.Newest > 0 {
-			c.raise(s, s.Newest.Window().End())
-		}
-	}
+	s := c.source(r.Source)
+	s.Rival = instance{Name: r.Instance, HeardAt: c.Uptime}
+	return api.Errorf(api.CodeConflict, "another instance (%s) has sent leases as %q within the last minute; give each sender "+
+		"its own source name, or, if this one replaces it, try again in a minute", s.Holder.Name, r.Source)
 }
 
 // checkTimes returns the newest time that the request sends, or its refusal.
@@ -148,39 +165,46 @@ func (c *core) checkTimes(r *leaseRequest) (hop.Time, *api.Error) {
 	return newest, nil
 }
 
-// noteLeases puts notices on the windows that the request casts doubt on.
-func (c *core) noteLeases(r *leaseRequest, o lease.Outcome) {
+func (c *core) noteTooLate(source string, o lease.Outcome) {
 	if o.Added > 0 {
-		c.Notices = c.Notices.with(Notice{Code: LeaseTooLate, Source: r.Source, From: o.Oldest, To: c.FixedBefore})
-	}
-	if r.Clock == 0 || time.Duration(r.Clock-r.Arrived).Abs() <= c.Settings.ClockTolerance {
-		return
-	}
-	skew := Notice{Code: ClockSkew, Source: r.Source, From: o.Oldest, To: o.Newest + 1}
-	if len(r.Batch.Events) == 0 {
-		skew.From, skew.To = r.Arrived, r.Arrived+1
-	}
-	c.Notices = c.Notices.with(skew)
-}
-
-func (c *core) raise(s *leaseSource, progress hop.Time) {
-	if progress > s.Progress {
-		s.Progress, s.AdvancedAt, c.sourceList = progress, c.Served, nil
+		c.note(Notice{Code: LeaseTooLate, Source: source, From: o.Oldest, To: c.FixedBefore})
 	}
 }
 
-// leasesCompleteBefore infers the sources' progress, unless told not to, and returns
-// how far the lease events are complete. Furthest is the furthest flow source.
-func (c *core) leasesCompleteBefore(infer bool, furthest hop.Time) hop.Time {
-	held, ended := hop.Forever, hop.Time(-1)
+func (c *core) readClock(s *leaseSource, r progress.Reading) {
+	c.note(NewNotice(ClockSkew, s.Name, s.Skew.Read(r, c.Uptime, c.Settings.ClockTolerance)))
+}
+
+// reviewSources settles the doubts about clocks that are due.
+func (c *core) reviewSources() {
 	for i := range c.Sources {
 		s := &c.Sources[i]
-		if infer && s.State == api.SourceActive && s.Stated == 0 {
-			c.raise(s, min(s.Newest, c.Clock).Add(-c.Settings.Slack))
+		c.note(NewNotice(ClockSkew, s.Name, s.Skew.Review(c.Uptime, c.CloseBefore)))
+	}
+}
+
+func (c *core) inferProgress() {
+	for i := range c.Sources {
+		s := &c.Sources[i]
+		before := s.Progress
+		s.Infer(c.Clock, c.Settings.Slack)
+		if s.Progress != before {
+			c.sourceList = nil
 		}
-		if s.holds() {
+	}
+}
+
+// leasesCompleteBefore returns how far the lease events are complete. Once all sources
+// have ended no more will come, so that is as far as the flows go.
+func (c *core) leasesCompleteBefore() hop.Time {
+	held, ended := hop.Forever, hop.Time(-1)
+	for i := range c.Sources {
+		switch s := &c.Sources[i]; {
+		case s.Rival.live(c.Uptime):
+			return 0 // Its events are being refused, whatever their times.
+		case !s.Stopped():
 			held = min(held, s.Progress)
-		} else if s.State == api.SourceEnded {
+		case s.State == api.SourceEnded:
 			ended = max(ended, s.Progress)
 		}
 	}
@@ -188,18 +212,17 @@ func (c *core) leasesCompleteBefore(infer bool, furthest hop.Time) hop.Time {
 	case held != hop.Forever:
 		return held
 	case ended >= 0:
-		return max(ended, furthest)
+		return max(ended, c.Fleet.Furthest)
 	}
 	return 0
 }
 
 func (c *core) describeSources() []api.Source {
 	list := make([]api.Source, len(c.Sources))
-	for i, s := range c.Sources {
-		list[i] = api.Source{
-			Name: s.Name, Kind: api.LeaseSource, State: s.State, Progress: s.Progress.UTC(),
-			Stated: s.Stated != 0, IdleSeconds: (c.Served - s.AdvancedAt).Seconds(),
-		}
+	for i := range c.Sources {
+		s := &c.Sources[i]
+		list[i] = s.Describe(s.Name, api.LeaseSource, c.Uptime)
+		list[i].Contested = s.Rival.live(c.Uptime)
 	}
 	return list
 }

@@ -40,7 +40,7 @@ type View struct {
 	// Active says, by log number, which flow logs count toward the watermarks. The
 	// cluster's first logs do from the start, and later ones from their first report.
 	Active []bool
-	// Fleet is the sum of the active logs' newest reports, without their notices. Mute
+	// Fleet is the sum of the active logs' newest reports, with only the gaps of their notices. Mute
 	// lists the logs that have stopped reporting.
 	Fleet Report
 	Mute  []uint16
@@ -64,8 +64,8 @@ type View struct {
 
 	// LeaseSources is sorted by name.
 	LeaseSources []api.Source
-	// Notices is sorted by From.
-	Notices []Notice
+	// Notices lacks the gaps that may yet be filled; see NoticesIn.
+	Notices Notices
 	// Handovers is how many acquires of about the last minute gave an address that had
 	// been leased to a new tenant.
 	Handovers int
@@ -84,12 +84,19 @@ func (v *View) Watched(from, to hop.Time) []Span {
 	return v.WatchedSpans.Within(from, to).With(Span{From: max(from, v.WatchingFrom), To: to})
 }
 
-// NoticesIn returns the notices that touch [from, to).
+// NoticesIn returns the notices that touch [from, to), sorted by From. They include the
+// gaps between a source's runs in open windows, which later batches may take away.
 func (v *View) NoticesIn(from, to hop.Time) []Notice {
-	var found []Notice
+	touches := func(n Notice) bool { return n.From < to && n.To > from }
+	var found Notices
 	for _, n := range v.Notices {
-		if n.From < to && n.To > from {
+		if touches(n) {
 			found = append(found, n)
+		}
+	}
+	for _, gap := range v.Fleet.Gaps {
+		if touches(gap) {
+			found = found.With(gap)
 		}
 	}
 	return found

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 )
 
 func (s *scenario) wantNotices(want ...Notice) {
@@ -125,32 +126,36 @@ func TestOlderReportIsIgnored(t *testing.T) {
 	}
 }
 
-func TestOneSilentProbeInAHundredIsPassedOverWithANotice(t *testing.T) {
-	s := newScenario(t)
-	s.states("a", 900)
-	s.probes(0, 50, 900)
-	s.probes(1, 50, 900)
-	s.silence(0, 2, 505)
-	s.want(900, 500)
-	s.wantNotices()
-	s.silence(0, 1, 505)
-	s.want(900, 900)
-	s.wantNotices(Notice{Code: SourcesSilent, From: sec(500), To: sec(900)})
-}
-
-func TestProbePassedOverByItsOwnLogAloneStillLeavesANotice(t *testing.T) {
-	s := newScenario(t)
-	s.states("a", 900)
-	s.probes(1, 500, 900)
-	for s.CloseBefore == 0 {
-		s.hear(s.nextReport(int(s.Position) % 3))
+func TestSilentProbesAreAwaitedOnlyInASharedFault(t *testing.T) {
+	for name, c := range map[string]struct {
+		sources int
+		// onsets has, for each of three logs, its stuck sources by tenths of the silence period.
+		onsets  [3]progress.Onsets
+		awaited bool
+	}{
+		"one of five":                {5, [3]progress.Onsets{{10: 1}}, false},
+		"two of five":                {5, [3]progress.Onsets{{10: 1}, {10: 1}}, false},
+		"three of five":              {5, [3]progress.Onsets{{10: 1}, {10: 1}, {5: 1}}, true},
+		"exactly 1%":                 {400, [3]progress.Onsets{{10: 4}}, false},
+		"over 1%":                    {399, [3]progress.Onsets{{10: 2}, {9: 2}}, true},
+		"over 1%, within 5 minutes":  {399, [3]progress.Onsets{{30: 2}, {20: 2}}, true},
+		"over 1%, one after another": {399, [3]progress.Onsets{{10: 2, 40: 2}, {25: 2}, {55: 2}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.states("a", 900)
+			s.probes(0, c.sources, 900)
+			s.silence(0, 1, 505)
+			for log, onsets := range c.onsets {
+				s.logs[log].Onsets = onsets
+			}
+			if c.awaited {
+				s.want(900, 500)
+			} else {
+				s.want(900, 900)
+			}
+		})
 	}
-	s.probes(0, 1, 300)
-	s.want(900, 300)
-	s.logs[0].HoldLive = hop.Forever
-	s.silence(0, 1, 300)
-	s.want(900, 900)
-	s.wantNotices(Notice{Code: SourcesSilent, From: sec(300), To: sec(900)})
 }
 
 func TestOutagePausesInferenceAndClosingForAsLongAsItLasted(t *testing.T) {
@@ -164,7 +169,7 @@ func TestOutagePausesInferenceAndClosingForAsLongAsItLasted(t *testing.T) {
 		s.run(c.pause - 2)
 		s.want(400, 400)
 		s.want((1002+c.outage-100)/10*10, 900)
-		if idle := s.view().LeaseSources[0].IdleSeconds; idle > 2 {
+		if idle := s.view().LeaseSources[0].IdleSeconds; idle > float64(c.pause+2) { // It was silent through the pause.
 			t.Errorf("the source has been idle for %v s", idle)
 		}
 	}
@@ -248,7 +253,7 @@ func TestFutureAndExpiredRequestsSaveNothing(t *testing.T) {
 func TestSkewedClockMarksItsWindowsUntilTheyExpire(t *testing.T) {
 	s := newScenario(t)
 	s.send(api.LeaseRequest{Source: "a", Clock: at(s.now + 1), Events: acquired(105, "cart-1")})
-	s.send(api.LeaseRequest{Source: "a", Clock: at(s.now - 2), Events: acquired(205, "cart-2")})
+	s.send(api.LeaseRequest{Source: "a", Clock: at(s.now + 2), Events: acquired(205, "cart-2")})
 	s.logs[1].Notices = []Notice{{Code: FlowsLost, Source: "probe", From: sec(795), To: sec(801)}}
 	s.run(1)
 	lost := Notice{Code: FlowsLost, Source: "probe", From: sec(790), To: sec(810)}

@@ -1,0 +1,101 @@
+package progress
+
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// Patience says how long closing waits for a flow source that does not advance. Settling
+// waits for a lease source without limit.
+type Patience struct {
+	Silence time.Duration
+	// MassSilence replaces Silence during a shared fault.
+	MassSilence time.Duration
+}
+
+// Liveness says how a flow source stands. Time only moves a source down this list, and
+// only its own advance moves it back to the top.
+type Liveness uint8
+
+// The livenesses.
+const (
+	Advancing Liveness = iota
+	// Stuck is for half of Silence. It counts towards a shared fault, so that the first
+	// victims of one are not passed over before the others show.
+	Stuck
+	// Silent is for all of Silence. The source is awaited only during a shared fault.
+	Silent
+	// PassedOver is for MassSilence, or once any window has closed without the source.
+	// It is neither awaited nor counted towards a shared fault.
+	PassedOver
+	Stopped
+)
+
+// Liveness returns how the source stands at the uptime now.
+func (s *Source) Liveness(now time.Duration, p Patience) Liveness {
+	switch idle := now - s.AdvancedAt; {
+	case s.Stopped():
+		return Stopped
+	case s.RetireAt != 0 || idle >= p.MassSilence:
+		return PassedOver
+	case idle >= p.Silence:
+		return Silent
+	case idle >= p.Silence/2:
+		return Stuck
+	}
+	return Advancing
+}
+
+// Awaited reports whether closing waits for such a source.
+func (l Liveness) Awaited(sharedFault bool) bool { return l < Silent || l == Silent && sharedFault }
+
+// PassOver records that the windows of closing have closed without the source, and returns
+// those that need a notice. After MassSilence of such windows the source is taken to be
+// gone, and is retired: a notice that never ended would be on every live answer.
+func (s *Source) PassOver(closing Span, clock hop.Time, p Patience) Span {
+	if s.Progress >= closing.To {
+		return Span{}
+	}
+	if s.RetireAt == 0 {
+		s.RetireAt = clock.Add(p.MassSilence)
+	}
+	if closing.To >= s.RetireAt {
+		s.State = api.SourceRetired
+	}
+	return Span{From: max(closing.From, s.Progress), To: min(closing.To, s.RetireAt)}
+}
+
+const (
+	// A shared fault has over one source in sharedShare, and at least sharedSources.
+	sharedShare   = 100
+	sharedSources = 3
+	// onsetSteps is how finely Onsets divides Silence.
+	onsetSteps = 10
+)
+
+// Onsets counts the Stuck and Silent sources by how long ago they stopped advancing, in
+// steps. Ages can be compared between logs, which uptimes can't.
+type Onsets map[int64]int
+
+// Add counts a source that has not advanced for idle.
+func (o Onsets) Add(idle time.Duration, p Patience) {
+	o[int64(idle/max(1, p.Silence/onsetSteps))]++
+}
+
+// SharedFault reports whether enough of so many sources got stuck within one Silence.
+// Machines that go one at a time never add up to that, however many are being awaited.
+// It errs by up to a step, and only towards waiting.
+func (o Onsets) SharedFault(sources int) bool {
+	for first := range o {
+		together := 0
+		for step := range int64(onsetSteps + 1) {
+			together += o[first+step]
+		}
+		if together >= sharedSources && together*sharedShare > sources {
+			return true
+		}
+	}
+	return false
+}

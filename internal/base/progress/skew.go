@@ -1,0 +1,115 @@
+package progress
+
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A request's offset is its sender's clock less the cluster's as it arrived. That is the
+// clock's error less the delay on the way, and a delay is never negative. So one offset
+// ahead proves a fast clock, and one in time clears all the late ones before it. A slow
+// clock has to be told from a slow path, by this: delays vary in proportion to their size,
+// and a clock's error does not.
+const (
+	// Offsets are steady if steadyRequests of them, over steadyFor, agree within
+	// steadyWithin, and are not near the tolerance, where a queue may hover.
+	steadyRequests = 3
+	steadyFor      = 2 * time.Second
+	steadyWithin   = 25 * time.Millisecond
+
+	// Offsets are even if they agree within one part in evenWithin, or are all over
+	// longestDelay, by which any sender has given up and sent again. Then a request in
+	// time is awaited for evenFor.
+	evenWithin   = 10
+	longestDelay = time.Minute
+	evenFor      = 30 * time.Second
+
+	// Other offsets show a queue. They must keep coming for unevenFor, which outlasts any
+	// backlog that ingest takes without refusing.
+	unevenFor = 5 * time.Minute
+)
+
+// Skew is what a log knows of a source's clock. Every record that came with an offset
+// beyond the tolerance is either marked, or in Doubt, or was cleared as delayed.
+type Skew struct {
+	_ struct{} `cbor:",toarray"`
+	// Right and Slow say what was last proved of the clock, if anything.
+	Right, Slow bool
+	Doubt       Doubt
+}
+
+// A Doubt covers a source's last requests, which all came late by their clocks.
+type Doubt struct {
+	_        struct{} `cbor:",toarray"`
+	Requests int
+	// Least and Most bound their offsets, and FirstAt and LastAt the uptimes of their arrival.
+	Least, Most     time.Duration
+	FirstAt, LastAt time.Duration
+	Records         Span
+}
+
+// A Reading is one request's evidence.
+type Reading struct {
+	Offset time.Duration
+	// Records has the event times to mark if the clock was off.
+	Records Span
+	// A Repeat may have been on its way for any time, so it can only clear a doubt.
+	Repeat bool
+}
+
+// Read learns from a request that came at the uptime now, and returns the times to mark.
+func (k *Skew) Read(r Reading, now, tolerance time.Duration) Span {
+	switch {
+	case r.Offset.Abs() <= tolerance:
+		*k = Skew{Right: true}
+		return Span{}
+	case r.Repeat:
+		return Span{}
+	case r.Offset > 0:
+		*k = Skew{}
+		return r.Records
+	case k.Slow:
+		return r.Records
+	}
+	d := &k.Doubt
+	if d.Requests == 0 {
+		*d = Doubt{Least: r.Offset, Most: r.Offset, FirstAt: now}
+	}
+	d.Requests++
+	d.Least, d.Most = min(d.Least, r.Offset), max(d.Most, r.Offset)
+	d.LastAt, d.Records = now, d.Records.Hull(r.Records)
+	if d.steady(tolerance) || d.LastAt-d.FirstAt >= unevenFor {
+		return k.convict()
+	}
+	return Span{}
+}
+
+// Review returns the times to mark if no request in time is to be awaited any longer.
+// One late request says too little against a clock that was right. A source that has never
+// been in time is judged as its windows close, so that a replay's are marked before they
+// are final; live windows stay open for longer than evenFor.
+func (k *Skew) Review(now time.Duration, closed hop.Time) Span {
+	d := &k.Doubt
+	if d.Requests == 0 || d.Requests == 1 && k.Right || !d.even() {
+		return Span{}
+	}
+	closes := !k.Right && !d.Records.Empty() && d.Records.From < closed
+	if closes || now-d.FirstAt >= evenFor {
+		return k.convict()
+	}
+	return Span{}
+}
+
+func (k *Skew) convict() Span {
+	records := k.Doubt.Records
+	*k = Skew{Slow: true}
+	return records
+}
+
+func (d *Doubt) steady(tolerance time.Duration) bool {
+	return d.Requests >= steadyRequests && d.LastAt-d.FirstAt >= steadyFor &&
+		d.Most-d.Least <= steadyWithin && -d.Most > tolerance+tolerance/2
+}
+
+func (d *Doubt) even() bool { return d.Most-d.Least <= -d.Most/evenWithin || -d.Most > longestDelay }

@@ -1,0 +1,148 @@
+package flowlog
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// zeroOffset is the stored clock of a sender that agrees with the cluster. Stored
+	// offsets are negative, which no sender's own clock may be.
+	zeroOffset = -1 << 62
+	maxOffset  = 100 * 365 * 24 * time.Hour
+)
+
+// ClockOffset returns what is stored in place of a batch's clock: its offset from the
+// cluster's clock as the batch reached its first node. No later wait can change that.
+func ClockOffset(clock int64, arrived hop.Time) int64 {
+	if clock == 0 {
+		return 0
+	}
+	return zeroOffset + int64(min(time.Duration(hop.Time(clock)-arrived), maxOffset))
+}
+
+// applyBatches decides the fate of each batch in an entry, and returns them encoded.
+func (s *state) applyBatches(index uint64, entry []byte) []byte {
+	apply := s.applyBatchV1
+	if entry[0] == batchesEntry {
+		s.upgrade()
+		apply = s.applyBatch
+	}
+	fates := make([]byte, 0, 128)
+	for i, b := range batchesOf(entry) {
+		f := fate{verdict: misplaced}
+		if src := s.source(b.Source); src != nil {
+			f = apply(src, b, clockOf(entry))
+		}
+		f.counted = s.place(batchAt{Entry: index, Batch: i}, b, f)
+		fates = f.append(fates)
+	}
+	return fates
+}
+
+// place puts each flow of a batch in the open block or the late ledger, or neither if it
+// is stored already, and returns how many the block got.
+func (s *state) place(at batchAt, b *wire.Batch, f fate) int64 {
+	var inTime, tooLate part
+	switch f.verdict {
+	case saved:
+		inTime = whole(b)
+	case late:
+		tooLate, inTime = split(b, f.closed)
+		s.Ledger = append(s.Ledger, lateBatch{At: at, Latest: tooLate.latest, Flows: tooLate.flows, Before: f.closed})
+	}
+	s.Open.add(at, b, inTime)
+	s.Flows, s.LateFlows = s.Flows+uint64(inTime.flows), s.LateFlows+uint64(tooLate.flows)
+	return inTime.flows
+}
+
+func (s *state) applyBatch(src *source, b *wire.Batch, clock hop.Time) fate {
+	before, reached := src.Source, src.reached()
+	f := fate{verdict: saved}
+	var r *run
+	if len(b.Run) > 0 || b.Seq != 0 {
+		r = src.run(b.Run)
+	}
+	if b.Seq == 0 {
+		src.heartbeat(r, b, s.Uptime)
+	} else {
+		wasBroken := r.broken()
+		if wasBroken { // Later batches may have overtaken this one.
+			reached = earliest(reached, r.unbroken().Latest)
+		}
+		f = src.take(r, b, s.Closed, s.doubtful(src, b, clock), s.Uptime)
+		if !wasBroken && r.broken() {
+			src.AwaitMissing(s.Uptime)
+		}
+	}
+	if f.verdict == conflict {
+		return f
+	}
+	src.Infer(s.Clock, s.Settings.Slack)
+	s.watch(src, &before, r, b)
+	s.readClock(src, b, f)
+	if f.isNew() {
+		s.noteMissed(src, b, cmp.Or(reached, hop.Time(b.WatchingSince)), clock)
+	}
+	if before.State == api.SourceRetired && before.RetireAt != 0 && src.RetireAt == 0 {
+		// It was taken to be gone, and was not.
+		s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: before.RetireAt, To: s.Closed}))
+	}
+	return f
+}
+
+// newest returns the latest time that a request speaks of, or clock if it has none.
+func newest(b *wire.Batch, clock hop.Time) hop.Time {
+	return cmp.Or(hop.Time(max(b.Latest, b.CompleteBefore)), clock)
+}
+
+// doubtful returns where the flows of any batches missing before b can be. They were sent
+// before it, and the source's progress says that none is earlier.
+func (s *state) doubtful(src *source, b *wire.Batch, clock hop.Time) progress.Span {
+	last := newest(b, clock)
+	first := cmp.Or(hop.Time(b.Earliest), last)
+	from := min(cmp.Or(src.Progress, hop.Time(b.WatchingSince), first.Add(-s.Settings.Slack)), first)
+	return progress.Span{From: max(from, s.Closed), To: last + 1}
+}
+
+// noteMissed marks the windows in which a request says that flows were missed. That was
+// at some time since the source had reached the given one, if any.
+func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) {
+	if src.Blind != string(b.Blind) {
+		src.Blind = string(b.Blind)
+	}
+	if b.Lost == 0 && src.Blind == "" {
+		return
+	}
+	last := newest(b, clock)
+	since := progress.Span{From: earliest(reached, hop.Time(b.Earliest), last), To: last + 1}
+	if b.Lost > 0 {
+		s.note(control.NewNotice(control.FlowsLost, src.Name, since))
+	}
+	if src.Blind != "" {
+		n := control.NewNotice(control.ProbeBlind, src.Name, since)
+		n.Detail = src.Blind
+		s.note(n)
+	}
+}
+
+// records returns the times of a batch's flows.
+func records(b *wire.Batch) progress.Span {
+	if b.Flows == 0 {
+		return progress.Span{}
+	}
+	return progress.Span{From: hop.Time(b.Earliest), To: hop.Time(b.Latest) + 1}
+}
+
+func (s *state) readClock(src *source, b *wire.Batch, f fate) {
+	if b.Clock < 0 {
+		reading := progress.Reading{Offset: time.Duration(b.Clock - zeroOffset), Records: records(b), Repeat: !f.isNew()}
+		s.note(control.NewNotice(control.ClockSkew, src.Name, src.Skew.Read(reading, s.Uptime, s.Settings.ClockTolerance)))
+	}
+}

@@ -1,0 +1,108 @@
+package flowlog
+
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/control"
+)
+
+func (s *state) patience() progress.Patience {
+	return progress.Patience{Silence: s.Settings.Silence, MassSilence: s.Settings.MassSilence}
+}
+
+// follow brings the sources up to a count, and closes what windows they and control allow.
+// Whatever makes a window doubtful is noted here at the latest, in the entry that closes it.
+func (s *state) follow(c *countCommand) {
+	for _, src := range s.Sources {
+		s.passOverMissing(src)
+		// Closing pauses after an outage, and inference need not. Once the lease sources have
+		// ended, settling follows it, and that is what frees a full disk.
+		src.Infer(s.Clock, s.Settings.Slack)
+	}
+	if s.mayClose(c) {
+		s.closeTo(min(c.CloseBefore, s.hold(c.SkipSilent, func(src *source) hop.Time { return src.Progress })))
+	}
+	for _, src := range s.Sources {
+		s.markGaps(src)
+		s.note(control.NewNotice(control.ClockSkew, src.Name, src.Skew.Review(s.Uptime, s.Closed)))
+	}
+}
+
+func (s *state) mayClose(c *countCommand) bool {
+	return c.CloseBefore > s.Closed && (s.Paused == 0 || c.Giving)
+}
+
+// hold returns the start of the first window that an awaited source may still add to.
+func (s *state) hold(skipSilent bool, progressOf func(*source) hop.Time) hop.Time {
+	hold := hop.Forever
+	for _, src := range s.Sources {
+		if src.Liveness(s.Uptime, s.patience()).Awaited(!skipSilent) {
+			hold = min(hold, progressOf(src))
+		}
+	}
+	return hold.Floor()
+}
+
+// closeTo closes the windows before a time, which no awaited source may hold.
+func (s *state) closeTo(before hop.Time) {
+	closing := progress.Span{From: s.Closed, To: before}
+	if closing.Empty() {
+		return
+	}
+	s.Closed = before
+	for _, src := range s.Sources {
+		if !src.Stopped() {
+			s.note(control.NewNotice(control.SourcesSilent, "", src.PassOver(closing, s.Clock, s.patience())))
+		}
+	}
+}
+
+// passOverMissing gives up on the seqs that have been awaited for the silence period.
+func (s *state) passOverMissing(src *source) {
+	for i := range src.Runs {
+		r := &src.Runs[i]
+		for {
+			next, overdue := r.passOver(s.Uptime - s.Settings.Silence)
+			if !overdue {
+				break
+			}
+			s.note(control.NewNotice(control.FlowsLost, src.Name, next.Doubtful))
+			// The source got this far when those batches came. If it has died since, that
+			// does not earn it a second silence period.
+			src.Hear(progress.Request{Unbroken: next.Latest, Last: src.endedBy(r)}, next.StoredAt)
+		}
+	}
+}
+
+// forget drops what the sources no longer need, and the sources that are long gone.
+func (s *state) forget(expiry hop.Time) {
+	longAgo := s.Uptime - s.Settings.DuplicateMemory
+	s.Watched = s.Watched.Since(s.Final)
+	s.dropSources(func(src *source) bool {
+		src.forget(s.Final, expiry, longAgo)
+		return len(src.Runs) == 0 && src.AdvancedAt < longAgo
+	})
+}
+
+// forget keeps a run that has no batches left for as long as it may be the present one, or
+// its next seq would seem to follow missing ones.
+func (s *source) forget(final, expiry hop.Time, longAgo time.Duration) {
+	var present hop.Time
+	for i := range s.Runs {
+		present = max(present, s.Runs[i].Watch.since())
+	}
+	kept := s.Runs[:0]
+	for _, r := range s.Runs {
+		r.forget(final, expiry, longAgo)
+		atWork := r.Watch.since() != 0 && r.Watch.since() == present && s.AdvancedAt >= longAgo
+		if len(r.Stored) > 0 || atWork || r.Watch.watched().To > final {
+			kept = append(kept, r)
+		} else {
+			s.Accounted = s.Accounted.With(r.Watch.vouched())
+		}
+	}
+	clear(s.Runs[len(kept):])
+	s.Runs = kept
+}

@@ -1,0 +1,123 @@
+package flowlog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A watch is the time that one run watched. Each field is the least or the greatest of
+// what the run's requests say, so the order in which they come makes no difference.
+type watch struct {
+	_ struct{} `cbor:",toarray"`
+	// Said is the least watching_since, and First the least flow or statement.
+	Said, First hop.Time
+	// Stated is the greatest complete_before in a request that named the run, and Newest
+	// the time just after its latest flow.
+	Stated, Newest hop.Time
+	Ended          bool
+}
+
+// earliest returns the least of some times, of which 0 is none.
+func earliest(times ...hop.Time) (least hop.Time) {
+	for _, t := range times {
+		if t != 0 && (least == 0 || t < least) {
+			least = t
+		}
+	}
+	return least
+}
+
+func (w *watch) learn(b *wire.Batch) {
+	w.Said, w.First = earliest(w.Said, hop.Time(b.WatchingSince)), earliest(w.First, hop.Time(b.Earliest), hop.Time(b.CompleteBefore))
+	w.Stated, w.Ended = max(w.Stated, hop.Time(b.CompleteBefore)), w.Ended || b.Last
+	if b.Flows > 0 {
+		w.Newest = max(w.Newest, hop.Time(b.Latest)+1)
+	}
+}
+
+// since returns when the run began to watch, or 0 if it has sent no time at all.
+func (w *watch) since() hop.Time { return cmp.Or(w.Said, w.First) }
+
+// watched returns the times at which the run was there.
+func (w *watch) watched() progress.Span {
+	return progress.Span{From: w.since(), To: max(w.since(), w.Stated, w.Newest)}
+}
+
+// vouched returns the times of which the run left nothing unsent. One that states its
+// progress, and then dies, may have held flows that are older than the newest that it sent.
+func (w *watch) vouched() progress.Span {
+	span := w.watched()
+	if w.Stated != 0 && !w.Ended {
+		span.To = max(span.From, w.Stated)
+	}
+	return span
+}
+
+// gaps returns the times between the source's runs that are not accounted for.
+func (s *source) gaps() (gaps []progress.Span) {
+	if len(s.Runs)+len(s.Accounted) < 2 {
+		return nil
+	}
+	spans := slices.Clone(s.Accounted)
+	for i := range s.Runs {
+		if span := s.Runs[i].Watch.vouched(); span.From != 0 {
+			spans = append(spans, span)
+		}
+	}
+	slices.SortFunc(spans, func(a, b progress.Span) int { return cmp.Compare(a.From, b.From) })
+	var reach hop.Time
+	for _, span := range spans {
+		if reach != 0 && reach < span.From {
+			gaps = append(gaps, progress.Span{From: reach, To: span.From})
+		}
+		reach = max(reach, span.To)
+	}
+	return gaps
+}
+
+// markGaps puts a notice on the closed part of each gap. Until its windows close, a batch
+// of either run may still fill a gap, so it is only reported; see control.Report.Gaps.
+func (s *state) markGaps(src *source) {
+	for _, gap := range src.gaps() {
+		gap.To = min(gap.To, s.Closed)
+		s.note(control.NewNotice(control.FlowsLost, src.Name, gap))
+		src.Accounted = src.Accounted.With(gap)
+	}
+}
+
+// watch records the windows that a request shows its source to have watched, given the
+// source as it was before. Closed windows are left out, since its flows are in no total there.
+func (s *state) watch(src *source, before *progress.Source, r *run, b *wire.Batch) {
+	var alone watch
+	w := &alone
+	if r != nil {
+		w = &r.Watch
+	} else {
+		alone.learn(b)
+	}
+	span := w.watched()
+	switch {
+	case w.Said != 0 && r == nil:
+		src.Accounted = src.Accounted.With(span)
+	case w.Said == 0 && before.State == api.SourceActive && (r == nil || len(src.Runs) == 1):
+		// Nothing shows that the sender was started again since its last request.
+		span.From = earliest(span.From, max(before.Stated, before.Newest))
+	}
+	span.From = max(span.From, s.Closed)
+	s.Watched = s.Watched.With(span.Windows())
+}
+
+// watchingFrom returns the time from which a live source is taken to go on watching.
+func (s *source) watchingFrom() hop.Time {
+	from := max(s.Stated, s.Newest)
+	if n := len(s.Runs); n > 0 {
+		from = max(from, s.Runs[n-1].Watch.since())
+	}
+	return cmp.Or(from, hop.Forever)
+}

@@ -1,0 +1,166 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// This file reads the snapshots of earlier releases, and replays their entries. Those must
+// move the watermarks exactly as they did, because lease verdicts, archive files and the
+// flow logs' slots were built on the results.
+//
+// In version 1 of the format each report was an entry, and applying a tick planned slot
+// moves. Up to version 2, control itself decided to pass silent sources over and marked the
+// windows, and a lease request's clock was judged alone.
+
+const (
+	v1MoveSlots   = wire.Slots / 8
+	v1MoveSpacing = 3 * time.Second
+	v1FreshReport = 3 * time.Second
+)
+
+// earlier is the part of the state that serves those releases.
+type earlier struct {
+	// Upgraded is set by the first tick of a later release.
+	Upgraded bool
+	// Logs is kept until the first tick after version 1.
+	Logs []logState `cbor:",omitempty"`
+	// These are only ever read from a snapshot.
+	Move                *SlotMove     `cbor:",omitempty"`
+	Served, OutagePause time.Duration `cbor:",omitempty"`
+}
+
+// convert brings a snapshot to the present version, if it has an earlier one.
+func (s *state) convert() {
+	if s.Version == 0 {
+		for _, log := range s.Logs {
+			s.Active = append(s.Active, log.Active)
+		}
+		if s.Move != nil {
+			s.Moving, s.Move = []SlotMove{*s.Move}, nil
+		}
+		if slices.Contains(s.Active, true) {
+			s.Fleet = sumLogs(s.Logs)
+		}
+		s.Version = 2
+	}
+	if s.Version == 2 {
+		s.Uptime, s.Paused, s.Served, s.OutagePause = s.Served, s.OutagePause, 0, 0
+		for i := range s.Sources {
+			s.Sources[i].Unbroken = s.Sources[i].Newest
+		}
+		s.Version = 3
+	}
+}
+
+// upgrade ends the replay. Replicas began it at different snapshots, so whatever a replayed
+// entry sets otherwise than its release did is set again here, alike on all of them.
+func (s *state) upgrade() {
+	if s.Upgraded {
+		return
+	}
+	s.earlier = earlier{Upgraded: true}
+	s.Unsurveyed = max(s.FinalBefore, Span{To: s.Fleet.Furthest}.Windows().To)
+	s.Fleet.WatchingFrom = hop.Forever
+	for i := range s.Sources {
+		s.Sources[i].AdvancedAt = s.Uptime
+	}
+}
+
+// replay applies an entry of a kind that is no longer written.
+func (c *core) replay(e entry) *result {
+	switch {
+	case e.TickV1 != nil:
+		c.tickV1(e.TickV1)
+	case e.ReportV1 != nil:
+		c.reportV1(e.ReportV1)
+	case e.TickV2 != nil:
+		c.Logs = nil
+		c.digestTick(e.TickV2)
+	case e.LeasesV2 != nil:
+		return c.leases(e.LeasesV2, c.readClockV2)
+	}
+	return nil
+}
+
+func (c *core) readClockV2(s *leaseSource, r progress.Reading) {
+	if r.Offset.Abs() > c.Settings.ClockTolerance {
+		c.note(NewNotice(ClockSkew, s.Name, r.Records))
+	}
+}
+
+func skipsSilentV2(fleet *Report) bool { return fleet.Quiet*100 <= fleet.Sources }
+
+// noteSkippedV2 marks the windows in [from, to) that a report's silent sources lack.
+func (c *core) noteSkippedV2(r *Report, from, to hop.Time) {
+	c.note(Notice{Code: SourcesSilent, From: max(from, r.SkippedFrom), To: to})
+}
+
+func (c *core) tickV1(t *tick) {
+	c.tick(t)
+	for len(c.Logs) < len(c.Active) {
+		c.Logs = append(c.Logs, logState{Active: c.Active[len(c.Logs)]})
+	}
+	c.Fleet = sumLogs(c.Logs)
+}
+
+func (c *core) reportV1(r *Report) {
+	if int(r.Log) >= len(c.Logs) {
+		return
+	}
+	log := &c.Logs[r.Log]
+	closed := max(log.Report.Closed, c.FinalBefore)
+	if !log.take(r, c.Clock, &c.state) {
+		return
+	}
+	for _, n := range r.Notices {
+		c.note(n)
+	}
+	c.noteSkippedV2(r, closed, r.Closed)
+	c.activate(r.Log)
+	c.Fleet = sumLogs(c.Logs)
+	c.finishMove(arrival{ID: r.Adopted, To: r.Log})
+}
+
+// planV1 starts to move slots from the log with the most to the one with the fewest.
+func (c *core) planV1() {
+	if len(c.Moving) > 0 || c.Uptime < c.MovedAt+v1MoveSpacing || c.Paused > 0 {
+		return
+	}
+	counts := make([]int, len(c.Logs))
+	for _, log := range c.Slots {
+		counts[log]++
+	}
+	from, to, active := 0, 0, 0
+	for i := range c.Logs {
+		if !c.Active[i] {
+			continue
+		}
+		active++
+		if counts[i] > counts[from] {
+			from = i
+		}
+		if counts[i] < counts[to] {
+			to = i
+		}
+	}
+	ready := func(l *logState) bool {
+		return l.ReportedAt.Add(v1FreshReport) >= c.Clock && l.Report.Closed >= c.CloseBefore
+	}
+	if counts[from]-counts[to] < 2 || !ready(&c.Logs[from]) || !ready(&c.Logs[to]) {
+		return
+	}
+	share := wire.Slots / active
+	n := min(v1MoveSlots, max(1, min(counts[from]-share, share-counts[to])))
+	move := SlotMove{ID: c.Moves + 1, From: uint16(from), To: uint16(to)}
+	for slot, log := range c.Slots {
+		if int(log) == from && len(move.Slots) < n {
+			move.Slots = append(move.Slots, uint16(slot))
+		}
+	}
+	c.beginMoves(&plan{Moves: []SlotMove{move}, CloseBefore: c.CloseBefore})
+}
