@@ -243,8 +243,8 @@ func (im *importer) record(o client.Outcome, flows []wire.Flow) error {
 	return nil
 }
 
-// countFrom returns how many flows of a late batch were acknowledged. A node of
-// release 0.2.0 gives no time, and takes none of them.
+// countFrom returns how many flows of a late batch were acknowledged: none, unless
+// the answer gives a time.
 func countFrom(flows []wire.Flow, closedBefore time.Time) (n int) {
 	for i := range flows {
 		if !closedBefore.IsZero() && flows[i].Time >= closedBefore.UnixNano() {
