@@ -168,7 +168,11 @@ func (h *history) claims(t int64) []Claim {
 		ended := lastAcquire > a.time
 		if slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.untilReleased }) {
 			replaced := slices.ContainsFunc(sent, func(e leaseEvent) bool { return lastAcquireFrom[e.source] > a.time })
-			vouchedFor := slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.untilReleased && e.retired > t })
+			// A source's repeat does not undo its retirement.
+			retired := func(source string) bool {
+				return slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.source == source && e.untilReleased && e.retired <= t })
+			}
+			vouchedFor := slices.ContainsFunc(sent, func(e leaseEvent) bool { return e.untilReleased && !retired(e.source) })
 			ended = replaced || !vouchedFor
 		}
 		if !ended && (!released || releasedAt < a.time) {

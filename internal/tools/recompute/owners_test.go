@@ -67,9 +67,10 @@ func TestRivalClaims(t *testing.T) {
 	}
 }
 
-func TestRetiringSparesWhatTheSourceSendsLater(t *testing.T) {
-	got := play([]string{"a: retire 1", "a: hold 2 7 ads-1 ads", "flow 5 7 7"}).Total().Hops
-	if got[Hop{Caller: "ads", Callee: "ads"}] != 1 {
+func TestRetiringSparesLaterAcquiresButNotRepeats(t *testing.T) {
+	const repeated = "a: hold 0 8 cart-1 cart"
+	got := play([]string{repeated, "a: retire 1", repeated, "a: hold 2 7 ads-1 ads", "flow 5 7 8"}).Total().Hops
+	if got[Hop{Caller: "ads", Callee: nobody.service}] != 1 {
 		t.Fatalf("got %v", got)
 	}
 }
