@@ -13,7 +13,14 @@ rules:
   - apiGroups: [""]
     resources: [pods, nodes, services]
     verbs: [list, watch]
-  # Only their metadata is read, to find each pod's top controller.
+  # For the endpoints of Services that have no selector.
+  - apiGroups: [discovery.k8s.io]
+    resources: [endpointslices]
+    verbs: [list, watch]
+  # Only their metadata is read, to name each pod's service.
+  - apiGroups: [""]
+    resources: [replicationcontrollers]
+    verbs: [list, watch]
   - apiGroups: [apps]
     resources: [replicasets, deployments, statefulsets, daemonsets]
     verbs: [list, watch]

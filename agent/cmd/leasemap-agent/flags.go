@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -51,7 +52,9 @@ func (f *sourceFlags) run(action func(*cobra.Command, *client.Client, []string) 
 			return err
 		}
 		c, err := client.New(cfg)
-		if err != nil {
+		if errors.Is(err, client.ErrClearText) {
+			return fmt.Errorf("%w; give --ca with the cluster's ca.pem, or put https:// before the node in --to", err)
+		} else if err != nil {
 			return err
 		}
 		defer c.Close()
@@ -87,8 +90,15 @@ func parseScope(cluster, local string) (api.Scope, error) {
 	return scope.Normal(), nil
 }
 
-func (f *sourceFlags) leaseSource(c *client.Client, delay time.Duration) ledger.Config {
-	return ledger.Config{Source: f.name, Dir: f.dir, Delay: delay, Interval: time.Second, Sink: ledger.To(c, f.name), Log: slog.Default()}
+// leaseSource describes a source whose default name is KIND-CLUSTER, or what unnamed returns.
+func (f *sourceFlags) leaseSource(c *client.Client, kind string, unnamed func(context.Context) (string, error)) ledger.Config {
+	cfg := ledger.Config{
+		Client: c, Source: f.name, Cluster: f.cluster, NewName: unnamed, Scope: f.scope, Dir: f.dir, Interval: time.Second, Log: slog.Default(),
+	}
+	if f.cluster != "" {
+		cfg.NewName = func(context.Context) (string, error) { return kind + "-" + f.cluster, nil }
+	}
+	return cfg
 }
 
 func (f *sourceFlags) clientConfig() (cfg client.Config, err error) {

@@ -1,22 +1,30 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
 	"k8s.io/client-go/tools/clientcmd"
 
 	"github.com/leasemap/leasemap/agent/internal/kube"
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 )
+
+// gcPercent trades CPU for memory, as most of the heap is pods that last.
+const gcPercent = 50
 
 func newKubernetesCommand() *cobra.Command {
 	var (
 		source       sourceFlags
 		serviceLabel string
+		prefix       string
 		delay        time.Duration
 		overrides    clientcmd.ConfigOverrides
 	)
@@ -26,17 +34,24 @@ func newKubernetesCommand() *cobra.Command {
 		Short: "Send the leases of a Kubernetes cluster's pods, nodes and Services",
 		Long: `Follows a Kubernetes cluster, and says which workload held each address and when.
 
-A pod belongs to the service NAMESPACE/NAME of its top controller. The pod annotations
-leasemap/role (proxy or gateway) and leasemap/routes (8443=checkout:8080, ...) mark a
-middlebox.
+A pod belongs to the service NAMESPACE/NAME of its Deployment or other controller.
+The pod annotations leasemap/role (proxy or gateway) and leasemap/routes
+(8443=checkout:8080, ...) mark a middlebox.
 
-Run one for each Kubernetes cluster. It only lists and watches. While it is stopped
-or can't reach the API server, no window settles.`,
+Run one for each Kubernetes cluster. Where clusters use the same ranges, give each
+--cluster and --local, here and on its probes. The source is named kubernetes-CLUSTER,
+or else after the cluster's own id, and DIR keeps that name.
+
+It only lists and watches. While it is stopped or can't reach the API server, no window
+settles.`,
 		Example: "  leasemap-agent kubernetes --dir ./leases --to 127.0.0.1:7400 --service-label app.kubernetes.io/name",
 		Args:    cobra.NoArgs,
 		RunE: source.run(func(cmd *cobra.Command, c *client.Client, _ []string) error {
 			if delay < 0 {
 				return errors.New("--delay can't be negative")
+			}
+			if prefix != "" && (api.CheckName("prefix", prefix) != nil || len(prefix) > kube.MaxPrefixBytes) {
+				return fmt.Errorf("--service-prefix must be plain text of up to %d bytes that does not start with \"(\"", kube.MaxPrefixBytes)
 			}
 			config, err := clientcmd.NewNonInteractiveDeferredLoadingClientConfig(rules, &overrides).ClientConfig()
 			if clientcmd.IsEmptyConfig(err) {
@@ -48,14 +63,23 @@ or can't reach the API server, no window settles.`,
 			if err != nil {
 				return err
 			}
-			return cluster.Run(cmd.Context(), source.leaseSource(c, delay))
+			cfg := source.leaseSource(c, "kubernetes", func(ctx context.Context) (string, error) {
+				id, err := cluster.ClusterID(ctx)
+				return "kubernetes-" + id, err
+			})
+			cfg.Delay, cfg.ServicePrefix = delay, prefix
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(gcPercent)
+			}
+			return cluster.Run(cmd.Context(), cfg)
 		}),
 	}
-	source.register(cmd, "kubernetes")
+	source.register(cmd, "")
 	flags := cmd.Flags()
 	flags.StringVar(&rules.ExplicitPath, "kubeconfig", "", "kubeconfig `FILE` (default: as for kubectl, or the pod's own account)")
 	flags.StringVar(&overrides.CurrentContext, "context", "", "the kubeconfig's context to use")
 	flags.StringVar(&serviceLabel, "service-label", "", "name a pod that has this `LABEL` by its value, and not by its controller")
+	flags.StringVar(&prefix, "service-prefix", os.Getenv("LEASEMAP_SERVICE_PREFIX"), "`TEXT`, such as east/, to put before the name of every service (or $LEASEMAP_SERVICE_PREFIX)")
 	flags.DurationVar(&delay, "delay", 30*time.Second, "how late a kubelet may report a pod's start or end; settling trails by it")
 	return cmd
 }

@@ -2,144 +2,75 @@ package kube
 
 import (
 	"maps"
+	"slices"
 	"time"
 
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 )
 
-// maxOwners bounds a chain of controllers, which the API allows to be a loop.
-const maxOwners = 8
-
 // A fleet is a snapshot in the making.
 type fleet struct {
 	ledger.Snapshot
-	serviceLabel     string
-	controllers      map[types.UID]*metav1.OwnerReference
+	namer
 	controllersKnown time.Time
 	// live holds the pods that have an address and have not finished.
-	live []namedPod
+	live []*pod
 }
 
-type namedPod struct {
-	*pod
-	ledger.Owner
-	unsure bool
-}
-
-func (f *fleet) addPods(pods view[*pod]) {
-	for _, p := range pods.objects {
-		f.addPod(p, false)
+// addPods names the pods and adds them. It returns the deleted ones that it can't name yet.
+func (f *fleet) addPods(pods map[types.UID]*pod, deleted []*pod) (unnamed []*pod) {
+	// A pod that has gone with no time for its end was last there in an earlier snapshot.
+	deleted = slices.DeleteFunc(deleted, func(p *pod) bool { return p.Finished == 0 })
+	all := slices.AppendSeq(slices.Grow(slices.Clone(deleted), len(pods)), maps.Values(pods))
+	for _, p := range all {
+		top, _ := f.programOf(p)
+		f.note(top)
 	}
-	for _, p := range pods.deleted {
-		if p.finished {
-			f.addPod(p, true)
-		}
+	for _, p := range all {
+		f.addPod(p)
 	}
+	return slices.DeleteFunc(deleted, func(p *pod) bool { return !p.Wait })
 }
 
-func (f *fleet) addPod(p *pod, deleted bool) {
-	if p.finished && p.until.IsZero() {
+func (f *fleet) addPod(p *pod) {
+	if p.finished && p.Finished == 0 {
 		return // Its lease ends when it was last known to run.
 	}
-	name, sure := f.serviceOf(p)
-	h := ledger.Holder{
-		Workload: string(p.uid), Owner: ledger.Owner{Service: p.namespace + "/" + name, Role: p.role}, Unsure: !sure,
-		Addresses: p.addresses, From: p.from, Until: p.until,
-	}
+	top, sure := f.programOf(p)
+	p.Service, p.Unsure = f.name(top), !sure
 	// A controller is made before its pods, so one that is missing is either deleted,
 	// or on its way through another watch.
-	h.Wait = !sure && (deleted || f.controllersKnown.Before(p.seen))
-	if !p.finished && len(p.addresses) > 0 {
-		f.live = append(f.live, namedPod{p, h.Owner, h.Unsure})
+	p.Wait = !sure && f.controllersKnown.UnixNano() < int64(p.seen)
+	if !p.finished && p.attached {
+		f.live = append(f.live, p)
 	}
-	if !p.hostNetwork {
-		f.Holders = append(f.Holders, h)
-	}
+	f.Holders = append(f.Holders, &p.Holder)
 }
 
-// serviceOf returns the pod's label or the name of its top controller. It is not
-// sure if a controller on the way is missing.
-func (f *fleet) serviceOf(p *pod) (name string, sure bool) {
-	if name := p.labels[f.serviceLabel]; name != "" {
-		return name, true
-	}
-	name = p.name
-	for owner, steps := p.controller, 0; owner != nil && steps < maxOwners; steps++ {
-		kind := schema.FromAPIVersionAndKind(owner.APIVersion, owner.Kind).GroupKind()
-		if kind == (schema.GroupKind{Kind: "Node"}) {
-			break // The mirror of a static pod.
-		}
-		next, found := f.controllers[owner.UID]
-		if !found {
-			return owner.Name, controllerKinds[kind] == ""
-		}
-		name, owner = owner.Name, next
-	}
-	return name, true
-}
-
-type label struct{ namespace, key, value string }
-
-// addServices gives each Service's cluster addresses to the service behind it.
-func (f *fleet) addServices(services map[types.UID]*service) {
-	labelled := map[label][]*namedPod{}
+// addServices gives each Service's addresses to the service behind it.
+func (f *fleet) addServices(services map[types.UID]*service, outside map[types.UID]*endpoints) {
+	labelled := map[label][]*pod{}
 	for _, s := range services {
-		for key, value := range s.selector {
-			labelled[label{s.namespace, key, value}] = nil
+		for _, l := range s.selector {
+			labelled[l] = nil
 		}
 	}
-	for i, p := range f.live {
-		for key, value := range p.labels {
-			if pods, used := labelled[label{p.namespace, key, value}]; used {
-				labelled[label{p.namespace, key, value}] = append(pods, &f.live[i])
+	for _, p := range f.live {
+		for _, l := range p.labels {
+			if pods, used := labelled[l]; used {
+				labelled[l] = append(pods, p)
 			}
 		}
 	}
+	behind := map[qualifiedName][]*endpoints{}
+	for _, e := range outside {
+		behind[e.service] = append(behind[e.service], e)
+	}
 	for _, s := range services {
-		// The suffix keeps a Service apart from a controller of the same name.
-		h := ledger.Holder{Workload: string(s.uid), Owner: ledger.Owner{Service: s.namespace + "/" + s.name + ".svc"}, Addresses: s.addresses}
-		switch owners := s.owners(labelled); len(owners) {
-		case 0:
-			// When a service's pods have all died, its callers matter most.
-			h.Unsure = len(s.selector) > 0
-		case 1:
-			for owner := range owners {
-				h.Owner = owner
-			}
-		}
-		f.Holders = append(f.Holders, h)
+		f.Holders = append(f.Holders, s.holder(s.selected(labelled), behind[s.qualifiedName]))
 	}
-}
-
-// owners returns the services of the pods that s selects.
-func (s *service) owners(labelled map[label][]*namedPod) map[ledger.Owner]bool {
-	var candidates []*namedPod
-	first := true
-	for key, value := range s.selector {
-		if pods := labelled[label{s.namespace, key, value}]; first || len(pods) < len(candidates) {
-			candidates, first = pods, false
-		}
-	}
-	owners := map[ledger.Owner]bool{}
-	for _, p := range candidates {
-		if !p.unsure && s.selects(p.pod) {
-			owners[p.Owner] = true
-		}
-	}
-	return owners
-}
-
-func (s *service) selects(p *pod) bool {
-	for key, value := range s.selector {
-		if has, ok := p.labels[key]; !ok || has != value {
-			return false
-		}
-	}
-	return true
 }
 
 // addRoutes adds the routes on which all the live pods of a middlebox agree.
@@ -148,7 +79,7 @@ func (f *fleet) addRoutes() {
 	for _, p := range f.live {
 		if routes, ok := agreed[p.Service]; ok {
 			maps.DeleteFunc(routes, func(port uint16, to ledger.Backend) bool { return p.routes[port] != to })
-		} else if !p.unsure {
+		} else if !p.Unsure {
 			agreed[p.Service] = maps.Clone(p.routes)
 		}
 	}

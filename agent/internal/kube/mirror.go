@@ -24,12 +24,15 @@ const (
 	// watchSeconds is how long each watch lasts. The API server sends a bookmark 2 s
 	// before a watch times out, and otherwise only once a minute.
 	watchSeconds = 4
-	// stallLimit is how long a watch may stay behind before a new list replaces it.
-	stallLimit = 30 * time.Second
+	// stallLimit is how long a watch may stay behind and bring nothing before a new list
+	// replaces it. That is two watches, so progress goes on every 10 s or so without
+	// bookmarks, and answers warn of a source only after 20 s.
+	stallLimit = (2*watchSeconds - 1) * time.Second
 	// requestTimeout bounds each request, so that a dead connection is given up.
 	requestTimeout = 15 * time.Second
-	listPage       = 1000
-	retryPause     = time.Second
+	// listPage bounds the whole objects that are in memory at once, at 10 to 50 kB each.
+	listPage   = 500
+	retryPause = time.Second
 	// maxDeleted bounds the deleted objects that wait for a snapshot, at about 500
 	// bytes each. Further ones count as having vanished unseen.
 	maxDeleted = 200_000
@@ -40,9 +43,11 @@ var errRelist = errors.New("the watch can't catch up")
 
 // A resource is the client of one kind of object, in all namespaces.
 type resource struct {
-	name  string
-	list  func(context.Context, metav1.ListOptions) (runtime.Object, error)
-	watch func(context.Context, metav1.ListOptions) (watch.Interface, error)
+	name string
+	// selector leaves out objects by their labels.
+	selector string
+	list     func(context.Context, metav1.ListOptions) (runtime.Object, error)
+	watch    func(context.Context, metav1.ListOptions) (watch.Interface, error)
 }
 
 type listWatcher[L runtime.Object] interface {
@@ -51,7 +56,7 @@ type listWatcher[L runtime.Object] interface {
 }
 
 func resourceOf[L runtime.Object](name string, c listWatcher[L]) resource {
-	return resource{name, func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
+	return resource{name, "", func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		return c.List(ctx, o)
@@ -75,6 +80,7 @@ type mirror[T any] struct {
 	// The goroutine of run owns these.
 	version string // Empty if a list is needed.
 	marks   []mark // Not yet reached, oldest first.
+	moving  bool   // The last watch raised version.
 
 	mu      sync.Mutex
 	objects map[types.UID]T
@@ -134,7 +140,7 @@ func (m *mirror[T]) run(ctx context.Context) {
 // relist replaces the content. A list that names no version is a consistent read.
 func (m *mirror[T]) relist(ctx context.Context) error {
 	began, objects := time.Now(), map[types.UID]T{}
-	for options := (metav1.ListOptions{Limit: listPage}); ; {
+	for options := (metav1.ListOptions{LabelSelector: m.selector, Limit: listPage}); ; {
 		list, err := m.list(ctx, options)
 		if err != nil {
 			return err
@@ -159,7 +165,7 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 
 // follow sets a mark, and then watches for a few seconds.
 func (m *mirror[T]) follow(ctx context.Context) error {
-	if len(m.marks) > 0 && time.Since(m.marks[0].at) > stallLimit {
+	if !m.moving && len(m.marks) > 0 && time.Since(m.marks[0].at) > stallLimit {
 		return errRelist
 	}
 	began := time.Now()
@@ -173,10 +179,13 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 	}
 	m.marks = append(m.marks, mark{began, newest})
 	m.reach(m.version)
+	m.moving = false
 
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	w, err := m.watch(ctx, metav1.ListOptions{ResourceVersion: m.version, AllowWatchBookmarks: true, TimeoutSeconds: new(int64(watchSeconds))})
+	w, err := m.watch(ctx, metav1.ListOptions{
+		LabelSelector: m.selector, ResourceVersion: m.version, AllowWatchBookmarks: true, TimeoutSeconds: new(int64(watchSeconds)),
+	})
 	if err != nil {
 		return err
 	}
@@ -205,6 +214,7 @@ func (m *mirror[T]) apply(event watch.Event) {
 	m.mu.Unlock()
 	if !atLeast(m.version, object.GetResourceVersion()) {
 		m.reach(object.GetResourceVersion())
+		m.moving = true
 	}
 }
 

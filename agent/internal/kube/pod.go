@@ -1,166 +1,196 @@
 package kube
 
 import (
-	"net/netip"
+	"encoding/json"
 	"slices"
 	"strings"
 	"time"
+	"unique"
 
 	corev1 "k8s.io/api/core/v1"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// The annotations of a middlebox's pods.
+// The annotations of a middlebox's pods, and the one that lists a pod's networks.
 const (
-	roleAnnotation   = "leasemap/role"
-	routesAnnotation = "leasemap/routes"
+	roleAnnotation     = "leasemap/role"
+	routesAnnotation   = "leasemap/routes"
+	networksAnnotation = "k8s.v1.cni.cncf.io/network-status"
 )
 
-// A pod is what matters here of a Pod.
+// A pod is what matters here of a Pod. There may be 150,000, so it is kept small.
 type pod struct {
-	uid             types.UID
-	namespace, name string
-	labels          map[string]string
-	controller      *metav1.OwnerReference
-	role            api.Role
-	routes          map[uint16]ledger.Backend
-	hostNetwork     bool
-	addresses       []netip.Addr
-	// from and until are as in a ledger.Holder. A pod may have finished at no known time.
-	from, until time.Time
-	finished    bool
+	// Holder's Service, Unsure and Wait are set by each snapshot. Nothing else changes.
+	ledger.Holder
+	namespace string
+	// labelled is the value of the label that names services.
+	labelled   string
+	labels     []label
+	controller unique.Handle[reference]
+	routes     map[uint16]ledger.Backend
 	// seen is when this version of it arrived.
-	seen time.Time
+	seen hop.Time
+	// attached is true if it has addresses, be they its node's.
+	attached bool
+	// finished may be true where no time is known for it.
+	finished, ready bool
 }
 
 func (s *Source) reducePod(o runtime.Object) *pod {
 	object := o.(*corev1.Pod)
 	p := &pod{
-		uid: object.UID, namespace: object.Namespace, name: object.Name, labels: object.Labels,
-		controller: metav1.GetControllerOf(object), hostNetwork: object.Spec.HostNetwork, seen: time.Now(),
+		Holder:    ledger.Holder{Workload: string(object.UID), Name: object.Name, Node: object.Spec.NodeName},
+		namespace: object.Namespace, labelled: object.Labels[s.serviceLabel], labels: labelsOf(object.Namespace, object.Labels),
+		controller: controllerOf(object), seen: hop.At(time.Now()),
 	}
 	containers := slices.Concat(object.Status.InitContainerStatuses, object.Status.ContainerStatuses)
-	p.from = heldFrom(containers)
-	if p.finished = hasFinished(object, containers); p.finished {
-		p.until = heldUntil(object, containers)
-	}
-	if p.finished || !lostSandbox(object) {
-		for _, ip := range object.Status.PodIPs {
-			p.addresses = appendAddress(p.addresses, ip.IP)
+	p.finished, p.LastRun, p.Started = hasFinished(object, containers), lastRun(containers), firstStart(containers)
+	if p.finished {
+		p.Finished = heldUntil(object, containers, p.LastRun.Until)
+		if p.Started == 0 {
+			p.Started = p.LastRun.From // The last run was in the last sandbox.
 		}
 	}
+	// After its node's reboot a pod has no sandbox, and still shows the old addresses.
+	lost := condition(object, corev1.PodReadyToStartContainers).Status == corev1.ConditionFalse
+	p.attached = len(object.Status.PodIPs) > 0 && (p.finished || !lost)
+	if p.attached && !object.Spec.HostNetwork {
+		p.Addresses = addressesOf(object)
+	}
+	p.readReadiness(object)
 	s.readAnnotations(p, object.Annotations)
 	return p
 }
 
-// heldFrom returns a time from which the pod surely had its addresses: a container
-// starts only once its sandbox has them. The pod's own startTime is from before that.
-func heldFrom(containers []corev1.ContainerStatus) time.Time {
-	// After a restart, a container that has exited may have run in another sandbox.
-	restarted := slices.ContainsFunc(containers, func(c corev1.ContainerStatus) bool { return c.RestartCount > 0 })
-	var first time.Time
-	for _, c := range containers {
-		var started time.Time
-		if c.State.Running != nil {
-			started = c.State.Running.StartedAt.Time
-		} else if c.State.Terminated != nil && !restarted {
-			started = c.State.Terminated.StartedAt.Time
+// condition returns the zero condition if the pod has none of that type.
+func condition(p *corev1.Pod, kind corev1.PodConditionType) corev1.PodCondition {
+	for _, c := range p.Status.Conditions {
+		if c.Type == kind {
+			return c
 		}
-		// A container that failed to start is given the Unix epoch.
-		if started.Unix() > 0 && (first.IsZero() || started.Before(first)) {
+	}
+	return corev1.PodCondition{}
+}
+
+func addressesOf(p *corev1.Pod) (list addresses) {
+	for _, ip := range p.Status.PodIPs {
+		list.add(ledger.Assigned, ip.IP)
+	}
+	var networks []struct{ IPs []string }
+	if text := p.Annotations[networksAnnotation]; text != "" && json.Unmarshal([]byte(text), &networks) == nil {
+		for _, network := range networks {
+			list.add(ledger.Presumed, network.IPs...)
+		}
+	}
+	return list
+}
+
+func (p *pod) readReadiness(object *corev1.Pod) {
+	ready := condition(object, corev1.PodReady)
+	p.ready = ready.Status == corev1.ConditionTrue && object.DeletionTimestamp == nil && !p.finished
+	switch {
+	case p.finished || object.Spec.RestartPolicy != corev1.RestartPolicyAlways:
+	case p.ready:
+		p.Readiness = ledger.Ready
+	case ready.Status == corev1.ConditionTrue:
+		p.Readiness, p.ReadinessSince = ledger.Unready, deletionAsked(object)
+	default:
+		p.Readiness, p.ReadinessSince = ledger.Unready, hop.At(ready.LastTransitionTime.Time)
+	}
+}
+
+// firstStart returns when a container first ran with the pod's present addresses, or 0.
+// One starts only once its sandbox has them. The pod's own startTime is from before that.
+func firstStart(containers []corev1.ContainerStatus) (first hop.Time) {
+	// After a restart, a container that has exited may have run in another sandbox.
+	restarted := slices.ContainsFunc(containers, hasRestarted)
+	for _, c := range containers {
+		var started hop.Time // A container that failed to start is given the Unix epoch too.
+		if c.State.Running != nil {
+			started = hop.At(c.State.Running.StartedAt.Time)
+		} else if c.State.Terminated != nil && !restarted {
+			started = hop.At(c.State.Terminated.StartedAt.Time)
+		}
+		if started != 0 && (first == 0 || started < first) {
 			first = started
 		}
 	}
-	if first.IsZero() {
-		return first
-	}
-	return first.Add(time.Second) // The API drops the fraction of a second.
+	return first
 }
 
-// hasFinished reports whether the pod will run nothing more, so that its addresses
-// may go to another. A terminating pod has not finished while a container runs.
-func hasFinished(p *corev1.Pod, containers []corev1.ContainerStatus) bool {
-	if p.Status.Phase == corev1.PodSucceeded || p.Status.Phase == corev1.PodFailed {
-		return true
-	}
-	if slices.ContainsFunc(containers, func(c corev1.ContainerStatus) bool { return c.State.Running != nil }) {
-		return false
-	}
-	mayRun := func(c corev1.ContainerStatus) bool {
-		exit, policy := c.State.Terminated, p.Spec.RestartPolicy
-		return exit == nil || policy == corev1.RestartPolicyAlways || policy == corev1.RestartPolicyOnFailure && exit.ExitCode != 0
-	}
-	return p.DeletionTimestamp != nil || len(p.Status.ContainerStatuses) > 0 && !slices.ContainsFunc(p.Status.ContainerStatuses, mayRun)
-}
+func hasRestarted(c corev1.ContainerStatus) bool { return c.RestartCount > 0 }
 
-// heldUntil returns the last time at which a finished pod surely had its addresses,
-// or zero. The sandbox is torn down only after the last container has exited.
-func heldUntil(p *corev1.Pod, containers []corev1.ContainerStatus) time.Time {
-	var last time.Time
+// lastRun returns the run of a container that ended last.
+func lastRun(containers []corev1.ContainerStatus) (last ledger.Span) {
 	for _, c := range containers {
-		if exit := c.State.Terminated; exit != nil && exit.FinishedAt.Unix() > max(last.Unix(), 0) {
-			last = exit.FinishedAt.Time
-		}
-	}
-	// A pod in a crash loop keeps its sandbox until it is deleted, long after the last exit.
-	crashed := slices.ContainsFunc(containers, func(c corev1.ContainerStatus) bool { return c.RestartCount > 0 })
-	if crashed && p.DeletionTimestamp != nil && p.DeletionGracePeriodSeconds != nil && p.Spec.RestartPolicy == corev1.RestartPolicyAlways {
-		if asked := p.DeletionTimestamp.Add(-time.Duration(*p.DeletionGracePeriodSeconds) * time.Second); asked.After(last) {
-			return asked
+		for _, run := range []*corev1.ContainerStateTerminated{c.State.Terminated, c.LastTerminationState.Terminated} {
+			if run != nil && hop.At(run.FinishedAt.Time) > last.Until {
+				last = ledger.Span{From: hop.At(run.StartedAt.Time), Until: hop.At(run.FinishedAt.Time)}
+			}
 		}
 	}
 	return last
 }
 
-// lostSandbox reports whether the pod has no network, as after its node's reboot.
-// Its status still shows the old addresses.
-func lostSandbox(p *corev1.Pod) bool {
-	return slices.ContainsFunc(p.Status.Conditions, func(c corev1.PodCondition) bool {
-		return c.Type == corev1.PodReadyToStartContainers && c.Status == corev1.ConditionFalse
-	})
+// hasFinished reports whether the pod will run nothing more, so that its addresses may
+// go to another. A terminating pod has not finished while a container runs. Whether one
+// that has exited will restart is left to the kubelet, as the rules for that keep growing.
+func hasFinished(p *corev1.Pod, containers []corev1.ContainerStatus) bool {
+	if p.Status.Phase == corev1.PodSucceeded || p.Status.Phase == corev1.PodFailed {
+		return true
+	}
+	return p.DeletionTimestamp != nil && !slices.ContainsFunc(containers, func(c corev1.ContainerStatus) bool { return c.State.Running != nil })
+}
+
+// heldUntil returns the last time at which a finished pod surely had its addresses,
+// or 0. The sandbox is torn down only after the last container has exited.
+func heldUntil(p *corev1.Pod, containers []corev1.ContainerStatus, lastExit hop.Time) hop.Time {
+	// A pod in a crash loop keeps its sandbox until it is deleted, long after the last exit.
+	if p.Spec.RestartPolicy == corev1.RestartPolicyAlways && slices.ContainsFunc(containers, hasRestarted) {
+		return max(lastExit, deletionAsked(p))
+	}
+	return lastExit
+}
+
+// deletionAsked returns when the pod's deletion began, or 0. Its deletionTimestamp is the deadline.
+func deletionAsked(p *corev1.Pod) hop.Time {
+	if p.DeletionTimestamp == nil || p.DeletionGracePeriodSeconds == nil {
+		return 0
+	}
+	return hop.At(p.DeletionTimestamp.Add(-time.Duration(*p.DeletionGracePeriodSeconds) * time.Second))
 }
 
 // readAnnotations sets the role and routes. It logs and leaves out what is malformed.
 func (s *Source) readAnnotations(p *pod, annotations map[string]string) {
 	complain := func(problem any) {
-		s.log.Warn("ignoring an annotation", "pod", p.namespace+"/"+p.name, "reason", problem)
+		s.log.Warn("ignoring an annotation", "pod", p.namespace+"/"+p.Name, "reason", problem)
 	}
-	switch p.role = api.Role(annotations[roleAnnotation]); p.role {
+	switch p.Role = api.Role(annotations[roleAnnotation]); p.Role {
 	case api.RoleProxy, api.RoleGateway:
 	default:
-		if p.role != "" && p.role != api.RoleService {
+		if p.Role != "" && p.Role != api.RoleService {
 			complain(roleAnnotation + " is not service, proxy or gateway")
 		} else if annotations[routesAnnotation] != "" {
 			complain(routesAnnotation + " needs the role proxy or gateway")
 		}
-		p.role = api.RoleService
+		p.Role = api.RoleService
 		return
 	}
 	p.routes = map[uint16]ledger.Backend{}
-	for text := range strings.FieldsSeq(strings.ReplaceAll(annotations[routesAnnotation], ",", " ")) {
+	for _, text := range ledger.Fields(annotations[routesAnnotation]) {
 		port, backend, err := ledger.ParseRoute(text)
-		if _, twice := p.routes[port]; err != nil || twice {
+		if !strings.Contains(backend.Service, "/") {
+			backend.Service = p.namespace + "/" + backend.Service
+		}
+		if _, twice := p.routes[port]; err != nil || twice || !fitsName(backend.Service) {
 			complain(routesAnnotation + ": " + text + " repeats a port, or is not PORT=BACKEND or PORT=BACKEND:PORT")
 			p.routes = nil
 			return
 		}
-		if !strings.Contains(backend.Service, "/") {
-			backend.Service = p.namespace + "/" + backend.Service
-		}
 		p.routes[port] = backend
 	}
-}
-
-// appendAddress leaves out repeats and what is not an address, such as "None".
-func appendAddress(addresses []netip.Addr, text string) []netip.Addr {
-	a, err := netip.ParseAddr(text)
-	if a = a.Unmap(); err != nil || a.Zone() != "" || slices.Contains(addresses, a) {
-		return addresses
-	}
-	return append(addresses, a)
 }

@@ -26,7 +26,7 @@ const delay = 5 * time.Second
 // A scene is one test's namespace, and its own lease source on a shared API server.
 type scene struct {
 	*testing.T
-	rig.Recorder
+	*rig.Recorder
 	k         *rig.Kubernetes
 	namespace string
 	dir       string
@@ -35,7 +35,7 @@ type scene struct {
 }
 
 func newScene(t *testing.T, k *rig.Kubernetes, namespace string) *scene {
-	s := &scene{T: t, k: k, namespace: namespace, dir: t.TempDir()}
+	s := &scene{T: t, Recorder: rig.NewRecorder(t), k: k, namespace: namespace, dir: t.TempDir()}
 	_, err := k.CoreV1().Namespaces().Create(t.Context(), &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: namespace}}, metav1.CreateOptions{})
 	rig.Check(t, err)
 	s.start()
@@ -52,7 +52,7 @@ func (s *scene) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() {
-		done <- source.Run(ctx, ledger.Config{Source: "test", Dir: s.dir, Delay: delay, Interval: 100 * time.Millisecond, Sink: s.Send, Log: log})
+		done <- source.Run(ctx, ledger.Config{Source: "test", Dir: s.dir, Delay: delay, Interval: 100 * time.Millisecond, Client: s.Client, Log: log})
 	}()
 	s.stop = sync.OnceFunc(func() {
 		cancel()
@@ -88,7 +88,10 @@ func (s *scene) run(meta metav1.ObjectMeta, started time.Time, addresses ...stri
 
 func (s *scene) create(meta metav1.ObjectMeta, spec corev1.PodSpec) *corev1.Pod {
 	s.Helper()
-	spec.NodeName, spec.Containers = "worker", template.Spec.Containers
+	spec.NodeName = "worker"
+	if spec.Containers == nil {
+		spec.Containers = template.Spec.Containers
+	}
 	p, err := s.k.CoreV1().Pods(s.namespace).Create(s.Context(), &corev1.Pod{ObjectMeta: meta, Spec: spec}, metav1.CreateOptions{})
 	rig.Check(s.T, err)
 	return p
@@ -146,7 +149,9 @@ type network struct {
 	deaf atomic.Bool
 	// forgetful answers the pods' watch with 410, as after a compaction.
 	forgetful atomic.Bool
-	podLists  atomic.Int32
+	// slow holds up whole lists of pods.
+	slow     atomic.Bool
+	podLists atomic.Int32
 }
 
 type route struct {
@@ -163,6 +168,9 @@ func (r route) RoundTrip(req *http.Request) (*http.Response, error) {
 		return &http.Response{StatusCode: http.StatusGone, Body: http.NoBody, Request: req}, nil
 	case pods && !watching && req.URL.Query().Get("limit") != "1":
 		r.podLists.Add(1)
+		for r.slow.Load() && req.Context().Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
 	}
 	response, err := r.next.RoundTrip(req)
 	if err == nil && watching {

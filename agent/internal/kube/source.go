@@ -3,45 +3,47 @@ package kube
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
-	"net/netip"
 	"sync"
 	"time"
 
-	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/types"
 	coreclient "k8s.io/client-go/kubernetes/typed/core/v1"
+	discoveryclient "k8s.io/client-go/kubernetes/typed/discovery/v1"
 	"k8s.io/client-go/metadata"
 	"k8s.io/client-go/rest"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 )
 
-// controllerKinds are the controllers whose own controllers are looked up.
-var controllerKinds = map[schema.GroupKind]string{
-	{Group: "apps", Kind: "ReplicaSet"}:  "replicasets",
-	{Group: "apps", Kind: "Deployment"}:  "deployments",
-	{Group: "apps", Kind: "StatefulSet"}: "statefulsets",
-	{Group: "apps", Kind: "DaemonSet"}:   "daemonsets",
-	{Group: "batch", Kind: "Job"}:        "jobs",
-	{Group: "batch", Kind: "CronJob"}:    "cronjobs",
-}
+// keepDeleted is how long a deleted controller still names its pods. A Job that is
+// deleted as it finishes may go before its pod's last status arrives.
+const keepDeleted = time.Minute
 
 // A Source follows one Kubernetes cluster. It only lists and watches.
 type Source struct {
 	serviceLabel string
 	log          *slog.Logger
+	core         coreclient.CoreV1Interface
 
-	pods     *mirror[*pod]
-	nodes    *mirror[ledger.Holder]
-	services *mirror[*service]
-	// controllers gives each controller's own controller, or nil.
-	controllers []*mirror[*metav1.OwnerReference]
+	pods        *mirror[*pod]
+	nodes       *mirror[[]*ledger.Holder]
+	services    *mirror[*service]
+	endpoints   *mirror[*endpoints]
+	controllers []*mirror[*controller]
 	all         []follower
+
+	// Only snapshot uses these.
+	deletedControllers map[*controller]time.Time
+	// unnamed holds the deleted pods whose controllers may be yet to arrive.
+	unnamed []*pod
 }
 
 type follower interface {
@@ -49,20 +51,16 @@ type follower interface {
 	problem() error
 }
 
-// A service is what matters here of a Service.
-type service struct {
-	uid             types.UID
-	namespace, name string
-	selector        map[string]string
-	addresses       []netip.Addr
-}
-
 // New returns a source. A pod that has serviceLabel is named by its value.
 func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, error) {
 	config = rest.CopyConfig(config)
-	config.QPS, config.Burst = 50, 100 // Nine mirrors make two requests each, every few seconds.
+	config.QPS, config.Burst = 50, 100 // Each mirror makes two requests every few seconds.
 	config.UserAgent = "leasemap-agent"
 	core, err := coreclient.NewForConfig(config)
+	if err != nil {
+		return nil, err
+	}
+	discovery, err := discoveryclient.NewForConfig(config)
 	if err != nil {
 		return nil, err
 	}
@@ -70,14 +68,17 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	if err != nil {
 		return nil, err
 	}
-	s := &Source{serviceLabel: serviceLabel, log: log}
+	s := &Source{serviceLabel: serviceLabel, log: log, core: core, deletedControllers: map[*controller]time.Time{}}
 	s.pods = addMirror(s, resourceOf("pods", core.Pods("")), s.reducePod)
 	s.nodes = addMirror(s, resourceOf("nodes", core.Nodes()), reduceNode)
 	s.services = addMirror(s, resourceOf("services", core.Services("")), reduceService)
-	for kind, name := range controllerKinds {
-		c := headers.Resource(schema.GroupVersionResource{Group: kind.Group, Version: "v1", Resource: name})
-		s.controllers = append(s.controllers, addMirror(s, resourceOf(name, c), func(o runtime.Object) *metav1.OwnerReference {
-			return metav1.GetControllerOf(o.(metav1.Object))
+	s.endpoints = addMirror(s, resourceOf("endpointslices", discovery.EndpointSlices("")), reduceEndpoints)
+	// The slices that Kubernetes makes from selectors list only pods.
+	s.endpoints.selector = discoveryv1.LabelManagedBy + "!=endpointslice-controller.k8s.io"
+	for kind, k := range controllerKinds {
+		c := headers.Resource(schema.GroupVersionResource{Group: kind.Group, Version: "v1", Resource: k.resource})
+		s.controllers = append(s.controllers, addMirror(s, resourceOf(k.resource, c), func(o runtime.Object) *controller {
+			return reduceController(kind, o.(metav1.Object))
 		}))
 	}
 	return s, nil
@@ -87,6 +88,19 @@ func addMirror[T any](s *Source, r resource, reduce func(runtime.Object) T) *mir
 	m := &mirror[T]{resource: r, reduce: reduce, log: s.log}
 	s.all = append(s.all, m)
 	return m
+}
+
+// ClusterID returns a short text that is the same for every agent of this Kubernetes
+// cluster, and for no other. It comes from the Service that each has from its start.
+func (s *Source) ClusterID(ctx context.Context) (string, error) {
+	list, err := s.core.Services(metav1.NamespaceDefault).List(ctx, metav1.ListOptions{FieldSelector: "metadata.name=kubernetes"})
+	if err != nil {
+		return "", fmt.Errorf("identify the Kubernetes cluster: %w", err)
+	}
+	if len(list.Items) == 0 {
+		return "", errors.New("the Kubernetes cluster has no Service default/kubernetes to be known by; give --cluster")
+	}
+	return fmt.Sprintf("%.8s", list.Items[0].UID), nil
 }
 
 // Run follows the cluster and sends its leases until ctx ends.
@@ -101,27 +115,43 @@ func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
 	return ledger.Run(ctx, cfg, s.snapshot)
 }
 
+// snapshot's holders are good until its next call.
 func (s *Source) snapshot() (ledger.Snapshot, error) {
 	for _, m := range s.all {
 		if err := m.problem(); err != nil {
 			return ledger.Snapshot{}, err
 		}
 	}
-	pods, nodes, services := s.pods.take(), s.nodes.take(), s.services.take()
-	f := fleet{serviceLabel: s.serviceLabel, controllers: map[types.UID]*metav1.OwnerReference{}, controllersKnown: time.Now()}
-	for _, m := range s.controllers {
-		v := m.take()
-		maps.Copy(f.controllers, v.objects)
-		f.controllersKnown = earliest(f.controllersKnown, v.known)
+	pods, nodes, services, outside := s.pods.take(), s.nodes.take(), s.services.take(), s.endpoints.take()
+	controllers, controllersKnown := s.takeControllers()
+	f := fleet{namer: newNamer(controllers, pods.objects), controllersKnown: controllersKnown}
+	f.Known, f.Taken = earliest(pods.known, nodes.known, services.known, outside.known, controllersKnown), time.Now()
+	f.Holders = make([]*ledger.Holder, 0, len(pods.objects)+2*len(nodes.objects)+len(services.objects))
+	for _, holders := range nodes.objects {
+		f.Holders = append(f.Holders, holders...)
 	}
-	f.Known, f.Taken = earliest(pods.known, nodes.known, services.known, f.controllersKnown), time.Now()
-	for _, node := range nodes.objects {
-		f.Holders = append(f.Holders, node)
-	}
-	f.addPods(pods)
-	f.addServices(services.objects)
+	s.unnamed = f.addPods(pods.objects, append(s.unnamed, pods.deleted...))
+	f.addServices(services.objects, outside.objects)
 	f.addRoutes()
 	return f.Snapshot, nil
+}
+
+// takeControllers returns the controllers, and a time up to which none is missing.
+func (s *Source) takeControllers() (map[types.UID]*controller, time.Time) {
+	controllers, known := map[types.UID]*controller{}, time.Now()
+	for _, m := range s.controllers {
+		v := m.take()
+		maps.Copy(controllers, v.objects)
+		known = earliest(known, v.known)
+		for _, c := range v.deleted {
+			s.deletedControllers[c] = time.Now()
+		}
+	}
+	maps.DeleteFunc(s.deletedControllers, func(_ *controller, deleted time.Time) bool { return known.Sub(deleted) > keepDeleted })
+	for c := range s.deletedControllers {
+		controllers[c.uid] = c
+	}
+	return controllers, known
 }
 
 func earliest(first time.Time, others ...time.Time) time.Time {
@@ -131,24 +161,4 @@ func earliest(first time.Time, others ...time.Time) time.Time {
 		}
 	}
 	return first
-}
-
-func reduceNode(o runtime.Object) ledger.Holder {
-	node := o.(*corev1.Node)
-	h := ledger.Holder{Workload: string(node.UID), Owner: ledger.Owner{Service: "node:" + node.Name}}
-	for _, a := range node.Status.Addresses {
-		if a.Type == corev1.NodeInternalIP || a.Type == corev1.NodeExternalIP {
-			h.Addresses = appendAddress(h.Addresses, a.Address)
-		}
-	}
-	return h
-}
-
-func reduceService(o runtime.Object) *service {
-	object := o.(*corev1.Service)
-	s := &service{uid: object.UID, namespace: object.Namespace, name: object.Name, selector: object.Spec.Selector}
-	for _, ip := range object.Spec.ClusterIPs {
-		s.addresses = appendAddress(s.addresses, ip)
-	}
-	return s
 }

@@ -27,7 +27,7 @@ func TestAgainstAPIServer(t *testing.T) {
 		"pod belongs to its top controller or label": topController,
 		"reused name is a new workload":              reusedName,
 		"running pod changes address":                changedAddress,
-		"only sure time is claimed":                  sureTime,
+		"only the seconds of a run are claimed":      sureTime,
 		"finished pod keeps its address on show":     finishedPod,
 		"terminating pod still holds its address":    terminatingPod,
 		"pod on a dead node loses its address":       stalePod,
@@ -39,6 +39,15 @@ func TestAgainstAPIServer(t *testing.T) {
 		"restart releases what vanished":             restart,
 		"quiet watch makes progress without lists":   quietWatch,
 		"account can only list and watch":            leastPrivilege,
+		"programs of one owner or name stay apart":   programsApart,
+		"rollouts and workers stay together":         rolloutsTogether,
+		"job deleted with its pod keeps its name":    deletedJob,
+		"exit is reported after the next tenant":     lateExit,
+		"pod restarts at another address":            newAddress,
+		"container restarts by its own policy":       ownRestartPolicy,
+		"pod and service have other addresses":       otherAddresses,
+		"node calls from its bridge or tunnel":       nodeAddresses,
+		"service has no ready pods":                  readiness,
 	} {
 		incidents.Go(func() {
 			t.Run(name, func(t *testing.T) { incident(newScene(t, k, strings.ReplaceAll(name, " ", "-"))) })
@@ -79,8 +88,8 @@ func topController(s *scene) {
 	for address, service := range map[string]string{"10.1.0.1": "cart", "fd00:1::1": "cart", "10.1.0.2": "train", "10.1.0.3": "basket", "10.1.0.4": "etcd-worker"} {
 		s.want(address, time.Now(), service)
 	}
-	if got := s.Owner("10.1.0.1", time.Now()).Workload; got != string(cart.UID) {
-		s.Errorf("the workload is %s, want the pod's UID", got)
+	if got := s.Owner("10.1.0.1", time.Now()); got.Workload != string(cart.UID) || got.Name != cart.Name || got.Node != "worker" || !got.UntilReleased {
+		s.Errorf("the lease is %+v, want the pod's UID, name and node, until it is released", got)
 	}
 
 	// A deletion takes the ReplicaSet before its pods.
@@ -131,10 +140,10 @@ func sureTime(s *scene) {
 	crashing.ContainerStatuses[0].State = corev1.ContainerState{Waiting: &corev1.ContainerStateWaiting{Reason: "CrashLoopBackOff"}}
 	s.report(s.create(named("crashing"), corev1.PodSpec{}), crashing)
 	s.catchUp()
-	s.want("10.4.0.1", started.Add(-time.Nanosecond), nobody) // Though the API says that it started by then.
-	s.want("10.4.0.1", second.Add(time.Second), "batch")
-	s.want("10.4.0.1", second.Add(3*time.Second-1), "batch")
-	s.want("10.4.0.1", second.Add(3*time.Second), nobody)
+	s.want("10.4.0.1", second.Add(-1), nobody) // Though the pod's startTime is long before.
+	s.want("10.4.0.1", started, "batch")
+	s.want("10.4.0.1", finished, "batch")
+	s.want("10.4.0.1", second.Add(4*time.Second), nobody)
 	s.want("10.4.0.2", seen, nobody)
 	s.want("10.4.0.2", time.Now(), "crashing")
 }
@@ -145,7 +154,7 @@ func finishedPod(s *scene) {
 	s.catchUp()
 	finished := ago(3)
 	job = s.report(job, exited(corev1.PodSucceeded, started, finished)) // Some kubelets drop the address for a moment.
-	s.run(named("search"), finished.Add(time.Second), "10.5.0.1")
+	s.run(named("search"), finished.Add(2*time.Second), "10.5.0.1")
 	s.report(job, exited(corev1.PodSucceeded, started, finished, "10.5.0.1"))
 	s.catchUp()
 	s.want("10.5.0.1", finished.Add(-1), "job")
@@ -166,7 +175,7 @@ func terminatingPod(s *scene) {
 	s.report(p, exited(corev1.PodRunning, started, finished, "10.6.0.1"))
 	s.catchUp()
 	s.want("10.6.0.1", finished.Add(-1), "cart")
-	s.want("10.6.0.1", finished, nobody) // Minutes before its deletionTimestamp.
+	s.want("10.6.0.1", finished.Add(time.Second), nobody) // Minutes before its deletionTimestamp.
 }
 
 func stalePod(s *scene) {
@@ -233,7 +242,7 @@ func gateway(s *scene) {
 			s.Errorf("port %d goes to %q port %d, want %q port %d", port, got.Backend, got.BackendPort, backend, backendPort)
 		}
 	}
-	s.run(edge("old", "8443=checkout:8080, 9000=other/search"), ago(9), "10.10.0.1")
+	s.run(edge("old", "8443=checkout:8080; 9000=other/search,"), ago(9), "10.10.0.1")
 	s.catchUp()
 	if role := s.Owner("10.10.0.1", time.Now()).Role; role != api.RoleGateway {
 		s.Errorf("the role is %q", role)
@@ -288,7 +297,10 @@ func brokenWatch(s *scene) {
 
 // silentWatch never heals, so the source must notice by itself and list again.
 func silentWatch(s *scene) {
-	s.handOverUnseen("10.12.0.1", func() { s.network.deaf.Store(true) }, func() {})
+	s.handOverUnseen("10.12.0.1", func() {
+		s.network.slow.Store(true) // Or the new list might come before progress is checked.
+		s.network.deaf.Store(true)
+	}, func() { s.network.slow.Store(false) })
 }
 
 func restart(s *scene) { s.handOverUnseen("10.13.0.1", s.stop, s.start) }
@@ -315,7 +327,7 @@ func leastPrivilege(s *scene) {
 			s.Errorf("the account may %v %v", rule.Verbs, rule.Resources)
 		}
 	}
-	if followed := 3 + len(controllerKinds); granted != followed {
+	if followed := 4 + len(controllerKinds); granted != followed {
 		s.Errorf("the account may read %d resources, and the source follows %d", granted, followed)
 	}
 }

@@ -1,113 +1,166 @@
 package ledger
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net/netip"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
-
-const (
-	testDelay = 10 * time.Second
-	address   = "10.0.0.7"
-)
-
-func second(n float64) time.Time {
-	return time.Unix(1_800_000_000, 0).Add(time.Duration(n * float64(time.Second)))
-}
-
-func holder(name string, from time.Time) Holder {
-	return Holder{Workload: name, Owner: Owner{Service: name}, Addresses: []netip.Addr{netip.MustParseAddr(address)}, From: from}
-}
-
-// A bench steps a source by hand.
-type bench struct {
-	rig.Recorder
-	t      *testing.T
-	source source
-}
-
-func newBench(t *testing.T) *bench {
-	b := &bench{t: t}
-	b.source = source{Config: Config{Delay: testDelay, Sink: b.Send, Log: slog.New(slog.DiscardHandler)}, store: store{t.TempDir(), "test"}}
-	b.restart()
-	return b
-}
-
-func (b *bench) restart() {
-	var err error
-	b.source.book, err = b.source.store.load()
-	rig.Check(b.t, err)
-}
-
-func (b *bench) try(at time.Time, holders ...Holder) error {
-	b.source.look = func() (Snapshot, error) { return Snapshot{Known: at, Taken: at, Holders: holders}, nil }
-	return b.source.step(b.t.Context())
-}
-
-func (b *bench) see(at time.Time, holders ...Holder) { rig.Check(b.t, b.try(at, holders...)) }
-
-func (b *bench) want(at time.Time, service string) {
-	b.t.Helper()
-	if got := b.Owner(address, at).Service; got != service {
-		b.t.Errorf("at %v the owner is %s, want %s", at.Sub(second(0)), got, service)
-	}
-}
 
 func TestClaimsThatCannotBeOrderedLeaveTheAddressUnattributed(t *testing.T) {
-	b, cart, search := newBench(t), holder("cart", second(0)), holder("search", time.Time{})
-	b.see(second(100), cart)
-	b.see(second(101), cart, search)
-	b.see(second(102), search)
-	b.want(second(89), "cart")
-	b.want(second(101.5), api.Unattributed)
-	b.want(second(102), "search")
+	b, cart, search := newBench(t), holder("cart").started(0), holder("search")
+	b.see(100, cart)
+	b.see(101, cart, search)
+	b.see(102, search)
+	b.want("cart", 89)
+	b.want(nobody, 101.5)
+	b.want("search", 102)
 }
 
-func TestEventsSurviveACrashBeforeTheyAreAcknowledged(t *testing.T) {
+func TestShortJobOwnsTheWholeOfItsSeconds(t *testing.T) {
 	b := newBench(t)
-	b.see(second(10), holder("cart", second(0)))
-	b.source.Sink = func(context.Context, []api.Event, time.Time) ([]client.TooLate, error) {
-		return nil, errors.New("the cluster is away")
-	}
-	if b.try(second(20)) == nil {
-		t.Fatal("the failure was not reported")
-	}
-	b.source.Sink = b.Send
-	b.restart()
-	b.see(second(30))
-	b.want(second(9), "cart")
-	b.want(second(10), api.Unattributed)
+	b.see(4)
+	b.see(7, holder("migrate").started(5).finished(6))
+	b.see(8, holder("blink").at("10.0.0.8", Assigned).started(7).finished(7))
+	b.want(nobody, 4.9, 7)
+	b.want("migrate", 5, 6, 6.9)
+	b.wantAt("", "10.0.0.8", "blink", 7, 7.9)
 }
 
-func TestLeaseOlderThanAllHistoryStartsLater(t *testing.T) {
-	b, cart := newBench(t), holder("cart", second(-1e6))
-	b.source.Sink = func(ctx context.Context, events []api.Event, complete time.Time) ([]client.TooLate, error) {
-		if len(events) > 0 && events[0].Time.Before(second(0)) {
-			return nil, api.Errorf(api.CodeExpired, "too old")
+func TestJobThatIsFirstSeenWaitingGetsItsFirstSecond(t *testing.T) {
+	b, job := newBench(t), holder("job")
+	b.see(4)
+	b.see(5.8, job)
+	b.see(7, job.started(5).finished(5))
+	b.want("job", 5, 5.9)
+	b.want(nobody, 6)
+}
+
+func TestSecondThatTwoTenantsShareGoesToNeither(t *testing.T) {
+	b, first, second := newBench(t), holder("first").started(3).finished(5), holder("second").started(5)
+	b.see(2)
+	b.see(6, second)
+	b.want("second", 5)
+	b.see(8, first, second) // Its kubelet reports it later.
+	b.want("first", 3, 4.9)
+	b.want(nobody, 5, 5.9)
+	b.want("second", 6, 100)
+}
+
+func TestExitReportedAfterTheNextTenantKeepsItsTime(t *testing.T) {
+	b, old, etl := newBench(t), holder("api").started(0), holder("etl").started(60)
+	for now := 1.0; now < 80; now++ {
+		switch {
+		case now < 60:
+			b.see(now, old)
+		case now < 64:
+			b.see(now, old, etl)
+		default:
+			b.see(now, old.finished(55), etl)
 		}
-		return b.Send(ctx, events, complete)
 	}
-	for tries := 0; b.try(second(1000), cart) != nil; tries++ {
-		if tries == 64 {
-			t.Fatal("the source is stuck")
+	b.want("api", 20, 52, 55.9)
+	b.want(nobody, 56, 59.9)
+	b.want("etl", 60, 65)
+	b.wantNoneLate()
+}
+
+func TestPodThatMovesKeepsItsOldAddressToItsExit(t *testing.T) {
+	b, auth := newBench(t), holder("auth").started(0)
+	moved := auth.at("10.0.0.8", Assigned).started(64)
+	moved.LastRun = Span{mark(0), mark(60)}
+	b.see(63, auth)
+	b.see(65, moved)
+	b.want("auth", 55, 60.9)
+	b.want(nobody, 62)
+	b.wantAt("", "10.0.0.8", nobody, 63.9)
+	b.wantAt("", "10.0.0.8", "auth", 64)
+}
+
+func TestRunAtTheNewAddressSaysNothingOfTheOld(t *testing.T) {
+	b, auth := newBench(t), holder("auth").started(0)
+	moved := auth.at("10.0.0.8", Assigned).started(300)
+	moved.LastRun = Span{mark(200), mark(290)}
+	b.see(63, auth)
+	b.see(310, moved)
+	b.want("auth", 52)
+	b.want(nobody, 64, 250)
+}
+
+func TestAddressThatAStatusOmittedComesBack(t *testing.T) {
+	b, cart := newBench(t), holder("cart").started(0)
+	b.see(20, cart)
+	for now := 21.0; now < 60; now += 5 { // For so long that the tenancy is forgotten.
+		b.see(now, &Holder{Workload: cart.Workload, Owner: cart.Owner})
+	}
+	b.see(60, cart)
+	b.want("cart", 60)
+}
+
+func TestPodThatWasGivenUpGetsItsAddressWhenItRunsAgain(t *testing.T) {
+	b, cart, search := newBench(t), holder("cart").started(0), holder("search").started(20)
+	b.see(19, cart)
+	b.see(21, cart, search)
+	b.see(25, cart)
+	b.see(29, cart)
+	b.see(31, cart.started(30))
+	b.want(nobody, 26)
+	b.want("cart", 30)
+}
+
+func TestWeakClaimsGiveWay(t *testing.T) {
+	for basis, afterwards := range map[Basis]string{Presumed: nobody, Heard: "weak"} {
+		b, weak, pod := newBench(t), holder("weak").at(address, basis), holder("pod").started(20)
+		b.see(19, weak)
+		b.see(21, weak, pod)
+		b.see(31, weak, pod.finished(30))
+		b.want("weak", 19.5)
+		b.want("pod", 20, 30.5)
+		b.want(afterwards, 31)
+		if got := b.Owner(address, second(19.5)).UntilReleased; got != (basis == Presumed) || !b.Owner(address, second(20)).UntilReleased {
+			t.Errorf("a claim of basis %d has until_released %v, and a pod's must have it", basis, got)
 		}
 	}
-	b.want(second(990), "cart")
-	cart.Until = second(-1) // Before its new start.
-	b.see(second(1001), cart)
-	b.want(second(1001), api.Unattributed)
+}
+
+func TestHeardClaimsHoldOnlyWhileTheyAgree(t *testing.T) {
+	b, tcp := newBench(t), holder("dns").at(address, Heard)
+	udp := tcp.at(address, Heard)
+	udp.Workload = "udp"
+	b.see(10, tcp, udp)
+	b.see(20, tcp, udp)
+	b.see(21, tcp, udp, holder("other").at(address, Heard))
+	b.want("dns", 10, 19.9)
+	b.want(nobody, 21)
+}
+
+func TestServiceIsUnreadyFromItsLastReadyWorkload(t *testing.T) {
+	pod := func(name string, readiness Readiness, since float64) *Holder {
+		return &Holder{Workload: name, Owner: Owner{Service: "checkout"}, Readiness: readiness, ReadinessSince: mark(since)}
+	}
+	b := newBench(t)
+	b.see(10, pod("a", Ready, 0), pod("b", Unready, 5), holder("job"))
+	b.see(20, pod("a", Unready, 18), pod("b", Unready, 5))
+	b.restart()
+	b.see(25, pod("a", Unready, 18), pod("b", Unready, 23))
+	b.see(30, pod("a", Ready, 0), pod("b", Unready, 23))
+	b.see(40, pod("b", Unready, 23))
+	b.see(50, pod("b", Ready, 0))
+	b.see(60)
+	b.see(70)
+	var got string
+	for _, e := range b.Events(func(e api.Event) bool { return e.Workload == "" }) {
+		got += fmt.Sprint(e.Service, " ", e.Kind, " ", e.Time.Sub(second(0)).Seconds(), "; ")
+	}
+	const want = "checkout ready 10; checkout unready 18; checkout ready 30; checkout unready 40; checkout ready 50; checkout unready 60; "
+	if got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
 }
 
 // A life is the truth about one tenant, and how late the scheduler learns it.
@@ -116,103 +169,109 @@ type life struct {
 	start, end  time.Time
 	lag         time.Duration
 	forceDelete bool
+	// seen is true if any snapshot had it.
+	seen bool
 }
 
 // shown returns what the scheduler says of l at a time, in whole seconds.
-func (l life) shown(at time.Time) (Holder, bool) {
-	h := holder(l.name, l.start.Truncate(time.Second).Add(time.Second))
+func (l *life) shown(at time.Time) (*Holder, bool) {
+	h := holder(l.name)
+	h.Started = hop.At(l.start.Truncate(time.Second))
 	if at.After(l.end.Add(l.lag)) {
-		h.Until = l.end.Truncate(time.Second)
+		h.Finished = hop.At(l.end.Truncate(time.Second))
 	}
 	return h, at.After(l.start.Add(l.lag)) && (!l.forceDelete || at.Before(l.end))
 }
 
+// touches reports whether l ran in the second that holds at.
+func (l *life) touches(at time.Time) bool {
+	return !at.Before(l.start.Truncate(time.Second)) && !at.Truncate(time.Second).After(l.end)
+}
+
 func TestNoTenantIsChargedForTimeThatWasNotItsOwn(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
 			upTo := func(d time.Duration) time.Duration { return time.Duration(random.Int64N(int64(d))) }
-			var lives []life
+			longest := 25 * time.Second
+			if seed >= 12 {
+				longest = 3 * time.Second
+			}
+			var lives []*life
 			end := second(0)
 			for i := range 15 {
 				start := end.Add(upTo(2 * time.Second))
-				end = start.Add(upTo(25 * time.Second))
-				lives = append(lives, life{fmt.Sprint("tenant-", i), start, end, upTo(testDelay - time.Second), random.IntN(3) == 0})
+				end = start.Add(upTo(longest))
+				lives = append(lives, &life{name: fmt.Sprint("tenant-", i), start: start, end: end, lag: upTo(testDelay - time.Second), forceDelete: random.IntN(3) == 0})
 			}
-			checkLives(replay(t, lives, upTo), lives)
+			b := replay(t, lives, upTo)
+			b.wantNoneLate()
+			for at := second(0); at.Before(end.Add(2 * time.Second)); at = at.Add(250 * time.Millisecond) {
+				rig.Check(t, checkInstant(lives, at, b.Owner(address, at).Service))
+			}
 		})
 	}
 }
 
 // replay shows lives to a source that now and then crashes and stays away for a while.
-func replay(t *testing.T, lives []life, upTo func(time.Duration) time.Duration) *bench {
+func replay(t *testing.T, lives []*life, upTo func(time.Duration) time.Duration) *bench {
 	b := newBench(t)
 	for now := second(0); b.Progress().Before(lives[len(lives)-1].end); now = now.Add(upTo(4 * time.Second)) {
 		if upTo(20) == 0 {
 			now = now.Add(upTo(40 * time.Second))
 			b.restart()
 		}
-		var holders []Holder
+		var holders []*Holder
 		for _, l := range lives {
 			if h, ok := l.shown(now); ok {
-				holders = append(holders, h)
+				holders, l.seen = append(holders, h), true
 			}
 		}
-		b.see(now, holders...)
+		rig.Check(t, b.try(now, holders...))
 	}
 	return b
 }
 
-func checkLives(b *bench, lives []life) {
+// checkInstant compares an owner with the truth. An owner must have run in that very second,
+// and while no other held the address, unless the scheduler never showed that other.
+// A tenant whose end was reported must own each second that no other could have had.
+func checkInstant(lives []*life, at time.Time, got string) error {
 	for i, l := range lives {
-		from := second(0)
-		if i > 0 {
-			from = lives[i-1].end
+		holds := !at.Before(l.start) && at.Before(l.end)
+		if got == l.name && !l.touches(at) || got != l.name && got != nobody && holds && l.seen {
+			return fmt.Errorf("at %v the owner is %s; the truth is %+v", at, got, l)
 		}
-		for at := from; at.Before(l.end); at = at.Add(250 * time.Millisecond) {
-			got := b.Owner(address, at).Service
-			if got != api.Unattributed && (got != l.name || at.Before(l.start)) {
-				b.t.Fatalf("at %v the owner is %s; the truth is %+v", at, got, l)
-			}
+		// Nobody knows when a tenant that was deleted by force let go, so the next one's
+		// first second is in doubt.
+		shared := false
+		for j, other := range lives {
+			shared = shared || j != i && other.touches(at) || j < i && other.forceDelete && at.Truncate(time.Second).Before(l.start)
 		}
-		// Nor may the source give up on a tenant that it could see.
-		if sure := l.start.Add(time.Second); !l.forceDelete && l.end.Sub(sure) > testDelay+5*time.Second {
-			b.want(sure, l.name)
-		}
-	}
-}
-
-func TestStateThatIsNotThisSourcesIsRefused(t *testing.T) {
-	for content, want := range map[string]string{
-		`{"version":2,"state":7}`:        "format version 2",
-		`{"version":1,"source":"other"}`: `belongs to the source "other"`,
-		`{"version":1,"sour`:             "damaged",
-	} {
-		s := store{t.TempDir(), "test"}
-		rig.Check(t, os.WriteFile(filepath.Join(s.dir, leasesFile), []byte(content), 0o600))
-		if _, err := s.load(); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("%s gives %v, want %q", content, err, want)
+		if holds && !l.forceDelete && !shared && got != l.name {
+			return fmt.Errorf("at %v the owner is %s, though the scheduler has told all of %+v", at, got, l)
 		}
 	}
+	return nil
 }
 
 // BenchmarkRound compares a snapshot of Kubernetes' greatest supported size, in which
 // one pod is new, and saves the result.
 func BenchmarkRound(b *testing.B) {
-	holders := make([]Holder, 150_000)
+	holders := make([]*Holder, 150_000)
 	for i := range holders {
-		holders[i] = holder(fmt.Sprintf("%036d", i), second(0))
-		holders[i].Addresses[0] = netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)})
+		holders[i] = holder(fmt.Sprintf("%036d", i)).at(netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)}).String(), Assigned).started(0)
 	}
-	s := store{b.TempDir(), "test"}
-	book := &book{leases: map[string][]lease{}}
-	book.update(Snapshot{Known: second(1), Taken: second(1), Holders: holders}, testDelay)
-	for b.Loop() {
-		book.pending, holders[0].Workload = nil, holders[0].Workload+"x"
+	s, book := store{dir: b.TempDir()}, newBook()
+	round := func() {
 		book.update(Snapshot{Known: second(2), Taken: second(2), Holders: holders}, testDelay)
 		if err := s.save(book); err != nil {
 			b.Fatal(err)
 		}
+		book.pending, holders[0].Workload = nil, fmt.Sprint(book.rounds)
+	}
+	round()
+	for b.Loop() {
+		round()
 	}
 }

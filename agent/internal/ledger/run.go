@@ -1,57 +1,58 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"time"
 
 	"github.com/gofrs/flock"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
 const (
-	// sendTimeout bounds one try at sending, so that an outage shows in the log.
-	sendTimeout = time.Minute
+	// sendTimeout bounds one try at sending, so that an outage shows in the log. It
+	// allows for a first listing of Kubernetes' greatest size.
+	sendTimeout = 2 * time.Minute
+	// greetTimeout bounds a heartbeat.
+	greetTimeout = 20 * time.Second
 	// repeatLogsAfter is how soon a lasting problem is logged again.
 	repeatLogsAfter = time.Minute
 )
 
-// A Sink takes events, and then a statement of progress. It is safe to repeat.
-type Sink func(ctx context.Context, events []api.Event, completeBefore time.Time) ([]client.TooLate, error)
-
-// To returns the Sink that sends to a cluster.
-func To(c *client.Client, source string) Sink {
-	return func(ctx context.Context, events []api.Event, completeBefore time.Time) ([]client.TooLate, error) {
-		// The book keeps what is not acknowledged, so the sender need not.
-		return c.NewLeaseSource(source).Send(ctx, events, completeBefore)
-	}
-}
-
 // Config describes a lease source.
 type Config struct {
-	Source string
+	Client *client.Client
+	// Source is its name. If that is empty, it keeps the one in Dir while Cluster stays
+	// the same, and otherwise takes one from NewName.
+	Source, Cluster string
+	NewName         func(context.Context) (string, error)
+	Scope           api.Scope
+	// ServicePrefix goes before the name of every service.
+	ServicePrefix string
 	// Dir keeps the claims across restarts.
 	Dir string
 	// Delay is how late the scheduler may learn of a change. Progress trails by it.
 	Delay time.Duration
 	// Interval is the time between snapshots.
 	Interval time.Duration
-	Sink     Sink
-	Log      *slog.Logger
+	// Renew acquires every lease again at the start, in case another source has ended it.
+	Renew bool
+	Log   *slog.Logger
 }
 
 // Run takes snapshots and sends their events until ctx ends. While look fails, no
 // progress is stated. Events are on disk before they are sent.
 func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
-	if err := api.CheckName("source", cfg.Source); err != nil {
-		return err
-	}
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return err
 	}
@@ -62,9 +63,8 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 		return fmt.Errorf("another process is using %s", cfg.Dir)
 	}
 	defer lock.Close()
-	s := source{Config: cfg, store: store{cfg.Dir, cfg.Source}, look: look}
-	var err error
-	if s.book, err = s.store.load(); err != nil {
+	s, err := open(cfg, look)
+	if err != nil {
 		return err
 	}
 	for {
@@ -77,34 +77,163 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 	}
 }
 
+// A source is the shell around a book. Its Config.Source is set by its first step.
 type source struct {
 	Config
 	store store
 	book  *book
 	look  func() (Snapshot, error)
+	// saved is false while the book has events that are not on disk.
+	saved bool
 	// problem is what was last logged, at loggedAt.
 	problem  string
 	loggedAt time.Time
 }
 
+func open(cfg Config, look func() (Snapshot, error)) (*source, error) {
+	s := &source{Config: cfg, store: store{dir: cfg.Dir}, look: look}
+	b, err := s.store.load()
+	if err != nil {
+		return nil, err
+	}
+	s.book, b.renewAll = b, b.renewAll || cfg.Renew
+	if b.Source != "" && b.Cluster == cfg.Cluster {
+		s.Source = cmp.Or(cfg.Source, b.Source)
+		if s.Source != b.Source {
+			return nil, fmt.Errorf("%s belongs to the source %q, not %q", cfg.Dir, b.Source, s.Source)
+		}
+	}
+	if s.Source == "" {
+		return s, nil
+	}
+	return s, api.CheckName("source", s.Source)
+}
+
+func (s *source) identity() identity { return identity{s.Source, s.Cluster, s.Scope, s.ServicePrefix} }
+
 // step takes a new snapshot only once the last one's events are acknowledged, so
 // pending never outgrows one snapshot.
 func (s *source) step(ctx context.Context) error {
-	if len(s.book.pending) == 0 {
-		snapshot, err := s.look()
-		if err != nil {
+	standing, err := s.greet(ctx)
+	if err != nil {
+		return err
+	}
+	changed := !reflect.DeepEqual(s.book.identity, s.identity())
+	if len(s.book.pending) > 0 && !changed {
+		if err := s.send(ctx, s.Source); err != nil {
 			return err
 		}
-		s.book.update(snapshot, s.Delay)
 	}
-	if err := s.store.save(s.book); err != nil {
+	snapshot, err := s.look()
+	if err != nil {
 		return err
+	}
+	retiredAt := hop.At(standing.RetiredAt)
+	switch {
+	case changed:
+		if err := s.handOver(ctx, hop.At(snapshot.Taken)); err != nil {
+			return err
+		}
+	case retiredAt != s.book.RetiredAt && retiredAt != 0 && s.book.Known != 0:
+		s.Log.Warn("this source was retired, which released its leases; acquiring them again", "source", s.Source, "from", standing.RetiredAt)
+		s.book.withdraw(retiredAt)
+	}
+	s.book.RetiredAt = retiredAt
+	if s.book.Known == 0 {
+		s.begin(standing)
+	}
+	s.book.update(snapshot, s.Delay)
+	s.saved = false
+	return s.send(ctx, s.Source)
+}
+
+// greet sends a heartbeat that states nothing. It makes the cluster wait for a new
+// source while that takes its first snapshot, and tells a source where it stands.
+func (s *source) greet(ctx context.Context) (api.LeaseResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	if s.Source == "" {
+		name, err := s.NewName(ctx)
+		if err != nil {
+			return api.LeaseResponse{}, err
+		}
+		s.Source = name
+	}
+	if s.book.Source == "" {
+		s.book.identity = s.identity()
+	}
+	if s.book.Instance == "" {
+		s.book.Instance = rand.Text()
+		if err := s.store.save(s.book); err != nil {
+			s.book.Instance = ""
+			return api.LeaseResponse{}, err
+		}
+	}
+	return s.Client.SendLeases(ctx, api.LeaseRequest{Source: s.Source, Instance: s.book.Instance})
+}
+
+// begin starts an empty book after all that has settled, and after all that an earlier
+// book of this source has vouched for.
+func (s *source) begin(standing api.LeaseResponse) {
+	b := s.book
+	b.Floor = max(b.Floor, hop.At(standing.SettledBefore))
+	if !standing.Progress.IsZero() {
+		s.Log.Warn("the cluster knows this source, but its directory is empty; a workload that ended meanwhile keeps its address until this source gives it to another",
+			"source", s.Source, "progress", standing.Progress, "remedy", "leasemap sources retire --help")
+		b.Floor, b.renewAll = max(b.Floor, hop.At(standing.Progress)+1), true
+	}
+	b.Complete = max(b.Complete, b.Floor)
+}
+
+// handOver withdraws all that was said under the book's identity, and gives it the new
+// one. It is safe to repeat, and to give up for the old identity.
+func (s *source) handOver(ctx context.Context, now hop.Time) error {
+	b, old := s.book, s.book.identity
+	s.Log.Info("the settings have changed, so the leases are released and acquired again", "old", old, "new", s.identity())
+	b.withdraw(b.Complete)
+	// These come just before the next snapshot's events, which must not tie with them.
+	if old.ServicePrefix != s.ServicePrefix {
+		b.setRoutes(nil, now-1)
+	}
+	if old.ServicePrefix != s.ServicePrefix || old.Source != s.Source {
+		b.setStatuses(nil, now-1)
+	}
+	s.saved = false
+	err := s.send(ctx, old.Source)
+	switch {
+	case old.Source == s.Source:
+	case api.CodeOf(err) == api.CodeConflict:
+		// Another agent has the old name, and goes on under it. Any source may release.
+		err = s.send(ctx, s.Source)
+	case err == nil:
+		ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+		defer cancel()
+		_, err = s.Client.SendLeases(ctx, api.LeaseRequest{Source: old.Source, Instance: b.Instance, Last: true})
+	}
+	if err == nil {
+		b.identity = s.identity()
+	}
+	return err
+}
+
+// send saves the book, and then sends its pending events and its progress.
+func (s *source) send(ctx context.Context, name string) error {
+	b := s.book
+	if !s.saved {
+		if err := s.store.save(b); err != nil {
+			return err
+		}
+		s.saved = true
 	}
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
-	tooLate, err := s.Sink(ctx, s.book.pending, s.book.Complete)
+	// The book keeps what is not acknowledged, so the sender need not outlast the call.
+	sender := s.Client.NewLeaseSource(name)
+	sender.Scope, sender.Instance = b.Scope, b.Instance
+	tooLate, err := sender.Send(ctx, b.pending, b.Complete.UTC())
 	if api.CodeOf(err) == api.CodeExpired {
-		s.book.postpone()
+		b.postpone()
+		s.saved = false
 	}
 	if err != nil {
 		return err
@@ -113,17 +242,28 @@ func (s *source) step(ctx context.Context) error {
 		s.Log.Warn("events came after their windows had settled; if this goes on, raise --delay",
 			"events", len(tooLate), "first", tooLate[0].Event)
 	}
-	s.book.pending = nil
+	b.pending = nil
 	return nil
 }
 
 func (s *source) report(err error) {
+	problem := ""
+	if api.CodeOf(err) == api.CodeConflict {
+		problem = string(api.CodeConflict) // Its message may differ each time.
+	} else if err != nil {
+		problem = err.Error()
+	}
+	if problem == s.problem && !s.loggedAt.IsZero() && (err == nil || time.Since(s.loggedAt) < repeatLogsAfter) {
+		return
+	}
+	s.problem, s.loggedAt = problem, time.Now()
 	switch {
-	case err == nil && (s.problem != "" || s.loggedAt.IsZero()):
-		s.Log.Info("sending leases", "source", s.Source, "workloads", len(s.book.leases))
-		s.problem, s.loggedAt = "", time.Now()
-	case err != nil && (err.Error() != s.problem || time.Since(s.loggedAt) > repeatLogsAfter):
+	case err == nil:
+		s.Log.Info("sending leases", "source", s.Source, "addresses", len(s.book.addresses))
+	case api.CodeOf(err) == api.CodeConflict:
+		s.Log.Error("another agent sends under this source's name, so these leases are refused and no window settles; "+
+			"give each fleet its own --cluster or --source, or stop the other agent (after a lost --dir, this clears within a minute)", "source", s.Source, "reason", err)
+	default:
 		s.Log.Warn("stating no progress", "source", s.Source, "reason", err)
-		s.problem, s.loggedAt = err.Error(), time.Now()
 	}
 }

@@ -1,17 +1,19 @@
 // Package ledger turns successive snapshots of who holds which address into lease
-// events. It claims only the time for which a workload surely held an address, and
-// remembers its claims across restarts so that it can end them.
+// events. It never gives a workload time in which another may have held the address,
+// and remembers its claims across restarts so that it can end them.
 package ledger
 
 import (
-	"fmt"
 	"net/netip"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
+
+// Rounding is how much earlier than the truth a scheduler's times may be. Kubernetes
+// drops the fraction of a second.
+const Rounding = time.Second
 
 // A Snapshot is a fleet as its scheduler describes it.
 type Snapshot struct {
@@ -19,59 +21,56 @@ type Snapshot struct {
 	Known time.Time
 	// Taken is a time after every included change.
 	Taken   time.Time
-	Holders []Holder
+	Holders []*Holder
 	Routes  map[Listener]Backend
 }
 
-// A Holder is a workload and the addresses that it is said to hold.
+// A Holder is a workload and the addresses that it is said to hold. Its times are the
+// scheduler's, and zero if they are not known.
 type Holder struct {
 	Workload string
+	// Name and Node label it for people.
+	Name, Node string
 	Owner
+	Addresses []Address
+	// Started is when it began to run with these addresses, and Finished when it
+	// stopped for good.
+	Started, Finished hop.Time
+	// LastRun is the latest run that has ended, which may have had other addresses.
+	LastRun Span
+	// ReadinessSince is when Readiness last changed.
+	ReadinessSince hop.Time
+	Readiness      Readiness
 	// Unsure marks the Owner as a fallback. One that is already on record is kept.
 	Unsure bool
 	// Wait puts off new leases, for an Owner that will soon be known.
-	Wait      bool
-	Addresses []netip.Addr
-	// From is a time from which it surely held the addresses, or zero if none is known.
-	From time.Time
-	// Until is the last time at which it surely held them, or zero if it still does.
-	Until time.Time
+	Wait bool
 }
+
+// A Span is a stretch of time.
+type Span struct{ From, Until hop.Time }
+
+// An Address is one address or a range, and how a Holder came by it.
+type Address struct {
+	Range netip.Prefix
+	Basis Basis
+}
+
+// A Basis is the ground for a claim. A claim gives way to one with a lesser Basis.
+type Basis uint8
+
+const (
+	// Assigned addresses are handed out by the scheduler, which sees every tenant.
+	Assigned Basis = iota
+	// Presumed addresses are the fleet's own, and the holder's by custom or by a note
+	// that the scheduler does not check. An Assigned tenant disproves that for good.
+	Presumed
+	// Heard addresses are handed out elsewhere, so another source may end their leases.
+	Heard
+)
 
 // An Owner is the service that a workload belongs to.
 type Owner struct {
 	Service string   `json:"service"`
 	Role    api.Role `json:"role,omitempty"`
-}
-
-// A Listener is a port of a middlebox.
-type Listener struct {
-	Service string `json:"service"`
-	Port    uint16 `json:"port"`
-}
-
-// A Backend is where a Listener forwards to. Port is 0 if it is not known.
-type Backend struct {
-	Service string `json:"backend"`
-	Port    uint16 `json:"backend_port,omitempty"`
-}
-
-// ParseRoute reads PORT=BACKEND or PORT=BACKEND:PORT.
-func ParseRoute(text string) (uint16, Backend, error) {
-	listens, target, _ := strings.Cut(text, "=")
-	name, forwards, hasPort := strings.Cut(target, ":")
-	port, backend := parsePort(listens), Backend{name, parsePort(forwards)}
-	if port == 0 || hasPort && backend.Port == 0 || api.CheckName("backend", name) != nil {
-		return 0, Backend{}, fmt.Errorf("route %q is not PORT=BACKEND or PORT=BACKEND:PORT", text)
-	}
-	return port, backend, nil
-}
-
-// parsePort returns 0 for anything but a port.
-func parsePort(text string) uint16 {
-	port, err := strconv.ParseUint(text, 10, 16)
-	if err != nil {
-		return 0
-	}
-	return uint16(port)
 }

@@ -1,36 +1,41 @@
 package ledger
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/leasemap/leasemap/api"
 )
 
-// The book is kept in two files, since progress changes far more often than leases.
-// Leases are written first: progress that is too old only shortens a lease.
+// See docs/formats/agent-state.md.
 const (
-	leasesFile    = "leases.json"
-	progressFile  = "progress.json"
-	formatVersion = 1
+	headerFile    = "leases.json"
+	logFile       = "leases.log"
+	formatVersion = 2
+	// minLogBytes keeps a small log from being written anew every few rounds.
+	minLogBytes = 1 << 20
 )
 
-type stored[T any] struct {
-	Version int    `json:"version"`
-	Source  string `json:"source"`
-	State   T      `json:"state"`
-}
-
-type storedLeases struct {
-	Leases  map[string][]lease `json:"leases"`
-	Routes  []storedRoute      `json:"routes"`
-	Pending []api.Event        `json:"pending"`
+// A record is a line of the log. It replaces one part of the book.
+type record struct {
+	Address   netip.Prefix   `json:"address,omitzero"`
+	Tenancies tenancies      `json:"tenancies,omitempty"`
+	Service   string         `json:"service,omitempty"`
+	Status    status         `json:"status,omitzero"`
+	Routes    *[]storedRoute `json:"routes,omitempty"`
+	Event     *api.Event     `json:"event,omitempty"`
+	// Commit ends a round. Records count only once one follows them.
+	Commit *summary `json:"commit,omitempty"`
 }
 
 type storedRoute struct {
@@ -38,66 +43,168 @@ type storedRoute struct {
 	To   Backend  `json:"to"`
 }
 
-// A store is the directory of one source's book.
-type store struct{ dir, source string }
+// A store is the directory of one source's book. A round appends only what it changed.
+type store struct {
+	dir string
+	// limit is the size at which the log is written anew: twice what that last took.
+	// It is zero while the log can't be trusted to end with a commit.
+	size, limit int64
+}
 
-func (s store) load() (*book, error) {
-	leases, err := read[storedLeases](s, leasesFile)
+func (s *store) path(name string) string { return filepath.Join(s.dir, name) }
+
+func damaged(path string) error {
+	return fmt.Errorf("%s is damaged; empty its directory to start afresh", path)
+}
+
+// load returns an empty book if the directory has none.
+func (s *store) load() (*book, error) {
+	data, err := os.ReadFile(s.path(headerFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return newBook(), nil
+	} else if err != nil {
+		return nil, err
+	}
+	var header struct{ Version int }
+	switch err := json.Unmarshal(data, &header); {
+	case err != nil || header.Version < 1:
+		return nil, damaged(s.path(headerFile))
+	case header.Version == 1:
+		return s.loadVersion1(data)
+	case header.Version > formatVersion:
+		return nil, fmt.Errorf("%s has format version %d, and this program reads up to %d", s.path(headerFile), header.Version, formatVersion)
+	}
+	return s.replay()
+}
+
+func (s *store) replay() (*book, error) {
+	file, err := os.Open(s.path(logFile))
 	if err != nil {
 		return nil, err
 	}
-	b := &book{leases: leases.Leases, routes: map[Listener]Backend{}, pending: leases.Pending}
-	if b.leases == nil {
-		b.leases = map[string][]lease{}
-	}
-	for _, r := range leases.Routes {
-		b.routes[r.From] = r.To
-	}
-	b.progress, err = read[progress](s, progressFile)
-	return b, err
-}
-
-func (s store) save(b *book) error {
-	if b.changed {
-		leases := storedLeases{Leases: b.leases, Pending: b.pending}
-		for from, to := range b.routes {
-			leases.Routes = append(leases.Routes, storedRoute{from, to})
+	defer file.Close()
+	b, lines := newBook(), bufio.NewReader(file)
+	var round []record
+	for torn := false; ; {
+		line, err := lines.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
 		}
-		if err := write(s, leasesFile, leases); err != nil {
-			return err
+		var r record
+		if json.Unmarshal(line, &r) != nil || slices.Contains(r.Tenancies, nil) {
+			torn = true
+			continue
 		}
-		b.changed = false
+		round = append(round, r)
+		if r.Commit != nil && torn {
+			return nil, damaged(file.Name())
+		} else if r.Commit != nil {
+			b.apply(round)
+			round = nil
+		}
 	}
-	return write(s, progressFile, b.progress)
+	if b.Source == "" {
+		return nil, damaged(file.Name())
+	}
+	return b, nil
 }
 
-// read returns the zero state if the file does not exist.
-func read[T any](s store, name string) (T, error) {
-	var file stored[T]
-	path := filepath.Join(s.dir, name)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return file.State, nil
-	} else if err != nil {
-		return file.State, err
+// apply takes in the records of one round.
+func (b *book) apply(round []record) {
+	b.pending = nil
+	for _, r := range round {
+		switch {
+		case r.Address.IsValid() && len(r.Tenancies) == 0:
+			delete(b.addresses, r.Address)
+		case r.Address.IsValid():
+			b.addresses[r.Address] = r.Tenancies
+		case r.Service != "" && r.Status == status{}:
+			delete(b.statuses, r.Service)
+		case r.Service != "":
+			b.statuses[r.Service] = r.Status
+		case r.Routes != nil:
+			b.routes = routesOf(*r.Routes)
+		case r.Event != nil:
+			b.pending = append(b.pending, *r.Event)
+		case r.Commit != nil:
+			b.summary = *r.Commit
+		}
 	}
-	switch err = json.Unmarshal(data, &file); {
-	case file.Version > formatVersion:
-		err = fmt.Errorf("%s has format version %d, and this program reads only %d", path, file.Version, formatVersion)
-	case err != nil || file.Version != formatVersion:
-		err = fmt.Errorf("%s is damaged; empty its directory to start afresh", path)
-	case file.Source != s.source:
-		err = fmt.Errorf("%s belongs to the source %q, not %q", path, file.Source, s.source)
-	}
-	return file.State, err
 }
 
-func write[T any](s store, name string, state T) error {
-	data, err := json.Marshal(stored[T]{formatVersion, s.source, state})
+func routesOf(stored []storedRoute) map[Listener]Backend {
+	routes := map[Listener]Backend{}
+	for _, r := range stored {
+		routes[r.From] = r.To
+	}
+	return routes
+}
+
+// save returns once the book is on disk.
+func (s *store) save(b *book) error {
+	write := s.append
+	if s.size >= s.limit {
+		write = s.rewrite
+	}
+	if err := write(b); err != nil {
+		s.limit = 0
+		return err
+	}
+	b.unsaved = noChanges()
+	return nil
+}
+
+func (s *store) append(b *book) error {
+	file, err := os.OpenFile(s.path(logFile), os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(s.dir, name), data, 0o600, renameio.WithTempDir(s.dir)); err != nil {
+	defer file.Close()
+	if err := s.writeRound(file, b, b.unsaved); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// rewrite replaces the log by one round that holds the whole book. The header comes
+// last, so a directory of an older version stays whole until then.
+func (s *store) rewrite(b *book) error {
+	all := changes{map[netip.Prefix]bool{}, map[string]bool{}, true}
+	for address := range b.addresses {
+		all.addresses[address] = true
+	}
+	for service := range b.statuses {
+		all.services[service] = true
+	}
+	if err := s.replace(logFile, func(file *os.File) error { return s.writeRound(file, b, all) }); err != nil {
+		return err
+	}
+	s.limit = max(2*s.size, minLogBytes)
+	if err := s.replace(headerFile, func(file *os.File) error {
+		_, err := fmt.Fprintf(file, "{\"version\": %d}\n", formatVersion)
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := os.Remove(s.path(progressFileV1)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// replace puts a new file in the place of the old, by a synced rename.
+func (s *store) replace(name string, write func(*os.File) error) error {
+	file, err := renameio.NewPendingFile(s.path(name), renameio.WithTempDir(s.dir), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := write(file.File); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
 	dir, err := os.Open(s.dir)
@@ -106,4 +213,36 @@ func write[T any](s store, name string, state T) error {
 	}
 	defer dir.Close()
 	return dir.Sync()
+}
+
+func (s *store) writeRound(file *os.File, b *book, parts changes) (err error) {
+	buffer := bufio.NewWriterSize(file, 64<<10)
+	encoder := json.NewEncoder(buffer)
+	write := func(r record) {
+		if err == nil {
+			err = encoder.Encode(r)
+		}
+	}
+	for address := range parts.addresses {
+		write(record{Address: address, Tenancies: b.addresses[address]})
+	}
+	for service := range parts.services {
+		write(record{Service: service, Status: b.statuses[service]})
+	}
+	if parts.routes {
+		routes := make([]storedRoute, 0, len(b.routes))
+		for from, to := range b.routes {
+			routes = append(routes, storedRoute{from, to})
+		}
+		write(record{Routes: &routes})
+	}
+	for i := range b.pending {
+		write(record{Event: &b.pending[i]})
+	}
+	write(record{Commit: &b.summary})
+	if err := errors.Join(err, buffer.Flush()); err != nil {
+		return err
+	}
+	s.size, err = file.Seek(0, io.SeekCurrent)
+	return err
 }

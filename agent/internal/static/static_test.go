@@ -6,23 +6,58 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
 )
 
-const example = "\ufeff# Machines\r\n10.0.0.6,2001:db8::6\tcheckout # two addresses\r\n\r\n::ffff:10.0.0.9 edge gateway 443=checkout:8080 80=web\r\n"
+const example = `# Machines
+10.0.0.6,2001:db8::6 checkout # two addresses
 
-func TestFileAsAnEditorSavesIt(t *testing.T) {
-	s, err := parse(example)
-	if err != nil {
-		t.Fatal(err)
+::ffff:10.0.0.9 edge gateway 443=checkout:8080 80=web
+api.example.com payments
+0.0.0.0/0 internet
+10.0.0.0/8 (unattributed)
+`
+
+func describe(f *file) string {
+	text := fmt.Sprint(f.routes)
+	for _, h := range f.holders {
+		text += fmt.Sprint("; ", h.Workload, h.Owner, h.Addresses)
 	}
-	got := fmt.Sprint(s.Routes)
-	for _, h := range s.Holders {
-		got += fmt.Sprint("; ", h.Workload, h.Owner, h.Addresses)
+	return text
+}
+
+func TestFileAsPeopleAndProgramsSaveIt(t *testing.T) {
+	const want = "map[{edge 80}:{web 0} {edge 443}:{checkout 8080}]; checkout@10.0.0.6{checkout service} [{10.0.0.6/32 2} {2001:db8::6/128 2}]; " +
+		"edge@10.0.0.9{edge gateway} [{10.0.0.9/32 2}]; payments@api.example.com{payments service} []; " +
+		"internet@0.0.0.0/0{internet service} [{0.0.0.0/0 2}]; nobody@10.0.0.0/8{(unattributed) service} [{10.0.0.0/8 2}]"
+	utf16 := func(order unicode.Endianness) string {
+		text, _ := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(example)
+		return text
 	}
-	const want = "map[{edge 80}:{web 0} {edge 443}:{checkout 8080}]; checkout@10.0.0.6{checkout service} [10.0.0.6 2001:db8::6]; edge@10.0.0.9{edge gateway} [10.0.0.9]"
-	if got != want {
-		t.Errorf("got  %s\nwant %s", got, want)
+	with := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(example) }
+	for name, text := range map[string]string{
+		"plain":                  example,
+		"Notepad":                "\ufeff" + with("\n", "\r\n"),
+		"PowerShell":             utf16(unicode.LittleEndian),
+		"UTF-16, big end first":  utf16(unicode.BigEndian),
+		"carriage returns":       with("\n", "\r"),
+		"tabs":                   with(" ", "\t"),
+		"pasted from a page":     with(" ", "\u00a0"),
+		"commas in lists":        with(",", ", ", "8080 ", "8080, ", "=web", "=web,"),
+		"spreadsheet":            with("10.0.0.6,2001:db8::6", `"10.0.0.6,2001:db8::6"`, " ", ",", "\n", ",,\n"),
+		"spreadsheet, in Europe": with(" ", ";", "\n", ";;\n"),
+		"capitals":               with("gateway", "Gateway", "api.example.com", "API.Example.com", "db8", "DB8"),
+		"Latin-1 in a comment":   with("Machines", "Ger\xe4te"),
+	} {
+		f, err := parse([]byte(text))
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		} else if got := describe(f); got != want {
+			t.Errorf("%s:\ngot  %s\nwant %s", name, got, want)
+		}
 	}
 }
 
@@ -30,18 +65,31 @@ func TestMistakeIsNamed(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                              "no machine",
 		"10.0.0.1":                      "line 1: a line needs an address and a service",
+		"10.0.0.1 10.0.0.2":             "line 1: a line needs an address and a service",
 		"db 10.0.0.1":                   `line 1: "db" is not an IP address`,
-		"10.0.0.0/24 db":                `"10.0.0.0/24" is not an IP address`,
-		"10.0.0.1 a\n10.0.0.1 b":        "line 2: 10.0.0.1 is already on line 1",
+		"Address,Service\n10.0.0.1,db":  "a title or heading needs a #",
+		"10.0.0.256 db":                 `"10.0.0.256" is not an IP address`,
+		"10.0.0.1,10.0.0.256 db":        `"10.0.0.256" is not an IP address`,
+		"10.0.0.1:5432 db":              `"10.0.0.1:5432" is not an IP address`,
+		"10.0.0.1,10.0.0.2:5432 db":     `"10.0.0.2:5432" is not an IP address`,
+		"10.0.0.5/24 db":                "write 10.0.0.0/24 for the range",
+		"10.0.0.1 a\n10.0.0.1/32 b":     "line 2: 10.0.0.1/32 is already on line 1",
+		"a.example a\nA.example b":      "line 2: a.example is already on line 1",
+		"a.example,b.example a":         "one host name",
 		"10.0.0.1 my db":                `role "db" is not`,
 		"10.0.0.1 (db)":                 `service "(db)"`,
+		"10.0.0.1 (unattributed)":       `service "(unattributed)"`,
+		"a.example (unattributed)":      `service "(unattributed)"`,
 		"10.0.0.1 a\n10.0.0.2 a proxy":  "has the role proxy here",
 		"10.0.0.1 a service 80=b":       "only a proxy or a gateway",
 		"10.0.0.1 a proxy 80=b:http":    `route "80=b:http" is not`,
+		"10.0.0.1 a proxy 80=b|81=c":    `route "80=b|81=c" is not`,
 		"10.0.0.1 a gateway 80=b 80=c":  "already has another route",
 		"10.0.0.1 a gateway 70000=b:80": "is not PORT=BACKEND",
+		"1\x000\x00.\x000\x00":          "UTF-16 with no byte order mark",
+		"10.0.0.1 b\xfcro":              "not UTF-8",
 	} {
-		if _, err := parse(text); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", text, err, want)
 		}
 	}
@@ -51,14 +99,18 @@ func TestMistakeIsNamed(t *testing.T) {
 func FuzzAcceptedFileMakesValidEvents(f *testing.F) {
 	f.Add(example)
 	f.Fuzz(func(t *testing.T, text string) {
-		s, _ := parse(text)
+		parsed, err := parse([]byte(text))
+		if err != nil {
+			return
+		}
 		now, request := time.Unix(1, 0), api.LeaseRequest{Source: "static"}
-		for _, h := range s.Holders {
+		for _, h := range parsed.holders {
 			for _, a := range h.Addresses {
-				request.Events = append(request.Events, api.Event{Kind: api.Acquire, Time: now, Address: a, Workload: h.Workload, Service: h.Service, Role: h.Role})
+				acquire := api.Event{Kind: api.Acquire, Time: now, Workload: h.Workload, Name: h.Name, Service: h.Service, Role: h.Role}
+				request.Events = append(request.Events, ledger.About(a.Range, acquire))
 			}
 		}
-		for from, to := range s.Routes {
+		for from, to := range parsed.routes {
 			request.Events = append(request.Events, api.Event{Kind: api.Route, Time: now, Service: from.Service, Port: from.Port, Backend: to.Service})
 		}
 		if err := request.Check(); err != nil {

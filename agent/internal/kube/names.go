@@ -1,0 +1,151 @@
+package kube
+
+import (
+	"cmp"
+	"strings"
+	"unique"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/types"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// maxOwners bounds a chain of controllers, which the API allows to be a loop.
+const maxOwners = 8
+
+// MaxPrefixBytes bounds the prefix of service names. It leaves room for a namespace,
+// a name and a kind.
+const MaxPrefixBytes = 100
+
+// controllerKinds are the controllers that are followed.
+var controllerKinds = map[schema.GroupKind]struct {
+	resource string
+	// passing is for one rollout or run of something, which its own controller names.
+	// The others are one program each, whatever made them.
+	passing bool
+}{
+	{Group: "apps", Kind: "Deployment"}:  {"deployments", false},
+	{Group: "apps", Kind: "StatefulSet"}: {"statefulsets", false},
+	{Group: "apps", Kind: "DaemonSet"}:   {"daemonsets", false},
+	{Group: "batch", Kind: "CronJob"}:    {"cronjobs", false},
+	{Group: "apps", Kind: "ReplicaSet"}:  {"replicasets", true},
+	{Group: "batch", Kind: "Job"}:        {"jobs", true},
+	{Kind: "ReplicationController"}:      {"replicationcontrollers", true},
+}
+
+var podKind = schema.GroupKind{Kind: "Pod"}
+
+// precedence decides which of the kinds that share a name keeps it bare: the least.
+// Those that last come first. Kinds that are not listed are at 0.
+var precedence = map[string]int{"Deployment": -3, "StatefulSet": -2, "DaemonSet": -1, "CronJob": 1, "Job": 2, "Pod": 3}
+
+// A reference names a controller in its pod's namespace. Pods share one copy.
+type reference struct {
+	uid  types.UID
+	kind schema.GroupKind
+	name string
+}
+
+var noController unique.Handle[reference]
+
+// controllerOf returns noController if nothing that could name o controls it.
+func controllerOf(o metav1.Object) unique.Handle[reference] {
+	owner := metav1.GetControllerOfNoCopy(o)
+	if owner == nil {
+		return noController
+	}
+	kind := schema.FromAPIVersionAndKind(owner.APIVersion, owner.Kind).GroupKind()
+	// A node controls the mirror of a static pod. The API takes any text as an owner's name.
+	if kind == (schema.GroupKind{Kind: "Node"}) || !fitsName(o.GetNamespace()+"/"+owner.Name+"."+strings.ToLower(owner.Kind)) {
+		return noController
+	}
+	return unique.Make(reference{owner.UID, kind, owner.Name})
+}
+
+// fitsName reports whether the cluster takes a service's name, with any prefix.
+func fitsName(name string) bool {
+	return len(name) <= api.MaxNameBytes-MaxPrefixBytes && api.CheckName("service", name) == nil
+}
+
+// A controller is what matters here of one of the controllerKinds.
+type controller struct {
+	uid types.UID
+	program
+	passing    bool
+	controller unique.Handle[reference]
+}
+
+func reduceController(kind schema.GroupKind, o metav1.Object) *controller {
+	return &controller{o.GetUID(), program{qualifiedName{o.GetNamespace(), o.GetName()}, kind.Kind}, controllerKinds[kind].passing, controllerOf(o)}
+}
+
+type qualifiedName struct{ namespace, name string }
+
+// A program is the object that a service is named after. It has no kind if it is the
+// value of a label.
+type program struct {
+	qualifiedName
+	kind string
+}
+
+// A namer names the services of one snapshot. All programs are noted before any is named.
+type namer struct {
+	controllers map[types.UID]*controller
+	pods        map[types.UID]*pod
+	// bare gives the kind that has each name with no suffix.
+	bare  map[qualifiedName]string
+	names map[program]string
+}
+
+func newNamer(controllers map[types.UID]*controller, pods map[types.UID]*pod) namer {
+	n := namer{controllers, pods, map[qualifiedName]string{}, map[program]string{}}
+	for _, c := range controllers {
+		if !c.passing {
+			n.note(c.program) // It keeps its name while it has no pods.
+		}
+	}
+	return n
+}
+
+// programOf returns what p is a part of. It is not sure if a controller on the way is missing.
+func (n *namer) programOf(p *pod) (top program, sure bool) {
+	if p.labelled != "" {
+		return program{qualifiedName{p.namespace, p.labelled}, ""}, true
+	}
+	top = program{qualifiedName{p.namespace, p.Name}, podKind.Kind}
+	for next, steps := p.controller, 0; next != noController && steps < maxOwners; steps++ {
+		owner := next.Value()
+		top.name, top.kind = owner.name, owner.kind.Kind
+		if c := n.controllers[owner.uid]; c != nil && c.passing {
+			next = c.controller
+		} else if parent := n.pods[owner.uid]; parent != nil {
+			next = parent.controller
+		} else {
+			return top, owner.kind != podKind && !controllerKinds[owner.kind].passing
+		}
+	}
+	return top, true
+}
+
+func (n *namer) note(p program) {
+	kind, taken := n.bare[p.qualifiedName]
+	if p.kind != "" && p.kind != kind && (!taken || cmp.Or(precedence[p.kind]-precedence[kind], cmp.Compare(p.kind, kind)) < 0) {
+		n.bare[p.qualifiedName] = p.kind
+	}
+}
+
+// name returns NAMESPACE/NAME, and .KIND after it if another kind has that name.
+func (n *namer) name(p program) string {
+	name, ok := n.names[p]
+	if ok {
+		return name
+	}
+	name = p.namespace + "/" + p.name
+	if p.kind != "" && n.bare[p.qualifiedName] != p.kind {
+		name += "." + strings.ToLower(p.kind)
+	}
+	n.names[p] = name
+	return name
+}

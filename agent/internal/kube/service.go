@@ -1,0 +1,113 @@
+package kube
+
+import (
+	"slices"
+	"strings"
+	"unique"
+
+	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+
+	"github.com/leasemap/leasemap/agent/internal/ledger"
+)
+
+// endpointsAnnotation, set to "ignore" on a Service, leaves its outside endpoints for
+// another source to name.
+const endpointsAnnotation = "leasemap/endpoints"
+
+// A label is a key and value in one namespace. Objects share one copy.
+type label = unique.Handle[[3]string]
+
+func labelsOf(namespace string, labels map[string]string) []label {
+	list := make([]label, 0, len(labels))
+	for key, value := range labels {
+		list = append(list, unique.Make([3]string{namespace, key, value}))
+	}
+	return list
+}
+
+// A service is what matters here of a Service.
+type service struct {
+	uid string
+	qualifiedName
+	selector  []label
+	addresses addresses
+	// leadsOutside is true if its endpoints are its own to name.
+	leadsOutside bool
+}
+
+func reduceService(o runtime.Object) *service {
+	object := o.(*corev1.Service)
+	s := &service{
+		uid: string(object.UID), qualifiedName: qualifiedName{object.Namespace, object.Name}, selector: labelsOf(object.Namespace, object.Spec.Selector),
+		leadsOutside: len(object.Spec.Selector) == 0 && object.Annotations[endpointsAnnotation] != "ignore",
+	}
+	s.addresses.add(ledger.Assigned, object.Spec.ClusterIPs...)
+	s.addresses.add(ledger.Heard, object.Spec.ExternalIPs...)
+	for _, ingress := range object.Status.LoadBalancer.Ingress {
+		s.addresses.add(ledger.Heard, ingress.IP)
+	}
+	return s
+}
+
+// selected returns the live pods that s selects. labelled lists them by label.
+func (s *service) selected(labelled map[label][]*pod) []*pod {
+	if len(s.selector) == 0 {
+		return nil
+	}
+	rarest := slices.MinFunc(s.selector, func(a, b label) int { return len(labelled[a]) - len(labelled[b]) })
+	return slices.DeleteFunc(slices.Clone(labelled[rarest]), func(p *pod) bool {
+		return slices.ContainsFunc(s.selector, func(l label) bool { return !slices.Contains(p.labels, l) })
+	})
+}
+
+// holder returns s as a part of the one service that its pods belong to, or else as a
+// service of its own.
+func (s *service) holder(pods []*pod, outside []*endpoints) *ledger.Holder {
+	// The suffix keeps a Service apart from a controller of the same name.
+	h := &ledger.Holder{Workload: s.uid, Name: s.name, Owner: ledger.Owner{Service: s.namespace + "/" + s.name + ".svc"}, Addresses: s.addresses}
+	if s.leadsOutside {
+		all := slices.Clone(s.addresses)
+		for _, e := range outside {
+			all = append(all, e.addresses...)
+		}
+		h.Addresses = all.distinct()
+	}
+	if len(s.selector) == 0 {
+		return h
+	}
+	h.Readiness = ledger.Unready
+	if slices.ContainsFunc(pods, func(p *pod) bool { return p.ready }) {
+		h.Readiness = ledger.Ready
+	}
+	pods = slices.DeleteFunc(pods, func(p *pod) bool { return p.Unsure })
+	if len(pods) == 0 {
+		h.Unsure = true // When a service's pods have all died, its callers matter most.
+	} else if !slices.ContainsFunc(pods, func(p *pod) bool { return p.Owner != pods[0].Owner }) {
+		h.Owner = pods[0].Owner
+	}
+	return h
+}
+
+// endpoints are the addresses in an EndpointSlice that are not Kubernetes objects'.
+type endpoints struct {
+	service   qualifiedName
+	addresses addresses
+}
+
+func reduceEndpoints(o runtime.Object) *endpoints {
+	slice := o.(*discoveryv1.EndpointSlice)
+	e := &endpoints{service: qualifiedName{slice.Namespace, slice.Labels[discoveryv1.LabelServiceName]}}
+	for key := range slice.Labels {
+		if strings.HasPrefix(key, "multicluster.kubernetes.io/") {
+			return e // They are another cluster's pods, which its own source names.
+		}
+	}
+	for _, endpoint := range slice.Endpoints {
+		if endpoint.TargetRef == nil {
+			e.addresses.add(ledger.Heard, endpoint.Addresses...)
+		}
+	}
+	return e
+}

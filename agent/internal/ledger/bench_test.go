@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+const (
+	testDelay = 10 * time.Second
+	address   = "10.0.0.7"
+	nobody    = api.Unattributed
+)
+
+func second(n float64) time.Time {
+	return time.Unix(1_800_000_000, 0).Add(time.Duration(n * float64(time.Second)))
+}
+
+func mark(n float64) hop.Time { return hop.At(second(n)) }
+
+// holder returns an undated workload at the one address of most tests.
+func holder(name string) *Holder {
+	return (&Holder{Workload: name, Name: name + "-0", Owner: Owner{Service: name, Role: api.RoleService}}).at(address, Assigned)
+}
+
+func (h Holder) at(address string, basis Basis) *Holder {
+	h.Addresses = []Address{{api.Range(netip.MustParseAddr(address)), basis}}
+	return &h
+}
+
+func (h Holder) started(n float64) *Holder {
+	h.Started = mark(n)
+	return &h
+}
+
+func (h Holder) finished(n float64) *Holder {
+	h.Finished = mark(n)
+	return &h
+}
+
+// A bench steps a source by hand.
+type bench struct {
+	*rig.Recorder
+	t *testing.T
+	// Config and routes may be changed. Config counts from the next restart.
+	Config
+	routes map[Listener]Backend
+	log    strings.Builder
+	source *source
+}
+
+func newBench(t *testing.T) *bench {
+	b := &bench{t: t, Recorder: rig.NewRecorder(t)}
+	b.Config = Config{Client: b.Recorder.Client, Dir: t.TempDir(), Delay: testDelay, Log: slog.New(slog.NewTextHandler(&b.log, nil))}
+	b.NewName = func(context.Context) (string, error) { return "new-" + b.Cluster, nil }
+	b.restart()
+	return b
+}
+
+func (b *bench) restart() {
+	b.t.Helper()
+	var err error
+	b.source, err = open(b.Config, nil)
+	rig.Check(b.t, err)
+}
+
+func (b *bench) try(at time.Time, holders ...*Holder) error {
+	b.source.look = func() (Snapshot, error) {
+		return Snapshot{Known: at, Taken: at, Holders: holders, Routes: b.routes}, nil
+	}
+	err := b.source.step(b.t.Context())
+	b.source.report(err)
+	return err
+}
+
+func (b *bench) see(n float64, holders ...*Holder) {
+	b.t.Helper()
+	rig.Check(b.t, b.try(second(n), holders...))
+}
+
+// want checks the owner of the one address at some times.
+func (b *bench) want(service string, seconds ...float64) {
+	b.t.Helper()
+	b.wantAt("", address, service, seconds...)
+}
+
+func (b *bench) wantAt(network, address, service string, seconds ...float64) {
+	b.t.Helper()
+	for _, n := range seconds {
+		if got := b.OwnerIn(network, address, second(n)).Service; got != service {
+			b.t.Errorf("at %v s the owner of %s in %q is %s, want %s", n, address, network, got, service)
+		}
+	}
+}
+
+// wantNoneLate checks that no event broke a statement of progress.
+func (b *bench) wantNoneLate() {
+	b.t.Helper()
+	var stated time.Time
+	seen := map[api.Event]bool{}
+	for _, r := range b.Requests() {
+		for _, e := range r.Events {
+			if e.Time.Before(stated) && !seen[e] {
+				b.t.Errorf("%+v came after progress to %v", e, stated)
+			}
+			seen[e] = true
+		}
+		if r.CompleteBefore.After(stated) {
+			stated = r.CompleteBefore
+		}
+	}
+}
+
+func (b *bench) wantLogged(text string) {
+	b.t.Helper()
+	if !strings.Contains(b.log.String(), text) {
+		b.t.Errorf("the log lacks %q:\n%s", text, &b.log)
+	}
+}
+
+// refuse has the cluster refuse the requests that match.
+func (b *bench) refuse(code api.Code, match func(api.LeaseRequest) bool) {
+	b.Answer(func(r api.LeaseRequest) (api.LeaseResponse, *api.Error) {
+		if match(r) {
+			return api.LeaseResponse{}, api.Errorf(code, "refused")
+		}
+		return api.LeaseResponse{}, nil
+	})
+}
+
+func (b *bench) answer(response api.LeaseResponse) {
+	b.Answer(func(api.LeaseRequest) (api.LeaseResponse, *api.Error) { return response, nil })
+}
+
+func hasEvents(r api.LeaseRequest) bool { return len(r.Events) > 0 }

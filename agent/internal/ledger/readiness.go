@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// Readiness says whether a workload takes calls.
+type Readiness uint8
+
+// A service is as ready as its readiest workload.
+const (
+	// NotServing is for a workload that is not there to be called, such as a job.
+	NotServing Readiness = iota
+	Unready
+	Ready
+)
+
+// A status is a service's readiness.
+type status struct {
+	Readiness Readiness `json:"readiness"`
+	Since     hop.Time  `json:"since"`
+}
+
+// setStatuses adds an event for each service whose readiness is new or has changed. One
+// that is not in statuses has no workloads, so it is unready, and is then forgotten.
+func (b *book) setStatuses(statuses map[string]status, now hop.Time) {
+	for service, was := range b.statuses {
+		if _, stays := statuses[service]; stays {
+			continue
+		}
+		if was.Readiness == Ready {
+			b.emit(max(now, was.Since+1), api.Event{Kind: api.Unready, Service: service})
+		}
+		delete(b.statuses, service)
+		b.unsaved.services[service] = true
+	}
+	for service, s := range statuses {
+		was, known := b.statuses[service]
+		if was.Readiness == s.Readiness {
+			continue
+		}
+		kind, at := api.Ready, now
+		if s.Readiness == Unready {
+			kind = api.Unready
+			// An older time is that of a workload that outlasted the last ready one.
+			if s.Since != 0 && (!known || s.Since >= b.Known) {
+				at = min(now, max(s.Since, b.Complete))
+			}
+		}
+		s.Since = max(at, was.Since+1)
+		b.emit(s.Since, api.Event{Kind: kind, Service: service})
+		b.statuses[service], b.unsaved.services[service] = s, true
+	}
+}

@@ -1,0 +1,277 @@
+package ledger
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A round is the comparison of one snapshot with the book. It first brings the
+// tenancies up to date, and only then works out the events for those that changed.
+type round struct {
+	*book
+	now hop.Time
+	// touched gives the earliest time at which each address's owner may have changed.
+	touched map[netip.Prefix]hop.Time
+	// renew holds the addresses whose leases are to be acquired once more.
+	renew map[netip.Prefix]bool
+	// unlisted holds, by workload, the tenancies that the last snapshot had and this
+	// one lacks.
+	unlisted map[string][]placed
+	statuses map[string]status
+}
+
+type placed struct {
+	address netip.Prefix
+	*tenancy
+}
+
+// A newcomer is a holder with an address for which it has no listed tenancy.
+type newcomer struct {
+	*Holder
+	owner Owner
+}
+
+// update adds the events that bring the book to s. It then promises no more events
+// from before delay ago, which is how late the scheduler may learn of a change.
+func (b *book) update(s Snapshot, delay time.Duration) {
+	b.rounds++
+	r := round{
+		book: b, now: max(hop.At(s.Taken), b.Floor), touched: map[netip.Prefix]hop.Time{}, renew: map[netip.Prefix]bool{},
+		unlisted: map[string][]placed{}, statuses: make(map[string]status, len(b.statuses)),
+	}
+	var newcomers []newcomer
+	for _, h := range s.Holders {
+		owner, sure := r.ownerOf(h)
+		if sure {
+			r.count(h, owner)
+		}
+		if !r.follow(h, owner) && !h.Wait {
+			newcomers = append(newcomers, newcomer{h, owner})
+		}
+	}
+	r.sweep()
+	r.endUnlisted(s.Holders)
+	for _, n := range newcomers {
+		r.admit(n)
+	}
+	for address, from := range r.touched {
+		r.settle(address, from)
+	}
+	b.setRoutes(s.Routes, r.now)
+	b.setStatuses(r.statuses, r.now)
+	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
+	b.Withdrawn, b.renewAll = 0, false
+}
+
+func (r *round) touch(address netip.Prefix, from hop.Time) {
+	if before, ok := r.touched[address]; !ok || from < before {
+		r.touched[address] = from
+	}
+	r.unsaved.addresses[address] = true
+}
+
+// end moves the end of t back, if that is what until and latest come to.
+func (r *round) end(t placed, until, latest hop.Time) {
+	if until < t.Until || latest < t.Latest {
+		t.Latest = min(t.Latest, latest)
+		t.Until = min(t.Until, until, t.Latest)
+		r.touch(t.address, t.Until)
+	}
+}
+
+// after returns the end of the second that a scheduler's time stands for.
+func (r *round) after(at hop.Time) hop.Time { return min(at, r.now).Add(Rounding) }
+
+// ownerOf returns h's owner, or the one on record if h has only a fallback.
+func (r *round) ownerOf(h *Holder) (owner Owner, sure bool) {
+	if !h.Unsure {
+		return h.Owner, true
+	}
+	for _, a := range h.Addresses {
+		if t := r.addresses[a.Range].listed(h.Workload); t != nil {
+			return t.Owner, true
+		}
+	}
+	return h.Owner, false
+}
+
+// count adds h to its service's readiness.
+func (r *round) count(h *Holder, owner Owner) {
+	if h.Readiness != NotServing {
+		s := r.statuses[owner.Service]
+		r.statuses[owner.Service] = status{max(s.Readiness, h.Readiness), max(s.Since, h.ReadinessSince)}
+	}
+}
+
+// follow updates h's tenancies, and reports whether it has one for each of its addresses.
+func (r *round) follow(h *Holder, owner Owner) (complete bool) {
+	complete = true
+	for _, a := range h.Addresses {
+		t := placed{a.Range, r.addresses[a.Range].listed(h.Workload)}
+		switch {
+		case t.tenancy == nil:
+			complete = false
+		case h.Finished == 0 && t.lasts() && t.Owner != owner:
+			r.end(t, r.Known, r.now)
+			t.Listed, complete = false, false
+		case h.Finished == 0 && h.Started >= t.Until && h.Started > t.Started:
+			t.Listed, complete = false, false // It has run here again since it was given up.
+			r.touch(a.Range, r.now)
+		default:
+			r.date(t, h)
+			if t.Basis != a.Basis || t.Name != h.Name || t.Node != h.Node {
+				t.Basis, t.Name, t.Node, r.renew[a.Range] = a.Basis, h.Name, h.Node, true
+				r.touch(a.Range, r.now)
+			}
+		}
+	}
+	return complete
+}
+
+// date takes in the times that h gives for t.
+func (r *round) date(t placed, h *Holder) {
+	t.round = r.rounds
+	if h.Started > t.Started && h.Started <= r.now && t.lasts() {
+		if t.Started == 0 && h.Started >= r.Complete {
+			t.Earliest, t.From = min(t.Earliest, h.Started), min(t.From, h.Started)
+		}
+		t.Started = h.Started
+		r.touch(t.address, max(h.Started, r.Complete))
+	}
+	if h.Finished != 0 {
+		r.end(t, r.after(h.Finished), r.after(h.Finished))
+	}
+}
+
+// sweep finds the tenancies that this snapshot lacks, and forgets those that are past.
+func (r *round) sweep() {
+	for address, ts := range r.addresses {
+		for _, t := range ts {
+			if t.Listed && t.round != r.rounds {
+				r.unlisted[t.Workload] = append(r.unlisted[t.Workload], placed{address, t})
+			}
+		}
+		if r.renewAll {
+			r.touch(address, r.now)
+		}
+		// While leases are withdrawn, one that has ended may still be owed an acquire.
+		if r.Withdrawn != 0 {
+			r.touch(address, r.Withdrawn)
+			continue
+		}
+		kept := slices.DeleteFunc(ts, func(t *tenancy) bool { return t.isPast(r.Complete) })
+		if len(kept) == len(ts) {
+			continue
+		}
+		r.addresses[address], r.unsaved.addresses[address] = kept, true
+		if len(kept) == 0 {
+			delete(r.addresses, address)
+		}
+	}
+}
+
+// endUnlisted ends the tenancies that this snapshot lacks.
+func (r *round) endUnlisted(holders []*Holder) {
+	if len(r.unlisted) == 0 {
+		return
+	}
+	present := map[string]*Holder{}
+	for _, h := range holders {
+		if r.unlisted[h.Workload] != nil {
+			present[h.Workload] = h
+		}
+	}
+	for workload, list := range r.unlisted {
+		for _, t := range list {
+			r.unlist(t, present[workload])
+		}
+	}
+}
+
+// unlist ends t, whose holder no longer has its address, or is nil if it has vanished.
+func (r *round) unlist(t placed, h *Holder) {
+	switch {
+	case h != nil && h.Finished != 0 && len(h.Addresses) == 0:
+		r.date(t, h) // Some kubelets leave the address out of a final status.
+		return
+	case h != nil:
+		// A loss would have been reported by now if it came before Complete. A run
+		// that began at this address kept it to its end.
+		until := r.Complete
+		if h.LastRun.Until != 0 && h.LastRun.From < r.Known {
+			until = max(until, r.after(h.LastRun.Until))
+		}
+		r.end(t, until, r.now)
+	case t.lasts():
+		r.end(t, max(r.Known, t.Started.Add(Rounding)), r.now)
+	}
+	t.Listed, r.unsaved.addresses[t.address] = false, true
+}
+
+// admit begins a tenancy for each address at which n has none.
+func (r *round) admit(n newcomer) {
+	dated := r.startDatesArrival(n.Holder)
+	for _, a := range n.Addresses {
+		if r.addresses[a.Range].listed(n.Workload) != nil {
+			continue
+		}
+		t := &tenancy{
+			Workload: n.Workload, Owner: n.owner, Name: n.Name, Node: n.Node, Basis: a.Basis, Listed: true,
+			Started: min(n.Started, r.now), Earliest: r.Known, From: r.now, Until: hop.Forever, Latest: hop.Forever,
+		}
+		if dated {
+			t.Earliest, t.From = t.Started, t.Started
+		} else if n.Started == 0 && n.LastRun.From != 0 {
+			t.Earliest = min(t.Earliest, max(n.LastRun.From, r.Complete))
+		}
+		r.addresses[a.Range] = append(r.addresses[a.Range], t)
+		r.touch(a.Range, t.Earliest)
+		r.date(placed{a.Range, t}, n.Holder)
+	}
+}
+
+// startDatesArrival reports whether h has had its new addresses since h.Started. That
+// is so for the first addresses that a workload has. For later ones it must be a recent
+// start, and not one from a tenancy that has ended.
+func (r *round) startDatesArrival(h *Holder) bool {
+	others := slices.Clone(r.unlisted[h.Workload])
+	for _, a := range h.Addresses {
+		for _, t := range r.addresses[a.Range] {
+			if t.Workload == h.Workload {
+				others = append(others, placed{a.Range, t})
+			}
+		}
+	}
+	return h.Started != 0 && !slices.ContainsFunc(others, func(t placed) bool {
+		return h.Started < r.Complete || !t.Listed && h.Started <= t.Started
+	})
+}
+
+// settle ends the tenancies of an address that others have followed, and adds its events.
+func (r *round) settle(address netip.Prefix, from hop.Time) {
+	ts := r.addresses[address]
+	for _, t := range ts {
+		for _, rival := range ts {
+			switch {
+			case rival.Workload == t.Workload || rival.Basis != Assigned:
+			case t.Basis == Presumed:
+				r.end(placed{address, t}, max(t.From, rival.Earliest), max(t.From, rival.Earliest))
+			case t.Basis == Assigned && rival.Started > cmp.Or(t.Started, t.From):
+				// A scheduler goes on listing an address until it hears that the workload
+				// has gone, which on a dead machine is never.
+				r.end(placed{address, t}, rival.Started, r.after(rival.Started))
+			}
+		}
+	}
+	acquired := r.amend(address, min(from, r.touched[address]), tenancies.owner)
+	// Events that the book has forgotten may end an acquire from before Complete.
+	if acquired < r.Complete || r.renew[address] || r.renewAll {
+		if t := ts.leased(r.now); t != nil && !slices.Contains(t.Acquires, r.now) {
+			r.acquire(address, t, r.now)
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package ledger
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+var east = api.Scope{Network: "east", Local: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24")}}
+
+func TestEventsSurviveACrashBeforeTheyAreAcknowledged(t *testing.T) {
+	b := newBench(t)
+	b.see(10, holder("cart").started(0))
+	b.refuse(api.CodeForbidden, hasEvents)
+	if b.try(second(20)) == nil {
+		t.Fatal("the failure was not reported")
+	}
+	b.Answer(nil)
+	b.restart()
+	b.see(30)
+	b.want("cart", 9)
+	b.want(nobody, 10)
+}
+
+func TestLeaseOlderThanAllHistoryStartsLater(t *testing.T) {
+	b, cart := newBench(t), holder("cart").started(-1e6)
+	b.refuse(api.CodeExpired, func(r api.LeaseRequest) bool { return hasEvents(r) && r.Events[0].Time.Before(second(0)) })
+	for tries := 0; b.try(second(1000), cart) != nil; tries++ {
+		if tries == 64 {
+			t.Fatal("the source is stuck")
+		}
+	}
+	b.want("cart", 990)
+	b.see(1001, cart.finished(-1)) // Before its new start.
+	b.want(nobody, 1001)
+}
+
+func TestFirstListingStartsAfterWhatHasSettled(t *testing.T) {
+	b := newBench(t)
+	b.answer(api.LeaseResponse{SettledBefore: second(100)})
+	unready := holder("cart").started(0)
+	unready.Readiness, unready.ReadinessSince = Unready, mark(50)
+	b.see(104, unready, holder("job").at("10.0.0.8", Assigned).started(1).finished(2))
+	b.see(105, unready, holder("late").at("10.0.0.9", Assigned).started(97))
+	b.want("cart", 100)
+	b.wantAt("", "10.0.0.9", "late", 100)
+	if early := b.Events(func(e api.Event) bool { return e.Time.Before(second(100)) }); len(early) > 0 {
+		t.Errorf("these are too late: %+v", early)
+	}
+}
+
+func TestInstanceAndNameOutlastARestart(t *testing.T) {
+	b := newBench(t)
+	b.see(10)
+	b.NewName = nil
+	b.restart()
+	b.see(11)
+	first := b.Requests()[0]
+	if first.Instance == "" || slices.ContainsFunc(b.Requests(), func(r api.LeaseRequest) bool { return r.Instance != first.Instance || r.Source != "new-" }) {
+		t.Errorf("the requests differ in source or instance: %+v", b.Requests())
+	}
+	other := newBench(t)
+	other.see(10)
+	if other.Requests()[0].Instance == first.Instance {
+		t.Error("two directories have one instance")
+	}
+}
+
+func TestRefusedInstanceSaysWhatToSet(t *testing.T) {
+	b := newBench(t)
+	b.refuse(api.CodeConflict, func(api.LeaseRequest) bool { return true })
+	if b.try(second(10), holder("cart").started(0)) == nil {
+		t.Fatal("the refusal was not reported")
+	}
+	b.wantLogged("give each fleet its own --cluster")
+
+	b.Answer(func(r api.LeaseRequest) (api.LeaseResponse, *api.Error) {
+		if r.Source == "new-" {
+			return api.LeaseResponse{}, api.Errorf(api.CodeConflict, "refused")
+		}
+		return api.LeaseResponse{SettledBefore: second(15)}, nil
+	})
+	b.Cluster = "east"
+	b.restart()
+	b.see(20, holder("cart").started(0))
+	b.want(nobody, 14)
+	b.want("cart", 15)
+}
+
+func TestNewSettingsMoveEveryLease(t *testing.T) {
+	b, cart, dead := newBench(t), holder("cart").started(0), holder("dead").at("192.0.2.1", Assigned)
+	cart.Readiness, b.routes = Ready, map[Listener]Backend{{"edge", 443}: {"cart", 80}}
+	b.see(10, cart, dead, holder("gone").at("10.0.0.8", Assigned).started(0))
+	b.see(100, cart, dead, holder("gone").at("10.0.0.8", Assigned).started(0))
+	dead.Owner, dead.Unsure = Owner{Service: "fallback"}, true
+	b.Cluster, b.Scope, b.ServicePrefix = "east", east, "e/"
+	b.restart()
+	b.see(120, cart, dead)
+
+	b.want("cart", 89)
+	b.want(nobody, 90, 200)
+	b.wantAt("east", address, "e/cart", 90.1, 200)
+	b.wantAt("", "192.0.2.1", "e/dead", 90.1, 200)
+	b.wantAt("", "10.0.0.8", nobody, 200)
+	b.wantAt("east", "10.0.0.8", "e/gone", 99)
+	b.wantAt("east", "10.0.0.8", nobody, 100)
+	b.wantNoneLate()
+	if before, now := b.Route("edge", 443, second(120)), b.Route("e/edge", 443, second(120)); before.Backend != "" || now.Backend != "e/cart" {
+		t.Errorf("the routes are %+v and %+v", before, now)
+	}
+	if before, now := b.Readiness("cart", second(120)), b.Readiness("e/cart", second(120)); before.Kind != api.Unready || now.Kind != api.Ready {
+		t.Errorf("the old name is %s, and the new one %s", before.Kind, now.Kind)
+	}
+	// The old name lets go of the watermarks only once the new one holds them.
+	requests := b.Requests()
+	ended := slices.IndexFunc(requests, func(r api.LeaseRequest) bool { return r.Source == "new-" && r.Last })
+	if begun := slices.IndexFunc(requests, func(r api.LeaseRequest) bool { return r.Source == "new-east" }); begun < 0 || ended < begun {
+		t.Errorf("the new source begins with request %d, and the old one ends with %d", begun, ended)
+	}
+}
+
+func TestChangeOfSettingsMayBeCutShortAndUndone(t *testing.T) {
+	b, cart := newBench(t), holder("cart").started(0)
+	b.see(100, cart)
+	b.Source, b.Cluster, b.Scope = "renamed", "east", east
+	b.restart()
+	b.refuse(api.CodeForbidden, func(r api.LeaseRequest) bool { return r.Last })
+	if b.try(second(101), cart) == nil {
+		t.Fatal("the failure was not reported")
+	}
+	b.want(nobody, 95)
+	b.Source, b.Cluster, b.Scope = "", "", api.Scope{}
+	b.restart()
+	b.see(102, cart)
+	b.see(103, cart)
+	b.want("cart", 95, 200)
+}
+
+func TestSourceThatSharedItsNameLeavesItToTheOther(t *testing.T) {
+	b, cart := newBench(t), holder("cart").started(0)
+	b.see(100, cart)
+	b.refuse(api.CodeConflict, func(r api.LeaseRequest) bool { return r.Source == "new-" })
+	b.Cluster, b.Scope = "east", east
+	b.restart()
+	b.see(101, cart)
+	b.want(nobody, 95)
+	b.wantAt("east", address, "cart", 95)
+}
+
+func TestRetiredSourceAcquiresItsLeasesAgain(t *testing.T) {
+	b, cart := newBench(t), holder("cart").started(0)
+	b.see(100, cart)
+	retire := []api.Event{{Kind: api.Release, Time: second(90), Address: netip.MustParseAddr(address), Workload: "cart"}}
+	_, err := b.Recorder.Client.NewLeaseSource("operator").Send(t.Context(), retire, time.Time{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.answer(api.LeaseResponse{RetiredAt: second(90)})
+	b.see(200, cart)
+	b.want("cart", 90.1, 300)
+	sent := len(b.Events(func(api.Event) bool { return true }))
+	b.restart()
+	b.see(201, cart)
+	if again := b.Events(func(api.Event) bool { return true })[sent:]; len(again) > 0 {
+		t.Errorf("one retirement was acted on twice: %+v", again)
+	}
+}
+
+func TestSourceWithALostDirectoryCoversItsDowntime(t *testing.T) {
+	b, cart, kept := newBench(t), holder("cart").started(0), holder("kept").at("10.0.0.8", Assigned).started(0)
+	b.see(95, cart, kept)
+	b.see(100, cart) // This releases kept at 95 s, which the next directory won't know.
+	b.answer(api.LeaseResponse{SettledBefore: second(90), Progress: b.Progress()})
+	b.Dir = t.TempDir()
+	b.restart()
+	b.see(200, holder("search").started(150), kept)
+	b.want("search", 150)
+	b.wantAt("", "10.0.0.8", "kept", 200)
+	b.wantLogged("its directory is empty")
+	b.wantNoneLate()
+}
+
+func TestRenewTakesBackAnAddressThatAnotherSourceTook(t *testing.T) {
+	b, db := newBench(t), holder("db").at(address, Heard)
+	b.see(10, db)
+	other := []api.Event{{Kind: api.Acquire, Time: second(20), Address: netip.MustParseAddr(address), Workload: "x", Service: "db.svc"}}
+	if _, err := b.Recorder.Client.NewLeaseSource("other").Send(t.Context(), other, time.Time{}); err != nil {
+		t.Fatal(err)
+	}
+	b.Renew = true
+	b.restart()
+	b.see(30, db)
+	b.want("db", 30)
+}

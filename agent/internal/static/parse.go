@@ -1,0 +1,159 @@
+package static
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"regexp"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/api"
+)
+
+// A file is what the lines of one say.
+type file struct {
+	// holders has one for each line. Its Name is the host name, if the line has one.
+	holders []*ledger.Holder
+	routes  map[ledger.Listener]ledger.Backend
+	// lines and hostLines give the line of each address, range and host name.
+	lines     map[netip.Prefix]int
+	hostLines map[string]int
+	roles     map[string]api.Role
+}
+
+var (
+	lineEnd = regexp.MustCompile(`\r\n?|\n`)
+	// hostName needs a dot, so that a heading or a service in the wrong place is not taken
+	// for one. Its last part starts with a letter, unlike that of a mistyped address.
+	hostName = regexp.MustCompile(`^(?i)(([\w-]+\.)+[a-z][\w-]*\.?|[a-z][\w-]*\.)$`)
+	// addressLike matches an address or a range, and a mistyped one.
+	addressLike = regexp.MustCompile(`^(\d+(\.\d+){2,}|\[?[[:xdigit:]]*(:[[:xdigit:].]*){2,})([-/%:\]].*)?$`)
+)
+
+// parse reads lines of ADDRESS[,ADDRESS...] SERVICE [ROLE [ROUTE...]].
+func parse(data []byte) (*file, error) {
+	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, err
+	}
+	text := string(data)
+	if strings.ContainsRune(text, 0) {
+		return nil, errors.New("it is not text, or is UTF-16 with no byte order mark; save it as UTF-8")
+	}
+	f := &file{routes: map[ledger.Listener]ledger.Backend{}, lines: map[netip.Prefix]int{}, hostLines: map[string]int{}, roles: map[string]api.Role{}}
+	for i, line := range lineEnd.Split(text, -1) {
+		line, _, _ = strings.Cut(line, "#")
+		if fields := ledger.Fields(line); len(fields) > 0 {
+			if err := f.addLine(i+1, fields); err != nil {
+				return nil, fmt.Errorf("line %d: %w", i+1, err)
+			}
+		}
+	}
+	if len(f.holders) == 0 {
+		// An editor empties a file before it writes it.
+		return nil, errors.New("no machine is listed")
+	}
+	return f, nil
+}
+
+func (f *file) addLine(line int, fields []string) error {
+	h := &ledger.Holder{Owner: ledger.Owner{Role: api.RoleService}}
+	rest, err := f.readAddresses(h, line, fields)
+	if err != nil {
+		return err
+	}
+	if len(rest) == 0 {
+		return errors.New("a line needs an address and a service")
+	}
+	h.Service = rest[0]
+	if len(rest) > 1 {
+		h.Role = api.Role(strings.ToLower(rest[1]))
+	}
+	h.Workload = strings.Replace(h.Service, api.Unattributed, "nobody", 1) + "@" + firstOf(h)
+	if err := check(h); err != nil && hostName.MatchString(h.Service) && len(rest) > 1 {
+		return fmt.Errorf("%w; a line takes one host name, at its start", err)
+	} else if err != nil {
+		return err
+	}
+	if role, ok := f.roles[h.Service]; ok && role != h.Role {
+		return fmt.Errorf("%s has the role %s here, and %s on an earlier line", h.Service, h.Role, role)
+	}
+	f.roles[h.Service], f.holders = h.Role, append(f.holders, h)
+	return f.addRoutes(h.Owner, rest[min(2, len(rest)):])
+}
+
+// readAddresses takes a host name if the line starts with one, and then the addresses
+// and ranges. It returns the other fields.
+func (f *file) readAddresses(h *ledger.Holder, line int, fields []string) ([]string, error) {
+	if hostName.MatchString(fields[0]) {
+		h.Name, fields = strings.ToLower(fields[0]), fields[1:]
+		if other := f.hostLines[h.Name]; other != 0 {
+			return nil, fmt.Errorf("%s is already on line %d", h.Name, other)
+		}
+		f.hostLines[h.Name] = line
+	} else if !addressLike.MatchString(fields[0]) {
+		return nil, fmt.Errorf("%.60q is not an IP address, a range or a host name with a dot; a title or heading needs a # before it", fields[0])
+	}
+	for ; len(fields) > 0 && addressLike.MatchString(fields[0]); fields = fields[1:] {
+		p, err := api.ParseRange(fields[0])
+		if err != nil {
+			return nil, fmt.Errorf("%.60q is not an IP address or a range: %w", fields[0], err)
+		}
+		if other := f.lines[p]; other != 0 {
+			return nil, fmt.Errorf("%s is already on line %d", fields[0], other)
+		}
+		f.lines[p], h.Addresses = line, append(h.Addresses, ledger.Address{Range: p, Basis: ledger.Heard})
+	}
+	return fields, nil
+}
+
+// firstOf returns what h's line starts with.
+func firstOf(h *ledger.Holder) string {
+	switch {
+	case h.Name != "":
+		return h.Name
+	case h.Addresses[0].Range.IsSingleIP():
+		return h.Addresses[0].Range.Addr().String()
+	}
+	return h.Addresses[0].Range.String()
+}
+
+// check returns why the cluster would refuse h's leases, which would stop the source.
+func check(h *ledger.Holder) error {
+	sample := api.Event{Kind: api.Acquire, Time: time.Unix(1, 0), Workload: h.Workload, Name: h.Name, Service: h.Service, Role: h.Role}
+	var err error
+	if h.Service != api.Unattributed {
+		err = api.CheckName("service", h.Service) // Before the workload, which is named after it.
+	}
+	if h.Name != "" {
+		err = cmp.Or(err, ledger.About(api.Range(netip.IPv6Loopback()), sample).Check())
+	}
+	for _, a := range h.Addresses {
+		err = cmp.Or(err, ledger.About(a.Range, sample).Check())
+	}
+	return err
+}
+
+func (f *file) addRoutes(owner ledger.Owner, routes []string) error {
+	for _, text := range routes {
+		port, backend, err := ledger.ParseRoute(text)
+		if err != nil {
+			return err
+		}
+		if owner.Role == api.RoleService || owner.Service == api.Unattributed {
+			return errors.New("only a proxy or a gateway has routes")
+		}
+		listener := ledger.Listener{Service: owner.Service, Port: port}
+		if other, ok := f.routes[listener]; ok && other != backend {
+			return fmt.Errorf("port %d of %s already has another route", port, owner.Service)
+		}
+		f.routes[listener] = backend
+	}
+	return nil
+}
