@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -17,12 +18,17 @@ const lockedEvents = 512
 type Outcome struct {
 	// TooLate lists the events, repeats included, that count from after their time.
 	TooLate []Verdict
-	// Added counts the new events, whose times lie in [Oldest, Newest].
+	// Added counts the new events that can change an owner or a route. Their times lie
+	// in [Oldest, Newest].
 	Added          int
 	Oldest, Newest hop.Time
 	// Handovers counts the new acquires of an address whose previous event named
 	// another workload.
 	Handovers int
+}
+
+func (o *Outcome) add(at hop.Time) {
+	o.Added, o.Oldest, o.Newest = o.Added+1, min(o.Oldest, at), max(o.Newest, at)
 }
 
 // A Verdict says that the batch's event Index counts only for flows from From on.
@@ -35,102 +41,222 @@ type Verdict struct {
 // Apply adds a batch at a position later than all before it. New events from before
 // fixedBefore count only from then on. A refusal changes nothing.
 func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api.Error) {
-	room, refusal := t.admit(b)
+	room, refusal := t.admit(&b)
 	if refusal != nil {
 		return Outcome{}, refusal
 	}
+	before := len(t.store.events)
+	out, ports := Outcome{Oldest: hop.Forever}, []port(nil)
 	t.mu.Lock()
 	t.store = room
-	out, ports := Outcome{Oldest: hop.Forever}, []port(nil)
 	for i := range b.Events {
-		if i%lockedEvents == lockedEvents-1 {
-			t.mu.Unlock()
-			t.mu.Lock() // Readers that were waiting go first.
-		}
+		t.pause(i)
 		e := &b.Events[i]
-		from, repeat := t.firstCopy(e)
-		switch {
-		case repeat:
-		case e.Archived:
-			from = e.From
-		default:
-			from = max(e.Time, fixedBefore)
-			if e.Kind == route {
-				ports = append(ports, t.addRoute(e, from))
-			} else {
-				t.addLease(e, at, from, &out)
+		verdict := e.Time
+		switch e.Kind {
+		case acquire, release:
+			verdict = t.addLease(&b, e, at, max(e.Time, fixedBefore), &out)
+		case route:
+			var repeat bool
+			verdict, repeat = t.routes.from[t.routeEvent(e)]
+			if !repeat {
+				verdict = max(e.Time, fixedBefore)
+				ports = append(ports, t.addRoute(e, verdict))
+				out.add(e.Time)
 			}
-			out.Added, out.Oldest, out.Newest = out.Added+1, min(out.Oldest, e.Time), max(out.Newest, e.Time)
+		case unready, ready:
+			t.addReadiness(&b, e)
 		}
-		if from > e.Time {
-			out.TooLate = append(out.TooLate, Verdict{Index: i, From: from})
+		if verdict > e.Time {
+			out.TooLate = append(out.TooLate, Verdict{Index: i, From: verdict})
 		}
 	}
 	t.mu.Unlock()
 	t.resolveRoutes(ports)
+	t.derive(before)
 	return out, nil
 }
 
+// pause lets the readers that are waiting go first, once in lockedEvents steps.
+func (t *Table) pause(step int) {
+	if step%lockedEvents == lockedEvents-1 {
+		t.mu.Unlock()
+		t.mu.Lock()
+	}
+}
+
 // admit returns the store with room for the batch, or why it is refused.
-func (t *Table) admit(b Batch) (store, *api.Error) {
-	events, workloadBytes, names := 0, 0, map[string]bool{}
+func (t *Table) admit(b *Batch) (store, *api.Error) {
+	events, textBytes, names := 0, 0, map[string]bool{}
+	var copies []record
 	for i := range b.Events {
 		e := &b.Events[i]
-		if _, repeat := t.firstCopy(e); repeat {
+		// A lease that still runs, or a service that is still unready, may be of any age.
+		repeat, mayBeOld := false, true
+		switch e.Kind {
+		case acquire, release:
+			r := t.record(b, e)
+			copies = t.store.appendCopies(copies[:0], &r)
+			_, repeat = repeated(&r, copies)
+			mayBeOld = len(copies) > 0
+			if !repeat && t.needsArchive(&r, copies) && b.Cuts != t.cuts && (mayBeOld || e.Time >= t.expired) {
+				return store{}, api.Errorf(api.CodeOverloaded, "old leases were archived while this request was on its way; send it again")
+			}
+			if r.addr.Network == address.Unleased && len(t.networks.list) > t.maxNetworks {
+				return store{}, api.Errorf(api.CodeInvalid, "network %q is one more than the %d that a cluster holds", b.Network, t.maxNetworks)
+			}
+		case route:
+			_, repeat = t.routes.from[t.routeEvent(e)]
+			mayBeOld = false
+		case unready, ready:
+		}
+		if repeat {
 			continue
 		}
-		if e.Time < t.expired {
+		if e.Time < t.expired && !mayBeOld {
 			return store{}, api.Errorf(api.CodeExpired, "events[%d]: time %s is older than all history, which starts at %s",
 				i, e.Time.UTC().Format(time.RFC3339), t.expired.UTC().Format(time.RFC3339))
 		}
-		if e.Kind != route && e.Time < t.horizon && b.Cuts != t.cuts {
-			return store{}, api.Errorf(api.CodeOverloaded, "old leases were archived while this request was on its way; send it again")
-		}
-		events, workloadBytes = events+1, workloadBytes+len(e.Workload)
+		// Each of the archived copies may be recalled.
+		events += 1 + len(e.Copies)/minRecordBytes
+		textBytes += len(e.Workload) + len(e.Labels) + verdictBytes + len(e.Copies)
 		for _, name := range []string{e.Service, e.Backend} {
-			if t.services.lookup(name) == noService {
+			if t.services.lookup(name, noService) == noService {
 				names[name] = true
 			}
 		}
-		if len(t.services.names)+len(names) > t.maxServices {
+		if len(t.services.list)+len(names) > t.maxServices {
 			return store{}, api.Errorf(api.CodeInvalid,
 				"events[%d]: a cluster holds at most %d service names; is a workload's id being sent as its service?", i, t.maxServices-1)
 		}
 	}
 	room := t.store
-	room.reserve(events, workloadBytes)
+	room.reserve(events, textBytes)
 	return room, nil
 }
 
-func (t *Table) internNames(e *Event) {
-	for _, name := range []string{e.Service, e.Backend} {
-		if name != "" {
-			t.services.intern(name)
+// addLease adds an acquire or a release, unless it is a repeat, and returns its verdict.
+func (t *Table) addLease(b *Batch, e *Event, at Position, from hop.Time, out *Outcome) hop.Time {
+	if e.Kind == acquire {
+		t.internService(e.Service)
+		t.sources.intern(b.Source)
+	}
+	if e.Local {
+		t.networks.intern(b.Network)
+	}
+	r := t.record(b, e)
+	copies := t.store.appendCopies(make([]record, 0, 2), &r)
+	if verdict, repeat := repeated(&r, copies); repeat {
+		return verdict
+	}
+	if e.Archived {
+		return e.From
+	}
+	r.from, r.verdict = from, from
+	inMemory := len(copies)
+	copies, _ = parseRecords(copies, e.Copies) // Check has read them.
+	if len(copies) == 0 {
+		t.noteFirstCopy(&r, out)
+	} else if verdict, ok := t.inheritedVerdict(&r, copies); ok && verdict < from {
+		r.flags, r.verdict = r.flags|harmless, verdict
+	}
+	if !r.is(harmless) {
+		out.add(r.time)
+	}
+	t.store.add(&r, at)
+	for i := inMemory; i < len(copies) && !r.is(ended); i++ {
+		old := &copies[i]
+		same := func(c record) bool { return c.source == old.source && c.flags&copyFlags == old.flags&copyFlags }
+		if !slices.ContainsFunc(copies[:i], same) {
+			old.flags, old.from = old.flags&copyFlags|recalled, from
+			t.store.add(old, at)
+		}
+	}
+	return r.verdict
+}
+
+func (t *Table) noteFirstCopy(r *record, out *Outcome) {
+	t.widths = t.widths.with(r.addr)
+	if r.is(isRelease) {
+		return
+	}
+	if last := t.store.last(r.addr); last != 0 && !bytes.Equal(t.store.record(last).workload, r.workload) {
+		out.Handovers++
+	}
+	if since := &t.roles[r.party.Service()][r.party.Role()]; r.from < *since && r.party.Service() != hop.Unattributed {
+		*since = r.from
+		if r.party.Middlebox() {
+			t.routes.invalidate(r.from)
 		}
 	}
 }
 
-func (t *Table) addLease(e *Event, at Position, from hop.Time, out *Outcome) {
-	t.internNames(e)
-	r := t.services.record(e)
-	r.from = from
-	if !r.release {
-		if last := t.store.last(r.addr); last != nil && !bytes.Equal(t.store.record(last).workload, r.workload) {
-			out.Handovers++
+// inheritedVerdict returns the verdict of an earlier copy, if a new copy of that acquire
+// would have changed no owner by coming with it. When in doubt it returns false.
+//
+// A copy adds a source, and perhaps a promise. Either changes the acquire's own lease only
+// if that is until released and has a later acquire or a retirement. The source also ends
+// its earlier leases, which matters only if one of those is until released.
+func (t *Table) inheritedVerdict(r *record, copies []record) (verdict hop.Time, ok bool) {
+	verdict, all := hop.Forever, r.flags
+	for i := range copies {
+		c := &copies[i]
+		if c.isSentAs(r) {
+			return c.verdict, true
 		}
-		if since := &t.services.roles[r.party.Service()][e.Role]; from < *since {
-			*since = from
-			if r.party.Middlebox() {
-				t.routes.invalidate(from)
-			}
+		if !c.is(recalled | withdrawn) {
+			verdict = min(verdict, c.verdict)
+		}
+		all |= c.flags
+	}
+	isPromised := all&promised != 0
+	if r.from == r.time || all&(withdrawn|contested) != 0 || isPromised && all&(superseded|ended) != 0 {
+		return 0, false
+	}
+	if h := t.store.histories[r.addr]; !isPromised && h != nil && !h.promises {
+		return verdict, true
+	}
+	earlierPromise, earlierOwn := false, false
+	for i := t.store.last(r.addr); i != 0; i = t.store.event(i).previous {
+		other := t.store.event(i)
+		if !other.is(isRelease) && other.time < r.time {
+			earlierPromise, earlierOwn = earlierPromise || other.is(promised), earlierOwn || other.source == r.source
+		}
+		if earlierPromise && earlierOwn || isPromised && !other.is(isRelease) && other.time > r.time {
+			return 0, false
 		}
 	}
-	t.store.add(r, at)
+	return verdict, true
+}
+
+// derive brings the checkpoints and the conflicts up to date with the events from index
+// first on.
+func (t *Table) derive(first int) {
+	touched := map[address.Address]hop.Time{}
+	for i := first; i < len(t.store.events); i++ {
+		e := &t.store.events[i]
+		if e.previous == 0 || !t.store.promises && t.store.histories[e.addr] == nil {
+			continue
+		}
+		if from, ok := touched[e.addr]; !ok || e.from < from {
+			touched[e.addr] = e.from
+		}
+	}
+	for a, from := range touched {
+		if h := t.store.histories[a]; h != nil {
+			checkpoints := h.moreCheckpoints(&t.store)
+			t.mu.Lock()
+			h.checkpoints = checkpoints
+			t.mu.Unlock()
+		}
+		t.findConflicts(a, from)
+	}
 }
 
 func (t *Table) addRoute(e *Event, from hop.Time) port {
-	t.internNames(e)
-	event := t.services.routeEvent(e)
+	t.internService(e.Service)
+	t.internService(e.Backend)
+	event := t.routeEvent(e)
 	t.routes.add(routeRecord{event, from})
 	return event.port()
 }

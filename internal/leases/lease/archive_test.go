@@ -3,7 +3,6 @@ package lease
 import (
 	"bytes"
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -30,11 +29,11 @@ func TestMemoryAndFilesStayFlatPastRetention(t *testing.T) {
 	if _, events, _ := s.Size(); events != 1 || len(s.routes.records) > (day+int(forgetGrace.Seconds()))/180+10 || len(listed) > 4+2*mergeWidth || len(s.disk.Files()) != len(listed) {
 		t.Errorf("%d events and %d routes in memory; %d files listed of %d", events, len(s.routes.records), len(listed), len(s.disk.Files()))
 	}
-	addr := netip.MustParseAddr(pod)
-	if h, err := s.Whois(addr, sec(3*day)); err != nil || h.Workload != fmt.Sprint("job-", 3*day-1) {
+	addr := shared(pod)
+	if h, err := s.Holder(addr, sec(3*day)); err != nil || h.Workload != fmt.Sprint("job-", 3*day-1) {
 		t.Errorf("at the start of retention: %+v, %v", h, err)
 	}
-	if h, err := s.Whois(addr, sec(day)); err != nil || h.Reason != Forgotten {
+	if h, err := s.Holder(addr, sec(day)); err != nil || h.Reason != Forgotten {
 		t.Errorf("long before retention: %+v, %v", h, err)
 	}
 	if backend, _ := s.Routes(sec(3*day).Window()).backend(2, 80); s.Name(backend) != "a" {
@@ -51,7 +50,7 @@ func TestAddressThatSpansBlocksIsFoundWhole(t *testing.T) {
 	s.send(events...)
 	s.archive(4000)
 	s.wantVerdicts(s.send(events...))
-	if holders, err := s.History(netip.MustParseAddr("10.0.0.1"), sec(1), hop.Forever); err != nil || len(holders) != 3000 {
+	if holders, err := s.Holders(shared("10.0.0.1"), sec(1), hop.Forever); err != nil || len(holders) != 3000 {
 		t.Errorf("got %d holders, %v; want 3000", len(holders), err)
 	}
 }
@@ -64,7 +63,7 @@ func TestEveryFlippedBitOfAFileIsNoticed(t *testing.T) {
 		s.disk = whole.Clone()
 		s.disk.Corrupt(name, offset)
 		s.restart()
-		if _, err := s.Prepare([]api.Event{acquired(179, pod, "job-179")}); err == nil || len(s.Repairs()) != 1 {
+		if _, err := s.prepare(acquired(179, pod, "job-179")); err == nil || len(s.Repairs()) != 1 {
 			t.Fatalf("byte %d: got error %v and %d repairs", offset, err, len(s.Repairs()))
 		}
 	}
@@ -101,8 +100,8 @@ func TestDamagedFileIsMendedByTheOneThatAPeerMergedItInto(t *testing.T) {
 	s.fs = s.disk
 	s.must(choices[1].Run())
 	choices[1].Finish()
-	got, err := s.History(netip.MustParseAddr(pod), 0, hop.Forever)
-	want, _ := peer.History(netip.MustParseAddr(pod), 0, hop.Forever)
+	got, err := s.Holders(shared(pod), 0, hop.Forever)
+	want, _ := peer.Holders(shared(pod), 0, hop.Forever)
 	if err != nil || !slices.Equal(got, want) || len(s.Repairs()) > 0 {
 		t.Errorf("got %v, %v; want %v", got, err, want)
 	}
@@ -133,7 +132,7 @@ func FuzzRestore(f *testing.F) {
 			return
 		}
 		for _, c := range s.Changes(nil, 0, ^Position(0)) {
-			_, _ = s.Whois(c.Addr, 0)
+			_, _ = s.Holder(c.Address, 0)
 		}
 		s.Routes(20)
 		s.Repairs()
@@ -147,12 +146,13 @@ func FuzzRestore(f *testing.F) {
 func FuzzArchiveFile(f *testing.F) {
 	s := newScenario(f)
 	var file bytes.Buffer
-	segment := newSegment(1, sec(9), []record{{fact{time: 1, from: 2, party: 4}, []byte("cart-1")}})
+	sample := record{fact: fact{time: 1, from: 2, party: 4, source: 1, flags: harmless}, workload: []byte("cart-1"), labels: packLabels("a", "b")}
+	segment := newSegment(1, sec(9), []record{sample})
 	s.must(encodeFile(&file, segment.cutRange, s.records(segment, nil)))
 	f.Add(file.Bytes())
 	f.Add(segment.Packed)
 	var fields columns
-	fields.add(record{fact{time: 1, from: 2, party: 4}, []byte("cart-1")}, record{})
+	fields.add(sample, record{})
 	plain, err := decompressor().DecodeAll(fields.compress(nil), nil)
 	s.must(err)
 	f.Add(plain)
@@ -162,7 +162,8 @@ func FuzzArchiveFile(f *testing.F) {
 				t.Errorf("%+v came back as %+v, %v", r, again, err)
 			}
 		}
-		_, _ = unpackColumns(data)
+		_, _ = unpackColumns(data, fileVersion-1)
+		_, _ = unpackColumns(data, fileVersion)
 		_, _ = decoded(data)
 	})
 }

@@ -1,11 +1,13 @@
 package lease
 
 import (
-	"errors"
 	"fmt"
-	"slices"
+	"net/netip"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -13,10 +15,13 @@ import (
 // the archive says of them, so that applying it reads no disk: every replica
 // reaches the same verdicts at the same speed, even one with a damaged file.
 type Batch struct {
-	_ struct{} `cbor:",toarray"`
 	// Cuts names the state of the archive that was consulted.
-	Cuts   uint64
-	Events []Event
+	Cuts   uint64  `cbor:"1,keyasint,omitempty"`
+	Events []Event `cbor:"2,keyasint,omitempty"`
+	// Source is empty in the entries of releases up to 0.2.0.
+	Source string `cbor:"3,keyasint,omitempty"`
+	// Network is that of the events that are Local.
+	Network string `cbor:"4,keyasint,omitempty"`
 }
 
 // Kind says what an Event does.
@@ -27,156 +32,144 @@ const (
 	acquire Kind = iota
 	release
 	route
+	unready
+	ready
 )
 
 // An Event is an api.Event in its normal form: fields that its kind does not use
 // are zero, so that repeats are equal.
 type Event struct {
-	_    struct{} `cbor:",toarray"`
-	Kind Kind
-	Time hop.Time
+	Kind Kind     `cbor:"1,keyasint,omitempty"`
+	Time hop.Time `cbor:"2,keyasint,omitempty"`
 	// Addr has 4 or 16 bytes.
-	Addr        []byte
-	Workload    []byte
-	Service     string
-	Role        hop.Role
-	Port        uint16
-	Backend     string
-	BackendPort uint16
-	// Archived says that the archive has a copy, which counts from From.
-	Archived bool
-	From     hop.Time
-	// Ended says that an event in the archive ends this acquire.
-	Ended bool
+	Addr          []byte   `cbor:"3,keyasint,omitempty"`
+	HostBits      uint8    `cbor:"4,keyasint,omitempty"`
+	Local         bool     `cbor:"5,keyasint,omitempty"`
+	Workload      []byte   `cbor:"6,keyasint,omitempty"`
+	Service       string   `cbor:"7,keyasint,omitempty"`
+	Role          hop.Role `cbor:"8,keyasint,omitempty"`
+	UntilReleased bool     `cbor:"9,keyasint,omitempty"`
+	Labels        []byte   `cbor:"10,keyasint,omitempty"`
+	Port          uint16   `cbor:"11,keyasint,omitempty"`
+	Backend       string   `cbor:"12,keyasint,omitempty"`
+	BackendPort   uint16   `cbor:"13,keyasint,omitempty"`
+
+	// Archived says that this repeats an archived copy, whose verdict was From.
+	Archived bool     `cbor:"14,keyasint,omitempty"`
+	From     hop.Time `cbor:"15,keyasint,omitempty"`
+	// Otherwise Copies has the acquire's archived copies, packed, and Superseded and
+	// Ended are the marks that the archive earns it.
+	Copies     []byte `cbor:"16,keyasint,omitempty"`
+	Superseded bool   `cbor:"17,keyasint,omitempty"`
+	Ended      bool   `cbor:"18,keyasint,omitempty"`
 }
 
-func newEvent(e api.Event) Event {
-	out := Event{Time: hop.At(e.Time)}
-	if e.Kind == api.Route {
-		out.Kind, out.Service, out.Port = route, e.Service, e.Port
+// newEvent converts a valid event. The scope must be normal.
+func newEvent(e *api.Event, scope api.Scope) Event {
+	out := Event{Time: hop.At(e.Time), Service: e.Service}
+	switch e.Kind {
+	case api.Unready:
+		out.Kind = unready
+	case api.Ready:
+		out.Kind = ready
+	case api.Route:
+		out.Kind, out.Port = route, e.Port
 		if e.Backend != "" {
 			out.Backend, out.BackendPort = e.Backend, e.BackendPort
 		}
-		return out
-	}
-	out.Kind, out.Addr, out.Workload = release, e.Address.Unmap().AsSlice(), []byte(e.Workload)
-	if e.Kind == api.Acquire {
-		out.Kind, out.Service = acquire, e.Service
-		switch e.Role {
-		case api.RoleProxy:
-			out.Role = hop.Proxy
-		case api.RoleGateway:
-			out.Role = hop.Gateway
+	case api.Release:
+		out.Kind, out.Service = release, ""
+	case api.Acquire:
+		out.UntilReleased, out.Labels = e.UntilReleased, packLabels(e.Name, e.Node)
+		if e.Service != api.Unattributed {
+			out.Role = roles[e.Role]
 		}
+	}
+	if out.isLease() {
+		p := e.Range()
+		out.Addr, out.HostBits = p.Addr().AsSlice(), uint8(p.Addr().BitLen()-p.Bits())
+		out.Local, out.Workload = scope.NetworkOf(p) != "", []byte(e.Workload)
 	}
 	return out
 }
 
-// Check returns an error if Prepare can't have made the batch.
+var roles = map[api.Role]hop.Role{api.RoleProxy: hop.Proxy, api.RoleGateway: hop.Gateway}
+
+func (e *Event) isLease() bool { return e.Kind == acquire || e.Kind == release }
+
+// Check returns an error if PrepareRequest can't have made the batch.
 func (b Batch) Check() error {
-	for i, e := range b.Events {
-		addressed := len(e.Addr) == 4 || len(e.Addr) == 16
-		if e.Kind > route || e.Role > hop.Gateway || e.Time < 0 || e.Time == hop.Forever ||
-			addressed == (e.Kind == route) || len(e.Workload) > api.MaxNameBytes {
+	for i := range b.Events {
+		e := &b.Events[i]
+		_, err := parseRecords(nil, e.Copies)
+		ip, addressed := netip.AddrFromSlice(e.Addr)
+		if err != nil || e.Kind > ready || e.Role > hop.Gateway || e.Time < 0 || e.Time == hop.Forever ||
+			addressed != e.isLease() || int(e.HostBits) > ip.Unmap().BitLen() ||
+			len(e.Workload) > api.MaxNameBytes || len(e.Labels) > maxLabelBytes {
 			return fmt.Errorf("lease event %d is malformed", i)
 		}
 	}
 	return nil
 }
 
-// noService stands for a name that has no id yet. No stored event has it.
-const noService = hop.MaxServices
-
-func (s *services) lookup(name string) hop.ServiceID {
-	if id, ok := s.ids[name]; ok || name == "" {
-		return id
+// record returns an acquire or release of the batch as it would be stored if it were in
+// time. Names that have no id yet get one that no stored event has.
+func (d *dictionary) record(b *Batch, e *Event) record {
+	r := record{fact: fact{time: e.Time, from: e.Time, flags: isRelease}, workload: e.Workload, verdict: e.Time}
+	ip, _ := netip.AddrFromSlice(e.Addr)
+	r.addr = address.From(address.Shared, ip).Widen(int(e.HostBits))
+	if e.Local {
+		r.addr.Network = d.networks.lookup(b.Network, address.Unleased)
 	}
-	return noService
-}
-
-func (s *services) record(e *Event) record {
-	r := record{fact{time: e.Time, from: e.Time, release: e.Kind == release, ended: e.Ended}, e.Workload}
-	r.addr[10], r.addr[11] = 0xff, 0xff
-	copy(r.addr[len(r.addr)-len(e.Addr):], e.Addr)
-	r.party = hop.NewParty(s.lookup(e.Service), e.Role)
+	if e.Kind == acquire {
+		r.party = hop.NewParty(d.services.lookup(e.Service, noService), e.Role)
+		r.source, r.labels = d.sources.lookup(b.Source, noSource), e.Labels
+		r.flags = promised*flags(bit(e.UntilReleased)) | superseded*flags(bit(e.Superseded)) | ended*flags(bit(e.Ended))
+	}
 	return r
 }
 
-func (s *services) routeEvent(e *Event) routeEvent {
-	return routeEvent{Route{s.lookup(e.Service), e.Port, s.lookup(e.Backend), e.BackendPort}, e.Time}
+func (d *dictionary) routeEvent(e *Event) routeEvent {
+	return routeEvent{Route{d.services.lookup(e.Service, noService), e.Port, d.services.lookup(e.Backend, noService), e.BackendPort}, e.Time}
 }
 
-// firstCopy returns when the event counts from, if memory has it already.
-func (c *contents) firstCopy(e *Event) (from hop.Time, ok bool) {
-	if e.Kind == route {
-		from, ok = c.routes.from[c.services.routeEvent(e)]
-		return from, ok
+// UnmarshalCBOR also reads the form of releases up to 0.2.0, which is an array.
+func (b *Batch) UnmarshalCBOR(data []byte) error {
+	const majorType, array = 0xe0, 0x80
+	if data[0]&majorType != array {
+		type fields Batch
+		return decoding.Unmarshal(data, (*fields)(b))
 	}
-	if first := c.store.find(c.services.record(e)); first != nil {
-		return first.from, true
+	var old batchV1
+	err := decoding.Unmarshal(data, &old)
+	*b = Batch{Cuts: old.Cuts, Events: make([]Event, len(old.Events))}
+	for i, e := range old.Events {
+		b.Events[i] = Event{
+			Kind: e.Kind, Time: e.Time, Addr: e.Addr, Workload: e.Workload, Service: e.Service, Role: e.Role,
+			Port: e.Port, Backend: e.Backend, BackendPort: e.BackendPort, Archived: e.Archived, From: e.From, Superseded: e.Ended,
+		}
 	}
-	return 0, false
+	return err
 }
 
-// Prepare turns valid events into a Batch. It reads the archive only for those
-// that are older than Horizon and not in memory.
-func (t *Table) Prepare(events []api.Event) (Batch, error) {
-	for {
-		b := Batch{Events: make([]Event, len(events))}
-		for i, e := range events {
-			b.Events[i] = newEvent(e)
-		}
-		t.mu.RLock()
-		b.Cuts = t.cuts
-		segments := t.segments
-		t.mu.RUnlock()
-		err := t.consultArchive(b, segments)
-		if t.isCurrent(segments) {
-			return b, err
-		}
-	}
-}
+// decoding takes any bytes as text, as package codec does. Its options are valid.
+var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
-// consultArchive fills in what segments say of the batch's events.
-func (t *Table) consultArchive(b Batch, segments []*segment) error {
-	type question struct {
-		record
-		event *Event
+type batchV1 struct {
+	_      struct{} `cbor:",toarray"`
+	Cuts   uint64
+	Events []struct {
+		_              struct{} `cbor:",toarray"`
+		Kind           Kind
+		Time           hop.Time
+		Addr, Workload []byte
+		Service        string
+		Role           hop.Role
+		Port           uint16
+		Backend        string
+		BackendPort    uint16
+		Archived       bool
+		From           hop.Time
+		Ended          bool
 	}
-	var questions []question
-	for chunk := range slices.Chunk(b.Events, lockedEvents) {
-		t.mu.RLock()
-		for i := range chunk {
-			if e := &chunk[i]; e.Kind != route && t.expired <= e.Time && e.Time < t.horizon {
-				if _, ok := t.firstCopy(e); !ok {
-					questions = append(questions, question{t.services.record(e), e})
-				}
-			}
-		}
-		t.mu.RUnlock()
-	}
-	slices.SortFunc(questions, func(a, b question) int { return a.compare(b.record) })
-
-	// One segment at a time, so that memory does not grow with the archive.
-	var errs []error
-	for _, s := range segments {
-		open := slices.DeleteFunc(slices.Clone(questions), func(q question) bool {
-			return q.event.Archived || q.time >= s.Horizon
-		})
-		addresses := make([]address, len(open))
-		for i, q := range open {
-			addresses[i] = q.addr
-		}
-		errs = append(errs, t.readSegment(s, slices.Compact(addresses), func(a address, archived []record) {
-			ending := newEnding(archived)
-			for ; len(open) > 0 && open[0].addr.compare(a) <= 0; open = open[1:] {
-				q := open[0]
-				if i, ok := slices.BinarySearchFunc(archived, q.record, record.compare); ok {
-					q.event.Archived, q.event.From = true, archived[i].from
-				}
-				q.event.Ended = q.event.Ended || q.addr == a && ending.ends(q.record)
-			}
-		}))
-	}
-	return errors.Join(errs...)
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
@@ -53,11 +55,11 @@ func benchmarkTable(b *testing.B, n int) {
 	s.send(tenants(api.MaxEvents, 2)...)
 	heap, snapshot := liveHeap()-before, s.snapshot()
 
-	b.Run("Timeline", func(b *testing.B) {
+	b.Run("Spans", func(b *testing.B) {
 		b.ReportAllocs()
 		var spans []Span
 		for i := 0; b.Loop(); i++ {
-			spans, _ = s.Timeline(spans[:0], scattered(i*7919%n), s.at, 0)
+			spans, _ = s.Spans(spans[:0], address.From(address.Shared, scattered(i*7919%n)), s.at, 0, hop.Forever)
 		}
 		b.ReportMetric(heap, "heap-MB")
 	})
@@ -83,7 +85,7 @@ func benchmarkTable(b *testing.B, n int) {
 	s.archive(10)
 	b.Run("WhoisFromFile", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
-			_, err := s.Whois(scattered(i%api.MaxEvents), sec(1))
+			_, err := s.Holder(address.From(address.Shared, scattered(i%api.MaxEvents)), sec(1))
 			s.must(err)
 		}
 		b.ReportMetric(float64(s.disk.Used())/api.MaxEvents, "file-B/event")
@@ -91,7 +93,7 @@ func benchmarkTable(b *testing.B, n int) {
 	b.Run("Apply50000", func(b *testing.B) {
 		for b.Loop() {
 			b.StopTimer()
-			batch, err := s.Prepare(tenants(api.MaxEvents, 10+int(s.at)))
+			batch, err := s.prepare(tenants(api.MaxEvents, 10+int(s.at))...)
 			s.must(err)
 			s.at++
 			b.StartTimer()

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
 )
 
 // A block keeps each field of its records in a column, and leaves out what a record
@@ -18,13 +18,19 @@ const (
 	partyColumn
 	lengthColumn
 	workloadColumn
+	// Version 2 has only the columns above.
+	scopeColumn
+	flagsColumn
+	sourceColumn
+	labelLengthColumn
+	labelColumn
 	columnCount
 )
 
-// A record's head is its flags, these, and the index of its time's unit.
+// A record's head is the low bits of its packed head, these, and the index of its time's unit.
 const (
-	sameAddress = flagsEnd << iota
-	sameWorkload
+	repeatsAddress = hasFlags << iota
+	repeatsWorkload
 	unitStep
 )
 
@@ -37,92 +43,104 @@ type columns [columnCount][]byte
 func (c *columns) add(r, previous record) {
 	rise := r.time - previous.time
 	unit := slices.IndexFunc(units[:], func(u hop.Time) bool { return rise%u == 0 })
-	head := r.flags() | byte(unit)*unitStep
+	head := r.head()%repeatsAddress | byte(unit)*unitStep
 	if r.addr == previous.addr {
-		head |= sameAddress
+		head |= repeatsAddress
 	} else {
-		c[addressColumn] = append(c[addressColumn], r.addr[:]...)
+		c[addressColumn], c[scopeColumn] = r.addr.IP.Append(c[addressColumn]), appendScope(c[scopeColumn], r.addr)
 	}
 	c[timeColumn] = binary.AppendVarint(c[timeColumn], int64(rise/units[unit]))
-	if head&flagTooLate != 0 {
+	if head&hasFrom != 0 {
 		c[timeColumn] = binary.AppendVarint(c[timeColumn], int64(r.from-r.time))
 	}
-	c[partyColumn] = binary.AppendUvarint(c[partyColumn], uint64(r.party))
+	if r.is(harmless) {
+		c[timeColumn] = binary.AppendVarint(c[timeColumn], int64(r.verdict-r.time))
+	}
+	c[partyColumn] = packed.Append(c[partyColumn], uint64(r.party))
 	if bytes.Equal(r.workload, previous.workload) {
-		head |= sameWorkload
+		head |= repeatsWorkload
 	} else {
-		c[lengthColumn] = binary.AppendUvarint(c[lengthColumn], uint64(len(r.workload)))
+		c[lengthColumn] = packed.Append(c[lengthColumn], uint64(len(r.workload)))
 		c[workloadColumn] = append(c[workloadColumn], r.workload...)
 	}
 	c[headColumn] = append(c[headColumn], head)
+	if !r.is(isRelease) {
+		c[flagsColumn] = append(c[flagsColumn], byte(r.flags))
+		c[sourceColumn] = packed.Append(c[sourceColumn], uint64(r.source))
+		c[labelLengthColumn] = packed.Append(c[labelLengthColumn], uint64(len(r.labels)))
+		c[labelColumn] = append(c[labelColumn], r.labels...)
+	}
 }
 
 // compress gives each column a frame of its own, since their bytes are unlike.
 func (c *columns) compress(dst []byte) []byte {
 	for _, column := range c {
-		dst = compressor().EncodeAll(append(binary.AppendUvarint(nil, uint64(len(column))), column...), dst)
+		dst = compressor().EncodeAll(append(packed.Append(nil, uint64(len(column))), column...), dst)
 	}
 	return dst
 }
 
 // unpackColumns turns what compress compressed into packed records.
-func unpackColumns(data []byte) (packed []byte, err error) {
-	var in columnReader
-	for i := range in.columns {
-		size, n := binary.Uvarint(data)
-		if n <= 0 || size > uint64(len(data)-n) {
-			return nil, errBadRecord
-		}
-		in.columns[i], data = data[n:][:size], data[n:][size:]
+func unpackColumns(data []byte, version byte) (rows []byte, err error) {
+	in, all := columnReader{scoped: version >= scopedVersion}, packed.Reader{Rest: data}
+	for i := 0; i < columnCount && (i < scopeColumn || in.scoped); i++ {
+		in.columns[i].Rest = all.Bytes(all.Count(1))
 	}
-	packed = make([]byte, 0, blockBytes+maxRecordBytes)
+	rows = make([]byte, 0, blockBytes+maxRecordBytes)
 	var r record
-	for _, head := range in.columns[headColumn] {
-		if in.next(&r, head); in.short || len(packed) >= blockBytes || len(r.workload) > api.MaxNameBytes {
+	for _, head := range in.columns[headColumn].Rest {
+		in.next(&r, head)
+		if len(rows) >= blockBytes || !r.isSound() {
 			return nil, errBadRecord
 		}
-		packed = r.append(packed)
+		rows = r.append(rows)
 	}
-	return packed, nil
+	if all.Failed || slices.ContainsFunc(in.columns[:], func(c fieldReader) bool { return c.Failed }) {
+		return nil, errBadRecord
+	}
+	return rows, nil
 }
 
 type columnReader struct {
-	columns
-	// short says that some column lacked a field.
-	short bool
+	columns [columnCount]fieldReader
+	// scoped says that the block has all the columns.
+	scoped bool
 }
 
 // next turns r into the record that follows it.
-func (c *columnReader) next(r *record, head byte) {
-	r.release, r.ended = head&flagRelease != 0, head&flagEnded != 0
-	if head&sameAddress == 0 {
-		copy(r.addr[:], c.take(addressColumn, uint64(len(r.addr))))
+func (in *columnReader) next(r *record, head byte) {
+	c := &in.columns
+	r.flags, r.source, r.labels = flags(head)&headFlags, unknownSource, nil
+	if in.scoped && !r.is(isRelease) {
+		r.flags, r.source = flags(c[flagsColumn].fixed(1)[0]), sourceID(c[sourceColumn].Uint())
+		r.labels = in.text(labelLengthColumn, labelColumn)
 	}
-	r.time += hop.Time(number(c, timeColumn, binary.Varint)) * units[head/unitStep]
-	if r.from = r.time; head&flagTooLate != 0 {
-		r.from += hop.Time(number(c, timeColumn, binary.Varint))
+	if head&repeatsAddress == 0 {
+		r.addr.IP = c[addressColumn].ip()
+		if in.scoped {
+			c[scopeColumn].scope(&r.addr)
+		}
 	}
-	r.party = hop.Party(number(c, partyColumn, binary.Uvarint))
-	if head&sameWorkload == 0 {
-		r.workload = c.take(workloadColumn, number(c, lengthColumn, binary.Uvarint))
+	r.time += in.rise() * units[head/unitStep]
+	r.from = r.time
+	if head&hasFrom != 0 {
+		r.from += in.rise()
+	}
+	if r.is(harmless) {
+		r.verdict = r.time + in.rise()
+	}
+	r.party = hop.Party(c[partyColumn].Uint())
+	if head&repeatsWorkload == 0 {
+		r.workload = in.text(lengthColumn, workloadColumn)
 	}
 }
 
-func (c *columnReader) take(column int, n uint64) (field []byte) {
-	if rest := c.columns[column]; n <= uint64(len(rest)) {
-		field, c.columns[column] = rest[:n], rest[n:]
-	} else {
-		c.short = true
-	}
-	return field
+// rise reads a zigzag varint of the time column.
+func (in *columnReader) rise() hop.Time {
+	n := in.columns[timeColumn].Uint()
+	return hop.Time(n>>1) ^ -hop.Time(n&1)
 }
 
-func number[T int64 | uint64](c *columnReader, column int, decode func([]byte) (T, int)) T {
-	value, n := decode(c.columns[column])
-	if n <= 0 {
-		c.short = true
-		return 0
-	}
-	c.take(column, uint64(n))
-	return value
+func (in *columnReader) text(lengths, texts int) []byte {
+	return in.columns[texts].Bytes(int(min(in.columns[lengths].Uint(), maxRecordBytes)))
 }

@@ -10,17 +10,18 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// everyKindOfRecord must stay as it is: release 0.1.0 wrote testdata/version-1 from it.
+// everyKindOfRecord must stay as it is: releases 0.1.0 and 0.2.0 wrote the files in testdata from it.
 func everyKindOfRecord() (records []record) {
 	addresses := []string{"::", "10.0.0.1", "10.0.0.2", "2001:db8::1"}
 	times := []hop.Time{0, 1, 2e3, 3e6, 4e9, 1.7e18, hop.Forever - 7}
 	for i := range len(addresses) * len(times) * 8 {
-		f := fact{addr: netip.MustParseAddr(addresses[i%4]).As16(), time: times[i%7], release: i/28&1 != 0, ended: i/28&2 != 0}
+		f := fact{addr: shared(addresses[i%4]), time: times[i%7], flags: flags(i/28) & headFlags}
 		f.from, f.party = f.time+hop.Time(i/28&4), hop.Party(i*i*41)
-		records = append(records, record{f, bytes.Repeat([]byte("job-"), []int{1, 2, 128}[i%3])})
+		records = append(records, record{fact: f, workload: bytes.Repeat([]byte("job-"), []int{1, 2, 128}[i%3])})
 	}
 	slices.SortFunc(records, record.compare)
 	return records
@@ -54,20 +55,40 @@ func decoded(file []byte) (packed []byte, err error) {
 	return packed, err
 }
 
-func TestFilesOfBothVersionsGiveEveryKindOfRecord(t *testing.T) {
-	old, err := os.ReadFile("testdata/version-1")
-	if err != nil {
-		t.Fatal(err)
-	}
-	want := newSegment(1, 0, everyKindOfRecord()).Packed
-	for _, file := range [][]byte{old, encoded(t, everyKindOfRecord())} {
-		version := &file[len(file)-1]
-		if got, err := decoded(file); err != nil || !bytes.Equal(got, want) {
-			t.Errorf("version %d gave %d bytes of records, %v; want %d", *version, len(got), err, len(want))
+// everyKindOfCopy adds what only version 3 has.
+func everyKindOfCopy() []record {
+	records := everyKindOfRecord()
+	for i := range records {
+		r := &records[i]
+		r.addr.Network, r.addr.HostBits = address.Network(i%3*30000), uint16(i%5*8)
+		if !r.is(isRelease) {
+			r.flags, r.source, r.verdict = flags(i*5)&^isRelease, sourceID(i%11*i*i), r.time+hop.Time(i%2)
+			r.labels = packLabels(string(r.workload[:i%2*len(r.workload)]), string(r.workload[:i%5/4*len(r.workload)]))
 		}
-		*version = rowsVersion + fileVersion - *version
+	}
+	slices.SortFunc(records, record.compare)
+	return records
+}
+
+func TestFilesOfEachVersionGiveEveryKindOfRecord(t *testing.T) {
+	for version := byte(rowsVersion); version <= fileVersion; version++ {
+		records := everyKindOfCopy()
+		file := encoded(t, records)
+		if version < fileVersion {
+			var err error
+			file, err = os.ReadFile(fmt.Sprint("testdata/version-", version))
+			if err != nil {
+				t.Fatal(err)
+			}
+			records = everyKindOfRecord()
+		}
+		want := newSegment(1, 0, records).Packed
+		if got, err := decoded(file); err != nil || !bytes.Equal(got, want) || file[len(file)-1] != version {
+			t.Errorf("version %d gave %d bytes of records, %v; want %d", version, len(got), err, len(want))
+		}
+		file[len(file)-1] = version%fileVersion + 1
 		if _, err := decodeIndex(bytes.NewReader(file), int64(len(file)), cutRange{1, 1}); err == nil {
-			t.Errorf("a file passes for version %d", *version)
+			t.Errorf("a file of version %d passes for another", version)
 		}
 	}
 }
@@ -82,14 +103,14 @@ func tenancies(unit hop.Time, workload func(random *rand.Rand, service string) s
 		}
 	}
 	for a := range 5000 {
-		f := fact{addr: netip.AddrFrom4([4]byte{10, 0, byte(a >> 8), byte(a)}).As16(), time: 1.7e18}
+		f := fact{addr: address.From(address.Shared, netip.AddrFrom4([4]byte{10, 0, byte(a >> 8), byte(a)})), time: 1.7e18}
 		for range 11 {
 			service := random.IntN(9000)
 			name := []byte(workload(random, words[service%300]+"-"+words[service/30]))
 			f.time += hop.Time(random.Int64N(20e9)) / unit * unit
-			records = append(records, record{fact{addr: f.addr, time: f.time, from: f.time, party: hop.Party(service * 4)}, name})
+			records = append(records, record{fact: fact{addr: f.addr, time: f.time, from: f.time, party: hop.Party(service * 4), source: 1, flags: promised}, workload: name})
 			f.time += hop.Time(random.Int64N(4600e9)) / unit * unit
-			records = append(records, record{fact{addr: f.addr, time: f.time, from: f.time, release: true}, name})
+			records = append(records, record{fact: fact{addr: f.addr, time: f.time, from: f.time, flags: isRelease}, workload: name})
 		}
 	}
 	slices.SortFunc(records, record.compare)

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -52,7 +53,7 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 // runs that make up the largest files, so that it does not matter how far a
 // replica has got with merging.
 func (c *contents) forget(before hop.Time) {
-	c.routes = c.routes.without(before)
+	c.routes, c.readiness = c.routes.without(before), c.readiness.without(before)
 	for i, s := range slices.Backward(c.segments) {
 		if s.Last%largestFile == 0 && s.Horizon <= before {
 			c.forgotten, c.segments = s.Horizon, slices.Clone(c.segments[i+1:])
@@ -62,13 +63,11 @@ func (c *contents) forget(before hop.Time) {
 }
 
 // A fate is what a cut does with an event.
-type fate uint8
-
-const (
-	keep fate = iota
-	keepEnded
-	archive
-)
+type fate struct {
+	marks flags
+	// An event that is archived leaves memory, unless it gets the mark recalled.
+	archived bool
+}
 
 // A cut divides a store's events between memory and the archive.
 type cut struct {
@@ -77,46 +76,94 @@ type cut struct {
 	oldest   Position
 	fates    []fate
 	archived []record
+	// old and young are scratch space for judge.
+	old, young []record
 }
 
 // judge decides the fates of one address's events, given the newest. Of those that
-// count from before the horizon, only the acquires that still bid there stay.
+// count from before the horizon, only the acquires that still hold there stay.
 func (c *cut) judge(newest ref) {
-	if e := c.store.event(newest); e.previous == 0 && !e.release && !e.ended {
+	if e := c.store.event(newest); e.previous == 0 && !e.is(isRelease|superseded|ended) {
 		return
 	}
-	old := make([]record, 0, usualEvents)
-	for e := c.store.event(newest); e != nil; e = c.store.event(e.previous) {
-		if e.from < c.horizon {
-			if e.at > c.oldest {
-				return // A flow log may still ask how things stood without it.
-			}
-			old = append(old, c.store.record(e))
-		}
-	}
-	if len(old) == 0 {
-		return
-	}
-	ending := newEnding(old)
+	c.old, c.young = c.old[:0], c.young[:0]
 	for i := newest; i != 0; i = c.store.event(i).previous {
-		r := c.store.record(c.store.event(i))
-		switch ended := r.ended || ending.ends(r); {
-		case r.from < c.horizon && (ended || r.release):
-			c.fates[i-1], c.archived = archive, append(c.archived, r)
-		case ended:
-			c.fates[i-1] = keepEnded
+		switch e := c.store.event(i); {
+		case e.from >= c.horizon:
+			c.young = append(c.young, c.store.record(i))
+		case e.at > c.oldest:
+			return // A flow log may still ask how things stood without it.
+		default:
+			c.old = append(c.old, c.store.record(i))
 		}
 	}
+	if len(c.old) == 0 {
+		return
+	}
+	slices.SortFunc(c.old, record.compare)
+	slices.SortFunc(c.young, record.compare)
+	claims := appendClaims(make([]claim, 0, usualEvents), c.old)
+	ending, overlaps := newEnding(c.old), newOverlaps(c.old, claims)
+	for i, holds := range stillHolding(c.old, claims) {
+		r := c.old[i]
+		f := fate{marks: overlaps.marks(&r), archived: !holds}
+		if holds && ending.marks(&r) != 0 {
+			f.marks = contested
+		}
+		if f.archived {
+			r.flags |= f.marks
+			c.archived = append(c.archived, r)
+			if _, ok := slices.BinarySearchFunc(c.young, r, func(a, b record) int { return compareEvents(&a, &b) }); ok {
+				f.marks |= recalled | ending.marks(&r)
+			}
+		}
+		c.fates[r.ref-1] = f
+	}
+	for i := range c.young {
+		r := &c.young[i]
+		c.fates[r.ref-1].marks = ending.marks(r) | overlaps.marks(r)
+	}
+}
+
+// overlaps has, in the order of their acquires' times, how long the claims that are until
+// released last: each until is the greatest so far.
+type overlaps []struct{ acquired, until hop.Time }
+
+func newOverlaps(records []record, claims []claim) (all overlaps) {
+	for _, c := range claims {
+		if c.promised {
+			all = append(all, overlaps{{records[c.first].time, c.until}}...)
+		}
+	}
+	sort.Slice(all, func(i, j int) bool { return all[i].acquired < all[j].acquired })
+	for i := 1; i < len(all); i++ {
+		all[i].until = max(all[i].until, all[i-1].until)
+	}
+	return all
+}
+
+// marks returns contested if an earlier lease that is until released outlasted r's start.
+func (all overlaps) marks(r *record) flags {
+	earlier := sort.Search(len(all), func(i int) bool { return all[i].acquired >= r.time })
+	if r.is(isRelease) || earlier == 0 || all[earlier-1].until <= r.time {
+		return 0
+	}
+	return contested
 }
 
 // remainder returns a new store of the events that stay.
 func (c *cut) remainder() store {
-	workloadBytes := len(c.store.workloads)
-	for _, r := range c.archived {
-		workloadBytes -= len(r.workload)
+	textBytes := len(c.store.text)
+	for i := range c.archived {
+		textBytes -= c.archived[i].textBytes()
 	}
-	return c.store.filter(len(c.fates)-len(c.archived), workloadBytes, func(i int, e *event) bool {
-		e.ended = e.ended || c.fates[i] == keepEnded
-		return c.fates[i] != archive
+	return c.store.filter(len(c.fates)-len(c.archived), textBytes, func(i int, e *event) bool {
+		f := c.fates[i]
+		e.flags |= f.marks
+		if f.marks&recalled != 0 {
+			e.from = c.horizon // The marks are true only from there on.
+			return true
+		}
+		return !f.archived
 	})
 }

@@ -11,25 +11,28 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
 // An archive file is blocks, their index and a footer. See docs/formats/lease-archive.md.
 const (
 	fileMagic   = "LMLEASE"
-	fileVersion = 2
-	// rowsVersion is only read. Its blocks are packed records, not columns.
-	rowsVersion = 1
+	fileVersion = scopedVersion
+	// In rowsVersion a block is packed records, not columns. Before scopedVersion an
+	// address is only an IP, and an acquire has no source.
+	rowsVersion   = 1
+	scopedVersion = 3
 	// blockBytes of records are compressed together. A lookup unpacks one block, and
 	// the index of 30 days at 300 events a second takes about 20 MB.
-	blockBytes      = 64 << 10
-	indexEntryBytes = 16 + 16 + 4 + 4
-	footerBytes     = 8 + 8 + 4 + 4 + len(fileMagic) + 1
+	blockBytes  = 64 << 10
+	footerBytes = 8 + 8 + 4 + 4 + len(fileMagic) + 1
 )
 
 // A block holds the records of addresses first to last. One address may span blocks.
 type block struct {
-	first, last    address
+	first, last    address.Address
 	offset         int64
 	size, checksum uint32
 	version        byte
@@ -51,43 +54,50 @@ var (
 // encodeFile writes sorted records as an archive file.
 func encodeFile(w io.Writer, cuts cutRange, records iter.Seq2[record, error]) error {
 	out := bufio.NewWriterSize(w, 4*blockBytes) // It keeps its first error for Flush.
-	var packed, compressed, index []byte
+	var rows, compressed, index []byte
 	var fields columns
-	var first address
+	var first address.Address
 	var last record
 	flush := func() {
-		if len(packed) == 0 {
+		if len(rows) == 0 {
 			return
 		}
 		compressed = fields.compress(compressed[:0])
 		_, _ = out.Write(compressed)
-		index = append(append(index, first[:]...), last.addr[:]...)
+		index = appendScope(first.IP.Append(index), first)
+		index = appendScope(last.addr.IP.Append(index), last.addr)
 		index = binary.LittleEndian.AppendUint32(index, uint32(len(compressed)))
 		index = binary.LittleEndian.AppendUint32(index, platform.Checksum(0, compressed))
-		packed, fields, last = packed[:0], columns{}, record{}
+		rows, fields, last = rows[:0], columns{}, record{}
 	}
 	for r, err := range records {
 		if err != nil {
 			return err
 		}
-		if len(packed) == 0 {
+		if len(rows) == 0 {
 			first = r.addr
 		}
 		fields.add(r, last)
-		if last, packed = r, r.append(packed); len(packed) >= blockBytes {
+		last, rows = r, r.append(rows)
+		if len(rows) >= blockBytes {
 			flush()
 		}
 	}
 	flush()
 	tail := binary.LittleEndian.AppendUint64(index, cuts.First)
 	tail = binary.LittleEndian.AppendUint64(tail, cuts.Last)
-	tail = binary.LittleEndian.AppendUint32(tail, uint32(len(index)/indexEntryBytes))
+	tail = binary.LittleEndian.AppendUint32(tail, uint32(len(index)/indexEntryBytes(fileVersion)))
 	tail = binary.LittleEndian.AppendUint32(tail, indexChecksum(fileVersion, tail))
 	_, _ = out.Write(append(append(tail, fileMagic...), fileVersion))
 	return out.Flush()
 }
 
-// indexChecksum starts from the version, so that a file can't pass for the other.
+// indexEntryBytes is two addresses, a size and a checksum.
+func indexEntryBytes(version byte) int {
+	return 2*(16+4*int(bit(version >= scopedVersion))) + 4 + 4
+}
+
+// indexChecksum starts from the version, so that a file can't pass for another.
 func indexChecksum(version byte, index []byte) uint32 {
 	return platform.Checksum(uint32(version-rowsVersion), index)
 }
@@ -102,10 +112,11 @@ func decodeIndex(f io.ReaderAt, size int64, cuts cutRange) ([]block, error) {
 		return nil, fmt.Errorf("%w: not a lease archive, or cut short", platform.ErrDamaged)
 	}
 	version := footer[footerBytes-1]
-	if version != fileVersion && version != rowsVersion {
+	if version < rowsVersion || version > fileVersion {
 		return nil, fmt.Errorf("%w, or has format version %d, and this release reads up to version %d", platform.ErrDamaged, version, fileVersion)
 	}
-	indexBytes := int64(binary.LittleEndian.Uint32(footer[16:])) * indexEntryBytes
+	count := int64(binary.LittleEndian.Uint32(footer[16:]))
+	indexBytes := count * int64(indexEntryBytes(version))
 	end := size - int64(footerBytes) - indexBytes
 	index, err := readAt(f, end, indexBytes+20)
 	if err != nil {
@@ -117,9 +128,17 @@ func decodeIndex(f io.ReaderAt, size int64, cuts cutRange) ([]block, error) {
 	if has := (cutRange{binary.LittleEndian.Uint64(footer), binary.LittleEndian.Uint64(footer[8:])}); has != cuts {
 		return nil, fmt.Errorf("%w: it holds the records of %s", platform.ErrDamaged, has.name())
 	}
-	blocks, offset := make([]block, 0, indexBytes/indexEntryBytes), int64(0)
-	for e := range slices.Chunk(index[:indexBytes], indexEntryBytes) {
-		b := block{address(e), address(e[16:]), offset, binary.LittleEndian.Uint32(e[32:]), binary.LittleEndian.Uint32(e[36:]), version}
+	blocks, offset := make([]block, 0, count), int64(0)
+	in := fieldReader{packed.Reader{Rest: index}}
+	for range count {
+		b := block{offset: offset, version: version}
+		for _, a := range []*address.Address{&b.first, &b.last} {
+			a.IP = in.ip()
+			if version >= scopedVersion {
+				in.scope(a)
+			}
+		}
+		b.size, b.checksum = binary.LittleEndian.Uint32(in.fixed(4)), binary.LittleEndian.Uint32(in.fixed(4))
 		blocks, offset = append(blocks, b), offset+int64(b.size)
 	}
 	if offset != end {
@@ -128,7 +147,7 @@ func decodeIndex(f io.ReaderAt, size int64, cuts cutRange) ([]block, error) {
 	return blocks, nil
 }
 
-func (b block) read(f io.ReaderAt) (packed []byte, err error) {
+func (b block) read(f io.ReaderAt) (rows []byte, err error) {
 	compressed, err := readAt(f, b.offset, int64(b.size))
 	if err != nil {
 		return nil, err
@@ -140,7 +159,7 @@ func (b block) read(f io.ReaderAt) (packed []byte, err error) {
 	if err != nil || b.version == rowsVersion {
 		return data, err
 	}
-	return unpackColumns(data)
+	return unpackColumns(data, b.version)
 }
 
 func readAt(f io.ReaderAt, offset, size int64) ([]byte, error) {
@@ -154,7 +173,7 @@ func readAt(f io.ReaderAt, offset, size int64) ([]byte, error) {
 
 // readBlocks calls visit, until it returns false, with each block that may hold one
 // of the sorted addresses, or with all if those are nil.
-func (t *Table) readBlocks(s *segment, addresses []address, visit func(packed []byte) bool) error {
+func (t *Table) readBlocks(s *segment, addresses []address.Address, visit func(rows []byte) bool) error {
 	f, err := t.fs.Open(t.path(s.cutRange))
 	if err != nil {
 		return err
@@ -166,15 +185,15 @@ func (t *Table) readBlocks(s *segment, addresses []address, visit func(packed []
 	}
 	for _, b := range index {
 		if addresses != nil {
-			i, _ := slices.BinarySearchFunc(addresses, b.first, address.compare)
+			i, _ := slices.BinarySearchFunc(addresses, b.first, address.Address.Compare)
 			if i == len(addresses) {
 				break
 			}
-			if addresses[i].compare(b.last) > 0 {
+			if addresses[i].Compare(b.last) > 0 {
 				continue
 			}
 		}
-		if packed, err := b.read(f); err != nil || !visit(packed) {
+		if rows, err := b.read(f); err != nil || !visit(rows) {
 			return err
 		}
 	}

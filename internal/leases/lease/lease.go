@@ -1,13 +1,13 @@
 // Package lease says who owned an address at a time, and where a middlebox's port
 // forwarded to. Its Table is versioned twice: by event time, and by position in the
 // control log, so that a flow log can ask what the answer was as of any position
-// that it still uses.
+// that it still uses. docs/addresses.md gives the rules.
 package lease
 
 import (
 	"net/netip"
 
-	place "github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -23,13 +23,13 @@ type Span struct {
 	Vacant bool
 }
 
-// A Change says that Addr got a new event at position At.
+// A Change says that an IP or a range got a new event at position At. That left its
+// own spans as they were outside [From, Until).
 type Change struct {
-	Addr    netip.Addr
-	Address place.Address
-	At      Position
-	// From is the earliest time whose owner the event can change.
-	From hop.Time
+	Addr        netip.Addr
+	Address     address.Address
+	At          Position
+	From, Until hop.Time
 }
 
 // A Reason says why an address has no owner.
@@ -41,6 +41,7 @@ const (
 	NeverLeased    Reason = "never leased"
 	BetweenTenants Reason = "between tenants"
 	TwoClaims      Reason = "two claims"
+	Reserved       Reason = "reserved" // Leased to api.Unattributed.
 	Forgotten      Reason = "older than all history"
 )
 
@@ -52,10 +53,17 @@ type Holder struct {
 	Service  string
 	Workload string
 	Role     hop.Role
-	// Acquired is the time of the owner's acquire. It is before From if the
-	// acquire came too late, or if a rival claim had to be released first.
+	// Name and Node are the labels of the owner's acquire.
+	Name, Node string
+	// Acquired is the time of the owner's acquire. It is before From if the acquire
+	// came too late, or if a rival claim or a narrower lease had to end first.
 	Acquired hop.Time
 	Reason   Reason
+	// Prefix is the range at which the search ended. It is zero if the IP's own
+	// leases decided, or if none holds.
+	Prefix netip.Prefix
+	// Sources are in order, and set if the two claims are those of rival sources.
+	Sources [2]string
 }
 
 // A Route forwards a port of a middlebox to a backend.

@@ -5,113 +5,263 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"net/netip"
+	"iter"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
 )
 
-// An address is an IPv6 or IPv4-mapped address. Unlike netip.Addr it holds no pointer.
-type address [16]byte
+// flags say what a record is, and what the archive knows of it. They are stored.
+type flags uint8
 
-func (a address) netip() netip.Addr { return netip.AddrFrom16(a).Unmap() }
+const (
+	isRelease flags = 1 << iota
+	// superseded says that a later acquire is archived, and ended that the archive has
+	// what ends this acquire even if it is until released. Both count from the record's
+	// from. They let the events in memory give right answers without the archive.
+	superseded
+	ended
+	// promised marks a copy that was sent as until released.
+	promised
+	// withdrawn marks no copy, but the retirement of a source that had promised.
+	withdrawn
+	// recalled marks a stand-in for an archived copy, so that an acquire with any copy in
+	// memory has all its sources there.
+	recalled
+	// harmless marks a late copy that could change no settled window. It has a verdict
+	// of its own: that of the first copy.
+	harmless
+	// contested says that the archive may have an acquire that overlaps this one, so
+	// that a further copy may not be harmless. It changes no owner.
+	contested
 
-func (a address) compare(b address) int { return bytes.Compare(a[:], b[:]) }
+	// copyFlags tell the copies of an acquire apart, with their sources and labels.
+	copyFlags = promised | withdrawn
+)
 
-// A fact is an acquire or a release, apart from its workload.
+// A fact is the part of a record that has a fixed size.
 type fact struct {
-	addr address
-	time hop.Time
-	// from is the first instant for which the event counts: its time, or its
-	// effective_from if it came too late.
-	from    hop.Time
-	party   hop.Party
-	release bool
-	// ended marks an acquire that an archived event had already ended by from. It
-	// lets the events in memory give right answers without the archive.
-	ended bool
+	addr  address.Address
+	party hop.Party
+	time  hop.Time
+	// from is the first instant for which the record counts: its time, or the settled
+	// time if it came too late.
+	from   hop.Time
+	source sourceID
+	flags  flags
 }
 
-// A record is an acquire or a release.
+func (f *fact) is(anyOf flags) bool { return f.flags&anyOf != 0 }
+
+// A record is a release, or one copy of an acquire. A release has no party, source or labels.
 type record struct {
 	fact
 	workload []byte
+	// labels is what packLabels made.
+	labels []byte
+	// verdict is the effective_from that the record's sender was given. It is from,
+	// unless the record is harmless.
+	verdict hop.Time
+	// ref is the record's place in the store that it was read from, if any.
+	ref ref
 }
 
-// compare orders records by address, workload and time, with an acquire before a
+// compareEvents orders records by address, workload and time, with an acquire before a
 // release at the same instant. It returns 0 only for copies of one event.
-func (r record) compare(o record) int {
-	if c := r.addr.compare(o.addr); c != 0 {
+func compareEvents(a, b *record) int {
+	if c := a.addr.Compare(b.addr); c != 0 {
 		return c
 	}
-	return cmp.Or(bytes.Compare(r.workload, o.workload), cmp.Compare(r.time, o.time),
-		cmp.Compare(bit(r.release), bit(o.release)), cmp.Compare(r.party, o.party))
+	if c := bytes.Compare(a.workload, b.workload); c != 0 {
+		return c
+	}
+	return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.flags&isRelease, b.flags&isRelease), cmp.Compare(a.party, b.party))
 }
 
-// The flags that start a packed record.
+// compare is compareEvents with the copies in a fixed order too.
+func (r record) compare(o record) int {
+	if c := compareEvents(&r, &o); c != 0 {
+		return c
+	}
+	return cmp.Or(cmp.Compare(r.from, o.from), cmp.Compare(r.source, o.source), cmp.Compare(r.flags, o.flags), bytes.Compare(r.labels, o.labels))
+}
+
+// runs yields where each run of neighbours that belong together starts and ends.
+func runs(records []record, together func(a, b *record) bool) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		for start, end := 0, 0; start < len(records); start = end {
+			for end = start + 1; end < len(records) && together(&records[start], &records[end]); {
+				end++
+			}
+			if !yield(start, end) {
+				return
+			}
+		}
+	}
+}
+
+func sameAddress(a, b *record) bool { return a.addr == b.addr }
+
+func sameEvent(a, b *record) bool { return a.time == b.time && compareEvents(a, b) == 0 }
+
+// maxLabelBytes is two labels and the first one's length.
+const maxLabelBytes = 2 + 2*api.MaxNameBytes
+
+// packLabels returns nil if there are none.
+func packLabels(name, node string) []byte {
+	if name == "" && node == "" {
+		return nil
+	}
+	return append(packed.AppendString(nil, name), node...)
+}
+
+func unpackLabels(labels []byte) (name, node string) {
+	in := packed.Reader{Rest: labels}
+	name = in.Text()
+	return name, string(in.Rest)
+}
+
+// A packed record starts with its headFlags and these, which say what fields follow.
 const (
-	flagRelease = 1 << iota
-	flagEnded
-	flagTooLate
-	flagIPv4
-	flagsEnd
+	hasFrom = 4 << iota
+	hasIPv4
+	hasFlags
+	hasSource
+	hasLabels
+	hasScope
+
+	headFlags = isRelease | superseded
 )
 
-// maxRecordBytes is the flags, address, two times, party, length and workload.
-const maxRecordBytes = 1 + 16 + 8 + 8 + 4 + 2 + api.MaxNameBytes
+// The sizes of a packed record with every field at its shortest, and at its longest.
+const (
+	minRecordBytes = 1 + 4 + 8 + 4 + 2
+	maxRecordBytes = 2 + 16 + 4 + 3*8 + 4 + binary.MaxVarintLen32 + 2 + api.MaxNameBytes + 2 + maxLabelBytes
+)
 
 var errBadRecord = errors.New("malformed lease record")
 
-func (r record) flags() byte {
-	return flagRelease*bit(r.release) | flagEnded*bit(r.ended) | flagTooLate*bit(r.from != r.time) | flagIPv4*bit(r.addr.netip().Is4())
+func (r *record) head() byte {
+	return byte(r.flags&headFlags) | hasFrom*bit(r.from != r.time) | hasIPv4*bit(r.addr.IP.Is4()) |
+		hasFlags*bit(r.is(^headFlags)) | hasSource*bit(r.source != unknownSource) | hasLabels*bit(len(r.labels) > 0) |
+		hasScope*bit(r.addr.IsRange() || r.addr.Network != address.Shared)
 }
 
+// append packs the record. See docs/formats/lease-table.md.
 func (r record) append(dst []byte) []byte {
-	addr, flags := r.addr[:], r.flags()
-	if flags&flagIPv4 != 0 {
-		addr = addr[12:]
+	head, le := r.head(), binary.LittleEndian
+	dst = append(dst, head)
+	if head&hasFlags != 0 {
+		dst = append(dst, byte(r.flags))
 	}
-	dst = append(append(dst, flags), addr...)
-	dst = binary.LittleEndian.AppendUint64(dst, uint64(r.time))
-	if flags&flagTooLate != 0 {
-		dst = binary.LittleEndian.AppendUint64(dst, uint64(r.from))
+	if head&hasIPv4 != 0 {
+		dst = binary.BigEndian.AppendUint32(dst, r.addr.IP[3])
+	} else {
+		dst = r.addr.IP.Append(dst)
 	}
-	dst = binary.LittleEndian.AppendUint32(dst, uint32(r.party))
-	dst = binary.LittleEndian.AppendUint16(dst, uint16(len(r.workload)))
-	return append(dst, r.workload...)
+	if head&hasScope != 0 {
+		dst = appendScope(dst, r.addr)
+	}
+	dst = le.AppendUint64(dst, uint64(r.time))
+	if head&hasFrom != 0 {
+		dst = le.AppendUint64(dst, uint64(r.from))
+	}
+	if r.is(harmless) {
+		dst = le.AppendUint64(dst, uint64(r.verdict))
+	}
+	dst = le.AppendUint32(dst, uint32(r.party))
+	if head&hasSource != 0 {
+		dst = packed.Append(dst, uint64(r.source))
+	}
+	dst = append(le.AppendUint16(dst, uint16(len(r.workload))), r.workload...)
+	if head&hasLabels != 0 {
+		dst = append(le.AppendUint16(dst, uint16(len(r.labels))), r.labels...)
+	}
+	return dst
 }
 
-// parseRecord reads the record that starts data. Its workload points into data.
+// parseRecord reads the record that starts data. Its workload and labels point into data.
 func parseRecord(data []byte) (r record, rest []byte, err error) {
-	if len(data) == 0 || data[0] >= flagsEnd {
+	in, le := fieldReader{packed.Reader{Rest: data}}, binary.LittleEndian
+	head := in.fixed(1)[0]
+	r.flags = flags(head) & headFlags
+	if head&hasFlags != 0 {
+		r.flags = flags(in.fixed(1)[0])
+	}
+	if head&hasIPv4 != 0 {
+		r.addr.IP = address.IP{2: 0xffff, 3: binary.BigEndian.Uint32(in.fixed(4))}
+	} else {
+		r.addr.IP = in.ip()
+	}
+	if head&hasScope != 0 {
+		in.scope(&r.addr)
+	}
+	r.time = hop.Time(le.Uint64(in.fixed(8)))
+	r.from = r.time
+	if head&hasFrom != 0 {
+		r.from = hop.Time(le.Uint64(in.fixed(8)))
+	}
+	r.verdict = r.from
+	if r.is(harmless) {
+		r.verdict = hop.Time(le.Uint64(in.fixed(8)))
+	}
+	r.party = hop.Party(le.Uint32(in.fixed(4)))
+	if head&hasSource != 0 {
+		r.source = sourceID(in.Uint())
+	}
+	r.workload = in.Bytes(int(le.Uint16(in.fixed(2))))
+	if head&hasLabels != 0 {
+		r.labels = in.Bytes(int(le.Uint16(in.fixed(2))))
+	}
+	if in.Failed || !r.isSound() {
 		return r, nil, errBadRecord
 	}
-	flags, addrLen, timesLen := data[0], 16, 8
-	if flags&flagIPv4 != 0 {
-		addrLen, r.addr[10], r.addr[11] = 4, 0xff, 0xff
-	}
-	if flags&flagTooLate != 0 {
-		timesLen = 16
-	}
-	if data = data[1:]; len(data) < addrLen+timesLen+6 {
-		return r, nil, errBadRecord
-	}
-	r.release, r.ended = flags&flagRelease != 0, flags&flagEnded != 0
-	data = data[copy(r.addr[16-addrLen:], data):]
-	r.time = hop.Time(binary.LittleEndian.Uint64(data))
-	r.from = hop.Time(binary.LittleEndian.Uint64(data[timesLen-8:]))
-	r.party = hop.Party(binary.LittleEndian.Uint32(data[timesLen:]))
-	n := int(binary.LittleEndian.Uint16(data[timesLen+4:]))
-	if data = data[timesLen+6:]; n > len(data) || n > api.MaxNameBytes || r.time < 0 || r.from < r.time {
-		return r, nil, errBadRecord
-	}
-	r.workload = data[:n:n]
-	return r, data[n:], nil
+	return r, in.Rest, nil
 }
 
-func bit(b bool) byte {
-	if b {
-		return 1
+// parseRecords appends all the records in data.
+func parseRecords(dst []record, data []byte) ([]record, error) {
+	for len(data) > 0 {
+		r, rest, err := parseRecord(data)
+		if err != nil {
+			return dst, err
+		}
+		dst, data = append(dst, r), rest
 	}
-	return 0
+	return dst, nil
 }
+
+func (r *record) isSound() bool {
+	return len(r.workload) <= api.MaxNameBytes && len(r.labels) <= maxLabelBytes &&
+		0 <= r.time && r.time <= r.from && int(r.addr.HostBits) <= r.addr.MaxHostBits()
+}
+
+func appendScope(dst []byte, a address.Address) []byte {
+	return binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(dst, uint16(a.Network)), a.HostBits)
+}
+
+// A fieldReader also reads fields of a fixed size, which are zeros once it has failed.
+type fieldReader struct{ packed.Reader }
+
+var zeros [16]byte
+
+func (in *fieldReader) fixed(n int) []byte {
+	if field := in.Bytes(n); field != nil {
+		return field
+	}
+	return zeros[:n]
+}
+
+func (in *fieldReader) ip() address.IP {
+	b, be := in.fixed(16), binary.BigEndian
+	return address.IP{be.Uint32(b), be.Uint32(b[4:]), be.Uint32(b[8:]), be.Uint32(b[12:])}
+}
+
+func (in *fieldReader) scope(a *address.Address) {
+	b := in.fixed(4)
+	a.Network, a.HostBits = address.Network(binary.LittleEndian.Uint16(b)), binary.LittleEndian.Uint16(b[2:])
+}
+
+func bit(b bool) byte { return byte(packed.Bit(b)) }

@@ -8,103 +8,268 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// usualEvents is how many events of one address are resolved without allocating.
+// usualEvents is how many records of one address are resolved without allocating.
 const usualEvents = 8
 
-// A claim is an acquire or a route. From from on it ends all claims with an
-// earlier time, and until until it bids for the address or port.
+// A claim says that an acquire holds over [from, until). An acquire may have several:
+// one while it is plain, and one for each copy that is until released.
 type claim struct {
-	time, from, until hop.Time
-	// id is for the caller, to find the event again.
-	id int
+	from, until hop.Time
+	// record is the index of the copy that makes the claim, and first that of the
+	// acquire's first copy.
+	record, first int32
+	promised      bool
 }
 
-// A turn says that from at on, count claims bid. If that is one, id names it.
-type turn struct {
-	at        hop.Time
-	count, id int
-}
+// A succession is when a later acquire first counts: any, and one from the same source.
+type succession struct{ byAny, bySource hop.Time }
 
-// appendClaims sorts one address's records and appends a claim for each acquire,
-// with its index in records as the id.
-func appendClaims(dst []claim, records []record) []claim {
-	slices.SortFunc(records, record.compare)
-	released := hop.Forever
-	for i := len(records) - 1; i >= 0; i-- {
-		r := &records[i]
-		if i+1 < len(records) && !bytes.Equal(r.workload, records[i+1].workload) {
-			released = hop.Forever
+// appendSuccessions appends the succession of each record.
+func appendSuccessions(dst []succession, records []record) []succession {
+	latestFirst := make([]int32, 0, usualEvents)
+	for i := range records {
+		dst = append(dst, succession{hop.Forever, hop.Forever})
+		if !records[i].is(isRelease) {
+			latestFirst = append(latestFirst, int32(i))
 		}
-		switch {
-		case r.release:
-			released = min(released, r.from)
-		case r.ended:
-			dst = append(dst, claim{r.time, r.from, r.from, i})
-		default:
-			dst = append(dst, claim{r.time, r.from, released, i})
+	}
+	if len(latestFirst) < 2 {
+		return dst
+	}
+	slices.SortFunc(latestFirst, func(a, b int32) int { return cmp.Compare(records[b].time, records[a].time) })
+	byAny, bySource, counted := hop.Forever, map[sourceID]hop.Time{}, 0
+	for _, i := range latestFirst {
+		for ; records[latestFirst[counted]].time > records[i].time; counted++ {
+			later := &records[latestFirst[counted]]
+			byAny = min(byAny, later.from)
+			if from, ok := bySource[later.source]; !ok || later.from < from {
+				bySource[later.source] = later.from
+			}
+		}
+		dst[i].byAny = byAny
+		if from, ok := bySource[records[i].source]; ok && records[i].source != unknownSource {
+			dst[i].bySource = from
 		}
 	}
 	return dst
 }
 
-// appendTurns plays the claims in order and appends each change in who bids. Nobody
-// does before the first turn.
-func appendTurns(dst []turn, claims []claim) []turn {
+// appendClaims appends the claims of one address's sorted records.
+func appendClaims(dst []claim, records []record) []claim {
+	next := appendSuccessions(make([]succession, 0, usualEvents), records)
+	releasedAt := hop.Forever
+	for end := len(records); end > 0; {
+		first, last := end-1, &records[end-1]
+		for first > 0 && sameEvent(&records[first-1], last) {
+			first--
+		}
+		if end < len(records) && !bytes.Equal(last.workload, records[end].workload) {
+			releasedAt = hop.Forever
+		}
+		if last.is(isRelease) {
+			releasedAt = min(releasedAt, records[first].from)
+		} else {
+			dst = appendAcquire(dst, records[first:end], next[first:end], int32(first), releasedAt)
+		}
+		end = first
+	}
+	return dst
+}
+
+// appendAcquire appends the claims of one acquire, given its copies from index first on.
+func appendAcquire(dst []claim, copies []record, next []succession, first int32, releasedAt hop.Time) []claim {
+	// Nothing revives an acquire after end. After plainEnd only a promise keeps it.
+	end, plainEnd := releasedAt, next[0].byAny
+	for i := range copies {
+		c := &copies[i]
+		end = min(end, max(c.from, next[i].bySource))
+		if c.is(ended) {
+			end = min(end, c.from)
+		}
+		if c.is(superseded | promised) {
+			plainEnd = min(plainEnd, c.from)
+		}
+	}
+	if until := min(end, plainEnd); copies[0].from < until {
+		dst = append(dst, claim{copies[0].from, until, first, first, false})
+	}
+	for i := range copies {
+		if copies[i].flags&copyFlags != promised {
+			continue
+		}
+		until := end
+		for k := range copies {
+			if copies[k].is(withdrawn) && copies[k].source == copies[i].source {
+				until = min(until, copies[k].from)
+			}
+		}
+		if copies[i].from < until {
+			dst = append(dst, claim{copies[i].from, until, first + int32(i), first, true})
+		}
+	}
+	return dst
+}
+
+// What a turn has in place of an owner.
+const (
+	nobody    = -1
+	twoClaims = -2
+)
+
+// A turn says how one address stands from at on.
+type turn struct {
+	at hop.Time
+	// owner is the index of the first copy of the owner's acquire, nobody or twoClaims.
+	owner int32
+	// rivals differ only if the two claims are a conflict between sources.
+	rivals [2]sourceID
+}
+
+// appendTurns appends each change in how an address stands, given its sorted records.
+// The first turn is at its first acquire.
+func appendTurns(dst []turn, records []record) []turn {
 	type edge struct {
 		at    hop.Time
-		delta int
-		claim int
+		claim int32
+		ends  bool
 	}
+	claims := appendClaims(make([]claim, 0, usualEvents), records)
+	// Each claim has an edge at its start, and one at its end if it has one.
 	edges := make([]edge, 0, 2*usualEvents)
 	for i, c := range claims {
-		bids := c.from < c.until
-		edges = append(edges, edge{c.from, int(bit(bids)), i})
-		if bids && c.until != hop.Forever {
-			edges = append(edges, edge{c.until, -1, i})
+		edges = append(edges, edge{c.from, int32(i), false})
+		if c.until != hop.Forever {
+			edges = append(edges, edge{c.until, int32(i), true})
 		}
 	}
 	slices.SortFunc(edges, func(a, b edge) int { return cmp.Compare(a.at, b.at) })
 
-	latest, now, before := hop.Time(-1), turn{}, turn{count: -1}
+	start, leased := len(dst), hop.Forever
+	for i := range records {
+		if !records[i].is(isRelease) {
+			leased = min(leased, records[i].from)
+		}
+	}
+	if leased < hop.Forever && (len(edges) == 0 || leased < edges[0].at) {
+		dst = append(dst, turn{at: leased, owner: nobody})
+	}
+	// holding has the indexes of the claims that hold, and place where each is in it.
+	holding, place := make([]int32, 0, usualEvents), make([]int32, 0, usualEvents)
+	place = append(place, make([]int32, len(claims))...)
 	for i, e := range edges {
-		c := claims[e.claim]
-		if c.time > latest {
-			latest, now = c.time, turn{}
+		if e.ends {
+			last := holding[len(holding)-1]
+			holding[place[e.claim]], place[last] = last, place[e.claim]
+			holding = holding[:len(holding)-1]
+		} else {
+			place[e.claim], holding = int32(len(holding)), append(holding, e.claim)
 		}
-		if c.time == latest {
-			// The sum of the bidders' ids is the id itself when there is one.
-			now.count += e.delta
-			now.id += e.delta * c.id
-		}
-		if i+1 < len(edges) && edges[i+1].at == e.at || now == before {
+		if i+1 < len(edges) && edges[i+1].at == e.at {
 			continue
 		}
-		before = now
-		dst = append(dst, turn{e.at, now.count, now.id})
+		now := turn{at: e.at, owner: ownerAmong(holding, claims, records)}
+		if now.owner == twoClaims {
+			now.rivals = rivalsAmong(holding, claims, records)
+		}
+		if len(dst) == start || dst[len(dst)-1].owner != now.owner || dst[len(dst)-1].rivals != now.rivals {
+			dst = append(dst, now)
+		}
 	}
 	return dst
 }
 
-// An ending sums up archived records of one address, to say which other acquires
-// they end.
+// ownerAmong returns a turn's owner. One workload is one claim, and its latest acquire
+// names the service, unless it has two at that instant.
+func ownerAmong(holding []int32, claims []claim, records []record) int32 {
+	if len(holding) == 0 {
+		return nobody
+	}
+	latest := claims[holding[0]].first
+	for _, i := range holding[1:] {
+		if !bytes.Equal(records[claims[i].first].workload, records[latest].workload) {
+			return twoClaims
+		}
+		latest = max(latest, claims[i].first)
+	}
+	for _, i := range holding {
+		if other := claims[i].first; other != latest && records[other].time == records[latest].time {
+			return twoClaims
+		}
+	}
+	return latest
+}
+
+// rivalsAmong returns the lowest source with a promise, and the lowest other source
+// whose claim is for another owner. The order of holding makes no difference.
+func rivalsAmong(holding []int32, claims []claim, records []record) (rivals [2]sourceID) {
+	lowest := func(counts func(c claim, r *record) bool) (found *record) {
+		for _, i := range holding {
+			r := &records[claims[i].record]
+			if counts(claims[i], r) && (found == nil || cmp.Or(cmp.Compare(r.source, found.source), compareEvents(r, found)) < 0) {
+				found = r
+			}
+		}
+		return found
+	}
+	first := lowest(func(c claim, _ *record) bool { return c.promised })
+	if first == nil {
+		return rivals
+	}
+	second := lowest(func(_ claim, r *record) bool {
+		return r.source != first.source && (r.party != first.party || !bytes.Equal(r.workload, first.workload))
+	})
+	if second == nil {
+		return rivals
+	}
+	return [2]sourceID{first.source, second.source}
+}
+
+// stillHolding says of each of one address's sorted records whether it is a copy of an
+// acquire that none of them ends.
+func stillHolding(records []record, claims []claim) []bool {
+	holds := make([]bool, len(records))
+	for _, c := range claims {
+		if c.until == hop.Forever {
+			holds[c.first] = true
+		}
+	}
+	for i := 1; i < len(records); i++ {
+		holds[i] = holds[i] || holds[i-1] && sameEvent(&records[i-1], &records[i])
+	}
+	return holds
+}
+
+// An ending sums up archived records of one address, to say what they do to other acquires.
 type ending struct {
-	acquired hop.Time
-	released map[string]hop.Time
+	acquired   hop.Time
+	acquiredBy map[sourceID]hop.Time
+	released   map[string]hop.Time
 }
 
 func newEnding(archived []record) ending {
-	e := ending{released: map[string]hop.Time{}}
-	for _, r := range archived {
-		if r.release {
+	e := ending{acquiredBy: map[sourceID]hop.Time{}, released: map[string]hop.Time{}}
+	for i := range archived {
+		r := &archived[i]
+		if r.is(isRelease) {
 			e.released[string(r.workload)] = max(e.released[string(r.workload)], r.time)
 		} else {
-			e.acquired = max(e.acquired, r.time)
+			e.acquired, e.acquiredBy[r.source] = max(e.acquired, r.time), max(e.acquiredBy[r.source], r.time)
 		}
 	}
 	return e
 }
 
-func (e ending) ends(r record) bool {
-	at, released := e.released[string(r.workload)]
-	return !r.release && (r.time < e.acquired || released && r.time <= at)
+// marks returns the flags that the archived records earn a copy of an acquire.
+func (e ending) marks(r *record) (marks flags) {
+	if r.is(isRelease) {
+		return 0
+	}
+	if r.time < e.acquired {
+		marks |= superseded
+	}
+	at, isReleased := e.released[string(r.workload)]
+	if isReleased && r.time <= at || r.source != unknownSource && r.time < e.acquiredBy[r.source] {
+		marks |= ended
+	}
+	return marks
 }

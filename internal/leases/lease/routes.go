@@ -65,8 +65,8 @@ type routeTable struct {
 }
 
 type portHistory struct {
-	// claims have their index in routeTable.records as id.
-	claims []claim
+	// events are in the order of their From.
+	events []routeRecord
 	spans  []RouteSpan
 }
 
@@ -94,20 +94,27 @@ func (t *routeTable) add(r routeRecord) {
 		history = &portHistory{}
 		t.ports[r.Event.port()] = history
 	}
-	history.claims = append(history.claims, claim{r.Event.Time, r.From, hop.Forever, len(t.records)})
+	after := sort.Search(len(history.events), func(i int) bool { return history.events[i].From > r.From })
+	history.events = slices.Insert(history.events, after, r)
 	t.records, t.from[r.Event] = append(t.records, r), r.From
 }
 
+// resolve plays a port's events. The latest that counts wins, unless two are at that instant.
 func (t *routeTable) resolve(p port) []RouteSpan {
 	var spans []RouteSpan
-	for _, turn := range appendTurns(nil, t.ports[p].claims) {
-		span := RouteSpan{Route: Route{Service: hop.ServiceID(p >> 16), Port: uint16(p)}, Disputed: true}
-		if turn.count == 1 {
-			span = RouteSpan{Route: t.records[turn.id].Event.Route}
+	events, latest, now := t.ports[p].events, hop.Time(-1), RouteSpan{}
+	for i, r := range events {
+		if r.Event.Time > latest {
+			latest, now = r.Event.Time, RouteSpan{Route: r.Event.Route}
+		} else if r.Event.Time == latest {
+			now = RouteSpan{Route: Route{Service: now.Service, Port: now.Port}, Disputed: true}
 		}
-		if n := len(spans); n == 0 || spans[n-1].Route != span.Route || spans[n-1].Disputed != span.Disputed {
-			span.From = turn.at
-			spans = append(spans, span)
+		if i+1 < len(events) && events[i+1].From == r.From {
+			continue
+		}
+		if n := len(spans); n == 0 || spans[n-1].Route != now.Route || spans[n-1].Disputed != now.Disputed {
+			now.From = r.From
+			spans = append(spans, now)
 		}
 	}
 	return spans
@@ -167,7 +174,7 @@ func (t *Table) Routes(w hop.Window) *Routes {
 	if len(r.cache) == maxCachedRoutes {
 		r.cache = slices.Delete(r.cache, 0, 1)
 	}
-	built := r.build(w, t.services.roles)
+	built := r.build(w, t.roles)
 	r.cache = append(r.cache, built)
 	return built.routes
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 )
@@ -27,11 +28,14 @@ type scenario struct {
 	disk  *sim.Disk
 	at    Position
 	fixed hop.Time
+	// source and scope are those of the next request.
+	source string
+	scope  api.Scope
 }
 
 func newScenario(tb testing.TB) *scenario {
 	disk := sim.NewDisk()
-	return &scenario{reporter: tb, Table: NewTable(disk, testDir), disk: disk}
+	return &scenario{reporter: tb, Table: NewTable(disk, testDir), disk: disk, source: "scheduler"}
 }
 
 // A reporter is what a scenario needs of a test or a benchmark.
@@ -45,13 +49,28 @@ type reporter interface {
 func sec(n int) hop.Time { return hop.Time(n) * second }
 
 func acquired(at int, addr, workload string) api.Event {
-	service, _, _ := strings.Cut(workload, "-")
-	return api.Event{Kind: api.Acquire, Time: sec(at).UTC(), Address: netip.MustParseAddr(addr), Workload: workload, Service: service}
+	e := released(at, addr, workload)
+	e.Kind = api.Acquire
+	e.Service, _, _ = strings.Cut(workload, "-")
+	return e
+}
+
+// promising is acquired for a lease that is until released.
+func promising(at int, addr, workload string) api.Event {
+	e := acquired(at, addr, workload)
+	e.UntilReleased = true
+	return e
 }
 
 func released(at int, addr, workload string) api.Event {
-	return api.Event{Kind: api.Release, Time: sec(at).UTC(), Address: netip.MustParseAddr(addr), Workload: workload}
+	e := api.Event{Kind: api.Release, Time: sec(at).UTC(), Workload: workload}
+	if err := e.SetAddress(addr); err != nil {
+		panic(err)
+	}
+	return e
 }
+
+func shared(ip string) address.Address { return address.From(address.Shared, netip.MustParseAddr(ip)) }
 
 func routed(at int, service string, port uint16, backend string) api.Event {
 	return api.Event{Kind: api.Route, Time: sec(at).UTC(), Service: service, Port: port, Backend: backend}
@@ -64,9 +83,19 @@ func (s *scenario) must(err error) {
 	}
 }
 
+func (s *scenario) prepare(events ...api.Event) (Batch, error) {
+	return s.PrepareRequest(&api.LeaseRequest{Source: s.source, Scope: s.scope, Events: events})
+}
+
+// from makes a source the sender of what follows.
+func (s *scenario) from(source string) *scenario {
+	s.source = source
+	return s
+}
+
 func (s *scenario) try(events ...api.Event) (Outcome, *api.Error) {
 	s.Helper()
-	batch, err := s.Prepare(events)
+	batch, err := s.prepare(events...)
 	s.must(err)
 	s.must(batch.Check())
 	s.at++
@@ -121,10 +150,10 @@ func (s *scenario) restart() {
 	s.must(s.Restore(bytes.NewReader(data)))
 }
 
-// wantHistory compares an address's holders, each written as "from who".
+// wantHistory compares the holders of an IP in the scope's network, each written as "from who".
 func (s *scenario) wantHistory(addr string, want ...string) {
 	s.Helper()
-	holders, err := s.History(netip.MustParseAddr(addr), 0, hop.Forever)
+	holders, err := s.Holders(address.From(s.Network(s.scope.Network), netip.MustParseAddr(addr)), 0, hop.Forever)
 	s.must(err)
 	var got []string
 	for _, h := range holders {

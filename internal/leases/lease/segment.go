@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -67,16 +68,16 @@ func newSegment(cut uint64, horizon hop.Time, records []record) *segment {
 	return s
 }
 
-// readArchive returns the address's archived records that may matter from from on.
-func (t *Table) readArchive(segments []*segment, a address, from hop.Time) ([]record, error) {
+// readArchive returns the sorted addresses' archived records that may matter from from on.
+func (t *Table) readArchive(segments []*segment, addresses []address.Address, from hop.Time) ([]record, error) {
 	var found []record
 	for _, s := range segments {
 		if s.Horizon <= from {
 			continue
 		}
-		err := t.readSegment(s, []address{a}, func(_ address, records []record) {
+		err := t.readSegment(s, addresses, func(records []record) {
 			for _, r := range records {
-				r.workload = bytes.Clone(r.workload) // Or it would pin its whole block.
+				r.workload, r.labels = bytes.Clone(r.workload), bytes.Clone(r.labels) // Or they would pin the block.
 				found = append(found, r)
 			}
 		})
@@ -89,14 +90,14 @@ func (t *Table) readArchive(segments []*segment, a address, from hop.Time) ([]re
 
 // readSegment calls visit with the sorted records of each of the sorted addresses
 // that has any. The slice is reused.
-func (t *Table) readSegment(s *segment, addresses []address, visit func(address, []record)) error {
+func (t *Table) readSegment(s *segment, addresses []address.Address, visit func([]record)) error {
 	if len(addresses) == 0 {
 		return nil
 	}
 	var group []record
 	flush := func() {
 		if len(group) > 0 {
-			visit(group[0].addr, group)
+			visit(group)
 			group = group[:0]
 		}
 	}
@@ -105,7 +106,7 @@ func (t *Table) readSegment(s *segment, addresses []address, visit func(address,
 		if err != nil {
 			return err
 		}
-		for len(rest) > 0 && rest[0].compare(r.addr) < 0 {
+		for len(rest) > 0 && rest[0].Compare(r.addr) < 0 {
 			flush()
 			rest = rest[1:]
 		}
@@ -122,13 +123,14 @@ func (t *Table) readSegment(s *segment, addresses []address, visit func(address,
 
 // records yields, in order, the records of the blocks that may hold one of the
 // sorted addresses, or of all blocks if those are nil. An error ends it.
-func (t *Table) records(s *segment, addresses []address) iter.Seq2[record, error] {
+func (t *Table) records(s *segment, addresses []address.Address) iter.Seq2[record, error] {
 	return func(yield func(record, error) bool) {
 		var malformed error
 		visit := func(packed []byte) bool {
 			for len(packed) > 0 {
 				var r record
-				if r, packed, malformed = parseRecord(packed); malformed != nil || !yield(r, nil) {
+				r, packed, malformed = parseRecord(packed)
+				if malformed != nil || !yield(r, nil) {
 					return false
 				}
 			}

@@ -9,13 +9,22 @@ import (
 	"io"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
+// snapshotVersion is the format of the table's part of a snapshot. Version 1 does not
+// state its own, and is version 2 without the fields that it lacks.
+const snapshotVersion = 2
+
 // snapshotHeader is all of a snapshot but the acquires and releases, which follow it.
 type snapshotHeader struct {
-	Names                       []string
+	Version int
+	// Names are those of the services. Each list starts at id 1.
+	Names, Networks, Sources    []string
+	Widths                      widths
+	Readiness                   []statement
 	Roles                       []roleTimes
 	Routes                      []routeRecord
 	Horizon, Expired, Forgotten hop.Time
@@ -29,7 +38,8 @@ type snapshotHeader struct {
 func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 	s := t.store
 	header := snapshotHeader{
-		Names: t.services.names[1:], Roles: slices.Clone(t.services.roles[1:]), Routes: t.routes.records,
+		Version: snapshotVersion, Names: t.services.list[1:], Networks: t.networks.list[1:], Sources: t.sources.list[1:],
+		Widths: t.widths, Roles: slices.Clone(t.roles[1:]), Routes: t.routes.records, Readiness: t.readiness.all,
 		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, Cuts: t.cuts, Events: uint32(len(s.events)),
 	}
 	for _, segment := range t.segments {
@@ -44,7 +54,7 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 		previous, buf := Position(0), make([]byte, 0, binary.MaxVarintLen64+maxRecordBytes)
 		for i := range s.events {
 			e := &s.events[i]
-			_, _ = out.Write(s.record(e).append(binary.AppendUvarint(buf, uint64(e.at-previous))))
+			_, _ = out.Write(s.record(ref(i + 1)).append(binary.AppendUvarint(buf, uint64(e.at-previous))))
 			previous = e.at
 		}
 		return out.Flush()
@@ -60,10 +70,15 @@ func (t *Table) Restore(r io.Reader) error {
 	}
 	next, err := header.contents()
 	if err == nil {
-		next.store, err = readStore(in, int(header.Events), len(next.services.names))
+		next.store, err = readStore(in, int(header.Events), &next.dictionary)
 	}
 	if err != nil {
 		return fmt.Errorf("lease snapshot: %w", err)
+	}
+	for i, followed := range next.store.followed() {
+		if e := &next.store.events[i]; !followed && e.previous != 0 {
+			next.findConflicts(e.addr, next.horizon)
+		}
 	}
 	t.mu.Lock()
 	t.contents = next
@@ -73,16 +88,18 @@ func (t *Table) Restore(r io.Reader) error {
 
 func (h *snapshotHeader) contents() (contents, error) {
 	c := contents{
-		services: newServices(), routes: newRouteTable(h.Routes...),
-		horizon: h.Horizon, expired: h.Expired, forgotten: h.Forgotten, cuts: h.Cuts,
+		widths: h.Widths, routes: newRouteTable(h.Routes...), readiness: newReadinessTable(h.Readiness),
+		conflicts: map[address.Address][]conflictSpan{},
+		horizon:   h.Horizon, expired: h.Expired, forgotten: h.Forgotten, cuts: h.Cuts,
 	}
-	for _, name := range h.Names {
-		c.services.intern(name)
+	if h.Version > snapshotVersion {
+		return c, fmt.Errorf("it has format version %d, and this release reads up to version %d", h.Version, snapshotVersion)
 	}
-	if len(c.services.names) != len(h.Names)+1 || len(h.Roles) != len(h.Names) {
-		return c, errors.New("service names and roles do not match")
+	var sound bool
+	c.dictionary, sound = newDictionary(h.Names, h.Roles, h.Networks, h.Sources)
+	if !sound || !slices.IsSortedFunc(h.Widths, width.compare) {
+		return c, errors.New("its names, roles and ranges do not fit together")
 	}
-	copy(c.services.roles[1:], h.Roles)
 	for i, s := range h.Segments {
 		if s.First == 0 || s.Last < s.First || s.Last-s.First >= largestFile || i > 0 && s.First != h.Segments[i-1].Last+1 {
 			return c, fmt.Errorf("archive file %s is out of place", s.name())
@@ -92,7 +109,7 @@ func (h *snapshotHeader) contents() (contents, error) {
 	return c, nil
 }
 
-func readStore(in *bufio.Reader, events, services int) (store, error) {
+func readStore(in *bufio.Reader, events int, known *dictionary) (store, error) {
 	s, at := newStore(), Position(0)
 	for i := range events {
 		delta, err := binary.ReadUvarint(in)
@@ -101,7 +118,7 @@ func readStore(in *bufio.Reader, events, services int) (store, error) {
 		}
 		data, _ := in.Peek(maxRecordBytes) // If it is too short, parsing fails.
 		r, rest, err := parseRecord(data)
-		if err != nil || int(r.party.Service()) >= services {
+		if err != nil || !known.knows(&r) {
 			return s, fmt.Errorf("event %d of %d: %w", i, events, errBadRecord)
 		}
 		room := 1
@@ -109,11 +126,12 @@ func readStore(in *bufio.Reader, events, services int) (store, error) {
 			// The count is trusted only as far as the data has borne it out.
 			room = min(events-i, 8*i+1024)
 		}
-		s.reserve(room, len(r.workload))
+		s.reserve(room, r.textBytes())
 		at += Position(delta)
-		s.add(r, at)
+		s.add(&r, at)
 		_, _ = in.Discard(len(data) - len(rest))
 	}
+	s.completeHistories()
 	return s, nil
 }
 

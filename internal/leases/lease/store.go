@@ -5,48 +5,59 @@ import (
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// An event is a record as it sits in memory: 64 bytes with no pointer.
+// An event is a record as it sits in memory: 72 bytes with no pointer.
 type event struct {
 	fact
 	at Position
-	// workload is the name's offset in store.workloads, shifted left by lengthBits,
-	// plus its length.
-	workload uint64
+	// text is an offset in store.text, then the lengths of the workload and of the labels
+	// that lie there, in lengthBits each. A harmless record's verdict follows them.
+	text uint64
 	// previous refers to the address's event before this one.
 	previous ref
 	// hash is record.hash, kept so that rebuilding a table reads no names.
 	hash uint32
 }
 
-const lengthBits = 16
+const (
+	lengthBits   = 12
+	lengthMask   = 1<<lengthBits - 1
+	verdictBytes = 8
+)
 
 // A ref is an index in store.events plus one. Zero refers to nothing.
 type ref uint32
 
-// A store holds acquires and releases in position order. Its events and workloads
-// are only ever appended to, so a copy of the store can read those without a lock.
+// A store holds acquires and releases in position order. Its events and text are
+// only ever appended to, so a copy of the store can read those without a lock.
 // Archiving builds a new store.
 type store struct {
-	events    []event
-	workloads []byte
+	events []event
+	text   []byte
 	// newest and copies are hash tables of equal size with linear probing. They
-	// find an address's newest event, and the first copy of an event.
+	// find an address's newest event, and the copies of an event.
 	newest, copies []ref
 	addresses      int
+	// histories has the addresses with at least longHistory events.
+	histories map[address.Address]*history
+	// promises is false if no event is until released, so that no sources can conflict.
+	promises bool
 }
 
 func newStore() store {
-	var s store
+	s := store{histories: map[address.Address]*history{}}
 	s.reserve(0, 0)
 	return s
 }
 
-// reserve makes room, so that adding that much never allocates. It changes nothing
+// reserve makes room for that many more events and bytes of text. It changes nothing
 // that a copy of the store can see.
-func (s *store) reserve(events, workloadBytes int) {
-	s.events, s.workloads = grow(s.events, events), grow(s.workloads, workloadBytes)
+func (s *store) reserve(events, textBytes int) {
+	s.events, s.text = grow(s.events, events), grow(s.text, textBytes)
 	// Probes stay short while a table is at most two thirds full.
 	need := (len(s.events) + events) * 3 / 2
 	if need < len(s.newest) {
@@ -54,33 +65,40 @@ func (s *store) reserve(events, workloadBytes int) {
 	}
 	size := 1 << bits.Len(uint(need+1))
 	s.newest, s.copies, s.addresses = make([]ref, size), make([]ref, size), 0
-	// All keys differ, so no insert compares any, and their cache misses overlap.
+	// No insert compares a key, so their cache misses overlap.
 	for i, followed := range s.followed() {
 		e := &s.events[i]
 		*emptySlot(s.copies, e.hash) = ref(i + 1)
 		if !followed {
-			*emptySlot(s.newest, e.addr.hash()) = ref(i + 1)
+			*emptySlot(s.newest, hashAddress(e.addr)) = ref(i + 1)
 			s.addresses++
 		}
 	}
 }
 
-// filter returns a new store with the given number of events and bytes of workloads:
+// filter returns a new store with about the given number of events and bytes of text:
 // those for which keep, which may change its copy of the event, returns true.
-func (s *store) filter(events, workloadBytes int, keep func(i int, e *event) bool) store {
-	next := store{events: grow([]event(nil), events+1), workloads: grow([]byte(nil), workloadBytes)}
+func (s *store) filter(events, textBytes int, keep func(i int, e *event) bool) store {
+	next := store{events: grow([]event(nil), events+1), text: grow([]byte(nil), textBytes), histories: map[address.Address]*history{}}
 	// moved gives the new ref of each event, or of the last one kept before it at its address.
 	moved := make([]ref, len(s.events)+1)
 	for i := range s.events {
 		next.events = append(next.events, s.events[i])
 		e := &next.events[len(next.events)-1]
-		if e.previous = moved[e.previous]; keep(i, e) {
-			e.workload, moved[i+1] = next.addWorkload(s.record(e).workload), ref(len(next.events))
+		e.previous = moved[e.previous]
+		if keep(i, e) {
+			r := s.record(ref(i + 1))
+			e.text, moved[i+1] = next.addText(&r), ref(len(next.events))
+			next.promises = next.promises || e.is(promised)
 		} else {
 			moved[i+1], next.events = e.previous, next.events[:len(next.events)-1]
 		}
 	}
 	next.reserve(0, 0)
+	for a := range s.histories {
+		next.startHistory(next.last(a))
+	}
+	next.completeHistories()
 	return next
 }
 
@@ -92,53 +110,85 @@ func grow[T any](s []T, n int) []T {
 	return s
 }
 
-// add appends a record that is not in the store, into reserved room.
-func (s *store) add(r record, at Position) {
+// add appends a record, into reserved room.
+func (s *store) add(r *record, at Position) {
 	newest := s.newestSlot(r.addr)
 	s.addresses += int(bit(*newest == 0))
 	hash := r.hash()
-	s.events = append(s.events, event{r.fact, at, s.addWorkload(r.workload), *newest, hash})
+	s.events = append(s.events, event{r.fact, at, s.addText(r), *newest, hash})
 	*newest = ref(len(s.events))
 	*emptySlot(s.copies, hash) = *newest
-}
-
-func (s *store) addWorkload(name []byte) uint64 {
-	offset := len(s.workloads)
-	s.workloads = append(s.workloads, name...)
-	return uint64(offset)<<lengthBits | uint64(len(name))
-}
-
-func (s *store) event(r ref) *event {
-	if r == 0 {
-		return nil
+	s.promises = s.promises || r.is(promised)
+	if h := s.histories[r.addr]; h != nil {
+		h.insert(s, *newest)
+	} else {
+		s.startHistory(*newest)
 	}
-	return &s.events[r-1]
 }
 
-func (s *store) record(e *event) record {
-	start := e.workload >> lengthBits
-	end := start + e.workload&(1<<lengthBits-1)
-	return record{e.fact, s.workloads[start:end:end]}
+func (s *store) addText(r *record) uint64 {
+	offset := uint64(len(s.text))
+	s.text = append(append(s.text, r.workload...), r.labels...)
+	if r.is(harmless) {
+		s.text = binary.LittleEndian.AppendUint64(s.text, uint64(r.verdict))
+	}
+	return (offset<<lengthBits|uint64(len(r.workload)))<<lengthBits | uint64(len(r.labels))
 }
 
-// find returns the first copy of r, or nil.
-func (s *store) find(r record) *event {
+func (r *record) textBytes() int {
+	return len(r.workload) + len(r.labels) + verdictBytes*int(bit(r.is(harmless)))
+}
+
+func (s *store) event(i ref) *event { return &s.events[i-1] }
+
+func (s *store) record(i ref) record {
+	e := s.event(i)
+	start := e.text >> (2 * lengthBits)
+	middle := start + e.text>>lengthBits&lengthMask
+	end := middle + e.text&lengthMask
+	r := record{e.fact, s.text[start:middle:middle], s.text[middle:end:end], e.from, i}
+	if e.is(harmless) {
+		r.verdict = hop.Time(binary.LittleEndian.Uint64(s.text[end:]))
+	}
+	return r
+}
+
+// appendCopies appends the records of r's event.
+func (s *store) appendCopies(dst []record, r *record) []record {
 	hash := r.hash()
-	return s.event(*probe(s.copies, hash, func(i ref) bool {
-		e := s.event(i)
-		return e.hash == hash && s.record(e).compare(r) == 0
-	}))
+	probe(s.copies, hash, func(i ref) bool {
+		if s.event(i).hash == hash {
+			if found := s.record(i); sameEvent(&found, r) {
+				dst = append(dst, found)
+			}
+		}
+		return false
+	})
+	return dst
 }
 
-// last returns the address's newest event, or nil.
-func (s *store) last(a address) *event { return s.event(*s.newestSlot(a)) }
+// hasCopies reports whether e may be one of several copies.
+func (s *store) hasCopies(e *event) bool {
+	count := 0
+	probe(s.copies, e.hash, func(i ref) bool {
+		count += int(bit(s.event(i).hash == e.hash))
+		return false
+	})
+	return count > 1
+}
 
-// appendRecords appends the events at positions up to v, from e back through the
-// earlier ones of its address.
-func (s *store) appendRecords(dst []record, e *event, v Position) []record {
-	for ; e != nil; e = s.event(e.previous) {
-		if e.at <= v {
-			dst = append(dst, s.record(e))
+// last returns the address's newest event.
+func (s *store) last(a address.Address) ref { return *s.newestSlot(a) }
+
+// appendRecords appends what decides an address's owners in [from, to) at position v.
+// With a from of 0, that is all of its records that count before to.
+func (s *store) appendRecords(dst []record, a address.Address, v Position, from, to hop.Time) []record {
+	if h := s.histories[a]; h != nil {
+		return h.appendRecords(dst, s, v, from, to)
+	}
+	for i := s.last(a); i != 0; i = s.event(i).previous {
+		if e := s.event(i); e.at <= v && e.from < to {
+			dst = append(dst, s.record(i))
 		}
 	}
 	return dst
@@ -153,19 +203,22 @@ func (s *store) followed() []bool {
 	return followed[1:]
 }
 
-func (s *store) newestSlot(a address) *ref {
-	return probe(s.newest, a.hash(), func(i ref) bool { return s.event(i).addr == a })
+func (s *store) newestSlot(a address.Address) *ref {
+	return probe(s.newest, hashAddress(a), func(i ref) bool { return s.event(i).addr == a })
 }
 
-func (a address) hash() uint32 { return uint32(xxhash.Sum64(a[:])) }
+func hashAddress(a address.Address) uint32 {
+	var key [20]byte
+	return uint32(xxhash.Sum64(appendScope(a.IP.Append(key[:0]), a)))
+}
 
 // hash is the same for copies of one event.
-func (r record) hash() uint32 {
-	var key [36]byte
-	copy(key[:], r.addr[:])
-	binary.LittleEndian.PutUint64(key[16:], uint64(r.time))
-	binary.LittleEndian.PutUint64(key[24:], xxhash.Sum64(r.workload))
-	binary.LittleEndian.PutUint32(key[32:], uint32(r.party))
+func (r *record) hash() uint32 {
+	var key [40]byte
+	appendScope(r.addr.IP.Append(key[:0]), r.addr)
+	binary.LittleEndian.PutUint64(key[20:], uint64(r.time))
+	binary.LittleEndian.PutUint64(key[28:], xxhash.Sum64(r.workload))
+	binary.LittleEndian.PutUint32(key[36:], uint32(r.party))
 	return uint32(xxhash.Sum64(key[:]))
 }
 

@@ -2,25 +2,23 @@ package lease
 
 import (
 	"iter"
-	"net/netip"
 	"slices"
 	"sort"
 	"sync"
 
-	"github.com/leasemap/leasemap/api"
-	place "github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
-// A Table holds the lease and route events. Any goroutine may read it. Apply,
-// Archive, Expire, Snapshot, Restore and the archive's upkeep belong to one writer,
-// which reads without the lock and prepares large changes before it takes it.
+// A Table holds the lease, route and readiness events. Any goroutine may read it. Apply,
+// Retire, Conflicts, Archive, Expire, Snapshot, Restore and the archive's upkeep belong to
+// one writer, which reads without the lock and prepares large changes before it takes it.
 type Table struct {
 	fs  platform.FS
 	dir string
-	// maxServices is hop.MaxServices, except in tests.
-	maxServices int
+	// maxServices and maxNetworks are those of hop and address, except in tests.
+	maxServices, maxNetworks int
 
 	mu sync.RWMutex
 	contents
@@ -28,9 +26,13 @@ type Table struct {
 
 // contents is what Restore replaces.
 type contents struct {
-	store    store
-	services services
-	routes   *routeTable
+	store store
+	dictionary
+	widths    widths
+	routes    *routeTable
+	readiness *readinessTable
+	// conflicts is derived, and only the writer reads it.
+	conflicts map[address.Address][]conflictSpan
 	// horizon is the time from which the store alone gives right answers.
 	horizon hop.Time
 	// expired is the time before which new events are refused, and forgotten the
@@ -45,57 +47,79 @@ type contents struct {
 // NewTable returns an empty table whose archive lives in dir. The disk is not
 // touched until Archive has been called.
 func NewTable(fs platform.FS, dir string) *Table {
-	return &Table{fs: fs, dir: dir, maxServices: hop.MaxServices, contents: contents{
-		store: newStore(), services: newServices(), routes: newRouteTable(),
-	}}
+	empty, _ := new(snapshotHeader).contents() // An empty header is sound.
+	empty.store = newStore()
+	return &Table{fs: fs, dir: dir, maxServices: hop.MaxServices, maxNetworks: address.MaxNetworks, contents: empty}
 }
 
 // Spans appends who holds exactly this IP or range in [from, to), given the events
 // at positions up to v. The first span starts at from, and neighbours differ. It
-// reads the disk only if from is before Horizon.
-func (t *Table) Spans(dst []Span, a place.Address, v Position, from, to hop.Time) ([]Span, error) {
-	if a.IsRange() || a.Network != place.Shared {
-		return append(dst, Span{From: from, Vacant: true}), nil
-	}
-	records, forgotten, err := t.appendRecords(make([]record, 0, usualEvents), a.IP.Netip().As16(), v, from)
+// reads the disk only if from is before Horizon, and otherwise costs about as much as
+// the events in that stretch.
+func (t *Table) Spans(dst []Span, a address.Address, v Position, from, to hop.Time) ([]Span, error) {
+	records, forgotten, err := t.appendRecords(make([]record, 0, usualEvents), []address.Address{a}, v, stretch{from: from, to: to})
 	if err != nil {
 		return dst, err
 	}
-	claims := appendClaims(make([]claim, 0, usualEvents), records)
 	first := len(dst)
 	dst = append(dst, Span{From: from, Vacant: true})
-	for _, turn := range appendTurns(make([]turn, 0, 2*usualEvents), claims) {
-		span := Span{From: max(turn.at, from, forgotten), Vacant: turn.count == 0}
-		if span.From >= to {
-			break
-		}
-		if turn.count == 1 {
-			span.Party = records[turn.id].party
-		}
-		if dst[len(dst)-1].From == span.From {
-			dst = dst[:len(dst)-1]
-		}
-		if len(dst) == first || dst[len(dst)-1].Party != span.Party || dst[len(dst)-1].Vacant != span.Vacant {
-			dst = append(dst, span)
+	for _, turn := range appendTurns(make([]turn, 0, 2*usualEvents), records) {
+		span := Span{From: max(turn.at, from, forgotten), Party: turn.party(records), Vacant: turn.owner == nobody}
+		if span.From < to {
+			dst = appendSpan(dst, first, span)
 		}
 	}
 	return dst, nil
 }
 
-// appendRecords appends all that decides the address's owner from from on. It also
-// returns the time before which nothing is known.
-func (t *Table) appendRecords(dst []record, a address, v Position, from hop.Time) ([]record, hop.Time, error) {
+func (t turn) party(records []record) hop.Party {
+	if t.owner < 0 {
+		return 0
+	}
+	return records[t.owner].party
+}
+
+// appendSpan ends the spans from index first on with one that starts no earlier than they do.
+func appendSpan(dst []Span, first int, span Span) []Span {
+	if dst[len(dst)-1].From == span.From {
+		dst = dst[:len(dst)-1]
+	}
+	if last := len(dst) - 1; last >= first && dst[last].Party == span.Party && dst[last].Vacant == span.Vacant {
+		return dst
+	}
+	return append(dst, span)
+}
+
+// A stretch is the times [from, to) that a read is about.
+type stretch struct {
+	from, to hop.Time
+	// whole asks for all that memory has, so that what holds at from is known to its start.
+	whole bool
+}
+
+// appendRecords appends and sorts all that decides the owners of the sorted addresses
+// during a stretch. It also returns the time before which nothing is known.
+func (t *Table) appendRecords(dst []record, addresses []address.Address, v Position, during stretch) ([]record, hop.Time, error) {
 	for {
 		t.mu.RLock()
-		records := t.store.appendRecords(dst, t.store.last(a), v)
-		horizon, forgotten, segments := t.horizon, t.forgotten, t.segments
-		t.mu.RUnlock()
-		if from >= horizon {
-			return records, forgotten, nil
+		archived, forgotten, segments := during.from < t.horizon, t.forgotten, t.segments
+		records, from := dst, during.from
+		if archived || during.whole {
+			from = 0 // A checkpoint leaves out what ends archived acquires.
 		}
-		archived, err := t.readArchive(segments, a, from)
+		for _, a := range addresses {
+			records = t.store.appendRecords(records, a, v, from, during.to)
+		}
+		t.mu.RUnlock()
+		var err error
+		if archived {
+			var more []record
+			more, err = t.readArchive(segments, slices.Clone(addresses), during.from)
+			records = append(records, more...)
+		}
 		if err == nil || t.isCurrent(segments) {
-			return append(records, archived...), forgotten, err
+			slices.SortFunc(records, record.compare)
+			return records, forgotten, err
 		}
 	}
 }
@@ -108,28 +132,55 @@ func (t *Table) isCurrent(segments []*segment) bool {
 	return slices.Equal(segments, t.segments)
 }
 
-// Changes appends the addresses with a new event in (u, v], in position order. One
+// Changes appends a change for each new event in (u, v], in position order, so one
 // address may come several times. It is complete if u is at least the oldest
 // position that the flow logs have reported.
 func (t *Table) Changes(dst []Change, u, v Position) []Change {
-	s := t.currentStore()
-	first := sort.Search(len(s.events), func(i int) bool { return s.events[i].at > u })
-	for i := first; i < len(s.events) && s.events[i].at <= v; i++ {
-		e := &s.events[i]
-		dst = append(dst, Change{e.addr.netip(), e.addr.place(), e.at, e.from})
+	for events := range slices.Chunk(t.eventsBetween(u, v), lockedEvents) {
+		t.mu.RLock()
+		for i := range events {
+			e := &events[i]
+			change := Change{Addr: e.addr.IP.Netip(), Address: e.addr, At: e.at, From: e.from, Until: hop.Forever}
+			if h := t.store.histories[e.addr]; h != nil {
+				change.Until = h.overtaken(&t.store, e)
+			}
+			dst = append(dst, change)
+		}
+		t.mu.RUnlock()
 	}
 	return dst
 }
 
-// currentStore returns a store whose events, but not hash tables, may be read
-// without the lock.
-func (t *Table) currentStore() store {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.store
+// Changed reports whether Changes has any, at a cost that does not grow with them.
+func (t *Table) Changed(u, v Position) bool { return len(t.eventsBetween(u, v)) > 0 }
+
+// eventsBetween returns the events in (u, v], which may be read without the lock.
+func (t *Table) eventsBetween(u, v Position) []event {
+	events := t.currentEvents()
+	events = events[sort.Search(len(events), func(i int) bool { return events[i].at > u }):]
+	return events[:sort.Search(len(events), func(i int) bool { return events[i].at > v })]
 }
 
-// Horizon is the time from which answers need no disk.
+func (t *Table) currentEvents() []event {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.store.events
+}
+
+// Addresses yields, once each, the IPs and ranges that have an event in memory at a
+// position up to v. All others are vacant from Horizon on.
+func (t *Table) Addresses(v Position) iter.Seq[address.Address] {
+	events := t.currentEvents()
+	return func(yield func(address.Address) bool) {
+		for i := 0; i < len(events) && events[i].at <= v; i++ {
+			if events[i].previous == 0 && !yield(events[i].addr) {
+				return
+			}
+		}
+	}
+}
+
+// Horizon is the time from which answers need no disk. It never falls.
 func (t *Table) Horizon() hop.Time {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
@@ -142,99 +193,4 @@ func (t *Table) Size() (addresses, events, files int) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.store.addresses, len(t.store.events), len(t.segments)
-}
-
-// services gives names their ids, densely and in log order.
-type services struct {
-	names []string
-	ids   map[string]hop.ServiceID
-	roles []roleTimes
-}
-
-// roleTimes gives, for each role, when a service's first acquire with that role
-// counts from, or hop.Forever.
-type roleTimes [hop.Gateway + 1]hop.Time
-
-var neverLeased = roleTimes{hop.Forever, hop.Forever, hop.Forever}
-
-func newServices() services {
-	s := services{ids: map[string]hop.ServiceID{}}
-	s.intern(api.Unattributed)
-	return s
-}
-
-func (s *services) intern(name string) {
-	if _, ok := s.ids[name]; !ok {
-		s.ids[name] = hop.ServiceID(len(s.names))
-		s.names, s.roles = append(s.names, name), append(s.roles, neverLeased)
-	}
-}
-
-// Names returns every service's name, indexed by its id. The caller must not change it.
-func (t *Table) Names() []string {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return slices.Clip(t.services.names)
-}
-
-// Name returns a service's name, or "" if this replica has yet to learn it.
-func (t *Table) Name(id hop.ServiceID) string {
-	if names := t.Names(); int(id) < len(names) {
-		return names[id]
-	}
-	return ""
-}
-
-// Service returns the id of a name that a lease or a route has used.
-func (t *Table) Service(name string) (hop.ServiceID, bool) {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	id, ok := t.services.ids[name]
-	return id, ok
-}
-
-// Leased reports whether any acquire has named the service.
-func (t *Table) Leased(id hop.ServiceID) bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return int(id) < len(t.services.roles) && t.services.roles[id] != neverLeased
-}
-
-func (a address) place() place.Address { return place.From(place.Shared, a.netip()) }
-
-// Owners is Spans for the owner of an IP: its own, or else that of the longest prefix
-// that has one. No span is Vacant.
-func (t *Table) Owners(dst []Span, a place.Address, v Position, from, to hop.Time) ([]Span, error) {
-	spans, err := t.Spans(nil, a, v, from, to)
-	for _, s := range slices.CompactFunc(spans, func(a, b Span) bool { return a.Party == b.Party }) {
-		dst = append(dst, Span{From: s.From, Party: s.Party})
-	}
-	return dst, err
-}
-
-// Timeline is Owners for an IP of the shared network, from from on.
-func (t *Table) Timeline(dst []Span, a netip.Addr, v Position, from hop.Time) ([]Span, error) {
-	return t.Owners(dst, place.From(place.Shared, a), v, from, hop.Forever)
-}
-
-// Addresses yields, once each, the IPs and ranges that have an event in memory at a
-// position up to v. All others are vacant from Horizon on.
-func (t *Table) Addresses(v Position) iter.Seq[place.Address] {
-	events := t.currentStore().events
-	return func(yield func(place.Address) bool) {
-		for i := 0; i < len(events) && events[i].at <= v; i++ {
-			if events[i].previous == 0 && !yield(events[i].addr.place()) {
-				return
-			}
-		}
-	}
-}
-
-// Network returns a network's id, which never changes. It is address.Shared for "",
-// and address.Unleased until a lease uses the name.
-func (t *Table) Network(name string) place.Network {
-	if name == "" {
-		return place.Shared
-	}
-	return place.Unleased
 }

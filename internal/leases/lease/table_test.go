@@ -2,7 +2,6 @@ package lease
 
 import (
 	"fmt"
-	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -30,7 +29,7 @@ func TestTwoClaimsLastUntilOneIsReleased(t *testing.T) {
 	s := newScenario(t)
 	s.send(acquired(10, pod, "cart-1"), acquired(10, pod, "search-1"), released(15, pod, "cart-1"), released(40, pod, "search-1"))
 	s.wantHistory(pod, "0 never leased", "10 two claims", "15 search-1", "40 between tenants")
-	got, err := s.Whois(netip.MustParseAddr(pod), sec(20))
+	got, err := s.Holder(shared(pod), sec(20))
 	want := Holder{From: sec(15), Until: sec(40), Service: "search", Workload: "search-1", Acquired: sec(10)}
 	if err != nil || got != want {
 		t.Errorf("got %+v, %v; want %+v", got, err, want)
@@ -65,8 +64,8 @@ func TestAncientAcquireDoesNotReviveAnArchivedAddress(t *testing.T) {
 	s.archive(1000)
 	s.send(acquired(10, pod, "cart-1"), acquired(10, "10.0.0.8", "web-1"))
 	for _, addr := range []string{pod, "10.0.0.8"} {
-		spans, err := s.Timeline(nil, netip.MustParseAddr(addr), s.at, sec(1000))
-		if err != nil || !slices.Equal(spans, []Span{{From: sec(1000)}}) {
+		spans, err := s.Spans(nil, shared(addr), s.at, sec(1000), hop.Forever)
+		if err != nil || !slices.Equal(spans, []Span{{From: sec(1000), Vacant: true}}) {
 			t.Errorf("%s: got %v, %v; want no owner", addr, spans, err)
 		}
 	}
@@ -75,7 +74,7 @@ func TestAncientAcquireDoesNotReviveAnArchivedAddress(t *testing.T) {
 func TestOldEventPreparedBeforeACutIsSentBack(t *testing.T) {
 	s := newScenario(t)
 	s.send(acquired(10, pod, "cart-1"), released(20, pod, "cart-1"))
-	batch, err := s.Prepare([]api.Event{acquired(10, pod, "cart-1")})
+	batch, err := s.prepare(acquired(10, pod, "cart-1"))
 	s.must(err)
 	s.archive(1000)
 	if _, refusal := s.Apply(s.at+1, batch, s.fixed); refusal == nil || refusal.Code != api.CodeOverloaded {
@@ -138,7 +137,7 @@ func TestReadersSeeWholeLeasesWhileTheTableGrowsAndArchives(t *testing.T) {
 				return
 			default:
 			}
-			spans, err := s.Timeline(nil, netip.MustParseAddr(pod), newest, 0)
+			spans, err := s.Spans(nil, shared(pod), newest, 0, hop.Forever)
 			if _, routed := s.Routes(0).backend(2, 443); err != nil || len(spans) != 1 || spans[0].Party.Service() != 1 || !routed {
 				t.Errorf("got %v, %v; routed %v", spans, err, routed)
 				return

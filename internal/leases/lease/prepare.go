@@ -1,0 +1,147 @@
+package lease
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// PrepareRequest turns a valid request's events into a Batch. It reads the archive only
+// for those that are older than Horizon, and that memory can't judge alone.
+func (t *Table) PrepareRequest(req *api.LeaseRequest) (Batch, error) {
+	scope := req.Normal()
+	for {
+		b := Batch{Source: req.Source, Network: scope.Network, Events: make([]Event, len(req.Events))}
+		for i := range req.Events {
+			b.Events[i] = newEvent(&req.Events[i], scope)
+		}
+		t.mu.RLock()
+		b.Cuts = t.cuts
+		segments := t.segments
+		t.mu.RUnlock()
+		err := t.consultArchive(t.questions(&b), segments)
+		if t.isCurrent(segments) {
+			return b, err
+		}
+	}
+}
+
+// A question is an event that the archive may know something of.
+type question struct {
+	record
+	event *Event
+	// copies are the archived ones, marks what the archive earns any copy, and succeeded
+	// the sources that have a later acquire there.
+	copies    []record
+	marks     flags
+	succeeded map[sourceID]bool
+}
+
+// questions returns the batch's, sorted.
+func (t *Table) questions(b *Batch) []*question {
+	var questions []*question
+	var copies []record
+	for chunk := range slices.Chunk(b.Events, lockedEvents) {
+		t.mu.RLock()
+		for i := range chunk {
+			if e := &chunk[i]; e.isLease() && e.Time < t.horizon {
+				r := t.record(b, e)
+				copies = t.store.appendCopies(copies[:0], &r)
+				_, repeat := repeated(&r, copies)
+				if !repeat && t.needsArchive(&r, copies) && (len(copies) > 0 || e.Time >= t.expired) {
+					questions = append(questions, &question{record: r, event: e})
+				}
+			}
+		}
+		t.mu.RUnlock()
+	}
+	slices.SortFunc(questions, func(a, b *question) int { return a.compare(b.record) })
+	return questions
+}
+
+// needsArchive reports whether the archive may bear on a new record, given its copies in
+// memory. It does not if those have no mark: so a fleet's running leases can be listed
+// again, under another name or as until released, without a read of all history.
+func (c *contents) needsArchive(r *record, copies []record) bool {
+	marked := func(other record) bool { return other.is(superseded | ended | recalled | contested) }
+	return r.time < c.horizon && (len(copies) == 0 || slices.ContainsFunc(copies, marked))
+}
+
+// consultArchive fills in what segments say of the questions' events.
+func (t *Table) consultArchive(questions []*question, segments []*segment) error {
+	// One segment at a time, so that memory does not grow with the archive.
+	var errs []error
+	for _, s := range segments {
+		open := slices.DeleteFunc(slices.Clone(questions), func(q *question) bool {
+			return q.event.Archived || q.time >= s.Horizon
+		})
+		addresses := make([]address.Address, len(open))
+		for i, q := range open {
+			addresses[i] = q.addr
+		}
+		errs = append(errs, t.readSegment(s, slices.Compact(addresses), func(archived []record) {
+			ending := newEnding(archived)
+			for ; len(open) > 0 && open[0].addr.Compare(archived[0].addr) <= 0; open = open[1:] {
+				if open[0].addr == archived[0].addr {
+					open[0].hear(archived, ending)
+				}
+			}
+		}))
+	}
+	for _, q := range questions {
+		q.conclude()
+	}
+	return errors.Join(errs...)
+}
+
+// hear takes in one segment's sorted records of the question's address.
+func (q *question) hear(archived []record, e ending) {
+	first, _ := slices.BinarySearchFunc(archived, q, func(r record, q *question) int { return compareEvents(&r, &q.record) })
+	for i := first; i < len(archived) && sameEvent(&archived[i], &q.record); i++ {
+		found := archived[i]
+		found.workload, found.labels = q.workload, slices.Clone(found.labels) // Or they would pin the block.
+		q.copies = append(q.copies, found)
+	}
+	q.event.From, q.event.Archived = repeated(&q.record, q.copies)
+	q.marks |= e.marks(&q.record)
+	for source, latest := range e.acquiredBy {
+		if latest > q.time && source != unknownSource {
+			if q.succeeded == nil {
+				q.succeeded = map[sourceID]bool{}
+			}
+			q.succeeded[source] = true
+		}
+	}
+}
+
+func (q *question) conclude() {
+	if q.event.Archived || q.is(isRelease) {
+		return
+	}
+	q.event.Superseded, q.event.Ended = q.marks&superseded != 0, q.marks&ended != 0
+	for _, c := range q.copies {
+		q.event.Copies = c.append(q.event.Copies)
+		q.event.Ended = q.event.Ended || q.succeeded[c.source]
+	}
+}
+
+// repeated returns the verdict of the copy that r repeats, if there is one. Labels that
+// are left out repeat any.
+func repeated(r *record, copies []record) (verdict hop.Time, ok bool) {
+	for i := range copies {
+		c := &copies[i]
+		if c.isSentAs(r) && (len(r.labels) == 0 || slices.Equal(c.labels, r.labels)) {
+			return c.verdict, true
+		}
+	}
+	return 0, false
+}
+
+// isSentAs reports whether two copies of an event differ in nothing but their labels,
+// and the first is no stand-in.
+func (r *record) isSentAs(o *record) bool {
+	return r.source == o.source && r.flags&(copyFlags|recalled) == o.flags&copyFlags
+}

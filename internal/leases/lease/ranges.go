@@ -1,0 +1,130 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A width is a size of range that a network has leased, in one family.
+type width struct {
+	_        struct{} `cbor:",toarray"`
+	Network  address.Network
+	IPv4     bool
+	HostBits uint16
+}
+
+func widthOf(a address.Address) width {
+	return width{Network: a.Network, IPv4: a.IP.Is4(), HostBits: a.HostBits}
+}
+
+func (w width) compare(o width) int {
+	return cmp.Or(cmp.Compare(w.Network, o.Network), cmp.Compare(bit(w.IPv4), bit(o.IPv4)), cmp.Compare(w.HostBits, o.HostBits))
+}
+
+// widths are sorted, and include those of archived events. They say which ranges a
+// search need try: at most 160 in a network. The slice is replaced, never changed.
+type widths []width
+
+func (all widths) with(a address.Address) widths {
+	if !a.IsRange() {
+		return all
+	}
+	i, found := slices.BinarySearchFunc(all, widthOf(a), width.compare)
+	if found {
+		return all
+	}
+	return slices.Insert(slices.Clip(all), i, widthOf(a))
+}
+
+// appendSearch appends a, and then ever wider ranges around it.
+func (all widths) appendSearch(dst []address.Address, a address.Address) []address.Address {
+	dst = append(dst, a)
+	own := widthOf(a)
+	i, _ := slices.BinarySearchFunc(all, own, width.compare)
+	for ; i < len(all) && all[i].Network == own.Network && all[i].IPv4 == own.IPv4; i++ {
+		if all[i] != own {
+			dst = append(dst, a.Widen(int(all[i].HostBits)))
+		}
+	}
+	return dst
+}
+
+// A finding is where the search for an owner ends, from its turn's time on.
+type finding struct {
+	turn
+	// hostBits is that of the address that the turn is of.
+	hostBits uint16
+	// vacated says that a narrower address has had a tenant, and has none now.
+	vacated bool
+}
+
+// search returns the findings for an IP, oldest first, and the records that they refer to.
+// Nothing has been leased before the first.
+func (t *Table) search(a address.Address, v Position, during stretch) (found []finding, records []record, err error) {
+	t.mu.RLock()
+	addresses := t.widths.appendSearch(nil, a)
+	t.mu.RUnlock()
+	records, forgotten, err := t.appendRecords(nil, addresses, v, during)
+	if err != nil {
+		return nil, nil, err
+	}
+	for start, end := range runs(records, sameAddress) {
+		var wider []finding
+		for _, turn := range appendTurns(nil, records[start:end]) {
+			turn.at = max(turn.at, forgotten)
+			if turn.owner >= 0 {
+				turn.owner += int32(start)
+			}
+			wider = append(wider, finding{turn: turn, hostBits: records[start].addr.HostBits})
+		}
+		found = overlay(found, wider)
+	}
+	return found, records, nil
+}
+
+// overlay returns the findings of narrow, and those of wide where nobody holds narrow.
+func overlay(narrow, wide []finding) []finding {
+	if len(narrow) == 0 {
+		return wide
+	}
+	var both []finding
+	var inner, outer *finding
+	for len(narrow)+len(wide) > 0 {
+		var at hop.Time
+		if len(wide) == 0 || len(narrow) > 0 && narrow[0].at <= wide[0].at {
+			at, inner, narrow = narrow[0].at, &narrow[0], narrow[1:]
+		} else {
+			at, outer, wide = wide[0].at, &wide[0], wide[1:]
+		}
+		var f finding
+		if outer == nil || inner != nil && inner.owner != nobody {
+			f = *inner
+		} else {
+			f = *outer
+			f.vacated = inner != nil
+		}
+		f.at = at
+		both = append(both, f)
+	}
+	return both
+}
+
+// Owners is Spans for the owner of an IP: its own, or else that of the longest prefix
+// that has one. No span is Vacant.
+func (t *Table) Owners(dst []Span, a address.Address, v Position, from, to hop.Time) ([]Span, error) {
+	found, records, err := t.search(a, v, stretch{from: from, to: to})
+	if err != nil {
+		return dst, err
+	}
+	first := len(dst)
+	dst = append(dst, Span{From: from})
+	for _, f := range found {
+		if at := max(f.at, from); at < to {
+			dst = appendSpan(dst, first, Span{From: at, Party: f.party(records)})
+		}
+	}
+	return dst, nil
+}

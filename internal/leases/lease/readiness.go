@@ -1,0 +1,150 @@
+package lease
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A readyState is what a source says of a service. At one instant the greatest wins.
+type readyState uint8
+
+const (
+	saysUnready readyState = iota
+	saysReady
+	// saysNothing is for a source that has been retired.
+	saysNothing
+)
+
+// A statement holds from Time until the source's next one about the service.
+type statement struct {
+	_       struct{} `cbor:",toarray"`
+	Service hop.ServiceID
+	Source  sourceID
+	Time    hop.Time
+	State   readyState
+}
+
+func (s statement) compare(o statement) int {
+	return cmp.Or(cmp.Compare(s.Source, o.Source), cmp.Compare(s.Time, o.Time), cmp.Compare(s.State, o.State))
+}
+
+// A readinessTable keeps the statements of the whole retention in memory. They change
+// no owner, so none is ever too late. Table.mu guards it.
+type readinessTable struct {
+	// all is only appended to, so a snapshot can share it.
+	all []statement
+	// byService has them sorted.
+	byService map[hop.ServiceID][]statement
+}
+
+func newReadinessTable(statements []statement) *readinessTable {
+	t := &readinessTable{byService: map[hop.ServiceID][]statement{}}
+	for _, s := range statements {
+		t.add(s)
+	}
+	return t
+}
+
+func (t *readinessTable) add(s statement) {
+	list := t.byService[s.Service]
+	if i, repeat := slices.BinarySearchFunc(list, s, statement.compare); !repeat {
+		t.all, t.byService[s.Service] = append(t.all, s), slices.Insert(list, i, s)
+	}
+}
+
+func (t *Table) addReadiness(b *Batch, e *Event) {
+	t.internService(e.Service)
+	s := statement{Service: t.services.ids[e.Service], Source: t.sources.intern(b.Source), Time: e.Time}
+	if e.Kind == ready {
+		s.State = saysReady
+	}
+	t.readiness.add(s)
+}
+
+// withdraw ends all that a source has said, at progress or its last statement.
+func (t *readinessTable) withdraw(source sourceID, progress hop.Time) {
+	for _, service := range slices.Sorted(maps.Keys(t.byService)) {
+		said := saidBy(t.byService[service], source, hop.Forever)
+		if n := len(said); n > 0 && said[n-1].State != saysNothing {
+			t.add(statement{Service: service, Source: source, Time: max(progress, said[n-1].Time), State: saysNothing})
+		}
+	}
+}
+
+// saidBy returns one source's statements up to a time.
+func saidBy(sorted []statement, source sourceID, at hop.Time) []statement {
+	sorted = sorted[sort.Search(len(sorted), func(i int) bool { return sorted[i].Source >= source }):]
+	return sorted[:sort.Search(len(sorted), func(i int) bool { return sorted[i].Source > source || sorted[i].Time > at })]
+}
+
+// lastRun returns the statements at the end of said that agree with its last.
+func lastRun(said []statement) []statement {
+	first := len(said)
+	for first > 0 && said[first-1].State == said[len(said)-1].State {
+		first--
+	}
+	return said[first:]
+}
+
+// without returns the table less the statements that no time from before on needs. Only
+// the start of an unready run is kept past that.
+func (t *readinessTable) without(before hop.Time) *readinessTable {
+	needless := func(s statement) bool {
+		if s.Time >= before {
+			return false
+		}
+		run := lastRun(saidBy(t.byService[s.Service], s.Source, before-1))
+		return s != run[0] || s.State != saysUnready
+	}
+	if !slices.ContainsFunc(t.all, needless) {
+		return t
+	}
+	return newReadinessTable(slices.DeleteFunc(slices.Clone(t.all), needless))
+}
+
+// UnreadySince returns since when a service has had no ready workloads, if that is so at
+// the given time. Every source that has spoken of it must agree, and no other source may
+// hold a lease for it. That last check sees only the leases that are in memory.
+func (t *Table) UnreadySince(service hop.ServiceID, at hop.Time) (since hop.Time, ok bool) {
+	t.mu.RLock()
+	rest, s := slices.Clone(t.readiness.byService[service]), t.store
+	t.mu.RUnlock()
+	spoken := map[sourceID]bool{unknownSource: true}
+	for len(rest) > 0 {
+		source := rest[0].Source
+		run := lastRun(saidBy(rest, source, at))
+		rest = rest[len(saidBy(rest, source, hop.Forever)):]
+		if len(run) == 0 {
+			continue
+		}
+		spoken[source] = true
+		switch run[0].State {
+		case saysReady:
+			return 0, false
+		case saysUnready:
+			since, ok = max(since, run[0].Time), true
+		case saysNothing:
+		}
+	}
+	for i := 0; ok && i < len(s.events); i++ {
+		if e := &s.events[i]; e.party.Service() == service && !spoken[e.source] && e.from <= at && t.holdsAt(s.record(ref(i+1)), at) {
+			return 0, false
+		}
+	}
+	return since, ok
+}
+
+// holdsAt reports whether an acquire holds at a time, as far as memory shows.
+func (t *Table) holdsAt(r record, at hop.Time) bool {
+	t.mu.RLock()
+	records := t.store.appendRecords(nil, r.addr, newest, at, at+1)
+	t.mu.RUnlock()
+	slices.SortFunc(records, record.compare)
+	return slices.ContainsFunc(appendClaims(nil, records), func(c claim) bool {
+		return c.from <= at && at < c.until && sameEvent(&records[c.first], &r)
+	})
+}

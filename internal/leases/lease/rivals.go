@@ -1,0 +1,142 @@
+package lease
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A Conflict says that two sources both claimed some address throughout [From, To).
+type Conflict struct {
+	// Sources are in order.
+	Sources [2]string
+	// Network and Prefix give one such address.
+	Network  string
+	Prefix   netip.Prefix
+	From, To hop.Time
+}
+
+// A conflictSpan is a time in which rival sources claim one address.
+type conflictSpan struct {
+	rivals      [2]sourceID
+	from, until hop.Time
+}
+
+func (d *dictionary) rivalNames(rivals [2]sourceID) [2]string {
+	if rivals[0] == rivals[1] {
+		return [2]string{}
+	}
+	a, b := d.sources.name(rivals[0]), d.sources.name(rivals[1])
+	return [2]string{min(a, b), max(a, b)}
+}
+
+// findConflicts works out an address's conflicts again from a time on, which is not
+// before the horizon.
+func (c *contents) findConflicts(a address.Address, from hop.Time) {
+	if h := c.store.histories[a]; !c.store.promises || h != nil && !h.mixed {
+		return
+	}
+	spans := slices.DeleteFunc(c.conflicts[a], func(s conflictSpan) bool { return s.from >= from })
+	for i := range spans {
+		spans[i].until = min(spans[i].until, from)
+	}
+	records := c.store.appendRecords(make([]record, 0, usualEvents), a, newest, from, hop.Forever)
+	slices.SortFunc(records, record.compare)
+	turns := append(appendTurns(make([]turn, 0, 2*usualEvents), records), turn{at: hop.Forever})
+	for i, t := range turns {
+		if t.rivals[0] != t.rivals[1] && turns[i+1].at > from {
+			spans = append(spans, conflictSpan{t.rivals, max(t.at, from), turns[i+1].at})
+		}
+	}
+	c.setConflicts(a, spans)
+}
+
+func (c *contents) setConflicts(a address.Address, spans []conflictSpan) {
+	if len(spans) == 0 {
+		delete(c.conflicts, a)
+	} else {
+		c.conflicts[a] = spans
+	}
+}
+
+// Conflicts returns the conflicts within [from, to), merged for each pair of sources. It
+// is for the writer, as that time becomes fixed: from is not before Horizon, and what lies
+// before to can't be asked for again. It costs nothing while there are none.
+func (t *Table) Conflicts(from, to hop.Time) []Conflict {
+	type found struct {
+		conflictSpan
+		addr address.Address
+	}
+	// Lasting conflicts all fill the whole span, so they are merged here and need no sorting.
+	lowest := map[conflictSpan]address.Address{}
+	for a, spans := range t.conflicts {
+		for _, s := range spans {
+			s = conflictSpan{[2]sourceID{min(s.rivals[0], s.rivals[1]), max(s.rivals[0], s.rivals[1])}, max(s.from, from), min(s.until, to)}
+			if other, ok := lowest[s]; s.from < s.until && (!ok || a.Compare(other) < 0) {
+				lowest[s] = a
+			}
+		}
+		if spans[0].until <= to {
+			t.setConflicts(a, slices.DeleteFunc(spans, func(s conflictSpan) bool { return s.until <= to }))
+		}
+	}
+	var all []found
+	for s, a := range lowest {
+		all = append(all, found{s, a})
+	}
+	slices.SortFunc(all, func(a, b found) int {
+		return cmp.Or(slices.Compare(a.rivals[:], b.rivals[:]), cmp.Compare(a.from, b.from), a.addr.Compare(b.addr))
+	})
+	var merged []Conflict
+	for i, f := range all {
+		if i > 0 && all[i-1].rivals == f.rivals && f.from <= merged[len(merged)-1].To {
+			merged[len(merged)-1].To = max(merged[len(merged)-1].To, f.until)
+			continue
+		}
+		merged = append(merged, Conflict{t.rivalNames(f.rivals), t.networks.name(f.addr.Network), f.addr.Prefix(), f.from, f.until})
+	}
+	return merged
+}
+
+// Retire takes back, at a position later than all before it, the promises that a source
+// has made so far. Each lasts until progress, or not at all if it is later, and as with
+// any event nothing changes before fixedBefore. An acquire holds on while another source
+// has promised its release. The source's word on readiness ends too.
+func (t *Table) Retire(at Position, source string, progress, fixedBefore hop.Time) Outcome {
+	out := Outcome{Oldest: hop.Forever}
+	id := t.sources.lookup(source, noSource)
+	var withdrawals, records []record
+	textBytes, seen := 0, map[address.Address]bool{}
+	for i := range t.store.events {
+		e := &t.store.events[i]
+		if e.source != id || !e.is(promised) || seen[e.addr] {
+			continue
+		}
+		seen[e.addr] = true
+		records = t.store.appendRecords(records[:0], e.addr, newest, 0, hop.Forever)
+		slices.SortFunc(records, record.compare)
+		for _, c := range appendClaims(make([]claim, 0, usualEvents), records) {
+			r, from := records[c.record], max(progress, fixedBefore, c.from)
+			if c.promised && r.source == id && from < c.until {
+				out.add(max(progress, r.verdict))
+				r.flags, r.from, r.labels = promised|withdrawn, from, nil
+				withdrawals, textBytes = append(withdrawals, r), textBytes+r.textBytes()
+			}
+		}
+	}
+	room, before := t.store, len(t.store.events)
+	room.reserve(len(withdrawals), textBytes)
+	t.mu.Lock()
+	t.store = room
+	for i := range withdrawals {
+		t.pause(i)
+		t.store.add(&withdrawals[i], at)
+	}
+	t.readiness.withdraw(id, progress)
+	t.mu.Unlock()
+	t.derive(before)
+	return out
+}
