@@ -32,7 +32,7 @@ func (e *Engine) Blast(f Filter, depth int, done func(*api.BlastAnswer, *api.Err
 			e.readFurther(r, depth > 1 && len(first) > 0, func(g *graph) {
 				a := (&blast{graph: g, root: r.question.Callee, first: first, depth: depth}).answer(f.Limit)
 				a.Coverage, a.Service, a.Suggestions = e.coverage(r), f.Callee, r.suggestions()
-				if len(edges) == 0 {
+				if !a.HasCallers() {
 					a.Warnings = r.appendPending(a.Warnings)
 				}
 				e.listFailing(r, failed, f.Limit, func(failing []api.Failing) {

@@ -77,6 +77,8 @@ func TestEmptyListOverOpenWindowsAwaitsItsLeases(t *testing.T) {
 	for _, c := range []api.Coverage{edgesOf(t, n, empty).Coverage, edgesOf(t, n, Filter{Caller: "checkout"}).Coverage, blastOf(t, n, empty).Coverage, hops.Coverage} {
 		want(t, c.Warnings, "[{leases_pending Nothing was found, but a late lease may still move flows here from 2027-01-05T02:58:20Z on. That will be known at about 2027-01-05T03:01:40Z.}]")
 	}
+	n.Add(0, ago(20), 5, "web", "web")
+	want(t, codes(blastOf(t, n, Filter{Callee: "web"}).Warnings), "[leases_pending]")
 	for _, f := range []Filter{{Callee: "search"}, {Caller: "gw"}, {Callee: "checkout", Range: Range{To: ago(100).UTC()}}} {
 		want(t, edgesOf(t, n, f).Warnings, "[]")
 	}

@@ -95,7 +95,7 @@ func (w *warnings) ofLeaseSources(view *control.View, to, now hop.Time) {
 	for _, s := range holding {
 		if s.Contested {
 			w.add(api.WarnRivalLeaseSource, "A second sender of leases is being refused under the name %s, so its fleet's flows may be charged to the wrong owners, "+
-				"and no window settles. Give each cluster's agents a name of its own, and a network if their ranges overlap.", s.Name)
+				"and no window settles. Give each fleet's agents their own --cluster, and --local if their ranges overlap.", s.Name)
 		}
 	}
 	behind := slices.DeleteFunc(holding, func(s api.Source) bool {

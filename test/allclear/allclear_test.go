@@ -22,7 +22,9 @@ const grace = 30 * time.Second
 
 // A trouble is one way in which calls go missing.
 type trouble struct {
-	name   string
+	name string
+	// excuse is what some answer that lacks a caller must give, or the trouble was not tested.
+	excuse string
 	probes int
 	// length is how long the fleet runs, and every about how often the trouble strikes.
 	length, every time.Duration
@@ -37,34 +39,39 @@ func (f *fleet) within(least, most time.Duration) time.Time {
 
 // Each trouble runs alone, so that the warning for one can't cover for another.
 var troubles = []trouble{
-	{"late leases", 2, 5 * time.Minute, 8 * time.Second, (*fleet).handOver},
-	{"lost flows", 2, 5 * time.Minute, time.Minute, func(f *fleet) { f.anyProbe().overflowUntil = f.within(0, 20*time.Second) }},
-	{"many probes lose flows", 80, 3 * time.Minute, time.Minute, func(f *fleet) {
+	{"late leases", "open window", 2, 5 * time.Minute, 8 * time.Second, (*fleet).handOver},
+	{"lost flows", "flows_lost", 2, 5 * time.Minute, time.Minute, func(f *fleet) { f.anyProbe().overflowUntil = f.within(0, 20*time.Second) }},
+	{"many probes lose flows", "flows_lost", 80, 3 * time.Minute, time.Minute, func(f *fleet) {
 		for _, p := range f.probes {
 			p.overflowUntil = f.within(0, 10*time.Second)
 		}
 	}},
-	{"probes restart", 2, 5 * time.Minute, time.Minute, func(f *fleet) { f.anyProbe().restart(f.Between(0, 40*time.Second)) }},
-	{"probes go blind", 2, 5 * time.Minute, time.Minute, func(f *fleet) { f.anyProbe().blindUntil = f.within(0, 50*time.Second) }},
-	{"a probe is cut off", 3, 11 * time.Minute, 9 * time.Minute, func(f *fleet) { f.anyProbe().cutOffUntil = f.within(6*time.Minute, 8*time.Minute) }},
-	{"the scheduler is cut off", 2, 6 * time.Minute, 3 * time.Minute, func(f *fleet) {
+	{"probes restart", "flows_lost", 2, 5 * time.Minute, time.Minute, func(f *fleet) { f.anyProbe().restart(f.Between(0, 40*time.Second)) }},
+	{"probes go blind", "probe_blind", 2, 5 * time.Minute, time.Minute, func(f *fleet) { f.anyProbe().blindUntil = f.within(0, 50*time.Second) }},
+	{"a probe is cut off", "sources_silent", 3, 11 * time.Minute, 9 * time.Minute, func(f *fleet) {
+		f.anyProbe().cutOffUntil = f.within(6*time.Minute, 8*time.Minute)
+	}},
+	{"the scheduler is cut off", "lease_source_behind", 2, 6 * time.Minute, 3 * time.Minute, func(f *fleet) {
 		f.scheduler.cutOffUntil = f.within(time.Minute, 3*time.Minute)
 		for range 9 {
-			f.handOver()
+			f.After(f.Between(0, 10*time.Second), f.handOver)
 		}
 	}},
-	{"nodes lose power", 2, 5 * time.Minute, 2 * time.Minute, func(f *fleet) { f.crash(1+f.Rand.IntN(3), f.Between(0, time.Minute)) }},
+	{"nodes lose power", "recovering", 2, 5 * time.Minute, 2 * time.Minute, func(f *fleet) {
+		f.crash(1, f.Between(0, time.Minute))
+		f.After(30*time.Second, func() { f.crash(2+f.Rand.IntN(2), f.Between(20*time.Second, time.Minute)) })
+	}},
 }
 
 func TestNoAnswerIsAFalseAllClear(t *testing.T) {
-	mixed := trouble{"all at once", 3, 8 * time.Minute, 40 * time.Second, func(f *fleet) { troubles[f.Rand.IntN(len(troubles))].strike(f) }}
+	mixed := trouble{"all at once", "not_observed", 3, 8 * time.Minute, 40 * time.Second, func(f *fleet) { troubles[f.Rand.IntN(len(troubles))].strike(f) }}
 	for _, kind := range append(slices.Clone(troubles), mixed) {
 		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 			t.Run(fmt.Sprintf("%s/%d", kind.name, seed), func(t *testing.T) {
 				judged := play(t, kind, seed)
 				t.Logf("%d answers; %d lacked a caller, and said why: %v", judged.answers, judged.lacking, judged.excuses)
-				if judged.lacking == 0 {
-					t.Error("no answer lacked a caller, so nothing was tested")
+				if judged.excuses[kind.excuse] == 0 {
+					t.Errorf("no answer lacked a caller with the excuse %q", kind.excuse)
 				}
 			})
 		}
@@ -78,11 +85,11 @@ func TestHealthyClusterShowsNoWarning(t *testing.T) {
 	started, answers := f.Now(), 0
 	f.Run(10 * time.Second)
 	for f.Now().Before(started.Add(8 * time.Minute)) {
-		if f.Chance(0.1) {
+		if f.Now().Unix()%15 == 0 {
 			f.handOver()
 		}
 		f.anyProbe().see(f.call(f.Now()))
-		young := f.Now().Before(started.Add(api.DefaultRange))
+		young := f.Now().Before(started.Add(api.DefaultRange + time.Second))
 		check := func(what string, warnings []api.Warning, allowed bool) {
 			answers++
 			for _, w := range warnings {
@@ -147,7 +154,10 @@ func (j *judge) oddRange(at time.Time) query.Range {
 
 func (j *judge) ask() {
 	due := j.calls
-	if j.Chance(0.7) { // The last few minutes have most of the ways to go wrong.
+	switch n := j.Rand.IntN(10); {
+	case n < 4 && len(j.suspects) > 0:
+		due = j.suspects[max(0, len(j.suspects)-40):]
+	case n < 8: // The last few minutes have most of the ways to go wrong.
 		due = due[max(0, len(due)-600):]
 	}
 	c := due[j.Rand.IntN(len(due))]

@@ -36,7 +36,8 @@ func newCluster(t *testing.T, seed uint64) *cluster {
 		c.start(m)
 	}
 	for slices.ContainsFunc(c.members, func(m *member) bool { return m.engine.View() == nil || len(m.node.Host().Health()) > 0 }) {
-		if c.Run(time.Second); c.Elapsed() > time.Minute {
+		c.Run(time.Second)
+		if c.Elapsed() > time.Minute {
 			t.Fatal("the cluster did not start")
 		}
 	}

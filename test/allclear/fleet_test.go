@@ -33,7 +33,8 @@ type fleet struct {
 	// owners has the service at each address. The two addresses after those chatter.
 	owners    [2 * services]string
 	workloads int
-	calls     []call
+	// suspects are the calls that a trouble touched.
+	calls, suspects []call
 
 	scheduler scheduler
 	probes    []*probe
@@ -78,12 +79,24 @@ func (f *fleet) acquire(i int, service string, at time.Time, lateness time.Durat
 
 // handOver gives an address to another service. The scheduler hears of it late.
 func (f *fleet) handOver() {
-	f.acquire(f.Rand.IntN(len(f.owners)), serviceName(f.Rand.IntN(services)), f.Now().Add(1), f.Between(0, maxLateness))
+	i := f.Rand.IntN(len(f.owners))
+	f.acquire(i, serviceName(f.Rand.IntN(services)), f.Now().Add(1), f.Between(0, maxLateness))
+	for _, ends := range [][2]int{{i, f.Rand.IntN(len(f.owners))}, {f.Rand.IntN(len(f.owners)), i}} {
+		f.After(f.Between(2, 5*time.Second), func() {
+			f.anyProbe().see(f.callBetween(ends[0], ends[1], f.Now()))
+			f.suspectLast()
+		})
+	}
 }
+
+func (f *fleet) suspectLast() { f.suspects = append(f.suspects, f.calls[len(f.calls)-1]) }
 
 // call makes one between two random addresses, and returns its flow.
 func (f *fleet) call(at time.Time) wire.Flow {
-	from, to := f.Rand.IntN(len(f.owners)), f.Rand.IntN(len(f.owners))
+	return f.callBetween(f.Rand.IntN(len(f.owners)), f.Rand.IntN(len(f.owners)), at)
+}
+
+func (f *fleet) callBetween(from, to int, at time.Time) wire.Flow {
 	f.calls = append(f.calls, call{f.owners[from], f.owners[to], at})
 	return flow(from, to, at)
 }
@@ -144,7 +157,9 @@ func (p *probe) see(f wire.Flow) {
 		p.lost++
 	default:
 		p.seen = append(p.seen, f)
+		return
 	}
+	p.fleet.suspectLast()
 }
 
 func (p *probe) restart(pause time.Duration) {
