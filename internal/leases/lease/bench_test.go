@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -143,4 +144,47 @@ func BenchmarkSteadyChurn(b *testing.B) {
 		b.ReportMetric(float64(events), "events")
 		b.ReportMetric(float64(files), "files")
 	}
+}
+
+// BenchmarkBusyAddresses times an event as a node pays for it: it is applied, and then a
+// reader asks for the part of its address's timeline that it may have changed. Each address
+// changes hands every 200 ms. It has held 500 or 5,000 leases, and never over twice that.
+func BenchmarkBusyAddresses(b *testing.B) {
+	for _, leases := range []int{500, 5000} {
+		for _, lateness := range []int{0, 90} {
+			b.Run(fmt.Sprintf("leases=%d/late=%ds", leases, lateness), func(b *testing.B) { benchmarkBusy(b, leases, 5*lateness) })
+		}
+	}
+}
+
+func benchmarkBusy(b *testing.B, leases, lateTurns int) {
+	const addresses, turn = 100, second / 5
+	rng, due := rand.New(rand.NewPCG(1, 2)), make([][]api.Event, 2*leases+lateTurns+1)
+	for n := range 2 * leases {
+		for i, e := range tenants(addresses, n) {
+			e.Time, e.Service, e.UntilReleased = (hop.Time(n) * turn).UTC(), fmt.Sprint("service-", (i+n)%90), true
+			gone := api.Event{Kind: api.Release, Time: (hop.Time(n+1) * turn).UTC(), Address: e.Address, Workload: e.Workload}
+			for _, event := range []api.Event{e, gone} {
+				arrival := n + rng.IntN(lateTurns+1)
+				due[arrival] = append(due[arrival], event)
+			}
+		}
+	}
+	var s *scenario
+	var spans []Span
+	events := 0
+	for n := 0; b.Loop(); n = (n + 1) % leases {
+		if n == 0 {
+			b.StopTimer()
+			s = newScenario(b)
+			s.send(slices.Concat(due[:leases]...)...)
+			b.StartTimer()
+		}
+		s.send(due[leases+n]...)
+		for _, c := range s.Changes(nil, s.at-1, s.at) {
+			spans, _ = s.Spans(spans[:0], c.Address, s.at, c.From, c.Until)
+		}
+		events += len(due[leases+n])
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(events), "µs/event")
 }

@@ -1,0 +1,58 @@
+package lease
+
+import (
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func said(kind api.EventKind, at int) api.Event {
+	return api.Event{Kind: kind, Time: sec(at).UTC(), Service: "db"}
+}
+
+// wantUnready takes, for some times, since when db has been unready, or -1.
+func (s *scenario) wantUnready(want map[int]int) {
+	s.Helper()
+	db, _ := s.Service("db")
+	for at, since := range want {
+		if got, ok := s.UnreadySince(db, sec(at)); ok != (since >= 0) || ok && got != sec(since) {
+			s.Errorf("at %d: unready is %v since %d, want %d", at, ok, got/second, since)
+		}
+	}
+}
+
+func TestServiceIsUnreadyOnlyWhileAllItsSourcesSaySo(t *testing.T) {
+	s := newScenario(t)
+	s.fixed = sec(1000)
+	got := s.from("a").send(said(api.Ready, 90), said(api.Unready, 20), said(api.Unready, 10), said(api.Unready, 90), said(api.Unready, 95))
+	if s.wantVerdicts(got); got.Added > 0 {
+		t.Error("readiness would put a notice on settled windows")
+	}
+	s.from("b").send(said(api.Ready, 30), said(api.Unready, 40))
+	s.restart()
+	s.wantUnready(map[int]int{5: -1, 25: 10, 35: -1, 45: 40, 90: -1, 95: 95})
+	s.retire("a", 100)
+	s.retire("b", 200)
+	s.wantUnready(map[int]int{99: 95, 100: 40, 200: -1})
+}
+
+func TestSilentSourcesLeaseKeepsAServiceReady(t *testing.T) {
+	s := newScenario(t)
+	s.from("a").send(acquired(1, pod, "db-1"), said(api.Unready, 10))
+	s.from("b").send(acquired(20, "10.0.0.8", "db-2"), released(30, "10.0.0.8", "db-2"))
+	s.wantUnready(map[int]int{15: 10, 25: -1, 35: 10})
+}
+
+func TestOnlyTheStartOfAnOutageOutlivesRetention(t *testing.T) {
+	const day = 86400
+	s := newScenario(t)
+	s.from("a").send(said(api.Unready, 10), said(api.Ready, 20), said(api.Unready, 30), said(api.Unready, 40))
+	s.from("b").send(said(api.Unready, 10), said(api.Ready, 20))
+	s.Expire(sec(day))
+	s.archive(2 * day)
+	s.from("a").send(said(api.Unready, 30))
+	s.wantUnready(map[int]int{2 * day: 30})
+	if got := s.readiness.all; len(got) != 1 {
+		t.Errorf("kept %v", got)
+	}
+}
