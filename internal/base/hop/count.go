@@ -1,5 +1,7 @@
 package hop
 
+import "github.com/leasemap/leasemap/internal/base/packed"
+
 // A Count is a number of flows, and how many of those had each attribute. As a change to
 // another Count it is signed, and any of its measures may be zero.
 //
@@ -20,6 +22,19 @@ func (c *Count) Measure(m int) *int64 {
 		return &c.Flows
 	}
 	return &c.Failed
+}
+
+// CountColumns are the columns of a table that hold counts.
+type CountColumns [Measures]packed.Column
+
+// Put sets the count of a row.
+func (t *CountColumns) Put(row int, c Count) {
+	t[0][row], t[1][row] = packed.Zigzag(c.Flows), packed.Zigzag(c.Failed)
+}
+
+// At returns the count of a row.
+func (t *CountColumns) At(row int) Count {
+	return Count{packed.Unzigzag(t[0][row]), packed.Unzigzag(t[1][row])}
 }
 
 // Plus returns the sum of c and d.
@@ -48,8 +63,11 @@ func (t *Total) Seen(m int) (first, last *Window) {
 }
 
 // In returns c, which must be valid, as the total of window w alone.
-func (c Count) In(w Window) Total {
-	return Total{c, w & above(c.Flows), w & above(c.Flows), w & above(c.Failed), w & above(c.Failed)}
+func (c Count) In(w Window) (t Total) {
+	if c.Flows > 0 {
+		t.AddWindow(c, w)
+	}
+	return t
 }
 
 // above has every bit set if n is above zero, and otherwise none. Whether a hop has failed
@@ -57,10 +75,18 @@ func (c Count) In(w Window) Total {
 func above(n int64) Window { return Window(-n >> 63) }
 
 // Add adds more to t. Either may be zero.
-func (t *Total) Add(more Total) {
+func (t *Total) Add(more *Total) {
 	t.First, t.Last = earlier(t.First, t.Flows, more.First, more.Flows), max(t.Last, more.Last)
 	t.FirstFailed, t.LastFailed = earlier(t.FirstFailed, t.Failed, more.FirstFailed, more.Failed), max(t.LastFailed, more.LastFailed)
 	t.Count = t.Plus(more.Count)
+}
+
+// AddWindow adds the count of window w, which must have flows.
+func (t *Total) AddWindow(c Count, w Window) {
+	failing := w & above(c.Failed)
+	t.First, t.Last = earlier(t.First, t.Flows, w, 1), max(t.Last, w)
+	t.FirstFailed, t.LastFailed = earlier(t.FirstFailed, t.Failed, failing, c.Failed), max(t.LastFailed, failing)
+	t.Count = t.Plus(c)
 }
 
 // earlier returns the earlier of the first windows of two measures, m and n. That of a

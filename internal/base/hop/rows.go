@@ -32,52 +32,52 @@ func ifZero(v uint64) uint64 { return uint64(int64(v-1) >> 63) }
 
 // AppendRows appends the encoding of rows, whose keys must be strictly rising.
 func AppendRows(dst []byte, rows []Row) []byte {
-	var previous Key
+	var last Key
 	return packed.AppendTable(dst, rows, keyColumns+Measures, func(rows []Row, columns []packed.Column) {
-		doors, callers, last := columns[0][:len(rows)], columns[1][:len(rows)], previous
-		for i := range rows {
-			key := rows[i].Key
-			rise := uint64(key>>partyBits - last>>partyBits)
-			doors[i] = rotate(rise, entranceBits, doorBits)
-			callers[i] = rotate(uint64(key.Caller())-uint64(last.Caller())&ifZero(rise), roleBits, partyBits)
-			last = key
-		}
-		previous = last
-		for m := range Measures {
-			for i := range columns[keyColumns+m][:len(rows)] {
-				columns[keyColumns+m][i] = packed.Zigzag(*rows[i].Measure(m))
-			}
-		}
+		last = splitRows(rows, last, (*[keyColumns]packed.Column)(columns), (*CountColumns)(columns[keyColumns:]))
 	})
+}
+
+// splitRows fills the columns of the rows that follow a key, and returns their last key.
+func splitRows(rows []Row, last Key, keys *[keyColumns]packed.Column, counts *CountColumns) Key {
+	for i := range keys[0][:len(rows)] {
+		key := rows[i].Key
+		rise := uint64(key>>partyBits - last>>partyBits)
+		keys[0][i] = rotate(rise, entranceBits, doorBits)
+		keys[1][i] = rotate(uint64(key.Caller())-uint64(last.Caller())&ifZero(rise), roleBits, partyBits)
+		counts.Put(i, rows[i].Count)
+		last = key
+	}
+	return last
 }
 
 // ReadRows appends to dst the rows that AppendRows wrote.
 func ReadRows(r *packed.Reader, dst []Row) []Row {
-	var previous Key
-	start, read, risen := len(dst), 0, 0
+	var last Key
+	start, unrisen := len(dst), 0
 	dst = packed.ReadTable(r, dst, keyColumns+Measures, func(rows []Row, columns []packed.Column) {
-		doors, callers, last, rises := columns[0][:len(rows)], columns[1][:len(rows)], previous, 0
-		for i := range rows {
-			rise := rotate(doors[i], doorBits-entranceBits, doorBits)
-			kept := Key(ifZero(rise)) | ^Key(1<<partyBits-1)
-			key := last&kept + Key(rise<<partyBits+rotate(callers[i], partyBits-roleBits, partyBits))
-			if key > last {
-				rises++
-			}
-			rows[i].Key, last = key, key
-		}
-		previous, read, risen = last, read+len(rows), risen+rises
-		for m := range Measures {
-			for i, v := range columns[keyColumns+m][:len(rows)] {
-				*rows[i].Measure(m) = packed.Unzigzag(v)
-			}
-		}
+		unrisen += len(rows) - joinRows(rows, last, (*[keyColumns]packed.Column)(columns), (*CountColumns)(columns[keyColumns:]))
+		last = rows[len(rows)-1].Key
 	})
-	if read > 0 && dst[start].Key == 0 {
-		risen++ // Only the first key may be zero.
+	if len(dst) > start && dst[start].Key == 0 {
+		unrisen-- // The first key alone may be zero.
 	}
-	if risen < read {
+	if unrisen > 0 {
 		r.Fail()
 	}
 	return dst
+}
+
+// joinRows undoes splitRows, and returns how many keys are above the one before.
+func joinRows(rows []Row, last Key, keys *[keyColumns]packed.Column, counts *CountColumns) (risen int) {
+	for i := range keys[0][:len(rows)] {
+		rise := rotate(keys[0][i], doorBits-entranceBits, doorBits)
+		kept := Key(ifZero(rise)) | ^Key(1<<partyBits-1)
+		key := last&kept + Key(rise<<partyBits+rotate(keys[1][i], partyBits-roleBits, partyBits))
+		if key > last {
+			risen++
+		}
+		rows[i], last = Row{key, counts.At(i)}, key
+	}
+	return risen
 }

@@ -2,6 +2,7 @@ package packed
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -9,8 +10,8 @@ import (
 
 // A table is how every list of rows is stored or sent. It is the number of rows and, if
 // there are any, the number of columns and then the rows in chunks. A chunk has one column
-// after another, each in the number of bits that makes it shortest, so a column of zeros
-// takes one byte. docs/formats/shard.md has the bytes.
+// after another, each in about the number of bits that makes it shortest, so a column of
+// zeros takes one byte. docs/formats/shard.md has the bytes.
 
 // ChunkRows is how many rows share their columns' widths.
 const ChunkRows = 128
@@ -35,7 +36,7 @@ func AppendTable[Row any](dst []byte, rows []Row, columns int, split func([]Row,
 	for chunk := range slices.Chunk(rows, ChunkRows) {
 		split(chunk, space[:columns])
 		for c := range columns {
-			dst = appendColumn(dst, space[c][:len(chunk)])
+			dst = appendColumn(dst, &space[c], len(chunk))
 		}
 	}
 	return dst
@@ -60,7 +61,7 @@ func ReadTable[Row any](r *Reader, dst []Row, columns int, join func([]Row, []Co
 	for left > 0 {
 		n := int(min(left, ChunkRows))
 		for c := range stored {
-			r.column(space[c][:n])
+			r.column(&space[c], n)
 		}
 		if r.Failed {
 			break
@@ -75,71 +76,112 @@ func ReadTable[Row any](r *Reader, dst []Row, columns int, join func([]Row, []Co
 // hasOutliers is set in a column's first byte, beside its width, if some values are wider.
 const hasOutliers = 0x80
 
-func appendColumn(dst []byte, values []uint64) []byte {
-	width, outliers := bestWidth(values)
-	w := BitWriter{Bytes: append(dst, byte(width)|byte(min(outliers, 1))*hasOutliers)}
-	w.Write(width, values...)
-	if outliers == 0 {
-		return w.Bytes
+// Up to narrowWidth, four values and a partial byte fit in a word. Most columns are narrow.
+const narrowWidth = MaxWidth / 4
+
+func appendColumn(dst []byte, column *Column, n int) []byte {
+	var all uint64
+	for _, v := range column[:n] {
+		all |= v
 	}
-	var places [ChunkRows + 1]byte
-	n := 0
-	for i, v := range values {
-		places[n] = byte(i)
-		n += int(min(v>>(width&63), 1))
+	if all == 0 {
+		return append(dst, 0)
 	}
-	dst = append(append(w.Bytes, byte(n)), places[:n]...)
-	for _, i := range places[:n] {
-		dst = binary.AppendUvarint(dst, values[i]>>width)
+	width := bestWidth(column[:n], bits.Len64(all))
+	if all>>width == 0 {
+		return appendBits(append(dst, byte(width)), column, n, width)
+	}
+	dst = appendBits(append(dst, byte(width)|hasOutliers), column, n, width)
+	var places [ChunkRows]byte
+	outliers, limit := uint64(0), uint64(1)<<width-1
+	for i, v := range column[:n] {
+		places[outliers%ChunkRows] = byte(i)
+		_, wider := bits.Sub64(limit, v, 0)
+		outliers += wider
+	}
+	dst = append(append(dst, byte(outliers)), places[:outliers]...)
+	for _, i := range places[:outliers] {
+		dst = binary.AppendUvarint(dst, column[i%ChunkRows]>>width)
 	}
 	return dst
 }
 
-// bestWidth returns the width at which a column is shortest, and how many values exceed it.
-func bestWidth(values []uint64) (width uint, outliers int) {
-	var all uint64
-	for _, v := range values {
-		all |= v
+// bestWidth returns the width at which a column is shortest, judging by 32 or so of its values.
+func bestWidth(values []uint64, widest int) (width uint) {
+	var lengths [65]uint8
+	sampled := 0
+	for i, stride := 0, max(1, len(values)/32); i < len(values); i += stride {
+		lengths[bits.Len64(values[i])]++
+		sampled++
 	}
-	if all == 0 {
-		return 0, 0
-	}
-	// Most values have one length. Two tallies halve the wait for the last increment.
-	var lengths [2][65]uint8
-	for i, v := range values {
-		lengths[i&1][bits.Len64(v)]++
-	}
-	var varintBytes [64 + 7 + 1]int // What the outliers' high bits take, by width.
-	wider, least := 0, 1<<30
-	for w := bits.Len64(all); w >= 0; w-- {
+	var varintBytes [64 + 7 + 1]uint16 // What the outliers' high bits take, by width.
+	wider, least := uint16(0), math.MaxInt
+	for w := widest; w >= 0; w-- {
 		varintBytes[w] = wider + varintBytes[w+7]
-		size := len(values)*w + 8*(wider+varintBytes[w]+min(wider, 1))
-		if w <= MaxWidth && size < least {
-			width, outliers, least = uint(w), wider, size
+		if size := sampled*w + 8*int(wider+varintBytes[w]); w <= MaxWidth && size < least {
+			width, least = uint(w), size
 		}
-		wider += int(lengths[0][w]) + int(lengths[1][w])
+		wider += uint16(lengths[w])
 	}
-	return width, outliers
+	return width
 }
 
-func (r *Reader) column(values []uint64) {
-	head := r.Bytes(1)
-	if r.Failed || head[0]&^hasOutliers > MaxWidth {
+// appendBits appends the low bits of a column's first n values. It overwrites the rest.
+func appendBits(dst []byte, column *Column, n int, width uint) []byte {
+	w := BitWriter{Bytes: dst}
+	if width == 0 || width > narrowWidth {
+		w.Write(width, column[:n]...)
+		return w.Bytes
+	}
+	var words [ChunkRows / 4]uint64
+	clear(column[n:min(n+3, ChunkRows)])
+	mask, shift := uint64(1)<<width-1, width&63
+	for i := range words[:(n+3)/4] {
+		v := (*[4]uint64)(column[4*i:])
+		words[i] = ((v[3]&mask<<shift|v[2]&mask)<<shift|v[1]&mask)<<shift | v[0]&mask
+	}
+	w.Write(4*width, words[:(n+3)/4]...)
+	return w.Bytes[:len(dst)+(n*int(width)+7)/8]
+}
+
+func (r *Reader) column(column *Column, n int) {
+	head := r.Byte()
+	width, data := uint(head&^hasOutliers), r.Rest
+	r.Bytes((n*int(width) + 7) / 8)
+	switch {
+	case r.Failed || width > MaxWidth:
 		r.Fail()
+	case width == 0 || width > narrowWidth || len(data) < n*int(width)/8+8:
+		ReadBits(column[:n], data, 0, width)
+	default:
+		readNarrow(column, n, data, width)
+	}
+	if head&hasOutliers == 0 {
 		return
 	}
-	width, data := uint(head[0]&^hasOutliers), r.Rest
-	r.Bytes((len(values)*int(width) + 7) / 8)
-	ReadBits(values, data, 0, width)
-	if head[0]&hasOutliers == 0 {
-		return
-	}
-	for _, i := range r.Bytes(int(r.Byte())) {
-		if int(i) >= len(values) {
+	places := r.Bytes(int(r.Byte()))
+	rest := r.Rest
+	for _, i := range places {
+		high, size := binary.Uvarint(rest)
+		if size <= 0 || int(i) >= n {
 			r.Fail()
 			return
 		}
-		values[i] |= r.Uint() << width
+		column[i%ChunkRows] |= high << (width & 63)
+		rest = rest[size:]
+	}
+	r.Rest = rest
+}
+
+// readNarrow is ReadBits for four values at a time. Data must go on for a word after them.
+func readNarrow(column *Column, n int, data []byte, width uint) {
+	mask, shift := uint64(1)<<width-1, width&63
+	for i := uint(0); i < uint(n); i += 4 {
+		at := i * width
+		word, v := binary.LittleEndian.Uint64(data[at/8:at/8+8])>>(at%8), (*[4]uint64)(column[i%ChunkRows&^3:])
+		v[0], word = word&mask, word>>shift
+		v[1], word = word&mask, word>>shift
+		v[2], v[3] = word&mask, word>>shift&mask
 	}
 }
 

@@ -112,14 +112,15 @@ func (s *Sum) Row(path PathID, caller hop.Party) int {
 	next := *at
 	s.last = link(len(s.Rows) + 1)
 	*at = s.last
-	s.Rows, s.nexts = append(s.Rows, Row{Path: path, Caller: caller}), append(s.nexts, next)
+	s.Rows, s.nexts = append(s.Rows, Row{}), append(s.nexts, next)
+	s.Rows[s.last-1].Path, s.Rows[s.last-1].Caller = path, caller
 	return int(s.last) - 1
 }
 
 // Add adds flows to the row of path and caller.
 func (s *Sum) Add(path PathID, caller hop.Party, more *hop.Total) {
 	n := s.Row(path, caller)
-	s.Rows[n].Add(*more)
+	s.Rows[n].Add(more)
 }
 
 // AddTable adds every row of t.
@@ -138,8 +139,8 @@ func (s *Sum) AddTable(t Table) {
 // the filter.
 func (s *Sum) AddHops(w hop.Window, hops []hop.Row, f Forwarding, filter Filter) {
 	if filter.Caller != Any {
-		for i, h := range hops {
-			if h.Key.Caller().Service() == filter.Caller {
+		for i := range hops {
+			if hops[i].Key.Caller().Service() == filter.Caller {
 				s.addDoor(w, hops[i:i+1], f, filter)
 			}
 		}
@@ -185,14 +186,15 @@ func (s *Sum) addRun(w hop.Window, hops []hop.Row, path Path, filter Filter, cal
 	}
 	var id PathID
 	interned := false
-	for _, h := range hops {
+	for i := range hops {
+		h := &hops[i]
 		if callers>>h.Key.Caller().Role()&1 == 0 || h.Flows == 0 {
 			continue
 		}
 		if !interned {
 			id, interned = s.Intern(path), true
 		}
-		total := h.In(w)
-		s.Add(id, h.Key.Caller(), &total)
+		n := s.Row(id, h.Key.Caller())
+		s.Rows[n].AddWindow(h.Count, w)
 	}
 }

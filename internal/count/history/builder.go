@@ -31,6 +31,10 @@ func NewBuilder(span Span) *Builder {
 // AddWindow adds all the collapsed hops of w, and the evidence behind them.
 func (b *Builder) AddWindow(w hop.Window, t collapse.Table, evidence collapse.Evidence) {
 	cell := int(w-b.span.Start) % b.span.cells()
+	if len(b.sum.Rows) == 0 { // Later windows have mostly the same rows.
+		room := len(t.Rows) + len(t.Rows)/4
+		b.sum.Rows, b.windows = make([]collapse.Row, 0, room), make([][Minute]hop.Count, 0, room)
+	}
 	var ids []collapse.PathID
 	for _, p := range t.Paths {
 		ids = append(ids, b.sum.Intern(p))
@@ -39,7 +43,7 @@ func (b *Builder) AddWindow(w hop.Window, t collapse.Table, evidence collapse.Ev
 		r := &t.Rows[i]
 		b.totals[cell].Count(t.Paths[r.Path].Hop(r.Caller), r.Flows)
 		n := b.sum.Row(ids[r.Path], r.Caller)
-		b.sum.Rows[n].Add(r.Total)
+		b.sum.Rows[n].Add(&r.Total)
 		if b.span.Length == Minute {
 			if n == len(b.windows) {
 				b.windows = append(b.windows, [Minute]hop.Count{})

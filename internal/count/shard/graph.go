@@ -93,8 +93,8 @@ func (s *linkSum) addDirect(lists []windowRows) (others []collapse.KeyRange) {
 				rows = rows[len(keys.Rows(rows)):]
 			}
 			for ; len(rows) > 0 && rows[0].Key <= keys.Last; rows = rows[1:] {
-				caller, total := rows[0].Key.Caller(), rows[0].In(lists[i].window)
-				s.add(newLink(caller.Service(), callee.Service(), &total, Relay.when(caller.Middlebox())))
+				caller := rows[0].Key.Caller()
+				s.link(caller.Service(), callee.Service(), Relay.when(caller.Middlebox())).add(rows[0].Count, lists[i].window)
 			}
 			lists[i].rows = rows
 			if len(rows) > 0 {
@@ -121,7 +121,7 @@ func (s *scratch) links(t collapse.Table) []Link {
 		row := &t.Rows[o.row]
 		relay := row.Caller.Middlebox()
 		marks := Relay.when(relay) | Unresolved.when(!relay && t.Paths[row.Path].Unresolved)
-		links[i] = newLink(row.Caller.Service(), hop.ServiceID(o.key), &row.Total, marks)
+		links[i] = Link{Callee: hop.ServiceID(o.key), Caller: row.Caller.Service(), Count: row.Count, Marks: marks, firstFailed: uint32(row.FirstFailed)}
 	}
 	return links
 }

@@ -18,14 +18,11 @@ type Link struct {
 	firstFailed uint32 // Every window fits, and a graph has up to a million links.
 }
 
-func newLink(caller, callee hop.ServiceID, t *hop.Total, marks Marks) Link {
-	return Link{Callee: callee, Caller: caller, Count: t.Count, Marks: marks, firstFailed: uint32(t.FirstFailed)}
-}
-
-func (l *Link) add(more *Link) {
-	// Subtracting one makes the zero of a link that never failed the greatest.
-	l.firstFailed = min(l.firstFailed-uint32(isZero(l.Failed)), more.firstFailed-uint32(isZero(more.Failed)))
-	l.Count, l.Open, l.Marks = l.Plus(more.Count), l.Open+more.Open, l.Marks|more.Marks
+// add adds a count, whose first failed flow is in the given window if it has any.
+func (l *Link) add(c hop.Count, firstFailed hop.Window) {
+	// Without failed flows a window counts as the greatest, and then is stored as zero.
+	l.firstFailed = min(l.firstFailed-uint32(isZero(l.Failed)), uint32(firstFailed)|-uint32(isZero(c.Failed)))
+	l.Count = l.Plus(c)
 	l.firstFailed += uint32(isZero(l.Failed))
 }
 
@@ -49,8 +46,7 @@ func LinksOf(edges []Edge) []Link {
 	for i := range edges {
 		e := &edges[i]
 		marks := Relay.when(e.Relay) | Unresolved.when(e.Unresolved) | Provisional.when(e.Provisional > 0) | Confirmed.when(e.Confirmed)
-		links[i] = newLink(e.Pair.Caller(), e.Pair.Callee(), &e.Total, marks)
-		links[i].Open = e.Open
+		links[i] = Link{e.Pair.Callee(), e.Pair.Caller(), e.Count, e.Open, marks, uint32(e.FirstFailed)}
 	}
 	return links
 }
@@ -87,17 +83,21 @@ func (s *linkSum) reset() {
 	clear(s.places)
 }
 
-func (s *linkSum) add(l Link) {
-	slot := int(l.Caller)<<1 | int(l.Marks&Relay)
+// link returns the link of the present callee and a caller, with the given marks added.
+func (s *linkSum) link(caller, callee hop.ServiceID, marks Marks) *Link {
+	slot := int(caller)<<1 | int(marks&Relay)
 	if slot >= len(s.places) {
 		s.places = append(s.places, make([]uint32, slot+1-len(s.places))...)
 	}
-	if at := int(s.places[slot]); at > s.first {
-		s.links[at-1].add(&l)
-		return
+	at := int(s.places[slot])
+	if at <= s.first {
+		s.links = append(s.links, Link{})
+		at = len(s.links)
+		s.places[slot] = uint32(at)
 	}
-	s.links = append(s.links, l)
-	s.places[slot] = uint32(len(s.links))
+	l := &s.links[at-1]
+	l.Callee, l.Caller, l.Marks = callee, caller, l.Marks|marks
+	return l
 }
 
 // A linkSource is a list, and marks to give each of its links.
@@ -117,12 +117,13 @@ func (s *linkSum) merge(sources []linkSource) {
 		for i := range sources {
 			links, marks := sources[i].links, sources[i].marks
 			for ; len(links) > 0 && links[0].Callee == callee; links = links[1:] {
-				l := links[0]
-				l.Marks |= marks
+				l := &links[0]
+				sum := s.link(l.Caller, callee, l.Marks|marks)
+				sum.add(l.Count, hop.Window(l.firstFailed))
+				sum.Open += l.Open
 				if sources[i].open {
-					l.Open = l.Flows
+					sum.Open += l.Flows
 				}
-				s.add(l)
 			}
 			if sources[i].links = links; len(links) > 0 {
 				next = min(next, links[0].Callee)

@@ -139,7 +139,7 @@ type Counts struct {
 
 // Add adds more to c, which may be zero.
 func (c *Counts) Add(more Counts) {
-	c.Total.Add(more.Total)
+	c.Total.Add(&more.Total)
 	c.Provisional += more.Provisional
 	c.Open += more.Open
 }

@@ -119,7 +119,7 @@ func appendLinks(dst []byte, links []Link) []byte {
 			columns[calleeColumn][i], callee = uint64(l.Callee-callee), l.Callee
 			columns[callerColumn][i], columns[marksColumn][i], columns[linkOpenColumn][i] = uint64(l.Caller), uint64(l.Marks), uint64(l.Open)
 			columns[firstFailedColumn][i] = uint64(newest-l.firstFailed) * min(uint64(l.Failed), 1)
-			putCount(columns[countColumns:], i, &l.Count)
+			(*hop.CountColumns)(columns[countColumns:]).Put(i, l.Count)
 		}
 	})
 }
@@ -132,7 +132,7 @@ func readLinks(r *packed.Reader) []Link {
 			if max(callee, columns[callerColumn][i]) >= hop.MaxServices {
 				r.Fail()
 			}
-			count := getCount(columns[countColumns:], i)
+			count := (*hop.CountColumns)(columns[countColumns:]).At(i)
 			links[i] = Link{
 				Callee: hop.ServiceID(callee), Caller: hop.ServiceID(columns[callerColumn][i]), Count: count,
 				Open: int64(columns[linkOpenColumn][i]), Marks: Marks(columns[marksColumn][i]),
@@ -145,7 +145,7 @@ func readLinks(r *packed.Reader) []Link {
 func appendPoints(dst []byte, points []hop.Count) []byte {
 	return packed.AppendTable(dst, points, hop.Measures, func(points []hop.Count, columns []packed.Column) {
 		for i := range points {
-			putCount(columns, i, &points[i])
+			(*hop.CountColumns)(columns).Put(i, points[i])
 		}
 	})
 }
@@ -153,20 +153,7 @@ func appendPoints(dst []byte, points []hop.Count) []byte {
 func readPoints(r *packed.Reader) []hop.Count {
 	return packed.ReadTable(r, nil, hop.Measures, func(points []hop.Count, columns []packed.Column) {
 		for i := range points {
-			points[i] = getCount(columns, i)
+			points[i] = (*hop.CountColumns)(columns).At(i)
 		}
 	})
-}
-
-func putCount(columns []packed.Column, row int, c *hop.Count) {
-	for m := range hop.Measures {
-		columns[m][row] = uint64(*c.Measure(m))
-	}
-}
-
-func getCount(columns []packed.Column, row int) (c hop.Count) {
-	for m := range hop.Measures {
-		*c.Measure(m) = int64(columns[m][row])
-	}
-	return c
 }
