@@ -106,11 +106,12 @@ func (m *merger) fillGaps(rows []hop.Row, zeros int) ([]hop.Row, int) {
 
 // seek returns the first place from at on whose key is not below k. A count's rows are
 // a few places apart, so it counts the lesser of the next eight keys, which takes no
-// branch to mispredict.
+// branch to mispredict. It looks at one key in each cache line, though the last would do:
+// with lines left out, the processor stops fetching ahead, and a correction takes twice as long.
 func seek(rows []hop.Row, at int, k hop.Key) int {
 	const near = 8
 	for ; at+near <= len(rows); at += near {
-		if r := (*[near]hop.Row)(rows[at:]); r[near-1].Key >= k {
+		if r := (*[near]hop.Row)(rows[at:]); max(r[1].Key, r[4].Key, r[near-1].Key) >= k {
 			return at + below(&r[0], k) + below(&r[1], k) + below(&r[2], k) + below(&r[3], k) + below(&r[4], k) + below(&r[5], k) + below(&r[6], k)
 		}
 	}
