@@ -6,19 +6,24 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/agent/internal/probe"
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 )
 
 const (
 	// flushTimeout bounds the last sending at exit. What is left stays in the spool.
 	flushTimeout = 10 * time.Second
-	// minSweep is the least at which timeouts, in whole seconds, can show activity.
-	minSweep = 3 * time.Second
+	minSweep     = time.Second
+	// batchDelay is short, as a call has already waited for its outcome and for the other probes.
+	batchDelay = 500 * time.Millisecond
+	// heapLimit makes the collector work harder before the process outgrows its manifest.
+	heapLimit = 80 << 20
 )
 
 type probeOptions struct {
@@ -26,7 +31,6 @@ type probeOptions struct {
 	probe.Config
 	node       string
 	spoolBytes int64
-	last       bool
 }
 
 func newProbeCommand() *cobra.Command {
@@ -34,14 +38,16 @@ func newProbeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "probe --dir DIR",
 		Short: "Send this Linux machine's connections",
-		Long: `Reports each connection that the kernel's conntrack sees, failed attempts included:
-once as it opens, and again while it carries packets. The source is the opener, and
-the destination is the one after NAT.
+		Long: `Reports each call once as it is made, marked if it failed, and again while its
+connection carries packets. The source is the opener, and the destination is the one
+after NAT. Probes agree through the cluster which of them reports a call that crosses
+machines.
 
-It needs CAP_NET_ADMIN, the machine's network namespace, and a firewall or NAT rule
-that uses conntrack. It changes no kernel setting; it logs those that would help.
+It needs CAP_NET_ADMIN and the machine's network namespace. While it runs it keeps
+nftables tables named leasemap, which copy packet headers to it and turn conntrack on.
+They alter no packet, and it changes no kernel setting.
 
-Flows wait in DIR while the cluster is away. Flows that it misses put a notice on
+Flows wait in DIR while the cluster is away. Calls that it misses put a notice on
 their windows.`,
 		Example: "  sudo leasemap-agent probe --dir /var/lib/leasemap-probe --to 127.0.0.1:7400",
 		Args:    cobra.NoArgs,
@@ -55,44 +61,50 @@ their windows.`,
 	flags.StringVar(&o.node, "node", host, "this machine's `NAME`, which goes into the default source name")
 	flags.StringVar(&o.Namespace, "netns", "", "watch the network namespace at this `PATH`, and not the probe's own")
 	flags.DurationVar(&o.Sweep, "sweep", probe.DefaultSweep, "how often a busy connection is reported again")
-	flags.IntVar(&o.Buffer, "buffer", probe.DefaultBuffer, "`BYTES` of events that the kernel may queue")
+	flags.IntVar(&o.Buffer, "buffer", probe.DefaultBuffer, "`BYTES` of packet headers that the kernel may queue")
 	flags.Int64Var(&o.spoolBytes, "spool", 1<<30, "`BYTES` of flows that may wait in DIR")
-	flags.BoolVar(&o.last, "last", false, "end the source on exit, so that windows don't wait for it to come back")
+	flags.Bool("last", false, "")
+	_ = flags.MarkDeprecated("last", "the probe always ends its source on exit")
 	return cmd
 }
 
-func (o *probeOptions) report(ctx context.Context, c *client.Client) error {
+func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error) {
 	if o.Sweep < minSweep || o.Buffer <= 0 {
-		return errors.New("--sweep must be at least 3s, and --buffer above 0")
+		return errors.New("--sweep must be at least 1s, and --buffer above 0")
 	}
-	o.Log = slog.Default()
-	spool := filepath.Join(o.dir, spoolDir)
-	_, err := os.Stat(spool)
-	restarted := err == nil
-	name, err := o.sourceName()
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(heapLimit)
+	}
+	o.Log, o.Scope = slog.Default(), o.scope
+	o.Source, err = o.sourceName()
 	if err != nil {
 		return err
 	}
+	watcher, err := probe.Open(o.Config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, watcher.Close()) }()
 	sender, err := c.NewProbe(client.ProbeConfig{
-		Source: name, Scope: o.scope, SpoolDir: spool, SpoolBytes: o.spoolBytes,
+		Source: o.Source, Scope: o.scope, WatchingSince: watcher.Since, BatchDelay: batchDelay,
+		SpoolDir: filepath.Join(o.dir, spoolDir), SpoolBytes: o.spoolBytes,
 		OnError: func(err error) { o.Log.Warn("sending flows", "reason", err) },
 	})
 	if err != nil {
 		return err
 	}
-	if restarted {
-		sender.Lost(1) // Nobody counted the connections that came and went meanwhile.
+	o.Log.Info("reporting calls", "source", o.Source)
+	board := func(ctx context.Context, r api.AnnounceRequest) (answer api.AnnounceResponse, err error) {
+		err = c.Post(ctx, api.AnnouncePath, r, &answer)
+		return answer, err
 	}
-	if err := probe.Run(ctx, o.Config, sender); err != nil {
+	if err := watcher.Run(ctx, sender, board); err != nil {
 		return errors.Join(err, sender.Stop())
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTimeout)
 	defer cancel()
-	if o.last {
-		return sender.Close(ctx)
+	if err := sender.Close(ctx); err != nil {
+		o.Log.Warn("the source has not ended; any flows stay in the spool until the next start", "reason", err)
 	}
-	if err := sender.Flush(ctx); err != nil {
-		o.Log.Warn("flows stay in the spool until the next start", "reason", err)
-	}
-	return sender.Stop()
+	return nil
 }

@@ -1,5 +1,9 @@
-// Package probe reports a Linux machine's connections, from the kernel's connection
-// tracking. It changes no kernel setting and no entry.
+// Package probe reports the calls that a Linux machine and its guests make.
+//
+// An nftables table of the probe's own copies a few packet headers to it (rules): those
+// that open a connection or answer an opening (attempts), and one from each end of a
+// connection in each sweep (repeats). The table alters no packet and decides no packet's
+// fate. Of the probes that see a call, only one reports it (peers).
 package probe
 
 import (
@@ -13,25 +17,32 @@ import (
 // Defaults for a Config.
 const (
 	DefaultSweep = 5 * time.Second
-	// DefaultBuffer holds about 50,000 events: the kernel doubles it, and charges
-	// about 1.3 KB for each.
+	// DefaultBuffer holds about 200,000 packets' headers: the kernel doubles it, and
+	// charges about 300 bytes for each while they come thick.
 	DefaultBuffer = 32 << 20
 )
 
 // Config describes a probe.
 type Config struct {
+	// Source is the probe's name in the cluster, and Scope places its addresses.
+	Source string
+	Scope  api.Scope
 	// Namespace is the path of a network namespace to watch instead of this one.
 	Namespace string
-	// Sweep is the time between looks at which long connections carry packets.
+	// Sweep is the least time between two reports of a connection that carries packets.
 	Sweep time.Duration
-	// Buffer is how many bytes of events the kernel may queue before it drops them.
+	// Buffer is how many bytes of headers the kernel may queue before it drops them.
 	Buffer int
 	Log    *slog.Logger
 }
 
-// A Sink takes what a probe sees, as a client.Probe does. It is used concurrently.
+// A Sink takes what a probe sees, as a client.Probe does.
 type Sink interface {
 	Add(ctx context.Context, flows ...api.Flow) error
 	Advance(time.Time)
 	Lost(flows uint64)
+	SetBlind(reason string) error
 }
+
+// A Board takes a request to api.AnnouncePath.
+type Board func(context.Context, api.AnnounceRequest) (api.AnnounceResponse, error)

@@ -5,134 +5,245 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
-	"github.com/ti-mo/conntrack"
-	"golang.org/x/sync/errgroup"
+	"github.com/google/nftables"
 
 	"github.com/leasemap/leasemap/agent/internal/netns"
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
 const (
-	// pollEvery is how often the queue of events is emptied, and so about how late a
+	// pollEvery is how often the queue of packets is emptied, and so about how late a
 	// flow's time is where the kernel gives none.
 	pollEvery = 10 * time.Millisecond
-	// progressMargin allows for an event that the kernel has stamped but not yet queued.
-	progressMargin = time.Second
+	// reportEvery is the time between looks at the calls that wait, unless reportAfter
+	// packets come sooner.
+	reportEvery = 100 * time.Millisecond
+	reportAfter = maxWaiting / 4
+	checkEvery  = time.Second
+	// progressMargin allows for a packet that the kernel has stamped but not yet queued.
+	progressMargin = maxDoubt
+	// finishWithin is how long a probe that is stopping follows the attempts that are under way.
+	finishWithin = handshakeWait + 2*time.Second
 )
 
-type probe struct {
+// A Probe watches a machine.
+type Probe struct {
 	Config
-	sink   Sink
-	events *events
-	table  *conntrack.Conn
-	// swept is the earliest time, in Unix nanoseconds, that a sweep may yet report.
-	swept atomic.Int64
+	// Since is when it began to watch.
+	Since time.Time
+
+	log     *packetLog
+	rules   *rules
+	tracker *tracker
+	survey  *survey
+	closers []func() error
+
+	// These are Run's own.
+	batch    batch
+	account  account
+	found    findings
+	attempts *attempts
+	repeats  *repeats
+	flows    []api.Flow
+	blind    string
+	// until is when it stopped watching, or zero.
+	until time.Time
+
+	mu    sync.Mutex
+	peers *peers
 }
 
-// Run reports connections to sink until ctx ends.
-func Run(ctx context.Context, cfg Config, sink Sink) error {
-	p := &probe{Config: cfg, sink: sink}
-	if err := netns.Do(cfg.Namespace, p.open); errors.Is(err, os.ErrPermission) {
-		return fmt.Errorf("%w; the probe needs CAP_NET_ADMIN, and with --netns also CAP_SYS_ADMIN", err)
-	} else if err != nil {
-		return err
+// Open starts to watch. Packets wait in the kernel until Run reads them. The caller
+// must call Close.
+func Open(cfg Config) (*Probe, error) {
+	p := &Probe{Config: cfg}
+	err := netns.Do(cfg.Namespace, p.open)
+	if errors.Is(err, os.ErrPermission) {
+		err = fmt.Errorf("%w; the probe needs CAP_NET_ADMIN, with --netns also CAP_SYS_ADMIN, and no other probe on the machine", err)
 	}
-	defer p.events.close()
-	defer p.table.Close()
-	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return p.reportOpenings(running) })
-	group.Go(func() error { return p.reportBusy(running) })
-	if err := group.Wait(); ctx.Err() == nil {
-		return err
+	if err != nil {
+		return nil, errors.Join(err, p.Close())
 	}
-	return nil
+	return p, nil
 }
 
-func (p *probe) open() error {
-	if err := p.checkSettings(); err != nil {
-		return err
-	}
+func (p *Probe) open() error {
 	var err error
-	if p.events, err = listen(p.Buffer); err != nil {
-		return fmt.Errorf("listen to conntrack: %w", err)
+	// Only one process can have the group, so the rules that are replaced below are not in use.
+	p.log, err = listen(p.Buffer)
+	if err != nil {
+		return fmt.Errorf("listen to NFLOG group %d: %w", logGroup, err)
 	}
-	if p.table, err = conntrack.Dial(nil); err != nil {
-		p.events.close()
+	p.closers = append(p.closers, p.log.conn.Close)
+	p.tracker, err = openTracker()
+	if err != nil {
 		return fmt.Errorf("connect to conntrack: %w", err)
 	}
+	p.closers = append(p.closers, p.tracker.close)
+	p.survey, err = openSurvey()
+	if err != nil {
+		return fmt.Errorf("connect to the routing table: %w", err)
+	}
+	p.closers = append(p.closers, p.survey.close)
+	m, err := p.survey.read()
+	if err != nil {
+		return fmt.Errorf("read this machine's routes: %w", err)
+	}
+	conn, err := nftables.New(nftables.AsLasting())
+	if err != nil {
+		return fmt.Errorf("connect to nftables: %w", err)
+	}
+	p.closers = append(p.closers, conn.CloseLasting)
+	p.rules = &rules{conn: conn, sweep: p.Sweep}
+	if err := p.rules.install(readSettings().allowTracking(true)); err != nil {
+		return fmt.Errorf("install the probe's nftables rules, which need the modules nf_tables, nft_ct, nft_log and nfnetlink_log: %w", err)
+	}
+	p.closers = append(p.closers, p.rules.remove)
+
+	p.Since = time.Now().Round(0)
+	p.attempts, p.repeats = newAttempts(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep)
+	p.peers = newPeers(p.Config, m, p.tracker.lookUp, p.Since)
 	return nil
 }
 
-func (p *probe) checkSettings() error {
-	setting := func(name string) string {
-		value, _ := os.ReadFile("/proc/sys/net/netfilter/nf_conntrack_" + name)
-		return strings.TrimSpace(string(value))
+// Close removes the probe's rules.
+func (p *Probe) Close() error {
+	var errs []error
+	for _, closer := range slices.Backward(p.closers) {
+		errs = append(errs, closer())
 	}
-	switch setting("events") {
-	case "":
-		return errors.New("this kernel has no conntrack events; try: modprobe nf_conntrack_netlink")
-	case "0":
-		return errors.New("conntrack events are off; turn them on with: sysctl net.netfilter.nf_conntrack_events=1")
-	}
-	if setting("acct") != "1" {
-		p.Log.Warn("a long UDP exchange is reported only as it starts; to fix: sysctl net.netfilter.nf_conntrack_acct=1")
-	}
-	if setting("timestamp") != "1" {
-		p.Log.Warn("flows get the time at which they are read; for exact times (Linux 6.14 and later): sysctl net.netfilter.nf_conntrack_timestamp=1")
-	}
-	return nil
+	return errors.Join(errs...)
 }
 
-// reportOpenings reports each new connection, and states the probe's progress.
-func (p *probe) reportOpenings(ctx context.Context) error {
-	for {
-		flows, lost, err := p.events.read()
-		if err != nil {
-			return fmt.Errorf("read conntrack events: %w", err)
-		}
-		if lost > 0 {
-			p.sink.Lost(lost)
-		}
-		if err := p.sink.Add(ctx, flows...); err != nil {
-			return err
-		}
-		p.sink.Advance(time.Unix(0, min(p.events.emptied.UnixNano(), p.swept.Load())).Add(-progressMargin))
-		gap := pollEvery - time.Since(p.events.emptied)
-		if !wait.For(ctx, gap) {
-			return nil
-		}
-	}
-}
+// Run reports calls to sink until ctx ends, and then those that were under way.
+func (p *Probe) Run(ctx context.Context, sink Sink, board Board) error {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	defer stop()
+	// A full spool must not keep the probe from stopping.
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishWithin+time.Second, stop) })()
+	helpers.Go(func() { p.keepAnnouncing(running, board) })
+	helpers.Go(func() { p.keepSurveying(running) })
 
-// reportBusy reports again the connections that carried packets since the last sweep.
-func (p *probe) reportBusy(ctx context.Context) error {
-	var last sweep
-	for first := true; first || wait.For(ctx, p.Sweep); first = false {
-		began := time.Now()
-		entries, err := p.table.Dump(nil)
-		if err != nil {
-			return fmt.Errorf("read the conntrack table: %w", err)
+	var checked time.Time
+	for done := false; !done; {
+		if ctx.Err() != nil && p.until.IsZero() {
+			p.stopWatching()
 		}
-		next := sweep{began: began, ended: time.Now()}
-		if first {
-			p.Log.Info("reporting connections", "tracked", len(entries))
-			if len(entries) == 0 {
-				p.Log.Warn("conntrack is empty; the kernel tracks connections only while a firewall or NAT rule uses it")
+		if time.Since(checked) >= checkEvery {
+			checked = time.Now()
+			if err := p.check(sink); err != nil {
+				return err
 			}
 		}
-		flows, undirected := next.compare(last, entries)
-		if undirected > 0 {
-			p.sink.Lost(undirected)
+		if err := p.readAWhile(running); err != nil {
+			return fmt.Errorf("read packets: %w", err)
 		}
-		if err := p.sink.Add(ctx, flows...); err != nil {
+		var err error
+		done, err = p.report(running, sink)
+		if err != nil {
 			return err
 		}
-		last = next
-		p.swept.Store(last.ended.UnixNano())
 	}
 	return nil
+}
+
+func (p *Probe) stopWatching() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.until = time.Now().Round(0)
+	p.peers.stop(p.until)
+}
+
+// readAWhile takes packets until it is time to report.
+func (p *Probe) readAWhile(ctx context.Context) error {
+	for began, taken := time.Now(), 0; time.Since(began) < reportEvery && taken < reportAfter; taken += len(p.batch.packets) {
+		if err := p.read(); err != nil {
+			return err
+		}
+		if p.batch.emptied {
+			wait.For(ctx, pollEvery)
+		}
+	}
+	return nil
+}
+
+func (p *Probe) read() error {
+	var before count
+	owed := p.account.owed
+	if owed {
+		before, _ = p.rules.count() // The next check deals with a failure.
+	}
+	if err := p.log.read(&p.batch); err != nil {
+		return err
+	}
+	p.account.read += p.batch.counted
+	if p.batch.dropped {
+		p.account.owed, p.attempts.doubtBefore = true, time.Now()
+	} else if owed && p.batch.emptied {
+		p.found.lost += p.account.settle(before)
+	}
+	for i := range p.batch.packets {
+		switch packet := &p.batch.packets[i]; packet.kind {
+		case opening:
+			p.attempts.open(packet)
+		case translated:
+			p.attempts.translate(packet)
+		case answer:
+			p.attempts.answer(packet)
+		case fromOpener:
+			p.repeats.fromOpener(packet)
+		case fromCallee:
+			p.repeats.fromCallee(packet)
+		}
+	}
+	return nil
+}
+
+// report passes on what has been concluded, and then states the probe's progress.
+// It returns true once the probe has stopped watching, and has nothing more to say.
+func (p *Probe) report(ctx context.Context, sink Sink) (done bool, err error) {
+	now, stopping := time.Now(), !p.until.IsZero()
+	overdue := stopping && now.Sub(p.until) > finishWithin
+	complete := earlier(p.log.through.Add(-progressMargin), p.attempts.expire(p.log.through))
+	if unpaired := p.repeats.expire(p.log.through); !stopping {
+		complete = earlier(complete, unpaired)
+	}
+
+	p.mu.Lock()
+	for _, c := range p.found.calls {
+		if at := c.time(); !at.Before(p.Since) && (!stopping || at.Before(p.until)) {
+			p.peers.hold(c, now)
+		}
+	}
+	flows, lost, released := p.peers.release(p.flows[:0], now, overdue)
+	complete = earlier(complete, released)
+	p.peers.forget(complete, now)
+	posted := p.peers.posted == p.peers.version
+	p.mu.Unlock()
+
+	lost += p.found.lost
+	if overdue && complete.Before(p.until) {
+		lost++ // It leaves packets unread.
+	}
+	p.flows, p.found = flows, findings{calls: p.found.calls[:0]}
+	if lost > 0 {
+		sink.Lost(lost)
+	}
+	if err := sink.Add(ctx, flows...); err != nil {
+		return false, err
+	}
+	if stopping {
+		complete = earlier(complete, p.until)
+	}
+	if !p.account.owed && complete.After(p.Since) {
+		sink.Advance(complete)
+	}
+	return overdue || stopping && posted && complete.Equal(p.until), nil
 }

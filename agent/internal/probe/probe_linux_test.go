@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -32,6 +34,7 @@ type tally struct {
 	lost     uint64
 	progress time.Time
 	newest   time.Time
+	blind    string
 }
 
 func (s *tally) Add(_ context.Context, flows ...api.Flow) error {
@@ -46,7 +49,11 @@ func (s *tally) Add(_ context.Context, flows ...api.Flow) error {
 		if f.Time.After(s.newest) {
 			s.newest = f.Time
 		}
-		s.flows[f.Src.Addr().String()+" -> "+f.Dst.String()]++
+		name := f.Src.Addr().String() + " -> " + f.Dst.String()
+		if f.Failed {
+			name += " failed"
+		}
+		s.flows[name]++
 	}
 	return nil
 }
@@ -61,6 +68,23 @@ func (s *tally) Lost(flows uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lost += flows
+}
+
+func (s *tally) SetBlind(reason string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.blind = reason
+	return api.CheckBlind(reason)
+}
+
+// awaitBlind waits until the probe gives a reason with these words or, for "", none.
+func (s *tally) awaitBlind(words string) {
+	s.t.Helper()
+	rig.Eventually(s.t, func() error {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return rig.Unless(strings.Contains(s.blind, words) && (words == "") == (s.blind == ""), "the probe says %q, want %q", s.blind, words)
+	})
 }
 
 // take waits for the progress to pass the present, and returns what is new.
@@ -85,13 +109,29 @@ func (s *tally) want(want map[string]int) {
 	}
 }
 
-func watch(t *testing.T, router *rig.Machine, buffer int) *tally {
+// sweep is short, and yet longer than a short connection lasts on a busy machine.
+const sweep = 3 * time.Second
+
+func configFor(m *rig.Machine, buffer int) Config {
+	return Config{Source: m.Path, Namespace: m.Path, Sweep: sweep, Buffer: buffer, Log: slog.New(slog.DiscardHandler)}
+}
+
+// alone returns the board of a cluster that has no other probe.
+func alone() Board {
+	var version uint64
+	return func(_ context.Context, r api.AnnounceRequest) (api.AnnounceResponse, error) {
+		version = cmp.Or(r.Version, version)
+		return api.AnnounceResponse{Version: version}, nil
+	}
+}
+
+func watch(t *testing.T, m *rig.Machine, buffer int) *tally {
 	s := &tally{t: t, flows: map[string]int{}}
+	p, err := Open(configFor(m, buffer))
+	rig.Check(t, err)
 	done := make(chan error, 1)
-	go func() {
-		done <- Run(t.Context(), Config{Namespace: router.Path, Sweep: 3 * time.Second, Buffer: buffer, Log: slog.New(slog.DiscardHandler)}, s)
-	}()
-	t.Cleanup(func() { rig.Check(t, <-done) })
+	go func() { done <- p.Run(t.Context(), s, alone()) }()
+	t.Cleanup(func() { rig.Check(t, errors.Join(<-done, p.Close())) })
 	s.take()
 	return s
 }
@@ -104,7 +144,7 @@ func pair(t *testing.T) (router, caller *rig.Machine) {
 	return router, router.Guest("10.0.0.7")
 }
 
-const call = "10.0.0.7 -> 10.0.0.9:8080"
+const toCheckout = "10.0.0.7 -> 10.0.0.9:8080"
 
 func dial(t *testing.T, from *rig.Machine) net.Conn {
 	conn, err := from.Dial("10.0.0.9:8080")
@@ -124,22 +164,89 @@ func TestOpenerBeforeNATCallsDestinationAfterNAT(t *testing.T) {
 	hidden.Call("10.96.0.1:80", 1)
 	six.Call("[fd00::9]:8080", 1)
 	router.Call("127.0.0.1:8080", 1)
-	s.want(map[string]int{call: 5, "10.0.0.3 -> 10.0.0.9:8080": 1, "fd00::7 -> [fd00::9]:8080": 1})
+	s.want(map[string]int{toCheckout: 5, "10.0.0.3 -> 10.0.0.9:8080": 1, "fd00::7 -> [fd00::9]:8080": 1})
 }
 
-func TestFailedAttemptsCount(t *testing.T) {
+// fail makes an attempt that must end with one of the errors. A SYN is sent twice or more.
+func fail(t *testing.T, from *rig.Machine, to string, want ...error) {
+	t.Helper()
+	from.Set("ipv4/tcp_syn_retries", "1")
+	if _, err := from.Dial(to); !slices.ContainsFunc(want, func(e error) bool { return errors.Is(err, e) }) {
+		t.Fatalf("calling %s gave %v, want %v", to, err, want)
+	}
+}
+
+func TestOnlyRefusedAndUnansweredAttemptsFail(t *testing.T) {
 	router, caller := pair(t)
-	silent := router.Guest("10.0.0.8")
+	silent, six := router.Guest("10.0.0.8"), router.Guest("fd00::7")
 	silent.Run("ip route delete default")
+	router.Guest("fd00::9")
 	s := watch(t, router, DefaultBuffer)
-	if _, err := caller.Dial("10.0.0.9:81"); !errors.Is(err, syscall.ECONNREFUSED) {
-		t.Fatalf("a closed port gave %v", err)
+	fail(t, caller, "10.0.0.9:81", syscall.ECONNREFUSED)
+	fail(t, six, "[fd00::9]:81", syscall.ECONNREFUSED)
+	fail(t, caller, "10.0.0.8:80", syscall.ETIMEDOUT)
+	caller.Call("10.0.0.9:8080", 1)
+	s.want(map[string]int{toCheckout: 1, "10.0.0.7 -> 10.0.0.9:81 failed": 1, "fd00::7 -> [fd00::9]:81 failed": 1, "10.0.0.7 -> 10.0.0.8:80 failed": 1})
+}
+
+func TestAttemptsThatThisMachinesFirewallStopsFail(t *testing.T) {
+	router, caller := pair(t)
+	router.Guest("10.0.0.8")
+	// The first two are how kube-proxy rejects calls to a Service with no ready pods.
+	router.Nft(`table inet firewall {
+		chain services { ip daddr 10.96.0.2 reject; }
+		chain forward { type filter hook forward priority -110; jump services; tcp dport 81 reject with tcp reset; tcp dport 8080 drop; }
+		chain output { type filter hook output priority -110; jump services; }
+	}`)
+	router.Run("ip route add 10.96.0.0/12 via 10.0.0.8")
+	s := watch(t, router, DefaultBuffer)
+	fail(t, caller, "10.96.0.2:80", syscall.ECONNREFUSED)
+	fail(t, router, "10.96.0.2:80", syscall.ECONNREFUSED)
+	caller.Datagram("10.96.0.2:53")
+	fail(t, caller, "10.0.0.9:81", syscall.ECONNREFUSED)
+	fail(t, caller, "10.96.0.1:80", syscall.ETIMEDOUT)
+	s.want(map[string]int{
+		"10.0.0.7 -> 10.96.0.2:80 failed": 1, "10.0.0.254 -> 10.96.0.2:80 failed": 1, "10.0.0.7 -> 10.96.0.2:53 failed": 1,
+		"10.0.0.7 -> 10.0.0.9:81 failed": 1, toCheckout + " failed": 1,
+	})
+}
+
+func TestHandshakeHasThreeSeconds(t *testing.T) {
+	for held, want := range map[time.Duration]string{500 * time.Millisecond: toCheckout, 3500 * time.Millisecond: toCheckout + " failed"} {
+		t.Run(fmt.Sprint("dropped for ", held), func(t *testing.T) {
+			router, caller := pair(t)
+			s := watch(t, router, DefaultBuffer)
+			router.Nft(fmt.Sprintf(`table ip firewall {
+				set first { type ipv4_addr; flags dynamic, timeout; }
+				set ever { type ipv4_addr; flags dynamic; }
+				chain forward {
+					type filter hook forward priority 0;
+					tcp dport 8080 ip saddr != @ever add @first { ip saddr timeout %dms } add @ever { ip saddr };
+					ip saddr @first drop;
+				}
+			}`, held.Milliseconds()))
+			dial(t, caller)
+			if flows, lost := s.take(); flows[want] != 1 || lost > 0 || len(flows) > 1 {
+				t.Errorf("got %v and %d lost, want one %s", flows, lost, want)
+			}
+		})
 	}
-	caller.Set("ipv4/tcp_syn_retries", "1")
-	if _, err := caller.Dial("10.0.0.8:80"); !errors.Is(err, syscall.ETIMEDOUT) {
-		t.Fatalf("a silent machine gave %v", err)
-	}
-	s.want(map[string]int{"10.0.0.7 -> 10.0.0.9:81": 1, "10.0.0.7 -> 10.0.0.8:80": 1})
+}
+
+func TestDatagramFailsOnlyIfRefused(t *testing.T) {
+	router, caller := pair(t)
+	router.Guest("10.0.0.8").Sink("10.0.0.8:53")
+	router.Nft(`table ip dns { chain before { type nat hook prerouting priority -100; ip daddr 10.96.0.10 dnat to 10.0.0.8; }; }`)
+	s := watch(t, router, DefaultBuffer)
+	stream := caller.Datagram("10.96.0.10:53")
+	_, err := stream.Write([]byte{2})
+	rig.Check(t, err)
+	caller.Datagram("10.96.0.10:54")
+	s.want(map[string]int{"10.0.0.7 -> 10.0.0.8:53": 1, "10.0.0.7 -> 10.0.0.8:54 failed": 1})
+	time.Sleep(sweep)
+	_, err = stream.Write([]byte{3})
+	rig.Check(t, err)
+	s.want(map[string]int{"10.0.0.7 -> 10.0.0.8:53": 1})
 }
 
 func TestLongConnectionCountsOnlyWhileBusy(t *testing.T) {
@@ -151,7 +258,8 @@ func TestLongConnectionCountsOnlyWhileBusy(t *testing.T) {
 			s := watch(t, router, DefaultBuffer)
 			s.want(map[string]int{})
 			rig.Echo(t, conn)
-			s.want(map[string]int{call: 1})
+			s.want(map[string]int{toCheckout: 1})
+			time.Sleep(sweep)
 			s.want(map[string]int{})
 			conn.Close()
 			s.want(map[string]int{})
@@ -174,6 +282,7 @@ func TestConnectionJoinedMidwayIsNotGivenADirection(t *testing.T) {
 	s := watch(t, router, DefaultBuffer)
 	rig.Echo(t, conn)
 	s.want(map[string]int{})
+	time.Sleep(sweep)
 	rig.Echo(t, conn)
 	if flows, lost := s.take(); len(flows) > 0 || lost != 1 {
 		t.Errorf("got %v and %d lost, want just 1 lost", flows, lost)
@@ -186,30 +295,31 @@ func TestEveryEventThatTheKernelDropsIsCounted(t *testing.T) {
 	s.stall.Lock()
 	caller.Call("10.0.0.9:8080", 200)
 	s.stall.Unlock()
-	if flows, lost := s.take(); lost == 0 || flows[call]+int(lost) != 200 {
+	if flows, lost := s.take(); lost == 0 || flows[toCheckout]+int(lost) != 200 {
 		t.Errorf("got %v and %d lost, of 200", flows, lost)
 	}
 	caller.Call("10.0.0.9:8080", 1)
-	s.want(map[string]int{call: 1})
+	s.want(map[string]int{toCheckout: 1})
 }
 
-// callDuringStall makes three calls whose events wait in the kernel's queue, and
+// callDuringStall makes three calls whose packets wait in the kernel's queue, and
 // returns a time by which they had been made.
-func (s *tally) callDuringStall(caller *rig.Machine) (made time.Time) {
+func (s *tally) callDuringStall(caller *rig.Machine, to string) (made time.Time) {
 	s.stall.Lock()
 	defer s.stall.Unlock()
 	time.Sleep(maxDoubt) // The reader runs into the stall.
-	caller.Call("10.0.0.9:8080", 3)
+	caller.Call(to, 3)
 	made = time.Now()
 	time.Sleep(maxDoubt)
 	return made
 }
 
+// The kernel stamps none of the packets that a machine sends to itself.
 func TestEventThatWaitedIsNotGivenALaterTime(t *testing.T) {
-	router, caller := pair(t)
-	router.Set("netfilter/nf_conntrack_timestamp", "0")
+	router, _ := pair(t)
+	router.Serve("10.0.0.254:8080")
 	s := watch(t, router, DefaultBuffer)
-	s.callDuringStall(caller)
+	s.callDuringStall(router, "10.0.0.254:8080")
 	if flows, lost := s.take(); len(flows) > 0 || lost != 3 {
 		t.Errorf("got %v and %d lost, want just 3 lost", flows, lost)
 	}
@@ -219,24 +329,123 @@ func TestEventThatWaitedKeepsTheKernelsTime(t *testing.T) {
 	var major, minor int
 	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
 	if _, err := fmt.Sscanf(string(release), "%d.%d", &major, &minor); err != nil || major*100+minor < 614 {
-		t.Skip("events carry a time only from Linux 6.14 on")
+		t.Skip("an older kernel may not stamp the packets that it logs")
 	}
 	router, caller := pair(t)
-	router.Set("netfilter/nf_conntrack_timestamp", "1")
 	s := watch(t, router, DefaultBuffer)
-	made := s.callDuringStall(caller)
-	s.want(map[string]int{call: 3})
+	made := s.callDuringStall(caller, "10.0.0.9:8080")
+	s.want(map[string]int{toCheckout: 3})
 	if s.newest.After(made) {
 		t.Errorf("a call made by %v has the time %v", made, s.newest)
 	}
 }
 
-func TestProbeNamesTheSettingThatItNeeds(t *testing.T) {
-	router := rig.NewRouter(t)
-	router.Set("netfilter/nf_conntrack_events", "0")
-	for range 2 { // The first run must leave it as it was.
-		if err := Run(t.Context(), Config{Namespace: router.Path}, nil); err == nil || !strings.Contains(err.Error(), "nf_conntrack_events=1") {
-			t.Fatalf("got %v", err)
+func TestPacketsOfOneEndDoNotCountForTheOthersNextTenant(t *testing.T) {
+	for _, gone := range []string{"opener", "callee"} {
+		for _, firewall := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s gone, firewall %v", gone, firewall), func(t *testing.T) {
+				t.Parallel()
+				router := rig.NewRouter(t)
+				cart, db := router.Guest("10.0.0.7"), router.Guest("10.0.0.9")
+				db.ServeWithKeepalives("10.0.0.9:8080")
+				conn := dial(t, cart)
+				vanished, address := cart, "10.0.0.7"
+				if gone == "callee" {
+					vanished, address = db, "10.0.0.9"
+				}
+				vanished.Unplug()
+				s := watch(t, router, DefaultBuffer)
+				next := router.Guest(address)
+				if firewall {
+					next.Nft(dropAll)
+				}
+				_, err := conn.Write([]byte{1})
+				rig.Check(t, err)
+				time.Sleep(2 * sweep)
+				s.want(map[string]int{})
+			})
 		}
+	}
+}
+
+const dropAll = `table inet firewall { chain input { type filter hook input priority 0; policy drop; }; }`
+
+func TestMachineWithNoRulesAndNoEventsIsSeen(t *testing.T) {
+	t.Parallel()
+	m := rig.NewMachine(t)
+	m.Set("netfilter/nf_conntrack_events", "0")
+	m.Guest("10.0.0.9").Serve("10.0.0.9:8080")
+	caller := m.Guest("10.0.0.7")
+	s := watch(t, m, DefaultBuffer)
+	conn := dial(t, caller)
+	time.Sleep(sweep + time.Second)
+	rig.Echo(t, conn)
+	s.want(map[string]int{toCheckout: 2})
+	s.awaitBlind("")
+}
+
+func TestBridgeThatSkipsConntrackIsSeenInPartAndNamed(t *testing.T) {
+	t.Parallel()
+	m := rig.NewMachine(t)
+	m.Set("bridge/bridge-nf-call-iptables", "0")
+	bridge := m.Bridge("10.0.0.1/24")
+	bridge.Join("10.0.0.9").Serve("10.0.0.9:8080")
+	caller := bridge.Join("10.0.0.7")
+	s := watch(t, m, DefaultBuffer)
+	callBoth := func() {
+		t.Helper()
+		caller.Call("10.0.0.9:8080", 2)
+		fail(t, caller, "10.0.0.9:81", syscall.ECONNREFUSED)
+		s.want(map[string]int{toCheckout: 2, "10.0.0.7 -> 10.0.0.9:81 failed": 1})
+	}
+	callBoth()
+	s.awaitBlind("bridge-nf-call-iptables=1")
+	m.Set("bridge/bridge-nf-call-iptables", "1")
+	s.awaitBlind("")
+	callBoth()
+}
+
+func TestRulesComeBackAfterAFirewallReload(t *testing.T) {
+	router, caller := pair(t)
+	s := watch(t, router, DefaultBuffer)
+	router.Nft("flush ruleset")
+	rig.Eventually(t, func() error {
+		_, lost := s.take()
+		return rig.Unless(lost > 0, "the time with no rules has no notice")
+	})
+	caller.Call("10.0.0.9:8080", 1)
+	s.want(map[string]int{toCheckout: 1})
+}
+
+func TestProbeHasItsMachineToItselfAndLeavesItAsItWas(t *testing.T) {
+	t.Parallel()
+	router := rig.NewRouter(t)
+	before := router.Nft("list ruleset")
+	p, err := Open(configFor(router, DefaultBuffer))
+	rig.Check(t, err)
+	during := router.Nft("list ruleset")
+	if _, err := Open(configFor(router, DefaultBuffer)); err == nil || !strings.Contains(err.Error(), "no other probe") || router.Nft("list ruleset") != during {
+		t.Errorf("a second probe gave %v, or changed the first one's rules", err)
+	}
+	rig.Check(t, p.Close())
+	if after := router.Nft("list ruleset"); after != before || during == before {
+		t.Errorf("the rules were\n%s\nand then\n%s\nand now are\n%s", before, during, after)
+	}
+}
+
+func TestStoppingProbeFollowsTheAttemptsUnderWay(t *testing.T) {
+	router, caller := pair(t)
+	router.Guest("10.0.0.8").Nft(dropAll)
+	p, err := Open(configFor(router, DefaultBuffer))
+	rig.Check(t, err)
+	defer p.Close()
+	caller.Call("10.0.0.9:8080", 1)
+	fail(t, caller, "10.0.0.8:80", syscall.ETIMEDOUT)
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	s, now := &tally{t: t, flows: map[string]int{}}, time.Now()
+	rig.Check(t, p.Run(stopped, s, alone()))
+	if want := (map[string]int{toCheckout: 1, "10.0.0.7 -> 10.0.0.8:80 failed": 1}); !maps.Equal(s.flows, want) || s.lost > 0 || s.progress.Before(now) {
+		t.Errorf("got %v, %d lost and progress %v", s.flows, s.lost, s.progress)
 	}
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/agent/internal/netns"
 )
@@ -21,51 +23,92 @@ type Machine struct {
 	Path string
 }
 
-func newMachine(t *testing.T) *Machine {
+// NewMachine returns a machine with no link and no rule, and the kernel's default settings,
+// but that it forwards.
+func NewMachine(t *testing.T) *Machine {
 	t.Helper()
+	if os.Geteuid() != 0 {
+		Unsupported(t, "this test needs root, to make network namespaces")
+	}
+	Need(t, "ip", "nft")
 	name := "leasemap-" + rand.Text()[:6]
 	if out, err := exec.Command("ip", "netns", "add", name).CombinedOutput(); err != nil {
 		Unsupported(t, fmt.Sprintf("can't make a network namespace: %s", out))
 	}
 	t.Cleanup(func() { Run(t, "ip", "netns", "delete", name) })
-	return &Machine{t, name, "/run/netns/" + name}
+	m := &Machine{t, name, "/run/netns/" + name}
+	m.Set("ipv4/ip_forward", "1")
+	m.Set("ipv6/conf/all/forwarding", "1")
+	m.Set("ipv6/conf/default/accept_dad", "0")
+	m.Run("ip link set lo up")
+	return m
 }
 
 // NewRouter returns a machine that forwards between its guests, and tracks their
 // connections. It sends 10.96.0.1:80 to 10.0.0.9:8080, and hides 10.0.0.3 behind itself.
 func NewRouter(t *testing.T) *Machine {
 	t.Helper()
-	if os.Geteuid() != 0 {
-		Unsupported(t, "this test needs root, to make network namespaces")
-	}
-	Need(t, "ip", "nft")
-	r := newMachine(t)
-	if out, err := r.command("nft", `
+	r := NewMachine(t)
+	r.Nft(`
 		table inet test {
 			chain forward { type filter hook forward priority 0; ct state new counter; }
 			chain before { type nat hook prerouting priority -100; ip daddr 10.96.0.1 tcp dport 80 dnat ip to 10.0.0.9:8080; }
 			chain after { type nat hook postrouting priority 100; ip saddr 10.0.0.3 masquerade; }
-		}`).CombinedOutput(); err != nil {
-		Unsupported(t, fmt.Sprintf("this kernel can't track connections: %s", out))
-	}
-	r.Set("ipv4/ip_forward", "1")
-	r.Set("ipv6/conf/all/forwarding", "1")
-	r.Set("ipv6/conf/default/accept_dad", "0")
-	r.Run("ip link set lo up")
+		}`)
 	return r
+}
+
+// Nft runs an nftables script on the machine, and returns what it printed.
+func (m *Machine) Nft(script string) string {
+	m.t.Helper()
+	out, err := m.command("nft", script).CombinedOutput()
+	if err != nil {
+		Unsupported(m.t, fmt.Sprintf("this kernel refuses the test's rules: %s", out))
+	}
+	return string(out)
+}
+
+// A Bridge is a machine's br0.
+type Bridge struct {
+	machine *Machine
+	// address is the machine's own on the bridge, with the length of the bridge's range.
+	address netip.Prefix
+}
+
+// Bridge gives the machine a bridge with an address, such as 10.244.1.1/24.
+func (m *Machine) Bridge(address string) Bridge {
+	m.t.Helper()
+	// Without an address of its own, a bridge would change it as ports come and go.
+	m.Run("ip link add br0 address 02:00:00:00:00:01 up type bridge")
+	m.Run("ip address add " + address + " dev br0")
+	return Bridge{m, netip.MustParsePrefix(address)}
+}
+
+// Join returns a new machine that has an address on the bridge, and the bridge for its gateway.
+func (b Bridge) Join(address string) *Machine {
+	b.machine.t.Helper()
+	g := b.machine.plug()
+	b.machine.Run("ip link set " + g.name + " master br0")
+	g.Run(fmt.Sprintf("ip address add %s/%d dev eth0", address, b.address.Bits()))
+	g.Run("ip route add default via " + b.address.Addr().String())
+	return g
+}
+
+// plug returns a new machine whose eth0 leads to this one.
+func (m *Machine) plug() *Machine {
+	g := NewMachine(m.t)
+	m.Run("ip link add " + g.name + " up type veth peer name eth0 netns " + g.name)
+	g.Run("ip link set eth0 up")
+	return g
 }
 
 // Guest returns a new machine that has an address behind the router.
 func (m *Machine) Guest(address string) *Machine {
 	m.t.Helper()
-	g, gateway, bits := newMachine(m.t), "10.0.0.254", "/32"
+	g, gateway, bits := m.plug(), "10.0.0.254", "/32"
 	if strings.Contains(address, ":") {
 		gateway, bits = "fd00::fe", "/128"
 	}
-	g.Set("ipv6/conf/default/accept_dad", "0")
-	m.Run("ip link add " + g.name + " type veth peer name eth0 netns " + g.name)
-	g.Run("ip link set eth0 up")
-	m.Run("ip link set " + g.name + " up")
 	m.Run("ip address add " + gateway + bits + " dev " + g.name)
 	m.Run("ip route add " + address + " dev " + g.name)
 	g.Run("ip address add " + address + bits + " dev eth0")
@@ -94,10 +137,17 @@ func (m *Machine) Set(name, value string) {
 }
 
 // Serve echoes on a TCP address until the test ends.
-func (m *Machine) Serve(address string) {
+func (m *Machine) Serve(address string) { m.serve(address, net.KeepAliveConfig{}) }
+
+// ServeWithKeepalives is Serve with a keepalive each second, for as long as a test lasts.
+func (m *Machine) ServeWithKeepalives(address string) {
+	m.serve(address, net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 127})
+}
+
+func (m *Machine) serve(address string, keepalives net.KeepAliveConfig) {
 	var l net.Listener
 	Check(m.t, netns.Do(m.Path, func() (err error) {
-		l, err = (&net.ListenConfig{KeepAlive: -1}).Listen(m.t.Context(), "tcp", address)
+		l, err = (&net.ListenConfig{KeepAlive: -1, KeepAliveConfig: keepalives}).Listen(m.t.Context(), "tcp", address)
 		return err
 	}))
 	m.t.Cleanup(func() { l.Close() })
@@ -122,6 +172,32 @@ func (m *Machine) Dial(to string) (conn net.Conn, err error) {
 		return err
 	})
 	return conn, err
+}
+
+// Datagram sends one UDP datagram from a new port.
+func (m *Machine) Datagram(to string) net.Conn {
+	m.t.Helper()
+	var conn net.Conn
+	Check(m.t, netns.Do(m.Path, func() (err error) {
+		conn, err = net.Dial("udp", to)
+		return err
+	}))
+	m.t.Cleanup(func() { conn.Close() })
+	_, err := conn.Write([]byte{1})
+	Check(m.t, err)
+	return conn
+}
+
+// Sink takes datagrams on an address until the test ends, and answers none.
+func (m *Machine) Sink(address string) {
+	m.t.Helper()
+	Check(m.t, netns.Do(m.Path, func() error {
+		conn, err := net.ListenPacket("udp", address)
+		if err == nil {
+			m.t.Cleanup(func() { conn.Close() })
+		}
+		return err
+	}))
 }
 
 // Call makes so many short connections.

@@ -1,0 +1,57 @@
+package probe
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A call is a flow as this machine saw it, which may be another probe's to report.
+type call struct {
+	// The opener sent its packets to dialled, which NAT here changed to callee.
+	opener, dialled, callee netip.AddrPort
+	// nanos is the flow's Unix time. It is no time.Time, as calls wait in their thousands.
+	nanos    int64
+	protocol uint8
+	failed   bool
+}
+
+func callOf(p *packet) call {
+	return call{opener: p.src, dialled: p.dst, callee: p.dst, nanos: p.at.UnixNano(), protocol: p.protocol}
+}
+
+func (c *call) time() time.Time { return time.Unix(0, c.nanos) }
+
+func (c *call) flow() api.Flow {
+	return api.Flow{Time: c.time(), Src: c.opener, Dst: c.callee, Failed: c.failed}
+}
+
+// betweenWorkloads leaves out loopback, link-local, multicast and broadcast addresses.
+func (c *call) betweenWorkloads() bool {
+	return c.opener.Addr().IsGlobalUnicast() && c.callee.Addr().IsGlobalUnicast()
+}
+
+// findings collects what has been concluded from packets.
+type findings struct {
+	calls []call
+	// lost counts the calls whose time, direction or outcome can't be told.
+	lost uint64
+}
+
+func (f *findings) add(c call, sure bool) {
+	switch {
+	case !c.betweenWorkloads():
+	case sure:
+		f.calls = append(f.calls, c)
+	default:
+		f.lost++
+	}
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}

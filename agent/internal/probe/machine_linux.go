@@ -1,0 +1,156 @@
+package probe
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/jsimonetti/rtnetlink/v2"
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// serviceLink is where kube-proxy, in IPVS mode, gives every machine every Service's address.
+const serviceLink = "kube-ipvs0"
+
+// A survey reads the machine's links and routes.
+type survey struct {
+	conn *rtnetlink.Conn
+	// changes has a message for each change of them.
+	changes *netlink.Conn
+}
+
+func openSurvey() (*survey, error) {
+	conn, err := rtnetlink.Dial(nil)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := netlink.Dial(unix.NETLINK_ROUTE, &netlink.Config{Groups: unix.RTMGRP_LINK | unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE})
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return &survey{conn, changes}, nil
+}
+
+func (s *survey) close() error { return errors.Join(s.conn.Close(), s.changes.Close()) }
+
+// changed waits for d, and reports whether anything has changed since it last returned.
+func (s *survey) changed(d time.Duration) bool {
+	if s.changes.SetReadDeadline(time.Now().Add(d)) != nil {
+		return true
+	}
+	for changed := false; ; changed = true {
+		if _, err := s.changes.Receive(); err != nil {
+			return changed || errors.Is(err, unix.ENOBUFS)
+		}
+	}
+}
+
+type link struct {
+	name, kind string
+	ethernet   bool
+	data       []byte // The attributes of its kind.
+	ports      []*link
+	// uplink says that a route leads through it to a gateway, and so to other machines.
+	uplink bool
+	ranges []netip.Prefix
+}
+
+func (s *survey) read() (*machine, error) {
+	links, err := s.links()
+	if err != nil {
+		return nil, err
+	}
+	routes, err := s.conn.Route.List()
+	if err != nil {
+		return nil, err
+	}
+	m := &machine{attached: map[netip.Prefix]bool{}}
+	for _, r := range routes {
+		m.addRoute(r, links)
+	}
+	for _, l := range links {
+		m.addLink(l)
+	}
+	slices.SortFunc(m.bridges, func(a, b bridge) int { return cmp.Compare(a.name, b.name) })
+	return m, nil
+}
+
+func (s *survey) links() (map[uint32]*link, error) {
+	messages, err := s.conn.Link.List()
+	if err != nil {
+		return nil, err
+	}
+	messages = slices.DeleteFunc(messages, func(m rtnetlink.LinkMessage) bool { return m.Attributes == nil })
+	links := map[uint32]*link{}
+	for _, m := range messages {
+		l := &link{name: m.Attributes.Name, ethernet: m.Type == unix.ARPHRD_ETHER}
+		if info := m.Attributes.Info; info != nil {
+			l.kind = info.Kind
+			if data, ok := info.Data.(*rtnetlink.LinkData); ok {
+				l.data = data.Data
+			}
+		}
+		links[m.Index] = l
+	}
+	for _, m := range messages {
+		if master := m.Attributes.Master; master != nil && links[*master] != nil {
+			links[*master].ports = append(links[*master].ports, links[m.Index])
+		}
+	}
+	return links, nil
+}
+
+func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link) {
+	for _, hop := range r.Attributes.Multipath {
+		if l := links[hop.Hop.IfIndex]; l != nil {
+			l.uplink = true
+		}
+	}
+	l := links[r.Attributes.OutIface]
+	dst, _ := netip.AddrFromSlice(r.Attributes.Dst)
+	prefix := netip.PrefixFrom(dst, int(r.DstLength))
+	switch {
+	case l == nil || l.name == serviceLink:
+	case r.Type == unix.RTN_UNICAST && (r.DstLength == 0 || r.Attributes.Gateway != nil || r.Attributes.Via != nil):
+		l.uplink = true
+	case !dst.IsGlobalUnicast():
+	case r.Type == unix.RTN_UNICAST:
+		l.ranges, m.attached[prefix] = append(l.ranges, prefix), true
+	case r.Type == unix.RTN_LOCAL && prefix.IsSingleIP():
+		m.own = append(m.own, prefix)
+	}
+}
+
+func (m *machine) addLink(l *link) {
+	if l.leadsOnlyToGuests() {
+		m.guests = append(m.guests, l.ranges...)
+	}
+	switch l.kind {
+	case "vxlan":
+		m.tunnelPorts = append(m.tunnelPorts, uint16(number(attribute(l.data, unix.IFLA_VXLAN_PORT))))
+	case "geneve":
+		m.tunnelPorts = append(m.tunnelPorts, uint16(number(attribute(l.data, unix.IFLA_GENEVE_PORT))))
+	case "bridge":
+		if len(l.ports) >= 2 {
+			m.bridges = append(m.bridges, bridge{
+				name:    l.name,
+				hooked4: number(attribute(l.data, unix.IFLA_BR_NF_CALL_IPTABLES)) != 0,
+				hooked6: number(attribute(l.data, unix.IFLA_BR_NF_CALL_IP6TABLES)) != 0,
+				ipv6:    slices.ContainsFunc(l.ranges, func(p netip.Prefix) bool { return p.Addr().Is6() }),
+			})
+		}
+	}
+}
+
+func (l *link) leadsOnlyToGuests() bool {
+	switch {
+	case l.uplink:
+		return false
+	case l.kind == "bridge":
+		return len(l.ports) > 0 && !slices.ContainsFunc(l.ports, func(port *link) bool { return !port.leadsOnlyToGuests() })
+	}
+	return l.kind == "veth" || l.kind == "netkit" || l.kind == "tun" && l.ethernet
+}

@@ -1,0 +1,121 @@
+package probe
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+)
+
+// The numbers of IP protocols.
+const (
+	protoICMP   = 1
+	protoTCP    = 6
+	protoUDP    = 17
+	protoICMPv6 = 58
+	protoSCTP   = 132
+)
+
+// TCP's flags.
+const (
+	flagFIN = 0x01
+	flagSYN = 0x02
+	flagRST = 0x04
+	flagACK = 0x10
+)
+
+// The ICMP types that say that a destination can't be reached, and the one code among
+// them that only asks for smaller packets.
+const (
+	icmpUnreachable   = 3
+	icmpv6Unreachable = 1
+	icmpTooBig        = 4
+)
+
+// A kind says which rule copied a packet. It is the rule's log prefix.
+type kind string
+
+const (
+	// opening is a connection's first packet, before NAT.
+	opening kind = "opening"
+	// translated is that packet again, if NAT has changed its destination.
+	translated kind = "translated"
+	// answer is a SYN-ACK, a reset or an ICMP error, between the connection's real ends.
+	answer kind = "answer"
+	// fromOpener and fromCallee are later packets, before NAT.
+	fromOpener kind = "opener"
+	fromCallee kind = "callee"
+)
+
+// ends are a packet's protocol and addresses.
+type ends struct {
+	protocol uint8
+	src, dst netip.AddrPort
+}
+
+func (e ends) reversed() ends { return ends{e.protocol, e.dst, e.src} }
+
+// A packet is the headers that the kernel copied.
+type packet struct {
+	kind kind
+	// at is when the packet passed, to within maxDoubt. If vague, it may be much later.
+	at    time.Time
+	vague bool
+	// after is a time before which every packet has been read.
+	after time.Time
+
+	// For an ICMP error, unreachable is true, and the rest is the packet that it is about.
+	unreachable bool
+	ends
+	seq, ack uint32
+	flags    uint8
+	// data is how many bytes follow the TCP header.
+	data uint32
+}
+
+// parse reads the start of an IP packet, and reports whether it is one that counts.
+func (p *packet) parse(b []byte) bool {
+	protocol, src, dst, rest, length := parseIP(b)
+	if len(rest) < 8 {
+		return false
+	}
+	switch protocol {
+	case protoICMP, protoICMPv6:
+		if p.unreachable || protocol == protoICMP && rest[1] == icmpTooBig {
+			return false
+		}
+		p.unreachable = true
+		return p.parse(rest[8:])
+	case protoTCP:
+		p.seq = binary.BigEndian.Uint32(rest[4:])
+		if len(rest) >= 14 { // An ICMP error may hold only the first 8 bytes.
+			p.ack, p.flags = binary.BigEndian.Uint32(rest[8:]), rest[13]
+			p.data = uint32(max(0, length-int(rest[12]>>4)*4))
+		}
+	case protoUDP, protoSCTP:
+	default:
+		return false
+	}
+	p.ends = ends{protocol, netip.AddrPortFrom(src, binary.BigEndian.Uint16(rest)), netip.AddrPortFrom(dst, binary.BigEndian.Uint16(rest[2:]))}
+	return true
+}
+
+// parseIP returns what follows the IP headers, and the length that it had before the
+// kernel cut it short. That is empty if the headers themselves were cut.
+func parseIP(b []byte) (protocol uint8, src, dst netip.Addr, rest []byte, length int) {
+	var size int
+	switch {
+	case len(b) >= 20 && b[0]>>4 == 4:
+		protocol, size, length = b[9], int(b[0]&0x0f)*4, int(binary.BigEndian.Uint16(b[2:]))
+		src, dst = netip.AddrFrom4([4]byte(b[12:])), netip.AddrFrom4([4]byte(b[16:]))
+	case len(b) >= 40 && b[0]>>4 == 6:
+		const hopByHop, routing, destinationOptions = 0, 43, 60
+		protocol, size, length = b[6], 40, 40+int(binary.BigEndian.Uint16(b[4:]))
+		src, dst = netip.AddrFrom16([16]byte(b[8:])), netip.AddrFrom16([16]byte(b[24:]))
+		for (protocol == hopByHop || protocol == routing || protocol == destinationOptions) && size+2 <= len(b) {
+			protocol, size = b[size], size+8+int(b[size+1])*8
+		}
+	default:
+		return 0, src, dst, nil, 0
+	}
+	return protocol, src, dst, b[min(size, len(b)):], length - size
+}

@@ -1,0 +1,96 @@
+package probe
+
+import (
+	"time"
+)
+
+// maxHalves bounds the packets that wait for the other end's, at about 14 MB. Most wait
+// one round trip. Further ones are lost.
+const maxHalves = 1 << 16
+
+// An entry is what conntrack knows of a connection.
+type entry struct {
+	// reply has the ends of the callee's packets, as they reach this machine.
+	reply ends
+	// directed is false if the kernel missed the handshake. It then takes the sender of
+	// the first packet that it saw for the opener, which may be wrong.
+	directed bool
+}
+
+// A lookup finds the entry of the connection whose opener sends packets with these ends.
+type lookup func(ends) (entry, bool)
+
+// repeats reports a connection again while it carries packets.
+//
+// An entry outlives both of its ends, and their addresses may have new tenants. A packet
+// proves only that its sender still held its address. So a TCP repeat takes a packet from
+// each end, and has the earlier one's time, at which both were there. A reset proves
+// nothing, as a new tenant sends those, and the rules leave them out. A datagram needs no
+// answer: it goes to whoever has the address now.
+type repeats struct {
+	*findings
+	lookup lookup
+	// patience is how long a half waits: the other end's next copy may be a sweep away.
+	patience time.Duration
+	halves   map[ends]half // By the ends of the callee's packets.
+}
+
+// A half is a packet from one end. Only the opener's has more of the call than its time.
+type half struct {
+	call
+	fromOpener, sure bool
+}
+
+func newRepeats(f *findings, l lookup, sweep time.Duration) *repeats {
+	return &repeats{findings: f, lookup: l, patience: sweep + time.Second, halves: map[ends]half{}}
+}
+
+func (rs *repeats) fromOpener(p *packet) {
+	e, found := rs.lookup(p.ends)
+	if !found {
+		e = entry{reply: p.reversed()}
+	}
+	h := half{call: callOf(p), fromOpener: true, sure: e.directed && !p.vague}
+	h.callee = e.reply.src
+	if p.protocol == protoTCP {
+		rs.pair(e.reply, h)
+	} else {
+		rs.add(h.call, h.sure)
+	}
+}
+
+func (rs *repeats) fromCallee(p *packet) {
+	rs.pair(p.ends, half{call: call{nanos: p.at.UnixNano()}, sure: !p.vague})
+}
+
+func (rs *repeats) pair(reply ends, h half) {
+	other, found := rs.halves[reply]
+	switch {
+	case found && other.fromOpener != h.fromOpener:
+		delete(rs.halves, reply)
+		c := h.call
+		if other.fromOpener {
+			c = other.call
+		}
+		c.nanos = min(h.nanos, other.nanos)
+		rs.add(c, h.sure && other.sure)
+	case found || len(rs.halves) < maxHalves:
+		rs.halves[reply] = h
+	default:
+		rs.lost++
+	}
+}
+
+// expire forgets the halves that have waited in vain, given that every packet before
+// read has been seen. It returns the time before which no repeat can still come.
+func (rs *repeats) expire(read time.Time) time.Time {
+	complete := read
+	for reply, h := range rs.halves {
+		if read.Sub(h.time()) > rs.patience {
+			delete(rs.halves, reply)
+		} else {
+			complete = earlier(complete, h.time())
+		}
+	}
+	return complete
+}
