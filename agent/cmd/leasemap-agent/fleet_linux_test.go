@@ -34,7 +34,6 @@ func newSite(t *testing.T) *site {
 	t.Parallel()
 	s := &site{t: t, router: rig.NewRouter(t), probeDir: t.TempDir()}
 	s.Cluster, s.agent = rig.StartCluster(t), rig.Build(t, "agent", "leasemap-agent")
-	s.router.Set("netfilter/nf_conntrack_timestamp", "1")
 	s.router.Guest("10.0.0.9").Serve("10.0.0.9:8080")
 	s.billing = s.router.Guest("10.0.0.5")
 	file := filepath.Join(t.TempDir(), "machines")
@@ -55,11 +54,13 @@ func (s *site) startProbe() {
 	s.awaitSource("router")
 }
 
-// awaitSource waits until a source's progress passes the present.
-func (s *site) awaitSource(name string) {
+func (s *site) awaitSource(name string) { awaitProgress(s.t, s.Cluster, name) }
+
+// awaitProgress waits until a source's progress passes the present.
+func awaitProgress(t *testing.T, c *rig.Cluster, name string) {
 	now := time.Now()
-	rig.Eventually(s.t, func() error {
-		answer, err := s.Sources(s.t.Context(), "", "", 0)
+	rig.Eventually(t, func() error {
+		answer, err := c.Sources(t.Context(), "", "", 0)
 		return rig.Unless(slices.ContainsFunc(answer.Sources, func(source api.Source) bool { return source.Name == name && source.Progress.After(now) }),
 			"%s makes no progress: %v, %+v", name, err, answer)
 	})
@@ -110,6 +111,11 @@ func TestSpoolOutlastsAnOutageAndAKilledProbe(t *testing.T) {
 	s.billing.Call("10.0.0.9:8080", 1)
 	answer := s.Final(t, s.began)
 	rig.WantEdges(t, answer, map[string]int64{"billing -> checkout": 51})
+	wantLossNoticed(t, answer, missed)
+}
+
+func wantLossNoticed(t *testing.T, answer api.EdgesAnswer, missed time.Time) {
+	t.Helper()
 	for _, w := range answer.Windows {
 		noticed := slices.ContainsFunc(w.Notices, func(n api.Warning) bool { return n.Code == "flows_lost" })
 		if !missed.Before(w.Start) && missed.Before(w.End) && !noticed {
@@ -118,25 +124,33 @@ func TestSpoolOutlastsAnOutageAndAKilledProbe(t *testing.T) {
 	}
 }
 
-func TestEachConnectionCountsOnceWhileNodesFail(t *testing.T) {
-	s := newSite(t)
-	var calls int64
+// callWhileNodesFail pauses and then kills each node in turn. A round must make at most 20 calls.
+func callWhileNodesFail(t *testing.T, c *rig.Cluster, round func()) {
 	callFor := func(d time.Duration) {
-		for end := time.Now().Add(d); time.Now().Before(end); calls += 20 {
-			s.billing.Call("10.96.0.1:80", 20)
+		for end := time.Now().Add(d); time.Now().Before(end); {
+			round()
 			time.Sleep(20 * time.Millisecond) // At most 1,000 a second, which the source ports can bear.
 		}
 	}
-	for i, node := range s.Nodes {
+	for i, node := range c.Nodes {
 		rig.Check(t, node.Signal(syscall.SIGSTOP))
 		callFor(2 * time.Second)
 		rig.Check(t, node.Signal(syscall.SIGCONT))
 		callFor(time.Second)
 		_ = node.Stop(syscall.SIGKILL)
 		callFor(2 * time.Second)
-		s.StartNode(t, i)
+		c.StartNode(t, i)
 		callFor(time.Second)
 	}
+}
+
+func TestEachConnectionCountsOnceWhileNodesFail(t *testing.T) {
+	s := newSite(t)
+	var calls int64
+	callWhileNodesFail(t, s.Cluster, func() {
+		s.billing.Call("10.96.0.1:80", 20)
+		calls += 20
+	})
 	t.Log(calls, "connections")
 	rig.WantEdges(t, s.Final(t, s.began), map[string]int64{"billing -> checkout": calls})
 }
@@ -148,7 +162,7 @@ func TestPodsNameRealConnections(t *testing.T) {
 	config.AuthInfos["k"] = &clientcmdapi.AuthInfo{Token: k.Agent.BearerToken}
 	config.Contexts["k"] = &clientcmdapi.Context{Cluster: "k", AuthInfo: "k"}
 	rig.Check(t, clientcmd.WriteToFile(*config, file))
-	s.start("kubernetes", "--dir", t.TempDir(), "--kubeconfig", file, "--context", "k", "--delay", "5s")
+	s.start("kubernetes", "--source", "kubernetes", "--dir", t.TempDir(), "--kubeconfig", file, "--context", "k", "--delay", "5s")
 	s.awaitSource("kubernetes")
 
 	// The pod is older than the cluster's history, as some are when a map is first set up.

@@ -1,0 +1,308 @@
+package main
+
+import (
+	"crypto/rand"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/wait"
+)
+
+const (
+	fleetSweep = 3 * time.Second
+	// These are Services' addresses. The second has no ready pod.
+	checkoutService = "10.96.0.1:80"
+	emptyService    = "10.96.0.2:80"
+
+	// kubeProxy has the rules of each probed machine.
+	kubeProxy = `table ip proxy {
+		chain services { ip daddr 10.96.0.1 tcp dport 80 dnat to 10.244.2.9:8080; }
+		chain prerouting { type nat hook prerouting priority -100; jump services; }
+		chain output { type nat hook output priority -100; jump services; }
+		chain forward { type filter hook forward priority 0; ip daddr 10.96.0.2 reject; }
+		chain postrouting { type nat hook postrouting priority 100; ip saddr 10.244.0.0/16 ip daddr != 10.244.0.0/16 masquerade; }
+	}`
+	dropAll = `table ip firewall { chain input { type filter hook input priority 0; policy drop; }; }`
+)
+
+// A fleet has two probed machines with pods on a bridge, and a third with no probe, on one
+// network. No kernel setting that bears on the probe is changed. It keeps the map that its
+// programs' calls should give.
+type fleet struct {
+	*rig.Cluster
+	t            *testing.T
+	agent        string
+	a, b         *host
+	legacy       *workload
+	cart, web    *workload // On a, and on b.
+	checkout     *workload // On b.
+	began        time.Time
+	want, failed map[string]int64
+
+	mu        sync.Mutex
+	scheduler *client.LeaseSource
+}
+
+type host struct {
+	*workload
+	pods      rig.Bridge
+	name, dir string
+	probe     *rig.Process
+}
+
+type workload struct {
+	*rig.Machine
+	service, id string
+	address     netip.Addr
+}
+
+func newFleet(t *testing.T) *fleet {
+	t.Parallel()
+	lan := rig.NewMachine(t).Bridge("192.168.0.254/24")
+	f := &fleet{t: t, Cluster: rig.StartCluster(t), agent: rig.Build(t, "agent", "leasemap-agent"), want: map[string]int64{}, failed: map[string]int64{}}
+	f.scheduler = f.NewLeaseSource("scheduler")
+	newHost := func(name, address, pods string) *host {
+		h := &host{workload: f.place(lan, "node:"+name, address), name: name, dir: t.TempDir()}
+		h.pods = h.Bridge(pods)
+		h.Nft(kubeProxy)
+		return h
+	}
+	f.a, f.b = newHost("a", "192.168.0.1", "10.244.1.1/24"), newHost("b", "192.168.0.2", "10.244.2.1/24")
+	f.legacy = f.place(lan, "legacy", "192.168.0.9")
+	f.a.Run("ip route add 10.244.2.0/24 via 192.168.0.2")
+	f.b.Run("ip route add 10.244.1.0/24 via 192.168.0.1")
+	f.legacy.Run("ip route add 10.244.2.0/24 via 192.168.0.2")
+	f.cart, f.web = f.place(f.a.pods, "cart", "10.244.1.7"), f.place(f.b.pods, "web", "10.244.2.7")
+	f.checkout = f.place(f.b.pods, "checkout", "10.244.2.9")
+	f.checkout.Serve("10.244.2.9:8080")
+
+	var heartbeats sync.WaitGroup
+	t.Cleanup(heartbeats.Wait)
+	heartbeats.Go(func() {
+		for wait.For(t.Context(), time.Second) {
+			_ = f.send() // Another follows.
+		}
+	})
+	f.startProbes(f.a, f.b)
+	f.began = time.Now()
+	return f
+}
+
+// send gives events the present time, and states the scheduler's progress.
+func (f *fleet) send(events ...api.Event) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	for i := range events {
+		events[i].Time = now
+	}
+	_, err := f.scheduler.Send(f.t.Context(), events, now)
+	return err
+}
+
+func (f *fleet) place(on rig.Bridge, service, address string) *workload {
+	w := &workload{Machine: on.Join(address), service: service, id: rand.Text(), address: netip.MustParseAddr(address)}
+	rig.Check(f.t, f.send(api.Event{Kind: api.Acquire, Address: w.address, Workload: w.id, Service: service}))
+	return w
+}
+
+// remove takes a workload away, with no word to those that it is connected to.
+func (f *fleet) remove(w *workload) {
+	w.Unplug()
+	rig.Check(f.t, f.send(api.Event{Kind: api.Release, Address: w.address, Workload: w.id}))
+}
+
+func (f *fleet) startProbes(hosts ...*host) {
+	for _, h := range hosts {
+		h.probe = rig.Start(f.t, f.agent, "probe", "--source", h.name, "--dir", h.dir, "--netns", h.Path, "--sweep", fleetSweep.String(), "--to", f.To())
+	}
+	for _, h := range hosts {
+		awaitProgress(f.t, f.Cluster, h.name)
+	}
+}
+
+func (f *fleet) awaitState(h *host, state api.SourceState) {
+	rig.Eventually(f.t, func() error {
+		answer, err := f.Sources(f.t.Context(), api.FlowSource, state, 0)
+		return rig.Unless(slices.ContainsFunc(answer.Sources, func(s api.Source) bool { return s.Name == h.name }), "%s is not %s: %v", h.name, state, err)
+	})
+}
+
+func (f *fleet) call(from *workload, address, callee string, times int) {
+	f.t.Helper()
+	from.Call(address, times)
+	f.want[from.service+" -> "+callee] += int64(times)
+}
+
+func (f *fleet) fail(from *workload, address, callee string) {
+	f.t.Helper()
+	from.Set("ipv4/tcp_syn_retries", "1")
+	if _, err := from.Dial(address); err == nil {
+		f.t.Fatalf("%s reached %s", from.service, address)
+	}
+	f.want[from.service+" -> "+callee]++
+	f.failed[from.service+" -> "+callee]++
+}
+
+// A pooled connection counts as it opens, and once in each sweep in which it is used.
+type pooled struct {
+	net.Conn
+	edge string
+}
+
+func (f *fleet) pool(from *workload, address, callee string) pooled {
+	conn, err := from.Dial(address)
+	rig.Check(f.t, err)
+	f.t.Cleanup(func() { conn.Close() })
+	p := pooled{conn, from.service + " -> " + callee}
+	f.want[p.edge]++
+	return p
+}
+
+func (f *fleet) useInNextSweep(pool ...pooled) {
+	time.Sleep(fleetSweep + time.Second)
+	for _, p := range pool {
+		rig.Echo(f.t, p)
+		f.want[p.edge]++
+	}
+}
+
+// wantMap compares the final map with what the programs did.
+func (f *fleet) wantMap() api.EdgesAnswer {
+	f.t.Helper()
+	answer := f.Final(f.t, f.began)
+	rig.WantEdges(f.t, answer, f.want)
+	failed := map[string]int64{}
+	for _, e := range answer.Edges {
+		if e.Failed > 0 {
+			failed[e.Caller+" -> "+e.Callee] = e.Failed
+		}
+	}
+	if !maps.Equal(failed, f.failed) {
+		f.t.Errorf("got the failed flows %v, want %v", failed, f.failed)
+	}
+	return answer
+}
+
+func TestMapEqualsWhatTheFleetDid(t *testing.T) {
+	f := newFleet(t)
+	db, search := f.place(f.b.pods, "db", "10.244.2.5"), f.place(f.b.pods, "search", "10.244.2.6")
+	db.ServeWithKeepalives("10.244.2.5:5432")
+	search.Serve("10.244.2.6:8080")
+	f.b.Nft(`table ip published { chain prerouting { type nat hook prerouting priority -100; ip daddr 192.168.0.2 tcp dport 30080 dnat to 10.244.2.6:8080; }; }`)
+	f.b.Serve("192.168.0.2:9100")
+	f.legacy.Serve("192.168.0.9:443")
+	f.place(f.b.pods, "walled", "10.244.2.8").Nft(dropAll)
+	rig.Check(t, f.send(api.Event{Kind: api.Acquire, Address: netip.MustParseAddr("10.96.0.2"), Workload: "svc", Service: "empty"}))
+
+	// Equal callers: across machines, within one, from a machine itself, and with no probe.
+	f.call(f.cart, checkoutService, "checkout", 20)
+	f.call(f.web, checkoutService, "checkout", 20)
+	f.call(f.a.workload, checkoutService, "checkout", 20)
+	f.call(f.legacy, "10.244.2.9:8080", "checkout", 20)
+
+	// Masqueraded: to a probed machine, to a port that it publishes, and to one with no probe.
+	f.call(f.cart, "192.168.0.2:9100", "node:b", 5)
+	f.call(f.cart, "192.168.0.2:30080", "search", 6)
+	f.call(f.legacy, "192.168.0.2:30080", "search", 6)
+	f.call(f.cart, "192.168.0.9:443", "legacy", 7)
+
+	// Refused, dropped, and rejected for want of a pod.
+	for _, caller := range []*workload{f.cart, f.web} {
+		f.fail(caller, "10.244.2.9:81", "checkout")
+		f.fail(caller, "10.244.2.8:80", "walled")
+		f.fail(caller, emptyService, "empty")
+	}
+
+	// A job's address goes straight to the next tenant.
+	job := f.place(f.a.pods, "job", "10.244.1.20")
+	f.call(job, checkoutService, "checkout", 2)
+	f.remove(job)
+	f.call(f.place(f.a.pods, "report", "10.244.1.20"), "10.244.2.6:8080", "search", 3)
+
+	// db goes on sending keepalives to a caller that vanished, and whose successor says nothing.
+	worker := f.place(f.a.pods, "worker", "10.244.1.21")
+	f.pool(worker, "10.244.2.5:5432", "db")
+	f.remove(worker)
+	f.place(f.a.pods, "billing", "10.244.1.21").Nft(dropAll)
+
+	// web goes on writing to a callee that vanished.
+	cache := f.place(f.a.pods, "cache", "10.244.1.22")
+	cache.Serve("10.244.1.22:6379")
+	stale := f.pool(f.web, "10.244.1.22:6379", "cache")
+	f.remove(cache)
+	f.place(f.a.pods, "mailer", "10.244.1.22").Nft(dropAll)
+
+	f.pool(f.cart, checkoutService, "checkout") // It stays idle.
+	pool := []pooled{
+		f.pool(f.cart, checkoutService, "checkout"), f.pool(f.web, checkoutService, "checkout"),
+		f.pool(f.legacy, "10.244.2.9:8080", "checkout"), f.pool(f.cart, "192.168.0.2:30080", "search"),
+	}
+	for range 3 {
+		f.useInNextSweep(pool...)
+		_, err := stale.Write([]byte{1})
+		rig.Check(t, err)
+	}
+
+	for _, w := range f.wantMap().Windows {
+		if len(w.Notices) > 0 {
+			t.Errorf("nothing was missed, and yet %+v", w)
+		}
+	}
+}
+
+func TestCallsAcrossMachinesCountOnceWhileNodesFail(t *testing.T) {
+	f := newFleet(t)
+	f.b.Serve("192.168.0.2:9100")
+	callWhileNodesFail(t, f.Cluster, func() {
+		f.call(f.cart, checkoutService, "checkout", 5)
+		f.call(f.cart, "192.168.0.2:9100", "node:b", 5)
+		f.call(f.web, checkoutService, "checkout", 5)
+		f.call(f.legacy, "10.244.2.9:8080", "checkout", 5)
+	})
+	t.Log(f.want)
+	f.wantMap()
+}
+
+func TestStoppedProbeEndsAndLeavesItsCallersToTheOthers(t *testing.T) {
+	f := newFleet(t)
+	f.b.Serve("192.168.0.2:9100")
+	f.call(f.cart, checkoutService, "checkout", 3)
+	rig.Check(t, f.a.probe.Stop(syscall.SIGTERM))
+	f.awaitState(f.a, api.SourceEnded)
+	f.call(f.cart, checkoutService, "checkout", 4)
+	f.cart.Call("192.168.0.2:9100", 1) // Only a's probe could say who this is from.
+	missed := time.Now()
+	f.startProbes(f.a)
+	f.call(f.cart, checkoutService, "checkout", 5)
+	wantLossNoticed(t, f.wantMap(), missed)
+}
+
+func TestProbeWhoseMachineIsGoneIsRetired(t *testing.T) {
+	f := newFleet(t)
+	_ = f.a.probe.Stop(syscall.SIGKILL)
+	f.remove(f.a.workload)
+	f.call(f.web, checkoutService, "checkout", 1)
+	f.awaitState(f.a, api.SourceRetired)
+	f.wantMap()
+}
+
+func TestBlindProbeShowsInAnswers(t *testing.T) {
+	f := newFleet(t)
+	f.b.Set("bridge/bridge-nf-call-iptables", "0")
+	f.call(f.web, "10.244.2.9:8080", "checkout", 2)
+	rig.Eventually(t, func() error {
+		answer, err := f.Edges(t.Context(), client.Query{From: f.began, Callee: "checkout"})
+		return rig.Unless(slices.ContainsFunc(answer.Warnings, func(w api.Warning) bool { return w.Code == "probe_blind" }), "%v, %+v", err, answer.Warnings)
+	})
+	f.wantMap()
+}
