@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -139,7 +140,7 @@ func (c *cluster) wantAllOf(n *member, sent []api.Event) {
 		c.t.Errorf("through node %s, repeats are too late: %v", n.Addr, tooLate)
 	}
 	table := n.machine.Leases()
-	holders, err := table.History(netip.MustParseAddr("10.0.0.7"), hop.At(sent[0].Time), hop.Forever)
+	holders, err := table.Holders(address.From(address.Shared, netip.MustParseAddr("10.0.0.7")), hop.At(sent[0].Time), hop.Forever)
 	if err != nil || len(holders) != len(sent) {
 		c.t.Fatalf("node %s has %d of %d holders: %v", n.Addr, len(holders), len(sent), err)
 	}

@@ -115,7 +115,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 	if refusal := req.Check(); refusal != nil {
 		return nil, refusal // An entry that can't be applied would stop every node.
 	}
-	batch, err := table.Prepare(req.Events)
+	batch, err := table.PrepareRequest(req)
 	if err != nil {
 		return nil, api.Errorf(api.CodeOverloaded, "this node can't check old events until it has repaired a file; try another: %v", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
@@ -99,7 +100,7 @@ func reportOf(v *View) []byte {
 }
 
 func (g *soloGroup) firstTenant() (string, error) {
-	h, err := g.machine.Leases().Whois(netip.MustParseAddr("10.0.0.7"), hop.At(sim.Start.Add(90*time.Second)))
+	h, err := g.machine.Leases().Holder(address.From(address.Shared, netip.MustParseAddr("10.0.0.7")), hop.At(sim.Start.Add(90*time.Second)))
 	return h.Workload, err
 }
 

@@ -87,11 +87,16 @@ func (c *core) changeSource(change api.SourceChange) *api.Error {
 	return nil
 }
 
+// retire also releases the leases that the source would have, or they would hold for ever.
 func (c *core) retire(name string) *api.Error {
 	if _, known := c.findSource(name); !known {
 		return api.Errorf(api.CodeNotFound, "no lease source is named %q", name)
 	}
 	s := c.source(name)
+	if s.State != api.SourceRetired && c.Upgraded {
+		c.noteTooLate(name, c.table.Retire(c.Position, name, s.Progress, c.FixedBefore))
+		s.RetiredAt = max(s.Progress, s.RetiredAt+1) // Its sender looks for a change.
+	}
 	s.Retire()
 	s.Holder, s.Rival = instance{}, instance{}
 	return nil

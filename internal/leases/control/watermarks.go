@@ -72,9 +72,16 @@ func (c *core) advance() {
 	c.CloseBefore = max(c.CloseBefore, before)
 }
 
-// fix fixes the leases before a time.
+// fix fixes the leases before a time. Only then is a conflict between two sources certain,
+// since until then a release may be on its way.
 func (c *core) fix(before hop.Time) {
-	c.FixedBefore = max(c.FixedBefore, before)
+	if before <= c.FixedBefore {
+		return
+	}
+	for _, conflict := range c.table.Conflicts(c.FixedBefore, before) {
+		c.note(Notice{Code: ConflictingLeases, Source: conflict.Sources[0], Detail: conflict.Sources[1], From: conflict.From, To: conflict.To})
+	}
+	c.FixedBefore = before
 }
 
 // agree returns how much of what the flow sources now allow every log has confirmed.
