@@ -142,12 +142,7 @@ func (b *Batch) AppendFlows(dst []Flow) []Flow {
 	if c.Open(b) != nil {
 		return dst
 	}
-	times, srcs, dsts := c.Times(), c.Srcs(), c.Dsts()
-	srcPorts, dstPorts, marks := c.SrcPorts(), c.DstPorts(), c.Marks()
-	for i, t := range times {
-		dst = append(dst, Flow{t, srcs[i], dsts[i], uint16(srcPorts[i]), uint16(dstPorts[i]), marks[i]&MarkFailed != 0})
-	}
-	return dst
+	return c.AppendFlows(dst)
 }
 
 // checkHeader applies the rules of a JSON request to the header.

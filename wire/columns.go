@@ -21,8 +21,8 @@ type Columns struct {
 	srcs4, dsts4       []uint32
 	srcPorts, dstPorts []uint32
 	marks, words       []uint32
-	// checked is the last scope that passed. A sender's batches all have the same.
-	checked Scope
+	// checked has scopes that passed. A fleet's batches have few.
+	checked map[Scope]bool
 }
 
 // Open finds the columns of b.
@@ -94,14 +94,20 @@ func (c *Columns) checkMarks() error {
 	return nil
 }
 
+// maxChecked bounds the scopes that are remembered. The next makes them be forgotten.
+const maxChecked = 64
+
 func (c *Columns) checkScope(scope []byte) error {
-	if len(scope) == 0 || string(scope) == string(c.checked) {
+	if len(scope) == 0 || c.checked[Scope(scope)] {
 		return nil
 	}
 	if _, err := Scope(scope).API(); err != nil {
 		return err
 	}
-	c.checked = Scope(scope)
+	if c.checked == nil || len(c.checked) == maxChecked {
+		c.checked = map[Scope]bool{}
+	}
+	c.checked[Scope(scope)] = true
 	return nil
 }
 
@@ -164,6 +170,16 @@ func (c *Columns) Marked() bool {
 
 // Marks returns the flows' marks: MarkFailed or 0.
 func (c *Columns) Marks() []uint32 { return c.unpack(&c.marks, marks) }
+
+// AppendFlows appends the flows, with all their fields.
+func (c *Columns) AppendFlows(dst []Flow) []Flow {
+	times, srcs, dsts := c.Times(), c.Srcs(), c.Dsts()
+	srcPorts, dstPorts, marks := c.SrcPorts(), c.DstPorts(), c.Marks()
+	for i, t := range times {
+		dst = append(dst, Flow{t, srcs[i], dsts[i], uint16(srcPorts[i]), uint16(dstPorts[i]), marks[i]&MarkFailed != 0})
+	}
+	return dst
+}
 
 func (c *Columns) addresses(buf *[]Addr, first int) []Addr {
 	*buf = resize(*buf, c.flows)

@@ -33,7 +33,7 @@ const (
 	turnTime   = 20 * time.Millisecond
 	turnBlocks = 16
 
-	// A block without an index is sifted, in a fraction of the time that indexing it takes. One
+	// A block without an index is scanned, in a fraction of the time that indexing it takes. One
 	// in indexEvery is indexed instead, so that passes get cheaper even if nothing settles.
 	indexEvery = 32
 )
@@ -96,7 +96,9 @@ func (c *corrections) tick(view *control.View, leases join.Leases) {
 			oldest.Position, oldest.Fixed = min(oldest.Position, k.At.Position), min(oldest.Fixed, k.At.Fixed)
 		}
 	}
-	if oldest.Fixed == p.to.Fixed && len(leases.Changes(nil, oldest.Position, p.to.Position)) == 0 {
+	w := c.l.worker
+	w.oldest.Store(uint64(c.l.m.state.oldestPosition()))
+	if oldest.Fixed == p.to.Fixed && !leases.Changed(oldest.Position, p.to.Position) {
 		c.behind = false
 		c.backlog.Store(0)
 		return
@@ -107,7 +109,7 @@ func (c *corrections) tick(view *control.View, leases join.Leases) {
 	}
 	c.backlog.Store(flows)
 	c.l.m.cfg.Counters.Passes.Add(1)
-	c.l.worker.lane.Do(func() { p.order(c.l.worker) })
+	w.lane.Do(func() { p.order(w) })
 	c.resume(p)
 }
 
@@ -211,8 +213,11 @@ func (c *corrections) moveBlock(p *pass, k block, sign, start time.Duration) {
 func (c *corrections) move(b join.Block, from lease.Position) error {
 	joiner := c.l.worker.joiner
 	if joiner.MustRead(b, from) {
-		if c.reads++; c.reads%indexEvery != 0 {
-			return joiner.Sift(&c.tally, b, from)
+		c.reads++
+		if c.reads%indexEvery == 0 {
+			if err := joiner.Index(b); err != nil {
+				return err
+			}
 		}
 	}
 	return joiner.Move(&c.tally, b, from)

@@ -2,10 +2,12 @@ package flowlog
 
 import (
 	"encoding/binary"
-	"net/netip"
+	"iter"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
@@ -100,10 +102,21 @@ func (c *takeover) SubmitToLog(uint16, []byte, func([]byte, error)) {}
 func (c *takeover) Report(r control.Report, _ control.Load) {
 	c.released = max(c.released, r.OldestPosition)
 }
-func (c *takeover) Size() (addresses, events, files int) { return 0, 0, 0 }
+func (c *takeover) Network(string) address.Network   { return address.Shared }
+func (c *takeover) Horizon() hop.Time                { return 0 }
+func (c *takeover) Changed(_, _ lease.Position) bool { return false }
 
-func (c *takeover) Timeline(dst []lease.Span, _ netip.Addr, _ lease.Position, from hop.Time) ([]lease.Span, error) {
+// Addresses lists the one that the flows have.
+func (c *takeover) Addresses(lease.Position) iter.Seq[address.Address] {
+	return slices.Values([]address.Address{{}})
+}
+
+func (c *takeover) Spans(dst []lease.Span, _ address.Address, _ lease.Position, from, _ hop.Time) ([]lease.Span, error) {
 	return append(dst, lease.Span{From: from}), nil
+}
+
+func (c *takeover) Owners(dst []lease.Span, a address.Address, v lease.Position, from, to hop.Time) ([]lease.Span, error) {
+	return c.Spans(dst, a, v, from, to)
 }
 
 func (c *takeover) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {

@@ -5,10 +5,13 @@ import (
 	"cmp"
 	"encoding/binary"
 	"flag"
+	"iter"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/piece"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
@@ -66,7 +69,18 @@ func scanAddr(subnet, host int) wire.Addr {
 
 func (s *scan) View() (*control.View, join.Leases) { return &s.view, s }
 
-func (s *scan) Timeline(dst []lease.Span, a netip.Addr, v lease.Position, from hop.Time) ([]lease.Span, error) {
+func (s *scan) Changed(u, v lease.Position) bool { return u < 2 && v == 2 }
+
+func (s *scan) Addresses(lease.Position) iter.Seq[address.Address] {
+	var all []address.Address
+	for n := 1; n <= *scanners; n++ {
+		all = append(all, address.Address{IP: address.IP(scanAddr(0, n))}, address.Address{IP: address.IP(scanAddr(1, n))})
+	}
+	return slices.Values(all)
+}
+
+func (s *scan) Spans(dst []lease.Span, of address.Address, v lease.Position, from, _ hop.Time) ([]lease.Span, error) {
+	a := of.IP.Netip()
 	party := hop.NewParty(gatewayID+hop.ServiceID(a.As4()[3]), hop.Gateway)
 	if ip := a.As4(); ip[2] == 0 {
 		party = hop.NewParty(hop.ServiceID(ip[3])+256*hop.ServiceID(2-v), hop.Plain)
@@ -75,8 +89,8 @@ func (s *scan) Timeline(dst []lease.Span, a netip.Addr, v lease.Position, from h
 }
 
 func (s *scan) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {
-	for n := 1; u < 2 && v == 2 && n <= *scanners; n++ {
-		dst = append(dst, lease.Change{Addr: netip.AddrFrom4([4]byte{10, 0, 0, byte(n)})})
+	for n := 1; s.Changed(u, v) && n <= *scanners; n++ {
+		dst = append(dst, lease.Change{Address: address.Address{IP: address.IP(scanAddr(0, n))}, At: 2, Until: hop.Forever})
 	}
 	return dst
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
-	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/ingest/join"
@@ -42,11 +41,10 @@ type search struct {
 	reply    func([]byte, error)
 }
 
-// A keptJoiner knows the owners of addresses from floor on, as of a mark.
+// A keptJoiner knows the owners of addresses as of a mark.
 type keptJoiner struct {
 	*join.Joiner
 	leases join.Leases
-	floor  hop.Time
 	at     mark
 }
 
@@ -94,7 +92,7 @@ func (s *sampler) resume() {
 
 // searchBlock searches q's next block, and reports whether to go on.
 func (s *sampler) searchBlock(q *search) bool {
-	joiner := s.joiner(q.blocks[0].Earliest)
+	joiner := s.joiner()
 	if joiner == nil {
 		q.found.Truncated = true
 		return false
@@ -106,8 +104,8 @@ func (s *sampler) searchBlock(q *search) bool {
 	return err == nil && !q.found.Truncated && len(q.found.Flows) < q.query.Limit && len(q.blocks) > 0
 }
 
-// joiner returns one at the newest leases, for flows since from, or nil without a view.
-func (s *sampler) joiner(from hop.Time) *join.Joiner {
+// joiner returns one at the newest leases, or nil without a view.
+func (s *sampler) joiner() *join.Joiner {
 	view, leases := s.cfg.Cluster.View()
 	if view == nil {
 		return nil
@@ -115,11 +113,8 @@ func (s *sampler) joiner(from hop.Time) *join.Joiner {
 	// Events that came after the joiner's mark count from its fixed time or later. Once
 	// such windows are final the table may archive them, and no longer lists them as changes.
 	k := s.kept
-	if k == nil || k.leases != leases || from < k.floor || view.FinalBefore > k.at.Fixed {
-		// Owners from long before the final time are read from disk, address by address. So the
-		// floor starts there, and goes twice as far back each time that a search passes it.
-		floor := max(0, view.FinalBefore-2*max(0, view.FinalBefore-from)).Floor()
-		k = &keptJoiner{Joiner: join.New(leases, nil, ""), leases: leases, floor: floor} // A search makes no index.
+	if k == nil || k.leases != leases || view.FinalBefore > k.at.Fixed {
+		k = &keptJoiner{Joiner: join.New(leases, nil, ""), leases: leases} // A search makes no index.
 		s.kept = k
 		s.joiners++
 		number := s.joiners // The timer must not hold k, which may be replaced much sooner.
@@ -129,9 +124,7 @@ func (s *sampler) joiner(from hop.Time) *join.Joiner {
 			}
 		})
 	}
-	if k.at = markOf(view); from >= view.FinalBefore {
-		k.floor = max(k.floor, view.FinalBefore)
-	}
-	k.Seek(view.Position, 0, k.floor)
+	k.at = markOf(view)
+	k.Seek(view.Position, view.Position, 0)
 	return k.Joiner
 }

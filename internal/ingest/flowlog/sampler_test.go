@@ -1,10 +1,10 @@
 package flowlog
 
 import (
-	"net/netip"
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/ingest/join"
@@ -19,17 +19,19 @@ type tenancy struct {
 	owner   hop.ServiceID
 	changes []lease.Change
 	lookups int
-	since   hop.Time // The time from which the last lookup asked.
 }
 
 func (c *tenancy) View() (*control.View, join.Leases) { return &c.view, c }
 
-func (c *tenancy) Timeline(dst []lease.Span, _ netip.Addr, _ lease.Position, from hop.Time) ([]lease.Span, error) {
-	c.lookups, c.since = c.lookups+1, from
+func (c *tenancy) Spans(dst []lease.Span, _ address.Address, _ lease.Position, from, _ hop.Time) ([]lease.Span, error) {
+	c.lookups++
 	return append(dst, lease.Span{From: from, Party: hop.NewParty(c.owner, hop.Plain)}), nil
 }
 
-func (c *tenancy) Changes(dst []lease.Change, _, _ lease.Position) []lease.Change {
+func (c *tenancy) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {
+	if u == v {
+		return dst
+	}
 	return append(dst, c.changes...)
 }
 
@@ -55,11 +57,8 @@ func TestSearchesShareAJoinerWhileItsLeasesCanBeKeptCurrent(t *testing.T) {
 		}
 	}
 	search("at first", 1)
-	if c.since != c.view.FinalBefore {
-		t.Fatalf("flows that are not final needed the owners since %v", c.since.UTC())
-	}
 	search("again", 0)
-	c.owner, c.view.Position, c.changes = 2, 31, []lease.Change{{Addr: netip.IPv6Unspecified()}}
+	c.owner, c.view.Position, c.changes = 2, 31, []lease.Change{{At: 31, Until: hop.Forever}}
 	search("after a late lease", 1)
 	c.owner, c.view.Position, c.changes = 3, 32, nil
 	c.view.FixedBefore, c.view.FinalBefore = at(600), at(600)

@@ -36,13 +36,17 @@ type worker struct {
 	// position is the joiner's. It may trail every step that the log still lists, when
 	// the shards had those from an earlier leader.
 	position atomic.Uint64
+	// oldest is no later than any position that a block is still to be moved from. It
+	// rises only between passes.
+	oldest atomic.Uint64
 }
 
 func newWorker(l *leader, leases join.Leases) *worker {
 	env := l.m.cfg.Env
 	dir := fmt.Sprintf("%s/%016x", IndexDir, env.Random())
 	w := &worker{l: l, lane: env.NewLane("join"), dir: dir, reader: entryReader{group: l.m.group}, joiner: join.New(leases, env.FS(), dir)}
-	w.position.Store(uint64(l.m.state.oldestPosition()))
+	w.oldest.Store(uint64(l.m.state.oldestPosition()))
+	w.position.Store(w.oldest.Load())
 	return w
 }
 
@@ -57,11 +61,11 @@ func (w *worker) stop() {
 }
 
 func (w *worker) seek(v lease.Position) {
-	var settled, final hop.Time
+	var settled hop.Time
 	if view, _ := w.l.m.cfg.Cluster.View(); view != nil {
-		settled, final = view.SettledBefore, view.FinalBefore
+		settled = view.SettledBefore
 	}
-	w.joiner.Seek(v, settled, final)
+	w.joiner.Seek(lease.Position(w.oldest.Load()), v, settled)
 	w.position.Store(uint64(v))
 }
 

@@ -8,13 +8,17 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
-// A counter is an open-addressed table of one window's rows, at most two thirds full.
+// A cell is one measure of one hop.
+type cell struct {
+	key   hop.Key
+	flows int64
+}
+
+// A counter is an open-addressed table of one measure in one window, at most two thirds full.
 // Keys are stored inverted, so that a zero cell is empty.
 type counter struct {
-	cells []hop.Row
+	cells []cell
 	used  int
-	// touched keeps the loads that warm the cache from being optimized away.
-	touched hop.Key
 	// queues has flows that are yet to be summed, by a hash of their hops.
 	queues *[queueCount][]hop.Key
 }
@@ -30,11 +34,11 @@ func (c *counter) add(keys []hop.Key, flows int64) {
 	}
 	var touched hop.Key
 	for _, k := range keys {
-		touched += c.cells[c.home(k)].Key
+		touched += c.cells[c.home(k)].key
 	}
-	c.touched = touched
+	keepLoads(uint64(touched))
 	for _, k := range keys {
-		c.cell(k).Flows += flows
+		c.find(k).flows += flows
 	}
 }
 
@@ -62,7 +66,7 @@ func (c *counter) count(keys []hop.Key) {
 }
 
 // drainQueues appends the sums of the queues to dst, and empties them. Sum is its memory.
-func (c *counter) drainQueues(dst []hop.Row, sum *counter) []hop.Row {
+func (c *counter) drainQueues(dst []cell, sum *counter) []cell {
 	if c.queues == nil {
 		return dst
 	}
@@ -78,44 +82,44 @@ func (c *counter) drainQueues(dst []hop.Row, sum *counter) []hop.Row {
 	return dst
 }
 
-func (c *counter) cell(k hop.Key) *hop.Row {
+func (c *counter) find(k hop.Key) *cell {
 	for at := c.home(k); ; at++ {
 		if at == uint64(len(c.cells)) {
 			at = 0
 		}
-		cell := &c.cells[at]
-		if cell.Key == 0 {
-			cell.Key = ^k
+		found := &c.cells[at]
+		if found.key == 0 {
+			found.key = ^k
 			c.used++
 		}
-		if cell.Key == ^k {
-			return cell
+		if found.key == ^k {
+			return found
 		}
 	}
 }
 
 func (c *counter) resize(size int) {
 	old := c.cells
-	c.cells, c.used = platform.MakeTable[hop.Row](size), 0
+	c.cells, c.used = platform.MakeTable[cell](size), 0
 	for _, r := range old {
-		if r.Flows != 0 {
-			c.cell(^r.Key).Flows = r.Flows
+		if r.flows != 0 {
+			c.find(^r.key).flows = r.flows
 		}
 	}
 }
 
 // drain appends the rows that are not zero to dst, and empties the counter.
-func (c *counter) drain(dst []hop.Row) []hop.Row {
+func (c *counter) drain(dst []cell) []cell {
 	n := len(dst)
 	dst = slices.Grow(dst, c.used+1)[:n+c.used+1]
 	for _, r := range c.cells {
-		dst[n] = hop.Row{Key: ^r.Key, Count: r.Count}
-		if r.Flows != 0 {
+		dst[n] = cell{^r.key, r.flows}
+		if r.flows != 0 {
 			n++
 		}
 	}
 	if len(c.cells) > 32*c.used {
-		c.cells = platform.MakeTable[hop.Row](len(c.cells) / 2)
+		c.cells = platform.MakeTable[cell](len(c.cells) / 2)
 	} else {
 		clear(c.cells)
 	}

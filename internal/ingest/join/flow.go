@@ -1,8 +1,10 @@
 package join
 
 import (
+	"math/bits"
+
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/wire"
 )
 
 // An end is one side of a flow.
@@ -19,77 +21,87 @@ type flow struct {
 	ends [2]endWord
 }
 
-// An endWord has a number in its low half, then a byte of the destination's port, and a
-// party where a slot has it. Before the join, the number is an IPv4 address, or with
-// wideMark an index into a wideAddrs. After it, the number is an addrID.
+// An endWord names an address in its low 39 bits: a number, and then the space that the
+// number is in. From extraAt on, the destination's word has the code of the flow's traits,
+// and the source's has its party, once that is known.
 type endWord uint64
 
 const (
-	portBits         = 16
-	portMask endWord = 0xff << 32
-	wideMark endWord = 1 << partyAt
+	spaceAt           = 32
+	spaceMask endWord = 0x7f << spaceAt
+	nameMask          = spaceMask | (1<<spaceAt - 1)
+	extraAt           = 40
 )
 
-func (w endWord) id() addrID       { return addrID(w) }
-func (w endWord) party() hop.Party { return hop.Party(w >> partyAt) }
+// The spaces. An end that has been looked up and is not in idSpace has no lease of its
+// own, and is called unlisted.
+const (
+	// idSpace has the table's ids.
+	idSpace endWord = iota << spaceAt
+	// wideSpace has the indexes of a wideAddresses.
+	wideSpace
+	// From ipv4Space on, each of the first narrowNetworks has a space for its IPv4 addresses.
+	ipv4Space
 
-func (w endWord) joined(id addrID, party hop.Party) endWord {
-	return endWord(party)<<partyAt | w&portMask | endWord(id)
-}
+	narrowNetworks = address.Network((spaceMask-ipv4Space)>>spaceAt + 1)
+)
 
-func (f *flow) set(time int64, src, dst, port uint32) {
-	f.time = hop.Time(time)
-	f.ends[source], f.ends[destination] = endWord(uint8(port))<<32|endWord(src), endWord(uint8(port>>8))<<32|endWord(dst)
-}
+func narrowSpace(n address.Network) endWord { return ipv4Space + endWord(n)<<spaceAt }
 
-func (f *flow) port() uint16 {
-	return uint16(uint8(f.ends[source]>>32)) | uint16(f.ends[destination]>>32)<<8
-}
+func (w endWord) id() addressID { return addressID(w) }
+func (w endWord) hasID() bool   { return w&spaceMask == idSpace }
+func (w endWord) isWide() bool  { return w&spaceMask == wideSpace }
 
-func (f *flow) hop() hop.Key {
-	return hop.NewKey(f.ends[source].party(), f.ends[destination].party(), f.port())
-}
+func (w endWord) withID(id addressID) endWord { return w&^nameMask | endWord(id) }
 
-// wideAddrs has the IPv6 addresses of flows that are not joined yet.
-type wideAddrs []wire.Addr
+func (f *flow) code() uint32 { return uint32(f.ends[destination] >> extraAt) }
 
-// fill is flow.set for addresses of either version.
-func (w *wideAddrs) fill(f *flow, time int64, src, dst *wire.Addr, port uint32) {
-	f.set(time, src[3], dst[3], port)
-	for e, a := range [...]*wire.Addr{source: src, destination: dst} {
-		if !a.Is4() {
-			f.ends[e], *w = wideMark|f.ends[e]&portMask|endWord(len(*w)), append(*w, *a)
-		}
+func (f *flow) caller() hop.Party { return hop.Party(f.ends[source] >> extraAt) }
+
+func (f *flow) listed() bool { return (f.ends[source]|f.ends[destination])&spaceMask == idSpace }
+
+// wideAddresses has the addresses that don't fit in a word: IPv6 ones, and those of the
+// networks past narrowNetworks.
+type wideAddresses []address.Address
+
+func isNarrow(a *address.Address) bool { return a.Network < narrowNetworks && a.IP.Is4() }
+
+// add returns the word for a.
+func (w *wideAddresses) add(a *address.Address) endWord {
+	if isNarrow(a) {
+		return narrowSpace(a.Network) | endWord(a.IP[3])
 	}
+	*w = append(*w, *a)
+	return wideSpace | endWord(len(*w)-1)
 }
 
-// read sets a to the address of an end that is not joined yet.
-func (w wideAddrs) read(a *wire.Addr, e endWord) {
-	if e&wideMark != 0 {
-		*a = w[uint32(e)]
-	} else {
-		a[0], a[1], a[2], a[3] = 0, 0, 0xffff, uint32(e)
+// address returns what a word names. It must not be an id.
+func (w wideAddresses) address(e endWord) address.Address {
+	if e.isWide() {
+		return w[uint32(e)]
 	}
+	return address.Address{IP: ipv4(uint32(e)), Network: address.Network((e&spaceMask - ipv4Space) >> spaceAt)}
 }
 
-// byWindow yields the flows of a chunk, a window at a time. It reorders them.
-func byWindow(flows []flow) func(yield func(hop.Window, []flow) bool) {
-	return func(yield func(hop.Window, []flow) bool) {
-		for len(flows) > 0 {
-			w, n := flows[0].time.Window(), 0
-			start := w.Start()
-			for i := range flows {
-				if uint64(flows[i].time-start) < uint64(hop.WindowLength) {
-					if i != n {
-						flows[i], flows[n] = flows[n], flows[i]
-					}
-					n++
-				}
-			}
-			if !yield(w, flows[:n]) {
-				return
-			}
-			flows = flows[n:]
-		}
+func ipv4(a uint32) address.IP { return address.IP{0, 0, 0xffff, a} }
+
+// key returns the table's key for a word that is not an id.
+func (w wideAddresses) key(e endWord) slot {
+	if e.isWide() {
+		return wideKey(&w[uint32(e)])
 	}
+	return slot(e & nameMask)
+}
+
+func keyOf(a *address.Address) slot {
+	if isNarrow(a) {
+		return slot(narrowSpace(a.Network)) | slot(a.IP[3])
+	}
+	return wideKey(a)
+}
+
+func wideKey(a *address.Address) slot {
+	ip := &a.IP
+	high, low := bits.Mul64(uint64(ip[0])<<32|uint64(ip[1])^0x9E3779B97F4A7C15, uint64(ip[2])<<32|uint64(ip[3])^0xC2B2AE3D27D4EB4F)
+	return slot(wideSpace) | slot((high^low+uint64(a.Network))*0x9E3779B97F4A7C15>>32)
 }

@@ -4,14 +4,9 @@ import (
 	"iter"
 
 	"github.com/leasemap/leasemap/internal/cluster/platform"
-	"github.com/leasemap/leasemap/wire"
 )
 
 const (
-	// chunkFlows is how many flows are joined at a time. They and the cache lines that
-	// they fetch, 22 KiB in all, stay in the first-level cache until they are used.
-	chunkFlows = 256
-
 	// A grid has 2^stripeBits rows and as many columns. With 350,000 addresses, one of
 	// them needs 440 KB of the table.
 	stripeBits = 4
@@ -25,104 +20,83 @@ const (
 // row by row and destinations column by column, so each stripe is fetched once and then
 // stays in the processor's cache. The same goes for the buckets of the index.
 type grid struct {
-	tiles [stripes * stripes]tile
+	// tiles has each tile's chunks, as ranges of pool.
+	tiles [stripes * stripes][][]flow
+	// next is the place in pool for each tile's next flow. At the start of a chunk, it says
+	// that the tile needs another.
+	next [stripes * stripes]uint32
 	// lastTile is the number of the last tile in use, and so a mask.
-	lastTile uint32
+	lastTile uint8
 	// pool is the memory of all chunks, of which taken flows' worth is in use.
 	pool  []flow
-	taken int
-}
-
-// A tile is some full chunks, and the first used flows of one more.
-type tile struct {
-	full []*[chunkFlows]flow
-	last *[chunkFlows]flow
-	used int
+	taken uint32
 }
 
 // reset empties the grid, and makes room for n flows.
 func (g *grid) reset(n int) {
-	if g.lastTile = 0; n >= tiledFlows {
-		g.lastTile = uint32(len(g.tiles) - 1)
+	g.lastTile, g.taken = 0, 0
+	if n >= tiledFlows {
+		g.lastTile = uint8(len(g.tiles) - 1)
 	}
-	if need := n + int(g.lastTile+1)*chunkFlows; len(g.pool) < need {
+	if need := n + (int(g.lastTile)+1)*chunkFlows; len(g.pool) < need {
 		g.pool = platform.MakeTable[flow](need + need/8)
 	}
 	for i := range g.tiles {
-		clear(g.tiles[i].full)
-		g.tiles[i] = tile{full: g.tiles[i].full[:0], used: chunkFlows}
+		clear(g.tiles[i])
+		g.tiles[i], g.next[i] = g.tiles[i][:0], 0
 	}
-	g.taken = 0
 }
 
-// tileOf returns the tile for a flow whose addresses have the given identities.
-func (g *grid) tileOf(src, dst slot) *tile {
-	return &g.tiles[(src.hash()>>(32-stripeBits)*stripes+dst.hash()>>(32-stripeBits))&g.lastTile]
-}
-
-// next returns the place for one more flow in t.
-func (g *grid) next(t *tile) *flow {
-	if t.used == chunkFlows {
-		g.extend(t)
-	}
-	t.used++
-	return &t.last[uint8(t.used-1)]
-}
-
-//go:noinline
-func (g *grid) extend(t *tile) {
-	if t.last != nil {
-		t.full = append(t.full, t.last)
-	}
-	t.last, t.used = (*[chunkFlows]flow)(g.pool[g.taken:]), 0
-	g.taken += chunkFlows
-	platform.Warm(t.last[:])
-}
-
-// add takes the batch that c has open.
-func (g *grid) add(c *wire.Columns, wide *wideAddrs) {
-	times := c.Times()
-	ports := c.DstPorts()[:len(times)]
-	if srcs, dsts, ok := c.IPv4(); ok {
-		srcs, dsts = srcs[:len(times)], dsts[:len(times)]
-		for i, t := range times {
-			src, dst := srcs[i], dsts[i]
-			g.next(g.tileOf(slot(src), slot(dst))).set(t, src, dst, ports[i])
+func (g *grid) add(flows []flow, wide wideAddresses) {
+	const shift = 32 - stripeBits
+	pool := g.pool
+	for i := range flows {
+		f := &flows[i]
+		src, dst := slot(f.ends[source]), slot(f.ends[destination]&nameMask)
+		if len(wide) > 0 {
+			src, dst = wide.key(f.ends[source]), wide.key(f.ends[destination])
 		}
-		return
-	}
-	srcs, dsts := c.Srcs(), c.Dsts()
-	for i, t := range times {
-		wide.fill(g.next(g.tileOf(identify(&srcs[i]), identify(&dsts[i]))), t, &srcs[i], &dsts[i], ports[i])
+		tile := uint8(src.hash()>>shift*stripes+dst.hash()>>shift) & g.lastTile
+		at := g.next[tile]
+		if at%chunkFlows == 0 {
+			at = g.extend(tile)
+		}
+		pool[at], g.next[tile] = *f, at+1
 	}
 }
 
-// stripe yields the flows that have one end in stripe s.
-func (g *grid) stripe(e end, s int) iter.Seq[[]flow] {
-	return func(yield func([]flow) bool) {
+// extend gives a tile another chunk, and returns its place.
+//
+//go:noinline
+func (g *grid) extend(tile uint8) uint32 {
+	chunk := g.pool[g.taken:][:chunkFlows]
+	platform.Warm(chunk)
+	g.tiles[tile] = append(g.tiles[tile], chunk)
+	g.taken += chunkFlows
+	return g.taken - chunkFlows
+}
+
+// close ends the adding.
+func (g *grid) close() {
+	for i, chunks := range g.tiles {
+		if used := g.next[i] % chunkFlows; used > 0 {
+			chunks[len(chunks)-1] = chunks[len(chunks)-1][:used]
+		}
+	}
+}
+
+// stripe yields the chunks of flows that have one end in stripe s. The caller may shorten them.
+func (g *grid) stripe(e end, s int) iter.Seq[*[]flow] {
+	return func(yield func(*[]flow) bool) {
 		for other := range stripes {
-			t := &g.tiles[s*stripes+other]
+			chunks := g.tiles[s*stripes+other]
 			if e == destination {
-				t = &g.tiles[other*stripes+s]
+				chunks = g.tiles[other*stripes+s]
 			}
-			for _, chunk := range t.full {
-				if !yield(chunk[:]) {
+			for i := range chunks {
+				if !yield(&chunks[i]) {
 					return
 				}
-			}
-			if t.last != nil && !yield(t.last[:t.used]) {
-				return
-			}
-		}
-	}
-}
-
-// all yields all the flows.
-func (g *grid) all(yield func([]flow) bool) {
-	for s := range stripes {
-		for chunk := range g.stripe(source, s) {
-			if !yield(chunk) {
-				return
 			}
 		}
 	}

@@ -4,77 +4,83 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
+// A read of the index takes in a gap of up to readGap bytes, which costs less than
+// another call, until it is readBytes long.
 const (
-	recordBytes = 8
-	// bucketFlows sets the number of buckets, a power of two. Each then has 64 to 128
-	// records on average, and costs 8 bytes of memory.
-	bucketFlows = 64
-	// A read of the index takes in a gap of up to readGap bytes, which costs less
-	// than another call, until it is readBytes long.
 	readGap   = 4 << 10
 	readBytes = 256 << 10
 )
 
 var errDamagedIndex = errors.New("the address index is damaged")
 
-// An index finds a block's flows by address, without reading the log. It has a record
-// for each end of each flow, on disk, in buckets by that end's id.
-//
-// A record is all that a correction needs. From its lowest bit, it has: the low bits
-// of this end's id, whether this end is the destination, the destination's port, the
-// other end's id, and the time in as many bits as are left.
+// An index finds a block's flows by address, without reading the log. Its records are
+// on disk, and each has all that a correction needs. They say nothing of owners, so an
+// index is right at every lease position.
 type index struct {
-	layout
+	// pairs has two records for each flow between listed IPs, one for each end. A record
+	// is a word, whose other end is an id.
+	pairs section
+	// strays has one record for each other flow. Its own end is the listed one, and the word
+	// has the form of the other, whose IP follows. If neither is listed the own id is nobody,
+	// and the source's form, in 4 bytes, and IP come last.
+	strays section
+
+	// table is the one that gave the ids, and listed how many IPs it had then. An index
+	// keeps it when the joiner starts another.
+	table  *table
+	listed uint32
+	book   []traits
+	// unleased names the networks that the records have as address.Unleased. The first
+	// lease in one of them voids the index.
+	unleased []string
+
 	place  place
 	latest hop.Time
-	// generation is that of the ids in the records.
-	generation int
-	// Bucket i has records [starts[i], starts[i+1]), whose checksum is sums[i].
+}
+
+// nobody is the id past the table's last.
+func (ix *index) nobody() addressID { return addressID(len(ix.table.slots)) }
+
+// idOf returns the id that the records have for an IP, or false if they spell it out.
+func (ix *index) idOf(a *address.Address) (addressID, bool) {
+	id, found := ix.table.find(keyOf(a), a)
+	return id, found && ix.table.listings[id].ordinal < ix.listed
+}
+
+// A section has records in buckets, by the high bits of their own ids.
+type section struct {
+	layout
+	// Bucket i has the index's bytes [starts[i], starts[i+1]), whose checksum is sums[i].
 	starts, sums []uint32
+	// present has a bit for each 64th of each bucket's ids, which is set if one of them has
+	// a record. That spares many reads.
+	present []uint64
 }
 
-type layout struct {
-	lowBits, idBits uint
-	// A record's time is in ticks of 2^tickShift ns since base.
-	base      hop.Time
-	tickShift uint
+func (l *layout) presentBit(id addressID) uint64 {
+	return 1 << (uint64(id) << 6 >> (l.lowBits & 31) % 64)
 }
 
-func (l *layout) tickAt() uint { return l.lowBits + 1 + portBits + l.idBits }
-
-// A record is one end of one flow, whose time is between first and last.
-type record struct {
-	own, other  addrID
-	ownIsDst    bool
-	port        uint16
-	first, last hop.Time
-}
-
-func (l *layout) own(bucket int, word uint64) addrID {
-	return addrID(bucket<<l.lowBits) | addrID(word)&(1<<l.lowBits-1)
-}
-
-func (l *layout) unpack(bucket int, word uint64) record {
-	first := l.base + hop.Time(word>>l.tickAt())<<l.tickShift
-	rest := word >> l.lowBits
-	return record{
-		own: l.own(bucket, word), ownIsDst: rest&1 == 1, port: uint16(rest >> 1),
-		other: addrID(rest>>(1+portBits)) & (1<<l.idBits - 1),
-		first: first, last: first + 1<<l.tickShift - 1,
-	}
-}
-
-func (ix *index) offset(bucket int) int { return recordBytes * int(ix.starts[bucket]) }
-
-// buckets appends those that have records and may hold any of ids, which are in order.
-func (ix *index) buckets(dst []int, ids []addrID) []int {
+// buckets appends those that may have records of any of ids, which are in order.
+func (s *section) buckets(dst []int, ids []addressID) []int {
 	for _, id := range ids {
-		b := int(id >> ix.lowBits)
-		if b < len(ix.sums) && ix.starts[b] < ix.starts[b+1] && (len(dst) == 0 || dst[len(dst)-1] != b) {
+		b := int(id >> s.lowBits)
+		if b < len(s.present) && s.present[b]&s.presentBit(id) != 0 && (len(dst) == 0 || dst[len(dst)-1] != b) {
+			dst = append(dst, b)
+		}
+	}
+	return dst
+}
+
+// allBuckets appends those that have records.
+func (s *section) allBuckets(dst []int) []int {
+	for b, present := range s.present {
+		if present != 0 {
 			dst = append(dst, b)
 		}
 	}
@@ -82,20 +88,20 @@ func (ix *index) buckets(dst []int, ids []addrID) []int {
 }
 
 // read visits the records of each of buckets, which are in order. Buf is its memory.
-func (ix *index) read(buf *[]byte, buckets []int, visit func(bucket int, records []byte) error) error {
+func (s *section) read(p place, buf *[]byte, buckets []int, visit func(bucket int, records []byte) error) error {
 	for len(buckets) > 0 {
-		from, n := ix.offset(buckets[0]), 1
-		for n < len(buckets) && ix.offset(buckets[n])-ix.offset(buckets[n-1]+1) <= readGap && ix.offset(buckets[n])-from < readBytes {
+		from, n := s.starts[buckets[0]], 1
+		for n < len(buckets) && s.starts[buckets[n]]-s.starts[buckets[n-1]+1] <= readGap && s.starts[buckets[n]]-from < readBytes {
 			n++
 		}
-		size := ix.offset(buckets[n-1]+1) - from
+		size := int(s.starts[buckets[n-1]+1] - from)
 		*buf = slices.Grow((*buf)[:0], size)[:size]
-		if err := ix.place.read(*buf, from); err != nil {
+		if err := p.read(*buf, int(from)); err != nil {
 			return err
 		}
 		for _, b := range buckets[:n] {
-			records := (*buf)[ix.offset(b)-from : ix.offset(b+1)-from]
-			if platform.Checksum(0, records) != ix.sums[b] {
+			records := (*buf)[s.starts[b]-from : s.starts[b+1]-from]
+			if platform.Checksum(0, records) != s.sums[b] {
 				return errDamagedIndex
 			}
 			if err := visit(b, records); err != nil {

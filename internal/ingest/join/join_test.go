@@ -1,203 +1,215 @@
 package join
 
 import (
-	"maps"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"runtime"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
 )
 
-// A handover gives an address to a party from a time on. The ith is at position i+1.
-type handover struct {
-	addr wire.Addr
-	lease.Span
-}
-
-type handovers []handover
-
-func (h handovers) owner(a wire.Addr, v lease.Position, t hop.Time) hop.Party {
-	var latest lease.Span
-	for _, e := range h[:v] {
-		if e.addr == a && e.From <= t && e.From >= latest.From {
-			latest = e.Span
-		}
-	}
-	return latest.Party
-}
-
-func (h handovers) Timeline(dst []lease.Span, a netip.Addr, v lease.Position, from hop.Time) ([]lease.Span, error) {
-	times := []hop.Time{from}
-	for _, e := range h[:v] {
-		if e.addr.Netip() == a && e.From > from {
-			times = append(times, e.From)
-		}
-	}
-	slices.Sort(times)
-	for i, t := range times {
-		if p := h.owner(wire.AddrFrom(a), v, t); i == 0 || p != dst[len(dst)-1].Party {
-			dst = append(dst, lease.Span{From: t, Party: p})
-		}
-	}
-	return dst, nil
-}
-
-func (h handovers) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {
-	for at := u + 1; at <= v; at++ {
-		dst = append(dst, lease.Change{Addr: h[at-1].addr.Netip(), At: at})
-	}
-	return dst
-}
-
-func (handovers) Size() (addresses, events, files int) { return 0, 0, 0 }
-
-type cell struct {
-	window hop.Window
-	key    hop.Key
-}
-
-func blockOf(t testing.TB, flows []wire.Flow, batchFlows int) Block {
-	k := Block{Earliest: hop.Forever, Flows: int64(len(flows))}
-	var batches []wire.Batch
-	for part := range slices.Chunk(flows, batchFlows) {
-		b, err := wire.Parse(new(wire.Encoder).Append(nil, wire.Header{Source: "probe"}, part))
-		if err != nil {
-			t.Fatal(err)
-		}
-		k.Earliest, k.Latest = min(k.Earliest, hop.Time(b.Earliest)), max(k.Latest, hop.Time(b.Latest))
-		batches = append(batches, b)
-	}
-	k.Read = func(visit func(*wire.Batch, Period) bool) error {
-		for i := range batches {
-			if !visit(&batches[i], Always) {
-				break
-			}
-		}
-		return nil
-	}
-	return k
-}
-
-// drainInto adds the tally to totals as the shards would.
-func drainInto(t *testing.T, totals map[cell]int64, tally *Tally, shards int) {
-	for shard, deltas := range tally.Drain(hop.NewLayout(shards)) {
-		for _, d := range deltas {
-			for i, r := range d.Rows {
-				if r.Flows == 0 || i > 0 && r.Key <= d.Rows[i-1].Key {
-					t.Fatalf("row %d of %v is zero or out of order", i, d.Rows)
-				}
-				if c := (cell{d.Window, r.Key}); r.Key.Shard(shards) == shard {
-					if totals[c] += r.Flows; totals[c] == 0 {
-						delete(totals, c)
-					}
-				}
-			}
-		}
-	}
-}
-
-// Whatever positions a block is counted at and moved through, and whichever joiner
-// does it, with a damaged index or none, the totals equal a plain join at the last position.
+// Whatever positions a block is counted at and moved through, and whichever joiner does it,
+// with a damaged index or none, the totals equal a plain join at the last position. Ranges,
+// networks, failed flows, partly late batches and archived leases are all mixed in.
 func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
-	damaged := 0
-	for seed := range uint64(150) {
-		damaged += countAndMove(t, seed, 1, 3)
+	var seen coverage
+	for seed := range uint64(400) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newTrial(t, seed, &seen).run(1, 3) })
 	}
-	if damaged < 100 {
-		t.Errorf("only %d indexes were damaged", damaged)
+	if min(seen.damaged, seen.indexed, seen.scanned, seen.oldTable, seen.wholeBlock, seen.ranges) < 50 {
+		t.Errorf("some kind of move is too rare: %+v", seen)
 	}
 }
 
 // The same holds for blocks that fill a grid's tiles, with enough hops to be queued.
 func TestLargeBlocksAddUpToAPlainJoin(t *testing.T) {
 	for seed := range uint64(6) {
-		countAndMove(t, seed, tiledFlows, 1<<16)
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newTrial(t, seed, new(coverage)).run(2*tiledFlows, 1<<16) })
 	}
 }
 
-func countAndMove(t *testing.T, seed uint64, leastFlows, ports int) (damaged int) {
-	r := rand.New(rand.NewPCG(seed, 1))
+// coverage counts the kinds of move that trials have made.
+type coverage struct{ damaged, indexed, scanned, oldTable, wholeBlock, ranges int }
+
+// A trial is one random history of leases and flows.
+type trial struct {
+	*testing.T
+	*rand.Rand
+	seen   *coverage
+	leases *model
+	disk   *sim.Disk
+	joiner *Joiner
+	tally  Tally
+
 	// Few distinct instants make flows land exactly on handovers and windows' ends.
-	grain, addresses := []int64{1, 1e6, 5e9}[r.IntN(3)], 2+r.Uint32N(1<<r.IntN(11))
-	when := func() int64 { return 1e18 + r.Int64N(40e9/grain)*grain - r.Int64N(2) }
-	address := func() wire.Addr { n := r.Uint32N(addresses); return wire.Addr{n % 2 * uint32(seed%2), 0, 0xffff, n} }
-	leases := make(handovers, 60)
-	for i := range leases {
-		leases[i] = handover{address(), lease.Span{From: hop.Time(when()), Party: hop.NewParty(hop.ServiceID(r.IntN(9)), hop.Role(r.IntN(3)))}}
+	grain, length hop.Time
+	addresses     uint32
+	ipv6          bool
+	// rangeShare is how many of 16 leases are of ranges.
+	rangeShare int
+	scopes     []api.Scope
+	// Leases are fixed before settled, and every block has been moved past those.
+	settled hop.Time
+
+	blocks []*storedBlock
+	at     []lease.Position // Of each block.
+}
+
+func newTrial(t *testing.T, seed uint64, seen *coverage) *trial {
+	r := rand.New(rand.NewPCG(seed, 1))
+	c := &trial{
+		T: t, Rand: r, seen: seen, leases: newModel(), disk: sim.NewDisk(), settled: epoch - 1e10,
+		grain: []hop.Time{1, 1e6, 5e9}[r.IntN(3)], length: []hop.Time{4e10, 4e10, 4e16}[r.IntN(3)],
+		addresses: 2 + r.Uint32N(1<<r.IntN(13)), ipv6: r.IntN(2) == 0, rangeShare: r.IntN(3) * 2, scopes: []api.Scope{{}},
 	}
-	var flows []wire.Flow
-	var blocks []Block
-	var at []lease.Position
-	var tally Tally
-	disk, final := sim.NewDisk(), hop.Time(r.Int64N(2)*when()).Floor()
-	j, shards, got := New(leases, disk, "index"), 1+r.IntN(7), map[cell]int64{}
-	for v := lease.Position(0); v <= 60; v += 10 {
-		if r.IntN(4) == 0 {
-			j.Close()
-			j = New(leases, disk, "index")
+	for i := range r.IntN(4) {
+		scope := api.Scope{Network: fmt.Sprint("cluster-", i%2)}
+		for range 1 + r.IntN(6) {
+			scope.Local = append(scope.Local, shared(c.ip()).Widen(r.IntN(10)).Prefix())
 		}
-		fresh := make([]wire.Flow, leastFlows+r.IntN(600))
-		for i := range fresh {
-			fresh[i] = wire.Flow{Time: when(), Src: address(), Dst: address(), DstPort: uint16(r.IntN(ports) * 30001)}
+		c.scopes = append(c.scopes, scope)
+	}
+	c.joiner = New(c.leases, c.disk, "index")
+	return c
+}
+
+func (c *trial) when() hop.Time {
+	return epoch + hop.Time(c.Int64N(int64(c.length/c.grain)))*c.grain - hop.Time(c.IntN(2))
+}
+
+func (c *trial) ip() wire.Addr {
+	n := c.Uint32N(c.addresses)
+	if c.IntN(2) == 0 { // A few are busy.
+		n %= 3
+	}
+	if c.ipv6 && c.IntN(2) == 0 {
+		return wire.AddrFrom(netip.AddrFrom16([16]byte{0x20, 1, 14: byte(n >> 8), 15: byte(n)}))
+	}
+	return wire.Addr4(10<<24 | n)
+}
+
+func (c *trial) lease() {
+	a, name := shared(c.ip()), c.scopes[c.IntN(len(c.scopes))].Network
+	if c.leases.Network(name) == address.Unleased {
+		if c.IntN(30) != 0 { // A network's flows often come before its first lease.
+			return
 		}
-		flows, blocks, at = append(flows, fresh...), append(blocks, blockOf(t, fresh, 1+r.IntN(700))), append(at, v-min(v, 5))
-		blocks[len(blocks)-1].ID = uint64(v)
-		j.Seek(at[len(at)-1], 0, final)
-		if err := j.Count(&tally, blocks[len(blocks)-1]); err != nil {
-			t.Fatal(err)
-		}
-		if files := disk.Files(); r.IntN(4) == 0 && len(files) > 0 {
-			disk.Corrupt(files[0], r.Uint64())
-			damaged++
-		}
-		j.Seek(v, 0, final)
-		for i, k := range blocks {
-			if v == 60 || r.IntN(2) == 0 {
-				move := j.Move
-				if (int(seed)+i)%3 == 0 {
-					move = j.Sift
-				}
-				if err := move(&tally, k, at[i]); err != nil {
-					t.Fatal(err)
-				}
-				at[i] = v
+		c.leases.networks[name] = address.Network(len(c.leases.networks)) + address.Network(c.IntN(2))*(narrowNetworks-2)
+	}
+	a.Network = c.leases.Network(name)
+	if c.IntN(16) < c.rangeShare {
+		ranges := covering(a)
+		a = ranges[c.IntN(len(ranges))]
+	}
+	s := lease.Span{From: max(c.when(), c.settled), Vacant: c.IntN(3) == 0}
+	if !s.Vacant {
+		s.Party = hop.NewParty(hop.ServiceID(c.IntN(9)), hop.Role(c.IntN(3)))
+	}
+	c.leases.addAt(c.leases.position()+1, a, s)
+}
+
+func (c *trial) batches(flows, ports int) (batches []sent) {
+	// Most blocks are short, as live ones are.
+	from, length := c.when(), []hop.Time{1e9, c.length}[c.IntN(2)]
+	for flows > 0 {
+		b := sent{scope: c.scopes[c.IntN(len(c.scopes))], flows: make([]wire.Flow, 1+c.IntN(min(flows, 700))), period: Always}
+		failing := c.IntN(2) == 0
+		for i := range b.flows {
+			b.flows[i] = wire.Flow{
+				Time: int64(from + (c.when()-epoch)%length), Src: c.ip(), Dst: c.ip(),
+				DstPort: uint16(c.IntN(ports) * 30001), Failed: failing && c.IntN(3) == 0,
 			}
 		}
-		drainInto(t, got, &tally, shards)
+		if c.IntN(4) == 0 {
+			b.period.From = hop.Time(b.flows[0].Time)
+		}
+		batches, flows = append(batches, b), flows-len(b.flows)
 	}
-	want := map[cell]int64{}
-	for _, f := range flows {
-		when := hop.Time(f.Time)
-		want[cell{when.Window(), hop.NewKey(leases.owner(f.Src, 60, when), leases.owner(f.Dst, 60, when), f.DstPort)}]++
-	}
-	if !maps.Equal(got, want) {
-		t.Fatalf("seed %d: got %v, want %v", seed, got, want)
-	}
-	return damaged
+	return batches
 }
 
-// A sparse file of a few years once took gigabytes in one step.
-func TestWindowWithOneFlowTakesLittleMemory(t *testing.T) {
-	flows := make([]wire.Flow, 20_000)
-	for i := range flows {
-		flows[i].Time = 1e18 + int64(i)*int64(hop.WindowLength)
+func (c *trial) seek(v lease.Position) { c.joiner.Seek(slices.Min(append(c.at, v)), v, c.settled) }
+
+func (c *trial) move(i int) {
+	k, j := c.blocks[i], c.joiner
+	if !j.Indexed(k.Block) && c.IntN(4) == 0 {
+		must(c, j.Index(k.Block))
 	}
-	var tally Tally
-	var before, after runtime.MemStats
-	j, block := New(handovers{}, sim.NewDisk(), "index"), blockOf(t, flows, 1000)
-	j.Seek(0, hop.Forever, 0)
-	runtime.ReadMemStats(&before)
-	if err := j.Count(&tally, block); err != nil {
-		t.Fatal(err)
+	ix, reads := j.index(k.Block), k.reads
+	must(c, j.Move(&c.tally, k.Block, c.at[i]))
+	c.at[i] = j.at.position
+	s := &j.mover.suspects
+	count := func(n *int, happened bool) { *n += int(oneIf(happened && len(j.mover.asserted) > 0)) }
+	count(&c.seen.scanned, k.reads > reads)
+	count(&c.seen.indexed, k.reads == reads)
+	count(&c.seen.oldTable, k.reads == reads && ix != nil && ix.table != j.owners.table)
+	count(&c.seen.wholeBlock, s.all)
+	count(&c.seen.ranges, s.ranges != nil)
+}
+
+// settle brings all blocks to the newest leases, fixes those before a later time, and archives some.
+func (c *trial) settle() {
+	c.seek(c.leases.position())
+	for i := range c.blocks {
+		c.move(i)
 	}
-	runtime.ReadMemStats(&after)
-	if each := (after.TotalAlloc - before.TotalAlloc) / uint64(len(flows)); each > 400 || len(tally.Drain(hop.NewLayout(1))[0]) != len(flows) {
-		t.Errorf("a window takes %d bytes, or some are missing", each)
+	c.settled = max(c.settled, min(c.when(), c.when()).Floor())
+	c.leases.horizon = max(c.leases.horizon, c.settled.Add(-time.Duration(c.IntN(2))*hop.WindowLength))
+}
+
+func (c *trial) run(leastFlows, ports int) {
+	got, want, shards := totals{}, totals{}, 1+c.IntN(7)
+	var all []sent
+	for round := range uint64(8) {
+		if c.IntN(8) == 0 {
+			c.joiner.Close()
+			c.joiner = New(c.leases, c.disk, "index")
+		}
+		before := c.leases.position()
+		for range 1 + c.IntN(1<<c.IntN(12)) {
+			c.lease()
+		}
+		position := func(from lease.Position) lease.Position {
+			return from + lease.Position(c.Uint64N(uint64(c.leases.position()-from+1)))
+		}
+		if c.IntN(2) == 0 { // A pass is ahead of the count.
+			c.seek(c.leases.position())
+		}
+		batches := c.batches(leastFlows+c.IntN(1<<c.IntN(11)), ports)
+		all, c.blocks, c.at = append(all, batches...), append(c.blocks, blockOf(c, round, batches...)), append(c.at, position(before))
+		c.seek(c.at[round])
+		must(c, c.joiner.Count(&c.tally, c.blocks[round].Block))
+		if files := c.disk.Files(); c.IntN(4) == 0 && len(files) > 0 {
+			c.disk.Corrupt(files[0], c.Uint64())
+			c.seen.damaged++
+		}
+		to := position(slices.Max(c.at))
+		for i := range c.blocks {
+			if c.IntN(2) == 0 {
+				c.seek(to)
+				c.move(i)
+			}
+		}
+		if c.IntN(4) == 0 {
+			c.settle()
+			late := c.batches(200, ports)[0]
+			late.period = Period{Until: c.settled}
+			must(c, c.joiner.CountLate(&c.tally, blockOf(c, 0, late).Read))
+			c.leases.join(want, late, true)
+		}
+		got.drain(c, &c.tally, shards)
 	}
+	c.settle()
+	for _, b := range all {
+		c.leases.join(want, b, false)
+	}
+	got.drain(c, &c.tally, shards).mustEqual(c, want)
 }

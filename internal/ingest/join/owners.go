@@ -1,218 +1,199 @@
 package join
 
 import (
-	"maps"
-	"net/netip"
-	"slices"
-	"sort"
-	"time"
+	"iter"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/leases/lease"
-	"github.com/leasemap/leasemap/wire"
 )
 
 // Leases is the part of a lease.Table that the join reads.
 type Leases interface {
-	Timeline(dst []lease.Span, a netip.Addr, v lease.Position, from hop.Time) ([]lease.Span, error)
+	Spans(dst []lease.Span, a address.Address, v lease.Position, from, to hop.Time) ([]lease.Span, error)
+	Owners(dst []lease.Span, a address.Address, v lease.Position, from, to hop.Time) ([]lease.Span, error)
 	Changes(dst []lease.Change, u, v lease.Position) []lease.Change
-	Size() (addresses, events, files int)
+	Changed(u, v lease.Position) bool
+	Addresses(v lease.Position) iter.Seq[address.Address]
+	Network(name string) address.Network
+	Horizon() hop.Time
 }
 
-// clutter is how many unheld addresses a table may have beyond one for each held: at
-// up to 100 bytes each, 100 MB.
-const clutter = 1 << 20
+// spareAddresses is the room for new IPs, and for new ranges, that even a small fleet gets.
+const spareAddresses = 256
 
-// freshTime is how far behind a block's newest flow nearly all the others are.
-const freshTime = 4 * time.Second
-
-// owners is a flat cache of the lease table at one position. An address enters it
-// when a flow first names it.
+// owners is a cache of the lease table, at every position of its change log at once. It
+// keeps these true:
+//
+//   - The table and the ranges list every address that has a lease at any of those
+//     positions, at any time from the horizon on. So a miss needs no further look.
+//   - A tenure is as of the log's head. A version that lacks one of the address's changes
+//     uses the spans that are kept with the first of those.
+//   - A slot that is not slow has the IP's own party for every time from recent on, in the
+//     version that flows are being counted at.
+//
+// Spans are read from the lease table only when a flow needs them, so an event costs a
+// few stores until then.
 type owners struct {
-	table
-	leases   Leases
-	position lease.Position
-	// From floor on, an address has the party in its slot, unless it is in changing.
-	// Then its last handover says what it had before, or its timeline does if it has one.
-	// When a cluster starts, all addresses are changing, so they hold no pointers.
-	floor     hop.Time
-	changing  []addrID
-	last      []lastHandover // By id.
-	timelines map[addrID][]lease.Span
-	// fresh lists the addresses that changed hands after recent. Flows from after
-	// that, which nearly all are, need the slot alone for any other address.
-	recent hop.Time
-	fresh  []addrID
-	// past has the timelines that flows from before floor have needed.
-	past map[addrID][]lease.Span
-	// err is the first failure to read the lease table. Answers are void after it.
-	err error
-	// generation rises whenever the addresses get new ids.
-	generation int
+	leases Leases
+	*table
+	tenures []tenure // By id.
+	ranges  rangeMap[leasedRange]
+	// maxRanges is the size at which ranges counts as full.
+	maxRanges int
+	log       changeLog
+	horizon   hop.Time
+	recent    hop.Time
 
-	spans    []lease.Span
-	changes  []lease.Change
-	uncommon [chunkFlows]wire.Addr
+	// need is the times of the flows in hand. A read of the lease table covers them.
+	need Period
+	// past has the owners of some IPs before the horizon, which no position changes.
+	past map[address.Address]*stretch
+	// err is the first failure to read the lease table since the last seek. Nothing is
+	// cached of such a read, but the results that it went into are void.
+	err   error
+	spans []lease.Span
 }
 
-// A lastHandover is when an address got the party in its slot, and who had it before.
-type lastHandover struct {
-	at     hop.Time
-	before hop.Party
-	// only says that there is no other from the table's floor on.
-	only bool
+type leasedRange struct {
+	address.Address
+	tenure
 }
 
-// reserve makes room for n more addresses, by starting afresh if it must. That is
-// also the only way that addresses leave, such as those of the internet or of
-// containers that are long gone.
-func (o *owners) reserve(n int) {
-	if o.hasRoom(n) {
-		return
+// seek makes the positions from oldest to v usable.
+func (o *owners) seek(oldest, v lease.Position) {
+	o.err = nil
+	head := max(v, o.log.head)
+	switch {
+	case o.table == nil || o.log.end() > maxSerial:
+		o.load(oldest, head, spareAddresses)
+	case oldest < o.log.base:
+		o.log.restart(oldest)
 	}
-	held, _, _ := o.leases.Size()
-	o.table = newTable(n + max(held+held/4, min(o.crowd()+o.crowd()/4, 2*held+clutter)))
-	o.timelines, o.past = map[addrID][]lease.Span{}, map[addrID][]lease.Span{}
-	o.changing, o.fresh, o.last = nil, nil, platform.MakeTable[lastHandover](len(o.slots))
-	o.generation++
+	for spare := spareAddresses; !o.advance(head); spare *= 2 {
+		o.load(oldest, head, spare)
+	}
+	o.log.trim(oldest)
+	o.horizon = o.leases.Horizon() // The listing is complete from a time no later than this.
 }
 
-// forget empties the table after a failure. That voids the indexes and the diff too.
-func (o *owners) forget() {
-	o.table, o.changing, o.fresh, o.timelines, o.err = table{}, nil, nil, nil, nil
-	o.generation++
+// load starts afresh, with an empty log at oldest and the addresses that have leases at
+// head. That is also how those leave whose events have all been archived.
+func (o *owners) load(oldest, head lease.Position, spare int) {
+	ips := 0
+	for a := range o.leases.Addresses(head) {
+		ips += int(oneIf(!a.IsRange()))
+	}
+	o.table, o.ranges, o.log = newTable(ips+spare), rangeMap[leasedRange]{}, changeLog{}
+	o.tenures = platform.MakeTable[tenure](len(o.slots))
+	// Only archiving changes what is listed at a position, and it adds nothing.
+	for a := range o.leases.Addresses(head) {
+		o.intern(&a)
+	}
+	o.maxRanges = 2*o.ranges.size + spare
+	o.log.restart(oldest)
 }
 
-// intern returns a's id. There must be room for it.
-func (o *owners) intern(a *wire.Addr) addrID {
-	id, found := o.find(a)
-	if !found {
-		o.insert(id, a)
-		o.load(id)
+func (o *owners) intern(a *address.Address) (addressID, *tenure) {
+	if a.IsRange() {
+		r := o.ranges.intern(*a)
+		r.Address = *a
+		return noID, &r.tenure
 	}
-	return id
+	id := o.table.intern(a)
+	return id, &o.tenures[id]
 }
 
-// timeline returns a's owners at position v. The first span starts at from.
-func (o *owners) timeline(dst []lease.Span, a wire.Addr, v lease.Position, from hop.Time) []lease.Span {
-	spans, err := o.leases.Timeline(dst, a.Netip(), v, from)
-	if err != nil {
-		o.err = err
-		return append(dst, lease.Span{From: from})
-	}
-	spans[len(dst)].From = from
-	return spans
-}
-
-func (o *owners) load(id addrID) {
-	o.spans = o.timeline(o.spans[:0], o.addrs[id], o.position, o.floor)
-	last, s := o.spans[len(o.spans)-1], &o.slots[id]
-	*s = *s&(identity|changingFlag|freshFlag) | slot(last.Party)<<partyAt
-	o.last[id] = lastHandover{last.From, o.spans[0].Party, len(o.spans) <= 2}
-	if len(o.spans) > 1 && *s&changingFlag == 0 {
-		o.changing, *s = append(o.changing, id), *s|changingFlag
-	}
-	if len(o.spans) > 1 && *s&freshFlag == 0 && last.From > o.recent {
-		o.fresh, *s = append(o.fresh, id), *s|freshFlag
-	}
-	if len(o.spans) > 2 {
-		o.timelines[id] = append(o.timelines[id][:0], o.spans...)
-	} else {
-		delete(o.timelines, id)
-	}
-	delete(o.past, id)
-}
-
-// seek brings the table to position v, which may be earlier than its own.
-func (o *owners) seek(v lease.Position, floor hop.Time) {
-	if floor > o.floor {
-		o.floor = floor
-		clear(o.past)
-		o.changing = slices.DeleteFunc(o.changing, func(id addrID) bool { return o.unflag(id, changingFlag, floor) })
-		maps.DeleteFunc(o.timelines, func(id addrID, _ []lease.Span) bool { return o.slots[id]&changingFlag == 0 })
-	}
-	u := o.position
-	if o.position = v; u == v || o.used == 0 {
-		return
-	}
-	o.changes = o.leases.Changes(o.changes[:0], min(u, v), max(u, v))
-	for _, c := range o.changes {
-		a := wire.AddrFrom(c.Addr)
-		if id, found := o.find(&a); found {
-			o.load(id)
+// advance brings the log's head to v. It returns false if it ran out of room, and then
+// everything must be loaded again.
+func (o *owners) advance(v lease.Position) bool {
+	for _, c := range o.leases.Changes(nil, o.log.head, v) {
+		if o.isFull() || o.ranges.size >= o.maxRanges {
+			return false
 		}
+		id, t := o.intern(&c.Address)
+		if id != noID {
+			o.slots[id] |= slowFlag
+		}
+		t.forget(c.From)
+		o.log.changes = append(o.log.changes, change{Change: c, id: id, previous: t.newest})
+		t.newest = o.log.end() - 1
 	}
-}
-
-// age brings the recent time forward to t.
-func (o *owners) age(t hop.Time) {
-	if t > o.recent {
-		o.recent = t
-		o.fresh = slices.DeleteFunc(o.fresh, func(id addrID) bool { return o.unflag(id, freshFlag, t) })
-	}
-}
-
-// unflag clears a flag of an address, and returns true, if it last changed hands by t.
-func (o *owners) unflag(id addrID, flag slot, t hop.Time) bool {
-	if o.last[id].at > t {
-		return false
-	}
-	o.slots[id] &^= flag
+	o.log.head = v
 	return true
 }
 
-// partyAt returns the owner of an address at t, and how long that lasts.
-func (o *owners) partyAt(id addrID, t hop.Time) (party hop.Party, until hop.Time) {
-	var spans []lease.Span
-	switch s := o.slots[id]; {
-	case t < o.floor:
-		if spans = o.past[id]; spans == nil || t < spans[0].From {
-			spans = o.timeline(spans[:0], o.addrs[id], o.position, t.Floor())
-			o.past[id] = spans
+// countAt prepares the slots for flows that are counted in version v, and of which nearly
+// all are from recent on.
+func (o *owners) countAt(v version, recent hop.Time) {
+	o.recent = max(o.recent, recent)
+	for _, c := range o.log.between(v.next, o.log.end()) {
+		if c.id != noID {
+			o.slots[c.id] |= slowFlag
 		}
-	case s&changingFlag == 0 || t >= o.last[id].at:
-		return s.party(), hop.Forever
-	case o.last[id].only:
-		return o.last[id].before, o.last[id].at
-	default:
-		spans = o.timelines[id]
 	}
-	return spanAt(spans, t)
 }
 
-// spanAt returns the party of the span that holds t, which is not before the first,
-// and the span's end.
-func spanAt(spans []lease.Span, t hop.Time) (party hop.Party, until hop.Time) {
-	if last := spans[len(spans)-1]; t >= last.From {
-		return last.Party, hop.Forever
-	}
-	next := sort.Search(len(spans), func(i int) bool { return spans[i].From > t })
-	return spans[next-1].Party, spans[next].From
-}
-
-// resolve joins one end of a chunk of flows. There must be room for the addresses.
-func (o *owners) resolve(flows []flow, e end, wide wideAddrs) {
+// resolve sets parties to the owners at one end of a chunk of flows, and gives that end its
+// id if it has one. It follows countAt for the same version.
+func (o *owners) resolve(parties *[chunkFlows]hop.Party, flows []flow, e end, wide wideAddresses, v version) {
 	var places [chunkFlows]uint8
-	recent := max(o.recent, o.floor)
-	rest := o.resolveCommon(places[:0], flows, e, recent)
-	for k, i := range rest {
-		wide.read(&o.uncommon[k], flows[i].ends[e])
-	}
-	// No branch in this loop waits for the table, so its cache misses overlap.
-	for k := range rest {
-		home := o.home(identify(&o.uncommon[k]))
-		o.touched += o.slots[home]
-		if len(wide) > 0 {
-			o.touched += slot(o.addrs[home][0])
+	recent := max(o.recent, o.horizon)
+	rest := o.resolveCommon(places[:0], parties, flows, e, recent)
+	o.identify(flows, rest, e, wide)
+	for _, i := range rest {
+		w, at := flows[i].ends[e], flows[i].time
+		if w.hasID() && o.slots[w.id()]&slowFlag == 0 && at >= recent {
+			parties[i] = o.slots[w.id()].party()
+			continue
+		}
+		parties[i], _ = o.owner(w, wide, at, v)
+		if w.hasID() && o.tenures[w.id()].isSteady(v, recent) {
+			o.slots[w.id()] = o.slots[w.id()]&keyMask | slot(o.tenures[w.id()].last.party())<<extraAt
 		}
 	}
-	for k, i := range rest {
-		f, id := &flows[i], o.intern(&o.uncommon[k])
-		party := o.slots[id].party()
-		if o.slots[id]&freshFlag != 0 || f.time < recent {
-			party, _ = o.partyAt(id, f.time)
-		}
-		f.ends[e] = f.ends[e].joined(id, party)
+}
+
+// owner returns who owns an end that has been looked up, and a time until which that lasts.
+func (o *owners) owner(w endWord, wide wideAddresses, at hop.Time, v version) (_ hop.Party, until hop.Time) {
+	var a address.Address
+	if !w.hasID() {
+		a = wide.address(w)
+	} else if t := &o.tenures[w.id()]; t.isSteady(v, at) && at >= o.horizon {
+		return t.last.party(), hop.Forever
+	} else {
+		a = o.listings[w.id()].Address
 	}
+	if at < o.horizon {
+		h, until := o.pastOwner(&a, at)
+		return h.party(), until
+	}
+	h, until := vacant, hop.Forever
+	if w.hasID() {
+		h, until = o.holder(&o.tenures[w.id()], &a, at, v)
+	}
+	for within := &a; h == vacant; {
+		r := o.ranges.around(within)
+		if r == nil {
+			return 0, until
+		}
+		var ends hop.Time
+		h, ends = o.holder(&r.tenure, &r.Address, at, v)
+		within, until = &r.Address, min(until, ends)
+	}
+	return h.party(), until
+}
+
+// fetchTenures brings the tenures of some flows' ends into the cache, so that the misses overlap.
+func (o *owners) fetchTenures(flows []flow) {
+	var touched hop.Time
+	for i := range flows {
+		for _, w := range flows[i].ends {
+			if w.hasID() {
+				touched += o.tenures[w.id()].since
+			}
+		}
+	}
+	keepLoads(uint64(touched))
 }

@@ -1,8 +1,10 @@
 package join
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -20,6 +22,8 @@ type Sample struct {
 	Flow   wire.Flow
 	Hop    hop.Key
 	Source string
+	// SrcNetwork and DstNetwork name the networks of its ends. The shared one's name is empty.
+	SrcNetwork, DstNetwork string
 }
 
 // Samples is what a search found. The newest flows are searched first.
@@ -35,23 +39,30 @@ type Samples struct {
 // Search adds the block's flows that match q to found, until there are q.Limit or
 // stop returns true. The hops of q must be sorted.
 func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool) error {
-	return j.read(b.Read, func(batch *wire.Batch, p Period) bool {
+	j.decoder.reset()
+	err := b.Read(func(batch *wire.Batch, p Period) bool {
 		if hop.Time(batch.Latest) < q.From || hop.Time(batch.Earliest) >= q.To {
 			return true
 		}
-		for at, flows := range j.attribute(batch, p) {
+		var raw []wire.Flow
+		for at, flows := range j.joinBatch(batch, Period{max(p.From, q.From), min(p.Until, q.To)}) {
 			found.Searched += int64(len(flows))
-			for i := range flows {
-				f := &flows[i]
-				if _, wanted := slices.BinarySearch(q.Hops, f.hop()); wanted && f.time >= q.From && f.time < q.To && len(found.Flows) < q.Limit {
-					found.Flows = append(found.Flows, Sample{wire.Flow{
-						Time: int64(f.time), Src: j.owners.addrs[f.ends[source].id()], Dst: j.owners.addrs[f.ends[destination].id()],
-						SrcPort: uint16(j.columns.SrcPorts()[at+i]), DstPort: f.port(),
-					}, f.hop(), string(batch.Source)})
+			for i, f := range flows {
+				if _, wanted := slices.BinarySearch(q.Hops, f.hop); !wanted || len(found.Flows) >= q.Limit {
+					continue
 				}
+				if raw == nil {
+					raw = j.decoder.columns.AppendFlows(nil)
+				}
+				flow, s := raw[at+i], j.decoder.scope
+				found.Flows = append(found.Flows, Sample{
+					Flow: flow, Hop: f.hop, Source: string(batch.Source),
+					SrcNetwork: s.networkName(address.IP(flow.Src)), DstNetwork: s.networkName(address.IP(flow.Dst)),
+				})
 			}
 		}
 		found.Truncated = stop()
 		return len(found.Flows) < q.Limit && !found.Truncated
 	})
+	return cmp.Or(err, j.owners.err)
 }

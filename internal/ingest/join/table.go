@@ -1,84 +1,72 @@
 package join
 
 import (
-	"math/bits"
+	"math"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
-	"github.com/leasemap/leasemap/wire"
 )
 
-// An addrID is an address's place in one table.
-type addrID uint32
+// An addressID is an IP's place in one table.
+type addressID uint32
 
-// A slot is all that most flows need to know of an address. Its low half is the tag.
-// From bit 32 up it has the flags, and from bit 40 the party.
+// noID is in no table.
+const noID addressID = math.MaxUint32
+
+// A slot is all that most flows need to know of an IP. It starts with a key, which is
+// the IP's endWord, except that in wideSpace the number is a hash. Then come slowFlag
+// and, from extraAt, a party. An empty slot is zero.
 type slot uint64
 
 const (
-	usedFlag slot = 1 << (32 + iota)
-	// wideFlag says that the tag is only a hash of the address. Otherwise the tag is
-	// the IPv4 address itself.
-	wideFlag
-	// changingFlag says that the party may not be the only owner from the table's floor
-	// on, and freshFlag that this is so even from its recent time on.
-	changingFlag
-	freshFlag
-
-	identity = changingFlag - 1 // The tag and the flags that describe it.
-	partyAt  = 40
+	keyMask = slot(nameMask)
+	// slowFlag says that the party is not to be used.
+	slowFlag = keyMask + 1
 )
 
-func (s slot) party() hop.Party { return hop.Party(s >> partyAt) }
+func (s slot) party() hop.Party { return hop.Party(s >> extraAt) }
 
-func (s slot) hash() uint32 { return uint32(s) * 0x9E3779B1 }
+// hash must be given a bare key.
+func (s slot) hash() uint32 { return uint32(uint64(s) * 0x9E3779B97F4A7C15 >> 32) }
 
-// A table maps addresses to slots by open addressing. It is probed twice for every
-// flow, so what counts is how few cache lines it has: 7 MB for 350,000 addresses.
+// A table lists the IPs that have leases of their own, by open addressing. It is probed
+// twice for every flow, so what counts is how few cache lines its slots have: 7 MB for
+// 350,000 IPs. An IP never leaves it or changes its id.
 type table struct {
 	slots []slot
-	addrs []wire.Addr // By id. An IPv4 flow never needs them.
-	used  int
-	// inStripe counts the addresses whose home is in each stripe, and fullest is the most of those.
-	inStripe [stripes]int
-	fullest  int
-	// touched keeps the loads that warm the cache from being optimized away.
-	touched slot
+	// listings is by id. An IPv4 flow never needs it.
+	listings []listing
+	used     uint32
+}
+
+type listing struct {
+	address.Address
+	// ordinal is how many IPs the table had before this one.
+	ordinal uint32
 }
 
 // groupSlots is how many slots are compared without a branch. A probe starts at the
 // first of a group.
 const groupSlots = 4
 
-// newTable returns a table that n addresses fill by half. It takes half as many again.
-func newTable(n int) table {
-	size := (2*n/groupSlots + 1) * groupSlots
-	return table{slots: platform.MakeTable[slot](size), addrs: platform.MakeTable[wire.Addr](size)}
+// newTable returns a table that n IPs fill by two fifths. It takes half as many again.
+func newTable(n int) *table {
+	size := (5*n/2/groupSlots + 1) * groupSlots
+	return &table{slots: platform.MakeTable[slot](size), listings: platform.MakeTable[listing](size)}
 }
 
-// crowd is how many addresses the table has, or would have if all stripes were like the
-// fullest. A block fills one stripe at a time, and probes grow long in one that overflows.
-func (t *table) crowd() int { return max(t.used, (t.fullest-chunkFlows)*stripes) }
+func (t *table) isFull() bool { return 5*int(t.used+1) > 3*len(t.slots) }
 
-func (t *table) hasRoom(n int) bool { return 4*(t.crowd()+n) <= 3*len(t.slots) }
-
-func identify(a *wire.Addr) slot {
-	if a.Is4() {
-		return usedFlag | slot(a[3])
-	}
-	high, low := bits.Mul64(uint64(a[0])<<32|uint64(a[1])^0x9E3779B97F4A7C15, uint64(a[2])<<32|uint64(a[3])^0xC2B2AE3D27D4EB4F)
-	return usedFlag | wideFlag | slot((high^low)*0x9E3779B97F4A7C15>>32)
+func (t *table) home(key slot) addressID {
+	return addressID(uint64(key.hash())*uint64(len(t.slots)/groupSlots)>>32) * groupSlots
 }
 
-func (t *table) home(s slot) addrID {
-	return addrID(uint64(s.hash())*uint64(len(t.slots)/groupSlots)>>32) * groupSlots
-}
-
-// find returns a's id, or the one that it would get.
-func (t *table) find(a *wire.Addr) (id addrID, found bool) {
-	want := identify(a)
-	for id = t.home(want); t.slots[id] != 0; {
-		if t.slots[id]&identity == want && (want&wideFlag == 0 || t.addrs[id] == *a) {
+// find returns the id of the IP with a key, or the one that it would get. Only a wide
+// key needs the address.
+func (t *table) find(key slot, a *address.Address) (id addressID, found bool) {
+	for id = t.home(key); t.slots[id] != 0; {
+		if t.slots[id]&keyMask == key && (!endWord(key).isWide() || t.listings[id].Address == *a) {
 			return id, true
 		}
 		if id++; int(id) == len(t.slots) {
@@ -88,43 +76,80 @@ func (t *table) find(a *wire.Addr) (id addrID, found bool) {
 	return id, false
 }
 
-func (t *table) insert(id addrID, a *wire.Addr) {
-	t.slots[id], t.addrs[id] = identify(a), *a
-	t.used++
-	stripe := t.slots[id].hash() >> (32 - stripeBits)
-	t.inStripe[stripe]++
-	t.fullest = max(t.fullest, t.inStripe[stripe])
+// intern returns a's id. The table must not be full.
+func (t *table) intern(a *address.Address) addressID {
+	key := keyOf(a)
+	id, found := t.find(key, a)
+	if !found {
+		t.slots[id], t.listings[id] = key|slowFlag, listing{*a, t.used}
+		t.used++
+	}
+	return id
 }
 
-// resolveCommon joins one end of the flows that nearly all are: it is an IPv4 address, in
-// the first group of its probe, and its slot has its party at the flow's time, given that
-// this is not before recent. It appends the places of the other flows to rest.
-func (t *table) resolveCommon(rest []uint8, flows []flow, e end, recent hop.Time) []uint8 {
+// identify gives one end of the flows at some places its id, if it has none yet and the
+// table lists it.
+func (t *table) identify(flows []flow, places []uint8, e end, wide wideAddresses) {
+	var keys [chunkFlows]slot
+	var touched slot
+	// No branch in this loop waits for the table, so its cache misses overlap.
+	for _, i := range places {
+		if w := flows[i].ends[e]; !w.hasID() {
+			keys[i] = wide.key(w)
+			home := t.home(keys[i])
+			touched += t.slots[home]
+			if w.isWide() {
+				touched += slot(t.listings[home].ordinal)
+			}
+		}
+	}
+	keepLoads(uint64(touched))
+	for _, i := range places {
+		w := flows[i].ends[e]
+		if w.hasID() {
+			continue
+		}
+		var a *address.Address
+		if w.isWide() {
+			a = &wide[uint32(w)]
+		}
+		if id, found := t.find(keys[i], a); found {
+			flows[i].ends[e] = w.withID(id)
+		}
+	}
+}
+
+// keepLoads stops the compiler from dropping loads that only warm the cache.
+//
+//go:noinline
+func keepLoads(uint64) {}
+
+// resolveCommon finds the id and the party at one end of the flows that nearly all are: the
+// end is narrow, in the first group of its probe and not slow, and the flow is not before
+// recent. It appends the places of the other flows to rest.
+func (t *table) resolveCommon(rest []uint8, parties *[chunkFlows]hop.Party, flows []flow, e end, recent hop.Time) []uint8 {
 	slots, groups := t.slots, uint64(len(t.slots)/groupSlots)
 	e &= 1
 	for i := range flows {
 		w := flows[i].ends[e]
-		if w&wideMark != 0 { // Its number is no address, and would lead outside the stripe.
+		if w.isWide() { // Its number is no key, and would lead outside the stripe.
 			rest = append(rest, uint8(i))
 			continue
 		}
-		first := uint64(slot(w).hash()) * groups >> 32 * groupSlots
+		key := slot(w & nameMask)
+		first := uint64(key.hash()) * groups >> 32 * groupSlots
 		group := (*[groupSlots]slot)(slots[first : first+groupSlots : first+groupSlots])
 		// This is written out so that it compiles to no loop and no branch.
-		k := is(group[1], w) | is(group[2], w)*2 | is(group[3], w)*3
+		k := oneIf(group[1].serves(key)) | oneIf(group[2].serves(key))*2 | oneIf(group[3].serves(key))*3
 		s := group[k%groupSlots]
-		if s&(identity|freshFlag) != slot(w&^portMask)|usedFlag || flows[i].time < recent {
+		if !s.serves(key) || flows[i].time < recent {
 			rest = append(rest, uint8(i))
 			continue
 		}
-		flows[i].ends[e] = w.joined(addrID(first+k), s.party())
+		flows[i].ends[e], parties[uint8(i)] = w.withID(addressID(first+k)), s.party()
 	}
 	return rest
 }
 
-func is(s slot, w endWord) uint64 {
-	if uint32(s) == uint32(w) {
-		return 1
-	}
-	return 0
-}
+// serves reports whether the slot has the key, and is not slow.
+func (s slot) serves(key slot) bool { return (s^key)<<(64-extraAt) == 0 }

@@ -1,8 +1,8 @@
 package join
 
 import (
+	"cmp"
 	"maps"
-	"math/bits"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -11,41 +11,100 @@ import (
 // A Tally sums signed counts by window and hop, so that a hot hop leaves stage 1 as
 // one row however many flows it had. The zero Tally is empty.
 type Tally struct {
-	// counters is keyed by twice the window, plus one for late flows.
-	counters map[int64]*counter
-	spare    []*counter
+	deltas map[deltaKey]*counters
+	spare  []*counters
 
-	sum           counter
-	rows, scratch []hop.Row
-	digits        []uint32
+	// The rest is memory that calls reuse.
+	keys   [chunkFlows]hop.Key
+	rest   [chunkFlows]joined
+	sum    counter
+	cells  [hop.Measures][]cell
+	sorter sorter
 }
+
+// A deltaKey says which hop.Delta a flow belongs in.
+type deltaKey struct {
+	window hop.Window
+	late   bool
+}
+
+func (k deltaKey) compare(other deltaKey) int {
+	return cmp.Or(cmp.Compare(k.window, other.window), cmp.Compare(oneIf(k.late), oneIf(other.late)))
+}
+
+// counters has a counter for each measure of a hop.Count. Few flows add to any but the
+// first, so the others cost little.
+type counters [hop.Measures]counter
 
 // maxSpare keeps enough emptied counters for the windows that corrections touch.
 const maxSpare = 16
 
-func (t *Tally) counter(w hop.Window, late bool) *counter {
-	key := int64(w) << 1
-	if late {
-		key |= 1
-	}
-	if c := t.counters[key]; c != nil {
+func (t *Tally) counters(key deltaKey) *counters {
+	if c := t.deltas[key]; c != nil {
 		return c
 	}
-	if t.counters == nil {
-		t.counters = map[int64]*counter{}
+	if t.deltas == nil {
+		t.deltas = map[deltaKey]*counters{}
 	}
-	c := new(counter)
+	c := new(counters)
 	if n := len(t.spare); n > 0 {
 		c, t.spare = t.spare[n-1], t.spare[:n-1]
 	}
-	t.counters[key] = c
+	t.deltas[key] = c
 	return c
 }
 
-// Rows returns how many rows the tally holds, zeros included.
+// count adds one for each of a chunk of flows. They may wait in queues until the drain.
+func (t *Tally) count(flows []joined) { t.split(flows, false, (*counter).count) }
+
+// add adds n for each flow, at once.
+func (t *Tally) add(flows []joined, late bool, n int64) {
+	for chunk := range slices.Chunk(flows, chunkFlows) {
+		t.split(chunk, late, func(c *counter, keys []hop.Key) { c.add(keys, n) })
+	}
+}
+
+// split passes the hops of a chunk of flows to add, with each counter that they belong in.
+func (t *Tally) split(flows []joined, late bool, add func(*counter, []hop.Key)) {
+	for len(flows) > 0 {
+		w := flows[0].time.Window()
+		c, inWindow := t.counters(deltaKey{w, late}), 0
+		for m := range c {
+			keys := selectHops(&t.keys, flows, w, m)
+			if len(keys) > 0 {
+				add(&c[m], keys)
+			}
+			inWindow = max(inWindow, len(keys))
+		}
+		if inWindow == len(flows) {
+			return
+		}
+		n := 0
+		for _, f := range flows {
+			t.rest[uint8(n)] = f
+			n += int(oneIf(!f.isIn(w)))
+		}
+		flows = t.rest[:n]
+	}
+}
+
+func (f *joined) isIn(w hop.Window) bool { return uint64(f.time-w.Start()) < uint64(hop.WindowLength) }
+
+// selectHops returns the hops of the flows in a window that add to the m'th measure.
+func selectHops(keys *[chunkFlows]hop.Key, flows []joined, w hop.Window, m int) []hop.Key {
+	n, marks := 0, measured[m]
+	for i := range flows {
+		f := &flows[i]
+		keys[uint8(n)] = f.hop
+		n += int(oneIf(f.isIn(w)) & oneIf(f.traits&marks == marks))
+	}
+	return keys[:n]
+}
+
+// Rows returns about how many rows the tally holds.
 func (t *Tally) Rows() (n int) {
-	for _, c := range t.counters {
-		n += c.used
+	for _, c := range t.deltas {
+		n += c[0].used
 	}
 	return n
 }
@@ -53,84 +112,60 @@ func (t *Tally) Rows() (n int) {
 // Drain empties the tally, and returns the deltas for each shard.
 func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
 	deltas := make([][]hop.Delta, layout.Shards())
-	for _, key := range slices.Sorted(maps.Keys(t.counters)) {
-		c := t.counters[key]
-		t.rows = c.drainQueues(c.drain(t.rows[:0]), &t.sum)
-		t.sortRows()
-		t.rows = combine(t.rows)
-		for shard, rows := range partition(t.rows, layout.At(hop.Window(key>>1))) {
+	for _, key := range slices.SortedFunc(maps.Keys(t.deltas), deltaKey.compare) {
+		c := t.deltas[key]
+		for m := range c {
+			t.cells[m] = t.sorter.sort(c[m].drainQueues(c[m].drain(t.cells[m][:0]), &t.sum))
+		}
+		for shard, rows := range partition(t.cells, layout.At(key.window)) {
 			if len(rows) > 0 {
-				deltas[shard] = append(deltas[shard], hop.Delta{Window: hop.Window(key >> 1), Late: key&1 == 1, Rows: rows})
+				deltas[shard] = append(deltas[shard], hop.Delta{Window: key.window, Late: key.late, Rows: rows})
 			}
 		}
 		if len(t.spare) < maxSpare {
 			t.spare = append(t.spare, c)
 		}
 	}
-	clear(t.counters)
+	clear(t.deltas)
 	// The largest counter goes to the first window of the next step.
-	slices.SortStableFunc(t.spare, func(a, b *counter) int { return len(a.cells) - len(b.cells) })
+	slices.SortStableFunc(t.spare, func(a, b *counters) int { return len(a[0].cells) - len(b[0].cells) })
 	return deltas
 }
 
-// combine adds up the sorted rows that have the same key, of which there are two at most.
-func combine(rows []hop.Row) []hop.Row {
-	n := 0
-	for _, r := range rows {
-		if n == 0 || rows[n-1].Key != r.Key {
-			rows[n] = r
-			n++
-		} else if rows[n-1].Flows += r.Flows; rows[n-1].Flows == 0 {
-			n--
-		}
-	}
-	return rows[:n]
-}
-
-func partition(rows []hop.Row, n int) [][]hop.Row {
+// partition merges the sorted cells of each measure into rows, and deals those to n shards.
+func partition(cells [hop.Measures][]cell, n int) [][]hop.Row {
 	shards := make([][]hop.Row, n)
 	for i := range shards {
-		shards[i] = make([]hop.Row, 0, len(rows)/n+len(rows)/(8*n))
+		shards[i] = make([]hop.Row, 0, len(cells[0])/n+len(cells[0])/(8*n))
 	}
-	for _, r := range rows {
-		if !r.Key.Evidence() {
+	for {
+		r, more := nextRow(&cells)
+		switch {
+		case !more:
+			return shards
+		case r.Count == hop.Count{}:
+		case r.Key.Evidence():
+			for i := range shards {
+				shards[i] = append(shards[i], r)
+			}
+		default:
 			i := r.Key.Shard(n)
 			shards[i] = append(shards[i], r)
-			continue
-		}
-		for i := range shards {
-			shards[i] = append(shards[i], r)
 		}
 	}
-	return shards
 }
 
-// sortRows is a radix sort that skips the bits in which no two keys differ.
-func (t *Tally) sortRows() {
-	var varying hop.Key
-	for _, r := range t.rows {
-		varying |= r.Key ^ t.rows[0].Key
+// nextRow takes the cells with the least key off the lists, and returns their sum.
+func nextRow(cells *[hop.Measures][]cell) (r hop.Row, found bool) {
+	for _, list := range cells {
+		if len(list) > 0 && (!found || list[0].key < r.Key) {
+			r.Key, found = list[0].key, true
+		}
 	}
-	width := min(max(bits.Len(uint(len(t.rows))), 4), 16)
-	mask := hop.Key(1)<<width - 1
-	t.digits = slices.Grow(t.digits[:0], 1<<width)[:1<<width]
-	t.scratch = slices.Grow(t.scratch[:0], len(t.rows))[:len(t.rows)]
-	for varying != 0 {
-		shift := bits.TrailingZeros64(uint64(varying))
-		varying &^= mask << shift
-		clear(t.digits)
-		for _, r := range t.rows {
-			t.digits[r.Key>>shift&mask]++
+	for m := range cells {
+		for ; len(cells[m]) > 0 && cells[m][0].key == r.Key; cells[m] = cells[m][1:] {
+			*r.Measure(m) += cells[m][0].flows
 		}
-		var start uint32
-		for digit, n := range t.digits {
-			t.digits[digit], start = start, start+n
-		}
-		for _, r := range t.rows {
-			at := &t.digits[r.Key>>shift&mask]
-			t.scratch[*at] = r
-			*at++
-		}
-		t.rows, t.scratch = t.scratch, t.rows
 	}
+	return r, found
 }

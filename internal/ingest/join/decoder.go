@@ -1,0 +1,105 @@
+package join
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// chunkFlows is how many flows are worked on at a time. They and the cache lines that
+// they fetch, 22 KiB in all, stay in the first-level cache until they are used.
+const chunkFlows = 256
+
+// A decoder turns stored batches into flows.
+type decoder struct {
+	leases Leases
+	scopes scopes
+	// The flows since the last reset refer to these two. Whoever is done with the
+	// flows so far may empty wide.
+	book codebook
+	wide wideAddresses
+	// unleased names their networks that no lease has used.
+	unleased []string
+
+	// These are of the batch that is being decoded.
+	columns wire.Columns
+	scope   *scope
+	chunk   [chunkFlows]flow
+}
+
+func (d *decoder) reset() {
+	d.book.reset()
+	d.wide, d.unleased = d.wide[:0], nil
+}
+
+// chunks yields the batch's flows that are in p, in order, with the place of each chunk's first.
+func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq2[int, []flow] {
+	return func(yield func(int, []flow) bool) {
+		d.open(b, p)
+		times, codes := d.columns.Times(), d.codes()
+		var srcs, dsts []wire.Addr
+		srcs4, dsts4, narrow := d.columns.IPv4()
+		if !narrow || !d.scope.isNarrow() {
+			srcs, dsts = d.columns.Srcs(), d.columns.Dsts()
+		}
+		for at := 0; at < len(times); at += chunkFlows {
+			flows := d.chunk[:min(chunkFlows, len(times)-at)]
+			if srcs == nil {
+				fillNarrow(flows, times[at:], srcs4[at:], dsts4[at:], codes[at:])
+				d.scope.localize(flows)
+			} else {
+				d.fill(flows, times[at:], srcs[at:], dsts[at:], codes[at:])
+			}
+			if !yield(at, flows) {
+				return
+			}
+		}
+	}
+}
+
+func (d *decoder) open(b *wire.Batch, p Period) {
+	if err := d.columns.Open(b); err != nil {
+		panic(fmt.Sprintf("BUG: stored batch %d of %q: %v", b.Seq, b.Source, err))
+	}
+	if hop.Time(b.Earliest) < p.From || hop.Time(b.Latest) >= p.Until {
+		d.columns.Narrow(int64(p.From), int64(p.Until))
+	}
+	d.scope = d.scopes.of(b, d.leases)
+	if s := d.scope; s != nil && s.network == address.Unleased && !slices.Contains(d.unleased, s.name) {
+		d.unleased = append(d.unleased, s.name)
+	}
+}
+
+func (d *decoder) codes() []uint32 {
+	var marks []uint32
+	if d.columns.Marked() {
+		marks = d.columns.Marks()
+	}
+	ports := d.columns.DstPorts()
+	d.book.encode(ports, marks)
+	return ports
+}
+
+// fillNarrow makes flows between IPv4 addresses of the shared network.
+func fillNarrow(flows []flow, times []int64, srcs, dsts, codes []uint32) {
+	times, srcs, dsts, codes = times[:len(flows)], srcs[:len(flows)], dsts[:len(flows)], codes[:len(flows)]
+	for i := range flows {
+		f := &flows[i]
+		f.time = hop.Time(times[i])
+		f.ends[source] = ipv4Space | endWord(srcs[i])
+		f.ends[destination] = endWord(codes[i])<<extraAt | ipv4Space | endWord(dsts[i])
+	}
+}
+
+func (d *decoder) fill(flows []flow, times []int64, srcs, dsts []wire.Addr, codes []uint32) {
+	for i := range flows {
+		f, src, dst := &flows[i], d.scope.address(address.IP(srcs[i])), d.scope.address(address.IP(dsts[i]))
+		f.time = hop.Time(times[i])
+		f.ends[source] = d.wide.add(&src)
+		f.ends[destination] = endWord(codes[i])<<extraAt | d.wide.add(&dst)
+	}
+}

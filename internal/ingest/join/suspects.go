@@ -1,0 +1,140 @@
+package join
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// Looking at one flow costs about as much as passing over scansPerFlow changes, or as
+// following up a changed address for flowsPerChange. Up to fewChanges are always worth it.
+const (
+	scansPerFlow   = 32
+	flowsPerChange = 4
+	fewChanges     = 64
+)
+
+// suspects says which addresses may have other owners, during one block, in one version
+// than in another. It may name too many, since every flow that it leads to is judged exactly.
+type suspects struct {
+	// all says that the changes are too many for the block, and judging every flow is cheaper.
+	// So a move costs no more than its block's flows, however long the backlog of leases.
+	all bool
+	// ids has listed IPs, in order.
+	ids []addressID
+	// ranges, unless it is nil, has the changed ranges. Any unlisted IP in them is a suspect.
+	ranges *rangeMap[struct{}]
+
+	// changed is the last search for ranges, which blocks share.
+	changed changedRanges
+}
+
+// changedRanges is the ranges among the changes from first to last, and the listed IPs in
+// them that may be vacant at some time since settled.
+type changedRanges struct {
+	rangeSearch
+	ranges rangeMap[struct{}]
+	ids    []addressID
+}
+
+type rangeSearch struct {
+	table       *table
+	first, last serial
+	settled     hop.Time
+}
+
+// find sets s for a block that goes from version was to version is, and reports whether
+// there are any suspects.
+func (s *suspects) find(o *owners, b Block, was, is version, settled hop.Time) bool {
+	changes := o.log.between(was.next, is.next)
+	s.ids, s.ranges = s.ids[:0], nil
+	s.all = len(changes) > scansPerFlow*(int(b.Flows)+fewChanges)
+	if s.all {
+		return true
+	}
+	search, rangeTouches := rangeSearch{table: o.table, settled: settled}, false
+	for i := range changes {
+		c := &changes[i]
+		touches := c.From <= b.Latest && c.Until > b.Earliest
+		switch {
+		case c.id == noID:
+			search.last, rangeTouches = was.next+serial(i), rangeTouches || touches
+			if search.first == 0 {
+				search.first = search.last
+			}
+		case touches:
+			s.ids = append(s.ids, c.id)
+		}
+	}
+	// A search for ranges passes over the whole table.
+	s.all = len(s.ids) > int(b.Flows)/flowsPerChange+fewChanges || rangeTouches && len(o.slots) > scansPerFlow*(int(b.Flows)+fewChanges)
+	if s.all {
+		return true
+	}
+	if rangeTouches {
+		s.changed.update(o, search)
+		s.ranges, s.ids = &s.changed.ranges, append(s.ids, s.changed.ids...)
+	}
+	slices.Sort(s.ids)
+	s.ids = slices.Compact(s.ids)
+	return len(s.ids) > 0 || s.ranges != nil
+}
+
+func (r *changedRanges) update(o *owners, search rangeSearch) {
+	if r.rangeSearch == search {
+		return
+	}
+	*r = changedRanges{rangeSearch: search, ids: r.ids[:0]}
+	for _, c := range o.log.between(search.first, search.last+1) {
+		if c.id == noID {
+			r.ranges.intern(c.Address)
+		}
+	}
+	for id, s := range o.slots {
+		if s != 0 && r.ranges.around(&o.listings[id].Address) != nil && !o.tenures[id].isSteady(version{next: o.log.first}, search.settled) {
+			r.ids = append(r.ids, addressID(id))
+		}
+	}
+}
+
+// inRange reports whether a is in a changed range.
+func (s *suspects) inRange(a *address.Address) bool {
+	return s.ranges != nil && s.ranges.around(a) != nil
+}
+
+// An idSet has a bit for each id of a table, so it is small enough to stay in the cache.
+type idSet struct {
+	bits []uint64
+	// ids lists the members, so that emptying it costs no more than filling it.
+	ids []addressID
+}
+
+// reset empties the set, and makes room for the ids up to n.
+func (s *idSet) reset(n int) {
+	for _, id := range s.ids {
+		s.bits[id/64] = 0
+	}
+	s.ids = s.ids[:0]
+	if len(s.bits) <= n/64 {
+		s.bits = make([]uint64, n/64+1)
+	}
+}
+
+func (s *idSet) add(id addressID) {
+	s.bits[id/64] |= 1 << (id % 64)
+	s.ids = append(s.ids, id)
+}
+
+func (s *idSet) has(id addressID) bool { return s.bits[id/64]>>(id%64)&1 == 1 }
+
+// sieveBits gives a sieve 128 KB. With 10,000 keys, it passes 1% of the others.
+const sieveBits = 20
+
+// A sieve passes some keys of the table, and few others.
+type sieve struct{ set idSet }
+
+func (s *sieve) reset()               { s.set.reset(1<<sieveBits - 1) }
+func (s *sieve) isEmpty() bool        { return len(s.set.ids) == 0 }
+func (s *sieve) add(key slot)         { s.set.add(addressID(key.hash() >> (32 - sieveBits))) }
+func (s *sieve) passes(key slot) bool { return s.set.has(addressID(key.hash() >> (32 - sieveBits))) }
