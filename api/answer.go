@@ -97,5 +97,7 @@ const (
 	WarnNotObserved       WarningCode = "not_observed"
 	WarnLeasesPending     WarningCode = "leases_pending"
 	WarnRivalLeaseSource  WarningCode = "rival_lease_source"
+	WarnUnknownNetwork    WarningCode = "unknown_network"
+	WarnSeveralNetworks   WarningCode = "several_networks"
 	WarnNoReadyWorkloads  WarningCode = "no_ready_workloads"
 )

@@ -13,6 +13,7 @@ const (
 	NeverLeased    Reason = "never_leased"
 	BetweenTenants Reason = "between_tenants"
 	TwoClaims      Reason = "two_claims"
+	Reserved       Reason = "reserved" // Its range is leased to (unattributed).
 )
 
 // A Holder is who held an address, or why nobody did.
@@ -47,7 +48,8 @@ type WhoisAnswer struct {
 	Address netip.Addr `json:"address"`
 	At      time.Time  `json:"at"`
 	// Holder is that in the network asked about. Without one, it is that in the only
-	// network that has leased the address, or else in the shared one.
+	// network that has leased the address, or else in the shared one. A shared range that
+	// covers the address does not count as leasing it.
 	Holder
 	// Networks has the holder in each network that the answer is about.
 	Networks []Holder `json:"networks"`

@@ -31,7 +31,7 @@ func (e *Engine) Blast(f Filter, depth int, done func(*api.BlastAnswer, *api.Err
 			first, failed := r.firstCalls(edges, found), failures(edges)
 			e.readFurther(r, depth > 1 && len(first) > 0, func(g *graph) {
 				a := (&blast{graph: g, root: r.question.Callee, first: first, depth: depth}).answer(f.Limit)
-				a.Coverage, a.Service, a.Suggestions = e.coverage(r), f.Callee, r.suggestions()
+				a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(), r.suggestions()
 				if !a.HasCallers() {
 					a.Warnings = r.appendPending(a.Warnings)
 				}

@@ -104,6 +104,18 @@ func TestOutageDoesNotHideItsVictims(t *testing.T) {
 	want(t, showPaths(b.Doubtful), "[cart>checkout:quiet search>checkout:quiet web>cart>checkout:quiet tv>web>cart>checkout:quiet]")
 }
 
+func TestAnswersSaySinceWhenAServiceHasNoReadyWorkloads(t *testing.T) {
+	n := newShop()
+	n.Add(0, ago(290), 1, "cart", "checkout")
+	n.Lease(api.Event{Kind: api.Unready, Time: ago(200).UTC(), Service: "checkout"})
+	f := Filter{Callee: "checkout"}
+	a := edgesOf(t, n, f)
+	want(t, []any{a.UnreadySince, blastOf(t, n, f).UnreadySince, codes(a.Warnings)}, fmt.Sprint([]any{ago(200).UTC(), ago(200).UTC(), "[no_ready_workloads]"}))
+	want(t, edgesOf(t, n, Filter{Callee: "checkout", Range: Range{To: ago(200).UTC()}}).Warnings, "[]")
+	n.Lease(api.Event{Kind: api.Ready, Time: ago(30).UTC(), Service: "checkout"})
+	want(t, edgesOf(t, n, f).Warnings, "[]")
+}
+
 func TestCallersFollowedPastAProxysNewHopStayPossibleThere(t *testing.T) {
 	n := newShop()
 	n.Add(0, ago(20), 9, "cart", "lb", "checkout")

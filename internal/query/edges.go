@@ -85,7 +85,7 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, f EdgeFilter) (*api.Edg
 	edges := r.edges((*space)[:0])
 	*space = edges
 
-	a := &api.EdgesAnswer{Total: len(edges), Suggestions: r.suggestions()}
+	a := &api.EdgesAnswer{Total: len(edges), UnreadySince: r.unreadySince(), Suggestions: r.suggestions()}
 	for i := range edges {
 		edge := &edges[i]
 		a.Flows += edge.Flows

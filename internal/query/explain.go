@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"maps"
-	"net/netip"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
@@ -97,17 +96,23 @@ func appendSampleWarning(w warnings, found join.Samples, short bool, err error) 
 func (r *reading) describeSamples(a *api.ExplainAnswer, samples []join.Sample, limit int) error {
 	slices.SortStableFunc(samples, func(a, b join.Sample) int { return cmp.Compare(b.Flow.Time, a.Flow.Time) })
 	for _, s := range head(samples, limit) {
-		flow := s.Flow.API()
-		src, srcErr := r.table.Whois(flow.Src.Addr(), hop.Time(s.Flow.Time))
-		dst, dstErr := r.table.Whois(flow.Dst.Addr(), hop.Time(s.Flow.Time))
+		from, to := endsOf(&s)
+		src, srcErr := r.table.Holder(from.in(r.table), hop.Time(s.Flow.Time))
+		dst, dstErr := r.table.Holder(to.in(r.table), hop.Time(s.Flow.Time))
 		if err := cmp.Or(srcErr, dstErr); err != nil {
 			return err
 		}
-		a.Samples = append(a.Samples, api.Sample{Flow: flow, Source: s.Source, SrcHolder: describeHolder(src), DstHolder: describeHolder(dst)})
+		a.Samples = append(a.Samples, api.Sample{
+			Flow: s.Flow.API(), Source: s.Source, SrcHolder: describeHolder(src, from.Network), DstHolder: describeHolder(dst, to.Network),
+		})
 	}
 	unowned, err := r.busiestUnowned(samples, limit)
 	a.Unattributed = append(a.Unattributed, unowned...)
 	return err
+}
+
+func endsOf(s *join.Sample) (src, dst Address) {
+	return Address{s.Flow.Src.Netip(), s.SrcNetwork}, Address{s.Flow.Dst.Netip(), s.DstNetwork}
 }
 
 // busiestUnowned lists the addresses at the samples' unattributed ends. Finding a reason
@@ -115,15 +120,15 @@ func (r *reading) describeSamples(a *api.ExplainAnswer, samples []join.Sample, l
 func (r *reading) busiestUnowned(samples []join.Sample, limit int) ([]api.UnownedAddress, error) {
 	seen := unownedEnds(samples)
 	var list []api.UnownedAddress
-	for _, addr := range head(slices.SortedFunc(maps.Keys(seen), func(a, b netip.Addr) int {
-		return cmp.Or(cmp.Compare(len(seen[b]), len(seen[a])), a.Compare(b))
+	for _, addr := range head(slices.SortedFunc(maps.Keys(seen), func(a, b Address) int {
+		return cmp.Or(cmp.Compare(len(seen[b]), len(seen[a])), a.IP.Compare(b.IP), cmp.Compare(a.Network, b.Network))
 	}), limit) {
 		var h lease.Holder
 		counts := map[api.Reason]int{}
 		for _, at := range seen[addr] {
 			if at < h.From || at >= h.Until {
 				var err error
-				if h, err = r.table.Whois(addr, at); err != nil {
+				if h, err = r.table.Holder(addr.in(r.table), at); err != nil {
 					return nil, err
 				}
 			}
@@ -132,7 +137,7 @@ func (r *reading) busiestUnowned(samples []join.Sample, limit int) ([]api.Unowne
 			}
 		}
 		for _, reason := range slices.Sorted(maps.Keys(counts)) {
-			list = append(list, api.UnownedAddress{Address: addr, Reason: reason, Samples: counts[reason]})
+			list = append(list, api.UnownedAddress{Address: addr.IP, Network: addr.Network, Reason: reason, Samples: counts[reason]})
 		}
 	}
 	slices.SortStableFunc(list, func(a, b api.UnownedAddress) int { return cmp.Compare(b.Samples, a.Samples) })
@@ -140,16 +145,17 @@ func (r *reading) busiestUnowned(samples []join.Sample, limit int) ([]api.Unowne
 }
 
 // unownedEnds returns the times at which each address was an unattributed end.
-func unownedEnds(samples []join.Sample) map[netip.Addr][]hop.Time {
-	seen := map[netip.Addr][]hop.Time{}
+func unownedEnds(samples []join.Sample) map[Address][]hop.Time {
+	seen := map[Address][]hop.Time{}
 	for _, s := range samples {
-		add := func(party hop.Party, addr netip.Addr) {
+		add := func(party hop.Party, addr Address) {
 			if party.Service() == hop.Unattributed {
 				seen[addr] = append(seen[addr], hop.Time(s.Flow.Time))
 			}
 		}
-		add(s.Hop.Caller(), s.Flow.Src.Netip())
-		add(s.Hop.Callee(), s.Flow.Dst.Netip())
+		src, dst := endsOf(&s)
+		add(s.Hop.Caller(), src)
+		add(s.Hop.Callee(), dst)
 	}
 	return seen
 }

@@ -89,19 +89,59 @@ func TestWhoisIsSettledOnlyBeforeTheWatermark(t *testing.T) {
 	n, address := newShop(), netip.MustParseAddr("10.0.0.2")
 	n.Lease(api.Event{Kind: api.Acquire, Time: ago(100).UTC(), Address: address, Workload: "search-9", Service: "search"})
 	for at, text := range map[int]string{101: "[cart w-2 true]", 100: "[search search-9 false]", 9000: "[(unattributed)  true]"} {
-		a, refusal := engineOf(n).Whois(address, ago(at).UTC())
+		a, refusal := engineOf(n).Whois(Address{IP: address}, ago(at).UTC())
 		if refusal != nil {
 			t.Fatal(refusal)
 		}
 		want(t, []any{a.Service, a.Workload, a.Settled}, text)
 	}
-	history, _ := engineOf(n).History(address, Range{})
+	history, _ := engineOf(n).History(Address{IP: address}, Range{})
 	want(t, []any{len(history.Holders), history.Holders[0].Reason, history.Holders[1].Until}, fmt.Sprint([]any{3, api.NeverLeased, ago(100).UTC()}))
 
 	n.Control = nil
-	if _, refusal := engineOf(n).Whois(address, time.Time{}); refusal == nil || refusal.Code != api.CodeUnavailable {
+	if _, refusal := engineOf(n).Whois(Address{IP: address}, time.Time{}); refusal == nil || refusal.Code != api.CodeUnavailable {
 		t.Errorf("a node without leases said %v", refusal)
 	}
+}
+
+func TestWhoisListsEachNetworkThatLeasedTheIP(t *testing.T) {
+	n, ip := newShop(), netip.MustParseAddr("10.244.0.7")
+	lease := func(network, service string) {
+		n.LeaseIn(api.Scope{Network: network, Local: []netip.Prefix{netip.MustParsePrefix("10.244.0.0/16")}},
+			api.Event{Kind: api.Acquire, Time: ago(500).UTC(), Address: ip, Workload: "uid-" + network, Service: service, Name: service + "-7f9c", Node: "worker-2"})
+	}
+	whois := func(network string) []any {
+		a, refusal := engineOf(n).Whois(Address{ip, network}, time.Time{})
+		history, historyRefusal := engineOf(n).History(Address{ip, network}, Range{Since: time.Minute})
+		if refusal != nil || historyRefusal != nil {
+			t.Fatal(refusal, historyRefusal)
+		}
+		var each []string
+		for i, h := range a.Networks {
+			each = append(each, h.Network+":"+h.Service)
+			want(t, history.Networks[i].Holders, fmt.Sprint([]api.Holder{h}))
+		}
+		want(t, history.Holders, fmt.Sprint([]api.Holder{a.Holder}))
+		return []any{a.Service, a.Name, a.Range, each, codes(a.Warnings)}
+	}
+	want(t, whois(""), "[(unattributed)  invalid Prefix [:(unattributed)] []]")
+	n.Lease(api.Event{Kind: api.Acquire, Time: ago(900).UTC(), Prefix: netip.MustParsePrefix("0.0.0.0/0"), Workload: "all", Service: "internet"})
+	want(t, whois(""), "[internet  0.0.0.0/0 [:internet] []]")
+	lease("east", "cart")
+	want(t, whois(""), "[cart cart-7f9c invalid Prefix [:internet east:cart] []]")
+	lease("west", "search")
+	want(t, whois(""), "[internet  0.0.0.0/0 [:internet east:cart west:search] [several_networks]]")
+	want(t, whois("west"), "[search search-7f9c invalid Prefix [west:search] []]")
+	want(t, whois(api.SharedNetwork), "[internet  0.0.0.0/0 [:internet] []]")
+	want(t, whois("wset"), "[(unattributed)  invalid Prefix [wset:(unattributed)] [unknown_network]]")
+
+	key := querytest.FirstHop(*n.Add(0, ago(20), 1, "search", "checkout"))
+	flow := wire.FlowFrom(api.Flow{Time: ago(19).UTC(), Src: netip.AddrPortFrom(ip, 1), Dst: netip.MustParseAddrPort("10.0.0.1:80"), Failed: true})
+	n.Raw.Flows = []join.Sample{{Flow: flow, Hop: key, SrcNetwork: "west"}}
+	s := ask(t, func(done func(*api.ExplainAnswer, *api.Error)) {
+		engineOf(n).Explain(Filter{Caller: "search", Callee: "checkout", Limit: 1}, done)
+	}).Samples[0]
+	want(t, []any{s.Failed, s.SrcHolder.Network, s.SrcHolder.Name, s.SrcHolder.Node, s.DstHolder.Service}, "[true west search-7f9c worker-2 checkout]")
 }
 
 func TestSearchRanksPrefixesFirstAndForgivesSlips(t *testing.T) {

@@ -133,6 +133,10 @@ func (w *warnings) ofReading(r *reading) {
 	for _, name := range r.unknown {
 		w.add(api.WarnUnknownService, "No lease names the service %q, so flows reach it only by a route, if at all.", name)
 	}
+	if since := r.unreadySince(); !since.IsZero() {
+		w.add(api.WarnNoReadyWorkloads, "The service %q has had no ready workloads since %s, so calls to it may be rejected before a probe sees them.",
+			r.table.Name(r.question.Callee), stamp(hop.At(since)))
+	}
 	if r.clipped {
 		why := "retention"
 		if r.overBudget {
@@ -147,6 +151,19 @@ func (w *warnings) ofReading(r *reading) {
 	if slices.ContainsFunc(r.parts, func(p shard.Part) bool { return len(p.Late)+len(p.LateHops) > 0 }) {
 		w.add(api.WarnLateFlows, "Some flows came after their windows closed. They are listed under late, and are in no total.")
 	}
+}
+
+// unreadySince returns the zero time unless the callee had no ready workloads as the range ended.
+func (p *plan) unreadySince() time.Time {
+	q := p.question
+	if p.view == nil || p.empty || q.Callee == shard.Any {
+		return time.Time{}
+	}
+	since, unready := p.table.UnreadySince(q.Callee, min(p.now, q.To.Start()-1))
+	if !unready {
+		return time.Time{}
+	}
+	return since.UTC()
 }
 
 // appendPending is for an answer that found nothing. It warns if a late lease could

@@ -2,9 +2,11 @@ package query
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -12,8 +14,15 @@ import (
 
 const defaultHistory = 24 * time.Hour
 
+// An Address is an IP in a network, which may be api.SharedNetwork. Without a network it
+// stands for the IP in each one that has leased it.
+type Address struct {
+	IP      netip.Addr
+	Network string
+}
+
 // Whois answers GET /v1/whois. A zero at means now.
-func (e *Engine) Whois(address netip.Addr, at time.Time) (*api.WhoisAnswer, *api.Error) {
+func (e *Engine) Whois(asked Address, at time.Time) (*api.WhoisAnswer, *api.Error) {
 	view := e.View()
 	if view == nil { // "Nobody" would be a guess.
 		return nil, e.NotReady()
@@ -22,22 +31,24 @@ func (e *Engine) Whois(address netip.Addr, at time.Time) (*api.WhoisAnswer, *api
 		at, _ = e.now()
 	}
 	t := min(hop.At(at), lastTime)
-	holder, err := e.cfg.Node.Leases().Whois(address, t)
-	if err != nil {
-		return nil, api.Errorf(api.CodeUnavailable, "read the lease history: %v", err)
+	found, refusal := e.findHolders(asked, t, t+1)
+	if refusal != nil {
+		return nil, refusal
 	}
-	a := &api.WhoisAnswer{Address: address, At: t.UTC(), Holder: describeHolder(holder), Settled: t < view.SettledBefore}
-	a.Networks = []api.Holder{a.Holder}
+	a := &api.WhoisAnswer{Address: asked.IP, At: t.UTC(), Holder: found.main[0], Settled: t < view.SettledBefore}
+	for _, n := range found.networks {
+		a.Networks = append(a.Networks, n.Holders[0])
+	}
 	a.Warnings, a.Stale = e.leaseWarnings(view, t+1)
 	if t < view.ExpiredBefore() {
 		a.Warnings, a.Settled = append(a.Warnings, expired(view)), false
 	}
-	a.Warnings = append(a.Warnings, tooLate(view, t, t+1)...)
+	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, t, t+1)...)
 	return a, nil
 }
 
 // History answers GET /v1/whois/history.
-func (e *Engine) History(address netip.Addr, r Range) (*api.HistoryAnswer, *api.Error) {
+func (e *Engine) History(asked Address, r Range) (*api.HistoryAnswer, *api.Error) {
 	view := e.View()
 	if view == nil {
 		return nil, e.NotReady()
@@ -47,21 +58,86 @@ func (e *Engine) History(address netip.Addr, r Range) (*api.HistoryAnswer, *api.
 	if refusal != nil {
 		return nil, refusal
 	}
-	a := &api.HistoryAnswer{Address: address, To: to.UTC(), SettledBefore: view.SettledBefore.UTC(), Holders: []api.Holder{}}
+	a := &api.HistoryAnswer{Address: asked.IP, To: to.UTC(), SettledBefore: view.SettledBefore.UTC()}
 	a.Warnings, a.Stale = e.leaseWarnings(view, to)
 	if from < view.ExpiredBefore() {
 		a.Warnings, from = append(a.Warnings, expired(view)), min(to, view.ExpiredBefore())
 	}
-	a.From, a.Warnings = from.UTC(), append(a.Warnings, tooLate(view, from, to)...)
-	holders, err := e.cfg.Node.Leases().History(address, from, to)
-	if err != nil {
-		return nil, api.Errorf(api.CodeUnavailable, "read the lease history: %v", err)
+	found, refusal := e.findHolders(asked, from, to)
+	if refusal != nil {
+		return nil, refusal
 	}
-	for _, h := range holders {
-		a.Holders = append(a.Holders, describeHolder(h))
-	}
-	a.Networks = []api.NetworkHistory{{Holders: a.Holders}}
+	a.From, a.Holders, a.Networks = from.UTC(), found.main, found.networks
+	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, from, to)...)
 	return a, nil
+}
+
+// holders are an address's, over some time.
+type holders struct {
+	networks []api.NetworkHistory
+	// main are those that a reader who knows of no networks is given.
+	main     []api.Holder
+	warnings warnings
+}
+
+func (e *Engine) findHolders(asked Address, from, to hop.Time) (holders, *api.Error) {
+	found, err := readHolders(e.cfg.Node.Leases(), asked, from, to)
+	if err != nil {
+		return found, api.Errorf(api.CodeUnavailable, "read the lease history: %v", err)
+	}
+	return found, nil
+}
+
+func readHolders(table *lease.Table, asked Address, from, to hop.Time) (found holders, err error) {
+	names := []string{asked.Network}
+	switch {
+	case asked.Network == api.SharedNetwork:
+		names = nil
+	case asked.Network == "":
+		names, err = table.NetworksOf(asked.IP, from)
+	case table.Network(asked.Network) == address.Unleased:
+		found.warnings.add(api.WarnUnknownNetwork, "No lease names the network %q.", asked.Network)
+	}
+	if err != nil {
+		return found, err
+	}
+	if len(names) == 0 {
+		names = []string{""}
+	}
+	for _, name := range names {
+		list, err := holdersIn(table, Address{asked.IP, name}, from, to)
+		if err != nil {
+			return found, err
+		}
+		found.networks = append(found.networks, api.NetworkHistory{Network: name, Holders: list})
+	}
+	leasing := found.networks
+	if len(leasing) > 1 && leasing[0].Network == "" && !slices.ContainsFunc(leasing[0].Holders, isOwnLease) {
+		leasing = leasing[1:] // A range such as 0.0.0.0/0 covers every network's IPs, and means none of them.
+	}
+	if len(leasing) == 1 {
+		found.main = leasing[0].Holders
+		return found, nil
+	}
+	found.warnings.add(api.WarnSeveralNetworks, "%d networks have leased this IP, and each has its own holders.", len(leasing))
+	found.main, err = holdersIn(table, Address{IP: asked.IP}, from, to)
+	return found, err
+}
+
+func isOwnLease(h api.Holder) bool { return !h.Range.IsValid() && h.Reason != api.NeverLeased }
+
+// holdersIn takes the shared network's name as the table has it, which is empty.
+func holdersIn(table *lease.Table, a Address, from, to hop.Time) ([]api.Holder, error) {
+	spans, err := table.Holders(a.in(table), from, to)
+	list := make([]api.Holder, len(spans))
+	for i, h := range spans {
+		list[i] = describeHolder(h, a.Network)
+	}
+	return list, err
+}
+
+func (a Address) in(table *lease.Table) address.Address {
+	return address.From(table.Network(a.Network), a.IP)
 }
 
 // leaseWarnings are for an answer from the lease table alone, about times before to.
@@ -82,10 +158,11 @@ func expired(view *control.View) api.Warning {
 	return api.Warning{Code: api.WarnOutsideRetention, Message: "Leases that ended before " + stamp(view.ExpiredBefore()) + " are no longer kept."}
 }
 
-func tooLate(view *control.View, from, to hop.Time) []api.Warning {
+// leaseNotices are those that bear on who held an address.
+func leaseNotices(view *control.View, from, to hop.Time) []api.Warning {
 	var notices []control.Notice
 	for _, n := range view.NoticesIn(from, to) {
-		if n.Code == control.LeaseTooLate {
+		if n.Code == control.LeaseTooLate || n.Code == control.ConflictingLeases {
 			notices = append(notices, n)
 		}
 	}
@@ -93,11 +170,13 @@ func tooLate(view *control.View, from, to hop.Time) []api.Warning {
 }
 
 var reasons = map[lease.Reason]api.Reason{
-	lease.NeverLeased: api.NeverLeased, lease.BetweenTenants: api.BetweenTenants, lease.TwoClaims: api.TwoClaims,
+	lease.NeverLeased: api.NeverLeased, lease.BetweenTenants: api.BetweenTenants, lease.TwoClaims: api.TwoClaims, lease.Reserved: api.Reserved,
 }
 
-func describeHolder(h lease.Holder) api.Holder {
-	holder := api.Holder{Service: h.Service, Workload: h.Workload, Reason: reasons[h.Reason]}
+func describeHolder(h lease.Holder, network string) api.Holder {
+	holder := api.Holder{
+		Service: h.Service, Workload: h.Workload, Reason: reasons[h.Reason], Network: network, Range: h.Prefix, Name: h.Name, Node: h.Node,
+	}
 	if h.Reason == lease.Owned {
 		holder.Role = roleNames[h.Role]
 	}

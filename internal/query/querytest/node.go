@@ -80,10 +80,13 @@ func New(shards int, services ...string) *Node {
 	return n
 }
 
-// Lease applies lease events.
-func (n *Node) Lease(events ...api.Event) {
+// Lease applies lease events in the shared network.
+func (n *Node) Lease(events ...api.Event) { n.LeaseIn(api.Scope{}, events...) }
+
+// LeaseIn applies lease events whose addresses are in a scope.
+func (n *Node) LeaseIn(scope api.Scope, events ...api.Event) {
 	n.position++
-	batch, err := n.Table.Prepare(events)
+	batch, err := n.Table.PrepareRequest(&api.LeaseRequest{Source: "scheduler", Scope: scope, Events: events})
 	if err != nil {
 		panic("BUG: " + err.Error())
 	}

@@ -87,6 +87,7 @@ func parameters() map[string]object {
 		"base_to":   parameter("string", "date-time", "The end of the earlier range."),
 		"q":         parameter("string", "", "Part of a name, in any case."),
 		"address":   parameter("string", "", "An IPv4 or IPv6 address."),
+		"network":   parameter("string", "", "A network's name, or (shared). The default is each one that has leased the address."),
 		"at":        parameter("string", "date-time", "The default is now."),
 		"kind":      parameter("string", "", "flows or leases."),
 		"state":     parameter("string", "", "declared, active, silent, ended or retired."),

@@ -122,13 +122,13 @@ func (p *params) time(name string) time.Time {
 	return t
 }
 
-func (p *params) address() netip.Addr {
+func (p *params) address() query.Address {
 	text := p.required("address")
 	a, err := netip.ParseAddr(text)
 	if err != nil || a.Zone() != "" {
 		p.fail("address %q is not an IP address without a port or zone", text)
 	}
-	return a.Unmap()
+	return query.Address{IP: a.Unmap(), Network: p.text("network")}
 }
 
 func (p *params) timeRange() query.Range {

@@ -86,10 +86,10 @@ func (s *server) table() []*route {
 		ask: s.askServices, params: []string{"q", "limit"}, answer: api.ServicesAnswer{},
 	}, &route{
 		path: "/v1/whois", summary: "Who held an address at a time",
-		ask: s.askWhois, params: []string{"address", "at"}, unshared: true, answer: api.WhoisAnswer{},
+		ask: s.askWhois, params: []string{"address", "network", "at"}, unshared: true, answer: api.WhoisAnswer{},
 	}, &route{
 		path: "/v1/whois/history", summary: "Who held an address over a range",
-		ask: s.askHistory, params: ranged("address"), unshared: true, answer: api.HistoryAnswer{},
+		ask: s.askHistory, params: ranged("address", "network"), unshared: true, answer: api.HistoryAnswer{},
 	}, &route{
 		path: "/v1/sources", summary: "The sources and their progress",
 		ask: s.askSources, params: []string{"kind", "state", "limit"}, unshared: true, answer: api.SourcesAnswer{},

@@ -3,7 +3,7 @@
 declare namespace api {
   type WindowState = "open" | "settled" | "final";
   type Certainty = "confirmed" | "unconfirmed" | "possible" | "quiet";
-  type Reason = "never_leased" | "between_tenants" | "two_claims";
+  type Reason = "never_leased" | "between_tenants" | "two_claims" | "reserved";
 
   interface Warning { code: string; message: string }
   interface Window { start: string; end: string; state: WindowState; unwatched?: boolean; notices: Warning[] }
@@ -24,7 +24,7 @@ declare namespace api {
   interface EdgesAnswer extends Coverage {
     total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number;
     edges: Edge[]; relays: Relay[]; possible_callers: PossibleCaller[]; late: LateHop[]; suggestions?: string[];
-    quiet_callers: QuietCaller[]; total_quiet: number; failing: Failing[]; total_failing: number; unready_since?: string;
+    quiet_callers: QuietCaller[]; total_quiet: number; failing: Failing[]; total_failing: number;
   }
   interface Hop { caller: string; callee: string; port: number; flows: number; failed: number; provisional: boolean }
   interface HopsAnswer extends Coverage { total: number; flows: number; hops: Hop[] }

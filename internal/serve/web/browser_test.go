@@ -129,7 +129,7 @@ func otherTabs(s scene) {
 
 func outageShowsVictims(s scene) {
 	page := s.open("?service=search-index")
-	page.wantText("#unready", s.settled.Add(-5*time.Minute).UTC().Format(time.TimeOnly))
+	page.wantText(".warning.grave", "no ready workloads since "+s.settled.Add(-5*time.Minute).UTC().Format(time.RFC3339))
 	page.wantRows("quiet-callers", "suggest")
 	page.wantRows("failing-callers", "indexer")
 	page.wantText("#failing-callers", "100.0%")

@@ -32,7 +32,6 @@ func (s Side) FoundNone(a *api.EdgesAnswer) bool {
 // Edges prints a service's callers or callees. The series may be nil.
 func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.SeriesAnswer) {
 	p.open(side.pick("Callers", "Callees")+" of "+service, a.Coverage, a.Suggestions)
-	p.unready(service, a.UnreadySince)
 	if a.Total > 0 {
 		p.line(plain, "%s in %s, %s unconfirmed; %s of flows unattributed",
 			several(a.Flows, "flow"), several(a.Total, "edge"), count(a.Unconfirmed), percent(a.UnattributedFlows, a.Flows))

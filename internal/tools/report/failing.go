@@ -1,10 +1,6 @@
 package report
 
-import (
-	"time"
-
-	"github.com/leasemap/leasemap/api"
-)
+import "github.com/leasemap/leasemap/api"
 
 // failures is empty for none, so that a table without any loses the column.
 func failures(failed int64) string {
@@ -12,12 +8,6 @@ func failures(failed int64) string {
 		return ""
 	}
 	return count(failed)
-}
-
-func (p *Page) unready(service string, since time.Time) {
-	if !since.IsZero() {
-		p.line(alarm, "%s has had no ready workloads since %s.", service, instant(since))
-	}
 }
 
 // failing says who is failing to reach whom, and since when.

@@ -10,7 +10,6 @@ import (
 // Blast prints the services that call one, directly or through others.
 func (p *Page) Blast(a *api.BlastAnswer) {
 	p.open("Blast radius of "+a.Service, a.Coverage, a.Suggestions)
-	p.unready(a.Service, a.UnreadySince)
 	var confirmed, doubtful int
 	for _, d := range a.Depths {
 		confirmed += d.Confirmed

@@ -111,7 +111,7 @@ func outage() *api.EdgesAnswer {
 		Coverage: api.Coverage{From: at(0), To: at(30), WatchedSeconds: 20, Windows: []api.Window{
 			{Start: at(0), End: at(10), State: api.Final, Unwatched: true}, {Start: at(10), End: at(30), State: api.Final},
 		}},
-		Total: 1, Flows: 100, Failed: 90, TotalQuiet: 1, TotalFailing: 1, UnreadySince: at(19),
+		Total: 1, Flows: 100, Failed: 90, TotalQuiet: 1, TotalFailing: 1,
 		Edges:        []api.Edge{{Caller: "wallet", Callee: "checkout", Flows: 100, Failed: 90, Confirmed: true, LastSeen: at(30)}},
 		Failing:      []api.Failing{{Caller: "wallet", Callee: "checkout", Flows: 100, Failed: 90, Since: at(20), LastFailed: at(30), Confirmed: true}},
 		QuietCallers: []api.QuietCaller{{Caller: "cart", Via: []string{"edge-gw"}, LastSeen: at(-60)}},
@@ -122,7 +122,6 @@ func TestOutageShowsItsVictims(t *testing.T) {
 	wantPage(t, func(p *Page) { p.Edges("checkout", Callers, outage(), nil) }, `
 Callers of checkout, 2027-01-05 03:00:00 to 03:00:30 UTC
 Windows: not watched to 03:00:10, then final to 03:00:30
-checkout has had no ready workloads since 2027-01-05 03:00:19 UTC.
 100 flows in 1 edge, 0 unconfirmed; 0% of flows unattributed
 
 Failing (1): calls that were refused or had no answer
@@ -175,8 +174,7 @@ func TestWhoisGivesEachNetworksHolder(t *testing.T) {
 	}}
 	wantPage(t, func(p *Page) { p.Whois(a) }, `
 10.4.0.7 at 2027-01-05T03:00:00Z
-2 networks have leased this IP; --network picks one.
-vpn, workload office, by the range 10.0.0.0/8
+vpn, workload office, by the range 10.0.0.0/8, in network (shared)
 cart, workload 3f2a, named cart-7f9c, on node worker-2, in network east
 Settled: no late lease can change this.
 `)

@@ -14,10 +14,11 @@ func (p *Page) Whois(a *api.WhoisAnswer) {
 	holders := a.Networks
 	if len(holders) < 2 {
 		holders = []api.Holder{a.Holder}
-	} else {
-		p.line(plain, "%s have leased this IP; --network picks one.", several(len(holders), "network"))
 	}
 	for _, h := range holders {
+		if len(holders) > 1 {
+			h.Network = cmp.Or(h.Network, api.SharedNetwork)
+		}
 		p.line(plain, "%s", tenure(h))
 	}
 	if a.Settled {
@@ -108,6 +109,8 @@ func reason(r api.Reason) string {
 		return "between tenants"
 	case api.TwoClaims:
 		return "two workloads claimed it at once"
+	case api.Reserved:
+		return "no lease of its own, and its range is kept unnamed"
 	}
 	return string(r)
 }

@@ -70,6 +70,7 @@ export const reasons = {
   never_leased: "never leased",
   between_tenants: "between tenants",
   two_claims: "two workloads claimed it at once",
+  reserved: "no lease of its own, and its range is kept unnamed",
 };
 
 /** Says which workload a holder is, or why there is none. @param {api.Holder} holder */

@@ -2,7 +2,7 @@
 // screen says who calls it, how sure that is, what changed and what else breaks.
 
 import { h } from "../dom.js";
-import { averageRate, clock, count, percent, several } from "../format.js";
+import { averageRate, count, percent, several } from "../format.js";
 import { figure, serviceLink } from "../parts.js";
 import { adjust, link, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
@@ -34,7 +34,7 @@ export function serviceView(service) {
     title: service,
     ranged: true,
     body: [
-      h("div.heading", {}, h("h1", {}, service), role(service), unready(inbound), suggestions(inbound?.suggestions ?? []), hiddenServices()),
+      h("div.heading", {}, h("h1", {}, service), role(service), suggestions(inbound?.suggestions ?? []), hiddenServices()),
       h("nav.tabs", { "aria-label": "Views of this service" }, tabs.map((tab, i) =>
         h("a.figure", { href: link({ service, view: tab.view }), "aria-current": tab === current && "page", "aria-keyshortcuts": i + 1 }, tab.summary))),
       timeline("Flows in", { callee: service }),
@@ -47,11 +47,6 @@ export function serviceView(service) {
 function role(service) {
   const match = ask("services", { q: service, limit: 1 }, { every: 6 * slow, aside: "role" })?.services[0];
   return match?.name === service && match.role !== "service" && h("span.tag", {}, match.role);
-}
-
-/** @param {api.EdgesAnswer} [answer] */
-function unready(answer) {
-  return answer?.unready_since && h("span.caveat", { id: "unready" }, `No ready workloads since ${clock(answer.unready_since)} UTC`);
 }
 
 /** @param {string[]} names */
