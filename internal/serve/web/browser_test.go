@@ -148,7 +148,7 @@ func outageShowsVictims(s scene) {
 
 func noAllClear(s scene) {
 	page := s.open("?service=storefront")
-	page.wantText(".warning", "leases pending")
+	page.wantText("#callers .warning", "leases pending")
 	page.wantText("#callers .empty", "Not an all-clear")
 
 	page = s.open("?service=checkout&to=" + s.settled.Add(-24*time.Hour).UTC().Format(time.RFC3339))

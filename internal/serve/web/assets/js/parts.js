@@ -3,6 +3,7 @@
 import { h } from "./dom.js";
 import { unattributed } from "./format.js";
 import { adjust, link, route } from "./route.js";
+import { isPending, warningLine } from "./warnings.js";
 
 /** @import {Child} from "./dom.js" */
 /** @typedef {"final" | "provisional" | "doubtful" | api.Certainty} State */
@@ -75,7 +76,10 @@ export const waiting = () => h("p.empty.waiting", {}, "No answer yet…");
 export function nothing(what, answer) {
   const doubt = answer.warnings.length > 0 || answer.stale || answer.partial;
   if (!doubt) return h("p.empty", {}, `No ${what} in this range.`);
-  return h("p.empty", {}, h("strong.caveat", {}, "Not an all-clear. "), `No ${what} found, but the warnings above may hide some.`);
+  return [
+    answer.warnings.filter(isPending).map(warningLine),
+    h("p.empty", {}, h("strong.caveat", {}, "Not an all-clear. "), `No ${what} found, but the warnings above may hide some.`),
+  ];
 }
 
 /** @param {string} label @param {Child} value @param {Child} [detail] */

@@ -7,6 +7,16 @@ import { duration } from "./format.js";
 
 const grave = ["stale", "partial", "ingest_refusing", "no_ready_workloads"];
 
+/**
+ * A service that calls nothing always has this warning. At the top of its page it would
+ * teach people to skip the others, so it is shown in place of the list that it is about.
+ * @param {api.Warning} warning
+ */
+export const isPending = (warning) => warning.code === "leases_pending";
+
+/** @param {api.Warning} warning */
+export const warningLine = ({ code, message }) => line(code.replaceAll("_", " "), message, grave.includes(code));
+
 /** @param {ReturnType<typeof standing>} page */
 export function warnings({ answers, errors, age }) {
   /** @type {Map<string, api.Warning>} */
@@ -15,6 +25,7 @@ export function warnings({ answers, errors, age }) {
     // Answers a moment apart give the same warning with other figures. Keep one answer's.
     const known = new Set(distinct.keys());
     (answer.warnings ?? []).forEach((warning, i) => {
+      if (isPending(warning)) return;
       const gist = warning.code + warning.message.replace(/[\d.,]+/g, "");
       if (!known.has(gist)) distinct.set(distinct.has(gist) ? gist + i : gist, warning);
     });
@@ -22,7 +33,7 @@ export function warnings({ answers, errors, age }) {
   return h("div.warnings", { role: "region", "aria-label": "Warnings" },
     errors.map((error) => line("No answer", error, true)),
     age > 0 && line("Out of date", `What you see was fetched ${duration(age)} ago.`, true),
-    [...distinct.values()].map(({ code, message }) => line(code.replaceAll("_", " "), message, grave.includes(code))));
+    [...distinct.values()].map(warningLine));
 }
 
 /** @param {string} title @param {string} message @param {boolean} isGrave */
