@@ -1,0 +1,205 @@
+// Package detour sends frames through a third node while the link between two is broken.
+// The layers above see one network, and need no rule for half-connected nodes.
+//
+// A link counts as broken if either direction is. The owner says when a peer seems silent,
+// and probes then race to it: one directly, and others through possible relays. The direct
+// one wins if its echo is at most a tick behind. A dead peer echoes none, so nothing changes.
+package detour
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/leasemap/leasemap/internal/cluster/mesh"
+)
+
+// These count calls of Tick, which come ten times a second.
+const (
+	// A link with a detour is probed every probeTicks, and counts as working for
+	// echoTicks after an echo.
+	probeTicks = 5
+	echoTicks  = 3 * probeTicks
+	// mendedTicks is how long it must work before it is used again. A change of path loses
+	// and reorders frames, so a link that comes and goes had better stay out of use.
+	mendedTicks = 300
+	// relaysTried is how many relays each race tries. They take turns.
+	relaysTried = 2
+)
+
+// A Network is a mesh.Network that can take detours.
+type Network struct {
+	mesh.Network
+
+	mu      sync.Mutex
+	now     int64
+	turn    int
+	members []string
+	links   map[string]*link
+}
+
+// A link is what is known of the way to one peer. Its times are 0 for never.
+type link struct {
+	via string // The relay in use, or "".
+	// rerouted says that the way before it failed, and Tick has yet to tell.
+	rerouted bool
+	// echoedAt is when the direct way last worked, as it has since workingSince.
+	echoedAt, workingSince int64
+	// racingSince is when the peer fell silent. Offer is the first relay that has reached it since.
+	racingSince, offeredAt int64
+	offer                  string
+}
+
+// New wraps a network. Every node of a cluster must do so.
+func New(direct mesh.Network) *Network {
+	return &Network{Network: direct, now: 1, links: map[string]*link{}}
+}
+
+// Send implements mesh.Network.
+func (n *Network) Send(to string, class mesh.Class, parts ...[]byte) bool {
+	var via string
+	n.mu.Lock()
+	if l := n.links[to]; l != nil {
+		via = l.via
+	}
+	n.mu.Unlock()
+	return n.send(to, via, class, data, parts...)
+}
+
+func (n *Network) send(to, via string, class mesh.Class, k kind, parts ...[]byte) bool {
+	h := header{leg: direct, kind: k}
+	if via != "" {
+		h.leg, h.addr, to = toRelay, to, via
+	}
+	return n.Network.Send(to, class, append([][]byte{h.encode()}, parts...)...)
+}
+
+// Receive implements mesh.Network. A relayed frame comes with its first sender's address.
+func (n *Network) Receive(receiver mesh.Receiver) {
+	n.Network.Receive(func(from string, class mesh.Class, frame []byte) {
+		h, body, ok := parse(frame)
+		var via string
+		switch {
+		case !ok:
+			return
+		case h.leg == toRelay:
+			if n.isMember(h.addr) {
+				n.Network.Send(h.addr, class, header{fromRelay, h.kind, from}.encode(), body)
+			}
+			return
+		case h.leg == fromRelay:
+			from, via = h.addr, from
+		}
+		if h.kind == probe {
+			n.send(from, via, class, echo)
+		} else if h.kind == echo || via != "" {
+			n.heard(from, via, h.kind)
+		}
+		if h.kind == data {
+			receiver(from, class, body)
+		}
+	})
+}
+
+func (n *Network) isMember(addr string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Contains(n.members, addr)
+}
+
+func (n *Network) link(addr string) *link {
+	if n.links[addr] == nil {
+		n.links[addr] = &link{}
+	}
+	return n.links[addr]
+}
+
+func (n *Network) heard(from, via string, k kind) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	l := n.link(from)
+	switch {
+	case via == "":
+		if !l.works(n.now) {
+			l.workingSince = n.now
+		}
+		l.echoedAt = n.now
+	case k == echo && l.offer == "" && l.racingSince != 0:
+		l.offer, l.offeredAt = via, n.now
+	case k == data && !l.works(n.now):
+		// The peer has found the link broken, perhaps only in the direction from here.
+		l.reroute(via)
+	}
+}
+
+func (l *link) reroute(via string) { l.via, l.rerouted = via, l.rerouted || via != l.via }
+
+func (l *link) works(now int64) bool { return l.echoedAt != 0 && now-l.echoedAt <= echoTicks }
+
+// Tick is given the members' addresses, those of them that are fit to relay, and those
+// that owe an answer. It returns the peers whose way has failed and been replaced: what was
+// sent to them of late is lost.
+func (n *Network) Tick(members, relays, silent []string) (rerouted []string) {
+	type path struct{ to, via string }
+	var probes []path
+	n.mu.Lock()
+	n.now, n.members = n.now+1, members
+	for _, addr := range silent {
+		l := n.link(addr)
+		if l.racingSince == 0 {
+			l.racingSince, l.offer, l.echoedAt = n.now, "", 0
+		}
+		others := slices.DeleteFunc(slices.Clone(relays), func(relay string) bool { return relay == addr })
+		for range min(relaysTried, len(others)) {
+			n.turn++
+			probes = append(probes, path{addr, others[n.turn%len(others)]})
+		}
+	}
+	for _, addr := range slices.Sorted(maps.Keys(n.links)) {
+		l := n.links[addr]
+		l.finishRace(n.now, slices.Contains(silent, addr))
+		if l.rerouted {
+			rerouted, l.rerouted = append(rerouted, addr), false
+		}
+		switch {
+		case !slices.Contains(members, addr) || l.via == "" && l.racingSince == 0 && !l.works(n.now):
+			delete(n.links, addr)
+		case l.works(n.now) && n.now-l.workingSince >= mendedTicks:
+			l.via = ""
+		case l.racingSince != 0 || l.via != "" && n.now%probeTicks == 0:
+			probes = append(probes, path{to: addr})
+		}
+	}
+	n.mu.Unlock()
+	for _, p := range probes {
+		n.send(p.to, p.via, mesh.Control, probe)
+	}
+	return rerouted
+}
+
+// finishRace takes the way that has won, if one has.
+func (l *link) finishRace(now int64, silent bool) {
+	switch {
+	case l.racingSince == 0 || !silent:
+	case l.echoedAt >= l.racingSince:
+		l.reroute("")
+	case l.offer != "" && now > l.offeredAt+1:
+		l.reroute(l.offer)
+	default:
+		return
+	}
+	l.racingSince = 0
+}
+
+// Detours returns the peers that are reached through another, in order.
+func (n *Network) Detours() (addrs []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for addr, l := range n.links {
+		if l.via != "" {
+			addrs = append(addrs, addr)
+		}
+	}
+	slices.Sort(addrs)
+	return addrs
+}
