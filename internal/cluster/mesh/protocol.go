@@ -12,7 +12,7 @@ import (
 const (
 	magic = "LMPEER"
 	// version covers the framing, and everything that nodes put in frames.
-	version          = 2
+	version          = 3
 	maxAddrBytes     = 255
 	frameHeaderBytes = 12
 )

@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
@@ -111,6 +112,9 @@ type Config struct {
 	SnapshotBytes int64
 	// SegmentBytes is the size of the log's files.
 	SegmentBytes int64
+	// OnSlow hears when the node gives up its leads for being slow. It runs on the host's
+	// lane, and must not block.
+	OnSlow func()
 }
 
 // Status describes one node.
@@ -122,9 +126,11 @@ type Status struct {
 	// Waiting says what keeps the node from being ready, and WaitingFor names the silent peers.
 	Waiting    string
 	WaitingFor []string
-	Groups     []GroupStatus
-	Peers      []PeerStatus
-	Disk       DiskStatus
+	// Slow is why the node has given up its leads, or "".
+	Slow   health.Cause
+	Groups []GroupStatus
+	Peers  []PeerStatus
+	Disk   DiskStatus
 }
 
 // GroupStatus describes one of a node's replicas.

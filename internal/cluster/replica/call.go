@@ -115,6 +115,15 @@ func (h *Host) expireCalls() {
 	}
 }
 
+// failCallsTo gives up on the calls to an address, whose frames were lost.
+func (h *Host) failCallsTo(addr string) {
+	for _, id := range slices.Sorted(maps.Keys(h.calls.open)) {
+		if c := h.calls.open[id]; c != nil && c.to != nil && c.to.addr == addr {
+			h.failCall(id, fmt.Errorf("%w: the link to %s broke", ErrUnknown, addr))
+		}
+	}
+}
+
 func (h *Host) failCalls() {
 	for _, id := range slices.Sorted(maps.Keys(h.calls.open)) {
 		h.failCall(id, fmt.Errorf("%w: this node is stopping", ErrUnknown))
@@ -148,7 +157,7 @@ func (h *Host) serve(from *peer, req request, respond func(reply)) {
 	r := h.replica(req.group)
 	switch {
 	case req.service == serviceGreet:
-		now(h.serveGreeting(req.body))
+		now(h.serveGreeting(from, req.body))
 	case req.service == serviceSubmit && from != nil && req.boot != h.store.boot:
 		// It may be a repeat of one that an earlier opening took.
 		now(nil, fmt.Errorf("%w: %s has restarted", ErrUnknown, h.cfg.Name))

@@ -31,7 +31,12 @@ type witness struct {
 	askedAt   tick
 	skipped   bool // By an operator.
 	positions []groupPosition
+	fence     *fence // What it keeps for this node.
+	excusedBy *fence // What answers in its place.
 }
+
+// due reports whether the check needs the witness's own answer in a round.
+func (w *witness) due(round int) bool { return !w.skipped && w.excusedBy == nil && w.rounds < round }
 
 const checkRounds = 2
 
@@ -42,7 +47,7 @@ func (h *Host) witnesses() (list []*witness, needAll bool) {
 	var stores []roster.StoreID
 	for _, p := range h.view.Groups {
 		if h.involved(p, me) {
-			stores = slices.Concat(stores, p.Voters, h.view.Stores(p.Replicas))
+			stores = append(stores, h.holders(p)...)
 		}
 	}
 	if needAll = len(stores) > 0; !needAll {
@@ -63,6 +68,10 @@ func (h *Host) witnesses() (list []*witness, needAll bool) {
 	return list, needAll
 }
 
+func (h *Host) holders(p roster.Placement) []roster.StoreID {
+	return slices.Concat(p.Voters, h.view.Stores(p.Replicas))
+}
+
 // involved reports whether this store may have voted in a group, or acknowledged its entries.
 func (h *Host) involved(p roster.Placement, me roster.Member) bool {
 	s := h.store.groups[p.ID]
@@ -75,8 +84,14 @@ func (h *Host) awaited() ([]*witness, int) {
 	if !needAll && slices.ContainsFunc(list, func(w *witness) bool { return w.rounds > 0 }) {
 		return nil, 0
 	}
+	for _, w := range list {
+		if w.excusedBy == nil {
+			h.excuse(w)
+		}
+	}
 	for round := 1; round <= checkRounds; round++ {
-		if behind := slices.DeleteFunc(slices.Clone(list), func(w *witness) bool { return w.skipped || w.rounds >= round }); len(behind) > 0 {
+		behind := slices.DeleteFunc(slices.Clone(list), func(w *witness) bool { return !w.due(round) })
+		if len(behind) > 0 {
 			return behind, round
 		}
 	}
@@ -110,7 +125,10 @@ func (h *Host) question(w *witness, answered func()) {
 	p := h.peer(w.Store)
 	h.greet(p, p.addr, greeting{Positions: true}, func(answer *welcome) {
 		if answer != nil && answer.Member.Name == w.Name {
-			w.positions, w.askedAt = answer.Positions, 0
+			w.positions, w.askedAt, w.fence = answer.Positions, 0, nil
+			if answer.Fence != nil {
+				w.fence = answer.Fence.Fence
+			}
 			answered()
 		}
 	})
@@ -155,6 +173,7 @@ func (h *Host) passCheck() {
 	me, _ := h.view.Holder(h.store.id)
 	values := []wal.Value{viewValue(h.view)}
 	witnesses, _ := h.witnesses()
+	h.resumeFence(witnesses)
 	for _, p := range h.view.Groups {
 		term, last := furthest(witnesses, p.ID)
 		if term == 0 || !h.involved(p, me) {
@@ -204,7 +223,7 @@ func (h *Host) belowFloor(r *replica) bool { return r.log.last().less(h.check.fl
 
 func (h *Host) lowerFloors() {
 	witnesses, _ := h.witnesses()
-	if slices.ContainsFunc(witnesses, func(w *witness) bool { return w.rounds == 0 && !w.skipped }) {
+	if slices.ContainsFunc(witnesses, func(w *witness) bool { return w.due(1) }) {
 		return
 	}
 	for g, floor := range h.check.floors {
@@ -227,13 +246,18 @@ func (h *Host) silentWitnesses() []*witness {
 	return slices.DeleteFunc(list, func(w *witness) bool { return w.skipped || !h.suspect(h.peer(w.Store)) })
 }
 
-// Override makes this node stop waiting for the named peer to vouch for its disk, or
-// for all silent peers if the name is empty. If the disk is in fact old, entries
+// Override makes this node stop waiting for the named peer to vouch for its disk or to
+// record another's return, or for all silent peers if the name is empty. If the disk is in fact old, entries
 // that were acknowledged can be lost. It lasts until the node restarts.
 func (h *Host) Override(name string, done func(error)) {
 	h.post(func() {
 		silent := slices.DeleteFunc(h.silentWitnesses(), func(w *witness) bool { return name != "" && w.Name != name })
-		if len(silent) == 0 {
+		keepers := slices.DeleteFunc(h.silentKeepers(), func(m roster.Member) bool { return name != "" && m.Name != name })
+		for _, m := range keepers {
+			h.log.Warn("an operator has overridden the wait to record a peer's return", "skipped", m.Name)
+			h.fencing.saved[m.Store] = true
+		}
+		if len(silent)+len(keepers) == 0 {
 			done(fmt.Errorf("%s is not waiting for %s", h.cfg.Name, cmp.Or(name, "any node")))
 			return
 		}

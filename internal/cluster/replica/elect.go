@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
@@ -18,13 +21,67 @@ type vigil struct {
 	heardAt tick
 	// outranks is set once a voter with a shorter log has asked to succeed it.
 	outranks bool
+	// heir is set once the leader has resigned.
+	heir roster.StoreID
+}
+
+// A resignation is a slow leader's word that its followers should treat it as dead.
+// Raft's own handover would first wait for all its entries to reach the heir.
+type resignation struct {
+	term uint64
+	heir roster.StoreID
+}
+
+// slowWait is how long a group must have lacked a leader before a slow node stands.
+const slowWait = 3 * second
+
+// successors returns the other voters that answer, and would lead.
+func (r *replica) successors() []roster.StoreID {
+	return slices.DeleteFunc(slices.Clone(r.conf.Voters), func(s roster.StoreID) bool {
+		return s == r.host.store.id || !r.answers(r.follower(s)) || r.follower(s).unfit
+	})
+}
+
+// resign stops leading, if the other voters can elect one of themselves. Raft goes on
+// thinking that it leads until it misses its quorum, but none of its messages is sent.
+func (r *replica) resign() bool {
+	h, successors := r.host, r.successors()
+	if len(successors) <= len(r.conf.Voters)/2 {
+		return false
+	}
+	word := resignation{r.lead.term, successors[0]}
+	if heir, _ := h.view.Member(h.view.Heir(r.id, h.self)); slices.Contains(successors, heir.Store) {
+		word.heir = heir.Store
+	}
+	for _, store := range without(r.conf.Voters, h.store.id) {
+		h.send(h.peer(store).addr, mesh.Control, item{typ: itemResign, group: r.id, resignation: word}, nil)
+	}
+	h.log.Info("resigning", "group", h.view.Name(r.id), "term", word.term)
+	r.stepDown()
+	r.leader, r.vigil = 0, vigil{heardAt: h.now}
+	h.publish()
+	return true
+}
+
+func (r *replica) hearResignation(from roster.StoreID, word resignation) {
+	if r.vigil.leader != from || r.vigil.term != word.term || r.hard.term != word.term || r.vigil.heir != 0 {
+		return
+	}
+	r.vigil.heir, r.vigil.heardAt, r.dirty = word.heir, r.host.now-electionTicks, true
+	_ = r.raft.ForgetLeader()
+	r.standIfDue()
+}
+
+// resigned reports whether a message is from a leader that has since resigned.
+func (r *replica) resigned(from roster.StoreID, m *pb.Message) bool {
+	return r.vigil.heir != 0 && from == r.vigil.leader && m.GetTerm() == r.vigil.term
 }
 
 // vacancy returns for how long that leader has been overdue, which is negative while
 // it is not. It is false if the group has moved on, or leaves its elections to chance.
 func (r *replica) vacancy() (tick, bool) {
 	v := r.vigil
-	return r.host.now - v.heardAt - electionTicks, v.leader != 0 && v.term == r.hard.term && !r.everywhere
+	return r.host.now - v.heardAt - electionTicks, v.leader != 0 && v.term == r.hard.term && (!r.everywhere || v.heir != 0)
 }
 
 // watch follows a peer's message, before Raft does.
@@ -38,8 +95,8 @@ func (r *replica) watch(from roster.StoreID, m *pb.Message) {
 }
 
 func (r *replica) isHeir() bool {
-	if r.vigil.outranks {
-		return true
+	if r.vigil.outranks || r.vigil.heir != 0 {
+		return r.vigil.outranks || r.vigil.heir == r.host.store.id
 	}
 	view := r.host.view
 	leader, _ := view.Holder(r.vigil.leader)
@@ -48,6 +105,9 @@ func (r *replica) isHeir() bool {
 
 // defersToHeir reports whether it is too early for this replica to ask for votes.
 func (r *replica) defersToHeir() bool {
+	if r.host.slow() {
+		return r.host.now-r.vigil.heardAt < slowWait
+	}
 	overdue, ok := r.vacancy()
 	return ok && overdue >= 0 && overdue < heirTicks && !r.isHeir()
 }

@@ -22,6 +22,7 @@ const (
 	itemRequest
 	itemReply
 	itemStale
+	itemResign
 )
 
 // inlineBytes is the size from which a payload is sent in place rather than copied.
@@ -79,6 +80,8 @@ type item struct {
 	request request
 	reply   reply
 	boot    uint64 // The opening of a store that is found to be stale.
+
+	resignation resignation
 }
 
 // A frameWriter gathers items without copying their large payloads.
@@ -124,6 +127,8 @@ func (w *frameWriter) add(it item) {
 		w.bytes(it.reply.body)
 	case itemStale:
 		w.numbers(it.boot)
+	case itemResign:
+		w.numbers(packGroup(it.group), it.resignation.term, uint64(it.resignation.heir))
 	}
 }
 
@@ -186,6 +191,8 @@ func (r *frameReader) item(from roster.StoreID) item {
 		it.reply = reply{r.Uint(), uint8(r.Uint()), NodeID(r.Uint()), r.bytes()}
 	case itemStale:
 		it.boot = r.Uint()
+	case itemResign:
+		it.group, it.resignation = unpackGroup(r.Uint()), resignation{r.Uint(), roster.StoreID(r.Uint())}
 	default:
 		r.Fail()
 	}

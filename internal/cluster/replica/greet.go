@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
-// greetTimeout is short because every greeting is repeated until it is answered.
-const greetTimeout = time.Second
+// greetTimeout lets a far peer's answer be measured. No greeting waits for the last one's.
+const greetTimeout = 3 * time.Second
 
 // A greeting is the one request that a node always answers, with no leader or quorum,
 // and even while it waits for its own check. That is what lets all restart together.
@@ -17,6 +18,7 @@ type greeting struct {
 	Urgent    bool         `cbor:"2,keyasint,omitempty"`
 	Positions bool         `cbor:"3,keyasint,omitempty"`
 	Join      *roster.Join `cbor:"4,keyasint,omitempty"`
+	Fence     *fenceOrder  `cbor:"5,keyasint,omitempty"`
 }
 
 // A welcome answers a greeting.
@@ -27,6 +29,8 @@ type welcome struct {
 	Cluster   int64           `cbor:"4,keyasint,omitempty"` // The cluster's clock, if it knows.
 	View      *roster.View    `cbor:"5,keyasint,omitempty"` // If it is newer than the greeting's.
 	Positions []groupPosition `cbor:"6,keyasint,omitempty"`
+	Fence     *fenceOrder     `cbor:"7,keyasint,omitempty"` // The sender's last that is saved here.
+	Vitals    health.Vitals   `cbor:"8,keyasint"`
 }
 
 // A groupPosition is how far a store has come in a group, synced or not.
@@ -47,6 +51,9 @@ func (h *Host) greet(to *peer, addr string, g greeting, done func(*welcome)) {
 		g.View = h.view.Index + 1
 	}
 	g.Urgent = h.stage != running
+	if h.stage == running && h.fencing.out == 0 {
+		g.Fence = &h.fencing.order
+	}
 	store, sent := h.store, h.env.Uptime()
 	h.ask(to, addr, request{service: serviceGreet, body: codec.Append(nil, g)}, sent+greetTimeout, func(r reply) {
 		body, err := r.result()
@@ -54,7 +61,9 @@ func (h *Host) greet(to *peer, addr string, g greeting, done func(*welcome)) {
 		if err != nil || codec.Decode(body, w) != nil {
 			w = nil
 		} else {
-			h.noteClock(h.peer(w.Member.Store), w, sent)
+			from := h.peer(w.Member.Store)
+			from.vitals = peerVitals{w.Vitals, h.env.Uptime() - sent, h.now}
+			h.noteClock(from, w, sent)
 			if w.View != nil && h.store == store && h.mayJoin(w.View, addr) {
 				h.learn(w.View)
 			}
@@ -73,12 +82,12 @@ func (h *Host) ping(p *peer) {
 	}
 }
 
-func (h *Host) serveGreeting(body []byte) ([]byte, error) {
+func (h *Host) serveGreeting(from *peer, body []byte) ([]byte, error) {
 	var g greeting
 	if err := codec.Decode(body, &g); err != nil {
 		return nil, err
 	}
-	w := welcome{Member: h.member(), Founding: h.cfg.Create && h.view == nil, Clock: h.env.Now().UnixNano()}
+	w := welcome{Member: h.member(), Founding: h.cfg.Create && h.view == nil, Clock: h.env.Now().UnixNano(), Vitals: h.gauge.vitals}
 	if now, ok := h.Clock(); ok {
 		w.Cluster = now.UnixNano()
 	}
@@ -88,6 +97,12 @@ func (h *Host) serveGreeting(body []byte) ([]byte, error) {
 	}
 	if g.Positions {
 		w.Positions = h.positions()
+	}
+	if g.Fence != nil {
+		h.keepFence(from, *g.Fence)
+	}
+	if g.Positions || g.Fence != nil {
+		w.Fence = &from.fence.saved
 	}
 	if g.Join != nil && h.stage == running && h.view.CanJoin(*g.Join) == nil {
 		h.command(roster.Command{Join: g.Join}, func(error) {})

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/detour"
 	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -40,7 +41,7 @@ const (
 // everything else runs on its lane, which never waits for a machine or for bulk I/O.
 type Host struct {
 	env   platform.Env
-	net   mesh.Network
+	net   *detour.Network
 	cfg   Config
 	kinds []KindSpec
 	log   *slog.Logger
@@ -62,6 +63,8 @@ type Host struct {
 	sweptFor   roster.StoreID
 	join       joinState
 	check      diskCheck
+	fencing    fencing
+	gauge      gauge
 	disk       diskState
 	warned     map[string]tick
 
@@ -88,7 +91,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config, kinds []KindSpec) (*H
 		return nil, err
 	}
 	h := &Host{
-		env: env, net: net, cfg: cfg, log: env.Log(), now: 1,
+		env: env, net: detour.New(net), cfg: cfg, log: env.Log(), now: 1,
 		closing: map[GroupID]bool{}, peers: map[roster.StoreID]*peer{}, hints: map[GroupID]NodeID{}, warned: map[string]tick{},
 		filling: map[connection]*outbox{}, calls: calls{next: env.Random() >> 16, open: map[uint64]*call{}},
 	}
@@ -103,7 +106,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config, kinds []KindSpec) (*H
 	}
 	h.lane, h.snapshotLane, h.fileLane = env.NewLane("host"), env.NewLane("snapshots"), env.NewLane("files")
 	h.publish()
-	net.Receive(h.receive)
+	h.net.Receive(h.receive)
 	h.lane.Do(h.tick)
 	return h, nil
 }
@@ -121,6 +124,9 @@ func (c *Config) complete() error {
 	c.RebuildAfter = cmp.Or(c.RebuildAfter, 5*time.Minute)
 	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, 128<<20)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 32<<20)
+	if c.OnSlow == nil {
+		c.OnSlow = func() {}
+	}
 	c.Peers = slices.Compact(slices.Sorted(slices.Values(c.Peers)))
 	switch {
 	case c.Name == "":
@@ -173,6 +179,7 @@ func (h *Host) tick() {
 	}
 	if h.stage != retiring && h.stage != removed {
 		h.sampleClocks()
+		h.checkLinks()
 	}
 	if h.every(second/2) || h.stage != running {
 		h.publish()
@@ -182,6 +189,9 @@ func (h *Host) tick() {
 
 func (h *Host) tickRunning() {
 	h.throttle.refill(transferRate)
+	h.checkHealth()
+	h.reportTrouble()
+	h.tendFence()
 	for _, r := range h.replicas {
 		r.tick()
 	}

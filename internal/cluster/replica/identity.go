@@ -101,7 +101,10 @@ func (h *Host) format() error {
 	if err := h.openStore(); err != nil {
 		return err
 	}
-	h.stage, h.fresh, h.check, h.join = joining, true, diskCheck{}, joinState{}
+	h.stage, h.fresh, h.check, h.join, h.fencing = joining, true, diskCheck{}, joinState{}, fencing{}
+	for _, p := range h.peers {
+		p.fence = keptFence{}
+	}
 	return nil
 }
 

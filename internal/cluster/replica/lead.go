@@ -15,8 +15,6 @@ const (
 	steadyFor = 2 * second
 	// laggingAfter is how long it may fail to before that is reported.
 	laggingAfter = 3 * second
-	// stalledAfter is how long a leader waits for its own disk before it hands over.
-	stalledAfter = 3 * second
 )
 
 // leadership is what a replica keeps for one term as leader.
@@ -122,7 +120,7 @@ func (r *replica) tickLeader() {
 	for _, store := range slices.Concat(r.conf.Voters, r.conf.Learners) {
 		r.tickFollower(r.follower(store), slices.Contains(snapshotting, store))
 	}
-	if !l.settled || h.stopping {
+	if h.slow() && r.resign() || !l.settled || h.stopping {
 		return
 	}
 	r.reconfigure()
@@ -140,11 +138,26 @@ func (r *replica) tickFollower(f *follower, snapshotting bool) {
 	} else {
 		f.laggedAt = r.host.now
 	}
+	if f.store != r.host.store.id {
+		r.expectNews(f.store, max(f.heardAt, f.since))
+	}
 	if !r.onlooker(f) || r.host.now%onlookerTicks == 1 {
 		r.releaseAppends(f)
 	}
 	if f.sending != nil {
 		r.tickSending(f, snapshotting)
+	}
+}
+
+// expectNews pings a leader or follower that has missed a heartbeat, so that a broken link
+// is found before an election is.
+func (r *replica) expectNews(store roster.StoreID, heardAt tick) {
+	beat := tick(heartbeatTicks)
+	if r.crowded() && (!slices.Contains(r.conf.Voters, store) || !slices.Contains(r.conf.Voters, r.host.store.id)) {
+		beat = second
+	}
+	if r.host.now-heardAt > beat+1 {
+		r.host.ping(r.host.peer(store))
 	}
 }
 
@@ -175,7 +188,7 @@ func (r *replica) squeezed() bool {
 // unfit reports whether this replica had better not lead.
 func (r *replica) unfit() bool {
 	h := r.host
-	return h.stopping || !r.current || h.disk.exhausted || (r.writes > 0 && h.now-r.writtenAt > stalledAfter)
+	return h.stopping || !r.current || h.disk.exhausted || h.slow()
 }
 
 // passLead gives the lead to the member that should have it, once that one is

@@ -32,6 +32,9 @@ const onlookerTicks = 2 * heartbeatTicks
 
 // receive passes a peer's message to Raft, if it is safe to.
 func (r *replica) receive(from *peer, m *pb.Message) {
+	if r.resigned(from.store, m) {
+		return
+	}
 	if r.lead != nil && m.GetTerm() == r.lead.term {
 		r.follower(from.store).hear(r.host.now, m)
 	}

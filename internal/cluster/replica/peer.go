@@ -37,6 +37,8 @@ type peer struct {
 	pingedAt tick
 	recent   *[recentRequests]uint64
 	clock    clockSample
+	vitals   peerVitals
+	fence    keptFence
 }
 
 func (h *Host) peer(id roster.StoreID) *peer {
@@ -108,6 +110,12 @@ func (h *Host) handle(from *peer, it item) {
 		h.answered(it.reply)
 	case it.typ == itemRequest && !from.repeated(it.request.id):
 		h.serveRemote(from, it.request)
+	case from.store == h.fencing.out:
+		// It counts in no quorum of this node's.
+	case it.typ == itemResign:
+		if r := h.replica(it.group); r != nil {
+			r.hearResignation(from.store, it.resignation)
+		}
 	case it.typ == itemRaft && it.raft.GetTo() == uint64(h.store.id):
 		if r := h.replica(it.group); r != nil {
 			r.receive(from, it.raft)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -20,10 +21,11 @@ const (
 
 // A proposal is an entry on its way into the log. Done runs on the group's lane.
 type proposal struct {
-	data []byte
-	term uint64 // The only term in which it may be proposed, or 0 for any.
-	at   position
-	done func([]byte, error)
+	data  []byte
+	term  uint64 // The only term in which it may be proposed, or 0 for any.
+	at    position
+	since time.Duration // The uptime at which it went into the log.
+	done  func([]byte, error)
 }
 
 type proposals struct {
@@ -107,7 +109,7 @@ func (r *replica) proposeQueued() []proposal {
 func (r *replica) fillIn(proposed []proposal, entries []*pb.Entry) {
 	for i, e := range entries[len(entries)-len(proposed):] {
 		p := proposed[i]
-		e.Data, p.at = p.data, position{e.GetTerm(), e.GetIndex()}
+		e.Data, p.at, p.since = p.data, position{e.GetTerm(), e.GetIndex()}, r.host.env.Uptime()
 		r.proposals.pending = append(r.proposals.pending, p)
 	}
 }

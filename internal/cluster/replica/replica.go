@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -59,8 +60,9 @@ type replica struct {
 
 	unsavedConfs int    // Changes that are applied, but whose commit is not yet durable.
 	announced    uint64 // What it last told the leader that it had applied.
-	writes       int    // Appends that are not yet durable.
-	writtenAt    tick   // When one last finished, or the first of them began.
+	// writing has the uptime at which each append that is not yet durable began, and
+	// applying that at which each run of entries on the machine's lane was put there.
+	writing, applying []time.Duration
 
 	proposals proposals
 	snapshots snapshots
@@ -92,6 +94,9 @@ func (r *replica) tick() {
 		r.campaignIfPreferred()
 	default:
 		r.standIfDue()
+		if r.leader != 0 {
+			r.expectNews(r.leader, r.vigil.heardAt)
+		}
 	}
 }
 
@@ -150,7 +155,7 @@ func (r *replica) persist(m *pb.Message, voted bool, responses []*pb.Message) {
 	if voted || len(records) > 0 {
 		values = append(values, r.hardValue())
 	}
-	if len(values) == 0 && (r.writes == 0 || len(responses) == 0) {
+	if len(values) == 0 && (len(r.writing) == 0 || len(responses) == 0) {
 		r.deliver(responses)
 		return
 	}
@@ -164,13 +169,10 @@ func (r *replica) persist(m *pb.Message, voted bool, responses []*pb.Message) {
 
 // write appends to the log, and runs done on the host's lane once that is durable.
 func (r *replica) write(records []wal.Record, values []wal.Value, done func([]wal.Location)) {
-	if r.writes++; r.writes == 1 {
-		r.writtenAt = r.host.now
-	}
+	r.writing = append(r.writing, r.host.env.Uptime())
 	r.log.wal.Append(records, values, func(_ wal.Mark, at []wal.Location) {
 		r.post(func() {
-			r.writes--
-			r.writtenAt = r.host.now
+			r.writing = r.writing[1:]
 			done(at)
 		})
 	})
@@ -193,9 +195,11 @@ func (r *replica) apply(m *pb.Message) {
 		leadTerm = r.lead.term
 	}
 	work := r.claim(m.Entries)
+	r.applying = append(r.applying, r.host.env.Uptime())
 	r.group.lane.Do(func() {
 		changes, ok := r.group.apply(work, leadTerm)
 		r.post(func() {
+			r.applying = r.applying[1:]
 			if ok {
 				r.noteApplied(m.Entries, changes)
 			}

@@ -15,6 +15,8 @@ const (
 	// overdueAfter is how long a peer may leave requests unanswered and still count as
 	// alive. It has been pinged by then.
 	overdueAfter = second / 2
+	// hedgeAfter is how long a call to any replica waits for one before it also asks another.
+	hedgeAfter = 500 * time.Millisecond
 )
 
 // Submit proposes data on a group's leader, wherever it is. Data must never change
@@ -42,6 +44,9 @@ func (h *Host) route(req request, timeout time.Duration, done func([]byte, error
 	now := h.env.Uptime()
 	s := &search{host: h, req: req, deadline: now + timeout, giveUp: now + min(timeout, searchMax), done: done}
 	h.post(s.try)
+	if req.service == serviceCallAny {
+		h.lane.After(hedgeAfter, func() { h.post(s.hedge) })
+	}
 }
 
 // A search takes a request from node to node until one accepts it.
@@ -51,13 +56,40 @@ type search struct {
 	deadline, giveUp time.Duration
 	tried            []NodeID // In this pass.
 	hint             NodeID
-	done             func([]byte, error)
+	asked            *peer               // The last, or nil for this node.
+	asking           int                 // Only a hedge makes it more than 1.
+	done             func([]byte, error) // Nil once it has been called.
+}
+
+// hedge is for a replica that is slow. If it has stopped answering, its group may be about to
+// change leaders, and the others lack its last commits until then.
+func (s *search) hedge() {
+	if s.asking == 1 && (s.asked == nil || s.asked.askedAt == 0) {
+		s.try()
+	}
+}
+
+func (s *search) finish(body []byte, err error) {
+	if done := s.done; done != nil && (err == nil || s.asking == 0) {
+		s.done = nil
+		done(body, err)
+	}
 }
 
 func (s *search) try() {
 	h := s.host
+	if s.done == nil {
+		return
+	}
 	id, to := s.next()
+	if id != 0 {
+		s.asking, s.asked = s.asking+1, to
+		if id == h.self {
+			s.asked = nil
+		}
+	}
 	switch {
+	case id == 0 && s.asking > 0:
 	case id == 0 && (h.env.Uptime() >= s.giveUp || h.stage != running || h.stopping):
 		s.fail()
 	case id == 0:
@@ -114,11 +146,16 @@ func (s *search) candidates() []NodeID {
 		m, _ := h.view.Holder(store)
 		ids = append(ids, m.ID)
 	}
-	return append(ids, p.Replicas...)
+	ids = append(ids, p.Replicas...)
+	if s.req.service != serviceCallAny {
+		return ids
+	}
+	return append(slices.DeleteFunc(slices.Clone(ids), h.isSlow), ids...)
 }
 
 func (s *search) answered(by NodeID, r reply) {
 	h := s.host
+	s.asking--
 	body, err := r.result()
 	anyReplica := s.req.service == serviceCallAny
 	refused := errors.Is(err, ErrNotLeader) || errors.Is(err, ErrUnavailable)
@@ -134,7 +171,7 @@ func (s *search) answered(by NodeID, r reply) {
 	if err == nil && !anyReplica && h.leader(s.req.group) != by {
 		h.hints[s.req.group] = by
 	}
-	s.done(body, err)
+	s.finish(body, err)
 }
 
 func (s *search) fail() {
@@ -147,7 +184,7 @@ func (s *search) fail() {
 	} else {
 		err = fmt.Errorf("%s: %w", h.view.Name(s.req.group), err)
 	}
-	s.done(nil, err)
+	s.finish(nil, err)
 }
 
 // leader returns the best guess at a group's leader, or zero.

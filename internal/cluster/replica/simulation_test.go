@@ -86,6 +86,7 @@ func (s *storm) rage(faults int) {
 		n := pick(s, slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.gone }))
 		pick(s, []func(*node){
 			s.crash, s.crash, s.stop, s.powerCut, s.pause, s.partition, s.badNetwork, s.slowDisk, s.fullDisk,
+			s.slowNode, s.outage,
 			s.backUp, s.backUp, s.damage, s.damage, s.damage, s.resize, s.recover, s.recover, s.recover, s.heal,
 		})(n)
 		s.Run(s.Between(0, pick(s, []time.Duration{50 * time.Millisecond, time.Second, 5 * time.Second})))
@@ -200,6 +201,31 @@ func (s *storm) slowDisk(n *node) {
 	n.Disk.SetSyncDelay(s.Between(0, pick(s, []time.Duration{30 * time.Millisecond, 2 * time.Second})))
 }
 
+func (s *storm) slowNode(n *node) {
+	if s.Chance(0.5) {
+		s.logf("delay %s", n.Addr)
+		n.SetDelay(s.Between(0, time.Second))
+	} else {
+		s.logf("starve %s", n.Addr)
+		n.SetWorkTime(s.Between(0, 50*time.Millisecond))
+	}
+}
+
+// outage keeps a node away until it is recorded as out, and then has another's disk fail.
+func (s *storm) outage(n *node) {
+	s.logf("outage of %s", n.Addr)
+	s.isolate(n)
+	s.Run(s.Between(4*time.Second, 8*time.Second))
+	if s.Chance(0.5) {
+		s.Heal()
+		s.Run(s.Between(0, time.Second))
+		s.isolate(pick(s, s.nodes))
+	}
+	if other := pick(s, s.others(n)); !other.gone {
+		pick(s, []func(*node){s.damage, s.crash})(other)
+	}
+}
+
 func (s *storm) fullDisk(n *node) {
 	s.logf("full disk %s", n.Addr)
 	n.Disk.SetCapacity(n.Disk.Used() + s.Rand.Int64N(1<<20) + 1)
@@ -271,6 +297,8 @@ func (s *storm) recover(*node) {
 	s.SetLink(sim.Link{Delay: 200 * time.Microsecond, Jitter: 200 * time.Microsecond})
 	for _, n := range s.nodes {
 		s.resume(n)
+		n.SetDelay(0)
+		n.SetWorkTime(0)
 		n.Disk.SetSyncDelay(0)
 		n.Disk.SetCapacity(0)
 		n.Disk.CrashAfter(1 << 60)

@@ -81,7 +81,10 @@ func (h *Host) Health() []string {
 }
 
 func (h *Host) publish() {
-	p := &published{status: Status{Node: h.self, Name: h.cfg.Name, Ready: h.stage == running, Waiting: h.waiting()}}
+	p := &published{status: Status{Node: h.self, Name: h.cfg.Name, Ready: h.stage == running, Waiting: h.waiting(), Slow: h.gauge.judge.Slow()}}
+	for _, m := range h.silentKeepers() {
+		p.status.WaitingFor = append(p.status.WaitingFor, m.Name)
+	}
 	for _, w := range h.silentWitnesses() {
 		p.status.WaitingFor = append(p.status.WaitingFor, w.Name)
 	}
@@ -152,9 +155,13 @@ func (h *Host) waiting() string {
 	for _, w := range h.silentWitnesses() {
 		names = append(names, w.Name)
 	}
+	keepers := h.silentKeepers()
 	switch {
 	case len(names) > 0:
 		return "waiting for " + strings.Join(names, ", ") + " to confirm that its disk is current"
+	case len(keepers) > 0:
+		back, _ := h.view.Holder(h.fencing.out)
+		return "waiting for " + keepers[0].Name + " to record that " + back.Name + " is back"
 	case h.stage == running:
 		return ""
 	case h.stage == removed:

@@ -28,6 +28,7 @@ const (
 	keySnapshot = "snapshot"
 	keyDropped  = "dropped"
 	keyPeer     = "peer"
+	keyFence    = "fence"
 )
 
 // hardState is what Raft must not forget. Commit may lag: it is saved only along with
@@ -136,6 +137,8 @@ func (h *Host) recoverValue(s *store, key string, data []byte) error {
 		return err
 	case keySnapshot:
 		return codec.Decode(data, &s.group(unpackGroup(n)).snapshot)
+	case keyFence:
+		return codec.Decode(data, &h.peer(roster.StoreID(n)).fence.saved)
 	case keyHard:
 		s.group(unpackGroup(n)).hard = hardState{r.Uint(), r.Uint(), r.Uint()}
 	case keyDropped:

@@ -23,11 +23,12 @@ const (
 
 // A Command changes the roster. Beside Rules, exactly one of its fields is set.
 type Command struct {
-	Rules    Rules        `cbor:",omitempty"`
-	Join     *Join        `cbor:",omitempty"`
-	Presence *Presence    `cbor:",omitempty"`
-	Report   *GroupReport `cbor:",omitempty"`
-	Grow     *Growth      `cbor:",omitempty"`
+	Rules    Rules          `cbor:",omitempty"`
+	Join     *Join          `cbor:",omitempty"`
+	Presence *Presence      `cbor:",omitempty"`
+	Report   *GroupReport   `cbor:",omitempty"`
+	Trouble  *TroubleReport `cbor:",omitempty"`
+	Grow     *Growth        `cbor:",omitempty"`
 	// These name a member. Resume undoes Drain.
 	Drain, Resume, Remove string `cbor:",omitempty"`
 }
@@ -44,6 +45,12 @@ type Join struct {
 type Presence struct {
 	Store        StoreID
 	Silent, Down bool
+}
+
+// A TroubleReport is a store's Trouble.
+type TroubleReport struct {
+	Store StoreID
+	Trouble
 }
 
 // A GroupReport is a Report with the group that it is about.
@@ -107,6 +114,12 @@ func (v *View) obey(c Command) error {
 		return v.notice(*c.Presence)
 	case c.Report != nil:
 		return v.report(*c.Report)
+	case c.Trouble != nil:
+		holder, _ := v.Holder(c.Trouble.Store)
+		return v.change(holder.Name, func(m *Member) error {
+			m.Trouble = c.Trouble.Trouble
+			return nil
+		})
 	case c.Grow != nil:
 		return v.want(*c.Grow)
 	case c.Drain != "":

@@ -50,7 +50,7 @@ func (v *View) lightest(p Placement, except NodeID, burdens []burden) NodeID {
 	var best NodeID
 	for _, id := range p.Replicas {
 		m := &v.Members[id-1]
-		if id == except || m.Silent || !slices.Contains(p.Voters, m.Store) || slices.Contains(p.Lagging, m.Store) {
+		if id == except || m.Silent || m.Trouble.Slow != "" || !slices.Contains(p.Voters, m.Store) || slices.Contains(p.Lagging, m.Store) {
 			continue
 		}
 		if id == p.Replicas[0] {

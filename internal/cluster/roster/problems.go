@@ -31,6 +31,26 @@ func (v *View) Problems() []string {
 	return problems
 }
 
+// Troubles lists what the cluster is working around.
+func (v *View) Troubles() []string {
+	var troubles []string
+	for _, m := range v.Members {
+		if m.Silent || m.State == Removed {
+			continue
+		}
+		if m.Trouble.Slow != "" {
+			troubles = append(troubles, fmt.Sprintf("node %s has been slow in its %s, so others do its work until it has been well for a while", m.Name, m.Trouble.Slow))
+		}
+		for _, id := range m.Trouble.Detours {
+			other, _ := v.Member(id)
+			if !other.Silent && (id > m.ID || !slices.Contains(other.Trouble.Detours, m.ID)) {
+				troubles = append(troubles, fmt.Sprintf("the link between nodes %s and %s has failed, so their traffic goes through another node", m.Name, other.Name))
+			}
+		}
+	}
+	return troubles
+}
+
 // currentCopies counts a group's voters that answer and are not far behind.
 func (v *View) currentCopies(p Placement) int {
 	p.Voters = slices.DeleteFunc(slices.Clone(p.Voters), func(s StoreID) bool { return slices.Contains(p.Lagging, s) })

@@ -55,6 +55,21 @@ type Member struct {
 	Store  StoreID
 	// Former are the stores that it has given up. None of them may come back.
 	Former []StoreID
+	// Trouble is what it last said of itself.
+	Trouble Trouble
+}
+
+// Trouble is what a member that answers may still have wrong.
+type Trouble struct {
+	// Slow is why it has given up its leads, or "".
+	Slow string `cbor:",omitempty"`
+	// Detours are the members that it reaches only through another.
+	Detours []NodeID `cbor:",omitempty"`
+}
+
+// Equal reports whether two troubles are the same.
+func (t Trouble) Equal(other Trouble) bool {
+	return t.Slow == other.Slow && slices.Equal(t.Detours, other.Detours)
 }
 
 // KindInfo says how many groups of a kind there are, and where they live.

@@ -43,6 +43,7 @@ func (l *lane) schedule() {
 	if w.Chance(0.01) {
 		most *= 100
 	}
+	most += l.process.node.workTime
 	l.scheduled = true
 	l.process.at(max(w.now, l.busyUntil)+w.Between(0, most), l.step)
 }

@@ -78,7 +78,7 @@ func (n *network) Send(to string, class mesh.Class, parts ...[]byte) bool {
 	if link.Hold == 0 {
 		link.Hold = defaultHold
 	}
-	arrival := w.now + w.stall + w.Between(link.Delay, link.Delay+link.Jitter)
+	arrival := w.now + w.stall + n.process.node.delay + w.Between(link.Delay, link.Delay+link.Jitter)
 	if w.Chance(link.Duplicate) {
 		n.deliver(s, arrival+w.Between(0, link.Hold), bytes.Clone(frame))
 	}

@@ -19,6 +19,8 @@ type Node struct {
 	process *process // nil while down
 	skew    time.Duration
 	failure error
+
+	delay, workTime time.Duration
 }
 
 // Node returns the machine at addr. A new one is down, and has an empty disk.
@@ -89,6 +91,12 @@ func (n *Node) Resume() {
 		}
 	}
 }
+
+// SetDelay makes each frame that the node sends take d longer.
+func (n *Node) SetDelay(d time.Duration) { n.delay = d }
+
+// SetWorkTime makes each function on the node's lanes take up to d, as on a starved CPU.
+func (n *Node) SetWorkTime(d time.Duration) { n.workTime = d }
 
 // SetClockSkew puts the node's wall clock d ahead of the true time.
 func (n *Node) SetClockSkew(d time.Duration) { n.skew = d }

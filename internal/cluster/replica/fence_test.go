@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+)
+
+func (c *cluster) restart(nodes ...*node) {
+	for _, n := range nodes {
+		n.Crash()
+	}
+	for _, n := range nodes {
+		c.start(n)
+	}
+}
+
+func TestRestartsNeedNoNodeThatIsRecordedAsOut(t *testing.T) {
+	for _, nodes := range []int{3, 7} {
+		c := newCluster(t, 1, nodes)
+		gone := c.nodes[0]
+		gone.Kill()
+		c.Run(10 * time.Second)
+		for _, restarted := range [][]*node{c.nodes[1:2], c.nodes[2:3], c.nodes[1:2], c.nodes[1:]} {
+			c.restart(restarted...)
+			began := c.Elapsed()
+			for _, g := range c.groups() {
+				c.write(restarted[0], g, 1)
+			}
+			if took := c.Elapsed() - began; took > 5*time.Second {
+				t.Fatalf("with %d nodes, a restart of %d took %v", nodes, len(restarted), took)
+			}
+		}
+		c.start(gone)
+		c.verify()
+	}
+}
+
+func TestAFenceAnswersForAWriteThatOnlyTheOutNodeStillHas(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	gone := c.leaderOf(keeper)
+	forgetful, lagging := c.others(gone)[0], c.others(gone)[1]
+	c.isolate(lagging)
+	c.write(gone, keeper, 1)
+	promised := forgetful.host.replica(keeper).log.last()
+	gone.Kill()
+	// Only this group stands still, so that the write gets no further.
+	forgetful.host.closeReplica(forgetful.host.replica(keeper), func(func()) {})
+	c.Heal()
+	c.Run(10 * time.Second)
+
+	c.restart(forgetful)
+	if !c.RunUntil(time.Second, func() bool { return forgetful.host.stage >= passing }) {
+		t.Fatal("it waits for the node that is out")
+	}
+	if floor := forgetful.host.check.floors[keeper]; floor != promised || !lagging.host.replica(keeper).log.last().less(promised) {
+		t.Fatalf("it would vote for a log that ends at %v, and it acknowledged %v", floor, promised)
+	}
+	c.start(gone)
+	c.verify()
+}
+
+func TestANodeThatIsBackCountsOnlyOnceItsKeepersKnow(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	back, b, keeperNode := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.isolate(back)
+	c.Run(10 * time.Second)
+	c.Heal()
+	c.isolate(keeperNode)
+	c.Run(10 * time.Second)
+	if err := c.tryWrite(b, keeper); err == nil || !slices.Equal(b.host.Status().WaitingFor, []string{keeperNode.Addr}) {
+		t.Fatalf("a write gave %v, and the node says %q", err, b.host.Status().Waiting)
+	}
+
+	// An empty disk in the keeper's place lets the others go on, and take it in.
+	keeperNode.Kill()
+	keeperNode.SetDisk(sim.NewDisk())
+	c.Heal()
+	c.start(keeperNode)
+	c.verify()
+}
+
+func TestARestartWaitsAgainOnceAFenceIsLifted(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.isolate(c.nodes[0])
+	c.Run(10 * time.Second)
+	c.Heal()
+	c.verify()
+	c.nodes[0].Kill()
+	c.restart(c.nodes[1])
+	c.Run(time.Minute)
+	if s := c.nodes[1].host.Status(); s.Ready || !slices.Equal(s.WaitingFor, []string{"node-0"}) {
+		t.Fatalf("it says %+v", s)
+	}
+}

@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/health"
+)
+
+const writePause = 250 * time.Millisecond
+
+// A writer keeps every group busy through one node, and notes the longest wait for each write.
+type writer struct {
+	c     *cluster
+	via   *node
+	waits []time.Duration
+	done  bool
+}
+
+func startWriter(c *cluster, via *node) *writer {
+	w := &writer{c: c, via: via}
+	for _, g := range c.groups() {
+		w.write(g, c.Elapsed())
+	}
+	return w
+}
+
+func (w *writer) write(g GroupID, began time.Duration) {
+	if w.done {
+		return
+	}
+	w.c.submit(w.via, g, 100, func(err error) {
+		if err == nil {
+			w.waits = append(w.waits, w.c.Elapsed()-began)
+			began = w.c.Elapsed() + writePause
+		}
+		w.c.After(writePause, func() { w.write(g, began) })
+	})
+}
+
+// longest runs for d, and returns the longest wait that ended meanwhile.
+func (w *writer) longest(d time.Duration) time.Duration {
+	w.waits = nil
+	w.c.Run(d)
+	if len(w.waits) < len(w.c.groups()) {
+		w.c.t.Fatalf("only %d writes ended\n%s", len(w.waits), w.c.describe())
+	}
+	return slices.Max(w.waits)
+}
+
+func (c *cluster) terms() (sum uint64) {
+	for _, p := range c.view().Groups {
+		sum += p.Term
+	}
+	return sum
+}
+
+func (n *node) leads() (count int) {
+	for _, r := range n.host.replicas {
+		if r.lead != nil {
+			count++
+		}
+	}
+	return count
+}
+
+var slowings = map[string]struct {
+	cause health.Cause
+	set   func(n *node, on time.Duration)
+}{
+	"slow disk": {health.Disk, func(n *node, on time.Duration) { n.Disk.SetSyncDelay(on * time.Second) }},
+	"hung disk": {health.Disk, func(n *node, on time.Duration) { n.Disk.SetSyncDelay(on * 10 * time.Second) }},
+	"delay":     {health.Network, func(n *node, on time.Duration) { n.SetDelay(on * 700 * time.Millisecond) }},
+}
+
+func TestWorkLeavesASlowNodeAndStaysAwayWhileItsFaultComesAndGoes(t *testing.T) {
+	for name, slowing := range slowings {
+		for _, nodes := range []int{3, crowd + 2} {
+			t.Run(name, func(t *testing.T) {
+				c := newCluster(t, 1, nodes)
+				slow := c.leaderOf(everywhere)
+				w := startWriter(c, c.others(slow)[0])
+				c.Run(3 * time.Second)
+				slowing.set(slow, 1)
+				if wait := w.longest(10 * time.Second); wait > 3*time.Second || slow.leads() > 0 || slow.host.Slow() != slowing.cause {
+					t.Fatalf("a write took %v; it leads %d groups, and is slow in %q", wait, slow.leads(), slow.host.Slow())
+				}
+				if said := w.via.host.Roster().Troubles(); len(said) != 1 || !strings.Contains(said[0], slow.Addr+" has been slow in its "+string(slowing.cause)) {
+					t.Errorf("the roster says %q", said)
+				}
+				terms := c.terms()
+				for i := range time.Duration(7) {
+					slowing.set(slow, i%2)
+					if wait := w.longest(10 * time.Second); wait > 500*time.Millisecond || c.terms() != terms {
+						t.Fatalf("a write took %v, and there were %d more elections", wait, c.terms()-terms)
+					}
+				}
+				w.done = true
+				c.Run(time.Minute + 5*time.Second)
+				c.verify()
+				if slow.leads() == 0 || len(c.view().Troubles()) > 0 {
+					t.Errorf("it leads nothing, or the roster still says %q", c.view().Troubles())
+				}
+			})
+		}
+	}
+}
+
+func TestAReadGoesToAnotherCopyWhenOneIsSlow(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	outsider := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.ledgers[filer] == nil })]
+	c.write(outsider, filer, 2)
+	c.Run(time.Second)
+	busy := c.leaderOf(filer)
+	busy.ledgers[filer].group.Lane().Do(func() {
+		busy.Disk.SetSyncDelay(time.Minute)
+		_ = busy.Disk.SyncDir(".")
+		busy.Disk.SetSyncDelay(0)
+	})
+	began := c.Elapsed()
+	if state, err := c.read(outsider, filer); err != nil || state.Count != 2 || c.Elapsed()-began > time.Second {
+		t.Fatalf("after %v, got %+v, %v", c.Elapsed()-began, state, err)
+	}
+}
+
+func TestNoLeadMovesWhenAllDisksAreSlow(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	w, terms := startWriter(c, c.nodes[0]), c.terms()
+	for _, n := range c.nodes {
+		n.Disk.SetSyncDelay(600 * time.Millisecond)
+	}
+	w.longest(time.Minute)
+	if c.terms() != terms || len(c.view().Troubles()) > 0 {
+		t.Errorf("there were %d elections, and the roster says %q", c.terms()-terms, c.view().Troubles())
+	}
+}
+
+func TestTrafficGoesRoundABrokenLink(t *testing.T) {
+	for _, nodes := range []int{3, crowd + 2} {
+		for _, ways := range []string{"there", "back", "there and back"} {
+			c := newCluster(t, 1, nodes)
+			far := c.leaderOf(everywhere)
+			near := c.others(far)[nodes-2]
+			w, terms := startWriter(c, near), c.terms()
+			for spell := range 3 {
+				if strings.Contains(ways, "there") {
+					c.Cut(near.Addr, far.Addr)
+				}
+				if strings.Contains(ways, "back") {
+					c.Cut(far.Addr, near.Addr)
+				}
+				limit := []time.Duration{2 * time.Second, 500 * time.Millisecond}[min(spell, 1)]
+				wait := w.longest(10 * time.Second)
+				if said := c.view().Troubles(); wait > limit || len(said) != 1 || len(near.host.Health()) > 0 {
+					t.Fatalf("%d nodes, %s, spell %d: a write took %v, and they say %q and %q", nodes, ways, spell, wait, said, near.host.Health())
+				}
+				c.Heal()
+				w.longest(10 * time.Second)
+			}
+			if wait := w.longest(40 * time.Second); wait > 500*time.Millisecond || c.terms() != terms || len(c.view().Troubles()) > 0 {
+				t.Errorf("%d nodes, %s: a write took %v, with %d elections, and %q", nodes, ways, wait, c.terms()-terms, c.view().Troubles())
+			}
+			w.done = true
+			c.verify()
+		}
+	}
+}
