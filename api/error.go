@@ -7,6 +7,10 @@ import (
 	"net/http"
 )
 
+// SlowHeader is on every response of a node that has given up its work for being slow, and
+// has the cause. The node still answers, but another would do so sooner.
+const SlowHeader = "Leasemap-Slow"
+
 // A Code says why a request was refused.
 type Code string
 

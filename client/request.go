@@ -69,8 +69,8 @@ func jsonRequest(path string, body any) (request, error) {
 	return request{http.MethodPost, path, jsonContentType, data}, err
 }
 
-// askAny returns the first answer or firm refusal of any node. A node that is starting
-// or stopping gives partial answers, so one of those first gets a second opinion.
+// askAny returns the first answer or firm refusal of any node. A node that is starting,
+// stopping or slow gives stale answers, so one of those first gets a second opinion.
 func (c *Client) askAny(ctx context.Context, r request, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -81,10 +81,10 @@ func (c *Client) askAny(ctx context.Context, r request, answer any) error {
 	nodes := c.router.inOrder()
 	replies := make(chan reply, len(nodes))
 	var failures []error
-	var partial []byte
+	var stale []byte
 	for asked := 0; len(failures) < len(nodes); {
 		var hedge <-chan time.Time
-		if partial != nil {
+		if stale != nil {
 			hedge = time.After(hedgeDelay)
 		}
 		if asked < len(nodes) {
@@ -98,31 +98,31 @@ func (c *Client) askAny(ctx context.Context, r request, answer any) error {
 		}
 		select {
 		case <-hedge:
-			if c.router.failed(nodes[asked-1]); partial != nil {
-				return decodeAnswer(partial, answer)
+			if c.router.failed(nodes[asked-1]); stale != nil {
+				return decodeAnswer(stale, answer)
 			}
 		case got := <-replies:
 			switch {
-			case got.err == nil && partial == nil && isPartial(got.body):
-				partial = got.body
+			case got.err == nil && stale == nil && isStale(got.body):
+				stale = got.body
 			case got.err == nil:
 				return decodeAnswer(got.body, answer)
-			case partial == nil && (ctx.Err() != nil || !retryable(got.err)):
+			case stale == nil && (ctx.Err() != nil || !retryable(got.err)):
 				return got.err
 			}
 			failures = append(failures, got.err)
 		}
 	}
-	if partial != nil {
-		return decodeAnswer(partial, answer)
+	if stale != nil {
+		return decodeAnswer(stale, answer)
 	}
 	return fmt.Errorf("no node could answer: %w", errors.Join(failures...))
 }
 
-// isPartial looks only at an answer's start, where its api.Coverage has no free text yet.
-func isPartial(body []byte) bool {
+// isStale looks only at an answer's start, where its api.Coverage has no free text yet.
+func isStale(body []byte) bool {
 	const coverageBytes = 300
-	return bytes.Contains(body[:min(len(body), coverageBytes)], []byte(`,"partial":true,`))
+	return bytes.Contains(body[:min(len(body), coverageBytes)], []byte(`,"stale":true,`))
 }
 
 func decodeAnswer(body []byte, answer any) error {
@@ -160,6 +160,9 @@ func (c *Client) roundTrip(ctx context.Context, via *http.Client, node string, r
 		return nil, nil, fmt.Errorf("%s: %w", node, err)
 	}
 	defer resp.Body.Close()
+	if resp.Header.Get(api.SlowHeader) != "" {
+		c.router.saidSlow(node)
+	}
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		return nil, resp.Header, readRefusal(node, resp)
 	}

@@ -51,6 +51,23 @@ func TestQueryPassesOverPausedAndFailingNodes(t *testing.T) {
 	}
 }
 
+func TestANodeThatCallsItselfSlowIsAskedLast(t *testing.T) {
+	var asked atomic.Int64
+	slow := node(t, func(w http.ResponseWriter, r *http.Request) {
+		asked.Add(1)
+		w.Header().Set(api.SlowHeader, "disk")
+		echo(w, r)
+	})
+	c := connect(t, Config{Nodes: []string{slow, node(t, echo)}, OnlyNodes: true})
+	for range 5 {
+		_, err := c.Status(t.Context())
+		check(t, err)
+	}
+	if asked.Load() != 1 {
+		t.Errorf("it was asked %d times", asked.Load())
+	}
+}
+
 func TestFirmRefusalIsNotAskedElsewhere(t *testing.T) {
 	c := connect(t, Config{Nodes: []string{node(t, refusing(api.CodeForbidden)), node(t, echo)}, OnlyNodes: true})
 	if _, err := c.Status(t.Context()); api.CodeOf(err) != api.CodeForbidden {
@@ -174,7 +191,7 @@ func TestPartialAnswerGetsASecondOpinion(t *testing.T) {
 	answering := func(partial bool, total int) string {
 		return node(t, func(w http.ResponseWriter, _ *http.Request) {
 			at := epoch.Add(time.Nanosecond)
-			coverage := api.Coverage{From: at, To: at, SettledBefore: at, FinalBefore: at, AsOf: at, Partial: partial}
+			coverage := api.Coverage{From: at, To: at, SettledBefore: at, FinalBefore: at, AsOf: at, Stale: partial, Partial: partial}
 			_ = json.NewEncoder(w).Encode(api.EdgesAnswer{Coverage: coverage, Total: total})
 		})
 	}

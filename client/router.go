@@ -23,6 +23,8 @@ const (
 	// shunned is how long it is then passed over when any node would do. Each try of a
 	// dead machine costs a batch the whole dialTimeout.
 	shunned = time.Minute
+	// slowFor is how long a node that calls itself slow is passed over.
+	slowFor = 15 * time.Second
 	// A node that has answered any sender within alive is slow at worst.
 	alive = minPatience / 2
 	// A sender whose node forwards its batches moves to the leader with one attempt in
@@ -49,13 +51,15 @@ type router struct {
 	nodes      []string // The seeds, then the other nodes of the routing.
 	failedAt   map[string]time.Time
 	answeredAt map[string]time.Time
+	slowAt     map[string]time.Time
 	refreshing bool
 	refreshed  time.Time
 	turn       int
 }
 
 func newRouter(seeds []string, onlySeeds bool, fetch func(context.Context, string) (api.Routing, error)) *router {
-	r := &router{seeds: seeds, onlySeeds: onlySeeds, fetch: fetch, nodes: seeds, failedAt: map[string]time.Time{}, answeredAt: map[string]time.Time{}}
+	r := &router{seeds: seeds, onlySeeds: onlySeeds, fetch: fetch, nodes: seeds}
+	r.failedAt, r.answeredAt, r.slowAt = map[string]time.Time{}, map[string]time.Time{}, map[string]time.Time{}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.asked, r.markAsked = context.WithCancel(r.ctx)
 	return r
@@ -124,7 +128,7 @@ func (r *router) nextLocked(avoid string) string {
 	for i := range r.nodes {
 		switch node := r.nodes[(r.turn+i)%len(r.nodes)]; {
 		case node == avoid:
-		case !r.failedWithinLocked(node, shunned):
+		case !r.failedWithinLocked(node, shunned) && !r.suspectLocked(node):
 			return node
 		case best == avoid || r.failedAt[node].Before(r.failedAt[best]):
 			best = node
@@ -148,7 +152,16 @@ func (r *router) inOrder() []string {
 	return append(good, suspect...)
 }
 
-func (r *router) suspectLocked(node string) bool { return r.failedWithinLocked(node, suspicion) }
+func (r *router) suspectLocked(node string) bool {
+	return r.failedWithinLocked(node, suspicion) || time.Since(r.slowAt[node]) < slowFor
+}
+
+// saidSlow records that node has given up its work to the others.
+func (r *router) saidSlow(node string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.slowAt[node] = time.Now()
+}
 
 func (r *router) failedWithinLocked(node string, d time.Duration) bool {
 	at, failed := r.failedAt[node]

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -108,6 +109,12 @@ func (o *serveOptions) serve(ctx context.Context) error {
 	defer env.Close()
 	network := mesh.NewTCP(peers, mesh.Config{Addr: r.PeerAddr, TLS: credentials.PeerTLS(), Log: log})
 	defer network.Close()
+	var shedding atomic.Pointer[stream.Server]
+	r.OnSlow = func() {
+		if streams := shedding.Load(); streams != nil {
+			streams.Shed()
+		}
+	}
 	n, err := node.Start(env, network, o.node)
 	if err != nil {
 		return err
@@ -117,6 +124,7 @@ func (o *serveOptions) serve(ctx context.Context) error {
 		return err
 	}
 	defer streams.Close()
+	shedding.Store(streams)
 	server := httpapi.NewServer(httpapi.New(httpapi.Config{
 		Node: n, Host: n.Host(), Credentials: credentials, Stream: streams, Backup: backup.Handler(n), Hosts: []string{host},
 		Counters: func() (counters []metrics.Counter) {

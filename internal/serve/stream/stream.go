@@ -48,6 +48,7 @@ type Server struct {
 
 	mu      sync.Mutex
 	closed  bool
+	shed    bool
 	streams map[int]*stream // By file descriptor.
 
 	// These belong to the loop.
@@ -73,6 +74,13 @@ func (s *Server) Close() {
 	s.closed = true
 	s.mu.Unlock()
 	<-s.done
+}
+
+// Shed ends the streams that are open now, so that their senders turn to other nodes.
+func (s *Server) Shed() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shed = true
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -118,7 +126,8 @@ func (s *Server) loop() {
 		for _, fd := range fds {
 			ready = append(ready, s.streams[fd])
 		}
-		closed := s.closed
+		closed, dropAll := s.closed, s.closed || s.shed
+		s.shed = false
 		s.mu.Unlock()
 		large := false // A large batch arrives only as fast as it is read.
 		for _, st := range ready {
@@ -127,8 +136,8 @@ func (s *Server) loop() {
 			}
 			large = large || len(st.partial) > smallFrame
 		}
-		if closed || now.Sub(swept) >= sweepEvery {
-			s.sweep(now, closed)
+		if dropAll || now.Sub(swept) >= sweepEvery {
+			s.sweep(now, dropAll)
 			swept = now
 		}
 		if closed {
