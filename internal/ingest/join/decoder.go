@@ -28,6 +28,7 @@ type decoder struct {
 	// These are of the batch that is being decoded.
 	columns wire.Columns
 	scope   *scope
+	codes   []uint32
 	chunk   [chunkFlows]flow
 }
 
@@ -40,7 +41,7 @@ func (d *decoder) reset() {
 func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq2[int, []flow] {
 	return func(yield func(int, []flow) bool) {
 		d.open(b, p)
-		times, codes := d.columns.Times(), d.codes()
+		times, codes := d.columns.Times(), d.encodeTraits()
 		var srcs, dsts []wire.Addr
 		srcs4, dsts4, narrow := d.columns.IPv4()
 		if !narrow || !d.scope.isNarrow() {
@@ -74,14 +75,13 @@ func (d *decoder) open(b *wire.Batch, p Period) {
 	}
 }
 
-func (d *decoder) codes() []uint32 {
+func (d *decoder) encodeTraits() []uint32 {
 	var marks []uint32
 	if d.columns.Marked() {
 		marks = d.columns.Marks()
 	}
-	ports := d.columns.DstPorts()
-	d.book.encode(ports, marks)
-	return ports
+	d.codes = d.book.encode(d.codes, d.columns.DstPorts(), marks)
+	return d.codes
 }
 
 // fillNarrow makes flows between IPv4 addresses of the shared network.

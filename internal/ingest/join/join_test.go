@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -165,6 +166,30 @@ func (c *trial) settle() {
 	c.leases.horizon = max(c.leases.horizon, c.settled.Add(-time.Duration(c.IntN(2))*hop.WindowLength))
 }
 
+// search checks that the samples of a hop are exactly its flows in a period, with their networks.
+func (c *trial) search(k Block, batches []sent) {
+	q := SampleQuery{From: k.Earliest + 1, To: k.Latest, Limit: int(k.Flows)}
+	var want []Sample
+	for _, b := range batches {
+		scope := b.scope.Normal()
+		for _, f := range slices.SortedStableFunc(slices.Values(b.flows), func(f, g wire.Flow) int { return cmp.Compare(f.Time, g.Time) }) {
+			one := totals{}
+			c.leases.join(one, sent{b.scope, []wire.Flow{f}, Period{max(b.period.From, q.From), q.To}}, false)
+			for r := range one {
+				if q.Hops == nil || q.Hops[0] == r.hop {
+					q.Hops = []hop.Key{r.hop}
+					want = append(want, Sample{f, r.hop, "probe", scope.NetworkOf(api.Range(f.Src.Netip())), scope.NetworkOf(api.Range(f.Dst.Netip()))})
+				}
+			}
+		}
+	}
+	var found Samples
+	must(c, c.joiner.Search(&found, k, q, func() bool { return false }))
+	if !slices.Equal(found.Flows, want) {
+		c.Fatalf("got %d samples of %v, want %d, or others", len(found.Flows), q.Hops, len(want))
+	}
+}
+
 func (c *trial) run(leastFlows, ports int) {
 	got, want, shards := totals{}, totals{}, 1+c.IntN(7)
 	var all []sent
@@ -200,6 +225,7 @@ func (c *trial) run(leastFlows, ports int) {
 		}
 		if c.IntN(4) == 0 {
 			c.settle()
+			c.search(c.blocks[round].Block, batches)
 			late := c.batches(200, ports)[0]
 			late.period = Period{Until: c.settled}
 			must(c, c.joiner.CountLate(&c.tally, blockOf(c, 0, late).Read))

@@ -1,6 +1,8 @@
 package join
 
 import (
+	"slices"
+
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -40,8 +42,9 @@ func (b *codebook) reset() {
 	b.traits = b.traits[:0]
 }
 
-// encode replaces each port by the code of its flow's traits. Marks may be nil.
-func (b *codebook) encode(ports, marks []uint32) {
+// encode returns the code of each flow's traits, in dst's memory. Marks may be nil.
+func (b *codebook) encode(dst, ports, marks []uint32) []uint32 {
+	dst = slices.Grow(dst[:0], len(ports))[:len(ports)]
 	codes := b.codes
 	for i, port := range ports {
 		t := traits(uint16(port))
@@ -52,8 +55,9 @@ func (b *codebook) encode(ports, marks []uint32) {
 			b.traits = append(b.traits, t)
 			codes[t] = uint32(len(b.traits))
 		}
-		ports[i] = codes[t] - 1
+		dst[i] = codes[t] - 1
 	}
+	return dst
 }
 
 // A joined flow is ready to be counted.

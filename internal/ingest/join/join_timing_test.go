@@ -1,0 +1,80 @@
+package join
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+)
+
+// kestrel is a log's share of 5M flows a second. Its events are as many as in a redeploy
+// and a third as late, so they move about as many flows as on average.
+var kestrel = shape{blockFlows: 830_000, restarts: 300, late: 30 * time.Second}
+
+// BenchmarkSecond counts and corrects one second of a log's flows.
+func BenchmarkSecond(b *testing.B) {
+	for _, c := range []struct {
+		name   string
+		change func(*shape)
+	}{
+		{"plain", func(*shape) {}},
+		{"clusters", func(s *shape) { s.networks, s.ranges, s.failed = 8, 10_000, 0.02 }},
+		{"ipv6", func(s *shape) { s.ipv6 = true }},
+		{"outsiders", func(s *shape) { s.outsiders = 1.0 / 3 }},
+		{"hot", func(s *shape) { s.hot = 1000 }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			s := kestrel
+			c.change(&s)
+			f := newFleet(b, s)
+			for range s.late / time.Second {
+				f.second()
+			}
+			f.counting, f.moving, f.reads = 0, 0, 0
+			b.ReportAllocs()
+			for b.Loop() {
+				f.second()
+			}
+			flows := float64(b.N * 2 * s.blockFlows)
+			b.ReportMetric(float64(f.counting)/flows, "count-ns/flow")
+			b.ReportMetric(float64(f.moving)/flows, "move-ns/flow")
+			b.ReportMetric(float64(f.reads)/float64(b.N), "log-reads/op")
+		})
+	}
+}
+
+// BenchmarkOutage makes the pass that follows 10 minutes without leases, at 5,000 flows a second.
+func BenchmarkOutage(b *testing.B) {
+	f := newFleet(b, shape{blockFlows: 2500, restarts: 146})
+	for b.Loop() {
+		for range 10 * time.Minute / blockTime {
+			f.count(true)
+		}
+		f.count(false)
+		f.pass()
+	}
+	b.ReportMetric(f.moving.Seconds()/float64(b.N), "s/pass")
+}
+
+// BenchmarkLateRange makes the pass that follows a late lease for a /8. A live step waits for one block.
+func BenchmarkLateRange(b *testing.B) {
+	for name, prefix := range map[string]string{"outside": "128.0.0.0/8", "pods": "10.0.0.0/8"} {
+		b.Run(name, func(b *testing.B) {
+			s := kestrel
+			s.outsiders = 1.0 / 3
+			f := newFleet(b, s)
+			for range s.late / time.Second {
+				f.second()
+			}
+			var longest time.Duration
+			f.moving = 0
+			for i := 1; b.Loop(); i++ {
+				e := f.leaseRange(netip.MustParsePrefix(prefix), i)
+				e.Time = f.settled.Add(time.Duration(i)).UTC()
+				f.deliver([]scoped{e})
+				longest = max(longest, f.pass())
+			}
+			b.ReportMetric(f.moving.Seconds()*1000/float64(b.N*len(f.blocks)), "ms/block")
+			b.ReportMetric(longest.Seconds()*1000, "worst-ms/block")
+		})
+	}
+}
