@@ -37,7 +37,7 @@ func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) 
 	m, ok := local[*shard.Machine](n, g)
 	clock, _ := cluster{n}.Clock()
 	switch leader, led := n.Host().Leader(g); {
-	case !ok || !n.Host().Current(g):
+	case !ok || !n.Host().Current(g) || n.Host().Slow() != "":
 		n.callShard(g, replica.AnyReplica, q, done)
 	case led && leader != n.Host().Status().Node && m.AsOf().Add(maxReplicaLag) < clock:
 		n.callShard(g, replica.Leader, q, orAnyReplica)
