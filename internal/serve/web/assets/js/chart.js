@@ -5,14 +5,16 @@ import { perSecond } from "./format.js";
 
 /**
  * Turns counts into rates at shares of the answer's range. A point that the answer
- * reaches less than half of is left out: it would read as a drop in traffic.
+ * reaches less than half of is left out, as are those before the first that was watched:
+ * they would read as a drop in traffic.
  * @param {api.SeriesAnswer} answer @param {number[]} flows @param {number[]} failed
  */
 export function rates(answer, flows, failed) {
   const [from, to, asOf] = [answer.from, answer.to, answer.as_of].map(Date.parse);
+  const firstWatched = answer.points.findIndex((point) => point.watched_seconds > 0);
   return answer.points.flatMap((point, i) => {
     const middle = (Date.parse(point.start) + Date.parse(point.end)) / 2;
-    if (asOf > from && middle > asOf) return [];
+    if (firstWatched < 0 || i < firstWatched || (asOf > from && middle > asOf)) return [];
     return { x: (middle - from) / (to - from), rate: perSecond(flows[i], point), failed: perSecond(failed[i], point), open: point.state === "open" };
   });
 }

@@ -5,9 +5,13 @@ import { clock, count, percent, several } from "./format.js";
 import { hideButton, serviceLink, whyLink } from "./parts.js";
 import { table } from "./table.js";
 
+/** As the API's, below which failures are no cause for alarm. */
+const failingPercent = 5;
+
 /** Says how much of a row failed, if any did. @param {{flows: number, failed: number}} row */
 export function failedShare({ flows, failed }) {
-  return failed > 0 && h("span.via.failure", { title: `${count(failed)} of ${several(flows, "flow")}` }, `${percent(failed, flows)} failed`);
+  const props = { title: `${count(failed)} of ${several(flows, "flow")}`, class: 100 * failed >= failingPercent * flows && "failure" };
+  return failed > 0 && h("span.via", props, `${percent(failed, flows)} failed`);
 }
 
 /**
