@@ -9,7 +9,9 @@ type Status struct {
 	Healthy bool `json:"healthy"`
 	// Problems say why the cluster is not healthy.
 	Problems []string `json:"problems"`
-	// Warnings are those that an answer about the last 5 minutes would carry.
+	// Troubles are what the cluster is working around. They leave it healthy.
+	Troubles []string `json:"troubles"`
+	// Warnings are those that an answer about the last 5 minutes would carry, but for not_observed.
 	Warnings []Warning `json:"warnings"`
 	// Node is the name of the node that answered.
 	Node string `json:"node"`
@@ -48,6 +50,8 @@ type NodeStatus struct {
 	// State is its place in the cluster, such as active or draining.
 	State string `json:"state"`
 	Up    bool   `json:"up"`
+	// Slow is why it has given up its work to the others for a while.
+	Slow string `json:"slow,omitempty"`
 	// Copies counts the groups that it holds, and Leads those that it leads.
 	Copies int `json:"copies"`
 	Leads  int `json:"leads"`

@@ -120,8 +120,15 @@ func TestStatusIsHealthyOnlyWithAllCopiesTakingWrites(t *testing.T) {
 		if s.Healthy != (problem == "") || !strings.Contains(fmt.Sprint(s.Problems), problem) {
 			t.Errorf("%q: healthy %v, problems %q", problem, s.Healthy, s.Problems)
 		}
-		want(t, []any{s.Nodes, s.Groups}, "[[{node-0   active true 1 1} {node-1   active false 1 0}] [{shard 0 node-0 [node-0 node-1] 0}]]")
+		want(t, []any{s.Nodes, s.Groups}, "[[{node-0   active true  1 1} {node-1   active false  1 0}] [{shard 0 node-0 [node-0 node-1] 0}]]")
 	}
+}
+
+func TestSlowNodeIsATroubleAndNoProblem(t *testing.T) {
+	n := newShop()
+	n.Trouble.Slow = "disk"
+	s := ask(t, engineOf(n).Status)
+	want(t, []any{s.Healthy, len(s.Troubles), s.Nodes[1].Slow}, "[true 1 disk]")
 }
 
 func TestCostlyReadingIsSharedAndRefreshedInTheBackground(t *testing.T) {

@@ -31,6 +31,10 @@ func (e *Engine) status(r *reading) *api.Status {
 		Problems: append([]string{}, e.cfg.Host.Health()...), HoldingBack: []api.Source{},
 	}
 	s.Nodes, s.Groups = e.layout(local)
+	s.Troubles = []string{}
+	if members := e.cfg.Host.Roster(); members != nil {
+		s.Troubles = append(s.Troubles, members.Troubles()...)
+	}
 	if r.missing != nil {
 		s.Problems = append(s.Problems, r.missing.Error())
 	} else if why := e.whyStale(r.view, r.asOf); why != "" {
@@ -85,7 +89,8 @@ func (e *Engine) layout(local replica.Status) ([]api.NodeStatus, []api.GroupStat
 		}
 		up := m.ID == local.Node || slices.ContainsFunc(local.Peers, func(p replica.PeerStatus) bool { return p.Node == m.ID && p.Up })
 		nodes = append(nodes, api.NodeStatus{
-			Name: m.Name, Address: m.ClientAddr, Zone: m.Zone, State: string(m.State), Up: up, Copies: len(view.Held(m)), Leads: leads[m.ID],
+			Name: m.Name, Address: m.ClientAddr, Zone: m.Zone, State: string(m.State), Up: up, Slow: m.Trouble.Slow,
+			Copies: len(view.Held(m)), Leads: leads[m.ID],
 		})
 	}
 	return nodes, groups

@@ -36,6 +36,8 @@ type Node struct {
 	Full         error
 	Problems     []string
 	Local        replica.Status
+	// Trouble is that of the other member.
+	Trouble roster.Trouble
 
 	position lease.Position
 }
@@ -150,9 +152,12 @@ func (n *Node) Health() []string { return n.Problems }
 // Roster implements query.Host.
 func (n *Node) Roster() *roster.View {
 	return &roster.View{
-		Members: []roster.Member{{ID: 1, Store: 11, Name: "node-0", State: roster.Active}, {ID: 2, Store: 12, Name: "node-1", State: roster.Active}},
-		Kinds:   []roster.KindInfo{{Kind: 1, Name: "control", Everywhere: true}, {Kind: 2, Name: "shard"}},
-		Groups:  []roster.Placement{{ID: roster.GroupID{Kind: 2}, Replicas: []roster.NodeID{1, 2}}},
+		Members: []roster.Member{
+			{ID: 1, Store: 11, Name: "node-0", State: roster.Active},
+			{ID: 2, Store: 12, Name: "node-1", State: roster.Active, Trouble: n.Trouble},
+		},
+		Kinds:  []roster.KindInfo{{Kind: 1, Name: "control", Everywhere: true}, {Kind: 2, Name: "shard"}},
+		Groups: []roster.Placement{{ID: roster.GroupID{Kind: 2}, Replicas: []roster.NodeID{1, 2}}},
 	}
 }
 

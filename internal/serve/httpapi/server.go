@@ -100,6 +100,9 @@ func newServer(cfg Config, p patience) *server {
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	began := time.Now()
+	if slow := s.Host.Status().Slow; slow != "" {
+		w.Header().Set(api.SlowHeader, string(slow))
+	}
 	rt, allowed := s.find(r)
 	var re reply
 	switch refusal := s.admit(r, rt); {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/query/querytest"
 	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -254,7 +255,7 @@ func answerWith(name string, n int) *api.EdgesAnswer {
 		a.PossibleCallers = append(a.PossibleCallers, api.PossibleCaller{Caller: name, Via: "gw"})
 		a.Edges = append(a.Edges, api.Edge{
 			Caller: name, Callee: "checkout", Via: []string{"gw", name}[:i%3], Flows: int64(i), ProvisionalFlows: 7,
-			Provisional: i&1 > 0, Confirmed: i&2 > 0, Unresolved: i&4 > 0, FirstSeen: at.Add(time.Duration(i%30) * 320 * time.Second), LastSeen: at,
+			Failed: int64(i), Provisional: i&1 > 0, Confirmed: i&2 > 0, Unresolved: i&4 > 0, FirstSeen: at.Add(time.Duration(i%30) * 320 * time.Second), LastSeen: at,
 		})
 	}
 	return a
@@ -266,6 +267,7 @@ func FuzzEncodeEdges(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, name string) {
 		a := answerWith(name, 8)
+		a.Windows = append(a.Windows, api.Window{Unwatched: true, Notices: []api.Warning{}})
 		if got, want := encodeEdges(a), append(marshal(a), '\n'); !bytes.Equal(got, want) {
 			t.Fatalf("\n got %s\nwant %s", got, want)
 		}
@@ -282,5 +284,22 @@ func BenchmarkEncodeEdges(b *testing.B) {
 				encode()
 			}
 		})
+	}
+}
+
+func TestSlowNodeSaysSoOnEveryResponse(t *testing.T) {
+	node := &fakeNode{Node: querytest.New(1)}
+	server := New(Config{Node: node, Host: node})
+	for _, slow := range []bool{false, true} {
+		if slow {
+			node.Local.Slow = "disk"
+		}
+		for _, path := range []string{"/livez", "/v1/edges", "/nowhere"} {
+			response := httptest.NewRecorder()
+			server.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost"+path, nil))
+			if got := response.Header().Get(api.SlowHeader); (got == "disk") != slow {
+				t.Errorf("%s on a node that is slow (%t) has the header %q", path, slow, got)
+			}
+		}
 	}
 }

@@ -67,10 +67,10 @@ declare namespace api {
   interface Source {
     name: string; kind: string; state: string; progress: string; stated: boolean; idle_seconds: number; blind?: string; contested?: boolean;
   }
-  interface NodeStatus { name: string; address: string; zone: string; state: string; up: boolean; copies: number; leads: number }
+  interface NodeStatus { name: string; address: string; zone: string; state: string; up: boolean; slow?: string; copies: number; leads: number }
   interface GroupStatus { name: string; leader: string; replicas: string[]; lag: number }
   interface Status {
-    healthy: boolean; problems: string[]; warnings: Warning[]; node: string;
+    healthy: boolean; problems: string[]; troubles: string[]; warnings: Warning[]; node: string;
     clock: string; settled_before: string; final_before: string; as_of: string; holding_back: Source[];
     flows: number; late_flows: number; flow_sources: number; silent_sources: number;
     correction_lag_seconds: number; correction_backlog: number; address_churn: number;

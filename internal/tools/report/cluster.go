@@ -43,11 +43,14 @@ func (p *Page) Sources(a *api.SourcesAnswer) {
 func (p *Page) health(s *api.Status) {
 	if s.Healthy {
 		p.heading(strong, "Healthy, says %s", s.Node)
-		return
+	} else {
+		p.heading(alarm, "NOT HEALTHY, says %s", s.Node)
 	}
-	p.heading(alarm, "NOT HEALTHY, says %s", s.Node)
 	for _, problem := range s.Problems {
 		p.line(notice, "  %s", problem)
+	}
+	for _, trouble := range s.Troubles {
+		p.line(notice, "  Working around: %s", trouble)
 	}
 }
 
@@ -66,6 +69,9 @@ func nodeTable(nodes []api.NodeStatus) table {
 		reached := "DOWN"
 		if n.Up {
 			reached = "up"
+		}
+		if n.Up && n.Slow != "" {
+			reached += ", slow " + n.Slow
 		}
 		return []string{n.Name, n.Address, n.Zone, n.State, reached, count(n.Copies), count(n.Leads)}
 	})

@@ -19,7 +19,9 @@ export function statusView() {
 function report(status) {
   return [
     h("div.heading", {}, h("h1", {}, status.healthy ? "The cluster is healthy" : "The cluster is not healthy"), h("span.note", {}, `says ${status.node}`)),
-    h("div.warnings", { id: "problems" }, status.problems.map((problem) => h("p.warning.grave", {}, h("strong", {}, "Problem"), h("span", {}, problem)))),
+    h("div.warnings", { id: "problems" },
+      status.problems.map((problem) => h("p.warning.grave", {}, h("strong", {}, "Problem"), h("span", {}, problem))),
+      status.troubles.map((trouble) => h("p.warning", {}, h("strong", {}, "Working around"), h("span", {}, trouble)))),
     h("div.figures", {}, figures(status).map((content) => h("div.figure", {}, content))),
     h("section.panel", {}, sources(status), nodes(status.nodes), groups(status.groups)),
   ];
@@ -75,7 +77,7 @@ function nodes(rows) {
     columns: [
       { title: "Node", cell: (n) => n.name },
       { title: "Address", cell: (n) => h("span.code", {}, n.address) },
-      { title: "State", cell: (n) => flagged(n.up, `${n.up ? "up" : "down"}, ${n.state}`) },
+      { title: "State", cell: (n) => flagged(n.up && !n.slow, `${n.up ? "up" : "down"}, ${n.state}${n.slow ? `, slow ${n.slow}` : ""}`) },
       { title: "Zone", cell: (n) => n.zone },
       { title: "Holds", cell: (n) => `${several(n.copies, "group")}, leads ${n.leads}` },
     ],
