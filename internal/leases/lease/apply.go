@@ -244,9 +244,8 @@ func (t *Table) derive(first int) {
 	}
 	for a, from := range touched {
 		if h := t.store.histories[a]; h != nil {
-			checkpoints := h.moreCheckpoints(&t.store)
 			t.mu.Lock()
-			h.checkpoints = checkpoints
+			h.repair(&t.store)
 			t.mu.Unlock()
 		}
 		t.findConflicts(a, from)

@@ -11,9 +11,9 @@ import (
 const (
 	// longHistory is how many events an address has before it gets a history.
 	longHistory = 16
-	// checkpointSpacing is how many events lie between checkpoints, where that can be.
-	// With the acquire that holds, a read then resolves about usualEvents.
-	checkpointSpacing = 6
+	// checkpointSpacing is the fewest events between checkpoints. Where the events allow,
+	// there are under twice as many, so a short read resolves at most usualEvents.
+	checkpointSpacing = 4
 )
 
 // A history indexes the events of a busy address by time, so that reading a stretch
@@ -24,6 +24,8 @@ type history struct {
 	refs []ref
 	// checkpoints are in order too. The first is the zero checkpoint.
 	checkpoints []checkpoint
+	// No checkpoint before firstStale is stale.
+	firstStale int
 	// source sent an acquire, mixed says that another did too, and promises that one
 	// is until released.
 	source                    sourceID
@@ -40,6 +42,8 @@ type checkpoint struct {
 	at      Position
 	index   int
 	holding []ref
+	// stale says that an event has come in before it, since the last repair.
+	stale bool
 }
 
 // startHistory gives an address a history if it has enough events, given its newest.
@@ -63,7 +67,7 @@ func (s *store) startHistory(newest ref) {
 // completeHistories adds every checkpoint that is due, to a store that has no readers yet.
 func (s *store) completeHistories() {
 	for _, h := range s.histories {
-		h.checkpoints = h.moreCheckpoints(s)
+		h.repair(s)
 	}
 }
 
@@ -74,14 +78,26 @@ func (h *history) note(e *event) {
 	}
 }
 
-// insert adds an event, and drops the checkpoints that it falls behind.
+// insert adds an event. The checkpoints stay right for earlier positions, and are right
+// for the event's own once repair has run.
 func (h *history) insert(s *store, i ref) {
 	e := s.event(i)
 	h.note(e)
 	h.refs = slices.Insert(h.refs, h.after(s, e.from), i)
-	for h.checkpoints[len(h.checkpoints)-1].time > e.time {
-		h.checkpoints = h.checkpoints[:len(h.checkpoints)-1]
+	next := h.checkpointAfter(e.time)
+	h.checkpoints = slices.Delete(h.checkpoints, next, h.checkpointAfter(e.from))
+	for k := next; k < len(h.checkpoints); k++ {
+		h.checkpoints[k].index++
 	}
+	if next < len(h.checkpoints) {
+		h.checkpoints[next].stale = true
+	}
+	h.firstStale = min(h.firstStale, next)
+}
+
+// checkpointAfter returns the index of the first checkpoint that is after t. It is never 0.
+func (h *history) checkpointAfter(t hop.Time) int {
+	return 1 + sort.Search(len(h.checkpoints)-1, func(i int) bool { return h.checkpoints[1+i].time > t })
 }
 
 // after returns the index of the first ref that counts from after t.
@@ -92,48 +108,76 @@ func (h *history) after(s *store, t hop.Time) int {
 	return sort.Search(len(h.refs), func(i int) bool { return s.event(h.refs[i]).from > t })
 }
 
-// moreCheckpoints returns the checkpoints and those that are due after them. It changes
-// nothing that a reader can see, so the writer calls it without the lock.
-func (h *history) moreCheckpoints(s *store) []checkpoint {
-	all := h.checkpoints
-	last := all[len(all)-1]
-	first := last.index
-	if len(h.refs)-first <= checkpointSpacing {
-		return all
-	}
-	// earliest has the least time from each ref on.
-	earliest, least := make([]hop.Time, len(h.refs)-first), hop.Forever
-	for i := range slices.Backward(earliest) {
-		least = min(least, s.event(h.refs[first+i]).time)
-		earliest[i] = least
-	}
-	records := make([]record, 0, usualEvents)
-	for i := first + 1; i < len(h.refs); i++ {
-		next := checkpoint{time: s.event(h.refs[i-1]).from + 1, at: last.at, index: i}
-		// Many claims at once space the checkpoints out, so that these stay linear in size.
-		if i-last.index < max(checkpointSpacing, len(last.holding)) || earliest[i-first] < next.time {
+// repair works out the stale checkpoints again, and adds those that are due. A late event
+// costs only as many as it changes: one that comes out as it was still stands for the
+// earlier positions too, and so do those after it.
+func (h *history) repair(s *store) {
+	for k := h.firstStale; k < len(h.checkpoints); k++ {
+		if !h.checkpoints[k].stale {
 			continue
 		}
-		records = records[:0]
-		for _, refs := range [][]ref{last.holding, h.refs[last.index:i]} {
-			for _, r := range refs {
-				records, next.at = append(records, s.record(r)), max(next.at, s.event(r).at)
+		between := h.divide(s, h.checkpoints[k-1], h.checkpoints[k].index)
+		h.checkpoints = slices.Insert(h.checkpoints, k, between...)
+		k += len(between)
+		old := &h.checkpoints[k]
+		old.stale = false
+		if now := h.advance(s, h.checkpoints[k-1], old.index); !slices.Equal(now.holding, old.holding) {
+			old.at, old.holding = now.at, now.holding
+			if k+1 < len(h.checkpoints) {
+				h.checkpoints[k+1].stale = true
 			}
 		}
-		slices.SortFunc(records, record.compare)
-		for k, holds := range stillHolding(records, appendClaims(make([]claim, 0, usualEvents), records)) {
-			if holds {
-				next.holding = append(next.holding, records[k].ref)
-			}
-		}
-		all, last = append(all, next), next
 	}
-	return all
+	h.checkpoints = append(h.checkpoints, h.divide(s, h.checkpoints[len(h.checkpoints)-1], len(h.refs))...)
+	h.firstStale = len(h.checkpoints)
+}
+
+// divide returns the checkpoints that are due after last, among the refs before index end.
+func (h *history) divide(s *store, last checkpoint, end int) (found []checkpoint) {
+	refs := h.refs[last.index:end]
+	if len(refs) < 2*checkpointSpacing {
+		return nil
+	}
+	// earliest has the least time from each ref on.
+	earliest, least := make([]hop.Time, len(refs)), hop.Forever
+	for i := range slices.Backward(refs) {
+		least = min(least, s.event(refs[i]).time)
+		earliest[i] = least
+	}
+	for i, first := 1, last.index; i <= len(refs)-checkpointSpacing; i++ {
+		// Many claims at once space the checkpoints out, so that these stay linear in size.
+		if first+i-last.index >= max(checkpointSpacing, len(last.holding)) && earliest[i] > s.event(refs[i-1]).from {
+			last = h.advance(s, last, first+i)
+			found = append(found, last)
+		}
+	}
+	return found
+}
+
+// advance returns the checkpoint at an index, given an earlier one.
+func (h *history) advance(s *store, last checkpoint, index int) checkpoint {
+	next := checkpoint{time: s.event(h.refs[index-1]).from + 1, at: last.at, index: index}
+	records := make([]record, 0, usualEvents)
+	for _, refs := range [][]ref{last.holding, h.refs[last.index:index]} {
+		for _, r := range refs {
+			records, next.at = append(records, s.record(r)), max(next.at, s.event(r).at)
+		}
+	}
+	slices.SortFunc(records, record.compare)
+	for i, holds := range stillHolding(records, appendClaims(make([]claim, 0, usualEvents), records)) {
+		if holds {
+			next.holding = append(next.holding, records[i].ref)
+		}
+	}
+	return next
 }
 
 func (h *history) appendRecords(dst []record, s *store, v Position, from, to hop.Time) []record {
-	usable := sort.Search(len(h.checkpoints), func(i int) bool { return h.checkpoints[i].time > from || h.checkpoints[i].at > v })
-	c := h.checkpoints[max(usable, 1)-1]
+	usable := h.checkpointAfter(from) - 1
+	for h.checkpoints[usable].at > v {
+		usable--
+	}
+	c := h.checkpoints[usable]
 	for _, i := range c.holding {
 		dst = append(dst, s.record(i))
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // usualEvents is how many records of one address are resolved without allocating.
-const usualEvents = 8
+const usualEvents = 12
 
 // A claim says that an acquire holds over [from, until). An acquire may have several:
 // one while it is plain, and one for each copy that is until released.
@@ -202,26 +202,30 @@ func ownerAmong(holding []int32, claims []claim, records []record) int32 {
 // rivalsAmong returns the lowest source with a promise, and the lowest other source
 // whose claim is for another owner. The order of holding makes no difference.
 func rivalsAmong(holding []int32, claims []claim, records []record) (rivals [2]sourceID) {
-	lowest := func(counts func(c claim, r *record) bool) (found *record) {
-		for _, i := range holding {
-			r := &records[claims[i].record]
-			if counts(claims[i], r) && (found == nil || cmp.Or(cmp.Compare(r.source, found.source), compareEvents(r, found)) < 0) {
-				found = r
-			}
+	var first, second *record
+	for _, i := range holding {
+		if claims[i].promised {
+			first = lowerSource(first, &records[claims[i].record])
 		}
-		return found
 	}
-	first := lowest(func(c claim, _ *record) bool { return c.promised })
-	if first == nil {
-		return rivals
+	for _, i := range holding {
+		r := &records[claims[i].record]
+		if first != nil && r.source != first.source && (r.party != first.party || !bytes.Equal(r.workload, first.workload)) {
+			second = lowerSource(second, r)
+		}
 	}
-	second := lowest(func(_ claim, r *record) bool {
-		return r.source != first.source && (r.party != first.party || !bytes.Equal(r.workload, first.workload))
-	})
 	if second == nil {
 		return rivals
 	}
 	return [2]sourceID{first.source, second.source}
+}
+
+// lowerSource returns b if a is nil.
+func lowerSource(a, b *record) *record {
+	if a == nil || cmp.Or(cmp.Compare(b.source, a.source), compareEvents(b, a)) < 0 {
+		return b
+	}
+	return a
 }
 
 // stillHolding says of each of one address's sorted records whether it is a copy of an
