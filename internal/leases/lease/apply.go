@@ -235,7 +235,7 @@ func (t *Table) derive(first int) {
 	touched := map[address.Address]hop.Time{}
 	for i := first; i < len(t.store.events); i++ {
 		e := &t.store.events[i]
-		if e.previous == 0 || !t.store.promises && t.store.histories[e.addr] == nil {
+		if e.previous == 0 || !t.store.mayConflict() && t.store.depths[i] < longHistory {
 			continue
 		}
 		if from, ok := touched[e.addr]; !ok || e.from < from {

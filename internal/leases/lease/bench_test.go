@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -187,4 +188,40 @@ func benchmarkBusy(b *testing.B, leases, lateTurns int) {
 		events += len(due[leases+n])
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(events), "µs/event")
+}
+
+// BenchmarkReplay plays a day of 108,000 pods that are replaced hourly, with a cut every
+// 8 hours, as at 1,000 times real speed. A reader follows each change, 3 hours behind.
+func BenchmarkReplay(b *testing.B) {
+	const pods, hours, hour = 108_000, 24, 3600
+	for b.Loop() {
+		s, live := newScenario(b), tenants(pods, 0)
+		s.Table = NewTable(realDisk(b), testDir)
+		var spans []Span
+		var busy, longestCut time.Duration
+		for h := range hours {
+			events := make([]api.Event, 0, 2*pods)
+			for i, e := range tenants(pods, h+1) {
+				e.Time, e.UntilReleased = sec(h*hour+i*hour/pods).UTC(), true
+				events = append(events, api.Event{Kind: api.Release, Time: e.Time, Address: e.Address, Workload: live[i].Workload}, e)
+				live[i] = e
+			}
+			start := time.Now()
+			for batch := range slices.Chunk(events, 10_000) {
+				s.send(batch...)
+				for _, c := range s.Changes(nil, s.at-1, s.at) {
+					spans, _ = s.Spans(spans[:0], c.Address, s.at, c.From, c.Until)
+				}
+			}
+			if h%8 == 7 {
+				cutStart := time.Now()
+				s.Archive(sec((h-3)*hour), s.at)
+				longestCut = max(longestCut, time.Since(cutStart))
+				s.archive((h - 3) * hour)
+			}
+			busy += time.Since(start)
+		}
+		b.ReportMetric(float64(busy.Microseconds())/(2*pods*hours), "µs/event")
+		b.ReportMetric(longestCut.Seconds(), "s/cut")
+	}
 }

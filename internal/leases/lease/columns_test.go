@@ -82,7 +82,10 @@ func TestFilesOfEachVersionGiveEveryKindOfRecord(t *testing.T) {
 			}
 			records = everyKindOfRecord()
 		}
-		want := newSegment(1, 0, records).Packed
+		var want []byte
+		for _, r := range records {
+			want = r.append(want)
+		}
 		if got, err := decoded(file); err != nil || !bytes.Equal(got, want) || file[len(file)-1] != version {
 			t.Errorf("version %d gave %d bytes of records, %v; want %d", version, len(got), err, len(want))
 		}

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -33,15 +34,13 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 	next := t.contents
 	next.horizon = horizon
 	c := cut{store: &t.store, horizon: horizon, oldest: oldest, fates: make([]fate, len(t.store.events))}
-	for i, followed := range t.store.followed() {
-		if !followed {
-			c.judge(ref(i + 1))
-		}
+	for _, newest := range c.candidates() {
+		c.judge(newest)
 	}
-	if len(c.archived) > 0 {
+	if c.archived > 0 {
 		next.cuts++
 		next.store = c.remainder()
-		next.segments = append(slices.Clip(next.segments), newSegment(next.cuts, horizon, c.archived))
+		next.segments = append(slices.Clip(next.segments), newSegment(next.cuts, horizon, c.packed))
 	}
 	next.forget(next.expired.Add(-forgetGrace))
 	t.mu.Lock()
@@ -71,21 +70,41 @@ type fate struct {
 
 // A cut divides a store's events between memory and the archive.
 type cut struct {
-	store    *store
-	horizon  hop.Time
-	oldest   Position
-	fates    []fate
-	archived []record
+	store   *store
+	horizon hop.Time
+	oldest  Position
+	fates   []fate
+	// packed has the archived records in order. They number archived, and have textBytes.
+	packed              []byte
+	archived, textBytes int
 	// old and young are scratch space for judge.
 	old, young []record
+}
+
+// candidates returns, in order, the newest event of each address but those that have
+// only a lease that still holds.
+func (c *cut) candidates() []ref {
+	type candidate struct {
+		addr   address.Address
+		newest ref
+	}
+	var all []candidate
+	for i, followed := range c.store.followed() {
+		if e := &c.store.events[i]; !followed && (e.previous != 0 || e.is(isRelease|superseded|ended)) {
+			all = append(all, candidate{e.addr, ref(i + 1)})
+		}
+	}
+	slices.SortFunc(all, func(a, b candidate) int { return a.addr.Compare(b.addr) })
+	refs := make([]ref, len(all))
+	for i := range all {
+		refs[i] = all[i].newest
+	}
+	return refs
 }
 
 // judge decides the fates of one address's events, given the newest. Of those that
 // count from before the horizon, only the acquires that still hold there stay.
 func (c *cut) judge(newest ref) {
-	if e := c.store.event(newest); e.previous == 0 && !e.is(isRelease|superseded|ended) {
-		return
-	}
 	c.old, c.young = c.old[:0], c.young[:0]
 	for i := newest; i != 0; i = c.store.event(i).previous {
 		switch e := c.store.event(i); {
@@ -112,7 +131,7 @@ func (c *cut) judge(newest ref) {
 		}
 		if f.archived {
 			r.flags |= f.marks
-			c.archived = append(c.archived, r)
+			c.packed, c.archived, c.textBytes = r.append(grow(c.packed, maxRecordBytes)), c.archived+1, c.textBytes+r.textBytes()
 			if _, ok := slices.BinarySearchFunc(c.young, r, func(a, b record) int { return compareEvents(&a, &b) }); ok {
 				f.marks |= recalled | ending.marks(&r)
 			}
@@ -153,11 +172,7 @@ func (all overlaps) marks(r *record) flags {
 
 // remainder returns a new store of the events that stay.
 func (c *cut) remainder() store {
-	textBytes := len(c.store.text)
-	for i := range c.archived {
-		textBytes -= c.archived[i].textBytes()
-	}
-	return c.store.filter(len(c.fates)-len(c.archived), textBytes, func(i int, e *event) bool {
+	return c.store.filter(len(c.fates)-c.archived, len(c.store.text)-c.textBytes, func(i int, e *event) bool {
 		f := c.fates[i]
 		e.flags |= f.marks
 		if f.marks&recalled != 0 {

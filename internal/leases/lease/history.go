@@ -26,10 +26,7 @@ type history struct {
 	checkpoints []checkpoint
 	// No checkpoint before firstStale is stale.
 	firstStale int
-	// source sent an acquire, mixed says that another did too, and promises that one
-	// is until released.
-	source                    sourceID
-	acquired, mixed, promises bool
+	senders
 }
 
 // A checkpoint stands for the refs before index, at any position from at on.
@@ -48,17 +45,13 @@ type checkpoint struct {
 
 // startHistory gives an address a history if it has enough events, given its newest.
 func (s *store) startHistory(newest ref) {
-	count := 0
-	for i := newest; i != 0 && count < longHistory; i = s.event(i).previous {
-		count++
-	}
-	if count < longHistory {
+	if newest == 0 || s.depths[newest-1] < longHistory {
 		return
 	}
 	h := &history{checkpoints: make([]checkpoint, 1)}
 	for i := newest; i != 0; i = s.event(i).previous {
 		h.refs = append(h.refs, i)
-		h.note(s.event(i))
+		h.note(&s.event(i).fact)
 	}
 	slices.SortFunc(h.refs, func(a, b ref) int { return cmp.Compare(s.event(a).from, s.event(b).from) })
 	s.histories[s.event(newest).addr] = h
@@ -71,18 +64,11 @@ func (s *store) completeHistories() {
 	}
 }
 
-func (h *history) note(e *event) {
-	if !e.is(isRelease) {
-		h.mixed = h.mixed || h.acquired && e.source != h.source
-		h.source, h.acquired, h.promises = e.source, true, h.promises || e.is(promised)
-	}
-}
-
 // insert adds an event. The checkpoints stay right for earlier positions, and are right
 // for the event's own once repair has run.
 func (h *history) insert(s *store, i ref) {
 	e := s.event(i)
-	h.note(e)
+	h.note(&e.fact)
 	h.refs = slices.Insert(h.refs, h.after(s, e.from), i)
 	next := h.checkpointAfter(e.time)
 	h.checkpoints = slices.Delete(h.checkpoints, next, h.checkpointAfter(e.from))
@@ -196,7 +182,7 @@ func (h *history) appendRecords(dst []record, s *store, v Position, from, to hop
 // overtaken returns a time from which e changes nothing, because a later acquire that was
 // there by e's position does all that e does. It looks only a little way ahead.
 func (h *history) overtaken(s *store, e *event) hop.Time {
-	rivals := h.promises && h.mixed
+	rivals := h.mayConflict()
 	if rivals && (e.is(isRelease) || s.hasCopies(e)) {
 		return hop.Forever // It may end a lease that no later acquire would have.
 	}

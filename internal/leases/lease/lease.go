@@ -26,7 +26,6 @@ type Span struct {
 // A Change says that an IP or a range got a new event at position At. That left its
 // own spans as they were outside [From, Until).
 type Change struct {
-	Addr        netip.Addr
 	Address     address.Address
 	At          Position
 	From, Until hop.Time

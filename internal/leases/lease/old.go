@@ -8,11 +8,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// Timeline is Owners for an IP of the shared network, from from on.
-func (t *Table) Timeline(dst []Span, a netip.Addr, v Position, from hop.Time) ([]Span, error) {
-	return t.Owners(dst, address.From(address.Shared, a), v, from, hop.Forever)
-}
-
 // Whois is Holder for an IP of the shared network.
 func (t *Table) Whois(a netip.Addr, at hop.Time) (Holder, error) {
 	return t.Holder(address.From(address.Shared, a), at)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -247,16 +248,13 @@ func stillHolding(records []record, claims []claim) []bool {
 type ending struct {
 	acquired   hop.Time
 	acquiredBy map[sourceID]hop.Time
-	released   map[string]hop.Time
+	records    []record
 }
 
-func newEnding(archived []record) ending {
-	e := ending{acquiredBy: map[sourceID]hop.Time{}, released: map[string]hop.Time{}}
-	for i := range archived {
-		r := &archived[i]
-		if r.is(isRelease) {
-			e.released[string(r.workload)] = max(e.released[string(r.workload)], r.time)
-		} else {
+func newEnding(sorted []record) ending {
+	e := ending{acquiredBy: map[sourceID]hop.Time{}, records: sorted}
+	for i := range sorted {
+		if r := &sorted[i]; !r.is(isRelease) {
 			e.acquired, e.acquiredBy[r.source] = max(e.acquired, r.time), max(e.acquiredBy[r.source], r.time)
 		}
 	}
@@ -271,9 +269,19 @@ func (e ending) marks(r *record) (marks flags) {
 	if r.time < e.acquired {
 		marks |= superseded
 	}
-	at, isReleased := e.released[string(r.workload)]
-	if isReleased && r.time <= at || r.source != unknownSource && r.time < e.acquiredBy[r.source] {
+	if e.releases(r) || r.source != unknownSource && r.time < e.acquiredBy[r.source] {
 		marks |= ended
 	}
 	return marks
+}
+
+// releases reports whether the acquire's workload has a release at or after it.
+func (e ending) releases(r *record) bool {
+	end := sort.Search(len(e.records), func(i int) bool { return bytes.Compare(e.records[i].workload, r.workload) > 0 })
+	for i := end - 1; i >= 0 && e.records[i].time >= r.time && bytes.Equal(e.records[i].workload, r.workload); i-- {
+		if e.records[i].is(isRelease) {
+			return true
+		}
+	}
+	return false
 }

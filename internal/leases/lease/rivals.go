@@ -19,6 +19,23 @@ type Conflict struct {
 	From, To hop.Time
 }
 
+// senders sums up who sent some acquires, so that most need no search for conflicts.
+type senders struct {
+	// source sent one, mixed says that another source did too, and promises that one is
+	// until released.
+	source                    sourceID
+	acquired, mixed, promises bool
+}
+
+func (s *senders) note(f *fact) {
+	if !f.is(isRelease) {
+		s.mixed = s.mixed || s.acquired && f.source != s.source
+		s.source, s.acquired, s.promises = f.source, true, s.promises || f.is(promised)
+	}
+}
+
+func (s *senders) mayConflict() bool { return s.mixed && s.promises }
+
 // A conflictSpan is a time in which rival sources claim one address.
 type conflictSpan struct {
 	rivals      [2]sourceID
@@ -36,7 +53,7 @@ func (d *dictionary) rivalNames(rivals [2]sourceID) [2]string {
 // findConflicts works out an address's conflicts again from a time on, which is not
 // before the horizon.
 func (c *contents) findConflicts(a address.Address, from hop.Time) {
-	if h := c.store.histories[a]; !c.store.promises || h != nil && !h.mixed {
+	if h := c.store.histories[a]; !c.store.mayConflict() || h != nil && !h.mayConflict() {
 		return
 	}
 	spans := slices.DeleteFunc(c.conflicts[a], func(s conflictSpan) bool { return s.from >= from })
@@ -44,8 +61,15 @@ func (c *contents) findConflicts(a address.Address, from hop.Time) {
 		spans[i].until = min(spans[i].until, from)
 	}
 	records := c.store.appendRecords(make([]record, 0, usualEvents), a, newest, from, hop.Forever)
-	slices.SortFunc(records, record.compare)
-	turns := append(appendTurns(make([]turn, 0, 2*usualEvents), records), turn{at: hop.Forever})
+	var own senders
+	for i := range records {
+		own.note(&records[i].fact)
+	}
+	turns := make([]turn, 0, 2*usualEvents)
+	if own.mayConflict() {
+		slices.SortFunc(records, record.compare)
+		turns = append(appendTurns(turns, records), turn{at: hop.Forever})
+	}
 	for i, t := range turns {
 		if t.rivals[0] != t.rivals[1] && turns[i+1].at > from {
 			spans = append(spans, conflictSpan{t.rivals, max(t.at, from), turns[i+1].at})

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"path"
-	"slices"
 	"sync/atomic"
 
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -59,13 +58,8 @@ type segment struct {
 	damaged atomic.Bool
 }
 
-func newSegment(cut uint64, horizon hop.Time, records []record) *segment {
-	slices.SortFunc(records, record.compare)
-	s := &segment{segmentInfo: segmentInfo{cutRange: cutRange{cut, cut}, Horizon: horizon}}
-	for _, r := range records {
-		s.Packed = r.append(s.Packed)
-	}
-	return s
+func newSegment(cut uint64, horizon hop.Time, packed []byte) *segment {
+	return &segment{segmentInfo: segmentInfo{cutRange{cut, cut}, horizon, packed}}
 }
 
 // readArchive returns the sorted addresses' archived records that may matter from from on.

@@ -44,8 +44,9 @@ type store struct {
 	addresses      int
 	// histories has the addresses with at least longHistory events.
 	histories map[address.Address]*history
-	// promises is false if no event is until released, so that no sources can conflict.
-	promises bool
+	// depths says how many events the address had with each, up to longHistory.
+	depths []uint8
+	senders
 }
 
 func newStore() store {
@@ -57,7 +58,7 @@ func newStore() store {
 // reserve makes room for that many more events and bytes of text. It changes nothing
 // that a copy of the store can see.
 func (s *store) reserve(events, textBytes int) {
-	s.events, s.text = grow(s.events, events), grow(s.text, textBytes)
+	s.events, s.depths, s.text = grow(s.events, events), grow(s.depths, events), grow(s.text, textBytes)
 	// Probes stay short while a table is at most two thirds full.
 	need := (len(s.events) + events) * 3 / 2
 	if need < len(s.newest) {
@@ -79,7 +80,10 @@ func (s *store) reserve(events, textBytes int) {
 // filter returns a new store with about the given number of events and bytes of text:
 // those for which keep, which may change its copy of the event, returns true.
 func (s *store) filter(events, textBytes int, keep func(i int, e *event) bool) store {
-	next := store{events: grow([]event(nil), events+1), text: grow([]byte(nil), textBytes), histories: map[address.Address]*history{}}
+	next := store{
+		events: grow([]event(nil), events+1), depths: grow([]uint8(nil), events), text: grow([]byte(nil), textBytes),
+		histories: map[address.Address]*history{},
+	}
 	// moved gives the new ref of each event, or of the last one kept before it at its address.
 	moved := make([]ref, len(s.events)+1)
 	for i := range s.events {
@@ -89,7 +93,7 @@ func (s *store) filter(events, textBytes int, keep func(i int, e *event) bool) s
 		if keep(i, e) {
 			r := s.record(ref(i + 1))
 			e.text, moved[i+1] = next.addText(&r), ref(len(next.events))
-			next.promises = next.promises || e.is(promised)
+			next.count(e)
 		} else {
 			moved[i+1], next.events = e.previous, next.events[:len(next.events)-1]
 		}
@@ -118,12 +122,22 @@ func (s *store) add(r *record, at Position) {
 	s.events = append(s.events, event{r.fact, at, s.addText(r), *newest, hash})
 	*newest = ref(len(s.events))
 	*emptySlot(s.copies, hash) = *newest
-	s.promises = s.promises || r.is(promised)
+	s.count(s.event(*newest))
 	if h := s.histories[r.addr]; h != nil {
 		h.insert(s, *newest)
 	} else {
 		s.startHistory(*newest)
 	}
+}
+
+// count takes in the event that was appended last.
+func (s *store) count(e *event) {
+	depth := uint8(1)
+	if e.previous != 0 {
+		depth = min(s.depths[e.previous-1]+1, longHistory)
+	}
+	s.depths = append(s.depths, depth)
+	s.note(&e.fact)
 }
 
 func (s *store) addText(r *record) uint64 {

@@ -140,7 +140,7 @@ func (t *Table) Changes(dst []Change, u, v Position) []Change {
 		t.mu.RLock()
 		for i := range events {
 			e := &events[i]
-			change := Change{Addr: e.addr.IP.Netip(), Address: e.addr, At: e.at, From: e.from, Until: hop.Forever}
+			change := Change{Address: e.addr, At: e.at, From: e.from, Until: hop.Forever}
 			if h := t.store.histories[e.addr]; h != nil {
 				change.Until = h.overtaken(&t.store, e)
 			}
