@@ -52,33 +52,18 @@ func portKeys(middlebox hop.Party, port uint16) KeyRange {
 	return KeyRange{hop.NewKey(0, middlebox, port), hop.NewKey(lastParty, middlebox, port)}
 }
 
-// Rows returns those of the sorted rows that are in r.
-func (r KeyRange) Rows(rows []hop.Row) []hop.Row { return r.Leading(rows[rowsBefore(rows, r.First):]) }
-
-// Leading is Rows for a list that has none before r.
-func (r KeyRange) Leading(rows []hop.Row) []hop.Row {
+// Leading returns how many of the sorted keys are in r, given that none is before it.
+func (r KeyRange) Leading(keys []hop.Key) int {
 	if r.Last == AllKeys.Last {
-		return rows
+		return len(keys)
 	}
 	// Most ranges are short, so bracket the end first: that spares cache misses.
 	limit := 1
-	for limit < len(rows) && rows[limit].Key <= r.Last {
+	for limit < len(keys) && keys[limit] <= r.Last {
 		limit *= 2
 	}
-	return rows[:rowsBefore(rows[:min(limit, len(rows))], r.Last+1)]
-}
-
-// rowsBefore returns the number of rows that sort before k.
-func rowsBefore(rows []hop.Row, k hop.Key) int {
-	lo, hi := 0, len(rows)
-	for lo < hi {
-		if mid := (lo + hi) / 2; rows[mid].Key < k {
-			lo = mid + 1
-		} else {
-			hi = mid
-		}
-	}
-	return lo
+	n, _ := slices.BinarySearch(keys[:min(limit, len(keys))], r.Last+1)
+	return n
 }
 
 // Coalesce sorts ranges in place, and joins those that overlap or touch.

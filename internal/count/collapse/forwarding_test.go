@@ -169,7 +169,7 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 		}
 		var sum Sum
 		for _, r := range f.Candidates(nil, filter) {
-			sum.AddHops(7, r.Rows(hops), f, filter)
+			sum.AddHops(7, HopsOf(hops).In(r), f, filter)
 		}
 		for _, r := range sum.Rows {
 			missing[row{sum.Paths[r.Path], r.Caller}] -= r.Flows

@@ -137,38 +137,37 @@ func (s *Sum) AddTable(t Table) {
 
 // AddHops collapses sorted hops of window w, and adds those that have flows and match
 // the filter.
-func (s *Sum) AddHops(w hop.Window, hops []hop.Row, f Forwarding, filter Filter) {
+func (s *Sum) AddHops(w hop.Window, hops Hops, f Forwarding, filter Filter) {
+	keys := hops.Keys
 	if filter.Caller != Any {
-		for i := range hops {
-			if hops[i].Key.Caller().Service() == filter.Caller {
-				s.addDoor(w, hops[i:i+1], f, filter)
+		for i, k := range keys {
+			if k.Caller().Service() == filter.Caller {
+				s.addDoor(w, keys[i:i+1], hops.Counts[i:], &f, filter)
 			}
 		}
 		return
 	}
-	for len(hops) > 0 {
-		n := 1
-		for last := hops[0].Key | hop.Key(lastParty); n < len(hops) && hops[n].Key <= last; {
-			n++
+	for from, to := 0, 0; from < len(keys); from = to {
+		for last := keys[from] | hop.Key(lastParty); to < len(keys) && keys[to] <= last; {
+			to++
 		}
-		s.addDoor(w, hops[:n], f, filter)
-		hops = hops[n:]
+		s.addDoor(w, keys[from:to], hops.Counts[from:], &f, filter)
 	}
 }
 
 // addDoor adds hops that share their callee and port.
-func (s *Sum) addDoor(w hop.Window, hops []hop.Row, f Forwarding, filter Filter) {
-	direct := Unfollowed(hops[0].Key)
+func (s *Sum) addDoor(w hop.Window, keys []hop.Key, counts []hop.Count, f *Forwarding, filter Filter) {
+	direct := Unfollowed(keys[0])
 	followed := direct
 	if direct.Unresolved {
-		followed = f.Follow(hops[0].Key)
+		followed = f.Follow(keys[0])
 	}
 	if followed.Via == "" {
-		s.addRun(w, hops, direct, filter, edges|relays)
+		s.addRun(w, keys, counts, direct, filter, edges|relays)
 		return
 	}
-	s.addRun(w, hops, direct, filter, relays)
-	s.addRun(w, hops, followed, filter, edges)
+	s.addRun(w, keys, counts, direct, filter, relays)
+	s.addRun(w, keys, counts, followed, filter, edges)
 }
 
 // A roleSet has a bit for each role that a caller may have.
@@ -180,21 +179,20 @@ const (
 )
 
 // addRun adds the hops whose callers take the path.
-func (s *Sum) addRun(w hop.Window, hops []hop.Row, path Path, filter Filter, callers roleSet) {
+func (s *Sum) addRun(w hop.Window, keys []hop.Key, counts []hop.Count, path Path, filter Filter, callers roleSet) {
 	if !filter.MatchesPath(path) {
 		return
 	}
 	var id PathID
 	interned := false
-	for i := range hops {
-		h := &hops[i]
-		if callers>>h.Key.Caller().Role()&1 == 0 || h.Flows == 0 {
+	for i, k := range keys {
+		if callers>>k.Caller().Role()&1 == 0 || counts[i].Flows == 0 {
 			continue
 		}
 		if !interned {
 			id, interned = s.Intern(path), true
 		}
-		n := s.Row(id, h.Key.Caller())
-		s.Rows[n].AddWindow(h.Count, w)
+		n := s.Row(id, k.Caller())
+		s.Rows[n].AddWindow(counts[i], w)
 	}
 }

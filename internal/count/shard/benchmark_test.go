@@ -354,7 +354,7 @@ func (k *kestrel) build(r *testReplica, span history.Span) *history.Builder {
 	var sum collapse.Sum
 	add := func(w, windows hop.Window) {
 		sum.Reset()
-		sum.AddHops(w, k.rows(float64(windows)), r.forwarding(w, evidence), collapse.Everything)
+		sum.AddHops(w, collapse.HopsOf(k.rows(float64(windows))), r.forwarding(w, evidence), collapse.Everything)
 		builder.AddWindow(w, sum.Table, evidence)
 	}
 	for i := range history.Minute / 2 {

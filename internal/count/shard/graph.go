@@ -58,7 +58,7 @@ func (r *reading) linksIn(s stretch, part *Part) ([][]Link, error) {
 	for _, p := range open {
 		part.Totals.Add(p.totals)
 		if p.spilled == nil {
-			lists = append(lists, windowRows{p.window, amendedRows(p.rows, p.amends)})
+			lists = append(lists, windowRows{p.window, p.amends.applyTo(p.rows)})
 		}
 	}
 	middleboxes := r.direct.addDirect(lists)
@@ -68,7 +68,7 @@ func (r *reading) linksIn(s stretch, part *Part) ([][]Link, error) {
 		if p.spilled != nil {
 			ranges = []collapse.KeyRange{collapse.AllKeys}
 		}
-		if err := p.visit(ranges, func(rows []hop.Row) { r.sum.AddHops(p.window, rows, f, collapse.Everything) }); err != nil {
+		if err := p.visit(ranges, func(rows collapse.Hops) { r.sum.AddHops(p.window, rows, f, collapse.Everything) }); err != nil {
 			return nil, err
 		}
 	}
@@ -77,7 +77,7 @@ func (r *reading) linksIn(s stretch, part *Part) ([][]Link, error) {
 
 type windowRows struct {
 	window hop.Window
-	rows   []hop.Row
+	rows   collapse.Hops
 }
 
 // addDirect makes s the sum of the hops into plain services, which are the same links in
@@ -88,18 +88,19 @@ func (s *linkSum) addDirect(lists []windowRows) (others []collapse.KeyRange) {
 		next, callee := collapse.AllKeys.Last, keys.First.Callee()
 		s.first = len(s.links)
 		for i := range lists {
-			rows := lists[i].rows
+			list := &lists[i]
+			hops, n := list.rows.Keys, 0
 			if callee.Middlebox() {
-				rows = rows[len(keys.Rows(rows)):]
+				n = keys.Leading(hops)
 			}
-			for ; len(rows) > 0 && rows[0].Key <= keys.Last; rows = rows[1:] {
-				caller := rows[0].Key.Caller()
-				s.link(caller.Service(), callee.Service(), Relay.when(caller.Middlebox())).add(rows[0].Count, lists[i].window)
+			for ; n < len(hops) && hops[n] <= keys.Last; n++ {
+				caller := hops[n].Caller()
+				s.link(caller.Service(), callee.Service(), Relay.when(caller.Middlebox())).add(list.rows.Counts[n], list.window)
 			}
-			lists[i].rows = rows
-			if len(rows) > 0 {
-				next = min(next, rows[0].Key)
+			if n < len(hops) {
+				next = min(next, hops[n])
 			}
+			list.rows.Keys, list.rows.Counts = hops[n:], list.rows.Counts[n:]
 		}
 		if callee.Middlebox() {
 			others = append(others, keys)

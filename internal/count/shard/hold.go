@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 )
 
@@ -60,7 +61,8 @@ func (m *Machine) noteLate(d hop.Delta) {
 	for _, h := range m.holds {
 		if h.rows += len(d.Rows); h.rows <= maxHeldRows {
 			own := hop.Delta{Window: d.Window, Rows: slices.Clone(d.Rows)}
-			p := (&pile{window: d.Window}).successor(m.config.sortOut(m.step.Layout, own, nil))
+			change, p := m.config.sortOut(m.step.Layout, own, nil), newPile(d.Window)
+			p.rows, p.proxied = collapse.HopsOf(change.rows), collapse.HopsOf(change.proxied)
 			h.since = append(h.since, lateChange{m.step.Log, m.step.Number, p})
 		}
 	}

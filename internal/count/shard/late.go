@@ -51,7 +51,7 @@ func (m *Machine) joinable(a, b hop.Window) bool {
 // joinLate moves the rows of the next late pile into the i'th, and returns how many.
 func (s *state) joinLate(i int) (int, error) {
 	next := s.late[i+1]
-	c, err := next.load()
+	c, err := next.load(counts{})
 	if err != nil {
 		return 0, err
 	}

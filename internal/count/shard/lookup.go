@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
@@ -42,19 +41,22 @@ func (r *reading) addPiles(dst *collapse.Sum, ps piles, filter collapse.Filter) 
 func addLookups(dst *collapse.Sum, lookups []lookup, filter collapse.Filter) {
 	var at, left [lockstep]int
 	longest := 0
-	for i, l := range lookups {
-		left[i], longest = len(l.pile.rows), max(longest, len(l.pile.rows))
+	for i := range lookups {
+		l := &lookups[i]
+		left[i], longest = l.pile.rows.Len(), max(longest, l.pile.rows.Len())
 	}
 	for ; longest > 0; longest /= 2 {
 		for i := range lookups {
 			if l, n := &lookups[i], left[i]; n > 0 {
-				at[i] += (n + 1) / 2 & -below(&l.pile.rows[at[i]+(n-1)/2], l.keys.First)
+				at[i] += (n + 1) / 2 & -below(l.pile.rows.Keys[at[i]+(n-1)/2], l.keys.First)
 				left[i] = n / 2
 			}
 		}
 	}
-	for i, l := range lookups {
-		l.pile.visitRange(l.keys, l.keys.Leading(l.pile.rows[at[i]:]), func(rows []hop.Row) {
+	for i := range lookups {
+		l := &lookups[i]
+		end := at[i] + l.keys.Leading(l.pile.rows.Keys[at[i]:])
+		l.pile.amends.visit(l.keys, l.pile.rows.Slice(at[i], end), func(rows collapse.Hops) {
 			dst.AddHops(l.pile.window, rows, l.forwarding, filter)
 		})
 	}

@@ -172,13 +172,14 @@ func (m *Machine) applied(log uint16) []byte {
 func (c *Config) sortOut(layout hop.Layout, d hop.Delta, spare []hop.Row) counts {
 	rows, shards := d.Rows, c.shardsAt(layout, d.Window)
 	home, proxied := 0, spare[:0]
-	for _, r := range rows {
-		if r.Key.Evidence() {
-			if proxied = append(proxied, r); r.Key.Shard(shards) != c.Shard {
+	for i := range rows {
+		if key := rows[i].Key; key.Evidence() {
+			proxied = append(proxied, rows[i])
+			if key.Shard(shards) != c.Shard {
 				continue
 			}
 		}
-		rows[home] = r
+		rows[home] = rows[i]
 		home++
 	}
 	return counts{rows[:home], proxied}

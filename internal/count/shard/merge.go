@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
 // A merger adds sorted changes to sorted rows, in place. It keeps scratch memory.
@@ -29,93 +30,114 @@ const (
 	gapsEach = 8
 )
 
-// merge returns rows with delta added. Rows whose counts fall to zero stay. It is given
-// the number of zeros, and returns the same for the result.
-func (m *merger) merge(rows, delta []hop.Row, zeros int) ([]hop.Row, int) {
-	zeros += m.update(rows, delta)
+// merge adds delta to rows. Rows whose counts fall to zero stay. It is given the number of
+// zeros, and returns the same for the result.
+func (m *merger) merge(rows *collapse.Hops, delta []hop.Row, zeros int) int {
+	zeros += m.update(rows.Keys, rows.Counts, delta)
 	if len(m.inserts) == 0 || len(m.inserts)*gapsEach <= zeros {
 		return m.fillGaps(rows, zeros)
 	}
-	end := len(rows)
-	rows = slices.Grow(rows, len(m.inserts))[:end+len(m.inserts)]
-	for i, in := range slices.Backward(m.inserts) {
-		copy(rows[in.at+i+1:], rows[in.at:end])
-		rows[in.at+i], end = in.row, in.at
+	end := rows.Len()
+	grow(rows, len(m.inserts))
+	keys, counts := rows.Keys, rows.Counts
+	for i := len(m.inserts) - 1; i >= 0; i-- {
+		in := &m.inserts[i]
+		copy(keys[in.at+i+1:], keys[in.at:end])
+		copy(counts[in.at+i+1:], counts[in.at:end])
+		keys[in.at+i], counts[in.at+i], end = in.row.Key, in.row.Count, in.at
 	}
-	return rows, zeros
+	return zeros
+}
+
+func grow(rows *collapse.Hops, more int) {
+	n := rows.Len() + more
+	rows.Keys, rows.Counts = slices.Grow(rows.Keys, more)[:n], slices.Grow(rows.Counts, more)[:n]
 }
 
 // update makes the changes that find their row, and leaves the rest in m.inserts. It
 // returns by how many the zeros have grown.
-func (m *merger) update(rows, delta []hop.Row) (emptied int) {
+//
+// It finds a run of places before it touches their counts. Those are seldom in the
+// processor's cache, and so it waits for them all at once.
+func (m *merger) update(keys []hop.Key, counts []hop.Count, delta []hop.Row) (emptied int) {
 	m.inserts = m.inserts[:0]
-	at, sparse := 0, len(delta)*sparseFrom < len(rows)
-	var places [lockstep]int
-	for i, d := range delta {
-		if !sparse {
-			at = seek(rows, at, d.Key)
-		} else {
-			if i%lockstep == 0 {
-				locate(&places, rows, at, delta[i:min(len(delta), i+lockstep)])
+	at, sparse := 0, len(delta)*sparseFrom < len(keys)
+	var places [4 * lockstep]int
+	for len(delta) > 0 {
+		run := delta[:min(len(delta), len(places))]
+		delta = delta[len(run):]
+		if sparse {
+			for i := 0; i < len(run); i += lockstep {
+				locate((*[lockstep]int)(places[i:]), keys, at, run[i:min(len(run), i+lockstep)])
 			}
-			at = places[i%lockstep]
-		}
-		if at < len(rows) && rows[at].Key == d.Key {
-			emptied -= isZero(rows[at].Flows)
-			d.Count = d.Plus(rows[at].Count)
-			rows[at].Count = d.Count
-			at++
+			at = places[len(run)-1]
 		} else {
-			m.inserts = append(m.inserts, insert{at, d})
+			for i := range run {
+				at = seek(keys, at, run[i].Key)
+				places[i] = at
+			}
 		}
-		emptied += isZero(d.Flows)
-		if !d.Valid() {
-			panic(fmt.Sprintf("BUG: a step leaves the hop from service %d to %d with %+v",
-				d.Key.Caller().Service(), d.Key.Callee().Service(), d.Count))
+		for i, d := range run {
+			if at := places[i]; at < len(keys) && keys[at] == d.Key {
+				emptied -= isZero(counts[at].Flows)
+				d.Count = d.Plus(counts[at])
+				counts[at] = d.Count
+			} else {
+				m.inserts = append(m.inserts, insert{at, d})
+			}
+			emptied += isZero(d.Flows)
+			if !d.Valid() {
+				panicInvalid(d.Key, d.Count)
+			}
 		}
 	}
 	return emptied
+}
+
+func panicInvalid(k hop.Key, c hop.Count) {
+	panic(fmt.Sprintf("BUG: a step leaves the hop from service %d to %d with %+v", k.Caller().Service(), k.Callee().Service(), c))
 }
 
 // isZero is 1 for a count of zero, and otherwise 0.
 func isZero(flows int64) int { return int(uint64(flows-1) >> 63) }
 
 // fillGaps makes room for each of m.inserts by moving only the rows up to the next zero.
-func (m *merger) fillGaps(rows []hop.Row, zeros int) ([]hop.Row, int) {
+func (m *merger) fillGaps(rows *collapse.Hops, zeros int) int {
 	for inserts := m.inserts; len(inserts) > 0; {
 		start, shifted := inserts[0].at, m.shifted[:0]
 		for at := start; at == start || start+len(shifted) > at; at++ {
 			for ; len(inserts) > 0 && inserts[0].at == at; inserts = inserts[1:] {
 				shifted = append(shifted, inserts[0].row)
 			}
-			if at == len(rows) {
-				m.shifted = shifted
-				return append(rows[:start], shifted...), zeros
+			if at == rows.Len() {
+				grow(rows, start+len(shifted)-at)
+				break
 			}
-			if rows[at].Flows != 0 {
-				shifted = append(shifted, rows[at])
+			if rows.Counts[at].Flows != 0 {
+				shifted = append(shifted, hop.Row{Key: rows.Keys[at], Count: rows.Counts[at]})
 			} else {
 				zeros--
 			}
 		}
-		copy(rows[start:], shifted)
+		for i, r := range shifted {
+			rows.Keys[start+i], rows.Counts[start+i] = r.Key, r.Count
+		}
 		m.shifted = shifted
 	}
-	return rows, zeros
+	return zeros
 }
 
 // seek returns the first place from at on whose key is not below k. A count's rows are
 // a few places apart, so it counts the lesser of the next eight keys, which takes no
-// branch to mispredict. It looks at one key in each cache line, though the last would do:
-// with lines left out, the processor stops fetching ahead, and a correction takes twice as long.
-func seek(rows []hop.Row, at int, k hop.Key) int {
+// branch to mispredict.
+func seek(keys []hop.Key, at int, k hop.Key) int {
 	const near = 8
-	for ; at+near <= len(rows); at += near {
-		if r := (*[near]hop.Row)(rows[at:]); max(r[1].Key, r[4].Key, r[near-1].Key) >= k {
-			return at + below(&r[0], k) + below(&r[1], k) + below(&r[2], k) + below(&r[3], k) + below(&r[4], k) + below(&r[5], k) + below(&r[6], k)
+	for ; at+near <= len(keys); at += near {
+		if r := (*[near]hop.Key)(keys[at:]); r[near-1] >= k {
+			return at + below(r[0], k) + below(r[1], k) + below(r[2], k) + below(r[3], k) + below(r[4], k) + below(r[5], k) + below(r[6], k)
 		}
 	}
-	for at < len(rows) && rows[at].Key < k {
+	for at < len(keys) && keys[at] < k {
 		at++
 	}
 	return at
@@ -124,50 +146,32 @@ func seek(rows []hop.Row, at int, k hop.Key) int {
 // lockstep is how many searches run side by side. One alone waits for memory at each step.
 const lockstep = 16
 
-// locate finds how many rows sort before each of keys. None has fewer than from.
-func locate(places *[lockstep]int, rows []hop.Row, from int, keys []hop.Row) {
-	for i := range keys {
+// locate finds how many keys sort before each of rows. None has fewer than from.
+func locate(places *[lockstep]int, keys []hop.Key, from int, rows []hop.Row) {
+	for i := range rows {
 		places[i] = from
 	}
-	for left := len(rows) - from; left > 0; left /= 2 {
-		probes, half := rows[(left-1)/2:], (left+1)/2
-		for i := range keys {
-			places[i] += half & -below(&probes[places[i]], keys[i].Key)
+	for left := len(keys) - from; left > 0; left /= 2 {
+		probes, half := keys[(left-1)/2:], (left+1)/2
+		for i := range rows {
+			places[i] += half & -below(probes[places[i]], rows[i].Key)
 		}
 	}
 }
 
-// below is 1 if r sorts before k, and otherwise 0.
-func below(r *hop.Row, k hop.Key) int {
-	_, borrow := bits.Sub64(uint64(r.Key), uint64(k), 0)
+// below is 1 if a is less than b, and otherwise 0.
+func below(a, b hop.Key) int {
+	_, borrow := bits.Sub64(uint64(a), uint64(b), 0)
 	return int(borrow)
 }
 
 // dropZeros is slices.DeleteFunc without a branch, which a correction's scattered
 // zeros would keep mispredicting.
-func dropZeros(rows []hop.Row) []hop.Row {
-	kept := 0
-	for _, r := range rows {
-		rows[kept] = r
-		kept += int(uint64(-r.Flows) >> 63)
+func dropZeros(rows *collapse.Hops) {
+	keys, counts, kept := rows.Keys, rows.Counts, 0
+	for i, c := range counts {
+		keys[kept], counts[kept] = keys[i], c
+		kept += 1 - isZero(c.Flows)
 	}
-	return rows[:kept]
-}
-
-// sumRows returns the sum of two sorted lists of signed changes. It may be one of them.
-func sumRows(a, b []hop.Row) []hop.Row {
-	if len(a) == 0 {
-		return b
-	}
-	sum := make([]hop.Row, 0, len(a)+len(b))
-	for _, r := range b {
-		for ; len(a) > 0 && a[0].Key < r.Key; a = a[1:] {
-			sum = append(sum, a[0])
-		}
-		if len(a) > 0 && a[0].Key == r.Key {
-			r.Count, a = r.Plus(a[0].Count), a[1:]
-		}
-		sum = append(sum, r)
-	}
-	return append(sum, a...)
+	*rows = rows.Slice(0, kept)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
 // Changes of every density are walked or searched for, and go into gaps or push rows aside.
@@ -13,7 +14,7 @@ func TestMergeAgreesWithAMap(t *testing.T) {
 	var m merger
 	for seed := range uint64(20) {
 		random, model, zeros := rand.New(rand.NewPCG(seed, 0)), flows{}, 0
-		var rows []hop.Row
+		var rows collapse.Hops
 		for round := range 25 {
 			change, size := flows{}, pick(random, 1, 20, 40, 300, 3000)
 			if round == 0 {
@@ -28,10 +29,10 @@ func TestMergeAgreesWithAMap(t *testing.T) {
 			for key, n := range change {
 				model[key] += n
 			}
-			rows, zeros = m.merge(rows, sortedRows(change), zeros)
-			rising := slices.IsSortedFunc(rows, func(a, b hop.Row) int { return int(a.Key) - int(b.Key) - 1 })
-			if got := dropZeros(slices.Clone(rows)); !rising || !slices.Equal(got, sortedRows(model)) || zeros != len(rows)-len(got) {
-				t.Fatalf("seed %d, round %d: %d rows with %d zeros differ from the map", seed, round, len(rows), zeros)
+			zeros = m.merge(&rows, sortedRows(change), zeros)
+			rising := slices.IsSortedFunc(rows.Keys, func(a, b hop.Key) int { return int(a) - int(b) - 1 })
+			if got := rows.AppendRows(nil); !rising || !slices.Equal(got, sortedRows(model)) || zeros != rows.Len()-len(got) {
+				t.Fatalf("seed %d, round %d: %d rows with %d zeros differ from the map", seed, round, rows.Len(), zeros)
 			}
 		}
 	}

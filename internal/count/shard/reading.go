@@ -126,7 +126,7 @@ func (r *reading) scan(dst *collapse.Sum, filter collapse.Filter, from, to hop.W
 
 func addPile(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.Filter) error {
 	var ranges [8]collapse.KeyRange
-	return p.visit(f.Candidates(ranges[:], filter), func(rows []hop.Row) { dst.AddHops(p.window, rows, f, filter) })
+	return p.visit(f.Candidates(ranges[:], filter), func(rows collapse.Hops) { dst.AddHops(p.window, rows, f, filter) })
 }
 
 // lateRows returns the matching late rows, if q lists any. They are followed on the

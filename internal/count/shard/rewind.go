@@ -8,6 +8,7 @@ import (
 	"weak"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 )
 
@@ -76,9 +77,9 @@ type undoing struct {
 
 // An amendment is a signed change to one window.
 type amendment struct {
-	window hop.Window
-	counts
-	totals history.Totals
+	window        hop.Window
+	rows, proxied collapse.Hops
+	totals        history.Totals
 }
 
 func (u *undoing) amendments(c *Config) ([]amendment, error) {
@@ -96,11 +97,8 @@ func (u *undoing) amendments(c *Config) ([]amendment, error) {
 		for j := range d.Rows {
 			d.Rows[j].Count = hop.Count{}.Minus(d.Rows[j].Count)
 		}
-		a := &list[i]
-		a.window, a.counts = d.Window, c.sortOut(step.Layout, d, nil)
-		for _, r := range a.rows {
-			a.totals.Count(r.Key, r.Flows)
-		}
+		change := c.sortOut(step.Layout, d, nil)
+		list[i] = amendment{d.Window, collapse.HopsOf(change.rows), collapse.HopsOf(change.proxied), totalsOf(change.rows)}
 	}
 	u.decoded = weak.Make(&list)
 	return list, nil

@@ -59,14 +59,13 @@ func writeSnapshot(w io.Writer, header snapshotHeader, pinned piles) error {
 	if err := writeFrame(w, frame); err != nil {
 		return err
 	}
-	var rows []hop.Row
+	var c counts
 	for _, p := range pinned {
-		c, err := p.load()
-		if err != nil {
+		var err error
+		if c, err = p.load(c); err != nil {
 			return err
 		}
-		rows = dropZeros(append(rows[:0], c.rows...))
-		frame = hop.AppendRows(hop.AppendRows(packed.Append(frame[:0], uint64(p.window)), rows), c.proxied)
+		frame = hop.AppendRows(hop.AppendRows(packed.Append(frame[:0], uint64(p.window)), c.rows), c.proxied)
 		if err := writeFrame(w, frame); err != nil {
 			return err
 		}

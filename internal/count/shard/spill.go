@@ -70,7 +70,7 @@ func (s *spill) release() {
 }
 
 // read returns the rows of every block that overlaps one of the rising ranges.
-func (s *spill) read(ranges []collapse.KeyRange) ([]hop.Row, error) {
+func (s *spill) read(ranges []collapse.KeyRange) (collapse.Hops, error) {
 	var wanted []spillBlock
 	for _, b := range s.blocks {
 		for len(ranges) > 0 && ranges[0].Last < b.keys.First {
@@ -83,10 +83,10 @@ func (s *spill) read(ranges []collapse.KeyRange) ([]hop.Row, error) {
 	return s.readBlocks(wanted)
 }
 
-func (s *spill) readBlocks(blocks []spillBlock) ([]hop.Row, error) {
+func (s *spill) readBlocks(blocks []spillBlock) (collapse.Hops, error) {
 	file, err := s.fs.Open(s.name)
 	if err != nil {
-		return nil, s.failed(err)
+		return collapse.Hops{}, s.failed(err)
 	}
 	defer file.Close()
 	rows := make([]hop.Row, 0, len(blocks)*spillBlockRows)
@@ -94,18 +94,18 @@ func (s *spill) readBlocks(blocks []spillBlock) ([]hop.Row, error) {
 	for _, b := range blocks {
 		data = slices.Grow(data[:0], int(b.size))[:b.size]
 		if n, err := file.ReadAt(data, b.offset); n < len(data) {
-			return nil, s.failed(err)
+			return collapse.Hops{}, s.failed(err)
 		}
 		if platform.Checksum(0, data) != b.sum {
-			return nil, s.failed(platform.ErrDamaged)
+			return collapse.Hops{}, s.failed(platform.ErrDamaged)
 		}
 		r := packed.Reader{Rest: data}
 		rows = hop.ReadRows(&r, rows)
 		if !r.Done() {
-			return nil, s.failed(hop.ErrMalformed)
+			return collapse.Hops{}, s.failed(hop.ErrMalformed)
 		}
 	}
-	return rows, nil
+	return collapse.HopsOf(rows), nil
 }
 
 func (s *spill) failed(cause error) error { return fmt.Errorf("%w: %s: %w", errSpill, s.name, cause) }

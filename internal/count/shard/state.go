@@ -121,7 +121,7 @@ func (s *state) addLocked(w hop.Window, late bool, change counts) error {
 	at := list.search(w)
 	switch {
 	case at == len(*list) || (*list)[at].window != w:
-		*list = slices.Insert(*list, at, (&pile{window: w}).successor(counts{}))
+		*list = slices.Insert(*list, at, newPile(w))
 	case (*list)[at].refs.Load() > 1:
 		s.replaceLocked(&(*list)[at], (*list)[at].clone())
 	}
@@ -145,11 +145,11 @@ func (s *state) shrink(limit int) error {
 	for s.resident > limit {
 		coldest := s.nextToSpill()
 		p := *coldest
-		c, err := p.load()
+		c, err := p.load(counts{})
 		if err != nil {
 			return err
 		}
-		next := p.successor(counts{})
+		next := p.successor()
 		next.spilled, err = writeSpill(s.fs, fmt.Sprintf("%s-%d", s.scratch, p.stamp), c)
 		if err != nil {
 			return err
