@@ -74,7 +74,7 @@ func newControl(tb testing.TB, logs int, end hop.ServiceID) *fakeControl {
 
 func (c *fakeControl) apply(e api.Event) {
 	c.position++
-	if _, refusal := c.table.Apply(c.position, must(c.table.Prepare([]api.Event{e})), 0); refusal != nil {
+	if _, refusal := c.table.Apply(c.position, must(c.table.PrepareRequest(&api.LeaseRequest{Events: []api.Event{e}})), 0); refusal != nil {
 		c.tb.Fatal(refusal)
 	}
 }
