@@ -55,6 +55,7 @@ type fakeControl struct {
 	position lease.Position
 	settings control.Settings
 	logs     int
+	layout   hop.Layout
 	view     atomic.Pointer[control.View]
 }
 
@@ -84,7 +85,7 @@ func (c *fakeControl) route(at hop.Time, from hop.ServiceID, port uint16, to hop
 }
 
 func (c *fakeControl) publish(settled, final hop.Window) {
-	view := &control.View{Settings: c.settings, SettledBefore: settled.Start(), FinalBefore: final.Start()}
+	view := &control.View{Settings: c.settings, Layout: c.layout, SettledBefore: settled.Start(), FinalBefore: final.Start()}
 	for range c.logs {
 		view.Active = append(view.Active, true)
 	}

@@ -29,16 +29,16 @@ func (r *reading) addPiles(dst *collapse.Sum, ps piles, filter collapse.Filter) 
 		}
 		for _, keys := range f.Candidates(ranges[:], filter) {
 			if lookups = append(lookups, lookup{p, f, keys}); len(lookups) == lockstep {
-				addLookups(dst, lookups, filter)
+				r.addLookups(dst, lookups, filter)
 				lookups = lookups[:0]
 			}
 		}
 	}
-	addLookups(dst, lookups, filter)
+	r.addLookups(dst, lookups, filter)
 	return nil
 }
 
-func addLookups(dst *collapse.Sum, lookups []lookup, filter collapse.Filter) {
+func (s *scratch) addLookups(dst *collapse.Sum, lookups []lookup, filter collapse.Filter) {
 	var at, left [lockstep]int
 	longest := 0
 	for i := range lookups {
@@ -51,6 +51,11 @@ func addLookups(dst *collapse.Sum, lookups []lookup, filter collapse.Filter) {
 				at[i] += (n + 1) / 2 & -below(l.pile.rows.Keys[at[i]+(n-1)/2], l.keys.First)
 				left[i] = n / 2
 			}
+		}
+	}
+	for i := range lookups {
+		if counts := lookups[i].pile.rows.Counts; at[i] < len(counts) {
+			s.touched += counts[at[i]].Flows
 		}
 	}
 	for i := range lookups {

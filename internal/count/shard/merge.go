@@ -13,6 +13,7 @@ import (
 type merger struct {
 	inserts []insert
 	shifted []hop.Row
+	touched int64 // Keeps the loads that warm the cache from being optimized away.
 }
 
 // An insert is a new row, and the number of old rows that sort before it.
@@ -77,6 +78,7 @@ func (m *merger) update(keys []hop.Key, counts []hop.Count, delta []hop.Row) (em
 				places[i] = at
 			}
 		}
+		m.touch(counts, places[:len(run)])
 		for i, d := range run {
 			if at := places[i]; at < len(keys) && keys[at] == d.Key {
 				emptied -= isZero(counts[at].Flows)
@@ -92,6 +94,16 @@ func (m *merger) update(keys []hop.Key, counts []hop.Count, delta []hop.Row) (em
 		}
 	}
 	return emptied
+}
+
+func (m *merger) touch(counts []hop.Count, places []int) {
+	touched := m.touched
+	for _, at := range places {
+		if at < len(counts) {
+			touched += counts[at].Flows
+		}
+	}
+	m.touched = touched
 }
 
 func panicInvalid(k hop.Key, c hop.Count) {

@@ -34,6 +34,7 @@ type scratch struct {
 	provisional, open []int64 // Beside the first of sum.Rows.
 	order, spare      []ordered
 	direct, merged    linkSum
+	touched           int64 // Keeps the loads that warm the cache from being optimized away.
 	vouched           []Link
 }
 

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"bytes"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+type loggedEnv struct {
+	platform.Env
+	log *slog.Logger
+}
+
+func (e loggedEnv) Log() *slog.Logger { return e.log }
+
+// twentyHours returns a scenario with a flow in each hour, all sealed, and what it logs from then on.
+func twentyHours(t *testing.T) (s *scenario, end hop.Window, log *bytes.Buffer) {
+	s, end, log = newScenario(t, Config{}), day+20*history.Hour, new(bytes.Buffer)
+	for w := day; w < end; w += history.Hour {
+		s.count(w, flows{direct(cart, checkout): 1})
+	}
+	s.a.config.Env = loggedEnv{s.a.config.Env, slog.New(slog.NewTextHandler(log, nil))}
+	s.advance(end, end)
+	return s, end, log
+}
+
+func TestEveryDeletionOfHistoryIsLoggedOnceWithItsSetting(t *testing.T) {
+	for want, change := range map[string]func(*scenario){
+		" retention=5h0m0s files=45 ":      func(s *scenario) { s.settings.Retention = 5 * time.Hour },
+		" fine_retention=5h0m0s files=28 ": func(s *scenario) { s.settings.FineRetention = 5 * time.Hour },
+		" history_budget=1000 files=":      func(s *scenario) { s.settings.HistoryBudget = 1000 },
+	} {
+		s, end, log := twentyHours(t)
+		change(s)
+		s.advance(end, end)
+		if got := log.String(); strings.Count(got, "\n") != 1 || !strings.Contains(got, want) {
+			t.Errorf("the log lacks %q, or has more:\n%s", want, got)
+		}
+		if part := s.read(callersOf(checkout, end, end)); part.HistoryBytes != s.a.node.Disk.Used() || part.BudgetShare != 1 {
+			t.Errorf("%d bytes are on disk, and the answer is %+v", s.a.node.Disk.Used(), part)
+		}
+	}
+}
+
+func TestSettingsThatARestartedNodeReplaysDeleteNothingNewer(t *testing.T) {
+	s, end, log := twentyHours(t)
+	raised := s.settings
+	s.settings.HistoryBudget, s.settings.Retention, s.settings.FineRetention = 1000, 2*time.Hour, time.Hour
+	s.publish(day+history.Hour, day+history.Hour)
+	s.world.Run(time.Minute)
+
+	s.settings = raised
+	s.publish(end, end)
+	s.wantEdges(s.read(callersOf(checkout, day, end)).Edges, "cart > checkout 20 confirmed")
+	if log.Len() > 0 {
+		t.Fatal(log)
+	}
+}
+
+func TestRaisingRetentionDoesNotMakeDeletedHoursLookKept(t *testing.T) {
+	s, end, _ := twentyHours(t)
+	raised := s.settings
+	s.settings.Retention = 5 * time.Hour
+	s.advance(end, end)
+	s.settings = raised
+	s.advance(end, end)
+	if part := s.read(callersOf(checkout, day, end)); part.HistoryStart != end-5*history.Hour || part.OverBudget {
+		t.Fatalf("the answer is %+v", part)
+	}
+}
