@@ -51,8 +51,9 @@ func TestStatusCodes(t *testing.T) {
 	expect("a lease heartbeat", leases, `{"source":"scheduler","complete_before":"`+at(20)+`"}`, http.StatusOK, `"too_late":[]`)
 	c.edges(start, start.Add(20*time.Second), final)
 
-	expect("a batch for a closed window", flows, batch(2, flow(at(7)), flow(at(8))), http.StatusAccepted, `"status":"late"`)
-	expect("its repeat", flows, batch(2, flow(at(7)), flow(at(8))), http.StatusAccepted, `"status":"late"`)
+	partlyLate, verdict := batch(2, flow(at(7)), flow(at(8)), flow(at(20))), `{"status":"late","closed_before":"`+at(20)+`"}`
+	expect("a batch that begins in a closed window", flows, partlyLate, http.StatusAccepted, verdict)
+	expect("its repeat", flows, partlyLate, http.StatusAccepted, verdict)
 	expect("a repeat from before the window closed", flows, batch(1, flow(at(5))), http.StatusOK, `"status":"duplicate"`)
 	expect("a flow from before all history", flows, batch(3, flow(at(-40*24*3600))), http.StatusUnprocessableEntity, `"code":"expired"`)
 	for range 2 {
@@ -60,8 +61,17 @@ func TestStatusCodes(t *testing.T) {
 	}
 	a := c.edges(start, start.Add(20*time.Second), func(a api.EdgesAnswer) bool { return len(a.Late) > 0 })
 	if got := (stage{}).lines(a); !slices.Equal(got, []string{"edge cart (unattributed) 1"}) || len(a.Late) != 1 || a.Late[0].Flows != 2 {
-		t.Errorf("only the first batch should count, and the late one be listed once: %q, late %+v", got, a.Late)
+		t.Errorf("only the first batch should count, and the late flows be listed once: %q, late %+v", got, a.Late)
 	}
 	expect("whois", "/v1/whois?address=10.0.0.1&at="+at(5), nil, http.StatusOK, `"workload":"cart-1"`)
-	expect("hops", "/v1/hops?caller=cart&from="+at(0)+"&to="+at(10), nil, http.StatusOK, `{"caller":"cart","callee":"(unattributed)","port":0,"flows":1,"provisional":false}`)
+	expect("hops", "/v1/hops?caller=cart&from="+at(0)+"&to="+at(10), nil, http.StatusOK, `{"caller":"cart","callee":"(unattributed)","port":0,"flows":1,"provisional":false,"failed":0}`)
+
+	expect("a later heartbeat", flows, `{"source":"probe","complete_before":"`+at(30)+`"}`, http.StatusOK, `"status":"`)
+	expect("a later lease heartbeat", leases, `{"source":"scheduler","complete_before":"`+at(30)+`"}`, http.StatusOK, `"too_late":[]`)
+	c.edges(start.Add(20*time.Second), start.Add(30*time.Second), final)
+	expect("a repeat once the whole batch is in closed windows", flows, partlyLate, http.StatusAccepted, verdict)
+	a = c.edges(start.Add(20*time.Second), start.Add(30*time.Second), final)
+	if got := (stage{}).lines(a); !slices.Equal(got, []string{"edge cart db 1"}) || len(a.Late) != 0 {
+		t.Errorf("the rest of the late batch should count once: %q, late %+v", got, a.Late)
+	}
 }

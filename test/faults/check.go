@@ -44,6 +44,7 @@ type window struct {
 type share struct {
 	*story
 	hops map[hop]int
+	fate fate
 }
 
 func check(entries []entry) report {
@@ -85,6 +86,9 @@ func check(entries []entry) report {
 		if e.Question != nil && e.Status == http.StatusOK {
 			c.checkAnswer(e)
 		}
+		if e.Status == http.StatusAccepted {
+			c.checkClosed(e)
+		}
 	}
 	if c.counts["answers at the end"] == 0 {
 		c.breach("recovery", &entries[len(entries)-1], "the record has no closing answers")
@@ -99,8 +103,8 @@ func (c *checker) recompute() {
 	for _, s := range c.batches {
 		for start, hops := range s.hops {
 			w := c.window(start)
-			w.shares = append(w.shares, share{s, hops})
-			if s.fate == counted {
+			w.shares = append(w.shares, share{s, hops, s.fateIn(start)})
+			if s.fateIn(start) == counted {
 				addAll(w.hops, hops, nil)
 			}
 		}

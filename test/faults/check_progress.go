@@ -101,6 +101,20 @@ func (c *checker) checkWatermarks(e *entry) {
 	}
 }
 
+// checkClosed holds the time before which a batch was late to the same bounds as the final watermark.
+func (c *checker) checkClosed(e *entry) {
+	closed := e.Reply.ClosedBefore
+	if closed.After(e.Done.Add(c.ClockError - c.CloseDelay)) {
+		c.breach("nothing-early", e, "closed before %s", stamp(closed))
+	}
+	for _, s := range c.progress {
+		last := s.at(e.Done)
+		if !last.ended && !last.sent.IsZero() && closed.After(later(last.progress, c.Start)) && (s.leases || !c.silenceExcuses(closed, e.Done)) {
+			c.breach("nothing-early", e, "closed before %s, but %s is only at %s", stamp(closed), s.name, stamp(last.progress))
+		}
+	}
+}
+
 func (r *reply) warns(codes ...string) bool {
 	return slices.ContainsFunc(r.Warnings, func(w coded) bool { return slices.Contains(codes, w.Code) })
 }

@@ -27,7 +27,34 @@ type story struct {
 	hops      map[time.Time]map[hop]int // By window.
 	firstSent time.Time
 	stored    time.Time // When it was first answered 200 or 202.
-	fate      fate
+	saved     bool      // Then all of it is in the totals or in the late ledger.
+	// closedBefore parts its late flows from the rest. It is zero if none was late.
+	closedBefore time.Time
+}
+
+// fateIn says what became of the batch's flows in one window.
+func (s *story) fateIn(window time.Time) fate {
+	switch {
+	case !s.saved:
+		return absent
+	case window.Before(s.closedBefore):
+		return ledger
+	}
+	return counted
+}
+
+// outcome describes the fates of all its flows.
+func (s *story) outcome() string {
+	fates := map[fate]bool{}
+	var last fate
+	for start := range s.hops {
+		last = s.fateIn(start)
+		fates[last] = true
+	}
+	if len(fates) > 1 {
+		return "partly late"
+	}
+	return string(last)
 }
 
 // checkLeases returns each acknowledged event, with its effective_from if it came too late.
@@ -67,15 +94,15 @@ func (c *checker) checkLeases(entries []entry) map[event]time.Time {
 }
 
 func (c *checker) checkBatches(entries []entry) {
-	seen := map[hop]fate{} // Markers that any answer showed.
+	seen := map[hop]time.Time{} // Markers that any answer showed, with the end of the last window in which one was late.
 	for i := range entries {
 		e := &entries[i]
 		if e.Question != nil && e.Question.Path == "hops" {
 			for _, r := range e.Reply.Hops {
-				seen[r.hop()] = counted
+				seen[r.hop()] = later(seen[r.hop()], time.Time{})
 			}
 			for _, r := range e.Reply.Late {
-				seen[r.hop()] = ledger
+				seen[r.hop()] = later(seen[r.hop()], e.Question.From.Add(windowLength)) // Every window is asked for by itself too.
 			}
 		}
 		if b := e.Batch; b != nil && len(b.Flows) > 0 {
@@ -107,51 +134,51 @@ func (c *checker) hopsOf(b *batch) map[time.Time]map[hop]int {
 }
 
 // judge settles a batch's fate. If no answer told it, the marker does, and the rest of the batch must agree.
-func (c *checker) judge(s *story, seen map[hop]fate) {
+func (c *checker) judge(s *story, seen map[hop]time.Time) {
 	unknown := false
 	for _, e := range s.attempts {
 		switch e.Status {
-		case http.StatusOK:
-			c.noteStored(s, e, counted)
-		case http.StatusAccepted:
-			c.noteStored(s, e, ledger)
+		case http.StatusOK, http.StatusAccepted:
+			c.noteStored(s, e)
 		case noAnswer, http.StatusServiceUnavailable:
 			unknown = true
 		}
 	}
 	first := s.attempts[0]
 	switch {
-	case s.fate != "":
-		c.counts["batches answered, "+string(s.fate)]++
+	case s.saved:
+		c.counts["batches answered, "+s.outcome()]++
 	case unknown && (first.Intent == "" || first.Intent == straggling):
 		marker, _ := c.model.hop(first.Batch.Flows[0])
-		if s.fate = seen[marker]; s.fate == "" {
-			s.fate = absent
-		}
-		c.counts["batches of unknown outcome, "+string(s.fate)]++
+		s.closedBefore, s.saved = seen[marker]
+		c.counts["batches of unknown outcome, "+s.outcome()]++
 	default:
-		s.fate = absent
 		c.counts["batches refused"]++
 	}
-	if s.fate == counted {
-		c.counts["flows counted"] += max(first.Batch.Copies, len(first.Batch.Flows))
+	for _, f := range first.Batch.Flows {
+		if s.fateIn(windowOf(f.Time)) == counted {
+			c.counts["flows counted"] += max(first.Batch.Copies, 1)
+		}
 	}
 }
 
-func (c *checker) noteStored(s *story, e *entry, told fate) {
-	b := e.Batch
+func (c *checker) noteStored(s *story, e *entry) {
+	b, closed, late := e.Batch, e.Reply.ClosedBefore, e.Status == http.StatusAccepted
+	if late != closed.After(b.Flows[0].Time) || !closed.Equal(windowOf(closed)) { // The first marker is the earliest flow.
+		c.breach("closed-before", e, "batch %s/%s/%d begins at %s, and is %q before %s", b.Source, b.Run, b.Seq, stamp(b.Flows[0].Time), e.Reply.Status, stamp(closed))
+	}
 	switch {
 	case e.Intent != "" && e.Intent != straggling:
 		c.breach("refusals", e, "%s batch %s/%d was answered %q", e.Intent, b.Source, b.Seq, e.Reply.Status)
-	case s.fate != "" && s.fate != told:
-		c.breach("same-verdict", e, "batch %s/%s/%d was %s, and is now %q", b.Source, b.Run, b.Seq, s.fate, e.Reply.Status)
-	case e.Reply.Status == "saved" && s.fate != "" && s.stored.Before(e.Sent):
+	case s.saved && !s.closedBefore.Equal(closed):
+		c.breach("same-verdict", e, "batch %s/%s/%d was late before %s, and is now %q before %s", b.Source, b.Run, b.Seq, stamp(s.closedBefore), e.Reply.Status, stamp(closed))
+	case e.Reply.Status == "saved" && s.saved && s.stored.Before(e.Sent):
 		c.breach("same-verdict", e, "batch %s/%s/%d was saved again", b.Source, b.Run, b.Seq)
 	case e.Reply.Status == "duplicate" && len(s.attempts) == 1:
 		c.breach("same-verdict", e, "batch %s/%s/%d was sent once, but is a duplicate", b.Source, b.Run, b.Seq)
-	case told == ledger && e.Intent != straggling && c.silenceExcuses(b.Flows[0].Time, e.Done):
+	case late && e.Intent != straggling && c.silenceExcuses(b.Flows[0].Time, e.Done):
 		c.expectNotice("sources_silent", b.Flows[0].Time, b.Flows[0].Time.Add(1))
-	case told == ledger && e.Intent != straggling:
+	case late && e.Intent != straggling:
 		c.breach("nothing-early", e, "batch %s/%s/%d kept to its probe's progress, but was late", b.Source, b.Run, b.Seq)
 	}
 	if e.Reply.Status == "saved" {
@@ -160,8 +187,8 @@ func (c *checker) noteStored(s *story, e *entry, told fate) {
 	if e.Reply.Status == "duplicate" {
 		c.counts["duplicates"]++
 	}
-	if s.fate == "" {
-		s.fate, s.stored = told, e.Done
+	if !s.saved {
+		s.saved, s.closedBefore, s.stored = true, closed, e.Done
 	}
 }
 

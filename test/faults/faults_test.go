@@ -118,6 +118,7 @@ func when(can func(e *entry) bool, change func(e *entry)) func(*entry) bool {
 func finalHops(e *entry) bool  { return finalRows(e, e.Reply.Hops) }
 func finalEdges(e *entry) bool { return finalRows(e, e.Reply.Edges) }
 func saved(e *entry) bool      { return e.Reply.Status == "saved" && e.Intent == "" && e.Batch.Seq == 7 }
+func late(e *entry) bool       { return e.Reply.Status == "late" }
 func repeated(e *entry) bool   { return e.Reply.Status == "duplicate" }
 
 func listing(e *entry) bool { return len(e.Reply.Sources) > 1 }
@@ -155,6 +156,10 @@ var plants = []plant{
 	{"an early watermark", "nothing-early", when(openHops, func(e *entry) { e.Reply.SettledBefore = e.Done.Add(time.Second) })},
 	{"a prompt batch called late", "nothing-early", when(saved, func(e *entry) { e.Status, e.Reply.Status = 202, "late" })},
 	{"a repeat saved again", "same-verdict", when(repeated, func(e *entry) { e.Reply.Status = "saved" })},
+	{"a late batch with no closed time", "closed-before", when(late, func(e *entry) { e.Reply.ClosedBefore = time.Time{} })},
+	{"a whole batch kept out for its stragglers", "final-exact", when(late, func(e *entry) { e.Reply.ClosedBefore = windowOf(e.Done).Add(windowLength) })},
+	{"a window that closed early", "nothing-early", when(late, func(e *entry) { e.Reply.ClosedBefore = windowOf(e.Done).Add(windowLength) })},
+	{"a repeat with another closed time", "same-verdict", when(late, func(e *entry) { e.Reply.ClosedBefore = e.Done })},
 	{"a wrong late row", "late-once", when(finalHops, func(e *entry) { e.Reply.Late = e.Reply.Hops })},
 	{"a partial answer called final", "labels", when(finalHops, func(e *entry) { e.Reply.Partial = true })},
 	{"a missing warning", "no-false-all-clear", when(openHops, func(e *entry) { e.Reply.Stale, e.Reply.Warnings = true, nil })},

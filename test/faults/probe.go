@@ -74,7 +74,7 @@ func (p *probe) pack(from, to time.Time) *parcel {
 	if p.index == stragglingProbe && chance(0.5) {
 		c.intent = straggling
 		from = p.near(&p.finalBefore)
-		to = from.Add(time.Second)
+		to = earlier(from.Add(time.Second+rand.N(2*windowLength)), c.to) // Often across the closed time.
 	}
 	c.Flows = p.content(from, to)
 	if p.isTwin() {
@@ -177,7 +177,7 @@ func (p *probe) deliver(ctx context.Context, c *parcel) {
 		status := p.attempt(c, fickle)
 		stored := status == http.StatusOK || status == http.StatusAccepted
 		if stored {
-			p.follow(c)
+			p.follow(c, status)
 		}
 		if stored || fickle || c.intent == invalid || c.intent == futuristic {
 			break
@@ -218,8 +218,8 @@ func (w *workload) sendBatch(b batch, why intent, timeout time.Duration) entry {
 	return e
 }
 
-// follow sends a stored batch's rival, and keeps some batches to be sent again much later.
-func (p *probe) follow(c *parcel) {
+// follow sends a stored batch's rival, repeats a late one, and keeps some to be sent again much later.
+func (p *probe) follow(c *parcel, status int) {
 	if c.rival != nil {
 		if p.Heavy {
 			time.Sleep(rand.N(3 * time.Second)) // The slot may move meanwhile.
@@ -228,7 +228,10 @@ func (p *probe) follow(c *parcel) {
 		b.Flows = c.rival
 		p.sendBatch(b, conflicting, writeTimeout)
 	}
-	if chance(0.1) {
+	if status == http.StatusAccepted {
+		p.sendBatch(c.batch, c.intent, writeTimeout)
+	}
+	if status == http.StatusAccepted || chance(0.1) {
 		p.echoes.add(c)
 	}
 }

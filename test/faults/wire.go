@@ -87,9 +87,10 @@ type possibleCaller struct {
 
 // A reply has the fields of every answer that the test reads.
 type reply struct {
-	Status  string    `json:"status,omitempty"`
-	TooLate []verdict `json:"too_late,omitempty"`
-	Error   coded     `json:"error,omitzero"`
+	Status       string    `json:"status,omitempty"`
+	ClosedBefore time.Time `json:"closed_before,omitzero"`
+	TooLate      []verdict `json:"too_late,omitempty"`
+	Error        coded     `json:"error,omitzero"`
 
 	From          time.Time        `json:"from,omitzero"`
 	To            time.Time        `json:"to,omitzero"`
