@@ -75,8 +75,7 @@ func (r *replica) giveUp(list []proposal, err error) {
 	}
 }
 
-// proposeQueued appends an empty entry for each queued proposal, because Raft would
-// copy a payload. The caller must fillIn the entries of the very next Ready.
+// proposeQueued gives Raft the queued proposals, which end the entries of the very next Ready.
 // During a handover proposals stay queued: it may yet be called off.
 func (r *replica) proposeQueued() []proposal {
 	q := &r.proposals
@@ -92,7 +91,7 @@ func (r *replica) proposeQueued() []proposal {
 	}
 	entries := make([]*pb.Entry, n)
 	for i := range entries {
-		entries[i] = &pb.Entry{}
+		entries[i] = &pb.Entry{Data: q.queued[i].data}
 	}
 	if r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(r.host.store.id)), Entries: entries}) != nil {
 		return nil
@@ -106,10 +105,11 @@ func (r *replica) proposeQueued() []proposal {
 	return proposed
 }
 
-func (r *replica) fillIn(proposed []proposal, entries []*pb.Entry) {
+// awaitOutcomes notes where proposals went in the log.
+func (r *replica) awaitOutcomes(proposed []proposal, entries []*pb.Entry) {
 	for i, e := range entries[len(entries)-len(proposed):] {
 		p := proposed[i]
-		e.Data, p.at, p.since = p.data, position{e.GetTerm(), e.GetIndex()}, r.host.env.Uptime()
+		p.at, p.since = position{e.GetTerm(), e.GetIndex()}, r.host.env.Uptime()
 		r.proposals.pending = append(r.proposals.pending, p)
 	}
 }

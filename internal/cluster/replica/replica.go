@@ -109,7 +109,7 @@ func (r *replica) advance() {
 			return
 		}
 		rd := r.raft.Ready()
-		r.fillIn(proposed, rd.Entries)
+		r.awaitOutcomes(proposed, rd.Entries)
 		term, vote := r.hard.term, r.hard.vote
 		if !raft.IsEmptyHardState(rd.HardState) {
 			r.hard = hardState{rd.GetTerm(), rd.GetVote(), rd.GetCommit()}
