@@ -38,7 +38,6 @@ const (
 
 // Vitals are how long a node's oldest unfinished work of each kind has waited.
 type Vitals struct {
-	_ struct{} `cbor:",toarray"`
 	// Sync is for its log's disk, Commit for the groups that it leads, and Backlog for their
 	// state machines. Timer is how late its timers run.
 	Sync, Commit, Backlog, Timer time.Duration
@@ -46,21 +45,26 @@ type Vitals struct {
 	RoundTrip time.Duration
 	// CPU is the processor time that it got in the last second.
 	CPU time.Duration
-	// Slow is its verdict on itself.
-	Slow Cause
 }
 
-func (v Vitals) sound() bool {
-	return v.Slow == "" && max(v.Sync, v.Commit, v.RoundTrip) < tolerable/2 && v.Backlog < tolerable
+// A Report is what a node tells its peers of itself.
+type Report struct {
+	_ struct{} `cbor:",toarray"`
+	// Sound says that its disk and network have been quick of late, and that it is not resting.
+	// A backlog does not count: it would still do better with more work than a failing node.
+	Sound bool
+	CPU   time.Duration
 }
+
+func (v Vitals) wait() time.Duration { return max(v.Sync, v.Commit, v.RoundTrip) }
 
 // symptom names what is wrong with v, if anything. A backlog is one only on a node that
 // gets less CPU than every peer. Otherwise it has too much to do, and so would its heir.
-func (v Vitals) symptom(peers []Vitals) Cause {
-	busier := func(p Vitals) bool { return 5*v.CPU < 4*p.CPU }
-	starved := v.Backlog > tolerable && count(peers, busier) == len(peers)
+func (v Vitals) symptom(peers []Report) Cause {
+	busier := func(p Report) bool { return 5*v.CPU < 4*p.CPU }
+	starved := v.Backlog > tolerable && len(peers) > 0 && count(peers, busier) == len(peers)
 	switch {
-	case !starved && max(v.Sync, v.Commit, v.RoundTrip) <= tolerable:
+	case !starved && v.wait() <= tolerable:
 		return ""
 	case v.Timer > tolerable/4:
 		return CPU
@@ -72,13 +76,16 @@ func (v Vitals) symptom(peers []Vitals) Cause {
 	return Network
 }
 
-func count(peers []Vitals, is func(Vitals) bool) int {
-	return len(slices.DeleteFunc(slices.Clone(peers), func(p Vitals) bool { return !is(p) }))
+func count(peers []Report, is func(Report) bool) int {
+	return len(slices.DeleteFunc(slices.Clone(peers), func(p Report) bool { return !is(p) }))
 }
 
 // A Judge follows one node. The zero Judge is ready to use.
 type Judge struct {
 	slow Cause
+	// peak is the longest recent wait, fading. Each wait starts from nothing, so one look
+	// at a slow disk may well find it short.
+	peak, cpu time.Duration
 	// suspicion grows with the time that had symptoms, and falls half as fast.
 	suspicion           time.Duration
 	observedAt, ailedAt time.Duration
@@ -88,16 +95,22 @@ type Judge struct {
 // Slow returns the verdict.
 func (j *Judge) Slow() Cause { return j.slow }
 
-// Observe takes the node's vitals at an uptime, and the fresh ones of some of its peers.
-func (j *Judge) Observe(now time.Duration, own Vitals, peers []Vitals) {
+// Report returns what the node should tell its peers.
+func (j *Judge) Report() Report {
+	return Report{Sound: j.slow == "" && j.peak < tolerable/2, CPU: j.cpu}
+}
+
+// Observe takes the node's vitals at an uptime, and fresh reports from some of its peers.
+func (j *Judge) Observe(now time.Duration, own Vitals, peers []Report) {
 	step := min(now-j.observedAt, longestStep)
-	j.observedAt = now
+	j.observedAt, j.cpu = now, own.CPU
+	j.peak = max(min(own.wait(), tolerable), j.peak-step/4)
 	symptom := own.symptom(peers)
 	if symptom != "" {
 		j.ailedAt = now
 	}
 	// Two is what its groups need to do without it.
-	sound := count(peers, Vitals.sound)
+	sound := count(peers, func(p Report) bool { return p.Sound })
 	switch {
 	case j.slow != "":
 		if now-j.ailedAt >= j.rest {

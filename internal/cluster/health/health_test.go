@@ -13,9 +13,15 @@ type patient struct {
 }
 
 func (p *patient) run(d time.Duration, own Vitals, peers ...Vitals) Cause {
+	var reports []Report
+	for _, v := range peers {
+		var peer Judge
+		peer.Observe(tick, v, nil)
+		reports = append(reports, peer.Report())
+	}
 	for end := p.now + d; p.now < end; {
 		p.now += tick
-		p.Observe(p.now, own, peers)
+		p.Observe(p.now, own, reports)
 	}
 	return p.Slow()
 }
@@ -41,12 +47,27 @@ func TestVerdicts(t *testing.T) {
 		"behind with much CPU":   {behind(3 * time.Second), []Vitals{well, well}, ""},
 		"all disks slow":         {slowDisk, []Vitals{slowDisk, slowDisk}, ""},
 		"half are slow":          {slowDisk, []Vitals{well, well, slowDisk, slowDisk}, ""},
-		"another has stood down": {slowDisk, []Vitals{well, {Slow: Disk}}, ""},
+		"peers that are busy":    {slowDisk, []Vitals{behind(3 * time.Second), well}, Disk},
 		"another is dead":        {slowDisk, []Vitals{well}, ""},
 	} {
 		if got := new(patient).run(time.Second, c.own, c.peers...); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
+	}
+}
+
+func TestANodeIsNotSoundBetweenSlowSyncsNorWhileItRests(t *testing.T) {
+	var p patient
+	p.run(tick, slowDisk)
+	if p.run(5*tick, well); p.Report().Sound {
+		t.Error("it is sound half a second after a slow sync")
+	}
+	if p.run(time.Second, well); !p.Report().Sound {
+		t.Error("one slow sync is still held against it")
+	}
+	p.run(time.Second, slowDisk, well, well)
+	if p.run(10*time.Second, well); p.Report().Sound {
+		t.Error("it is sound while it rests")
 	}
 }
 

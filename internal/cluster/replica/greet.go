@@ -30,7 +30,7 @@ type welcome struct {
 	View      *roster.View    `cbor:"5,keyasint,omitempty"` // If it is newer than the greeting's.
 	Positions []groupPosition `cbor:"6,keyasint,omitempty"`
 	Fence     *fenceOrder     `cbor:"7,keyasint,omitempty"` // The sender's last that is saved here.
-	Vitals    health.Vitals   `cbor:"8,keyasint"`
+	Health    health.Report   `cbor:"8,keyasint"`
 }
 
 // A groupPosition is how far a store has come in a group, synced or not.
@@ -62,7 +62,7 @@ func (h *Host) greet(to *peer, addr string, g greeting, done func(*welcome)) {
 			w = nil
 		} else {
 			from := h.peer(w.Member.Store)
-			from.vitals = peerVitals{w.Vitals, h.env.Uptime() - sent, h.now}
+			from.health = peerHealth{w.Health, h.env.Uptime() - sent, h.now}
 			h.noteClock(from, w, sent)
 			if w.View != nil && h.store == store && h.mayJoin(w.View, addr) {
 				h.learn(w.View)
@@ -87,7 +87,7 @@ func (h *Host) serveGreeting(from *peer, body []byte) ([]byte, error) {
 	if err := codec.Decode(body, &g); err != nil {
 		return nil, err
 	}
-	w := welcome{Member: h.member(), Founding: h.cfg.Create && h.view == nil, Clock: h.env.Now().UnixNano(), Vitals: h.gauge.vitals}
+	w := welcome{Member: h.member(), Founding: h.cfg.Create && h.view == nil, Clock: h.env.Now().UnixNano(), Health: h.gauge.judge.Report()}
 	if now, ok := h.Clock(); ok {
 		w.Cluster = now.UnixNano()
 	}

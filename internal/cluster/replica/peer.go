@@ -37,7 +37,7 @@ type peer struct {
 	pingedAt tick
 	recent   *[recentRequests]uint64
 	clock    clockSample
-	vitals   peerVitals
+	health   peerHealth
 	fence    keptFence
 }
 

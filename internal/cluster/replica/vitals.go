@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,16 +12,15 @@ import (
 const (
 	// neighbours is how many peers a node compares itself with.
 	neighbours = 3
-	// vitalsLife is how long a neighbour's vitals count.
-	vitalsLife = 2 * second
+	// reportLife is how long a neighbour's report counts.
+	reportLife = 2 * second
 	// silentTicks is how long a peer may owe an answer before another way to it is sought.
 	silentTicks = 2
 )
 
 // A gauge measures this node for its judge.
 type gauge struct {
-	judge  health.Judge
-	vitals health.Vitals
+	judge health.Judge
 	// neighbours are chosen anew for each view.
 	neighbours []*peer
 	view       uint64
@@ -31,9 +31,9 @@ type gauge struct {
 
 type cpuSample struct{ uptime, cpu time.Duration }
 
-// A peerVitals is a neighbour's last answer, and how long it took.
-type peerVitals struct {
-	health.Vitals
+// A peerHealth is a neighbour's last report, and how long that took to get.
+type peerHealth struct {
+	health.Report
 	roundTrip time.Duration
 	at        tick
 }
@@ -57,28 +57,27 @@ func (h *Host) checkHealth() {
 		commit, backlog := r.waits(now)
 		v.Sync, v.Commit, v.Backlog = max(v.Sync, oldest(r.writing, now)), max(v.Commit, commit), max(v.Backlog, backlog)
 	}
-	var peers []health.Vitals
+	var peers []health.Report
 	for _, p := range h.chooseNeighbours() {
 		h.ping(p)
-		if p.vitals.at == 0 || h.now-p.vitals.at >= vitalsLife {
+		if p.health.at == 0 || h.now-p.health.at >= reportLife {
 			continue
 		}
-		if len(peers) == 0 || p.vitals.roundTrip < v.RoundTrip {
-			v.RoundTrip = p.vitals.roundTrip
+		if len(peers) == 0 || p.health.roundTrip < v.RoundTrip {
+			v.RoundTrip = p.health.roundTrip
 		}
-		peers = append(peers, p.vitals.Vitals)
+		peers = append(peers, p.health.Report)
 	}
 	was := g.judge.Slow()
 	g.judge.Observe(now, v, peers)
-	v.Slow = g.judge.Slow()
-	g.vitals = v
-	if v.Slow == was {
+	slow := g.judge.Slow()
+	if slow == was {
 		return
 	}
-	if v.Slow == "" {
+	if slow == "" {
 		h.log.Info("this node is no longer slow, and takes work again")
 	} else {
-		h.log.Warn("this node is slower than its peers, and gives up its leads", "cause", v.Slow, "vitals", v, "peers", peers)
+		h.log.Warn("this node is slower than its peers, and gives up its leads", "cause", slow, "vitals", fmt.Sprintf("%+v", v))
 		h.cfg.OnSlow()
 	}
 	h.publish()
