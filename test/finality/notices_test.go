@@ -91,10 +91,10 @@ func TestADelayIsNotAWrongClock(t *testing.T) {
 		},
 		"a new probe starts behind a queue": func(c *cluster, _ []*sender) {
 			p := c.sender("new probe")
-			p.delay = 12 * time.Second
+			p.delay = 3 * time.Second
 			p.every(2*time.Second, p.sendFlow)
-			for p.delay > 0 {
-				c.delay([]*sender{p}, p.delay-1500*time.Millisecond)
+			for _, seconds := range []time.Duration{4, 6, 9, 12, 11, 9, 7, 5, 2, 0} {
+				c.delay([]*sender{p}, seconds*time.Second)
 			}
 		},
 	} {

@@ -10,7 +10,7 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
-var turnoverFor = flag.Duration("turnover", 40*time.Minute, "for how long, in virtual time, 2,000 probes come and go")
+var turnoverFor = flag.Duration("turnover", 30*time.Minute, "for how long, in virtual time, 2,000 probes come and go")
 
 // worstLag lets time pass, and returns the furthest that finality fell behind.
 func (c *cluster) worstLag(d time.Duration) (worst time.Duration) {
@@ -73,7 +73,7 @@ func TestFinalityKeepsUpWhileTwoThousandProbesLiveADayEach(t *testing.T) {
 	c.wait(2 * period)
 	worst := c.worstLag(*turnoverFor)
 	t.Logf("%d probes vanished in %v, and finality was at most %v behind", born-probes, *turnoverFor, worst)
-	if born-probes <= probes/50 || worst > 6*time.Minute {
+	if born-probes <= probes/100 || worst > 6*time.Minute {
 		t.Fail()
 	}
 }

@@ -24,7 +24,8 @@ import (
 //  3. Once Stated is set, nothing more is inferred.
 //  4. A source that has stopped comes back only with news. A delayed repeat can't make
 //     it hold the watermarks again, which for a lease source would be for ever.
-//  5. Hearing a request again changes nothing.
+//  5. Hearing a request again changes nothing, except that a "last" without a seq ends
+//     the source again.
 type Source struct {
 	// State is never api.SourceSilent, which depends on the time; see Liveness.
 	State api.SourceState

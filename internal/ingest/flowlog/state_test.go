@@ -38,6 +38,15 @@ func newIncident(t *testing.T, log int) *incident {
 
 func (c *incident) send(h wire.Header, want verdict, seconds ...int) fate {
 	c.Helper()
+	got := c.apply(h, seconds...)
+	if got.verdict != want {
+		c.Fatalf("batch %+v got verdict %d, want %d", h, got.verdict, want)
+	}
+	return got
+}
+
+// apply stores a batch with a flow at each of the seconds.
+func (c *incident) apply(h wire.Header, seconds ...int) fate {
 	var flows []wire.Flow
 	for _, s := range seconds {
 		flows = append(flows, wire.Flow{Time: int64(at(s))})
@@ -49,9 +58,6 @@ func (c *incident) send(h wire.Header, want verdict, seconds ...int) fate {
 	}
 	c.index++
 	got, _ := nextFate(c.applyBatches(c.index, entry))
-	if got.verdict != want {
-		c.Fatalf("batch %+v got verdict %d, want %d", h, got.verdict, want)
-	}
 	return got
 }
 
