@@ -106,6 +106,16 @@ func (d *delivery) backlog() (uncounted int64, waiting time.Duration) {
 	return uncounted, waiting
 }
 
+// uncountedFor returns the age of the oldest step that waits for the worker, or 0.
+func (d *delivery) uncountedFor() time.Duration {
+	for i := range d.queue {
+		if d.queue[i].parts == nil {
+			return d.l.now() - d.queue[i].since
+		}
+	}
+	return 0
+}
+
 // next returns the entry that a shard is to get now, or nil: all the steps that it lacks, or
 // a piece of the first.
 func (d *delivery) next(shard int) []byte {

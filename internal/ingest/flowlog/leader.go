@@ -102,6 +102,7 @@ func (l *leader) tick() {
 	if view == nil {
 		return
 	}
+	l.m.group.SetBacklog(l.delivery.uncountedFor())
 	refusal := l.refusal()
 	if refused := cmp.Or(l.intake.steer(refusal, view.SettledBefore), refusal); refused != nil {
 		l.down, l.refused = true, refused

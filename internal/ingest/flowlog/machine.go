@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -24,6 +25,8 @@ type Group interface {
 	Lane() platform.Lane
 	Propose(data []byte, done func(result []byte, err error))
 	ReadEntry(index uint64, buf []byte) ([]byte, error)
+	// SetBacklog says for how long work has waited for this leader.
+	SetBacklog(time.Duration)
 }
 
 // Cluster is the rest of the cluster, as a flow log's node sees it. Its methods are
