@@ -49,6 +49,7 @@ func (s *schedule) audit() {
 	}
 	s.checkWatermarks()
 	s.checkLateness()
+	s.checkClosingTimes()
 }
 
 func (s *schedule) checkRefusedAreNotLate(a answer) {
@@ -272,6 +273,23 @@ func (s *schedule) checkLateness() {
 		notices := s.view().NoticesIn(hop.At(earliest), hop.At(earliest)+1)
 		if s.calm || !slices.ContainsFunc(notices, func(n control.Notice) bool { return n.Code == control.SourcesSilent }) {
 			s.failf("%v, with a flow at %v, is late, and its window has the notices %v", b, earliest, notices)
+		}
+	}
+}
+
+// checkClosingTimes fails if a batch was late for a window that control had not let close.
+// The view that allowed it may have been lost with its node, so it looks at the later ones.
+func (s *schedule) checkClosingTimes() {
+	positions := slices.Sorted(maps.Keys(s.views))
+	for _, b := range s.batches {
+		if b.verdict != api.Late {
+			continue
+		}
+		for _, position := range positions {
+			v := s.views[position]
+			if v.Clock.UTC().After(b.storedAt.Add(clockError)) && v.CloseBefore.UTC().Before(b.closedBefore) {
+				s.failf("%v was late before %v, and later windows could close only before %v", b, b.closedBefore, v.CloseBefore.UTC())
+			}
 		}
 	}
 }

@@ -164,8 +164,8 @@ func (s *schedule) sawLate(b *batch, closed hop.Time) {
 	switch {
 	case b.verdict != "" && !b.closedBefore.Equal(closed.UTC()):
 		s.failf("%v was late before %v, and is now before %v", b, b.closedBefore, closed.UTC())
-	case closed != closed.Floor() || closed > s.view().CloseBefore || !earliest.Before(closed.UTC()):
-		s.failf("%v, from %v on, is late before %v, and windows may close before %v", b, earliest, closed.UTC(), s.view().CloseBefore.UTC())
+	case closed != closed.Floor() || !earliest.Before(closed.UTC()):
+		s.failf("%v, from %v on, is late before %v", b, earliest, closed.UTC())
 	}
 	b.closedBefore = closed.UTC()
 }
