@@ -28,6 +28,16 @@ func (s *scenario) wantConflicts(to int, want ...string) {
 	}
 }
 
+// wantOwner compares the pod's owner as a flow log would read it.
+func (s *scenario) wantOwner(at int, want string) {
+	s.Helper()
+	spans, err := s.Spans(nil, shared(pod), s.at, sec(at), sec(at+1))
+	s.must(err)
+	if got := s.Name(spans[0].Party.Service()); got != want {
+		s.Errorf("the owner at %d is %s, want %s", at, got, want)
+	}
+}
+
 func TestPodInASecondClusterTakesNoCallsFromTheFirst(t *testing.T) {
 	s := newScenario(t)
 	s.from("west").send(promising(10, pod, "cart-1"))
@@ -57,14 +67,51 @@ func TestAnyOfALeasesOwnSourcesEndsIt(t *testing.T) {
 	s.wantConflicts(100)
 }
 
-func TestLatePromiseRevivesAnArchivedLeaseFromTheSettledTime(t *testing.T) {
+func TestLatePromiseRevivesALeaseWhereverItsFirstCopyIs(t *testing.T) {
+	for _, archivedFirst := range []bool{true, false} {
+		s := newScenario(t)
+		s.from("a").send(acquired(10, pod, "cart-1"))
+		s.from("b").send(acquired(20, pod, "search-1"), released(30, pod, "search-1"))
+		s.fixed = sec(1000)
+		if archivedFirst {
+			s.archive(500)
+		}
+		s.wantVerdicts(s.from("c").send(promising(10, pod, "cart-1")), Verdict{From: sec(1000)})
+		s.archive(600)
+		s.from("a").send(acquired(1010, pod, "web-1"))
+		s.wantHistory(pod, "0 never leased", "10 cart-1", "20 search-1", "30 between tenants", "1000 cart-1", "1010 web-1")
+		s.wantConflicts(1100)
+	}
+}
+
+func TestLatePromiseRevivesNoLeaseThatItsFirstSourceEnded(t *testing.T) {
 	s := newScenario(t)
-	s.from("a").send(acquired(10, pod, "cart-1"))
+	s.from("a").send(acquired(10, pod, "cart-1"), acquired(20, pod, "search-1"), released(30, pod, "search-1"))
+	s.archive(1000)
+	s.from("b").send(promising(10, pod, "cart-1"))
+	s.wantOwner(1000, api.Unattributed)
+}
+
+func TestRivalsLateCopyEndsTheLeaseThatOutlastedIt(t *testing.T) {
+	s := newScenario(t)
+	s.from("a").send(promising(10, pod, "cart-1"))
 	s.from("b").send(acquired(20, pod, "search-1"), released(30, pod, "search-1"))
 	s.archive(1000)
-	s.wantVerdicts(s.from("c").send(promising(10, pod, "cart-1")), Verdict{From: sec(1000)})
-	s.from("a").send(acquired(1010, pod, "web-1"))
-	s.wantHistory(pod, "0 never leased", "10 cart-1", "20 search-1", "30 between tenants", "1000 cart-1", "1010 web-1")
+	s.wantOwner(1000, "cart")
+	s.wantVerdicts(s.from("b").send(acquired(10, pod, "cart-1")), Verdict{From: sec(1000)})
+	s.wantOwner(1000, api.Unattributed)
+}
+
+func TestRivalHeardOfLateDisputesABusyAddressToTheEnd(t *testing.T) {
+	s := newScenario(t)
+	for at := 10; at < 100; at++ {
+		s.from("a").send(promising(at, pod, fmt.Sprint("job-", at)))
+	}
+	s.from("b").send(promising(15, pod, "db-1"))
+	s.wantOwner(95, api.Unattributed)
+	s.from("b").send(released(30, pod, "db-1"))
+	s.wantOwner(95, "job")
+	s.wantConflicts(100, "15-30 [a b] 10.0.0.7/32")
 }
 
 func TestRetiringASourceReleasesOnlyWhatNoOtherHasPromised(t *testing.T) {
