@@ -124,16 +124,16 @@ func (c *cut) judge(newest ref) {
 	claims := appendClaims(make([]claim, 0, usualEvents), c.old)
 	ending, overlaps := newEnding(c.old), newOverlaps(c.old, claims)
 	for i, holds := range stillHolding(c.old, claims) {
-		r := c.old[i]
-		f := fate{marks: overlaps.marks(&r), archived: !holds}
-		if holds && ending.marks(&r) != 0 {
+		r := &c.old[i]
+		f := fate{marks: overlaps.marks(r), archived: !holds}
+		if holds && ending.marks(r) != 0 {
 			f.marks = contested
 		}
 		if f.archived {
-			r.flags |= f.marks
+			r.flags |= f.marks // It is contested at most, which no other record depends on.
 			c.packed, c.archived, c.textBytes = r.append(grow(c.packed, maxRecordBytes)), c.archived+1, c.textBytes+r.textBytes()
-			if _, ok := slices.BinarySearchFunc(c.young, r, func(a, b record) int { return compareEvents(&a, &b) }); ok {
-				f.marks |= recalled | ending.marks(&r)
+			if _, ok := slices.BinarySearchFunc(c.young, *r, func(a, b record) int { return compareEvents(&a, &b) }); ok {
+				f.marks |= recalled | ending.marks(r)
 			}
 		}
 		c.fates[r.ref-1] = f

@@ -150,7 +150,7 @@ func (r *record) head() byte {
 }
 
 // append packs the record. See docs/formats/lease-table.md.
-func (r record) append(dst []byte) []byte {
+func (r *record) append(dst []byte) []byte {
 	head, le := r.head(), binary.LittleEndian
 	dst = append(dst, head)
 	if head&hasFlags != 0 {

@@ -54,7 +54,8 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 		previous, buf := Position(0), make([]byte, 0, binary.MaxVarintLen64+maxRecordBytes)
 		for i := range s.events {
 			e := &s.events[i]
-			_, _ = out.Write(s.record(ref(i + 1)).append(binary.AppendUvarint(buf, uint64(e.at-previous))))
+			r := s.record(ref(i + 1))
+			_, _ = out.Write(r.append(binary.AppendUvarint(buf, uint64(e.at-previous))))
 			previous = e.at
 		}
 		return out.Flush()

@@ -221,19 +221,21 @@ func (s *store) newestSlot(a address.Address) *ref {
 	return probe(s.newest, hashAddress(a), func(i ref) bool { return s.event(i).addr == a })
 }
 
+// hashAddress stays in registers. Hashing the address's bytes made each step of a rebuild
+// wait for the one before.
 func hashAddress(a address.Address) uint32 {
-	var key [20]byte
-	return uint32(xxhash.Sum64(appendScope(a.IP.Append(key[:0]), a)))
+	ip := mix(uint64(a.IP[0])<<32|uint64(a.IP[1]), uint64(a.IP[2])<<32|uint64(a.IP[3]))
+	return uint32(mix(ip, uint64(a.Network)<<16|uint64(a.HostBits)))
 }
 
 // hash is the same for copies of one event.
 func (r *record) hash() uint32 {
-	var key [40]byte
-	appendScope(r.addr.IP.Append(key[:0]), r.addr)
-	binary.LittleEndian.PutUint64(key[20:], uint64(r.time))
-	binary.LittleEndian.PutUint64(key[28:], xxhash.Sum64(r.workload))
-	binary.LittleEndian.PutUint32(key[36:], uint32(r.party))
-	return uint32(xxhash.Sum64(key[:]))
+	return uint32(mix(mix(uint64(hashAddress(r.addr))<<32|uint64(r.party), uint64(r.time)), xxhash.Sum64(r.workload)))
+}
+
+func mix(a, b uint64) uint64 {
+	high, low := bits.Mul64(a^0x9E3779B97F4A7C15, b^0xC2B2AE3D27D4EB4F)
+	return high ^ low
 }
 
 func emptySlot(table []ref, hash uint32) *ref {
