@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"flag"
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -342,6 +343,21 @@ func BenchmarkThirtyDays(b *testing.B) {
 				must(r.Read(q))
 			}
 			b.ReportMetric(float64(catalog.Bytes())*kestrelShards/1e9, "GB/copy")
+		})
+	}
+}
+
+// BenchmarkFileSizes writes a file of each length.
+func BenchmarkFileSizes(b *testing.B) {
+	k := newKestrel(b)
+	r := k.start(b)
+	for _, length := range history.Lengths {
+		b.Run(fmt.Sprint(length, " windows"), func(b *testing.B) {
+			builder, size := k.build(r, history.Span{Start: day, Length: length}), 0
+			for b.Loop() {
+				size = len(builder.Bytes())
+			}
+			b.ReportMetric(float64(size), "file-bytes")
 		})
 	}
 }

@@ -53,6 +53,7 @@ func TestAGhostAmongAProxysHopsDoesNotCutOffItsCallers(t *testing.T) {
 
 func TestAProxysHabitLastsExactlyAnHour(t *testing.T) {
 	s := newScenario(t, Config{})
+	s.count(day+1, flows{usualHop: 1})
 	s.count(day+3, flows{usualHop: 1})
 	s.advance(day+LookBack, day+LookBack)
 	for w, want := range map[hop.Window]string{day + 3 + LookBack: followed, day + 4 + LookBack: cutOff} {

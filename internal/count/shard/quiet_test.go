@@ -75,6 +75,26 @@ func TestQuietCallersFollowALateRouteWhileWindowsAreHeldOpen(t *testing.T) {
 	s.wantQuiet(q, "cart > gateway > checkout in 20")
 }
 
+func TestAQuietCallerWasLastSeenPastAGhostWhileWindowsAreHeldOpen(t *testing.T) {
+	s := newScenario(t, Config{})
+	hour, now := day+history.Hour, day+2*history.Hour
+	s.count(hour, flows{direct(cart, checkout): 1})
+	s.count(hour+2, flows{intoProxy: 7, usualHop: 6, ghostHop: 1})
+	s.count(now, flows{hop.NewKey(sidedoor, plain(search), 0): 1})
+	s.advance(hour+1, day)
+	q := callersOf(checkout, now, now+1)
+	s.count(hour-9, flows{hop.NewKey(sidedoor, plain(search), 0): 1})
+	s.wantQuiet(q, "cart > checkout in 360")
+
+	s.count(hour-5, flows{usualHop: 1}) // A stuck probe is back, and shows what the proxy usually does.
+	s.wantQuiet(q, "cart > proxy > checkout in 362")
+	s.world.Run(time.Minute)
+	if held := s.a.state.Load().seen.held; held == nil || len(held.open) == 0 {
+		t.Fatal("the held windows were not indexed")
+	}
+	s.wantQuiet(q, "cart > proxy > checkout in 362")
+}
+
 func TestAPairIsQuietOnlyIfNoShardHasItInTheRange(t *testing.T) {
 	pair, q := NewPair(cart, checkout), callersOf(checkout, day+9, day+10)
 	settled, open := Part{Earlier: []Sighting{{Pair: pair, Last: day, Confirmed: true}}}, Part{Earlier: []Sighting{{Pair: pair, Last: day + 8}}}

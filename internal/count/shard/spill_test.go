@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
@@ -25,7 +27,11 @@ func TestCorrectionsLeaveSpilledWindowsOnDisk(t *testing.T) {
 		for w := range hop.Window(windows) {
 			deltas = append(deltas, hop.Delta{Window: day + w, Rows: sortedRows(flows{direct(caller, checkout): -1, direct(cart, payments): 1})})
 		}
-		s.step(deltas...)
+		newest := flows{} // It keeps memory short.
+		for other := range hop.ServiceID(callers) {
+			newest[direct(other, services+caller)] = 1
+		}
+		s.step(append(deltas, hop.Delta{Window: day + windows, Rows: sortedRows(newest)})...)
 	}
 	now := s.a.node.Disk.Files()
 	if len(spills) < windows-3 || slices.ContainsFunc(spills, func(name string) bool { return !slices.Contains(now, name) }) {
@@ -35,4 +41,25 @@ func TestCorrectionsLeaveSpilledWindowsOnDisk(t *testing.T) {
 	if left := s.read(callersOf(checkout, day, day+windows)).Edges; len(left) != callers-steps {
 		t.Fatalf("checkout has %d callers", len(left))
 	}
+}
+
+func TestASpilledWindowChangesWhileASnapshotHasIt(t *testing.T) {
+	s := newScenario(t, Config{ResidentRows: 50})
+	full := flows{}
+	for caller := range hop.ServiceID(100) {
+		full[direct(caller, payments)] = 1
+	}
+	s.count(day, full)
+	s.count(day, flows{direct(cart, checkout): 1})
+	snapshot := s.a.Snapshot()
+	s.count(day, flows{direct(cart, checkout): 2})
+
+	var data bytes.Buffer
+	if err := errors.Join(snapshot.Write(&data), s.b.Restore(&data)); err != nil {
+		t.Fatal(err)
+	}
+	q := callersOf(Any, day, day+1)
+	q.Caller = cart
+	s.wantEdges(s.read(q).Edges, "cart > checkout 3 provisional=3", "cart > payments 1 provisional=1")
+	s.wantEdges(must(s.b.Read(q)).Edges, "cart > checkout 1 provisional=1", "cart > payments 1 provisional=1")
 }
