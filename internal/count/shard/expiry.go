@@ -45,6 +45,26 @@ func (c *Config) budgetShare(view *control.View) int {
 	return c.shardsAt(view.Layout, max(RetentionOf(view).Start, view.Layout.Start(c.Shard)))
 }
 
+// historyBytesLocked returns the size of the files, and a generous guess at what the final
+// windows that have none yet will add. After a restart or an import that may be all of them.
+func (s *state) historyBytesLocked(view *control.View) int64 {
+	// As if no other window shared a file or a row: four files, each with every row twice.
+	const perWindow, perRow = 4 * 100, 4 * 2 * 8
+	final := s.marks.final
+	if view != nil {
+		final = max(final, view.FinalBefore.Window())
+	}
+	bytes := s.catalog.Bytes()
+	for _, p := range s.live.in(0, final) {
+		rows := p.weight()
+		if p.spilled != nil {
+			rows += len(p.spilled.blocks) * spillBlockRows
+		}
+		bytes += perWindow + perRow*int64(rows)
+	}
+	return bytes
+}
+
 // logExpiry says what a change of catalog deletes, along with so many windows that are in no file.
 func (m *Machine) logExpiry(settings control.Settings, before, after *history.Catalog, windows int) {
 	if after.Start == before.Start && after.Fine == before.Fine && windows == 0 {

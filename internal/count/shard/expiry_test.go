@@ -74,3 +74,19 @@ func TestRaisingRetentionDoesNotMakeDeletedHoursLookKept(t *testing.T) {
 		t.Fatalf("the answer is %+v", part)
 	}
 }
+
+func TestHistoryIsNotUnderstatedBeforeItIsSealed(t *testing.T) {
+	for _, resident := range []int{0, 1} {
+		s, end := newScenario(t, Config{ResidentRows: resident}), day+3*history.Day
+		for w := day; w < end; w += history.Day {
+			s.count(w, flows{direct(cart, checkout): 1, direct(search, payments): 1 << 20})
+		}
+		s.publish(end, end)
+		unsealed := s.read(callersOf(checkout, 0, 0)).HistoryBytes
+		s.settings.FineRetention = s.settings.Retention
+		s.advance(end, end)
+		if sealed := s.read(callersOf(checkout, 0, 0)).HistoryBytes; sealed == 0 || unsealed < sealed {
+			t.Fatalf("history was said to take %d bytes, and takes %d", unsealed, sealed)
+		}
+	}
+}

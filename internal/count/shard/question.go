@@ -73,8 +73,9 @@ type Part struct {
 	// that the disk budget has put it later than retention would.
 	HistoryStart hop.Window
 	OverBudget   bool
-	// HistoryBytes is the size of the shard's history files. They may take the disk budget
-	// divided by BudgetShare.
+	// HistoryBytes is at least the size of the shard's history files, once all that is final
+	// is in them. They may take the disk budget divided by BudgetShare. Both are set only
+	// for an empty range.
 	HistoryBytes int64
 	BudgetShare  int
 

@@ -35,8 +35,13 @@ func (m *Machine) Read(q Question) (Part, error) {
 		machine: m, view: view, cache: s.cache, catalog: s.catalog, seen: s.seen, own: s.marksLocked(view),
 		pinned: s.live.in(lookBackStart(q)-LookBack, q.To).pin(), late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
 	}
-	part := Part{HistoryBytes: s.historyBytes, BudgetShare: m.config.budgetShare(view)}
-	var undo []keptMove
+	var (
+		part Part
+		undo []keptMove
+	)
+	if q.From == q.To {
+		part.HistoryBytes, part.BudgetShare = s.historyBytesLocked(view), m.config.budgetShare(view)
+	}
 	if q.To > min(q.Settled, r.own.settled) {
 		part.Moves, undo = s.movesLocked(q.Moves)
 	}

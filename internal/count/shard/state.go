@@ -42,12 +42,11 @@ type state struct {
 	logs    []progress // By log number.
 	moves   keptMoves
 	// Live has the windows from catalog.Sealed on, so a few that are already final.
-	live, late   piles
-	catalog      *history.Catalog
-	historyBytes int64 // Of the catalog.
-	seen         lastSeens
-	marks        marks
-	resident     int // The weight of all piles.
+	live, late piles
+	catalog    *history.Catalog
+	seen       lastSeens
+	marks      marks
+	resident   int // The weight of all piles.
 }
 
 // marksLocked brings the watermarks up to date with view, which may be nil.
@@ -181,9 +180,8 @@ func (s *state) nextToSpill() (coldest **pile) {
 
 // setCatalog replaces the catalog, and drops the piles that it has sealed or expired.
 func (s *state) setCatalog(c *history.Catalog) {
-	bytes := c.Bytes()
 	s.mu.Lock()
-	s.catalog, s.historyBytes = c, bytes
+	s.catalog = c
 	dropped := append(s.dropLocked(&s.live, c.Sealed), s.dropLocked(&s.late, c.Start)...)
 	s.mu.Unlock()
 	dropped.release()
