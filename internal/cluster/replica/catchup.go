@@ -78,8 +78,8 @@ func (r *replica) loadAppend(f *follower, m *pb.Message) {
 // load reads entries' payloads on the file lane. Done gets nil if one is gone.
 func (r *replica) load(entries []*pb.Entry, done func([]*pb.Entry)) {
 	r.host.fileLane.Do(func() {
-		loaded := make([]*pb.Entry, len(entries))
-		for i, e := range entries {
+		loaded := r.log.prefetch(entries)
+		for i, e := range loaded {
 			var err error
 			if loaded[i], err = r.log.load(e); err != nil {
 				r.post(func() {

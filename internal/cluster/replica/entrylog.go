@@ -203,6 +203,28 @@ func (l *entryLog) load(e *pb.Entry) (*pb.Entry, error) {
 	return full, err
 }
 
+// prefetch returns the entries with as many of their payloads as a few large reads bring.
+// One read for each would take minutes to catch a copy up from thousands of small entries.
+func (l *entryLog) prefetch(entries []*pb.Entry) []*pb.Entry {
+	var places []int
+	var at []wal.Location
+	l.mu.RLock()
+	for i, e := range entries {
+		s := l.slot(e.GetIndex())
+		if isHollow(e) && s != nil && s.term == e.GetTerm() && s.at.Size > 0 && l.cached(e.GetIndex()) == nil {
+			places, at = append(places, i), append(at, s.at)
+		}
+	}
+	l.mu.RUnlock()
+	entries = slices.Clone(entries)
+	for k, payload := range l.wal.ReadRuns(at) {
+		if e := entries[places[k]]; payload != nil {
+			entries[places[k]] = newEntry(position{e.GetTerm(), e.GetIndex()}, e.GetType(), payload)
+		}
+	}
+	return entries
+}
+
 // Entries implements raft.Storage.
 func (l *entryLog) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if lo <= l.base.Index {

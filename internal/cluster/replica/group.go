@@ -152,6 +152,15 @@ func (g *Group) restoreIfReached() {
 // configuration. It is false if they could not all be read. The replica led in
 // leadTerm when they were handed over.
 func (g *Group) apply(work []committed, leadTerm uint64) (confChanges []*pb.Entry, ok bool) {
+	if g.awaited == nil && slices.ContainsFunc(work, func(c committed) bool { return isHollow(c.Entry) }) {
+		entries := make([]*pb.Entry, len(work))
+		for i, c := range work {
+			entries[i] = c.Entry
+		}
+		for i, e := range g.log.prefetch(entries) {
+			work[i].Entry = e
+		}
+	}
 	for _, c := range work {
 		result, err := g.applyOne(c.Entry, &confChanges)
 		if c.done != nil {

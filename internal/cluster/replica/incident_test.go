@@ -109,6 +109,22 @@ func TestReadFailsOverToAnotherReplica(t *testing.T) {
 	}
 }
 
+func TestCatchingUpFromSmallEntriesTakesFewReads(t *testing.T) {
+	const writes = 400
+	c := newCluster(t, 1, 3, func(cfg *Config) { cfg.SegmentBytes, cfg.SnapshotBytes, cfg.DiskBudget = 4<<20, 64<<20, 64<<20 })
+	c.write(c.nodes[0], keeper, writes)
+	reads := func() int { return c.nodes[0].Disk.Reads() + c.nodes[1].Disk.Reads() }
+	before := reads()
+	c.nodes[2].Kill()
+	c.nodes[2].SetDisk(sim.NewDisk())
+	c.restart(c.nodes...) // No cache is left, so each replays its log, and one sends it.
+	c.settle()
+	if got := reads() - before; got > writes/2 {
+		t.Errorf("%d entries took %d reads", writes, got)
+	}
+	c.verify()
+}
+
 func TestLongAbsenceIsMadeUpByASnapshot(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	away, via := c.nodes[2], c.nodes[0]

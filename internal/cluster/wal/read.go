@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"github.com/leasemap/leasemap/internal/cluster/platform"
@@ -34,21 +35,59 @@ func (l *Log) read(at Location, buf []byte) ([]byte, error) {
 	if at.Size == 0 {
 		return buf[:0], nil
 	}
-	f, err := l.env.FS().OpenDirect(segmentName(l.options.Dir, at.Segment))
+	data, sound := buf[:0], false
+	err := l.readRun([]Location{at}, func(_ int, payload []byte) { data, sound = append(data, payload...), true })
+	if err == nil && !sound {
+		err = ErrCorrupt
+	}
+	return data, err
+}
+
+const (
+	// A read costs a disk about as much as runGap more bytes do. runBytes bounds its buffer.
+	runGap   = 128 << 10
+	runBytes = 4 << 20
+)
+
+// ReadRuns returns the payloads at some locations, none of them empty, with one read for
+// each run that lies close together. A payload that can't be read is nil; Read says why.
+func (l *Log) ReadRuns(at []Location) [][]byte {
+	payloads := make([][]byte, len(at))
+	for from, to := 0, 0; from < len(at); from = to {
+		to = from + 1
+		for to < len(at) && at[to].follows(at[to-1]) && at[to].end()-int64(at[from].Offset) <= runBytes {
+			to++
+		}
+		_ = l.readRun(at[from:to], func(i int, payload []byte) { payloads[from+i] = slices.Clone(payload) })
+	}
+	return payloads
+}
+
+func (at Location) end() int64 { return int64(at.Offset) + int64(at.Size) }
+
+func (at Location) follows(last Location) bool {
+	gap := int64(at.Offset) - last.end()
+	return at.Segment == last.Segment && gap >= 0 && gap <= runGap
+}
+
+// readRun visits each payload of a run whose checksum holds. Visit must not keep it.
+func (l *Log) readRun(run []Location, visit func(i int, payload []byte)) error {
+	f, err := l.env.FS().OpenDirect(segmentName(l.options.Dir, run[0].Segment))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer f.Close()
-	skip := int64(at.Offset % platform.BlockBytes)
+	start := int64(run[0].Offset - run[0].Offset%platform.BlockBytes)
 	blocks := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(blocks)
-	*blocks = platform.AlignedBuffer(*blocks, platform.WholeBlocks(skip+int64(at.Size)))
-	if _, err := f.ReadAt(*blocks, int64(at.Offset)-skip); err != nil {
-		return nil, err
+	*blocks = platform.AlignedBuffer(*blocks, platform.WholeBlocks(run[len(run)-1].end()-start))
+	if _, err := f.ReadAt(*blocks, start); err != nil {
+		return err
 	}
-	data := (*blocks)[skip:][:at.Size]
-	if platform.Checksum(0, data) != at.Sum {
-		return nil, ErrCorrupt
+	for i, at := range run {
+		if payload := (*blocks)[int64(at.Offset)-start:][:at.Size]; platform.Checksum(0, payload) == at.Sum {
+			visit(i, payload)
+		}
 	}
-	return append(buf[:0], data...), nil
+	return nil
 }

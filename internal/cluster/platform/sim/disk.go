@@ -20,6 +20,7 @@ const defaultCapacity = 1 << 40
 // sectors and directory changes, whatever their order.
 type Disk struct {
 	onPowerCut func()
+	reads      int
 	onStall    func(time.Duration)
 
 	mu      sync.Mutex

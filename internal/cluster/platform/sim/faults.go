@@ -145,3 +145,9 @@ func (d *Disk) Corrupt(name string, offset uint64) bool {
 	node.data[offset%uint64(len(node.data))] ^= 1 << d.rand.IntN(8)
 	return true
 }
+
+// Reads returns how many reads of files there have been.
+func (d *Disk) Reads() (n int) {
+	d.locked(func() { n = d.reads })
+	return n
+}

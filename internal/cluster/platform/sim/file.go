@@ -124,6 +124,7 @@ func (f *file) ReadAt(p []byte, at int64) (n int, err error) {
 		return 0, fs.ErrInvalid
 	}
 	err = f.use(func() error {
+		f.disk.reads++
 		n = int(max(0, min(int64(len(p)), f.node.size-at)))
 		clear(p[copy(p, f.node.span(at, at+int64(n))):n])
 		if n < len(p) {
