@@ -20,7 +20,9 @@ Delays only ever make a clock look slower, so one batch in time clears all befor
 
 A stored offset is negative, and a sender's clock never is. That tells new entries from those of 0.1.0, which keep their rule, without a new kind of entry.
 
-## The price, and what is left
+## The price, and what was left
+
+The timers below gave false notices under load, and [a later rule](one-source-model.md) replaced them.
 
 - The notice for a slow clock comes 5 to 30 s later than it did, on the same windows.
 - A path that delays every batch by over a second for that long, while ingest is not refusing, still raises one.
