@@ -30,8 +30,22 @@ func TestWhatReleasesStored(t *testing.T) {
 	}
 }
 
+// otherFlags would delete most of a fixture's history, if flags still counted.
+var otherFlags = map[string]string{"retention": "1m", "fine-retention": "1m", "outage-pause": "1h"}
+
+// checkSettings wants those that the fixtures were made with. No release stored a budget.
+func (c *cluster) checkSettings(node *client.Client) {
+	c.t.Helper()
+	want := map[string]string{"retention": "30d", "fine-retention": "1d", "outage-pause": "1s", "history-budget": "none"}
+	for _, s := range must(node.Settings(c.ctx())).Settings {
+		if value, checked := want[s.Name]; checked && s.Value != value {
+			c.t.Fatalf("%s is %s, want %s", s.Name, s.Value, value)
+		}
+	}
+}
+
 func resumeCluster(t *testing.T, dir string, r *record) {
-	c := openCluster(t, local.Options{Dir: filepath.Join(dir, clusterDir), Binary: today()}, r)
+	c := openCluster(t, local.Options{Dir: filepath.Join(dir, clusterDir), Binary: today(), Settings: otherFlags}, r)
 	c.up()
 	c.checkEveryNode()
 	c.checkBatchRepeats()
@@ -52,7 +66,7 @@ const restoredPort = 17400
 func restoreBackup(t *testing.T, dir string, r *record) {
 	r.Port = restoredPort
 	c := openCluster(t, local.Options{
-		Dir: filepath.Join(dir, clusterDir), Binary: today(), Port: r.Port, Settings: map[string]string{"outage-pause": "1s"},
+		Dir: filepath.Join(dir, clusterDir), Binary: today(), Port: r.Port, Settings: otherFlags,
 	}, r)
 	var founders []string
 	for _, m := range c.Members() {
@@ -77,6 +91,8 @@ func (c *cluster) checkEveryNode() {
 		c.checkAnswers(node)
 		c.checkCounts(node, c.Said.FinalBefore)
 		c.checkLate(node, c.Said.SettledBefore)
+		c.checkWatched(node, c.Said.FinalBefore)
+		c.checkSettings(node)
 	}
 }
 

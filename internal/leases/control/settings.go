@@ -20,7 +20,8 @@ type Settings struct {
 	CloseDelay time.Duration
 	// Silence is how long a stuck flow source holds windows.
 	Silence time.Duration
-	// MassSilence replaces Silence while over 1% of the sources are stuck.
+	// MassSilence replaces Silence in a shared fault. It is also how long a source that
+	// was passed over marks windows before it is retired.
 	MassSilence time.Duration
 	// OutagePause is the longest pause after an outage.
 	OutagePause time.Duration
