@@ -46,7 +46,7 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 		return Outcome{}, refusal
 	}
 	before := len(t.store.events)
-	out, ports := Outcome{Oldest: hop.Forever}, []port(nil)
+	out, ports := Outcome{Oldest: hop.Forever}, map[port]hop.Time{}
 	t.mu.Lock()
 	t.store = room
 	for i := range b.Events {
@@ -57,13 +57,7 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 		case acquire, release:
 			verdict = t.addLease(&b, e, at, max(e.Time, fixedBefore), &out)
 		case route:
-			var repeat bool
-			verdict, repeat = t.routes.from[t.routeEvent(e)]
-			if !repeat {
-				verdict = max(e.Time, fixedBefore)
-				ports = append(ports, t.addRoute(e, verdict))
-				out.add(e.Time)
-			}
+			verdict = t.addRoute(e, max(e.Time, fixedBefore), ports, &out)
 		case unready, ready:
 			t.addReadiness(&b, e)
 		}
@@ -72,7 +66,11 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 		}
 	}
 	t.mu.Unlock()
-	t.resolveRoutes(ports)
+	for p, from := range ports {
+		t.mu.Lock()
+		t.routes.resolve(p, from)
+		t.mu.Unlock()
+	}
 	t.derive(before)
 	return out, nil
 }
@@ -252,20 +250,19 @@ func (t *Table) derive(first int) {
 	}
 }
 
-func (t *Table) addRoute(e *Event, from hop.Time) port {
+// addRoute adds a route event, unless it is a repeat, and returns its verdict. It notes in
+// changed from when its port must be resolved again.
+func (t *Table) addRoute(e *Event, from hop.Time, changed map[port]hop.Time, out *Outcome) hop.Time {
 	t.internService(e.Service)
 	t.internService(e.Backend)
 	event := t.routeEvent(e)
-	t.routes.add(routeRecord{event, from})
-	return event.port()
-}
-
-func (t *Table) resolveRoutes(ports []port) {
-	slices.Sort(ports)
-	for _, p := range slices.Compact(ports) {
-		spans := t.routes.resolve(p)
-		t.mu.Lock()
-		t.routes.setSpans(p, spans)
-		t.mu.Unlock()
+	if verdict, repeat := t.routes.from[event]; repeat {
+		return verdict
 	}
+	t.routes.add(routeRecord{event, from})
+	out.add(e.Time)
+	if earlier, ok := changed[event.port()]; !ok || from < earlier {
+		changed[event.port()] = from
+	}
+	return from
 }

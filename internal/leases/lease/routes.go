@@ -82,12 +82,12 @@ func newRouteTable(records ...routeRecord) *routeTable {
 		t.add(r)
 	}
 	for p := range t.ports {
-		t.setSpans(p, t.resolve(p))
+		t.resolve(p, 0)
 	}
 	return t
 }
 
-// add stores a new event. It counts once its port's spans have been set again.
+// add stores a new event. It counts once its port has been resolved again.
 func (t *routeTable) add(r routeRecord) {
 	history := t.ports[r.Event.port()]
 	if history == nil {
@@ -99,17 +99,25 @@ func (t *routeTable) add(r routeRecord) {
 	t.records, t.from[r.Event] = append(t.records, r), r.From
 }
 
-// resolve plays a port's events. The latest that counts wins, unless two are at that instant.
-func (t *routeTable) resolve(p port) []RouteSpan {
-	var spans []RouteSpan
-	events, latest, now := t.ports[p].events, hop.Time(-1), RouteSpan{}
+// resolve works out a port's spans again from a time on. The latest event that counts
+// wins, unless two are at that instant.
+func (t *routeTable) resolve(p port, from hop.Time) {
+	h := t.ports[p]
+	// Go back only as far as an event could be the latest at from.
+	first := sort.Search(len(h.events), func(i int) bool { return h.events[i].From >= from })
+	for latest := hop.Time(-1); first > 0 && h.events[first-1].From >= latest; first-- {
+		latest = max(latest, h.events[first-1].Event.Time)
+	}
+	kept := sort.Search(len(h.spans), func(i int) bool { return h.spans[i].From >= from })
+	old, spans := slices.Clone(h.spans[kept:]), h.spans[:kept]
+	events, latest, now := h.events[first:], hop.Time(-1), RouteSpan{}
 	for i, r := range events {
 		if r.Event.Time > latest {
 			latest, now = r.Event.Time, RouteSpan{Route: r.Event.Route}
 		} else if r.Event.Time == latest {
 			now = RouteSpan{Route: Route{Service: now.Service, Port: now.Port}, Disputed: true}
 		}
-		if i+1 < len(events) && events[i+1].From == r.From {
+		if r.From < from || i+1 < len(events) && events[i+1].From == r.From {
 			continue
 		}
 		if n := len(spans); n == 0 || spans[n-1].Route != now.Route || spans[n-1].Disputed != now.Disputed {
@@ -117,16 +125,12 @@ func (t *routeTable) resolve(p port) []RouteSpan {
 			spans = append(spans, now)
 		}
 	}
-	return spans
-}
-
-func (t *routeTable) setSpans(p port, spans []RouteSpan) {
-	old, same := t.ports[p].spans, 0
-	for same < min(len(old), len(spans)) && old[same] == spans[same] {
+	same := 0
+	for same < min(len(old), len(spans)-kept) && old[same] == spans[kept+same] {
 		same++
 	}
-	t.invalidate(min(spanStart(old, same), spanStart(spans, same)))
-	t.ports[p].spans = spans
+	t.invalidate(min(spanStart(old, same), spanStart(spans, kept+same)))
+	h.spans = spans
 }
 
 func spanStart(spans []RouteSpan, i int) hop.Time {

@@ -143,14 +143,19 @@ func TestReadersSeeWholeLeasesWhileTheTableGrowsAndArchives(t *testing.T) {
 				return
 			}
 			s.Changes(nil, 0, newest)
+			_, _ = s.Holder(shared("10.1.0.1"), 0)
+			s.UnreadySince(1, hop.Forever-1)
 		}
 	})
 	for round := 1; round <= 30; round++ {
-		events := []api.Event{routed(10*round, "gw", 80, fmt.Sprint("job", round))}
+		events := []api.Event{routed(10*round, "gw", 80, fmt.Sprint("job", round)), said(api.Unready, round)}
 		for i := range 600 {
 			events = append(events, acquired(10*round, fmt.Sprintf("10.1.%d.%d", i/256, i%256), fmt.Sprintf("job%d-%d", round, i)))
 		}
-		s.send(events...)
+		for i := range 2 * longHistory {
+			events = append(events, promising(10*round+i, "10.1.0.1", fmt.Sprint("busy-", round, i)))
+		}
+		s.from(fmt.Sprint("source-", round%2)).send(events...)
 		s.archive(10 * round)
 	}
 	close(stop)
