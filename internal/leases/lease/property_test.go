@@ -186,6 +186,13 @@ func (t *trial) wantOwners(v Position, from, to int) {
 			return h, isVacant(h)
 		})
 	}
+	for a, sole := range t.SoleLeases(v) {
+		sole.From = max(sole.From, t.Horizon())
+		want := appendSpan([]Span{{From: t.Horizon(), Vacant: true}}, 0, sole)
+		if got, err := t.Spans(nil, a, v, t.Horizon(), hop.Forever); err != nil || !slices.Equal(got, want) {
+			t.Fatalf("%s has %v, %v, and not only %v", a, got, err, sole)
+		}
+	}
 	for a, layers := range t.ips {
 		spans, err := t.Owners(nil, a, v, sec(from), sec(to))
 		t.must(err)

@@ -180,6 +180,22 @@ func (t *Table) Addresses(v Position) iter.Seq[address.Address] {
 	}
 }
 
+// SoleLeases yields, in one pass, the addresses whose only event in memory at positions up
+// to v is an acquire that still holds. From Horizon on, each is vacant before its span and
+// has that span for ever. Spans gives the same, but misses the cache for each.
+func (t *Table) SoleLeases(v Position) iter.Seq2[address.Address, Span] {
+	events := t.currentEvents()
+	s := store{events: events[:sort.Search(len(events), func(i int) bool { return events[i].at > v })]}
+	return func(yield func(address.Address, Span) bool) {
+		for i, followed := range s.followed() {
+			e := &s.events[i]
+			if !followed && e.previous == 0 && !e.is(^(promised | contested)) && !yield(e.addr, Span{From: e.from, Party: e.party}) {
+				return
+			}
+		}
+	}
+}
+
 // Horizon is the time from which answers need no disk. It never falls.
 func (t *Table) Horizon() hop.Time {
 	t.mu.RLock()

@@ -2,11 +2,13 @@ package lease
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -67,6 +69,17 @@ func TestAncientAcquireDoesNotReviveAnArchivedAddress(t *testing.T) {
 		spans, err := s.Spans(nil, shared(addr), s.at, sec(1000), hop.Forever)
 		if err != nil || !slices.Equal(spans, []Span{{From: sec(1000), Vacant: true}}) {
 			t.Errorf("%s: got %v, %v; want no owner", addr, spans, err)
+		}
+	}
+}
+
+func TestSoleLeasesAreThoseWithNoOtherEventYet(t *testing.T) {
+	s := newScenario(t)
+	s.send(promising(10, pod, "cart-1"), released(10, "10.0.0.8", "web-1"))
+	s.send(released(20, pod, "cart-1"))
+	for v, want := range []map[address.Address]Span{{}, {shared(pod): {From: sec(10), Party: hop.NewParty(1, hop.Plain)}}, {}} {
+		if got := maps.Collect(s.SoleLeases(Position(v))); !maps.Equal(got, want) {
+			t.Errorf("at position %d: got %v, want %v", v, got, want)
 		}
 	}
 }
