@@ -25,6 +25,19 @@ It prints flows per server CPU-second (all nodes, from the kernel's accounting),
 memory, disk bytes a flow, and waits. Waits run from the scheduled send, so refusals
 count. A redeploy runs from 20 s to 80 s, and its last leases arrive at 170 s.
 
+Shapes, each the Kestrel fleet but for this:
+  clusters      8 networks, 10,000 outside ranges, and 2% of flows fail
+  jobs          1,000 addresses change hands 3 times a second, under a fifth of the flows
+  strangers     a third of the flows have an end that is never leased and rarely
+                seen twice, half of them IPv6
+  churn         containers live 5 minutes, every lease is 85 to 90 s late, and
+                edges have equal traffic and last 2 minutes
+  drawn         all of these traits and more, drawn from --seed; the fleet is printed
+  uniform       every edge has the same traffic
+  ipv6          every address is IPv6
+  addresses10x  3.5 million containers
+  json          probes send JSON
+
 Scenarios:
   steady       the Kestrel load
   hot-key      40% of flows go to one address, then one pair, moving every 20 s;

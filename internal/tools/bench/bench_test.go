@@ -185,7 +185,7 @@ func TestMemoryCapFindsEitherCgroupVersion(t *testing.T) {
 }
 
 func TestResultOfAnotherVersionIsRefused(t *testing.T) {
-	if _, err := ReadResults(strings.NewReader(`{"version": 2}`)); err == nil || !strings.Contains(err.Error(), "version 2") {
+	if _, err := ReadResults(strings.NewReader(`{"version": 1}`)); err == nil || !strings.Contains(err.Error(), "has version 1") {
 		t.Errorf("got %v", err)
 	}
 }

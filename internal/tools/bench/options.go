@@ -87,24 +87,6 @@ func (p panel) close() {
 	}
 }
 
-// Vary changes a plan to one of the named shapes of traffic.
-func Vary(plan *fleet.Plan, shape string) error {
-	switch shape {
-	case "kestrel":
-	case "uniform":
-		plan.Shape.Uniform = true
-	case "ipv6":
-		plan.Shape.IPv6 = true
-	case "clusters":
-		plan.Shape.Networks, plan.Shape.Ranges, plan.Shape.FailedShare = 8, 10_000, 0.02
-	case "addresses10x":
-		plan.Shape.Containers *= 10
-	default:
-		return fmt.Errorf("shape %q is not kestrel, clusters, uniform, ipv6, addresses10x or json", shape)
-	}
-	return nil
-}
-
 // Stage changes a plan to one of the named scenarios.
 func Stage(plan *fleet.Plan, scenario string) error {
 	switch scenario {
@@ -112,9 +94,10 @@ func Stage(plan *fleet.Plan, scenario string) error {
 	case "hot-key":
 		plan.Shape.HotKey, plan.HotProbe = true, true
 	case "memory":
-		plan.MinLate, plan.MaxLate = fleet.MaxLateness-5*time.Second, fleet.MaxLateness
+		plan.MinLate, plan.MaxLate, plan.DeliverEvery = fleet.MaxLateness-5*time.Second, fleet.MaxLateness, 0
 	case "corrections":
-		plan.Burst, plan.MaxLate, plan.Shape.Redeploy.Early = true, fleet.MaxLateness, []string{fleet.Gateway}
+		plan.Burst, plan.Shape.Redeploy.Early = true, []string{fleet.Gateway}
+		plan.MaxLate, plan.DeliverEvery = fleet.MaxLateness, 0
 		if least := fleet.FirstRedeploy + plan.MaxLate + 30*time.Second; plan.Duration < least {
 			return fmt.Errorf("the corrections scenario needs a duration of at least %v", least)
 		}

@@ -96,6 +96,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, "%-16s"+format+"\n", append([]any{label}, args...)...)
 	}
 	plan, tally, seen := r.Result.Plan, r.Result.Tally, r.Result.Observed
+	line("fleet", "%s", plan.Describe())
 	line("load", "%d flows/s for %v, batch %d, %d sources, %s, %d queries/s, seed %d",
 		plan.Rate, plan.Duration, plan.Batch, plan.Sources(), seen.Transport, seen.QueryRate, plan.Shape.Seed)
 	line("steady span", "%v to %v: %.0f flows/s acknowledged", plan.Warmup, plan.Duration, r.FlowsPerSecond)

@@ -11,7 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/tools/fleet"
 )
 
-const resultVersion = 1
+const resultVersion = 2
 
 // A Result is all that one machine knows about a run. It takes a few kilobytes,
 // whatever the rate.

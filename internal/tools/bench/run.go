@@ -100,6 +100,7 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	}
 	r.Plan.Canaries = true
 	r.Plan.Schedule(startLead + time.Duration(r.Plan.Shape.Containers)*leadPerContainer)
+	r.logf("the fleet: %s", r.Plan.Describe())
 	r.logf("playing part %v of %d flows/s from %d sources, for %v from %s",
 		r.Part, r.Plan.Rate, r.Plan.Sources(), r.Plan.Duration, r.Plan.Start.Format(time.TimeOnly))
 	result := &Result{Version: resultVersion, Plan: r.Plan, Part: r.Part}

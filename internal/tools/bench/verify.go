@@ -57,7 +57,7 @@ func Verify(ctx context.Context, target Target, results []*Result, log io.Writer
 	}
 	defer nodes.close()
 	fmt.Fprintf(log, "%d flows were acknowledged; checking each window as it becomes final\n", whole.Tally.Acknowledged)
-	c := checker{nodes: nodes, real: world.RealEdges()}
+	c := checker{nodes: nodes, real: world.RealEdges(whole.Plan)}
 	check, err := c.checkAll(ctx, whole.Tally.Truth, hop.At(whole.Plan.Start).Window())
 	if err != nil {
 		// The measurements are still worth having, and the report is not exact.

@@ -35,6 +35,7 @@ func Plan(now time.Time) *fleet.Plan {
 	return &fleet.Plan{
 		Shape: fleet.Shape{
 			Seed: 1, Services: 120, Containers: 400, Edges: 600, ChurnEvery: 20 * time.Second,
+			Skew: 0.9, ServicesPerProxy: 200, ProxyShare: 0.015,
 			Redeploy: fleet.Redeploy{
 				At: now.Add(firstIncident), Every: time.Minute, Length: 6 * time.Second, Containers: 24,
 				Early: []string{fleet.Cart},

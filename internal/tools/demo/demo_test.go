@@ -36,7 +36,7 @@ func TestRedeployOfCartDrawsGhostsUntilItsLeasesArrive(t *testing.T) {
 		if err != nil || len(answer.Edges) == 0 {
 			t.Fatalf("checkout has %d callers: %v", len(answer.Edges), err)
 		}
-		return slices.DeleteFunc(answer.Edges, world.RealEdges())
+		return slices.DeleteFunc(answer.Edges, world.RealEdges(plan))
 	}
 	if len(ghosts(fleettest.Faults{NoLastLeases: true})) == 0 {
 		t.Error("no ghost calls checkout while the leases are late")

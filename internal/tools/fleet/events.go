@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -12,16 +11,6 @@ import (
 
 // repeatOneIn is how rarely the scheduler delivers an event a second time.
 const repeatOneIn = 20
-
-// A delivery is a lease event on its way from the scheduler.
-type delivery struct {
-	event   api.Event
-	arrives time.Time
-	// canaries is the second whose canaries the event corrects, or notCanary.
-	canaries int
-}
-
-const notCanary = -1
 
 // A scheduler knows every lease event of one network, and when each reaches the sender.
 // The first also has what all networks share.
@@ -33,11 +22,11 @@ type scheduler struct {
 	// canarySeconds the number of seconds whose canaries' events have.
 	known         time.Time
 	canarySeconds int
-	transit       []delivery
+	transit       transit
 }
 
 func newScheduler(w *World, plan *Plan, network int) *scheduler {
-	return &scheduler{world: w, plan: plan, network: network, known: plan.Start.Add(-plan.Preroll)}
+	return &scheduler{world: w, plan: plan, network: network, known: plan.Start.Add(-plan.Preroll), transit: transit{}}
 }
 
 // source returns the name that the scheduler sends under.
@@ -81,7 +70,8 @@ func (s *scheduler) census(yield func(api.Event) bool) {
 			return
 		}
 	}
-	for _, r := range []*ring{&w.redeploy, &w.steady} {
+	for i := range w.rings {
+		r := &w.rings[i]
 		newest := r.newest(at.UnixNano())
 		for tenure := newest - r.seats + 1; tenure <= newest; tenure++ {
 			if !yield(w.leaseEvent(s.network, api.Acquire, r, tenure, at)) {
@@ -95,14 +85,14 @@ func (w *World) leaseEvent(network int, kind api.EventKind, r *ring, tenure int6
 	s := &w.services[w.owners[r.seat(tenure)]]
 	e := api.Event{
 		Kind: kind, Time: at.UTC(), Address: w.netip(w.containerAddress(network, r.address(tenure))),
-		// Seats of the two rings differ, so the seat and the lap name one life.
+		// Seats of the rings differ, so the seat and the lap name one life.
 		Workload: s.name + "-" + strconv.FormatInt(tenure/r.seats, 36) + "-" + strconv.FormatInt(int64(r.seat(tenure)), 36),
 	}
 	if network > 0 {
 		e.Workload += "-" + strconv.Itoa(network)
 	}
 	if kind == api.Acquire {
-		e.Service, e.UntilReleased = s.name, w.shape.Networks > 0
+		e.Service, e.UntilReleased = s.nameOf(tenure), w.shape.Networks > 0
 		if s.role != api.RoleService {
 			e.Role = s.role
 		}
@@ -115,7 +105,8 @@ func (s *scheduler) advance(now time.Time) {
 	if !now.After(s.known) {
 		return
 	}
-	for _, r := range []*ring{&s.world.redeploy, &s.world.steady} {
+	for i := range s.world.rings {
+		r := &s.world.rings[i]
 		for tenure, last := r.newest(s.known.UnixNano())+1, r.newest(now.UnixNano()); tenure <= last; tenure++ {
 			at := time.Unix(0, r.restartTime(tenure))
 			s.dispatch(s.world.leaseEvent(s.network, api.Release, r, tenure-r.seats, at), 2*uint64(tenure))
@@ -133,9 +124,9 @@ func (s *scheduler) advance(now time.Time) {
 
 func (s *scheduler) dispatch(e api.Event, id uint64) {
 	luck := mix(id ^ uint64(s.network)<<56 ^ mix(s.plan.Shape.Seed+2))
-	s.transit = append(s.transit, delivery{e, s.arrival(e.Time, s.plan.MinLate, luck), notCanary})
+	s.transit.add(delivery{e, s.arrival(e.Time, s.plan.MinLate, luck), notCanary})
 	if luck%repeatOneIn == 0 {
-		s.transit = append(s.transit, delivery{e, s.arrival(e.Time, s.plan.MinLate, mix(luck)), notCanary})
+		s.transit.add(delivery{e, s.arrival(e.Time, s.plan.MinLate, mix(luck)), notCanary})
 	}
 }
 
@@ -143,7 +134,7 @@ func (s *scheduler) dispatchCanaries(second int) {
 	c := s.plan.CanariesOf(second)
 	arrives := s.arrival(c.From, max(minCanaryAge, s.plan.MinLate), mix(uint64(second)^mix(s.plan.Shape.Seed+3)))
 	for slot, canary := range c.Flows {
-		s.transit = append(s.transit, delivery{s.world.canaryLease(second, slot, canary.Caller, c.From), arrives, second})
+		s.transit.add(delivery{s.world.canaryLease(second, slot, canary.Caller, c.From), arrives, second})
 	}
 }
 
@@ -154,23 +145,16 @@ func (s *scheduler) arrival(t time.Time, least time.Duration, luck uint64) time.
 		return t.Add(s.plan.MaxLate - since%redeploy.Every)
 	}
 	spread := uint64(max(0, s.plan.MaxLate-least)) + 1
-	return t.Add(least + time.Duration(luck>>8%spread))
+	t = t.Add(least + time.Duration(luck>>8%spread))
+	if every := s.plan.DeliverEvery; every > 0 {
+		return t.Truncate(every).Add(every)
+	}
+	return t
 }
 
 // take removes the deliveries that have arrived by now. It also returns the time
 // before which no event is still to come.
 func (s *scheduler) take(now time.Time) (arrived []delivery, completeBefore time.Time) {
-	completeBefore = s.known
-	s.transit = slices.DeleteFunc(s.transit, func(d delivery) bool {
-		if !d.arrives.After(now) {
-			arrived = append(arrived, d)
-			return true
-		}
-		if d.event.Time.Before(completeBefore) {
-			completeBefore = d.event.Time
-		}
-		return false
-	})
-	slices.SortStableFunc(arrived, func(a, b delivery) int { return a.arrives.Compare(b.arrives) })
-	return arrived, completeBefore
+	arrived = s.transit.take(now)
+	return arrived, s.transit.earliest(s.known)
 }

@@ -66,7 +66,13 @@ func (g *generator) generate(probe uint64, from, until int64, n int, truth Truth
 	if g.world.shape.HotKey {
 		g.heat()
 	}
+	if g.world.shape.Drift > 0 {
+		g.drift()
+	}
 	g.chooseSeats()
+	if len(g.world.shape.Jobs) > 0 {
+		g.nameJobs()
+	}
 	g.fillAddresses(g.world.networkOf(int(probe)))
 	g.count(truth)
 	return g.flows
@@ -87,7 +93,7 @@ func (g *generator) drawTimes(from, until int64) {
 
 func (g *generator) drawCalls() {
 	g.luck = g.luck[:0]
-	failing := uint64(g.world.shape.FailedShare * (1 << 32))
+	failing := odds(g.world.shape.FailedShare)
 	for i := range g.drafts {
 		ends := g.source.Uint64()
 		g.drafts[i].src, g.drafts[i].dst = uint32(ends), uint32(ends>>32)
@@ -95,9 +101,9 @@ func (g *generator) drawCalls() {
 		g.flows[i].SrcPort, g.flows[i].Failed = uint16(firstEphemeralPort+below(uint32(luck), ephemeralPorts)), luck>>32 < failing
 		g.luck = append(g.luck, g.source.Uint64())
 	}
-	odds, calls, luck, drafts := g.world.odds, g.world.calls, g.luck, g.drafts
+	tickets, calls, luck, drafts := g.world.odds, g.world.calls, g.luck, g.drafts
 	for i, bits := range luck {
-		luck[i] = uint64(odds.draw(bits))
+		luck[i] = uint64(tickets.draw(bits))
 	}
 	for i, drawn := range luck {
 		drafts[i].call = calls[drawn]
@@ -117,6 +123,25 @@ func (g *generator) heat() {
 			d.call, d.dst = g.world.calls[calls[g.random.IntN(len(calls))]], 0
 		} else {
 			d.call, d.src, d.dst = g.world.calls[calls[0]], 0, 0
+		}
+	}
+}
+
+func (g *generator) drift() {
+	for i := range g.drafts {
+		if c := &g.drafts[i].call; c.drifts {
+			g.world.takeOver(c, g.flows[i].Time)
+		}
+	}
+}
+
+// nameJobs moves the calls of jobs with new names to the rows of the life that makes them.
+func (g *generator) nameJobs() {
+	w := g.world
+	for i := range g.drafts {
+		d := &g.drafts[i]
+		if s := &w.services[d.caller]; s.newNames {
+			d.setRows(s.nameOf(w.ringOf(d.src).tenure(d.src, g.flows[i].Time)), w.services[d.callee].name)
 		}
 	}
 }
@@ -156,6 +181,8 @@ func (w *World) endAt(network int, id serviceID, seat uint32, t int64) address {
 	switch {
 	case id == outside:
 		return w.address(outsideRange, seat)
+	case id == w.strangers:
+		return strangeAddress(mix(uint64(t) ^ uint64(seat)<<40))
 	case id >= w.firstOutsider:
 		return w.outsiderAddress(id, mix(uint64(t)))
 	}

@@ -106,7 +106,7 @@ func (l *Leases) tick(ctx context.Context, s *scheduler, now time.Time) error {
 		progress = api.LeaseRequest{CompleteBefore: min(hop.At(completeBefore), hop.At(now)).UTC()}
 	}
 	if err := l.send(ctx, s, eventsOf(arrived), progress); err != nil {
-		s.transit = append(s.transit, arrived...)
+		s.transit.add(arrived...)
 		return err
 	}
 	acknowledged, told := time.Now(), map[int]bool{notCanary: true}
@@ -128,7 +128,8 @@ func (l *Leases) end(ctx context.Context, s *scheduler) error {
 	ctx, cancel := farewell(ctx)
 	defer cancel()
 	s.advance(last.UTC())
-	return l.send(ctx, s, eventsOf(s.transit), api.LeaseRequest{CompleteBefore: last.UTC(), Last: true})
+	rest, _ := s.take(s.known.Add(l.plan.lateness()))
+	return l.send(ctx, s, eventsOf(rest), api.LeaseRequest{CompleteBefore: last.UTC(), Last: true})
 }
 
 // send sends events in as few requests as may be. The last one carries progress.

@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -24,6 +25,10 @@ func (s Shape) networks() int { return max(1, s.Networks) }
 func (s Shape) perNetwork() Shape {
 	n := s.networks()
 	s.Containers, s.Redeploy.Containers, s.ChurnEvery = s.Containers/n, s.Redeploy.Containers/n, s.ChurnEvery*time.Duration(n)
+	s.Jobs = slices.Clone(s.Jobs)
+	for i := range s.Jobs {
+		s.Jobs[i].Containers /= n
+	}
 	return s
 }
 
@@ -37,10 +42,9 @@ func (w *World) scope(network int) api.Scope {
 
 // containerAddress returns the address that has the number n in a network's rings.
 func (w *World) containerAddress(network int, n uint32) address {
-	all := w.steady.firstAddress + uint32(w.steady.addresses)
 	n += uint32(network) * w.networkStride
-	if n >= all {
-		n -= all
+	if n >= w.addresses {
+		n -= w.addresses
 	}
 	return w.address(containerRange, n)
 }

@@ -36,6 +36,10 @@ type Plan struct {
 	Rate, Batch int
 	// HotProbe has one probe send a fifth of all flows.
 	HotProbe bool
+	// ProbeLife, unless 0, is how long a probe lasts before one with a new name takes its place.
+	// With Vanish it goes without a word, and its source is ended only when the plan ends.
+	ProbeLife time.Duration `json:",omitempty"`
+	Vanish    bool          `json:",omitempty"`
 	// Stated makes sources state their progress, where the cluster would infer it.
 	Stated bool
 	// GiveUp drops a batch that is refused for overload, so that the offered rate holds.
@@ -47,6 +51,8 @@ type Plan struct {
 	Preroll time.Duration
 	// Each lease event is between MinLate and MaxLate late.
 	MinLate, MaxLate time.Duration
+	// DeliverEvery, unless 0, holds events further, until the clock's next multiple of it.
+	DeliverEvery time.Duration `json:",omitempty"`
 	// Burst holds back all events from a redeploy's first MaxLate, then sends them at once.
 	Burst bool
 }
@@ -62,11 +68,18 @@ func (p *Plan) Check() error {
 		return errors.New("the duration must be at least 1s")
 	case p.Rate/p.Batch > maxSources:
 		return fmt.Errorf("%d flows a second in batches of %d would need over %d probes", p.Rate, p.Batch, maxSources)
-	case p.MinLate < 0 || p.MaxLate < p.MinLate:
+	case p.MinLate < 0 || p.MaxLate < p.MinLate || p.DeliverEvery < 0:
 		return errors.New("the leases' lateness is not a range")
+	case !p.Stated && p.lateness() > MaxLateness:
+		return fmt.Errorf("leases may be at most %v late, unless their source states its progress", MaxLateness)
+	case p.ProbeLife < 0:
+		return errors.New("a probe's life can't be negative")
 	}
 	return p.Shape.check()
 }
+
+// lateness returns the longest that a lease event can take.
+func (p *Plan) lateness() time.Duration { return max(p.MaxLate, minCanaryAge) + p.DeliverEvery }
 
 // Schedule starts the plan after lead, unless it has a Start, and times its first redeploy.
 func (p *Plan) Schedule(lead time.Duration) {
@@ -99,6 +112,16 @@ type schedule struct {
 }
 
 func (s schedule) due(batch int) time.Time { return s.first.Add(time.Duration(batch+1) * s.every) }
+
+// sourceName returns the name that a source's kth batch is sent under. The probes' lives
+// are staggered, so that they are replaced at an even rate.
+func (p *Plan) sourceName(s schedule, k int) string {
+	if p.ProbeLife == 0 {
+		return s.name
+	}
+	age := time.Duration(mix(uint64(s.number)^mix(p.Shape.Seed+4)) % uint64(p.ProbeLife))
+	return fmt.Sprintf("%s-%d", s.name, (age+time.Duration(k)*s.every)/p.ProbeLife)
+}
 
 func (p *Plan) hotRate() int {
 	if p.HotProbe {

@@ -70,7 +70,9 @@ func (p *Probes) Play(ctx context.Context, part Part) error {
 	for n := part.Index; n < p.plan.Sources(); n += part.Of {
 		s := p.plan.schedule(n)
 		scope := wire.ScopeFrom(p.world.scope(p.world.networkOf(n)))
-		probes = append(probes, &probe{Probes: p, schedule: s, scope: scope, sender: p.client.NewSender(s.name), pending: Truth{}})
+		one := &probe{Probes: p, schedule: s, scope: scope, pending: Truth{}}
+		one.become(p.plan.sourceName(s, 0))
+		probes = append(probes, one)
 	}
 	var playing sync.WaitGroup
 	var failure error
@@ -79,7 +81,7 @@ func (p *Probes) Play(ctx context.Context, part Part) error {
 	for _, one := range probes {
 		playing.Go(func() {
 			if err := one.play(ctx); err != nil {
-				once.Do(func() { failure = fmt.Errorf("%s: %w", one.name, err) })
+				once.Do(func() { failure = fmt.Errorf("%s: %w", one.source, err) })
 				cancel()
 			}
 		})
@@ -92,8 +94,11 @@ func (p *Probes) Play(ctx context.Context, part Part) error {
 type probe struct {
 	*Probes
 	schedule
-	scope  wire.Scope
-	sender *client.Sender
+	scope wire.Scope
+	// source is the name that it sends under now, and vanished lists those that it left without a word.
+	source   string
+	vanished []string
+	sender   *client.Sender
 	// stored counts the batches that have used up a sequence number.
 	stored  uint64
 	batch   []byte
@@ -101,10 +106,12 @@ type probe struct {
 }
 
 func (p *probe) play(ctx context.Context) error {
-	defer p.sender.Close()
+	defer func() { p.sender.Close() }()
 	err := p.greet(ctx)
 	for k := 0; err == nil && k < p.batches && wait.Until(ctx, p.due(k)); k++ {
-		err = p.sendBatch(ctx, k)
+		if err = p.turnOver(ctx, k); err == nil {
+			err = p.sendBatch(ctx, k)
+		}
 	}
 	if ctx.Err() != nil {
 		_ = p.end(ctx) // At worst the cluster waits for this probe until it counts as silent.
@@ -114,6 +121,31 @@ func (p *probe) play(ctx context.Context) error {
 		return err
 	}
 	return p.end(ctx)
+}
+
+// become starts afresh under another name.
+func (p *probe) become(source string) {
+	if p.sender != nil {
+		p.sender.Close()
+	}
+	p.source, p.sender, p.stored = source, p.client.NewSender(source), 0
+}
+
+// turnOver replaces the probe if its life ends before its kth batch.
+func (p *probe) turnOver(ctx context.Context, k int) error {
+	next := p.plan.sourceName(p.schedule, k)
+	switch {
+	case next == p.source:
+		return nil
+	case p.plan.Vanish:
+		p.vanished = append(p.vanished, p.source)
+	default:
+		if err := p.end(ctx); err != nil {
+			return err
+		}
+	}
+	p.become(next)
+	return nil
 }
 
 // greet makes every source of a replay known before any of them runs ahead. Only
@@ -130,11 +162,16 @@ func (p *probe) greet(ctx context.Context) (err error) {
 func (p *probe) end(ctx context.Context) error {
 	ctx, cancel := farewell(ctx)
 	defer cancel()
-	return p.heartbeat(ctx, wire.Header{Last: true})
+	err := p.heartbeat(ctx, wire.Header{Last: true})
+	for ; err == nil && len(p.vanished) > 0; p.vanished = p.vanished[1:] {
+		p.become(p.vanished[0])
+		err = p.heartbeat(ctx, wire.Header{Last: true})
+	}
+	return err
 }
 
 func (p *probe) heartbeat(ctx context.Context, h wire.Header) error {
-	h.Source, h.Run = p.name, p.run
+	h.Source, h.Run = p.source, p.run
 	return p.sender.Send(ctx, new(wire.Encoder).Append(nil, h, nil)).Err
 }
 
@@ -152,7 +189,7 @@ func (p *probe) sendBatch(ctx context.Context, k int) error {
 	bench := p.benches.Get().(*workbench)
 	clear(p.pending)
 	flows := bench.batch(p.plan, p.schedule, k, p.pending)
-	header := wire.Header{Source: p.name, Run: p.run, Seq: p.stored + 1, Clock: time.Now().UnixNano(), Scope: p.scope}
+	header := wire.Header{Source: p.source, Run: p.run, Seq: p.stored + 1, Clock: time.Now().UnixNano(), Scope: p.scope}
 	if p.plan.Stated {
 		header.CompleteBefore = p.due(k).UnixNano()
 	}

@@ -15,6 +15,9 @@ func mix(x uint64) uint64 {
 // below maps 32 random bits to [0, n).
 func below(bits, n uint32) uint32 { return uint32(uint64(bits) * uint64(n) >> 32) }
 
+// odds returns the number that 32 random bits are below, with the given probability.
+func odds(probability float64) uint64 { return uint64(probability * (1 << 32)) }
+
 // powerLaw returns n falling weights that add up to total.
 func powerLaw(n int, exponent, total float64) []float64 {
 	weights, sum := make([]float64, n), 0.0
@@ -76,7 +79,7 @@ func (w *World) Popularity() func() string {
 	random := rand.New(rand.NewPCG(w.shape.Seed, uint64(len(w.services))))
 	names := []string{Checkout}
 	for _, i := range random.Perm(len(w.services)) {
-		if id := serviceID(i); id != outside && w.services[id].name != Checkout {
+		if id := serviceID(i); id != outside && id != w.strangers && w.services[id].name != Checkout {
 			names = append(names, w.services[id].name)
 		}
 	}

@@ -2,7 +2,8 @@ package fleet
 
 import "time"
 
-// reuseAfter is how long an address stays free while restarts are going on.
+// reuseAfter is how long an address stays free while restarts are going on, or a
+// tenth of a container's life if that is shorter.
 const reuseAfter = 3 * time.Second
 
 // A ring restarts its seats in turn, for ever. A seat is a place for one container
@@ -21,9 +22,14 @@ type ring struct {
 
 func newRing(seats int, at time.Time, lap, step time.Duration) ring {
 	r := ring{seats: int64(seats), lap: int64(lap), step: int64(step)}
-	r.addresses = r.seats + min(r.seats, max(1, int64(reuseAfter/step)))
+	r.addresses = r.seats + min(r.seats, max(1, int64(min(reuseAfter, lap/10)/step)))
 	r.phase = at.UnixNano()%r.lap - 2*r.lap // So that every seat has a tenure at all times since 1970.
 	return r
+}
+
+// newSteadyRing returns a ring that never rests.
+func newSteadyRing(seats int, step time.Duration) ring {
+	return newRing(seats, time.Unix(0, 0), time.Duration(seats)*step, step)
 }
 
 // restartTime returns when tenure n begins.

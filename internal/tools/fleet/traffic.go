@@ -15,12 +15,12 @@ const (
 	hotSpots = 8
 )
 
-// Shares of all flows. Direct calls between ordinary services take the rest.
+// Shares of the flows that jobs and strangers leave. Proxies take theirs too, and direct
+// calls between ordinary services the rest.
 const (
 	gatewayShare  = 0.40 // Half of it inbound.
 	unroutedShare = 0.10 // Of the gateway's inbound flows.
 	dnsShare      = 0.05
-	proxyShare    = 0.015 // Inbound. Each such flow is followed by its relay.
 	outsideShare  = 0.01
 	rangesShare   = 0.05 // In its place, if the outside is leased.
 )
@@ -33,6 +33,7 @@ type call struct {
 	relay   uint32
 	port    uint16
 	relayed bool // The caller is a middlebox, so path is a relay and not an edge.
+	drifts  bool // Other callers take it over in turn, if the fleet drifts.
 	hop     rowHash
 	path    rowHash
 }
@@ -52,14 +53,19 @@ type trafficBuilder struct {
 	world   *World
 	random  *rand.Rand
 	weights []float64
-	seen    map[rowHash]bool
+	seen    map[callKey]bool
 	relays  map[serviceID]uint32 // Each proxy's call to its backend.
 	popular lottery
 }
 
+type callKey struct {
+	caller, callee serviceID
+	port           uint16
+}
+
 func newTraffic(w *World, random *rand.Rand) traffic {
-	b := trafficBuilder{world: w, random: random, seen: map[rowHash]bool{}, relays: map[serviceID]uint32{}}
-	b.popular = newLottery(powerLaw(int(w.firstOutsider-w.ordinary), 0.9, 1))
+	b := trafficBuilder{world: w, random: random, seen: map[callKey]bool{}, relays: map[serviceID]uint32{}}
+	b.popular = newLottery(powerLaw(int(w.firstJobs[0]-w.ordinary), 0.9, 1))
 	shape := w.shape
 	viaGateway := gatewayShare
 	if shape.HotKey {
@@ -72,14 +78,9 @@ func newTraffic(w *World, random *rand.Rand) traffic {
 	if shape.Ranges > 0 {
 		viaOutside = rangesShare
 	}
-	b.fill(shape.Edges/100+2, viaOutside, func(i int) {
-		if i%2 == 0 {
-			b.addDirect(b.anyOutsider(), b.popularService())
-		} else {
-			b.addDirect(b.anyService(), b.anyOutsider())
-		}
-	})
-	b.addOrdinary(1 - viaGateway - dnsShare - 2*proxyShare - viaOutside)
+	b.fill(shape.Edges/100+2, viaOutside, func(i int) { b.addWith(b.anyOutsider, i%2 == 0) })
+	b.addOrdinary(1 - viaGateway - dnsShare - 2*shape.ProxyShare - viaOutside)
+	b.addVisitors()
 	b.odds = newLottery(b.weights)
 	return b.traffic
 }
@@ -91,10 +92,18 @@ func (b *trafficBuilder) fill(n int, share float64, try func(i int)) {
 	for len(b.calls) < first+n {
 		try(len(b.calls) - first)
 	}
-	if b.world.shape.Uniform {
-		b.weights = append(b.weights, powerLaw(n, 0, float64(n))...)
+	if b.world.shape.Skew == 0 {
+		share = float64(n)
+	}
+	b.weights = append(b.weights, powerLaw(n, b.world.shape.Skew, share)...)
+}
+
+// addWith adds a call from a service that other draws to an ordinary one, or the reverse.
+func (b *trafficBuilder) addWith(other func() serviceID, otherCalls bool) {
+	if otherCalls {
+		b.addDirect(other(), b.popularService())
 	} else {
-		b.weights = append(b.weights, powerLaw(n, 0.9, share)...)
+		b.addDirect(b.anyService(), other())
 	}
 }
 
@@ -129,7 +138,7 @@ func (b *trafficBuilder) addProxies() {
 		b.relays[proxy] = uint32(len(b.calls))
 		b.addDirect(proxy, w.fronted(proxy))
 	})
-	b.fill(max(2*proxies, w.shape.Edges/100), proxyShare, func(i int) {
+	b.fill(max(2*proxies, w.shape.Edges/100), w.shape.ProxyShare, func(i int) {
 		proxy := firstProxy + serviceID(i%proxies)
 		b.add(b.anyService(), proxy, w.services[proxy].port, proxy)
 	})
@@ -175,6 +184,7 @@ func (b *trafficBuilder) addOrdinary(share float64) {
 		}
 	})
 	for i := first; i < len(b.calls); i++ {
+		b.calls[i].drifts = i > first
 		if spot := b.calls[i].callee - w.ordinary; spot < hotSpots {
 			b.hot[spot] = append(b.hot[spot], uint32(i))
 		}
@@ -208,8 +218,19 @@ func (b *trafficBuilder) add(caller, callee serviceID, port uint16, target servi
 		}
 		c.path = hashEdge(api.Edge{Caller: from.name, Callee: services[target].name, Via: via, Unresolved: target == gateway})
 	}
-	if caller != target && !b.seen[c.hop] {
-		b.seen[c.hop] = true
+	if key := (callKey{caller, callee, port}); caller != target && !b.seen[key] {
+		b.seen[key] = true
 		b.calls = append(b.calls, c)
 	}
+}
+
+// takeOver gives a call that drifts the caller that has it at t. Each call changes
+// hands at its own point of the period, so new edges appear at an even rate.
+func (w *World) takeOver(c *call, t int64) {
+	period, others := uint64(w.shape.Drift), uint32(w.firstJobs[0]-w.ordinary-1)
+	turn := (uint64(t) + uint64(c.hop)%period) / period
+	if c.caller = w.ordinary + serviceID(below(uint32(mix(uint64(c.path)+turn)), others)); c.caller >= c.callee {
+		c.caller++
+	}
+	c.setRows(w.services[c.caller].name, w.services[c.callee].name)
 }

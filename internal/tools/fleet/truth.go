@@ -3,6 +3,7 @@ package fleet
 import (
 	"math/bits"
 	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -27,6 +28,11 @@ func hashRelay(r api.Relay) rowHash { return hashRow("relay", r.Caller, r.Callee
 
 func hashEdge(e api.Edge) rowHash {
 	return hashRow(append([]string{"edge", e.Caller, e.Callee, strconv.FormatBool(e.Unresolved)}, e.Via...)...)
+}
+
+// setRows makes c count as a direct call between two services that are not middleboxes.
+func (c *call) setRows(caller, callee string) {
+	c.hop, c.path = hashHop(api.Hop{Caller: caller, Callee: callee}), hashEdge(api.Edge{Caller: caller, Callee: callee})
 }
 
 // A Sum condenses rows: their flows, and each row's hash times its counts, modulo 2⁶⁴.
@@ -89,12 +95,23 @@ func (t Truth) add(window hop.Window, d Digest) {
 	t[window] = Digest{sum.Hops.plus(d.Hops), sum.Edges.plus(d.Edges), sum.Relays.plus(d.Relays)}
 }
 
-// RealEdges returns a test of whether the fleet ever makes an edge's call by that
-// path. An edge that fails it is false, whatever was acknowledged.
-func (w *World) RealEdges() func(api.Edge) bool {
+// RealEdges returns a test of whether the fleet may make an edge's call by that
+// path during a plan. An edge that fails it is false, whatever was acknowledged.
+func (w *World) RealEdges(p *Plan) func(api.Edge) bool {
 	paths := make(map[rowHash]bool, len(w.calls))
-	for i := range w.calls {
-		paths[w.calls[i].path] = true
+	for _, c := range w.calls {
+		if !c.drifts || w.shape.Drift == 0 {
+			paths[c.path] = true
+			continue
+		}
+		for t := p.Start; t.Before(p.End().Add(w.shape.Drift)); t = t.Add(w.shape.Drift) {
+			now := c
+			w.takeOver(&now, t.UnixNano())
+			paths[now.path] = true
+		}
 	}
-	return func(e api.Edge) bool { return paths[hashEdge(e)] || isCanary(e) }
+	return func(e api.Edge) bool {
+		e.Caller, _, _ = strings.Cut(e.Caller, lifeSeparator)
+		return paths[hashEdge(e)] || isCanary(e)
+	}
 }

@@ -13,7 +13,7 @@ import (
 type serviceID uint32
 
 // The first services are special. Proxies follow them, and then the ordinary ones,
-// from the most called to the least.
+// from the most called to the least. Then come the jobs', the strangers' and the outsiders'.
 const (
 	outside serviceID = iota // Machines that no scheduler knows.
 	gateway
@@ -21,10 +21,7 @@ const (
 	firstProxy
 )
 
-const (
-	servicesPerProxy = 200
-	outsideAddresses = 1 << 16
-)
+const outsideAddresses = 1 << 16
 
 type service struct {
 	name string
@@ -32,6 +29,8 @@ type service struct {
 	port uint16
 	// Its containers are World.seats[first : first+size].
 	first, size uint32
+	// newNames makes name only the stem of each life's own.
+	newNames bool
 }
 
 // A World is a fleet built from a Shape. It is immutable.
@@ -42,9 +41,18 @@ type World struct {
 	checkout serviceID
 	// seats lists each service's seats together, and owners maps a seat back.
 	// Seats are numbered in the order that they restart.
-	seats            []uint32
-	owners           []serviceID
-	redeploy, steady ring
+	seats  []uint32
+	owners []serviceID
+	// rings are the redeploy's, the steady one, and one for each kind of job. They have
+	// so many addresses together.
+	rings     []ring
+	addresses uint32
+	// firstJobs has the first service of each kind of job, and last the one after them all.
+	firstJobs []serviceID
+	// strangers is their service, or outside if there are none.
+	strangers serviceID
+	// A known or a strange address is IPv6 if its 32 random bits are below these.
+	known6, strange6 uint64
 	// networkStride is how far each network's numbering of addresses is from the last one's.
 	networkStride uint32
 	// From firstOutsider on, services own ranges and have no containers.
@@ -62,6 +70,9 @@ func NewWorld(shape Shape) (*World, error) {
 	w.nameServices(random)
 	w.sizeServices(random)
 	w.seatContainers(random)
+	w.addJobs(random)
+	w.addStrangers()
+	w.known6 = odds(shape.IPv6)
 	w.networkStride = uint32(w.shape.Containers / shape.networks())
 	w.addOutsiders()
 	w.traffic = newTraffic(w, random)
@@ -69,7 +80,7 @@ func NewWorld(shape Shape) (*World, error) {
 }
 
 func (w *World) nameServices(random *rand.Rand) {
-	w.ordinary = firstProxy + serviceID(1+w.shape.Services/servicesPerProxy)
+	w.ordinary = firstProxy + serviceID(1+w.shape.Services/w.shape.ServicesPerProxy)
 	w.checkout = w.ordinary + serviceID(max(12, w.shape.Services/100))
 	w.services = make([]service, 1+w.shape.Services)
 	w.services[outside] = service{name: api.Unattributed, role: api.RoleService, port: 443}
@@ -131,7 +142,7 @@ func (w *World) seatContainers(random *rand.Rand) {
 		owner serviceID
 	}
 	redeploy := w.shape.Redeploy
-	w.redeploy = newRing(redeploy.Containers, redeploy.At, redeploy.Every, redeploy.Length/time.Duration(redeploy.Containers))
+	first := w.addRing(newRing(redeploy.Containers, redeploy.At, redeploy.Every, redeploy.Length/time.Duration(redeploy.Containers)))
 	var order, early []container
 	for id := gateway; int(id) < len(w.services); id++ {
 		s, list := w.services[id], &order
@@ -144,15 +155,32 @@ func (w *World) seatContainers(random *rand.Rand) {
 	}
 	random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	// The very first restarts get addresses that have been free since the last redeploy.
-	order = slices.Insert(order, int(w.redeploy.addresses-w.redeploy.seats), early...)
+	order = slices.Insert(order, int(first.addresses-first.seats), early...)
 	w.seats, w.owners = make([]uint32, len(order)), make([]serviceID, len(order))
 	for seat, c := range order {
 		w.seats[c.index], w.owners[seat] = uint32(seat), c.owner
 	}
 
 	others := len(order) - redeploy.Containers
-	w.steady = newRing(others, time.Unix(0, 0), time.Duration(others)*w.shape.ChurnEvery, w.shape.ChurnEvery)
-	w.steady.firstSeat, w.steady.firstAddress = uint32(w.redeploy.seats), uint32(w.redeploy.addresses)
+	w.addRing(newSteadyRing(others, w.shape.ChurnEvery))
+}
+
+// addRing gives r the next seats and addresses.
+func (w *World) addRing(r ring) ring {
+	for _, earlier := range w.rings {
+		r.firstSeat += uint32(earlier.seats)
+	}
+	r.firstAddress = w.addresses
+	w.rings, w.addresses = append(w.rings, r), w.addresses+uint32(r.addresses)
+	return r
+}
+
+func (w *World) ringOf(seat uint32) *ring {
+	i := len(w.rings) - 1
+	for seat < w.rings[i].firstSeat {
+		i--
+	}
+	return &w.rings[i]
 }
 
 // An octet is the first byte of a range of 2²⁴ addresses.
@@ -164,6 +192,8 @@ const (
 	containerRange octet = 10
 	outsideRange   octet = 11
 	canaryRange    octet = 12
+	// Strangers have the ranges from firstStrange up to endStrange: 1.4 billion addresses.
+	firstStrange, endStrange octet = 16, 100
 )
 
 // An address is an octet and 24 scattered bits, whichever IP version it takes.
@@ -179,17 +209,18 @@ func (w *World) address(o octet, n uint32) address {
 
 // addressAt returns the address that a seat's container holds at t.
 func (w *World) addressAt(network int, seat uint32, t int64) address {
-	r := &w.steady
-	if seat < r.firstSeat {
-		r = &w.redeploy
-	}
+	r := w.ringOf(seat)
 	return w.containerAddress(network, r.address(r.tenure(seat, t)))
 }
 
-// spell writes a in the fleet's IP version. An IPv6 address has a random subnet and
+// spell writes a in its IP version. An IPv6 address has a random subnet and
 // interface. Returning the array instead stalled on store forwarding for every flow.
 func (w *World) spell(dst *wire.Addr, a address) {
-	if !w.shape.IPv6 {
+	six := w.known6
+	if a >= firstStrange.first() {
+		six = w.strange6
+	}
+	if uint64(uint32(a)*0x85EBCA6B) >= six {
 		dst[0], dst[1], dst[2], dst[3] = 0, 0, 0xffff, uint32(a)
 		return
 	}

@@ -86,8 +86,8 @@ func wrongWindows(result recompute.Result, truth Truth) (wrong int) {
 func TestTruthEqualsRecomputation(t *testing.T) {
 	variants := map[string]func(*Plan){
 		"kestrel":  func(*Plan) {},
-		"uniform":  func(p *Plan) { p.Shape.Uniform = true },
-		"ipv6":     func(p *Plan) { p.Shape.IPv6 = true },
+		"uniform":  func(p *Plan) { p.Shape.Skew = 0 },
+		"ipv6":     func(p *Plan) { p.Shape.IPv6 = 1 },
 		"hot key":  func(p *Plan) { p.Shape.HotKey, p.HotProbe = true, true },
 		"burst":    func(p *Plan) { p.Burst, p.Shape.Redeploy.Early = true, []string{Gateway} },
 		"clusters": func(p *Plan) { p.Shape.Networks, p.Shape.Ranges, p.Shape.FailedShare = 3, 200, 0.02 },
@@ -95,18 +95,23 @@ func TestTruthEqualsRecomputation(t *testing.T) {
 		// Canaries reuse their addresses after 200 s, and proxies are seldom in a window.
 		"trickle": func(p *Plan) { p.Rate, p.Batch, p.Duration = 3, 1, 220*time.Second },
 	}
+	for _, name := range []string{"jobs", "strangers", "churn", "drawn"} {
+		for seed := range map[bool]uint64{false: 1, true: 8}[name == "drawn"] {
+			variants[fmt.Sprint(name, seed)] = func(p *Plan) { *p = *smallShaped(t, name, seed) }
+		}
+	}
 	for name, vary := range variants {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			p := smallPlan(uint64(len(name)))
 			vary(p)
 			w, truth := mustWorld(t, p.Shape), Truth{}
-			result := recomputed(t, arrivedBy(w, p, p.End().Add(p.MaxLate)), allFlows(w, p, Whole, truth))
+			result := recomputed(t, arrivedBy(w, p, p.End().Add(p.lateness())), allFlows(w, p, Whole, truth))
 			if wrong := wrongWindows(result, truth); wrong > 0 || len(result) < 8 {
 				t.Errorf("%d of %d windows differ from the truth", wrong, len(result))
 			}
 			_, edges, _ := fleettest.Rows(result.Total(), "")
-			if isReal := w.RealEdges(); slices.ContainsFunc(edges, func(e api.Edge) bool { return !isReal(e) }) {
+			if isReal := w.RealEdges(p); slices.ContainsFunc(edges, func(e api.Edge) bool { return !isReal(e) }) {
 				t.Error("a recomputed edge is called false")
 			}
 		})
@@ -118,7 +123,7 @@ func TestLeasesStillInTransitDrawFalseEdges(t *testing.T) {
 	w, truth := mustWorld(t, p.Shape), Truth{}
 	result := recomputed(t, arrivedBy(w, p, p.End()), allFlows(w, p, Whole, truth))
 	_, edges, _ := fleettest.Rows(result.Total(), "")
-	if ghosts := slices.DeleteFunc(edges, w.RealEdges()); wrongWindows(result, truth) == 0 || len(ghosts) == 0 {
+	if ghosts := slices.DeleteFunc(edges, w.RealEdges(p)); wrongWindows(result, truth) == 0 || len(ghosts) == 0 {
 		t.Error("the truth agrees with a map that lacks the late leases")
 	}
 }
@@ -202,7 +207,8 @@ func TestKestrelHasItsStatedShape(t *testing.T) {
 		t.Errorf("%d names, %d addresses and %d calls", len(names), len(addresses), len(w.calls))
 	}
 	at := testStart.Truncate(5*time.Minute).UnixNano() - 1
-	if minute, lap := w.redeploy.newest(at+60e9), w.redeploy.newest(at+300e9); minute != lap || lap != w.redeploy.newest(at)+20_000 {
+	redeploy := &w.rings[0]
+	if minute, lap := redeploy.newest(at+60e9), redeploy.newest(at+300e9); minute != lap || lap != redeploy.newest(at)+20_000 {
 		t.Error("a redeploy does not restart 20,000 containers in its first minute and none after")
 	}
 }
@@ -269,17 +275,16 @@ func TestPartParses(t *testing.T) {
 }
 
 func BenchmarkBatch(b *testing.B) {
-	p := &Plan{Shape: Kestrel(1), Start: testStart, Rate: 5_000_000, Batch: DefaultBatch}
-	g := newGenerator(mustWorld(b, p.Shape))
-	for _, encode := range []bool{false, true} {
-		b.Run(fmt.Sprintf("encode=%v", encode), func(b *testing.B) {
+	for _, name := range Shapes {
+		b.Run(name, func(b *testing.B) {
+			p := shaped(b, name, 1)
+			g := newGenerator(mustWorld(b, p.Shape))
 			var encoder wire.Encoder
 			var batch []byte
 			truth := Truth{}
 			for n := 0; b.Loop(); n++ {
-				if flows := g.batch(p, p.schedule(n%p.Sources()), n/p.Sources(), truth); encode {
-					batch = encoder.Append(batch[:0], wire.Header{Source: "probe-1", Run: "run", Seq: 1}, flows)
-				}
+				flows := g.batch(p, p.schedule(n%p.Sources()), n/p.Sources(), truth)
+				batch = encoder.Append(batch[:0], wire.Header{Source: "probe-1", Run: "run", Seq: 1}, flows)
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*p.Batch), "ns/flow")
 			b.ReportMetric(float64(len(batch))/float64(p.Batch), "bytes/flow")
