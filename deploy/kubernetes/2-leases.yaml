@@ -85,7 +85,8 @@ spec:
           envFrom:
             - configMapRef: { name: leasemap-settings }
           resources:
-            requests: { cpu: 100m, memory: 256Mi }
+            # For 150,000 pods. docs/connecting.md has the figures.
+            requests: { cpu: 100m, memory: 400Mi }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

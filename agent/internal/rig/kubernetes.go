@@ -12,8 +12,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	authenticationv1 "k8s.io/api/authentication/v1"
+	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -22,6 +24,8 @@ import (
 	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
 	"k8s.io/client-go/restmapper"
+	"k8s.io/client-go/tools/clientcmd"
+	clientcmdapi "k8s.io/client-go/tools/clientcmd/api"
 )
 
 // Kubernetes is a real API server and etcd, with deploy/kubernetes applied. It has
@@ -71,6 +75,33 @@ func StartKubernetes(t *testing.T) *Kubernetes {
 	return k
 }
 
+// Kubeconfig returns the path of a file that gives the Agent's account.
+func (k *Kubernetes) Kubeconfig(t *testing.T) string { return writeKubeconfig(t, k.Agent) }
+
+func writeKubeconfig(t *testing.T, account *rest.Config) string {
+	config, path := clientcmdapi.NewConfig(), filepath.Join(t.TempDir(), "kubeconfig")
+	config.Clusters["k"] = &clientcmdapi.Cluster{Server: account.Host, CertificateAuthority: account.CAFile}
+	config.AuthInfos["k"] = &clientcmdapi.AuthInfo{Token: account.BearerToken}
+	config.Contexts["k"], config.CurrentContext = &clientcmdapi.Context{Cluster: "k", AuthInfo: "k"}, "k"
+	Check(t, clientcmd.WriteToFile(*config, path))
+	return path
+}
+
+// RunPod makes a pod in the namespace default, whose container started at a time.
+func (k *Kubernetes) RunPod(t *testing.T, name, address string, started time.Time) {
+	t.Helper()
+	pods := k.CoreV1().Pods(metav1.NamespaceDefault)
+	pod, err := pods.Create(t.Context(), &corev1.Pod{
+		ObjectMeta: metav1.ObjectMeta{Name: name}, Spec: corev1.PodSpec{NodeName: "worker", Containers: []corev1.Container{{Name: "main", Image: "example"}}},
+	}, metav1.CreateOptions{})
+	Check(t, err)
+	pod.Status.PodIP, pod.Status.ContainerStatuses = address, []corev1.ContainerStatus{{
+		Name: "main", State: corev1.ContainerState{Running: &corev1.ContainerStateRunning{StartedAt: metav1.NewTime(started)}},
+	}}
+	_, err = pods.UpdateStatus(t.Context(), pod, metav1.UpdateOptions{})
+	Check(t, err)
+}
+
 // warningsFail fails the test on a warning, such as for a broken pod security standard.
 type warningsFail struct{ t *testing.T }
 
@@ -87,7 +118,7 @@ func (k *Kubernetes) applyManifests(t *testing.T, admin *rest.Config) {
 	files, err := filepath.Glob(Repo("deploy/kubernetes/*.yaml"))
 	Check(t, err)
 	for _, file := range files {
-		for _, o := range readManifest(t, file) {
+		for _, o := range ReadManifest(t, file) {
 			kind, err := mapper.RESTMapping(o.GroupVersionKind().GroupKind(), o.GroupVersionKind().Version)
 			Check(t, err)
 			k.Manifests[o.GetKind()+"/"+o.GetName()], err = objects.Resource(kind.Resource).Namespace(o.GetNamespace()).
@@ -97,7 +128,8 @@ func (k *Kubernetes) applyManifests(t *testing.T, admin *rest.Config) {
 	}
 }
 
-func readManifest(t *testing.T, file string) (objects []*unstructured.Unstructured) {
+// ReadManifest returns the objects in a file.
+func ReadManifest(t *testing.T, file string) (objects []*unstructured.Unstructured) {
 	text, err := os.ReadFile(file)
 	Check(t, err)
 	for documents := yaml.NewYAMLToJSONDecoder(bytes.NewReader(text)); ; {

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -89,7 +90,10 @@ func Build(t *testing.T, module, name string) string {
 }
 
 // A Process is a program that runs until it is stopped or the test ends.
-type Process struct{ cmd *exec.Cmd }
+type Process struct {
+	cmd    *exec.Cmd
+	output string
+}
 
 // Start starts a program. If the test fails, the end of its output is logged.
 func Start(t *testing.T, program string, args ...string) *Process {
@@ -97,16 +101,34 @@ func Start(t *testing.T, program string, args ...string) *Process {
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	Check(t, err)
 	defer output.Close()
-	p := &Process{exec.Command(program, args...)}
+	p := &Process{exec.Command(program, args...), output.Name()}
 	p.cmd.Stdout, p.cmd.Stderr = output, output
 	Check(t, p.cmd.Start())
 	t.Cleanup(func() {
 		_ = p.Stop(syscall.SIGKILL)
-		if text, _ := os.ReadFile(output.Name()); t.Failed() {
+		if text := p.Output(); t.Failed() {
 			t.Logf("%s said:\n%s", filepath.Base(program), text[max(0, len(text)-1500):])
 		}
 	})
 	return p
+}
+
+// Output returns what the process has written so far.
+func (p *Process) Output() string {
+	text, _ := os.ReadFile(p.output)
+	return string(text)
+}
+
+// PeakMemory returns the most bytes that the running process has had resident, on Linux.
+func (p *Process) PeakMemory(t *testing.T) int64 {
+	t.Helper()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.cmd.Process.Pid))
+	Check(t, err)
+	var kibibytes int64
+	_, line, _ := strings.Cut(string(status), "VmHWM:")
+	_, err = fmt.Sscan(line, &kibibytes)
+	Check(t, err)
+	return kibibytes << 10
 }
 
 // Signal sends the process a signal.

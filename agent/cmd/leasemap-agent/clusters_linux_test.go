@@ -1,0 +1,89 @@
+package main
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
+	"github.com/leasemap/leasemap/api"
+)
+
+// A region is a Kubernetes cluster whose one node has the pod range 10.0.0.0/24.
+type region struct {
+	*rig.Kubernetes
+	name string
+	// calls is how many its pod at 10.0.0.7 makes to the one at 10.0.0.9.
+	calls int
+}
+
+func newRegion(t *testing.T, name string, calls int, pods map[string]string) region {
+	r := region{rig.StartKubernetes(t), name, calls}
+	node := &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "worker"}, Spec: corev1.NodeSpec{PodCIDR: "10.0.0.0/24"}}
+	_, err := r.CoreV1().Nodes().Create(t.Context(), node, metav1.CreateOptions{})
+	rig.Check(t, err)
+	for pod, address := range pods {
+		r.RunPod(t, pod, address, time.Now().Add(-time.Duration(calls)*time.Minute))
+	}
+	return r
+}
+
+func TestTwoClustersWithOnePodRange(t *testing.T) {
+	t.Parallel()
+	regions := []region{
+		newRegion(t, "east", 3, map[string]string{"cart": "10.0.0.7", "search": "10.0.0.8", "checkout": "10.0.0.9"}),
+		newRegion(t, "west", 5, map[string]string{"billing": "10.0.0.7", "idle": "10.0.0.8", "ledger": "10.0.0.9"}),
+	}
+	var cases sync.WaitGroup
+	cases.Go(func() {
+		t.Run("with their names set", func(t *testing.T) {
+			_, answer := callInEach(t, regions, func(r region) []string { return []string{"--cluster", r.name, "--local", "10.0.0.0/24,10.96.0.0/16"} })
+			rig.WantEdges(t, answer, map[string]int64{"default/cart -> default/checkout": 3, "default/billing -> default/ledger": 5})
+			if message := warningOf(answer, "conflicting_leases"); message != "" {
+				t.Errorf("the answer warns: %s", message)
+			}
+		})
+	})
+	cases.Go(func() {
+		t.Run("with no settings", func(t *testing.T) {
+			in, answer := callInEach(t, regions, func(region) []string { return nil })
+			rig.WantEdges(t, answer, map[string]int64{api.Unattributed + " -> " + api.Unattributed: 8})
+			message := warningOf(answer, "conflicting_leases")
+			for _, want := range append(in.awaitProgress(api.LeaseSource, 2), "--cluster", "--local") {
+				if !strings.Contains(message, want) {
+					t.Errorf("the warning lacks %s: %+v", want, answer.Warnings)
+				}
+			}
+			rig.Check(t, regions[1].CoreV1().Pods("default").Delete(t.Context(), "idle", *metav1.NewDeleteOptions(0)))
+			in.awaitProgress(api.LeaseSource, 2)
+			in.wantOwner("", "10.0.0.8", time.Now(), "default/search")
+		})
+	})
+	cases.Wait()
+}
+
+// callInEach gives each region a lease source and a probed machine, and returns the
+// final answer about their calls.
+func callInEach(t *testing.T, regions []region, flags func(region) []string) (*installation, api.EdgesAnswer) {
+	in := install(t)
+	var callers []*rig.Machine
+	for _, r := range regions {
+		node := rig.NewRouter(t)
+		node.Set("netfilter/nf_conntrack_timestamp", "1")
+		node.Guest("10.0.0.9").Serve("10.0.0.9:8080")
+		callers = append(callers, node.Guest("10.0.0.7"))
+		in.start("kubernetes", t.TempDir(), append(flags(r), "--kubeconfig", r.Kubeconfig(t), "--delay", "2s")...)
+		in.start("probe", t.TempDir(), append(flags(r), "--node", "worker", "--netns", node.Path)...)
+	}
+	in.awaitProgress(api.LeaseSource, len(regions))
+	in.awaitProgress(api.FlowSource, len(regions))
+	began := time.Now()
+	for i, r := range regions {
+		callers[i].Call("10.96.0.1:80", r.calls)
+	}
+	return in, in.Final(t, began)
+}
