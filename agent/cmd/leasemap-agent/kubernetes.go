@@ -18,7 +18,7 @@ import (
 )
 
 // gcPercent trades CPU for memory, as most of the heap is pods that last.
-const gcPercent = 50
+const gcPercent = 35
 
 func newKubernetesCommand() *cobra.Command {
 	var (

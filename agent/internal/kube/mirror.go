@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"maps"
 	"sync"
@@ -81,6 +82,9 @@ type mirror[T any] struct {
 	version string // Empty if a list is needed.
 	marks   []mark // Not yet reached, oldest first.
 	moving  bool   // The last watch raised version.
+	// versions has a hash of each object's version, so that a new list can keep the objects
+	// that have not changed, and need not hold two of each.
+	versions map[types.UID]uint64
 
 	mu      sync.Mutex
 	objects map[types.UID]T
@@ -139,21 +143,27 @@ func (m *mirror[T]) run(ctx context.Context) {
 
 // relist replaces the content. A list that names no version is a consistent read.
 func (m *mirror[T]) relist(ctx context.Context) error {
-	began, objects := time.Now(), map[types.UID]T{}
+	began, objects, versions := time.Now(), make(map[types.UID]T, len(m.versions)), make(map[types.UID]uint64, len(m.versions))
 	for options := (metav1.ListOptions{LabelSelector: m.selector, Limit: listPage}); ; {
 		list, err := m.list(ctx, options)
 		if err != nil {
 			return err
 		}
 		if err := meta.EachListItem(list, func(o runtime.Object) error {
-			objects[o.(metav1.Object).GetUID()] = m.reduce(o)
+			uid, version := identify(o)
+			versions[uid] = version
+			if m.versions[uid] == version {
+				objects[uid] = m.objects[uid] // Only this goroutine changes that map.
+			} else {
+				objects[uid] = m.reduce(o)
+			}
 			return nil
 		}); err != nil {
 			return err
 		}
 		page := list.(metav1.ListInterface)
 		if options.Continue = page.GetContinue(); options.Continue == "" {
-			m.version, m.marks = page.GetResourceVersion(), nil
+			m.version, m.marks, m.versions = page.GetResourceVersion(), nil, versions
 			break
 		}
 	}
@@ -175,7 +185,8 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 	}
 	newest := head.(metav1.ListInterface).GetResourceVersion()
 	if newest != m.version && atLeast(m.version, newest) {
-		return errRelist // The store has been restored from a backup.
+		clear(m.versions) // The store has been restored from a backup, and gives them out again.
+		return errRelist
 	}
 	m.marks = append(m.marks, mark{began, newest})
 	m.reach(m.version)
@@ -201,12 +212,14 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 
 func (m *mirror[T]) apply(event watch.Event) {
 	object := event.Object.(metav1.Object)
+	uid, version := identify(event.Object)
 	m.mu.Lock()
 	switch event.Type {
 	case watch.Added, watch.Modified:
-		m.objects[object.GetUID()] = m.reduce(event.Object)
+		m.objects[uid], m.versions[uid] = m.reduce(event.Object), version
 	case watch.Deleted:
-		delete(m.objects, object.GetUID())
+		delete(m.objects, uid)
+		delete(m.versions, uid)
 		if len(m.deleted) < maxDeleted {
 			m.deleted = append(m.deleted, m.reduce(event.Object))
 		}
@@ -216,6 +229,14 @@ func (m *mirror[T]) apply(event watch.Event) {
 		m.reach(object.GetResourceVersion())
 		m.moving = true
 	}
+}
+
+var versionSeed = maphash.MakeSeed()
+
+// identify returns an object's UID, and a hash of its version that is not 0.
+func identify(o runtime.Object) (types.UID, uint64) {
+	object := o.(metav1.Object)
+	return object.GetUID(), maphash.String(versionSeed, object.GetResourceVersion()) | 1
 }
 
 // reach records that the mirror has every change up to a version.

@@ -137,13 +137,19 @@ func (b *book) withdraw(from hop.Time) {
 	}
 }
 
-// postpone moves the oldest pending events halfway to the promised progress. The
-// cluster refuses what is older than its history, and a pod may be older than that.
-func (b *book) postpone() {
+// oldestPending returns the progress that may be stated before any pending event is sent.
+func (b *book) oldestPending() hop.Time {
 	oldest := b.Complete
 	for _, e := range b.pending {
 		oldest = min(oldest, hop.At(e.Time))
 	}
+	return oldest
+}
+
+// postpone moves the oldest pending events halfway to the promised progress. The
+// cluster refuses what is older than its history, and a pod may be older than that.
+func (b *book) postpone() {
+	oldest := b.oldestPending()
 	b.Floor = max(b.Floor, oldest+(b.Complete-oldest)/2)
 	for i, e := range b.pending {
 		b.pending[i].Time = max(hop.At(e.Time), b.Floor).UTC()

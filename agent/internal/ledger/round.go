@@ -124,9 +124,11 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 		default:
 			r.date(t, h)
 			if t.Basis != a.Basis || t.Name != h.Name || t.Node != h.Node {
-				t.Basis, t.Name, t.Node, r.renew[a.Range] = a.Basis, h.Name, h.Node, true
+				t.Basis, r.renew[a.Range] = a.Basis, true
 				r.touch(a.Range, r.now)
 			}
+			// Where these are equal, the book's own copies can be freed.
+			t.Workload, t.Name, t.Node = h.Workload, h.Name, h.Node
 		}
 	}
 	return complete

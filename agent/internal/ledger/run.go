@@ -20,11 +20,11 @@ import (
 )
 
 const (
-	// sendTimeout bounds one try at sending, so that an outage shows in the log. It
-	// allows for a first listing of Kubernetes' greatest size.
-	sendTimeout = 2 * time.Minute
-	// greetTimeout bounds a heartbeat.
-	greetTimeout = 20 * time.Second
+	// sendTimeout bounds one try at sending, so that an outage shows in the log.
+	sendTimeout = time.Minute
+	// eventsPerSend bounds the client's copy of the events, at 230 bytes each, and what is
+	// sent again after a failure.
+	eventsPerSend = 10_000
 	// repeatLogsAfter is how soon a lasting problem is logged again.
 	repeatLogsAfter = time.Minute
 )
@@ -150,7 +150,7 @@ func (s *source) step(ctx context.Context) error {
 // greet sends a heartbeat that states nothing. It makes the cluster wait for a new
 // source while that takes its first snapshot, and tells a source where it stands.
 func (s *source) greet(ctx context.Context) (api.LeaseResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	if s.Source == "" {
 		name, err := s.NewName(ctx)
@@ -206,7 +206,7 @@ func (s *source) handOver(ctx context.Context, now hop.Time) error {
 		// Another agent has the old name, and goes on under it. Any source may release.
 		err = s.send(ctx, s.Source)
 	case err == nil:
-		ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+		ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 		defer cancel()
 		_, err = s.Client.SendLeases(ctx, api.LeaseRequest{Source: old.Source, Instance: b.Instance, Last: true})
 	}
@@ -225,25 +225,34 @@ func (s *source) send(ctx context.Context, name string) error {
 		}
 		s.saved = true
 	}
+	for held := b.oldestPending(); len(b.pending) > eventsPerSend; b.pending = b.pending[eventsPerSend:] {
+		if err := s.sendPart(ctx, name, b.pending[:eventsPerSend], held); err != nil {
+			return err
+		}
+	}
+	if err := s.sendPart(ctx, name, b.pending, b.Complete); err != nil {
+		return err
+	}
+	b.pending = nil
+	return nil
+}
+
+func (s *source) sendPart(ctx context.Context, name string, events []api.Event, complete hop.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	// The book keeps what is not acknowledged, so the sender need not outlast the call.
 	sender := s.Client.NewLeaseSource(name)
-	sender.Scope, sender.Instance = b.Scope, b.Instance
-	tooLate, err := sender.Send(ctx, b.pending, b.Complete.UTC())
+	sender.Scope, sender.Instance = s.book.Scope, s.book.Instance
+	tooLate, err := sender.Send(ctx, events, complete.UTC())
 	if api.CodeOf(err) == api.CodeExpired {
-		b.postpone()
+		s.book.postpone()
 		s.saved = false
-	}
-	if err != nil {
-		return err
 	}
 	if len(tooLate) > 0 {
 		s.Log.Warn("events came after their windows had settled; if this goes on, raise --delay",
 			"events", len(tooLate), "first", tooLate[0].Event)
 	}
-	b.pending = nil
-	return nil
+	return err
 }
 
 func (s *source) report(err error) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -77,60 +78,72 @@ func (s *store) load() (*book, error) {
 	return s.replay()
 }
 
+// replay reads the log up to its last commit. What follows that is a torn round.
 func (s *store) replay() (*book, error) {
-	file, err := os.Open(s.path(logFile))
-	if err != nil {
+	path := s.path(logFile)
+	var lastRound, end int // Line numbers.
+	if err := eachLine(path, func(n int, line []byte) error {
+		if bytes.HasPrefix(line, []byte(`{"commit":`)) && json.Valid(line) {
+			lastRound, end = end, n+1
+		}
+		return nil
+	}); err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	b, lines := newBook(), bufio.NewReader(file)
-	var round []record
-	for torn := false; ; {
-		line, err := lines.ReadBytes('\n')
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, err
+	if end == 0 {
+		return nil, damaged(path)
+	}
+	b := newBook()
+	return b, eachLine(path, func(n int, line []byte) error {
+		// A round is begun only once the last one's events are acknowledged, or repeats them.
+		if n >= end || n < lastRound && bytes.HasPrefix(line, []byte(`{"event":`)) {
+			return nil
 		}
 		var r record
 		if json.Unmarshal(line, &r) != nil || slices.Contains(r.Tenancies, nil) {
-			torn = true
-			continue
+			return damaged(path)
 		}
-		round = append(round, r)
-		if r.Commit != nil && torn {
-			return nil, damaged(file.Name())
-		} else if r.Commit != nil {
-			b.apply(round)
-			round = nil
-		}
-	}
-	if b.Source == "" {
-		return nil, damaged(file.Name())
-	}
-	return b, nil
+		b.apply(r)
+		return nil
+	})
 }
 
-// apply takes in the records of one round.
-func (b *book) apply(round []record) {
-	b.pending = nil
-	for _, r := range round {
-		switch {
-		case r.Address.IsValid() && len(r.Tenancies) == 0:
-			delete(b.addresses, r.Address)
-		case r.Address.IsValid():
-			b.addresses[r.Address] = r.Tenancies
-		case r.Service != "" && r.Status == status{}:
-			delete(b.statuses, r.Service)
-		case r.Service != "":
-			b.statuses[r.Service] = r.Status
-		case r.Routes != nil:
-			b.routes = routesOf(*r.Routes)
-		case r.Event != nil:
-			b.pending = append(b.pending, *r.Event)
-		case r.Commit != nil:
-			b.summary = *r.Commit
+// eachLine leaves out a last line that has no end.
+func eachLine(path string, f func(n int, line []byte) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for n, lines := 0, bufio.NewReader(file); ; n++ {
+		line, err := lines.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
 		}
+		if err := f(n, line); err != nil {
+			return err
+		}
+	}
+}
+
+func (b *book) apply(r record) {
+	switch {
+	case r.Address.IsValid() && len(r.Tenancies) == 0:
+		delete(b.addresses, r.Address)
+	case r.Address.IsValid():
+		b.addresses[r.Address] = r.Tenancies
+	case r.Service != "" && r.Status == status{}:
+		delete(b.statuses, r.Service)
+	case r.Service != "":
+		b.statuses[r.Service] = r.Status
+	case r.Routes != nil:
+		b.routes = routesOf(*r.Routes)
+	case r.Event != nil:
+		b.pending = append(b.pending, *r.Event)
+	case r.Commit != nil:
+		b.summary = *r.Commit
 	}
 }
 
