@@ -86,7 +86,7 @@ spec:
             - configMapRef: { name: leasemap-settings }
           resources:
             # For 150,000 pods. docs/connecting.md has the figures.
-            requests: { cpu: 100m, memory: 400Mi }
+            requests: { cpu: 100m, memory: 384Mi }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

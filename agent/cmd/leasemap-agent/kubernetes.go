@@ -17,8 +17,9 @@ import (
 	"github.com/leasemap/leasemap/client"
 )
 
-// gcPercent trades CPU for memory, as most of the heap is pods that last.
-const gcPercent = 35
+// softMemoryLimit keeps garbage from doubling a large cluster's memory. The 150,000 pods
+// that Kubernetes supports at most take about 170 MiB. Past the limit it only costs CPU.
+const softMemoryLimit = 300 << 20
 
 func newKubernetesCommand() *cobra.Command {
 	var (
@@ -68,8 +69,8 @@ settles.`,
 				return "kubernetes-" + id, err
 			})
 			cfg.Delay, cfg.ServicePrefix = delay, prefix
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(gcPercent)
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(softMemoryLimit)
 			}
 			return cluster.Run(cmd.Context(), cfg)
 		}),

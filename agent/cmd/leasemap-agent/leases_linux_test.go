@@ -89,7 +89,9 @@ func TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests(t *testing.T) {
 	for _, run := range []string{"first start", "restart"} {
 		agent := in.start("kubernetes", dir, "--kubeconfig", kubeconfig, "--delay", "0s")
 		in.awaitProgress(api.LeaseSource, 1)
-		in.awaitProgress(api.LeaseSource, 1) // That takes a second list, beside the first.
+		if run == "first start" {
+			in.awaitProgress(api.LeaseSource, 1) // That takes a second list, beside the first.
+		}
 		in.wantNoneTooLate(agent, large.Started)
 		for i := 0; i < large.Pods; i += 997 {
 			address, service := large.Pod(i)

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"k8s.io/apimachinery/pkg/types"
-
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 )
 
@@ -20,10 +18,10 @@ type fleet struct {
 }
 
 // addPods names the pods and adds them. It returns the deleted ones that it can't name yet.
-func (f *fleet) addPods(pods map[types.UID]*pod, deleted []*pod) (unnamed []*pod) {
+func (f *fleet) addPods(pods, deleted []*pod) (unnamed []*pod) {
 	// A pod that has gone with no time for its end was last there in an earlier snapshot.
 	deleted = slices.DeleteFunc(deleted, func(p *pod) bool { return p.Finished == 0 })
-	all := slices.AppendSeq(slices.Grow(slices.Clone(deleted), len(pods)), maps.Values(pods))
+	all := slices.Concat(pods, deleted)
 	for _, p := range all {
 		top, _ := f.programOf(p)
 		f.note(top)
@@ -50,7 +48,7 @@ func (f *fleet) addPod(p *pod) {
 }
 
 // addServices gives each Service's addresses to the service behind it.
-func (f *fleet) addServices(services map[types.UID]*service, outside map[types.UID]*endpoints) {
+func (f *fleet) addServices(services []*service, outside []*endpoints) {
 	labelled := map[label][]*pod{}
 	for _, s := range services {
 		for _, l := range s.selector {

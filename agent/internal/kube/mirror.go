@@ -82,20 +82,27 @@ type mirror[T any] struct {
 	version string // Empty if a list is needed.
 	marks   []mark // Not yet reached, oldest first.
 	moving  bool   // The last watch raised version.
-	// versions has a hash of each object's version, so that a new list can keep the objects
-	// that have not changed, and need not hold two of each.
-	versions map[types.UID]uint64
+	// restored is true if the store may have given out its versions again.
+	restored bool
+	lists    uint32
 
 	mu      sync.Mutex
-	objects map[types.UID]T
+	objects map[types.UID]*entry[T]
 	deleted []T
 	known   time.Time
 	failure error
 }
 
+type entry[T any] struct {
+	object T
+	// version is a hash of the object's, and list is the last list that had it.
+	version uint64
+	list    uint32
+}
+
 // A view is a mirror's content at one moment.
 type view[T any] struct {
-	objects map[types.UID]T
+	objects []T
 	// deleted holds the last state of the objects that went since the previous view.
 	deleted []T
 	known   time.Time
@@ -104,7 +111,10 @@ type view[T any] struct {
 func (m *mirror[T]) take() view[T] {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	v := view[T]{maps.Clone(m.objects), m.deleted, m.known}
+	v := view[T]{make([]T, 0, len(m.objects)), m.deleted, m.known}
+	for _, e := range m.objects {
+		v.objects = append(v.objects, e.object)
+	}
 	m.deleted = nil
 	return v
 }
@@ -141,21 +151,19 @@ func (m *mirror[T]) run(ctx context.Context) {
 	}
 }
 
-// relist replaces the content. A list that names no version is a consistent read.
+// relist replaces the content, all at once. A list that names no version is a consistent
+// read. Objects that have not changed are kept, so that there are never two of each.
 func (m *mirror[T]) relist(ctx context.Context) error {
-	began, objects, versions := time.Now(), make(map[types.UID]T, len(m.versions)), make(map[types.UID]uint64, len(m.versions))
+	began, changed := time.Now(), map[types.UID]*entry[T]{}
+	m.lists++
 	for options := (metav1.ListOptions{LabelSelector: m.selector, Limit: listPage}); ; {
 		list, err := m.list(ctx, options)
 		if err != nil {
 			return err
 		}
 		if err := meta.EachListItem(list, func(o runtime.Object) error {
-			uid, version := identify(o)
-			versions[uid] = version
-			if m.versions[uid] == version {
-				objects[uid] = m.objects[uid] // Only this goroutine changes that map.
-			} else {
-				objects[uid] = m.reduce(o)
+			if uid, version := identify(o); !m.keep(uid, version) {
+				changed[uid] = &entry[T]{m.reduce(o), version, m.lists}
 			}
 			return nil
 		}); err != nil {
@@ -163,14 +171,32 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 		}
 		page := list.(metav1.ListInterface)
 		if options.Continue = page.GetContinue(); options.Continue == "" {
-			m.version, m.marks, m.versions = page.GetResourceVersion(), nil, versions
+			m.version, m.marks, m.restored = page.GetResourceVersion(), nil, false
 			break
 		}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.objects, m.known = objects, began
+	maps.DeleteFunc(m.objects, func(_ types.UID, e *entry[T]) bool { return e.list != m.lists })
+	if len(m.objects) == 0 {
+		m.objects = changed
+	} else {
+		maps.Copy(m.objects, changed)
+	}
+	m.known = began
 	return nil
+}
+
+// keep reports whether the mirror has that version of an object, and if so counts it as listed.
+func (m *mirror[T]) keep(uid types.UID, version uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	e, ok := m.objects[uid]
+	if !ok || e.version != version || m.restored {
+		return false
+	}
+	e.list = m.lists
+	return true
 }
 
 // follow sets a mark, and then watches for a few seconds.
@@ -185,7 +211,7 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 	}
 	newest := head.(metav1.ListInterface).GetResourceVersion()
 	if newest != m.version && atLeast(m.version, newest) {
-		clear(m.versions) // The store has been restored from a backup, and gives them out again.
+		m.restored = true // From a backup.
 		return errRelist
 	}
 	m.marks = append(m.marks, mark{began, newest})
@@ -216,10 +242,9 @@ func (m *mirror[T]) apply(event watch.Event) {
 	m.mu.Lock()
 	switch event.Type {
 	case watch.Added, watch.Modified:
-		m.objects[uid], m.versions[uid] = m.reduce(event.Object), version
+		m.objects[uid] = &entry[T]{m.reduce(event.Object), version, m.lists}
 	case watch.Deleted:
 		delete(m.objects, uid)
-		delete(m.versions, uid)
 		if len(m.deleted) < maxDeleted {
 			m.deleted = append(m.deleted, m.reduce(event.Object))
 		}
@@ -233,10 +258,10 @@ func (m *mirror[T]) apply(event watch.Event) {
 
 var versionSeed = maphash.MakeSeed()
 
-// identify returns an object's UID, and a hash of its version that is not 0.
+// identify returns an object's UID, and a hash of its version.
 func identify(o runtime.Object) (types.UID, uint64) {
 	object := o.(metav1.Object)
-	return object.GetUID(), maphash.String(versionSeed, object.GetResourceVersion()) | 1
+	return object.GetUID(), maphash.String(versionSeed, object.GetResourceVersion())
 }
 
 // reach records that the mirror has every change up to a version.

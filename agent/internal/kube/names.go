@@ -93,20 +93,37 @@ type program struct {
 // A namer names the services of one snapshot. All programs are noted before any is named.
 type namer struct {
 	controllers map[types.UID]*controller
-	pods        map[types.UID]*pod
+	// parents holds the pods that control others, or nil for one that is missing.
+	parents map[types.UID]*pod
 	// bare gives the kind that has each name with no suffix.
 	bare  map[qualifiedName]string
 	names map[program]string
 }
 
-func newNamer(controllers map[types.UID]*controller, pods map[types.UID]*pod) namer {
-	n := namer{controllers, pods, map[qualifiedName]string{}, map[program]string{}}
+func newNamer(controllers map[types.UID]*controller, pods []*pod) namer {
+	n := namer{controllers, map[types.UID]*pod{}, map[qualifiedName]string{}, map[program]string{}}
 	for _, c := range controllers {
-		if !c.passing {
+		if c.passing {
+			n.expectParent(c.controller)
+		} else {
 			n.note(c.program) // It keeps its name while it has no pods.
 		}
 	}
+	for _, p := range pods {
+		n.expectParent(p.controller)
+	}
+	for _, p := range pods {
+		if _, expected := n.parents[types.UID(p.Workload)]; expected {
+			n.parents[types.UID(p.Workload)] = p
+		}
+	}
 	return n
+}
+
+func (n *namer) expectParent(controller unique.Handle[reference]) {
+	if controller != noController && controller.Value().kind == podKind {
+		n.parents[controller.Value().uid] = nil
+	}
 }
 
 // programOf returns what p is a part of. It is not sure if a controller on the way is missing.
@@ -120,7 +137,7 @@ func (n *namer) programOf(p *pod) (top program, sure bool) {
 		top.name, top.kind = owner.name, owner.kind.Kind
 		if c := n.controllers[owner.uid]; c != nil && c.passing {
 			next = c.controller
-		} else if parent := n.pods[owner.uid]; parent != nil {
+		} else if parent := n.parents[owner.uid]; parent != nil {
 			next = parent.controller
 		} else {
 			return top, owner.kind != podKind && !controllerKinds[owner.kind].passing

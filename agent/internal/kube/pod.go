@@ -27,6 +27,8 @@ type pod struct {
 	// Holder's Service, Unsure and Wait are set by each snapshot. Nothing else changes.
 	ledger.Holder
 	namespace string
+	// place holds the one copy of its namespace and node that pods share.
+	place [2]unique.Handle[string]
 	// labelled is the value of the label that names services.
 	labelled   string
 	labels     []label
@@ -42,9 +44,11 @@ type pod struct {
 
 func (s *Source) reducePod(o runtime.Object) *pod {
 	object := o.(*corev1.Pod)
+	namespace, node := unique.Make(object.Namespace), unique.Make(object.Spec.NodeName)
 	p := &pod{
-		Holder:    ledger.Holder{Workload: string(object.UID), Name: object.Name, Node: object.Spec.NodeName},
-		namespace: object.Namespace, labelled: object.Labels[s.serviceLabel], labels: labelsOf(object.Namespace, object.Labels),
+		Holder:    ledger.Holder{Workload: string(object.UID), Name: object.Name, Node: node.Value()},
+		namespace: namespace.Value(), place: [2]unique.Handle[string]{namespace, node},
+		labelled: object.Labels[s.serviceLabel], labels: labelsOf(object.Namespace, object.Labels),
 		controller: controllerOf(object), seen: hop.At(time.Now()),
 	}
 	containers := slices.Concat(object.Status.InitContainerStatuses, object.Status.ContainerStatuses)

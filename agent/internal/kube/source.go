@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -124,13 +125,14 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	}
 	pods, nodes, services, outside := s.pods.take(), s.nodes.take(), s.services.take(), s.endpoints.take()
 	controllers, controllersKnown := s.takeControllers()
-	f := fleet{namer: newNamer(controllers, pods.objects), controllersKnown: controllersKnown}
+	deleted := slices.Concat(s.unnamed, pods.deleted)
+	f := fleet{namer: newNamer(controllers, slices.Concat(pods.objects, deleted)), controllersKnown: controllersKnown}
 	f.Known, f.Taken = earliest(pods.known, nodes.known, services.known, outside.known, controllersKnown), time.Now()
 	f.Holders = make([]*ledger.Holder, 0, len(pods.objects)+2*len(nodes.objects)+len(services.objects))
 	for _, holders := range nodes.objects {
 		f.Holders = append(f.Holders, holders...)
 	}
-	s.unnamed = f.addPods(pods.objects, append(s.unnamed, pods.deleted...))
+	s.unnamed = f.addPods(pods.objects, deleted)
 	f.addServices(services.objects, outside.objects)
 	f.addRoutes()
 	return f.Snapshot, nil
@@ -141,7 +143,9 @@ func (s *Source) takeControllers() (map[types.UID]*controller, time.Time) {
 	controllers, known := map[types.UID]*controller{}, time.Now()
 	for _, m := range s.controllers {
 		v := m.take()
-		maps.Copy(controllers, v.objects)
+		for _, c := range v.objects {
+			controllers[c.uid] = c
+		}
 		known = earliest(known, v.known)
 		for _, c := range v.deleted {
 			s.deletedControllers[c] = time.Now()

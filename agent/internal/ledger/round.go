@@ -58,6 +58,10 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	for _, n := range newcomers {
 		r.admit(n)
 	}
+	if len(r.touched) > eventsPerSend {
+		// A first listing is too large to be copied as it grows.
+		b.pending = slices.Grow(b.pending, len(r.touched)+len(s.Routes)+len(r.statuses))
+	}
 	for address, from := range r.touched {
 		r.settle(address, from)
 	}

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -175,7 +177,7 @@ func (s *store) append(b *book) error {
 		return err
 	}
 	defer file.Close()
-	if err := s.writeRound(file, b, b.unsaved); err != nil {
+	if err := s.writeRound(file, b, maps.Keys(b.unsaved.addresses), maps.Keys(b.unsaved.services), b.unsaved.routes); err != nil {
 		return err
 	}
 	return file.Sync()
@@ -184,14 +186,9 @@ func (s *store) append(b *book) error {
 // rewrite replaces the log by one round that holds the whole book. The header comes
 // last, so a directory of an older version stays whole until then.
 func (s *store) rewrite(b *book) error {
-	all := changes{map[netip.Prefix]bool{}, map[string]bool{}, true}
-	for address := range b.addresses {
-		all.addresses[address] = true
-	}
-	for service := range b.statuses {
-		all.services[service] = true
-	}
-	if err := s.replace(logFile, func(file *os.File) error { return s.writeRound(file, b, all) }); err != nil {
+	if err := s.replace(logFile, func(file *os.File) error {
+		return s.writeRound(file, b, maps.Keys(b.addresses), maps.Keys(b.statuses), true)
+	}); err != nil {
 		return err
 	}
 	s.limit = max(2*s.size, minLogBytes)
@@ -228,7 +225,8 @@ func (s *store) replace(name string, write func(*os.File) error) error {
 	return dir.Sync()
 }
 
-func (s *store) writeRound(file *os.File, b *book, parts changes) (err error) {
+// writeRound writes some parts of the book, and then its pending events and a commit.
+func (s *store) writeRound(file *os.File, b *book, addresses iter.Seq[netip.Prefix], services iter.Seq[string], withRoutes bool) (err error) {
 	buffer := bufio.NewWriterSize(file, 64<<10)
 	encoder := json.NewEncoder(buffer)
 	write := func(r record) {
@@ -236,13 +234,13 @@ func (s *store) writeRound(file *os.File, b *book, parts changes) (err error) {
 			err = encoder.Encode(r)
 		}
 	}
-	for address := range parts.addresses {
+	for address := range addresses {
 		write(record{Address: address, Tenancies: b.addresses[address]})
 	}
-	for service := range parts.services {
+	for service := range services {
 		write(record{Service: service, Status: b.statuses[service]})
 	}
-	if parts.routes {
+	if withRoutes {
 		routes := make([]storedRoute, 0, len(b.routes))
 		for from, to := range b.routes {
 			routes = append(routes, storedRoute{from, to})
