@@ -26,7 +26,8 @@ type summary struct {
 	// Complete is the time before which the source has promised no more events.
 	Complete hop.Time `json:"complete_before"`
 	// Floor is the time before which it makes no event at all, as that time had settled
-	// before the book was begun. It is never after Complete.
+	// before the book was begun. Complete may be earlier: progress that stood still at
+	// Floor would look stuck.
 	Floor hop.Time `json:"floor,omitempty"`
 	// Withdrawn is a time from which all leases were released, and are yet to be
 	// acquired again. It is zero otherwise.

@@ -45,7 +45,7 @@ func (b *book) setStatuses(statuses map[string]status, now hop.Time) {
 			kind = api.Unready
 			// An older time is that of a workload that outlasted the last ready one.
 			if s.Since != 0 && (!known || s.Since >= b.Known) {
-				at = min(now, max(s.Since, b.Complete))
+				at = min(now, max(s.Since, b.Complete, b.Floor))
 			}
 		}
 		s.Since = max(at, was.Since+1)

@@ -182,7 +182,6 @@ func (s *source) begin(standing api.LeaseResponse) {
 			"source", s.Source, "progress", standing.Progress, "remedy", "leasemap sources retire --help")
 		b.Floor, b.renewAll = max(b.Floor, hop.At(standing.Progress)+1), true
 	}
-	b.Complete = max(b.Complete, b.Floor)
 }
 
 // handOver withdraws all that was said under the book's identity, and gives it the new

@@ -50,6 +50,9 @@ func TestFirstListingStartsAfterWhatHasSettled(t *testing.T) {
 	if early := b.Events(func(e api.Event) bool { return e.Time.Before(second(100)) }); len(early) > 0 {
 		t.Errorf("these are too late: %+v", early)
 	}
+	if want := second(105).Add(-testDelay); !b.Progress().Equal(want) {
+		t.Errorf("progress is at %v, want it to move on from the start, to %v", b.Progress(), want)
+	}
 }
 
 func TestInstanceAndNameOutlastARestart(t *testing.T) {
