@@ -1,4 +1,4 @@
-# The nodes. They need the Secret leasemap-node; see docs/connecting.md.
+# The nodes and their guards. They need the Secrets leasemap-node and leasemap-guard; see docs/connecting.md.
 apiVersion: v1
 kind: Service
 metadata:
@@ -26,6 +26,7 @@ spec:
   ports:
     - { name: https, port: 7400 }
 ---
+# A node may be evicted only while every other node and both guards are ready.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
@@ -33,9 +34,11 @@ metadata:
   namespace: leasemap
 spec:
   maxUnavailable: 1
+  # Otherwise a drain that has taken a node would wait for ever for the guard beside it.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
-    matchLabels:
-      app.kubernetes.io/name: leasemap
+    matchExpressions:
+      - { key: app.kubernetes.io/name, operator: In, values: [leasemap, leasemap-guard] }
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -47,7 +50,9 @@ spec:
   serviceName: leasemap
   # No node is ready before the others run.
   podManagementPolicy: Parallel
-  minReadySeconds: 30
+  # A rolling update heeds no budget, and replaces pod 2 while pod 0 is down. So deploy/roll
+  # evicts the pods instead. The null clears what an earlier manifest left.
+  updateStrategy: { type: OnDelete, rollingUpdate: null }
   selector:
     matchLabels:
       app.kubernetes.io/name: leasemap
@@ -120,3 +125,64 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: { storage: 100Gi }
+---
+# A guard is ready only while the cluster is healthy. A node's own pod stays ready when it is
+# cut off or falls behind, and for about a minute after its machine has died.
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: leasemap-guard
+  namespace: leasemap
+spec:
+  # On two machines, so that one outlives any node.
+  replicas: 2
+  strategy:
+    rollingUpdate: { maxSurge: 0, maxUnavailable: 1 }
+  selector:
+    matchLabels:
+      app.kubernetes.io/name: leasemap-guard
+  template:
+    metadata:
+      labels:
+        app.kubernetes.io/name: leasemap-guard
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        seccompProfile: { type: RuntimeDefault }
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels:
+                  app.kubernetes.io/name: leasemap-guard
+      containers:
+        - name: guard
+          image: leasemap:local
+          command: [/leasemap-agent]
+          args:
+            - guard
+            - --listen=:7401
+            - --to=map.leasemap.svc:7400
+            - --ca=/credentials/ca.pem
+            - --token=@/credentials/read.token
+          readinessProbe:
+            httpGet: { port: 7401, path: /readyz }
+            periodSeconds: 1
+            timeoutSeconds: 2
+            failureThreshold: 1
+            successThreshold: 10
+          resources:
+            requests: { cpu: 10m, memory: 48Mi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: credentials, mountPath: /credentials, readOnly: true }
+      volumes:
+        - name: credentials
+          secret: { secretName: leasemap-guard }

@@ -17,10 +17,40 @@ import (
 	"github.com/leasemap/leasemap/client"
 )
 
-// sourceFlags are the flags of every command: each is one source of a cluster.
+// clientFlags say how to reach the cluster.
+type clientFlags struct{ to, token, ca string }
+
+func (f *clientFlags) register(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.to, "to", cmp.Or(os.Getenv("LEASEMAP_TO"), "127.0.0.1:7400"), "the `HOST:PORT` of one or more nodes, with commas between (or $LEASEMAP_TO)")
+	flags.StringVar(&f.token, "token", "", "the access `TOKEN`, or @FILE to read it from a file (or $LEASEMAP_TOKEN)")
+	flags.StringVar(&f.ca, "ca", os.Getenv("LEASEMAP_CA"), "turn TLS on, and trust the CA certificate in this `FILE` (or $LEASEMAP_CA)")
+}
+
+func (f *clientFlags) connect() (c *client.Client, err error) {
+	cfg := client.Config{Nodes: strings.Split(f.to, ","), Token: cmp.Or(f.token, os.Getenv("LEASEMAP_TOKEN"))}
+	if strings.HasPrefix(cfg.Token, "@") {
+		var token []byte
+		token, err = os.ReadFile(cfg.Token[1:])
+		cfg.Token = strings.TrimSpace(string(token))
+	}
+	if err == nil && f.ca != "" {
+		cfg.TLS, err = client.LoadCA(f.ca)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c, err = client.New(cfg)
+	if errors.Is(err, client.ErrClearText) {
+		return nil, fmt.Errorf("%w; give --ca with the cluster's ca.pem, or put https:// before the node in --to", err)
+	}
+	return c, err
+}
+
+// sourceFlags are the flags of a command that is one source of a cluster.
 type sourceFlags struct {
-	to, token, ca string
-	name, dir     string
+	clientFlags
+	name, dir string
 	// cluster names the fleet, and local lists its ranges that another fleet may use too.
 	cluster, local string
 	// scope is what cluster and local come to. It is set before a command's action runs.
@@ -28,10 +58,8 @@ type sourceFlags struct {
 }
 
 func (f *sourceFlags) register(cmd *cobra.Command, defaultName string) {
+	f.clientFlags.register(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&f.to, "to", cmp.Or(os.Getenv("LEASEMAP_TO"), "127.0.0.1:7400"), "the `HOST:PORT` of one or more nodes, with commas between (or $LEASEMAP_TO)")
-	flags.StringVar(&f.token, "token", "", "the access `TOKEN`, or @FILE to read it from a file (or $LEASEMAP_TOKEN)")
-	flags.StringVar(&f.ca, "ca", os.Getenv("LEASEMAP_CA"), "turn TLS on, and trust the CA certificate in this `FILE` (or $LEASEMAP_CA)")
 	flags.StringVar(&f.name, "source", defaultName, "the source's `NAME`: unique in the cluster, and the same after a restart")
 	flags.StringVar(&f.dir, "dir", "", "`DIR` for what must outlast a restart")
 	flags.StringVar(&f.cluster, "cluster", os.Getenv("LEASEMAP_CLUSTER"), "the `NAME` of this fleet, such as east; it goes into the default source name (or $LEASEMAP_CLUSTER)")
@@ -47,14 +75,8 @@ func (f *sourceFlags) run(action func(*cobra.Command, *client.Client, []string) 
 		if err != nil {
 			return err
 		}
-		cfg, err := f.clientConfig()
+		c, err := f.connect()
 		if err != nil {
-			return err
-		}
-		c, err := client.New(cfg)
-		if errors.Is(err, client.ErrClearText) {
-			return fmt.Errorf("%w; give --ca with the cluster's ca.pem, or put https:// before the node in --to", err)
-		} else if err != nil {
 			return err
 		}
 		defer c.Close()
@@ -99,17 +121,4 @@ func (f *sourceFlags) leaseSource(c *client.Client, kind string, unnamed func(co
 		cfg.NewName = func(context.Context) (string, error) { return kind + "-" + f.cluster, nil }
 	}
 	return cfg
-}
-
-func (f *sourceFlags) clientConfig() (cfg client.Config, err error) {
-	cfg.Nodes, cfg.Token = strings.Split(f.to, ","), cmp.Or(f.token, os.Getenv("LEASEMAP_TOKEN"))
-	if strings.HasPrefix(cfg.Token, "@") {
-		var token []byte
-		token, err = os.ReadFile(cfg.Token[1:])
-		cfg.Token = strings.TrimSpace(string(token))
-	}
-	if err == nil && f.ca != "" {
-		cfg.TLS, err = client.LoadCA(f.ca)
-	}
-	return cfg, err
 }

@@ -37,6 +37,6 @@ func run() error {
 	if info, ok := debug.ReadBuildInfo(); ok {
 		root.Version = cmp.Or(version, info.Main.Version)
 	}
-	root.AddCommand(newKubernetesCommand(), newStaticCommand(), newProbeCommand())
+	root.AddCommand(newKubernetesCommand(), newStaticCommand(), newGuardCommand(), newProbeCommand())
 	return root.ExecuteContext(ctx)
 }

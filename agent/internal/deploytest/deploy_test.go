@@ -24,7 +24,7 @@ func TestManifestsGiveOnlyFlagsThatExist(t *testing.T) {
 	t.Parallel()
 	k := rig.StartKubernetes(t)
 	programs := map[string]string{"/leasemap": rig.Build(t, ".", "leasemap"), "/leasemap-agent": rig.Build(t, "agent", "leasemap-agent")}
-	for _, name := range []string{"StatefulSet/leasemap", "Deployment/leasemap-leases", "DaemonSet/leasemap-probe"} {
+	for _, name := range []string{"StatefulSet/leasemap", "Deployment/leasemap-guard", "Deployment/leasemap-leases", "DaemonSet/leasemap-probe"} {
 		containers, _, err := unstructured.NestedSlice(k.Manifests[name].Object, "spec", "template", "spec", "containers")
 		rig.Check(t, err)
 		command, _, _ := unstructured.NestedStringSlice(containers[0].(map[string]any), "command")

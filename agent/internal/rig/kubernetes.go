@@ -33,8 +33,8 @@ import (
 type Kubernetes struct {
 	// Clientset may do anything.
 	*kubernetes.Clientset
-	// Agent is the lease source's service account, with only what the manifests grant.
-	Agent *rest.Config
+	// Admin is its account. Agent is the lease source's, with only what the manifests grant.
+	Admin, Agent *rest.Config
 	// Manifests are the objects as the API server stored them, by "Kind/name".
 	Manifests map[string]*unstructured.Unstructured
 }
@@ -61,7 +61,7 @@ func StartKubernetes(t *testing.T) *Kubernetes {
 
 	admin := &rest.Config{Host: "https://" + api, BearerToken: token, QPS: -1}
 	admin.CAFile = filepath.Join(dir, "apiserver.crt")
-	k := &Kubernetes{Manifests: map[string]*unstructured.Unstructured{}}
+	k := &Kubernetes{Admin: admin, Manifests: map[string]*unstructured.Unstructured{}}
 	Eventually(t, func() error {
 		if k.Clientset, err = kubernetes.NewForConfig(admin); err != nil {
 			return err
@@ -77,6 +77,9 @@ func StartKubernetes(t *testing.T) *Kubernetes {
 
 // Kubeconfig returns the path of a file that gives the Agent's account.
 func (k *Kubernetes) Kubeconfig(t *testing.T) string { return writeKubeconfig(t, k.Agent) }
+
+// AdminKubeconfig does the same for the Admin.
+func (k *Kubernetes) AdminKubeconfig(t *testing.T) string { return writeKubeconfig(t, k.Admin) }
 
 func writeKubeconfig(t *testing.T, account *rest.Config) string {
 	config, path := clientcmdapi.NewConfig(), filepath.Join(t.TempDir(), "kubeconfig")
