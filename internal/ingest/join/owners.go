@@ -140,7 +140,7 @@ func (o *owners) countAt(v version, recent hop.Time) {
 func (o *owners) resolve(parties *[chunkFlows]hop.Party, flows []flow, e end, wide wideAddresses, v version) {
 	var places [chunkFlows]uint8
 	recent := max(o.recent, o.horizon)
-	rest := o.resolveCommon(places[:0], parties, flows, e, recent)
+	rest := places[:o.resolveCommon(&places, parties, flows, e, recent)]
 	o.identify(flows, rest, e, wide)
 	for _, i := range rest {
 		w, at := flows[i].ends[e], flows[i].time

@@ -126,29 +126,44 @@ func keepLoads(uint64) {}
 
 // resolveCommon finds the id and the party at one end of the flows that nearly all are: the
 // end is narrow, in the first group of its probe and not slow, and the flow is not before
-// recent. It appends the places of the other flows to rest.
-func (t *table) resolveCommon(rest []uint8, parties *[chunkFlows]hop.Party, flows []flow, e end, recent hop.Time) []uint8 {
+// recent. It lists the places of the other flows in rest, and returns how many they are.
+func (t *table) resolveCommon(rest *[chunkFlows]uint8, parties *[chunkFlows]hop.Party, flows []flow, e end, recent hop.Time) (n int) {
+	var firsts [chunkFlows]addressID
 	slots, groups := t.slots, uint64(len(t.slots)/groupSlots)
 	e &= 1
 	for i := range flows {
 		w := flows[i].ends[e]
-		if w.isWide() { // Its number is no key, and would lead outside the stripe.
-			rest = append(rest, uint8(i))
-			continue
-		}
+		// A wide end's number is no key, and would lead outside the stripe. So it gets the
+		// first group, where no such number can be taken for a hash.
+		firsts[uint8(i)] = addressID(uint64(slot(w&nameMask).hash())*groups>>32*oneIf(!w.isWide())) * groupSlots
+	}
+	keepLoads(fetch(slots, firsts[:len(flows)]))
+	for i := range flows {
+		f, first := &flows[i], firsts[uint8(i)]
+		w := f.ends[e]
 		key := slot(w & nameMask)
-		first := uint64(key.hash()) * groups >> 32 * groupSlots
-		group := (*[groupSlots]slot)(slots[first : first+groupSlots : first+groupSlots])
+		group := (*[groupSlots]slot)(slots[first:][:groupSlots])
 		// This is written out so that it compiles to no loop and no branch.
 		k := oneIf(group[1].serves(key)) | oneIf(group[2].serves(key))*2 | oneIf(group[3].serves(key))*3
 		s := group[k%groupSlots]
-		if !s.serves(key) || flows[i].time < recent {
-			rest = append(rest, uint8(i))
+		if !s.serves(key) || f.time < recent || w.isWide() {
+			rest[uint8(n)] = uint8(i)
+			n++
 			continue
 		}
-		flows[i].ends[e], parties[uint8(i)] = w.withID(addressID(first+k)), s.party()
+		f.ends[e], parties[uint8(i)] = w.withID(first+addressID(k)), s.party()
 	}
-	return rest
+	return n
+}
+
+// fetch loads some slots in a loop so short that many of its cache misses overlap.
+//
+//go:noinline
+func fetch(slots []slot, ids []addressID) (sum uint64) {
+	for _, id := range ids {
+		sum += uint64(slots[id])
+	}
+	return sum
 }
 
 // serves reports whether the slot has the key, and is not slow.
