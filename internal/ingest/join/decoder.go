@@ -18,28 +18,28 @@ const chunkFlows = 256
 type decoder struct {
 	leases Leases
 	scopes scopes
-	// The flows since the last reset refer to these two. Whoever is done with the
-	// flows so far may empty wide.
-	book codebook
-	wide wideAddresses
-	// unleased names their networks that no lease has used.
+	// book has the traits of the flows since the last reset, and unleased names those of
+	// their networks that no lease has used.
+	book     codebook
 	unleased []string
 
 	// These are of the batch that is being decoded.
 	columns wire.Columns
 	scope   *scope
 	codes   []uint32
-	chunk   [chunkFlows]flow
+	// The last chunk refers to wide.
+	chunk [chunkFlows]flow
+	wide  wideAddresses
 }
 
 func (d *decoder) reset() {
 	d.book.reset()
-	d.wide, d.unleased = d.wide[:0], nil
+	d.unleased = nil
 }
 
-// chunks yields the batch's flows that are in p, in order, with the place of each chunk's first.
-func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq2[int, []flow] {
-	return func(yield func(int, []flow) bool) {
+// chunks yields the batch's flows that are in p, in order. Each chunk lasts until the next.
+func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq[[]flow] {
+	return func(yield func([]flow) bool) {
 		d.open(b, p)
 		times, codes := d.columns.Times(), d.encodeTraits()
 		var srcs, dsts []wire.Addr
@@ -49,13 +49,14 @@ func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq2[int, []flow] {
 		}
 		for at := 0; at < len(times); at += chunkFlows {
 			flows := d.chunk[:min(chunkFlows, len(times)-at)]
+			d.wide = d.wide[:0]
 			if srcs == nil {
 				fillNarrow(flows, times[at:], srcs4[at:], dsts4[at:], codes[at:])
 				d.scope.localize(flows)
 			} else {
 				d.fill(flows, times[at:], srcs[at:], dsts[at:], codes[at:])
 			}
-			if !yield(at, flows) {
+			if !yield(flows) {
 				return
 			}
 		}

@@ -15,15 +15,14 @@ const (
 	destination
 )
 
-// A flow is joined in place, an end at a time.
+// A flow is decoded, and its ends may have been looked up.
 type flow struct {
 	time hop.Time
 	ends [2]endWord
 }
 
 // An endWord names an address in its low 39 bits: a number, and then the space that the
-// number is in. From extraAt on, the destination's word has the code of the flow's traits,
-// and the source's has its party, once that is known.
+// number is in. From extraAt on, the destination's word has the code of the flow's traits.
 type endWord uint64
 
 const (
@@ -56,8 +55,6 @@ func (w endWord) withID(id addressID) endWord { return w&^nameMask | endWord(id)
 
 func (f *flow) code() uint32 { return uint32(f.ends[destination] >> extraAt) }
 
-func (f *flow) caller() hop.Party { return hop.Party(f.ends[source] >> extraAt) }
-
 func (f *flow) listed() bool { return (f.ends[source]|f.ends[destination])&spaceMask == idSpace }
 
 // wideAddresses has the addresses that don't fit in a word: IPv6 ones, and those of the
@@ -73,6 +70,17 @@ func (w *wideAddresses) add(a *address.Address) endWord {
 	}
 	*w = append(*w, *a)
 	return wideSpace | endWord(len(*w)-1)
+}
+
+// adopt returns a copy of f that refers to w in place of from.
+func (w *wideAddresses) adopt(f *flow, from wideAddresses) flow {
+	adopted := *f
+	for e, word := range f.ends {
+		if word.isWide() {
+			adopted.ends[e] = word&^nameMask | w.add(&from[uint32(word)])
+		}
+	}
+	return adopted
 }
 
 // address returns what a word names. It must not be an id.

@@ -69,7 +69,7 @@ func (l *layout) presentBit(id addressID) uint64 {
 // buckets appends those that may have records of any of ids, which are in order.
 func (s *section) buckets(dst []int, ids []addressID) []int {
 	for _, id := range ids {
-		b := int(id >> s.lowBits)
+		b := s.bucket(id)
 		if b < len(s.present) && s.present[b]&s.presentBit(id) != 0 && (len(dst) == 0 || dst[len(dst)-1] != b) {
 			dst = append(dst, b)
 		}

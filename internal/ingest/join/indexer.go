@@ -11,12 +11,19 @@ import (
 type indexer struct {
 	block Block
 	ix    *index
-	// strays has the flows with an unlisted end.
+	// pairs has the flows between listed IPs, and strays the others, which refer to wide.
+	pairs   []pair
 	strays  []flow
+	wide    wideAddresses
 	records []byte
 }
 
-// newSection returns one that is ready for note.
+type pair struct {
+	ids   [2]addressID
+	stamp stamp
+}
+
+// newSection returns one that is ready to be counted.
 //
 // Until seal, starts is one longer and is used to sort. First starts[i+2] counts the bytes
 // of bucket i. Then starts[i+1] is where its next record goes, and so ends as the start of
@@ -42,82 +49,79 @@ func (s *section) seal(records []byte) {
 	}
 }
 
-// start begins a block whose flows d has decoded, and whose ids are t's.
-func (x *indexer) start(b Block, t *table, d *decoder) {
+// start begins a block whose ids are t's.
+func (x *indexer) start(b Block, t *table) {
 	ids := len(t.slots)
-	x.block, x.strays = b, x.strays[:0]
-	x.ix = &index{table: t, listed: t.used, book: slices.Clone(d.book.traits), unleased: d.unleased, latest: b.Latest}
-	x.ix.pairs = newSection(newLayout(b, int(b.Flows), ids, len(x.ix.book), ids), ids)
+	x.block, x.pairs, x.strays, x.wide = b, slices.Grow(x.pairs[:0], int(b.Flows)), x.strays[:0], x.wide[:0]
+	x.ix = &index{table: t, listed: t.used, latest: b.Latest}
+	x.ix.pairs = newSection(newLayout(b, int(b.Flows), ids, ids), ids)
 }
 
-// note counts the records of a chunk of flows. It takes out the strays, and returns the rest.
-func (x *indexer) note(flows []flow) []flow {
-	sizes, low, n := x.ix.pairs.starts[2:], x.ix.pairs.lowBits&31, 0
+// add takes a chunk of flows.
+func (x *indexer) add(flows []flow, wide wideAddresses) {
+	l, sizes := x.ix.pairs.layout, x.ix.pairs.starts[2:]
+	pairs, n := x.pairs[:len(x.pairs)+len(flows)], len(x.pairs)
 	for i := range flows {
 		f := &flows[i]
 		if !f.listed() {
-			x.strays = append(x.strays, *f)
+			x.strays = append(x.strays, x.wide.adopt(f, wide))
 			continue
 		}
-		sizes[f.ends[source].id()>>low] += wordBytes
-		sizes[f.ends[destination].id()>>low] += wordBytes
-		if n != i {
-			flows[n] = *f
-		}
+		src, dst := f.ends[source].id(), f.ends[destination].id()
+		sizes[l.bucket(src)] += wordBytes
+		sizes[l.bucket(dst)] += wordBytes
+		p := &pairs[n]
+		p.ids[source], p.ids[destination], p.stamp = src, dst, l.stamp(f)
 		n++
 	}
-	return flows[:n]
+	x.pairs = pairs[:n]
 }
 
-// finish returns the index of the flows that were noted, and its records.
-func (x *indexer) finish(g *grid, wide wideAddresses) (*index, []byte) {
+// finish returns the index of the flows that were added, and its records. D decoded them.
+func (x *indexer) finish(d *decoder) (*index, []byte) {
 	ix, ids := x.ix, len(x.ix.table.slots)
-	x.ix = nil
-	ix.strays = newSection(newLayout(x.block, len(x.strays), ids, len(ix.book), maxForm), ids)
+	x.ix, ix.book, ix.unleased = nil, slices.Clone(d.book.traits), d.unleased
+	ix.strays = newSection(newLayout(x.block, len(x.strays), ids, maxForm), ids)
+	ix.pairs.fit(len(ix.book), ids)
+	ix.strays.fit(len(ix.book), maxForm)
 	for i := range x.strays {
 		f := &x.strays[i]
 		_, own := strayEnd(f, ix.nobody())
-		ix.strays.starts[2+own>>ix.strays.lowBits] += uint32(strayBytes(f, wide))
+		ix.strays.starts[2+ix.strays.bucket(own)] += uint32(strayBytes(f, x.wide))
 	}
 	size := int(ix.strays.allot(ix.pairs.allot(0)))
 	if cap(x.records) < size {
 		x.records = platform.MakeTable[byte](size + size/8)
 	}
 	records := x.records[:size]
-	for s := range stripes {
-		if starts := stripeOf(ix.pairs.starts, s); len(starts) > 0 {
-			platform.Warm(records[starts[0]:starts[len(starts)-1]])
-		}
-		for _, e := range [...]end{source, destination} {
-			for chunk := range g.stripe(e, s) {
-				ix.pairs.placePairs(records, *chunk, e)
-			}
-		}
+	for pairs := range slices.Chunk(x.pairs, chunkFlows) {
+		ix.pairs.placePairs(records, pairs)
 	}
 	for i := range x.strays {
-		ix.strays.placeStray(records, &x.strays[i], ix.nobody(), wide)
+		ix.strays.placeStray(records, &x.strays[i], ix.nobody(), x.wide)
 	}
 	ix.pairs.seal(records)
 	ix.strays.seal(records)
 	return ix, records
 }
 
-func (s *section) placePairs(records []byte, flows []flow, e end) {
-	var words [chunkFlows]uint64
-	var ids [chunkFlows]addressID
-	e &= 1
-	l := s.layout
-	for i := range flows {
-		f := &flows[i]
-		own := f.ends[e].id()
-		words[uint8(i)], ids[uint8(i)] = l.word(f, e, own, uint32(f.ends[e^1].id())), own
+func (s *section) placePairs(records []byte, pairs []pair) {
+	var words [2 * chunkFlows]uint64
+	var places [2 * chunkFlows]uint32
+	l, next, present := s.layout, s.starts[1:], s.present
+	for i := range pairs {
+		p := &pairs[i]
+		common, src, dst := l.common(p.stamp), p.ids[source], p.ids[destination]
+		words[2*int(uint8(i))], words[2*int(uint8(i))+1] = common|l.ends(source, src, uint32(dst)), common|l.ends(destination, dst, uint32(src))
 	}
-	next, present := s.starts[1:], s.present
-	for i, id := range ids[:len(flows)] {
-		bucket := id >> (l.lowBits & 31)
-		at := int(next[bucket])
+	for i := range 2 * len(pairs) {
+		id := pairs[i/2].ids[i%2]
+		bucket := l.bucket(id)
+		places[i] = next[bucket]
 		next[bucket] += wordBytes
 		present[bucket] |= l.presentBit(id)
+	}
+	for i, at := range places[:2*len(pairs)] {
 		binary.LittleEndian.PutUint64(records[at:at+wordBytes:at+wordBytes], words[i])
 	}
 }
@@ -148,8 +152,8 @@ func strayBytes(f *flow, wide wideAddresses) int {
 
 func (s *section) placeStray(records []byte, f *flow, nobody addressID, wide wideAddresses) {
 	e, own := strayEnd(f, nobody)
-	bucket, other := own>>s.lowBits, wide.address(f.ends[e^1])
-	placed := binary.LittleEndian.AppendUint64(records[:s.starts[bucket+1]], s.word(f, e, own, formOf(&other)))
+	bucket, other := s.bucket(own), wide.address(f.ends[e^1])
+	placed := binary.LittleEndian.AppendUint64(records[:s.starts[bucket+1]], s.common(s.stamp(f))|s.ends(e, own, formOf(&other)))
 	placed = appendIP(placed, &other)
 	if own == nobody {
 		src := wide.address(f.ends[source])

@@ -50,7 +50,6 @@ type Joiner struct {
 
 	// The rest is memory that calls reuse.
 	decoder decoder
-	grid    grid
 	starts  []hop.Time
 	joined  [chunkFlows]joined
 	indexer indexer

@@ -30,10 +30,10 @@ func TestCountsAndMovesAddUpToAPlainJoin(t *testing.T) {
 	}
 }
 
-// The same holds for blocks that fill a grid's tiles, with enough hops to be queued.
+// The same holds for blocks with enough hops to be queued.
 func TestLargeBlocksAddUpToAPlainJoin(t *testing.T) {
 	for seed := range uint64(6) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newTrial(t, seed, new(coverage)).run(2*tiledFlows, 1<<16) })
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newTrial(t, seed, new(coverage)).run(1<<16, 1<<16) })
 	}
 }
 

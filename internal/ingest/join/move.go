@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -93,26 +94,21 @@ func (m *mover) scan(b Block, d *decoder) error {
 	}
 	// With exact times, no judgement fails.
 	m.blur = 0
-	judge := func() {
-		m.wide, m.book = append(m.wide, d.wide...), d.book.traits
-		_ = m.judge()
-		d.wide = d.wide[:0]
-	}
 	err := b.Read(func(batch *wire.Batch, p Period) bool {
-		for _, flows := range d.chunks(batch, p) {
+		for flows := range d.chunks(batch, p) {
 			for i := range flows {
 				if f := &flows[i]; m.mayMove(f.ends[source], d.wide) || m.mayMove(f.ends[destination], d.wide) {
-					m.found = append(m.found, *f)
+					m.found = append(m.found, m.wide.adopt(f, d.wide))
 				}
 			}
-			if len(m.found) >= chunkFlows || len(d.wide) > 0 {
-				judge()
+			m.book = d.book.traits
+			if len(m.found) >= chunkFlows {
+				_ = m.judge()
 			}
 		}
 		return true
 	})
-	judge()
-	return err
+	return cmp.Or(err, m.judge())
 }
 
 // mayMove reports whether an end that has no id may be a suspect.
@@ -164,8 +160,10 @@ func (m *mover) judgeFlow(f *flow) error {
 		return errTooCoarse
 	}
 	if srcWas != srcIs || dstWas != dstIs {
-		m.retracted = append(m.retracted, join(f, srcWas, dstWas, m.book))
-		m.asserted = append(m.asserted, join(f, srcIs, dstIs, m.book))
+		var was, is joined
+		was.set(f, srcWas, dstWas, m.book)
+		is.set(f, srcIs, dstIs, m.book)
+		m.retracted, m.asserted = append(m.retracted, was), append(m.asserted, is)
 	}
 	return nil
 }

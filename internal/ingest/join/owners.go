@@ -44,7 +44,8 @@ type owners struct {
 	maxRanges int
 	log       changeLog
 	horizon   hop.Time
-	recent    hop.Time
+	// recent never falls.
+	recent hop.Time
 
 	// need is the times of the flows in hand. A read of the lease table covers them.
 	need Period
@@ -124,10 +125,8 @@ func (o *owners) advance(v lease.Position) bool {
 	return true
 }
 
-// countAt prepares the slots for flows that are counted in version v, and of which nearly
-// all are from recent on.
-func (o *owners) countAt(v version, recent hop.Time) {
-	o.recent = max(o.recent, recent)
+// countAt prepares the slots for flows that are counted in version v.
+func (o *owners) countAt(v version) {
 	for _, c := range o.log.between(v.next, o.log.end()) {
 		if c.id != noID {
 			o.slots[c.id] |= slowFlag

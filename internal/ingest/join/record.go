@@ -23,28 +23,49 @@ const (
 // The record's bucket gives the rest of the id.
 type layout struct {
 	lowBits, otherAt, tickAt uint
-	// The time is in ticks of 2^tickShift ns since base.
-	base      hop.Time
-	tickShift uint
+	// A record's time is in ticks of 2^tickShift ns since base, and a stamp's in ticks of
+	// 2^stampShift. The last is span.
+	base                  hop.Time
+	span                  uint64
+	stampShift, tickShift uint
 }
 
-// newLayout returns one for some flows of b, whose own ids are up to ids, codes below
-// codes, and other ends up to others.
-func newLayout(b Block, flows, ids, codes, others int) layout {
-	width := func(n int) uint { return uint(bits.Len(uint(n))) }
-	codeBits := width(max(1, codes) - 1)
+// A stamp is the code of a flow's traits, and above it the flow's time.
+type stamp uint64
+
+func width(n int) uint { return uint(bits.Len(uint(n))) }
+
+// newLayout returns one for some flows of b, whose own ids are up to ids and other ends up
+// to others. It can stamp flows and find their buckets at once, and make words after fit.
+func newLayout(b Block, flows, ids, others int) layout {
 	l := layout{base: b.Earliest &^ (tickAlign - 1)}
 	l.lowBits = min(width(ids>>width(flows/bucketFlows)), 62-codeBits-width(others))
-	l.otherAt = l.lowBits + 1 + codeBits
-	l.tickAt = l.otherAt + width(others)
-	l.tickShift = uint(bits.Len64(uint64(b.Latest-l.base) >> (64 - l.tickAt)))
+	l.span = uint64(b.Latest - l.base)
+	l.stampShift = uint(bits.Len64(l.span >> (64 - codeBits)))
 	return l
 }
 
-// word returns the word of a record of f whose own end is e.
-func (l *layout) word(f *flow, e end, own addressID, other uint32) uint64 {
-	return uint64(f.time-l.base)>>(l.tickShift&63)<<(l.tickAt&63) | uint64(other)<<(l.otherAt&63) |
-		(uint64(f.code())<<1|uint64(e))<<(l.lowBits&63) | uint64(own)&(1<<(l.lowBits&63)-1)
+// fit gives the time all the bits that some number of codes leave.
+func (l *layout) fit(codes, others int) {
+	l.otherAt = l.lowBits + 1 + width(codes-1)
+	l.tickAt = l.otherAt + width(others)
+	l.tickShift = max(l.stampShift, uint(bits.Len64(l.span>>(64-l.tickAt))))
+}
+
+func (l *layout) bucket(own addressID) int { return int(own >> (l.lowBits & 31)) }
+
+func (l *layout) stamp(f *flow) stamp {
+	return stamp(f.time-l.base)>>(l.stampShift&63)<<codeBits | stamp(f.code())
+}
+
+// common returns the part of a word that both ends of a flow share.
+func (l *layout) common(s stamp) uint64 {
+	return uint64(s)>>((codeBits+l.tickShift-l.stampShift)&63)<<(l.tickAt&63) | uint64(s)%(1<<codeBits)*2<<(l.lowBits&63)
+}
+
+// ends returns the rest of a word whose own end is e.
+func (l *layout) ends(e end, own addressID, other uint32) uint64 {
+	return uint64(other)<<(l.otherAt&63) | uint64(e)<<(l.lowBits&63) | uint64(own)&(1<<(l.lowBits&63)-1)
 }
 
 func (l *layout) own(bucket int, word uint64) addressID {

@@ -39,13 +39,15 @@ type Samples struct {
 // Search adds the block's flows that match q to found, until there are q.Limit or
 // stop returns true. The hops of q must be sorted.
 func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool) error {
-	j.decoder.reset()
+	j.begin()
 	err := b.Read(func(batch *wire.Batch, p Period) bool {
 		if hop.Time(batch.Latest) < q.From || hop.Time(batch.Earliest) >= q.To {
 			return true
 		}
 		var raw []wire.Flow
-		for at, flows := range j.joinBatch(batch, Period{max(p.From, q.From), min(p.Until, q.To)}) {
+		j.owners.need = periodOf(batch)
+		at := 0
+		for _, flows := range j.joinBatch(batch, Period{max(p.From, q.From), min(p.Until, q.To)}) {
 			found.Searched += int64(len(flows))
 			for i, f := range flows {
 				if _, wanted := slices.BinarySearch(q.Hops, f.hop); !wanted || len(found.Flows) >= q.Limit {
@@ -60,6 +62,7 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 					SrcNetwork: s.networkName(address.IP(flow.Src)), DstNetwork: s.networkName(address.IP(flow.Dst)),
 				})
 			}
+			at += len(flows)
 		}
 		found.Truncated = stop()
 		return len(found.Flows) < q.Limit && !found.Truncated

@@ -133,8 +133,7 @@ func (t *table) resolveCommon(rest *[chunkFlows]uint8, parties *[chunkFlows]hop.
 	e &= 1
 	for i := range flows {
 		w := flows[i].ends[e]
-		// A wide end's number is no key, and would lead outside the stripe. So it gets the
-		// first group, where no such number can be taken for a hash.
+		// A wide end's number is no key, so its group is not worth fetching.
 		firsts[uint8(i)] = addressID(uint64(slot(w&nameMask).hash())*groups>>32*oneIf(!w.isWide())) * groupSlots
 	}
 	keepLoads(fetch(slots, firsts[:len(flows)]))

@@ -10,13 +10,14 @@ import (
 // Traits is all that a count needs of a flow besides its time and its addresses: the
 // destination's port, and above it the marks that the batch gave it.
 //
-// The grid and the index carry only a code for them. So a further mark needs a bit more
+// A flow and the index carry only a code for them. So a further mark needs a bit more
 // in markBits, and an entry in measured.
 type traits uint32
 
 const (
 	portBits = 16
 	markBits = 1
+	codeBits = portBits + markBits
 )
 
 func (t traits) port() uint16 { return uint16(t) }
@@ -29,7 +30,7 @@ var measured = [hop.Measures]traits{0, wire.MarkFailed << portBits}
 type codebook struct {
 	traits []traits // By code.
 	// codes has one more than the code of each that is in the book.
-	codes *[1 << (portBits + markBits)]uint32
+	codes *[1 << codeBits]uint32
 }
 
 func (b *codebook) reset() {
@@ -67,7 +68,7 @@ type joined struct {
 	traits
 }
 
-func join(f *flow, caller, callee hop.Party, book []traits) joined {
+func (j *joined) set(f *flow, caller, callee hop.Party, book []traits) {
 	t := book[f.code()]
-	return joined{f.time, hop.NewKey(caller, callee, t.port()), t}
+	j.time, j.hop, j.traits = f.time, hop.NewKey(caller, callee, t.port()), t
 }
