@@ -46,7 +46,7 @@ func (j *Joiner) begin() {
 // with its ends looked up, and joined. The decoder has the batch open meanwhile.
 func (j *Joiner) joinBatch(b *wire.Batch, p Period) iter.Seq2[[]flow, []joined] {
 	return func(yield func([]flow, []joined) bool) {
-		var callers, callees [chunkFlows]hop.Party
+		var callers, callees parties
 		for flows := range j.decoder.chunks(b, p) {
 			j.owners.resolve(&callers, flows, source, j.decoder.wide, j.at)
 			j.owners.resolve(&callees, flows, destination, j.decoder.wide, j.at)

@@ -92,7 +92,7 @@ func fillNarrow(flows []flow, times []int64, srcs, dsts, codes []uint32) {
 		f := &flows[i]
 		f.time = hop.Time(times[i])
 		f.ends[source] = ipv4Space | endWord(srcs[i])
-		f.ends[destination] = endWord(codes[i])<<extraAt | ipv4Space | endWord(dsts[i])
+		f.ends[destination] = endWord(codes[i])<<nameBits | ipv4Space | endWord(dsts[i])
 	}
 }
 
@@ -101,6 +101,6 @@ func (d *decoder) fill(flows []flow, times []int64, srcs, dsts []wire.Addr, code
 		f, src, dst := &flows[i], d.scope.address(address.IP(srcs[i])), d.scope.address(address.IP(dsts[i]))
 		f.time = hop.Time(times[i])
 		f.ends[source] = d.wide.add(&src)
-		f.ends[destination] = endWord(codes[i])<<extraAt | d.wide.add(&dst)
+		f.ends[destination] = endWord(codes[i])<<nameBits | d.wide.add(&dst)
 	}
 }

@@ -21,15 +21,15 @@ type flow struct {
 	ends [2]endWord
 }
 
-// An endWord names an address in its low 39 bits: a number, and then the space that the
-// number is in. From extraAt on, the destination's word has the code of the flow's traits.
+// An endWord names an address in its low nameBits: a number, and then the space that the
+// number is in. Above that, the destination's word has the code of the flow's traits.
 type endWord uint64
 
 const (
 	spaceAt           = 32
-	spaceMask endWord = 0x7f << spaceAt
-	nameMask          = spaceMask | (1<<spaceAt - 1)
-	extraAt           = 40
+	nameBits          = 38
+	nameMask  endWord = 1<<nameBits - 1
+	spaceMask         = nameMask >> spaceAt << spaceAt
 )
 
 // The spaces. An end that has been looked up and is not in idSpace has no lease of its
@@ -53,7 +53,7 @@ func (w endWord) isWide() bool  { return w&spaceMask == wideSpace }
 
 func (w endWord) withID(id addressID) endWord { return w&^nameMask | endWord(id) }
 
-func (f *flow) code() uint32 { return uint32(f.ends[destination] >> extraAt) }
+func (f *flow) code() uint32 { return uint32(f.ends[destination] >> nameBits) }
 
 func (f *flow) listed() bool { return (f.ends[source]|f.ends[destination])&spaceMask == idSpace }
 
@@ -93,17 +93,25 @@ func (w wideAddresses) address(e endWord) address.Address {
 
 func ipv4(a uint32) address.IP { return address.IP{0, 0, 0xffff, a} }
 
+// at returns the address of a wide word, or else nil.
+func (w wideAddresses) at(e endWord) *address.Address {
+	if e.isWide() {
+		return &w[uint32(e)]
+	}
+	return nil
+}
+
 // key returns the table's key for a word that is not an id.
 func (w wideAddresses) key(e endWord) slot {
 	if e.isWide() {
 		return wideKey(&w[uint32(e)])
 	}
-	return slot(e & nameMask)
+	return slot(e) << keyAt
 }
 
 func keyOf(a *address.Address) slot {
 	if isNarrow(a) {
-		return slot(narrowSpace(a.Network)) | slot(a.IP[3])
+		return slot(narrowSpace(a.Network)|endWord(a.IP[3])) << keyAt
 	}
 	return wideKey(a)
 }
@@ -111,5 +119,5 @@ func keyOf(a *address.Address) slot {
 func wideKey(a *address.Address) slot {
 	ip := &a.IP
 	high, low := bits.Mul64(uint64(ip[0])<<32|uint64(ip[1])^0x9E3779B97F4A7C15, uint64(ip[2])<<32|uint64(ip[3])^0xC2B2AE3D27D4EB4F)
-	return slot(wideSpace) | slot((high^low+uint64(a.Network))*0x9E3779B97F4A7C15>>32)
+	return slot(wideSpace|endWord(((high^low)+uint64(a.Network))*0x9E3779B97F4A7C15>>32)) << keyAt
 }

@@ -90,7 +90,7 @@ func (m *mover) scan(b Block, d *decoder) error {
 	m.reset()
 	d.reset()
 	for _, id := range m.suspects.ids {
-		m.sieve.add(m.owners.slots[id] & keyMask)
+		m.sieve.add(m.owners.slots[id].key())
 	}
 	// With exact times, no judgement fails.
 	m.blur = 0
@@ -123,22 +123,12 @@ func (m *mover) mayMove(w endWord, wide wideAddresses) bool {
 	return m.suspects.inRange(&a)
 }
 
-// everyPlace lists the places of a chunk.
-var everyPlace = func() (places [chunkFlows]uint8) {
-	for i := range places {
-		places[i] = uint8(i)
-	}
-	return places
-}()
-
 // judge turns the flows that were found into moves.
 func (m *mover) judge() error {
 	o := m.owners
 	for from := 0; from < len(m.found); from += chunkFlows {
 		flows := m.found[from:min(from+chunkFlows, len(m.found))]
-		for _, e := range [...]end{source, destination} {
-			o.identify(flows, everyPlace[:len(flows)], e, m.wide)
-		}
+		o.identifyRest(flows, m.wide)
 		o.fetchTenures(flows)
 		for i := range flows {
 			if err := m.judgeFlow(&flows[i]); err != nil {

@@ -55,6 +55,7 @@ type owners struct {
 	// cached of such a read, but the results that it went into are void.
 	err   error
 	spans []lease.Span
+	probe probe
 }
 
 type leasedRange struct {
@@ -115,7 +116,7 @@ func (o *owners) advance(v lease.Position) bool {
 		}
 		id, t := o.intern(&c.Address)
 		if id != noID {
-			o.slots[id] |= slowFlag
+			o.slots[id] |= slow
 		}
 		t.forget(c.From)
 		o.log.changes = append(o.log.changes, change{Change: c, id: id, previous: t.newest})
@@ -129,27 +130,27 @@ func (o *owners) advance(v lease.Position) bool {
 func (o *owners) countAt(v version) {
 	for _, c := range o.log.between(v.next, o.log.end()) {
 		if c.id != noID {
-			o.slots[c.id] |= slowFlag
+			o.slots[c.id] |= slow
 		}
 	}
 }
 
-// resolve sets parties to the owners at one end of a chunk of flows, and gives that end its
-// id if it has one. It follows countAt for the same version.
-func (o *owners) resolve(parties *[chunkFlows]hop.Party, flows []flow, e end, wide wideAddresses, v version) {
-	var places [chunkFlows]uint8
+// resolve sets found to the owners at one end of a chunk of flows, which are in order of time,
+// and gives that end its id if it has one. It follows countAt for the same version.
+func (o *owners) resolve(found *parties, flows []flow, e end, wide wideAddresses, v version) {
 	recent := max(o.recent, o.horizon)
-	rest := places[:o.resolveCommon(&places, parties, flows, e, recent)]
-	o.identify(flows, rest, e, wide)
+	rest := o.identify(&o.probe, found, flows, e, wide)
+	old := 0
+	for ; old < len(flows) && flows[old].time < recent; old++ {
+		found[old], _ = o.owner(flows[old].ends[e], wide, flows[old].time, v)
+	}
 	for _, i := range rest {
-		w, at := flows[i].ends[e], flows[i].time
-		if w.hasID() && o.slots[w.id()]&slowFlag == 0 && at >= recent {
-			parties[i] = o.slots[w.id()].party()
-			continue
+		w := flows[i].ends[e]
+		if int(i) >= old {
+			found[i], _ = o.owner(w, wide, flows[i].time, v)
 		}
-		parties[i], _ = o.owner(w, wide, at, v)
 		if w.hasID() && o.tenures[w.id()].isSteady(v, recent) {
-			o.slots[w.id()] = o.slots[w.id()]&keyMask | slot(o.tenures[w.id()].last.party())<<extraAt
+			o.slots[w.id()] = o.slots[w.id()]&^slow | slot(o.tenures[w.id()].last.party())
 		}
 	}
 }

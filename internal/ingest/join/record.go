@@ -84,7 +84,7 @@ func (l *layout) flow(word uint64, own, other endWord) flow {
 		own, other = other, own
 	}
 	code := word & (1<<(l.otherAt&63) - 1) >> (l.lowBits&63 + 1)
-	return flow{l.base + hop.Time(word>>(l.tickAt&63))<<(l.tickShift&63), [2]endWord{own, endWord(code)<<extraAt | other}}
+	return flow{l.base + hop.Time(word>>(l.tickAt&63))<<(l.tickShift&63), [2]endWord{own, endWord(code)<<nameBits | other}}
 }
 
 // An unlisted address is stored as its IP, in 4 or 16 bytes, and its form: twice its

@@ -136,5 +136,5 @@ type sieve struct{ set idSet }
 
 func (s *sieve) reset()               { s.set.reset(1<<sieveBits - 1) }
 func (s *sieve) isEmpty() bool        { return len(s.set.ids) == 0 }
-func (s *sieve) add(key slot)         { s.set.add(addressID(key.hash() >> (32 - sieveBits))) }
-func (s *sieve) passes(key slot) bool { return s.set.has(addressID(key.hash() >> (32 - sieveBits))) }
+func (s *sieve) add(key slot)         { s.set.add(addressID(key.hash() >> (64 - sieveBits))) }
+func (s *sieve) passes(key slot) bool { return s.set.has(addressID(key.hash() >> (64 - sieveBits))) }

@@ -2,6 +2,7 @@ package join
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -14,21 +15,29 @@ type addressID uint32
 // noID is in no table.
 const noID addressID = math.MaxUint32
 
-// A slot is all that most flows need to know of an IP. It starts with a key, which is
-// the IP's endWord, except that in wideSpace the number is a hash. Then come slowFlag
-// and, from extraAt, a party. An empty slot is zero.
+// A slot is all that most flows need to know of an IP. From its lowest bit it has a party,
+// its place in its group, and a key: the IP's name in an endWord, except that in wideSpace
+// the number is a hash. An empty slot is zero, and a bare key has nothing below keyAt.
 type slot uint64
 
 const (
-	keyMask = slot(nameMask)
-	// slowFlag says that the party is not to be used.
-	slowFlag = keyMask + 1
+	placeAt = 24
+	keyAt   = 64 - nameBits
+
+	// groupSlots is how many slots are compared without a branch. A probe starts at the
+	// first of a group.
+	groupSlots = 1 << (keyAt - placeAt)
+
+	// slow stands in for a party that is not to be used. No party has its role.
+	slow slot = 1<<placeAt - 1
 )
 
-func (s slot) party() hop.Party { return hop.Party(s >> extraAt) }
+func (s slot) key() slot        { return s >> keyAt << keyAt }
+func (s slot) party() hop.Party { return hop.Party(s & slow) }
+func (s slot) isWide() bool     { return endWord(s >> keyAt).isWide() }
 
-// hash must be given a bare key.
-func (s slot) hash() uint32 { return uint32(uint64(s) * 0x9E3779B97F4A7C15 >> 32) }
+// hash must be given a bare key. The factor is 2^nameBits over the golden ratio.
+func (s slot) hash() uint64 { return uint64(s) * 0x278DDE6E5F }
 
 // A table lists the IPs that have leases of their own, by open addressing. It is probed
 // twice for every flow, so what counts is how few cache lines its slots have: 7 MB for
@@ -46,10 +55,6 @@ type listing struct {
 	ordinal uint32
 }
 
-// groupSlots is how many slots are compared without a branch. A probe starts at the
-// first of a group.
-const groupSlots = 4
-
 // newTable returns a table that n IPs fill by two fifths. It takes half as many again.
 func newTable(n int) *table {
 	size := (5*n/2/groupSlots + 1) * groupSlots
@@ -58,15 +63,17 @@ func newTable(n int) *table {
 
 func (t *table) isFull() bool { return 5*int(t.used+1) > 3*len(t.slots) }
 
-func (t *table) home(key slot) addressID {
-	return addressID(uint64(key.hash())*uint64(len(t.slots)/groupSlots)>>32) * groupSlots
+// home returns the first slot that a key may have, of n.
+func home(key slot, n int) addressID {
+	group, _ := bits.Mul64(key.hash(), uint64(n)/groupSlots)
+	return addressID(group) * groupSlots
 }
 
 // find returns the id of the IP with a key, or the one that it would get. Only a wide
 // key needs the address.
 func (t *table) find(key slot, a *address.Address) (id addressID, found bool) {
-	for id = t.home(key); t.slots[id] != 0; {
-		if t.slots[id]&keyMask == key && (!endWord(key).isWide() || t.listings[id].Address == *a) {
+	for id = home(key, len(t.slots)); t.slots[id] != 0; {
+		if t.slots[id].key() == key && (!key.isWide() || t.listings[id].Address == *a) {
 			return id, true
 		}
 		if id++; int(id) == len(t.slots) {
@@ -81,42 +88,64 @@ func (t *table) intern(a *address.Address) addressID {
 	key := keyOf(a)
 	id, found := t.find(key, a)
 	if !found {
-		t.slots[id], t.listings[id] = key|slowFlag, listing{*a, t.used}
+		t.slots[id], t.listings[id] = key|slot(id%groupSlots)<<placeAt|slow, listing{*a, t.used}
 		t.used++
 	}
 	return id
 }
 
-// identify gives one end of the flows at some places its id, if it has none yet and the
-// table lists it.
-func (t *table) identify(flows []flow, places []uint8, e end, wide wideAddresses) {
-	var keys [chunkFlows]slot
-	var touched slot
-	// No branch in this loop waits for the table, so its cache misses overlap.
-	for _, i := range places {
-		if w := flows[i].ends[e]; !w.hasID() {
-			keys[i] = wide.key(w)
-			home := t.home(keys[i])
-			touched += t.slots[home]
-			if w.isWide() {
-				touched += slot(t.listings[home].ordinal)
-			}
-		}
+// parties has one for each flow of a chunk.
+type parties [chunkFlows]hop.Party
+
+// A probe is the memory for looking up one end of a chunk of flows.
+type probe struct {
+	keys [chunkFlows]slot
+	ids  [chunkFlows]addressID
+	// rest has the places of the flows that need more than a glance.
+	rest [chunkFlows]uint8
+}
+
+// identify gives one end of a chunk of flows its id, if the table lists it. It sets found
+// to the parties in the slots, and returns the places of the flows whose slots are slow or missing.
+//
+// Each step is a loop of its own, and none has a branch that waits for memory. So the
+// processor overlaps the cache misses of many flows.
+func (t *table) identify(p *probe, found *parties, flows []flow, e end, wide wideAddresses) []uint8 {
+	e &= 1
+	p.aim(flows, e, wide, len(t.slots))
+	keepLoads(t.fetchSlots(p.ids[:len(flows)]))
+	t.glance(p, found, len(flows))
+	if len(wide) > 0 {
+		t.confirm(p, found, flows, e, wide)
 	}
-	keepLoads(uint64(touched))
-	for _, i := range places {
+	rest := p.rest[:p.settle(found, flows, e)]
+	n := 0
+	for _, i := range rest {
 		w := flows[i].ends[e]
-		if w.hasID() {
-			continue
+		if id, listed := t.find(p.keys[i], wide.at(w)); listed {
+			flows[i].ends[e], found[i] = w.withID(id), t.slots[id].party()
 		}
-		var a *address.Address
-		if w.isWide() {
-			a = &wide[uint32(w)]
-		}
-		if id, found := t.find(keys[i], a); found {
-			flows[i].ends[e] = w.withID(id)
-		}
+		rest[n] = i
+		n += int(oneIf(slot(found[i]) == slow))
 	}
+	return rest[:n]
+}
+
+// aim works out each key, and sets its id to its home.
+func (p *probe) aim(flows []flow, e end, wide wideAddresses, slots int) {
+	for i := range flows {
+		key := wide.key(flows[i].ends[e&1])
+		p.keys[uint8(i)], p.ids[uint8(i)] = key, home(key, slots)
+	}
+}
+
+//go:noinline
+func (t *table) fetchSlots(ids []addressID) (sum uint64) {
+	slots := t.slots
+	for _, id := range ids {
+		sum += uint64(slots[id])
+	}
+	return sum
 }
 
 // keepLoads stops the compiler from dropping loads that only warm the cache.
@@ -124,46 +153,76 @@ func (t *table) identify(flows []flow, places []uint8, e end, wide wideAddresses
 //go:noinline
 func keepLoads(uint64) {}
 
-// resolveCommon finds the id and the party at one end of the flows that nearly all are: the
-// end is narrow, in the first group of its probe and not slow, and the flow is not before
-// recent. It lists the places of the other flows in rest, and returns how many they are.
-func (t *table) resolveCommon(rest *[chunkFlows]uint8, parties *[chunkFlows]hop.Party, flows []flow, e end, recent hop.Time) (n int) {
-	var firsts [chunkFlows]addressID
-	slots, groups := t.slots, uint64(len(t.slots)/groupSlots)
-	e &= 1
-	for i := range flows {
-		w := flows[i].ends[e]
-		// A wide end's number is no key, so its group is not worth fetching.
-		firsts[uint8(i)] = addressID(uint64(slot(w&nameMask).hash())*groups>>32*oneIf(!w.isWide())) * groupSlots
+// glance looks for each of n keys in its home's group, where 97% are. It sets the id and the
+// party of those that are there, and the others' party to slow.
+func (t *table) glance(p *probe, found *parties, n int) {
+	slots := t.slots
+	for i := range n {
+		key, first := p.keys[uint8(i)], int(p.ids[uint8(i)])
+		group := (*[groupSlots]slot)(slots[first : first+groupSlots : first+groupSlots])
+		// Only a slot with the key leaves no high bits.
+		s := min(group[0]^key, group[1]^key, group[2]^key, group[3]^key, 1<<keyAt-1)
+		p.ids[uint8(i)], found[uint8(i)] = addressID(first)+addressID(s>>placeAt), s.party()
 	}
-	keepLoads(fetch(slots, firsts[:len(flows)]))
+}
+
+// confirm makes slow the wide ends whose glance found only an equal hash.
+func (t *table) confirm(p *probe, found *parties, flows []flow, e end, wide wideAddresses) {
+	var places [chunkFlows]uint8
+	n := 0
 	for i := range flows {
-		f, first := &flows[i], firsts[uint8(i)]
-		w := f.ends[e]
-		key := slot(w & nameMask)
-		group := (*[groupSlots]slot)(slots[first:][:groupSlots])
-		// This is written out so that it compiles to no loop and no branch.
-		k := oneIf(group[1].serves(key)) | oneIf(group[2].serves(key))*2 | oneIf(group[3].serves(key))*3
-		s := group[k%groupSlots]
-		if !s.serves(key) || f.time < recent || w.isWide() {
-			rest[uint8(n)] = uint8(i)
-			n++
-			continue
+		places[uint8(n)] = uint8(i)
+		n += int(oneIf(flows[i].ends[e].isWide()) & oneIf(slot(found[uint8(i)]) != slow))
+	}
+	var sum uint32
+	for _, i := range places[:n] {
+		l := &t.listings[p.ids[i]]
+		sum += l.IP[0] + l.ordinal // It may lie across two cache lines.
+	}
+	keepLoads(uint64(sum))
+	for _, i := range places[:n] {
+		if t.listings[p.ids[i]].Address != wide[uint32(flows[i].ends[e])] {
+			found[i] = hop.Party(slow)
 		}
-		f.ends[e], parties[uint8(i)] = w.withID(first+addressID(k)), s.party()
+	}
+}
+
+// settle gives the ends that are not slow their ids. It lists the others in rest, and
+// returns how many they are.
+func (p *probe) settle(found *parties, flows []flow, e end) (n int) {
+	for i := range flows {
+		w := &flows[i].ends[e&1]
+		if slot(found[uint8(i)]) == slow {
+			p.rest[uint8(n)] = uint8(i)
+			n++
+		} else {
+			*w = w.withID(p.ids[uint8(i)])
+		}
 	}
 	return n
 }
 
-// fetch loads some slots in a loop so short that many of its cache misses overlap.
-//
-//go:noinline
-func fetch(slots []slot, ids []addressID) (sum uint64) {
-	for _, id := range ids {
-		sum += uint64(slots[id])
+// identifyRest gives ids to those ends of a chunk of flows that lack them, if the table lists them.
+func (t *table) identifyRest(flows []flow, wide wideAddresses) {
+	var homes [2 * chunkFlows]addressID
+	n := 0
+	for i := range flows {
+		for _, w := range flows[i].ends {
+			if !w.hasID() {
+				homes[n] = home(wide.key(w), len(t.slots))
+				n++
+			}
+		}
 	}
-	return sum
+	keepLoads(t.fetchSlots(homes[:n]))
+	for i := 0; i < len(flows) && n > 0; i++ {
+		for e, w := range flows[i].ends {
+			if w.hasID() {
+				continue
+			}
+			if id, listed := t.find(wide.key(w), wide.at(w)); listed {
+				flows[i].ends[e] = w.withID(id)
+			}
+		}
+	}
 }
-
-// serves reports whether the slot has the key, and is not slow.
-func (s slot) serves(key slot) bool { return (s^key)<<(64-extraAt) == 0 }
