@@ -1,6 +1,7 @@
 package platform
 
 import (
+	"runtime"
 	"syscall"
 	"time"
 )
@@ -11,3 +12,6 @@ func (m *Machine) CPU() time.Duration {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+// Cores follows GOMAXPROCS, and so a container's CPU limit.
+func (m *Machine) Cores() int { return runtime.GOMAXPROCS(0) }

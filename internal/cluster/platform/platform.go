@@ -33,6 +33,8 @@ type Env interface {
 	Uptime() time.Duration
 	// CPU is the processor time that the process has used. A simulation uses none.
 	CPU() time.Duration
+	// Cores is how many lanes can run at once.
+	Cores() int
 	Random() uint64
 	FS() FS
 	Log() *slog.Logger

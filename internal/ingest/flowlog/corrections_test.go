@@ -12,11 +12,11 @@ import (
 // A pass that gives way leaves blocks out. Were the next to start from the newest again,
 // those would wait until they held settling back.
 func TestPassStartsWithTheBlocksThatTheLastLeftOut(t *testing.T) {
-	var p pass
+	p := pass{w: &worker{joiner: join.New(nil, sim.NewDisk(), "index")}}
 	for i, position := range []lease.Position{5, 5, 9, 9} {
 		p.add(block{First: uint64(1 + i), At: mark{Position: position}})
 	}
-	p.order(&worker{joiner: join.New(nil, sim.NewDisk(), "index")})
+	p.order()
 	var got []uint64
 	for p.left() > 0 {
 		k, _ := p.next()

@@ -9,7 +9,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
-	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 const (
@@ -31,12 +30,12 @@ const (
 	maxPending = 64
 )
 
-// A leader is one spell of leading a flow log. Apart from intake and the worker, it
+// A leader is one spell of leading a flow log. Apart from intake and the workers, it
 // belongs to the group's lane.
 type leader struct {
 	m           *Machine
 	intake      intake
-	worker      *worker
+	workers     *workers
 	holder      holder
 	delivery    delivery
 	corrections corrections
@@ -70,8 +69,8 @@ func newLeader(m *Machine) *leader {
 
 func (l *leader) stop() {
 	l.intake.stop()
-	if l.worker != nil {
-		l.worker.stop()
+	if l.workers != nil {
+		l.workers.stop()
 	}
 }
 
@@ -110,6 +109,7 @@ func (l *leader) tick() {
 	if !l.ready(view, leases) {
 		return
 	}
+	l.workers.dispatch()
 	if len(l.m.state.Pending) < maxPending || l.delivery.delivered.Number > l.m.state.Delivered.Number {
 		l.count(view)
 		l.corrections.tick(view, leases)
@@ -130,8 +130,8 @@ func (l *leader) ready(view *control.View, leases join.Leases) bool {
 	if len(view.Layout) > len(l.layout()) {
 		l.newestLayout.Store(new(view.Layout))
 	}
-	if l.worker == nil {
-		l.worker = newWorker(l, leases)
+	if l.workers == nil {
+		l.workers = newWorkers(l, leases)
 		for _, p := range s.Pending {
 			l.deliver(p)
 		}
@@ -204,11 +204,7 @@ func (l *leader) deliver(p step) {
 		flows += b.Flows
 	}
 	l.delivery.expect(p, flows)
-	held := l.holder.take()
-	l.worker.lane.Do(func() {
-		l.worker.holding(held, func() { l.worker.count(p, k) })
-		l.holder.release(held)
-	})
+	l.workers.count(p, k)
 }
 
 func (l *leader) report() {
@@ -219,8 +215,8 @@ func (l *leader) report() {
 	r := s.summarize()
 	r.Log, r.Step, r.Settled, r.Closed = l.m.number, s.lastStep().Number, delivered.Settled, delivered.Closed
 	r.OldestPosition, r.Paused, r.Adopted = s.oldestPosition(), s.Paused > 0, s.Adopted
-	if l.worker != nil { // Its joiner has yet to learn the changes since its own position.
-		r.OldestPosition = min(r.OldestPosition, lease.Position(l.worker.position.Load()))
+	if l.workers != nil {
+		r.OldestPosition = min(r.OldestPosition, l.workers.position())
 	}
 	r.Flows, r.LateFlows = s.Flows, s.LateFlows
 	if view, _ := l.m.cfg.Cluster.View(); view != nil {

@@ -118,7 +118,7 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	}
 	switch {
 	case c.Count != nil && m.state.count(c.Count), c.Move != nil && m.state.move(c.Move):
-		if l != nil && l.worker != nil {
+		if l != nil && l.workers != nil {
 			l.deliver(m.state.lastStep())
 		}
 	case c.Source != nil:

@@ -25,28 +25,35 @@ const writeBackGap = 20 * time.Millisecond
 // A worker runs stage 1 for a leader, on a lane of its own. Corrections reach that
 // lane a block at a time, so a live step waits for one block at most.
 type worker struct {
-	l           *leader
-	lane        platform.Lane
-	dir         string
-	reader      entryReader
-	joiner      *join.Joiner
-	fetchers    []platform.Lane
-	tally       join.Tally
-	writingBack bool
+	l        *leader
+	team     *workers
+	lane     platform.Lane
+	indexing bool
+	// These belong to the group's lane. Busy says that it has yet to finish or pass over
+	// the job that it was offered at offeredAt.
+	busy              bool
+	offeredAt, usedAt time.Duration
 	// position is the joiner's. It may trail every step that the log still lists, when
 	// the shards had those from an earlier leader.
 	position atomic.Uint64
-	// oldest is no later than any position that a block is still to be moved from. It
-	// rises only between passes.
-	oldest atomic.Uint64
+
+	// The rest belongs to its own lane.
+	dir            string
+	reader         entryReader
+	joiner         *join.Joiner
+	fetchers       []platform.Lane
+	counted, moved join.Tally
+	writingBack    bool
 }
 
-func newWorker(l *leader, leases join.Leases) *worker {
-	env := l.m.cfg.Env
+func newWorker(team *workers, indexing bool) *worker {
+	l, env := team.l, team.l.m.cfg.Env
 	dir := fmt.Sprintf("%s/%016x", IndexDir, env.Random())
-	w := &worker{l: l, lane: env.NewLane("join"), dir: dir, reader: entryReader{group: l.m.group}, joiner: join.New(leases, env.FS(), dir)}
-	w.oldest.Store(uint64(l.m.state.oldestPosition()))
-	w.position.Store(w.oldest.Load())
+	w := &worker{
+		l: l, team: team, lane: env.NewLane("join"), indexing: indexing,
+		dir: dir, reader: entryReader{group: l.m.group}, joiner: join.New(team.leases, env.FS(), dir),
+	}
+	w.position.Store(team.oldest.Load())
 	return w
 }
 
@@ -65,28 +72,44 @@ func (w *worker) seek(v lease.Position) {
 	if view, _ := w.l.m.cfg.Cluster.View(); view != nil {
 		settled = view.SettledBefore
 	}
-	w.joiner.Seek(lease.Position(w.oldest.Load()), v, settled)
+	w.joiner.Seek(lease.Position(w.team.oldest.Load()), v, settled)
 	w.position.Store(uint64(v))
 }
 
-// count works out the deltas of a count, whose block is k unless it has none.
-func (w *worker) count(p step, k block) {
-	cfg := w.l.m.cfg
+// keepUp brings a worker that has had nothing to do to the oldest position in use, so that
+// it does not keep the lease table from archiving.
+func (w *worker) keepUp() {
+	if oldest := w.team.oldest.Load(); w.position.Load() < oldest {
+		w.seek(lease.Position(oldest))
+	}
+}
+
+// count hands on a job's deltas, and only then turns to the disk.
+func (w *worker) count(job *countJob) {
+	l, cfg, p, k := w.l, w.l.m.cfg, job.step, job.block
+	var err error
 	w.seek(p.At)
-	err := cmp.Or(w.joiner.Count(&w.tally, w.reader.block(k)), w.joiner.CountLate(&w.tally, w.reader.late(p.Late)))
+	w.holding(job.held, func() {
+		err = cmp.Or(w.joiner.Count(&w.counted, w.reader.block(k)), w.joiner.CountLate(&w.counted, w.reader.late(p.Late)))
+	})
+	l.holder.release(job.held)
+	job.held = nil
 	if err != nil {
 		cfg.Env.Log().Warn("can't count a block yet", "log", cfg.Log, "step", p.Number, "error", err)
-		w.tally = join.Tally{}
-		w.l.after(retryAfter, func() {
-			if w.l.delivery.find(p.Number) != nil { // Otherwise its entries may be gone.
-				w.lane.Do(func() { w.count(p, k) })
-			}
-		})
+		w.counted = join.Tally{}
+		l.after(retryAfter, func() { w.team.retry(job) })
 		return
 	}
 	cfg.Counters.CountedFlows.Add(uint64(k.Flows))
-	deltas := w.drain(&w.tally)
-	w.l.post(func() { w.l.delivery.ready(p.Number, deltas) })
+	deltas := w.drain(&w.counted)
+	l.post(func() { w.team.finish(job, w, deltas) })
+	if w.indexing {
+		w.store()
+	}
+}
+
+func (w *worker) store() {
+	w.joiner.Store()
 	if !w.writingBack {
 		w.writeBack()
 	}

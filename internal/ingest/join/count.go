@@ -2,7 +2,6 @@ package join
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -14,12 +13,61 @@ import (
 // freshTime is how long before a block's median batch nearly all flows of the next are.
 const freshTime = 4 * time.Second
 
-// Count adds the block's flows to t, and indexes them if a lease could still move them.
-// After an error, t is void.
-func (j *Joiner) Count(t *Tally, b Block) error { return j.joinBlock(b, t.count) }
+// Count adds the block's flows to t. After an error, t is void. It leaves the disk alone:
+// Store then gives the block its index.
+func (j *Joiner) Count(t *Tally, b Block) error {
+	j.owners.need, j.starts = b.period(), j.starts[:0]
+	err := j.readBlock(b, func(batch *wire.Batch, p Period) {
+		for flows, done := range j.joinBatch(batch, p) {
+			t.count(done)
+			j.indexer.add(flows, j.decoder.wide)
+		}
+		j.starts = append(j.starts, hop.Time(batch.Earliest))
+	})
+	if len(j.starts) > 0 {
+		// The median keeps one probe's fast clock from making every other's flows look old.
+		slices.Sort(j.starts)
+		j.owners.recent = max(j.owners.recent, j.starts[len(j.starts)/2].Add(-freshTime))
+	}
+	return cmp.Or(err, j.owners.err)
+}
 
-// Index gives a block an index, as Count does.
-func (j *Joiner) Index(b Block) error { return j.joinBlock(b, func([]joined) {}) }
+// Index prepares a block's index for Store, if the disk has room. It needs no owners, and so
+// takes about half as long as Count.
+func (j *Joiner) Index(b Block) error {
+	if !j.scratch.hasRoom() {
+		return nil
+	}
+	var unused parties
+	err := j.readBlock(b, func(batch *wire.Batch, p Period) {
+		for flows := range j.decoder.chunks(batch, p) {
+			j.owners.identify(&j.owners.probe, &unused, flows, source, j.decoder.wide)
+			j.owners.identify(&j.owners.probe, &unused, flows, destination, j.decoder.wide)
+			j.indexer.add(flows, j.decoder.wide)
+		}
+	})
+	return err
+}
+
+// readBlock passes the block's batches to visit, which must add their flows to the indexer.
+func (j *Joiner) readBlock(b Block, visit func(*wire.Batch, Period)) error {
+	j.indexer.ix = nil
+	if b.Flows == 0 {
+		return nil
+	}
+	j.begin()
+	j.indexer.start(b, j.owners.table)
+	err := b.Read(func(batch *wire.Batch, p Period) bool {
+		visit(batch, p)
+		return true
+	})
+	if err != nil {
+		j.indexer.ix = nil
+		return err
+	}
+	j.indexer.end(&j.decoder)
+	return nil
+}
 
 // CountLate is Count for batches of the late ledger, which are never moved.
 func (j *Joiner) CountLate(t *Tally, batches Batches) error {
@@ -58,47 +106,5 @@ func (j *Joiner) joinBatch(b *wire.Batch, p Period) iter.Seq2[[]flow, []joined] 
 				return
 			}
 		}
-	}
-}
-
-// joinBlock passes the block's flows to use, and indexes them.
-func (j *Joiner) joinBlock(b Block, use func([]joined)) error {
-	if b.Flows == 0 {
-		return nil
-	}
-	j.begin()
-	j.owners.need, j.starts = b.period(), j.starts[:0]
-	j.indexer.start(b, j.owners.table)
-	var seen int64
-	err := b.Read(func(batch *wire.Batch, p Period) bool {
-		for flows, done := range j.joinBatch(batch, p) {
-			use(done)
-			j.indexer.add(flows, j.decoder.wide)
-			seen += int64(len(flows))
-		}
-		j.starts = append(j.starts, hop.Time(batch.Earliest))
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	if seen != b.Flows {
-		panic(fmt.Sprintf("BUG: read %d of a block's %d flows", seen, b.Flows))
-	}
-	// The median keeps one probe's fast clock from making every other's flows look old.
-	slices.Sort(j.starts)
-	j.owners.recent = max(j.owners.recent, j.starts[len(j.starts)/2].Add(-freshTime))
-	if b.Latest >= j.settled {
-		j.keepIndex(b)
-	}
-	return j.owners.err
-}
-
-func (j *Joiner) keepIndex(b Block) {
-	j.dropIndex(b.ID)
-	ix, records := j.indexer.finish(&j.decoder)
-	place, err := j.scratch.write(records)
-	if err == nil { // Without its index a block is only slower to correct.
-		ix.place, j.indexes[b.ID] = place, ix
 	}
 }

@@ -33,6 +33,7 @@ func TestResultsAreRightAfterAFailedReadOfTheLeases(t *testing.T) {
 				leases.broken = false
 				var tally Tally
 				must(t, step(&tally))
+				j.Store()
 				got.drain(t, &tally, 1)
 			}
 			leases.join(want, live[0], false)

@@ -223,6 +223,7 @@ func (f *fleet) count(down bool) {
 	f.seek()
 	must(f, f.joiner.Count(&f.tally, b))
 	f.tally.Drain(hop.NewLayout(6))
+	f.joiner.Store()
 	f.counting += time.Since(began)
 	f.blocks, f.at, f.now, f.reads = append(f.blocks, b), append(f.at, f.position), f.now+1, f.reads-1
 }

@@ -2,6 +2,7 @@ package join
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/cluster/platform"
@@ -10,7 +11,8 @@ import (
 // An indexer sorts a block's flows into an index, once their ends have been looked up.
 type indexer struct {
 	block Block
-	ix    *index
+	// ix is the block's index until it is finished, and then nil.
+	ix *index
 	// pairs has the flows between listed IPs, and strays the others, which refer to wide.
 	pairs   []pair
 	strays  []flow
@@ -77,10 +79,18 @@ func (x *indexer) add(flows []flow, wide wideAddresses) {
 	x.pairs = pairs[:n]
 }
 
-// finish returns the index of the flows that were added, and its records. D decoded them.
-func (x *indexer) finish(d *decoder) (*index, []byte) {
+// end follows the block's last flows, which d decoded.
+func (x *indexer) end(d *decoder) {
+	if n := len(x.pairs) + len(x.strays); int64(n) != x.block.Flows {
+		panic(fmt.Sprintf("BUG: read %d of a block's %d flows", n, x.block.Flows))
+	}
+	x.ix.book, x.ix.unleased = slices.Clone(d.book.traits), d.unleased
+}
+
+// finish returns the index of a block that has ended, and its records.
+func (x *indexer) finish() (*index, []byte) {
 	ix, ids := x.ix, len(x.ix.table.slots)
-	x.ix, ix.book, ix.unleased = nil, slices.Clone(d.book.traits), d.unleased
+	x.ix = nil
 	ix.strays = newSection(newLayout(x.block, len(x.strays), ids, maxForm), ids)
 	ix.pairs.fit(len(ix.book), ids)
 	ix.strays.fit(len(ix.book), maxForm)

@@ -72,14 +72,35 @@ func New(leases Leases, fs platform.FS, dir string) *Joiner {
 func (j *Joiner) Seek(oldest, v lease.Position, settled hop.Time) {
 	if settled > j.settled {
 		j.settled = settled
-		j.dropIndexes(settled, spareFiles)
+		j.dropIndexes(settled)
 	}
 	j.owners.seek(min(oldest, v), v)
 	j.at = j.owners.log.version(v)
 }
 
+// Store writes the index of the block that was last counted or indexed, if a lease could still move its
+// flows, and deletes the files that are no longer needed. It may wait for the disk.
+func (j *Joiner) Store() {
+	if b := j.indexer.block; j.indexer.ix != nil && b.Latest >= j.settled {
+		j.dropIndex(b.ID)
+		ix, records := j.indexer.finish()
+		place, err := j.scratch.write(records)
+		if err == nil { // Without its index a block is only slower to correct.
+			ix.place, j.indexes[b.ID] = place, ix
+		}
+	}
+	spare := spareFiles
+	if len(j.indexes) == 0 || !j.scratch.hasRoom() {
+		spare = 0
+	}
+	j.scratch.trim(spare)
+}
+
 // Close deletes the indexes.
-func (j *Joiner) Close() { j.dropIndexes(hop.Forever, 0) }
+func (j *Joiner) Close() {
+	j.dropIndexes(hop.Forever)
+	j.scratch.trim(0)
+}
 
 // Indexed reports whether the block has an index.
 func (j *Joiner) Indexed(b Block) bool { return j.index(b) != nil }
@@ -93,16 +114,12 @@ func (j *Joiner) index(b Block) *index {
 	return ix
 }
 
-func (j *Joiner) dropIndexes(before hop.Time, spare int) {
+func (j *Joiner) dropIndexes(before hop.Time) {
 	for block, ix := range j.indexes {
 		if ix.latest < before {
 			j.dropIndex(block)
 		}
 	}
-	if len(j.indexes) == 0 || !j.scratch.hasRoom() {
-		spare = 0
-	}
-	j.scratch.trim(spare)
 }
 
 func (j *Joiner) dropIndex(block uint64) {

@@ -143,6 +143,7 @@ func (c *trial) move(i int) {
 	k, j := c.blocks[i], c.joiner
 	if !j.Indexed(k.Block) && c.IntN(4) == 0 {
 		must(c, j.Index(k.Block))
+		j.Store()
 	}
 	ix, reads := j.index(k.Block), k.reads
 	must(c, j.Move(&c.tally, k.Block, c.at[i]))
@@ -212,6 +213,7 @@ func (c *trial) run(leastFlows, ports int) {
 		all, c.blocks, c.at = append(all, batches...), append(c.blocks, blockOf(c, round, batches...)), append(c.at, position(before))
 		c.seek(c.at[round])
 		must(c, c.joiner.Count(&c.tally, c.blocks[round].Block))
+		c.joiner.Store()
 		if files := c.disk.Files(); c.IntN(4) == 0 && len(files) > 0 {
 			c.disk.Corrupt(files[0], c.Uint64())
 			c.seen.damaged++

@@ -40,7 +40,7 @@ func (s slot) isWide() bool     { return endWord(s >> keyAt).isWide() }
 func (s slot) hash() uint64 { return uint64(s) * 0x278DDE6E5F }
 
 // A table lists the IPs that have leases of their own, by open addressing. It is probed
-// twice for every flow, so what counts is how few cache lines its slots have: 7 MB for
+// twice for every flow, so what counts is how few cache lines its slots have: 5 MB for
 // 350,000 IPs. An IP never leaves it or changes its id.
 type table struct {
 	slots []slot
@@ -55,13 +55,13 @@ type listing struct {
 	ordinal uint32
 }
 
-// newTable returns a table that n IPs fill by two fifths. It takes half as many again.
+// newTable returns a table that n IPs fill by three fifths. It takes a third as many again.
 func newTable(n int) *table {
-	size := (5*n/2/groupSlots + 1) * groupSlots
+	size := (5*n/3/groupSlots + 1) * groupSlots
 	return &table{slots: platform.MakeTable[slot](size), listings: platform.MakeTable[listing](size)}
 }
 
-func (t *table) isFull() bool { return 5*int(t.used+1) > 3*len(t.slots) }
+func (t *table) isFull() bool { return 5*int(t.used+1) > 4*len(t.slots) }
 
 // home returns the first slot that a key may have, of n.
 func home(key slot, n int) addressID {
@@ -153,7 +153,7 @@ func (t *table) fetchSlots(ids []addressID) (sum uint64) {
 //go:noinline
 func keepLoads(uint64) {}
 
-// glance looks for each of n keys in its home's group, where 97% are. It sets the id and the
+// glance looks for each of n keys in its home's group, where 90% are. It sets the id and the
 // party of those that are there, and the others' party to slow.
 func (t *table) glance(p *probe, found *parties, n int) {
 	slots := t.slots

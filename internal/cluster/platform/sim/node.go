@@ -135,6 +135,7 @@ func (p *process) NewLane(string) platform.Lane { return &lane{process: p} }
 func (p *process) Now() time.Time               { return p.world.Now().Add(p.node.skew) }
 func (p *process) Uptime() time.Duration        { return p.world.now - p.booted }
 func (p *process) CPU() time.Duration           { return 0 }
+func (p *process) Cores() int                   { return 4 }
 func (p *process) Random() uint64               { return p.world.Rand.Uint64() }
 func (p *process) FS() platform.FS              { return p.disk }
 func (p *process) Log() *slog.Logger            { return p.log }

@@ -1,0 +1,185 @@
+package flowlog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/ingest/join"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+const (
+	// A long pass makes a step whenever it has this many rows or has run this long.
+	// That bounds a step to a few megabytes.
+	moveRows = 500_000
+	moveTime = 500 * time.Millisecond
+	// A pass yields to live steps after turnTime or turnBlocks. On a busy node each turn
+	// waits for a count or several, so one block a turn would get nowhere.
+	turnTime   = 20 * time.Millisecond
+	turnBlocks = 16
+)
+
+// A pass is one worker's part in bringing blocks to a newer lease position. It belongs to
+// that worker's lane, but for the time that it takes to propose a step.
+type pass struct {
+	c  *corrections
+	w  *worker
+	to mark
+	// Blocking has the blocks that keep windows from settling, and others the rest. The oldest
+	// blocking ones get half of the time, and the others, from the last, the other half.
+	blocking, others []block
+	// owed is how much longer the others have had than the blocking ones.
+	owed time.Duration
+	// work is the time that its moves have taken.
+	work time.Duration
+	// done has the blocks in the tally, which has been filling since began.
+	done  []blockAt
+	began time.Duration
+	// turnAt is when its turn on the lane started, and turnBlocks how many it has moved since.
+	turnAt     time.Duration
+	turnBlocks int
+	// ahead is the read of the last of the others, if that has begun.
+	ahead *fetch
+}
+
+func (p *pass) now() time.Duration { return p.w.l.now() }
+
+func (p *pass) start() {
+	p.began = p.now()
+	p.w.lane.Do(p.order)
+	p.resume()
+}
+
+// order puts the other blocks that have an index first in line, since they take little time.
+// The rest follow by how long they have waited, so that passes which give way reach them all.
+func (p *pass) order() {
+	rank := func(k block) lease.Position {
+		if p.w.joiner.Indexed(join.Block{ID: k.First}) {
+			return 0
+		}
+		return 1 + k.At.Position
+	}
+	slices.SortStableFunc(p.others, func(a, b block) int { return cmp.Compare(rank(b), rank(a)) })
+}
+
+func (p *pass) add(k block) {
+	if max(k.Earliest, k.At.Fixed) < p.to.Fixed {
+		p.blocking = append(p.blocking, k)
+	} else {
+		p.others = append(p.others, k)
+	}
+}
+
+func (p *pass) left() int { return len(p.blocking) + len(p.others) }
+
+// next returns the block to move, and the sign with which its time counts towards owed.
+func (p *pass) next() (k block, sign time.Duration) {
+	if n := len(p.others); len(p.blocking) == 0 || n > 0 && p.owed < 0 {
+		k, p.others = p.others[n-1], p.others[:n-1]
+		return k, 1
+	}
+	k, p.blocking = p.blocking[0], p.blocking[1:]
+	return k, -1
+}
+
+// fetch returns the read of k, and starts that of the next block which looks sure to need one.
+func (p *pass) fetch(k block) *fetch {
+	w, f := p.w, p.ahead
+	if f != nil && f.block == k.First {
+		p.ahead = nil
+	} else {
+		f = w.fetch(k)
+	}
+	if n := len(p.others); n > 0 && p.ahead == nil {
+		if next := p.others[n-1]; w.joiner.MustRead(w.reader.block(next), next.At.Position) {
+			p.ahead = w.fetch(next)
+		}
+	}
+	return f
+}
+
+// resume takes a turn on the worker's lane.
+func (p *pass) resume() {
+	p.w.lane.Do(func() {
+		p.turnAt, p.turnBlocks = p.now(), 0
+		p.moveNext()
+	})
+}
+
+// moveNext moves blocks until the turn is over. Starting a read is no use of the turn.
+func (p *pass) moveNext() {
+	w := p.w
+	k, sign := p.next()
+	start := p.now()
+	w.seek(p.to.Position)
+	switch {
+	case w.joiner.MustRead(w.reader.block(k), k.At.Position):
+		w.await(p.fetch(k), func() { p.moveBlock(k, sign, start) })
+	case p.turnBlocks < turnBlocks && start-p.turnAt < turnTime:
+		p.turnBlocks++
+		p.moveBlock(k, sign, start)
+	default:
+		w.lane.Do(func() {
+			p.turnAt, p.turnBlocks = p.now(), 1
+			p.moveBlock(k, sign, p.now())
+		})
+	}
+}
+
+func (p *pass) moveBlock(k block, sign, start time.Duration) {
+	w, cfg := p.w, p.w.l.m.cfg
+	began := p.now()
+	w.seek(p.to.Position)
+	if err := p.move(k); err != nil {
+		cfg.Env.Log().Warn("can't correct a block yet", "log", cfg.Log, "entry", k.First, "error", err)
+		w.moved = join.Tally{}
+		p.w.l.after(retryAfter, func() { p.c.finish(p, false) })
+		return
+	}
+	p.c.backlog.Add(-k.Flows)
+	p.owed += sign * (p.now() - start)
+	p.work += p.now() - began
+	p.done = append(p.done, blockAt{First: k.First, Position: k.At.Position})
+	if p.left() > 0 && w.moved.Rows() < moveRows && p.now()-p.began < moveTime {
+		p.moveNext()
+		return
+	}
+	deltas := w.drain(&w.moved)
+	p.w.l.post(func() { p.propose(deltas) })
+}
+
+// move indexes a block that it has to read, unless that is about to settle. Indexing takes
+// about twice as long as one search of the log, and spares one in every later pass.
+func (p *pass) move(k block) error {
+	joiner, b := p.w.joiner, p.w.reader.block(k)
+	if k.Latest >= p.to.Fixed && joiner.MustRead(b, k.At.Position) {
+		if err := joiner.Index(b); err != nil {
+			return err
+		}
+		p.w.store()
+	}
+	return joiner.Move(&p.w.moved, b, k.At.Position)
+}
+
+func (p *pass) propose(deltas [][]byte) {
+	if _, waiting := p.w.l.delivery.backlog(); waiting > moveTime && p.now()-p.began < 2*moveTime+maxPassGap {
+		// The shards' time goes to live steps first, but not all of it, or nothing would settle.
+		p.w.l.after(tickEvery, func() { p.propose(deltas) })
+		return
+	}
+	move := &moveCommand{To: p.to, Blocks: p.done, Deltas: deltas}
+	p.w.l.m.sendCommand(command{Move: move}, p.w.l.m.group.Propose, func(_ []byte, err error) {
+		if errors.Is(err, replica.ErrOverloaded) {
+			p.w.l.m.cfg.Env.Log().Warn("can't store a correction yet", "log", p.w.l.m.cfg.Log, "error", err)
+		}
+		if err != nil || p.left() == 0 || p.now()-p.c.startedAt > maxPassTime {
+			p.c.finish(p, err == nil && p.left() == 0)
+			return
+		}
+		p.done, p.began = nil, p.now()
+		p.resume()
+	})
+}

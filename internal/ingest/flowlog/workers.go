@@ -1,0 +1,224 @@
+package flowlog
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/ingest/join"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+const (
+	// patience is how long a count waits before another worker is tried. One that keeps up
+	// starts on it within a count and a turn of corrections, under 200 ms.
+	patience = 200 * time.Millisecond
+	// stallTime is far longer than a count takes, even on a busy machine.
+	stallTime = 600 * time.Millisecond
+	// maxWorkers bounds a log's memory, at about 100 MB each for Kestrel's fleet. That many
+	// count some 80M flows a second.
+	maxWorkers = 8
+	// restTime is how long a further worker stays after its last work. Starting another
+	// takes about as long as one count.
+	restTime = 20 * time.Second
+)
+
+// workers spreads a leader's stage 1 over lanes. It belongs to the group's lane.
+//
+// One worker does everything while it keeps up. Others start when work has waited, and stop
+// once nothing needs them. Each has its own joiner, and corrects the blocks that it indexed.
+// A step's deltas don't depend on which worker makes them, or when.
+type workers struct {
+	l      *leader
+	leases join.Leases
+	// all has a place for each core, and one more. Only the first is never nil. The last
+	// makes no index, so counts go on while the others wait for a stalled disk.
+	all []*worker
+	// jobs has the counts that no worker has finished, in order.
+	jobs []*countJob
+	// indexedBy has the worker that indexed each unsettled block, or is about to.
+	indexedBy map[uint64]*worker
+	// turn says which worker is next when work is shared.
+	turn int
+	// oldest is no later than any position that a block is still to be moved from. It
+	// rises only between passes.
+	oldest atomic.Uint64
+}
+
+// A countJob is the work of one step that counts. It may be offered to several workers, and
+// the first to get to it claims it.
+type countJob struct {
+	step  step
+	block block // Zero if the step has none.
+	// held has those of its entries that are in memory.
+	held    map[uint64][]byte
+	claimed atomic.Bool
+	// since is when it was made or last offered.
+	since   time.Duration
+	offered bool
+}
+
+func newWorkers(l *leader, leases join.Leases) *workers {
+	places := min(l.m.cfg.Env.Cores(), maxWorkers) + 1
+	ws := &workers{l: l, leases: leases, all: make([]*worker, places), indexedBy: map[uint64]*worker{}}
+	ws.oldest.Store(uint64(l.m.state.oldestPosition()))
+	ws.at(0)
+	return ws
+}
+
+// indexers is how many workers may make indexes.
+func (ws *workers) indexers() int { return len(ws.all) - 1 }
+
+// at returns the worker in a place, which is about to be given work.
+func (ws *workers) at(place int) *worker {
+	if ws.all[place] == nil {
+		ws.all[place] = newWorker(ws, place < ws.indexers())
+	}
+	ws.all[place].usedAt = ws.l.now()
+	return ws.all[place]
+}
+
+// next returns each of the first n places in turn.
+func (ws *workers) next(n int) int {
+	ws.turn = (ws.turn + 1) % min(n, ws.indexers())
+	return ws.turn
+}
+
+func (ws *workers) stop() {
+	for _, w := range ws.all {
+		if w != nil {
+			w.stop()
+		}
+	}
+}
+
+// position returns the least from which a joiner may yet ask for the changes.
+func (ws *workers) position() lease.Position {
+	least := ws.all[0].position.Load()
+	for _, w := range ws.all {
+		if w != nil {
+			least = min(least, w.position.Load())
+		}
+	}
+	for _, job := range ws.jobs {
+		least = min(least, uint64(job.step.At))
+	}
+	return lease.Position(least)
+}
+
+// count works out the deltas of a count, and passes them to the delivery.
+func (ws *workers) count(p step, k block) {
+	job := &countJob{step: p, block: k, held: ws.l.holder.take(), since: ws.l.now()}
+	ws.jobs = append(ws.jobs, job)
+	ws.noteIndex(k, ws.all[0])
+	// Corrections spread only as far as the indexes do.
+	if width := ws.l.corrections.width(); width > 1 && k.Flows > 0 {
+		if w := ws.at(ws.next(width)); !w.busy {
+			ws.offer(job, w)
+		}
+	}
+	ws.dispatch()
+}
+
+// dispatch offers the jobs that wait. It is called whenever that may have become possible.
+func (ws *workers) dispatch() {
+	for _, job := range ws.jobs {
+		overdue := ws.l.now()-job.since >= patience
+		if job.claimed.Load() || job.offered && !overdue {
+			continue
+		}
+		if place := ws.choose(overdue); place >= 0 {
+			ws.offer(job, ws.at(place))
+		}
+	}
+}
+
+// choose returns the place that is to get a job, or -1. It takes the first that will do, so
+// that the later workers fall idle when they can.
+func (ws *workers) choose(mayStart bool) int {
+	indexers, last := ws.all[:ws.indexers()], ws.all[ws.indexers()]
+	if free := slices.IndexFunc(indexers, func(w *worker) bool { return w != nil && !w.busy }); free >= 0 {
+		return free
+	}
+	if empty := slices.Index(indexers, nil); empty >= 0 {
+		if mayStart {
+			return empty
+		}
+		return -1
+	}
+	working := slices.ContainsFunc(indexers, func(w *worker) bool { return ws.l.now()-w.offeredAt < stallTime })
+	if working || last != nil && last.busy {
+		return -1
+	}
+	return ws.indexers()
+}
+
+func (ws *workers) offer(job *countJob, w *worker) {
+	now := ws.l.now()
+	job.offered, job.since, w.busy, w.offeredAt = true, now, true, now
+	ws.noteIndex(job.block, w) // A pass that starts now comes after the count on that lane.
+	w.lane.Do(func() {
+		if job.claimed.CompareAndSwap(false, true) {
+			w.count(job)
+		}
+		w.keepUp()
+		ws.l.post(func() {
+			w.busy = false
+			ws.dispatch()
+		})
+	})
+}
+
+// finish takes the deltas that w has worked out for a job.
+func (ws *workers) finish(job *countJob, w *worker, deltas [][]byte) {
+	ws.drop(job)
+	ws.noteIndex(job.block, w)
+	ws.l.delivery.ready(job.step.Number, deltas)
+}
+
+// retry lets a job that failed be claimed again, unless the shards have its step. Its
+// entries may then be gone.
+func (ws *workers) retry(job *countJob) {
+	if ws.l.delivery.find(job.step.Number) == nil {
+		ws.drop(job)
+		return
+	}
+	again := &countJob{step: job.step, block: job.block, since: ws.l.now()}
+	ws.jobs[slices.Index(ws.jobs, job)] = again
+	ws.dispatch()
+}
+
+func (ws *workers) drop(job *countJob) {
+	ws.jobs = slices.DeleteFunc(ws.jobs, func(other *countJob) bool { return other == job })
+}
+
+func (ws *workers) noteIndex(k block, w *worker) {
+	if k.Flows > 0 && w.indexing {
+		ws.indexedBy[k.First] = w
+	} else {
+		delete(ws.indexedBy, k.First)
+	}
+}
+
+// tidy lets go of the positions, blocks and workers that are no longer needed. No pass may be running.
+func (ws *workers) tidy() {
+	s, now := ws.l.m.state, ws.l.now()
+	ws.oldest.Store(uint64(s.oldestPosition()))
+	for first, w := range ws.indexedBy {
+		if k := s.block(first); k == nil || k.settled() {
+			delete(ws.indexedBy, first)
+		} else {
+			w.usedAt = now
+		}
+	}
+	for place, w := range ws.all {
+		switch {
+		case w == nil || w.busy:
+		case place > 0 && now-w.usedAt > restTime:
+			w.stop()
+			ws.all[place] = nil
+		case w.position.Load() < ws.oldest.Load():
+			w.lane.Do(w.keepUp)
+		}
+	}
+}

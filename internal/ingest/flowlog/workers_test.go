@@ -1,0 +1,209 @@
+package flowlog
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/piece"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/ingest/join"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A busyLog gets a flow every 100 ms, and its disk takes writeTime over each index. The flows'
+// address belongs to the service whose id is the lease position.
+type busyLog struct {
+	*takeover
+	view      control.View
+	writeTime time.Duration
+	// running is the worker's lane that is running now, and workers how many are open.
+	running *busyLane
+	workers int
+	// Of the flows that were sent, the shard has counts by caller. At most worstLag were missing.
+	sent, worstLag int64
+	counts         map[hop.ServiceID]int64
+	paused         bool
+}
+
+// A busyLane takes no further work until it is free.
+type busyLane struct {
+	platform.Lane
+	log   *busyLog
+	free  time.Duration
+	queue []func()
+}
+
+func (l *busyLane) Do(f func()) {
+	l.queue = append(l.queue, f)
+	if len(l.queue) == 1 {
+		l.Lane.Do(l.runNext)
+	}
+}
+
+func (l *busyLane) runNext() {
+	if wait := l.free - l.log.Uptime(); wait > 0 {
+		l.Lane.After(wait, l.runNext)
+		return
+	}
+	l.log.running = l
+	l.queue[0]()
+	l.queue = l.queue[1:]
+	if len(l.queue) > 0 {
+		l.Lane.Do(l.runNext)
+	}
+}
+
+func (l *busyLane) Close() {
+	l.log.workers--
+	l.Lane.Close()
+}
+
+type busyFS struct {
+	platform.FS
+	log *busyLog
+}
+
+type busyFile struct {
+	platform.File
+	log *busyLog
+}
+
+func (fs busyFS) Create(name string) (platform.File, error) {
+	f, err := fs.FS.Create(name)
+	return busyFile{f, fs.log}, err
+}
+
+func (f busyFile) WriteAt(data []byte, at int64) (int, error) {
+	f.log.running.free = f.log.Uptime() + f.log.writeTime
+	return f.File.WriteAt(data, at)
+}
+
+func startBusyLog(t *testing.T, writeTime time.Duration) *busyLog {
+	b := &busyLog{takeover: &takeover{T: t, world: sim.NewWorld(1), entries: [][]byte{nil}}, writeTime: writeTime, counts: map[hop.ServiceID]int64{}}
+	b.view = control.View{Position: 1, Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}
+	b.Env, _ = b.world.Node("a").Boot()
+	b.lane = b.Env.NewLane("log")
+	b.machine = New(b, Config{Env: b, Cluster: b, FoundingLogs: 1, FoundingShards: 1, Counters: new(Counters)})
+	b.lane.Do(func() { b.machine.Lead(true) })
+	b.lane.Do(b.send)
+	return b
+}
+
+func (b *busyLog) send() {
+	b.lane.After(100*time.Millisecond, b.send)
+	if b.paused {
+		return
+	}
+	b.sent++
+	data := new(wire.Encoder).Append(nil, batch("a", uint64(b.sent)), []wire.Flow{{Time: int64(at(0))}})
+	entry := wire.AppendFrame(make([]byte, batchesAt), data)
+	stampBatches(entry, at(0))
+	b.commit(entry)
+	lag := b.sent
+	for _, flows := range b.counts {
+		lag -= flows
+	}
+	b.worstLag = max(b.worstLag, lag)
+}
+
+func (b *busyLog) NewLane(name string) platform.Lane {
+	if name != "join" {
+		return b.Env.NewLane(name)
+	}
+	b.workers++
+	return &busyLane{Lane: b.Env.NewLane(name), log: b}
+}
+
+func (b *busyLog) FS() platform.FS                    { return busyFS{b.Env.FS(), b} }
+func (b *busyLog) View() (*control.View, join.Leases) { return &b.view, b }
+func (b *busyLog) Changed(u, v lease.Position) bool   { return u < v }
+
+func (b *busyLog) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {
+	for at := u + 1; at <= v; at++ {
+		dst = append(dst, lease.Change{At: at, Until: hop.Forever})
+	}
+	return dst
+}
+
+func (b *busyLog) Spans(dst []lease.Span, _ address.Address, v lease.Position, from, _ hop.Time) ([]lease.Span, error) {
+	return append(dst, lease.Span{From: from, Party: hop.NewParty(hop.ServiceID(v), hop.Plain)}), nil
+}
+
+func (b *busyLog) SubmitToShard(_ int, entry []byte, done func([]byte, error)) {
+	for data := range piece.Unbundle(entry) {
+		var step hop.Step
+		if err := step.Decode(data); err != nil || step.Number != b.applied+1 {
+			b.Fatalf("step %d follows step %d: %v", step.Number, b.applied, err)
+		}
+		b.applied++
+		for _, d := range step.Deltas {
+			for _, r := range d.Rows {
+				b.counts[r.Key.Caller().Service()] += r.Flows
+			}
+		}
+	}
+	done(binary.LittleEndian.AppendUint64(nil, b.applied), nil)
+}
+
+// recover heals the disk, and sends a late lease that settles everything. All flows must
+// move to it, and the further workers must stop.
+func (b *busyLog) recover() {
+	b.Helper()
+	b.writeTime, b.paused = 0, true
+	b.view.Position, b.view.FixedBefore = 2, at(10)
+	b.world.Run(2 * time.Minute)
+	if b.counts[1] != 0 || b.counts[2] != b.sent || b.workers != 1 {
+		b.Errorf("of %d flows the shard has %v, and there are %d workers", b.sent, b.counts, b.workers)
+	}
+}
+
+func TestCountsSpreadOverLanesOnlyWhenTheyWait(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		writeTime time.Duration
+		workers   int
+	}{
+		{"one worker keeps up", 100 * time.Millisecond, 1},
+		{"one is too slow", 350 * time.Millisecond, 2},
+		{"the disk stalls", time.Minute, 5},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			b := startBusyLog(t, c.writeTime)
+			b.world.Run(30 * time.Second)
+			if b.workers != c.workers || b.worstLag > 15 {
+				t.Errorf("%d workers, want %d, fell %d flows behind", b.workers, c.workers, b.worstLag)
+			}
+			b.recover()
+		})
+	}
+}
+
+// A new leader has no index, and one worker would take as long to make them as counting took.
+func TestBlocksWithoutAnIndexAreSharedAmongWorkers(t *testing.T) {
+	b := startBusyLog(t, 0)
+	b.paused = true
+	b.world.Run(time.Second)
+	c := &b.machine.leader.Load().corrections
+	blocks := func(first uint64, flows int64) (list []block) {
+		for i := range uint64(8) {
+			list = append(list, block{First: first + i, Flows: flows})
+		}
+		return list
+	}
+	if parts := c.share(blocks(10, 1000), mark{}); len(parts) != 1 || b.workers != 1 {
+		t.Errorf("a few flows are shared among %d workers", len(parts))
+	}
+	parts := c.share(blocks(20, 1_000_000), mark{})
+	if len(parts) != 4 || parts[0].left() != 2 {
+		t.Fatalf("many flows are shared among %d workers, and the first has %d blocks", len(parts), parts[0].left())
+	}
+	if again := c.share(parts[1].others, mark{}); len(again) != 1 || again[0].w != parts[1].w {
+		t.Error("blocks did not go back to the worker that indexed them")
+	}
+}
