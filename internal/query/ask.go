@@ -50,8 +50,8 @@ func (p *poll) askAll(cut shard.Moves) {
 func (p *poll) ask(shards []int) {
 	p.asks++
 	gather := p.engine.gather
-	if q := p.question(); q.Caller == shard.Any && q.Callee == shard.Any && q.To > q.Final {
-		gather = p.engine.gatherInHalves // No cache holds the whole graph's open windows.
+	if q := p.question(); q.Kind == shard.Series || q.Caller == shard.Any && q.Callee == shard.Any {
+		gather = p.engine.gatherInHalves
 	}
 	gather(len(shards), func(i int, finish func()) {
 		p.engine.cfg.Node.ReadShard(shards[i], p.question(), func(part shard.Part, err error) {
@@ -67,7 +67,7 @@ func (p *poll) ask(shards []int) {
 func (p *poll) question() shard.Question {
 	q := p.plan.question
 	if p.plan.empty { // Only the labels are wanted, so ask for next to nothing.
-		q.Kind, q.Caller, q.Callee, q.Step, q.Quiet = shard.Hops, shard.Any, hop.MaxServices-1, 0, false
+		q.Kind, q.Caller, q.Callee, q.Quiet = shard.Hops, shard.Any, hop.MaxServices-1, false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

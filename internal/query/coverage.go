@@ -35,6 +35,9 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 		w.add(api.WarnPartial, "Some data could not be read, so callers may be missing: %v.", r.missing)
 	}
 	why := e.whyStale(r.view, r.asOf)
+	if c.Partial && r.asOf == 0 { // What could not be read may well be fresh, so only the node's own state counts.
+		why = e.whyStale(r.view, hop.Forever)
+	}
 	if c.Stale = c.Partial || why != ""; why != "" {
 		w.add(api.WarnStale, "%s", why)
 	}

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -159,80 +158,6 @@ func (r *reading) listLate(late []shard.Edge, limit int) []api.LateHop {
 		list = append(list, api.LateHop{
 			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()], Via: r.via(e.Via), Flows: e.Flows, Failed: e.Failed, Relay: e.Relay,
 		})
-	}
-	return list
-}
-
-// Hops answers GET /v1/hops.
-func (e *Engine) Hops(f Filter, done func(*api.HopsAnswer, *api.Error)) {
-	p, refusal := e.plan(shard.Hops, f)
-	if refusal != nil {
-		done(nil, refusal)
-		return
-	}
-	e.read(p, func(r *reading) {
-		hops := mergeHops(collect(r.parts, func(p *shard.Part) []shard.Hop { return p.Hops }))
-		late := mergeHops(collect(r.parts, func(p *shard.Part) []shard.Hop { return p.LateHops }))
-		a := &api.HopsAnswer{
-			Coverage: e.coverage(r), Total: len(hops), Hops: r.listHops(hops, f.Limit), Late: []api.LateHop{}, Suggestions: r.suggestions(),
-		}
-		var unattributed int64
-		for _, h := range hops {
-			a.Flows += h.Flows
-			a.Failed += h.Failed
-			if h.pair.Caller() == hop.Unattributed || h.pair.Callee() == hop.Unattributed {
-				unattributed += h.Flows
-			}
-		}
-		a.Warnings = r.appendOwnShare(a.Warnings, unattributed, a.Flows)
-		if a.Total == 0 {
-			a.Warnings = r.appendPending(a.Warnings)
-		}
-		for _, h := range r.listHops(late, f.Limit) {
-			a.Late = append(a.Late, api.LateHop{Caller: h.Caller, Callee: h.Callee, Via: []string{}, Port: h.Port, Flows: h.Flows, Failed: h.Failed})
-		}
-		done(a, nil)
-	})
-}
-
-// A hopRow is a hop without its ends' roles, which answers don't show.
-type hopRow struct {
-	pair shard.Pair
-	port uint16
-	shard.Counts
-}
-
-func mergeHops(lists [][]shard.Hop) []hopRow {
-	var rows []hopRow
-	for _, list := range lists {
-		rows = slices.Grow(rows, len(list))
-		for _, h := range list {
-			rows = append(rows, hopRow{shard.NewPair(h.Key.Caller().Service(), h.Key.Callee().Service()), h.Key.Port(), h.Counts})
-		}
-	}
-	slices.SortFunc(rows, func(a, b hopRow) int { return cmp.Or(cmp.Compare(a.pair, b.pair), cmp.Compare(a.port, b.port)) })
-	merged := rows[:0]
-	for _, row := range rows {
-		if last := len(merged) - 1; last >= 0 && merged[last].pair == row.pair && merged[last].port == row.port {
-			merged[last].Add(row.Counts)
-		} else {
-			merged = append(merged, row)
-		}
-	}
-	return merged
-}
-
-func (r *reading) listHops(hops []hopRow, limit int) []api.Hop {
-	ranks := heaviest(len(hops), limit, func(i int) int64 { return hops[i].Flows }, func(i, j int) int {
-		return cmp.Or(r.comparePairs(hops[i].pair, hops[j].pair), cmp.Compare(hops[i].port, hops[j].port))
-	})
-	list := make([]api.Hop, len(ranks))
-	for i, rank := range ranks {
-		h := &hops[rank.row]
-		list[i] = api.Hop{
-			Caller: r.names[h.pair.Caller()], Callee: r.names[h.pair.Callee()], Port: h.port,
-			Flows: h.Flows, Failed: h.Failed, Provisional: r.provisional(h.Counts) > 0,
-		}
 	}
 	return list
 }

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"slices"
-
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -15,6 +13,8 @@ const (
 	// onsetFactor is how many times the failed share must rise for the earlier failures
 	// to count as background.
 	onsetFactor = 4
+	// maxOnsets is how many series one reading can hold. They go to the pairs that fail most.
+	maxOnsets = shard.MaxSeriesCells / MaxPoints
 )
 
 func isFailing(failed, flows int64) bool { return failed > 0 && failed*100 >= flows*api.FailingPercent }
@@ -74,24 +74,22 @@ func (e *Engine) listFailing(r *reading, found []failure, limit int, done func([
 // findOnsets moves each FirstFailed past the stray failures that came before the trouble.
 // If the series can't be read it leaves them, which is early and never late.
 func (e *Engine) findOnsets(r *reading, found []failure, done func()) {
-	p := r.plan
-	q := &p.question
-	q.Step, q.PerEdge = shard.RetentionOf(p.view).SeriesStep(q.From, q.To), true
-	q.Quiet = false
-	unclear := func(f failure) bool { return f.Failed >= minOnsetFailures && f.Failed < f.Flows }
-	if q.Caller == shard.Any && q.Callee == shard.Any || q.Points() > MaxPoints || !slices.ContainsFunc(found, unclear) {
+	var unclear []*failure
+	var pairs []shard.Pair
+	for i := range found {
+		if f := &found[i]; f.Failed >= minOnsetFailures && f.Failed < f.Flows && len(pairs) < maxOnsets {
+			unclear, pairs = append(unclear, f), append(pairs, f.Pair)
+		}
+	}
+	if q := r.question; q.Caller == shard.Any && q.Callee == shard.Any || len(pairs) == 0 || r.overTime().question.Points() > MaxPoints {
 		done()
 		return
 	}
-	e.read(p, func(overTime *reading) {
-		if overTime.missing == nil {
-			series := overTime.pairSeries(found, 1)
-			for i := range found {
-				if f := &found[i]; unclear(*f) {
-					start, _ := overTime.question.Point(onset(series[i].Flows, series[i].Failed))
-					f.FirstFailed = clamp(start, f.FirstFailed, f.LastFailed)
-				}
-			}
+	e.readSeries(r.plan, pairs, func(overTime *reading) {
+		for i := 0; i < len(unclear) && overTime.missing == nil; i++ {
+			f := unclear[i]
+			start, _ := overTime.question.Point(onset(overTime.pairSeries(f.Pair, 1)))
+			f.FirstFailed = clamp(start, f.FirstFailed, f.LastFailed)
 		}
 		done()
 	})

@@ -51,7 +51,6 @@ func (r *reading) resolveNames(names []string) {
 	}
 	for i := range r.parts {
 		part := &r.parts[i]
-		before := len(part.Edges) + len(part.Through)
 		for _, list := range []*[]shard.Edge{&part.Edges, &part.Through, &part.Relays, &part.Late} {
 			*list = slices.DeleteFunc(*list, func(e shard.Edge) bool { return nameless(e.Pair.Caller(), e.Pair.Callee(), e.Via) })
 		}
@@ -66,9 +65,6 @@ func (r *reading) resolveNames(names []string) {
 			*list = slices.DeleteFunc(*list, func(p shard.Pair) bool { return nameless(p.Caller(), p.Callee(), "") })
 		}
 		part.Relayers = slices.DeleteFunc(part.Relayers, func(s hop.ServiceID) bool { return nameless(s, s, "") })
-		if len(part.Edges)+len(part.Through) != before {
-			part.EdgePoints = nil // Its rows no longer line up.
-		}
 	}
 	if dropped {
 		r.miss(errNamesBehind)

@@ -1,9 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -15,16 +17,15 @@ const (
 	MaxSeries     = 200
 )
 
-// Series answers GET /v1/series, in at most the given number of points.
+// Series answers GET /v1/series, in at most the given number of points. It reads the
+// range's edges first, so that only the pairs that it shows need a series of their own.
 func (e *Engine) Series(f Filter, points int, done func(*api.SeriesAnswer, *api.Error)) {
 	p, refusal := e.plan(shard.Edges, f)
-	q := &p.question
-	q.Step, q.PerEdge = shard.RetentionOf(p.view).SeriesStep(q.From, q.To), true
 	switch {
 	case refusal != nil:
 	case f.Caller == "" && f.Callee == "":
 		refusal = api.Errorf(api.CodeInvalid, "a series needs a caller or a callee")
-	case q.Points() > MaxPoints:
+	case p.overTime().question.Points() > MaxPoints:
 		refusal = api.Errorf(api.CodeInvalid, "a series covers at most %d days", MaxPoints)
 	}
 	if refusal != nil {
@@ -32,70 +33,91 @@ func (e *Engine) Series(f Filter, points int, done func(*api.SeriesAnswer, *api.
 		return
 	}
 	e.read(p, func(r *reading) {
-		a := r.series(points, f.Limit)
-		a.Coverage = e.coverage(r)
-		if a.Total == 0 && len(r.relays()) == 0 {
-			a.Warnings = r.appendPending(a.Warnings)
+		pairs := byPair(r.edges(nil))
+		var shown []shard.Pair
+		for _, rank := range r.busiest(pairs, f.Limit) {
+			shown = append(shown, pairs[rank.row].Pair)
 		}
-		done(a, nil)
+		total := len(pairs)
+		e.readSeries(r.plan, shown, func(overTime *reading) {
+			r.plan, r.overBudget = overTime.plan, r.overBudget || overTime.overBudget
+			r.include(overTime.asOf, overTime.missing)
+			a := r.series(overTime, shown, points)
+			a.Total, a.Coverage = total, e.coverage(r)
+			if total == 0 && len(r.relays()) == 0 {
+				a.Warnings = r.appendPending(a.Warnings)
+			}
+			done(a, nil)
+		})
 	})
 }
 
-func (r *reading) series(points, limit int) *api.SeriesAnswer {
+// overTime returns the plan of the series of p's edges.
+func (p plan) overTime() plan {
+	q := &p.question
+	q.Kind, q.Step, q.Quiet = shard.Series, shard.RetentionOf(p.view).SeriesStep(q.From, q.To), false
+	return p
+}
+
+// readSeries reads the series of p's edges, and that of each of the pairs.
+func (e *Engine) readSeries(p plan, pairs []shard.Pair, done func(*reading)) {
+	p = p.overTime()
+	p.question.Pairs = slices.Sorted(slices.Values(pairs))
+	e.read(p, func(r *reading) {
+		// A part with other points was read for another range, and is labelled missing.
+		r.parts = slices.DeleteFunc(r.parts, func(p shard.Part) bool { return len(p.Points) != r.question.Points() })
+		done(r)
+	})
+}
+
+// series lays out what readSeries has read, and takes names and labels from r.
+func (r *reading) series(overTime *reading, pairs []shard.Pair, points int) *api.SeriesAnswer {
 	// The shards' points are joined in runs of per.
 	n := r.question.Points()
 	per := max(1, (n+points-1)/points)
-	a := &api.SeriesAnswer{Points: []api.Point{}}
-	for i := 0; i < n; i += per {
-		from, _ := r.question.Point(i)
-		_, to := r.question.Point(min(i+per, n) - 1)
+	a := &api.SeriesAnswer{Points: []api.Point{}, Series: []api.Series{}}
+	flows, failed := overTime.sumPoints(per, func(p *shard.Part) []hop.Count { return p.Points })
+	for i := range flows {
+		from, _ := r.question.Point(i * per)
+		_, to := r.question.Point(min((i+1)*per, n) - 1)
 		a.Points = append(a.Points, api.Point{
 			Start: from.Start().UTC(), End: to.Start().UTC(), State: r.state(to), WatchedSeconds: r.watchedSeconds(from, to),
+			Flows: flows[i], Failed: failed[i],
 		})
 	}
-	for _, part := range r.partsWithSeries() {
-		for i := range n {
-			a.Points[i/per].Flows += part.Points[i].Flows
-			a.Points[i/per].Failed += part.Points[i].Failed
-		}
+	for _, pair := range pairs {
+		s := api.Series{Caller: r.names[pair.Caller()], Callee: r.names[pair.Callee()]}
+		s.Flows, s.Failed = overTime.pairSeries(pair, per)
+		a.Series = append(a.Series, s)
 	}
-
-	pairs := byPair(r.edges(nil))
-	var shown []shard.Edge
-	for _, rank := range r.busiest(pairs, limit) {
-		shown = append(shown, pairs[rank.row])
-	}
-	a.Total, a.Series = len(pairs), r.pairSeries(shown, per)
+	// Flows may have come since the pairs were ranked.
+	slices.SortStableFunc(a.Series, func(x, y api.Series) int { return cmp.Compare(sumOf(y.Flows), sumOf(x.Flows)) })
 	return a
 }
 
-// partsWithSeries leaves out each part that has no flows, or was read for another range
-// and is labelled missing.
-func (r *reading) partsWithSeries() []shard.Part {
-	n := r.question.Points()
-	return slices.DeleteFunc(slices.Clone(r.parts), func(p shard.Part) bool { return len(p.Points) != n || n == 0 })
+func sumOf(counts []int64) (sum int64) {
+	for _, n := range counts {
+		sum += n
+	}
+	return sum
 }
 
-// pairSeries returns a series for each of the pairs, with the shards' points joined in runs of per.
-func (r *reading) pairSeries(pairs []shard.Edge, per int) []api.Series {
+// pairSeries returns the series of one of the pairs that were asked for.
+func (r *reading) pairSeries(pair shard.Pair, per int) (flows, failed []int64) {
 	n := r.question.Points()
-	list, byPair := make([]api.Series, len(pairs)), map[shard.Pair]*api.Series{}
-	for i, e := range pairs {
-		points := (n + per - 1) / per
-		list[i] = api.Series{
-			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()], Flows: make([]int64, points), Failed: make([]int64, points),
-		}
-		byPair[e.Pair] = &list[i]
-	}
-	for _, part := range r.partsWithSeries() {
-		edges := slices.Concat(part.Edges, part.Through)
-		for row := range len(part.EdgePoints) / n {
-			sums := byPair[edges[row].Pair]
-			for i := 0; sums != nil && i < n; i++ {
-				sums.Flows[i/per] += part.EdgePoints[row*n+i].Flows
-				sums.Failed[i/per] += part.EdgePoints[row*n+i].Failed
-			}
+	at, _ := slices.BinarySearch(r.question.Pairs, pair)
+	return r.sumPoints(per, func(p *shard.Part) []hop.Count { return p.PairPoints[at*n:][:n] })
+}
+
+// sumPoints adds up a series of each part, with its points joined in runs of per.
+func (r *reading) sumPoints(per int, series func(*shard.Part) []hop.Count) (flows, failed []int64) {
+	points := (r.question.Points() + per - 1) / per
+	flows, failed = make([]int64, points), make([]int64, points)
+	for i := range r.parts {
+		for point, c := range series(&r.parts[i]) {
+			flows[point/per] += c.Flows
+			failed[point/per] += c.Failed
 		}
 	}
-	return list
+	return flows, failed
 }

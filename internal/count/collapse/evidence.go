@@ -81,7 +81,7 @@ func backend(hops []uint64) (to door, ok bool) {
 
 // into returns the hops whose callee is s.
 func (e Evidence) into(s hop.ServiceID) []hop.Key {
-	r := serviceKeys(s)
+	r := ServiceKeys(s)
 	first, _ := slices.BinarySearch(e.hops, r.First)
 	end := first
 	for end < len(e.hops) && e.hops[end] <= r.Last {

@@ -16,10 +16,24 @@ type Filter struct {
 	Caller, Callee hop.ServiceID
 	// Through also picks the paths that have Callee in their Via.
 	Through bool
+	// AnyPort sums the paths that differ only in the port by which they were entered, under
+	// port 0. A sum then has a row for each edge, however many ports were called.
+	AnyPort bool
 }
 
-// Everything picks every row.
-var Everything = Filter{Caller: Any, Callee: Any}
+// Everything picks every row, and AllEdges does so whatever its port.
+var (
+	Everything = Filter{Caller: Any, Callee: Any}
+	AllEdges   = Filter{Caller: Any, Callee: Any, AnyPort: true}
+)
+
+// Summed returns the path under which the filter sums the rows of p.
+func (f Filter) Summed(p Path) Path {
+	if f.AnyPort {
+		p.Port = 0
+	}
+	return p
+}
 
 // MatchesPath reports whether the filter picks rows of p, for some caller.
 func (f Filter) MatchesPath(p Path) bool {
@@ -34,8 +48,8 @@ var AllKeys = KeyRange{0, math.MaxUint64}
 
 var lastParty = AllKeys.Last.Caller()
 
-// serviceKeys holds the hops into s, in any role.
-func serviceKeys(s hop.ServiceID) KeyRange {
+// ServiceKeys holds the hops into s, in any role.
+func ServiceKeys(s hop.ServiceID) KeyRange {
 	return KeyRange{
 		hop.NewKey(0, hop.NewParty(s, hop.Plain), 0),
 		hop.NewKey(lastParty, hop.NewParty(s, hop.Gateway), math.MaxUint16),

@@ -68,7 +68,7 @@ func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {
 	if filter.Callee == Any {
 		return append(dst[:0], AllKeys)
 	}
-	dst = append(dst[:0], serviceKeys(filter.Callee))
+	dst = append(dst[:0], ServiceKeys(filter.Callee))
 	reached := append(make([]hop.ServiceID, 0, maxSteps), filter.Callee)
 	reach := func(s hop.ServiceID) {
 		if !slices.Contains(reached, s) {
@@ -84,7 +84,7 @@ func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {
 		}
 		for _, k := range f.Evidence.into(reached[i]) {
 			if to, ok := f.backend(k.Caller()); ok && to.party.Service() == reached[i] {
-				dst = append(dst, serviceKeys(k.Caller().Service()))
+				dst = append(dst, ServiceKeys(k.Caller().Service()))
 				reach(k.Caller().Service())
 			}
 		}

@@ -155,7 +155,10 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 			}
 			f.Habits, f.Since = NewHabits(usual), 2
 		}
-		filter := []Filter{Everything, {Any, service(), false}, {Any, service(), true}, {service(), Any, false}, {service(), service(), true}}[seed%5]
+		filter := []Filter{
+			Everything, {Caller: Any, Callee: service()}, {Caller: Any, Callee: service(), Through: true},
+			{Caller: service(), Callee: Any}, {Caller: service(), Callee: service(), Through: true},
+		}[seed%5]
 
 		missing := map[row]int64{}
 		for _, h := range hops {

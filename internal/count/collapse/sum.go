@@ -41,6 +41,13 @@ type Sum struct {
 	heads []link // Beside Paths.
 	nexts []link // Beside Rows.
 	last  link   // The row that was last added to.
+
+	// Each port of a middlebox lists its callers anew, so a path that stands for many ports
+	// would be walked for each. While the same path is interned again and again, recent
+	// remembers each caller's row. It is checked on use, and so never cleared.
+	interned PathID
+	repeated bool
+	recent   *[1 << 14]link
 }
 
 // A link is a place in Rows plus one, or zero at the end of a chain.
@@ -65,6 +72,7 @@ func (s *Sum) Reset() {
 
 // Intern returns p's id, adding p to Paths if it is new.
 func (s *Sum) Intern(p Path) PathID {
+	s.repeated = false
 	if !p.Entry.Middlebox() {
 		if lacking := int(p.Callee) + 1 - len(s.direct); lacking > 0 {
 			s.direct = append(s.direct, make([]PathID, lacking)...)
@@ -74,6 +82,10 @@ func (s *Sum) Intern(p Path) PathID {
 		}
 		return s.direct[p.Callee] - 1
 	}
+	if int(s.interned) < len(s.Paths) && s.Paths[s.interned] == p {
+		s.repeated = true
+		return s.interned
+	}
 	id, ok := s.ids[p]
 	if !ok {
 		if s.ids == nil {
@@ -82,6 +94,7 @@ func (s *Sum) Intern(p Path) PathID {
 		id = s.addPath(p)
 		s.ids[p] = id
 	}
+	s.interned = id
 	return id
 }
 
@@ -93,6 +106,27 @@ func (s *Sum) addPath(p Path) PathID {
 // Row returns the place in Rows of the row of path and caller. If it has to add that row,
 // the caller must give it flows.
 func (s *Sum) Row(path PathID, caller hop.Party) int {
+	if s.repeated {
+		return s.recall(path, caller)
+	}
+	return s.walk(path, caller)
+}
+
+func (s *Sum) recall(path PathID, caller hop.Party) int {
+	if s.recent == nil {
+		s.recent = new([1 << 14]link)
+	}
+	at := &s.recent[int(caller.Service())%len(s.recent)]
+	if n := int(*at) - 1; n >= 0 && n < len(s.Rows) && s.Rows[n].Path == path && s.Rows[n].Caller == caller {
+		s.last = *at
+		return n
+	}
+	n := s.walk(path, caller)
+	*at = s.last
+	return n
+}
+
+func (s *Sum) walk(path PathID, caller hop.Party) int {
 	at := &s.heads[path]
 	if s.last != 0 {
 		if r := &s.Rows[s.last-1]; r.Path == path && r.Caller < caller {
@@ -190,7 +224,7 @@ func (s *Sum) addRun(w hop.Window, keys []hop.Key, counts []hop.Count, path Path
 			continue
 		}
 		if !interned {
-			id, interned = s.Intern(path), true
+			id, interned = s.Intern(filter.Summed(path)), true
 		}
 		n := s.Row(id, k.Caller())
 		s.Rows[n].AddWindow(counts[i], w)

@@ -68,18 +68,20 @@ func (b *Builder) Totals() (sum Totals) {
 func (b *Builder) Bytes() []byte {
 	b.mustBalance()
 	f := footer{span: b.span, totals: b.totals}
-	for _, p := range b.sum.Paths {
+	var listed []collapse.PathID
+	for id, p := range b.sum.Paths {
 		if p.Entry.Middlebox() {
-			f.paths = append(f.paths, p)
+			listed = append(listed, collapse.PathID(id))
 		}
 	}
-	slices.SortFunc(f.paths, collapse.Path.Compare)
+	slices.SortFunc(listed, func(i, j collapse.PathID) int { return b.sum.Paths[i].Compare(b.sum.Paths[j]) })
 	targets := make([]uint32, len(b.sum.Paths))
 	for id, p := range b.sum.Paths {
-		targets[id] = uint32(len(f.paths)) + uint32(p.Callee)
+		targets[id] = uint32(len(listed)) + uint32(p.Callee)
 	}
-	for target, p := range f.paths {
-		targets[b.sum.Intern(p)] = uint32(target)
+	for target, id := range listed {
+		targets[id] = uint32(target)
+		f.add(b.sum.Paths[id])
 	}
 
 	var file []byte

@@ -39,21 +39,9 @@ type footer struct {
 	old    bool // Of version 1.
 	span   Span
 	totals []Totals // One for each window of a minute, and one in all for a roll-up.
-	// A target below len(paths) is an index here. Any other stands for the direct
-	// path to the plain service target-len(paths).
-	paths              []collapse.Path
+	paths
 	byCallee, byCaller []block
 	evidence           extent
-
-	passed map[hop.ServiceID]bool // The services in any path's Via. Not stored.
-}
-
-func (f *footer) path(target uint32) collapse.Path {
-	if int(target) < len(f.paths) {
-		return f.paths[target]
-	}
-	callee := hop.ServiceID(int(target) - len(f.paths))
-	return collapse.Path{Callee: callee, Entry: hop.NewParty(callee, hop.Plain)}
 }
 
 // appendTo appends the footer and the trailer.
@@ -64,9 +52,9 @@ func (f *footer) appendTo(file []byte) []byte {
 	for _, t := range f.totals {
 		file = packed.Append(file, uint64(t.Flows), uint64(t.Unattributed))
 	}
-	file = packed.Append(file, uint64(len(f.paths)))
+	file = packed.Append(file, uint64(len(f.ports)))
 	var last collapse.Path
-	for _, p := range f.paths {
+	for p := range f.all() {
 		sameWay := p.Via == last.Via && p.Entry == last.Entry
 		file = packed.Append(file, uint64(p.Callee-last.Callee)<<2|packed.Bit(sameWay)<<1|packed.Bit(p.Unresolved), uint64(p.Port))
 		if !sameWay {
@@ -147,9 +135,10 @@ func parseFooter(body []byte, span Span, dataBytes int64, v byte) (*footer, erro
 }
 
 func (f *footer) parsePaths(r *packed.Reader) {
-	f.paths, f.passed = make([]collapse.Path, r.Count(2)), map[hop.ServiceID]bool{}
+	n := r.Count(2)
+	f.ports, f.passed = make([]uint16, 0, n), map[hop.ServiceID]bool{}
 	var p collapse.Path
-	for i := range f.paths {
+	for range n {
 		tag := r.Uint()
 		p.Callee, p.Unresolved, p.Port = p.Callee+hop.ServiceID(tag>>2), tag&1 == 1, uint16(r.Uint())
 		if tag&2 == 0 {
@@ -159,7 +148,7 @@ func (f *footer) parsePaths(r *packed.Reader) {
 			}
 		}
 		r.Failed = r.Failed || p.Callee > maxNumber
-		f.paths[i] = p
+		f.add(p)
 	}
 }
 

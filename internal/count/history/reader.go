@@ -21,10 +21,12 @@ var errBlock = fmt.Errorf("%w: a block is malformed", platform.ErrDamaged)
 // A reader reads one open file. Its buffers may be used again for another.
 type reader struct {
 	*footer
-	file    io.ReaderAt
-	buf     []byte
-	entries []entry
-	rows    []hop.Row
+	file       io.ReaderAt
+	buf        []byte
+	entries    []entry
+	rows, hops []hop.Row
+	total      hop.Total
+	way        int // Where the last path was found.
 }
 
 // addTotals adds the totals of the windows [from, to), or of a whole roll-up.
@@ -38,55 +40,53 @@ func (r *reader) addTotals(dst *Totals, from, to hop.Window) {
 
 // addRows adds the matching rows of the windows [from, to), or of a whole roll-up.
 func (r *reader) addRows(dst *collapse.Sum, filter collapse.Filter, from, to hop.Window) error {
-	index, ranges, byCaller := r.byCallee, []collapse.KeyRange(nil), filter.Caller != collapse.Any
+	var (
+		id      collapse.PathID
+		matches bool
+	)
+	known := -1 // The target that those are about.
+	return r.visitRows(filter.Caller, func() []collapse.KeyRange { return r.matching(filter) }, from, to,
+		func(target uint32, caller hop.Party, total *hop.Total) {
+			if known != int(target) {
+				path := r.path(target, &r.way)
+				if known, matches = int(target), filter.MatchesPath(path); matches {
+					id = dst.Intern(filter.Summed(path))
+				}
+			}
+			if matches {
+				dst.Add(id, caller, total)
+			}
+		})
+}
+
+// visitRows passes on the rows that have flows in the windows [from, to): all those of one
+// caller or, for Any, those in some ranges of the blocks by callee.
+func (r *reader) visitRows(caller hop.ServiceID, targets func() []collapse.KeyRange, from, to hop.Window,
+	visit func(target uint32, caller hop.Party, total *hop.Total),
+) error {
+	index, ranges, byCaller := r.byCallee, []collapse.KeyRange(nil), caller != collapse.Any
 	if byCaller {
-		first, last := hop.NewParty(filter.Caller, hop.Plain), hop.NewParty(filter.Caller, hop.Gateway)
+		first, last := hop.NewParty(caller, hop.Plain), hop.NewParty(caller, hop.Gateway)
 		index, ranges = r.byCaller, append(ranges, majors(int(first), int(last)))
 	} else {
-		ranges = r.calleeRanges(filter)
+		ranges = targets()
 	}
-	var id collapse.PathID
-	interned := -1 // The target that id stands for.
 	return r.scan(index, ranges, func(e *entry, excess []byte) {
-		var total hop.Total
-		e.sum(&total, r.span, excess, from, to)
+		r.total = hop.Total{}
+		e.sum(&r.total, r.span, excess, from, to)
 		target, caller := splitKey(e.key)
 		if byCaller {
 			target, caller = caller, target
 		}
-		if total.Flows <= 0 || byCaller && !filter.MatchesPath(r.path(target)) {
-			return
+		if r.total.Flows > 0 {
+			visit(target, hop.Party(caller), &r.total)
 		}
-		if interned != int(target) {
-			id, interned = dst.Intern(r.path(target)), int(target)
-		}
-		dst.Add(id, hop.Party(caller), &total)
 	})
 }
 
 // majors holds the keys whose major number is from first to last.
 func majors(first, last int) collapse.KeyRange {
 	return collapse.KeyRange{First: rowKey(uint32(first), 0), Last: rowKey(uint32(last), maxNumber)}
-}
-
-// calleeRanges returns exactly the keys of byCallee whose paths match the filter.
-func (f *footer) calleeRanges(filter collapse.Filter) []collapse.KeyRange {
-	if filter.Callee == collapse.Any {
-		return []collapse.KeyRange{collapse.AllKeys}
-	}
-	direct := len(f.paths) + int(filter.Callee)
-	ranges := []collapse.KeyRange{majors(direct, direct)}
-	first, end := 0, len(f.paths)
-	if !filter.Through || !f.passed[filter.Callee] {
-		first = sort.Search(end, func(i int) bool { return f.paths[i].Callee >= filter.Callee })
-		end = sort.Search(end, func(i int) bool { return f.paths[i].Callee > filter.Callee })
-	}
-	for target := first; target < end; target++ {
-		if filter.MatchesPath(f.paths[target]) {
-			ranges = append(ranges, majors(target, target))
-		}
-	}
-	return collapse.Coalesce(ranges)
 }
 
 // A visitor is given a row, and the excesses of its block.

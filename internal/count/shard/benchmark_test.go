@@ -269,7 +269,7 @@ func benchmarkReads(b *testing.B, settled, final hop.Window) {
 	k.play(r, now, settled, final)
 	ask := func(kind Kind, caller, callee hop.ServiceID, step hop.Window) Question {
 		q := callersOf(callee, day+now-30, day+now)
-		q.Kind, q.Caller, q.Step, q.PerEdge = kind, caller, step, step > 0
+		q.Kind, q.Caller, q.Step = kind, caller, step
 		return q
 	}
 	quiet := func(q Question) Question {
@@ -286,7 +286,7 @@ func benchmarkReads(b *testing.B, settled, final hop.Window) {
 		{"typical and quiet", quiet(ask(Edges, Any, 3000, 0))},
 		{"callees", ask(Edges, 3000, Any, 0)},
 		{"gateway stops", ask(Stops, Any, gatewayID, 0)},
-		{"popular series", ask(Edges, Any, popular, 1)},
+		{"popular series", ask(Series, Any, popular, 1)},
 		{"whole graph", ask(Edges, Any, Any, 0)},
 		{"links", ask(Graph, Any, Any, 0)},
 		{"links and quiet", quiet(ask(Graph, Any, Any, 0))},

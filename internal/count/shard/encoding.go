@@ -18,8 +18,8 @@ const (
 // Append appends the question's encoding to dst.
 func (q Question) Append(dst []byte) []byte {
 	dst = packed.Append(append(slices.Grow(dst, 48+4*len(q.Moves)), questionVersion), uint64(q.Kind), uint64(q.Caller), uint64(q.Callee),
-		uint64(q.From), uint64(q.To), uint64(q.Settled), uint64(q.Final), uint64(q.Step), packed.Bit(q.PerEdge), packed.Bit(q.Quiet))
-	return appendNumbers(dst, q.Moves, false)
+		uint64(q.From), uint64(q.To), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet))
+	return appendNumbers(appendNumbers(appendNumbers(dst, q.Moves, false), q.Pairs, true), q.Whole, true)
 }
 
 // DecodeQuestion reads what Question.Append wrote.
@@ -32,7 +32,8 @@ func DecodeQuestion(data []byte) (Question, error) {
 	q := Question{
 		Kind: Kind(r.Uint()), Caller: hop.ServiceID(r.Uint()), Callee: hop.ServiceID(r.Uint()),
 		From: hop.Window(r.Uint()), To: hop.Window(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
-		Step: hop.Window(r.Uint()), PerEdge: r.Uint() == 1, Quiet: r.Uint() == 1, Moves: readMoves(r),
+		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Moves: readMoves(r),
+		Pairs: readNumbers[Pair](r, true), Whole: readNumbers[hop.ServiceID](r, true),
 	}
 	if !r.Done() {
 		return Question{}, errors.New("a question to a shard is malformed")
@@ -67,7 +68,9 @@ func (p *Part) Append(dst []byte) []byte {
 	for _, pairs := range [][]Pair{p.Vouched, p.SetAside, p.Passed} {
 		dst = appendNumbers(dst, pairs, true)
 	}
-	return appendPoints(appendPoints(appendNumbers(dst, p.Relayers, true), p.Points), p.EdgePoints)
+	dst = appendPoints(appendPoints(appendNumbers(dst, p.Relayers, true), p.Points), p.PairPoints)
+	u := &p.Unlisted
+	return appendNumbers(packed.Append(dst, uint64(u.Hops), uint64(u.Failed), uint64(u.Flows), uint64(u.Unattributed)), p.Parties, true)
 }
 
 // DecodePart reads what Part.Append wrote.
@@ -93,7 +96,9 @@ func DecodePart(data []byte) (Part, error) {
 	for _, pairs := range []*[]Pair{&p.Vouched, &p.SetAside, &p.Passed} {
 		*pairs = readNumbers[Pair](r, true)
 	}
-	p.Relayers, p.Points, p.EdgePoints = readNumbers[hop.ServiceID](r, true), readPoints(r), readPoints(r)
+	p.Relayers, p.Points, p.PairPoints = readNumbers[hop.ServiceID](r, true), readPoints(r), readPoints(r)
+	p.Unlisted = Unlisted{int64(r.Uint()), int64(r.Uint()), history.Totals{Flows: int64(r.Uint()), Unattributed: int64(r.Uint())}}
+	p.Parties = readNumbers[hop.Party](r, true)
 	if !r.Done() {
 		return Part{}, errors.New("a shard's answer is malformed")
 	}

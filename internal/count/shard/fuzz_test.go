@@ -52,7 +52,7 @@ func FuzzRestore(f *testing.F) {
 
 func FuzzQuestion(f *testing.F) {
 	f.Add(callersOf(checkout, day, day+6).Append(nil))
-	f.Add(Question{Caller: Any, Callee: Any, To: day + 6, Step: 8640, PerEdge: true}.Append(nil))
+	f.Add(Question{Caller: Any, Callee: Any, To: day + 6, Step: 8640, Kind: Series, Pairs: []Pair{1, 2}}.Append(nil))
 	r := seededReplica(f)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		q, err := DecodeQuestion(data)

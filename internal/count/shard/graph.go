@@ -46,7 +46,7 @@ func (r *reading) graph(q Question, part *Part) error {
 // A reading has at most one open stretch, whose lists may be in its scratch memory.
 func (r *reading) linksIn(s stretch, part *Part) ([][]Link, error) {
 	if s.settled {
-		d, err := r.digest(ofLinks, collapse.Everything, s, func(t collapse.Table) *digest { return &digest{links: r.links(t)} })
+		d, err := r.digest(ofLinks, collapse.AllEdges, s, func(t collapse.Table) *digest { return &digest{links: r.links(t)} })
 		if err != nil {
 			return nil, err
 		}
@@ -68,7 +68,7 @@ func (r *reading) linksIn(s stretch, part *Part) ([][]Link, error) {
 		if p.spilled != nil {
 			ranges = []collapse.KeyRange{collapse.AllKeys}
 		}
-		if err := p.visit(ranges, func(rows collapse.Hops) { r.sum.AddHops(p.window, rows, f, collapse.Everything) }); err != nil {
+		if err := p.visit(ranges, func(rows collapse.Hops) { r.sum.AddHops(p.window, rows, f, collapse.AllEdges) }); err != nil {
 			return nil, err
 		}
 	}

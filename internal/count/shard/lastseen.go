@@ -123,7 +123,7 @@ func (l *lastSeen) withFiles(store *history.Store, c *history.Catalog) (*lastSee
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	s.piece.Reset()
-	if _, err := store.Sum(&s.piece, c, collapse.Everything, from, next.to); err != nil {
+	if _, err := store.Sum(&s.piece, c, collapse.AllEdges, from, next.to); err != nil {
 		return nil, err
 	}
 	next.fill(l, s, true)
@@ -140,7 +140,7 @@ func (l *lastSeen) withPiles(r *reading, next lastSeen, first hop.Window) (*last
 	open := todo.search(next.settled)
 	for i, part := range [...]piles{todo[:open], todo[open:]} {
 		r.piece.Reset()
-		if err := r.addPiles(&r.piece, part, collapse.Everything); err != nil {
+		if err := r.addPiles(&r.piece, part, collapse.AllEdges); err != nil {
 			return nil, err
 		}
 		next.fill(l, r.scratch, i == 0)

@@ -218,7 +218,7 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 		return
 	}
 	lane := &m.slowReads
-	if q.Callee != Any && q.Kind != Stops && q.Step == 0 && q.To-q.From <= history.Hour {
+	if q.Callee != Any && q.Kind != Stops && q.Kind != Series && q.To-q.From <= history.Hour {
 		lane = &m.quickReads
 	}
 	if lane.waiting.Load() >= maxWaitingReads {

@@ -191,11 +191,11 @@ type answer struct {
 	Relayers                     map[hop.ServiceID]bool
 	Flows, Unattributed          int64
 	Series                       map[int]hop.Count
-	EdgeSeries                   map[edgePoint]hop.Count
+	PairSeries                   map[pairPoint]hop.Count
 }
 
-type edgePoint struct {
-	Edge  Edge
+type pairPoint struct {
+	Pair  Pair
 	Point int
 }
 
@@ -203,7 +203,7 @@ func newAnswer() *answer {
 	return &answer{
 		Edges: map[Edge]Counts{}, Through: map[Edge]Counts{}, Relays: map[Edge]Counts{}, Late: map[Edge]Counts{},
 		Hops: map[Hop]Counts{}, LateHops: map[Hop]Counts{}, Confirmed: map[Pair]bool{}, Relayers: map[hop.ServiceID]bool{},
-		Series: map[int]hop.Count{}, EdgeSeries: map[edgePoint]hop.Count{},
+		Series: map[int]hop.Count{}, PairSeries: map[pairPoint]hop.Count{},
 	}
 }
 
@@ -281,10 +281,11 @@ func (a *answer) add(q Question, f fact) {
 		} else {
 			tally(a.Through, bare(e), e.Counts)
 		}
-		if q.Step > 0 {
-			point := int(f.window/q.Step - q.From/q.Step)
-			addPoint(a.Series, point, e.Count)
-			addPoint(a.EdgeSeries, edgePoint{bare(e), point}, e.Count)
+	case q.Kind == Series && !e.Relay && (ends || e.Via.Contains(q.Callee)):
+		point := int(f.window/q.Step - q.From/q.Step)
+		addPoint(a.Series, point, e.Count)
+		if slices.Contains(q.Pairs, e.Pair) {
+			addPoint(a.PairSeries, pairPoint{e.Pair, point}, e.Count)
 		}
 	}
 }
@@ -319,9 +320,8 @@ func (a *answer) addSeries(q Question, p Part) {
 	for point, c := range p.Points {
 		addPoint(a.Series, point, c)
 	}
-	edges := slices.Concat(p.Edges, p.Through)
-	for i, c := range p.EdgePoints {
-		addPoint(a.EdgeSeries, edgePoint{bare(edges[i/q.Points()]), i % q.Points()}, c)
+	for i, c := range p.PairPoints {
+		addPoint(a.PairSeries, pairPoint{q.Pairs[i/q.Points()], i % q.Points()}, c)
 	}
 }
 

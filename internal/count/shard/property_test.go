@@ -277,14 +277,20 @@ func (tr *trial) disturb(s *trialShard) {
 
 func (tr *trial) question() Question {
 	end := func() hop.ServiceID { return pick(tr.random, Any, tr.party().Service()) }
-	q := Question{Kind: pick(tr.random, Edges, Edges, Edges, Hops, Stops, Sources), Caller: pick(tr.random, Any, end()), Callee: end()}
+	q := Question{Kind: pick(tr.random, Edges, Edges, Edges, Hops, Stops, Sources, Series), Caller: pick(tr.random, Any, end()), Callee: end()}
 	if q.Kind == Stops {
 		q.Callee = tr.middlebox().Service()
 	}
 	q.From = tr.now - tr.between(0, pick(tr.random, 10, 30, history.Hour, 3*history.Day))
 	q.To = pick(tr.random, tr.now+1, tr.between(q.From, tr.now+1))
 	q.Quiet = q.Kind == Edges && tr.random.IntN(4) > 0
-	q.PerEdge = q.Kind == Edges && tr.random.IntN(3) == 0
+	for callee := range services {
+		for caller := range services {
+			if q.Kind == Series && tr.random.IntN(2) == 0 {
+				q.Pairs = append(q.Pairs, NewPair(caller, callee))
+			}
+		}
+	}
 	return q
 }
 
@@ -294,7 +300,7 @@ func (tr *trial) check(q Question) {
 	// The asker's view may be a little behind.
 	q.Settled = tr.settled - pick[hop.Window](tr.random, 0, 0, 3)
 	q.Final = min(q.Settled, tr.final-pick[hop.Window](tr.random, 0, 0, 7))
-	if q.PerEdge {
+	if q.Kind == Series {
 		q.Step = kept.SeriesStep(q.From, q.To)
 	}
 	var parts []Part
@@ -316,6 +322,9 @@ func (tr *trial) check(q Question) {
 	if q.Kind == Stops {
 		tr.checkSetAside(q, parts)
 	}
+	if q.Kind == Hops {
+		tr.checkBusiest(q, parts)
+	}
 	tr.checkQuiet(q, parts)
 	got, want := mergeParts(q, parts), tr.model.answer(q, kept.Start)
 	if q.From < kept.Fine && q.Kind == Edges {
@@ -330,6 +339,45 @@ func (tr *trial) check(q Question) {
 	}
 	if !reflect.DeepEqual(got, want) {
 		tr.Fatalf("%+v\n got %+v\nwant %+v", q, got, want)
+	}
+}
+
+// checkBusiest holds each shard's first hops to all its hops, which the model checks.
+func (tr *trial) checkBusiest(q Question, parts []Part) {
+	q.Limit, q.Whole = 1+tr.random.IntN(5), []hop.ServiceID{proxyID}
+	name := func(p hop.Party) string { return tr.table.Name(p.Service()) }
+	for i, s := range tr.shards {
+		want := Part{Totals: parts[i].Totals, Parties: []hop.Party{}}
+		first := func(all []Hop, unlisted *Unlisted) (listed []Hop) {
+			all, left := slices.Clone(all), q.Limit
+			slices.SortStableFunc(all, func(a, b Hop) int {
+				return cmp.Or(cmp.Compare(b.Flows, a.Flows),
+					cmp.Compare(name(a.Key.Caller()), name(b.Key.Caller())), cmp.Compare(name(a.Key.Callee()), name(b.Key.Callee())))
+			})
+			for _, h := range all {
+				want.Parties = append(want.Parties, h.Key.Caller(), h.Key.Callee())
+				if h.Key.Caller().Service() != proxyID && h.Key.Callee().Service() != proxyID {
+					if left--; left < 0 {
+						unlisted.Hops, unlisted.Failed = unlisted.Hops+1, unlisted.Failed+h.Failed
+						unlisted.Count(h.Key, h.Flows)
+						continue
+					}
+				}
+				listed = append(listed, Hop{Key: h.Key, Counts: Counts{Total: hop.Total{Count: h.Count}, Provisional: h.Provisional}})
+			}
+			slices.SortFunc(listed, compareHops)
+			return listed
+		}
+		want.Hops, want.LateHops = first(parts[i].Hops, &want.Unlisted), first(parts[i].LateHops, &Unlisted{})
+		slices.Sort(want.Parties)
+		want.Parties = slices.Compact(want.Parties)
+
+		read := must(s.Read(must(DecodeQuestion(q.Append(nil)))))
+		read = must(DecodePart(read.Append(nil)))
+		got := Part{Totals: read.Totals, Hops: read.Hops, LateHops: read.LateHops, Unlisted: read.Unlisted, Parties: read.Parties}
+		if !reflect.DeepEqual(got, want) {
+			tr.Fatalf("%+v\n got %+v\nwant %+v", q, got, want)
+		}
 	}
 }
 

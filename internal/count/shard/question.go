@@ -22,7 +22,7 @@ const (
 	// Edges fills Edges, Vouched, Relays and Late and, for one callee, Through. For one
 	// callee and Any caller it fills Relayers too.
 	Edges Kind = iota
-	// Hops fills Hops and LateHops.
+	// Hops fills Hops and LateHops and, with a Limit, Unlisted and Parties.
 	Hops
 	// Stops is about one callee, a middlebox. It fills Relayers, SetAside and Passed,
 	// and Edges with the unresolved edges that end there. Asked of a callee's Relayers,
@@ -35,6 +35,8 @@ const (
 	// Graph is about all services. It fills Links, Late, SetAside and Passed, at a fraction
 	// of the cost of Edges.
 	Graph
+	// Series fills Points and PairPoints, with the flows of what Edges lists in Edges and Through.
+	Series
 )
 
 // A Question is put to every shard alike.
@@ -51,10 +53,15 @@ type Question struct {
 	// Moves, unless nil, asks the shard to leave out any later moves if it still can.
 	Moves Moves
 
-	// Step, if not zero, asks an Edges question for Part.Points, each of that
-	// many windows. Take it from SeriesStep. PerEdge asks for Part.EdgePoints too.
-	Step    hop.Window
-	PerEdge bool
+	// Step is the windows in each point of a Series. Take it from SeriesStep. Each of
+	// Pairs, which are sorted, gets a series of its own.
+	Step  hop.Window
+	Pairs []Pair
+	// Limit, if not zero, lets a Hops question leave out all but the first so many hops by
+	// flows, caller's name, callee's name and port. Those that it lists have no times and no
+	// Open. It leaves out none with an end in Whole, which is sorted. See Part.Parties.
+	Limit int
+	Whole []hop.ServiceID
 	// Quiet asks an Edges or Graph question for Part.Earlier.
 	Quiet bool
 }
@@ -114,9 +121,22 @@ type Part struct {
 	// Hops are sorted by key, then Via. Two keys differ if a service's role does.
 	Hops, LateHops []Hop
 
-	// Points sums Edges and Through at each of Question.Points. EdgePoints has such a
-	// series for each of Edges and then of Through, one after another.
-	Points, EdgePoints []hop.Count
+	// Unlisted sums the hops that a Limit kept out of Hops. That loses none of the first of
+	// all shards' hops only if none adds up with another: they must be of one era, and a
+	// service that has several roles among all parts' Parties must be in Question.Whole.
+	// Parties lists, in order, the ends of all hops and late hops.
+	Unlisted Unlisted
+	Parties  []hop.Party
+
+	// Points has the flows at each of Question.Points. PairPoints has such a series for
+	// each of Question.Pairs, one after another.
+	Points, PairPoints []hop.Count
+}
+
+// Unlisted is a number of hops, and their sum.
+type Unlisted struct {
+	Hops, Failed int64
+	history.Totals
 }
 
 // A Pair is a caller and a callee. Pairs sort by callee, then caller.

@@ -65,17 +65,19 @@ func (m *Machine) Read(q Question) (Part, error) {
 
 func (q Question) validate() error {
 	known := func(s hop.ServiceID) bool { return s == Any || s < hop.MaxServices }
-	if q.Kind > Graph || q.Kind == Graph && q.filter() != collapse.Everything ||
+	if q.Kind > Series || q.Kind == Graph && q.filter() != collapse.AllEdges ||
 		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.Callee == Any ||
 		min(q.From, q.Settled, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
-		q.Points() > maxSeriesPoints {
+		q.Points() > maxSeriesPoints || q.Points()*len(q.Pairs) > MaxSeriesCells || q.Limit < 0 {
 		return fmt.Errorf("no shard can answer the question %+v", q)
 	}
 	return nil
 }
 
 func (q Question) filter() collapse.Filter {
-	f := collapse.Filter{Caller: q.Caller, Callee: q.Callee, Through: q.Kind == Edges || q.Kind == Hops}
+	f := collapse.Filter{
+		Caller: q.Caller, Callee: q.Callee, Through: q.Kind == Edges || q.Kind == Hops || q.Kind == Series, AnyPort: q.Kind != Hops && q.Kind != Sources,
+	}
 	if q.Kind == Stops {
 		f.Caller = Any // For the relayers.
 	}
@@ -117,8 +119,14 @@ func (r *reading) answer(q Question, part *Part) error {
 	// What is open to the asker is open here too, unless it has been collapsed for good.
 	r.own.settled = min(r.own.settled, max(part.Settled, r.catalog.Sealed))
 	r.own.final = min(r.own.final, r.own.settled)
+	if q.Kind == Hops && q.Limit > 0 {
+		return r.busiestHops(q, part)
+	}
 	if err := r.learnHabits(lookBackStart(q), part.Settled); err != nil {
 		return err
+	}
+	if q.Kind == Series {
+		return r.series(q, part)
 	}
 	late, err := r.lateRows(q)
 	if err != nil {
@@ -148,10 +156,7 @@ func (r *reading) answer(q Question, part *Part) error {
 	}
 	part.Edges, part.Relays = r.edges(rows, q.isEdge), r.edges(rows, q.isRelay)
 	part.Through, part.Late = r.edges(rows, q.passesThrough), r.edges(counted{Table: late}, q.endsAtCallee)
-	if err := r.lookBack(q, part, part.Relays); err != nil {
-		return err
-	}
-	return r.series(q, part)
+	return r.lookBack(q, part, part.Relays)
 }
 
 // sumRange leaves the question's rows in r.sum, r.provisional and r.open.

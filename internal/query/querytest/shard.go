@@ -14,7 +14,7 @@ func (s *Shard) read(q shard.Question) shard.Part {
 	}
 	p := shard.Part{
 		AsOf: s.AsOf, Settled: min(q.Settled, s.Settled.Window()), Final: min(q.Final, s.Final.Window()),
-		HistoryStart: s.HistoryStart.Window(), Points: make([]hop.Count, q.Points()),
+		HistoryStart: s.HistoryStart.Window(), Points: make([]hop.Count, q.Points()), PairPoints: make([]hop.Count, q.Points()*len(q.Pairs)),
 		SetAside: slices.Clone(s.SetAside), Passed: slices.Clone(s.Passed),
 	}
 	rows := slices.Clone(s.Rows)
@@ -75,6 +75,8 @@ func count(p *shard.Part, q shard.Question, row Row) {
 	}
 	switch {
 	case q.Caller != shard.Any && q.Caller != caller:
+	case q.Kind == shard.Series:
+		countPoint(p, q, row)
 	case q.Callee != shard.Any && q.Callee != callee:
 		if q.Kind == shard.Edges && row.Via.Contains(q.Callee) {
 			p.Through = add(p.Through, row.Edge)
@@ -87,13 +89,18 @@ func count(p *shard.Part, q shard.Question, row Row) {
 		p.Relays = add(p.Relays, row.Edge)
 	case q.Kind == shard.Edges || row.Unresolved:
 		p.Edges = add(p.Edges, row.Edge)
-		if n := q.Points(); n > 0 {
-			point := int(row.First/q.Step - q.From/q.Step)
-			p.EdgePoints = append(p.EdgePoints, make([]hop.Count, n*len(p.Edges)-len(p.EdgePoints))...)
-			for _, sum := range []*hop.Count{&p.EdgePoints[len(p.EdgePoints)-n+point], &p.Points[point]} {
-				*sum = sum.Plus(hop.Count{Flows: row.Flows, Failed: row.Failed})
-			}
-		}
+	}
+}
+
+func countPoint(p *shard.Part, q shard.Question, row Row) {
+	if row.Late || row.Relay || q.Callee != shard.Any && q.Callee != row.Pair.Callee() && !row.Via.Contains(q.Callee) {
+		return
+	}
+	point := int(row.First/q.Step - q.From/q.Step)
+	p.Points[point] = p.Points[point].Plus(row.Count)
+	if at := slices.Index(q.Pairs, row.Pair); at >= 0 {
+		sum := &p.PairPoints[at*q.Points()+point]
+		*sum = sum.Plus(row.Count)
 	}
 }
 

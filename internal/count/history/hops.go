@@ -1,0 +1,72 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+)
+
+// SampleRows is how many rows each key of SampleHops stands for.
+const SampleRows = 8 * blockRows
+
+// SampleHops appends keys that are spread like the rows of the files of [from, to), and
+// returns the totals there. It reads only footers.
+func (s *Store) SampleHops(dst []hop.Key, c *Catalog, from, to hop.Window) ([]hop.Key, Totals, error) {
+	var totals Totals
+	err := s.eachIn(c, from, to, func(r *reader) error {
+		r.addTotals(&totals, from, to)
+		for i := 0; i < len(r.byCallee); i += SampleRows / blockRows {
+			target, caller := splitKey(r.byCallee[i].first)
+			dst = append(dst, r.path(target, &r.way).Hop(hop.Party(caller)))
+		}
+		return nil
+	})
+	return dst, totals, err
+}
+
+// VisitHops passes on, for each file of [from, to), its hops in a range that are from a
+// caller, which may be Any. They are uncollapsed, and use may keep them.
+func (s *Store) VisitHops(c *Catalog, caller hop.ServiceID, keys collapse.KeyRange, from, to hop.Window, use func(collapse.Hops)) error {
+	return s.eachIn(c, from, to, func(r *reader) error {
+		rows := r.hops[:0]
+		var door hop.Key
+		known := -1 // The target whose callee and port those are.
+		err := r.visitRows(caller, func() []collapse.KeyRange { return r.entered(keys) }, from, to,
+			func(target uint32, caller hop.Party, total *hop.Total) {
+				if known != int(target) {
+					known, door = int(target), r.path(target, &r.way).Hop(0)
+				}
+				if k := door | hop.Key(caller); keys.First <= k && k <= keys.Last {
+					rows = append(rows, hop.Row{Key: k, Count: total.Count})
+				}
+			})
+		if r.hops = rows; err == nil {
+			use(collapse.HopsOf(sumByKey(rows)))
+		}
+		return err
+	})
+}
+
+// sumByKey sorts rows, and adds up those of a hop that has taken several paths.
+func sumByKey(rows []hop.Row) []hop.Row {
+	slices.SortFunc(rows, func(a, b hop.Row) int { return cmp.Compare(a.Key, b.Key) })
+	summed := rows[:0]
+	for _, row := range rows {
+		if last := len(summed) - 1; last >= 0 && summed[last].Key == row.Key {
+			summed[last].Count = summed[last].Plus(row.Count)
+		} else {
+			summed = append(summed, row)
+		}
+	}
+	return summed
+}
+
+func (s *Store) eachIn(c *Catalog, from, to hop.Window, use func(*reader) error) error {
+	spans, err := c.cover(from, to)
+	if err != nil {
+		return err
+	}
+	return s.each(spans, use)
+}
