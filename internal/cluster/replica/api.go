@@ -1,16 +1,19 @@
 // Package replica runs many Raft groups on one node, over one write-ahead log and
 // one network. It keeps each group on the members that the roster names, and keeps
 // a node whose disk is old, empty or damaged from voting or answering.
+//
+// It is the one door to packages calls, membership, clock, diskcheck and driver, and wires them together.
 package replica
 
 import (
-	"errors"
-	"io"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/calls"
+	"github.com/leasemap/leasemap/internal/cluster/driver"
 	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/cluster/store"
 )
 
 type (
@@ -20,20 +23,26 @@ type (
 	Kind = roster.Kind
 	// GroupID names a replicated group.
 	GroupID = roster.GroupID
+	// A Machine is the state that a group replicates.
+	Machine = driver.Machine
+	// A Snapshot is a machine's state as of the last entry that it applied.
+	Snapshot = driver.Snapshot
+	// GroupStatus describes one of a node's replicas.
+	GroupStatus = driver.GroupStatus
 )
 
 // Errors of proposals, calls and reads. Test for them with errors.Is.
 var (
 	// ErrNotLeader means that no leader took the request, so it surely had no effect.
-	ErrNotLeader = errors.New("no leader is reachable")
+	ErrNotLeader = calls.ErrNotLeader
 	// ErrOverloaded means that the request was refused, so it surely had no effect.
-	ErrOverloaded = errors.New("overloaded")
+	ErrOverloaded = calls.ErrOverloaded
 	// ErrUnknown means that the request may have taken effect, or may yet.
-	ErrUnknown = errors.New("outcome unknown")
+	ErrUnknown = calls.ErrUnknown
 	// ErrUnavailable means that no replica of the group could be reached.
-	ErrUnavailable = errors.New("no replica is reachable")
+	ErrUnavailable = calls.ErrUnavailable
 	// ErrCompacted means that the entry is no longer kept.
-	ErrCompacted = errors.New("entry is no longer kept")
+	ErrCompacted = store.ErrCompacted
 )
 
 // A KindSpec declares a kind of group. The founders' Count, Everywhere and PerNode
@@ -54,34 +63,14 @@ type KindSpec struct {
 	CheckFile func(fsys platform.FS, dir, name string) error
 }
 
-// A Machine is the state that a group replicates. Every method runs on Group.Lane.
-type Machine interface {
-	// Apply gets each committed entry once it is durable here. Data is immutable and may be kept.
-	Apply(index uint64, data []byte) (result []byte)
-	// Lead is called with true once this replica leads and has applied all entries of
-	// earlier terms, and with false when it no longer does.
-	Lead(leading bool)
-	// Serve answers Host.Call. Reply may be called later, from any lane.
-	Serve(method uint8, request []byte, reply func([]byte, error))
-	// Snapshot must be quick: its Write runs later, on another lane.
-	Snapshot() Snapshot
-	// Restore replaces all state. The snapshot's files are in Group.Dir by then;
-	// any others there are for the machine to Discard.
-	Restore(io.Reader) error
-	// Close ends the machine: the node is stopping, or the replica has moved or is being rebuilt.
-	Close()
+// Group is a machine's handle on its replica.
+type Group struct {
+	*driver.Group
+	host *Host
 }
 
-// A Snapshot is a machine's state as of the last entry that it applied.
-type Snapshot struct {
-	// Write is called once.
-	Write func(io.Writer) error
-	// Keep, unless zero, is the first entry that must stay readable. Entries from
-	// there on travel with the snapshot to a new or lagging replica.
-	Keep uint64
-	// Files are immutable, synced files that travel with the snapshot, named relative to Group.Dir.
-	Files []string
-}
+// Host returns the node's host.
+func (g *Group) Host() *Host { return g.host }
 
 // A Target says which replica may serve a call.
 type Target uint8
@@ -112,7 +101,7 @@ type Config struct {
 	SnapshotBytes int64
 	// SegmentBytes is the size of the log's files.
 	SegmentBytes int64
-	// OnSlow hears when the node gives up its leads for being slow. It runs on the host's
+	// OnSlow hears when the node gives up its leads for being slow. It runs on the loop's
 	// lane, and must not block.
 	OnSlow func()
 }
@@ -131,21 +120,6 @@ type Status struct {
 	Groups []GroupStatus
 	Peers  []PeerStatus
 	Disk   DiskStatus
-}
-
-// GroupStatus describes one of a node's replicas.
-type GroupStatus struct {
-	ID      GroupID
-	Name    string // Such as "shard 3".
-	Role    string // "leader", "follower", "candidate", "learner" or "waiting".
-	Leader  NodeID
-	Current bool // See Host.Current.
-	Term    uint64
-	Commit  uint64
-	Applied uint64
-	// Voters is the size of the group. Copies, which only a leader knows, counts
-	// the voters that are up and current.
-	Voters, Copies int
 }
 
 // PeerStatus describes another member as this node sees it.

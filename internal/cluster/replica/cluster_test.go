@@ -16,6 +16,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/cluster/store"
 )
 
 var showLogs = flag.Bool("logs", false, "print the simulated nodes' logs")
@@ -187,7 +188,7 @@ func (c *cluster) trouble() string {
 		if health := n.host.Health(); len(health) > 0 || n.host.Roster() == nil || n.host.Roster().Index != v.Index {
 			return fmt.Sprintf("%s: %q", n.Addr, health)
 		}
-		if m, _ := v.Named(n.Addr); n.host.store == nil || m.Store != n.host.store.id {
+		if m, _ := v.Named(n.Addr); n.host.loop.Store == nil || m.Store != n.host.loop.Store.ID {
 			return n.Addr + " has a store that is not in the roster"
 		}
 	}
@@ -251,7 +252,7 @@ func (c *cluster) verifyCopy(n *node, l *ledger) {
 	if all := uint64(len(c.oracle.applied[g])); l.state.Index < c.oracle.acked[g] || l.state.Count != all {
 		c.t.Fatalf("%s has %+v of %v, but entry %d was acknowledged and %d were applied", n.Addr, l.state, g, c.oracle.acked[g], all)
 	}
-	if err := l.checkKept(); err != nil && !isDamage(err) {
+	if err := l.checkKept(); err != nil && !store.IsDamage(err) {
 		c.t.Fatalf("%s has lost a kept entry of %v: %v", n.Addr, g, err)
 	}
 }
@@ -275,12 +276,17 @@ func (c *cluster) describe() string {
 			continue
 		}
 		s := n.host.Status()
-		fmt.Fprintf(&b, "%s %x %q %+v\n", n.Addr, n.host.identity.Store, s.Waiting, s.Disk)
+		fmt.Fprintf(&b, "%s %q %+v\n", n.Addr, s.Waiting, s.Disk)
 		for _, g := range s.Groups {
-			if r := n.host.replica(g.ID); r != nil {
-				fmt.Fprintf(&b, "  %+v %x, log %v to %v, floor %v\n", g, r.conf, r.log.base, r.log.last(), n.host.check.floors[g.ID])
+			if disk := n.host.loop.Store; disk != nil {
+				log := disk.Group(g.ID).Log
+				fmt.Fprintf(&b, "  %+v, store %x, log %v to %v, floor %v\n", g, disk.ID, log.Base, log.Last(), n.host.check.Floor(g.ID))
 			}
 		}
 	}
 	return b.String()
+}
+
+func without[T comparable](list []T, unwanted ...T) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(v T) bool { return slices.Contains(unwanted, v) })
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 )
 
@@ -44,18 +45,18 @@ func TestAFenceAnswersForAWriteThatOnlyTheOutNodeStillHas(t *testing.T) {
 	forgetful, lagging := c.others(gone)[0], c.others(gone)[1]
 	c.isolate(lagging)
 	c.write(gone, keeper, 1)
-	promised := forgetful.host.replica(keeper).log.last()
+	promised := forgetful.host.loop.Store.Group(keeper).Log.Last()
 	gone.Kill()
 	// Only this group stands still, so that the write gets no further.
-	forgetful.host.closeReplica(forgetful.host.replica(keeper), func(func()) {})
+	forgetful.host.driver.Halt(keeper)
 	c.Heal()
 	c.Run(10 * time.Second)
 
 	c.restart(forgetful)
-	if !c.RunUntil(time.Second, func() bool { return forgetful.host.stage >= passing }) {
+	if !c.RunUntil(time.Second, func() bool { return forgetful.host.loop.Stage >= loop.Passing }) {
 		t.Fatal("it waits for the node that is out")
 	}
-	if floor := forgetful.host.check.floors[keeper]; floor != promised || !lagging.host.replica(keeper).log.last().less(promised) {
+	if floor := forgetful.host.check.Floor(keeper); floor != promised || !lagging.host.loop.Store.Group(keeper).Log.Last().Less(promised) {
 		t.Fatalf("it would vote for a log that ends at %v, and it acknowledged %v", floor, promised)
 	}
 	c.start(gone)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/cluster/store"
 	"github.com/leasemap/leasemap/internal/cluster/wal"
 )
 
@@ -25,18 +27,14 @@ type Founding struct {
 	env   platform.Env
 	view  *roster.View
 	me    roster.Member
-	store *store
+	store *store.Store
 }
 
 // NewFounding plans the disk of the named founder. Founders need a Name and a PeerAddr.
 // Origin must differ wherever the groups' states do.
 func NewFounding(env platform.Env, origin, name string, founders []roster.Member, kinds []KindSpec) (*Founding, error) {
-	names, err := env.FS().List(".")
-	if err != nil {
-		return nil, err
-	}
-	if slices.ContainsFunc(names, func(name string) bool { return name == identityFile || strings.HasPrefix(name, storePrefix) }) {
-		return nil, errors.New("the data directory already holds a node's state; choose an empty one")
+	if used, err := store.InUse(env.FS()); used || err != nil {
+		return nil, cmp.Or(err, errors.New("the data directory already holds a node's state; choose an empty one"))
 	}
 	founders = slices.SortedFunc(slices.Values(founders), func(a, b roster.Member) int { return strings.Compare(a.Name, b.Name) })
 	for _, m := range founders {
@@ -45,11 +43,7 @@ func NewFounding(env platform.Env, origin, name string, founders []roster.Member
 	for i := range founders {
 		founders[i].Store = roster.StoreID(xxhash.Sum64String(origin+founders[i].Name)>>1 | 1)
 	}
-	var infos []roster.KindInfo
-	for _, k := range kinds {
-		infos = append(infos, roster.KindInfo{Kind: k.Kind, Name: k.Name, Everywhere: k.Everywhere, PerNode: k.PerNode, Count: k.Count})
-	}
-	view, err := roster.Found(xxhash.Sum64String(origin)|1, founders, infos)
+	view, err := roster.Found(xxhash.Sum64String(origin)|1, founders, kindInfos(kinds))
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +51,7 @@ func NewFounding(env platform.Env, origin, name string, founders []roster.Member
 	if !ok {
 		return nil, fmt.Errorf("%q is not among the new cluster's nodes", name)
 	}
-	return &Founding{env, view, me, &store{id: me.Store, groups: map[GroupID]*groupStore{}}}, nil
+	return &Founding{env, view, me, store.New(me.Store)}, nil
 }
 
 // Holds reports whether this founder starts with a replica of the group. Each such
@@ -71,27 +65,27 @@ func (f *Founding) Holds(g GroupID) bool {
 // after index, which must not be zero.
 func (f *Founding) SetState(g GroupID, index uint64, write func(io.Writer) error) error {
 	p, _ := f.view.Group(g)
-	s := f.store.group(g)
-	s.hard = hardState{term: 1, commit: index}
-	info := &s.snapshot
-	info.Index, info.Base, info.Conf = index, position{Term: 1, Index: index}, conf{Voters: p.Founders}
+	s := f.store.Group(g)
+	s.Hard = store.HardState{Term: 1, Commit: index}
+	info := &s.Snapshot
+	info.Index, info.Base, info.Conf = index, store.Position{Term: 1, Index: index}, store.Conf{Voters: p.Founders}
 	info.File = fmt.Sprintf("%d-%d-%d-founding", g.Kind, g.N, index)
 	var err error
-	info.Bytes, err = Snapshot{Write: write}.save(f.env.FS(), path.Join(f.store.snapshotDir(), info.File))
+	info.Bytes, err = Snapshot{Write: write}.Save(f.env.FS(), path.Join(f.store.SnapshotDir(), info.File))
 	return err
 }
 
 // AddFile adds one of the files that go with a group's state.
 func (f *Founding) AddFile(g GroupID, name string, write func(io.Writer) error) error {
-	info := &f.store.group(g).snapshot
+	info := &f.store.Group(g).Snapshot
 	info.Files = append(info.Files, name)
-	return platform.WriteAtomic(f.env.FS(), path.Join(f.store.groupDir(g), name), write)
+	return platform.WriteAtomic(f.env.FS(), path.Join(f.store.GroupDir(g), name), write)
 }
 
 // Finish makes the disk a member's, and calls done on any lane. Until then a node
 // would find no store there.
 func (f *Founding) Finish(done func(error)) {
-	log, _, err := wal.Open(f.env, wal.Options{Dir: path.Join(storeDir(f.store.id), "wal")})
+	log, _, err := wal.Open(f.env, wal.Options{Dir: store.WALDir(f.store.ID)})
 	if err != nil {
 		done(err)
 		return
@@ -102,18 +96,19 @@ func (f *Founding) Finish(done func(error)) {
 		return
 	}
 	var values []wal.Value
-	for _, g := range f.store.sortedGroups() {
-		values = append(values, g.hardValue(), g.snapshotValue())
+	for _, g := range f.store.Groups() {
+		values = append(values, g.HardValue(), g.SnapshotValue())
 	}
 	lane := f.env.NewLane("founding")
 	log.Append(nil, values, func(wal.Mark, []wal.Location) {
 		lane.Do(func() {
 			log.Close()
 			lane.Close()
-			done((&Host{env: f.env, cfg: Config{Name: f.me.Name}}).saveIdentity(f.me.Store, f.view))
+			identity := store.Identity{Name: f.me.Name, Store: f.me.Store, View: f.view}
+			done(identity.Save(f.env.FS()))
 		})
 	})
 }
 
 // Abandon deletes what was written, in place of Finish.
-func (f *Founding) Abandon() { _ = f.env.FS().Remove(storeDir(f.store.id)) }
+func (f *Founding) Abandon() { _ = f.env.FS().Remove(store.Dir(f.store.ID)) }

@@ -1,10 +1,15 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/cluster/calls"
+	"github.com/leasemap/leasemap/internal/cluster/clock"
+	"github.com/leasemap/leasemap/internal/cluster/diskcheck"
 	"github.com/leasemap/leasemap/internal/cluster/health"
+	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
@@ -14,98 +19,98 @@ const greetTimeout = 3 * time.Second
 // A greeting is the one request that a node always answers, with no leader or quorum,
 // and even while it waits for its own check. That is what lets all restart together.
 type greeting struct {
-	View      uint64       `cbor:"1,keyasint"` // One more than the Index of the sender's view, or 0.
-	Urgent    bool         `cbor:"2,keyasint,omitempty"`
-	Positions bool         `cbor:"3,keyasint,omitempty"`
-	Join      *roster.Join `cbor:"4,keyasint,omitempty"`
-	Fence     *fenceOrder  `cbor:"5,keyasint,omitempty"`
+	View   uint64       `cbor:"1,keyasint"` // One more than the Index of the sender's view, or 0.
+	Urgent bool         `cbor:"2,keyasint,omitempty"`
+	Join   *roster.Join `cbor:"4,keyasint,omitempty"`
+	diskcheck.Question
 }
 
 // A welcome answers a greeting.
 type welcome struct {
-	Member    roster.Member   `cbor:"1,keyasint"`
-	Founding  bool            `cbor:"2,keyasint,omitempty"`
-	Clock     int64           `cbor:"3,keyasint"`           // The node's own, in Unix nanoseconds.
-	Cluster   int64           `cbor:"4,keyasint,omitempty"` // The cluster's clock, if it knows.
-	View      *roster.View    `cbor:"5,keyasint,omitempty"` // If it is newer than the greeting's.
-	Positions []groupPosition `cbor:"6,keyasint,omitempty"`
-	Fence     *fenceOrder     `cbor:"7,keyasint,omitempty"` // The sender's last that is saved here.
-	Health    health.Report   `cbor:"8,keyasint"`
+	Member   roster.Member `cbor:"1,keyasint"`
+	Founding bool          `cbor:"2,keyasint,omitempty"`
+	Clock    int64         `cbor:"3,keyasint"`           // The node's own, in Unix nanoseconds.
+	Cluster  int64         `cbor:"4,keyasint,omitempty"` // The cluster's clock, if it knows.
+	View     *roster.View  `cbor:"5,keyasint,omitempty"` // If it is newer than the greeting's.
+	Health   health.Report `cbor:"8,keyasint"`
+	diskcheck.Answer
 }
 
-// A groupPosition is how far a store has come in a group, synced or not.
-type groupPosition struct {
-	Group GroupID
-	Term  uint64
-	Last  position
-}
-
-func (h *Host) member() roster.Member {
-	return roster.Member{Name: h.cfg.Name, PeerAddr: h.cfg.PeerAddr, ClientAddr: h.cfg.ClientAddr, Zone: h.cfg.Zone, Store: h.store.id}
-}
-
-// greet sends a greeting, and learns what it can from the welcome. Done gets nil if
-// none came, and is not called if the store was retired meanwhile.
-func (h *Host) greet(to *peer, addr string, g greeting, done func(*welcome)) {
-	if h.view != nil {
-		g.View = h.view.Index + 1
+// greet sends a greeting, and learns what it can from the welcome. Answered is not called
+// if none comes, or if the store was retired meanwhile.
+func (h *Host) greet(to *calls.Peer, addr string, g greeting, answered func(*welcome)) {
+	l := h.loop
+	if l.View != nil {
+		g.View = l.View.Index + 1
 	}
-	g.Urgent = h.stage != running
-	if h.stage == running && h.fencing.out == 0 {
-		g.Fence = &h.fencing.order
-	}
-	store, sent := h.store, h.env.Uptime()
-	h.ask(to, addr, request{service: serviceGreet, body: codec.Append(nil, g)}, sent+greetTimeout, func(r reply) {
-		body, err := r.result()
-		w := new(welcome)
+	g.Urgent, g.Fence = l.Stage != loop.Running, cmp.Or(h.check.Standing(), g.Fence)
+	opened, sent := l.Store, l.Env.Uptime()
+	h.peers.Ask(to, addr, calls.Request{Service: calls.Greet, Body: codec.Append(nil, g)}, greetTimeout, func(body []byte, err error) {
+		w, received := new(welcome), l.Env.Uptime()
 		if err != nil || codec.Decode(body, w) != nil {
-			w = nil
-		} else {
-			from := h.peer(w.Member.Store)
-			from.health = peerHealth{w.Health, h.env.Uptime() - sent, h.now}
-			h.noteClock(from, w, sent)
-			if w.View != nil && h.store == store && h.mayJoin(w.View, addr) {
-				h.learn(w.View)
-			}
+			return
 		}
-		if h.store == store && h.stage != retiring {
-			done(w)
+		h.gauge.hear(w.Member.Store, peerHealth{w.Health, received - sent, l.Now})
+		h.clock.Note(w.Member.Store, clock.Reading{Own: w.Clock, Cluster: w.Cluster, Sent: sent, Received: received})
+		h.clock.Update(h.rosterVoters(), l.Name, h.booted())
+		if w.View != nil && l.Store == opened && h.member.MayJoin(w.View, addr) {
+			h.member.Learn(w.View)
+		}
+		if l.Store == opened && l.Stage != loop.Retiring {
+			answered(w)
 		}
 	})
 }
 
-// ping greets a peer, at most a few times a second.
-func (h *Host) ping(p *peer) {
-	if p.pingedAt == 0 || h.now-p.pingedAt >= second/3 {
-		p.pingedAt = h.now
-		h.greet(p, p.addr, greeting{}, func(*welcome) {})
-	}
-}
-
-func (h *Host) serveGreeting(from *peer, body []byte) ([]byte, error) {
+func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {
 	var g greeting
 	if err := codec.Decode(body, &g); err != nil {
 		return nil, err
 	}
-	w := welcome{Member: h.member(), Founding: h.cfg.Create && h.view == nil, Clock: h.env.Now().UnixNano(), Health: h.gauge.judge.Report()}
+	l := h.loop
+	w := welcome{
+		Member: h.member.Me(), Founding: h.member.Founding(), Clock: l.Env.Now().UnixNano(),
+		Health: h.gauge.judge.Report(), Answer: h.check.Answer(from.Store, g.Question),
+	}
 	if now, ok := h.Clock(); ok {
 		w.Cluster = now.UnixNano()
 	}
 	// A running node gets each view from the roster's log, unless it has lost touch.
-	if h.view != nil && g.View <= h.view.Index && (g.Urgent || h.now-h.viewAt > second) {
-		w.View = h.view
+	if l.View != nil && g.View <= l.View.Index && (g.Urgent || h.member.ViewAge() > loop.Second) {
+		w.View = l.View
 	}
-	if g.Positions {
-		w.Positions = h.positions()
-	}
-	if g.Fence != nil {
-		h.keepFence(from, *g.Fence)
-	}
-	if g.Positions || g.Fence != nil {
-		w.Fence = &from.fence.saved
-	}
-	if g.Join != nil && h.stage == running && h.view.CanJoin(*g.Join) == nil {
+	if g.Join != nil && l.Stage == loop.Running && l.View.CanJoin(*g.Join) == nil {
 		h.command(roster.Command{Join: g.Join}, func(error) {})
 	}
 	return codec.Append(nil, w), nil
+}
+
+// booted returns what this node's own clock says of uptime 0.
+func (h *Host) booted() time.Time { return h.loop.Env.Now().Add(-h.loop.Env.Uptime()) }
+
+func (h *Host) rosterVoters() []roster.Member {
+	view := h.loop.View
+	if view == nil {
+		return nil
+	}
+	p, _ := view.Group(roster.Group)
+	members := make([]roster.Member, len(p.Replicas))
+	for i, id := range p.Replicas {
+		members[i], _ = view.Member(id)
+	}
+	return members
+}
+
+// sampleClocks greets each of the roster's voters every second, or less often in a large
+// cluster. That also shows a node that has lost touch the newest view.
+func (h *Host) sampleClocks() {
+	l := h.loop
+	if _, known := h.Clock(); l.Stage == loop.Joining || known && !l.Every(loop.Second*loop.Tick(1+len(l.View.Members)/loop.Crowd)) {
+		return
+	}
+	for _, m := range h.rosterVoters() {
+		if m.ID != l.Self {
+			h.peers.Ping(h.peers.Get(m.Store))
+		}
+	}
 }

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/cluster/driver"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/cluster/store"
 )
 
 func TestOneSyncedCopyIsNotEnough(t *testing.T) {
@@ -140,7 +142,7 @@ func TestLongAbsenceIsMadeUpByASnapshot(t *testing.T) {
 	c.start(away)
 	c.verify()
 	c.verifyFiles(away)
-	if first, _ := away.ledgers[keeper].group.log.FirstIndex(); first < 300 {
+	if first, _ := away.host.loop.Store.Group(keeper).Log.FirstIndex(); first < 300 {
 		t.Errorf("it has entries from %d on, so it got no snapshot", first)
 	}
 	c.Run(2 * time.Minute)
@@ -170,7 +172,7 @@ func TestRepairFetchesAFileFromWhoeverHasIt(t *testing.T) {
 		c.verifyFiles(c.nodes[0])
 	}
 	lose(c.nodes[2])
-	if err := c.await(repair); !errors.Is(err, errNobodyHasIt) {
+	if err := c.await(repair); !errors.Is(err, driver.ErrNobodyHasIt) {
 		t.Fatalf("with no copy left: %v", err)
 	}
 }
@@ -296,16 +298,16 @@ func TestDamagedKeptEntryIsNeverReturned(t *testing.T) {
 		}
 	}
 	c.settle()
-	store, at := n.host.store.id, n.host.replica(keeper).log.slot(10).at
-	if !n.Disk.Corrupt(fmt.Sprintf("%s/wal/%010d.wal", storeDir(store), at.Segment), uint64(at.Offset)) {
+	id, at := n.host.loop.Store.ID, n.host.loop.Store.Group(keeper).Log.Location(10)
+	if !n.Disk.Corrupt(fmt.Sprintf("%s/wal/%010d.wal", store.Dir(id), at.Segment), uint64(at.Offset)) {
 		t.Fatal("the segment is not where it was expected")
 	}
-	if err := n.ledgers[keeper].checkKept(); !isDamage(err) {
+	if err := n.ledgers[keeper].checkKept(); !store.IsDamage(err) {
 		t.Fatalf("reading it gave %v", err)
 	}
 	c.verify()
-	if err := n.ledgers[keeper].checkKept(); err != nil || n.host.store.id == store {
-		t.Fatalf("the store was not replaced: %v", err)
+	if err := n.ledgers[keeper].checkKept(); err != nil || n.host.loop.Store.ID == id {
+		t.Fatalf("the id was not replaced: %v", err)
 	}
 }
 

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/cluster/store"
 )
 
 // forgetOneWrite leaves an acknowledged write on the leader alone: one follower was cut
@@ -33,9 +35,13 @@ func electWithoutLeader(c *cluster, checked bool) {
 	leader, forgetful, lagging := forgetOneWrite(c)
 	for _, n := range []*node{forgetful, lagging, leader} {
 		c.start(n)
-		n.host.fresh = !checked // A store that has just been formatted is not checked.
+		if !checked {
+			n.host.check.Trust()
+		}
 	}
-	c.RunUntil(time.Second, func() bool { return forgetful.host.stage >= passing && lagging.host.stage >= passing })
+	c.RunUntil(time.Second, func() bool {
+		return forgetful.host.loop.Stage >= loop.Passing && lagging.host.loop.Stage >= loop.Passing
+	})
 	c.isolate(leader)
 	c.Run(5 * time.Second)
 	_ = c.tryWrite(lagging, keeper)
@@ -87,10 +93,7 @@ func TestWriteThatPassesBetweenTwoAnswersIsKept(t *testing.T) {
 	c.Heal()
 	c.isolate(leader)
 	c.start(forgetful)
-	answered := func() bool {
-		w := forgetful.host.check.witnesses[follower.host.store.id]
-		return w != nil && w.rounds > 0
-	}
+	answered := func() bool { return forgetful.host.check.Rounds(follower.host.loop.Store.ID) > 0 }
 	if !c.RunUntil(time.Second/2, answered) {
 		t.Fatal("the follower did not answer the check")
 	}
@@ -122,19 +125,19 @@ func TestNobodyVotesInATermThatItsCandidateCouldForget(t *testing.T) {
 	leader := c.leaderOf(keeper)
 	candidate, voter := c.others(leader)[0], c.others(leader)[1]
 	holdUpSyncs(c, candidate)
-	store, term := candidate.host.store.id, candidate.host.replica(keeper).hard.term
-	leader.host.replica(keeper).post(func() { leader.host.replica(keeper).raft.TransferLeader(uint64(store)) })
-	if !c.RunUntil(time.Second, func() bool { return candidate.host.replica(keeper).hard.term > term }) {
+	id, term := candidate.host.loop.Store.ID, candidate.host.loop.Store.Group(keeper).Hard.Term
+	leader.host.loop.Post(func() { leader.host.driver.Transfer(keeper, id) })
+	if !c.RunUntil(time.Second, func() bool { return candidate.host.loop.Store.Group(keeper).Hard.Term > term }) {
 		t.Fatal("it did not stand\n", c.describe())
 	}
 	c.Run(200 * time.Millisecond)
-	given := voter.host.replica(keeper).hard
+	given := voter.host.loop.Store.Group(keeper).Hard
 
 	candidate.Crash()
 	c.isolate(candidate)
 	c.start(candidate)
-	if kept := candidate.host.store.group(keeper).hard.term; given.vote == uint64(store) && given.term > kept {
-		t.Fatalf("it has a vote in term %d, and its disk is at term %d", given.term, kept)
+	if kept := candidate.host.loop.Store.Group(keeper).Hard.Term; given.Vote == uint64(id) && given.Term > kept {
+		t.Fatalf("it has a vote in term %d, and its disk is at term %d", given.Term, kept)
 	}
 }
 
@@ -180,7 +183,7 @@ func TestBadDiskIsReplacedWhileTheClusterGoesOn(t *testing.T) {
 			c := newCluster(t, 1, 3)
 			n, via := c.nodes[0], c.nodes[1]
 			c.write(via, filer, 30)
-			old, store := n.Disk.Clone(), n.host.store.id
+			old, id := n.Disk.Clone(), n.host.loop.Store.ID
 			c.write(via, filer, 100)
 			c.write(via, keeper, 100)
 			n.Kill()
@@ -192,8 +195,8 @@ func TestBadDiskIsReplacedWhileTheClusterGoesOn(t *testing.T) {
 			c.write(via, keeper, 20)
 			c.verify()
 			c.verifyFiles(n)
-			if dirs, _ := n.Disk.List("."); n.host.store.id == store || slices.Contains(dirs, storeDir(store)) {
-				t.Errorf("store %x is still there: %q", store, dirs)
+			if dirs, _ := n.Disk.List("."); n.host.loop.Store.ID == id || slices.Contains(dirs, store.Dir(id)) {
+				t.Errorf("id %x is still there: %q", id, dirs)
 			}
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
@@ -61,7 +62,7 @@ type storm struct {
 func newStorm(t *testing.T, seed uint64) *storm {
 	founders := []int{3, 3, 3, 4, 5}[seed%5]
 	if seed%25 == 9 {
-		founders = crowd + 2
+		founders = loop.Crowd + 2
 	}
 	c := newCluster(t, seed, founders, func(cfg *Config) { cfg.RebuildAfter = 6 * time.Second })
 	return &storm{cluster: c, backups: map[*node][]*sim.Disk{}, paused: map[*node]bool{}}
@@ -109,8 +110,8 @@ func (s *storm) checkNodes() {
 		if err := n.Failure(); err != nil && !errors.Is(err, sim.ErrPowerCut) {
 			s.t.Fatalf("%s failed: %v", n.Addr, err)
 		}
-		if n.Up() && !n.gone && n != s.victim && n.host.retiredFor != nil {
-			s.t.Fatalf("%s retired a sound disk: %v", n.Addr, n.host.retiredFor)
+		if n.Up() && !n.gone && n != s.victim && n.host.member.RetiredFor() != nil {
+			s.t.Fatalf("%s retired a sound disk: %v", n.Addr, n.host.member.RetiredFor())
 		}
 	}
 	if s.oracle.broken != nil {

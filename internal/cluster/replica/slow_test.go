@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/cluster/health"
+	"github.com/leasemap/leasemap/internal/cluster/loop"
 )
 
 const writePause = 250 * time.Millisecond
@@ -58,8 +59,8 @@ func (c *cluster) terms() (sum uint64) {
 }
 
 func (n *node) leads() (count int) {
-	for _, r := range n.host.replicas {
-		if r.lead != nil {
+	for _, g := range n.host.driver.Status() {
+		if g.Role == "leader" {
 			count++
 		}
 	}
@@ -77,7 +78,7 @@ var slowings = map[string]struct {
 
 func TestWorkLeavesASlowNodeAndStaysAwayWhileItsFaultComesAndGoes(t *testing.T) {
 	for name, slowing := range slowings {
-		for _, nodes := range []int{3, crowd + 2} {
+		for _, nodes := range []int{3, loop.Crowd + 2} {
 			t.Run(name, func(t *testing.T) {
 				c := newCluster(t, 1, nodes)
 				slow := c.leaderOf(everywhere)
@@ -138,7 +139,7 @@ func TestNoLeadMovesWhenAllDisksAreSlow(t *testing.T) {
 }
 
 func TestTrafficGoesRoundABrokenLink(t *testing.T) {
-	for _, nodes := range []int{3, crowd + 2} {
+	for _, nodes := range []int{3, loop.Crowd + 2} {
 		for _, ways := range []string{"there", "back", "there and back"} {
 			c := newCluster(t, 1, nodes)
 			far := c.leaderOf(everywhere)

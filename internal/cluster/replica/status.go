@@ -1,18 +1,17 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
+	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/wal"
 )
 
-// published is what the host's lane shows to other goroutines. It is immutable.
+// published is what the loop's lane shows to other goroutines. It is immutable.
 type published struct {
 	view     *roster.View
 	wal      *wal.Log
@@ -23,6 +22,10 @@ type published struct {
 
 // Roster returns the newest view. It is nil until the node has first become ready.
 func (h *Host) Roster() *roster.View { return h.published.Load().view }
+
+// Clock returns the cluster's clock: the median of those of the roster's voters. It
+// is false while that is unknown.
+func (h *Host) Clock() (time.Time, bool) { return h.clock.Now(h.loop.Env.Uptime()) }
 
 // Leader returns who leads a group, as far as this node knows.
 func (h *Host) Leader(g GroupID) (NodeID, bool) {
@@ -81,103 +84,42 @@ func (h *Host) Health() []string {
 }
 
 func (h *Host) publish() {
-	p := &published{status: Status{Node: h.self, Name: h.cfg.Name, Ready: h.stage == running, Waiting: h.waiting(), Slow: h.gauge.judge.Slow()}}
-	for _, m := range h.silentKeepers() {
-		p.status.WaitingFor = append(p.status.WaitingFor, m.Name)
-	}
-	for _, w := range h.silentWitnesses() {
-		p.status.WaitingFor = append(p.status.WaitingFor, w.Name)
-	}
+	l := h.loop
+	p := &published{status: Status{Node: l.Self, Name: l.Name, Ready: l.Stage == loop.Running, Slow: h.gauge.judge.Slow()}}
+	p.status.WaitingFor, p.status.Waiting = h.check.Waiting()
+	p.status.Waiting = cmp.Or(p.status.Waiting, h.member.Waiting())
 	if old := h.published.Load(); old != nil {
 		if p.view = old.view; p.status.Waiting != old.status.Waiting && p.status.Waiting != "" {
-			h.log.Info("this node is " + p.status.Waiting)
+			l.Log.Info("this node is " + p.status.Waiting)
 		}
 	}
-	if h.store != nil {
-		p.wal = h.store.wal
+	if l.Store != nil {
+		p.wal = l.Store.WAL
 		stats := p.wal.Stats()
-		p.status.Disk = DiskStatus{Free: h.disk.free, Total: h.disk.total, LogBytes: stats.DiskBytes, WrittenBytes: stats.WrittenBytes}
+		free, total := h.driver.Space()
+		p.status.Disk = DiskStatus{Free: free, Total: total, LogBytes: stats.DiskBytes, WrittenBytes: stats.WrittenBytes}
 		if err := p.wal.Pressure(); err != nil {
 			p.status.Disk.Pressure = err.Error()
 		}
 	}
-	if h.stage == running {
+	if l.Stage == loop.Running {
 		h.describeCluster(p)
 	}
 	h.published.Store(p)
 }
 
 func (h *Host) describeCluster(p *published) {
-	p.view, p.leaders = h.view, make(map[GroupID]NodeID, len(h.view.Groups))
-	for _, g := range h.view.Groups {
-		p.leaders[g.ID] = h.leader(g.ID)
+	p.view = h.loop.View
+	p.leaders = make(map[GroupID]NodeID, len(p.view.Groups))
+	for _, g := range p.view.Groups {
+		p.leaders[g.ID] = h.router.Leader(g.ID)
 	}
-	for _, r := range h.replicas {
-		p.status.Groups = append(p.status.Groups, r.status())
-		if r.squeezed() {
-			p.pressure = fmt.Errorf("the other nodes that hold %s are short of disk", h.view.Name(r.id))
+	p.status.Groups, p.pressure = h.driver.Status(), h.driver.Pressure()
+	booted := h.booted()
+	for _, m := range p.view.Members {
+		if m.ID != h.loop.Self && m.State != roster.Removed {
+			up := !m.Silent && !h.peers.Suspect(h.peers.Get(m.Store))
+			p.status.Peers = append(p.status.Peers, PeerStatus{Node: m.ID, Name: m.Name, Up: up, ClockOffset: h.clock.Offset(m.Store, booted)})
 		}
 	}
-	for _, m := range h.view.Members {
-		if m.ID == h.self || m.State == roster.Removed {
-			continue
-		}
-		peer := h.peer(m.Store)
-		s := PeerStatus{Node: m.ID, Name: m.Name, Up: !m.Silent && !h.suspect(peer)}
-		if peer.clock.own != 0 {
-			s.ClockOffset = time.Duration(peer.clock.own - h.ownClock())
-		}
-		p.status.Peers = append(p.status.Peers, s)
-	}
-}
-
-func (r *replica) status() GroupStatus {
-	s := GroupStatus{
-		ID: r.id, Name: r.host.view.Name(r.id), Role: "follower", Leader: r.host.leader(r.id), Current: r.current,
-		Term: r.hard.term, Commit: r.hard.commit, Applied: r.applied, Voters: len(r.conf.Voters),
-	}
-	switch {
-	case r.lead != nil:
-		s.Role, s.Copies = "leader", len(r.conf.Voters)-len(r.lagging())
-	case !slices.Contains(r.conf.Voters, r.host.store.id):
-		s.Role = "learner"
-	case r.leader == 0 && r.host.belowFloor(r):
-		s.Role = "waiting"
-	case r.state != raft.StateFollower:
-		s.Role = "candidate"
-	}
-	return s
-}
-
-// waiting says what keeps this node from serving, to follow "the node is", or "".
-func (h *Host) waiting() string {
-	var names []string
-	for _, w := range h.silentWitnesses() {
-		names = append(names, w.Name)
-	}
-	keepers := h.silentKeepers()
-	switch {
-	case len(names) > 0:
-		return "waiting for " + strings.Join(names, ", ") + " to confirm that its disk is current"
-	case len(keepers) > 0:
-		back, _ := h.view.Holder(h.fencing.out)
-		return "waiting for " + keepers[0].Name + " to record that " + back.Name + " is back"
-	case h.stage == running:
-		return ""
-	case h.stage == removed:
-		return "removed from the cluster"
-	case h.stage == joining && h.join.refusal != nil:
-		return "unable to join: " + h.join.refusal.Error()
-	case h.stage == joining && h.view == nil && h.cfg.Create:
-		return strings.TrimSuffix("waiting for the founders to create the cluster: "+strings.Join(h.missingFounders(), ", "), ": ") +
-			"; if it exists and they have left it, restart this node without --create and with --peers naming a current member"
-	case h.stage == joining && h.view == nil:
-		return "waiting to hear of the cluster from " + strings.Join(h.cfg.Peers, ", ") +
-			"; if they have left it, restart this node with --peers naming a current member"
-	case h.retiredFor != nil:
-		return "rejoining with a new store, because " + h.retiredFor.Error()
-	case h.stage == joining:
-		return "waiting for the cluster to admit it"
-	}
-	return "starting"
 }

@@ -1,0 +1,70 @@
+package calls
+
+import (
+	"github.com/leasemap/leasemap/internal/cluster/mesh"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+)
+
+type connection struct {
+	addr  string
+	class mesh.Class
+}
+
+// An outbox gathers the items for one connection until the next flush.
+type outbox struct {
+	connection
+	frame  frameWriter
+	onDrop []func()
+}
+
+// Send queues a message. Dropped is as for send.
+func (ps *Peers) Send(to roster.StoreID, class mesh.Class, m Message, dropped func()) {
+	it := item{typ: itemRaft, message: m}
+	if m.Raft == nil {
+		it.typ = itemNote
+	}
+	ps.send(ps.Get(to).Addr, class, it, dropped)
+}
+
+// send queues an item. If the network refuses it, so that it surely won't arrive,
+// dropped is called later, unless it is nil.
+func (ps *Peers) send(addr string, class mesh.Class, it item, dropped func()) {
+	to := connection{addr, class}
+	box := ps.filling[to]
+	if box == nil || box.frame.len() >= frameBytes {
+		box = &outbox{connection: to}
+		ps.outboxes, ps.filling[to] = append(ps.outboxes, box), box
+	}
+	box.frame.add(it)
+	if dropped != nil {
+		box.onDrop = append(box.onDrop, dropped)
+	}
+}
+
+// Flush sends all that is queued.
+func (ps *Peers) Flush() {
+	boxes := ps.outboxes
+	ps.outboxes = nil
+	clear(ps.filling)
+	if len(boxes) == 0 || ps.Store == nil {
+		return
+	}
+	head := header{store: ps.Store.ID, boot: ps.Store.Boot, bootMark: ps.Store.BootMark, mark: ps.Store.WAL.Mark()}
+	if ps.View != nil {
+		head.cluster = ps.View.Cluster
+	}
+	for _, box := range boxes {
+		if box.addr == "" || !ps.net.Send(box.addr, box.class, box.frame.finish(head)...) {
+			for _, dropped := range box.onDrop {
+				ps.Post(dropped)
+			}
+		}
+	}
+}
+
+func classOf(body []byte) mesh.Class {
+	if len(body) > SmallBytes {
+		return mesh.Bulk
+	}
+	return mesh.Control
+}

@@ -1,0 +1,170 @@
+// Package calls is how a node talks to its peers: it packs messages into frames, drops those
+// from a disk that has gone back in time, matches requests with replies, and finds the
+// replica that can serve each. All but Router's methods belong to the loop's lane.
+package calls
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/leasemap/leasemap/internal/cluster/detour"
+	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/mesh"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/cluster/store"
+)
+
+const (
+	// suspectAfter is how long a peer may leave a request unanswered, and send nothing
+	// else either, before calls to it fail. It is about an election's time.
+	suspectAfter = 12 * loop.Second / 10
+	// frameBytes is where a frame takes no further items.
+	frameBytes = 1 << 20
+	// SmallBytes is the most that a request or reply may put in front of a heartbeat.
+	SmallBytes = 16 << 10
+	// recentRequests is how many request IDs are remembered per peer, so that a
+	// frame which the network repeats is not obeyed twice.
+	recentRequests = 1024
+)
+
+// A Peer is another store, as this node knows it.
+type Peer struct {
+	Store   roster.StoreID
+	Addr    string
+	HeardAt loop.Tick
+
+	// opening is from its newest frame, and is saved. An opening of the store that found
+	// less than that mark on its disk has forgotten something.
+	opening  store.Opening
+	askedAt  loop.Tick // When the oldest request since HeardAt went out, or 0.
+	pingedAt loop.Tick
+	recent   *[recentRequests]uint64
+}
+
+// A Node takes what comes from peers.
+type Node interface {
+	// Serve answers a request, from a peer or else from this node. Respond must be called
+	// once, on the loop's lane.
+	Serve(from *Peer, req Request, respond func([]byte, error))
+	Receive(from *Peer, m Message)
+	// Leader returns the best guess at a group's leader, or zero.
+	Leader(roster.GroupID) roster.NodeID
+	// Greet sends a greeting, whose answer shows that the peer is alive.
+	Greet(*Peer)
+	// Retire gives up this node's store.
+	Retire(reason error)
+}
+
+// Peers are a node's dealings with all others.
+type Peers struct {
+	*loop.Loop
+	net  *detour.Network
+	node Node
+
+	known    map[roster.StoreID]*Peer
+	outboxes []*outbox
+	filling  map[connection]*outbox // The last of each connection's outboxes.
+	lastCall uint64
+	calls    map[uint64]*call
+}
+
+// New returns peers that are not yet listened to.
+func New(l *loop.Loop, net mesh.Network, node Node) *Peers {
+	return &Peers{
+		Loop: l, net: detour.New(net), node: node, lastCall: l.Env.Random() >> 16,
+		known: map[roster.StoreID]*Peer{}, filling: map[connection]*outbox{}, calls: map[uint64]*call{},
+	}
+}
+
+// Listen starts taking frames.
+func (ps *Peers) Listen() { ps.net.Receive(ps.receive) }
+
+// Get returns a store's peer.
+func (ps *Peers) Get(id roster.StoreID) *Peer {
+	if ps.known[id] == nil {
+		ps.known[id] = &Peer{Store: id}
+	}
+	return ps.known[id]
+}
+
+// Recall takes what the store had saved of its peers.
+func (ps *Peers) Recall(saved map[roster.StoreID]store.Opening) {
+	for id, opening := range saved {
+		ps.Get(id).opening = opening
+	}
+}
+
+// Ping greets a peer, at most a few times a second.
+func (ps *Peers) Ping(p *Peer) {
+	if p.pingedAt == 0 || ps.Now-p.pingedAt >= loop.Second/3 {
+		p.pingedAt = ps.Now
+		ps.node.Greet(p)
+	}
+}
+
+// Suspect reports whether a peer has owed an answer for so long that calls to it fail.
+func (ps *Peers) Suspect(p *Peer) bool { return p.askedAt != 0 && ps.Now-p.askedAt >= suspectAfter }
+
+// repeated reports whether a request has been seen before, and remembers it.
+func (p *Peer) repeated(id uint64) bool {
+	if p.recent == nil {
+		p.recent = new([recentRequests]uint64)
+	}
+	seen := p.recent[id%recentRequests] == id
+	p.recent[id%recentRequests] = id
+	return seen
+}
+
+// receive runs on the network's goroutines.
+func (ps *Peers) receive(addr string, _ mesh.Class, frame []byte) {
+	head, items, err := parseFrame(frame)
+	ps.Post(func() {
+		if err == nil && ps.View != nil && head.cluster != 0 && head.cluster != ps.View.Cluster {
+			err = errors.New("it belongs to another cluster")
+		}
+		if err != nil {
+			ps.Warn("refusing a peer", fmt.Errorf("%s: %w", addr, err))
+		} else if p := ps.admit(addr, head); p != nil {
+			for _, it := range items {
+				ps.handle(p, it)
+			}
+		}
+	})
+}
+
+// admit returns the sender of a frame, or nil if the frame must be dropped.
+//
+// Every opening of a store syncs a batch before it takes part in a group, so its
+// marks exceed what earlier openings found. A frame from another opening that found
+// less than the mark is thus either delayed from an earlier one, which this fences
+// off, or comes from an old disk. Only the second is still there to be told.
+func (ps *Peers) admit(addr string, head header) *Peer {
+	if ps.Stage == loop.Retiring {
+		return nil
+	}
+	p := ps.Get(head.store)
+	if head.boot != p.opening.Boot && head.bootMark < p.opening.Mark {
+		ps.send(addr, mesh.Control, item{typ: itemStale, boot: head.boot}, nil)
+		return nil
+	}
+	if head.boot != p.opening.Boot || head.mark > p.opening.Mark {
+		p.opening = store.Opening{Boot: head.boot, Mark: max(p.opening.Mark, head.mark)}
+		ps.Store.SavePeer(p.Store, p.opening)
+	}
+	p.Addr, p.HeardAt, p.askedAt = addr, ps.Now, 0
+	return p
+}
+
+func (ps *Peers) handle(from *Peer, it item) {
+	switch {
+	case ps.Stage == loop.Retiring:
+	case it.typ == itemStale && it.boot == ps.Store.Boot:
+		ps.node.Retire(fmt.Errorf("the disk is old: %s has seen later writes than it holds", from.Addr))
+	case it.typ == itemReply:
+		ps.answered(it.reply)
+	case it.typ == itemRequest && !from.repeated(it.request.id):
+		ps.serveRemote(from, it.request)
+	case it.typ == itemRaft || it.typ == itemNote:
+		ps.node.Receive(from, it.message)
+	}
+}

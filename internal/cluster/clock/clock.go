@@ -1,0 +1,113 @@
+// Package clock works out the cluster's clock: the median of the clocks of the roster's
+// voters, so that no one node's can move it. It is pure: it is given samples and the time.
+package clock
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+)
+
+const (
+	// roundTripMax keeps out samples that a pause has spoiled. A sample is behind by at
+	// most its round trip.
+	roundTripMax = 700 * time.Millisecond
+	// agreement is how close clocks must be to outvote those that can't be sampled.
+	agreement = 2 * time.Second
+)
+
+// A Reading is what a peer said of the time, between two of this node's uptimes.
+type Reading struct {
+	// Own is the peer's clock, and Cluster what it takes for the cluster's or else 0. Both
+	// are Unix nanoseconds.
+	Own, Cluster   int64
+	Sent, Received time.Duration
+}
+
+// A sample holds clocks as Unix nanoseconds less this node's uptime. So it stays good
+// while the peer is down, whatever this node's own clock does.
+type sample struct {
+	own, cluster int64
+	at           time.Duration
+}
+
+// A Clock is ready to use as it is. Only Now is safe from any goroutine.
+type Clock struct {
+	base    atomic.Int64 // The cluster's clock less the uptime; 0 while unknown.
+	samples map[roster.StoreID]sample
+}
+
+// Now returns the cluster's clock at an uptime. It is false while that is unknown.
+func (c *Clock) Now(uptime time.Duration) (time.Time, bool) {
+	base := c.base.Load()
+	if base == 0 {
+		return time.Time{}, false
+	}
+	return time.Unix(0, base+int64(uptime)), true
+}
+
+// Note takes the least that a peer's clock can be, since a clock that ran ahead would
+// let an answer claim flows that it lacks. A slow round trip, as with a resent packet, proves
+// little, so the last sample stands unless this one contradicts it.
+func (c *Clock) Note(peer roster.StoreID, r Reading) {
+	if r.Received-r.Sent > roundTripMax {
+		return
+	}
+	s := sample{own: c.samples[peer].own, at: r.Received}
+	if least, most := r.Own-int64(r.Received), r.Own-int64(r.Sent); s.own < least || s.own > most {
+		s.own = least
+	}
+	if r.Cluster != 0 {
+		s.cluster = r.Cluster - int64(r.Received)
+	}
+	if c.samples == nil {
+		c.samples = map[roster.StoreID]sample{}
+	}
+	c.samples[peer] = s
+}
+
+// Offset returns how far a peer's clock is ahead of this node's, or 0 if it was never sampled.
+// Booted is what this node's clock says of uptime 0.
+func (c *Clock) Offset(peer roster.StoreID, booted time.Time) time.Duration {
+	if s := c.samples[peer]; s.own != 0 {
+		return time.Duration(s.own - booted.UnixNano())
+	}
+	return 0
+}
+
+// Update takes the median of the voters' clocks, this node's own among them if it has a
+// voter's name. Until that is known, a voter's word for the cluster's clock will do.
+func (c *Clock) Update(voters []roster.Member, name string, booted time.Time) {
+	var clocks []int64
+	var newest sample
+	for _, m := range voters {
+		s := c.samples[m.Store]
+		if m.Name == name {
+			s = sample{own: booted.UnixNano()}
+		}
+		if s.own != 0 {
+			clocks = append(clocks, s.own)
+		}
+		if s.cluster != 0 && s.at > newest.at {
+			newest = s
+		}
+	}
+	if base, ok := median(clocks, len(voters)); ok {
+		c.base.Store(base)
+	} else if newest.cluster != 0 {
+		c.base.CompareAndSwap(0, newest.cluster)
+	}
+}
+
+// median returns the median of n clocks, if those that were sampled pin it down.
+func median(sampled []int64, n int) (int64, bool) {
+	slices.Sort(sampled)
+	// The median is least if all the missing clocks are behind, and greatest if all are ahead.
+	least, greatest := n/2-(n-len(sampled)), n/2
+	if least < 0 || greatest >= len(sampled) || sampled[greatest]-sampled[least] > int64(agreement) {
+		return 0, false
+	}
+	return sampled[least], true
+}

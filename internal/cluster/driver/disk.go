@@ -1,0 +1,168 @@
+package driver
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/leasemap/leasemap/internal/cluster/calls"
+	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/store"
+	"github.com/leasemap/leasemap/internal/cluster/wal"
+)
+
+const (
+	defaultDiskBudget = 4 << 30
+	// snapshotRatio keeps what snapshots write to an eighth of what the log does.
+	snapshotRatio = 8
+	// entriesMax bounds both the entries that a restart replays for a group and the
+	// spare ones that it keeps indexed, at 32 bytes each.
+	entriesMax = 50_000
+	// refreshEvery is how often a quiet machine is asked which entries and files it still needs.
+	refreshEvery = 30 * loop.Second
+	// queuedBytesMax is where a follower whose disk has stalled stops taking entries.
+	queuedBytesMax = 128 << 20
+)
+
+// ReserveBytes is the free space below which the node reports Pressure: four seconds
+// of writes at full rate. Below half of that it takes only small entries.
+func (c *Config) ReserveBytes() int64 { return 8 * c.SegmentBytes }
+
+type diskState struct {
+	free, total int64
+	exhausted   bool
+}
+
+// refusesEntries reports whether a follower must drop an append. The leader sends it
+// again, or later a snapshot, which frees the log.
+func (d *Driver) refusesEntries(r *replica, entries []*pb.Entry) bool {
+	if len(entries) == 0 {
+		return false
+	}
+	return d.Store.WAL.Stats().QueuedBytes > queuedBytesMax || (d.disk.exhausted && !r.everywhere && payloadBytes(entries) > calls.SmallBytes)
+}
+
+// manageDisk takes the snapshots that are due, and deletes the segments that are over budget.
+//
+// The budget counts back from the oldest entry that a machine keeps. The spare
+// entries within it let a replica that was away catch up without a snapshot.
+func (d *Driver) manageDisk() {
+	if free, total, err := d.Env.FS().Space(); err == nil {
+		d.disk = diskState{free, total, free < d.cfg.ReserveBytes()/2}
+	}
+	stats := d.Store.WAL.Stats()
+	kept := stats.Last
+	for _, r := range d.replicas {
+		if r.snapshots.durable.Keeps {
+			kept = min(kept, r.neededSegment(stats.Last))
+		}
+	}
+	budget, room := d.spareSegments(kept - stats.First)
+	cut := kept - min(kept, budget, room)
+	// Followers that are catching up may take as much again, so that they can finish.
+	limit := kept - min(kept, 2*budget, room)
+	soon := cut + (kept-cut)/4
+	for _, r := range d.replicas {
+		needed := r.neededSegment(stats.Last)
+		if r.wantsSnapshot(needed < soon && cut > stats.First, needed < stats.Last, room < budget) {
+			r.takeSnapshot()
+		}
+		if r.snapshots.durable.Keeps && stats.Last-needed > max(2, min(budget, room)/2) {
+			r.carryForward()
+		}
+		r.sweep()
+	}
+	for _, r := range d.replicas {
+		cut = min(cut, r.neededSegment(stats.Last), max(limit, r.followersSegment(stats.Last)))
+	}
+	d.truncate(cut, stats.First)
+}
+
+// spareSegments returns how many spare segments the budget allows, and how many the
+// disk has room for, given those that it holds now.
+func (d *Driver) spareSegments(now wal.Segment) (budget, room wal.Segment) {
+	bytes := d.cfg.DiskBudget
+	if bytes == 0 {
+		bytes = min(defaultDiskBudget, d.disk.total/10)
+	}
+	segments := func(n int64) wal.Segment { return wal.Segment(min(max(0, n), 1<<24)) }
+	return segments(bytes / d.cfg.SegmentBytes), segments(int64(now) + (d.disk.free-2*d.cfg.ReserveBytes())/d.cfg.SegmentBytes)
+}
+
+func (d *Driver) truncate(cut, first wal.Segment) {
+	for _, r := range d.replicas {
+		// A restart replays from the base, so Raft may still ask for what follows it.
+		base := min(r.snapshots.durable.Base.Index, r.applied)
+		r.Log.Compact(min(base, max(r.Log.LastBefore(cut), base-min(base, entriesMax))))
+	}
+	// Only open replicas were asked what they need.
+	unasked := func(g *store.Group) bool { return d.closing[g.ID] || (!g.Log.Empty() && d.replica(g.ID) == nil) }
+	if cut > first && !slices.ContainsFunc(d.Store.Groups(), unasked) {
+		d.Store.WAL.DeleteBefore(cut)
+	}
+}
+
+// neededSegment returns the oldest segment that a restart would need for this replica.
+func (r *replica) neededSegment(head wal.Segment) wal.Segment {
+	if r.snapshots.durable.Base.Index < r.Log.Base.Index {
+		return 0 // The snapshot that replaces its old entries is not durable yet.
+	}
+	return r.Log.Segment(r.snapshots.durable.Base.Index+1, head)
+}
+
+// carryForward writes a quiet group's kept entries again at the head of the log, if
+// they are few. Otherwise they would pin all that busier groups have written since.
+func (r *replica) carryForward() {
+	s, last := &r.snapshots, r.Log.Last()
+	first := s.durable.Base.Index + 1
+	if s.carrying || last.Index-first >= entriesMax {
+		return
+	}
+	entries, err := r.Log.Entries(first, last.Index+1, uint64(r.driver.cfg.SegmentBytes))
+	if err != nil || len(entries) == 0 || entries[len(entries)-1].GetIndex() != last.Index {
+		return
+	}
+	s.carrying = true
+	r.load(entries, func(loaded []*pb.Entry) {
+		// To a restart they overwrite themselves, so they must still be the log's end.
+		if loaded == nil || r.Log.Last() != last || r.Snapshot.Base.Index >= first {
+			s.carrying = false
+			return
+		}
+		r.write(r.Records(loaded), nil, func(at []wal.Location) {
+			r.Log.Locate(loaded, at)
+			s.carrying = false
+		})
+	})
+}
+
+// followersSegment returns the oldest segment that a follower which answers has yet to get.
+func (r *replica) followersSegment(head wal.Segment) wal.Segment {
+	oldest := head
+	if r.lead != nil {
+		for _, f := range r.lead.followers {
+			if f.sending != nil {
+				oldest = min(oldest, r.Log.Segment(f.sending.info.Base.Index+1, head))
+			} else if r.answers(f) && f.match >= r.Log.Base.Index {
+				oldest = min(oldest, r.Log.Segment(f.match+1, head))
+			}
+		}
+	}
+	return oldest
+}
+
+// wantsSnapshot is told whether the replica is about to keep the log over budget,
+// whether it needs an old segment at all, and whether the disk is short of room.
+func (r *replica) wantsSnapshot(inTheWay, pinning, tight bool) bool {
+	s := &r.snapshots
+	age := r.driver.Now - s.takenAt
+	switch {
+	case age < loop.Second:
+		return false
+	case inTheWay || s.entries >= entriesMax || s.bytes >= max(r.driver.cfg.SnapshotBytes, snapshotRatio*r.Snapshot.Bytes):
+		return true
+	case r.Snapshot.Keeps && pinning:
+		return age >= refreshEvery || (tight && age >= 2*loop.Second)
+	}
+	return len(s.discarded) > 0 && age >= 2*refreshEvery
+}

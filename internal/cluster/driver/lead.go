@@ -1,0 +1,258 @@
+package driver
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/leasemap/leasemap/internal/cluster/calls"
+	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+)
+
+const (
+	// steadyFor is how long a follower must have kept up before it is given back the lead.
+	steadyFor = 2 * loop.Second
+	// laggingAfter is how long it may fail to before that is reported.
+	laggingAfter = 3 * loop.Second
+)
+
+// leadership is what a replica keeps for one term as leader.
+type leadership struct {
+	term      uint64
+	settled   bool // It has applied an entry of its own term.
+	followers map[roster.StoreID]*follower
+	// pace is the commit index of half a second to a second ago, which a follower
+	// must have reached to count as keeping up. nextPace follows it.
+	pace, nextPace uint64
+	handoverAt     loop.Tick
+	changeAt       loop.Tick // When the configuration change now under way was proposed, or 0.
+	reporting      bool
+	// placedAt is the index of the view, and of the configuration, that were last found to agree.
+	placedAt [2]uint64
+}
+
+// A follower is another replica, as its leader sees it.
+type follower struct {
+	store           roster.StoreID
+	since           loop.Tick
+	heardAt, beatAt loop.Tick
+	match, applied  uint64
+	unfit, squeezed bool
+	keptUpAt        loop.Tick // When it last kept up.
+	laggedAt        loop.Tick // When it last did not.
+
+	held    *pb.Message   // An append without entries, for the next tick.
+	parked  []*pb.Message // Appends for an onlooker.
+	queue   []*pb.Message // Appends behind one that is being read from disk.
+	sending *sending
+}
+
+func (r *replica) follower(id roster.StoreID) *follower {
+	f := r.lead.followers[id]
+	if f == nil {
+		now := r.driver.Now
+		f = &follower{store: id, since: now, keptUpAt: now, laggedAt: now}
+		r.lead.followers[id] = f
+	}
+	return f
+}
+
+func (f *follower) hear(now loop.Tick, m *pb.Message, note []byte) {
+	f.heardAt = now
+	if m.GetType() == pb.MsgHeartbeatResp {
+		n := decodeHeartbeatNote(note)
+		f.applied, f.unfit, f.squeezed = n.index, n.unfit, n.squeezed
+	}
+}
+
+// keepsUp reports whether a store answers, and has both saved and applied all but the last second.
+func (r *replica) keepsUp(id roster.StoreID) bool {
+	if id == r.driver.Store.ID {
+		return true
+	}
+	f := r.follower(id)
+	return r.answers(f) && min(f.match, f.applied) >= max(r.lead.pace, 1)
+}
+
+func (r *replica) answers(f *follower) bool {
+	return f.heardAt != 0 && r.driver.Now-f.heardAt <= 3*loop.Second/2
+}
+
+// noteRole follows a change of Raft's leader, role or term.
+func (r *replica) noteRole() {
+	s := r.raft.BasicStatus()
+	if r.lead != nil && (s.RaftState != raft.StateLeader || s.GetTerm() != r.lead.term) {
+		r.driver.Log.Info("no longer leading", "group", r.driver.View.Name(r.ID), "term", r.lead.term)
+		r.stepDown()
+	}
+	if r.lead == nil && s.RaftState == raft.StateLeader {
+		r.driver.Log.Info("leading", "group", r.driver.View.Name(r.ID), "term", s.GetTerm())
+		r.abandonPending()
+		r.lead = &leadership{term: s.GetTerm(), followers: map[roster.StoreID]*follower{}, pace: r.Hard.Commit, nextPace: r.Hard.Commit}
+	}
+	r.state, r.leader = s.RaftState, roster.StoreID(s.Lead)
+	r.driver.node.Publish()
+}
+
+func (r *replica) stepDown() {
+	if r.lead == nil {
+		return
+	}
+	r.lead = nil
+	r.group.lane.Do(r.group.stopLeading)
+	r.giveUp(r.proposals.queued, calls.ErrNotLeader)
+	r.proposals.queued = nil
+}
+
+func (r *replica) tickLeader() {
+	d, l := r.driver, r.lead
+	if d.Every(loop.Second / 2) {
+		l.pace, l.nextPace = l.nextPace, r.Hard.Commit
+	}
+	var snapshotting []roster.StoreID
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		r.follower(roster.StoreID(id)).match = pr.Match
+		if pr.State == tracker.StateSnapshot {
+			snapshotting = append(snapshotting, roster.StoreID(id))
+		}
+	})
+	for _, id := range slices.Concat(r.conf.Voters, r.conf.Learners) {
+		r.tickFollower(r.follower(id), slices.Contains(snapshotting, id))
+	}
+	if d.node.IsSlow() && r.resign() || !l.settled || d.Stopping {
+		return
+	}
+	r.reconfigure()
+	r.passLead()
+	r.report()
+}
+
+func (r *replica) tickFollower(f *follower, snapshotting bool) {
+	if r.keepsUp(f.store) {
+		f.keptUpAt = r.driver.Now
+	} else {
+		f.laggedAt = r.driver.Now
+	}
+	if f.store != r.driver.Store.ID {
+		r.expectNews(f.store, max(f.heardAt, f.since))
+	}
+	if !r.onlooker(f) || r.driver.Now%onlookerTicks == 1 {
+		r.releaseAppends(f)
+	}
+	if f.sending != nil {
+		r.tickSending(f, snapshotting)
+	}
+}
+
+// expectNews pings a leader or follower that has missed a heartbeat, so that a broken link
+// is found before an election is.
+func (r *replica) expectNews(id roster.StoreID, heardAt loop.Tick) {
+	beat := loop.Tick(heartbeatTicks)
+	if r.crowded() && (!slices.Contains(r.conf.Voters, id) || !slices.Contains(r.conf.Voters, r.driver.Store.ID)) {
+		beat = loop.Second
+	}
+	if r.driver.Now-heardAt > beat+1 {
+		r.driver.peers.Ping(r.driver.peers.Get(id))
+	}
+}
+
+// lagging returns the voters that have not kept up for a while.
+func (r *replica) lagging() []roster.StoreID {
+	return slices.DeleteFunc(slices.Clone(r.conf.Voters), func(s roster.StoreID) bool {
+		return r.driver.Now-r.follower(s).keptUpAt < laggingAfter
+	})
+}
+
+// squeezed reports whether this replica leads a group that can't commit without a
+// disk that is under pressure.
+func (r *replica) squeezed() bool {
+	if r.lead == nil || r.everywhere {
+		return false
+	}
+	roomy, squeezed := 0, false
+	for _, id := range r.conf.Voters {
+		if f := r.follower(id); id == r.driver.Store.ID || (r.answers(f) && !f.squeezed) {
+			roomy++
+		} else if r.answers(f) {
+			squeezed = true
+		}
+	}
+	return squeezed && roomy <= len(r.conf.Voters)/2
+}
+
+// unfit reports whether this replica had better not lead.
+func (r *replica) unfit() bool {
+	d := r.driver
+	return d.Stopping || !r.current || d.disk.exhausted || d.node.IsSlow()
+}
+
+// passLead gives the lead to the member that should have it, once that one is
+// steady, and to anybody if this replica is unfit.
+func (r *replica) passLead() {
+	d := r.driver
+	p, _ := d.View.Group(r.ID)
+	preferred := d.View.Stores(p.Replicas)[0]
+	switch {
+	case d.Now-r.lead.handoverAt < 2*loop.Second && r.lead.handoverAt != 0:
+	case r.unfit():
+		r.handOver()
+	case r.canTakeOver(preferred) && d.Now-r.follower(preferred).laggedAt >= steadyFor:
+		r.transferTo(preferred)
+	}
+}
+
+func (r *replica) canTakeOver(id roster.StoreID) bool {
+	return id != r.driver.Store.ID && slices.Contains(r.conf.Voters, id) && r.keepsUp(id) && !r.follower(id).unfit
+}
+
+// handOver passes the lead to the first voter that can take it, if there is one.
+func (r *replica) handOver() bool {
+	p, _ := r.driver.View.Group(r.ID)
+	for _, id := range slices.Concat(r.driver.View.Stores(p.Replicas), r.conf.Voters) {
+		if r.canTakeOver(id) {
+			r.transferTo(id)
+			return true
+		}
+	}
+	return false
+}
+
+func (r *replica) transferTo(id roster.StoreID) {
+	r.dirty, r.lead.handoverAt = true, r.driver.Now
+	r.raft.TransferLeader(uint64(id))
+}
+
+// leave gets a replica ready for its node to stop, and reports whether it needs longer.
+func (r *replica) leave() bool {
+	if r.lead == nil {
+		return len(r.proposals.pending) > 0 || (r.leader == 0 && r.driver.Now-r.proposals.ledAt < outcomeWait)
+	}
+	return r.raft.BasicStatus().LeadTransferee != 0 || r.handOver()
+}
+
+// report tells the roster about the group, if what it has on record is out of date.
+func (r *replica) report() {
+	d, l := r.driver, r.lead
+	if l.reporting || !d.Every(loop.Second/5) {
+		return
+	}
+	p, _ := d.View.Group(r.ID)
+	now := roster.Report{Leader: d.Self, Term: l.term, Voters: r.conf.Voters, ConfIndex: r.conf.Index, Lagging: r.lagging()}
+	if r.confSaved() || (p.ConfIndex == r.conf.Index && p.Seen == p.Changed) {
+		now.Seen = p.Changed
+	}
+	if !r.everywhere {
+		now.Learners = r.conf.Learners
+	}
+	if now.Equal(p.Report) || l.changeAt != 0 || d.View.Index < r.conf.View {
+		return
+	}
+	l.reporting = true
+	d.node.Command(roster.Command{Report: &roster.GroupReport{Group: r.ID, Report: now}}, func(error) {
+		// The view that it makes may take a moment longer than the answer.
+		d.Lane.After(3*loop.TickEvery, func() { l.reporting = false })
+	})
+}

@@ -1,0 +1,143 @@
+package driver
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/leasemap/leasemap/internal/cluster/health"
+	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/cluster/store"
+)
+
+// GroupStatus describes one of a node's replicas.
+type GroupStatus struct {
+	ID      roster.GroupID
+	Name    string // Such as "shard 3".
+	Role    string // "leader", "follower", "candidate", "learner" or "waiting".
+	Leader  roster.NodeID
+	Current bool // It has caught up with a leader since it started.
+	Term    uint64
+	Commit  uint64
+	Applied uint64
+	// Voters is the size of the group. Copies, which only a leader knows, counts
+	// the voters that are up and current.
+	Voters, Copies int
+}
+
+// Status describes the replicas, in order.
+func (d *Driver) Status() []GroupStatus {
+	var all []GroupStatus
+	for _, r := range d.replicas {
+		all = append(all, r.status())
+	}
+	return all
+}
+
+func (r *replica) status() GroupStatus {
+	leader, _ := r.driver.View.Holder(r.leader)
+	s := GroupStatus{
+		ID: r.ID, Name: r.driver.View.Name(r.ID), Role: "follower", Leader: leader.ID, Current: r.current,
+		Term: r.Hard.Term, Commit: r.Hard.Commit, Applied: r.applied, Voters: len(r.conf.Voters),
+	}
+	switch {
+	case r.lead != nil:
+		s.Role, s.Copies = "leader", len(r.conf.Voters)-len(r.lagging())
+	case !slices.Contains(r.conf.Voters, r.driver.Store.ID):
+		s.Role = "learner"
+	case r.leader == 0 && r.Log.Last().Less(r.driver.node.Floor(r.ID)):
+		s.Role = "waiting"
+	case r.state != raft.StateFollower:
+		s.Role = "candidate"
+	}
+	return s
+}
+
+// LeaderOf returns whom the replica of a group follows, or false if there is none here.
+func (d *Driver) LeaderOf(g roster.GroupID) (roster.StoreID, bool) {
+	if r := d.replica(g); r != nil {
+		return r.leader, true
+	}
+	return 0, false
+}
+
+// Space returns the disk's free and total bytes, as of the last half second.
+func (d *Driver) Space() (free, total int64) { return d.disk.free, d.disk.total }
+
+// Pressure is non-nil if a group that this node leads can't commit without a disk that is nearly full.
+func (d *Driver) Pressure() error {
+	for _, r := range d.replicas {
+		if r.squeezed() {
+			return fmt.Errorf("the other nodes that hold %s are short of disk", d.View.Name(r.ID))
+		}
+	}
+	return nil
+}
+
+// Silences is nil unless this node leads the group. It says for how long a store has not
+// answered this leader, and whether it ever has.
+func (d *Driver) Silences(g roster.GroupID) func(roster.StoreID) (loop.Tick, bool) {
+	r := d.replica(g)
+	if r == nil || r.lead == nil || !r.lead.settled || d.Stopping {
+		return nil
+	}
+	return func(id roster.StoreID) (loop.Tick, bool) {
+		if id == d.Store.ID {
+			return 0, true
+		}
+		f := r.follower(id)
+		return d.Now - max(f.heardAt, f.since), f.heardAt != 0
+	}
+}
+
+// Progress is this node's answer as a witness. Where it is sure to have no vote it
+// counts only committed entries: it can't be elected, so a floor that only it could
+// reach would keep the group from ever having a leader.
+func (d *Driver) Progress() []store.Progress {
+	var positions []store.Progress
+	for _, s := range d.Store.Groups() {
+		r := d.replica(s.ID)
+		if r != nil {
+			r.advance()
+		}
+		last := s.Reached()
+		if r != nil && r.applied == r.Hard.Commit && !slices.Contains(r.conf.Voters, d.Store.ID) {
+			last = r.Log.Position(r.Hard.Commit)
+		}
+		positions = append(positions, store.Progress{Group: s.ID, Term: s.Hard.Term, Last: last})
+	}
+	return positions
+}
+
+// Waits returns how long the oldest unfinished work of the replicas has waited.
+func (d *Driver) Waits() (v health.Vitals) {
+	now := d.Env.Uptime()
+	for _, r := range d.replicas {
+		commit, backlog := r.waits(now)
+		v.Sync, v.Commit, v.Backlog = max(v.Sync, oldest(r.writing, now)), max(v.Commit, commit), max(v.Backlog, backlog)
+	}
+	return v
+}
+
+// waits returns how long a group that this node leads has kept its oldest entry waiting:
+// for a quorum, and for the machine. A group that has lost a voter may be slow through no
+// fault of its leader's.
+func (r *replica) waits(now time.Duration) (commit, backlog time.Duration) {
+	if r.lead == nil || !r.lead.settled {
+		return 0, 0
+	}
+	if len(r.proposals.pending) > 0 && len(r.successors()) == len(r.conf.Voters)-1 {
+		commit = now - r.proposals.pending[0].since
+	}
+	return commit, max(oldest(r.applying, now), time.Duration(r.group.backlog.Load()))
+}
+
+func oldest(began []time.Duration, now time.Duration) time.Duration {
+	if len(began) == 0 {
+		return 0
+	}
+	return now - began[0]
+}

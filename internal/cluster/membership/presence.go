@@ -1,0 +1,44 @@
+package membership
+
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+)
+
+// silentAfter is how long the roster's leader waits for a member to answer its
+// heartbeats, which come at least once a second.
+const silentAfter = 3 * loop.Second
+
+// NoteSilences runs on the roster's leader, and records who has gone or come back. Silence
+// says for how long a store has not answered that leader, and whether it ever has.
+func (mb *Member) NoteSilences(silence func(roster.StoreID) (quiet loop.Tick, heard bool), rebuildAfter time.Duration) {
+	for _, m := range mb.View.Members {
+		if m.State == roster.Removed {
+			continue
+		}
+		quiet, heard := silence(m.Store)
+		p := roster.Presence{Store: m.Store, Silent: quiet >= silentAfter || (m.Silent && !heard)}
+		p.Down = p.Silent && time.Duration(quiet)*loop.TickEvery >= rebuildAfter
+		if (p.Silent != m.Silent || (p.Down && m.State == roster.Active)) && !mb.reporting[m.Store] {
+			mb.reporting[m.Store] = true
+			mb.node.Command(roster.Command{Presence: &p}, func(error) { delete(mb.reporting, p.Store) })
+		}
+	}
+}
+
+// AddGroups runs on the roster's leader, and asks for the groups of a kind that members who
+// joined call for. CountFor says how many so many active members need.
+func (mb *Member) AddGroups(k roster.Kind, countFor func(members int) int) {
+	active := 0
+	for _, m := range mb.View.Members {
+		if m.State == roster.Active {
+			active++
+		}
+	}
+	// A small cluster keeps the number that it was created with, however low.
+	if kind, want := mb.View.Kind(k), countFor(active); want > max(kind.Count, kind.Wanted, countFor(roster.Copies)) {
+		mb.node.Command(roster.Command{Grow: &roster.Growth{Kind: k, Count: want}}, func(error) {})
+	}
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"github.com/leasemap/leasemap/internal/cluster/calls"
+	"github.com/leasemap/leasemap/internal/cluster/diskcheck"
+	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/cluster/store"
+)
+
+// wiring gives each part of a host what it needs of the others: it is the Node of packages
+// calls, membership, diskcheck and driver, whose comments describe these methods.
+type wiring struct{ h *Host }
+
+func (w wiring) Serve(from *calls.Peer, req calls.Request, respond func([]byte, error)) {
+	if req.Service == calls.Greet {
+		respond(w.h.serveGreeting(from, req.Body))
+		return
+	}
+	w.h.driver.Serve(from, req, respond)
+}
+
+func (w wiring) Receive(from *calls.Peer, m calls.Message) {
+	switch h := w.h; {
+	case from.Store == h.check.Out():
+	case m.Raft != nil && m.Raft.GetTo() != uint64(h.loop.Store.ID):
+		if h.member.Stranded() {
+			h.peers.Ping(from) // It is writing to the store that this node has lost.
+		}
+	case !h.driver.Receive(from, m) && h.loop.Stage != loop.Removed:
+		h.peers.Ping(from) // It may know a newer view.
+	}
+}
+
+func (w wiring) Greet(p *calls.Peer) { w.h.greet(p, p.Addr, greeting{}, func(*welcome) {}) }
+
+func (w wiring) Contact(addr string, join *roster.Join, answered func(roster.Member, bool)) {
+	w.h.greet(nil, addr, greeting{Join: join}, func(a *welcome) { answered(a.Member, a.Founding) })
+}
+
+func (w wiring) Ask(to *calls.Peer, q diskcheck.Question, answered func(roster.Member, diskcheck.Answer)) {
+	w.h.greet(to, to.Addr, greeting{Question: q}, func(a *welcome) { answered(a.Member, a.Answer) })
+}
+
+func (w wiring) Opened(found store.Found, fresh bool) error {
+	check, err := diskcheck.New(w.h.loop, w.h.peers, w, fresh, found.Fences)
+	if err == nil {
+		w.h.check = check
+		w.h.peers.Recall(found.Peers)
+	}
+	return err
+}
+
+func (w wiring) Passed() {
+	w.h.member.Passed()
+	w.h.driver.Place()
+}
+
+func (w wiring) Admitted()                                  { w.h.check.Tick() }
+func (w wiring) ViewChanged()                               { w.h.router.NoteView() }
+func (w wiring) Leader(g GroupID) NodeID                    { return w.h.router.Leader(g) }
+func (w wiring) Retire(reason error)                        { w.h.member.Retire(reason) }
+func (w wiring) Command(c roster.Command, done func(error)) { w.h.command(c, done) }
+func (w wiring) Publish()                                   { w.h.publish() }
+func (w wiring) Waiting() string                            { return w.h.member.Waiting() }
+func (w wiring) IsSlow() bool                               { return w.h.gauge.judge.Slow() != "" }
+func (w wiring) Floor(g GroupID) store.Position             { return w.h.check.Floor(g) }
+func (w wiring) ForgetFloor(g GroupID)                      { w.h.check.ForgetFloor(g) }
+func (w wiring) LeaderOf(g GroupID) (roster.StoreID, bool)  { return w.h.driver.LeaderOf(g) }
+func (w wiring) Progress() []store.Progress                 { return w.h.driver.Progress() }
+func (w wiring) Place()                                     { w.h.driver.Place() }
+func (w wiring) CloseReplicas()                             { w.h.driver.CloseAll() }
+func (w wiring) Closing() bool                              { return w.h.driver.Closing() }

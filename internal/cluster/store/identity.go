@@ -1,0 +1,65 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+)
+
+const (
+	identityFile = "identity"
+	// version covers all that is in a data directory. It rises when a release writes
+	// anything that the one before would misread.
+	version = 3
+)
+
+// An Identity says which store in the data directory is the current one.
+type Identity struct {
+	Name  string
+	Store roster.StoreID
+	// View is the one that admitted the store or, if it is not yet admitted, the
+	// last that an earlier store knew. It is nil until the node has met a cluster.
+	View *roster.View
+	// Member is the one that the directory belongs to, or 0 until it knows. It outlasts
+	// the stores, so that a new store is no way back in for a member that was removed.
+	Member roster.NodeID
+}
+
+// Save makes the store the directory's current one. It first fills in Member, if it can.
+func (id *Identity) Save(fsys platform.FS) error {
+	if id.Member == 0 && id.View != nil {
+		me, _ := id.View.Named(id.Name)
+		id.Member = me.ID
+	}
+	return platform.WriteFile(fsys, identityFile, codec.Append([]byte{version}, id))
+}
+
+// ReadIdentity returns a directory's identity. If an earlier release wrote it, it must be
+// saved again before anything is added to the store.
+func ReadIdentity(fsys platform.FS) (id Identity, earlier bool, err error) {
+	data, err := platform.ReadFile(fsys, identityFile)
+	if err != nil || len(data) == 0 {
+		return id, false, cmp.Or(err, errors.New("it is empty"))
+	}
+	found := data[0]
+	if found > version {
+		return id, false, fmt.Errorf("the store has format version %d, and this release reads up to version %d", found, version)
+	}
+	if found > 1 {
+		data = data[1:] // Version 1 starts with the codec's own byte.
+	}
+	err = codec.Decode(data, &id)
+	return id, found < version, err
+}
+
+// InUse reports whether a directory holds any of a node's state.
+func InUse(fsys platform.FS) (bool, error) {
+	names, err := fsys.List(".")
+	return slices.ContainsFunc(names, func(name string) bool { return name == identityFile || strings.HasPrefix(name, Prefix) }), err
+}
