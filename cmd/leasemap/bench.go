@@ -46,6 +46,9 @@ Scenarios:
   corrections  90 s of a redeploy's leases land at once, the gateway's among them
   overload     refused batches are given up, so the offered --rate stays
 
+With --lease-outage the fleet has at least 290 lease events a second, and their source
+is down at first. The duration and the figures begin with its return.
+
 With --to it uses a running cluster that nothing else feeds, and an admin token. To
 generate from n machines, give each the same flags and --start, and its own --part.
 Each prints one line, and "leasemap bench verify" makes the report from those.`
@@ -57,6 +60,7 @@ type benchFlags struct {
 	settings     func() map[string]string
 	scenario     string
 	warmup       time.Duration
+	outage       fleet.Outage
 	memoryCapMiB int64
 	asJSON       bool
 }
@@ -79,6 +83,8 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&f.warmup, "warmup", 0, "how much of the start to leave out of the figures (default 20s, or a quarter of a short run)")
 	flags.IntVar(&f.options.Queries, "queries", 200, "queries a second, for the callers of a service over 5 minutes")
 	flags.StringVar(&f.scenario, "scenario", "steady", "steady, hot-key, memory, corrections or overload")
+	flags.DurationVar(&f.outage.Length, "lease-outage", 0, "first keep the lease source down for so long, and time the catching up")
+	flags.IntVar(&f.outage.Speed, "outage-speed", 1, "play the outage `N` times faster than the clock, which leaves fewer, larger blocks to correct")
 	flags.StringVar(&f.options.ProfileDir, "profiles", "", "save each node's CPU profile of the last 30 s, and its heap profile, in `DIR`")
 	flags.BoolVar(&f.asJSON, "json", false, "print the report as JSON")
 	flags.IntVar(&rig.Nodes, "nodes", local.MinNodes, "number of nodes")
@@ -111,6 +117,9 @@ func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
 	}
 	if o.Plan.Warmup = f.warmup; !cmd.Flags().Changed("warmup") {
 		o.Plan.Warmup = min(fleet.FirstRedeploy, o.Plan.Duration/4).Truncate(time.Second)
+	}
+	if f.outage.Length != 0 {
+		bench.StageOutage(o.Plan, f.outage)
 	}
 	if cmd.Flags().Changed("to") {
 		if o.Target, err = benchTarget(&f.cluster); err != nil {

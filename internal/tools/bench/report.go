@@ -105,6 +105,9 @@ func (r *Report) String() string {
 	if f := seen.Fault; f != nil {
 		line("fault", "%s node %d from %v to %v; healthy %s later", f.Kind, f.Node, f.At, f.Until, formatSeconds(f.Recovery.Seconds()))
 	}
+	if c := seen.Waits.CatchUp; c != nil {
+		line("lease outage", "%s", c.describe(plan.Outage))
+	}
 	r.printUsage(line)
 	r.printWaits(line)
 	for _, wrong := range r.Check.Wrong[:min(wrongShown, len(r.Check.Wrong))] {

@@ -150,6 +150,9 @@ func (r *run) conduct(ctx context.Context) (err error) {
 	tasks.Go(func() error { return watch.queries(ctx, r.Queries, r.world.Popularity()) })
 	tasks.Go(func() error { return r.meter.measure(ctx, r.Plan, &r.observed) })
 	tasks.Go(func() error { return r.logProgress(ctx) })
+	if r.Plan.Outage.Length > 0 {
+		tasks.Go(func() error { return watch.catchUp(ctx) })
+	}
 	if r.ProfileDir != "" {
 		tasks.Go(func() error { return r.saveProfiles(ctx, nodes) })
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,6 +39,8 @@ type Waits struct {
 	// Burst is from when a held-back redeploy was due until its last canary has moved.
 	Burst  time.Duration `json:"burst,omitempty"`
 	Missed int           `json:"missed,omitempty"`
+	// CatchUp is how settling went after a lease source's outage.
+	CatchUp *CatchUp `json:"catch_up,omitempty"`
 	// Finality is from a window's end until it is final, while the load runs.
 	Finality fleet.Histogram `json:"finality"`
 
@@ -71,15 +74,28 @@ func (w *watcher) newEdges(ctx context.Context) error {
 		}
 		seconds.Go(func() {
 			w.await(ctx, second, c.Flows[0].Due,
-				func(c fleet.Canary, callers map[string]bool) bool { return callers[c.Ghost] || callers[c.Caller] },
-				func(c fleet.Canary, waits *Waits) { waits.NewEdge.Record(time.Since(c.Due)) })
+				w.shown, func(c fleet.Canary, waits *Waits) { waits.NewEdge.Record(time.Since(c.Due)) })
 		})
 	}
 	seconds.Wait()
 	return ctx.Err()
 }
 
+// shown reports whether a canary's flow is in an answer. Until an outage's leases are in, it
+// may be charged to a tenant from before its ghost.
+func (w *watcher) shown(c fleet.Canary, callers map[string]bool) bool {
+	for caller := range callers {
+		if caller == c.Ghost || caller == c.Caller || w.plan.Outage.Length > 0 && strings.HasPrefix(caller, c.Stem) {
+			return true
+		}
+	}
+	return false
+}
+
 func (w *watcher) correction(ctx context.Context, second int, acknowledged time.Time) error {
+	if w.plan.CanariesOf(second).From.Before(w.plan.Return()) {
+		return nil // The outage's own corrections are timed as a whole.
+	}
 	redeploy := w.plan.Shape.Redeploy.At
 	into := w.plan.CanariesOf(second).From.Sub(redeploy)
 	inBurst := w.plan.Burst && into >= 0 && into < w.plan.MaxLate
@@ -153,7 +169,7 @@ func (w *watcher) finality(ctx context.Context) error {
 func (w *watcher) queries(ctx context.Context, rate int, service func() string) error {
 	var asking errgroup.Group
 	asking.SetLimit(queriesInFlight)
-	for n := range rate * w.plan.Seconds() {
+	for n := rate * int(w.plan.Outage.Length/time.Second); n < rate*w.plan.Seconds(); n++ {
 		due, name := w.plan.Start.Add(time.Duration(n)*time.Second/time.Duration(rate)), service()
 		if !wait.Until(ctx, due) {
 			break

@@ -39,6 +39,8 @@ type Canary struct {
 	Ghost, Caller string
 	// Due is when its batch is scheduled to be sent.
 	Due time.Time
+	// Stem begins the name of every tenant that its address ever has.
+	Stem string
 }
 
 // CanariesOf returns those of one of the plan's seconds, counted from 0.
@@ -49,6 +51,7 @@ func (p *Plan) CanariesOf(second int) Canaries {
 		c.Flows = append(c.Flows, Canary{
 			Ghost:  canaryCaller(second-canarySinks, slot),
 			Caller: canaryCaller(second, slot),
+			Stem:   canaryStem(slot),
 			Due:    p.schedule(p.canaryProbe(second, slot)).due(second),
 		})
 	}
@@ -84,8 +87,10 @@ func canaryCallee(second int) string {
 // canaryCaller returns who takes a slot's address in the given second. The first
 // tenants have seconds from -canarySinks.
 func canaryCaller(second, slot int) string {
-	return fmt.Sprintf("%s%d-%d", canaryPrefix, slot, (second+canarySinks)/canarySinks%canaryTenants)
+	return fmt.Sprint(canaryStem(slot), (second+canarySinks)/canarySinks%canaryTenants)
 }
+
+func canaryStem(slot int) string { return fmt.Sprintf("%s%d-", canaryPrefix, slot) }
 
 func isCanary(e api.Edge) bool {
 	return strings.HasPrefix(e.Caller, canaryPrefix) && strings.HasPrefix(e.Callee, canaryPrefix) && len(e.Via) == 0

@@ -51,7 +51,7 @@ func NewLeases(w *World, plan *Plan, c *client.Client) *Leases {
 // reaches the sender. When the plan ends, or ctx does, it sends what is still in
 // transit and ends the source.
 func (l *Leases) Play(ctx context.Context) error {
-	if !wait.Until(ctx, l.plan.Start.Add(-censusLead)) {
+	if !wait.Until(ctx, l.plan.sendAt(l.plan.Start).Add(-censusLead)) {
 		return ctx.Err()
 	}
 	var err error
@@ -74,6 +74,9 @@ func (l *Leases) Play(ctx context.Context) error {
 }
 
 func (l *Leases) follow(ctx context.Context, s *scheduler) (err error) {
+	if l.plan.Outage.Length > 0 {
+		err = l.stayDown(ctx, s)
+	}
 	for next := time.Now(); err == nil && next.Before(l.plan.End()) && wait.Until(ctx, next); next = next.Add(leaseTick) {
 		next = time.Now()
 		err = l.tick(ctx, s, next)
@@ -82,6 +85,16 @@ func (l *Leases) follow(ctx context.Context, s *scheduler) (err error) {
 		return l.end(ctx, s)
 	}
 	return err
+}
+
+// stayDown reports up to the start, and then waits out the outage with its events ready to send.
+func (l *Leases) stayDown(ctx context.Context, s *scheduler) error {
+	if err := l.tick(ctx, s, l.plan.Start); err != nil {
+		return err
+	}
+	s.advance(l.plan.Return())
+	wait.Until(ctx, l.plan.Return())
+	return nil
 }
 
 func (l *Leases) sendCensus(ctx context.Context, s *scheduler) error {

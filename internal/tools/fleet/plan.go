@@ -55,6 +55,8 @@ type Plan struct {
 	DeliverEvery time.Duration `json:",omitempty"`
 	// Burst holds back all events from a redeploy's first MaxLate, then sends them at once.
 	Burst bool
+	// Outage, unless its length is 0, has the scheduler's sender down as the plan begins.
+	Outage Outage `json:",omitzero"`
 }
 
 // Check returns why the plan can't be played.
@@ -72,6 +74,8 @@ func (p *Plan) Check() error {
 		return errors.New("the leases' lateness is not a range")
 	case !p.Stated && p.lateness() > MaxLateness:
 		return fmt.Errorf("leases may be at most %v late, unless their source states its progress", MaxLateness)
+	case p.Outage != Outage{} && (p.Outage.Length < 0 || p.Outage.Length >= p.Duration || p.Outage.Speed < 1):
+		return errors.New("an outage must end before the load does, and can't be played slower than the clock")
 	case p.ProbeLife < 0:
 		return errors.New("a probe's life can't be negative")
 	}
@@ -82,10 +86,12 @@ func (p *Plan) Check() error {
 func (p *Plan) lateness() time.Duration { return max(p.MaxLate, minCanaryAge) + p.DeliverEvery }
 
 // Schedule starts the plan after lead, unless it has a Start, and times its first redeploy.
+// If it begins faster than the clock, Start goes back by as much as that gains.
 func (p *Plan) Schedule(lead time.Duration) {
 	if p.Start.IsZero() {
 		p.Start = time.Now().Add(lead).UTC()
 	}
+	p.Start = p.Start.Add(-p.Outage.gain())
 	p.Shape.Redeploy.At = p.Start.Add(FirstRedeploy)
 }
 

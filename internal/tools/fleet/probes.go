@@ -108,7 +108,7 @@ type probe struct {
 func (p *probe) play(ctx context.Context) error {
 	defer func() { p.sender.Close() }()
 	err := p.greet(ctx)
-	for k := 0; err == nil && k < p.batches && wait.Until(ctx, p.due(k)); k++ {
+	for k := 0; err == nil && k < p.batches && wait.Until(ctx, p.plan.sendAt(p.due(k))); k++ {
 		if err = p.turnOver(ctx, k); err == nil {
 			err = p.sendBatch(ctx, k)
 		}

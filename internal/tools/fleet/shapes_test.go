@@ -129,3 +129,17 @@ func TestReferenceFleetsNeverChange(t *testing.T) {
 		})
 	}
 }
+
+func TestAQuickOutageEndsInRealTime(t *testing.T) {
+	p := &Plan{Start: testStart, Outage: Outage{Length: time.Hour, Speed: 30}}
+	p.Schedule(0)
+	if first := p.sendAt(p.Start); !first.Equal(testStart) {
+		t.Errorf("it begins at %v, not %v", first, testStart)
+	}
+	if half := p.sendAt(p.Start.Add(30 * time.Minute)).Sub(testStart); half != time.Minute {
+		t.Errorf("half of it takes %v", half)
+	}
+	if tail := p.Return().Add(-outageTail); !p.sendAt(tail).Equal(tail) || !p.sendAt(p.Return()).Equal(p.Return()) {
+		t.Errorf("what is due at %v is sent at %v", tail, p.sendAt(tail))
+	}
+}

@@ -41,6 +41,8 @@ type Faults struct {
 	// Hops and Edges change each answer.
 	Hops  func(*api.HopsAnswer)
 	Edges func(*api.EdgesAnswer)
+	// Settled says how far an answer has settled.
+	Settled func() time.Time
 	// NoLastLeases ignores the events in the lease source's last request.
 	NoLastLeases bool
 }
@@ -139,6 +141,9 @@ func (c *Cluster) count(query url.Values) (recompute.Counts, api.Coverage) {
 	}
 	if len(c.holding) == 0 && len(c.flows) > 0 {
 		_, coverage.FinalBefore = c.result.Span()
+	}
+	if c.faults.Settled != nil {
+		coverage.SettledBefore = c.faults.Settled()
 	}
 	return c.result.Sum(coverage.From, coverage.To), coverage
 }
