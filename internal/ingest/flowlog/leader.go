@@ -23,11 +23,14 @@ const (
 	blockFlows = 1_500_000 // Enough for a step at once.
 
 	// Ingest refuses while stage 1 has maxUncounted flows to go, which is under a
-	// second's work, or the shards have lacked a step for maxUndelivered.
+	// second's work, or most shards have lacked a step for maxUndelivered.
 	maxUncounted   = 8_000_000
 	maxUndelivered = 5 * time.Second
-	// maxPending bounds the steps that wait for a shard. Past it no more are made.
-	maxPending = 64
+	// Steps wait for a shard that lags until they have maxWaitingBytes, or number half of
+	// maxPending, which takes a busy log 20 minutes. Then ingest refuses, corrections stop, and
+	// at maxPending so do counts.
+	maxWaitingBytes = 128 << 20
+	maxPending      = 8192
 )
 
 // A leader is one spell of leading a flow log. Apart from intake and the workers, it
@@ -112,6 +115,8 @@ func (l *leader) tick() {
 	l.workers.dispatch()
 	if len(l.m.state.Pending) < maxPending || l.delivery.delivered.Number > l.m.state.Delivered.Number {
 		l.count(view)
+	}
+	if !l.delivery.full() {
 		l.corrections.tick(view, leases)
 	}
 	l.giveSlots(view)
@@ -149,7 +154,9 @@ func (l *leader) refusal() *api.Error {
 	case uncounted+l.m.state.Open.Flows > maxUncounted:
 		return api.Errorf(api.CodeOverloaded, "flows are arriving faster than they can be counted")
 	case waiting > maxUndelivered:
-		return api.Errorf(api.CodeOverloaded, "a hop shard has been behind for %v", waiting.Round(time.Second))
+		return api.Errorf(api.CodeOverloaded, "the hop shards have been behind for %v", waiting.Round(time.Second))
+	case l.delivery.full():
+		return api.Errorf(api.CodeOverloaded, "a hop shard is so far behind that no more can be kept for it")
 	}
 	return nil
 }
@@ -191,7 +198,7 @@ func (l *leader) count(view *control.View) {
 // deliver sends a committed step to the shards, once its deltas are known.
 func (l *leader) deliver(p step) {
 	if p.Moved != nil || p.Widens {
-		l.delivery.expect(p, 0)
+		l.delivery.expect(p, 0, nil)
 		l.delivery.ready(p.Number, p.Moved)
 		return
 	}
@@ -203,8 +210,8 @@ func (l *leader) deliver(p step) {
 	for _, b := range p.Late {
 		flows += b.Flows
 	}
-	l.delivery.expect(p, flows)
-	l.workers.count(p, k)
+	held := l.holder.take()
+	l.delivery.expect(p, flows, func() { l.workers.count(p, k, held) })
 }
 
 func (l *leader) report() {

@@ -17,7 +17,7 @@ type widening struct {
 	*takeover
 	view control.View
 	// steps has those that each shard applied, and down is a shard that takes none.
-	steps [2][]hop.Step
+	steps [3][]hop.Step
 	down  int
 	// delay is how long a shard takes to answer.
 	delay time.Duration

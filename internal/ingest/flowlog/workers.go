@@ -107,8 +107,8 @@ func (ws *workers) position() lease.Position {
 }
 
 // count works out the deltas of a count, and passes them to the delivery.
-func (ws *workers) count(p step, k block) {
-	job := &countJob{step: p, block: k, held: ws.l.holder.take(), since: ws.l.now()}
+func (ws *workers) count(p step, k block, held map[uint64][]byte) {
+	job := &countJob{step: p, block: k, held: held, since: ws.l.now()}
 	ws.jobs = append(ws.jobs, job)
 	ws.noteIndex(k, ws.all[0])
 	// Corrections spread only as far as the indexes do.
