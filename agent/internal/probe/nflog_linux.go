@@ -18,7 +18,8 @@ const (
 	logGroup = 7400
 	// copyBytes reaches the TCP header inside an ICMPv6 error.
 	copyBytes = 128
-	// The kernel hands over flushPackets at a time, or what it has after flushAfter.
+	// The kernel hands over flushPackets at a time, or what it has after flushAfter. That is
+	// about how late a flow's time is where the kernel gives none.
 	flushPackets = 64
 	flushAfter   = 10 * time.Millisecond
 	// maxDoubt is how uncertain a packet's time may be. The kernel stamps only the packets
@@ -92,6 +93,13 @@ func (l *packetLog) bind() error {
 	}
 	_, err = l.conn.Execute(request)
 	return err
+}
+
+// await returns when a packet is queued, or after d.
+func (l *packetLog) await(d time.Duration) {
+	_ = l.raw.Control(func(fd uintptr) { // The next read meets any error.
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, int(max(0, d.Milliseconds()+1)))
+	})
 }
 
 // read fills b with what is queued.

@@ -13,13 +13,9 @@ import (
 
 	"github.com/leasemap/leasemap/agent/internal/netns"
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
 const (
-	// pollEvery is how often the queue of packets is emptied, and so about how late a
-	// flow's time is where the kernel gives none.
-	pollEvery = 10 * time.Millisecond
 	// reportEvery is the time between looks at the calls that wait, unless reportAfter
 	// packets come sooner.
 	reportEvery = 100 * time.Millisecond
@@ -142,7 +138,7 @@ func (p *Probe) Run(ctx context.Context, sink Sink, board Board) error {
 				return err
 			}
 		}
-		if err := p.readAWhile(running); err != nil {
+		if err := p.readAWhile(); err != nil {
 			return fmt.Errorf("read packets: %w", err)
 		}
 		var err error
@@ -162,13 +158,11 @@ func (p *Probe) stopWatching() {
 }
 
 // readAWhile takes packets until it is time to report.
-func (p *Probe) readAWhile(ctx context.Context) error {
-	for began, taken := time.Now(), 0; time.Since(began) < reportEvery && taken < reportAfter; taken += len(p.batch.packets) {
+func (p *Probe) readAWhile() error {
+	for end, taken := time.Now().Add(reportEvery), 0; time.Now().Before(end) && taken < reportAfter; taken += len(p.batch.packets) {
+		p.log.await(time.Until(end))
 		if err := p.read(); err != nil {
 			return err
-		}
-		if p.batch.emptied {
-			wait.For(ctx, pollEvery)
 		}
 	}
 	return nil
