@@ -1,0 +1,70 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/agent/internal/netns"
+	"github.com/leasemap/leasemap/agent/internal/rig"
+	"github.com/leasemap/leasemap/api"
+)
+
+func peakMiB(t *testing.T, p *os.Process) int {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid))
+	rig.Check(t, err)
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	var kib int
+	_, err = fmt.Sscan(rest, &kib)
+	rig.Check(t, err)
+	return kib >> 10
+}
+
+func TestProbeFitsItsManifestWith200000BusyEntries(t *testing.T) {
+	t.Parallel()
+	const entries, ports, rounds = 200_000, 50_000, 3
+	router := rig.NewRouter(t)
+	router.Set("netfilter/nf_conntrack_udp_timeout", "600")
+	caller, callee := router.Guest("10.0.0.7"), router.Guest("10.0.0.9")
+	callee.Nft(dropAll)
+	cluster := rig.StartCluster(t)
+	probe := exec.CommandContext(t.Context(), rig.Build(t, "agent", "leasemap-agent"),
+		"probe", "--source", "router", "--dir", t.TempDir(), "--netns", router.Path, "--to", cluster.To())
+	rig.Check(t, probe.Start())
+	t.Cleanup(func() { _ = probe.Wait() })
+	awaitProgress(t, cluster, "router")
+
+	began, sockets := time.Now(), make([]*net.UDPConn, entries/ports)
+	for i := range sockets {
+		rig.Check(t, netns.Do(caller.Path, func() (err error) {
+			sockets[i], err = net.ListenUDP("udp4", nil)
+			return err
+		}))
+		defer sockets[i].Close()
+	}
+	for range rounds {
+		for i := range entries {
+			_, err := sockets[i/ports].WriteToUDPAddrPort([]byte{1}, netip.AddrPortFrom(netip.MustParseAddr("10.0.0.9"), uint16(1+i%ports)))
+			rig.Check(t, err)
+		}
+		time.Sleep(6 * time.Second) // The next round is in another sweep.
+	}
+	_, err := cluster.NewLeaseSource("scheduler").Send(t.Context(), nil, time.Now().Add(30*time.Second))
+	rig.Check(t, err)
+	answer, peak := cluster.Final(t, began), peakMiB(t, probe.Process)
+	t.Logf("%d flows of %d, at a peak of %d MiB", answer.Flows, rounds*entries, peak)
+	if peak >= 128 {
+		t.Errorf("the probe took %d MiB", peak)
+	}
+	// A busy machine may not keep up, but then it must say so.
+	noticed := slices.ContainsFunc(answer.Windows, func(w api.Window) bool { return len(w.Notices) > 0 })
+	if answer.Flows > rounds*entries || answer.Flows < entries || answer.Flows < rounds*entries && !noticed {
+		t.Errorf("got %d flows, of %d", answer.Flows, rounds*entries)
+	}
+}
