@@ -124,7 +124,7 @@ func wantLossNoticed(t *testing.T, answer api.EdgesAnswer, missed time.Time) {
 	}
 }
 
-// callWhileNodesFail pauses and then kills each node in turn. A round must make at most 20 calls.
+// callWhileNodesFail pauses and then kills each node in turn. A round should make about 20 calls.
 func callWhileNodesFail(t *testing.T, c *rig.Cluster, round func()) {
 	callFor := func(d time.Duration) {
 		for end := time.Now().Add(d); time.Now().Before(end); {

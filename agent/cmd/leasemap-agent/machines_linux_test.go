@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/rand"
+	"fmt"
 	"maps"
 	"net"
 	"net/netip"
@@ -263,7 +264,18 @@ func TestMapEqualsWhatTheFleetDid(t *testing.T) {
 func TestCallsAcrossMachinesCountOnceWhileNodesFail(t *testing.T) {
 	f := newFleet(t)
 	f.b.Serve("192.168.0.2:9100")
+	// Each job has a route of its own, which b's probe must hear of whichever node is down.
+	const jobs = 50
+	f.b.Run("ip route add 10.0.0.0/24 via 192.168.0.1")
+	for i := range byte(jobs) {
+		rig.Check(t, f.send(api.Event{Kind: api.Acquire, Address: netip.AddrFrom4([4]byte{10, 0, 0, 1 + i}), Workload: rand.Text(), Service: "job"}))
+	}
+	started, lastStart := 0, time.Time{}
 	callWhileNodesFail(t, f.Cluster, func() {
+		if started < jobs && time.Since(lastStart) > 500*time.Millisecond {
+			started, lastStart = started+1, time.Now()
+			f.call(&workload{Machine: f.a.Guest(fmt.Sprint("10.0.0.", started)), service: "job"}, checkoutService, "checkout", 1)
+		}
 		f.call(f.cart, checkoutService, "checkout", 5)
 		f.call(f.cart, "192.168.0.2:9100", "node:b", 5)
 		f.call(f.web, checkoutService, "checkout", 5)

@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
@@ -11,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/leasemap/leasemap/agent/internal/netns"
 	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
 )
@@ -28,7 +25,7 @@ func peakMiB(t *testing.T, p *os.Process) int {
 
 func TestProbeFitsItsManifestWith200000BusyEntries(t *testing.T) {
 	t.Parallel()
-	const entries, ports, rounds = 200_000, 50_000, 3
+	const entries, rounds = 200_000, 3
 	router := rig.NewRouter(t)
 	router.Set("netfilter/nf_conntrack_udp_timeout", "600")
 	caller, callee := router.Guest("10.0.0.7"), router.Guest("10.0.0.9")
@@ -40,19 +37,9 @@ func TestProbeFitsItsManifestWith200000BusyEntries(t *testing.T) {
 	t.Cleanup(func() { _ = probe.Wait() })
 	awaitProgress(t, cluster, "router")
 
-	began, sockets := time.Now(), make([]*net.UDPConn, entries/ports)
-	for i := range sockets {
-		rig.Check(t, netns.Do(caller.Path, func() (err error) {
-			sockets[i], err = net.ListenUDP("udp4", nil)
-			return err
-		}))
-		defer sockets[i].Close()
-	}
+	began, flood := time.Now(), caller.Flood("10.0.0.9", entries)
 	for range rounds {
-		for i := range entries {
-			_, err := sockets[i/ports].WriteToUDPAddrPort([]byte{1}, netip.AddrPortFrom(netip.MustParseAddr("10.0.0.9"), uint16(1+i%ports)))
-			rig.Check(t, err)
-		}
+		flood()
 		time.Sleep(6 * time.Second) // The next round is in another sweep.
 	}
 	_, err := cluster.NewLeaseSource("scheduler").Send(t.Context(), nil, time.Now().Add(30*time.Second))

@@ -116,8 +116,9 @@ func (as *attempts) answer(p *packet) {
 	if accepted {
 		a.callee = p.src // Even if something other than netfilter's NAT chose it.
 	}
-	if a.vague && !p.vague {
-		a.nanos, a.vague = p.at.UnixNano(), false // Both ends held their addresses then too.
+	// The kernel may have stamped only the answer. Both ends held their addresses then too.
+	if !p.vague && (a.vague || p.at.Before(a.time())) {
+		a.nanos, a.vague = p.at.UnixNano(), false
 	}
 	a.failed = !accepted || p.after.Sub(a.time()) > handshakeWait
 	as.conclude(a, !a.vague)

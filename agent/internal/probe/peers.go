@@ -11,9 +11,12 @@ import (
 const (
 	// announceWithin is how long another probe needs to notice a change and announce it.
 	announceWithin = time.Second
-	// maxHold is how long a call waits for the cluster's news. After that it is judged by
-	// what was last heard, so that flows still reach the spool while the cluster is away.
-	maxHold = 3 * time.Second
+	// longHold is how long a call waits for the cluster's news: several times what a change
+	// of leader takes. After that it is judged by what was last heard, so that flows still
+	// reach the spool while the cluster is away. A call from this machine needs news only
+	// about forwards, so unless it goes to another probed machine it waits shortHold.
+	longHold  = 30 * time.Second
+	shortHold = 3 * time.Second
 	// maxHeld bounds the calls that wait, at about 8 MB. Further ones are judged at once.
 	maxHeld = 1 << 16
 	// forgetEvery is the time between passes over all announcements.
@@ -50,7 +53,8 @@ type peers struct {
 type heldCall struct {
 	call
 	// from is the time, in Unix nanoseconds, whose announcements the call needs.
-	from int64
+	from  int64
+	brief bool
 }
 
 func newPeers(cfg Config, m *machine, l lookup, began time.Time) *peers {
@@ -133,14 +137,15 @@ func (ps *peers) hold(c call, now time.Time) {
 	if ps.machine.wraps(&c) {
 		return
 	}
+	opener := ps.sideOf(c.opener, c.nanos)
 	if ps.mine.owns(c.dialled.Addr(), c.nanos) {
-		ps.noteForward(&c, ps.sideOf(c.opener, c.nanos) == elsewhere)
+		ps.noteForward(&c, opener == elsewhere)
 	}
-	from := c.nanos
-	if ps.theirs.owns(c.callee.Addr(), c.nanos) {
-		from = now.UnixNano() // Its machine may be announcing a forward just now.
+	h := heldCall{call: c, from: c.nanos, brief: opener == here}
+	if ps.sideOf(c.callee, c.nanos) == elsewhere && ps.theirs.owns(c.callee.Addr(), c.nanos) {
+		h.from, h.brief = now.UnixNano(), false // That machine may be announcing a forward just now.
 	}
-	ps.held = append(ps.held, heldCall{c, from})
+	ps.held = append(ps.held, h)
 }
 
 // release appends the flows of the calls that can be judged now, and are this probe's.
@@ -152,7 +157,7 @@ func (ps *peers) release(dst []api.Flow, now time.Time, last bool) (flows []api.
 	complete, excess := now, len(ps.held)-maxHeld
 	ps.held = slices.DeleteFunc(ps.held, func(h heldCall) bool {
 		from, forced := time.Unix(0, h.from), last || excess > 0
-		due := forced || ps.heard.Sub(from) >= announceWithin || now.Sub(from) >= maxHold
+		due := forced || ps.heard.Sub(from) >= announceWithin || now.Sub(from) >= longHold || h.brief && now.Sub(from) >= shortHold
 		switch {
 		case due && (!ps.heard.IsZero() || ps.sideOf(h.opener, h.nanos) == here):
 			if ps.reports(&h.call) {

@@ -89,7 +89,7 @@ func (s *tally) awaitBlind(words string) {
 
 // take waits for the progress to pass the present, and returns what is new.
 func (s *tally) take() (flows map[string]int, lost uint64) {
-	now := time.Now()
+	now := time.Now().Add(maxDoubt) // A packet with no stamp has the time at which it is read.
 	rig.Eventually(s.t, func() error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -267,11 +267,8 @@ func TestLongConnectionCountsOnlyWhileBusy(t *testing.T) {
 	}
 }
 
-func TestConnectionJoinedMidwayIsNotGivenADirection(t *testing.T) {
-	router, caller := pair(t)
-	router.Set("netfilter/nf_conntrack_acct", "1")
-	conn := dial(t, caller)
-	rig.Check(t, netns.Do(router.Path, func() error {
+func flushConntrack(t *testing.T, m *rig.Machine) {
+	rig.Check(t, netns.Do(m.Path, func() error {
 		table, err := conntrack.Dial(nil)
 		if err != nil {
 			return err
@@ -279,6 +276,13 @@ func TestConnectionJoinedMidwayIsNotGivenADirection(t *testing.T) {
 		defer table.Close()
 		return table.Flush()
 	}))
+}
+
+func TestConnectionJoinedMidwayIsNotGivenADirection(t *testing.T) {
+	router, caller := pair(t)
+	router.Set("netfilter/nf_conntrack_acct", "1")
+	conn := dial(t, caller)
+	flushConntrack(t, router)
 	s := watch(t, router, DefaultBuffer)
 	rig.Echo(t, conn)
 	s.want(map[string]int{})
@@ -448,4 +452,42 @@ func TestStoppingProbeFollowsTheAttemptsUnderWay(t *testing.T) {
 	if want := (map[string]int{toCheckout: 1, "10.0.0.7 -> 10.0.0.8:80 failed": 1}); !maps.Equal(s.flows, want) || s.lost > 0 || s.progress.Before(now) {
 		t.Errorf("got %v, %d lost and progress %v", s.flows, s.lost, s.progress)
 	}
+}
+
+func TestTunnelsOutsideIsNoCall(t *testing.T) {
+	t.Parallel()
+	lan := rig.NewMachine(t).Bridge("192.168.0.254/24")
+	a, b := lan.Join("192.168.0.1"), lan.Join("192.168.0.2")
+	for i, m := range []*rig.Machine{a, b} {
+		m.Run(fmt.Sprintf("ip link add overlay up type vxlan id 1 dstport 8472 remote 192.168.0.%d", 2-i))
+		m.Run(fmt.Sprintf("ip address add 10.244.0.%d/16 dev overlay", 1+i))
+	}
+	b.Serve("10.244.0.2:8080")
+	s := watch(t, a, DefaultBuffer)
+	a.Call("10.244.0.2:8080", 2)
+	s.want(map[string]int{"10.244.0.1 -> 10.244.0.2:8080": 2})
+}
+
+func TestProbeLetsGoOfConntrackBeforeItIsFull(t *testing.T) {
+	t.Parallel()
+	m := rig.NewMachine(t)
+	m.Set("netfilter/nf_conntrack_udp_timeout", "600")
+	caller, callee := m.Guest("10.0.0.7"), m.Guest("10.0.0.9")
+	callee.Serve("10.0.0.9:8080")
+	callee.Nft(`table ip firewall { chain input { type filter hook input priority 0; meta l4proto udp drop; }; }`)
+	s := watch(t, m, 8<<10)
+	limit := readSettings().maxEntries
+	if limit > 1<<19 {
+		t.Skip("conntrack's table is too large to fill")
+	}
+	caller.Flood("10.0.0.9", limit*(crowdedPercent+2)/100)()
+	s.awaitBlind("nf_conntrack_max")
+	if rules := m.Nft("list ruleset"); strings.Contains(rules, " ct ") || strings.Contains(rules, "\tct ") {
+		t.Errorf("the rules still use conntrack:\n%s", rules)
+	}
+	s.take()
+	caller.Call("10.0.0.9:8080", 1)
+	s.want(map[string]int{toCheckout: 1})
+	flushConntrack(t, m)
+	s.awaitBlind("")
 }

@@ -188,6 +188,25 @@ func (m *Machine) Datagram(to string) net.Conn {
 	return conn
 }
 
+// Flood returns a function that sends one datagram on each of so many connections to an IPv4 address.
+func (m *Machine) Flood(to string, connections int) func() {
+	const ports = 50_000
+	ip, sockets := netip.MustParseAddr(to), make([]*net.UDPConn, 1+connections/ports)
+	for i := range sockets {
+		Check(m.t, netns.Do(m.Path, func() (err error) {
+			sockets[i], err = net.ListenUDP("udp4", nil)
+			return err
+		}))
+		m.t.Cleanup(func() { sockets[i].Close() })
+	}
+	return func() {
+		for i := range connections {
+			_, err := sockets[i/ports].WriteToUDPAddrPort([]byte{1}, netip.AddrPortFrom(ip, uint16(1+i%ports)))
+			Check(m.t, err)
+		}
+	}
+}
+
 // Sink takes datagrams on an address until the test ends, and answers none.
 func (m *Machine) Sink(address string) {
 	m.t.Helper()
