@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -49,8 +50,8 @@ func (s *site) start(args ...string) *rig.Process {
 	return rig.Start(s.t, s.agent, append(args, "--to", s.To())...)
 }
 
-func (s *site) startProbe() {
-	s.probe = s.start("probe", "--source", "router", "--dir", s.probeDir, "--netns", s.router.Path)
+func (s *site) startProbe(flags ...string) {
+	s.probe = s.start(append([]string{"probe", "--source", "router", "--dir", s.probeDir, "--netns", s.router.Path}, flags...)...)
 	s.awaitSource("router")
 }
 
@@ -119,9 +120,39 @@ func wantLossNoticed(t *testing.T, answer api.EdgesAnswer, missed time.Time) {
 	for _, w := range answer.Windows {
 		noticed := slices.ContainsFunc(w.Notices, func(n api.Warning) bool { return n.Code == "flows_lost" })
 		if !missed.Before(w.Start) && missed.Before(w.End) && !noticed {
-			t.Errorf("the window in which the probe was down has no notice: %+v", answer.Windows)
+			t.Errorf("the window in which calls were missed has no notice: %+v", answer.Windows)
 		}
 	}
+}
+
+func TestCallsMissedByAStalledProbeHaveANoticeOnTheirOwnWindow(t *testing.T) {
+	s := newSite(t)
+	rig.Check(t, s.probe.Stop(syscall.SIGTERM))
+	s.startProbe("--buffer", "8192")
+	rig.Check(t, s.probe.Signal(syscall.SIGSTOP))
+	time.Sleep(10 * time.Second) // The restart's own notice is on an earlier window.
+	s.billing.Call("10.0.0.9:8080", 200)
+	time.Sleep(10 * time.Second) // And so are the calls that found room.
+	missed := time.Now()
+	s.billing.Call("10.0.0.9:8080", 1)
+	rig.Check(t, s.probe.Signal(syscall.SIGCONT))
+	wantLossNoticed(t, s.Final(t, s.began), missed)
+}
+
+func TestProbeNeedsOnlyItsManifestsPrivilegeAndLeavesNothingWhenKilled(t *testing.T) {
+	rig.NeedKernel(t, 5, 12, "for a table to have an owner")
+	rig.Need(t, "setpriv")
+	s := newSite(t)
+	during := s.router.Nft("list tables")
+	_ = s.probe.Stop(syscall.SIGKILL)
+	if after := s.router.Nft("list tables"); strings.Contains(after, "leasemap") || !strings.Contains(during, "leasemap") {
+		t.Errorf("the tables were\n%sand now are\n%s", during, after)
+	}
+	s.router.Relay(s.Addresses...)
+	s.router.Start("setpriv", "--bounding-set=-all,+net_admin", "--no-new-privs", s.agent, "probe", "--source", "router", "--dir", s.probeDir, "--to", s.To())
+	s.awaitSource("router")
+	s.billing.Call("10.96.0.1:80", 3)
+	rig.WantEdges(t, s.Final(t, s.began), map[string]int64{"billing -> checkout": 3})
 }
 
 // callWhileNodesFail pauses and then kills each node in turn. A round should make about 20 calls.

@@ -24,12 +24,19 @@ type account struct {
 	owed bool
 }
 
-// settle returns how many calls the kernel dropped. The count must be from before a read
-// that emptied the queue. It may then be a little short, but a drop is never called none.
+// drop notes that the kernel has dropped packets. How many is known only once the queue is
+// empty, which a flood may put off for long. So it returns one, to be reported now.
+func (a *account) drop() uint64 {
+	a.read, a.owed = a.read+1, true
+	return 1
+}
+
+// settle returns how many more calls the kernel dropped. The count must be from before a
+// read that emptied the queue, and may then be a little short.
 func (a *account) settle(c count) uint64 {
 	missed := c.copied - min(c.copied, a.read)
 	a.read, a.owed = a.read+missed, false
-	return max(1, missed)
+	return missed
 }
 
 // check keeps the rules in place, and tells the sink what the probe can't see.
@@ -42,8 +49,8 @@ func (p *Probe) check(sink Sink) error {
 	if err != nil && !errors.Is(err, errRulesGone) {
 		return fmt.Errorf("read the probe's nftables counters: %w", err)
 	}
-	if err == nil {
-		p.found.lost += c.overflowed - min(c.overflowed, p.account.overflowed)
+	if err == nil && c.overflowed > p.account.overflowed {
+		sink.Lost(c.overflowed - p.account.overflowed)
 		p.account.overflowed = c.overflowed
 	}
 	if tracking := s.allowTracking(p.rules.tracking); err != nil || tracking != p.rules.tracking {
@@ -52,7 +59,7 @@ func (p *Probe) check(sink Sink) error {
 			return fmt.Errorf("install the probe's nftables rules: %w", err)
 		}
 		p.account, p.attempts.doubtBefore = account{}, time.Now()
-		p.found.lost++ // Nobody counted the calls in between.
+		sink.Lost(1) // Nobody counted the calls in between.
 	}
 	p.mu.Lock()
 	reason := blindness(s, p.peers.machine, p.rules)

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/google/nftables"
-
 	"github.com/leasemap/leasemap/agent/internal/netns"
 	"github.com/leasemap/leasemap/api"
 )
@@ -90,16 +88,15 @@ func (p *Probe) open() error {
 	if err != nil {
 		return fmt.Errorf("read this machine's routes: %w", err)
 	}
-	conn, err := nftables.New(nftables.AsLasting())
+	ts, err := openTables()
 	if err != nil {
 		return fmt.Errorf("connect to nftables: %w", err)
 	}
-	p.closers = append(p.closers, conn.CloseLasting)
-	p.rules = &rules{conn: conn, sweep: p.Sweep}
+	p.rules = &rules{tables: ts, sweep: p.Sweep}
+	p.closers = append(p.closers, ts.conn.CloseLasting, p.rules.remove)
 	if err := p.rules.install(readSettings().allowTracking(true)); err != nil {
 		return fmt.Errorf("install the probe's nftables rules, which need the modules nf_tables, nft_ct, nft_log and nfnetlink_log: %w", err)
 	}
-	p.closers = append(p.closers, p.rules.remove)
 
 	p.Since = time.Now().Round(0)
 	p.attempts, p.repeats = newAttempts(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep)
@@ -179,7 +176,8 @@ func (p *Probe) read() error {
 	}
 	p.account.read += p.batch.counted
 	if p.batch.dropped {
-		p.account.owed, p.attempts.doubtBefore = true, time.Now()
+		p.found.lost += p.account.drop()
+		p.attempts.doubtBefore = time.Now()
 	} else if owed && p.batch.emptied {
 		p.found.lost += p.account.settle(before)
 	}
@@ -230,14 +228,29 @@ func (p *Probe) report(ctx context.Context, sink Sink) (done bool, err error) {
 	if lost > 0 {
 		sink.Lost(lost)
 	}
-	if err := sink.Add(ctx, flows...); err != nil {
+	if err := p.add(ctx, sink, flows); err != nil {
 		return false, err
 	}
 	if stopping {
 		complete = earlier(complete, p.until)
 	}
-	if !p.account.owed && complete.After(p.Since) {
+	if complete.After(p.Since) {
 		sink.Advance(complete)
 	}
 	return overdue || stopping && posted && complete.Equal(p.until), nil
+}
+
+// add waits while the sink is full, and goes on checking, since the rules stay at work.
+func (p *Probe) add(ctx context.Context, sink Sink, flows []api.Flow) error {
+	for {
+		try, cancel := context.WithTimeout(ctx, checkEvery)
+		err := sink.Add(try, flows...)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+		if err := p.check(sink); err != nil {
+			return err
+		}
+	}
 }

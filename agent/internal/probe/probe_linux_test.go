@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -21,15 +20,17 @@ import (
 	"github.com/leasemap/leasemap/agent/internal/netns"
 	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
 // A tally is a Sink that counts flows by "source address -> destination".
 type tally struct {
 	t *testing.T
-	// stall blocks Add while it is held, as a full spool would.
-	stall sync.Mutex
 
-	mu       sync.Mutex
+	mu sync.Mutex
+	// While full, Add waits as it would for a full spool. waited says that it has.
+	full, waited bool
+
 	flows    map[string]int
 	lost     uint64
 	progress time.Time
@@ -37,9 +38,35 @@ type tally struct {
 	blind    string
 }
 
-func (s *tally) Add(_ context.Context, flows ...api.Flow) error {
-	s.stall.Lock()
-	defer s.stall.Unlock()
+// stall returns once the probe is waiting in Add, and so reads no packets until resume.
+func (s *tally) stall() (resume func()) {
+	set := func(full bool) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.full, s.waited = full, false
+	}
+	set(true)
+	rig.Eventually(s.t, func() error {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return rig.Unless(s.waited, "the probe adds nothing")
+	})
+	return func() { set(false) }
+}
+
+func (s *tally) mustWait() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waited = s.full
+	return s.full
+}
+
+func (s *tally) Add(ctx context.Context, flows ...api.Flow) error {
+	for s.mustWait() {
+		if !wait.For(ctx, 10*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range flows {
@@ -126,9 +153,13 @@ func alone() Board {
 }
 
 func watch(t *testing.T, m *rig.Machine, buffer int) *tally {
-	s := &tally{t: t, flows: map[string]int{}}
 	p, err := Open(configFor(m, buffer))
 	rig.Check(t, err)
+	return run(t, p)
+}
+
+func run(t *testing.T, p *Probe) *tally {
+	s := &tally{t: t, flows: map[string]int{}}
 	done := make(chan error, 1)
 	go func() { done <- p.Run(t.Context(), s, alone()) }()
 	t.Cleanup(func() { rig.Check(t, errors.Join(<-done, p.Close())) })
@@ -296,9 +327,9 @@ func TestConnectionJoinedMidwayIsNotGivenADirection(t *testing.T) {
 func TestEveryEventThatTheKernelDropsIsCounted(t *testing.T) {
 	router, caller := pair(t)
 	s := watch(t, router, 8<<10)
-	s.stall.Lock()
+	resume := s.stall()
 	caller.Call("10.0.0.9:8080", 200)
-	s.stall.Unlock()
+	resume()
 	if flows, lost := s.take(); lost == 0 || flows[toCheckout]+int(lost) != 200 {
 		t.Errorf("got %v and %d lost, of 200", flows, lost)
 	}
@@ -309,9 +340,8 @@ func TestEveryEventThatTheKernelDropsIsCounted(t *testing.T) {
 // callDuringStall makes three calls whose packets wait in the kernel's queue, and
 // returns a time by which they had been made.
 func (s *tally) callDuringStall(caller *rig.Machine, to string) (made time.Time) {
-	s.stall.Lock()
-	defer s.stall.Unlock()
-	time.Sleep(maxDoubt) // The reader runs into the stall.
+	defer s.stall()()
+	time.Sleep(maxDoubt)
 	caller.Call(to, 3)
 	made = time.Now()
 	time.Sleep(maxDoubt)
@@ -330,11 +360,7 @@ func TestEventThatWaitedIsNotGivenALaterTime(t *testing.T) {
 }
 
 func TestEventThatWaitedKeepsTheKernelsTime(t *testing.T) {
-	var major, minor int
-	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
-	if _, err := fmt.Sscanf(string(release), "%d.%d", &major, &minor); err != nil || major*100+minor < 614 {
-		t.Skip("an older kernel may not stamp the packets that it logs")
-	}
+	rig.NeedKernel(t, 6, 14, "to stamp the packets that it logs")
 	router, caller := pair(t)
 	s := watch(t, router, DefaultBuffer)
 	made := s.callDuringStall(caller, "10.0.0.9:8080")
@@ -409,9 +435,30 @@ func TestBridgeThatSkipsConntrackIsSeenInPartAndNamed(t *testing.T) {
 	callBoth()
 }
 
-func TestRulesComeBackAfterAFirewallReload(t *testing.T) {
+func TestRulesOutlastAFirewallReload(t *testing.T) {
+	rig.NeedKernel(t, 5, 12, "for a table to have an owner")
 	router, caller := pair(t)
 	s := watch(t, router, DefaultBuffer)
+	saved := router.Nft("list ruleset")
+	router.Nft("flush ruleset")
+	caller.Call("10.0.0.9:8080", 1)
+	s.want(map[string]int{toCheckout: 1})
+
+	// A firewall that was saved with the probe's tables loads at the next boot, without them.
+	booted := rig.NewMachine(t)
+	booted.Nft(saved)
+	if tables := booted.Nft("list tables"); tables != "table inet test\n" {
+		t.Errorf("the saved firewall gave %q", tables)
+	}
+}
+
+func TestRulesWithNoOwnerComeBackAfterAFirewallReload(t *testing.T) {
+	router, caller := pair(t)
+	p, err := Open(configFor(router, DefaultBuffer))
+	rig.Check(t, err)
+	p.rules.flags = 0 // As on an older kernel.
+	rig.Check(t, p.rules.install(true))
+	s := run(t, p)
 	router.Nft("flush ruleset")
 	rig.Eventually(t, func() error {
 		_, lost := s.take()
@@ -480,8 +527,10 @@ func TestProbeLetsGoOfConntrackBeforeItIsFull(t *testing.T) {
 	if limit > 1<<19 {
 		t.Skip("conntrack's table is too large to fill")
 	}
+	resume := s.stall() // A full spool does not put the guard off.
 	caller.Flood("10.0.0.9", limit*(crowdedPercent+2)/100)()
 	s.awaitBlind("nf_conntrack_max")
+	resume()
 	if rules := m.Nft("list ruleset"); strings.Contains(rules, " ct ") || strings.Contains(rules, "\tct ") {
 		t.Errorf("the rules still use conntrack:\n%s", rules)
 	}

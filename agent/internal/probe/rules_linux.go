@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	tableName = "leasemap"
 	// beforeNAT lies just after conntrack, and so before every firewall. afterNAT lies
 	// after the NAT of destinations and before that of sources. There a packet, whichever
 	// way it goes, has the real opener and the real callee for its ends.
@@ -31,7 +30,7 @@ const (
 
 // rules are the probe's nftables tables, one for each family. They only copy packets.
 type rules struct {
-	conn  *nftables.Conn
+	*tables
 	sweep time.Duration
 	// tracking is false while the rules make no use of conntrack, and see only TCP's openings.
 	tracking bool
@@ -41,7 +40,7 @@ type rules struct {
 	counters []*nftables.Chain
 }
 
-// install replaces the tables in one step, and so starts their counters again.
+// install replaces the tables, and so starts their counters again.
 func (r *rules) install(tracking bool) error {
 	r.tracking, r.counters = tracking, nil
 	for _, v := range ipVersions {
@@ -53,16 +52,19 @@ func (r *rules) install(tracking bool) error {
 		return err
 	}
 	needed := len(r.counters)
-	r.addBridge()
-	r.bridged = r.conn.Flush() == nil
+	r.bridged = r.addBridge() == nil
 	if !r.bridged {
 		r.counters = r.counters[:needed]
+		_ = r.deleteTable(nftables.TableFamilyBridge) // There may be no such family.
 	}
 	return nil
 }
 
 func (r *rules) addIP(v ipVersion) error {
-	t := r.newTable(v.family)
+	t, err := r.newTable(v.family)
+	if err != nil {
+		return err
+	}
 	translation, repeats := t.chain("translation"), t.chain("repeats")
 	opens := r.counted(t, chainOpening, logAs(opening))
 	before, after := t.chain("before-nat"), t.chain("after-nat")
@@ -126,13 +128,17 @@ func (r *rules) addRepeats(t table, v ipVersion, c chain) error {
 
 // addBridge copies the handshakes on bridges that keep their packets from the IP hooks.
 // On other bridges they come twice, which does no harm.
-func (r *rules) addBridge() {
-	t := r.newTable(nftables.TableFamilyBridge)
+func (r *rules) addBridge() error {
+	t, err := r.newTable(nftables.TableFamilyBridge)
+	if err != nil {
+		return err
+	}
 	opens := r.counted(t, chainOpening, logAs(opening))
 	const beforeFilter = -201
 	forwarded := t.hook("forward", nftables.ChainHookForward, beforeFilter)
 	forwarded.add(tcpFlags(flagSYN|flagACK, flagSYN), goTo(opens.Name))
 	forwarded.addAnswers()
+	return r.conn.Flush()
 }
 
 func (r *rules) counted(t table, name string, then ...clause) chain {
@@ -175,45 +181,14 @@ func (r *rules) count() (count, error) {
 }
 
 func (r *rules) remove() error {
+	var errs []error
 	for _, v := range ipVersions {
-		r.deleteTable(v.family)
+		errs = append(errs, r.deleteTable(v.family))
 	}
 	if r.bridged {
-		r.deleteTable(nftables.TableFamilyBridge)
+		errs = append(errs, r.deleteTable(nftables.TableFamilyBridge))
 	}
-	return r.conn.Flush()
-}
-
-// deleteTable adds the table first, so that it need not exist.
-func (r *rules) deleteTable(family nftables.TableFamily) {
-	r.conn.DelTable(r.conn.AddTable(&nftables.Table{Family: family, Name: tableName}))
-}
-
-func (r *rules) newTable(family nftables.TableFamily) table {
-	r.deleteTable(family)
-	return table{r.conn.AddTable(&nftables.Table{Family: family, Name: tableName}), r.conn}
-}
-
-type table struct {
-	*nftables.Table
-	conn *nftables.Conn
-}
-
-func (t table) chain(name string) chain {
-	return chain{t.conn.AddChain(&nftables.Chain{Table: t.Table, Name: name}), t.conn}
-}
-
-func (t table) hook(name string, hook *nftables.ChainHook, priority nftables.ChainPriority) chain {
-	return chain{t.conn.AddChain(&nftables.Chain{Table: t.Table, Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: &priority}), t.conn}
-}
-
-type chain struct {
-	*nftables.Chain
-	conn *nftables.Conn
-}
-
-func (c chain) add(clauses ...clause) {
-	c.conn.AddRule(&nftables.Rule{Table: c.Table, Chain: c.Chain, Exprs: slices.Concat(clauses...)})
+	return errors.Join(errs...)
 }
 
 func (c chain) addAnswers() {

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,16 @@ func NewMachine(t *testing.T) *Machine {
 	m.Set("ipv6/conf/default/accept_dad", "0")
 	m.Run("ip link set lo up")
 	return m
+}
+
+// NeedKernel skips a test unless Linux has this version or a later one.
+func NeedKernel(t *testing.T, major, minor int, purpose string) {
+	t.Helper()
+	var have [2]int
+	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
+	if _, err := fmt.Sscanf(string(release), "%d.%d", &have[0], &have[1]); err != nil || slices.Compare(have[:], []int{major, minor}) < 0 {
+		t.Skipf("this test needs Linux %d.%d, %s", major, minor, purpose)
+	}
 }
 
 // NewRouter returns a machine that forwards between its guests, and tracks their
@@ -130,6 +141,12 @@ func (m *Machine) Run(line string) {
 	Run(m.t, cmd.Path, cmd.Args[1:]...)
 }
 
+// Start starts a program on the machine, as the function Start does.
+func (m *Machine) Start(args ...string) *Process {
+	cmd := m.command(args...)
+	return Start(m.t, cmd.Path, cmd.Args[1:]...)
+}
+
 // Set changes one of the namespace's own settings under /proc/sys/net.
 func (m *Machine) Set(name, value string) {
 	m.t.Helper()
@@ -145,6 +162,27 @@ func (m *Machine) ServeWithKeepalives(address string) {
 }
 
 func (m *Machine) serve(address string, keepalives net.KeepAliveConfig) {
+	m.accept(address, keepalives, func(conn net.Conn) { _, _ = io.Copy(conn, conn) })
+}
+
+// Relay passes connections to loopback addresses of the machine on to the test's own.
+func (m *Machine) Relay(addresses ...string) {
+	for _, address := range addresses {
+		m.accept(address, net.KeepAliveConfig{}, func(inside net.Conn) {
+			outside, err := net.Dial("tcp", address)
+			if err != nil {
+				return
+			}
+			go func() {
+				defer outside.Close()
+				_, _ = io.Copy(outside, inside)
+			}()
+			_, _ = io.Copy(inside, outside)
+		})
+	}
+}
+
+func (m *Machine) accept(address string, keepalives net.KeepAliveConfig, handle func(net.Conn)) {
 	var l net.Listener
 	Check(m.t, netns.Do(m.Path, func() (err error) {
 		l, err = (&net.ListenConfig{KeepAlive: -1, KeepAliveConfig: keepalives}).Listen(m.t.Context(), "tcp", address)
@@ -159,7 +197,7 @@ func (m *Machine) serve(address string, keepalives net.KeepAliveConfig) {
 			}
 			go func() {
 				defer conn.Close()
-				_, _ = io.Copy(conn, conn)
+				handle(conn)
 			}()
 		}
 	}()
