@@ -112,7 +112,8 @@ func (s *state) doubtful(src *source, b *wire.Batch, clock hop.Time) progress.Sp
 }
 
 // noteMissed marks the windows in which a request says that flows were missed. That was
-// at some time since the source had reached the given one, if any.
+// at some time since the source had reached the given one, if any. It may have been later than
+// anything that the request speaks of, since a probe misses flows while it is behind.
 func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) {
 	if src.Blind != string(b.Blind) {
 		src.Blind = string(b.Blind)
@@ -122,6 +123,9 @@ func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) 
 	}
 	last := newest(b, clock)
 	since := progress.Span{From: earliest(reached, hop.Time(b.Earliest), last), To: last + 1}
+	if b.Clock < 0 {
+		since.To = max(last, min(clock, clock.Add(time.Duration(b.Clock-zeroOffset)))) + 1
+	}
 	if b.Lost > 0 {
 		s.note(control.NewNotice(control.FlowsLost, src.Name, since))
 	}

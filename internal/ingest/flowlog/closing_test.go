@@ -120,6 +120,15 @@ func TestLostFlowsOfAnOvertakenBatchReachBackToTheBatchBeforeIt(t *testing.T) {
 	c.wantNotices("flows_lost a 0-50")
 }
 
+func TestFlowsLostByAProbeThatIsBehindReachOnToItsClock(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(batch("a", 1), saved, c.clock-45)
+	h := c.clocked(2, 0)
+	h.Lost = 7
+	c.send(h, saved, c.clock-35)
+	c.wantNotices("flows_lost a 950-1010")
+}
+
 func TestABlindProbeMarksItsWindowsAndSaysWhy(t *testing.T) {
 	c := newIncident(t, 0)
 	for _, beat := range []struct {
