@@ -63,6 +63,9 @@ func (p *Probe) check(sink Sink) error {
 	}
 	p.mu.Lock()
 	reason := blindness(s, p.peers.machine, p.rules)
+	if reason == "" && p.peers.outOfTouch(time.Now()) {
+		reason = "it is out of touch with the other probes, so a call across machines may be missed or counted twice"
+	}
 	p.mu.Unlock()
 	if reason == p.blind {
 		return nil

@@ -95,6 +95,13 @@ func (ps *peers) hear(answer api.AnnounceResponse, asked time.Time) {
 	}
 }
 
+// outOfTouch reports whether this probe and the others may be going by different
+// announcements: it has news that they lack, or its calls are about to stop waiting for theirs.
+func (ps *peers) outOfTouch(now time.Time) bool {
+	unheard := min(now.Sub(ps.heard), now.Sub(ps.began))
+	return ps.posted != ps.version && unheard > shortHold || len(ps.theirs.ranges) > 0 && unheard > longHold-shortHold
+}
+
 // forget drops the announcements that no call from complete on needs.
 func (ps *peers) forget(complete, now time.Time) {
 	if now.Sub(ps.forgot) < forgetEvery {

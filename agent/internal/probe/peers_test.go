@@ -172,6 +172,27 @@ func TestCutOffProbeKeepsItsCallersForAWhile(t *testing.T) {
 	y.wantAfter(soon, "b: 192.168.0.1 -> 192.168.0.2")
 }
 
+func TestProbeKnowsWhenItsCallsMayCountTwice(t *testing.T) {
+	y := newYard(t)
+	a, b := y.add("a", api.Scope{}, "192.168.0.1"), y.add("b", api.Scope{}, "192.168.0.2")
+	wantAfter := func(d time.Duration, want ...bool) {
+		t.Helper()
+		y.pass(d)
+		if got := []bool{a.outOfTouch(y.now), b.outOfTouch(y.now)}; !slices.Equal(got, want) {
+			t.Errorf("out of touch: %v, want %v", got, want)
+		}
+	}
+	wantAfter(soon, false, false)
+	a.cutOff = true
+	wantAfter(soon, false, false)
+	a.setMachine(machineWith("192.168.0.1", "10.1.0.7/32"), y.now) // b takes this guest for one with no probe.
+	wantAfter(0, true, false)
+	b.cutOff = true
+	wantAfter(longHold, true, true)
+	a.cutOff, b.cutOff = false, false
+	wantAfter(soon, false, false)
+}
+
 func TestProbeThatHasHeardNothingReportsOnlyItsOwnCallers(t *testing.T) {
 	y := newYard(t)
 	y.board = nil
