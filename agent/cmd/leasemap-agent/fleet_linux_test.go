@@ -58,7 +58,7 @@ func (s *site) startProbe(flags ...string) {
 func (s *site) awaitSource(name string) { awaitProgress(s.t, s.Cluster, name) }
 
 // awaitProgress waits until a source's progress passes the present.
-func awaitProgress(t *testing.T, c *rig.Cluster, name string) {
+func awaitProgress(t testing.TB, c *rig.Cluster, name string) {
 	now := time.Now()
 	rig.Eventually(t, func() error {
 		answer, err := c.Sources(t.Context(), "", "", 0)
@@ -135,6 +135,7 @@ func TestCallsMissedByAStalledProbeHaveANoticeOnTheirOwnWindow(t *testing.T) {
 	time.Sleep(10 * time.Second) // And so are the calls that found room.
 	missed := time.Now()
 	s.billing.Call("10.0.0.9:8080", 1)
+	time.Sleep(time.Second) // The kernel has dropped its packets.
 	rig.Check(t, s.probe.Signal(syscall.SIGCONT))
 	wantLossNoticed(t, s.Final(t, s.began), missed)
 }
@@ -153,6 +154,33 @@ func TestProbeNeedsOnlyItsManifestsPrivilegeAndLeavesNothingWhenKilled(t *testin
 	s.awaitSource("router")
 	s.billing.Call("10.96.0.1:80", 3)
 	rig.WantEdges(t, s.Final(t, s.began), map[string]int64{"billing -> checkout": 3})
+}
+
+func TestDirectoryOfAnEarlierReleaseOpensWhole(t *testing.T) {
+	earlier := os.Getenv("LEASEMAP_EARLIER_AGENT")
+	if earlier == "" {
+		t.Skip("set LEASEMAP_EARLIER_AGENT to an earlier release's leasemap-agent")
+	}
+	s, dir, router := newSite(t), t.TempDir(), rig.NewRouter(t)
+	router.Guest("10.0.0.9").Serve("10.0.0.9:8080")
+	caller := router.Guest("10.0.0.5")
+	host, err := os.Hostname()
+	rig.Check(t, err)
+	old := rig.Start(t, earlier, "probe", "--dir", dir, "--netns", router.Path, "--to", s.To())
+	s.awaitSource("probe-" + host)
+	for _, node := range s.Nodes {
+		_ = node.Stop(syscall.SIGKILL)
+	}
+	caller.Call("10.96.0.1:80", 50)
+	time.Sleep(5 * time.Second) // Flows reach the spool within a second or so.
+	_ = old.Stop(syscall.SIGKILL)
+	for i := range s.Nodes {
+		s.StartNode(t, i)
+	}
+	s.start("probe", "--dir", dir, "--netns", router.Path)
+	s.awaitSource("probe-" + host)
+	caller.Call("10.96.0.1:80", 1)
+	rig.WantEdges(t, s.Final(t, s.began), map[string]int64{"billing -> checkout": 51})
 }
 
 // callWhileNodesFail pauses and then kills each node in turn. A round should make about 20 calls.

@@ -204,6 +204,8 @@ func TestMapEqualsWhatTheFleetDid(t *testing.T) {
 	f.legacy.Serve("192.168.0.9:443")
 	f.place(f.b.pods, "walled", "10.244.2.8").Nft(dropAll)
 	rig.Check(t, f.send(api.Event{Kind: api.Acquire, Address: netip.MustParseAddr("10.96.0.2"), Workload: "svc", Service: "empty"}))
+	unready := []api.Event{{Kind: api.Unready, Service: "empty"}}
+	rig.Check(t, f.send(unready...))
 
 	// Equal callers: across machines, within one, from a machine itself, and with no probe.
 	f.call(f.cart, checkoutService, "checkout", 20)
@@ -258,6 +260,10 @@ func TestMapEqualsWhatTheFleetDid(t *testing.T) {
 		if len(w.Notices) > 0 {
 			t.Errorf("nothing was missed, and yet %+v", w)
 		}
+	}
+	answer, err := f.Edges(t.Context(), client.Query{From: f.began, Callee: "empty"})
+	if err != nil || !answer.UnreadySince.Equal(unready[0].Time) {
+		t.Errorf("got %v and no ready pods since %v, want %v", err, answer.UnreadySince, unready[0].Time)
 	}
 }
 

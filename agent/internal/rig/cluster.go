@@ -23,7 +23,7 @@ type Cluster struct {
 }
 
 // StartCluster builds leasemap, and returns a healthy cluster that closes windows soon.
-func StartCluster(t *testing.T) *Cluster {
+func StartCluster(t testing.TB) *Cluster {
 	t.Helper()
 	c := &Cluster{program: Build(t, ".", "leasemap"), Nodes: make([]*Process, 3)}
 	peers := []string{FreeAddress(t), FreeAddress(t), FreeAddress(t)}
@@ -47,13 +47,13 @@ func StartCluster(t *testing.T) *Cluster {
 }
 
 // StartNode starts a node that is not running.
-func (c *Cluster) StartNode(t *testing.T, i int) { c.Nodes[i] = Start(t, c.program, c.args[i]...) }
+func (c *Cluster) StartNode(t testing.TB, i int) { c.Nodes[i] = Start(t, c.program, c.args[i]...) }
 
 // To returns the value for a --to flag.
 func (c *Cluster) To() string { return strings.Join(c.Addresses, ",") }
 
 // Final waits until every window from from to now is final, and returns their edges.
-func (c *Cluster) Final(t *testing.T, from time.Time) (answer api.EdgesAnswer) {
+func (c *Cluster) Final(t testing.TB, from time.Time) (answer api.EdgesAnswer) {
 	t.Helper()
 	query := client.Query{From: from, To: time.Now()}
 	Eventually(t, func() (err error) {
@@ -64,7 +64,7 @@ func (c *Cluster) Final(t *testing.T, from time.Time) (answer api.EdgesAnswer) {
 }
 
 // WantEdges compares an answer with flows by "caller -> callee".
-func WantEdges(t *testing.T, answer api.EdgesAnswer, want map[string]int64) {
+func WantEdges(t testing.TB, answer api.EdgesAnswer, want map[string]int64) {
 	t.Helper()
 	got := map[string]int64{}
 	for _, e := range answer.Edges {

@@ -18,7 +18,7 @@ import (
 
 // A Machine is a network namespace that a test made. It has no link to the outside.
 type Machine struct {
-	t    *testing.T
+	t    testing.TB
 	name string
 	// Path names the namespace.
 	Path string
@@ -26,7 +26,7 @@ type Machine struct {
 
 // NewMachine returns a machine with no link and no rule, and the kernel's default settings,
 // but that it forwards.
-func NewMachine(t *testing.T) *Machine {
+func NewMachine(t testing.TB) *Machine {
 	t.Helper()
 	if os.Geteuid() != 0 {
 		Unsupported(t, "this test needs root, to make network namespaces")
@@ -46,7 +46,7 @@ func NewMachine(t *testing.T) *Machine {
 }
 
 // NeedKernel skips a test unless Linux has this version or a later one.
-func NeedKernel(t *testing.T, major, minor int, purpose string) {
+func NeedKernel(t testing.TB, major, minor int, purpose string) {
 	t.Helper()
 	var have [2]int
 	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
@@ -57,7 +57,7 @@ func NeedKernel(t *testing.T, major, minor int, purpose string) {
 
 // NewRouter returns a machine that forwards between its guests, and tracks their
 // connections. It sends 10.96.0.1:80 to 10.0.0.9:8080, and hides 10.0.0.3 behind itself.
-func NewRouter(t *testing.T) *Machine {
+func NewRouter(t testing.TB) *Machine {
 	t.Helper()
 	r := NewMachine(t)
 	r.Nft(`
@@ -268,7 +268,7 @@ func (m *Machine) Call(to string, times int) {
 }
 
 // Echo sends a byte, and waits for it to come back.
-func Echo(t *testing.T, conn net.Conn) {
+func Echo(t testing.TB, conn net.Conn) {
 	t.Helper()
 	b := []byte{1}
 	_, err := conn.Write(b)

@@ -21,7 +21,7 @@ import (
 const patience = 2 * time.Minute
 
 // Unsupported skips a test that can't run on this machine. In CI it fails it.
-func Unsupported(t *testing.T, why string) {
+func Unsupported(t testing.TB, why string) {
 	t.Helper()
 	if os.Getenv("CI") != "" {
 		t.Fatal(why)
@@ -30,7 +30,7 @@ func Unsupported(t *testing.T, why string) {
 }
 
 // Need calls Unsupported unless the programs are on PATH.
-func Need(t *testing.T, programs ...string) {
+func Need(t testing.TB, programs ...string) {
 	t.Helper()
 	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
@@ -40,7 +40,7 @@ func Need(t *testing.T, programs ...string) {
 }
 
 // Check ends the test if err is not nil.
-func Check(t *testing.T, err error) {
+func Check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -48,7 +48,7 @@ func Check(t *testing.T, err error) {
 }
 
 // Eventually waits until try returns nil.
-func Eventually(t *testing.T, try func() error) {
+func Eventually(t testing.TB, try func() error) {
 	t.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
 		if err := try(); err == nil {
@@ -74,7 +74,7 @@ func Repo(parts ...string) string {
 }
 
 // Run runs a program to its end.
-func Run(t *testing.T, program string, args ...string) {
+func Run(t testing.TB, program string, args ...string) {
 	t.Helper()
 	if out, err := exec.Command(program, args...).CombinedOutput(); err != nil {
 		t.Fatalf("%s %v: %v\n%s", program, args, err, out)
@@ -82,7 +82,7 @@ func Run(t *testing.T, program string, args ...string) {
 }
 
 // Build builds the program in cmd/name of a module, and returns its path.
-func Build(t *testing.T, module, name string) string {
+func Build(t testing.TB, module, name string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
 	Run(t, "go", "build", "-C", Repo(module), "-buildvcs=false", "-o", path, "./cmd/"+name)
@@ -96,7 +96,7 @@ type Process struct {
 }
 
 // Start starts a program. If the test fails, the end of its output is logged.
-func Start(t *testing.T, program string, args ...string) *Process {
+func Start(t testing.TB, program string, args ...string) *Process {
 	t.Helper()
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	Check(t, err)
@@ -134,11 +134,14 @@ func (p *Process) PeakMemory(t *testing.T) int64 {
 // Signal sends the process a signal.
 func (p *Process) Signal(s os.Signal) error { return p.cmd.Process.Signal(s) }
 
+// Pid returns the process's id.
+func (p *Process) Pid() int { return p.cmd.Process.Pid }
+
 // Stop sends a signal, and returns how the process ended.
 func (p *Process) Stop(s os.Signal) error { return errors.Join(p.Signal(s), p.cmd.Wait()) }
 
 // FreeAddress returns a HOST:PORT on loopback that no other test is given.
-func FreeAddress(t *testing.T) string {
+func FreeAddress(t testing.TB) string {
 	t.Helper()
 	address, err := local.FreeAddress()
 	Check(t, err)
