@@ -146,9 +146,13 @@ func (n *Node) overBudget(budget int64, done func(string)) {
 		waiting     = n.Shards()
 		total, over int64
 		failures    error
+		epoch       hop.Epoch
 	)
+	if view := n.View(); view != nil {
+		epoch = view.Epoch
+	}
 	for i := range waiting {
-		n.ReadShard(i, shard.Question{Kind: shard.Hops, Caller: shard.Any}, func(part shard.Part, err error) {
+		n.ReadShard(i, shard.Question{Kind: shard.Hops, Caller: shard.Any, Epoch: epoch}, func(part shard.Part, err error) {
 			mu.Lock()
 			defer mu.Unlock()
 			failures = errors.Join(failures, err)

@@ -39,6 +39,7 @@ func (n *Node) survey(before hop.Time, done func(progress.Spans, error)) {
 // it asks for few rows.
 func (n *Node) hasFlows(view *control.View, i int, from, to hop.Window, done func(bool, error)) {
 	q := shard.Question{Kind: shard.Hops, Caller: hop.Unattributed, Callee: hop.Unattributed, Settled: view.SettledBefore.Window(), Final: view.FinalBefore.Window()}
+	q.Epoch = view.Epoch
 	q.From, q.To = shard.RetentionOf(view).Cover(from.Start(), to.Start())
 	n.surveys.Do(func() {
 		n.ReadShard(i, q, func(part shard.Part, err error) {

@@ -102,7 +102,7 @@ func (p *poll) review(askedAll bool) {
 		}
 		// Every shard has these moves, so a question that follows from this one needs one round.
 		r.question.Moves = p.shared
-		r.resolveNames(p.engine.names.of(r.table))
+		r.resolveNames()
 		p.done(r)
 	}
 }

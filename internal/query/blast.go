@@ -49,7 +49,7 @@ func (e *Engine) Blast(f Filter, depth int, done func(*api.BlastAnswer, *api.Err
 func (e *Engine) readFurther(r *reading, needed bool, done func(*graph)) {
 	withNames := func(g graph) {
 		if r.table != nil {
-			g.names = e.names.of(r.table) // They only grow, so these cover every reading so far.
+			g.names = r.names.Again() // They only grow, so these cover every reading so far.
 		}
 		done(&g)
 	}
@@ -132,7 +132,7 @@ type reach struct {
 
 // search finds a shortest path from each service over the calls with at most the given doubt.
 func (b *blast) search(most doubt) []reach {
-	reached := make([]reach, len(b.names))
+	reached := make([]reach, b.names.Len())
 	expanded := map[hop.ServiceID]bool{}
 	var calls []call
 	level := []hop.ServiceID{b.root}
@@ -199,7 +199,7 @@ func (b *blast) answer(limit int) *api.BlastAnswer {
 	a := &api.BlastAnswer{Depths: []api.Depth{}}
 	searches := [...][]reach{b.search(confirmed), b.search(unconfirmed), b.search(quiet), b.search(possible)}
 	var sure, doubtful []row
-	for s := range b.names {
+	for s := range b.names.Len() {
 		d := slices.IndexFunc(searches[:], func(reached []reach) bool { return reached[s].depth > 0 })
 		if d < 0 {
 			continue
@@ -216,14 +216,14 @@ func (b *blast) answer(limit int) *api.BlastAnswer {
 	}
 	list := func(rows []row) []api.Dependent {
 		slices.SortFunc(rows, func(x, y row) int {
-			return cmp.Or(cmp.Compare(x.depth, y.depth), cmp.Compare(y.flows, x.flows), strings.Compare(b.names[x.service], b.names[y.service]))
+			return cmp.Or(cmp.Compare(x.depth, y.depth), cmp.Compare(y.flows, x.flows), strings.Compare(b.names.Name(x.service), b.names.Name(y.service)))
 		})
 		dependents := []api.Dependent{}
 		for _, r := range head(rows, limit) {
-			path := []string{b.names[r.service]}
+			path := []string{b.names.Name(r.service)}
 			for s := r.service; s != b.root; {
 				s = searches[r.doubt][s].calls
-				path = append(path, b.names[s])
+				path = append(path, b.names.Name(s))
 			}
 			dependents = append(dependents, api.Dependent{
 				Service: path[0], Depth: r.depth, Path: path, Certainty: certainties[r.doubt], Flows: r.flows, Failed: r.failed,

@@ -36,6 +36,10 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 		done(nil, api.Errorf(refusal.Code, "base: %s", refusal.Message))
 		return
 	}
+	if basePlan.question.Epoch != p.question.Epoch {
+		e.Changes(c, done) // Ids can be compared only within one epoch.
+		return
+	}
 	plans := [...]plan{basePlan, p}
 	var sides [len(plans)]graph
 	e.gatherInHalves(len(plans), func(i int, finish func()) {
@@ -55,7 +59,7 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 
 func (e *Engine) changesAnswer(base, r *graph, c Comparison) *api.ChangesAnswer {
 	r.miss(base.missing)
-	if len(base.names) > len(r.names) {
+	if base.names.Len() > r.names.Len() {
 		r.names = base.names
 	}
 	was, is := sideOf(&base.reading), sideOf(&r.reading)

@@ -108,8 +108,8 @@ type difference struct {
 // pairs yields the edges of each pair in both graphs. One that lacks the pair gives a zero.
 func pairs(base, r *graph) iter.Seq2[shard.Link, shard.Link] {
 	return func(yield func(was, is shard.Link) bool) {
-		earlier := make([]shard.Link, len(r.names)) // By caller.
-		for callee := range hop.ServiceID(len(r.names)) {
+		earlier := make([]shard.Link, r.names.Len()) // By caller.
+		for callee := range hop.ServiceID(r.names.Len()) {
 			for _, was := range base.into(callee) {
 				if isEdge(was) {
 					earlier[was.Caller] = was
@@ -196,7 +196,7 @@ func (r *reading) rankChanges(ds []difference, was, is side, limit int) []api.Ch
 	for i, rank := range ranks {
 		d := &ds[rank.row]
 		list[i] = api.Change{
-			Caller: r.names[d.pair.Caller()], Callee: r.names[d.pair.Callee()],
+			Caller: r.names.Name(d.pair.Caller()), Callee: r.names.Name(d.pair.Callee()),
 			Flows: d.flows, BaseFlows: d.baseFlows, Failed: d.failed, BaseFailed: d.baseFailed, Rate: is.rate(d.flows), BaseRate: was.rate(d.baseFlows),
 			Provisional: d.provisional, Confirmed: d.confirmed, InSettled: d.inSettled,
 		}

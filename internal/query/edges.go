@@ -130,7 +130,7 @@ func (r *reading) listEdges(edges []shard.Edge, limit int) []api.Edge {
 		}
 		provisional := r.provisional(e.Counts)
 		list[i] = api.Edge{
-			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()], Via: via,
+			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()), Via: via,
 			Flows: e.Flows, Failed: e.Failed, ProvisionalFlows: provisional, Provisional: provisional > 0,
 			Confirmed: e.Confirmed, Unresolved: e.Unresolved,
 			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(),
@@ -144,7 +144,7 @@ func (r *reading) listRelays(limit int) []api.Relay {
 	for _, rank := range r.busiest(relays, limit) {
 		e := &relays[rank.row]
 		list = append(list, api.Relay{
-			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()],
+			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()),
 			Flows: e.Flows, Failed: e.Failed, Provisional: r.provisional(e.Counts) > 0,
 		})
 	}
@@ -156,7 +156,7 @@ func (r *reading) listLate(late []shard.Edge, limit int) []api.LateHop {
 	for _, rank := range r.busiest(late, limit) {
 		e := &late[rank.row]
 		list = append(list, api.LateHop{
-			Caller: r.names[e.Pair.Caller()], Callee: r.names[e.Pair.Callee()], Via: r.via(e.Via), Flows: e.Flows, Failed: e.Failed, Relay: e.Relay,
+			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()), Via: r.via(e.Via), Flows: e.Flows, Failed: e.Failed, Relay: e.Relay,
 		})
 	}
 	return list

@@ -52,7 +52,6 @@ type Config struct {
 // done exactly once.
 type Engine struct {
 	cfg    Config
-	names  packedNames
 	stops  *recent[*stops]
 	graphs *recent[graph]
 }

@@ -181,7 +181,7 @@ func (r *reading) forwards(hops []shard.Hop) []api.Forward {
 
 // forward says why a middlebox's port led to next. The port is 0 if it is not known.
 func (r *reading) forward(middlebox hop.ServiceID, port uint16, next hop.ServiceID, w hop.Window) api.Forward {
-	f := api.Forward{Middlebox: r.names[middlebox], Port: port, Backend: r.names[next], Evidence: api.ByProxy}
+	f := api.Forward{Middlebox: r.names.Name(middlebox), Port: port, Backend: r.names.Name(next), Evidence: api.ByProxy}
 	spans := r.table.RouteHistory(middlebox, w.Start(), w.End())
 	for i, s := range spans {
 		whole := s.From <= w.Start() && (i+1 == len(spans) || spans[i+1].Port != s.Port)

@@ -60,7 +60,7 @@ func (e *Engine) listFailing(r *reading, found []failure, limit int, done func([
 		list := make([]api.Failing, len(shown))
 		for i, f := range shown {
 			list[i] = api.Failing{
-				Caller: r.names[f.Pair.Caller()], Callee: r.names[f.Pair.Callee()], Flows: f.Flows, Failed: f.Failed, Confirmed: f.Confirmed,
+				Caller: r.names.Name(f.Pair.Caller()), Callee: r.names.Name(f.Pair.Callee()), Flows: f.Flows, Failed: f.Failed, Confirmed: f.Confirmed,
 			}
 			list[i].Since = f.FirstFailed.Start().UTC()
 			if f.LastFailed != 0 {

@@ -28,7 +28,7 @@ func isEdge(l shard.Link) bool { return l.Marks&shard.Relay == 0 }
 
 // graphOf sums lists of links. The graph keeps of r's parts only what labels need.
 func graphOf(r *reading, lists ...[]shard.Link) graph {
-	g := graph{reading: *r, links: shard.SumLinks(lists...), starts: make([]int32, len(r.names)+1)}
+	g := graph{reading: *r, links: shard.SumLinks(lists...), starts: make([]int32, r.names.Len()+1)}
 	g.parts = []shard.Part{{Late: slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })...)}}
 	at := 0
 	for s := range g.starts {

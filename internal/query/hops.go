@@ -103,7 +103,7 @@ func (r *reading) listHops(hops []hopRow, limit int) []api.Hop {
 	for i, rank := range ranks {
 		h := &hops[rank.row]
 		list[i] = api.Hop{
-			Caller: r.names[h.pair.Caller()], Callee: r.names[h.pair.Callee()], Port: h.port,
+			Caller: r.names.Name(h.pair.Caller()), Callee: r.names.Name(h.pair.Callee()), Port: h.port,
 			Flows: h.Flows, Failed: h.Failed, Provisional: r.provisional(h.Counts) > 0,
 		}
 	}

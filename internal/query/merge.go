@@ -151,7 +151,7 @@ func (r *reading) busiest(edges []shard.Edge, limit int) []rank {
 
 func (r *reading) comparePairs(a, b shard.Pair) int {
 	if a.Caller() != b.Caller() {
-		return strings.Compare(r.names[a.Caller()], r.names[b.Caller()])
+		return strings.Compare(r.names.Name(a.Caller()), r.names.Name(b.Caller()))
 	}
-	return strings.Compare(r.names[a.Callee()], r.names[b.Callee()])
+	return strings.Compare(r.names.Name(a.Callee()), r.names.Name(b.Callee()))
 }

@@ -3,51 +3,27 @@ package query
 import (
 	"errors"
 	"slices"
-	"strings"
-	"sync"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
-	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 var errNamesBehind = errors.New("this node's lease table is behind the shards, and can't name every service")
 
-// packedNames is a copy of the table's names, side by side in memory. The table's
-// own lie all over the heap, and an answer that reads a thousand of them would
-// miss the processor's cache for each.
-type packedNames struct {
-	mu    sync.Mutex
-	names []string
-}
-
-// of returns the table's names, indexed by id. An id never changes its name.
-func (p *packedNames) of(table *lease.Table) []string {
-	current := table.Names()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	added := current[min(len(p.names), len(current)):]
-	text := strings.Join(added, "")
-	for _, name := range added {
-		p.names, text = append(p.names, text[:len(name)]), text[len(name):]
-	}
-	return p.names[:len(current):len(current)]
-}
-
-// resolveNames takes the table's names, and drops the rows that they don't cover.
-// A shard can be ahead of this node's copy of the control log.
-func (r *reading) resolveNames(names []string) {
-	r.names = names
-	known := hop.ServiceID(len(r.names))
+// resolveNames drops the rows that the plan's names don't cover. A shard can be ahead of
+// this node's copy of the control log.
+func (r *reading) resolveNames() {
+	r.names = r.names.Again()
 	dropped := false
+	unknown := func(id hop.ServiceID) bool { return int(id) >= r.names.Len() || r.names.Name(id) == "" }
 	nameless := func(caller, callee hop.ServiceID, via collapse.Via) bool {
-		highest := max(caller, callee)
+		found := unknown(caller) || unknown(callee)
 		for i := range via.Len() {
-			highest = max(highest, via.At(i))
+			found = found || unknown(via.At(i))
 		}
-		dropped = dropped || highest >= known
-		return highest >= known
+		dropped = dropped || found
+		return found
 	}
 	for i := range r.parts {
 		part := &r.parts[i]
@@ -75,7 +51,7 @@ func (r *reading) resolveNames(names []string) {
 func (r *reading) via(v collapse.Via) []string {
 	names := make([]string, v.Len())
 	for i := range names {
-		names[i] = r.names[v.At(i)]
+		names[i] = r.names.Name(v.At(i))
 	}
 	return names
 }

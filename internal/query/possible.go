@@ -8,6 +8,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // maxRecentStops covers a few hundred middleboxes over a few ranges. Only a large
@@ -20,7 +21,7 @@ type stops struct {
 	callers  []hop.ServiceID // By name.
 	relayers []hop.ServiceID
 	detours  detours
-	names    []string
+	names    lease.Names
 	asOf     hop.Time
 	missing  error
 }
@@ -74,7 +75,7 @@ func (s *stops) withDetours(leading map[hop.ServiceID]bool) *stops {
 }
 
 func (s *stops) sortCallers() {
-	slices.SortFunc(s.callers, func(a, b hop.ServiceID) int { return strings.Compare(s.names[a], s.names[b]) })
+	slices.SortFunc(s.callers, func(a, b hop.ServiceID) int { return strings.Compare(s.names.Name(a), s.names.Name(b)) })
 }
 
 func (r *reading) relayers() []hop.ServiceID {
@@ -146,7 +147,7 @@ func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
 
 // listPossible lists the possible callers by middlebox, then by name.
 func (r *reading) listPossible(found []*stops, limit int) (list []api.PossibleCaller, total int) {
-	slices.SortFunc(found, func(a, b *stops) int { return strings.Compare(a.names[a.at], b.names[b.at]) })
+	slices.SortFunc(found, func(a, b *stops) int { return strings.Compare(a.names.Name(a.at), b.names.Name(b.at)) })
 	list = []api.PossibleCaller{}
 	for _, s := range found {
 		callers := s.callers
@@ -162,7 +163,7 @@ func (r *reading) listPossible(found []*stops, limit int) (list []api.PossibleCa
 		}
 		list = slices.Grow(list, len(callers))
 		for _, caller := range callers {
-			list = append(list, api.PossibleCaller{Caller: s.names[caller], Via: s.names[s.at]})
+			list = append(list, api.PossibleCaller{Caller: s.names.Name(caller), Via: s.names.Name(s.at)})
 		}
 	}
 	return list, total

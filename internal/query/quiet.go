@@ -14,7 +14,7 @@ func (r *reading) quiet() []shard.Sighting { return shard.QuietCallers(r.questio
 // listQuiet lists the quiet callers, last seen first.
 func (r *reading) listQuiet(limit int) (list []api.QuietCaller, total int) {
 	quiet := r.quiet()
-	name := func(i int) string { return r.names[quiet[i].Pair.Caller()] }
+	name := func(i int) string { return r.names.Name(quiet[i].Pair.Caller()) }
 	list = []api.QuietCaller{}
 	for _, rank := range heaviest(len(quiet), limit, func(i int) int64 { return int64(quiet[i].Last) },
 		func(i, j int) int { return strings.Compare(name(i), name(j)) }) {

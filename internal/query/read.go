@@ -22,8 +22,10 @@ var lastTime = hop.At(time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC))
 // before any name is looked up, so the table knows every service that has a flow
 // in a window that the view calls settled.
 type plan struct {
-	view     *control.View // Nil while the node is not ready, and then so is table.
-	table    *lease.Table
+	view  *control.View // Nil while the node is not ready, and then so is table.
+	table *lease.Table
+	// names are of one epoch for all that an answer reads. In a reading they cover every id in parts.
+	names    lease.Names
 	question shard.Question
 	// asked is the range before it was widened or clipped, and now the clock at the time.
 	asked control.Span
@@ -39,9 +41,7 @@ type plan struct {
 // A reading is all shards' parts of one answer, drawn at the same watermarks.
 type reading struct {
 	plan
-	parts []shard.Part
-	// names is indexed by service id, and covers every id in parts.
-	names      []string
+	parts      []shard.Part
 	asOf       hop.Time
 	totals     history.Totals
 	overBudget bool
@@ -71,10 +71,17 @@ func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
 	p.clip(retention.Start)
 	if p.view != nil {
 		p.table = e.cfg.Node.Leases()
+		p.useNames(p.table.Names())
 		p.question.Settled, p.question.Final = p.view.SettledBefore.Window(), p.view.FinalBefore.Window()
 		p.question.Caller, p.question.Callee = p.lookUp(f.Caller), p.lookUp(f.Callee)
 	}
 	return p, refusal
+}
+
+// useNames also leaves out the windows whose ids may have stood for other names.
+func (p *plan) useNames(names lease.Names) {
+	p.names, p.question.Epoch = names, names.Epoch()
+	p.clip(history.Floor(names.Since().Window(), history.Hour))
 }
 
 // clip leaves out the windows before start. They are gone, so they can't be called final.
@@ -92,7 +99,8 @@ func (p *plan) lookUp(name string) hop.ServiceID {
 		return hop.Unattributed
 	}
 	id, ok := p.table.Service(name)
-	if !ok || !p.table.Leased(id) {
+	ok = ok && p.names.Name(id) == name // A new epoch may have begun.
+	if !ok || !p.names.Leased(id) {
 		p.unknown = append(p.unknown, name)
 	}
 	p.empty = p.empty || !ok

@@ -86,7 +86,7 @@ func (r *reading) series(overTime *reading, pairs []shard.Pair, points int) *api
 		})
 	}
 	for _, pair := range pairs {
-		s := api.Series{Caller: r.names[pair.Caller()], Callee: r.names[pair.Callee()]}
+		s := api.Series{Caller: r.names.Name(pair.Caller()), Callee: r.names.Name(pair.Callee())}
 		s.Flows, s.Failed = overTime.pairSeries(pair, per)
 		a.Series = append(a.Series, s)
 	}

@@ -29,9 +29,10 @@ type match struct {
 // matches ranks the leased services to which measure gives a distance.
 func matches(table *lease.Table, measure func(lowerName string) (distance int, ok bool)) []match {
 	var found []match
-	for id, name := range table.Names() {
-		if distance, ok := measure(strings.ToLower(name)); ok && id != 0 && table.Leased(hop.ServiceID(id)) {
-			found = append(found, match{hop.ServiceID(id), name, distance})
+	names := table.Names()
+	for id := range hop.ServiceID(names.Len()) {
+		if distance, ok := measure(strings.ToLower(names.Name(id))); ok && names.Leased(id) {
+			found = append(found, match{id, names.Name(id), distance})
 		}
 	}
 	slices.SortFunc(found, func(a, b match) int {

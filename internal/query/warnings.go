@@ -135,7 +135,7 @@ func (w *warnings) ofReading(r *reading) {
 	}
 	if since := r.unreadySince(); !since.IsZero() {
 		w.add(api.WarnNoReadyWorkloads, "The service %q has had no ready workloads since %s, so calls to it may be rejected before a probe sees them.",
-			r.table.Name(r.question.Callee), stamp(hop.At(since)))
+			r.names.Name(r.question.Callee), stamp(hop.At(since)))
 	}
 	if r.clipped {
 		why := "retention"

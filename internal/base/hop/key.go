@@ -3,8 +3,14 @@
 package hop
 
 // A ServiceID stands for a service's name. The control log assigns them, so they
-// are the same on every node.
+// are the same on every node. One whose name has left retention is used again.
 type ServiceID uint32
+
+// An Epoch counts the times that the control log has freed ServiceIDs.
+type Epoch uint32
+
+// Near reports whether no id can stand for one name in e and for another in o.
+func (e Epoch) Near(o Epoch) bool { return e <= o+1 && o <= e+1 }
 
 // Unattributed owns every address that no single lease claims.
 const Unattributed ServiceID = 0

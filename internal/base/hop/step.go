@@ -35,6 +35,9 @@ type Step struct {
 	// before Settled, and it will add none to windows before Closed.
 	AsOf, Settled, Closed Time
 
+	// Epoch is that of the newest lease position that the log has used.
+	Epoch Epoch
+
 	// Layout is what the rows were hashed by. It is empty in a step of version 1.
 	Layout Layout
 	Deltas []Delta
@@ -57,7 +60,7 @@ func (s *Step) Append(dst []byte) []byte { return AppendDeltas(s.AppendHeader(ds
 // AppendHeader appends the part of the encoding that comes before the deltas.
 func (s *Step) AppendHeader(dst []byte) []byte {
 	return s.Layout.appendTo(packed.Append(append(dst, stepVersion),
-		uint64(s.Log)<<1|packed.Bit(s.Move), s.Number, uint64(s.AsOf), uint64(s.Settled), uint64(s.Closed), packed.Bit(s.First)))
+		uint64(s.Log)<<1|packed.Bit(s.Move), s.Number, uint64(s.AsOf), uint64(s.Settled), uint64(s.Closed), uint64(s.Epoch)<<1|packed.Bit(s.First)))
 }
 
 // AppendDeltas appends the rest of a step's encoding.
@@ -92,9 +95,10 @@ func (s *Step) Decode(data []byte) error {
 	log := r.Uint()
 	s.Log, s.Move, s.Number = uint16(log>>1), log&1 == 1, r.Uint()
 	s.AsOf, s.Settled, s.Closed = Time(r.Uint()), Time(r.Uint()), Time(r.Uint())
-	s.First, s.Layout = false, s.Layout[:0]
+	s.First, s.Epoch, s.Layout = false, 0, s.Layout[:0]
 	if data[0] > 1 {
-		s.First, s.Layout = r.Uint() == 1, readLayout(r, s.Layout)
+		first := r.Uint()
+		s.First, s.Epoch, s.Layout = first&1 == 1, Epoch(first>>1), readLayout(r, s.Layout)
 	}
 	s.Deltas = readDeltas(r, s.Deltas)
 	if !r.Done() {

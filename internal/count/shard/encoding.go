@@ -18,7 +18,7 @@ const (
 // Append appends the question's encoding to dst.
 func (q Question) Append(dst []byte) []byte {
 	dst = packed.Append(append(slices.Grow(dst, 48+4*len(q.Moves)), questionVersion), uint64(q.Kind), uint64(q.Caller), uint64(q.Callee),
-		uint64(q.From), uint64(q.To), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet))
+		uint64(q.From), uint64(q.To), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet), uint64(q.Epoch))
 	return appendNumbers(appendNumbers(appendNumbers(dst, q.Moves, false), q.Pairs, true), q.Whole, true)
 }
 
@@ -32,7 +32,7 @@ func DecodeQuestion(data []byte) (Question, error) {
 	q := Question{
 		Kind: Kind(r.Uint()), Caller: hop.ServiceID(r.Uint()), Callee: hop.ServiceID(r.Uint()),
 		From: hop.Window(r.Uint()), To: hop.Window(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
-		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Moves: readMoves(r),
+		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Epoch: hop.Epoch(r.Uint()), Moves: readMoves(r),
 		Pairs: readNumbers[Pair](r, true), Whole: readNumbers[hop.ServiceID](r, true),
 	}
 	if !r.Done() {

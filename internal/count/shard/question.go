@@ -50,6 +50,8 @@ type Question struct {
 	// The asker's watermarks. A shard treats no later window as settled or final, so
 	// that all parts of an answer draw the lines at the same place.
 	Settled, Final hop.Window
+	// Epoch is that of the asker's names.
+	Epoch hop.Epoch
 	// Moves, unless nil, asks the shard to leave out any later moves if it still can.
 	Moves Moves
 

@@ -18,6 +18,8 @@ func (f localFault) Unwrap() []error { return []error{f.error, replica.ErrUnavai
 
 var errClosed = localFault{errors.New("the shard's replica has stopped, or is being replaced")}
 
+var errEpoch = localFault{errors.New("this node and the shard's replica are too far apart in the control log to agree on names")}
+
 // Read answers a question from this replica. If it lacks some of the data it fails
 // with replica.ErrUnavailable, so that another is asked, and repairs itself.
 func (m *Machine) Read(q Question) (Part, error) {
@@ -30,6 +32,10 @@ func (m *Machine) Read(q Question) (Part, error) {
 	if s.retired {
 		s.mu.Unlock()
 		return Part{}, errClosed
+	}
+	if !s.nearLocked(q.Epoch) || view != nil && !view.Epoch.Near(q.Epoch) {
+		s.mu.Unlock()
+		return Part{}, errEpoch
 	}
 	r := reading{
 		machine: m, view: view, cache: s.cache, catalog: s.catalog, seen: s.seen, own: s.marksLocked(view),
@@ -59,6 +65,9 @@ func (m *Machine) Read(q Question) (Part, error) {
 			err = localFault{err}
 		}
 		return Part{}, fmt.Errorf("shard %d: %w", m.config.Shard, err)
+	}
+	if table := m.config.Leases(); table != nil && !table.Names().Epoch().Near(q.Epoch) {
+		return Part{}, errEpoch // Its routes have moved on during the read.
 	}
 	return part, nil
 }

@@ -16,7 +16,8 @@ import (
 type progress struct {
 	Number                uint64
 	AsOf, Settled, Closed hop.Time
-	Moved                 uint64 // The number of its last move.
+	Moved                 uint64    // The number of its last move.
+	Epoch                 hop.Epoch `cbor:",omitempty"`
 }
 
 // marks are a replica's own watermarks.
@@ -88,13 +89,18 @@ func (s *state) progress(log uint16) progress {
 	return progress{}
 }
 
+// nearLocked reports whether the ids in all steps so far mean what they do in an epoch.
+func (s *state) nearLocked(epoch hop.Epoch) bool {
+	return !slices.ContainsFunc(s.logs, func(p progress) bool { return p.Number > 0 && !p.Epoch.Near(epoch) })
+}
+
 // advanceLocked notes that a step, which data encodes, has been applied.
 func (s *state) advanceLocked(step *hop.Step, data []byte) {
 	for len(s.logs) <= int(step.Log) {
 		s.logs = append(s.logs, progress{})
 	}
 	p := &s.logs[step.Log]
-	*p = progress{step.Number, max(p.AsOf, step.AsOf), max(p.Settled, step.Settled), max(p.Closed, step.Closed), p.Moved}
+	*p = progress{step.Number, max(p.AsOf, step.AsOf), max(p.Settled, step.Settled), max(p.Closed, step.Closed), p.Moved, step.Epoch}
 	if step.Move {
 		s.moves.add(step, p.Moved, data)
 		p.Moved = step.Number

@@ -117,7 +117,7 @@ func (d *delivery) ready(number uint64, deltas [][]byte) {
 	if o == nil {
 		return // The shards had it from an earlier leader.
 	}
-	header := hop.Step{Log: d.l.m.number, Number: number, AsOf: o.AsOf, Settled: o.Settled, Closed: o.Closed}
+	header := hop.Step{Log: d.l.m.number, Number: number, AsOf: o.AsOf, Settled: o.Settled, Closed: o.Closed, Epoch: o.Epoch}
 	header.Move, header.Layout = o.Widens || slices.ContainsFunc(o.Moved, hop.HasDeltas), d.l.layout().UpTo(o.width)
 	o.parts = make([][][]byte, o.width)
 	for shard := range o.width {

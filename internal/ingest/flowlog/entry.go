@@ -136,9 +136,18 @@ type mark struct {
 	_        struct{} `cbor:",toarray"`
 	Position lease.Position
 	Fixed    hop.Time
+	Epoch    hop.Epoch
 }
 
-func markOf(v *control.View) mark { return mark{Position: v.Position, Fixed: v.FixedBefore} }
+// UnmarshalCBOR also reads the marks of earlier releases, which have no Epoch.
+func (m *mark) UnmarshalCBOR(data []byte) error {
+	type fields mark
+	return codec.DecodeGrown(data, (*fields)(m))
+}
+
+func markOf(v *control.View) mark {
+	return mark{Position: v.Position, Fixed: v.FixedBefore, Epoch: v.Epoch}
+}
 
 // A moveCommand makes a step that brings some blocks to a later lease position.
 type moveCommand struct {

@@ -36,6 +36,8 @@ type step struct {
 	// agree on the log's last move.
 	Shards int  `cbor:",omitempty"`
 	Widens bool `cbor:",omitempty"`
+	// Epoch is the latest of any mark that this step or an earlier one has used.
+	Epoch hop.Epoch `cbor:",omitempty"`
 }
 
 func (s *state) lastStep() step {
@@ -106,12 +108,13 @@ func (s *state) move(c *moveCommand) bool {
 	for _, b := range c.Blocks {
 		s.block(b.First).At = c.To
 	}
-	s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Moved: c.Deltas, Shards: last.Shards})
+	s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Moved: c.Deltas, Epoch: c.To.Epoch, Shards: last.Shards})
 	return true
 }
 
 func (s *state) record(next step) {
 	next.Settled, next.Closed = s.At.Fixed, s.Closed
+	next.Epoch = max(next.Epoch, s.At.Epoch, s.lastStep().Epoch)
 	for i := range s.Blocks {
 		if k := &s.Blocks[i]; !k.settled() {
 			next.Settled = min(next.Settled, max(k.At.Fixed, k.Earliest.Floor()))

@@ -31,6 +31,8 @@ type archivist struct {
 	scrubbedAt        time.Duration
 	// repairs counts attempts, so that a file that no replica has blocks no other.
 	repairs int
+	// survey, unless nil, is waiting for the result of the table's Survey.
+	survey func([]byte, error)
 }
 
 func newArchivist(g Group, env platform.Env, table *lease.Table) *archivist {
@@ -51,15 +53,40 @@ func (a *archivist) close() {
 
 func (a *archivist) rest() { a.group.Lane().After(choreInterval, a.work) }
 
-// work does a write, a repair and a scrub, each if one is due, and then rests.
+// work does a write, a repair, a scrub and a survey, each if one is due. It rests unless it wrote a file.
 func (a *archivist) work() {
-	a.run(a.table.NextWrite(), func(error) {
+	write := a.table.NextWrite()
+	a.run(write, func(err error) {
+		next := a.rest
+		if write != nil && err == nil {
+			next = a.work
+		}
 		var choices []*lease.Chore
 		if damaged := a.table.Repairs(); len(damaged) > 0 {
 			a.repairs++
 			choices = damaged[a.repairs%len(damaged)]
 		}
-		a.repair(choices, func() { a.run(a.nextScrub(), func(error) { a.rest() }) })
+		a.repair(choices, func() { a.run(a.nextScrub(), func(error) { a.readNames(next) }) })
+	})
+}
+
+func (a *archivist) readNames(done func()) {
+	take := a.survey
+	if take == nil {
+		done()
+		return
+	}
+	a.survey = nil
+	read := a.table.Survey()
+	a.disk.Do(func() {
+		found, err := read()
+		a.onLane(func() {
+			if err != nil {
+				a.env.Log().Warn("can't read the lease archive for its names yet, so none is freed", "error", err)
+			}
+			take(found, err)
+			done()
+		})
 	})
 }
 

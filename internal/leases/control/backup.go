@@ -14,6 +14,8 @@ func EncodeBarrier() []byte { return entry{Barrier: true}.encode() }
 func (m *Machine) Cut(final hop.Time) replica.Snapshot {
 	c := core{state: m.core.state, table: m.core.table}
 	c.CloseBefore, c.FinalBefore, c.Restored = final, final, true
+	// The shards may have been pinned before names were freed.
+	c.Settings.DeletedBefore = max(c.Settings.DeletedBefore, c.table.Names().Since())
 	c.Watched, c.Unsurveyed = c.Watched.Within(0, final), min(c.Unsurveyed, final)
 	c.Logs, c.Active, c.Fleet, c.Mute = nil, nil, Report{WatchingFrom: hop.Forever}, nil
 	c.Slots, c.Moving, c.Moves, c.Round = nil, nil, 0, round{}

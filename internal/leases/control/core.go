@@ -21,14 +21,6 @@ const (
 	// outageGap is the longest time between ticks that is no outage: twice the idle
 	// interval.
 	outageGap = 2 * idleTickInterval
-	// archiveLag keeps the horizon behind FinalBefore, so that batches a little late
-	// are attributed from memory. The horizon moves in steps of archiveStep, so memory
-	// holds 3 to 6 minutes of events beyond those that open windows need.
-	archiveLag  = 3 * time.Minute
-	archiveStep = 3 * time.Minute
-	// archiveSpacing, by the cluster's clock, keeps a fast replay from cutting a file
-	// for each step.
-	archiveSpacing = 30 * time.Second
 )
 
 // state is all that control replicates, apart from the lease table. Slices and
@@ -71,6 +63,7 @@ type state struct {
 	Churn   churn
 	// ArchivedAt is the uptime as the horizon last moved.
 	ArchivedAt time.Duration
+	Reclaimed  reclaims `cbor:",omitzero"`
 	// Restored is set in a backup, until the new cluster's first tick.
 	Restored bool `cbor:",omitempty"`
 }
@@ -105,12 +98,17 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.digestTick(e.Tick)
 	case e.Leases != nil:
 		answer = c.leases(e.Leases, c.readClock)
+	case e.Names != nil:
+		err = c.table.TakeSurvey(*e.Names)
 	case e.Source != nil:
 		answer = &result{Refusal: c.changeSource(*e.Source)}
 	case e.Setting != nil:
 		answer = &result{Refusal: c.changeSetting(*e.Setting)}
 	default:
 		answer = c.replay(e)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("control log entry %d: %w", at, err)
 	}
 	c.advance()
 	if e.TickV1 != nil {
@@ -160,25 +158,6 @@ func (c *core) tick(t *tick) {
 	}
 }
 
-// tidy expires and archives what has grown old.
-func (c *core) tidy() {
-	expired := c.Settings.ExpiredBefore(c.FinalBefore)
-	c.table.Expire(expired)
-	c.Notices = c.Notices.Since(expired)
-	c.Watched = c.Watched.Since(expired)
-
-	horizon := c.FinalBefore.Add(-archiveLag)
-	if horizon < c.table.Horizon().Add(archiveStep) || c.Uptime < c.ArchivedAt+archiveSpacing {
-		return
-	}
-	oldest := min(c.Position, c.Fleet.OldestPosition)
-	if slices.Contains(c.Active, false) {
-		oldest = 0 // A new log has not said what it needs.
-	}
-	c.table.Archive(horizon, oldest)
-	c.ArchivedAt = c.Uptime
-}
-
 // view returns the state for readers, or nil before the first tick.
 func (c *core) view() *View {
 	if !c.started() {
@@ -188,13 +167,13 @@ func (c *core) view() *View {
 		c.sourceList = c.describeSources()
 	}
 	return &View{
-		Position: c.Position, Clock: c.Clock, Settings: c.Settings,
+		Position: c.Position, Epoch: c.table.Names().Epoch(), Clock: c.Clock, Settings: c.Settings,
 		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
 		SkipSilent: c.SkipSilent, PausedFor: c.Paused,
 		Active: c.Active, Fleet: c.Fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore,
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,
-		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock),
+		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
 	}
 }
 

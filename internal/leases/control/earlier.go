@@ -59,10 +59,12 @@ func (s *state) convert() {
 
 // upgrade ends the replay. Replicas began it at different snapshots, so whatever a replayed
 // entry sets otherwise than its release did is set again here, alike on all of them.
-func (s *state) upgrade() {
+func (c *core) upgrade() {
+	s := &c.state
 	if s.Upgraded {
 		return
 	}
+	c.table.Upgrade()
 	s.earlier = earlier{Upgraded: true}
 	s.Unsurveyed = max(s.FinalBefore, Span{To: s.Fleet.Furthest}.Windows().To)
 	s.Fleet.WatchingFrom = hop.Forever

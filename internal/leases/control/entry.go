@@ -25,6 +25,8 @@ type entry struct {
 	Setting *SettingChange `cbor:"7,keyasint,omitempty"`
 	Tick    *tickEntry     `cbor:"8,keyasint,omitempty"`
 	Leases  *leaseRequest  `cbor:"9,keyasint,omitempty"`
+	// Names is the result of a lease.Table's Survey.
+	Names *[]byte `cbor:"10,keyasint,omitempty"`
 }
 
 // tick returns the entry's tick, of any version, or nil.
@@ -63,9 +65,11 @@ type leaseRequest struct {
 	Last                       bool
 	Batch                      lease.Batch
 	Instance                   string
+	// Refused, if set, is why the node has left out the events, and all else but Source.
+	Refused string
 }
 
-// UnmarshalCBOR also reads the requests of earlier releases, which have no Instance.
+// UnmarshalCBOR also reads the requests of earlier releases, which end at Batch.
 func (r *leaseRequest) UnmarshalCBOR(data []byte) error {
 	type fields leaseRequest
 	return codec.DecodeGrown(data, (*fields)(r))

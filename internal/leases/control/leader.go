@@ -19,9 +19,9 @@ const (
 // A leader is one spell of leading the control group. It hears the flow logs' reports,
 // and logs ticks. Only one tick is in flight, so a group that can't commit shows a gap.
 type leader struct {
-	m                  *Machine
-	board              *board
-	ticking, surveying bool
+	m                                  *Machine
+	board                              *board
+	ticking, surveying, surveyingNames bool
 	// flows is the total in the last digest. It or a lease request last changed things at
 	// busyAt, and the last tick was proposed at tickedAt, both in uptime.
 	flows            uint64
@@ -33,6 +33,7 @@ func (l *leader) run() {
 	if l.m.leader == l {
 		l.m.group.Lane().After(tickInterval, l.run)
 		l.survey()
+		l.surveyNames()
 		l.tick()
 	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -45,6 +46,8 @@ type Config struct {
 	// FlowWeight is how many flows each counts as when slots are balanced, and 1 if it is 0.
 	// It lets a simulation's few flows move slots as a full load would.
 	FlowWeight int64
+	// Backlog is DefaultBacklog if it is zero.
+	Backlog Backlog
 }
 
 // A Machine is one replica of the control group: the shell that gives the core its
@@ -62,7 +65,7 @@ type Machine struct {
 
 // New returns an empty replica. Call it on the group's lane.
 func New(g Group, config Config) *Machine {
-	config.Settings = config.Settings.WithDefaults()
+	config.Settings, config.Backlog = config.Settings.WithDefaults(), cmp.Or(config.Backlog, DefaultBacklog)
 	table := lease.NewTable(config.Env.FS(), g.Dir())
 	return &Machine{group: g, config: config, core: newCore(table), archivist: newArchivist(g, config.Env, table)}
 }
@@ -77,6 +80,11 @@ func (m *Machine) Leases() *lease.Table { return m.core.table }
 // EncodeLeases returns the entry for a request, given the cluster's clock as it
 // arrived. It reads the disk if events are older than the horizon.
 func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *api.Error) {
+	if view := m.View(); view != nil && len(req.Events) > 0 {
+		if why := m.config.Backlog.refusal(view, m.Leases(), req.Source); why != "" {
+			return entry{Leases: &leaseRequest{Source: req.Source, Refused: why}}.encode(), nil
+		}
+	}
 	return encodeLeases(m.Leases(), req, clock)
 }
 

@@ -28,6 +28,9 @@ type leaseSource struct {
 	Holder, Rival instance `cbor:",omitzero"`
 	// RetiredAt is the time at which retiring it last released its leases.
 	RetiredAt hop.Time `cbor:",omitempty"`
+	// RefusedAt is the uptime as its events were last refused for the backlog. No progress is
+	// inferred for it before PausedUntil.
+	RefusedAt, PausedUntil time.Duration `cbor:",omitempty"`
 }
 
 // An instance is one sender under a source's name, and the uptime of its last request.
@@ -105,6 +108,9 @@ func (c *core) retire(name string) *api.Error {
 // leases applies a request. Its events go in before its progress counts, so that they
 // are never too late by its own statement.
 func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Reading)) *result {
+	if r.Refused != "" {
+		return c.refuse(r)
+	}
 	newest, refusal := c.checkTimes(r)
 	refusal = cmp.Or(refusal, c.checkRoom(r.Source), c.checkInstance(r))
 	if refusal != nil {
@@ -192,7 +198,9 @@ func (c *core) inferProgress() {
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		before := s.Progress
-		s.Infer(c.Clock, c.Settings.Slack)
+		if c.Uptime >= s.PausedUntil {
+			s.Infer(c.Clock, c.Settings.Slack)
+		}
 		if s.Progress != before {
 			c.sourceList = nil
 		}

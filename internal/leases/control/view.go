@@ -18,6 +18,8 @@ import (
 // retreat, and are 0 until they start.
 type View struct {
 	Position lease.Position
+	// Epoch is that of the services' names.
+	Epoch hop.Epoch
 	// Clock is the cluster's clock at the newest tick. It retreats only if the
 	// cluster's clock was set back by seconds.
 	Clock    hop.Time
@@ -69,6 +71,8 @@ type View struct {
 	// Handovers is how many acquires of about the last minute gave an address that had
 	// been leased to a new tenant.
 	Handovers int
+	// Names is how many services have a name.
+	Names int
 }
 
 // ExpiredBefore is the time before which history is gone, or 0.

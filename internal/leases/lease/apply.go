@@ -41,10 +41,12 @@ type Verdict struct {
 // Apply adds a batch at a position later than all before it. New events from before
 // fixedBefore count only from then on. A refusal changes nothing.
 func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api.Error) {
-	room, refusal := t.admit(&b)
+	var named namings
+	room, refusal := t.admit(&b, &named)
 	if refusal != nil {
 		return Outcome{}, refusal
 	}
+	t.name(&named)
 	before := len(t.store.events)
 	out, ports := Outcome{Oldest: hop.Forever}, map[port]hop.Time{}
 	t.mu.Lock()
@@ -83,9 +85,10 @@ func (t *Table) pause(step int) {
 	}
 }
 
-// admit returns the store with room for the batch, or why it is refused.
-func (t *Table) admit(b *Batch) (store, *api.Error) {
-	events, textBytes, names := 0, 0, map[string]bool{}
+// admit returns the store with room for the batch, or why it is refused. It lists in named
+// the changes that the batch makes to the names.
+func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
+	events, textBytes := 0, 0
 	var copies []record
 	for i := range b.Events {
 		e := &b.Events[i]
@@ -118,14 +121,10 @@ func (t *Table) admit(b *Batch) (store, *api.Error) {
 		// Each of the archived copies may be recalled.
 		events += 1 + len(e.Copies)/minRecordBytes
 		textBytes += len(e.Workload) + len(e.Labels) + verdictBytes + len(e.Copies)
-		for _, name := range []string{e.Service, e.Backend} {
-			if t.services.lookup(name, noService) == noService {
-				names[name] = true
-			}
-		}
-		if len(t.services.list)+len(names) > t.maxServices {
-			return store{}, api.Errorf(api.CodeInvalid,
-				"events[%d]: a cluster holds at most %d service names; is a workload's id being sent as its service?", i, t.maxServices-1)
+		named.add(&t.services, e.Service, e.Kind == acquire)
+		named.add(&t.services, e.Backend, false)
+		if t.services.count()+named.fresh > t.maxServices {
+			return store{}, t.outOfNames(i)
 		}
 	}
 	room := t.store
@@ -133,10 +132,18 @@ func (t *Table) admit(b *Batch) (store, *api.Error) {
 	return room, nil
 }
 
+// outOfNames refuses a batch's ith event, for good unless some ids are about to be free.
+func (t *Table) outOfNames(i int) *api.Error {
+	if t.unsurveyed || len(t.services.freed) > 0 || t.ReclaimIsDue(t.expired) {
+		return api.Errorf(api.CodeOverloaded, "the names of services that are past retention are being freed; send it again")
+	}
+	return api.Errorf(api.CodeInvalid, "events[%d]: a cluster holds at most %d service names within its retention; "+
+		"if no workload's id is being sent as its service, lower the setting retention", i, t.maxServices-1)
+}
+
 // addLease adds an acquire or a release, unless it is a repeat, and returns its verdict.
 func (t *Table) addLease(b *Batch, e *Event, at Position, from hop.Time, out *Outcome) hop.Time {
 	if e.Kind == acquire {
-		t.internService(e.Service)
 		t.sources.intern(b.Source)
 	}
 	if e.Local {
@@ -181,11 +188,17 @@ func (t *Table) noteFirstCopy(r *record, out *Outcome) {
 	if last := t.store.last(r.addr); last != 0 && !bytes.Equal(t.store.record(last).workload, r.workload) {
 		out.Handovers++
 	}
-	if since := &t.roles[r.party.Service()][r.party.Role()]; r.from < *since && r.party.Service() != hop.Unattributed {
-		*since = r.from
-		if r.party.Middlebox() {
-			t.routes.invalidate(r.from)
-		}
+	if !r.party.Middlebox() {
+		return
+	}
+	since, known := t.middleboxes[r.party.Service()]
+	if !known {
+		since = neverLeased
+	}
+	if r.from < since[r.party.Role()] {
+		since[r.party.Role()] = r.from
+		t.middleboxes[r.party.Service()] = since
+		t.routes.invalidate(r.from)
 	}
 }
 
@@ -253,8 +266,6 @@ func (t *Table) derive(first int) {
 // addRoute adds a route event, unless it is a repeat, and returns its verdict. It notes in
 // changed from when its port must be resolved again.
 func (t *Table) addRoute(e *Event, from hop.Time, changed map[port]hop.Time, out *Outcome) hop.Time {
-	t.internService(e.Service)
-	t.internService(e.Backend)
 	event := t.routeEvent(e)
 	if verdict, repeat := t.routes.from[event]; repeat {
 		return verdict

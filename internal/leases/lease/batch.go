@@ -119,18 +119,18 @@ func (d *dictionary) record(b *Batch, e *Event) record {
 	ip, _ := netip.AddrFromSlice(e.Addr)
 	r.addr = address.From(address.Shared, ip).Widen(int(e.HostBits))
 	if e.Local {
-		r.addr.Network = d.networks.lookup(b.Network, address.Unleased)
+		r.addr.Network = d.networks.lookup(b.Network)
 	}
 	if e.Kind == acquire {
-		r.party = hop.NewParty(d.services.lookup(e.Service, noService), e.Role)
-		r.source, r.labels = d.sources.lookup(b.Source, noSource), e.Labels
+		r.party = hop.NewParty(d.services.lookup(e.Service), e.Role)
+		r.source, r.labels = d.sources.lookup(b.Source), e.Labels
 		r.flags = promised*flags(bit(e.UntilReleased)) | superseded*flags(bit(e.Superseded)) | ended*flags(bit(e.Ended))
 	}
 	return r
 }
 
 func (d *dictionary) routeEvent(e *Event) routeEvent {
-	return routeEvent{Route{d.services.lookup(e.Service, noService), e.Port, d.services.lookup(e.Backend, noService), e.BackendPort}, e.Time}
+	return routeEvent{Route{d.services.lookup(e.Service), e.Port, d.services.lookup(e.Backend), e.BackendPort}, e.Time}
 }
 
 // UnmarshalCBOR also reads the form of releases up to 0.2.0, which is an array.

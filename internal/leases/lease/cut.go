@@ -14,7 +14,7 @@ import (
 // one of the two is for them.
 const forgetGrace = 2 * time.Hour
 
-// Expire refuses new events from before the given time. Archive forgets the old ones.
+// Expire refuses new events from before the given time. Archive and Reclaim forget the old ones.
 func (t *Table) Expire(before hop.Time) {
 	if before > t.expired {
 		t.mu.Lock()
@@ -33,7 +33,7 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 	}
 	next := t.contents
 	next.horizon = horizon
-	c := cut{store: &t.store, horizon: horizon, oldest: oldest, fates: make([]fate, len(t.store.events))}
+	c := cut{store: &t.store, names: &t.dictionary, horizon: horizon, oldest: oldest, fates: make([]fate, len(t.store.events))}
 	for _, newest := range c.candidates() {
 		c.judge(newest)
 	}
@@ -48,14 +48,13 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 	t.mu.Unlock()
 }
 
-// forget drops history that no time from before on needs. Segments go only in the
-// runs that make up the largest files, so that it does not matter how far a
-// replica has got with merging.
+// forget drops history that no time from before on needs. Segments go here only in the
+// runs that make up the largest files, which no replica merges any further.
 func (c *contents) forget(before hop.Time) {
 	c.routes, c.readiness = c.routes.without(before), c.readiness.without(before)
 	for i, s := range slices.Backward(c.segments) {
 		if s.Last%largestFile == 0 && s.Horizon <= before {
-			c.forgotten, c.segments = s.Horizon, slices.Clone(c.segments[i+1:])
+			c.forgotten, c.segments = max(c.forgotten, s.Horizon), slices.Clone(c.segments[i+1:])
 			return
 		}
 	}
@@ -71,6 +70,7 @@ type fate struct {
 // A cut divides a store's events between memory and the archive.
 type cut struct {
 	store   *store
+	names   *dictionary
 	horizon hop.Time
 	oldest  Position
 	fates   []fate
@@ -130,6 +130,7 @@ func (c *cut) judge(newest ref) {
 			f.marks = contested
 		}
 		if f.archived {
+			c.names.noteArchived(r, hourAfter(c.horizon))
 			r.flags |= f.marks // It is contested at most, which no other record depends on.
 			c.packed, c.archived, c.textBytes = r.append(grow(c.packed, maxRecordBytes)), c.archived+1, c.textBytes+r.textBytes()
 			if _, ok := slices.BinarySearchFunc(c.young, *r, func(a, b record) int { return compareEvents(&a, &b) }); ok {

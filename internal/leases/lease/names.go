@@ -1,56 +1,52 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// names gives names their ids, densely and in log order. Id 0 is there from the start,
-// and the empty name stands for it too.
-type names[ID ~uint16 | ~uint32] struct {
+// networks gives names their ids, densely and in log order. Id 0 has the empty name.
+type networks struct {
 	// list is only appended to, so readers and snapshots can share it.
 	list []string
-	ids  map[string]ID
+	ids  map[string]address.Network
 }
 
-// newNames returns the ids of a list, and false if it has a name twice.
-func newNames[ID ~uint16 | ~uint32](first string, rest []string) (names[ID], bool) {
-	n := names[ID]{list: []string{first}, ids: map[string]ID{"": 0, first: 0}}
-	for _, name := range rest {
+// newNetworks takes the names from id 1 on, and returns false if they can't all have one.
+func newNetworks(names []string) (networks, bool) {
+	n := networks{list: []string{""}, ids: map[string]address.Network{"": address.Shared}}
+	for _, name := range names {
 		n.intern(name)
 	}
-	return n, len(n.list) == 1+len(rest)
+	return n, len(n.list) == 1+len(names) && len(names) <= address.MaxNetworks
 }
 
-func (n *names[ID]) intern(name string) ID {
-	id, ok := n.ids[name]
-	if !ok {
-		id = ID(len(n.list))
-		n.ids[name], n.list = id, append(n.list, name)
+func (n *networks) intern(name string) {
+	if _, ok := n.ids[name]; !ok {
+		n.ids[name], n.list = address.Network(len(n.list)), append(n.list, name)
 	}
-	return id
 }
 
-// lookup returns a name's id, or one that no stored event has.
-func (n *names[ID]) lookup(name string, none ID) ID {
+// lookup returns a name's id, or address.Unleased.
+func (n *networks) lookup(name string) address.Network {
 	if id, ok := n.ids[name]; ok {
 		return id
 	}
-	return none
+	return address.Unleased
 }
 
 // name returns "" if this replica has yet to learn the id.
-func (n *names[ID]) name(id ID) string {
+func (n *networks) name(id address.Network) string {
 	if int(id) < len(n.list) {
 		return n.list[id]
 	}
 	return ""
 }
 
-// A sourceID stands for the name of a lease source.
+// A sourceID stands for the name of a lease source. None is used twice.
 type sourceID uint32
 
 const (
@@ -59,10 +55,57 @@ const (
 	unknownSource sourceID = 0
 	unknownName            = "(unknown)"
 
-	// noSource and noService stand for names that have no id yet.
+	// noSource and noService stand for names that have no id.
 	noSource  = ^sourceID(0)
 	noService = hop.MaxServices
 )
+
+type namedSource struct {
+	_    struct{} `cbor:",toarray"`
+	ID   sourceID
+	Name string
+}
+
+// sources has the names of the sources that some event within retention came from.
+type sources struct {
+	// list is in order, and only appended to, so readers and snapshots can share it.
+	list []namedSource
+	ids  map[string]sourceID
+	last sourceID
+	// archived has the hour from which none of a source's archived acquires holds.
+	archived map[sourceID]hour
+}
+
+func newSources(list []namedSource, last sourceID, archived map[sourceID]hour) sources {
+	s := sources{list: list, last: last, ids: map[string]sourceID{"": unknownSource}, archived: map[sourceID]hour{}}
+	for _, named := range list {
+		s.ids[named.Name], s.archived[named.ID] = named.ID, archived[named.ID]
+	}
+	return s
+}
+
+func (s *sources) intern(name string) sourceID {
+	if s.lookup(name) == noSource {
+		s.last++
+		s.ids[name], s.list = s.last, append(s.list, namedSource{ID: s.last, Name: name})
+	}
+	return s.ids[name]
+}
+
+func (s *sources) lookup(name string) sourceID {
+	if id, ok := s.ids[name]; ok {
+		return id
+	}
+	return noSource
+}
+
+func (s *sources) name(id sourceID) string {
+	i, ok := slices.BinarySearchFunc(s.list, id, func(named namedSource, id sourceID) int { return cmp.Compare(named.ID, id) })
+	if !ok {
+		return unknownName
+	}
+	return s.list[i].Name
+}
 
 // roleTimes gives, for each role, when a service's first acquire with that role
 // counts from, or hop.Forever.
@@ -72,61 +115,16 @@ var neverLeased = roleTimes{hop.Forever, hop.Forever, hop.Forever}
 
 // A dictionary has all the names that events refer to by id.
 type dictionary struct {
-	services names[hop.ServiceID]
-	// roles has an entry for each service.
-	roles    []roleTimes
-	networks names[address.Network]
-	sources  names[sourceID]
+	services services
+	// middleboxes has the services that have been leased as one.
+	middleboxes map[hop.ServiceID]roleTimes
+	networks    networks
+	sources     sources
 }
 
-// newDictionary takes the names from id 1 on. It returns false if they don't fit together.
-func newDictionary(services []string, roles []roleTimes, networks, sources []string) (dictionary, bool) {
-	d := dictionary{roles: append([]roleTimes{neverLeased}, roles...)}
-	var ok [3]bool
-	d.services, ok[0] = newNames[hop.ServiceID](api.Unattributed, services)
-	d.networks, ok[1] = newNames[address.Network]("", networks)
-	d.sources, ok[2] = newNames[sourceID](unknownName, sources)
-	return d, !slices.Contains(ok[:], false) && len(roles) == len(services) && len(networks) <= address.MaxNetworks
-}
-
-func (d *dictionary) internService(name string) {
-	if int(d.services.intern(name)) == len(d.roles) {
-		d.roles = append(d.roles, neverLeased)
-	}
-}
-
-// knows reports whether the record's ids all have names.
+// knows reports whether the record's ids have all been given.
 func (d *dictionary) knows(r *record) bool {
-	return int(r.party.Service()) < len(d.services.list) && int(r.addr.Network) < len(d.networks.list) && int(r.source) < len(d.sources.list)
-}
-
-// Names returns every service's name, indexed by its id. The caller must not change it.
-func (t *Table) Names() []string {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return slices.Clip(t.services.list)
-}
-
-// Name returns a service's name, or "" if this replica has yet to learn it.
-func (t *Table) Name(id hop.ServiceID) string {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.services.name(id)
-}
-
-// Service returns the id of a name that an event has used.
-func (t *Table) Service(name string) (hop.ServiceID, bool) {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	id, ok := t.services.ids[name]
-	return id, ok && name != ""
-}
-
-// Leased reports whether any acquire has named the service.
-func (t *Table) Leased(id hop.ServiceID) bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return int(id) < len(t.roles) && t.roles[id] != neverLeased
+	return d.services.Name(r.party.Service()) != "" && int(r.addr.Network) < len(d.networks.list) && r.source <= d.sources.last
 }
 
 // Network returns a network's id, which never changes. It is address.Shared for "",
@@ -134,7 +132,7 @@ func (t *Table) Leased(id hop.ServiceID) bool {
 func (t *Table) Network(name string) address.Network {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.networks.lookup(name, address.Unleased)
+	return t.networks.lookup(name)
 }
 
 // NetworkName returns "" for the shared network, and for one that this replica has yet to learn.

@@ -224,7 +224,8 @@ func (t *trial) wantWhois(at hop.Time) {
 
 func (t *trial) wantRoutes(w hop.Window) {
 	routes, count := t.Routes(w), 0
-	for id, service := range t.Names() {
+	for id := range t.Names().Len() {
+		service := t.Name(hop.ServiceID(id))
 		if got, want := routes.Role(hop.ServiceID(id)), t.m.role(service, w); got != want {
 			t.Fatalf("role of %s in window %d: got %d, want %d", service, w, got, want)
 		}

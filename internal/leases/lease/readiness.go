@@ -57,8 +57,7 @@ func (t *readinessTable) add(s statement) {
 }
 
 func (t *Table) addReadiness(b *Batch, e *Event) {
-	t.internService(e.Service)
-	s := statement{Service: t.services.ids[e.Service], Source: t.sources.intern(b.Source), Time: e.Time}
+	s := statement{Service: t.services.lookup(e.Service), Source: t.sources.intern(b.Source), Time: e.Time}
 	if e.Kind == ready {
 		s.State = saysReady
 	}
@@ -100,6 +99,15 @@ func (t *readinessTable) without(before hop.Time) *readinessTable {
 		run := lastRun(saidBy(t.byService[s.Service], s.Source, before-1))
 		return s != run[0] || s.State != saysUnready
 	}
+	return t.less(needless)
+}
+
+// of returns the table with only the statements about the services that are in use.
+func (t *readinessTable) of(inUse []bool) *readinessTable {
+	return t.less(func(s statement) bool { return !inUse[s.Service] })
+}
+
+func (t *readinessTable) less(needless func(statement) bool) *readinessTable {
 	if !slices.ContainsFunc(t.all, needless) {
 		return t
 	}

@@ -131,7 +131,7 @@ func (t *Table) Conflicts(from, to hop.Time) []Conflict {
 // has promised its release. The source's word on readiness ends too.
 func (t *Table) Retire(at Position, source string, progress, fixedBefore hop.Time) Outcome {
 	out := Outcome{Oldest: hop.Forever}
-	id := t.sources.lookup(source, noSource)
+	id := t.sources.lookup(source)
 	var withdrawals, records []record
 	textBytes, seen := 0, map[address.Address]bool{}
 	for i := range t.store.events {

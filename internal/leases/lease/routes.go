@@ -13,17 +13,12 @@ import (
 // Routes is how the middleboxes forward during one window. It is immutable.
 type Routes struct {
 	sorted []Route
-	roles  []hop.Role
+	roles  map[hop.ServiceID]hop.Role
 }
 
 // Role returns a service's role as the backend of a route. It is a gateway or a
 // proxy from its first acquire with that role on, and gateway wins.
-func (r *Routes) Role(s hop.ServiceID) hop.Role {
-	if int(s) < len(r.roles) {
-		return r.roles[s]
-	}
-	return hop.Plain
-}
+func (r *Routes) Role(s hop.ServiceID) hop.Role { return r.roles[s] }
 
 // All yields the routes by service and then port.
 func (r *Routes) All() iter.Seq[Route] { return slices.Values(r.sorted) }
@@ -155,7 +150,18 @@ func (t *routeTable) without(before hop.Time) *routeTable {
 			latest[r.Event.port()] = max(latest[r.Event.port()], r.Event.Time)
 		}
 	}
-	needless := func(r routeRecord) bool { return r.From < before && r.Event.Time < latest[r.Event.port()] }
+	return t.less(func(r routeRecord) bool { return r.From < before && r.Event.Time < latest[r.Event.port()] })
+}
+
+// withoutRemoved returns the table less the ports that have had no route and no event from before on.
+func (t *routeTable) withoutRemoved(before hop.Time) *routeTable {
+	return t.less(func(r routeRecord) bool {
+		h := t.ports[r.Event.port()]
+		return h.events[len(h.events)-1].From < before && h.spans[len(h.spans)-1].Backend == hop.Unattributed
+	})
+}
+
+func (t *routeTable) less(needless func(routeRecord) bool) *routeTable {
 	if !slices.ContainsFunc(t.records, needless) {
 		return t
 	}
@@ -178,12 +184,12 @@ func (t *Table) Routes(w hop.Window) *Routes {
 	if len(r.cache) == maxCachedRoutes {
 		r.cache = slices.Delete(r.cache, 0, 1)
 	}
-	built := r.build(w, t.roles)
+	built := r.build(w, t.middleboxes)
 	r.cache = append(r.cache, built)
 	return built.routes
 }
 
-func (t *routeTable) build(w hop.Window, roles []roleTimes) cachedRoutes {
+func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes) cachedRoutes {
 	r := new(Routes)
 	c := cachedRoutes{routes: r, until: hop.Forever}
 	changesAt := func(at hop.Time) {
@@ -209,8 +215,8 @@ func (t *routeTable) build(w hop.Window, roles []roleTimes) cachedRoutes {
 		}
 	}
 	slices.SortFunc(r.sorted, compareRoutes)
-	r.roles = make([]hop.Role, len(roles))
-	for s, since := range roles {
+	r.roles = make(map[hop.ServiceID]hop.Role, len(middleboxes))
+	for s, since := range middleboxes {
 		for _, role := range []hop.Role{hop.Proxy, hop.Gateway} {
 			changesAt(since[role])
 			if since[role] < w.End() {

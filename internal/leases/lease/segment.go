@@ -6,6 +6,7 @@ import (
 	"iter"
 	"path"
 	"sync/atomic"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -16,6 +17,9 @@ import (
 const (
 	mergeWidth  = 12
 	largestFile = mergeWidth * mergeWidth
+	// widestFile is how far apart the horizons of files may be for them to be merged, so that
+	// a file leaves soon after its oldest records have, even if cuts are rare or a replay is fast.
+	widestFile = 12 * time.Hour
 )
 
 // A cutRange is the cuts First to Last, both included. They count from 1. It names

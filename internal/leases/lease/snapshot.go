@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -15,17 +16,33 @@ import (
 )
 
 // snapshotVersion is the format of the table's part of a snapshot. Version 1 does not
-// state its own, and is version 2 without the fields that it lacks.
+// state its own.
 const snapshotVersion = 2
 
-// snapshotHeader is all of a snapshot but the acquires and releases, which follow it.
+// snapshotHeader is all of a snapshot but the services' names and then the acquires and
+// releases, which follow it.
 type snapshotHeader struct {
 	Version int
-	// Names are those of the services. Each list starts at id 1.
-	Names, Networks, Sources    []string
+	// Names and Roles are those of the services from id 1 on, in version 1 only.
+	Names []string    `cbor:",omitempty"`
+	Roles []roleTimes `cbor:",omitempty"`
+	// Services is how many ids follow, from 1 on. Archived is what packHours made of theirs.
+	Services    uint32
+	Archived    []byte
+	Freed       []hop.ServiceID
+	Epoch       hop.Epoch
+	EpochSince  hop.Time
+	Unsurveyed  bool
+	Reclaimed   hour
+	Middleboxes map[hop.ServiceID]roleTimes
+
+	Sources         []namedSource
+	LastSource      sourceID
+	ArchivedSources map[sourceID]hour
+	// Networks starts at id 1.
+	Networks                    []string
 	Widths                      widths
 	Readiness                   []statement
-	Roles                       []roleTimes
 	Routes                      []routeRecord
 	Horizon, Expired, Forgotten hop.Time
 	Cuts                        uint64
@@ -34,13 +51,19 @@ type snapshotHeader struct {
 }
 
 // Snapshot returns a function that writes the table as it is now, and the archive
-// files that belong with it. It copies no events, and write may run anywhere, later.
+// files that belong with it. It copies no events or names, and write may run anywhere, later.
 func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
-	s := t.store
+	s, names := t.store, &t.services
 	header := snapshotHeader{
-		Version: snapshotVersion, Names: t.services.list[1:], Networks: t.networks.list[1:], Sources: t.sources.list[1:],
-		Widths: t.widths, Roles: slices.Clone(t.roles[1:]), Routes: t.routes.records, Readiness: t.readiness.all,
+		Version: snapshotVersion, Services: uint32(len(names.archived) - 1), Archived: packHours(names.archived), Freed: names.freed,
+		Epoch: names.epoch, EpochSince: names.since, Unsurveyed: t.unsurveyed, Reclaimed: t.reclaimed, Middleboxes: maps.Clone(t.middleboxes),
+		Sources: t.sources.list, LastSource: t.sources.last, ArchivedSources: maps.Clone(t.sources.archived),
+		Networks: t.networks.list[1:], Widths: t.widths, Routes: t.routes.records, Readiness: t.readiness.all,
 		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, Cuts: t.cuts, Events: uint32(len(s.events)),
+	}
+	pages := make([]*NamePage, header.Services/PageNames+1)
+	for i := range pages {
+		pages[i] = names.Page(i)
 	}
 	for _, segment := range t.segments {
 		header.Segments = append(header.Segments, segment.segmentInfo)
@@ -52,6 +75,10 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 		out := bufio.NewWriterSize(w, blockBytes) // It keeps its first error for Flush.
 		_ = WriteSection(out, header)
 		previous, buf := Position(0), make([]byte, 0, binary.MaxVarintLen64+maxRecordBytes)
+		for id := 1; id <= int(header.Services); id++ {
+			page, k := pages[id/PageNames], id%PageNames
+			_, _ = out.Write(append(binary.AppendUvarint(buf, uint64(len(page.Name(k))<<1|int(bit(page.Leased(k))))), page.Name(k)...))
+		}
 		for i := range s.events {
 			e := &s.events[i]
 			r := s.record(ref(i + 1))
@@ -69,7 +96,7 @@ func (t *Table) Restore(r io.Reader) error {
 	if err := ReadSection(in, &header); err != nil {
 		return fmt.Errorf("lease snapshot: %w", err)
 	}
-	next, err := header.contents()
+	next, err := header.contents(in)
 	if err == nil {
 		next.store, err = readStore(in, int(header.Events), &next.dictionary)
 	}
@@ -87,19 +114,29 @@ func (t *Table) Restore(r io.Reader) error {
 	return nil
 }
 
-func (h *snapshotHeader) contents() (contents, error) {
+func (h *snapshotHeader) contents(in *bufio.Reader) (contents, error) {
 	c := contents{
 		widths: h.Widths, routes: newRouteTable(h.Routes...), readiness: newReadinessTable(h.Readiness),
 		conflicts: map[address.Address][]conflictSpan{},
-		horizon:   h.Horizon, expired: h.Expired, forgotten: h.Forgotten, cuts: h.Cuts,
+		horizon:   h.Horizon, expired: h.Expired, forgotten: h.Forgotten, cuts: h.Cuts, unsurveyed: h.Unsurveyed, reclaimed: h.Reclaimed,
 	}
 	if h.Version > snapshotVersion {
 		return c, fmt.Errorf("it has format version %d, and this release reads up to version %d", h.Version, snapshotVersion)
 	}
 	var sound bool
-	c.dictionary, sound = newDictionary(h.Names, h.Roles, h.Networks, h.Sources)
-	if !sound || !slices.IsSortedFunc(h.Widths, width.compare) {
+	c.networks, sound = newNetworks(h.Networks)
+	if !sound || len(h.Roles) != len(h.Names) || !slices.IsSortedFunc(h.Widths, width.compare) {
 		return c, errors.New("its names, roles and ranges do not fit together")
+	}
+	c.sources, c.middleboxes = newSources(h.Sources, h.LastSource, h.ArchivedSources), map[hop.ServiceID]roleTimes{}
+	maps.Copy(c.middleboxes, h.Middleboxes)
+	for i, since := range h.Roles {
+		if since[hop.Plain] = hop.Forever; since != neverLeased {
+			c.middleboxes[hop.ServiceID(i+1)] = since
+		}
+	}
+	if err := h.readServices(in, &c.services); err != nil {
+		return c, fmt.Errorf("names: %w", err)
 	}
 	for i, s := range h.Segments {
 		if s.First == 0 || s.Last < s.First || s.Last-s.First >= largestFile || i > 0 && s.First != h.Segments[i-1].Last+1 {
@@ -108,6 +145,44 @@ func (h *snapshotHeader) contents() (contents, error) {
 		c.segments = append(c.segments, &segment{segmentInfo: s})
 	}
 	return c, nil
+}
+
+func (h *snapshotHeader) readServices(in *bufio.Reader, s *services) error {
+	count := max(int(h.Services), len(h.Names))
+	if count >= hop.MaxServices {
+		return errors.New("there are too many")
+	}
+	*s = newServices(h.Epoch, h.EpochSince)
+	page := make([]naming, 0, PageNames)
+	for id := 1; id <= count; id++ {
+		n, err := h.readName(in, id)
+		if err != nil {
+			return err
+		}
+		if page = append(page, n); id == count || (id+1)%PageNames == 0 {
+			s.change(page)
+			page = page[:0]
+		}
+	}
+	s.archived, s.freed = make([]hour, count+1), h.Freed
+	err := raiseHours(s.archived, h.Archived)
+	s.listFree()
+	s.reserve(1)
+	return err
+}
+
+func (h *snapshotHeader) readName(in *bufio.Reader, id int) (naming, error) {
+	if id <= len(h.Names) {
+		return naming{hop.ServiceID(id), h.Names[id-1], h.Roles[id-1] != neverLeased}, nil
+	}
+	head, err := binary.ReadUvarint(in)
+	if err != nil {
+		return naming{}, err
+	}
+	text, err := in.Peek(int(min(head>>1, blockBytes+1)))
+	n := naming{hop.ServiceID(id), string(text), head&1 == 1}
+	_, _ = in.Discard(len(text))
+	return n, err
 }
 
 func readStore(in *bufio.Reader, events int, known *dictionary) (store, error) {

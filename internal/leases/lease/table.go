@@ -12,7 +12,7 @@ import (
 )
 
 // A Table holds the lease, route and readiness events. Any goroutine may read it. Apply,
-// Retire, Conflicts, Archive, Expire, Snapshot, Restore and the archive's upkeep belong to
+// Retire, Conflicts, Archive, Expire, Reclaim, Snapshot, Restore and the archive's upkeep belong to
 // one writer, which reads without the lock and prepares large changes before it takes it.
 type Table struct {
 	fs  platform.FS
@@ -36,8 +36,12 @@ type contents struct {
 	// horizon is the time from which the store alone gives right answers.
 	horizon hop.Time
 	// expired is the time before which new events are refused, and forgotten the
-	// earlier one before which the archive is gone.
+	// earlier one before which nothing is known.
 	expired, forgotten hop.Time
+	// reclaimed is the hour that forgotten was in after the last Reclaim.
+	reclaimed hour
+	// unsurveyed says that an earlier release archived names without noting until when.
+	unsurveyed bool
 	// cuts counts the times that events moved to the archive.
 	cuts uint64
 	// segments is the archive, oldest first. The slice is replaced, never changed.
@@ -47,7 +51,7 @@ type contents struct {
 // NewTable returns an empty table whose archive lives in dir. The disk is not
 // touched until Archive has been called.
 func NewTable(fs platform.FS, dir string) *Table {
-	empty, _ := new(snapshotHeader).contents() // An empty header is sound.
+	empty, _ := new(snapshotHeader).contents(nil) // An empty header is sound.
 	empty.store = newStore()
 	return &Table{fs: fs, dir: dir, maxServices: hop.MaxServices, maxNetworks: address.MaxNetworks, contents: empty}
 }
@@ -114,7 +118,7 @@ func (t *Table) appendRecords(dst []record, addresses []address.Address, v Posit
 		var err error
 		if archived {
 			var more []record
-			more, err = t.readArchive(segments, slices.Clone(addresses), during.from)
+			more, err = t.readArchive(segments, slices.Clone(addresses), max(during.from, forgotten))
 			records = append(records, more...)
 		}
 		if err == nil || t.isCurrent(segments) {
@@ -209,4 +213,28 @@ func (t *Table) Size() (addresses, events, files int) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.store.addresses, len(t.store.events), len(t.segments)
+}
+
+// Waiting counts the events that are in memory only for now.
+type Waiting struct {
+	// Recent is about how many are more than one for each address, and Unseen how many came
+	// after a position.
+	Recent, Unseen int
+	// Unwritten is about how many have been archived, and are not in a file yet.
+	Unwritten int
+}
+
+// usualRecordBytes is the size of a packed record with a workload's name of 20 bytes.
+const usualRecordBytes = 40
+
+// Waiting returns the counts, with the events after the position seen as unseen.
+func (t *Table) Waiting(seen Position) Waiting {
+	w := Waiting{Unseen: len(t.eventsBetween(seen, newest))}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	w.Recent = len(t.store.events) - t.store.addresses
+	for _, s := range t.segments {
+		w.Unwritten += len(s.Packed) / usualRecordBytes
+	}
+	return w
 }

@@ -114,7 +114,7 @@ func TestOneServiceTooManyRefusesTheWholeRequest(t *testing.T) {
 		t.Fatalf("got %v, want invalid", refusal)
 	}
 	s.send(routed(1, "b", 80, "c"), acquired(1, pod, "c-1"))
-	if got := s.Names(); !slices.Equal(got, []string{api.Unattributed, "b", "c"}) || s.Leased(1) || !s.Leased(2) {
+	if got := []string{s.Name(0), s.Name(1), s.Name(2), s.Name(3)}; !slices.Equal(got, []string{api.Unattributed, "b", "c", ""}) || s.Leased(1) || !s.Leased(2) {
 		t.Errorf("names %q, leased %v and %v", got, s.Leased(1), s.Leased(2))
 	}
 }

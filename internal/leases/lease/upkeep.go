@@ -34,7 +34,8 @@ func (t *Table) NextWrite() *Chore {
 	for _, s := range t.segments {
 		if parent, ok := s.parent(); ok && parent.Last <= t.cuts {
 			inputs := t.within(parent)
-			if len(inputs) == mergeWidth && !slices.ContainsFunc(inputs, isDamaged) {
+			whole := len(inputs) == mergeWidth && inputs[0].First == parent.First
+			if whole && inputs[mergeWidth-1].Horizon <= inputs[0].Horizon.Add(widestFile) && !slices.ContainsFunc(inputs, isDamaged) {
 				return &Chore{table: t, result: parent, inputs: inputs}
 			}
 		}

@@ -83,7 +83,7 @@ func (d *dictionary) describe(a address.Address, f finding, records []record) Ho
 		h.Reason, h.Sources = TwoClaims, d.rivalNames(f.rivals)
 	case party.Service() != hop.Unattributed:
 		owner := &records[f.owner]
-		h.Service, h.Role = d.services.name(party.Service()), party.Role()
+		h.Service, h.Role = d.services.Name(party.Service()), party.Role()
 		h.Workload, h.Acquired = string(owner.workload), owner.time
 		// Where copies differ in a label, the greatest wins, so their order doesn't matter.
 		for i := int(f.owner); i < len(records) && sameEvent(owner, &records[i]); i++ {

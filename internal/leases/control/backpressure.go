@@ -1,0 +1,65 @@
+package control
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// Lease events are refused while too many wait, but never those of a source that settling is
+// waiting for. So the backlog can always drain: the flow logs settle what is fixed without
+// another event, and by then the slowest source is awaited.
+const (
+	// awaitedLead is how far past SettledBefore a source's progress may be while it is awaited.
+	awaitedLead = 10 * time.Minute
+	// refusalGap is the most time that one refusal stands for: twice what senders are told to wait.
+	refusalGap = 2 * time.Second
+)
+
+// A Backlog bounds the events in a node's memory, at about 150 bytes each with their indexes.
+type Backlog struct {
+	// Passing bounds those that leave without any source's help: the events that a flow log
+	// has yet to take in, and those that are on their way to the archive.
+	Passing int
+	// Held bounds those that wait for another lease source, or for the flows of their time.
+	Held int
+}
+
+// DefaultBacklog passes a replay at full speed, and holds eight hours of 300 events a second.
+var DefaultBacklog = Backlog{Passing: 1_000_000, Held: 8_000_000}
+
+// refusal returns why a source's events should be refused now, or "".
+func (b Backlog) refusal(view *View, table *lease.Table, source string) string {
+	i, known := slices.BinarySearchFunc(view.LeaseSources, source, func(s api.Source, name string) int { return strings.Compare(s.Name, name) })
+	if !known || hop.At(view.LeaseSources[i].Progress) < view.SettledBefore.Add(awaitedLead) {
+		return ""
+	}
+	switch waiting := table.Waiting(view.Fleet.OldestPosition); {
+	case waiting.Unseen > b.Passing:
+		return "lease events are arriving faster than flows can be corrected"
+	case waiting.Unwritten > b.Passing:
+		return "lease events are arriving faster than they can be archived"
+	case waiting.Recent > b.Held:
+		return "this source is too far ahead of the windows that are final, which wait for other sources; see /v1/status"
+	}
+	return ""
+}
+
+// refuse applies a request whose events its node has left out. The refusal is an outage for
+// that source, whose later requests may overtake this one. So its inferred progress pauses
+// for as long again as it has been refused.
+func (c *core) refuse(r *leaseRequest) *result {
+	if i, known := c.findSource(r.Source); known {
+		s := &c.Sources[i]
+		lasted := min(c.Uptime-s.RefusedAt, refusalGap)
+		if c.Uptime >= s.PausedUntil {
+			lasted = refusalGap / 2
+		}
+		s.RefusedAt, s.PausedUntil = c.Uptime, min(max(s.PausedUntil, c.Uptime)+2*lasted, c.Uptime+c.Settings.OutagePause)
+	}
+	return &result{Refusal: api.Errorf(api.CodeOverloaded, "%s", r.Refused)}
+}

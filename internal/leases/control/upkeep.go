@@ -1,0 +1,76 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+const (
+	// archiveLag keeps the horizon behind FinalBefore, so that batches a little late
+	// are attributed from memory. The horizon moves in steps of archiveStep, so memory
+	// holds 3 to 6 minutes of events beyond those that open windows need.
+	archiveLag  = 3 * time.Minute
+	archiveStep = 3 * time.Minute
+	// A cut costs all that stays in memory. So while finality is catching up, the horizon
+	// moves once in archiveSpacing of uptime, or in steps of archiveStride if that is sooner.
+	archiveSpacing = 30 * time.Second
+	archiveStride  = time.Hour
+	// reclaimSpacing is the least uptime that an epoch lasts, and so how far a node may trail
+	// this log and still name rows. Epochs are an hour long unless time is replayed or ids are short.
+	reclaimSpacing = 5 * time.Second
+)
+
+// reclaims says when the names, routes and archive files that are past retention were last freed.
+type reclaims struct {
+	At time.Duration
+	// Epoch is the position at which the present epoch began.
+	Epoch lease.Position
+}
+
+// tidy expires and archives what has grown old.
+func (c *core) tidy() {
+	expired := c.Settings.ExpiredBefore(c.FinalBefore)
+	c.table.Expire(expired)
+	c.Notices = c.Notices.Since(expired)
+	c.Watched = c.Watched.Since(expired)
+
+	oldest, horizon := c.oldestPosition(), c.FinalBefore.Add(-archiveLag)
+	step := time.Duration(horizon - c.table.Horizon())
+	if step >= archiveStep && c.Uptime >= c.ArchivedAt+archiveSpacing || step >= archiveStride && c.Upgraded {
+		c.table.Archive(horizon, oldest)
+		c.ArchivedAt = c.Uptime
+	}
+	if c.Upgraded && c.Uptime >= c.Reclaimed.At+reclaimSpacing && oldest >= c.Reclaimed.Epoch && c.table.ReclaimIsDue(expired) {
+		c.Reclaimed.At = c.Uptime
+		if c.table.Reclaim(expired) {
+			c.Reclaimed.Epoch = c.Position
+		}
+	}
+}
+
+// oldestPosition returns the least position that a flow log may still ask about. Each has
+// delivered a step from there or later.
+func (s *state) oldestPosition() lease.Position {
+	if slices.Contains(s.Active, false) {
+		return 0 // A new log has not said what it needs.
+	}
+	return min(s.Position, s.Fleet.OldestPosition)
+}
+
+// surveyNames has the archive read for the names that an earlier release used, if that is
+// needed and not under way. After a failure it is called again with the next tick.
+func (l *leader) surveyNames() {
+	if l.surveyingNames || !l.m.core.table.NeedsSurvey() {
+		return
+	}
+	l.surveyingNames = true
+	l.m.archivist.survey = func(found []byte, err error) {
+		if err != nil || l.m.leader != l {
+			l.surveyingNames = false
+			return
+		}
+		l.m.group.Propose(entry{Names: &found}.encode(), func([]byte, error) { l.surveyingNames = false })
+	}
+}
