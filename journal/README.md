@@ -10,6 +10,7 @@ containers, with leases up to 90 s late.
 |---|---|
 | The whole | [Copy leases to every node, attribute at once, and retract](shape.md) |
 | | [The baseline, and the gain over it](baseline.md) |
+| | [Settings are replicated state](settings.md) |
 | Ingest | [How a probe states progress, retries and spools](client.md) |
 | | [Streams, not HTTP, for probes](probe-transport.md) |
 | | [A slow clock, or a slow path](slow-clocks.md) |
@@ -20,6 +21,7 @@ containers, with leases up to 90 s late.
 | | [Eight-byte slots for addresses](join-table.md) |
 | | [An address index, not a rescan, finds flows to retract](finding-flows-to-retract.md) |
 | | [How the watermarks move](watermarks.md) |
+| | [One model of a source](one-source-model.md) |
 | Aggregation | [Place hops by the whole hop, not by callee](placing-hops.md) |
 | | [Add shards for later windows only](adding-shards.md) |
 | | [Large steps travel in pieces](large-steps.md) |
@@ -27,6 +29,7 @@ containers, with leases up to 90 s late.
 | | [A history file a minute, collapsed at sealing](history.md) |
 | Answers | [Merging, encoding and sharing answers](answers.md) |
 | | [Keep doubtful callers in tables of their own](showing-doubt.md) |
+| | [What an answer admits](doubt-in-answers.md) |
 | Replication | [Direct writes to reused segments](wal.md) |
 | | [Check a disk before trusting it](old-disks.md) |
 | | [Placing and moving copies](placement.md) |
@@ -34,9 +37,11 @@ containers, with leases up to 90 s late.
 | | [Falling behind, and catching up](under-pressure.md) |
 | | [Move slots by load](balancing.md) |
 | | [What a node's death costs](losing-a-node.md) |
+| | [A slow node steps aside](slow-nodes.md) |
 | | [Restore by preparing the founders' disks](backup.md) |
 | Real inputs | [Knowing that a Kubernetes watch is current](kubernetes-leases.md) |
 | | [The times of conntrack's flows](probe.md) |
 | | [Naming and holding an import](import.md) |
+| | [Reading Hubble captures](hubble.md) |
 | Testing | [A fleet whose truth is arithmetic](fleet.md) |
 | | [Simulating the whole cluster](simulation.md) |

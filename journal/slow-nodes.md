@@ -1,0 +1,45 @@
+# A slow node steps aside
+
+## Problem
+
+In 0.2.0 a dead node cost 2 s, and a slow one cost everything. One disk at 10 MiB/s among 33 nodes stopped all ingest
+for as long as it lasted, and packets dropped between two nodes left every answer stale. Raft moves a lead only when
+heartbeats stop, and those wait for no disk. A restart also waited for ever for any other holder that was gone.
+
+## Who decides that a node is slow
+
+| Option | For | Against |
+|---|---|---|
+| The roster's leader scores the nodes, as TiKV's placement driver does | One view of all | It may be the slow one, and its verdict must then be committed through the slow disk |
+| Each follower times its leader | Works without the leader | A follower can't tell a slow leader from an idle one, or from its own trouble |
+| **Each node times its own waits, and compares them with three neighbours'** | Needs no quorum and no write | A node that can't run at all can't judge; but then it misses heartbeats, and is dead |
+
+Only the third was built. A slow leader does not use Raft's handover, which first waits for all its entries to reach
+the successor. It tells its followers to treat it as dead.
+
+Keeping a batch's bytes on only two nodes would also route writes round a slow disk. It is no cure alone: the slow
+node would still lead shards, and count. So leads move, and a slow follower is simply left behind by the quorum.
+
+## A broken link
+
+Moving leads away from both ends of a broken link fails on three nodes: all leads end up on the third. Instead frames
+take a detour through another node, below Raft, so no layer above has a rule for half-connected nodes. Probes race
+directly and through two relays. A dead peer answers none, so its death is handled as before.
+
+## Restarting without a node that is out
+
+| Option | Result |
+|---|---|
+| Demote the absent node to a learner, by a change of configuration | Rejected on paper: a group of two voters that then loses a disk can never elect again |
+| **A fence:** stop taking the absent node's messages, and leave with the other holders how far one had come | The fence answers the check of the disk in its place. `internal/cluster/diskcheck/fence.go` has the argument |
+
+## Wrong guesses
+
+- **A peer with a backlog is not sound.** When a node slows, its peers' queues grow too, so nobody could step aside for
+  4 to 7 s. Soundness now looks only at a peer's disk and network (8904039).
+- **The age of the oldest sync shows a slow disk.** It is a sawtooth, and one look often finds it short. A fading peak is used.
+- **The simulation had slow disks.** It froze the whole node during a slow sync, so the node looked dead and was
+  replaced. That hid the fault from 0.2.0's schedules (cf73cc3).
+- **A copy catches up as fast as the network allows.** With one read for each small entry it took 117 s. Neighbouring
+  entries are now read at once (200c741).
+- **Raft's limit on bytes in flight held.** Entries were proposed empty and filled in later, so it counted nothing (26b49dc).
