@@ -32,7 +32,7 @@ func (s *schedule) audit() {
 	s.Run(2 * time.Second)
 	counted, late := s.oracle(api.Saved), s.oracle(api.Late)
 	for _, m := range s.present() {
-		if diff := sumHops(late.Total().Hops).Diff(sumHops(lateHops(s.askFinal(m, everything, true)))); len(diff) > 0 {
+		if diff := onlyHops(late.Total()).Diff(lateHops(s.askFinal(m, everything, true))); len(diff) > 0 {
 			s.failf("the late ledger on %s is wrong:\n%s", m.Addr, strings.Join(diff, "\n"))
 		}
 		s.askFinal(m, everything, false)
@@ -53,7 +53,7 @@ func (s *schedule) audit() {
 }
 
 func (s *schedule) checkRefusedAreNotLate(a answer) {
-	found, most := sumHops(lateHops(a)).Flows(), 0
+	found, most := lateHops(a).Flows(), 0
 	for _, b := range s.batches {
 		for _, f := range b.flows {
 			if b.fate(f) == api.Late || b.verdict == "" && b.inDoubt > 0 {
@@ -106,13 +106,13 @@ func (s *schedule) newestStored() time.Time {
 func (s *schedule) oracle(verdict api.Verdict) recompute.Result {
 	m := recompute.New()
 	for e, from := range s.effective {
-		m.AddEvent(e, from)
+		m.AddEventFrom(e.by.name, *e.by.site, e.Event, from)
 	}
 	m.LeasesComplete()
 	for _, b := range s.batches {
 		for _, f := range b.flows {
 			if b.fate(f) == verdict {
-				m.AddFlow(f)
+				m.AddFlowIn(*b.site, f)
 			}
 		}
 	}
@@ -122,9 +122,8 @@ func (s *schedule) oracle(verdict api.Verdict) recompute.Result {
 // askFinal asks until a node's answer is whole, fresh and final as far as the flows go.
 func (s *schedule) askFinal(m *member, f query.Filter, hops bool) (got answer) {
 	s.await(0, func() string {
-		answered := false
-		m.clients.Do(func() { s.ask(m, f, hops, func(a answer) { got, answered = a, true }) })
-		s.RunUntil(clientTimeout, func() bool { return answered })
+		var answered bool
+		got, answered = s.askAndWait(m, f, hops)
 		return unless(answered && !got.Stale && !got.FinalBefore.Before(f.To), fmt.Sprintf("%s answers %+v", m.Addr, got.Warnings))
 	})
 	return got
@@ -158,6 +157,7 @@ func (s *schedule) checkFreshness(a answer) (wrong []string) {
 	found := a.counts()
 	if a.filter.Caller == "" && a.filter.Callee == "" {
 		bound("in all", found.Flows()+sum(found.Edges)+sum(found.Relays), func(api.Flow) bool { return true })
+		bound("that failed", sum(found.FailedHops)+sum(found.FailedEdges)+sum(found.FailedRelays), func(f api.Flow) bool { return f.Failed })
 	}
 	if a.filter.Caller == "" && cmp.Or(a.filter.Callee, anchorCallee) == anchorCallee {
 		got := found.Hops[recompute.Hop{Caller: anchorCaller, Callee: anchorCallee}] + found.Edges[recompute.Edge{Caller: anchorCaller, Callee: anchorCallee}]
@@ -192,29 +192,32 @@ func checkLabels(a answer) (wrong []string) {
 			wrong = append(wrong, fmt.Sprintf("a row has %d flows", flows))
 		}
 	}
-	return wrong
+	return slices.Concat(wrong, exceeding("failed hop", c.FailedHops, c.Hops), exceeding("failed edge", c.FailedEdges, c.Edges),
+		exceeding("failed relay", c.FailedRelays, c.Relays))
 }
 
 // checkCounts compares what an answer calls final or settled with the oracle.
 func checkCounts(a answer, counted, late recompute.Result) (wrong []string) {
 	got, want := a.counts(), a.narrow(counted.Sum(a.From, a.To))
 	if a.hops != nil {
-		wrong = exceeding("late hop", lateHops(a), late.Sum(a.From, a.To).Hops)
+		wrong = exceedingHops("late", lateHops(a), late.Sum(a.From, a.To))
 	}
 	switch {
 	case !a.FinalBefore.Before(a.To):
 		return append(wrong, want.Diff(got)...)
 	case a.hops != nil && !a.SettledBefore.Before(a.To):
-		return append(wrong, exceeding("settled hop", got.Hops, want.Hops)...)
+		return append(wrong, exceedingHops("settled", got, want)...)
 	case a.edges != nil:
-		got, want = recompute.NewCounts(), a.narrow(counted.Sum(a.From, a.FinalBefore))
-		want.Relays = nil
+		// A row does not say how many of its failed flows are final, but it has at least those.
+		want = a.narrow(counted.Sum(a.From, a.FinalBefore))
+		wrong = exceeding("final part of failed edge", want.FailedEdges, got.FailedEdges)
+		got, want = recompute.NewCounts(), recompute.Counts{Edges: want.Edges}
 		for _, e := range a.edges.Edges {
 			if final := e.Flows - e.ProvisionalFlows; final != 0 {
 				got.Edges[recompute.Edge{Caller: e.Caller, Callee: e.Callee, Via: recompute.Via(e.Via...), Unresolved: e.Unresolved}] += final
 			}
 		}
-		return want.Diff(got)
+		return append(wrong, want.Diff(got)...)
 	}
 	return wrong
 }
@@ -224,26 +227,41 @@ func (a answer) narrow(c recompute.Counts) recompute.Counts {
 	other := func(caller, callee string) bool {
 		return cmp.Or(a.filter.Caller, caller) != caller || cmp.Or(a.filter.Callee, callee) != callee
 	}
-	maps.DeleteFunc(c.Hops, func(h recompute.Hop, _ int64) bool { return a.hops == nil || other(h.Caller, h.Callee) })
-	maps.DeleteFunc(c.Edges, func(e recompute.Edge, _ int64) bool { return a.edges == nil || other(e.Caller, e.Callee) })
-	maps.DeleteFunc(c.Relays, func(r recompute.Relay, _ int64) bool { return a.edges == nil || other(r.Caller, r.Callee) })
+	keep(c.Hops, c.FailedHops, func(h recompute.Hop) bool { return a.hops != nil && !other(h.Caller, h.Callee) })
+	keep(c.Edges, c.FailedEdges, func(e recompute.Edge) bool { return a.edges != nil && !other(e.Caller, e.Callee) })
+	keep(c.Relays, c.FailedRelays, func(r recompute.Relay) bool { return a.edges != nil && !other(r.Caller, r.Callee) })
 	return c
 }
 
-func sumHops(hops map[recompute.Hop]int64) recompute.Counts { return recompute.Counts{Hops: hops} }
-
-func lateHops(a answer) map[recompute.Hop]int64 {
-	hops := map[recompute.Hop]int64{}
-	for _, h := range a.hops.Late {
-		hops[recompute.Hop{Caller: h.Caller, Callee: h.Callee, Port: h.Port}] += h.Flows
+func keep[Row comparable](all, failed map[Row]int64, wanted func(Row) bool) {
+	for row := range all {
+		if !wanted(row) {
+			delete(all, row)
+			delete(failed, row)
+		}
 	}
-	return hops
 }
 
-func exceeding(kind string, got, most map[recompute.Hop]int64) (wrong []string) {
-	for _, h := range recompute.Sorted(got) {
-		if got[h] <= 0 || got[h] > most[h] {
-			wrong = append(wrong, fmt.Sprintf("%s %v: found %d of %d", kind, h, got[h], most[h]))
+func onlyHops(c recompute.Counts) recompute.Counts {
+	return recompute.Counts{Hops: c.Hops, FailedHops: c.FailedHops}
+}
+
+func lateHops(a answer) recompute.Counts {
+	c := recompute.NewCounts()
+	for _, h := range a.hops.Late {
+		c.AddHop(recompute.Hop{Caller: h.Caller, Callee: h.Callee, Port: h.Port}, h.Flows, h.Failed)
+	}
+	return c
+}
+
+func exceedingHops(kind string, got, most recompute.Counts) []string {
+	return append(exceeding(kind+" hop", got.Hops, most.Hops), exceeding(kind+" failed hop", got.FailedHops, most.FailedHops)...)
+}
+
+func exceeding[Row recompute.Row](kind string, got, most map[Row]int64) (wrong []string) {
+	for _, row := range recompute.Sorted(got) {
+		if got[row] <= 0 || got[row] > most[row] {
+			wrong = append(wrong, fmt.Sprintf("%s %v: found %d of %d", kind, row, got[row], most[row]))
 		}
 	}
 	return wrong

@@ -119,14 +119,19 @@ const patience = 4 * time.Minute
 
 // await runs until obstacle has had nothing to report for steady.
 func (s *schedule) await(steady time.Duration, obstacle func() string) {
+	s.awaitWith("no fault", patience, steady, obstacle)
+}
+
+// awaitWith fails if obstacle has anything to report after limit.
+func (s *schedule) awaitWith(fault string, limit, steady time.Duration, obstacle func() string) {
 	const every = 100 * time.Millisecond
-	for end, since := s.Elapsed()+patience, s.Elapsed(); ; s.Run(every) {
+	for end, since := s.Elapsed()+limit, s.Elapsed(); ; s.Run(every) {
 		why := obstacle()
 		switch {
 		case why == "" && s.Elapsed() >= since+steady:
 			return
 		case why != "" && s.Elapsed() > end:
-			s.failf("with no fault for %v, still %s", patience, why)
+			s.failf("with %s for %v, still %s", fault, limit, why)
 		case why != "":
 			since = s.Elapsed() + every
 		}

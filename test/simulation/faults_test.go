@@ -16,10 +16,13 @@ var errSyncFailed = errors.New("planted sync failure")
 
 // storm plants faults until the given time. They overlap, except that only one node
 // at a time has a disk that forgot something.
-func (s *schedule) storm(until time.Duration) {
+func (s *schedule) storm(until time.Duration, lasting bool) {
 	all := []func(*member){
 		s.crash, s.crash, s.stop, s.powerCut, s.pause, s.partition, s.badNetwork, s.slowDisk, s.fullDisk, s.failSync,
 		s.skewClock, s.backUp, s.damageDisk, s.damageDisk, s.oldDiskTrap, s.rot, s.join, s.join, s.drain, s.lose,
+	}
+	if lasting {
+		all = append(all, s.ail, s.ail, s.ail, s.flap, s.flap, s.longGone, s.longGone, s.longGone)
 	}
 	// Each schedule leaves some kinds out, so that the others come thicker.
 	faults := append(slices.DeleteFunc(all, func(func(*member)) bool { return s.Chance(0.3) }), s.crash)
@@ -63,13 +66,25 @@ func (s *schedule) target() *member {
 	return pick(s.Rand, s.present()...)
 }
 
+// others returns the other nodes, in a random order.
+func (s *schedule) others(m *member) []*member {
+	others := slices.DeleteFunc(s.present(), func(other *member) bool { return other == m })
+	s.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others
+}
+
 // repair ends every fault, apart from what a disk has lost.
 func (s *schedule) repair(*member) {
 	s.logf("repair")
+	s.repairs++
 	s.Heal()
 	s.SetLink(sim.Link{Delay: 200 * time.Microsecond, Jitter: 200 * time.Microsecond})
 	for _, m := range s.present() {
 		m.Resume()
+		m.SetDelay(0)
+		m.SetLoss(0)
+		m.SetWorkTime(0)
+		m.HangDisk(0)
 		m.Disk.SetSyncDelay(0)
 		m.Disk.SetCapacity(0)
 		m.Disk.FailSyncs(nil)
@@ -198,8 +213,7 @@ func (s *schedule) damageDisk(m *member) {
 // forgets it, and then forms a majority with a third that never had it.
 func (s *schedule) oldDiskTrap(m *member) {
 	m = s.chooseVictim(m)
-	others := slices.DeleteFunc(s.present(), func(other *member) bool { return other == m })
-	s.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others := s.others(m)
 	behind, witness := others[0], others[1]
 	s.repair(nil)
 	s.logf("old disk %s, with %s behind and then %s away", m.Addr, behind.Addr, witness.Addr)
@@ -213,6 +227,43 @@ func (s *schedule) oldDiskTrap(m *member) {
 	s.start(behind)
 	s.Run(s.Between(2*time.Second, 5*time.Second))
 	s.start(witness)
+}
+
+// longGone restarts a node while another has been gone for long enough to be recorded as
+// out. One of the two may have an old disk. The worst is one from while the other was
+// out, after that has returned and been the only other witness of a write.
+func (s *schedule) longGone(m *member) {
+	victim := s.chooseVictim(m)
+	others := s.others(victim)
+	restarted, gone, third := victim, others[0], others[1]
+	if s.Chance(0.25) {
+		restarted, gone = gone, restarted
+	}
+	s.repair(nil)
+	s.logf("restart %s, with %s long gone and %s as the third", restarted.Addr, gone.Addr, third.Addr)
+	disks := []*sim.Disk{victim.Disk.Clone()}
+	gone.Kill()
+	s.Run(s.Between(3*time.Second, 12*time.Second))
+	disks = append(disks, victim.Disk.Clone())
+	if s.Chance(0.6) {
+		s.start(gone)
+		s.Run(s.Between(0, 3*time.Second))
+		third.Kill()
+		s.Run(s.Between(time.Second, pick(s.Rand, 3*time.Second, 10*time.Second)))
+		gone.Kill()
+	} else if s.Run(s.Between(0, 2*time.Second)); s.Chance(0.5) {
+		third.Kill()
+	}
+	restarted.Kill()
+	if s.Chance(0.8) {
+		victim.Kill()
+		victim.SetDisk(pick(s.Rand, disks[0], disks[1], disks[1]))
+	}
+	s.start(restarted)
+	for _, i := range s.Rand.Perm(2) {
+		s.start([]*member{gone, third}[i])
+		s.Run(s.Between(0, 5*time.Second))
+	}
 }
 
 // rot flips a bit in a file. It may lie unread for any time, so its node stays the victim.

@@ -49,6 +49,8 @@ type schedule struct {
 	victim, skewed *member
 	rotten         bool
 	movesHit       uint64
+	// repairs counts the times that every fault was ended.
+	repairs int
 
 	fleet *fleet
 	// playFor is how long the fleet runs, and the faults with it.
@@ -75,6 +77,14 @@ func play(t *testing.T, p plan) *schedule {
 	}()
 	r := rand.New(rand.NewPCG(p.fleetSeed, 2))
 	s.playFor = pick[time.Duration](r, 20, 20, 30, 70) * time.Second
+	// Lasting faults get time of their own, so that they don't crowd out the quick ones.
+	trial, lasting := r.IntN(4) == 0, r.IntN(2) == 0
+	if trial {
+		s.playFor += trialTime
+	}
+	if lasting {
+		s.playFor += lastingTime
+	}
 	// The faster ones reach the lease archive, and then the roll-ups of history.
 	s.speed = pick[time.Duration](r, 1, 1, 1, 4, 20, 200)
 	s.fleet = newFleet(r, sim.Start.Add(playFrom+s.playFor-s.speed*s.playFor), s.speed*s.playFor)
@@ -82,7 +92,10 @@ func play(t *testing.T, p plan) *schedule {
 	s.hireSenders()
 	s.watch()
 	if !p.calm {
-		s.storm(playFrom + s.playFor)
+		if trial {
+			s.trial()
+		}
+		s.storm(playFrom+s.playFor, lasting)
 	}
 	s.repair(nil)
 	s.await(0, s.unfinished)
@@ -132,8 +145,12 @@ func (s *schedule) hireSenders() {
 		}
 		s.probes = append(s.probes, p)
 	}
-	for i := range 1 + s.Rand.IntN(3) {
-		c := &scheduler{schedule: s, name: fmt.Sprint("scheduler-", i), states: s.Chance(0.6), ends: s.speed > 1 || s.Chance(0.5)}
+	posts := slices.Clone(s.fleet.sources)
+	for range s.Rand.IntN(2) {
+		posts = append(posts, pick(s.Rand, posts...))
+	}
+	for i, site := range posts {
+		c := &scheduler{schedule: s, name: fmt.Sprint("scheduler-", i), site: site, states: s.Chance(0.6), ends: s.speed > 1 || s.Chance(0.5)}
 		s.declare(api.LeaseSource, c.name)
 		s.schedulers = append(s.schedulers, c)
 	}
@@ -151,7 +168,10 @@ func (s *schedule) hireSenders() {
 	}
 	for _, e := range s.fleet.events {
 		for range pick(s.Rand, 1, 1, 1, 2) {
-			c := pick(s.Rand, s.schedulers...)
+			c := s.schedulers[e.source]
+			if other := pick(s.Rand, s.schedulers...); !e.contested && other.site == c.site {
+				c = other
+			}
 			c.feed.waiting = append(c.feed.waiting, delay(s, e, e.Time, 0.1))
 		}
 	}

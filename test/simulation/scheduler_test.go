@@ -11,14 +11,15 @@ import (
 type scheduler struct {
 	*schedule
 	name         string
-	feed         feed[api.Event]
+	site         *api.Scope
+	feed         feed[event]
 	states, ends bool
 	unacked      []*report
 }
 
 // A report is one lease request.
 type report struct {
-	events   []api.Event
+	events   []event
 	punctual bool
 	// since is the event time before which the scheduler had sent all that reached it.
 	since time.Time
@@ -54,7 +55,10 @@ func (c *scheduler) frame(r *report) api.LeaseRequest {
 			complete = earlier(complete, e.Time)
 		}
 	}
-	req := api.LeaseRequest{Source: c.name, Events: slices.Clone(r.events), Last: c.ends && alone && c.feed.exhausted()}
+	req := api.LeaseRequest{Source: c.name, Scope: *c.site, Last: c.ends && alone && c.feed.exhausted()}
+	for _, e := range r.events {
+		req.Events = append(req.Events, e.Event)
+	}
 	if c.states {
 		req.CompleteBefore = complete
 	} else {
@@ -90,17 +94,28 @@ func (c *scheduler) send(r *report) {
 	})
 }
 
-func (s *schedule) sawEvents(r *report, answer api.LeaseResponse) {
+// A sent event is one source's copy of it.
+type sent struct {
+	api.Event
+	by *scheduler
+}
+
+// sawEvents checks that a repeat gets the verdict of the first copy. On a contested place,
+// another source's copy says something new, and may get its own.
+func (c *scheduler) sawEvents(r *report, answer api.LeaseResponse) {
 	from := make([]time.Time, len(r.events))
 	for _, late := range answer.TooLate {
 		if from[late.Index] = late.EffectiveFrom; r.punctual {
-			s.failf("%+v is too late, though its source never claimed to be past it", r.events[late.Index])
+			c.failf("%+v is too late, though its source never claimed to be past it", r.events[late.Index])
 		}
 	}
 	for i, e := range r.events {
-		if first, seen := s.effective[e]; seen && !first.Equal(from[i]) {
-			s.failf("%+v counted from %v, and its repeat from %v", e, first, from[i])
+		for _, other := range c.schedulers {
+			repeat := other == c || !e.contested && other.site == c.site
+			if first, seen := c.effective[sent{e.Event, other}]; seen && repeat && !first.Equal(from[i]) {
+				c.failf("%+v counted from %v, and its repeat from %v", e, first, from[i])
+			}
 		}
-		s.effective[e] = from[i]
+		c.effective[sent{e.Event, c}] = from[i]
 	}
 }

@@ -14,13 +14,13 @@ import (
 type record struct {
 	batches []*batch
 	// effective has each acknowledged event, and the time that it counts from if it was too late.
-	effective map[api.Event]time.Time
+	effective map[sent]time.Time
 	answers   []answer
 	views     map[lease.Position]*control.View
 }
 
 func newRecord() record {
-	return record{effective: map[api.Event]time.Time{}, views: map[lease.Position]*control.View{}}
+	return record{effective: map[sent]time.Time{}, views: map[lease.Position]*control.View{}}
 }
 
 // An answer has either hops or edges.
@@ -86,6 +86,12 @@ func (s *schedule) ask(m *member, f query.Filter, hops bool, done func(answer)) 
 		a.edges = got
 		finish(refusal, func() api.Coverage { return got.Coverage })
 	})
+}
+
+func (s *schedule) askAndWait(m *member, f query.Filter, hops bool) (got answer, answered bool) {
+	m.clients.Do(func() { s.ask(m, f, hops, func(a answer) { got, answered = a, true }) })
+	s.RunUntil(clientTimeout, func() bool { return answered })
+	return got, answered
 }
 
 func watermarks(v *control.View) []int64 {

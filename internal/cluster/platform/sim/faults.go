@@ -101,6 +101,9 @@ func (d *Disk) operate() error {
 		return ErrPowerCut
 	}
 	d.fuse = max(0, d.fuse-1)
+	if d.onStall != nil {
+		d.onStall(0)
+	}
 	return nil
 }
 

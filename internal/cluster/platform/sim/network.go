@@ -28,6 +28,9 @@ func (w *World) SetLink(l Link) { w.link = l }
 // Cut loses the frames from one node to another, but not those that go back.
 func (w *World) Cut(from, to string) { w.cuts[route{from, to}] = true }
 
+// Mend ends one cut.
+func (w *World) Mend(from, to string) { delete(w.cuts, route{from, to}) }
+
 // Partition cuts both ways between nodes on different sides, on top of earlier cuts.
 func (w *World) Partition(sides ...[]string) {
 	for i, side := range sides {
@@ -72,7 +75,7 @@ func (n *network) Send(to string, class mesh.Class, parts ...[]byte) bool {
 	}
 	w, s := n.process.world, stream{to, class}
 	link := w.link
-	if w.cuts[route{n.Addr(), to}] || w.Chance(link.Loss) {
+	if w.cuts[route{n.Addr(), to}] || w.Chance(link.Loss) || w.Chance(n.process.node.loss) {
 		return true
 	}
 	if link.Hold == 0 {

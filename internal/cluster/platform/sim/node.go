@@ -21,6 +21,8 @@ type Node struct {
 	failure error
 
 	delay, workTime time.Duration
+	loss            float64
+	hungUntil       time.Duration
 }
 
 // Node returns the machine at addr. A new one is down, and has an empty disk.
@@ -41,7 +43,7 @@ func (n *Node) SetDisk(d *Disk) {
 	}
 	n.Disk = d
 	d.onPowerCut = n.stop
-	d.onStall = func(d time.Duration) { n.world.stall += d }
+	d.onStall = func(d time.Duration) { n.world.stall = max(n.world.stall, n.hungUntil-n.world.now) + d }
 }
 
 // Boot starts a process on a node that is down, and returns what it runs on.
@@ -94,6 +96,13 @@ func (n *Node) Resume() {
 
 // SetDelay makes each frame that the node sends take d longer.
 func (n *Node) SetDelay(d time.Duration) { n.delay = d }
+
+// SetLoss loses that share of the frames that the node sends.
+func (n *Node) SetLoss(share float64) { n.loss = share }
+
+// HangDisk makes each change and sync of the next d wait until d is over. One that
+// is waiting already is not cut short by a later call.
+func (n *Node) HangDisk(d time.Duration) { n.hungUntil = n.world.now + d }
 
 // SetWorkTime makes each function on the node's lanes take up to d, as on a starved CPU.
 func (n *Node) SetWorkTime(d time.Duration) { n.workTime = d }
