@@ -98,9 +98,30 @@ func fillNarrow(flows []flow, times []int64, srcs, dsts, codes []uint32) {
 
 func (d *decoder) fill(flows []flow, times []int64, srcs, dsts []wire.Addr, codes []uint32) {
 	for i := range flows {
-		f, src, dst := &flows[i], d.scope.address(address.IP(srcs[i])), d.scope.address(address.IP(dsts[i]))
-		f.time = hop.Time(times[i])
-		f.ends[source] = d.wide.add(&src)
-		f.ends[destination] = endWord(codes[i])<<nameBits | d.wide.add(&dst)
+		f := &flows[i]
+		f.time, f.ends[source], f.ends[destination] = hop.Time(times[i]), 0, endWord(codes[i])<<nameBits
 	}
+	d.wide = slices.Grow(d.wide, 2*len(flows))
+	d.name(flows, source, srcs)
+	d.name(flows, destination, dsts)
+}
+
+// name adds the names of one end's addresses to its words. It has no branch on an address's
+// family, which can't be predicted, and so stores each as if it were wide.
+func (d *decoder) name(flows []flow, e end, ips []wire.Addr) {
+	wide, n := d.wide[:cap(d.wide)], len(d.wide)
+	for i := range flows {
+		ip, network := (*address.IP)(&ips[i]), address.Shared
+		if d.scope != nil && d.scope.isLocal(*ip) {
+			network = d.scope.network
+		}
+		a := &wide[n]
+		a.IP, a.Network = *ip, network
+		narrow := oneIf(ip[0]|ip[1]|(ip[2]^0xffff) == 0) & oneIf(network < narrowNetworks)
+		word := wideSpace | endWord(n)
+		word ^= (word ^ (narrowSpace(network) | endWord(ip[3]))) & -endWord(narrow)
+		flows[i].ends[e&1] |= word
+		n += int(1 - narrow)
+	}
+	d.wide = wide[:n]
 }

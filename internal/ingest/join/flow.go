@@ -83,15 +83,15 @@ func (w *wideAddresses) adopt(f *flow, from wideAddresses) flow {
 	return adopted
 }
 
-// address returns what a word names. It must not be an id.
-func (w wideAddresses) address(e endWord) address.Address {
+// address returns what a word names, which must not be an id. A narrow one is put in spare.
+func (w wideAddresses) address(e endWord, spare *address.Address) *address.Address {
 	if e.isWide() {
-		return w[uint32(e)]
+		return &w[uint32(e)]
 	}
-	return address.Address{IP: ipv4(uint32(e)), Network: address.Network((e&spaceMask - ipv4Space) >> spaceAt)}
+	spare.IP[0], spare.IP[1], spare.IP[2], spare.IP[3] = 0, 0, 0xffff, uint32(e)
+	spare.Network, spare.HostBits = address.Network((e&spaceMask-ipv4Space)>>spaceAt), 0
+	return spare
 }
-
-func ipv4(a uint32) address.IP { return address.IP{0, 0, 0xffff, a} }
 
 // at returns the address of a wide word, or else nil.
 func (w wideAddresses) at(e endWord) *address.Address {

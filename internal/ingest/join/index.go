@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
@@ -18,17 +17,17 @@ const (
 
 var errDamagedIndex = errors.New("the address index is damaged")
 
-// An index finds a block's flows by address, without reading the log. Its records are
-// on disk, and each has all that a correction needs. They say nothing of owners, so an
-// index is right at every lease position.
+// An index finds a block's flows by address, without reading the log. It has a record for
+// each end of each flow, on disk, with all that a correction needs. Records say nothing of
+// owners, so an index is right at every lease position.
 type index struct {
-	// pairs has two records for each flow between listed IPs, one for each end. A record
-	// is a word, whose other end is an id.
-	pairs section
-	// strays has one record for each other flow. Its own end is the listed one, and the word
-	// has the form of the other, whose IP follows. If neither is listed the own id is nobody,
-	// and the source's form, in 4 bytes, and IP come last.
-	strays section
+	layout
+	// Records are in buckets, by the high bits of their own ends' ids. Bucket i has the
+	// bytes [starts[i], starts[i+1]), whose checksum is sums[i].
+	starts, sums []uint32
+	// present has a bit for each 64th of each bucket's ids, which is set if one of them has
+	// a record. That spares many reads.
+	present []uint64
 
 	// table is the one that gave the ids, and listed how many IPs it had then. An index
 	// keeps it when the joiner starts another.
@@ -43,44 +42,41 @@ type index struct {
 	latest hop.Time
 }
 
-// nobody is the id past the table's last.
-func (ix *index) nobody() addressID { return addressID(len(ix.table.slots)) }
-
-// idOf returns the id that the records have for an IP, or false if they spell it out.
-func (ix *index) idOf(a *address.Address) (addressID, bool) {
-	id, found := ix.table.find(keyOf(a), a)
-	return id, found && ix.table.listings[id].ordinal < ix.listed
-}
-
-// A section has records in buckets, by the high bits of their own ids.
-type section struct {
-	layout
-	// Bucket i has the index's bytes [starts[i], starts[i+1]), whose checksum is sums[i].
-	starts, sums []uint32
-	// present has a bit for each 64th of each bucket's ids, which is set if one of them has
-	// a record. That spares many reads.
-	present []uint64
+// idOf returns the id that the records have for an IP, whose id in t is known.
+func (ix *index) idOf(t *table, id addressID) addressID {
+	if t == ix.table && t.used == ix.listed {
+		return id
+	}
+	a, found := &t.listings[id].Address, true
+	key := t.slots[id].key()
+	if t != ix.table {
+		id, found = ix.table.find(key, a)
+	}
+	if found && ix.table.listings[id].ordinal < ix.listed {
+		return id
+	}
+	return ix.hashedID(key)
 }
 
 func (l *layout) presentBit(id addressID) uint64 {
 	return 1 << (uint64(id) << 6 >> (l.lowBits & 31) % 64)
 }
 
-// buckets appends those that may have records of any of ids, which are in order.
-func (s *section) buckets(dst []int, ids []addressID) []int {
+// buckets appends those that may have records of any of ids, which are in order, or of any
+// id from rest on.
+func (ix *index) buckets(dst []int, ids []addressID, rest addressID) []int {
+	first := len(ix.present)
+	if rest != noID {
+		first = ix.bucket(rest)
+	}
 	for _, id := range ids {
-		b := s.bucket(id)
-		if b < len(s.present) && s.present[b]&s.presentBit(id) != 0 && (len(dst) == 0 || dst[len(dst)-1] != b) {
+		b := ix.bucket(id)
+		if b < first && ix.present[b]&ix.presentBit(id) != 0 && (len(dst) == 0 || dst[len(dst)-1] != b) {
 			dst = append(dst, b)
 		}
 	}
-	return dst
-}
-
-// allBuckets appends those that have records.
-func (s *section) allBuckets(dst []int) []int {
-	for b, present := range s.present {
-		if present != 0 {
+	for b := first; b < len(ix.present); b++ {
+		if ix.present[b] != 0 {
 			dst = append(dst, b)
 		}
 	}
@@ -88,20 +84,20 @@ func (s *section) allBuckets(dst []int) []int {
 }
 
 // read visits the records of each of buckets, which are in order. Buf is its memory.
-func (s *section) read(p place, buf *[]byte, buckets []int, visit func(bucket int, records []byte) error) error {
+func (ix *index) read(buf *[]byte, buckets []int, visit func(bucket int, records []byte) error) error {
 	for len(buckets) > 0 {
-		from, n := s.starts[buckets[0]], 1
-		for n < len(buckets) && s.starts[buckets[n]]-s.starts[buckets[n-1]+1] <= readGap && s.starts[buckets[n]]-from < readBytes {
+		from, n := ix.starts[buckets[0]], 1
+		for n < len(buckets) && ix.starts[buckets[n]]-ix.starts[buckets[n-1]+1] <= readGap && ix.starts[buckets[n]]-from < readBytes {
 			n++
 		}
-		size := int(s.starts[buckets[n-1]+1] - from)
+		size := int(ix.starts[buckets[n-1]+1] - from)
 		*buf = slices.Grow((*buf)[:0], size)[:size]
-		if err := p.read(*buf, int(from)); err != nil {
+		if err := ix.place.read(*buf, int(from)); err != nil {
 			return err
 		}
 		for _, b := range buckets[:n] {
-			records := (*buf)[s.starts[b]-from : s.starts[b+1]-from]
-			if platform.Checksum(0, records) != s.sums[b] {
+			records := (*buf)[ix.starts[b]-from : ix.starts[b+1]-from]
+			if platform.Checksum(0, records) != ix.sums[b] {
 				return errDamagedIndex
 			}
 			if err := visit(b, records); err != nil {

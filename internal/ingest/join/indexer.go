@@ -13,11 +13,10 @@ type indexer struct {
 	block Block
 	// ix is the block's index until it is finished, and then nil.
 	ix *index
-	// pairs has the flows between listed IPs, and strays the others, which refer to wide.
-	pairs   []pair
-	strays  []flow
-	wide    wideAddresses
-	records []byte
+	// pairs has the flows between listed IPs, and strays the others, whose unlisted ends
+	// are in spelled, in order.
+	pairs, strays    []pair
+	spelled, records []byte
 }
 
 type pair struct {
@@ -25,48 +24,29 @@ type pair struct {
 	stamp stamp
 }
 
-// newSection returns one that is ready to be counted.
-//
-// Until seal, starts is one longer and is used to sort. First starts[i+2] counts the bytes
-// of bucket i. Then starts[i+1] is where its next record goes, and so ends as the start of
-// bucket i+1.
-func newSection(l layout, ids int) section {
-	n := ids>>l.lowBits + 1
-	return section{layout: l, starts: make([]uint32, n+2), sums: make([]uint32, n), present: make([]uint64, n)}
-}
-
-// allot ends the counting, gives the buckets their places from start on, and returns their end.
-func (s *section) allot(start uint32) uint32 {
-	s.starts[0] = start
-	for i := 1; i < len(s.starts); i++ {
-		s.starts[i] += s.starts[i-1]
-	}
-	return s.starts[len(s.starts)-1]
-}
-
-func (s *section) seal(records []byte) {
-	s.starts = s.starts[:len(s.starts)-1]
-	for i := range s.sums {
-		s.sums[i] = platform.Checksum(0, records[s.starts[i]:s.starts[i+1]])
-	}
-}
-
 // start begins a block whose ids are t's.
+//
+// Until finish returns, the index's starts is one longer and is used to sort. First
+// starts[i+2] counts the bytes of bucket i. Then starts[i+1] is where its next record goes,
+// and so ends as the start of bucket i+1.
 func (x *indexer) start(b Block, t *table) {
-	ids := len(t.slots)
-	x.block, x.pairs, x.strays, x.wide = b, slices.Grow(x.pairs[:0], int(b.Flows)), x.strays[:0], x.wide[:0]
-	x.ix = &index{table: t, listed: t.used, latest: b.Latest}
-	x.ix.pairs = newSection(newLayout(b, int(b.Flows), ids, ids), ids)
+	x.block, x.pairs, x.strays, x.spelled = b, slices.Grow(x.pairs[:0], int(b.Flows)), x.strays[:0], x.spelled[:0]
+	l := newLayout(b, len(t.slots))
+	n := l.bucket(l.ids) + 1
+	x.ix = &index{
+		layout: l, starts: make([]uint32, n+2), sums: make([]uint32, n), present: make([]uint64, n),
+		table: t, listed: t.used, latest: b.Latest,
+	}
 }
 
 // add takes a chunk of flows.
 func (x *indexer) add(flows []flow, wide wideAddresses) {
-	l, sizes := x.ix.pairs.layout, x.ix.pairs.starts[2:]
+	l, sizes := x.ix.layout, x.ix.starts[2:]
 	pairs, n := x.pairs[:len(x.pairs)+len(flows)], len(x.pairs)
 	for i := range flows {
 		f := &flows[i]
 		if !f.listed() {
-			x.strays = append(x.strays, x.wide.adopt(f, wide))
+			x.addStray(f, wide)
 			continue
 		}
 		src, dst := f.ends[source].id(), f.ends[destination].id()
@@ -79,6 +59,24 @@ func (x *indexer) add(flows []flow, wide wideAddresses) {
 	x.pairs = pairs[:n]
 }
 
+func (x *indexer) addStray(f *flow, wide wideAddresses) {
+	ix, before := x.ix, len(x.spelled)
+	idOf := func(w endWord) addressID {
+		if w.hasID() {
+			return w.id()
+		}
+		x.spelled = appendSpelled(x.spelled, w, wide)
+		return ix.hashedID(wide.key(w))
+	}
+	src, dst := idOf(f.ends[source]), idOf(f.ends[destination])
+	size := uint32(wordBytes + len(x.spelled) - before)
+	ix.starts[2+ix.bucket(src)] += size
+	ix.starts[2+ix.bucket(dst)] += size
+	x.strays = append(x.strays, pair{})
+	p := &x.strays[len(x.strays)-1]
+	p.ids[source], p.ids[destination], p.stamp = src, dst, ix.stamp(f)
+}
+
 // end follows the block's last flows, which d decoded.
 func (x *indexer) end(d *decoder) {
 	if n := len(x.pairs) + len(x.strays); int64(n) != x.block.Flows {
@@ -89,40 +87,36 @@ func (x *indexer) end(d *decoder) {
 
 // finish returns the index of a block that has ended, and its records.
 func (x *indexer) finish() (*index, []byte) {
-	ix, ids := x.ix, len(x.ix.table.slots)
+	ix := x.ix
 	x.ix = nil
-	ix.strays = newSection(newLayout(x.block, len(x.strays), ids, maxForm), ids)
-	ix.pairs.fit(len(ix.book), ids)
-	ix.strays.fit(len(ix.book), maxForm)
-	for i := range x.strays {
-		f := &x.strays[i]
-		_, own := strayEnd(f, ix.nobody())
-		ix.strays.starts[2+ix.strays.bucket(own)] += uint32(strayBytes(f, x.wide))
+	ix.fit(len(ix.book))
+	for i := 1; i < len(ix.starts); i++ {
+		ix.starts[i] += ix.starts[i-1]
 	}
-	size := int(ix.strays.allot(ix.pairs.allot(0)))
+	size := int(ix.starts[len(ix.starts)-1])
 	if cap(x.records) < size {
 		x.records = platform.MakeTable[byte](size + size/8)
 	}
 	records := x.records[:size]
 	for pairs := range slices.Chunk(x.pairs, chunkFlows) {
-		ix.pairs.placePairs(records, pairs)
+		ix.placePairs(records, pairs)
 	}
-	for i := range x.strays {
-		ix.strays.placeStray(records, &x.strays[i], ix.nobody(), x.wide)
+	ix.placeStrays(records, x.strays, x.spelled)
+	ix.starts = ix.starts[:len(ix.starts)-1]
+	for i := range ix.sums {
+		ix.sums[i] = platform.Checksum(0, records[ix.starts[i]:ix.starts[i+1]])
 	}
-	ix.pairs.seal(records)
-	ix.strays.seal(records)
 	return ix, records
 }
 
-func (s *section) placePairs(records []byte, pairs []pair) {
+func (ix *index) placePairs(records []byte, pairs []pair) {
 	var words [2 * chunkFlows]uint64
 	var places [2 * chunkFlows]uint32
-	l, next, present := s.layout, s.starts[1:], s.present
+	l, next, present := ix.layout, ix.starts[1:], ix.present
 	for i := range pairs {
 		p := &pairs[i]
 		common, src, dst := l.common(p.stamp), p.ids[source], p.ids[destination]
-		words[2*int(uint8(i))], words[2*int(uint8(i))+1] = common|l.ends(source, src, uint32(dst)), common|l.ends(destination, dst, uint32(src))
+		words[2*int(uint8(i))], words[2*int(uint8(i))+1] = common|l.ends(source, src, dst), common|l.ends(destination, dst, src)
 	}
 	for i := range 2 * len(pairs) {
 		id := pairs[i/2].ids[i%2]
@@ -136,39 +130,20 @@ func (s *section) placePairs(records []byte, pairs []pair) {
 	}
 }
 
-// strayEnd returns the own end of a stray's record, and its id.
-func strayEnd(f *flow, nobody addressID) (end, addressID) {
-	for e, w := range f.ends {
-		if w.hasID() {
-			return end(e), w.id()
+func (ix *index) placeStrays(records []byte, strays []pair, spelled []byte) {
+	l, next, present := ix.layout, ix.starts[1:], ix.present
+	for i := range strays {
+		p := &strays[i]
+		n := l.spelledBytes(p.ids[source]) + l.spelledBytes(p.ids[destination])
+		for e := range end(2) {
+			own := p.ids[e]
+			bucket := l.bucket(own)
+			record := records[next[bucket]:]
+			next[bucket] += wordBytes + n
+			present[bucket] |= l.presentBit(own)
+			binary.LittleEndian.PutUint64(record, l.common(p.stamp)|l.ends(e, own, p.ids[e^1]))
+			copy(record[wordBytes:], spelled[:n])
 		}
+		spelled = spelled[n:]
 	}
-	return source, nobody
-}
-
-func strayBytes(f *flow, wide wideAddresses) int {
-	n := wordBytes - 4 // The word has one form.
-	for _, w := range f.ends {
-		switch {
-		case w.hasID():
-		case w.isWide():
-			n += 4 + ipBytes(formOf(&wide[uint32(w)]))
-		default:
-			n += 4 + 4
-		}
-	}
-	return n
-}
-
-func (s *section) placeStray(records []byte, f *flow, nobody addressID, wide wideAddresses) {
-	e, own := strayEnd(f, nobody)
-	bucket, other := s.bucket(own), wide.address(f.ends[e^1])
-	placed := binary.LittleEndian.AppendUint64(records[:s.starts[bucket+1]], s.common(s.stamp(f))|s.ends(e, own, formOf(&other)))
-	placed = appendIP(placed, &other)
-	if own == nobody {
-		src := wide.address(f.ends[source])
-		placed = appendIP(binary.LittleEndian.AppendUint32(placed, formOf(&src)), &src)
-	}
-	s.starts[bucket+1] = uint32(len(placed))
-	s.present[bucket] |= s.presentBit(own)
 }

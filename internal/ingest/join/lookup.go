@@ -3,49 +3,31 @@ package join
 import (
 	"encoding/binary"
 	"slices"
-
-	"github.com/leasemap/leasemap/internal/base/address"
 )
 
-// lookUp finds the block's moves in its index. It reads the buckets of the suspects that
-// have ids there. If others are suspects too, it reads all the strays.
+// lookUp finds the block's moves in its index. It reads the buckets of the suspects, and if
+// a range has changed, those of all unlisted addresses.
 func (m *mover) lookUp(ix *index) error {
 	m.reset()
-	m.book = ix.book
-	m.touched.reset(int(ix.nobody()))
+	m.book, m.blur = ix.book, 1<<ix.tickShift-1
+	m.touched.reset(int(ix.ids))
 	for _, id := range m.suspects.ids {
-		l := &m.owners.listings[id]
-		listed := ix.table == m.owners.table && (ix.listed == ix.table.used || l.ordinal < ix.listed)
-		if ix.table != m.owners.table {
-			id, listed = ix.idOf(&l.Address)
-		}
-		if listed {
-			m.touched.add(id)
-		} else {
-			m.sieve.add(keyOf(&l.Address))
-		}
+		m.touched.add(ix.idOf(m.owners.table, id))
 	}
 	slices.Sort(m.touched.ids)
 	// An older table may list IPs that the joiner's no longer does, and a range decides for those.
 	if m.suspects.ranges != nil && ix.table != m.owners.table {
 		m.suspects.all = true
 	}
-	if err := m.search(ix, &ix.pairs, m.suspects.all, m.findPairs); err != nil {
-		return err
+	m.wholeFrom = noID
+	if m.suspects.all {
+		m.wholeFrom = 0
+	} else if m.suspects.ranges != nil {
+		m.wholeFrom = ix.hashed
 	}
-	return m.search(ix, &ix.strays, m.suspects.all || m.suspects.ranges != nil || !m.sieve.isEmpty(), m.findStrays)
-}
-
-// search judges the flows that find finds in a section: in all of it, or in the touched buckets.
-func (m *mover) search(ix *index, s *section, whole bool, find func(ix *index, bucket int, records []byte)) error {
-	if whole {
-		m.buckets = s.allBuckets(m.buckets[:0])
-	} else {
-		m.buckets = s.buckets(m.buckets[:0], m.touched.ids)
-	}
-	m.blur = 1<<s.tickShift - 1
-	err := s.read(ix.place, &m.buffer, m.buckets, func(bucket int, records []byte) error {
-		find(ix, bucket, records)
+	m.buckets = ix.buckets(m.buckets[:0], m.touched.ids, m.wholeFrom)
+	err := ix.read(&m.buffer, m.buckets, func(bucket int, records []byte) error {
+		m.find(ix, bucket, records)
 		if len(m.found) < chunkFlows {
 			return nil
 		}
@@ -57,46 +39,55 @@ func (m *mover) search(ix *index, s *section, whole bool, find func(ix *index, b
 	return m.judge()
 }
 
-func (m *mover) findPairs(ix *index, bucket int, records []byte) {
-	l, touched, all := ix.pairs.layout, m.touched, m.suspects.all
-	for ; len(records) >= wordBytes; records = records[wordBytes:] {
-		word := binary.LittleEndian.Uint64(records)
-		own := l.own(bucket, word)
-		if !touched.has(own) && !all {
-			continue
-		}
-		// A flow with a suspect at both ends is found twice, and moved by its source.
-		other := addressID(l.other(word))
-		if l.ownEnd(word) == source || !all && !touched.has(other) {
-			m.found = append(m.found, l.flow(word, m.endOf(ix, own), m.endOf(ix, other)))
-		}
-	}
-}
-
-func (m *mover) findStrays(ix *index, bucket int, records []byte) {
-	l := ix.strays.layout
-	spelled := m.suspects.ranges != nil || !m.sieve.isEmpty()
-	isSuspect := func(a *address.Address) bool { return spelled && (m.sieve.passes(keyOf(a)) || m.suspects.inRange(a)) }
-	var other, src address.Address
+// find takes the flows of a bucket's records whose own ends are suspects.
+func (m *mover) find(ix *index, bucket int, records []byte) {
+	l, touched, wholeFrom := ix.layout, m.touched, m.wholeFrom
 	for len(records) >= wordBytes {
-		word := binary.LittleEndian.Uint64(records)
-		own := l.own(bucket, word)
-		records = parseIP(&other, l.other(word), records[wordBytes:])
-		wanted := m.suspects.all || m.touched.has(own) || isSuspect(&other)
-		if own == ix.nobody() {
-			records = parseIP(&src, binary.LittleEndian.Uint32(records), records[4:])
-			if wanted || isSuspect(&src) {
-				m.found = append(m.found, l.flow(word, m.wide.add(&src), m.wide.add(&other)))
-			}
-		} else if wanted {
-			m.found = append(m.found, l.flow(word, m.endOf(ix, own), m.wide.add(&other)))
+		word, size := binary.LittleEndian.Uint64(records), uint32(wordBytes)
+		own, other := l.own(bucket, word), l.other(word)
+		if max(own, other) >= l.hashed {
+			size += l.spelledBytes(own) + l.spelledBytes(other)
 		}
+		if touched.has(own) || own >= wholeFrom {
+			m.take(ix, word, own, other, records[wordBytes:size])
+		}
+		records = records[size:]
 	}
 }
 
-// endOf returns the word for one of an index's ids.
-func (m *mover) endOf(ix *index, id addressID) endWord {
-	if ix.table == m.owners.table {
+// take adds a record's flow to those found, if its own end is a suspect. A flow with a
+// suspect at both ends is taken from its source's record alone.
+func (m *mover) take(ix *index, word uint64, own, other addressID, spelled []byte) {
+	src, dst, e := own, other, ix.ownEnd(word)
+	if e == destination {
+		if m.suspects.all || m.touched.has(other) {
+			return
+		}
+		src, dst = other, own
+	}
+	kept, n := len(m.wide), ix.spelledBytes(src)
+	srcWord, dstWord := m.endOf(ix, src, spelled[:n]), m.endOf(ix, dst, spelled[n:])
+	if m.wholeFrom == ix.hashed {
+		bySource := m.isSuspect(ix, src, srcWord)
+		if e == source && !bySource || e == destination && (bySource || !m.isSuspect(ix, dst, dstWord)) {
+			m.wide = m.wide[:kept]
+			return
+		}
+	}
+	m.found = append(m.found, flow{})
+	ix.setFlow(&m.found[len(m.found)-1], word, srcWord, dstWord)
+}
+
+func (m *mover) isSuspect(ix *index, id addressID, w endWord) bool {
+	return m.touched.has(id) || id >= ix.hashed && m.suspects.inRange(w, m.wide)
+}
+
+// endOf returns the word for one end of a record.
+func (m *mover) endOf(ix *index, id addressID, spelled []byte) endWord {
+	switch {
+	case len(spelled) > 0:
+		return m.wide.addSpelled(spelled)
+	case ix.table == m.owners.table:
 		return idSpace | endWord(id)
 	}
 	return m.wide.add(&ix.table.listings[id].Address)

@@ -30,10 +30,11 @@ type mover struct {
 	// The ith flow that moves goes from retracted[i] to asserted[i].
 	retracted, asserted []joined
 
-	// These serve lookUp.
-	touched idSet
-	buckets []int
-	buffer  []byte
+	// These serve lookUp. It looks at the records of the touched ids, and of all from wholeFrom on.
+	touched   idSet
+	wholeFrom addressID
+	buckets   []int
+	buffer    []byte
 }
 
 // Move adds to t the corrections for a block that was last attributed at position
@@ -82,13 +83,13 @@ func (j *Joiner) findSuspects(b Block, from lease.Position) bool {
 
 func (m *mover) reset() {
 	m.found, m.wide, m.retracted, m.asserted = m.found[:0], m.wide[:0], m.retracted[:0], m.asserted[:0]
-	m.sieve.reset()
 }
 
 // scan finds the block's moves in the log.
 func (m *mover) scan(b Block, d *decoder) error {
 	m.reset()
 	d.reset()
+	m.sieve.reset()
 	for _, id := range m.suspects.ids {
 		m.sieve.add(m.owners.slots[id].key())
 	}
@@ -113,14 +114,7 @@ func (m *mover) scan(b Block, d *decoder) error {
 
 // mayMove reports whether an end that has no id may be a suspect.
 func (m *mover) mayMove(w endWord, wide wideAddresses) bool {
-	if m.suspects.all || m.sieve.passes(wide.key(w)) {
-		return true
-	}
-	if m.suspects.ranges == nil {
-		return false
-	}
-	a := wide.address(w)
-	return m.suspects.inRange(&a)
+	return m.suspects.all || m.sieve.passes(wide.key(w)) || m.suspects.inRange(w, wide)
 }
 
 // judge turns the flows that were found into moves.

@@ -157,23 +157,24 @@ func (o *owners) resolve(found *parties, flows []flow, e end, wide wideAddresses
 
 // owner returns who owns an end that has been looked up, and a time until which that lasts.
 func (o *owners) owner(w endWord, wide wideAddresses, at hop.Time, v version) (_ hop.Party, until hop.Time) {
-	var a address.Address
+	var narrow address.Address
+	var a *address.Address
 	if !w.hasID() {
-		a = wide.address(w)
+		a = wide.address(w, &narrow)
 	} else if t := &o.tenures[w.id()]; t.isSteady(v, at) && at >= o.horizon {
 		return t.last.party(), hop.Forever
 	} else {
-		a = o.listings[w.id()].Address
+		a = &o.listings[w.id()].Address
 	}
 	if at < o.horizon {
-		h, until := o.pastOwner(&a, at)
+		h, until := o.pastOwner(a, at)
 		return h.party(), until
 	}
 	h, until := vacant, hop.Forever
 	if w.hasID() {
-		h, until = o.holder(&o.tenures[w.id()], &a, at, v)
+		h, until = o.holder(&o.tenures[w.id()], a, at, v)
 	}
-	for within := &a; h == vacant; {
+	for within := a; h == vacant; {
 		r := o.ranges.around(within)
 		if r == nil {
 			return 0, until

@@ -17,11 +17,16 @@ const (
 	tickAlign = 1 << 10
 )
 
-// A layout places the fields of a record's word. From its lowest bit, that has: the low
-// bits of the id of one end, the record's own; whether that end is the destination; the
-// code of the flow's traits; the other end; and the time, in as many bits as are left.
-// The record's bucket gives the rest of the id.
+// A layout places the fields of a record, which starts with a word. From its lowest bit, that
+// has: the low bits of the id of one end, the record's own; whether that end is the
+// destination; the code of the flow's traits; the other end's id; and the time, in as many
+// bits as are left. The record's bucket gives the rest of its own id.
+//
+// An unlisted end has a hashed id, which others may share, and its address is spelled out
+// after the word, the source's first.
 type layout struct {
+	// The table's ids are below hashed. From there to ids are the hashed ones, odd if wide.
+	hashed, ids              addressID
 	lowBits, otherAt, tickAt uint
 	// A record's time is in ticks of 2^tickShift ns since base, and a stamp's in ticks of
 	// 2^stampShift. The last is span.
@@ -35,20 +40,22 @@ type stamp uint64
 
 func width(n int) uint { return uint(bits.Len(uint(n))) }
 
-// newLayout returns one for some flows of b, whose own ids are up to ids and other ends up
-// to others. It can stamp flows and find their buckets at once, and make words after fit.
-func newLayout(b Block, flows, ids, others int) layout {
-	l := layout{base: b.Earliest &^ (tickAlign - 1)}
-	l.lowBits = min(width(ids>>width(flows/bucketFlows)), 62-codeBits-width(others))
+// newLayout returns one for b, given the size of the table. It can stamp flows and find
+// their buckets at once, and make words after fit.
+func newLayout(b Block, slots int) layout {
+	// Hashed ids have about as many records each as the table's, if a third of the flows have one.
+	ids := slots + max(slots/4, int(b.Flows)/16)&^1 + 2
+	l := layout{hashed: addressID(slots), ids: addressID(ids), base: b.Earliest &^ (tickAlign - 1)}
+	l.lowBits = min(width(ids>>width(int(b.Flows)/bucketFlows)), 62-codeBits-width(ids))
 	l.span = uint64(b.Latest - l.base)
 	l.stampShift = uint(bits.Len64(l.span >> (64 - codeBits)))
 	return l
 }
 
 // fit gives the time all the bits that some number of codes leave.
-func (l *layout) fit(codes, others int) {
+func (l *layout) fit(codes int) {
 	l.otherAt = l.lowBits + 1 + width(codes-1)
-	l.tickAt = l.otherAt + width(others)
+	l.tickAt = l.otherAt + width(int(l.ids))
 	l.tickShift = max(l.stampShift, uint(bits.Len64(l.span>>(64-l.tickAt))))
 }
 
@@ -64,7 +71,7 @@ func (l *layout) common(s stamp) uint64 {
 }
 
 // ends returns the rest of a word whose own end is e.
-func (l *layout) ends(e end, own addressID, other uint32) uint64 {
+func (l *layout) ends(e end, own, other addressID) uint64 {
 	return uint64(other)<<(l.otherAt&63) | uint64(e)<<(l.lowBits&63) | uint64(own)&(1<<(l.lowBits&63)-1)
 }
 
@@ -74,40 +81,56 @@ func (l *layout) own(bucket int, word uint64) addressID {
 
 func (l *layout) ownEnd(word uint64) end { return end(word >> (l.lowBits & 63) & 1) }
 
-func (l *layout) other(word uint64) uint32 {
-	return uint32(word & (1<<(l.tickAt&63) - 1) >> (l.otherAt & 63))
+func (l *layout) other(word uint64) addressID {
+	return addressID(word & (1<<(l.tickAt&63) - 1) >> (l.otherAt & 63))
 }
 
-// flow returns a record's flow, at the start of its tick, given the words for its ends.
-func (l *layout) flow(word uint64, own, other endWord) flow {
-	if l.ownEnd(word) == destination {
-		own, other = other, own
-	}
+// setFlow sets f to a record's flow, at the start of its tick, given the words for its ends.
+func (l *layout) setFlow(f *flow, word uint64, src, dst endWord) {
 	code := word & (1<<(l.otherAt&63) - 1) >> (l.lowBits&63 + 1)
-	return flow{l.base + hop.Time(word>>(l.tickAt&63))<<(l.tickShift&63), [2]endWord{own, endWord(code)<<nameBits | other}}
+	f.time = l.base + hop.Time(word>>(l.tickAt&63))<<(l.tickShift&63)
+	f.ends[source], f.ends[destination] = src, endWord(code)<<nameBits|dst
 }
 
-// An unlisted address is stored as its IP, in 4 or 16 bytes, and its form: twice its
-// network, plus one for IPv6.
-const maxForm = 2*int(address.Unleased) + 1
+// hashedID returns the id of an unlisted address.
+func (l *layout) hashedID(key slot) addressID {
+	n, _ := bits.Mul64(key.hash(), uint64(l.ids-l.hashed)/2)
+	return l.hashed + 2*addressID(n) + addressID(oneIf(key.isWide()))
+}
 
-func formOf(a *address.Address) uint32 { return uint32(a.Network)<<1 | uint32(oneIf(!a.IP.Is4())) }
+// A narrow address is spelled as its name in an endWord, and a wide one as its IP and network.
+const (
+	narrowBytes = 5
+	wideBytes   = 18
+)
 
-func ipBytes(form uint32) int { return 4 + 12*int(form&1) }
+// spelledBytes returns how many bytes an end adds to a record.
+func (l *layout) spelledBytes(id addressID) uint32 {
+	return uint32(oneIf(id >= l.hashed)) * (narrowBytes + uint32(id&1)*(wideBytes-narrowBytes))
+}
 
-func appendIP(dst []byte, a *address.Address) []byte {
-	for _, word := range a.IP[4-ipBytes(formOf(a))/4:] {
-		dst = binary.LittleEndian.AppendUint32(dst, word)
+// appendSpelled appends the address of an end that has no id.
+func appendSpelled(dst []byte, w endWord, wide wideAddresses) []byte {
+	le, a := binary.LittleEndian, wide.at(w)
+	if a == nil {
+		return append(le.AppendUint32(dst, uint32(w)), byte(w&spaceMask>>spaceAt))
 	}
-	return dst
+	dst = le.AppendUint64(dst, uint64(a.IP[0])|uint64(a.IP[1])<<32)
+	dst = le.AppendUint64(dst, uint64(a.IP[2])|uint64(a.IP[3])<<32)
+	return le.AppendUint16(dst, uint16(a.Network))
 }
 
-// parseIP sets a to the address that starts data, and returns the rest.
-func parseIP(a *address.Address, form uint32, data []byte) []byte {
+// addSpelled returns the word for the address that is all of data.
+func (w *wideAddresses) addSpelled(data []byte) endWord {
 	le := binary.LittleEndian
-	a.IP, a.Network = ipv4(le.Uint32(data)), address.Network(form>>1)
-	if form&1 == 1 {
-		a.IP = address.IP{a.IP[3], le.Uint32(data[4:]), le.Uint32(data[8:]), le.Uint32(data[12:])}
+	if len(data) == narrowBytes {
+		return endWord(data[4])<<spaceAt | endWord(le.Uint32(data))
 	}
-	return data[ipBytes(form):]
+	*w = append(*w, address.Address{})
+	a := &(*w)[len(*w)-1]
+	for i := range a.IP {
+		a.IP[i] = le.Uint32(data[4*i:])
+	}
+	a.Network = address.Network(le.Uint16(data[16:]))
+	return wideSpace | endWord(len(*w)-1)
 }

@@ -64,13 +64,6 @@ func newScope(b *wire.Batch) *scope {
 
 func (s *scope) isLocal(ip address.IP) bool { return s != nil && s.local.Contains(ip.Netip()) }
 
-func (s *scope) address(ip address.IP) address.Address {
-	if s.isLocal(ip) {
-		return address.Address{IP: ip, Network: s.network}
-	}
-	return address.Address{IP: ip}
-}
-
 // networkName returns the name of ip's network.
 func (s *scope) networkName(ip address.IP) string {
 	if s.isLocal(ip) {

@@ -98,9 +98,10 @@ func (r *changedRanges) update(o *owners, search rangeSearch) {
 	}
 }
 
-// inRange reports whether a is in a changed range.
-func (s *suspects) inRange(a *address.Address) bool {
-	return s.ranges != nil && s.ranges.around(a) != nil
+// inRange reports whether an end that has no id is in a changed range.
+func (s *suspects) inRange(w endWord, wide wideAddresses) bool {
+	var narrow address.Address
+	return s.ranges != nil && s.ranges.around(wide.address(w, &narrow)) != nil
 }
 
 // An idSet has a bit for each id of a table, so it is small enough to stay in the cache.
@@ -135,6 +136,5 @@ const sieveBits = 20
 type sieve struct{ set idSet }
 
 func (s *sieve) reset()               { s.set.reset(1<<sieveBits - 1) }
-func (s *sieve) isEmpty() bool        { return len(s.set.ids) == 0 }
 func (s *sieve) add(key slot)         { s.set.add(addressID(key.hash() >> (64 - sieveBits))) }
 func (s *sieve) passes(key slot) bool { return s.set.has(addressID(key.hash() >> (64 - sieveBits))) }
