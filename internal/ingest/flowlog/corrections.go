@@ -10,10 +10,10 @@ import (
 
 const (
 	// One pass serves every lease event since the last, so a burst makes passes
-	// fuller and not more frequent. They start passShare times their own length
-	// apart, within these bounds.
+	// fuller and not more frequent. They start passShare times their own work
+	// apart, within these bounds. A fuller pass reads less of the indexes for each event.
 	minPassGap = 300 * time.Millisecond
-	maxPassGap = time.Second
+	maxPassGap = 2 * time.Second
 	passShare  = 8
 
 	// A pass that has run for maxPassTime gives way to one with newer leases. That happens
@@ -35,8 +35,8 @@ type corrections struct {
 	// others got to the end of their parts.
 	running int
 	whole   bool
-	// startedAt is when the last pass started, and took how long it ran.
-	startedAt, took time.Duration
+	// startedAt is when the last pass started.
+	startedAt time.Duration
 	// work has the time that the workers spent in the last pass, and in the two before it.
 	work [3]time.Duration
 	// behind is set from the start of a pass, at behindSince, until one gets to its end.
@@ -57,7 +57,7 @@ func (c *corrections) lag() time.Duration {
 func (c *corrections) width() int { return 1 + int(min(c.work[1], c.work[2])/workerShare) }
 
 func (c *corrections) tick(view *control.View, leases join.Leases) {
-	if c.running > 0 || c.l.now()-c.startedAt+tickEvery/2 < min(max(passShare*c.took, minPassGap), maxPassGap) {
+	if c.running > 0 || c.l.now()-c.startedAt+tickEvery/2 < min(max(passShare*c.work[0], minPassGap), maxPassGap) {
 		return
 	}
 	c.l.workers.tidy()
@@ -120,7 +120,7 @@ func (c *corrections) share(blocks []block, to mark) (parts []*pass) {
 // finish ends one worker's part of the pass.
 func (c *corrections) finish(p *pass, whole bool) {
 	c.work[0] += p.work
-	c.running, c.whole, c.took = c.running-1, c.whole && whole, c.l.now()-c.startedAt
+	c.running, c.whole = c.running-1, c.whole && whole
 	if c.running == 0 && c.whole {
 		c.catchUp()
 	}

@@ -112,6 +112,10 @@ func (c *takeover) Addresses(lease.Position) iter.Seq[address.Address] {
 	return slices.Values([]address.Address{{}})
 }
 
+func (c *takeover) SoleLeases(lease.Position) iter.Seq2[address.Address, lease.Span] {
+	return func(func(address.Address, lease.Span) bool) {}
+}
+
 func (c *takeover) Spans(dst []lease.Span, _ address.Address, _ lease.Position, from, _ hop.Time) ([]lease.Span, error) {
 	return append(dst, lease.Span{From: from}), nil
 }

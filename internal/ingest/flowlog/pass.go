@@ -165,7 +165,7 @@ func (p *pass) move(k block) error {
 }
 
 func (p *pass) propose(deltas [][]byte) {
-	if _, waiting := p.w.l.delivery.backlog(); waiting > moveTime && p.now()-p.began < 2*moveTime+maxPassGap {
+	if _, waiting := p.w.l.delivery.backlog(); waiting > moveTime && p.now()-p.began < 4*moveTime {
 		// The shards' time goes to live steps first, but not all of it, or nothing would settle.
 		p.w.l.after(tickEvery, func() { p.propose(deltas) })
 		return

@@ -4,6 +4,7 @@ import (
 	"math"
 	"sort"
 
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -27,11 +28,15 @@ type change struct {
 	id addressID // noID for a range.
 	// previous is the address's change before this one. It may have left the log, or be zero.
 	previous serial
-	// shortcut is an earlier change of the address, at which a long search once ended.
-	shortcut serial
-	// before has some of the address's spans as they were until this change. It may be nil.
-	before *stretch
+	// jump is the address's change that is leap before this one. Leaps are those of a skew
+	// binary list, so a search takes a logarithmic number of steps.
+	jump serial
+	leap uint32
+	// before has some of the address's spans as they were until this change's position.
+	before timeline
 }
+
+func (c *change) period() Period { return Period{c.From, c.Until} }
 
 // A changeLog lists the changes at the positions in (base, head], in order.
 type changeLog struct {
@@ -55,10 +60,16 @@ func (l *changeLog) version(v lease.Position) version {
 // between returns the changes that v has and u lacks.
 func (l *changeLog) between(u, v serial) []change { return l.changes[u-l.first : v-l.first] }
 
-// restart empties the log, and puts it at position v. Serials go on rising, so that none
-// from before is taken for a change in the log.
-func (l *changeLog) restart(v lease.Position) {
-	*l = changeLog{base: v, head: v, first: max(1, l.end())}
+// add appends a change, given its address's previous one, and returns its serial.
+func (l *changeLog) add(c change) serial {
+	c.jump, c.leap = c.previous, 1
+	if c.previous >= l.first {
+		if p := l.at(c.previous); p.jump >= l.first && l.at(p.jump).leap == p.leap {
+			c.jump, c.leap = l.at(p.jump).jump, 2*p.leap+1
+		}
+	}
+	l.changes = append(l.changes, c)
+	return l.end() - 1
 }
 
 // trim drops the changes up to position v, which is from base to head.
@@ -68,21 +79,39 @@ func (l *changeLog) trim(v lease.Position) {
 	l.base, l.first, l.changes = v, l.first+n, l.changes[n:]
 }
 
-// longSearch is the most steps that oldestMissing repeats for every flow of an address.
-const longSearch = 4
+// longSearch is the most changes of an address that are looked at for one flow.
+const longSearch = 32
 
-// oldestMissing returns the first of an address's changes that v lacks. It must lack the newest.
-func (l *changeLog) oldestMissing(newest serial, v version) *change {
-	at, steps := newest, 0
-	start := l.at(newest)
-	if start.shortcut >= v.next {
-		at = start.shortcut
+// hiding returns a change before which an address's holder at some time was the same as in
+// version v, or nil if it is the same now. That stays so until the time that it returns. V must
+// lack the address's newest change.
+func (l *changeLog) hiding(newest serial, v version, at hop.Time) (found *change, until hop.Time) {
+	until = hop.Forever
+	s := newest
+	for range longSearch {
+		c := l.at(s)
+		if c.From > at {
+			until = min(until, c.From)
+		} else if at < c.Until {
+			found, until = c, hop.Forever
+		}
+		if s = c.previous; s < v.next {
+			return found, until
+		}
 	}
-	for ; l.at(at).previous >= v.next; steps++ {
-		at = l.at(at).previous
+	return l.oldestMissing(s, v), hop.Forever
+}
+
+// oldestMissing returns the first of an address's changes that v lacks, given one that it lacks.
+func (l *changeLog) oldestMissing(s serial, v version) *change {
+	for c := l.at(s); ; {
+		switch {
+		case c.jump >= v.next:
+			c = l.at(c.jump)
+		case c.previous >= v.next:
+			c = l.at(c.previous)
+		default:
+			return c
+		}
 	}
-	if steps > longSearch {
-		start.shortcut = at
-	}
-	return l.at(at)
 }

@@ -18,6 +18,8 @@ import (
 // A Period is the times in [From, Until).
 type Period struct{ From, Until hop.Time }
 
+func (p Period) has(t hop.Time) bool { return t >= p.From && t < p.Until }
+
 // Always has every time.
 var Always = Period{Until: hop.Forever}
 

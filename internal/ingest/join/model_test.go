@@ -157,6 +157,16 @@ func (m *model) Addresses(v lease.Position) iter.Seq[address.Address] {
 	}
 }
 
+func (m *model) SoleLeases(v lease.Position) iter.Seq2[address.Address, lease.Span] {
+	return func(yield func(address.Address, lease.Span) bool) {
+		for _, e := range m.events {
+			if e.at <= v && !e.Vacant && len(m.byAddress[e.Address]) == 1 && !yield(e.Address, e.Span) {
+				return
+			}
+		}
+	}
+}
+
 func (m *model) Network(name string) address.Network {
 	if n, leased := m.networks[name]; leased {
 		return n

@@ -16,6 +16,7 @@ type Leases interface {
 	Changes(dst []lease.Change, u, v lease.Position) []lease.Change
 	Changed(u, v lease.Position) bool
 	Addresses(v lease.Position) iter.Seq[address.Address]
+	SoleLeases(v lease.Position) iter.Seq2[address.Address, lease.Span]
 	Network(name string) address.Network
 	Horizon() hop.Time
 }
@@ -28,8 +29,8 @@ const spareAddresses = 256
 //
 //   - The table and the ranges list every address that has a lease at any of those
 //     positions, at any time from the horizon on. So a miss needs no further look.
-//   - A tenure is as of the log's head. A version that lacks one of the address's changes
-//     uses the spans that are kept with the first of those.
+//   - A tenure is as of the log's head. What a change hides from it is kept with the
+//     change, for the versions that lack it.
 //   - A slot that is not slow has the IP's own party for every time from recent on, in the
 //     version that flows are being counted at.
 //
@@ -47,15 +48,16 @@ type owners struct {
 	// recent never falls.
 	recent hop.Time
 
-	// need is the times of the flows in hand. A read of the lease table covers them.
+	// need is the times of the flows in hand.
 	need Period
 	// past has the owners of some IPs before the horizon, which no position changes.
-	past map[address.Address]*stretch
+	past map[address.Address]timeline
 	// err is the first failure to read the lease table since the last seek. Nothing is
 	// cached of such a read, but the results that it went into are void.
-	err   error
-	spans []lease.Span
-	probe probe
+	err      error
+	spans    []lease.Span
+	lastRead timeline
+	probe    probe
 }
 
 type leasedRange struct {
@@ -67,11 +69,8 @@ type leasedRange struct {
 func (o *owners) seek(oldest, v lease.Position) {
 	o.err = nil
 	head := max(v, o.log.head)
-	switch {
-	case o.table == nil || o.log.end() > maxSerial:
+	if o.table == nil || o.log.end() > maxSerial || oldest < o.log.base {
 		o.load(oldest, head, spareAddresses)
-	case oldest < o.log.base:
-		o.log.restart(oldest)
 	}
 	for spare := spareAddresses; !o.advance(head); spare *= 2 {
 		o.load(oldest, head, spare)
@@ -87,14 +86,18 @@ func (o *owners) load(oldest, head lease.Position, spare int) {
 	for a := range o.leases.Addresses(head) {
 		ips += int(oneIf(!a.IsRange()))
 	}
-	o.table, o.ranges, o.log = newTable(ips+spare), rangeMap[leasedRange]{}, changeLog{}
+	o.table, o.ranges, o.log = newTable(ips+spare), rangeMap[leasedRange]{}, changeLog{base: oldest, head: oldest, first: 1}
 	o.tenures = platform.MakeTable[tenure](len(o.slots))
 	// Only archiving changes what is listed at a position, and it adds nothing.
 	for a := range o.leases.Addresses(head) {
 		o.intern(&a)
 	}
 	o.maxRanges = 2*o.ranges.size + spare
-	o.log.restart(oldest)
+	for a, s := range o.leases.SoleLeases(oldest) {
+		if id, listed := o.find(keyOf(&a), &a); listed && !a.IsRange() {
+			o.tenures[id].since, o.tenures[id].last = s.From, holderOf(s)
+		}
+	}
 }
 
 func (o *owners) intern(a *address.Address) (addressID, *tenure) {
@@ -118,9 +121,8 @@ func (o *owners) advance(v lease.Position) bool {
 		if id != noID {
 			o.slots[id] |= slow
 		}
-		t.forget(c.From)
-		o.log.changes = append(o.log.changes, change{Change: c, id: id, previous: t.newest})
-		t.newest = o.log.end() - 1
+		before := t.forget(Period{c.From, c.Until}, o.horizon)
+		t.newest = o.log.add(change{Change: c, id: id, previous: t.newest, before: before})
 	}
 	o.log.head = v
 	return true
@@ -140,6 +142,11 @@ func (o *owners) countAt(v version) {
 func (o *owners) resolve(found *parties, flows []flow, e end, wide wideAddresses, v version) {
 	recent := max(o.recent, o.horizon)
 	rest := o.identify(&o.probe, found, flows, e, wide)
+	if len(flows) > 0 && flows[0].time < recent {
+		o.fetchTenures(flows)
+	} else {
+		o.fetchSome(flows, e, rest)
+	}
 	old := 0
 	for ; old < len(flows) && flows[old].time < recent; old++ {
 		found[old], _ = o.owner(flows[old].ends[e], wide, flows[old].time, v)
@@ -194,6 +201,17 @@ func (o *owners) fetchTenures(flows []flow) {
 			if w.hasID() {
 				touched += o.tenures[w.id()].since
 			}
+		}
+	}
+	keepLoads(uint64(touched))
+}
+
+// fetchSome does the same for one end of the flows in some places.
+func (o *owners) fetchSome(flows []flow, e end, places []uint8) {
+	var touched hop.Time
+	for _, i := range places {
+		if w := flows[i].ends[e&1]; w.hasID() {
+			touched += o.tenures[w.id()].since
 		}
 	}
 	keepLoads(uint64(touched))

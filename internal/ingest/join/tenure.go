@@ -1,45 +1,23 @@
 package join
 
 import (
-	"math/bits"
-	"slices"
-
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// A holder is who holds exactly one IP or range at some time: one more than a party, or one
-// of the two below.
-type holder uint32
-
-const (
-	unknown holder = 0
-	// vacant leaves the decision to a wider range.
-	vacant holder = 1 << 31
-)
-
-func holderOf(s lease.Span) holder {
-	if s.Vacant {
-		return vacant
-	}
-	return holder(s.Party) + 1
-}
-
-func (h holder) party() hop.Party { return hop.Party(h - 1) }
-
 // A tenure is what is known of one address's holders. The zero tenure knows nothing.
+//
+// A change makes a hole in it, and a flow in a hole has just that read from the lease
+// table. So an event costs what it changes, however long the address's history is.
 type tenure struct {
 	// last, unless it is unknown, holds the address from since on. Most flows need no more.
 	since hop.Time
 	last  holder
 	// newest is the address's last change.
 	newest serial
-	// spans is kept for flows that last does not cover. It may be nil.
-	spans *stretch
-	// reach, unless it is zero, limits a read of the lease table to 2^reach ns on either
-	// side of the times that are needed.
-	reach uint8
+	// spans is nil until a flow needs more than last. It then has last too.
+	spans *timeline
 }
 
 // isSteady reports whether last is a party, and holds the address from a time on in version v.
@@ -47,94 +25,105 @@ func (t *tenure) isSteady(v version, from hop.Time) bool {
 	return t.last&^vacant != 0 && t.since <= from && t.newest < v.next
 }
 
-// forget drops what is known of the times from from on.
-func (t *tenure) forget(from hop.Time) {
-	t.last = unknown
-	if t.spans != nil {
-		t.spans.until = min(t.spans.until, from)
+// timeline returns all that t knows.
+func (t *tenure) timeline() timeline {
+	switch {
+	case t.spans != nil:
+		return *t.spans
+	case t.last == unknown:
+		return nil
+	}
+	return append(make(timeline, 0, 4), span{t.since, t.last})
+}
+
+func (t *tenure) keep(l timeline) {
+	if t.spans == nil {
+		t.spans = new(timeline)
+	}
+	*t.spans, t.last = l, unknown
+	if len(l) > 0 {
+		t.since, t.last = l[len(l)-1].from, l[len(l)-1].holder
 	}
 }
 
-// A stretch is an address's spans from the start of the first until some time.
-type stretch struct {
-	spans []lease.Span
-	until hop.Time
-}
-
-func (s *stretch) covers(t hop.Time) bool { return s != nil && t >= s.spans[0].From && t < s.until }
-
-// at returns the holder at a time that s covers, and a time until which that lasts.
-func (s *stretch) at(t hop.Time) (holder, hop.Time) {
-	spans, at := s.spans, 0
-	for n := len(spans); n > 1; n -= n / 2 {
-		if spans[at+n/2].From <= t {
-			at += n / 2
-		}
+// forget makes a hole for p, and returns what was known of it.
+func (t *tenure) forget(p Period, horizon hop.Time) timeline {
+	if t.spans == nil && t.last == unknown {
+		return nil
 	}
-	if at+1 == len(spans) {
-		return holderOf(spans[at]), s.until
-	}
-	return holderOf(spans[at]), min(spans[at+1].From, s.until)
+	known := t.timeline().since(horizon)
+	was := known.during(p)
+	t.keep(known.without(p))
+	return was
 }
 
 // holder returns who holds exactly a at a time from the horizon on, and a time until
 // which that lasts.
 func (o *owners) holder(t *tenure, a *address.Address, at hop.Time, v version) (_ holder, until hop.Time) {
-	kept := &t.spans
+	until = hop.Forever
 	if t.newest >= v.next {
-		kept = &o.log.oldestMissing(t.newest, v).before
-	} else if t.last != unknown && at >= t.since {
-		return t.last, hop.Forever
-	}
-	if !(*kept).covers(at) {
-		read := o.read(t, a, at, v.position)
-		if o.err != nil {
-			return vacant, hop.Forever
-		}
-		if last := read.spans[len(read.spans)-1]; t.newest < v.next && read.until == hop.Forever {
-			t.since, t.last = last.From, holderOf(last)
-			if at >= t.since {
-				t.spans = nil
-				return t.last, hop.Forever
+		var c *change
+		if c, until = o.log.hiding(t.newest, v, at); c != nil {
+			h, same := c.before.at(at)
+			if h == unknown {
+				h, same = o.readBefore(c, at, same)
 			}
+			return h, min(until, same.Until)
 		}
-		*kept = &stretch{slices.Clone(read.spans), read.until}
 	}
-	return (*kept).at(at)
+	if t.last != unknown && at >= t.since {
+		return t.last, until
+	}
+	h, same := unknown, Always
+	if t.spans != nil {
+		h, same = t.spans.at(at)
+	}
+	if h == unknown {
+		h, same = o.readHead(t, a, at, same)
+	}
+	return h, min(until, same.Until)
 }
 
-// An address that gives over manySpans in one read has its reach cut, to about the time
-// of fewSpans. One that gives fewer than that has it raised, and past maxReach unlimited.
-const (
-	manySpans = 32
-	fewSpans  = 4
-	maxReach  = 47 // 39 hours.
-)
-
-// read returns a's spans around the times that are needed, which include at. They last
-// until the next read. For most addresses it takes all that the lease table has in memory.
-// For one that changes hands often, that would cost its history at every event.
-func (o *owners) read(t *tenure, a *address.Address, at hop.Time, v lease.Position) stretch {
-	from, until := min(at, o.leases.Horizon()), hop.Forever
-	if t.reach != 0 {
-		reach := hop.Time(1) << t.reach
-		from, until = min(at, max(from, o.need.From-reach)), min(o.need.Until, hop.Forever-reach)+reach
+// readHead fills the hole in a tenure that has a time, and returns the holder then.
+func (o *owners) readHead(t *tenure, a *address.Address, at hop.Time, hole Period) (holder, Period) {
+	spans := o.read(a, o.log.head, at, hole)
+	if spans == nil {
+		return vacant, Always
 	}
-	spans, err := o.leases.Spans(o.spans[:0], *a, v, from, until)
+	if last := spans[len(spans)-1]; t.spans == nil && at >= last.from {
+		t.since, t.last = last.from, last.holder
+		return t.last, Period{t.since, hop.Forever}
+	}
+	t.keep(t.timeline().with(spans, hole.Until))
+	return t.spans.at(at)
+}
+
+// readBefore does the same for what a change has hidden. It reads no more than the change
+// covers, or else the times that are needed, since few blocks may be at that version.
+func (o *owners) readBefore(c *change, at hop.Time, hole Period) (holder, Period) {
+	wanted := c.period()
+	if !wanted.has(at) {
+		wanted = Period{min(at, o.need.From), max(at+1, o.need.Until)}
+	}
+	hole = Period{max(hole.From, wanted.From), min(hole.Until, wanted.Until)}
+	spans := o.read(&c.Address, c.At-1, at, hole)
+	if spans == nil {
+		return vacant, Always
+	}
+	c.before = c.before.with(spans, hole.Until)
+	return c.before.at(at)
+}
+
+// read returns a's spans during p, from the horizon on, or from at if that has passed it
+// meanwhile. They last until the next read, and are nil after a failure.
+func (o *owners) read(a *address.Address, v lease.Position, at hop.Time, p Period) timeline {
+	spans, err := o.leases.Spans(o.spans[:0], *a, v, max(p.From, min(at, o.leases.Horizon())), p.Until)
 	if err != nil {
 		o.err = err
-		return stretch{}
+		return nil
 	}
-	o.spans = spans
-	if n := len(spans); n > manySpans {
-		t.reach = uint8(bits.Len64(uint64(spans[n-1].From-spans[1].From) / uint64(n/fewSpans)))
-	} else if n < fewSpans && t.reach != 0 {
-		t.reach += 2
-	}
-	if t.reach > maxReach {
-		t.reach = 0
-	}
-	return stretch{spans, until}
+	o.spans, o.lastRead = spans, appendSpans(o.lastRead[:0], spans)
+	return o.lastRead
 }
 
 // maxPast bounds the cache of past owners to about 60 MB. It has room for all of Kestrel's
@@ -144,18 +133,20 @@ const maxPast = 1 << 19
 // pastOwner returns an IP's owner at a time before the horizon, and a time until which
 // that lasts. The leases that decide it may be in the archive, and so not listed.
 func (o *owners) pastOwner(a *address.Address, at hop.Time) (_ holder, until hop.Time) {
-	s := o.past[*a]
-	if !s.covers(at) {
-		spans, err := o.leases.Owners(nil, *a, o.log.head, at.Floor(), o.horizon)
-		if err != nil {
-			o.err = err
-			return holderOf(lease.Span{}), hop.Forever
-		}
-		if o.past == nil || len(o.past) == maxPast {
-			o.past = map[address.Address]*stretch{}
-		}
-		s = &stretch{spans, o.horizon}
-		o.past[*a] = s
+	h, same := o.past[*a].at(at)
+	if h != unknown {
+		return h, same.Until
 	}
-	return s.at(at)
+	spans, err := o.leases.Owners(o.spans[:0], *a, o.log.head, at.Floor(), o.horizon)
+	if err != nil {
+		o.err = err
+		return holderOf(lease.Span{}), hop.Forever
+	}
+	if o.past == nil || len(o.past) == maxPast {
+		o.past = map[address.Address]timeline{}
+	}
+	known := append(appendSpans(make(timeline, 0, len(spans)+1), spans), span{from: o.horizon})
+	o.spans, o.past[*a] = spans, known
+	h, same = known.at(at)
+	return h, same.Until
 }
