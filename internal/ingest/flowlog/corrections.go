@@ -1,6 +1,7 @@
 package flowlog
 
 import (
+	"iter"
 	"sync/atomic"
 	"time"
 
@@ -64,17 +65,17 @@ func (c *corrections) tick(view *control.View, leases join.Leases) {
 	c.work = [...]time.Duration{0, c.work[0], c.work[1]}
 	to := markOf(view)
 	oldest := to
-	var blocks []block
-	var flows int64
-	for i := range c.l.m.state.Blocks {
-		if k := &c.l.m.state.Blocks[i]; !k.settled() && k.At.Position < to.Position {
-			blocks, flows = append(blocks, *k), flows+k.Flows
-			oldest.Position, oldest.Fixed = min(oldest.Position, k.At.Position), min(oldest.Fixed, k.At.Fixed)
-		}
+	for k := range c.due(to) {
+		oldest.Position, oldest.Fixed = min(oldest.Position, k.At.Position), min(oldest.Fixed, k.At.Fixed)
 	}
 	if oldest.Fixed == to.Fixed && !leases.Changed(oldest.Position, to.Position) {
 		c.catchUp()
 		return
+	}
+	var blocks []block
+	var flows int64
+	for k := range c.due(to) {
+		blocks, flows = append(blocks, *k), flows+k.Flows
 	}
 	c.whole, c.startedAt = true, c.l.now()
 	if !c.behind {
@@ -85,6 +86,18 @@ func (c *corrections) tick(view *control.View, leases join.Leases) {
 	for _, p := range c.share(blocks, to) {
 		c.running++
 		p.start()
+	}
+}
+
+// due yields the blocks that a pass to a mark would move.
+func (c *corrections) due(to mark) iter.Seq[*block] {
+	return func(yield func(*block) bool) {
+		blocks := c.l.m.state.Blocks
+		for i := range blocks {
+			if k := &blocks[i]; !k.settled() && k.At.Position < to.Position && !yield(k) {
+				return
+			}
+		}
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	// restTime is how long a further worker stays after its last work. Starting another
 	// takes about as long as one count.
 	restTime = 20 * time.Second
+	// Tidying looks at every unsettled block, and an hour without leases leaves 18,000.
+	tidyEvery = time.Second
 )
 
 // workers spreads a leader's stage 1 over lanes. It belongs to the group's lane.
@@ -39,7 +41,8 @@ type workers struct {
 	// indexedBy has the worker that indexed each unsettled block, or is about to.
 	indexedBy map[uint64]*worker
 	// turn says which worker is next when work is shared.
-	turn int
+	turn     int
+	tidiedAt time.Duration
 	// oldest is no later than any position that a block is still to be moved from. It
 	// rises only between passes.
 	oldest atomic.Uint64
@@ -203,6 +206,10 @@ func (ws *workers) noteIndex(k block, w *worker) {
 // tidy lets go of the positions, blocks and workers that are no longer needed. No pass may be running.
 func (ws *workers) tidy() {
 	s, now := ws.l.m.state, ws.l.now()
+	if now-ws.tidiedAt < tidyEvery {
+		return
+	}
+	ws.tidiedAt = now
 	ws.oldest.Store(uint64(s.oldestPosition()))
 	for first, w := range ws.indexedBy {
 		if k := s.block(first); k == nil || k.settled() {
