@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -62,9 +63,9 @@ func (d *detours) callers(proxy, callee hop.ServiceID) []hop.ServiceID {
 
 // withDetours returns s with the callers that may have gone on from it to one of the
 // services that lead to the callee.
-func (s *stops) withDetours(leading map[hop.ServiceID]bool) *stops {
-	for _, aside := range s.detours.setAside {
-		if next := aside.Callee(); next != s.at && leading[next] {
+func (s *stops) withDetours(leading []hop.ServiceID) *stops {
+	for _, next := range leading {
+		if _, aside := slices.BinarySearch(s.detours.setAside, shard.NewPair(s.at, next)); aside && next != s.at {
 			more := *s
 			more.callers = union([][]hop.ServiceID{s.callers, s.detours.callers(s.at, next)})
 			more.sortCallers()
@@ -96,8 +97,9 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 			return before
 		})
 		if len(middleboxes) == 0 {
+			leading := slices.Collect(maps.Keys(seen))
 			for i, s := range found {
-				found[i] = s.withDetours(seen)
+				found[i] = s.withDetours(leading)
 			}
 			done(slices.DeleteFunc(found, func(s *stops) bool { return s.at == callee })) // Those are edges.
 			return

@@ -1,6 +1,7 @@
 package collapse
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -10,82 +11,86 @@ import (
 // Evidence is the hops that proxies made in one window. It is immutable, and the
 // zero value has none.
 type Evidence struct {
-	hops    []hop.Key
-	byProxy []uint64 // The same keys, rotated so that they sort by caller.
-	mixed   bool
+	hops    keySet
+	byProxy keySet // The same keys, rotated so that they sort by caller.
 }
 
 // callerBits is the width of the caller, which is the low end of a hop.Key.
 var callerBits = bits.Len32(uint32(hop.Key(1<<64 - 1).Caller()))
 
 // callerFirst returns a key rotated to sort by caller, and keyOf undoes that.
-func callerFirst(k hop.Key) uint64 { return bits.RotateLeft64(uint64(k), -callerBits) }
-func keyOf(rotated uint64) hop.Key { return hop.Key(bits.RotateLeft64(rotated, callerBits)) }
+func callerFirst(k hop.Key) hop.Key { return hop.Key(bits.RotateLeft64(uint64(k), -callerBits)) }
+func keyOf(rotated hop.Key) hop.Key { return hop.Key(bits.RotateLeft64(uint64(rotated), callerBits)) }
 
-// madeBy returns where a proxy's hops start and end in a sorted list of rotated keys.
-func madeBy(rotated []uint64, proxy hop.Party) (first, end int) {
-	first, _ = slices.BinarySearch(rotated, callerFirst(hop.Key(proxy)))
-	end = first
-	for end < len(rotated) && keyOf(rotated[end]).Caller() == proxy {
-		end++
-	}
-	return first, end
+// madeBy holds the rotated keys of a proxy's hops.
+func madeBy(proxy hop.Party) KeyRange {
+	return KeyRange{callerFirst(hop.Key(proxy)), callerFirst(hop.Key(proxy)) | AllKeys.Last>>callerBits}
 }
 
-// NewEvidence keeps hops, in any order, whose callers must be proxies. Hops to
-// (unattributed) show nothing, and are left out. It takes over the slice.
+// NewEvidence keeps hops, in any order, whose callers must be proxies. It takes over the slice.
 func NewEvidence(hops []hop.Key) Evidence {
-	hops = slices.DeleteFunc(hops, func(k hop.Key) bool { return k.Callee().Service() == hop.Unattributed })
 	slices.Sort(hops)
-	e := Evidence{hops: slices.Compact(hops)}
-	e.byProxy = make([]uint64, len(e.hops))
-	for i, k := range e.hops {
-		e.byProxy[i] = callerFirst(k)
-	}
-	slices.Sort(e.byProxy)
-	for i := 1; i < len(e.byProxy); i++ {
-		e.mixed = e.mixed || keyOf(e.byProxy[i]).Caller() == keyOf(e.byProxy[i-1]).Caller()
-	}
-	return e
+	return Evidence{}.Flip(slices.Compact(hops))
 }
 
-// Hops returns the hops in order. The caller must not change them.
-func (e Evidence) Hops() []hop.Key { return e.hops }
+// Flip returns e with the sorted hops added where it lacks them, and taken out where it has
+// them. Over many calls that costs their number, not e's. It takes over the slice.
+func (e Evidence) Flip(hops []hop.Key) Evidence { return e.flip(hops, true) }
 
-// Mixed reports whether any proxy made more than one hop. If none did, Habits change nothing.
-func (e Evidence) Mixed() bool { return e.mixed }
+// FlipOnce is Flip for a result that is not changed again. It never copies what e has.
+func (e Evidence) FlipOnce(hops []hop.Key) Evidence { return e.flip(hops, false) }
 
-// of returns one proxy's hops, rotated.
-func (e Evidence) of(proxy hop.Party) []uint64 {
-	first, end := madeBy(e.byProxy, proxy)
-	return e.byProxy[first:end]
+func (e Evidence) flip(hops []hop.Key, tidy bool) Evidence {
+	// A hop to (unattributed) shows nothing.
+	hops = slices.DeleteFunc(hops, func(k hop.Key) bool { return k.Callee().Service() == hop.Unattributed })
+	if len(hops) == 0 {
+		return e
+	}
+	rotated := make([]hop.Key, len(hops))
+	for i, k := range hops {
+		rotated[i] = callerFirst(k)
+	}
+	slices.Sort(rotated)
+	return Evidence{e.hops.flip(hops, tidy), e.byProxy.flip(rotated, tidy)}
 }
 
-// backend returns where some hops of a proxy went, if that is exactly one service. The
-// port is 0 unless they agree on it. A service met in several roles gets the highest.
-func backend(hops []uint64) (to door, ok bool) {
-	for _, rotated := range hops {
-		switch k := keyOf(rotated); {
-		case !ok:
-			to, ok = door{k.Callee(), k.Port()}, true
-		case k.Callee().Service() != to.party.Service():
-			return door{}, false
-		case k.Port() != to.port:
-			to = door{k.Callee(), 0}
-		default:
-			to.party = k.Callee()
+// Hops yields the hops in order.
+func (e Evidence) Hops() iter.Seq[hop.Key] { return e.hops.in(AllKeys) }
+
+// Unused reports whether e has never had a hop.
+func (e Evidence) Unused() bool { return len(e.hops) == 0 }
+
+// A destination is where some hops of a proxy went.
+type destination struct {
+	// The port is 0 unless the hops agree on it. A service met in several roles gets the highest.
+	door
+	hops    int
+	several bool // They went to more than one service.
+}
+
+// add takes the next of the proxy's hops, in order.
+func (d *destination) add(k hop.Key) {
+	switch d.hops++; {
+	case d.hops == 1:
+		d.door = door{k.Callee(), k.Port()}
+	case k.Callee().Service() != d.party.Service():
+		d.several = true
+	case k.Port() != d.port:
+		d.door = door{k.Callee(), 0}
+	default:
+		d.party = k.Callee()
+	}
+}
+
+// single reports whether the hops went to exactly one service.
+func (d *destination) single() bool { return d.hops > 0 && !d.several }
+
+// destination returns where all of a proxy's hops went.
+func (e Evidence) destination(proxy hop.Party) (d destination) {
+	for rotated := range e.byProxy.in(madeBy(proxy)) {
+		if d.add(keyOf(rotated)); d.several {
+			break
 		}
 	}
-	return to, ok
-}
-
-// into returns the hops whose callee is s.
-func (e Evidence) into(s hop.ServiceID) []hop.Key {
-	r := ServiceKeys(s)
-	first, _ := slices.BinarySearch(e.hops, r.First)
-	end := first
-	for end < len(e.hops) && e.hops[end] <= r.Last {
-		end++
-	}
-	return e.hops[first:end]
+	return d
 }

@@ -58,8 +58,11 @@ func (f Forwarding) backend(proxy hop.Party) (door, bool) {
 	if proxy == f.unfollowed {
 		return door{}, false
 	}
-	var space [4]uint64
-	return backend(f.Habits.narrow(space[:0], f.Evidence.of(proxy), f.Since))
+	d := f.habitual(proxy)
+	if d.hops == 0 {
+		d = f.Evidence.destination(proxy)
+	}
+	return d.door, d.single()
 }
 
 // Candidates returns, in dst's memory, rising and disjoint ranges that hold every
@@ -82,7 +85,7 @@ func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {
 			}
 			reach(route.Service)
 		}
-		for _, k := range f.Evidence.into(reached[i]) {
+		for k := range f.Evidence.hops.in(ServiceKeys(reached[i])) {
 			if to, ok := f.backend(k.Caller()); ok && to.party.Service() == reached[i] {
 				dst = append(dst, ServiceKeys(k.Caller().Service()))
 				reach(k.Caller().Service())

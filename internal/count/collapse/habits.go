@@ -12,13 +12,13 @@ import (
 // ghost than a second backend. So a proxy that has kept to any of its habits is followed on
 // those hops alone, and its others are set aside. Habits are immutable, and nil has none.
 type Habits struct {
-	byProxy []uint64
+	byProxy []hop.Key
 	last    []hop.Window // Beside byProxy.
 }
 
 // NewHabits takes the last window of each hop.
 func NewHabits(last map[hop.Key]hop.Window) *Habits {
-	h := &Habits{make([]uint64, 0, len(last)), make([]hop.Window, len(last))}
+	h := &Habits{make([]hop.Key, 0, len(last)), make([]hop.Window, len(last))}
 	for k := range last {
 		h.byProxy = append(h.byProxy, callerFirst(k))
 	}
@@ -44,41 +44,41 @@ func (h *Habits) CopyTo(last map[hop.Key]hop.Window) {
 	}
 }
 
-// narrow returns those of one proxy's hops that it also made from window since on, in dst's
-// memory. If there are none, it returns them all.
-func (h *Habits) narrow(dst, hops []uint64, since hop.Window) []uint64 {
-	if h == nil || len(hops) < 2 {
-		return hops
+// habitual returns where those of a proxy's hops went that are among its habits.
+func (f *Forwarding) habitual(proxy hop.Party) (d destination) {
+	if f.Habits == nil {
+		return d
 	}
-	first, end := madeBy(h.byProxy, keyOf(hops[0]).Caller())
-	for i := first; i < end; i++ {
-		if _, kept := slices.BinarySearch(hops, h.byProxy[i]); kept && h.last[i] >= since {
-			dst = append(dst, h.byProxy[i])
+	h, own := f.Habits, madeBy(proxy)
+	i, _ := slices.BinarySearch(h.byProxy, own.First)
+	for ; i < len(h.byProxy) && h.byProxy[i] <= own.Last && !d.several; i++ {
+		if h.last[i] >= f.Since && f.Evidence.byProxy.has(h.byProxy[i]) {
+			d.add(keyOf(h.byProxy[i]))
 		}
 	}
-	if len(dst) == 0 {
-		return hops
-	}
-	return dst
+	return d
 }
 
 // SetAside returns the hops that were set aside so that a proxy, or every proxy for Any,
 // could be followed. Each proxy's are together.
 func (f Forwarding) SetAside(proxy hop.ServiceID) (aside []hop.Key) {
-	rest := f.Evidence.byProxy
-	if proxy != Any {
-		rest = f.Evidence.of(hop.NewParty(proxy, hop.Proxy))
+	if f.Habits == nil {
+		return nil
 	}
-	var space [4]uint64
-	for len(rest) > 0 && f.Habits != nil && f.Evidence.mixed {
-		hops := f.Evidence.of(keyOf(rest[0]).Caller())
-		rest = rest[len(hops):]
-		followed := f.Habits.narrow(space[:0], hops, f.Since)
-		if _, ok := backend(followed); !ok {
+	h, asked := f.Habits, AllKeys
+	if proxy != Any {
+		asked = madeBy(hop.NewParty(proxy, hop.Proxy))
+	}
+	at, _ := slices.BinarySearch(h.byProxy, asked.First)
+	for at < len(h.byProxy) && h.byProxy[at] <= asked.Last {
+		caller := keyOf(h.byProxy[at]).Caller()
+		own, first := madeBy(caller), at
+		at += own.Leading(h.byProxy[at:])
+		if d := f.habitual(caller); !d.single() {
 			continue
 		}
-		for _, rotated := range hops {
-			if !slices.Contains(followed, rotated) {
+		for rotated := range f.Evidence.byProxy.in(own) {
+			if i, usual := slices.BinarySearch(h.byProxy[first:at], rotated); !usual || h.last[first+i] < f.Since {
 				aside = append(aside, keyOf(rotated))
 			}
 		}

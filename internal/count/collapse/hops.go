@@ -14,19 +14,23 @@ type Hops struct {
 }
 
 // HopsOf returns a copy of sorted rows.
-func HopsOf(rows []hop.Row) Hops {
-	h := Hops{make([]hop.Key, len(rows)), make([]hop.Count, len(rows))}
+func HopsOf(rows []hop.Row) Hops { return Hops{}.Append(rows) }
+
+// Append returns h with sorted rows after its own.
+func (h Hops) Append(rows []hop.Row) Hops {
+	n, end := h.Len(), h.Len()+len(rows)
+	h = Hops{slices.Grow(h.Keys, len(rows))[:end], slices.Grow(h.Counts, len(rows))[:end]}
 	for i, r := range rows {
-		h.Keys[i], h.Counts[i] = r.Key, r.Count
+		h.Keys[n+i], h.Counts[n+i] = r.Key, r.Count
 	}
 	return h
 }
 
-// AppendRows appends the rows that have flows to dst.
+// AppendRows appends the rows whose counts are not zero to dst.
 func (h Hops) AppendRows(dst []hop.Row) []hop.Row {
 	dst = slices.Grow(dst, len(h.Keys))
 	for i, k := range h.Keys {
-		if h.Counts[i].Flows != 0 {
+		if h.Counts[i] != (hop.Count{}) {
 			dst = append(dst, hop.Row{Key: k, Count: h.Counts[i]})
 		}
 	}
@@ -36,8 +40,11 @@ func (h Hops) AppendRows(dst []hop.Row) []hop.Row {
 // Len returns the number of rows.
 func (h Hops) Len() int { return len(h.Keys) }
 
-// Clone returns a copy that shares no memory with h.
-func (h Hops) Clone() Hops { return Hops{slices.Clone(h.Keys), slices.Clone(h.Counts)} }
+// Clone returns a copy that shares no memory with h, and has room for more rows.
+func (h Hops) Clone(room int) Hops {
+	n := h.Len() + room
+	return Hops{append(make([]hop.Key, 0, n), h.Keys...), append(make([]hop.Count, 0, n), h.Counts...)}
+}
 
 // Slice returns the rows at the places [from, to).
 func (h Hops) Slice(from, to int) Hops { return Hops{h.Keys[from:to], h.Counts[from:to]} }
@@ -48,7 +55,16 @@ func (h Hops) In(r KeyRange) Hops {
 	return h.Slice(from, from+r.Leading(h.Keys[from:]))
 }
 
-// AppendSum appends the sum of a and b to h. Their counts may be signed.
+// From returns the rows from a key on. It is quickest if that is near the start.
+func (h Hops) From(k hop.Key) Hops {
+	if k == 0 {
+		return h
+	}
+	return h.Slice(KeyRange{Last: k - 1}.Leading(h.Keys), h.Len())
+}
+
+// AppendSum appends the sum of a and b to h. Their counts may be signed, and those that
+// cancel leave no row.
 func (h Hops) AppendSum(a, b Hops) Hops {
 	n, most := h.Len(), h.Len()+a.Len()+b.Len()
 	keys, counts := slices.Grow(h.Keys, most-n)[:most], slices.Grow(h.Counts, most-n)[:most]
@@ -62,7 +78,9 @@ func (h Hops) AppendSum(a, b Hops) Hops {
 			counts[n] = counts[n].Plus(a.Counts[i])
 			i++
 		}
-		n++
+		if counts[n] != (hop.Count{}) {
+			n++
+		}
 	}
 	return Hops{append(keys[:n], a.Keys[i:]...), append(counts[:n], a.Counts[i:]...)}
 }

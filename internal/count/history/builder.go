@@ -51,7 +51,7 @@ func (b *Builder) AddWindow(w hop.Window, t collapse.Table, evidence collapse.Ev
 			b.windows[n][cell] = b.windows[n][cell].Plus(r.Count)
 		}
 	}
-	for _, k := range evidence.Hops() {
+	for k := range evidence.Hops() {
 		b.evidence[k] |= 1 << cell
 	}
 }

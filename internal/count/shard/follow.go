@@ -34,7 +34,7 @@ func (r *reading) forwarding(p *pile) collapse.Forwarding {
 func (r *reading) learnHabits(first, settled hop.Window) error {
 	from := history.Floor(max(first, settled)-LookBack, history.TenMinutes)
 	open := r.live[r.live.search(max(first, r.own.settled)):]
-	if from >= settled || r.view == nil || !slices.ContainsFunc(open, func(p *pile) bool { return p.evidence.Mixed() }) {
+	if from >= settled || r.view == nil || !slices.ContainsFunc(open, func(p *pile) bool { return !p.evidence.Unused() }) {
 		return nil
 	}
 	sealed, unsealed := min(settled, r.catalog.Sealed), r.live.in(from, settled)
@@ -52,7 +52,7 @@ func (r *reading) learnHabits(first, settled hop.Window) error {
 			piece.habits.CopyTo(last)
 		}
 		for _, p := range unsealed {
-			for _, k := range p.evidence.Hops() {
+			for k := range p.evidence.Hops() {
 				last[k] = p.window
 			}
 		}

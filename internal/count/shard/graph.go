@@ -58,7 +58,7 @@ func (r *reading) linksIn(s stretch, part *Part) ([][]Link, error) {
 	for _, p := range open {
 		part.Totals.Add(p.totals)
 		if p.spilled == nil {
-			lists = append(lists, windowRows{p.window, p.amends.applyTo(p.rows)})
+			lists = append(lists, windowRows{p.window, p.rows, p.amends.in(collapse.AllKeys)})
 		}
 	}
 	middleboxes := r.direct.addDirect(lists)
@@ -75,32 +75,62 @@ func (r *reading) linksIn(s stretch, part *Part) ([][]Link, error) {
 	return [][]Link{r.direct.links, r.links(r.sum.Table)}, nil
 }
 
+// windowRows are a pile's rows, and the sum of its amends.
 type windowRows struct {
-	window hop.Window
-	rows   collapse.Hops
+	window       hop.Window
+	rows, change collapse.Hops
+}
+
+// take consumes the rows up to a key, and returns them amended, perhaps in spare's memory.
+func (w *windowRows) take(last hop.Key, spare *collapse.Hops) collapse.Hops {
+	upTo := func(h *collapse.Hops) (taken collapse.Hops) {
+		n := 0
+		for n < len(h.Keys) && h.Keys[n] <= last {
+			n++
+		}
+		taken, *h = h.Slice(0, n), h.Slice(n, h.Len())
+		return taken
+	}
+	rows, change := upTo(&w.rows), upTo(&w.change)
+	if change.Len() == 0 {
+		return rows
+	}
+	*spare = amended(*spare, rows, change)
+	return *spare
+}
+
+// next returns the least key that is left.
+func (w *windowRows) next() hop.Key {
+	next := collapse.AllKeys.Last
+	if w.rows.Len() > 0 {
+		next = w.rows.Keys[0]
+	}
+	if w.change.Len() > 0 {
+		next = min(next, w.change.Keys[0])
+	}
+	return next
 }
 
 // addDirect makes s the sum of the hops into plain services, which are the same links in
 // any window. It consumes the sorted lists, and returns ranges that hold their other hops.
 func (s *linkSum) addDirect(lists []windowRows) (others []collapse.KeyRange) {
 	s.reset()
+	var spare collapse.Hops
 	for keys := collapse.Into(0); ; {
 		next, callee := collapse.AllKeys.Last, keys.First.Callee()
 		s.first = len(s.links)
 		for i := range lists {
 			list := &lists[i]
-			hops, n := list.rows.Keys, 0
 			if callee.Middlebox() {
-				n = keys.Leading(hops)
+				list.rows, list.change = list.rows.From(keys.Last+1), list.change.From(keys.Last+1)
+			} else {
+				rows := list.take(keys.Last, &spare)
+				for n, k := range rows.Keys {
+					caller := k.Caller()
+					s.link(caller.Service(), callee.Service(), Relay.when(caller.Middlebox())).add(rows.Counts[n], list.window)
+				}
 			}
-			for ; n < len(hops) && hops[n] <= keys.Last; n++ {
-				caller := hops[n].Caller()
-				s.link(caller.Service(), callee.Service(), Relay.when(caller.Middlebox())).add(list.rows.Counts[n], list.window)
-			}
-			if n < len(hops) {
-				next = min(next, hops[n])
-			}
-			list.rows.Keys, list.rows.Counts = hops[n:], list.rows.Counts[n:]
+			next = min(next, list.next())
 		}
 		if callee.Middlebox() {
 			others = append(others, keys)

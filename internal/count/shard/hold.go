@@ -62,7 +62,7 @@ func (m *Machine) noteLate(d hop.Delta) {
 		if h.rows += len(d.Rows); h.rows <= maxHeldRows {
 			own := hop.Delta{Window: d.Window, Rows: slices.Clone(d.Rows)}
 			change, p := m.config.sortOut(m.step.Layout, own, nil), newPile(d.Window)
-			p.rows, p.proxied = collapse.HopsOf(change.rows), collapse.HopsOf(change.proxied)
+			p.rows, p.proxied = collapse.HopsOf(change.rows), &tally{rows: collapse.HopsOf(change.proxied)}
 			h.since = append(h.since, lateChange{m.step.Log, m.step.Number, p})
 		}
 	}

@@ -71,7 +71,7 @@ func (p *pile) appendSamples(dst []hop.Key) []hop.Key {
 		}
 	}
 	for i := 0; p.spilled != nil && i < len(p.spilled.blocks); i += history.SampleRows / spillBlockRows {
-		dst = append(dst, p.spilled.blocks[i].keys.First)
+		dst = append(dst, p.spilled.blocks[i].first)
 	}
 	return dst
 }

@@ -11,9 +11,9 @@ import (
 
 // A merger adds sorted changes to sorted rows, in place. It keeps scratch memory.
 type merger struct {
-	inserts []insert
-	shifted []hop.Row
-	touched int64 // Keeps the loads that warm the cache from being optimized away.
+	inserts           []insert
+	shifted, gathered []hop.Row
+	touched           int64 // Keeps the loads that warm the cache from being optimized away.
 }
 
 // An insert is a new row, and the number of old rows that sort before it.

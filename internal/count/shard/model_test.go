@@ -212,8 +212,8 @@ func bare(e Edge) Edge {
 	return e
 }
 
-// tally adds as Counts.Add should.
-func tally[K comparable](into map[K]Counts, key K, more Counts) {
+// addCounts adds as Counts.Add should.
+func addCounts[K comparable](into map[K]Counts, key K, more Counts) {
 	sum, known := into[key]
 	if known {
 		more.First, more.Last = min(more.First, sum.First), max(more.Last, sum.Last)
@@ -256,9 +256,9 @@ func (m *model) answer(q Question, start hop.Window) *answer {
 		switch {
 		case f.window < q.From || f.window >= q.To || !matches(q.Caller, f.edge.Pair.Caller()):
 		case q.Kind == Edges && matches(q.Callee, f.edge.Pair.Callee()):
-			tally(a.Late, bare(f.edge), f.edge.Counts)
+			addCounts(a.Late, bare(f.edge), f.edge.Counts)
 		case q.Kind == Hops && matches(q.Callee, f.key.Callee().Service()):
-			tally(a.LateHops, Hop{Key: f.key}, f.edge.Counts)
+			addCounts(a.LateHops, Hop{Key: f.key}, f.edge.Counts)
 		}
 	}
 	return a
@@ -268,18 +268,18 @@ func (a *answer) add(q Question, f fact) {
 	e, ends := f.edge, matches(q.Callee, f.edge.Pair.Callee())
 	switch {
 	case q.Kind == Hops && matches(q.Callee, f.key.Callee().Service()):
-		tally(a.Hops, Hop{Key: f.key}, e.Counts)
+		addCounts(a.Hops, Hop{Key: f.key}, e.Counts)
 	case q.Kind == Sources && ends:
-		tally(a.Hops, Hop{Key: f.key, Via: e.Via, Unresolved: e.Unresolved}, e.Counts)
+		addCounts(a.Hops, Hop{Key: f.key, Via: e.Via, Unresolved: e.Unresolved}, e.Counts)
 	case q.Kind == Stops && ends && e.Unresolved:
-		tally(a.Edges, bare(e), e.Counts)
+		addCounts(a.Edges, bare(e), e.Counts)
 	case q.Kind == Edges && ends && e.Relay:
-		tally(a.Relays, bare(e), e.Counts)
+		addCounts(a.Relays, bare(e), e.Counts)
 	case q.Kind == Edges && (ends || e.Via.Contains(q.Callee)):
 		if ends {
-			tally(a.Edges, bare(e), e.Counts)
+			addCounts(a.Edges, bare(e), e.Counts)
 		} else {
-			tally(a.Through, bare(e), e.Counts)
+			addCounts(a.Through, bare(e), e.Counts)
 		}
 	case q.Kind == Series && !e.Relay && (ends || e.Via.Contains(q.Callee)):
 		point := int(f.window/q.Step - q.From/q.Step)
@@ -296,12 +296,12 @@ func mergeParts(q Question, parts []Part) *answer {
 		a.Flows, a.Unattributed = a.Flows+p.Totals.Flows, a.Unattributed+p.Totals.Unattributed
 		for into, edges := range map[*map[Edge]Counts][]Edge{&a.Edges: p.Edges, &a.Through: p.Through, &a.Relays: p.Relays, &a.Late: p.Late} {
 			for _, e := range edges {
-				tally(*into, bare(e), e.Counts)
+				addCounts(*into, bare(e), e.Counts)
 			}
 		}
 		for into, hops := range map[*map[Hop]Counts][]Hop{&a.Hops: p.Hops, &a.LateHops: p.LateHops} {
 			for _, h := range hops {
-				tally(*into, Hop{Key: h.Key, Via: h.Via, Unresolved: h.Unresolved}, h.Counts)
+				addCounts(*into, Hop{Key: h.Key, Via: h.Via, Unresolved: h.Unresolved}, h.Counts)
 			}
 		}
 		for _, e := range p.Edges {

@@ -21,24 +21,19 @@ type pile struct {
 	// refs counts the pins, and one for being the current version.
 	refs atomic.Int32
 
-	// Rows has the hops whose home is this shard, and proxied the hops from proxies, wherever
-	// their home is. Every count is valid. Only rows may hold zeros, which count as absent.
-	// A spilled pile has no rows here, and has proxied only if that has changed since.
-	rows, proxied collapse.Hops
-	emptied       int    // The number of zeros in rows.
-	spilled       *spill // Nil unless it is.
-	// amends has the changes to the rows since they were spilled, so that a step costs its own
-	// rows and not its window's. A pile that only one reading has also keeps its rewind there.
-	amends amends
+	// The tally has the hops whose home is this shard. If the pile is spilled, its rows are
+	// in that file, and all later changes stay among its amends. A pile that only one reading
+	// has also keeps its rewind there.
+	tally
+	spilled *spill // Nil unless it is.
+	// proxied has the hops from proxies, wherever their home is. It is nil while they are
+	// as they were spilled.
+	proxied *tally
 
 	totals        history.Totals
 	evidence      collapse.Evidence // The keys of proxied.
 	evidenceStamp uint64            // The stamp at which that last changed.
 }
-
-// zeroShare bounds the rows that corrections have emptied at one in so many. Dropping
-// them at once would take a pass over the window for every few rows corrected.
-const zeroShare = 8
 
 // counts are all of a pile's rows and proxied hops, or a change to them. Each list is sorted.
 type counts struct{ rows, proxied []hop.Row }
@@ -51,11 +46,10 @@ func newPile(w hop.Window) *pile {
 
 // weight is the memory that p holds, in rows.
 func (p *pile) weight() int {
-	rows := cap(p.rows.Counts) + cap(p.proxied.Counts)
-	for _, change := range p.amends {
-		rows += cap(change.Counts)
+	if p.proxied == nil {
+		return p.tally.weight()
 	}
-	return rows
+	return p.tally.weight() + p.proxied.weight()
 }
 
 // successor returns the next version of p, which has yet to be given any rows.
@@ -68,8 +62,10 @@ func (p *pile) successor() *pile {
 // clone returns a version of p that can be changed while p is read.
 func (p *pile) clone() *pile {
 	next := p.successor()
-	next.rows, next.proxied, next.emptied = p.rows.Clone(), p.proxied.Clone(), p.emptied
-	next.spilled, next.amends = p.spilled, slices.Clone(p.amends)
+	next.tally, next.spilled = p.fork(), p.spilled
+	if p.proxied != nil {
+		next.proxied = new(p.proxied.fork())
+	}
 	if p.spilled != nil {
 		p.spilled.versions.Add(1)
 	}
@@ -83,34 +79,40 @@ func (p *pile) release() {
 }
 
 // load returns a copy of all the counts, in spare's memory.
-func (p *pile) load(spare counts) (counts, error) {
-	proxied, err := p.loadProxied()
-	if err != nil {
-		return counts{}, err
+func (p *pile) load(spare counts) (c counts, err error) {
+	c.rows = spare.rows[:0]
+	if c.proxied, err = p.appendProxied(spare.proxied[:0]); err == nil {
+		err = p.visit([]collapse.KeyRange{collapse.AllKeys}, func(rows collapse.Hops) { c.rows = rows.AppendRows(c.rows) })
 	}
-	c := counts{spare.rows[:0], proxied.AppendRows(spare.proxied[:0])}
-	err = p.visit([]collapse.KeyRange{collapse.AllKeys}, func(rows collapse.Hops) { c.rows = rows.AppendRows(c.rows) })
 	return c, err
 }
 
-func (p *pile) loadProxied() (collapse.Hops, error) {
-	if p.spilled != nil && p.proxied.Keys == nil {
-		return p.spilled.readBlocks([]spillBlock{p.spilled.proxied})
+func (p *pile) appendProxied(dst []hop.Row) ([]hop.Row, error) {
+	proxied, err := p.loadProxied()
+	if err == nil {
+		proxied.amends.visit(collapse.AllKeys, proxied.rows, func(rows collapse.Hops) { dst = rows.AppendRows(dst) })
 	}
-	return p.proxied, nil
+	return dst, err
 }
 
-// visit passes on the rows in each of the rising ranges, in order.
+func (p *pile) loadProxied() (*tally, error) {
+	switch {
+	case p.proxied != nil:
+		return p.proxied, nil
+	case p.spilled == nil:
+		return &tally{}, nil
+	}
+	rows, err := p.spilled.readProxied()
+	return &tally{rows: rows}, err
+}
+
+// visit passes on the rows in each of the rising ranges, in order. They are good until use returns.
 func (p *pile) visit(ranges []collapse.KeyRange, use func(collapse.Hops)) error {
-	rows := p.rows
 	if p.spilled != nil {
-		var err error
-		if rows, err = p.spilled.read(ranges); err != nil {
-			return err
-		}
+		return p.spilled.visit(ranges, func(keys collapse.KeyRange, rows collapse.Hops) { p.amends.visit(keys, rows, use) })
 	}
 	for _, r := range ranges {
-		p.amends.visit(r, rows.In(r), use)
+		p.amends.visit(r, p.rows.In(r), use)
 	}
 	return nil
 }
@@ -122,18 +124,17 @@ func (p *pile) add(change counts, m *merger) error {
 		if err != nil {
 			return err
 		}
+		if flips := proxied.flips(collapse.HopsOf(change.proxied)); len(flips) > 0 {
+			p.evidence, p.evidenceStamp = p.evidence.Flip(flips), p.stamp
+		}
 		p.proxied = proxied
-		p.addProxied(change.proxied, m)
+		p.proxied.add(change.proxied, m)
 	}
 	p.totals.Add(totalsOf(change.rows))
 	if p.spilled != nil {
 		p.amends = p.amends.with(collapse.HopsOf(change.rows))
-		return nil
-	}
-	p.emptied = m.merge(&p.rows, change.rows, p.emptied)
-	if p.emptied*zeroShare > p.rows.Len() {
-		dropZeros(&p.rows)
-		p.emptied = 0
+	} else {
+		p.tally.add(change.rows, m)
 	}
 	return nil
 }
@@ -166,25 +167,8 @@ func (p *pile) amended(changes []*amendment) (*pile, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A reading needs only the keys of proxied, and most moves change none.
-	change := ofProxied.in(collapse.AllKeys)
-	for i, k := range change.Keys {
-		if at, had := slices.BinarySearch(proxied.Keys, k); !had || proxied.Counts[at].Flows+change.Counts[i].Flows == 0 {
-			proxied = amended(collapse.Hops{}, proxied, change)
-			dropZeros(&proxied)
-			next.evidence = collapse.NewEvidence(proxied.Keys)
-			break
-		}
-	}
+	next.evidence = p.evidence.FlipOnce(proxied.flips(ofProxied.in(collapse.AllKeys)))
 	return next, nil
-}
-
-// addProxied merges a change into p.proxied, and brings the evidence up to date.
-func (p *pile) addProxied(change []hop.Row, m *merger) {
-	if emptied := m.merge(&p.proxied, change, 0); emptied > 0 || len(m.inserts) > 0 {
-		dropZeros(&p.proxied)
-		p.evidence, p.evidenceStamp = collapse.NewEvidence(slices.Clone(p.proxied.Keys)), p.stamp
-	}
 }
 
 // piles are sorted by window.

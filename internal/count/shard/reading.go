@@ -141,7 +141,7 @@ func (r *reading) lateRows(q Question) (collapse.Table, error) {
 	build := func() (*digest, error) {
 		r.piece.Reset()
 		for _, p := range late {
-			evidence, err := r.appendEvidence(slices.Clone(p.evidence.Hops()), p.window)
+			evidence, err := r.appendEvidence(slices.Collect(p.evidence.Hops()), p.window)
 			if err != nil {
 				return nil, err
 			}
@@ -170,7 +170,7 @@ func (r *reading) appendEvidence(dst []hop.Key, w hop.Window) ([]hop.Key, error)
 		return r.machine.store.AppendEvidence(dst, r.catalog, w)
 	}
 	for _, p := range r.live.in(w, w+1) {
-		dst = append(dst, p.evidence.Hops()...)
+		dst = slices.AppendSeq(dst, p.evidence.Hops())
 	}
 	return dst, nil
 }

@@ -3,7 +3,10 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"sort"
+	"sync"
 	"sync/atomic"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -12,9 +15,13 @@ import (
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
-// spillBlockRows sizes the pieces that a spilled pile is read in: about 2 KB, for
-// an index of 0.3% of the memory that spilling frees.
-const spillBlockRows = 512
+const (
+	// spillBlockRows sizes the pieces that a spilled pile is read in: about 1 KB, for
+	// an index of 0.5% of the memory that spilling frees.
+	spillBlockRows = 256
+	// spillBatch is how many blocks are read or written at once.
+	spillBatch = 64
+)
 
 // errSpill marks a spilled pile that can't be read back. The node then stops, and a
 // restart rebuilds the pile from the snapshot and the log.
@@ -31,35 +38,75 @@ type spill struct {
 }
 
 type spillBlock struct {
-	keys      collapse.KeyRange
+	first     hop.Key
 	offset    int64
 	size, sum uint32
 }
 
-func writeSpill(fs platform.FS, name string, c counts) (*spill, error) {
-	s := &spill{fs: fs, name: name}
-	s.versions.Store(1)
-	var data []byte
-	add := func(rows []hop.Row, keys collapse.KeyRange) spillBlock {
-		start := len(data)
-		data = hop.AppendRows(data, rows)
-		return spillBlock{keys, int64(start), uint32(len(data) - start), platform.Checksum(0, data[start:])}
+// writeSpill writes all of a pile's counts, and holds only a batch of them at a time.
+func writeSpill(fs platform.FS, name string, p *pile) (*spill, error) {
+	proxied, err := p.appendProxied(nil)
+	if err != nil {
+		return nil, err
 	}
-	for rows := range slices.Chunk(c.rows, spillBlockRows) {
-		s.blocks = append(s.blocks, add(rows, collapse.KeyRange{First: rows[0].Key, Last: rows[len(rows)-1].Key}))
-	}
-	s.proxied = add(c.proxied, collapse.AllKeys)
-
 	file, err := fs.Create(name)
 	if err != nil {
 		return nil, err
 	}
-	_, err = file.WriteAt(data, 0)
-	if err = errors.Join(err, file.Close()); err != nil {
-		s.release()
+	w := spillWriter{spill: &spill{fs: fs, name: name}, file: file}
+	w.versions.Store(1)
+	err = p.visit([]collapse.KeyRange{collapse.AllKeys}, w.add)
+	w.endBlock()
+	w.proxied = w.encode(proxied)
+	w.flush()
+	if err = errors.Join(err, w.err, file.Close()); err != nil {
+		w.release()
 		return nil, err
 	}
-	return s, nil
+	return w.spill, nil
+}
+
+type spillWriter struct {
+	*spill
+	file    io.WriterAt
+	rows    []hop.Row // Of the next block.
+	data    []byte
+	written int64
+	err     error
+}
+
+func (w *spillWriter) add(rows collapse.Hops) {
+	for rows.Len() > 0 {
+		n := min(rows.Len(), spillBlockRows-len(w.rows))
+		w.rows, rows = rows.Slice(0, n).AppendRows(w.rows), rows.Slice(n, rows.Len())
+		if len(w.rows) == spillBlockRows {
+			w.endBlock()
+		}
+	}
+}
+
+func (w *spillWriter) endBlock() {
+	if len(w.rows) == 0 {
+		return
+	}
+	b := w.encode(w.rows)
+	b.first, w.rows = w.rows[0].Key, w.rows[:0]
+	if w.blocks = append(w.blocks, b); len(w.blocks)%spillBatch == 0 {
+		w.flush()
+	}
+}
+
+func (w *spillWriter) encode(rows []hop.Row) spillBlock {
+	start := len(w.data)
+	w.data = hop.AppendRows(w.data, rows)
+	return spillBlock{offset: w.written + int64(start), size: uint32(len(w.data) - start), sum: platform.Checksum(0, w.data[start:])}
+}
+
+func (w *spillWriter) flush() {
+	if w.err == nil {
+		_, w.err = w.file.WriteAt(w.data, w.written)
+	}
+	w.data, w.written = w.data[:0], w.written+int64(len(w.data))
 }
 
 // release deletes the file once no version needs it. If it can't, the next start will.
@@ -69,43 +116,82 @@ func (s *spill) release() {
 	}
 }
 
-// read returns the rows of every block that overlaps one of the rising ranges.
-func (s *spill) read(ranges []collapse.KeyRange) (collapse.Hops, error) {
-	var wanted []spillBlock
-	for _, b := range s.blocks {
-		for len(ranges) > 0 && ranges[0].Last < b.keys.First {
-			ranges = ranges[1:]
-		}
-		if len(ranges) > 0 && ranges[0].First <= b.keys.Last {
-			wanted = append(wanted, b)
-		}
-	}
-	return s.readBlocks(wanted)
+// A spillReader is the memory that spills are read in.
+type spillReader struct {
+	data []byte
+	rows []hop.Row
+	hops collapse.Hops
 }
 
-func (s *spill) readBlocks(blocks []spillBlock) (collapse.Hops, error) {
+var spillReaders = sync.Pool{New: func() any { return new(spillReader) }}
+
+// visit cuts the rising ranges into pieces, and passes on each with its rows. Those are good
+// until use returns.
+func (s *spill) visit(ranges []collapse.KeyRange, use func(collapse.KeyRange, collapse.Hops)) error {
 	file, err := s.fs.Open(s.name)
+	if err != nil {
+		return s.failed(err)
+	}
+	defer file.Close()
+	r := spillReaders.Get().(*spillReader)
+	defer spillReaders.Put(r)
+	// holding returns the place of the block that a key belongs in.
+	holding := func(k hop.Key) int {
+		return max(0, sort.Search(len(s.blocks), func(i int) bool { return s.blocks[i].first > k })-1)
+	}
+	for _, keys := range ranges {
+		for at, end := holding(keys.First), min(len(s.blocks), holding(keys.Last)+1); ; {
+			batch, piece := s.blocks[at:min(end, at+spillBatch)], keys
+			if at += len(batch); at < end {
+				piece.Last, keys.First = s.blocks[at].first-1, s.blocks[at].first
+			}
+			if err := r.read(file, batch); err != nil {
+				return s.failed(err)
+			}
+			if use(piece, r.hops.In(piece)); at == end {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+func (s *spill) readProxied() (collapse.Hops, error) {
+	var r spillReader
+	file, err := s.fs.Open(s.name)
+	if err == nil {
+		defer file.Close()
+		err = r.read(file, []spillBlock{s.proxied})
+	}
 	if err != nil {
 		return collapse.Hops{}, s.failed(err)
 	}
-	defer file.Close()
-	rows := make([]hop.Row, 0, len(blocks)*spillBlockRows)
-	var data []byte
-	for _, b := range blocks {
-		data = slices.Grow(data[:0], int(b.size))[:b.size]
-		if n, err := file.ReadAt(data, b.offset); n < len(data) {
-			return collapse.Hops{}, s.failed(err)
-		}
-		if platform.Checksum(0, data) != b.sum {
-			return collapse.Hops{}, s.failed(platform.ErrDamaged)
-		}
-		r := packed.Reader{Rest: data}
-		rows = hop.ReadRows(&r, rows)
-		if !r.Done() {
-			return collapse.Hops{}, s.failed(hop.ErrMalformed)
-		}
+	return r.hops, nil
+}
+
+// read leaves the rows of adjacent blocks in r.hops.
+func (r *spillReader) read(file io.ReaderAt, blocks []spillBlock) error {
+	r.hops = r.hops.Slice(0, 0)
+	if len(blocks) == 0 {
+		return nil
 	}
-	return collapse.HopsOf(rows), nil
+	last := blocks[len(blocks)-1]
+	size := int(last.offset-blocks[0].offset) + int(last.size)
+	r.data = slices.Grow(r.data[:0], size)[:size]
+	if n, err := file.ReadAt(r.data, blocks[0].offset); n < size {
+		return err
+	}
+	for _, b := range blocks {
+		data := packed.Reader{Rest: r.data[b.offset-blocks[0].offset:][:b.size]}
+		if platform.Checksum(0, data.Rest) != b.sum {
+			return platform.ErrDamaged
+		}
+		if r.rows = hop.ReadRows(&data, r.rows[:0]); !data.Done() {
+			return hop.ErrMalformed
+		}
+		r.hops = r.hops.Append(r.rows)
+	}
+	return nil
 }
 
 func (s *spill) failed(cause error) error { return fmt.Errorf("%w: %s: %w", errSpill, s.name, cause) }

@@ -150,13 +150,9 @@ func (s *state) shrink(limit int) error {
 	for s.resident > limit {
 		coldest := s.nextToSpill()
 		p := *coldest
-		c, err := p.load(counts{})
-		if err != nil {
-			return err
-		}
 		next := p.successor()
-		next.spilled, err = writeSpill(s.fs, fmt.Sprintf("%s-%d", s.scratch, p.stamp), c)
-		if err != nil {
+		var err error
+		if next.spilled, err = writeSpill(s.fs, fmt.Sprintf("%s-%d", s.scratch, p.stamp), p); err != nil {
 			return err
 		}
 		s.mu.Lock()
@@ -171,8 +167,10 @@ func (s *state) shrink(limit int) error {
 // be rare, even while every window gets a few changes with each step.
 func (s *state) nextToSpill() (coldest **pile) {
 	most := 0
-	for _, p := range slices.Concat(s.live, s.late) {
-		most = max(most, p.weight())
+	for _, list := range []piles{s.live, s.late} {
+		for _, p := range list {
+			most = max(most, p.weight())
+		}
 	}
 	for _, list := range []piles{s.live, s.late} {
 		for i, p := range list {

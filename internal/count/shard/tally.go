@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+)
+
+const (
+	// A merge passes over all rows, at about 3 ns each. So changes wait among the amends
+	// until they are one in mergeShare of the rows, and a step costs its own rows.
+	mergeShare = 16
+	// zeroShare bounds the rows that corrections have emptied at one in so many. Dropping
+	// them at once would take another pass with each merge.
+	zeroShare = 8
+)
+
+// A tally is a sorted list of counts that takes changes. Its counts are those of rows plus
+// those of amends. Each of those sums is valid, and one of zero counts as absent.
+type tally struct {
+	rows    collapse.Hops
+	emptied int // The number of zeros in rows.
+	amends  amends
+	// borrowed means that an older version may still be reading rows.
+	borrowed bool
+}
+
+// fork returns a version of t that can be changed while t is read. It copies no row.
+func (t *tally) fork() tally { return tally{t.rows, t.emptied, slices.Clone(t.amends), true} }
+
+// weight is the memory that t holds, in rows.
+func (t *tally) weight() int {
+	rows := cap(t.rows.Counts)
+	for _, change := range t.amends {
+		rows += cap(change.Counts)
+	}
+	return rows
+}
+
+func (t *tally) add(change []hop.Row, m *merger) {
+	if len(change) == 0 {
+		return
+	}
+	waiting := len(change)
+	for _, list := range t.amends {
+		waiting += list.Len()
+	}
+	if waiting*mergeShare < t.rows.Len() {
+		t.amends = t.amends.with(collapse.HopsOf(change))
+		return
+	}
+	if len(t.amends) > 0 {
+		sum := append(t.amends, collapse.HopsOf(change)).in(collapse.AllKeys)
+		m.gathered = sum.AppendRows(m.gathered[:0])
+		change, t.amends = m.gathered, nil
+	}
+	if t.borrowed {
+		t.rows, t.borrowed = t.rows.Clone(min(len(change), t.rows.Len()/8)), false
+	}
+	t.emptied = m.merge(&t.rows, change, t.emptied)
+	if t.emptied*zeroShare > t.rows.Len() {
+		dropZeros(&t.rows)
+		t.emptied = 0
+	}
+	if cap(t.rows.Counts) > 2*t.rows.Len()+mergeShare { // Ghosts can be nine rows in ten.
+		t.rows = t.rows.Clone(0)
+	}
+}
+
+// flips returns the hops that a change would give their first flow, or leave without any.
+func (t *tally) flips(change collapse.Hops) (keys []hop.Key) {
+	lists := append(append(make([]collapse.Hops, 0, 8), t.rows), t.amends...)
+	for i, k := range change.Keys {
+		var flows int64
+		for j := range lists {
+			list := &lists[j]
+			if *list = list.From(k); list.Len() > 0 && list.Keys[0] == k {
+				flows += list.Counts[0].Flows
+			}
+		}
+		if (flows == 0) != (flows+change.Counts[i].Flows == 0) {
+			keys = append(keys, k)
+		}
+	}
+	return keys
+}
