@@ -42,9 +42,9 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 		w.add(api.WarnStale, "%s", why)
 	}
 	var notices []control.Notice
+	w.ofWatching(r)
 	if r.view != nil {
 		notices = r.view.NoticesIn(q.From.Start(), q.To.Start())
-		w.ofWatching(r)
 		if q.Final < q.To {
 			w.ofIngest(r.view, e.cfg.Host.Pressure())
 			w.ofProbes(r.view, q.To.Start(), hop.At(now))

@@ -135,7 +135,7 @@ func TestWaitingNodeSaysWhatItWaitsFor(t *testing.T) {
 	n := newShop()
 	n.Control, n.Table, n.Local.Waiting = nil, nil, "waiting for node-2"
 	a := edgesOf(t, n, Filter{Callee: "checkout"})
-	want(t, []any{a.Stale, a.Partial, codes(a.Warnings), states(a.Windows)}, "[true true [partial stale] "+strings.Repeat("o", 30)+"]")
+	want(t, []any{a.Stale, a.Partial, codes(a.Warnings), states(a.Windows)}, "[true true [partial stale not_observed leases_pending] "+strings.Repeat("o", 30)+"]")
 	if !strings.Contains(a.Warnings[0].Message, "node-2") {
 		t.Error(a.Warnings[0].Message)
 	}

@@ -170,7 +170,11 @@ func (p *plan) unreadySince() time.Time {
 // still move flows into it, and says when that will be known.
 func (r *reading) appendPending(w warnings) []api.Warning {
 	q := r.question
-	if r.view == nil || q.To <= max(q.From, q.Settled) {
+	if q.To <= max(q.From, q.Settled) {
+		return w
+	}
+	if r.view == nil {
+		w.add(api.WarnLeasesPending, "Nothing was found, but this node can't tell yet whether a late lease may still move flows here.")
 		return w
 	}
 	lag := min(time.Duration(r.now-q.Settled.Start()), r.view.Settings.Slack)

@@ -65,6 +65,10 @@ func (r *reading) watchedSeconds(from, to hop.Window) float64 {
 
 // ofWatching warns if any of the range, as it was asked for, was not watched.
 func (w *warnings) ofWatching(r *reading) {
+	if r.view == nil {
+		w.add(api.WarnNotObserved, "This node has not caught up, so it can't tell whether any of the range was watched.")
+		return
+	}
 	var causes []string
 	from, to := r.asked.From, min(r.asked.To, r.now)
 	if from < to && len(r.unwatched(from.Window(), (to-1).Window()+1)) > 0 {
