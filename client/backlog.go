@@ -1,28 +1,29 @@
 package client
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/sendqueue"
 	"github.com/leasemap/leasemap/wire"
 )
 
 // A parcel is a batch that the cluster has not yet stored.
 type parcel struct {
-	source, run string
-	seq         uint64
-	flows       int
-	earliest    int64
-	bytes       int64
+	source, run      string
+	seq              uint64
+	flows            int
+	earliest, latest int64
+	bytes            int64
 
 	// The batch is in data or in the spool's file, never both.
 	data []byte
 	file string
 
 	number  uint64    // Its place among all parcels of the outbox.
-	floor   int64     // While it waits: the earliest time in it or in any behind it.
 	outcome Outcome   // Of all attempts so far.
 	refused bool      // The cluster has refused it at least once.
 	retryAt time.Time // While it is kept: when to try again, or zero for never.
@@ -31,7 +32,7 @@ type parcel struct {
 func newParcel(b wire.Batch, bytes int) *parcel {
 	p := &parcel{
 		source: string(b.Source), run: string(b.Run), seq: b.Seq, flows: b.Flows,
-		earliest: b.Earliest, bytes: int64(bytes), outcome: Outcome{Fate: Refused},
+		earliest: b.Earliest, latest: b.Latest, bytes: int64(bytes), outcome: Outcome{Fate: Refused},
 	}
 	if b.Lost > 0 {
 		p.earliest = 0 // The lost flows may be of any time, so progress waits for it.
@@ -43,10 +44,11 @@ func (p *parcel) report(batch []byte, kept bool) Report {
 	return Report{p.source, p.run, p.seq, p.flows, p.outcome, kept, batch}
 }
 
-// A backlog holds each parcel in one of three lists, and knows how far the flows
-// before them are stored. It does no I/O.
+// A backlog holds each parcel in its source's queue or in one of two lists, and knows how
+// far the flows before them are stored. It does no I/O.
 type backlog struct {
-	waiting, flying, kept []*parcel
+	waiting      map[string]*sendqueue.Queue[*parcel]
+	flying, kept []*parcel
 
 	added uint64
 	// complete is the time before which every flow is in a parcel or stored.
@@ -62,19 +64,30 @@ func (b *backlog) add(p *parcel) {
 }
 
 func (b *backlog) wait(p *parcel) {
-	p.floor = p.earliest
-	for i := len(b.waiting) - 1; i >= 0 && b.waiting[i].floor > p.floor; i-- {
-		b.waiting[i].floor = p.floor
+	if b.waiting[p.source] == nil {
+		b.waiting[p.source] = new(sendqueue.Queue[*parcel])
 	}
-	b.waiting = append(b.waiting, p)
+	entry := sendqueue.Entry[*parcel]{Batch: p, Bytes: int(p.bytes), Earliest: p.earliest, Latest: p.latest}
+	b.waiting[p.source].Add(entry, time.Now().UnixNano())
 }
 
-// launch takes the first waiting parcel.
-func (b *backlog) launch() *parcel {
-	p := b.waiting[0]
-	b.waiting[0], b.waiting = nil, b.waiting[1:]
-	b.flying = append(b.flying, p)
+// launch takes the parcel that a source is to send next of a kind, or nil.
+func (b *backlog) launch(source string, kind wire.Kind) *parcel {
+	p, ok := b.waiting[source].Take(kind, time.Now().UnixNano())
+	if ok {
+		b.flying = append(b.flying, p)
+	}
 	return p
+}
+
+// busy reports whether any parcel is waiting or in flight.
+func (b *backlog) busy() bool {
+	for _, q := range b.waiting {
+		if q.Len() > 0 {
+			return true
+		}
+	}
+	return len(b.flying) > 0
 }
 
 // land takes a parcel out of flight, and keeps it or forgets it.
@@ -115,8 +128,8 @@ func (b *backlog) progress(sending *parcel) int64 {
 		return 0
 	}
 	earliest := int64(math.MaxInt64)
-	if len(b.waiting) > 0 {
-		earliest = b.waiting[0].floor
+	for _, q := range b.waiting {
+		earliest = min(earliest, q.Earliest())
 	}
 	for _, p := range b.flying {
 		if p != sending {
@@ -135,7 +148,14 @@ func (b *backlog) progress(sending *parcel) int64 {
 // the first upTo, that matches.
 func (b *backlog) unanswered(upTo uint64, matches func(*parcel) bool) bool {
 	open := func(p *parcel) bool { return p.number <= upTo && !p.refused && matches(p) }
-	return slices.ContainsFunc(b.flying, open) || slices.ContainsFunc(b.waiting, open)
+	for _, q := range b.waiting {
+		for p := range q.All {
+			if open(p) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(b.flying, open)
 }
 
 // refusedFlows counts the flows in parcels that the cluster has refused.
@@ -148,4 +168,12 @@ func (b *backlog) refusedFlows() (flows int) {
 	return flows
 }
 
-func (b *backlog) all() []*parcel { return slices.Concat(b.kept, b.flying, b.waiting) }
+// all returns the parcels in the order that they were added.
+func (b *backlog) all() []*parcel {
+	all := slices.Concat(b.kept, b.flying)
+	for _, q := range b.waiting {
+		all = slices.AppendSeq(all, q.All)
+	}
+	slices.SortFunc(all, func(p, q *parcel) int { return cmp.Compare(p.number, q.number) })
+	return all
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -23,12 +24,18 @@ type voice struct {
 	beating bool  // A heartbeat is in flight.
 }
 
+// dispatchLocked starts a delivery for each waiting parcel, as far as InFlight allows.
 func (o *outbox) dispatchLocked() {
-	for len(o.waiting) > 0 && len(o.flying) < o.cfg.InFlight && o.ctx.Err() == nil {
-		p := o.launch()
-		progress, sender := o.progressLocked(p), o.senderLocked(p.source)
-		o.voiceOf(p.source).spoke = true
-		o.work.Go(func() { o.deliver(p, sender, progress) })
+	limit := max(1, o.cfg.InFlight/len(o.voices))
+	for source, q := range o.waiting {
+		for o.ctx.Err() == nil {
+			claim, wanted := q.Hire(limit, time.Now().UnixNano())
+			if !wanted {
+				break
+			}
+			d := &delivery{o: o, source: source, claim: claim, sender: o.senderLocked(source)}
+			o.work.Go(d.run)
+		}
 	}
 }
 
@@ -55,19 +62,82 @@ func (o *outbox) voiceOf(source string) *voice {
 	return &voice{}
 }
 
-// senderLocked prefers the sender that was used last, so a quiet probe needs one connection.
 func (o *outbox) senderLocked(source string) *Sender {
-	idle := o.idle[source]
-	if len(idle) == 0 {
-		return o.client.NewSender(source)
+	if o.senders[source] == nil {
+		o.senders[source] = o.client.NewSender(source)
 	}
-	o.idle[source] = idle[:len(idle)-1]
-	return idle[len(idle)-1]
+	return o.senders[source]
 }
 
-// deliver sends a parcel in flight, and reports what became of it.
-func (o *outbox) deliver(p *parcel, sender *Sender, progress int64) {
-	batch := o.sendParcel(p, sender, progress)
+// A delivery waits for credit, and then takes a parcel and sends it.
+type delivery struct {
+	o      *outbox
+	source string
+	claim  wire.Claim
+	sender *Sender
+
+	parcel   *parcel // Nil until it has one.
+	batch    []byte  // Nil if that could not be read.
+	progress int64
+	outcome  Outcome
+}
+
+func (d *delivery) run() {
+	o := d.o
+	if d.send(); d.parcel != nil {
+		d.parcel.outcome = d.outcome
+		o.settle(d.parcel, d.batch, d.progress)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.waiting[d.source].Dismiss(d.claim.Kind, d.parcel != nil)
+	o.dispatchLocked()
+}
+
+// send goes on until its parcel is stored, or refused for what it holds.
+func (d *delivery) send() {
+	o := d.o
+	for {
+		var unread error
+		d.sender.send(o.ctx, errand{Claim: d.claim, again: o.persist, next: func() []byte {
+			d.batch, unread = d.load()
+			return d.batch
+		}}, &d.outcome)
+		err := cmp.Or(unread, d.outcome.Err)
+		d.outcome.Err = err
+		if err == nil || o.ctx.Err() != nil || d.parcel != nil && (errors.Is(err, errDamaged) || aboutContent(err)) {
+			return
+		}
+		o.failed(err)
+		if !wait.For(o.ctx, retryRefused) {
+			return
+		}
+	}
+}
+
+// load returns the batch to send now, or nil if none is left of the claim's kind.
+func (d *delivery) load() (batch []byte, err error) {
+	if o := d.o; d.parcel == nil {
+		o.mu.Lock()
+		if d.parcel = o.launch(d.source, d.claim.Kind); d.parcel != nil {
+			d.progress, d.outcome, o.voiceOf(d.source).spoke = o.progressLocked(d.parcel), d.parcel.outcome, true
+		}
+		o.mu.Unlock()
+	}
+	if d.parcel == nil {
+		return nil, nil
+	}
+	if batch = d.parcel.data; d.parcel.file != "" {
+		if batch, err = d.o.spool.get(d.parcel); err != nil {
+			return nil, err
+		}
+	}
+	wire.Restamp(batch, d.progress, time.Now().UnixNano())
+	return batch, nil
+}
+
+// settle reports what became of a parcel in flight.
+func (o *outbox) settle(p *parcel, batch []byte, progress int64) {
 	stored, damaged := p.outcome.Fate.Stored(), errors.Is(p.outcome.Err, errDamaged)
 	refused := !stored && !damaged && o.ctx.Err() == nil
 	if stored || damaged || refused && !p.refused {
@@ -93,31 +163,7 @@ func (o *outbox) deliver(p *parcel, sender *Sender, progress int64) {
 		}
 	}
 	o.land(p, !stored && !damaged)
-	o.idle[p.source] = append(o.idle[p.source], sender)
-	o.dispatchLocked()
 	o.changed.Broadcast()
-}
-
-// sendParcel sends a parcel until it is stored, or refused for what it holds. It
-// returns the batch, if that could be read.
-func (o *outbox) sendParcel(p *parcel, sender *Sender, progress int64) []byte {
-	for {
-		batch, err := p.data, error(nil)
-		if p.file != "" {
-			batch, err = o.spool.get(p)
-		}
-		if p.outcome.Err = err; err == nil {
-			wire.Restamp(batch, progress, time.Now().UnixNano())
-			sender.send(o.ctx, batch, &p.outcome, o.persist)
-		}
-		if err = p.outcome.Err; err == nil || errors.Is(err, errDamaged) || aboutContent(err) || o.ctx.Err() != nil {
-			return batch
-		}
-		o.failed(err)
-		if !wait.For(o.ctx, retryRefused) {
-			return batch
-		}
-	}
 }
 
 // persist reports a failed attempt, and always wants another.
@@ -155,7 +201,9 @@ func (o *outbox) tick() {
 func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Header) error {
 	h.Clock = time.Now().UnixNano()
 	var outcome Outcome
-	sender.send(ctx, new(wire.Encoder).Append(nil, h, nil), &outcome, o.persist)
+	e := errandFor(new(wire.Encoder).Append(nil, h, nil))
+	e.again = o.persist
+	sender.send(ctx, e, &outcome)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if outcome.Err == nil {
@@ -164,7 +212,6 @@ func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Head
 		o.lost += h.Lost
 	}
 	v.beating, o.reporting = false, o.reporting-h.Lost
-	o.idle[v.name] = append(o.idle[v.name], sender)
 	o.changed.Broadcast()
 	return outcome.Err
 }
@@ -176,7 +223,7 @@ func (o *outbox) end(ctx context.Context) error {
 	var senders []*Sender
 	err := o.await(ctx, func() bool {
 		o.ending = true
-		if len(o.waiting)+len(o.flying) > 0 || slices.ContainsFunc(o.voices, func(v *voice) bool { return v.beating }) {
+		if o.busy() || slices.ContainsFunc(o.voices, func(v *voice) bool { return v.beating }) {
 			return false
 		}
 		lost := o.lost + uint64(o.refusedFlows())

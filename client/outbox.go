@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/leasemap/leasemap/internal/base/sendqueue"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -27,16 +28,17 @@ type outbox struct {
 	changed *sync.Cond
 	backlog
 	voices    []*voice
-	idle      map[string][]*Sender
-	stated    int64  // The greatest progress put in any request.
-	lost      uint64 // Flows to report as lost.
-	reporting uint64 // Those that heartbeats in flight report.
-	trouble   error  // The latest failure, until a batch is stored.
+	senders   map[string]*Sender // By source name.
+	stated    int64              // The greatest progress put in any request.
+	lost      uint64             // Flows to report as lost.
+	reporting uint64             // Those that heartbeats in flight report.
+	trouble   error              // The latest failure, until a batch is stored.
 	ending    bool
 }
 
 func openOutbox(c *Client, cfg ProbeConfig, names []string) (*outbox, error) {
-	o := &outbox{client: c, cfg: cfg, run: newRun(cfg.WatchingSince), idle: map[string][]*Sender{}}
+	o := &outbox{client: c, cfg: cfg, run: newRun(cfg.WatchingSince), senders: map[string]*Sender{}}
+	o.waiting = map[string]*sendqueue.Queue[*parcel]{}
 	o.changed = sync.NewCond(&o.mu)
 	for _, name := range names {
 		o.voices = append(o.voices, &voice{name: name})
@@ -121,7 +123,7 @@ func (o *outbox) awaitRoom(ctx context.Context) error {
 	var full bool
 	err := o.await(ctx, func() bool {
 		full = o.memoryBytes >= o.cfg.MemoryBytes || o.spoolBytes >= o.cfg.SpoolBytes
-		return !full || len(o.waiting)+len(o.flying) == 0 &&
+		return !full || !o.busy() &&
 			!slices.ContainsFunc(o.kept, func(p *parcel) bool { return !p.retryAt.IsZero() })
 	})
 	if err == nil && full {
@@ -207,13 +209,11 @@ func (o *outbox) close() error {
 	o.wake() // Whoever holds mu now may still start work; nobody after will.
 	o.work.Wait()
 	o.mu.Lock()
-	left, idle := o.all(), o.idle
-	o.backlog, o.idle = backlog{}, nil
+	left, senders := o.all(), o.senders
+	o.backlog, o.senders = backlog{}, nil
 	o.mu.Unlock()
-	for _, senders := range idle {
-		for _, s := range senders {
-			s.Close()
-		}
+	for _, s := range senders {
+		s.Close()
 	}
 	givenUp := 0
 	for _, p := range left {

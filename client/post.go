@@ -23,19 +23,23 @@ type httpLink struct {
 }
 
 func newHTTPLink(c *Client) *httpLink {
-	transport := c.newHTTPTransport(1)
-	transport.MaxIdleConns = 1
+	transport := c.newHTTPTransport(wire.MaxInFlight)
+	transport.MaxIdleConns = wire.MaxInFlight
 	return &httpLink{c, c.newHTTPClient(transport)}
 }
 
-func (l *httpLink) exchange(ctx context.Context, node string, batch []byte, timeout time.Duration) (wire.Reply, error) {
+func (l *httpLink) exchange(ctx context.Context, t try) (wire.Reply, error) {
+	batch := t.batch()
+	if batch == nil {
+		return wire.Reply{}, errNoBatch
+	}
 	r, err := l.request(batch)
 	if err != nil {
 		return wire.Reply{}, api.Errorf(api.CodeInvalid, "%v", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, t.timeoutFor(batch))
 	defer cancel()
-	body, header, err := l.client.roundTrip(ctx, l.http, node, r)
+	body, header, err := l.client.roundTrip(ctx, l.http, t.node, r)
 	var answer api.FlowResponse
 	if err == nil {
 		err = decodeAnswer(body, &answer)

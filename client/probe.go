@@ -32,8 +32,8 @@ type ProbeConfig struct {
 	// BatchDelay (default 1 s).
 	BatchFlows int
 	BatchDelay time.Duration
-	// InFlight is the most batches that are being sent at once. The default is 4
-	// for each source name.
+	// InFlight is the most live batches that are being sent at once, and the most of a
+	// backlog. The source names share it, with at least one each and by default 4.
 	InFlight int
 	// MemoryBytes bounds the batches that wait in memory (default 64 MiB).
 	MemoryBytes int64
@@ -101,7 +101,7 @@ type Probe struct {
 	closed   bool
 }
 
-// NewProbe starts a probe. If its spool holds batches, it sends those first. The
+// NewProbe starts a probe. If its spool holds batches, it sends those too. The
 // caller must end it with [Probe.Close] or [Probe.Stop].
 func (c *Client) NewProbe(cfg ProbeConfig) (*Probe, error) {
 	if min(cfg.Spread, cfg.BatchFlows, cfg.InFlight) < 0 || min(int64(cfg.BatchDelay), cfg.MemoryBytes, cfg.SpoolBytes) < 0 {

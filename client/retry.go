@@ -39,7 +39,11 @@ func (p *patience) timeout(bytes int) time.Duration {
 	for i := 1; i < p.timeouts && wait < maxPatience; i++ {
 		wait += wait / 2
 	}
-	return min(wait, maxPatience) + time.Duration(bytes)*time.Second/slowestBytesPerSecond
+	return min(wait, maxPatience) + transferTime(bytes)
+}
+
+func transferTime(bytes int) time.Duration {
+	return time.Duration(bytes) * time.Second / slowestBytesPerSecond
 }
 
 // observe records how an attempt that was given timeout ended.

@@ -33,8 +33,9 @@ func TestASpooledBatchDoesNotLengthenItsOwnRun(t *testing.T) {
 	cluster.Inject(nil)
 	check(t, r.Close(t.Context()))
 	taken := cluster.State().Taken
+	first := slices.IndexFunc(taken, func(a attempt) bool { return len(a.Flows) > 0 && a.Flows[0].Time == at(0).UnixNano() })
 	for _, a := range taken {
-		if old := a.Run == taken[0].Run; old && a.CompleteBefore > at(30).UnixNano() {
+		if old := a.Run == taken[first].Run; old && a.CompleteBefore > at(30).UnixNano() {
 			t.Errorf("the old run states progress %v", time.Unix(0, a.CompleteBefore))
 		} else if !old && len(a.Flows) > 0 && a.WatchingSince != flow(5000).Time.UnixNano() {
 			t.Errorf("the new run watches since %v", time.Unix(0, a.WatchingSince))

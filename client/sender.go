@@ -5,25 +5,47 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
 )
 
-// A link carries one batch at a time to one node at a time.
+// offerWait is how long Offer waits for credit.
+const offerWait = time.Second
+
+// A link carries batches to one node at a time. It is safe for concurrent use.
 type link interface {
 	// exchange makes one attempt. A refusal by the node is an *api.Error.
-	exchange(ctx context.Context, node string, batch []byte, timeout time.Duration) (wire.Reply, error)
+	exchange(ctx context.Context, t try) (wire.Reply, error)
 	close()
 }
 
-// A Sender sends the ready-encoded batches of one source, one at a time, on a
-// connection of its own. It has no goroutine, and is not safe for concurrent use.
+// A try is one attempt to send a batch.
+type try struct {
+	wire.Claim
+	node string
+	// batch is called once the node has room. If it gives nil, the try ends with errNoBatch.
+	batch func() []byte
+	// timeout is for the answer to a small request. GiveUp, if set, ends the wait for credit.
+	timeout time.Duration
+	giveUp  time.Time
+}
+
+var errNoBatch = errors.New("there is no batch to send")
+
+func (t try) timeoutFor(batch []byte) time.Duration { return t.timeout + transferTime(len(batch)) }
+
+// A Sender sends the ready-encoded batches of one source, on a connection of its own. It is
+// safe for concurrent use, and has in flight at once all the batches that the cluster has
+// room for, up to [wire.MaxInFlight] of each kind.
 type Sender struct {
-	router   *router
-	slot     int
-	link     link
+	router *router
+	slot   int
+	link   link
+
+	mu       sync.Mutex
 	node     string
 	patience patience
 }
@@ -32,87 +54,146 @@ type Sender struct {
 func (c *Client) NewSender(source string) *Sender {
 	s := &Sender{router: c.router, slot: wire.Slot(source)}
 	if c.transport == Stream {
-		s.link = &streamLink{client: c}
+		s.link = &streamLink{client: c, slot: s.slot, users: map[*stream]int{}}
 	} else {
 		s.link = newHTTPLink(c)
 	}
 	return s
 }
 
-// streams reports whether refusals say if they come from the leader, as only a stream's do.
-func (s *Sender) streams() bool {
-	_, ok := s.link.(*streamLink)
-	return ok
-}
-
 // Close closes the sender's connection.
 func (s *Sender) Close() { s.link.close() }
 
 // Send sends a batch made by [wire.Encoder] until the cluster stores it or firmly
-// refuses it, or ctx ends. Before each retry it moves the batch's clock on, in
-// place, by the time that has passed.
+// refuses it, or ctx ends. Before each retry, and after a wait for credit, it moves
+// the batch's clock on, in place, by the time that has passed.
 func (s *Sender) Send(ctx context.Context, batch []byte) Outcome {
 	outcome := Outcome{Fate: Refused}
-	s.send(ctx, batch, &outcome, func(error) bool { return true })
+	s.send(ctx, errandFor(batch), &outcome)
 	return outcome
 }
 
-// Offer is like Send, but takes a 429 as the last word unless an earlier attempt
-// may have been saved. It is for callers that must hold their rate.
-func (s *Sender) Offer(ctx context.Context, batch []byte) Outcome {
+// SendNext is like Send, but calls next for the batch only once the cluster has room for one
+// that fits the claim. So the caller can choose its newest. If next returns nil, so that
+// nothing is sent, the outcome is Refused with no error.
+func (s *Sender) SendNext(ctx context.Context, claim wire.Claim, next func() []byte) Outcome {
 	outcome := Outcome{Fate: Refused}
-	s.send(ctx, batch, &outcome, func(err error) bool { return !overloaded(err) || outcome.Fate == Unknown })
+	s.send(ctx, errand{Claim: claim, next: next}, &outcome)
 	return outcome
 }
 
-// send adds its attempts to outcome. After a failure that a retry could cure, it
-// asks again whether to make one.
-func (s *Sender) send(ctx context.Context, batch []byte, outcome *Outcome, again func(error) bool) {
+// Offer is like Send, but takes a 429, or a second without credit, as the last word unless
+// an earlier attempt may have been saved. It is for callers that must hold their rate.
+func (s *Sender) Offer(ctx context.Context, batch []byte) Outcome {
+	outcome, e := Outcome{Fate: Refused}, errandFor(batch)
+	e.giveUp = time.Now().Add(offerWait)
+	e.again = func(err error) bool { return !overloaded(err) || outcome.Fate == Unknown }
+	s.send(ctx, e, &outcome)
+	return outcome
+}
+
+// An errand is all the attempts to send one batch.
+type errand struct {
+	wire.Claim
+	// next chooses the batch, unless that is set. Its clock was read at stamped.
+	next    func() []byte
+	batch   []byte
+	stamped time.Time
+	tried   bool
+	// again, if set, is asked after each failure that a retry could cure whether to make one.
+	again  func(error) bool
+	giveUp time.Time
+}
+
+func errandFor(batch []byte) errand {
+	now := time.Now()
+	parsed, _ := wire.Parse(batch) // The node will say what is wrong with it.
+	if batch == nil {
+		batch = []byte{}
+	}
+	claim := wire.Claim{Kind: wire.KindOf(&parsed, now.UnixNano()), Bytes: len(batch), Earliest: parsed.Earliest}
+	return errand{Claim: claim, batch: batch, stamped: now}
+}
+
+// ready returns the batch as it is to leave now.
+func (e *errand) ready() []byte {
+	switch {
+	case e.batch == nil:
+		e.batch, e.stamped = e.next(), time.Now()
+	case e.tried || time.Since(e.stamped) > minPatience/4:
+		e.stamped = advanceClock(e.batch, e.stamped)
+	}
+	return e.batch
+}
+
+// send adds an errand's attempts to outcome.
+func (s *Sender) send(ctx context.Context, e errand, outcome *Outcome) {
 	if outcome.Err = context.Cause(ctx); outcome.Err != nil {
 		return
 	}
-	avoid, stamped := "", time.Now()
 	s.router.awaitFirst(ctx)
-	for failures := 1; ; failures++ {
-		reply, err := s.attempt(ctx, batch, avoid)
-		outcome.record(reply, err)
-		if err == nil || !retryable(err) || ctx.Err() == nil && !again(err) {
+	for failures, avoid := 1, ""; ; failures++ {
+		node, reply, err := s.attempt(ctx, &e, avoid)
+		if errors.Is(err, errNoBatch) {
+			outcome.Err = nil
 			return
 		}
-		alive := s.router.isAlive(s.node)
+		last := outcome.Err
+		if outcome.record(reply, err); err != nil && ctx.Err() != nil {
+			outcome.Err = gaveUp(ctx, last)
+			return
+		}
+		if err == nil || !retryable(err) || e.again != nil && !e.again(err) {
+			return
+		}
+		alive := s.router.isAlive(node)
 		if !pause(ctx, failures, err) {
 			outcome.Err = gaveUp(ctx, err)
 			return
 		}
 		// Going round an overloaded leader only adds a hop, so that is tried seldom.
-		if avoid = s.node; overloaded(err) && (failures%3 != 0 || alive) {
+		if avoid = node; overloaded(err) && (failures%3 != 0 || alive) {
 			avoid = ""
 		}
-		stamped = advanceClock(batch, stamped)
+		if e.tried = true; outcome.Fate == Unknown {
+			e.giveUp = time.Time{}
+		}
 	}
 }
 
-func (s *Sender) attempt(ctx context.Context, batch []byte, avoid string) (wire.Reply, error) {
+func (s *Sender) attempt(ctx context.Context, e *errand, avoid string) (node string, _ wire.Reply, _ error) {
+	s.mu.Lock()
 	s.node = s.router.forSlot(s.slot, s.node, avoid)
-	start, timeout := time.Now(), s.patience.timeout(len(batch))
-	reply, err := s.link.exchange(ctx, s.node, batch, timeout)
-	if err == nil && !Fate(reply.Status).Stored() {
-		err = fmt.Errorf("%s gave the unknown verdict %q", s.node, reply.Status)
+	t := try{Claim: e.Claim, node: s.node, timeout: s.patience.timeout(0), giveUp: e.giveUp}
+	s.mu.Unlock()
+	start := time.Now()
+	t.batch = func() []byte {
+		batch := e.ready()
+		start = time.Now() // The wait for credit says nothing of how long answers take.
+		return batch
 	}
-	took := time.Since(start)
+	reply, err := s.link.exchange(ctx, t)
+	if errors.Is(err, errNoBatch) || errors.Is(err, errNoCredit) {
+		return t.node, reply, err
+	}
+	if err == nil && !Fate(reply.Status).Stored() {
+		err = fmt.Errorf("%s gave the unknown verdict %q", t.node, reply.Status)
+	}
+	took, timeout := time.Since(start), t.timeoutFor(e.batch)
+	s.mu.Lock()
 	s.patience.observe(took, timeout, err)
+	s.mu.Unlock()
 	switch {
-	case err == nil, overloaded(err) && !reply.Forwarded && s.streams():
-		// Every other node would pass on this leader's refusal, after a new handshake.
-		s.router.answered(s.node)
+	case err == nil:
+		s.router.answered(t.node)
 	case api.CodeOf(err) == "" && ctx.Err() == nil && (took >= timeout || neverSent(err)):
 		// A connection that merely broke, such as an idle one, is no sign of a bad node.
-		s.router.failed(s.node)
+		s.router.failed(t.node)
 	}
 	if reply.Forwarded || err != nil && !overloaded(err) {
 		s.router.refresh()
 	}
-	return reply, err
+	return t.node, reply, err
 }
 
 // record adds an attempt's result. Once an attempt may have been saved, only a

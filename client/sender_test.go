@@ -142,8 +142,9 @@ func TestGivingUpLeavesDoubtOnlyIfTheBatchLeft(t *testing.T) {
 
 		down := ingesttest.Start(t)
 		down.Stop(0)
-		outcome := Outcome{Fate: Refused}
-		newSender(t, Config{Nodes: down.Nodes[:1], Transport: transport}).send(t.Context(), batchOf("probe", 1), &outcome, func(error) bool { return false })
+		outcome, once := Outcome{Fate: Refused}, errandFor(batchOf("probe", 1))
+		once.again = func(error) bool { return false }
+		newSender(t, Config{Nodes: down.Nodes[:1], Transport: transport}).send(t.Context(), once, &outcome)
 		if outcome.Fate != Refused || outcome.Err == nil {
 			t.Errorf("%s, with no node up: %+v", transport, outcome)
 		}

@@ -14,120 +14,281 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
-// replyBufferBytes takes any verdict in one read, and keeps an idle stream small.
-const replyBufferBytes = 128
-
-// maxExtensions lets a slow node have 5 s more.
-const maxExtensions = 10
+// noticeBufferBytes takes a few verdicts in one read, and keeps an idle stream small.
+const noticeBufferBytes = 128
 
 // frames holds buffers for the moment of a write, so that no stream owns one.
 var frames = sync.Pool{New: func() any { return new([]byte) }}
 
-// A streamLink keeps one stream open, to the node that it last used.
-type streamLink struct {
-	client *Client
+var errNoCreditProtocol = errors.New("the node gives no credit")
+
+// A stream is one connection, with any number of batches in flight. Its goroutine opens it
+// and reads the node's notices. Once it fails, so does everything that uses it.
+type stream struct {
 	node   string
-	conn   net.Conn
-	reader *bufio.Reader
-	reply  []byte
+	slot   int
+	cancel context.CancelFunc
+	// writing is held from numbering a batch until it is written.
+	writing sync.Mutex
+
+	mu  sync.Mutex
+	err error
+	// conn is nil until the stream is open. Lockstep says that its node is of a release without
+	// credit, and takes one batch at a time.
+	conn     net.Conn
+	lockstep bool
+	// changed, if not nil, is closed when there may be credit or an error.
+	changed chan struct{}
+
+	// wanting counts those who wait for credit, and asked is the last that the node heard of them.
+	wanting, granted, taken, answered wire.Credits
+	asked                             wire.Ask
+	// While it owes credit, the node sends a notice within quiet of since.
+	quiet time.Duration
+	since time.Time
+
+	batches uint64
+	flying  map[uint64]flight
 }
 
-func (l *streamLink) exchange(ctx context.Context, node string, batch []byte, timeout time.Duration) (wire.Reply, error) {
-	if l.conn == nil || l.node != node {
-		l.close()
-		if err := l.open(ctx, node, time.Now().Add(max(timeout, dialTimeout))); err != nil {
-			l.close()
-			return wire.Reply{}, unsent{err}
+// A flight is a batch that has had no answer. Its channel is closed if the stream fails.
+type flight struct {
+	kind  wire.Kind
+	reply chan wire.Reply
+}
+
+func (c *Client) openStream(node string, slot int, timeout time.Duration) *stream {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &stream{node: node, slot: slot, cancel: cancel, flying: map[uint64]flight{}}
+	go func() {
+		deadline := time.Now().Add(timeout)
+		err := s.run(ctx, c, wire.CreditProtocol, deadline)
+		if errors.Is(err, errNoCreditProtocol) {
+			err = s.run(ctx, c, wire.StreamProtocol, deadline)
 		}
-	}
-	var reply wire.Reply
-	err := l.within(ctx, time.Now().Add(timeout), func() (err error) {
-		reply, err = l.roundTrip(batch)
-		return err
-	})
-	if err != nil {
-		// The reply may still come, and would be taken for the next batch's.
-		l.close()
-		return reply, fmt.Errorf("%s: %w", node, err)
-	}
-	if reply.Err != nil {
-		return reply, reply.Err
-	}
-	return reply, nil
+		s.fail(err)
+	}()
+	return s
 }
 
-// within runs talk, and makes its reads and writes fail at the deadline or when ctx ends.
-func (l *streamLink) within(ctx context.Context, deadline time.Time, talk func() error) error {
-	conn := l.conn
-	if err := conn.SetDeadline(deadline); err != nil {
-		return err
-	}
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	return talk()
-}
-
-func (l *streamLink) roundTrip(batch []byte) (wire.Reply, error) {
-	frame := frames.Get().(*[]byte)
-	*frame = wire.AppendFrame((*frame)[:0], batch)
-	_, err := l.conn.Write(*frame)
-	frames.Put(frame)
-	if err != nil {
-		return wire.Reply{}, err
-	}
-	if err := l.awaitReply(); err != nil {
-		return wire.Reply{}, err
-	}
-	if l.reply, err = wire.ReadFrame(l.reader, l.reply, wire.MaxReplyBytes); err != nil {
-		return wire.Reply{}, err
-	}
-	return wire.ParseReply(l.reply)
-}
-
-// awaitReply waits past the deadline while the node answers other senders. Leaving a
-// node that is only slow would cost it, or another, a new connection.
-func (l *streamLink) awaitReply() error {
-	for extensions := 0; ; extensions++ {
-		_, err := l.reader.Peek(1)
-		if !errors.Is(err, os.ErrDeadlineExceeded) || extensions == maxExtensions || !l.client.router.isAlive(l.node) {
-			return err
-		}
-		if err := l.conn.SetDeadline(time.Now().Add(alive)); err != nil {
-			return err
-		}
-	}
-}
-
-func (l *streamLink) open(ctx context.Context, node string, deadline time.Time) error {
-	req, err := l.client.newRequest(ctx, node, request{method: http.MethodGet, target: wire.StreamPath})
+// run connects, and reads until the stream fails.
+func (s *stream) run(ctx context.Context, c *Client, protocol string, deadline time.Time) error {
+	req, err := c.newRequest(ctx, s.node, request{method: http.MethodGet, target: wire.StreamPath})
 	if err != nil {
 		return err
 	}
 	req.Header.Set("Connection", "Upgrade")
-	req.Header.Set("Upgrade", wire.StreamProtocol)
-	conn, err := l.client.dial(ctx, node, deadline)
+	req.Header.Set("Upgrade", protocol)
+	conn, err := c.dial(ctx, s.node, deadline)
 	if err != nil {
 		return err
 	}
-	l.node, l.conn, l.reader = node, conn, bufio.NewReaderSize(conn, replyBufferBytes)
-	return l.within(ctx, deadline, func() error {
-		if err := req.Write(conn); err != nil {
-			return err
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	reader := bufio.NewReaderSize(conn, noticeBufferBytes)
+	if err := s.upgrade(conn, reader, req, deadline); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.conn, s.lockstep = conn, protocol == wire.StreamProtocol
+	s.wakeLocked()
+	s.mu.Unlock()
+	for frame := []byte(nil); ; {
+		if frame, err = wire.ReadFrame(reader, frame, wire.MaxReplyBytes); err == nil {
+			err = s.receive(frame)
 		}
-		resp, err := http.ReadResponse(l.reader, req)
 		if err != nil {
-			return fmt.Errorf("%s: open a stream: %w", node, err)
+			return fmt.Errorf("%s: %w", s.node, err)
 		}
-		defer resp.Body.Close()
-		if resp.StatusCode != http.StatusSwitchingProtocols {
-			return readRefusal(node, resp)
-		}
-		return nil
-	})
+	}
 }
 
-func (l *streamLink) close() {
-	if l.conn != nil {
-		_ = l.conn.Close()
-		l.conn = nil
+func (s *stream) upgrade(conn net.Conn, reader *bufio.Reader, req *http.Request, deadline time.Time) error {
+	if err := errors.Join(conn.SetDeadline(deadline), req.Write(conn)); err != nil {
+		return err
+	}
+	resp, err := http.ReadResponse(reader, req)
+	if err != nil {
+		return fmt.Errorf("%s: open a stream: %w", s.node, err)
+	}
+	defer resp.Body.Close()
+	switch resp.StatusCode {
+	case http.StatusSwitchingProtocols:
+		return conn.SetDeadline(time.Time{})
+	case http.StatusUpgradeRequired:
+		return fmt.Errorf("%w: %w", errNoCreditProtocol, readRefusal(s.node, resp))
+	}
+	return readRefusal(s.node, resp)
+}
+
+func (s *stream) receive(frame []byte) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := wire.Notice{Batch: s.batches}
+	if s.lockstep {
+		n.Reply, err = wire.ParseReply(frame)
+	} else {
+		n, err = wire.ParseNotice(frame)
+	}
+	if err != nil {
+		return err
+	}
+	s.granted, s.quiet, s.since = n.Total, n.Quiet, time.Now()
+	if f, ok := s.flying[n.Batch]; ok {
+		delete(s.flying, n.Batch)
+		s.answered[f.kind]++
+		f.reply <- n.Reply
+	}
+	s.wakeLocked()
+	return nil
+}
+
+func (s *stream) wakeLocked() {
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
+}
+
+// fail ends the stream, and returns the first reason that it was given.
+func (s *stream) fail(err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err == nil {
+		s.err = err
+		for _, f := range s.flying {
+			close(f.reply)
+		}
+		clear(s.flying)
+		s.wakeLocked()
+		s.cancel()
+	}
+	return s.err
+}
+
+func (s *stream) failure() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err
+}
+
+func (s *stream) timedOut() error {
+	return s.fail(fmt.Errorf("%s: %w", s.node, os.ErrDeadlineExceeded))
+}
+
+// A creditWait is what to do when there is no credit yet.
+type creditWait struct {
+	ask     bool // The node has yet to hear of it.
+	changed <-chan struct{}
+	// due is when the node should have sent a notice, or zero if it owes none.
+	due time.Time
+}
+
+// want adds to those who wait for credit, or with -1 takes from them.
+func (s *stream) want(kind wire.Kind, change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wanting[kind] += uint64(change)
+}
+
+// take takes a credit for one who wants it, or says how to wait for one.
+func (s *stream) take(claim wire.Claim) (w creditWait, taken bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	kind := claim.Kind
+	switch {
+	case s.err != nil:
+		return w, false, s.err
+	case s.lockstep && s.taken == s.answered, s.taken[kind] < s.granted[kind]:
+		s.taken[kind]++
+		return w, true, nil
+	}
+	if s.changed == nil {
+		s.changed = make(chan struct{})
+	}
+	if w.changed = s.changed; s.conn == nil || s.lockstep {
+		return w, false, nil
+	}
+	if total := min(s.taken[kind]+s.wanting[kind], s.answered[kind]+wire.MaxInFlight); total > max(s.asked.Total[kind], s.granted[kind]) {
+		if !s.owedLocked() {
+			s.since = time.Now()
+		}
+		s.asked.Slot, s.asked.Total[kind] = s.slot, total
+		if kind != wire.Heartbeat {
+			s.asked.Bytes = claim.Bytes
+		}
+		if kind == wire.Backlog {
+			s.asked.Earliest = claim.Earliest
+		}
+		w.ask = true
+	}
+	if s.owedLocked() {
+		w.due = s.since.Add(s.quiet)
+	}
+	return w, false, nil
+}
+
+func (s *stream) owedLocked() bool {
+	for kind, total := range s.asked.Total {
+		if total > s.granted[kind] {
+			return true
+		}
+	}
+	return false
+}
+
+// giveBack returns a credit that was taken, and not needed after all.
+func (s *stream) giveBack(kind wire.Kind) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.taken[kind]--
+	s.wakeLocked()
+}
+
+// ask sends the newest totals, so that two who ask at once can't leave the older standing.
+func (s *stream) ask(ctx context.Context, timeout time.Duration) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.mu.Lock()
+	frame := s.asked.AppendFrame(nil)
+	s.mu.Unlock()
+	s.write(ctx, frame, timeout)
+}
+
+// send spends a credit that was taken.
+func (s *stream) send(ctx context.Context, kind wire.Kind, batch []byte, timeout time.Duration) (<-chan wire.Reply, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	f := flight{kind, make(chan wire.Reply, 1)}
+	s.mu.Lock()
+	err := s.err
+	if err == nil {
+		s.batches++
+		s.flying[s.batches] = f
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	frame := frames.Get().(*[]byte)
+	defer frames.Put(frame)
+	if s.lockstep {
+		*frame = wire.AppendFrame((*frame)[:0], batch)
+	} else {
+		*frame = wire.AppendBatchFrame((*frame)[:0], kind, batch)
+	}
+	s.write(ctx, *frame, timeout)
+	return f.reply, nil
+}
+
+// write sends a whole frame, or fails the stream.
+func (s *stream) write(ctx context.Context, frame []byte, timeout time.Duration) {
+	defer context.AfterFunc(ctx, func() { _ = s.conn.SetWriteDeadline(time.Now()) })()
+	err := s.conn.SetWriteDeadline(time.Now().Add(timeout))
+	if err == nil {
+		_, err = s.conn.Write(frame)
+	}
+	if err != nil {
+		_ = s.fail(fmt.Errorf("%s: %w", s.node, err))
 	}
 }

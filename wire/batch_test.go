@@ -128,3 +128,21 @@ func FuzzCheckedBatchesMatchTheirHeaders(f *testing.F) {
 		}
 	})
 }
+
+func FuzzStreamMessages(f *testing.F) {
+	f.Add(Ask{Slot: 7, Total: Credits{1, 2, 3}, Bytes: 3000, Earliest: 1 << 60}.AppendFrame(nil)[FrameHeaderBytes:])
+	f.Add((&Notice{Total: Credits{1, 2, 3}, Quiet: MaxQuiet, Batch: 9, Reply: Reply{Status: "saved"}}).AppendFrame(nil)[FrameHeaderBytes:])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, err := ParseMessage(data); err == nil && m.IsAsk {
+			if again, err := ParseMessage(m.Ask.AppendFrame(nil)[FrameHeaderBytes:]); err != nil || again.Ask != m.Ask {
+				t.Fatalf("%+v became %+v", m, again)
+			}
+		}
+		if n, err := ParseNotice(data); err == nil {
+			again, err := ParseNotice(n.AppendFrame(nil)[FrameHeaderBytes:])
+			if err != nil || again.Total != n.Total || again.Quiet != n.Quiet || again.Batch != n.Batch || again.Reply.Status != n.Reply.Status {
+				t.Fatalf("%+v became %+v", n, again)
+			}
+		}
+	})
+}

@@ -32,7 +32,17 @@ func (e *Encoder) AppendRequest(dst []byte, r *api.FlowRequest) []byte {
 }
 
 // Append appends a batch to dst. The flows may be in any order, and are left so.
+// A batch that needs nothing newer has version 1, which every release takes.
 func (e *Encoder) Append(dst []byte, h Header, flows []Flow) []byte {
+	start := len(dst)
+	dst = e.append(dst, h, flows)
+	if flags := dst[start+1]; flags&^lastFlag == 0 {
+		dst[start] = 1
+	}
+	return dst
+}
+
+func (e *Encoder) append(dst []byte, h Header, flows []Flow) []byte {
 	le := binary.LittleEndian
 	flagsAt := len(dst) + 1
 	dst = append(dst, version, 0)

@@ -10,18 +10,22 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// A stream starts as GET StreamPath with the headers "Connection: Upgrade" and
-// "Upgrade: " + StreamProtocol. After the 101 answer, the client sends a batch in a
-// frame and the node answers with a Reply in a frame, one at a time.
+// A stream starts as GET StreamPath with the headers "Connection: Upgrade" and "Upgrade: "
+// and a protocol. After the 101 answer, all that either side sends is in frames.
 const (
-	StreamPath     = "/v1/flows/stream"
+	StreamPath = "/v1/flows/stream"
+	// With StreamProtocol the client sends a batch, and the node answers with a [Reply],
+	// one at a time.
 	StreamProtocol = "leasemap-flows/1"
+	// With CreditProtocol the client sends an [Ask] for credit, and batches against the
+	// credit that it has. The node sends a [Notice] of credit, or of a batch's fate.
+	CreditProtocol = "leasemap-flows/2"
 )
 
 // FrameHeaderBytes is the size of the length that starts a frame.
 const FrameHeaderBytes = 4
 
-// MaxReplyBytes bounds a Reply. A message quotes at most a few names.
+// MaxReplyBytes bounds a Reply or a Notice. A message quotes at most a few names.
 const MaxReplyBytes = 16 << 10
 
 // ErrFrameTooLarge means that a frame announced more bytes than its reader takes.

@@ -49,6 +49,9 @@ Scenarios:
 With --lease-outage the fleet has at least 290 lease events a second, and their source
 is down at first. The duration and the figures begin with its return.
 
+--surge and --cut-off leave the probes with backlogs. The report then gives the rate during
+the upset, when the backlogs were in, and the wait for new edges from 5 s after it.
+
 With --to it uses a running cluster that nothing else feeds, and an admin token. To
 generate from n machines, give each the same flags and --start, and its own --part.
 Each prints one line, and "leasemap bench verify" makes the report from those.`
@@ -59,6 +62,7 @@ type benchFlags struct {
 	options      bench.Options
 	settings     func() map[string]string
 	scenario     string
+	upset        fleet.Upset
 	warmup       time.Duration
 	outage       fleet.Outage
 	memoryCapMiB int64
@@ -99,6 +103,10 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&rig.Fault.Node, "fault-node", 1, "the node that fails")
 	flags.DurationVar(&rig.Fault.At, "fault-at", 0, "when it fails (default: a third of the way)")
 	flags.DurationVar(&rig.Fault.Until, "fault-until", 0, "when it comes back (default: two thirds of the way)")
+	flags.IntVar(&f.upset.Times, "surge", 0, "have the probes send `N` times their rate for a while, and keep what is not taken")
+	flags.BoolVar(&f.upset.Cut, "cut-off", false, "have the probes send nothing for a while, and keep their batches")
+	flags.DurationVar(&f.upset.From, "upset-at", 0, "when the surge or the cut begins (default: a third of the way)")
+	flags.DurationVar(&f.upset.Until, "upset-until", 0, "when it ends (default: two thirds of the way)")
 	f.settings = addNodeSettings(cmd)
 	cmd.AddCommand(newBenchVerifyCommand(), &cobra.Command{
 		Use: "probes", Short: "Play the job on standard input; bench runs this itself", Hidden: true, Args: cobra.NoArgs,
@@ -130,6 +138,10 @@ func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
 	o.Local.Settings, o.Local.MemoryCap = f.settings(), f.memoryCapMiB<<20
 	fault := &o.Local.Fault
 	fault.At, fault.Until = cmp.Or(fault.At, o.Plan.Duration/3), cmp.Or(fault.Until, 2*o.Plan.Duration/3)
+	if u := f.upset; u != (fleet.Upset{}) {
+		u.From, u.Until = cmp.Or(u.From, o.Plan.Duration/3), cmp.Or(u.Until, 2*o.Plan.Duration/3)
+		o.Plan.Upset = u
+	}
 	self, err := os.Executable()
 	o.ProbeCommand = []string{self, "bench", "probes"}
 	return cmp.Or(err, bench.Stage(o.Plan, f.scenario))

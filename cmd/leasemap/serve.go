@@ -15,7 +15,6 @@ import (
 
 	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
-	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/internal/node"
 	"github.com/leasemap/leasemap/internal/node/backup"
 	"github.com/leasemap/leasemap/internal/serve/access"
@@ -119,7 +118,7 @@ func (o *serveOptions) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	streams, err := stream.NewServer(stream.Config{Ingest: n.Ingest, Flush: n.Flush, Beat: flowlog.Beat})
+	streams, err := stream.NewServer(n)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,35 @@ var errSlotMoving = fmt.Errorf("the source's slot is moving to another log, so %
 var columnsPool = sync.Pool{New: func() any { return new(wire.Columns) }}
 
 // Ingest checks and stores one binary batch. It does not keep the bytes.
-func (n *Node) Ingest(data []byte, done func(wire.Reply)) {
+func (n *Node) Ingest(data []byte, done func(wire.Reply)) { n.ingest(data, false, done) }
+
+// IngestOnCredit is Ingest for a batch whose sender was given credit out of a log's Room.
+func (n *Node) IngestOnCredit(data []byte, done func(wire.Reply)) { n.ingest(data, true, done) }
+
+// LogOf returns the log that has slot. Without a view it guesses, and the log refuses.
+func (n *Node) LogOf(slot int) int {
+	if view := n.View(); view != nil {
+		return int(view.Slots[slot])
+	}
+	return 0
+}
+
+// Room returns how much credit this node may give for a log. Only its leader sets a limit.
+func (n *Node) Room(log int) flowlog.Room {
+	if m, ok := local[*flowlog.Machine](n, logGroup(log)); ok {
+		return m.Room()
+	}
+	return flowlog.Unlimited
+}
+
+// Promise tells a log what was done with its Room.
+func (n *Node) Promise(log int, p flowlog.Promise) {
+	if m, ok := local[*flowlog.Machine](n, logGroup(log)); ok {
+		m.Promise(p)
+	}
+}
+
+func (n *Node) ingest(data []byte, onCredit bool, done func(wire.Reply)) {
 	b, err := wire.Parse(data)
 	if err != nil {
 		done(wire.Reply{Err: api.Errorf(api.CodeInvalid, "%v", err)})
@@ -43,7 +71,7 @@ func (n *Node) Ingest(data []byte, done func(wire.Reply)) {
 	}
 	slot := wire.Slot(string(b.Source))
 	m, ok := local[*flowlog.Machine](n, logGroup(int(view.Slots[slot])))
-	if !ok || !m.Ingest(data, &b, slot, func(r wire.Reply, err error) { done(withError(r, err)) }) {
+	if !ok || !m.Ingest(data, &b, slot, onCredit, func(r wire.Reply, err error) { done(withError(r, err)) }) {
 		data = slices.Clone(data)
 		wire.Restamp(data, b.CompleteBefore, b.Clock)
 		n.forward(slot, data, done)
@@ -108,13 +136,7 @@ func (n *Node) forward(slot int, data []byte, done func(wire.Reply)) {
 	})
 }
 
-// logOf returns the log that has slot. Without a view it guesses, and the log refuses.
-func (n *Node) logOf(slot int) replica.GroupID {
-	if view := n.View(); view != nil {
-		return logGroup(int(view.Slots[slot]))
-	}
-	return logGroup(0)
-}
+func (n *Node) logOf(slot int) replica.GroupID { return logGroup(n.LogOf(slot)) }
 
 // untilLed repeats attempt for a short while, as long as it finds no leader.
 func (n *Node) untilLed(attempt func(done func([]byte, error)), done func([]byte, error)) {

@@ -22,7 +22,7 @@ func (w *widening) feed(from, seconds int) (saved int) {
 	for seq := from; seq < from+seconds; seq++ {
 		data := new(wire.Encoder).Append(nil, batch("a", uint64(seq)), []wire.Flow{{Time: int64(at(20))}})
 		b, _ := wire.Parse(data)
-		w.machine.Ingest(data, &b, wire.Slot("a"), func(r wire.Reply, err error) {
+		w.machine.Ingest(data, &b, wire.Slot("a"), false, func(r wire.Reply, err error) {
 			if err == nil && r.Err == nil {
 				saved++
 			}

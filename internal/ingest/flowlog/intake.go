@@ -9,7 +9,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -23,14 +22,6 @@ const (
 	eagerWait = time.Millisecond
 	// entryBytes is the size at which an entry goes without waiting for the beat.
 	entryBytes = 1 << 20
-	// maxUnsaved bounds the bytes that are taken and not yet committed: over a second
-	// of a log's share of 5M flows a second. Past it, batches are refused.
-	maxUnsaved = 32 << 20
-	// heartbeatRoom is more room, beyond that, for requests without flows.
-	heartbeatRoom = 4 << 20
-	// holderRoom is how many bytes each tick still takes, while refusing, of batches
-	// that a settled window is waiting for.
-	holderRoom = 256 << 10
 )
 
 // intake gathers batches from any goroutine into entries.
@@ -40,18 +31,12 @@ type intake struct {
 	mu      sync.Mutex
 	stopped bool
 	open    *gathering
-	// unsaved is the bytes of the open entry and of those being committed.
-	unsaved int
+	admission
 	// lastBatches and lastBytes describe the entry before the open one.
 	lastBatches, lastBytes int
 	// recent has the newest batches' senders, in a ring.
 	recent   [128]arrival
 	arrivals int
-	// refusal is why the leader wants no more flows, or nil. Refused is the last
-	// refusal that a batch got.
-	refusal, refused *api.Error
-	settled          hop.Time
-	holderRoom       int
 	// owned is the state's, so that a batch of a slot that has left is not stored in vain.
 	owned [wire.Slots]bool
 	// taken has the flows since the last report, by slot.
@@ -71,20 +56,16 @@ type arrival struct {
 
 type waiter func(wire.Reply, error)
 
-var errQueueFull = api.Errorf(api.CodeOverloaded, "batches are arriving faster than they can be saved")
-
-func (in *intake) add(data []byte, b *wire.Batch, slot int, done func(wire.Reply, error)) bool {
+func (in *intake) add(data []byte, b *wire.Batch, slot int, onCredit bool, done func(wire.Reply, error)) bool {
 	in.mu.Lock()
 	if in.stopped || !in.owned[slot] {
 		in.mu.Unlock()
 		return false
 	}
-	refusal := in.admit(len(data), b)
+	refusal := in.admit(len(data), b, onCredit)
 	if refusal == nil {
 		in.taken[slot] += int64(b.Flows)
 		in.gather(data, b, arrival{xxhash.Sum64(b.Source), in.l.now()}, done)
-	} else {
-		in.refused = refusal
 	}
 	in.mu.Unlock()
 	if refusal != nil {
@@ -92,19 +73,6 @@ func (in *intake) add(data []byte, b *wire.Batch, slot int, done func(wire.Reply
 		done(wire.Reply{Err: refusal}, nil)
 	}
 	return true
-}
-
-func (in *intake) admit(size int, b *wire.Batch) *api.Error {
-	switch {
-	case b.Flows == 0 && in.unsaved+size <= maxUnsaved+heartbeatRoom:
-		return nil
-	case in.unsaved+size > maxUnsaved:
-		return errQueueFull
-	case in.refusal != nil && hop.Time(b.Earliest) < in.settled && in.holderRoom > 0:
-		in.holderRoom -= size
-		return nil
-	}
-	return in.refusal
 }
 
 func (in *intake) gather(data []byte, b *wire.Batch, a arrival, w waiter) {
@@ -210,14 +178,12 @@ func (in *intake) reply(f fate) (wire.Reply, error) {
 	return wire.Reply{}, replica.ErrNotLeader
 }
 
-// steer sets what to refuse until the next call, and returns the last refusal that
-// a batch got since the one before.
-func (in *intake) steer(refusal *api.Error, settled hop.Time) (refused *api.Error) {
+// steer sets the conditions until the next call, and returns the last refusal that a batch
+// or a stream got since the one before.
+func (in *intake) steer(c conditions) (refused *api.Error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.refusal, in.settled, in.holderRoom = refusal, settled, min(in.holderRoom+holderRoom, holderRoom)
-	refused, in.refused = in.refused, nil
-	return refused
+	return in.update(c)
 }
 
 // drainLoad returns the flows taken since the last call, by slot.

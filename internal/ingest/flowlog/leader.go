@@ -22,10 +22,10 @@ const (
 	busyFlows  = 40_000
 	blockFlows = 1_500_000 // Enough for a step at once.
 
-	// Ingest refuses while stage 1 has maxUncounted flows to go, which is under a
-	// second's work, or most shards have lacked a step for maxUndelivered.
-	maxUncounted   = 8_000_000
-	maxUndelivered = 5 * time.Second
+	// Ingest takes no flows while most shards have lacked a step for maxUndelivered, and
+	// backlogs only their share from backlogUndelivered on.
+	maxUndelivered     = 5 * time.Second
+	backlogUndelivered = time.Second
 	// Steps wait for a shard that lags until they have maxWaitingBytes, or number half of
 	// maxPending, which takes a busy log 20 minutes. Then ingest refuses, corrections stop, and
 	// at maxPending so do counts.
@@ -105,8 +105,7 @@ func (l *leader) tick() {
 		return
 	}
 	l.m.group.SetBacklog(l.delivery.uncountedFor())
-	refusal := l.refusal()
-	if refused := cmp.Or(l.intake.steer(refusal, view.SettledBefore), refusal); refused != nil {
+	if refused := l.intake.steer(l.conditions(view)); refused != nil {
 		l.down, l.refused = true, refused
 	}
 	if !l.ready(view, leases) {
@@ -144,21 +143,19 @@ func (l *leader) ready(view *control.View, leases join.Leases) bool {
 	return true
 }
 
-// refusal returns why ingest should refuse flows now, or nil.
-func (l *leader) refusal() *api.Error {
-	if err := l.m.cfg.Cluster.Pressure(); err != nil {
-		return api.Errorf(api.CodeOverloaded, "%v", err)
-	}
+func (l *leader) conditions(view *control.View) conditions {
 	uncounted, waiting := l.delivery.backlog()
-	switch {
-	case uncounted+l.m.state.Open.Flows > maxUncounted:
-		return api.Errorf(api.CodeOverloaded, "flows are arriving faster than they can be counted")
+	c := conditions{uncounted: uncounted + l.m.state.Open.Flows, slow: waiting > backlogUndelivered, settled: view.SettledBefore}
+	c.clock, _ = l.m.cfg.Cluster.Clock()
+	switch err := l.m.cfg.Cluster.Pressure(); {
+	case err != nil:
+		c.stopped, c.diskFull = api.Errorf(api.CodeOverloaded, "%v", err), true
 	case waiting > maxUndelivered:
-		return api.Errorf(api.CodeOverloaded, "the hop shards have been behind for %v", waiting.Round(time.Second))
+		c.stopped = api.Errorf(api.CodeOverloaded, "the hop shards have been behind for %v", waiting.Round(time.Second))
 	case l.delivery.full():
-		return api.Errorf(api.CodeOverloaded, "a hop shard is so far behind that no more can be kept for it")
+		c.stopped = api.Errorf(api.CodeOverloaded, "a hop shard is so far behind that no more can be kept for it")
 	}
-	return nil
+	return c
 }
 
 func (l *leader) countIsDue(view *control.View) bool {

@@ -88,9 +88,29 @@ func New(group Group, cfg Config) *Machine {
 // Ingest stores a batch that has passed its checks, and is safe from any goroutine.
 // It returns false, without calling done, if this replica does not lead the batch's slot.
 // Done gets replica.ErrNotLeader if the batch was not stored and another leader may take it.
-func (m *Machine) Ingest(data []byte, b *wire.Batch, slot int, done func(wire.Reply, error)) bool {
+func (m *Machine) Ingest(data []byte, b *wire.Batch, slot int, onCredit bool, done func(wire.Reply, error)) bool {
 	l := m.leader.Load()
-	return l != nil && l.intake.add(data, b, slot, done)
+	return l != nil && l.intake.add(data, b, slot, onCredit, done)
+}
+
+// Room returns how much credit streams may be given, and is safe from any goroutine.
+func (m *Machine) Room() Room {
+	l := m.leader.Load()
+	if l == nil {
+		return Unlimited
+	}
+	l.intake.mu.Lock()
+	defer l.intake.mu.Unlock()
+	return l.intake.room()
+}
+
+// Promise records what was done with the room, and is safe from any goroutine.
+func (m *Machine) Promise(p Promise) {
+	if l := m.leader.Load(); l != nil {
+		l.intake.mu.Lock()
+		defer l.intake.mu.Unlock()
+		l.intake.promise(p)
+	}
 }
 
 // Flush stores the batches that Ingest has taken without waiting for the beat. It is
@@ -159,7 +179,7 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 		b, err := wire.Parse(request)
 		if err != nil {
 			reply(nil, err)
-		} else if !m.Ingest(request, &b, wire.Slot(string(b.Source)), func(r wire.Reply, err error) { reply(r.Append(nil), err) }) {
+		} else if !m.Ingest(request, &b, wire.Slot(string(b.Source)), false, func(r wire.Reply, err error) { reply(r.Append(nil), err) }) {
 			reply(nil, nil)
 		}
 	case MethodSources:

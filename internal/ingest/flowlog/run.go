@@ -70,12 +70,18 @@ func (s stretches) has(seq uint64) bool {
 }
 
 // with returns s with a stretch of one seq added, which must be new and not zero. A seq that
-// narrows a gap shows that the rest may yet come, so the wait for those starts again.
+// narrows a gap shows that the rest may yet come, so the wait for those starts again. So does
+// the wait for the next gap when one closes: a backlog that live batches have overtaken lies
+// in many gaps, and drains one after the other.
 func (s stretches) with(one stretch) stretches {
 	i := s.search(one.First)
 	if i < len(s) {
 		s[i].AwaitedAt = one.AwaitedAt
 		one.Doubtful.From = min(one.Doubtful.From, s[i].Doubtful.From)
+	}
+	closes := i < len(s) && s[i].First == one.Last+1 && (one.First == 1 || i > 0 && s[i-1].Last+1 == one.First)
+	if closes && i+1 < len(s) {
+		s[i+1].AwaitedAt = one.AwaitedAt
 	}
 	if i > 0 && s[i-1].join(one) {
 		i--

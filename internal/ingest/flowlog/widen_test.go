@@ -61,7 +61,7 @@ func TestShardThatIsSlowToAnswerDoesNotFallBehindForGood(t *testing.T) {
 	w := startWidening(t)
 	w.delay = 3 * idleStep / 2
 	w.leadFor(time.Minute)
-	if refusal := w.machine.leader.Load().refusal(); refusal != nil || len(w.steps[0]) < 55 {
+	if refusal := w.machine.leader.Load().conditions(&w.view).stopped; refusal != nil || len(w.steps[0]) < 55 {
 		t.Errorf("the shard has %d steps, and ingest says %v", len(w.steps[0]), refusal)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -15,11 +14,10 @@ import (
 
 // A stream is one probe's connection.
 type stream struct {
-	conn net.Conn
-	fd   int
-	// waiting is set from a batch's arrival until its reply.
-	waiting atomic.Bool
-	reply   func(wire.Reply)
+	server *Server
+	conn   net.Conn
+	sock   *socket
+	fd     int
 
 	// These belong to the loop. Partial is the start of a frame that is still arriving.
 	partial   []byte
@@ -29,28 +27,58 @@ type stream struct {
 	mu     sync.Mutex
 	closed bool // Its descriptor may belong to another stream by now.
 	out    []byte
+	// flying counts the batches that have had no answer.
+	flying int
+	// account is nil in the protocol without credit.
+	account *account
 }
 
-func newStream(conn net.Conn, fd int) *stream {
-	st := &stream{conn: conn, fd: fd, deadline: time.Now().Add(idleTimeout)}
-	st.reply = st.write
+func newStream(s *Server, conn net.Conn, sock *socket, onCredit bool) *stream {
+	st := &stream{server: s, conn: conn, sock: sock, fd: sock.fd, deadline: time.Now().Add(idleTimeout)}
+	if onCredit {
+		st.account = new(account)
+	}
 	return st
 }
 
-// write never blocks. A socket always has room for a reply, unless its probe has left
-// earlier ones unread, and then the stream ends.
-func (st *stream) write(r wire.Reply) {
+func (st *stream) flush() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.closed {
-		return
+	st.flushLocked()
+}
+
+// flushLocked never blocks. A socket always has room for the answers to the batches in
+// flight, unless its probe has left earlier ones unread, and then the stream ends.
+func (st *stream) flushLocked() {
+	if !st.closed && len(st.out) > 0 {
+		if _, err := st.conn.Write(st.out); err != nil {
+			_ = syscall.Shutdown(st.fd, syscall.SHUT_RDWR) // The loop sees this, and drops the stream.
+		}
 	}
-	var small [8]byte
-	st.out = wire.AppendFrame(st.out[:0], r.Append(small[:0]))
-	st.waiting.Store(false)
-	if _, err := st.conn.Write(st.out); err != nil {
-		_ = syscall.Shutdown(st.fd, syscall.SHUT_RDWR) // The loop sees this, and drops the stream.
+	st.out = st.out[:0]
+}
+
+// reply answers the one batch of a stream without credit.
+func (st *stream) reply(r wire.Reply) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	var small [16]byte
+	st.out, st.flying = wire.AppendFrame(st.out, r.Append(small[:0])), 0
+	st.flushLocked()
+}
+
+// refuse answers the frame that is arriving, before the stream ends. It returns false.
+func (st *stream) refuse(code api.Code, format string, args ...any) bool {
+	r := wire.Reply{Err: api.Errorf(code, format, args...)}
+	if st.account == nil {
+		st.reply(r)
+		return false
 	}
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.noteLocked(st.account.batches+1, r)
+	st.flushLocked()
+	return false
 }
 
 func (st *stream) close() {
@@ -66,36 +94,59 @@ func (s *Server) read(st *stream, now time.Time) bool {
 	if data == nil {
 		data = s.buf[:0]
 	}
-	for {
+	for st.sock.allowance = roundBytes; ; {
 		if len(data) == cap(data) {
-			data = slices.Grow(data, len(data))
+			data = slices.Grow(data, max(len(data), smallFrame))
 		}
 		n, err := st.conn.Read(data[len(data):cap(data)])
 		data = data[:len(data)+n]
-		size := wire.FrameHeaderBytes
-		if len(data) >= size {
-			size += wire.FrameSize(data)
-		}
-		switch {
-		case size > wire.FrameHeaderBytes+wire.MaxBatchBytes:
-			st.write(wire.Reply{Err: api.Errorf(api.CodeTooLarge, "a batch may have at most %d bytes", wire.MaxBatchBytes)})
-			return false
-		case len(data) > size || len(data) > 0 && st.waiting.Load():
-			st.write(wire.Reply{Err: api.Errorf(api.CodeUnavailable, "a stream takes one batch at a time; wait for each reply")})
-			return false
-		case len(data) == size:
+		rest, ok := s.takeFrames(st, data, now)
+		if len(rest) < len(data) {
 			s.keepPartial(st, nil)
-			st.waiting.Store(true)
-			s.pace.arrived(now, st.lastBatch)
-			st.deadline, st.lastBatch = now.Add(idleTimeout), now
-			s.cfg.Ingest(data[wire.FrameHeaderBytes:], st.reply)
-			return true
-		case errors.Is(err, syscall.EAGAIN):
-			return s.await(st, data, now)
-		case err != nil:
-			return false
+			data = append(s.buf[:0], rest...)
+		}
+		if !ok || err != nil {
+			return ok && errors.Is(err, syscall.EAGAIN) && s.await(st, data, now)
 		}
 	}
+}
+
+// takeFrames takes the whole frames in data, and returns false if the stream must end.
+func (s *Server) takeFrames(st *stream, data []byte, now time.Time) (rest []byte, ok bool) {
+	take, limit := s.takeBatch, wire.MaxBatchBytes
+	if st.account != nil {
+		take, limit = s.takeMessage, wire.MaxBatchBytes+1
+	}
+	for len(data) >= wire.FrameHeaderBytes {
+		size := wire.FrameSize(data)
+		if size > limit {
+			return nil, st.refuse(api.CodeTooLarge, "a batch may have at most %d bytes", wire.MaxBatchBytes)
+		}
+		end := wire.FrameHeaderBytes + size
+		if len(data) < end {
+			break
+		}
+		if st.deadline = now.Add(idleTimeout); !take(st, data[wire.FrameHeaderBytes:end], now) {
+			return nil, false
+		}
+		data = data[end:]
+	}
+	return data, true
+}
+
+// takeBatch takes a frame of a stream without credit.
+func (s *Server) takeBatch(st *stream, batch []byte, now time.Time) bool {
+	st.mu.Lock()
+	st.flying++
+	early := st.flying > 1
+	st.mu.Unlock()
+	if early {
+		return st.refuse(api.CodeUnavailable, "a stream takes one batch at a time; wait for each reply")
+	}
+	s.pace.arrived(now, st.lastBatch)
+	st.lastBatch = now
+	s.node.Ingest(batch, st.reply)
+	return true
 }
 
 // await keeps the start of a frame until more arrives.
@@ -109,8 +160,7 @@ func (s *Server) await(st *stream, data []byte, now time.Time) bool {
 	s.keepPartial(st, data)
 	// The smallest frames always have room, so that large, slow ones can't shut out the rest.
 	if s.partialBytes > maxPartialBytes && cap(data) > smallFrame {
-		st.write(wire.Reply{Err: api.Errorf(api.CodeOverloaded, "too many large batches are arriving at once")})
-		return false
+		return st.refuse(api.CodeOverloaded, "too many large batches are arriving at once")
 	}
 	return true
 }

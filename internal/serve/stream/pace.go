@@ -21,10 +21,13 @@ type pace struct {
 	flushed time.Time
 }
 
-func (p *pace) arrived(now, previous time.Time) {
-	if now.Sub(previous) < eagerBeats*p.beat {
+// arrived notes a batch, and reports whether its sender is eager. Batches that come in one
+// round were not sent in answer to each other's replies.
+func (p *pace) arrived(now, previous time.Time) (eager bool) {
+	if eager = now.Sub(previous) < eagerBeats*p.beat; eager && now.After(previous) {
 		p.eagerAt = now
 	}
+	return eager
 }
 
 func (p *pace) lastBeat(now time.Time) time.Time {

@@ -48,6 +48,9 @@ func (l listener) Accept() (net.Conn, error) {
 type socket struct {
 	*net.TCPConn
 	fd int
+	// allowance is how many more bytes it may give in this round. A short read ends that,
+	// which saves the call that would find nothing.
+	allowance int
 
 	// The costly part of a handshake runs from reading the client's hello to writing
 	// the answer. Past it, or without TLS, a socket is free.
@@ -100,7 +103,13 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.fd < 0 {
 		return s.TCPConn.Read(p)
 	}
+	if s.allowance <= 0 {
+		return 0, syscall.EAGAIN
+	}
 	n, err := unix.Read(s.fd, p)
+	if s.allowance -= n; n < len(p) {
+		s.allowance = 0
+	}
 	if n == 0 && err == nil {
 		err = io.EOF
 	}

@@ -10,8 +10,10 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -28,21 +30,23 @@ const (
 	sweepEvery   = time.Second
 )
 
-const switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + wire.StreamProtocol + "\r\n\r\n"
+// A Node is where a Server's batches go.
+type Node interface {
+	// Ingest and IngestOnCredit store a batch, which they must not keep, and call done once
+	// from anywhere. They gather batches until the next flowlog.Beat, or until Flush.
+	Ingest(batch []byte, done func(wire.Reply))
+	IngestOnCredit(batch []byte, done func(wire.Reply))
+	Flush()
 
-// Config says where a Server's batches go.
-type Config struct {
-	// Ingest stores a batch, which it must not keep, and calls done once from anywhere.
-	// It gathers batches until the wall clock's next multiple of Beat, or until Flush.
-	Ingest func(batch []byte, done func(wire.Reply))
-	Flush  func()
-	Beat   time.Duration
+	LogOf(slot int) int
+	Room(log int) flowlog.Room
+	Promise(log int, p flowlog.Promise)
 }
 
 // A Server turns requests for wire.StreamPath into streams. The requests must come
 // through a listener from Listen.
 type Server struct {
-	cfg    Config
+	node   Node
 	poller *poller
 	done   chan struct{}
 
@@ -50,20 +54,35 @@ type Server struct {
 	closed  bool
 	shed    bool
 	streams map[int]*stream // By file descriptor.
+	// unsent has the streams whose notices wait for the next round.
+	unsent []*stream
+
+	// quiet is what notices give as wire.Notice.Quiet.
+	quiet atomic.Int64
+	// flying counts the batches on credit that have yet to be answered.
+	flying atomic.Int64
 
 	// These belong to the loop.
 	buf          []byte
 	partialBytes int
 	pace         pace
+	gates        map[int]*gate // By log.
+	// waiting is how many places in the gates' queues are taken.
+	waiting int
+	// impatient has the streams that asked in this round, and expect a notice at once.
+	impatient []*stream
 }
 
 // NewServer starts a Server.
-func NewServer(cfg Config) (*Server, error) {
+func NewServer(node Node) (*Server, error) {
 	p, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg, pace: pace{beat: cfg.Beat}, poller: p, done: make(chan struct{}), streams: map[int]*stream{}, buf: make([]byte, roundBytes)}
+	s := &Server{
+		node: node, pace: pace{beat: flowlog.Beat}, poller: p, done: make(chan struct{}),
+		streams: map[int]*stream{}, gates: map[int]*gate{}, buf: make([]byte, roundBytes),
+	}
 	go s.loop()
 	return s, nil
 }
@@ -84,9 +103,10 @@ func (s *Server) Shed() {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if !strings.EqualFold(r.Header.Get("Upgrade"), wire.StreamProtocol) {
-		w.Header().Set("Upgrade", wire.StreamProtocol)
-		http.Error(w, "a stream needs the header Upgrade: "+wire.StreamProtocol, http.StatusUpgradeRequired)
+	protocol := strings.ToLower(r.Header.Get("Upgrade"))
+	if protocol != wire.CreditProtocol && protocol != wire.StreamProtocol {
+		w.Header().Set("Upgrade", wire.CreditProtocol+", "+wire.StreamProtocol)
+		http.Error(w, "a stream needs the header Upgrade: "+wire.CreditProtocol, http.StatusUpgradeRequired)
 		return
 	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
@@ -99,12 +119,13 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		inner = secure.NetConn()
 	}
 	sock := inner.(*socket)
-	if buffered.Reader.Buffered() > 0 || sock.detach() != nil || !s.add(newStream(conn, sock.fd)) {
+	if buffered.Reader.Buffered() > 0 || sock.detach() != nil || !s.add(newStream(s, conn, sock, protocol == wire.CreditProtocol), protocol) {
 		_ = conn.Close()
 	}
 }
 
-func (s *Server) add(st *stream) bool {
+func (s *Server) add(st *stream, protocol string) bool {
+	switching := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n"
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, err := st.conn.Write([]byte(switching)); err != nil || s.closed || s.poller.add(st.fd) != nil {
@@ -117,9 +138,13 @@ func (s *Server) add(st *stream) bool {
 func (s *Server) loop() {
 	defer close(s.done)
 	defer s.poller.close()
-	var ready []*stream
+	var ready, unsent []*stream
 	for swept := time.Now(); ; {
-		fds := s.poller.wait(sweepEvery / 4)
+		patience := sweepEvery / 4
+		if s.waiting > 0 || s.flying.Load() > 0 || s.hasUnsent() {
+			patience = 0 // There may be work for this round though nothing arrives.
+		}
+		fds := s.poller.wait(patience)
 		now := time.Now()
 		s.mu.Lock()
 		ready = ready[:0]
@@ -128,6 +153,7 @@ func (s *Server) loop() {
 		}
 		closed, dropAll := s.closed, s.closed || s.shed
 		s.shed = false
+		unsent, s.unsent = s.unsent, unsent[:0]
 		s.mu.Unlock()
 		large := false // A large batch arrives only as fast as it is read.
 		for _, st := range ready {
@@ -135,6 +161,10 @@ func (s *Server) loop() {
 				s.drop(st)
 			}
 			large = large || len(st.partial) > smallFrame
+		}
+		s.giveCredit(now)
+		for _, st := range unsent {
+			st.flush()
 		}
 		if dropAll || now.Sub(swept) >= sweepEvery {
 			s.sweep(now, dropAll)
@@ -145,7 +175,7 @@ func (s *Server) loop() {
 		}
 		more := len(fds) >= maxReady || large
 		if s.pace.flushDue(now, more) {
-			s.cfg.Flush()
+			s.node.Flush()
 		}
 		if !more {
 			time.Sleep(s.pace.rest(now, time.Now()))
@@ -153,11 +183,24 @@ func (s *Server) loop() {
 	}
 }
 
+// sendSoon has the next round send a stream's notices.
+func (s *Server) sendSoon(st *stream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsent = append(s.unsent, st)
+}
+
+func (s *Server) hasUnsent() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.unsent) > 0
+}
+
 func (s *Server) sweep(now time.Time, all bool) {
 	var overdue []*stream
 	s.mu.Lock()
 	for _, st := range s.streams {
-		if all || now.After(st.deadline) {
+		if all || now.After(st.deadline) && !st.isQueued() {
 			overdue = append(overdue, st)
 		}
 	}
@@ -165,6 +208,7 @@ func (s *Server) sweep(now time.Time, all bool) {
 	for _, st := range overdue {
 		s.drop(st)
 	}
+	s.reassure(now)
 }
 
 func (s *Server) drop(st *stream) {

@@ -13,28 +13,71 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/wire"
 )
 
-// serve starts a server that answers each batch with its checksum, and returns a dialer.
-func serve(t *testing.T, secure bool) func() net.Conn {
-	streams, err := NewServer(Config{Beat: 20 * time.Millisecond, Flush: func() {}, Ingest: func(batch []byte, done func(wire.Reply)) {
+// A node answers each batch as ingest says, and has the room that a test gives it.
+type node struct {
+	ingest func(batch []byte, done func(wire.Reply))
+
+	mu       sync.Mutex
+	room     flowlog.Room
+	withheld bool
+}
+
+func (n *node) Ingest(batch []byte, done func(wire.Reply))         { n.ingest(batch, done) }
+func (n *node) IngestOnCredit(batch []byte, done func(wire.Reply)) { n.ingest(batch, done) }
+func (n *node) Flush()                                             {}
+func (n *node) LogOf(int) int                                      { return 0 }
+
+func (n *node) Room(int) flowlog.Room {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.room
+}
+
+func (n *node) Promise(_ int, p flowlog.Promise) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.room.Live, n.room.Backlog, n.room.Holders = n.room.Live-p.Live, n.room.Backlog-p.Backlog, n.room.Holders-p.Backlog
+	n.withheld = n.withheld || p.Withheld
+}
+
+func (n *node) setRoom(room flowlog.Room) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.room = room
+}
+
+// echo returns a node that answers each batch with its checksum.
+func echo() *node {
+	return &node{room: flowlog.Unlimited, ingest: func(batch []byte, done func(wire.Reply)) {
 		go done(wire.Reply{Err: api.Errorf(api.CodeInvalid, "%d", crc32.ChecksumIEEE(batch))})
-	}})
+	}}
+}
+
+func start(t *testing.T, n *node, secure bool, watch func(net.Conn, http.ConnState)) *httptest.Server {
+	streams, err := NewServer(n)
 	if err != nil {
 		t.Fatal(err)
 	}
 	server := httptest.NewUnstartedServer(streams)
-	server.Listener = Listen(server.Listener)
+	server.Listener, server.Config.ConnState = Listen(server.Listener), watch
 	if secure {
 		server.StartTLS()
 	} else {
 		server.Start()
 	}
 	t.Cleanup(func() { server.Close(); streams.Close() })
+	return server
+}
+
+// serve starts a server, and returns a dialer.
+func serve(t *testing.T, n *node, secure bool, protocol string) func() net.Conn {
+	server := start(t, n, secure, nil)
 	return func() net.Conn {
 		conn, err := net.Dial("tcp", server.Listener.Addr().String())
 		if err != nil {
@@ -46,7 +89,7 @@ func serve(t *testing.T, secure bool) func() net.Conn {
 			conn = tls.Client(conn, config)
 		}
 		t.Cleanup(func() { conn.Close() })
-		fmt.Fprintf(conn, "GET / HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", wire.StreamProtocol)
+		fmt.Fprintf(conn, "GET / HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol)
 		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
 		if err != nil || answer.StatusCode != http.StatusSwitchingProtocols {
 			t.Fatalf("upgrade: %v, %v", answer, err)
@@ -55,6 +98,9 @@ func serve(t *testing.T, secure bool) func() net.Conn {
 		return conn
 	}
 }
+
+// oldProtocol is what release 0.2.0 speaks.
+const oldProtocol = "leasemap-flows/1"
 
 func readReply(conn net.Conn) api.Error {
 	frame, err := wire.ReadFrame(conn, nil, wire.MaxReplyBytes)
@@ -66,7 +112,7 @@ func readReply(conn net.Conn) api.Error {
 
 func TestBatchesArriveWholeHoweverTheyAreSplit(t *testing.T) {
 	for _, secure := range []bool{false, true} {
-		dial := serve(t, secure)
+		dial := serve(t, echo(), secure, oldProtocol)
 		var probes sync.WaitGroup
 		for seed := range byte(8) {
 			conn, source := dial(), rand.NewChaCha8([32]byte{seed})
@@ -93,11 +139,23 @@ func TestBatchesArriveWholeHoweverTheyAreSplit(t *testing.T) {
 }
 
 func TestAnOversizedBatchIsRefusedFromItsLength(t *testing.T) {
-	conn := serve(t, false)()
+	conn := serve(t, echo(), false, oldProtocol)()
 	if _, err := conn.Write([]byte{0xff, 0xff, 0xff, 0x7f}); err != nil {
 		t.Fatal(err)
 	}
 	if got := readReply(conn); got.Code != api.CodeTooLarge {
 		t.Fatalf("got %v", got)
+	}
+}
+
+func TestOldProtocolNeedsNoCreditAndKeepsItsBytes(t *testing.T) {
+	replies := []wire.Reply{{Status: api.Saved}, {Status: api.Duplicate, Forwarded: true}, {Err: api.Errorf(api.CodeOverloaded, "full")}}
+	conn := serve(t, &node{ingest: func(batch []byte, done func(wire.Reply)) { done(replies[batch[0]]) }}, false, oldProtocol)()
+	for i, want := range []string{"\x02\x00\x00\x00\x01\x00", "\x02\x00\x00\x00\x02\x01", "\x11\x00\x00\x00\x00\x00\x0aoverloadedfull"} {
+		got := make([]byte, len(want))
+		_, _ = conn.Write([]byte{1, 0, 0, 0, byte(i)})
+		if _, err := io.ReadFull(conn, got); err != nil || string(got) != want {
+			t.Fatalf("got %q and %v, want %q", got, err, want)
+		}
 	}
 }

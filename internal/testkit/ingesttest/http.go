@@ -76,16 +76,24 @@ func (c *Cluster) serveStream(w http.ResponseWriter, node int) {
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	must(err)
 	defer conn.Close()
-	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+wire.StreamProtocol+"\r\n\r\n")
-	for err == nil {
+	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+wire.CreditProtocol+"\r\n\r\n")
+	var notice wire.Notice // It gives all the credit that is asked for.
+	for batches := uint64(0); err == nil; {
 		var frame []byte
-		if frame, err = wire.ReadFrame(buffered, nil, wire.MaxBatchBytes); err != nil {
+		if frame, err = wire.ReadFrame(buffered, nil, wire.MaxBatchBytes+1); err != nil {
 			return
 		}
-		reply, ok := c.take(flowAttempt(node, frame))
-		if !ok {
-			return
+		m, malformed := wire.ParseMessage(frame)
+		must(malformed)
+		if m.IsAsk {
+			notice = wire.Notice{Total: m.Ask.Total}
+		} else {
+			reply, ok := c.take(flowAttempt(node, m.Batch))
+			if batches++; !ok {
+				return
+			}
+			notice.Batch, notice.Reply = batches, reply
 		}
-		_, err = conn.Write(wire.AppendFrame(nil, reply.Append(nil)))
+		_, err = conn.Write(notice.AppendFrame(nil))
 	}
 }

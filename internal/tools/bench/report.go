@@ -42,6 +42,9 @@ type Report struct {
 	Finality        Percentiles `json:"finality"`
 	Query           Percentiles `json:"query"`
 
+	// Upset comes with a surge or a cut.
+	Upset *UpsetReport `json:"upset,omitempty"`
+
 	// Result is what the figures come from.
 	Result *Result `json:"result"`
 }
@@ -65,6 +68,7 @@ func newReport(result *Result, check Check) *Report {
 		Acknowledgement: percentiles(result.Tally.Waits), NewEdge: percentiles(waits.NewEdge),
 		Correction: percentiles(waits.Correction), Finality: percentiles(waits.Finality), Query: percentiles(waits.Query),
 	}
+	r.Upset = newUpsetReport(result)
 	span, flows := (result.Plan.Duration - result.Plan.Warmup).Seconds(), float64(result.Tally.Steady)
 	var cpu, busiest, log, written float64
 	for i, node := range result.Observed.Nodes {
@@ -108,6 +112,7 @@ func (r *Report) String() string {
 	if c := seen.Waits.CatchUp; c != nil {
 		line("lease outage", "%s", c.describe(plan.Outage))
 	}
+	r.printUpset(line)
 	r.printUsage(line)
 	r.printWaits(line)
 	for _, wrong := range r.Check.Wrong[:min(wrongShown, len(r.Check.Wrong))] {
@@ -154,6 +159,9 @@ func (r *Report) printWaits(line linePrinter) {
 	}
 	row("acknowledged", r.Acknowledgement)
 	row("new edge", r.NewEdge)
+	if r.Upset != nil {
+		row(" afterwards", r.Upset.NewEdge)
+	}
 	row("correction", r.Correction)
 	row("final", r.Finality)
 	row("query", r.Query)

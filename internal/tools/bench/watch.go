@@ -34,6 +34,8 @@ const (
 type Waits struct {
 	// NewEdge is from when a canary's batch was due until an answer shows its edge.
 	NewEdge fleet.Histogram `json:"new_edge"`
+	// Recovered is NewEdge for the canaries that were due once an upset had been over for a while.
+	Recovered fleet.Histogram `json:"recovered,omitzero"`
 	// Correction is from a late lease's acknowledgement until its canary has moved.
 	Correction fleet.Histogram `json:"correction"`
 	// Burst is from when a held-back redeploy was due until its last canary has moved.
@@ -74,7 +76,11 @@ func (w *watcher) newEdges(ctx context.Context) error {
 		}
 		seconds.Go(func() {
 			w.await(ctx, second, c.Flows[0].Due,
-				w.shown, func(c fleet.Canary, waits *Waits) { waits.NewEdge.Record(time.Since(c.Due)) })
+				w.shown, func(c fleet.Canary, waits *Waits) {
+					if waits.NewEdge.Record(time.Since(c.Due)); w.plan.Recovered(c.Due) {
+						waits.Recovered.Record(time.Since(c.Due))
+					}
+				})
 		})
 	}
 	seconds.Wait()

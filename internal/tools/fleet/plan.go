@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -44,6 +45,8 @@ type Plan struct {
 	Stated bool
 	// GiveUp drops a batch that is refused for overload, so that the offered rate holds.
 	GiveUp bool
+	// Upset, unless zero, is a surge or a cut.
+	Upset Upset `json:",omitzero"`
 	// Canaries adds the flows and leases that a [Canaries] describes.
 	Canaries bool
 
@@ -79,7 +82,7 @@ func (p *Plan) Check() error {
 	case p.ProbeLife < 0:
 		return errors.New("a probe's life can't be negative")
 	}
-	return p.Shape.check()
+	return cmp.Or(p.checkUpset(), p.Shape.check())
 }
 
 // lateness returns the longest that a lease event can take.

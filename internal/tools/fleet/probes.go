@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/sendqueue"
 	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -20,6 +22,10 @@ const (
 	farewellLimit = 3 * time.Second
 	// giveUpAfter is how far a probe that gives up batches may fall behind.
 	giveUpAfter = time.Second
+	// inFlight is how many batches of each kind a probe sends at once, as the Go client does.
+	inFlight = 4
+	// flowBytes is about the size of a flow in a batch.
+	flowBytes = 12
 )
 
 // Probes plays one part of a plan's flows.
@@ -30,6 +36,9 @@ type Probes struct {
 	run      string
 	benches  sync.Pool // Of *workbench: far fewer probes are at work than exist.
 	greeting sync.WaitGroup
+	// began is when Play was called, and fail ends it.
+	began time.Time
+	fail  func(source string, err error)
 
 	mu    sync.Mutex
 	tally Tally
@@ -39,6 +48,7 @@ type Probes struct {
 type workbench struct {
 	*generator
 	encoder wire.Encoder
+	encoded []byte
 }
 
 // NewProbes returns probes that send through c. The world must have the plan's shape.
@@ -66,23 +76,27 @@ func (p *Probes) Play(ctx context.Context, part Part) error {
 	}
 	ctx, cancel := context.WithDeadline(ctx, limit.Add(drainLimit))
 	defer cancel()
+	p.began = time.Now()
+	var once sync.Once
+	var failure error
+	p.fail = func(source string, err error) {
+		once.Do(func() { failure = fmt.Errorf("%s: %w", source, err) })
+		cancel()
+	}
 	var probes []*probe
 	for n := part.Index; n < p.plan.Sources(); n += part.Of {
 		s := p.plan.schedule(n)
 		scope := wire.ScopeFrom(p.world.scope(p.world.networkOf(n)))
-		one := &probe{Probes: p, schedule: s, scope: scope, pending: Truth{}}
+		one := &probe{Probes: p, schedule: s, scope: scope}
 		one.become(p.plan.sourceName(s, 0))
 		probes = append(probes, one)
 	}
 	var playing sync.WaitGroup
-	var failure error
-	var once sync.Once
 	p.greeting.Add(len(probes))
 	for _, one := range probes {
 		playing.Go(func() {
 			if err := one.play(ctx); err != nil {
-				once.Do(func() { failure = fmt.Errorf("%s: %w", one.source, err) })
-				cancel()
+				p.fail(one.source, err)
 			}
 		})
 	}
@@ -90,7 +104,7 @@ func (p *Probes) Play(ctx context.Context, part Part) error {
 	return failure
 }
 
-// A probe is one source, with a connection of its own and one batch in flight.
+// A probe is one source, with a connection of its own and a queue of the batches that are due.
 type probe struct {
 	*Probes
 	schedule
@@ -99,20 +113,33 @@ type probe struct {
 	source   string
 	vanished []string
 	sender   *client.Sender
-	// stored counts the batches that have used up a sequence number.
-	stored  uint64
-	batch   []byte
-	pending Truth // Of the batch in flight.
+	// numbered counts the batches that have used up a sequence number.
+	numbered uint64
+	sending  sync.WaitGroup
+
+	queued sync.Mutex
+	queue  sendqueue.Queue[batch]
+	flying []batch
+}
+
+// A batch is the kth of its probe's schedule. In a surge it has extras, from 1 on, with
+// other flows of the same time. Its flows are made when it is sent.
+type batch struct {
+	k, extra int
+	seq      uint64
 }
 
 func (p *probe) play(ctx context.Context) error {
 	defer func() { p.sender.Close() }()
 	err := p.greet(ctx)
 	for k := 0; err == nil && k < p.batches && wait.Until(ctx, p.plan.sendAt(p.due(k))); k++ {
-		if err = p.turnOver(ctx, k); err == nil {
-			err = p.sendBatch(ctx, k)
+		if err = p.turnOver(ctx, k); err == nil && p.plan.GiveUp {
+			err = p.offer(ctx, k)
+		} else if err == nil {
+			p.enqueue(ctx, k)
 		}
 	}
+	p.sending.Wait()
 	if ctx.Err() != nil {
 		_ = p.end(ctx) // At worst the cluster waits for this probe until it counts as silent.
 		return context.Cause(ctx)
@@ -128,21 +155,21 @@ func (p *probe) become(source string) {
 	if p.sender != nil {
 		p.sender.Close()
 	}
-	p.source, p.sender, p.stored = source, p.client.NewSender(source), 0
+	p.source, p.sender, p.numbered = source, p.client.NewSender(source), 0
 }
 
 // turnOver replaces the probe if its life ends before its kth batch.
 func (p *probe) turnOver(ctx context.Context, k int) error {
 	next := p.plan.sourceName(p.schedule, k)
-	switch {
-	case next == p.source:
+	if next == p.source || p.plan.Upset.cutsOff(p.due(k).Sub(p.plan.Start)) {
 		return nil
-	case p.plan.Vanish:
+	}
+	p.dispatch(ctx)
+	p.sending.Wait()
+	if p.plan.Vanish {
 		p.vanished = append(p.vanished, p.source)
-	default:
-		if err := p.end(ctx); err != nil {
-			return err
-		}
+	} else if err := p.end(ctx); err != nil {
+		return err
 	}
 	p.become(next)
 	return nil
@@ -175,39 +202,127 @@ func (p *probe) heartbeat(ctx context.Context, h wire.Header) error {
 	return p.sender.Send(ctx, new(wire.Encoder).Append(nil, h, nil)).Err
 }
 
-func (p *probe) sendBatch(ctx context.Context, k int) error {
-	_, canary := p.plan.canaryIn(p.number, k)
-	send := p.sender.Send
-	if p.plan.GiveUp && !canary {
-		if time.Since(p.due(k)) > giveUpAfter {
-			p.record(k, p.size, client.Outcome{Fate: client.Refused}, true)
+// enqueue sends the batches that fall due with the kth, as the cluster gives credit.
+func (p *probe) enqueue(ctx context.Context, k int) {
+	due := p.due(k)
+	if due.Before(p.began) {
+		p.sending.Wait() // A replay has all its batches due at once.
+	}
+	into := due.Sub(p.plan.Start)
+	entry := sendqueue.Entry[batch]{Bytes: p.size * flowBytes, Earliest: p.due(k - 1).UnixNano(), Latest: due.UnixNano()}
+	p.queued.Lock()
+	for extra := p.plan.Upset.extras(into); extra >= 0; extra-- {
+		p.numbered++
+		entry.Batch = batch{k, extra, p.numbered}
+		p.queue.Add(entry, time.Now().UnixNano())
+	}
+	p.queued.Unlock()
+	if p.plan.Upset.cutsOff(into) {
+		p.sender.Close()
+	} else {
+		p.dispatch(ctx)
+	}
+}
+
+func (p *probe) dispatch(ctx context.Context) {
+	p.queued.Lock()
+	defer p.queued.Unlock()
+	for ctx.Err() == nil {
+		claim, wanted := p.queue.Hire(inFlight, time.Now().UnixNano())
+		if !wanted {
+			return
+		}
+		p.sending.Go(func() {
+			p.sendNext(ctx, claim)
+			p.dispatch(ctx)
+		})
+	}
+}
+
+func (p *probe) sendNext(ctx context.Context, claim wire.Claim) {
+	var b batch
+	var made *made
+	outcome := p.sender.SendNext(ctx, claim, func() []byte {
+		var complete time.Time
+		var took bool
+		if b, complete, took = p.launch(claim.Kind); !took {
 			return nil
 		}
-		send = p.sender.Offer
+		made = p.make(b, complete)
+		return made.data
+	})
+	p.queued.Lock()
+	p.queue.Dismiss(claim.Kind, made != nil)
+	p.flying = slices.DeleteFunc(p.flying, func(other batch) bool { return other == b })
+	p.queued.Unlock()
+	if made != nil {
+		p.record(b.k, made, outcome, false)
 	}
-
-	bench := p.benches.Get().(*workbench)
-	clear(p.pending)
-	flows := bench.batch(p.plan, p.schedule, k, p.pending)
-	header := wire.Header{Source: p.source, Run: p.run, Seq: p.stored + 1, Clock: time.Now().UnixNano(), Scope: p.scope}
-	if p.plan.Stated {
-		header.CompleteBefore = p.due(k).UnixNano()
+	if outcome.Err != nil {
+		p.fail(p.source, outcome.Err)
 	}
-	p.batch = bench.encoder.Append(p.batch[:0], header, flows)
-	p.benches.Put(bench)
+}
 
-	outcome := send(ctx, p.batch)
-	givenUp := p.plan.GiveUp && outcome.Fate == client.Refused && outcome.Overloads > 0
-	p.record(k, len(flows), outcome, givenUp)
+// launch takes the next batch of a kind, and returns the time before which all others are stored.
+func (p *probe) launch(kind wire.Kind) (b batch, complete time.Time, ok bool) {
+	p.queued.Lock()
+	defer p.queued.Unlock()
+	if b, ok = p.queue.Take(kind, time.Now().UnixNano()); !ok {
+		return b, complete, false
+	}
+	earliest := min(p.due(b.k).UnixNano(), p.queue.Earliest())
+	for _, other := range p.flying {
+		earliest = min(earliest, p.due(other.k-1).UnixNano())
+	}
+	p.flying = append(p.flying, b)
+	return b, time.Unix(0, earliest), true
+}
+
+// offer sends the kth batch unless the cluster has no room for it in time.
+func (p *probe) offer(ctx context.Context, k int) error {
+	send := p.sender.Offer
+	if _, canary := p.plan.canaryIn(p.number, k); canary {
+		send = p.sender.Send
+	} else if time.Since(p.due(k)) > giveUpAfter {
+		p.record(k, &made{flows: p.size}, client.Outcome{Fate: client.Refused}, true)
+		return nil
+	}
+	made := p.make(batch{k: k, seq: p.numbered + 1}, p.due(k))
+	outcome := send(ctx, made.data)
+	givenUp := outcome.Fate == client.Refused && outcome.Overloads > 0
+	p.record(k, made, outcome, givenUp)
 	if givenUp {
 		return nil // Its number is used again, since a gap would stall inferred progress.
 	}
-	p.stored++
+	p.numbered++
 	return outcome.Err
 }
 
-func (p *probe) record(k, flows int, outcome client.Outcome, givenUp bool) {
-	now, n := time.Now(), int64(flows)
+// made is a batch with its flows.
+type made struct {
+	data  []byte
+	flows int
+	truth Truth
+}
+
+func (p *probe) make(b batch, complete time.Time) *made {
+	bench := p.benches.Get().(*workbench)
+	defer p.benches.Put(bench)
+	// An extra has the flows of a probe that does not exist, in the same network.
+	s, m := p.schedule, &made{truth: Truth{}}
+	s.number += b.extra * p.plan.Sources() * p.world.shape.networks()
+	flows := bench.batch(p.plan, s, b.k, m.truth)
+	header := wire.Header{Source: p.source, Run: p.run, Seq: b.seq, Clock: time.Now().UnixNano(), Scope: p.scope}
+	if p.plan.Stated {
+		header.CompleteBefore = complete.UnixNano()
+	}
+	bench.encoded = bench.encoder.Append(bench.encoded[:0], header, flows)
+	m.data, m.flows = slices.Clone(bench.encoded), len(flows)
+	return m
+}
+
+func (p *probe) record(k int, b *made, outcome client.Outcome, givenUp bool) {
+	now, n := time.Now(), int64(b.flows)
 	from, until := p.plan.Steady()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -216,16 +331,19 @@ func (p *probe) record(k, flows int, outcome client.Outcome, givenUp bool) {
 	t.Retries += int64(max(0, outcome.Attempts-1))
 	switch {
 	case outcome.Fate.Acknowledged():
-		t.Truth.Add(p.pending)
+		t.Truth.Add(b.truth)
 		t.Acknowledged += n
 		if !now.Before(from) && now.Before(until) {
 			t.Steady += n
+		}
+		if p.plan.Upset != (Upset{}) {
+			t.addToSecond(int(now.Sub(p.plan.Start)/time.Second), n)
 		}
 		if !p.due(k).Before(from) {
 			t.Waits.Record(now.Sub(p.due(k)))
 		}
 	case outcome.Fate == client.Late:
-		t.addLate(p.pending, hop.At(outcome.ClosedBefore).Window())
+		t.addLate(b.truth, hop.At(outcome.ClosedBefore).Window())
 	case givenUp:
 		t.GivenUp += n
 	default:

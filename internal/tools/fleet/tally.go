@@ -15,6 +15,8 @@ type Tally struct {
 	// and Waits times the batches that were due in it, from when they were due.
 	Steady int64     `json:"steady"`
 	Waits  Histogram `json:"waits"`
+	// Seconds has the flows that were acknowledged in each second of a plan with an upset.
+	Seconds []int64 `json:"seconds,omitempty"`
 	// Late flows went to the late ledger. GivenUp ones were dropped under overload.
 	Late    int64 `json:"late,omitempty"`
 	GivenUp int64 `json:"given_up,omitempty"`
@@ -39,6 +41,13 @@ func (t *Tally) addLate(batch Truth, open hop.Window) {
 	}
 }
 
+func (t *Tally) addToSecond(second int, flows int64) {
+	if missing := second + 1 - len(t.Seconds); missing > 0 {
+		t.Seconds = append(t.Seconds, make([]int64, missing)...)
+	}
+	t.Seconds[second] += flows
+}
+
 // Add adds the tally of other probes.
 func (t *Tally) Add(other Tally) {
 	if t.Truth == nil {
@@ -48,6 +57,9 @@ func (t *Tally) Add(other Tally) {
 	t.Waits.Add(other.Waits)
 	t.Acknowledged += other.Acknowledged
 	t.Steady += other.Steady
+	for second, flows := range other.Seconds {
+		t.addToSecond(second, flows)
+	}
 	t.Late += other.Late
 	t.GivenUp += other.GivenUp
 	t.Failed += other.Failed

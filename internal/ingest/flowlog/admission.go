@@ -1,0 +1,172 @@
+package flowlog
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// maxUnsaved bounds the bytes that are taken and not yet committed: over a second
+	// of a log's share of 5M flows a second. Past it, batches are refused.
+	maxUnsaved = 32 << 20
+	// heartbeatRoom is more room, beyond that, for requests without flows.
+	heartbeatRoom = 4 << 20
+	// creditRoom bounds the bytes that are unsaved or promised. The rest of maxUnsaved is for
+	// the credit that streams keep from one batch to the next.
+	creditRoom = maxUnsaved / 2
+
+	// Live flows are taken while stage 1 has maxUncounted to go, which is under a second's
+	// work. Steps are counted in order, so backlogs are kept from forming a queue there: they
+	// stop at backlogUncounted, which is one block being counted and one being filled.
+	maxUncounted     = 8_000_000
+	backlogUncounted = 2 * blockFlows
+	// flowBytes is about the size of an IPv4 flow.
+	flowBytes = 12
+
+	// Whatever the load, backlogs get one byte for every liveShare of live batches. They can
+	// save up, or overdraw, maxOwed.
+	liveShare = 8
+	maxOwed   = 4 << 20
+
+	// holderRoom is how many bytes each tick still takes, while stopped, of batches
+	// that a settled window is waiting for.
+	holderRoom = 256 << 10
+)
+
+var (
+	errQueueFull = api.Errorf(api.CodeOverloaded, "batches are arriving faster than they can be saved")
+	errUncounted = api.Errorf(api.CodeOverloaded, "flows are arriving faster than they can be counted")
+	errLiveFirst = api.Errorf(api.CodeOverloaded, "backlogs are arriving faster than they can be counted, and live flows go first")
+)
+
+// Room is how many more bytes of batches a log can promise to take. Backlog is a part of Live.
+type Room struct {
+	Live, Backlog int
+	// Holders is for backlogs with a flow before Settled, when there is no other room.
+	Holders int
+	Settled hop.Time
+}
+
+// Unlimited is the room on a node that only forwards a log's batches.
+var Unlimited = Room{Live: math.MaxInt, Backlog: math.MaxInt}
+
+// A Promise is the credit that streams have been given, in bytes.
+type Promise struct {
+	Live, Backlog int
+	// Withheld says that others have waited long. It counts as a refusal, so that the time
+	// is not held against their sources.
+	Withheld bool
+}
+
+// conditions are what the leader knows at a tick.
+type conditions struct {
+	// stopped is why the log wants no flows at all, or nil. Only diskFull voids credit.
+	stopped  *api.Error
+	diskFull bool
+	// uncounted is in flows. Slow says that steps take too long, however few they have.
+	uncounted      int64
+	slow           bool
+	clock, settled hop.Time
+}
+
+// admission decides which batches a log takes. Streams wait for its room, and other senders
+// are refused without it.
+type admission struct {
+	conditions
+	// unsaved is the bytes of the open entry and of those being committed.
+	unsaved int
+	// promised is the credit that is yet to arrive. It fades, since some never does.
+	promised Promise
+	// owed is the bytes that backlogs have left of their share.
+	owed       int
+	holderRoom int
+	// refused is the last refusal since the tick.
+	refused *api.Error
+}
+
+func (a *admission) update(c conditions) (refused *api.Error) {
+	c.uncounted += int64(a.unsaved / flowBytes)
+	a.conditions, a.holderRoom = c, min(a.holderRoom+holderRoom, holderRoom)
+	a.promised.Live, a.promised.Backlog = a.promised.Live*7/8, a.promised.Backlog*7/8
+	refused, a.refused = cmp.Or(a.refused, a.stopped), nil
+	return refused
+}
+
+// below returns the bytes that would bring the uncounted flows up to limit.
+func (a *admission) below(limit int64) int { return int(limit-a.uncounted) * flowBytes }
+
+// spare returns the bytes that backlogs can have without delaying live batches.
+func (a *admission) spare() int {
+	if a.slow {
+		return 0
+	}
+	return min(a.below(backlogUncounted), creditRoom/2-a.unsaved)
+}
+
+func (a *admission) room() Room {
+	if a.stopped != nil {
+		return Room{Holders: a.holderRoom - a.promised.Backlog, Settled: a.settled}
+	}
+	promised := a.promised.Live + a.promised.Backlog
+	live := min(a.below(maxUncounted), creditRoom-a.unsaved) - promised
+	return Room{Live: live, Backlog: min(live, max(a.spare()-promised, a.owed-a.promised.Backlog))}
+}
+
+func (a *admission) promise(p Promise) {
+	a.promised.Live, a.promised.Backlog = a.promised.Live+p.Live, a.promised.Backlog+p.Backlog
+	switch {
+	case !p.Withheld:
+	case a.uncounted <= maxUncounted/2 && a.unsaved >= creditRoom/4:
+		a.refused = cmp.Or(a.stopped, errQueueFull)
+	case a.uncounted <= maxUncounted/2:
+		a.refused = cmp.Or(a.stopped, errLiveFirst)
+	default:
+		a.refused = cmp.Or(a.stopped, errUncounted)
+	}
+}
+
+// admit returns why a batch is refused. Otherwise it counts the batch as taken.
+func (a *admission) admit(size int, b *wire.Batch, onCredit bool) *api.Error {
+	kind := wire.KindOf(b, int64(a.clock))
+	refusal := a.judge(size, kind, onCredit)
+	if refusal != nil && refusal == a.stopped && hop.Time(b.Earliest) < a.settled && a.holderRoom > 0 {
+		refusal, a.holderRoom = nil, a.holderRoom-size
+	}
+	if refusal != nil {
+		a.refused = refusal
+		return refusal
+	}
+	a.uncounted += int64(b.Flows)
+	promised := &a.promised.Live
+	if kind == wire.Backlog {
+		a.owed, promised = max(a.owed-size, -maxOwed), &a.promised.Backlog
+	} else {
+		a.owed = min(a.owed+size/liveShare, maxOwed)
+	}
+	if onCredit {
+		*promised = max(0, *promised-size)
+	}
+	return nil
+}
+
+func (a *admission) judge(size int, kind wire.Kind, onCredit bool) *api.Error {
+	switch {
+	case kind == wire.Heartbeat && a.unsaved+size <= maxUnsaved+heartbeatRoom:
+		return nil
+	case a.unsaved+size > maxUnsaved:
+		return errQueueFull
+	case onCredit && !a.diskFull && a.uncounted <= 2*maxUncounted:
+		return nil
+	case a.stopped != nil:
+		return a.stopped
+	case a.uncounted > maxUncounted:
+		return errUncounted
+	case kind == wire.Backlog && a.spare() <= 0 && a.owed <= 0:
+		return errLiveFirst
+	}
+	return nil
+}

@@ -1,0 +1,208 @@
+package stream
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A recorder is a node that saves every batch, and a client of it.
+type recorder struct {
+	node
+	client  *client.Client
+	headers []wire.Header
+	// connections counts the streams that were opened.
+	connections int
+}
+
+func record(t *testing.T) *recorder {
+	r := new(recorder)
+	r.ingest = func(batch []byte, done func(wire.Reply)) {
+		b, _ := wire.Parse(batch)
+		r.mu.Lock()
+		if b.Flows > 0 {
+			r.headers = append(r.headers, b.Header())
+		}
+		r.mu.Unlock()
+		done(wire.Reply{Status: api.Saved})
+	}
+	server := start(t, &r.node, false, func(_ net.Conn, state http.ConnState) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if state == http.StateHijacked {
+			r.connections++
+		}
+	})
+	var err error
+	if r.client, err = client.New(client.Config{Nodes: []string{server.Listener.Addr().String()}, OnlyNodes: true}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(r.client.Close)
+	return r
+}
+
+// await waits for a condition, which is checked under the node's lock.
+func (r *recorder) await(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(5 * time.Millisecond) {
+		r.mu.Lock()
+		held := holds()
+		r.mu.Unlock()
+		if held {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func flowAt(t time.Time) api.Flow {
+	return api.Flow{Time: t, Src: netip.MustParseAddrPort("10.0.0.1:50000"), Dst: netip.MustParseAddrPort("10.0.0.2:443")}
+}
+
+func batchAt(source string, t time.Time) []byte {
+	return new(wire.Encoder).Append(nil, wire.Header{Source: source, Run: "r", Seq: 1}, []wire.Flow{wire.FlowFrom(flowAt(t))})
+}
+
+func readNotice(t *testing.T, conn net.Conn) wire.Notice {
+	frame, err := wire.ReadFrame(conn, nil, wire.MaxReplyBytes)
+	n, malformed := wire.ParseNotice(frame)
+	if err != nil || malformed != nil {
+		t.Fatal(err, malformed)
+	}
+	return n
+}
+
+func TestBatchesInFlightTogetherEachGetTheirOwnAnswer(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		conn, source := serve(t, echo(), secure, wire.CreditProtocol)(), rand.NewChaCha8([32]byte{})
+		r := rand.New(source)
+		_, _ = conn.Write(wire.Ask{Total: wire.Credits{wire.Live: 1000}}.AppendFrame(nil))
+		if got := readNotice(t, conn).Total; got != (wire.Credits{wire.Live: wire.MaxInFlight}) {
+			t.Fatalf("the credit is %v", got)
+		}
+		var frames []byte
+		want := map[uint64]string{}
+		for number := range uint64(wire.MaxInFlight) {
+			batch := make([]byte, r.IntN(1<<r.IntN(21)))
+			_, _ = source.Read(batch)
+			frames, want[number+1] = wire.AppendBatchFrame(frames, wire.Live, batch), fmt.Sprint(crc32.ChecksumIEEE(batch))
+		}
+		for rest := bytes.NewReader(frames); rest.Len() > 0; {
+			_, _ = io.CopyN(conn, rest, 1+r.Int64N(int64(rest.Len())))
+		}
+		for len(want) > 0 {
+			n := readNotice(t, conn)
+			if n.Reply.Err == nil || n.Reply.Err.Message != want[n.Batch] {
+				t.Fatalf("TLS %v: batch %d was answered %+v", secure, n.Batch, n.Reply)
+			}
+			delete(want, n.Batch)
+		}
+	}
+}
+
+func TestBadFrameEndsTheStreamWithAReason(t *testing.T) {
+	dial := serve(t, echo(), false, wire.CreditProtocol)
+	for frame, want := range map[string]api.Code{
+		string(wire.AppendBatchFrame(nil, wire.Live, []byte("no credit"))): api.CodeUnavailable,
+		string(wire.Ask{Slot: wire.Slots}.AppendFrame(nil)):                api.CodeInvalid,
+		"\x00\x00\x00\x00": api.CodeInvalid,
+		"\xff\xff\xff\x7f": api.CodeTooLarge,
+	} {
+		conn := dial()
+		_, _ = io.WriteString(conn, frame)
+		if n := readNotice(t, conn); n.Reply.Err == nil || n.Reply.Err.Code != want {
+			t.Errorf("%q was answered %+v", frame, n)
+		}
+		if _, err := conn.Read(make([]byte, 1)); err == nil {
+			t.Errorf("the stream goes on after %q", frame)
+		}
+	}
+}
+
+func TestSenderWaitsForRoomAndSendsNothingMeanwhile(t *testing.T) {
+	t.Parallel()
+	r := record(t)
+	sender := r.client.NewSender("probe")
+	defer sender.Close()
+	if got := sender.Offer(t.Context(), batchAt("probe", time.Now())); got.Fate != client.Refused || got.Overloads != 1 {
+		t.Fatalf("an offer without room gave %+v", got)
+	}
+	time.AfterFunc(2*minQuiet, func() { r.setRoom(flowlog.Unlimited) })
+	got := sender.Send(t.Context(), batchAt("probe", time.Now()))
+	r.await(t, "the log is told of the wait", func() bool { return r.withheld })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if got.Fate != client.Saved || got.Overloads > 0 || len(r.headers) != 1 || r.connections != got.Attempts {
+		t.Fatalf("got %+v; the node read %d batches on %d connections", got, len(r.headers), r.connections)
+	}
+}
+
+func TestLiveBatchesPassABacklogWhichHoldsProgress(t *testing.T) {
+	t.Parallel()
+	r, began := record(t), time.Now().Add(-time.Minute)
+	probe, err := r.client.NewProbe(client.ProbeConfig{Source: "probe", BatchFlows: 1, InFlight: 1, SpoolDir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The last three are ahead of the clock, so that they stay live on a slow machine.
+	for _, second := range []time.Duration{0, 1, 2, 81, 82, 83} {
+		_ = probe.Add(t.Context(), flowAt(began.Add(second*time.Second)))
+	}
+	probe.Advance(time.Now())
+	_ = probe.Sync(t.Context())
+	r.setRoom(flowlog.Room{Live: 1 << 20})
+	r.await(t, "the live ones are in", func() bool { return len(r.headers) == 3 })
+	r.setRoom(flowlog.Unlimited)
+	if err := probe.Close(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var seqs []uint64
+	for i, h := range r.headers {
+		if seqs = append(seqs, h.Seq); i < 5 && h.CompleteBefore > began.Add(time.Duration(max(0, i-2))*time.Second).UnixNano() {
+			t.Errorf("seq %d states progress past a batch that is not stored", h.Seq)
+		}
+	}
+	if !slices.Equal(seqs, []uint64{6, 5, 4, 1, 2, 3}) {
+		t.Errorf("the batches came in the order %v", seqs)
+	}
+}
+
+func TestFullDiskStillTakesWhatASettledWindowWaitsFor(t *testing.T) {
+	t.Parallel()
+	r, settled := record(t), time.Now().Add(-time.Minute)
+	ctx, cancel := context.WithCancel(t.Context())
+	var waiting sync.WaitGroup
+	later, holder := r.client.NewSender("later"), r.client.NewSender("holder")
+	defer later.Close()
+	defer holder.Close()
+	waiting.Go(func() { later.Send(ctx, batchAt("later", settled.Add(time.Second))) })
+	r.await(t, "the first is in the queue", func() bool { return r.withheld })
+	r.setRoom(flowlog.Room{Holders: 1 << 20, Settled: hop.At(settled)})
+	got := holder.Send(ctx, batchAt("holder", settled.Add(-time.Second)))
+	cancel()
+	waiting.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if got.Fate != client.Saved || len(r.headers) != 1 {
+		t.Fatalf("got %+v, and the node read %+v", got, r.headers)
+	}
+}
