@@ -125,7 +125,7 @@ func (o *serveOptions) serve(ctx context.Context) error {
 	defer streams.Close()
 	shedding.Store(streams)
 	server := httpapi.NewServer(httpapi.New(httpapi.Config{
-		Node: n, Host: n.Host(), Credentials: credentials, Stream: streams, Backup: backup.Handler(n), Hosts: []string{host},
+		Node: n, Host: n.Host(), Credentials: credentials, Stream: streams, Backup: backup.Handler(n), Hosts: []string{host}, Stopped: ctx.Done(),
 		Counters: func() (counters []metrics.Counter) {
 			for _, total := range n.Totals() {
 				counters = append(counters, metrics.Counter(total))

@@ -31,7 +31,7 @@ func (e *Engine) Blast(f Filter, depth int, done func(*api.BlastAnswer, *api.Err
 			first, failed := r.firstCalls(edges, found), failures(edges)
 			e.readFurther(r, depth > 1 && len(first) > 0, func(g *graph) {
 				a := (&blast{graph: g, root: r.question.Callee, first: first, depth: depth}).answer(f.Limit)
-				a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(), r.suggestions()
+				a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(), e.suggestions(r)
 				if !a.HasCallers() {
 					a.Warnings = r.appendPending(a.Warnings)
 				}
@@ -131,8 +131,7 @@ type reach struct {
 }
 
 // search finds a shortest path from each service over the calls with at most the given doubt.
-func (b *blast) search(most doubt) []reach {
-	reached := make([]reach, b.names.Len())
+func (b *blast) search(most doubt) (reached hop.PerService[reach]) {
 	expanded := map[hop.ServiceID]bool{}
 	var calls []call
 	level := []hop.ServiceID{b.root}
@@ -148,7 +147,7 @@ func (b *blast) search(most doubt) []reach {
 				calls = b.appendPossible(calls, callee, expanded)
 			}
 			for _, c := range calls {
-				r := &reached[c.caller]
+				r := reached.At(c.caller)
 				if c.doubt > most || c.caller == b.root || (r.depth != 0 && (r.depth < depth || r.flows >= c.flows)) {
 					continue
 				}
@@ -197,14 +196,14 @@ func (b *blast) answer(limit int) *api.BlastAnswer {
 		reach
 	}
 	a := &api.BlastAnswer{Depths: []api.Depth{}}
-	searches := [...][]reach{b.search(confirmed), b.search(unconfirmed), b.search(quiet), b.search(possible)}
+	searches := [...]hop.PerService[reach]{b.search(confirmed), b.search(unconfirmed), b.search(quiet), b.search(possible)}
 	var sure, doubtful []row
-	for s := range b.names.Len() {
-		d := slices.IndexFunc(searches[:], func(reached []reach) bool { return reached[s].depth > 0 })
+	for s := range searches[possible].All() { // It reaches all that the others do.
+		d := slices.IndexFunc(searches[:], func(reached hop.PerService[reach]) bool { return reached.Get(s).depth > 0 })
 		if d < 0 {
 			continue
 		}
-		r := row{hop.ServiceID(s), doubt(d), searches[d][s]}
+		r := row{s, doubt(d), searches[d].Get(s)}
 		for len(a.Depths) < r.depth {
 			a.Depths = append(a.Depths, api.Depth{Depth: len(a.Depths) + 1})
 		}
@@ -222,7 +221,7 @@ func (b *blast) answer(limit int) *api.BlastAnswer {
 		for _, r := range head(rows, limit) {
 			path := []string{b.names.Name(r.service)}
 			for s := r.service; s != b.root; {
-				s = searches[r.doubt][s].calls
+				s = searches[r.doubt].Get(s).calls
 				path = append(path, b.names.Name(s))
 			}
 			dependents = append(dependents, api.Dependent{

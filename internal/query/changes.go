@@ -74,7 +74,7 @@ func (e *Engine) changesAnswer(base, r *graph, c Comparison) *api.ChangesAnswer 
 			TotalNew: len(doubtful.added), TotalVanished: len(doubtful.vanished), TotalChanged: len(doubtful.changed),
 			New: list(doubtful.added), Vanished: list(doubtful.vanished), Changed: list(doubtful.changed),
 		},
-		Suggestions: r.suggestions(),
+		Suggestions: e.suggestions(&r.reading),
 	}
 	a.Stale = a.Stale || earlier.Stale
 	a.Warnings = withBaseWarnings(a.Warnings, &earlier, base.totals.Flows)

@@ -108,29 +108,40 @@ type difference struct {
 // pairs yields the edges of each pair in both graphs. One that lacks the pair gives a zero.
 func pairs(base, r *graph) iter.Seq2[shard.Link, shard.Link] {
 	return func(yield func(was, is shard.Link) bool) {
-		earlier := make([]shard.Link, r.names.Len()) // By caller.
-		for callee := range hop.ServiceID(r.names.Len()) {
-			for _, was := range base.into(callee) {
+		var earlier hop.PerService[shard.Link] // By caller.
+		take := func(caller hop.ServiceID) (was shard.Link) {
+			at := earlier.At(caller)
+			was, *at = *at, was
+			return was
+		}
+		for before, now := base.links, r.links; len(before)+len(now) > 0; {
+			callee := min(firstCallee(before), firstCallee(now))
+			were, are := base.into(callee), r.into(callee)
+			before, now = before[len(were):], now[len(are):]
+			for _, was := range were {
 				if isEdge(was) {
-					earlier[was.Caller] = was
+					*earlier.At(was.Caller) = was
 				}
 			}
-			take := func(caller hop.ServiceID) (was shard.Link) {
-				was, earlier[caller] = earlier[caller], was
-				return was
-			}
-			for _, is := range r.into(callee) {
+			for _, is := range are {
 				if isEdge(is) && !yield(take(is.Caller), is) {
 					return
 				}
 			}
-			for _, l := range base.into(callee) {
+			for _, l := range were {
 				if was := take(l.Caller); was.Flows > 0 && !yield(was, shard.Link{}) {
 					return
 				}
 			}
 		}
 	}
+}
+
+func firstCallee(links []shard.Link) hop.ServiceID {
+	if len(links) == 0 {
+		return hop.MaxServices
+	}
+	return links[0].Callee
 }
 
 // differences are the pairs that are new, vanished or sharply changed.

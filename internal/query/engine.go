@@ -13,6 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/query/search"
 )
 
 // Node is the data that answers are made from.
@@ -52,6 +53,7 @@ type Config struct {
 // done exactly once.
 type Engine struct {
 	cfg    Config
+	leased leasedNames
 	stops  *recent[*stops]
 	graphs *recent[graph]
 }
@@ -61,7 +63,10 @@ func New(cfg Config) *Engine {
 	if cfg.Resume == nil {
 		cfg.Resume = func(f func()) { f() }
 	}
-	return &Engine{cfg: cfg, stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil)}
+	return &Engine{
+		cfg: cfg, leased: leasedNames{index: &search.Index{}},
+		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil),
+	}
 }
 
 // A Range is the times [From, To). A zero To means now, and a zero From means

@@ -41,7 +41,7 @@ func (e *Engine) Explain(f Filter, done func(*api.ExplainAnswer, *api.Error)) {
 			hops := slices.Concat(collect(sources.parts, func(p *shard.Part) []shard.Hop { return p.Hops })...)
 			a := &api.ExplainAnswer{
 				Edges: r.listEdges(edges, api.DefaultLimit), Forwards: sources.forwards(hops),
-				Samples: []api.Sample{}, Unattributed: []api.UnownedAddress{}, Suggestions: r.suggestions(),
+				Samples: []api.Sample{}, Unattributed: []api.UnownedAddress{}, Suggestions: e.suggestions(r),
 			}
 			e.sample(r, hops, f.Limit, func(found join.Samples, err error) {
 				if err == nil {

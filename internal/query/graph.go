@@ -16,8 +16,8 @@ const maxRecentGraphs = 4
 type graph struct {
 	reading
 	links []shard.Link
-	// starts has the place of each service's callers in links, and one more for the end.
-	starts   []int32
+	// callers has where each service's callers start and end in links.
+	callers  hop.PerService[[2]int32]
 	failures []failure
 	// Only the whole graph has these.
 	quiet   []shard.Sighting
@@ -28,23 +28,20 @@ func isEdge(l shard.Link) bool { return l.Marks&shard.Relay == 0 }
 
 // graphOf sums lists of links. The graph keeps of r's parts only what labels need.
 func graphOf(r *reading, lists ...[]shard.Link) graph {
-	g := graph{reading: *r, links: shard.SumLinks(lists...), starts: make([]int32, r.names.Len()+1)}
+	g := graph{reading: *r, links: shard.SumLinks(lists...)}
 	g.parts = []shard.Part{{Late: slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })...)}}
-	at := 0
-	for s := range g.starts {
-		for at < len(g.links) && int(g.links[at].Callee) < s {
-			at++
+	for first, end := 0, 0; first < len(g.links); first = end {
+		for end < len(g.links) && g.links[end].Callee == g.links[first].Callee {
+			end++
 		}
-		g.starts[s] = int32(at)
+		*g.callers.At(g.links[first].Callee) = [2]int32{int32(first), int32(end)}
 	}
 	return g
 }
 
 func (g *graph) into(s hop.ServiceID) []shard.Link {
-	if int(s)+1 < len(g.starts) {
-		return g.links[g.starts[s]:g.starts[s+1]]
-	}
-	return nil
+	at := g.callers.Get(s)
+	return g.links[at[0]:at[1]]
 }
 
 // quietInto returns the pairs that called s only in the hour before.

@@ -23,7 +23,7 @@ func (e *Engine) Hops(f Filter, done func(*api.HopsAnswer, *api.Error)) {
 		hops := mergeHops(collect(r.parts, func(p *shard.Part) []shard.Hop { return p.Hops }))
 		late := mergeHops(collect(r.parts, func(p *shard.Part) []shard.Hop { return p.LateHops }))
 		a := &api.HopsAnswer{
-			Coverage: e.coverage(r), Total: len(hops), Hops: r.listHops(hops, f.Limit), Late: []api.LateHop{}, Suggestions: r.suggestions(),
+			Coverage: e.coverage(r), Total: len(hops), Hops: r.listHops(hops, f.Limit), Late: []api.LateHop{}, Suggestions: e.suggestions(r),
 		}
 		var unattributed int64
 		for i := range r.parts {

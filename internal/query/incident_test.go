@@ -151,3 +151,12 @@ func TestSearchRanksPrefixesFirstAndForgivesSlips(t *testing.T) {
 	all := e.Services("", 1)
 	want(t, []any{all.Total, len(all.Services)}, "[4 1]")
 }
+
+func TestSearchFindsANameOnceItIsLeased(t *testing.T) {
+	n := querytest.New(1, "gateway")
+	e := engineOf(n)
+	n.Lease(api.Event{Kind: api.Route, Time: ago(60).UTC(), Service: "gateway", Port: 443, Backend: "ledger", BackendPort: 80})
+	want(t, e.Services("", 0).Services, "[{gateway service}]")
+	n.Lease(api.Event{Kind: api.Acquire, Time: ago(30).UTC(), Address: netip.MustParseAddr("10.9.9.9"), Workload: "ledger-1", Service: "ledger"})
+	want(t, e.Services("", 0).Services, "[{gateway service} {ledger service}]")
+}

@@ -1,44 +1,66 @@
 package query
 
 import (
-	"cmp"
-	"slices"
-	"strings"
-
-	"github.com/agnivade/levenshtein"
+	"sync"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/query/search"
 )
 
-const (
-	maxSuggestions = 5
-	// maxTypos bounds the edits between a name and a suggestion. A short name
-	// gets one for every three letters.
-	maxTypos = 3
-)
-
-// A match is a service and how far it is from what was typed. Less is better.
-type match struct {
-	id       hop.ServiceID
-	name     string
-	distance int
+// leasedNames keeps an index of the services that a lease has named.
+type leasedNames struct {
+	mu    sync.Mutex
+	pages []*lease.NamePage // What the index was made from. It reads them, so they are replaced whole.
+	index *search.Index
 }
 
-// matches ranks the leased services to which measure gives a distance.
-func matches(table *lease.Table, measure func(lowerName string) (distance int, ok bool)) []match {
-	var found []match
+// current brings the index up to date with the table, and returns it.
+func (l *leasedNames) current(table *lease.Table) *search.Index {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	names := table.Names()
-	for id := range hop.ServiceID(names.Len()) {
-		if distance, ok := measure(strings.ToLower(names.Name(id))); ok && names.Leased(id) {
-			found = append(found, match{id, names.Name(id), distance})
+	var pages []*lease.NamePage
+	var removed, added []search.Name
+	for i := range max(len(l.pages), (names.Len()+lease.PageNames-1)/lease.PageNames) {
+		var was *lease.NamePage
+		if i < len(l.pages) {
+			was = l.pages[i]
+		}
+		is := names.Page(i)
+		if is == was {
+			continue
+		}
+		if pages == nil {
+			pages = append(pages, l.pages...)
+		}
+		pages = append(pages, make([]*lease.NamePage, max(0, i+1-len(pages)))...)
+		pages[i] = is
+		for k := range lease.PageNames {
+			id, same := hop.ServiceID(i*lease.PageNames+k), was.Leased(k) && is.Leased(k) && was.Name(k) == is.Name(k)
+			if was.Leased(k) && !same {
+				removed = append(removed, search.Name{ID: id, Name: was.Name(k)})
+			}
+			if is.Leased(k) && !same {
+				added = append(added, search.Name{ID: id, Name: is.Name(k)})
+			}
 		}
 	}
-	slices.SortFunc(found, func(a, b match) int {
-		return cmp.Or(cmp.Compare(a.distance, b.distance), strings.Compare(a.name, b.name))
-	})
-	return found
+	if pages != nil {
+		l.pages, l.index = pages, l.index.With(removed, added, func(id hop.ServiceID) string {
+			return pages[id/lease.PageNames].Name(int(id % lease.PageNames))
+		})
+	}
+	return l.index
+}
+
+// IndexNames does now what the next search would have to: after a start, about a second's
+// work for each million names.
+func (e *Engine) IndexNames() {
+	if e.View() != nil {
+		e.leased.current(e.cfg.Node.Leases())
+	}
 }
 
 // Services answers GET /v1/services.
@@ -49,24 +71,15 @@ func (e *Engine) Services(typed string, limit int) *api.ServicesAnswer {
 	if view == nil {
 		return a
 	}
-	table, typed := e.cfg.Node.Leases(), strings.ToLower(typed)
-	found := matches(table, func(name string) (int, bool) {
-		switch at := strings.Index(name, typed); {
-		case at < 0 || typed == "":
-			return 0, at == 0
-		case at == 0:
-			return len(name), true
-		default:
-			return api.MaxNameBytes + len(name), true
-		}
-	})
-	a.Total = len(found)
-	routes := table.Routes(view.Clock.Window())
-	for _, m := range head(found, limit) {
-		a.Services = append(a.Services, api.Service{Name: m.name, Role: roleNames[routes.Role(m.id)]})
+	table := e.cfg.Node.Leases()
+	index, routes := e.leased.current(table), table.Routes(view.Clock.Window())
+	var found []search.Name
+	found, a.Total = index.Find(typed, limit)
+	for _, n := range found {
+		a.Services = append(a.Services, api.Service{Name: n.Name, Role: roleNames[routes.Role(n.ID)]})
 	}
 	if a.Total == 0 {
-		a.Suggestions = append(a.Suggestions, suggest(table, typed)...)
+		a.Suggestions = append(a.Suggestions, index.Suggest(typed)...)
 	}
 	return a
 }
@@ -74,36 +87,9 @@ func (e *Engine) Services(typed string, limit int) *api.ServicesAnswer {
 var roleNames = map[hop.Role]api.Role{hop.Plain: api.RoleService, hop.Proxy: api.RoleProxy, hop.Gateway: api.RoleGateway}
 
 // suggestions returns names like the first one asked about that no lease has used.
-func (p *plan) suggestions() []string {
-	if len(p.unknown) == 0 {
+func (e *Engine) suggestions(r *reading) []string {
+	if len(r.unknown) == 0 {
 		return nil
 	}
-	return suggest(p.table, p.unknown[0])
-}
-
-// suggest returns the services that differ from typed by a few slips, with or
-// without their namespace, and then those that contain it.
-func suggest(table *lease.Table, typed string) []string {
-	typed = strings.ToLower(typed)
-	typos := min(maxTypos, max(1, len(typed)/3))
-	distance := func(name string) int {
-		if len(name) < len(typed)-typos || len(name) > len(typed)+typos {
-			return typos + 1
-		}
-		return levenshtein.ComputeDistance(name, typed)
-	}
-	var names []string
-	for _, m := range head(matches(table, func(name string) (int, bool) {
-		d := distance(name)
-		if _, short, ok := strings.Cut(name, "/"); ok {
-			d = min(d, distance(short))
-		}
-		if d <= typos {
-			return d, true
-		}
-		return typos + len(name), strings.Contains(name, typed)
-	}), maxSuggestions) {
-		names = append(names, m.name)
-	}
-	return names
+	return e.leased.current(e.cfg.Node.Leases()).Suggest(r.unknown[0])
 }

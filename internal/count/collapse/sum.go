@@ -35,7 +35,7 @@ type Sum struct {
 	Table
 	// Most paths go straight to a plain service. Direct has their ids plus one, by that
 	// service, and ids has the rest.
-	direct []PathID
+	direct hop.PerService[PathID]
 	ids    map[Path]PathID
 
 	heads []link // Beside Paths.
@@ -64,7 +64,7 @@ func (s *Sum) Reset() {
 	clear(s.ids)
 	for i := range s.Paths {
 		if p := &s.Paths[i]; !p.Entry.Middlebox() {
-			s.direct[p.Callee] = 0
+			*s.direct.At(p.Callee) = 0
 		}
 	}
 	s.Paths, s.Rows, s.heads, s.nexts, s.last = s.Paths[:0], s.Rows[:0], s.heads[:0], s.nexts[:0], 0
@@ -74,13 +74,11 @@ func (s *Sum) Reset() {
 func (s *Sum) Intern(p Path) PathID {
 	s.repeated = false
 	if !p.Entry.Middlebox() {
-		if lacking := int(p.Callee) + 1 - len(s.direct); lacking > 0 {
-			s.direct = append(s.direct, make([]PathID, lacking)...)
+		id := s.direct.At(p.Callee)
+		if *id == 0 {
+			*id = s.addPath(p) + 1
 		}
-		if s.direct[p.Callee] == 0 {
-			s.direct[p.Callee] = s.addPath(p) + 1
-		}
-		return s.direct[p.Callee] - 1
+		return *id - 1
 	}
 	if int(s.interned) < len(s.Paths) && s.Paths[s.interned] == p {
 		s.repeated = true

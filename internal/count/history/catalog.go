@@ -73,6 +73,22 @@ func (c *Catalog) With(f File) *Catalog {
 	return &next
 }
 
+// UnsealedHour returns the hour that is being sealed, and whether it can still be sealed whole:
+// none of its minutes has a file, and every earlier hour has its own.
+func (c *Catalog) UnsealedHour() (Span, bool) {
+	hour := Span{Floor(c.Sealed, Hour), Hour}
+	_, pending := c.NextRollUp()
+	return hour, !pending && len(c.from(0, hour.Start)) == 0
+}
+
+// WithOnly adds the file of UnsealedHour. That hour and all before it then have no detail.
+func (c *Catalog) WithOnly(hour File) *Catalog {
+	next := c.With(hour)
+	next.Fine = hour.End()
+	next.dropExpired()
+	return next
+}
+
 // SealedTo records that no window before w, a whole minute, is still to be added.
 func (c *Catalog) SealedTo(w hop.Window) *Catalog {
 	next := *c

@@ -29,12 +29,15 @@ func (m *Machine) expire(s *state, view *control.View, final hop.Window) {
 		budget = view.Settings.HistoryBudget / int64(m.config.budgetShare(view))
 	}
 	before := s.catalog
-	// Detail stays an hour longer than askers expect, since their view may be older.
-	after := before.SealedTo(history.Floor(through, history.Minute)).Expire(kept.Start, kept.Fine-history.Hour, budget)
+	after := before.SealedTo(history.Floor(through, history.Minute)).Expire(kept.Start, detailStart(view), budget)
 	m.logExpiry(view.Settings, before, after, s.live.search(after.Sealed)+s.late.search(after.Start))
 	s.setCatalog(after)
 	m.sweep(after)
 }
+
+// detailStart returns the first window that needs to be kept apart from its hour. That is an
+// hour before askers expect, since their view may be older.
+func detailStart(view *control.View) hop.Window { return RetentionOf(view).Fine - history.Hour }
 
 // budgetShare returns how many shards share the disk budget: those that there were when the
 // oldest window that this one keeps was written. The view may be nil.

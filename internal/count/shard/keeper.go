@@ -74,27 +74,32 @@ func (m *Machine) keep() {
 	catalog, final := s.catalog, marks.final
 
 	// A roll-up may be waiting for a repair, and must not hold up sealing then.
-	minute := history.Span{Start: catalog.Sealed, Length: history.Minute}
+	next := history.Span{Start: catalog.Sealed, Length: history.Minute}
 	turns := min(m.config.Shards, sealTurns)
-	sealable := minute.End()+history.Minute <= final || minute.End() <= final && m.ticks%turns == m.config.Shard%turns
+	sealable := next.End()+history.Minute <= final || next.End() <= final && m.ticks%turns == m.config.Shard%turns
 	if span, ok := catalog.NextRollUp(); ok && (!sealable || len(m.repairing) == 0) {
-		m.write(s, func() (history.File, error) { return m.store.RollUp(catalog, span) })
+		m.write(s, func() (history.File, error) { return m.store.RollUp(catalog, span) }, (*history.Catalog).With)
 	} else if sealable {
+		// A replay can outrun sealing. Minutes that would expire at once then get no files.
+		add := (*history.Catalog).With
+		if hour, whole := catalog.UnsealedHour(); whole && hour.End() <= min(final, detailStart(view)) {
+			next, add = hour, (*history.Catalog).WithOnly
+		}
 		s.mu.Lock()
-		windows := s.live.in(minute.Start, minute.End()).pin()
+		windows := s.live.in(next.Start, next.End()).pin()
 		s.mu.Unlock()
 		m.write(s, func() (history.File, error) {
 			defer windows.release()
-			return m.seal(minute, windows)
-		})
+			return m.seal(next, windows)
+		}, add)
 	} else if len(m.repairing) == 0 {
 		m.keepLastSeen(s, view, marks)
 	}
 }
 
 // write runs a job that writes a file, and adds that file to s's catalog.
-func (m *Machine) write(s *state, job func() (history.File, error)) {
-	runJob(m, s, job, func(file history.File) { s.setCatalog(s.catalog.With(file)) })
+func (m *Machine) write(s *state, job func() (history.File, error), add func(*history.Catalog, history.File) *history.Catalog) {
+	runJob(m, s, job, func(file history.File) { s.setCatalog(add(s.catalog, file)) })
 }
 
 // runJob runs job on the files lane, and takes its result unless s is gone by then.
@@ -117,9 +122,9 @@ func runJob[T any](m *Machine, s *state, job func() (T, error), take func(T)) {
 	})
 }
 
-// seal collapses the final windows of a minute, and writes their file.
-func (m *Machine) seal(minute history.Span, windows piles) (history.File, error) {
-	b := history.NewBuilder(minute)
+// seal collapses the final windows of a span, and writes their file.
+func (m *Machine) seal(span history.Span, windows piles) (history.File, error) {
+	b := history.NewBuilder(span)
 	var (
 		sum     collapse.Sum
 		counted history.Totals
@@ -133,7 +138,7 @@ func (m *Machine) seal(minute history.Span, windows piles) (history.File, error)
 		counted.Add(p.totals)
 	}
 	if b.Totals() != counted {
-		panic(fmt.Sprintf("BUG: the edges and relays of %s sum to %+v, and its hops to %+v", minute.Name(), b.Totals(), counted))
+		panic(fmt.Sprintf("BUG: the edges and relays of %s sum to %+v, and its hops to %+v", span.Name(), b.Totals(), counted))
 	}
 	return m.store.Write(b)
 }

@@ -75,27 +75,21 @@ type linkSum struct {
 	links []Link
 	first int // Where the links of the present callee start.
 	// places has, by caller and Relay mark, one more than the place of its newest link.
-	places []uint32
+	places hop.PerService[[2]uint32]
 }
 
 func (s *linkSum) reset() {
-	s.links, s.first = s.links[:0], 0
-	clear(s.places)
+	s.links, s.first, s.places = s.links[:0], 0, hop.PerService[[2]uint32]{}
 }
 
 // link returns the link of the present callee and a caller, with the given marks added.
 func (s *linkSum) link(caller, callee hop.ServiceID, marks Marks) *Link {
-	slot := int(caller)<<1 | int(marks&Relay)
-	if slot >= len(s.places) {
-		s.places = append(s.places, make([]uint32, slot+1-len(s.places))...)
-	}
-	at := int(s.places[slot])
-	if at <= s.first {
+	at := &s.places.At(caller)[marks&Relay]
+	if int(*at) <= s.first {
 		s.links = append(s.links, Link{})
-		at = len(s.links)
-		s.places[slot] = uint32(at)
+		*at = uint32(len(s.links))
 	}
-	l := &s.links[at-1]
+	l := &s.links[*at-1]
 	l.Callee, l.Caller, l.Marks = callee, caller, l.Marks|marks
 	return l
 }

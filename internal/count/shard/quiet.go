@@ -103,16 +103,15 @@ func quietAtOneCallee(seen []Sighting, parts []Part) []Sighting {
 // absentFrom returns, in a new list, the sorted sightings whose pairs have no edge in a part.
 func absentFrom(part *Part, seen []Sighting) (absent []Sighting) {
 	edges, through, links := part.Edges, part.Through, part.Links
-	var calls []hop.ServiceID // By caller, one more than the last callee that it has a link to.
+	var calls hop.PerService[hop.ServiceID] // By caller, one more than the last callee that it has a link to.
 	for i := range seen {
 		pair := seen[i].Pair
 		for ; len(links) > 0 && links[0].Callee <= pair.Callee(); links = links[1:] {
 			if l := &links[0]; l.Flows > 0 && l.Marks&Relay == 0 {
-				calls = append(calls, make([]hop.ServiceID, max(0, int(l.Caller)+1-len(calls)))...)
-				calls[l.Caller] = l.Callee + 1
+				*calls.At(l.Caller) = l.Callee + 1
 			}
 		}
-		linked := int(pair.Caller()) < len(calls) && calls[pair.Caller()] == pair.Callee()+1
+		linked := calls.Get(pair.Caller()) == pair.Callee()+1
 		if !linked && !skipTo(&edges, pair) && !skipTo(&through, pair) {
 			absent = append(absent, seen[i])
 		}

@@ -141,20 +141,15 @@ func (k *ranking) list() []Hop {
 	return hops
 }
 
-// A partySet has a bit for each party.
-type partySet []uint64
+// A partySet has a bit for each role of each service.
+type partySet struct{ roles hop.PerService[uint8] }
 
-func (s *partySet) add(p hop.Party) {
-	if lacking := int(p/64) + 1 - len(*s); lacking > 0 {
-		*s = append(*s, make([]uint64, lacking)...)
-	}
-	(*s)[p/64] |= 1 << (p % 64)
-}
+func (s *partySet) add(p hop.Party) { *s.roles.At(p.Service()) |= 1 << p.Role() }
 
 func (s *partySet) list() (parties []hop.Party) {
-	for i, word := range *s {
-		for ; word != 0; word &= word - 1 {
-			parties = append(parties, hop.Party(i*64+bits.TrailingZeros64(word)))
+	for service, roles := range s.roles.All() {
+		for ; roles != 0; roles &= roles - 1 {
+			parties = append(parties, hop.NewParty(service, hop.Role(bits.TrailingZeros8(roles))))
 		}
 	}
 	return parties

@@ -53,6 +53,8 @@ type Config struct {
 	Backup http.Handler
 	// Counters, unless nil, adds the stages' totals to /metrics.
 	Counters func() []metrics.Counter
+	// Stopped, unless nil, has the search index kept up to date until it is closed.
+	Stopped <-chan struct{}
 }
 
 type server struct {
@@ -95,7 +97,22 @@ func newServer(cfg Config, p patience) *server {
 	})
 	s.metrics = metrics.New(s.snapshot)
 	s.routes = s.table()
+	if cfg.Stopped != nil {
+		go s.indexNames()
+	}
 	return s
+}
+
+// indexNames leaves a search only the last few seconds' names to index.
+func (s *server) indexNames() {
+	for ticks := time.Tick(2 * time.Second); ; {
+		select {
+		case <-s.Stopped:
+			return
+		case <-ticks:
+			s.engine.IndexNames()
+		}
+	}
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
