@@ -36,6 +36,11 @@ type Status struct {
 	CorrectionBacklog    int64   `json:"correction_backlog"`
 	// AddressChurn is how many addresses changed hands in the last minute.
 	AddressChurn int `json:"address_churn"`
+	// Names is how many service names are within retention. A cluster holds up to 4,194,303.
+	Names int `json:"names"`
+	// DiskLastsSeconds is how long the fullest disk will go on taking flows, at its recent
+	// rate. It is given while a lease source holds settling back, since only that frees raw flows.
+	DiskLastsSeconds *float64 `json:"disk_lasts_seconds,omitempty"`
 
 	Nodes  []NodeStatus  `json:"nodes"`
 	Groups []GroupStatus `json:"groups"`

@@ -74,6 +74,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full or too slow"
+      - alert: LeasemapDiskFilling
+        expr: min by (job) (leasemap_disk_lasts_seconds) < 4 * 3600
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Leases are missing, and unsettled flows will fill a disk in {{ $value | humanizeDuration }}"
+      - alert: LeasemapNamesLow
+        expr: max by (job) (leasemap_service_names) > 3.5e6
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanize }} service names are within retention, and at 4.19M new ones are refused"
       - alert: LeasemapClockSkew
         expr: leasemap_clock_offset_seconds > 1
         for: 10m

@@ -39,6 +39,8 @@ func (c cluster) SubmitToLog(log uint16, entry []byte, done func([]byte, error))
 
 // Report needs no retry, since another follows within a second.
 func (c cluster) Report(r control.Report, load control.Load) {
-	load.Node, load.CPU, load.Uptime = uint32(c.n.Host().Status().Node), c.n.env.CPU(), c.n.env.Uptime()
+	status := c.n.Host().Status()
+	load.Node, load.CPU, load.Uptime = uint32(status.Node), c.n.env.CPU(), c.n.env.Uptime()
+	r.DiskLasts = c.n.filling.lasts(load.Uptime, status.Disk)
 	c.n.Host().Call(controlGroup, replica.Leader, control.MethodReport, control.EncodeReport(r, load), stepTimeout, func([]byte, error) {})
 }

@@ -154,3 +154,11 @@ func TestCostlyReadingIsSharedAndRefreshedInTheBackground(t *testing.T) {
 	get(2*keepFor+2, open)
 	want(t, []any{len(loads), got}, "[5 [final partial]]")
 }
+
+func TestStatusSaysHowLongTheDisksLastWhileALeaseSourceIsDown(t *testing.T) {
+	n := newShop()
+	n.Control.Fleet.DiskLasts = time.Hour
+	want(t, ask(t, engineOf(n).Status).DiskLastsSeconds, "<nil>")
+	n.Control.LeaseSources[0].Progress = ago(400).UTC()
+	want(t, *ask(t, engineOf(n).Status).DiskLastsSeconds, "3600")
+}

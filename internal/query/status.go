@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -47,6 +48,10 @@ func (e *Engine) status(r *reading) *api.Status {
 		}
 		s.FinalBefore = r.question.Final.Start().UTC()
 		s.Flows, s.LateFlows, s.AddressChurn = f.Flows, f.LateFlows, r.view.Handovers
+		s.Names = r.view.Names
+		if f.DiskLasts > 0 && slices.ContainsFunc(s.Warnings, holdsSettling) {
+			s.DiskLastsSeconds = new(f.DiskLasts.Truncate(time.Second).Seconds())
+		}
 		s.FlowSources, s.SilentSources = f.Sources+f.Abandoned, f.Silent+f.Abandoned
 		s.CorrectionLagSeconds, s.CorrectionBacklog = f.CorrectionLag.Seconds(), f.CorrectionBacklog
 		s.HoldingBack = append(append(s.HoldingBack, head(holdingLeaseSources(r.view), maxHoldingBack)...), head(f.Behind, maxHoldingBack)...)
@@ -54,6 +59,10 @@ func (e *Engine) status(r *reading) *api.Status {
 	}
 	s.Healthy = len(s.Problems) == 0
 	return s
+}
+
+func holdsSettling(w api.Warning) bool {
+	return w.Code == api.WarnLeaseSourceBehind || w.Code == api.WarnNoLeaseSource || w.Code == api.WarnRivalLeaseSource
 }
 
 // layout lists the members, and the groups that they hold.

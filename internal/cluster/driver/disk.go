@@ -31,6 +31,7 @@ func (c *Config) ReserveBytes() int64 { return 8 * c.SegmentBytes }
 type diskState struct {
 	free, total int64
 	exhausted   bool
+	spare       int64 // Bytes of log that no machine keeps.
 }
 
 // refusesEntries reports whether a follower must drop an append. The leader sends it
@@ -48,7 +49,7 @@ func (d *Driver) refusesEntries(r *replica, entries []*pb.Entry) bool {
 // entries within it let a replica that was away catch up without a snapshot.
 func (d *Driver) manageDisk() {
 	if free, total, err := d.Env.FS().Space(); err == nil {
-		d.disk = diskState{free, total, free < d.cfg.ReserveBytes()/2}
+		d.disk = diskState{free: free, total: total, exhausted: free < d.cfg.ReserveBytes()/2}
 	}
 	stats := d.Store.WAL.Stats()
 	kept := stats.Last
@@ -57,6 +58,7 @@ func (d *Driver) manageDisk() {
 			kept = min(kept, r.neededSegment(stats.Last))
 		}
 	}
+	d.disk.spare = int64(kept-min(kept, stats.First)) * d.cfg.SegmentBytes
 	budget, room := d.spareSegments(kept - stats.First)
 	cut := kept - min(kept, budget, room)
 	// Followers that are catching up may take as much again, so that they can finish.

@@ -67,6 +67,9 @@ func (d *Driver) LeaderOf(g roster.GroupID) (roster.StoreID, bool) {
 // Space returns the disk's free and total bytes, as of the last half second.
 func (d *Driver) Space() (free, total int64) { return d.disk.free, d.disk.total }
 
+// Room returns how much more the disk can take before its reserve, once all spare log is gone.
+func (d *Driver) Room() int64 { return max(0, d.disk.free+d.disk.spare-d.cfg.ReserveBytes()) }
+
 // Pressure is non-nil if a group that this node leads can't commit without a disk that is nearly full.
 func (d *Driver) Pressure() error {
 	for _, r := range d.replicas {

@@ -134,6 +134,7 @@ type PeerStatus struct {
 // DiskStatus describes a node's disk.
 type DiskStatus struct {
 	Free, Total  int64
+	Room         int64 // What can be written before Pressure, counting the spare log that would go first.
 	LogBytes     int64
 	WrittenBytes int64  // To the log, since the store was opened.
 	Pressure     string // Why the node wants no more bulk writes, or "".

@@ -97,7 +97,7 @@ func (h *Host) publish() {
 		p.wal = l.Store.WAL
 		stats := p.wal.Stats()
 		free, total := h.driver.Space()
-		p.status.Disk = DiskStatus{Free: free, Total: total, LogBytes: stats.DiskBytes, WrittenBytes: stats.WrittenBytes}
+		p.status.Disk = DiskStatus{Free: free, Total: total, Room: h.driver.Room(), LogBytes: stats.DiskBytes, WrittenBytes: stats.WrittenBytes}
 		if err := p.wal.Pressure(); err != nil {
 			p.status.Disk.Pressure = err.Error()
 		}

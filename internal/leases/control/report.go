@@ -68,6 +68,9 @@ type Report struct {
 	// Gaps marks the open windows between a source's runs. Batches that are still on their
 	// way may fill those, so they become Notices only as the windows close.
 	Gaps Notices
+	// DiskLasts is how long the leader's disk would take flows if none were to settle, or 0
+	// if it is not filling. In the sum it is the least.
+	DiskLasts time.Duration
 }
 
 // MaxGaps bounds Report.Gaps, which every tick repeats.
@@ -130,6 +133,7 @@ func sumOf(reports []*Report) Report {
 		sum.CorrectionLag, sum.CorrectionBacklog = max(sum.CorrectionLag, r.CorrectionLag), sum.CorrectionBacklog+r.CorrectionBacklog
 		sum.Flows, sum.LateFlows = sum.Flows+r.Flows, sum.LateFlows+r.LateFlows
 		sum.Behind = append(sum.Behind, r.Behind...)
+		sum.DiskLasts = min(cmp.Or(sum.DiskLasts, r.DiskLasts), cmp.Or(r.DiskLasts, sum.DiskLasts))
 		sum.WatchingFrom = min(sum.WatchingFrom, r.WatchingFrom)
 		for _, gap := range r.Gaps {
 			sum.Gaps = sum.Gaps.With(gap).Within(MaxGaps)

@@ -102,6 +102,10 @@ func (out sink) cluster(s *api.Status) {
 	out.gauge("correction_lag_seconds", "Age of the oldest lease change that is not yet applied.", s.CorrectionLagSeconds)
 	out.gauge("correction_backlog_flows", "Flows that wait to be checked against changed leases.", float64(s.CorrectionBacklog))
 	out.gauge("address_churn", "Addresses that changed hands in the last minute.", float64(s.AddressChurn))
+	out.gauge("service_names", "Service names within retention, of at most 4,194,303.", float64(s.Names))
+	if s.DiskLastsSeconds != nil {
+		out.gauge("disk_lasts_seconds", "How long the fullest disk will take flows. Absent unless a lease source holds settling back.", *s.DiskLastsSeconds)
+	}
 	for _, code := range alertable {
 		on := slices.ContainsFunc(s.Warnings, func(w api.Warning) bool { return w.Code == code })
 		out.send(prometheus.GaugeValue, "warning", "1 while answers about the last 5 minutes carry the warning.", flag(on), prometheus.Labels{"code": string(code)})

@@ -73,7 +73,7 @@ declare namespace api {
     healthy: boolean; problems: string[]; troubles: string[]; warnings: Warning[]; node: string;
     clock: string; settled_before: string; final_before: string; as_of: string; holding_back: Source[];
     flows: number; late_flows: number; flow_sources: number; silent_sources: number;
-    correction_lag_seconds: number; correction_backlog: number; address_churn: number;
+    correction_lag_seconds: number; correction_backlog: number; address_churn: number; names: number; disk_lasts_seconds?: number;
     nodes: NodeStatus[]; groups: GroupStatus[];
   }
 }

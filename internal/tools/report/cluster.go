@@ -19,6 +19,10 @@ func (p *Page) Status(s *api.Status) {
 	p.line(plain, "Probes         %s, %s silent", count(s.FlowSources), count(s.SilentSources))
 	p.line(plain, "Corrections    %s behind, %s to check", duration(s.CorrectionLagSeconds), several(s.CorrectionBacklog, "flow"))
 	p.line(plain, "Addresses      %s changed hands in the last minute", count(s.AddressChurn))
+	p.line(plain, "Service names  %s within retention", count(s.Names))
+	if s.DiskLastsSeconds != nil {
+		p.line(alarm, "Disks last     about %s more, unless leases catch up or their source is retired", duration(*s.DiskLastsSeconds))
+	}
 	p.section(sourceTable(s.HoldingBack), "Sources that finality waits for, furthest behind first")
 	p.section(nodeTable(s.Nodes), "Nodes")
 }

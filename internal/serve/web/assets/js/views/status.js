@@ -43,6 +43,7 @@ function figures(s) {
     figure("Flows acknowledged", big(count(s.flows)), `${count(s.late_flows)} late`),
     figure("Probes", big(count(s.flow_sources)), `${count(s.silent_sources)} silent`),
     figure("Addresses changing hands", big(count(s.address_churn)), "in the last minute"),
+    ...(s.disk_lasts_seconds === undefined ? [] : [figure("Disks last", big(duration(s.disk_lasts_seconds)), "unless leases catch up")]),
     figure("Nodes up", [big(count(s.nodes.filter((n) => n.up).length)), ` of ${s.nodes.length}`], several(s.groups.length, "replicated group")),
   ];
 }
