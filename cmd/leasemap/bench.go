@@ -13,7 +13,6 @@ import (
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/tools/bench"
 	"github.com/leasemap/leasemap/internal/tools/fleet"
-	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
 const benchHelp = `Starts a cluster, plays the Kestrel fleet into it with readers beside it, and checks
@@ -91,12 +90,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&f.outage.Speed, "outage-speed", 1, "play the outage `N` times faster than the clock, which leaves fewer, larger blocks to correct")
 	flags.StringVar(&f.options.ProfileDir, "profiles", "", "save each node's CPU profile of the last 30 s, and its heap profile, in `DIR`")
 	flags.BoolVar(&f.asJSON, "json", false, "print the report as JSON")
-	flags.IntVar(&rig.Nodes, "nodes", local.MinNodes, "number of nodes")
-	flags.IntVar(&rig.Port, "port", 0, "HTTP port of node 0 (default: any that is free)")
-	flags.StringVar(&rig.Dir, "dir", "", "put the cluster's files inside `DIR` (default: the system's temporary directory)")
-	flags.BoolVar(&rig.Keep, "keep", false, "keep the cluster's files and logs")
-	flags.StringVar(&rig.Binary, "binary", "", "run the nodes from this `PROGRAM`, to compare two builds under one load")
-	flags.IntVar(&rig.Pin, "pin", 0, "give each node `N` cores, and the generators the rest (needs taskset)")
+	registerRig(flags, rig)
 	flags.StringVar(&rig.Cgroup, "cgroup", "", "cap each node's memory in a new cgroup inside this cgroup `DIR`")
 	flags.Int64Var(&f.memoryCapMiB, "memory-cap", 4096, "the cap with --cgroup, in `MiB`, page cache included")
 	flags.StringVar(&rig.Fault.Kind, "fault", "", "kill or pause a node, and bring it back")
@@ -108,7 +102,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&f.upset.From, "upset-at", 0, "when the surge or the cut begins (default: a third of the way)")
 	flags.DurationVar(&f.upset.Until, "upset-until", 0, "when it ends (default: two thirds of the way)")
 	f.settings = addNodeSettings(cmd)
-	cmd.AddCommand(newBenchVerifyCommand(), &cobra.Command{
+	cmd.AddCommand(newBenchVerifyCommand(), newBenchReplayCommand(), &cobra.Command{
 		Use: "probes", Short: "Play the job on standard input; bench runs this itself", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return bench.PlayJob(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
