@@ -82,8 +82,15 @@ func (s *state) forget(expiry hop.Time) {
 	s.Watched = s.Watched.Since(s.Final)
 	s.dropSources(func(src *source) bool {
 		src.forget(s.Final, expiry, longAgo)
-		return len(src.Runs) == 0 && src.AdvancedAt < longAgo
+		return len(src.Runs) == 0 && src.AdvancedAt < longAgo || s.hasExpired(src, expiry)
 	})
+}
+
+// hasExpired reports whether a source is gone, and all that it sent is older than the first hour
+// of history. Ingest refuses a repeat of that, so it needs no memory, however recently it came.
+func (s *state) hasExpired(src *source, expiry hop.Time) bool {
+	reached := max(src.Progress, src.Newest)
+	return s.Version == version && reached > 0 && reached < expiry.Add(-time.Hour) && src.Liveness(s.Uptime, s.patience()) >= progress.PassedOver
 }
 
 // forget keeps a run that has no batches left for as long as it may be the present one, or
