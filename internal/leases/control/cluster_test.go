@@ -153,3 +153,26 @@ func (c *cluster) wantAllOf(n *member, sent []api.Event) {
 		c.t.Errorf("node %s has %d events in memory, and %d files", n.Addr, events, files)
 	}
 }
+
+func TestLeaderSurveysAnEarlierReleasesArchiveForAllReplicas(t *testing.T) {
+	c := newCluster(t, 1)
+	for round := range 3 {
+		second, n := 7200*round-86400, c.nodes[0]
+		c.send(n, api.LeaseRequest{Source: "a", CompleteBefore: at(second + 10), Events: acquired(second, fmt.Sprint("cart-", round))})
+		for range 4 {
+			n.host.Call(controlGroup, replica.Leader, MethodReport, reportOf(n.machine.View()), time.Second, func([]byte, error) {})
+			c.Run(time.Second)
+		}
+	}
+	for _, n := range c.nodes {
+		if n.machine.Leases().Upgrade(); !n.machine.Leases().NeedsSurvey() {
+			t.Fatal("nothing has been archived")
+		}
+	}
+	c.Run(3 * choreInterval)
+	for _, n := range c.nodes {
+		if n.machine.Leases().NeedsSurvey() {
+			t.Errorf("node %s would never free a name", n.Addr)
+		}
+	}
+}

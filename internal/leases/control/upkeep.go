@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -14,9 +15,11 @@ const (
 	archiveLag  = 3 * time.Minute
 	archiveStep = 3 * time.Minute
 	// A cut costs all that stays in memory. So while finality is catching up, the horizon
-	// moves once in archiveSpacing of uptime, or in steps of archiveStride if that is sooner.
+	// moves once in archiveSpacing of uptime. It moves sooner only by archiveStride or more,
+	// and over one part in archiveShare of the time that memory holds.
 	archiveSpacing = 30 * time.Second
 	archiveStride  = time.Hour
+	archiveShare   = 4
 	// reclaimSpacing is the least uptime that an epoch lasts, and so how far a node may trail
 	// this log and still name rows. Epochs are an hour long unless time is replayed or ids are short.
 	reclaimSpacing = 5 * time.Second
@@ -37,8 +40,7 @@ func (c *core) tidy() {
 	c.Watched = c.Watched.Since(expired)
 
 	oldest, horizon := c.oldestPosition(), c.FinalBefore.Add(-archiveLag)
-	step := time.Duration(horizon - c.table.Horizon())
-	if step >= archiveStep && c.Uptime >= c.ArchivedAt+archiveSpacing || step >= archiveStride && c.Upgraded {
+	if c.cutIsDue(horizon) {
 		c.table.Archive(horizon, oldest)
 		c.ArchivedAt = c.Uptime
 	}
@@ -48,6 +50,18 @@ func (c *core) tidy() {
 			c.Reclaimed.Epoch = c.Position
 		}
 	}
+}
+
+func (c *core) cutIsDue(horizon hop.Time) bool {
+	step := time.Duration(horizon - c.table.Horizon())
+	if c.Uptime >= c.ArchivedAt+archiveSpacing {
+		return step >= archiveStep
+	}
+	var newest hop.Time
+	for i := range c.Sources {
+		newest = max(newest, c.Sources[i].Newest)
+	}
+	return c.Upgraded && step >= max(archiveStride, time.Duration(newest-c.table.Horizon())/archiveShare)
 }
 
 // oldestPosition returns the least position that a flow log may still ask about. Each has

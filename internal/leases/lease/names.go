@@ -79,7 +79,10 @@ type sources struct {
 func newSources(list []namedSource, last sourceID, archived map[sourceID]hour) sources {
 	s := sources{list: list, last: last, ids: map[string]sourceID{"": unknownSource}, archived: map[sourceID]hour{}}
 	for _, named := range list {
-		s.ids[named.Name], s.archived[named.ID] = named.ID, archived[named.ID]
+		s.ids[named.Name] = named.ID
+		if until, ok := archived[named.ID]; ok {
+			s.archived[named.ID] = until
+		}
 	}
 	return s
 }

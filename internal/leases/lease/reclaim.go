@@ -18,11 +18,12 @@ func hourAfter(t hop.Time) hour { return hour(t/hourLength + 1) }
 
 func (h hour) start() hop.Time { return hop.Time(h) * hourLength }
 
-// noteArchived keeps the names of an archived record until a time has been forgotten.
+// noteArchived keeps the names of an archived record until an hour has been forgotten. No
+// earlier call had a later hour.
 func (d *dictionary) noteArchived(r *record, until hour) {
-	if !r.is(isRelease) {
-		id := r.party.Service()
-		d.services.archived[id], d.sources.archived[r.source] = max(d.services.archived[id], until), max(d.sources.archived[r.source], until)
+	d.services.archived[r.party.Service()] = until
+	if r.source != unknownSource {
+		d.sources.archived[r.source] = until
 	}
 }
 
