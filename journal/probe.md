@@ -1,32 +1,55 @@
-# The conntrack probe
+# The probe
 
 ## The problem
 
-A flow is charged to whoever held its addresses at its time, so a wrong time draws a false edge. Conntrack entries outlive their workloads, by up to five days for TCP, and its events mostly carry no time.
+A flow is charged to whoever held its addresses at its time, so a probe must know who sent a packet, and when. Release 0.2.0 read
+conntrack's events, and dumped its table every 5 s. On real kernels that had these faults:
 
-## When a connection opened
+- A callee's keepalives refreshed the entry of a caller that had vanished, and the address's next tenant got a false, final edge.
+- A call across two machines counted twice, and a masqueraded one also as a call from the node.
+- Calls that the machine's own firewall rejected were never recorded, and with no rule that used conntrack, nothing was.
+- 200,000 entries took 494 MiB.
 
-The library's listener hands over events with no sign of how long they queued, and ends at the first overflow. A paused probe would stamp old events with the present. So the probe reads the socket itself and uses the library to decode. It notes when the queue was last empty, which bounds each event's age, and counts an event as lost if that is over a second. Linux 6.14 added a time to events, which is used where `nf_conntrack_timestamp` is on. The socket's own drop counter gives the exact number that overflowed: in the test, 200 connections into an 8 KiB buffer come out as flows and losses that sum to 200.
+## What to read
 
-## Long connections
+| Option | Result |
+|---|---|
+| Conntrack's events and timeouts (0.2.0) | The faults above. A timeout does not say which end sent |
+| Its counters for each direction | Not built. They are off by default, exist only on entries made since, and still need the dump |
+| eBPF | Not built. It needs more than `CAP_NET_ADMIN` |
+| **Headers that nftables copies to NFLOG** (f91b48f) | 87 to 92 MiB with 200,000 busy entries. It sees rejected attempts, and each end's packets apart |
+
+The price is rules in the packets' path, at about 1 µs each; [the manual](../docs/probe.md#cost) has the figures. A set with a timeout lets
+one packet from each end through in a sweep, so the probe's work follows connections and not packets. Conntrack is asked about one
+connection at a time. Where it met a connection midway, the direction is a guess, so that flow is reported as lost and not drawn.
+
+## Who reports
 
 | Option | Problem |
 |---|---|
-| Report every entry at each sweep | An idle entry is charged to the address's next tenant |
-| Report entries whose counters rose, at the time of the sweep | A pod can send, die and be replaced between two sweeps |
-| Work the last packet's time out of the timeout | The full timeout depends on state that the dump does not show |
-| **Report them at the time of the sweep before** | Up to 5 s early, but the opener surely held its address |
+| Always the caller's machine | Callers with no probe vanish |
+| Always the callee's | Masqueraded callers become their node, and calls to the outside vanish |
+| The cluster drops duplicates | NAT changes the addresses and ports, so the two copies don't match |
+| **Probes announce whose calls they report** (759c359) | Calls wait a second or two, and every probe hears every announcement |
 
-Counters exist only on entries made after `nf_conntrack_acct` was turned on, and it is off by default. Requiring it would have hidden the oldest connections, which tend to be to databases. For TCP, a timeout that has been reset shows activity just as well.
+Only the last was built. Its cost grows as probes × announcements, at 1 µs and 100 bytes each after a change of leader. By that figure,
+5,000 machines with a route for each of 150,000 pods would need over ten minutes. Probes would have to ask only about the addresses
+that they see. Until then a probe that is out of touch says so in its windows.
 
-## Direction
+## Wrong guesses
 
-When the kernel meets a connection midway, it takes the first packet's sender for the opener. Its source marks such entries as liberal with no window scale. They are reported as lost, not drawn.
+- **A call need wait only 3 s for announcements.** A change of leader can take longer, and a new container's call would count at both ends.
+  Calls that need news now wait 30 s, and the fault test starts containers while nodes fail.
+- **Removing the rules at exit is enough.** A killed probe left them, with conntrack on and nothing to guard its size. The tables now have
+  an owner, so the kernel removes them. The library can't set that flag, so the probe sends that one message itself.
+- **The guard always runs.** It shared a loop with sending, and a full spool stopped both.
+- **A loss lies before the newest flow of the request that reports it.** A probe that is behind loses packets that are later than anything it
+  has sent. The notice now reaches on to the sender's clock.
+- **Calling `Lost` after a restart is enough.** The notice was on the window of the restart, and not on that of the missed calls. It has to
+  reach back to the source's previous progress.
 
-## Wrong guess
+## How it is checked
 
-Calling `Lost` after a restart seemed enough for a notice. A test that killed the cluster and then the probe got the right counts, but the notice was on the window of the restart, and the window of the missed calls was final with none. The notice has to reach back to the source's previous progress, and so the client must not state progress ahead of the report.
-
-## Measured
-
-With each of three nodes paused and then killed in turn, 4,860 real connections through NAT gave a final edge of exactly 4,860. The probe's greatest rate has not been measured.
+A fleet in network namespaces has two probed machines and one without, with bridges, DNAT, masquerade, pooled and half-dead connections and
+reused addresses. Its programs record what they did, and the final map must equal that, flow for flow. A second test pauses and kills each
+node in turn under such traffic, and about 12,000 calls each count once.
