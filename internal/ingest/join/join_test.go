@@ -97,7 +97,8 @@ func (c *trial) ip() wire.Addr {
 	return wire.Addr4(10<<24 | n)
 }
 
-func (c *trial) lease() {
+// lease adds an event. One request, and so one position, may have several after a given one.
+func (c *trial) lease(after lease.Position) {
 	a, name := shared(c.ip()), c.scopes[c.IntN(len(c.scopes))].Network
 	if c.leases.Network(name) == address.Unleased {
 		if c.IntN(30) != 0 { // A network's flows often come before its first lease.
@@ -114,7 +115,7 @@ func (c *trial) lease() {
 	if !s.Vacant {
 		s.Party = hop.NewParty(hop.ServiceID(c.IntN(9)), hop.Role(c.IntN(3)))
 	}
-	c.leases.addAt(c.leases.position()+1, a, s)
+	c.leases.addAt(max(after+1, c.leases.position()+lease.Position(c.IntN(2))), a, s)
 }
 
 func (c *trial) batches(flows, ports int) (batches []sent) {
@@ -201,7 +202,7 @@ func (c *trial) run(leastFlows, ports int) {
 		}
 		before := c.leases.position()
 		for range 1 + c.IntN(1<<c.IntN(12)) {
-			c.lease()
+			c.lease(before)
 		}
 		position := func(from lease.Position) lease.Position {
 			return from + lease.Position(c.Uint64N(uint64(c.leases.position()-from+1)))

@@ -40,6 +40,7 @@ type changedRanges struct {
 
 type rangeSearch struct {
 	table       *table
+	listed      uint32
 	first, last serial
 	settled     hop.Time
 }
@@ -53,7 +54,7 @@ func (s *suspects) find(o *owners, b Block, was, is version, settled hop.Time) b
 	if s.all {
 		return true
 	}
-	search, rangeTouches := rangeSearch{table: o.table, settled: settled}, false
+	search, rangeTouches := rangeSearch{table: o.table, listed: o.used, settled: settled}, false
 	for i := range changes {
 		c := &changes[i]
 		touches := c.From <= b.Latest && c.Until > b.Earliest
