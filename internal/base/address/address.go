@@ -47,9 +47,14 @@ func (ip IP) Append(dst []byte) []byte {
 
 // Netip converts ip. An IPv4-mapped address becomes its IPv4 address.
 func (ip IP) Netip() netip.Addr {
+	if ip.Is4() {
+		var b [4]byte
+		binary.BigEndian.PutUint32(b[:], ip[3])
+		return netip.AddrFrom4(b)
+	}
 	var b [16]byte
 	ip.Append(b[:0])
-	return netip.AddrFrom16(b).Unmap()
+	return netip.AddrFrom16(b)
 }
 
 // An Address is one IP, or a range of them, in a network. It is comparable, and has

@@ -83,23 +83,24 @@ func (l *changeLog) trim(v lease.Position) {
 const longSearch = 32
 
 // hiding returns a change before which an address's holder at some time was the same as in
-// version v, or nil if it is the same now. That stays so until the time that it returns. V must
-// lack the address's newest change.
-func (l *changeLog) hiding(newest serial, v version, at hop.Time) (found *change, until hop.Time) {
-	until = hop.Forever
-	s := newest
+// version v, or nil if it is the same now. That is so throughout the period that it returns.
+// V must lack the address's newest change.
+func (l *changeLog) hiding(newest serial, v version, at hop.Time) (found *change, same Period) {
+	s, same := newest, Always
 	for range longSearch {
-		c := l.at(s)
-		if c.From > at {
-			until = min(until, c.From)
-		} else if at < c.Until {
-			found, until = c, hop.Forever
+		switch c := l.at(s); {
+		case at < c.From:
+			same.Until = min(same.Until, c.From)
+		case at >= c.Until:
+			same.From = max(same.From, c.Until)
+		default:
+			found, same = c, Always
 		}
-		if s = c.previous; s < v.next {
-			return found, until
+		if s = l.at(s).previous; s < v.next {
+			return found, same
 		}
 	}
-	return l.oldestMissing(s, v), hop.Forever
+	return l.oldestMissing(s, v), Always
 }
 
 // oldestMissing returns the first of an address's changes that v lacks, given one that it lacks.

@@ -20,6 +20,8 @@ type Period struct{ From, Until hop.Time }
 
 func (p Period) has(t hop.Time) bool { return t >= p.From && t < p.Until }
 
+func (p Period) within(q Period) Period { return Period{max(p.From, q.From), min(p.Until, q.Until)} }
+
 // Always has every time.
 var Always = Period{Until: hop.Forever}
 

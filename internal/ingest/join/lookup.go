@@ -58,12 +58,21 @@ func (m *mover) find(ix *index, bucket int, records []byte) {
 // take adds a record's flow to those found, if its own end is a suspect. A flow with a
 // suspect at both ends is taken from its source's record alone.
 func (m *mover) take(ix *index, word uint64, own, other addressID, spelled []byte) {
-	src, dst, e := own, other, ix.ownEnd(word)
+	src, dst, e, at := own, other, ix.ownEnd(word), ix.time(word)
+	if m.settled-at > m.blur {
+		return
+	}
 	if e == destination {
 		if m.suspects.all || m.touched.has(other) {
 			return
 		}
 		src, dst = other, own
+	}
+	// A change seldom covers all of a busy address's flows, and the other end is a cache miss.
+	if own < ix.hashed && ix.table == m.owners.table && m.wholeFrom == noID && !m.touched.has(other) {
+		if was, is, until := m.ownersOf(idSpace|endWord(own), at); was == is && until-at > m.blur {
+			return
+		}
 	}
 	kept, n := len(m.wide), ix.spelledBytes(src)
 	srcWord, dstWord := m.endOf(ix, src, spelled[:n]), m.endOf(ix, dst, spelled[n:])

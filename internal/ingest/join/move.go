@@ -20,6 +20,7 @@ type mover struct {
 	settled  hop.Time
 	suspects suspects
 	sieve    sieve
+	memo     memo
 
 	// found has flows that are yet to be judged. They refer to wide and book, and each one's
 	// time may be up to blur later than it says.
@@ -82,6 +83,7 @@ func (j *Joiner) findSuspects(b Block, from lease.Position) bool {
 }
 
 func (m *mover) reset() {
+	m.memo.reset()
 	m.found, m.wide, m.retracted, m.asserted = m.found[:0], m.wide[:0], m.retracted[:0], m.asserted[:0]
 }
 
@@ -160,7 +162,20 @@ func (m *mover) ownersOf(w endWord, at hop.Time) (was, is hop.Party, until hop.T
 			return t.last.party(), t.last.party(), hop.Forever
 		}
 	}
-	was, wasUntil := o.owner(w, m.wide, at, m.was)
-	is, until = o.owner(w, m.wide, at, m.is)
-	return was, is, min(until, wasUntil)
+	if !w.hasID() {
+		v := m.verdict(w, at)
+		return v.was, v.is, v.Until
+	}
+	if v := m.memo.find(w.id(), at); v != nil {
+		return v.was, v.is, v.Until
+	}
+	v := m.verdict(w, at)
+	m.memo.add(w.id(), v)
+	return v.was, v.is, v.Until
+}
+
+func (m *mover) verdict(w endWord, at hop.Time) verdict {
+	was, wasSame := m.owners.owner(w, m.wide, at, m.was)
+	is, same := m.owners.owner(w, m.wide, at, m.is)
+	return verdict{same.within(wasSame), was, is}
 }

@@ -162,35 +162,37 @@ func (o *owners) resolve(found *parties, flows []flow, e end, wide wideAddresses
 	}
 }
 
-// owner returns who owns an end that has been looked up, and a time until which that lasts.
-func (o *owners) owner(w endWord, wide wideAddresses, at hop.Time, v version) (_ hop.Party, until hop.Time) {
+// owner returns who owns an end that has been looked up, and some times around at
+// which have the same.
+func (o *owners) owner(w endWord, wide wideAddresses, at hop.Time, v version) (hop.Party, Period) {
 	var narrow address.Address
 	var a *address.Address
 	if !w.hasID() {
 		a = wide.address(w, &narrow)
 	} else if t := &o.tenures[w.id()]; t.isSteady(v, at) && at >= o.horizon {
-		return t.last.party(), hop.Forever
+		return t.last.party(), Period{max(t.since, o.horizon), hop.Forever}
 	} else {
 		a = &o.listings[w.id()].Address
 	}
 	if at < o.horizon {
-		h, until := o.pastOwner(a, at)
-		return h.party(), until
+		h, same := o.pastOwner(a, at)
+		return h.party(), same
 	}
-	h, until := vacant, hop.Forever
+	h, same := vacant, Always
 	if w.hasID() {
-		h, until = o.holder(&o.tenures[w.id()], a, at, v)
+		h, same = o.holder(&o.tenures[w.id()], a, at, v)
 	}
-	for within := a; h == vacant; {
-		r := o.ranges.around(within)
+	same.From = max(same.From, o.horizon)
+	for h == vacant {
+		r := o.ranges.around(a)
 		if r == nil {
-			return 0, until
+			return 0, same
 		}
-		var ends hop.Time
-		h, ends = o.holder(&r.tenure, &r.Address, at, v)
-		within, until = &r.Address, min(until, ends)
+		var held Period
+		h, held = o.holder(&r.tenure, &r.Address, at, v)
+		a, same = &r.Address, same.within(held)
 	}
-	return h.party(), until
+	return h.party(), same
 }
 
 // fetchTenures brings the tenures of some flows' ends into the cache, so that the misses overlap.

@@ -85,10 +85,15 @@ func (l *layout) other(word uint64) addressID {
 	return addressID(word & (1<<(l.tickAt&63) - 1) >> (l.otherAt & 63))
 }
 
-// setFlow sets f to a record's flow, at the start of its tick, given the words for its ends.
+// time returns the start of a record's tick.
+func (l *layout) time(word uint64) hop.Time {
+	return l.base + hop.Time(word>>(l.tickAt&63))<<(l.tickShift&63)
+}
+
+// setFlow sets f to a record's flow, given the words for its ends.
 func (l *layout) setFlow(f *flow, word uint64, src, dst endWord) {
 	code := word & (1<<(l.otherAt&63) - 1) >> (l.lowBits&63 + 1)
-	f.time = l.base + hop.Time(word>>(l.tickAt&63))<<(l.tickShift&63)
+	f.time = l.time(word)
 	f.ends[source], f.ends[destination] = src, endWord(code)<<nameBits|dst
 }
 

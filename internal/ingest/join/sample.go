@@ -47,7 +47,7 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 		var raw []wire.Flow
 		j.owners.need = periodOf(batch)
 		at := 0
-		for _, flows := range j.joinBatch(batch, Period{max(p.From, q.From), min(p.Until, q.To)}) {
+		for _, flows := range j.joinBatch(batch, p.within(Period{q.From, q.To})) {
 			found.Searched += int64(len(flows))
 			for i, f := range flows {
 				if _, wanted := slices.BinarySearch(q.Hops, f.hop); !wanted || len(found.Flows) >= q.Limit {

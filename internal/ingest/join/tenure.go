@@ -57,31 +57,30 @@ func (t *tenure) forget(p Period, horizon hop.Time) timeline {
 	return was
 }
 
-// holder returns who holds exactly a at a time from the horizon on, and a time until
-// which that lasts.
-func (o *owners) holder(t *tenure, a *address.Address, at hop.Time, v version) (_ holder, until hop.Time) {
-	until = hop.Forever
+// holder returns who holds exactly a at a time from the horizon on, and some times around
+// that which have the same.
+func (o *owners) holder(t *tenure, a *address.Address, at hop.Time, v version) (holder, Period) {
+	var c *change
+	h, same, unchanged := unknown, Always, Always
 	if t.newest >= v.next {
-		var c *change
-		if c, until = o.log.hiding(t.newest, v, at); c != nil {
-			h, same := c.before.at(at)
-			if h == unknown {
-				h, same = o.readBefore(c, at, same)
-			}
-			return h, min(until, same.Until)
-		}
+		c, unchanged = o.log.hiding(t.newest, v, at)
 	}
-	if t.last != unknown && at >= t.since {
-		return t.last, until
-	}
-	h, same := unknown, Always
-	if t.spans != nil {
+	switch {
+	case c != nil:
+		h, same = c.before.at(at)
+	case t.last != unknown && at >= t.since:
+		h, same.From = t.last, t.since
+	case t.spans != nil:
 		h, same = t.spans.at(at)
 	}
-	if h == unknown {
+	switch {
+	case h != unknown:
+	case c != nil:
+		h, same = o.readBefore(c, at, same)
+	default:
 		h, same = o.readHead(t, a, at, same)
 	}
-	return h, min(until, same.Until)
+	return h, same.within(unchanged)
 }
 
 // readHead fills the hole in a tenure that has a time, and returns the holder then.
@@ -105,7 +104,7 @@ func (o *owners) readBefore(c *change, at hop.Time, hole Period) (holder, Period
 	if !wanted.has(at) {
 		wanted = Period{min(at, o.need.From), max(at+1, o.need.Until)}
 	}
-	hole = Period{max(hole.From, wanted.From), min(hole.Until, wanted.Until)}
+	hole = hole.within(wanted)
 	spans := o.read(&c.Address, c.At-1, at, hole)
 	if spans == nil {
 		return vacant, Always
@@ -130,23 +129,21 @@ func (o *owners) read(a *address.Address, v lease.Position, at hop.Time, p Perio
 // addresses, since each may cost a read of the disk. A full cache is emptied.
 const maxPast = 1 << 19
 
-// pastOwner returns an IP's owner at a time before the horizon, and a time until which
-// that lasts. The leases that decide it may be in the archive, and so not listed.
-func (o *owners) pastOwner(a *address.Address, at hop.Time) (_ holder, until hop.Time) {
-	h, same := o.past[*a].at(at)
-	if h != unknown {
-		return h, same.Until
+// pastOwner returns an IP's owner at a time before the horizon, and some times around that
+// which have the same. The leases that decide it may be in the archive, and so not listed.
+func (o *owners) pastOwner(a *address.Address, at hop.Time) (holder, Period) {
+	if h, same := o.past[*a].at(at); h != unknown {
+		return h, same
 	}
 	spans, err := o.leases.Owners(o.spans[:0], *a, o.log.head, at.Floor(), o.horizon)
 	if err != nil {
 		o.err = err
-		return holderOf(lease.Span{}), hop.Forever
+		return holderOf(lease.Span{}), Always
 	}
 	if o.past == nil || len(o.past) == maxPast {
 		o.past = map[address.Address]timeline{}
 	}
 	known := append(appendSpans(make(timeline, 0, len(spans)+1), spans), span{from: o.horizon})
 	o.spans, o.past[*a] = spans, known
-	h, same = known.at(at)
-	return h, same.Until
+	return known.at(at)
 }
