@@ -51,6 +51,19 @@ is down at first. The duration and the figures begin with its return.
 --surge and --cut-off leave the probes with backlogs. The report then gives the rate during
 the upset, when the backlogs were in, and the wait for new edges from 5 s after it.
 
+Faults, with --fault:
+  kill, pause                         one node is away
+  restart                             one node is gone, and 20 s later another restarts
+  cpu-5, cpu-25                       it runs for so many percent of the time
+  disk-10mib, disk-10iops, disk-hung  its disk is slow
+  delay, loss                         it sends 700 ms late, or loses 5% of its packets
+  link, link-in, link-out             its link to the next node is cut, both ways or one
+  outside                             you inject one, with --to
+
+Faults of the disk and the network need root on Linux. The run fails if, during the fault,
+new edges take over 2 s at p99 or 5 s at worst (10 s around a restart), corrections take
+over 10 s at p99, or finality stops. Only the worst counts for kill and pause.
+
 With --to it uses a running cluster that nothing else feeds, and an admin token. To
 generate from n machines, give each the same flags and --start, and its own --part.
 Each prints one line, and "leasemap bench verify" makes the report from those.`
@@ -93,8 +106,9 @@ func newBenchCommand() *cobra.Command {
 	registerRig(flags, rig)
 	flags.StringVar(&rig.Cgroup, "cgroup", "", "cap each node's memory in a new cgroup inside this cgroup `DIR`")
 	flags.Int64Var(&f.memoryCapMiB, "memory-cap", 4096, "the cap with --cgroup, in `MiB`, page cache included")
-	flags.StringVar(&rig.Fault.Kind, "fault", "", "kill or pause a node, and bring it back")
-	flags.IntVar(&rig.Fault.Node, "fault-node", 1, "the node that fails")
+	flags.StringVar(&rig.Fault.Kind, "fault", "", "inject a fault of this `KIND`")
+	flags.DurationVar(&rig.Fault.Flap, "fault-flap", 0, "let a slow node's or a link's fault come and go, for this long each time")
+	flags.StringVar(&rig.Fault.Aim, "fault-node", "1", "the node that fails: its number, \"control\" for the control leader, or \"busy\" for another that leads a shard and a log")
 	flags.DurationVar(&rig.Fault.At, "fault-at", 0, "when it fails (default: a third of the way)")
 	flags.DurationVar(&rig.Fault.Until, "fault-until", 0, "when it comes back (default: two thirds of the way)")
 	flags.IntVar(&f.upset.Times, "surge", 0, "have the probes send `N` times their rate for a while, and keep what is not taken")
@@ -203,6 +217,9 @@ func printBenchReport(cmd *cobra.Command, report *bench.Report, asJSON bool) (er
 	}
 	if !report.Exact {
 		return errors.New("the final windows differ from the truth, or could not be read")
+	}
+	if len(report.TooSlow) > 0 {
+		return errors.New("the waits during the fault were too long")
 	}
 	return err
 }

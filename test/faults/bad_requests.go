@@ -16,6 +16,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/tools/impair"
 )
 
 const (
@@ -161,7 +163,7 @@ func (t *trial) sendRaw(n *node, r badRequest) (status int, took time.Duration) 
 	}
 	defer conn.Close()
 	if t.tls != nil {
-		conn = tls.Client(conn, &tls.Config{RootCAs: t.tls.RootCAs, ServerName: host(n.index)})
+		conn = tls.Client(conn, &tls.Config{RootCAs: t.tls.RootCAs, ServerName: impair.Address(n.index)})
 	}
 	must(conn.SetDeadline(began.Add(2 * r.within)))
 	go func() { // The refusal may come before the request is all sent.

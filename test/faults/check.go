@@ -16,6 +16,7 @@ const examplesShown = 4
 type report struct {
 	breaches map[string][]string // By promise.
 	counts   map[string]int
+	figures  []string // The waits in each span.
 }
 
 // A checker compares a record with the promises.
@@ -63,6 +64,8 @@ func check(entries []entry) report {
 			c.cuts = append(c.cuts, e)
 		case e.Calm:
 			c.calms = append(c.calms, e)
+		case e.Span != "":
+			c.checkSpan(e, entries)
 		case e.Moved != "":
 			c.counts["moves of a probe's slot"]++
 		case e.Muted:
@@ -132,6 +135,9 @@ func (c *checker) breach(promise string, e *entry, format string, args ...any) {
 func (r report) print(out io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(r.counts)) {
 		fmt.Fprintf(out, "%9d  %s\n", r.counts[name], name)
+	}
+	for _, line := range r.figures {
+		fmt.Fprintln(out, line)
 	}
 	for _, promise := range slices.Sorted(maps.Keys(r.breaches)) {
 		all := r.breaches[promise]

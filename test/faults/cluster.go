@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/tools/impair"
 )
 
 const founders = 3
@@ -32,8 +34,9 @@ type node struct {
 	index        int
 	name         string
 	address      string
-	dir, disk    string // The log is in dir, and the data on disk.
-	device       string // The disk's loop device, if it has one.
+	dir, disk    string       // The log is in dir, and the data on disk.
+	device       *impair.Disk // With -isolate.
+	host         *impair.Host
 	command      []string
 	process      *os.Process
 	exited       chan struct{}
@@ -59,7 +62,7 @@ func newCluster(o options, record *recorder) (*cluster, error) {
 	c := &cluster{options: o, listen: loopbackAddresses()}
 	var err error
 	if o.isolate {
-		if err := c.makeNetwork(); err != nil {
+		if err := c.makeCredentials(); err != nil {
 			return nil, err
 		}
 	}

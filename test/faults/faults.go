@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/tools/impair"
 )
 
 // A trial is one run: a cluster, its clients, and the faults.
@@ -42,7 +44,7 @@ var faults = []fault{
 	{"mute", true, mute},
 	{"one-link", true, oneLink},
 	{"lossy", true, lossy},
-	{"slow-disk", true, func(t *trial, n *node) { defer n.throttle(pick([]int{2, 10, 50}))(); t.hold() }},
+	{"slow-disk", true, slowDisk},
 	{"full-disk", true, func(t *trial, n *node) { fullDisks(t, n) }},
 	{"full-disks", true, func(t *trial, _ *node) { fullDisks(t, t.nodes...) }},
 	{"power", true, func(t *trial, n *node) { powerCut(t, n) }},
@@ -71,7 +73,8 @@ var longFaults = []fault{
 	{"bad-requests", false, badRequests},
 }
 
-func (t *trial) hold() { time.Sleep(t.shortest + rand.N(t.longest-t.shortest+1)) }
+func (t *trial) length() time.Duration { return t.shortest + rand.N(t.longest-t.shortest+1) }
+func (t *trial) hold()                 { time.Sleep(t.length()) }
 
 func (t *trial) others(n *node) []*node {
 	return slices.DeleteFunc(slices.Clone(t.nodes), func(other *node) bool { return other == n })
@@ -85,6 +88,9 @@ func (t *trial) strike(f fault) {
 		sealing := windowOf(now()).Add(max(t.Slack, t.CloseDelay)%windowLength + rand.N(1500*time.Millisecond))
 		time.Sleep((time.Until(sealing) + windowLength) % windowLength)
 		why += ", as a window closes"
+	}
+	if isTimed(f.name) {
+		why = "with a rule on waits"
 	}
 	t.log.fault("%s: %s", f.name, why)
 	f.inject(t, n)
@@ -146,9 +152,16 @@ func oneLink(t *trial, n *node) {
 }
 
 func lossy(t *trial, n *node) {
-	shell("ip netns exec %s nft add rule ip cut in numgen random mod 100 '<' 20 drop", n.name)
+	must(n.host.Lose(20))
 	t.hold()
 	t.heal()
+}
+
+func slowDisk(t *trial, n *node) {
+	end, err := n.device.Throttle(n.process.Pid, impair.Operations, pick([]int{2, 10, 50}))
+	must(err)
+	t.hold()
+	must(end())
 }
 
 func calm(t *trial, _ *node) {

@@ -22,6 +22,7 @@ var (
 	tallyAddress    = netip.MustParseAddr("198.19.1.4")
 	strangerAddress = netip.MustParseAddr("198.19.1.5") // Never leased.
 	sinkAddress     = netip.MustParseAddr("198.19.1.6")
+	perchAddress    = netip.MustParseAddr("198.19.1.7")
 )
 
 // The gateway's ports.
@@ -96,6 +97,7 @@ func (f *fleet) listing(at time.Time) []event {
 		f.acquire(at, databaseAddress, f.Prefix+"db", "service"),
 		f.acquire(at, tallyAddress, f.tally(), "gateway"),
 		f.acquire(at, sinkAddress, f.sink(), "gateway"),
+		f.acquire(at, perchAddress, f.perch(), "gateway"),
 		f.route(at, steadyPort, f.service(1)),
 		f.route(at, changingPort, f.service(2)),
 		f.route(at, proxiedPort, f.Prefix+"proxy"),

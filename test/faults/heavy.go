@@ -70,10 +70,11 @@ func (c *caller) routing(node string) (reply, bool) {
 	return e.Reply, e.Status == http.StatusOK && len(e.Reply.Slots) == slotCount
 }
 
-// followSlots records the moves of the probes' slots, and keeps the weight on the node that leads
+// followSlots records the moves of the probes' slots and of the logs' leads, and keeps the weight on the node that leads
 // most of them. It keeps to one node while that answers, since another may be behind.
 func (w *workload) followSlots(ctx context.Context) {
 	var last reply
+	leaders := map[int]string{}
 	for node := w.anyNode(); sleep(ctx, routingEvery); {
 		r, ok := w.routing(node)
 		if !ok {
@@ -83,6 +84,12 @@ func (w *workload) followSlots(ctx context.Context) {
 		for i := range probeCount {
 			if last.Slots != nil && w.logOf(last, i) != w.logOf(r, i) {
 				w.record.add(entry{Sent: now(), Moved: fmt.Sprintf("probe %d from log %d to %d", i, w.logOf(last, i), w.logOf(r, i))})
+			}
+		}
+		for log, leader := range r.Leaders {
+			if leader != "" && leader != leaders[log] {
+				w.record.add(entry{Sent: now(), Led: fmt.Sprint("log ", log), Node: leader})
+				leaders[log] = leader
 			}
 		}
 		last = r

@@ -25,6 +25,7 @@ func playLocal(o options) (err error) {
 	}
 	defer func() { err = errors.Join(err, record.close()) }()
 	o.Scanned = slices.Contains(strings.Split(o.faultNames, ","), "scan")
+	o.Timed = slices.ContainsFunc(strings.Split(o.faultNames, ","), isTimed)
 	o.Shared = o.load > 0 || o.Scanned
 	c, err := newCluster(o, record)
 	if err != nil {
@@ -43,7 +44,9 @@ func playLocal(o options) (err error) {
 		if o.load > 0 {
 			go t.simulate(loading, o.duration)
 		}
-		time.Sleep(3 * time.Second)
+		if time.Sleep(3 * time.Second); o.Timed {
+			time.Sleep(o.Slack + 2*windowLength) // Windows are becoming final, and the load is up.
+		}
 		t.torment(chosen, end)
 	})
 	if finished {
@@ -83,7 +86,7 @@ func (t *trial) chosenFaults() ([]fault, error) {
 		return t.usable(faults), nil
 	}
 	var chosen []fault
-	known := t.usable(slices.Concat(faults, longFaults))
+	known := t.usable(slices.Concat(faults, longFaults, timedFaults()))
 	for name := range strings.SplitSeq(t.faultNames, ",") {
 		i := slices.IndexFunc(known, func(f fault) bool { return f.name == name })
 		if i < 0 {

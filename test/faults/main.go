@@ -11,17 +11,19 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/tools/impair"
 )
 
 // options are the flags.
 type options struct {
 	plan
-	recordFile, check  string
-	to, ca, token      string
-	duration, patience time.Duration
+	recordFile, check, told string
+	to, ca, token           string
+	duration, patience      time.Duration
 
 	binary, dir, serveFlags string
-	isolate, aim            bool
+	isolate, aim, atControl bool
 	faultNames              string
 	shortest, longest       time.Duration
 	load, size              int
@@ -33,6 +35,8 @@ func main() {
 	var o options
 	flag.StringVar(&o.recordFile, "record", "record.jsonl.gz", "file to write the record to")
 	flag.StringVar(&o.check, "check", "", "only check this record")
+	flag.StringVar(&o.told, "told", "", "with -check: a file of the faults that were injected from outside")
+	flag.BoolVar(&o.Timed, "timed", false, "with -to: measure the waits, for -told")
 	flag.StringVar(&o.to, "to", "", "use this running cluster, HOST:PORT,..., and inject no faults")
 	flag.StringVar(&o.ca, "ca", "", "with -to: the CA certificate's file")
 	flag.StringVar(&o.token, "token", "", "with -to: the admin token, or @FILE")
@@ -50,6 +54,7 @@ func main() {
 	flag.BoolVar(&o.isolate, "isolate", false, "give each node its own network and disk, for partitions and disk faults; needs root on Linux")
 	flag.StringVar(&o.faultNames, "faults", "", "faults to inject, with commas between (default: all short ones)")
 	flag.BoolVar(&o.aim, "aim", true, "time half of the faults to the closing of a window")
+	flag.BoolVar(&o.atControl, "at-control", false, "aim the faults that have a rule on waits at the control leader")
 	flag.DurationVar(&o.shortest, "shortest", 2*time.Second, "the shortest that a fault lasts")
 	flag.DurationVar(&o.longest, "longest", 12*time.Second, "the longest that a fault lasts")
 	flag.IntVar(&o.size, "nodes", founders, "nodes to start with")
@@ -72,6 +77,13 @@ func run(o options) error {
 	if err != nil {
 		return err
 	}
+	if o.told != "" {
+		remarks, err := readTold(o.told)
+		if err != nil {
+			return err
+		}
+		entries = append(entries, remarks...)
+	}
 	r := check(entries)
 	r.print(os.Stdout)
 	if len(r.breaches) > 0 {
@@ -85,7 +97,7 @@ func play(o options) error {
 		return playRemote(o)
 	}
 	if o.isolate {
-		if err := enterNamespaces(); err != nil {
+		if err := impair.Isolate(); err != nil {
 			return err
 		}
 	}

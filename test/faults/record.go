@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const recordVersion = 1
+const recordVersion = 2
 
 // Statuses of requests that had no HTTP answer.
 const (
@@ -26,6 +26,7 @@ type plan struct {
 	Shared     bool   // Others send to the cluster too, so totals are not ours alone.
 	Heavy      bool   // Each probe has a twin, whose load makes slots move.
 	Scanned    bool   // The sink is scanned, so that there are too many hops to ask for all.
+	Timed      bool   // Canaries measure the waits.
 	Start      time.Time
 	Slack      time.Duration
 	CloseDelay time.Duration
@@ -34,6 +35,9 @@ type plan struct {
 }
 
 func (p plan) tally() string { return p.Prefix + "tally" }
+
+// perch is the gateway that canaries call.
+func (p plan) perch() string { return p.Prefix + "perch" }
 
 // sink is the gateway that is scanned. The checker does not tell its ports apart, so only its edges are asked for.
 func (p plan) sink() string { return p.Prefix + "sink" }
@@ -63,13 +67,17 @@ type entry struct {
 	Reply      reply  `json:",omitzero"`
 	Failure    string `json:",omitempty"` // Why there was no answer.
 
-	Fault  string   `json:",omitempty"` // Began at Sent. A detail of the last fault starts with a space.
-	CutOff bool     `json:",omitempty"` // Node reached no peer from Sent to Done.
-	Calm   bool     `json:",omitempty"` // Nothing should have troubled the clients from Sent to Done.
-	Among  []string `json:",omitempty"` // With Calm: only at these nodes.
-	Muted  bool     `json:",omitempty"` // Half of the probes sent nothing from Sent to Done.
-	Moved  string   `json:",omitempty"` // A probe's slot was seen on another log.
-	Broken *coded   `json:",omitempty"` // A promise that was seen to break during the run.
+	Fault    string   `json:",omitempty"` // Began at Sent. A detail of the last fault starts with a space.
+	CutOff   bool     `json:",omitempty"` // Node reached no peer from Sent to Done.
+	Calm     bool     `json:",omitempty"` // Nothing should have troubled the clients from Sent to Done.
+	Among    []string `json:",omitempty"` // With Calm: only at these nodes.
+	Muted    bool     `json:",omitempty"` // Half of the probes sent nothing from Sent to Done.
+	Moved    string   `json:",omitempty"` // A probe's slot was seen on another log.
+	Led      string   `json:",omitempty"` // This log was seen with another leader.
+	Span     span     `json:",omitempty"` // Waits were bounded from Sent to Done. Reply has the troubles that status gave.
+	MustName string   `json:",omitempty"` // With Span: a node that those must name.
+	Waited   wait     `json:",omitempty"` // Node took from Sent to Done to show a canary.
+	Broken   *coded   `json:",omitempty"` // A promise that was seen to break during the run.
 }
 
 // An intent says how a request departs from good behaviour, if it does.

@@ -115,9 +115,10 @@ type reply struct {
 	Slots   []int          `json:"slots,omitempty"`
 	Leaders []string       `json:"leaders,omitempty"`
 
-	Healthy  bool    `json:"healthy,omitempty"`
-	Problems []any   `json:"problems,omitempty"`
-	Groups   []group `json:"groups,omitempty"`
+	Healthy  bool     `json:"healthy,omitempty"`
+	Problems []any    `json:"problems,omitempty"`
+	Troubles []string `json:"troubles,omitempty"`
+	Groups   []group  `json:"groups,omitempty"`
 }
 
 type listedSource struct {

@@ -14,6 +14,7 @@ type workload struct {
 	*caller
 	fleet  *fleet
 	echoes echoes
+	stray  sync.WaitGroup // Attempts whose senders have gone on.
 
 	probesCut  atomic.Bool             // Half of the probes can't send.
 	leasesDown atomic.Bool             // One lease source can't.
@@ -68,6 +69,9 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	senders.Go(func() { w.straggle(ctx, running) })
 	senders.Go(func() { w.echo(running) })
 	senders.Go(func() { w.followSlots(running) })
+	if w.Timed {
+		senders.Go(func() { w.fly(ctx, running) })
+	}
 	for range listerCount {
 		readers.Go(func() { w.listSources(ctx) })
 	}
@@ -83,6 +87,7 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	defer deadline.Stop()
 	end := windowOf(now().Add(time.Second)).Add(windowLength)
 	senders.Wait()
+	w.stray.Wait()
 	sleep(ctx, time.Until(end)-time.Second) // A short --future-limit would refuse the end.
 	for _, p := range probes {
 		p.finish(ctx, end)

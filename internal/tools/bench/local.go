@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,10 +15,14 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/leasemap/leasemap/internal/tools/impair"
 	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
-const startLimit = 2 * time.Minute
+const (
+	startLimit = 2 * time.Minute
+	diskSize   = "64G" // Of a sparse file.
+)
 
 // Local describes a cluster that is started for one run.
 type Local struct {
@@ -41,11 +46,23 @@ type rig struct {
 	Local
 	cores   []string // Those that this process may use, if nodes are pinned.
 	cgroups []string
+	hosts   []*impair.Host // One for each node, if the fault is in the network.
+	disks   []*impair.Disk // The same, if it is in a disk.
 }
 
 func startRig(ctx context.Context, l Local) (r *rig, err error) {
 	r = &rig{Local: l}
 	options := &r.Options
+	kind, _ := impair.Named(l.Fault.Kind)
+	if kind.On != impair.OnCPU {
+		if err := impair.Isolate(); err != nil {
+			return nil, fmt.Errorf("the fault %s needs root on Linux: %w", kind.Name, err)
+		}
+	}
+	if kind.On == impair.OnNetwork || kind.On == impair.OnLink {
+		options.Host, options.Settings = impair.Address, map[string]string{"insecure": "true"} // Nothing outside reaches them.
+		maps.Copy(options.Settings, l.Settings)
+	}
 	if options.Port == 0 {
 		if options.Port, err = local.FreePort(0, options.Nodes); err != nil {
 			return nil, err
@@ -60,7 +77,7 @@ func startRig(ctx context.Context, l Local) (r *rig, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()
-	if err = cmp.Or(r.divideCores(), r.makeCgroups()); err == nil {
+	if err = cmp.Or(r.divideCores(), r.makeCgroups(), r.makeParts(kind.On)); err == nil {
 		err = r.Up(ctx)
 	}
 	if err != nil {
@@ -70,15 +87,41 @@ func startRig(ctx context.Context, l Local) (r *rig, err error) {
 }
 
 func (r *rig) close() (err error) {
-	if r.Keep {
+	if r.Keep || r.disks != nil {
 		_, err = r.Down()
-	} else {
-		err = r.Destroy()
+	}
+	for _, disk := range r.disks {
+		err = errors.Join(err, disk.Unmount())
+	}
+	if !r.Keep {
+		err = errors.Join(err, r.Destroy())
 	}
 	for _, cgroup := range r.cgroups {
 		err = errors.Join(err, removeCgroup(cgroup))
 	}
 	return err
+}
+
+// makeParts gives each node a disk or a network of its own, if that is what the fault acts on.
+func (r *rig) makeParts(on impair.Part) error {
+	for node := range r.Nodes() {
+		switch on {
+		case impair.OnDisk:
+			disk, err := impair.NewDisk(r.DataDir(node)+".img", r.DataDir(node), diskSize)
+			if err != nil {
+				return err
+			}
+			r.disks = append(r.disks, disk)
+		case impair.OnNetwork, impair.OnLink:
+			host, err := impair.NewHost(node)
+			if err != nil {
+				return err
+			}
+			r.hosts = append(r.hosts, host)
+		case impair.OnCPU:
+		}
+	}
+	return nil
 }
 
 func (r *rig) divideCores() error {
@@ -140,6 +183,9 @@ func removeCgroup(dir string) (err error) {
 func (r *rig) wrapNode(node int) (command []string) {
 	if r.cgroups != nil {
 		command = []string{"sh", "-c", `echo $$ >"$0" && exec "$@"`, filepath.Join(r.cgroups[node], "cgroup.procs")}
+	}
+	if r.hosts != nil {
+		command = append(command, r.hosts[node].Wrap()...)
 	}
 	if r.cores != nil {
 		command = append(command, "taskset", "-c", strings.Join(r.cores[node*r.Pin:][:r.Pin], ","))

@@ -118,7 +118,7 @@ func (o *Options) check() error {
 		return errors.New("the warm-up must be shorter than the duration")
 	case o.Part != fleet.Whole && (!remote || o.Plan.Start.IsZero()):
 		return errors.New("parts need --to and --start, the same for each")
-	case remote && (o.Local.Fault.Kind != "" || o.Local.Pin != 0 || o.Local.Cgroup != ""):
+	case remote && (o.Local.Fault.Kind != "" && o.Local.Fault.Kind != Outside || o.Local.Pin != 0 || o.Local.Cgroup != ""):
 		return errors.New("faults, pinning and memory caps need a cluster that bench starts itself")
 	case !o.Plan.Start.IsZero() && time.Until(o.Plan.Start) < 0:
 		return fmt.Errorf("the start, %s, has passed", o.Plan.Start.Format(time.RFC3339))

@@ -22,6 +22,8 @@ type Report struct {
 	// Exact is true if every window became final and equals the truth.
 	Exact bool  `json:"exact"`
 	Check Check `json:"check"`
+	// TooSlow lists the bounds on waits that a run with a fault broke.
+	TooSlow []string `json:"too_slow,omitempty"`
 
 	// The rates, the CPU and the disk figures cover the plan's steady span.
 	FlowsPerSecond    float64 `json:"flows_per_second"`
@@ -69,6 +71,9 @@ func newReport(result *Result, check Check) *Report {
 		Correction: percentiles(waits.Correction), Finality: percentiles(waits.Finality), Query: percentiles(waits.Query),
 	}
 	r.Upset = newUpsetReport(result)
+	if f := result.Observed.Fault; f != nil {
+		r.TooSlow = f.judge(waits, result.Plan.Duration)
+	}
 	span, flows := (result.Plan.Duration - result.Plan.Warmup).Seconds(), float64(result.Tally.Steady)
 	var cpu, busiest, log, written float64
 	for i, node := range result.Observed.Nodes {
@@ -107,7 +112,7 @@ func (r *Report) String() string {
 	line("refusals", "%d (%d retries); flows given up %d, late %d; lease events too late %d",
 		tally.Refusals, tally.Retries, tally.GivenUp, tally.Late, seen.TooLateEvents)
 	if f := seen.Fault; f != nil {
-		line("fault", "%s node %d from %v to %v; healthy %s later", f.Kind, f.Node, f.At, f.Until, formatSeconds(f.Recovery.Seconds()))
+		line("fault", "%v", f)
 	}
 	if c := seen.Waits.CatchUp; c != nil {
 		line("lease outage", "%s", c.describe(plan.Outage))
@@ -117,6 +122,9 @@ func (r *Report) String() string {
 	r.printWaits(line)
 	for _, wrong := range r.Check.Wrong[:min(wrongShown, len(r.Check.Wrong))] {
 		line("wrong", "%.260s", wrong)
+	}
+	if len(r.TooSlow) > 0 {
+		line("too slow", "%s", strings.Join(r.TooSlow, "; "))
 	}
 	if r.Exact {
 		line("check", "exact: %d final windows, %d flows, no false edge", r.Check.Windows, r.Check.Flows)
@@ -166,6 +174,10 @@ func (r *Report) printWaits(line linePrinter) {
 	row("final", r.Finality)
 	row("query", r.Query)
 	waits := r.Result.Observed.Waits
+	if r.Result.Observed.Fault != nil {
+		row("fault: edge", percentiles(waits.NewEdgeInFault))
+		row("fault: corr.", percentiles(waits.CorrectionInFault))
+	}
 	if r.Result.Plan.Burst {
 		line("  whole burst", "corrected in %s", formatSeconds(waits.Burst.Seconds()))
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,7 +33,7 @@ type run struct {
 	world  *fleet.World
 	client *client.Client
 	meter  *meter
-	away   atomic.Bool // The fault's node is away.
+	away   sync.Map // The nodes that a fault has stopped.
 
 	tally    fleet.Tally
 	observed Observed
@@ -135,7 +134,7 @@ func (r *run) conduct(ctx context.Context) (err error) {
 	r.observed.Transport, r.observed.QueryRate = r.Target.Transport, r.Queries
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	watch := &watcher{plan: r.Plan, readers: readers, waits: &r.observed.Waits}
+	watch := &watcher{plan: r.Plan, fault: r.Local.Fault, readers: readers, waits: &r.observed.Waits}
 	tasks.Go(func() error {
 		leases := fleet.NewLeases(r.world, r.Plan, r.client)
 		leases.OnCanaries = func(second int, at time.Time) {

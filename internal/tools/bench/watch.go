@@ -43,6 +43,9 @@ type Waits struct {
 	Missed int           `json:"missed,omitempty"`
 	// CatchUp is how settling went after a lease source's outage.
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
+	// NewEdgeInFault and CorrectionInFault are those that began during the fault.
+	NewEdgeInFault    fleet.Histogram `json:"new_edge_in_fault"`
+	CorrectionInFault fleet.Histogram `json:"correction_in_fault"`
 	// Finality is from a window's end until it is final, while the load runs.
 	Finality fleet.Histogram `json:"finality"`
 
@@ -55,6 +58,7 @@ type Waits struct {
 // A watcher asks the cluster questions while the load runs.
 type watcher struct {
 	plan    *fleet.Plan
+	fault   Fault
 	readers panel
 
 	mu    sync.Mutex
@@ -67,6 +71,14 @@ func (w *watcher) record(change func(*Waits)) {
 	change(w.waits)
 }
 
+// note records a wait that has just ended.
+func (w *watcher) note(began time.Time, all, inFault *fleet.Histogram) {
+	waited := time.Since(began)
+	if all.Record(waited); w.fault.covers(began.Sub(w.plan.Start)) {
+		inFault.Record(waited)
+	}
+}
+
 func (w *watcher) newEdges(ctx context.Context) error {
 	var seconds sync.WaitGroup
 	for second := int(w.plan.Warmup / time.Second); second < w.plan.Seconds(); second++ {
@@ -77,7 +89,7 @@ func (w *watcher) newEdges(ctx context.Context) error {
 		seconds.Go(func() {
 			w.await(ctx, second, c.Flows[0].Due,
 				w.shown, func(c fleet.Canary, waits *Waits) {
-					if waits.NewEdge.Record(time.Since(c.Due)); w.plan.Recovered(c.Due) {
+					if w.note(c.Due, &waits.NewEdge, &waits.NewEdgeInFault); w.plan.Recovered(c.Due) {
 						waits.Recovered.Record(time.Since(c.Due))
 					}
 				})
@@ -108,7 +120,7 @@ func (w *watcher) correction(ctx context.Context, second int, acknowledged time.
 	w.await(ctx, second, acknowledged,
 		func(c fleet.Canary, callers map[string]bool) bool { return callers[c.Caller] && !callers[c.Ghost] },
 		func(_ fleet.Canary, waits *Waits) {
-			waits.Correction.Record(time.Since(acknowledged))
+			w.note(acknowledged, &waits.Correction, &waits.CorrectionInFault)
 			if inBurst {
 				waits.Burst = time.Since(redeploy.Add(w.plan.MaxLate))
 			}

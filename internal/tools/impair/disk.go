@@ -2,6 +2,8 @@ package impair
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 )
@@ -15,13 +17,16 @@ type Disk struct {
 	Device string
 }
 
-// NewDisk makes a sparse image of a size such as 4G, and mounts it at dir.
+// NewDisk makes a sparse image of a size such as 4G, and mounts it, empty, at dir.
 func NewDisk(image, dir, size string) (*Disk, error) {
-	if err := run(`mkdir -p "$2"; truncate -s "$3" "$1"; mkfs.ext4 -q -m 0 -i 1048576 "$1"`, image, dir, size); err != nil {
+	if err := run(`mkdir -p "$2"; truncate -s "$3" "$1"; mkfs.ext4 -q -m 0 -i 262144 "$1"`, image, dir, size); err != nil {
 		return nil, err
 	}
 	d := &Disk{Image: image, Dir: dir}
-	return d, d.Mount()
+	if err := d.Mount(); err != nil {
+		return nil, err
+	}
+	return d, os.Remove(filepath.Join(dir, "lost+found"))
 }
 
 // Mount mounts the disk again.

@@ -8,8 +8,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -44,6 +46,8 @@ type Options struct {
 	// Wrap, if set, gives a command that runs a node, such as taskset. The command
 	// must replace itself with the node, so that the process id stays the same.
 	Wrap func(node int) []string
+	// Host, if set, gives the IP address of a node that Wrap runs in another network.
+	Host func(node int) string
 	// Attached ends the nodes if this process dies, where the system can do that.
 	Attached bool
 }
@@ -77,16 +81,32 @@ func Open(o Options) (*Cluster, error) {
 func (c *Cluster) Nodes() int { return c.layout.Nodes }
 
 // Addr returns the HOST:PORT on which a node serves HTTP.
-func (c *Cluster) Addr(node int) string { return loopback(c.layout.Port + node) }
+func (c *Cluster) Addr(node int) string { return c.address(node, c.layout.Port) }
 
 // Addrs returns every node's Addr.
-func (c *Cluster) Addrs() []string { return addresses(c.layout.Port, c.Nodes()) }
+func (c *Cluster) Addrs() []string { return c.addresses(c.layout.Port, c.Nodes()) }
+
+// address returns a node's address in a range of ports.
+func (c *Cluster) address(node, firstPort int) string {
+	if c.options.Host == nil {
+		return loopback(firstPort + node)
+	}
+	return net.JoinHostPort(c.options.Host(node), strconv.Itoa(firstPort+node))
+}
+
+func (c *Cluster) addresses(firstPort, nodes int) []string {
+	addrs := make([]string, nodes)
+	for node := range addrs {
+		addrs[node] = c.address(node, firstPort)
+	}
+	return addrs
+}
 
 // Members returns each node's name and peer address, in order.
 func (c *Cluster) Members() []roster.Member {
 	members := make([]roster.Member, c.Nodes())
 	for node := range members {
-		members[node] = roster.Member{Name: nodeName(node), PeerAddr: loopback(c.peerPort(node))}
+		members[node] = roster.Member{Name: nodeName(node), PeerAddr: c.address(node, c.peerPorts())}
 	}
 	return members
 }

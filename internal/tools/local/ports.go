@@ -18,7 +18,8 @@ const (
 	searchAttempts       = 100
 )
 
-func (c *Cluster) peerPort(node int) int { return c.layout.Port + maxNodes + node }
+// peerPorts returns the first of them.
+func (c *Cluster) peerPorts() int { return c.layout.Port + maxNodes }
 
 func (c *Cluster) checkPorts(node int) error {
 	deadline := time.Now().Add(portGrace)

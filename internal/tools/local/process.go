@@ -92,9 +92,9 @@ func (c *Cluster) commandLine(node int) []string {
 	if c.options.Wrap != nil {
 		args = c.options.Wrap(node)
 	}
-	peers := addresses(c.peerPort(0), cmp.Or(c.layout.Founders, c.Nodes()))
+	peers := c.addresses(c.peerPorts(), cmp.Or(c.layout.Founders, c.Nodes()))
 	args = append(args, c.options.Binary, "serve", "--data", c.DataDir(node), "--name", nodeName(node),
-		"--listen", c.Addr(node), "--peer-listen", loopback(c.peerPort(node)), "--peers", strings.Join(peers, ","))
+		"--listen", c.Addr(node), "--peer-listen", c.address(node, c.peerPorts()), "--peers", strings.Join(peers, ","))
 	if node < c.layout.Founders {
 		args = append(args, "--create")
 	}
