@@ -139,6 +139,9 @@ func (c *caller) ask(node string, q question) entry {
 	switch q.Path {
 	case "whois":
 		v = url.Values{"address": {q.Address}, "at": {q.From.Format(time.RFC3339Nano)}}
+		if q.Network != "" {
+			v.Set("network", q.Network)
+		}
 	case "sources":
 		v = url.Values{"kind": {"flows"}, "limit": {"0"}}
 	}

@@ -23,29 +23,36 @@ type report struct {
 type checker struct {
 	plan
 	report
-	model     *model
-	tallyName string
-	batches   map[batchID]*story
-	windows   map[time.Time]*window
-	progress  []*source
+	model      *model
+	tallyName  string
+	batches    map[batchID]*story
+	windows    map[time.Time]*window
+	progress   []*source
+	newestFlow time.Time // That counts.
 
 	cuts, calms, mutes []*entry // Remarks about stretches of time.
 }
 
 // A window has the batches that touch it, and what its final answer must be.
 type window struct {
-	shares  []share
-	hops    map[hop]int
-	edges   map[edge]int
-	relays  map[hop]int
-	notices []string
+	shares []share
+	totals
+	failed    totals
+	notices   []string
+	contested bool // An address had two claims.
+}
+
+type totals struct {
+	hops   map[hop]int
+	edges  map[edge]int
+	relays map[hop]int
 }
 
 // A share is one batch's hops in one window.
 type share struct {
 	*story
-	hops map[hop]int
-	fate fate
+	hops, failed map[hop]int
+	fate         fate
 }
 
 func check(entries []entry) report {
@@ -77,6 +84,8 @@ func check(entries []entry) report {
 	c.model = newModel(c.checkLeases(entries))
 	c.checkBatches(entries)
 	c.recompute()
+	c.expectGaps()
+	c.expectConflicts()
 	c.progress = c.followSources(entries)
 	for i := range entries {
 		e := &entries[i]
@@ -106,20 +115,22 @@ func (c *checker) recompute() {
 	for _, s := range c.batches {
 		for start, hops := range s.hops {
 			w := c.window(start)
-			w.shares = append(w.shares, share{s, hops, s.fateIn(start)})
+			w.shares = append(w.shares, share{s, hops, s.failed[start], s.fateIn(start)})
 			if s.fateIn(start) == counted {
 				addAll(w.hops, hops, nil)
+				addAll(w.failed.hops, s.failed[start], nil)
 			}
 		}
 	}
 	for start, w := range c.windows {
-		w.edges, w.relays = c.model.collapse(start, w.hops)
+		w.edges, w.relays = c.model.collapse(start, w.hops, w.hops)
+		w.failed.edges, w.failed.relays = c.model.collapse(start, w.failed.hops, w.hops)
 	}
 }
 
 func (c *checker) window(start time.Time) *window {
 	if c.windows[start] == nil {
-		c.windows[start] = &window{hops: map[hop]int{}}
+		c.windows[start] = &window{totals: totals{hops: map[hop]int{}}, failed: totals{hops: map[hop]int{}}}
 	}
 	return c.windows[start]
 }

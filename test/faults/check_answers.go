@@ -2,7 +2,6 @@ package main
 
 import (
 	"maps"
-	"net/netip"
 	"slices"
 	"time"
 )
@@ -28,10 +27,12 @@ func (c *checker) checkAnswer(e *entry) {
 	a := c.checkLabels(e)
 	c.checkWatermarks(e)
 	c.checkFinal(a)
+	c.checkFailed(a)
+	c.checkDoubt(a)
 	c.checkLate(a)
 	c.checkConfirmed(a)
 	c.checkNotices(a)
-	c.checkClocks(a)
+	c.checkBlame(a)
 	if !a.allFinal() {
 		c.checkCoverage(a)
 	}
@@ -50,9 +51,13 @@ func (c *checker) checkWhois(e *entry) {
 		return
 	}
 	c.counts["whois answers settled"]++
-	service, workload := c.model.owner(netip.MustParseAddr(e.Question.Address), e.Question.From)
+	address := site{}.place(e.Question.Address)
+	if e.Question.Network != shared {
+		address.network = e.Question.Network
+	}
+	service, workload := c.model.owner(address, e.Question.From)
 	if e.Reply.Service != service || e.Reply.Workload != workload {
-		c.breach("whois", e, "%s is %s %s, not %s %s", e.Question.Address, e.Reply.Service, e.Reply.Workload, service, workload)
+		c.breach("whois", e, "%v at %s is %s %s, not %s %s", address, stamp(e.Question.From), e.Reply.Service, e.Reply.Workload, service, workload)
 	}
 }
 
@@ -115,6 +120,7 @@ func (c *checker) checkFinal(a answer) {
 		}
 		wrong = append(outside(got, edges, edges), finalPart(a, r.Relays, relays)...)
 		c.checkPossible(a)
+		c.checkQuiet(a)
 	}
 	if len(wrong) > 0 {
 		c.breach("final-exact", a.entry, "%d rows differ: %v", len(wrong), wrong)
@@ -201,11 +207,12 @@ func (c *checker) checkLate(a answer) {
 	if a.Question.Path != "hops" {
 		return
 	}
-	least, most, got := map[hop]int{}, map[hop]int{}, map[hop]int{}
+	least, most, got, failed := map[hop]int{}, map[hop]int{}, map[hop]int{}, map[hop]int{}
 	for _, start := range a.all {
 		for _, s := range c.window(start).shares {
 			if s.fate == ledger && s.firstSent.Before(a.Done) {
 				addAll(most, s.hops, a.Question.wantsHop)
+				addAll(failed, s.failed, nil)
 			}
 		}
 	}
@@ -214,6 +221,9 @@ func (c *checker) checkLate(a answer) {
 	}
 	for _, row := range a.Reply.Late {
 		got[row.hop()] += row.Flows
+		if row.Failed > failed[row.hop()] || a.Question.Closing && row.Failed < failed[row.hop()] {
+			c.breach("failed-exact", a.entry, "the late row %+v has %d failed flows", row, failed[row.hop()])
+		}
 	}
 	if wrong := outside(got, least, most); len(wrong) > 0 {
 		c.breach("late-once", a.entry, "%d rows: %v", len(wrong), wrong)

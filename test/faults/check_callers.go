@@ -70,3 +70,32 @@ func (c *checker) checkPossible(a answer) {
 		c.breach("possible-callers", a.entry, "%v", wrong)
 	}
 }
+
+// checkQuiet checks that a final answer about an ordinary service names the callers that have stopped.
+func (c *checker) checkQuiet(a answer) {
+	q := a.Question
+	if !a.allFinal() || q.Callee == "" || q.Caller != "" || c.model.middlebox(q.Callee) {
+		return
+	}
+	lastSeen := map[string]time.Time{}
+	for start, w := range c.windows {
+		for e := range w.edges {
+			if e.callee == q.Callee && start.Before(q.To) && !start.Before(q.From.Add(-lookBack)) {
+				lastSeen[e.caller] = later(lastSeen[e.caller], start.Add(windowLength))
+			}
+		}
+	}
+	want, got := map[quietCaller]int{}, map[quietCaller]int{}
+	for caller, last := range lastSeen {
+		if !last.After(q.From) {
+			want[quietCaller{caller, last}] = 1
+		}
+	}
+	for _, quiet := range a.Reply.Quiet {
+		got[quiet]++
+	}
+	c.counts["quiet callers due"] += len(want)
+	if wrong := outside(got, want, want); len(wrong) > 0 {
+		c.breach("quiet-callers", a.entry, "%v", wrong)
+	}
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -41,11 +42,15 @@ func (c *checker) expectBatchNotices(e *entry) {
 	}
 }
 
-// checkClocks checks that no notice blames a probe whose clock is right, however long its batches waited.
-func (c *checker) checkClocks(a answer) {
+// checkBlame checks that no notice blames a probe whose clock is right, however long its batches
+// waited, or sources that had no conflict.
+func (c *checker) checkBlame(a answer) {
 	for _, label := range a.Reply.Windows {
 		for _, n := range label.Notices {
 			ours := !c.Shared || strings.Contains(n.Message, c.Prefix) // A notice about several names none.
+			if n.Code == "conflicting_leases" && strings.Contains(n.Message, c.Prefix) && !c.window(label.Start).contested {
+				c.breach("no-false-warning", a.entry, "the window at %s says: %s", stamp(label.Start), n.Message)
+			}
 			if n.Code == "clock_skew" && ours && !strings.Contains(n.Message, c.probeName(skewedProbe)) {
 				c.breach("right-clock", a.entry, "the window at %s says: %s", stamp(label.Start), n.Message)
 			}
@@ -62,6 +67,62 @@ func (c *checker) checkNotices(a answer) {
 			c.counts["notices due"]++
 			if !slices.ContainsFunc(label.Notices, func(n coded) bool { return n.Code == code }) || !a.Reply.warns(code) {
 				c.breach("notices", a.entry, "the window at %s lacks %s: %v, %v", stamp(label.Start), code, label.Notices, a.Reply.Warnings)
+			}
+		}
+	}
+}
+
+// expectGaps notes the time between one run of a probe and its next, which neither watched.
+func (c *checker) expectGaps() {
+	type run struct{ source, name string }
+	since, until := map[run]time.Time{}, map[run]time.Time{}
+	for id, s := range c.batches {
+		r := run{id.source, id.run}
+		for _, e := range s.attempts {
+			if s.saved && !e.Batch.WatchingSince.IsZero() {
+				since[r] = e.Batch.WatchingSince
+			}
+			until[r] = later(until[r], e.Batch.CompleteBefore)
+			for _, f := range e.Batch.Flows {
+				if e.Intent != futuristic {
+					until[r] = later(until[r], f.Time)
+				}
+			}
+		}
+	}
+	for r, began := range since {
+		var ended time.Time
+		for other, otherBegan := range since {
+			if other.source == r.source && otherBegan.Before(began) {
+				ended = later(ended, until[other])
+			}
+		}
+		if !ended.IsZero() && began.Sub(ended) > batchEvery {
+			c.counts["gaps between runs"]++
+			c.expectNotice("flows_lost", ended.Add(1), began)
+		}
+	}
+}
+
+// expectConflicts notes the windows in which a lease outlasted a rival's acquire, and those in
+// which any two claims met a lease that is until released. Only the second may have the notice.
+func (c *checker) expectConflicts() {
+	for at, facts := range c.model.leases {
+		if !slices.ContainsFunc(facts, func(f fact) bool { return f.UntilReleased }) {
+			continue
+		}
+		moments := slices.Collect(maps.Keys(c.windows))
+		for _, f := range facts {
+			moments = append(moments, later(f.Time, f.effective))
+		}
+		for _, t := range moments {
+			claims := c.model.claims(at, t)
+			if len(claims) < 2 {
+				continue
+			}
+			c.window(windowOf(t)).contested = true
+			if claims[0].Time.After(claims[len(claims)-1].Time) {
+				c.expectNotice("conflicting_leases", t, t.Add(1))
 			}
 		}
 	}

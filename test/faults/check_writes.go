@@ -23,11 +23,11 @@ const (
 
 // A story is all that happened to one batch.
 type story struct {
-	attempts  []*entry
-	hops      map[time.Time]map[hop]int // By window.
-	firstSent time.Time
-	stored    time.Time // When it was first answered 200 or 202.
-	saved     bool      // Then all of it is in the totals or in the late ledger.
+	attempts     []*entry
+	hops, failed map[time.Time]map[hop]int // By window.
+	firstSent    time.Time
+	stored       time.Time // When it was first answered 200 or 202.
+	saved        bool      // Then all of it is in the totals or in the late ledger.
 	// closedBefore parts its late flows from the rest. It is zero if none was late.
 	closedBefore time.Time
 }
@@ -58,8 +58,8 @@ func (s *story) outcome() string {
 }
 
 // checkLeases returns each acknowledged event, with its effective_from if it came too late.
-func (c *checker) checkLeases(entries []entry) map[event]time.Time {
-	verdicts := map[event]time.Time{}
+func (c *checker) checkLeases(entries []entry) map[statement]time.Time {
+	verdicts := map[statement]time.Time{}
 	for i := range entries {
 		e := &entries[i]
 		if e.Leases == nil || e.Status != http.StatusOK {
@@ -69,8 +69,8 @@ func (c *checker) checkLeases(entries []entry) map[event]time.Time {
 		for _, v := range e.Reply.TooLate {
 			tooLate[v.Index] = v.EffectiveFrom
 		}
-		for index, ev := range e.Leases.Events {
-			effective := tooLate[index]
+		for index, sent := range e.Leases.Events {
+			ev, effective := e.Leases.statement(sent), tooLate[index]
 			if first, ok := verdicts[ev]; ok {
 				c.counts["lease events repeated"]++
 				if !first.Equal(effective) {
@@ -108,7 +108,7 @@ func (c *checker) checkBatches(entries []entry) {
 		if b := e.Batch; b != nil && len(b.Flows) > 0 {
 			id := batchID{b.Source, b.Run, b.Seq, b.Flows[0].Dst}
 			if c.batches[id] == nil {
-				c.batches[id] = &story{hops: c.hopsOf(b), firstSent: e.Sent}
+				c.batches[id] = &story{hops: c.hopsOf(b, false), failed: c.hopsOf(b, true), firstSent: e.Sent}
 			}
 			s := c.batches[id]
 			s.attempts, s.firstSent = append(s.attempts, e), earlier(s.firstSent, e.Sent)
@@ -119,10 +119,13 @@ func (c *checker) checkBatches(entries []entry) {
 	}
 }
 
-func (c *checker) hopsOf(b *batch) map[time.Time]map[hop]int {
+func (c *checker) hopsOf(b *batch, onlyFailed bool) map[time.Time]map[hop]int {
 	hops := map[time.Time]map[hop]int{}
 	for _, f := range b.Flows {
-		if h, ok := c.model.hop(f); ok {
+		if onlyFailed && !f.Failed {
+			continue
+		}
+		if h, ok := c.model.hop(b.site, f); ok {
 			w := windowOf(f.Time)
 			if hops[w] == nil {
 				hops[w] = map[hop]int{}
@@ -149,7 +152,7 @@ func (c *checker) judge(s *story, seen map[hop]time.Time) {
 	case s.saved:
 		c.counts["batches answered, "+s.outcome()]++
 	case unknown && (first.Intent == "" || first.Intent == straggling):
-		marker, _ := c.model.hop(first.Batch.Flows[0])
+		marker, _ := c.model.hop(first.Batch.site, first.Batch.Flows[0])
 		s.closedBefore, s.saved = seen[marker]
 		c.counts["batches of unknown outcome, "+s.outcome()]++
 	default:
@@ -158,6 +161,7 @@ func (c *checker) judge(s *story, seen map[hop]time.Time) {
 	for _, f := range first.Batch.Flows {
 		if s.fateIn(windowOf(f.Time)) == counted {
 			c.counts["flows counted"] += max(first.Batch.Copies, 1)
+			c.newestFlow = later(c.newestFlow, f.Time)
 		}
 	}
 }

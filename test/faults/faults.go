@@ -83,14 +83,16 @@ func (t *trial) others(n *node) []*node {
 // strike injects a fault at a leader. Half of the time it waits for the moment at which a window
 // settles and is sealed; corrections and truncation go on all the time.
 func (t *trial) strike(f fault) {
+	if isTimed(f.name) {
+		t.log.fault("%s", f.name)
+		f.inject(t, nil)
+		return
+	}
 	n, why := t.victim()
 	if t.aim && chance(0.5) {
 		sealing := windowOf(now()).Add(max(t.Slack, t.CloseDelay)%windowLength + rand.N(1500*time.Millisecond))
 		time.Sleep((time.Until(sealing) + windowLength) % windowLength)
 		why += ", as a window closes"
-	}
-	if isTimed(f.name) {
-		why = "with a rule on waits"
 	}
 	t.log.fault("%s: %s", f.name, why)
 	f.inject(t, n)

@@ -49,11 +49,11 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 }
 
 // sample shortens a record, which is checked again for each plant. It keeps all the writes, one
-// node's closing answers, and a tenth of the other answers about ranges.
+// node's closing answers, the few that admit doubt, and a tenth of the other answers about ranges.
 func sample(entries []entry) (kept []entry) {
 	last := entries[len(entries)-1].Node
 	for i, e := range entries {
-		if q := e.Question; q == nil || q.To.IsZero() || q.Closing && e.Node == last || !q.Closing && i%10 == 0 {
+		if q := e.Question; q == nil || q.To.IsZero() || q.Closing && e.Node == last || !q.Closing && (i%10 == 0 || e.Reply.warns("not_observed", "leases_pending")) {
 			kept = append(kept, e)
 		}
 	}
@@ -71,6 +71,7 @@ func (e entry) clone() entry {
 		l.Events, e.Leases = slices.Clone(l.Events), &l
 	}
 	r := &e.Reply
+	r.Late, r.Warnings = slices.Clone(r.Late), slices.Clone(r.Warnings)
 	r.Hops, r.Edges, r.Sources, r.Windows = slices.Clone(r.Hops), slices.Clone(r.Edges), slices.Clone(r.Sources), slices.Clone(r.Windows)
 	for i := range r.Windows {
 		r.Windows[i].Notices = slices.Clone(r.Windows[i].Notices)
@@ -131,6 +132,20 @@ func withoutNotice(code string) func(*entry) bool {
 	})
 }
 
+func withoutWarning(code string) func(*entry) bool {
+	return when(func(e *entry) bool { return e.Reply.warns(code) }, func(e *entry) {
+		e.Reply.Warnings = slices.DeleteFunc(e.Reply.Warnings, func(w coded) bool { return w.Code == code })
+	})
+}
+
+func eachEvent(change func(*event)) func(*entry) bool {
+	return when(func(e *entry) bool { return e.Leases != nil }, func(e *entry) {
+		for i := range e.Leases.Events {
+			change(&e.Leases.Events[i])
+		}
+	})
+}
+
 var plants = []plant{
 	{"a lost flow", "final-exact", when(finalHops, func(e *entry) { e.Reply.Hops[0].Flows-- })},
 	{"a flow counted twice", "final-exact", when(finalEdges, func(e *entry) { e.Reply.Edges[0].Flows++ })},
@@ -141,6 +156,52 @@ var plants = []plant{
 		func(e *entry) {
 			e.Leases.Events = slices.DeleteFunc(e.Leases.Events, func(ev event) bool { return ev.Kind == "release" })
 		})},
+	{"an ignored range", "final-exact", eachEvent(func(ev *event) {
+		if strings.HasSuffix(ev.Address, "/24") {
+			ev.Address = "240.255.0.0/24"
+		}
+	})},
+	{"a reserved range that is named", "final-exact", eachEvent(func(ev *event) {
+		if ev.Service == unattributed {
+			ev.Service = "internet"
+		}
+	})},
+	{"a lease that a rival ends", "final-exact", eachEvent(func(ev *event) { ev.UntilReleased = false })},
+	{"flows charged to another network", "final-exact", when(func(e *entry) bool { return e.Batch != nil }, func(e *entry) { e.Batch.site = site{} })},
+	{"an owner from another network", "whois", when(
+		func(e *entry) bool { return e.Question != nil && e.Question.Network != "" },
+		func(e *entry) {
+			e.Question = &question{Path: "whois", Address: e.Question.Address, From: e.Question.From}
+		})},
+	{"a failed flow that is called good", "failed-exact", when(finalEdges, func(e *entry) { e.Reply.Edges[0].Failed-- })},
+	{"a good flow that is called failed", "failed-exact", when(finalHops, func(e *entry) { e.Reply.Hops[0].Failed++ })},
+	{"failures that an open window drops", "failed-exact", when(openHops, func(e *entry) {
+		for i, r := range e.Reply.Hops {
+			if isMarker(r) && r.Provisional {
+				e.Reply.Hops[i].Failed = 0
+			}
+		}
+	})},
+	{"a late flow that is called failed", "failed-exact", func(e *entry) bool {
+		if finalHops(e) {
+			e.Reply.Late = append(e.Reply.Late, row{Caller: "x", Callee: "y", Flows: 1, Failed: 1})
+		}
+		return true
+	}},
+	{"hidden failing pairs", "failing-listed", when(finalEdges, func(e *entry) { e.Reply.Failing = nil })},
+	{"hidden quiet callers", "quiet-callers", when(finalEdges, func(e *entry) { e.Reply.Quiet = nil })},
+	{"a quiet caller that never called", "quiet-callers", when(finalEdges, func(e *entry) { e.Reply.Quiet = []quietCaller{{Caller: "x"}} })},
+	{"an all-clear for time that nobody watched", "not-observed", withoutWarning("not_observed")},
+	{"an all-clear while leases may come", "leases-pending", withoutWarning("leases_pending")},
+	{"doubt of time that was watched", "no-false-warning", when(finalHops, func(e *entry) { e.Reply.Warnings = []coded{{Code: "not_observed"}} })},
+	{"a conflict that never was", "no-false-warning", eachEvent(func(ev *event) { ev.UntilReleased = false })},
+	{"a conflict that goes unnoticed", "notices", withoutNotice("conflicting_leases")},
+	{"a gap between runs that goes unnoticed", "notices", func(e *entry) bool {
+		if e.Batch != nil {
+			e.Batch.Lost = 0
+		}
+		return withoutNotice("flows_lost")(e)
+	}},
 	{"a refused batch that counts", "final-exact", when(
 		func(e *entry) bool { return e.Batch != nil && e.Batch.Seq%10 == 7 },
 		func(e *entry) { e.Status, e.RetryAfter, e.Reply = 429, "1", reply{Error: coded{Code: "overloaded"}} })},

@@ -23,6 +23,7 @@ var (
 	strangerAddress = netip.MustParseAddr("198.19.1.5") // Never leased.
 	sinkAddress     = netip.MustParseAddr("198.19.1.6")
 	perchAddress    = netip.MustParseAddr("198.19.1.7")
+	cronAddress     = netip.MustParseAddr("198.19.1.8") // Calls in one window of three.
 )
 
 // The gateway's ports.
@@ -72,9 +73,13 @@ func (f *fleet) services() []string {
 }
 
 func (f *fleet) acquire(at time.Time, address netip.Addr, service, role string) event {
+	return f.lease(at, address.String(), service, role)
+}
+
+func (f *fleet) lease(at time.Time, address, service, role string) event {
 	f.workloads++
 	return event{
-		Kind: "acquire", Time: at, Address: address.String(), Service: service, Role: role,
+		Kind: "acquire", Time: at, Address: address, Service: service, Role: role,
 		Workload: fmt.Sprintf("%sw%d", f.Prefix, f.workloads),
 	}
 }
@@ -98,6 +103,7 @@ func (f *fleet) listing(at time.Time) []event {
 		f.acquire(at, tallyAddress, f.tally(), "gateway"),
 		f.acquire(at, sinkAddress, f.sink(), "gateway"),
 		f.acquire(at, perchAddress, f.perch(), "gateway"),
+		f.acquire(at, cronAddress, f.Prefix+"cron", ""),
 		f.route(at, steadyPort, f.service(1)),
 		f.route(at, changingPort, f.service(2)),
 		f.route(at, proxiedPort, f.Prefix+"proxy"),
@@ -153,7 +159,7 @@ func (f *fleet) flows(from, to time.Time, n int) []flow {
 		if src.Is4() && chance(0.1) {
 			src = netip.AddrFrom16(src.As16())
 		}
-		flows[i] = flow{Time: at, Src: endpoint(src, 30000+rand.IntN(30000)), Dst: endpoint(dst, port)}
+		flows[i] = flow{Time: at, Src: endpoint(src, 30000+rand.IntN(30000)), Dst: endpoint(dst, port), Failed: chance(0.03) || port == 5432 && chance(0.3)}
 	}
 	return flows
 }
@@ -177,6 +183,14 @@ func (f *fleet) connection(slot int, at time.Time) (src, dst netip.Addr, port in
 		return strangerAddress, src, 80
 	case n < 53:
 		return src, strangerAddress, 443
+	case n < 54 && at.Unix()/10%3 == 0:
+		return cronAddress, databaseAddress, 5432
+	case n < 63:
+		return f.callable(), src, 80
+	case n < 70:
+		return src, f.callable(), 443
+	case n < 75:
+		return f.callable(), f.callable(), 443
 	default:
 		return src, f.addressOf(service + 1 + n%2), 8080
 	}

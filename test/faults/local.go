@@ -26,7 +26,7 @@ func playLocal(o options) (err error) {
 	defer func() { err = errors.Join(err, record.close()) }()
 	o.Scanned = slices.Contains(strings.Split(o.faultNames, ","), "scan")
 	o.Timed = slices.ContainsFunc(strings.Split(o.faultNames, ","), isTimed)
-	o.Shared = o.load > 0 || o.Scanned
+	o.Shared, o.Fresh = o.load > 0 || o.Scanned, true
 	c, err := newCluster(o, record)
 	if err != nil {
 		return err
@@ -40,13 +40,16 @@ func playLocal(o options) (err error) {
 	loading, stopLoad := context.WithCancel(context.Background())
 	defer stopLoad()
 	finished := t.work.play(o.patience, func() {
+		warmUp := 3 * time.Second
+		if o.Timed {
+			warmUp += o.Slack + 2*windowLength // Windows are becoming final, and the load is up.
+			o.duration += warmUp
+		}
 		end := time.Now().Add(o.duration)
 		if o.load > 0 {
 			go t.simulate(loading, o.duration)
 		}
-		if time.Sleep(3 * time.Second); o.Timed {
-			time.Sleep(o.Slack + 2*windowLength) // Windows are becoming final, and the load is up.
-		}
+		time.Sleep(warmUp)
 		t.torment(chosen, end)
 	})
 	if finished {

@@ -123,7 +123,8 @@ func playRemote(o options) error {
 
 // newWorkload begins the record. The run starts with a window of its own.
 func newWorkload(p plan, c *caller) *workload {
-	p.Version, p.Prefix = recordVersion, fmt.Sprintf("f%03x-", rand.IntN(1<<12))
+	p.Version, p.Number = recordVersion, rand.IntN(1<<12)
+	p.Prefix = fmt.Sprintf("f%03x-", p.Number)
 	p.Start = windowOf(now().Add(2 * time.Second)).Add(windowLength)
 	c.record.add(entry{Sent: now(), Plan: &p})
 	return &workload{plan: p, caller: c, fleet: &fleet{plan: p}}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"strings"
@@ -9,15 +10,10 @@ import (
 
 // A model works out owners, hops and edges the slow way, straight from the rules.
 type model struct {
-	leases map[netip.Addr][]fact
-	routes []fact
-	roles  map[string]string // No service of the fleet changes its role.
-}
-
-// A fact is an acknowledged event. One that came too late counts only from effective on.
-type fact struct {
-	event
-	effective time.Time
+	leases  map[place][]fact
+	lengths []int // Of the prefixes, longest first.
+	routes  []fact
+	roles   map[string]string // No service of the fleet changes its role.
 }
 
 type hop struct {
@@ -30,19 +26,24 @@ type edge struct {
 	unresolved          bool
 }
 
-func newModel(verdicts map[event]time.Time) *model {
-	m := &model{leases: map[netip.Addr][]fact{}, roles: map[string]string{}}
-	for e, effective := range verdicts {
-		if e.Kind == "route" {
-			m.routes = append(m.routes, fact{e, effective})
+func newModel(verdicts map[statement]time.Time) *model {
+	m := &model{leases: map[place][]fact{}, roles: map[string]string{}}
+	for s, effective := range verdicts {
+		if s.Kind == "route" {
+			m.routes = append(m.routes, fact{s, effective})
 			continue
 		}
-		address := netip.MustParseAddr(e.Address).Unmap()
-		m.leases[address] = append(m.leases[address], fact{e, effective})
-		if e.Role == "proxy" || e.Role == "gateway" {
-			m.roles[e.Service] = e.Role
+		m.leases[s.place] = append(m.leases[s.place], fact{s, effective})
+		if s.Role == "proxy" || s.Role == "gateway" {
+			m.roles[s.Service] = s.Role
 		}
 	}
+	for at, facts := range m.leases {
+		slices.SortFunc(facts, func(a, b fact) int { return cmp.Or(b.Time.Compare(a.Time), strings.Compare(a.Workload, b.Workload)) })
+		m.lengths = append(m.lengths, at.prefix.Bits())
+	}
+	slices.SortFunc(m.lengths, func(a, b int) int { return b - a })
+	m.lengths = slices.Compact(m.lengths)
 	return m
 }
 
@@ -53,7 +54,7 @@ func latest(facts []fact, t time.Time, keep func(*fact) bool) []fact {
 	var found []fact
 	for i := range facts {
 		switch f := &facts[i]; {
-		case f.Time.After(t) || f.effective.After(t) || !keep(f):
+		case !f.countsAt(t) || !keep(f):
 		case len(found) == 0 || f.Time.After(found[0].Time):
 			found = append(found[:0], *f)
 		case f.Time.Equal(found[0].Time):
@@ -63,30 +64,16 @@ func latest(facts []fact, t time.Time, keep func(*fact) bool) []fact {
 	return found
 }
 
-func (m *model) owner(address netip.Addr, t time.Time) (service, workload string) {
-	facts := m.leases[address.Unmap()]
-	claims := latest(facts, t, func(f *fact) bool { return f.Kind == "acquire" })
-	claims = slices.DeleteFunc(claims, func(claim fact) bool {
-		return len(latest(facts, t, func(f *fact) bool {
-			return f.Workload == claim.Workload && f.Kind == "release" && !f.Time.Before(claim.Time)
-		})) > 0
-	})
-	if len(claims) != 1 {
-		return unattributed, ""
-	}
-	return claims[0].Service, claims[0].Workload
-}
-
 // hop fails only for a flow that is invalid on purpose.
-func (m *model) hop(f flow) (hop, bool) {
+func (m *model) hop(from site, f flow) (hop, bool) {
 	src, srcErr := netip.ParseAddrPort(f.Src)
 	dst, dstErr := netip.ParseAddrPort(f.Dst)
 	if srcErr != nil || dstErr != nil {
 		return hop{}, false
 	}
 	var h hop
-	h.caller, _ = m.owner(src.Addr(), f.Time)
-	h.callee, _ = m.owner(dst.Addr(), f.Time)
+	h.caller, _ = m.owner(from.place(src.Addr().String()), f.Time)
+	h.callee, _ = m.owner(from.place(dst.Addr().String()), f.Time)
 	if m.middlebox(h.callee) {
 		h.port = int(dst.Port())
 	}
@@ -101,7 +88,8 @@ type target struct {
 
 func (m *model) routeAt(from target, t time.Time) target {
 	routes := latest(m.routes, t, func(f *fact) bool { return f.Service == from.service && f.Port == from.port })
-	if len(routes) != 1 || routes[0].Backend == "" {
+	disagree := func(f fact) bool { return f.event != routes[0].event }
+	if len(routes) == 0 || slices.ContainsFunc(routes, disagree) || routes[0].Backend == "" {
 		return target{}
 	}
 	return target{routes[0].Backend, routes[0].BackendPort}
@@ -134,8 +122,8 @@ func (m *model) next(from target, window time.Time, hops map[hop]int) target {
 	return only
 }
 
-// collapse turns one window's hops into edges and relays. The fleet has no loops.
-func (m *model) collapse(window time.Time, hops map[hop]int) (edges map[edge]int, relays map[hop]int) {
+// collapse turns some of a window's hops into edges and relays, on the evidence of all. The fleet has no loops.
+func (m *model) collapse(window time.Time, hops, all map[hop]int) (edges map[edge]int, relays map[hop]int) {
 	edges, relays = map[edge]int{}, map[hop]int{}
 	for h, n := range hops {
 		if m.middlebox(h.caller) {
@@ -144,7 +132,7 @@ func (m *model) collapse(window time.Time, hops map[hop]int) (edges map[edge]int
 		}
 		at, via := target{h.callee, h.port}, []string(nil)
 		for m.middlebox(at.service) && len(via) < 8 {
-			next := m.next(at, window, hops)
+			next := m.next(at, window, all)
 			if next.service == "" {
 				break
 			}

@@ -23,6 +23,7 @@ const (
 	inferredProbe   = 0 // States nothing, so it may leave no gap in its seqs.
 	stragglingProbe = 1 // Sends flows into the windows that are closing.
 	skewedProbe     = 3 // Its clock is sometimes wrong.
+	forgetfulProbe  = 4 // Its runs are short, and it may watch nothing between them.
 	lossyProbe      = 5 // Now and then it says that it has missed flows.
 )
 
@@ -35,6 +36,7 @@ type probe struct {
 	name       string
 	seq, marks int
 	run        int
+	watching   time.Time // Since when the forgetful probe's run has.
 
 	mu      sync.Mutex
 	pending map[*parcel]bool
@@ -51,17 +53,22 @@ type parcel struct {
 func (p *probe) isTwin() bool { return p.index >= probeCount }
 
 func (p *probe) next() batch {
-	if p.seq++; p.seq > batchesPerRun && p.index != inferredProbe {
+	if p.seq++; p.seq > batchesPerRun && p.index != inferredProbe && p.index != forgetfulProbe {
 		p.run, p.seq = p.run+1, 1
 	}
-	return batch{Source: p.name, Run: fmt.Sprint("r", p.run), Seq: p.seq, Flows: []flow{}}
+	if p.isTwin() { // Its binary batches name no network.
+		return batch{Source: p.name, Run: fmt.Sprint("r", p.run), Seq: p.seq, Flows: []flow{}}
+	}
+	return batch{site: p.site(p.index), WatchingSince: p.watching, Source: p.name, Run: fmt.Sprint("r", p.run), Seq: p.seq, Flows: []flow{}}
 }
 
 func (p *probe) content(from, to time.Time) []flow {
 	p.marks++
 	var flows []flow
 	for w := windowOf(from); w.Before(to); w = w.Add(windowLength) {
-		flows = append(flows, flow{Time: later(w, from), Src: endpoint(probeAddress(p.index), 1), Dst: endpoint(tallyAddress, p.marks)})
+		marker := flow{Time: later(w, from), Src: endpoint(probeAddress(p.index), 1), Dst: endpoint(tallyAddress, p.marks)}
+		marker.Failed = p.marks%3 == 0 && !p.isTwin()
+		flows = append(flows, marker)
 	}
 	if p.isTwin() {
 		return flows[:1]
@@ -103,6 +110,9 @@ func (p *probe) pack(from, to time.Time) *parcel {
 
 // announce makes the watermarks wait for this probe, and returns where its flows go on from.
 func (p *probe) announce(ctx context.Context) time.Time {
+	if p.index == forgetfulProbe {
+		p.watching = p.Start
+	}
 	if p.index != inferredProbe {
 		b := p.next()
 		b.CompleteBefore = p.Start
@@ -128,7 +138,12 @@ func (p *probe) play(ctx, running context.Context, from time.Time) {
 	for sleep(running, batchEvery) {
 		to := now()
 		backlog <- p.pack(from, to)
-		from = to
+		if from = to; p.index == forgetfulProbe && p.seq >= batchesPerRun/4 {
+			if p.run%3 != 2 && sleep(running, time.Second) {
+				from = now()
+			}
+			p.run, p.seq, p.watching = p.run+1, 0, from
+		}
 	}
 	close(backlog)
 	senders.Wait()

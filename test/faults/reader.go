@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -57,8 +58,16 @@ func (w *workload) anyQuestion() question {
 	if chance(0.1) {
 		return question{Path: "whois", Address: poolAddress(rand.IntN(poolSize)).String(), From: at}
 	}
+	if chance(0.1) {
+		return w.whoisInEstate(at)
+	}
 	to := windowOf(later(at, w.Start)).Add(windowLength)
 	from := later(windowOf(w.Start), to.Add(-windowLength*time.Duration(1+rand.IntN(2))))
+	if chance(0.02) { // Into time that nobody watched.
+		to = windowOf(now()).Add(3 * windowLength)
+	} else if w.Fresh && chance(0.02) {
+		from = w.Start.Add(-2 * time.Minute)
+	}
 	q := question{Path: pick([]string{"hops", "edges"}), From: from, To: to}
 	switch {
 	case !w.Shared && chance(0.6):
@@ -72,6 +81,11 @@ func (w *workload) anyQuestion() question {
 		q.Caller = pick(w.fleet.services())
 	}
 	return q
+}
+
+func (w *workload) whoisInEstate(at time.Time) question {
+	address := w.callable().String()
+	return question{Path: "whois", Address: address, Network: cmp.Or(w.site(rand.IntN(3)).place(address).network, shared), From: at}
 }
 
 // readEverything asks about each window of the run, and each node about each service over the whole run.
@@ -95,8 +109,12 @@ func (w *workload) readEverything(ctx context.Context, end time.Time, closing bo
 			}
 		}
 		for at := windowOf(w.Start); at.Before(end); at = at.Add(windowLength) {
-			if !w.readFinal(ctx, node, whole, at, at.Add(windowLength)) {
+			database := question{Path: "edges", Callee: w.Prefix + "db", Closing: closing}
+			if !w.readFinal(ctx, node, whole, at, at.Add(windowLength)) || !w.readFinal(ctx, node, database, at, at.Add(windowLength)) {
 				return
+			}
+			for range 10 {
+				w.record.add(w.ask(node, w.whoisInEstate(at.Add(rand.N(windowLength)))))
 			}
 		}
 	}

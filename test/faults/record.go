@@ -23,6 +23,8 @@ const (
 type plan struct {
 	Version    int
 	Prefix     string // Starts every name of this run.
+	Number     int    // Of 12 bits. It picks the prefix and the estate's addresses.
+	Fresh      bool   // The cluster was made for this run.
 	Shared     bool   // Others send to the cluster too, so totals are not ours alone.
 	Heavy      bool   // Each probe has a twin, whose load makes slots move.
 	Scanned    bool   // The sink is scanned, so that there are too many hops to ask for all.
@@ -48,6 +50,7 @@ type question struct {
 	Caller, Callee string    `json:",omitempty"`
 	From, To       time.Time `json:",omitzero"`
 	Address        string    `json:",omitempty"` // For whois, at From.
+	Network        string    `json:",omitempty"` // For whois.
 	Closing        bool      `json:",omitempty"` // Asked at the end, when all must be final.
 }
 

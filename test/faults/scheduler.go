@@ -15,6 +15,7 @@ const leasesEvery = 300 * time.Millisecond
 type scheduler struct {
 	*workload
 	name     string
+	site     site
 	states   bool // It states its progress, and otherwise only sends "now".
 	lateness time.Duration
 	down     *atomic.Bool
@@ -30,7 +31,9 @@ type arrival struct {
 }
 
 // churn changes the fleet until ctx ends, and faster during the redeploy of every half minute.
-func (w *workload) churn(ctx context.Context, a, b *scheduler) {
+// The first two sources share the pool.
+func (w *workload) churn(ctx context.Context, sources []*scheduler) {
+	estate := &estate{fleet: w.fleet, sources: sources}
 	for {
 		pause := 300 * time.Millisecond
 		if time.Since(w.Start)%(30*time.Second) > 15*time.Second {
@@ -39,18 +42,23 @@ func (w *workload) churn(ctx context.Context, a, b *scheduler) {
 		if !sleep(ctx, pause) {
 			return
 		}
-		a.mu.Lock() // Neither may state progress between the change and its queueing.
-		b.mu.Lock()
+		for _, s := range sources {
+			s.mu.Lock() // None may state progress between the change and its queueing.
+		}
+		changes := estate.change(now())
 		for _, e := range w.fleet.change(now()) {
-			s := pick([]*scheduler{a, b})
-			delay := time.Duration(0)
+			changes = append(changes, dispatch{e, pick(sources[:2])})
+		}
+		for _, d := range changes {
+			s, e, delay := d.by, d.event, time.Duration(0)
 			if chance(0.5) {
 				delay = rand.N(s.lateness)
 			}
 			s.coming = append(s.coming, arrival{e, e.Time.Add(delay)})
 		}
-		b.mu.Unlock()
-		a.mu.Unlock()
+		for _, s := range sources {
+			s.mu.Unlock()
+		}
 	}
 }
 
@@ -58,7 +66,7 @@ func (w *workload) churn(ctx context.Context, a, b *scheduler) {
 func (s *scheduler) request(all bool) leaseRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r, at := leaseRequest{Source: s.Prefix + s.name, Events: []event{}}, now()
+	r, at := leaseRequest{site: s.site, Source: s.Prefix + s.name, Events: []event{}}, now()
 	complete := at
 	s.coming = slices.DeleteFunc(s.coming, func(a arrival) bool {
 		if a.due.After(at) && !all {
@@ -91,13 +99,33 @@ func (s *scheduler) play(ctx, running context.Context) {
 }
 
 // straggle sends lease events from about the settled time, so that some come too late.
-func (w *workload) straggle(ctx, running context.Context) {
+// Others are copies of what another source has sent, to which they may add until_released.
+func (w *workload) straggle(ctx, running context.Context, sources []*scheduler) {
 	var sent []event
 	for sleep(running, time.Second) {
 		sent = append(sent, w.fleet.afterthought(w.near(&w.settledBefore), sent))
 		events := []event{sent[len(sent)-1], pick(sent)}
-		w.sendLeases(ctx, leaseRequest{Source: w.Prefix + "straggler", CompleteBefore: now(), Events: events}, straggling)
+		s := pick(sources)
+		r := leaseRequest{site: s.site, Source: w.Prefix + "straggler", CompleteBefore: now(), Events: append(events, s.lateNews()...)}
+		w.sendLeases(ctx, r, straggling)
 	}
+}
+
+// lateNews gives a claim in the estate from about the settled time, or a copy of a recent event.
+func (s *scheduler) lateNews() []event {
+	if chance(0.5) {
+		s.fleet.mu.Lock()
+		defer s.fleet.mu.Unlock()
+		return []event{s.fleet.lease(s.near(&s.settledBefore), s.leasable(), s.fleet.service(rand.IntN(serviceCount)), "")}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.sent) == 0 {
+		return nil
+	}
+	e := pick(s.sent[max(0, len(s.sent)-100):])
+	e.UntilReleased = e.UntilReleased || e.Kind == "acquire" && chance(0.1)
+	return []event{e}
 }
 
 // afterthought makes up an event in the past: a route, a claim, or the release of an earlier claim.

@@ -7,23 +7,27 @@ import "time"
 
 const (
 	unattributed = "(unattributed)"
+	shared       = "(shared)"
 	windowLength = 10 * time.Second
 	freshness    = 5 * time.Second // An answer that is not stale reaches at least this close.
 )
 
 type flow struct {
-	Time time.Time `json:"time"`
-	Src  string    `json:"src"`
-	Dst  string    `json:"dst"`
+	Time   time.Time `json:"time"`
+	Src    string    `json:"src"`
+	Dst    string    `json:"dst"`
+	Failed bool      `json:"failed,omitempty"`
 }
 
 type batch struct {
+	site
 	Source         string    `json:"source"`
 	Run            string    `json:"run"`
 	Seq            int       `json:"seq"`
 	CompleteBefore time.Time `json:"complete_before,omitzero"`
 	Last           bool      `json:"last,omitempty"`
 	Clock          time.Time `json:"clock,omitzero"`
+	WatchingSince  time.Time `json:"watching_since,omitzero"`
 	Lost           int       `json:"lost,omitempty"`
 	Flows          []flow    `json:"flows"`
 	Copies         int       `json:"copies,omitempty"` // If set, it travels in binary, with its one flow so many times.
@@ -31,18 +35,20 @@ type batch struct {
 }
 
 type event struct {
-	Kind        string    `json:"kind"`
-	Time        time.Time `json:"time"`
-	Address     string    `json:"address,omitempty"`
-	Workload    string    `json:"workload,omitempty"`
-	Service     string    `json:"service,omitempty"`
-	Role        string    `json:"role,omitempty"`
-	Port        int       `json:"port,omitempty"`
-	Backend     string    `json:"backend,omitempty"`
-	BackendPort int       `json:"backend_port,omitempty"`
+	Kind          string    `json:"kind"`
+	Time          time.Time `json:"time"`
+	Address       string    `json:"address,omitempty"`
+	Workload      string    `json:"workload,omitempty"`
+	Service       string    `json:"service,omitempty"`
+	Role          string    `json:"role,omitempty"`
+	Port          int       `json:"port,omitempty"`
+	Backend       string    `json:"backend,omitempty"`
+	BackendPort   int       `json:"backend_port,omitempty"`
+	UntilReleased bool      `json:"until_released,omitempty"`
 }
 
 type leaseRequest struct {
+	site
 	Source         string    `json:"source"`
 	Now            time.Time `json:"now,omitzero"`
 	CompleteBefore time.Time `json:"complete_before,omitzero"`
@@ -60,13 +66,14 @@ type coded struct {
 	Message string `json:"message"`
 }
 
-// A row is an edge, hop, relay or late row.
+// A row is an edge, hop, relay, failing pair or late row.
 type row struct {
 	Caller           string   `json:"caller"`
 	Callee           string   `json:"callee"`
 	Port             int      `json:"port,omitempty"`
 	Via              []string `json:"via,omitempty"`
 	Flows            int      `json:"flows"`
+	Failed           int      `json:"failed,omitempty"`
 	ProvisionalFlows int      `json:"provisional_flows,omitempty"`
 	Provisional      bool     `json:"provisional,omitempty"`
 	Confirmed        bool     `json:"confirmed,omitempty"`
@@ -83,6 +90,11 @@ type windowLabel struct {
 type possibleCaller struct {
 	Caller string `json:"caller"`
 	Via    string `json:"via"`
+}
+
+type quietCaller struct {
+	Caller   string    `json:"caller"`
+	LastSeen time.Time `json:"last_seen"`
 }
 
 // A reply has the fields of every answer that the test reads.
@@ -105,6 +117,8 @@ type reply struct {
 	Hops          []row            `json:"hops,omitempty"`
 	Relays        []row            `json:"relays,omitempty"`
 	Late          []row            `json:"late,omitempty"`
+	Failing       []row            `json:"failing,omitempty"`
+	Quiet         []quietCaller    `json:"quiet_callers,omitempty"`
 	Possible      []possibleCaller `json:"possible_callers,omitempty"`
 
 	Service  string `json:"service,omitempty"`

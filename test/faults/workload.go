@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -50,8 +51,12 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 
 	stated := &scheduler{workload: w, name: "stated", states: true, lateness: min(8*time.Second, w.Slack), down: &w.leasesDown}
 	inferred := &scheduler{workload: w, name: "inferred", lateness: w.Slack * 9 / 10}
+	sources := []*scheduler{stated, inferred}
+	for _, i := range []int{1, 2, 4} { // Two in the east, so that they can be rivals.
+		sources = append(sources, &scheduler{workload: w, name: fmt.Sprint("site", i), site: w.site(i), states: true, lateness: stated.lateness / 2})
+	}
 	deadline := time.AfterFunc(patience, giveUp)
-	probes, resume := w.begin(ctx, stated, inferred)
+	probes, resume := w.begin(ctx, sources)
 	if !deadline.Stop() {
 		w.record.broken("recovery", "the cluster took no writes for %v", patience)
 		return false
@@ -63,10 +68,11 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	}
 	churning, stopChurn := context.WithCancel(ctx)
 	var churner sync.WaitGroup
-	churner.Go(func() { w.churn(churning, stated, inferred) })
-	senders.Go(func() { stated.play(ctx, running) })
-	senders.Go(func() { inferred.play(ctx, running) })
-	senders.Go(func() { w.straggle(ctx, running) })
+	churner.Go(func() { w.churn(churning, sources) })
+	for _, s := range sources {
+		senders.Go(func() { s.play(ctx, running) })
+	}
+	senders.Go(func() { w.straggle(ctx, running, sources) })
 	senders.Go(func() { w.echo(running) })
 	senders.Go(func() { w.followSlots(running) })
 	if w.Timed {
@@ -92,8 +98,8 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	for _, p := range probes {
 		p.finish(ctx, end)
 	}
-	for _, name := range []string{"stated", "inferred", "straggler"} {
-		w.sendLeases(ctx, leaseRequest{Source: w.Prefix + name, CompleteBefore: end, Last: true, Events: []event{}}, "")
+	for _, s := range append(sources, &scheduler{name: "straggler"}) {
+		w.sendLeases(ctx, leaseRequest{Source: w.Prefix + s.name, CompleteBefore: end, Last: true, Events: []event{}}, "")
 	}
 	w.readEverything(ctx, end, true)
 	w.finalBefore.raise(end)
@@ -104,11 +110,13 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 }
 
 // begin makes every source known to the cluster before any of them lets a window of the run go.
-func (w *workload) begin(ctx context.Context, stated, inferred *scheduler) (probes []*probe, resume []time.Time) {
+func (w *workload) begin(ctx context.Context, sources []*scheduler) (probes []*probe, resume []time.Time) {
 	listed := earlier(now(), w.Start) // A new cluster may be up only later, and a marker with no owner tells nothing.
-	w.sendLeases(ctx, leaseRequest{Source: w.Prefix + stated.name, CompleteBefore: listed, Events: w.fleet.listing(listed)}, "")
+	w.sendLeases(ctx, leaseRequest{Source: w.Prefix + sources[0].name, CompleteBefore: listed, Events: w.fleet.listing(listed)}, "")
 	w.sendLeases(ctx, leaseRequest{Source: w.Prefix + "straggler", CompleteBefore: listed, Events: []event{}}, "")
-	w.sendLeases(ctx, inferred.request(false), "")
+	for _, s := range sources[1:] {
+		w.sendLeases(ctx, s.request(false), "")
+	}
 	sleep(ctx, later(w.Start, now().Add(time.Second)).Sub(now()))
 	for i := range w.probes() {
 		p := &probe{workload: w, index: i, name: w.probeName(i), pending: map[*parcel]bool{}}
