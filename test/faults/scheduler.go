@@ -124,7 +124,9 @@ func (s *scheduler) lateNews() []event {
 		return nil
 	}
 	e := pick(s.sent[max(0, len(s.sent)-100):])
-	e.UntilReleased = e.UntilReleased || e.Kind == "acquire" && chance(0.1)
+	if e.Kind == "acquire" && s.site.Network != "" && chance(0.1) { // Those send only the estate's addresses.
+		e.UntilReleased = true
+	}
 	return []event{e}
 }
 
