@@ -45,3 +45,4 @@ containers, with leases up to 90 s late.
 | | [Reading Hubble captures](hubble.md) |
 | Testing | [A fleet whose truth is arithmetic](fleet.md) |
 | | [Simulating the whole cluster](simulation.md) |
+| | [Runs of the fault test](fault-runs.md) |
