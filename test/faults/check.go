@@ -85,7 +85,7 @@ func check(entries []entry) report {
 	c.checkBatches(entries)
 	c.recompute()
 	c.expectGaps()
-	c.expectConflicts()
+	c.expectConflicts(slices.MaxFunc(entries, func(a, b entry) int { return a.Sent.Compare(b.Sent) }).Sent.Add(time.Minute))
 	c.progress = c.followSources(entries)
 	for i := range entries {
 		e := &entries[i]

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -106,12 +105,16 @@ func (c *checker) expectGaps() {
 
 // expectConflicts notes the windows in which a lease outlasted a rival's acquire, and those in
 // which any two claims met a lease that is until released. Only the second may have the notice.
-func (c *checker) expectConflicts() {
+func (c *checker) expectConflicts(end time.Time) {
+	var starts []time.Time
+	for start := c.Start; start.Before(end); start = start.Add(windowLength) {
+		starts = append(starts, start)
+	}
 	for at, facts := range c.model.leases {
 		if !slices.ContainsFunc(facts, func(f fact) bool { return f.UntilReleased }) {
 			continue
 		}
-		moments := slices.Collect(maps.Keys(c.windows))
+		moments := slices.Clone(starts)
 		for _, f := range facts {
 			moments = append(moments, later(f.Time, f.effective))
 		}

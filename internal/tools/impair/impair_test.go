@@ -16,7 +16,7 @@ func TestAFlappingImpairmentComesAndGoesAndIsGoneAtTheEnd(t *testing.T) {
 			began := time.Now()
 			turn := func() error {
 				turns = append(turns, int(time.Since(began).Seconds()))
-				return nil
+				return t.Context().Err()
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
 			defer cancel()
