@@ -84,7 +84,7 @@ func (e *estate) change(at time.Time) (out []dispatch) {
 		}
 		return due
 	})
-	s, address, contested := pick(e.sources), e.leasable(), at.Unix()/10%4 == 0
+	s, address, contested := pick(e.sources), e.leasable(), e.windowNumber(at)%4 == 1
 	for again := true; again; again = contested && chance(0.4) {
 		lease := e.lease(at, address, e.service(rand.IntN(serviceCount)), "")
 		if !s.site.place(address).prefix.IsSingleIP() && chance(0.2) {

@@ -183,7 +183,7 @@ func (f *fleet) connection(slot int, at time.Time) (src, dst netip.Addr, port in
 		return strangerAddress, src, 80
 	case n < 53:
 		return src, strangerAddress, 443
-	case n < 54 && at.Unix()/10%3 == 0:
+	case n < 54 && f.windowNumber(at)%3 == 0:
 		return cronAddress, databaseAddress, 5432
 	case n < 63:
 		return f.callable(), src, 80

@@ -38,6 +38,9 @@ type plan struct {
 
 func (p plan) tally() string { return p.Prefix + "tally" }
 
+// windowNumber counts from the run's first window, so that even a short run has one of each kind.
+func (p plan) windowNumber(t time.Time) int { return int(t.Sub(p.Start) / windowLength) }
+
 // perch is the gateway that canaries call.
 func (p plan) perch() string { return p.Prefix + "perch" }
 
