@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -38,7 +39,7 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 		c.judge(newest)
 	}
 	if c.archived > 0 {
-		next.cuts++
+		next.cuts, next.firstHorizon = next.cuts+1, cmp.Or(next.firstHorizon, horizon)
 		next.store = c.remainder()
 		next.segments = append(slices.Clip(next.segments), newSegment(next.cuts, horizon, c.packed))
 	}

@@ -49,21 +49,23 @@ func (t *Table) Reclaim(expired hop.Time) bool {
 	if t.unsurveyed || expired < t.expired {
 		return false // An earlier release let retention grow back over what it had expired.
 	}
-	next := t.contents
-	next.forgotten = max(next.forgotten, min(expired.Add(-forgetGrace), next.horizon))
-	next.reclaimed = hour(next.forgotten / hourLength)
-	next.routes = next.routes.without(next.forgotten).withoutRemoved(next.forgotten)
+	next, before := t.contents, min(expired.Add(-forgetGrace), t.horizon)
+	next.reclaimed = hour(before / hourLength)
+	next.routes = next.routes.without(before).withoutRemoved(before)
+	services, sources := next.inUse(before)
+	next.readiness = next.readiness.without(before).of(services)
+	for _, s := range next.readiness.all {
+		sources[s.Source] = true
+	}
+	next.sources = next.sources.only(sources, before)
+	next.services = next.services.only(services, expired)
+	if len(next.services.freed) > 0 || next.cuts > 0 && next.firstHorizon <= before {
+		next.forgotten = max(next.forgotten, before) // Until now, all of history is known.
+	}
 	next.segments = slices.DeleteFunc(slices.Clone(next.segments), func(s *segment) bool {
 		// Until then, another replica may have merged it into a file that it needs repaired.
 		return s.Horizon <= next.forgotten.Add(-widestFile)
 	})
-	services, sources := next.inUse()
-	next.readiness = next.readiness.without(next.forgotten).of(services)
-	for _, s := range next.readiness.all {
-		sources[s.Source] = true
-	}
-	next.sources = next.sources.only(sources, next.forgotten)
-	next.services = next.services.only(services, expired)
 	next.middleboxes = maps.Clone(next.middleboxes)
 	maps.DeleteFunc(next.middleboxes, func(id hop.ServiceID, _ roleTimes) bool { return !services[id] })
 	began := next.services.epoch != t.services.epoch
@@ -76,12 +78,12 @@ func (t *Table) Reclaim(expired hop.Time) bool {
 	return began
 }
 
-// inUse returns the services that some time from forgotten on may need, and the sources of
+// inUse returns the services that some time from before on may need, and the sources of
 // the events in memory. Being unready keeps a name only until that has been forgotten too.
-func (c *contents) inUse() (services []bool, sources map[sourceID]bool) {
+func (c *contents) inUse(before hop.Time) (services []bool, sources map[sourceID]bool) {
 	services, sources = make([]bool, len(c.services.archived)), map[sourceID]bool{}
 	for id, until := range c.services.archived {
-		services[id] = id == 0 || until.start() > c.forgotten
+		services[id] = id == 0 || until.start() > before
 	}
 	previous := noSource
 	for i := range c.store.events {
@@ -95,13 +97,13 @@ func (c *contents) inUse() (services []bool, sources map[sourceID]bool) {
 		services[r.Event.Route.Service], services[r.Event.Route.Backend] = true, true
 	}
 	for _, s := range c.readiness.all {
-		services[s.Service] = services[s.Service] || s.Time >= c.forgotten
+		services[s.Service] = services[s.Service] || s.Time >= before
 	}
 	return services, sources
 }
 
-func (s sources) only(inUse map[sourceID]bool, forgotten hop.Time) sources {
-	needless := func(named namedSource) bool { return !inUse[named.ID] && s.archived[named.ID].start() <= forgotten }
+func (s sources) only(inUse map[sourceID]bool, before hop.Time) sources {
+	needless := func(named namedSource) bool { return !inUse[named.ID] && s.archived[named.ID].start() <= before }
 	if !slices.ContainsFunc(s.list, needless) {
 		return s
 	}

@@ -201,3 +201,10 @@ func TestLoweringRetentionMakesRoomWhileNothingBecomesFinal(t *testing.T) {
 	s.age(23*anHour+1, 6*anHour)
 	s.send(acquired(24*anHour, pod, "new-1"))
 }
+
+func TestAYoungTableForgetsNothing(t *testing.T) {
+	s := newScenario(t)
+	s.send(acquired(100*anHour, pod, "a-1"), acquired(101*anHour, pod, "b-1"))
+	s.age(102*anHour, 50*anHour)
+	s.wantHistory(pod, "0 never leased", "360000 a-1", "363600 b-1")
+}

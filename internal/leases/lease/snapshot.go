@@ -45,6 +45,7 @@ type snapshotHeader struct {
 	Readiness                   []statement
 	Routes                      []routeRecord
 	Horizon, Expired, Forgotten hop.Time
+	FirstHorizon                hop.Time
 	Cuts                        uint64
 	Segments                    []segmentInfo
 	Events                      uint32
@@ -59,7 +60,7 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 		Epoch: names.epoch, EpochSince: names.since, Unsurveyed: t.unsurveyed, Reclaimed: t.reclaimed, Middleboxes: maps.Clone(t.middleboxes),
 		Sources: t.sources.list, LastSource: t.sources.last, ArchivedSources: maps.Clone(t.sources.archived),
 		Networks: t.networks.list[1:], Widths: t.widths, Routes: t.routes.records, Readiness: t.readiness.all,
-		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, Cuts: t.cuts, Events: uint32(len(s.events)),
+		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, FirstHorizon: t.firstHorizon, Cuts: t.cuts, Events: uint32(len(s.events)),
 	}
 	pages := make([]*NamePage, header.Services/PageNames+1)
 	for i := range pages {
@@ -118,7 +119,8 @@ func (h *snapshotHeader) contents(in *bufio.Reader) (contents, error) {
 	c := contents{
 		widths: h.Widths, routes: newRouteTable(h.Routes...), readiness: newReadinessTable(h.Readiness),
 		conflicts: map[address.Address][]conflictSpan{},
-		horizon:   h.Horizon, expired: h.Expired, forgotten: h.Forgotten, cuts: h.Cuts, unsurveyed: h.Unsurveyed, reclaimed: h.Reclaimed,
+		horizon:   h.Horizon, expired: h.Expired, forgotten: h.Forgotten, firstHorizon: h.FirstHorizon,
+		cuts: h.Cuts, unsurveyed: h.Unsurveyed, reclaimed: h.Reclaimed,
 	}
 	if h.Version > snapshotVersion {
 		return c, fmt.Errorf("it has format version %d, and this release reads up to version %d", h.Version, snapshotVersion)

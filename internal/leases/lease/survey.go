@@ -15,7 +15,9 @@ import (
 // replicas began it at different snapshots. No name is freed until TakeSurvey.
 func (t *Table) Upgrade() {
 	clear(t.services.archived)
-	t.unsurveyed = t.cuts > 0
+	if t.cuts > 0 {
+		t.unsurveyed, t.firstHorizon = true, t.horizon
+	}
 }
 
 // NeedsSurvey reports whether names are kept for want of TakeSurvey.

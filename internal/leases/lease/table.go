@@ -38,7 +38,9 @@ type contents struct {
 	// expired is the time before which new events are refused, and forgotten the
 	// earlier one before which nothing is known.
 	expired, forgotten hop.Time
-	// reclaimed is the hour that forgotten was in after the last Reclaim.
+	// firstHorizon is no earlier than that of the first cut, if there has been one.
+	firstHorizon hop.Time
+	// reclaimed is the hour up to which Reclaim has freed names.
 	reclaimed hour
 	// unsurveyed says that an earlier release archived names without noting until when.
 	unsurveyed bool
