@@ -56,6 +56,7 @@ func newBenchReplayCommand() *cobra.Command {
 	flags.BoolVar(&r.Pods.NewNames, "new-names", false, "give each pod a service of its own, in place of one of 9,000")
 	flags.IntVar(&r.Pods.Probes, "probes", 100, "probes at any one time")
 	flags.Uint64Var(&r.Pods.Seed, "seed", 1, "seed of the pods' times, names and calls")
+	flags.IntVar(&r.Requests, "requests", 1, "lease requests under way at once, of up to 36,000 events each")
 	flags.IntSliceVar(&r.Stops, "days", []int{7}, "the days after which to measure and check")
 	flags.DurationVar(&r.Rest, "rest", 10*time.Second, "how long the cluster may tidy up each time before it is measured")
 	flags.BoolVar(&r.Restart, "restart", false, "also kill a node each time, and time its return")

@@ -97,7 +97,10 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 		switch e.Kind {
 		case acquire, release:
 			r := t.record(b, e)
-			copies = t.store.appendCopies(copies[:0], &r)
+			copies = copies[:0]
+			if e.Time < max(t.horizon, t.expired) { // Being a repeat saves a later one from no refusal.
+				copies = t.store.appendCopies(copies, &r)
+			}
 			_, repeat = repeated(&r, copies)
 			mayBeOld = len(copies) > 0
 			if !repeat && t.needsArchive(&r, copies) && b.Cuts != t.cuts && (mayBeOld || e.Time >= t.expired) {

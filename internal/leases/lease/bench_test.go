@@ -225,3 +225,26 @@ func BenchmarkReplay(b *testing.B) {
 		b.ReportMetric(longestCut.Seconds(), "s/cut")
 	}
 }
+
+// BenchmarkBacklog times a second's events among 350,000 addresses, while so many wait for finality.
+// Run it with -benchtime 1x, since a second round would only repeat the first.
+func BenchmarkBacklog(b *testing.B) {
+	const addresses, perSecond = 350_000, 300
+	for _, rounds := range []int{1, 12} {
+		b.Run(fmt.Sprint("events=", rounds*addresses), func(b *testing.B) {
+			s := newScenario(b)
+			for round := range rounds {
+				for events := range slices.Chunk(tenants(addresses, 1+round), api.MaxEvents) {
+					s.send(events...)
+				}
+			}
+			next := tenants(addresses, 1+rounds)
+			for b.Loop() {
+				for events := range slices.Chunk(next, perSecond) {
+					s.send(events...)
+				}
+				b.ReportMetric(float64(b.Elapsed())/addresses, "ns/event")
+			}
+		})
+	}
+}

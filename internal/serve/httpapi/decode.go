@@ -41,15 +41,15 @@ func decodeFlows(data []byte) (*api.FlowRequest, *api.Error) {
 	return &in.FlowRequest, in.Check()
 }
 
-// flowJSONBytes is about the least that a flow takes in JSON.
-const flowJSONBytes = 75
+// About the least that a flow and a lease event take in JSON.
+const flowJSONBytes, eventJSONBytes = 75, 90
 
 func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
 	var in struct {
 		api.LeaseRequest
 		Events records[api.Event] `json:"events"`
 	}
-	in.Events = records[api.Event]{limit: api.MaxEvents, read: readEvent}
+	in.Events = records[api.Event]{limit: api.MaxEvents, read: readEvent, list: make([]api.Event, 0, min(len(data)/eventJSONBytes, api.MaxEvents))}
 	if err := decode(data, &in); err != nil {
 		return nil, err
 	}

@@ -8,10 +8,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
@@ -22,6 +25,7 @@ import (
 const (
 	// requestPods makes a lease request of up to 36,000 events.
 	requestPods = 18_000
+	maxDays     = 3650
 	// replayPoll is how often a replay asks whether the cluster has caught up, for up to replayLimit.
 	replayPoll  = 50 * time.Millisecond
 	replayLimit = 10 * time.Minute
@@ -32,6 +36,8 @@ const (
 // A Replay plays days of a fleet into a new cluster as fast as that takes them.
 type Replay struct {
 	Pods Pods
+	// Requests is how many lease requests are under way at once.
+	Requests int
 	// Stops are the days after which it waits for finality, measures, and checks all history.
 	Stops []int
 	// Rest is how long the cluster may then tidy up, before its sizes are measured.
@@ -93,10 +99,9 @@ func (o Replay) Run(ctx context.Context) (stops Stops, err error) {
 	if err := o.Pods.check(); err != nil {
 		return nil, err
 	}
-	for i, d := range o.Stops {
-		if d < 1 || i > 0 && d <= o.Stops[i-1] {
-			return nil, errors.New("the days must rise, from 1 on")
-		}
+	o.Stops = slices.Compact(slices.Sorted(slices.Values(o.Stops)))
+	if len(o.Stops) == 0 || o.Stops[0] < 1 || o.Stops[len(o.Stops)-1] > maxDays || o.Requests < 1 {
+		return nil, fmt.Errorf("a replay needs 1 to %d days, and at least one request at a time", maxDays)
 	}
 	r := &replayer{Replay: o}
 	if r.rig, err = startRig(ctx, o.Local); err != nil {
@@ -173,7 +178,7 @@ func (r *replayer) playDay(ctx context.Context, d int) error {
 		defer senders[i].Close()
 	}
 	for seq := uint64(1); from < end; seq++ {
-		to := min(end, from+min(requestPods, p.perHour()))
+		to := min(end, from+min(r.Requests*requestPods, p.perHour()))
 		errs := make([]error, len(senders)+1)
 		var requests sync.WaitGroup
 		for i, sender := range senders {
@@ -185,7 +190,7 @@ func (r *replayer) playDay(ctx context.Context, d int) error {
 				}
 			})
 		}
-		_, errs[len(senders)] = r.client.SendLeases(ctx, api.LeaseRequest{Source: "scheduler", Events: p.events(from, to), CompleteBefore: p.slot(to)})
+		errs[len(senders)] = r.sendLeases(ctx, from, to)
 		requests.Wait()
 		if err := cmp.Or(errs...); err != nil {
 			return err
@@ -193,6 +198,24 @@ func (r *replayer) playDay(ctx context.Context, d int) error {
 		from = to
 	}
 	return nil
+}
+
+// sendLeases sends the events of the pods in [from, to), and then states that progress.
+func (r *replayer) sendLeases(ctx context.Context, from, to int) error {
+	const source = "scheduler"
+	var requests errgroup.Group
+	for i := range r.Requests {
+		requests.Go(func() error {
+			events := r.Pods.events(from+i*(to-from)/r.Requests, from+(i+1)*(to-from)/r.Requests)
+			_, err := r.client.SendLeases(ctx, api.LeaseRequest{Source: source, Events: events, CompleteBefore: r.Pods.slot(from)})
+			return err
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return err
+	}
+	_, err := r.client.SendLeases(ctx, api.LeaseRequest{Source: source, CompleteBefore: r.Pods.slot(to)})
+	return err
 }
 
 func (r *replayer) await(ctx context.Context, what string, done func() bool) error {
