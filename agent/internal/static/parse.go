@@ -2,10 +2,12 @@ package static
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,13 +48,19 @@ func parse(data []byte) (*file, error) {
 	if strings.ContainsRune(text, 0) {
 		return nil, errors.New("it is not text, or is UTF-16 with no byte order mark; save it as UTF-8")
 	}
+	if json.Valid(data) {
+		return nil, errors.New("it is JSON, not lines of addresses and services; for pods, run leasemap-agent kubernetes")
+	}
 	f := &file{routes: map[ledger.Listener]ledger.Backend{}, lines: map[netip.Prefix]int{}, hostLines: map[string]int{}, roles: map[string]api.Role{}}
 	for i, line := range lineEnd.Split(text, -1) {
 		line, _, _ = strings.Cut(line, "#")
-		if fields := ledger.Fields(line); len(fields) > 0 {
-			if err := f.addLine(i+1, fields); err != nil {
-				return nil, fmt.Errorf("line %d: %w", i+1, err)
-			}
+		fields := ledger.Fields(line)
+		// A spreadsheet may name its separator in the first line.
+		if len(fields) == 0 || i == 0 && slices.Equal(fields, []string{"sep="}) {
+			continue
+		}
+		if err := f.addLine(i+1, line, fields); err != nil {
+			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
 	}
 	if len(f.holders) == 0 {
@@ -62,7 +70,7 @@ func parse(data []byte) (*file, error) {
 	return f, nil
 }
 
-func (f *file) addLine(line int, fields []string) error {
+func (f *file) addLine(line int, text string, fields []string) error {
 	h := &ledger.Holder{Owner: ledger.Owner{Role: api.RoleService}}
 	rest, err := f.readAddresses(h, line, fields)
 	if err != nil {
@@ -81,11 +89,40 @@ func (f *file) addLine(line int, fields []string) error {
 	} else if err != nil {
 		return err
 	}
+	if err := checkCell(gapsBefore(text, fields)[len(fields)-len(rest):], rest); err != nil {
+		return err
+	}
 	if role, ok := f.roles[h.Service]; ok && role != h.Role {
 		return fmt.Errorf("%s has the role %s here, and %s on an earlier line", h.Service, h.Role, role)
 	}
 	f.roles[h.Service], f.holders = h.Role, append(f.holders, h)
 	return f.addRoutes(h.Owner, rest[min(2, len(rest)):])
+}
+
+// gapsBefore returns what comes before each of a line's fields.
+func gapsBefore(line string, fields []string) []string {
+	gaps := make([]string, len(fields))
+	for i, field := range fields {
+		gaps[i], line, _ = strings.Cut(line, field)
+	}
+	return gaps
+}
+
+// checkCell refuses a service, the first of fields, that a spreadsheet's cell does not
+// mean: the "API" of "API Gateway", or the role that follows an empty cell.
+func checkCell(gaps, fields []string) error {
+	breaks := func(gap string) int { return strings.Count(gap, ",") + strings.Count(gap, ";") }
+	role := api.Role(strings.ToLower(fields[0]))
+	if breaks(gaps[0]) > 1 && (role == api.RoleService || role == api.RoleProxy || role == api.RoleGateway) {
+		return fmt.Errorf("the cell before %q is empty, and a line needs a service", fields[0])
+	}
+	if len(fields) == 1 || strings.ContainsAny(gaps[1], ",;\"\t") {
+		return nil
+	}
+	if breaks(gaps[0]) > 0 || strings.HasSuffix(gaps[0], `"`) || fields[1] != strings.ToLower(fields[1]) {
+		return fmt.Errorf("%.60q has a space; a service is one word, and a role needs its own cell, or small letters", fields[0]+gaps[1]+fields[1])
+	}
+	return nil
 }
 
 // readAddresses takes a host name if the line starts with one, and then the addresses

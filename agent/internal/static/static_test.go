@@ -49,7 +49,8 @@ func TestFileAsPeopleAndProgramsSaveIt(t *testing.T) {
 		"commas in lists":        with(",", ", ", "8080 ", "8080, ", "=web", "=web,"),
 		"spreadsheet":            with("10.0.0.6,2001:db8::6", `"10.0.0.6,2001:db8::6"`, " ", ",", "\n", ",,\n"),
 		"spreadsheet, in Europe": with(" ", ";", "\n", ";;\n"),
-		"capitals":               with("gateway", "Gateway", "api.example.com", "API.Example.com", "db8", "DB8"),
+		"named separator":        "sep=;\r\n" + with(" ", ";"),
+		"capitals":               with(" gateway", "\tGateway", "api.example.com", "API.Example.com", "db8", "DB8"),
 		"Latin-1 in a comment":   with("Machines", "Ger\xe4te"),
 	} {
 		f, err := parse([]byte(text))
@@ -77,6 +78,11 @@ func TestMistakeIsNamed(t *testing.T) {
 		"a.example a\nA.example b":      "line 2: a.example is already on line 1",
 		"a.example,b.example a":         "one host name",
 		"10.0.0.1 my db":                `role "db" is not`,
+		"10.0.0.1,payment service":      `"payment service" has a space`,
+		`10.0.0.1 "api gateway"`:        `"api gateway" has a space`,
+		"10.0.0.1\tAPI Gateway":         `"API Gateway" has a space`,
+		"10.0.0.1;;gateway":             `the cell before "gateway" is empty`,
+		`{"kind": "PodList"}`:           "it is JSON",
 		"10.0.0.1 (db)":                 `service "(db)"`,
 		"10.0.0.1 (unattributed)":       `service "(unattributed)"`,
 		"a.example (unattributed)":      `service "(unattributed)"`,
