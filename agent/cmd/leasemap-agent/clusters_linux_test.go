@@ -3,14 +3,17 @@ package main
 import (
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
 )
 
 // A region is a Kubernetes cluster whose one node has the pod range 10.0.0.0/24.
@@ -86,4 +89,58 @@ func callInEach(t *testing.T, regions []region, flags func(region) []string) (*i
 		callers[i].Call("10.96.0.1:80", r.calls)
 	}
 	return in, in.Final(t, began)
+}
+
+func TestAnswersNamePodsAndFollowReadinessAndADeletedNode(t *testing.T) {
+	t.Parallel()
+	in, r := install(t), newRegion(t, "east", 1, map[string]string{"cart": "10.0.0.7", "checkout": "10.0.0.9"})
+	setReady := func(status corev1.ConditionStatus, since time.Time) {
+		patch := `{"status": {"conditions": [{"type": "Ready", "status": "` + string(status) + `", "lastTransitionTime": "` + since.Format(time.RFC3339) + `"}]}}`
+		_, err := r.CoreV1().Pods("default").Patch(t.Context(), "checkout", types.MergePatchType, []byte(patch), metav1.PatchOptions{}, "status")
+		rig.Check(t, err)
+	}
+	setReady(corev1.ConditionTrue, time.Now())
+	node := rig.NewMachine(t)
+	pods := node.Bridge("10.0.0.1/24")
+	cart := pods.Join("10.0.0.7")
+	pods.Join("10.0.0.9").Serve("10.0.0.9:8080")
+	settings := []string{"--cluster", "east", "--local", "10.0.0.0/24"}
+	in.start("kubernetes", t.TempDir(), append(settings, "--kubeconfig", r.Kubeconfig(t), "--delay", "2s")...)
+	probe := in.start("probe", t.TempDir(), append(settings, "--node", "worker", "--netns", node.Path)...)
+	// Windows close only while some probe reports.
+	in.start("probe", t.TempDir(), append(settings, "--node", "spare", "--netns", rig.NewRouter(t).Path)...)
+	in.awaitProgress(api.LeaseSource, 1)
+	in.awaitProgress(api.FlowSource, 2)
+
+	began := time.Now()
+	cart.Call("10.0.0.9:8080", 2)
+	node.Call("10.0.0.9:8080", 1)
+	rig.WantEdges(t, in.Final(t, began), map[string]int64{"default/cart -> default/checkout": 2, "node:worker -> default/checkout": 1})
+	explained, err := in.Explain(t.Context(), client.Query{From: began, Caller: "default/cart", Callee: "default/checkout"})
+	if err != nil || len(explained.Samples) == 0 || explained.Samples[0].SrcHolder.Name != "cart" || explained.Samples[0].DstHolder.Node != "worker" {
+		t.Errorf("explain lacks the pods' names and nodes: %v, %+v", err, explained.Samples)
+	}
+
+	unreadySince := func() time.Time {
+		answer, err := in.Edges(t.Context(), client.Query{From: began, Callee: "default/checkout"})
+		rig.Check(t, err)
+		return answer.UnreadySince
+	}
+	if since := unreadySince(); !since.IsZero() {
+		t.Errorf("checkout is ready, but is said not to be since %v", since)
+	}
+	failed := time.Now().Truncate(time.Second)
+	setReady(corev1.ConditionFalse, failed)
+	in.awaitProgress(api.LeaseSource, 1)
+	if since := unreadySince(); since.Before(failed) || since.After(time.Now()) {
+		t.Errorf("checkout has had no ready pods since %v, not %v", failed, since)
+	}
+
+	// The machine is taken away, and its probe gets no chance to say so.
+	_ = probe.Stop(syscall.SIGKILL)
+	rig.Check(t, r.CoreV1().Nodes().Delete(t.Context(), "worker", metav1.DeleteOptions{}))
+	in.Final(t, time.Now())
+	if retired, err := in.Sources(t.Context(), api.FlowSource, api.SourceRetired, 0); len(retired.Sources) != 1 || retired.Sources[0].Name != "probe-east-worker" {
+		t.Errorf("the probe is not retired: %v, %+v", err, retired)
+	}
 }

@@ -171,8 +171,7 @@ func TestTokenIsNotSentInClearText(t *testing.T) {
 	agent := rig.Build(t, "agent", "leasemap-agent")
 	for _, command := range [][]string{{"kubernetes"}, {"static", "missing"}, {"probe", "--netns", "/missing"}} {
 		// The refusal comes before any file is read or connection is made.
-		args := append(command, "--dir", t.TempDir(), "--to", "map.invalid:7400", "--token", "secret")
-		cmd := exec.Command(agent, args...)
+		cmd := exec.Command(agent, append(command, "--dir", t.TempDir(), "--to", "map.invalid:7400", "--token", "secret")...)
 		cmd.Env = []string{}
 		if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), "clear text") || !strings.Contains(string(out), "give --ca") {
 			t.Errorf("%s gives %v: %s", command[0], err, out)
