@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -60,10 +61,7 @@ type guard struct {
 func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), statusTimeout)
 	defer cancel()
-	status, err := g.cluster.Status(ctx)
-	if err == nil && !status.Healthy {
-		err = errors.New(strings.Join(status.Problems, "; "))
-	}
+	err := g.problem(ctx)
 	held := g.holding.Swap(err != nil)
 	if err == nil {
 		if held {
@@ -75,4 +73,22 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		slog.Warn("the cluster can't spare a node", "reason", err)
 	}
 	w.WriteHeader(http.StatusServiceUnavailable)
+}
+
+// problem returns why the cluster can't spare a node, or nil.
+func (g *guard) problem(ctx context.Context) error {
+	status, err := g.cluster.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if !status.Healthy {
+		return errors.New(strings.Join(status.Problems, "; "))
+	}
+	// One node misses another about 2 s before the cluster agrees that it is down.
+	for _, n := range status.Nodes {
+		if !n.Up {
+			return fmt.Errorf("node %s does not reach node %s", status.Node, n.Name)
+		}
+	}
+	return nil
 }

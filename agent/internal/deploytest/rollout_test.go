@@ -1,18 +1,25 @@
 package deploytest
 
 import (
+	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"golang.org/x/sync/errgroup"
 	policyv1 "k8s.io/api/policy/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
 // A rollout is the manifests under Kubernetes' own controllers.
@@ -77,6 +84,7 @@ func TestNoRolloutOrDrainTakesASecondNodeDown(t *testing.T) {
 	t.Parallel()
 	r := newRollout(t)
 	r.wantDrain("leasemap-2", true)
+	began, stopLoad := time.Now(), startLoad(t, r.Cluster)
 
 	// A machine hangs, and Kubernetes goes on calling its pod ready. Only the guards know.
 	r.lost[0] = true
@@ -109,6 +117,46 @@ func TestNoRolloutOrDrainTakesASecondNodeDown(t *testing.T) {
 		t.Errorf("the nodes %v were stopped, want the other two once each", r.stopped)
 	}
 	r.awaitHealthy(5)
+	want := stopLoad()
+	rig.WantEdges(t, r.Final(t, began), want)
+}
+
+// startLoad sends flows between two services. Its stop returns the edges that they make.
+func startLoad(t *testing.T, c *rig.Cluster) (stop func() map[string]int64) {
+	const flowsPerTick, tick = 100, 20 * time.Millisecond
+	cart, checkout := netip.MustParseAddrPort("10.0.0.7:40000"), netip.MustParseAddrPort("10.0.0.9:8080")
+	scheduler := c.NewLeaseSource("scheduler")
+	_, err := scheduler.Send(t.Context(), []api.Event{
+		{Kind: api.Acquire, Time: time.Now(), Address: cart.Addr(), Workload: "cart", Service: "cart"},
+		{Kind: api.Acquire, Time: time.Now(), Address: checkout.Addr(), Workload: "checkout", Service: "checkout"},
+	}, time.Now())
+	rig.Check(t, err)
+	probe, err := c.NewProbe(client.ProbeConfig{Source: "probe", BatchDelay: 5 * tick})
+	rig.Check(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var (
+		sending errgroup.Group
+		sent    int64
+	)
+	sending.Go(func() error {
+		for ; wait.For(ctx, tick); sent += flowsPerTick {
+			if err := probe.Add(t.Context(), slices.Repeat([]api.Flow{{Time: time.Now(), Src: cart, Dst: checkout}}, flowsPerTick)...); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return func() map[string]int64 {
+		cancel()
+		rig.Check(t, sending.Wait())
+		// Both sources promise to send nothing more in the last window.
+		end := time.Now().Add(20 * time.Second)
+		probe.Advance(end)
+		rig.Check(t, probe.Close(t.Context()))
+		_, err := scheduler.Send(t.Context(), nil, end)
+		rig.Check(t, err)
+		return map[string]int64{"cart -> checkout": sent}
+	}
 }
 
 func TestManifestsApplyOverThoseOfEarlierReleases(t *testing.T) {
