@@ -40,6 +40,7 @@ containers, with leases up to 90 s late.
 | | [A slow node steps aside](slow-nodes.md) |
 | | [Restore by preparing the founders' disks](backup.md) |
 | Real inputs | [Knowing that a Kubernetes watch is current](kubernetes-leases.md) |
+| | [Rollouts and drains on Kubernetes](kubernetes-rollout.md) |
 | | [What the probe reads, and which probe reports](probe.md) |
 | | [Naming and holding an import](import.md) |
 | | [Reading Hubble captures](hubble.md) |
