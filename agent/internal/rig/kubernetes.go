@@ -62,12 +62,17 @@ func StartKubernetes(t *testing.T) *Kubernetes {
 	admin := &rest.Config{Host: "https://" + api, BearerToken: token, QPS: -1}
 	admin.CAFile = filepath.Join(dir, "apiserver.crt")
 	k := &Kubernetes{Admin: admin, Manifests: map[string]*unstructured.Unstructured{}}
+	// Clients keep what they first read of the certificate, which is whole once the server listens.
 	Eventually(t, func() error {
-		if k.Clientset, err = kubernetes.NewForConfig(admin); err != nil {
+		conn, err := net.Dial("tcp", api)
+		if err != nil {
 			return err
 		}
-		return k.RESTClient().Get().AbsPath("/readyz").Do(t.Context()).Error()
+		return conn.Close()
 	})
+	k.Clientset, err = kubernetes.NewForConfig(admin)
+	Check(t, err)
+	Eventually(t, func() error { return k.RESTClient().Get().AbsPath("/readyz").Do(t.Context()).Error() })
 	k.applyManifests(t, admin)
 	account, err := k.CoreV1().ServiceAccounts("leasemap").CreateToken(t.Context(), "leasemap-leases", &authenticationv1.TokenRequest{}, metav1.CreateOptions{})
 	Check(t, err)
