@@ -20,11 +20,11 @@ const (
 	// A pass that has run for maxPassTime gives way to one with newer leases. That happens
 	// when blocks have no index, as after a failover, and windows must go on settling.
 	maxPassTime = 3 * time.Second
-	// Blocks without an index are shared among all workers once they have sharedFlows.
-	// Indexing that many takes one about a quarter of a second.
-	sharedFlows = 5_000_000
+	// Blocks without an index are shared among one worker for each sharedFlows, which take
+	// it about 2 s to index.
+	sharedFlows = 40_000_000
 	// New blocks are spread over one worker for each workerShare of work that passes take.
-	workerShare = 500 * time.Millisecond
+	workerShare = maxPassGap / 2
 )
 
 // corrections schedules the passes that bring unsettled blocks to the newest lease
@@ -113,12 +113,8 @@ func (c *corrections) share(blocks []block, to mark) (parts []*pass) {
 	byWorker := map[*worker]*pass{}
 	for _, k := range blocks {
 		w := team.indexedBy[k.First]
-		switch {
-		case w != nil:
-		case unindexed >= sharedFlows:
-			w = team.at(team.next(team.indexers()))
-		default:
-			w = team.at(0)
+		if w == nil {
+			w = team.at(team.next(1 + int(unindexed/sharedFlows)))
 		}
 		team.noteIndex(k, w)
 		if byWorker[w] == nil {

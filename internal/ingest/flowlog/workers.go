@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
@@ -14,7 +15,7 @@ const (
 	// starts on it within a count and a turn of corrections, under 200 ms.
 	patience = 200 * time.Millisecond
 	// stallTime is far longer than a count takes, even on a busy machine.
-	stallTime = 600 * time.Millisecond
+	stallTime = 800 * time.Millisecond
 	// maxWorkers bounds a log's memory, at about 100 MB each for Kestrel's fleet. That many
 	// count some 80M flows a second.
 	maxWorkers = 8
@@ -27,8 +28,8 @@ const (
 
 // workers spreads a leader's stage 1 over lanes. It belongs to the group's lane.
 //
-// One worker does everything while it keeps up. Others start when work has waited, and stop
-// once nothing needs them. Each has its own joiner, and corrects the blocks that it indexed.
+// One worker does everything while it keeps up. Others start when work has waited and a core is
+// free, and stop once nothing needs them. Each has its own joiner, and corrects the blocks that it indexed.
 // A step's deltas don't depend on which worker makes them, or when.
 type workers struct {
 	l      *leader
@@ -43,6 +44,7 @@ type workers struct {
 	// turn says which worker is next when work is shared.
 	turn     int
 	tidiedAt time.Duration
+	usage    usage
 	// oldest is no later than any position that a block is still to be moved from. It
 	// rises only between passes.
 	oldest atomic.Uint64
@@ -61,9 +63,24 @@ type countJob struct {
 	offered bool
 }
 
+// usage is how many cores the process kept busy in the stretch that ended at a time, when it
+// had used cpu.
+type usage struct {
+	cores   float64
+	at, cpu time.Duration
+}
+
+func (u *usage) measure(env platform.Env) {
+	if now := env.Uptime(); now-u.at >= patience {
+		cpu := env.CPU()
+		*u = usage{cores: float64(cpu-u.cpu) / float64(now-u.at), at: now, cpu: cpu}
+	}
+}
+
 func newWorkers(l *leader, leases join.Leases) *workers {
 	places := min(l.m.cfg.Env.Cores(), maxWorkers) + 1
 	ws := &workers{l: l, leases: leases, all: make([]*worker, places), indexedBy: map[uint64]*worker{}}
+	ws.usage = usage{at: l.now(), cpu: l.m.cfg.Env.CPU()}
 	ws.oldest.Store(uint64(l.m.state.oldestPosition()))
 	ws.at(0)
 	return ws
@@ -116,8 +133,9 @@ func (ws *workers) count(p step, k block, held map[uint64][]byte) {
 	ws.noteIndex(k, ws.all[0])
 	// Corrections spread only as far as the indexes do.
 	if width := ws.l.corrections.width(); width > 1 && k.Flows > 0 {
-		if w := ws.at(ws.next(width)); !w.busy {
-			ws.offer(job, w)
+		place := ws.next(width)
+		if w := ws.all[place]; w == nil && ws.mayGrow() || w != nil && !w.busy {
+			ws.offer(job, ws.at(place))
 		}
 	}
 	ws.dispatch()
@@ -125,6 +143,7 @@ func (ws *workers) count(p step, k block, held map[uint64][]byte) {
 
 // dispatch offers the jobs that wait. It is called whenever that may have become possible.
 func (ws *workers) dispatch() {
+	ws.usage.measure(ws.l.m.cfg.Env)
 	for _, job := range ws.jobs {
 		overdue := ws.l.now()-job.since >= patience
 		if job.claimed.Load() || job.offered && !overdue {
@@ -138,22 +157,33 @@ func (ws *workers) dispatch() {
 
 // choose returns the place that is to get a job, or -1. It takes the first that will do, so
 // that the later workers fall idle when they can.
-func (ws *workers) choose(mayStart bool) int {
+func (ws *workers) choose(overdue bool) int {
 	indexers, last := ws.all[:ws.indexers()], ws.all[ws.indexers()]
 	if free := slices.IndexFunc(indexers, func(w *worker) bool { return w != nil && !w.busy }); free >= 0 {
 		return free
 	}
-	if empty := slices.Index(indexers, nil); empty >= 0 {
-		if mayStart {
-			return empty
-		}
-		return -1
+	if empty := slices.Index(indexers, nil); empty >= 0 && overdue && ws.mayGrow() {
+		return empty
 	}
-	working := slices.ContainsFunc(indexers, func(w *worker) bool { return ws.l.now()-w.offeredAt < stallTime })
+	working := slices.ContainsFunc(indexers, func(w *worker) bool { return w != nil && ws.l.now()-w.offeredAt < stallTime })
 	if working || last != nil && last.busy {
 		return -1
 	}
 	return ws.indexers()
+}
+
+// mayGrow reports whether another worker would get a core. It would not if the process uses
+// them all, or too little for the workers that it has: those then wait for a disk or for
+// other programs. A simulation uses no time, and always grows.
+func (ws *workers) mayGrow() bool {
+	var started float64
+	for _, w := range ws.all {
+		if w != nil {
+			started++
+		}
+	}
+	load := ws.usage.cores
+	return load == 0 || load > started*0.75 && load < float64(ws.l.m.cfg.Env.Cores())-0.5
 }
 
 func (ws *workers) offer(job *countJob, w *worker) {

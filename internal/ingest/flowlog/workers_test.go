@@ -22,6 +22,8 @@ type busyLog struct {
 	*takeover
 	view      control.View
 	writeTime time.Duration
+	// load is how many of its four cores the process uses.
+	load float64
 	// running is the worker's lane that is running now, and workers how many are open.
 	running *busyLane
 	workers int
@@ -120,6 +122,8 @@ func (b *busyLog) NewLane(name string) platform.Lane {
 	return &busyLane{Lane: b.Env.NewLane(name), log: b}
 }
 
+func (b *busyLog) CPU() time.Duration { return time.Duration(b.load * float64(b.Uptime())) }
+
 func (b *busyLog) FS() platform.FS                    { return busyFS{b.Env.FS(), b} }
 func (b *busyLog) View() (*control.View, join.Leases) { return &b.view, b }
 func (b *busyLog) Changed(u, v lease.Position) bool   { return u < v }
@@ -167,14 +171,19 @@ func TestCountsSpreadOverLanesOnlyWhenTheyWait(t *testing.T) {
 	for _, c := range []struct {
 		name      string
 		writeTime time.Duration
+		load      float64
 		workers   int
 	}{
-		{"one worker keeps up", 100 * time.Millisecond, 1},
-		{"one is too slow", 350 * time.Millisecond, 2},
-		{"the disk stalls", time.Minute, 5},
+		{"one worker keeps up", 100 * time.Millisecond, 0, 1},
+		{"one is too slow", 350 * time.Millisecond, 0, 2},
+		{"one is too slow, and a core is free", 350 * time.Millisecond, 2, 2},
+		{"the disk stalls", time.Minute, 0, 5},
+		{"the disk stalls, and the process idles", time.Minute, 0.1, 2},
+		{"the disk stalls, and every core is busy", time.Minute, 3.9, 2},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			b := startBusyLog(t, c.writeTime)
+			b.load = c.load
 			b.world.Run(30 * time.Second)
 			if b.workers != c.workers || b.worstLag > 15 {
 				t.Errorf("%d workers, want %d, fell %d flows behind", b.workers, c.workers, b.worstLag)
@@ -199,7 +208,7 @@ func TestBlocksWithoutAnIndexAreSharedAmongWorkers(t *testing.T) {
 	if parts := c.share(blocks(10, 1000), mark{}); len(parts) != 1 || b.workers != 1 {
 		t.Errorf("a few flows are shared among %d workers", len(parts))
 	}
-	parts := c.share(blocks(20, 1_000_000), mark{})
+	parts := c.share(blocks(20, 20_000_000), mark{})
 	if len(parts) != 4 || parts[0].left() != 2 {
 		t.Fatalf("many flows are shared among %d workers, and the first has %d blocks", len(parts), parts[0].left())
 	}
