@@ -2,6 +2,7 @@ package join
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -62,17 +63,22 @@ func (l *layout) presentBit(id addressID) uint64 {
 	return 1 << (uint64(id) << 6 >> (l.lowBits & 31) % 64)
 }
 
-// buckets appends those that may have records of any of ids, which are in order, or of any
-// id from rest on.
-func (ix *index) buckets(dst []int, ids []addressID, rest addressID) []int {
+// buckets appends, in order, those that may have records of any of ids, or of any id from
+// rest on. Wanted is its memory.
+func (ix *index) buckets(dst []int, ids []addressID, rest addressID, wanted *idSet) []int {
 	first := len(ix.present)
 	if rest != noID {
 		first = ix.bucket(rest)
 	}
+	wanted.reset(first)
 	for _, id := range ids {
-		b := ix.bucket(id)
-		if b < first && ix.present[b]&ix.presentBit(id) != 0 && (len(dst) == 0 || dst[len(dst)-1] != b) {
-			dst = append(dst, b)
+		if b := ix.bucket(id); b < first && ix.present[b]&ix.presentBit(id) != 0 {
+			wanted.add(addressID(b))
+		}
+	}
+	for i, word := range wanted.bits[:first/64+1] {
+		for ; word != 0; word &= word - 1 {
+			dst = append(dst, 64*i+bits.TrailingZeros64(word))
 		}
 	}
 	for b := first; b < len(ix.present); b++ {

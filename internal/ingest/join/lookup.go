@@ -1,9 +1,6 @@
 package join
 
-import (
-	"encoding/binary"
-	"slices"
-)
+import "encoding/binary"
 
 // lookUp finds the block's moves in its index. It reads the buckets of the suspects, and if
 // a range has changed, those of all unlisted addresses.
@@ -14,7 +11,6 @@ func (m *mover) lookUp(ix *index) error {
 	for _, id := range m.suspects.ids {
 		m.touched.add(ix.idOf(m.owners.table, id))
 	}
-	slices.Sort(m.touched.ids)
 	// An older table may list IPs that the joiner's no longer does, and a range decides for those.
 	if m.suspects.ranges != nil && ix.table != m.owners.table {
 		m.suspects.all = true
@@ -25,7 +21,7 @@ func (m *mover) lookUp(ix *index) error {
 	} else if m.suspects.ranges != nil {
 		m.wholeFrom = ix.hashed
 	}
-	m.buckets = ix.buckets(m.buckets[:0], m.touched.ids, m.wholeFrom)
+	m.buckets = ix.buckets(m.buckets[:0], m.touched.ids, m.wholeFrom, &m.wanted)
 	err := ix.read(&m.buffer, m.buckets, func(bucket int, records []byte) error {
 		m.find(ix, bucket, records)
 		if len(m.found) < chunkFlows {

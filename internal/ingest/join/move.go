@@ -34,6 +34,7 @@ type mover struct {
 	// These serve lookUp. It looks at the records of the touched ids, and of all from wholeFrom on.
 	touched   idSet
 	wholeFrom addressID
+	wanted    idSet
 	buckets   []int
 	buffer    []byte
 }

@@ -1,8 +1,6 @@
 package join
 
 import (
-	"slices"
-
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -21,7 +19,7 @@ type suspects struct {
 	// all says that the changes are too many for the block, and judging every flow is cheaper.
 	// So a move costs no more than its block's flows, however long the backlog of leases.
 	all bool
-	// ids has listed IPs, in order.
+	// ids has listed IPs, some of them more than once.
 	ids []addressID
 	// ranges, unless it is nil, has the changed ranges. Any unlisted IP in them is a suspect.
 	ranges *rangeMap[struct{}]
@@ -77,8 +75,6 @@ func (s *suspects) find(o *owners, b Block, was, is version, settled hop.Time) b
 		s.changed.update(o, search)
 		s.ranges, s.ids = &s.changed.ranges, append(s.ids, s.changed.ids...)
 	}
-	slices.Sort(s.ids)
-	s.ids = slices.Compact(s.ids)
 	return len(s.ids) > 0 || s.ranges != nil
 }
 
@@ -93,7 +89,7 @@ func (r *changedRanges) update(o *owners, search rangeSearch) {
 		}
 	}
 	for id, s := range o.slots {
-		if s != 0 && r.ranges.around(&o.listings[id].Address) != nil && !o.tenures[id].isSteady(version{next: o.log.first}, search.settled) {
+		if s != 0 && !o.tenures[id].isSteady(version{next: o.log.first}, search.settled) && r.ranges.around(&o.listings[id].Address) != nil {
 			r.ids = append(r.ids, addressID(id))
 		}
 	}
