@@ -18,6 +18,10 @@ containers, with leases up to 90 s late.
 | | [What refusing costs](overload.md) |
 | | [What a flow log stores, and what it works out again](flow-log.md) |
 | Join | [An append-only lease table, with an archive](lease-table.md) |
+| | [A record for each source's copy of an acquire](rival-claims.md) |
+| | [Checkpoints for busy addresses](busy-addresses.md) |
+| | [Using names' ids again, one epoch later](freeing-names.md) |
+| | [Which leases may be refused](lease-backpressure.md) |
 | | [Eight-byte slots for addresses](join-table.md) |
 | | [An address index, not a rescan, finds flows to retract](finding-flows-to-retract.md) |
 | | [How the watermarks move](watermarks.md) |

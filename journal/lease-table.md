@@ -58,7 +58,7 @@ mark on too-late acquires that stay behind; without that, the model test fails.
 
 Cuts are replicated state, and files are local. A file's name gives its cuts, so a replica
 can be repaired from any other. They merge at their own pace, so repair also accepts the
-merged file, and retention drops only whole runs of 144 cuts.
+merged file, and retention drops a smaller file only when no replica can still need it.
 
 Routes stay in memory for the whole retention: a lagging shard must collapse an old window
 without a chance of error. A sender that restated every route each minute with new times

@@ -32,6 +32,20 @@ type member struct {
 	node *node.Node
 }
 
+// hours is how many a test may play.
+const hours = 40
+
+func newJobs(t *testing.T, seed uint64) *jobs {
+	cryptotest.SetGlobalRandom(t, seed) // Raft draws its timeouts from crypto/rand.
+	j := &jobs{World: sim.NewWorld(seed), t: t}
+	j.start = j.Now().Truncate(time.Hour).Add(-(hours + 2) * time.Hour)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		j.members = append(j.members, &member{Node: j.Node(name)})
+		j.boot(j.members[len(j.members)-1])
+	}
+	return j
+}
+
 func (j *jobs) boot(m *member) {
 	env, net := m.Boot()
 	n, err := node.Start(env, net, node.Config{
@@ -125,16 +139,9 @@ func (j *jobs) ask(n query.Node, host query.Host, h int) (final bool) {
 }
 
 func TestNoRowGetsTheNameOfALaterServiceWithItsID(t *testing.T) {
-	const hours = 40
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			cryptotest.SetGlobalRandom(t, seed) // Raft draws its timeouts from crypto/rand.
-			j := &jobs{World: sim.NewWorld(seed), t: t}
-			j.start = j.Now().Truncate(time.Hour).Add(-(hours + 2) * time.Hour)
-			for _, name := range []string{"a", "b", "c", "d"} {
-				j.members = append(j.members, &member{Node: j.Node(name)})
-				j.boot(j.members[len(j.members)-1])
-			}
+			j := newJobs(t, seed)
 			steady, victim := j.members[0].node, j.members[1+j.Rand.IntN(3)]
 			var behind []stuck
 			var old *sim.Disk

@@ -1,0 +1,24 @@
+# Which leases may be refused
+
+## The problem
+
+Release 0.2.0 took leases as fast as they came. In a replay at 1,000 times real speed, the flow logs fell
+behind them, and it was still refusing flows 9 minutes after the load had stopped.
+
+Refusing is dangerous, though. Events leave memory only when their windows are final, and finality
+waits for leases.
+
+## Options
+
+| Refuse | Verdict |
+|---|---|
+| All events, past a bound on memory | Deadlock: the source that would free the memory is refused too. |
+| Events far ahead of `final_before` | Deadlock for an import, which sends leases before flows. |
+| Past a bound, sources far ahead of `settled_before` | Chosen. Settling needs no flow and no further event to catch up with what is fixed, and the slowest source is then let in. |
+
+So the bound is not hard. One source with no flows behind it still gets a request in for each round of
+settling, and memory grows until the flows come.
+
+The node that takes a request decides, so refused events never reach the log. It logs a small entry in
+their place, which pauses that source's inferred progress. Otherwise a later request could overtake the
+refused one, and make it too late.
