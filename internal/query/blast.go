@@ -108,7 +108,7 @@ func appendQuiet(dst []call, seen []shard.Sighting) []call {
 func (r *reading) firstCalls(edges []shard.Edge, found []*stops) []call {
 	calls := appendQuiet(appendCalls(nil, shard.SumLinks(shard.LinksOf(edges))), r.quiet())
 	for _, s := range found {
-		for _, caller := range s.callers {
+		for _, caller := range s.callers.ids {
 			calls = append(calls, call{caller: caller, doubt: possible})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -18,13 +19,29 @@ const maxRecentStops = 1024
 
 // stops says whose edges ended unresolved at one middlebox. It is immutable.
 type stops struct {
-	at       hop.ServiceID
-	callers  []hop.ServiceID // By name.
+	at      hop.ServiceID
+	callers serviceSet
+	// orPassed also has those who were followed past it.
+	orPassed serviceSet
 	relayers []hop.ServiceID
 	detours  detours
 	names    lease.Names
 	asOf     hop.Time
 	missing  error
+}
+
+// A serviceSet is sorted by id, and by name only if an answer lists it. Amid late leases
+// a service has dozens of relayers with thousands of callers each, and lists few of those.
+type serviceSet struct {
+	ids    []hop.ServiceID
+	byName func() []hop.ServiceID
+}
+
+func newServiceSet(names lease.Names, lists ...[]hop.ServiceID) serviceSet {
+	ids := union(lists)
+	return serviceSet{ids, sync.OnceValue(func() []hop.ServiceID {
+		return slices.SortedFunc(slices.Values(ids), func(a, b hop.ServiceID) int { return strings.Compare(names.Name(a), names.Name(b)) })
+	})}
 }
 
 // detours are what the rule for proxies in open windows left in doubt. A proxy's hop that
@@ -50,9 +67,18 @@ func union[T cmp.Ordered](lists [][]T) []T {
 
 // callers returns those who were followed past a proxy's hop to callee.
 func (d *detours) callers(proxy, callee hop.ServiceID) []hop.ServiceID {
-	if _, found := slices.BinarySearch(d.setAside, shard.NewPair(proxy, callee)); !found {
+	if !d.hasSetAside(proxy, callee) {
 		return nil
 	}
+	return d.passing(proxy)
+}
+
+func (d *detours) hasSetAside(proxy, callee hop.ServiceID) bool {
+	_, found := slices.BinarySearch(d.setAside, shard.NewPair(proxy, callee))
+	return found
+}
+
+func (d *detours) passing(proxy hop.ServiceID) []hop.ServiceID {
 	var callers []hop.ServiceID
 	first, _ := slices.BinarySearch(d.passed, shard.NewPair(0, proxy))
 	for i := first; i < len(d.passed) && d.passed[i].Callee() == proxy; i++ {
@@ -64,19 +90,12 @@ func (d *detours) callers(proxy, callee hop.ServiceID) []hop.ServiceID {
 // withDetours returns s with the callers that may have gone on from it to one of the
 // services that lead to the callee.
 func (s *stops) withDetours(leading []hop.ServiceID) *stops {
-	for _, next := range leading {
-		if _, aside := slices.BinarySearch(s.detours.setAside, shard.NewPair(s.at, next)); aside && next != s.at {
-			more := *s
-			more.callers = union([][]hop.ServiceID{s.callers, s.detours.callers(s.at, next)})
-			more.sortCallers()
-			return &more
-		}
+	if !slices.ContainsFunc(leading, func(next hop.ServiceID) bool { return next != s.at && s.detours.hasSetAside(s.at, next) }) {
+		return s
 	}
-	return s
-}
-
-func (s *stops) sortCallers() {
-	slices.SortFunc(s.callers, func(a, b hop.ServiceID) int { return strings.Compare(s.names.Name(a), s.names.Name(b)) })
+	more := *s
+	more.callers = s.orPassed
+	return &more
 }
 
 func (r *reading) relayers() []hop.ServiceID {
@@ -139,10 +158,13 @@ func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
 	e.read(p, func(r *reading) {
 		r.mustBeAsFinal(p)
 		s := &stops{at: p.question.Callee, relayers: r.relayers(), detours: r.detours(), names: r.names, asOf: r.asOf, missing: r.missing}
-		for _, edge := range byPair(mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Edges }))) {
-			s.callers = append(s.callers, edge.Pair.Caller())
+		var callers []hop.ServiceID
+		for i := range r.parts {
+			for j := range r.parts[i].Edges {
+				callers = append(callers, r.parts[i].Edges[j].Pair.Caller())
+			}
 		}
-		s.sortCallers()
+		s.callers, s.orPassed = newServiceSet(s.names, callers), newServiceSet(s.names, callers, s.detours.passing(s.at))
 		done(s, r.worthKeeping())
 	})
 }
@@ -152,14 +174,14 @@ func (r *reading) listPossible(found []*stops, limit int) (list []api.PossibleCa
 	slices.SortFunc(found, func(a, b *stops) int { return strings.Compare(a.names.Name(a.at), b.names.Name(b.at)) })
 	list = []api.PossibleCaller{}
 	for _, s := range found {
-		callers := s.callers
-		if asked := r.question.Caller; asked != shard.Any {
-			if !slices.Contains(callers, asked) {
-				continue
+		var callers []hop.ServiceID
+		if asked := r.question.Caller; asked == shard.Any {
+			if total += len(s.callers.ids); limit == 0 || len(list) < limit {
+				callers = s.callers.byName()
 			}
-			callers = []hop.ServiceID{asked}
+		} else if _, stopped := slices.BinarySearch(s.callers.ids, asked); stopped {
+			total, callers = total+1, []hop.ServiceID{asked}
 		}
-		total += len(callers)
 		if limit > 0 {
 			callers = callers[:min(len(callers), limit-len(list))]
 		}

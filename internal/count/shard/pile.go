@@ -22,8 +22,8 @@ type pile struct {
 	refs atomic.Int32
 
 	// The tally has the hops whose home is this shard. If the pile is spilled, its rows are
-	// in that file, and all later changes stay among its amends. A pile that only one reading
-	// has also keeps its rewind there.
+	// in that file, and all later changes stay among its amends. A pile that only readings
+	// have also keeps its rewind there.
 	tally
 	spilled *spill // Nil unless it is.
 	// proxied has the hops from proxies, wherever their home is. It is nil while they are
@@ -33,6 +33,14 @@ type pile struct {
 	totals        history.Totals
 	evidence      collapse.Evidence // The keys of proxied.
 	evidenceStamp uint64            // The stamp at which that last changed.
+
+	// rewound is the last result of amended. One question's readings all leave out the same moves.
+	rewound atomic.Pointer[rewoundPile]
+}
+
+type rewoundPile struct {
+	*pile
+	moves Moves // Those that it has.
 }
 
 // counts are all of a pile's rows and proxied hops, or a change to them. Each list is sorted.
@@ -73,7 +81,12 @@ func (p *pile) clone() *pile {
 }
 
 func (p *pile) release() {
-	if p.refs.Add(-1) == 0 && p.spilled != nil {
+	if p.refs.Add(-1) > 0 {
+		return
+	}
+	p.tally.release()
+	p.proxied.release()
+	if p.spilled != nil {
 		p.spilled.release()
 	}
 }
@@ -119,6 +132,7 @@ func (p *pile) visit(ranges []collapse.KeyRange, use func(collapse.Hops)) error 
 
 // add merges a change into the pile, which must be unpinned.
 func (p *pile) add(change counts, m *merger) error {
+	p.rewound.Store(nil)
 	if len(change.proxied) > 0 {
 		proxied, err := p.loadProxied()
 		if err != nil {
@@ -146,7 +160,7 @@ func totalsOf(rows []hop.Row) (totals history.Totals) {
 	return totals
 }
 
-// amended returns a pinned pile with some changes, for one reading. It shares p's rows,
+// amended returns a pinned pile with some changes, for readings. It shares p's rows,
 // and is never released.
 func (p *pile) amended(changes []*amendment) (*pile, error) {
 	next := p.successor()

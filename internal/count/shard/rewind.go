@@ -172,12 +172,20 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 	r.live = slices.Clone(r.live)
 	changes := make([]*amendment, 0, len(undo))
 	for i := r.live.search(first); i < len(r.live); i++ {
-		if changes = appendAmendments(changes[:0], lists, r.live[i].window); len(changes) > 0 {
-			var err error
-			if r.live[i], err = r.live[i].amended(changes); err != nil {
+		p := r.live[i]
+		if changes = appendAmendments(changes[:0], lists, p.window); len(changes) == 0 {
+			continue
+		}
+		known := p.rewound.Load()
+		if known == nil || !slices.Equal(known.moves, has) {
+			amended, err := p.amended(changes)
+			if err != nil {
 				return err
 			}
+			known = &rewoundPile{amended, slices.Clone(has)}
+			p.rewound.Store(known)
 		}
+		r.live[i] = known.pile
 	}
 	return nil
 }

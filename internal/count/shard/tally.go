@@ -2,15 +2,16 @@ package shard
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
 const (
-	// A merge passes over all rows, at about 3 ns each. So changes wait among the amends
+	// A merge passes over all rows, and moves most of them. So changes wait among the amends
 	// until they are one in mergeShare of the rows, and a step costs its own rows.
-	mergeShare = 16
+	mergeShare = 4
 	// zeroShare bounds the rows that corrections have emptied at one in so many. Dropping
 	// them at once would take another pass with each merge.
 	zeroShare = 8
@@ -22,12 +23,26 @@ type tally struct {
 	rows    collapse.Hops
 	emptied int // The number of zeros in rows.
 	amends  amends
-	// borrowed means that an older version may still be reading rows.
-	borrowed bool
+	// sharing counts the versions that have these rows, and is nil if no other ever did.
+	sharing *atomic.Int32
 }
 
 // fork returns a version of t that can be changed while t is read. It copies no row.
-func (t *tally) fork() tally { return tally{t.rows, t.emptied, slices.Clone(t.amends), true} }
+func (t *tally) fork() tally {
+	if t.sharing == nil {
+		t.sharing = new(atomic.Int32)
+		t.sharing.Store(1)
+	}
+	t.sharing.Add(1)
+	return tally{t.rows, t.emptied, slices.Clone(t.amends), t.sharing}
+}
+
+// release says that nobody reads t any longer. T may be nil.
+func (t *tally) release() {
+	if t != nil && t.sharing != nil {
+		t.sharing.Add(-1)
+	}
+}
 
 // weight is the memory that t holds, in rows.
 func (t *tally) weight() int {
@@ -55,9 +70,11 @@ func (t *tally) add(change []hop.Row, m *merger) {
 		m.gathered = sum.AppendRows(m.gathered[:0])
 		change, t.amends = m.gathered, nil
 	}
-	if t.borrowed {
-		t.rows, t.borrowed = t.rows.Clone(min(len(change), t.rows.Len()/8)), false
+	if t.sharing != nil && t.sharing.Load() > 1 {
+		t.rows = t.rows.Clone(min(len(change), t.rows.Len()/4))
 	}
+	t.release()
+	t.sharing = nil
 	t.emptied = m.merge(&t.rows, change, t.emptied)
 	if t.emptied*zeroShare > t.rows.Len() {
 		dropZeros(&t.rows)
