@@ -98,6 +98,7 @@ func newBenchCommand() *cobra.Command {
 	flags, rig := cmd.Flags(), &f.options.Local
 	flags.DurationVar(&f.warmup, "warmup", 0, "how much of the start to leave out of the figures (default 20s, or a quarter of a short run)")
 	flags.IntVar(&f.options.Queries, "queries", 200, "queries a second, for the callers of a service over 5 minutes")
+	flags.DurationVar(&f.options.HeavyFrom, "heavy-from", 0, "from so far into the run, also time blast radius, changes and every other kind of question")
 	flags.StringVar(&f.scenario, "scenario", "steady", "steady, hot-key, memory, corrections or overload")
 	flags.DurationVar(&f.outage.Length, "lease-outage", 0, "first keep the lease source down for so long, and time the catching up")
 	flags.IntVar(&f.outage.Speed, "outage-speed", 1, "play the outage `N` times faster than the clock, which leaves fewer, larger blocks to correct")
@@ -116,7 +117,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&f.upset.From, "upset-at", 0, "when the surge or the cut begins (default: a third of the way)")
 	flags.DurationVar(&f.upset.Until, "upset-until", 0, "when it ends (default: two thirds of the way)")
 	f.settings = addNodeSettings(cmd)
-	cmd.AddCommand(newBenchVerifyCommand(), newBenchReplayCommand(), &cobra.Command{
+	cmd.AddCommand(newBenchVerifyCommand(), newBenchReplayCommand(), newBenchStrainCommand(), &cobra.Command{
 		Use: "probes", Short: "Play the job on standard input; bench runs this itself", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return bench.PlayJob(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())

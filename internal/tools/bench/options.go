@@ -21,6 +21,8 @@ type Options struct {
 	Part fleet.Part
 	// Queries is how many questions the readers ask a second.
 	Queries int
+	// HeavyFrom, if set, is how far into the run they begin to ask every other kind of question too.
+	HeavyFrom time.Duration
 	// Target is the cluster. If it has no nodes, a cluster is started as Local says.
 	Target Target
 	Local  Local

@@ -150,7 +150,7 @@ func (r *replayer) playTo(ctx context.Context, from, to int) (Stop, error) {
 			return s, err
 		}
 	}
-	err := r.await(ctx, "the windows to be final", func() bool {
+	err := await(ctx, "the windows to be final", func() bool {
 		status, err := r.nodes[0].Status(ctx)
 		s.Names = status.Names
 		return err == nil && !status.FinalBefore.Before(end)
@@ -218,7 +218,7 @@ func (r *replayer) sendLeases(ctx context.Context, from, to int) error {
 	return err
 }
 
-func (r *replayer) await(ctx context.Context, what string, done func() bool) error {
+func await(ctx context.Context, what string, done func() bool) error {
 	ctx, cancel := context.WithTimeout(ctx, replayLimit)
 	defer cancel()
 	for !done() {
@@ -271,7 +271,7 @@ func (r *replayer) restart(ctx context.Context, s *Stop) error {
 		return err
 	}
 	began := time.Now()
-	err := r.await(ctx, "the restarted node", func() bool {
+	err := await(ctx, "the restarted node", func() bool {
 		_, err := r.scraper.get(ctx, node, "/readyz")
 		return err == nil
 	})
@@ -289,7 +289,7 @@ func (r *replayer) check(ctx context.Context, end time.Time, s *Stop) error {
 	for turn, from := 0, start; from.Before(end); turn, from = turn+1, from.Add(checkedAtOnce) {
 		q := client.Query{From: from, To: from.Add(min(checkedAtOnce, end.Sub(from))), Limit: client.All}
 		var a api.EdgesAnswer
-		err := r.await(ctx, "a node to know that the windows are final", func() bool {
+		err := await(ctx, "a node to know that the windows are final", func() bool {
 			a, err = r.nodes.inTurn(turn).Edges(ctx, q)
 			return err == nil && !a.FinalBefore.Before(end)
 		})

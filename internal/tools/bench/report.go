@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -174,6 +175,9 @@ func (r *Report) printWaits(line linePrinter) {
 	row("final", r.Finality)
 	row("query", r.Query)
 	waits := r.Result.Observed.Waits
+	for _, kind := range slices.Sorted(maps.Keys(waits.Heavy)) {
+		row(kind, percentiles(waits.Heavy[kind]))
+	}
 	if r.Result.Observed.Fault != nil {
 		row("fault: edge", percentiles(waits.NewEdgeInFault))
 		row("fault: corr.", percentiles(waits.CorrectionInFault))

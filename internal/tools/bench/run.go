@@ -147,6 +147,9 @@ func (r *run) conduct(ctx context.Context) (err error) {
 	tasks.Go(func() error { return watch.newEdges(ctx) })
 	tasks.Go(func() error { return watch.finality(ctx) })
 	tasks.Go(func() error { return watch.queries(ctx, r.Queries, r.world.Popularity()) })
+	if r.HeavyFrom > 0 {
+		tasks.Go(func() error { return watch.heavyQuestions(ctx, r.Plan.Start.Add(r.HeavyFrom), r.world.Popularity()) })
+	}
 	tasks.Go(func() error { return r.meter.measure(ctx, r.Plan, &r.observed) })
 	tasks.Go(func() error { return r.logProgress(ctx) })
 	if r.Plan.Outage.Length > 0 {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -96,6 +97,14 @@ func (s *scraper) metrics(ctx context.Context, node int) (map[string]float64, er
 	return values, err
 }
 
+func (s *scraper) saveProfile(ctx context.Context, node int, page, dir, name string) error {
+	profile, err := s.get(ctx, node, "/debug/pprof/"+page)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(filepath.Join(dir, name), profile, 0o644))
+}
+
 // saveProfiles saves each node's CPU profile for the end of the steady span, and
 // then its heap profile. A node that can't give one does not spoil the run.
 func (r *run) saveProfiles(ctx context.Context, s *scraper) error {
@@ -110,11 +119,7 @@ func (r *run) saveProfiles(ctx context.Context, s *scraper) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*profileLength)
 	defer cancel()
 	save := func(node int, kind, page string) {
-		profile, err := s.get(ctx, node, "/debug/pprof/"+page)
-		if err == nil {
-			err = os.WriteFile(filepath.Join(r.ProfileDir, fmt.Sprintf("node-%d.%s.pprof", node, kind)), profile, 0o644)
-		}
-		if err != nil {
+		if err := s.saveProfile(ctx, node, page, r.ProfileDir, fmt.Sprintf("node-%d.%s.pprof", node, kind)); err != nil {
 			r.logf("no %s profile of node %d: %v", kind, node, err)
 		}
 	}

@@ -53,6 +53,8 @@ type Waits struct {
 	FailedQueries int             `json:"failed_queries,omitempty"`
 	// DoubtfulQueries counts the answers that were stale or partial.
 	DoubtfulQueries int `json:"doubtful_queries,omitempty"`
+	// Heavy has the waits for every other kind of question, if those were asked.
+	Heavy map[string]fleet.Histogram `json:"heavy,omitempty"`
 }
 
 // A watcher asks the cluster questions while the load runs.
@@ -204,17 +206,24 @@ func (w *watcher) queries(ctx context.Context, rate int, service func() string) 
 func (w *watcher) query(ctx context.Context, c *client.Client, service string, due time.Time) {
 	ctx, cancel := context.WithDeadline(ctx, due.Add(queryLimit))
 	defer cancel()
-	var answer struct{ Stale, Partial bool }
+	var answer labels
 	err := c.Get(ctx, "/v1/edges", client.Query{Callee: service}.Values(), &answer)
 	if from, _ := w.plan.Steady(); due.Before(from) {
 		return
 	}
 	w.record(func(waits *Waits) {
 		waits.Query.Record(time.Since(due))
-		if err != nil {
-			waits.FailedQueries++
-		} else if answer.Stale || answer.Partial {
-			waits.DoubtfulQueries++
-		}
+		waits.countTrouble(answer, err)
 	})
+}
+
+// labels are all that is read of a timed answer.
+type labels struct{ Stale, Partial bool }
+
+func (w *Waits) countTrouble(answer labels, err error) {
+	if err != nil {
+		w.FailedQueries++
+	} else if answer.Stale || answer.Partial {
+		w.DoubtfulQueries++
+	}
 }
