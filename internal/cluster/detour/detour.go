@@ -4,6 +4,10 @@
 // A link counts as broken if either direction is. The owner says when a peer seems silent,
 // and probes then race to it: one directly, and others through possible relays. The direct
 // one wins if its echo is at most a tick behind. A dead peer echoes none, so nothing changes.
+//
+// A peer whose frames arrive is not silent, though this node's may be lost. So a race also
+// starts when the peer takes a detour, and when the relay in use stops echoing. Only a race
+// starts a detour, so two nodes can't keep each other on one.
 package detour
 
 import (
@@ -45,6 +49,10 @@ type link struct {
 	rerouted bool
 	// echoedAt is when the direct way last worked, as it has since workingSince.
 	echoedAt, workingSince int64
+	// relayedAt is when the way through via last worked.
+	relayedAt int64
+	// hinted says that the peer has sent through a relay, while this node sends directly.
+	hinted bool
 	// racingSince is when the peer fell silent. Offer is the first relay that has reached it since.
 	racingSince, offeredAt int64
 	offer                  string
@@ -124,13 +132,18 @@ func (n *Network) heard(from, via string, k kind) {
 			l.workingSince = n.now
 		}
 		l.echoedAt = n.now
-	case k == echo && l.offer == "" && l.racingSince != 0:
+	case k == data:
+		l.hinted = l.hinted || l.via == "" && !l.works(n.now)
+	case via == l.via:
+		l.relayedAt = n.now
+	}
+	if k == echo && via != "" && l.offer == "" && l.racingSince != 0 {
 		l.offer, l.offeredAt = via, n.now
-	case k == data && !l.works(n.now):
-		// The peer has found the link broken, perhaps only in the direction from here.
-		l.reroute(via)
 	}
 }
+
+// doubted reports whether what this node sends may be getting lost.
+func (l *link) doubted(now int64) bool { return l.hinted || l.via != "" && now-l.relayedAt > echoTicks }
 
 func (l *link) reroute(via string) { l.via, l.rerouted = via, l.rerouted || via != l.via }
 
@@ -144,10 +157,19 @@ func (n *Network) Tick(members, relays, silent []string) (rerouted []string) {
 	var probes []path
 	n.mu.Lock()
 	n.now, n.members = n.now+1, members
+	for addr, l := range n.links {
+		if l.doubted(n.now) {
+			silent = append(silent, addr)
+		}
+	}
+	silent = slices.Compact(slices.Sorted(slices.Values(silent)))
 	for _, addr := range silent {
 		l := n.link(addr)
 		if l.racingSince == 0 {
-			l.racingSince, l.offer, l.echoedAt = n.now, "", 0
+			l.racingSince, l.offer = n.now, ""
+		}
+		if l.via == "" && l.echoedAt < l.racingSince {
+			l.echoedAt = 0
 		}
 		others := slices.DeleteFunc(slices.Clone(relays), func(relay string) bool { return relay == addr })
 		for range min(relaysTried, len(others)) {
@@ -164,10 +186,12 @@ func (n *Network) Tick(members, relays, silent []string) (rerouted []string) {
 		switch {
 		case !slices.Contains(members, addr) || l.via == "" && l.racingSince == 0 && !l.works(n.now):
 			delete(n.links, addr)
+		case l.racingSince != 0:
+			probes = append(probes, path{to: addr})
 		case l.works(n.now) && n.now-l.workingSince >= mendedTicks:
 			l.via = ""
-		case l.racingSince != 0 || l.via != "" && n.now%probeTicks == 0:
-			probes = append(probes, path{to: addr})
+		case l.via != "" && n.now%probeTicks == 0:
+			probes = append(probes, path{to: addr}, path{addr, l.via})
 		}
 	}
 	n.mu.Unlock()
@@ -185,10 +209,11 @@ func (l *link) finishRace(now int64, silent bool) {
 		l.reroute("")
 	case l.offer != "" && now > l.offeredAt+1:
 		l.reroute(l.offer)
+		l.relayedAt = now
 	default:
 		return
 	}
-	l.racingSince = 0
+	l.racingSince, l.hinted = 0, false
 }
 
 // Detours returns the peers that are reached through another, in order.

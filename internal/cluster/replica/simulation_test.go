@@ -26,7 +26,20 @@ func TestSimulation(t *testing.T) {
 			s := newStorm(t, seed)
 			s.rage(25)
 			s.verify()
+			s.awaitRest()
 		})
+	}
+}
+
+// awaitRest sees that every detour ends, and that every slow node takes its leads again.
+func (s *storm) awaitRest() {
+	rested := func() bool {
+		v := s.view()
+		awayFromHome := func(p roster.Placement) bool { return p.Leader != p.Replicas[0] }
+		return s.trouble() == "" && len(v.Troubles()) == 0 && !slices.ContainsFunc(v.Groups, awayFromHome)
+	}
+	if !s.calm(18*time.Minute, rested) {
+		s.t.Fatalf("work does not come back: %q %s", s.view().Troubles(), s.trouble())
 	}
 }
 
