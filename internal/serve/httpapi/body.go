@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -46,13 +47,15 @@ var defaultPatience = patience{stall: 5 * time.Second, perByte: 10 * time.Micros
 
 // A room is the memory for one kind of request's bodies.
 type room struct {
-	bytes    *semaphore.Weighted
-	maxBody  int
-	patience patience
+	bytes *semaphore.Weighted
+	// smallGzips is the memory for unpacking bodies that need no room.
+	smallGzips *semaphore.Weighted
+	maxBody    int
+	patience   patience
 }
 
 func newRoom(size int64, maxBody int, p patience) *room {
-	return &room{semaphore.NewWeighted(size), maxBody, p}
+	return &room{semaphore.NewWeighted(size), semaphore.NewWeighted(smallGzipsMax * gzipBytes), maxBody, p}
 }
 
 // A body holds its share of a room until it is released.
@@ -96,7 +99,7 @@ func (m *room) read(w http.ResponseWriter, r *http.Request) (*body, *api.Error) 
 	var refusal *api.Error
 	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); {
 	case encoding == "gzip":
-		refusal = b.fillGzip(http.MaxBytesReader(w, io.NopCloser(paced), int64(m.maxBody)))
+		refusal = b.fillGzip(http.MaxBytesReader(w, io.NopCloser(paced), int64(m.maxBody)), r.ContentLength)
 	case encoding != "" && encoding != "identity":
 		refusal = api.Errorf(api.CodeInvalid, "Content-Encoding %q is not supported; send gzip or none", encoding)
 	case r.ContentLength >= 0:
@@ -111,14 +114,27 @@ func (m *room) read(w http.ResponseWriter, r *http.Request) (*body, *api.Error) 
 	return b, nil
 }
 
-// gzipBytes is about what a decompressor's window and tables take.
-const gzipBytes = 64 << 10
+const (
+	// gzipBytes is about what a decompressor's window and tables take.
+	gzipBytes = 64 << 10
+	// smallGzipsMax bounds the decompressors of bodies within freeBytes, which need no room.
+	smallGzipsMax = 64
+)
 
-func (b *body) fillGzip(compressed io.Reader) *api.Error {
-	if !b.room.bytes.TryAcquire(gzipBytes) {
+func (b *body) fillGzip(compressed io.Reader, length int64) *api.Error {
+	pool := b.room.bytes
+	if 0 <= length && length <= freeBytes {
+		// It is read first, so that a slow sender holds no decompressor.
+		small, err := io.ReadAll(compressed)
+		if err != nil {
+			return b.room.unreadable(err)
+		}
+		compressed, pool = bytes.NewReader(small), b.room.smallGzips
+	}
+	if !pool.TryAcquire(gzipBytes) {
 		return noRoom()
 	}
-	defer b.room.bytes.Release(gzipBytes)
+	defer pool.Release(gzipBytes)
 	plain, err := gzip.NewReader(compressed)
 	if err != nil {
 		return b.room.unreadable(err)

@@ -73,6 +73,7 @@ func TestFloodOfFlowsLeavesRoomForEverythingElse(t *testing.T) {
 	padding := strings.Repeat(" ", 100_000)
 	f.want(429, "overloaded", "POST /v1/flows", batchOf(goodFlow)+padding)
 	f.want(200, "saved", "POST /v1/flows", `{"source":"probe","complete_before":"2027-01-05T03:00:00Z"}`)
+	f.want(200, "saved", "POST /v1/flows", gzipped(`{"source":"probe"}`), "Content-Encoding", "gzip")
 	f.want(200, "too_late", "POST /v1/leases", `{"source":"scheduler"}`+padding)
 	f.want(200, "cart", "GET /v1/edges?callee=checkout", "")
 }
