@@ -14,11 +14,16 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/store"
 )
 
+// inquireEvery is how often a peer is asked whether it is still working on a request. So a
+// frame that a broken connection swallowed costs about that long, and not the call's timeout.
+const inquireEvery = loop.Second / 2
+
 // A call is a request that waits for its reply.
 type call struct {
 	to       *Peer // Nil for this node, or an address whose store is unknown.
 	deadline time.Duration
 	sentAt   loop.Tick
+	class    mesh.Class
 	patient  bool // It is not given up just because the peer is suspect.
 	done     func(reply)
 }
@@ -78,7 +83,7 @@ func (r reply) result() ([]byte, error) {
 func (ps *Peers) openCall(to *Peer, req *Request, deadline time.Duration, done func(reply)) {
 	ps.lastCall++
 	req.id = ps.lastCall
-	ps.calls[req.id] = &call{to: to, deadline: deadline, sentAt: ps.Now, patient: req.Service == Greet, done: done}
+	ps.calls[req.id] = &call{to: to, deadline: deadline, sentAt: ps.Now, class: classOf(req.Body), patient: req.Service == Greet, done: done}
 }
 
 // Ask sends a request to an address, whose store may be unknown. Done runs once, on the
@@ -127,6 +132,8 @@ func (ps *Peers) Expire() {
 		case c.to == nil || c.patient:
 		case ps.Suspect(c.to):
 			ps.failCall(id, fmt.Errorf("%w: %s has stopped answering", ErrUnknown, c.to.Addr))
+		case (ps.Now-c.sentAt)%inquireEvery == 0:
+			ps.send(c.to.Addr, c.class, item{typ: itemInquiry, request: Request{id: id}}, nil)
 		case ps.Now-max(c.sentAt, c.to.HeardAt) >= loop.Second/3:
 			ps.Ping(c.to) // To tell a slow answer from a dead peer.
 		}
@@ -150,13 +157,30 @@ func (ps *Peers) Close() {
 }
 
 func (ps *Peers) serveRemote(from *Peer, req Request) {
+	slot := from.slot(req.id)
+	*slot = taken{id: req.id}
 	ps.serve(from, req, func(r reply) {
 		class := classOf(r.body)
 		if req.Service == Fetch {
 			class = mesh.Transfer
 		}
+		if slot.id == req.id {
+			slot.answered, slot.class = true, class
+		}
 		ps.send(from.Addr, class, item{typ: itemReply, reply: r}, nil)
 	})
+}
+
+// serveInquiry fails a call whose request or reply was lost. An inquiry follows its request on
+// the same connection, and this answer follows the reply, so neither overtakes one that is only slow.
+func (ps *Peers) serveInquiry(from *Peer, id uint64) {
+	slot := from.slot(id)
+	if slot.id == id && !slot.answered || slot.id > id {
+		return
+	}
+	lost := replyOf(nil, fmt.Errorf("%w: a frame was lost", ErrUnknown))
+	lost.id = id
+	ps.send(from.Addr, slot.class, item{typ: itemReply, reply: lost}, nil)
 }
 
 // serve answers a request. Respond runs on the loop's lane.

@@ -24,6 +24,7 @@ const (
 	itemReply
 	itemStale
 	itemNote
+	itemInquiry
 )
 
 // InlineBytes is the size from which a payload is sent in place rather than copied.
@@ -135,6 +136,8 @@ func (w *frameWriter) add(it item) {
 		w.bytes(it.reply.body)
 	case itemStale:
 		w.numbers(it.boot)
+	case itemInquiry:
+		w.numbers(it.request.id)
 	case itemNote:
 		w.numbers(store.PackGroup(it.message.Group))
 		w.bytes(it.message.Note)
@@ -199,6 +202,8 @@ func (r *frameReader) item(from roster.StoreID) item {
 		it.reply = reply{r.Uint(), uint8(r.Uint()), roster.NodeID(r.Uint()), r.bytes()}
 	case itemStale:
 		it.boot = r.Uint()
+	case itemInquiry:
+		it.request.id = r.Uint()
 	case itemNote:
 		it.message = Message{Group: store.UnpackGroup(r.Uint()), Note: r.bytes()}
 	default:

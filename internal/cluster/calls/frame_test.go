@@ -28,6 +28,7 @@ func sampleFrame() []byte {
 		{typ: itemNote, message: Message{Group: group, Note: []byte{4}}},
 		{typ: itemRequest, request: Request{id: 6, Service: Submit, Group: group, boot: 9, Body: []byte("step")}},
 		{typ: itemReply, reply: replyOf(nil, ErrNotLeader)},
+		{typ: itemInquiry, request: Request{id: 6}},
 		{typ: itemStale, boot: 11},
 	})
 }

@@ -38,7 +38,7 @@ type Peer struct {
 	opening  store.Opening
 	askedAt  loop.Tick // When the oldest request since HeardAt went out, or 0.
 	pingedAt loop.Tick
-	recent   *[recentRequests]uint64
+	recent   *[recentRequests]taken
 }
 
 // A Node takes what comes from peers.
@@ -105,14 +105,19 @@ func (ps *Peers) Ping(p *Peer) {
 // Suspect reports whether a peer has owed an answer for so long that calls to it fail.
 func (ps *Peers) Suspect(p *Peer) bool { return p.askedAt != 0 && ps.Now-p.askedAt >= suspectAfter }
 
-// repeated reports whether a request has been seen before, and remembers it.
-func (p *Peer) repeated(id uint64) bool {
+// A taken request is one that came from a peer.
+type taken struct {
+	id       uint64
+	answered bool
+	class    mesh.Class // Of the answer.
+}
+
+// slot returns where a request is remembered, until a later one takes its place.
+func (p *Peer) slot(id uint64) *taken {
 	if p.recent == nil {
-		p.recent = new([recentRequests]uint64)
+		p.recent = new([recentRequests]taken)
 	}
-	seen := p.recent[id%recentRequests] == id
-	p.recent[id%recentRequests] = id
-	return seen
+	return &p.recent[id%recentRequests]
 }
 
 // receive runs on the network's goroutines.
@@ -148,6 +153,9 @@ func (ps *Peers) admit(addr string, head header) *Peer {
 		return nil
 	}
 	if head.boot != p.opening.Boot || head.mark > p.opening.Mark {
+		if head.boot != p.opening.Boot {
+			p.recent = nil // Each opening numbers its requests afresh.
+		}
 		p.opening = store.Opening{Boot: head.boot, Mark: max(p.opening.Mark, head.mark)}
 		ps.Store.SavePeer(p.Store, p.opening)
 	}
@@ -162,8 +170,10 @@ func (ps *Peers) handle(from *Peer, it item) {
 		ps.node.Retire(fmt.Errorf("the disk is old: %s has seen later writes than it holds", from.Addr))
 	case it.typ == itemReply:
 		ps.answered(it.reply)
-	case it.typ == itemRequest && !from.repeated(it.request.id):
+	case it.typ == itemRequest && from.slot(it.request.id).id != it.request.id:
 		ps.serveRemote(from, it.request)
+	case it.typ == itemInquiry:
+		ps.serveInquiry(from, it.request.id)
 	case it.typ == itemRaft || it.typ == itemNote:
 		ps.node.Receive(from, it.message)
 	}

@@ -4,10 +4,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/leasemap/leasemap/internal/cluster/calls"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/cluster/store"
 )
 
 func TestGrowToSixAndBack(t *testing.T) {
@@ -187,5 +192,48 @@ func TestManyNodes(t *testing.T) {
 	c.verify()
 	if groups := len(c.groups()); groups != 23 {
 		t.Errorf("there are %d groups", groups)
+	}
+}
+
+func TestAHeartbeatFromBeforeACopyMovedAwayAndBackRetiresNoStore(t *testing.T) {
+	c := newCluster(t, 1, 4)
+	n := c.nodes[3]
+	for _, g := range c.groups() {
+		c.write(c.nodes[0], g, 5)
+	}
+	order := func(command func(string, func(error))) {
+		if err := c.await(func(done func(error)) { command(n.Addr, done) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	order(n.host.Drain)
+	c.settle()
+	c.Run(2 * time.Second)
+	n.host.Resume(n.Addr, func(error) {})
+	var back *store.Group
+	if !c.RunUntil(time.Minute, func() bool {
+		for _, g := range n.host.loop.Store.Groups() {
+			if _, open := n.host.driver.LeaderOf(g.ID); open && g.Dropped.Index > g.Log.Last().Index {
+				back = g
+			}
+		}
+		return back != nil
+	}) {
+		t.Fatal("no copy came back")
+	}
+	leader := c.leaderOf(back.ID).host.loop.Store
+	heartbeat := func(commit uint64) {
+		wiring{n.host}.Receive(n.host.peers.Get(leader.ID), calls.Message{Group: back.ID, Raft: &pb.Message{
+			Type: pb.MsgHeartbeat.Enum(), From: new(uint64(leader.ID)), To: new(uint64(n.host.loop.Store.ID)),
+			Term: new(leader.Group(back.ID).Hard.Term), Commit: &commit,
+		}})
+	}
+	heartbeat(back.Dropped.Index)
+	if err := n.host.member.RetiredFor(); err != nil {
+		t.Fatal("it retired a sound disk:", err)
+	}
+	heartbeat(back.Dropped.Index + 1)
+	if n.host.member.RetiredFor() == nil {
+		t.Fatal("it kept a disk that lacks an entry which it acknowledged")
 	}
 }

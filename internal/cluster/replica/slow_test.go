@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -165,6 +166,25 @@ func TestTrafficGoesRoundABrokenLink(t *testing.T) {
 			}
 			w.done = true
 			c.verify()
+		}
+	}
+}
+
+func TestALostRequestOrReplyCostsLessThanASecond(t *testing.T) {
+	for _, lost := range []string{"request", "reply"} {
+		c := newCluster(t, 1, 3)
+		leader := c.leaderOf(keeper)
+		via := c.others(leader)[0]
+		c.write(via, keeper, 1)
+		if lost == "request" {
+			c.Cut(via.Addr, leader.Addr)
+		} else {
+			c.Cut(leader.Addr, via.Addr)
+		}
+		c.After(50*time.Millisecond, c.Heal)
+		began := c.Elapsed()
+		if err := c.tryWrite(via, keeper); !errors.Is(err, ErrUnknown) || c.Elapsed()-began >= time.Second {
+			t.Errorf("a lost %s gave %v after %v", lost, err, c.Elapsed()-began)
 		}
 	}
 }
