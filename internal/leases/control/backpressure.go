@@ -29,19 +29,25 @@ type Backlog struct {
 	Held int
 }
 
-// DefaultBacklog passes a replay at full speed, and holds eight hours of 300 events a second.
-var DefaultBacklog = Backlog{Passing: 1_000_000, Held: 8_000_000}
+// DefaultBacklog takes two hours of 300 events a second at once, and holds eight.
+var DefaultBacklog = Backlog{Passing: 2_000_000, Held: 8_000_000}
 
 // refusal returns why a source's events should be refused now, or "".
 func (b Backlog) refusal(view *View, table *lease.Table, source string) string {
 	i, known := slices.BinarySearchFunc(view.LeaseSources, source, func(s api.Source, name string) int { return strings.Compare(s.Name, name) })
-	if !known || hop.At(view.LeaseSources[i].Progress) < view.SettledBefore.Add(awaitedLead) {
+	if !known {
 		return ""
 	}
+	progress := hop.At(view.LeaseSources[i].Progress)
+	if progress < view.SettledBefore.Add(awaitedLead) {
+		return ""
+	}
+	// The present's flows need a live source's events, while an outage's are being corrected.
+	live := progress >= view.Clock.Add(-awaitedLead)
 	switch waiting := table.Waiting(view.Fleet.OldestPosition); {
-	case waiting.Unseen > b.Passing:
+	case !live && waiting.Unseen > b.Passing:
 		return "lease events are arriving faster than flows can be corrected"
-	case waiting.Unwritten > b.Passing:
+	case !live && waiting.Unwritten > b.Passing:
 		return "lease events are arriving faster than they can be archived"
 	case waiting.Recent > b.Held:
 		return "this source is too far ahead of the windows that are final, which wait for other sources; see /v1/status"

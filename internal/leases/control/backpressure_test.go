@@ -7,7 +7,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// offer sends a request through a node whose backlog is full at five events.
+// offer sends a request through a node whose backlog is full at 5 passing events, or 20 held.
 func (s *scenario) offer(req api.LeaseRequest) *api.Error {
 	s.Helper()
 	m := &Machine{core: s.core, config: Config{Backlog: Backlog{Passing: 5, Held: 20}}}
@@ -20,7 +20,7 @@ func (s *scenario) offer(req api.LeaseRequest) *api.Error {
 	return refusal
 }
 
-// replayed returns a source's request for the nth hour of yesterday.
+// replayed returns a source's request for the nth hour of ten days ago.
 func replayed(source string, n int) api.LeaseRequest {
 	second := 3600*n - 86400*10
 	return api.LeaseRequest{Source: source, CompleteBefore: at(second + 10), Events: acquired(second, fmt.Sprint(source, n))}
@@ -45,6 +45,15 @@ func TestLeasesWaitForTheFlowLogsToTakeThemIn(t *testing.T) {
 	s.run(1)
 	if refusal := s.offer(replayed("a", n)); refusal != nil {
 		t.Errorf("after the logs have caught up: %v", refusal)
+	}
+}
+
+func TestASourceThatHasCaughtUpAfterAnOutageIsNotRefusedWhileTheLogsDo(t *testing.T) {
+	s := newScenario(t)
+	for n := range 10 {
+		if refusal := s.offer(api.LeaseRequest{Source: "a", CompleteBefore: at(900 + n), Events: acquired(900+n, fmt.Sprint(n))}); refusal != nil {
+			t.Fatal(refusal)
+		}
 	}
 }
 
@@ -82,7 +91,8 @@ func TestARefusedRequestIsNotOvertakenByInferredProgress(t *testing.T) {
 		return api.LeaseRequest{Source: "a", Events: r.Events}
 	}
 	n := 0
-	for ; s.offer(inferred(n)) == nil; n++ {
+	for s.offer(inferred(n)) == nil {
+		n++
 	}
 	s.run(1)
 	s.send(inferred(n + 1))

@@ -88,15 +88,31 @@ func TestRoutesAndReadinessKeepNamesOnlyWhileTheyMatter(t *testing.T) {
 	}
 }
 
+// A job held an address over [from, until), and its rows have id.
+type job struct {
+	name, addr  string
+	from, until int
+	id          hop.ServiceID
+}
+
+func (s *scenario) wantNamed(j job, inWhois bool) {
+	s.Helper()
+	if name := s.Name(j.id); sec(j.until) > s.Names().Since().Add(-forgetGrace) && name != j.name {
+		s.Fatalf("the rows of %+v would be named %q", j, name)
+	}
+	if !inWhois {
+		return
+	}
+	h, err := s.Holder(shared(j.addr), sec(j.until)-1)
+	if err != nil || h.Service != j.name && (h.Reason != Forgotten || sec(j.until) > s.expired) {
+		s.Fatalf("the address of %+v was held by %+v: %v", j, h, err)
+	}
+}
+
 // Jobs come and go for a week, under a cap that holds a day of them. Retention changes,
 // and the table restarts. A twin that never restarts must stay the same, byte for byte.
 func TestNoTimeWithinRetentionEverGetsAnotherName(t *testing.T) {
 	for seed := range uint64(6) {
-		type job struct {
-			name, addr  string
-			from, until int
-			id          hop.ServiceID
-		}
 		var jobs []job
 		r, s, twin := rand.New(rand.NewPCG(seed, 0)), newScenario(t), newScenario(t)
 		busyUntil, retention := [12]int{}, anHour
@@ -122,16 +138,7 @@ func TestNoTimeWithinRetentionEverGetsAnotherName(t *testing.T) {
 				s.restart()
 			}
 			for _, j := range jobs[max(0, len(jobs)-60):] {
-				if name := s.Name(j.id); sec(j.until) > s.Names().Since().Add(-forgetGrace) && name != j.name {
-					t.Fatalf("seed %d, at %d s: the rows of %+v would be named %q", seed, now, j, name)
-				}
-				if r.IntN(10) > 0 {
-					continue
-				}
-				h, err := s.Holder(shared(j.addr), sec(j.until)-1)
-				if err != nil || h.Service != j.name && (h.Reason != Forgotten || sec(j.until) > s.expired) {
-					t.Fatalf("seed %d, at %d s: the address of %+v was held by %+v: %v", seed, now, j, h, err)
-				}
+				s.wantNamed(j, r.IntN(10) == 0)
 			}
 		}
 		if !bytes.Equal(s.snapshot(), twin.snapshot()) {

@@ -293,7 +293,7 @@ func (r *replayer) check(ctx context.Context, end time.Time, s *Stop) error {
 			a, err = r.nodes.inTurn(turn).Edges(ctx, q)
 			return err == nil && !a.FinalBefore.Before(end)
 		})
-		if err == nil && !(a.From.Equal(q.From) && a.To.Equal(q.To)) {
+		if err == nil && (!a.From.Equal(q.From) || !a.To.Equal(q.To)) {
 			err = fmt.Errorf("the answer is about %v to %v", a.From, a.To)
 		}
 		if err = cmp.Or(err, r.Pods.compare(&a)); err != nil {
