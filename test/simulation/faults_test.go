@@ -230,39 +230,42 @@ func (s *schedule) oldDiskTrap(m *member) {
 }
 
 // longGone restarts a node while another has been gone for long enough to be recorded as
-// out. One of the two may have an old disk. The worst is one from while the other was
-// out, after that has returned and been the only other witness of a write.
+// out. One of the two may have an old disk. The worst case is oldDiskTrap's, with the
+// node that was out as the only witness: it returns just before or after the third one goes.
 func (s *schedule) longGone(m *member) {
 	victim := s.chooseVictim(m)
 	others := s.others(victim)
 	restarted, gone, third := victim, others[0], others[1]
-	if s.Chance(0.25) {
+	if s.Chance(0.15) {
 		restarted, gone = gone, restarted
 	}
 	s.repair(nil)
 	s.logf("restart %s, with %s long gone and %s as the third", restarted.Addr, gone.Addr, third.Addr)
-	disks := []*sim.Disk{victim.Disk.Clone()}
+	s.Run(s.Between(0, 3*time.Second))
+	s.backUp(victim)
 	gone.Kill()
-	s.Run(s.Between(3*time.Second, 12*time.Second))
-	disks = append(disks, victim.Disk.Clone())
-	if s.Chance(0.6) {
+	s.Run(s.Between(5*time.Second, 12*time.Second))
+	s.backUp(victim)
+	if s.Chance(0.7) {
+		if s.Chance(0.5) {
+			s.start(gone)
+			s.Run(s.Between(0, 3*time.Second))
+		}
+		third.Kill()
+		s.backUp(victim)
 		s.start(gone)
-		s.Run(s.Between(0, 3*time.Second))
-		third.Kill()
-		s.Run(s.Between(time.Second, pick(s.Rand, 3*time.Second, 10*time.Second)))
+		s.Run(s.Between(2*time.Second, 6*time.Second))
 		gone.Kill()
-	} else if s.Run(s.Between(0, 2*time.Second)); s.Chance(0.5) {
-		third.Kill()
 	}
 	restarted.Kill()
-	if s.Chance(0.8) {
+	if s.Chance(0.85) {
 		victim.Kill()
-		victim.SetDisk(pick(s.Rand, disks[0], disks[1], disks[1]))
+		victim.SetDisk(victim.backups[len(victim.backups)-pick(s.Rand, 1, 1, 1, 2)].Clone())
 	}
 	s.start(restarted)
-	for _, i := range s.Rand.Perm(2) {
-		s.start([]*member{gone, third}[i])
-		s.Run(s.Between(0, 5*time.Second))
+	for _, next := range pick(s.Rand, []*member{third, gone}, []*member{third, gone}, []*member{gone, third}) {
+		s.start(next)
+		s.Run(s.Between(time.Second, 5*time.Second))
 	}
 }
 
