@@ -123,7 +123,7 @@ func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) 
 	}
 	last := newest(b, clock)
 	since := progress.Span{From: earliest(reached, hop.Time(b.Earliest), last), To: last + 1}
-	if b.Clock < 0 {
+	if b.Clock < 0 && !b.Last { // A source that ends watched nothing later.
 		since.To = max(last, min(clock, clock.Add(time.Duration(b.Clock-zeroOffset)))) + 1
 	}
 	if b.Lost > 0 {
