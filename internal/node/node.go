@@ -65,6 +65,8 @@ type Node struct {
 	filling  filling
 	host     atomic.Pointer[replica.Host]
 	counters flowlog.Counters
+	// building is set while a shard builds a large history file.
+	building atomic.Bool
 
 	// machines has the local replicas' machines, by replica.GroupID.
 	machines sync.Map
@@ -175,7 +177,7 @@ func (n *Node) newLog(g *backup.Donor) replica.Machine {
 func (n *Node) newShard(g *backup.Donor) replica.Machine {
 	return shard.New(g, shard.Config{
 		Env: n.env, Shard: int(g.ID().N), Shards: g.Host().Roster().Founding(shardKind),
-		View: n.View, Leases: n.Leases,
+		View: n.View, Leases: n.Leases, Building: &n.building,
 	})
 }
 

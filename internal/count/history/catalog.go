@@ -113,6 +113,17 @@ func (c *Catalog) NextRollUp() (Span, bool) {
 	return Span{}, false
 }
 
+// PartBytes returns the size of the files that a roll-up is made from.
+func (c *Catalog) PartBytes(s Span) (total int64) {
+	for _, f := range c.from(levelOf(s)-1, s.Start) {
+		if f.Start >= s.End() {
+			break
+		}
+		total += f.Bytes
+	}
+	return total
+}
+
 // Expired reports whether the file of s is of no further use. A day that has lost
 // its first hours is: no range holds all of it.
 func (c *Catalog) Expired(s Span) bool {

@@ -57,15 +57,8 @@ func (s *state) historyBytesLocked(view *control.View) int64 {
 	if view != nil {
 		final = max(final, view.FinalBefore.Window())
 	}
-	bytes := s.catalog.Bytes()
-	for _, p := range s.live.in(0, final) {
-		rows := p.weight()
-		if p.spilled != nil {
-			rows += len(p.spilled.blocks) * spillBlockRows
-		}
-		bytes += perWindow + perRow*int64(rows)
-	}
-	return bytes
+	unfiled := s.live.in(0, final)
+	return s.catalog.Bytes() + perWindow*int64(len(unfiled)) + perRow*int64(unfiled.length())
 }
 
 // logExpiry says what a change of catalog deletes, along with so many windows that are in no file.

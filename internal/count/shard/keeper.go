@@ -21,6 +21,13 @@ const (
 	// them at once, and sealing together they would take every core for a moment. A shard
 	// that is over a minute behind does not wait for its turn.
 	sealTurns = 6
+	// A file is built in memory, at up to 400 bytes a row. So a node's shards take turns at
+	// those of largeRows or more, and ask for theirs every turnPoll. The Kestrel load's
+	// minutes have 330,000 rows in their six windows, and 750,000 in a redeploy.
+	largeRows = 500_000
+	turnPoll  = 50 * time.Millisecond
+	// fileRowBytes is about the least that a row takes in a file, in both its orders.
+	fileRowBytes = 4
 	// scrubEvery is the ticks between two files that are checked. A shard has about
 	// 2,300 files of 1 MB, so each is read twice a day.
 	scrubEvery = 20
@@ -34,6 +41,7 @@ const (
 type keeper struct {
 	files        platform.Lane
 	busy, closed bool
+	hasTurn      bool
 	spillFailed  bool // Since the last tick.
 	ticks        int
 	nextRestart  int        // The first tick at which the held windows' lastSeen may start again.
@@ -78,12 +86,17 @@ func (m *Machine) keep() {
 	turns := min(m.config.Shards, sealTurns)
 	sealable := next.End()+history.Minute <= final || next.End() <= final && m.ticks%turns == m.config.Shard%turns
 	if span, ok := catalog.NextRollUp(); ok && (!sealable || len(m.repairing) == 0) {
-		m.write(s, func() (history.File, error) { return m.store.RollUp(catalog, span) }, (*history.Catalog).With)
+		if m.mayBuild(int(catalog.PartBytes(span) / fileRowBytes)) {
+			m.write(s, func() (history.File, error) { return m.store.RollUp(catalog, span) }, (*history.Catalog).With)
+		}
 	} else if sealable {
 		// A replay can outrun sealing. Minutes that would expire at once then get no files.
 		add := (*history.Catalog).With
 		if hour, whole := catalog.UnsealedHour(); whole && hour.End() <= min(final, detailStart(view)) {
 			next, add = hour, (*history.Catalog).WithOnly
+		}
+		if !m.mayBuild(s.live.in(next.Start, next.End()).length()) {
+			return
 		}
 		s.mu.Lock()
 		windows := s.live.in(next.Start, next.End()).pin()
@@ -94,6 +107,29 @@ func (m *Machine) keep() {
 		}, add)
 	} else if len(m.repairing) == 0 {
 		m.keepLastSeen(s, view, marks)
+	}
+}
+
+// mayBuild reports whether a file may be built from so many rows now. If not, keep runs again soon.
+func (m *Machine) mayBuild(rows int) bool {
+	if rows < largeRows {
+		return true
+	}
+	if m.hasTurn = m.config.Building.CompareAndSwap(false, true); !m.hasTurn {
+		m.busy = true
+		m.group.Lane().After(turnPoll, func() {
+			if m.busy = false; !m.closed {
+				m.keep()
+			}
+		})
+	}
+	return m.hasTurn
+}
+
+func (m *Machine) endTurn() {
+	if m.hasTurn {
+		m.hasTurn = false
+		m.config.Building.Store(false)
 	}
 }
 
@@ -109,6 +145,7 @@ func runJob[T any](m *Machine, s *state, job func() (T, error), take func(T)) {
 		result, err := job()
 		m.group.Lane().Do(func() {
 			m.busy = false
+			m.endTurn()
 			switch {
 			case m.closed || s != m.state.Load():
 			case err != nil:

@@ -17,6 +17,7 @@ type look struct {
 	// Whether the question needs the pairs of settled windows, those of all, and the relayers.
 	vouching, quiet, relaying bool
 	settled                   []Pair
+	earlier                   []Sighting
 }
 
 // lookBack reads the hour before the range, to confirm the part's edges and to list the
@@ -63,6 +64,15 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 
 // add takes the sightings of some windows, which are all settled or all open.
 func (l *look) add(pairs, relayers []Sighting, settled bool) {
+	// An index reaches into the range. The part's own rows say all about the pairs seen there,
+	// which are nearly all.
+	l.earlier = l.earlier[:0]
+	for i := range pairs {
+		if pairs[i].Last < l.From {
+			l.earlier = append(l.earlier, pairs[i])
+		}
+	}
+	pairs = l.earlier
 	if l.vouching && settled {
 		l.settled = union(l.settled, pairs, l.since)
 	}

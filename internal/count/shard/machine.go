@@ -55,6 +55,8 @@ type Config struct {
 	// ResidentRows bounds the rows in memory in one copy of all the shards. Past it,
 	// windows that are not sealed move to disk. Zero is the default.
 	ResidentRows int
+	// Building, if a node's shards share it, is set while one of them builds a large file.
+	Building *atomic.Bool
 }
 
 // A Machine is one replica of a shard. Read and Stats are safe from any goroutine,
@@ -85,6 +87,7 @@ type readLane struct {
 // New returns an empty replica. It must be called on the group's lane.
 func New(group Group, config Config) *Machine {
 	config.ResidentRows = cmp.Or(config.ResidentRows, defaultResidentRows)
+	config.Building = cmp.Or(config.Building, new(atomic.Bool))
 	m := &Machine{
 		config: config, group: group, routes: newRouteCache(config.Leases),
 		store: history.NewStore(config.Env.FS(), group.Dir()),
@@ -243,5 +246,6 @@ func (m *Machine) Close() {
 	m.quickReads.Close()
 	m.slowReads.Close()
 	m.files.Close()
+	m.endTurn()
 	m.state.Load().retire()
 }

@@ -214,6 +214,20 @@ func (ps piles) release() {
 	}
 }
 
+// length returns about how many rows the piles have, in memory or not.
+func (ps piles) length() (rows int) {
+	for _, p := range ps {
+		rows += p.length()
+		if p.proxied != nil {
+			rows += p.proxied.length()
+		}
+		if p.spilled != nil {
+			rows += len(p.spilled.blocks) * spillBlockRows
+		}
+	}
+	return rows
+}
+
 // stamp changes whenever a pile is added or changed.
 func (ps piles) stamp() (newest uint64) {
 	for _, p := range ps {

@@ -53,15 +53,20 @@ func (t *tally) weight() int {
 	return rows
 }
 
+// length counts the rows and the amends.
+func (t *tally) length() int {
+	rows := t.rows.Len()
+	for _, change := range t.amends {
+		rows += change.Len()
+	}
+	return rows
+}
+
 func (t *tally) add(change []hop.Row, m *merger) {
 	if len(change) == 0 {
 		return
 	}
-	waiting := len(change)
-	for _, list := range t.amends {
-		waiting += list.Len()
-	}
-	if waiting*mergeShare < t.rows.Len() {
+	if waiting := t.length() - t.rows.Len() + len(change); waiting*mergeShare < t.rows.Len() {
 		t.amends = t.amends.with(collapse.HopsOf(change))
 		return
 	}
