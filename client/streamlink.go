@@ -58,6 +58,8 @@ func (l *streamLink) exchange(ctx context.Context, t try) (wire.Reply, error) {
 		case <-timer.C:
 			timer.Reset(l.patience(s, deadline))
 		case <-ctx.Done():
+			// Nobody would time this batch any more, and on a hung node it would hold its credit.
+			_ = s.fail(net.ErrClosed)
 			return wire.Reply{}, context.Cause(ctx)
 		}
 	}

@@ -96,3 +96,19 @@ func TestBacklogThatDrainsGapByGapIsNeverPassedOver(t *testing.T) {
 		}
 	}
 }
+
+func TestGapIsAwaitedWhileAnEarlierRunsSpoolDrains(t *testing.T) {
+	var s source
+	take := func(run string, seq uint64, second int, now time.Duration) {
+		s.take(s.run([]byte(run)), &wire.Batch{Seq: seq, Flows: 1, Latest: int64(at(second))}, 0, progress.Span{}, now)
+	}
+	take("new", 5, 100, 0)
+	take("old", 1, 10, time.Hour)
+	take("newer", 1, 200, 2*time.Hour)
+	if _, overdue := s.run([]byte("new")).passOver(time.Hour - 1); overdue {
+		t.Error("the gap was passed over while older batches were arriving")
+	}
+	if _, overdue := s.run([]byte("new")).passOver(time.Hour); !overdue {
+		t.Error("a later run's batches keep the gap awaited")
+	}
+}

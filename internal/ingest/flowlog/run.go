@@ -121,12 +121,20 @@ func (r *run) broken() bool {
 // deadline, and returns the stretch after them.
 func (r *run) passOver(deadline time.Duration) (next stretch, overdue bool) {
 	r.Through = r.unbroken().Last
-	i := sort.Search(len(r.Stored), func(i int) bool { return r.Stored[i].First > r.Through })
-	if i == len(r.Stored) || r.Stored[i].AwaitedAt > deadline {
+	after := r.afterGap()
+	if after == nil || after.AwaitedAt > deadline {
 		return stretch{}, false
 	}
-	r.Through = r.Stored[i].Last
-	return r.Stored[i], true
+	r.Through = after.Last
+	return *after, true
+}
+
+// afterGap returns the stretch that follows the first awaited seqs, or nil.
+func (r *run) afterGap() *stretch {
+	if i := r.Stored.search(r.unbroken().Last + 1); r.broken() {
+		return &r.Stored[i]
+	}
+	return nil
 }
 
 func (r *run) findPage(seq uint64) (int, bool) {

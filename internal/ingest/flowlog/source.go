@@ -49,11 +49,24 @@ func (s *source) take(r *run, b *wire.Batch, closed hop.Time, doubtful progress.
 			f = fate{verdict: late, closed: closed}
 		}
 		r.store(b, f, doubtful, now)
+		s.awaitBehind(r, b, now)
 	}
 	r.Watch.learn(b)
 	request.Unbroken, request.Last = r.unbroken().Latest, b.Seq <= r.LastSeq && s.endedBy(r)
 	s.Hear(request, now)
 	return f
+}
+
+// awaitBehind starts again the wait for other runs' missing seqs, if they come after a new
+// batch of run r. A spool drains oldest first, so they are in line behind it.
+func (s *source) awaitBehind(r *run, b *wire.Batch, now time.Duration) {
+	for i := range s.Runs {
+		if other := &s.Runs[i]; other != r && b.Flows > 0 {
+			if after := other.afterGap(); after != nil && hop.Time(b.Latest) < after.Latest {
+				after.AwaitedAt = now
+			}
+		}
+	}
 }
 
 // endedBy reports whether a run ends the source. Batches arrive in any order, so "last"
