@@ -108,7 +108,7 @@ func (m *Machine) scratchDir() string { return fmt.Sprintf("scratch/shard-%d", m
 func (m *Machine) newState() *state {
 	return &state{
 		shard: m.config.Shard, fs: m.config.Env.FS(), scratch: fmt.Sprintf("%s/%016x", m.scratchDir(), m.config.Env.Random()),
-		cache: newCache(cacheBytes / m.config.Shards), catalog: &history.Catalog{}, seen: lastSeens{sealed: &lastSeen{}},
+		merger: merger{cheap: cheapRows}, cache: newCache(cacheBytes / m.config.Shards), catalog: &history.Catalog{}, seen: lastSeens{sealed: &lastSeen{}},
 	}
 }
 

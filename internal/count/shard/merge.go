@@ -11,6 +11,7 @@ import (
 
 // A merger adds sorted changes to sorted rows, in place. It keeps scratch memory.
 type merger struct {
+	cheap             int // See cheapRows.
 	inserts           []insert
 	shifted, gathered []hop.Row
 	touched           int64 // Keeps the loads that warm the cache from being optimized away.

@@ -69,6 +69,7 @@ func newTrial(t *testing.T, seed uint64) *trial {
 	for i := range n {
 		config := Config{Shard: i, Shards: n, ResidentRows: []int{0, 60}[seed/4%2]}
 		r := bootReplica(tr.world.Node(fmt.Sprint(i)), tr.fakeControl, config)
+		r.state.Load().merger.cheap *= int(seed / 8 % 2) // Without it, changes wait beside even these windows.
 		tr.shards = append(tr.shards, &trialShard{testReplica: r, config: config, written: map[string][]byte{}})
 	}
 	for log := range propertyLogs {

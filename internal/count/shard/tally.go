@@ -12,6 +12,9 @@ const (
 	// A merge passes over all rows, and moves most of them. So changes wait among the amends
 	// until they are one in mergeShare of the rows, and a step costs its own rows.
 	mergeShare = 4
+	// Amends slow every reader, so the first cheapRows rows are not counted: they are merged in
+	// 0.3 ms, and most windows have no more.
+	cheapRows = 128 << 10
 	// zeroShare bounds the rows that corrections have emptied at one in so many. Dropping
 	// them at once would take another pass with each merge.
 	zeroShare = 8
@@ -66,7 +69,7 @@ func (t *tally) add(change []hop.Row, m *merger) {
 	if len(change) == 0 {
 		return
 	}
-	if waiting := t.length() - t.rows.Len() + len(change); waiting*mergeShare < t.rows.Len() {
+	if waiting := t.length() - t.rows.Len() + len(change); waiting*mergeShare < t.rows.Len()-m.cheap {
 		t.amends = t.amends.with(collapse.HopsOf(change))
 		return
 	}

@@ -15,6 +15,7 @@ import (
 func TestEveryVersionOfALargeWindowKeepsItsCounts(t *testing.T) {
 	for seed, resident := range []int{0, 0, 3000, 12_000} {
 		s, random := newScenario(t, Config{ResidentRows: resident}), rand.New(rand.NewPCG(uint64(seed), 3))
+		s.a.state.Load().merger.cheap = 0
 		type version struct {
 			pinned piles
 			want   []hop.Row
@@ -71,7 +72,7 @@ func checkPile(t *testing.T, p *pile, want []hop.Row, random *rand.Rand) {
 
 // Each step used to copy a window that a reader had pinned, and to sort its evidence again.
 func TestASmallStepCopiesNothingOfALargeWindow(t *testing.T) {
-	const rows, steps = 100_000, 50
+	const rows, steps = 2 * cheapRows, 50
 	s := newScenario(t, Config{})
 	hopOf := func(n int) hop.Key {
 		return hop.NewKey(hop.NewParty(hop.ServiceID(n%50), hop.Proxy), plain(hop.ServiceID(1+n/50)), 0)
