@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -132,11 +133,13 @@ func (s *strainer) scan(ctx context.Context) error {
 	return s.stage(ctx, 1, scanQuestions("final", all, ports))
 }
 
+// awaitFinal waits until the windows are final, and the nodes have written them to history.
 func (s *strainer) awaitFinal(ctx context.Context, end time.Time) error {
-	return s.awaitAll(ctx, "the windows to be final", func(c *client.Client) bool {
+	err := s.awaitAll(ctx, "the windows to be final", func(c *client.Client) bool {
 		status, err := c.Status(ctx)
 		return err == nil && !status.FinalBefore.Before(end)
 	})
+	return cmp.Or(err, s.awaitRest(ctx))
 }
 
 // scanQuestions are about the whole scan, about its first gateway and about its first scanner.
@@ -234,9 +237,6 @@ func (s *strainer) series(ctx context.Context) error {
 	if err := s.awaitFinal(ctx, hour(hours-1).Add(time.Second)); err != nil {
 		return err
 	}
-	if err := s.awaitRest(ctx); err != nil {
-		return err
-	}
 	points, series := make([]int64, hours), make([]api.Series, shown)
 	for caller := range callers {
 		for h := range hours {
@@ -256,7 +256,7 @@ func (s *strainer) series(ctx context.Context) error {
 	}}})
 }
 
-// awaitRest waits until the nodes have written the history of a replay, and use under a core in all.
+// awaitRest waits until the nodes use under half a core in all.
 func (s *strainer) awaitRest(ctx context.Context) error {
 	return await(ctx, "the cluster to rest", func() bool {
 		s.meter.read(ctx)
@@ -264,6 +264,6 @@ func (s *strainer) awaitRest(ctx context.Context) error {
 		wait.For(ctx, time.Second)
 		s.meter.read(ctx)
 		after, _ := s.meter.totals()
-		return after-before < 1
+		return after-before < 0.5
 	})
 }
