@@ -10,11 +10,12 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
-// A probe sends its share of the fleet's flows.
+// A probe sends its share of one site's flows.
 type probe struct {
 	*schedule
 	name string
-	feed feed[flow]
+	site *api.Scope
+	feed feed[api.Flow]
 	// A declared probe is awaited from the start. One that abandons gives some batches up.
 	declared, states, abandons, ends bool
 
@@ -61,12 +62,16 @@ func (p *probe) tick() {
 	p.After(p.Between(0, 1500*time.Millisecond), p.tick)
 	punctual, tardy := p.feed.take(p.eventTime())
 	last := p.ends && !p.ended && p.feed.exhausted()
-	p.newBatches(punctual, true)
-	p.newBatches(tardy, false)
+	if len(punctual) > 0 {
+		p.newBatch(punctual, true)
+	}
+	if len(tardy) > 0 {
+		p.newBatch(tardy, false)
+	}
 	// "Last" waits for every earlier seq, so a probe that leaves gaps says it in a heartbeat.
 	if last && !p.abandons {
 		if len(punctual)+len(tardy) == 0 {
-			p.newBatch(sites[0], nil, true)
+			p.newBatch(nil, true)
 		}
 		p.ended, p.unacked[len(p.unacked)-1].header.Last = true, true
 	}
@@ -76,24 +81,9 @@ func (p *probe) tick() {
 	}
 }
 
-// newBatches makes a batch for each site that has flows.
-func (p *probe) newBatches(flows []flow, punctual bool) {
-	for _, site := range sites {
-		var seen []api.Flow
-		for _, f := range flows {
-			if f.site == site {
-				seen = append(seen, f.Flow)
-			}
-		}
-		if len(seen) > 0 {
-			p.newBatch(site, seen, punctual)
-		}
-	}
-}
-
-func (p *probe) newBatch(site *api.Scope, flows []api.Flow, punctual bool) {
+func (p *probe) newBatch(flows []api.Flow, punctual bool) {
 	p.seq++
-	b := &batch{header: wire.Header{Source: p.name, Run: fmt.Sprint("run-", p.run), Seq: p.seq, Scope: wire.ScopeFrom(*site)}, site: site, flows: flows}
+	b := &batch{header: wire.Header{Source: p.name, Run: fmt.Sprint("run-", p.run), Seq: p.seq, Scope: wire.ScopeFrom(*p.site)}, site: p.site, flows: flows}
 	b.punctual = punctual && p.declared && (p.states || !p.abandons)
 	p.unacked, p.batches = append(p.unacked, b), append(p.batches, b)
 	p.After(0, func() { p.send(b) })

@@ -134,9 +134,10 @@ func (s *schedule) found() {
 }
 
 func (s *schedule) hireSenders() {
-	for i := range 1 + s.Rand.IntN(6) {
+	watched := slices.DeleteFunc(slices.Clone(sites), func(site *api.Scope) bool { return !slices.Contains(s.fleet.sources, site) })
+	for i := range max(len(watched), 1+s.Rand.IntN(6)) {
 		p := &probe{
-			schedule: s, name: fmt.Sprintf("probe-%d-%d", i, s.Rand.IntN(1000)), states: s.Chance(0.6),
+			schedule: s, site: watched[i%len(watched)], name: fmt.Sprintf("probe-%d-%d", i, s.Rand.IntN(1000)), states: s.Chance(0.6),
 			declared: s.calm || s.Chance(0.8), abandons: !s.calm && s.Chance(0.3),
 		}
 		// Without statements, only "last" can finish the newest windows.
@@ -163,8 +164,8 @@ func (s *schedule) hireSenders() {
 	})
 
 	for _, f := range s.fleet.flows {
-		p := pick(s.Rand, s.probes...)
-		p.feed.waiting = append(p.feed.waiting, delay(s, f, f.Time, 0.02))
+		p := pick(s.Rand, slices.DeleteFunc(slices.Clone(s.probes), func(p *probe) bool { return p.site != f.site })...)
+		p.feed.waiting = append(p.feed.waiting, delay(s, f.Flow, f.Time, 0.02))
 	}
 	for _, e := range s.fleet.events {
 		for range pick(s.Rand, 1, 1, 1, 2) {
