@@ -30,8 +30,11 @@ containers, with leases up to 90 s late.
 | | [Add shards for later windows only](adding-shards.md) |
 | | [Large steps travel in pieces](large-steps.md) |
 | | [Sorted live windows, pinned by readers](live-windows.md) |
+| | [A step costs its own rows](own-rows.md) |
 | | [A history file a minute, collapsed at sealing](history.md) |
 | Answers | [Merging, encoding and sharing answers](answers.md) |
+| | [Search 64 names at a time](search.md) |
+| | [Memory that follows the answer](wide-answers.md) |
 | | [Keep doubtful callers in tables of their own](showing-doubt.md) |
 | | [What an answer admits](doubt-in-answers.md) |
 | Replication | [Direct writes to reused segments](wal.md) |

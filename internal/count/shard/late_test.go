@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -31,5 +32,23 @@ func TestOldLateRowsAreSummedByHourAndRoute(t *testing.T) {
 			s.wantEdges(s.read(callersOf(Any, day, day+history.Hour)).Late, "cart > gateway > checkout 100", "cart > gateway > payments 260")
 			s.wantEdges(s.read(callersOf(Any, day+history.Hour, end)).Late, "cart > gateway > payments 360")
 		}
+	}
+}
+
+func TestNothingGrowsOnceHistoryHasReachedItsRetention(t *testing.T) {
+	s := newScenario(t, Config{})
+	s.settings.FineRetention, s.settings.Retention = 2*time.Hour, 6*time.Hour
+	var sizes [][]int
+	for hour := range hop.Window(72) {
+		w := day + hour*history.Hour
+		jobs := flows{direct(services+hop.ServiceID(hour), checkout): 1}
+		s.step(hop.Delta{Window: w, Rows: sortedRows(jobs)}, hop.Delta{Window: w - history.Minute, Late: true, Rows: sortedRows(jobs)})
+		s.advance(w+history.Hour, w+history.Hour)
+		if state := s.a.state.Load(); hour%24 == 23 {
+			sizes = append(sizes, []int{len(state.late), state.resident, len(state.seen.sealed.pairs), len(s.a.node.Disk.Files())})
+		}
+	}
+	if sizes[0][0] == 0 || !slices.Equal(sizes[0], sizes[2]) {
+		t.Fatalf("late windows, rows, sightings and files after each day: %v", sizes)
 	}
 }

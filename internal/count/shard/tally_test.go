@@ -5,10 +5,13 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
 )
 
 // The model's windows are too small for changes to wait beside them, or to fill a spill's blocks.
@@ -93,5 +96,26 @@ func TestASmallStepCopiesNothingOfALargeWindow(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > rows*24 {
 		t.Fatalf("%d steps of two rows allocated %d bytes", steps, allocated)
+	}
+}
+
+func TestALargeFileWaitsForAnotherShards(t *testing.T) {
+	var building atomic.Bool
+	building.Store(true)
+	s := newScenario(t, Config{Building: &building})
+	rows := make([]hop.Row, largeRows/history.Minute+1)
+	for i := range rows {
+		rows[i] = hop.Row{Key: direct(hop.ServiceID(i), checkout), Count: hop.Count{Flows: 1}}
+	}
+	for w := range history.Minute {
+		s.step(hop.Delta{Window: day + w, Rows: rows})
+	}
+	s.advance(day+history.Minute, day+history.Minute)
+	files := func() int { return s.a.Stats().HistoryFiles + s.b.Stats().HistoryFiles }
+	waiting := files()
+	building.Store(false)
+	s.world.Run(time.Second)
+	if waiting != 0 || files() != 2 || building.Load() {
+		t.Fatalf("there were %d files and are %d, and the turn is taken: %v", waiting, files(), building.Load())
 	}
 }

@@ -32,78 +32,97 @@ func (c *chunk) containing(typed []rune) (starting, others set) {
 // After p letters of the names, state [e][maxTypos+d] has those that are within e edits
 // of the first p+d letters of what was typed.
 type aligner struct {
-	states [2][maxTypos + 1][2*maxTypos + 1]set
-	same   [2*maxTypos + 1]set
+	states  [2]states
+	was, is *states
+	// same has, by d, the names whose next letter is the one that was typed there.
+	same [2*maxTypos + 1]set
+
+	edits int
+	last  int // The d at which the names and what was typed both end.
+	words int // One stands for all names until their letters differ.
+}
+
+type states [maxTypos + 1][2*maxTypos + 1]set
+
+// band returns the d that are of use with e edits made: at most e from zero, and no further
+// from the last than the edits that are left.
+func (a *aligner) band(e int) (low, high int) {
+	return max(-e, a.last-a.edits+e), min(e, a.last+a.edits-e)
 }
 
 // within returns the names whose letters from a position on are within so many edits of typed.
 func (a *aligner) within(c *chunk, from int, typed []rune, edits int) set {
-	const middle = maxTypos
 	columns := c.columns[from:]
-	last := len(typed) - len(columns) // The d at which both end.
-	// With e edits made, d is at most e from zero, and those that are left must take it to last.
-	band := func(e int) (low, high int) { return max(-e, last-edits+e), min(e, last+edits-e) }
-	if low, high := band(edits); low > high {
+	a.was, a.is, a.edits, a.last, a.words = &a.states[0], &a.states[1], edits, len(typed)-len(columns), 1
+	if low, high := a.band(edits); low > high {
 		return set{}
 	}
-	// One word stands for all names until their letters differ.
-	words, was, is := 1, &a.states[0], &a.states[1]
-	for e := range edits + 1 {
-		for d, high := band(e); d <= high; d++ {
-			was[e][middle+d][0] = ^uint64(0) * uint64(min(1, max(0, d+1)))
-		}
-	}
+	a.eachState(func(d int, names *set) { names[0] = ^uint64(0) * uint64(min(1, max(0, d+1))) })
 	for p := range columns {
-		column := &columns[p]
-		if column.varying != 0 && words < c.words {
-			words = c.words
-			for e := range edits + 1 {
-				for d, high := band(e); d <= high; d++ {
-					fill(was[e][middle+d][:words], was[e][middle+d][0])
-				}
-			}
+		if columns[p].varying != 0 && a.words < c.words {
+			a.words = c.words
+			a.eachState(func(_ int, names *set) { fill(names[:a.words], names[0]) })
 		}
-		for d := max(-edits, -(edits-last)/2); d <= min(edits, (edits+last)/2); d++ {
-			same := a.same[middle+d][:words]
-			if i := p + d; i >= 0 && i < len(typed) && column.mayHave(typed[i]) {
-				fill(same, ^uint64(0))
-				column.keep(same, typed[i])
-			} else {
-				clear(same)
-			}
-		}
-		var alive uint64
-		for e := range edits + 1 {
-			low, high := band(e - 1)
-			for d, end := band(e); d <= end; d++ {
-				next := is[e][middle+d][:words]
-				for i := range next {
-					next[i] = was[e][middle+d][i] & a.same[middle+d][i]
-				}
-				if low <= d && d <= high { // A wrong letter.
-					add(next, &was[e-1][middle+d])
-				}
-				if low <= d+1 && d+1 <= high { // One that was not typed.
-					add(next, &was[e-1][middle+d+1])
-				}
-				if low <= d-1 && d-1 <= high { // One too many.
-					add(next, &is[e-1][middle+d-1])
-				}
-				for _, word := range next {
-					alive |= word
-				}
-			}
-		}
-		if alive == 0 {
+		a.compare(&columns[p], typed, p)
+		if !a.advance() {
 			return set{}
 		}
-		was, is = is, was
 	}
-	found, end := c.all(), &was[edits][middle+last]
+	found, end := c.all(), &a.was[edits][maxTypos+a.last]
 	for i := range c.words {
-		found[i] &= end[min(i, words-1)]
+		found[i] &= end[min(i, a.words-1)]
 	}
 	return found
+}
+
+func (a *aligner) eachState(change func(d int, names *set)) {
+	for e := range a.edits + 1 {
+		for d, high := a.band(e); d <= high; d++ {
+			change(d, &a.was[e][maxTypos+d])
+		}
+	}
+}
+
+// compare sets same for the names' p'th letters.
+func (a *aligner) compare(letters *column, typed []rune, p int) {
+	for d := -(a.edits - a.last) / 2; d <= (a.edits+a.last)/2; d++ {
+		same := a.same[maxTypos+d][:a.words]
+		if i := p + d; i >= 0 && i < len(typed) && letters.mayHave(typed[i]) {
+			fill(same, ^uint64(0))
+			letters.keep(same, typed[i])
+		} else {
+			clear(same)
+		}
+	}
+}
+
+// advance takes the names' next letter, and reports whether any name is left.
+func (a *aligner) advance() bool {
+	var alive uint64
+	for e := range a.edits + 1 {
+		low, high := a.band(e - 1)
+		for d, end := a.band(e); d <= end; d++ {
+			at := maxTypos + d
+			next := a.is[e][at][:a.words]
+			for i := range next {
+				next[i] = a.was[e][at][i] & a.same[at][i]
+			}
+			if low <= d && d <= high { // A wrong letter.
+				add(next, &a.was[e-1][at])
+			}
+			if low <= d+1 && d+1 <= high { // One that was not typed.
+				add(next, &a.was[e-1][at+1])
+			}
+			if low <= d-1 && d-1 <= high { // One too many.
+				add(next, &a.is[e-1][at-1])
+			}
+			for _, word := range next {
+				alive |= word
+			}
+		}
+	}
+	a.was, a.is = a.is, a.was
+	return alive != 0
 }
 
 func fill(words []uint64, with uint64) {

@@ -1,0 +1,60 @@
+package query
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+)
+
+// limiting is a node whose shards each list the first of their hops, and those asked for whole.
+type limiting struct {
+	*querytest.Node
+	hops [][]shard.Hop // By shard, the busiest first.
+}
+
+func (n limiting) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	n.Node.ReadShard(i, q, func(p shard.Part, err error) {
+		for rank, h := range n.hops[i] {
+			p.Parties = append(p.Parties, h.Key.Caller(), h.Key.Callee())
+			if rank < q.Limit || slices.Contains(q.Whole, h.Key.Caller().Service()) {
+				p.Hops = append(p.Hops, h)
+			} else {
+				p.Unlisted.Hops++
+				p.Unlisted.Count(h.Key, h.Flows)
+			}
+		}
+		done(p, err)
+	})
+}
+
+func TestAHopThatIsFirstInNoShardCanBeFirstInAll(t *testing.T) {
+	n := limiting{Node: querytest.New(2, "cart", "search", "mesh", "checkout")}
+	from := func(caller string, role hop.Role, flows int64) shard.Hop {
+		h := shard.Hop{Key: hop.NewKey(hop.NewParty(n.ID(caller), role), hop.NewParty(n.ID("checkout"), hop.Plain), 0)}
+		h.Flows = flows
+		return h
+	}
+	n.hops = [][]shard.Hop{
+		{from("cart", hop.Plain, 5), from("mesh", hop.Plain, 4)},
+		{from("search", hop.Plain, 6), from("mesh", hop.Gateway, 3)},
+	}
+	e := New(Config{Node: n, Host: n})
+	a := ask(t, func(done func(*api.HopsAnswer, *api.Error)) { e.Hops(Filter{Limit: 1}, done) })
+	want(t, []any{a.Total, a.Flows, len(a.Hops), a.Hops[0].Caller, a.Hops[0].Flows}, "[3 18 1 mesh 7]")
+}
+
+func TestWhatNoShardCouldReadIsNotBlamedOnFlowLogs(t *testing.T) {
+	n := newShop()
+	for i := range n.Parts {
+		n.Parts[i].Down = errors.New("too many reads are waiting")
+	}
+	a := ask(t, func(done func(*api.SeriesAnswer, *api.Error)) {
+		engineOf(n).Series(Filter{Callee: "checkout"}, DefaultPoints, done)
+	})
+	want(t, []any{a.Partial, a.Stale, codes(a.Warnings)}, "[true true [partial leases_pending]]")
+}
