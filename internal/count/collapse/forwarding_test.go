@@ -149,11 +149,7 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 		slices.SortFunc(hops, func(a, b hop.Row) int { return cmp.Compare(a.Key, b.Key) })
 		f := forwarding(routes, evidence)
 		if seed%2 == 1 {
-			usual := map[hop.Key]hop.Window{}
-			for _, k := range evidence {
-				usual[k] = hop.Window(random.IntN(3))
-			}
-			f.Habits, f.Since = NewHabits(usual), 2
+			f.Habits, f.Since = drawHabits(random, evidence), 2
 		}
 		filter := []Filter{
 			Everything, {Caller: Any, Callee: service()}, {Caller: Any, Callee: service(), Through: true},
@@ -183,4 +179,12 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 			}
 		}
 	}
+}
+
+func drawHabits(random *rand.Rand, evidence []hop.Key) *Habits {
+	usual := map[hop.Key]hop.Window{}
+	for _, k := range evidence {
+		usual[k] = hop.Window(random.IntN(3))
+	}
+	return NewHabits(usual)
 }

@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -87,11 +86,7 @@ func (all Stops) String() string {
 
 type replayer struct {
 	Replay
-	rig     *rig
-	client  *client.Client
-	nodes   panel
-	scraper *scraper
-	meter   *meter
+	site
 }
 
 // Run returns the stops that it reached. It fails if any history differs from the truth.
@@ -103,33 +98,22 @@ func (o Replay) Run(ctx context.Context) (stops Stops, err error) {
 	if len(o.Stops) == 0 || o.Stops[0] < 1 || o.Stops[len(o.Stops)-1] > maxDays || o.Requests < 1 {
 		return nil, fmt.Errorf("a replay needs 1 to %d days, and at least one request at a time", maxDays)
 	}
-	r := &replayer{Replay: o}
-	if r.rig, err = startRig(ctx, o.Local); err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, r.rig.close()) }()
-	target := Target{Nodes: r.rig.Addrs()}
-	if r.client, err = target.connect(); err != nil {
-		return nil, err
-	}
-	defer r.client.Close()
-	if r.nodes, err = target.panel(false); err != nil {
-		return nil, err
-	}
-	defer r.nodes.close()
-	if r.scraper, err = newScraper(ctx, target, r.client); err != nil {
-		return nil, err
-	}
-	defer r.scraper.close()
-	r.meter = newMeter(r.rig, r.scraper)
-	r.Pods.start = time.Now().UTC().Truncate(day).Add(-time.Duration(1+o.Stops[len(o.Stops)-1]) * day)
+	err = withSite(ctx, o.Local, func(s site) (err error) {
+		stops, err = (&replayer{o, s}).play(ctx)
+		return err
+	})
+	return stops, err
+}
+
+func (r *replayer) play(ctx context.Context) (stops Stops, err error) {
+	r.Pods.start = time.Now().UTC().Truncate(day).Add(-time.Duration(1+r.Stops[len(r.Stops)-1]) * day)
 	played := 0
-	for _, d := range o.Stops {
+	for _, d := range r.Stops {
 		stop, err := r.playTo(ctx, played, d)
 		if err != nil {
 			return stops, fmt.Errorf("day %d: %w", d, err)
 		}
-		fmt.Fprintf(o.Log, "day %d is exact, at %.0f times real speed\n", d, stop.Speed)
+		fmt.Fprintf(r.Log, "day %d is exact, at %.0f times real speed\n", d, stop.Speed)
 		stops, played = append(stops, stop), d
 	}
 	return stops, nil

@@ -81,11 +81,8 @@ type question struct {
 
 type strainer struct {
 	Strain
-	client  *client.Client
-	nodes   panel
-	scraper *scraper
-	meter   *meter
-	random  *rand.Rand
+	site
+	random *rand.Rand
 
 	mu     sync.Mutex
 	report StrainReport
@@ -93,36 +90,20 @@ type strainer struct {
 }
 
 // Run fails if any answer is wrong.
-func (o Strain) Run(ctx context.Context) (_ *StrainReport, err error) {
+func (o Strain) Run(ctx context.Context) (report *StrainReport, err error) {
 	play := map[string]func(*strainer, context.Context) error{"names": (*strainer).names, "scan": (*strainer).scan, "series": (*strainer).series}[o.Case]
 	if play == nil || o.Percent < 1 || o.Percent > 100 {
 		return nil, errors.New("the case must be names, scan or series, and the percentage from 1 to 100")
 	}
-	rig, err := startRig(ctx, o.Local)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, rig.close()) }()
-	s := &strainer{Strain: o, random: rand.New(rand.NewPCG(o.Seed, 0)), report: StrainReport{Waits: map[string]*fleet.Histogram{}}}
-	target := Target{Nodes: rig.Addrs()}
-	if s.client, err = target.connect(); err != nil {
-		return nil, err
-	}
-	defer s.client.Close()
-	if s.nodes, err = target.panel(false); err != nil {
-		return nil, err
-	}
-	defer s.nodes.close()
-	if s.scraper, err = newScraper(ctx, target, s.client); err != nil {
-		return nil, err
-	}
-	defer s.scraper.close()
-	s.meter = newMeter(rig, s.scraper)
-	if err := play(s, ctx); err != nil {
-		return nil, err
-	}
-	s.report.PeakRSS = s.peak(ctx)
-	return &s.report, nil
+	err = withSite(ctx, o.Local, func(at site) error {
+		s := &strainer{Strain: o, site: at, random: rand.New(rand.NewPCG(o.Seed, 0)), report: StrainReport{Waits: map[string]*fleet.Histogram{}}}
+		if err := play(s, ctx); err != nil {
+			return err
+		}
+		s.report.PeakRSS, report = s.peak(ctx), &s.report
+		return nil
+	})
+	return report, err
 }
 
 func (s *strainer) peak(ctx context.Context) float64 {
