@@ -66,7 +66,7 @@ func (c *Client) openStream(node string, slot int, timeout time.Duration) *strea
 		if errors.Is(err, errNoCreditProtocol) {
 			err = s.run(ctx, c, wire.StreamProtocol, deadline)
 		}
-		s.fail(err)
+		_ = s.fail(err)
 	}()
 	return s
 }

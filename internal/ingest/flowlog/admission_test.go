@@ -16,7 +16,7 @@ func overload(t *testing.T, offered [2]int, onCredit bool) (taken [2]int, longes
 	var a admission
 	var waiting [2]int
 	for range 600 {
-		a.update(conditions{uncounted: max(0, a.uncounted-1_000_000), clock: at(60)})
+		_ = a.update(conditions{uncounted: max(0, a.uncounted-1_000_000), clock: at(60)})
 		for range 5 {
 			for _, kind := range []wire.Kind{wire.Backlog, wire.Live} {
 				waiting[kind] += offered[kind] / 50 / flows
@@ -60,11 +60,11 @@ func TestBacklogKeepsItsShareWhenLiveFlowsAloneAreTooMany(t *testing.T) {
 func TestOnlyAFullDiskVoidsCredit(t *testing.T) {
 	var a admission
 	b := &wire.Batch{Flows: 1, Earliest: int64(at(50)), Latest: int64(at(50))}
-	a.update(conditions{stopped: errQueueFull, settled: at(10)})
+	_ = a.update(conditions{stopped: errQueueFull, settled: at(10)})
 	if room := a.room(); room.Live > 0 || room.Backlog > 0 || a.admit(1, b, true) != nil || a.admit(1, b, false) == nil {
 		t.Errorf("a log that has stopped has the room %+v, or takes the wrong batches", room)
 	}
-	a.update(conditions{stopped: errQueueFull, diskFull: true, settled: at(10)})
+	_ = a.update(conditions{stopped: errQueueFull, diskFull: true, settled: at(10)})
 	if a.admit(1, b, true) == nil || a.admit(1, &wire.Batch{}, true) != nil || a.admit(1, &wire.Batch{Flows: 1}, true) != nil {
 		t.Error("a full disk must take heartbeats and what settled windows wait for, and no more")
 	}

@@ -103,7 +103,8 @@ func (s *Server) read(st *stream, now time.Time) bool {
 		rest, ok := s.takeFrames(st, data, now)
 		if len(rest) < len(data) {
 			s.keepPartial(st, nil)
-			data = append(s.buf[:0], rest...)
+			data = s.buf[:0]
+			data = append(data, rest...)
 		}
 		if !ok || err != nil {
 			return ok && errors.Is(err, syscall.EAGAIN) && s.await(st, data, now)
