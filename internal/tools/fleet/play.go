@@ -23,6 +23,9 @@ const flowsPerThread, streamsPerThread = 3_000_000, 4_000
 func LimitThreads(plan *Plan, part Part, transport client.Transport) {
 	if transport == client.Stream {
 		need := 2 + (plan.Rate/flowsPerThread+plan.Sources()/streamsPerThread)/part.Of
+		if plan.Upset != (Upset{}) {
+			need *= 3 // Its backlog goes as fast as the cluster takes it.
+		}
 		runtime.GOMAXPROCS(min(need, runtime.GOMAXPROCS(0)))
 	}
 }
