@@ -96,6 +96,15 @@ func (e *Engine) View() *control.View {
 	return e.cfg.Node.View()
 }
 
+// state returns the view and then the lease table, or neither. A node that is stopping or
+// rejoining can lose them between any two calls, so a question takes them once.
+func (e *Engine) state() (*control.View, *lease.Table) {
+	if view, table := e.View(), e.cfg.Node.Leases(); view != nil && table != nil {
+		return view, table
+	}
+	return nil, nil
+}
+
 func (e *Engine) now() (now time.Time, known bool) {
 	if now, known = e.cfg.Host.Clock(); !known {
 		now = e.cfg.Now()

@@ -2,12 +2,14 @@ package query
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -57,4 +59,34 @@ func TestWhatNoShardCouldReadIsNotBlamedOnFlowLogs(t *testing.T) {
 		engineOf(n).Series(Filter{Callee: "checkout"}, DefaultPoints, done)
 	})
 	want(t, []any{a.Partial, a.Stale, codes(a.Warnings)}, "[true true [partial leases_pending]]")
+}
+
+// stopping is a node that loses its lease table once that has been read so many times.
+type stopping struct {
+	*querytest.Node
+	reads *int
+}
+
+func (n stopping) Leases() *lease.Table {
+	if *n.reads--; *n.reads < 0 {
+		return nil
+	}
+	return n.Table
+}
+
+func TestANodeMayLoseItsLeasesDuringAQuestion(t *testing.T) {
+	for reads, suggested := range []string{"[]", "[checkout]"} {
+		engine := func() *Engine {
+			n := stopping{newShop(), new(reads)}
+			return New(Config{Node: n, Host: n})
+		}
+		edges := ask(t, func(done func(*api.EdgesAnswer, *api.Error)) {
+			engine().Edges(EdgeFilter{Filter: Filter{Callee: "chekout"}}, done)
+		})
+		want(t, edges.Suggestions, suggested)
+		want(t, engine().Services("chekout", 0).Suggestions, suggested)
+		if _, refusal := engine().Whois(Address{IP: netip.MustParseAddr("10.0.0.1")}, querytest.Now); (refusal != nil) != (reads == 0) {
+			t.Errorf("whois with %d reads of the table: %v", reads, refusal)
+		}
+	}
 }

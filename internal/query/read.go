@@ -65,12 +65,12 @@ func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time
 func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
 	now, _ := e.now()
 	from, to, refusal := f.resolve(now, api.DefaultRange)
-	p := plan{view: e.View(), question: shard.Question{Kind: kind}, asked: control.Span{From: from, To: to}, now: hop.At(now)}
+	p := plan{question: shard.Question{Kind: kind}, asked: control.Span{From: from, To: to}, now: hop.At(now)}
+	p.view, p.table = e.state()
 	retention := shard.RetentionOf(p.view)
 	p.question.From, p.question.To = retention.Cover(from, to)
 	p.clip(retention.Start)
 	if p.view != nil {
-		p.table = e.cfg.Node.Leases()
 		p.useNames(p.table.Names())
 		p.question.Settled, p.question.Final = p.view.SettledBefore.Window(), p.view.FinalBefore.Window()
 		p.question.Caller, p.question.Callee = p.lookUp(f.Caller), p.lookUp(f.Callee)

@@ -58,20 +58,19 @@ func (l *leasedNames) current(table *lease.Table) *search.Index {
 // IndexNames does now what the next search would have to: after a start, about a second's
 // work for each million names.
 func (e *Engine) IndexNames() {
-	if e.View() != nil {
-		e.leased.current(e.cfg.Node.Leases())
+	if _, table := e.state(); table != nil {
+		e.leased.current(table)
 	}
 }
 
 // Services answers GET /v1/services.
 func (e *Engine) Services(typed string, limit int) *api.ServicesAnswer {
-	view := e.View()
+	view, table := e.state()
 	a := &api.ServicesAnswer{Services: []api.Service{}, Suggestions: []string{}}
 	a.Warnings, _ = e.leaseWarnings(view, 0)
 	if view == nil {
 		return a
 	}
-	table := e.cfg.Node.Leases()
 	index, routes := e.leased.current(table), table.Routes(view.Clock.Window())
 	var found []search.Name
 	found, a.Total = index.Find(typed, limit)
@@ -91,5 +90,5 @@ func (e *Engine) suggestions(r *reading) []string {
 	if len(r.unknown) == 0 {
 		return nil
 	}
-	return e.leased.current(e.cfg.Node.Leases()).Suggest(r.unknown[0])
+	return e.leased.current(r.table).Suggest(r.unknown[0])
 }

@@ -23,7 +23,7 @@ type Address struct {
 
 // Whois answers GET /v1/whois. A zero at means now.
 func (e *Engine) Whois(asked Address, at time.Time) (*api.WhoisAnswer, *api.Error) {
-	view := e.View()
+	view, table := e.state()
 	if view == nil { // "Nobody" would be a guess.
 		return nil, e.NotReady()
 	}
@@ -31,7 +31,7 @@ func (e *Engine) Whois(asked Address, at time.Time) (*api.WhoisAnswer, *api.Erro
 		at, _ = e.now()
 	}
 	t := min(hop.At(at), lastTime)
-	found, refusal := e.findHolders(asked, t, t+1)
+	found, refusal := findHolders(table, asked, t, t+1)
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -49,7 +49,7 @@ func (e *Engine) Whois(asked Address, at time.Time) (*api.WhoisAnswer, *api.Erro
 
 // History answers GET /v1/whois/history.
 func (e *Engine) History(asked Address, r Range) (*api.HistoryAnswer, *api.Error) {
-	view := e.View()
+	view, table := e.state()
 	if view == nil {
 		return nil, e.NotReady()
 	}
@@ -63,7 +63,7 @@ func (e *Engine) History(asked Address, r Range) (*api.HistoryAnswer, *api.Error
 	if from < view.ExpiredBefore() {
 		a.Warnings, from = append(a.Warnings, expired(view)), min(to, view.ExpiredBefore())
 	}
-	found, refusal := e.findHolders(asked, from, to)
+	found, refusal := findHolders(table, asked, from, to)
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -80,8 +80,8 @@ type holders struct {
 	warnings warnings
 }
 
-func (e *Engine) findHolders(asked Address, from, to hop.Time) (holders, *api.Error) {
-	found, err := readHolders(e.cfg.Node.Leases(), asked, from, to)
+func findHolders(table *lease.Table, asked Address, from, to hop.Time) (holders, *api.Error) {
+	found, err := readHolders(table, asked, from, to)
 	if err != nil {
 		return found, api.Errorf(api.CodeUnavailable, "read the lease history: %v", err)
 	}
