@@ -22,15 +22,15 @@ const (
 
 // A Backlog bounds the events in a node's memory, at about 150 bytes each with their indexes.
 type Backlog struct {
-	// Passing bounds those that leave without any source's help: the events that a flow log
-	// has yet to take in, and those that are on their way to the archive.
+	// Passing bounds, in a replay, those that leave without any source's help: the events that a
+	// flow log has yet to take in, and those that are on their way to the archive.
 	Passing int
 	// Held bounds those that wait for another lease source, or for the flows of their time.
 	Held int
 }
 
-// DefaultBacklog takes two hours of 300 events a second at once, and holds eight.
-var DefaultBacklog = Backlog{Passing: 2_000_000, Held: 8_000_000}
+// DefaultBacklog passes 2.5 s of a replay at full speed, and holds eight hours of 300 events a second.
+var DefaultBacklog = Backlog{Passing: 750_000, Held: 8_000_000}
 
 // refusal returns why a source's events should be refused now, or "".
 func (b Backlog) refusal(view *View, table *lease.Table, source string) string {
@@ -38,18 +38,20 @@ func (b Backlog) refusal(view *View, table *lease.Table, source string) string {
 	if !known {
 		return ""
 	}
-	progress := hop.At(view.LeaseSources[i].Progress)
-	if progress < view.SettledBefore.Add(awaitedLead) {
+	s := &view.LeaseSources[i]
+	if hop.At(s.Progress) < view.SettledBefore.Add(awaitedLead) {
 		return ""
 	}
-	// The present's flows need a live source's events, while an outage's are being corrected.
-	live := progress >= view.Clock.Add(-awaitedLead)
+	// The present's flows need all the events that a source has, as soon as it is back from an outage.
+	replay := view.Fleet.Furthest < view.Clock.Add(-awaitedLead)
+	// An import's sources end with each request, and nothing settles until all of them are in.
+	ended := s.State == api.SourceEnded
 	switch waiting := table.Waiting(view.Fleet.OldestPosition); {
-	case !live && waiting.Unseen > b.Passing:
+	case replay && waiting.Unseen > b.Passing:
 		return "lease events are arriving faster than flows can be corrected"
-	case !live && waiting.Unwritten > b.Passing:
+	case replay && waiting.Unwritten > b.Passing:
 		return "lease events are arriving faster than they can be archived"
-	case waiting.Recent > b.Held:
+	case !ended && waiting.Recent > b.Held:
 		return "this source is too far ahead of the windows that are final, which wait for other sources; see /v1/status"
 	}
 	return ""

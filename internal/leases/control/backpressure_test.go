@@ -48,12 +48,26 @@ func TestLeasesWaitForTheFlowLogsToTakeThemIn(t *testing.T) {
 	}
 }
 
-func TestASourceThatHasCaughtUpAfterAnOutageIsNotRefusedWhileTheLogsDo(t *testing.T) {
+func TestASourceThatIsBackFromAnOutageIsNotRefusedWhileTheLogsCatchUp(t *testing.T) {
 	s := newScenario(t)
+	s.probes(0, 1, s.now)
+	s.run(1)
 	for n := range 10 {
-		if refusal := s.offer(api.LeaseRequest{Source: "a", CompleteBefore: at(900 + n), Events: acquired(900+n, fmt.Sprint(n))}); refusal != nil {
+		if refusal := s.offer(replayed("a", n)); refusal != nil {
 			t.Fatal(refusal)
 		}
+	}
+}
+
+func TestAnImportOfAnySizeGetsInBehindItsOwnHold(t *testing.T) {
+	s := newScenario(t)
+	s.states("import", -864000)
+	for n := range 40 {
+		r := replayed("named", n)
+		if refusal := s.offer(api.LeaseRequest{Source: r.Source, Events: r.Events, Last: true}); refusal != nil {
+			t.Fatal(refusal)
+		}
+		s.run(1)
 	}
 }
 

@@ -142,7 +142,9 @@ func (t *Table) isCurrent(segments []*segment) bool {
 // address may come several times. It is complete if u is at least the oldest
 // position that the flow logs have reported.
 func (t *Table) Changes(dst []Change, u, v Position) []Change {
-	for events := range slices.Chunk(t.eventsBetween(u, v), lockedEvents) {
+	all := t.eventsBetween(u, v)
+	dst = slices.Grow(dst, len(all))
+	for events := range slices.Chunk(all, lockedEvents) {
 		t.mu.RLock()
 		for i := range events {
 			e := &events[i]
