@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -145,6 +146,8 @@ func (o *outbox) settle(p *parcel, batch []byte, progress int64) {
 	}
 	if stored {
 		o.unspool(p)
+	} else if refused && !p.refused {
+		o.failed(fmt.Errorf("batch %d is kept, since it was refused: %w", p.seq, p.outcome.Err))
 	}
 
 	o.mu.Lock()

@@ -18,6 +18,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -204,5 +205,40 @@ func TestFullDiskStillTakesWhatASettledWindowWaitsFor(t *testing.T) {
 	defer r.mu.Unlock()
 	if got.Fate != client.Saved || len(r.headers) != 1 {
 		t.Fatalf("got %+v, and the node read %+v", got, r.headers)
+	}
+}
+
+func TestNoBatchIsLeftWaitingHoweverRoomComesAndGoes(t *testing.T) {
+	t.Parallel()
+	const probes, batches = 20, 40
+	r := record(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var sending, changing sync.WaitGroup
+	changing.Go(func() {
+		for wait.For(ctx, rand.N(30*time.Millisecond)) {
+			live := rand.N(3) * 20_000
+			r.setRoom(flowlog.Room{Live: live, Backlog: rand.N(2) * live})
+		}
+	})
+	for n := range probes {
+		sending.Go(func() {
+			probe, _ := r.client.NewProbe(client.ProbeConfig{Source: fmt.Sprint(n), BatchFlows: 1, BatchDelay: 10 * time.Millisecond, InFlight: 1 + n})
+			for range batches {
+				probe.Lost(rand.N[uint64](2))
+				_ = probe.Add(ctx, flowAt(time.Now().Add(-rand.N(2*wire.LiveFor))))
+				time.Sleep(rand.N(10 * time.Millisecond))
+			}
+			if err := probe.Close(ctx); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	sending.Wait()
+	cancel()
+	changing.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.headers) < probes*batches {
+		t.Errorf("the node has %d batches", len(r.headers))
 	}
 }
