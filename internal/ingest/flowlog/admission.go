@@ -27,9 +27,10 @@ const (
 	// flowBytes is about the size of an IPv4 flow.
 	flowBytes = 12
 
-	// Whatever the load, backlogs get one byte for every liveShare of live batches. They can
-	// save up, or overdraw, maxOwed.
+	// Whatever the load, backlogs get one byte for every liveShare of live batches, and tickShare
+	// each tick, which is 100,000 flows a second. They can save up, or overdraw, maxOwed.
 	liveShare = 8
+	tickShare = 128 << 10
 	maxOwed   = 4 << 20
 
 	// holderRoom is how many bytes each tick still takes, while stopped, of batches
@@ -91,6 +92,7 @@ type admission struct {
 func (a *admission) update(c conditions) (refused *api.Error) {
 	c.uncounted += int64(a.unsaved / flowBytes)
 	a.conditions, a.holderRoom = c, min(a.holderRoom+holderRoom, holderRoom)
+	a.owed = min(a.owed+tickShare, maxOwed)
 	a.promised.Live, a.promised.Backlog = a.promised.Live*7/8, a.promised.Backlog*7/8
 	refused, a.refused = cmp.Or(a.refused, a.stopped), nil
 	return refused

@@ -57,6 +57,17 @@ func TestBacklogKeepsItsShareWhenLiveFlowsAloneAreTooMany(t *testing.T) {
 	}
 }
 
+// A lossy link makes every step slow, and a replay has no live flows to earn it a share.
+func TestBacklogAloneIsTakenWhileStepsAreSlow(t *testing.T) {
+	var a admission
+	for range 100 {
+		_ = a.update(conditions{slow: true, clock: at(60)})
+		if refusal := a.admit(1000*flowBytes, &wire.Batch{Flows: 1000, Latest: int64(at(0))}, false); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+}
+
 func TestOnlyAFullDiskVoidsCredit(t *testing.T) {
 	var a admission
 	b := &wire.Batch{Flows: 1, Earliest: int64(at(50)), Latest: int64(at(50))}
