@@ -20,6 +20,11 @@ const (
 	// restartTicks is the least time between two starts of the held windows' lastSeen. It
 	// must start again whenever one of them changes.
 	restartTicks = 10
+	// A long lease outage leaves millions of ghosts in the held windows. Their lastSeen is given
+	// up for crowdedTicks once it has more than a heldShare of the resident rows: 27 MB a
+	// shard. Questions then read those windows, as they do while late leases are changing them.
+	heldShare    = 4
+	crowdedTicks = 600
 )
 
 // A lastSeen says when each pair was last seen in the windows [from, to), in 40 bytes a
@@ -92,7 +97,15 @@ func (m *Machine) keepLastSeen(s *state, view *control.View, own marks) {
 	if len(todo) == 0 {
 		return
 	}
-	to := min(resting, todo[0].window+history.TenMinutes) // A short job holds up no sealing.
+	// A short job holds up no sealing, and sums few rows.
+	n := 1
+	for n < len(todo) && todo[n].window < todo[0].window+history.TenMinutes && todo[:n+1].length() < largeRows {
+		n++
+	}
+	to := resting
+	if n < len(todo) {
+		to = todo[n].window
+	}
 	next := lastSeen{from: horizon(resting), to: to, sealed: base.sealed, settled: min(own.settled, to), stamp: s.stamp, routes: m.routes.version(to - 1)}
 	if !base.followsRoutes(m.routes) {
 		return // A route has changed this instant, and next has only the new version.
@@ -107,7 +120,12 @@ func (m *Machine) keepLastSeen(s *state, view *control.View, own marks) {
 		r.live, r.scratch = r.pinned, scratches.Get().(*scratch)
 		defer r.close()
 		return base.withPiles(r, next, first)
-	}, func(l *lastSeen) { s.setSeen(lastSeens{seen.sealed, l}) })
+	}, func(l *lastSeen) {
+		if len(l.open) > m.config.ResidentRows/m.config.Shards/heldShare {
+			l, m.nextRestart = nil, m.ticks+crowdedTicks
+		}
+		s.setSeen(lastSeens{seen.sealed, l})
+	})
 }
 
 // horizon is where a lastSeen that ends at to starts.

@@ -50,3 +50,19 @@ func TestSealedWindowsConfirmAnEdgeThroughTheCallee(t *testing.T) {
 	s.advance(day+6, day+6)
 	s.wantEdges(s.read(callersOf(gatewayID, day+12, day+13)).Through, "cart > gateway > checkout 1 provisional=1 confirmed")
 }
+
+func TestHeldWindowsFullOfGhostsGetNoIndex(t *testing.T) {
+	s := newScenario(t, Config{ResidentRows: 100 * heldShare})
+	for w := range history.Hour {
+		s.count(day+w, flows{direct(services+hop.ServiceID(w), checkout): 1})
+		s.world.Run(time.Second)
+		if held := s.a.state.Load().seen.held; w == 90 && held == nil || held != nil && len(held.open) > 100 {
+			t.Fatalf("after %d windows the index is %+v", w, held)
+		}
+	}
+	q := callersOf(checkout, day+history.Hour-1, day+history.Hour)
+	q.Quiet = true
+	if earlier := s.read(q).Earlier; len(earlier) != int(history.Hour)-1 {
+		t.Fatalf("there are %d earlier callers", len(earlier))
+	}
+}

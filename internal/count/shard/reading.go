@@ -87,7 +87,7 @@ func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build
 		d.totals = totals
 		return d, nil
 	}
-	if s.to > r.rewound {
+	if s.to > r.rewound && !slices.Equal(r.live.in(s.from, s.to), r.pinned.in(s.from, s.to)) { // No stamp names a rewound pile.
 		return load()
 	}
 	return r.cache.get(key, load)
