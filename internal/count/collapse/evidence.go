@@ -13,6 +13,9 @@ import (
 type Evidence struct {
 	hops    keySet
 	byProxy keySet // The same keys, rotated so that they sort by caller.
+	// sole has a key from each proxy whose hops all go to one service, to that service. Amid
+	// late leases a service has ghost hops from hundreds of proxies, and is the backend of few.
+	sole keySet
 }
 
 // callerBits is the width of the caller, which is the low end of a hop.Key.
@@ -51,7 +54,28 @@ func (e Evidence) flip(hops []hop.Key, tidy bool) Evidence {
 		rotated[i] = callerFirst(k)
 	}
 	slices.Sort(rotated)
-	return Evidence{e.hops.flip(hops, tidy), e.byProxy.flip(rotated, tidy)}
+	after := Evidence{e.hops.flip(hops, tidy), e.byProxy.flip(rotated, tidy), e.sole}
+	var changed []hop.Key
+	for len(rotated) > 0 {
+		proxy := keyOf(rotated[0]).Caller()
+		rotated = rotated[madeBy(proxy).Leading(rotated):]
+		if was, is := e.appendSole(nil, proxy), after.appendSole(nil, proxy); !slices.Equal(was, is) {
+			changed = append(append(changed, was...), is...)
+		}
+	}
+	if len(changed) > 0 {
+		slices.Sort(changed)
+		after.sole = e.sole.flip(changed, tidy)
+	}
+	return after
+}
+
+// appendSole appends a proxy's key in sole, if it should have one.
+func (e Evidence) appendSole(dst []hop.Key, proxy hop.Party) []hop.Key {
+	if d := e.destination(proxy); d.single() {
+		return append(dst, hop.NewKey(proxy, hop.NewParty(d.party.Service(), hop.Plain), 0))
+	}
+	return dst
 }
 
 // Hops yields the hops in order.

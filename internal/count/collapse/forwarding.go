@@ -85,10 +85,13 @@ func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {
 			}
 			reach(route.Service)
 		}
-		for k := range f.Evidence.hops.in(ServiceKeys(reached[i])) {
-			if to, ok := f.backend(k.Caller()); ok && to.party.Service() == reached[i] {
-				dst = append(dst, ServiceKeys(k.Caller().Service()))
-				reach(k.Caller().Service())
+		// A proxy is followed to its only backend, or to one of its habits.
+		for _, proxies := range [...]keySet{f.Evidence.sole, f.Habits.keys()} {
+			for k := range proxies.in(ServiceKeys(reached[i])) {
+				if to, ok := f.backend(k.Caller()); ok && to.party.Service() == reached[i] {
+					dst = append(dst, ServiceKeys(k.Caller().Service()))
+					reach(k.Caller().Service())
+				}
 			}
 		}
 	}

@@ -188,3 +188,23 @@ func drawHabits(random *rand.Rand, evidence []hop.Key) *Habits {
 	}
 	return NewHabits(usual)
 }
+
+func TestEvidenceFindsTheSameCandidatesHoweverItWasBuilt(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	f := forwarding(nil, nil)
+	for step := range 2000 {
+		var flips []hop.Key
+		for range 1 + random.IntN(3) {
+			flips = append(flips, key(lb+hop.ServiceID(random.IntN(2)), []hop.ServiceID{checkout, gw, lb}[random.IntN(3)], 80))
+		}
+		slices.Sort(flips)
+		f.Evidence = f.Evidence.flip(slices.Compact(flips), step%5 > 0)
+		afresh := forwarding(nil, slices.Collect(f.Evidence.Hops()))
+		for callee := cart; callee < services; callee++ {
+			filter := Filter{Caller: Any, Callee: callee}
+			if got, want := f.Candidates(nil, filter), afresh.Candidates(nil, filter); !slices.Equal(got, want) {
+				t.Fatalf("step %d, callee %d: got %v, want %v", step, callee, got, want)
+			}
+		}
+	}
+}

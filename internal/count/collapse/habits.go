@@ -1,6 +1,7 @@
 package collapse
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -14,11 +15,12 @@ import (
 type Habits struct {
 	byProxy []hop.Key
 	last    []hop.Window // Beside byProxy.
+	hops    []hop.Key    // The same, in their own order.
 }
 
 // NewHabits takes the last window of each hop.
 func NewHabits(last map[hop.Key]hop.Window) *Habits {
-	h := &Habits{make([]hop.Key, 0, len(last)), make([]hop.Window, len(last))}
+	h := &Habits{make([]hop.Key, 0, len(last)), make([]hop.Window, len(last)), slices.Sorted(maps.Keys(last))}
 	for k := range last {
 		h.byProxy = append(h.byProxy, callerFirst(k))
 	}
@@ -35,6 +37,14 @@ func (h *Habits) Len() int {
 		return 0
 	}
 	return len(h.byProxy)
+}
+
+// keys returns the hops as a set.
+func (h *Habits) keys() keySet {
+	if h == nil {
+		return nil
+	}
+	return keySet{h.hops}
 }
 
 // CopyTo sets the last window of each of the hops.
