@@ -63,3 +63,29 @@ A second's canaries share a callee, so one small query looks for all twenty. It 
 resolution of those two figures, and its cost is inside the measured CPU, on top of the readers' queries.
 
 Finality is timed only while the load runs, because ending the sources makes the last windows final early.
+
+## Other fleets
+
+Release 0.2.0 was tuned on the Kestrel fleet, and fell minutes behind on three others of the same size. A shape for each
+would have been tuned for in turn. So their traits are parameters of the one model, and a seed can draw them all.
+
+| Trait | How the truth stays arithmetic |
+|---|---|
+| Jobs | A further ring, with services of its own. An address rests for a tenth of a life, not for 3 s |
+| Strangers | A hash of the flow's time, among 1.4 billion addresses. Their row is always `(unattributed)` |
+| Drift | An edge's caller is a hash of the edge and the period. Its row's hash is worked out for each flow |
+| New names | The name ends in the life's number, and is hashed for each flow too |
+
+A few generations of edges could have been hashed beforehand and played in a cycle. But then no edge is new after the first lap, and
+new edges are what costs. With encoding, a flow takes 69 ns in the Kestrel fleet, 81 with jobs, 84 with strangers and 129 with drift on every
+edge (`-bench Batch`). So 5M flows a second of the dearest take 0.3 cores more.
+
+The scheduler kept its events in transit in one list, and went through it five times a second. Jobs put 300,000 there, so it is
+now kept by the second of arrival.
+
+## An outage can't be hurried
+
+The plan was to play an hour's outage in two minutes, since flows carry their own times. The cluster then has the same flows,
+windows and missing events. But a log makes a block for each step, five a second of the clock, and release 0.2.0's cost was for
+each block. A 10-minute outage settled in 3.1 s when played 30 times faster, and in 6.8 s in real time (one run each, 2c577fc, on a busy
+machine). So real time is the default, and the report states the speed.

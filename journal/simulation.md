@@ -10,12 +10,18 @@
 
 **Senders know whether they told the truth.** A punctual record that is answered as late is a failure, unless its window has a notice. Without this, a watermark that moves too early passes: the oracle just follows the verdicts.
 
+**Lasting faults get time of their own.** A restart beside a node that is long gone takes 20 s, which was a whole storm. Half of the schedules are 40 s longer and have such faults, and the others keep the quick ones as thick as before.
+
+**A trial checks waits.** In a storm anything may be slow, so only right answers and recovery can be checked. A trial plants one fault in a healthy cluster, before the storm, and the sound nodes must give fresh answers within 15 s.
+
 ## Bugs it found
 
 | Bug | How often | Fix |
 |---|---|---|
 | A late batch was attributed on arrival, and never corrected. Its flows in open windows could stay with an address's previous tenant, under `late`. | 3 of the first 12 schedules | A block's late flows are counted by the first step whose leases are fixed past them |
 | A snapshot's files were copied unread. One flipped bit in a leader's history file reached all three copies as replicas moved, and that minute was lost. Answers about it were labelled partial. | 1 of about 3,000 | The receiver checks each file, and turns to another voter |
+| A node went on sending through a relay that had been destroyed, and a group never elected another leader. | 1 of 1,000 | Only a race starts a detour, and a relay that has died is left |
+| A question about an unknown service, on a node without its lease table, panicked. | 2 of 1,000 | The table is checked for in one place |
 
 One failure is not fixed, and the test still reports it, about once in 10,000 schedules. A node with an empty disk whose `--peers` have all been removed from the cluster waits for ever, and says for whom. No data is at risk, and restarting it with a living member in `--peers` ends the wait. It could greet the members that still send to its address, but then a stale cluster could also capture the founders of a new one.
 
@@ -32,10 +38,15 @@ Each was a sender or operator that broke the API's rules, and was mended without
 - A doubtful batch beyond the last final window was left out of the oracle, though it had been saved.
 - The anchors' first flows could be counted before a log had their leases, and were then rightly `(unattributed)` until corrected.
 - A node was destroyed while another was restarting, and no operator overrode the wait.
+- A probe split its backlog into a batch for each network. The first moved its inferred progress past the second's flows.
 
 ## Proof that it notices
 
 `scripts/sabotage` takes out syncs, deduplication, step numbering, the old-disk check, corrections, or the batch names that move with a slot. Each failed the first or second schedule. Without syncs the cluster mostly stops for good, because the old-disk check catches the lost writes. Without that check, 3 of 16 schedules failed, 2 of them with nodes that disagreed on the control log.
+
+It also takes out failed calls, networks, ranges and rival claims, which failed within 4 schedules, and detours, the judging of slow nodes and the lone restart, which failed a trial within 33.
+
+A fence that is never lifted passed 200 schedules at first. The old disk was from before the third node went, so that node noticed it, and the fence never mattered. With the disk taken after that, 2 of 120 schedules fail. A fence that forgets its positions, or does not drop its peer's messages, still passes the schedules, and has a test of its own.
 
 ## Runs
 
