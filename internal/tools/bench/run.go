@@ -137,9 +137,13 @@ func (r *run) conduct(ctx context.Context) (err error) {
 	watch := &watcher{plan: r.Plan, fault: r.Local.Fault, readers: readers, waits: &r.observed.Waits}
 	tasks.Go(func() error {
 		leases := fleet.NewLeases(r.world, r.Plan, r.client)
+		var correcting sync.WaitGroup
 		leases.OnCanaries = func(second int, at time.Time) {
-			tasks.Go(func() error { return watch.correction(ctx, second, at) })
+			correcting.Go(func() { watch.correction(ctx, second, at) })
 		}
+		// The last request has up to 90 s of events at once, which is no part of the fleet.
+		leases.BeforeEnd = correcting.Wait
+		defer correcting.Wait()
 		err := leases.Play(ctx)
 		r.observed.LeaseEvents, r.observed.TooLateEvents = leases.Sent, leases.TooLate
 		return err

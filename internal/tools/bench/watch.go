@@ -112,9 +112,9 @@ func (w *watcher) shown(c fleet.Canary, callers map[string]bool) bool {
 	return false
 }
 
-func (w *watcher) correction(ctx context.Context, second int, acknowledged time.Time) error {
+func (w *watcher) correction(ctx context.Context, second int, acknowledged time.Time) {
 	if w.plan.CanariesOf(second).From.Before(w.plan.Return()) {
-		return nil // The outage's own corrections are timed as a whole.
+		return // The outage's own corrections are timed as a whole.
 	}
 	redeploy := w.plan.Shape.Redeploy.At
 	into := w.plan.CanariesOf(second).From.Sub(redeploy)
@@ -127,7 +127,6 @@ func (w *watcher) correction(ctx context.Context, second int, acknowledged time.
 				waits.Burst = time.Since(redeploy.Add(w.plan.MaxLate))
 			}
 		})
-	return ctx.Err()
 }
 
 // await asks for the callers of a second's canaries until each has been seen, and

@@ -28,6 +28,8 @@ const (
 type Leases struct {
 	// OnCanaries, if set, hears that the leases of a second's canaries were acknowledged.
 	OnCanaries func(second int, at time.Time)
+	// BeforeEnd, if set, is called after the last OnCanaries. What is still in transit waits for it.
+	BeforeEnd func()
 	// Sent counts the acknowledged events, and TooLate those from before the settled
 	// time. Read them once Play has returned.
 	Sent, TooLate int
@@ -61,16 +63,27 @@ func (l *Leases) Play(ctx context.Context) error {
 		}
 	}
 	if err == nil || ctx.Err() != nil {
-		var following errgroup.Group
-		for _, s := range l.schedulers {
-			following.Go(func() error { return l.follow(ctx, s) })
+		err = l.each(ctx, l.follow)
+	}
+	if err == nil || ctx.Err() != nil {
+		if l.BeforeEnd != nil {
+			l.BeforeEnd()
 		}
-		err = following.Wait()
+		err = l.each(ctx, l.end)
 	}
 	if err != nil {
 		return fmt.Errorf("send lease events: %w", err)
 	}
 	return ctx.Err()
+}
+
+// each calls do for all schedulers at once.
+func (l *Leases) each(ctx context.Context, do func(context.Context, *scheduler) error) error {
+	var all errgroup.Group
+	for _, s := range l.schedulers {
+		all.Go(func() error { return do(ctx, s) })
+	}
+	return all.Wait()
 }
 
 func (l *Leases) follow(ctx context.Context, s *scheduler) (err error) {
@@ -80,9 +93,6 @@ func (l *Leases) follow(ctx context.Context, s *scheduler) (err error) {
 	for next := time.Now(); err == nil && next.Before(l.plan.End()) && wait.Until(ctx, next); next = next.Add(leaseTick) {
 		next = time.Now()
 		err = l.tick(ctx, s, next)
-	}
-	if err == nil || ctx.Err() != nil {
-		return l.end(ctx, s)
 	}
 	return err
 }
