@@ -19,6 +19,17 @@ waits for leases.
 So the bound is not hard. One source with no flows behind it still gets a request in for each round of
 settling, and memory grows until the flows come.
 
+## Wrong guesses
+
+- One bound of 2 million events for all. A replay then took 2.5 GiB on a starved machine, since each flow
+  log keeps its own list of the changes that it has yet to apply. But a lower bound would refuse a source
+  that is back from an hour's outage, while the present's flows wait for it. So the lower one, 750,000, holds
+  only in a replay.
+- An import's named sources are ahead of the import's own hold, which ends only when they are all in.
+  So a source that has ended is refused only for what passes by itself.
+
+## Refusals
+
 The node that takes a request decides, so refused events never reach the log. It logs a small entry in
 their place, which pauses that source's inferred progress. Otherwise a later request could overtake the
 refused one, and make it too late.

@@ -35,7 +35,7 @@ func newBenchReplayCommand() *cobra.Command {
 		Short: "Replay days of a fleet, and measure how fast that goes and what grows",
 		Long:  replayHelp,
 		Example: "  leasemap bench replay\n" +
-			"  leasemap bench replay --pods 600 --life 10m --new-names --days 15,31,45,60,75,90 --restart",
+			"  leasemap bench replay --pods 600 --life 10m --new-names --days 31,60,90 --rest 70s --restart",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			r.Log, r.Local.Settings = cmd.ErrOrStderr(), map[string]string{"silence": "10s", "mass-silence": "10s", "disk-budget": fmt.Sprint(128 << 20)}

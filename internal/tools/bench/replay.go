@@ -136,7 +136,6 @@ func (r *replayer) playTo(ctx context.Context, from, to int) (Stop, error) {
 	}
 	err := await(ctx, "the windows to be final", func() bool {
 		status, err := r.nodes[0].Status(ctx)
-		s.Names = status.Names
 		return err == nil && !status.FinalBefore.Before(end)
 	})
 	if err != nil {
@@ -219,7 +218,7 @@ func (r *replayer) measure(ctx context.Context, s *Stop) error {
 	if err != nil {
 		return err
 	}
-	s.Heap = metrics["go_memstats_heap_alloc_bytes"]
+	s.Heap, s.Names = metrics["go_memstats_heap_alloc_bytes"], int(metrics["leasemap_service_names"])
 	size := func(part string) (bytes float64) {
 		dirs, _ := filepath.Glob(filepath.Join(r.rig.DataDir(0), part)) // The pattern is well formed.
 		for _, dir := range dirs {
