@@ -30,3 +30,5 @@ With 10,000-flow batches the nodes were only 87% busy at 32M. The disk that they
 | Two threads on one core | Kept. The rate is the same within noise, but the median query takes 23 ms instead of 175 |
 | Refuse before checking a batch | Not built: it would save under 2% |
 | Hold a refusal for over a second, so that a sender offers less | Not built: senders would take the node for dead |
+
+Streams now [wait for credit](credit.md) instead.
