@@ -16,6 +16,12 @@ type EdgesAnswer struct {
 	Failed int64 `json:"failed"`
 	// Unconfirmed is how many of the Total are not confirmed.
 	Unconfirmed int `json:"unconfirmed"`
+	// LikelyReal repeats the unconfirmed edges that are likely real, so that the limit
+	// can't cut off a new caller with few flows. The two totals count the edges with
+	// each label before the limit.
+	LikelyReal        []Edge `json:"likely_real"`
+	TotalLikelyReal   int    `json:"total_likely_real"`
+	TotalLikelyGhosts int    `json:"total_likely_ghosts"`
 	// UnattributedFlows is how many of the Flows have an end that no lease claims.
 	UnattributedFlows int64 `json:"unattributed_flows"`
 	// Edges are sorted by flows, most first. Asked about a middlebox as callee, they
@@ -55,6 +61,8 @@ type Edge struct {
 	// the range or the hour before it. If not, the caller is new or is a ghost of an
 	// address's previous tenant.
 	Confirmed bool `json:"confirmed"`
+	// Likely says which of those an unconfirmed edge seems to be, once there is enough evidence.
+	Likely Likely `json:"likely,omitempty"`
 	// Unresolved is true if the callee is a middlebox, and nothing shows where it
 	// sent these flows.
 	Unresolved bool `json:"unresolved"`

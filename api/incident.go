@@ -120,6 +120,9 @@ type Dependent struct {
 	Path []string `json:"path"`
 	// Certainty is that of the least sure call on the path.
 	Certainty Certainty `json:"certainty"`
+	// Likely is set if the least sure call is unconfirmed: ghost if some call on the
+	// path is likely a ghost, and real if all that are unconfirmed are likely real.
+	Likely Likely `json:"likely,omitempty"`
 	// Flows counts the path's first call. A possible or quiet call has no count.
 	Flows int64 `json:"flows"`
 	// Failed is the part of Flows that was refused, or had no answer.
@@ -165,6 +168,10 @@ type DoubtfulChanges struct {
 	New           []Change `json:"new"`
 	Vanished      []Change `json:"vanished"`
 	Changed       []Change `json:"changed"`
+	// These count the new pairs with each label, before the limit. In New, those that are
+	// likely real come before those with no label, and the likely ghosts come last.
+	TotalLikelyReal   int `json:"total_likely_real"`
+	TotalLikelyGhosts int `json:"total_likely_ghosts"`
 }
 
 // A Change compares one pair's flows, by whatever path, in two ranges.
@@ -182,6 +189,8 @@ type Change struct {
 	// Provisional and Confirmed are as in an Edge, over both ranges.
 	Provisional bool `json:"provisional"`
 	Confirmed   bool `json:"confirmed"`
+	// Likely is as in an Edge, for a pair that is new.
+	Likely Likely `json:"likely,omitempty"`
 	// InSettled is true if the settled windows alone show the change too. A doubtful
 	// change without it may be no more than flows charged to a previous tenant.
 	InSettled bool `json:"in_settled"`
@@ -192,10 +201,15 @@ type Change struct {
 //
 //	caller, callee  both are needed
 //	limit           the most samples and addresses; the default is 10, and the limit 100
+//	by              workload, node, port or address asks for a breakdown
 type ExplainAnswer struct {
 	Coverage
 	// Edges holds the edge once for each path that it took.
 	Edges []Edge `json:"edges"`
+	// Hint is given for an edge that is not confirmed.
+	Hint *Hint `json:"hint,omitempty"`
+	// Breakdown is given if by was.
+	Breakdown *Breakdown `json:"breakdown,omitempty"`
 	// Forwards are the steps through middleboxes that led to the callee.
 	Forwards []Forward `json:"forwards"`
 	// Samples are some of the edge's flows, newest first. Raw flows are kept only as

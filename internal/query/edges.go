@@ -84,7 +84,7 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, f EdgeFilter) (*api.Edg
 	edges := r.edges((*space)[:0])
 	*space = edges
 
-	a := &api.EdgesAnswer{Total: len(edges), UnreadySince: r.unreadySince(), Suggestions: e.suggestions(r)}
+	a := &api.EdgesAnswer{Total: len(edges), LikelyReal: []api.Edge{}, UnreadySince: r.unreadySince(), Suggestions: e.suggestions(r)}
 	for i := range edges {
 		edge := &edges[i]
 		a.Flows += edge.Flows

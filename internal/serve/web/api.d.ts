@@ -3,6 +3,9 @@
 declare namespace api {
   type WindowState = "open" | "settled" | "final";
   type Certainty = "confirmed" | "unconfirmed" | "possible" | "quiet";
+  type Likely = "real" | "ghost";
+  type Character = "in_character" | "new_service" | "in_range" | "out_of_character" | "released" | "unclear";
+  type By = "workload" | "node" | "port" | "address";
   type Reason = "never_leased" | "between_tenants" | "two_claims" | "reserved";
 
   interface Warning { code: string; message: string }
@@ -13,6 +16,7 @@ declare namespace api {
   }
 
   interface Edge {
+    likely?: Likely;
     caller: string; callee: string; via: string[]; flows: number; failed: number; provisional_flows: number;
     provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string;
   }
@@ -22,6 +26,7 @@ declare namespace api {
   interface Failing { caller: string; callee: string; flows: number; failed: number; since: string; last_failed?: string; confirmed: boolean }
   interface LateHop { caller: string; callee: string; flows: number; failed: number }
   interface EdgesAnswer extends Coverage {
+    likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number;
     total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number;
     edges: Edge[]; relays: Relay[]; possible_callers: PossibleCaller[]; late: LateHop[]; suggestions?: string[];
     quiet_callers: QuietCaller[]; total_quiet: number; failing: Failing[]; total_failing: number;
@@ -37,16 +42,17 @@ declare namespace api {
   interface SeriesAnswer extends Coverage { points: Point[]; series: Series[] }
 
   interface Depth { depth: number; confirmed: number; doubtful: number }
-  interface Dependent { service: string; depth: number; path: string[]; certainty: Certainty; flows: number; failed: number }
+  interface Dependent { likely?: Likely; service: string; depth: number; path: string[]; certainty: Certainty; flows: number; failed: number }
   interface BlastAnswer extends Coverage {
     depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[]; failing: Failing[]; total_failing: number;
   }
 
   interface Change {
+    likely?: Likely;
     caller: string; callee: string; flows: number; failed: number; rate: number; base_rate: number;
     provisional: boolean; confirmed: boolean; in_settled: boolean;
   }
-  interface DoubtfulChanges { total_new: number; total_vanished: number; total_changed: number; new: Change[]; vanished: Change[]; changed: Change[] }
+  interface DoubtfulChanges { total_likely_real: number; total_likely_ghosts: number; total_new: number; total_vanished: number; total_changed: number; new: Change[]; vanished: Change[]; changed: Change[] }
   interface ChangesAnswer extends Coverage {
     base_from: string; base_to: string; base_watched_seconds: number; total_new: number; total_vanished: number; total_changed: number;
     new: Change[]; vanished: Change[]; changed: Change[]; doubtful: DoubtfulChanges; failing: Failing[]; total_failing: number;
@@ -59,7 +65,16 @@ declare namespace api {
   interface Forward { middlebox: string; port: number; backend: string; backend_port: number; evidence: string; since?: string }
   interface Sample { time: string; src: string; dst: string; failed?: boolean; source: string; src_holder: Holder; dst_holder: Holder }
   interface UnownedAddress { address: string; network?: string; reason: Reason; samples: number }
-  interface ExplainAnswer extends Coverage { edges: Edge[]; forwards: Forward[]; samples: Sample[]; unattributed: UnownedAddress[] }
+  interface Witness { address: string; network?: string; service: string; character: Character; since: string; usual: number; unusual: number }
+  interface Hint { likely?: Likely; summary: string; addresses: Witness[]; decided_at?: string }
+  interface Share { key: string; name?: string; network?: string; reason?: Reason; flows: number; failed: number }
+  interface Breakdown {
+    by: By; flows: number; failed: number; edge_flows: number; from?: string; to?: string;
+    callers: Share[]; callees: Share[]; total_callers: number; total_callees: number;
+  }
+  interface ExplainAnswer extends Coverage {
+    edges: Edge[]; hint?: Hint; breakdown?: Breakdown; forwards: Forward[]; samples: Sample[]; unattributed: UnownedAddress[];
+  }
   interface WhoisAnswer extends Holder { address: string; at: string; settled: boolean; warnings: Warning[]; networks: Holder[] }
   interface NetworkHistory { network?: string; holders: Holder[] }
   interface HistoryAnswer { from: string; to: string; settled_before: string; warnings: Warning[]; networks: NetworkHistory[] }

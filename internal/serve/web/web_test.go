@@ -70,7 +70,7 @@ func TestTypesMatchTheAPI(t *testing.T) {
 	sent := map[string]map[string]bool{}
 	for _, answer := range []any{
 		api.EdgesAnswer{}, api.HopsAnswer{}, api.SeriesAnswer{}, api.BlastAnswer{}, api.ChangesAnswer{},
-		api.ExplainAnswer{}, api.ServicesAnswer{}, api.WhoisAnswer{}, api.HistoryAnswer{}, api.Status{},
+		api.ExplainAnswer{}, api.Hint{}, api.Witness{}, api.Breakdown{}, api.Share{}, api.ServicesAnswer{}, api.WhoisAnswer{}, api.HistoryAnswer{}, api.Status{},
 	} {
 		collectFields(reflect.TypeOf(answer), sent)
 	}
