@@ -97,6 +97,7 @@ func newBenchCommand() *cobra.Command {
 	f.load.register(cmd, 1_000_000, 3*time.Minute)
 	flags, rig := cmd.Flags(), &f.options.Local
 	flags.DurationVar(&f.warmup, "warmup", 0, "how much of the start to leave out of the figures (default 20s, or a quarter of a short run)")
+	flags.DurationVar(&f.options.Lap, "lap", 0, "also report the waits for each stretch of this length after the warm-up")
 	flags.IntVar(&f.options.Queries, "queries", 200, "queries a second, for the callers of a service over 5 minutes")
 	flags.DurationVar(&f.options.HeavyFrom, "heavy-from", 0, "from so far into the run, also time blast radius, changes and every other kind of question")
 	flags.StringVar(&f.scenario, "scenario", "steady", "steady, hot-key, memory, corrections or overload")

@@ -23,6 +23,8 @@ type Options struct {
 	Queries int
 	// HeavyFrom, if set, is how far into the run they begin to ask every other kind of question too.
 	HeavyFrom time.Duration
+	// Lap, if set, is the length of the stretches whose waits are also reported apart.
+	Lap time.Duration
 	// Target is the cluster. If it has no nodes, a cluster is started as Local says.
 	Target Target
 	Local  Local

@@ -121,6 +121,7 @@ func (r *Report) String() string {
 	r.printUpset(line)
 	r.printUsage(line)
 	r.printWaits(line)
+	r.printLaps(line)
 	for _, wrong := range r.Check.Wrong[:min(wrongShown, len(r.Check.Wrong))] {
 		line("wrong", "%.260s", wrong)
 	}

@@ -134,7 +134,7 @@ func (r *run) conduct(ctx context.Context) (err error) {
 	r.observed.Transport, r.observed.QueryRate = r.Target.Transport, r.Queries
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	watch := &watcher{plan: r.Plan, fault: r.Local.Fault, readers: readers, waits: &r.observed.Waits}
+	watch := &watcher{plan: r.Plan, fault: r.Local.Fault, lap: r.Lap, readers: readers, waits: &r.observed.Waits}
 	tasks.Go(func() error {
 		leases := fleet.NewLeases(r.world, r.Plan, r.client)
 		var correcting sync.WaitGroup

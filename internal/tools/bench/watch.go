@@ -43,6 +43,8 @@ type Waits struct {
 	Missed int           `json:"missed,omitempty"`
 	// CatchUp is how settling went after a lease source's outage.
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
+	// Laps split NewEdge and Correction by when they began.
+	Laps []Lap `json:"laps,omitempty"`
 	// NewEdgeInFault and CorrectionInFault are those that began during the fault.
 	NewEdgeInFault    fleet.Histogram `json:"new_edge_in_fault"`
 	CorrectionInFault fleet.Histogram `json:"correction_in_fault"`
@@ -61,6 +63,7 @@ type Waits struct {
 type watcher struct {
 	plan    *fleet.Plan
 	fault   Fault
+	lap     time.Duration
 	readers panel
 
 	mu    sync.Mutex
@@ -74,8 +77,9 @@ func (w *watcher) record(change func(*Waits)) {
 }
 
 // note records a wait that has just ended.
-func (w *watcher) note(began time.Time, all, inFault *fleet.Histogram) {
+func (w *watcher) note(began time.Time, all, inFault, inLap *fleet.Histogram) {
 	waited := time.Since(began)
+	inLap.Record(waited)
 	if all.Record(waited); w.fault.covers(began.Sub(w.plan.Start)) {
 		inFault.Record(waited)
 	}
@@ -91,7 +95,7 @@ func (w *watcher) newEdges(ctx context.Context) error {
 		seconds.Go(func() {
 			w.await(ctx, second, c.Flows[0].Due,
 				w.shown, func(c fleet.Canary, waits *Waits) {
-					if w.note(c.Due, &waits.NewEdge, &waits.NewEdgeInFault); w.plan.Recovered(c.Due) {
+					if w.note(c.Due, &waits.NewEdge, &waits.NewEdgeInFault, &w.lapOf(c.Due).NewEdge); w.plan.Recovered(c.Due) {
 						waits.Recovered.Record(time.Since(c.Due))
 					}
 				})
@@ -122,7 +126,7 @@ func (w *watcher) correction(ctx context.Context, second int, acknowledged time.
 	w.await(ctx, second, acknowledged,
 		func(c fleet.Canary, callers map[string]bool) bool { return callers[c.Caller] && !callers[c.Ghost] },
 		func(_ fleet.Canary, waits *Waits) {
-			w.note(acknowledged, &waits.Correction, &waits.CorrectionInFault)
+			w.note(acknowledged, &waits.Correction, &waits.CorrectionInFault, &w.lapOf(acknowledged).Correction)
 			if inBurst {
 				waits.Burst = time.Since(redeploy.Add(w.plan.MaxLate))
 			}
