@@ -38,6 +38,18 @@ type Coverage struct {
 	// Windows cover the range, in order. In a long range, neighbours with the same
 	// state and notices are joined into one entry.
 	Windows []Window `json:"windows"`
+	// Patterns lists the names asked about that stood for several services.
+	Patterns []Pattern `json:"patterns,omitempty"`
+}
+
+// Wildcard stands for any run of characters, wherever a question names a service. A name
+// that a service really has means that service alone; double a wildcard to get the pattern.
+const Wildcard = "*"
+
+// A Pattern is a name with wildcards, and how many services it matched.
+type Pattern struct {
+	Pattern  string `json:"pattern"`
+	Services int    `json:"services"`
 }
 
 // IsFinal reports whether the answer is whole, and its totals will never change.

@@ -4,9 +4,11 @@ import "time"
 
 // EdgesAnswer is the answer to GET /v1/edges. Its parameters are the range's and:
 //
-//	caller, callee  a service's name or (unattributed); either or both may be left out
+//	caller, callee  a service's name, a pattern or (unattributed); either or both may be left out
 //	limit           the most rows in each list; the default is 1000, and 0 means all
 //	confirmed       true or false lists only such edges; the totals still count all
+//	match           text, in any case, that a name in each row must have; the totals count only such rows
+//	latest          true gives each edge its Latest
 type EdgesAnswer struct {
 	Coverage
 	// Total and Flows count the edges and their flows before the limit.
@@ -72,12 +74,24 @@ type Edge struct {
 	LastSeen  time.Time `json:"last_seen"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
+	// Latest is given if it was asked for, unless the answer is stale.
+	Latest *Latest `json:"latest,omitempty"`
+}
+
+// Latest is about the end of a range: its last two windows, or its last hour in older history.
+type Latest struct {
+	// Rate is in flows a second.
+	Rate float64 `json:"rate"`
+	// Stopped is true if there were no flows, though at least ten were due at the earlier rate.
+	Stopped bool `json:"stopped"`
 }
 
 // A QuietCaller had a confirmed edge to the callee in the hour before the range, and has
 // none in it. A caller's flows often stop when the service that it needs dies.
 type QuietCaller struct {
 	Caller string `json:"caller"`
+	// Callee is given if the question's is a pattern.
+	Callee string `json:"callee,omitempty"`
 	// Via is that of its last edge, and LastSeen the end of that edge's last window.
 	Via      []string  `json:"via"`
 	LastSeen time.Time `json:"last_seen"`
@@ -133,7 +147,7 @@ type LateHop struct {
 	Failed int64 `json:"failed"`
 }
 
-// HopsAnswer is the answer to GET /v1/hops, which takes the range, caller, callee and limit.
+// HopsAnswer is the answer to GET /v1/hops, which takes the range, caller, callee, match and limit.
 type HopsAnswer struct {
 	Coverage
 	// Total, Flows and Failed count the hops and their flows before the limit.

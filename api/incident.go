@@ -67,9 +67,11 @@ type Series struct {
 // BlastAnswer is the answer to GET /v1/blast: the services that call one, directly
 // or through others. Its parameters are the range's and:
 //
-//	service  the failing service
-//	depth    the most calls between it and a caller; the default is 3, and the limit 8
-//	limit    the most rows in each list; the default is 1000, and 0 means all
+//	service   the failing service, or a pattern
+//	depth     the most calls between it and a caller; the default is 3, and the limit 8
+//	limit     the most rows in each list; the default is 1000, and 0 means all
+//	match     ranks only the paths that have this text, in any case, in a name
+//	distance  ranks only the paths of so many calls
 type BlastAnswer struct {
 	Coverage
 	Service string `json:"service"`
@@ -80,12 +82,49 @@ type BlastAnswer struct {
 	Confirmed []Dependent `json:"confirmed"`
 	// Doubtful callers are reached only through an unconfirmed, possible or quiet call.
 	Doubtful []Dependent `json:"doubtful"`
+	// Ranked has the same services as those two lists, in the order that they matter.
+	Ranked Ranking `json:"ranked"`
 	// Failing, TotalFailing and UnreadySince are as in /v1/edges for the service as callee.
 	Failing      []Failing `json:"failing"`
 	TotalFailing int       `json:"total_failing"`
 	UnreadySince time.Time `json:"unready_since,omitzero"`
 	Suggestions  []string  `json:"suggestions,omitempty"`
 }
+
+// A Ranking gives each service its most telling path, which need not be a shortest one.
+// What lies beyond a hub is folded, unless the question has a match or a distance.
+type Ranking struct {
+	// Services has the failing callers first, then the quiet ones. The rest follow by
+	// Certainty, then by Dependence. Total counts them before the limit.
+	Services []Dependent `json:"services"`
+	Total    int         `json:"total"`
+	// Hubs are sorted by how many beyond them fail, then by how many there are. TotalHubs
+	// counts them, and BeyondHubs the services that they fold, before the limit.
+	Hubs       []Hub `json:"hubs"`
+	TotalHubs  int   `json:"total_hubs"`
+	BeyondHubs int   `json:"beyond_hubs"`
+	// Depths counts the paths of each length, from 1, whether folded, filtered or listed.
+	Depths []int `json:"depths"`
+}
+
+// A Hub is a service in the blast radius that much of the fleet calls: at least 20
+// services, and at least 2% of those that make calls.
+type Hub struct {
+	Dependent
+	// Beyond counts the services whose every path goes through a hub, and whose best goes
+	// through this one. FailingBeyond is how many of their first calls are failing.
+	Beyond        int `json:"beyond"`
+	FailingBeyond int `json:"failing_beyond"`
+}
+
+// Trouble says that a path's first call shows signs of an outage.
+type Trouble string
+
+// The kinds of trouble.
+const (
+	CallFailing Trouble = "failing" // At least FailingPercent of its flows failed.
+	CallQuiet   Trouble = "quiet"   // It has gone quiet, and its callee is the failing service or in trouble too.
+)
 
 // HasCallers reports whether anyone was seen to call the service in the range. Possible
 // and quiet callers were not.
@@ -116,7 +155,8 @@ const (
 type Dependent struct {
 	Service string `json:"service"`
 	Depth   int    `json:"depth"`
-	// Path is a shortest chain of calls, from this service to the failing one.
+	// Path is a chain of calls from this service to the failing one. Outside a Ranking, it is
+	// a shortest one. A possible call to a pattern's services ends in the pattern.
 	Path []string `json:"path"`
 	// Certainty is that of the least sure call on the path.
 	Certainty Certainty `json:"certainty"`
@@ -127,6 +167,11 @@ type Dependent struct {
 	Flows int64 `json:"flows"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
+	// Dependence, from 0 to 1, multiplies along the path each caller's share of its own flows
+	// that make the call. A path with a quiet or possible call has none. Only a Ranking gives
+	// this and Trouble.
+	Dependence float64 `json:"dependence,omitempty"`
+	Trouble    Trouble `json:"trouble,omitempty"`
 }
 
 // ChangesAnswer is the answer to GET /v1/changes: how the edges in a range differ
@@ -194,6 +239,8 @@ type Change struct {
 	// InSettled is true if the settled windows alone show the change too. A doubtful
 	// change without it may be no more than flows charged to a previous tenant.
 	InSettled bool `json:"in_settled"`
+	// Latest is as in an Edge. A comparison of the whole graph leaves it out.
+	Latest *Latest `json:"latest,omitempty"`
 }
 
 // ExplainAnswer is the answer to GET /v1/explain: the evidence for an edge. Its

@@ -22,8 +22,12 @@ type Query struct {
 	Since    time.Duration
 	// Limit is the most rows in each list, or [All].
 	Limit int
-	// Points is for [Client.Series], and Depth for [Client.Blast].
-	Points, Depth int
+	// Match keeps only the rows that have this text in a name.
+	Match string
+	// Latest asks [Client.Edges] and [Client.Changes] for the rates at the end of the range.
+	Latest bool
+	// Points is for [Client.Series], and Depth and Distance for [Client.Blast].
+	Points, Depth, Distance int
 	// BaseFrom, BaseTo and Factor are for [Client.Changes].
 	BaseFrom, BaseTo time.Time
 	Factor           float64
@@ -42,10 +46,13 @@ func (q Query) Values() url.Values {
 	set(q.Caller != "", "caller", q.Caller)
 	set(q.Callee != "", "callee", q.Callee)
 	set(q.Network != "", "network", q.Network)
+	set(q.Match != "", "match", q.Match)
+	set(q.Latest, "latest", "true")
 	set(q.Since != 0, "since", q.Since.String())
 	set(q.Limit != 0, "limit", strconv.Itoa(max(q.Limit, 0)))
 	set(q.Points != 0, "points", strconv.Itoa(q.Points))
 	set(q.Depth != 0, "depth", strconv.Itoa(q.Depth))
+	set(q.Distance != 0, "distance", strconv.Itoa(q.Distance))
 	set(q.Factor != 0, "factor", strconv.FormatFloat(q.Factor, 'f', -1, 64))
 	for name, t := range map[string]time.Time{"from": q.From, "to": q.To, "base_from": q.BaseFrom, "base_to": q.BaseTo} {
 		setTime(v, name, t)

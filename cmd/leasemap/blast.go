@@ -11,18 +11,21 @@ import (
 
 func newBlastCommand() *cobra.Command {
 	var f viewFlags
-	var depth int
+	var depth, distance int
 	cmd := &cobra.Command{
 		Use:     "blast SERVICE",
 		Aliases: []string{"blast-radius"},
 		Short:   "Show what else breaks if a service fails",
 		Long: `Show the services that call one, directly or through others, each with a path.
-Those reached only through an unconfirmed, possible or quiet call are listed apart.` + incompleteHelp,
-		Example: "  leasemap blast checkout --depth 2",
+Failing and quiet callers come first, and then those that depend most on their path.
+A path with an unconfirmed, possible or quiet call is marked "?". Services that are reached
+only through a hub, such as DNS, are folded into one line, unless --match or --distance is given.` + patternHelp + incompleteHelp,
+		Example: `  leasemap blast checkout --depth 2
+  leasemap blast 'shop/*' --match payments`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
 				q := f.query("", "", f.rows())
-				q.Depth = depth
+				q.Depth, q.Distance = max(depth, distance), distance
 				a, err := c.Blast(ctx, args[0], q)
 				return covered(a, a.Coverage, !a.HasCallers(), func(p *report.Page) { p.Blast(&a) }), err
 			})
@@ -31,6 +34,7 @@ Those reached only through an unconfirmed, possible or quiet call are listed apa
 	f.register(cmd)
 	takeServices(cmd, &f.clusterFlags, 1)
 	registerDepth(cmd, &depth)
+	cmd.Flags().IntVar(&distance, "distance", 0, "list only the paths of so many calls")
 	return cmd
 }
 

@@ -23,8 +23,9 @@ func newCallersCommand() *cobra.Command {
 		Short: "Show who calls a service, and how sure that is",
 		Long: "Show who calls a service, busiest first, with proxies and gateways looked through." + statesHelp + `
   quiet        it called in the hour before the range, and not in it; marked "?"
-  possible     its flows stopped at a middlebox that relays to the service; marked "?"` + incompleteHelp,
+  possible     its flows stopped at a middlebox that relays to the service; marked "?"` + patternHelp + incompleteHelp,
 		Example: `  leasemap callers checkout
+  leasemap callers 'shop/*'
   leasemap callers checkout --watch --since 1m
   leasemap callers checkout --from 2h --to-time 1h --json`,
 	})
@@ -34,7 +35,7 @@ func newCalleesCommand() *cobra.Command {
 	return sideCommand(report.Callees, &cobra.Command{
 		Use:     "callees SERVICE",
 		Short:   "Show what a service calls",
-		Long:    "Show what a service calls, busiest first, with proxies and gateways looked through." + statesHelp + incompleteHelp,
+		Long:    "Show what a service calls, busiest first, with proxies and gateways looked through." + statesHelp + patternHelp + incompleteHelp,
 		Example: "  leasemap callees checkout --since 1h",
 	})
 }
@@ -54,6 +55,7 @@ func sideCommand(side report.Side, cmd *cobra.Command) *cobra.Command {
 			if side == report.Callees {
 				q.Caller, q.Callee = q.Callee, q.Caller
 			}
+			q.Latest = !f.json
 			edges, err := c.Edges(ctx, q)
 			var series *api.SeriesAnswer
 			if err == nil && !f.json && edges.Total > 0 {

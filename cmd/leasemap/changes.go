@@ -20,7 +20,7 @@ func newChangesCommand() *cobra.Command {
 		Short: "Show the edges that are new, gone or sharply changed",
 		Long: `Compare the edges in a range with those in an earlier one, by default the one just
 before it. SERVICE is short for --callee; with neither end named, the whole fleet is compared.
-Changes that late leases could still undo are listed apart, and so are failing calls.` + incompleteHelp,
+Changes that late leases could still undo are listed apart, and so are failing calls.` + patternHelp + incompleteHelp,
 		Example: `  leasemap changes checkout
   leasemap changes --caller checkout --base-from 25h --base-to 24h`,
 		Args:              cobra.MaximumNArgs(1),
@@ -34,7 +34,7 @@ Changes that late leases could still undo are listed apart, and so are failing c
 			}
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
 				q := f.query(ends.caller, ends.callee, f.rows())
-				q.BaseFrom, q.BaseTo, q.Factor = baseFrom.Time, baseTo.Time, factor
+				q.BaseFrom, q.BaseTo, q.Factor, q.Latest = baseFrom.Time, baseTo.Time, factor, !f.json
 				a, err := c.Changes(ctx, q)
 				return covered(a, a.Coverage, report.CountChanges(&a) == 0, func(p *report.Page) { p.Changes(ends.caller, ends.callee, &a) }), err
 			})

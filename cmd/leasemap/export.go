@@ -26,7 +26,7 @@ func newExportCommand() *cobra.Command {
 		Use:   "export",
 		Short: "Write a view as CSV, Graphviz DOT or Grafana node graph JSON",
 		Long: `Write every row of a view to standard output, and its warnings to standard error.
-The view is the edges, unless --hops or --blast is given.` + incompleteHelp,
+The view is the edges, unless --hops or --blast is given.` + patternHelp + incompleteHelp,
 		Example: `  leasemap export --callee checkout --since 1h > callers.csv
   leasemap export --blast checkout --format dot | dot -Tsvg > blast.svg`,
 		Args: cobra.NoArgs,

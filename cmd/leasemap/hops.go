@@ -16,7 +16,7 @@ func newHopsCommand() *cobra.Command {
 		Use:   "hops",
 		Short: "Show flows as seen on the wire, middleboxes included",
 		Long: `Show flows as seen on the wire. A call through a gateway is two hops here, where
-"callers" shows one edge.` + incompleteHelp,
+"callers" shows one edge.` + patternHelp + incompleteHelp,
 		Example: "  leasemap hops --callee checkout\n  leasemap hops --caller edge-gw --limit 0",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

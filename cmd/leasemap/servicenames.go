@@ -16,6 +16,8 @@ import (
 // completionTimeout is how long a shell may hang on a cluster that does not answer.
 const completionTimeout = 2 * time.Second
 
+const patternHelp = "\n\nA * in a service's name stands for anything, so 'shop/*' asks about all of shop at once."
+
 // A lister gets the names that may complete a prefix. It may return others too.
 type lister func(ctx context.Context, c *client.Client, prefix string) ([]string, error)
 

@@ -90,10 +90,18 @@ func (f *rangeFlags) query(caller, callee string, limit int) client.Query {
 type viewFlags struct {
 	askFlags
 	rangeFlags
+	match string
+}
+
+func (f *viewFlags) query(caller, callee string, limit int) client.Query {
+	q := f.rangeFlags.query(caller, callee, limit)
+	q.Match = f.match
+	return q
 }
 
 func (f *viewFlags) register(cmd *cobra.Command) {
 	f.askFlags.register(cmd)
 	f.registerLimit(cmd)
 	f.rangeFlags.register(cmd, "5m")
+	cmd.Flags().StringVar(&f.match, "match", "", "only rows with this `TEXT` in a name, in any case")
 }

@@ -67,7 +67,8 @@ func (p *poll) ask(shards []int) {
 func (p *poll) question() shard.Question {
 	q := p.plan.question
 	if p.plan.empty { // Only the labels are wanted, so ask for next to nothing.
-		q.Kind, q.Caller, q.Callee, q.Quiet = shard.Hops, shard.Any, hop.MaxServices-1, false
+		q = p.plan.about(hop.MaxServices - 1).question
+		q.Kind, q.Quiet = shard.Hops, false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

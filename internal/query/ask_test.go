@@ -113,6 +113,6 @@ func TestAQuestionThatFollowsFromAnotherTakesOneRound(t *testing.T) {
 	node := querytest.New(3, "checkout", "cart")
 	node.Add(0, ago(10), 9, "cart", "checkout")
 	n := countedReads{midMove{node, node, [3]bool{true, true, false}, false}, map[shard.Kind]int{}}
-	New(Config{Node: n, Host: node}).Blast(Filter{Callee: "checkout"}, DefaultDepth, func(*api.BlastAnswer, *api.Error) {})
+	New(Config{Node: n, Host: node}).Blast(BlastFilter{Filter: Filter{Callee: "checkout"}, Depth: DefaultDepth}, func(*api.BlastAnswer, *api.Error) {})
 	want(t, []any{n.reads[shard.Edges], n.reads[shard.Graph]}, "[5 3]")
 }

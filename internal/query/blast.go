@@ -16,9 +16,18 @@ const (
 	MaxDepth     = 8
 )
 
-// Blast answers GET /v1/blast for the filter's callee.
-func (e *Engine) Blast(f Filter, depth int, done func(*api.BlastAnswer, *api.Error)) {
-	p, refusal := e.plan(shard.Edges, f)
+// A BlastFilter asks for the blast radius of its Callee. Match and Distance narrow only
+// the ranking, and then nothing in it is folded.
+type BlastFilter struct {
+	Filter
+	Depth int
+	// Distance, unless zero, lists only the paths of so many calls.
+	Distance int
+}
+
+// Blast answers GET /v1/blast.
+func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
+	p, refusal := e.plan(shard.Edges, f.Filter)
 	if refusal != nil {
 		done(nil, refusal)
 		return
@@ -29,9 +38,11 @@ func (e *Engine) Blast(f Filter, depth int, done func(*api.BlastAnswer, *api.Err
 		e.findStops(r, func(found []*stops) {
 			edges := r.edges(nil)
 			first, failed := r.firstCalls(edges, found), failures(edges)
-			e.readFurther(r, depth > 1 && len(first) > 0, func(g *graph) {
-				a := (&blast{graph: g, root: r.question.Callee, first: first, depth: depth}).answer(f.Limit)
-				a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(), e.suggestions(r)
+			e.readFurther(r, len(first) > 0, func(g *graph) {
+				b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
+				a := b.answer(f.Limit)
+				a.Ranked = b.newRanker().ranking(f, r.matcher())
+				a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
 				if !a.HasCallers() {
 					a.Warnings = r.appendPending(a.Warnings)
 				}
@@ -49,7 +60,7 @@ func (e *Engine) Blast(f Filter, depth int, done func(*api.BlastAnswer, *api.Err
 func (e *Engine) readFurther(r *reading, needed bool, done func(*graph)) {
 	withNames := func(g graph) {
 		if r.table != nil {
-			g.names = r.names.Again() // They only grow, so these cover every reading so far.
+			r.names = r.names.Again() // They only grow, so these cover every reading so far.
 		}
 		done(&g)
 	}
@@ -57,8 +68,7 @@ func (e *Engine) readFurther(r *reading, needed bool, done func(*graph)) {
 		withNames(graph{})
 		return
 	}
-	p := r.plan
-	p.question.Callee = shard.Any
+	p := r.about(shard.Any)
 	e.readGraph(p, func(g graph) {
 		g.mustBeAsFinal(p)
 		r.include(g.asOf, g.missing)
@@ -78,49 +88,75 @@ const (
 
 var certainties = [...]api.Certainty{api.Confirmed, api.Unconfirmed, api.Quiet, api.Possible}
 
-// A call is a caller of some service.
+// A call is from one service to another. A possible call to a group has Any as its callee.
 type call struct {
-	caller        hop.ServiceID
-	doubt         doubt
-	flows, failed int64
+	caller, callee hop.ServiceID
+	doubt          doubt
+	flows, failed  int64
 }
 
-func appendCalls(dst []call, links []shard.Link) []call {
-	for _, l := range links {
-		c := call{l.Caller, unconfirmed, l.Flows, l.Failed}
-		if l.Marks&shard.Confirmed != 0 {
+func callOf(l *shard.Link) call {
+	if l.Marks&shard.Confirmed != 0 {
+		return call{l.Caller, l.Callee, confirmed, l.Flows, l.Failed}
+	}
+	return call{l.Caller, l.Callee, unconfirmed, l.Flows, l.Failed}
+}
+
+// firstCalls returns the calls into, or through, the services asked about.
+func (r *reading) firstCalls(edges []shard.Edge, found []*stops) (calls []call) {
+	for len(edges) > 0 {
+		e := &edges[0]
+		c := call{caller: e.Pair.Caller(), callee: r.reached(e.Pair, e.Via), doubt: unconfirmed}
+		if e.Confirmed {
 			c.doubt = confirmed
 		}
-		if l.Marks&shard.Relay == 0 {
-			dst = append(dst, c)
+		for ; len(edges) > 0 && edges[0].Pair == e.Pair; edges = edges[1:] {
+			c.flows, c.failed = c.flows+edges[0].Flows, c.failed+edges[0].Failed
 		}
+		calls = append(calls, c)
 	}
-	return dst
-}
-
-func appendQuiet(dst []call, seen []shard.Sighting) []call {
-	for _, s := range seen {
-		dst = append(dst, call{caller: s.Pair.Caller(), doubt: quiet})
+	for _, s := range r.quiet() {
+		calls = append(calls, call{caller: s.Pair.Caller(), callee: r.reached(s.Pair, s.Via), doubt: quiet})
 	}
-	return dst
-}
-
-func (r *reading) firstCalls(edges []shard.Edge, found []*stops) []call {
-	calls := appendQuiet(appendCalls(nil, shard.SumLinks(shard.LinksOf(edges))), r.quiet())
 	for _, s := range found {
 		for _, caller := range s.callers.ids {
-			calls = append(calls, call{caller: caller, doubt: possible})
+			calls = append(calls, call{caller: caller, callee: r.question.Callee, doubt: possible})
 		}
 	}
 	return calls
 }
 
-// A blast searches outwards from root, which has the callers in first.
+// A blast searches outwards from the root, which is one service or a group, and has the
+// callers in first.
 type blast struct {
 	*graph
-	root  hop.ServiceID
+	root  *reading
+	asked string
 	first []call
 	depth int
+}
+
+func (b *blast) isRoot(s hop.ServiceID) bool { return s == shard.Any || b.root.question.AsksCallee(s) }
+
+func (b *blast) name(s hop.ServiceID) string {
+	if s == shard.Any {
+		return b.asked
+	}
+	return b.root.names.Name(s)
+}
+
+// appendCallers appends the calls into a service that were seen, in the range or before it.
+func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
+	links := b.into(callee)
+	for i := range links {
+		if l := &links[i]; isEdge(*l) {
+			dst = append(dst, callOf(l))
+		}
+	}
+	for _, s := range b.quietInto(callee) {
+		dst = append(dst, call{caller: s.Pair.Caller(), callee: callee, doubt: quiet})
+	}
+	return dst
 }
 
 // A reach says how a search got to a service. Its depth is 0 if it didn't.
@@ -132,34 +168,33 @@ type reach struct {
 
 // search finds a shortest path from each service over the calls with at most the given doubt.
 func (b *blast) search(most doubt) (reached hop.PerService[reach]) {
+	var next []hop.ServiceID
+	visit := func(calls []call, depth int) {
+		for _, c := range calls {
+			r := reached.At(c.caller)
+			if c.doubt > most || (r.depth != 0 && (r.depth < depth || r.flows >= c.flows)) || b.isRoot(c.caller) {
+				continue
+			}
+			// (unattributed) is many services, so no path goes on through it.
+			if r.depth == 0 && c.caller != hop.Unattributed {
+				next = append(next, c.caller)
+			}
+			*r = reach{depth, c.callee, c.flows, c.failed}
+		}
+	}
+	visit(b.first, 1)
 	expanded := map[hop.ServiceID]bool{}
 	var calls []call
-	level := []hop.ServiceID{b.root}
-	for depth := 1; depth <= b.depth; depth++ {
-		var next []hop.ServiceID
+	for depth := 2; depth <= b.depth; depth++ {
+		level := next
+		slices.Sort(level) // A callee's links are in no order, and ties must not depend on that.
+		next = nil
 		for _, callee := range level {
-			if depth == 1 {
-				calls = append(calls, b.first...)
-			} else {
-				calls = appendQuiet(appendCalls(calls[:0], b.into(callee)), b.quietInto(callee))
-			}
-			if depth > 1 && most == possible {
+			if calls = b.appendCallers(calls[:0], callee); most == possible {
 				calls = b.appendPossible(calls, callee, expanded)
 			}
-			for _, c := range calls {
-				r := reached.At(c.caller)
-				if c.doubt > most || c.caller == b.root || (r.depth != 0 && (r.depth < depth || r.flows >= c.flows)) {
-					continue
-				}
-				// (unattributed) is many services, so no path goes on through it.
-				if r.depth == 0 && c.caller != hop.Unattributed {
-					next = append(next, c.caller)
-				}
-				*r = reach{depth, callee, c.flows, c.failed}
-			}
+			visit(calls, depth)
 		}
-		slices.Sort(next) // A callee's links are in no order, and ties must not depend on that.
-		level = next
 	}
 	return reached
 }
@@ -167,22 +202,27 @@ func (b *blast) search(most doubt) (reached hop.PerService[reach]) {
 // appendPossible appends the callee's possible callers, except those that stopped at
 // middleboxes that the search has been through.
 func (b *blast) appendPossible(dst []call, callee hop.ServiceID, expanded map[hop.ServiceID]bool) []call {
-	for _, relay := range b.into(callee) {
+	return b.appendStopped(dst, callee, callee, expanded)
+}
+
+// appendStopped appends those that stopped at the middleboxes which relay to next, on the way to callee.
+func (b *blast) appendStopped(dst []call, next, callee hop.ServiceID, expanded map[hop.ServiceID]bool) []call {
+	for _, relay := range b.into(next) {
 		m := relay.Caller
 		if relay.Marks&shard.Relay == 0 {
 			continue
 		}
-		for _, caller := range b.detours.callers(m, callee) {
-			dst = append(dst, call{caller: caller, doubt: possible})
+		for _, caller := range b.detours.callers(m, next) {
+			dst = append(dst, call{caller: caller, callee: callee, doubt: possible})
 		}
 		if !expanded[m] {
 			expanded[m] = true
 			for _, l := range b.into(m) {
 				if l.Marks&shard.Unresolved != 0 {
-					dst = append(dst, call{caller: l.Caller, doubt: possible})
+					dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible})
 				}
 			}
-			dst = b.appendPossible(dst, m, expanded)
+			dst = b.appendStopped(dst, m, callee, expanded)
 		}
 	}
 	return dst
@@ -215,14 +255,14 @@ func (b *blast) answer(limit int) *api.BlastAnswer {
 	}
 	list := func(rows []row) []api.Dependent {
 		slices.SortFunc(rows, func(x, y row) int {
-			return cmp.Or(cmp.Compare(x.depth, y.depth), cmp.Compare(y.flows, x.flows), strings.Compare(b.names.Name(x.service), b.names.Name(y.service)))
+			return cmp.Or(cmp.Compare(x.depth, y.depth), cmp.Compare(y.flows, x.flows), strings.Compare(b.name(x.service), b.name(y.service)))
 		})
 		dependents := []api.Dependent{}
 		for _, r := range head(rows, limit) {
-			path := []string{b.names.Name(r.service)}
-			for s := r.service; s != b.root; {
+			path := []string{b.name(r.service)}
+			for s := r.service; !b.isRoot(s); {
 				s = searches[r.doubt].Get(s).calls
-				path = append(path, b.names.Name(s))
+				path = append(path, b.name(s))
 			}
 			dependents = append(dependents, api.Dependent{
 				Service: path[0], Depth: r.depth, Path: path, Certainty: certainties[r.doubt], Flows: r.flows, Failed: r.failed,

@@ -49,21 +49,24 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 		})
 	}, func() {
 		base, r := &sides[0], &sides[1]
-		a := e.changesAnswer(base, r, c)
-		e.listFailing(&r.reading, r.failures, c.Limit, func(failing []api.Failing) {
-			a.Failing, a.TotalFailing = failing, len(r.failures)
-			done(a, nil)
+		e.readEnding(&r.reading, c.Latest && (c.Caller != "" || c.Callee != ""), func(end *ending) {
+			a := e.changesAnswer(base, r, end, c)
+			failed := r.matcher().edges(r.failures)
+			e.listFailing(&r.reading, failed, c.Limit, func(failing []api.Failing) {
+				a.Failing, a.TotalFailing = failing, len(failed)
+				done(a, nil)
+			})
 		})
 	})
 }
 
-func (e *Engine) changesAnswer(base, r *graph, c Comparison) *api.ChangesAnswer {
+func (e *Engine) changesAnswer(base, r *graph, end *ending, c Comparison) *api.ChangesAnswer {
 	r.miss(base.missing)
 	if base.names.Len() > r.names.Len() {
 		r.names = base.names
 	}
 	was, is := sideOf(&base.reading), sideOf(&r.reading)
-	list := func(ds []difference) []api.Change { return r.listChanges(ds, was, is, c.Limit) }
+	list := func(ds []difference) []api.Change { return r.listChanges(ds, was, is, end, c.Limit) }
 	sure, doubtful := compare(base, r, c.Factor)
 	earlier := e.coverage(&base.reading)
 	a := &api.ChangesAnswer{

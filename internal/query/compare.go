@@ -154,13 +154,14 @@ func compare(base, r *graph, factor float64) (sure, doubtful differences) {
 	if was.seconds == 0 || is.seconds == 0 {
 		return sure, doubtful
 	}
+	m := r.matcher()
 	for was.Link, is.Link = range pairs(base, r) {
 		more, less := &is, &was
 		if is.rate(is.Flows) < was.rate(was.Flows) {
 			more, less = less, more
 		}
 		v := judge(more, less, factor)
-		if v == unchanged {
+		if v == unchanged || !m.path(shard.NewPair(more.Caller, more.Callee), "") {
 			continue
 		}
 		marks := was.Marks | is.Marks
@@ -188,7 +189,7 @@ func compare(base, r *graph, factor float64) (sure, doubtful differences) {
 
 // listChanges ranks by the difference in rate. Those that settled windows show come first,
 // so that a redeploy's ghosts can't push them past the limit.
-func (r *reading) listChanges(ds []difference, was, is side, limit int) []api.Change {
+func (r *reading) listChanges(ds []difference, was, is side, end *ending, limit int) []api.Change {
 	settled := 0
 	for i := range ds {
 		if ds[i].inSettled {
@@ -196,10 +197,10 @@ func (r *reading) listChanges(ds []difference, was, is side, limit int) []api.Ch
 			settled++
 		}
 	}
-	return head(append(r.rankChanges(ds[:settled], was, is, limit), r.rankChanges(ds[settled:], was, is, limit)...), limit)
+	return head(append(r.rankChanges(ds[:settled], was, is, end, limit), r.rankChanges(ds[settled:], was, is, end, limit)...), limit)
 }
 
-func (r *reading) rankChanges(ds []difference, was, is side, limit int) []api.Change {
+func (r *reading) rankChanges(ds []difference, was, is side, end *ending, limit int) []api.Change {
 	ranks := heaviest(len(ds), limit, func(i int) int64 {
 		return int64(math.Abs(is.rate(ds[i].flows)-was.rate(ds[i].baseFlows)) * 1e9) // Fine enough for one flow in 30 days.
 	}, func(i, j int) int { return r.comparePairs(ds[i].pair, ds[j].pair) })
@@ -209,7 +210,7 @@ func (r *reading) rankChanges(ds []difference, was, is side, limit int) []api.Ch
 		list[i] = api.Change{
 			Caller: r.names.Name(d.pair.Caller()), Callee: r.names.Name(d.pair.Callee()),
 			Flows: d.flows, BaseFlows: d.baseFlows, Failed: d.failed, BaseFailed: d.baseFailed, Rate: is.rate(d.flows), BaseRate: was.rate(d.baseFlows),
-			Provisional: d.provisional, Confirmed: d.confirmed, InSettled: d.inSettled,
+			Provisional: d.provisional, Confirmed: d.confirmed, InSettled: d.inSettled, Latest: end.ofPair(d.pair, is.rate(d.flows)),
 		}
 	}
 	return list

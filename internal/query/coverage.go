@@ -28,7 +28,7 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 	c := api.Coverage{
 		From: q.From.Start().UTC(), To: q.To.Start().UTC(),
 		SettledBefore: q.Settled.Start().UTC(), FinalBefore: r.final().Start().UTC(),
-		AsOf: r.asOf.UTC(), Partial: r.missing != nil, WatchedSeconds: r.watchedSeconds(q.From, q.To),
+		AsOf: r.asOf.UTC(), Partial: r.missing != nil, WatchedSeconds: r.watchedSeconds(q.From, q.To), Patterns: r.patterns,
 	}
 	var w warnings
 	if c.Partial {

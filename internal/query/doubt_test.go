@@ -14,7 +14,7 @@ import (
 
 func blastOf(t *testing.T, n *querytest.Node, f Filter) *api.BlastAnswer {
 	t.Helper()
-	return ask(t, func(done func(*api.BlastAnswer, *api.Error)) { engineOf(n).Blast(f, DefaultDepth, done) })
+	return ask(t, func(done func(*api.BlastAnswer, *api.Error)) { engineOf(n).Blast(BlastFilter{Filter: f, Depth: DefaultDepth}, done) })
 }
 
 func showPaths(list []api.Dependent) (paths []string) {

@@ -28,10 +28,12 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 	e.read(p, func(r *reading) {
 		e.confirmThrough(r, func() {
 			e.findStops(r, func(found []*stops) {
-				a, failed := e.edgesAnswer(r, found, f)
-				e.listFailing(r, failed, f.Limit, func(failing []api.Failing) {
-					a.Failing, a.TotalFailing = failing, len(failed)
-					done(a, nil)
+				e.readEnding(r, f.Latest, func(end *ending) {
+					a, failed := e.edgesAnswer(r, found, end, f)
+					e.listFailing(r, failed, f.Limit, func(failing []api.Failing) {
+						a.Failing, a.TotalFailing = failing, len(failed)
+						done(a, nil)
+					})
 				})
 			})
 		})
@@ -60,7 +62,7 @@ func (e *Engine) confirmThrough(r *reading, done func()) {
 	witnesses := make([]shard.Part, len(backends))
 	e.gather(len(backends), func(i int, finish func()) {
 		p := r.plan
-		p.question.Callee, p.question.Quiet = backends[i], false
+		p.question.Callee, p.question.Callees, p.question.Quiet = backends[i], collapse.Group{}, false
 		e.read(p, func(backend *reading) {
 			for _, edge := range backend.edges(nil) {
 				if edge.Confirmed {
@@ -78,13 +80,14 @@ func (e *Engine) confirmThrough(r *reading, done func()) {
 // mergeSpace holds buffers for merged edges, of which an answer shows only a few.
 var mergeSpace = sync.Pool{New: func() any { return new([]shard.Edge) }}
 
-func (e *Engine) edgesAnswer(r *reading, found []*stops, f EdgeFilter) (*api.EdgesAnswer, []failure) {
+func (e *Engine) edgesAnswer(r *reading, found []*stops, end *ending, f EdgeFilter) (*api.EdgesAnswer, []failure) {
 	space := mergeSpace.Get().(*[]shard.Edge)
 	defer mergeSpace.Put(space)
-	edges := r.edges((*space)[:0])
-	*space = edges
+	*space = r.edges((*space)[:0])
+	m := r.matcher()
+	edges := m.edges(*space)
 
-	a := &api.EdgesAnswer{Total: len(edges), LikelyReal: []api.Edge{}, UnreadySince: r.unreadySince(), Suggestions: e.suggestions(r)}
+	a := &api.EdgesAnswer{Total: len(edges), LikelyReal: []api.Edge{}, UnreadySince: r.unreadySince(r.question.Callee), Suggestions: e.suggestions(r)}
 	for i := range edges {
 		edge := &edges[i]
 		a.Flows += edge.Flows
@@ -98,17 +101,17 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, f EdgeFilter) (*api.Edg
 	}
 	var failed []failure
 	if a.Failed > 0 {
-		failed = failures(edges)
+		failed = m.edges(failures(*space))
 	}
 	a.QuietCallers, a.TotalQuiet = r.listQuiet(f.Limit)
 	if f.Confirmed != nil {
 		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed != *f.Confirmed })
 	}
-	a.Edges = r.listEdges(edges, f.Limit)
+	a.Edges = r.listEdges(edges, end, f.Limit)
 	a.Relays = r.listRelays(f.Limit)
 	a.PossibleCallers, a.TotalPossible = r.listPossible(found, f.Limit)
 	late := mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late }))
-	a.Late = r.listLate(late, f.Limit)
+	a.Late = r.listLate(m.edges(late), f.Limit)
 	a.Coverage = e.coverage(r)
 	a.Warnings = r.appendOwnShare(a.Warnings, a.UnattributedFlows, a.Flows)
 	if a.Total == 0 && (f.Callee != "" || len(a.Relays) == 0) { // A middlebox's callees are its relays.
@@ -117,7 +120,7 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, f EdgeFilter) (*api.Edg
 	return a, failed
 }
 
-func (r *reading) listEdges(edges []shard.Edge, limit int) []api.Edge {
+func (r *reading) listEdges(edges []shard.Edge, end *ending, limit int) []api.Edge {
 	ranks := r.busiest(edges, limit)
 	list := make([]api.Edge, len(ranks))
 	vias := map[collapse.Via][]string{}
@@ -133,14 +136,14 @@ func (r *reading) listEdges(edges []shard.Edge, limit int) []api.Edge {
 			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()), Via: via,
 			Flows: e.Flows, Failed: e.Failed, ProvisionalFlows: provisional, Provisional: provisional > 0,
 			Confirmed: e.Confirmed, Unresolved: e.Unresolved,
-			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(),
+			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(), Latest: end.ofEdge(e),
 		}
 	}
 	return list
 }
 
 func (r *reading) listRelays(limit int) []api.Relay {
-	relays, list := r.relays(), []api.Relay{}
+	relays, list := r.matcher().edges(r.relays()), []api.Relay{}
 	for _, rank := range r.busiest(relays, limit) {
 		e := &relays[rank.row]
 		list = append(list, api.Relay{

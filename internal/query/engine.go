@@ -76,12 +76,16 @@ type Range struct {
 	Since    time.Duration
 }
 
-// A Filter picks rows. An empty name matches every service, and a zero Limit
-// keeps every row.
+// A Filter picks rows. An empty name matches every service, one with a wildcard may match
+// several, and a zero Limit keeps every row.
 type Filter struct {
 	Caller, Callee string
 	Range
 	Limit int
+	// Match keeps only the rows that have this text in a name. Latest asks for each listed
+	// row's rate at the end of the range.
+	Match  string
+	Latest bool
 }
 
 // View returns the control state, or nil until this node's copy has caught up. One

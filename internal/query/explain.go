@@ -40,7 +40,7 @@ func (e *Engine) Explain(f Filter, done func(*api.ExplainAnswer, *api.Error)) {
 			r.include(sources.asOf, sources.missing)
 			hops := slices.Concat(collect(sources.parts, func(p *shard.Part) []shard.Hop { return p.Hops })...)
 			a := &api.ExplainAnswer{
-				Edges: r.listEdges(edges, api.DefaultLimit), Forwards: sources.forwards(hops),
+				Edges: r.listEdges(edges, nil, api.DefaultLimit), Forwards: sources.forwards(hops),
 				Samples: []api.Sample{}, Unattributed: []api.UnownedAddress{}, Suggestions: e.suggestions(r),
 			}
 			e.sample(r, hops, f.Limit, func(found join.Samples, err error) {

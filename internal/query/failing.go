@@ -81,7 +81,7 @@ func (e *Engine) findOnsets(r *reading, found []failure, done func()) {
 			unclear, pairs = append(unclear, f), append(pairs, f.Pair)
 		}
 	}
-	if q := r.question; q.Caller == shard.Any && q.Callee == shard.Any || len(pairs) == 0 || r.overTime().question.Points() > MaxPoints {
+	if q := r.question; q.AllCallers() && q.AllCallees() || len(pairs) == 0 || r.overTime().question.Points() > MaxPoints {
 		done()
 		return
 	}

@@ -54,7 +54,7 @@ func (g *graph) quietInto(s hop.ServiceID) []shard.Sighting {
 // readGraph reads the links that p picks. The whole graph is shared with those who ask
 // about the same range.
 func (e *Engine) readGraph(p plan, done func(graph)) {
-	if q := p.question; p.view == nil || p.empty || q.Caller != shard.Any || q.Callee != shard.Any {
+	if q := p.question; p.view == nil || p.empty || !q.AllCallers() || !q.AllCallees() {
 		e.read(p, func(r *reading) {
 			edges := r.edges(nil)
 			g := graphOf(r, shard.LinksOf(edges))
@@ -73,6 +73,7 @@ func (e *Engine) readGraph(p plan, done func(graph)) {
 		})
 	}, func(g graph) {
 		g.view, g.now, g.asked, g.clipped = p.view, p.now, p.asked, g.clipped || p.clipped // Its warnings are as of now.
+		g.match, g.patterns, g.unknown = p.match, p.patterns, p.unknown
 		done(g)
 	})
 }

@@ -16,12 +16,15 @@ func (e *Engine) Hops(f Filter, done func(*api.HopsAnswer, *api.Error)) {
 		done(nil, refusal)
 		return
 	}
-	if q := &p.question; p.view != nil && p.view.Layout.Since(q.To-1) <= q.From { // In two eras, a hop has two homes.
+	if q := &p.question; p.view != nil && f.Match == "" && p.view.Layout.Since(q.To-1) <= q.From { // In two eras, a hop has two homes.
 		q.Limit = f.Limit
 	}
 	e.readHops(p, func(r *reading) {
 		hops := mergeHops(collect(r.parts, func(p *shard.Part) []shard.Hop { return p.Hops }))
 		late := mergeHops(collect(r.parts, func(p *shard.Part) []shard.Hop { return p.LateHops }))
+		m := r.matcher()
+		matches := func(h hopRow) bool { return m.path(h.pair, "") }
+		hops, late = matching(m, hops, matches), matching(m, late, matches)
 		a := &api.HopsAnswer{
 			Coverage: e.coverage(r), Total: len(hops), Hops: r.listHops(hops, f.Limit), Late: []api.LateHop{}, Suggestions: e.suggestions(r),
 		}

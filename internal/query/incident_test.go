@@ -29,7 +29,7 @@ func TestBlastRadiusKeepsDoubtfulPathsApart(t *testing.T) {
 
 	blast := func(depth int) (paths [2][]string, a *api.BlastAnswer) {
 		a = ask(t, func(done func(*api.BlastAnswer, *api.Error)) {
-			engineOf(n).Blast(Filter{Callee: "checkout"}, depth, done)
+			engineOf(n).Blast(BlastFilter{Filter: Filter{Callee: "checkout"}, Depth: depth}, done)
 		})
 		for i, list := range [][]api.Dependent{a.Confirmed, a.Doubtful} {
 			for _, d := range list {

@@ -2,7 +2,6 @@ package query
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -89,8 +88,8 @@ func (d *detours) passing(proxy hop.ServiceID) []hop.ServiceID {
 
 // withDetours returns s with the callers that may have gone on from it to one of the
 // services that lead to the callee.
-func (s *stops) withDetours(leading []hop.ServiceID) *stops {
-	if !slices.ContainsFunc(leading, func(next hop.ServiceID) bool { return next != s.at && s.detours.hasSetAside(s.at, next) }) {
+func (s *stops) withDetours(leads func(hop.ServiceID) bool) *stops {
+	if !slices.ContainsFunc(s.detours.setAside, func(h shard.Pair) bool { return h.Caller() == s.at && h.Callee() != s.at && leads(h.Callee()) }) {
 		return s
 	}
 	more := *s
@@ -116,9 +115,8 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 			return before
 		})
 		if len(middleboxes) == 0 {
-			leading := slices.Collect(maps.Keys(seen))
 			for i, s := range found {
-				found[i] = s.withDetours(leading)
+				found[i] = s.withDetours(func(next hop.ServiceID) bool { return seen[next] || r.question.AsksCallee(next) })
 			}
 			done(slices.DeleteFunc(found, func(s *stops) bool { return s.at == callee })) // Those are edges.
 			return
@@ -139,7 +137,7 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 			visit(next)
 		})
 	}
-	if r.question.Caller != shard.Any && callee != shard.Any && len(r.parts) > 0 {
+	if !r.question.AllCallers() && !r.question.AllCallees() && len(r.parts) > 0 {
 		visit([]hop.ServiceID{callee}) // A question about one caller lists no relayers.
 		return
 	}
@@ -147,9 +145,14 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 	visit(r.relayers())
 }
 
+// readStops reads the stops at a middlebox or, for Any, at p's group of callees.
 func (e *Engine) readStops(p plan, middlebox hop.ServiceID, done func(*stops)) {
+	group := p.question.Callees
+	p = p.about(middlebox)
 	q := &p.question
-	q.Kind, q.Caller, q.Callee, q.Quiet = shard.Stops, shard.Any, middlebox, false
+	if q.Kind, q.Quiet = shard.Stops, false; middlebox == shard.Any {
+		q.Callees = group
+	}
 	now, _ := e.now()
 	e.stops.get(*q, now, func(loaded func(*stops, bool)) { e.loadStops(p, loaded) }, done)
 }
@@ -173,14 +176,23 @@ func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
 func (r *reading) listPossible(found []*stops, limit int) (list []api.PossibleCaller, total int) {
 	slices.SortFunc(found, func(a, b *stops) int { return strings.Compare(a.names.Name(a.at), b.names.Name(b.at)) })
 	list = []api.PossibleCaller{}
+	if len(found) > 0 {
+		r.names = r.names.Again() // The stops were read later.
+	}
+	q, m := &r.question, r.matcher()
 	for _, s := range found {
 		var callers []hop.ServiceID
-		if asked := r.question.Caller; asked == shard.Any {
+		if q.AllCallers() && m.service(s.at) {
 			if total += len(s.callers.ids); limit == 0 || len(list) < limit {
 				callers = s.callers.byName()
 			}
-		} else if _, stopped := slices.BinarySearch(s.callers.ids, asked); stopped {
-			total, callers = total+1, []hop.ServiceID{asked}
+		} else {
+			for _, caller := range s.callers.ids {
+				if q.AsksCaller(caller) && (m.service(s.at) || m.service(caller)) {
+					callers = append(callers, caller)
+				}
+			}
+			total, callers = total+len(callers), newServiceSet(s.names, callers).byName()
 		}
 		if limit > 0 {
 			callers = callers[:min(len(callers), limit-len(list))]

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"strings"
-
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
@@ -13,13 +11,17 @@ func (r *reading) quiet() []shard.Sighting { return shard.QuietCallers(r.questio
 
 // listQuiet lists the quiet callers, last seen first.
 func (r *reading) listQuiet(limit int) (list []api.QuietCaller, total int) {
-	quiet := r.quiet()
-	name := func(i int) string { return r.names.Name(quiet[i].Pair.Caller()) }
+	m := r.matcher()
+	quiet := matching(m, r.quiet(), func(s shard.Sighting) bool { return m.path(s.Pair, s.Via) })
 	list = []api.QuietCaller{}
 	for _, rank := range heaviest(len(quiet), limit, func(i int) int64 { return int64(quiet[i].Last) },
-		func(i, j int) int { return strings.Compare(name(i), name(j)) }) {
+		func(i, j int) int { return r.comparePairs(quiet[i].Pair, quiet[j].Pair) }) {
 		s := &quiet[rank.row]
-		list = append(list, api.QuietCaller{Caller: name(rank.row), Via: r.via(s.Via), LastSeen: s.Last.End().UTC()})
+		c := api.QuietCaller{Caller: r.names.Name(s.Pair.Caller()), Via: r.via(s.Via), LastSeen: s.Last.End().UTC()}
+		if r.question.Callees.Narrows() {
+			c.Callee = r.names.Name(s.Pair.Callee())
+		}
+		list = append(list, c)
 	}
 	return list, len(quiet)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
@@ -34,6 +35,9 @@ type plan struct {
 	clipped bool
 	// unknown lists the names asked about that no lease has used.
 	unknown []string
+	// patterns lists those that stood for a group of services.
+	patterns []api.Pattern
+	match    string
 	// empty means that a name has no id, so that no row can match.
 	empty bool
 }
@@ -65,7 +69,7 @@ func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time
 func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
 	now, _ := e.now()
 	from, to, refusal := f.resolve(now, api.DefaultRange)
-	p := plan{question: shard.Question{Kind: kind}, asked: control.Span{From: from, To: to}, now: hop.At(now)}
+	p := plan{question: shard.Question{Kind: kind}, asked: control.Span{From: from, To: to}, now: hop.At(now), match: f.Match}
 	p.view, p.table = e.state()
 	retention := shard.RetentionOf(p.view)
 	p.question.From, p.question.To = retention.Cover(from, to)
@@ -73,9 +77,17 @@ func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
 	if p.view != nil {
 		p.useNames(p.table.Names())
 		p.question.Settled, p.question.Final = p.view.SettledBefore.Window(), p.view.FinalBefore.Window()
-		p.question.Caller, p.question.Callee = p.lookUp(f.Caller), p.lookUp(f.Callee)
+		p.question.Caller, p.question.Callers = p.lookUp(f.Caller)
+		p.question.Callee, p.question.Callees = p.lookUp(f.Callee)
 	}
 	return p, refusal
+}
+
+// about returns the plan of the same range for every caller of one callee, or of Any.
+func (p plan) about(callee hop.ServiceID) plan {
+	q := &p.question
+	q.Caller, q.Callee, q.Callers, q.Callees = shard.Any, callee, collapse.Group{}, collapse.Group{}
+	return p
 }
 
 // useNames also leaves out the windows whose ids may have stood for other names.
@@ -89,22 +101,6 @@ func (p *plan) clip(start hop.Window) {
 	if q := &p.question; q.From < start {
 		q.From, p.clipped = min(start, q.To), true
 	}
-}
-
-func (p *plan) lookUp(name string) hop.ServiceID {
-	switch name {
-	case "":
-		return shard.Any
-	case api.Unattributed:
-		return hop.Unattributed
-	}
-	id, ok := p.table.Service(name)
-	ok = ok && p.names.Name(id) == name // A new epoch may have begun.
-	if !ok || !p.names.Leased(id) {
-		p.unknown = append(p.unknown, name)
-	}
-	p.empty = p.empty || !ok
-	return id
 }
 
 // read puts the plan's question to every shard.

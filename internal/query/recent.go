@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -34,6 +35,7 @@ type recent[V any] struct {
 // range: a final answer must not draw on what was read before.
 type recentKey struct {
 	callee       hop.ServiceID
+	callees      collapse.Group
 	epoch        hop.Epoch
 	from, to     hop.Window
 	final, quiet bool
@@ -56,7 +58,7 @@ func newRecent[V any](most int, spawn func(func())) *recent[V] {
 
 // get passes done a recent value for q. One load runs for all who ask meanwhile.
 func (c *recent[V]) get(q shard.Question, now time.Time, load loader[V], done func(V)) {
-	key := recentKey{q.Callee, q.Epoch, q.From, q.To, q.Final >= q.To, q.Quiet}
+	key := recentKey{q.Callee, q.Callees, q.Epoch, q.From, q.To, q.Final >= q.To, q.Quiet}
 	c.mu.Lock()
 	e := c.entryLocked(key, now)
 	value, filled := e.value, e.filled

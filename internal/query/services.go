@@ -1,6 +1,7 @@
 package query
 
 import (
+	"strings"
 	"sync"
 
 	"github.com/leasemap/leasemap/api"
@@ -90,5 +91,5 @@ func (e *Engine) suggestions(r *reading) []string {
 	if len(r.unknown) == 0 {
 		return nil
 	}
-	return e.leased.current(r.table).Suggest(r.unknown[0])
+	return e.leased.current(r.table).Suggest(strings.ReplaceAll(r.unknown[0], api.Wildcard, ""))
 }

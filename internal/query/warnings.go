@@ -131,12 +131,13 @@ func (w *warnings) ofCorrections(view *control.View, table *lease.Table) {
 
 func (w *warnings) ofReading(r *reading) {
 	for _, name := range r.unknown {
-		w.add(api.WarnUnknownService, "No lease names the service %q, so flows reach it only by a route, if at all.", name)
+		if strings.Contains(name, api.Wildcard) {
+			w.add(api.WarnUnknownService, "No lease names a service that matches %q.", name)
+		} else {
+			w.add(api.WarnUnknownService, "No lease names the service %q, so flows reach it only by a route, if at all.", name)
+		}
 	}
-	if since := r.unreadySince(); !since.IsZero() {
-		w.add(api.WarnNoReadyWorkloads, "The service %q has had no ready workloads since %s, so calls to it may be rejected before a probe sees them.",
-			r.names.Name(r.question.Callee), stamp(hop.At(since)))
-	}
+	w.ofReadiness(r)
 	if r.clipped {
 		why := "retention"
 		if r.overBudget {
@@ -153,13 +154,31 @@ func (w *warnings) ofReading(r *reading) {
 	}
 }
 
-// unreadySince returns the zero time unless the callee had no ready workloads as the range ended.
-func (p *plan) unreadySince() time.Time {
-	q := p.question
-	if p.view == nil || p.empty || q.Callee == shard.Any {
+// ofReadiness names the first few callees that had no ready workloads, and counts the rest.
+func (w *warnings) ofReadiness(r *reading) {
+	callees, unready := []hop.ServiceID{r.question.Callee}, 0
+	if r.question.Callees.Narrows() {
+		callees = r.question.Callees.Members()
+	}
+	for _, s := range callees {
+		if since := r.unreadySince(s); !since.IsZero() {
+			if unready++; unready <= namedSources {
+				w.add(api.WarnNoReadyWorkloads, "The service %q has had no ready workloads since %s, so calls to it may be rejected before a probe sees them.",
+					r.names.Name(s), stamp(hop.At(since)))
+			}
+		}
+	}
+	if unready > namedSources {
+		w.add(api.WarnNoReadyWorkloads, "%d more of these services have no ready workloads.", unready-namedSources)
+	}
+}
+
+// unreadySince returns the zero time unless a service had no ready workloads as the range ended.
+func (p *plan) unreadySince(s hop.ServiceID) time.Time {
+	if p.view == nil || p.empty || s == shard.Any {
 		return time.Time{}
 	}
-	since, unready := p.table.UnreadySince(q.Callee, min(p.now, q.To.Start()-1))
+	since, unready := p.table.UnreadySince(s, min(p.now, p.question.To.Start()-1))
 	if !unready {
 		return time.Time{}
 	}

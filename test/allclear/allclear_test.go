@@ -168,7 +168,7 @@ func (j *judge) ask() {
 	j.viaAny(func(m *member) {
 		switch j.Rand.IntN(4) {
 		case 0:
-			m.engine.Blast(f, 1, func(a *api.BlastAnswer, _ *api.Error) {
+			m.engine.Blast(query.BlastFilter{Filter: f, Depth: 1}, func(a *api.BlastAnswer, _ *api.Error) {
 				if c.caller != c.callee { // A service is not in its own blast radius.
 					j.check(c, &a.Coverage, blastNames(a), a.HasCallers())
 				}

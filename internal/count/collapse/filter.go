@@ -14,6 +14,8 @@ const Any hop.ServiceID = math.MaxUint32
 // A Filter picks rows by their caller and by where their path ends.
 type Filter struct {
 	Caller, Callee hop.ServiceID
+	// Callers and Callees narrow an end that is Any.
+	Callers, Callees Group
 	// Through also picks the paths that have Callee in their Via.
 	Through bool
 	// AnyPort sums the paths that differ only in the port by which they were entered, under
@@ -37,6 +39,10 @@ func (f Filter) Summed(p Path) Path {
 
 // MatchesPath reports whether the filter picks rows of p, for some caller.
 func (f Filter) MatchesPath(p Path) bool {
+	if f.Callees.Narrows() {
+		_, passes := f.Callees.FirstIn(p.Via)
+		return f.Callees.Admits(p.Callee) || f.Through && passes
+	}
 	return f.Callee == Any || p.Callee == f.Callee || f.Through && p.Via.Contains(f.Callee)
 }
 

@@ -218,7 +218,7 @@ func (s *Sum) addRun(w hop.Window, keys []hop.Key, counts []hop.Count, path Path
 	var id PathID
 	interned := false
 	for i, k := range keys {
-		if callers>>k.Caller().Role()&1 == 0 || counts[i].Flows == 0 {
+		if callers>>k.Caller().Role()&1 == 0 || counts[i].Flows == 0 || !filter.Callers.Admits(k.Caller().Service()) {
 			continue
 		}
 		if !interned {

@@ -53,7 +53,7 @@ func (r *reader) addRows(dst *collapse.Sum, filter collapse.Filter, from, to hop
 					id = dst.Intern(filter.Summed(path))
 				}
 			}
-			if matches {
+			if matches && filter.Callers.Admits(caller.Service()) {
 				dst.Add(id, caller, total)
 			}
 		})

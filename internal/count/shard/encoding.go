@@ -7,11 +7,12 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/packed"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 )
 
 const (
-	questionVersion = 3
+	questionVersion = 4
 	partVersion     = 3
 )
 
@@ -19,7 +20,8 @@ const (
 func (q Question) Append(dst []byte) []byte {
 	dst = packed.Append(append(slices.Grow(dst, 48+4*len(q.Moves)), questionVersion), uint64(q.Kind), uint64(q.Caller), uint64(q.Callee),
 		uint64(q.From), uint64(q.To), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet), uint64(q.Epoch))
-	return appendNumbers(appendNumbers(appendNumbers(dst, q.Moves, false), q.Pairs, true), q.Whole, true)
+	dst = appendNumbers(appendNumbers(appendNumbers(dst, q.Moves, false), q.Pairs, true), q.Whole, true)
+	return packed.AppendString(packed.AppendString(dst, q.Callers.Bits()), q.Callees.Bits())
 }
 
 // DecodeQuestion reads what Question.Append wrote.
@@ -34,6 +36,7 @@ func DecodeQuestion(data []byte) (Question, error) {
 		From: hop.Window(r.Uint()), To: hop.Window(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
 		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Epoch: hop.Epoch(r.Uint()), Moves: readMoves(r),
 		Pairs: readNumbers[Pair](r, true), Whole: readNumbers[hop.ServiceID](r, true),
+		Callers: collapse.GroupOf(r.Text()), Callees: collapse.GroupOf(r.Text()),
 	}
 	if !r.Done() {
 		return Question{}, errors.New("a question to a shard is malformed")

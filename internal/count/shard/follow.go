@@ -88,7 +88,7 @@ func (r *reading) setAside(q Question, part *Part) error {
 				continue
 			}
 			done = proxy
-			if err := addPile(&r.piece, p, f.StoppingAt(proxy), collapse.Filter{Caller: q.Caller, Callee: proxy.Service(), AnyPort: true}); err != nil {
+			if err := addPile(&r.piece, p, f.StoppingAt(proxy), collapse.Filter{Caller: q.Caller, Callers: q.Callers, Callee: proxy.Service(), AnyPort: true}); err != nil {
 				return err
 			}
 		}

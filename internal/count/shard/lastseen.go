@@ -2,6 +2,7 @@ package shard
 
 import (
 	"maps"
+	"slices"
 	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -64,6 +65,9 @@ func (r *reading) lastSeen(at *look) *lastSeen {
 			continue
 		}
 		_, passed := l.passed[filter.Callee]
+		if filter.Callees.Narrows() {
+			passed = slices.ContainsFunc(slices.Collect(maps.Keys(l.passed)), filter.Callees.Admits)
+		}
 		if (!passed || !filter.Through) && l.current(r.catalog, r.live, at.part.Settled) && (!at.quiet || l.followsRoutes(r.machine.routes)) {
 			return l
 		}

@@ -26,12 +26,12 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 	l := look{
 		Question: q, part: part, since: max(q.From-LookBack, r.start),
 		vouching: q.Kind != Stops && q.To > part.Settled, quiet: q.Kind != Stops && q.Quiet,
-		relaying: q.Callee != Any && q.filter().Caller == Any,
+		relaying: !q.AllCallees() && (q.Kind == Stops || q.AllCallers()),
 	}
 	from := lookBackStart(q)
 	if index := r.lastSeen(&l); index != nil {
-		l.add(into(index.pairs, q.Callee), index.relayers, true)
-		l.add(into(index.open, q.Callee), nil, false)
+		l.add(l.asked(index.pairs), index.relayers, true)
+		l.add(l.asked(index.open), nil, false)
 		from = max(from, index.to)
 	}
 	for s := range r.lookBackStretches(from, q.From, part.Settled) {
@@ -62,6 +62,21 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 	return nil
 }
 
+// asked returns those of an index's sightings that the question is about.
+func (l *look) asked(seen []Sighting) []Sighting {
+	seen = into(seen, l.Callee)
+	if !l.Callers.Narrows() && !l.Callees.Narrows() {
+		return seen
+	}
+	var asked []Sighting
+	for _, s := range seen {
+		if l.Callers.Admits(s.Pair.Caller()) && l.Callees.Admits(s.Pair.Callee()) {
+			asked = append(asked, s)
+		}
+	}
+	return asked
+}
+
 // add takes the sightings of some windows, which are all settled or all open.
 func (l *look) add(pairs, relayers []Sighting, settled bool) {
 	// An index reaches into the range. The part's own rows say all about the pairs seen there,
@@ -80,7 +95,7 @@ func (l *look) add(pairs, relayers []Sighting, settled bool) {
 		l.part.Earlier = latest(l.part.Earlier, absentFrom(l.part, pairs), l.since)
 	}
 	for _, relay := range into(relayers, l.Callee) {
-		if l.relaying && relay.Last >= l.since {
+		if l.relaying && relay.Last >= l.since && l.Callees.Admits(relay.Pair.Callee()) {
 			l.part.Relayers = append(l.part.Relayers, relay.Pair.Caller())
 		}
 	}

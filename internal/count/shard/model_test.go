@@ -144,7 +144,7 @@ func (m *model) setAside(q Question, start, unsealed hop.Window) (aside, passed 
 	}
 	for _, f := range m.facts(false, q, start) {
 		for _, proxy := range f.passed {
-			if caller := f.edge.Pair.Caller(); f.window >= q.From && matches(q.Callee, proxy) && matches(q.Caller, caller) {
+			if caller := f.edge.Pair.Caller(); f.window >= q.From && matches(q.Callee, proxy) && fromCaller(q, caller) {
 				passed[NewPair(caller, proxy)] = true
 			}
 		}
@@ -164,7 +164,7 @@ func (m *model) quiet(q Question, start hop.Window) (quiet []Sighting) {
 	calling, confirmed := map[Pair]bool{}, map[Pair]bool{}
 	for _, f := range m.facts(false, q, start) {
 		e := f.edge
-		if e.Relay || !matches(q.Caller, e.Pair.Caller()) || !matches(q.Callee, e.Pair.Callee()) && !e.Via.Contains(q.Callee) {
+		if e.Relay || !fromCaller(q, e.Pair.Caller()) || !toCallee(q, e.Pair.Callee()) && !passesCallee(q, e) {
 			continue
 		}
 		calling[subject(e.Pair)] = calling[subject(e.Pair)] || f.window >= q.From
@@ -229,6 +229,20 @@ func addCounts[K comparable](into map[K]Counts, key K, more Counts) {
 
 func matches(asked, s hop.ServiceID) bool { return asked == Any || asked == s }
 
+func inGroup(g collapse.Group, s hop.ServiceID) bool {
+	return !g.Narrows() || slices.Contains(g.Members(), s)
+}
+
+func fromCaller(q Question, s hop.ServiceID) bool {
+	return matches(q.Caller, s) && inGroup(q.Callers, s)
+}
+
+func toCallee(q Question, s hop.ServiceID) bool { return matches(q.Callee, s) && inGroup(q.Callees, s) }
+
+func passesCallee(q Question, e Edge) bool {
+	return e.Via.Contains(q.Callee) || slices.ContainsFunc(q.Callees.Members(), e.Via.Contains)
+}
+
 func (m *model) answer(q Question, start hop.Window) *answer {
 	a := newAnswer()
 	seen := map[Pair]bool{}
@@ -237,14 +251,14 @@ func (m *model) answer(q Question, start hop.Window) *answer {
 		if !e.Relay && f.window < q.Settled {
 			seen[e.Pair] = true
 		}
-		if e.Relay && e.Pair.Callee() == q.Callee && (q.Kind == Stops || q.Kind == Edges && q.Caller == Any) {
+		if e.Relay && !q.AllCallees() && toCallee(q, e.Pair.Callee()) && (q.Kind == Stops || q.Kind == Edges && q.AllCallers()) {
 			a.Relayers[e.Pair.Caller()] = true
 		}
 		if f.window >= q.From {
 			if a.Flows += e.Flows; f.key.Caller() == 0 || f.key.Callee() == 0 {
 				a.Unattributed += e.Flows
 			}
-			if matches(q.Caller, e.Pair.Caller()) {
+			if fromCaller(q, e.Pair.Caller()) {
 				a.add(q, f)
 			}
 		}
@@ -254,10 +268,10 @@ func (m *model) answer(q Question, start hop.Window) *answer {
 	}
 	for _, f := range m.facts(true, q, start) {
 		switch {
-		case f.window < q.From || f.window >= q.To || !matches(q.Caller, f.edge.Pair.Caller()):
-		case q.Kind == Edges && matches(q.Callee, f.edge.Pair.Callee()):
+		case f.window < q.From || f.window >= q.To || !fromCaller(q, f.edge.Pair.Caller()):
+		case q.Kind == Edges && toCallee(q, f.edge.Pair.Callee()):
 			addCounts(a.Late, bare(f.edge), f.edge.Counts)
-		case q.Kind == Hops && matches(q.Callee, f.key.Callee().Service()):
+		case q.Kind == Hops && toCallee(q, f.key.Callee().Service()):
 			addCounts(a.LateHops, Hop{Key: f.key}, f.edge.Counts)
 		}
 	}
@@ -265,9 +279,9 @@ func (m *model) answer(q Question, start hop.Window) *answer {
 }
 
 func (a *answer) add(q Question, f fact) {
-	e, ends := f.edge, matches(q.Callee, f.edge.Pair.Callee())
+	e, ends := f.edge, toCallee(q, f.edge.Pair.Callee())
 	switch {
-	case q.Kind == Hops && matches(q.Callee, f.key.Callee().Service()):
+	case q.Kind == Hops && toCallee(q, f.key.Callee().Service()):
 		addCounts(a.Hops, Hop{Key: f.key}, e.Counts)
 	case q.Kind == Sources && ends:
 		addCounts(a.Hops, Hop{Key: f.key, Via: e.Via, Unresolved: e.Unresolved}, e.Counts)
@@ -275,13 +289,13 @@ func (a *answer) add(q Question, f fact) {
 		addCounts(a.Edges, bare(e), e.Counts)
 	case q.Kind == Edges && ends && e.Relay:
 		addCounts(a.Relays, bare(e), e.Counts)
-	case q.Kind == Edges && (ends || e.Via.Contains(q.Callee)):
+	case q.Kind == Edges && (ends || passesCallee(q, e)):
 		if ends {
 			addCounts(a.Edges, bare(e), e.Counts)
 		} else {
 			addCounts(a.Through, bare(e), e.Counts)
 		}
-	case q.Kind == Series && !e.Relay && (ends || e.Via.Contains(q.Callee)):
+	case q.Kind == Series && !e.Relay && (ends || passesCallee(q, e)):
 		point := int(f.window/q.Step - q.From/q.Step)
 		addPoint(a.Series, point, e.Count)
 		if slices.Contains(q.Pairs, e.Pair) {

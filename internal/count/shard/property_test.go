@@ -14,6 +14,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 )
 
@@ -282,6 +283,15 @@ func (tr *trial) question() Question {
 	if q.Kind == Stops {
 		q.Callee = tr.middlebox().Service()
 	}
+	group := func() collapse.Group {
+		return collapse.NewGroup(tr.party().Service(), tr.party().Service(), tr.party().Service())
+	}
+	if q.Caller == Any && tr.random.IntN(4) == 0 {
+		q.Callers = group()
+	}
+	if q.Callee == Any && tr.random.IntN(3) == 0 {
+		q.Callees = group()
+	}
 	q.From = tr.now - tr.between(0, pick(tr.random, 10, 30, history.Hour, 3*history.Day))
 	q.To = pick(tr.random, tr.now+1, tr.between(q.From, tr.now+1))
 	q.Quiet = q.Kind == Edges && tr.random.IntN(4) > 0
@@ -317,7 +327,7 @@ func (tr *trial) check(q Question) {
 		}
 		parts = append(parts, must(DecodePart(part.Append(nil))))
 	}
-	if q.Kind == Edges && q.Caller == Any && q.Callee == Any {
+	if q.Kind == Edges && q.AllCallers() && q.AllCallees() {
 		tr.checkGraph(q, parts)
 	}
 	if q.Kind == Stops {

@@ -43,6 +43,9 @@ const (
 type Question struct {
 	Kind           Kind
 	Caller, Callee hop.ServiceID // Or Any.
+	// Callers and Callees narrow an end that is Any. A group of callees gets the lists that
+	// one callee would, for all its services together.
+	Callers, Callees collapse.Group
 
 	// The windows in [From, To), as Cover returns them.
 	From, To hop.Window
@@ -66,6 +69,22 @@ type Question struct {
 	Whole []hop.ServiceID
 	// Quiet asks an Edges or Graph question for Part.Earlier.
 	Quiet bool
+}
+
+// AllCallers reports whether the question is about every caller.
+func (q *Question) AllCallers() bool { return q.Caller == Any && !q.Callers.Narrows() }
+
+// AllCallees reports whether the question is about every callee.
+func (q *Question) AllCallees() bool { return q.Callee == Any && !q.Callees.Narrows() }
+
+// AsksCaller reports whether s is among the callers asked about.
+func (q *Question) AsksCaller(s hop.ServiceID) bool {
+	return q.Caller == s || q.Caller == Any && q.Callers.Admits(s)
+}
+
+// AsksCallee reports whether s is among the callees asked about.
+func (q *Question) AsksCallee(s hop.ServiceID) bool {
+	return q.Callee == s || q.Callee == Any && q.Callees.Admits(s)
 }
 
 // A Part is one shard's share of an answer. The same edge or relay may be in

@@ -17,6 +17,8 @@ type ranking struct {
 	whole   []hop.ServiceID
 	parties *partySet
 
+	callers, callees collapse.Group
+
 	first []namedHop // Up to twice the limit, in no order.
 	// floor is the last of the first, as of their latest cut. Before that it has no flows.
 	floor    namedHop
@@ -53,7 +55,7 @@ func (h *namedHop) listed() Hop {
 }
 
 func (r *reading) newRanking(q Question, parties *partySet) *ranking {
-	return &ranking{limit: q.Limit, whole: q.Whole, parties: parties, table: r.machine.config.Leases()}
+	return &ranking{limit: q.Limit, whole: q.Whole, parties: parties, callers: q.Callers, callees: q.Callees, table: r.machine.config.Leases()}
 }
 
 // addAll adds the sum of two lists, with hops that it has not had.
@@ -76,12 +78,12 @@ func (k *ranking) addAll(final, provisional collapse.Hops) {
 }
 
 func (k *ranking) add(key hop.Key, c hop.Count, provisional int64) {
-	if c.Flows == 0 {
+	caller, callee := key.Caller().Service(), key.Callee().Service()
+	if c.Flows == 0 || !k.callers.Admits(caller) || !k.callees.Admits(callee) {
 		return
 	}
 	k.parties.add(key.Caller())
 	k.parties.add(key.Callee())
-	caller, callee := key.Caller().Service(), key.Callee().Service()
 	whole := len(k.whole) > 0 && (k.isWhole(caller) || k.isWhole(callee))
 	if !whole && c.Flows < k.floor.Flows {
 		k.leaveOut(key, c)

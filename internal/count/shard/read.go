@@ -75,7 +75,8 @@ func (m *Machine) Read(q Question) (Part, error) {
 func (q Question) validate() error {
 	known := func(s hop.ServiceID) bool { return s == Any || s < hop.MaxServices }
 	if q.Kind > Series || q.Kind == Graph && q.filter() != collapse.AllEdges ||
-		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.Callee == Any ||
+		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.AllCallees() ||
+		q.Caller != Any && q.Callers.Narrows() || q.Callee != Any && q.Callees.Narrows() ||
 		min(q.From, q.Settled, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
 		q.Points() > maxSeriesPoints || q.Points()*len(q.Pairs) > MaxSeriesCells || q.Limit < 0 {
 		return fmt.Errorf("no shard can answer the question %+v", q)
@@ -85,10 +86,11 @@ func (q Question) validate() error {
 
 func (q Question) filter() collapse.Filter {
 	f := collapse.Filter{
-		Caller: q.Caller, Callee: q.Callee, Through: q.Kind == Edges || q.Kind == Hops || q.Kind == Series, AnyPort: q.Kind != Hops && q.Kind != Sources,
+		Caller: q.Caller, Callee: q.Callee, Callers: q.Callers, Callees: q.Callees,
+		Through: q.Kind == Edges || q.Kind == Hops || q.Kind == Series, AnyPort: q.Kind != Hops && q.Kind != Sources,
 	}
 	if q.Kind == Stops {
-		f.Caller = Any // For the relayers.
+		f.Caller, f.Callers = Any, (collapse.Group{}) // For the relayers.
 	}
 	return f
 }
@@ -97,7 +99,7 @@ func (q Question) filter() collapse.Filter {
 type picker func(path *collapse.Path, caller hop.Party) bool
 
 func (q Question) endsAtCallee(path *collapse.Path, _ hop.Party) bool {
-	return q.Callee == Any || path.Callee == q.Callee
+	return q.AsksCallee(path.Callee)
 }
 
 func (q Question) isEdge(path *collapse.Path, caller hop.Party) bool {
@@ -113,11 +115,11 @@ func (q Question) passesThrough(path *collapse.Path, caller hop.Party) bool {
 }
 
 func (q Question) isStop(path *collapse.Path, caller hop.Party) bool {
-	return path.Unresolved && q.isEdge(path, caller) && (q.Caller == Any || caller.Service() == q.Caller)
+	return path.Unresolved && q.isEdge(path, caller) && q.AsksCaller(caller.Service())
 }
 
 func (q Question) isHop(path *collapse.Path, _ hop.Party) bool {
-	return q.Callee == Any || path.Entry.Service() == q.Callee
+	return q.AsksCallee(path.Entry.Service())
 }
 
 func (r *reading) answer(q Question, part *Part) error {

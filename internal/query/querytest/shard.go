@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -24,10 +25,10 @@ func (s *Shard) read(q shard.Question) shard.Part {
 		if w < q.From-shard.LookBack || w >= q.To {
 			continue
 		}
-		if row.Relay && row.Pair.Callee() == q.Callee && q.Caller == shard.Any {
+		if row.Relay && !q.AllCallees() && q.AsksCallee(row.Pair.Callee()) && q.AllCallers() {
 			p.Relayers = append(p.Relayers, row.Pair.Caller())
 		}
-		if w < p.Settled && !row.Relay && !row.Late && (q.Callee == shard.Any || q.Callee == row.Pair.Callee() || row.Via.Contains(q.Callee)) {
+		if w < p.Settled && !row.Relay && !row.Late && reaches(q, row) {
 			p.Vouched = append(p.Vouched, row.Pair)
 		}
 		if w >= p.Final {
@@ -45,12 +46,15 @@ func (s *Shard) read(q shard.Question) shard.Part {
 	return p
 }
 
+// reaches reports whether a row ends at, or passes through, a callee that is asked about.
+func reaches(q shard.Question, row Row) bool {
+	return collapse.Filter{Callee: q.Callee, Callees: q.Callees, Through: true}.MatchesPath(collapse.Path{Callee: row.Pair.Callee(), Via: row.Via})
+}
+
 // sight notes a row from the hour before. QuietCallers merges a pair's sightings, and
 // drops those of pairs that have an edge.
 func sight(p *shard.Part, q shard.Question, row Row) {
-	from := q.Caller == shard.Any || q.Caller == row.Pair.Caller()
-	to := q.Callee == shard.Any || q.Callee == row.Pair.Callee() || row.Via.Contains(q.Callee)
-	if from && to && !row.Relay && !row.Late {
+	if q.AsksCaller(row.Pair.Caller()) && reaches(q, row) && !row.Relay && !row.Late {
 		p.Earlier = append(p.Earlier, shard.Sighting{Pair: row.Pair, Via: row.Via, Last: row.Last, Confirmed: row.First < p.Settled})
 	}
 }
@@ -74,11 +78,11 @@ func count(p *shard.Part, q shard.Question, row Row) {
 		p.Totals.Unattributed += row.Flows
 	}
 	switch {
-	case q.Caller != shard.Any && q.Caller != caller:
+	case !q.AsksCaller(caller):
 	case q.Kind == shard.Series:
 		countPoint(p, q, row)
-	case q.Callee != shard.Any && q.Callee != callee:
-		if q.Kind == shard.Edges && row.Via.Contains(q.Callee) {
+	case !q.AsksCallee(callee):
+		if q.Kind == shard.Edges && reaches(q, row) {
 			p.Through = add(p.Through, row.Edge)
 		}
 	case q.Kind == shard.Hops || q.Kind == shard.Sources:
@@ -93,7 +97,7 @@ func count(p *shard.Part, q shard.Question, row Row) {
 }
 
 func countPoint(p *shard.Part, q shard.Question, row Row) {
-	if row.Late || row.Relay || q.Callee != shard.Any && q.Callee != row.Pair.Callee() && !row.Via.Contains(q.Callee) {
+	if row.Late || row.Relay || !reaches(q, row) {
 		return
 	}
 	point := int(row.First/q.Step - q.From/q.Step)

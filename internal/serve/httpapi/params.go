@@ -148,5 +148,8 @@ func (p *params) timeRange() query.Range {
 }
 
 func (p *params) filter(limit int) query.Filter {
-	return query.Filter{Caller: p.text("caller"), Callee: p.text("callee"), Range: p.timeRange(), Limit: limit}
+	return query.Filter{
+		Caller: p.text("caller"), Callee: p.text("callee"), Range: p.timeRange(), Limit: limit,
+		Match: p.text("match"), Latest: oneOf(p, "latest", "true", "false") == "true",
+	}
 }

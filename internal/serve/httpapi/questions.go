@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -17,7 +18,7 @@ func later[T any](ask func(done func(T, *api.Error))) func() reply {
 	return func() reply { return outcome(await(context.Background(), ask)) }
 }
 
-// gateFor calls a question heavy if it is about every service, or a long range.
+// gateFor calls a question heavy if neither end of it is one service, or it is about a long range.
 func (s *server) gateFor(f query.Filter) *gate {
 	length := f.Since
 	if !f.From.IsZero() {
@@ -26,7 +27,8 @@ func (s *server) gateFor(f query.Filter) *gate {
 			length = f.To.Sub(f.From)
 		}
 	}
-	if (f.Caller == "" && f.Callee == "") || length > lightRange {
+	one := func(name string) bool { return name != "" && !strings.Contains(name, api.Wildcard) }
+	if !one(f.Caller) && !one(f.Callee) || length > lightRange {
 		return s.heavy
 	}
 	return s.light
@@ -52,9 +54,11 @@ func (s *server) askSeries(p *params) (*gate, func() reply) {
 }
 
 func (s *server) askBlast(p *params) (*gate, func() reply) {
-	f := query.Filter{Callee: p.required("service"), Range: p.timeRange(), Limit: p.limit()}
-	depth := p.count("depth", query.DefaultDepth, 1, query.MaxDepth)
-	return s.heavy, later(func(done func(*api.BlastAnswer, *api.Error)) { s.engine.Blast(f, depth, done) })
+	f := query.BlastFilter{
+		Filter: query.Filter{Callee: p.required("service"), Range: p.timeRange(), Limit: p.limit(), Match: p.text("match")},
+		Depth:  p.count("depth", query.DefaultDepth, 1, query.MaxDepth), Distance: p.count("distance", 0, 1, query.MaxDepth),
+	}
+	return s.heavy, later(func(done func(*api.BlastAnswer, *api.Error)) { s.engine.Blast(f, done) })
 }
 
 func (s *server) askChanges(p *params) (*gate, func() reply) {

@@ -65,19 +65,19 @@ func (s *server) table() []*route {
 	})
 	add(http.MethodGet, read, &route{
 		path: "/v1/edges", summary: "Who calls what, with middleboxes collapsed",
-		ask: s.askEdges, params: ranged("caller", "callee", "limit", "confirmed"), answer: api.EdgesAnswer{},
+		ask: s.askEdges, params: ranged("caller", "callee", "limit", "match", "latest", "confirmed"), answer: api.EdgesAnswer{},
 	}, &route{
 		path: "/v1/hops", summary: "Who connects to what, as seen on the wire",
-		ask: s.askHops, params: ranged("caller", "callee", "limit"), answer: api.HopsAnswer{},
+		ask: s.askHops, params: ranged("caller", "callee", "limit", "match"), answer: api.HopsAnswer{},
 	}, &route{
 		path: "/v1/series", summary: "Edges' flows over time",
 		ask: s.askSeries, params: ranged("caller", "callee", "limit", "points"), answer: api.SeriesAnswer{},
 	}, &route{
 		path: "/v1/blast", summary: "The services that call one, directly or through others",
-		ask: s.askBlast, params: ranged("service", "depth", "limit"), answer: api.BlastAnswer{},
+		ask: s.askBlast, params: ranged("service", "depth", "limit", "match", "distance"), answer: api.BlastAnswer{},
 	}, &route{
 		path: "/v1/changes", summary: "New, vanished and sharply changed edges",
-		ask: s.askChanges, params: ranged("caller", "callee", "limit", "factor", "base_from", "base_to"), answer: api.ChangesAnswer{},
+		ask: s.askChanges, params: ranged("caller", "callee", "limit", "match", "latest", "factor", "base_from", "base_to"), answer: api.ChangesAnswer{},
 	}, &route{
 		path: "/v1/explain", summary: "The flows, leases and routes behind an edge",
 		ask: s.askExplain, params: ranged("caller", "callee", "limit"), answer: api.ExplainAnswer{},

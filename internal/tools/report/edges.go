@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -40,12 +41,16 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 	}
 	p.failing(a.Failing, a.TotalFailing, a.Coverage)
 	confirmed, unconfirmed := partition(a.Edges, func(e api.Edge) bool { return e.Confirmed })
-	headers := []string{strings.ToUpper(string(side)), ">FLOWS", ">PER SEC", ">SHARE", ">FAILED", "TREND", "STATE", "VIA", "NOTE"}
+	headers := []string{strings.ToUpper(string(side)), side.pick("TO", "FROM"), ">FLOWS", ">AVG/S", ">NOW/S", ">SHARE", ">FAILED", "TREND", "STATE", "VIA", "NOTE"}
 	trends := sparklines(series)
 	row := func(e api.Edge) []string {
+		var member string
+		if len(a.Patterns) > 0 {
+			member = side.pick(e.Callee, e.Caller)
+		}
 		return []string{
-			side.pick(e.Caller, e.Callee), count(e.Flows), averageRate(e.Flows, a.Coverage), percent(e.Flows, a.Flows), failures(e.Failed),
-			trends[[2]string{e.Caller, e.Callee}], edgeState(e), path(e.Via), edgeNote(e, service, side),
+			side.pick(e.Caller, e.Callee), member, count(e.Flows), averageRate(e.Flows, a.Coverage), latest(e.Latest), percent(e.Flows, a.Flows), failures(e.Failed),
+			trends[[2]string{e.Caller, e.Callee}], edgeState(e), path(e.Via), edgeNote(e, side.pick(cmp.Or(member, service), e.Callee)),
 		}
 	}
 	sure := a.Total - a.Unconfirmed
@@ -56,6 +61,17 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 	p.possibleCallers(service, a)
 	p.relays(a.Relays)
 	p.late(a.Late)
+}
+
+// latest is empty if the answer does not give the rate, so that the table loses the column.
+func latest(l *api.Latest) string {
+	switch {
+	case l == nil:
+		return ""
+	case l.Stopped:
+		return "stopped"
+	}
+	return rate(l.Rate)
 }
 
 func sparklines(a *api.SeriesAnswer) map[[2]string]string {
@@ -81,9 +97,10 @@ func state(confirmed, provisional bool) string {
 
 func edgeState(e api.Edge) string { return state(e.Confirmed, e.Provisional) }
 
-func edgeNote(e api.Edge, service string, side Side) string {
+// edgeNote says where an edge ends, if that is not at the expected service or is not known.
+func edgeNote(e api.Edge, expected string) string {
 	switch {
-	case side == Callers && e.Callee != service:
+	case e.Callee != expected:
 		return "passes through to " + e.Callee
 	case e.Unresolved:
 		return "unresolved: not known where " + e.Callee + " sent it"
@@ -92,8 +109,8 @@ func edgeNote(e api.Edge, service string, side Side) string {
 }
 
 func (p *Page) quietCallers(a *api.EdgesAnswer) {
-	t := tabulate(a.QuietCallers, []string{"CALLER", "STATE", "LAST SEEN", "VIA"}, func(c api.QuietCaller) []string {
-		return []string{c.Caller, string(api.Quiet), clock(c.LastSeen, a.To), path(c.Via)}
+	t := tabulate(a.QuietCallers, []string{"CALLER", "TO", "STATE", "LAST SEEN", "VIA"}, func(c api.QuietCaller) []string {
+		return []string{c.Caller, c.Callee, string(api.Quiet), clock(c.LastSeen, a.To), path(c.Via)}
 	}).of(a.TotalQuiet).doubted()
 	p.section(t, "Quiet callers (%s): seen in the hour before and not since, as happens when a service dies", count(t.total))
 }
@@ -130,7 +147,7 @@ func (p *Page) Hops(caller, callee string, a *api.HopsAnswer) {
 	if a.Total == 0 {
 		p.nothing("hops", a.Coverage)
 	}
-	p.section(tabulate(a.Hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", ">PER SEC", ">FAILED", "STATE"}, func(h api.Hop) []string {
+	p.section(tabulate(a.Hops, []string{"CALLER", "CALLEE", ">PORT", ">FLOWS", ">AVG/S", ">FAILED", "STATE"}, func(h api.Hop) []string {
 		return []string{h.Caller, h.Callee, port(h.Port), count(h.Flows), averageRate(h.Flows, a.Coverage), failures(h.Failed), state(true, h.Provisional)}
 	}).of(a.Total), "%s in %s. A provisional hop may be a ghost; only edges are confirmed.", several(a.Flows, "flow"), several(a.Total, "hop"))
 	p.late(a.Late)

@@ -27,6 +27,6 @@ func (p *Page) failing(rows []api.Failing, total int, c api.Coverage) {
 		}
 		return []string{f.Caller, f.Callee, count(f.Failed), percent(f.Failed, f.Flows), since, last, note}
 	}).of(total)
-	t.tone, t.mark = alarm, "!"
+	t.mark = failingMark
 	p.section(t, "Failing (%s): calls that were refused or had no answer", count(t.total))
 }

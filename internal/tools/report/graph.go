@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -57,7 +58,7 @@ func EdgeGraph(callee string, a *api.EdgesAnswer) *Graph {
 		})
 	}
 	for _, c := range a.QuietCallers {
-		g.links = append(g.links, link{caller: c.Caller, callee: callee, kind: "quiet", state: string(api.Quiet), via: c.Via, lastSeen: c.LastSeen})
+		g.links = append(g.links, link{caller: c.Caller, callee: cmp.Or(c.Callee, callee), kind: "quiet", state: string(api.Quiet), via: c.Via, lastSeen: c.LastSeen})
 	}
 	for _, c := range a.PossibleCallers {
 		g.links = append(g.links, link{caller: c.Caller, callee: callee, kind: "possible", state: string(api.Possible), via: []string{c.Via}})

@@ -7,35 +7,6 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// Blast prints the services that call one, directly or through others.
-func (p *Page) Blast(a *api.BlastAnswer) {
-	p.open("Blast radius of "+a.Service, a.Coverage, a.Suggestions)
-	var confirmed, doubtful int
-	for _, d := range a.Depths {
-		confirmed += d.Confirmed
-		doubtful += d.Doubtful
-	}
-	if !a.HasCallers() {
-		p.nothing("callers", a.Coverage)
-	}
-	for _, d := range a.Depths {
-		p.line(plain, "%s away: %s confirmed, %s doubtful", several(d.Depth, "call"), count(d.Confirmed), count(d.Doubtful))
-	}
-	p.failing(a.Failing, a.TotalFailing, a.Coverage)
-	headers := []string{"SERVICE", ">DEPTH", ">FLOWS", ">FAILED", "STATE", "PATH"}
-	p.section(tabulate(a.Confirmed, headers, dependentRow).of(confirmed), "Confirmed (%s): every call on the path is confirmed", count(confirmed))
-	p.section(tabulate(a.Doubtful, headers, dependentRow).of(doubtful).doubted(),
-		"Doubtful (%s): reached only through an unconfirmed, possible or quiet call", count(doubtful))
-}
-
-func dependentRow(d api.Dependent) []string {
-	flows := "-"
-	if d.Flows > 0 {
-		flows = count(d.Flows)
-	}
-	return []string{d.Service, count(d.Depth), flows, failures(d.Failed), string(d.Certainty), path(d.Path)}
-}
-
 // Changes prints how the edges of two ranges differ.
 func (p *Page) Changes(caller, callee string, a *api.ChangesAnswer) {
 	p.open("Changes"+between(caller, callee), a.Coverage, a.Suggestions)
@@ -47,7 +18,7 @@ func (p *Page) Changes(caller, callee string, a *api.ChangesAnswer) {
 		p.nothing("changes", a.Coverage)
 	}
 	p.failing(a.Failing, a.TotalFailing, a.Coverage)
-	headers := []string{"CALLER", "CALLEE", ">BEFORE/S", ">NOW/S", ">CHANGE", ">FAILED", "STATE", "NOTE"}
+	headers := []string{"CALLER", "CALLEE", ">BEFORE/S", ">AVG/S", ">NOW/S", ">CHANGE", ">FAILED", "STATE", "NOTE"}
 	sure := func(title string, changes []api.Change, total int) {
 		p.section(tabulate(changes, headers, func(c api.Change) []string {
 			return changeRow(c, state(c.Confirmed, c.Provisional), "")
@@ -87,7 +58,7 @@ func changeRow(c api.Change, state, note string) []string {
 	if c.Rate > 0 && c.BaseRate > 0 {
 		factor = fmt.Sprintf("%+.0f%%", 100*(c.Rate/c.BaseRate-1))
 	}
-	return []string{c.Caller, c.Callee, rate(c.BaseRate), rate(c.Rate), factor, failures(c.Failed), state, note}
+	return []string{c.Caller, c.Callee, rate(c.BaseRate), rate(c.Rate), latest(c.Latest), factor, failures(c.Failed), state, note}
 }
 
 // Explain prints the evidence for an edge.

@@ -83,6 +83,9 @@ func (p *Page) open(title string, c api.Coverage, suggestions []string) {
 		p.line(notice, "Did you mean %s?", strings.Join(suggestions, ", "))
 	}
 	p.heading(strong, "%s, %s", title, span(c.From, c.To))
+	for _, pattern := range c.Patterns {
+		p.line(faint, "%s matches %s", pattern.Pattern, several(pattern.Services, "service"))
+	}
 	p.line(faint, "%s", finality(c))
 }
 

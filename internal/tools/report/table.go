@@ -9,13 +9,24 @@ import (
 // A table is rows of cells under headers. A header that starts with ">" is of a
 // column of numbers, set flush right. A column with no text in it is left out.
 type table struct {
-	tone    tone
-	mark    string // Goes before each row, so that a row keeps its meaning through grep.
+	mark
+	marks   []mark // If the rows differ, one for each.
 	headers []string
 	rows    [][]string
 	// total counts the rows that exist, of which the answer may hold only some.
 	total int
 }
+
+// A mark goes before a row, so that the row keeps its meaning through grep.
+type mark struct {
+	tone tone
+	sign string
+}
+
+var (
+	doubtMark   = mark{unsure, "?"}
+	failingMark = mark{alarm, "!"}
+)
 
 // tabulate makes a table with a row for each item.
 func tabulate[T any](items []T, headers []string, row func(T) []string) table {
@@ -34,7 +45,7 @@ func (t table) of(total int) table {
 
 // doubted marks each row as one that may not be a real call.
 func (t table) doubted() table {
-	t.tone, t.mark = unsure, "?"
+	t.mark = doubtMark
 	return t
 }
 
@@ -55,8 +66,12 @@ func (p *Page) table(t table) {
 	if len(rows) > 0 {
 		widths := t.widths(rows)
 		p.line(faint, "  %s", t.layout(t.titles(), widths))
-		for _, row := range rows {
-			p.line(t.tone, "%-2s%s", t.mark, t.layout(row, widths))
+		for i, row := range rows {
+			m := t.mark
+			if t.marks != nil {
+				m = t.marks[i]
+			}
+			p.line(m.tone, "%-2s%s", m.sign, t.layout(row, widths))
 		}
 	}
 	if hidden := t.total - len(rows); hidden > 0 {

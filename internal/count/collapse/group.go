@@ -1,0 +1,69 @@
+package collapse
+
+import (
+	"unique"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A Group narrows Any to some services. The zero Group narrows nothing. Equal groups
+// compare equal at the cost of a pointer, so a Filter can still be a cache's key.
+type Group struct{ bits unique.Handle[string] }
+
+// NewGroup returns the group of one or more services.
+func NewGroup(services ...hop.ServiceID) Group {
+	var bits []byte
+	for _, s := range services {
+		bits = append(bits, make([]byte, max(0, int(s/8)+1-len(bits)))...)
+		bits[s/8] |= 1 << (s % 8)
+	}
+	return GroupOf(string(bits))
+}
+
+// GroupOf returns the group that has these Bits.
+func GroupOf(bits string) Group {
+	if bits == "" {
+		return Group{}
+	}
+	return Group{unique.Make(bits)}
+}
+
+// Bits has a bit for each service, from the lowest of the first byte.
+func (g Group) Bits() string {
+	if !g.Narrows() {
+		return ""
+	}
+	return g.bits.Value()
+}
+
+// Narrows is false for the zero Group.
+func (g Group) Narrows() bool { return g != Group{} }
+
+// Admits reports whether s is in the group, or the group is zero.
+func (g Group) Admits(s hop.ServiceID) bool {
+	if !g.Narrows() {
+		return true
+	}
+	bits := g.bits.Value()
+	return int(s/8) < len(bits) && bits[s/8]>>(s%8)&1 == 1
+}
+
+// FirstIn returns the first middlebox of a path that the group admits.
+func (g Group) FirstIn(via Via) (hop.ServiceID, bool) {
+	for i := range via.Len() {
+		if g.Admits(via.At(i)) {
+			return via.At(i), true
+		}
+	}
+	return 0, false
+}
+
+// Members lists the group's services, in order.
+func (g Group) Members() (members []hop.ServiceID) {
+	for s := range hop.ServiceID(8 * len(g.Bits())) {
+		if g.Admits(s) {
+			members = append(members, s)
+		}
+	}
+	return members
+}

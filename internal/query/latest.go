@@ -1,0 +1,79 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+const (
+	// latestWindows make up a range's end. The last of a live range may only just have begun.
+	latestWindows = 2
+	// minMissedFlows must have been due at a range's end for a pair without any to have
+	// stopped. By chance alone that happens once in 20,000 times.
+	minMissedFlows = 10
+)
+
+// end returns the plan of the last windows of p's range that have begun.
+func (p plan) end() plan {
+	q := &p.question
+	to := max(q.From, min(q.To, p.now.Window()+1))
+	from, _ := shard.RetentionOf(p.view).Cover((to - latestWindows).Start(), to.Start())
+	q.From, q.Quiet = max(q.From, from), false
+	return p
+}
+
+// An ending is the flows at the end of a range.
+type ending struct {
+	edges   []shard.Edge
+	seconds float64
+}
+
+// readEnding passes on nil if the ending is not wanted, or can't be told. A missing rate
+// misleads nobody, and a low one would.
+func (e *Engine) readEnding(r *reading, wanted bool, done func(*ending)) {
+	if !wanted || r.missing != nil {
+		done(nil)
+		return
+	}
+	p := r.end()
+	p.question.Kind = shard.Edges
+	e.read(p, func(end *reading) {
+		seconds := end.watchedSeconds(end.question.From, end.question.To)
+		if end.missing != nil || seconds < 1 || e.whyStale(end.view, end.asOf) != "" {
+			done(nil)
+			return
+		}
+		done(&ending{end.edges(nil), seconds})
+	})
+}
+
+// ofEdge returns the latest rate of one way.
+func (e *ending) ofEdge(edge *shard.Edge) *api.Latest {
+	if e == nil {
+		return nil
+	}
+	var flows int64
+	if at, found := slices.BinarySearchFunc(e.edges, edge, func(a shard.Edge, b *shard.Edge) int { return a.Compare(b) }); found {
+		flows = e.edges[at].Flows
+	}
+	return e.latest(flows, float64(edge.Flows)/(edge.Last.End().UTC().Sub(edge.First.Start().UTC())).Seconds())
+}
+
+// ofPair returns the latest rate of all ways of a pair, which has had the usual rate.
+func (e *ending) ofPair(pair shard.Pair, usual float64) *api.Latest {
+	if e == nil {
+		return nil
+	}
+	var flows int64
+	at, _ := slices.BinarySearchFunc(e.edges, &shard.Edge{Pair: pair}, func(a shard.Edge, b *shard.Edge) int { return a.Compare(b) })
+	for ; at < len(e.edges) && e.edges[at].Pair == pair; at++ {
+		flows += e.edges[at].Flows
+	}
+	return e.latest(flows, usual)
+}
+
+func (e *ending) latest(flows int64, usual float64) *api.Latest {
+	return &api.Latest{Rate: float64(flows) / e.seconds, Stopped: flows == 0 && usual*e.seconds >= minMissedFlows}
+}

@@ -1,0 +1,59 @@
+package query
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// A matcher picks the rows that have some text in a name, in any case. A service that was
+// asked about by name is in every row, so its name does not count. A nil matcher picks all.
+type matcher struct {
+	plan  *plan
+	text  string
+	known hop.PerService[struct{ tried, found bool }]
+}
+
+func (p *plan) matcher() *matcher {
+	if p.match == "" {
+		return nil
+	}
+	return &matcher{plan: p, text: strings.ToLower(p.match)}
+}
+
+func (m *matcher) service(s hop.ServiceID) bool {
+	if m == nil {
+		return true
+	}
+	if q := &m.plan.question; s == q.Caller || s == q.Callee || s == shard.Any {
+		return false
+	}
+	known := m.known.At(s)
+	if !known.tried {
+		known.tried, known.found = true, strings.Contains(strings.ToLower(m.plan.names.Name(s)), m.text)
+	}
+	return known.found
+}
+
+func (m *matcher) path(pair shard.Pair, via collapse.Via) bool {
+	found := m.service(pair.Caller()) || m.service(pair.Callee())
+	for i := range via.Len() {
+		found = found || m.service(via.At(i))
+	}
+	return found
+}
+
+func (m *matcher) edges(edges []shard.Edge) []shard.Edge {
+	return matching(m, edges, func(e shard.Edge) bool { return m.path(e.Pair, e.Via) })
+}
+
+// matching returns the rows that match. It leaves the list as it is, since others may share it.
+func matching[Row any](m *matcher, rows []Row, matches func(Row) bool) []Row {
+	if m == nil {
+		return rows
+	}
+	return slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return !matches(row) })
+}

@@ -1,0 +1,69 @@
+package query
+
+import (
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// lookUp returns the service that a name stands for or, if it is a pattern, Any and its group.
+//
+// A service's own name always means that service, whatever is in it. No pattern is lost by
+// that, since doubling a star makes another that matches the same.
+func (p *plan) lookUp(name string) (hop.ServiceID, collapse.Group) {
+	switch name {
+	case "":
+		return shard.Any, collapse.Group{}
+	case api.Unattributed:
+		return hop.Unattributed, collapse.Group{}
+	}
+	id, ok := p.table.Service(name)
+	ok = ok && p.names.Name(id) == name // A new epoch may have begun.
+	if !ok && strings.Contains(name, api.Wildcard) {
+		if members := p.matching(name); len(members) > 0 {
+			p.patterns = append(p.patterns, api.Pattern{Pattern: name, Services: len(members)})
+			return shard.Any, collapse.NewGroup(members...)
+		}
+	}
+	if !ok || !p.names.Leased(id) {
+		p.unknown = append(p.unknown, name)
+	}
+	p.empty = p.empty || !ok
+	return id, collapse.Group{}
+}
+
+// matching returns the services that a pattern matches. (unattributed) is no service.
+func (p *plan) matching(pattern string) (members []hop.ServiceID) {
+	pieces := strings.Split(pattern, api.Wildcard)
+	for id := range hop.ServiceID(p.names.Len()) {
+		if name := p.names.Name(id); id != hop.Unattributed && name != "" && hasPieces(name, pieces) {
+			members = append(members, id)
+		}
+	}
+	return members
+}
+
+// hasPieces reports whether name is two or more pieces in order, with anything between them.
+func hasPieces(name string, pieces []string) bool {
+	last := len(pieces) - 1
+	rest, ok := strings.CutPrefix(name, pieces[0])
+	for i := 1; i < last && ok; i++ {
+		_, rest, ok = strings.Cut(rest, pieces[i])
+	}
+	return ok && strings.HasSuffix(rest, pieces[last])
+}
+
+// reached returns the service asked about that an edge ends at or, failing that, passes through.
+func (p *plan) reached(pair shard.Pair, via collapse.Via) hop.ServiceID {
+	q := &p.question
+	if q.Callee != shard.Any {
+		return q.Callee
+	}
+	if middlebox, ok := q.Callees.FirstIn(via); ok && !q.Callees.Admits(pair.Callee()) {
+		return middlebox
+	}
+	return pair.Callee()
+}

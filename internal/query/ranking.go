@@ -1,0 +1,273 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A hub has confirmed calls from at least minHubCallers services, and from at least
+// hubPercent of all that make calls. Nearly everything has a path through one.
+const (
+	minHubCallers = 20
+	hubPercent    = 2
+)
+
+// An urgency orders paths by what they say in an incident, before anything else does.
+type urgency uint8
+
+const (
+	failingCall urgency = iota
+	quietCall
+	ordinaryCall
+	beyondHub // This and all that follow are folded, and hold for every path that goes on from one.
+)
+
+// A trail is a path from a service to the root: its first call, and the trail of that callee.
+type trail struct {
+	call
+	rest  *trail // Nil at depth 1.
+	depth int
+	// worst is the doubt of the least sure call, and hub the trail of the hub nearest the root.
+	worst   doubt
+	hub     *trail
+	urgency urgency
+	// share is the product of each caller's share of flows on its call. A quiet or possible
+	// call has no count, so it is left out of the product and makes the trail uncounted.
+	share     float64
+	uncounted bool
+}
+
+// compare puts first the trail that matters more.
+func (t *trail) compare(u *trail) int {
+	switch {
+	case t.urgency != u.urgency:
+		return cmp.Compare(t.urgency, u.urgency)
+	case t.worst != u.worst:
+		return cmp.Compare(t.worst, u.worst)
+	case t.share != u.share:
+		return cmp.Compare(u.share, t.share)
+	}
+	return cmp.Compare(t.depth, u.depth)
+}
+
+// replaces reports whether t is a better trail for a service than the one that it has. A
+// confirmed direct call stays, since that is what the service's list of callers shows.
+func (t *trail) replaces(had *trail) bool {
+	return had == nil || t.compare(had) < 0 && (had.depth > 1 || had.worst != confirmed || t.depth == 1)
+}
+
+func (t *trail) passes(s hop.ServiceID) bool {
+	for ; t != nil; t = t.rest {
+		if t.caller == s {
+			return true
+		}
+	}
+	return false
+}
+
+// A ranker finds each service's most telling path. It reaches just the services that the
+// searches do, since it goes on from each at the depth where it first meets it.
+type ranker struct {
+	*blast
+	sent       hop.PerService[int64] // Each service's flows to all its callees.
+	hubCallers int
+	best       hop.PerService[*trail]
+}
+
+func (b *blast) newRanker() *ranker {
+	r, calling := &ranker{blast: b}, 0
+	for i := range b.links {
+		if l := &b.links[i]; isEdge(*l) {
+			sent := r.sent.At(l.Caller)
+			if *sent == 0 {
+				calling++
+			}
+			*sent += l.Flows
+		}
+	}
+	r.hubCallers = max(minHubCallers, calling*hubPercent/100)
+	return r
+}
+
+// extend returns the trail of a call to the start of rest, by which so many flows go.
+func (r *ranker) extend(c call, flows int64, rest, hub *trail) trail {
+	t := trail{call: c, rest: rest, depth: 1, worst: c.doubt, hub: hub, urgency: ordinaryCall, share: 1, uncounted: flows == 0}
+	if flows > 0 { // The first level was read apart from the graph, and may be the newer.
+		t.share = float64(flows) / float64(max(flows, r.sent.Get(c.caller)))
+	}
+	if rest != nil {
+		t.depth, t.worst, t.share, t.uncounted = rest.depth+1, max(t.worst, rest.worst), t.share*rest.share, t.uncounted || rest.uncounted
+	}
+	switch {
+	case hub != nil:
+		t.urgency = beyondHub
+	case isFailing(c.failed, c.flows):
+		t.urgency = failingCall
+	case c.doubt == quiet && (rest == nil || rest.urgency <= quietCall): // Elsewhere it is just a rare caller.
+		t.urgency = quietCall
+	}
+	return t
+}
+
+// offer gives a trail to its service if it is the best so far. The service's earlier trail
+// stays as it is if it is shorter, since others may go on from it.
+func (r *ranker) offer(t *trail, level []*trail) []*trail {
+	best := r.best.At(t.caller)
+	switch {
+	case !t.replaces(*best) || r.isRoot(t.caller) || t.rest.passes(t.caller):
+	case *best != nil && (*best).depth == t.depth:
+		**best = *t
+	default:
+		*best = new(*t)
+		return append(level, *best)
+	}
+	return level
+}
+
+func (r *ranker) search() {
+	var direct hop.PerService[int64] // The root may be several services, and all calls to them count.
+	for _, c := range r.first {
+		*direct.At(c.caller) += c.flows
+	}
+	var level []*trail
+	for _, c := range slices.SortedStableFunc(slices.Values(r.first), func(a, b call) int { return cmp.Compare(b.flows, a.flows) }) {
+		flows := min(c.flows, 1) * direct.Get(c.caller)
+		level = r.offer(new(r.extend(c, flows, nil, nil)), level)
+	}
+	expanded := map[hop.ServiceID]bool{}
+	var calls []call
+	for depth := 2; depth <= r.depth; depth++ {
+		slices.SortFunc(level, r.order)
+		var next []*trail
+		for _, rest := range level {
+			if rest.caller == hop.Unattributed {
+				continue
+			}
+			calls = r.appendPossible(r.appendCallers(calls[:0], rest.caller), rest.caller, expanded)
+			hub := rest.hub
+			if hub == nil && r.isHub(calls) {
+				hub = rest
+			}
+			for _, c := range calls {
+				t := r.extend(c, c.flows, rest, hub)
+				next = r.offer(&t, next)
+			}
+		}
+		level = next
+	}
+}
+
+func (r *ranker) isHub(calls []call) bool {
+	callers := 0
+	for i := range calls {
+		if calls[i].doubt == confirmed {
+			callers++
+		}
+	}
+	return callers >= r.hubCallers
+}
+
+func (r *ranker) order(a, b *trail) int {
+	if c := cmp.Or(a.compare(b), cmp.Compare(b.flows, a.flows)); c != 0 {
+		return c
+	}
+	return strings.Compare(r.name(a.caller), r.name(b.caller))
+}
+
+// ranking lists the trails that a filter picks. Without a filter, it folds those beyond a hub.
+func (r *ranker) ranking(f BlastFilter, m *matcher) api.Ranking {
+	r.search()
+	a := api.Ranking{Services: []api.Dependent{}, Depths: []int{}}
+	filtered := m != nil || f.Distance > 0
+	var listed []*trail
+	folds := map[hop.ServiceID]*fold{}
+	for _, t := range r.best.All() {
+		if t == nil {
+			continue
+		}
+		a.Depths = append(a.Depths, make([]int, max(0, t.depth-len(a.Depths)))...)
+		a.Depths[t.depth-1]++
+		switch {
+		case filtered && !t.pickedBy(f, m):
+		case filtered || t.urgency < beyondHub:
+			listed = append(listed, t)
+		default:
+			if folds[t.hub.caller] == nil {
+				folds[t.hub.caller] = &fold{hub: t.hub}
+			}
+			folds[t.hub.caller].add(t)
+		}
+	}
+	slices.SortFunc(listed, r.order)
+	for _, t := range head(listed, f.Limit) {
+		a.Services = append(a.Services, r.describe(t))
+	}
+	a.Total = len(listed)
+	a.Hubs, a.TotalHubs, a.BeyondHubs = r.listHubs(folds, f.Limit)
+	return a
+}
+
+func (t *trail) pickedBy(f BlastFilter, m *matcher) bool {
+	if f.Distance > 0 && t.depth != f.Distance {
+		return false
+	}
+	for ; t != nil; t = t.rest {
+		if m.service(t.caller) || m.service(t.callee) {
+			return true
+		}
+	}
+	return false
+}
+
+// A fold counts the services beyond one hub.
+type fold struct {
+	hub             *trail
+	beyond, failing int
+}
+
+func (f *fold) add(t *trail) {
+	if f.beyond++; isFailing(t.failed, t.flows) {
+		f.failing++
+	}
+	if t.hub.compare(f.hub) < 0 {
+		f.hub = t.hub
+	}
+}
+
+func (r *ranker) listHubs(folds map[hop.ServiceID]*fold, limit int) (hubs []api.Hub, total, beyond int) {
+	var all []*fold
+	for _, f := range folds {
+		all, beyond = append(all, f), beyond+f.beyond
+	}
+	slices.SortFunc(all, func(a, b *fold) int {
+		return cmp.Or(cmp.Compare(b.failing, a.failing), cmp.Compare(b.beyond, a.beyond), r.order(a.hub, b.hub))
+	})
+	hubs = []api.Hub{}
+	for _, f := range head(all, limit) {
+		hubs = append(hubs, api.Hub{Dependent: r.describe(f.hub), Beyond: f.beyond, FailingBeyond: f.failing})
+	}
+	return hubs, len(all), beyond
+}
+
+func (r *ranker) describe(t *trail) api.Dependent {
+	d := api.Dependent{
+		Service: r.name(t.caller), Depth: t.depth, Path: []string{r.name(t.caller)}, Certainty: certainties[t.worst], Flows: t.flows, Failed: t.failed,
+	}
+	for step := t; step != nil; step = step.rest {
+		d.Path = append(d.Path, r.name(step.callee))
+	}
+	if !t.uncounted {
+		d.Dependence = t.share
+	}
+	switch {
+	case isFailing(t.failed, t.flows):
+		d.Trouble = api.CallFailing
+	case t.urgency == quietCall:
+		d.Trouble = api.CallQuiet
+	}
+	return d
+}

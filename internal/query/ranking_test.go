@@ -1,0 +1,97 @@
+package query
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+)
+
+func radiusOf(t *testing.T, n *querytest.Node, f BlastFilter) *api.BlastAnswer {
+	t.Helper()
+	return ask(t, func(done func(*api.BlastAnswer, *api.Error)) { engineOf(n).Blast(f, done) })
+}
+
+func ranked(a *api.BlastAnswer) (lines []string) {
+	for _, d := range a.Ranked.Services {
+		lines = append(lines, fmt.Sprintf("%s:%.0f%%%s", strings.Join(d.Path, ">"), 100*d.Dependence, d.Trouble))
+	}
+	return lines
+}
+
+func jobs(n int) (names []string) {
+	for i := range n {
+		names = append(names, fmt.Sprint("job-", i))
+	}
+	return names
+}
+
+func TestBlastRadiusPutsVictimsFirstAndFoldsWhatLiesBeyondAHub(t *testing.T) {
+	n := querytest.New(3, append(jobs(30), "db", "dns", "orders", "cart", "web", "cron", "audit", "logs")...)
+	n.Add(0, ago(200), 900, "dns", "db")
+	n.Add(0, ago(200), 80, "orders", "db")
+	n.Add(0, ago(200), 20, "orders", "dns")
+	n.Add(1, ago(200), 50, "cart", "orders")
+	n.Add(1, ago(200), 50, "cart", "dns")
+	n.Add(1, ago(200), 5, "web", "cart") // Its shortest path is through the hub.
+	n.Add(1, ago(200), 5, "web", "dns")
+	n.Add(2, ago(200), 10, "audit", "db").Fail(10)
+	n.Add(2, ago(200), 990, "audit", "logs")
+	n.Add(2, ago(900), 1, "cron", "db")
+	for _, job := range jobs(30) {
+		n.Add(0, ago(200), 1000, job, "dns")
+	}
+	n.Add(1, ago(200), 500, "job-7", "dns").Fail(500)
+
+	f := BlastFilter{Filter: Filter{Callee: "db"}, Depth: 3}
+	a := radiusOf(t, n, f)
+	want(t, ranked(a), "[audit>db:1%failing cron>db:0%quiet dns>db:100% orders>db:80% cart>orders>db:40% web>cart>orders>db:20%]")
+	hub := a.Ranked.Hubs[0]
+	want(t, fmt.Sprint(hub.Path, hub.Beyond, hub.FailingBeyond, a.Ranked.BeyondHubs, a.Ranked.Depths), "[dns db] 30 1 30 [4 31 1]")
+
+	f.Distance = 3
+	want(t, ranked(radiusOf(t, n, f)), "[web>cart>orders>db:20%]")
+	f.Distance, f.Match = 0, "ORD"
+	want(t, len(ranked(radiusOf(t, n, f))), "3")
+	f.Match = "job-7"
+	want(t, ranked(radiusOf(t, n, f)), "[job-7>dns>db:100%failing]")
+}
+
+func TestRankingHasEveryServiceOfTheRadiusOnceAndByRealCalls(t *testing.T) {
+	for seed := range uint64(60) {
+		random, names := rand.New(rand.NewPCG(seed, 1)), jobs(60)
+		n, calls := querytest.New(2, names...), map[[2]string]bool{}
+		for range 150 {
+			caller, callee := names[random.IntN(60)], names[random.IntN(1+random.IntN(2)*59)]
+			row := n.Add(random.IntN(2), ago([]int{10, 200, 200, 200, 900}[random.IntN(5)]), 1+random.Int64N(100), caller, callee)
+			if calls[[2]string{caller, callee}] = true; random.IntN(8) == 0 {
+				row.Fail(row.Flows)
+			}
+		}
+		f := BlastFilter{Filter: Filter{Callee: names[1+random.IntN(9)], Match: "job"}, Depth: 1 + random.IntN(5)}
+		a := radiusOf(t, n, f)
+		var got, all []string
+		for _, d := range slices.Concat(a.Confirmed, a.Doubtful) {
+			all = append(all, d.Service)
+		}
+		for _, d := range a.Ranked.Services {
+			got = append(got, d.Service)
+			for i := range d.Depth {
+				if !calls[[2]string(d.Path[i:])] || slices.Contains(d.Path[i+1:], d.Path[i]) || d.Depth > f.Depth || d.Path[d.Depth] != f.Callee {
+					t.Fatalf("seed %d: %v is no path to %s", seed, d.Path, f.Callee)
+				}
+			}
+		}
+		if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(all))) {
+			t.Fatalf("seed %d: ranked %v of %v", seed, got, all)
+		}
+		f.Match = ""
+		if r := radiusOf(t, n, f).Ranked; r.Total+r.BeyondHubs != len(all) {
+			t.Fatalf("seed %d: %d listed and %d folded, of %d", seed, r.Total, r.BeyondHubs, len(all))
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// Blast prints the services that call one, directly or through others, in the order that they matter.
+func (p *Page) Blast(a *api.BlastAnswer) {
+	p.open("Blast radius of "+a.Service, a.Coverage, a.Suggestions)
+	if !a.HasCallers() {
+		p.nothing("callers", a.Coverage)
+	}
+	var confirmed, doubtful int
+	for _, d := range a.Depths {
+		confirmed += d.Confirmed
+		doubtful += d.Doubtful
+	}
+	r := &a.Ranked
+	if confirmed+doubtful > 0 {
+		var depths []string
+		for i, n := range r.Depths {
+			depths = append(depths, fmt.Sprintf("%s at %s", count(n), several(i+1, "call")))
+		}
+		p.line(plain, "%s, %s of them doubtful: %s", several(confirmed+doubtful, "service"), count(doubtful), strings.Join(depths, ", "))
+		if r.Total == 0 {
+			p.line(plain, "None of them is listed: all are folded, or the filter picks none.")
+		}
+	}
+	p.failing(a.Failing, a.TotalFailing, a.Coverage)
+	t := tabulate(r.Services, []string{"SERVICE", ">DEPENDS", ">FLOWS", ">FAILED", "STATE", "PATH"}, dependentRow).of(r.Total)
+	for _, d := range r.Services {
+		t.marks = append(t.marks, dependentMark(d))
+	}
+	p.section(t, "Ranked (%s): failing and quiet callers first, then by the share of a service's flows that take its path", count(r.Total))
+	p.section(tabulate(r.Hubs, []string{"HUB", ">BEYOND", ">FAILING", "STATE", "PATH"}, func(h api.Hub) []string {
+		return []string{h.Service, count(h.Beyond), failures(int64(h.FailingBeyond)), string(h.Certainty), path(h.Path)}
+	}).of(r.TotalHubs), "Beyond hubs (%s): reached only through a service that much of the fleet calls; --match HUB lists them", count(r.BeyondHubs))
+}
+
+func dependentMark(d api.Dependent) mark {
+	switch {
+	case d.Trouble == api.CallFailing:
+		return failingMark
+	case d.Certainty != api.Confirmed:
+		return doubtMark
+	}
+	return mark{}
+}
+
+func dependentRow(d api.Dependent) []string {
+	flows, depends := "-", "-"
+	if d.Flows > 0 {
+		flows = count(d.Flows)
+	}
+	if d.Dependence > 0 {
+		const whole = 1 << 40
+		depends = percent(max(1, int64(d.Dependence*whole)), whole)
+	}
+	return []string{d.Service, depends, flows, failures(d.Failed), string(d.Certainty), path(d.Path)}
+}
