@@ -20,6 +20,10 @@ type Status struct {
 	SettledBefore time.Time `json:"settled_before"`
 	FinalBefore   time.Time `json:"final_before"`
 	AsOf          time.Time `json:"as_of"`
+	// Paused is true during the pause that follows an outage, in which no window becomes
+	// final, whatever the sources do. PausedUntil is about when it ends, if that is known.
+	Paused      bool      `json:"paused"`
+	PausedUntil time.Time `json:"paused_until,omitzero"`
 	// HoldingBack lists the sources that the watermarks wait for, furthest behind first.
 	HoldingBack []Source `json:"holding_back"`
 	// Flows and LateFlows count all that the cluster has acknowledged, and put in

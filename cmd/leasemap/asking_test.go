@@ -108,7 +108,7 @@ func TestFlagsBecomeParameters(t *testing.T) {
 		"callees checkout --json --to-time 2027-01-05T04:00:00+01:00":   "/v1/edges?caller=checkout&to=2027-01-05T03%3A00%3A00Z",
 		"hops --callee edge-gw":                                         "/v1/hops?callee=edge-gw&limit=20",
 		"blast checkout --depth 2":                                      "/v1/blast?depth=2&limit=20&service=checkout",
-		"changes checkout --factor 3":                                   "/v1/changes?callee=checkout&factor=3&limit=20",
+		"changes checkout --factor 3":                                   "/v1/changes?callee=checkout&factor=3&latest=true&limit=20",
 		"explain cart checkout":                                         "/v1/explain?callee=checkout&caller=cart&limit=10",
 		"whois [2001:db8::2]:443 --at 2027-01-05T03:00:00.000000001Z":   "/v1/whois?address=2001%3Adb8%3A%3A2&at=2027-01-05T03%3A00%3A00.000000001Z",
 		"whois 10.4.0.7 --network east":                                 "/v1/whois?address=10.4.0.7&network=east",

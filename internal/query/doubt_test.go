@@ -14,7 +14,9 @@ import (
 
 func blastOf(t *testing.T, n *querytest.Node, f Filter) *api.BlastAnswer {
 	t.Helper()
-	return ask(t, func(done func(*api.BlastAnswer, *api.Error)) { engineOf(n).Blast(BlastFilter{Filter: f, Depth: DefaultDepth}, done) })
+	return ask(t, func(done func(*api.BlastAnswer, *api.Error)) {
+		engineOf(n).Blast(BlastFilter{Filter: f, Depth: DefaultDepth}, done)
+	})
 }
 
 func showPaths(list []api.Dependent) (paths []string) {
@@ -96,7 +98,7 @@ func TestOutageDoesNotHideItsVictims(t *testing.T) {
 	n.Add(0, ago(350), 9, "tv", "web")
 
 	a := edgesOf(t, n, Filter{Callee: "checkout"})
-	want(t, a.QuietCallers, fmt.Sprintf("[{cart [gw] %v} {search [] %v}]", ago(390).UTC(), ago(490).UTC()))
+	want(t, a.QuietCallers, fmt.Sprintf("[{cart  [gw] %v} {search  [] %v}]", ago(390).UTC(), ago(490).UTC()))
 	a = edgesOf(t, n, Filter{Callee: "checkout", Limit: 1})
 	want(t, []int{len(a.QuietCallers), a.TotalQuiet, a.Total}, "[1 2 1]")
 	b := blastOf(t, n, Filter{Callee: "checkout"})

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+	"sort"
 	"strings"
 	"sync"
 
@@ -79,7 +81,7 @@ func (e *Engine) Services(typed string, limit int) *api.ServicesAnswer {
 		a.Services = append(a.Services, api.Service{Name: n.Name, Role: roleNames[routes.Role(n.ID)]})
 	}
 	if a.Total == 0 {
-		a.Suggestions = append(a.Suggestions, index.Suggest(typed)...)
+		a.Suggestions = append(a.Suggestions, suggest(index, typed)...)
 	}
 	return a
 }
@@ -91,5 +93,38 @@ func (e *Engine) suggestions(r *reading) []string {
 	if len(r.unknown) == 0 {
 		return nil
 	}
-	return e.leased.current(r.table).Suggest(strings.ReplaceAll(r.unknown[0], api.Wildcard, ""))
+	return suggest(e.leased.current(r.table), strings.ReplaceAll(r.unknown[0], api.Wildcard, ""))
+}
+
+const (
+	minStem         = 3 // Letters.
+	stemSuggestions = 3
+)
+
+// suggest returns names like typed or, if there are none, those that have its start in them:
+// first its whole words, and then as many letters as any name has.
+func suggest(index *search.Index, typed string) []string {
+	names := index.Suggest(typed)
+	if len(names) > 0 {
+		return names
+	}
+	letters := []rune(typed)
+	n := sort.Search(len(letters), func(i int) bool {
+		_, total := index.Find(string(letters[:i+1]), 1)
+		return total == 0
+	})
+	const separators = "-_./: "
+	words := string(letters[:min(n+1, len(letters))])
+	for _, stem := range []string{words[:max(0, strings.LastIndexAny(words, separators))], string(letters[:n])} {
+		if len(stem) < minStem {
+			continue
+		}
+		found, _ := index.Find(stem, stemSuggestions)
+		for _, name := range found {
+			if !slices.Contains(names, name.Name) {
+				names = append(names, name.Name)
+			}
+		}
+	}
+	return names
 }

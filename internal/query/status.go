@@ -29,10 +29,10 @@ func (e *Engine) status(r *reading) *api.Status {
 	c.Warnings = slices.DeleteFunc(c.Warnings, func(w api.Warning) bool { return w.Code == api.WarnNotObserved })
 	s := &api.Status{
 		Node: local.Name, Clock: now.UTC(), AsOf: c.AsOf, Warnings: c.Warnings, SettledBefore: c.SettledBefore, FinalBefore: c.FinalBefore,
-		Problems: append([]string{}, e.cfg.Host.Health()...), HoldingBack: []api.Source{},
+		HoldingBack: []api.Source{},
 	}
 	s.Nodes, s.Groups = e.layout(local)
-	s.Troubles = []string{}
+	s.Problems, s.Troubles = briefly(e.cfg.Host.Health(), s.Nodes, s.Groups), []string{}
 	if members := e.cfg.Host.Roster(); members != nil {
 		s.Troubles = append(s.Troubles, members.Troubles()...)
 	}
@@ -48,7 +48,10 @@ func (e *Engine) status(r *reading) *api.Status {
 		}
 		s.FinalBefore = r.question.Final.Start().UTC()
 		s.Flows, s.LateFlows, s.AddressChurn = f.Flows, f.LateFlows, r.view.Handovers
-		s.Names = r.view.Names
+		s.Names, s.Paused = r.view.Names, f.Paused || r.view.PausedFor > 0
+		if r.view.PausedFor > 0 {
+			s.PausedUntil = r.view.Clock.Add(r.view.PausedFor).UTC()
+		}
 		if f.DiskLasts > 0 && slices.ContainsFunc(s.Warnings, holdsSettling) {
 			s.DiskLastsSeconds = new(f.DiskLasts.Truncate(time.Second).Seconds())
 		}

@@ -23,8 +23,20 @@ func (p *Page) Status(s *api.Status) {
 	if s.DiskLastsSeconds != nil {
 		p.line(alarm, "Disks last     about %s more, unless leases catch up or their source is retired", duration(*s.DiskLastsSeconds))
 	}
-	p.section(sourceTable(s.HoldingBack), "Sources that finality waits for, furthest behind first")
+	title := "Sources that finality waits for"
+	if s.Paused {
+		title = "Sources"
+		p.line(notice, "Finality       paused after an outage, so that backlogs get in first; %s", pauseEnd(s))
+	}
+	p.section(sourceTable(s.HoldingBack), "%s, furthest behind first", title)
 	p.section(nodeTable(s.Nodes), "Nodes")
+}
+
+func pauseEnd(s *api.Status) string {
+	if s.PausedUntil.IsZero() {
+		return "it lasts about as long as the outage did"
+	}
+	return "until about " + instant(s.PausedUntil)
 }
 
 // Nodes prints the cluster's members, and the groups that they hold.

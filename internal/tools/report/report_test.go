@@ -65,14 +65,14 @@ Windows: final to 03:00:10, then open to 03:00:30
 4,000 flows in 6 edges, 1 unconfirmed; <0.1% of flows unattributed
 
 Confirmed (5)
-  CALLER  FLOWS  PER SEC  SHARE  TREND  STATE        VIA
-  cart    1,000       40  25.0%  ███    provisional  edge-gw
-  検索      100     4.00   2.5%         final
+  CALLER  FLOWS  AVG/S  SHARE  TREND  STATE        VIA
+  cart    1,000     40  25.0%  ███    provisional  edge-gw
+  検索      100   4.00   2.5%         final
   ... 3 more rows hidden; --limit 0 shows all
 
 Unconfirmed (1): new, or the ghost of an address's previous tenant
-  CALLER       FLOWS  PER SEC  SHARE  TREND  STATE
-? thumbnailer  2,500      100  62.5%  ·▂█    unconfirmed
+  CALLER       FLOWS  AVG/S  SHARE  TREND  STATE
+? thumbnailer  2,500    100  62.5%  ·▂█    unconfirmed
 
 Possible callers (1): their flows stopped at a middlebox that relays to checkout
   CALLER  STATE     STOPPED AT
@@ -129,8 +129,8 @@ Failing (1): calls that were refused or had no answer
 ! wallet  checkout      90     90.0%  03:00:20  03:00:30
 
 Confirmed (1)
-  CALLER  FLOWS  PER SEC   SHARE  FAILED  STATE
-  wallet    100     5.00  100.0%      90  final
+  CALLER  FLOWS  AVG/S   SHARE  FAILED  STATE
+  wallet    100   5.00  100.0%      90  final
 
 Quiet callers (1): seen in the hour before and not since, as happens when a service dies
   CALLER  STATE  LAST SEEN  VIA
@@ -157,11 +157,11 @@ No windows
 Compared with 2027-01-05 03:00:00 to 03:00:30 UTC
 
 New (1)
-  CALLER  CALLEE    BEFORE/S  NOW/S  STATE
+  CALLER  CALLEE    BEFORE/S  AVG/S  STATE
   ads     checkout         0   2.00  provisional
 
 Perhaps vanished (3): late leases could still undo these
-  CALLER  CALLEE    BEFORE/S  NOW/S  STATE     NOTE
+  CALLER  CALLEE    BEFORE/S  AVG/S  STATE     NOTE
 ? cart    checkout      5.00      0  doubtful  the settled windows show it too
   ... 2 more rows hidden; --limit 0 shows all
 `)
