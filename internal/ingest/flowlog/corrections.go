@@ -15,16 +15,18 @@ const (
 	// apart, within these bounds. A fuller pass reads less of the indexes for each event.
 	minPassGap = 300 * time.Millisecond
 	maxPassGap = 2 * time.Second
-	passShare  = 8
+	passShare  = 12
 
 	// A pass that has run for maxPassTime gives way to one with newer leases. That happens
 	// when blocks have no index, as after a failover, and windows must go on settling.
 	maxPassTime = 3 * time.Second
 	// Blocks without an index are shared among one worker for each sharedFlows, which take
-	// it about 2 s to index.
+	// it about a second to scan.
 	sharedFlows = 40_000_000
 	// New blocks are spread over one worker for each workerShare of work that passes take.
+	// That needs two such passes within heavyTime, so one burst does not count.
 	workerShare = maxPassGap / 2
+	heavyTime   = 30 * time.Second
 )
 
 // corrections schedules the passes that bring unsettled blocks to the newest lease
@@ -38,8 +40,10 @@ type corrections struct {
 	whole   bool
 	// startedAt is when the last pass started.
 	startedAt time.Duration
-	// work has the time that the workers spent in the last pass, and in the two before it.
-	work [3]time.Duration
+	// work is the time that the workers spent in the last pass, and heavy has the last two
+	// passes that took over a workerShare, oldest first.
+	work  time.Duration
+	heavy [2]struct{ at, work time.Duration }
 	// behind is set from the start of a pass, at behindSince, until one gets to its end.
 	behind      bool
 	behindSince time.Duration
@@ -54,15 +58,19 @@ func (c *corrections) lag() time.Duration {
 	return c.l.now() - c.behindSince
 }
 
-// width returns how many workers the passes could keep busy. One burst does not count.
-func (c *corrections) width() int { return 1 + int(min(c.work[1], c.work[2])/workerShare) }
+// width returns how many workers the passes could keep busy.
+func (c *corrections) width() int {
+	if c.l.now()-c.heavy[0].at > heavyTime {
+		return 1
+	}
+	return 1 + int(min(c.heavy[0].work, c.heavy[1].work)/workerShare)
+}
 
 func (c *corrections) tick(view *control.View, leases join.Leases) {
-	if c.running > 0 || c.l.now()-c.startedAt+tickEvery/2 < min(max(passShare*c.work[0], minPassGap), maxPassGap) {
+	if c.running > 0 || c.l.now()-c.startedAt+tickEvery/2 < min(max(passShare*c.work, minPassGap), maxPassGap) {
 		return
 	}
 	c.l.workers.tidy()
-	c.work = [...]time.Duration{0, c.work[0], c.work[1]}
 	to := markOf(view)
 	oldest := to
 	for k := range c.due(to) {
@@ -77,7 +85,7 @@ func (c *corrections) tick(view *control.View, leases join.Leases) {
 	for k := range c.due(to) {
 		blocks, flows = append(blocks, *k), flows+k.Flows
 	}
-	c.whole, c.startedAt = true, c.l.now()
+	c.whole, c.startedAt, c.work = true, c.l.now(), 0
 	if !c.behind {
 		c.behind, c.behindSince = true, c.startedAt
 	}
@@ -128,8 +136,12 @@ func (c *corrections) share(blocks []block, to mark) (parts []*pass) {
 
 // finish ends one worker's part of the pass.
 func (c *corrections) finish(p *pass, whole bool) {
-	c.work[0] += p.work
+	c.work += p.work
 	c.running, c.whole = c.running-1, c.whole && whole
+	if c.running == 0 && c.work > workerShare {
+		c.heavy[0] = c.heavy[1]
+		c.heavy[1].at, c.heavy[1].work = c.l.now(), c.work
+	}
 	if c.running == 0 && c.whole {
 		c.catchUp()
 	}

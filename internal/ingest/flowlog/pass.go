@@ -20,6 +20,9 @@ const (
 	// waits for a count or several, so one block a turn would get nowhere.
 	turnTime   = 20 * time.Millisecond
 	turnBlocks = 16
+	// Indexing a block takes several times as long as scanning it, and spares every later
+	// scan. It gets one indexShare of a pass, so passes get cheaper and none is much longer.
+	indexShare = 4
 )
 
 // A pass is one worker's part in bringing blocks to a newer lease position. It belongs to
@@ -33,8 +36,8 @@ type pass struct {
 	blocking, others []block
 	// owed is how much longer the others have had than the blocking ones.
 	owed time.Duration
-	// work is the time that its moves have taken.
-	work time.Duration
+	// work is the time that its moves have taken, and indexing the part of that spent on new indexes.
+	work, indexing time.Duration
 	// done has the blocks in the tally, which has been filling since began.
 	done  []blockAt
 	began time.Duration
@@ -151,15 +154,17 @@ func (p *pass) moveBlock(k block, sign, start time.Duration) {
 	p.w.l.post(func() { p.propose(deltas) })
 }
 
-// move indexes a block that it has to read, unless that is about to settle. Indexing takes
-// about twice as long as one search of the log, and spares one in every later pass.
+// move scans a block that has no index, or indexes it if the pass can afford that and the block
+// is not about to settle.
 func (p *pass) move(k block) error {
 	joiner, b := p.w.joiner, p.w.reader.block(k)
-	if k.Latest >= p.to.Fixed && joiner.MustRead(b, k.At.Position) {
+	if k.Latest >= p.to.Fixed && indexShare*p.indexing <= p.work && joiner.MustRead(b, k.At.Position) {
+		began := p.now()
 		if err := joiner.Index(b); err != nil {
 			return err
 		}
 		p.w.store()
+		p.indexing += p.now() - began
 	}
 	return joiner.Move(&p.w.moved, b, k.At.Position)
 }

@@ -32,8 +32,7 @@ func (j *Joiner) Count(t *Tally, b Block) error {
 	return cmp.Or(err, j.owners.err)
 }
 
-// Index prepares a block's index for Store, if the disk has room. It needs no owners, and so
-// takes about half as long as Count.
+// Index prepares a block's index for Store, if the disk has room. It needs no owners.
 func (j *Joiner) Index(b Block) error {
 	if !j.scratch.hasRoom() {
 		return nil

@@ -78,3 +78,27 @@ func BenchmarkLateRange(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkTakeover makes a new leader's first pass, when no block has an index.
+func BenchmarkTakeover(b *testing.B) {
+	f := newFleet(b, kestrel)
+	for range kestrel.late / time.Second {
+		f.second()
+	}
+	b.Run("scan", func(b *testing.B) {
+		f.moving = 0
+		for b.Loop() {
+			f.count(false)
+			f.joiner.Close()
+			f.pass()
+		}
+		b.ReportMetric(float64(f.moving)/float64(b.N*len(f.blocks)*kestrel.blockFlows), "ns/flow")
+	})
+	b.Run("index", func(b *testing.B) {
+		for b.Loop() {
+			must(b, f.joiner.Index(f.blocks[0]))
+			f.joiner.Store()
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*kestrel.blockFlows), "ns/flow")
+	})
+}

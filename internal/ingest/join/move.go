@@ -100,10 +100,8 @@ func (m *mover) scan(b Block, d *decoder) error {
 	m.blur = 0
 	err := b.Read(func(batch *wire.Batch, p Period) bool {
 		for flows := range d.chunks(batch, p) {
-			for i := range flows {
-				if f := &flows[i]; m.mayMove(f.ends[source], d.wide) || m.mayMove(f.ends[destination], d.wide) {
-					m.found = append(m.found, m.wide.adopt(f, d.wide))
-				}
+			for _, i := range m.sift(flows, d.wide) {
+				m.found = append(m.found, m.wide.adopt(&flows[i], d.wide))
 			}
 			m.book = d.book.traits
 			if len(m.found) >= chunkFlows {
@@ -115,9 +113,26 @@ func (m *mover) scan(b Block, d *decoder) error {
 	return cmp.Or(err, m.judge())
 }
 
-// mayMove reports whether an end that has no id may be a suspect.
-func (m *mover) mayMove(w endWord, wide wideAddresses) bool {
-	return m.suspects.all || m.sieve.passes(wide.key(w)) || m.suspects.inRange(w, wide)
+// sift returns the places of those in a chunk of flows that may have a suspect at an end. No
+// end has an id yet.
+func (m *mover) sift(flows []flow, wide wideAddresses) []uint8 {
+	places, sieve, n := &m.owners.probe.rest, m.sieve, 0
+	if len(wide) == 0 && !m.suspects.all && m.suspects.ranges == nil { // The usual case needs no branch.
+		for i := range flows {
+			ends := &flows[i].ends
+			places[uint8(n)] = uint8(i)
+			n += int(oneIf(sieve.passes(slot(ends[source])<<keyAt)) | oneIf(sieve.passes(slot(ends[destination])<<keyAt)))
+		}
+		return places[:n]
+	}
+	mayMove := func(w endWord) bool {
+		return m.suspects.all || sieve.passes(wide.key(w)) || m.suspects.inRange(w, wide)
+	}
+	for i := range flows {
+		places[uint8(n)] = uint8(i)
+		n += int(oneIf(mayMove(flows[i].ends[source]) || mayMove(flows[i].ends[destination])))
+	}
+	return places[:n]
 }
 
 // judge turns the flows that were found into moves.
