@@ -40,11 +40,27 @@ On the Kestrel load, in three alternating runs of 35 s on a 32-core VM, at 751eb
 
 The median is 6% lower, and the runs of one build differ by more than that.
 
+Overload was measured only on a machine that had several times more work than cores, one run each, with nodes of one core,
+batches of 1,000 and `--scenario overload`. Release 0.2.0 ran beside it on other cores, which were a quarter faster: with the
+cores swapped, both took 10M of 24M. Every run was exact.
+
+| Offered | 12M | 24M | 44M |
+|---|---|---|---|
+| Taken with credit | 10.7M | 10.8M | 6.2M |
+| Taken by 0.2.0 | 12.0M | 13.2M | 6.8M |
+
+So twice the load costs nothing, and four times is not shown. That scenario adds probes, 44,000 in the last column, and each
+has one batch at a time, so it pays for an ask and a grant every time. At 24M the stream loop took 11% of a node, against 16%
+in 0.2.0. `--surge` has the same probes send more.
+
 ## Live flows first
 
 Shards apply a log's steps in order, so counting newer blocks first would show nothing sooner. Admission keeps backlogs from
 forming a queue instead. In the probe, a sender chooses its batch only when it has credit. One that chose first would hold
 a stale batch by the time its turn came.
+
+On that machine, 3,000 probes with 3M flows a second were cut off for 60 s. From 5 s after, a new edge took 1.7 s at p99, and
+26 s in 0.2.0 beside it, whose generator was paused for the cut.
 
 A backlog drains oldest first, so that stated progress moves. That broke the rule for a missing `seq`. Live batches that get
 in during an overload cut the backlog into many gaps, and each gap's wait ran out while earlier ones were draining. The wait
