@@ -99,7 +99,10 @@ func (g *Group) Repair(file string, done func(error)) {
 func (g *Group) Discard(files ...string) {
 	r, files := g.replica, slices.Clone(files)
 	r.post(func() {
-		r.snapshots.discarded = append(r.snapshots.discarded, files...)
+		// A file stays while a snapshot lists it, so a machine may find and discard it again and again.
+		all := slices.Concat(r.snapshots.discarded, files)
+		slices.Sort(all)
+		r.snapshots.discarded = slices.Compact(all)
 		r.sweep()
 	})
 }
