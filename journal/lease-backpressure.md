@@ -25,6 +25,9 @@ settling, and memory grows until the flows come.
   log keeps its own list of the changes that it has yet to apply. But a lower bound would refuse a source
   that is back from an hour's outage, while the present's flows wait for it. So the lower one, 750,000, holds
   only in a replay.
+- Refusing was taken to bound memory. On a starved machine closing paused for minutes while settling went
+  on, and a replay reached 3.7 GiB. Those leases could not be refused, since settling was waiting for them.
+  So a crowded replay is now archived as it settles, and a probe that is behind pays with reads of the files.
 - An import's named sources are ahead of the import's own hold, which ends only when they are all in.
   So a source that has ended is refused only for what passes by itself.
 

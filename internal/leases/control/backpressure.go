@@ -32,6 +32,9 @@ type Backlog struct {
 // DefaultBacklog passes 2.5 s of a replay at full speed, and holds eight hours of 300 events a second.
 var DefaultBacklog = Backlog{Passing: 750_000, Held: 8_000_000}
 
+// replaying reports whether no flow source is near the present.
+func (r *Report) replaying(clock hop.Time) bool { return r.Furthest < clock.Add(-awaitedLead) }
+
 // refusal returns why a source's events should be refused now, or "".
 func (b Backlog) refusal(view *View, table *lease.Table, source string) string {
 	i, known := slices.BinarySearchFunc(view.LeaseSources, source, func(s api.Source, name string) int { return strings.Compare(s.Name, name) })
@@ -43,7 +46,7 @@ func (b Backlog) refusal(view *View, table *lease.Table, source string) string {
 		return ""
 	}
 	// The present's flows need all the events that a source has, as soon as it is back from an outage.
-	replay := view.Fleet.Furthest < view.Clock.Add(-awaitedLead)
+	replay := view.Fleet.replaying(view.Clock)
 	// An import's sources end with each request, and nothing settles until all of them are in.
 	ended := s.State == api.SourceEnded
 	switch waiting := table.Waiting(view.Fleet.OldestPosition); {

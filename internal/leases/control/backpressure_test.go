@@ -117,3 +117,17 @@ func TestARefusedRequestIsNotOvertakenByInferredProgress(t *testing.T) {
 		t.Errorf("progress is still at %v", s.source("a").Progress.UTC())
 	}
 }
+
+func TestAReplayIsArchivedWhileAProbeHoldsClosingBack(t *testing.T) {
+	s := newScenario(t)
+	s.crowded = 10
+	s.probes(1, 1, -864000)
+	for n := range 50 {
+		s.send(replayed("a", n))
+		s.probes(0, 1, 3600*n-864000)
+		s.run(1)
+	}
+	if _, events, _ := s.table.Size(); events > 15 || s.FinalBefore > sec(-864000) || s.table.Horizon() > s.SettledBefore {
+		t.Errorf("%d events are in memory, from %v, and windows are final before %v", events, s.table.Horizon().UTC(), s.FinalBefore.UTC())
+	}
+}

@@ -73,12 +73,14 @@ type state struct {
 type core struct {
 	state
 	table *lease.Table
+	// crowded is crowdedEvents, except in tests.
+	crowded int
 	// sourceList is View.LeaseSources, or nil if that must be made again.
 	sourceList []api.Source
 }
 
 func newCore(table *lease.Table) *core {
-	return &core{table: table, state: state{Version: stateVersion, Settings: Settings{}.WithDefaults()}}
+	return &core{table: table, crowded: crowdedEvents, state: state{Version: stateVersion, Settings: Settings{}.WithDefaults()}}
 }
 
 // apply returns the entry's result, or an error if this release can't read it.

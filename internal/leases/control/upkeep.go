@@ -20,6 +20,8 @@ const (
 	archiveSpacing = 30 * time.Second
 	archiveStride  = time.Hour
 	archiveShare   = 4
+	// crowdedEvents is 230 MB, and twice that while the table grows or is cut.
+	crowdedEvents = 1_500_000
 	// reclaimSpacing is the least uptime that an epoch lasts, and so how far a node may trail
 	// this log and still name rows. Epochs are an hour long unless time is replayed or ids are short.
 	reclaimSpacing = 5 * time.Second
@@ -39,7 +41,7 @@ func (c *core) tidy() {
 	c.Notices = c.Notices.Since(expired)
 	c.Watched = c.Watched.Since(expired)
 
-	oldest, horizon := c.oldestPosition(), c.FinalBefore.Add(-archiveLag)
+	oldest, horizon := c.oldestPosition(), c.horizon()
 	if c.cutIsDue(horizon) {
 		c.table.Archive(horizon, oldest)
 		c.ArchivedAt = c.Uptime
@@ -50,6 +52,17 @@ func (c *core) tidy() {
 			c.Reclaimed.Epoch = c.Position
 		}
 	}
+}
+
+// horizon returns how far the archive may reach. Closing can pause for minutes, in which a
+// replay brings days. So one that crowds memory is archived as far as it has settled and
+// some flows have come. The flows that are still behind that are attributed from the files.
+func (c *core) horizon() hop.Time {
+	before := c.FinalBefore
+	if c.Upgraded && c.Fleet.replaying(c.Clock) && c.table.Waiting(c.Position).Recent > c.crowded {
+		before = max(before, min(c.SettledBefore, c.Fleet.Furthest))
+	}
+	return before.Add(-archiveLag)
 }
 
 func (c *core) cutIsDue(horizon hop.Time) bool {
