@@ -18,3 +18,42 @@ Each node had a 4-core VM, with TLS, `--slack 6s` and `--close-delay 3s`. The ch
 | 6044bf3 | 3, with packet loss and one power cut | 1.2 | 76M | 1,836 | 15 | Nothing |
 
 Every final window of every run was exact.
+
+## Slow nodes, ranges, networks and rival claims
+
+All on one 32-core machine that other work overloaded, with a load average of 80 to 340, so the waits are upper bounds from single
+runs. The commands are those of [Promises](../docs/promises.md), with shorter durations for `short` and `moves`. Every final window
+that was compared was exact.
+
+| Runs | Commits | Broken |
+|---|---|---|
+| The ten slow faults, steady and flapping | f930def, 2c577fc | No wait. New edges took up to 1.45 s at p99 and 2.3 s at worst |
+| The same at the control leader, seven of them, and two flapping | ea5091e, 286797a | Nothing. Up to 1.81 s and 2.55 s |
+| `disk-10mib`, `cpu-25` and `link-out` at the control leader | b96287a | `waits` in each: up to 3.9 s at p99. The three clusters were slow in the same seconds, from before their faults began, at a load of 340. At bb4a7f6 and a load of 120 they took 0.7 s |
+| `restart-while-gone`, six times | b96287a | Nothing. Up to 1.5 s |
+| `link-out` | 2c577fc | `no-false-warning`, by a mistake of the checker: it looked for no conflict in a window without flows |
+| `short`, `resize`, `silence`, `moves` | Before 286797a | `leases-pending` and `not-observed`: a node that was not ready gave neither warning |
+| `resize` | ea5091e | `bad-requests`: a gzipped body of 4 bytes got 429 while large ones filled the node's allowance |
+| `resize` | 5068ce7 | `no-crash`: a node got SIGHUP as the shell that began the run ended |
+| `short`, `resize`, `silence`, `moves`, `failover`, `outgrow`, `scan` | Each once, from 286797a to bb4a7f6 | Nothing |
+
+`leasemap bench --rate 2000000 --duration 70s --fault-at 20s --fault-until 70s`, with misses in bold:
+
+| Fault | Commit | New edge, p99 | Worst | Correction, p99 |
+|---|---|---|---|---|
+| `disk-10mib` | 70c3260 | 1.14 s | 1.43 s | 1.32 s |
+| `loss` | 70c3260 | 0.83 s | 1.23 s | 0.59 s |
+| `delay`, at the control leader | 70c3260 | **2.29 s** | **5.64 s** | 1.21 s |
+| `cpu-25` | 70c3260 | 1.66 s | 2.98 s | **15.2 s**, when the benchmark still timed its closing burst of leases |
+| `cpu-25` | c4da2cc | **3.53 s** | 4.82 s | 4.16 s |
+| `cpu-5`, flapping, at the control leader | c4da2cc | **2.10 s** | 2.62 s | 0.42 s |
+| `link-out`, the same | c4da2cc | 0.76 s | 0.86 s | 0.53 s |
+
+At 70c3260 the last two ran together, and both clusters stood still for over two minutes while the machine's load passed 300. Their
+windows were exact.
+
+The fault test's canaries try another node after half a second, and its load is a fifth of this. So it shows what the cluster can do,
+and only the benchmark shows what the Go client gets.
+
+A test that had been eased to let a slow node's leads stay away hid a detour that never ended. It showed in 3 of 60 seeds, once the
+storm had to end with every lead back and no trouble left.
