@@ -1,5 +1,7 @@
 # The join's table
 
+This is release 0.2.0's table. [The next](join-redesign.md) keeps its slots, and has no tiles.
+
 ## Problem
 
 The first profile at 5M flows a second put 65 ns a flow in looking up the two addresses, the

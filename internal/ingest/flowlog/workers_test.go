@@ -50,7 +50,7 @@ func (l *busyLane) Do(f func()) {
 
 func (l *busyLane) runNext() {
 	if wait := l.free - l.log.Uptime(); wait > 0 {
-		l.Lane.After(wait, l.runNext)
+		l.After(wait, l.runNext)
 		return
 	}
 	l.log.running = l
@@ -215,4 +215,22 @@ func TestBlocksWithoutAnIndexAreSharedAmongWorkers(t *testing.T) {
 	if again := c.share(parts[1].others, mark{}); len(again) != 1 || again[0].w != parts[1].w {
 		t.Error("blocks did not go back to the worker that indexed them")
 	}
+}
+
+func TestBlocksSpreadWhileHeavyPassesRecur(t *testing.T) {
+	b := startBusyLog(t, 0)
+	b.world.Run(time.Minute)
+	c := &b.machine.leader.Load().corrections
+	burst := func() {
+		c.running, c.work = 1, 0
+		c.finish(&pass{work: 5 * workerShare / 2}, true)
+		b.world.Run(6 * time.Second)
+	}
+	if burst(); b.workers != 1 {
+		t.Errorf("one burst left %d workers", b.workers)
+	}
+	if burst(); b.workers != 3 {
+		t.Errorf("two bursts left %d workers, not 3", b.workers)
+	}
+	b.recover()
 }

@@ -265,7 +265,10 @@ func blockOf(tb testing.TB, id uint64, batches ...sent) *storedBlock {
 	}
 	k.Read = func(visit func(*wire.Batch, Period) bool) error {
 		k.reads++
-		for i := 0; i < len(parsed) && visit(&parsed[i], periods[i]); i++ {
+		for i := range parsed {
+			if !visit(&parsed[i], periods[i]) {
+				break
+			}
 		}
 		return nil
 	}
