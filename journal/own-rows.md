@@ -25,7 +25,7 @@ One run each of `--shape churn --rate 2500000 --duration 130s`, on a machine wit
 
 ## Left open
 
-- Without that index, and while late leases change the held windows, a question about callers reads an hour of spills for its quiet callers and relayers. At 200 questions a second that was over a core of each node.
+- Without that index, and while late leases change the held windows, a question about callers reads an hour of spills for its quiet callers and relayers. At 200 questions a second that was over a core of each node. With the budget, the same run still reached 3.8 GiB and fell behind, on a machine that was overloaded.
 - A spilled window is written again when its changes are among the largest things in memory. With hundreds of windows of millions of rows held open, that is many rows written for each one changed.
 - Each read of a spilled window opens its file: 2% of the CPU here.
 - Evidence stays in memory, at 16 bytes a hop, and counts against no limit.
