@@ -43,6 +43,8 @@ type changeLog struct {
 	base, head lease.Position
 	first      serial // Of changes[0].
 	changes    []change
+	// trimmed counts the changes that were dropped since the rest were last copied.
+	trimmed int
 }
 
 func (l *changeLog) at(s serial) *change { return &l.changes[s-l.first] }
@@ -77,6 +79,9 @@ func (l *changeLog) trim(v lease.Position) {
 	n := l.version(v).next - l.first
 	clear(l.changes[:n])
 	l.base, l.first, l.changes = v, l.first+n, l.changes[n:]
+	if l.trimmed += int(n); l.trimmed > len(l.changes) { // Or a backlog's memory would outlast it.
+		l.changes, l.trimmed = append([]change(nil), l.changes...), 0
+	}
 }
 
 // longSearch is the most changes of an address that are looked at for one flow.
