@@ -25,6 +25,8 @@ type Options struct {
 	HeavyFrom time.Duration
 	// Lap, if set, is the length of the stretches whose waits are also reported apart.
 	Lap time.Duration
+	// Replay sends a plan with new callers all at once, an hour late, and measures only their labels.
+	Replay bool
 	// Target is the cluster. If it has no nodes, a cluster is started as Local says.
 	Target Target
 	Local  Local
@@ -105,10 +107,12 @@ func Stage(plan *fleet.Plan, scenario string) error {
 		if least := fleet.FirstRedeploy + plan.MaxLate + 30*time.Second; plan.Duration < least {
 			return fmt.Errorf("the corrections scenario needs a duration of at least %v", least)
 		}
+	case "new-callers":
+		return stageNewCallers(plan)
 	case "overload":
 		plan.GiveUp = true
 	default:
-		return fmt.Errorf("scenario %q is not steady, hot-key, memory, corrections or overload", scenario)
+		return fmt.Errorf("scenario %q is not steady, hot-key, memory, corrections, new-callers or overload", scenario)
 	}
 	return nil
 }
@@ -118,6 +122,8 @@ func (o *Options) check() error {
 	switch {
 	case o.Queries < 0:
 		return errors.New("the number of queries a second can't be negative")
+	case o.Replay && (o.Plan.Shape.Newcomers == 0 || o.Part != fleet.Whole || o.Plan.Duration > replayAge):
+		return errors.New("a replay needs the new-callers scenario, in one part and for at most an hour")
 	case o.Plan.Warmup < 0 || o.Plan.Warmup >= o.Plan.Duration:
 		return errors.New("the warm-up must be shorter than the duration")
 	case o.Part != fleet.Whole && (!remote || o.Plan.Start.IsZero()):

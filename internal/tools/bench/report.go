@@ -122,6 +122,9 @@ func (r *Report) String() string {
 	r.printUsage(line)
 	r.printWaits(line)
 	r.printLaps(line)
+	if seen.Hints != nil {
+		seen.Hints.print(line)
+	}
 	for _, wrong := range r.Check.Wrong[:min(wrongShown, len(r.Check.Wrong))] {
 		line("wrong", "%.260s", wrong)
 	}

@@ -33,6 +33,7 @@ type Observed struct {
 	Nodes         []Usage          `json:"nodes"`
 	Waits         Waits            `json:"waits"`
 	Fault         *Fault           `json:"fault,omitempty"`
+	Hints         *Hints           `json:"hints,omitempty"`
 }
 
 // ReadResults reads results that were written as JSON, one after another.

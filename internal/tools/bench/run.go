@@ -97,12 +97,19 @@ func (r *run) play(ctx context.Context) (*Result, error) {
 	if _, err := r.client.Status(ctx); err != nil {
 		return nil, fmt.Errorf("reach the cluster: %w", err)
 	}
-	r.Plan.Canaries = true
+	if r.Plan.Canaries = !r.Replay; r.Replay {
+		r.Plan.Start = time.Now().Add(-replayAge).UTC()
+	}
 	r.Plan.Schedule(startLead + time.Duration(r.Plan.Shape.Containers)*leadPerContainer)
 	r.logf("the fleet: %s", r.Plan.Describe())
 	r.logf("playing part %v of %d flows/s from %d sources, for %v from %s",
 		r.Part, r.Plan.Rate, r.Plan.Sources(), r.Plan.Duration, r.Plan.Start.Format(time.TimeOnly))
 	result := &Result{Version: resultVersion, Plan: r.Plan, Part: r.Part}
+	if r.Replay {
+		err := r.replay(ctx)
+		result.Tally, result.Observed = r.tally, &r.observed
+		return result, err
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.generate(ctx) })
 	if r.Part.Index == 0 {
@@ -156,6 +163,10 @@ func (r *run) conduct(ctx context.Context) (err error) {
 	}
 	tasks.Go(func() error { return r.meter.measure(ctx, r.Plan, &r.observed) })
 	tasks.Go(func() error { return r.logProgress(ctx) })
+	if r.Plan.Shape.Newcomers > 0 {
+		grader := r.newGrader(readers)
+		tasks.Go(func() error { return grader.live(ctx) })
+	}
 	if r.Plan.Outage.Length > 0 {
 		tasks.Go(func() error { return watch.catchUp(ctx) })
 	}

@@ -10,8 +10,10 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
+// CanaryPrefix begins the names of the canaries' services.
+const CanaryPrefix = "canary-"
+
 const (
-	canaryPrefix      = "canary-"
 	canariesPerSecond = 20
 	// canarySinks is how many seconds pass before a callee and its callers' addresses
 	// are used again. It is longer than any lease is late.
@@ -81,7 +83,7 @@ func (p *Plan) canaryIn(probe, second int) (slot int, ok bool) {
 }
 
 func canaryCallee(second int) string {
-	return fmt.Sprintf("%ssink-%d", canaryPrefix, second%canarySinks)
+	return fmt.Sprintf("%ssink-%d", CanaryPrefix, second%canarySinks)
 }
 
 // canaryCaller returns who takes a slot's address in the given second. The first
@@ -90,10 +92,10 @@ func canaryCaller(second, slot int) string {
 	return fmt.Sprint(canaryStem(slot), (second+canarySinks)/canarySinks%canaryTenants)
 }
 
-func canaryStem(slot int) string { return fmt.Sprintf("%s%d-", canaryPrefix, slot) }
+func canaryStem(slot int) string { return fmt.Sprintf("%s%d-", CanaryPrefix, slot) }
 
 func isCanary(e api.Edge) bool {
-	return strings.HasPrefix(e.Caller, canaryPrefix) && strings.HasPrefix(e.Callee, canaryPrefix) && len(e.Via) == 0
+	return strings.HasPrefix(e.Caller, CanaryPrefix) && strings.HasPrefix(e.Callee, CanaryPrefix) && len(e.Via) == 0
 }
 
 // canaryAddress returns a slot's address. The slot after the last is the callee's.

@@ -119,6 +119,7 @@ func (s *scheduler) advance(now time.Time) {
 		}
 		s.dispatchCanaries(s.canarySeconds)
 	}
+	s.dispatchNewServices(now)
 	s.known = now
 }
 
@@ -141,6 +142,9 @@ func (s *scheduler) dispatchCanaries(second int) {
 // arrival returns when an event of time t reaches the sender.
 func (s *scheduler) arrival(t time.Time, least time.Duration, luck uint64) time.Time {
 	redeploy := s.plan.Shape.Redeploy
+	if s.plan.Calm > 0 && t.Before(redeploy.At) {
+		return t.Add(minCanaryAge)
+	}
 	if since := t.Sub(redeploy.At); s.plan.Burst && since >= 0 && since%redeploy.Every < s.plan.MaxLate {
 		return t.Add(s.plan.MaxLate - since%redeploy.Every)
 	}

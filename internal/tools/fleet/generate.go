@@ -47,6 +47,7 @@ func newGenerator(w *World) *generator {
 func (g *generator) batch(p *Plan, s schedule, k int, truth Truth) []wire.Flow {
 	until := s.due(k).UnixNano()
 	flows := g.generate(uint64(s.number), s.due(k-1).UnixNano(), until, s.size, truth)
+	flows = g.world.appendNewcomers(flows, p, s.number, k, until, truth)
 	if slot, ok := p.canaryIn(s.number, k); ok {
 		flows = append(flows, g.world.canaryFlow(k, slot, until-1, truth))
 	}

@@ -77,6 +77,24 @@ func (l *Leases) Play(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// Replay sends at once all the events that reach the sender before the plan ends, which must be
+// in the past. Then it calls meanwhile, and sends the rest.
+func (l *Leases) Replay(ctx context.Context, meanwhile func() error) error {
+	err := l.each(ctx, func(ctx context.Context, s *scheduler) error {
+		if err := l.sendCensus(ctx, s); err != nil {
+			return err
+		}
+		return l.tick(ctx, s, l.plan.End())
+	})
+	if err == nil {
+		err = meanwhile()
+	}
+	if err == nil {
+		err = l.each(ctx, l.end)
+	}
+	return err
+}
+
 // each calls do for all schedulers at once.
 func (l *Leases) each(ctx context.Context, do func(context.Context, *scheduler) error) error {
 	var all errgroup.Group

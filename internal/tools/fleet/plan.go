@@ -56,6 +56,9 @@ type Plan struct {
 	MinLate, MaxLate time.Duration
 	// DeliverEvery, unless 0, holds events further, until the clock's next multiple of it.
 	DeliverEvery time.Duration `json:",omitempty"`
+	// Calm, unless 0, puts the first redeploy so far into the run. Until then lease events
+	// are only a few seconds late.
+	Calm time.Duration `json:",omitempty"`
 	// Burst holds back all events from a redeploy's first MaxLate, then sends them at once.
 	Burst bool
 	// Outage, unless its length is 0, has the scheduler's sender down as the plan begins.
@@ -95,7 +98,7 @@ func (p *Plan) Schedule(lead time.Duration) {
 		p.Start = time.Now().Add(lead).UTC()
 	}
 	p.Start = p.Start.Add(-p.Outage.gain())
-	p.Shape.Redeploy.At = p.Start.Add(FirstRedeploy)
+	p.Shape.Redeploy.At = p.Start.Add(cmp.Or(p.Calm, FirstRedeploy))
 }
 
 // Seconds returns how many batches an ordinary probe sends.

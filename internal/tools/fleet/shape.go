@@ -45,6 +45,8 @@ type Shape struct {
 	// Ranges, unless 0, leases the outside to named services in so many prefixes, and
 	// gives it five times the flows.
 	Ranges int `json:",omitempty"`
+	// Newcomers is how many real callers begin during the first redeploy; see [Newcomer].
+	Newcomers int `json:",omitempty"`
 	// FailedShare of the flows fail.
 	FailedShare float64 `json:",omitempty"`
 }

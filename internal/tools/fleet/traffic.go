@@ -44,7 +44,8 @@ type traffic struct {
 	odds   lottery
 	routes []serviceID // The gateway's backend for each port from firstRoutedPort.
 	// hot lists the direct calls into each of the most called services.
-	hot [hotSpots][]uint32
+	hot       [hotSpots][]uint32
+	newcomers []newcomer
 }
 
 // A trafficBuilder adds classes of calls, each with its share of the flows.
@@ -82,6 +83,7 @@ func newTraffic(w *World, random *rand.Rand) traffic {
 	b.addOrdinary(1 - viaGateway - dnsShare - 2*shape.ProxyShare - viaOutside)
 	b.addVisitors()
 	b.odds = newLottery(b.weights)
+	b.addNewcomers()
 	return b.traffic
 }
 
