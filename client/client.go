@@ -56,6 +56,8 @@ type Client struct {
 	router    *router
 	// syncFile is how spools sync. A test replaces it to see what would outlast a power cut.
 	syncFile func(*os.File) error
+	// standbyDelay is the least time until a sender opens its standby. A test shortens it.
+	standbyDelay time.Duration
 }
 
 // ErrClearText means that a token would cross the network without TLS.
@@ -66,7 +68,7 @@ const dialTimeout = 2 * time.Second
 
 // New returns a client. It connects only when it is first used.
 func New(cfg Config) (*Client, error) {
-	c := &Client{token: cfg.Token, tls: cfg.TLS, transport: cfg.Transport, syncFile: (*os.File).Sync}
+	c := &Client{token: cfg.Token, tls: cfg.TLS, transport: cfg.Transport, syncFile: (*os.File).Sync, standbyDelay: standbyDelay}
 	switch c.transport {
 	case "":
 		c.transport = Stream

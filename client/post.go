@@ -73,6 +73,8 @@ func (l *httpLink) request(batch []byte) (request, error) {
 	return jsonRequest(flowsPath, req)
 }
 
+func (l *httpLink) standbyNode() string { return "" }
+
 func (l *httpLink) close() { l.http.CloseIdleConnections() }
 
 // apiFlows returns the flows of a batch, or none if it is malformed.

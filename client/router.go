@@ -86,21 +86,41 @@ func (r *router) close() {
 }
 
 // forSlot returns the node for a batch. A sender starts at its log's leader, if that is
-// known and in good standing. When it must leave a node it goes to any other, so that
+// known and in good standing. When it must leave a node it goes to its standby, or else to any other, so that
 // all share the handshakes, and finds the leader again in time. It never returns avoid
 // while there is a choice.
-func (r *router) forSlot(slot int, current, avoid string) string {
+func (r *router) forSlot(slot int, current, standby, avoid string) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if leader := r.leaderLocked(slot); !r.usableLocked(leader, avoid) {
 		r.refreshLocked()
-	} else if current == "" || current == leader || rand.N(moveEvery) == 0 {
+	} else if current == "" || current == leader || standby == leader || rand.N(moveEvery) == 0 {
 		return leader
 	}
 	if r.usableLocked(current, avoid) {
 		return current
 	}
+	if r.usableLocked(standby, avoid) {
+		return standby
+	}
 	return r.nextLocked(avoid)
+}
+
+// forStandby returns any node in good standing but current, or "".
+func (r *router) forStandby(current string) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	// A seed may be another name for current, so the cluster's own list is preferred.
+	nodes := r.routing.Nodes
+	if len(nodes) == 0 {
+		nodes = r.seeds
+	}
+	for _, i := range rand.Perm(len(nodes)) {
+		if r.usableLocked(nodes[i], current) && !r.failedWithinLocked(nodes[i], shunned) {
+			return nodes[i]
+		}
+	}
+	return ""
 }
 
 func (r *router) usableLocked(node, avoid string) bool {

@@ -19,6 +19,8 @@ const offerWait = time.Second
 type link interface {
 	// exchange makes one attempt. A refusal by the node is an *api.Error.
 	exchange(ctx context.Context, t try) (wire.Reply, error)
+	// standbyNode returns a node that it can turn to without connecting, or "".
+	standbyNode() string
 	close()
 }
 
@@ -163,7 +165,7 @@ func (s *Sender) send(ctx context.Context, e errand, outcome *Outcome) {
 
 func (s *Sender) attempt(ctx context.Context, e *errand, avoid string) (node string, _ wire.Reply, _ error) {
 	s.mu.Lock()
-	s.node = s.router.forSlot(s.slot, s.node, avoid)
+	s.node = s.router.forSlot(s.slot, s.node, s.link.standbyNode(), avoid)
 	t := try{Claim: e.Claim, node: s.node, timeout: s.patience.timeout(0), giveUp: e.giveUp}
 	s.mu.Unlock()
 	start := time.Now()

@@ -217,9 +217,42 @@ func TestSendersThatLoseTheirNodeSpreadOut(t *testing.T) {
 	r.failed("dead:1")
 	chosen := map[string]int{}
 	for range 1000 {
-		chosen[r.forSlot(0, "dead:1", "dead:1")]++
+		chosen[r.forSlot(0, "dead:1", "", "dead:1")]++
 	}
 	if chosen["dead:1"] > 0 || chosen["heir:1"] > 600 {
 		t.Fatalf("they went to %v", chosen)
+	}
+}
+
+func TestSenderFailsOverWithoutConnecting(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	c := connect(t, Config{Nodes: cluster.Nodes})
+	c.standbyDelay = 5 * time.Millisecond
+	s := c.NewSender("probe")
+	defer s.Close()
+	check(t, s.Send(t.Context(), batchOf("probe", 1)).Err)
+	eventually(t, "it has a standby", func() bool { return s.link.standbyNode() != "" })
+	standby := s.link.standbyNode()
+	for node := range cluster.Nodes {
+		cluster.Stop(node)
+	}
+	cluster.Inject(func(a attempt) fault { return fault{Cut: a.Node == 0} })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if got := s.Send(ctx, batchOf("probe", 2)); got.Fate != Saved || s.node != standby {
+		t.Fatalf("got %+v from %s, and the standby was %s", got, s.node, standby)
+	}
+}
+
+func TestStreamThatASenderLeavesBecomesItsStandby(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	s := newSender(t, Config{Nodes: cluster.Nodes})
+	cluster.Inject(inTurn(fault{Refuse: api.CodeUnavailable}))
+	for seq := range 2 {
+		check(t, s.Send(t.Context(), batchOf("probe", 1+seq)).Err)
+	}
+	a := cluster.State().Attempts
+	if a[2].Node != 0 || s.link.standbyNode() != cluster.Nodes[a[1].Node] {
+		t.Fatalf("it went to nodes %d, %d and %d, and its standby is %q", a[0].Node, a[1].Node, a[2].Node, s.link.standbyNode())
 	}
 }

@@ -26,7 +26,6 @@ var errNoCreditProtocol = errors.New("the node gives no credit")
 // and reads the node's notices. Once it fails, so does everything that uses it.
 type stream struct {
 	node   string
-	slot   int
 	cancel context.CancelFunc
 	// writing is held from numbering a batch until it is written.
 	writing sync.Mutex
@@ -59,7 +58,7 @@ type flight struct {
 
 func (c *Client) openStream(node string, slot int, timeout time.Duration) *stream {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &stream{node: node, slot: slot, cancel: cancel, flying: map[uint64]flight{}}
+	s := &stream{node: node, cancel: cancel, flying: map[uint64]flight{}, asked: wire.Ask{Slot: slot}}
 	go func() {
 		deadline := time.Now().Add(timeout)
 		err := s.run(ctx, c, wire.CreditProtocol, deadline)
@@ -172,6 +171,19 @@ func (s *stream) failure() error {
 	return s.err
 }
 
+// leadsTo reports whether s, which may be nil, is to node and has not failed.
+func (s *stream) leadsTo(node string) bool { return s != nil && s.node == node && s.failure() == nil }
+
+// isReady reports whether s, which may be nil, is open to a node that gives credit.
+func (s *stream) isReady() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err == nil && s.conn != nil && !s.lockstep
+}
+
 func (s *stream) timedOut() error {
 	return s.fail(fmt.Errorf("%s: %w", s.node, os.ErrDeadlineExceeded))
 }
@@ -213,7 +225,7 @@ func (s *stream) take(claim wire.Claim) (w creditWait, taken bool, err error) {
 		if !s.owedLocked() {
 			s.since = time.Now()
 		}
-		s.asked.Slot, s.asked.Total[kind] = s.slot, total
+		s.asked.Total[kind] = total
 		if kind != wire.Heartbeat {
 			s.asked.Bytes = claim.Bytes
 		}

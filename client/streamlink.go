@@ -16,14 +16,16 @@ const slowNodeGrace = 5 * time.Second
 
 var errNoCredit = api.Errorf(api.CodeOverloaded, "the cluster has no room for the batch now")
 
-// A streamLink keeps one stream open, to the node that it last used. An earlier one stays
-// until its batches have their answers.
+// A streamLink keeps a stream open to the node that it last used, and a standby to another.
+// Any other stays only until its batches have their answers.
 type streamLink struct {
 	client *Client
 	slot   int
 
 	mu      sync.Mutex
 	current *stream
+	standby standby
+	usedAt  time.Time
 	users   map[*stream]int
 }
 
@@ -110,11 +112,24 @@ func (l *streamLink) patience(s *stream, deadline time.Time) time.Duration {
 func (l *streamLink) join(node string, timeout time.Duration) *stream {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if old := l.current; old == nil || old.node != node || old.failure() != nil {
-		l.current = l.client.openStream(node, l.slot, max(timeout, dialTimeout))
+	if old := l.current; !old.leadsTo(node) {
+		spare := l.standby.stream
+		if l.current = spare; !spare.leadsTo(node) {
+			l.current = l.client.openStream(node, l.slot, max(timeout, dialTimeout))
+		}
+		if old.isReady() {
+			l.standby.stream, l.standby.pingedAt = old, time.Now()
+		} else if spare == l.current {
+			l.standby.stream = nil
+		}
 		l.closeIfUnusedLocked(old)
+		l.closeIfUnusedLocked(spare)
+	}
+	if l.standby.timer == nil {
+		l.planStandbyLocked()
 	}
 	l.users[l.current]++
+	l.usedAt = time.Now()
 	return l.current
 }
 
@@ -126,7 +141,7 @@ func (l *streamLink) leave(s *stream) {
 }
 
 func (l *streamLink) closeIfUnusedLocked(s *stream) {
-	if s != nil && s != l.current && l.users[s] == 0 {
+	if s != nil && s != l.current && s != l.standby.stream && l.users[s] == 0 {
 		delete(l.users, s)
 		_ = s.fail(net.ErrClosed)
 	}
@@ -138,4 +153,5 @@ func (l *streamLink) close() {
 	old := l.current
 	l.current = nil
 	l.closeIfUnusedLocked(old)
+	l.dropStandbyLocked()
 }

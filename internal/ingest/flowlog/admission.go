@@ -114,7 +114,11 @@ func (a *admission) room() Room {
 		return Room{Holders: a.holderRoom - a.promised.Backlog, Settled: a.settled}
 	}
 	promised := a.promised.Live + a.promised.Backlog
-	live := min(a.below(maxUncounted), creditRoom-a.unsaved) - promised
+	limit := int64(maxUncounted)
+	if a.slow { // On a small node that many take seconds, which would outlast the overload.
+		limit = backlogUncounted
+	}
+	live := min(a.below(limit), creditRoom-a.unsaved) - promised
 	return Room{Live: live, Backlog: min(live, max(a.spare()-promised, a.owed-a.promised.Backlog))}
 }
 
@@ -122,10 +126,10 @@ func (a *admission) promise(p Promise) {
 	a.promised.Live, a.promised.Backlog = a.promised.Live+p.Live, a.promised.Backlog+p.Backlog
 	switch {
 	case !p.Withheld:
-	case a.uncounted <= maxUncounted/2 && a.unsaved >= creditRoom/4:
+	case a.unsaved >= creditRoom/4:
 		a.refused = cmp.Or(a.stopped, errQueueFull)
-	case a.uncounted <= maxUncounted/2:
-		a.refused = cmp.Or(a.stopped, errLiveFirst)
+	case a.room().Live > 0:
+		a.refused = errLiveFirst
 	default:
 		a.refused = cmp.Or(a.stopped, errUncounted)
 	}

@@ -18,6 +18,7 @@ type stream struct {
 	conn   net.Conn
 	sock   *socket
 	fd     int
+	opened time.Time
 
 	// These belong to the loop. Partial is the start of a frame that is still arriving.
 	partial   []byte
@@ -34,11 +35,17 @@ type stream struct {
 }
 
 func newStream(s *Server, conn net.Conn, sock *socket, onCredit bool) *stream {
-	st := &stream{server: s, conn: conn, sock: sock, fd: sock.fd, deadline: time.Now().Add(idleTimeout)}
+	st := &stream{server: s, conn: conn, sock: sock, fd: sock.fd, opened: time.Now(), deadline: time.Now().Add(idleTimeout)}
 	if onCredit {
 		st.account = new(account)
 	}
 	return st
+}
+
+func (st *stream) isResting(now time.Time) bool {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return st.flying == 0 && st.partial == nil && now.Sub(st.lastBatch) > restingAfter && now.Sub(st.opened) > restingAfter
 }
 
 func (st *stream) flush() {

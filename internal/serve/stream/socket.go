@@ -3,6 +3,7 @@ package stream
 import (
 	"errors"
 	"io"
+	"math"
 	"net"
 	"runtime"
 	"sync/atomic"
@@ -17,13 +18,29 @@ import (
 // It also makes TLS handshakes take turns on half the cores. When a node fails, its
 // probes all reconnect at once, and thousands of runnable handshakes would starve the
 // streams that are up, until those timed out and reconnected too.
-func Listen(l net.Listener) net.Listener {
-	return listener{l, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+//
+// It closes new connections before they could take the files that the node needs itself.
+func Listen(l net.Listener) net.Listener { return listen(l, connectionLimit()) }
+
+func listen(l net.Listener, limit int) net.Listener {
+	return listener{l, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), int64(limit), new(atomic.Int64)}
+}
+
+// ownFiles is how many open files are kept from clients, unless that is over half of all.
+const ownFiles = 1024
+
+func connectionLimit() int {
+	files := unix.Rlimit{Cur: math.MaxInt32}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
+	n := int(min(files.Cur, math.MaxInt32))
+	return n - min(ownFiles, n/2)
 }
 
 type listener struct {
 	net.Listener
 	turns chan struct{}
+	limit int64
+	open  *atomic.Int64
 }
 
 const (
@@ -36,11 +53,17 @@ const (
 var errTooManyHandshakes = errors.New("too many clients are connecting at once")
 
 func (l listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if l.open.Load() < l.limit {
+			l.open.Add(1)
+			return &socket{TCPConn: conn.(*net.TCPConn), fd: -1, turns: l.turns, open: l.open}, nil
+		}
+		_ = conn.Close()
 	}
-	return &socket{TCPConn: conn.(*net.TCPConn), fd: -1, turns: l.turns}, nil
 }
 
 // A socket is an ordinary connection until it is detached. From then on it never
@@ -57,6 +80,10 @@ type socket struct {
 	turns         chan struct{}
 	greeted       bool
 	hasTurn, free atomic.Bool
+
+	// open counts the listener's sockets, this one among them until it is closed.
+	open   *atomic.Int64
+	closed atomic.Bool
 }
 
 func (s *socket) readHello(p []byte) (int, error) {
@@ -138,6 +165,10 @@ func (s *socket) SetWriteDeadline(t time.Time) error {
 }
 
 func (s *socket) Close() error {
+	if s.closed.Swap(true) {
+		return net.ErrClosed
+	}
+	s.open.Add(-1)
 	if s.fd < 0 {
 		s.endTurn()
 		return s.TCPConn.Close()

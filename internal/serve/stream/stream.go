@@ -28,6 +28,8 @@ const (
 	idleTimeout  = 2 * time.Minute
 	frameTimeout = 15 * time.Second
 	sweepEvery   = time.Second
+	// restingAfter is how long a stream goes without a batch before it gives way to others.
+	restingAfter = 3 * time.Second
 )
 
 // A Node is where a Server's batches go.
@@ -49,6 +51,8 @@ type Server struct {
 	node   Node
 	poller *poller
 	done   chan struct{}
+	// crowd is the number of streams beyond which resting ones, such as standbys, are dropped.
+	crowd int
 
 	mu      sync.Mutex
 	closed  bool
@@ -80,7 +84,7 @@ func NewServer(node Node) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		node: node, pace: pace{beat: flowlog.Beat}, poller: p, done: make(chan struct{}),
+		node: node, pace: pace{beat: flowlog.Beat}, poller: p, done: make(chan struct{}), crowd: connectionLimit() / 8 * 7,
 		streams: map[int]*stream{}, gates: map[int]*gate{}, buf: make([]byte, roundBytes),
 	}
 	go s.loop()
@@ -200,7 +204,8 @@ func (s *Server) sweep(now time.Time, all bool) {
 	var overdue []*stream
 	s.mu.Lock()
 	for _, st := range s.streams {
-		if all || now.After(st.deadline) && !st.isQueued() {
+		givesWay := len(s.streams)-len(overdue) > s.crowd && st.isResting(now)
+		if all || (givesWay || now.After(st.deadline)) && !st.isQueued() {
 			overdue = append(overdue, st)
 		}
 	}

@@ -3,6 +3,7 @@ package stream
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"hash/crc32"
@@ -13,6 +14,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
@@ -22,6 +24,7 @@ import (
 // A node answers each batch as ingest says, and has the room that a test gives it.
 type node struct {
 	ingest func(batch []byte, done func(wire.Reply))
+	crowd  int // If set, it replaces the server's.
 
 	mu       sync.Mutex
 	room     flowlog.Room
@@ -64,6 +67,9 @@ func start(t *testing.T, n *node, secure bool, watch func(net.Conn, http.ConnSta
 	if err != nil {
 		t.Fatal(err)
 	}
+	streams.mu.Lock()
+	streams.crowd = cmp.Or(n.crowd, streams.crowd)
+	streams.mu.Unlock()
 	server := httptest.NewUnstartedServer(streams)
 	server.Listener, server.Config.ConnState = Listen(server.Listener), watch
 	if secure {
@@ -145,6 +151,59 @@ func TestAnOversizedBatchIsRefusedFromItsLength(t *testing.T) {
 	}
 	if got := readReply(conn); got.Code != api.CodeTooLarge {
 		t.Fatalf("got %v", got)
+	}
+}
+
+func TestConnectionsPastTheLimitAreClosedUntilOneEnds(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, accepted := listen(inner, 1), make(chan net.Conn, 3)
+	defer l.Close()
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			accepted <- conn
+		}
+	}()
+	dial := func() net.Conn {
+		conn, err := net.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	dial()
+	first := <-accepted
+	if _, err := dial().Read(make([]byte, 1)); err == nil || len(accepted) > 0 {
+		t.Fatal("a second connection was taken")
+	}
+	first.Close()
+	dial()
+	(<-accepted).Close()
+}
+
+func TestRestingStreamGivesWayInACrowd(t *testing.T) {
+	t.Parallel()
+	n := echo()
+	n.crowd = 1
+	dial := serve(t, n, false, oldProtocol)
+	busy, resting, dropped := dial(), dial(), make(chan struct{})
+	go func() {
+		_, _ = resting.Read(make([]byte, 1))
+		close(dropped)
+	}()
+	for waiting := true; waiting; {
+		select {
+		case <-dropped:
+			waiting = false
+		case <-time.After(restingAfter / 30):
+		}
+		_, _ = busy.Write(wire.AppendFrame(nil, nil))
+		if got := readReply(busy); got.Code != api.CodeInvalid {
+			t.Fatalf("the busy stream got %v", got)
+		}
 	}
 }
 

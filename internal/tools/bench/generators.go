@@ -16,12 +16,8 @@ import (
 	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
-const (
-	// sourcesPerGenerator keeps a process well within its limit of open files.
-	sourcesPerGenerator = fleet.SourcesPerProcess / 2
-	// generatorGrace is how long an interrupted generator gets to end its sources.
-	generatorGrace = 5 * time.Second
-)
+// generatorGrace is how long an interrupted generator gets to end its sources.
+const generatorGrace = 5 * time.Second
 
 // A job is what a generator process reads from its input.
 type job struct {
@@ -58,7 +54,7 @@ func PlayJob(ctx context.Context, in io.Reader, out io.Writer) error {
 
 // generate plays the run's probes in child processes, and adds up their tallies.
 func (r *run) generate(ctx context.Context) error {
-	parts := r.Part.Split(1 + (r.Plan.Sources()-1)/r.Part.Of/sourcesPerGenerator)
+	parts := r.Part.Split(1 + (r.Plan.Sources()-1)/r.Part.Of/fleet.SourcesPerProcess)
 	tallies := make([]fleet.Tally, len(parts))
 	children, ctx := errgroup.WithContext(ctx)
 	for i, part := range parts {

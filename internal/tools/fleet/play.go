@@ -11,9 +11,9 @@ import (
 	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
-// SourcesPerProcess is the most sources that one process should play. Each has a
-// connection, and systems commonly allow a process 20,000 files or a little less.
-const SourcesPerProcess = 10_000
+// SourcesPerProcess is the most sources that one process should play. Each has two
+// connections, and systems commonly allow a process 20,000 files or a little less.
+const SourcesPerProcess = 5_000
 
 // A part gets two threads, and one more for so many flows a second or so many streams.
 const flowsPerThread, streamsPerThread = 3_000_000, 4_000
