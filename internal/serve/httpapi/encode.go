@@ -61,10 +61,16 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	out = strconv.AppendInt(append(out, `,"provisional_flows":`...), e.ProvisionalFlows, 10)
 	out = strconv.AppendBool(append(out, `,"provisional":`...), e.Provisional)
 	out = strconv.AppendBool(append(out, `,"confirmed":`...), e.Confirmed)
+	if e.Likely != "" {
+		out = appendString(append(out, `,"likely":`...), string(e.Likely))
+	}
 	out = strconv.AppendBool(append(out, `,"unresolved":`...), e.Unresolved)
 	out = times.append(append(out, `,"first_seen":"`...), e.FirstSeen)
 	out = times.append(append(out, `","last_seen":"`...), e.LastSeen)
 	out = strconv.AppendInt(append(out, `","failed":`...), e.Failed, 10)
+	if e.Latest != nil {
+		out = append(append(out, `,"latest":`...), marshal(e.Latest)...)
+	}
 	return append(out, '}')
 }
 

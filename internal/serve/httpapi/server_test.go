@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -268,6 +269,10 @@ func FuzzEncodeEdges(f *testing.F) {
 	f.Fuzz(func(t *testing.T, name string) {
 		a := answerWith(name, 8)
 		a.Windows = append(a.Windows, api.Window{Unwatched: true, Notices: []api.Warning{}})
+		a.Edges[0].Likely, a.Edges[0].Latest = api.LikelyReal, &api.Latest{Rate: 0.5}
+		if n := reflect.TypeFor[api.Edge]().NumField(); n != 13 {
+			t.Fatalf("an edge has %d fields: give any new one a value here, so that appendEdge must write it", n)
+		}
 		if got, want := encodeEdges(a), append(marshal(a), '\n'); !bytes.Equal(got, want) {
 			t.Fatalf("\n got %s\nwant %s", got, want)
 		}
