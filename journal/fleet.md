@@ -89,3 +89,36 @@ The plan was to play an hour's outage in two minutes, since flows carry their ow
 windows and missing events. But a log makes a block for each step, five a second of the clock, and release 0.2.0's cost was for
 each block. A 10-minute outage settled in 3.1 s when played 30 times faster, and in 6.8 s in real time (one run each, 2c577fc, on a busy
 machine). So real time is the default, and the report states the speed.
+
+## The search for the worst fleet
+
+Each row is one run of `leasemap bench --close-delay 2s` on a 32-core VM that other work kept overloaded. There the same load's CPU
+varied by half from one run to the next, so the ratios are rough, and serve only to rank. Every final window was exact. Waits are p99.
+
+| `--rate 1000000 --duration 130s` | Release | Cores | Over Kestrel's | New edge | Correction | Peak MiB |
+|---|---|---|---|---|---|---|
+| `kestrel` | 0.2.0 | 0.89 | | 0.6 s | 0.4 s | 658 |
+| `jobs`, refusing | 0.2.0 | 2.62 | 2.9 | 69 s | Over 120 s | 901 |
+| `strangers` | 0.2.0 | 2.61 | 2.9 | 1.0 s | 7.7 s | 1,011 |
+| `churn` | 0.2.0 | 1.88 | 2.1 | 1.3 s | 4.1 s | 1,681 |
+| `kestrel` | d3ded67 | 1.43 | | 0.6 s | 0.5 s | 695 |
+| `jobs` | d3ded67 | 1.96 | 1.4 | 0.9 s | 4.0 s | 1,009 |
+| `strangers` | d3ded67 | 1.39 | 1.0 | 0.7 s | 0.5 s | 702 |
+| `churn` | d3ded67 | 2.23 | 1.6 | 0.9 s | 4.7 s | 1,330 |
+
+| `--shape drawn --rate 2000000`, seed | Commit, duration | CPU over Kestrel's | New edge | Correction | Peak MiB | Where the time went |
+|---|---|---|---|---|---|---|
+| 102, 104, 108, 110, 111, 120 | ea5091e, 60 s | 0.9 to 1.4 | 0.8 s at most | 2.0 s at most | 748 at most | |
+| 118 | ea5091e, 60 s | 1.8 | 0.9 s | 1.8 s | 736 | Each correction went through every stranger. 7354ace indexes them |
+| 107, 119 | 8620f5e, 115 s | 1.4, 1.2 | 0.8 s | 2.9 s, 3.6 s | 840, 921 | |
+| 113 | 8620f5e, 115 s | 1.4 | 0.8 s | 4.2 s | 915 | A burst of leases has one pass read nearly the whole address index |
+| 105 | 8620f5e, 115 s | 2.0 | 1.1 s | 4.8 s | 1,146 | Queries, among the ghost hops of 819 proxies |
+
+No named fleet would have shown the last one. A question asked each proxy with a hop to its callee whether that was the proxy's only
+backend, in each open window. A window's evidence now lists the proxies that have only one, and a step updates that for the proxies that it touches.
+Reading shards fell from 46% of the profile to 22%.
+
+The dearest fleets all have leases that are always very late. Their corrections take 2 to 3 s at the median, at rates far below the full one.
+
+Runs before d3ded67 timed their last corrections behind the closing request, which has up to 90 s of lease events at once. That request
+now waits for them. `--scenario corrections` is what measures such a burst.
