@@ -23,7 +23,8 @@ Unless a figure says otherwise, it is one run on a 32-core VM that other work ke
 | An address's holders | A timeline in which a change makes a hole, and keeps what it hid. Only holes are read | bad8aa1 |
 
 With `--lease-outage 10m --rate 5000 --progress stated`, the windows settled 6.3 s after the source came back, and new edges took
-0.35 s at p99.
+0.35 s at p99. After 60 minutes, played 30 times as fast and so in fewer blocks, they took 35 s and 1.25 s. A node then peaked
+at 2.4 GiB, since each worker logs all the changes.
 
 ## Tiles or chunks
 
@@ -52,7 +53,7 @@ costs 13 bytes more for IPv4 and 26 for IPv6, and only a changed range now reads
 |---|---|
 | Read a stretch around each block's times, in both versions (697b205) | 24 of the join's 66 CPU-seconds read the lease table. Correction 36 s at p99 |
 | Holes (bad8aa1) | 5.4 s. But the CPU was no lower: each flow searched its timeline and its address's changes |
-| Remember four verdicts an address during a move (947401f) | Not run. `BenchmarkSecond/hot` went from 303 to 230 ns a flow |
+| Remember four verdicts an address during a move (947401f) | 4.4 s at 4f73b2c, for 1.7 times the CPU of Kestrel's fleet beside it. `BenchmarkSecond/hot` went from 303 to 230 ns a flow |
 
 ## What it costs
 
@@ -78,5 +79,7 @@ corrections waited up to 16 s, since each event has every open block's unlisted 
 
 - The search for the listed IPs in a changed range was shared by blocks, and outlived the table's growth. A block that was counted
   later at an older position then missed a move. The random trials never did that; it was found by reading (ac683f8).
+- Spacing passes by 12 times their work, up to 2 s, took Kestrel's corrections to 2.4 s at p99 on a busy VM. Only passes that take over
+  a third of a core are now more than 1 s apart.
 - One shortcut for each address was to make older versions quick to find. Two versions would take turns to overwrite it, so the changes
   now form a skew binary list.

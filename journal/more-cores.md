@@ -23,7 +23,8 @@ A single burst of leases is still corrected on one core, because one worker has 
 
 A new leader has no index. `BenchmarkTakeover` gives 14 ns a flow to scan a block for changed addresses, and 76 to index it, both without
 reading the disk. Indexing every block in the first pass (c34dd1d) made corrections take 15 to 35 s at p99 on 4-core VMs. Now a pass
-scans, and gives a quarter of its time to indexing (415af71).
+scans, and gives a quarter of its time to indexing (415af71). With `--rate 5000000 --pin 2 --fault kill --fault-at 65s --fault-until 90s --duration 95s`,
+on a VM whose cores were shared, corrections still took 12 s at worst during the fault. Scanning was only a fifth of the join's CPU there.
 
 ## Wrong guesses
 

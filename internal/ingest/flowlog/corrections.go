@@ -11,11 +11,14 @@ import (
 
 const (
 	// One pass serves every lease event since the last, so a burst makes passes
-	// fuller and not more frequent. They start passShare times their own work
-	// apart, within these bounds. A fuller pass reads less of the indexes for each event.
-	minPassGap = 300 * time.Millisecond
-	maxPassGap = 2 * time.Second
-	passShare  = 12
+	// fuller and not more frequent. They start passShare times their own work apart, from
+	// minPassGap to usualPassGap. A fuller pass reads less of the indexes for each event, so
+	// the gap grows to maxPassGap if they would otherwise take over one heavyShare of a core.
+	minPassGap   = 300 * time.Millisecond
+	usualPassGap = time.Second
+	maxPassGap   = 2 * time.Second
+	passShare    = 12
+	heavyShare   = 3
 
 	// A pass that has run for maxPassTime gives way to one with newer leases. That happens
 	// when blocks have no index, as after a failover, and windows must go on settling.
@@ -58,6 +61,10 @@ func (c *corrections) lag() time.Duration {
 	return c.l.now() - c.behindSince
 }
 
+func (c *corrections) gap() time.Duration {
+	return max(minPassGap, min(passShare*c.work, usualPassGap), min(heavyShare*c.work, maxPassGap))
+}
+
 // width returns how many workers the passes could keep busy.
 func (c *corrections) width() int {
 	if c.l.now()-c.heavy[0].at > heavyTime {
@@ -67,7 +74,7 @@ func (c *corrections) width() int {
 }
 
 func (c *corrections) tick(view *control.View, leases join.Leases) {
-	if c.running > 0 || c.l.now()-c.startedAt+tickEvery/2 < min(max(passShare*c.work, minPassGap), maxPassGap) {
+	if c.running > 0 || c.l.now()-c.startedAt+tickEvery/2 < c.gap() {
 		return
 	}
 	c.l.workers.tidy()
