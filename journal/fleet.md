@@ -118,6 +118,9 @@ No named fleet would have shown the last one. A question asked each proxy with a
 backend, in each open window. A window's evidence now lists the proxies that have only one, and a step updates that for the proxies that it touches.
 Reading shards fell from 46% of the profile to 22%.
 
+Its waits are not settled. In three later runs the machine was busier still: one stalled with it, and the others had corrections of 13 s and
+39 s, the last with refusals. The new list was 1% of that profile, and the nodes got a third of a core each. It needs a quiet machine.
+
 The dearest fleets all have leases that are always very late. Their corrections take 2 to 3 s at the median, at rates far below the full one.
 
 Runs before d3ded67 timed their last corrections behind the closing request, which has up to 90 s of lease events at once. That request
