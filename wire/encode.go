@@ -24,11 +24,15 @@ func (e *Encoder) AppendRequest(dst []byte, r *api.FlowRequest) []byte {
 	for i, f := range r.Flows {
 		e.sorted[i] = FlowFrom(f)
 	}
-	h := Header{
+	return e.Append(dst, HeaderFrom(r), e.sorted)
+}
+
+// HeaderFrom converts all of r but its flows. R must have passed its Check.
+func HeaderFrom(r *api.FlowRequest) Header {
+	return Header{
 		Source: r.Source, Run: r.Run, Seq: r.Seq, CompleteBefore: nanos(r.CompleteBefore), Clock: nanos(r.Clock), Last: r.Last,
 		Lost: r.Lost, WatchingSince: nanos(r.WatchingSince), Blind: r.Blind, Scope: ScopeFrom(r.Scope),
 	}
-	return e.Append(dst, h, e.sorted)
 }
 
 // Append appends a batch to dst. The flows may be in any order, and are left so.

@@ -26,19 +26,25 @@ var decodeOptions = json.WithUnmarshalers(json.UnmarshalFromFunc(func(d *jsontex
 }))
 
 func decodeFlows(data []byte) (*api.FlowRequest, *api.Error) {
+	request, _, refusal := decodeFlowsAt(data)
+	return request, refusal
+}
+
+// decodeFlowsAt also returns where the list starts: after its bracket, not counting a byte order mark.
+func decodeFlowsAt(data []byte) (*api.FlowRequest, int, *api.Error) {
 	var in struct {
 		api.FlowRequest
 		Flows records[api.Flow] `json:"flows"`
 	}
 	in.Flows = records[api.Flow]{limit: api.MaxFlows, read: readFlow, list: make([]api.Flow, 0, min(len(data)/flowJSONBytes, api.MaxFlows))}
 	if err := decode(data, &in); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if err := in.Flows.checkSpelling(data, &in); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	in.FlowRequest.Flows = in.Flows.list
-	return &in.FlowRequest, in.Check()
+	return &in.FlowRequest, in.Flows.start, in.Check()
 }
 
 // About the least that a flow and a lease event take in JSON.
@@ -60,8 +66,10 @@ func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
 	return &in.LeaseRequest, in.Check()
 }
 
+var byteOrderMark = []byte("\uFEFF")
+
 func decode(data []byte, into any, options ...json.Options) *api.Error {
-	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	data = bytes.TrimPrefix(data, byteOrderMark)
 	if len(bytes.TrimSpace(data)) == 0 {
 		return api.Errorf(api.CodeInvalid, "the body is empty; send a JSON object")
 	}
@@ -78,6 +86,7 @@ type records[R interface{ Check() error }] struct {
 	limit int
 	read  func(*jsontext.Decoder, *R) error
 	seen  bool
+	start int
 }
 
 // UnmarshalJSONFrom implements json.UnmarshalerFrom.
@@ -89,6 +98,7 @@ func (rs *records[R]) UnmarshalJSONFrom(d *jsontext.Decoder) error {
 	case token.Kind() != '[':
 		return errors.New("is not a list")
 	}
+	rs.start = int(d.InputOffset())
 	for d.PeekKind() != ']' {
 		if len(rs.list) == rs.limit {
 			return api.Errorf(api.CodeTooLarge, "over %d records in one request; split it", rs.limit)

@@ -18,18 +18,18 @@ var verdicts = map[api.Verdict]reply{
 	api.Duplicate: answer(api.FlowResponse{Status: api.Duplicate}),
 }
 
-var encoders = sync.Pool{New: func() any { return new(wire.Encoder) }}
+var transcoders = sync.Pool{New: func() any { return new(flowTranscoder) }}
 
 func (s *server) postFlows(w http.ResponseWriter, r *http.Request, b *body) reply {
 	batch := b.data
 	if !strings.HasPrefix(r.Header.Get("Content-Type"), wire.ContentType) {
-		request, refusal := decodeFlows(b.data)
+		var refusal *api.Error
+		t := transcoders.Get().(*flowTranscoder)
+		batch, refusal = t.appendBatch(b.data[:0], b.data)
+		transcoders.Put(t)
 		if refusal != nil {
 			return refuse(refusal)
 		}
-		encoder := encoders.Get().(*wire.Encoder)
-		batch = encoder.AppendRequest(b.data[:0], request) // The request shares no memory with the body.
-		encoders.Put(encoder)
 	}
 	if h, err := wire.Parse(batch); err == nil && h.Clock > 0 {
 		wire.Restamp(batch, h.CompleteBefore, max(h.Clock, b.arrived(time.Unix(0, h.Clock)).UnixNano()))
