@@ -38,6 +38,12 @@ directly and through two relays. A dead peer answers none, so its death is handl
 - **A peer with a backlog is not sound.** When a node slows, its peers' queues grow too, so nobody could step aside for
   4 to 7 s. Soundness now looks only at a peer's disk and network (8904039).
 - **The age of the oldest sync shows a slow disk.** It is a sawtooth, and one look often finds it short. A fading peak is used.
+- **A starved node gets less CPU than its peers.** One held to a core, or beside 24 busy processes, got about as much as
+  they did, and was judged only after 25 to 55 s. Its timers ran 20 to 40 ms late, against under 2 ms on a sound node.
+  A node saturated by its own load has timers as late, so the rule needs both measures.
+- **A node may copy its peer's detour.** Two nodes then kept each other on one for good, and a node whose relay had died
+  went on using it, since it still heard the peer. Only a race now starts a detour.
+- **Keeping a slow node's streams open spares the handshakes.** The probes timed out and moved anyway.
 - **The simulation had slow disks.** It froze the whole node during a slow sync, so the node looked dead and was
   replaced. That hid the fault from 0.2.0's schedules (cf73cc3).
 - **A copy catches up as fast as the network allows.** With one read for each small entry it took 117 s. Neighbouring

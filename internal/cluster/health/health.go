@@ -17,6 +17,8 @@ const (
 	// patience is how long symptoms must have lasted. So one stall counts if it is over a
 	// second, which is about when a dead node is replaced.
 	patience = 500 * time.Millisecond
+	// lateTimer is how late timers run, on average, only in a process that waits for a CPU.
+	lateTimer = 10 * time.Millisecond
 	// longestStep bounds what one observation adds, so that waking from a pause is not enough.
 	longestStep = 200 * time.Millisecond
 
@@ -59,14 +61,16 @@ type Report struct {
 func (v Vitals) wait() time.Duration { return max(v.Sync, v.Commit, v.RoundTrip) }
 
 // symptom names what is wrong with v, if anything. A backlog is one only on a node that
-// gets less CPU than every peer. Otherwise it has too much to do, and so would its heir.
+// gets less CPU than every peer, or that waits for a CPU although it gets little more.
+// Otherwise it has too much to do, and so would its heir.
 func (v Vitals) symptom(peers []Report) Cause {
-	busier := func(p Report) bool { return 5*v.CPU < 4*p.CPU }
+	waiting := v.Timer > lateTimer
+	busier := func(p Report) bool { return 5*v.CPU < 4*p.CPU || waiting && 4*v.CPU < 5*p.CPU }
 	starved := v.Backlog > tolerable && len(peers) > 0 && count(peers, busier) == len(peers)
 	switch {
 	case !starved && v.wait() <= tolerable:
 		return ""
-	case v.Timer > tolerable/4:
+	case waiting:
 		return CPU
 	case v.Sync > tolerable/2:
 		return Disk

@@ -38,17 +38,20 @@ func TestVerdicts(t *testing.T) {
 		peers []Vitals
 		want  Cause
 	}{
-		"well":                   {well, []Vitals{well, well}, ""},
-		"slow disk":              {slowDisk, []Vitals{well, well}, Disk},
-		"far from all":           {Vitals{RoundTrip: 700 * time.Millisecond}, []Vitals{well, well}, Network},
-		"lossy":                  {Vitals{Commit: time.Second}, []Vitals{well, well}, Network},
-		"behind with little CPU": {behind(time.Second), []Vitals{well, well}, CPU},
-		"hardly running":         {Vitals{Sync: time.Second, Timer: time.Second}, []Vitals{well, well}, CPU},
-		"behind with much CPU":   {behind(3 * time.Second), []Vitals{well, well}, ""},
-		"all disks slow":         {slowDisk, []Vitals{slowDisk, slowDisk}, ""},
-		"half are slow":          {slowDisk, []Vitals{well, well, slowDisk, slowDisk}, ""},
-		"peers that are busy":    {slowDisk, []Vitals{behind(3 * time.Second), well}, Disk},
-		"another is dead":        {slowDisk, []Vitals{well}, ""},
+		"well":                        {well, []Vitals{well, well}, ""},
+		"slow disk":                   {slowDisk, []Vitals{well, well}, Disk},
+		"far from all":                {Vitals{RoundTrip: 700 * time.Millisecond}, []Vitals{well, well}, Network},
+		"lossy":                       {Vitals{Commit: time.Second}, []Vitals{well, well}, Network},
+		"behind with little CPU":      {behind(time.Second), []Vitals{well, well}, CPU},
+		"throttled to a peer's share": {Vitals{Backlog: time.Second, Timer: 20 * time.Millisecond, CPU: 2 * time.Second}, []Vitals{well, well}, CPU},
+		"saturated by its own load":   {Vitals{Backlog: time.Second, Timer: 20 * time.Millisecond, CPU: 3 * time.Second}, []Vitals{well, well}, ""},
+		"too starved to sync":         {Vitals{Sync: time.Second, Timer: 90 * time.Millisecond}, []Vitals{well, well}, CPU},
+		"hardly running":              {Vitals{Sync: time.Second, Timer: time.Second}, []Vitals{well, well}, CPU},
+		"behind with much CPU":        {behind(3 * time.Second), []Vitals{well, well}, ""},
+		"all disks slow":              {slowDisk, []Vitals{slowDisk, slowDisk}, ""},
+		"half are slow":               {slowDisk, []Vitals{well, well, slowDisk, slowDisk}, ""},
+		"peers that are busy":         {slowDisk, []Vitals{behind(3 * time.Second), well}, Disk},
+		"another is dead":             {slowDisk, []Vitals{well}, ""},
 	} {
 		if got := new(patient).run(time.Second, c.own, c.peers...); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
