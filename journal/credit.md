@@ -62,12 +62,33 @@ a stale batch by the time its turn came.
 On that machine, 3,000 probes with 3M flows a second were cut off for 60 s. From 5 s after, a new edge took 1.7 s at p99, and
 26 s in 0.2.0 beside it, whose generator was paused for the cut.
 
+After 12 s of 40M flows a second and then 5M, it first took 47 s at p99 and 3.4 s at the median. Eight million uncounted flows
+are 3 s of work for one shared core, and that queue outlasted the surge. Live credit now also stops at 3 million while steps take
+over a second. The same run then gave 3.7 s and 1.5 s, though the machine was less busy too. It took 10.1M during the surge.
+
 A backlog drains oldest first, so that stated progress moves. That broke the rule for a missing `seq`. Live batches that get
 in during an overload cut the backlog into many gaps, and each gap's wait ran out while earlier ones were draining. The wait
 now starts again when the gap before closes, and while an earlier run's spool arrives.
 
 The first share for backlogs was only a part of the live flows. A simulated replay over a lossy link had none, and was
 refused for as long as steps were slow. They now have a least rate as well.
+
+## A standby stream
+
+On 4-core VMs with TLS, the handshakes of a lost node's 6,700 probes took both survivors' CPU for 4 to 5 s. Each sender now
+opens a second stream beforehand. One run of each, side by side on the busy machine, had 10,000 probes, TLS, two threads a node,
+and a node killed:
+
+| | New connections in the first 2 s | Acknowledgement: p99, worst | New edge: p99, worst | Memory of a node before the kill |
+|---|---|---|---|---|
+| Without | 3,450 | 1.11 s, 3.15 s | 1.98 s, 2.03 s | 508 MiB |
+| With | 1,250 | 0.72 s, 2.20 s | 1.92 s, 2.06 s | 555 MiB |
+
+Handshakes did not saturate those nodes, so this shows that they are spread, and not what that gains. Standbys double the
+connections. A node that ran out of open files had exited, so the listener now keeps 1,024 from clients.
+
+With nodes that got about half a core each, neither build got 20,000 probes connected at all: handshakes timed out and began
+again. That is not fixed.
 
 ## The tail of acknowledgements
 
