@@ -80,22 +80,15 @@ type Batch struct {
 	// content is what a retry must repeat, and body is the end of it, from the count on.
 	content, body []byte
 	marked        bool
-	// A repacked batch has other content, and the checksum of what was sent.
-	repacked bool
-	checksum uint32
 }
 
 // Parse reads a batch's header, in a time that does not depend on its flows. A
 // batch from outside must also pass Columns.Check.
 func Parse(data []byte) (Batch, error) {
+	le := binary.LittleEndian
 	if len(data) > 0 && (data[0] == 0 || data[0] > version) {
 		return Batch{}, fmt.Errorf("the batch has format version %d, and this release reads up to version %d", data[0], version)
 	}
-	return parse(data)
-}
-
-func parse(data []byte) (Batch, error) {
-	le := binary.LittleEndian
 	if len(data) < namesAt {
 		return Batch{}, errShort
 	}
@@ -141,12 +134,7 @@ func (b *Batch) Header() Header {
 }
 
 // Checksum covers the flows and their scope. It tells a retry from a reuse of the name.
-func (b *Batch) Checksum() uint32 {
-	if b.repacked {
-		return b.checksum
-	}
-	return crc32.Checksum(b.content, castagnoli)
-}
+func (b *Batch) Checksum() uint32 { return crc32.Checksum(b.content, castagnoli) }
 
 // AppendFlows appends the batch's flows in time order, or none if it is malformed.
 func (b *Batch) AppendFlows(dst []Flow) []Flow {

@@ -10,7 +10,6 @@ const (
 	// maxDictionary keeps a dictionary's indexes within a byte.
 	maxDictionary  = 256
 	dictionaryFlag = 0x80
-	patchedFlag    = 0x81
 )
 
 // packed is numbers stored as their distance from base, in width bits each.
@@ -21,27 +20,18 @@ type packed struct {
 }
 
 // A column is one 32-bit field of every flow in a batch. With a dictionary, the
-// packed numbers are indexes into it. With patches, the values in some rising places have
-// other bits above the packed width.
+// packed numbers are indexes into it.
 type column struct {
 	packed
-	dictionary       packed
-	places, highs    packed
-	entries, patches int
+	dictionary packed
+	entries    int
 }
 
-func (c *column) constant() bool { return c.width == 0 && c.entries == 0 && c.patches == 0 }
+func (c *column) constant() bool { return c.width == 0 && c.entries == 0 }
 
 // unpack fills dst with the column's first len(dst) values.
 func (c *column) unpack(dst []uint32) {
 	c.packed.unpack(dst)
-	for i := range c.patches {
-		at := c.places.at(i)
-		if int(at) >= len(dst) {
-			break
-		}
-		dst[at] = c.highs.at(i)<<c.width | dst[at]&(1<<c.width-1)
-	}
 	if c.entries == 0 {
 		return
 	}
@@ -62,39 +52,27 @@ func (p *packed) unpackFrom(dst []uint32, i int) {
 	// The columns that follow are readable through the capacity, so only the last
 	// few values of a buffer can't be fetched by one 8-byte load.
 	data := p.data[:cap(p.data)]
-	for bit := uint(i) * width; i < len(dst) && bit>>3+8 <= uint(len(data)); i, bit = i+1, bit+width {
+	bit := uint(i) * width
+	for ; i < len(dst) && bit>>3+8 <= uint(len(data)); i, bit = i+1, bit+width {
 		dst[i] = base + uint32(binary.LittleEndian.Uint64(data[bit>>3:bit>>3+8])>>(bit&7)&mask)
 	}
-	for ; i < len(dst); i++ {
-		dst[i] = p.at(i)
+	for ; i < len(dst); i, bit = i+1, bit+width {
+		var tail [8]byte
+		copy(tail[:], data[bit>>3:])
+		dst[i] = base + uint32(binary.LittleEndian.Uint64(tail[:])>>(bit&7)&mask)
 	}
 }
 
-func (p *packed) at(i int) uint32 {
-	var word [8]byte
-	bit := uint(i) * p.width
-	copy(word[:], p.data[bit>>3:])
-	return p.base + uint32(binary.LittleEndian.Uint64(word[:])>>(bit&7)&(1<<p.width-1))
-}
-
-// parse takes a column of n values off data, or returns false. Only a repacked one may have patches.
-func (c *column) parse(data []byte, n int, repacked bool) (rest []byte, ok bool) {
-	c.entries, c.patches = 0, 0
-	switch {
-	case len(data) < 2:
-	case data[0] == dictionaryFlag:
+// parse takes a column of n values off data, or returns false.
+func (c *column) parse(data []byte, n int) (rest []byte, ok bool) {
+	c.entries = 0
+	if len(data) >= 2 && data[0] == dictionaryFlag {
 		c.entries = int(data[1]) + 1
-		data, _ = c.dictionary.parse(data[2:], c.entries)
-	case data[0] == patchedFlag && repacked:
-		patches, size := binary.Uvarint(data[1:])
-		if size <= 0 || patches > uint64(n) {
+		if data, ok = c.dictionary.parse(data[2:], c.entries); !ok {
 			return nil, false
 		}
-		c.patches = int(patches)
-		data, _ = c.places.parse(data[1+size:], c.patches)
-		data, _ = c.highs.parse(data, c.patches)
 	}
-	return c.packed.parse(data, n) // A list that failed has left no data.
+	return c.packed.parse(data, n)
 }
 
 func (p *packed) parse(data []byte, n int) (rest []byte, ok bool) {

@@ -40,7 +40,7 @@ func (c *Columns) Open(b *Batch) error {
 		}
 		for i := range stored {
 			var ok bool
-			if rest, ok = stored[i].parse(rest, b.Flows, b.repacked); !ok {
+			if rest, ok = stored[i].parse(rest, b.Flows); !ok {
 				return errColumns
 			}
 		}

@@ -1,5 +1,7 @@
 // Package wire is the compact binary form of a flow batch, and the framing of the
 // streams that carry it. docs/formats/batch.md gives the bytes.
+//
+// A batch is stored as it was sent, so a node never re-encodes a flow.
 package wire
 
 import (

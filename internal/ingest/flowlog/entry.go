@@ -75,7 +75,7 @@ func batchesOf(entry []byte) iter.Seq2[int, *wire.Batch] {
 		for i, rest := 0, entry[batchesAt:]; len(rest) > 0; i++ {
 			end := wire.FrameHeaderBytes + wire.FrameSize(rest)
 			var err error
-			if b, err = wire.ParseStored(rest[wire.FrameHeaderBytes:end]); err != nil {
+			if b, err = wire.Parse(rest[wire.FrameHeaderBytes:end]); err != nil {
 				panic(fmt.Sprintf("BUG: stored batch: %v", err))
 			}
 			if !yield(i, &b) {

@@ -32,7 +32,6 @@ type intake struct {
 	stopped bool
 	open    *gathering
 	admission
-	repacker wire.Repacker
 	// lastBatches and lastBytes describe the entry before the open one.
 	lastBatches, lastBytes int
 	// recent has the newest batches' senders, in a ring.
@@ -88,10 +87,9 @@ func (in *intake) gather(data []byte, b *wire.Batch, a arrival, w waiter) {
 	}
 	in.recent[in.arrivals%len(in.recent)] = a
 	in.arrivals++
-	start := len(g.entry)
-	g.entry, g.waiters = in.repacker.AppendFrame(g.entry, data, b), append(g.waiters, w)
-	wire.Restamp(g.entry[start+wire.FrameHeaderBytes:], b.CompleteBefore, b.Clock) // Now a ClockOffset.
-	in.unsaved += len(g.entry) - start
+	g.entry, g.waiters = wire.AppendFrame(g.entry, data), append(g.waiters, w)
+	wire.Restamp(g.entry[len(g.entry)-len(data):], b.CompleteBefore, b.Clock) // Now a ClockOffset.
+	in.unsaved += wire.FrameHeaderBytes + len(data)
 	if len(g.entry) >= entryBytes {
 		in.closeEarly()
 	}
