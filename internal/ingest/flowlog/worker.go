@@ -36,6 +36,8 @@ type worker struct {
 	// position is the joiner's. It may trail every step that the log still lists, when
 	// the shards had those from an earlier leader.
 	position atomic.Uint64
+	// changes is how many the joiner holds.
+	changes atomic.Int64
 
 	// The rest belongs to its own lane.
 	dir            string
@@ -74,6 +76,7 @@ func (w *worker) seek(v lease.Position) {
 	}
 	w.joiner.Seek(lease.Position(w.team.oldest.Load()), v, settled)
 	w.position.Store(uint64(v))
+	w.changes.Store(int64(w.joiner.Changes()))
 }
 
 // keepUp brings a worker that has had nothing to do to the oldest position in use, so that

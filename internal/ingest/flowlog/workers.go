@@ -19,6 +19,11 @@ const (
 	// maxWorkers bounds a log's memory, at about 100 MB each for Kestrel's fleet. That many
 	// count some 80M flows a second.
 	maxWorkers = 8
+	// Each worker holds all lease changes that a block still lacks, which is a million after
+	// an hour's outage. So they get fewer as those grow, to hold maxChanges or 200 MB together.
+	// But leastWorkers may always run, since one alone would leave counts behind corrections.
+	maxChanges   = 1_400_000
+	leastWorkers = 2
 	// restTime is how long a further worker stays after its last work. Starting another
 	// takes about as long as one count.
 	restTime = 20 * time.Second
@@ -89,6 +94,11 @@ func newWorkers(l *leader, leases join.Leases) *workers {
 // indexers is how many workers may make indexes.
 func (ws *workers) indexers() int { return len(ws.all) - 1 }
 
+// affordable is how many of those may be given work now.
+func (ws *workers) affordable() int {
+	return min(ws.indexers(), max(leastWorkers, maxChanges/max(1, int(ws.all[0].changes.Load()))))
+}
+
 // at returns the worker in a place, which is about to be given work.
 func (ws *workers) at(place int) *worker {
 	if ws.all[place] == nil {
@@ -100,7 +110,7 @@ func (ws *workers) at(place int) *worker {
 
 // next returns each of the first n places in turn.
 func (ws *workers) next(n int) int {
-	ws.turn = (ws.turn + 1) % min(n, ws.indexers())
+	ws.turn = (ws.turn + 1) % min(n, ws.affordable())
 	return ws.turn
 }
 
@@ -158,7 +168,7 @@ func (ws *workers) dispatch() {
 // choose returns the place that is to get a job, or -1. It takes the first that will do, so
 // that the later workers fall idle when they can.
 func (ws *workers) choose(overdue bool) int {
-	indexers, last := ws.all[:ws.indexers()], ws.all[ws.indexers()]
+	indexers, last := ws.all[:ws.affordable()], ws.all[ws.indexers()]
 	if free := slices.IndexFunc(indexers, func(w *worker) bool { return w != nil && !w.busy }); free >= 0 {
 		return free
 	}
@@ -241,8 +251,9 @@ func (ws *workers) tidy() {
 	}
 	ws.tidiedAt = now
 	ws.oldest.Store(uint64(s.oldestPosition()))
+	surplus := ws.all[ws.affordable():ws.indexers()]
 	for first, w := range ws.indexedBy {
-		if k := s.block(first); k == nil || k.settled() {
+		if k := s.block(first); k == nil || k.settled() || !w.busy && slices.Contains(surplus, w) {
 			delete(ws.indexedBy, first)
 		} else {
 			w.usedAt = now
@@ -251,7 +262,7 @@ func (ws *workers) tidy() {
 	for place, w := range ws.all {
 		switch {
 		case w == nil || w.busy:
-		case place > 0 && now-w.usedAt > restTime:
+		case place > 0 && now-w.usedAt > restTime || slices.Contains(surplus, w):
 			w.stop()
 			ws.all[place] = nil
 		case w.position.Load() < ws.oldest.Load():

@@ -2,6 +2,7 @@ package flowlog
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -231,6 +232,24 @@ func TestBlocksSpreadWhileHeavyPassesRecur(t *testing.T) {
 	}
 	if burst(); b.workers != 3 {
 		t.Errorf("two bursts left %d workers, not 3", b.workers)
+	}
+	b.recover()
+}
+
+// After an hour's outage, each of eleven workers on one node held a million changes.
+func TestABacklogOfLeasesLeavesFewWorkers(t *testing.T) {
+	b := startBusyLog(t, time.Minute)
+	b.world.Run(30 * time.Second)
+	team := b.machine.leader.Load().workers
+	b.writeTime = 0
+	b.world.Run(time.Minute)
+	if b.workers < 4 {
+		t.Fatalf("the stall left only %d workers with indexes", b.workers)
+	}
+	team.all[0].changes.Store(maxChanges)
+	team.tidiedAt = 0
+	if team.tidy(); slices.ContainsFunc(team.all[leastWorkers:], func(w *worker) bool { return w != nil }) {
+		t.Errorf("the workers are %v", team.all)
 	}
 	b.recover()
 }

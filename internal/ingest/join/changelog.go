@@ -1,7 +1,9 @@
 package join
 
 import (
+	"iter"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -38,29 +40,41 @@ type change struct {
 
 func (c *change) period() Period { return Period{c.From, c.Until} }
 
-// A changeLog lists the changes at the positions in (base, head], in order.
+// A changeLog lists the changes at the positions in (base, head], in order. It is kept in pages,
+// so a backlog of a million is never copied, and its memory goes as it is trimmed.
 type changeLog struct {
 	base, head lease.Position
-	first      serial // Of changes[0].
-	changes    []change
-	// trimmed counts the changes that were dropped since the rest were last copied.
-	trimmed int
+	// The serials in [first, end) are listed. The first page has first.
+	first, end serial
+	pages      []*[pageChanges]change
 }
 
-func (l *changeLog) at(s serial) *change { return &l.changes[s-l.first] }
+const pageChanges = 256
 
-func (l *changeLog) end() serial { return l.first + serial(len(l.changes)) }
+func newChangeLog(at lease.Position) changeLog {
+	return changeLog{base: at, head: at, first: 1, end: 1}
+}
+
+func (l *changeLog) at(s serial) *change {
+	return &l.pages[s/pageChanges-l.first/pageChanges][s%pageChanges]
+}
 
 // version returns that of a position from base to head.
 func (l *changeLog) version(v lease.Position) version {
 	if v < l.base || v > l.head {
 		panic("BUG: the joiner was asked about a position outside its last Seek")
 	}
-	return version{v, l.first + serial(sort.Search(len(l.changes), func(i int) bool { return l.changes[i].At > v }))}
+	return version{v, l.first + serial(sort.Search(int(l.end-l.first), func(i int) bool { return l.at(l.first+serial(i)).At > v }))}
 }
 
-// between returns the changes that v has and u lacks.
-func (l *changeLog) between(u, v serial) []change { return l.changes[u-l.first : v-l.first] }
+// between yields the changes that v has and u lacks.
+func (l *changeLog) between(u, v serial) iter.Seq2[serial, *change] {
+	return func(yield func(serial, *change) bool) {
+		for s := u; s < v && yield(s, l.at(s)); {
+			s++
+		}
+	}
+}
 
 // add appends a change, given its address's previous one, and returns its serial.
 func (l *changeLog) add(c change) serial {
@@ -70,18 +84,19 @@ func (l *changeLog) add(c change) serial {
 			c.jump, c.leap = l.at(p.jump).jump, 2*p.leap+1
 		}
 	}
-	l.changes = append(l.changes, c)
-	return l.end() - 1
+	if int(l.end/pageChanges-l.first/pageChanges) == len(l.pages) {
+		l.pages = append(l.pages, new([pageChanges]change))
+	}
+	*l.at(l.end) = c
+	l.end++
+	return l.end - 1
 }
 
 // trim drops the changes up to position v, which is from base to head.
 func (l *changeLog) trim(v lease.Position) {
-	n := l.version(v).next - l.first
-	clear(l.changes[:n])
-	l.base, l.first, l.changes = v, l.first+n, l.changes[n:]
-	if l.trimmed += int(n); l.trimmed > len(l.changes) { // Or a backlog's memory would outlast it.
-		l.changes, l.trimmed = append([]change(nil), l.changes...), 0
-	}
+	first := l.version(v).next
+	l.pages = slices.Delete(l.pages, 0, int(first/pageChanges-l.first/pageChanges))
+	l.base, l.first = v, first
 }
 
 // longSearch is the most changes of an address that are looked at for one flow.

@@ -82,6 +82,9 @@ func (j *Joiner) Seek(oldest, v lease.Position, settled hop.Time) {
 	j.at = j.owners.log.version(v)
 }
 
+// Changes returns how many lease changes the joiner holds, at about 150 bytes each.
+func (j *Joiner) Changes() int { return int(j.owners.log.end - j.owners.log.first) }
+
 // Store writes the index of the block that was last counted or indexed, if a lease could still move its
 // flows, and deletes the files that are no longer needed. It may wait for the disk.
 func (j *Joiner) Store() {

@@ -69,7 +69,7 @@ type leasedRange struct {
 func (o *owners) seek(oldest, v lease.Position) {
 	o.err = nil
 	head := max(v, o.log.head)
-	if o.table == nil || o.log.end() > maxSerial || oldest < o.log.base {
+	if o.table == nil || o.log.end > maxSerial || oldest < o.log.base {
 		o.load(oldest, head, spareAddresses)
 	}
 	for spare := spareAddresses; !o.advance(head); spare *= 2 {
@@ -86,7 +86,7 @@ func (o *owners) load(oldest, head lease.Position, spare int) {
 	for a := range o.leases.Addresses(head) {
 		ips += int(oneIf(!a.IsRange()))
 	}
-	o.table, o.ranges, o.log = newTable(ips+spare), rangeMap[leasedRange]{}, changeLog{base: oldest, head: oldest, first: 1}
+	o.table, o.ranges, o.log = newTable(ips+spare), rangeMap[leasedRange]{}, newChangeLog(oldest)
 	o.tenures = platform.MakeTable[tenure](len(o.slots))
 	// Only archiving changes what is listed at a position, and it adds nothing.
 	for a := range o.leases.Addresses(head) {
@@ -130,7 +130,7 @@ func (o *owners) advance(v lease.Position) bool {
 
 // countAt prepares the slots for flows that are counted in version v.
 func (o *owners) countAt(v version) {
-	for _, c := range o.log.between(v.next, o.log.end()) {
+	for _, c := range o.log.between(v.next, o.log.end) {
 		if c.id != noID {
 			o.slots[c.id] |= slow
 		}

@@ -46,19 +46,17 @@ type rangeSearch struct {
 // find sets s for a block that goes from version was to version is, and reports whether
 // there are any suspects.
 func (s *suspects) find(o *owners, b Block, was, is version, settled hop.Time) bool {
-	changes := o.log.between(was.next, is.next)
 	s.ids, s.ranges = s.ids[:0], nil
-	s.all = len(changes) > scansPerFlow*(int(b.Flows)+fewChanges)
+	s.all = int(is.next-was.next) > scansPerFlow*(int(b.Flows)+fewChanges)
 	if s.all {
 		return true
 	}
 	search, rangeTouches := rangeSearch{table: o.table, listed: o.used, settled: settled}, false
-	for i := range changes {
-		c := &changes[i]
+	for n, c := range o.log.between(was.next, is.next) {
 		touches := c.From <= b.Latest && c.Until > b.Earliest
 		switch {
 		case c.id == noID:
-			search.last, rangeTouches = was.next+serial(i), rangeTouches || touches
+			search.last, rangeTouches = n, rangeTouches || touches
 			if search.first == 0 {
 				search.first = search.last
 			}
