@@ -44,7 +44,7 @@ func (d *digest) bytes() int {
 		habit*d.habits.Len()
 }
 
-// A digestKey holds all that a digest depends on, so none is ever out of date.
+// A digestKey holds all that a digest depends on, so none is ever out of date, unless it is lagging.
 type digestKey struct {
 	of     digestKind
 	filter collapse.Filter
@@ -56,6 +56,8 @@ type digestKey struct {
 	habits *collapse.Habits
 	// sealed is where the piles start, if the stretch has both those and files.
 	sealed hop.Window
+	// A lagging key leaves out all that late leases change, and its digest is good for lagTicks.
+	lagging bool
 }
 
 type digestKind uint8
@@ -80,7 +82,7 @@ type cache struct {
 
 type cached struct {
 	*digest
-	used int // The tick of its last use.
+	built, used int // The ticks of its making and of its last use.
 }
 
 func newCache(limit int) *cache {
@@ -93,8 +95,13 @@ func newCache(limit int) *cache {
 func (c *cache) get(key digestKey, build func() (*digest, error)) (*digest, error) {
 	c.mu.Lock()
 	found, ok := c.digests.Get(key)
+	now := c.ticks
+	if ok && key.lagging && now-found.built >= lagTicks {
+		c.digests.Remove(key)
+		ok = false
+	}
 	if ok {
-		found.used = c.ticks
+		found.used = now
 	}
 	c.mu.Unlock()
 	if ok {
@@ -107,7 +114,7 @@ func (c *cache) get(key digestKey, build func() (*digest, error)) (*digest, erro
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.digests.Contains(key) {
-		c.digests.Add(key, &cached{d, c.ticks})
+		c.digests.Add(key, &cached{d, now, c.ticks})
 		for c.bytes += d.bytes(); c.bytes > c.limit; {
 			c.digests.RemoveOldest()
 		}

@@ -45,6 +45,7 @@ type keeper struct {
 	spillFailed  bool // Since the last tick.
 	ticks        int
 	nextRestart  int        // The first tick at which the held windows' lastSeen may start again.
+	heldStamp    uint64     // Theirs, when it last waited for them to rest.
 	lateFrom     hop.Window // Where the roll-up of late windows goes on.
 	swept        Retention  // What the directory was last cleared up to.
 	repairing    map[history.Span]bool

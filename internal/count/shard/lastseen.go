@@ -92,6 +92,11 @@ func (m *Machine) keepLastSeen(s *state, view *control.View, own marks) {
 	}
 	resting, base := history.Floor(s.live[len(s.live)-1].window-restingAfter, history.Minute), seen.held
 	if base == nil || !base.current(catalog, s.live, own.settled) || !base.followsRoutes(m.routes) {
+		s.setSeen(lastSeens{sealed: seen.sealed})
+		// While corrections go on, it would be out of date before it was done.
+		if held := s.live.in(0, resting); held.length() >= laggingRows && held.stamp() != m.heldStamp {
+			m.heldStamp, m.nextRestart = held.stamp(), max(m.nextRestart, m.ticks+restartTicks)
+		}
 		if resting <= catalog.Sealed+history.Minute || m.ticks < m.nextRestart {
 			return
 		}

@@ -155,7 +155,7 @@ func (m *Machine) applyStep(s *state, data []byte) error {
 		}
 		change := m.config.sortOut(m.step.Layout, d, m.proxied)
 		m.proxied = change.proxied
-		if err := s.addLocked(d.Window, d.Late, change); err != nil {
+		if err := s.addLocked(d.Window, d.Late, m.step.Move, change); err != nil {
 			s.retired = true // Half a step must not be read while the node stops.
 			return err
 		}

@@ -16,8 +16,9 @@ import (
 // nobody has it pinned, and otherwise makes a new version, so neither waits long.
 type pile struct {
 	window hop.Window
-	// stamp is greater for each later change to any pile of the shard.
-	stamp uint64
+	// stamp is greater for each later change to any pile of the shard. CountStamp is that of
+	// its last change that was not a move.
+	stamp, countStamp uint64
 	// refs counts the pins, and one for being the current version.
 	refs atomic.Int32
 
@@ -63,7 +64,8 @@ func (p *pile) weight() int {
 // successor returns the next version of p, which has yet to be given any rows.
 func (p *pile) successor() *pile {
 	next := newPile(p.window)
-	next.stamp, next.totals, next.evidence, next.evidenceStamp = p.stamp, p.totals, p.evidence, p.evidenceStamp
+	next.stamp, next.countStamp, next.totals = p.stamp, p.countStamp, p.totals
+	next.evidence, next.evidenceStamp = p.evidence, p.evidenceStamp
 	return next
 }
 
@@ -232,6 +234,14 @@ func (ps piles) length() (rows int) {
 func (ps piles) stamp() (newest uint64) {
 	for _, p := range ps {
 		newest = max(newest, p.stamp)
+	}
+	return newest
+}
+
+// countStamp changes whenever a pile is given flows other than by a move.
+func (ps piles) countStamp() (newest uint64) {
+	for _, p := range ps {
+		newest = max(newest, p.countStamp)
 	}
 	return newest
 }

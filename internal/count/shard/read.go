@@ -49,6 +49,7 @@ func (m *Machine) Read(q Question) (Part, error) {
 		part.HistoryBytes, part.BudgetShare = s.historyBytesLocked(view), m.config.budgetShare(view)
 	}
 	if q.To > min(q.Settled, r.own.settled) {
+		r.laggingBefore = s.laggingBeforeLocked(q, r.own.settled)
 		part.Moves, undo = s.movesLocked(q.Moves)
 	}
 	s.mu.Unlock()

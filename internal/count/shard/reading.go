@@ -22,9 +22,11 @@ type reading struct {
 	// Live is pinned, but for the piles that rewind has amended, from window rewound on.
 	live, late piles
 	rewound    hop.Window
-	own        marks
-	start      hop.Window       // Nothing older is read.
-	habits     *collapse.Habits // Nil unless an open window may need them.
+	// Open windows before laggingBefore are not rewound, and their digests may be a little old.
+	laggingBefore hop.Window
+	own           marks
+	start         hop.Window       // Nothing older is read.
+	habits        *collapse.Habits // Nil unless an open window may need them.
 	*scratch
 }
 
@@ -76,6 +78,9 @@ func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build
 	}
 	if s.to > r.own.settled && of != ofRelayers { // No relay is followed.
 		key.routes, key.habits = r.machine.routes.version(s.to-1), r.habits
+	}
+	if !s.settled && s.to <= r.laggingBefore {
+		key = digestKey{of: of, filter: filter, stretch: s, stamp: r.live.in(s.from, s.to).countStamp(), lagging: true}
 	}
 	load := func() (*digest, error) {
 		r.piece.Reset()

@@ -171,7 +171,7 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 	r.own.settled, r.own.final, r.rewound = min(r.own.settled, first), min(r.own.final, first), first
 	r.live = slices.Clone(r.live)
 	changes := make([]*amendment, 0, len(undo))
-	for i := r.live.search(first); i < len(r.live); i++ {
+	for i := r.live.search(max(first, r.laggingBefore)); i < len(r.live); i++ {
 		p := r.live[i]
 		if changes = appendAmendments(changes[:0], lists, p.window); len(changes) == 0 {
 			continue

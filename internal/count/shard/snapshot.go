@@ -134,7 +134,7 @@ func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
 		if err != nil {
 			return err
 		}
-		if err := s.addLocked(w, i >= header.Live, c); err != nil { // Nobody else has s yet.
+		if err := s.addLocked(w, i >= header.Live, false, c); err != nil { // Nobody else has s yet.
 			return err
 		}
 		m.shrink(s)

@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// spillBlockRows sizes the pieces that a spilled pile is read in: about 1 KB, for
-	// an index of 0.5% of the memory that spilling frees.
-	spillBlockRows = 256
+	// spillBlockRows sizes the pieces that a spilled pile is read in: about 300 bytes, for
+	// an index of 1.6% of the memory that spilling frees. A look-back reads one in each window.
+	spillBlockRows = 64
 	// spillBatch is how many blocks are read or written at once.
-	spillBatch = 64
+	spillBatch = 256
 )
 
 // errSpill marks a spilled pile that can't be read back. The node then stops, and a

@@ -115,7 +115,7 @@ func (s *state) piles(late bool) *piles {
 }
 
 // addLocked merges a change into a window.
-func (s *state) addLocked(w hop.Window, late bool, change counts) error {
+func (s *state) addLocked(w hop.Window, late, move bool, change counts) error {
 	if late && w < s.catalog.Start {
 		return nil
 	}
@@ -133,6 +133,9 @@ func (s *state) addLocked(w hop.Window, late bool, change counts) error {
 	p := (*list)[at]
 	s.stamp++
 	p.stamp = s.stamp
+	if !move {
+		p.countStamp = s.stamp
+	}
 	s.resident -= p.weight()
 	err := p.add(change, &s.merger)
 	s.resident += p.weight()

@@ -69,7 +69,11 @@ func (t *tally) add(change []hop.Row, m *merger) {
 	if len(change) == 0 {
 		return
 	}
-	if waiting := t.length() - t.rows.Len() + len(change); waiting*mergeShare < t.rows.Len()-m.cheap {
+	shared, cheap := t.sharing != nil && t.sharing.Load() > 1, m.cheap
+	if shared { // A merge would first copy them all.
+		cheap = 0
+	}
+	if waiting := t.length() - t.rows.Len() + len(change); waiting*mergeShare < t.rows.Len()-cheap {
 		t.amends = t.amends.with(collapse.HopsOf(change))
 		return
 	}
@@ -78,7 +82,7 @@ func (t *tally) add(change []hop.Row, m *merger) {
 		m.gathered = sum.AppendRows(m.gathered[:0])
 		change, t.amends = m.gathered, nil
 	}
-	if t.sharing != nil && t.sharing.Load() > 1 {
+	if shared {
 		t.rows = t.rows.Clone(min(len(change), t.rows.Len()/4))
 	}
 	t.release()
