@@ -75,6 +75,8 @@ func (l *httpLink) request(batch []byte) (request, error) {
 
 func (l *httpLink) standbyNode() string { return "" }
 
+func (l *httpLink) prepare(string) bool { return true }
+
 func (l *httpLink) close() { l.http.CloseIdleConnections() }
 
 // apiFlows returns the flows of a batch, or none if it is malformed.

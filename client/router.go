@@ -123,6 +123,12 @@ func (r *router) forStandby(current string) string {
 	return ""
 }
 
+func (r *router) isUsable(node, avoid string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.usableLocked(node, avoid)
+}
+
 func (r *router) usableLocked(node, avoid string) bool {
 	return node != "" && node != avoid && !r.suspectLocked(node)
 }

@@ -21,6 +21,8 @@ type link interface {
 	exchange(ctx context.Context, t try) (wire.Reply, error)
 	// standbyNode returns a node that it can turn to without connecting, or "".
 	standbyNode() string
+	// prepare reports whether to move to node now. If not, it makes node its standby.
+	prepare(node string) bool
 	close()
 }
 
@@ -165,7 +167,11 @@ func (s *Sender) send(ctx context.Context, e errand, outcome *Outcome) {
 
 func (s *Sender) attempt(ctx context.Context, e *errand, avoid string) (node string, _ wire.Reply, _ error) {
 	s.mu.Lock()
-	s.node = s.router.forSlot(s.slot, s.node, s.link.standbyNode(), avoid)
+	// A sender that need not move stays until it is connected, in case the other node is slow.
+	next := s.router.forSlot(s.slot, s.node, s.link.standbyNode(), avoid)
+	if next == s.node || !s.router.isUsable(s.node, avoid) || s.link.prepare(next) {
+		s.node = next
+	}
 	t := try{Claim: e.Claim, node: s.node, timeout: s.patience.timeout(0), giveUp: e.giveUp}
 	s.mu.Unlock()
 	start := time.Now()

@@ -256,3 +256,20 @@ func TestStreamThatASenderLeavesBecomesItsStandby(t *testing.T) {
 		t.Fatalf("it went to nodes %d, %d and %d, and its standby is %q", a[0].Node, a[1].Node, a[2].Node, s.link.standbyNode())
 	}
 }
+
+func TestSenderStaysUntilItIsConnectedToTheNewLeader(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	s := newSender(t, Config{Nodes: cluster.Nodes})
+	check(t, s.Send(t.Context(), batchOf("probe", 1)).Err)
+	cluster.Lead(1)
+	cluster.Stop(1)
+	eventually(t, "it knows the leader", func() bool {
+		s.router.refresh()
+		return s.router.forSlot(s.slot, "", "", "") == cluster.Nodes[1]
+	})
+	for seq := range 10 * moveEvery {
+		if got := s.Send(t.Context(), batchOf("probe", 2+seq)); got.Attempts != 1 {
+			t.Fatalf("a batch waited for a node that takes no connection: %+v", got)
+		}
+	}
+}

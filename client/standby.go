@@ -35,6 +35,21 @@ func (l *streamLink) standbyNode() string {
 	return l.standby.stream.node
 }
 
+func (l *streamLink) prepare(node string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old := l.standby.stream
+	switch {
+	case !l.current.isReady():
+		return true
+	case old.leadsTo(node):
+		return old.isReady()
+	}
+	l.standby.stream, l.standby.pingedAt = l.client.openStream(node, l.slot, dialTimeout), time.Now()
+	l.closeIfUnusedLocked(old)
+	return false
+}
+
 func (l *streamLink) planStandbyLocked() {
 	least := l.client.standbyDelay
 	if l.standby.stream == nil {

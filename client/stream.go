@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -85,7 +86,7 @@ func (s *stream) run(ctx context.Context, c *Client, protocol string, deadline t
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	reader := bufio.NewReaderSize(conn, noticeBufferBytes)
-	if err := s.upgrade(conn, reader, req, deadline); err != nil {
+	if err := s.upgrade(c, conn, reader, req, deadline); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -102,7 +103,7 @@ func (s *stream) run(ctx context.Context, c *Client, protocol string, deadline t
 	}
 }
 
-func (s *stream) upgrade(conn net.Conn, reader *bufio.Reader, req *http.Request, deadline time.Time) error {
+func (s *stream) upgrade(c *Client, conn net.Conn, reader *bufio.Reader, req *http.Request, deadline time.Time) error {
 	if err := errors.Join(conn.SetDeadline(deadline), req.Write(conn)); err != nil {
 		return err
 	}
@@ -111,6 +112,9 @@ func (s *stream) upgrade(conn net.Conn, reader *bufio.Reader, req *http.Request,
 		return fmt.Errorf("%s: open a stream: %w", s.node, err)
 	}
 	defer resp.Body.Close()
+	if resp.Header.Get(api.SlowHeader) != "" {
+		c.router.saidSlow(s.node)
+	}
 	switch resp.StatusCode {
 	case http.StatusSwitchingProtocols:
 		return conn.SetDeadline(time.Time{})

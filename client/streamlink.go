@@ -11,8 +11,8 @@ import (
 )
 
 // slowNodeGrace is how much longer a node gets while it answers other senders. Leaving one
-// that is only slow would cost it, or another, a new connection.
-const slowNodeGrace = 5 * time.Second
+// that is only slow would cost it, or another, a new connection. With a standby that can wait.
+const slowNodeGrace, graceWithStandby = 5 * time.Second, alive
 
 var errNoCredit = api.Errorf(api.CodeOverloaded, "the cluster has no room for the batch now")
 
@@ -103,7 +103,11 @@ func (l *streamLink) patience(s *stream, deadline time.Time) time.Duration {
 	if left > 0 {
 		return left
 	}
-	if -left >= slowNodeGrace || !l.client.router.isAlive(s.node) {
+	grace := slowNodeGrace
+	if standby := l.standbyNode(); standby != "" && standby != s.node {
+		grace = graceWithStandby
+	}
+	if -left >= grace || !l.client.router.isAlive(s.node) {
 		_ = s.timedOut()
 	}
 	return alive

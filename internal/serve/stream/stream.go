@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -113,6 +114,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "a stream needs the header Upgrade: "+wire.CreditProtocol, http.StatusUpgradeRequired)
 		return
 	}
+	switching := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n"
+	if slow := w.Header().Get(api.SlowHeader); slow != "" {
+		switching += api.SlowHeader + ": " + slow + "\r\n"
+	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		http.Error(w, "a stream needs HTTP/1.1", http.StatusHTTPVersionNotSupported)
@@ -123,13 +128,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		inner = secure.NetConn()
 	}
 	sock := inner.(*socket)
-	if buffered.Reader.Buffered() > 0 || sock.detach() != nil || !s.add(newStream(s, conn, sock, protocol == wire.CreditProtocol), protocol) {
+	if buffered.Reader.Buffered() > 0 || sock.detach() != nil || !s.add(newStream(s, conn, sock, protocol == wire.CreditProtocol), switching+"\r\n") {
 		_ = conn.Close()
 	}
 }
 
-func (s *Server) add(st *stream, protocol string) bool {
-	switching := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n"
+func (s *Server) add(st *stream, switching string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, err := st.conn.Write([]byte(switching)); err != nil || s.closed || s.poller.add(st.fd) != nil {

@@ -70,7 +70,10 @@ func start(t *testing.T, n *node, secure bool, watch func(net.Conn, http.ConnSta
 	streams.mu.Lock()
 	streams.crowd = cmp.Or(n.crowd, streams.crowd)
 	streams.mu.Unlock()
-	server := httptest.NewUnstartedServer(streams)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(api.SlowHeader, r.URL.Query().Get("slow"))
+		streams.ServeHTTP(w, r)
+	}))
 	server.Listener, server.Config.ConnState = Listen(server.Listener), watch
 	if secure {
 		server.StartTLS()
@@ -216,5 +219,20 @@ func TestOldProtocolNeedsNoCreditAndKeepsItsBytes(t *testing.T) {
 		if _, err := io.ReadFull(conn, got); err != nil || string(got) != want {
 			t.Fatalf("got %q and %v, want %q", got, err, want)
 		}
+	}
+}
+
+func TestUpgradeSaysThatTheNodeIsSlow(t *testing.T) {
+	server := start(t, echo(), false, nil)
+	r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+"?slow=disk", nil)
+	r.Header.Set("Connection", "Upgrade")
+	r.Header.Set("Upgrade", wire.CreditProtocol)
+	answer, err := server.Client().Do(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusSwitchingProtocols || answer.Header.Get(api.SlowHeader) != "disk" {
+		t.Fatalf("got %s with %v", answer.Status, answer.Header)
 	}
 }
