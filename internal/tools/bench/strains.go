@@ -40,6 +40,9 @@ func (s *strainer) names(ctx context.Context) error {
 			kind, suggestions := "search", []string(nil)
 			if total == 0 {
 				kind, suggestions = "search with no match", searchtest.Suggest(names, typed)
+				if len(suggestions) == 0 {
+					suggestions = searchtest.SuggestByStart(names, typed)
+				}
 			}
 			questions[i] = question{kind, func(ctx context.Context, c *client.Client) error {
 				limit := 1 + int(time.Now().UnixMicro()%mostRows) // So that no two share an answer.

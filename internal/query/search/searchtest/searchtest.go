@@ -72,6 +72,30 @@ func Suggest(names []string, typed string) []string {
 	return first
 }
 
+// SuggestByStart returns what the API suggests where Suggest has nothing: three names that
+// have typed's leading words, and three that have as many of its letters as any name does.
+func SuggestByStart(names []string, typed string) (suggestions []string) {
+	letters, known := []rune(strings.ToLower(typed)), 0
+	for _, name := range names {
+		for name = strings.ToLower(name); known < len(letters) && strings.Contains(name, string(letters[:known+1])); {
+			known++
+		}
+	}
+	words := 0
+	for i, letter := range letters[:min(known+1, len(letters))] {
+		if strings.ContainsRune("-_./: ", letter) {
+			words = i
+		}
+	}
+	for _, start := range []string{string(letters[:words]), string(letters[:known])} {
+		if len(start) >= 3 {
+			found, _ := Find(names, start, 3)
+			suggestions = append(suggestions, slices.DeleteFunc(found, func(name string) bool { return slices.Contains(suggestions, name) })...)
+		}
+	}
+	return suggestions
+}
+
 // Jobs returns n different names, as schedulers give them to jobs.
 func Jobs(random *rand.Rand, n int) []string {
 	names := make([]string, n)
