@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -28,7 +29,7 @@ func mergeEdges(dst []shard.Edge, lists [][]shard.Edge) []shard.Edge {
 	for i, list := range lists {
 		heads[i], rows = list[0].Pair, rows+len(list)
 	}
-	dst = slices.Grow(dst, rows)
+	dst = bulk.Grow(dst, rows)
 	for range rows {
 		next := 0
 		for i, pair := range heads[1:] {

@@ -3,6 +3,7 @@ package collapse
 import (
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -19,7 +20,7 @@ func HopsOf(rows []hop.Row) Hops { return Hops{}.Append(rows) }
 // Append returns h with sorted rows after its own.
 func (h Hops) Append(rows []hop.Row) Hops {
 	n, end := h.Len(), h.Len()+len(rows)
-	h = Hops{slices.Grow(h.Keys, len(rows))[:end], slices.Grow(h.Counts, len(rows))[:end]}
+	h = Hops{bulk.Grow(h.Keys, len(rows))[:end], bulk.Grow(h.Counts, len(rows))[:end]}
 	for i, r := range rows {
 		h.Keys[n+i], h.Counts[n+i] = r.Key, r.Count
 	}
@@ -28,7 +29,7 @@ func (h Hops) Append(rows []hop.Row) Hops {
 
 // AppendRows appends the rows whose counts are not zero to dst.
 func (h Hops) AppendRows(dst []hop.Row) []hop.Row {
-	dst = slices.Grow(dst, len(h.Keys))
+	dst = bulk.Grow(dst, len(h.Keys))
 	for i, k := range h.Keys {
 		if h.Counts[i] != (hop.Count{}) {
 			dst = append(dst, hop.Row{Key: k, Count: h.Counts[i]})
@@ -42,8 +43,7 @@ func (h Hops) Len() int { return len(h.Keys) }
 
 // Clone returns a copy that shares no memory with h, and has room for more rows.
 func (h Hops) Clone(room int) Hops {
-	n := h.Len() + room
-	return Hops{append(make([]hop.Key, 0, n), h.Keys...), append(make([]hop.Count, 0, n), h.Counts...)}
+	return Hops{bulk.Clone(h.Keys, room), bulk.Clone(h.Counts, room)}
 }
 
 // Slice returns the rows at the places [from, to).
@@ -67,7 +67,7 @@ func (h Hops) From(k hop.Key) Hops {
 // cancel leave no row.
 func (h Hops) AppendSum(a, b Hops) Hops {
 	n, most := h.Len(), h.Len()+a.Len()+b.Len()
-	keys, counts := slices.Grow(h.Keys, most-n)[:most], slices.Grow(h.Counts, most-n)[:most]
+	keys, counts := bulk.Grow(h.Keys, most-n)[:most], bulk.Grow(h.Counts, most-n)[:most]
 	i := 0
 	for j, k := range b.Keys {
 		for ; i < len(a.Keys) && a.Keys[i] < k; i, n = i+1, n+1 {

@@ -1,8 +1,7 @@
 package collapse
 
 import (
-	"slices"
-
+	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -24,7 +23,7 @@ type Table struct {
 }
 
 // Clone returns a copy that shares no memory with t.
-func (t Table) Clone() Table { return Table{slices.Clone(t.Paths), slices.Clone(t.Rows)} }
+func (t Table) Clone() Table { return Table{bulk.Clone(t.Paths, 0), bulk.Clone(t.Rows, 0)} }
 
 // A Sum adds up rows by path and caller. The zero value is empty and ready.
 //
@@ -97,7 +96,7 @@ func (s *Sum) Intern(p Path) PathID {
 }
 
 func (s *Sum) addPath(p Path) PathID {
-	s.Paths, s.heads = append(s.Paths, p), append(s.heads, 0)
+	s.Paths, s.heads = append(bulk.Grow(s.Paths, 1), p), append(s.heads, 0)
 	return PathID(len(s.Paths) - 1)
 }
 
@@ -144,7 +143,7 @@ func (s *Sum) walk(path PathID, caller hop.Party) int {
 	next := *at
 	s.last = link(len(s.Rows) + 1)
 	*at = s.last
-	s.Rows, s.nexts = append(s.Rows, Row{}), append(s.nexts, next)
+	s.Rows, s.nexts = append(bulk.Grow(s.Rows, 1), Row{}), append(bulk.Grow(s.nexts, 1), next)
 	s.Rows[s.last-1].Path, s.Rows[s.last-1].Caller = path, caller
 	return int(s.last) - 1
 }

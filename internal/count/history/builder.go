@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
@@ -46,7 +47,7 @@ func (b *Builder) AddWindow(w hop.Window, t collapse.Table, evidence collapse.Ev
 		b.sum.Rows[n].Add(&r.Total)
 		if b.span.Length == Minute {
 			if n == len(b.windows) {
-				b.windows = append(b.windows, [Minute]hop.Count{})
+				b.windows = append(bulk.Grow(b.windows, 1), [Minute]hop.Count{})
 			}
 			b.windows[n][cell] = b.windows[n][cell].Plus(r.Count)
 		}

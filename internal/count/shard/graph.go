@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
@@ -37,7 +38,7 @@ func (r *reading) graph(q Question, part *Part) error {
 	}
 	r.merged.reset()
 	r.merged.merge(append(sources, linkSource{links: r.vouched, marks: Confirmed}))
-	part.Links, part.Vouched = slices.Clone(r.merged.links), nil
+	part.Links, part.Vouched = bulk.Clone(r.merged.links, 0), nil
 	part.Earlier = absentFrom(part, part.Earlier)
 	return r.setAside(q, part)
 }

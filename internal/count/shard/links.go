@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -86,7 +87,7 @@ func (s *linkSum) reset() {
 func (s *linkSum) link(caller, callee hop.ServiceID, marks Marks) *Link {
 	at := &s.places.At(caller)[marks&Relay]
 	if int(*at) <= s.first {
-		s.links = append(s.links, Link{})
+		s.links = append(bulk.Grow(s.links, 1), Link{})
 		*at = uint32(len(s.links))
 	}
 	l := &s.links[*at-1]

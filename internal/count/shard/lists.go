@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
@@ -109,7 +110,7 @@ func (s *scratch) sorted(t collapse.Table, pick picker, key func(*collapse.Path,
 	for n := range t.Rows {
 		row := &t.Rows[n]
 		if path := &t.Paths[row.Path]; pick(path, row.Caller) {
-			s.order = append(s.order, ordered{key(path, row.Caller), n})
+			s.order = append(bulk.Grow(s.order, 1), ordered{key(path, row.Caller), n})
 			differs |= s.order[0].key ^ s.order[len(s.order)-1].key
 		}
 	}
@@ -117,7 +118,7 @@ func (s *scratch) sorted(t collapse.Table, pick picker, key func(*collapse.Path,
 		slices.SortFunc(s.order, func(a, b ordered) int { return cmp.Compare(a.key, b.key) })
 		return s.order
 	}
-	s.spare = slices.Grow(s.spare[:0], len(s.order))[:len(s.order)]
+	s.spare = bulk.Grow(s.spare[:0], len(s.order))[:len(s.order)]
 	for shift := 0; shift < 64; shift += 8 {
 		if byte(differs>>shift) == 0 {
 			continue

@@ -3,8 +3,8 @@ package shard
 import (
 	"fmt"
 	"math/bits"
-	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
@@ -53,7 +53,7 @@ func (m *merger) merge(rows *collapse.Hops, delta []hop.Row, zeros int) int {
 
 func grow(rows *collapse.Hops, more int) {
 	n := rows.Len() + more
-	rows.Keys, rows.Counts = slices.Grow(rows.Keys, more)[:n], slices.Grow(rows.Counts, more)[:n]
+	rows.Keys, rows.Counts = bulk.Grow(rows.Keys, more)[:n], bulk.Grow(rows.Counts, more)[:n]
 }
 
 // update makes the changes that find their row, and leaves the rest in m.inserts. It

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -133,7 +134,7 @@ func (c *cut) judge(newest ref) {
 		if f.archived {
 			c.names.noteArchived(r, hourAfter(c.horizon))
 			r.flags |= f.marks // It is contested at most, which no other record depends on.
-			c.packed, c.archived, c.textBytes = r.append(grow(c.packed, maxRecordBytes)), c.archived+1, c.textBytes+r.textBytes()
+			c.packed, c.archived, c.textBytes = r.append(bulk.Grow(c.packed, maxRecordBytes)), c.archived+1, c.textBytes+r.textBytes()
 			if _, ok := slices.BinarySearchFunc(c.young, *r, func(a, b record) int { return compareEvents(&a, &b) }); ok {
 				f.marks |= recalled | ending.marks(r)
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -58,7 +59,7 @@ func newStore() store {
 // reserve makes room for that many more events and bytes of text. It changes nothing
 // that a copy of the store can see.
 func (s *store) reserve(events, textBytes int) {
-	s.events, s.depths, s.text = grow(s.events, events), grow(s.depths, events), grow(s.text, textBytes)
+	s.events, s.depths, s.text = bulk.Grow(s.events, events), bulk.Grow(s.depths, events), bulk.Grow(s.text, textBytes)
 	// Probes stay short while a table is at most two thirds full.
 	need := (len(s.events) + events) * 3 / 2
 	if need < len(s.newest) {
@@ -81,7 +82,7 @@ func (s *store) reserve(events, textBytes int) {
 // those for which keep, which may change its copy of the event, returns true.
 func (s *store) filter(events, textBytes int, keep func(i int, e *event) bool) store {
 	next := store{
-		events: grow([]event(nil), events+1), depths: grow([]uint8(nil), events), text: grow([]byte(nil), textBytes),
+		events: make([]event, 0, (events+1)*5/4), depths: make([]uint8, 0, events*5/4), text: make([]byte, 0, textBytes*5/4),
 		histories: map[address.Address]*history{},
 	}
 	// moved gives the new ref of each event, or of the last one kept before it at its address.
@@ -104,14 +105,6 @@ func (s *store) filter(events, textBytes int, keep func(i int, e *event) bool) s
 	}
 	next.completeHistories()
 	return next
-}
-
-// grow makes room for n more, with a quarter to spare.
-func grow[T any](s []T, n int) []T {
-	if need := len(s) + n; need > cap(s) {
-		return append(make([]T, 0, need+need/4), s...)
-	}
-	return s
 }
 
 // add appends a record, into reserved room.
