@@ -28,26 +28,48 @@ func (c *counter) home(k hop.Key) uint64 {
 	return at
 }
 
-func (c *counter) add(keys []hop.Key, flows int64) {
-	if need := (c.used + len(keys)) * 3 / 2; need >= len(c.cells) {
+// reserve makes room for n more rows, with at least spread cells for each two.
+func (c *counter) reserve(n, spread int) {
+	if need := (c.used + n) * spread / 2; need >= len(c.cells) {
 		c.resize(need + need/3 + 1)
 	}
+}
+
+func (c *counter) add(keys []hop.Key, flows int64) {
+	c.reserve(len(keys), dense)
 	var touched hop.Key
 	for _, k := range keys {
 		touched += c.cells[c.home(k)].key
 	}
 	keepLoads(uint64(touched))
+	c.put(keys, flows)
+}
+
+// put is add, once there is room. Whether a key is new can't be predicted, so only a collision branches.
+func (c *counter) put(keys []hop.Key, flows int64) {
+	cells, added := c.cells, 0
 	for _, k := range keys {
-		c.find(k).flows += flows
+		at := c.home(k)
+		for min(cells[at].key, cells[at].key^^k) != 0 {
+			if at++; at == uint64(len(cells)) {
+				at = 0
+			}
+		}
+		found := &cells[at]
+		added += int(oneIf(found.key == 0))
+		found.key, found.flows = ^k, found.flows+flows
 	}
+	c.used += added
 }
 
 // A window with over busyRows rows has more than the processor's cache holds. Its further
-// flows wait in queues, and each of those is summed alone, in a table that fits.
+// flows wait in queues, and each of those is summed alone, in a table that fits even when sparse.
 const (
 	busyRows   = 4096
-	queueBits  = 4
+	queueBits  = 6
 	queueCount = 1 << queueBits
+
+	dense, sparse = 3, 8
 )
 
 // count is add for one flow of each key. It takes 8 bytes for each until the drain.
@@ -59,8 +81,9 @@ func (c *counter) count(keys []hop.Key) {
 	if c.queues == nil {
 		c.queues = new([queueCount][]hop.Key)
 	}
+	queues := c.queues
 	for _, k := range keys {
-		q := &c.queues[uint64(k^k>>32)*0xC2B2AE3D27D4EB4F>>(64-queueBits)]
+		q := &queues[uint64(k^k>>32)*0xC2B2AE3D27D4EB4F>>(64-queueBits)]
 		*q = append(*q, k)
 	}
 }
@@ -72,7 +95,8 @@ func (c *counter) drainQueues(dst []cell, sum *counter) []cell {
 	}
 	for i, q := range c.queues {
 		for keys := range slices.Chunk(q, chunkFlows) {
-			sum.add(keys, 1)
+			sum.reserve(len(keys), sparse)
+			sum.put(keys, 1)
 		}
 		dst = sum.drain(dst)
 		if c.queues[i] = q[:0]; cap(q) > 8*len(q) {
@@ -82,28 +106,12 @@ func (c *counter) drainQueues(dst []cell, sum *counter) []cell {
 	return dst
 }
 
-func (c *counter) find(k hop.Key) *cell {
-	for at := c.home(k); ; at++ {
-		if at == uint64(len(c.cells)) {
-			at = 0
-		}
-		found := &c.cells[at]
-		if found.key == 0 {
-			found.key = ^k
-			c.used++
-		}
-		if found.key == ^k {
-			return found
-		}
-	}
-}
-
 func (c *counter) resize(size int) {
 	old := c.cells
 	c.cells, c.used = platform.MakeTable[cell](size), 0
 	for _, r := range old {
 		if r.flows != 0 {
-			c.find(^r.key).flows = r.flows
+			c.put([]hop.Key{^r.key}, r.flows)
 		}
 	}
 }

@@ -51,6 +51,8 @@ func (w endWord) id() addressID { return addressID(w) }
 func (w endWord) hasID() bool   { return w&spaceMask == idSpace }
 func (w endWord) isWide() bool  { return w&spaceMask == wideSpace }
 
+func (w endWord) isNarrow() bool { return w&spaceMask >= ipv4Space }
+
 func (w endWord) withID(id addressID) endWord { return w&^nameMask | endWord(id) }
 
 func (f *flow) code() uint32 { return uint32(f.ends[destination] >> nameBits) }
@@ -63,10 +65,12 @@ type wideAddresses []address.Address
 
 func isNarrow(a *address.Address) bool { return a.Network < narrowNetworks && a.IP.Is4() }
 
+func narrowName(a *address.Address) endWord { return narrowSpace(a.Network) | endWord(a.IP[3]) }
+
 // add returns the word for a.
 func (w *wideAddresses) add(a *address.Address) endWord {
 	if isNarrow(a) {
-		return narrowSpace(a.Network) | endWord(a.IP[3])
+		return narrowName(a)
 	}
 	*w = append(*w, *a)
 	return wideSpace | endWord(len(*w)-1)
@@ -111,7 +115,7 @@ func (w wideAddresses) key(e endWord) slot {
 
 func keyOf(a *address.Address) slot {
 	if isNarrow(a) {
-		return slot(narrowSpace(a.Network)|endWord(a.IP[3])) << keyAt
+		return slot(narrowName(a)) << keyAt
 	}
 	return wideKey(a)
 }

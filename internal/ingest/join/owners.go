@@ -58,11 +58,16 @@ type owners struct {
 	spans    []lease.Span
 	lastRead timeline
 	probe    probe
+	strays   struct {
+		places    [chunkFlows]uint8
+		names     [chunkFlows]endWord
+		stretches [chunkFlows]uint32
+	}
 }
 
 type leasedRange struct {
-	address.Address
 	tenure
+	address.Address
 }
 
 // seek makes the positions from oldest to v usable.
@@ -142,6 +147,7 @@ func (o *owners) countAt(v version) {
 func (o *owners) resolve(found *parties, flows []flow, e end, wide wideAddresses, v version) {
 	recent := max(o.recent, o.horizon)
 	rest := o.identify(&o.probe, found, flows, e, wide)
+	rest = o.resolveRanges(found, flows, e, rest, v)
 	if len(flows) > 0 && flows[0].time < recent {
 		o.fetchTenures(flows)
 	} else {
@@ -160,6 +166,44 @@ func (o *owners) resolve(found *parties, flows []flow, e end, wide wideAddresses
 			o.slots[w.id()] = o.slots[w.id()]&^slow | slot(o.tenures[w.id()].last.party())
 		}
 	}
+}
+
+// resolveRanges sets found for the unlisted IPv4 ends at some places, unless their ranges have
+// changed hands of late. It returns the other places. What it sets for a flow before the horizon is void.
+func (o *owners) resolveRanges(found *parties, flows []flow, e end, places []uint8, v version) []uint8 {
+	s, n, left := &o.strays, 0, 0
+	for _, i := range places {
+		n += int(oneIf(flows[i].ends[e&1].isNarrow()))
+	}
+	if n == 0 || !o.ranges.isFlat(n) {
+		return places
+	}
+	n = 0
+	for _, i := range places {
+		w := flows[i].ends[e&1]
+		s.places[uint8(n)], s.names[uint8(n)], s.stretches[uint8(n)], places[left] = i, w&nameMask, 0, i
+		n, left = n+int(oneIf(w.isNarrow())), left+int(oneIf(!w.isNarrow()))
+	}
+	o.ranges.flat.locate(s.stretches[:n], s.names[:n])
+	var touched hop.Time
+	for _, at := range s.stretches[:n] {
+		if r := o.ranges.flat.values[at]; r != nil {
+			touched += r.since
+		}
+	}
+	keepLoads(uint64(touched))
+	for k, i := range s.places[:n] {
+		switch r := o.ranges.flat.values[s.stretches[k]]; {
+		case r == nil:
+			found[i] = 0
+		case r.isSteady(v, flows[i].time):
+			found[i] = r.last.party()
+		default:
+			places[left] = i
+			left++
+		}
+	}
+	return places[:left]
 }
 
 // owner returns who owns an end that has been looked up, and some times around at

@@ -1,6 +1,8 @@
 package join
 
 import (
+	"math"
+
 	"github.com/gaissmai/bart"
 
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -10,21 +12,18 @@ import (
 type rangeMap[T any] struct {
 	networks []*bart.Table[*T] // By number. Any may be nil.
 	size     int
-	// Every range has at least grain host bits, so IPv4 addresses that differ only in those
-	// have one answer. Known has some answers, and is emptied by a new range.
-	grain uint16
-	known *[1 << knownBits]knownRange[T]
+	// flat has the IPv4 ranges again. A new range empties it, and it is made anew once the tries
+	// have been asked as often as there are ranges. So it never costs more than it spares.
+	flat  flatRanges[T]
+	asked int
 }
 
-// Up to fewRanges stay in the processor's cache.
-const fewRanges = 8
-
-// knownBits gives 512 KB, of which a lookup needs one cache line. The trie needs five or so.
-const knownBits = 15
-
-type knownRange[T any] struct {
-	key   uint64 // Never zero.
-	value *T
+// flatRanges cuts the narrow addresses into stretches that have one longest range, or none. A
+// trie has five or so cache misses for a lookup, one after the other.
+type flatRanges[T any] struct {
+	// firsts has the name of each stretch's first address, in order. The first is zero.
+	firsts []endWord
+	values []*T
 }
 
 func (m *rangeMap[T]) network(n address.Network) *bart.Table[*T] {
@@ -46,10 +45,7 @@ func (m *rangeMap[T]) intern(r address.Address) *T {
 	if !found {
 		value = new(T)
 		m.networks[r.Network].Insert(r.Prefix(), value)
-		if m.size == 0 || r.HostBits < m.grain {
-			m.grain = r.HostBits
-		}
-		m.size, m.known = m.size+1, nil
+		m.size, m.flat, m.asked = m.size+1, flatRanges[T]{}, 0
 	}
 	return value
 }
@@ -58,8 +54,10 @@ func (m *rangeMap[T]) intern(r address.Address) *T {
 func (m *rangeMap[T]) around(a *address.Address) (value *T) {
 	switch t := m.network(a.Network); {
 	case t == nil:
-	case !a.IsRange() && a.IP.Is4() && m.size > fewRanges:
-		value = m.aroundIPv4(t, a)
+	case !a.IsRange() && isNarrow(a) && m.isFlat(1):
+		var places [1]uint32
+		m.flat.locate(places[:], []endWord{narrowName(a)})
+		value = m.flat.values[places[0]]
 	case !a.IsRange():
 		value, _ = t.Lookup(a.IP.Netip())
 	case int(a.HostBits) < a.MaxHostBits():
@@ -68,15 +66,58 @@ func (m *rangeMap[T]) around(a *address.Address) (value *T) {
 	return value
 }
 
-func (m *rangeMap[T]) aroundIPv4(t *bart.Table[*T], a *address.Address) *T {
-	if m.known == nil {
-		m.known = new([1 << knownBits]knownRange[T])
+// isFlat reports whether flat can be used for n lookups.
+func (m *rangeMap[T]) isFlat(n int) bool {
+	if m.flat.firsts == nil {
+		if m.asked += n; m.asked > m.size {
+			m.flatten()
+		}
 	}
-	key := (uint64(a.Network)+1)<<32 | uint64(a.IP[3]>>m.grain)
-	known := &m.known[key*0x9E3779B97F4A7C15>>(64-knownBits)]
-	if known.key != key {
-		known.key = key
-		known.value, _ = t.Lookup(a.IP.Netip())
+	return m.flat.firsts != nil
+}
+
+func (m *rangeMap[T]) flatten() {
+	type open struct {
+		until endWord
+		value *T
 	}
-	return known.value
+	f, around := &m.flat, []open{{until: math.MaxUint64}}
+	f.cut(0, nil)
+	closeUntil := func(name endWord) {
+		for n := len(around) - 1; around[n].until <= name; n-- {
+			f.cut(around[n].until, around[n-1].value)
+			around = around[:n]
+		}
+	}
+	for n, t := range m.networks[:min(len(m.networks), int(narrowNetworks))] {
+		if t == nil {
+			continue
+		}
+		for p, value := range t.AllSorted4() { // A range comes before those inside it.
+			first := narrowName(&address.Address{IP: address.IPFrom(p.Addr()), Network: address.Network(n)})
+			closeUntil(first)
+			f.cut(first, value)
+			around = append(around, open{first + 1<<(32-p.Bits()), value})
+		}
+	}
+	closeUntil(nameMask + 1)
+}
+
+// cut starts a stretch, in place of the last if that would be empty.
+func (f *flatRanges[T]) cut(first endWord, value *T) {
+	if n := len(f.firsts) - 1; n >= 0 && f.firsts[n] == first {
+		f.firsts, f.values = f.firsts[:n], f.values[:n]
+	}
+	f.firsts, f.values = append(f.firsts, first), append(f.values, value)
+}
+
+// locate sets places, which must be zero, to the stretches of as many names. The searches go
+// in step, so that their cache misses overlap.
+func (f *flatRanges[T]) locate(places []uint32, names []endWord) {
+	firsts := f.firsts
+	for n := uint32(len(firsts)); n > 1; n -= n / 2 {
+		for i, name := range names {
+			places[i] += n / 2 & -uint32(oneIf(firsts[places[i]+n/2] <= name))
+		}
+	}
 }

@@ -30,6 +30,8 @@ const (
 
 	// slow stands in for a party that is not to be used. No party has its role.
 	slow slot = 1<<placeAt - 1
+	// noMatch is above every place and party, and has the party slow.
+	noMatch = 1<<keyAt | slow
 )
 
 func (s slot) key() slot        { return s >> keyAt << keyAt }
@@ -69,9 +71,38 @@ func home(key slot, n int) addressID {
 	return addressID(group) * groupSlots
 }
 
-// find returns the id of the IP with a key, or the one that it would get. Only a wide
-// key needs the address.
+// match returns the place and party of the slot that has a key, in the group from first on.
+// If none has, it returns noMatch.
+func match(slots []slot, first int, key slot) slot {
+	group := (*[groupSlots]slot)(slots[first : first+groupSlots : first+groupSlots])
+	// Only a slot with the key leaves no high bits.
+	s := min(min(group[0]^key, group[1]^key), min(group[2]^key, group[3]^key))
+	if s >= 1<<keyAt {
+		s = noMatch
+	}
+	return s
+}
+
+// find returns the id of the IP with a key, if the table lists it. Only a wide key needs the address.
 func (t *table) find(key slot, a *address.Address) (id addressID, found bool) {
+	if key.isWide() {
+		return t.search(key, a)
+	}
+	for id = home(key, len(t.slots)); ; {
+		if s := match(t.slots, int(id), key); s != noMatch {
+			return id + addressID(s>>placeAt), true
+		}
+		if id += groupSlots; t.slots[id-1] == 0 { // A group fills in order.
+			return noID, false
+		}
+		if int(id) == len(t.slots) {
+			id = 0
+		}
+	}
+}
+
+// search is find, a slot at a time. For an IP that is not listed, it returns the id that it would get.
+func (t *table) search(key slot, a *address.Address) (id addressID, found bool) {
 	for id = home(key, len(t.slots)); t.slots[id] != 0; {
 		if t.slots[id].key() == key && (!key.isWide() || t.listings[id].Address == *a) {
 			return id, true
@@ -86,7 +117,7 @@ func (t *table) find(key slot, a *address.Address) (id addressID, found bool) {
 // intern returns a's id. The table must not be full.
 func (t *table) intern(a *address.Address) addressID {
 	key := keyOf(a)
-	id, found := t.find(key, a)
+	id, found := t.search(key, a)
 	if !found {
 		t.slots[id], t.listings[id] = key|slot(id%groupSlots)<<placeAt|slow, listing{*a, t.used}
 		t.used++
@@ -112,18 +143,23 @@ type probe struct {
 // processor overlaps the cache misses of many flows.
 func (t *table) identify(p *probe, found *parties, flows []flow, e end, wide wideAddresses) []uint8 {
 	e &= 1
-	p.aim(flows, e, wide, len(t.slots))
-	keepLoads(t.fetchSlots(p.ids[:len(flows)]))
+	if len(wide) == 0 {
+		keepLoads(p.aimNarrow(flows, e, t.slots))
+	} else {
+		p.aim(flows, e, wide, len(t.slots))
+		keepLoads(t.fetchSlots(p.ids[:len(flows)]))
+	}
 	t.glance(p, found, len(flows))
 	if len(wide) > 0 {
 		t.confirm(p, found, flows, e, wide)
 	}
 	rest := p.rest[:p.settle(found, flows, e)]
+	keepLoads(t.fetchNextGroups(p, rest))
 	n := 0
 	for _, i := range rest {
-		w := flows[i].ends[e]
-		if id, listed := t.find(p.keys[i], wide.at(w)); listed {
-			flows[i].ends[e], found[i] = w.withID(id), t.slots[id].party()
+		w := &flows[i].ends[e]
+		if id, listed := t.find(p.keys[i], wide.at(*w)); listed {
+			*w, found[i] = w.withID(id), t.slots[id].party()
 		}
 		rest[n] = i
 		n += int(oneIf(slot(found[i]) == slow))
@@ -139,11 +175,35 @@ func (p *probe) aim(flows []flow, e end, wide wideAddresses, slots int) {
 	}
 }
 
+// aimNarrow is aim and fetchSlots at once, for a chunk that has no wide address.
+//
+//go:noinline
+func (p *probe) aimNarrow(flows []flow, e end, slots []slot) (sum uint64) {
+	for i := range flows {
+		key := slot(flows[i].ends[e&1]) << keyAt
+		id := home(key, len(slots))
+		p.keys[uint8(i)], p.ids[uint8(i)] = key, id
+		sum += uint64(slots[id])
+	}
+	return sum
+}
+
 //go:noinline
 func (t *table) fetchSlots(ids []addressID) (sum uint64) {
 	slots := t.slots
 	for _, id := range ids {
 		sum += uint64(slots[id])
+	}
+	return sum
+}
+
+// fetchNextGroups fetches the slots that follow those which some flows have glanced at.
+//
+//go:noinline
+func (t *table) fetchNextGroups(p *probe, places []uint8) (sum uint64) {
+	slots := t.slots
+	for _, i := range places {
+		sum += uint64(slots[min(int(p.ids[i])+groupSlots, len(slots)-1)])
 	}
 	return sum
 }
@@ -158,11 +218,9 @@ func keepLoads(uint64) {}
 func (t *table) glance(p *probe, found *parties, n int) {
 	slots := t.slots
 	for i := range n {
-		key, first := p.keys[uint8(i)], int(p.ids[uint8(i)])
-		group := (*[groupSlots]slot)(slots[first : first+groupSlots : first+groupSlots])
-		// Only a slot with the key leaves no high bits.
-		s := min(group[0]^key, group[1]^key, group[2]^key, group[3]^key, 1<<keyAt-1)
-		p.ids[uint8(i)], found[uint8(i)] = addressID(first)+addressID(s>>placeAt), s.party()
+		first := p.ids[uint8(i)]
+		s := match(slots, int(first), p.keys[uint8(i)])
+		p.ids[uint8(i)], found[uint8(i)] = first+addressID(s>>placeAt)%groupSlots, s.party()
 	}
 }
 
@@ -189,15 +247,15 @@ func (t *table) confirm(p *probe, found *parties, flows []flow, e end, wide wide
 
 // settle gives the ends that are not slow their ids. It lists the others in rest, and
 // returns how many they are.
+//
+//go:noinline
 func (p *probe) settle(found *parties, flows []flow, e end) (n int) {
 	for i := range flows {
 		w := &flows[i].ends[e&1]
-		if slot(found[uint8(i)]) == slow {
-			p.rest[uint8(n)] = uint8(i)
-			n++
-		} else {
-			*w = w.withID(p.ids[uint8(i)])
-		}
+		isSlow := oneIf(slot(found[uint8(i)]) == slow)
+		*w ^= (*w ^ endWord(p.ids[uint8(i)])) & nameMask & endWord(isSlow-1)
+		p.rest[uint8(n)] = uint8(i)
+		n += int(isSlow)
 	}
 	return n
 }
