@@ -15,7 +15,10 @@ func (s *state) patience() progress.Patience {
 // follow brings the sources up to a count, and closes what windows they and control allow.
 // Whatever makes a window doubtful is noted here at the latest, in the entry that closes it.
 func (s *state) follow(c *countCommand) {
-	for _, src := range s.Sources {
+	for i, src := range s.Sources {
+		if i%warmSources == 0 {
+			warmRuns(s.Sources[i:min(i+warmSources, len(s.Sources))])
+		}
 		s.passOverMissing(src)
 		// Closing pauses after an outage, and inference need not. Once the lease sources have
 		// ended, settling follows it, and that is what frees a full disk.
@@ -28,6 +31,29 @@ func (s *state) follow(c *countCommand) {
 		s.markGaps(src)
 		s.note(control.NewNotice(control.ClockSkew, src.Name, src.Skew.Review(s.Uptime, s.Closed)))
 	}
+}
+
+const warmSources = 64
+
+// warmRuns brings what follow reads of some sources into the processor's cache. Each has three
+// misses in a row, and a loop this short overlaps those of many.
+//
+//go:noinline
+func warmRuns(sources []*source) (sum uint64) {
+	for _, src := range sources {
+		sum += uint64(src.Progress) + uint64(len(src.Runs)+len(src.Accounted))
+	}
+	for _, src := range sources {
+		if len(src.Runs) > 0 {
+			sum += src.Runs[0].Through + uint64(len(src.Runs[0].Stored))
+		}
+	}
+	for _, src := range sources {
+		if len(src.Runs) > 0 && len(src.Runs[0].Stored) > 0 {
+			sum += src.Runs[0].Stored[0].Last
+		}
+	}
+	return sum
 }
 
 func (s *state) mayClose(c *countCommand) bool {

@@ -27,7 +27,8 @@ type version struct {
 // A change is one new event of an IP or range.
 type change struct {
 	lease.Change
-	id addressID // noID for a range.
+	id      addressID // noID for a range.
+	ordinal uint32    // Of its listing.
 	// previous is the address's change before this one. It may have left the log, or be zero.
 	previous serial
 	// jump is the address's change that is leap before this one. Leaps are those of a skew

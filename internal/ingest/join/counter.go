@@ -31,17 +31,18 @@ func (c *counter) home(k hop.Key) uint64 {
 // reserve makes room for n more rows, with at least spread cells for each two.
 func (c *counter) reserve(n, spread int) {
 	if need := (c.used + n) * spread / 2; need >= len(c.cells) {
-		c.resize(need + need/3 + 1)
+		c.resize(need + need/2 + 1)
 	}
 }
 
+// add takes up to a chunk of keys.
 func (c *counter) add(keys []hop.Key, flows int64) {
 	c.reserve(len(keys), dense)
-	var touched hop.Key
-	for _, k := range keys {
-		touched += c.cells[c.home(k)].key
+	var homes [chunkFlows]uint32
+	for i, k := range keys {
+		homes[uint8(i)] = uint32(c.home(k))
 	}
-	keepLoads(uint64(touched))
+	platform.Prefetch(c.cells, homes[:len(keys)])
 	c.put(keys, flows)
 }
 

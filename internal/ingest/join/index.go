@@ -43,20 +43,19 @@ type index struct {
 	latest hop.Time
 }
 
-// idOf returns the id that the records have for an IP, whose id in t is known.
-func (ix *index) idOf(t *table, id addressID) addressID {
-	if t == ix.table && t.used == ix.listed {
-		return id
-	}
-	a, found := &t.listings[id].Address, true
-	key := t.slots[id].key()
+// idOf returns the id that the records have for an IP that t lists.
+func (ix *index) idOf(t *table, s suspect) addressID {
 	if t != ix.table {
-		id, found = ix.table.find(key, a)
+		var found bool
+		if s.id, found = ix.table.find(s.key, &t.listings[s.id].Address); !found {
+			return ix.hashedID(s.key)
+		}
+		s.ordinal = ix.table.listings[s.id].ordinal
 	}
-	if found && ix.table.listings[id].ordinal < ix.listed {
-		return id
+	if s.ordinal < ix.listed {
+		return s.id
 	}
-	return ix.hashedID(key)
+	return ix.hashedID(s.key)
 }
 
 func (l *layout) presentBit(id addressID) uint64 {

@@ -125,6 +125,7 @@ func (ix *index) placePairs(records []byte, pairs []pair) {
 		next[bucket] += wordBytes
 		present[bucket] |= l.presentBit(id)
 	}
+	platform.Prefetch(records, places[:2*len(pairs)])
 	for i, at := range places[:2*len(pairs)] {
 		binary.LittleEndian.PutUint64(records[at:at+wordBytes:at+wordBytes], words[i])
 	}

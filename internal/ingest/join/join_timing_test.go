@@ -21,6 +21,7 @@ func BenchmarkSecond(b *testing.B) {
 		{"ipv6", func(s *shape) { s.ipv6 = true }},
 		{"outsiders", func(s *shape) { s.outsiders = 1.0 / 3 }},
 		{"hot", func(s *shape) { s.hot = 1000 }},
+		{"churn", func(s *shape) { s.restarts = 7000 }},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			s := kestrel

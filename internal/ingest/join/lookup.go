@@ -8,8 +8,8 @@ func (m *mover) lookUp(ix *index) error {
 	m.reset()
 	m.book, m.blur = ix.book, 1<<ix.tickShift-1
 	m.touched.reset(int(ix.ids))
-	for _, id := range m.suspects.ids {
-		m.touched.add(ix.idOf(m.owners.table, id))
+	for _, s := range m.suspects.listed {
+		m.touched.add(ix.idOf(m.owners.table, s))
 	}
 	// An older table may list IPs that the joiner's no longer does, and a range decides for those.
 	if m.suspects.ranges != nil && ix.table != m.owners.table {
@@ -38,7 +38,13 @@ func (m *mover) lookUp(ix *index) error {
 // find takes the flows of a bucket's records whose own ends are suspects.
 func (m *mover) find(ix *index, bucket int, records []byte) {
 	l, touched, wholeFrom := ix.layout, m.touched, m.wholeFrom
+	plain := addressID(bucket+1)<<l.lowBits <= min(l.hashed, wholeFrom)
 	for len(records) >= wordBytes {
+		if plain {
+			if records = l.passOver(records, bucket, touched.bits); len(records) < wordBytes {
+				return
+			}
+		}
 		word, size := binary.LittleEndian.Uint64(records), uint32(wordBytes)
 		own, other := l.own(bucket, word), l.other(word)
 		if max(own, other) >= l.hashed {
@@ -49,6 +55,21 @@ func (m *mover) find(ix *index, bucket int, records []byte) {
 		}
 		records = records[size:]
 	}
+}
+
+// passOver returns a bucket's records from the first whose own end is touched, or whose other
+// is unlisted. Most that a pass reads are neither.
+func (l *layout) passOver(records []byte, bucket int, touched []uint64) []byte {
+	first, ownMask := uint64(bucket)<<l.lowBits, uint64(1)<<l.lowBits-1
+	otherMask, hashed := uint64(1)<<l.tickAt-1, uint64(l.hashed)<<l.otherAt
+	at := 0
+	for ; at+wordBytes <= len(records); at += wordBytes {
+		word := binary.LittleEndian.Uint64(records[at : at+wordBytes : at+wordBytes])
+		if own := first | word&ownMask; touched[own/64]&(1<<(own%64)) != 0 || word&otherMask >= hashed {
+			break
+		}
+	}
+	return records[at:]
 }
 
 // take adds a record's flow to those found, if its own end is a suspect. A flow with a
@@ -66,7 +87,7 @@ func (m *mover) take(ix *index, word uint64, own, other addressID, spelled []byt
 	}
 	// A change seldom covers all of a busy address's flows, and the other end is a cache miss.
 	if own < ix.hashed && ix.table == m.owners.table && m.wholeFrom == noID && !m.touched.has(other) {
-		if was, is, until := m.ownersOf(idSpace|endWord(own), at); was == is && until-at > m.blur {
+		if v := m.onListed(own, at); v.was == v.is && v.Until-at > m.blur {
 			return
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
@@ -50,6 +51,11 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 	if !j.findSuspects(b, from) {
 		return nil
 	}
+	defer func() {
+		if j.owners.err != nil {
+			m.memo.forget()
+		}
+	}()
 	ix := j.index(b)
 	found := false
 	if ix != nil {
@@ -84,7 +90,7 @@ func (j *Joiner) findSuspects(b Block, from lease.Position) bool {
 }
 
 func (m *mover) reset() {
-	m.memo.reset()
+	m.memo.use(m.owners.table, m.was, m.is)
 	m.found, m.wide, m.retracted, m.asserted = m.found[:0], m.wide[:0], m.retracted[:0], m.asserted[:0]
 }
 
@@ -93,8 +99,8 @@ func (m *mover) scan(b Block, d *decoder) error {
 	m.reset()
 	d.reset()
 	m.sieve.reset()
-	for _, id := range m.suspects.ids {
-		m.sieve.add(m.owners.slots[id].key())
+	for _, s := range m.suspects.listed {
+		m.sieve.add(s.key)
 	}
 	// With exact times, no judgement fails.
 	m.blur = 0
@@ -172,22 +178,33 @@ func (m *mover) judgeFlow(f *flow) error {
 
 // ownersOf returns an end's owner in each version, and a time until which both last.
 func (m *mover) ownersOf(w endWord, at hop.Time) (was, is hop.Party, until hop.Time) {
-	o := m.owners
-	if w.hasID() && at >= o.horizon {
-		if t := &o.tenures[w.id()]; t.isSteady(m.was, at) {
-			return t.last.party(), t.last.party(), hop.Forever
-		}
-	}
+	var v *verdict
 	if !w.hasID() {
-		v := m.verdict(w, at)
-		return v.was, v.is, v.Until
+		v = m.onUnlisted(w, at)
+	} else if t := &m.owners.tenures[w.id()]; t.isSteady(m.was, at) && at >= m.owners.horizon {
+		return t.last.party(), t.last.party(), hop.Forever
+	} else {
+		v = m.onListed(w.id(), at)
 	}
-	if v := m.memo.find(w.id(), at); v != nil {
-		return v.was, v.is, v.Until
-	}
-	v := m.verdict(w, at)
-	m.memo.add(w.id(), v)
 	return v.was, v.is, v.Until
+}
+
+// onListed returns a verdict that lasts until the next.
+func (m *mover) onListed(id addressID, at hop.Time) *verdict {
+	if v := m.memo.find(id, at); v != nil {
+		return v
+	}
+	return m.memo.add(id, m.verdict(idSpace|endWord(id), at))
+}
+
+func (m *mover) onUnlisted(w endWord, at hop.Time) *verdict {
+	var narrow address.Address
+	memo, longest := &m.memo, m.owners.ranges.around(m.wide.address(w, &narrow))
+	// Before the horizon, the IP may have had a lease of its own. A verdict is on one side of it.
+	if longest != memo.longest || !memo.inRange.covers(at) || at < m.owners.horizon || memo.inRange.From < m.owners.horizon {
+		memo.longest, memo.inRange = longest, m.verdict(w, at)
+	}
+	return &memo.inRange
 }
 
 func (m *mover) verdict(w endWord, at hop.Time) verdict {

@@ -123,11 +123,12 @@ func (o *owners) advance(v lease.Position) bool {
 			return false
 		}
 		id, t := o.intern(&c.Address)
+		var ordinal uint32
 		if id != noID {
-			o.slots[id] |= slow
+			o.slots[id], ordinal = o.slots[id]|slow, o.listings[id].ordinal
 		}
 		before := t.forget(Period{c.From, c.Until}, o.horizon)
-		t.newest = o.log.add(change{Change: c, id: id, previous: t.newest, before: before})
+		t.newest = o.log.add(change{Change: c, id: id, ordinal: ordinal, previous: t.newest, before: before})
 	}
 	o.log.head = v
 	return true
@@ -239,26 +240,26 @@ func (o *owners) owner(w endWord, wide wideAddresses, at hop.Time, v version) (h
 	return h.party(), same
 }
 
-// fetchTenures brings the tenures of some flows' ends into the cache, so that the misses overlap.
+// fetchTenures brings the tenures of a chunk's ends into the cache, so that the misses overlap.
 func (o *owners) fetchTenures(flows []flow) {
-	var touched hop.Time
-	for i := range flows {
-		for _, w := range flows[i].ends {
-			if w.hasID() {
-				touched += o.tenures[w.id()].since
-			}
+	for e := range end(2) {
+		n := 0
+		for i := range flows {
+			w := flows[i].ends[e]
+			o.probe.ids[uint8(n)] = w.id()
+			n += int(oneIf(w.hasID()))
 		}
+		platform.Prefetch(o.tenures, o.probe.ids[:n])
 	}
-	keepLoads(uint64(touched))
 }
 
 // fetchSome does the same for one end of the flows in some places.
 func (o *owners) fetchSome(flows []flow, e end, places []uint8) {
-	var touched hop.Time
+	n := 0
 	for _, i := range places {
-		if w := flows[i].ends[e&1]; w.hasID() {
-			touched += o.tenures[w.id()].since
-		}
+		w := flows[i].ends[e&1]
+		o.probe.ids[uint8(n)] = w.id()
+		n += int(oneIf(w.hasID()))
 	}
-	keepLoads(uint64(touched))
+	platform.Prefetch(o.tenures, o.probe.ids[:n])
 }

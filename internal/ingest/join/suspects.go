@@ -19,8 +19,8 @@ type suspects struct {
 	// all says that the changes are too many for the block, and judging every flow is cheaper.
 	// So a move costs no more than its block's flows, however long the backlog of leases.
 	all bool
-	// ids has listed IPs, some of them more than once.
-	ids []addressID
+	// listed may have an IP more than once.
+	listed []suspect
 	// ranges, unless it is nil, has the changed ranges. Any unlisted IP in them is a suspect.
 	ranges *rangeMap[struct{}]
 
@@ -28,12 +28,19 @@ type suspects struct {
 	changed changedRanges
 }
 
+// A suspect is a listed IP. It has all that finds it in an index, so that no block need look in the table.
+type suspect struct {
+	key     slot
+	id      addressID
+	ordinal uint32
+}
+
 // changedRanges is the ranges among the changes from first to last, and the listed IPs in
 // them that may be vacant at some time since settled.
 type changedRanges struct {
 	rangeSearch
 	ranges rangeMap[struct{}]
-	ids    []addressID
+	ips    []suspect
 }
 
 type rangeSearch struct {
@@ -46,7 +53,7 @@ type rangeSearch struct {
 // find sets s for a block that goes from version was to version is, and reports whether
 // there are any suspects.
 func (s *suspects) find(o *owners, b Block, was, is version, settled hop.Time) bool {
-	s.ids, s.ranges = s.ids[:0], nil
+	s.listed, s.ranges = s.listed[:0], nil
 	s.all = int(is.next-was.next) > scansPerFlow*(int(b.Flows)+fewChanges)
 	if s.all {
 		return true
@@ -61,26 +68,26 @@ func (s *suspects) find(o *owners, b Block, was, is version, settled hop.Time) b
 				search.first = search.last
 			}
 		case touches:
-			s.ids = append(s.ids, c.id)
+			s.listed = append(s.listed, suspect{keyOf(&c.Address), c.id, c.ordinal})
 		}
 	}
 	// A search for ranges passes over the whole table.
-	s.all = len(s.ids) > int(b.Flows)/flowsPerChange+fewChanges || rangeTouches && len(o.slots) > scansPerFlow*(int(b.Flows)+fewChanges)
+	s.all = len(s.listed) > int(b.Flows)/flowsPerChange+fewChanges || rangeTouches && len(o.slots) > scansPerFlow*(int(b.Flows)+fewChanges)
 	if s.all {
 		return true
 	}
 	if rangeTouches {
 		s.changed.update(o, search)
-		s.ranges, s.ids = &s.changed.ranges, append(s.ids, s.changed.ids...)
+		s.ranges, s.listed = &s.changed.ranges, append(s.listed, s.changed.ips...)
 	}
-	return len(s.ids) > 0 || s.ranges != nil
+	return len(s.listed) > 0 || s.ranges != nil
 }
 
 func (r *changedRanges) update(o *owners, search rangeSearch) {
 	if r.rangeSearch == search {
 		return
 	}
-	*r = changedRanges{rangeSearch: search, ids: r.ids[:0]}
+	*r = changedRanges{rangeSearch: search, ips: r.ips[:0]}
 	for _, c := range o.log.between(search.first, search.last+1) {
 		if c.id == noID {
 			r.ranges.intern(c.Address)
@@ -88,7 +95,7 @@ func (r *changedRanges) update(o *owners, search rangeSearch) {
 	}
 	for id, s := range o.slots {
 		if s != 0 && !o.tenures[id].isSteady(version{next: o.log.first}, search.settled) && r.ranges.around(&o.listings[id].Address) != nil {
-			r.ids = append(r.ids, addressID(id))
+			r.ips = append(r.ips, suspect{s.key(), addressID(id), o.listings[id].ordinal})
 		}
 	}
 }

@@ -143,18 +143,17 @@ type probe struct {
 // processor overlaps the cache misses of many flows.
 func (t *table) identify(p *probe, found *parties, flows []flow, e end, wide wideAddresses) []uint8 {
 	e &= 1
-	if len(wide) == 0 {
-		keepLoads(p.aimNarrow(flows, e, t.slots))
-	} else {
-		p.aim(flows, e, wide, len(t.slots))
-		keepLoads(t.fetchSlots(p.ids[:len(flows)]))
-	}
+	p.aim(flows, e, wide, len(t.slots))
+	platform.Prefetch(t.slots, p.ids[:len(flows)])
 	t.glance(p, found, len(flows))
 	if len(wide) > 0 {
 		t.confirm(p, found, flows, e, wide)
 	}
 	rest := p.rest[:p.settle(found, flows, e)]
-	keepLoads(t.fetchNextGroups(p, rest))
+	for k, i := range rest {
+		p.ids[uint8(k)] = p.ids[i] + groupSlots // K is at most i.
+	}
+	platform.Prefetch(t.slots, p.ids[:len(rest)])
 	n := 0
 	for _, i := range rest {
 		w := &flows[i].ends[e]
@@ -169,43 +168,17 @@ func (t *table) identify(p *probe, found *parties, flows []flow, e end, wide wid
 
 // aim works out each key, and sets its id to its home.
 func (p *probe) aim(flows []flow, e end, wide wideAddresses, slots int) {
+	if len(wide) == 0 { // Without a call, the loop keeps all in registers.
+		for i := range flows {
+			key := slot(flows[i].ends[e&1]) << keyAt
+			p.keys[uint8(i)], p.ids[uint8(i)] = key, home(key, slots)
+		}
+		return
+	}
 	for i := range flows {
 		key := wide.key(flows[i].ends[e&1])
 		p.keys[uint8(i)], p.ids[uint8(i)] = key, home(key, slots)
 	}
-}
-
-// aimNarrow is aim and fetchSlots at once, for a chunk that has no wide address.
-//
-//go:noinline
-func (p *probe) aimNarrow(flows []flow, e end, slots []slot) (sum uint64) {
-	for i := range flows {
-		key := slot(flows[i].ends[e&1]) << keyAt
-		id := home(key, len(slots))
-		p.keys[uint8(i)], p.ids[uint8(i)] = key, id
-		sum += uint64(slots[id])
-	}
-	return sum
-}
-
-//go:noinline
-func (t *table) fetchSlots(ids []addressID) (sum uint64) {
-	slots := t.slots
-	for _, id := range ids {
-		sum += uint64(slots[id])
-	}
-	return sum
-}
-
-// fetchNextGroups fetches the slots that follow those which some flows have glanced at.
-//
-//go:noinline
-func (t *table) fetchNextGroups(p *probe, places []uint8) (sum uint64) {
-	slots := t.slots
-	for _, i := range places {
-		sum += uint64(slots[min(int(p.ids[i])+groupSlots, len(slots)-1)])
-	}
-	return sum
 }
 
 // keepLoads stops the compiler from dropping loads that only warm the cache.
@@ -272,7 +245,7 @@ func (t *table) identifyRest(flows []flow, wide wideAddresses) {
 			}
 		}
 	}
-	keepLoads(t.fetchSlots(homes[:n]))
+	platform.Prefetch(t.slots, homes[:n])
 	for i := 0; i < len(flows) && n > 0; i++ {
 		for e, w := range flows[i].ends {
 			if w.hasID() {

@@ -1,0 +1,6 @@
+//go:build !purego
+
+package platform
+
+//go:noescape
+func prefetch(table []byte, size uintptr, places []uint32)
