@@ -1,5 +1,3 @@
-//go:build !purego
-
 #include "textflag.h"
 
 // func prefetch(table []byte, size uintptr, places []uint32)

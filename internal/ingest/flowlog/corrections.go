@@ -15,14 +15,14 @@ const (
 	// minPassGap to usualPassGap. A fuller pass reads less of the indexes for each event, so
 	// the gap grows to maxPassGap if they would otherwise take over one heavyShare of a core.
 	minPassGap   = 300 * time.Millisecond
-	usualPassGap = time.Second
+	usualPassGap = 600 * time.Millisecond
 	maxPassGap   = 2 * time.Second
 	passShare    = 12
 	heavyShare   = 3
 
 	// A pass that has run for maxPassTime gives way to one with newer leases. That happens
 	// when blocks have no index, as after a failover, and windows must go on settling.
-	maxPassTime = 3 * time.Second
+	maxPassTime = 2 * time.Second
 	// Blocks without an index are shared among one worker for each sharedFlows, which take
 	// it about a second to scan.
 	sharedFlows = 40_000_000

@@ -8,7 +8,6 @@ import (
 
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/ingest/join"
-	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 const (
@@ -56,16 +55,21 @@ func (p *pass) start() {
 	p.resume()
 }
 
-// order puts the other blocks that have an index first in line, since they take little time.
-// The rest follow by how long they have waited, so that passes which give way reach them all.
+// order puts the other blocks that have an index first in line, since they take little time. Each
+// kind goes by how long they have waited, so that passes which give way reach them all.
 func (p *pass) order() {
-	rank := func(k block) lease.Position {
+	var indexed, rest []block
+	for _, k := range p.others {
 		if p.w.joiner.Indexed(join.Block{ID: k.First}) {
-			return 0
+			indexed = append(indexed, k)
+		} else {
+			rest = append(rest, k)
 		}
-		return 1 + k.At.Position
 	}
-	slices.SortStableFunc(p.others, func(a, b block) int { return cmp.Compare(rank(b), rank(a)) })
+	for _, kind := range [][]block{indexed, rest} {
+		slices.SortStableFunc(kind, func(a, b block) int { return cmp.Compare(b.At.Position, a.At.Position) })
+	}
+	p.others = append(rest, indexed...)
 }
 
 func (p *pass) add(k block) {

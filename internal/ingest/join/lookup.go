@@ -85,6 +85,9 @@ func (m *mover) take(ix *index, word uint64, own, other addressID, spelled []byt
 		}
 		src, dst = other, own
 	}
+	if m.wholeFrom == ix.hashed && ix.spelledBytes(own) == wideBytes && !m.suspects.ranges.hasWide && !m.touched.has(own) {
+		return
+	}
 	// A change seldom covers all of a busy address's flows, and the other end is a cache miss.
 	if own < ix.hashed && ix.table == m.owners.table && m.wholeFrom == noID && !m.touched.has(other) {
 		if v := m.onListed(own, at); v.was == v.is && v.Until-at > m.blur {

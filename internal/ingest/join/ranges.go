@@ -12,6 +12,8 @@ import (
 type rangeMap[T any] struct {
 	networks []*bart.Table[*T] // By number. Any may be nil.
 	size     int
+	// hasWide says that some range has addresses that don't fit in a word.
+	hasWide bool
 	// flat has the IPv4 ranges again. A new range empties it, and it is made anew once the tries
 	// have been asked as often as there are ranges. So it never costs more than it spares.
 	flat  flatRanges[T]
@@ -45,6 +47,7 @@ func (m *rangeMap[T]) intern(r address.Address) *T {
 	if !found {
 		value = new(T)
 		m.networks[r.Network].Insert(r.Prefix(), value)
+		m.hasWide = m.hasWide || !isNarrow(&r)
 		m.size, m.flat, m.asked = m.size+1, flatRanges[T]{}, 0
 	}
 	return value
@@ -53,7 +56,7 @@ func (m *rangeMap[T]) intern(r address.Address) *T {
 // around returns the value of the longest range that covers a and is wider, or nil.
 func (m *rangeMap[T]) around(a *address.Address) (value *T) {
 	switch t := m.network(a.Network); {
-	case t == nil:
+	case t == nil || !m.hasWide && !isNarrow(a):
 	case !a.IsRange() && isNarrow(a) && m.isFlat(1):
 		var places [1]uint32
 		m.flat.locate(places[:], []endWord{narrowName(a)})
