@@ -40,7 +40,9 @@ directly and through two relays. A dead peer answers none, so its death is handl
 - **The age of the oldest sync shows a slow disk.** It is a sawtooth, and one look often finds it short. A fading peak is used.
 - **A starved node gets less CPU than its peers.** One held to a core, or beside 24 busy processes, got about as much as
   they did, and was judged only after 25 to 55 s. Its timers ran 20 to 40 ms late, against under 2 ms on a sound node.
-  A node saturated by its own load has timers as late, so the rule needs both measures.
+  The next rule took late timers and little more CPU than the peers' (736850e). Then nodes that were only saturated stepped
+  aside, 13 times in 6 clusters, and sank the other two. A starved node must now get under a third of its cores, while
+  no peer's timers are late.
 - **A node may copy its peer's detour.** Two nodes then kept each other on one for good, and a node whose relay had died
   went on using it, since it still heard the peer. Only a race now starts a detour.
 - **Keeping a slow node's streams open spares the handshakes.** The probes timed out and moved anyway.

@@ -45,8 +45,8 @@ type Vitals struct {
 	Sync, Commit, Backlog, Timer time.Duration
 	// RoundTrip is to the quickest of its peers. If even that one is far, the fault is here.
 	RoundTrip time.Duration
-	// CPU is the processor time that it got in the last second.
-	CPU time.Duration
+	// CPU is the share of its cores that it got in the last second.
+	CPU float64
 }
 
 // A Report is what a node tells its peers of itself.
@@ -55,18 +55,17 @@ type Report struct {
 	// Sound says that its disk and network have been quick of late, and that it is not resting.
 	// A backlog does not count: it would still do better with more work than a failing node.
 	Sound bool
-	CPU   time.Duration
+	Timer time.Duration
 }
 
 func (v Vitals) wait() time.Duration { return max(v.Sync, v.Commit, v.RoundTrip) }
 
-// symptom names what is wrong with v, if anything. A backlog is one only on a node that
-// gets less CPU than every peer, or that waits for a CPU although it gets little more.
-// Otherwise it has too much to do, and so would its heir.
+// symptom names what is wrong with v, if anything. A backlog is one only on a node that waits
+// for a CPU although it gets under a third of its own, while no peer waits. Otherwise it has
+// too much to do, and so would the others.
 func (v Vitals) symptom(peers []Report) Cause {
 	waiting := v.Timer > lateTimer
-	busier := func(p Report) bool { return 5*v.CPU < 4*p.CPU || waiting && 4*v.CPU < 5*p.CPU }
-	starved := v.Backlog > tolerable && len(peers) > 0 && count(peers, busier) == len(peers)
+	starved := v.Backlog > tolerable && waiting && v.CPU < 1.0/3 && count(peers, func(p Report) bool { return p.Timer > lateTimer/2 }) == 0
 	switch {
 	case !starved && v.wait() <= tolerable:
 		return ""
@@ -74,8 +73,6 @@ func (v Vitals) symptom(peers []Report) Cause {
 		return CPU
 	case v.Sync > tolerable/2:
 		return Disk
-	case starved:
-		return CPU
 	}
 	return Network
 }
@@ -89,7 +86,7 @@ type Judge struct {
 	slow Cause
 	// peak is the longest recent wait, fading. Each wait starts from nothing, so one look
 	// at a slow disk may well find it short.
-	peak, cpu time.Duration
+	peak, timer time.Duration
 	// suspicion grows with the time that had symptoms, and falls half as fast.
 	suspicion           time.Duration
 	observedAt, ailedAt time.Duration
@@ -101,13 +98,13 @@ func (j *Judge) Slow() Cause { return j.slow }
 
 // Report returns what the node should tell its peers.
 func (j *Judge) Report() Report {
-	return Report{Sound: j.slow == "" && j.peak < tolerable/2, CPU: j.cpu}
+	return Report{Sound: j.slow == "" && j.peak < tolerable/2, Timer: j.timer}
 }
 
 // Observe takes the node's vitals at an uptime, and fresh reports from some of its peers.
 func (j *Judge) Observe(now time.Duration, own Vitals, peers []Report) {
 	step := min(now-j.observedAt, longestStep)
-	j.observedAt, j.cpu = now, own.CPU
+	j.observedAt, j.timer = now, own.Timer
 	j.peak = max(min(own.wait(), tolerable), j.peak-step/4)
 	symptom := own.symptom(peers)
 	if symptom != "" {

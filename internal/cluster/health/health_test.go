@@ -27,31 +27,33 @@ func (p *patient) run(d time.Duration, own Vitals, peers ...Vitals) Cause {
 }
 
 var (
-	well     = Vitals{Sync: 5 * time.Millisecond, CPU: 2 * time.Second}
+	well     = Vitals{Sync: 5 * time.Millisecond, CPU: 0.3}
 	slowDisk = Vitals{Sync: time.Second, Commit: time.Second, Backlog: time.Second}
 )
 
 func TestVerdicts(t *testing.T) {
-	behind := func(cpu time.Duration) Vitals { return Vitals{Backlog: 2 * time.Second, CPU: cpu} }
+	behind := func(cpu float64) Vitals {
+		return Vitals{Backlog: 2 * time.Second, Timer: 20 * time.Millisecond, CPU: cpu}
+	}
 	for name, c := range map[string]struct {
 		own   Vitals
 		peers []Vitals
 		want  Cause
 	}{
-		"well":                        {well, []Vitals{well, well}, ""},
-		"slow disk":                   {slowDisk, []Vitals{well, well}, Disk},
-		"far from all":                {Vitals{RoundTrip: 700 * time.Millisecond}, []Vitals{well, well}, Network},
-		"lossy":                       {Vitals{Commit: time.Second}, []Vitals{well, well}, Network},
-		"behind with little CPU":      {behind(time.Second), []Vitals{well, well}, CPU},
-		"throttled to a peer's share": {Vitals{Backlog: time.Second, Timer: 20 * time.Millisecond, CPU: 2 * time.Second}, []Vitals{well, well}, CPU},
-		"saturated by its own load":   {Vitals{Backlog: time.Second, Timer: 20 * time.Millisecond, CPU: 3 * time.Second}, []Vitals{well, well}, ""},
-		"too starved to sync":         {Vitals{Sync: time.Second, Timer: 90 * time.Millisecond}, []Vitals{well, well}, CPU},
-		"hardly running":              {Vitals{Sync: time.Second, Timer: time.Second}, []Vitals{well, well}, CPU},
-		"behind with much CPU":        {behind(3 * time.Second), []Vitals{well, well}, ""},
-		"all disks slow":              {slowDisk, []Vitals{slowDisk, slowDisk}, ""},
-		"half are slow":               {slowDisk, []Vitals{well, well, slowDisk, slowDisk}, ""},
-		"peers that are busy":         {slowDisk, []Vitals{behind(3 * time.Second), well}, Disk},
-		"another is dead":             {slowDisk, []Vitals{well}, ""},
+		"well":                            {well, []Vitals{well, well}, ""},
+		"slow disk":                       {slowDisk, []Vitals{well, well}, Disk},
+		"far from all":                    {Vitals{RoundTrip: 700 * time.Millisecond}, []Vitals{well, well}, Network},
+		"lossy":                           {Vitals{Commit: time.Second}, []Vitals{well, well}, Network},
+		"behind with little CPU":          {behind(0.25), []Vitals{well, well}, CPU},
+		"behind with a CPU to spare":      {Vitals{Backlog: time.Second, CPU: 0.25}, []Vitals{well, well}, ""},
+		"starved beside a saturated peer": {behind(0.25), []Vitals{behind(0.5), well}, ""},
+		"too starved to sync":             {Vitals{Sync: time.Second, Timer: 90 * time.Millisecond}, []Vitals{well, well}, CPU},
+		"hardly running":                  {Vitals{Sync: time.Second, Timer: time.Second}, []Vitals{well, well}, CPU},
+		"behind with much CPU":            {behind(0.5), []Vitals{well, well}, ""},
+		"all disks slow":                  {slowDisk, []Vitals{slowDisk, slowDisk}, ""},
+		"half are slow":                   {slowDisk, []Vitals{well, well, slowDisk, slowDisk}, ""},
+		"peers that are busy":             {slowDisk, []Vitals{behind(0.5), well}, Disk},
+		"another is dead":                 {slowDisk, []Vitals{well}, ""},
 	} {
 		if got := new(patient).run(time.Second, c.own, c.peers...); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)

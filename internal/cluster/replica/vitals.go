@@ -26,7 +26,9 @@ type gauge struct {
 	view       uint64
 	heard      map[roster.StoreID]peerHealth
 	// samples has the last second's ticks, in a ring.
-	samples   [loop.Second]cpuSample
+	samples [loop.Second]cpuSample
+	// cores is the most that the process has had, since a quota that is cut takes some away.
+	cores     int
 	reporting bool
 }
 
@@ -53,6 +55,7 @@ func (h *Host) Slow() health.Cause { return h.published.Load().status.Slow }
 func (h *Host) checkHealth() {
 	g, now := &h.gauge, h.loop.Env.Uptime()
 	v := h.driver.Waits()
+	g.cores = max(g.cores, h.loop.Env.Cores())
 	v.CPU, v.Timer = g.sample(h.loop.Now, cpuSample{now, h.loop.Env.CPU()})
 	var peers []health.Report
 	for _, p := range h.chooseNeighbours() {
@@ -81,15 +84,15 @@ func (h *Host) checkHealth() {
 	h.publish()
 }
 
-// sample returns the CPU time a second, and how late the ticks were on average.
-func (g *gauge) sample(now loop.Tick, s cpuSample) (cpu, late time.Duration) {
+// sample returns the share of the cores that was used, and how late the ticks were on average.
+func (g *gauge) sample(now loop.Tick, s cpuSample) (share float64, late time.Duration) {
 	old := g.samples[now%loop.Second]
 	g.samples[now%loop.Second] = s
 	if old.uptime == 0 {
 		return 0, 0
 	}
 	elapsed := s.uptime - old.uptime
-	return time.Duration(float64(s.cpu-old.cpu) / elapsed.Seconds()), elapsed/time.Duration(loop.Second) - loop.TickEvery
+	return float64(s.cpu-old.cpu) / float64(elapsed) / float64(g.cores), elapsed/time.Duration(loop.Second) - loop.TickEvery
 }
 
 // chooseNeighbours prefers the peers that would inherit this node's work.
