@@ -46,7 +46,7 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 	}
 	next.forget(next.expired.Add(-forgetGrace))
 	t.mu.Lock()
-	t.contents = next
+	t.replace(next)
 	t.mu.Unlock()
 }
 

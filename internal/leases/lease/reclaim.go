@@ -74,7 +74,7 @@ func (t *Table) Reclaim(expired hop.Time) bool {
 	if len(next.middleboxes) < len(t.middleboxes) {
 		next.routes.invalidate(0)
 	}
-	t.contents = next
+	t.replace(next)
 	return began
 }
 

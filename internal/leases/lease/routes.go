@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -54,9 +55,11 @@ type routeTable struct {
 	from    map[routeEvent]hop.Time
 	ports   map[port]*portHistory
 
-	// cacheMu is for readers, who share Table.mu.
+	// The cache is replaced, never changed, so a hit takes no lock. A question may ask for
+	// thousands of windows, and each time that it took Table.mu would hold up a backlog of leases.
+	// cacheMu is for the readers who add to it, since they share Table.mu.
 	cacheMu sync.Mutex
-	cache   []cachedRoutes
+	cache   atomic.Pointer[[]cachedRoutes]
 }
 
 type portHistory struct {
@@ -73,6 +76,7 @@ type cachedRoutes struct {
 
 func newRouteTable(records ...routeRecord) *routeTable {
 	t := &routeTable{from: map[routeEvent]hop.Time{}, ports: map[port]*portHistory{}}
+	t.cache.Store(new([]cachedRoutes))
 	for _, r := range records {
 		t.add(r)
 	}
@@ -137,9 +141,24 @@ func spanStart(spans []RouteSpan, i int) hop.Time {
 
 // invalidate forgets what is cached for times from at on.
 func (t *routeTable) invalidate(at hop.Time) {
-	for i := range t.cache {
-		t.cache[i].until = min(t.cache[i].until, at)
+	cache := *t.cache.Load()
+	if slices.ContainsFunc(cache, func(c cachedRoutes) bool { return c.until > at }) {
+		cut := slices.Clone(cache)
+		for i := range cut {
+			cut[i].until = min(cut[i].until, at)
+		}
+		t.cache.Store(&cut)
 	}
+}
+
+// cached returns a window's routes, or nil.
+func (t *routeTable) cached(w hop.Window) *Routes {
+	for _, c := range slices.Backward(*t.cache.Load()) {
+		if c.from <= w.Start() && w.End() <= c.until {
+			return c.routes
+		}
+	}
+	return nil
 }
 
 // without returns the table less the events that no time from before on needs.
@@ -171,21 +190,19 @@ func (t *routeTable) less(needless func(routeRecord) bool) *routeTable {
 // Routes returns the routes of a window. Windows between which no route or role
 // changes get the same pointer.
 func (t *Table) Routes(w hop.Window) *Routes {
+	if routes := t.unlockedRoutes.Load().cached(w); routes != nil {
+		return routes
+	}
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	r := t.routes
 	r.cacheMu.Lock()
 	defer r.cacheMu.Unlock()
-	for _, c := range slices.Backward(r.cache) {
-		if c.from <= w.Start() && w.End() <= c.until {
-			return c.routes
-		}
+	if routes := r.cached(w); routes != nil {
+		return routes
 	}
-	if len(r.cache) == maxCachedRoutes {
-		r.cache = slices.Delete(r.cache, 0, 1)
-	}
-	built := r.build(w, t.middleboxes)
-	r.cache = append(r.cache, built)
+	cache, built := *r.cache.Load(), r.build(w, t.middleboxes)
+	r.cache.Store(new(append(slices.Clip(cache[max(0, len(cache)+1-maxCachedRoutes):]), built)))
 	return built.routes
 }
 

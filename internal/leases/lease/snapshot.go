@@ -110,7 +110,7 @@ func (t *Table) Restore(r io.Reader) error {
 		}
 	}
 	t.mu.Lock()
-	t.contents = next
+	t.replace(next)
 	t.mu.Unlock()
 	return nil
 }

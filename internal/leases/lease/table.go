@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -22,6 +23,14 @@ type Table struct {
 
 	mu sync.RWMutex
 	contents
+	// unlockedRoutes is contents.routes, for reading its cache without the lock.
+	unlockedRoutes atomic.Pointer[routeTable]
+}
+
+// replace sets the contents. The caller holds the lock.
+func (t *Table) replace(next contents) {
+	t.contents = next
+	t.unlockedRoutes.Store(next.routes)
 }
 
 // contents is what Restore replaces.
@@ -55,7 +64,9 @@ type contents struct {
 func NewTable(fs platform.FS, dir string) *Table {
 	empty, _ := new(snapshotHeader).contents(nil) // An empty header is sound.
 	empty.store = newStore()
-	return &Table{fs: fs, dir: dir, maxServices: hop.MaxServices, maxNetworks: address.MaxNetworks, contents: empty}
+	t := &Table{fs: fs, dir: dir, maxServices: hop.MaxServices, maxNetworks: address.MaxNetworks}
+	t.replace(empty)
+	return t
 }
 
 // Spans appends who holds exactly this IP or range in [from, to), given the events
