@@ -106,8 +106,10 @@ func New(group Group, config Config) *Machine {
 func (m *Machine) scratchDir() string { return fmt.Sprintf("scratch/shard-%d", m.config.Shard) }
 
 func (m *Machine) newState() *state {
+	env := m.config.Env
 	return &state{
-		shard: m.config.Shard, fs: m.config.Env.FS(), scratch: fmt.Sprintf("%s/%016x", m.scratchDir(), m.config.Env.Random()),
+		shard:  m.config.Shard,
+		spills: &spillDir{fs: env.FS(), prefix: fmt.Sprintf("%s/%016x", m.scratchDir(), env.Random()), maxOpen: int64(env.SpareFiles() / m.config.Shards)},
 		merger: merger{cheap: cheapRows}, cache: newCache(cacheBytes / m.config.Shards), catalog: &history.Catalog{}, seen: lastSeens{sealed: &lastSeen{}},
 	}
 }

@@ -30,11 +30,21 @@ var errSpill = errors.New("a window that was moved to disk can't be read back")
 // A spill is a pile's counts in a scratch file. The file is never synced and never
 // outlives the process: its index and checksums are here, and snapshots copy its rows.
 type spill struct {
-	fs       platform.FS
+	dir      *spillDir
 	name     string
+	file     platform.File // Nil unless it is kept open.
 	blocks   []spillBlock
 	proxied  spillBlock
 	versions atomic.Int32 // The versions of its pile that are in use.
+}
+
+// A spillDir is where a state's spills go. Opening a file costs several times as much as
+// reading a callee's rows, and a look-back reads hundreds, so it keeps them open while it may.
+type spillDir struct {
+	fs      platform.FS
+	prefix  string
+	open    atomic.Int64
+	maxOpen int64
 }
 
 type spillBlock struct {
@@ -44,22 +54,29 @@ type spillBlock struct {
 }
 
 // writeSpill writes all of a pile's counts, and holds only a batch of them at a time.
-func writeSpill(fs platform.FS, name string, p *pile) (*spill, error) {
+func writeSpill(dir *spillDir, p *pile) (*spill, error) {
 	proxied, err := p.appendProxied(nil)
 	if err != nil {
 		return nil, err
 	}
-	file, err := fs.Create(name)
+	name := fmt.Sprintf("%s-%d", dir.prefix, p.stamp)
+	file, err := dir.fs.Create(name)
 	if err != nil {
 		return nil, err
 	}
-	w := spillWriter{spill: &spill{fs: fs, name: name}, file: file}
+	w := spillWriter{spill: &spill{dir: dir, name: name}, out: file}
 	w.versions.Store(1)
 	err = p.visit([]collapse.KeyRange{collapse.AllKeys}, w.add)
 	w.endBlock()
 	w.proxied = w.encode(proxied)
 	w.flush()
-	if err = errors.Join(err, w.err, file.Close()); err != nil {
+	if dir.open.Add(1) <= dir.maxOpen {
+		w.file = file
+	} else {
+		dir.open.Add(-1)
+		err = errors.Join(err, file.Close())
+	}
+	if err = errors.Join(err, w.err); err != nil {
 		w.release()
 		return nil, err
 	}
@@ -68,7 +85,7 @@ func writeSpill(fs platform.FS, name string, p *pile) (*spill, error) {
 
 type spillWriter struct {
 	*spill
-	file    io.WriterAt
+	out     io.WriterAt
 	rows    []hop.Row // Of the next block.
 	data    []byte
 	written int64
@@ -104,15 +121,34 @@ func (w *spillWriter) encode(rows []hop.Row) spillBlock {
 
 func (w *spillWriter) flush() {
 	if w.err == nil {
-		_, w.err = w.file.WriteAt(w.data, w.written)
+		_, w.err = w.out.WriteAt(w.data, w.written)
 	}
 	w.data, w.written = w.data[:0], w.written+int64(len(w.data))
 }
 
 // release deletes the file once no version needs it. If it can't, the next start will.
 func (s *spill) release() {
-	if s.versions.Add(-1) == 0 {
-		_ = s.fs.Remove(s.name)
+	if s.versions.Add(-1) > 0 {
+		return
+	}
+	if s.file != nil {
+		_ = s.file.Close()
+		s.dir.open.Add(-1)
+	}
+	_ = s.dir.fs.Remove(s.name)
+}
+
+// open returns the file, which must be passed to done.
+func (s *spill) open() (platform.File, error) {
+	if s.file != nil {
+		return s.file, nil
+	}
+	return s.dir.fs.Open(s.name)
+}
+
+func (s *spill) done(file platform.File) {
+	if s.file == nil {
+		_ = file.Close()
 	}
 }
 
@@ -128,11 +164,11 @@ var spillReaders = sync.Pool{New: func() any { return new(spillReader) }}
 // visit cuts the rising ranges into pieces, and passes on each with its rows. Those are good
 // until use returns.
 func (s *spill) visit(ranges []collapse.KeyRange, use func(collapse.KeyRange, collapse.Hops)) error {
-	file, err := s.fs.Open(s.name)
+	file, err := s.open()
 	if err != nil {
 		return s.failed(err)
 	}
-	defer file.Close()
+	defer s.done(file)
 	r := spillReaders.Get().(*spillReader)
 	defer spillReaders.Put(r)
 	// holding returns the place of the block that a key belongs in.
@@ -158,9 +194,9 @@ func (s *spill) visit(ranges []collapse.KeyRange, use func(collapse.KeyRange, co
 
 func (s *spill) readProxied() (collapse.Hops, error) {
 	var r spillReader
-	file, err := s.fs.Open(s.name)
+	file, err := s.open()
 	if err == nil {
-		defer file.Close()
+		defer s.done(file)
 		err = r.read(file, []spillBlock{s.proxied})
 	}
 	if err != nil {

@@ -63,3 +63,18 @@ func TestASpilledWindowChangesWhileASnapshotHasIt(t *testing.T) {
 	s.wantEdges(s.read(q).Edges, "cart > checkout 3 provisional=3", "cart > payments 1 provisional=1")
 	s.wantEdges(must(s.b.Read(q)).Edges, "cart > checkout 1 provisional=1", "cart > payments 1 provisional=1")
 }
+
+func TestSpillsKeepOnlyTheSpareFilesOpen(t *testing.T) {
+	s := newScenario(t, Config{ResidentRows: 1})
+	spare, dir := s.a.env.SpareFiles(), s.a.state.Load().spills
+	end := day + 2*hop.Window(spare)
+	for w := day; w < end; w++ {
+		s.count(w, flows{direct(cart, checkout): 1, direct(search, payments): 1})
+	}
+	if edges := s.read(callersOf(checkout, day, end)).Edges; edges[0].Flows != 2*int64(spare) || dir.open.Load() != int64(spare) {
+		t.Fatalf("with %d files open the edges are %v", dir.open.Load(), edges)
+	}
+	if s.a.Close(); dir.open.Load() != 0 {
+		t.Fatalf("%d files are left open", dir.open.Load())
+	}
+}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/piece"
-	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
@@ -29,12 +28,11 @@ type marks struct {
 // A state is all that a snapshot replaces. Only the group's lane changes it, apart
 // from marks, so that lane reads it without the lock.
 type state struct {
-	shard   int
-	fs      platform.FS
-	scratch string // The start of each spill's name.
-	cache   *cache
-	merger  merger
-	stamp   uint64
+	shard  int
+	spills *spillDir
+	cache  *cache
+	merger merger
+	stamp  uint64
 	// unfinished has the first pieces of large steps.
 	unfinished piece.Joiner
 
@@ -155,7 +153,7 @@ func (s *state) shrink(limit int) error {
 		p := *coldest
 		next := p.successor()
 		var err error
-		if next.spilled, err = writeSpill(s.fs, fmt.Sprintf("%s-%d", s.scratch, p.stamp), p); err != nil {
+		if next.spilled, err = writeSpill(s.spills, p); err != nil {
 			return err
 		}
 		s.mu.Lock()

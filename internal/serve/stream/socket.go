@@ -3,7 +3,6 @@ package stream
 import (
 	"errors"
 	"io"
-	"math"
 	"net"
 	"runtime"
 	"sync/atomic"
@@ -11,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
 // Listen returns l with connections that a Server can take over.
@@ -20,20 +21,10 @@ import (
 // streams that are up, until those timed out and reconnected too.
 //
 // It closes new connections before they could take the files that the node needs itself.
-func Listen(l net.Listener) net.Listener { return listen(l, connectionLimit()) }
+func Listen(l net.Listener) net.Listener { return listen(l, platform.ClientFiles()) }
 
 func listen(l net.Listener, limit int) net.Listener {
 	return listener{l, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), int64(limit), new(atomic.Int64)}
-}
-
-// ownFiles is how many open files are kept from clients, unless that is over half of all.
-const ownFiles = 1024
-
-func connectionLimit() int {
-	files := unix.Rlimit{Cur: math.MaxInt32}
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
-	n := int(min(files.Cur, math.MaxInt32))
-	return n - min(ownFiles, n/2)
 }
 
 type listener struct {

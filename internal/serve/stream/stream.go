@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -85,7 +86,7 @@ func NewServer(node Node) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		node: node, pace: pace{beat: flowlog.Beat}, poller: p, done: make(chan struct{}), crowd: connectionLimit() / 8 * 7,
+		node: node, pace: pace{beat: flowlog.Beat}, poller: p, done: make(chan struct{}), crowd: platform.ClientFiles() / 8 * 7,
 		streams: map[int]*stream{}, gates: map[int]*gate{}, buf: make([]byte, roundBytes),
 	}
 	go s.loop()

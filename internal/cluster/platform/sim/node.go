@@ -145,6 +145,7 @@ func (p *process) Now() time.Time               { return p.world.Now().Add(p.nod
 func (p *process) Uptime() time.Duration        { return p.world.now - p.booted }
 func (p *process) CPU() time.Duration           { return 0 }
 func (p *process) Cores() int                   { return 4 }
+func (p *process) SpareFiles() int              { return 12 }
 func (p *process) Random() uint64               { return p.world.Rand.Uint64() }
 func (p *process) FS() platform.FS              { return p.disk }
 func (p *process) Log() *slog.Logger            { return p.log }
