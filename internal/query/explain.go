@@ -33,14 +33,14 @@ func (e *Engine) Explain(f Filter, done func(*api.ExplainAnswer, *api.Error)) {
 		edges := r.edges(nil)
 		first := r.plan
 		first.question.Kind = shard.Sources
-		if !slices.ContainsFunc(edges, func(e shard.Edge) bool { return e.Pair.Callee() == r.question.Callee }) {
+		if !slices.ContainsFunc(edges, func(e shard.Edge) bool { return r.question.AsksCallee(e.Pair.Callee()) }) {
 			first.question.Kind = shard.Hops // A relay, or a hop into a middlebox, has samples too.
 		}
 		e.read(first, func(sources *reading) {
 			r.include(sources.asOf, sources.missing)
 			hops := slices.Concat(collect(sources.parts, func(p *shard.Part) []shard.Hop { return p.Hops })...)
 			a := &api.ExplainAnswer{
-				Edges: r.listEdges(edges, nil, api.DefaultLimit), Forwards: sources.forwards(hops),
+				Edges: r.listEdges(edges, nil, api.DefaultLimit), Forwards: sources.forwards(hops, edges),
 				Samples: []api.Sample{}, Unattributed: []api.UnownedAddress{}, Suggestions: e.suggestions(r),
 			}
 			e.sample(r, hops, f.Limit, func(found join.Samples, err error) {
@@ -161,22 +161,46 @@ func unownedEnds(samples []join.Sample) map[Address][]hop.Time {
 }
 
 // forwards retraces each hop's way through the middleboxes, in its last window.
-func (r *reading) forwards(hops []shard.Hop) []api.Forward {
+func (r *reading) forwards(hops []shard.Hop, edges []shard.Edge) []api.Forward {
 	list := []api.Forward{}
 	for _, h := range hops {
 		port := h.Key.Port()
 		for i := range h.Via.Len() {
-			next := r.question.Callee
+			var f api.Forward
 			if i+1 < h.Via.Len() {
-				next = h.Via.At(i + 1)
+				f = r.forward(h.Via.At(i), port, h.Via.At(i+1), h.Last)
+			} else if f = r.lastForward(h, port, edges); f.Backend == "" {
+				break
 			}
-			f := r.forward(h.Via.At(i), port, next, h.Last)
 			if port = f.BackendPort; !slices.Contains(list, f) {
 				list = append(list, f)
 			}
 		}
 	}
 	return list
+}
+
+// lastForward explains a hop's step to the callee. A hop does not say which of a group's services
+// that is, so it is the one that a route names, or else the only one reached that way, or none.
+func (r *reading) lastForward(h shard.Hop, port uint16, edges []shard.Edge) api.Forward {
+	middlebox := h.Via.At(h.Via.Len() - 1)
+	if r.question.Callee != shard.Any {
+		return r.forward(middlebox, port, r.question.Callee, h.Last)
+	}
+	var found []api.Forward
+	for i := range edges {
+		if e := &edges[i]; e.Via == h.Via && e.Pair.Caller() == h.Key.Caller().Service() && r.question.AsksCallee(e.Pair.Callee()) {
+			f := r.forward(middlebox, port, e.Pair.Callee(), h.Last)
+			if f.Evidence == api.ByRoute {
+				return f
+			}
+			found = append(found, f)
+		}
+	}
+	if len(found) != 1 {
+		return api.Forward{}
+	}
+	return found[0]
 }
 
 // forward says why a middlebox's port led to next. The port is 0 if it is not known.

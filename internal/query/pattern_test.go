@@ -45,6 +45,12 @@ func TestAPatternAnswersForAllItsServicesAtOnce(t *testing.T) {
 	})
 	want(t, changes.TotalNew, "2")
 
+	n.Lease(api.Event{Kind: api.Route, Time: ago(7200).UTC(), Service: "gw", Port: 443, Backend: "shop/checkout", BackendPort: 80})
+	why := ask(t, func(done func(*api.ExplainAnswer, *api.Error)) {
+		engineOf(n).Explain(Filter{Caller: "web", Callee: "shop/c*", Limit: 5}, done)
+	})
+	want(t, fmt.Sprintln(len(why.Edges), len(why.Forwards), why.Forwards[0].Backend, why.Forwards[0].Evidence), "2 1 shop/checkout route\n")
+
 	blast := radiusOf(t, n, BlastFilter{Filter: Filter{Callee: "shop/c*"}, Depth: 3})
 	want(t, ranked(blast), "[cron>shop/cart:0%quiet web>shop/cart:84% tv>shop/c*:0%]")
 	want(t, len(blast.Confirmed)+len(blast.Doubtful), "3")
