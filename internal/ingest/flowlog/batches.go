@@ -2,6 +2,7 @@ package flowlog
 
 import (
 	"cmp"
+	"runtime"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -35,15 +36,45 @@ func (s *state) applyBatches(index uint64, entry []byte) []byte {
 		apply = s.applyBatch
 	}
 	fates := make([]byte, 0, 128)
+	sources := s.sourcesOf(entry)
 	for i, b := range batchesOf(entry) {
 		f := fate{verdict: misplaced}
-		if src := s.source(b.Source); src != nil {
+		if src := sources[i]; src != nil {
 			f = apply(src, b, clockOf(entry))
 		}
 		f.counted = s.place(batchAt{Entry: index, Batch: i}, b, f)
 		fates = f.append(fates)
 	}
 	return fates
+}
+
+// sourcesOf returns the source of each batch in an entry, and brings what the batch will need
+// into the cache. That is several misses, each of which gives the next one's address. A short
+// loop for each lets the processor wait for many sources at once.
+func (s *state) sourcesOf(entry []byte) []*source {
+	names := make([][]byte, 0, 256)
+	for _, b := range batchesOf(entry) {
+		names = append(names, b.Source)
+	}
+	sources := make([]*source, len(names))
+	for i, name := range names {
+		sources[i] = s.source(name)
+	}
+	var sum uint64
+	newest := make([]*run, 0, 256)
+	for _, src := range sources {
+		if src != nil && len(src.Runs) > 0 {
+			newest, sum = append(newest, &src.Runs[len(src.Runs)-1]), sum+uint64(src.Progress+src.RetireAt)+uint64(len(src.Blind))
+		}
+	}
+	for _, r := range newest {
+		if sum += uint64(r.Watch.Newest); len(r.Name) > 0 && len(r.Stored) > 0 && len(r.Pages) > 0 {
+			page := &r.Pages[len(r.Pages)-1]
+			sum += uint64(r.Name[0]) + r.Stored[len(r.Stored)-1].Last + page.First + uint64(page.Sums[pageSeqs/2]+page.Sums[pageSeqs-1])
+		}
+	}
+	runtime.KeepAlive(sum)
+	return sources
 }
 
 // place puts each flow of a batch in the open block or the late ledger, or neither if it
