@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -74,7 +75,36 @@ func (b *body) release() {
 	if b.held > 0 {
 		b.room.bytes.Release(b.held)
 	}
+	recycle(b.data)
 	b.data, b.held = nil, 0
+}
+
+// The first two sizes of a body's buffer hold a probe's usual batch, and are used again.
+const firstBytes, secondBytes = freeBytes + 1, growth*(freeBytes+1) + 1
+
+var (
+	firstBuffers  = sync.Pool{New: func() any { return new([firstBytes]byte) }}
+	secondBuffers = sync.Pool{New: func() any { return new([secondBytes]byte) }}
+)
+
+// newBuffer returns one with room for size bytes, or for up to twice that.
+func newBuffer(size int) []byte {
+	switch {
+	case size == firstBytes:
+		return firstBuffers.Get().(*[firstBytes]byte)[:0]
+	case size > secondBytes/2 && size <= secondBytes:
+		return secondBuffers.Get().(*[secondBytes]byte)[:0]
+	}
+	return make([]byte, 0, size)
+}
+
+func recycle(buffer []byte) {
+	switch cap(buffer) {
+	case firstBytes:
+		firstBuffers.Put((*[firstBytes]byte)(buffer[:firstBytes]))
+	case secondBytes:
+		secondBuffers.Put((*[secondBytes]byte)(buffer[:secondBytes]))
+	}
 }
 
 // grow makes the buffer hold size bytes, if the room has them.
@@ -85,7 +115,9 @@ func (b *body) grow(size int) bool {
 		}
 		b.held += more
 	}
-	b.data = append(make([]byte, 0, size), b.data...)
+	old := b.data
+	b.data = append(newBuffer(size), old...)
+	recycle(old)
 	return true
 }
 
