@@ -53,7 +53,7 @@ func (g *Group) Lane() platform.Lane { return g.lane }
 // Dir is the directory for the machine's files. It goes when the replica does.
 func (g *Group) Dir() string { return g.dir }
 
-// Propose appends data, which must not be empty or ever change, to the log. It is
+// Propose appends data to the log. It must not be empty, or change until done. Propose is
 // called on the lane. Done runs there once, right after Apply if all went well.
 // With ErrNotLeader or ErrOverloaded the entry surely was not saved; with ErrUnknown
 // it may be.

@@ -109,6 +109,9 @@ func (r *replica) proposeQueued() []proposal {
 func (r *replica) awaitOutcomes(proposed []proposal, entries []*pb.Entry) {
 	for i, e := range entries[len(entries)-len(proposed):] {
 		p := proposed[i]
+		if &e.Data[0] == &p.data[0] {
+			panic("BUG: Raft did not copy a proposal, whose memory may be used again")
+		}
 		p.at, p.since = store.Position{Term: e.GetTerm(), Index: e.GetIndex()}, r.driver.Env.Uptime()
 		r.proposals.pending = append(r.proposals.pending, p)
 	}

@@ -75,7 +75,7 @@ func (c *takeover) Lane() platform.Lane      { return c.lane }
 func (c *takeover) SetBacklog(time.Duration) {}
 
 func (c *takeover) Propose(entry []byte, done func([]byte, error)) {
-	c.lane.Do(func() { done(c.commit(entry), nil) })
+	c.lane.Do(func() { done(c.commit(slices.Clone(entry)), nil) })
 }
 
 func (c *takeover) ReadEntry(index uint64, _ []byte) ([]byte, error) {

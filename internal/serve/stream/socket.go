@@ -111,8 +111,14 @@ func (s *socket) detach() error {
 	}
 	var dupErr error
 	err = raw.Control(func(fd uintptr) { s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	return errors.Join(err, dupErr, s.TCPConn.Close())
+	err = errors.Join(err, dupErr, s.TCPConn.Close())
+	s.TCPConn = noConn
+	return err
 }
+
+// noConn takes the place of a detached socket's connection, whose six objects the garbage
+// collector would otherwise visit for each stream. Its methods do nothing.
+var noConn = new(net.TCPConn)
 
 func (s *socket) Read(p []byte) (int, error) {
 	if !s.free.Load() {
