@@ -11,6 +11,7 @@ containers, with leases up to 90 s late.
 | The whole | [Copy leases to every node, attribute at once, and retract](shape.md) |
 | | [The baseline, and the gain over it](baseline.md) |
 | | [Settings are replicated state](settings.md) |
+| | [Where a flow's cost is left](cost-of-a-flow.md) |
 | Ingest | [How a probe states progress, retries and spools](client.md) |
 | | [Streams, not HTTP, for probes](probe-transport.md) |
 | | [A slow clock, or a slow path](slow-clocks.md) |
