@@ -67,6 +67,8 @@ type Node struct {
 	counters flowlog.Counters
 	// building is set while a shard builds a large history file.
 	building atomic.Bool
+	// reading keeps the shards' short reads to half of the cores.
+	reading *platform.Turns
 
 	// machines has the local replicas' machines, by replica.GroupID.
 	machines sync.Map
@@ -85,7 +87,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 			return nil, err
 		}
 	}
-	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry"), surveys: env.NewLane("survey")}
+	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
 		return nil, err
@@ -177,7 +179,7 @@ func (n *Node) newLog(g *backup.Donor) replica.Machine {
 func (n *Node) newShard(g *backup.Donor) replica.Machine {
 	return shard.New(g, shard.Config{
 		Env: n.env, Shard: int(g.ID().N), Shards: g.Host().Roster().Founding(shardKind),
-		View: n.View, Leases: n.Leases, Building: &n.building,
+		View: n.View, Leases: n.Leases, Building: &n.building, Reading: n.reading,
 	})
 }
 

@@ -38,12 +38,7 @@ func NewEvidence(hops []hop.Key) Evidence {
 
 // Flip returns e with the sorted hops added where it lacks them, and taken out where it has
 // them. Over many calls that costs their number, not e's. It takes over the slice.
-func (e Evidence) Flip(hops []hop.Key) Evidence { return e.flip(hops, true) }
-
-// FlipOnce is Flip for a result that is not changed again. It never copies what e has.
-func (e Evidence) FlipOnce(hops []hop.Key) Evidence { return e.flip(hops, false) }
-
-func (e Evidence) flip(hops []hop.Key, tidy bool) Evidence {
+func (e Evidence) Flip(hops []hop.Key) Evidence {
 	// A hop to (unattributed) shows nothing.
 	hops = slices.DeleteFunc(hops, func(k hop.Key) bool { return k.Callee().Service() == hop.Unattributed })
 	if len(hops) == 0 {
@@ -54,7 +49,7 @@ func (e Evidence) flip(hops []hop.Key, tidy bool) Evidence {
 		rotated[i] = callerFirst(k)
 	}
 	slices.Sort(rotated)
-	after := Evidence{e.hops.flip(hops, tidy), e.byProxy.flip(rotated, tidy), e.sole}
+	after := Evidence{e.hops.flip(hops), e.byProxy.flip(rotated), e.sole}
 	var changed []hop.Key
 	for len(rotated) > 0 {
 		proxy := keyOf(rotated[0]).Caller()
@@ -65,7 +60,7 @@ func (e Evidence) flip(hops []hop.Key, tidy bool) Evidence {
 	}
 	if len(changed) > 0 {
 		slices.Sort(changed)
-		after.sole = e.sole.flip(changed, tidy)
+		after.sole = e.sole.flip(changed)
 	}
 	return after
 }

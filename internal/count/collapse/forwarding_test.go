@@ -198,7 +198,7 @@ func TestEvidenceFindsTheSameCandidatesHoweverItWasBuilt(t *testing.T) {
 			flips = append(flips, key(lb+hop.ServiceID(random.IntN(2)), []hop.ServiceID{checkout, gw, lb}[random.IntN(3)], 80))
 		}
 		slices.Sort(flips)
-		f.Evidence = f.Evidence.flip(slices.Compact(flips), step%5 > 0)
+		f.Evidence = f.Evidence.Flip(slices.Compact(flips))
 		afresh := forwarding(nil, slices.Collect(f.Evidence.Hops()))
 		for callee := cart; callee < services; callee++ {
 			filter := Filter{Caller: Any, Callee: callee}

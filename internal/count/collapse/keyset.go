@@ -15,10 +15,10 @@ type keySet [][]hop.Key
 const listGrowth = 4
 
 // flip returns s with the sorted keys added where it lacks them, and taken out where it
-// has them. If tidy is set it merges lists, so that they stay few.
-func (s keySet) flip(keys []hop.Key, tidy bool) keySet {
+// has them. It merges lists, so that they stay few.
+func (s keySet) flip(keys []hop.Key) keySet {
 	n := len(s)
-	for ; tidy && n > 0 && len(s[n-1]) <= listGrowth*len(keys); n-- {
+	for ; n > 0 && len(s[n-1]) <= listGrowth*len(keys); n-- {
 		keys = slices.AppendSeq(make([]hop.Key, 0, len(s[n-1])+len(keys)), keySet{s[n-1], keys}.in(AllKeys))
 	}
 	return append(s[:n:n], keys)

@@ -57,6 +57,8 @@ type Config struct {
 	ResidentRows int
 	// Building, if a node's shards share it, is set while one of them builds a large file.
 	Building *atomic.Bool
+	// Reading, unless nil, is where the node's shards wait for their turns at short reads.
+	Reading *platform.Turns
 }
 
 // A Machine is one replica of a shard. Read and Stats are safe from any goroutine,
@@ -151,6 +153,10 @@ func (m *Machine) offer(s *state, data []byte) error {
 func (m *Machine) applyStep(s *state, data []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	var undo *undoing
+	if m.step.Move {
+		undo = s.undoingLocked(&m.step, data)
+	}
 	for _, d := range m.step.Deltas {
 		if d.Late {
 			m.noteLate(d)
@@ -163,7 +169,7 @@ func (m *Machine) applyStep(s *state, data []byte) error {
 		}
 		m.metrics.rowsApplied.Add(uint64(len(d.Rows)))
 	}
-	s.advanceLocked(&m.step, data)
+	s.advanceLocked(&m.step, undo)
 	s.moves.trim(m.step.AsOf, keptMoveBytes/m.config.Shards)
 	return nil
 }

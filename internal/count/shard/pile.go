@@ -34,14 +34,6 @@ type pile struct {
 	totals        history.Totals
 	evidence      collapse.Evidence // The keys of proxied.
 	evidenceStamp uint64            // The stamp at which that last changed.
-
-	// rewound is the last result of amended. One question's readings all leave out the same moves.
-	rewound atomic.Pointer[rewoundPile]
-}
-
-type rewoundPile struct {
-	*pile
-	moves Moves // Those that it has.
 }
 
 // counts are all of a pile's rows and proxied hops, or a change to them. Each list is sorted.
@@ -134,7 +126,6 @@ func (p *pile) visit(ranges []collapse.KeyRange, use func(collapse.Hops)) error 
 
 // add merges a change into the pile, which must be unpinned.
 func (p *pile) add(change counts, m *merger) error {
-	p.rewound.Store(nil)
 	if len(change.proxied) > 0 {
 		proxied, err := p.loadProxied()
 		if err != nil {
@@ -162,29 +153,20 @@ func totalsOf(rows []hop.Row) (totals history.Totals) {
 	return totals
 }
 
-// amended returns a pinned pile with some changes, for readings. It shares p's rows,
-// and is never released.
-func (p *pile) amended(changes []*amendment) (*pile, error) {
+// rewound returns a pinned pile with some moves undone, for one reading. They come newest
+// first. It shares p's rows, and is never released.
+func (p *pile) rewound(undone []*amendment) *pile {
 	next := p.successor()
 	next.rows, next.spilled = p.rows, p.spilled
-	next.amends = append(make(amends, 0, len(p.amends)+len(changes)), p.amends...)
-	var ofProxied amends
-	for _, a := range changes {
+	next.amends = append(make(amends, 0, len(p.amends)+len(undone)), p.amends...)
+	for _, a := range undone {
 		next.amends = append(next.amends, a.rows)
-		if a.proxied.Len() > 0 {
-			ofProxied = append(ofProxied, a.proxied)
-		}
 		next.totals.Add(a.totals)
+		if a.evidence != nil {
+			next.evidence = *a.evidence
+		}
 	}
-	if len(ofProxied) == 0 {
-		return next, nil
-	}
-	proxied, err := p.loadProxied()
-	if err != nil {
-		return nil, err
-	}
-	next.evidence = p.evidence.FlipOnce(proxied.flips(ofProxied.in(collapse.AllKeys)))
-	return next, nil
+	return next
 }
 
 // piles are sorted by window.

@@ -27,6 +27,9 @@ func (m *Machine) Read(q Question) (Part, error) {
 		return Part{}, err
 	}
 	m.metrics.reads.Add(1)
+	if q.short() && m.config.Reading != nil && m.config.Reading.Take() {
+		defer m.config.Reading.Return()
+	}
 	view, s := m.config.View(), m.state.Load()
 	s.mu.Lock()
 	if s.retired {
@@ -83,6 +86,12 @@ func (q Question) validate() error {
 		return fmt.Errorf("no shard can answer the question %+v", q)
 	}
 	return nil
+}
+
+// short reports whether the question is of a kind that is asked by the hundred. The others are
+// bounded where they are asked, and must not hold up these.
+func (q Question) short() bool {
+	return (!q.AllCallers() || !q.AllCallees()) && q.Kind != Series && q.To-q.From <= history.Hour
 }
 
 func (q Question) filter() collapse.Filter {

@@ -70,6 +70,8 @@ type keptMove struct {
 // few, so each is worked out once and kept until the next garbage collection.
 type undoing struct {
 	data []byte
+	// before has the evidence that each delta's window had before the move.
+	before []collapse.Evidence
 
 	mu      sync.Mutex
 	decoded weak.Pointer[[]amendment]
@@ -77,9 +79,13 @@ type undoing struct {
 
 // An amendment is a signed change to one window.
 type amendment struct {
-	window        hop.Window
-	rows, proxied collapse.Hops
-	totals        history.Totals
+	window hop.Window
+	rows   collapse.Hops
+	totals history.Totals
+	// evidence, unless the move had no hop from a proxy, is the window's from just before it.
+	// That also lacks what came later, as a replica's would that is a little behind, and
+	// spares a reading the search for each of the move's hops.
+	evidence *collapse.Evidence
 }
 
 func (u *undoing) amendments(c *Config) ([]amendment, error) {
@@ -98,10 +104,24 @@ func (u *undoing) amendments(c *Config) ([]amendment, error) {
 			d.Rows[j].Count = hop.Count{}.Minus(d.Rows[j].Count)
 		}
 		change := c.sortOut(step.Layout, d, nil)
-		list[i] = amendment{d.Window, collapse.HopsOf(change.rows), collapse.HopsOf(change.proxied), totalsOf(change.rows)}
+		list[i] = amendment{window: d.Window, rows: collapse.HopsOf(change.rows), totals: totalsOf(change.rows)}
+		if len(change.proxied) > 0 {
+			list[i].evidence = &u.before[i]
+		}
 	}
 	u.decoded = weak.Make(&list)
 	return list, nil
+}
+
+// undoingLocked returns that of a move that is about to be applied, which data encodes.
+func (s *state) undoingLocked(move *hop.Step, data []byte) *undoing {
+	u := &undoing{data: bytes.Clone(data), before: make([]collapse.Evidence, len(move.Deltas))}
+	for i, d := range move.Deltas {
+		for _, p := range s.live.in(d.Window, d.Window+1) {
+			u.before[i] = p.evidence
+		}
+	}
+	return u
 }
 
 // keptMoves are a replica's newest moves, in the order that it applied them.
@@ -111,9 +131,9 @@ type keptMoves struct {
 	now   hop.Time // The latest AsOf of any step.
 }
 
-func (k *keptMoves) add(step *hop.Step, previous uint64, data []byte) {
-	k.list = append(k.list, keptMove{step.Log, step.Number, previous, max(k.now, step.AsOf), &undoing{data: bytes.Clone(data)}})
-	k.bytes += len(data)
+func (k *keptMoves) add(step *hop.Step, previous uint64, undo *undoing) {
+	k.list = append(k.list, keptMove{step.Log, step.Number, previous, max(k.now, step.AsOf), undo})
+	k.bytes += len(undo.data)
 }
 
 func (k *keptMoves) trim(asOf hop.Time, limit int) {
@@ -172,20 +192,9 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 	r.live = slices.Clone(r.live)
 	changes := make([]*amendment, 0, len(undo))
 	for i := r.live.search(max(first, r.laggingBefore)); i < len(r.live); i++ {
-		p := r.live[i]
-		if changes = appendAmendments(changes[:0], lists, p.window); len(changes) == 0 {
-			continue
+		if changes = appendAmendments(changes[:0], lists, r.live[i].window); len(changes) > 0 {
+			r.live[i] = r.live[i].rewound(changes)
 		}
-		known := p.rewound.Load()
-		if known == nil || !slices.Equal(known.moves, has) {
-			amended, err := p.amended(changes)
-			if err != nil {
-				return err
-			}
-			known = &rewoundPile{amended, slices.Clone(has)}
-			p.rewound.Store(known)
-		}
-		r.live[i] = known.pile
 	}
 	return nil
 }

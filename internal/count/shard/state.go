@@ -92,15 +92,15 @@ func (s *state) nearLocked(epoch hop.Epoch) bool {
 	return !slices.ContainsFunc(s.logs, func(p progress) bool { return p.Number > 0 && !p.Epoch.Near(epoch) })
 }
 
-// advanceLocked notes that a step, which data encodes, has been applied.
-func (s *state) advanceLocked(step *hop.Step, data []byte) {
+// advanceLocked notes that a step has been applied. A move comes with its undoing.
+func (s *state) advanceLocked(step *hop.Step, undo *undoing) {
 	for len(s.logs) <= int(step.Log) {
 		s.logs = append(s.logs, progress{})
 	}
 	p := &s.logs[step.Log]
 	*p = progress{step.Number, max(p.AsOf, step.AsOf), max(p.Settled, step.Settled), max(p.Closed, step.Closed), p.Moved, step.Epoch}
 	if step.Move {
-		s.moves.add(step, p.Moved, data)
+		s.moves.add(step, p.Moved, undo)
 		p.Moved = step.Number
 	}
 }
