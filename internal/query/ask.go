@@ -51,7 +51,7 @@ func (p *poll) ask(shards []int) {
 	p.asks++
 	gather := p.engine.gather
 	if q := p.question(); q.Kind == shard.Series || q.Caller == shard.Any && q.Callee == shard.Any {
-		gather = p.engine.gatherInHalves
+		gather = p.engine.gatherAtOnce
 	}
 	gather(len(shards), func(i int, finish func()) {
 		p.engine.cfg.Node.ReadShard(shards[i], p.question(), func(part shard.Part, err error) {

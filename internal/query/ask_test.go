@@ -63,7 +63,7 @@ func TestASpareCoreChangesNoAnswer(t *testing.T) {
 		return <-answer
 	}
 	alone := changes(Config{Node: n, Host: n})
-	split := changes(Config{Node: n, Host: n, Resume: func(f func()) { go f() }, Spare: func() bool { return true }})
+	split := changes(Config{Node: n, Host: n, Resume: func(f func()) { go f() }, Cores: func() int { return 3 }})
 	if alone.Doubtful.TotalChanged != 3 || !reflect.DeepEqual(alone, split) {
 		t.Fatalf("got %+v, and on one core %+v", split, alone)
 	}

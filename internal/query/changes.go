@@ -42,7 +42,7 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 	}
 	plans := [...]plan{basePlan, p}
 	var sides [len(plans)]graph
-	e.gatherInHalves(len(plans), func(i int, finish func()) {
+	e.gatherAtOnce(len(plans), func(i int, finish func()) {
 		e.readGraph(plans[i], func(g graph) {
 			sides[i] = g
 			finish()

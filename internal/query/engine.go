@@ -44,9 +44,8 @@ type Config struct {
 	// Resume runs the rest of a question once another node has answered, so that
 	// merging never holds up the lane that got the answer. If nil, it runs in place.
 	Resume func(func())
-	// Spare, unless nil, reports whether a costly question may take more than one core,
-	// through Resume.
-	Spare func() bool
+	// Cores, unless nil, returns how many a costly question may take now, through Resume.
+	Cores func() int
 }
 
 // An Engine answers questions. Its methods are safe from any goroutine, and call

@@ -134,17 +134,20 @@ func (e *Engine) gather(n int, start func(i int, finish func()), then func()) {
 	}
 }
 
-// gatherInHalves is gather for costly tasks. If there is a core to spare, it starts half
-// of them there.
-func (e *Engine) gatherInHalves(n int, start func(i int, finish func()), then func()) {
-	if e.cfg.Spare == nil || !e.cfg.Spare() {
+// gatherAtOnce is gather for costly tasks. It spreads them over the cores that it may take.
+func (e *Engine) gatherAtOnce(n int, start func(i int, finish func()), then func()) {
+	ways := 1
+	if e.cfg.Cores != nil {
+		ways = min(n, e.cfg.Cores())
+	}
+	if ways <= 1 {
 		e.gather(n, start, then)
 		return
 	}
-	e.gather(2, func(half int, finishHalf func()) {
-		from, to := half*n/2, (half+1)*n/2
+	e.gather(ways, func(way int, finishWay func()) {
+		from, to := way*n/ways, (way+1)*n/ways
 		e.cfg.Resume(func() {
-			e.gather(to-from, func(i int, finish func()) { start(from+i, finish) }, finishHalf)
+			e.gather(to-from, func(i int, finish func()) { start(from+i, finish) }, finishWay)
 		})
 	}, then)
 }

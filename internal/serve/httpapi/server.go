@@ -92,8 +92,7 @@ func newServer(cfg Config, p patience) *server {
 	s.heavy.maxRest = 100 * time.Millisecond
 	s.engine = query.New(query.Config{
 		Node: cfg.Node, Host: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
-		// A lone heavy question is hurried. A burst of them keeps to its slots.
-		Spare: func() bool { return s.heavy.waiting.Load() == 0 && len(s.heavy.slots) <= 1 },
+		Cores: s.coresForOne,
 	})
 	s.metrics = metrics.New(s.snapshot)
 	s.routes = s.table()
@@ -101,6 +100,15 @@ func newServer(cfg Config, p patience) *server {
 		go s.indexNames()
 	}
 	return s
+}
+
+// coresForOne hurries a lone heavy question. A burst of them keeps to its slots. Each core
+// works in memory of its own, so a large machine gives no more than one of four cores does.
+func (s *server) coresForOne() int {
+	if s.heavy.waiting.Load() > 0 || len(s.heavy.slots) > 1 {
+		return 1
+	}
+	return min(max(2, runtime.GOMAXPROCS(0)-1), 3)
 }
 
 // indexNames leaves a search only the last few seconds' names to index.
