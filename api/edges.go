@@ -7,6 +7,7 @@ import "time"
 //	caller, callee  a service's name, a pattern or (unattributed); either or both may be left out
 //	limit           the most rows in each list; the default is 1000, and 0 means all
 //	confirmed       true or false lists only such edges; the totals still count all
+//	likely          real, ghost or none does the same for the unconfirmed edges with that label
 //	match           text, in any case, that a name in each row must have; the totals count only such rows
 //	latest          true gives each edge its Latest
 type EdgesAnswer struct {

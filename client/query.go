@@ -26,6 +26,8 @@ type Query struct {
 	Match string
 	// Latest asks [Client.Edges] and [Client.Changes] for the rates at the end of the range.
 	Latest bool
+	// By asks [Client.Explain] for a breakdown.
+	By api.By
 	// Points is for [Client.Series], and Depth and Distance for [Client.Blast].
 	Points, Depth, Distance int
 	// BaseFrom, BaseTo and Factor are for [Client.Changes].
@@ -110,7 +112,7 @@ func (c *Client) Changes(ctx context.Context, q Query) (api.ChangesAnswer, error
 
 // Explain returns the evidence for the edge from q.Caller to q.Callee.
 func (c *Client) Explain(ctx context.Context, q Query) (api.ExplainAnswer, error) {
-	return get[api.ExplainAnswer](ctx, c, "/v1/explain", q.Values())
+	return get[api.ExplainAnswer](ctx, c, "/v1/explain", q.with("by", string(q.By)))
 }
 
 // Services returns the services whose names contain part, or all if it is empty.

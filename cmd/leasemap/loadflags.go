@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -16,6 +17,7 @@ import (
 type loadFlags struct {
 	rate, batch         int
 	duration            time.Duration
+	scale               float64
 	seed                uint64
 	part                fleet.Part
 	start               string
@@ -31,6 +33,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate int, duration time.Duratio
 	flags.DurationVar(&f.duration, "duration", duration, "how long the probes send")
 	flags.IntVar(&f.batch, "batch", fleet.DefaultBatch, "flows in a batch, in place of a drawn fleet's own; there are rate/batch probes")
 	flags.Uint64Var(&f.seed, "seed", 1, "the same seed gives the same fleet")
+	flags.Float64Var(&f.scale, "scale", 1, "size of the fleet, as a multiple of Kestrel's")
 	flags.Var(&f.part, "part", "play only share i of n, counted from 0")
 	flags.StringVar(&f.start, "start", "", "the `TIME` of the first flows, in RFC 3339 or as Unix seconds (default: at once)")
 	flags.StringVar(&f.progress, "progress", "inferred", "inferred: leases come up to 90 s late; stated: they are prompt, and sources state their progress")
@@ -46,6 +49,12 @@ func (f *loadFlags) plan() (*fleet.Plan, error) {
 	plan, err := fleet.Shaped(f.shape, f.seed)
 	if err != nil {
 		return nil, err
+	}
+	if !(f.scale > 0) {
+		return nil, errors.New("--scale must be above 0")
+	}
+	if f.scale != 1 {
+		plan.Shape = plan.Shape.Scaled(f.scale)
 	}
 	plan.Rate, plan.Duration = f.rate, f.duration.Truncate(time.Second)
 	if f.flags.Changed("batch") {

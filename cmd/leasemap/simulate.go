@@ -23,7 +23,6 @@ const (
 type simulateFlags struct {
 	cluster clusterFlags
 	load    loadFlags
-	scale   float64
 }
 
 func newSimulateCommand() *cobra.Command {
@@ -50,7 +49,6 @@ the run; parts that have no --start use the clock's multiples of 5 minutes.`,
 	}
 	f.cluster.register(cmd)
 	f.load.register(cmd, 100_000, time.Minute)
-	cmd.Flags().Float64Var(&f.scale, "scale", 1, "size of the fleet, as a multiple of Kestrel's")
 	return cmd
 }
 
@@ -59,10 +57,6 @@ func (f *simulateFlags) plan(cmd *cobra.Command) (*fleet.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !(f.scale > 0) {
-		return nil, errors.New("--scale must be above 0")
-	}
-	plan.Shape = plan.Shape.Scaled(f.scale)
 	if !cmd.Flags().Changed("batch") {
 		probes := min(fleetProbes, fleet.SourcesPerProcess*f.load.part.Of)
 		plan.Batch = max(plan.Batch, (plan.Rate+probes-1)/probes)

@@ -104,6 +104,7 @@ func (n *Node) Sample(q join.SampleQuery, done func(join.Samples, error)) {
 		all := join.Samples{Truncated: err != nil}
 		for _, found := range byLog {
 			all.Flows, all.Searched = append(all.Flows, found.Flows...), all.Searched+found.Searched
+			all.Shares.Add(&found.Shares)
 			all.Truncated = all.Truncated || found.Truncated
 		}
 		slices.SortStableFunc(all.Flows, func(a, b join.Sample) int { return cmp.Compare(b.Flow.Time, a.Flow.Time) })

@@ -50,11 +50,13 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 	}, func() {
 		base, r := &sides[0], &sides[1]
 		e.readEnding(&r.reading, c.Latest && (c.Caller != "" || c.Callee != ""), func(end *ending) {
-			a := e.changesAnswer(base, r, end, c)
-			failed := r.matcher().edges(r.failures)
-			e.listFailing(&r.reading, failed, c.Limit, func(failing []api.Failing) {
-				a.Failing, a.TotalFailing = failing, len(failed)
-				done(a, nil)
+			e.readHints(&r.reading, func() {
+				a := e.changesAnswer(base, r, end, c)
+				failed := r.matcher().edges(r.failures)
+				e.listFailing(&r.reading, failed, c.Limit, func(failing []api.Failing) {
+					a.Failing, a.TotalFailing = failing, len(failed)
+					done(a, nil)
+				})
 			})
 		})
 	})
@@ -68,6 +70,7 @@ func (e *Engine) changesAnswer(base, r *graph, end *ending, c Comparison) *api.C
 	was, is := sideOf(&base.reading), sideOf(&r.reading)
 	list := func(ds []difference) []api.Change { return r.listChanges(ds, was, is, end, c.Limit) }
 	sure, doubtful := compare(base, r, c.Factor)
+	likelyReal, likelyGhosts := r.labelNew(doubtful.added)
 	earlier := e.coverage(&base.reading)
 	a := &api.ChangesAnswer{
 		Coverage: e.coverage(&r.reading), BaseFrom: earlier.From, BaseTo: earlier.To, BaseWatchedSeconds: earlier.WatchedSeconds,
@@ -76,6 +79,7 @@ func (e *Engine) changesAnswer(base, r *graph, end *ending, c Comparison) *api.C
 		Doubtful: api.DoubtfulChanges{
 			TotalNew: len(doubtful.added), TotalVanished: len(doubtful.vanished), TotalChanged: len(doubtful.changed),
 			New: list(doubtful.added), Vanished: list(doubtful.vanished), Changed: list(doubtful.changed),
+			TotalLikelyReal: likelyReal, TotalLikelyGhosts: likelyGhosts,
 		},
 		Suggestions: e.suggestions(&r.reading),
 	}

@@ -103,6 +103,7 @@ type difference struct {
 	pair                                 shard.Pair
 	flows, baseFlows, failed, baseFailed int64
 	provisional, confirmed, inSettled    bool
+	likely                               api.Likely
 }
 
 // pairs yields the edges of each pair in both graphs. One that lacks the pair gives a zero.
@@ -187,17 +188,19 @@ func compare(base, r *graph, factor float64) (sure, doubtful differences) {
 	return sure, doubtful
 }
 
-// listChanges ranks by the difference in rate. Those that settled windows show come first,
-// so that a redeploy's ghosts can't push them past the limit.
-func (r *reading) listChanges(ds []difference, was, is side, end *ending, limit int) []api.Change {
-	settled := 0
-	for i := range ds {
-		if ds[i].inSettled {
-			ds[i], ds[settled] = ds[settled], ds[i]
-			settled++
+// listChanges ranks by tier, and then by the difference in rate.
+func (r *reading) listChanges(ds []difference, was, is side, end *ending, limit int) (list []api.Change) {
+	for tier := 0; tier < tiers && (limit == 0 || len(list) < limit); tier++ {
+		n := 0
+		for i := range ds {
+			if ds[i].tier() == tier {
+				ds[i], ds[n] = ds[n], ds[i]
+				n++
+			}
 		}
+		list, ds = append(list, r.rankChanges(ds[:n], was, is, end, limit)...), ds[n:]
 	}
-	return head(append(r.rankChanges(ds[:settled], was, is, end, limit), r.rankChanges(ds[settled:], was, is, end, limit)...), limit)
+	return head(list, limit)
 }
 
 func (r *reading) rankChanges(ds []difference, was, is side, end *ending, limit int) []api.Change {
@@ -210,7 +213,7 @@ func (r *reading) rankChanges(ds []difference, was, is side, end *ending, limit 
 		list[i] = api.Change{
 			Caller: r.names.Name(d.pair.Caller()), Callee: r.names.Name(d.pair.Callee()),
 			Flows: d.flows, BaseFlows: d.baseFlows, Failed: d.failed, BaseFailed: d.baseFailed, Rate: is.rate(d.flows), BaseRate: was.rate(d.baseFlows),
-			Provisional: d.provisional, Confirmed: d.confirmed, InSettled: d.inSettled, Latest: end.ofPair(d.pair, is.rate(d.flows)),
+			Provisional: d.provisional, Confirmed: d.confirmed, Likely: d.likely, InSettled: d.inSettled, Latest: end.ofPair(d.pair, is.rate(d.flows)),
 		}
 	}
 	return list

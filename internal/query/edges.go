@@ -15,6 +15,8 @@ type EdgeFilter struct {
 	Filter
 	// Confirmed, unless nil, lists only the edges that are so. The totals count all.
 	Confirmed *bool
+	// Likely, unless nil, does the same for the unconfirmed edges with a label, or with none.
+	Likely *api.Likely
 }
 
 // Edges answers GET /v1/edges.
@@ -25,7 +27,7 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 		return
 	}
 	p.question.Quiet = f.Callee != ""
-	e.read(p, func(r *reading) {
+	e.readWithHints(p, func(r *reading) {
 		e.confirmThrough(r, func() {
 			e.findStops(r, func(found []*stops) {
 				e.readEnding(r, f.Latest, func(end *ending) {
@@ -87,7 +89,7 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, end *ending, f EdgeFilt
 	m := r.matcher()
 	edges := m.edges(*space)
 
-	a := &api.EdgesAnswer{Total: len(edges), LikelyReal: []api.Edge{}, UnreadySince: r.unreadySince(r.question.Callee), Suggestions: e.suggestions(r)}
+	a := &api.EdgesAnswer{Total: len(edges), UnreadySince: r.unreadySince(r.question.Callee), Suggestions: e.suggestions(r)}
 	for i := range edges {
 		edge := &edges[i]
 		a.Flows += edge.Flows
@@ -104,8 +106,12 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, end *ending, f EdgeFilt
 		failed = m.edges(failures(*space))
 	}
 	a.QuietCallers, a.TotalQuiet = r.listQuiet(f.Limit)
+	r.countLikely(a, edges, end, f.Limit)
 	if f.Confirmed != nil {
 		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed != *f.Confirmed })
+	}
+	if f.Likely != nil {
+		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed || r.likelyEdge(&e) != *f.Likely })
 	}
 	a.Edges = r.listEdges(edges, end, f.Limit)
 	a.Relays = r.listRelays(f.Limit)
@@ -135,7 +141,7 @@ func (r *reading) listEdges(edges []shard.Edge, end *ending, limit int) []api.Ed
 		list[i] = api.Edge{
 			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()), Via: via,
 			Flows: e.Flows, Failed: e.Failed, ProvisionalFlows: provisional, Provisional: provisional > 0,
-			Confirmed: e.Confirmed, Unresolved: e.Unresolved,
+			Confirmed: e.Confirmed, Likely: r.likelyEdge(e), Unresolved: e.Unresolved,
 			FirstSeen: e.First.Start().UTC(), LastSeen: e.Last.End().UTC(), Latest: end.ofEdge(e),
 		}
 	}

@@ -94,7 +94,7 @@ func TestEdgeSplitOverShardsIsSummedAndConfirmedByAnyOfThem(t *testing.T) {
 	want(t, states(a.Windows), strings.Repeat("f", 18)+"ss"+strings.Repeat("o", 10))
 
 	a = ask(t, func(done func(*api.EdgesAnswer, *api.Error)) {
-		engineOf(n).Edges(EdgeFilter{Filter{Callee: "checkout", Limit: 1}, new(true)}, done)
+		engineOf(n).Edges(EdgeFilter{Filter: Filter{Callee: "checkout", Limit: 1}, Confirmed: new(true)}, done)
 	})
 	want(t, []any{show(a.Edges), a.Total, a.Flows, a.Unconfirmed}, "[[cart>gw>checkout:7/2] 4 23 1]")
 	want(t, show(edgesOf(t, n, Filter{Callee: "gw"}).Edges), "[cart>gw>checkout:7/2]")

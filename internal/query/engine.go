@@ -10,6 +10,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/ingest/character"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -23,6 +24,7 @@ type Node interface {
 	Leases() *lease.Table
 	ReadShard(shard int, q shard.Question, done func(shard.Part, error))
 	Sample(q join.SampleQuery, done func(join.Samples, error))
+	Hints(q character.Question, done func(character.Verdicts))
 }
 
 // Host is what the node knows of the cluster. A *replica.Host is one.
@@ -55,6 +57,7 @@ type Engine struct {
 	leased leasedNames
 	stops  *recent[*stops]
 	graphs *recent[graph]
+	hints  *recent[character.Verdicts]
 }
 
 // New returns an engine.
@@ -65,6 +68,7 @@ func New(cfg Config) *Engine {
 	return &Engine{
 		cfg: cfg, leased: leasedNames{index: &search.Index{}},
 		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil),
+		hints: newRecent[character.Verdicts](maxRecentGraphs, nil),
 	}
 }
 

@@ -24,12 +24,17 @@ const unownedSamples = 500
 
 // Explain answers GET /v1/explain for the filter's caller and callee.
 func (e *Engine) Explain(f Filter, done func(*api.ExplainAnswer, *api.Error)) {
+	e.ExplainBy(f, "", done)
+}
+
+// ExplainBy adds a breakdown, unless by is empty.
+func (e *Engine) ExplainBy(f Filter, by api.By, done func(*api.ExplainAnswer, *api.Error)) {
 	p, refusal := e.plan(shard.Edges, f)
 	if refusal != nil {
 		done(nil, refusal)
 		return
 	}
-	e.read(p, func(r *reading) {
+	e.readWithHints(p, func(r *reading) {
 		edges := r.edges(nil)
 		first := r.plan
 		first.question.Kind = shard.Sources
@@ -42,10 +47,14 @@ func (e *Engine) Explain(f Filter, done func(*api.ExplainAnswer, *api.Error)) {
 			a := &api.ExplainAnswer{
 				Edges: r.listEdges(edges, nil, api.DefaultLimit), Forwards: sources.forwards(hops, edges),
 				Samples: []api.Sample{}, Unattributed: []api.UnownedAddress{}, Suggestions: e.suggestions(r),
+				Hint: r.hint(edges, f.Limit),
 			}
-			e.sample(r, hops, f.Limit, func(found join.Samples, err error) {
+			e.sample(r, hops, f.Limit, by, func(found join.Samples, err error) {
 				if err == nil {
 					err = r.describeSamples(a, found.Flows, f.Limit)
+				}
+				if err == nil && by != "" {
+					a.Breakdown, err = r.breakdown(by, &found.Shares, hops, f.Limit)
 				}
 				a.Coverage = e.coverage(r)
 				if len(hops) > 0 {
@@ -57,26 +66,23 @@ func (e *Engine) Explain(f Filter, done func(*api.ExplainAnswer, *api.Error)) {
 	})
 }
 
-func (e *Engine) sample(r *reading, hops []shard.Hop, limit int, done func(join.Samples, error)) {
+func (e *Engine) sample(r *reading, hops []shard.Hop, limit int, by api.By, done func(join.Samples, error)) {
 	if len(hops) == 0 {
 		done(join.Samples{}, nil)
 		return
 	}
-	q := join.SampleQuery{From: hop.Forever, Limit: limit}
+	q := join.SampleQuery{From: hop.Forever, Limit: limit, By: by, During: map[hop.Key][]join.Period{}}
 	if r.question.Caller == hop.Unattributed || r.question.Callee == hop.Unattributed {
 		q.Limit = unownedSamples
 	}
 	for _, h := range hops {
 		q.Hops, q.From, q.To = append(q.Hops, h.Key), min(q.From, h.First.Start()), max(q.To, h.Last.End())
+		// In other windows, the same hop may have led elsewhere.
+		q.During[h.Key] = append(q.During[h.Key], join.Period{From: h.First.Start(), Until: h.Last.End()})
 	}
 	slices.Sort(q.Hops)
 	q.Hops = slices.Compact(q.Hops)
 	e.cfg.Node.Sample(q, func(found join.Samples, err error) {
-		// In other windows, the same hop may have led elsewhere.
-		found.Flows = slices.DeleteFunc(found.Flows, func(s join.Sample) bool {
-			w := hop.Time(s.Flow.Time).Window()
-			return !slices.ContainsFunc(hops, func(h shard.Hop) bool { return h.Key == s.Hop && h.First <= w && w <= h.Last })
-		})
 		e.cfg.Resume(func() { done(found, err) })
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/ingest/character"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
@@ -49,6 +50,8 @@ type reading struct {
 	asOf       hop.Time
 	totals     history.Totals
 	overBudget bool
+	// hints are empty until readHints.
+	hints character.Verdicts
 	// missing is why some data could not be reached.
 	missing error
 }

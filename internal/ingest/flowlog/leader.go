@@ -42,6 +42,7 @@ type leader struct {
 	holder      holder
 	delivery    delivery
 	corrections corrections
+	notebook    notebook
 
 	counting   bool // A count is being committed.
 	countedAt  time.Duration
@@ -64,7 +65,7 @@ func newLeader(m *Machine) *leader {
 	l := &leader{m: m, down: true, countedAt: -idleStep, handed: map[uint16]uint64{}}
 	l.since = l.now()
 	l.newestLayout.Store(new(hop.Layout))
-	l.intake.l, l.corrections.l = l, l
+	l.intake.l, l.corrections.l, l.notebook.l = l, l, l
 	l.intake.own(&m.state.Owned)
 	l.delivery = newDelivery(l)
 	return l

@@ -147,3 +147,5 @@ func TestStepThatTheShardsHaveIsNotCountedAgainForEver(t *testing.T) {
 		t.Errorf("the compacted entry was read %d times, and the shard is at step %d", c.failedReads, c.applied)
 	}
 }
+
+func (*takeover) Holder(address.Address, hop.Time) (lease.Holder, error) { return lease.Holder{}, nil }

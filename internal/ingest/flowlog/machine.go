@@ -66,6 +66,7 @@ const (
 	MethodIngest  = iota + 1 // A checked batch gives a wire.Reply, or nothing if its slot is elsewhere. Leader only.
 	MethodSources            // Gives a Listing.
 	MethodSample             // A join.SampleQuery gives join.Samples.
+	MethodNotes              // A NotesRequest gives a NotesReply. Leader only.
 )
 
 // A Machine is one replica of a flow log.
@@ -185,7 +186,14 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 	case MethodSources:
 		reply(codec.Append(nil, m.state.list()), nil)
 	case MethodSample:
-		m.sampler.serve(m.state.Blocks, request, reply)
+		l := m.leader.Load()
+		m.sampler.serve(m.state.Blocks, l != nil && l.delivery.uncountedFor() > backlogUndelivered, request, reply)
+	case MethodNotes:
+		if l := m.leader.Load(); l != nil {
+			l.notebook.serve(request, reply)
+		} else {
+			reply(nil, replica.ErrNotLeader)
+		}
 	default:
 		reply(nil, fmt.Errorf("flow logs have no method %d", method))
 	}

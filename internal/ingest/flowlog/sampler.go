@@ -14,6 +14,8 @@ import (
 const (
 	// sampleTime is how long a search for raw flows may take, waiting included.
 	sampleTime = 1200 * time.Millisecond
+	// hurriedTime is that for a breakdown, while counting needs the processor.
+	hurriedTime = 100 * time.Millisecond
 	// keepJoinerFor is how long one joiner serves searches. Filling it takes about 0.4 s
 	// for Kestrel's addresses, and it holds some 50 MB.
 	keepJoinerFor = time.Minute
@@ -48,7 +50,8 @@ type keptJoiner struct {
 	at     mark
 }
 
-func (s *sampler) serve(all []block, request []byte, reply func([]byte, error)) {
+// serve queues a search. Behind says that counting is.
+func (s *sampler) serve(all []block, behind bool, request []byte, reply func([]byte, error)) {
 	next := &search{deadline: s.cfg.Env.Uptime() + sampleTime, reply: reply}
 	q := &next.query
 	if view, _ := s.cfg.Cluster.View(); view == nil {
@@ -58,6 +61,9 @@ func (s *sampler) serve(all []block, request []byte, reply func([]byte, error)) 
 	if err := codec.Decode(request, q); err != nil {
 		reply(nil, errors.Join(err, replica.ErrUnavailable))
 		return
+	}
+	if behind && q.By != "" { // A breakdown takes all the time that it is given.
+		next.deadline -= sampleTime - hurriedTime
 	}
 	slices.Sort(q.Hops)
 	for _, k := range slices.Backward(all) {
@@ -101,7 +107,7 @@ func (s *sampler) searchBlock(q *search) bool {
 	err := joiner.Search(&q.found, s.reader.block(q.blocks[0]), q.query, overdue)
 	q.found.Truncated = q.found.Truncated || err != nil && !errors.Is(err, replica.ErrCompacted)
 	q.blocks = q.blocks[1:]
-	return err == nil && !q.found.Truncated && len(q.found.Flows) < q.query.Limit && len(q.blocks) > 0
+	return err == nil && !q.found.Truncated && q.query.Wants(&q.found) && len(q.blocks) > 0
 }
 
 // joiner returns one at the newest leases, or nil without a view.

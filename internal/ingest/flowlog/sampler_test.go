@@ -45,7 +45,7 @@ func TestSearchesShareAJoinerWhileItsLeasesCanBeKeptCurrent(t *testing.T) {
 		request := codec.Append(nil, join.SampleQuery{Hops: []hop.Key{hop.NewKey(party, party, 0)}, To: at(10), Limit: 10})
 		c.lookups = 0
 		for range 4 { // They queue.
-			s.serve(blocks, request, func(reply []byte, err error) {
+			s.serve(blocks, false, request, func(reply []byte, err error) {
 				var samples join.Samples
 				if err == nil && codec.Decode(reply, &samples) == nil {
 					found += len(samples.Flows)

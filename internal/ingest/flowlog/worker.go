@@ -92,6 +92,9 @@ func (w *worker) count(job *countJob) {
 	l, cfg, p, k := w.l, w.l.m.cfg, job.step, job.block
 	var err error
 	w.seek(p.At)
+	notes := l.notebook.open(k)
+	w.joiner.TakeNotes(notes)
+	defer w.joiner.TakeNotes(nil)
 	w.holding(job.held, func() {
 		err = cmp.Or(w.joiner.Count(&w.counted, w.reader.block(k)), w.joiner.CountLate(&w.counted, w.reader.late(p.Late)))
 	})
@@ -103,6 +106,7 @@ func (w *worker) count(job *countJob) {
 		l.after(retryAfter, func() { w.team.retry(job) })
 		return
 	}
+	l.notebook.keep(k, notes)
 	cfg.Counters.CountedFlows.Add(uint64(k.Flows))
 	deltas := w.drain(&w.counted)
 	l.post(func() { w.team.finish(job, w, deltas) })

@@ -20,6 +20,7 @@ func (j *Joiner) Count(t *Tally, b Block) error {
 	err := j.readBlock(b, func(batch *wire.Batch, p Period) {
 		for flows, done := range j.joinBatch(batch, p) {
 			t.count(done)
+			j.note(j.notes, flows, done)
 			j.indexer.add(flows, j.decoder.wide)
 		}
 		j.starts = append(j.starts, hop.Time(batch.Earliest))

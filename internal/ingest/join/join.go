@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/ingest/character"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -51,6 +52,7 @@ type Joiner struct {
 	settled hop.Time
 	indexes map[uint64]*index // By block.
 	scratch scratch
+	notes   *character.Notes // May be nil.
 
 	// The rest is memory that calls reuse.
 	decoder decoder

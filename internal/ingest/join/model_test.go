@@ -293,3 +293,6 @@ func must(tb testing.TB, err error) {
 		tb.Fatal(err)
 	}
 }
+
+// Holder is for breakdowns, which are tested on a real table.
+func (*model) Holder(address.Address, hop.Time) (lease.Holder, error) { return lease.Holder{}, nil }

@@ -19,6 +19,7 @@ type Leases interface {
 	SoleLeases(v lease.Position) iter.Seq2[address.Address, lease.Span]
 	Network(name string) address.Network
 	Horizon() hop.Time
+	Holder(a address.Address, at hop.Time) (lease.Holder, error)
 }
 
 // spareAddresses is the room for new IPs, and for new ranges, that even a small fleet gets.

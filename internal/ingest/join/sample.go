@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/wire"
@@ -15,6 +16,24 @@ type SampleQuery struct {
 	From, To hop.Time
 	// Limit is the most flows wanted from each log.
 	Limit int
+	// By, unless empty, asks for the Shares of as many flows as there is time for.
+	By api.By
+	// During, unless nil, has the times at which each hop's flows are wanted.
+	During map[hop.Key][]Period
+}
+
+// Wants reports whether a search should go on.
+func (q *SampleQuery) Wants(found *Samples) bool {
+	if q.By != "" {
+		return !found.Shares.full()
+	}
+	return len(found.Flows) < q.Limit
+}
+
+// Matches reports whether a flow on a hop is wanted.
+func (q *SampleQuery) Matches(k hop.Key, at hop.Time) bool {
+	_, found := slices.BinarySearch(q.Hops, k)
+	return found && (q.During == nil || slices.ContainsFunc(q.During[k], func(p Period) bool { return p.has(at) }))
 }
 
 // A Sample is a raw flow and the hop that it belongs to now.
@@ -28,7 +47,8 @@ type Sample struct {
 
 // Samples is what a search found. The newest flows are searched first.
 type Samples struct {
-	Flows []Sample
+	Flows  []Sample
+	Shares Shares
 	// Searched is how many flows of the range were looked at. It is zero if the
 	// range's raw flows have been deleted.
 	Searched int64
@@ -36,36 +56,44 @@ type Samples struct {
 	Truncated bool
 }
 
-// Search adds the block's flows that match q to found, until there are q.Limit or
+// Search adds the block's flows that match q to found, until q wants no more or
 // stop returns true. The hops of q must be sorted.
 func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool) error {
 	j.begin()
+	var raw []wire.Flow
+	var failure error
 	err := b.Read(func(batch *wire.Batch, p Period) bool {
 		if hop.Time(batch.Latest) < q.From || hop.Time(batch.Earliest) >= q.To {
 			return true
 		}
-		var raw []wire.Flow
+		raw = raw[:0]
 		j.owners.need = periodOf(batch)
 		at := 0
 		for _, flows := range j.joinBatch(batch, p.within(Period{q.From, q.To})) {
 			found.Searched += int64(len(flows))
 			for i, f := range flows {
-				if _, wanted := slices.BinarySearch(q.Hops, f.hop); !wanted || len(found.Flows) >= q.Limit {
+				if !q.Matches(f.hop, f.time) || !q.Wants(found) {
 					continue
 				}
-				if raw == nil {
-					raw = j.decoder.columns.AppendFlows(nil)
+				if len(raw) == 0 {
+					raw = j.decoder.columns.AppendFlows(raw)
 				}
 				flow, s := raw[at+i], j.decoder.scope
-				found.Flows = append(found.Flows, Sample{
+				sample := Sample{
 					Flow: flow, Hop: f.hop, Source: string(batch.Source),
 					SrcNetwork: s.networkName(address.IP(flow.Src)), DstNetwork: s.networkName(address.IP(flow.Dst)),
-				})
+				}
+				if len(found.Flows) < q.Limit {
+					found.Flows = append(found.Flows, sample)
+				}
+				if q.By != "" && failure == nil {
+					failure = found.Shares.share(j.owners.leases, q.By, &sample)
+				}
 			}
 			at += len(flows)
 		}
 		found.Truncated = stop()
-		return len(found.Flows) < q.Limit && !found.Truncated
+		return q.Wants(found) && !found.Truncated && failure == nil
 	})
-	return cmp.Or(err, j.owners.err)
+	return cmp.Or(err, failure, j.owners.err)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/ingest/character"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -27,10 +28,11 @@ func Ago(seconds int) hop.Time { return hop.At(Now.Add(-time.Duration(seconds) *
 // A Node is a query.Node and a query.Host. It starts healthy, settled up to 100 s
 // ago and final up to 120 s ago. Tests change its fields before they ask.
 type Node struct {
-	Control *control.View
-	Table   *lease.Table
-	Parts   []Shard
-	Raw     join.Samples
+	Control  *control.View
+	Table    *lease.Table
+	Parts    []Shard
+	Raw      join.Samples
+	Verdicts character.Verdicts
 
 	ClockUnknown bool
 	Full         error
@@ -131,11 +133,14 @@ func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) 
 }
 
 // Sample implements query.Node.
-func (n *Node) Sample(_ join.SampleQuery, done func(join.Samples, error)) {
+func (n *Node) Sample(q join.SampleQuery, done func(join.Samples, error)) {
 	found := n.Raw
-	found.Flows = slices.Clone(found.Flows)
+	found.Flows = slices.DeleteFunc(slices.Clone(found.Flows), func(s join.Sample) bool { return !q.Matches(s.Hop, hop.Time(s.Flow.Time)) })
 	done(found, nil)
 }
+
+// Hints implements query.Node.
+func (n *Node) Hints(_ character.Question, done func(character.Verdicts)) { done(n.Verdicts) }
 
 // Clock implements query.Host.
 func (n *Node) Clock() (time.Time, bool) { return Now, !n.ClockUnknown }

@@ -83,6 +83,8 @@ func parameters() map[string]object {
 		"distance":  parameter("integer", "", "Rank only the paths of so many calls."),
 		"limit":     parameter("integer", "", "The most rows in each list. 0 gives as many as there can be."),
 		"confirmed": parameter("boolean", "", "List only the edges that are, or are not, confirmed."),
+		"by":        parameter("string", "", "workload, node, port or address: what to break the edge's newest raw flows down by."),
+		"likely":    parameter("string", "", "real, ghost or none: list only the unconfirmed edges with that label."),
 		"points":    parameter("integer", "", "The most points wanted."),
 		"depth":     parameter("integer", "", "The most calls between the service and a caller."),
 		"factor":    parameter("number", "", "How many times a rate must rise or fall to be listed."),

@@ -39,6 +39,11 @@ func (s *server) askEdges(p *params) (*gate, func() reply) {
 	if text := oneOf(p, "confirmed", "true", "false"); text != "" {
 		f.Confirmed = new(text == "true")
 	}
+	if likely := oneOf(p, "likely", api.LikelyReal, api.LikelyGhost, "none"); likely == "none" {
+		f.Likely = new(api.Likely)
+	} else if likely != "" {
+		f.Likely = &likely
+	}
 	return s.gateFor(f.Filter), later(func(done func(*api.EdgesAnswer, *api.Error)) { s.engine.Edges(f, done) })
 }
 
@@ -70,7 +75,8 @@ func (s *server) askExplain(p *params) (*gate, func() reply) {
 	f := query.Filter{
 		Caller: p.required("caller"), Callee: p.required("callee"), Range: p.timeRange(), Limit: p.cappedLimit(query.DefaultSamples, query.MaxSamples),
 	}
-	return s.scans, later(func(done func(*api.ExplainAnswer, *api.Error)) { s.engine.Explain(f, done) })
+	by := oneOf(p, "by", api.ByWorkload, api.ByNode, api.ByPort, api.ByAddress)
+	return s.scans, later(func(done func(*api.ExplainAnswer, *api.Error)) { s.engine.ExplainBy(f, by, done) })
 }
 
 func (s *server) askServices(p *params) (*gate, func() reply) {

@@ -65,7 +65,7 @@ func (s *server) table() []*route {
 	})
 	add(http.MethodGet, read, &route{
 		path: "/v1/edges", summary: "Who calls what, with middleboxes collapsed",
-		ask: s.askEdges, params: ranged("caller", "callee", "limit", "match", "latest", "confirmed"), answer: api.EdgesAnswer{},
+		ask: s.askEdges, params: ranged("caller", "callee", "limit", "match", "latest", "confirmed", "likely"), answer: api.EdgesAnswer{},
 	}, &route{
 		path: "/v1/hops", summary: "Who connects to what, as seen on the wire",
 		ask: s.askHops, params: ranged("caller", "callee", "limit", "match"), answer: api.HopsAnswer{},
@@ -80,7 +80,7 @@ func (s *server) table() []*route {
 		ask: s.askChanges, params: ranged("caller", "callee", "limit", "match", "latest", "factor", "base_from", "base_to"), answer: api.ChangesAnswer{},
 	}, &route{
 		path: "/v1/explain", summary: "The flows, leases and routes behind an edge",
-		ask: s.askExplain, params: ranged("caller", "callee", "limit"), answer: api.ExplainAnswer{},
+		ask: s.askExplain, params: ranged("caller", "callee", "limit", "by"), answer: api.ExplainAnswer{},
 	}, &route{
 		path: "/v1/services", summary: "Search the services' names",
 		ask: s.askServices, params: []string{"q", "limit"}, answer: api.ServicesAnswer{},

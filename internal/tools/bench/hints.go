@@ -109,7 +109,7 @@ type grader struct {
 	plan      *fleet.Plan
 	readers   panel
 	newcomers []fleet.Newcomer
-	isReal    func(api.Edge) bool
+	world     *fleet.World
 
 	mu    sync.Mutex
 	hints *Hints
@@ -117,7 +117,7 @@ type grader struct {
 
 func (r *run) newGrader(readers panel) *grader {
 	r.observed.Hints = &Hints{NewCallers: map[string]Fates{}}
-	return &grader{plan: r.Plan, readers: readers, newcomers: r.world.Newcomers(), isReal: r.world.RealEdges(r.Plan), hints: r.observed.Hints}
+	return &grader{plan: r.Plan, readers: readers, newcomers: r.world.Newcomers(), world: r.world, hints: r.observed.Hints}
 }
 
 // live follows each new caller from its start, and reads the whole graph from the redeploy's middle on.
@@ -185,6 +185,9 @@ func (g *grader) follow(ctx context.Context, i int, from time.Time) {
 // readGraph grades every unconfirmed edge. At is how far the flows have got.
 func (g *grader) readGraph(ctx context.Context, turn int, at time.Time) {
 	edges := g.ask(ctx, turn, client.Query{Limit: client.All})
+	soFar := *g.plan
+	soFar.Duration = min(soFar.Duration, time.Since(soFar.Start))
+	isReal := g.world.RealEdges(&soFar)
 	starts := map[[2]string]time.Time{}
 	for _, n := range g.newcomers {
 		starts[[2]string{n.Caller, n.Callee}] = n.From
@@ -195,10 +198,10 @@ func (g *grader) readGraph(ctx context.Context, turn int, at time.Time) {
 	for _, e := range edges {
 		switch from, isNew := starts[[2]string{e.Caller, e.Callee}]; {
 		case e.Confirmed || strings.HasPrefix(e.Callee, fleet.CanaryPrefix):
-		case isNew && at.Sub(from) >= hintLimit && g.isReal(e):
+		case isNew && at.Sub(from) >= hintLimit && isReal(e):
 			g.hints.Newcomers.add(e.Likely)
 		case isNew:
-		case g.isReal(e):
+		case isReal(e):
 			g.hints.OtherReal.add(e.Likely)
 		default:
 			g.hints.Ghosts.add(e.Likely)

@@ -106,7 +106,7 @@ func (w *World) RealEdges(p *Plan) func(api.Edge) bool {
 		}
 		for t := p.Start; t.Before(p.End().Add(w.shape.Drift)); t = t.Add(w.shape.Drift) {
 			now := c
-			w.takeOver(&now, t.UnixNano())
+			w.takeOver(&now, min(t.UnixNano(), p.End().UnixNano()))
 			paths[now.path] = true
 		}
 	}

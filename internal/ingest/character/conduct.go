@@ -1,0 +1,167 @@
+package character
+
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+const (
+	// An address is out of character once most of its flows are strays, and those have
+	// minVariety, and one more for each usualPerVariety usual flows. A service that starts to
+	// make a few new calls has little variety, and goes on with its old ones.
+	minVariety      = 3
+	usualPerVariety = 4
+	// lookBackFlows is how many usual flows in excess end the search for a change of hands.
+	lookBackFlows = 32
+
+	// freshFor is how long a lease is taken at its word: it can hardly have ended already.
+	freshFor = 2 * time.Minute
+	// An address is restless if a whole lease of it fits in calmFor.
+	calmFor = 5 * time.Minute
+
+	// Trust measures how unlikely it is that an address has changed hands. Any address gets
+	// baseTrust, as few do. It gains one for each sample's worth of usual flows, of which each
+	// stray that varied cancels varietyCost: two tenants may share most of their calls.
+	// An edge is likely real at fullTrust.
+	baseTrust   = 2
+	varietyCost = 32
+	fullTrust   = 10
+)
+
+// A standing is what the lease table says of a tenant.
+type standing uint8
+
+const (
+	unread   standing = iota
+	steady            // It has held the address for a while.
+	fresh             // It has just got it.
+	restless          // The address changes hands all the time.
+	released          // It is nobody, and the address has just been given up.
+	ended             // A lease that has come since gives the address to another.
+)
+
+// standing reads the leases of a tenant's address up to the end of an interval.
+func (j *Judge) standing(t *tenant, i interval) standing {
+	at := (i + 1).start() - 1
+	from := at.Add(-calmFor)
+	if j.established.Get(t.owner.Service()) { // Those are too many to read the archive for.
+		from = min(at, max(from, j.leases.Horizon()))
+	}
+	spans, err := j.leases.Spans(j.spans[:0], t.address, j.position, max(0, from), at+1)
+	if err != nil {
+		return restless
+	}
+	j.spans = spans
+	return standingOf(spans, t.owner, at, j.usual.Before)
+}
+
+// standingOf calls no lease fresh that began before usualBefore. A source that has just
+// started leases every address at once, whatever its age.
+func standingOf(spans []lease.Span, owner hop.Party, at, usualBefore hop.Time) standing {
+	leases := 0
+	for _, s := range spans[1:] {
+		if !s.Vacant {
+			leases++
+		}
+	}
+	last := spans[len(spans)-1]
+	recent := len(spans) > 1 && last.From >= at.Add(-freshFor)
+	switch {
+	case last.Party != owner:
+		return ended
+	case owner == 0 && last.Vacant && recent:
+		return released
+	case leases > 1:
+		return restless
+	case recent && last.From >= usualBefore:
+		return fresh
+	}
+	return steady
+}
+
+// review decides anew whether a tenant's address has changed hands, and when.
+func (j *Judge) review(id tenantID) {
+	t := &j.tenants[id]
+	t.due = false
+	onset := j.onset(id)
+	switch {
+	case t.owner == 0:
+		if t.suspectFrom == 0 && j.standing(t, j.newest[id]) == released {
+			t.suspectFrom = 1
+		}
+	case onset == 0 || !j.established.Get(t.owner.Service()):
+		t.suspectFrom = 0
+	case t.suspectFrom != 0:
+		t.suspectFrom = min(t.suspectFrom, onset)
+	case j.standing(t, j.newest[id]) != fresh:
+		t.suspectFrom = onset
+	}
+}
+
+// onset returns the interval since which a tenant has been out of character, or 0. It cuts
+// where the strays since then most exceed the usual flows, as a cumulative sum test does.
+func (j *Judge) onset(id tenantID) (cut interval) {
+	var since, best sums
+	for i := j.newest[id]; i >= max(1, j.first) && since.usual-since.strays < best.usual-best.strays+lookBackFlows; i-- {
+		if since.add(j.get(id, i)); since.strays-since.usual > best.strays-best.usual {
+			best, cut = since, i
+		}
+	}
+	if best.variety < minVariety+best.usual/usualPerVariety {
+		return 0
+	}
+	return cut - 1 // That one has flows of both tenants.
+}
+
+// conduct sums a tenant's counts from an interval on. The usual flows of that interval may
+// be from before a change of hands, so they are left out.
+func (j *Judge) conduct(id tenantID, from interval) (s sums) {
+	for i := from; i <= j.newest[id]; i++ {
+		if s.add(j.get(id, i)); i == from {
+			s.usual = 0
+		}
+	}
+	return s
+}
+
+// trust says how surely a tenant that is no suspect still held its address in an interval.
+func (j *Judge) trust(id tenantID, i interval) int {
+	t := &j.tenants[id]
+	switch {
+	case id == inRange:
+		return fullTrust
+	case t.owner == 0:
+		return 0
+	case !j.established.Get(t.owner.Service()):
+		if t.lease == unread {
+			t.lease = j.standing(t, i)
+		}
+		if t.lease == fresh {
+			return fullTrust
+		}
+		return 0
+	}
+	s := j.conduct(id, i)
+	others := max(0, s.variety-1) // One is the edge's own.
+	return min(max(0, baseTrust+(s.usual-varietyCost*others)/max(j.usual.Every, 4)), fullTrust)
+}
+
+// character names a tenant's conduct from an interval on.
+func (j *Judge) character(id tenantID, i interval) api.Character {
+	switch t := &j.tenants[id]; {
+	case id == inRange:
+		return api.InRange
+	case t.suspectIn(i) && t.owner == 0:
+		return api.Released
+	case t.suspectIn(i):
+		return api.OutOfCharacter
+	case j.trust(id, i) <= baseTrust:
+		return api.Unclear
+	case !j.established.Get(t.owner.Service()):
+		return api.NewService
+	}
+	return api.InCharacter
+}

@@ -1,0 +1,135 @@
+package character
+
+import (
+	"math"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+const (
+	// maxTenants and keptIntervals bound the counts at 380 MB; Kestrel's take 140 MB. Further
+	// tenants go uncounted, and their edges unlabelled. The intervals come to 137 s, which is
+	// longer than a window stays open.
+	maxTenants    = 1_000_000
+	keptIntervals = 64
+)
+
+// A tenantID is a tenant's place in the lists of a ledger.
+type tenantID uint32
+
+// These two stand for ends that have no counts.
+const (
+	// untracked has never been leased, or did not fit.
+	untracked tenantID = iota
+	// inRange is leased as part of a range.
+	inRange
+	firstTenant
+)
+
+// A tenant is an address under its supposed owner. When the late lease comes, the address's
+// flows go to another tenant, which starts afresh. Only those with strays have these fields set.
+type tenant struct {
+	address address.Address
+	owner   hop.Party
+	// suspectFrom, unless zero, is when the address seems to have changed hands.
+	suspectFrom interval
+	// lastHops has hashes of the hops that last added to its variety.
+	lastHops [4]uint16
+	lease    standing
+	// due says that it has had strays since it was last reviewed.
+	due bool
+}
+
+func (t *tenant) suspectIn(i interval) bool { return t.suspectFrom != 0 && t.suspectFrom <= i }
+
+// varies notes a stray's hop, and reports whether it differs from the last few. So a new
+// caller's own flows count once, however many they are.
+func (t *tenant) varies(k hop.Key) bool {
+	h := uint16(mix(uint64(k))) | 1
+	if slices.Contains(t.lastHops[:], h) {
+		return false
+	}
+	copy(t.lastHops[1:], t.lastHops[:])
+	t.lastHops[0] = h
+	return true
+}
+
+// counts are a tenant's flows in one interval. Strays leaves out those that their other end
+// explains, and variety is those of them that varied.
+type counts struct{ usual, strays, variety uint16 }
+
+func raise(count *uint16, n int) { *count = uint16(min(int(*count)+n, math.MaxUint16)) }
+
+// sums are counts over several intervals.
+type sums struct{ usual, strays, variety int }
+
+func (s *sums) add(c counts) {
+	s.usual, s.strays, s.variety = s.usual+int(c.usual), s.strays+int(c.strays), s.variety+int(c.variety)
+}
+
+// A ledger has every tenant's counts in the intervals from first on.
+type ledger struct {
+	ids     map[tenantKey]tenantID
+	tenants []tenant
+	// newest has the last interval in which each tenant had a flow.
+	newest []interval
+	free   []tenantID
+
+	first interval
+	// byInterval is a ring of lists by tenant. A list may be short.
+	byInterval [keptIntervals][]counts
+}
+
+func newLedger() ledger {
+	return ledger{ids: map[tenantKey]tenantID{}, tenants: make([]tenant, firstTenant), newest: make([]interval, firstTenant)}
+}
+
+// enter returns the id of a tenant that has a flow in an interval.
+func (l *ledger) enter(key tenantKey, i interval) tenantID {
+	id, found := l.ids[key]
+	if !found {
+		switch n := len(l.free); {
+		case n > 0:
+			id, l.free = l.free[n-1], l.free[:n-1]
+		case len(l.tenants) < maxTenants:
+			id, l.tenants, l.newest = tenantID(len(l.tenants)), append(l.tenants, tenant{}), append(l.newest, 0)
+		default:
+			return untracked
+		}
+		l.ids[key] = id
+	}
+	l.newest[id] = max(l.newest[id], i)
+	return id
+}
+
+// at returns the place of a tenant's counts in an interval that is kept.
+func (l *ledger) at(id tenantID, i interval) *counts {
+	list := &l.byInterval[i%keptIntervals]
+	if int(id) >= len(*list) {
+		*list = append(*list, make([]counts, len(l.tenants)-len(*list))...)
+	}
+	return &(*list)[id]
+}
+
+func (l *ledger) get(id tenantID, i interval) counts {
+	if list := l.byInterval[i%keptIntervals]; i >= l.first && int(id) < len(list) {
+		return list[id]
+	}
+	return counts{}
+}
+
+// forget drops the intervals before first, and the tenants that had flows in no others.
+func (l *ledger) forget(first interval) {
+	for i := l.first; i < min(first, l.first+keptIntervals); i++ {
+		clear(l.byInterval[i%keptIntervals])
+	}
+	l.first = first
+	for key, id := range l.ids {
+		if l.newest[id] < first {
+			delete(l.ids, key)
+			l.tenants[id], l.free = tenant{}, append(l.free, id)
+		}
+	}
+}

@@ -1,0 +1,85 @@
+// Package character tells a new caller from a ghost before its window settles.
+//
+// An address that has changed hands stops acting like its old tenant: most of its flows
+// fall on hops that its supposed owner never had. So each flow log sorts its flows by
+// whether their hop is [Usual], and writes [Notes]: a sample of the usual flows, and all of
+// the others, the strays. One [Judge] sums the notes of all logs, since an address's flows
+// may be in any of them.
+//
+// None of this is stored or replicated, and no count depends on it.
+package character
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+const (
+	// filterBits for each hop let about one stray in 400 pass as usual.
+	filterBits = 20
+	// samplesPerSecond is how many usual flows of the mean address are noted. That shows it to
+	// be in character within a few seconds. Below allFlows a second, all are noted.
+	samplesPerSecond = 3.5
+	allFlows         = 20_000
+	// maxStrays is how many strays a second the judge is sent, which takes it a tenth of a
+	// core. A Kestrel redeploy has half as many. Beyond that they are sampled.
+	maxStrays = 500_000
+	// usefulFor is how far past its own time a Usual still describes the fleet.
+	usefulFor = 15 * time.Minute
+)
+
+// Usual is the hops of recent settled windows, and how to take notes against them. It is immutable.
+type Usual struct {
+	// Before is the end of those windows.
+	Before hop.Time
+	// Version is a hash of what it was made from.
+	Version uint64
+	// Filter is a Bloom filter, with all of a hop's bits in one word.
+	Filter []byte
+	// One in Every usual flows is noted, and strays up to StrayShare of all flows.
+	Every      int
+	StrayShare float64
+}
+
+// NewUsual describes a fleet with so many addresses, which had rate flows a second on hops.
+func NewUsual(hops []hop.Key, before hop.Time, rate float64, addresses int) *Usual {
+	u := &Usual{
+		Before: before, Filter: make([]byte, (len(hops)*filterBits/64+64)*8),
+		Every:      max(1, int(math.Round(min(2*rate/float64(max(1, addresses))/samplesPerSecond, rate/allFlows)))),
+		StrayShare: maxStrays / max(rate, maxStrays),
+	}
+	u.Version = mix(uint64(before)) + uint64(u.Every)
+	for _, k := range hops {
+		u.Version += mix(uint64(k))
+		word, mask := u.place(k)
+		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+	}
+	return u
+}
+
+const golden = 0x9E3779B97F4A7C15
+
+func mix(x uint64) uint64 {
+	high, low := bits.Mul64(x^0xC2B2AE3D27D4EB4F, golden)
+	return high ^ low
+}
+
+func (u *Usual) place(k hop.Key) (word []byte, mask uint64) {
+	h := mix(uint64(k))
+	at, _ := bits.Mul64(h*golden, uint64(len(u.Filter)/8))
+	return u.Filter[at*8:][:8], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63)
+}
+
+// Lacks returns 1 if the hop is not usual, and otherwise 0. It has no branch.
+func (u *Usual) Lacks(k hop.Key) int {
+	word, mask := u.place(k)
+	missing := mask &^ binary.LittleEndian.Uint64(word)
+	return int((missing | -missing) >> 63)
+}
+
+// Covers reports whether flows of a time can be judged by u. A fast replay outruns it.
+func (u *Usual) Covers(t hop.Time) bool { return t <= u.Before.Add(usefulFor) }

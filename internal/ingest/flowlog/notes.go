@@ -1,0 +1,181 @@
+package flowlog
+
+import (
+	"errors"
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/ingest/character"
+)
+
+const (
+	// maxNoteBytes is how much waits for the judge, about 6 s of a Kestrel log's. Further
+	// blocks are counted without notes, and read again. A reply ends at replyNoteBytes.
+	maxNoteBytes, replyNoteBytes = 32 << 20, 4 << 20
+	// maxReread is how far back a log reads for a judge that is behind, or new: 25 s of a
+	// Kestrel log's flows. Older ones go without notes.
+	maxReread = 40_000_000
+	// judgeLimit is how long notes are taken for a judge that has stopped asking.
+	judgeLimit = 10 * time.Second
+)
+
+// A NotesRequest asks for the notes on the blocks after one, or on all if that is 0.
+type NotesRequest struct {
+	After uint64
+	// Version names the judge's Usual, which is sent only to a log that lacked it.
+	Version uint64
+	Usual   *character.Usual
+}
+
+// A NotesReply has the notes on the blocks up to Through.
+type NotesReply struct {
+	Pages   []character.Page
+	Through uint64
+	// Behind says that flows after those have been counted, and LacksUsual that the request's is not known.
+	Behind, LacksUsual bool
+}
+
+// A notebook keeps a leader's notes until the judge has them. Most are taken while a block is
+// counted. A block that came before the usual hops were known, as in a replay, or under
+// another leader or judge, is read again on the sampler's lane.
+//
+// It belongs to the group's lane, but for offered.
+type notebook struct {
+	l *leader
+	// offered is usual while the workers should take notes, and otherwise nil.
+	offered atomic.Pointer[character.Usual]
+	usual   *character.Usual
+	askedAt time.Duration
+	// pages is by block, and has only those after the judge's cursor.
+	pages     map[uint64][]character.Page
+	bytes     int
+	cursor    uint64
+	rereading bool
+}
+
+// open returns the notes to take on a block, or nil. It is safe from any lane.
+func (n *notebook) open(k block) *character.Notes {
+	if u := n.offered.Load(); u != nil && k.Flows > 0 && u.Covers(k.Latest) {
+		return character.NewNotes(u, k.First)
+	}
+	return nil
+}
+
+// keep takes what open returned. It is safe from any lane.
+func (n *notebook) keep(k block, notes *character.Notes) {
+	if notes != nil {
+		pages := notes.Pages(k.Flows)
+		n.l.post(func() { n.add(k.First, pages) })
+	}
+}
+
+func pageBytes(pages []character.Page) (bytes int) {
+	for i := range pages {
+		bytes += pages[i].Bytes()
+	}
+	return bytes
+}
+
+func (n *notebook) add(first uint64, pages []character.Page) {
+	if _, has := n.pages[first]; !has && first > n.cursor && n.usual != nil {
+		n.pages[first], n.bytes = pages, n.bytes+pageBytes(pages)
+	}
+	n.offer()
+}
+
+// offer stops the workers' notes while they would not be fetched.
+func (n *notebook) offer() {
+	if n.l.now()-n.askedAt > judgeLimit {
+		n.usual, n.pages, n.bytes = nil, nil, 0
+	}
+	if n.bytes < maxNoteBytes {
+		n.offered.Store(n.usual)
+	} else {
+		n.offered.Store(nil)
+	}
+}
+
+func (n *notebook) serve(request []byte, reply func([]byte, error)) {
+	var req NotesRequest
+	if err := codec.Decode(request, &req); err != nil {
+		reply(nil, errors.Join(err, replica.ErrUnavailable))
+		return
+	}
+	if req.Usual != nil {
+		n.usual = req.Usual
+	}
+	if n.pages == nil {
+		n.pages = map[uint64][]character.Page{}
+	}
+	n.askedAt, n.cursor = n.l.now(), req.After
+	for first, pages := range n.pages {
+		if first <= n.cursor {
+			n.bytes -= pageBytes(pages)
+			delete(n.pages, first)
+		}
+	}
+	n.offer()
+	r := NotesReply{Through: req.After, LacksUsual: n.usual == nil || n.usual.Version != req.Version}
+	bytes := 0
+	for _, k := range n.wanted() {
+		pages, has := n.pages[k.First]
+		if !has || bytes >= replyNoteBytes {
+			r.Behind = has || n.counted(k)
+			break
+		}
+		r.Pages, r.Through, bytes = append(r.Pages, pages...), k.First, bytes+pageBytes(pages)
+	}
+	n.reread()
+	reply(codec.Append(nil, r), nil)
+}
+
+func (n *notebook) counted(k block) bool { return k.Step <= n.l.delivery.delivered.Number }
+
+// wanted returns, in order, the blocks after the cursor that have flows in open windows.
+func (n *notebook) wanted() (blocks []block) {
+	view, _ := n.l.m.cfg.Cluster.View()
+	all := n.l.m.state.Blocks
+	all = all[sort.Search(len(all), func(i int) bool { return all[i].First > n.cursor }):]
+	var unnoted int64
+	for i := len(all) - 1; i >= 0 && unnoted < maxReread && view != nil; i-- {
+		if k := &all[i]; k.Flows > 0 && k.Latest >= view.SettledBefore {
+			blocks = append(blocks, *k)
+			if _, has := n.pages[k.First]; !has {
+				unnoted += k.Flows
+			}
+		}
+	}
+	slices.Reverse(blocks)
+	return blocks
+}
+
+// reread takes notes on the first block that lacks them, and goes on to the next. It rests
+// as long as it works, and not at all while counting is behind.
+func (n *notebook) reread() {
+	if n.rereading || n.usual == nil || n.l.delivery.uncountedFor() > backlogUndelivered {
+		return
+	}
+	blocks := n.wanted()
+	i := slices.IndexFunc(blocks, func(k block) bool { _, has := n.pages[k.First]; return !has })
+	if i < 0 || i > 0 && n.bytes >= maxNoteBytes || !n.counted(blocks[i]) || !n.usual.Covers(blocks[i].Latest) {
+		return
+	}
+	n.rereading = true
+	k, s, notes := blocks[i], n.l.m.sampler, character.NewNotes(n.usual, blocks[i].First)
+	s.lane.Do(func() {
+		began, joiner := n.l.now(), s.joiner()
+		read := joiner != nil && joiner.Note(notes, s.reader.block(k)) == nil
+		if read {
+			n.keep(k, notes)
+		}
+		n.l.after(n.l.now()-began, func() {
+			if n.rereading = false; read {
+				n.reread()
+			}
+		})
+	})
+}

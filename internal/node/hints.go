@@ -1,0 +1,254 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
+	"github.com/leasemap/leasemap/internal/leases/control"
+)
+
+const (
+	// methodHints is the call to control's leader that carries a character.Question.
+	methodHints = 253
+	// An answer waits hintTimeout for its labels, or graphHintTimeout if it is about all callees.
+	hintTimeout, graphHintTimeout = 400 * time.Millisecond, 1500 * time.Millisecond
+
+	// Each log is asked for its notes every pollEvery, or once for each pollPerLog if that is longer.
+	pollEvery, pollPerLog = 250 * time.Millisecond, 5 * time.Millisecond
+	// A log's notes are up to date for notesLast after it had none left.
+	notesLast = 4 * time.Second
+
+	// The usual hops are the maxUsualHops busiest of the last usualSpan that has settled. They
+	// are read again once a watermark has moved on by a third of what they cover, or by relearnAfter.
+	maxUsualHops = 2_000_000
+	usualSpan    = 5 * time.Minute
+	relearnAfter = time.Minute
+	// Those readings take at most one part in learningShare of the time.
+	learningShare = 10
+	// If over one flow in sparseShare was its hop's only one, about as many of the next will be on
+	// hops not yet seen (Good and Turing). Strays then say little, and no edge is labelled.
+	sparseShare = 20
+)
+
+// Hints asks which unconfirmed pairs are likely real, and which likely ghosts. If the judge
+// does not answer soon, none is labelled.
+func (n *Node) Hints(q character.Question, done func(character.Verdicts)) {
+	timeout := hintTimeout
+	if q.Callee == shard.Any {
+		timeout = graphHintTimeout
+	}
+	if _, led := n.Host().Leader(controlGroup); !led {
+		done(character.Verdicts{})
+		return
+	}
+	n.Host().Call(controlGroup, replica.Leader, methodHints, codec.Append(nil, q), timeout, func(reply []byte, err error) {
+		var v character.Verdicts
+		if err != nil || codec.Decode(reply, &v) != nil {
+			v = character.Verdicts{}
+		}
+		done(v)
+	})
+}
+
+// withJudge gives control's leader the judge. A new leader's starts with no evidence.
+func (n *Node) withJudge(build func(*replica.Group) replica.Machine) func(*replica.Group) replica.Machine {
+	return func(g *replica.Group) replica.Machine { return &judgeHost{Machine: build(g), n: n} }
+}
+
+type judgeHost struct {
+	replica.Machine
+	n *Node
+	// hinter is nil unless this node leads.
+	hinter *hinter
+}
+
+func (h *judgeHost) Serve(method uint8, request []byte, reply func([]byte, error)) {
+	switch hinter := h.hinter; {
+	case method != methodHints:
+		h.Machine.Serve(method, request, reply)
+	case hinter == nil:
+		reply(nil, replica.ErrUnavailable)
+	default:
+		hinter.lane.Do(func() { reply(hinter.answer(request)) })
+	}
+}
+
+func (h *judgeHost) Lead(leading bool) {
+	h.dismiss()
+	h.Machine.Lead(leading)
+	if leading {
+		env := h.n.env
+		h.hinter = &hinter{n: h.n, lane: env.NewLane("judge"), learner: env.NewLane("usual"), judge: character.NewJudge()}
+		h.hinter.lane.After(pollEvery, h.hinter.tick)
+	}
+}
+
+func (h *judgeHost) Close() {
+	h.dismiss()
+	h.Machine.Close()
+}
+
+func (h *judgeHost) dismiss() {
+	if h.hinter != nil {
+		h.hinter.lane.Close()
+		h.hinter.learner.Close()
+		h.hinter = nil
+	}
+}
+
+// A hinter feeds a judge with the shards' settled hops and the flow logs' notes. It belongs to
+// its lane, and reads the shards on learner.
+type hinter struct {
+	n             *Node
+	lane, learner platform.Lane
+	judge         *character.Judge
+	// usual is nil while there are too few settled flows to go by.
+	usual *character.Usual
+	logs  []notesCursor
+
+	// The usual hops were last read at the view learned, and had so much watched time. They
+	// are not read again before restUntil.
+	learning  bool
+	learned   control.View
+	watched   time.Duration
+	restUntil time.Duration
+}
+
+// A notesCursor is how far one log's notes have been taken.
+type notesCursor struct {
+	through            uint64
+	asking, lacksUsual bool
+	// wholeUntil is when they stop being up to date.
+	wholeUntil time.Duration
+}
+
+func (h *hinter) tick() {
+	h.lane.After(max(pollEvery, time.Duration(len(h.logs))*pollPerLog), h.tick)
+	view := h.n.View()
+	if view == nil {
+		return
+	}
+	h.judge.Seek(h.n.Leases(), view.Position, view.SettledBefore)
+	if !h.learning && h.outdated(view) && h.n.env.Uptime() >= h.restUntil {
+		h.learning = true
+		h.learner.Do(func() { h.learn(view) })
+	}
+	h.logs = append(h.logs, make([]notesCursor, max(0, len(view.Active)-len(h.logs)))...)
+	for log := range h.logs {
+		if h.usual != nil && !h.logs[log].asking {
+			h.poll(log)
+		}
+	}
+}
+
+// outdated reports whether the usual hops should be read again. In a replay, windows may settle
+// before their flows come, so finality counts too.
+func (h *hinter) outdated(view *control.View) bool {
+	was := &h.learned
+	moved := time.Duration(max(view.SettledBefore-was.SettledBefore, view.FinalBefore-was.FinalBefore))
+	return view.SettledBefore > 0 && (moved > min(h.watched/3, relearnAfter) || h.usual == nil && view.Fleet.Flows != was.Fleet.Flows)
+}
+
+func (h *hinter) poll(log int) {
+	c := &h.logs[log]
+	req := flowlog.NotesRequest{After: c.through, Version: h.usual.Version}
+	if c.asking = true; c.lacksUsual {
+		req.Usual = h.usual
+	}
+	h.n.Host().Call(logGroup(log), replica.Leader, flowlog.MethodNotes, codec.Append(nil, req), readTimeout, func(reply []byte, err error) {
+		h.lane.Do(func() {
+			c := &h.logs[log]
+			var r flowlog.NotesReply
+			if c.asking = false; err != nil || codec.Decode(reply, &r) != nil {
+				return
+			}
+			for i := range r.Pages {
+				h.judge.Take(&r.Pages[i])
+			}
+			if c.through, c.lacksUsual = r.Through, r.LacksUsual; !r.Behind {
+				c.wholeUntil = h.n.env.Uptime() + notesLast
+			}
+		})
+	})
+}
+
+// learn reads the settled hops from one shard after another, and posts them to the judge.
+func (h *hinter) learn(view *control.View) {
+	settled, began := view.SettledBefore.Window(), h.n.env.Uptime()
+	shards := view.Layout.At(settled - 1)
+	q := shard.Question{
+		Kind: shard.Hops, Caller: shard.Any, Callee: shard.Any, Epoch: view.Epoch, Limit: maxUsualHops / max(1, shards),
+		Settled: settled, Final: view.FinalBefore.Window(),
+	}
+	q.From, q.To = shard.RetentionOf(view).Cover(max(0, view.SettledBefore.Add(-usualSpan)), view.SettledBefore)
+	var seen hopCensus
+	var next func(i int)
+	next = func(i int) {
+		if i == shards || seen.err != nil {
+			h.lane.Do(func() { h.adopt(view, &seen, h.n.env.Uptime()-began) })
+			return
+		}
+		h.n.ReadShard(i, q, func(part shard.Part, err error) {
+			h.learner.Do(func() {
+				if part.Settled < settled { // That copy may still have ghosts in those windows.
+					err = cmp.Or(err, replica.ErrUnavailable)
+				}
+				seen.add(part.Hops, err)
+				next(i + 1)
+			})
+		})
+	}
+	next(0)
+}
+
+// A hopCensus sums the shards' settled hops.
+type hopCensus struct {
+	hops           []hop.Key
+	flows, singles int64
+	err            error
+}
+
+func (c *hopCensus) add(hops []shard.Hop, err error) {
+	c.hops, c.err = slices.Grow(c.hops, len(hops)), err
+	for i := range hops {
+		c.hops, c.flows = append(c.hops, hops[i].Key), c.flows+hops[i].Flows
+		if hops[i].Flows == 1 {
+			c.singles++
+		}
+	}
+}
+
+func (h *hinter) adopt(view *control.View, seen *hopCensus, took time.Duration) {
+	h.learning, h.restUntil = false, h.n.env.Uptime()+max(took*(learningShare-1), time.Second)
+	if seen.err != nil {
+		return
+	}
+	h.learned, h.watched = *view, 0
+	for _, s := range view.Watched(max(0, view.SettledBefore.Add(-usualSpan)), view.SettledBefore) {
+		h.watched += time.Duration(s.To - s.From)
+	}
+	if seen.flows <= seen.singles*sparseShare {
+		return
+	}
+	addresses, _, _ := h.n.Leases().Size()
+	h.usual = character.NewUsual(seen.hops, view.SettledBefore, float64(seen.flows)/max(h.watched, hop.WindowLength).Seconds(), addresses)
+	h.judge.Learn(h.usual, seen.hops)
+}
+
+func (h *hinter) answer(request []byte) ([]byte, error) {
+	var q character.Question
+	if err := codec.Decode(request, &q); err != nil {
+		return nil, err
+	}
+	v, now := h.judge.Answer(q), h.n.env.Uptime()
+	v.Whole = !slices.ContainsFunc(h.logs, func(c notesCursor) bool { return c.wholeUntil < now })
+	return codec.Append(nil, v), nil
+}
