@@ -14,7 +14,8 @@ const statesHelp = `
 
   final        the count will never change
   provisional  the call is real, but late leases or flows may change its count
-  unconfirmed  a new call, or the ghost of an address's previous tenant; marked "?"
+  unconfirmed  a new call, or the ghost of an address's previous tenant; marked "?".
+               Those that are likely real come first, and likely ghosts share one line
   failing      at least 5% of its flows were refused or had no answer; marked "!"`
 
 func newCallersCommand() *cobra.Command {

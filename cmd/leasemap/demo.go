@@ -14,7 +14,8 @@ func newDemoCommand() *cobra.Command {
 		Short: "See the map at work, on a throwaway cluster with a simulated fleet",
 		Long: `Starts three nodes and a small simulated fleet, replays a few minutes of history,
 and prints the map's address. Once a minute a redeploy reuses addresses, and false
-callers of checkout appear as unconfirmed until the late leases remove them.
+callers of checkout appear as unconfirmed until the late leases remove them. One real
+new caller appears among them, and later calls to checkout fail.
 
 Ctrl-C stops the nodes and deletes their data.`,
 		Args: cobra.NoArgs,

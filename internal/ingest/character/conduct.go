@@ -29,6 +29,10 @@ const (
 	baseTrust   = 2
 	varietyCost = 32
 	fullTrust   = 10
+	// A real call of a service with over fewAddresses soon shows on two of them, while a ghost
+	// stays on one. So such an address earns the second half of its trust on harder terms.
+	fewAddresses                  = 2
+	soleVarietyCost, soleSlowness = 400, 4
 )
 
 // A standing is what the lease table says of a tenant.
@@ -146,7 +150,12 @@ func (j *Judge) trust(id tenantID, i interval) int {
 	}
 	s := j.conduct(id, i)
 	others := max(0, s.variety-1) // One is the edge's own.
-	return min(max(0, baseTrust+(s.usual-varietyCost*others)/max(j.usual.Every, 4)), fullTrust)
+	earned := func(cost int) int { return (s.usual - cost*others) / max(j.usual.Every, 4) }
+	trust := max(0, baseTrust+earned(varietyCost))
+	if j.sizes.Get(t.owner.Service()) > fewAddresses {
+		trust = min(trust, fullTrust/2+max(0, earned(soleVarietyCost)/soleSlowness))
+	}
+	return min(trust, fullTrust)
 }
 
 // character names a tenant's conduct from an interval on.

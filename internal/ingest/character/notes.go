@@ -18,12 +18,16 @@ func intervalOf(t hop.Time) interval { return interval(t >> intervalShift) }
 
 func (i interval) start() hop.Time { return hop.Time(i) << intervalShift }
 
-// A tenantKey is a hash of an address and its supposed owner.
+// A tenantKey is a hash of an address, and below it the address's supposed owner.
 type tenantKey uint64
 
+const ownerBits = 24
+
+func (k tenantKey) service() hop.ServiceID { return hop.Party(k % (1 << ownerBits)).Service() }
+
 func keyOf(a *address.Address, owner hop.Party) tenantKey {
-	h := mix(uint64(a.IP[0])<<32|uint64(a.IP[1])) + uint64(owner)<<16 + uint64(a.Network)
-	return tenantKey(mix(mix(h) ^ (uint64(a.IP[2])<<32 | uint64(a.IP[3]))))
+	h := mix(uint64(a.IP[0])<<32|uint64(a.IP[1])) + uint64(a.Network)
+	return tenantKey(mix(mix(h)^(uint64(a.IP[2])<<32|uint64(a.IP[3])))<<ownerBits | uint64(owner))
 }
 
 // An End is one side of a stray.

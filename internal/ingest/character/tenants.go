@@ -76,6 +76,8 @@ type ledger struct {
 	// newest has the last interval in which each tenant had a flow.
 	newest []interval
 	free   []tenantID
+	// sizes counts each service's tenants.
+	sizes hop.PerService[int32]
 
 	first interval
 	// byInterval is a ring of lists by tenant. A list may be short.
@@ -99,6 +101,7 @@ func (l *ledger) enter(key tenantKey, i interval) tenantID {
 			return untracked
 		}
 		l.ids[key] = id
+		*l.sizes.At(key.service())++
 	}
 	l.newest[id] = max(l.newest[id], i)
 	return id
@@ -129,6 +132,7 @@ func (l *ledger) forget(first interval) {
 	for key, id := range l.ids {
 		if l.newest[id] < first {
 			delete(l.ids, key)
+			*l.sizes.At(key.service())--
 			l.tenants[id], l.free = tenant{}, append(l.free, id)
 		}
 	}

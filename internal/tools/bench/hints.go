@@ -220,6 +220,7 @@ func (r *run) replay(ctx context.Context) (err error) {
 		return err
 	}
 	defer readers.close()
+	r.observed.Transport = r.Target.Transport
 	return fleet.NewLeases(r.world, r.Plan, r.client).Replay(ctx, func() error {
 		if err := r.generate(ctx); err != nil {
 			return err

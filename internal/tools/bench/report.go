@@ -109,6 +109,11 @@ func (r *Report) String() string {
 	line("fleet", "%s", plan.Describe())
 	line("load", "%d flows/s for %v, batch %d, %d sources, %s, %d queries/s, seed %d",
 		plan.Rate, plan.Duration, plan.Batch, plan.Sources(), seen.Transport, seen.QueryRate, plan.Shape.Seed)
+	if seen.Nodes == nil && seen.Hints != nil { // A replay measures nothing else.
+		seen.Hints.print(line)
+		r.printCheck(line)
+		return b.String()
+	}
 	line("steady span", "%v to %v: %.0f flows/s acknowledged", plan.Warmup, plan.Duration, r.FlowsPerSecond)
 	line("refusals", "%d (%d retries); flows given up %d, late %d; lease events too late %d",
 		tally.Refusals, tally.Retries, tally.GivenUp, tally.Late, seen.TooLateEvents)
@@ -125,6 +130,14 @@ func (r *Report) String() string {
 	if seen.Hints != nil {
 		seen.Hints.print(line)
 	}
+	r.printCheck(line)
+	line("efficiency", "%.0f flows per server CPU-second", r.FlowsPerCPUSecond)
+	return b.String()
+}
+
+type linePrinter func(label, format string, args ...any)
+
+func (r *Report) printCheck(line linePrinter) {
 	for _, wrong := range r.Check.Wrong[:min(wrongShown, len(r.Check.Wrong))] {
 		line("wrong", "%.260s", wrong)
 	}
@@ -136,11 +149,7 @@ func (r *Report) String() string {
 	} else {
 		line("check", "FAILED: %d faults in %d final windows, %d false edges", len(r.Check.Wrong), r.Check.Windows, r.Check.FalseEdges)
 	}
-	line("efficiency", "%.0f flows per server CPU-second", r.FlowsPerCPUSecond)
-	return b.String()
 }
-
-type linePrinter func(label, format string, args ...any)
 
 func (r *Report) printUsage(line linePrinter) {
 	var cores, held float64

@@ -2,7 +2,8 @@
 //
 // Once a minute the cart service is redeployed onto addresses that other services
 // have just left. The scheduler reports that 20 to 30 s late, and until then the
-// previous tenants seem to call checkout.
+// previous tenants seem to call checkout. Amid the first such ghosts, one service really
+// begins to call it. Then checkout fails for a minute, and again every five.
 package demo
 
 import (
@@ -25,6 +26,7 @@ const (
 	history = 11 * time.Minute
 	// firstIncident gives the user time to open the map.
 	firstIncident = 15 * time.Second
+	firstFailure  = firstIncident + 45*time.Second
 	startLimit    = time.Minute
 	// lifetime stands for "until it is stopped".
 	lifetime = 365 * 24 * time.Hour
@@ -40,6 +42,7 @@ func Plan(now time.Time) *fleet.Plan {
 				At: now.Add(firstIncident), Every: time.Minute, Length: 6 * time.Second, Containers: 24,
 				Early: []string{fleet.Cart},
 			},
+			Newcomers: 1, CheckoutDown: fleet.Spell{At: now.Add(firstFailure), Every: 5 * time.Minute, Length: time.Minute},
 		},
 		Start: now.Add(-history), Duration: lifetime, Rate: 2000, Batch: fleet.DefaultBatch,
 		Stated: true, MinLate: 20 * time.Second, MaxLate: 30 * time.Second,

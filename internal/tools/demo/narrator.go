@@ -24,6 +24,9 @@ services have just left, and the scheduler reports it 20 to 30 s late. Until the
 those services seem to call checkout. The map shows them apart, as provisional and
 unconfirmed, and drops them when the leases arrive. They never become final.
 
+In about 15 s, one real new caller appears among those ghosts, marked likely real.
+About 45 s after that, calls to checkout begin to fail, and do so for a minute.
+
 Press Ctrl-C to stop and clean up.
 
 `
@@ -36,9 +39,11 @@ const (
 // A narrator reports what the cluster says about checkout's callers. It knows
 // nothing of the staging, so it tells only what a user would see.
 type narrator struct {
-	client   *client.Client
-	out      io.Writer
-	doubtful map[string]bool // The callers that were unconfirmed when it last looked.
+	client     *client.Client
+	out        io.Writer
+	doubtful   map[string]bool // The callers that were unconfirmed when it last looked.
+	likelyReal map[string]bool
+	failing    bool
 }
 
 // narrate gives the map's address once windows before replayed are final, and then
@@ -53,7 +58,7 @@ func (n *narrator) narrate(ctx context.Context, replayed time.Time, addr string)
 			fmt.Fprintf(n.out, welcome, addr)
 			welcomed, gap = true, storyPoll
 		default:
-			for _, line := range n.changes(answer.Edges) {
+			for _, line := range append(n.changes(answer.Edges), n.failures(&answer)...) {
 				fmt.Fprintln(n.out, time.Now().Format(time.TimeOnly), line)
 			}
 		}
@@ -62,11 +67,14 @@ func (n *narrator) narrate(ctx context.Context, replayed time.Time, addr string)
 
 // changes describes how the unconfirmed callers differ from those of the last call.
 func (n *narrator) changes(edges []api.Edge) []string {
-	present, doubtful := map[string]bool{}, map[string]bool{}
+	present, doubtful, likelyReal := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, e := range edges {
 		present[e.Caller] = true
 		if !e.Confirmed {
 			doubtful[e.Caller] = true
+		}
+		if e.Likely == api.LikelyReal {
+			likelyReal[e.Caller] = true
 		}
 	}
 	var lines []string
@@ -77,8 +85,18 @@ func (n *narrator) changes(edges []api.Edge) []string {
 		}
 	}
 	tell(doubtful, func(c string) bool { return !n.doubtful[c] }, "new callers of checkout, unconfirmed")
+	tell(likelyReal, func(c string) bool { return !n.likelyReal[c] }, "likely a real new caller")
 	tell(n.doubtful, func(c string) bool { return !present[c] }, "gone, now that the leases are in")
 	tell(n.doubtful, func(c string) bool { return present[c] && !doubtful[c] }, "confirmed as real")
-	n.doubtful = doubtful
+	n.doubtful, n.likelyReal = doubtful, likelyReal
 	return lines
+}
+
+// failures tells when calls to checkout begin to fail.
+func (n *narrator) failures(a *api.EdgesAnswer) []string {
+	was := n.failing
+	if n.failing = a.TotalFailing > 0; !n.failing || was {
+		return nil
+	}
+	return []string{fmt.Sprintf("calls to checkout are failing, since %s", a.Failing[0].Since.Local().Format(time.TimeOnly))}
 }

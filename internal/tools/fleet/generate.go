@@ -74,6 +74,9 @@ func (g *generator) generate(probe uint64, from, until int64, n int, truth Truth
 	if len(g.world.shape.Jobs) > 0 {
 		g.nameJobs()
 	}
+	if g.world.shape.CheckoutDown.Every > 0 {
+		g.failCheckout()
+	}
 	g.fillAddresses(g.world.networkOf(int(probe)))
 	g.count(truth)
 	return g.flows
@@ -132,6 +135,14 @@ func (g *generator) drift() {
 	for i := range g.drafts {
 		if c := &g.drafts[i].call; c.drifts {
 			g.world.takeOver(c, g.flows[i].Time)
+		}
+	}
+}
+
+func (g *generator) failCheckout() {
+	for i := range g.flows {
+		if f := &g.flows[i]; g.drafts[i].callee == g.world.checkout && g.world.shape.CheckoutDown.has(f.Time) {
+			f.Failed = true
 		}
 	}
 }

@@ -54,9 +54,13 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 		}
 	}
 	sure := a.Total - a.Unconfirmed
+	_, unlabelled, ghosts := byLikely(unconfirmed, func(e api.Edge) api.Likely { return e.Likely })
+	unsure := a.Unconfirmed - a.TotalLikelyReal - a.TotalLikelyGhosts
+	p.section(tabulate(a.LikelyReal, headers, row).of(a.TotalLikelyReal).doubted(), likelyRealTitle, count(a.TotalLikelyReal))
 	p.section(tabulate(confirmed, headers, row).of(sure), "Confirmed (%s)", count(sure))
-	p.section(tabulate(unconfirmed, headers, row).of(a.Unconfirmed).doubted(),
-		"Unconfirmed (%s): new, or the ghost of an address's previous tenant", count(a.Unconfirmed))
+	p.section(tabulate(unlabelled, headers, row).of(unsure).doubted(),
+		"Unconfirmed (%s): new, or the ghost of an address's previous tenant", count(unsure))
+	p.ghosts(tabulate(ghosts, headers, row).of(a.TotalLikelyGhosts), func(row []string) string { return row[0] })
 	p.quietCallers(a)
 	p.possibleCallers(service, a)
 	p.relays(a.Relays)
@@ -95,7 +99,7 @@ func state(confirmed, provisional bool) string {
 	return "final"
 }
 
-func edgeState(e api.Edge) string { return state(e.Confirmed, e.Provisional) }
+func edgeState(e api.Edge) string { return labelled(state(e.Confirmed, e.Provisional), e.Likely) }
 
 // edgeNote says where an edge ends, if that is not at the expected service or is not known.
 func edgeNote(e api.Edge, expected string) string {

@@ -24,14 +24,17 @@ func (p *Page) Changes(caller, callee string, a *api.ChangesAnswer) {
 			return changeRow(c, state(c.Confirmed, c.Provisional), "")
 		}).of(total), "%s (%s)", title, count(total))
 	}
+	d := &a.Doubtful
+	likelyReal, unlabelled, ghosts := byLikely(d.New, func(c api.Change) api.Likely { return c.Likely })
+	p.section(tabulate(likelyReal, headers, doubtfulChangeRow).of(d.TotalLikelyReal).doubted(), likelyRealTitle, count(d.TotalLikelyReal))
 	sure("New", a.New, a.TotalNew)
 	sure("Vanished", a.Vanished, a.TotalVanished)
 	sure("Sharply changed", a.Changed, a.TotalChanged)
 	doubtful := func(title string, changes []api.Change, total int) {
 		p.section(tabulate(changes, headers, doubtfulChangeRow).of(total).doubted(), "%s (%s): late leases could still undo these", title, count(total))
 	}
-	d := &a.Doubtful
-	doubtful("Perhaps new", d.New, d.TotalNew)
+	doubtful("Perhaps new", unlabelled, d.TotalNew-d.TotalLikelyReal-d.TotalLikelyGhosts)
+	p.ghosts(tabulate(ghosts, headers, doubtfulChangeRow).of(d.TotalLikelyGhosts), func(row []string) string { return path(row[:2]) })
 	doubtful("Perhaps vanished", d.Vanished, d.TotalVanished)
 	doubtful("Perhaps changed", d.Changed, d.TotalChanged)
 }
@@ -48,7 +51,7 @@ func doubtfulChangeRow(c api.Change) []string {
 		note = "the settled windows show it too"
 	}
 	if !c.Confirmed {
-		return changeRow(c, string(api.Unconfirmed), note)
+		return changeRow(c, labelled(string(api.Unconfirmed), c.Likely), note)
 	}
 	return changeRow(c, "doubtful", note)
 }
@@ -71,6 +74,8 @@ func (p *Page) Explain(caller, callee string, a *api.ExplainAnswer) {
 		stops := append(append([]string{e.Caller}, e.Via...), e.Callee)
 		return []string{path(stops), count(e.Flows), failures(e.Failed), count(e.ProvisionalFlows), edgeState(e), span(e.FirstSeen, e.LastSeen)}
 	}), "Paths")
+	p.hint(a.Hint, a.Coverage)
+	p.breakdown(a.Breakdown)
 	p.section(tabulate(a.Forwards, []string{"MIDDLEBOX", "FORWARDS TO", "EVIDENCE"}, forwardRow), "Through middleboxes")
 	p.section(tabulate(a.Unattributed, []string{"ADDRESS", "NETWORK", ">SAMPLES", "REASON"}, func(u api.UnownedAddress) []string {
 		return []string{u.Address.String(), u.Network, count(u.Samples), reason(u.Reason)}

@@ -1,0 +1,153 @@
+package character_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+)
+
+// A town has services of one workload each. Every one calls the next five, once a second.
+type town struct {
+	*querytest.Node
+	usual *character.Usual
+	hops  []hop.Key
+	// logs share each address's flows.
+	logs [7]*character.Notes
+	sent int
+}
+
+const townSize = 40
+
+func name(i int) string { return fmt.Sprint("s", i%townSize) }
+
+func ip(i int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, 0, byte(i + 1)}) }
+
+func newTown() *town {
+	var names []string
+	for i := range townSize {
+		names = append(names, name(i))
+	}
+	w := &town{Node: querytest.New(1, names...)}
+	for i := range townSize {
+		for next := range 5 {
+			w.hops = append(w.hops, w.hop(name(i), name(i+next+1)))
+		}
+	}
+	w.usual = character.NewUsual(w.hops, querytest.Ago(100), 200, townSize)
+	for i := range w.logs {
+		w.logs[i] = character.NewNotes(w.usual, uint64(i))
+	}
+	return w
+}
+
+func (w *town) hop(caller, callee string) hop.Key {
+	return hop.NewKey(hop.NewParty(w.ID(caller), hop.Plain), hop.NewParty(w.ID(callee), hop.Plain), 0)
+}
+
+// call notes a flow between two addresses, which the leases give to caller and callee.
+func (w *town) call(at hop.Time, src, dst int, caller, callee string) {
+	w.sent++
+	notes, k := w.logs[w.sent%len(w.logs)], w.hop(caller, callee)
+	from, to := character.End{Address: address.From(0, ip(src))}, character.End{Address: address.From(0, ip(dst))}
+	if notes.Lacks(k) == 1 {
+		notes.AddStray(at, k, &from, &to)
+		return
+	}
+	notes.AddUsual(at, &from.Address, k.Caller())
+	notes.AddUsual(at, &to.Address, k.Callee())
+}
+
+// play runs the last 30 s. In the last 15, address 0 acts as service 20 does, and extra is called.
+func (w *town) play(extra func(at hop.Time)) {
+	for ago := 30; ago > 0; ago-- {
+		at := querytest.Ago(ago)
+		for i := range townSize {
+			for next := range 5 {
+				src, dst := i, (i+next+1)%townSize
+				if ago <= 15 && src == 0 {
+					dst += 20
+				} else if ago <= 15 && dst == 0 {
+					src -= 20
+				}
+				w.call(at, src, dst, name(src), name(dst))
+			}
+		}
+		if ago <= 15 {
+			extra(at)
+		}
+	}
+}
+
+// judge takes the logs' pages in an order that the seed draws.
+func (w *town) judge(seed uint64) *character.Judge {
+	j := character.NewJudge()
+	j.Learn(w.usual, w.hops)
+	j.Seek(w.Table, 1<<40, querytest.Ago(100))
+	var pages []character.Page
+	for _, notes := range w.logs {
+		pages = append(pages, notes.Pages(int64(w.sent))...)
+	}
+	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(pages), func(a, b int) { pages[a], pages[b] = pages[b], pages[a] })
+	slices.SortStableFunc(pages, func(a, b character.Page) int { return int(a.Interval/4) - int(b.Interval/4) })
+	for i := range pages {
+		j.Take(&pages[i])
+	}
+	return j
+}
+
+func TestTellsNewCallersFromGhosts(t *testing.T) {
+	w := newTown()
+	w.Lease(api.Event{Kind: api.Acquire, Time: querytest.Ago(16).UTC(), Address: ip(100), Workload: "new-1", Service: "new"})
+	w.play(func(at hop.Time) {
+		for range 50 { // Far more than its usual flows.
+			w.call(at, 10, 30, "s10", "s30")
+		}
+		for callee := 31; callee < 36; callee++ {
+			w.call(at, 100, callee, "new", name(callee))
+		}
+	})
+	for seed := range uint64(20) {
+		v := w.judge(seed).Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
+		for _, c := range []struct {
+			caller, callee string
+			flows          int64
+			whole          bool
+			want           api.Likely
+		}{
+			{"s10", "s30", 750, true, api.LikelyReal},
+			{"new", "s33", 15, true, api.LikelyReal},
+			{"s0", "s22", 15, true, api.LikelyGhost},
+			{"s17", "s0", 15, true, api.LikelyGhost},
+			{"s0", "s22", 15, false, ""},  // A log has not been heard from.
+			{"s0", "s22", 1000, true, ""}, // Most of its flows are in no notes.
+			{"s5", "s25", 15, true, ""},   // There are no notes on it.
+		} {
+			if v.Whole = c.whole; v.Of(w.ID(c.caller), w.ID(c.callee), c.flows) != c.want {
+				t.Errorf("seed %d: %+v is %q", seed, c, v.Of(w.ID(c.caller), w.ID(c.callee), c.flows))
+			}
+		}
+	}
+}
+
+func TestOneFlowThatNoSuspectExplainsTakesTheGhostLabelOff(t *testing.T) {
+	w := newTown()
+	w.Lease(api.Event{Kind: api.Acquire, Time: querytest.Ago(3600).UTC(), Address: ip(100), Workload: "w-b", Service: "s0"})
+	w.play(func(hop.Time) {})
+	w.call(querytest.Ago(1), 100, 22, "s0", "s22")
+	v := w.judge(1).Answer(character.Question{Caller: w.ID("s0"), Callee: w.ID("s22")})
+	if v.Whole = true; v.Of(w.ID("s0"), w.ID("s22"), 16) != "" {
+		t.Errorf("it is likely %s", v.Of(w.ID("s0"), w.ID("s22"), 16))
+	}
+	if len(v.Witnesses) == 0 || v.Witnesses[0].Address.IP.Netip() != ip(0) || v.Witnesses[0].Character != api.OutOfCharacter {
+		t.Errorf("the evidence is %+v", v.Witnesses)
+	}
+}
