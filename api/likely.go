@@ -35,7 +35,7 @@ const (
 	InCharacter    Character = "in_character"     // It goes on with its owner's usual calls.
 	NewService     Character = "new_service"      // Its owner has no usual calls yet, and its lease is fresh.
 	InRange        Character = "in_range"         // It is leased as part of a range.
-	OutOfCharacter Character = "out_of_character" // Most of its flows are on calls that its owner never had.
+	OutOfCharacter Character = "out_of_character" // Most of its flows are on calls that its owner does not usually have.
 	Released       Character = "released"         // Its lease has just ended, and the next has not come.
 	Unclear        Character = "unclear"          // It has too few flows, or changes hands too often.
 )
@@ -48,7 +48,7 @@ type Witness struct {
 	// Service is its owner by the leases that had arrived.
 	Service   string    `json:"service"`
 	Character Character `json:"character"`
-	// Since the time Since, the address has had about Usual flows on calls that its
+	// In up to 20 s from Since, the address had about Usual flows on calls that its
 	// owner had in settled windows, and Unusual flows on other calls.
 	Since   time.Time `json:"since"`
 	Usual   int64     `json:"usual"`

@@ -113,7 +113,7 @@ func (r *reading) hint(edges []shard.Edge, limit int) *api.Hint {
 	}
 	// The suspects are the news.
 	slices.SortStableFunc(h.Addresses, func(a, b api.Witness) int { return weightOf(a.Character) - weightOf(b.Character) })
-	h.Summary = inWords(h, r.hints.Judging)
+	h.Summary = inWords(h, &r.hints)
 	h.Addresses = head(h.Addresses, limit)
 	if lag := time.Duration(r.now - r.question.Settled.Start()); lag < maxSettlingLag {
 		h.DecidedAt = sum.First.End().Add(lag).UTC().Round(time.Second)
@@ -125,7 +125,7 @@ func weightOf(c api.Character) int {
 	return slices.Index([]api.Character{api.OutOfCharacter, api.Released, api.NewService, api.InCharacter, api.Unclear}, c)
 }
 
-func inWords(h *api.Hint, judging bool) string {
+func inWords(h *api.Hint, v *character.Verdicts) string {
 	var first api.Witness
 	if len(h.Addresses) > 0 {
 		first = h.Addresses[0]
@@ -138,13 +138,15 @@ func inWords(h *api.Hint, judging bool) string {
 	case h.Likely == api.LikelyReal:
 		return "Likely a real new call. Its flows are spread over many addresses, and none of those shows a sign of having changed hands."
 	case h.Likely == api.LikelyGhost && first.Character == api.OutOfCharacter:
-		return fmt.Sprintf("Likely a ghost. Each of its flows has an address that seems to have changed hands. %s is still leased to %s, but about %d of its last %d flows were on calls that %[2]s never had.",
-			first.Address, first.Service, first.Unusual, first.Unusual+first.Usual)
+		return fmt.Sprintf("Likely a ghost. Each of its flows has an address that seems to have changed hands. %s is still leased to %s, but about %d of its %d flows just after %s were on calls that %[2]s does not usually have.",
+			first.Address, first.Service, first.Unusual, first.Unusual+first.Usual, first.Since.Format("15:04:05 UTC"))
 	case h.Likely == api.LikelyGhost && first.Character == api.Released:
 		return fmt.Sprintf("Likely a ghost. Each of its flows has an address that seems to have changed hands. %s has just been released, and its next lease has not arrived.", first.Address)
 	case h.Likely == api.LikelyGhost:
 		return "Likely a ghost. Each of its flows had an address that seemed to have changed hands."
-	case !judging:
+	case v.Restless:
+		return "There is no hint. So many of the fleet's calls are new just now that a ghost does not stand out."
+	case !v.Judging:
 		return "There is no hint. One needs settled windows that show each service's usual calls, and a control leader that answers."
 	}
 	return "There is too little evidence to say whether this is a new call or a ghost. Its addresses have too few other flows, or their conduct is mixed."

@@ -17,6 +17,9 @@ const (
 	// lookBackFlows is how many usual flows in excess end the search for a change of hands.
 	lookBackFlows = 32
 
+	// conductIntervals, or 17 s, after a flow show who held its addresses.
+	conductIntervals = 8
+
 	// freshFor is how long a lease is taken at its word: it can hardly have ended already.
 	freshFor = 2 * time.Minute
 	// An address is restless if a whole lease of it fits in calmFor.
@@ -120,10 +123,10 @@ func (j *Judge) onset(id tenantID) (cut interval) {
 	return cut - 1 // That one has flows of both tenants.
 }
 
-// conduct sums a tenant's counts from an interval on. The usual flows of that interval may
+// conduct sums a tenant's counts from an interval on. The usual flows of the first may
 // be from before a change of hands, so they are left out.
 func (j *Judge) conduct(id tenantID, from interval) (s sums) {
-	for i := from; i <= j.newest[id]; i++ {
+	for i := from; i <= min(j.newest[id], from+conductIntervals); i++ {
 		if s.add(j.get(id, i)); i == from {
 			s.usual = 0
 		}

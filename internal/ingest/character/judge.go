@@ -14,6 +14,8 @@ const (
 	// maxPairs bounds the pairs at about 200 MB. A Kestrel redeploy has a third as many.
 	// Further ones get no label.
 	maxPairs = 2_000_000
+	// With over restlessPercent of the flows astray, no pair is called a ghost. A Kestrel redeploy has 5%.
+	restlessPercent = 40
 	// forgetAtOnce is how many intervals go in one sweep of the pairs.
 	forgetAtOnce = 8
 )
@@ -42,12 +44,32 @@ type Judge struct {
 
 	callees hop.PerService[*callers]
 	pairs   int
+	// latest is the newest interval, and totals has the fleet's flows in those that are kept.
+	latest interval
+	totals [keptIntervals]total
 	// round counts the changes of the evidence. A verdict lasts for one.
 	round uint32
 
 	// The rest is memory that calls reuse.
 	due   []tenantID
 	spans []lease.Span
+}
+
+type total struct {
+	at                   interval
+	usualEnds, strayEnds int
+}
+
+// restless reports whether strays have lately been so common that an address with many may
+// well have kept its owner.
+func (j *Judge) restless() bool {
+	var usual, strays int
+	for _, t := range j.totals {
+		if t.at+conductIntervals >= j.latest {
+			usual, strays = usual+t.usualEnds, strays+t.strayEnds
+		}
+	}
+	return strays*100 > (usual+strays)*restlessPercent
 }
 
 // callers has the pairs into one callee, in order of caller.
@@ -87,6 +109,11 @@ func (j *Judge) Take(p *Page) {
 	if i < max(j.first, j.settled) {
 		return
 	}
+	sum := &j.totals[i%keptIntervals]
+	if sum.at != i {
+		*sum = total{at: i}
+	}
+	j.latest, sum.usualEnds = max(j.latest, i), sum.usualEnds+len(p.Usual)/8*p.UsualWeight
 	for keys := p.Usual; len(keys) >= 8; keys = keys[8:] {
 		if id := j.enter(tenantKey(binary.LittleEndian.Uint64(keys)), i); id != untracked {
 			raise(&j.at(id, i).usual, p.UsualWeight)
@@ -97,6 +124,7 @@ func (j *Judge) Take(p *Page) {
 	}
 	for s := range p.strays() {
 		j.takeStray(s, i, p.StrayWeight)
+		sum.strayEnds += 2 * p.StrayWeight
 	}
 	for _, id := range j.due {
 		j.review(id)

@@ -151,3 +151,17 @@ func TestOneFlowThatNoSuspectExplainsTakesTheGhostLabelOff(t *testing.T) {
 		t.Errorf("the evidence is %+v", v.Witnesses)
 	}
 }
+
+func TestNoGhostsWhileMostCallsAreNew(t *testing.T) {
+	w := newTown()
+	w.play(func(at hop.Time) {
+		for i := range 10 * townSize {
+			src, dst := i%townSize, (i+10+i/townSize)%townSize
+			w.call(at, src, dst, name(src), name(dst))
+		}
+	})
+	v := w.judge(1).Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
+	if v.Whole = true; v.Of(w.ID("s5"), w.ID("s15"), 15) == api.LikelyGhost {
+		t.Error("a real call is likely a ghost")
+	}
+}

@@ -56,7 +56,10 @@ func (j *Judge) add(p *pair, w witness, weight int) {
 		return
 	}
 	if len(p.witnesses) == maxWitnesses {
-		if j.weigh(p); p.real {
+		if alike == 0 { // Once an interval is enough.
+			j.weigh(p)
+		}
+		if p.real {
 			return
 		}
 		p.witnesses = slices.Delete(p.witnesses, 0, len(p.witnesses)/maxWitnesses)

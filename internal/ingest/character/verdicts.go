@@ -24,6 +24,8 @@ type Verdicts struct {
 	// Judging says that there are settled windows to go by, and Whole that every flow log's
 	// notes are up to date. Without those, a flow that no suspect explains may have been missed.
 	Judging, Whole bool
+	// Restless says that the fleet's calls change too fast for any pair to be called a ghost.
+	Restless bool
 	// Witnesses are given for a question about one pair.
 	Witnesses []Witness
 }
@@ -42,7 +44,7 @@ type Witness struct {
 
 // Answer gives the verdicts as the evidence now stands.
 func (j *Judge) Answer(q Question) Verdicts {
-	v := Verdicts{Judging: j.usual != nil}
+	v := Verdicts{Judging: j.usual != nil, Restless: j.restless()}
 	if q.Callee != collapse.Any {
 		j.answer(&v, q, q.Callee, j.callees.Get(q.Callee))
 		return v
@@ -119,7 +121,7 @@ func (v *Verdicts) Of(caller, callee hop.ServiceID, flows int64) api.Likely {
 	switch explained := int64(be.Uint32(v.Labelled[at+8:])); {
 	case explained == 0:
 		return api.LikelyReal
-	case v.Whole && explained*explainedShare >= flows:
+	case v.Whole && !v.Restless && explained*explainedShare >= flows:
 		return api.LikelyGhost
 	}
 	return ""
