@@ -1,7 +1,6 @@
 package character
 
 import (
-	"os"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
@@ -82,18 +81,7 @@ func (j *Judge) weigh(p *pair) {
 	if len(p.witnesses) == 0 {
 		p.witnesses = nil
 	}
-	if disjointRule {
-		p.round, p.real = j.round, j.disjoint(p.witnesses) >= 4
-		return
-	}
 	p.round, p.real = j.round, len(p.witnesses) > 1 && j.doubt(p.witnesses, j.trust) >= fullTrust && j.doubt(p.witnesses, j.trustByLeases) >= fullTrust
-}
-
-var disjointRule = os.Getenv("LEASEMAP_RULE") == "disjoint"
-
-// disjoint counts witnesses with no address in common.
-func (j *Judge) disjoint(witnesses []witness) int {
-	return j.doubt(witnesses, func(tenantID, interval) int { return 1 })
 }
 
 // doubt returns how much trust must be misplaced, at the least, for every witness to be a
