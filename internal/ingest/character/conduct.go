@@ -32,7 +32,7 @@ const (
 	baseTrust   = 2
 	varietyCost = 32
 	fullTrust   = 10
-	// An address keeps its baseTrust with mostlyUsual usual flows for each stray.
+	// An address keeps half its baseTrust with mostlyUsual usual flows for each stray.
 	mostlyUsual = 3
 	// A real call of a service with over fewAddresses soon shows on two of them, while a ghost
 	// stays on one. So such an address earns the second half of its trust on harder terms.
@@ -158,7 +158,7 @@ func (j *Judge) trust(id tenantID, i interval) int {
 	earned := func(cost int) int { return (s.usual - cost*others) / max(j.usual.Every, 4) }
 	trust := max(0, baseTrust+earned(varietyCost))
 	if s.usual >= mostlyUsual*s.strays { // Where strays are common, no address is free of them.
-		trust = max(trust, baseTrust)
+		trust = max(trust, baseTrust/2)
 	}
 	if j.sizes.Get(t.owner.Service()) > fewAddresses {
 		trust = min(trust, fullTrust/2+max(0, earned(soleVarietyCost)/soleSlowness))
