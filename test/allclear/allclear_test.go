@@ -59,7 +59,12 @@ var troubles = []trouble{
 	}},
 	{"nodes lose power", "recovering", 2, 5 * time.Minute, 2 * time.Minute, func(f *fleet) {
 		f.crash(1, f.Between(0, time.Minute))
-		f.After(30*time.Second, func() { f.crash(2+f.Rand.IntN(2), f.Between(20*time.Second, time.Minute)) })
+		f.After(30*time.Second, func() {
+			nodes, length := 2+f.Rand.IntN(2), f.Between(20*time.Second, time.Minute)
+			f.crash(nodes, length)
+			// Otherwise the backlogs are in at once, and no caller is hidden while the cluster recovers.
+			f.probes[0].cutOffUntil = f.Now().Add(length + 25*time.Second)
+		})
 	}},
 }
 
