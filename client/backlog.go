@@ -16,6 +16,7 @@ type parcel struct {
 	source, run      string
 	seq              uint64
 	flows            int
+	lost             uint64
 	earliest, latest int64
 	bytes            int64
 
@@ -31,7 +32,7 @@ type parcel struct {
 
 func newParcel(b wire.Batch, bytes int) *parcel {
 	p := &parcel{
-		source: string(b.Source), run: string(b.Run), seq: b.Seq, flows: b.Flows,
+		source: string(b.Source), run: string(b.Run), seq: b.Seq, flows: b.Flows, lost: b.Lost,
 		earliest: b.Earliest, latest: b.Latest, bytes: int64(bytes), outcome: Outcome{Fate: Refused},
 	}
 	if b.Lost > 0 {

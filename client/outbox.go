@@ -31,7 +31,7 @@ type outbox struct {
 	senders   map[string]*Sender // By source name.
 	stated    int64              // The greatest progress put in any request.
 	lost      uint64             // Flows to report as lost.
-	reporting uint64             // Those that heartbeats in flight report.
+	reporting uint64             // Those in heartbeats in flight, and in batches on their way to push.
 	trouble   error              // The latest failure, until a batch is stored.
 	ending    bool
 }
@@ -69,6 +69,7 @@ func (o *outbox) push(batches [][]byte, complete int64) {
 	defer o.mu.Unlock()
 	for _, p := range parcels {
 		o.add(p)
+		o.reporting -= p.lost
 	}
 	o.complete = complete
 	o.dispatchLocked()
@@ -171,10 +172,12 @@ func (o *outbox) addLost(flows uint64) {
 	o.lost += flows
 }
 
+// takeLost returns the flows that the next batch is to report. It must then be pushed.
 func (o *outbox) takeLost() (flows uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	flows, o.lost = o.lost, 0
+	o.reporting += flows
 	return flows
 }
 

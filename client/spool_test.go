@@ -200,6 +200,35 @@ func TestBrokenSpoolStillSendsButPromisesNothing(t *testing.T) {
 	wantExactly(t, cluster, 10)
 }
 
+func TestProgressDoesNotOvertakeALossWhileItsBatchIsBeingSpooled(t *testing.T) {
+	t.Parallel()
+	cluster := ingesttest.Start(t)
+	c := connect(t, Config{Nodes: cluster.Nodes})
+	var probe *Probe
+	var stated int64
+	c.syncFile = func(*os.File) error {
+		if probe != nil { // As a delivery would that got its credit now.
+			probe.outbox.mu.Lock()
+			defer probe.outbox.mu.Unlock()
+			stated = max(stated, probe.outbox.progressLocked(nil))
+		}
+		return nil
+	}
+	probe, err := c.NewProbe(ProbeConfig{Source: "probe", SpoolDir: t.TempDir(), BatchDelay: time.Hour})
+	check(t, err)
+	probe.Lost(1)
+	probe.Advance(at(10))
+	check(t, probe.Sync(t.Context()))
+	check(t, probe.Add(t.Context(), flow(10)))
+	check(t, probe.Close(t.Context()))
+	if stated != 0 {
+		t.Errorf("progress to %v was stated before the loss", time.Unix(0, stated))
+	}
+	if got := cluster.State().Sources["probe"]; got.Lost != 1 {
+		t.Errorf("the source is %+v", got)
+	}
+}
+
 func FuzzSpoolFile(f *testing.F) {
 	f.Add(encodeSpoolFile(batchOf("probe", 1)))
 	f.Add(batchOf("probe", 1))
