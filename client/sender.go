@@ -124,6 +124,9 @@ func (e *errand) ready() []byte {
 	switch {
 	case e.batch == nil:
 		e.batch, e.stamped = e.next(), time.Now()
+		if parsed, err := wire.Parse(e.batch); err == nil {
+			e.Earliest = parsed.Earliest // A retry asks for this batch, whichever was first in line.
+		}
 	case e.tried || time.Since(e.stamped) > minPatience/4:
 		e.stamped = advanceClock(e.batch, e.stamped)
 	}

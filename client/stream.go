@@ -225,6 +225,9 @@ func (s *stream) take(claim wire.Claim) (w creditWait, taken bool, err error) {
 	if w.changed = s.changed; s.conn == nil || s.lockstep {
 		return w, false, nil
 	}
+	if kind != wire.Heartbeat && (claim.Earliest < s.asked.Earliest || !s.lacksLocked(wire.Live) && !s.lacksLocked(wire.Backlog)) {
+		s.asked.Earliest, w.ask = claim.Earliest, s.lacksLocked(kind)
+	}
 	if total := min(s.taken[kind]+s.wanting[kind], s.answered[kind]+wire.MaxInFlight); total > max(s.asked.Total[kind], s.granted[kind]) {
 		if !s.owedLocked() {
 			s.since = time.Now()
@@ -232,9 +235,6 @@ func (s *stream) take(claim wire.Claim) (w creditWait, taken bool, err error) {
 		s.asked.Total[kind] = total
 		if kind != wire.Heartbeat {
 			s.asked.Bytes = claim.Bytes
-		}
-		if kind == wire.Backlog {
-			s.asked.Earliest = claim.Earliest
 		}
 		w.ask = true
 	}
@@ -244,13 +244,10 @@ func (s *stream) take(claim wire.Claim) (w creditWait, taken bool, err error) {
 	return w, false, nil
 }
 
+func (s *stream) lacksLocked(kind wire.Kind) bool { return s.asked.Total[kind] > s.granted[kind] }
+
 func (s *stream) owedLocked() bool {
-	for kind, total := range s.asked.Total {
-		if total > s.granted[kind] {
-			return true
-		}
-	}
-	return false
+	return s.lacksLocked(wire.Live) || s.lacksLocked(wire.Backlog) || s.lacksLocked(wire.Heartbeat)
 }
 
 // giveBack returns a credit that was taken, and not needed after all.

@@ -57,7 +57,7 @@ type Claim struct {
 type Ask struct {
 	Slot  int
 	Total Credits
-	// Bytes is about the size of each, and Earliest the time of the backlog's first flow.
+	// Bytes is about the size of each, and Earliest the time of the first flow in any that waits.
 	Bytes    int
 	Earliest int64
 }

@@ -47,7 +47,7 @@ var (
 // Room is how many more bytes of batches a log can promise to take. Backlog is a part of Live.
 type Room struct {
 	Live, Backlog int
-	// Holders is for backlogs with a flow before Settled, when there is no other room.
+	// Holders is for batches with a flow before Settled, when there is no other room.
 	Holders int
 	Settled hop.Time
 }

@@ -191,13 +191,17 @@ func (s *Server) serve(g *gate, kind wire.Kind, room int, now time.Time) (promis
 	return promised
 }
 
-// serveHolders is serve for the backlogs that a settled window is waiting for, out of turn.
+// serveHolders is serve for the batches that a settled window is waiting for, out of turn.
+// One that was live when it began to wait is still in that queue.
 func (s *Server) serveHolders(g *gate, room flowlog.Room, now time.Time) (promised int) {
-	if room.Holders > 0 {
-		g.queues[wire.Backlog] = slices.DeleteFunc(g.queues[wire.Backlog], func(p place) bool {
+	if room.Holders <= 0 {
+		return 0
+	}
+	for _, kind := range []wire.Kind{wire.Live, wire.Backlog} {
+		g.queues[kind] = slices.DeleteFunc(g.queues[kind], func(p place) bool {
 			holds := promised < room.Holders && p.account.ask.Earliest < int64(room.Settled)
 			if holds {
-				promised += s.grant(p.stream, wire.Backlog, now)
+				promised += s.grant(p.stream, kind, now)
 			}
 			return holds
 		})

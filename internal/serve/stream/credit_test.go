@@ -3,6 +3,7 @@ package stream
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -205,6 +206,63 @@ func TestFullDiskStillTakesWhatASettledWindowWaitsFor(t *testing.T) {
 	defer r.mu.Unlock()
 	if got.Fate != client.Saved || len(r.headers) != 1 {
 		t.Fatalf("got %+v, and the node read %+v", got, r.headers)
+	}
+}
+
+// A batch that was live when the disk filled is the first that a window waits for.
+func TestFullDiskTakesAHolderThatBeganItsWaitLive(t *testing.T) {
+	t.Parallel()
+	for _, through := range []string{"sender", "probe"} {
+		t.Run(through, func(t *testing.T) {
+			t.Parallel()
+			r, at := record(t), time.Now().Add(-wire.LiveFor/2)
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			var filled sync.Once
+			save := r.ingest
+			r.ingest = func(batch []byte, done func(wire.Reply)) {
+				take := save
+				filled.Do(func() {
+					r.setRoom(flowlog.Room{Holders: 1 << 20, Settled: hop.At(at.Add(time.Second))})
+					take = func(_ []byte, done func(wire.Reply)) {
+						done(wire.Reply{Err: api.Errorf(api.CodeOverloaded, "the disk is full")})
+					}
+				})
+				take(batch, done)
+			}
+			r.setRoom(flowlog.Room{Live: 1, Backlog: 1})
+			var err error
+			if through == "sender" {
+				sender := r.client.NewSender("holder")
+				defer sender.Close()
+				err = sender.Send(ctx, batchAt("holder", at)).Err
+			} else {
+				probe, _ := r.client.NewProbe(client.ProbeConfig{Source: "holder", BatchFlows: 1})
+				err = errors.Join(probe.Add(ctx, flowAt(at)), probe.Close(ctx))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func TestFullDiskTakesAHolderWhoseSenderAlsoHasLaterBatches(t *testing.T) {
+	t.Parallel()
+	r, settled := record(t), time.Now().Add(-time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	defer cancel()
+	sender := r.client.NewSender("probe")
+	defer sender.Close()
+	held := make(chan client.Outcome, 1)
+	waiting.Go(func() { held <- sender.Send(ctx, batchAt("probe", settled.Add(-time.Second))) })
+	r.await(t, "the first is in the queue", func() bool { return r.withheld })
+	sender.Offer(ctx, batchAt("probe", settled.Add(time.Second)))
+	r.setRoom(flowlog.Room{Holders: 1 << 20, Settled: hop.At(settled)})
+	if got := <-held; got.Fate != client.Saved {
+		t.Fatalf("got %+v", got)
 	}
 }
 
