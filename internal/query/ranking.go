@@ -9,7 +9,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// A hub has confirmed calls from at least minHubCallers services, and from at least
+// A hub has calls from at least minHubCallers services, and from at least
 // hubPercent of all that make calls. Nearly everything has a path through one.
 const (
 	minHubCallers = 20
@@ -149,7 +149,7 @@ func (r *ranker) search() {
 			}
 			calls = r.appendPossible(r.appendCallers(calls[:0], rest.caller), rest.caller, expanded)
 			hub := rest.hub
-			if hub == nil && r.isHub(calls) {
+			if hub == nil && r.isHub(calls, min(rest.worst, unconfirmed)) {
 				hub = rest
 			}
 			for _, c := range calls {
@@ -161,10 +161,12 @@ func (r *ranker) search() {
 	}
 }
 
-func (r *ranker) isHub(calls []call) bool {
+// isHub counts the calls that have at most the given doubt. Ghosts must not fold a confirmed
+// path, but a young cluster has only unconfirmed ones.
+func (r *ranker) isHub(calls []call, most doubt) bool {
 	callers := 0
 	for i := range calls {
-		if calls[i].doubt == confirmed {
+		if calls[i].doubt <= most {
 			callers++
 		}
 	}

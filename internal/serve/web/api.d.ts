@@ -10,19 +10,21 @@ declare namespace api {
 
   interface Warning { code: string; message: string }
   interface Window { start: string; end: string; state: WindowState; unwatched?: boolean; notices: Warning[] }
+  interface Pattern { pattern: string; services: number }
+  interface Latest { rate: number; stopped: boolean }
   interface Coverage {
     from: string; to: string; as_of: string; stale: boolean; partial: boolean; watched_seconds: number;
-    warnings: Warning[]; windows: Window[];
+    warnings: Warning[]; windows: Window[]; patterns?: Pattern[];
   }
 
   interface Edge {
     likely?: Likely;
     caller: string; callee: string; via: string[]; flows: number; failed: number; provisional_flows: number;
-    provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string;
+    provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string; latest?: Latest;
   }
   interface Relay { caller: string; callee: string; flows: number; failed: number; provisional: boolean }
   interface PossibleCaller { caller: string; via: string }
-  interface QuietCaller { caller: string; via: string[]; last_seen: string }
+  interface QuietCaller { caller: string; callee?: string; via: string[]; last_seen: string }
   interface Failing { caller: string; callee: string; flows: number; failed: number; since: string; last_failed?: string; confirmed: boolean }
   interface LateHop { caller: string; callee: string; flows: number; failed: number }
   interface EdgesAnswer extends Coverage {
@@ -42,15 +44,22 @@ declare namespace api {
   interface SeriesAnswer extends Coverage { points: Point[]; series: Series[] }
 
   interface Depth { depth: number; confirmed: number; doubtful: number }
-  interface Dependent { likely?: Likely; service: string; depth: number; path: string[]; certainty: Certainty; flows: number; failed: number }
+  interface Dependent {
+    service: string; depth: number; path: string[]; certainty: Certainty; likely?: Likely; flows: number; failed: number;
+    dependence?: number; trouble?: "failing" | "quiet";
+  }
+  interface Hub extends Dependent { beyond: number; failing_beyond: number }
+  interface Ranking {
+    services: Dependent[]; total: number; hubs: Hub[]; total_hubs: number; beyond_hubs: number; likely_ghosts: number; depths: number[];
+  }
   interface BlastAnswer extends Coverage {
-    depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[]; failing: Failing[]; total_failing: number;
+    service: string; ranked: Ranking; depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[]; failing: Failing[]; total_failing: number;
   }
 
   interface Change {
     likely?: Likely;
     caller: string; callee: string; flows: number; failed: number; rate: number; base_rate: number;
-    provisional: boolean; confirmed: boolean; in_settled: boolean;
+    provisional: boolean; confirmed: boolean; in_settled: boolean; latest?: Latest;
   }
   interface DoubtfulChanges { total_likely_real: number; total_likely_ghosts: number; total_new: number; total_vanished: number; total_changed: number; new: Change[]; vanished: Change[]; changed: Change[] }
   interface ChangesAnswer extends Coverage {
@@ -85,7 +94,7 @@ declare namespace api {
   interface NodeStatus { name: string; address: string; zone: string; state: string; up: boolean; slow?: string; copies: number; leads: number }
   interface GroupStatus { name: string; leader: string; replicas: string[]; lag: number }
   interface Status {
-    healthy: boolean; problems: string[]; troubles: string[]; warnings: Warning[]; node: string;
+    healthy: boolean; paused: boolean; paused_until?: string; problems: string[]; troubles: string[]; warnings: Warning[]; node: string;
     clock: string; settled_before: string; final_before: string; as_of: string; holding_back: Source[];
     flows: number; late_flows: number; flow_sources: number; silent_sources: number;
     correction_lag_seconds: number; correction_backlog: number; address_churn: number; names: number; disk_lasts_seconds?: number;

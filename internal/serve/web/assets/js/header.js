@@ -1,12 +1,13 @@
 // The bar at the top of every page: search, time, sharing and the cluster's health.
 
-import { h, redraw, typed } from "./dom.js";
-import { duration, iso } from "./format.js";
+import { h, redraw } from "./dom.js";
+import { clock, duration } from "./format.js";
 import { picker } from "./parts.js";
 import { adjust, here, link, rangeLengths, route } from "./route.js";
 import { searchBox } from "./search.js";
 import { isPaused } from "./store.js";
-import { clusterStatus, goLive, moveTo, pinned, togglePause } from "./time.js";
+import { clusterStatus, endAt, goLive, now, pinned, togglePause } from "./time.js";
+import { timeField } from "./times.js";
 
 const themeKey = "leasemap.theme";
 const toastMillis = 6000;
@@ -24,8 +25,8 @@ export function header(has, shown, cutOff) {
   return h("header.bar", {},
     h("a.brand", { href: link({}) }, h("img", { src: "assets/icon.svg", alt: "" }), "leasemap"),
     has.search && searchBox(),
+    has.ranged && h("div.controls.when", {}, timeControls(shown, cutOff)),
     h("div.controls", {},
-      has.ranged && timeControls(shown, cutOff),
       health(cutOff),
       h("button.round", { key: "theme", onclick: switchTheme, title: "Light or dark", "aria-label": "Light or dark", "aria-keyshortcuts": "t" }, h("i.contrast")),
       h("button.round", { key: "help", popovertarget: "help", title: "Keyboard", "aria-label": "Keyboard", "aria-keyshortcuts": "?" }, "?")),
@@ -39,16 +40,13 @@ function timeControls(shown, cutOff) {
   const live = route.to === null;
   // Pausing pins the range too, so a live page is never paused.
   const mode = live ? (cutOff ? "waiting" : "live") : (isPaused() ? "paused" : "pinned");
-  const onchange = (/** @type {Event} */ event) => typed(event) && moveTo(Date.parse(`${typed(event)}Z`));
+  // All of these are always there, so that none moves from under the pointer.
   return [
     h("span.mode", { class: mode }, mode),
-    picker("Length of the range", route.seconds, lengths.map((s) => [s, `${live ? "Last " : ""}${duration(s)}${live ? "" : " to"}`]),
-      (value) => adjust({ seconds: Number(value) })),
-    route.to !== null && [
-      h("input.end", { type: "datetime-local", step: 1, value: iso(route.to).slice(0, 19), onchange, "aria-label": "End of the range, in UTC", title: "UTC" }),
-      h("button", { key: "live", onclick: goLive, "aria-keyshortcuts": "l" }, "Go live"),
-    ],
-    h("button", { key: "pause", onclick: () => togglePause(shown), "aria-keyshortcuts": "p" }, isPaused() ? "Resume" : "Pause"),
+    picker("Length of the range", route.seconds, lengths.map((s) => [s, `${duration(s)} to`]), (value) => adjust({ seconds: Number(value) })),
+    timeField({ id: "end", value: route.to === null ? "" : clock(route.to), "aria-label": "End of the range, in UTC", title: "UTC" }, route.to ?? now(), now(), endAt),
+    h("button", { key: "live", onclick: goLive, disabled: live, "aria-keyshortcuts": "l" }, "Go live"),
+    h("button.pause", { key: "pause", onclick: () => togglePause(shown), "aria-keyshortcuts": "p" }, isPaused() ? "Resume" : "Pause"),
     h("button", { key: "share", onclick: () => share(shown), "aria-keyshortcuts": "c" }, "Copy link"),
   ];
 }
@@ -57,7 +55,7 @@ function timeControls(shown, cutOff) {
 function health(cutOff) {
   const status = clusterStatus();
   const state = !status || cutOff ? "unknown" : (status.healthy ? "healthy" : "unhealthy");
-  return h("a.health", { href: link({ view: "status" }), class: state, "aria-keyshortcuts": "s" }, `Cluster ${state}`);
+  return h("a.health", { href: link({ view: "status" }), class: state, "aria-keyshortcuts": "s" }, h("span", {}, "Cluster "), state);
 }
 
 /** @param {Partial<api.Coverage>} [shown] */

@@ -3,6 +3,7 @@
 import { h, onRedraw, redraw, render } from "./dom.js";
 import { applyTheme, header } from "./header.js";
 import { onShortcut, shortcutHelp } from "./keys.js";
+import { drawArrows } from "./picture.js";
 import { go, placeName, route } from "./route.js";
 import { fetchAsked, isPaused, setPaused, standing, tokenWanted } from "./store.js";
 import { addressView } from "./views/address.js";
@@ -45,6 +46,7 @@ function draw() {
   const page = standing();
   const cutOff = page.errors.length > 0 || page.age > 0;
   const focus = document.activeElement;
+  const nearby = neighbours(focus);
   render(app, [
     header({ search: !door, ranged }, page.answers.find((answer) => answer.from), cutOff),
     h("main", { tabindex: -1 },
@@ -53,21 +55,30 @@ function draw() {
     shortcutHelp(),
   ]);
   document.title = title ? `${title} · leasemap` : "leasemap";
-  placeFocus(focus, place !== placeDrawn);
+  placeFocus([focus, ...nearby], place !== placeDrawn);
   placeDrawn = place;
-  drawWires();
+  drawLines();
   fetchAsked();
 }
 
-/** @param {Element | null} before @param {boolean} arrived */
-function placeFocus(before, arrived) {
-  if (arrived) {
-    scrollTo(0, 0);
-    const start = /** @type {HTMLElement} */ (app.querySelector(".door input") ?? app.querySelector("main"));
-    start.focus({ preventScroll: true });
-  } else if (before instanceof HTMLElement && before.isConnected && before !== document.activeElement) {
-    before.focus({ preventScroll: true }); // Its row changed places.
-  }
+function drawLines() {
+  drawWires();
+  drawArrows();
+}
+
+/** Lists where the focus should go if its element does, nearest first. @param {Element | null} focus */
+function neighbours(focus) {
+  const [row, group] = [focus?.closest("tr"), focus?.closest(".group")];
+  const near = [row?.nextElementSibling, row?.previousElementSibling, group?.querySelector("tbody tr:last-child"), group, group?.nextElementSibling, group?.previousElementSibling];
+  return [...near.map((part) => part?.querySelector("a, button")), focus?.closest("main")];
+}
+
+/** @param {(Element | null | undefined)[]} candidates @param {boolean} arrived */
+function placeFocus(candidates, arrived) {
+  if (arrived) scrollTo(0, 0);
+  // A row that changes places loses the focus, as does one that goes.
+  const target = arrived ? (app.querySelector(".door input") ?? app.querySelector("main")) : candidates.find((element) => element?.isConnected);
+  if (target instanceof HTMLElement && target !== document.activeElement) target.focus({ preventScroll: true });
 }
 
 /** Follows the map's own links without loading the page again. @param {MouseEvent} event */
@@ -82,6 +93,6 @@ applyTheme();
 onRedraw(draw);
 addEventListener("click", onClick);
 addEventListener("keydown", onShortcut);
-addEventListener("resize", drawWires);
+addEventListener("resize", drawLines);
 setInterval(() => document.hidden || redraw(), tickMillis);
 redraw();

@@ -1,54 +1,58 @@
 // Small pieces that several views share.
 
+import { addressesIn } from "./addresses.js";
 import { h } from "./dom.js";
-import { unattributed } from "./format.js";
+import { clock, rate, unattributed } from "./format.js";
 import { adjust, link, route } from "./route.js";
 import { isPending, warningLine } from "./warnings.js";
 
 /** @import {Child} from "./dom.js" */
-/** @typedef {"final" | "provisional" | "doubtful" | api.Certainty} State */
+/** @typedef {"final" | "provisional" | "doubtful" | "gone" | api.Certainty | api.Likely} State */
 
 /** @type {Record<State, string>} */
 const meanings = {
   final: "The count will never change.",
   provisional: "A real call, but late leases or flows may change its count.",
   unconfirmed: "A new call, or the ghost of an address's previous tenant.",
+  real: "Not confirmed yet, but its addresses still act as their owners do.",
+  ghost: "Its flows come from addresses that seem to have changed hands.",
+  gone: "A late lease has given its flows to another edge.",
   possible: "Its flows stopped at a middlebox that relays here. It has no count.",
   quiet: "It called in the hour before, and not in this range. Flows often stop when a service dies.",
   doubtful: "A real call, but late leases could still undo this change.",
   confirmed: "Every call on the path was seen in a settled window.",
 };
 
-/** @param {{confirmed?: boolean, provisional: boolean}} row @returns {State} */
-export function stateOf({ confirmed = true, provisional }) {
-  if (!confirmed) return "unconfirmed";
+/** @param {State} state */
+export const wordFor = (state) => (state === "real" || state === "ghost" ? `likely ${state}` : state);
+
+/** @param {{confirmed?: boolean, provisional: boolean, likely?: api.Likely}} row @returns {State} */
+export function stateOf({ confirmed = true, provisional, likely }) {
+  if (!confirmed) return likely ?? "unconfirmed";
   return provisional ? "provisional" : "final";
 }
 
 /** Gives a state by shape and by word, so that colour is never needed. @param {State} state */
 export function badge(state) {
-  return h("span.badge", { class: state, title: meanings[state] }, h("i.mark", { "aria-hidden": "true" }), state);
+  return h("span.badge", { class: state, title: `${wordFor(state)}: ${meanings[state]}` }, h("i.mark", { "aria-hidden": "true" }), h("span", {}, wordFor(state)));
 }
 
 export function legend() {
-  const states = /** @type {const} */ (["final", "provisional", "unconfirmed", "quiet", "possible"]);
+  const states = /** @type {const} */ (["final", "provisional", "real", "unconfirmed", "ghost", "quiet", "possible"]);
   return h("dl.legend", {}, states.map((state) => h("div", {}, h("dt", {}, badge(state)), h("dd", {}, meanings[state]))));
 }
 
+/** Lets a long name wrap between its parts, rather than inside one. @param {string} name */
+export const breakable = (name) => name.split(/(?<=[/_.:])/).map((part, i) => [i > 0 && h("wbr"), part]);
+
 /** @param {string} service */
 export function serviceLink(service) {
-  return h("a.name", { href: link({ service }), title: service, class: service === unattributed && "unowned" }, service);
+  return h("a.name", { href: link({ service }), class: service === unattributed && "unowned" }, breakable(service));
 }
 
 /** Links to who held an address. @param {string} text An address, with or without a port. @param {string} [network] @param {string} [at] */
 export function addressLink(text, network, at) {
-  return h("a.code", { href: link({ address: addressIn(text), network, at }), title: "Who held this address?" }, text);
-}
-
-/** Returns the IP address that text looks like, without any port. @param {string} text */
-export function addressIn(text) {
-  const match = /^(\d{1,3}(?:\.\d{1,3}){3})(?::\d+)?$|^\[([\da-f:.]+)\](?::\d+)?$|^([\da-f]*:[\da-f]*:[\da-f:.]*)$/i.exec(text);
-  return match?.slice(1).find(Boolean);
+  return h("a.code", { href: link({ address: addressesIn(text)[0], network, at }), title: "Who held this address?" }, text);
 }
 
 /** @param {string} caller @param {string} callee */
@@ -60,13 +64,25 @@ export function whyLink(caller, callee) {
 /** @param {string} service */
 export function hideButton(service) {
   const label = `Hide ${service}`;
-  const onclick = () => adjust({ hide: [...route.hide, service] });
+  // The second click of a double one lands on the row that has moved up.
+  const onclick = (/** @type {MouseEvent} */ event) => event.detail < 2 && adjust({ hide: [...route.hide, service] });
   return h("button.hide", { onclick, title: label, "aria-label": label, "data-row-key": "x" }, "×");
+}
+
+/** Gives a row's rate at the end of the range, which an average over the range can hide. @param {{latest?: api.Latest, last_seen?: string}} row */
+export function latestRate({ latest, last_seen: last }) {
+  if (!latest?.stopped) return latest && rate(latest.rate);
+  return h("span.stopped", { title: last && `No flow since ${clock(last)} UTC. It may also be charged to a ghost.` }, "stopped");
+}
+
+/** Names the far end of a row, if the page is about several. @param {"caller" | "callee"} side @param {{caller: string, callee?: string}} row @param {api.Coverage} answer */
+export function member(side, row, answer) {
+  return answer.patterns && h("span.via", {}, side === "caller" ? "to " : "from ", serviceLink((side === "caller" ? row.callee : row.caller) ?? ""));
 }
 
 /** Puts arrows between the stops of a path. @param {Child[]} stops */
 export function chain(stops) {
-  return h("span.chain", {}, stops.map((stop, i) => [i > 0 && h("span.arrow", {}, "→"), stop]));
+  return h("span.chain", {}, stops.map((stop, i) => [i > 0 && [h("span.arrow", {}, "→"), h("wbr")], stop]));
 }
 
 /** Stands in for an answer that has not come. A failure is told at the top of the page. */

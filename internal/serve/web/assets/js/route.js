@@ -1,7 +1,8 @@
 // All that chooses a view is in the page's address, so any view can be shared.
 
 import { redraw } from "./dom.js";
-import { iso } from "./format.js";
+import { duration, iso } from "./format.js";
+import { parseLength, parseTime } from "./times.js";
 
 /**
  * @typedef {object} Place
@@ -10,9 +11,18 @@ import { iso } from "./format.js";
  * @property {string} [caller] With callee, the edge to explain.
  * @property {string} [callee]
  * @property {string} [address]
- * @property {string} [at] The instant at which to ask about the address.
  * @property {string} [network] The address's; every one that has leased it, if left out.
+ */
+
+/**
+ * @typedef {object} Options How a place is shown. They stay behind when the reader leaves it.
+ * @property {string} [at] The instant at which to ask about the address.
  * @property {string} [depth] Of the blast radius.
+ * @property {string} [distance] The one length of path to list.
+ * @property {string} [by] What an edge's flows are broken down by.
+ * @property {string} [match] The text in the filter box; the next two are those of a page that has two.
+ * @property {string} [match_caller]
+ * @property {string} [match_callee]
  * @property {string} [base] How many seconds earlier the range to compare with lies.
  */
 
@@ -23,26 +33,44 @@ import { iso } from "./format.js";
  * @property {string[]} hide Services to leave out of tables.
  */
 
-/** @typedef {Place & Lens} Route */
+/** @typedef {Place & Options & Lens} Route */
 
-const placeKeys = /** @type {const} */ (["view", "service", "caller", "callee", "address", "network", "at", "depth", "base"]);
+const placeKeys = /** @type {const} */ (["view", "service", "caller", "callee", "address", "network"]);
+const keys = [...placeKeys, .../** @type {const} */ (["at", "depth", "distance", "base", "by", "match", "match_caller", "match_callee"])];
 const defaultSeconds = 300;
 const maxSeconds = 366 * 86400;
 
 export const rangeLengths = [60, defaultSeconds, 900, 3600, 6 * 3600, 86400, 7 * 86400, 30 * 86400];
 
+/** What was wrong with the link on show. @type {string[]} */
+export let complaints = [];
+
+/** Reads the range as the API does, and complains of what it can't use. @param {URLSearchParams} params */
+function parseRange(params) {
+  /** @param {string} name @param {(text: string) => number} read @param {string} form */
+  const get = (name, read, form) => {
+    const text = params.get(name);
+    if (text && !(read(text) > 0)) complaints.push(`${name}=${text} is not ${form}, so it was ignored.`);
+    return text && read(text) > 0 ? read(text) : null;
+  };
+  const [from, end] = ["from", "to"].map((name) => get(name, parseTime, "a time such as 2027-01-05T03:00:00Z"));
+  const since = get("since", parseLength, "a length such as 90s, 5m, 24h or 7d");
+  const to = end ?? (from && Math.ceil(Date.now() / 1000) * 1000);
+  if (from && since) complaints.push("It has both from and since, so since was ignored.");
+  const length = from && to ? (to - from) / 1000 : (since ?? defaultSeconds);
+  if (length <= 0) complaints.push("Its range ends before it starts, so from was ignored.");
+  if (length > maxSeconds) complaints.push(`Its range was cut to ${duration(maxSeconds)}.`);
+  return length > 0 ? { seconds: Math.min(Math.ceil(length), maxSeconds), to } : { seconds: defaultSeconds, to: end };
+}
+
 /** @returns {Route} */
 function parse() {
   const params = new URLSearchParams(location.search);
-  const to = Date.parse(params.get("to") ?? "");
-  const length = (to - Date.parse(params.get("from") ?? "")) / 1000 || parseInt(params.get("since") ?? "");
+  complaints = [];
   /** @type {Route} */
-  const parsed = {
-    seconds: length > 0 ? Math.min(Math.ceil(length), maxSeconds) : defaultSeconds,
-    to: to > 0 ? to : null,
-    hide: params.getAll("hide"),
-  };
-  for (const key of placeKeys) parsed[key] = params.get(key) || undefined;
+  const parsed = { ...parseRange(params), hide: params.getAll("hide") };
+  for (const key of keys) parsed[key] = params.get(key) || undefined;
+  parsed.at = parsed.at?.replace(/ (?=\d\d:\d\d$)/, "+");
   return parsed;
 }
 
@@ -53,7 +81,7 @@ export let route = parse();
 export function here(change) {
   const next = { ...route, ...change };
   const params = new URLSearchParams();
-  for (const key of placeKeys) {
+  for (const key of keys) {
     if (next[key]) params.set(key, next[key]);
   }
   if (next.to !== null) {
@@ -69,10 +97,10 @@ export function here(change) {
 
 /** Returns the address of another place, seen through the same lens. @param {Partial<Route>} place */
 export function link(place) {
-  return here({ ...Object.fromEntries(placeKeys.map((key) => [key, undefined])), ...place });
+  return here({ ...Object.fromEntries(keys.map((key) => [key, undefined])), ...place });
 }
 
-/** Names the place on show, whatever the lens. */
+/** Names the place on show, whatever its options and the lens. */
 export const placeName = () => JSON.stringify(placeKeys.map((key) => route[key]));
 
 /** Goes to an address, as following a link does. @param {string} href */
@@ -81,9 +109,14 @@ export function go(href) {
   follow();
 }
 
-/** Changes the route without adding to the browser's history. @param {Partial<Route>} change */
-export function adjust(change) {
-  history.replaceState(null, "", here(change));
+/**
+ * Changes the route as one step of the browser's history.
+ * @param {Partial<Route>} change
+ * @param {string} [gesture] Names a change that comes in runs, such as typing. A run is one step.
+ */
+export function adjust(change, gesture) {
+  if (gesture && history.state === gesture) history.replaceState(gesture, "", here(change));
+  else history.pushState(gesture, "", here(change));
   follow();
 }
 

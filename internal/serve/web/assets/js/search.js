@@ -1,16 +1,17 @@
 // The search box, for services and addresses.
 
+import { addressesIn, looksLikeAddress } from "./addresses.js";
 import { h, redraw, typed } from "./dom.js";
 import { count } from "./format.js";
-import { addressIn } from "./parts.js";
-import { go, link, route } from "./route.js";
-import { ask, slow } from "./store.js";
+import { breakable } from "./parts.js";
+import { go, link } from "./route.js";
+import { ask, failureOf, slow } from "./store.js";
 
 /** @typedef {{text: string, note: string, href: string}} Match */
-/** @typedef {{matches: Match[], footer: string}} Found */
+/** @typedef {{matches: Match[], footer: string, refused?: boolean}} Found */
 
 const maxMatches = 8;
-const hour = 3600;
+const longestName = 200;
 
 let text = "";
 let chosen = 0;
@@ -29,24 +30,38 @@ function setText(value) {
 /** @param {string} name @param {string} note @returns {Match} */
 const serviceMatch = (name, note) => ({ text: name, note, href: link({ service: name }) });
 
+/** @param {string} address @returns {Match} */
+const addressMatch = (address) => ({ text: address, note: "who held this address", href: link({ address }) });
+
+/** Offers the namespace that several matches share. @param {string} query @param {string[]} names */
+function namespaceMatch(query, names) {
+  const namespace = names[0].slice(0, names[0].indexOf("/") + 1);
+  const shared = namespace.toLowerCase().startsWith(query.toLowerCase()) && names.filter((name) => name.startsWith(namespace)).length > 1;
+  return shared ? [serviceMatch(`${namespace}*`, "all of them at once")] : [];
+}
+
 /** @param {string} query @returns {Found | undefined} */
 function find(query) {
-  if (!query) return { matches: [], footer: "" };
-  const address = addressIn(query);
-  if (address) {
-    const href = link({ address, seconds: Math.max(route.seconds, hour) });
-    return { matches: [{ text: address, note: "who held this address", href }], footer: "" };
-  }
+  const addresses = addressesIn(query).slice(0, maxMatches).map(addressMatch);
+  // A service's name may have an address in it, but a bare address or a line of text is no name.
+  if (!query || (addresses.length > 0 && (/\s|^[\d.:]+$/.test(query) || query.length > longestName))) return { matches: addresses, footer: "" };
+  if (query.includes("*")) return { matches: [serviceMatch(query, "every service that matches"), ...addresses], footer: "" };
   const answer = ask("services", { q: query, limit: maxMatches }, { every: slow, aside: "search" });
-  if (!answer) return undefined;
-  if (answer.total === 0) {
-    return { matches: answer.suggestions.map((name) => serviceMatch(name, "did you mean this?")), footer: "No service has that in its name." };
+  if (!answer) {
+    const failure = failureOf("search");
+    return failure ? { matches: addresses, footer: `The search failed: ${failure}`, refused: true } : undefined;
   }
-  const more = answer.total - answer.services.length;
-  return {
-    matches: answer.services.map((s) => serviceMatch(s.name, s.role === "service" ? "" : s.role)),
-    footer: more > 0 ? `${count(more)} more; keep typing` : "",
-  };
+  if (answer.total > 0) {
+    const more = answer.total - answer.services.length;
+    const services = answer.services.map((s) => serviceMatch(s.name, s.role === "service" ? "" : s.role));
+    return {
+      matches: [...services, ...namespaceMatch(query, answer.services.map((s) => s.name)), ...addresses],
+      footer: more > 0 ? `${count(more)} more; keep typing` : "",
+    };
+  }
+  if (addresses.length > 0) return { matches: addresses, footer: "" };
+  if (looksLikeAddress(query)) return { matches: [], footer: "That is not a valid IP address.", refused: true };
+  return { matches: answer.suggestions.map((name) => serviceMatch(name, "did you mean this?")), footer: "No service has that in its name." };
 }
 
 /** @param {string} href */
@@ -73,17 +88,17 @@ function onKey(event, matches) {
 
 /** @param {boolean} value */
 const setFocused = (value) => () => {
-  focused = value;
+  [focused, entered] = [value, false];
   redraw();
 };
 
 export function searchBox() {
   const found = find(text.trim());
-  const { matches, footer } = (lastFound = found ?? lastFound);
+  const { matches, footer, refused } = (lastFound = found ?? lastFound);
   if (found && entered) {
-    const { href } = matches[chosen] ?? serviceMatch(text.trim(), "");
+    const match = matches[chosen] ?? (!refused && serviceMatch(text.trim(), ""));
     entered = false;
-    queueMicrotask(() => open(href));
+    if (match) queueMicrotask(() => open(match.href));
   }
   const listed = focused && (matches.length > 0 || footer !== "");
   return h("div.search", { role: "search" },
@@ -100,6 +115,6 @@ export function searchBox() {
     listed && h("div.matches", { id: "matches", role: "listbox", onmousedown: (/** @type {Event} */ event) => event.preventDefault() },
       matches.map((match, i) =>
         h("div.match", { id: `match-${i}`, role: "option", "aria-selected": String(i === chosen), onclick: () => open(match.href) },
-          h("span.name", {}, match.text), h("span.note", {}, match.note))),
-      footer && h("div.footer", {}, footer)));
+          h("span.name", {}, breakable(match.text)), h("span.note", {}, match.note))),
+      footer && h("div.footer", { class: refused && "caveat", role: refused && "alert" }, footer)));
 }

@@ -7,7 +7,8 @@ import { route } from "./route.js";
 /**
  * @typedef {object} Slot One question, and what has come of it.
  * @property {string} url
- * @property {boolean} main Its warnings and failures go at the top of the page.
+ * @property {string} aside If it is empty, its warnings and failures go at the top of the page.
+ * @property {boolean} pausable
  * @property {number} every Milliseconds from one answer to the next request.
  * @property {any} [answer]
  * @property {string} [answered] The url that the answer is to.
@@ -27,7 +28,7 @@ const requestTimeout = 15_000;
 /** An answer that is this much overdue is called old, as the cluster does after 5 s. */
 const grace = 5000;
 /** An answer may stay on show, dimmed, while one that differs only in these is fetched. */
-const lensParams = ["from", "to", "since", "base_from", "base_to", "limit", "points"];
+const lensParams = ["from", "to", "since", "base_from", "base_to", "limit", "points", "by"];
 const tokenKey = "leasemap.token";
 
 /** @type {Map<string, Slot>} */
@@ -45,14 +46,15 @@ export let tokenWanted = "";
  * @template {keyof Answers} Path
  * @param {Path} path
  * @param {Params} params
- * @param {{every?: number, aside?: string}} [options] An aside names a question that only supports the page.
+ * @param {{every?: number, aside?: string, pausable?: boolean}} [options] An aside names a question that only supports the page.
  * @returns {Answers[Path] | undefined}
  */
-export function ask(path, params, { every = quick, aside = "" } = {}) {
+export function ask(path, params, { every = quick, aside = "", pausable = true } = {}) {
   const pairs = Object.entries(params).filter(([, value]) => value !== undefined).map(([name, value]) => [name, String(value)]);
   const url = `v1/${path}?${new URLSearchParams(pairs)}`;
-  const key = JSON.stringify([path, aside, pairs.filter(([name]) => !lensParams.includes(name))]);
-  const slot = slots.get(key) ?? asked.get(key) ?? { url, main: !aside, every, answeredAt: 0, triedAt: -Infinity };
+  // So may a filtered answer, while the filter is typed.
+  const key = JSON.stringify([path, aside, pairs.filter(([name]) => !lensParams.includes(name)).map((pair) => (pair[0] === "match" ? pair[0] : pair))]);
+  const slot = slots.get(key) ?? asked.get(key) ?? { url, aside, pausable, every, answeredAt: 0, triedAt: -Infinity };
   if (slot.url !== url) {
     if (keepAnswers && slot.answered === slot.url) slot.answered = url;
     else slot.triedAt = -Infinity;
@@ -63,6 +65,9 @@ export function ask(path, params, { every = quick, aside = "" } = {}) {
   return slot.answer;
 }
 
+/** Returns why an aside of the drawing under way got no answer, if it failed. @param {string} aside */
+export const failureOf = (aside) => [...asked.values()].find((slot) => slot.aside === aside)?.error;
+
 /** Ends a drawing: drops the questions that it did not ask, and sends those that are due. */
 export function fetchAsked() {
   for (const [key, slot] of slots) {
@@ -70,8 +75,8 @@ export function fetchAsked() {
   }
   [slots, asked, keepAnswers] = [asked, new Map(), false];
   if (tokenWanted) return;
-  const refreshing = !paused && !document.hidden;
   for (const slot of slots.values()) {
+    const refreshing = !(paused && slot.pausable) && !document.hidden;
     const due = slot.triedAt === -Infinity || (refreshing && performance.now() - slot.triedAt >= slot.every);
     // One request at a time, so that scrubbing or a slow node can't pile them up.
     if (due && !slot.request) load(slot);
@@ -89,7 +94,7 @@ async function load(slot) {
     if (!request.signal.aborted) {
       slot.error = error instanceof Refusal ? error.message : "The node that serves this page does not answer.";
       // An old answer may stay only if it is to this question, and the page will say that it is old.
-      if (slot.answered !== url || !slot.main) slot.answer = slot.answered = undefined;
+      if (slot.answered !== url || slot.aside) slot.answer = slot.answered = undefined;
     }
   }
   slot.request = undefined;
@@ -129,14 +134,14 @@ export function setPaused(pause) {
   paused = keepAnswers = pause;
   for (const slot of slots.values()) {
     if (!pause) slot.triedAt = -Infinity;
-    else if (slot.answer && slot.answered === slot.url) slot.request?.abort();
+    else if (slot.pausable && slot.answer && slot.answered === slot.url) slot.request?.abort();
   }
   redraw();
 }
 
 /** Sums up the main questions of the drawing under way, for the top of the page. */
 export function standing() {
-  const main = [...asked.values()].filter((slot) => slot.main);
+  const main = [...asked.values()].filter((slot) => !slot.aside);
   const shown = main.filter((slot) => slot.answer);
   const overdue = shown.filter((slot) => !paused && performance.now() - slot.answeredAt > slot.every + grace);
   return {

@@ -3,7 +3,7 @@
 
 import { h, redraw, typed } from "./dom.js";
 import { count } from "./format.js";
-import { placeName, route } from "./route.js";
+import { adjust, placeName, route } from "./route.js";
 
 /** @import {Child, Props} from "./dom.js" */
 
@@ -23,19 +23,24 @@ import { placeName, route } from "./route.js";
  * @property {Child} [note]
  * @property {boolean} [doubtful] Its rows may not be real calls.
  * @property {boolean} [alarming] Its rows are calls that fail.
+ * @property {boolean} [striking] Its rows are news.
  * @property {Column<Row>[]} columns
  * @property {Row[]} rows Best first.
  * @property {number} [total] How many rows exist, if the answer holds only some.
- * @property {number} [first] How many rows to draw until asked for more.
+ * @property {number} [tally] The number beside the title, if it is not that of the rows.
+ * @property {number} [first] How many rows to draw until asked for more. With none, the table is one line.
+ * @property {boolean} [fixed] No more rows can be asked for.
  * @property {(row: Row) => string} key
- * @property {(row: Row) => string} [service] The service by which a row is hidden or filtered.
- * @property {string} [filter] The id of the filter box that applies.
+ * @property {(row: Row) => string} [service] The service by which a row is hidden.
  * @property {(row: Row) => number} [weight] What the rows are ranked by, if they should hold still.
  * @property {(row: Row) => Props} [props]
  */
 
+const tones = /** @type {const} */ (["doubtful", "alarming", "striking"]);
 const firstRows = 12;
 const moreRows = 50;
+/** Every row is looked at twice a second, so a longer table drops its first rows as it grows. */
+const maxDrawn = 150;
 /** Rows to fetch beyond those drawn: "show more" needs no wait, and an answer stays near 40 KB. */
 const spareRows = 150;
 /** A row passes the one above it only when it is this many times as heavy. */
@@ -45,8 +50,6 @@ const fresh = () => ({
   place: placeName(),
   /** @type {Map<string, number>} */
   extra: new Map(),
-  /** @type {Map<string, string>} */
-  filters: new Map(),
   /** @type {Map<string, string[]>} */
   orders: new Map(),
 });
@@ -61,44 +64,53 @@ function remembered() {
 /** Returns how many rows fill any table of this place, allowing for those that the reader hid. */
 export const rowsWanted = () => 2 * firstRows + route.hide.length + Math.max(0, ...remembered().extra.values());
 
-/** Returns the limit to ask the API for. A filter needs every row. @param {string} filter */
-export const rowLimit = (filter) => (remembered().filters.get(filter) ? 0 : rowsWanted() + spareRows);
+/** Returns the limit to ask the API for. */
+export const rowLimit = () => rowsWanted() + spareRows;
 
-/** @param {string} id @param {string} label */
+/** @typedef {"match" | "match_caller" | "match_callee"} Filter */
+
+/** Returns the API's parameter for a filter box. @param {Filter} id */
+export const filterText = (id) => route[id]?.trim() || undefined;
+
+/** @param {Filter} id @param {string} label */
 export function filterBox(id, label) {
-  const { filters } = remembered();
-  const oninput = (/** @type {Event} */ event) => {
-    filters.set(id, typed(event));
-    redraw();
-  };
-  return h("input.filter", { type: "search", placeholder: label, "aria-label": label, value: filters.get(id) ?? "", oninput });
+  const oninput = (/** @type {Event} */ event) => adjust({ [id]: typed(event) }, id);
+  return h("input.filter", { type: "search", placeholder: label, "aria-label": label, maxlength: 80, value: route[id] ?? "", oninput });
 }
+
+/** Reports whether the reader has asked for more of a table. @param {string} id */
+export const isOpen = (id) => (remembered().extra.get(id) ?? 0) > 0;
+
+/** @param {string} id @param {number} extra */
+const show = (id, extra) => () => {
+  remembered().extra.set(id, extra);
+  redraw();
+};
 
 /** Draws a table under its title, unless it has no rows at all. @template Row @param {Table<Row>} spec */
 export function table(spec) {
+  const { id, service } = spec;
   const total = Math.max(spec.total ?? 0, spec.rows.length);
   if (total === 0) return null;
-  const { extra } = remembered();
-  const room = (spec.first ?? firstRows) + (extra.get(spec.id) ?? 0);
-  const { kept, muted, unmatched } = sift(spec);
-  const rows = steady(spec, kept.slice(0, 2 * room)).slice(0, room);
-  return h("section.group", { key: spec.id, id: spec.id, class: spec.doubtful ? "doubtful" : spec.alarming && "alarming" },
-    h("h3", {}, spec.title, h("span.tally", {}, count(total)), h("span.note", {}, spec.note)),
-    h("table", { "aria-label": spec.title },
-      h("thead", {}, h("tr", {}, spec.columns.map((c) => h("th", { scope: "col", class: c.kind }, c.title)))),
-      h("tbody", {}, rows.map((row) =>
-        h("tr", { key: spec.key(row), ...spec.props?.(row) }, spec.columns.map((c) => h("td", { class: c.kind }, c.cell(row))))))),
-    footer(spec.id, total - rows.length, muted, unmatched));
+  const room = (spec.first ?? firstRows) + (remembered().extra.get(id) ?? 0);
+  const kept = spec.rows.filter((row) => !service || !route.hide.includes(service(row)));
+  const reached = steady(spec, kept.slice(0, room + moreRows)).slice(0, room);
+  const rows = reached.slice(-maxDrawn);
+  const muted = spec.rows.length - kept.length;
+  return h("section.group", { key: id, id, class: tones.find((tone) => spec[tone]) },
+    h("h3", {}, spec.title, h("span.tally", {}, count(spec.tally ?? total)), h("span.note", {}, spec.note),
+      spec.first === 0 && h("button.plain", { onclick: show(id, room ? 0 : firstRows), "aria-expanded": String(room > 0) }, room ? "Fold" : "Show")),
+    room > 0 && [
+      h("table", { "aria-label": spec.title },
+        h("thead", {}, h("tr", {}, spec.columns.map((c) => h("th", { scope: "col", class: c.kind }, c.title)))),
+        h("tbody", {}, rows.map((row) =>
+          h("tr", { key: spec.key(row), ...spec.props?.(row) }, spec.columns.map((c) => h("td", { class: c.kind }, c.cell(row))))))),
+      footer(id, total - rows.length, muted, (spec.fixed ? spec.rows.length : total) - muted - reached.length),
+    ]);
 }
 
-/** Takes out the rows that the reader hid, and those that the filter does not match. @template Row @param {Table<Row>} spec */
-function sift({ rows, service, filter = "" }) {
-  if (!service) return { kept: rows, muted: 0, unmatched: 0 };
-  const part = (remembered().filters.get(filter) ?? "").trim().toLowerCase();
-  const visible = rows.filter((row) => !route.hide.includes(service(row)));
-  const kept = visible.filter((row) => service(row).toLowerCase().includes(part));
-  return { kept, muted: rows.length - visible.length, unmatched: visible.length - kept.length };
-}
+/** Folds likely ghosts into one line. @template Row @param {Omit<Table<Row>, "title">} spec */
+export const ghostTable = (spec) => table({ ...spec, title: "Likely ghosts", note: "of addresses that changed hands", doubtful: true, first: 0 });
 
 /**
  * Orders rows so that a live update does not shuffle them: near equals keep their
@@ -123,19 +135,12 @@ function steady({ id, key, weight }, rows) {
   return ordered;
 }
 
-/** @param {string} id @param {number} hidden @param {number} muted @param {number} unmatched */
-function footer(id, hidden, muted, unmatched) {
-  const { extra } = remembered();
-  const shown = extra.get(id) ?? 0;
-  if (hidden === 0 && shown === 0) return null;
-  const show = (/** @type {number} */ n) => () => {
-    extra.set(id, n);
-    redraw();
-  };
-  const causes = [muted > 0 && `${count(muted)} by you`, unmatched > 0 && `${count(unmatched)} by the filter`].filter(Boolean);
-  const more = Math.min(hidden - muted - unmatched, moreRows);
+/** @param {string} id @param {number} hidden @param {number} muted @param {number} left The rows after those drawn. */
+function footer(id, hidden, muted, left) {
+  const extra = remembered().extra.get(id) ?? 0;
+  if (hidden === 0 && extra === 0) return null;
   return h("p.more", {},
-    hidden > 0 && h("span", {}, `${count(hidden)} more hidden`, causes.length > 0 && ` (${causes.join(", ")})`),
-    more > 0 && h("button.plain", { key: "more", onclick: show(shown + moreRows) }, `Show ${more} more`),
-    shown > 0 && h("button.plain", { key: "fewer", onclick: show(0) }, "Show fewer"));
+    hidden > 0 && h("span", {}, `${count(hidden)} more hidden`, muted > 0 && ` (${count(muted)} by you)`),
+    left > 0 && h("button.plain", { key: "more", onclick: show(id, extra + moreRows) }, `Show ${Math.min(left, moreRows)} more`),
+    extra > 0 && h("button.plain", { key: "fewer", onclick: show(id, 0) }, "Show fewer"));
 }

@@ -13,7 +13,7 @@ let pausedFromLive = false;
 
 /** Returns the cluster's status, and sets the clock by it. */
 export function clusterStatus() {
-  const status = ask("status", {}, { every: 5000, aside: "header" });
+  const status = ask("status", {}, { every: 5000, aside: "header", pausable: false });
   if (status && status.clock !== lastClock && Date.parse(status.clock) > 0) {
     [lastClock, skew] = [status.clock, Date.parse(status.clock) - Date.now()];
   }
@@ -34,7 +34,7 @@ export function pinned(answer) {
 export function goLive() {
   const distance = (/** @type {number} */ seconds) => Math.abs(seconds - route.seconds);
   setPaused(false);
-  adjust({ to: null, seconds: rangeLengths.toSorted((a, b) => distance(a) - distance(b))[0] });
+  adjust({ to: null, at: undefined, seconds: rangeLengths.toSorted((a, b) => distance(a) - distance(b))[0] });
 }
 
 /** Makes the range end at a time. At or past the present, it goes live. @param {number} to */
@@ -44,8 +44,15 @@ export function moveTo(to) {
   if (aligned >= now()) {
     if (route.to !== null) goLive();
   } else if (aligned !== route.to && aligned > route.seconds * 1000) {
-    adjust({ to: aligned });
+    adjust({ to: aligned, at: undefined }, "move");
   }
+}
+
+/** Makes the range end just where the reader said, or follow the clock. @param {number | null} to */
+export function endAt(to) {
+  pausedFromLive = false;
+  if (to === null) goLive();
+  else adjust({ to, at: undefined });
 }
 
 /** Moves the range by a share of its length, and by a window at least. @param {number} share */

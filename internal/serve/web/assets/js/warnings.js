@@ -2,6 +2,7 @@
 
 import { h } from "./dom.js";
 import { duration } from "./format.js";
+import { complaints } from "./route.js";
 
 /** @import {standing} from "./store.js" */
 
@@ -31,6 +32,7 @@ export function warnings({ answers, errors, age }) {
     });
   }
   return h("div.warnings", { role: "region", "aria-label": "Warnings" },
+    complaints.map((complaint) => line("This link", complaint, true)),
     errors.map((error) => line("No answer", error, true)),
     age > 0 && line("Out of date", `What you see was fetched ${duration(age)} ago.`, true),
     [...distinct.values()].map(warningLine));

@@ -12,7 +12,7 @@ export const wired = (state, share) => ({ "data-wire": state, "data-share": shar
 export const wireLayer = () => h("svg.wires", { "aria-hidden": "true", "data-drawn-later": true });
 
 export function drawWires() {
-  const layer = document.querySelector(".wires");
+  const layer = document.querySelector(".map > .wires");
   const hub = document.querySelector(".hub")?.getBoundingClientRect();
   if (!layer || !hub) return;
   const origin = layer.getBoundingClientRect();

@@ -4,9 +4,11 @@ import { extent } from "../chart.js";
 import { h } from "../dom.js";
 import { clock, duration, iso, reasons, sharedNetwork, span, workload } from "../format.js";
 import { serviceLink, waiting } from "../parts.js";
-import { link, range, route } from "../route.js";
+import { adjust, link, range, route } from "../route.js";
 import { ask } from "../store.js";
 import { table } from "../table.js";
+import { now } from "../time.js";
+import { timeField } from "../times.js";
 
 /** @import {View} from "../main.js" */
 
@@ -14,22 +16,33 @@ import { table } from "../table.js";
 export function addressView(address) {
   const about = { address, network: route.network };
   const history = ask("whois/history", { ...about, ...range() });
-  const now = ask("whois", { ...about, at: route.at ?? (route.to === null ? undefined : iso(route.to)) });
+  const owner = ask("whois", { ...about, at: route.at ?? (route.to === null ? undefined : iso(route.to)) });
   return {
     title: address,
     ranged: true,
     body: [
-      h("div.heading", {}, h("h1.code", {}, address), route.network && h("a.why", { href: link({ address, at: route.at }) }, "Show every network")),
-      now?.networks.map((holder) => h("p.verdict", {}, h("span", {},
-        `At ${clock(now.at, 3)} UTC${where(holder, now.networks)} `,
+      h("div.heading", {}, h("h1.code", {}, address), instantField(),
+        route.network && h("a.why", { href: link({ address, at: route.at }) }, "Show every network")),
+      owner?.networks.map((holder) => h("p.verdict", {}, h("span", {},
+        `At ${clock(owner.at, 3)} UTC${where(holder, owner.networks)} `,
         holder.reason ? `nobody held it: ${workload(holder)}.` : ["it was held by ", serviceLink(holder.service), `, workload ${workload(holder)}.`],
-        now.settled ? " No late lease can change that." : " A late lease may still change that."))),
+        owner.settled ? " No late lease can change that." : " A late lease may still change that."))),
       history?.networks.map((network, i) => [
         tenancy(history, network),
         h("section.panel", {}, h("div.top", {}, h("h2", {}, `Who held this address${where(network, history.networks)}`)), holders(network.holders, i)),
       ]) ?? waiting(),
     ],
   };
+}
+
+/** Asks about one instant. The range follows it, if it has to. */
+function instantField() {
+  const [at, end] = [Date.parse(route.at ?? ""), route.to ?? now()];
+  const value = at > 0 ? clock(at, 3) : "";
+  return h("label.note", {}, "Owner at ", timeField({ id: "at", value, placeholder: route.to === null ? "now" : clock(end) }, at || end, now(), (time) => {
+    const inRange = time === null || (time <= end && time >= end - route.seconds * 1000);
+    adjust({ at: time === null ? undefined : iso(time), to: inRange ? route.to : Math.min(time + route.seconds * 500, now()) });
+  }), " UTC");
 }
 
 /** Names a network, unless it is the shared one and there is no other. @param {{network?: string}} one @param {unknown[]} all */
@@ -65,7 +78,7 @@ function holders(rows, place) {
       { title: "Workload", cell: (t) => h("span", { class: t.reason && "note", title: workload(t) }, workload(t)) },
       { title: "From, UTC", cell: (t) => time(t.from) },
       { title: "Until", cell: (t) => time(t.until) },
-      { title: "For", kind: "number wide", cell: (t) => t.from && t.until && duration((Date.parse(t.until) - Date.parse(t.from)) / 1000) },
+      { title: "For", kind: "number wide minor", cell: (t) => t.from && t.until && duration((Date.parse(t.until) - Date.parse(t.from)) / 1000) },
     ],
   });
 }

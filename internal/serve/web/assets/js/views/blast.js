@@ -2,19 +2,23 @@
 
 import { h } from "../dom.js";
 import { failedShare, failingTable } from "../failing.js";
-import { averageRate, count, several } from "../format.js";
-import { badge, chain, hideButton, nothing, picker, serviceLink, waiting, whyLink } from "../parts.js";
+import { averageRate, count, percent, several } from "../format.js";
+import { badge, chain, hideButton, nothing, picker, serviceLink, waiting, whyLink, wordFor } from "../parts.js";
+import { picture } from "../picture.js";
 import { adjust, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
-import { filterBox, rowLimit, table } from "../table.js";
+import { filterBox, filterText, ghostTable, isOpen, rowLimit, table } from "../table.js";
 
+/** @import {Arrow, Box} from "../picture.js" */
 /** @import {Column} from "../table.js" */
 
 const depths = [1, 2, 3, 4, 5, 6, 7, 8];
+/** So many paths and hubs fit a picture that can be read at a glance. */
+const drawn = { paths: 10, hubs: 2 };
 
-/** @param {string} service @param {string} [aside] Set if only the counts are wanted. */
-export function askBlast(service, aside) {
-  return ask("blast", { service, depth: route.depth, ...range(), limit: aside ? 1 : rowLimit("blast") }, { every: slow, aside });
+/** @param {string} service @param {import("../store.js").Params} [more] @param {string} [aside] */
+export function askBlast(service, more, aside) {
+  return ask("blast", { service, depth: route.depth, ...range(), limit: rowLimit(), ...more }, { every: slow, aside });
 }
 
 /** @param {api.BlastAnswer} answer */
@@ -23,51 +27,120 @@ export function blastTotals(answer) {
   return { confirmed: sum("confirmed"), doubtful: sum("doubtful") };
 }
 
-/** @param {string} service */
-export function blastTab(service) {
-  const answer = askBlast(service);
-  return h("section.panel", {},
+/** @param {string} service @param {api.BlastAnswer} [whole] The answer without a filter. */
+export function blastTab(service, whole) {
+  const filter = { match: filterText("match"), distance: route.distance };
+  const answer = ((filter.match || filter.distance) && askBlast(service, filter)) || whole;
+  return h("section.panel.blast", {},
     h("div.top", {},
       h("h2", {}, "Blast radius"),
-      picker("Depth", route.depth ?? 3, depths.map((d) => [d, `Within ${several(d, "call")}`]), (depth) => adjust({ depth })),
-      filterBox("blast", "Filter services")),
-    answer ? dependents(answer) : waiting());
+      picker("Depth", route.depth ?? 3, depths.map((d) => [d, `Within ${several(d, "call")}`]), (depth) => adjust({ depth, distance: undefined })),
+      answer && distances(answer.ranked.depths),
+      filterBox("match", "Filter paths")),
+    answer ? dependents(answer, answer !== whole) : waiting());
 }
 
-/** @param {api.BlastAnswer} answer */
-function dependents(answer) {
-  const { confirmed, doubtful } = blastTotals(answer);
+/** Counts the paths of each length, and lists one length on a click. @param {number[]} counts */
+function distances(counts) {
+  return h("p.chips.depths", {}, counts.map((n, i) => {
+    const chosen = route.distance === String(i + 1);
+    const onclick = () => adjust({ distance: chosen ? undefined : String(i + 1) });
+    return h("button", { onclick, "aria-pressed": String(chosen) }, h("b", {}, count(n)), ` at ${several(i + 1, "call")}`);
+  }));
+}
+
+/** @param {api.Dependent} d */
+const stateOf = (d) => d.likely ?? d.certainty;
+
+/** @param {api.Dependent} d */
+const dependence = (d) => d.dependence && percent(d.dependence, 1);
+
+/** @param {api.BlastAnswer} answer @param {boolean} filtered */
+function dependents(answer, filtered) {
+  const { ranked } = answer;
   const called = [...answer.confirmed, ...answer.doubtful].some((d) => d.depth === 1 && d.flows > 0);
   const name = (/** @type {api.Dependent} */ d) => d.service;
   /** @type {Column<api.Dependent>[]} */
   const columns = [
     { title: "Path", kind: "subject path", cell: (d) => [chain(d.path.map(serviceLink)), failedShare(d)] },
-    { title: "Calls away", kind: "number wide", cell: (d) => d.depth },
-    { title: "Flows/s", kind: "number", cell: (d) => d.flows > 0 && averageRate(d.flows, answer) },
-    { title: "State", kind: "state", cell: (d) => badge(d.certainty) },
-    { title: "", kind: "actions", cell: (d) => [d.flows > 0 && whyLink(d.service, d.path[1]), hideButton(d.service)] },
+    { title: "Depends", kind: "number", cell: dependence },
+    { title: "Avg/s", kind: "number minor", cell: (d) => d.flows > 0 && averageRate(d.flows, answer) },
+    { title: "State", kind: "state", cell: (d) => badge(stateOf(d)) },
+    { title: "", kind: "actions", cell: (d) => [whyLink(d.service, d.path[1]), hideButton(d.service)] },
   ];
-  const shared = { columns, filter: "blast", key: name, service: name };
+  const shared = { columns, key: name, service: name };
+  const ghosts = isOpen("blast-ghosts") ? askBlast(answer.service, { likely: "ghost" }) : undefined;
   return [
     !called && nothing("callers", answer),
-    failingTable("caller", answer, "blast"),
-    answer.depths.length > 0 && depthBars(answer.depths),
-    h("div.columns", {},
-      table({ ...shared, id: "blast-confirmed", title: "Confirmed", note: "every call on the path is confirmed", rows: answer.confirmed, total: confirmed }),
-      table({
-        ...shared, id: "blast-doubtful", title: "Doubtful", note: "only through an unconfirmed, possible or quiet call",
-        rows: answer.doubtful, total: doubtful, doubtful: true,
-      })),
+    filtered ? ranked.total === 0 && h("p.empty", {}, "No path matches.") : failingTable("caller", answer),
+    paths(answer),
+    hubs(ranked),
+    table({
+      ...shared, id: "blast-ranked", title: filtered ? "Matching" : "Ranked", rows: ranked.services, total: ranked.total,
+      note: "failing and quiet first, then by the share of a service's flows that take its path",
+      props: (d) => ({ class: d.certainty !== "confirmed" && "doubtful" }),
+    }),
+    ghostTable({ ...shared, id: "blast-ghosts", rows: ghosts?.ranked.services ?? [], total: ranked.likely_ghosts }),
   ];
 }
 
-/** @param {api.Depth[]} counts */
-function depthBars(counts) {
-  const widest = Math.max(...counts.map((d) => d.confirmed + d.doubtful));
-  const bar = (/** @type {number} */ n, /** @type {string} */ kind) => n > 0 && h("i", { class: kind, style: { width: `${(100 * n) / widest}%` } });
-  return h("div.depths", {}, counts.map((d) => [
-    h("span", {}, `${several(d.depth, "call")} away`),
-    h("span.bars", {}, bar(d.confirmed, "sure"), bar(d.doubtful, "unsure")),
-    h("span", {}, `${count(d.confirmed)} confirmed `, d.doubtful > 0 && h("span.doubt", {}, `+ ${count(d.doubtful)} doubtful`)),
-  ]));
+/** @param {api.Hub} hub */
+function beyond(hub) {
+  return [
+    h("button.plain", { onclick: () => adjust({ match: hub.service }), title: `List the paths through ${hub.service}` }, `${count(hub.beyond)} beyond`),
+    hub.failing_beyond > 0 && h("span.via.failure", {}, `${count(hub.failing_beyond)} failing`),
+  ];
+}
+
+/** @param {api.Ranking} ranked */
+function hubs(ranked) {
+  return table({
+    id: "blast-hubs", title: "Beyond hubs", tally: ranked.beyond_hubs, note: "reached only through a service that much of the fleet calls",
+    rows: ranked.hubs, total: ranked.total_hubs, first: 3, key: (hub) => hub.service,
+    columns: [
+      { title: "Hub", kind: "subject path", cell: (hub) => [chain(hub.path.map(serviceLink)), beyond(hub)] },
+      { title: "Depends", kind: "number", cell: dependence },
+      { title: "State", kind: "state", cell: (hub) => badge(stateOf(hub)) },
+    ],
+  });
+}
+
+/**
+ * Describes the box at the start of a path, and its arrow.
+ * @param {string[]} path @param {api.Dependent | undefined} own The row that has just this path. @param {api.Dependent} end One that goes on by it.
+ */
+function stop(path, own, end) {
+  const content = serviceLink(path[0]);
+  if (path.length === 1) return { kind: "root", content };
+  const kind = own?.trouble ?? stateOf(own ?? end);
+  const words = own && [dependence(own), kind !== "confirmed" && (kind === "failing" ? kind : wordFor(kind))].filter(Boolean).join(" · ");
+  const arrow = { from: path.join("\n"), to: path.slice(1).join("\n"), kind, share: own?.dependence ?? 0 };
+  return { kind, arrow, content: [content, words && h("small", {}, words)] };
+}
+
+/** Draws the first paths as a tree that grows out from the failing service. @param {api.BlastAnswer} answer */
+function paths({ service, ranked }) {
+  const folds = ranked.hubs.slice(0, drawn.hubs);
+  const ends = [...ranked.services.filter((d) => !route.hide.includes(d.service)).slice(0, drawn.paths), ...folds];
+  const known = new Map([...ranked.services, ...folds].map((d) => [d.path.join("\n"), d]));
+  /** Each box by its path, with its parent's. @type {Map<string, Box & {depth: number, parent: string, arrow?: Arrow}>} */
+  const boxes = new Map();
+  for (const end of ends) {
+    for (let depth = 0; depth <= end.depth; depth++) {
+      const path = end.path.slice(end.depth - depth);
+      const [id, parent] = [path.join("\n"), path.slice(1).join("\n")];
+      if (!boxes.has(id)) boxes.set(id, { id, depth, parent, ...stop(path, known.get(id), end) });
+    }
+  }
+  for (const hub of folds) {
+    const parent = hub.path.join("\n");
+    const id = `\n${parent}`;
+    boxes.set(id, { id, depth: hub.depth + 1, parent, kind: "fold", arrow: { from: id, to: parent, kind: "fold", share: 1 }, content: beyond(hub) });
+  }
+  const all = [...boxes.values()];
+  const layers = [{ title: "If this fails", boxes: all.filter((box) => box.depth === 0) }];
+  while (layers[0].boxes.length > 0) { // In their parents' order, no arrows cross.
+    layers.unshift({ title: `${several(layers.length, "call")} away`, boxes: layers[0].boxes.flatMap(({ id }) => all.filter((box) => box.parent === id)) });
+  }
+  return ends.length > 0 && picture(`The paths that matter most to ${service}`, layers, all.flatMap((box) => box.arrow ?? []));
 }

@@ -4,11 +4,12 @@ import { plot, rates } from "../chart.js";
 import { h } from "../dom.js";
 import { failedShare, failingTable } from "../failing.js";
 import { averageRate, clock, count, percent, several } from "../format.js";
-import { badge, hideButton, legend, nothing, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
-import { range } from "../route.js";
+import { badge, breakable, hideButton, latestRate, legend, member, nothing, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
+import { range, route } from "../route.js";
 import { ask, quick } from "../store.js";
-import { filterBox, rowLimit, rowsWanted, table } from "../table.js";
+import { filterBox, filterText, ghostTable, isOpen, rowLimit, rowsWanted, table } from "../table.js";
 import { wired, wireLayer } from "../wires.js";
+import { groupPicture } from "./group.js";
 
 /** @import {Child} from "../dom.js" */
 /** @import {Column} from "../table.js" */
@@ -20,33 +21,46 @@ const firstRows = { confirmed: 8, unconfirmed: 4, other: 3 };
 /** Returns the parameter that asks for one side of a service. @param {string} service @param {Side} side */
 export const about = (service, side) => (side === "caller" ? { callee: service } : { caller: service });
 
+/** Returns the parameters of all questions about one side's rows. @param {string} service @param {Side} side */
+export const rowsOf = (service, side) => ({ ...about(service, side), ...range(), limit: rowLimit() });
+
+/** @param {string} service @param {Side} side @param {import("../store.js").Params} [more] */
+export const askEdges = (service, side, more) => ask("edges", { ...rowsOf(service, side), latest: true, ...more });
+
 /** @param {string} service @param {api.EdgesAnswer} [inbound] */
 export function callsTab(service, inbound) {
-  const outbound = ask("edges", { caller: service, ...range(), limit: rowLimit("callee") });
+  const outbound = askEdges(service, "callee");
   return [
-    map(service, { caller: inbound, callee: outbound }, (side, answer) => edgeGroups(service, side, answer)),
+    inbound?.patterns && outbound && groupPicture(inbound.patterns[0], inbound, outbound),
+    map(service, (side, match) => askEdges(service, side, { match }), (side, answer, match) => edgeGroups(service, side, answer, match)),
     legend(),
   ];
 }
 
 /**
  * Lays out two sides around a service.
- * @template {api.Coverage & {flows: number, unattributed_flows?: number}} Answer
+ * @template {api.Coverage & {total: number, flows: number, unattributed_flows?: number}} Answer
  * @param {string} service
- * @param {Record<Side, Answer | undefined>} answers
- * @param {(side: Side, answer: Answer) => Child} groups
+ * @param {(side: Side, match?: string) => Answer | undefined} askSide
+ * @param {(side: Side, answer: Answer, match?: string) => Child} groups
  */
-export function map(service, answers, groups) {
-  const panel = (/** @type {Side} */ side, /** @type {string} */ title) =>
-    h("section.side.panel", { key: side, id: `${side}s` },
-      h("div.top", {}, h("h2", {}, title), unattributedShare(answers[side]), filterBox(side, `Filter ${side}s`)),
-      answers[side] ? groups(side, answers[side]) : waiting());
+export function map(service, askSide, groups) {
+  const answers = { caller: askSide("caller"), callee: askSide("callee") };
+  const panel = (/** @type {Side} */ side, /** @type {string} */ title) => {
+    const [whole, match] = [answers[side], filterText(`match_${side}`)];
+    const filtered = match && askSide(side, match);
+    return h("section.side.panel", { key: side, id: `${side}s` },
+      h("div.top", {}, h("h2", {}, title),
+        filtered && whole ? h("small.matched", {}, `${count(filtered.total)} of ${count(whole.total)} match`) : unattributedShare(whole),
+        filterBox(`match_${side}`, `Filter ${side}s`)),
+      filtered ? groups(side, filtered, match) : whole ? groups(side, whole) : waiting());
+  };
   const flow = (/** @type {Answer | undefined} */ answer, /** @type {string} */ direction) =>
     h("span.note", {}, answer && answer.flows > 0 && `${averageRate(answer.flows, answer)}/s ${direction}`);
   return h("div.map", {},
     wireLayer(),
     panel("caller", "Callers"),
-    h("div.hub", {}, h("strong", {}, service), flow(answers.caller, "in"), flow(answers.callee, "out")),
+    h("div.hub", { title: "Averages over the range" }, h("strong", {}, breakable(service)), flow(answers.caller, "in"), flow(answers.callee, "out")),
     panel("callee", "Callees"));
 }
 
@@ -55,46 +69,46 @@ function unattributedShare(answer) {
   return answer?.unattributed_flows ? h("small", {}, `${percent(answer.unattributed_flows, answer.flows)} of flows unattributed`) : null;
 }
 
-/** @param {string} service @param {Side} side @param {api.EdgesAnswer} answer */
-function edgeGroups(service, side, answer) {
+/** @param {string} service @param {Side} side @param {api.EdgesAnswer} answer @param {string} [match] */
+function edgeGroups(service, side, answer, match) {
   const busiest = answer.edges.find((e) => e.confirmed)?.flows ?? Infinity;
   const shared = {
     columns: edgeColumns(service, side, answer),
-    filter: side,
     key: (/** @type {api.Edge} */ e) => JSON.stringify([e.caller, e.callee, e.via, e.unresolved]),
     service: (/** @type {api.Edge} */ e) => e[side],
     weight: (/** @type {api.Edge} */ e) => e.flows,
     props: (/** @type {api.Edge} */ e) => wired(stateOf(e), e.confirmed ? e.flows / busiest : 0),
   };
+  const unlabelled = answer.unconfirmed - answer.total_likely_real - answer.total_likely_ghosts;
+  /**
+   * The busiest rows may all be of other kinds, and a quiet new caller must still show, so this may ask again.
+   * @param {boolean} confirmed @param {"ghost" | "none" | undefined} likely @param {number} total @param {boolean} [wanted]
+   */
+  const those = (confirmed, likely, total, wanted = true) => {
+    const among = (/** @type {api.EdgesAnswer} */ a) => a.edges.filter((e) => e.confirmed === confirmed && (e.likely ?? "none") === (likely ?? "none"));
+    const short = wanted && among(answer).length < Math.min(total, rowsWanted());
+    return { ...shared, total, rows: among((short && askEdges(service, side, { confirmed, likely, match })) || answer) };
+  };
   return [
-    answer.total === 0 && (side === "caller" || answer.relays.length === 0) && nothing(`${side}s`, answer),
-    failingTable(side, answer, side),
+    !match && answer.total === 0 && (side === "caller" || answer.relays.length === 0) && nothing(`${side}s`, answer),
+    failingTable(side, answer),
     table({
-      ...shared, ...edgesThatAre(true, service, side, answer), id: `confirmed-${side}s`, title: "Confirmed", first: firstRows.confirmed,
+      ...shared, id: `real-${side}s`, title: "New, likely real", rows: answer.likely_real, total: answer.total_likely_real,
+      first: firstRows.unconfirmed, note: "not confirmed yet", striking: true,
+    }),
+    table({
+      ...those(true, undefined, answer.total - answer.unconfirmed), id: `confirmed-${side}s`, title: "Confirmed", first: firstRows.confirmed,
       note: "seen in a settled window",
     }),
     table({
-      ...shared, ...edgesThatAre(false, service, side, answer), id: `unconfirmed-${side}s`, title: "Unconfirmed", first: firstRows.unconfirmed,
+      ...those(false, "none", unlabelled), id: `unconfirmed-${side}s`, title: "Unconfirmed", first: firstRows.unconfirmed,
       doubtful: true, note: "new, or a previous tenant's ghost",
     }),
-    quietCallers(answer),
-    possibleCallers(answer),
+    ghostTable({ ...those(false, "ghost", answer.total_likely_ghosts, isOpen(`ghost-${side}s`)), id: `ghost-${side}s` }),
+    quietCallers(service, answer),
+    possibleCallers(service, answer),
     besideEdges(side, answer),
   ];
-}
-
-/**
- * Returns the confirmed or the unconfirmed edges. The busiest rows may all be of the
- * other kind, and a quiet new caller must still show, so this may ask again.
- * @param {boolean} confirmed @param {string} service @param {Side} side @param {api.EdgesAnswer} answer
- */
-function edgesThatAre(confirmed, service, side, answer) {
-  const total = confirmed ? answer.total - answer.unconfirmed : answer.unconfirmed;
-  const among = (/** @type {api.EdgesAnswer} */ a) => a.edges.filter((e) => e.confirmed === confirmed);
-  const rows = among(answer);
-  if (rows.length >= Math.min(total, rowsWanted())) return { rows, total };
-  const again = ask("edges", { ...about(service, side), ...range(), confirmed, limit: rowLimit(side) });
-  return { rows: again ? among(again) : rows, total };
 }
 
 /** @param {string} service @param {Side} side @param {api.EdgesAnswer} answer @returns {Column<api.Edge>[]} */
@@ -108,18 +122,20 @@ function edgeColumns(service, side, answer) {
   const tally = (/** @type {api.Edge} */ e) =>
     `${several(e.flows, "flow")}, ${percent(e.flows, answer.flows)} of all; ${count(e.provisional_flows)} not final`;
   return [
-    { title: "Service", kind: "subject", cell: (e) => [serviceLink(e[side]), failedShare(e), way(e, service, side)] },
+    { title: "Service", kind: "subject", cell: (e) => [serviceLink(e[side]), failedShare(e), way(e, service, side, answer)] },
     { title: "Trend", kind: "trend", cell: trend },
-    { title: "Flows/s", kind: "number", cell: (e) => h("span", { title: tally(e) }, averageRate(e.flows, answer)) },
+    { title: route.to === null ? "Now/s" : "End/s", kind: "number now", cell: latestRate },
+    { title: "Avg/s", kind: "number minor", cell: (e) => h("span", { title: tally(e) }, averageRate(e.flows, answer)) },
     { title: "State", kind: "state", cell: (e) => badge(stateOf(e)) },
     { title: "", kind: "actions", cell: (e) => [whyLink(e.caller, e.callee), hideButton(e[side])] },
   ];
 }
 
-/** Says how an edge went, if not straight. @param {api.Edge} edge @param {string} service @param {Side} side */
-function way(edge, service, side) {
-  const onward = side === "caller" && edge.callee !== service;
+/** Says how an edge went, if not straight. @param {api.Edge} edge @param {string} service @param {Side} side @param {api.Coverage} answer */
+function way(edge, service, side, answer) {
+  const onward = side === "caller" && edge.callee !== service && !answer.patterns;
   return [
+    member(side, edge, answer),
     through(edge.via.filter((name) => name !== service)),
     onward && h("span.via", {}, "on to ", serviceLink(edge.callee)),
     edge.unresolved && h("span.tag", { title: `Nothing shows where ${edge.callee} sent these flows.` }, "unresolved"),
@@ -129,31 +145,31 @@ function way(edge, service, side) {
 /** @param {string[]} via */
 const through = (via) => via.length > 0 && h("span.via", {}, "via ", via.map((name, i) => [i > 0 && " → ", serviceLink(name)]));
 
-/** @param {api.EdgesAnswer} answer */
-function quietCallers(answer) {
+/** @param {string} service @param {api.EdgesAnswer} answer */
+function quietCallers(service, answer) {
   return table({
     id: "quiet-callers", title: "Quiet", note: "called in the hour before, and not since", doubtful: true, first: firstRows.unconfirmed,
-    rows: answer.quiet_callers, total: answer.total_quiet, filter: "caller",
-    key: (q) => q.caller, service: (q) => q.caller, props: () => wired("quiet", 0),
+    rows: answer.quiet_callers, total: answer.total_quiet,
+    key: (q) => `${q.caller}\n${q.callee}`, service: (q) => q.caller, props: () => wired("quiet", 0),
     columns: [
-      { title: "Service", kind: "subject", cell: (q) => [serviceLink(q.caller), through(q.via)] },
-      { title: "Last seen", kind: "number wide", cell: (q) => h("span", { title: q.last_seen }, clock(q.last_seen).slice(-8)) },
+      { title: "Service", kind: "subject", cell: (q) => [serviceLink(q.caller), member("caller", q, answer), through(q.via)] },
+      { title: "Last seen", kind: "since", cell: (q) => h("span", { title: q.last_seen }, clock(q.last_seen).slice(-8)) },
       { title: "State", kind: "state", cell: () => badge("quiet") },
-      { title: "", kind: "actions", cell: (q) => hideButton(q.caller) },
+      { title: "", kind: "actions", cell: (q) => [whyLink(q.caller, q.callee ?? service), hideButton(q.caller)] },
     ],
   });
 }
 
-/** @param {api.EdgesAnswer} answer */
-function possibleCallers(answer) {
+/** @param {string} service @param {api.EdgesAnswer} answer */
+function possibleCallers(service, answer) {
   return table({
     id: "possible-callers", title: "Possible", note: "stopped at a middlebox that relays here", doubtful: true, first: firstRows.other,
-    rows: answer.possible_callers, total: answer.total_possible, filter: "caller",
+    rows: answer.possible_callers, total: answer.total_possible,
     key: (p) => `${p.caller}\n${p.via}`, service: (p) => p.caller, props: () => wired("possible", 0),
     columns: [
       { title: "Service", kind: "subject", cell: (p) => [serviceLink(p.caller), h("span.via", {}, "reached ", serviceLink(p.via))] },
       { title: "State", kind: "state", cell: () => badge("possible") },
-      { title: "", kind: "actions", cell: (p) => [whyLink(p.caller, p.via), hideButton(p.caller)] },
+      { title: "", kind: "actions", cell: (p) => [whyLink(p.caller, service), hideButton(p.caller)] },
     ],
   });
 }
@@ -161,9 +177,9 @@ function possibleCallers(answer) {
 /** Lists the flows that are never added to the edges. @param {Side} side @param {api.EdgesAnswer} answer */
 function besideEdges(side, answer) {
   /** @typedef {api.Relay | api.LateHop} Row */
-  const shared = { first: firstRows.other, filter: side, key: (/** @type {Row} */ r) => r[side], service: (/** @type {Row} */ r) => r[side] };
+  const shared = { first: firstRows.other, key: (/** @type {Row} */ r) => `${r.caller}\n${r.callee}`, service: (/** @type {Row} */ r) => r[side] };
   /** @type {Column<Row>} */
-  const name = { title: "Service", kind: "subject", cell: (r) => [serviceLink(r[side]), failedShare(r)] };
+  const name = { title: "Service", kind: "subject", cell: (r) => [serviceLink(r[side]), member(side, r, answer), failedShare(r)] };
   return [
     table({
       ...shared, id: `relayed-${side}s`, title: "Relays", note: "sent on by middleboxes; not added to the edges", rows: answer.relays,
@@ -171,14 +187,14 @@ function besideEdges(side, answer) {
       ...(answer.total === 0 && { first: firstRows.confirmed, props: (r) => wired(stateOf(r), r.flows / answer.relays[0].flows) }),
       columns: [
         name,
-        { title: "Flows/s", kind: "number", cell: (r) => averageRate(r.flows, answer) },
+        { title: "Avg/s", kind: "number", cell: (r) => averageRate(r.flows, answer) },
         { title: "State", kind: "state", cell: (r) => badge(stateOf(r)) },
         { title: "", kind: "actions", cell: (r) => hideButton(r[side]) },
       ],
     }),
     table({
       ...shared, id: `late-${side}s`, title: "Late", note: "came after their windows closed; in no total", rows: answer.late,
-      columns: [name, { title: "Flows", kind: "state", cell: (r) => several(r.flows, "flow") }],
+      columns: [name, { title: "Flows", kind: "number wide", cell: (r) => several(r.flows, "flow") }],
     }),
   ];
 }

@@ -3,10 +3,10 @@
 import { h } from "../dom.js";
 import { failedShare, failingTable } from "../failing.js";
 import { count, rate, span } from "../format.js";
-import { badge, hideButton, nothing, picker, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
+import { badge, hideButton, latestRate, member, nothing, picker, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
 import { adjust, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
-import { filterBox, rowLimit, table } from "../table.js";
+import { filterBox, filterText, ghostTable, isOpen, rowLimit, table } from "../table.js";
 import { now } from "../time.js";
 import { about } from "./calls.js";
 
@@ -18,29 +18,37 @@ const baselines = [["", "the range before"], ["3600", "an hour earlier"], ["8640
 
 const kinds = /** @type {const} */ ([["new", "New"], ["vanished", "Vanished"], ["changed", "Sharply changed"]]);
 
-/** @param {{caller?: string, callee?: string}} ends @param {string} [aside] Set if only the counts are wanted. */
-export function askChanges(ends, aside) {
+/** @param {{caller?: string, callee?: string}} ends @param {import("../store.js").Params} more @param {string} [aside] */
+export function askChanges(ends, more, aside) {
   const baseTo = (route.to ?? now()) - Number(route.base) * 1000;
   const base = baseTo > route.seconds * 1000 ? range({ seconds: route.seconds, to: baseTo }) : null;
-  const params = { ...ends, ...range(), base_from: base?.from, base_to: base?.to, limit: aside ? 1 : rowLimit("changes") };
-  return ask("changes", params, { every: slow, aside });
+  return ask("changes", { ...ends, ...range(), base_from: base?.from, base_to: base?.to, ...more }, { every: slow, aside });
 }
 
 /** @param {string} service */
 export function changesTab(service) {
-  const [callers, callees] = [askChanges(about(service, "caller")), askChanges(about(service, "callee"))];
+  const match = filterText("match");
+  const askSide = (/** @type {Side} */ side) => {
+    const more = { limit: rowLimit(), latest: true };
+    const whole = askChanges(about(service, side), more);
+    const answer = (match && askChanges(about(service, side), { ...more, match })) || whole;
+    // Likely ghosts come last among the new pairs, so the limit may have left out all of them.
+    const before = answer && isOpen(`ghost-${side}s`) ? answer.doubtful.total_new - answer.doubtful.total_likely_ghosts : 0;
+    return (before > 0 && askChanges(about(service, side), { ...more, match, limit: before + rowLimit() }, "ghosts")) || answer;
+  };
+  const [callers, callees] = [askSide("caller"), askSide("callee")];
   return h("section.panel", {},
     h("div.top", {},
       h("h2", {}, "Changes"),
       picker("Compare with", route.base ?? "", baselines.map(([value, text]) => [value, `Against ${text}`]), (base) => adjust({ base })),
       h("span.note", {}, callers && span(callers.base_from, callers.base_to)),
-      filterBox("changes", "Filter services")),
+      filterBox("match", "Filter services")),
     h("div.columns", {},
       h("div", {}, callers ? groups("caller", callers) : waiting()),
       h("div", {}, callees ? groups("callee", callees) : waiting())));
 }
 
-/** @param {api.DoubtfulChanges} lists */
+/** @param {api.ChangesAnswer | api.DoubtfulChanges} lists */
 export const changeCount = (lists) => lists.total_new + lists.total_vanished + lists.total_changed;
 
 /** @param {api.ChangesAnswer} answer */
@@ -48,35 +56,41 @@ export const compared = (answer) => answer.watched_seconds > 0 && answer.base_wa
 
 /** @param {Side} side @param {api.ChangesAnswer} answer */
 function groups(side, answer) {
-  const name = (/** @type {api.Change} */ c) => c[side];
-  /** @param {api.DoubtfulChanges} lists @param {boolean} doubtful */
-  const tables = (lists, doubtful) => {
-    const shared = { columns: columns(side, doubtful), doubtful, first: 6, filter: "changes", key: name, service: name };
-    return kinds.map(([kind, word]) => table({
-      ...shared, id: `${doubtful ? "doubtful-" : ""}${kind}-${side}s`, rows: lists[kind], total: lists[`total_${kind}`],
-      title: doubtful ? `Perhaps ${word.toLowerCase()}` : `${word} ${side}s`, note: doubtful && `${side}s; late leases could still undo these`,
-    }));
-  };
+  const { doubtful: unsure } = answer;
+  /** @param {boolean} doubtful */
+  const shared = (doubtful) => ({
+    columns: columns(side, doubtful, answer), first: 6,
+    key: (/** @type {api.Change} */ c) => `${c.caller}\n${c.callee}`, service: (/** @type {api.Change} */ c) => c[side],
+  });
+  /** @param {api.ChangesAnswer | api.DoubtfulChanges} lists @param {boolean} doubtful */
+  const tables = (lists, doubtful) => kinds.map(([kind, word]) => table({
+    ...shared(doubtful), doubtful, id: `${doubtful ? "doubtful-" : ""}${kind}-${side}s`, rows: lists[kind], total: lists[`total_${kind}`],
+    title: doubtful ? `Perhaps ${word.toLowerCase()}` : `${word} ${side}s`, note: doubtful && `${side}s; late leases could still undo these`,
+  }));
+  const labelled = (/** @type {api.Likely | undefined} */ likely) => unsure.new.filter((c) => c.likely === likely);
   const found = changeCount(answer) + changeCount(answer.doubtful) + answer.total_failing;
   return [
     compared(answer)
-      ? found === 0 && nothing(`changes in ${side}s`, answer)
+      ? found === 0 && nothing(`${filterText("match") ? "matching " : ""}changes in ${side}s`, answer)
       : h("p.empty", {}, h("strong.caveat", {}, "Not an all-clear. "), `No ${side}s were compared, since no probe watched one of the two ranges.`),
-    failingTable(side, answer, "changes"),
+    failingTable(side, answer),
+    table({ ...shared(true), id: `real-${side}s`, title: `New ${side}s, likely real`, striking: true, rows: labelled("real"), total: unsure.total_likely_real }),
     tables(answer, false),
-    tables(answer.doubtful, true),
+    tables({ ...unsure, new: labelled(undefined), total_new: unsure.total_new - unsure.total_likely_real - unsure.total_likely_ghosts }, true),
+    ghostTable({ ...shared(true), id: `ghost-${side}s`, rows: labelled("ghost"), total: unsure.total_likely_ghosts }),
   ];
 }
 
-/** @param {Side} side @param {boolean} doubtful @returns {Column<api.Change>[]} */
-function columns(side, doubtful) {
+/** @param {Side} side @param {boolean} doubtful @param {api.Coverage} answer @returns {Column<api.Change>[]} */
+function columns(side, doubtful, answer) {
   const backed = (/** @type {api.Change} */ c) =>
     doubtful && c.in_settled && h("span.via", { title: "The settled windows alone show this change too." }, "in settled windows too");
   return [
-    { title: "Service", kind: "subject", cell: (c) => [serviceLink(c[side]), failedShare(c), backed(c)] },
+    { title: "Service", kind: "subject", cell: (c) => [serviceLink(c[side]), member(side, c, answer), failedShare(c), backed(c)] },
     { title: "Before", kind: "number minor", cell: (c) => rate(c.base_rate) },
-    { title: "Flows/s", kind: "number", cell: (c) => rate(c.rate) },
-    { title: "Change", kind: "number wide minor", cell: difference },
+    { title: "Avg/s", kind: "number minor", cell: (c) => rate(c.rate) },
+    { title: "Change", kind: "number", cell: difference },
+    { title: route.to === null ? "Now/s" : "End/s", kind: "number now", cell: latestRate },
     { title: "State", kind: "state", cell: (c) => badge(doubtful && c.confirmed ? "doubtful" : stateOf(c)) },
     { title: "", kind: "actions", cell: (c) => [c.rate > 0 && whyLink(c.caller, c.callee), hideButton(c[side])] },
   ];

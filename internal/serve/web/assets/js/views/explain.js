@@ -1,46 +1,63 @@
 // Why an edge is on the map: its paths, the routes that it took, and sample flows
 // with the leases at both ends.
 
+import { addressesIn } from "../addresses.js";
 import { h } from "../dom.js";
 import { failedShare } from "../failing.js";
 import { clock, count, isSet, reasons, several, span, workload } from "../format.js";
-import { addressIn, addressLink, badge, chain, nothing, serviceLink, stateOf, waiting } from "../parts.js";
+import { addressLink, badge, chain, nothing, serviceLink, stateOf, waiting } from "../parts.js";
 import { range } from "../route.js";
 import { ask, slow } from "../store.js";
 import { table } from "../table.js";
 import { timeline } from "../timeline.js";
+import { breakdown, chosenBy } from "./breakdown.js";
+import { verdict } from "./verdict.js";
 
 /** @import {View} from "../main.js" */
 
 /** @param {string} caller @param {string} callee @returns {View} */
 export function explainView(caller, callee) {
-  const answer = ask("explain", { caller, callee, ...range(), limit: 20 }, { every: slow });
+  const answer = ask("explain", { caller, callee, ...range(), by: chosenBy(), limit: 20 }, { every: slow });
+  const said = answer && verdict(caller, callee, answer);
+  const found = answer ? evidence(answer, Boolean(said)) : [waiting()];
   return {
     title: `${caller} → ${callee}`,
     ranged: true,
     body: [
       h("div.heading", {}, h("h1", {}, chain([serviceLink(caller), serviceLink(callee)]))),
-      answer && answer.edges.length > 0 && h("p.verdict", {}, verdict(answer.edges)),
+      said,
       timeline("Flows on this edge", { caller, callee }),
-      h("section.panel", {}, h("div.top", {}, h("h2", {}, "Why this edge")), answer ? evidence(answer) : waiting()),
+      answer?.hint && witnesses(answer.hint.addresses),
+      answer?.breakdown && answer.breakdown.flows > 0 && breakdown(answer.breakdown),
+      found.some(Boolean) && h("section.panel", { key: "why" }, h("div.top", {}, h("h2", {}, "Why this edge")), found),
     ],
   };
 }
 
-/** @param {api.Edge[]} edges */
-function verdict(edges) {
-  if (edges.some((e) => !e.confirmed)) {
-    return [badge("unconfirmed"), "No settled window has this pair. Either the call is new, or an address below has changed hands and its lease is still on the way. In that case the edge will go."];
-  }
-  if (edges.some((e) => e.provisional)) {
-    return [badge("provisional"), "The call is real: a settled window has it. Late leases or flows may still change its newest counts."];
-  }
-  return [badge("final"), "Every flow is in a final window, so these counts will never change."];
+/** @param {api.ExplainAnswer} answer @param {boolean} explained The verdict has said what there is to say. */
+function evidence(answer, explained) {
+  return [paths(answer.edges) ?? (!explained && nothing("such edge", answer)), forwards(answer.forwards), unowned(answer.unattributed), samples(answer.samples)];
 }
 
-/** @param {api.ExplainAnswer} answer */
-function evidence(answer) {
-  return [paths(answer.edges) ?? nothing("such edge", answer), forwards(answer.forwards), unowned(answer.unattributed), samples(answer.samples)];
+/** @type {Record<api.Character, string>} */
+const characters = {
+  in_character: "It goes on with its owner's usual calls",
+  new_service: "Its owner is new, and its lease is fresh",
+  in_range: "It is leased as part of a range",
+  out_of_character: "Most of its flows are on calls that its owner never had",
+  released: "Its lease has just ended, and the next has not come",
+  unclear: "It has too few flows to tell, or changes hands too often",
+};
+
+/** @param {api.Witness[]} rows */
+function witnesses(rows) {
+  return rows.length > 0 && h("section.panel", { key: "hint" }, table({
+    id: "witnesses", title: "How its addresses behave", rows, first: 4, key: (w) => `${w.network} ${w.address}`,
+    columns: [
+      { title: "Address", cell: (w) => [addressLink(w.address, w.network), network(w), h("small", {}, "leased to ", serviceLink(w.service))] },
+      { title: "Behaviour", kind: "double", cell: (w) => [characters[w.character], h("small", {}, `${count(w.usual)} usual and ${count(w.unusual)} unusual flows since ${clock(w.since)}`)] },
+    ],
+  }));
 }
 
 /** @param {api.Edge[]} rows */
@@ -49,9 +66,9 @@ function paths(rows) {
     id: "paths", title: "Paths", rows, key: (e) => JSON.stringify([e.via, e.callee]),
     columns: [
       { title: "Path", kind: "subject", cell: (e) => [chain([e.caller, ...e.via, e.callee].map(serviceLink)), e.unresolved && h("span.tag", {}, "unresolved"), failedShare(e)] },
-      { title: "Seen", cell: (e) => span(e.first_seen, e.last_seen) },
+      { title: "Seen", kind: "minor", cell: (e) => span(e.first_seen, e.last_seen) },
       { title: "Flows", kind: "number wide", cell: (e) => count(e.flows) },
-      { title: "Not final", kind: "number wide", cell: (e) => count(e.provisional_flows) },
+      { title: "Not final", kind: "number wide minor", cell: (e) => count(e.provisional_flows) },
       { title: "State", kind: "state", cell: (e) => badge(stateOf(e)) },
     ],
   });
@@ -99,7 +116,7 @@ function samples(rows) {
 
 /** Counts the addresses at one end: a ghost comes from the few that changed hands. @param {string[]} ends */
 function spread(ends) {
-  const n = new Set(ends.map(addressIn)).size;
+  const n = new Set(ends.flatMap(addressesIn)).size;
   return n === 1 ? "1 address" : `${n} addresses`;
 }
 

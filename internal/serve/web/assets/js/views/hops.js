@@ -3,33 +3,31 @@
 import { h } from "../dom.js";
 import { failedShare } from "../failing.js";
 import { averageRate } from "../format.js";
-import { badge, hideButton, nothing, serviceLink, stateOf } from "../parts.js";
-import { range } from "../route.js";
+import { badge, hideButton, member, nothing, serviceLink, stateOf } from "../parts.js";
 import { ask } from "../store.js";
-import { rowLimit, table } from "../table.js";
+import { table } from "../table.js";
 import { wired } from "../wires.js";
-import { about, map } from "./calls.js";
+import { map, rowsOf } from "./calls.js";
 
 /** @import {Side} from "./calls.js" */
 
 /** @param {string} service */
 export function hopsTab(service) {
-  const hops = (/** @type {Side} */ side) => ask("hops", { ...about(service, side), ...range(), limit: rowLimit(side) });
-  return map(service, { caller: hops("caller"), callee: hops("callee") }, hopGroup);
+  return map(service, (side, match) => ask("hops", { ...rowsOf(service, side), match }), hopGroup);
 }
 
-/** @param {Side} side @param {api.HopsAnswer} answer */
-function hopGroup(side, answer) {
+/** @param {Side} side @param {api.HopsAnswer} answer @param {string} [match] */
+function hopGroup(side, answer, match) {
   return table({
     id: `hop-${side}s`, title: "Hops", note: "as seen on the wire; a provisional hop may be a ghost",
-    rows: answer.hops, total: answer.total, first: 16, filter: side,
-    key: (hop) => `${hop.port} ${hop[side]}`, service: (hop) => hop[side], weight: (hop) => hop.flows,
+    rows: answer.hops, total: answer.total, first: 16,
+    key: (hop) => `${hop.port} ${hop.caller}\n${hop.callee}`, service: (hop) => hop[side], weight: (hop) => hop.flows,
     props: (hop) => wired(stateOf(hop), hop.flows / answer.hops[0].flows),
     columns: [
-      { title: "Service", kind: "subject", cell: (hop) => [serviceLink(hop[side]), hop.port > 0 && h("span.via", {}, `port ${hop.port}`), failedShare(hop)] },
-      { title: "Flows/s", kind: "number", cell: (hop) => averageRate(hop.flows, answer) },
+      { title: "Service", kind: "subject", cell: (hop) => [serviceLink(hop[side]), member(side, hop, answer), hop.port > 0 && h("span.via", {}, `port ${hop.port}`), failedShare(hop)] },
+      { title: "Avg/s", kind: "number", cell: (hop) => averageRate(hop.flows, answer) },
       { title: "State", kind: "state", cell: (hop) => badge(stateOf(hop)) },
       { title: "", kind: "actions", cell: (hop) => hideButton(hop[side]) },
     ],
-  }) ?? nothing("hops", answer);
+  }) ?? (!match && nothing("hops", answer));
 }

@@ -3,14 +3,13 @@
 
 import { h } from "../dom.js";
 import { averageRate, count, percent, several } from "../format.js";
-import { figure, serviceLink } from "../parts.js";
+import { breakable, figure, serviceLink } from "../parts.js";
 import { adjust, link, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
-import { rowLimit } from "../table.js";
 import { timeline } from "../timeline.js";
 import { askBlast, blastTab, blastTotals } from "./blast.js";
-import { callsTab } from "./calls.js";
-import { askChanges, changeCount, changesTab, compared } from "./changes.js";
+import { askEdges, callsTab } from "./calls.js";
+import { askChanges, changesTab, compared } from "./changes.js";
 import { noteVisit } from "./home.js";
 import { hopsTab } from "./hops.js";
 
@@ -21,20 +20,22 @@ const unknown = "…";
 
 /** @param {string} service @returns {View} */
 export function serviceView(service) {
-  const inbound = ask("edges", { callee: service, ...range(), limit: rowLimit("caller") });
+  const inbound = askEdges(service, "caller");
   if (inbound && inbound.total > 0) noteVisit(service);
+  const blast = route.view === "blast" ? askBlast(service) : askBlast(service, { limit: 1 }, "summary");
   const tabs = [
     { view: undefined, summary: callsSummary(inbound), body: () => callsTab(service, inbound) },
     { view: "changes", summary: changesSummary(service), body: () => changesTab(service) },
-    { view: "blast", summary: blastSummary(service), body: () => blastTab(service) },
-    { view: "hops", summary: hopsSummary(inbound), body: () => hopsTab(service) },
+    { view: "blast", summary: blastSummary(blast), body: () => blastTab(service, blast) },
+    { view: "hops", summary: hopsSummary(service, inbound), body: () => hopsTab(service) },
   ];
   const current = tabs.find((tab) => tab.view === route.view) ?? tabs[0];
   return {
     title: service,
     ranged: true,
     body: [
-      h("div.heading", {}, h("h1", {}, service), role(service), suggestions(inbound?.suggestions ?? []), hiddenServices()),
+      h("div.heading", {}, h("h1", {}, breakable(service)), inbound?.patterns ? h("span.tag", {}, several(inbound.patterns[0].services, "service")) : role(service),
+        suggestions(inbound?.suggestions ?? []), hiddenServices()),
       h("nav.tabs", { "aria-label": "Views of this service" }, tabs.map((tab, i) =>
         h("a.figure", { href: link({ service, view: tab.view }), "aria-current": tab === current && "page", "aria-keyshortcuts": i + 1 }, tab.summary))),
       timeline("Flows in", { callee: service }),
@@ -66,8 +67,8 @@ const amount = (n, what) => h("span.amount", {}, h("b", {}, count(n)), ` ${what}
 /** @param {number} n @param {string} what */
 const doubt = (n, what) => n > 0 && h("span.doubt", {}, `+ ${count(n)} ${what}`);
 
-/** @param {{total_failing: number}} answer */
-const failing = (answer) => answer.total_failing > 0 && h("span.caveat", {}, `${count(answer.total_failing)} failing`);
+/** @param {number} n */
+const failing = (n) => n > 0 && h("span.caveat", {}, `${count(n)} failing`);
 
 /**
  * Marks figures that may be too low, even while their own tab is not the one open.
@@ -78,41 +79,56 @@ function caveat(answer, empty) {
   return empty && answer.warnings.length > 0 && h("span.caveat", {}, "no all-clear");
 }
 
+/** @param {number} n */
+const real = (n) => n > 0 && h("span.news", {}, `${count(n)} new, likely real`);
+
+/** @param {number} n */
+const ghosts = (n) => n > 0 && h("span.lesser", {}, several(n, "likely ghost"));
+
+/** @param {Child[]} details @param {string} otherwise */
+const anyOf = (details, otherwise) => (details.some(Boolean) ? details : h("span.lesser", {}, otherwise));
+
 /** @param {api.EdgesAnswer} [answer] @returns {Child} */
 function callsSummary(answer) {
   if (!answer) return figure("Who calls it", unknown);
-  const { total, unconfirmed, total_quiet: quiet, total_possible: possible } = answer;
+  const { total, unconfirmed, total_likely_real: likelyReal, total_likely_ghosts: likelyGhosts } = answer;
   return figure("Who calls it", [amount(total - unconfirmed, total - unconfirmed === 1 ? "confirmed edge" : "confirmed edges"), caveat(answer, total === 0)],
-    answer.total_failing + unconfirmed + quiet + possible > 0
-      ? [failing(answer), doubt(unconfirmed, "unconfirmed"), doubt(quiet, "quiet"), doubt(possible, "possible")]
-      : "none unconfirmed");
+    anyOf([
+      failing(answer.total_failing), real(likelyReal), doubt(unconfirmed - likelyReal - likelyGhosts, "unconfirmed"),
+      doubt(answer.total_quiet, "quiet"), doubt(answer.total_possible, "possible"), ghosts(likelyGhosts),
+    ], "none unconfirmed"));
 }
 
 /** @param {string} service @returns {Child} */
 function changesSummary(service) {
-  const answer = askChanges({ callee: service }, "summary");
-  if (!answer) return figure("What changed", unknown);
-  if (!compared(answer)) return figure("What changed", "Nothing to compare with", "one of the ranges was not watched");
-  const { total_new: added, total_vanished: gone, total_changed: changed } = answer.doubtful;
+  const [callers, callees] = [{ callee: service }, { caller: service }].map((ends) => askChanges(ends, { limit: 1 }, "summary"));
+  if (!callers || !callees) return figure("What changed", unknown);
+  if (!compared(callers)) return figure("What changed", "Nothing to compare with", "one of the ranges was not watched");
+  const both = (/** @type {(answer: api.ChangesAnswer) => number} */ of) => of(callers) + of(callees);
+  const [likelyReal, likelyGhosts] = [both((a) => a.doubtful.total_likely_real), both((a) => a.doubtful.total_likely_ghosts)];
   return figure("What changed",
-    [amount(answer.total_new, "new"), amount(answer.total_vanished, "gone"), amount(answer.total_changed, "up or down"), caveat(answer)],
-    changeCount(answer.doubtful) + answer.total_failing > 0
-      ? [failing(answer), doubt(added, "perhaps new"), doubt(gone, "perhaps gone"), doubt(changed, "perhaps up or down")]
-      : "callers, against the range before");
+    [amount(both((a) => a.total_new), "new"), amount(both((a) => a.total_vanished), "gone"), amount(both((a) => a.total_changed), "up or down"), caveat(callers) || caveat(callees)],
+    anyOf([
+      failing(both((a) => a.total_failing)), real(likelyReal), doubt(both((a) => a.doubtful.total_new) - likelyReal - likelyGhosts, "perhaps new"),
+      doubt(both((a) => a.doubtful.total_vanished), "perhaps gone"), doubt(both((a) => a.doubtful.total_changed), "perhaps up or down"),
+    ], "in its callers and callees"));
 }
 
-/** @param {string} service @returns {Child} */
-function blastSummary(service) {
-  const answer = askBlast(service, "summary");
+/** @param {api.BlastAnswer} [answer] @returns {Child} */
+function blastSummary(answer) {
   if (!answer) return figure("What else breaks", unknown);
   const { confirmed, doubtful } = blastTotals(answer);
-  return figure("What else breaks", [amount(confirmed, confirmed === 1 ? "service" : "services"), caveat(answer, confirmed === 0)],
-    [h("span", {}, `within ${several(Number(route.depth ?? 3), "call")}`), doubt(doubtful, "doubtful")]);
+  const { beyond_hubs: beyond, likely_ghosts: likelyGhosts } = answer.ranked;
+  return figure("What else breaks", [amount(confirmed, confirmed === 1 ? "service" : "services"), caveat(answer, confirmed === 0)], [
+    h("span.lesser", {}, `within ${several(Number(route.depth ?? 3), "call")}`), doubt(doubtful - likelyGhosts, "doubtful"),
+    beyond > 0 && h("span.lesser", {}, `${count(beyond)} beyond hubs`),
+  ]);
 }
 
-/** @param {api.EdgesAnswer} [answer] @returns {Child} */
-function hopsSummary(answer) {
+/** @param {string} service @param {api.EdgesAnswer} [edges] @returns {Child} */
+function hopsSummary(service, edges) {
+  const answer = ask("hops", { callee: service, ...range(), limit: 1 }, { aside: "summary" });
   if (!answer) return figure("On the wire", unknown);
   return figure("On the wire", [h("span.amount", {}, h("b", {}, averageRate(answer.flows, answer)), " flows/s in"), caveat(answer)],
-    `${percent(answer.unattributed_flows, answer.flows)} unattributed`);
+    h("span.lesser", {}, "on average", edges && `; ${percent(edges.unattributed_flows, edges.flows)} unattributed`));
 }

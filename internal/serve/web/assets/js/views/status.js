@@ -21,7 +21,10 @@ function report(status) {
     h("div.heading", {}, h("h1", {}, status.healthy ? "The cluster is healthy" : "The cluster is not healthy"), h("span.note", {}, `says ${status.node}`)),
     h("div.warnings", { id: "problems" },
       status.problems.map((problem) => h("p.warning.grave", {}, h("strong", {}, "Problem"), h("span", {}, problem))),
-      status.troubles.map((trouble) => h("p.warning", {}, h("strong", {}, "Working around"), h("span", {}, trouble)))),
+      status.troubles.map((trouble) => h("p.warning", {}, h("strong", {}, "Working around"), h("span", {}, trouble))),
+      status.paused && h("p.warning", { id: "pause" }, h("strong", {}, "Finality is paused"), h("span", {},
+        "After an outage no window becomes final until the sources' backlogs have had time to come in. ",
+        status.paused_until ? `That lasts until about ${clock(status.paused_until)} UTC.` : "That lasts about as long as the outage did."))),
     h("div.figures", {}, figures(status).map((content) => h("div.figure", {}, content))),
     h("section.panel", {}, sources(status), nodes(status.nodes), groups(status.groups)),
   ];
@@ -59,16 +62,23 @@ function sourceState({ state, blind, contested }) {
 
 /** @param {api.Status} status */
 function sources(status) {
+  // A source's idle time leaves outages out, and stands still itself while this node has no news.
+  const timed = !status.paused && !status.warnings.some((w) => w.code === "stale" || w.code === "partial");
   return table({
-    id: "holding-back", title: "Finality waits for", note: "furthest behind first", rows: status.holding_back, first: 6, key: (s) => s.kind + s.name,
+    id: "holding-back", title: timed ? "Finality waits for" : "Sources", note: "furthest behind first", rows: status.holding_back, first: 6, key: (s) => s.kind + s.name,
     columns: [
       { title: "Source", cell: (s) => s.name },
-      { title: "Sends", cell: (s) => s.kind },
+      { title: "Sends", kind: "minor", cell: (s) => s.kind },
       { title: "State", cell: (s) => sourceState(s) },
       { title: "Complete up to", cell: (s) => (isSet(s.progress) ? `${behind(s.progress, status)} ago, ${s.stated ? "stated" : "inferred"}` : "nothing yet") },
-      { title: "Stood still for", cell: (s) => duration(s.idle_seconds) },
+      ...(timed ? [{ title: "Stood still for", cell: (/** @type {api.Source} */ s) => duration(s.idle_seconds) }] : []),
     ],
   });
+}
+
+/** Gives a node's place in the cluster only if that is not the usual one. @param {api.NodeStatus} node */
+function nodeState({ up, state, slow }) {
+  return [...new Set([up ? "up" : "down", state !== "active" && state, up && slow && `slow ${slow}`])].filter(Boolean).join(", ");
 }
 
 /** @param {api.NodeStatus[]} rows */
@@ -78,8 +88,8 @@ function nodes(rows) {
     columns: [
       { title: "Node", cell: (n) => n.name },
       { title: "Address", cell: (n) => h("span.code", {}, n.address) },
-      { title: "State", cell: (n) => flagged(n.up && !n.slow, `${n.up ? "up" : "down"}, ${n.state}${n.slow ? `, slow ${n.slow}` : ""}`) },
-      { title: "Zone", cell: (n) => n.zone },
+      { title: "State", cell: (n) => flagged(n.up && !n.slow, nodeState(n)) },
+      { title: "Zone", kind: "minor", cell: (n) => n.zone },
       { title: "Holds", cell: (n) => `${several(n.copies, "group")}, leads ${n.leads}` },
     ],
   });
