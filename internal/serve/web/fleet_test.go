@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/testkit/browsertest"
 	"github.com/leasemap/leasemap/internal/testkit/programtest"
 	"github.com/leasemap/leasemap/internal/tools/local"
 )
@@ -18,6 +19,14 @@ const markup = `<script>document.title="run"</script><img src=x>`
 
 // crowd is how many services call dns.
 const crowd = 9000
+
+// longNames differ only at their ends, and call shop/checkout.
+var longNames = []string{
+	"personalization-platform/recommendations-feature-store-materializer-eu-west-1",
+	"personalization-platform/recommendations-feature-store-materializer-eu-west-2",
+	"personalization-platform/recommendations-feature-store-materializer-us-east-1",
+	"personalization-platform/recommendations-feature-store-materializer-us-east-2",
+}
 
 // A fleet is a real three-node cluster, and the sender of its flows and leases. It
 // states its progress, so the test decides what is settled and no timer does.
@@ -96,6 +105,17 @@ func (f *fleet) writeHistory() {
 		flows = append(flows, retry)
 	}
 	events = append(events, api.Event{Kind: api.Unready, Time: f.settled.Add(-5 * time.Minute), Service: "search-index"})
+	for _, name := range append([]string{"shop/checkout", "shop/cart", "shop/db", "shop/*s", "zones", "promo"}, longNames...) {
+		events = append(events, f.deploy(name, api.RoleService))
+	}
+	for i, name := range longNames {
+		call(400>>i, then, name, "shop/checkout", 80)
+	}
+	call(20, then, "shop/cart", "shop/checkout", 80)
+	call(60, then, "shop/checkout", "shop/db", 80)
+	call(20, then, "shop/checkout", "zones", 80)
+	call(1, then, "shop/cart", "shop/*s", 80)
+	call(5, then, "dns", "zones", 80)
 	for i := range crowd {
 		name := fmt.Sprintf("job-%04d", i)
 		events = append(events, f.deploy(name, api.RoleService))
@@ -107,7 +127,7 @@ func (f *fleet) writeHistory() {
 }
 
 func (f *fleet) awaitFinal() {
-	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(browsertest.Patience); ; time.Sleep(100 * time.Millisecond) {
 		answer, err := f.client.Edges(f.tb.Context(), client.Query{Callee: "checkout"})
 		if err == nil && !answer.FinalBefore.Before(f.settled) && !answer.Stale {
 			return

@@ -71,7 +71,8 @@ export function hideButton(service) {
 
 /** Gives a row's rate at the end of the range, which an average over the range can hide. @param {{latest?: api.Latest, last_seen?: string}} row */
 export function latestRate({ latest, last_seen: last }) {
-  if (!latest?.stopped) return latest && rate(latest.rate);
+  if (!latest) return h("span.note", { title: "Not known, as the answer does not reach the end of the range." }, "–");
+  if (!latest.stopped) return rate(latest.rate);
   return h("span.stopped", { title: last && `No flow since ${clock(last)} UTC. It may also be charged to a ghost.` }, "stopped");
 }
 

@@ -14,7 +14,7 @@ import { filterBox, filterText, ghostTable, isOpen, rowLimit, table } from "../t
 
 const depths = [1, 2, 3, 4, 5, 6, 7, 8];
 /** So many paths and hubs fit a picture that can be read at a glance. */
-const drawn = { paths: 10, hubs: 2 };
+const drawn = { paths: 7, deeper: 3, hubs: 2 };
 
 /** @param {string} service @param {import("../store.js").Params} [more] @param {string} [aside] */
 export function askBlast(service, more, aside) {
@@ -121,7 +121,8 @@ function stop(path, own, end) {
 /** Draws the first paths as a tree that grows out from the failing service. @param {api.BlastAnswer} answer */
 function paths({ service, ranked }) {
   const folds = ranked.hubs.slice(0, drawn.hubs);
-  const ends = [...ranked.services.filter((d) => !route.hide.includes(d.service)).slice(0, drawn.paths), ...folds];
+  const rows = ranked.services.filter((d) => !route.hide.includes(d.service));
+  const ends = [...rows.slice(0, drawn.paths), ...rows.slice(drawn.paths).filter((d) => d.depth > 1).slice(0, drawn.deeper), ...folds];
   const known = new Map([...ranked.services, ...folds].map((d) => [d.path.join("\n"), d]));
   /** Each box by its path, with its parent's. @type {Map<string, Box & {depth: number, parent: string, arrow?: Arrow}>} */
   const boxes = new Map();

@@ -1,4 +1,5 @@
-package web_test
+// Package browsertest uses the web map in a real browser, as a person would.
+package browsertest
 
 import (
 	"context"
@@ -15,13 +16,13 @@ import (
 	"github.com/chromedp/chromedp/kb"
 )
 
-// patience is how long a test waits for something to show before it fails. It is
+// Patience is how long a test waits for something to show before it fails. It is
 // no claim about speed.
-const patience = 30 * time.Second
+const Patience = 30 * time.Second
 
-// startBrowser runs Chromium, or skips the test if there is none. The default
+// Start runs Chromium, or skips the test if there is none. The default
 // options turn background networking off, and the sandbox only for root.
-func startBrowser(tb testing.TB) context.Context {
+func Start(tb testing.TB) context.Context {
 	tb.Helper()
 	if testing.Short() {
 		tb.Skip("skipping the browser tests: -short")
@@ -40,15 +41,17 @@ func startBrowser(tb testing.TB) context.Context {
 	return browser
 }
 
-// A tab is a page of the map, used as a person would: by keys, clicks and reading.
-type tab struct {
+// A Tab is a page of the map, used as a person would: by keys, clicks and reading.
+type Tab struct {
 	tb  testing.TB
 	ctx context.Context
+	// Close closes it before the test ends.
+	Close func()
 }
 
-// openTab opens a tab with storage and a cache of its own. A script's exception in
+// Open opens a tab with storage and a cache of its own. A script's exception in
 // it fails the test.
-func openTab(browser context.Context, tb testing.TB, url string) tab {
+func Open(browser context.Context, tb testing.TB, url string) Tab {
 	tb.Helper()
 	ctx, closeTab := chromedp.NewContext(browser, chromedp.WithNewBrowserContext())
 	messages, watched := chromedp.Console(ctx), make(chan struct{})
@@ -67,28 +70,29 @@ func openTab(browser context.Context, tb testing.TB, url string) tab {
 		closeTab()
 		<-watched
 	})
-	t := tab{tb, ctx}
-	t.do(chromedp.Navigate(url))
+	t := Tab{tb, ctx, closeTab}
+	t.Do(chromedp.Navigate(url))
 	return t
 }
 
-func (t tab) do(action chromedp.Action[chromedp.Void]) {
+// Do runs an action of the browser's.
+func (t Tab) Do(action chromedp.Action[chromedp.Void]) {
 	t.tb.Helper()
-	ctx, cancel := context.WithTimeout(t.ctx, patience)
+	ctx, cancel := context.WithTimeout(t.ctx, Patience)
 	defer cancel()
 	check(t.tb, chromedp.Do(ctx, action))
 }
 
-// press sends each key's text with its key-down, as a keyboard does. Sent apart,
+// Press sends each key's text with its key-down, as a keyboard does. Sent apart,
 // as chromedp.KeyEvent does it, a shortcut would also be typed.
-func (t tab) press(keys string) {
+func (t Tab) Press(keys string) {
 	t.tb.Helper()
 	for _, key := range keys {
 		events := kb.Encode(key)
 		down, up := events[0], events[len(events)-1]
 		down.Text = events[1].Text
 		for _, event := range []*input.DispatchKeyEventParams{down, up} {
-			t.do(chromedp.Func(func(ctx context.Context, target *chromedp.Target) error {
+			t.Do(chromedp.Func(func(ctx context.Context, target *chromedp.Target) error {
 				_, err := cdp.Call(ctx, target, input.DispatchKeyEvent, *event)
 				return err
 			}))
@@ -96,48 +100,58 @@ func (t tab) press(keys string) {
 	}
 }
 
-func (t tab) click(selector string) {
+// Click clicks the first element that a selector finds, once there is one.
+func (t Tab) Click(selector string) {
 	t.tb.Helper()
-	t.do(chromedp.Click(chromedp.CSS(selector)))
+	t.Do(chromedp.Click(chromedp.CSS(selector)))
 }
 
-func evaluate[T any](t tab, script string) T {
+// Evaluate returns the value of a script.
+func Evaluate[T any](t Tab, script string) T {
 	t.tb.Helper()
 	value, err := chromedp.Run(t.ctx, chromedp.Evaluate[T](script))
 	check(t.tb, err)
 	return value
 }
 
-func (t tab) texts(selector string) []string {
+// Texts returns the text of each element that a selector finds.
+func (t Tab) Texts(selector string) []string {
 	t.tb.Helper()
-	return evaluate[[]string](t, fmt.Sprintf("[...document.querySelectorAll(%q)].map(e => e.textContent)", selector))
+	return Evaluate[[]string](t, fmt.Sprintf("[...document.querySelectorAll(%q)].map(e => e.textContent)", selector))
 }
 
-func (t tab) await(selector, want string, ok func(texts []string) bool) {
+func (t Tab) await(selector, want string, ok func(texts []string) bool) {
 	t.tb.Helper()
-	for deadline := time.Now().Add(patience); !ok(t.texts(selector)); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(Patience); !ok(t.Texts(selector)); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.tb.Fatalf("%s holds %q, want %s. The page says:\n%s", selector, t.texts(selector), want, evaluate[string](t, "document.body.innerText"))
+			t.tb.Fatalf("%s holds %q, want %s. The page says:\n%s", selector, t.Texts(selector), want, Evaluate[string](t, "document.body.innerText"))
 		}
 	}
 }
 
-// wantAll waits until the selector finds exactly these texts, in this order.
-func (t tab) wantAll(selector string, want ...string) {
+// WantAll waits until the selector finds exactly these texts, in this order.
+func (t Tab) WantAll(selector string, want ...string) {
 	t.tb.Helper()
 	t.await(selector, fmt.Sprintf("%q", want), func(texts []string) bool { return slices.Equal(texts, want) })
 }
 
-// wantText waits until the selector finds something with part in its text.
-func (t tab) wantText(selector, part string) {
+// WantText waits until the selector finds something with part in its text.
+func (t Tab) WantText(selector, part string) {
 	t.tb.Helper()
 	t.await(selector, fmt.Sprintf("%q in one of them", part), func(texts []string) bool {
 		return slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(text, part) })
 	})
 }
 
-// wantRows waits until a table lists exactly these services.
-func (t tab) wantRows(table string, services ...string) {
+// WantRows waits until a table lists exactly these services.
+func (t Tab) WantRows(table string, services ...string) {
 	t.tb.Helper()
-	t.wantAll("#"+table+" td.subject > .name", services...)
+	t.WantAll("#"+table+" td.subject > .name", services...)
+}
+
+func check(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
 }

@@ -1,0 +1,147 @@
+package web_test
+
+import (
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/browsertest"
+)
+
+// These stories are about what the map says, and whether it can be read.
+
+func possibleCallerIsExplained(s scene) {
+	page := s.open("?service=checkout")
+	page.Click("#possible-callers .why")
+	page.WantAll("h1", "search→checkout")
+	page.WantAll(".verdict .badge", "possible")
+	page.WantText(".verdict", "search sent flows into edge-gw, which relays to checkout")
+	page.Click(".verdict .why")
+	page.WantAll("h1", "search→edge-gw")
+}
+
+func rateIsThatOfNow(s scene) {
+	var flows []api.Flow
+	for ago := range 20 {
+		flows = append(flows, s.calls(200, time.Now().Add(-time.Duration(ago)*time.Second), "promo", "shop/db", 80)...)
+	}
+	s.sendFlows(flows)
+	page := s.open("?service=shop/db")
+	page.WantRows("unconfirmed-callers", "promo")
+	rates := page.Texts("#unconfirmed-callers td.number")
+	now, _ := strconv.ParseFloat(rates[0], 64)
+	if average, _ := strconv.ParseFloat(rates[1], 64); now < 100 || now > 250 || average <= 0 || average > 15 {
+		s.Errorf("200 flows a second for 20 s read as %q, now and on average", rates)
+	}
+	page.WantAll("#confirmed-callers td.now", "stopped")
+	page.Press("2")
+	page.WantAll("#new-callers td.now", "stopped")
+}
+
+func tilesAgreeWithPages(s scene) {
+	page := s.open("?service=checkout&view=hops" + s.past())
+	page.WantText(".hub", "/s in")
+	rate, _, _ := strings.Cut(page.Texts(".hub .note")[0], "/s")
+	page.WantText(".tabs", "On the wire"+rate+" flows/s in")
+
+	page = s.open("?service=old-cron&view=changes")
+	page.WantRows("doubtful-vanished-callees", "checkout")
+	page.WantText(".tabs", "1 perhaps gone")
+}
+
+func blastRadiusFoldsHub(s scene) {
+	page := s.open("?service=zones&view=blast" + s.past())
+	page.WantText("#blast-hubs", "dns→zones9,000 beyond")
+	page.WantText("#blast-ranked", "shop/cart→shop/checkout→zones")
+	page.WantAll("#blast-ranked tr:nth-child(-n+2) td:nth-child(2)", "100.0%", "25.0%")
+	page.WantAll(".picture .fold.box", "9,000 beyond")
+	page.WantTrue(`document.querySelectorAll(".picture .head").length === document.querySelectorAll(".box").length - 1`)
+
+	page.Click(".depths button:nth-child(2)")
+	page.WantAll("#blast-ranked .tally", "9,005")
+	for range 4 {
+		page.Click("#blast-ranked .more button")
+	}
+	page.WantText("#blast-ranked", "job-0200")
+	if rows := len(page.Texts("#blast-ranked tbody tr")); rows > 150 {
+		s.Errorf("%d rows are drawn", rows)
+	}
+	page.Click(".filter")
+	page.Press("shop/check") // In the middle of the paths.
+	page.WantAll("#blast-ranked .tally", "5")
+}
+
+func patternShowsGroup(s scene) {
+	page := s.open("?" + s.past())
+	page.Press("shop")
+	page.WantText(".match", "shop/*all of them at once")
+	page.Press("/*" + kb.Enter)
+	page.WantAll(".heading .tag", "4 services")
+	page.WantAll("#group .box.root", "shop/*s", "shop/cart", "shop/checkout", "shop/db")
+	page.WantAll("#group .layer:last-child .box", "zones")
+	page.WantText("#confirmed-callers", "shop/cartto shop/checkout")
+	page.Press("3")
+	page.WantAll("#blast-ranked .chain > .name:first-child", longNames...)
+
+	page = s.open("?service=shop/*s")
+	page.WantRows("confirmed-callers", "shop/cart")
+	page.WantAll("#group")
+}
+
+func longNamesFit(s scene) {
+	long := url.QueryEscape(longNames[0])
+	for _, screen := range browsertest.Screens {
+		for _, view := range []struct{ name, query, ready string }{
+			{"calls", "?service=shop/checkout", "#confirmed-callers td .name"},
+			{"long", "?service=" + long, ".tabs"},
+			{"outage", "?service=search-index", "#failing-callers td .name"},
+			{"changes", "?service=shop/checkout&view=changes", "#new-callers td .name"},
+			{"blast", "?service=zones&view=blast", ".blast td .name"},
+			{"hops", "?service=shop/checkout&view=hops", "#hop-callers td .name"},
+			{"group", "?service=shop/*", "#group"},
+			{"why", "?callee=shop/checkout&caller=" + long, "#samples"},
+			{"address", "?address=" + s.addresses[longNames[0]].String(), "#holders"},
+			{"status", "?view=status", "#nodes"},
+		} {
+			page := s.open(view.query)
+			page.Resize(screen)
+			page.WantText(view.ready, "")
+			page.WantAll(".waiting:not(.mode)")
+			if strings.HasSuffix(view.ready, ".name") && (view.name != "blast" || screen == browsertest.Phone) {
+				page.WantOnFirstScreen(view.ready)
+			}
+			if view.name == "calls" && screen == browsertest.Laptop {
+				page.WantTrue(`document.querySelector(".hub strong").clientHeight < 45`) // Two lines at most.
+			}
+			page.WantNothingCutOff(view.name)
+			page.Close()
+		}
+	}
+}
+
+func twoLostNodes(s scene) {
+	paused, status := s.open("?service=checkout"), s.open("?view=status")
+	paused.WantAll(".health", "Cluster healthy")
+	paused.Press("p")
+	check(s.T, s.cluster.Kill(1))
+	check(s.T, s.cluster.Kill(2))
+	paused.WantAll(".health", "Cluster unhealthy")
+	paused.WantAll(".mode", "paused")
+
+	status.WantText("#problems", "node node-1 is not answering")
+	status.WantText("#problems", "node node-2 is not answering")
+	status.WantAll("#nodes td:nth-child(3)", "down", "down", "up")
+	status.WantText(".warning", "stale")
+	if text := status.Texts("main")[0]; strings.Contains(text, "copies current") || strings.Contains(text, "Stood still") || len(status.Texts("#problems p")) > 6 {
+		s.Errorf("the page is out of date, or long:\n%s", text)
+	}
+	time.Sleep(10 * time.Second) // The pause is as long as the outage, and must outlast the nodes' start.
+	check(s.T, s.cluster.Start(1))
+	check(s.T, s.cluster.Start(2))
+	status.WantText("#pause", "That lasts until about")
+	status.WantText("#holding-back h3", "Sources")
+}
