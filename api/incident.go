@@ -72,6 +72,7 @@ type Series struct {
 //	limit     the most rows in each list; the default is 1000, and 0 means all
 //	match     ranks only the paths that have this text, in any case, in a name
 //	distance  ranks only the paths of so many calls
+//	likely    ghost ranks only the paths that have a likely ghost on them
 type BlastAnswer struct {
 	Coverage
 	Service string `json:"service"`
@@ -92,12 +93,18 @@ type BlastAnswer struct {
 }
 
 // A Ranking gives each service its most telling path, which need not be a shortest one.
-// What lies beyond a hub is folded, unless the question has a match or a distance.
+// Likely ghosts and what lies beyond a hub are folded, unless the question has a filter.
 type Ranking struct {
-	// Services has the failing callers first, then the quiet ones. The rest follow by
-	// Certainty, then by Dependence. Total counts them before the limit.
+	// Services has the failing callers first, then the quiet ones, then new direct callers
+	// that are likely real. The rest follow by Certainty and then by Dependence, with the
+	// faint ones last. Total counts them all before the limit.
 	Services []Dependent `json:"services"`
 	Total    int         `json:"total"`
+	// Faint is how many of the Total depend on a path of several calls by under 1%, or
+	// need a possible call, or a quiet one that is no sign of trouble.
+	Faint int `json:"faint"`
+	// LikelyGhosts counts the folded services whose every path has a likely ghost on it.
+	LikelyGhosts int `json:"likely_ghosts"`
 	// Hubs are sorted by how many beyond them fail, then by how many there are. TotalHubs
 	// counts them, and BeyondHubs the services that they fold, before the limit.
 	Hubs       []Hub `json:"hubs"`
@@ -111,8 +118,8 @@ type Ranking struct {
 // services, and at least 2% of those that make calls.
 type Hub struct {
 	Dependent
-	// Beyond counts the services whose every path goes through a hub, and whose best goes
-	// through this one. FailingBeyond is how many of their first calls are failing.
+	// Beyond counts the services whose strongest path goes through it, and which have
+	// only faint ones that avoid hubs. FailingBeyond is how many of their first calls are failing.
 	Beyond        int `json:"beyond"`
 	FailingBeyond int `json:"failing_beyond"`
 }

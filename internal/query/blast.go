@@ -16,13 +16,15 @@ const (
 	MaxDepth     = 8
 )
 
-// A BlastFilter asks for the blast radius of its Callee. Match and Distance narrow only
+// A BlastFilter asks for the blast radius of its Callee. Match, Distance and Ghosts narrow only
 // the ranking, and then nothing in it is folded.
 type BlastFilter struct {
 	Filter
 	Depth int
 	// Distance, unless zero, lists only the paths of so many calls.
 	Distance int
+	// Ghosts lists only those that need a call which is likely a ghost.
+	Ghosts bool
 }
 
 // Blast answers GET /v1/blast.
@@ -34,7 +36,7 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 	}
 	p.question.Quiet = true
 	// The first level is read as /v1/edges reads it, so the two never disagree.
-	e.read(p, func(r *reading) {
+	e.readWithHints(p, func(r *reading) {
 		e.findStops(r, func(found []*stops) {
 			edges := r.edges(nil)
 			first, failed := r.firstCalls(edges, found), failures(edges)
@@ -72,7 +74,7 @@ func (e *Engine) readFurther(r *reading, needed bool, done func(*graph)) {
 	e.readGraph(p, func(g graph) {
 		g.mustBeAsFinal(p)
 		r.include(g.asOf, g.missing)
-		withNames(g)
+		e.readHints(&g.reading, func() { withNames(g) })
 	})
 }
 
@@ -93,13 +95,15 @@ type call struct {
 	caller, callee hop.ServiceID
 	doubt          doubt
 	flows, failed  int64
+	likely         api.Likely
 }
 
-func callOf(l *shard.Link) call {
-	if l.Marks&shard.Confirmed != 0 {
-		return call{l.Caller, l.Callee, confirmed, l.Flows, l.Failed}
+// labelled gives an unconfirmed call its label.
+func (r *reading) labelled(c call, pair shard.Pair) call {
+	if c.doubt == unconfirmed {
+		c.likely = r.likely(pair, c.flows)
 	}
-	return call{l.Caller, l.Callee, unconfirmed, l.Flows, l.Failed}
+	return c
 }
 
 // firstCalls returns the calls into, or through, the services asked about.
@@ -113,7 +117,7 @@ func (r *reading) firstCalls(edges []shard.Edge, found []*stops) (calls []call) 
 		for ; len(edges) > 0 && edges[0].Pair == e.Pair; edges = edges[1:] {
 			c.flows, c.failed = c.flows+edges[0].Flows, c.failed+edges[0].Failed
 		}
-		calls = append(calls, c)
+		calls = append(calls, r.labelled(c, e.Pair))
 	}
 	for _, s := range r.quiet() {
 		calls = append(calls, call{caller: s.Pair.Caller(), callee: r.reached(s.Pair, s.Via), doubt: quiet})
@@ -150,7 +154,11 @@ func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 	links := b.into(callee)
 	for i := range links {
 		if l := &links[i]; isEdge(*l) {
-			dst = append(dst, callOf(l))
+			c := call{caller: l.Caller, callee: callee, doubt: unconfirmed, flows: l.Flows, failed: l.Failed}
+			if l.Marks&shard.Confirmed != 0 {
+				c.doubt = confirmed
+			}
+			dst = append(dst, b.labelled(c, shard.NewPair(l.Caller, callee)))
 		}
 	}
 	for _, s := range b.quietInto(callee) {

@@ -16,14 +16,20 @@ const (
 	hubPercent    = 2
 )
 
+// faintShare is the dependence below which a path of several calls says little. In a large
+// fleet nearly every service has such a path to every other.
+const faintShare = 0.01
+
 // An urgency orders paths by what they say in an incident, before anything else does.
 type urgency uint8
 
 const (
 	failingCall urgency = iota
 	quietCall
+	newCall // A direct one that is likely real.
 	ordinaryCall
-	beyondHub // This and all that follow are folded, and hold for every path that goes on from one.
+	remoteCall // It is faint, or beyond a hub.
+	ghostCall  // Some call on the path is likely a ghost.
 )
 
 // A trail is a path from a service to the root: its first call, and the trail of that callee.
@@ -35,6 +41,8 @@ type trail struct {
 	worst   doubt
 	hub     *trail
 	urgency urgency
+	// label is the least favourable of those of the unconfirmed calls.
+	label api.Likely
 	// share is the product of each caller's share of flows on its call. A quiet or possible
 	// call has no count, so it is left out of the product and makes the trail uncounted.
 	share     float64
@@ -95,22 +103,39 @@ func (b *blast) newRanker() *ranker {
 
 // extend returns the trail of a call to the start of rest, by which so many flows go.
 func (r *ranker) extend(c call, flows int64, rest, hub *trail) trail {
-	t := trail{call: c, rest: rest, depth: 1, worst: c.doubt, hub: hub, urgency: ordinaryCall, share: 1, uncounted: flows == 0}
+	t := trail{call: c, rest: rest, depth: 1, worst: c.doubt, hub: hub, label: c.likely, share: 1, uncounted: flows == 0}
 	if flows > 0 { // The first level was read apart from the graph, and may be the newer.
 		t.share = float64(flows) / float64(max(flows, r.sent.Get(c.caller)))
 	}
 	if rest != nil {
 		t.depth, t.worst, t.share, t.uncounted = rest.depth+1, max(t.worst, rest.worst), t.share*rest.share, t.uncounted || rest.uncounted
 	}
-	switch {
-	case hub != nil:
-		t.urgency = beyondHub
-	case isFailing(c.failed, c.flows):
-		t.urgency = failingCall
-	case c.doubt == quiet && (rest == nil || rest.urgency <= quietCall): // Elsewhere it is just a rare caller.
-		t.urgency = quietCall
+	if rest != nil && (rest.label == api.LikelyGhost || c.doubt == confirmed) {
+		t.label = rest.label
+	} else if t.label == api.LikelyReal && rest != nil && rest.worst != confirmed && rest.label != api.LikelyReal {
+		t.label = ""
 	}
+	t.urgency = t.judge()
 	return t
+}
+
+func (t *trail) judge() urgency {
+	direct := t.rest == nil
+	switch {
+	case t.label == api.LikelyGhost:
+		return ghostCall
+	case t.hub != nil:
+		return remoteCall
+	case isFailing(t.failed, t.flows):
+		return failingCall
+	case t.doubt == quiet && (direct || t.rest.urgency <= quietCall): // Elsewhere it is just a rare caller.
+		return quietCall
+	case t.doubt >= quiet || !direct && (t.share < faintShare || t.rest.urgency == remoteCall):
+		return remoteCall
+	case direct && t.label == api.LikelyReal:
+		return newCall
+	}
+	return ordinaryCall
 }
 
 // offer gives a trail to its service if it is the best so far. The service's earlier trail
@@ -180,11 +205,12 @@ func (r *ranker) order(a, b *trail) int {
 	return strings.Compare(r.name(a.caller), r.name(b.caller))
 }
 
-// ranking lists the trails that a filter picks. Without a filter, it folds those beyond a hub.
+// ranking lists the trails that a filter picks. Without a filter, it folds the likely
+// ghosts and those beyond a hub.
 func (r *ranker) ranking(f BlastFilter, m *matcher) api.Ranking {
 	r.search()
 	a := api.Ranking{Services: []api.Dependent{}, Depths: []int{}}
-	filtered := m != nil || f.Distance > 0
+	filtered := m != nil || f.Distance > 0 || f.Ghosts
 	var listed []*trail
 	folds := map[hop.ServiceID]*fold{}
 	for _, t := range r.best.All() {
@@ -195,8 +221,12 @@ func (r *ranker) ranking(f BlastFilter, m *matcher) api.Ranking {
 		a.Depths[t.depth-1]++
 		switch {
 		case filtered && !t.pickedBy(f, m):
-		case filtered || t.urgency < beyondHub:
-			listed = append(listed, t)
+		case !filtered && t.urgency == ghostCall:
+			a.LikelyGhosts++
+		case filtered || t.hub == nil:
+			if listed = append(listed, t); t.urgency == remoteCall && t.hub == nil {
+				a.Faint++
+			}
 		default:
 			if folds[t.hub.caller] == nil {
 				folds[t.hub.caller] = &fold{hub: t.hub}
@@ -214,7 +244,7 @@ func (r *ranker) ranking(f BlastFilter, m *matcher) api.Ranking {
 }
 
 func (t *trail) pickedBy(f BlastFilter, m *matcher) bool {
-	if f.Distance > 0 && t.depth != f.Distance {
+	if f.Distance > 0 && t.depth != f.Distance || f.Ghosts && t.urgency != ghostCall {
 		return false
 	}
 	for ; t != nil; t = t.rest {
@@ -261,6 +291,9 @@ func (r *ranker) describe(t *trail) api.Dependent {
 	}
 	for step := t; step != nil; step = step.rest {
 		d.Path = append(d.Path, r.name(step.callee))
+	}
+	if t.worst == unconfirmed || t.urgency == ghostCall {
+		d.Likely = t.label
 	}
 	if !t.uncounted {
 		d.Dependence = t.share

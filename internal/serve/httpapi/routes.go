@@ -74,7 +74,7 @@ func (s *server) table() []*route {
 		ask: s.askSeries, params: ranged("caller", "callee", "limit", "points"), answer: api.SeriesAnswer{},
 	}, &route{
 		path: "/v1/blast", summary: "The services that call one, directly or through others",
-		ask: s.askBlast, params: ranged("service", "depth", "limit", "match", "distance"), answer: api.BlastAnswer{},
+		ask: s.askBlast, params: ranged("service", "depth", "limit", "match", "distance", "likely"), answer: api.BlastAnswer{},
 	}, &route{
 		path: "/v1/changes", summary: "New, vanished and sharply changed edges",
 		ask: s.askChanges, params: ranged("caller", "callee", "limit", "match", "latest", "factor", "base_from", "base_to"), answer: api.ChangesAnswer{},

@@ -50,7 +50,7 @@ declare namespace api {
   }
   interface Hub extends Dependent { beyond: number; failing_beyond: number }
   interface Ranking {
-    services: Dependent[]; total: number; hubs: Hub[]; total_hubs: number; beyond_hubs: number; likely_ghosts: number; depths: number[];
+    services: Dependent[]; total: number; hubs: Hub[]; total_hubs: number; beyond_hubs: number; faint: number; likely_ghosts: number; depths: number[];
   }
   interface BlastAnswer extends Coverage {
     service: string; ranked: Ranking; depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[]; failing: Failing[]; total_failing: number;

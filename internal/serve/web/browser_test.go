@@ -87,7 +87,7 @@ func searchLeadsToCallers(s scene) {
 	page.WantText(".hint", "9,028 services")
 	page.WantAll("table")
 	page.Press("heckou")
-	page.WantAll(".match .name", "checkout")
+	page.WantAll(".match .name", "checkout", "shop/checkout")
 	page.Press(kb.Enter)
 	page.WantRows("confirmed-callers", "cart", "mobile", markup)
 	page.WantAll("#confirmed-callers .badge", "final", "final", "final")

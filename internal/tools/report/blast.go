@@ -35,9 +35,15 @@ func (p *Page) Blast(a *api.BlastAnswer) {
 		t.marks = append(t.marks, dependentMark(d))
 	}
 	p.section(t, "Ranked (%s): failing and quiet callers first, then by the share of a service's flows that take its path", count(r.Total))
+	if r.Faint > 0 {
+		p.line(faint, "  The last %s of these are faint: they depend by under 1%%, or on a possible or rare call.", count(r.Faint))
+	}
 	p.section(tabulate(r.Hubs, []string{"HUB", ">BEYOND", ">FAILING", "STATE", "PATH"}, func(h api.Hub) []string {
 		return []string{h.Service, count(h.Beyond), failures(int64(h.FailingBeyond)), string(h.Certainty), path(h.Path)}
-	}).of(r.TotalHubs), "Beyond hubs (%s): reached only through a service that much of the fleet calls; --match HUB lists them", count(r.BeyondHubs))
+	}).of(r.TotalHubs), "Beyond hubs (%s): their strongest path is through a service that much of the fleet calls; --match HUB lists them", count(r.BeyondHubs))
+	if r.LikelyGhosts > 0 {
+		p.heading(unsure, "Likely ghosts (%s): reached only through addresses that seem to have changed hands; --ghosts lists them", count(r.LikelyGhosts))
+	}
 }
 
 func dependentMark(d api.Dependent) mark {
@@ -59,5 +65,9 @@ func dependentRow(d api.Dependent) []string {
 		const whole = 1 << 40
 		depends = percent(max(1, int64(d.Dependence*whole)), whole)
 	}
-	return []string{d.Service, depends, flows, failures(d.Failed), string(d.Certainty), path(d.Path)}
+	standing := string(d.Certainty)
+	if d.Likely != "" {
+		standing = "likely " + string(d.Likely)
+	}
+	return []string{d.Service, depends, flows, failures(d.Failed), standing, path(d.Path)}
 }

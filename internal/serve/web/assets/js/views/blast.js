@@ -77,7 +77,7 @@ function dependents(answer, filtered) {
     hubs(ranked),
     table({
       ...shared, id: "blast-ranked", title: filtered ? "Matching" : "Ranked", rows: ranked.services, total: ranked.total,
-      note: "failing and quiet first, then by the share of a service's flows that take its path",
+      note: ["failing and quiet first, then by the share of a service's flows that take its path", ranked.faint > 0 && `; the last ${count(ranked.faint)} barely depend on it`],
       props: (d) => ({ class: d.certainty !== "confirmed" && "doubtful" }),
     }),
     ghostTable({ ...shared, id: "blast-ghosts", rows: ghosts?.ranked.services ?? [], total: ranked.likely_ghosts }),
@@ -95,7 +95,7 @@ function beyond(hub) {
 /** @param {api.Ranking} ranked */
 function hubs(ranked) {
   return table({
-    id: "blast-hubs", title: "Beyond hubs", tally: ranked.beyond_hubs, note: "reached only through a service that much of the fleet calls",
+    id: "blast-hubs", title: "Beyond hubs", tally: ranked.beyond_hubs, note: "their strongest path is through a service that much of the fleet calls",
     rows: ranked.hubs, total: ranked.total_hubs, first: 3, key: (hub) => hub.service,
     columns: [
       { title: "Hub", kind: "subject path", cell: (hub) => [chain(hub.path.map(serviceLink)), beyond(hub)] },

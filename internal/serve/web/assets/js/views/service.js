@@ -118,10 +118,11 @@ function changesSummary(service) {
 function blastSummary(answer) {
   if (!answer) return figure("What else breaks", unknown);
   const { confirmed, doubtful } = blastTotals(answer);
-  const { beyond_hubs: beyond, likely_ghosts: likelyGhosts } = answer.ranked;
-  return figure("What else breaks", [amount(confirmed, confirmed === 1 ? "service" : "services"), caveat(answer, confirmed === 0)], [
-    h("span.lesser", {}, `within ${several(Number(route.depth ?? 3), "call")}`), doubt(doubtful - likelyGhosts, "doubtful"),
-    beyond > 0 && h("span.lesser", {}, `${count(beyond)} beyond hubs`),
+  const { total, faint, likely_ghosts: likelyGhosts } = answer.ranked;
+  const remote = confirmed + doubtful - likelyGhosts - (total - faint);
+  return figure("What else breaks", [amount(total - faint, total - faint === 1 ? "service" : "services"), caveat(answer, confirmed === 0)], [
+    h("span.lesser", {}, `within ${several(Number(route.depth ?? 3), "call")}`), remote > 0 && h("span", {}, `+ ${count(remote)} remotely`),
+    doubtful > likelyGhosts && h("span.doubt", {}, `${count(doubtful - likelyGhosts)} doubtful`),
   ]);
 }
 
