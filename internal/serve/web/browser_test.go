@@ -38,14 +38,28 @@ func (s scene) past() string {
 	return "&from=" + s.settled.Add(-time.Minute).UTC().Format(time.RFC3339) + "&to=" + s.settled.UTC().Format(time.RFC3339)
 }
 
-func TestInBrowser(t *testing.T) {
-	t.Parallel()
+type story struct {
+	name string
+	play func(scene)
+}
+
+// playAll plays stories in turn on a new fleet. They must end while its history is still in a
+// live page's five minutes.
+func playAll(t *testing.T, stories []story) {
+	t.Helper()
 	browser := browsertest.Start(t)
 	f := startFleet(t)
-	for _, story := range []struct {
-		name string
-		play func(scene)
-	}{
+	for _, story := range stories {
+		t.Run(story.name, func(t *testing.T) {
+			f.tb = t
+			story.play(scene{t, f, browser})
+		})
+	}
+}
+
+func TestInBrowser(t *testing.T) {
+	t.Parallel()
+	playAll(t, []story{
 		{"search leads to the callers", searchLeadsToCallers},
 		{"a misspelt name gets suggestions", misspeltName},
 		{"markup in a name stays text", markupStaysText},
@@ -59,6 +73,14 @@ func TestInBrowser(t *testing.T) {
 		{"the timeline scrubs into the past", timelineScrubs},
 		{"a quiet new caller shows among 9,000", quietCallerInCrowd},
 		{"a noisy service can be hidden", hideService},
+		{"the read token is asked for", tokenIsAskedFor},
+		{"a frozen or dead node is no all-clear", lostNode},
+	})
+}
+
+func TestReadingAndHandling(t *testing.T) {
+	t.Parallel()
+	playAll(t, []story{
 		{"a possible caller is explained", possibleCallerIsExplained},
 		{"a rate is that of now", rateIsThatOfNow},
 		{"times are typed whole", timesAreTypedWhole},
@@ -71,15 +93,8 @@ func TestInBrowser(t *testing.T) {
 		{"search takes what is pasted", searchTakesWhatIsPasted},
 		{"a refused search says so", refusedSearchSaysSo},
 		{"the focus and the controls stay put", focusStaysPut},
-		{"the read token is asked for", tokenIsAskedFor},
-		{"a frozen or dead node is no all-clear", lostNode},
 		{"two lost nodes are named", twoLostNodes},
-	} {
-		t.Run(story.name, func(t *testing.T) {
-			f.tb = t
-			story.play(scene{t, f, browser})
-		})
-	}
+	})
 }
 
 func searchLeadsToCallers(s scene) {

@@ -87,7 +87,7 @@ func backUndoesEachStep(s scene) {
 }
 
 func searchTakesWhatIsPasted(s scene) {
-	page := s.open("?service=ledger&since=60s")
+	page := s.open("?service=ledger&since=900s")
 	page.WantText("#confirmed-callers", "east")
 	for typed, want := range map[string][]string{
 		"10.2.3.4,": {"10.2.3.4"}, "src=10.2.3.4": {"10.2.3.4"}, "tcp://[2001:db8::2]:443/x": {"2001:db8::2"},
@@ -107,7 +107,7 @@ func searchTakesWhatIsPasted(s scene) {
 	page.Press(kb.Escape + "/10.0.0.2" + kb.Enter)
 	page.WantAll("h1", "10.0.0.2")
 	page.Press("/ledger" + kb.Enter)
-	page.WantTrue(`location.search === "?service=ledger&since=60s"`)
+	page.WantTrue(`location.search === "?service=ledger&since=900s"`)
 }
 
 func refusedSearchSaysSo(s scene) {

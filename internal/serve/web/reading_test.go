@@ -39,7 +39,7 @@ func rateIsThatOfNow(s scene) {
 	}
 	page.WantAll("#confirmed-callers td.now", "stopped")
 	page.Press("2")
-	page.WantAll("#new-callers td.now", "stopped")
+	page.WantAll("#new-callers td.now", "0")
 }
 
 func tilesAgreeWithPages(s scene) {

@@ -37,6 +37,8 @@ import { adjust, placeName, route } from "./route.js";
  */
 
 const tones = /** @type {const} */ (["doubtful", "alarming", "striking"]);
+/** A name with more letters than this gets the room of the lesser columns. */
+const longName = 32;
 const firstRows = 12;
 const moreRows = 50;
 /** Every row is looked at twice a second, so a longer table drops its first rows as it grows. */
@@ -101,7 +103,7 @@ export function table(spec) {
     h("h3", {}, spec.title, h("span.tally", {}, count(spec.tally ?? total)), h("span.note", {}, spec.note),
       spec.first === 0 && h("button.plain", { onclick: show(id, room ? 0 : firstRows), "aria-expanded": String(room > 0) }, room ? "Fold" : "Show")),
     room > 0 && [
-      h("table", { "aria-label": spec.title },
+      h("table", { "aria-label": spec.title, class: rows.some((row) => service && service(row).length > longName) && "long" },
         h("thead", {}, h("tr", {}, spec.columns.map((c) => h("th", { scope: "col", class: c.kind }, c.title)))),
         h("tbody", {}, rows.map((row) =>
           h("tr", { key: spec.key(row), ...spec.props?.(row) }, spec.columns.map((c) => h("td", { class: c.kind }, c.cell(row))))))),

@@ -74,12 +74,12 @@ function dependents(answer, filtered) {
     !called && nothing("callers", answer),
     filtered ? ranked.total === 0 && h("p.empty", {}, "No path matches.") : failingTable("caller", answer),
     paths(answer),
-    hubs(ranked),
     table({
-      ...shared, id: "blast-ranked", title: filtered ? "Matching" : "Ranked", rows: ranked.services, total: ranked.total,
+      ...shared, id: "blast-ranked", title: filtered ? "Matching" : "Ranked", rows: ranked.services, total: ranked.total, first: 10,
       note: ["failing and quiet first, then by the share of a service's flows that take its path", ranked.faint > 0 && `; the last ${count(ranked.faint)} barely depend on it`],
       props: (d) => ({ class: d.certainty !== "confirmed" && "doubtful" }),
     }),
+    hubs(ranked),
     ghostTable({ ...shared, id: "blast-ghosts", rows: ghosts?.ranked.services ?? [], total: ranked.likely_ghosts }),
   ];
 }

@@ -70,6 +70,6 @@ export function groupPicture({ pattern, services }, inbound, outbound) {
   });
   return arrows.length > 0 && h("section.panel.aside", { id: "group" },
     h("div.top", {}, h("h2", {}, "The group and its neighbours"),
-      h("small", {}, `${several(arrows.length, "call")} of ${count(names.member.size)} of its ${several(services, "service")}; the tables have every call`)),
+      h("small", {}, `${count(names.member.size)} of its ${several(services, "service")}; the tables list every call`)),
     picture(`The services of ${pattern} and their neighbours`, [layerOf("in", "Callers"), layerOf("member", pattern), layerOf("out", "Callees")], arrows));
 }
