@@ -142,8 +142,9 @@ func focusStaysPut(s scene) {
 	if after := browsertest.Evaluate[string](page, places); after != before {
 		s.Errorf("the bar's controls moved from\n%s to\n%s", before, after)
 	}
-	page.Do(chromedp.DoubleClick(chromedp.CSS("#confirmed-callers .hide")))
-	browsertest.Evaluate[bool](page, `document.querySelector("#confirmed-callers .hide").dispatchEvent(new MouseEvent("click", {detail: 2}))`)
+	page.Click("#confirmed-callers .hide")
+	page.WantAll(".muted button", "job-0000 ×")
+	page.Do(chromedp.DoubleClick(chromedp.CSS("#confirmed-callers .hide"))) // It sends only the second click.
 	page.WantAll(".muted button", "job-0000 ×")
 	page.Press("x")
 	page.WantAll(":focus", "job-0002")

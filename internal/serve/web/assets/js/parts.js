@@ -83,7 +83,7 @@ export function member(side, row, answer) {
 
 /** Puts arrows between the stops of a path. @param {Child[]} stops */
 export function chain(stops) {
-  return h("span.chain", {}, stops.map((stop, i) => [i > 0 && [h("span.arrow", {}, "→"), h("wbr")], stop]));
+  return h("span.chain", {}, stops.map((stop, i) => [i > 0 && [h("wbr"), h("span.arrow", {}, "→")], stop]));
 }
 
 /** Stands in for an answer that has not come. A failure is told at the top of the page. */

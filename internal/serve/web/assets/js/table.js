@@ -24,6 +24,7 @@ import { adjust, placeName, route } from "./route.js";
  * @property {boolean} [doubtful] Its rows may not be real calls.
  * @property {boolean} [alarming] Its rows are calls that fail.
  * @property {boolean} [striking] Its rows are news.
+ * @property {boolean} [stacked] On a phone its cells go under each other, since several are long.
  * @property {Column<Row>[]} columns
  * @property {Row[]} rows Best first.
  * @property {number} [total] How many rows exist, if the answer holds only some.
@@ -98,15 +99,16 @@ export function table(spec) {
   const kept = spec.rows.filter((row) => !service || !route.hide.includes(service(row)));
   const reached = steady(spec, kept.slice(0, room + moreRows)).slice(0, room);
   const rows = reached.slice(-maxDrawn);
+  const long = rows.some((row) => service && service(row).length > longName);
   const muted = spec.rows.length - kept.length;
   return h("section.group", { key: id, id, class: tones.find((tone) => spec[tone]) },
     h("h3", {}, spec.title, h("span.tally", {}, count(spec.tally ?? total)), h("span.note", {}, spec.note),
       spec.first === 0 && h("button.plain", { onclick: show(id, room ? 0 : firstRows), "aria-expanded": String(room > 0) }, room ? "Fold" : "Show")),
     room > 0 && [
-      h("table", { "aria-label": spec.title, class: rows.some((row) => service && service(row).length > longName) && "long" },
+      h("table", { "aria-label": spec.title, class: spec.stacked ? "stacked" : long && "long" },
         h("thead", {}, h("tr", {}, spec.columns.map((c) => h("th", { scope: "col", class: c.kind }, c.title)))),
         h("tbody", {}, rows.map((row) =>
-          h("tr", { key: spec.key(row), ...spec.props?.(row) }, spec.columns.map((c) => h("td", { class: c.kind }, c.cell(row))))))),
+          h("tr", { key: spec.key(row), ...spec.props?.(row) }, spec.columns.map((c) => h("td", { class: c.kind, "data-title": spec.stacked && c.title }, c.cell(row))))))),
       footer(id, total - rows.length, muted, (spec.fixed ? spec.rows.length : total) - muted - reached.length),
     ]);
 }

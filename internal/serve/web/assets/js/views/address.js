@@ -71,7 +71,7 @@ function tenancy(answer, network) {
 function holders(rows, place) {
   const time = (/** @type {string | undefined} */ t) => t && h("span.code", { title: t }, clock(t, 3));
   return table({
-    id: place === 0 ? "holders" : `holders-${place}`, title: "Tenants and gaps", note: "newest first", rows: rows.toReversed(), first: 20,
+    id: place === 0 ? "holders" : `holders-${place}`, title: "Tenants and gaps", note: "newest first", rows: rows.toReversed(), first: 20, stacked: true,
     key: (holder) => `${holder.from} ${holder.workload}`,
     columns: [
       { title: "Service", kind: "subject", cell: (t) => [serviceLink(t.service), t.role && t.role !== "service" && h("span.tag", {}, t.role)] },

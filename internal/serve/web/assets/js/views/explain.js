@@ -52,7 +52,7 @@ const characters = {
 /** @param {api.Witness[]} rows */
 function witnesses(rows) {
   return rows.length > 0 && h("section.panel", { key: "hint" }, table({
-    id: "witnesses", title: "How its addresses behave", rows, first: 4, key: (w) => `${w.network} ${w.address}`,
+    id: "witnesses", title: "How its addresses behave", rows, first: 4, stacked: true, key: (w) => `${w.network} ${w.address}`,
     columns: [
       { title: "Address", cell: (w) => [addressLink(w.address, w.network), network(w), h("small", {}, "leased to ", serviceLink(w.service))] },
       { title: "Behaviour", kind: "double", cell: (w) => [characters[w.character], h("small", {}, `${count(w.usual)} usual and ${count(w.unusual)} unusual flows since ${clock(w.since)}`)] },
@@ -79,7 +79,7 @@ function forwards(rows) {
   const listener = (/** @type {string} */ name, /** @type {number} */ port) => [serviceLink(name), port > 0 && h("span.code", {}, `:${port}`)];
   const route = (/** @type {api.Forward} */ f) => (f.since && isSet(f.since) ? `A route, since ${clock(f.since)} UTC` : "A route");
   return table({
-    id: "forwards", title: "Through middleboxes", rows, key: (f) => JSON.stringify(f),
+    id: "forwards", title: "Through middleboxes", rows, stacked: true, key: (f) => JSON.stringify(f),
     columns: [
       { title: "Step", kind: "subject", cell: (f) => chain([listener(f.middlebox, f.port), listener(f.backend, f.backend_port)]) },
       { title: "Evidence", cell: (f) => (f.evidence === "route" ? route(f) : "The proxy sent to no other service") },
@@ -103,7 +103,7 @@ function unowned(rows) {
 /** @param {api.Sample[]} rows */
 function samples(rows) {
   return table({
-    id: "samples", title: "Sample flows", rows, first: 8,
+    id: "samples", title: "Sample flows", rows, first: 8, stacked: true,
     note: `newest first; from ${spread(rows.map((s) => s.src))} to ${spread(rows.map((s) => s.dst))}`,
     key: (s) => s.time + s.src + s.dst,
     columns: [
