@@ -47,6 +47,8 @@ type Tab struct {
 	ctx context.Context
 	// Close closes it before the test ends.
 	Close func()
+	// Patience starts as the constant.
+	Patience time.Duration
 }
 
 // Open opens a tab with storage and a cache of its own. A script's exception in
@@ -70,7 +72,7 @@ func Open(browser context.Context, tb testing.TB, url string) Tab {
 		closeTab()
 		<-watched
 	})
-	t := Tab{tb, ctx, closeTab}
+	t := Tab{tb, ctx, closeTab, Patience}
 	t.Do(chromedp.Navigate(url))
 	return t
 }
@@ -78,7 +80,7 @@ func Open(browser context.Context, tb testing.TB, url string) Tab {
 // Do runs an action of the browser's.
 func (t Tab) Do(action chromedp.Action[chromedp.Void]) {
 	t.tb.Helper()
-	ctx, cancel := context.WithTimeout(t.ctx, Patience)
+	ctx, cancel := context.WithTimeout(t.ctx, t.Patience)
 	defer cancel()
 	check(t.tb, chromedp.Do(ctx, action))
 }
@@ -122,7 +124,7 @@ func (t Tab) Texts(selector string) []string {
 
 func (t Tab) await(selector, want string, ok func(texts []string) bool) {
 	t.tb.Helper()
-	for deadline := time.Now().Add(Patience); !ok(t.Texts(selector)); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(t.Patience); !ok(t.Texts(selector)); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.tb.Fatalf("%s holds %q, want %s. The page says:\n%s", selector, t.Texts(selector), want, Evaluate[string](t, "document.body.innerText"))
 		}
