@@ -3,8 +3,10 @@ package bench
 import (
 	"context"
 	"net/url"
+	"strings"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/internal/tools/fleet"
@@ -26,6 +28,8 @@ func (w *watcher) heavyQuestions(ctx context.Context, from time.Time, service fu
 			continue
 		}
 		caller := callers.Edges[0].Caller
+		domain, _, _ := strings.Cut(name, "-")
+		group := domain + api.Wildcard
 		for _, q := range []struct {
 			kind, path string
 			values     url.Values
@@ -38,6 +42,10 @@ func (w *watcher) heavyQuestions(ctx context.Context, from time.Time, service fu
 			{"explain", "explain", url.Values{"caller": {caller}, "callee": {name}}},
 			{"all hops", "hops", nil},
 			{"gateway", "edges", url.Values{"callee": {fleet.Gateway}}},
+			{"group callers", "edges", url.Values{"callee": {group}, "latest": {"true"}}},
+			{"group callees", "edges", url.Values{"caller": {group}, "latest": {"true"}}},
+			{"group blast", "blast", url.Values{"service": {group}}},
+			{"group series", "series", url.Values{"callee": {group}}},
 		} {
 			if turn++; wait.For(ctx, heavyPause) {
 				w.timeHeavy(ctx, w.readers.inTurn(turn), q.kind, "/v1/"+q.path, q.values)
