@@ -158,7 +158,7 @@ func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 			if l.Marks&shard.Confirmed != 0 {
 				c.doubt = confirmed
 			}
-			dst = append(dst, b.labelled(c, shard.NewPair(l.Caller, callee)))
+			dst = append(dst, c)
 		}
 	}
 	for _, s := range b.quietInto(callee) {

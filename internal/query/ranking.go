@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
 // A hub has calls from at least minHubCallers services, and from at least
@@ -178,7 +179,7 @@ func (r *ranker) search() {
 				hub = rest
 			}
 			for _, c := range calls {
-				t := r.extend(c, c.flows, rest, hub)
+				t := r.extend(r.labelled(c, shard.NewPair(c.caller, c.callee)), c.flows, rest, hub)
 				next = r.offer(&t, next)
 			}
 		}

@@ -37,7 +37,7 @@ function shares(parts, end, title) {
     columns: [
       { title: titles[parts.by], kind: "subject", cell: (share) => [name(share), failedShare(share)] },
       { title: "Flows", kind: "number wide", cell: (share) => count(share.flows) },
-      { title: "Share", kind: "number", cell: (share) => percent(share.flows, parts.flows) },
+      { title: "Share", kind: "number wide", cell: (share) => percent(share.flows, parts.flows) },
     ],
   });
 }
