@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -42,8 +43,9 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 			first, failed := r.firstCalls(edges, found), failures(edges)
 			e.readFurther(r, len(first) > 0, func(g *graph) {
 				b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
-				a := b.answer(f.Limit)
-				a.Ranked = b.newRanker().ranking(f, r.matcher())
+				ranked := b.rank()
+				a := b.answer(&ranked.best, f.Limit)
+				a.Ranked = ranked.ranking(f, r.matcher())
 				a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
 				if !a.HasCallers() {
 					a.Warnings = r.appendPending(a.Warnings)
@@ -236,22 +238,28 @@ func (b *blast) appendStopped(dst []call, next, callee hop.ServiceID, expanded m
 	return dst
 }
 
-// answer lists each service under the least doubt with which a search reaches it.
-func (b *blast) answer(limit int) *api.BlastAnswer {
+// answer lists each service of the radius under the least doubt with which a search reaches it.
+func (b *blast) answer(radius *hop.PerService[*trail], limit int) *api.BlastAnswer {
 	type row struct {
 		service hop.ServiceID
 		doubt   doubt
 		reach
 	}
 	a := &api.BlastAnswer{Depths: []api.Depth{}}
-	searches := [...]hop.PerService[reach]{b.search(confirmed), b.search(unconfirmed), b.search(quiet), b.search(possible)}
+	var searches [len(certainties)]func() *hop.PerService[reach] // The first often reaches all.
+	for d := range searches {
+		searches[d] = sync.OnceValue(func() *hop.PerService[reach] { return new(b.search(doubt(d))) })
+	}
 	var sure, doubtful []row
-	for s := range searches[possible].All() { // It reaches all that the others do.
-		d := slices.IndexFunc(searches[:], func(reached hop.PerService[reach]) bool { return reached.Get(s).depth > 0 })
+	for s, t := range radius.All() {
+		if t == nil {
+			continue
+		}
+		d := slices.IndexFunc(searches[:], func(reached func() *hop.PerService[reach]) bool { return reached().Get(s).depth > 0 })
 		if d < 0 {
 			continue
 		}
-		r := row{s, doubt(d), searches[d].Get(s)}
+		r := row{s, doubt(d), searches[d]().Get(s)}
 		for len(a.Depths) < r.depth {
 			a.Depths = append(a.Depths, api.Depth{Depth: len(a.Depths) + 1})
 		}
@@ -269,7 +277,7 @@ func (b *blast) answer(limit int) *api.BlastAnswer {
 		for _, r := range head(rows, limit) {
 			path := []string{b.name(r.service)}
 			for s := r.service; !b.isRoot(s); {
-				s = searches[r.doubt].Get(s).calls
+				s = searches[r.doubt]().Get(s).calls
 				path = append(path, b.name(s))
 			}
 			dependents = append(dependents, api.Dependent{

@@ -87,7 +87,8 @@ type ranker struct {
 	best       hop.PerService[*trail]
 }
 
-func (b *blast) newRanker() *ranker {
+// rank returns a ranker that has done its search.
+func (b *blast) rank() *ranker {
 	r, calling := &ranker{blast: b}, 0
 	for i := range b.links {
 		if l := &b.links[i]; isEdge(*l) {
@@ -99,6 +100,7 @@ func (b *blast) newRanker() *ranker {
 		}
 	}
 	r.hubCallers = max(minHubCallers, calling*hubPercent/100)
+	r.search()
 	return r
 }
 
@@ -179,8 +181,11 @@ func (r *ranker) search() {
 				hub = rest
 			}
 			for _, c := range calls {
-				t := r.extend(r.labelled(c, shard.NewPair(c.caller, c.callee)), c.flows, rest, hub)
-				next = r.offer(&t, next)
+				// This far out a label can only make a trail worse, so few need looking up.
+				if t := r.extend(c, c.flows, rest, hub); t.replaces(r.best.Get(c.caller)) {
+					t = r.extend(r.labelled(c, shard.NewPair(c.caller, c.callee)), c.flows, rest, hub)
+					next = r.offer(&t, next)
+				}
 			}
 		}
 		level = next
@@ -209,7 +214,6 @@ func (r *ranker) order(a, b *trail) int {
 // ranking lists the trails that a filter picks. Without a filter, it folds the likely
 // ghosts and those beyond a hub.
 func (r *ranker) ranking(f BlastFilter, m *matcher) api.Ranking {
-	r.search()
 	a := api.Ranking{Services: []api.Dependent{}, Depths: []int{}}
 	filtered := m != nil || f.Distance > 0 || f.Ghosts
 	var listed []*trail

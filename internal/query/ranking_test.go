@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -61,6 +62,20 @@ func TestBlastRadiusPutsVictimsFirstAndFoldsWhatLiesBeyondAHub(t *testing.T) {
 	want(t, ranked(radiusOf(t, n, f)), "[job-7>dns>db:100%failing]")
 }
 
+func callersWithin(calls map[[2]string]bool, root string, depth int) []string {
+	reached := map[string]bool{root: true}
+	for range depth {
+		before := maps.Clone(reached)
+		for call := range calls {
+			if before[call[1]] {
+				reached[call[0]] = true
+			}
+		}
+	}
+	delete(reached, root)
+	return slices.Sorted(maps.Keys(reached))
+}
+
 func TestRankingHasEveryServiceOfTheRadiusOnceAndByRealCalls(t *testing.T) {
 	for seed := range uint64(60) {
 		random, names := rand.New(rand.NewPCG(seed, 1)), jobs(60)
@@ -86,8 +101,9 @@ func TestRankingHasEveryServiceOfTheRadiusOnceAndByRealCalls(t *testing.T) {
 				}
 			}
 		}
-		if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(all))) {
-			t.Fatalf("seed %d: ranked %v of %v", seed, got, all)
+		within := callersWithin(calls, f.Callee, f.Depth)
+		if slices.Sort(got); !slices.Equal(got, within) || !slices.Equal(slices.Sorted(slices.Values(all)), within) {
+			t.Fatalf("seed %d: ranked %v and listed %v, want %v", seed, got, all, within)
 		}
 		f.Match = ""
 		if r := radiusOf(t, n, f).Ranked; r.Total+r.BeyondHubs != len(all) {

@@ -161,5 +161,5 @@ func focusStaysPut(s scene) {
 	page.WantAll("#confirmed-callers .tally", "10")
 	page.WantTrue(`!document.querySelector("#confirmed-callers .more button").focus()`)
 	page.Press(kb.Enter)
-	page.WantAll(":focus", "job-0019")
+	page.WantAll(":focus", "job-0017") // The row that was last, so that j goes on to the new ones.
 }
