@@ -168,7 +168,8 @@ type Dependent struct {
 	// Certainty is that of the least sure call on the path.
 	Certainty Certainty `json:"certainty"`
 	// Likely is set if the least sure call is unconfirmed: ghost if some call on the
-	// path is likely a ghost, and real if all that are unconfirmed are likely real.
+	// path is likely a ghost, and real if all that are unconfirmed are likely real. It
+	// is always about the service's path in the Ranking.
 	Likely Likely `json:"likely,omitempty"`
 	// Flows counts the path's first call. A possible or quiet call has no count.
 	Flows int64 `json:"flows"`

@@ -30,6 +30,8 @@ type Query struct {
 	By api.By
 	// Points is for [Client.Series], and Depth and Distance for [Client.Blast].
 	Points, Depth, Distance int
+	// Likely lists only the rows with that label, in [Client.Edges] and, for ghosts, [Client.Blast].
+	Likely api.Likely
 	// BaseFrom, BaseTo and Factor are for [Client.Changes].
 	BaseFrom, BaseTo time.Time
 	Factor           float64
@@ -52,6 +54,7 @@ func (q Query) Values() url.Values {
 	set(q.Latest, "latest", "true")
 	set(q.Since != 0, "since", q.Since.String())
 	set(q.Limit != 0, "limit", strconv.Itoa(max(q.Limit, 0)))
+	set(q.Likely != "", "likely", string(q.Likely))
 	set(q.Points != 0, "points", strconv.Itoa(q.Points))
 	set(q.Depth != 0, "depth", strconv.Itoa(q.Depth))
 	set(q.Distance != 0, "distance", strconv.Itoa(q.Distance))

@@ -108,6 +108,7 @@ func TestFlagsBecomeParameters(t *testing.T) {
 		"callees checkout --json --to-time 2027-01-05T04:00:00+01:00":   "/v1/edges?caller=checkout&to=2027-01-05T03%3A00%3A00Z",
 		"hops --callee edge-gw":                                         "/v1/hops?callee=edge-gw&limit=20",
 		"blast checkout --depth 2":                                      "/v1/blast?depth=2&limit=20&service=checkout",
+		"blast shop/* --distance 4 --ghosts --match db":                 "/v1/blast?depth=4&distance=4&likely=ghost&limit=20&match=db&service=shop%2F%2A",
 		"changes checkout --factor 3":                                   "/v1/changes?callee=checkout&factor=3&latest=true&limit=20",
 		"explain cart checkout":                                         "/v1/explain?callee=checkout&caller=cart&limit=10",
 		"whois [2001:db8::2]:443 --at 2027-01-05T03:00:00.000000001Z":   "/v1/whois?address=2001%3Adb8%3A%3A2&at=2027-01-05T03%3A00%3A00.000000001Z",

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/tools/report"
 )
@@ -12,20 +13,24 @@ import (
 func newBlastCommand() *cobra.Command {
 	var f viewFlags
 	var depth, distance int
+	var ghosts bool
 	cmd := &cobra.Command{
 		Use:     "blast SERVICE",
 		Aliases: []string{"blast-radius"},
 		Short:   "Show what else breaks if a service fails",
 		Long: `Show the services that call one, directly or through others, each with a path.
 Failing and quiet callers come first, and then those that depend most on their path.
-A path with an unconfirmed, possible or quiet call is marked "?". Services that are reached
-only through a hub, such as DNS, are folded into one line, unless --match or --distance is given.` + patternHelp + incompleteHelp,
+A path with an unconfirmed, possible or quiet call is marked "?". Likely ghosts, and the
+services beyond a hub such as DNS, are folded unless --match, --distance or --ghosts is given.` + patternHelp + incompleteHelp,
 		Example: `  leasemap blast checkout --depth 2
   leasemap blast 'shop/*' --match payments`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
 				q := f.query("", "", f.rows())
 				q.Depth, q.Distance = max(depth, distance), distance
+				if ghosts {
+					q.Likely = api.LikelyGhost
+				}
 				a, err := c.Blast(ctx, args[0], q)
 				return covered(a, a.Coverage, !a.HasCallers(), func(p *report.Page) { p.Blast(&a) }), err
 			})
@@ -35,6 +40,7 @@ only through a hub, such as DNS, are folded into one line, unless --match or --d
 	takeServices(cmd, &f.clusterFlags, 1)
 	registerDepth(cmd, &depth)
 	cmd.Flags().IntVar(&distance, "distance", 0, "list only the paths of so many calls")
+	cmd.Flags().BoolVar(&ghosts, "ghosts", false, "list only the services that a likely ghost leads to")
 	return cmd
 }
 

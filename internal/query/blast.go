@@ -280,9 +280,11 @@ func (b *blast) answer(radius *hop.PerService[*trail], limit int) *api.BlastAnsw
 				s = searches[r.doubt]().Get(s).calls
 				path = append(path, b.name(s))
 			}
-			dependents = append(dependents, api.Dependent{
-				Service: path[0], Depth: r.depth, Path: path, Certainty: certainties[r.doubt], Flows: r.flows, Failed: r.failed,
-			})
+			d := api.Dependent{Service: path[0], Depth: r.depth, Path: path, Certainty: certainties[r.doubt], Flows: r.flows, Failed: r.failed}
+			if t := radius.Get(r.service); r.doubt == unconfirmed && t.worst == unconfirmed {
+				d.Likely = t.label // Its best path's: one that needs no ghost shows the service to be real.
+			}
+			dependents = append(dependents, d)
 		}
 		return dependents
 	}

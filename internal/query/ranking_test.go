@@ -1,6 +1,7 @@
 package query
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -110,4 +112,34 @@ func TestRankingHasEveryServiceOfTheRadiusOnceAndByRealCalls(t *testing.T) {
 			t.Fatalf("seed %d: %d listed and %d folded, of %d", seed, r.Total, r.BeyondHubs, len(all))
 		}
 	}
+}
+
+func TestBlastRadiusPutsALikelyRealCallerFirstAndFoldsLikelyGhosts(t *testing.T) {
+	n := querytest.New(1, "db", "orders", "coupons", "thumbnails", "tv", "cart", "web")
+	n.Add(0, ago(200), 900, "orders", "db")
+	n.Add(0, ago(10), 1, "coupons", "db")
+	n.Add(0, ago(200), 99, "coupons", "web")
+	n.Add(0, ago(10), 500, "thumbnails", "db")
+	n.Add(0, ago(200), 5, "tv", "thumbnails")
+	n.Add(0, ago(10), 5, "cart", "db") // A ghost must not hide a real path.
+	n.Add(0, ago(200), 5, "cart", "orders")
+	n.Verdicts.Judging, n.Verdicts.Whole = true, true
+	for _, label := range []struct {
+		caller    string
+		explained uint32
+	}{{"coupons", 0}, {"thumbnails", 500}, {"cart", 5}} {
+		n.Verdicts.Labelled = binary.BigEndian.AppendUint64(n.Verdicts.Labelled, uint64(shard.NewPair(n.ID(label.caller), n.ID("db"))))
+		n.Verdicts.Labelled = binary.BigEndian.AppendUint32(n.Verdicts.Labelled, label.explained)
+	}
+	f := BlastFilter{Filter: Filter{Callee: "db"}, Depth: 3}
+	a := radiusOf(t, n, f)
+	want(t, ranked(a), "[coupons>db:1% orders>db:100% cart>orders>db:50%]")
+	want(t, fmt.Sprintln(a.Ranked.Services[0].Likely, a.Ranked.LikelyGhosts), "real 2\n")
+	var labels []string
+	for _, d := range a.Doubtful {
+		labels = append(labels, d.Service+":"+string(d.Likely))
+	}
+	want(t, labels, "[thumbnails:ghost coupons:real tv:ghost]")
+	f.Ghosts = true
+	want(t, ranked(radiusOf(t, n, f)), "[thumbnails>db:100% tv>thumbnails>db:100%]")
 }

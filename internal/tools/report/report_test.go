@@ -308,3 +308,34 @@ func FuzzTextCannotSteerTheTerminal(f *testing.F) {
 		}
 	})
 }
+
+func TestBlastRadiusIsRankedAndFolded(t *testing.T) {
+	cart := api.Dependent{Service: "shop/cart", Depth: 1, Path: []string{"shop/cart", "db"}, Certainty: api.Confirmed, Flows: 50, Failed: 50, Dependence: 0.25, Trouble: api.CallFailing}
+	coupons := api.Dependent{Service: "coupons", Depth: 1, Path: []string{"coupons", "db"}, Certainty: api.Unconfirmed, Likely: api.LikelyReal, Flows: 4, Dependence: 0.0001}
+	dns := api.Dependent{Service: "dns", Depth: 1, Path: []string{"dns", "db"}, Certainty: api.Confirmed}
+	a := &api.BlastAnswer{
+		Coverage: api.Coverage{From: at(0), To: at(30)}, Service: "db", Confirmed: []api.Dependent{cart}, Depths: []api.Depth{{Depth: 1, Confirmed: 2, Doubtful: 8}, {Depth: 2, Confirmed: 8900}},
+		Ranked: api.Ranking{
+			Services: []api.Dependent{cart, coupons}, Total: 13, Faint: 10, LikelyGhosts: 7, Depths: []int{10, 8900},
+			Hubs: []api.Hub{{Dependent: dns, Beyond: 8890}}, TotalHubs: 1, BeyondHubs: 8890,
+		},
+	}
+	wantPage(t, func(p *Page) { p.Blast(a) }, `
+Blast radius of db, 2027-01-05 03:00:00 to 03:00:30 UTC
+No windows
+8,910 services, 8 of them doubtful: 10 at 1 call, 8,900 at 2 calls
+
+Ranked (13): failing and quiet callers first, then by the share of a service's flows that take its path
+  SERVICE    DEPENDS  FLOWS  FAILED  STATE        PATH
+! shop/cart    25.0%     50      50  confirmed    shop/cart > db
+? coupons      <0.1%      4          likely real  coupons > db
+  ... 11 more rows hidden; --limit 0 shows all
+  The last 10 of these are faint: they depend by under 1%, or on a possible or rare call.
+
+Beyond hubs (8,890): their strongest path is through a service that much of the fleet calls; --match HUB lists them
+  HUB  BEYOND  STATE      PATH
+  dns   8,890  confirmed  dns > db
+
+Likely ghosts (7): reached only through addresses that seem to have changed hands; --ghosts lists them
+`)
+}
