@@ -40,6 +40,7 @@ containers, with leases up to 90 s late.
 | | [Search 64 names at a time](search.md) |
 | | [Memory that follows the answer](wide-answers.md) |
 | | [Keep doubtful callers in tables of their own](showing-doubt.md) |
+| | [A blast radius that can be read](blast-ranking.md) |
 | | [What an answer admits](doubt-in-answers.md) |
 | Replication | [Direct writes to reused segments](wal.md) |
 | | [Check a disk before trusting it](old-disks.md) |
