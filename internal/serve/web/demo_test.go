@@ -41,7 +41,7 @@ func TestDemoShowsItsNewCallerAndThenItsOutageOnTheFirstScreen(t *testing.T) {
 	t.Parallel()
 	browser := browsertest.Start(t)
 	page := browsertest.Open(browser, t, startDemo(t)+"?service=checkout")
-	page.Patience = 2 * time.Minute // The story takes 75 s to reach the outage.
+	page.Patience = 2 * time.Minute // The story takes a minute to reach the outage.
 	plain := func(name, row string) {
 		for _, screen := range browsertest.Screens {
 			page.Resize(screen)
@@ -49,7 +49,7 @@ func TestDemoShowsItsNewCallerAndThenItsOutageOnTheFirstScreen(t *testing.T) {
 			page.WantNothingCutOff(name)
 		}
 	}
-	page.WantRows("real-callers", "coupons")
+	page.WantRows("real-callers", "encoder")
 	page.WantText("#ghost-callers", "Likely ghosts")
 	page.WantAll("#ghost-callers tr")
 	plain("demo-new-caller", "#real-callers td .name")
