@@ -65,9 +65,5 @@ func dependentRow(d api.Dependent) []string {
 		const whole = 1 << 40
 		depends = percent(max(1, int64(d.Dependence*whole)), whole)
 	}
-	standing := string(d.Certainty)
-	if d.Likely != "" {
-		standing = "likely " + string(d.Likely)
-	}
-	return []string{d.Service, depends, flows, failures(d.Failed), standing, path(d.Path)}
+	return []string{d.Service, depends, flows, failures(d.Failed), labelled(string(d.Certainty), d.Likely), path(d.Path)}
 }

@@ -326,9 +326,9 @@ No windows
 8,910 services, 8 of them doubtful: 10 at 1 call, 8,900 at 2 calls
 
 Ranked (13): failing and quiet callers first, then by the share of a service's flows that take its path
-  SERVICE    DEPENDS  FLOWS  FAILED  STATE        PATH
-! shop/cart    25.0%     50      50  confirmed    shop/cart > db
-? coupons      <0.1%      4          likely real  coupons > db
+  SERVICE    DEPENDS  FLOWS  FAILED  STATE                     PATH
+! shop/cart    25.0%     50      50  confirmed                 shop/cart > db
+? coupons      <0.1%      4          unconfirmed, likely real  coupons > db
   ... 11 more rows hidden; --limit 0 shows all
   The last 10 of these are faint: they depend by under 1%, or on a possible or rare call.
 
