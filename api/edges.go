@@ -114,8 +114,9 @@ type Failing struct {
 	// graph leaves it out, and gives the first failure as Since.
 	Since      time.Time `json:"since"`
 	LastFailed time.Time `json:"last_failed,omitzero"`
-	// Confirmed is as in an Edge.
-	Confirmed bool `json:"confirmed"`
+	// Confirmed and Likely are as in an Edge.
+	Confirmed bool   `json:"confirmed"`
+	Likely    Likely `json:"likely,omitempty"`
 }
 
 // A Relay is the flows that a middlebox sent. They are never added to the edges.

@@ -61,6 +61,7 @@ func (e *Engine) listFailing(r *reading, found []failure, limit int, done func([
 		for i, f := range shown {
 			list[i] = api.Failing{
 				Caller: r.names.Name(f.Pair.Caller()), Callee: r.names.Name(f.Pair.Callee()), Flows: f.Flows, Failed: f.Failed, Confirmed: f.Confirmed,
+				Likely: r.likelyEdge(&f),
 			}
 			list[i].Since = f.FirstFailed.Start().UTC()
 			if f.LastFailed != 0 {

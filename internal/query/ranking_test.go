@@ -119,7 +119,7 @@ func TestBlastRadiusPutsALikelyRealCallerFirstAndFoldsLikelyGhosts(t *testing.T)
 	n.Add(0, ago(200), 900, "orders", "db")
 	n.Add(0, ago(10), 1, "coupons", "db")
 	n.Add(0, ago(200), 99, "coupons", "web")
-	n.Add(0, ago(10), 500, "thumbnails", "db")
+	n.Add(0, ago(10), 500, "thumbnails", "db").Fail(500) // Its true owner is the victim.
 	n.Add(0, ago(200), 5, "tv", "thumbnails")
 	n.Add(0, ago(10), 5, "cart", "db") // A ghost must not hide a real path.
 	n.Add(0, ago(200), 5, "cart", "orders")
@@ -135,11 +135,12 @@ func TestBlastRadiusPutsALikelyRealCallerFirstAndFoldsLikelyGhosts(t *testing.T)
 	a := radiusOf(t, n, f)
 	want(t, ranked(a), "[coupons>db:1% orders>db:100% cart>orders>db:50%]")
 	want(t, fmt.Sprintln(a.Ranked.Services[0].Likely, a.Ranked.LikelyGhosts), "real 2\n")
+	want(t, a.Failing[0].Likely, "ghost")
 	var labels []string
 	for _, d := range a.Doubtful {
 		labels = append(labels, d.Service+":"+string(d.Likely))
 	}
 	want(t, labels, "[thumbnails:ghost coupons:real tv:ghost]")
 	f.Ghosts = true
-	want(t, ranked(radiusOf(t, n, f)), "[thumbnails>db:100% tv>thumbnails>db:100%]")
+	want(t, ranked(radiusOf(t, n, f)), "[thumbnails>db:100%failing tv>thumbnails>db:100%]")
 }

@@ -25,7 +25,7 @@ declare namespace api {
   interface Relay { caller: string; callee: string; flows: number; failed: number; provisional: boolean }
   interface PossibleCaller { caller: string; via: string }
   interface QuietCaller { caller: string; callee?: string; via: string[]; last_seen: string }
-  interface Failing { caller: string; callee: string; flows: number; failed: number; since: string; last_failed?: string; confirmed: boolean }
+  interface Failing { likely?: Likely; caller: string; callee: string; flows: number; failed: number; since: string; last_failed?: string; confirmed: boolean }
   interface LateHop { caller: string; callee: string; flows: number; failed: number }
   interface EdgesAnswer extends Coverage {
     likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number;

@@ -64,5 +64,6 @@ func TestDemoShowsItsNewCallerAndThenItsOutageOnTheFirstScreen(t *testing.T) {
 
 	page.Click("h1 .name:last-child")
 	page.WantText("#failing-callers", "cart")
+	page.WantTrue(`!document.querySelector("#failing-callers tbody tr").textContent.includes("ghost")`)
 	plain("demo-outage", "#failing-callers td .name")
 }

@@ -46,7 +46,7 @@ func tilesAgreeWithPages(s scene) {
 	page := s.open("?service=checkout&view=hops" + s.past())
 	page.WantText(".hub", "/s in")
 	rate, _, _ := strings.Cut(page.Texts(".hub .note")[0], "/s")
-	page.WantText(".tabs", "On the wire"+rate+" flows/s in")
+	page.WantText(".tabs", "On the wire"+rate+" flows/s inrelays included")
 
 	page = s.open("?service=old-cron&view=changes")
 	page.WantRows("doubtful-vanished-callees", "checkout")

@@ -93,7 +93,7 @@ func TestTypesMatchTheAPI(t *testing.T) {
 
 // collectFields notes the JSON names in t, and in the API's types that it holds.
 func collectFields(t reflect.Type, into map[string]map[string]bool) {
-	if t.Kind() == reflect.Slice {
+	if t.Kind() == reflect.Slice || t.Kind() == reflect.Pointer {
 		t = t.Elem()
 	}
 	if t.Kind() != reflect.Struct || t.PkgPath() != reflect.TypeFor[api.Edge]().PkgPath() {

@@ -13,7 +13,9 @@ func failures(failed int64) string {
 // failing says who is failing to reach whom, and since when.
 func (p *Page) failing(rows []api.Failing, total int, c api.Coverage) {
 	headers := []string{"CALLER", "CALLEE", ">FAILED", ">OF FLOWS", "SINCE", "LAST FAILED", "NOTE"}
-	t := tabulate(rows, headers, func(f api.Failing) []string {
+	// The ghosts of a failing caller fail too, and must not push the victims off the page.
+	ghosts, others := partition(rows, func(f api.Failing) bool { return f.Likely == api.LikelyGhost })
+	t := tabulate(append(others, ghosts...), headers, func(f api.Failing) []string {
 		var last, note string
 		if !f.LastFailed.IsZero() {
 			last = clock(f.LastFailed, c.To)
@@ -23,7 +25,7 @@ func (p *Page) failing(rows []api.Failing, total int, c api.Coverage) {
 			since += " or earlier"
 		}
 		if !f.Confirmed {
-			note = "unconfirmed"
+			note = labelled("unconfirmed", f.Likely)
 		}
 		return []string{f.Caller, f.Callee, count(f.Failed), percent(f.Failed, f.Flows), since, last, note}
 	}).of(total)

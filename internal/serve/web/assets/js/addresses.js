@@ -8,7 +8,7 @@ const isIPv4 = (text) => text.split(".").every((part) => Number(part) < 256 && S
 
 /** Returns the addresses in a text, such as a URL or a log line, without their ports. @param {string} text */
 export function addressesIn(text) {
-  const six = (text.match(ipv6) ?? []).filter((found) => found !== "::" && !found.includes(".") && URL.canParse(`http://[${found}]`));
+  const six = (text.match(ipv6) ?? []).filter((found) => found !== "::" && !found.includes(".") && URL.canParse(`any://[${found}]`));
   return [...new Set([...(text.match(ipv4) ?? []).filter(isIPv4), ...six])];
 }
 

@@ -26,21 +26,19 @@ export function drawArrows() {
   const frame = document.querySelector(".picture");
   if (!frame) return;
   const origin = frame.getBoundingClientRect();
-  // On a narrow screen the layers go down the page. Swapping x and y makes that the same case.
-  const down = getComputedStyle(frame).flexDirection === "column";
   const places = new Map([...frame.querySelectorAll("[data-box]")].map((box) => {
     const { x, y, width, height } = box.getBoundingClientRect();
-    const [along, across, length, breadth] = down ? [y - origin.y, x - origin.x, height, width] : [x - origin.x, y - origin.y, width, height];
-    return [box.getAttribute("data-box"), { start: along, end: along + length, middle: across + breadth / 2, layer: box.parentNode }];
+    const start = x - origin.x + frame.scrollLeft;
+    return [box.getAttribute("data-box"), { start, end: start + width, middle: y - origin.y + height / 2, layer: box.parentNode }];
   }));
-  const at = (/** @type {Point} */ point) => (down ? point.toReversed() : point).map((n) => n.toFixed(1)).join(" ");
+  const at = (/** @type {Point} */ point) => point.map((n) => n.toFixed(1)).join(" ");
   render(/** @type {Element} */ (frame.firstElementChild), shown.map(({ from, to, kind, share }) => {
     const [a, b] = [places.get(from), places.get(to)];
     if (!a || !b) return null;
     // Within a layer, an arrow loops out of the far side and back in.
     const loop = a.layer === b.layer;
     const [tip, head] = loop ? [b.end, 6] : [b.start, -6];
-    const bend = loop ? Math.max(a.end, b.end) + 18 + Math.abs(a.middle - b.middle) / 5 : (a.end + b.start) / 2;
+    const bend = loop ? Math.max(a.end, b.end) + 18 + Math.abs(a.middle - b.middle) / 8 : (a.end + b.start) / 2;
     const end = b.middle + (loop ? 8 * Math.sign(a.middle - b.middle) : 0);
     return [
       h("path", {

@@ -41,7 +41,7 @@ function callsOf(inside, inbound, outbound) {
   for (const e of edgesOf(inbound)) add(e.caller, [e.callee, ...e.via].find(inside) ?? e.callee, stateOf(e), e);
   for (const e of edgesOf(outbound).filter((edge) => ![edge.callee, ...edge.via].some(inside))) add(e.caller, e.callee, stateOf(e), e);
   for (const q of inbound.quiet_callers) add(q.caller, [q.callee ?? "", ...q.via].find(inside) ?? "", "quiet", { flows: 0 });
-  for (const f of [...inbound.failing, ...outbound.failing].filter(({ caller, callee }) => inside(caller) || inside(callee))) {
+  for (const f of [...inbound.failing, ...outbound.failing].filter(({ caller, callee, likely }) => likely !== "ghost" && (inside(caller) || inside(callee)))) {
     calls.set(`${f.caller}\n${f.callee}`, { ...f, kind: "failing" });
   }
   const rank = (/** @type {Call} */ c) => precedence[c.kind] ?? 0;

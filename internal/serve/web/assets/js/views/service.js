@@ -130,6 +130,9 @@ function blastSummary(answer) {
 function hopsSummary(service, edges) {
   const answer = ask("hops", { callee: service, ...range(), limit: 1 }, { aside: "summary" });
   if (!answer) return figure("On the wire", unknown);
-  return figure("On the wire", [h("span.amount", {}, h("b", {}, averageRate(answer.flows, answer)), " flows/s in"), caveat(answer)],
-    h("span.lesser", {}, "on average", edges && `; ${percent(edges.unattributed_flows, edges.flows)} unattributed`));
+  return figure("On the wire", [h("span.amount", {}, h("b", {}, averageRate(answer.flows, answer)), " flows/s in"), caveat(answer)], [
+    // The other tabs count edges, each once. Here a middlebox's relays stand in for the edges through it.
+    edges && edges.relays.length > 0 && h("span", {}, "relays included"),
+    edges && h("span.lesser", {}, `${percent(edges.unattributed_flows, edges.flows)} unattributed`),
+  ]);
 }
