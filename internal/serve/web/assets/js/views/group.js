@@ -9,6 +9,7 @@ import { route } from "../route.js";
 /** @typedef {{caller: string, callee: string, flows: number, kind: string}} Call */
 
 const maxBoxes = { in: 8, member: 10, out: 8 };
+const maxArrows = 28;
 /** Calls claim their boxes in this order, and then by flows. Any other kind is at 0. @type {Record<string, number>} */
 const precedence = { failing: -2, real: -1, quiet: 1, unconfirmed: 2 };
 
@@ -57,10 +58,12 @@ export function groupPicture({ pattern, services }, inbound, outbound) {
   const names = { in: new Set(), member: new Set(), out: new Set() };
   const calls = callsOf(inside, inbound, outbound);
   const busiest = Math.max(1, ...calls.map((c) => c.flows));
+  let taken = 0;
   const arrows = calls.flatMap(({ caller, callee, kind, flows }) => {
     /** @type {[keyof maxBoxes, string][]} */
     const ends = [[inside(caller) ? "member" : "in", caller], [inside(callee) ? "member" : "out", callee]];
     if (ends.some(([layer, name]) => !names[layer].has(name) && names[layer].size >= maxBoxes[layer])) return [];
+    if (++taken > maxArrows) return [];
     for (const [layer, name] of ends) names[layer].add(name);
     return { from: ends[0].join(" "), to: ends[1].join(" "), kind, share: flows / busiest };
   });
