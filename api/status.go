@@ -46,6 +46,9 @@ type Status struct {
 	// rate. It is given while a lease source holds settling back, since only that frees raw flows.
 	DiskLastsSeconds *float64 `json:"disk_lasts_seconds,omitempty"`
 
+	// Credentials are the answering node's, if it has any.
+	Credentials *Credentials `json:"credentials,omitempty"`
+
 	Nodes  []NodeStatus  `json:"nodes"`
 	Groups []GroupStatus `json:"groups"`
 }
@@ -64,6 +67,29 @@ type NodeStatus struct {
 	// Copies counts the groups that it holds, and Leads those that it leads.
 	Copies int `json:"copies"`
 	Leads  int `json:"leads"`
+	// CertificateExpires and CertificateIssuer are of the last certificate that it showed.
+	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+	CertificateIssuer  string    `json:"certificate_issuer,omitempty"`
+}
+
+// Credentials describe the certificates and tokens that a node uses.
+type Credentials struct {
+	// Expires is when its certificate does, or the authority that is its Issuer.
+	Expires time.Time `json:"expires"`
+	Issuer  string    `json:"issuer"`
+	// Authorities names those that it trusts.
+	Authorities []string   `json:"authorities"`
+	Tokens      []TokenUse `json:"tokens"`
+	// ReloadError says why its files are not the ones in use.
+	ReloadError string `json:"reload_error,omitempty"`
+}
+
+// A TokenUse is a token that a node takes.
+type TokenUse struct {
+	Role string `json:"role"`
+	Name string `json:"name"`
+	// LastUsed is its last request or open stream since the node started.
+	LastUsed time.Time `json:"last_used,omitzero"`
 }
 
 // GroupStatus is one replicated part of the cluster.

@@ -7,11 +7,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
@@ -40,6 +41,11 @@ type Config struct {
 	Token string
 	// TLS turns TLS on. See [LoadCA].
 	TLS *tls.Config
+	// TokenFile and CAFile are files to take Token and the roots of TLS from. The client follows
+	// their changes, and keeps what it has while they are unusable. Of several tokens it uses the first.
+	TokenFile, CAFile string
+	// Log is told of those changes. The default is [slog.Default].
+	Log *slog.Logger
 	// Transport carries flows. The default is [Stream].
 	Transport Transport
 	// OnlyNodes keeps the client to Nodes, where it would otherwise go to the
@@ -49,8 +55,7 @@ type Config struct {
 
 // A Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
-	token     string
-	tls       *tls.Config
+	keyring   *keyring
 	transport Transport
 	http      *http.Client
 	router    *router
@@ -68,7 +73,7 @@ const dialTimeout = 2 * time.Second
 
 // New returns a client. It connects only when it is first used.
 func New(cfg Config) (*Client, error) {
-	c := &Client{token: cfg.Token, tls: cfg.TLS, transport: cfg.Transport, syncFile: (*os.File).Sync, standbyDelay: standbyDelay}
+	c := &Client{transport: cfg.Transport, syncFile: (*os.File).Sync, standbyDelay: standbyDelay}
 	switch c.transport {
 	case "":
 		c.transport = Stream
@@ -82,19 +87,24 @@ func New(cfg Config) (*Client, error) {
 	seeds := make([]string, len(cfg.Nodes))
 	for i, node := range cfg.Nodes {
 		rest, secure := strings.CutPrefix(strings.TrimSpace(node), "https://")
-		if secure && c.tls == nil {
-			c.tls = &tls.Config{MinVersion: tls.VersionTLS12}
+		if secure && cfg.TLS == nil {
+			cfg.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
 		}
 		seeds[i] = strings.TrimSuffix(strings.TrimPrefix(rest, "http://"), "/")
 		if _, port, err := net.SplitHostPort(seeds[i]); err != nil || port == "" {
 			return nil, fmt.Errorf("node %q is not HOST:PORT", node)
 		}
 	}
+	var err error
+	if c.keyring, err = newKeyring(cfg); err != nil {
+		return nil, err
+	}
 	if i := slices.IndexFunc(seeds, c.exposesToken); i >= 0 {
 		return nil, fmt.Errorf("%w: %s is not a loopback address, and TLS is off", ErrClearText, seeds[i])
 	}
 	c.http = c.newHTTPClient(c.newHTTPTransport(sharedIdleConnections))
 	c.router = newRouter(seeds, cfg.OnlyNodes, c.routingFrom)
+	c.keyring.follow(cmp.Or(cfg.Log, slog.Default()))
 	return c, nil
 }
 
@@ -102,13 +112,14 @@ func New(cfg Config) (*Client, error) {
 func (c *Client) exposesToken(node string) bool {
 	host, _, _ := net.SplitHostPort(node)
 	ip, _ := netip.ParseAddr(host)
-	return c.token != "" && c.tls == nil && !ip.Unmap().IsLoopback() && !strings.EqualFold(host, "localhost")
+	now := c.keyring.now.Load()
+	return now.token != "" && now.tls == nil && !ip.Unmap().IsLoopback() && !strings.EqualFold(host, "localhost")
 }
 
 // newHTTPClient follows no redirect with a token, since that could lead from TLS to clear text.
 func (c *Client) newHTTPClient(transport *http.Transport) *http.Client {
 	client := &http.Client{Transport: transport}
-	if c.token != "" {
+	if c.keyring.now.Load().token != "" {
 		client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	}
 	return client
@@ -118,20 +129,18 @@ func (c *Client) newHTTPClient(transport *http.Transport) *http.Client {
 // its probes and senders first.
 func (c *Client) Close() {
 	c.router.close()
+	c.keyring.stop()
 	c.http.CloseIdleConnections()
 }
 
 // LoadCA returns a TLS configuration that trusts the certificates in a PEM file.
+// To follow the file's changes, set [Config.CAFile] instead.
 func LoadCA(path string) (*tls.Config, error) {
 	pem, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the CA certificate: %w", err)
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}, nil
+	return withRoots(nil, path, pem)
 }
 
 // sharedIdleConnections is how many connections to each node are kept for queries.
@@ -139,18 +148,21 @@ const sharedIdleConnections = 64
 
 func (c *Client) newHTTPTransport(idle int) *http.Transport {
 	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSClientConfig:     c.tls,
-		TLSHandshakeTimeout: dialTimeout,
+		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialTLSContext: func(ctx context.Context, _, node string) (net.Conn, error) {
+			return c.dial(ctx, node, time.Now().Add(dialTimeout))
+		},
 		MaxIdleConnsPerHost: idle,
 		IdleConnTimeout:     time.Minute,
 	}
 }
 
 func (c *Client) dial(ctx context.Context, node string, deadline time.Time) (net.Conn, error) {
-	dialer := &net.Dialer{Deadline: deadline}
-	if c.tls == nil {
-		return dialer.DialContext(ctx, "tcp", node)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", node)
+	if err != nil || c.keyring.now.Load().tls == nil {
+		return conn, err
 	}
-	return (&tls.Dialer{NetDialer: dialer, Config: c.tls}).DialContext(ctx, "tcp", node)
+	return c.keyring.secure(ctx, conn, node)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -107,7 +108,7 @@ func (c *Client) askAny(ctx context.Context, r request, answer any) error {
 				stale = got.body
 			case got.err == nil:
 				return decodeAnswer(got.body, answer)
-			case stale == nil && (ctx.Err() != nil || !retryable(got.err)):
+			case stale == nil && (ctx.Err() != nil || !retryable(got.err) && !untrusted(got.err)):
 				return got.err
 			}
 			failures = append(failures, got.err)
@@ -174,8 +175,8 @@ func (c *Client) roundTrip(ctx context.Context, via *http.Client, node string, r
 }
 
 func (c *Client) newRequest(ctx context.Context, node string, r request) (*http.Request, error) {
-	scheme := "http://"
-	if c.tls != nil {
+	scheme, now := "http://", c.keyring.now.Load()
+	if now.tls != nil {
 		scheme = "https://"
 	}
 	req, err := http.NewRequestWithContext(ctx, r.method, scheme+node+r.target, bytes.NewReader(r.body))
@@ -185,8 +186,8 @@ func (c *Client) newRequest(ctx context.Context, node string, r request) (*http.
 	if r.contentType != "" {
 		req.Header.Set("Content-Type", r.contentType)
 	}
-	if c.token != "" {
-		req.Header.Set("Authorization", "Bearer "+c.token)
+	if now.token != "" {
+		req.Header.Set("Authorization", "Bearer "+now.token)
 	}
 	return req, nil
 }
@@ -207,11 +208,17 @@ func readRefusal(node string, resp *http.Response) error {
 
 // retryable reports whether the same request could succeed later or elsewhere.
 func retryable(err error) bool {
-	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
-		return false
+	if untrusted(err) { // Certificates expire one by one, but a wrong CA file is wrong for all.
+		invalid, is := errors.AsType[x509.CertificateInvalidError](err)
+		return is && invalid.Reason == x509.Expired
 	}
 	code := api.CodeOf(err)
 	return code == "" || code.Status() == http.StatusTooManyRequests || code.Status() == http.StatusServiceUnavailable
+}
+
+func untrusted(err error) bool {
+	_, is := errors.AsType[*tls.CertificateVerificationError](err)
+	return is
 }
 
 func (c *Client) routingFrom(ctx context.Context, node string) (api.Routing, error) {

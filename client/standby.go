@@ -69,6 +69,8 @@ func (l *streamLink) planStandbyLocked() {
 // tendStandbyLocked opens a standby, or keeps it alive, for as long as the link has a stream.
 func (l *streamLink) tendStandbyLocked() {
 	b := &l.standby
+	l.renewLocked(&l.current)
+	l.renewLocked(&b.stream)
 	switch s := b.stream; {
 	case !l.current.isReady() && time.Since(l.usedAt) > pingEvery:
 		l.dropStandbyLocked()
@@ -86,6 +88,15 @@ func (l *streamLink) tendStandbyLocked() {
 		go s.ask(context.Background(), minPatience)
 	}
 	l.planStandbyLocked()
+}
+
+// renewLocked replaces a stream from before the credentials changed, whose batches still get
+// their answers. So a fleet has left its old token, a few at a time, before that is removed.
+func (l *streamLink) renewLocked(s **stream) {
+	if old := *s; old.isReady() && old.credentials != l.client.keyring.now.Load() {
+		*s = l.client.openStream(old.node, l.slot, dialTimeout)
+		l.closeIfUnusedLocked(old)
+	}
 }
 
 func (l *streamLink) dropStandbyLocked() {

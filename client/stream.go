@@ -28,6 +28,8 @@ var errNoCreditProtocol = errors.New("the node gives no credit")
 type stream struct {
 	node   string
 	cancel context.CancelFunc
+	// credentials are the client's from before the stream was opened.
+	credentials *credentials
 	// writing is held from numbering a batch until it is written.
 	writing sync.Mutex
 
@@ -59,13 +61,18 @@ type flight struct {
 
 func (c *Client) openStream(node string, slot int, timeout time.Duration) *stream {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &stream{node: node, cancel: cancel, flying: map[uint64]flight{}, asked: wire.Ask{Slot: slot}}
+	s := &stream{node: node, cancel: cancel, credentials: c.keyring.now.Load(), flying: map[uint64]flight{}, asked: wire.Ask{Slot: slot}}
 	go func() {
+		if refusal := s.credentials.recentRefusal(node); refusal != nil {
+			_ = s.fail(refusal)
+			return
+		}
 		deadline := time.Now().Add(timeout)
 		err := s.run(ctx, c, wire.CreditProtocol, deadline)
 		if errors.Is(err, errNoCreditProtocol) {
 			err = s.run(ctx, c, wire.StreamProtocol, deadline)
 		}
+		s.credentials.noteRefusal(node, err)
 		_ = s.fail(err)
 	}()
 	return s

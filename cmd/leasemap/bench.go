@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/internal/tools/bench"
 	"github.com/leasemap/leasemap/internal/tools/fleet"
 )
@@ -210,9 +211,12 @@ func newBenchVerifyCommand() *cobra.Command {
 	return cmd
 }
 
-func benchTarget(f *clusterFlags) (bench.Target, error) {
-	config, err := f.config()
-	return bench.Target{Nodes: config.Nodes, Token: config.Token, CA: cmp.Or(f.ca, os.Getenv("LEASEMAP_CA"))}, err
+func benchTarget(f *clusterFlags) (_ bench.Target, err error) {
+	config := f.config()
+	if config.TokenFile != "" {
+		config.Token, err = access.ReadToken(config.TokenFile)
+	}
+	return bench.Target{Nodes: config.Nodes, Token: config.Token, CA: config.CAFile}, err
 }
 
 func printBenchReport(cmd *cobra.Command, report *bench.Report, asJSON bool) (err error) {

@@ -32,29 +32,17 @@ func (f *clusterFlags) register(cmd *cobra.Command) {
 }
 
 // config returns the client configuration that the flags ask for.
-func (f *clusterFlags) config() (client.Config, error) {
-	cfg := client.Config{Nodes: f.to, Token: cmp.Or(f.token, os.Getenv("LEASEMAP_TOKEN"))}
+func (f *clusterFlags) config() client.Config {
+	cfg := client.Config{Nodes: f.to, Token: cmp.Or(f.token, os.Getenv("LEASEMAP_TOKEN")), CAFile: cmp.Or(f.ca, os.Getenv("LEASEMAP_CA"))}
 	if path, ok := strings.CutPrefix(cfg.Token, "@"); ok {
-		token, err := os.ReadFile(path)
-		if err != nil {
-			return cfg, err
-		}
-		cfg.Token = strings.TrimSpace(string(token))
+		cfg.Token, cfg.TokenFile = "", path
 	}
-	var err error
-	if ca := cmp.Or(f.ca, os.Getenv("LEASEMAP_CA")); ca != "" {
-		cfg.TLS, err = client.LoadCA(ca)
-	}
-	return cfg, err
+	return cfg
 }
 
 // connect returns a client for the cluster that the flags name. The caller closes it.
 func (f *clusterFlags) connect() (*client.Client, error) {
-	cfg, err := f.config()
-	if err != nil {
-		return nil, err
-	}
-	c, err := client.New(cfg)
+	c, err := client.New(f.config())
 	if errors.Is(err, client.ErrClearText) {
 		err = fmt.Errorf("%w; give --ca, or write the node as https://HOST:PORT", err)
 	}

@@ -8,7 +8,9 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,7 +46,7 @@ which lists all of them. To add a node, start it with an empty --data and with -
 naming any member. Later starts need neither flag.
 
 A node that listens anywhere but on loopback needs --credentials, which
-"leasemap credentials" makes.`,
+"leasemap credentials" makes. It reloads them when their files change, and on SIGHUP.`,
 		Example: `  leasemap serve --data /var/lib/leasemap --credentials /etc/leasemap \
     --listen :7400 --peer-listen :7500 --advertise a.example \
     --create --peers a.example:7500,b.example:7500,c.example:7500`,
@@ -73,6 +75,9 @@ A node that listens anywhere but on loopback needs --credentials, which
 
 func (o *serveOptions) serve(ctx context.Context) error {
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", o.node.Replica.Name)
+	// It stays caught to the end, even without credentials to reload.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
 	clients, err := net.Listen("tcp", o.listen)
 	if err != nil {
 		return err
@@ -95,10 +100,8 @@ func (o *serveOptions) serve(ctx context.Context) error {
 		return err
 	}
 	host, _, _ := net.SplitHostPort(r.ClientAddr)
-	if credentials != nil {
-		if err := credentials.Covers(host); err != nil {
-			return err
-		}
+	if err := credentials.Require(host); err != nil {
+		return err
 	}
 
 	env, err := platform.Open(o.data, log)
@@ -108,6 +111,9 @@ func (o *serveOptions) serve(ctx context.Context) error {
 	defer env.Close()
 	network := mesh.NewTCP(peers, mesh.Config{Addr: r.PeerAddr, TLS: credentials.PeerTLS(), Log: log})
 	defer network.Close()
+	if credentials != nil {
+		go credentials.Follow(ctx, hangups, log, network.SetTLS)
+	}
 	var shedding atomic.Pointer[stream.Server]
 	r.OnSlow = func() {
 		if streams := shedding.Load(); streams != nil {
@@ -125,7 +131,8 @@ func (o *serveOptions) serve(ctx context.Context) error {
 	defer streams.Close()
 	shedding.Store(streams)
 	server := httpapi.NewServer(httpapi.New(httpapi.Config{
-		Node: n, Host: n.Host(), Credentials: credentials, Stream: streams, Backup: backup.Handler(n), Hosts: []string{host}, Stopped: ctx.Done(),
+		Node: n, Host: n.Host(), Credentials: credentials, PeerChain: network.PeerChain,
+		Stream: streams, Backup: backup.Handler(n), Hosts: []string{host}, Stopped: ctx.Done(),
 		Counters: func() (counters []metrics.Counter) {
 			for _, total := range n.Totals() {
 				counters = append(counters, metrics.Counter(total))

@@ -74,10 +74,7 @@ func (f *simulateFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	config, err := f.cluster.config()
-	if err != nil {
-		return err
-	}
+	config := f.cluster.config()
 	config.Transport = client.Transport(f.load.transport)
 	c, err := client.New(config)
 	if err != nil {

@@ -27,20 +27,12 @@ func (f *clientFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.ca, "ca", os.Getenv("LEASEMAP_CA"), "turn TLS on, and trust the CA certificate in this `FILE` (or $LEASEMAP_CA)")
 }
 
-func (f *clientFlags) connect() (c *client.Client, err error) {
-	cfg := client.Config{Nodes: strings.Split(f.to, ","), Token: cmp.Or(f.token, os.Getenv("LEASEMAP_TOKEN"))}
-	if strings.HasPrefix(cfg.Token, "@") {
-		var token []byte
-		token, err = os.ReadFile(cfg.Token[1:])
-		cfg.Token = strings.TrimSpace(string(token))
+func (f *clientFlags) connect() (*client.Client, error) {
+	cfg := client.Config{Nodes: strings.Split(f.to, ","), Token: cmp.Or(f.token, os.Getenv("LEASEMAP_TOKEN")), CAFile: f.ca}
+	if path, ok := strings.CutPrefix(cfg.Token, "@"); ok {
+		cfg.Token, cfg.TokenFile = "", path
 	}
-	if err == nil && f.ca != "" {
-		cfg.TLS, err = client.LoadCA(f.ca)
-	}
-	if err != nil {
-		return nil, err
-	}
-	c, err = client.New(cfg)
+	c, err := client.New(cfg)
 	if errors.Is(err, client.ErrClearText) {
 		return nil, fmt.Errorf("%w; give --ca with the cluster's ca.pem, or put https:// before the node in --to", err)
 	}

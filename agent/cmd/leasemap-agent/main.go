@@ -27,6 +27,7 @@ func main() {
 func run() error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	signal.Ignore(syscall.SIGHUP) // It asks for a reload, and the client follows its files by itself.
 	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 	root := &cobra.Command{
 		Use:           "leasemap-agent",

@@ -38,16 +38,26 @@ func (t *TCP) accept(listener net.Listener) {
 func (t *TCP) serve(raw net.Conn) error {
 	ctx, drop := t.hold(raw)
 	defer drop(nil)
-	c := secure(raw, t.config.TLS, tls.Server)
+	config := t.tls.Load()
+	c := secure(raw, config, tls.Server)
 	peer, err := t.greet(c, Control)
 	if err != nil {
 		return err
+	}
+	trust := trustIn(c, config)
+	if trust.chain != nil {
+		t.mu.Lock()
+		t.chains[peer.addr] = trust.chain
+		t.mu.Unlock()
 	}
 	frames := frameReader{r: c.bufferReads()}
 	t.running.Go(func() {
 		// All connections pulse at the same instant, so an idle process wakes once for them.
 		for wait.Until(ctx, time.Now().Truncate(pulseInterval).Add(pulseInterval)) {
-			if _, err := c.Write([]byte{0}); err != nil {
+			if err := trust.renew(t.tls.Load()); err != nil {
+				t.complain(raw.RemoteAddr(), err)
+				drop(err)
+			} else if _, err := c.Write([]byte{0}); err != nil {
 				drop(err)
 			}
 		}

@@ -20,7 +20,10 @@ var queueBytes = [classes]int{Control: 8 << 20, Bulk: 64 << 20, Transfer: 16 << 
 // frameOverhead is charged for each queued frame, so that tiny ones are bounded too.
 const frameOverhead = 64
 
-var errIdle = errors.New("idle")
+var (
+	errIdle   = errors.New("idle")
+	errLapsed = errors.New("the certificates have changed or expired")
+)
 
 type route struct {
 	to    string
@@ -68,11 +71,15 @@ func (l *link) enqueueLocked(parts [][]byte) bool {
 	q.parts = append(append(q.parts, nil), parts...)
 	q.counts = append(q.counts, len(parts))
 	q.bytes += size + frameOverhead
+	l.rouse()
+	return true
+}
+
+func (l *link) rouse() {
 	select {
 	case l.wake <- struct{}{}:
 	default:
 	}
-	return true
 }
 
 func (l *link) run() {
@@ -82,6 +89,10 @@ func (l *link) run() {
 		err := l.connect(idle)
 		if errors.Is(err, errIdle) || l.tcp.ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, errLapsed) {
+			l.rouse()
+			continue
 		}
 		if !l.failing {
 			l.tcp.config.Log.Warn("can't reach a peer", "peer", l.to, "class", l.class, "error", err)
@@ -130,7 +141,8 @@ func (l *link) connect(idle *time.Timer) error {
 	}
 	ctx, drop := t.hold(raw)
 	defer drop(nil)
-	c := secure(raw, l.clientTLS(), tls.Client)
+	config := t.tls.Load()
+	c := secure(raw, l.clientTLS(config), tls.Client)
 	if _, err := t.greet(c, l.class); err != nil {
 		return err
 	}
@@ -140,7 +152,7 @@ func (l *link) connect(idle *time.Timer) error {
 	l.failing = false
 	c.bufferWrites()
 	t.running.Go(func() { drop(watchPulse(c)) })
-	for {
+	for trust := trustIn(c, config); !trust.lapsed(t.tls.Load()); {
 		if err := l.flush(c); err != nil {
 			drop(err)
 			return context.Cause(ctx)
@@ -149,10 +161,11 @@ func (l *link) connect(idle *time.Timer) error {
 			return err
 		}
 	}
+	return errLapsed
 }
 
-func (l *link) clientTLS() *tls.Config {
-	config := l.tcp.config.TLS.Clone()
+func (l *link) clientTLS(config *tls.Config) *tls.Config {
+	config = config.Clone()
 	if config != nil {
 		config.ServerName, _, _ = net.SplitHostPort(l.to) // Dialing has checked it.
 	}

@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"net"
@@ -34,7 +35,7 @@ type Config struct {
 	// Addr is where peers reach this node. The default is the listener's address.
 	Addr string
 	// TLS, if set, is used both to dial and to accept. It should require and verify
-	// client certificates, or anyone can connect.
+	// client certificates, or anyone can connect. SetTLS replaces it.
 	TLS *tls.Config
 	// Log is told when connections fail and recover. Nil discards.
 	Log *slog.Logger
@@ -44,6 +45,7 @@ type Config struct {
 // peer, once for each class, when it first has something to send.
 type TCP struct {
 	config    Config
+	tls       atomic.Pointer[tls.Config]
 	ctx       context.Context // ends every goroutine and connection
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
@@ -53,6 +55,8 @@ type TCP struct {
 
 	mu    sync.Mutex // also guards each link's queue
 	links map[route]*link
+	// chains has the certificates that each peer last connected with.
+	chains map[string][]*x509.Certificate
 }
 
 // NewTCP accepts peers on listener, which Close closes.
@@ -63,7 +67,8 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	t := &TCP{config: config, links: map[route]*link{}}
+	t := &TCP{config: config, links: map[route]*link{}, chains: map[string][]*x509.Certificate{}}
+	t.tls.Store(config.TLS)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.running.Go(func() { t.accept(listener) })
 	t.running.Go(func() {

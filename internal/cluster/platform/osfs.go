@@ -113,7 +113,7 @@ func (d osFS) Space() (free, total int64, err error) {
 	if err := unix.Statfs(string(d), &s); err != nil {
 		return 0, 0, fmt.Errorf("measure the free space in %s: %w", d, err)
 	}
-	block := uint64(s.Bsize)
+	block := blockBytes(&s)
 	return int64(s.Bavail * block), int64(s.Blocks * block), nil
 }
 

@@ -1,6 +1,7 @@
 package platform
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 
@@ -43,3 +44,7 @@ func (f osFile) call(op string, syscall func(fd int) error) error {
 		}
 	}
 }
+
+// blockBytes is the unit of s's counts. Bsize is only the best size for a transfer, which
+// some file systems, such as virtiofs, give as far larger.
+func blockBytes(s *unix.Statfs_t) uint64 { return uint64(cmp.Or(s.Frsize, s.Bsize)) }

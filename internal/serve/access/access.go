@@ -1,17 +1,22 @@
 // Package access makes and checks a cluster's credentials: certificates for TLS,
-// which nodes also show to each other, and a bearer token for each scope.
+// which nodes also show to each other, and named bearer tokens for each scope.
 package access
 
 import (
+	"context"
 	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/credfile"
 )
 
 // A Scope is what a token allows.
@@ -27,20 +32,19 @@ const (
 
 var scopes = []Scope{Read, Flows, Leases, Admin}
 
-// TokenFile is the name of the scope's token in a credentials directory.
+// TokenFile is the name of the scope's token, or list of tokens, in a credentials directory.
 func (s Scope) TokenFile() string { return string(s) + ".token" }
 
 // The other files of a credentials directory.
 const (
 	CAFile       = "ca.pem"
 	caKeyFile    = "ca.key"
+	nextKeyFile  = "ca.next.key"
 	nodeCertFile = "node.pem"
 	nodeKeyFile  = "node.key"
 	hostsDir     = "hosts"
+	tokensDir    = "tokens"
 )
-
-// minTokenBytes refuses an emptied or truncated token file. Made tokens are longer.
-const minTokenBytes = 16
 
 // The errors of Check.
 var (
@@ -51,14 +55,20 @@ var (
 // Credentials are one node's. Nil means that the node runs without any: there is no
 // TLS, and everything is allowed.
 type Credentials struct {
-	authority   *x509.CertPool
-	certificate tls.Certificate
-	tokens      map[Scope][sha256.Size]byte
+	dir string
+	// host is what a certificate must cover, unless it is empty.
+	host  string
+	files credfile.Files
+	now   atomic.Pointer[set]
 }
 
 // Load reads a host's directory, as made by Issue.
 func Load(dir string) (*Credentials, error) {
-	c, err := load(dir)
+	c := &Credentials{dir: dir}
+	var err error
+	if c.files, err = credfile.Read(hostFiles(dir)...); err == nil {
+		err = c.take(c.files)
+	}
 	if err == nil {
 		return c, nil
 	}
@@ -68,100 +78,138 @@ func Load(dir string) (*Credentials, error) {
 	return nil, fmt.Errorf("load the credentials in %s: %w", dir, err)
 }
 
-func load(dir string) (c *Credentials, err error) {
-	c = &Credentials{tokens: map[Scope][sha256.Size]byte{}}
-	if c.authority, err = readAuthority(filepath.Join(dir, CAFile)); err != nil {
-		return nil, err
-	}
-	if c.certificate, err = tls.LoadX509KeyPair(filepath.Join(dir, nodeCertFile), filepath.Join(dir, nodeKeyFile)); err != nil {
-		return nil, err
-	}
-	if _, err := c.certificate.Leaf.Verify(x509.VerifyOptions{Roots: c.authority}); err != nil {
-		return nil, fmt.Errorf("%s: %w", nodeCertFile, err)
-	}
-	for _, s := range scopes {
-		token, err := ReadToken(filepath.Join(dir, s.TokenFile()))
-		if err != nil {
-			return nil, err
+// Follow reloads the directory when its files change, and at each signal on now, until ctx
+// ends. It takes a set whole or not at all, and gives setPeerTLS each new PeerTLS.
+func (c *Credentials) Follow(ctx context.Context, now <-chan os.Signal, log *slog.Logger, setPeerTLS func(*tls.Config)) {
+	c.files.Follow(ctx, now, func(files credfile.Files, err error) {
+		old := c.now.Load()
+		if err == nil {
+			err = c.take(files)
 		}
-		c.tokens[s] = sha256.Sum256([]byte(token))
-	}
-	return c, nil
+		if err != nil {
+			kept := *old
+			kept.refusal = err.Error()
+			c.now.Store(&kept)
+			log.Error("can't use the changed credentials, so the old ones stay in use", "error", err)
+			return
+		}
+		s := c.now.Load()
+		if s.peer != old.peer {
+			setPeerTLS(s.peer)
+		}
+		log.Info("reloaded the credentials", "expires", s.expires, "authorities", len(s.authorities), "tokens", len(s.tokens))
+	})
 }
 
-// ReadToken returns the token in a file, without the space around it.
+func (c *Credentials) take(files credfile.Files) error {
+	s, err := parseSet(c.dir, files)
+	if err == nil && c.host != "" {
+		err = s.chain[0].VerifyHostname(c.host)
+	}
+	if err != nil {
+		return err
+	}
+	if old := c.now.Load(); old != nil {
+		s.succeed(old)
+	}
+	c.now.Store(s)
+	return nil
+}
+
+// ReadToken returns the first token in a file.
 func ReadToken(file string) (string, error) {
-	b, err := os.ReadFile(file)
+	tokens, err := readTokens(file)
 	if err != nil {
 		return "", err
 	}
-	token := strings.TrimSpace(string(b))
-	if len(token) < minTokenBytes {
-		return "", fmt.Errorf("the token in %s is shorter than %d characters", file, minTokenBytes)
-	}
-	return token, nil
+	return tokens[0].Secret, nil
 }
 
-// Check returns nil if token allows need. How long it takes doesn't depend on how
-// much of a token is right.
-func (c *Credentials) Check(token string, need Scope) error {
+func readTokens(file string) ([]credfile.Token, error) {
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	return credfile.Tokens(file, data)
+}
+
+// Check returns a token's grant if it allows need. It compares hashes, so how long it takes
+// doesn't depend on how much of a token is right.
+func (c *Credentials) Check(secret string, need Scope) (*Grant, error) {
+	if c == nil {
+		return nil, nil
+	}
+	s, hash := c.now.Load(), sha256.Sum256([]byte(secret))
+	for _, scope := range []Scope{need, Admin} {
+		if g := s.grants[key{scope, hash}]; g != nil && g.Use(time.Now()) {
+			return g, nil
+		}
+	}
+	for _, scope := range scopes {
+		if scope != need && scope != Admin && s.grants[key{scope, hash}] != nil {
+			return nil, fmt.Errorf("%w: it is a %s token, and this needs a %s token", ErrWrongScope, scope, need)
+		}
+	}
+	return nil, ErrUnknownToken
+}
+
+// Require returns an error if peers and clients would refuse this node's certificate when
+// they reach it as host. Later certificates must cover host too. Call it before Follow.
+func (c *Credentials) Require(host string) error {
 	if c == nil {
 		return nil
 	}
-	given := sha256.Sum256([]byte(token))
-	err := ErrUnknownToken
-	for s, want := range c.tokens {
-		if subtle.ConstantTimeCompare(given[:], want[:]) == 0 {
-			continue
-		}
-		if s == need || s == Admin {
-			return nil
-		}
-		err = fmt.Errorf("%w: it is the %s token, and this needs the %s token", ErrWrongScope, s, need)
-	}
-	return err
+	c.host = host
+	return c.now.Load().chain[0].VerifyHostname(host)
 }
 
-// Covers returns an error if peers and clients would refuse this node's certificate
-// when they reach it as host.
-func (c *Credentials) Covers(host string) error {
-	if c == nil {
-		return nil
-	}
-	return c.certificate.Leaf.VerifyHostname(host)
-}
-
-// ServerTLS is for the port that clients use.
+// ServerTLS is for the port that clients use. It always shows the current certificate.
 func (c *Credentials) ServerTLS() *tls.Config {
 	if c == nil {
 		return nil
 	}
-	return &tls.Config{Certificates: []tls.Certificate{c.certificate}, MinVersion: tls.VersionTLS12}
+	current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.now.Load().peer.Certificates[0], nil }
+	// A resumed session would skip the certificate, and so outlive it.
+	return &tls.Config{GetCertificate: current, MinVersion: tls.VersionTLS12, SessionTicketsDisabled: true}
 }
 
-// PeerTLS is for both ends of connections between nodes. Each end must show a
-// certificate from the cluster's authority.
+// PeerTLS is for both ends of connections between nodes, with the current certificates.
+// Each end must show a certificate from one of the cluster's authorities.
 func (c *Credentials) PeerTLS() *tls.Config {
 	if c == nil {
 		return nil
 	}
-	return &tls.Config{
-		Certificates: []tls.Certificate{c.certificate},
-		RootCAs:      c.authority,
-		ClientCAs:    c.authority,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		MinVersion:   tls.VersionTLS13,
-	}
+	return c.now.Load().peer
 }
 
-func readAuthority(file string) (*x509.CertPool, error) {
-	b, err := os.ReadFile(file)
-	if err != nil {
-		return nil, err
+// Expires returns when the node's certificate or its authority does, or zero without credentials.
+func (c *Credentials) Expires() time.Time {
+	if c == nil {
+		return time.Time{}
 	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(b) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", file)
+	return c.now.Load().expires
+}
+
+// Status describes the credentials in use, without their secrets.
+func (c *Credentials) Status() *api.Credentials {
+	if c == nil {
+		return nil
 	}
-	return pool, nil
+	s := c.now.Load()
+	status := &api.Credentials{Expires: s.expires, Issuer: s.chain[0].Issuer.CommonName, ReloadError: s.refusal}
+	for _, a := range s.authorities {
+		status.Authorities = append(status.Authorities, a.Subject.CommonName)
+	}
+	for _, t := range s.tokens {
+		// Tokens that share a name share a row.
+		i := slices.IndexFunc(status.Tokens, func(u api.TokenUse) bool { return u.Role == string(t.scope) && u.Name == t.name })
+		if i < 0 {
+			i = len(status.Tokens)
+			status.Tokens = append(status.Tokens, api.TokenUse{Role: string(t.scope), Name: t.name})
+		}
+		if used := s.grants[t.key].lastUsed.Load(); used > max(0, status.Tokens[i].LastUsed.Unix()) {
+			status.Tokens[i].LastUsed = time.Unix(used, 0).UTC()
+		}
+	}
+	return status
 }

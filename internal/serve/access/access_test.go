@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,12 +39,12 @@ func TestEachTokenOpensOnlyItsScope(t *testing.T) {
 			if have != need && have != Admin {
 				want = ErrWrongScope
 			}
-			if err := c.Check(token, need); !errors.Is(err, want) {
+			if _, err := c.Check(token, need); !errors.Is(err, want) {
 				t.Errorf("the %s token for %s: got %v, want %v", have, need, err, want)
 			}
 		}
 		for _, wrong := range []string{"", token[:len(token)-1], token + "A"} {
-			if err := c.Check(wrong, have); !errors.Is(err, ErrUnknownToken) {
+			if _, err := c.Check(wrong, have); !errors.Is(err, ErrUnknownToken) {
 				t.Errorf("token %q: got %v", wrong, err)
 			}
 		}
@@ -74,10 +75,10 @@ func TestHostAddedLaterJoinsTheSameCluster(t *testing.T) {
 	if err := errors.Join(handshake(first.PeerTLS(), later.PeerTLS(), "192.0.2.7"), handshake(probe, later.ServerTLS(), "b.test")); err != nil {
 		t.Fatal(err)
 	}
-	if first.tokens[Flows] != later.tokens[Flows] {
+	if !slices.Equal(first.now.Load().tokens, later.now.Load().tokens) {
 		t.Error("the tokens changed")
 	}
-	if first.Covers("localhost") != nil || first.Covers("b.test") == nil {
+	if first.Require("localhost") != nil || first.Require("b.test") == nil {
 		t.Error("a certificate should cover its own host and loopback, and no other")
 	}
 }
@@ -102,13 +103,12 @@ func TestMistakesAreExplained(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(host, Read.TokenFile()), []byte("\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	failure := func(_ any, err error) error { return err }
 	for want, err := range map[string]error{
-		"its own directory":      failure(Load(dir)),
-		"shorter than":           failure(Load(host)),
-		"that was first made":    failure(Issue(host, Host{"b.test"})),
-		"any scheme or port":     failure(Issue(dir, Host{"b.test:7400"})),
-		`"../b" is not a host n`: failure(Issue(dir, Host{"../b"})),
+		"its own directory":      errorOf(Load(dir)),
+		"shorter than":           errorOf(Load(host)),
+		"that was first made":    errorOf(Issue(host, Host{"b.test"})),
+		"any scheme or port":     errorOf(Issue(dir, Host{"b.test:7400"})),
+		`"../b" is not a host n`: errorOf(Issue(dir, Host{"../b"})),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)

@@ -128,6 +128,9 @@ func (s *server) sources(kind api.SourceKind) ([]api.Source, *api.Error) {
 // the others out of service. For the same reason it stays ready while it takes on
 // further copies.
 func (s *server) unready() *api.Error {
+	if expires := s.Credentials.Expires(); !expires.IsZero() && time.Now().After(expires) {
+		return api.Errorf(api.CodeUnavailable, "this node's certificate expired at %s", expires.Format(time.RFC3339))
+	}
 	local := s.Host.Status()
 	if !slices.ContainsFunc(local.Groups, func(g replica.GroupStatus) bool { return !g.Current }) && local.Ready && s.engine.View() != nil {
 		s.caughtUp.Store(true)
@@ -143,8 +146,8 @@ func (s *server) getReady(*http.Request) reply { return done(s.unready()) }
 func (s *server) snapshot() metrics.Snapshot {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
-	snapshot := metrics.Snapshot{Local: s.Host.Status(), Ready: s.unready() == nil}
-	snapshot.Cluster, _ = await(ctx, s.engine.Status) // Without it, leasemap_healthy is 0.
+	snapshot := metrics.Snapshot{Local: s.Host.Status(), Ready: s.unready() == nil, Credentials: s.Credentials.Status()}
+	snapshot.Cluster, _ = await(ctx, s.status) // Without it, leasemap_healthy is 0.
 	if s.Counters != nil {
 		snapshot.Counters = s.Counters()
 	}

@@ -13,28 +13,29 @@ import (
 	"github.com/leasemap/leasemap/internal/serve/access"
 )
 
-// admit returns why the request may not use the route.
-func (s *server) admit(r *http.Request, rt *route) *api.Error {
+// admit returns the grant of the request's token, if it needs one, or why it may not use the route.
+func (s *server) admit(r *http.Request, rt *route) (*access.Grant, *api.Error) {
 	if s.Credentials == nil {
-		return s.checkBrowser(r)
+		return nil, s.checkBrowser(r)
 	}
 	if len(rt.scopes) == 0 {
-		return nil
+		return nil, nil
 	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return api.Errorf(api.CodeUnauthenticated, "this cluster needs a token: send Authorization: Bearer TOKEN")
+		return nil, api.Errorf(api.CodeUnauthenticated, "this cluster needs a token: send Authorization: Bearer TOKEN")
 	}
 	var err error
 	for _, scope := range rt.scopes {
-		if err = s.Credentials.Check(strings.TrimSpace(token), scope); err == nil {
-			return nil
+		var grant *access.Grant
+		if grant, err = s.Credentials.Check(strings.TrimSpace(token), scope); err == nil {
+			return grant, nil
 		}
 	}
 	if errors.Is(err, access.ErrWrongScope) {
-		return api.Errorf(api.CodeForbidden, "%s %s needs the %v token", rt.method, rt.path, rt.scopes[0])
+		return nil, api.Errorf(api.CodeForbidden, "%s %s needs the %v token", rt.method, rt.path, rt.scopes[0])
 	}
-	return api.Errorf(api.CodeUnauthenticated, "the token is not one of this cluster's")
+	return nil, api.Errorf(api.CodeUnauthenticated, "the token is not one of this cluster's")
 }
 
 // checkBrowser keeps other sites' pages away from a cluster without credentials.

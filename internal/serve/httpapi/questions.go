@@ -98,5 +98,5 @@ func (s *server) askHistory(p *params) (*gate, func() reply) {
 // askStatus has no gate to wait at: it matters most when the others are full, and
 // as all share one answer, only one is ever computed at a time.
 func (s *server) askStatus(*params) (*gate, func() reply) {
-	return newGate(1, 0, 0), later(s.engine.Status)
+	return newGate(1, 0, 0), later(s.status)
 }

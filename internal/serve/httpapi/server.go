@@ -3,6 +3,7 @@
 package httpapi
 
 import (
+	"crypto/x509"
 	"net/http"
 	"runtime"
 	"strings"
@@ -44,6 +45,8 @@ type Config struct {
 	Host Host
 	// Credentials, unless nil, make every request about the cluster need a token.
 	Credentials *access.Credentials
+	// PeerChain, unless nil, returns the certificates last seen from a peer's address, if any.
+	PeerChain func(addr string) []*x509.Certificate
 	// Hosts are the names, besides localhost and IP addresses, that a node without
 	// credentials answers to.
 	Hosts []string
@@ -130,7 +133,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	rt, allowed := s.find(r)
 	var re reply
-	switch refusal := s.admit(r, rt); {
+	switch grant, refusal := s.admit(r, rt); {
 	case refusal != nil:
 		re = refuse(refusal)
 	case allowed != nil:
@@ -138,7 +141,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		re = refuse(api.Errorf(api.CodeInvalid, "%s takes only %s", rt.path, strings.Join(allowed, " and ")))
 		re.status = http.StatusMethodNotAllowed
 	case rt.raw != nil:
-		withoutBody(w, r, func() { rt.raw.ServeHTTP(w, r) })
+		withoutBody(w, r, func() { rt.raw.ServeHTTP(w, r.WithContext(access.WithGrant(r.Context(), grant))) })
 		return
 	default:
 		re = s.serve(w, r, rt)

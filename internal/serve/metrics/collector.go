@@ -17,6 +17,8 @@ type Snapshot struct {
 	Local    replica.Status
 	Ready    bool
 	Counters []Counter
+	// Credentials is nil if the node has none.
+	Credentials *api.Credentials
 }
 
 // A Counter is a total since the node started. It is shown as leasemap_<Name>_total.
@@ -45,6 +47,9 @@ func (read collector) Collect(to chan<- prometheus.Metric) {
 		out.send(prometheus.CounterValue, c.Name+"_total", c.Help, float64(c.Value), nil)
 	}
 	out.local(s.Local)
+	if s.Credentials != nil {
+		out.credentials(s.Credentials)
+	}
 	if s.Cluster != nil {
 		out.cluster(s.Cluster)
 	}
@@ -84,6 +89,16 @@ func (out sink) local(s replica.Status) {
 	}
 	out.gauge("peers_down", "Members that this node can't reach.", float64(down))
 	out.gauge("clock_offset_seconds", "The furthest that a peer's clock is from this node's.", offset.Seconds())
+}
+
+func (out sink) credentials(c *api.Credentials) {
+	out.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires, or its authority.", float64(c.Expires.Unix()))
+	out.gauge("credentials_reload_failed", "1 while this node's credential files are unusable, and older ones stay in use.", flag(c.ReloadError != ""))
+	out.gauge("trusted_authorities", "Certificate authorities that this node trusts.", float64(len(c.Authorities)))
+	for _, t := range c.Tokens {
+		out.send(prometheus.GaugeValue, "token_last_used_timestamp_seconds", "A token's last request or open stream on this node, or 0 if none since it started.",
+			float64(max(0, t.LastUsed.Unix())), prometheus.Labels{"role": t.Role, "name": t.Name})
+	}
 }
 
 func (out sink) cluster(s *api.Status) {

@@ -1,6 +1,6 @@
-// Package metrics describes a node to Prometheus. No label takes its value from a
-// request, a service or a source, so the number of series depends only on the
-// number of groups and nodes.
+// Package metrics describes a node to Prometheus. No label of a node's own takes its
+// value from a request, a service or a source, so the number of series depends only
+// on the number of groups, nodes and tokens.
 package metrics
 
 import (

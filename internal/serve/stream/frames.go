@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -19,6 +20,7 @@ type stream struct {
 	sock   *socket
 	fd     int
 	opened time.Time
+	grant  *access.Grant
 
 	// These belong to the loop. Partial is the start of a frame that is still arriving.
 	partial   []byte
@@ -34,8 +36,8 @@ type stream struct {
 	account *account
 }
 
-func newStream(s *Server, conn net.Conn, sock *socket, onCredit bool) *stream {
-	st := &stream{server: s, conn: conn, sock: sock, fd: sock.fd, opened: time.Now(), deadline: time.Now().Add(idleTimeout)}
+func newStream(s *Server, conn net.Conn, sock *socket, grant *access.Grant, onCredit bool) *stream {
+	st := &stream{server: s, conn: conn, sock: sock, fd: sock.fd, grant: grant, opened: time.Now(), deadline: time.Now().Add(idleTimeout)}
 	if onCredit {
 		st.account = new(account)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
+	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -32,6 +33,8 @@ const (
 	sweepEvery   = time.Second
 	// restingAfter is how long a stream goes without a batch before it gives way to others.
 	restingAfter = 3 * time.Second
+	// maxRevoked is how many streams of removed tokens one sweep drops, since each may reconnect at once.
+	maxRevoked = 1000
 )
 
 // A Node is where a Server's batches go.
@@ -129,7 +132,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		inner = secure.NetConn()
 	}
 	sock := inner.(*socket)
-	if buffered.Reader.Buffered() > 0 || sock.detach() != nil || !s.add(newStream(s, conn, sock, protocol == wire.CreditProtocol), switching+"\r\n") {
+	if buffered.Reader.Buffered() > 0 || sock.detach() != nil || !s.add(newStream(s, conn, sock, access.GrantOf(r.Context()), protocol == wire.CreditProtocol), switching+"\r\n") {
 		_ = conn.Close()
 	}
 }
@@ -210,7 +213,8 @@ func (s *Server) sweep(now time.Time, all bool) {
 	s.mu.Lock()
 	for _, st := range s.streams {
 		givesWay := len(s.streams)-len(overdue) > s.crowd && st.isResting(now)
-		if all || (givesWay || now.After(st.deadline)) && !st.isQueued() {
+		revoked := !st.grant.Use(now) && len(overdue) < maxRevoked
+		if all || revoked || (givesWay || now.After(st.deadline)) && !st.isQueued() {
 			overdue = append(overdue, st)
 		}
 	}

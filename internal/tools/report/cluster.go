@@ -30,6 +30,24 @@ func (p *Page) Status(s *api.Status) {
 	}
 	p.section(sourceTable(s.HoldingBack), "%s, furthest behind first", title)
 	p.section(nodeTable(s.Nodes), "Nodes")
+	if s.Credentials != nil {
+		p.credentials(s)
+	}
+}
+
+func (p *Page) credentials(s *api.Status) {
+	p.section(tabulate(s.Nodes, []string{"NODE", "EXPIRES", "SIGNED BY"}, func(n api.NodeStatus) []string {
+		if n.CertificateExpires.IsZero() {
+			return []string{n.Name, "ask that node", ""}
+		}
+		return []string{n.Name, n.CertificateExpires.Format(time.DateOnly), n.CertificateIssuer}
+	}), "Certificates; %s trusts %s", s.Node, strings.Join(s.Credentials.Authorities, " and "))
+	p.section(tabulate(s.Credentials.Tokens, []string{"ROLE", "NAME", "LAST USED"}, func(t api.TokenUse) []string {
+		if t.LastUsed.IsZero() {
+			return []string{t.Role, t.Name, "not since it started"}
+		}
+		return []string{t.Role, t.Name, instant(t.LastUsed)}
+	}), "Tokens on %s", s.Node)
 }
 
 func pauseEnd(s *api.Status) string {
