@@ -57,8 +57,6 @@ type keyring struct {
 	files credfile.Files
 	now   atomic.Pointer[credentials]
 	stop  context.CancelFunc
-	// distrustAfter is shortened by a test.
-	distrustAfter time.Duration
 	// open has the certificates of each *trackedConn.
 	open sync.Map
 }
@@ -67,7 +65,7 @@ func newKeyring(cfg Config) (k *keyring, err error) {
 	if cfg.Token != "" && cfg.TokenFile != "" {
 		return nil, errors.New("both a token and a token file were given")
 	}
-	k = &keyring{cfg: cfg, stop: func() {}, distrustAfter: distrustAfter}
+	k = &keyring{cfg: cfg, stop: func() {}}
 	paths := slices.DeleteFunc([]string{cfg.TokenFile, cfg.CAFile}, func(path string) bool { return path == "" })
 	if k.files, err = credfile.Read(paths...); err != nil {
 		return nil, fmt.Errorf("read the token or CA certificate: %w", err)
@@ -121,7 +119,7 @@ func (k *keyring) follow(log *slog.Logger) {
 			return
 		}
 		log.Info("reloaded the token and CA files")
-		time.AfterFunc(k.distrustAfter, k.closeUntrusted)
+		time.AfterFunc(distrustAfter, k.closeUntrusted)
 	})
 }
 

@@ -56,6 +56,8 @@ containers, with leases up to 90 s late.
 | | [What the probe reads, and which probe reports](probe.md) |
 | | [Naming and holding an import](import.md) |
 | | [Reading Hubble captures](hubble.md) |
+| Operating | [Changing credentials under load](credentials.md) |
+| | [Edges for Prometheus](edge-metrics.md) |
 | Testing | [A fleet whose truth is arithmetic](fleet.md) |
 | | [Simulating the whole cluster](simulation.md) |
 | | [Runs of the fault test](fault-runs.md) |

@@ -86,6 +86,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanize }} service names are within retention, and at 4.19M new ones are refused"
+      - alert: LeasemapCertificateExpiring
+        expr: leasemap_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+      # An expired certificate can't be scraped, so this one remembers the last that was.
+      - alert: LeasemapCertificateExpiring
+        expr: last_over_time(leasemap_certificate_expiry_timestamp_seconds[1d]) - time() < 3 * 86400
+        labels: { severity: critical }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 3 days, or has expired"
+      - alert: LeasemapCredentialsNotReloaded
+        expr: leasemap_credentials_reload_failed == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} can't use its credential files, and would not start with them"
       - alert: LeasemapClockSkew
         expr: leasemap_clock_offset_seconds > 1
         for: 10m

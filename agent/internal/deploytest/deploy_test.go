@@ -73,39 +73,34 @@ func (p prometheus) rules(t *testing.T) []rule {
 	return data.Groups[0].Rules
 }
 
-func startPrometheus(t *testing.T, targets []string) prometheus {
+func startPrometheus(t *testing.T, rules, job string, targets []string) prometheus {
 	dir, address := t.TempDir(), rig.FreeAddress(t)
 	config := fmt.Sprintf(`
 global: {scrape_interval: 1s, evaluation_interval: 1s}
 rule_files: [%q]
-scrape_configs: [{job_name: leasemap, static_configs: [{targets: ["%s"]}]}]
-`, rig.Repo("deploy/prometheus/alerts.yaml"), strings.Join(targets, `", "`))
+scrape_configs: [{%s, static_configs: [{targets: ["%s"]}]}]
+`, rig.Repo("deploy/prometheus", rules), job, strings.Join(targets, `", "`))
 	rig.Check(t, os.WriteFile(filepath.Join(dir, "config.yaml"), []byte(config), 0o600))
 	rig.Start(t, "prometheus", "--config.file", filepath.Join(dir, "config.yaml"), "--storage.tsdb.path", dir, "--web.listen-address", address)
 	return prometheus(address)
 }
 
 var (
-	metricName   = regexp.MustCompile(`leasemap_\w+`)
-	warningCodes = regexp.MustCompile(`code=~?"([^"]+)"`)
+	metricName = regexp.MustCompile(`leasemap_\w+`)
+	// This cluster has none. The rotation tests in test/e2e look for these two.
+	needsCredentials = regexp.MustCompile(`^leasemap_(certificate_expiry_timestamp_seconds|credentials_reload_failed)$`)
+	warningCodes     = regexp.MustCompile(`code=~?"([^"]+)"`)
 )
 
-func TestPrometheusScrapesAClusterAndAlerts(t *testing.T) {
-	t.Parallel()
-	rig.Need(t, "prometheus")
-	cluster := rig.StartCluster(t)
-	p := startPrometheus(t, cluster.Addresses)
-	// Some series exist only once a window is final.
-	_, err := cluster.NewLeaseSource("scheduler").Send(t.Context(), nil, time.Now())
-	rig.Check(t, err)
-	rig.Check(t, cluster.Post(t.Context(), "/v1/flows", api.FlowRequest{Source: "probe", CompleteBefore: time.Now()}, nil))
-	p.await(t, "leasemap_healthy == 1", 3)
-
+// checkRules waits for every series that a rule reads, and looks for the rule in the runbook.
+func (p prometheus) checkRules(t *testing.T) {
 	runbook, err := os.ReadFile(rig.Repo("docs/runbook.md"))
 	rig.Check(t, err)
 	for _, r := range p.rules(t) {
 		for _, name := range metricName.FindAllString(r.Query, -1) {
-			p.await(t, name, 3)
+			if !needsCredentials.MatchString(name) {
+				p.await(t, name, 3)
+			}
 		}
 		for _, match := range warningCodes.FindAllStringSubmatch(r.Query, -1) {
 			for code := range strings.SplitSeq(match[1], "|") {
@@ -116,6 +111,20 @@ func TestPrometheusScrapesAClusterAndAlerts(t *testing.T) {
 			t.Errorf("the runbook says nothing of %s", r.Name)
 		}
 	}
+}
+
+func TestPrometheusScrapesAClusterAndAlerts(t *testing.T) {
+	t.Parallel()
+	rig.Need(t, "prometheus")
+	cluster := rig.StartCluster(t)
+	p := startPrometheus(t, "alerts.yaml", "job_name: leasemap", cluster.Addresses)
+	// Some series exist only once a window is final.
+	_, err := cluster.NewLeaseSource("scheduler").Send(t.Context(), nil, time.Now())
+	rig.Check(t, err)
+	rig.Check(t, cluster.Post(t.Context(), "/v1/flows", api.FlowRequest{Source: "probe", CompleteBefore: time.Now()}, nil))
+	p.await(t, "leasemap_healthy == 1", 3)
+
+	p.checkRules(t)
 
 	_ = cluster.Nodes[2].Stop(syscall.SIGKILL)
 	p.await(t, fmt.Sprintf(`ALERTS{alertname="LeasemapNodeDown",instance=%q}`, cluster.Addresses[2]), 1)

@@ -28,7 +28,11 @@ const (
 
 const byteOrderMark = "\ufeff"
 
-var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+var (
+	tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+	// cutToken matches the start of a made token, which has 26 random characters.
+	cutToken = regexp.MustCompile(`^lm-(read|flows|leases|admin)-[A-Z2-7]{0,25}$`)
+)
 
 // A Token is one line of a token file: "NAME: SECRET", or the secret alone.
 type Token struct{ Name, Secret string }
@@ -62,6 +66,9 @@ func Tokens(file string, data []byte) ([]Token, error) {
 		}
 		if len(t.Secret) < minTokenBytes {
 			return nil, fmt.Errorf("the token on line %d of %s is shorter than %d characters", i+1, file, minTokenBytes)
+		}
+		if cutToken.MatchString(t.Secret) {
+			return nil, fmt.Errorf("the token on line %d of %s is cut short", i+1, file)
 		}
 		tokens = append(tokens, t)
 	}

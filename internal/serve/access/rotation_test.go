@@ -56,7 +56,7 @@ func TestNoPartOfAFileIsTakenForTheWhole(t *testing.T) {
 	check(t, errors.Join(errorOf(AddToken(dir, Flows, "east")), AddAuthority(dir), errorOf(SwitchAuthority(dir)), c.reload()))
 	files, err := credfile.Read(hostFiles(c.dir)...)
 	check(t, err)
-	for _, name := range []string{CAFile, nodeCertFile, nodeKeyFile, Flows.TokenFile()} {
+	for _, name := range []string{CAFile, nodeCertFile, nodeKeyFile, Flows.TokenFile(), Read.TokenFile()} {
 		path := filepath.Join(c.dir, name)
 		whole := files[path]
 		for n := range len(whole) - 1 {

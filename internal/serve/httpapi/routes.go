@@ -99,7 +99,10 @@ func (s *server) table() []*route {
 	}, &route{
 		path: "/v1/settings", summary: "The settings that decide results or delete data",
 		get: func(*http.Request) reply { return outcome(s.Node.Settings()) }, answer: api.SettingsAnswer{},
-	}, &route{path: "/metrics", summary: "This node's metrics, for Prometheus", raw: s.metrics.Handler()})
+	}, &route{path: "/metrics", summary: "This node's metrics, for Prometheus", raw: s.metrics.Handler()}, &route{
+		path: "/metrics/edges", summary: "The callers of up to 100 services, each named by a callee parameter, for Prometheus",
+		raw: http.HandlerFunc(s.scrapeEdges),
+	})
 	add(http.MethodGet, []access.Scope{access.Flows, access.Leases, access.Read}, &route{
 		path: "/v1/routing", summary: "Which node leads each source's log",
 		get: func(*http.Request) reply { return answer(s.Node.Routing()) }, answer: api.Routing{},

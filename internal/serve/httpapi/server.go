@@ -64,6 +64,7 @@ type server struct {
 	Config
 	engine  *query.Engine
 	metrics *metrics.Metrics
+	watch   *metrics.Watch
 	routes  []*route
 	// caughtUp is set once all of this node's replicas have been current.
 	caughtUp atomic.Bool
@@ -75,6 +76,8 @@ type server struct {
 	// ones get a quarter of the cores, and the rest are ingest's. Scans of raw flows
 	// are slow, so they have their own gate and hold up nothing else.
 	light, heavy, scans *gate
+	// scrapes bounds the scrapes of watched services, whose questions pass the other gates too.
+	scrapes *gate
 }
 
 // New returns the handler of everything that a node serves over HTTP.
@@ -90,6 +93,7 @@ func newServer(cfg Config, p patience) *server {
 		outbox:    newOutbox(),
 		light:     newGate(64, 1024, 2*time.Second),
 		heavy:     newGate(min(max(1, runtime.GOMAXPROCS(0)/4), 4), 32, 2*time.Second),
+		scrapes:   newGate(4, 8, 2*time.Second),
 		scans:     newGate(2, 8, 2*time.Second),
 	}
 	s.heavy.maxRest = 100 * time.Millisecond
@@ -97,7 +101,7 @@ func newServer(cfg Config, p patience) *server {
 		Node: cfg.Node, Host: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
 		Cores: s.coresForOne,
 	})
-	s.metrics = metrics.New(s.snapshot)
+	s.metrics, s.watch = metrics.New(s.snapshot), metrics.NewWatch(s.askConfirmed)
 	s.routes = s.table()
 	if cfg.Stopped != nil {
 		go s.indexNames()

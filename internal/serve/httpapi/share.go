@@ -120,10 +120,12 @@ func newGate(slots, maxWaiting int, maxWait time.Duration) *gate {
 	return &gate{slots: make(chan struct{}, slots), maxWaiting: int64(maxWaiting), maxWait: maxWait}
 }
 
+var errBusy = api.Errorf(api.CodeOverloaded, "this node is busy with questions of this kind; ask again, or ask another node")
+
 // pass runs compute in a slot, or refuses.
 func (g *gate) pass(compute func() reply) reply {
 	if !g.enter() {
-		return refuse(api.Errorf(api.CodeOverloaded, "this node is busy with questions of this kind; ask again, or ask another node"))
+		return refuse(errBusy)
 	}
 	defer g.leave(time.Now())
 	return compute()

@@ -34,7 +34,8 @@ func (s *server) addCredentials(status *api.Status) {
 			n.CertificateExpires, n.CertificateIssuer = own.Expires, own.Issuer
 		} else if members != nil && s.PeerChain != nil {
 			member, _ := members.Named(n.Name)
-			if chain := s.PeerChain(member.PeerAddr); chain != nil {
+			// A node that is up has renewed any expired certificate, though it may not have shown this node.
+			if chain := s.PeerChain(member.PeerAddr); chain != nil && (!n.Up || time.Now().Before(credfile.Expiry(chain))) {
 				n.CertificateExpires, n.CertificateIssuer = credfile.Expiry(chain), chain[0].Issuer.CommonName
 			}
 		}

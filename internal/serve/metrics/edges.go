@@ -1,0 +1,106 @@
+package metrics
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+const (
+	// watchTimeout leaves time to answer within the 10 s that Prometheus waits by default.
+	watchTimeout = 7 * time.Second
+	// watchers is how many services one scrape reads at once.
+	watchers = 4
+)
+
+func describe(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("leasemap_"+name, help, append(labels, "callee"), nil)
+}
+
+var (
+	edgeFlows     = describe("edge_flows", "A confirmed caller's flows in the last 5 minutes. Late leases may still move them.", "caller")
+	edgeFailed    = describe("edge_failed_flows", "The part of leasemap_edge_flows that was refused or had no answer.", "caller")
+	edgeFirstSeen = describe("edge_first_seen_timestamp_seconds", "The start of the caller's first settled window in all history.", "caller")
+
+	watchUp          = describe("watch_up", "1 if this node had a fresh and whole answer. If not, it has no other series of the service.")
+	watchKnown       = describe("watch_known", "1 if a lease names the service.")
+	watchSince       = describe("watch_since_timestamp_seconds", "The start of the first window in history that had a probe.")
+	watchFinal       = describe("watch_final_before_timestamp_seconds", "No caller can still turn up before this time.")
+	watchUnconfirmed = describe("watch_unconfirmed_edges", "Edges of the last 5 minutes that are new or are ghosts. They have no series.")
+	watchOmitted     = describe("watch_omitted_callers", "Confirmed callers beyond the bound, which have no series.")
+)
+
+// Serve answers a scrape of up to MaxWatched different services, whose names are valid UTF-8.
+func (w *Watch) Serve(to http.ResponseWriter, r *http.Request, callees []string) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(w.scrape(r.Context(), callees))
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(to, r)
+}
+
+// A scrape has each watched service, or nil if it could not be read in time.
+type scrape map[string]*service
+
+// scrape lets a reading that is late go on, so that the next scrape finds its history at hand.
+func (w *Watch) scrape(ctx context.Context, callees []string) scrape {
+	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
+	defer cancel()
+	type reading struct {
+		callee string
+		*service
+	}
+	services, waiting, readings := scrape{}, make(chan string, len(callees)), make(chan reading, len(callees))
+	for _, callee := range callees {
+		services[callee] = nil
+		waiting <- callee
+	}
+	close(waiting)
+	for range watchers {
+		go func() {
+			for callee := range waiting {
+				if ctx.Err() == nil {
+					s, _ := w.read(callee) // The node's own metrics and status say what is wrong.
+					readings <- reading{callee, s}
+				}
+			}
+		}()
+	}
+	for range callees {
+		select {
+		case r := <-readings:
+			services[r.callee] = r.service
+		case <-ctx.Done():
+			return services
+		}
+	}
+	return services
+}
+
+func (scrape) Describe(chan<- *prometheus.Desc) {}
+
+func (services scrape) Collect(to chan<- prometheus.Metric) {
+	for callee, s := range services {
+		gauge := func(desc *prometheus.Desc, value float64, labels ...string) {
+			to <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, append(labels, callee)...)
+		}
+		if gauge(watchUp, flag(s != nil)); s == nil {
+			continue
+		}
+		gauge(watchKnown, flag(s.known))
+		gauge(watchFinal, float64(s.finalBefore.Unix()))
+		gauge(watchUnconfirmed, float64(s.unconfirmed))
+		gauge(watchOmitted, float64(s.omitted))
+		if !s.since.IsZero() {
+			gauge(watchSince, float64(s.since.Unix()))
+		}
+		for _, c := range s.callers {
+			gauge(edgeFlows, float64(c.flows), c.name)
+			gauge(edgeFailed, float64(c.failed), c.name)
+			if !c.firstSeen.IsZero() {
+				gauge(edgeFirstSeen, float64(c.firstSeen.Unix()), c.name)
+			}
+		}
+	}
+}

@@ -1,0 +1,31 @@
+# Changing credentials under load
+
+Release 0.2.0 read its credentials once. A change meant restarting every node and probe, and all certificates expired on one day.
+The options below were weighed by argument; only the chosen ones were built.
+
+## Noticing a change
+
+| Option | Against it |
+|---|---|
+| SIGHUP alone | Nothing sends it when a Kubernetes Secret changes |
+| File events, through fsnotify | A Secret changes by a swap of links, network disks send no events, and an event comes in the middle of a copy |
+| **Read the files twice a second** | Seven small reads |
+
+A set counts once two looks agree. That does not stop a copy that stalls, and the start of a list of tokens is a valid list that revokes
+the rest. So a made list says in its first line that it has a last one. A test cuts a node's token and PEM files at every byte.
+
+## Open connections
+
+Checking only new connections would leave a leaked token its stream for good. Closing all at each reload would make 20,000 probes
+shake hands at once. So the side that dials moves first, while both old and new are trusted: a peer link between two writes, and a sender at its
+standby's next random check. When the old credential goes, only stragglers are left to close.
+
+## What spreading the expiry showed
+
+The client took any certificate error as final. With certificates that expire apart, one expired node would have failed requests that
+the others could answer. An expired certificate now sends it to another node.
+
+## Result
+
+`TestEveryCredentialIsReplacedUnderLoad` replaces four tokens, three certificates and the authority on three processes, under 18 senders on three
+transports. In one run of 9 s, none of 2,926 batches of 200 flows was refused or sent twice. A fleet of thousands of streams was not measured.
