@@ -209,6 +209,23 @@ func (s *secured) certificate(node int) tls.Certificate {
 	return must(tls.LoadX509KeyPair(s.file(node, "node.pem"), s.file(node, "node.key")))
 }
 
+// awaitUse waits until each role's token of a name has been used, and all clients have had time
+// to read their files. Their streams are not replaced so soon, so nodes will have to close those.
+func (s *secured) awaitUse(name string) {
+	began, unused := time.Now(), slices.Clone(roles)
+	eventually(s.t, func() error {
+		for node := range s.Nodes() {
+			for _, use := range s.await(node, func(api.Status) bool { return true }).Credentials.Tokens {
+				unused = slices.DeleteFunc(unused, func(role string) bool { return use.Role == role && use.Name == name && !use.LastUsed.IsZero() })
+			}
+		}
+		if len(unused) > 0 || time.Since(began) < 3*time.Second {
+			return fmt.Errorf("the new tokens of %q are not in use", unused)
+		}
+		return nil
+	})
+}
+
 func TestEveryCredentialIsReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t)
@@ -243,18 +260,7 @@ func TestEveryCredentialIsReplacedUnderLoad(t *testing.T) {
 	run(t, "credentials", "add-ca", s.master)
 	s.roll(func(c *api.Credentials) bool { return len(c.Tokens) == 8 && len(c.Authorities) == 2 })
 	s.giveClients("next")
-	// Requests show that their clients have the new files. The streams have them by then too, but stay open.
-	for began, left := time.Now(), slices.Clone(roles); len(left) > 0; {
-		s.await(0, func(api.Status) bool { return time.Since(began) > 3*time.Second })
-		for node := range s.Nodes() {
-			for _, use := range s.await(node, func(api.Status) bool { return true }).Credentials.Tokens {
-				left = slices.DeleteFunc(left, func(role string) bool { return use.Role == role && use.Name == "next" && !use.LastUsed.IsZero() })
-			}
-		}
-		if time.Since(began) > patience {
-			t.Fatalf("the new tokens of %q are not in use", left)
-		}
-	}
+	s.awaitUse("next")
 	run(t, "credentials", "switch-ca", s.master)
 	s.roll(func(c *api.Credentials) bool { return c.Issuer == c.Authorities[1] })
 	check(t, s.greetPeer(1, oldCertificate))
