@@ -35,10 +35,12 @@ containers, with leases up to 90 s late.
 | | [Large steps travel in pieces](large-steps.md) |
 | | [Sorted live windows, pinned by readers](live-windows.md) |
 | | [A step costs its own rows](own-rows.md) |
+| | [Questions while an outage is corrected](catching-up.md) |
 | | [A history file a minute, collapsed at sealing](history.md) |
 | Answers | [Merging, encoding and sharing answers](answers.md) |
 | | [Search 64 names at a time](search.md) |
 | | [Memory that follows the answer](wide-answers.md) |
+| | [Pauses from large copies](pauses.md) |
 | | [Keep doubtful callers in tables of their own](showing-doubt.md) |
 | | [A blast radius that can be read](blast-ranking.md) |
 | | [What an answer admits](doubt-in-answers.md) |

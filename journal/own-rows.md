@@ -21,11 +21,10 @@ One run each of `--shape churn --rate 2500000 --duration 130s`, on a machine wit
 
 **What went wrong.** Letting changes wait beside *every* window slowed the Kestrel load: in a redeploy, summing them was a sixth of the shards' reading. So a window's first 131,072 rows don't count, and the usual windows are merged at once, as before. A step's cost is then its own rows, plus at most 0.3 ms for each window.
 
-**A lease source that is down for an hour** leaves millions of ghost pairs in the held windows. With `--lease-outage 60m --outage-speed 60 --rate 50000`, the index of their last sightings took up to 72% of a node's CPU, and the node 3.9 GiB. It now has a budget, and is built in jobs of bounded size. A rewind no longer keeps a question from using the cache for the windows that it leaves alone.
+**A lease source that is down for an hour** leaves millions of ghost pairs in the held windows. With `--lease-outage 60m --outage-speed 60 --rate 50000`, the index of their last sightings took up to 72% of a node's CPU, and the node 3.9 GiB. It now has a budget, and is built in jobs of bounded size. A rewind no longer keeps a question from using the cache for the windows that it leaves alone. [Questions while an outage is corrected](catching-up.md) goes on from there, and replaces the shared rewinds.
 
 ## Left open
 
-- Without that index, and while late leases change the held windows, a question about callers reads an hour of spills for its quiet callers and relayers. At 200 questions a second that was over a core of each node. With the budget, the same run still reached 3.8 GiB and fell behind, on a machine that was overloaded.
 - A spilled window is written again when its changes are among the largest things in memory. With hundreds of windows of millions of rows held open, that is many rows written for each one changed.
-- Each read of a spilled window opens its file: 2% of the CPU here.
+- At 5M flows a second this fleet misses its targets. Once leases arrived, three nodes took 10.7 cores of a busy machine: 23% to apply steps, a third of that in writing spills again, 15% for questions, 12% for the collector and about 37% for stage 1. Nearly every ghost flow is a row of its own, and is counted, retracted and counted again in three copies. Summing signed rows without branches gained a quarter for lists of equal length, and lost for others, so it was dropped.
 - Evidence stays in memory, at 16 bytes a hop, and counts against no limit.

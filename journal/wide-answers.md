@@ -27,4 +27,3 @@ That is exact only while no two hops add up to one row. They do if a service has
 
 - A port scan's hops with `limit=0`, or over two eras, still take memory by the hop.
 - One shard's share of a minute is built in memory, at up to 400 bytes a row.
-- Acknowledgements miss their target during the scan, and in some searches, through pauses of up to half a second. In one traced scan the collector waited 77 ms to stop the world, so a large copy that can't be interrupted is the first suspect. That is not proven.
