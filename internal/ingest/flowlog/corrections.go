@@ -15,7 +15,7 @@ const (
 	// minPassGap to usualPassGap. A fuller pass reads less of the indexes for each event, so
 	// the gap grows to maxPassGap if they would otherwise take over one heavyShare of a core.
 	minPassGap   = 300 * time.Millisecond
-	usualPassGap = 600 * time.Millisecond
+	usualPassGap = 700 * time.Millisecond
 	maxPassGap   = 2 * time.Second
 	passShare    = 12
 	heavyShare   = 3

@@ -91,12 +91,16 @@ func (t *Tally) split(flows []joined, late bool, add func(*counter, []hop.Key)) 
 func (f *joined) isIn(w hop.Window) bool { return uint64(f.time-w.Start()) < uint64(hop.WindowLength) }
 
 // selectHops returns the hops of the flows in a window that add to the m'th measure.
+//
+//go:noinline
 func selectHops(keys *[chunkFlows]hop.Key, flows []joined, w hop.Window, m int) []hop.Key {
 	n, marks := 0, measured[m]
 	for i := range flows {
-		f := &flows[i]
-		keys[uint8(n)] = f.hop
-		n += int(oneIf(f.isIn(w)) & oneIf(f.traits&marks == marks))
+		// Few flows have a mark, and few chunks span two windows.
+		if f := &flows[i]; f.traits&marks == marks && f.isIn(w) {
+			keys[uint8(n)] = f.hop
+			n++
+		}
 	}
 	return keys[:n]
 }
