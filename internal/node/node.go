@@ -62,6 +62,7 @@ type Node struct {
 	timers   platform.Lane
 	surveys  platform.Lane
 	stalls   stalls
+	pushback pushback
 	filling  filling
 	host     atomic.Pointer[replica.Host]
 	counters flowlog.Counters

@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -25,8 +24,6 @@ const (
 
 var errStarting = api.Errorf(api.CodeOverloaded, "this node is starting, or can't reach enough of the others; see /v1/status")
 
-var errSlotMoving = fmt.Errorf("the source's slot is moving to another log, so %w", replica.ErrNotLeader)
-
 var columnsPool = sync.Pool{New: func() any { return new(wire.Columns) }}
 
 // Ingest checks and stores one binary batch. It does not keep the bytes.
@@ -43,12 +40,14 @@ func (n *Node) LogOf(slot int) int {
 	return 0
 }
 
-// Room returns how much credit this node may give for a log. Only its leader sets a limit.
+// Room returns how much credit this node may give for a log.
 func (n *Node) Room(log int) flowlog.Room {
 	if m, ok := local[*flowlog.Machine](n, logGroup(log)); ok {
-		return m.Room()
+		if room := m.Room(); room != flowlog.Unlimited {
+			return room
+		}
 	}
-	return flowlog.Unlimited
+	return n.pushback.room(log, n.env.Uptime())
 }
 
 // Promise tells a log what was done with its Room.
@@ -74,7 +73,8 @@ func (n *Node) ingest(data []byte, onCredit bool, done func(wire.Reply)) {
 	if !ok || !m.Ingest(data, &b, slot, onCredit, func(r wire.Reply, err error) { done(withError(r, err)) }) {
 		data = slices.Clone(data)
 		wire.Restamp(data, b.CompleteBefore, b.Clock)
-		n.forward(slot, data, done)
+		clock, _ := cluster{n}.Clock()
+		n.forward(slot, wire.KindOf(&b, int64(clock)), data, done)
 	}
 }
 
@@ -117,24 +117,6 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 }
 
 func show(t hop.Time) string { return t.UTC().Format(time.RFC3339) }
-
-func (n *Node) forward(slot int, data []byte, done func(wire.Reply)) {
-	n.untilLed(func(done func([]byte, error)) {
-		n.Host().Call(n.logOf(slot), replica.Leader, flowlog.MethodIngest, data, writeTimeout, func(result []byte, err error) {
-			if err == nil && len(result) == 0 {
-				err = errSlotMoving
-			}
-			done(result, err)
-		})
-	}, func(result []byte, err error) {
-		var r wire.Reply
-		if err == nil {
-			r, err = wire.ParseReply(result)
-		}
-		r.Forwarded = true
-		done(withError(r, err))
-	})
-}
 
 func (n *Node) logOf(slot int) replica.GroupID { return logGroup(n.LogOf(slot)) }
 
