@@ -10,4 +10,5 @@ An alert on an edge must be right across restarts, failovers and late leases. Th
 | When is it new? | "First seen in the last 15 minutes" misses every caller that came while leases were over 15 minutes late | Its first window was not yet final 15 minutes ago |
 | What of unconfirmed edges? | A label for them gives each ghost a series | Only their number |
 
-The cost is two questions for each service at each scrape, and one about all history each hour. It was not measured on a full history.
+The cost is two questions for each service at each scrape, and one about all history each hour. In one run at 100,000 flows a second, with a minute of history,
+a scrape of 97 services gave 9,748 series in 0.07 to 0.15 s on each of three nodes. After the load, all three gave the same series, one of them after a `kill -9`. A full history was not measured.
