@@ -37,7 +37,7 @@ type options struct {
 	library, leasemap, dir, spoolDir string
 	design, shape                    string
 	seed                             uint64
-	rate, queries                    int
+	rate, batch, queries             int
 	duration, warmup, correctEvery   time.Duration
 	alone                            bool
 }
@@ -67,6 +67,7 @@ func parseFlags() (o options) {
 	pflag.StringVar(&o.shape, "shape", shapes[0], fmt.Sprint("the fleet, one of ", shapes))
 	pflag.Uint64Var(&o.seed, "seed", 1, "the same seed gives the same fleet")
 	pflag.IntVar(&o.rate, "rate", 5_000_000, "flows a second")
+	pflag.IntVar(&o.batch, "batch", fleet.DefaultBatch, "flows in a probe's batch; ClickHouse gets a second of all probes' batches as one")
 	pflag.IntVar(&o.queries, "queries", 0, "queries a second, for the callers of a service over 5 minutes")
 	pflag.DurationVar(&o.duration, "duration", 3*time.Minute, "how long the probes send")
 	pflag.DurationVar(&o.warmup, "warmup", fleet.FirstRedeploy, "how much of the start to leave out of the figures")
@@ -85,6 +86,8 @@ func (o options) check() error {
 		return fmt.Errorf("--design %q is not index, scan or rejoin", o.design)
 	case o.correctEvery < time.Second || o.correctEvery%time.Second != 0 || o.duration%time.Second != 0 || o.warmup%time.Second != 0:
 		return errors.New("--correct-every, --duration and --warmup must be whole seconds, and the first at least one")
+	case o.queries < 0:
+		return errors.New("--queries can't be negative")
 	case o.warmup < 0 || o.warmup >= o.duration || o.duration > time.Hour:
 		return errors.New("the warm-up must be shorter than the duration, which is at most an hour")
 	}
@@ -98,7 +101,7 @@ func (o options) plan() (*fleet.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan.Rate, plan.Duration, plan.Warmup, plan.Canaries = o.rate, o.duration, o.warmup, true
+	plan.Rate, plan.Batch, plan.Duration, plan.Warmup, plan.Canaries = o.rate, o.batch, o.duration, o.warmup, true
 	plan.Start = time.Now().Add(lead).Truncate(time.Second)
 	plan.Schedule(0)
 	return plan, plan.Check()
@@ -149,7 +152,7 @@ func compare(ctx context.Context, o options) (err error) {
 // playLeasemap fails unless every final window equals the truth.
 func playLeasemap(ctx context.Context, o options, plan *fleet.Plan) (report *bench.Report, err error) {
 	run := exec.CommandContext(ctx, o.leasemap, "bench", "--json", "--close-delay=2s", "--dir="+o.dir, "--shape="+o.shape,
-		fmt.Sprint("--seed=", o.seed), fmt.Sprint("--rate=", o.rate), fmt.Sprint("--queries=", o.queries),
+		fmt.Sprint("--seed=", o.seed), fmt.Sprint("--rate=", o.rate), fmt.Sprint("--batch=", o.batch), fmt.Sprint("--queries=", o.queries),
 		fmt.Sprint("--duration=", o.duration), fmt.Sprint("--warmup=", o.warmup), fmt.Sprint("--start=", plan.Start.Unix()))
 	run.Stderr = os.Stderr
 	run.Cancel = func() error { return run.Process.Signal(syscall.SIGTERM) }
@@ -163,8 +166,8 @@ func playLeasemap(ctx context.Context, o options, plan *fleet.Plan) (report *ben
 
 func (o options) print(ours *bench.Report, theirs outcome) {
 	span, flows := (o.duration - o.warmup).Seconds(), float64(theirs.flows)
-	fmt.Printf("%s, seed %d: %d flows/s and %d queries/s, from %v to %v; all %d final windows are exact\n",
-		o.shape, o.seed, o.rate, o.queries, o.warmup, o.duration, len(theirs.truth))
+	fmt.Printf("%s, seed %d: %d flows/s, batch %d, %d queries/s, from %v to %v; all %d final windows are exact\n",
+		o.shape, o.seed, o.rate, o.batch, o.queries, o.warmup, o.duration, len(theirs.truth))
 	fmt.Printf("ClickHouse %s, by %s every %v: p99 of new edges %.2f s, of corrections %.2f s\n", theirs.version, o.design, o.correctEvery,
 		theirs.newEdge.Quantile(0.99).Seconds(), theirs.correction.Quantile(0.99).Seconds())
 	line := func(copies string, perCPUSecond float64) {
