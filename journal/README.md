@@ -27,6 +27,7 @@ containers, with leases up to 90 s late.
 | | [Eight-byte slots for addresses](join-table.md) |
 | | [A join whose cost follows the work](join-redesign.md) |
 | | [Stage 1 on more than one core](more-cores.md) |
+| | [The cost of stage 1](stage-1-cost.md) |
 | | [An address index, not a rescan, finds flows to retract](finding-flows-to-retract.md) |
 | | [How the watermarks move](watermarks.md) |
 | | [One model of a source](one-source-model.md) |

@@ -66,8 +66,7 @@ costs 13 bytes more for IPv4 and 26 for IPv6, and only a changed range now reads
 | Correction, p99 | 1.32 s in all three | 0.86, 0.79 and 1.76 s |
 
 That is 27% more CPU, where the target was 10%. Of the join's 14 s more, 4 were single lookups, mostly in ranges, and 4 were moves and
-their rows, with passes 0.3 s apart. Since then range lookups are cached and passes are further apart (415af71), which has not been measured
-this way.
+their rows, with passes 0.3 s apart. [The cost of stage 1](stage-1-cost.md) goes on from there.
 
 ## A late /8
 

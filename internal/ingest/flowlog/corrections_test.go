@@ -7,14 +7,32 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/wire"
 )
 
 // A pass that gives way leaves blocks out. Were the next to start from the newest again,
 // those would wait until they held settling back.
 func TestPassStartsWithTheBlocksThatTheLastLeftOut(t *testing.T) {
-	p := pass{w: &worker{joiner: join.New(nil, sim.NewDisk(), "index")}}
-	for i, position := range []lease.Position{5, 5, 9, 9} {
-		p.add(block{First: uint64(1 + i), At: mark{Position: position}})
+	batch, err := wire.Parse(new(wire.Encoder).Append(nil, wire.Header{Source: "probe"}, []wire.Flow{{Time: 1}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	read := func(visit func(*wire.Batch, join.Period) bool) error {
+		visit(&batch, join.Always)
+		return nil
+	}
+	joiner := join.New(lease.NewTable(nil, ""), sim.NewDisk(), "index")
+	joiner.Seek(0, 0, 0)
+	p := pass{w: &worker{joiner: joiner}}
+	for i, position := range []lease.Position{5, 5, 9, 9, 5, 5, 9, 9} {
+		k := block{First: uint64(1 + i), At: mark{Position: position}}
+		p.add(k)
+		if i < 4 {
+			if err := joiner.Index(join.Block{ID: k.First, Earliest: 1, Latest: 1, Flows: 1, Read: read}); err != nil {
+				t.Fatal(err)
+			}
+			joiner.Store()
+		}
 	}
 	p.order()
 	var got []uint64
@@ -22,7 +40,7 @@ func TestPassStartsWithTheBlocksThatTheLastLeftOut(t *testing.T) {
 		k, _ := p.next()
 		got = append(got, k.First)
 	}
-	if !slices.Equal(got, []uint64{2, 1, 4, 3}) {
+	if !slices.Equal(got, []uint64{2, 1, 4, 3, 6, 5, 8, 7}) {
 		t.Errorf("the blocks come in the order %v", got)
 	}
 }

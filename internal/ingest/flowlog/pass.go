@@ -69,7 +69,7 @@ func (p *pass) order() {
 	for _, kind := range [][]block{indexed, rest} {
 		slices.SortStableFunc(kind, func(a, b block) int { return cmp.Compare(b.At.Position, a.At.Position) })
 	}
-	p.others = append(rest, indexed...)
+	p.others = slices.Concat(rest, indexed)
 }
 
 func (p *pass) add(k block) {
