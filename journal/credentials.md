@@ -28,7 +28,7 @@ the others could answer. An expired certificate now sends it to another node.
 ## Result
 
 `TestEveryCredentialIsReplacedUnderLoad` replaces four tokens, three certificates and the authority on three processes, under 18 senders on three
-transports. In two runs of 9 s, none of 5,803 batches of 200 flows was refused, and one was sent twice.
+transports. In three runs of 9 s, none of 8,779 batches of 200 flows was refused, and two were retried.
 
 In one run on a busy shared machine, `leasemap simulate` played 2,000 probes at 100,000 flows a second while its token, the certificates and the authority
 were replaced. All 10.5 million flows were acknowledged, with no refusal. The last stream left the old token about 25 s after the file changed.

@@ -241,8 +241,17 @@ func TestEveryCredentialIsReplacedUnderLoad(t *testing.T) {
 	}
 	l := s.startLoad()
 	defer l.stop()
-	// This sender keeps its first token, and its stream. The clients' CA file will trust both authorities.
-	straggler := s.connect(client.Config{Nodes: s.Addrs(), Token: oldTokens["flows"], CAFile: s.config("read").CAFile}).NewSender("straggler")
+
+	for _, role := range roles {
+		run(t, "credentials", "add-token", s.master, role, "next")
+	}
+	run(t, "credentials", "add-ca", s.master)
+	s.roll(func(c *api.Credentials) bool { return len(c.Tokens) == 8 && len(c.Authorities) == 2 })
+	s.giveClients("next")
+	s.awaitUse("next")
+
+	// This sender trusts both authorities and follows no file, so only a node can end its stream.
+	straggler := s.connect(client.Config{Nodes: s.Addrs(), Token: oldTokens["flows"], TLS: must(client.LoadCA(s.config("read").CAFile))}).NewSender("straggler")
 	defer straggler.Close()
 	var straggled uint64
 	straggle := func() error {
@@ -254,13 +263,6 @@ func TestEveryCredentialIsReplacedUnderLoad(t *testing.T) {
 	}
 	check(t, straggle())
 
-	for _, role := range roles {
-		run(t, "credentials", "add-token", s.master, role, "next")
-	}
-	run(t, "credentials", "add-ca", s.master)
-	s.roll(func(c *api.Credentials) bool { return len(c.Tokens) == 8 && len(c.Authorities) == 2 })
-	s.giveClients("next")
-	s.awaitUse("next")
 	run(t, "credentials", "switch-ca", s.master)
 	s.roll(func(c *api.Credentials) bool { return c.Issuer == c.Authorities[1] })
 	check(t, s.greetPeer(1, oldCertificate))

@@ -14,6 +14,7 @@ func TestOpenConnectionEndsWhenItsAuthorityIsRemoved(t *testing.T) {
 	a, b := newPeer(t, anyPort, old), newPeer(t, anyPort, old)
 	a.Send(b.Addr(), Control, []byte("hello"))
 	b.next(t)
+	b.Receive(func(string, Class, []byte) {})
 	next.Certificates = old.Certificates // So only b has a reason to refuse.
 	b.SetTLS(next)
 	eventually(t, "sends are refused", func() bool { return !a.Send(b.Addr(), Control, []byte("again")) })
