@@ -16,7 +16,8 @@ func TestReplayTellsNewCallersFromGhosts(t *testing.T) {
 	t.Parallel()
 	out := run(t, "bench", "--scenario", "new-callers", "--replay", "--scale", "0.02", "--rate", "20000", "--duration", "115s", "--dir", t.TempDir(), "--json")
 	var report bench.Report
-	if err := json.NewDecoder(strings.NewReader(out[strings.Index(out, `{"exact"`):])).Decode(&report); err != nil {
+	_, rest, _ := strings.Cut(out, `{"exact"`) // The progress comes first.
+	if err := json.NewDecoder(strings.NewReader(`{"exact"` + rest)).Decode(&report); err != nil {
 		t.Fatal(err)
 	}
 	h := report.Result.Observed.Hints
