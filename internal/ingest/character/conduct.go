@@ -95,12 +95,13 @@ func standingOf(spans []lease.Span, owner hop.Party, at, usualBefore hop.Time) s
 func (j *Judge) review(id tenantID) {
 	t := &j.tenants[id]
 	t.due = false
-	onset := j.onset(id)
-	switch {
-	case t.owner == 0:
+	if t.owner == 0 {
 		if t.suspectFrom == 0 && j.standing(t, j.newest[id]) == released {
 			t.suspectFrom = 1
 		}
+		return
+	}
+	switch onset := j.onset(id); {
 	case onset == 0 || !j.established.Get(t.owner.Service()):
 		t.suspectFrom = 0
 	case t.suspectFrom != 0:

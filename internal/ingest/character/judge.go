@@ -51,8 +51,11 @@ type Judge struct {
 	round uint32
 
 	// The rest is memory that calls reuse.
-	due   []tenantID
-	spans []lease.Span
+	due    []tenantID
+	strays []stray
+	// fetched sums what was read only to bring it into the cache.
+	fetched uint32
+	spans   []lease.Span
 }
 
 type total struct {
@@ -114,18 +117,19 @@ func (j *Judge) Take(p *Page) {
 		*sum = total{at: i}
 	}
 	j.latest, sum.usualEnds = max(j.latest, i), sum.usualEnds+len(p.Usual)/8*p.UsualWeight
-	for keys := p.Usual; len(keys) >= 8; keys = keys[8:] {
-		if id := j.enter(tenantKey(binary.LittleEndian.Uint64(keys)), i); id != untracked {
-			raise(&j.at(id, i).usual, p.UsualWeight)
-		}
+	for keys := range slices.Chunk(p.Usual, 8*chunk) {
+		j.takeUsual(keys, i, p.UsualWeight)
 	}
 	if routes := j.leases.Routes(i.start().Window()); routes != j.routes || j.forwarding.Routes == nil {
 		j.routes, j.forwarding.Routes = routes, collapse.NewRoutes(routes.All(), routes.Role)
 	}
 	for s := range p.strays() {
-		j.takeStray(s, i, p.StrayWeight)
+		if j.strays = append(j.strays, *s); len(j.strays) == chunk {
+			j.takeStrays(i, p.StrayWeight)
+		}
 		sum.strayEnds += 2 * p.StrayWeight
 	}
+	j.takeStrays(i, p.StrayWeight)
 	for _, id := range j.due {
 		j.review(id)
 	}
@@ -133,46 +137,101 @@ func (j *Judge) Take(p *Page) {
 	j.round++
 }
 
-func (j *Judge) takeStray(s *stray, i interval, weight int) {
-	w := witness{at: i, ends: [2]tenantID{j.tenantOf(&s.ends[0], s.hop.Caller(), i), j.tenantOf(&s.ends[1], s.hop.Callee(), i)}}
-	for e, id := range w.ends {
-		// A suspect's flows are no fault of the addresses that it talks to.
-		t := &j.tenants[id]
-		if id < firstTenant || j.tenants[w.ends[1-e]].suspectIn(i) && !t.suspectIn(i) {
-			continue
-		}
-		c := j.at(id, i)
-		if raise(&c.strays, weight); t.varies(s.hop) {
-			raise(&c.variety, weight)
-		}
-		if !t.due {
-			t.due, j.due = true, append(j.due, id)
-		}
+// chunk is how many notes are worked on at a time. Each step on them is a loop of its own, so
+// that their cache misses overlap.
+const chunk = 64
+
+func (j *Judge) takeUsual(data []byte, i interval, weight int) {
+	var keys [chunk]tenantKey
+	var ids [chunk]tenantID
+	n := len(data) / 8
+	for k := range n {
+		keys[k] = tenantKey(binary.LittleEndian.Uint64(data[8*k:]))
+		j.fetched += j.fetch(keys[k])
 	}
-	if s.hop.Caller().Middlebox() {
-		return // A relay is no edge.
+	for k := range n {
+		ids[k] = j.enter(keys[k], i)
 	}
-	callee := s.hop.Callee().Service()
-	if s.hop.Callee().Middlebox() {
-		callee = j.forwarding.Follow(s.hop).Callee
-	}
-	if p := j.pairOf(s.hop.Caller().Service(), callee); p != nil {
-		j.add(p, w, weight)
+	for _, id := range ids[:n] {
+		raise(&j.at(id, i).usual, weight)
 	}
 }
 
-func (j *Judge) tenantOf(e *End, owner hop.Party, i interval) tenantID {
+// takeStrays takes those in j.strays, and empties it.
+func (j *Judge) takeStrays(i interval, weight int) {
+	var keys [chunk][2]tenantKey
+	var witnesses [chunk]witness
+	var pairs [chunk]*pair
+	strays := j.strays
+	j.strays = strays[:0]
+	for k := range strays {
+		s := &strays[k]
+		keys[k] = [2]tenantKey{keyOf(&s.ends[0].Address, s.hop.Caller()), keyOf(&s.ends[1].Address, s.hop.Callee())}
+		j.fetched += j.fetch(keys[k][0]) + j.fetch(keys[k][1])
+	}
+	for k := range strays {
+		s := &strays[k]
+		witnesses[k] = witness{i, [2]tenantID{j.tenantOf(&s.ends[0], keys[k][0], i), j.tenantOf(&s.ends[1], keys[k][1], i)}}
+		pairs[k] = j.pairFor(s.hop)
+	}
+	for k, w := range witnesses[:len(strays)] {
+		for _, id := range w.ends {
+			j.fetched += uint32(j.tenants[id].suspectFrom) + uint32(j.get(id, i).usual)
+		}
+		if pairs[k] != nil {
+			j.fetched += pairs[k].explained
+		}
+	}
+	for k := range strays {
+		if j.blame(&strays[k], witnesses[k], weight); pairs[k] != nil {
+			j.add(pairs[k], witnesses[k], weight)
+		}
+	}
+}
+
+// blame counts a stray against its ends.
+func (j *Judge) blame(s *stray, w witness, weight int) {
+	for e, id := range w.ends {
+		if id < firstTenant {
+			continue
+		}
+		t := &j.tenants[id]
+		t.address, t.owner = s.ends[e].Address, [...]hop.Party{s.hop.Caller(), s.hop.Callee()}[e]
+		// A suspect's flows are no fault of the addresses that it talks to.
+		if j.tenants[w.ends[1-e]].suspectIn(w.at) && !t.suspectIn(w.at) {
+			continue
+		}
+		c := j.at(id, w.at)
+		// A suspect is reviewed once an interval, in case it has been wronged.
+		due := c.strays == 0 || !t.suspectIn(w.at)
+		if raise(&c.strays, weight); t.varies(s.hop) {
+			raise(&c.variety, weight)
+		}
+		if due && !t.due {
+			t.due, j.due = true, append(j.due, id)
+		}
+	}
+}
+
+// pairFor returns the pair that a hop leads to, or nil for a relay, which is no edge.
+func (j *Judge) pairFor(k hop.Key) *pair {
 	switch {
-	case e.Unlisted && owner != 0:
+	case k.Caller().Middlebox():
+		return nil
+	case k.Callee().Middlebox():
+		return j.pairOf(k.Caller().Service(), j.forwarding.Follow(k).Callee)
+	}
+	return j.pairOf(k.Caller().Service(), k.Callee().Service())
+}
+
+func (j *Judge) tenantOf(e *End, key tenantKey, i interval) tenantID {
+	switch {
+	case !e.Unlisted:
+		return j.enter(key, i)
+	case key.service() != hop.Unattributed:
 		return inRange
-	case e.Unlisted:
-		return untracked
 	}
-	id := j.enter(keyOf(&e.Address, owner), i)
-	if id != untracked {
-		j.tenants[id].address, j.tenants[id].owner = e.Address, owner
-	}
-	return id
+	return untracked
 }
 
 // pairOf returns nil if a new pair does not fit.

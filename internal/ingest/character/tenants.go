@@ -71,7 +71,7 @@ func (s *sums) add(c counts) {
 
 // A ledger has every tenant's counts in the intervals from first on.
 type ledger struct {
-	ids     map[tenantKey]tenantID
+	slots   []slot
 	tenants []tenant
 	// newest has the last interval in which each tenant had a flow.
 	newest []interval
@@ -85,26 +85,70 @@ type ledger struct {
 }
 
 func newLedger() ledger {
-	return ledger{ids: map[tenantKey]tenantID{}, tenants: make([]tenant, firstTenant), newest: make([]interval, firstTenant)}
+	return ledger{slots: make([]slot, 64), tenants: make([]tenant, firstTenant), newest: make([]interval, firstTenant)}
 }
+
+// A slot is a place in an open-addressed table of tenants. A Go map would do, but its cache
+// misses can't be made to overlap. An empty slot has no id.
+type slot struct {
+	key tenantKey
+	id  tenantID
+	// seen is a copy of the tenant's newest interval.
+	seen interval
+}
+
+func (l *ledger) home(key tenantKey) int { return int(key>>ownerBits) & (len(l.slots) - 1) }
+
+// find returns a key's slot, or the empty one that it would get.
+func (l *ledger) find(key tenantKey) *slot {
+	at := l.home(key)
+	for l.slots[at].id != untracked && l.slots[at].key != key {
+		at = (at + 1) & (len(l.slots) - 1)
+	}
+	return &l.slots[at]
+}
+
+// rebuild moves the tenants that have had flows from the first interval on to a table of some size.
+func (l *ledger) rebuild(size int) {
+	old := l.slots
+	l.slots = make([]slot, size)
+	for _, s := range old {
+		switch {
+		case s.id == untracked:
+		case s.seen >= l.first:
+			*l.find(s.key) = s
+		default:
+			*l.sizes.At(s.key.service())--
+			l.tenants[s.id], l.free = tenant{}, append(l.free, s.id)
+		}
+	}
+}
+
+// fetch brings a key's slot into the cache, given that something is done with the result.
+func (l *ledger) fetch(key tenantKey) uint32 { return uint32(l.slots[l.home(key)].id) }
 
 // enter returns the id of a tenant that has a flow in an interval.
 func (l *ledger) enter(key tenantKey, i interval) tenantID {
-	id, found := l.ids[key]
-	if !found {
+	s := l.find(key)
+	if s.id == untracked {
 		switch n := len(l.free); {
 		case n > 0:
-			id, l.free = l.free[n-1], l.free[:n-1]
-		case len(l.tenants) < maxTenants:
-			id, l.tenants, l.newest = tenantID(len(l.tenants)), append(l.tenants, tenant{}), append(l.newest, 0)
-		default:
+			s.id, l.free = l.free[n-1], l.free[:n-1]
+		case len(l.tenants) >= maxTenants:
 			return untracked
+		case 2*len(l.tenants) >= len(l.slots):
+			l.rebuild(2 * len(l.slots))
+			return l.enter(key, i)
+		default:
+			s.id, l.tenants, l.newest = tenantID(len(l.tenants)), append(l.tenants, tenant{}), append(l.newest, 0)
 		}
-		l.ids[key] = id
+		s.key = key
 		*l.sizes.At(key.service())++
 	}
-	l.newest[id] = max(l.newest[id], i)
-	return id
+	if s.seen < i {
+		s.seen, l.newest[s.id] = i, i
+	}
+	return s.id
 }
 
 // at returns the place of a tenant's counts in an interval that is kept.
@@ -129,11 +173,5 @@ func (l *ledger) forget(first interval) {
 		clear(l.byInterval[i%keptIntervals])
 	}
 	l.first = first
-	for key, id := range l.ids {
-		if l.newest[id] < first {
-			delete(l.ids, key)
-			*l.sizes.At(key.service())--
-			l.tenants[id], l.free = tenant{}, append(l.free, id)
-		}
-	}
+	l.rebuild(len(l.slots))
 }

@@ -23,7 +23,7 @@ const (
 	filterBits = 20
 	// samplesPerSecond is how many usual flows of the mean address are noted. That shows it to
 	// be in character within a few seconds. Below allFlows a second, all are noted.
-	samplesPerSecond = 3.5
+	samplesPerSecond = 2.5
 	allFlows         = 20_000
 	// maxStrays is how many strays a second the judge is sent, which takes it a tenth of a
 	// core. A Kestrel redeploy has half as many. Beyond that they are sampled.
