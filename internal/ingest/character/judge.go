@@ -44,6 +44,8 @@ type Judge struct {
 
 	callees hop.PerService[*callers]
 	pairs   int
+	// shortcuts is a cache of callees, by a hash of the pair. Its length is a power of two.
+	shortcuts []shortcut
 	// latest is the newest interval, and totals has the fleet's flows in those that are kept.
 	latest interval
 	totals [keptIntervals]total
@@ -56,6 +58,15 @@ type Judge struct {
 	// fetched sums what was read only to bring it into the cache.
 	fetched uint32
 	spans   []lease.Span
+}
+
+type shortcut struct {
+	caller, callee hop.ServiceID
+	pair           *pair
+}
+
+func (j *Judge) shortcut(caller, callee hop.ServiceID) *shortcut {
+	return &j.shortcuts[mix(uint64(callee)<<32|uint64(caller))&uint64(len(j.shortcuts)-1)]
 }
 
 type total struct {
@@ -164,8 +175,12 @@ func (j *Judge) takeStrays(i interval, weight int) {
 	var pairs [chunk]*pair
 	strays := j.strays
 	j.strays = strays[:0]
+	if len(j.shortcuts) <= j.pairs {
+		j.shortcuts = make([]shortcut, max(64, 2*len(j.shortcuts)))
+	}
 	for k := range strays {
 		s := &strays[k]
+		j.fetched += uint32(j.shortcut(s.hop.Caller().Service(), s.hop.Callee().Service()).caller)
 		keys[k] = [2]tenantKey{keyOf(&s.ends[0].Address, s.hop.Caller()), keyOf(&s.ends[1].Address, s.hop.Callee())}
 		j.fetched += j.fetch(keys[k][0]) + j.fetch(keys[k][1])
 	}
@@ -236,6 +251,10 @@ func (j *Judge) tenantOf(e *End, key tenantKey, i interval) tenantID {
 
 // pairOf returns nil if a new pair does not fit.
 func (j *Judge) pairOf(caller, callee hop.ServiceID) *pair {
+	short := j.shortcut(caller, callee)
+	if short.pair != nil && short.caller == caller && short.callee == callee {
+		return short.pair
+	}
 	place := j.callees.At(callee)
 	if *place == nil {
 		*place = new(callers)
@@ -249,7 +268,8 @@ func (j *Judge) pairOf(caller, callee hop.ServiceID) *pair {
 		j.pairs++
 		c.services, c.pairs = slices.Insert(c.services, at, caller), slices.Insert(c.pairs, at, new(pair))
 	}
-	return c.pairs[at]
+	*short = shortcut{caller, callee, c.pairs[at]}
+	return short.pair
 }
 
 // forget drops the counts before an interval, and the pairs whose flows have all settled.
@@ -272,5 +292,6 @@ func (j *Judge) forget(first interval) {
 			*j.callees.At(callee) = nil
 		}
 	}
+	clear(j.shortcuts)
 	j.ledger.forget(first)
 }

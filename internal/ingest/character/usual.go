@@ -55,8 +55,9 @@ func NewUsual(hops []hop.Key, before hop.Time, rate float64, addresses int) *Usu
 	u.Version = mix(uint64(before)) + uint64(u.Every)
 	for _, k := range hops {
 		u.Version += mix(uint64(k))
-		word, mask := u.place(k)
-		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+		h := mix(uint64(k))
+		word := u.Filter[u.place(h):]
+		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|maskOf(h))
 	}
 	return u
 }
@@ -68,17 +69,23 @@ func mix(x uint64) uint64 {
 	return high ^ low
 }
 
-func (u *Usual) place(k hop.Key) (word []byte, mask uint64) {
-	h := mix(uint64(k))
-	at, _ := bits.Mul64(h*golden, uint64(len(u.Filter)/8))
-	return u.Filter[at*8:][:8], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63)
-}
+// A hop's hash gives its word by the high 32 bits, and its mask by the 24 below those.
+func (u *Usual) place(h uint64) uint64 { return h >> 32 * uint64(len(u.Filter)/8) >> 32 * 8 }
 
-// Lacks returns 1 if the hop is not usual, and otherwise 0. It has no branch.
-func (u *Usual) Lacks(k hop.Key) int {
-	word, mask := u.place(k)
-	missing := mask &^ binary.LittleEndian.Uint64(word)
-	return int((missing | -missing) >> 63)
+func maskOf(h uint64) uint64 { return 1<<(h>>8&63) | 1<<(h>>14&63) | 1<<(h>>20&63) | 1<<(h>>26&63) }
+
+// Missing replaces each hop with the bits that the filter lacks for it, which are none if it is
+// usual. The loads have a short loop of their own, so that their cache misses overlap.
+func (u *Usual) Missing(hops *[256]uint64, n int) {
+	var masks [len(hops)]uint64
+	for i, k := range hops[:n] {
+		h := mix(k)
+		hops[i], masks[i] = u.place(h), maskOf(h)
+	}
+	filter := u.Filter
+	for i, at := range hops[:n] {
+		hops[i] = masks[i] &^ binary.LittleEndian.Uint64(filter[at:])
+	}
 }
 
 // Covers reports whether flows of a time can be judged by u. A fast replay outruns it.

@@ -32,8 +32,13 @@ func (j *Joiner) note(notes *character.Notes, flows []flow, done []joined) {
 	}
 	var strays, sampled [chunkFlows]uint8
 	var s, u int
+	var missing [chunkFlows]uint64
 	for i := range done {
-		stray := notes.Lacks(done[i].hop)
+		missing[uint8(i)] = uint64(done[i].hop)
+	}
+	notes.Missing(&missing, len(done))
+	for i := range done {
+		stray := int(oneIf(missing[uint8(i)] != 0))
 		strays[uint8(s)], sampled[uint8(u)] = uint8(i), uint8(i)
 		s += stray
 		u += notes.Samples() &^ stray
