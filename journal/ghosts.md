@@ -40,7 +40,7 @@ A new caller whose pair is already confirmed counts as found, which is most of t
 
 - **A fresh lease can be trusted.** A source that has just started leases every address at once, so only 5% of the ghosts were named. A lease is now fresh only if it began after the settled windows.
 - **One address in character is enough.** Two tenants may share nine tenths of their calls, and 2 ghosts in 1,000 passed as real. One address of a larger service now earns full trust only slowly.
-- **An address out of character has changed hands.** Where edges last two minutes, all are out of character, and 9% of the real edges were called ghosts. No edge is now called a ghost while over 40% of the flows are strays.
+- **An address out of character has changed hands.** Where edges last two minutes, all are out of character, and 9% of the real edges were called ghosts. No edge is now called a ghost while over 25% of the flows are strays. At 40%, 12 of 157 new callers still were, in a live run.
 - **Amid many strays, an address should keep all its base trust.** Drawn fleets then had up to 1.8 ghosts in 1,000 called real. It keeps half.
 
 The thresholds were set on these seeds. [Performance](../docs/performance.md#ghosts-and-new-callers) has figures from others.

@@ -15,7 +15,7 @@ const (
 	// Further ones get no label.
 	maxPairs = 2_000_000
 	// With over restlessPercent of the flows astray, no pair is called a ghost. A Kestrel redeploy has 5%.
-	restlessPercent = 40
+	restlessPercent = 25
 	// forgetAtOnce is how many intervals go in one sweep of the pairs.
 	forgetAtOnce = 8
 )
