@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 var errSlotMoving = fmt.Errorf("the source's slot is moving to another log, so %w", replica.ErrNotLeader)
 
 // forward takes a batch to the leader of its log.
-func (n *Node) forward(slot int, kind wire.Kind, data []byte, done func(wire.Reply)) {
+func (n *Node) forward(slot int, data []byte, done func(wire.Reply)) {
 	n.untilLed(func(done func([]byte, error)) {
 		n.Host().Call(n.logOf(slot), replica.Leader, flowlog.MethodIngest, data, writeTimeout, func(result []byte, err error) {
 			if err == nil && len(result) == 0 {
@@ -30,7 +29,7 @@ func (n *Node) forward(slot int, kind wire.Kind, data []byte, done func(wire.Rep
 			r, err = wire.ParseReply(result)
 		}
 		if r.Err != nil && r.Err.Code == api.CodeOverloaded || errors.Is(err, replica.ErrOverloaded) {
-			n.pushback.note(n.LogOf(slot), kind, n.env.Uptime())
+			n.pushback.note(n.LogOf(slot), n.env.Uptime())
 		}
 		r.Forwarded = true
 		done(withError(r, err))
@@ -38,44 +37,37 @@ func (n *Node) forward(slot int, kind wire.Kind, data []byte, done func(wire.Rep
 }
 
 const (
-	// After a leader's refusal a node gives no credit for doubleEvery, then firstCredit in each
-	// round, and twice as much after each further doubleEvery. There is no limit after doublings.
+	// After a leader's refusal a node gives backlogs no credit for doubleEvery, then firstCredit in each
+	// round, and about twice as much after each further doubleEvery. There is no limit after doublings.
 	doubleEvery = 200 * time.Millisecond
 	firstCredit = 4 << 10
 	doublings   = 16
 )
 
-// pushback paces the credit for logs that other nodes lead, whose room is not known here.
-// Without it an overloaded leader would be sent the same batches again and again.
+// pushback paces the credit for backlogs of logs that other nodes lead, whose room is not known
+// here. Without it an overloaded leader would be sent the same batches again and again. Live
+// batches are never held, since they would starve beside the leader's own streams.
 type pushback struct {
 	mu        sync.Mutex
-	refusedAt map[int][wire.Kinds]time.Duration // By log.
+	refusedAt map[int]time.Duration // By log.
 }
 
-func (p *pushback) note(log int, kind wire.Kind, now time.Duration) {
+func (p *pushback) note(log int, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.refusedAt == nil {
-		p.refusedAt = map[int][wire.Kinds]time.Duration{}
+		p.refusedAt = map[int]time.Duration{}
 	}
-	times := p.refusedAt[log]
-	times[kind] = now
-	p.refusedAt[log] = times
+	p.refusedAt[log] = now
 }
 
 func (p *pushback) room(log int, now time.Duration) flowlog.Room {
 	p.mu.Lock()
-	times := p.refusedAt[log]
+	at, refused := p.refusedAt[log]
 	p.mu.Unlock()
-	credit := func(kind wire.Kind) int {
-		switch steps := (now - times[kind]) / doubleEvery; {
-		case times[kind] == 0 || steps > doublings:
-			return math.MaxInt
-		case steps == 0:
-			return 0
-		default:
-			return firstCredit << (steps - 1)
-		}
+	room := flowlog.Unlimited
+	if steps := (now - at) / doubleEvery; refused && steps <= doublings {
+		room.Backlog = firstCredit * (1<<steps - 1)
 	}
-	return flowlog.Room{Live: credit(wire.Live), Backlog: min(credit(wire.Live), credit(wire.Backlog))}
+	return room
 }

@@ -73,8 +73,7 @@ func (n *Node) ingest(data []byte, onCredit bool, done func(wire.Reply)) {
 	if !ok || !m.Ingest(data, &b, slot, onCredit, func(r wire.Reply, err error) { done(withError(r, err)) }) {
 		data = slices.Clone(data)
 		wire.Restamp(data, b.CompleteBefore, b.Clock)
-		clock, _ := cluster{n}.Clock()
-		n.forward(slot, wire.KindOf(&b, int64(clock)), data, done)
+		n.forward(slot, data, done)
 	}
 }
 
