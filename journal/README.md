@@ -10,6 +10,7 @@ containers, with leases up to 90 s late.
 |---|---|
 | The whole | [Copy leases to every node, attribute at once, and retract](shape.md) |
 | | [The baseline, and the gain over it](baseline.md) |
+| | [The ratio to ClickHouse, measured](against-clickhouse.md) |
 | | [Settings are replicated state](settings.md) |
 | | [Where a flow's cost is left](cost-of-a-flow.md) |
 | Ingest | [How a probe states progress, retries and spools](client.md) |

@@ -13,7 +13,7 @@ Those programs are not in this repository, and only the chosen options were buil
 | Question | Option | For or against |
 |---|---|---|
 | When to join | Hold flows until their leases are in | 450M flows in memory, and answers 90 s late. A Flink SQL temporal join did 0.08M flows a CPU-second |
-| | Recompute open windows every 5 s | ClickHouse with two copies came to 0.5M, added up from timed parts |
+| | Recompute open windows every 5 s | ClickHouse with two copies came to 0.5M, added up from timed parts. [With retraction it does far better](against-clickhouse.md) |
 | | Leave open windows wrong until final | 1.4M, likewise. But at a redeploy's peak 5.5% of flows sit on a previous tenant, and draw 287,000 false edges beside 316,000 real ones |
 | | **Attribute at once, and retract** | Flows stay on disk, and work follows the addresses that changed |
 | Where to join | Shuffle flows by address | A flow has two ends, and the gateway sinks its partition |
