@@ -152,7 +152,7 @@ func (p *pipeline) correct(events []api.Event, complete time.Time, done func()) 
 }
 
 func (p *pipeline) retractions(changed []stretch, rounds int) []string {
-	c := correction{base: p.open}
+	c := correction{base: p.open, threads: threadsFor(len(changed))}
 	c.start, _ = p.recording.Round(0)
 	for first := p.kept; first < rounds; first += roundsPerSearch {
 		s := search{first: first, last: min(first+roundsPerSearch, rounds) - 1}

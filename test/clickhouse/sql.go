@@ -116,13 +116,15 @@ func countFresh(base hop.Window, flows string) string {
 		key(base, "caller", "callee"), freshOwner("src"), freshOwner("dst"), flows))
 }
 
-// correctionThreads lets a correction end within a second or so.
-const correctionThreads = " SETTINGS max_threads = 3"
+// threadsFor lets a correction of so many stretches end within a second or so. More threads cost more CPU.
+func threadsFor(changed int) int { return min(max(changed/400, 3), 12) }
 
 // move takes flows off the hop of one pair of owners and puts them on that of another.
-func move(base hop.Window, flows string, from, to [2]string) string {
+func (c correction) move(flows string, from, to [2]string) string {
+	base := c.base
 	return addCounts(base, fmt.Sprintf(`SELECT k, sum(sign) AS n FROM (SELECT %s AS before, %s AS after FROM %s WHERE before != after)
-		ARRAY JOIN [before, after] AS k, [-1, 1] AS sign GROUP BY k`, key(base, from[0], from[1]), key(base, to[0], to[1]), withOwners(flows))) + correctionThreads
+		ARRAY JOIN [before, after] AS k, [-1, 1] AS sign GROUP BY k`, key(base, from[0], from[1]), key(base, to[0], to[1]), withOwners(flows))) +
+		fmt.Sprint(" SETTINGS max_threads = ", c.threads)
 }
 
 // A search is for the flows of some addresses in the rounds from first to last.
@@ -137,6 +139,7 @@ func list(numbers []uint32) string { return strings.ReplaceAll(fmt.Sprint(number
 type correction struct {
 	start    time.Time
 	base     hop.Window
+	threads  int
 	searches []search
 }
 
@@ -163,8 +166,8 @@ func (c correction) byIndex() []string {
 	}
 	halfway := [2]string{"src_now", "dst_was"}
 	return []string{
-		move(c.base, found("flows", "src"), [2]string{"src_was", "dst_was"}, halfway),
-		move(c.base, found("by_dst", "dst"), halfway, [2]string{"src_now", "dst_now"}),
+		c.move(found("flows", "src"), [2]string{"src_was", "dst_was"}, halfway),
+		c.move(found("by_dst", "dst"), halfway, [2]string{"src_now", "dst_now"}),
 	}
 }
 
@@ -177,7 +180,7 @@ func (c correction) byScan() string {
 func (c correction) byRejoin() string { return c.moveAll(func([]uint32) string { return "WHERE 1" }) }
 
 func (c correction) moveAll(filter func([]uint32) string) string {
-	return move(c.base, c.found("flows", filter), [2]string{"src_was", "dst_was"}, [2]string{"src_now", "dst_now"})
+	return c.move(c.found("flows", filter), [2]string{"src_was", "dst_was"}, [2]string{"src_now", "dst_now"})
 }
 
 // callers asks for a service's callers from a window on.
