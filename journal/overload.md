@@ -32,3 +32,9 @@ With 10,000-flow batches the nodes were only 87% busy at 32M. The disk that they
 | Hold a refusal for over a second, so that a sender offers less | Not built: senders would take the node for dead |
 
 Streams now [wait for credit](credit.md) instead.
+
+## Credit for a log that another node leads
+
+A node that only forwards gave unlimited credit, so at four times the load a leader refused 303,000 forwarded batches on
+three real machines. Holding back all credit after a refusal (d780f7c) left 99,000, but a live batch starved for 83 s beside
+the leader's own streams. Now only backlogs are held. The rate taken did not change.

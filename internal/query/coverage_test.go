@@ -120,7 +120,8 @@ func TestStatusIsHealthyOnlyWithAllCopiesTakingWrites(t *testing.T) {
 		if s.Healthy != (problem == "") || !strings.Contains(fmt.Sprint(s.Problems), problem) {
 			t.Errorf("%q: healthy %v, problems %q", problem, s.Healthy, s.Problems)
 		}
-		want(t, []any{s.Nodes, s.Groups}, "[[{node-0   active true  1 1} {node-1   active false  1 0}] [{shard 0 node-0 [node-0 node-1] 0}]]")
+		never := time.Time{}.String() + " "
+		want(t, []any{s.Nodes, s.Groups}, "[[{node-0   active true  1 1 "+never+"} {node-1   active false  1 0 "+never+"}] [{shard 0 node-0 [node-0 node-1] 0}]]")
 	}
 }
 

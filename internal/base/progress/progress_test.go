@@ -85,16 +85,21 @@ func TestSourceKeepsItsInvariants(t *testing.T) {
 			if s.Progress > vouched || s.Progress < before.Progress && (before.Stated != 0 || s.Stated == 0) {
 				t.Fatalf("seed %d: %+v became %+v", seed, before, s)
 			}
-			for _, request := range heard {
-				again := s
-				again.Hear(request, now+1)
-				if request.Last && request.Novelty == Unnumbered && again.State == api.SourceEnded {
-					again.State, again.Progress = s.State, s.Progress
-				}
-				if again != s {
-					t.Fatalf("seed %d: a repeat of %+v made %+v of %+v", seed, request, again, s)
-				}
-			}
+			wantRepeatsIgnored(t, seed, s, heard, now)
+		}
+	}
+}
+
+func wantRepeatsIgnored(t *testing.T, seed uint64, s Source, heard []Request, now time.Duration) {
+	t.Helper()
+	for _, request := range heard {
+		again := s
+		again.Hear(request, now+1)
+		if request.Last && request.Novelty == Unnumbered && again.State == api.SourceEnded {
+			again.State, again.Progress = s.State, s.Progress
+		}
+		if again != s {
+			t.Fatalf("seed %d: a repeat of %+v made %+v of %+v", seed, request, again, s)
 		}
 	}
 }

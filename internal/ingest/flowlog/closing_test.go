@@ -20,10 +20,10 @@ func (c *incident) live(seconds int) {
 	}
 }
 
-func (c *incident) wantState(name string, want api.SourceState) {
+func (c *incident) wantState(want api.SourceState) {
 	c.Helper()
-	if got := c.describe(c.byName[name].source).State; got != want {
-		c.Fatalf("%s is %s, want %s", name, got, want)
+	if got := c.describe(c.byName["a"].source).State; got != want {
+		c.Fatalf("a is %s, want %s", got, want)
 	}
 }
 
@@ -31,19 +31,19 @@ func TestAVanishedProbeMarksAnHourOfWindowsAndIsThenRetired(t *testing.T) {
 	c := newIncident(t, 0)
 	c.send(stating(batch("a", 1), 1000), saved)
 	c.live(400)
-	c.wantState("a", api.SourceSilent)
+	c.wantState(api.SourceSilent)
 	if r := c.summarize(); r.Abandoned != 1 || r.Sources != 1 || len(r.Onsets) > 0 {
 		t.Fatalf("once it is passed over, the report is %+v", r)
 	}
 	c.live(5000)
-	c.wantState("a", api.SourceRetired)
+	c.wantState(api.SourceRetired)
 	c.wantNotices("sources_silent 1000-4910")
 	if r := c.summarize(); r.Abandoned+r.Silent > 0 {
 		t.Fatalf("once it is retired, the report is %+v", r)
 	}
 
 	c.send(stating(batch("a", 2), 6400), late, 1005) // It was only cut off.
-	c.wantState("a", api.SourceActive)
+	c.wantState(api.SourceActive)
 	c.wantNotices("sources_silent 1000-6300")
 }
 
@@ -74,10 +74,10 @@ func TestMissingSeqsAreAwaitedWhileTheyKeepComing(t *testing.T) {
 	}
 	c.pass(600, true)
 	c.pass(299, false)
-	c.wantState("a", api.SourceActive)
+	c.wantState(api.SourceActive)
 	c.wantNotices("")
 	c.pass(1, false)
-	c.wantState("a", api.SourceEnded)
+	c.wantState(api.SourceEnded)
 	c.wantNotices("flows_lost a 100-910")
 	c.send(batch("a", 4), saved, 500) // It is no repeat, so it still counts.
 }
