@@ -79,3 +79,22 @@ when one has failed. Then the two that are left must both hold everything, as no
 
 In the same run, a build with the Kestrel load's own profile gave 1.82M against 1.83M. The time is in the kernel and in cache misses, and the hot loops were
 inlined by hand already. A `default.pgo` would also compile every dependency again for the main package, so there is none.
+
+## The sum is a loss
+
+With all of this, binary batches still [cost more than in 0.2.0](../docs/performance.md#against-release-020). The guess that the two had been level came from
+separate runs on different VMs. Side by side on a shared VM, 15 s of `perf` at the Kestrel load gave these CPU-seconds, from one run:
+
+| | 0.2.0 | After e00da2e |
+|---|---|---|
+| Queries and other HTTP, with the growth of their goroutines' stacks | 2.4 | 5.0 |
+| The scheduler, and waking threads | 5.3 | 7.1 |
+| The Raft driver and the mesh | 4.4 | 5.9 |
+| Reading, checking and answering batches | 9.0 | 9.8 |
+| Applying batches, and the log's bookkeeping | 2.2 | 3.1 |
+| Shards applying steps | 1.1 | 1.7 |
+| The join, with its index's page cache | 14.2 | 14.2 |
+| All | 41.8 | 50.4 |
+
+JSON's cost is now mostly HTTP's. Scanning and encoding were 11% of a node, and the scheduler with its monitor thread 26%: each request wakes threads as it
+arrives, where streams are read together on the beat.
