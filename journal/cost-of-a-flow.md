@@ -87,7 +87,7 @@ separate runs on different VMs. Side by side on a shared VM, 15 s of `perf` at t
 
 | | 0.2.0 | After e00da2e |
 |---|---|---|
-| Queries and other HTTP, with the growth of their goroutines' stacks | 2.4 | 5.0 |
+| Queries, their hints, and the opening of standby streams | 2.4 | 5.0 |
 | The scheduler, and waking threads | 5.3 | 7.1 |
 | The Raft driver and the mesh | 4.4 | 5.9 |
 | Reading, checking and answering batches | 9.0 | 9.8 |
@@ -95,6 +95,9 @@ separate runs on different VMs. Side by side on a shared VM, 15 s of `perf` at t
 | Shards applying steps | 1.1 | 1.7 |
 | The join, with its index's page cache | 14.2 | 14.2 |
 | All | 41.8 | 50.4 |
+
+Standby streams were still being opened in that stretch. They took about 2.5 s of the first row and an unknown part of the second, which a node pays once.
+A query with an unconfirmed edge now also calls the control leader for hints, and Raft copies each proposal.
 
 JSON's cost is now mostly HTTP's. Scanning and encoding were 11% of a node, and the scheduler with its monitor thread 26%: each request wakes threads as it
 arrives, where streams are read together on the beat.
