@@ -137,6 +137,10 @@ func (c *caller) ask(node string, q question) entry {
 		v.Set("callee", q.Callee)
 	}
 	switch q.Path {
+	case "edges":
+		if q.Caller+q.Callee != "" && chance(0.5) {
+			v.Set("latest", "true")
+		}
 	case "whois":
 		v = url.Values{"address": {q.Address}, "at": {q.From.Format(time.RFC3339Nano)}}
 		if q.Network != "" {

@@ -30,7 +30,7 @@ type checker struct {
 	progress   []*source
 	newestFlow time.Time // That counts.
 
-	cuts, calms, mutes []*entry // Remarks about stretches of time.
+	cuts, calms, mutes, spans []*entry // Remarks about stretches of time.
 }
 
 // A window has the batches that touch it, and what its final answer must be.
@@ -72,6 +72,7 @@ func check(entries []entry) report {
 		case e.Calm:
 			c.calms = append(c.calms, e)
 		case e.Span != "":
+			c.spans = append(c.spans, e)
 			c.checkSpan(e, entries)
 		case e.Moved != "":
 			c.counts["moves of a probe's slot"]++

@@ -33,6 +33,7 @@ func (c *checker) checkAnswer(e *entry) {
 	c.checkConfirmed(a)
 	c.checkNotices(a)
 	c.checkBlame(a)
+	c.checkStreamedWaits(a)
 	if !a.allFinal() {
 		c.checkCoverage(a)
 	}
@@ -92,6 +93,15 @@ func (c *checker) checkLabels(e *entry) answer {
 	for _, row := range slices.Concat(r.Edges, r.Hops, r.Relays, r.Late) {
 		if row.Flows <= 0 || row.ProvisionalFlows < 0 || row.ProvisionalFlows > row.Flows {
 			c.breach("positive-counts", e, "%+v", row)
+		}
+		if row.Latest != nil {
+			c.counts["rows with a latest rate"]++
+		}
+		if row.Likely != "" {
+			c.counts["rows that are likely "+row.Likely]++
+		}
+		if row.Latest != nil && r.Stale || row.Likely != "" && row.Confirmed {
+			c.breach("labels", e, "stale %v, and a row is %+v", r.Stale, row)
 		}
 	}
 	return a

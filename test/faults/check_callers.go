@@ -40,7 +40,7 @@ func (c *checker) everCalled(a answer, r row) bool {
 // checkPossible checks the possible callers in a final answer about an ordinary service.
 func (c *checker) checkPossible(a answer) {
 	q := a.Question
-	if !a.allFinal() || q.Callee == "" || c.model.middlebox(q.Callee) {
+	if !a.allFinal() || !c.model.ordinary(q.Callee) {
 		return
 	}
 	relays := map[hop]int{}
@@ -74,7 +74,7 @@ func (c *checker) checkPossible(a answer) {
 // checkQuiet checks that a final answer about an ordinary service names the callers that have stopped.
 func (c *checker) checkQuiet(a answer) {
 	q := a.Question
-	if !a.allFinal() || q.Callee == "" || q.Caller != "" || c.model.middlebox(q.Callee) {
+	if !a.allFinal() || q.Caller != "" || !c.model.ordinary(q.Callee) {
 		return
 	}
 	lastSeen := map[string]time.Time{}

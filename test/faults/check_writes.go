@@ -28,6 +28,7 @@ type story struct {
 	firstSent    time.Time
 	stored       time.Time // When it was first answered 200 or 202.
 	saved        bool      // Then all of it is in the totals or in the late ledger.
+	streamed     bool      // It is an addition, and has no attempts.
 	// closedBefore parts its late flows from the rest. It is zero if none was late.
 	closedBefore time.Time
 }
@@ -116,6 +117,11 @@ func (c *checker) checkBatches(entries []entry) {
 	}
 	for _, s := range c.batches {
 		c.judge(s, seen)
+	}
+	for i := range entries {
+		if entries[i].Added != nil {
+			c.noteAddition(&entries[i])
+		}
 	}
 }
 

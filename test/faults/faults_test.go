@@ -22,7 +22,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	o := options{
-		plan:   plan{Slack: 3 * time.Second, CloseDelay: 2 * time.Second, Silence: time.Hour, ClockError: 50 * time.Millisecond, Heavy: true},
+		plan:   plan{Slack: 3 * time.Second, CloseDelay: 2 * time.Second, Silence: time.Hour, ClockError: 50 * time.Millisecond, Heavy: true, Streamed: 20_000},
 		binary: binary, dir: filepath.Join(dir, "nodes"), recordFile: filepath.Join(dir, "record.jsonl.gz"),
 		serveFlags: "--outage-pause 2s", faultNames: "move-giver,slow-clock,kill,pause,old-disk-alone,empty-disk,damaged-disk,kill-all",
 		shortest: time.Second, longest: 3 * time.Second, patience: 2 * time.Minute,
@@ -121,6 +121,8 @@ func finalEdges(e *entry) bool { return finalRows(e, e.Reply.Edges) }
 func saved(e *entry) bool      { return e.Reply.Status == "saved" && e.Intent == "" && e.Batch.Seq == 7 }
 func late(e *entry) bool       { return e.Reply.Status == "late" }
 func repeated(e *entry) bool   { return e.Reply.Status == "duplicate" }
+
+func added(e *entry) bool { return e.Added != nil }
 
 func listing(e *entry) bool { return len(e.Reply.Sources) > 1 }
 
@@ -248,6 +250,23 @@ var plants = []plant{
 	{"a source that is missing", "sources-listed", when(listing, func(e *entry) { e.Reply.Sources = e.Reply.Sources[1:] })},
 	{"a source that is listed twice", "sources-listed", when(listing, func(e *entry) { e.Reply.Sources[0] = e.Reply.Sources[1] })},
 	{"progress from nowhere", "sources-listed", when(listing, func(e *entry) { e.Reply.Sources[0].Progress = e.Done.Add(time.Second) })},
+	{"a flow that the Go client drops", "final-exact", when(added, func(e *entry) { e.Added = &addition{e.Added.Marker, e.Added.Copies + 1} })},
+	{"flows that the Go client sends twice", "final-exact", when(added, func(e *entry) { e.Added = &addition{e.Added.Marker, e.Added.Copies / 2} })},
+	{"an acknowledgement that the Go client makes up", "coverage", when(added, func(e *entry) { e.Done = e.Sent.Add(-time.Minute) })},
+	{"flows that linger in the Go client", "client-waits", func(e *entry) bool {
+		if e.Plan != nil {
+			e.Calm, e.Done = true, e.Sent.Add(time.Hour)
+		}
+		e.Reply.Hops = slices.DeleteFunc(e.Reply.Hops, isMarker)
+		return true
+	}},
+	{"a pattern that leaves a member out", "final-exact", when(
+		func(e *entry) bool { return finalEdges(e) && strings.HasSuffix(e.Question.Callee, "s1*") },
+		func(e *entry) {
+			e.Reply.Edges = slices.DeleteFunc(e.Reply.Edges, func(r row) bool { return strings.HasSuffix(r.Callee, "s10") })
+		})},
+	{"a confirmed edge that is called a ghost", "labels", when(finalEdges, func(e *entry) { e.Reply.Edges[0].Likely = "ghost" })},
+	{"a latest rate in a stale answer", "labels", when(finalEdges, func(e *entry) { e.Reply.Stale, e.Reply.Edges[0].Latest = true, &struct{}{} })},
 	{"slots that never move", "slots-move", when(func(e *entry) bool { return e.Moved != "" }, func(e *entry) { e.Moved = "" })},
 	{"a wrong owner", "whois", when(func(e *entry) bool { return e.Question != nil && e.Question.Path == "whois" },
 		func(e *entry) { e.Reply.Settled, e.Reply.Workload = true, "x" })},

@@ -66,10 +66,15 @@ func (f *fleet) services() []string {
 	for i := range serviceCount {
 		names = append(names, f.service(i))
 	}
-	for i := range f.probes() {
+	for i := range f.markers() {
 		names = append(names, f.marker(i))
 	}
 	return names
+}
+
+// patterns match ordinary services, middleboxes and the senders of markers.
+func (f *fleet) patterns() []string {
+	return []string{f.Prefix + "s1*", f.Prefix + "*y", f.Prefix + "mark*"}
 }
 
 func (f *fleet) acquire(at time.Time, address netip.Addr, service, role string) event {
@@ -108,7 +113,7 @@ func (f *fleet) listing(at time.Time) []event {
 		f.route(at, changingPort, f.service(2)),
 		f.route(at, proxiedPort, f.Prefix+"proxy"),
 	}
-	for i := range f.probes() {
+	for i := range f.markers() {
 		events = append(events, f.acquire(at, probeAddress(i), f.marker(i), ""))
 	}
 	for i := range f.pool {

@@ -58,6 +58,7 @@ func main() {
 	flag.DurationVar(&o.shortest, "shortest", 2*time.Second, "the shortest that a fault lasts")
 	flag.DurationVar(&o.longest, "longest", 12*time.Second, "the longest that a fault lasts")
 	flag.IntVar(&o.size, "nodes", founders, "nodes to start with")
+	flag.IntVar(&o.Streamed, "streamed", 20_000, "flows a second to send through the Go client, each of them checked")
 	flag.IntVar(&o.load, "load", 0, "flows a second to add with leasemap simulate")
 	flag.Parse()
 	if err := run(o); err != nil {

@@ -147,10 +147,22 @@ func (r row) hop() hop   { return hop{r.Caller, r.Callee, r.Port} }
 func (r row) edge() edge { return edge{r.Caller, r.Callee, strings.Join(r.Via, ">"), r.Unresolved} }
 
 func (q *question) wantsHop(h hop) bool {
-	return (q.Caller == "" || q.Caller == h.caller) && (q.Callee == "" || q.Callee == h.callee)
+	return matches(q.Caller, h.caller) && matches(q.Callee, h.callee)
 }
 
 func (q *question) wantsEdge(e edge) bool {
-	return (q.Caller == "" || q.Caller == e.caller) &&
-		(q.Callee == "" || q.Callee == e.callee || slices.Contains(strings.Split(e.via, ">"), q.Callee))
+	asked := func(name string) bool { return matches(q.Callee, name) }
+	return matches(q.Caller, e.caller) && (asked(e.callee) || slices.ContainsFunc(strings.Split(e.via, ">"), asked))
+}
+
+// matches takes a filter that is empty, a name, or a pattern with one star.
+func matches(filter, name string) bool {
+	before, after, starred := strings.Cut(filter, "*")
+	rest, begins := strings.CutPrefix(name, before)
+	return filter == "" || filter == name || starred && begins && strings.HasSuffix(rest, after)
+}
+
+// ordinary reports whether a filter names one service, which is no middlebox.
+func (m *model) ordinary(filter string) bool {
+	return filter != "" && !strings.Contains(filter, "*") && !m.middlebox(filter)
 }

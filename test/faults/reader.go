@@ -76,9 +76,9 @@ func (w *workload) anyQuestion() question {
 	case chance(0.3):
 		q.Callee = w.tally()
 	case chance(0.7):
-		q.Callee = pick(w.fleet.services())
+		q.Callee = pick(append(w.fleet.services(), w.fleet.patterns()...))
 	default:
-		q.Caller = pick(w.fleet.services())
+		q.Caller = pick(append(w.fleet.services(), w.fleet.patterns()...))
 	}
 	return q
 }
@@ -92,7 +92,7 @@ func (w *workload) whoisInEstate(at time.Time) question {
 // With closing, the cluster must have every notice and late batch.
 func (w *workload) readEverything(ctx context.Context, end time.Time, closing bool) {
 	var filters []question
-	for _, name := range w.fleet.services() {
+	for _, name := range append(w.fleet.services(), w.fleet.patterns()...) {
 		filters = append(filters, question{Caller: name, Closing: closing}, question{Callee: name, Closing: closing})
 	}
 	if w.Scanned {

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const recordVersion = 2
+const recordVersion = 3
 
 // Statuses of requests that had no HTTP answer.
 const (
@@ -29,6 +29,7 @@ type plan struct {
 	Heavy      bool   // Each probe has a twin, whose load makes slots move.
 	Scanned    bool   // The sink is scanned, so that there are too many hops to ask for all.
 	Timed      bool   // Canaries measure the waits.
+	Streamed   int    // Flows a second that are given to the Go client.
 	Start      time.Time
 	Slack      time.Duration
 	CloseDelay time.Duration
@@ -65,6 +66,7 @@ type entry struct {
 	Plan     *plan         `json:",omitempty"`
 	Batch    *batch        `json:",omitempty"`
 	Leases   *leaseRequest `json:",omitempty"`
+	Added    *addition     `json:",omitempty"`
 	Question *question     `json:",omitempty"`
 	Intent   intent        `json:",omitempty"`
 

@@ -68,16 +68,18 @@ type coded struct {
 
 // A row is an edge, hop, relay, failing pair or late row.
 type row struct {
-	Caller           string   `json:"caller"`
-	Callee           string   `json:"callee"`
-	Port             int      `json:"port,omitempty"`
-	Via              []string `json:"via,omitempty"`
-	Flows            int      `json:"flows"`
-	Failed           int      `json:"failed,omitempty"`
-	ProvisionalFlows int      `json:"provisional_flows,omitempty"`
-	Provisional      bool     `json:"provisional,omitempty"`
-	Confirmed        bool     `json:"confirmed,omitempty"`
-	Unresolved       bool     `json:"unresolved,omitempty"`
+	Caller           string    `json:"caller"`
+	Callee           string    `json:"callee"`
+	Port             int       `json:"port,omitempty"`
+	Via              []string  `json:"via,omitempty"`
+	Flows            int       `json:"flows"`
+	Failed           int       `json:"failed,omitempty"`
+	ProvisionalFlows int       `json:"provisional_flows,omitempty"`
+	Provisional      bool      `json:"provisional,omitempty"`
+	Confirmed        bool      `json:"confirmed,omitempty"`
+	Unresolved       bool      `json:"unresolved,omitempty"`
+	Likely           string    `json:"likely,omitempty"`
+	Latest           *struct{} `json:"latest,omitempty"`
 }
 
 type windowLabel struct {

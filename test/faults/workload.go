@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/leasemap/leasemap/client"
 )
 
 // A workload is all the clients of one run.
@@ -57,6 +59,10 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	}
 	deadline := time.AfterFunc(patience, giveUp)
 	probes, resume := w.begin(ctx, sources)
+	goClient, err := client.New(client.Config{Nodes: w.allNodes(), TLS: w.tls, Token: w.token})
+	must(err)
+	defer goClient.Close()
+	streamers := w.startStreamers(ctx, goClient)
 	if !deadline.Stop() {
 		w.record.broken("recovery", "the cluster took no writes for %v", patience)
 		return false
@@ -65,6 +71,9 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	var senders, readers sync.WaitGroup
 	for i, p := range probes {
 		senders.Go(func() { p.play(ctx, running, resume[i]) })
+	}
+	for _, s := range streamers {
+		senders.Go(func() { s.play(ctx, running) })
 	}
 	churning, stopChurn := context.WithCancel(ctx)
 	var churner sync.WaitGroup
