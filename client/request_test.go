@@ -131,12 +131,14 @@ func TestNoChunkOfALargeListingMakesALaterOneTooLate(t *testing.T) {
 		_, err := connect(t, Config{Nodes: cluster.Nodes}).NewLeaseSource("scheduler").Send(t.Context(), events, completeBefore)
 		check(t, err)
 		var progress int64
+		taken := map[time.Time]bool{} // A request that timed out is sent again.
 		for i, request := range cluster.State().Taken {
 			newest := epoch
 			for _, e := range request.Events {
-				if e.Time.UnixNano() < progress {
+				if e.Time.UnixNano() < progress && !taken[e.Time] {
 					t.Fatalf("complete before %v: request %d has an event at %v, behind its source's progress", completeBefore, i, e.Time)
 				}
+				taken[e.Time] = true
 				newest = slices.MaxFunc([]time.Time{newest, e.Time}, time.Time.Compare)
 			}
 			progress = max(progress, cmp.Or(request.CompleteBefore, newest.Add(-slack).UnixNano()))
