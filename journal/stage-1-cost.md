@@ -31,7 +31,7 @@ Three fifths of the gap is now outside the join.
 
 A pass that ran over gave way to a new one, which again began with the newest indexed blocks. Under a lasting burst the older ones would
 wait until they held settling back. This was found by reading. Blocks now go by how long they have waited, and a pass gives way after 2 s
-in place of 3 (44f3776). Light passes start at most 0.7 s apart in place of 1 s.
+in place of 3 (44f3776). Light passes start 0.6 to 0.7 s apart. They were 0.3 to 0.7 s apart in the measured runs at 403d8f7.
 
 ## What is left
 

@@ -14,7 +14,7 @@ const (
 	// fuller and not more frequent. They start passShare times their own work apart, from
 	// minPassGap to usualPassGap. A fuller pass reads less of the indexes for each event, so
 	// the gap grows to maxPassGap if they would otherwise take over one heavyShare of a core.
-	minPassGap   = 300 * time.Millisecond
+	minPassGap   = 600 * time.Millisecond
 	usualPassGap = 700 * time.Millisecond
 	maxPassGap   = 2 * time.Second
 	passShare    = 12
