@@ -48,3 +48,6 @@ Most of the old ratio came from the design that ClickHouse was given.
 
 Much of [leasemap's cost](cost-of-a-flow.md) is in work that ClickHouse is spared here: 20,000 connections, a reply to each batch, and the network between copies.
 Charging ClickHouse for a collector would have meant writing one, and the ratio would then depend on how well it was written.
+
+Readers are left out of the ratio. A query for one service's callers cost ClickHouse about 10 ms of CPU, so 200 a second would double
+its total, and the ratio would then be about queries. `--queries` adds them to both sides.
