@@ -83,7 +83,10 @@ func (e *Engine) changesAnswer(base, r *graph, end *ending, c Comparison) *api.C
 		},
 		Suggestions: e.suggestions(&r.reading),
 	}
-	a.Stale = a.Stale || earlier.Stale
+	if a.Stale = a.Stale || earlier.Stale; a.Stale {
+		d := &a.Doubtful
+		dropLatest(func(change *api.Change) { change.Latest = nil }, a.New, a.Vanished, a.Changed, d.New, d.Vanished, d.Changed)
+	}
 	a.Warnings = withBaseWarnings(a.Warnings, &earlier, base.totals.Flows)
 	return a
 }

@@ -119,6 +119,9 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, end *ending, f EdgeFilt
 	late := mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late }))
 	a.Late = r.listLate(m.edges(late), f.Limit)
 	a.Coverage = e.coverage(r)
+	if a.Stale {
+		dropLatest(func(edge *api.Edge) { edge.Latest = nil }, a.Edges, a.LikelyReal)
+	}
 	a.Warnings = r.appendOwnShare(a.Warnings, a.UnattributedFlows, a.Flows)
 	if a.Total == 0 && (f.Callee != "" || len(a.Relays) == 0) { // A middlebox's callees are its relays.
 		a.Warnings = r.appendPending(a.Warnings)

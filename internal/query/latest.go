@@ -77,3 +77,12 @@ func (e *ending) ofPair(pair shard.Pair, usual float64) *api.Latest {
 func (e *ending) latest(flows int64, usual float64) *api.Latest {
 	return &api.Latest{Rate: float64(flows) / e.seconds, Stopped: flows == 0 && usual*e.seconds >= minMissedFlows}
 }
+
+// dropLatest is for an answer that is stale, although the later reading of its ending was not.
+func dropLatest[Row any](drop func(*Row), lists ...[]Row) {
+	for _, rows := range lists {
+		for i := range rows {
+			drop(&rows[i])
+		}
+	}
+}

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -94,4 +97,30 @@ func TestLatestRateTellsANewCallerFromOneThatStopped(t *testing.T) {
 		rates = append(rates, *e.Latest)
 	}
 	want(t, fmt.Sprintf("%.0f %v %.0f %v", rates[0].Rate, rates[0].Stopped, rates[1].Rate, rates[2].Stopped), "0 true 95 false")
+}
+
+// catchingUp is a node whose shards are stale until each has been read once.
+type catchingUp struct {
+	*querytest.Node
+	reads int
+}
+
+func (n *catchingUp) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	n.Parts[i].AsOf = hop.At(querytest.Now)
+	if n.reads++; n.reads <= len(n.Parts) {
+		n.Parts[i].AsOf = ago(20)
+	}
+	n.Node.ReadShard(i, q, done)
+}
+
+func TestAStaleAnswerHasNoLatestRateThoughTheNodeHasCaughtUpSince(t *testing.T) {
+	n := &catchingUp{Node: newShop()}
+	n.Add(0, ago(200), 2000, "cart", "checkout")
+	e := New(Config{Node: n, Host: n, Now: func() time.Time { return querytest.Now }})
+	a := ask(t, func(done func(*api.EdgesAnswer, *api.Error)) {
+		e.Edges(EdgeFilter{Filter: Filter{Callee: "checkout", Latest: true}}, done)
+	})
+	if !a.Stale || len(a.Edges) != 1 || a.Edges[0].Latest != nil {
+		t.Errorf("stale is %v, with the edges %+v", a.Stale, a.Edges)
+	}
 }
