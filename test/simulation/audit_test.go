@@ -289,10 +289,21 @@ func (s *schedule) checkLateness() {
 		}
 		earliest, _ := b.span()
 		notices := s.view().NoticesIn(hop.At(earliest), hop.At(earliest)+1)
-		if s.calm || !slices.ContainsFunc(notices, func(n control.Notice) bool { return n.Code == control.SourcesSilent }) {
+		admits := func(n control.Notice) bool {
+			return n.Code == control.SourcesSilent || n.Code == control.FlowsLost && n.Source == b.header.Source && s.wasMissing(b)
+		}
+		if s.calm || !slices.ContainsFunc(notices, admits) {
 			s.failf("%v, with a flow at %v, is late, and its window has the notices %v", b, earliest, notices)
 		}
 	}
+}
+
+// wasMissing reports whether a later batch of b's run was stored a whole silence period before it.
+func (s *schedule) wasMissing(b *batch) bool {
+	return slices.ContainsFunc(s.batches, func(later *batch) bool {
+		sameRun := later.header.Source == b.header.Source && later.header.Run == b.header.Run
+		return sameRun && later.header.Seq > b.header.Seq && later.verdict != "" && b.storedAt.Sub(later.storedAt) >= s.view().Settings.Silence
+	})
 }
 
 // checkClosingTimes fails if a batch was late for a window that control had not let close.
