@@ -290,7 +290,7 @@ func (s *schedule) checkLateness() {
 		earliest, _ := b.span()
 		notices := s.view().NoticesIn(hop.At(earliest), hop.At(earliest)+1)
 		admits := func(n control.Notice) bool {
-			return n.Code == control.SourcesSilent || n.Code == control.FlowsLost && n.Source == b.header.Source && s.wasMissing(b)
+			return n.Code == control.SourcesSilent || n.Code == control.FlowsLost && n.Source == b.header.Source && b.header.CompleteBefore == 0 && s.wasMissing(b)
 		}
 		if s.calm || !slices.ContainsFunc(notices, admits) {
 			s.failf("%v, with a flow at %v, is late, and its window has the notices %v", b, earliest, notices)
