@@ -51,3 +51,16 @@ directly and through two relays. A dead peer answers none, so its death is handl
 - **A copy catches up as fast as the network allows.** With one read for each small entry it took 117 s. Neighbouring
   entries are now read at once (200c741).
 - **Raft's limit on bytes in flight held.** Entries were proposed empty and filled in later, so it counted nothing (26b49dc).
+
+## Left open
+
+[The runs on real machines](../docs/performance.md#slow-nodes-and-broken-links) show three things.
+
+- A node leaves within about a second of its fault. What follows is a matter of capacity: on three slow VMs the other two saturate. One
+  earlier run on quicker VMs (faefaf7, before standby streams) kept new edges at 1.3 to 1.5 s at p99 through slow disks and 25% of the CPU.
+- Stepping aside can be worse than staying. A node with 25% of its CPU nearly keeps up, and its peers can't take all its work. Moving only
+  some of its slots would be better, but the balancer sees a starved node as idle.
+- One slow commit is enough for a verdict, though the leader can't tell its own fault from a stall of the network. A node that rests for no
+  reason then blocks the verdict on one that is really slow. It should come back at once if a peer has the worse symptoms.
+
+A comparison with and without standby streams, on two clusters each, was inconclusive: the VMs differed more than the variants.
