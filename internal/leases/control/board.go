@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,7 +51,7 @@ type board struct {
 	// state is the replicated state, which the board only reads.
 	state *state
 	logs  []logState
-	// since is the clock of the last tick before this leader's.
+	// since is the clock of the last tick before this leader's, or of a new cluster's first.
 	since hop.Time
 	// surveyed is the result of this leader's survey, once it has one.
 	surveyed *survey
@@ -103,6 +104,7 @@ func (b *board) arrivals() (done []arrival) {
 // digest returns what a tick at now is to bring into the log.
 func (b *board) digest(now hop.Time) digest {
 	s := b.state
+	b.since = cmp.Or(b.since, now)
 	d := digest{Done: b.arrivals()}
 	b.addNews(&d)
 	whole := s.started()

@@ -36,6 +36,18 @@ func TestNewLeaderKeepsTheLastSumUntilEveryLogHasReported(t *testing.T) {
 	}
 }
 
+func TestANewClustersLogsAreNotMuteBeforeTheirFirstReports(t *testing.T) {
+	s := newScenario(t)
+	s.Clock = 0
+	b := newBoard(&s.state)
+	if mute := b.digest(sec(1000)).Mute; len(mute) > 0 {
+		t.Errorf("at the first tick, logs %v are mute", mute)
+	}
+	if mute := b.digest(sec(1006)).Mute; len(mute) != 3 {
+		t.Errorf("after 6 s without a report, logs %v are mute", mute)
+	}
+}
+
 func TestNewLeaderEndsAMoveWithoutOvertakingItsProbe(t *testing.T) {
 	s := newScenario(t)
 	s.states("a", 900)
