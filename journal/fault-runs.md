@@ -57,3 +57,30 @@ and only the benchmark shows what the Go client gets.
 
 A test that had been eased to let a slow node's leads stay away hid a detour that never ended. It showed in 3 of 60 seeds, once the
 storm had to end with every lead back and no trouble left.
+
+## The Go client's streams
+
+Credit, newest first and standby streams are in the client, whose counts the test had never read. So four probes now use it. Three
+faults were planted in the client:
+
+| Planted | Run | Noticed |
+|---|---|---|
+| It drops one batch in 97 | `calm` | Yes: `final-exact` and `client-delivers` |
+| Its progress ignores the batches that wait | `kill-all` and `kill` for 20 s, at 400,000 flows a second | No. The likely reason is that the oldest batch is in flight, and holds progress anyway |
+| Its progress ignores those in flight too | `starved` | Yes: `final-exact`, `late-once` and `client-delivers` |
+
+The runs were on one shared 32-core machine, with a load average of 30 to 110, and 345 as the first three began. Each ran once, with
+the command in [Promises](../docs/promises.md). Every final window was exact.
+
+| Commit | Runs | Broken |
+|---|---|---|
+| 53445e3 | `calm`, `delay` and `partition` for 12 s each, as a trial of the new rules | `waits` under `delay`: the slowest 2 of 102 new edges took 2.39 s. The bound of 2 s at p99 is met over two minutes, but was not over the fault's first 13 s. This is not fixed |
+| bf47e3f | `short`, `failover` | `labels`, in 38 and 171 rows: a stale answer had `latest`, when its node caught up between two readings. f4a9266 fixes that |
+| bf47e3f | `streams` (343M flows), `resize`, `silence`, `moves`, `scan` | Nothing |
+| bf47e3f | `delay`, `disk-hung`, `link`, `cpu-25`, `loss-flapping`; `link-out` and `disk-10iops` at the control leader | Nothing. New edges took up to 1.22 s at p99 and 1.58 s at worst |
+| 3877939 | `short` | `labels`, in 13 rows, for the same reason |
+| 3877939 | `streams` (324M), `starved` (212M), `restart-while-gone`; `delay` at the control leader | Nothing. Up to 1.27 s and 2.49 s |
+| 146d308, which has the fix | `short` (41 faults), `failover`, `moves`, `outgrow`, `streams` (293M) | Nothing |
+| 146d308 | `disk-10mib`, `delay-flapping`, `link-in-flapping`; `disk-hung`, `cpu-5`, `cpu-25` and `restart-while-gone` at the control leader | Nothing. Up to 1.21 s and 2.06 s |
+
+That is 16 of the 32 runs with a rule on waits. The others were not run on these commits.
