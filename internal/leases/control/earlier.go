@@ -43,7 +43,7 @@ func (s *state) convert() {
 		if s.Move != nil {
 			s.Moving, s.Move = []SlotMove{*s.Move}, nil
 		}
-		if slices.Contains(s.Active, true) {
+		if slices.ContainsFunc(s.Logs, func(log logState) bool { return log.Active }) {
 			s.Fleet = sumLogs(s.Logs)
 		}
 		s.Version = 2
