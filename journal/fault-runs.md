@@ -82,5 +82,6 @@ the command in [Promises](../docs/promises.md). Every final window was exact.
 | 3877939 | `streams` (324M), `starved` (212M), `restart-while-gone`; `delay` at the control leader | Nothing. Up to 1.27 s and 2.49 s |
 | 146d308, which has the fix | `short` (41 faults), `failover`, `moves`, `outgrow`, `streams` (293M) | Nothing |
 | 146d308 | `disk-10mib`, `delay-flapping`, `link-in-flapping`; `disk-hung`, `cpu-5`, `cpu-25` and `restart-while-gone` at the control leader | Nothing. Up to 1.21 s and 2.06 s |
+| 2cec5a8, with one later change to control | `failover`, `resize`, `streams` (279M) | Nothing |
 
 That is 16 of the 32 runs with a rule on waits. The others were not run on these commits.
