@@ -71,7 +71,7 @@ func New(l *loop.Loop, peers *calls.Peers, node Node, fresh bool, fences map[ros
 		if err := codec.Decode(data, &order); err != nil {
 			return nil, fmt.Errorf("read a peer's fence: %w", err)
 		}
-		c.kept[id] = keptFence{saved: order}
+		c.kept[id] = keptFence{order, order}
 	}
 	return c, nil
 }
@@ -98,6 +98,9 @@ func (c *Check) Answer(from roster.StoreID, q Question) Answer {
 	}
 	if q.Positions || q.Fence != nil {
 		a.Fence = new(c.kept[from].saved)
+	}
+	if taken := c.kept[from].taken; q.Positions && taken.Fence != nil {
+		a.Fence = &taken // It may be saved at any moment, so the asker must keep it up or lift it.
 	}
 	return a
 }

@@ -96,3 +96,48 @@ func TestARestartWaitsAgainOnceAFenceIsLifted(t *testing.T) {
 		t.Fatalf("it says %+v", s)
 	}
 }
+
+// A node restarts while its keeper is still syncing its fence. Were it to count the fenced peer
+// at once, the fence would later excuse that peer, though they had made a write together.
+func TestAFenceThatWasStillBeingSyncedExcusesNoOldDisk(t *testing.T) {
+	for seed := uint64(1); seed <= 5; seed++ {
+		c := newCluster(t, seed, 3)
+		back := c.leaderOf(keeper)
+		forgetful, slow := c.others(back)[0], c.others(back)[1]
+		c.isolate(back)
+		c.Run(4700 * time.Millisecond)
+		slow.Disk.SetSyncDelay(2 * time.Second)
+		if !c.RunUntil(time.Minute, func() bool { return forgetful.host.check.Out() != 0 }) {
+			t.Fatal("no fence went up")
+		}
+		c.Run(250 * time.Millisecond)
+		slow.Disk.SetSyncDelay(0)
+		c.Heal()
+		c.restart(forgetful)
+		if !c.RunUntil(time.Minute, func() bool { return forgetful.host.loop.Stage >= loop.Passing }) {
+			t.Fatal("the check did not pass")
+		}
+
+		c.isolate(slow)
+		c.Run(3500 * time.Millisecond)
+		old := forgetful.Disk.Clone()
+		_ = c.tryWrite(back, keeper)
+		c.carryOnWithout(back, forgetful, old)
+	}
+}
+
+// carryOnWithout kills a node and puts an old disk into another. It gives the two that are left
+// every chance to overwrite what they lack, and then checks that they have not.
+func (c *cluster) carryOnWithout(gone, forgetful *node, old *sim.Disk) {
+	c.t.Helper()
+	gone.Kill()
+	forgetful.Crash()
+	forgetful.SetDisk(old)
+	c.Heal()
+	c.start(forgetful)
+	c.Run(8 * time.Second)
+	_ = c.tryWrite(forgetful, keeper)
+	c.Run(time.Second)
+	c.start(gone)
+	c.verify()
+}
