@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -80,6 +81,17 @@ func (s *schedule) flap(m *member) {
 	}
 	turn(true)
 	s.linger(s.Between(0, 3*period))
+}
+
+// succession has a hiccup followed closely by an ailment, often on another node.
+func (s *schedule) succession(m *member) {
+	name := pick(s.Rand, slices.Sorted(maps.Keys(hiccups))...)
+	s.logf("%s on %s", name, m.Addr)
+	lasts, _ := hiccups[name](s, m)
+	s.Run(lasts)
+	s.Heal()
+	s.Run(s.Between(0, pick(s.Rand, time.Second, pairGap)))
+	s.ail(s.target())
 }
 
 // trial plants one lasting fault in a healthy cluster. The other nodes must then serve

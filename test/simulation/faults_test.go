@@ -22,7 +22,7 @@ func (s *schedule) storm(until time.Duration, lasting bool) {
 		s.skewClock, s.backUp, s.damageDisk, s.damageDisk, s.oldDiskTrap, s.rot, s.join, s.join, s.drain, s.lose,
 	}
 	if lasting {
-		all = append(all, s.ail, s.ail, s.ail, s.flap, s.flap, s.longGone, s.longGone, s.longGone)
+		all = append(all, s.ail, s.ail, s.ail, s.flap, s.flap, s.longGone, s.longGone, s.longGone, s.succession, s.succession)
 	}
 	// Each schedule leaves some kinds out, so that the others come thicker.
 	faults := append(slices.DeleteFunc(all, func(func(*member)) bool { return s.Chance(0.3) }), s.crash)

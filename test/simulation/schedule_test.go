@@ -32,6 +32,8 @@ type plan struct {
 	fleetSeed, seed uint64
 	// calm leaves out the faults, and all that may keep a record from counting.
 	calm bool
+	// script, if set, plants faults of its own in three nodes that run in real time.
+	script func(*canaries)
 }
 
 // A schedule is one run of a cluster, its clients and its faults.
@@ -87,10 +89,20 @@ func play(t *testing.T, p plan) *schedule {
 	}
 	// The faster ones reach the lease archive, and then the roll-ups of history.
 	s.speed = pick[time.Duration](r, 1, 1, 1, 4, 20, 200)
+	if p.script != nil {
+		s.playFor, s.speed = 50*time.Second, 1
+	}
 	s.fleet = newFleet(r, sim.Start.Add(playFrom+s.playFor-s.speed*s.playFor), s.speed*s.playFor)
 	s.found()
+	var timer *canaries
+	if p.script != nil {
+		timer = newCanaries(s)
+	}
 	s.hireSenders()
 	s.watch()
+	if p.script != nil {
+		p.script(timer)
+	}
 	if !p.calm {
 		if trial {
 			s.trial()
@@ -126,11 +138,27 @@ func (s *schedule) found() {
 	if s.calm {
 		s.config.Settings.Silence, s.config.Settings.MassSilence, s.config.Settings.FineRetention = 0, 0, 0
 	}
-	for range pick(s.Rand, 3, 3, 3, 3, 4, 5) {
+	nodes := pick(s.Rand, 3, 3, 3, 3, 4, 5)
+	if s.script != nil {
+		nodes, s.config.Replica.RebuildAfter = 3, time.Minute
+	} else if s.seed%3 == 0 {
+		s.slowCounts()
+	}
+	for range nodes {
 		s.config.Replica.Peers = append(s.config.Replica.Peers, s.addMember().Addr)
 	}
 	s.repair(nil)
 	s.await(0, s.trouble)
+}
+
+// slowCounts makes stage 1 take so much CPU that one worker can't keep up, and others start.
+func (s *schedule) slowCounts() {
+	s.LaneCost = func(lane string) time.Duration {
+		if lane != "join" {
+			return 0
+		}
+		return s.Between(0, 600*time.Millisecond)
+	}
 }
 
 func (s *schedule) hireSenders() {

@@ -1,7 +1,6 @@
 package calls
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,8 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/mesh"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
 )
 
@@ -24,7 +25,8 @@ type call struct {
 	deadline time.Duration
 	sentAt   loop.Tick
 	class    mesh.Class
-	patient  bool // It is not given up just because the peer is suspect.
+	service  Service
+	group    roster.GroupID
 	done     func(reply)
 }
 
@@ -83,7 +85,7 @@ func (r reply) result() ([]byte, error) {
 func (ps *Peers) openCall(to *Peer, req *Request, deadline time.Duration, done func(reply)) {
 	ps.lastCall++
 	req.id = ps.lastCall
-	ps.calls[req.id] = &call{to: to, deadline: deadline, sentAt: ps.Now, class: classOf(req.Body), patient: req.Service == Greet, done: done}
+	ps.calls[req.id] = &call{to: to, deadline: deadline, sentAt: ps.Now, class: classOf(req.Body), service: req.Service, group: req.Group, done: done}
 }
 
 // Ask sends a request to an address, whose store may be unknown. Done runs once, on the
@@ -95,9 +97,10 @@ func (ps *Peers) Ask(to *Peer, addr string, req Request, timeout time.Duration, 
 func (ps *Peers) ask(to *Peer, addr string, req Request, deadline time.Duration, done func(reply)) {
 	ps.openCall(to, &req, deadline, done)
 	if to != nil {
-		req.boot, to.askedAt = to.opening.Boot, cmp.Or(to.askedAt, ps.Now)
+		req.boot = to.opening.Boot
+		to.Ask(ps.Now)
 	}
-	ps.send(addr, classOf(req.Body), item{typ: itemRequest, request: req}, func() {
+	ps.send(to, addr, classOf(req.Body), item{typ: itemRequest, request: req}, func() {
 		ps.failCall(req.id, fmt.Errorf("%w: can't send to %s", ErrUnavailable, addr))
 	})
 }
@@ -129,15 +132,27 @@ func (ps *Peers) Expire() {
 		case c == nil:
 		case now >= c.deadline:
 			ps.failCall(id, fmt.Errorf("%w: no answer in time", ErrUnknown))
-		case c.to == nil || c.patient:
+		case c.to == nil || c.service == Greet: // Its answer is news however late it comes.
 		case ps.Suspect(c.to):
 			ps.failCall(id, fmt.Errorf("%w: %s has stopped answering", ErrUnknown, c.to.Addr))
+		case ps.deposed(c):
+			ps.failCall(id, fmt.Errorf("%w: the leader changed", ErrUnknown))
 		case (ps.Now-c.sentAt)%inquireEvery == 0:
-			ps.send(c.to.Addr, c.class, item{typ: itemInquiry, request: Request{id: id}}, nil)
-		case ps.Now-max(c.sentAt, c.to.HeardAt) >= loop.Second/3:
+			ps.send(c.to, c.to.Addr, c.class, item{typ: itemInquiry, request: Request{id: id}}, nil)
+		case ps.Now-max(c.sentAt, c.to.HeardAt) >= health.LateAfter:
 			ps.Ping(c.to) // To tell a slow answer from a dead peer.
 		}
 	}
+}
+
+// deposed reports whether a call waits for an ailing leader that has been replaced. A sound one
+// would soon say what became of it.
+func (ps *Peers) deposed(c *call) bool {
+	if c.service != Submit && c.service != CallLeader || !c.to.Late(ps.Now) && !c.to.Behind(ps.Now) {
+		return false
+	}
+	leader, known := ps.View.Member(ps.node.Leader(c.group))
+	return known && leader.Store != c.to.Store
 }
 
 // failCallsTo gives up on the calls to an address, whose frames were lost.
@@ -167,7 +182,7 @@ func (ps *Peers) serveRemote(from *Peer, req Request) {
 		if slot.id == req.id {
 			slot.answered, slot.class = true, class
 		}
-		ps.send(from.Addr, class, item{typ: itemReply, reply: r}, nil)
+		ps.send(from, from.Addr, class, item{typ: itemReply, reply: r}, nil)
 	})
 }
 
@@ -180,7 +195,7 @@ func (ps *Peers) serveInquiry(from *Peer, id uint64) {
 	}
 	lost := replyOf(nil, fmt.Errorf("%w: a frame was lost", ErrUnknown))
 	lost.id = id
-	ps.send(from.Addr, slot.class, item{typ: itemReply, reply: lost}, nil)
+	ps.send(from, from.Addr, slot.class, item{typ: itemReply, reply: lost}, nil)
 }
 
 // serve answers a request. Respond runs on the loop's lane.

@@ -5,17 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/leasemap/leasemap/internal/base/packed"
+	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
 	"github.com/leasemap/leasemap/internal/cluster/wal"
 )
 
 // A frame is a header, then items. See docs/formats/replication.md.
-const frameVersion = 2
+const frameVersion = 3
 
 // The types of item.
 const (
@@ -30,18 +32,23 @@ const (
 // InlineBytes is the size from which a payload is sent in place rather than copied.
 const InlineBytes = 2 << 10
 
-// A header says who sent a frame, and how far its disk has come.
+// A header says who sent a frame, how far its disk has come, and how it fares.
 type header struct {
 	cluster  uint64
 	store    roster.StoreID
 	boot     uint64   // Random for each opening of the store.
 	bootMark wal.Mark // What that opening found on disk.
 	mark     wal.Mark
+	vitals   health.Vitals
 }
 
 func (h header) append(dst []byte) []byte {
 	dst = append(dst, frameVersion)
-	for _, n := range [...]uint64{h.cluster, uint64(h.store), h.boot, uint64(h.bootMark), uint64(h.mark)} {
+	v := h.vitals
+	for _, n := range [...]uint64{
+		h.cluster, uint64(h.store), h.boot, uint64(h.bootMark), uint64(h.mark),
+		uint64(v.Sent), uint64(v.Echo), uint64(v.Write), packed.Bit(v.FindsSlow),
+	} {
 		dst = binary.LittleEndian.AppendUint64(dst, n)
 	}
 	return dst
@@ -155,7 +162,7 @@ func (w *frameWriter) finish(h header) [][]byte {
 	return parts
 }
 
-const headerBytes = 1 + 5*8
+const headerBytes = 1 + 9*8
 
 var errBadFrame = errors.New("malformed frame")
 
@@ -179,7 +186,8 @@ func parseFrame(frame []byte) (header, []item, error) {
 		return header{}, nil, errBadFrame
 	}
 	word := func(i int) uint64 { return binary.LittleEndian.Uint64(frame[1+8*i:]) }
-	h := header{word(0), roster.StoreID(word(1)), word(2), wal.Mark(word(3)), wal.Mark(word(4))}
+	vitals := health.Vitals{Sent: time.Duration(word(5)), Echo: time.Duration(word(6)), Write: time.Duration(word(7)), FindsSlow: word(8) != 0}
+	h := header{word(0), roster.StoreID(word(1)), word(2), wal.Mark(word(3)), wal.Mark(word(4)), vitals}
 	r := frameReader{packed.Reader{Rest: frame[headerBytes:]}}
 	var items []item
 	for len(r.Rest) > 0 {

@@ -1,14 +1,8 @@
 package calls
 
-import (
-	"github.com/leasemap/leasemap/internal/cluster/loop"
-	"github.com/leasemap/leasemap/internal/cluster/roster"
-)
+import "github.com/leasemap/leasemap/internal/cluster/roster"
 
-// silentTicks is how long a peer may owe an answer before another way to it is sought.
-const silentTicks = 2
-
-// CheckLinks has detours sought to the peers that owe an answer.
+// CheckLinks has detours sought to the peers that owe an answer. Any other may relay.
 func (ps *Peers) CheckLinks() {
 	if ps.View == nil {
 		return
@@ -19,10 +13,9 @@ func (ps *Peers) CheckLinks() {
 			continue
 		}
 		p := ps.Get(m.Store)
-		members = append(members, p.Addr)
-		if p.askedAt != 0 && ps.Now-p.askedAt > silentTicks && ps.Now-p.pingedAt < loop.Second {
+		if members = append(members, p.Addr); p.Missed(ps.Now) {
 			silent = append(silent, p.Addr)
-		} else if !m.Silent && m.Trouble.Slow == "" {
+		} else {
 			relays = append(relays, p.Addr)
 		}
 	}

@@ -1,6 +1,11 @@
 package calls
 
 import (
+	"cmp"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
@@ -13,28 +18,32 @@ type connection struct {
 // An outbox gathers the items for one connection until the next flush.
 type outbox struct {
 	connection
+	to     *Peer // Nil for an address whose store is unknown.
 	frame  frameWriter
 	onDrop []func()
 }
 
 // Send queues a message. Dropped is as for send.
 func (ps *Peers) Send(to roster.StoreID, class mesh.Class, m Message, dropped func()) {
-	it := item{typ: itemRaft, message: m}
+	p, it := ps.Get(to), item{typ: itemRaft, message: m}
 	if m.Raft == nil {
 		it.typ = itemNote
+	} else if m.Raft.GetType() == pb.MsgHeartbeat {
+		p.Ask(ps.Now)
 	}
-	ps.send(ps.Get(to).Addr, class, it, dropped)
+	ps.send(p, p.Addr, class, it, dropped)
 }
 
 // send queues an item. If the network refuses it, so that it surely won't arrive,
 // dropped is called later, unless it is nil.
-func (ps *Peers) send(addr string, class mesh.Class, it item, dropped func()) {
-	to := connection{addr, class}
-	box := ps.filling[to]
+func (ps *Peers) send(to *Peer, addr string, class mesh.Class, it item, dropped func()) {
+	via := connection{addr, class}
+	box := ps.filling[via]
 	if box == nil || box.frame.len() >= frameBytes {
-		box = &outbox{connection: to}
-		ps.outboxes, ps.filling[to] = append(ps.outboxes, box), box
+		box = &outbox{connection: via}
+		ps.outboxes, ps.filling[via] = append(ps.outboxes, box), box
 	}
+	box.to = cmp.Or(box.to, to)
 	box.frame.add(it)
 	if dropped != nil {
 		box.onDrop = append(box.onDrop, dropped)
@@ -53,7 +62,11 @@ func (ps *Peers) Flush() {
 	if ps.View != nil {
 		head.cluster = ps.View.Cluster
 	}
+	uptime := ps.Env.Uptime()
 	for _, box := range boxes {
+		if head.vitals = (health.Vitals{}); box.to != nil {
+			head.vitals = ps.Health.Tell(box.to.Peer, ps.Now, uptime)
+		}
 		if box.addr == "" || !ps.net.Send(box.addr, box.class, box.frame.finish(head)...) {
 			for _, dropped := range box.onDrop {
 				ps.Post(dropped)

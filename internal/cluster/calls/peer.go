@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/leasemap/leasemap/internal/cluster/detour"
+	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -15,9 +16,6 @@ import (
 )
 
 const (
-	// suspectAfter is how long a peer may leave a request unanswered, and send nothing
-	// else either, before calls to it fail. It is about an election's time.
-	suspectAfter = 12 * loop.Second / 10
 	// frameBytes is where a frame takes no further items.
 	frameBytes = 1 << 20
 	// SmallBytes is the most that a request or reply may put in front of a heartbeat.
@@ -29,14 +27,13 @@ const (
 
 // A Peer is another store, as this node knows it.
 type Peer struct {
-	Store   roster.StoreID
-	Addr    string
-	HeardAt loop.Tick
+	*health.Peer
+	Store roster.StoreID
+	Addr  string
 
 	// opening is from its newest frame, and is saved. An opening of the store that found
 	// less than that mark on its disk has forgotten something.
 	opening  store.Opening
-	askedAt  loop.Tick // When the oldest request since HeardAt went out, or 0.
 	pingedAt loop.Tick
 	recent   *[recentRequests]taken
 }
@@ -58,8 +55,9 @@ type Node interface {
 // Peers are a node's dealings with all others.
 type Peers struct {
 	*loop.Loop
-	net  *detour.Network
-	node Node
+	Health health.Table
+	net    *detour.Network
+	node   Node
 
 	known    map[roster.StoreID]*Peer
 	outboxes []*outbox
@@ -82,7 +80,7 @@ func (ps *Peers) Listen() { ps.net.Receive(ps.receive) }
 // Get returns a store's peer.
 func (ps *Peers) Get(id roster.StoreID) *Peer {
 	if ps.known[id] == nil {
-		ps.known[id] = &Peer{Store: id}
+		ps.known[id] = &Peer{Peer: ps.Health.Add(), Store: id}
 	}
 	return ps.known[id]
 }
@@ -96,14 +94,14 @@ func (ps *Peers) Recall(saved map[roster.StoreID]store.Opening) {
 
 // Ping greets a peer, at most a few times a second.
 func (ps *Peers) Ping(p *Peer) {
-	if p.pingedAt == 0 || ps.Now-p.pingedAt >= loop.Second/3 {
+	if p.pingedAt == 0 || ps.Now-p.pingedAt > health.LateAfter {
 		p.pingedAt = ps.Now
 		ps.node.Greet(p)
 	}
 }
 
 // Suspect reports whether a peer has owed an answer for so long that calls to it fail.
-func (ps *Peers) Suspect(p *Peer) bool { return p.askedAt != 0 && ps.Now-p.askedAt >= suspectAfter }
+func (ps *Peers) Suspect(p *Peer) bool { return p.Suspect(ps.Now) }
 
 // A taken request is one that came from a peer.
 type taken struct {
@@ -121,7 +119,7 @@ func (p *Peer) slot(id uint64) *taken {
 }
 
 // receive runs on the network's goroutines.
-func (ps *Peers) receive(addr string, _ mesh.Class, frame []byte) {
+func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 	head, items, err := parseFrame(frame)
 	ps.Post(func() {
 		if err == nil && ps.View != nil && head.cluster != 0 && head.cluster != ps.View.Cluster {
@@ -130,6 +128,9 @@ func (ps *Peers) receive(addr string, _ mesh.Class, frame []byte) {
 		if err != nil {
 			ps.Warn("refusing a peer", fmt.Errorf("%s: %w", addr, err))
 		} else if p := ps.admit(addr, head); p != nil {
+			if class == mesh.Control { // The others queue behind bulk.
+				ps.Health.Note(p.Peer, head.vitals, ps.Now, ps.Env.Uptime())
+			}
 			for _, it := range items {
 				ps.handle(p, it)
 			}
@@ -149,7 +150,7 @@ func (ps *Peers) admit(addr string, head header) *Peer {
 	}
 	p := ps.Get(head.store)
 	if head.boot != p.opening.Boot && head.bootMark < p.opening.Mark {
-		ps.send(addr, mesh.Control, item{typ: itemStale, boot: head.boot}, nil)
+		ps.send(nil, addr, mesh.Control, item{typ: itemStale, boot: head.boot}, nil)
 		return nil
 	}
 	if head.boot != p.opening.Boot || head.mark > p.opening.Mark {
@@ -159,7 +160,8 @@ func (ps *Peers) admit(addr string, head header) *Peer {
 		p.opening = store.Opening{Boot: head.boot, Mark: max(p.opening.Mark, head.mark)}
 		ps.Store.SavePeer(p.Store, p.opening)
 	}
-	p.Addr, p.HeardAt, p.askedAt = addr, ps.Now, 0
+	p.Addr = addr
+	p.Hear(ps.Now)
 	return p
 }
 

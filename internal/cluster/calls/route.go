@@ -16,9 +16,6 @@ const (
 	// handover, but not an election: then the caller had better know at once.
 	searchMax   = 400 * time.Millisecond
 	searchPause = 25 * time.Millisecond
-	// overdueAfter is how long a peer may leave requests unanswered and still count as
-	// alive. It has been pinged by then.
-	overdueAfter = loop.Second / 2
 	// hedgeAfter is how long a call to any replica waits for one before it also asks another.
 	hedgeAfter = 500 * time.Millisecond
 )
@@ -27,7 +24,7 @@ const (
 type Local interface {
 	// LeaderOf returns whom this node's replica of a group follows, or false if it has none.
 	LeaderOf(roster.GroupID) (roster.StoreID, bool)
-	// IsSlow reports whether this node has given up its leads.
+	// IsSlow reports whether this node is much slower than its peers.
 	IsSlow() bool
 	// Waiting says why the node is not running, to follow "this node is".
 	Waiting() string
@@ -77,8 +74,11 @@ func (rt *Router) Leader(g roster.GroupID) roster.NodeID {
 }
 
 func (rt *Router) isSlow(id roster.NodeID) bool {
+	if id == rt.Self {
+		return rt.local.IsSlow()
+	}
 	m, _ := rt.View.Member(id)
-	return m.Trouble.Slow != "" || id == rt.Self && rt.local.IsSlow()
+	return m.Trouble.Slow != "" || rt.Get(m.Store).WasSlow(rt.Now)
 }
 
 // Route is safe from any goroutine. Done is called once, on any lane, and must not block.
@@ -110,7 +110,7 @@ type search struct {
 // hedge is for a replica that is slow. If it has stopped answering, its group may be about to
 // change leaders, and the others lack its last commits until then.
 func (s *search) hedge() {
-	if s.asking == 1 && (s.asked == nil || s.asked.askedAt == 0) {
+	if s.asking == 1 && (s.asked == nil || !s.asked.Late(s.router.Now)) {
 		s.try()
 	}
 }
@@ -161,7 +161,7 @@ func (s *search) next() (roster.NodeID, *Peer) {
 		}
 		s.tried = append(s.tried, id)
 		p := rt.Get(m.Store)
-		alive := p.HeardAt != 0 && rt.Now-p.HeardAt < 2*loop.Second && (p.askedAt == 0 || rt.Now-p.askedAt < overdueAfter)
+		alive := !p.Gone(rt.Now) && !p.Late(rt.Now)
 		if id == rt.Self || (!rt.Suspect(p) && (alive || (!m.Silent && s.mayGamble()))) {
 			return id, p
 		}
@@ -172,7 +172,7 @@ func (s *search) next() (roster.NodeID, *Peer) {
 
 // mayGamble reports whether the request may go to a node that has shown no sign of life.
 // If that node is gone, a submission has an unknown outcome, and a call for the leader
-// waits out suspectAfter while another may lead already.
+// waits until it is suspect while another may lead already.
 func (s *search) mayGamble() bool {
 	return s.req.Service == CallAny || (s.req.Service == CallLeader && s.giveUp-s.router.Env.Uptime() < searchMax/2)
 }

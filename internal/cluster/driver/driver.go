@@ -23,8 +23,6 @@ type Node interface {
 	Retire(reason error)
 	// Command submits a change of the roster. Done runs on the loop's lane.
 	Command(c roster.Command, done func(error))
-	// IsSlow reports whether this node should give up its leads.
-	IsSlow() bool
 	// Floor returns the least log that this node may vote for in a group, until ForgetFloor.
 	Floor(roster.GroupID) store.Position
 	ForgetFloor(roster.GroupID)
@@ -99,7 +97,7 @@ func (d *Driver) Receive(from *calls.Peer, m calls.Message) bool {
 	case r == nil:
 		return false
 	case m.Raft == nil:
-		r.hearResignation(from.Store, m.Note)
+		r.hearComplaint(from.Store, m.Note)
 	default:
 		r.receive(from, m.Raft, m.Note)
 	}

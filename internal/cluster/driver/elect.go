@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/cluster/calls"
+	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -18,112 +19,133 @@ import (
 // heir. It loses only if it is down too, or lacks an entry that the other has.
 const heirTicks = 2 * heartbeatTicks
 
-// A vigil is a follower's watch on the last leader that it heard from.
-type vigil struct {
+// An election is what a follower keeps about the last leader that it heard from, to replace it.
+type election struct {
 	leader  roster.StoreID
 	term    uint64
 	heardAt loop.Tick
 	// outranks is set once a voter with a shorter log has asked to succeed it.
 	outranks bool
-	// heir is set once the leader has resigned.
+	// standAt is when it is to stand because an election is tied.
+	standAt loop.Tick
+	// complaints has when each other voter last said that the leader keeps it waiting.
+	complaints map[roster.StoreID]loop.Tick
+	// heir is set once this follower has abandoned the leader.
 	heir roster.StoreID
 }
 
-// A resignation is a slow leader's word that its followers should treat it as dead.
-// Raft's own handover would first wait for all its entries to reach the heir.
-type resignation struct {
-	term uint64
-	heir roster.StoreID
-}
-
-// slowWait is how long a group must have lacked a leader before a slow node stands.
-const slowWait = 3 * loop.Second
-
-// successors returns the other voters that answer, and would lead.
-func (r *replica) successors() []roster.StoreID {
-	return slices.DeleteFunc(slices.Clone(r.conf.Voters), func(s roster.StoreID) bool {
-		return s == r.driver.Store.ID || !r.answers(r.follower(s)) || r.follower(s).unfit
-	})
-}
-
-// resign stops leading, if the other voters can elect one of themselves. Raft goes on
-// thinking that it leads until it misses its quorum, but none of its messages is sent.
-func (r *replica) resign() bool {
-	d, successors := r.driver, r.successors()
-	if len(successors) <= len(r.conf.Voters)/2 {
-		return false
-	}
-	word := resignation{r.lead.term, successors[0]}
-	if heir, _ := d.View.Member(d.View.Heir(r.ID, d.Self)); slices.Contains(successors, heir.Store) {
-		word.heir = heir.Store
-	}
-	for _, id := range without(r.conf.Voters, d.Store.ID) {
-		d.peers.Send(id, mesh.Control, calls.Message{Group: r.ID, Note: packed.Append(nil, word.term, uint64(word.heir))}, nil)
-	}
-	d.Log.Info("resigning", "group", d.View.Name(r.ID), "term", word.term)
-	r.stepDown()
-	r.leader, r.vigil = 0, vigil{heardAt: d.Now}
-	d.node.Publish()
-	return true
-}
-
-func (r *replica) hearResignation(from roster.StoreID, note []byte) {
-	numbers := packed.Reader{Rest: note}
-	word := resignation{numbers.Uint(), roster.StoreID(numbers.Uint())}
-	if r.vigil.leader != from || r.vigil.term != word.term || r.Hard.Term != word.term || r.vigil.heir != 0 {
+// complain tells the other voters while the leader is behind. The followers judge, because
+// a leader that is slow to reach would be as slow to tell them that it gives way.
+func (r *replica) complain() {
+	d, e := r.driver, &r.election
+	if e.leader == 0 || e.term != r.Hard.Term || !d.peers.Get(e.leader).Behind(d.Now) || !slices.Contains(r.conf.Voters, d.Store.ID) {
 		return
 	}
-	r.vigil.heir, r.vigil.heardAt, r.dirty = word.heir, r.driver.Now-electionTicks, true
-	_ = r.raft.ForgetLeader()
+	for _, id := range without(r.conf.Voters, d.Store.ID, e.leader) {
+		d.peers.Send(id, mesh.Control, calls.Message{Group: r.ID, Note: packed.Append(nil, e.term)}, nil)
+	}
+	r.abandonIfSlow()
+}
+
+func (r *replica) hearComplaint(from roster.StoreID, note []byte) {
+	e, numbers := &r.election, packed.Reader{Rest: note}
+	if e.leader == 0 || e.term != numbers.Uint() || e.term != r.Hard.Term {
+		return
+	}
+	if e.complaints == nil {
+		e.complaints = map[roster.StoreID]loop.Tick{}
+	}
+	e.complaints[from] = r.driver.Now
+	r.abandonIfSlow()
 	r.standIfDue()
 }
 
-// resigned reports whether a message is from a leader that has since resigned.
-func (r *replica) resigned(from roster.StoreID, m *pb.Message) bool {
-	return r.vigil.heir != 0 && from == r.vigil.leader && m.GetTerm() == r.vigil.term
+// abandonIfSlow treats a slow leader as dead, if enough voters complain to elect one of themselves.
+// Raft's own handover would first wait for all its entries to reach the heir.
+func (r *replica) abandonIfSlow() {
+	d, e := r.driver, &r.election
+	agreed := slices.DeleteFunc(slices.Clone(r.conf.Voters), func(id roster.StoreID) bool {
+		at, complained := e.complaints[id]
+		return id != d.Store.ID && (!complained || d.Now-at > health.LateAfter)
+	})
+	if e.heir != 0 || len(agreed) <= len(r.conf.Voters)/2 || !d.peers.Health.Slow(d.peers.Get(e.leader).Peer, d.Now) {
+		return
+	}
+	leader, _ := d.View.Holder(e.leader)
+	if heir, _ := d.View.Member(d.View.Heir(r.ID, leader.ID)); slices.Contains(agreed, heir.Store) {
+		e.heir = heir.Store
+	} else {
+		e.heir = agreed[0]
+	}
+	d.Log.Info("abandoning a slow leader", "group", d.View.Name(r.ID), "leader", leader.Name, "term", e.term)
+	e.heardAt, r.dirty = d.Now-electionTicks, true
+	_ = r.raft.ForgetLeader()
+}
+
+// abandoned reports whether a message is from a leader that this follower has abandoned. If no
+// election comes of that, as when the others have changed their minds, it follows that leader again.
+func (r *replica) abandoned(from roster.StoreID, m *pb.Message) bool {
+	e := r.election
+	overdue, _ := r.vacancy()
+	return e.heir != 0 && from == e.leader && m.GetTerm() == e.term && overdue < electionTicks
 }
 
 // vacancy returns for how long that leader has been overdue, which is negative while
 // it is not. It is false if the group has moved on, or leaves its elections to chance.
 func (r *replica) vacancy() (loop.Tick, bool) {
-	v := r.vigil
-	return r.driver.Now - v.heardAt - electionTicks, v.leader != 0 && v.term == r.Hard.Term && (!r.everywhere || v.heir != 0)
+	e := r.election
+	return r.driver.Now - e.heardAt - electionTicks, e.leader != 0 && e.term == r.Hard.Term && (!r.everywhere || e.heir != 0)
 }
 
 // watch follows a peer's message, before Raft does.
 func (r *replica) watch(from roster.StoreID, m *pb.Message) {
 	switch t := m.GetType(); {
 	case (t == pb.MsgHeartbeat || t == pb.MsgApp) && m.GetTerm() >= r.Hard.Term:
-		r.vigil = vigil{leader: from, term: m.GetTerm(), heardAt: r.driver.Now}
+		if r.election.term != m.GetTerm() {
+			clear(r.election.complaints)
+		}
+		r.election = election{leader: from, term: m.GetTerm(), heardAt: r.driver.Now, complaints: r.election.complaints}
 	case t == pb.MsgPreVote && store.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Less(r.Log.Last()):
-		r.vigil.outranks = true
+		r.election.outranks = true
+	case t == pb.MsgVote && m.GetTerm() > r.Hard.Term:
+		// A quorum has backed this candidate, whose term will depose the leader in any case. Raft
+		// would ignore it if that leader has just been heard again, and leave the group with none.
+		_ = r.raft.ForgetLeader()
+	}
+}
+
+// breakTie follows a request for a vote, after Raft has. If the candidate can't get this one and
+// this replica is the better choice, it stands again after a whole tick, which spares a random timeout.
+// If the candidate wins all the same, it is heard from before then.
+func (r *replica) breakTie(vote *pb.Message) {
+	s, theirs := r.raft.BasicStatus(), store.Position{Term: vote.GetLogTerm(), Index: vote.GetIndex()}
+	rival := s.RaftState == raft.StateCandidate && theirs == r.Log.Last() && s.ID < vote.GetFrom()
+	if s.Lead == raft.None && s.GetTerm() == vote.GetTerm() && (rival || theirs.Less(r.Log.Last())) {
+		r.election.standAt = r.driver.Now + 2
 	}
 }
 
 func (r *replica) isHeir() bool {
-	if r.vigil.outranks || r.vigil.heir != 0 {
-		return r.vigil.outranks || r.vigil.heir == r.driver.Store.ID
+	if r.election.outranks || r.election.heir != 0 {
+		return r.election.outranks || r.election.heir == r.driver.Store.ID
 	}
 	view := r.driver.View
-	leader, _ := view.Holder(r.vigil.leader)
+	leader, _ := view.Holder(r.election.leader)
 	return view.Heir(r.ID, leader.ID) == r.driver.Self
 }
 
 // defersToHeir reports whether it is too early for this replica to ask for votes.
 func (r *replica) defersToHeir() bool {
-	if r.driver.node.IsSlow() {
-		return r.driver.Now-r.vigil.heardAt < slowWait
-	}
 	overdue, ok := r.vacancy()
 	return ok && overdue >= 0 && overdue < heirTicks && !r.isHeir()
 }
 
 // standIfDue has the heir stand as soon as Raft allows, and the others after its head
-// start. It asks on every tick, since another voter may have heard the leader later.
-// Failing that, Raft's random timeouts take over.
+// start. It asks on every tick, since another voter may have heard the leader later, or
+// be out of reach for now. Failing that, Raft's random timeouts take over.
 func (r *replica) standIfDue() {
 	overdue, ok := r.vacancy()
-	if ok && overdue >= 0 && overdue <= heirTicks && r.isHeir() == (overdue < heirTicks) {
+	if ok && (overdue >= 0 && r.isHeir() || overdue == heirTicks) || r.election.standAt == r.driver.Now {
 		_ = r.raft.Campaign()
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -26,7 +24,6 @@ type Group struct {
 	dir         string
 	snapshotDir string
 	newMachine  func(*Group) Machine
-	backlog     atomic.Int64
 
 	// The rest belongs to lane.
 	machine  Machine
@@ -65,10 +62,6 @@ func (g *Group) Propose(data []byte, done func(result []byte, err error)) {
 	}
 	g.driver.Post(func() { g.replica.propose(p) })
 }
-
-// SetBacklog says how long the oldest work that a leader does beside its lane has waited
-// for a CPU. It is safe from any lane.
-func (g *Group) SetBacklog(d time.Duration) { g.backlog.Store(int64(d)) }
 
 // ReadEntry returns the data of an applied entry, which is empty for Raft's own. It
 // is safe from any lane, and may wait for the disk. The result is in buf only if it
@@ -218,7 +211,6 @@ func (g *Group) stopLeading() {
 	if g.leadTerm != 0 {
 		g.leadTerm = 0
 		g.machine.Lead(false)
-		g.backlog.Store(0)
 	}
 }
 

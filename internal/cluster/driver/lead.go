@@ -8,16 +8,13 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/leasemap/leasemap/internal/cluster/calls"
+	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
-const (
-	// steadyFor is how long a follower must have kept up before it is given back the lead.
-	steadyFor = 2 * loop.Second
-	// laggingAfter is how long it may fail to before that is reported.
-	laggingAfter = 3 * loop.Second
-)
+// steadyFor is how long a follower must have kept up before it is given back the lead.
+const steadyFor = 2 * loop.Second
 
 // leadership is what a replica keeps for one term as leader.
 type leadership struct {
@@ -36,9 +33,10 @@ type leadership struct {
 
 // A follower is another replica, as its leader sees it.
 type follower struct {
+	// A peer may be there while its replica is not, so each has a Contact of its own.
+	health.Contact
 	store           roster.StoreID
-	since           loop.Tick
-	heardAt, beatAt loop.Tick
+	since, beatAt   loop.Tick
 	match, applied  uint64
 	unfit, squeezed bool
 	keptUpAt        loop.Tick // When it last kept up.
@@ -61,7 +59,7 @@ func (r *replica) follower(id roster.StoreID) *follower {
 }
 
 func (f *follower) hear(now loop.Tick, m *pb.Message, note []byte) {
-	f.heardAt = now
+	f.Hear(now)
 	if m.GetType() == pb.MsgHeartbeatResp {
 		n := decodeHeartbeatNote(note)
 		f.applied, f.unfit, f.squeezed = n.index, n.unfit, n.squeezed
@@ -77,9 +75,7 @@ func (r *replica) keepsUp(id roster.StoreID) bool {
 	return r.answers(f) && min(f.match, f.applied) >= max(r.lead.pace, 1)
 }
 
-func (r *replica) answers(f *follower) bool {
-	return f.heardAt != 0 && r.driver.Now-f.heardAt <= 3*loop.Second/2
-}
+func (r *replica) answers(f *follower) bool { return f.Answers(r.driver.Now) }
 
 // noteRole follows a change of Raft's leader, role or term.
 func (r *replica) noteRole() {
@@ -122,7 +118,7 @@ func (r *replica) tickLeader() {
 	for _, id := range slices.Concat(r.conf.Voters, r.conf.Learners) {
 		r.tickFollower(r.follower(id), slices.Contains(snapshotting, id))
 	}
-	if d.node.IsSlow() && r.resign() || !l.settled || d.Stopping {
+	if !l.settled || d.Stopping {
 		return
 	}
 	r.reconfigure()
@@ -136,9 +132,6 @@ func (r *replica) tickFollower(f *follower, snapshotting bool) {
 	} else {
 		f.laggedAt = r.driver.Now
 	}
-	if f.store != r.driver.Store.ID {
-		r.expectNews(f.store, max(f.heardAt, f.since))
-	}
 	if !r.onlooker(f) || r.driver.Now%onlookerTicks == 1 {
 		r.releaseAppends(f)
 	}
@@ -147,22 +140,10 @@ func (r *replica) tickFollower(f *follower, snapshotting bool) {
 	}
 }
 
-// expectNews pings a leader or follower that has missed a heartbeat, so that a broken link
-// is found before an election is.
-func (r *replica) expectNews(id roster.StoreID, heardAt loop.Tick) {
-	beat := loop.Tick(heartbeatTicks)
-	if r.crowded() && (!slices.Contains(r.conf.Voters, id) || !slices.Contains(r.conf.Voters, r.driver.Store.ID)) {
-		beat = loop.Second
-	}
-	if r.driver.Now-heardAt > beat+1 {
-		r.driver.peers.Ping(r.driver.peers.Get(id))
-	}
-}
-
 // lagging returns the voters that have not kept up for a while.
 func (r *replica) lagging() []roster.StoreID {
 	return slices.DeleteFunc(slices.Clone(r.conf.Voters), func(s roster.StoreID) bool {
-		return r.driver.Now-r.follower(s).keptUpAt < laggingAfter
+		return r.driver.Now-r.follower(s).keptUpAt < health.GoneAfter
 	})
 }
 
@@ -186,7 +167,7 @@ func (r *replica) squeezed() bool {
 // unfit reports whether this replica had better not lead.
 func (r *replica) unfit() bool {
 	d := r.driver
-	return d.Stopping || !r.current || d.disk.exhausted || d.node.IsSlow()
+	return d.Stopping || !r.current || d.disk.exhausted
 }
 
 // passLead gives the lead to the member that should have it, once that one is
@@ -199,13 +180,14 @@ func (r *replica) passLead() {
 	case d.Now-r.lead.handoverAt < 2*loop.Second && r.lead.handoverAt != 0:
 	case r.unfit():
 		r.handOver()
-	case r.canTakeOver(preferred) && d.Now-r.follower(preferred).laggedAt >= steadyFor:
+	case r.canTakeOver(preferred) && d.Now-r.follower(preferred).laggedAt >= steadyFor && d.peers.Get(preferred).Trusted(d.Now):
 		r.transferTo(preferred)
 	}
 }
 
 func (r *replica) canTakeOver(id roster.StoreID) bool {
-	return id != r.driver.Store.ID && slices.Contains(r.conf.Voters, id) && r.keepsUp(id) && !r.follower(id).unfit
+	d := r.driver
+	return id != d.Store.ID && slices.Contains(r.conf.Voters, id) && r.keepsUp(id) && !r.follower(id).unfit && !d.peers.Get(id).WasSlow(d.Now)
 }
 
 // handOver passes the lead to the first voter that can take it, if there is one.

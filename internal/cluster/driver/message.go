@@ -46,7 +46,7 @@ const onlookerTicks = 2 * heartbeatTicks
 
 // receive passes a peer's message to Raft, if it is safe to.
 func (r *replica) receive(from *calls.Peer, m *pb.Message, note []byte) {
-	if r.resigned(from.Store, m) {
+	if r.abandoned(from.Store, m) {
 		return
 	}
 	if r.lead != nil && m.GetTerm() == r.lead.term {
@@ -73,7 +73,9 @@ func (r *replica) receive(from *calls.Peer, m *pb.Message, note []byte) {
 	default:
 		return
 	}
-	r.step(m)
+	if r.step(m); m.GetType() == pb.MsgVote {
+		r.breakTie(m)
+	}
 }
 
 // belowFloor reports whether a candidate may lack entries that this store has forgotten.
@@ -140,7 +142,7 @@ func (r *replica) sendAsLeader(f *follower, m *pb.Message) {
 	case m.GetType() == pb.MsgSnap:
 		r.startSending(f)
 	case m.GetType() == pb.MsgHeartbeat:
-		if r.onlooker(f) && f.heardAt != 0 && r.driver.Now-f.beatAt < loop.Second {
+		if r.onlooker(f) && f.HeardAt != 0 && r.driver.Now-f.beatAt < loop.Second {
 			return
 		}
 		var note heartbeatNote
@@ -148,6 +150,7 @@ func (r *replica) sendAsLeader(f *follower, m *pb.Message) {
 			note.index = r.Hard.Commit
 		}
 		f.beatAt = r.driver.Now
+		f.Ask(f.beatAt)
 		r.transmit(m, note.encode(), mesh.Control, nil)
 	case len(m.Entries) == 0 && (!r.everywhere || r.crowded()):
 		// It only moves the commit index, which the next entries will do for free.

@@ -2,7 +2,6 @@ package driver
 
 import (
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -25,11 +24,10 @@ const (
 
 // A proposal is an entry on its way into the log. Done runs on the group's lane.
 type proposal struct {
-	data  []byte
-	term  uint64 // The only term in which it may be proposed, or 0 for any.
-	at    store.Position
-	since time.Duration // The uptime at which it went into the log.
-	done  func([]byte, error)
+	data []byte
+	term uint64 // The only term in which it may be proposed, or 0 for any.
+	at   store.Position
+	done func([]byte, error)
 }
 
 type proposals struct {
@@ -112,7 +110,7 @@ func (r *replica) awaitOutcomes(proposed []proposal, entries []*pb.Entry) {
 		if &e.Data[0] == &p.data[0] {
 			panic("BUG: Raft did not copy a proposal, whose memory may be used again")
 		}
-		p.at, p.since = store.Position{Term: e.GetTerm(), Index: e.GetIndex()}, r.driver.Env.Uptime()
+		p.at = store.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 		r.proposals.pending = append(r.proposals.pending, p)
 	}
 }

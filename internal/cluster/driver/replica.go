@@ -3,7 +3,6 @@ package driver
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -51,12 +50,12 @@ type replica struct {
 	closed     bool
 	dirty      bool // Raft may have something ready.
 
-	conf    store.Conf
-	state   raft.StateType
-	leader  roster.StoreID
-	lead    *leadership // Nil unless this replica leads.
-	vigil   vigil
-	applied uint64
+	conf     store.Conf
+	state    raft.StateType
+	leader   roster.StoreID
+	lead     *leadership // Nil unless this replica leads.
+	election election
+	applied  uint64
 	// current is set once applied has reached goal, a leader's commit index.
 	current bool
 	goal    uint64
@@ -64,9 +63,7 @@ type replica struct {
 
 	unsavedConfs int    // Changes that are applied, but whose commit is not yet durable.
 	announced    uint64 // What it last told the leader that it had applied.
-	// writing has the uptime at which each append that is not yet durable began, and
-	// applying that at which each run of entries on the machine's lane was put there.
-	writing, applying []time.Duration
+	writing      int    // Appends that are not yet durable.
 
 	proposals proposals
 	snapshots snapshots
@@ -97,10 +94,8 @@ func (r *replica) tick() {
 	case r.driver.Now-r.openedAt < electionTicks && r.driver.Every(heartbeatTicks):
 		r.campaignIfPreferred()
 	default:
+		r.complain()
 		r.standIfDue()
-		if r.leader != 0 {
-			r.expectNews(r.leader, r.vigil.heardAt)
-		}
 	}
 }
 
@@ -159,7 +154,7 @@ func (r *replica) persist(m *pb.Message, voted bool, responses []*pb.Message) {
 	if voted || len(records) > 0 {
 		values = append(values, r.HardValue())
 	}
-	if len(values) == 0 && (len(r.writing) == 0 || len(responses) == 0) {
+	if len(values) == 0 && (r.writing == 0 || len(responses) == 0) {
 		r.deliver(responses)
 		return
 	}
@@ -173,11 +168,18 @@ func (r *replica) persist(m *pb.Message, voted bool, responses []*pb.Message) {
 
 // write appends to the log, and runs done on the loop's lane once that is durable.
 func (r *replica) write(records []wal.Record, values []wal.Value, done func([]wal.Location)) {
-	r.writing = append(r.writing, r.driver.Env.Uptime())
+	d := r.driver
+	r.writing++
+	d.peers.Health.BeginWrite(d.Env.Uptime())
 	r.wal.Append(records, values, func(_ wal.Mark, at []wal.Location) {
-		r.post(func() {
-			r.writing = r.writing[1:]
-			done(at)
+		d.Post(func() {
+			if d.Store != nil && d.Store.WAL == r.wal {
+				d.peers.Health.EndWrite(d.Env.Uptime())
+			}
+			if r.writing--; !r.closed {
+				r.dirty = true
+				done(at)
+			}
 		})
 	})
 }
@@ -199,11 +201,9 @@ func (r *replica) apply(m *pb.Message) {
 		leadTerm = r.lead.term
 	}
 	work := r.claim(m.Entries)
-	r.applying = append(r.applying, r.driver.Env.Uptime())
 	r.group.lane.Do(func() {
 		changes, ok := r.group.apply(work, leadTerm)
 		r.post(func() {
-			r.applying = r.applying[1:]
 			if ok {
 				r.noteApplied(m.Entries, changes)
 			}

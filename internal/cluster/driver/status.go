@@ -3,11 +3,9 @@ package driver
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
@@ -92,7 +90,7 @@ func (d *Driver) Silences(g roster.GroupID) func(roster.StoreID) (loop.Tick, boo
 			return 0, true
 		}
 		f := r.follower(id)
-		return d.Now - max(f.heardAt, f.since), f.heardAt != 0
+		return d.Now - max(f.HeardAt, f.since), f.HeardAt != 0
 	}
 }
 
@@ -113,34 +111,4 @@ func (d *Driver) Progress() []store.Progress {
 		positions = append(positions, store.Progress{Group: s.ID, Term: s.Hard.Term, Last: last})
 	}
 	return positions
-}
-
-// Waits returns how long the oldest unfinished work of the replicas has waited.
-func (d *Driver) Waits() (v health.Vitals) {
-	now := d.Env.Uptime()
-	for _, r := range d.replicas {
-		commit, backlog := r.waits(now)
-		v.Sync, v.Commit, v.Backlog = max(v.Sync, oldest(r.writing, now)), max(v.Commit, commit), max(v.Backlog, backlog)
-	}
-	return v
-}
-
-// waits returns how long a group that this node leads has kept its oldest entry waiting:
-// for a quorum, and for the machine. A group that has lost a voter may be slow through no
-// fault of its leader's.
-func (r *replica) waits(now time.Duration) (commit, backlog time.Duration) {
-	if r.lead == nil || !r.lead.settled {
-		return 0, 0
-	}
-	if len(r.proposals.pending) > 0 && len(r.successors()) == len(r.conf.Voters)-1 {
-		commit = now - r.proposals.pending[0].since
-	}
-	return commit, max(oldest(r.applying, now), time.Duration(r.group.backlog.Load()))
-}
-
-func oldest(began []time.Duration, now time.Duration) time.Duration {
-	if len(began) == 0 {
-		return 0
-	}
-	return now - began[0]
 }

@@ -3,13 +3,10 @@ package membership
 import (
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
-
-// silentAfter is how long the roster's leader waits for a member to answer its
-// heartbeats, which come at least once a second.
-const silentAfter = 3 * loop.Second
 
 // NoteSilences runs on the roster's leader, and records who has gone or come back. Silence
 // says for how long a store has not answered that leader, and whether it ever has.
@@ -19,7 +16,7 @@ func (mb *Member) NoteSilences(silence func(roster.StoreID) (quiet loop.Tick, he
 			continue
 		}
 		quiet, heard := silence(m.Store)
-		p := roster.Presence{Store: m.Store, Silent: quiet >= silentAfter || (m.Silent && !heard)}
+		p := roster.Presence{Store: m.Store, Silent: quiet >= health.GoneAfter || (m.Silent && !heard)}
 		p.Down = p.Silent && time.Duration(quiet)*loop.TickEvery >= rebuildAfter
 		if (p.Silent != m.Silent || (p.Down && m.State == roster.Active)) && !mb.reporting[m.Store] {
 			mb.reporting[m.Store] = true

@@ -31,7 +31,7 @@ type Env interface {
 	Now() time.Time
 	// Uptime is monotonic, and keeps running while the process is paused.
 	Uptime() time.Duration
-	// CPU is the processor time that the process has used. A simulation uses none.
+	// CPU is the processor time that the process has used.
 	CPU() time.Duration
 	// Cores is how many lanes can run at once.
 	Cores() int

@@ -101,7 +101,7 @@ type Config struct {
 	SnapshotBytes int64
 	// SegmentBytes is the size of the log's files.
 	SegmentBytes int64
-	// OnSlow hears when the node gives up its leads for being slow. It runs on the loop's
+	// OnSlow hears when the node becomes much slower than its peers. It runs on the loop's
 	// lane, and must not block.
 	OnSlow func()
 }
@@ -115,7 +115,7 @@ type Status struct {
 	// Waiting says what keeps the node from being ready, and WaitingFor names the silent peers.
 	Waiting    string
 	WaitingFor []string
-	// Slow is why the node has given up its leads, or "".
+	// Slow is why the node is much slower than its peers, or "".
 	Slow   health.Cause
 	Groups []GroupStatus
 	Peers  []PeerStatus

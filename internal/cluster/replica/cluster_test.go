@@ -194,8 +194,7 @@ func (c *cluster) trouble() string {
 	}
 	for _, p := range v.Groups {
 		first, _ := v.Member(p.Replicas[0])
-		resting := first.Trouble.Slow != "" && p.Leader != 0
-		if !v.Settled(p) || p.Leader != first.ID && !resting || len(p.Learners) > 0 {
+		if !v.Settled(p) || p.Leader != first.ID || len(p.Learners) > 0 {
 			return fmt.Sprintf("%s is moving: %+v", v.Name(p.ID), p)
 		}
 	}

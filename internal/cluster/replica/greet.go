@@ -8,7 +8,6 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/calls"
 	"github.com/leasemap/leasemap/internal/cluster/clock"
 	"github.com/leasemap/leasemap/internal/cluster/diskcheck"
-	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
@@ -32,7 +31,6 @@ type welcome struct {
 	Clock    int64         `cbor:"3,keyasint"`           // The node's own, in Unix nanoseconds.
 	Cluster  int64         `cbor:"4,keyasint,omitempty"` // The cluster's clock, if it knows.
 	View     *roster.View  `cbor:"5,keyasint,omitempty"` // If it is newer than the greeting's.
-	Health   health.Report `cbor:"8,keyasint"`
 	diskcheck.Answer
 }
 
@@ -50,7 +48,6 @@ func (h *Host) greet(to *calls.Peer, addr string, g greeting, answered func(*wel
 		if err != nil || codec.Decode(body, w) != nil {
 			return
 		}
-		h.gauge.hear(w.Member.Store, peerHealth{w.Health, received - sent, l.Now})
 		h.clock.Note(w.Member.Store, clock.Reading{Own: w.Clock, Cluster: w.Cluster, Sent: sent, Received: received})
 		h.clock.Update(h.rosterVoters(), l.Name, h.booted())
 		if w.View != nil && l.Store == opened && h.member.MayJoin(w.View, addr) {
@@ -70,7 +67,7 @@ func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {
 	l := h.loop
 	w := welcome{
 		Member: h.member.Me(), Founding: h.member.Founding(), Clock: l.Env.Now().UnixNano(),
-		Health: h.gauge.judge.Report(), Answer: h.check.Answer(from.Store, g.Question),
+		Answer: h.check.Answer(from.Store, g.Question),
 	}
 	if now, ok := h.Clock(); ok {
 		w.Cluster = now.UnixNano()

@@ -89,7 +89,7 @@ func TestWorkLeavesASlowNodeAndStaysAwayWhileItsFaultComesAndGoes(t *testing.T) 
 				if wait := w.longest(10 * time.Second); wait > 3*time.Second || slow.leads() > 0 || slow.host.Slow() != slowing.cause {
 					t.Fatalf("a write took %v; it leads %d groups, and is slow in %q", wait, slow.leads(), slow.host.Slow())
 				}
-				if said := w.via.host.Roster().Troubles(); len(said) != 1 || !strings.Contains(said[0], slow.Addr+" has been slow in its "+string(slowing.cause)) {
+				if said := w.via.host.Roster().Troubles(); len(said) != 1 || !strings.Contains(said[0], slow.Addr+" is slow in its "+string(slowing.cause)) {
 					t.Errorf("the roster says %q", said)
 				}
 				terms := c.terms()
@@ -186,5 +186,67 @@ func TestALostRequestOrReplyCostsLessThanASecond(t *testing.T) {
 		if err := c.tryWrite(via, keeper); !errors.Is(err, ErrUnknown) || c.Elapsed()-began >= time.Second {
 			t.Errorf("a lost %s gave %v after %v", lost, err, c.Elapsed()-began)
 		}
+	}
+}
+
+// Each leader's commits are stuck during such a stall, while its peers' last word is that they are well.
+func TestAStallOfAllLinksMakesNobodySlowAndMovesNoLeadForGood(t *testing.T) {
+	stalls := map[string]func(c *cluster, on time.Duration){
+		"cut": func(c *cluster, on time.Duration) {
+			if c.Heal(); on > 0 {
+				c.Partition([]string{c.nodes[0].Addr}, []string{c.nodes[1].Addr}, []string{c.nodes[2].Addr})
+			}
+		},
+		"delayed": func(c *cluster, on time.Duration) {
+			for _, n := range c.nodes {
+				n.SetDelay(on * 700 * time.Millisecond)
+			}
+		},
+		"disks": func(c *cluster, on time.Duration) {
+			for _, n := range c.nodes {
+				n.HangDisk(on * 1200 * time.Millisecond)
+			}
+		},
+	}
+	for name, stall := range stalls {
+		for seed := range uint64(10) {
+			c := newCluster(t, seed, 3)
+			for _, n := range c.nodes {
+				startWriter(c, n)
+			}
+			c.Run(2*time.Second + time.Duration(seed)*37*time.Millisecond)
+			stall(c, 1)
+			c.After(1200*time.Millisecond, func() { stall(c, 0) })
+			if c.RunUntil(10*time.Second, func() bool { return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.host.Slow() != "" }) }) {
+				t.Errorf("%s, seed %d: a node is called slow", name, seed)
+			} else if why := c.trouble(); why != "" {
+				t.Errorf("%s, seed %d: %s", name, seed, why)
+			}
+		}
+	}
+}
+
+func TestAHiccupCostsANodeItsLeadsOnlyForSeconds(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	w, sick := startWriter(c, c.nodes[0]), c.nodes[1]
+	sick.HangDisk(1500 * time.Millisecond)
+	if !c.RunUntil(1500*time.Millisecond, func() bool { return sick.leads() == 0 }) {
+		t.Fatal("it kept its leads")
+	}
+	if w.longest(20 * time.Second); c.trouble() != "" {
+		t.Error(c.trouble())
+	}
+}
+
+// With the third node dead, every commit needs the slow one's disk, whoever leads.
+func TestASlowLeaderStaysWhileNoQuorumCouldDoWithoutIt(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	w := startWriter(c, c.nodes[0])
+	c.nodes[2].Kill()
+	w.longest(10 * time.Second)
+	terms := c.terms()
+	c.nodes[1].Disk.SetSyncDelay(500 * time.Millisecond)
+	if w.longest(30 * time.Second); c.terms() != terms {
+		t.Errorf("there were %d elections", c.terms()-terms)
 	}
 }

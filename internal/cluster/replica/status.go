@@ -85,7 +85,7 @@ func (h *Host) Health() []string {
 
 func (h *Host) publish() {
 	l := h.loop
-	p := &published{status: Status{Node: l.Self, Name: l.Name, Ready: l.Stage == loop.Running, Slow: h.gauge.judge.Slow()}}
+	p := &published{status: Status{Node: l.Self, Name: l.Name, Ready: l.Stage == loop.Running, Slow: h.gauge.slow}}
 	p.status.WaitingFor, p.status.Waiting = h.check.Waiting()
 	p.status.Waiting = cmp.Or(p.status.Waiting, h.member.Waiting())
 	if old := h.published.Load(); old != nil {

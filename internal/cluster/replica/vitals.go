@@ -1,126 +1,48 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/cluster/calls"
 	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
-const (
-	// neighbours is how many peers a node compares itself with.
-	neighbours = 3
-	// reportLife is how long a neighbour's report counts.
-	reportLife = 2 * loop.Second
-)
-
-// A gauge measures this node for its judge.
+// A gauge follows what this node's peers think of it. That moves no lead: it only sends
+// clients elsewhere, and tells the person on call.
 type gauge struct {
-	judge health.Judge
-	// neighbours are chosen anew for each view.
-	neighbours []*calls.Peer
-	view       uint64
-	heard      map[roster.StoreID]peerHealth
-	// samples has the last second's ticks, in a ring.
-	samples [loop.Second]cpuSample
-	// cores is the most that the process has had, since a quota that is cut takes some away.
-	cores     int
-	reporting bool
+	slow health.Cause
+	// lateness is how late the ticks of about the last second were.
+	lateness, tickedAt time.Duration
+	reporting          bool
 }
 
-type cpuSample struct{ uptime, cpu time.Duration }
-
-// A peerHealth is a neighbour's last report, and how long that took to get.
-type peerHealth struct {
-	health.Report
-	roundTrip time.Duration
-	at        loop.Tick
-}
-
-func (g *gauge) hear(from roster.StoreID, report peerHealth) {
-	if g.heard == nil {
-		g.heard = map[roster.StoreID]peerHealth{}
-	}
-	g.heard[from] = report
-}
-
-// Slow returns why this node has given up its leads, or "".
+// Slow returns why this node is much slower than its peers just now, or "".
 func (h *Host) Slow() health.Cause { return h.published.Load().status.Slow }
 
-// checkHealth gives the judge this tick's measurements.
 func (h *Host) checkHealth() {
-	g, now := &h.gauge, h.loop.Env.Uptime()
-	v := h.driver.Waits()
-	g.cores = max(g.cores, h.loop.Env.Cores())
-	v.CPU, v.Timer = g.sample(h.loop.Now, cpuSample{now, h.loop.Env.CPU()})
-	var peers []health.Report
-	for _, p := range h.chooseNeighbours() {
-		h.peers.Ping(p)
-		heard := g.heard[p.Store]
-		if heard.at == 0 || h.loop.Now-heard.at >= reportLife {
-			continue
-		}
-		if len(peers) == 0 || heard.roundTrip < v.RoundTrip {
-			v.RoundTrip = heard.roundTrip
-		}
-		peers = append(peers, heard.Report)
-	}
-	was := g.judge.Slow()
-	g.judge.Observe(now, v, peers)
-	slow := g.judge.Slow()
-	if slow == was {
+	g, l, uptime := &h.gauge, h.loop, h.loop.Env.Uptime()
+	late := min(uptime-g.tickedAt-loop.TickEvery, loop.TickEvery/2) // One pause is no lack of CPU.
+	g.lateness, g.tickedAt = g.lateness+(late-g.lateness)/time.Duration(loop.Second), uptime
+	h.peers.Health.Tick(l.Now)
+	slow := h.peers.Health.Verdict(l.Now, uptime, g.lateness > loop.TickEvery/10)
+	// A spell keeps its first cause, since the peers' word outlasts the symptom.
+	if (slow == "") == (g.slow == "") {
 		return
 	}
-	if slow == "" {
-		h.loop.Log.Info("this node is no longer slow, and takes work again")
+	if g.slow = slow; slow == "" {
+		l.Log.Info("this node is no longer slow")
 	} else {
-		h.loop.Log.Warn("this node is slower than its peers, and gives up its leads", "cause", slow, "vitals", fmt.Sprintf("%+v", v))
+		l.Log.Warn("this node is much slower than its peers, which take its leads", "cause", slow)
 		h.cfg.OnSlow()
 	}
 	h.publish()
 }
 
-// sample returns the share of the cores that was used, and how late the ticks were on average.
-func (g *gauge) sample(now loop.Tick, s cpuSample) (share float64, late time.Duration) {
-	old := g.samples[now%loop.Second]
-	g.samples[now%loop.Second] = s
-	if old.uptime == 0 {
-		return 0, 0
-	}
-	elapsed := s.uptime - old.uptime
-	return float64(s.cpu-old.cpu) / float64(elapsed) / float64(g.cores), elapsed/time.Duration(loop.Second) - loop.TickEvery
-}
-
-// chooseNeighbours prefers the peers that would inherit this node's work.
-func (h *Host) chooseNeighbours() []*calls.Peer {
-	g := &h.gauge
-	if g.view == h.loop.View.Index {
-		return g.neighbours
-	}
-	var ids []NodeID
-	for _, p := range slices.Backward(h.loop.View.Groups) {
-		if slices.Contains(p.Replicas, h.loop.Self) {
-			ids = append(ids, p.Replicas...)
-		}
-	}
-	g.view, g.neighbours = h.loop.View.Index, nil
-	for _, id := range ids {
-		m, _ := h.loop.View.Member(id)
-		p := h.peers.Get(m.Store)
-		if id != h.loop.Self && !m.Silent && len(g.neighbours) < neighbours && !slices.Contains(g.neighbours, p) {
-			g.neighbours = append(g.neighbours, p)
-		}
-	}
-	return g.neighbours
-}
-
 // reportTrouble keeps the roster's record of this node up to date.
 func (h *Host) reportTrouble() {
-	now := roster.Trouble{Slow: string(h.gauge.judge.Slow())}
+	now := roster.Trouble{Slow: string(h.gauge.slow)}
 	detours := h.peers.Detours()
 	for _, m := range h.loop.View.Members {
 		if m.State != roster.Removed && !m.Silent && slices.Contains(detours, m.PeerAddr) {

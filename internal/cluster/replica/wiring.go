@@ -47,6 +47,7 @@ func (w wiring) Opened(found store.Found, fresh bool) error {
 	if err == nil {
 		w.h.check = check
 		w.h.peers.Recall(found.Peers)
+		w.h.peers.Health.ForgetWrites()
 	}
 	return err
 }
@@ -63,7 +64,7 @@ func (w wiring) Retire(reason error)                        { w.h.member.Retire(
 func (w wiring) Command(c roster.Command, done func(error)) { w.h.command(c, done) }
 func (w wiring) Publish()                                   { w.h.publish() }
 func (w wiring) Waiting() string                            { return w.h.member.Waiting() }
-func (w wiring) IsSlow() bool                               { return w.h.gauge.judge.Slow() != "" }
+func (w wiring) IsSlow() bool                               { return w.h.gauge.slow != "" }
 func (w wiring) Floor(g GroupID) store.Position             { return w.h.check.Floor(g) }
 func (w wiring) ForgetFloor(g GroupID)                      { w.h.check.ForgetFloor(g) }
 func (w wiring) LeaderOf(g GroupID) (roster.StoreID, bool)  { return w.h.driver.LeaderOf(g) }

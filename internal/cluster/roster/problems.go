@@ -39,7 +39,7 @@ func (v *View) Troubles() []string {
 			continue
 		}
 		if m.Trouble.Slow != "" {
-			troubles = append(troubles, fmt.Sprintf("node %s has been slow in its %s, so others do its work until it has been well for a while", m.Name, m.Trouble.Slow))
+			troubles = append(troubles, fmt.Sprintf("node %s is slow in its %s, so others do its work until it has been well for a while", m.Name, m.Trouble.Slow))
 		}
 		for _, id := range m.Trouble.Detours {
 			other, _ := v.Member(id)

@@ -61,7 +61,7 @@ type Member struct {
 
 // Trouble is what a member that answers may still have wrong.
 type Trouble struct {
-	// Slow is why it has given up its leads, or "".
+	// Slow is why it is much slower than its peers, or "".
 	Slow string `cbor:",omitempty"`
 	// Detours are the members that it reaches only through another.
 	Detours []NodeID `cbor:",omitempty"`

@@ -105,7 +105,6 @@ func (l *leader) tick() {
 	if view == nil {
 		return
 	}
-	l.m.group.SetBacklog(l.delivery.uncountedFor())
 	if refused := l.intake.steer(l.conditions(view)); refused != nil {
 		l.down, l.refused = true, refused
 	}
@@ -232,7 +231,7 @@ func (l *leader) report() {
 		r.Refusing = refused.Message
 	}
 	now := l.now()
-	load := control.Load{Led: now - l.since, Flows: l.intake.drainLoad(), Elapsed: now - max(l.reportedAt, l.since)}
+	load := control.Load{Led: now - l.since, Backlog: l.delivery.uncountedFor(), Flows: l.intake.drainLoad(), Elapsed: now - max(l.reportedAt, l.since)}
 	l.reportedAt = now
 	l.m.cfg.Cluster.Report(*r, load)
 }

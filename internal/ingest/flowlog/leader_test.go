@@ -71,8 +71,7 @@ func (c *takeover) NewLane(name string) platform.Lane {
 	return &slowLane{Lane: c.Env.NewLane(name), env: c.Env}
 }
 
-func (c *takeover) Lane() platform.Lane      { return c.lane }
-func (c *takeover) SetBacklog(time.Duration) {}
+func (c *takeover) Lane() platform.Lane { return c.lane }
 
 func (c *takeover) Propose(entry []byte, done func([]byte, error)) {
 	c.lane.Do(func() { done(c.commit(slices.Clone(entry)), nil) })

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
-	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -26,7 +25,6 @@ type Group interface {
 	Propose(data []byte, done func(result []byte, err error))
 	ReadEntry(index uint64, buf []byte) ([]byte, error)
 	// SetBacklog says for how long work has waited for this leader.
-	SetBacklog(time.Duration)
 }
 
 // Cluster is the rest of the cluster, as a flow log's node sees it. Its methods are

@@ -184,7 +184,7 @@ func (ws *workers) choose(overdue bool) int {
 
 // mayGrow reports whether another worker would get a core. It would not if the process uses
 // them all, or too little for the workers that it has: those then wait for a disk or for
-// other programs. A simulation uses no time, and always grows.
+// other programs.
 func (ws *workers) mayGrow() bool {
 	var started float64
 	for _, w := range ws.all {
@@ -193,7 +193,7 @@ func (ws *workers) mayGrow() bool {
 		}
 	}
 	load := ws.usage.cores
-	return load == 0 || load > started*0.75 && load < float64(ws.l.m.cfg.Env.Cores())-0.5
+	return load > started*0.75 && load < float64(ws.l.m.cfg.Env.Cores())-0.5
 }
 
 func (ws *workers) offer(job *countJob, w *worker) {

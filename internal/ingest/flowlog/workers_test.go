@@ -1,6 +1,7 @@
 package flowlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -23,8 +24,9 @@ type busyLog struct {
 	*takeover
 	view      control.View
 	writeTime time.Duration
-	// load is how many of its four cores the process uses.
-	load float64
+	// load is how many of its four cores the process uses. Without it, each worker uses most of one.
+	load       float64
+	cpu, cpuAt time.Duration
 	// running is the worker's lane that is running now, and workers how many are open.
 	running *busyLane
 	workers int
@@ -123,7 +125,11 @@ func (b *busyLog) NewLane(name string) platform.Lane {
 	return &busyLane{Lane: b.Env.NewLane(name), log: b}
 }
 
-func (b *busyLog) CPU() time.Duration { return time.Duration(b.load * float64(b.Uptime())) }
+func (b *busyLog) CPU() time.Duration {
+	b.cpu += time.Duration(cmp.Or(b.load, 0.85*float64(b.workers)) * float64(b.Uptime()-b.cpuAt))
+	b.cpuAt = b.Uptime()
+	return b.cpu
+}
 
 func (b *busyLog) FS() platform.FS                    { return busyFS{b.Env.FS(), b} }
 func (b *busyLog) View() (*control.View, join.Leases) { return &b.view, b }

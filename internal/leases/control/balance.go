@@ -76,6 +76,8 @@ func (b *balancer) plan(s *state, logs []logState, now hop.Time) *plan {
 	if !ok || len(s.Moving) > 0 {
 		return nil
 	}
+	b.relieve(spread, elapsed)
+	b.weigh(spread)
 	off, empty := spread.unevenness()
 	if b.strain += off * elapsed.Seconds(); off == 0 {
 		b.strain = 0
@@ -109,12 +111,13 @@ func (b *balancer) survey(s *state, logs []logState, now hop.Time) (*spread, boo
 			log: n, led: b.leaders[n].Led,
 			mayGive: closed || r.Hold(s.SkipSilent) >= s.CloseBefore, mayTake: closed && r.Refusing == "",
 		}, b.leaders[n].Node)
+		node := byNumber[n].node
+		node.backlog = max(node.backlog, b.leaders[n].Backlog)
 	}
 	for slot, log := range s.Slots {
 		if c := byNumber[log]; c != nil {
 			c.hold(uint16(slot), b.rate(slot))
 		}
 	}
-	b.weigh(sp)
 	return sp, len(sp.nodes) > 1
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -124,6 +125,24 @@ func TestNodeThatSpendsMoreCPUIsGivenFewerFlowsAndThenLeftAlone(t *testing.T) {
 	if s.balance(120); s.Moves != plans || led[2] > led[1] || led[1] > led[3] || led[2] < 800_000 || led[3] > 2_100_000 {
 		t.Errorf("after %d plans the nodes lead %v, and then came %d more", plans, led, s.Moves-plans)
 	}
+}
+
+func TestNodeThatIsShortOfCPUGivesUpPartOfItsFlowsAndGetsThemBack(t *testing.T) {
+	s := loaded(t, 3)
+	s.capacity = map[uint32]int64{1: 800_000}
+	s.cost = func(node uint32, rate int64) float64 { return float64(min(rate, cmp.Or(s.capacity[node], rate))) / 2e6 }
+	s.balance(15)
+	if led := s.led(); led[1] > 800_000 || led[1] < 400_000 {
+		t.Errorf("the nodes lead %v", led)
+	}
+	s.capacity[1] = 1
+	if s.balance(60); s.led()[1] < 100_000 || s.led()[1] > 400_000 {
+		t.Errorf("with no CPU at all on the first, the nodes lead %v", s.led())
+	}
+	s.capacity = map[uint32]int64{1: 1, 2: 1, 3: 1} // All are equally far behind.
+	s.cost = func(_ uint32, rate int64) float64 { return float64(rate) / 2e6 }
+	s.balance(180)
+	s.wantEven(3)
 }
 
 func TestOneProbeTooBusyToShareDoesNotKeepSlotsMoving(t *testing.T) {

@@ -90,6 +90,8 @@ type Load struct {
 	Led  time.Duration
 	// CPU is the time that the node's process had used at its Uptime, or 0 if it can't tell.
 	CPU, Uptime time.Duration
+	// Backlog is how long the log's oldest count has waited for a worker to finish it.
+	Backlog time.Duration
 	// Flows has the flows taken in the last Elapsed, by slot.
 	Flows   map[uint16]int64
 	Elapsed time.Duration

@@ -37,6 +37,8 @@ type scenario struct {
 	rates   [wire.Slots]int64
 	// cost, if set, gives the cores that a node spends on that many flows a second.
 	cost func(node uint32, rate int64) float64
+	// capacity has the flows a second beyond which a node falls behind.
+	capacity map[uint32]int64
 	// log is every entry so far.
 	log [][]byte
 }
@@ -106,6 +108,9 @@ func (s *scenario) tell(r Report) {
 		own.Uptime += load.Elapsed
 		own.CPU += time.Duration(s.cost(own.Node, s.led()[own.Node]) * float64(load.Elapsed))
 		load.Uptime, load.CPU = own.Uptime, own.CPU
+	}
+	if most, limited := s.capacity[load.Node]; limited && s.led()[load.Node] > most {
+		load.Backlog = 2 * time.Second
 	}
 	s.board.take(&r, load, sec(s.now))
 }

@@ -19,8 +19,9 @@ type spread struct {
 }
 
 type nodeLoad struct {
-	id   uint32
-	rate float64 // Flows a second.
+	id      uint32
+	rate    float64       // Flows a second.
+	backlog time.Duration // The longest of its logs'.
 }
 
 // A carrier is a flow log with a leader.

@@ -9,6 +9,7 @@ import "time"
 // stays busy for the stall, and what the function posted or sent waits as long.
 type lane struct {
 	process   *process
+	name      string
 	queue     []func()
 	busyUntil time.Duration
 	scheduled bool
@@ -45,7 +46,14 @@ func (l *lane) schedule() {
 	}
 	most += l.process.node.workTime
 	l.scheduled = true
-	l.process.at(max(w.now, l.busyUntil)+w.Between(0, most), l.step)
+	var work time.Duration
+	if cost := w.LaneCost; cost != nil {
+		work = cost(l.name)
+	}
+	l.process.at(max(w.now, l.busyUntil)+w.Between(0, most)+work, func() {
+		l.process.cpu += work
+		l.step()
+	})
 }
 
 func (l *lane) step() {

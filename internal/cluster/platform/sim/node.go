@@ -129,26 +129,26 @@ func (n *Node) logger() *slog.Logger {
 
 // A process is one boot of a node, and its platform.Env.
 type process struct {
-	node     *Node
-	world    *World
-	disk     *Disk
-	booted   time.Duration
-	log      *slog.Logger
-	receiver mesh.Receiver
-	dead     bool
-	paused   bool
-	held     []func() // what came due during the pause
+	node        *Node
+	world       *World
+	disk        *Disk
+	booted, cpu time.Duration
+	log         *slog.Logger
+	receiver    mesh.Receiver
+	dead        bool
+	paused      bool
+	held        []func() // what came due during the pause
 }
 
-func (p *process) NewLane(string) platform.Lane { return &lane{process: p} }
-func (p *process) Now() time.Time               { return p.world.Now().Add(p.node.skew) }
-func (p *process) Uptime() time.Duration        { return p.world.now - p.booted }
-func (p *process) CPU() time.Duration           { return 0 }
-func (p *process) Cores() int                   { return 4 }
-func (p *process) SpareFiles() int              { return 12 }
-func (p *process) Random() uint64               { return p.world.Rand.Uint64() }
-func (p *process) FS() platform.FS              { return p.disk }
-func (p *process) Log() *slog.Logger            { return p.log }
+func (p *process) NewLane(name string) platform.Lane { return &lane{process: p, name: name} }
+func (p *process) Now() time.Time                    { return p.world.Now().Add(p.node.skew) }
+func (p *process) Uptime() time.Duration             { return p.world.now - p.booted }
+func (p *process) CPU() time.Duration                { return p.cpu }
+func (p *process) Cores() int                        { return 4 }
+func (p *process) SpareFiles() int                   { return 12 }
+func (p *process) Random() uint64                    { return p.world.Rand.Uint64() }
+func (p *process) FS() platform.FS                   { return p.disk }
+func (p *process) Log() *slog.Logger                 { return p.log }
 
 func (p *process) Fail(err error) {
 	if !p.dead {

@@ -20,6 +20,8 @@ type World struct {
 	// LaneDelay bounds the usual wait before a lane runs its next function. One
 	// wait in a hundred is up to a hundred times longer. The default is 50µs.
 	LaneDelay time.Duration
+	// LaneCost, if set, gives the CPU time that the next function on a lane of that name takes.
+	LaneCost func(name string) time.Duration
 	// Logs receives the logs of nodes booted from now on. Nil discards them.
 	Logs io.Writer
 

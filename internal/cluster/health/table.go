@@ -1,0 +1,169 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/loop"
+)
+
+const (
+	// tolerable is the longest wait that is no symptom. A loaded node's are a tenth of it.
+	tolerable = 500 * time.Millisecond
+	// Leads go back to a peer once it has been well for holdFactor times as long as it was slow, or
+	// for holdMax. So a hiccup costs it seconds, and a fault that comes and goes moves them once.
+	holdFactor = 20
+	holdMax    = 60 * loop.Second
+)
+
+// MuchWorse is the one rule for slowness: a wait is a symptom only beside a far shorter one of the
+// same kind. So equal slowness moves nothing.
+func MuchWorse(wait, other time.Duration) bool { return wait > tolerable && wait > 4*other }
+
+// Vitals are what each frame says of its sender.
+type Vitals struct {
+	// Sent is the sender's uptime. Echo is the Sent of the last frame that it got from the receiver,
+	// plus the time since, or 0. What that lacks of the receiver's uptime is the round trip.
+	Sent, Echo time.Duration
+	// Write is how long its oldest unfinished write has waited.
+	Write time.Duration
+	// FindsSlow says that it finds the receiver slow.
+	FindsSlow bool
+}
+
+// A Peer is one row of a Table.
+type Peer struct {
+	Contact
+	// last is from its newest frame, which came at the uptime lastAt.
+	last      Vitals
+	lastAt    time.Duration
+	roundTrip time.Duration
+	// behindSince is when its frames began to show a symptom, and behindAt when one last did. Both
+	// are 0 once one does not.
+	behindSince, behindAt loop.Tick
+	slowAt, trustedAt     loop.Tick
+}
+
+// score is how long whoever needs the peer waits for it. A lack of CPU shows in both parts.
+func (p *Peer) score() time.Duration { return max(p.last.Write, p.roundTrip) }
+
+// Behind reports whether the peer keeps this node waiting much longer than its own writes do.
+// That may yet be the fault of this node's network, or of everybody's.
+func (p *Peer) Behind(now loop.Tick) bool { return p.behindAt != 0 && now-p.behindAt < SuspectAfter }
+
+// WasSlow reports whether the peer was slow a moment ago. It bridges the gaps between slow writes.
+func (p *Peer) WasSlow(now loop.Tick) bool { return p.slowAt != 0 && now-p.slowAt < SuspectAfter }
+
+// Trusted reports whether the peer has been well for long enough to get its leads back. Nothing else
+// waits for that: it votes, relays and takes over from a failing leader all along.
+func (p *Peer) Trusted(now loop.Tick) bool { return now >= p.trustedAt }
+
+// A Table has all that a node knows of its peers' health. The zero Table is empty.
+type Table struct {
+	peers []*Peer
+	// writing has the uptime at which each of this node's unfinished writes began, in order.
+	writing []time.Duration
+	// longWrite is the longest of the last second's writes, which ended at longWriteAt.
+	longWrite, longWriteAt time.Duration
+}
+
+// Add makes a row.
+func (t *Table) Add() *Peer {
+	t.peers = append(t.peers, new(Peer))
+	return t.peers[len(t.peers)-1]
+}
+
+// BeginWrite notes a write to this node's log. Writes end in the order in which they began.
+func (t *Table) BeginWrite(uptime time.Duration) { t.writing = append(t.writing, uptime) }
+
+// EndWrite notes that the oldest is durable.
+func (t *Table) EndWrite(uptime time.Duration) {
+	if took := t.unfinished(uptime); took >= t.longWrite || uptime-t.longWriteAt > time.Second {
+		t.longWrite, t.longWriteAt = took, uptime
+	}
+	t.writing = t.writing[1:]
+}
+
+// ForgetWrites is for a log that was closed, whose writes will never end.
+func (t *Table) ForgetWrites() { t.writing, t.longWrite = nil, 0 }
+
+func (t *Table) unfinished(uptime time.Duration) time.Duration {
+	if len(t.writing) == 0 {
+		return 0
+	}
+	return uptime - t.writing[0]
+}
+
+// ownWrite errs on the long side, where Vitals err on the short: a slow disk's next write may
+// only just have begun.
+func (t *Table) ownWrite(uptime time.Duration) time.Duration {
+	return max(t.longWrite, t.unfinished(uptime))
+}
+
+// Tell returns the vitals for a frame to p.
+func (t *Table) Tell(p *Peer, now loop.Tick, uptime time.Duration) Vitals {
+	v := Vitals{Sent: uptime, Write: t.unfinished(uptime), FindsSlow: p.WasSlow(now)}
+	if p.last.Sent != 0 {
+		v.Echo = p.last.Sent + uptime - p.lastAt
+	}
+	return v
+}
+
+// Note takes the vitals of a frame from p.
+func (t *Table) Note(p *Peer, v Vitals, now loop.Tick, uptime time.Duration) {
+	// An echo of this node's last boot lies in the future, and counts as quick.
+	p.last, p.lastAt, p.roundTrip = v, uptime, uptime-cmp.Or(v.Echo, uptime)
+	if MuchWorse(p.score(), t.ownWrite(uptime)) {
+		p.behindSince, p.behindAt = cmp.Or(p.behindSince, now), now
+	} else {
+		p.behindSince, p.behindAt = 0, 0
+	}
+}
+
+// Slow reports whether p is behind, and the fault is its own. The symptom must have outlasted a
+// heartbeat, since the frames that a stall has held up all arrive at once. And another peer must
+// have been quick to reach since it began, so that no old good news is set against new bad news.
+func (t *Table) Slow(p *Peer, now loop.Tick) bool {
+	return p.Behind(now) && p.behindAt-p.behindSince >= LateAfter && slices.ContainsFunc(t.peers, func(other *Peer) bool {
+		return other != p && other.HeardAt > p.behindSince && !other.Late(now) && MuchWorse(p.score(), other.roundTrip)
+	})
+}
+
+// Tick remembers who is slow.
+func (t *Table) Tick(now loop.Tick) {
+	for _, p := range t.peers {
+		if t.Slow(p, now) {
+			p.slowAt, p.trustedAt = now, min(max(p.trustedAt, now)+holdFactor, now+holdMax)
+		}
+	}
+}
+
+// A Cause is what makes a node slow. It is empty for one that is not.
+type Cause string
+
+// The causes.
+const (
+	Disk    Cause = "disk"
+	CPU     Cause = "CPU"
+	Network Cause = "network"
+)
+
+// Verdict says why this node is slow, if two peers find it so. Starved says that it waits for a CPU.
+func (t *Table) Verdict(now loop.Tick, uptime time.Duration, starved bool) Cause {
+	accusers := 0
+	for _, p := range t.peers {
+		if p.last.FindsSlow && now-p.HeardAt < SuspectAfter {
+			accusers++
+		}
+	}
+	switch {
+	case accusers < 2:
+		return ""
+	case starved:
+		return CPU
+	case t.ownWrite(uptime) > tolerable/2:
+		return Disk
+	}
+	return Network
+}
