@@ -21,7 +21,7 @@ func (c *checker) checkStreamedWaits(a answer) {
 		return
 	}
 	for _, bound := range slices.Concat(c.calms, c.spans) {
-		exempt := bound.Span == restarted || bound.Span == slowNode && bound.Node == a.Node || bound.Among != nil && !slices.Contains(bound.Among, a.Node)
+		exempt := bound.Span == restarted || bound.Span != "" && bound.excuses(a.Node, a.Sent, a.Done) || bound.Among != nil && !slices.Contains(bound.Among, a.Node)
 		if exempt || a.Sent.Before(bound.Sent) || a.Done.After(bound.Done) {
 			continue
 		}

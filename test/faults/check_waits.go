@@ -15,7 +15,20 @@ const (
 	slowNode   span = "slow"    // Node was slow, or dead, and is not asked.
 	brokenLink span = "link"    // One of Node's links was cut. Every node must serve.
 	restarted  span = "restart" // A node was started as it began, while Node was long gone.
+	pair       span = "pair"    // One fault followed another. Every node must serve, unless it is Excused.
 )
+
+// An excuse is a stretch in which a node had a fault.
+type excuse struct {
+	Node     string
+	From, To time.Time
+}
+
+// excuses reports whether a span lets a node off what it did from one time to another.
+func (e *entry) excuses(node string, from, to time.Time) bool {
+	return node == e.Node && e.Span != brokenLink ||
+		slices.ContainsFunc(e.Excused, func(x excuse) bool { return x.Node == node && !to.Before(x.From) && !from.After(x.To) })
+}
 
 const (
 	newEdgeMostly    = 2 * time.Second // At the 99th percentile.
@@ -36,7 +49,7 @@ func (c *checker) checkSpan(s *entry, entries []entry) {
 		case e.Sent.Before(s.Sent) || e.Sent.After(s.Done):
 		case e.Led != "":
 			leads[e.Led]++
-		case e.Node == s.Node && s.Span != brokenLink:
+		case s.excuses(e.Node, e.Sent, e.Done):
 		case e.Waited != "":
 			waits[e.Waited] = append(waits[e.Waited], e.Done.Sub(e.Sent))
 		case e.Question != nil && e.Status == http.StatusOK:
@@ -58,15 +71,22 @@ func (c *checker) checkSpan(s *entry, entries []entry) {
 	if late || len(waits[newEdge]) == 0 || len(waits[correction]) == 0 {
 		c.breach("waits", s, "%s", figures)
 	}
-	// A lead may leave and come back, but no sooner than after a minute.
+	// A lead may leave and come back once for each fault, and again after each minute.
+	faults := 1
+	if s.Span == pair {
+		faults = 2
+	}
 	for log, changes := range leads {
-		if changes > 2*(1+int(s.Done.Sub(s.Sent)/time.Minute)) {
+		if changes > 2*(faults+int(s.Done.Sub(s.Sent)/time.Minute)) {
 			c.breach("no-storm", s, "the leader of %s changed %d times", log, changes)
 		}
 	}
 	named := slices.ContainsFunc(s.Reply.Troubles, func(trouble string) bool { return strings.Contains(trouble, s.MustName) })
 	if s.MustName != "" && s.Done.Sub(s.Sent) >= backWithin && !named {
 		c.breach("trouble-named", s, "status did not name %s: %q", s.MustName, s.Reply.Troubles)
+	}
+	if s.MustSpare != "" && slices.ContainsFunc(s.Reply.Troubles, func(trouble string) bool { return strings.Contains(trouble, s.MustSpare) }) {
+		c.breach("trouble-named", s, "status blamed %s: %q", s.MustSpare, s.Reply.Troubles)
 	}
 }
 

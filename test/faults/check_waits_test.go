@@ -35,6 +35,9 @@ func TestSpansAreHeldToTheirWaits(t *testing.T) {
 			}
 		}
 	}
+	excusedFor := func(d time.Duration) func([]entry) {
+		return func(entries []entry) { entries[0].Node, entries[0].Excused = "", []excuse{{"a", began, began.Add(d)}} }
+	}
 	each := func(change func(*entry)) func([]entry) {
 		return func(entries []entry) {
 			for i := range entries[1:] {
@@ -62,6 +65,9 @@ func TestSpansAreHeldToTheirWaits(t *testing.T) {
 				entries[1+i].Led = "log 0"
 			}
 		}, "no-storm"},
+		{"a node that is excused throughout", pair, excusedFor(time.Minute), ""},
+		{"a node that is slow after its excuse", pair, excusedFor(30 * time.Second), "waits"},
+		{"a status that blames a sound node", slowNode, func(entries []entry) { entries[0].MustSpare = "node-0" }, "trouble-named"},
 		{"a status that names nobody", slowNode, func(entries []entry) { entries[0].Reply.Troubles = nil }, "trouble-named"},
 	} {
 		t.Run(tc.name, func(t *testing.T) {

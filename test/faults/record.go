@@ -75,17 +75,19 @@ type entry struct {
 	Reply      reply  `json:",omitzero"`
 	Failure    string `json:",omitempty"` // Why there was no answer.
 
-	Fault    string   `json:",omitempty"` // Began at Sent. A detail of the last fault starts with a space.
-	CutOff   bool     `json:",omitempty"` // Node reached no peer from Sent to Done.
-	Calm     bool     `json:",omitempty"` // Nothing should have troubled the clients from Sent to Done.
-	Among    []string `json:",omitempty"` // With Calm: only at these nodes.
-	Muted    bool     `json:",omitempty"` // Half of the probes sent nothing from Sent to Done.
-	Moved    string   `json:",omitempty"` // A probe's slot was seen on another log.
-	Led      string   `json:",omitempty"` // This log was seen with another leader.
-	Span     span     `json:",omitempty"` // Waits were bounded from Sent to Done. Reply has the troubles that status gave.
-	MustName string   `json:",omitempty"` // With Span: a node that those must name.
-	Waited   wait     `json:",omitempty"` // Node took from Sent to Done to show a canary.
-	Broken   *coded   `json:",omitempty"` // A promise that was seen to break during the run.
+	Fault     string   `json:",omitempty"` // Began at Sent. A detail of the last fault starts with a space.
+	CutOff    bool     `json:",omitempty"` // Node reached no peer from Sent to Done.
+	Calm      bool     `json:",omitempty"` // Nothing should have troubled the clients from Sent to Done.
+	Among     []string `json:",omitempty"` // With Calm: only at these nodes.
+	Muted     bool     `json:",omitempty"` // Half of the probes sent nothing from Sent to Done.
+	Moved     string   `json:",omitempty"` // A probe's slot was seen on another log.
+	Led       string   `json:",omitempty"` // This log was seen with another leader.
+	Span      span     `json:",omitempty"` // Waits were bounded from Sent to Done. Reply has the troubles that status gave.
+	MustName  string   `json:",omitempty"` // With Span: a node that those must name.
+	MustSpare string   `json:",omitempty"` // With Span: one that they must not.
+	Excused   []excuse `json:",omitempty"` // With a pair: who need not serve, and when.
+	Waited    wait     `json:",omitempty"` // Node took from Sent to Done to show a canary.
+	Broken    *coded   `json:",omitempty"` // A promise that was seen to break during the run.
 }
 
 // An intent says how a request departs from good behaviour, if it does.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +17,7 @@ const (
 
 // timedFaults are those with a rule on waits. A run that names one has canaries.
 func timedFaults() []fault {
-	all := []fault{{"restart-while-gone", false, restartWhileGone}}
+	all := append(pairs(), fault{"restart-while-gone", false, restartWhileGone})
 	for _, kind := range impair.Kinds {
 		isolate := kind.On != impair.OnCPU
 		all = append(all, fault{kind.Name, isolate, impaired(kind, 0)}, fault{kind.Name + "-flapping", isolate, impaired(kind, flapEvery)})
@@ -38,17 +39,25 @@ func impaired(kind impair.Kind, flap time.Duration) func(*trial, *node) {
 			t.log.fault("  and its peer is %s", peer.name)
 			span.Span = brokenLink
 		}
-		ctx, stop := context.WithTimeout(context.Background(), t.length())
-		defer stop()
-		troubles := make(chan []string)
-		go func() { troubles <- t.watchTroubles(ctx, peer) }()
-		must(kind.Hold(ctx, impair.Target{PID: n.process.Pid, Disk: n.device, Host: n.host, Peer: peer.host}, flap))
-		span.Done, span.Reply.Troubles = now(), <-troubles
-		// The other kinds need not trouble a node that has little to do.
-		if kind.On == impair.OnLink || kind.Name == "disk-hung" || kind.Name == "delay" {
-			span.MustName = n.name
-		}
+		t.impair(&span, kind, flap, n, peer)
 		t.log.add(span)
+	}
+}
+
+// causes has what the status must say after a node's name. The other kinds need not trouble
+// a node that has little to do.
+var causes = map[string]string{"disk-hung": " is slow in its disk", "delay": " is slow in its network"}
+
+// impair holds an impairment for the length of a fault, and completes its span.
+func (t *trial) impair(span *entry, kind impair.Kind, flap time.Duration, n, peer *node) {
+	ctx, stop := context.WithTimeout(context.Background(), t.length())
+	defer stop()
+	troubles := make(chan []string)
+	go func() { troubles <- t.watchTroubles(ctx, peer) }()
+	must(kind.Hold(ctx, impair.Target{PID: n.process.Pid, Disk: n.device, Host: n.host, Peer: peer.host}, flap))
+	span.Done, span.Reply.Troubles = now(), <-troubles
+	if cause := causes[kind.Name]; kind.On == impair.OnLink || cause != "" {
+		span.MustName = n.name + cause
 	}
 }
 
@@ -77,10 +86,16 @@ func (t *trial) busyNode() *node {
 	return n
 }
 
-// watchTroubles gives all that a node said the cluster was working around, until ctx ends.
+// watchTroubles gives all that a node said the cluster was working around, and of nodes that were away, until ctx ends.
 func (t *trial) watchTroubles(ctx context.Context, asked *node) (troubles []string) {
 	for sleep(ctx, time.Second) {
-		for _, trouble := range t.status(asked.address).Troubles {
+		status := t.status(asked.address)
+		for _, problem := range status.Problems {
+			if text := fmt.Sprint(problem); strings.HasSuffix(text, "is not answering") {
+				status.Troubles = append(status.Troubles, text)
+			}
+		}
+		for _, trouble := range status.Troubles {
 			if !slices.Contains(troubles, trouble) {
 				t.log.fault("  %s says: %s", asked.name, trouble)
 				troubles = append(troubles, trouble)

@@ -68,5 +68,12 @@ func (h *Host) Lose(percent int) error {
 	return run(`ip netns exec $1 nft add rule ip cut in numgen random mod 100 '<' $2 drop`, h.name, strconv.Itoa(percent))
 }
 
+// StallLinks drops all that hosts send to each other, from one instant until end is called.
+// They still reach this program.
+func StallLinks() (end func() error, err error) {
+	const isolate = `ip -brief link show master bridge0 | sed "s/@.*/ type bridge_slave isolated $1/; s/^/link set /" | ip -batch -`
+	return func() error { return run(isolate, "off") }, run(isolate, "on")
+}
+
 // Heal makes the host take every packet again.
 func (h *Host) Heal() error { return run(`ip netns exec $1 nft flush chain ip cut in`, h.name) }
