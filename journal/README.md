@@ -55,6 +55,7 @@ containers, with leases up to 90 s late.
 | | [Move slots by load](balancing.md) |
 | | [What a node's death costs](losing-a-node.md) |
 | | [A slow node steps aside](slow-nodes.md) |
+| | [Followers replace a slow leader](one-rule-for-slow-nodes.md) |
 | | [Restore by preparing the founders' disks](backup.md) |
 | Real inputs | [Knowing that a Kubernetes watch is current](kubernetes-leases.md) |
 | | [Rollouts and drains on Kubernetes](kubernetes-rollout.md) |

@@ -1,0 +1,59 @@
+# Followers replace a slow leader
+
+This replaces the verdict of [the first design](slow-nodes.md). Its detours stay.
+
+## Problem
+
+In 0.3.0 a node judged itself against its peers' reports, gave up everything, and rested for 1 to 16 minutes. A resting node was
+neither a sound peer nor a relay. So on three nodes a hiccup turned off the defences against the next fault. Reports also lived
+longer than a verdict took, so a stall of all links made all three nodes step aside.
+
+`TestEachPairOfFaultsKeepsNewEdgesPrompt` plays a hiccup, and 10 s later a 20 s fault on another node, in the simulation. These are
+seconds for a new edge at p99, in the worst seed: of 12 for 0.3.0 (bae1c2c), and of 72 for this design.
+
+| Second fault | After a disk stall | After a cut-off | After a stall of all links |
+|---|---|---|---|
+| Hung disk | 20, 1.0 | 20, 1.2 | 20, 1.55 |
+| Cut link | 52, 0.9 | 50, 1.15 | 51, 1.55 |
+| 700 ms of delay | 3.6, 1.35 | 3.6, 1.25 | 13, 1.55 |
+| 5% of the CPU | 1.25, 0.9 | 1.15, 1.15 | 2.5, 1.55 |
+| Death | 1.4, 1.1 | 1.3, 1.2 | 13, 1.55 |
+
+## Who decides
+
+| Option | Result |
+|---|---|
+| The leader resigns when it is much worse than a voter that it has heard since its symptom began | Rejected on paper. *Heard* since is not *sent* since: when all links slow down, good news from before keeps arriving, and every leader resigns. Waiting for an echo cures that, but then 700 ms of delay is found after 0.7 s and the resignation takes 0.7 s more. That second leg is why 0.3.0 missed the `delay` trial |
+| A follower stands whenever its leader is slow, and Raft's pre-vote is the quorum | Rejected on paper. The leader's next append cancels the candidacy, so the candidate must ignore it. With the third node dead, that stops all commits |
+| **Followers complain to each other, and a quorum of them treats the leader as dead** | A complaint's own round trip proves that the two are quick *now*. Nothing waits for the slow node |
+
+The score is the longer of two waits: the peer's oldest unfinished write, and the round trip to it. Both ride on each frame's header,
+for 32 bytes. A lack of CPU needs no measure of its own, since it shows in both. Commit time is gone: it measured the quorum.
+
+The one piece of memory is how long a node's leads stay away: 20 times as long as it was slow, and a minute at most. With a flat
+minute, one 0.8 s sync would leave two nodes with three's load for that long. Nothing else waits for it.
+
+## A node that is short of CPU
+
+Its counts wait, while its writes and round trips may be fine. The balancer compares those waits by the same rule, and spares the node a
+tenth of its share for each second that it is behind, up to seven eighths. CPU time could not tell: a starved node looks idle.
+
+## What each change gained by itself
+
+The same test, as the worst p99 over 36 to 72 seeds.
+
+| Change | With delay | After a stall of all links |
+|---|---|---|
+| Complaints alone | 3.35 | 2.15 |
+| The heir keeps standing while the leader is overdue; a tie is broken at once; a call to a replaced, ailing leader fails at once | 3.25, and over 2 s in 2 seeds of 96 | **2.55, and over 2 s in 21 seeds of 48** |
+| A voter honours a vote that passed its pre-vote, though it has just heard the leader again | 1.35 | 2.0 |
+| A tie is broken after a tick, and not at once | 1.35 | 1.55 |
+
+## Wrong guesses
+
+- **Standing on every tick can only help.** It made things worse. When links heal, the pre-vote and the old leader's heartbeat
+  arrive together. The voter grants the first, hears the second, and then ignores the real vote. The candidate's term still deposes
+  the leader, and the group waits out a random timeout. The same race was behind the slowest seeds with delay.
+- **A voter with a longer log should stand at once.** That voter is usually the old leader, and it deposed the new one a millisecond after its election.
+- **A node's last write shows how quick its disk is.** An append that only waits for earlier ones can end in 35 ms on a disk that takes 600.
+  Equal disks then looked unequal, and there were 13 elections in a minute. A node now compares with the longest of its last second.
