@@ -40,10 +40,11 @@ func (v *View) Troubles() []string {
 		}
 		if m.Trouble.Slow != "" {
 			troubles = append(troubles, fmt.Sprintf("node %s is slow in its %s, so others do its work until it has been well for a while", m.Name, m.Trouble.Slow))
+			continue // Its links may seem broken too, and are not the cause.
 		}
 		for _, id := range m.Trouble.Detours {
 			other, _ := v.Member(id)
-			if !other.Silent && (id > m.ID || !slices.Contains(other.Trouble.Detours, m.ID)) {
+			if !other.Silent && other.Trouble.Slow == "" && (id > m.ID || !slices.Contains(other.Trouble.Detours, m.ID)) {
 				troubles = append(troubles, fmt.Sprintf("the link between nodes %s and %s has failed, so their traffic goes through another node", m.Name, other.Name))
 			}
 		}
