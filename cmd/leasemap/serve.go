@@ -74,6 +74,8 @@ A node that listens anywhere but on loopback needs --credentials, which
 }
 
 func (o *serveOptions) serve(ctx context.Context) error {
+	platform.ShrinkThreads()
+	platform.PaceHeap(ctx)
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", o.node.Replica.Name)
 	// It stays caught to the end, even without credentials to reload.
 	hangups := make(chan os.Signal, 1)
@@ -120,6 +122,12 @@ func (o *serveOptions) serve(ctx context.Context) error {
 			streams.Shed()
 		}
 	}
+	o.node.Troubles = func() []string {
+		if streams := shedding.Load(); streams != nil {
+			return streams.Troubles()
+		}
+		return nil
+	}
 	n, err := node.Start(env, network, o.node)
 	if err != nil {
 		return err
@@ -141,11 +149,9 @@ func (o *serveOptions) serve(ctx context.Context) error {
 		},
 	}), log)
 	server.TLSConfig = credentials.ServerTLS()
-	if os.Getenv("GOGC") == "" {
-		go platform.PaceHeap(ctx)
-	}
-	log.Info("serving", "clients", r.ClientAddr, "peers", r.PeerAddr)
-	return serveUntilDone(ctx, server, stream.Listen(clients), n)
+	server.ConnState = stream.Track
+	log.Info("serving", "clients", r.ClientAddr, "peers", r.PeerAddr, "memory_bytes", env.Memory().Limit)
+	return serveUntilDone(ctx, server, streams.Listen(clients), n)
 }
 
 func serveUntilDone(ctx context.Context, server *http.Server, clients net.Listener, n *node.Node) error {

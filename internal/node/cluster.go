@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -22,7 +23,12 @@ func (c cluster) View() (*control.View, join.Leases) {
 	return nil, nil
 }
 
-func (c cluster) Pressure() error { return c.n.Host().Pressure() }
+func (c cluster) Pressure() error {
+	if m := c.n.env.Memory(); m.Short() {
+		return fmt.Errorf("%s is short of memory: it has used nearly all of the %d MiB that its limit leaves for data", c.n.cfg.Replica.Name, m.Limit>>20)
+	}
+	return c.n.Host().Pressure()
+}
 
 func (c cluster) Clock() (hop.Time, bool) {
 	now, known := c.n.Host().Clock()
@@ -42,5 +48,10 @@ func (c cluster) Report(r control.Report, load control.Load) {
 	status := c.n.Host().Status()
 	load.Node, load.CPU, load.Uptime = uint32(status.Node), c.n.env.CPU(), c.n.env.Uptime()
 	r.DiskLasts = c.n.filling.lasts(load.Uptime, status.Disk)
+	if c.n.cfg.Troubles != nil {
+		for _, trouble := range c.n.cfg.Troubles() {
+			r.Troubles = append(r.Troubles, status.Name+": "+trouble)
+		}
+	}
 	c.n.Host().Call(controlGroup, replica.Leader, control.MethodReport, control.EncodeReport(r, load), stepTimeout, func([]byte, error) {})
 }

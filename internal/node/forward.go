@@ -1,12 +1,11 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"time"
 
-	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/wire"
@@ -14,10 +13,14 @@ import (
 
 var errSlotMoving = fmt.Errorf("the source's slot is moving to another log, so %w", replica.ErrNotLeader)
 
-// forward takes a batch to the leader of its log.
-func (n *Node) forward(slot int, data []byte, done func(wire.Reply)) {
+// forward takes a checked batch to the leader of its log.
+func (n *Node) forward(slot int, data []byte, b *wire.Batch, onCredit bool, done func(wire.Reply)) {
+	request := append(make([]byte, 1, 1+len(data)), data...)
+	if wire.Restamp(request[1:], b.CompleteBefore, b.Clock); onCredit {
+		request[0] = 1
+	}
 	n.untilLed(func(done func([]byte, error)) {
-		n.Host().Call(n.logOf(slot), replica.Leader, flowlog.MethodIngest, data, writeTimeout, func(result []byte, err error) {
+		n.Host().Call(n.logOf(slot), replica.Leader, flowlog.MethodIngest, request, writeTimeout, func(result []byte, err error) {
 			if err == nil && len(result) == 0 {
 				err = errSlotMoving
 			}
@@ -28,46 +31,60 @@ func (n *Node) forward(slot int, data []byte, done func(wire.Reply)) {
 		if err == nil {
 			r, err = wire.ParseReply(result)
 		}
-		if r.Err != nil && r.Err.Code == api.CodeOverloaded || errors.Is(err, replica.ErrOverloaded) {
-			n.pushback.note(n.LogOf(slot), n.env.Uptime())
-		}
 		r.Forwarded = true
 		done(withError(r, err))
 	})
 }
 
-const (
-	// After a leader's refusal a node gives backlogs no credit for doubleEvery, then firstCredit in each
-	// round, and about twice as much after each further doubleEvery. There is no limit after doublings.
-	doubleEvery = 200 * time.Millisecond
-	firstCredit = 4 << 10
-	doublings   = 16
-)
-
-// pushback paces the credit for backlogs of logs that other nodes lead, whose room is not known
-// here. Without it an overloaded leader would be sent the same batches again and again. Live
-// batches are never held, since they would starve beside the leader's own streams.
-type pushback struct {
-	mu        sync.Mutex
-	refusedAt map[int]time.Duration // By log.
+// rooms has what this node last heard of the room of logs that others lead.
+type rooms struct {
+	mu    sync.Mutex
+	byLog map[int]heardRoom
 }
 
-func (p *pushback) note(log int, now time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.refusedAt == nil {
-		p.refusedAt = map[int]time.Duration{}
-	}
-	p.refusedAt[log] = now
+type heardRoom struct {
+	flowlog.Room
+	askedAt time.Duration
+	asking  bool
 }
 
-func (p *pushback) room(log int, now time.Duration) flowlog.Room {
-	p.mu.Lock()
-	at, refused := p.refusedAt[log]
-	p.mu.Unlock()
-	room := flowlog.Unlimited
-	if steps := (now - at) / doubleEvery; refused && steps <= doublings {
-		room.Backlog = firstCredit * (1<<steps - 1)
+// Room tells a log who waits for its credit, and returns its room. Another node's is asked for in
+// the background, and only while streams use it. If that fails the room counts as full, so that
+// senders learn of the trouble from their batches, and turn elsewhere.
+func (n *Node) Room(log int, w *flowlog.Waiting) flowlog.Room {
+	if m, ok := local[*flowlog.Machine](n, logGroup(log)); ok {
+		if room, leads := m.Room(w); leads {
+			return room
+		}
 	}
-	return room
+	heard, ask := n.rooms.get(log, n.env.Uptime())
+	if ask {
+		n.Host().Call(logGroup(log), replica.Leader, flowlog.MethodRoom, codec.Append(nil, w), leaderWait, func(result []byte, err error) {
+			var room flowlog.Room
+			if err != nil || codec.Decode(result, &room) != nil {
+				room = flowlog.FullRoom
+			}
+			n.rooms.set(log, room)
+		})
+	}
+	return heard
+}
+
+func (r *rooms) get(log int, now time.Duration) (_ flowlog.Room, ask bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	heard, known := r.byLog[log]
+	if !known {
+		heard.Room = flowlog.FullRoom
+	}
+	if ask = !heard.asking && now-heard.askedAt >= flowlog.RoomLasts/2; ask {
+		r.byLog[log] = heardRoom{heard.Room, now, true}
+	}
+	return heard.Room, ask
+}
+
+func (r *rooms) set(log int, room flowlog.Room) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.byLog[log] = heardRoom{Room: room, askedAt: r.byLog[log].askedAt}
 }

@@ -52,6 +52,8 @@ type Config struct {
 	// rule for how many shards so many nodes need.
 	FlowWeight int64
 	ShardsFor  func(nodes int) int
+	// Troubles, unless nil, says which faults of its clients the node is working around.
+	Troubles func() []string
 }
 
 // A Node is a running member. Its methods are safe from any goroutine. Each done is
@@ -62,7 +64,7 @@ type Node struct {
 	timers   platform.Lane
 	surveys  platform.Lane
 	stalls   stalls
-	pushback pushback
+	rooms    rooms
 	filling  filling
 	host     atomic.Pointer[replica.Host]
 	counters flowlog.Counters
@@ -89,6 +91,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 		}
 	}
 	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
+	n.rooms.byLog = map[int]heardRoom{}
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
 		return nil, err

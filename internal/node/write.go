@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -40,23 +39,6 @@ func (n *Node) LogOf(slot int) int {
 	return 0
 }
 
-// Room returns how much credit this node may give for a log.
-func (n *Node) Room(log int) flowlog.Room {
-	if m, ok := local[*flowlog.Machine](n, logGroup(log)); ok {
-		if room := m.Room(); room != flowlog.Unlimited {
-			return room
-		}
-	}
-	return n.pushback.room(log, n.env.Uptime())
-}
-
-// Promise tells a log what was done with its Room.
-func (n *Node) Promise(log int, p flowlog.Promise) {
-	if m, ok := local[*flowlog.Machine](n, logGroup(log)); ok {
-		m.Promise(p)
-	}
-}
-
 func (n *Node) ingest(data []byte, onCredit bool, done func(wire.Reply)) {
 	b, err := wire.Parse(data)
 	if err != nil {
@@ -71,9 +53,7 @@ func (n *Node) ingest(data []byte, onCredit bool, done func(wire.Reply)) {
 	slot := wire.Slot(string(b.Source))
 	m, ok := local[*flowlog.Machine](n, logGroup(int(view.Slots[slot])))
 	if !ok || !m.Ingest(data, &b, slot, onCredit, func(r wire.Reply, err error) { done(withError(r, err)) }) {
-		data = slices.Clone(data)
-		wire.Restamp(data, b.CompleteBefore, b.Clock)
-		n.forward(slot, data, done)
+		n.forward(slot, data, &b, onCredit, done)
 	}
 }
 

@@ -46,6 +46,7 @@ func (e *Engine) status(r *reading) *api.Status {
 		if why := refusal(r.view, e.cfg.Host.Pressure()); why != "" {
 			s.Problems = append(s.Problems, "ingest is refusing: "+why)
 		}
+		s.Troubles = append(s.Troubles, f.Troubles...)
 		s.FinalBefore = r.question.Final.Start().UTC()
 		s.Flows, s.LateFlows, s.AddressChurn = f.Flows, f.LateFlows, r.view.Handovers
 		s.Names, s.Paused = r.view.Names, f.Paused || r.view.PausedFor > 0

@@ -44,6 +44,8 @@ func refusal(view *control.View, pressure error) string {
 		return view.Fleet.Refusing
 	case pressure != nil:
 		return pressure.Error()
+	case view.Fleet.Waiting != "":
+		return view.Fleet.Waiting
 	case len(view.Mute) > 0:
 		return fmt.Sprintf("flow logs %v have stopped reporting", view.Mute)
 	}

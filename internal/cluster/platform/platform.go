@@ -35,6 +35,7 @@ type Env interface {
 	CPU() time.Duration
 	// Cores is how many lanes can run at once.
 	Cores() int
+	Memory() Memory
 	// SpareFiles is how many files may be kept open only to save opening them again.
 	SpareFiles() int
 	Random() uint64

@@ -2,7 +2,6 @@ package flowlog
 
 import (
 	"cmp"
-	"math"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -15,8 +14,8 @@ const (
 	maxUnsaved = 32 << 20
 	// heartbeatRoom is more room, beyond that, for requests without flows.
 	heartbeatRoom = 4 << 20
-	// creditRoom bounds the bytes that are unsaved or promised. The rest of maxUnsaved is for
-	// the credit that streams keep from one batch to the next.
+	// creditRoom is the unsaved bytes at which streams get no more credit. The rest of maxUnsaved
+	// is for the credit that they have by then.
 	creditRoom = maxUnsaved / 2
 
 	// Live flows are taken while stage 1 has maxUncounted to go, which is under a second's
@@ -44,7 +43,8 @@ var (
 	errLiveFirst = api.Errorf(api.CodeOverloaded, "backlogs are arriving faster than they can be counted, and live flows go first")
 )
 
-// Room is how many more bytes of batches a log can promise to take. Backlog is a part of Live.
+// Room is a log's budget: how many more bytes of batches it would take now. Only batches that
+// arrive draw on it, so credit that is never used takes nothing from others. Backlog is a part of Live.
 type Room struct {
 	Live, Backlog int
 	// Holders is for batches with a flow before Settled, when there is no other room.
@@ -52,22 +52,19 @@ type Room struct {
 	Settled hop.Time
 }
 
-// Unlimited is the room on a node that only forwards a log's batches.
-var Unlimited = Room{Live: math.MaxInt, Backlog: math.MaxInt}
+// RoomLasts is the time over which streams are given a room as credit. Their batches arrive well
+// within it and make the room smaller, so credit slows down before it is overdrawn.
+const RoomLasts = tickEvery
 
-// A Promise is the credit that streams have been given, in bytes.
-type Promise struct {
-	Live, Backlog int
-	// Withheld says that others have waited long. It counts as a refusal, so that the time
-	// is not held against their sources.
-	Withheld bool
-}
+// FullRoom is that of a log with nothing to do.
+var FullRoom = Room{Live: creditRoom, Backlog: creditRoom / 2}
 
 // conditions are what the leader knows at a tick.
 type conditions struct {
-	// stopped is why the log wants no flows at all, or nil. Only diskFull voids credit.
-	stopped  *api.Error
-	diskFull bool
+	// stopped is why the log wants no flows at all, or nil. Only full, which says that a disk
+	// or the memory is, voids credit.
+	stopped *api.Error
+	full    bool
 	// uncounted is in flows. Slow says that steps take too long, however few they have.
 	uncounted      int64
 	slow           bool
@@ -80,8 +77,6 @@ type admission struct {
 	conditions
 	// unsaved is the bytes of the open entry and of those being committed.
 	unsaved int
-	// promised is the credit that is yet to arrive. It fades, since some never does.
-	promised Promise
 	// owed is the bytes that backlogs have left of their share.
 	owed       int
 	holderRoom int
@@ -93,7 +88,6 @@ func (a *admission) update(c conditions) (refused *api.Error) {
 	c.uncounted += int64(a.unsaved / flowBytes)
 	a.conditions, a.holderRoom = c, min(a.holderRoom+holderRoom, holderRoom)
 	a.owed = min(a.owed+tickShare, maxOwed)
-	a.promised.Live, a.promised.Backlog = a.promised.Live*7/8, a.promised.Backlog*7/8
 	refused, a.refused = cmp.Or(a.refused, a.stopped), nil
 	return refused
 }
@@ -111,35 +105,37 @@ func (a *admission) spare() int {
 
 func (a *admission) room() Room {
 	if a.stopped != nil {
-		return Room{Holders: a.holderRoom - a.promised.Backlog, Settled: a.settled}
+		return Room{Holders: a.holderRoom, Settled: a.settled}
 	}
-	promised := a.promised.Live + a.promised.Backlog
 	limit := int64(maxUncounted)
 	if a.slow { // On a small node that many take seconds, which would outlast the overload.
 		limit = backlogUncounted
 	}
-	live := min(a.below(limit), creditRoom-a.unsaved) - promised
-	return Room{Live: live, Backlog: min(live, max(a.spare()-promised, a.owed-a.promised.Backlog))}
+	live := min(a.below(limit), creditRoom-a.unsaved)
+	return Room{Live: live, Backlog: min(live, max(a.spare(), a.owed))}
 }
 
-func (a *admission) promise(p Promise) {
-	a.promised.Live, a.promised.Backlog = a.promised.Live+p.Live, a.promised.Backlog+p.Backlog
-	switch {
-	case !p.Withheld:
-	case a.unsaved >= creditRoom/4:
-		a.refused = cmp.Or(a.stopped, errQueueFull)
-	case a.room().Live > 0:
-		a.refused = errLiveFirst
-	default:
-		a.refused = cmp.Or(a.stopped, errUncounted)
+// shortage says what has taken most of the room, or is nil.
+func (a *admission) shortage() *api.Error {
+	switch room := a.room(); {
+	case a.stopped != nil:
+		return a.stopped
+	case a.unsaved > FullRoom.Live/2:
+		return errQueueFull
+	case room.Live < FullRoom.Live/2:
+		return errUncounted
+	case a.spare() < FullRoom.Backlog/2:
+		return errLiveFirst
 	}
+	return nil
 }
 
 // admit returns why a batch is refused. Otherwise it counts the batch as taken.
 func (a *admission) admit(size int, b *wire.Batch, onCredit bool) *api.Error {
 	kind := wire.KindOf(b, int64(a.clock))
 	refusal := a.judge(size, kind, onCredit)
-	if refusal != nil && refusal == a.stopped && hop.Time(b.Earliest) < a.settled && a.holderRoom > 0 {
+	holds := a.stopped != nil && kind != wire.Heartbeat && hop.Time(b.Earliest) < a.settled && a.holderRoom > 0
+	if holds && (refusal == nil || refusal == a.stopped) {
 		refusal, a.holderRoom = nil, a.holderRoom-size
 	}
 	if refusal != nil {
@@ -147,14 +143,10 @@ func (a *admission) admit(size int, b *wire.Batch, onCredit bool) *api.Error {
 		return refusal
 	}
 	a.uncounted += int64(b.Flows)
-	promised := &a.promised.Live
 	if kind == wire.Backlog {
-		a.owed, promised = max(a.owed-size, -maxOwed), &a.promised.Backlog
+		a.owed = max(a.owed-size, -maxOwed)
 	} else {
 		a.owed = min(a.owed+size/liveShare, maxOwed)
-	}
-	if onCredit {
-		*promised = max(0, *promised-size)
 	}
 	return nil
 }
@@ -165,7 +157,7 @@ func (a *admission) judge(size int, kind wire.Kind, onCredit bool) *api.Error {
 		return nil
 	case a.unsaved+size > maxUnsaved:
 		return errQueueFull
-	case onCredit && !a.diskFull && a.uncounted <= 2*maxUncounted:
+	case onCredit && !a.full && a.uncounted <= 2*maxUncounted:
 		return nil
 	case a.stopped != nil:
 		return a.stopped

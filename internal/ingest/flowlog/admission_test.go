@@ -1,10 +1,12 @@
 package flowlog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -75,7 +77,7 @@ func TestOnlyAFullDiskVoidsCredit(t *testing.T) {
 	if room := a.room(); room.Live > 0 || room.Backlog > 0 || a.admit(1, b, true) != nil || a.admit(1, b, false) == nil {
 		t.Errorf("a log that has stopped has the room %+v, or takes the wrong batches", room)
 	}
-	_ = a.update(conditions{stopped: errQueueFull, diskFull: true, settled: at(10)})
+	_ = a.update(conditions{stopped: errQueueFull, full: true, settled: at(10)})
 	if a.admit(1, b, true) == nil || a.admit(1, &wire.Batch{}, true) != nil || a.admit(1, &wire.Batch{Flows: 1}, true) != nil {
 		t.Error("a full disk must take heartbeats and what settled windows wait for, and no more")
 	}
@@ -105,6 +107,21 @@ func TestBacklogThatDrainsGapByGapIsNeverPassedOver(t *testing.T) {
 		if next, _ := r.passOver(now); next.First != want {
 			t.Fatalf("the gap before %d is awaited for good", want)
 		}
+	}
+}
+
+func TestWaitForCreditIsNoSilenceAndPausesNothing(t *testing.T) {
+	c := newIncident(t, 0)
+	for _, name := range []string{"waits", "dead"} {
+		c.send(wire.Header{Source: name, Run: "r", Seq: 2, CompleteBefore: int64(at(900))}, saved, 950)
+	}
+	var w Waiting
+	w.Add(wire.Slot("waits"), at(900))
+	c.view.Waiting = &w.Slots
+	c.pass(int(2*c.Settings.Silence/time.Second), false)
+	lost := slices.ContainsFunc(c.Notices, func(n control.Notice) bool { return n.Source == "waits" })
+	if r := c.summarize(); r.Silent != 1 || r.Quiet != 1 || r.HoldLive != at(900) || lost || c.Paused != 0 {
+		t.Fatalf("got %+v, paused for %v", r, c.Paused)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 // version is that of the entries and snapshots that this release writes.
-const version = 2
+const version = 3
 
 // An entry's first byte says what follows, and which version's rules it is applied by.
 const (
@@ -112,6 +112,8 @@ type countCommand struct {
 	Clock hop.Time
 	// Down says that ingest was down or refusing at some time since the last count.
 	Down bool
+	// Waiting has the slots whose streams were kept waiting for credit, if any were.
+	Waiting *slotSet `cbor:",omitempty"`
 	// Delivered is the last step that every shard has applied.
 	Delivered uint64
 

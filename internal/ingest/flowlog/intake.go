@@ -35,6 +35,7 @@ type intake struct {
 	open    *gathering
 	spare   [][]byte
 	admission
+	waits waits
 	// lastBatches and lastBytes describe the entry before the open one.
 	lastBatches, lastBytes int
 	// recent has the newest batches' senders, in a ring.
@@ -194,11 +195,12 @@ func (in *intake) reply(f fate) (wire.Reply, error) {
 	return wire.Reply{}, replica.ErrNotLeader
 }
 
-// steer sets the conditions until the next call, and returns the last refusal that a batch
-// or a stream got since the one before.
+// steer sets the conditions until the next call, and returns the last refusal that a batch got
+// since the one before. It also tells the leader who waits for credit.
 func (in *intake) steer(c conditions) (refused *api.Error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	in.l.waiting, in.l.whyWaiting = in.waits.update(in.l.now(), in.shortage())
 	return in.update(c)
 }
 

@@ -59,6 +59,8 @@ type leader struct {
 	// refusing why it did before that count.
 	down              bool
 	refused, refusing *api.Error
+	waiting           Waiting
+	whyWaiting        *api.Error
 }
 
 func newLeader(m *Machine) *leader {
@@ -149,13 +151,17 @@ func (l *leader) conditions(view *control.View) conditions {
 	c.clock, _ = l.m.cfg.Cluster.Clock()
 	switch err := l.m.cfg.Cluster.Pressure(); {
 	case err != nil:
-		c.stopped, c.diskFull = api.Errorf(api.CodeOverloaded, "%v", err), true
+		c.stopped, c.full = api.Errorf(api.CodeOverloaded, "%v", err), true
 	case waiting > maxUndelivered:
 		c.stopped = api.Errorf(api.CodeOverloaded, "the hop shards have been behind for %v", waiting.Round(time.Second))
 	case l.delivery.full():
 		c.stopped = api.Errorf(api.CodeOverloaded, "a hop shard is so far behind that no more can be kept for it")
 	}
 	return c
+}
+
+func (l *leader) closeBefore(view *control.View) hop.Time {
+	return min(view.CloseBefore, l.waiting.hold().Floor())
 }
 
 func (l *leader) countIsDue(view *control.View) bool {
@@ -165,7 +171,7 @@ func (l *leader) countIsDue(view *control.View) bool {
 		return true
 	case s.Open.Flows >= busyFlows:
 		return since >= busyStep
-	case s.Open.First != 0 || view.FixedBefore > s.At.Fixed || view.CloseBefore > s.Closed:
+	case s.Open.First != 0 || view.FixedBefore > s.At.Fixed || l.closeBefore(view) > s.Closed:
 		// In a large cluster a shard takes small steps only as often as they are made here,
 		// so a queue would never drain.
 		return since >= busyStep || since >= quietStep && len(l.delivery.queue) == 0
@@ -180,9 +186,12 @@ func (l *leader) count(view *control.View) {
 	}
 	c := &countCommand{
 		Clock: clock, Down: l.down, Delivered: l.delivery.delivered.Number, At: markOf(view),
-		CloseBefore: view.CloseBefore, Final: view.FinalBefore, Expiry: view.ExpiredBefore(),
+		CloseBefore: l.closeBefore(view), Final: view.FinalBefore, Expiry: view.ExpiredBefore(),
 		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
 		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore,
+	}
+	if l.waiting.any() {
+		c.Waiting = new(l.waiting.Slots)
 	}
 	c.Noted = l.m.state.Notices.Without(func(n control.Notice) bool { return n.To > c.Expiry && !view.Notices.Cover(n) })
 	l.counting, l.countedAt = true, l.now()
@@ -229,6 +238,10 @@ func (l *leader) report() {
 	r.CorrectionLag, r.CorrectionBacklog = l.corrections.lag(), l.corrections.backlog.Load()
 	if refused := cmp.Or(l.refused, l.refusing); refused != nil {
 		r.Refusing = refused.Message
+	}
+	if l.whyWaiting != nil {
+		hold := max(l.waiting.hold(), s.Closed)
+		r.Waiting, r.HoldAll, r.HoldLive = l.whyWaiting.Message, min(r.HoldAll, hold), min(r.HoldLive, hold)
 	}
 	now := l.now()
 	load := control.Load{Led: now - l.since, Backlog: l.delivery.uncountedFor(), Flows: l.intake.drainLoad(), Elapsed: now - max(l.reportedAt, l.since)}

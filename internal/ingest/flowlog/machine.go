@@ -61,10 +61,11 @@ type Counters struct {
 
 // The methods of Serve.
 const (
-	MethodIngest  = iota + 1 // A checked batch gives a wire.Reply, or nothing if its slot is elsewhere. Leader only.
+	MethodIngest  = iota + 1 // A checked batch, after a byte that is 1 if it came on credit, gives a wire.Reply, or nothing if its slot is elsewhere. Leader only.
 	MethodSources            // Gives a Listing.
 	MethodSample             // A join.SampleQuery gives join.Samples.
 	MethodNotes              // A NotesRequest gives a NotesReply. Leader only.
+	MethodRoom               // A Waiting gives a Room. Leader only.
 )
 
 // A Machine is one replica of a flow log.
@@ -92,24 +93,17 @@ func (m *Machine) Ingest(data []byte, b *wire.Batch, slot int, onCredit bool, do
 	return l != nil && l.intake.add(data, b, slot, onCredit, done)
 }
 
-// Room returns how much credit streams may be given, and is safe from any goroutine.
-func (m *Machine) Room() Room {
+// Room notes who waits for credit, and returns the log's room if this replica leads it. It is
+// safe from any goroutine.
+func (m *Machine) Room(w *Waiting) (_ Room, leads bool) {
 	l := m.leader.Load()
 	if l == nil {
-		return Unlimited
+		return Room{}, false
 	}
 	l.intake.mu.Lock()
 	defer l.intake.mu.Unlock()
-	return l.intake.room()
-}
-
-// Promise records what was done with the room, and is safe from any goroutine.
-func (m *Machine) Promise(p Promise) {
-	if l := m.leader.Load(); l != nil {
-		l.intake.mu.Lock()
-		defer l.intake.mu.Unlock()
-		l.intake.promise(p)
-	}
+	l.intake.waits.newer.merge(w)
+	return l.intake.room(), true
 }
 
 // Flush stores the batches that Ingest has taken without waiting for the beat. It is
@@ -175,11 +169,21 @@ func (m *Machine) Lead(leading bool) {
 func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
 	switch method {
 	case MethodIngest:
-		b, err := wire.Parse(request)
+		onCredit, data := request[0] == 1, request[1:]
+		b, err := wire.Parse(data)
 		if err != nil {
 			reply(nil, err)
-		} else if !m.Ingest(request, &b, wire.Slot(string(b.Source)), false, func(r wire.Reply, err error) { reply(r.Append(nil), err) }) {
+		} else if !m.Ingest(data, &b, wire.Slot(string(b.Source)), onCredit, func(r wire.Reply, err error) { reply(r.Append(nil), err) }) {
 			reply(nil, nil)
+		}
+	case MethodRoom:
+		var w Waiting
+		if err := codec.Decode(request, &w); err != nil {
+			reply(nil, err)
+		} else if room, leads := m.Room(&w); leads {
+			reply(codec.Append(nil, room), nil)
+		} else {
+			reply(nil, replica.ErrNotLeader)
 		}
 	case MethodSources:
 		reply(codec.Append(nil, m.state.list()), nil)
@@ -218,6 +222,9 @@ func (m *Machine) Restore(r io.Reader) error {
 	}
 	if s.Version > version {
 		return fmt.Errorf("snapshot of flow log %d has format version %d, and this release reads up to version %d", m.number, s.Version, version)
+	}
+	if s.Version > 0 {
+		s.Version = version // Version 2 differs only in what a count may carry.
 	}
 	s.reindex()
 	m.state = s

@@ -59,13 +59,7 @@ func (s *state) adopt(h *handover) {
 		s.Owned[slot] = true
 	}
 	for _, src := range h.Sources {
-		src.Shift(s.Uptime - h.Uptime)
-		for _, r := range src.Runs {
-			for i := range r.Stored {
-				r.Stored[i].StoredAt += s.Uptime - h.Uptime
-				r.Stored[i].AwaitedAt += s.Uptime - h.Uptime
-			}
-		}
+		src.shift(s.Uptime - h.Uptime)
 	}
 	s.Sources = append(s.Sources, h.Sources...)
 	s.reindex()

@@ -96,6 +96,17 @@ func (s *source) heartbeat(r *run, b *wire.Batch, now time.Duration) {
 // reached returns the time up to which the source has reported, or 0.
 func (s *source) reached() hop.Time { return cmp.Or(s.Stated, s.Newest) }
 
+// shift makes all that the source has done seem later by some uptime.
+func (s *source) shift(d time.Duration) {
+	s.Shift(d)
+	for _, r := range s.Runs {
+		for i := range r.Stored {
+			r.Stored[i].StoredAt += d
+			r.Stored[i].AwaitedAt += d
+		}
+	}
+}
+
 func (s *source) clone() *source {
 	c := *s
 	c.Runs = slices.Clone(s.Runs)

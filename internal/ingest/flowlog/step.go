@@ -65,7 +65,11 @@ func (s *state) count(c *countCommand) bool {
 	}
 	s.Settings, s.At = c.Settings, c.At
 	s.Notices = s.Notices.Without(func(n control.Notice) bool { return slices.Contains(c.Noted, n) })
+	before := s.Uptime
 	s.Pass(c.Clock, c.Down, progress.Outages{Gap: outageGap, MaxPause: s.Settings.OutagePause})
+	if c.Waiting != nil {
+		s.excuse(c.Waiting, s.Uptime-before)
+	}
 	s.deliver(c.Delivered)
 	if last := s.lastStep(); last.Number > 0 && c.Shards > last.Shards {
 		s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Shards: c.Shards, Widens: true})

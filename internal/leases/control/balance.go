@@ -109,7 +109,7 @@ func (b *balancer) survey(s *state, logs []logState, now hop.Time) (*spread, boo
 		r, closed := &l.Report, l.Report.Closed >= s.CloseBefore
 		byNumber[n] = sp.add(carrier{
 			log: n, led: b.leaders[n].Led,
-			mayGive: closed || r.Hold(s.SkipSilent) >= s.CloseBefore, mayTake: closed && r.Refusing == "",
+			mayGive: closed || r.Hold(s.SkipSilent) >= s.CloseBefore, mayTake: closed && r.Refusing == "" && r.Waiting == "",
 		}, b.leaders[n].Node)
 		node := byNumber[n].node
 		node.backlog = max(node.backlog, b.leaders[n].Backlog)

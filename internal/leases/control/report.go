@@ -71,10 +71,18 @@ type Report struct {
 	// DiskLasts is how long the leader's disk would take flows if none were to settle, or 0
 	// if it is not filling. In the sum it is the least.
 	DiskLasts time.Duration
+	// Waiting says why streams wait long for credit, if any do. Unlike Refusing that pauses
+	// nothing: HoldAll and HoldLive count those streams as sources.
+	Waiting string
+	// Troubles are the faults of senders that the leader's node is working around.
+	Troubles []string
 }
 
 // MaxGaps bounds Report.Gaps, which every tick repeats.
 const MaxGaps = 16
+
+// maxTroubles bounds the Troubles of a sum likewise.
+const maxTroubles = 10
 
 // UnmarshalCBOR also reads the reports of earlier releases, which end at Adopted.
 func (r *Report) UnmarshalCBOR(data []byte) error {
@@ -132,6 +140,7 @@ func sumOf(reports []*Report) Report {
 		sum.Sources, sum.Quiet = sum.Sources+r.Sources, sum.Quiet+r.Quiet
 		sum.Silent, sum.Abandoned = sum.Silent+r.Silent, sum.Abandoned+r.Abandoned
 		sum.Paused, sum.Refusing = sum.Paused || r.Paused, cmp.Or(sum.Refusing, r.Refusing)
+		sum.Waiting, sum.Troubles = cmp.Or(sum.Waiting, r.Waiting), slices.Concat(sum.Troubles, r.Troubles)
 		sum.CorrectionLag, sum.CorrectionBacklog = max(sum.CorrectionLag, r.CorrectionLag), sum.CorrectionBacklog+r.CorrectionBacklog
 		sum.Flows, sum.LateFlows = sum.Flows+r.Flows, sum.LateFlows+r.LateFlows
 		sum.Behind = append(sum.Behind, r.Behind...)
@@ -141,6 +150,8 @@ func sumOf(reports []*Report) Report {
 			sum.Gaps = sum.Gaps.With(gap).Within(MaxGaps)
 		}
 	}
+	sum.Troubles = slices.Compact(slices.Sorted(slices.Values(sum.Troubles))) // A node may lead several logs.
+	sum.Troubles = sum.Troubles[:min(len(sum.Troubles), maxTroubles)]
 	slices.SortFunc(sum.Behind, ByProgress)
 	var named [Standings]int
 	sum.Behind = slices.DeleteFunc(sum.Behind, func(s api.Source) bool {

@@ -145,19 +145,3 @@ func TestIdenticalQuestionsShareAnAnswerOnlyBriefly(t *testing.T) {
 		}
 	})
 }
-
-func TestConnectionOverTheLimitIsClosedUntilAnotherEnds(t *testing.T) {
-	changed := limitConnections(1)
-	connect := func() (conn net.Conn, open bool) {
-		conn, _ = net.Pipe()
-		changed(conn, http.StateNew)
-		return conn, conn.SetDeadline(time.Time{}) == nil
-	}
-	first, firstOpen := connect()
-	second, secondOpen := connect()
-	changed(second, http.StateClosed)
-	changed(first, http.StateHijacked)
-	if _, thirdOpen := connect(); !firstOpen || secondOpen || !thirdOpen {
-		t.Error(firstOpen, secondOpen, thirdOpen)
-	}
-}

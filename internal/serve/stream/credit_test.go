@@ -146,15 +146,71 @@ func TestSenderWaitsForRoomAndSendsNothingMeanwhile(t *testing.T) {
 	if got := sender.Offer(t.Context(), batchAt("probe", time.Now())); got.Fate != client.Refused || got.Overloads != 1 {
 		t.Fatalf("an offer without room gave %+v", got)
 	}
-	time.AfterFunc(2*minQuiet, func() { r.setRoom(flowlog.Unlimited) })
+	r.await(t, "the log is told of the wait", r.withheld)
+	time.AfterFunc(minQuiet, func() { r.setRoom(flowlog.FullRoom) })
 	got := sender.Send(t.Context(), batchAt("probe", time.Now()))
-	r.await(t, "the log is told of the wait", func() bool { return r.withheld })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if got.Fate != client.Saved || got.Overloads > 0 || len(r.headers) != 1 || r.connections != got.Attempts {
 		t.Fatalf("got %+v; the node read %d batches on %d connections", got, len(r.headers), r.connections)
 	}
 }
+
+func TestCreditThatIsNotUsedCostsOnlyItsOwnSender(t *testing.T) {
+	t.Parallel()
+	n := echo()
+	dial := serve(t, n, false, wire.CreditProtocol)
+	ask := func(bytes int, total uint64) net.Conn {
+		conn := dial()
+		_, _ = conn.Write(wire.Ask{Bytes: bytes, Total: wire.Credits{wire.Live: total}}.AppendFrame(nil))
+		return conn
+	}
+	n.setRoom(flowlog.Room{Live: 64 << 10}) // The idle senders' credit would take it half an hour to give.
+	for range 30 {
+		readNotice(t, ask(2<<20, wire.MaxInFlight))
+	}
+	sound := ask(1000, 1)
+	_ = sound.SetDeadline(time.Now().Add(30 * time.Second))
+	for readNotice(t, sound).Total[wire.Live] == 0 {
+	}
+	for sent := range uint64(5) {
+		_, _ = sound.Write(wire.AppendBatchFrame(nil, wire.Live, make([]byte, 1000)))
+		if got := readNotice(t, sound); got.Batch != sent+1 || got.Total[wire.Live] != sent+2 {
+			t.Fatalf("a sound probe's credit was not renewed: %+v", got)
+		}
+	}
+	n.setRoom(flowlog.Room{Live: 1 << 30})
+	awaitTrouble(t, n, "30 senders have taken the credit for 960 MiB")
+}
+
+func TestStreamsThatWaitGetEqualBytesAtTheRoomsRate(t *testing.T) {
+	const room, rounds = 1 << 20, 500
+	s, now := &Server{node: &node{room: flowlog.Room{Live: room}}, gates: map[int]*gate{}}, time.Now()
+	sizes := []int{3 << 10, 3 << 10, 100 << 10, 2 << 20}
+	var streams []*stream
+	for _, size := range sizes {
+		streams = append(streams, &stream{server: s, conn: discard{}, account: new(account)})
+		s.takeAsk(streams[len(streams)-1], wire.Ask{Bytes: size}, now)
+	}
+	s.gateOf(0).servedAt = now
+	for range rounds * 100 {
+		for i, st := range streams { // Each spends its credit at once, and wants one more.
+			st.account.spent, st.account.answered = st.account.granted, st.account.granted
+			s.takeAsk(st, wire.Ask{Bytes: sizes[i], Total: wire.Credits{wire.Live: st.account.granted[wire.Live] + 1}}, now)
+		}
+		now = now.Add(flowlog.RoomLasts / 500)
+		s.giveCredit(now)
+	}
+	for i, st := range streams {
+		if got, want := int(st.account.granted[wire.Live])*sizes[i], room*rounds/5/len(sizes); got < want*8/10 || got > want*12/10 {
+			t.Errorf("batches of %d bytes got %d in all, want about %d", sizes[i], got, want)
+		}
+	}
+}
+
+type discard struct{ net.Conn }
+
+func (discard) Write(p []byte) (int, error) { return len(p), nil }
 
 func TestLiveBatchesPassABacklogWhichHoldsProgress(t *testing.T) {
 	t.Parallel()
@@ -171,7 +227,7 @@ func TestLiveBatchesPassABacklogWhichHoldsProgress(t *testing.T) {
 	_ = probe.Sync(t.Context())
 	r.setRoom(flowlog.Room{Live: 1 << 20})
 	r.await(t, "the live ones are in", func() bool { return len(r.headers) == 3 })
-	r.setRoom(flowlog.Unlimited)
+	r.setRoom(flowlog.FullRoom)
 	if err := probe.Close(t.Context()); err != nil {
 		t.Fatal(err)
 	}
@@ -197,7 +253,7 @@ func TestFullDiskStillTakesWhatASettledWindowWaitsFor(t *testing.T) {
 	defer later.Close()
 	defer holder.Close()
 	waiting.Go(func() { later.Send(ctx, batchAt("later", settled.Add(time.Second))) })
-	r.await(t, "the first is in the queue", func() bool { return r.withheld })
+	r.await(t, "the first is in the queue", r.withheld)
 	r.setRoom(flowlog.Room{Holders: 1 << 20, Settled: hop.At(settled)})
 	got := holder.Send(ctx, batchAt("holder", settled.Add(-time.Second)))
 	cancel()
@@ -230,7 +286,7 @@ func TestFullDiskTakesAHolderThatBeganItsWaitLive(t *testing.T) {
 				})
 				take(batch, done)
 			}
-			r.setRoom(flowlog.Room{Live: 1, Backlog: 1})
+			r.setRoom(flowlog.Room{Live: 200, Backlog: 200})
 			var err error
 			if through == "sender" {
 				sender := r.client.NewSender("holder")
@@ -258,7 +314,7 @@ func TestFullDiskTakesAHolderWhoseSenderAlsoHasLaterBatches(t *testing.T) {
 	defer sender.Close()
 	held := make(chan client.Outcome, 1)
 	waiting.Go(func() { held <- sender.Send(ctx, batchAt("probe", settled.Add(-time.Second))) })
-	r.await(t, "the first is in the queue", func() bool { return r.withheld })
+	r.await(t, "the first is in the queue", r.withheld)
 	sender.Offer(ctx, batchAt("probe", settled.Add(time.Second)))
 	r.setRoom(flowlog.Room{Holders: 1 << 20, Settled: hop.At(settled)})
 	if got := <-held; got.Fate != client.Saved {

@@ -19,13 +19,15 @@ type stream struct {
 	conn   net.Conn
 	sock   *socket
 	fd     int
-	opened time.Time
 	grant  *access.Grant
 
 	// These belong to the loop. Partial is the start of a frame that is still arriving.
 	partial   []byte
 	deadline  time.Time
 	lastBatch time.Time
+	// grewAt is when partial last gained a smallFrame. Working says that the stream is in none of the crowd's lines.
+	grewAt  time.Time
+	working bool
 
 	mu     sync.Mutex
 	closed bool // Its descriptor may belong to another stream by now.
@@ -37,17 +39,17 @@ type stream struct {
 }
 
 func newStream(s *Server, conn net.Conn, sock *socket, grant *access.Grant, onCredit bool) *stream {
-	st := &stream{server: s, conn: conn, sock: sock, fd: sock.fd, grant: grant, opened: time.Now(), deadline: time.Now().Add(idleTimeout)}
+	st := &stream{server: s, conn: conn, sock: sock, fd: sock.fd, grant: grant, deadline: time.Now().Add(idleTimeout)}
 	if onCredit {
 		st.account = new(account)
 	}
 	return st
 }
 
-func (st *stream) isResting(now time.Time) bool {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	return st.flying == 0 && st.partial == nil && now.Sub(st.lastBatch) > restingAfter && now.Sub(st.opened) > restingAfter
+// wake keeps a stream that has sent a batch from making way for others. It returns false if the stream must end.
+func (st *stream) wake() bool {
+	st.working = st.working || st.sock.crowd.work(st.sock)
+	return st.working || st.refuse(api.CodeUnavailable, "this node has as many streams at work as its open files allow")
 }
 
 func (st *stream) flush() {
@@ -116,7 +118,10 @@ func (s *Server) read(st *stream, now time.Time) bool {
 			data = append(data, rest...)
 		}
 		if !ok || err != nil {
-			return ok && errors.Is(err, syscall.EAGAIN) && s.await(st, data, now)
+			if ok = ok && errors.Is(err, syscall.EAGAIN); ok && len(data) > 0 {
+				s.await(st, data, now)
+			}
+			return ok
 		}
 	}
 }
@@ -146,6 +151,9 @@ func (s *Server) takeFrames(st *stream, data []byte, now time.Time) (rest []byte
 
 // takeBatch takes a frame of a stream without credit.
 func (s *Server) takeBatch(st *stream, batch []byte, now time.Time) bool {
+	if !st.wake() {
+		return false
+	}
 	st.mu.Lock()
 	st.flying++
 	early := st.flying > 1
@@ -159,26 +167,38 @@ func (s *Server) takeBatch(st *stream, batch []byte, now time.Time) bool {
 	return true
 }
 
-// await keeps the start of a frame until more arrives.
-func (s *Server) await(st *stream, data []byte, now time.Time) bool {
-	if len(data) == 0 {
-		return true
-	}
+// await keeps the start of a frame until more arrives. If large ones then take too much memory,
+// those that have stood still for longest lose their streams.
+func (s *Server) await(st *stream, data []byte, now time.Time) {
 	if st.partial == nil {
 		data, st.deadline = slices.Clone(data), now.Add(frameTimeout)
 	}
-	s.keepPartial(st, data)
-	// The smallest frames always have room, so that large, slow ones can't shut out the rest.
-	if s.partialBytes > maxPartialBytes && cap(data) > smallFrame {
-		return st.refuse(api.CodeOverloaded, "too many large batches are arriving at once")
+	if len(data)/smallFrame > len(st.partial)/smallFrame {
+		st.grewAt = now
 	}
-	return true
+	for s.keepPartial(st, data); s.partialBytes > s.maxPartialBytes; {
+		slowest := st
+		for other := range s.large {
+			if slowest.partial == nil || other.grewAt.Before(slowest.grewAt) {
+				slowest = other
+			}
+		}
+		slowest.refuse(api.CodeOverloaded, "too many large batches are arriving at once, and this was the slowest")
+		s.drop(slowest)
+		s.cutShort++
+	}
 }
 
-// smallFrame fits a batch of 1,000 IPv4 flows.
+// smallFrame fits a batch of 1,000 IPv4 flows. A stream may always hold that much.
 const smallFrame = 16 << 10
 
 func (s *Server) keepPartial(st *stream, data []byte) {
-	s.partialBytes += cap(data) - cap(st.partial)
-	st.partial = data
+	if len(st.partial) > smallFrame {
+		s.partialBytes -= cap(st.partial)
+		delete(s.large, st)
+	}
+	if st.partial = data; len(data) > smallFrame {
+		s.partialBytes += cap(data)
+		s.large[st] = struct{}{}
+	}
 }

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -10,28 +11,21 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
-// Listen returns l with connections that a Server can take over.
+// Listen returns l with connections that the server can take over.
 //
 // It also makes TLS handshakes take turns on half the cores. When a node fails, its
 // probes all reconnect at once, and thousands of runnable handshakes would starve the
 // streams that are up, until those timed out and reconnected too.
-//
-// It closes new connections before they could take the files that the node needs itself.
-func Listen(l net.Listener) net.Listener { return listen(l, platform.ClientFiles()) }
-
-func listen(l net.Listener, limit int) net.Listener {
-	return listener{l, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), int64(limit), new(atomic.Int64)}
+func (s *Server) Listen(l net.Listener) net.Listener {
+	return listener{l, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), s.crowd}
 }
 
 type listener struct {
 	net.Listener
 	turns chan struct{}
-	limit int64
-	open  *atomic.Int64
+	crowd *crowd
 }
 
 const (
@@ -44,17 +38,21 @@ const (
 var errTooManyHandshakes = errors.New("too many clients are connecting at once")
 
 func (l listener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if l.open.Load() < l.limit {
-			l.open.Add(1)
-			return &socket{TCPConn: conn.(*net.TCPConn), fd: -1, turns: l.turns, open: l.open}, nil
-		}
-		_ = conn.Close()
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
+	s := &socket{TCPConn: conn.(*net.TCPConn), fd: -1, turns: l.turns, crowd: l.crowd}
+	l.crowd.admit(s)
+	l.crowd.files <- struct{}{}
+	return s, nil
+}
+
+func socketOf(conn net.Conn) *socket {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	return conn.(*socket)
 }
 
 // A socket is an ordinary connection until it is detached. From then on it never
@@ -72,8 +70,8 @@ type socket struct {
 	greeted       bool
 	hasTurn, free atomic.Bool
 
-	// open counts the listener's sockets, this one among them until it is closed.
-	open   *atomic.Int64
+	crowd *crowd
+	standing
 	closed atomic.Bool
 }
 
@@ -105,6 +103,8 @@ func (s *socket) endTurn() {
 
 // detach moves the socket to a descriptor that Go's poller does not watch.
 func (s *socket) detach() error {
+	s.crowd.mu.Lock()
+	defer s.crowd.mu.Unlock()
 	raw, err := s.SyscallConn()
 	if err != nil {
 		return err
@@ -161,11 +161,21 @@ func (s *socket) SetWriteDeadline(t time.Time) error {
 	return nil
 }
 
+// shutdown has the socket's owner find it ended, and close it. The crowd's mu must be held.
+func (s *socket) shutdown() {
+	if s.fd < 0 {
+		_, _ = s.CloseWrite(), s.CloseRead()
+	} else {
+		_ = syscall.Shutdown(s.fd, syscall.SHUT_RDWR)
+	}
+}
+
 func (s *socket) Close() error {
 	if s.closed.Swap(true) {
 		return net.ErrClosed
 	}
-	s.open.Add(-1)
+	s.crowd.remove(s)
+	defer func() { <-s.crowd.files }()
 	if s.fd < 0 {
 		s.endTurn()
 		return s.TCPConn.Close()

@@ -6,7 +6,7 @@
 package stream
 
 import (
-	"crypto/tls"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -23,7 +23,7 @@ import (
 const (
 	// roundBytes is the buffer that a batch is read into if it arrives in one round.
 	roundBytes = 512 << 10
-	// maxPartialBytes bounds the memory of all batches that are still arriving.
+	// maxPartialBytes bounds the memory of the large batches that are still arriving.
 	maxPartialBytes = 128 << 20
 
 	// idleTimeout is how long a stream may go without a batch, and frameTimeout how
@@ -46,18 +46,16 @@ type Node interface {
 	Flush()
 
 	LogOf(slot int) int
-	Room(log int) flowlog.Room
-	Promise(log int, p flowlog.Promise)
+	Room(log int, w *flowlog.Waiting) flowlog.Room
 }
 
 // A Server turns requests for wire.StreamPath into streams. The requests must come
-// through a listener from Listen.
+// through a listener from its Listen, to an http.Server whose ConnState is Track.
 type Server struct {
 	node   Node
 	poller *poller
 	done   chan struct{}
-	// crowd is the number of streams beyond which resting ones, such as standbys, are dropped.
-	crowd int
+	crowd  *crowd
 
 	mu      sync.Mutex
 	closed  bool
@@ -69,17 +67,21 @@ type Server struct {
 	// quiet is what notices give as wire.Notice.Quiet.
 	quiet atomic.Int64
 	// flying counts the batches on credit that have yet to be answered.
-	flying atomic.Int64
+	flying   atomic.Int64
+	troubles atomic.Pointer[[]string]
 
 	// These belong to the loop.
-	buf          []byte
-	partialBytes int
-	pace         pace
-	gates        map[int]*gate // By log.
+	buf   []byte
+	pace  pace
+	gates map[int]*gate // By log.
 	// waiting is how many places in the gates' queues are taken.
 	waiting int
-	// impatient has the streams that asked in this round, and expect a notice at once.
-	impatient []*stream
+	// touched has the streams that asked or got credit in this round.
+	touched []*stream
+	// large has the streams whose partial is over a smallFrame, and partialBytes the memory of those.
+	// CutShort counts the ones that were dropped for it since the last sweep.
+	large                                   map[*stream]struct{}
+	partialBytes, maxPartialBytes, cutShort int
 }
 
 // NewServer starts a Server.
@@ -88,10 +90,13 @@ func NewServer(node Node) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	memory := platform.ProcessMemory()
 	s := &Server{
-		node: node, pace: pace{beat: flowlog.Beat}, poller: p, done: make(chan struct{}), crowd: platform.ClientFiles() / 8 * 7,
-		streams: map[int]*stream{}, gates: map[int]*gate{}, buf: make([]byte, roundBytes),
+		node: node, pace: pace{beat: flowlog.Beat}, poller: p, done: make(chan struct{}),
+		crowd: newCrowd(platform.ClientFiles(), memory.Scale(maxRequesters)), maxPartialBytes: max(memory.Scale(maxPartialBytes), 4*wire.MaxBatchBytes),
+		large: map[*stream]struct{}{}, streams: map[int]*stream{}, gates: map[int]*gate{}, buf: make([]byte, roundBytes),
 	}
+	s.troubles.Store(new([]string))
 	go s.loop()
 	return s, nil
 }
@@ -111,6 +116,9 @@ func (s *Server) Shed() {
 	s.shed = true
 }
 
+// Troubles says which faults of its senders the server is working around.
+func (s *Server) Troubles() []string { return *s.troubles.Load() }
+
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	protocol := strings.ToLower(r.Header.Get("Upgrade"))
 	if protocol != wire.CreditProtocol && protocol != wire.StreamProtocol {
@@ -127,11 +135,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "a stream needs HTTP/1.1", http.StatusHTTPVersionNotSupported)
 		return
 	}
-	inner := conn
-	if secure, ok := conn.(*tls.Conn); ok {
-		inner = secure.NetConn()
-	}
-	sock := inner.(*socket)
+	sock := socketOf(conn)
 	if buffered.Reader.Buffered() > 0 || sock.detach() != nil || !s.add(newStream(s, conn, sock, access.GrantOf(r.Context()), protocol == wire.CreditProtocol), switching+"\r\n") {
 		_ = conn.Close()
 	}
@@ -169,7 +173,7 @@ func (s *Server) loop() {
 		s.mu.Unlock()
 		large := false // A large batch arrives only as fast as it is read.
 		for _, st := range ready {
-			if !s.read(st, now) {
+			if !st.closed && !s.read(st, now) { // Reading one may drop another.
 				s.drop(st)
 			}
 			large = large || len(st.partial) > smallFrame
@@ -210,19 +214,41 @@ func (s *Server) hasUnsent() bool {
 
 func (s *Server) sweep(now time.Time, all bool) {
 	var overdue []*stream
+	var hoarders, hoarded, stalled int
 	s.mu.Lock()
 	for _, st := range s.streams {
-		givesWay := len(s.streams)-len(overdue) > s.crowd && st.isResting(now)
 		revoked := !st.grant.Use(now) && len(overdue) < maxRevoked
-		if all || revoked || (givesWay || now.After(st.deadline)) && !st.isQueued() {
+		switch {
+		case all || revoked || now.After(st.deadline) && (st.partial != nil || !st.isQueued()):
 			overdue = append(overdue, st)
+		case now.Sub(st.lastBatch) <= restingAfter || st.isQueued():
+		case st.working:
+			st.working = false
+			s.crowd.move(st.sock, resting)
+		case len(st.partial) > smallFrame && now.Sub(st.grewAt) > sweepEvery:
+			stalled++
+		case st.account != nil && st.partial == nil && st.account.unused() > 0 && now.Add(idleTimeout-sweepEvery).After(st.deadline):
+			hoarders, hoarded = hoarders+1, hoarded+st.account.unused()
 		}
 	}
 	s.mu.Unlock()
 	for _, st := range overdue {
 		s.drop(st)
 	}
-	s.reassure(now)
+	s.review(now)
+
+	var troubles []string
+	if hoarded > flowlog.FullRoom.Live {
+		troubles = append(troubles, fmt.Sprintf("%d senders have taken the credit for %d MiB, and send nothing", hoarders, hoarded>>20))
+	}
+	if stalled+s.cutShort > 0 {
+		troubles = append(troubles, fmt.Sprintf("%d senders have stopped in the middle of a large batch", stalled+s.cutShort))
+	}
+	if trouble := s.crowd.trouble(); trouble != "" {
+		troubles = append(troubles, trouble)
+	}
+	s.troubles.Store(&troubles)
+	s.cutShort = 0
 }
 
 func (s *Server) drop(st *stream) {

@@ -3,7 +3,6 @@ package stream
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"crypto/tls"
 	"fmt"
 	"hash/crc32"
@@ -12,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -23,12 +23,13 @@ import (
 
 // A node answers each batch as ingest says, and has the room that a test gives it.
 type node struct {
-	ingest func(batch []byte, done func(wire.Reply))
-	crowd  int // If set, it replaces the server's.
+	ingest  func(batch []byte, done func(wire.Reply))
+	files   int // If set, it replaces the limit on connections.
+	streams *Server
 
-	mu       sync.Mutex
-	room     flowlog.Room
-	withheld bool
+	mu      sync.Mutex
+	room    flowlog.Room
+	waiting flowlog.Waiting
 }
 
 func (n *node) Ingest(batch []byte, done func(wire.Reply))         { n.ingest(batch, done) }
@@ -36,18 +37,14 @@ func (n *node) IngestOnCredit(batch []byte, done func(wire.Reply)) { n.ingest(ba
 func (n *node) Flush()                                             {}
 func (n *node) LogOf(int) int                                      { return 0 }
 
-func (n *node) Room(int) flowlog.Room {
+func (n *node) Room(_ int, w *flowlog.Waiting) flowlog.Room {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.waiting = *w
 	return n.room
 }
 
-func (n *node) Promise(_ int, p flowlog.Promise) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.room.Live, n.room.Backlog, n.room.Holders = n.room.Live-p.Live, n.room.Backlog-p.Backlog, n.room.Holders-p.Backlog
-	n.withheld = n.withheld || p.Withheld
-}
+func (n *node) withheld() bool { return n.waiting != flowlog.Waiting{} }
 
 func (n *node) setRoom(room flowlog.Room) {
 	n.mu.Lock()
@@ -57,7 +54,7 @@ func (n *node) setRoom(room flowlog.Room) {
 
 // echo returns a node that answers each batch with its checksum.
 func echo() *node {
-	return &node{room: flowlog.Unlimited, ingest: func(batch []byte, done func(wire.Reply)) {
+	return &node{room: flowlog.FullRoom, ingest: func(batch []byte, done func(wire.Reply)) {
 		go done(wire.Reply{Err: api.Errorf(api.CodeInvalid, "%d", crc32.ChecksumIEEE(batch))})
 	}}
 }
@@ -67,14 +64,20 @@ func start(t *testing.T, n *node, secure bool, watch func(net.Conn, http.ConnSta
 	if err != nil {
 		t.Fatal(err)
 	}
-	streams.mu.Lock()
-	streams.crowd = cmp.Or(n.crowd, streams.crowd)
-	streams.mu.Unlock()
+	if n.streams = streams; n.files > 0 {
+		streams.crowd.mu.Lock()
+		streams.crowd.files, streams.crowd.maxOpen, streams.crowd.maxWorking = make(chan struct{}, n.files+1), n.files, n.files/2
+		streams.crowd.mu.Unlock()
+	}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(api.SlowHeader, r.URL.Query().Get("slow"))
 		streams.ServeHTTP(w, r)
 	}))
-	server.Listener, server.Config.ConnState = Listen(server.Listener), watch
+	server.Listener, server.Config.ConnState = streams.Listen(server.Listener), func(conn net.Conn, state http.ConnState) {
+		if Track(conn, state); watch != nil {
+			watch(conn, state)
+		}
+	}
 	if secure {
 		server.StartTLS()
 	} else {
@@ -86,13 +89,16 @@ func start(t *testing.T, n *node, secure bool, watch func(net.Conn, http.ConnSta
 
 // serve starts a server, and returns a dialer.
 func serve(t *testing.T, n *node, secure bool, protocol string) func() net.Conn {
-	server := start(t, n, secure, nil)
+	return dialer(t, start(t, n, secure, nil), protocol)
+}
+
+func dialer(t *testing.T, server *httptest.Server, protocol string) func() net.Conn {
 	return func() net.Conn {
 		conn, err := net.Dial("tcp", server.Listener.Addr().String())
 		if err != nil {
 			t.Fatal(err)
 		}
-		if secure {
+		if server.TLS != nil {
 			config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 			config.ServerName = "example.com"
 			conn = tls.Client(conn, config)
@@ -157,55 +163,77 @@ func TestAnOversizedBatchIsRefusedFromItsLength(t *testing.T) {
 	}
 }
 
-func TestConnectionsPastTheLimitAreClosedUntilOneEnds(t *testing.T) {
-	inner, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	l, accepted := listen(inner, 1), make(chan net.Conn, 3)
-	defer l.Close()
-	go func() {
-		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
-			accepted <- conn
+func TestIdleConnectionsOfAnyKindMakeWayAndAStreamAtWorkStays(t *testing.T) {
+	t.Parallel()
+	for name, first := range map[string]string{
+		"silent":           "",
+		"half a header":    "GET / HTTP/1.1\r\nHo",
+		"kept alive":       "GET / HTTP/1.1\r\nHost: x\r\n\r\n",
+		"a stalled body":   "POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\n",
+		"a resting stream": "GET / HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: " + oldProtocol + "\r\n\r\n",
+	} {
+		n := echo()
+		n.files = 16
+		server := start(t, n, false, nil)
+		dial := dialer(t, server, oldProtocol)
+		busy := dial()
+		for i := range 2 * n.files {
+			for _, sound := range []net.Conn{busy, dial()}[:1+i%8/7] {
+				_, _ = sound.Write(wire.AppendFrame(nil, nil))
+				if got := readReply(sound); got.Code != api.CodeInvalid {
+					t.Fatalf("beside %d with %s, a stream got %v", i, name, got)
+				}
+			}
+			conn, err := net.Dial("tcp", server.Listener.Addr().String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { conn.Close() })
+			_, _ = io.WriteString(conn, first)
 		}
-	}()
-	dial := func() net.Conn {
-		conn, err := net.Dial("tcp", l.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { conn.Close() })
-		return conn
 	}
-	dial()
-	first := <-accepted
-	if _, err := dial().Read(make([]byte, 1)); err == nil || len(accepted) > 0 {
-		t.Fatal("a second connection was taken")
-	}
-	first.Close()
-	dial()
-	(<-accepted).Close()
 }
 
-func TestRestingStreamGivesWayInACrowd(t *testing.T) {
+func TestStreamsAtWorkLeaveRoomForAHealthCheck(t *testing.T) {
 	t.Parallel()
 	n := echo()
-	n.crowd = 1
+	n.files = 4
 	dial := serve(t, n, false, oldProtocol)
-	busy, resting, dropped := dial(), dial(), make(chan struct{})
-	go func() {
-		_, _ = resting.Read(make([]byte, 1))
-		close(dropped)
-	}()
-	for waiting := true; waiting; {
-		select {
-		case <-dropped:
-			waiting = false
-		case <-time.After(restingAfter / 30):
+	send := func() api.Code {
+		conn := dial()
+		_, _ = conn.Write(wire.AppendFrame(nil, nil))
+		return readReply(conn).Code
+	}
+	if got := fmt.Sprint(send(), send(), send()); got != fmt.Sprint(api.CodeInvalid, api.CodeInvalid, api.CodeUnavailable) {
+		t.Fatalf("three streams got %s", got)
+	}
+	for deadline := time.Now().Add(time.Minute); send() != api.CodeInvalid; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the first two never made way")
 		}
-		_, _ = busy.Write(wire.AppendFrame(nil, nil))
-		if got := readReply(busy); got.Code != api.CodeInvalid {
-			t.Fatalf("the busy stream got %v", got)
+	}
+}
+
+func TestBatchesThatStopHalfWayMakeWayForOneThatDoesNot(t *testing.T) {
+	t.Parallel()
+	n, batch := echo(), make([]byte, 4<<20)
+	dial, frame := serve(t, n, false, oldProtocol), wire.AppendFrame(nil, batch)
+	for range 3 * maxPartialBytes / len(batch) / 2 {
+		_, _ = dial().Write(frame[:len(frame)-1])
+	}
+	awaitTrouble(t, n, "stopped in the middle")
+	conn := dial()
+	_, _ = conn.Write(frame)
+	if got, want := readReply(conn).Message, fmt.Sprint(crc32.ChecksumIEEE(batch)); got != want {
+		t.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+func awaitTrouble(t *testing.T, n *node, want string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(fmt.Sprint(n.streams.Troubles()), want); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the troubles are %q", n.streams.Troubles())
 		}
 	}
 }

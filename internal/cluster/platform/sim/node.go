@@ -23,6 +23,7 @@ type Node struct {
 	delay, workTime time.Duration
 	loss            float64
 	hungUntil       time.Duration
+	memory          platform.Memory
 }
 
 // Node returns the machine at addr. A new one is down, and has an empty disk.
@@ -106,6 +107,11 @@ func (n *Node) HangDisk(d time.Duration) { n.hungUntil = n.world.now + d }
 
 // SetWorkTime makes each function on the node's lanes take up to d, as on a starved CPU.
 func (n *Node) SetWorkTime(d time.Duration) { n.workTime = d }
+
+// SetMemory sets what the node's processes learn of their memory. At first it has no limit.
+func (n *Node) SetMemory(m platform.Memory) { n.memory = m }
+
+func (p *process) Memory() platform.Memory { return p.node.memory }
 
 // SetClockSkew puts the node's wall clock d ahead of the true time.
 func (n *Node) SetClockSkew(d time.Duration) { n.skew = d }

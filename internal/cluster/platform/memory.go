@@ -1,0 +1,147 @@
+package platform
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// garbageBytes is how far the heap may grow between collections. A node at full
+	// load makes that much garbage in about 4 s.
+	garbageBytes = 400 << 20
+	// leastGarbage is the same in percent of what is live, for the largest heaps.
+	leastGarbage = 25
+	// fullSize is the Limit that the bounds on buffers are chosen for: that of a node with 4 GiB.
+	fullSize = 3 << 30
+)
+
+// Memory is how much of it a process needs, and how much it may use. Both leave out garbage
+// and the program itself. Limit is 0 if it is not known.
+type Memory struct{ Used, Limit int64 }
+
+// Short reports whether to take no more work. The last eighth is for garbage.
+func (m Memory) Short() bool { return m.Limit > 0 && m.Used > m.Limit/8*7 }
+
+// Scale shrinks a bound on a buffer, on a node with less than the usual memory.
+func (m Memory) Scale(bound int) int {
+	if m.Limit == 0 {
+		return bound
+	}
+	return int(float64(bound) * min(1, float64(m.Limit)/fullSize))
+}
+
+// Memory follows the limit that PaceHeap sets.
+func (m *Machine) Memory() Memory { return ProcessMemory() }
+
+// ProcessMemory is Env.Memory, for code outside the core.
+func ProcessMemory() Memory {
+	v := readMetrics("/gc/gomemlimit:bytes", "/gc/heap/live:bytes", "/memory/classes/total:bytes",
+		"/memory/classes/heap/objects:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/released:bytes")
+	return Memory{Used: v[1] + v[2] - v[3] - v[4] - v[5], Limit: v[0] % math.MaxInt64}
+}
+
+func readMetrics(names ...string) []int64 {
+	samples, values := make([]metrics.Sample, len(names)), make([]int64, len(names))
+	for i, name := range names {
+		samples[i].Name = name
+	}
+	metrics.Read(samples)
+	for i, s := range samples {
+		values[i] = int64(s.Value.Uint64())
+	}
+	return values
+}
+
+// residentLimit is that of the process's cgroup, or else the machine's memory.
+var residentLimit = sync.OnceValue(func() uint64 {
+	limit := uint64(math.MaxInt64)
+	for _, from := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
+		if bytes, err := from(); err == nil {
+			limit = min(limit, bytes)
+		}
+	}
+	return limit
+})
+
+func softLimit(resource int) int64 {
+	limit := unix.Rlimit{Cur: math.MaxInt64}
+	_ = unix.Getrlimit(resource, &limit)
+	return int64(min(limit.Cur, math.MaxInt64))
+}
+
+// heapLimit returns what Go's runtime may take. A quarter is spare, for the work in hand, for sockets, and
+// for the holes in the heap. Resource limits count all that is mapped: those holes, which reach a quarter of
+// the heap, and threads' stacks and reserved addresses, which come off first.
+func heapLimit() int64 {
+	limit := int64(residentLimit())
+	if data, space := softLimit(unix.RLIMIT_DATA), softLimit(unix.RLIMIT_AS); min(data, space) < math.MaxInt64 {
+		var status procfs.ProcStatus
+		if self, err := procfs.Self(); err == nil {
+			status, _ = self.NewStatus()
+		}
+		own := readMetrics("/memory/classes/total:bytes")[0]
+		limit = min(limit, data-max(0, int64(status.VmData)-own), space-max(0, int64(status.VmSize)-own))
+	}
+	return max(1, limit/4*3)
+}
+
+// PaceHeap keeps the heap within the process's memory, and a large one from doubling between
+// collections, until ctx ends. GOMEMLIMIT and GOGC each replace one of the two.
+func PaceHeap(ctx context.Context) {
+	var limit, percent, cycles int64 = 0, 100, 0
+	// Setting either stops the world, so they go in steps.
+	pace := func() {
+		if to := heapLimit(); os.Getenv("GOMEMLIMIT") == "" && max(to-limit, limit-to) > limit/64 {
+			debug.SetMemoryLimit(to)
+			limit = to
+		}
+		v := readMetrics("/gc/heap/live:bytes", "/gc/cycles/total:gc-cycles")
+		if to := min(max(100*garbageBytes/max(1, v[0])/5*5, leastGarbage), 100); os.Getenv("GOGC") == "" && to != percent {
+			debug.SetGCPercent(int(to))
+			percent = to
+		}
+		// A node that refuses makes little garbage, and only a collection shows that it has room again.
+		if v[1] == cycles && ProcessMemory().Short() {
+			runtime.GC()
+		}
+		cycles = v[1]
+	}
+	pace()
+	go func() {
+		for ticks := time.Tick(time.Second); ; pace() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+		}
+	}()
+}
+
+// threadStackBytes is ample for Go's own use of a thread's stack, and for the C resolver's.
+const threadStackBytes = 512 << 10
+
+// ShrinkThreads starts the program again, in the same process, if its threads would use up a resource
+// limit on memory. With cgo each maps a stack of 8 MiB and an arena of 64 MiB that it hardly touches,
+// and the C library reads those sizes only as a program starts. If that fails it returns.
+func ShrinkThreads() {
+	var stack unix.Rlimit
+	unlimited := min(softLimit(unix.RLIMIT_DATA), softLimit(unix.RLIMIT_AS)) == math.MaxInt64
+	if unlimited || runtime.GOOS != "linux" || unix.Getrlimit(unix.RLIMIT_STACK, &stack) != nil || stack.Cur <= threadStackBytes {
+		return
+	}
+	program, err := os.Executable()
+	if stack.Cur = threadStackBytes; err == nil && unix.Setrlimit(unix.RLIMIT_STACK, &stack) == nil {
+		_ = unix.Exec(program, os.Args, append(os.Environ(), "MALLOC_ARENA_MAX=1"))
+	}
+}
