@@ -73,7 +73,9 @@ func check(entries []entry) report {
 			c.calms = append(c.calms, e)
 		case e.Span != "":
 			c.spans = append(c.spans, e)
-			c.checkSpan(e, entries)
+			if c.checkSpan(e, entries); e.Span == faultySenders {
+				c.checkAcknowledgements(e, entries)
+			}
 		case e.Moved != "":
 			c.counts["moves of a probe's slot"]++
 		case e.Muted:

@@ -133,6 +133,7 @@ func (c *cluster) makeNode() *node {
 	if c.isolate {
 		c.isolateNode(n)
 	}
+	n.command = c.limited(n.command)
 	c.setMembers(append(c.nodes, n))
 	return n
 }

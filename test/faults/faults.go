@@ -71,6 +71,7 @@ var longFaults = []fault{
 	{"grow", false, func(t *trial, _ *node) { t.grow() }},
 	{"replace", false, replace},
 	{"bad-requests", false, badRequests},
+	{memoryFault, false, memoryCapped},
 }
 
 func (t *trial) length() time.Duration { return t.shortest + rand.N(t.longest-t.shortest+1) }

@@ -24,9 +24,9 @@ func playLocal(o options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, record.close()) }()
-	o.Scanned = slices.Contains(strings.Split(o.faultNames, ","), "scan")
+	o.Scanned = o.has("scan")
 	o.Timed = slices.ContainsFunc(strings.Split(o.faultNames, ","), isTimed)
-	o.Shared, o.Fresh = o.load > 0 || o.Scanned, true
+	o.Shared, o.Fresh = o.load > 0 || o.Scanned || o.has(memoryFault), true
 	c, err := newCluster(o, record)
 	if err != nil {
 		return err

@@ -17,7 +17,7 @@ const (
 
 // timedFaults are those with a rule on waits. A run that names one has canaries.
 func timedFaults() []fault {
-	all := append(pairs(), fault{"restart-while-gone", false, restartWhileGone})
+	all := append(slices.Concat(pairs(), senderFaults()), fault{"restart-while-gone", false, restartWhileGone})
 	for _, kind := range impair.Kinds {
 		isolate := kind.On != impair.OnCPU
 		all = append(all, fault{kind.Name, isolate, impaired(kind, 0)}, fault{kind.Name + "-flapping", isolate, impaired(kind, flapEvery)})
