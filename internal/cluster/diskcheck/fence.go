@@ -1,195 +1,172 @@
 package diskcheck
 
 import (
+	"maps"
 	"slices"
 
-	"github.com/leasemap/leasemap/internal/base/codec"
-	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
-	"github.com/leasemap/leasemap/internal/cluster/wal"
 )
 
-// A fence lets a node restart without waiting for one that is long gone.
+// A fence lets a node restart without waiting for a peer that is long gone.
 //
-// The check of a disk asks each other holder what this node may have promised it. So once
-// a peer is out, this node stops taking Raft's messages from it, which ends its promises to
-// that peer, and leaves how far it had come by then with the keepers: the other holders of
-// the groups that the two share. If all keepers have the same fence, it answers in the
-// peer's place. That is safe while these hold:
+// The node stops taking Raft's messages from that peer, which ends its promises to it, and writes
+// the fence in its own log. So a disk that has the fence has all those promises, unless the fence
+// has been lifted since. The keepers, who are the other holders of the groups that the two share,
+// vouch that it has not. That is safe while these hold:
 //
-//   - The peer's messages are dropped from before the fence is first sent until every keeper
-//     has saved its lifting. A restarted node goes on dropping them if the fence answered.
-//   - A fence is void once a group that the two share has been placed anew. So a node that
-//     was no keeper at the lifting never makes up all the keepers of a fence that is valid.
+//   - The node counts the peer again only when no keeper's disk vouches for the fence any more.
+//   - A keeper vouches only while it has the same peer out. As a leader it could otherwise commit,
+//     with the peer and this node, an entry that it has not synced itself.
+//   - A keeper stops vouching for any fence but the one that its owner last named, so that a
+//     keeper's old disk can't bring one back.
+//   - A fence is void if a group that the two share has been placed anew since it was written. So a
+//     node that was no keeper at the lifting never makes up all the keepers of a valid fence.
 //   - There is one fence at a time, so no keeper is ever excused itself.
 type fence struct {
-	ID        uint64
-	Store     roster.StoreID
-	View      uint64 // The Index of the view that it was made in.
-	Positions []store.Progress
+	ID   uint64
+	Out  roster.StoreID
+	View uint64 // The Index of the last view that placed a shared group.
+	// Floors are those that the node had yet to reach: the promises that its disk may lack.
+	Floors []store.Progress
 }
 
-// outAfter is how long a peer that the roster calls silent must not have been heard from.
-// It spares a short pause the wait for keepers at its end.
-const outAfter = 5 * loop.Second
-
-// An Order sets a node's fence at a keeper, or lifts it if Fence is nil. Serial orders
-// those of one opening of the store, and package calls drops those of earlier openings.
-type Order struct {
-	Boot, Serial uint64
-	Fence        *fence
+// A record is all that a node saves about fences. It vouches only while it has a fence itself.
+type record struct {
+	Fence   fence
+	Vouched map[roster.StoreID]uint64 // The IDs of peers' fences. Never changed in place.
 }
 
-func (o Order) is(other Order) bool {
-	return o.Boot == other.Boot && o.Serial == other.Serial
+// A Claim names the sender's fence, if it has one that it is not lifting.
+type Claim struct {
+	ID uint64 `cbor:"1,keyasint,omitempty"`
+	// Out is 0 until the sender has passed its check. Only then may a keeper begin to vouch,
+	// since an old disk may have a fence that was lifted.
+	Out roster.StoreID `cbor:"2,keyasint,omitempty"`
 }
 
-// fencing is this node's side of its fence.
-type fencing struct {
-	out   roster.StoreID // Whose Raft messages are dropped, or 0.
-	since loop.Tick
-	order Order
-	// saved has the keepers that have saved the order, or that need not.
-	saved map[roster.StoreID]bool
-}
-
-// Out returns the peer that counts in no quorum of this node's, or 0. Its messages must be dropped.
-func (c *Check) Out() roster.StoreID { return c.fencing.out }
-
-// Standing returns the order that every greeting should carry, or nil. It lifts any fence
-// that an earlier opening left with the peer.
-func (c *Check) Standing() *Order {
-	if c.Stage == loop.Running && c.fencing.out == 0 {
-		return &c.fencing.order
+func (p *protocol) claim() Claim {
+	switch f := p.record.Fence; {
+	case p.withdrawn != nil:
+		return Claim{}
+	case p.passed:
+		return Claim{f.ID, f.Out}
+	default:
+		return Claim{ID: f.ID}
 	}
-	return nil
 }
 
-func (c *Check) orderFence(out roster.StoreID, f *fence) {
-	c.fencing = fencing{out, c.Now, Order{c.Store.Boot, c.fencing.order.Serial + 1, f}, map[roster.StoreID]bool{}}
+func (p *protocol) save(r record) {
+	p.record = r
+	p.saving++
+	p.env.save(r)
 }
 
-// keepers returns the other holders of the groups that this node shares with a store,
-// and the Index of the last view that placed any of those groups.
-func (c *Check) keepers(out roster.StoreID) (keepers []roster.Member, placed uint64) {
-	me, _ := c.View.Holder(c.Store.ID)
-	var stores []roster.StoreID
-	for _, p := range c.View.Groups {
-		if holders := c.holders(p); c.Involved(p) && slices.Contains(holders, out) {
-			stores, placed = append(stores, holders...), max(placed, p.Changed)
-		}
+// excused returns the witness that the fence answers for in the survey, or 0.
+func (p *protocol) excused() roster.StoreID {
+	f := p.record.Fence
+	if p.claim().ID == 0 {
+		return 0
 	}
-	for _, m := range c.View.Members {
-		if m.ID != me.ID && m.Store != out && m.State != roster.Removed && slices.Contains(stores, m.Store) {
-			keepers = append(keepers, m)
-		}
+	keepers, placed := p.env.keepers(f.Out)
+	doubts := func(k roster.StoreID) bool { return p.survey.reports[k].vouched != f.ID }
+	if len(keepers) == 0 || placed > f.View || slices.ContainsFunc(keepers, doubts) {
+		return 0
 	}
-	return keepers, placed
+	return f.Out
 }
 
 // tendFence puts up, renews or lifts this node's fence.
-func (c *Check) tendFence() {
-	f := &c.fencing
-	if f.out == 0 {
-		c.fenceOffSilentPeer()
+func (p *protocol) tendFence() {
+	if p.out == 0 {
+		p.putUp()
+	}
+	r := p.record
+	if r.Fence.Out == 0 {
 		return
 	}
-	keepers, placed := c.keepers(f.out)
-	_, member := c.View.Holder(f.out)
-	switch up := f.order.Fence; {
-	case !member || len(keepers) == 0:
-		c.orderFence(0, nil)
-		return
-	case up != nil && c.peers.Get(f.out).HeardAt > f.since:
-		c.orderFence(f.out, nil)
-	case up != nil && placed > up.View:
-		c.orderFence(f.out, &fence{c.Env.Random(), f.out, c.View.Index, up.Positions})
+	keepers, placed := p.env.keepers(p.out)
+	if p.withdrawn == nil && (len(keepers) == 0 || p.env.presence(p.out) == Here) {
+		p.startLifting()
 	}
-	awaited := c.awaitedKeepers()
-	for _, m := range awaited {
-		c.sendFence(m)
+	switch {
+	case p.withdrawn != nil:
+		if keepers = p.vouchers(); len(keepers) == 0 {
+			p.withdrawn = nil
+			clear(p.steady)
+			p.save(record{})
+		}
+	case placed > r.Fence.View:
+		r.Fence.View = placed
+		p.save(r)
 	}
-	if len(awaited) == 0 && f.order.Fence == nil {
-		c.Log.Info("counting a peer again", "peer", c.peers.Get(f.out).Addr)
-		f.out = 0
+	for _, k := range keepers {
+		if p.withdrawn != nil || r.Vouched[k] == 0 {
+			p.env.ask(k, Question{Fence: p.claim()})
+		}
+	}
+	if p.claim().Out != 0 {
+		p.env.ask(p.out, Question{Fence: p.claim()}) // Two followers might otherwise never hear of each other.
 	}
 }
 
-func (c *Check) fenceOffSilentPeer() {
-	for _, m := range c.View.Members {
-		if !m.Silent || m.State == roster.Removed || m.ID == c.Self || c.Now-c.peers.Get(m.Store).HeardAt < outAfter {
+// putUp fences off a peer that is gone, if all its keepers are there to vouch.
+func (p *protocol) putUp() {
+	witnesses, _ := p.env.witnesses()
+	for _, w := range witnesses {
+		if p.env.presence(w) != Gone {
 			continue
 		}
-		keepers, _ := c.keepers(m.Store)
-		if len(keepers) > 0 && !slices.ContainsFunc(keepers, func(k roster.Member) bool { return k.Silent || c.peers.Suspect(c.peers.Get(k.Store)) }) {
-			c.Log.Info("recording a peer as out, so that a restart need not wait for it", "peer", m.Name)
-			c.orderFence(m.Store, &fence{c.Env.Random(), m.Store, c.View.Index, c.node.Progress()})
-			return
+		keepers, placed := p.env.keepers(w)
+		if len(keepers) == 0 || slices.ContainsFunc(keepers, p.missing) {
+			continue
 		}
-	}
-}
-
-func (c *Check) awaitedKeepers() []roster.Member {
-	keepers, _ := c.keepers(c.fencing.out)
-	return slices.DeleteFunc(keepers, func(m roster.Member) bool { return c.fencing.saved[m.Store] })
-}
-
-// sendFence sends a keeper the order. A new store on its member keeps nothing, and nobody
-// else can speak for the old one.
-func (c *Check) sendFence(keeper roster.Member) {
-	order, saved := c.fencing.order, c.fencing.saved
-	c.node.Ask(c.peers.Get(keeper.Store), Question{Fence: &order}, func(by roster.Member, a Answer) {
-		if by.Name == keeper.Name && (by.Store != keeper.Store || a.Fence != nil && a.Fence.is(order)) {
-			saved[keeper.Store] = true
+		f := fence{ID: p.env.newID(), Out: w, View: placed}
+		for _, g := range slices.SortedFunc(maps.Keys(p.floors), roster.GroupID.Compare) {
+			f.Floors = append(f.Floors, store.Progress{Group: g, Last: p.floors[g]})
 		}
-	})
-}
-
-// keepFence saves a peer's order, unless a later one has come.
-func (c *Check) keepFence(from roster.StoreID, order Order) {
-	kept := c.kept[from]
-	if c.Stage != loop.Running || order.Boot == kept.taken.Boot && order.Serial <= kept.taken.Serial {
+		p.out = w
+		p.save(record{Fence: f})
 		return
 	}
-	if order.Fence == nil && kept.taken.Fence == nil && kept.saved.Fence == nil {
-		c.kept[from] = keptFence{order, order}
-		return
-	}
-	c.kept[from] = keptFence{order, kept.saved}
-	c.Store.WAL.Append(nil, []wal.Value{store.FenceValue(from, codec.Append(nil, order))}, func(wal.Mark, []wal.Location) {
-		c.Post(func() { c.kept[from] = keptFence{c.kept[from].taken, order} })
-	})
 }
 
-// A keptFence is a peer's last order, and the last that would outlast a power cut.
-type keptFence struct{ taken, saved Order }
+func (p *protocol) missing(peer roster.StoreID) bool { return p.env.presence(peer) >= Suspect }
 
-// excuse lets a fence answer for a witness, if all its keepers have the same valid one.
-func (c *Check) excuse(w *witness) {
-	keepers, placed := c.keepers(w.Store)
-	var agreed *fence
-	for _, m := range keepers {
-		f := c.asked[m.Store].fence
-		if f == nil || f.Store != w.Store || f.View < placed || agreed != nil && f.ID != agreed.ID {
-			return
-		}
-		agreed = f
+func (p *protocol) startLifting() {
+	p.env.forget()
+	p.withdrawn = map[roster.StoreID]bool{}
+}
+
+// vouchers returns the keepers that the lifting of the fence waits for.
+func (p *protocol) vouchers() []roster.StoreID {
+	if p.withdrawn == nil {
+		return nil
 	}
-	if agreed != nil {
-		c.Log.Info("not waiting for a peer that is recorded as out", "peer", w.Name)
-		w.excusedBy, w.positions = agreed, agreed.Positions
+	keepers, _ := p.env.keepers(p.out)
+	return slices.DeleteFunc(keepers, func(k roster.StoreID) bool { return p.withdrawn[k] })
+}
+
+// vouch starts to vouch for the fence that a peer has named in an answer.
+func (p *protocol) vouch(peer roster.StoreID, c Claim) {
+	switch {
+	case c.Out == 0 || c.Out != p.claim().Out || p.record.Vouched[peer] == c.ID:
+	case !p.steady[peer]:
+		// This answer may be older than a question that was told that nothing vouches. So ask again.
+		p.steady[peer] = true
+		p.env.forget()
+	default:
+		vouched := map[roster.StoreID]uint64{peer: c.ID}
+		maps.Copy(vouched, p.record.Vouched)
+		p.save(record{p.record.Fence, vouched})
 	}
 }
 
-// resumeFence keeps up the fence that answered in the check. Any other is lifted by this
-// node's next greeting to its keeper.
-func (c *Check) resumeFence(witnesses []*witness) {
-	for _, w := range witnesses {
-		if w.excusedBy != nil {
-			c.orderFence(w.Store, w.excusedBy)
-			return
-		}
+// withdraw stops vouching for a peer's fence if it names another, or none. That is always safe.
+func (p *protocol) withdraw(peer roster.StoreID, c Claim) {
+	if id := p.record.Vouched[peer]; id != 0 && id != c.ID {
+		vouched := maps.Clone(p.record.Vouched)
+		delete(vouched, peer)
+		p.save(record{p.record.Fence, vouched})
 	}
-	c.orderFence(0, nil)
 }

@@ -44,6 +44,7 @@ func TestAFenceAnswersForAWriteThatOnlyTheOutNodeStillHas(t *testing.T) {
 	gone := c.leaderOf(keeper)
 	forgetful, lagging := c.others(gone)[0], c.others(gone)[1]
 	c.isolate(lagging)
+	before := forgetful.Disk.Clone()
 	c.write(gone, keeper, 1)
 	promised := forgetful.host.loop.Store.Group(keeper).Log.Last()
 	gone.Kill()
@@ -56,9 +57,30 @@ func TestAFenceAnswersForAWriteThatOnlyTheOutNodeStillHas(t *testing.T) {
 	if !c.RunUntil(time.Second, func() bool { return forgetful.host.loop.Stage >= loop.Passing }) {
 		t.Fatal("it waits for the node that is out")
 	}
-	if floor := forgetful.host.check.Floor(keeper); floor != promised || !lagging.host.loop.Store.Group(keeper).Log.Last().Less(promised) {
-		t.Fatalf("it would vote for a log that ends at %v, and it acknowledged %v", floor, promised)
+	if last := forgetful.host.loop.Store.Group(keeper).Log.Last(); last != promised || !lagging.host.loop.Store.Group(keeper).Log.Last().Less(promised) {
+		t.Fatalf("it would vote for a log that ends at %v, and it acknowledged %v", last, promised)
 	}
+	c.carryOnWithout(gone, forgetful, before)
+}
+
+// An old disk passes its check, and the only node that has the write dies before it can catch up.
+func TestAFenceKeepsTheFloorThatAnOldDiskHadNotReached(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	gone, forgetful, lagging := forgetOneWrite(c)
+	for _, n := range c.nodes {
+		c.start(n)
+	}
+	c.RunUntil(time.Second, func() bool {
+		return forgetful.host.loop.Stage >= loop.Passing && lagging.host.loop.Stage >= loop.Passing
+	})
+	gone.Kill()
+	c.Run(15 * time.Second)
+	c.restart(forgetful, lagging)
+	c.Run(8 * time.Second)
+	if forgetful.host.loop.Stage != loop.Running {
+		t.Fatal("it waits for the node that is out\n", c.describe())
+	}
+	_ = c.tryWrite(forgetful, keeper)
 	c.start(gone)
 	c.verify()
 }
@@ -105,11 +127,10 @@ func TestAFenceThatWasStillBeingSyncedExcusesNoOldDisk(t *testing.T) {
 		back := c.leaderOf(keeper)
 		forgetful, slow := c.others(back)[0], c.others(back)[1]
 		c.isolate(back)
-		c.Run(4700 * time.Millisecond)
-		slow.Disk.SetSyncDelay(2 * time.Second)
 		if !c.RunUntil(time.Minute, func() bool { return forgetful.host.check.Out() != 0 }) {
 			t.Fatal("no fence went up")
 		}
+		slow.Disk.SetSyncDelay(2 * time.Second)
 		c.Run(250 * time.Millisecond)
 		slow.Disk.SetSyncDelay(0)
 		c.Heal()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
@@ -18,20 +17,20 @@ const greetTimeout = 3 * time.Second
 // A greeting is the one request that a node always answers, with no leader or quorum,
 // and even while it waits for its own check. That is what lets all restart together.
 type greeting struct {
-	View   uint64       `cbor:"1,keyasint"` // One more than the Index of the sender's view, or 0.
-	Urgent bool         `cbor:"2,keyasint,omitempty"`
-	Join   *roster.Join `cbor:"4,keyasint,omitempty"`
-	diskcheck.Question
+	View   uint64              `cbor:"1,keyasint"` // One more than the Index of the sender's view, or 0.
+	Urgent bool                `cbor:"2,keyasint,omitempty"`
+	Join   *roster.Join        `cbor:"4,keyasint,omitempty"`
+	Check  *diskcheck.Question `cbor:"3,keyasint,omitempty"`
 }
 
 // A welcome answers a greeting.
 type welcome struct {
-	Member   roster.Member `cbor:"1,keyasint"`
-	Founding bool          `cbor:"2,keyasint,omitempty"`
-	Clock    int64         `cbor:"3,keyasint"`           // The node's own, in Unix nanoseconds.
-	Cluster  int64         `cbor:"4,keyasint,omitempty"` // The cluster's clock, if it knows.
-	View     *roster.View  `cbor:"5,keyasint,omitempty"` // If it is newer than the greeting's.
-	diskcheck.Answer
+	Member   roster.Member    `cbor:"1,keyasint"`
+	Founding bool             `cbor:"2,keyasint,omitempty"`
+	Clock    int64            `cbor:"3,keyasint"`           // The node's own, in Unix nanoseconds.
+	Cluster  int64            `cbor:"4,keyasint,omitempty"` // The cluster's clock, if it knows.
+	View     *roster.View     `cbor:"5,keyasint,omitempty"` // If it is newer than the greeting's.
+	Check    diskcheck.Answer `cbor:"6,keyasint,omitzero"`
 }
 
 // greet sends a greeting, and learns what it can from the welcome. Answered is not called
@@ -41,7 +40,7 @@ func (h *Host) greet(to *calls.Peer, addr string, g greeting, answered func(*wel
 	if l.View != nil {
 		g.View = l.View.Index + 1
 	}
-	g.Urgent, g.Fence = l.Stage != loop.Running, cmp.Or(h.check.Standing(), g.Fence)
+	g.Urgent = l.Stage != loop.Running
 	opened, sent := l.Store, l.Env.Uptime()
 	h.peers.Ask(to, addr, calls.Request{Service: calls.Greet, Body: codec.Append(nil, g)}, greetTimeout, func(body []byte, err error) {
 		w, received := new(welcome), l.Env.Uptime()
@@ -67,7 +66,9 @@ func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {
 	l := h.loop
 	w := welcome{
 		Member: h.member.Me(), Founding: h.member.Founding(), Clock: l.Env.Now().UnixNano(),
-		Answer: h.check.Answer(from.Store, g.Question),
+	}
+	if g.Check != nil {
+		w.Check = h.check.Answer(from.Store, *g.Check)
 	}
 	if now, ok := h.Clock(); ok {
 		w.Cluster = now.UnixNano()

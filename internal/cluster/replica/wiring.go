@@ -38,12 +38,25 @@ func (w wiring) Contact(addr string, join *roster.Join, answered func(roster.Mem
 	w.h.greet(nil, addr, greeting{Join: join}, func(a *welcome) { answered(a.Member, a.Founding) })
 }
 
-func (w wiring) Ask(to *calls.Peer, q diskcheck.Question, answered func(roster.Member, diskcheck.Answer)) {
-	w.h.greet(to, to.Addr, greeting{Question: q}, func(a *welcome) { answered(a.Member, a.Answer) })
+func (w wiring) Ask(to roster.StoreID, q diskcheck.Question, answered func(roster.Member, diskcheck.Answer)) {
+	p := w.h.peers.Get(to)
+	w.h.greet(p, p.Addr, greeting{Check: &q}, func(a *welcome) { answered(a.Member, a.Check) })
+}
+
+func (w wiring) Presence(m roster.Member) diskcheck.Presence {
+	switch p, now := w.h.peers.Get(m.Store), w.h.loop.Now; {
+	case p.Answers(now):
+		return diskcheck.Here
+	case p.Gone(now) && m.Silent:
+		return diskcheck.Gone
+	case p.Suspect(now):
+		return diskcheck.Suspect
+	}
+	return diskcheck.Unknown
 }
 
 func (w wiring) Opened(found store.Found, fresh bool) error {
-	check, err := diskcheck.New(w.h.loop, w.h.peers, w, fresh, found.Fences)
+	check, err := diskcheck.New(w.h.loop, w, fresh, found.Fence)
 	if err == nil {
 		w.h.check = check
 		w.h.peers.Recall(found.Peers)

@@ -20,9 +20,9 @@ import (
 
 // Found is what a store remembers beside its groups.
 type Found struct {
-	View   *roster.View // Or nil.
-	Peers  map[roster.StoreID]Opening
-	Fences map[roster.StoreID][]byte
+	View  *roster.View // Or nil.
+	Peers map[roster.StoreID]Opening
+	Fence []byte // Or nil.
 }
 
 // New returns a store that holds nothing, and has no log yet.
@@ -41,7 +41,7 @@ func Open(env platform.Env, id roster.StoreID, options wal.Options) (*Store, Fou
 	}
 	s := New(id)
 	s.WAL, s.Boot, s.BootMark = log, env.Random(), recovered.Mark
-	found := Found{Peers: map[roster.StoreID]Opening{}, Fences: map[roster.StoreID][]byte{}}
+	found := Found{Peers: map[roster.StoreID]Opening{}}
 	for _, key := range slices.Sorted(maps.Keys(recovered.Values)) {
 		if err == nil {
 			err = s.recoverValue(&found, key, recovered.Values[key])
@@ -67,7 +67,9 @@ func (s *Store) recoverValue(found *Found, key string, data []byte) error {
 	case keySnapshot:
 		return codec.Decode(data, &s.Group(UnpackGroup(n)).Snapshot)
 	case keyFence:
-		found.Fences[roster.StoreID(n)] = data
+		if suffix == "" { // Up to version 3 peers' fences were kept, which may be stale.
+			found.Fence = data
+		}
 	case keyHard:
 		s.Group(UnpackGroup(n)).Hard = HardState{r.Uint(), r.Uint(), r.Uint()}
 	case keyDropped:

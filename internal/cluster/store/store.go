@@ -169,10 +169,8 @@ func (s *Store) SavePeer(id roster.StoreID, o Opening) {
 	s.WAL.SetLazily(v.Key, v.Data)
 }
 
-// FenceValue saves a fence that this node keeps for a peer.
-func FenceValue(id roster.StoreID, data []byte) wal.Value {
-	return numberedValue(keyFence, uint64(id), data)
-}
+// FenceValue saves this node's fence, and those that it vouches for.
+func FenceValue(data []byte) wal.Value { return wal.Value{Key: keyFence, Data: data} }
 
 // PackGroup returns a group's number on disk and in frames.
 func PackGroup(g roster.GroupID) uint64 { return uint64(g.Kind)<<16 | uint64(g.N) }
