@@ -74,7 +74,7 @@ A node that listens anywhere but on loopback needs --credentials, which
 }
 
 func (o *serveOptions) serve(ctx context.Context) error {
-	platform.ShrinkThreads()
+	platform.MapLess()
 	platform.PaceHeap(ctx)
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", o.node.Replica.Name)
 	// It stays caught to the end, even without credentials to reload.

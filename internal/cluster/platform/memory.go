@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"sync"
 	"time"
 
@@ -79,9 +80,9 @@ func softLimit(resource int) int64 {
 	return int64(min(limit.Cur, math.MaxInt64))
 }
 
-// heapLimit returns what Go's runtime may take. A quarter is spare, for the work in hand, for sockets, and
-// for the holes in the heap. Resource limits count all that is mapped: those holes, which reach a quarter of
-// the heap, and threads' stacks and reserved addresses, which come off first.
+// heapLimit returns what Go's runtime may take. A fifth is spare, for the work in hand and for sockets.
+// What is mapped outside the runtime comes off a resource limit first. That on addresses counts the
+// holes in the heap too, which reach a third of it.
 func heapLimit() int64 {
 	limit := int64(residentLimit())
 	if data, space := softLimit(unix.RLIMIT_DATA), softLimit(unix.RLIMIT_AS); min(data, space) < math.MaxInt64 {
@@ -89,10 +90,10 @@ func heapLimit() int64 {
 		if self, err := procfs.Self(); err == nil {
 			status, _ = self.NewStatus()
 		}
-		own := readMetrics("/memory/classes/total:bytes")[0]
-		limit = min(limit, data-max(0, int64(status.VmData)-own), space-max(0, int64(status.VmSize)-own))
+		v := readMetrics("/memory/classes/total:bytes", "/memory/classes/heap/released:bytes")
+		limit = min(limit, data-max(0, int64(status.VmData)-v[0]+v[1]), (space-max(0, int64(status.VmSize)-v[0]))/4*3)
 	}
-	return max(1, limit/4*3)
+	return max(1, limit/5*4)
 }
 
 // PaceHeap keeps the heap within the process's memory, and a large one from doubling between
@@ -131,17 +132,23 @@ func PaceHeap(ctx context.Context) {
 // threadStackBytes is ample for Go's own use of a thread's stack, and for the C resolver's.
 const threadStackBytes = 512 << 10
 
-// ShrinkThreads starts the program again, in the same process, if its threads would use up a resource
-// limit on memory. With cgo each maps a stack of 8 MiB and an arena of 64 MiB that it hardly touches,
-// and the C library reads those sizes only as a program starts. If that fails it returns.
-func ShrinkThreads() {
-	var stack unix.Rlimit
+// MapLess starts the program again, in the same process, if it has a resource limit on memory. Those
+// count what is mapped, touched or not, and the settings that keep this small are read only as a program
+// starts. By default, with cgo, each thread maps a stack of 8 MiB and an arena of 64 MiB, and memory that Go
+// has given back stays writable. It returns if that is done already, or fails.
+func MapLess() {
+	const decommit = "harddecommit="
 	unlimited := min(softLimit(unix.RLIMIT_DATA), softLimit(unix.RLIMIT_AS)) == math.MaxInt64
-	if unlimited || runtime.GOOS != "linux" || unix.Getrlimit(unix.RLIMIT_STACK, &stack) != nil || stack.Cur <= threadStackBytes {
+	program, err := os.Executable()
+	if unlimited || err != nil || runtime.GOOS != "linux" || strings.Contains(os.Getenv("GODEBUG"), decommit) {
 		return
 	}
-	program, err := os.Executable()
-	if stack.Cur = threadStackBytes; err == nil && unix.Setrlimit(unix.RLIMIT_STACK, &stack) == nil {
-		_ = unix.Exec(program, os.Args, append(os.Environ(), "MALLOC_ARENA_MAX=1"))
+	var stack unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_STACK, &stack) == nil {
+		stack.Cur = min(stack.Cur, threadStackBytes)
+		_ = unix.Setrlimit(unix.RLIMIT_STACK, &stack)
+	}
+	if os.Setenv("MALLOC_ARENA_MAX", "1") == nil && os.Setenv("GODEBUG", decommit+"1,"+os.Getenv("GODEBUG")) == nil {
+		_ = unix.Exec(program, os.Args, os.Environ())
 	}
 }

@@ -88,7 +88,7 @@ type readLane struct {
 
 // New returns an empty replica. It must be called on the group's lane.
 func New(group Group, config Config) *Machine {
-	config.ResidentRows = cmp.Or(config.ResidentRows, defaultResidentRows)
+	config.ResidentRows = cmp.Or(config.ResidentRows, config.Env.Memory().Scale(defaultResidentRows))
 	config.Building = cmp.Or(config.Building, new(atomic.Bool))
 	m := &Machine{
 		config: config, group: group, routes: newRouteCache(config.Leases),
@@ -112,7 +112,7 @@ func (m *Machine) newState() *state {
 	return &state{
 		shard:  m.config.Shard,
 		spills: &spillDir{fs: env.FS(), prefix: fmt.Sprintf("%s/%016x", m.scratchDir(), env.Random()), maxOpen: int64(env.SpareFiles() / m.config.Shards)},
-		merger: merger{cheap: cheapRows}, cache: newCache(cacheBytes / m.config.Shards), catalog: &history.Catalog{}, seen: lastSeens{sealed: &lastSeen{}},
+		merger: merger{cheap: cheapRows}, cache: newCache(m.config.Env.Memory().Scale(cacheBytes) / m.config.Shards), catalog: &history.Catalog{}, seen: lastSeens{sealed: &lastSeen{}},
 	}
 }
 

@@ -83,10 +83,11 @@ const maxHeld = 112 << 20
 type holder struct {
 	entries map[uint64][]byte
 	bytes   atomic.Int64
+	limit   int64
 }
 
 func (h *holder) hold(index uint64, entry []byte) {
-	if h.bytes.Load() >= maxHeld {
+	if h.bytes.Load() >= h.limit {
 		return
 	}
 	if h.entries == nil {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
 const (
@@ -56,6 +57,7 @@ type room struct {
 }
 
 func newRoom(size int64, maxBody int, p patience) *room {
+	size = max(min(size, int64(maxBody)), int64(platform.ProcessMemory().Scale(int(size))))
 	return &room{semaphore.NewWeighted(size), semaphore.NewWeighted(smallGzipsMax * gzipBytes), maxBody, p}
 }
 
