@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/leasemap/leasemap/wire"
 )
@@ -35,8 +34,7 @@ type Capture struct {
 	// shows which end opened them, or events disagree; Examples names a few.
 	Connections, Unknown int
 	Examples             []string
-	// Translated counts the connections to a Service's address that were also seen at
-	// a backend, and count only there.
+	// Translated counts the connections that were also seen on the other side of a NAT, and count only there.
 	Translated int
 	// NoBackend counts the calls to a Service that got no backend. Each is a failed flow.
 	NoBackend int
@@ -59,17 +57,17 @@ func (c *capture) add(h *hubbleEvents) {
 	}
 	for i := range h.packets {
 		p := &h.packets[i]
-		key, forward := connectionKey{p.Flow, p.protocol}, !p.reply
+		key, sender := connectionKey{p.Flow, p.protocol}, 0
 		key.Time = 0
 		if compareFlows(key.Flow, reversed(key.Flow)) > 0 {
-			key.Flow, forward = reversed(key.Flow), p.reply
+			key.Flow, sender = reversed(key.Flow), 1
 		}
 		conn := c.connections[key]
 		if conn == nil {
 			conn = new(connection)
 			c.connections[key] = conn
 		}
-		conn.add(p, forward)
+		conn.add(p, sender)
 	}
 }
 
@@ -79,7 +77,7 @@ type directed struct {
 	*connection
 }
 
-// calls returns the connections of known direction, and sums up the others.
+// calls returns the connections of known direction in the order that they began, and sums up the others.
 func (c *capture) calls() (calls []directed) {
 	listening := map[end]bool{}
 	for key, conn := range c.connections {
@@ -95,6 +93,9 @@ func (c *capture) calls() (calls []directed) {
 			unknown = append(unknown, key.Flow)
 		}
 	}
+	slices.SortFunc(calls, func(a, b directed) int {
+		return cmp.Or(cmp.Compare(a.windows[0].first, b.windows[0].first), compareFlows(a.key.Flow, b.key.Flow), cmp.Compare(a.key.protocol, b.key.protocol))
+	})
 	c.Connections, c.Unknown = len(c.connections), len(unknown)
 	slices.SortFunc(unknown, compareFlows)
 	for _, f := range unknown[:min(len(unknown), maxExamples)] {
@@ -103,97 +104,15 @@ func (c *capture) calls() (calls []directed) {
 	return calls
 }
 
-// activeAt holds the windows in which each of some things had events.
-type activeAt[K comparable] map[K][]int64
-
-func (a activeAt[K]) add(key K, c *connection) {
-	for _, w := range c.windows {
-		a[key] = append(a[key], w.first/reportEvery)
-	}
-}
-
-// near reports whether key had events in the window of t or one beside it.
-func (a activeAt[K]) near(key K, t int64) bool {
-	return slices.ContainsFunc(a[key], func(window int64) bool { return max(window-t/reportEvery, t/reportEvery-window) <= 1 })
-}
-
-// A serviceCall is a caller's address, from whichever port, and a Service's port.
-type serviceCall struct {
-	caller  wire.Addr
-	service end
-}
-
 // flows returns the capture's flows in order, and completes the summary.
-//
-// Hubble may show one connection both at a Service's address and, from the same
-// port, at its backend. Only the second counts, as with a probe.
-func (c *capture) flows() (flows []wire.Flow) {
+func (c *capture) flows() []wire.Flow {
 	calls := c.calls()
-	atBackend, atService := activeAt[end]{}, activeAt[serviceCall]{}
-	for _, call := range calls {
-		if call.atService {
-			atBackend[call.key.src()] = nil
-			atService.add(serviceCall{call.key.Src, call.key.dst()}, call.connection)
-		}
-	}
-	for _, call := range calls {
-		if _, wanted := atBackend[call.key.src()]; wanted && !call.atService {
-			atBackend.add(call.key.src(), call.connection)
-		}
-	}
-	var own []wire.Flow
-	for _, call := range calls {
-		own = call.appendFlows(own[:0], call.key.Flow)
-		if call.atService {
-			own = slices.DeleteFunc(own, func(f wire.Flow) bool { return atBackend.near(call.key.src(), f.Time) })
-		}
-		if len(own) == 0 {
-			c.Translated++
-		}
-		flows = append(flows, own...)
-	}
-	for _, e := range untranslated(c.sockets) {
-		// Where packets went to the Service's address, they show what became of the call.
-		if !atService.near(serviceCall{e.Src, end{e.Dst, e.DstPort, e.protocol}}, e.Time) {
-			e.Failed = true
-			flows = append(flows, e.Flow)
-			c.NoBackend++
-		}
-	}
+	flows := withoutBackend(c.sockets, calls)
+	c.NoBackend, c.Translated = len(flows), foldTranslations(calls)
 	c.Skipped[socketOnly] += uint64(len(c.sockets) - c.NoBackend)
+	for _, call := range calls {
+		flows = call.appendFlows(flows, call.key.Flow)
+	}
 	slices.SortFunc(flows, compareFlows)
 	return flows
-}
-
-// A socketEvent is Cilium's trace of a connect or a send, before there is any packet.
-// Its flow has no source port.
-type socketEvent struct {
-	wire.Flow
-	protocol uint8
-	cookie   uint64 // It names the socket, or is 0.
-	// translated is false for a call to a Service, and true for the choice of its backend.
-	translated bool
-}
-
-// translationDelay is far more than lies between the two events of one system call.
-const translationDelay = int64(time.Second)
-
-// untranslated returns the calls to a Service that no choice of a backend followed.
-// The kernel refuses those, so they leave no packet.
-func untranslated(events []socketEvent) (calls []socketEvent) {
-	compareSockets := func(a, b socketEvent) int {
-		return cmp.Or(slices.Compare(a.Src[:], b.Src[:]), cmp.Compare(a.protocol, b.protocol), cmp.Compare(a.cookie, b.cookie))
-	}
-	slices.SortFunc(events, func(a, b socketEvent) int {
-		return cmp.Or(compareSockets(a, b), cmp.Compare(a.Time, b.Time), compareBools(a.translated, b.translated), compareFlows(a.Flow, b.Flow))
-	})
-	for _, e := range events {
-		switch last := len(calls) - 1; {
-		case !e.translated:
-			calls = append(calls, e)
-		case last >= 0 && compareSockets(calls[last], e) == 0 && e.Time-calls[last].Time <= translationDelay:
-			calls = calls[:last]
-		}
-	}
-	return calls
 }

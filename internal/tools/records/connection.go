@@ -26,6 +26,8 @@ type packet struct {
 	signs    signs
 	// atService says that one end is a Service's address, and not a backend's.
 	atService bool
+	// mask is what its source was translated to, or zero.
+	mask wire.Addr
 }
 
 // evidence is how surely an event shows which end opened its connection.
@@ -47,7 +49,8 @@ type signs uint8
 const (
 	sawSYN     signs = 1 << iota
 	sawRefusal       // A reset, or a dropped part of the handshake.
-	sawTraffic       // Anything else, so the connection was open.
+	sawTraffic       // Anything else, so the connection was open. Without TCP, only a reply shows that.
+	sawDrop          // A datagram from the caller was dropped.
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.
@@ -63,7 +66,10 @@ type connection struct {
 	forward, backward bool
 	answered          bool // An event was a reply.
 	atService         bool
-	windows           []activity
+	// masks has what the lesser and the greater end were translated to, or zero. Plain says that some event was not translated.
+	masks   [2]wire.Addr
+	plain   bool
+	windows []activity
 }
 
 // activity is a connection's events in one window.
@@ -72,7 +78,12 @@ type activity struct {
 	signs          signs
 }
 
-func (c *connection) add(p *packet, forward bool) {
+// add takes an event that went from the lesser end if sender is 0, and from the greater if it is 1.
+func (c *connection) add(p *packet, sender int) {
+	forward := p.reply == (sender == 1)
+	if c.plain = c.plain || p.mask == (wire.Addr{}); slices.Compare(p.mask[:], c.masks[sender][:]) > 0 {
+		c.masks[sender] = p.mask
+	}
 	if p.evidence > c.evidence {
 		c.evidence, c.forward, c.backward = p.evidence, false, false
 	}
@@ -80,9 +91,7 @@ func (c *connection) add(p *packet, forward bool) {
 		c.forward, c.backward = c.forward || forward, c.backward || !forward
 	}
 	c.answered, c.atService = c.answered || p.reply, c.atService || p.atService
-	i, found := slices.BinarySearchFunc(c.windows, p.Time/reportEvery, func(a activity, window int64) int {
-		return cmp.Compare(a.first/reportEvery, window)
-	})
+	i, found := slices.BinarySearchFunc(c.windows, p.Time/reportEvery, compareWindow)
 	if !found {
 		c.windows = slices.Insert(c.windows, i, activity{first: p.Time})
 	}
@@ -141,7 +150,7 @@ func portClass(port uint16) int {
 // attempt makes one flow however long it goes on.
 func (c *connection) appendFlows(dst []wire.Flow, call wire.Flow) []wire.Flow {
 	for rest := c.windows; len(rest) > 0; {
-		n, failed := 1, false
+		n, failed := 1, rest[0].signs == sawDrop
 		if rest[0].signs&(sawSYN|sawTraffic) == sawSYN {
 			n, failed = handshake(rest)
 		}

@@ -125,7 +125,7 @@ func (f *csvFormat) addRow(p *parser, r *row, values []string) error {
 		case i >= len(f.columns):
 			return fmt.Errorf("the row has %d values, and the header only %d columns", len(values), len(f.columns))
 		case f.from[f.columns[i].field] == &f.columns[i]:
-			r.cells[f.columns[i].field] = cell(value)
+			r.cells[f.columns[i].field] = f.columns[i].field.cell(value)
 		}
 	}
 	switch {

@@ -25,6 +25,9 @@ const (
 	fieldDstIP
 	fieldDstPort
 	fieldFailed
+	fieldVerdict
+	fieldProtocol
+	fieldReply
 
 	fieldKind
 	fieldEnd
@@ -38,6 +41,8 @@ const (
 	fieldBackend
 	fieldBackendPort
 	fieldEffectiveFrom
+	// fieldLimit narrows or widens a lease in a way that leasemap has no means for.
+	fieldLimit
 
 	fieldCount
 )
@@ -59,11 +64,14 @@ var fieldNames = [fieldCount][]string{
 	fieldDst:     {"dst", "dest", "destination"},
 	fieldDstIP: {"dst_ip", "dest_ip", "destination_ip", "dst_addr", "dst_address", "dest_addr", "dest_address",
 		"destination_addr", "destination_address", "daddr", "server_ip", "id.resp_h"},
-	fieldDstPort: {"dst_port", "dest_port", "destination_port", "dport", "server_port", "id.resp_p"},
-	fieldFailed:  {"failed"},
+	fieldDstPort:  {"dst_port", "dest_port", "destination_port", "dport", "server_port", "id.resp_p"},
+	fieldFailed:   {"failed"},
+	fieldVerdict:  {"verdict", "disposition", "conn_state"},
+	fieldProtocol: {"protocol", "proto"},
+	fieldReply:    {"is_reply", "reply"},
 
 	fieldKind:          {"kind", "event", "event_type", "type", "action"},
-	fieldEnd:           {"end", "end_time", "ended_at", "until", "released_at"},
+	fieldEnd:           {"end", "end_time", "ended_at", "until", "released_at", "stopped_at", "finished_at", "deleted_at", "expires", "expires_at"},
 	fieldAddress:       {"address", "ip", "ip_address", "addr", "prefix", "cidr"},
 	fieldWorkload:      {"workload", "workload_id"},
 	fieldService:       {"service", "service_name"},
@@ -74,9 +82,30 @@ var fieldNames = [fieldCount][]string{
 	fieldBackend:       {"backend"},
 	fieldBackendPort:   {"backend_port"},
 	fieldEffectiveFrom: {"effective_from"},
+	fieldLimit:         {"ports", "host_port", "ttl", "duration", "netmask", "prefix_length"},
 }
 
 func (f field) String() string { return fieldNames[f][0] }
+
+// cell returns a value as it was meant. Databases and data frames have words for no value. A field
+// that holds a name has only SQL's, and one that every row needs has none.
+func (f field) cell(value string) cell {
+	value = strings.TrimSpace(value)
+	switch f {
+	case fieldEnd, fieldEffectiveFrom, fieldPort, fieldSrcPort, fieldBackendPort, fieldFailed, fieldUntilReleased, fieldRole, fieldLocal, fieldLimit, fieldReply, fieldVerdict:
+		if len(value) <= len("infinity") && slices.ContainsFunc(noValue, func(word string) bool { return strings.EqualFold(word, value) }) {
+			return ""
+		}
+	case fieldBackend, fieldNetwork, fieldSource, fieldName, fieldNode:
+		if value == "NULL" || value == `\N` {
+			return ""
+		}
+	default:
+	}
+	return cell(value)
+}
+
+var noValue = []string{"NULL", `\N`, "None", "nil", "NaN", "NaT", "NA", "N/A", "#N/A", "-", "infinity"}
 
 // A column is a name as a file writes it, and what it means.
 type column struct {

@@ -1,6 +1,8 @@
 package records
 
 import (
+	"cmp"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,11 +29,14 @@ const (
 type holder struct {
 	holderID
 	service serviceName
+	cluster string // If Hubble names it.
 }
 
 type holderID struct {
 	kind     holderKind
 	workload string
+	// uid tells apart pods that had one name in turn, as a StatefulSet's do. It may be empty.
+	uid string
 }
 
 // A serviceName has a rank, and the lowest that any event gives a holder is used.
@@ -43,8 +48,8 @@ type serviceName struct {
 // byWorkload is the rank of a name that needs no guessing.
 const byWorkload = 0
 
-func named(kind holderKind, workload, service string) holder {
-	return holder{holderID{kind, workload}, serviceName{byWorkload, service}}
+func named(kind holderKind, workload, service, cluster string) holder {
+	return holder{holderID{kind: kind, workload: workload}, serviceName{byWorkload, service}, cluster}
 }
 
 func inNamespace(namespace, name string) string {
@@ -55,8 +60,10 @@ func inNamespace(namespace, name string) string {
 }
 
 // holder names one end of an event, given the Service and the DNS names that Hubble
-// found for it, and the node that reported it.
-func (e *hubbleEndpoint) holder(service hubbleService, dnsNames []string, node string) holder {
+// found for it, the node that reported it, and the other end.
+func (e *hubbleEndpoint) holder(service hubbleService, dnsNames []string, node string, peer *hubbleEndpoint) holder {
+	ownCluster, node := path.Split(node) // A cluster's name may come first.
+	ownCluster = strings.TrimSuffix(ownCluster, "/")
 	hasLabel := func(prefix string) bool {
 		return slices.ContainsFunc(e.Labels, func(label string) bool { return strings.HasPrefix(label, prefix) })
 	}
@@ -64,27 +71,40 @@ func (e *hubbleEndpoint) holder(service hubbleService, dnsNames []string, node s
 	case e.Pod != "":
 		service := e.podService()
 		service.name = inNamespace(e.Namespace, service.name)
-		return holder{holderID{podHolder, inNamespace(e.Namespace, e.Pod)}, service}
+		return holder{holderID{podHolder, inNamespace(e.Namespace, e.Pod), e.PodUID}, service, e.cluster()}
 	case onHost && node != "":
-		name := "node:" + node[strings.LastIndexByte(node, '/')+1:] // A cluster's name may come first.
-		return named(nodeHolder, name, name)
+		return named(nodeHolder, "node:"+node, "node:"+node, ownCluster)
 	case hasLabel("reserved:kube-apiserver"):
-		return named(apiServerHolder, "kube-apiserver", "kube-apiserver")
+		return named(apiServerHolder, "kube-apiserver", "kube-apiserver", ownCluster)
 	case onHost || hasLabel("reserved:remote-node"):
 		// A Service here is a node port, and the address is still the node's.
 	case service.Name != "":
 		name := inNamespace(service.Namespace, service.Name)
-		return named(serviceHolder, name+".svc", name)
+		return named(serviceHolder, name+".svc", name, cmp.Or(ownCluster, peer.cluster()))
 	case hasLabel("k8s:") && !hasLabel("reserved:"):
 		return holder{holderID: holderID{kind: borrower}}
 	case len(dnsNames) > 0:
 		// Of several names, nothing shows which was called.
 		name := strings.Join(slices.Compact(slices.Sorted(slices.Values(dnsNames))), "+")
 		if api.CheckName("name", name) == nil {
-			return named(dnsHolder, name, name)
+			return named(dnsHolder, name, name, "")
 		}
 	}
 	return holder{holderID: holderID{kind: noHolder}}
+}
+
+func (e *hubbleEndpoint) cluster() string {
+	return cmp.Or(e.Cluster, e.label("k8s:io.cilium.k8s.policy.cluster="))
+}
+
+// label returns the value of the label that starts with key, or "".
+func (e *hubbleEndpoint) label(key string) string {
+	for _, label := range e.Labels {
+		if value, ok := strings.CutPrefix(label, key); ok {
+			return value
+		}
+	}
+	return ""
 }
 
 var serviceLabels = []string{"k8s:app.kubernetes.io/name=", "k8s:app=", "k8s:k8s-app="}
@@ -96,10 +116,8 @@ func (e *hubbleEndpoint) podService() serviceName {
 		return serviceName{byWorkload, e.Workloads[0].Name}
 	}
 	for i, key := range serviceLabels {
-		for _, label := range e.Labels {
-			if name, ok := strings.CutPrefix(label, key); ok && name != "" {
-				return serviceName{1 + i, name}
-			}
+		if name := e.label(key); name != "" {
+			return serviceName{1 + i, name}
 		}
 	}
 	return serviceName{1 + len(serviceLabels), e.Pod}

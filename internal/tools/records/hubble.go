@@ -27,11 +27,13 @@ type hubbleLine struct {
 }
 
 type hubbleFlow struct {
-	Time    jsontext.Value `json:"time"`
-	Verdict string         `json:"verdict"`
-	IP      *struct {
+	Time       jsontext.Value `json:"time"`
+	Verdict    string         `json:"verdict"`
+	DropReason string         `json:"drop_reason_desc"`
+	IP         *struct {
 		Source      cell `json:"source"`
 		Destination cell `json:"destination"`
+		Translated  cell `json:"source_xlated"`
 	} `json:"IP"`
 	L4 *struct {
 		TCP, UDP, SCTP *hubblePorts
@@ -76,6 +78,8 @@ func (p *hubblePort) UnmarshalJSON(data []byte) error {
 type hubbleEndpoint struct {
 	Namespace string   `json:"namespace"`
 	Pod       string   `json:"pod_name"`
+	PodUID    string   `json:"pod_uid"`
+	Cluster   string   `json:"cluster_name"`
 	Labels    []string `json:"labels"`
 	Workloads []struct {
 		Name string `json:"name"`
@@ -173,14 +177,18 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 	} else {
 		fromService := f.SourceService.Name != "" && f.Source.Pod == ""
 		evidence, reply := f.direction(ports)
-		p.hubble.packets = append(p.hubble.packets, packet{flow, protocol, evidence, reply, f.signs(ports), toService || fromService})
+		seen := packet{Flow: flow, protocol: protocol, evidence: evidence, reply: reply, signs: f.signs(protocol, ports, reply), atService: toService || fromService}
+		if mask, err := parseAddress("", f.IP.Translated); err == nil && mask != src {
+			seen.mask = wire.FlowFrom(api.Flow{Src: netip.AddrPortFrom(mask, 0)}).Src
+		}
+		p.hubble.packets = append(p.hubble.packets, seen)
 	}
 	if !p.HubbleLeases {
 		return nil
 	}
 	return cmp.Or(
-		p.hubble.tenures.sight(src, flow.Time, f.Source.holder(f.SourceService, f.SourceNames, f.Node)),
-		p.hubble.tenures.sight(dst, flow.Time, f.Destination.holder(f.DestinationService, f.DestinationNames, f.Node)))
+		p.hubble.tenures.sight(src, flow.Time, f.Source.holder(f.SourceService, f.SourceNames, f.Node, &f.Destination)),
+		p.hubble.tenures.sight(dst, flow.Time, f.Destination.holder(f.DestinationService, f.DestinationNames, f.Node, &f.Source)))
 }
 
 // The protocols, as ports numbers them.
@@ -205,6 +213,9 @@ func (f *hubbleFlow) direction(ports *hubblePorts) (_ evidence, reply bool) {
 	switch {
 	case ports.Flags.SYN:
 		return byHandshake, ports.Flags.ACK
+	case !reply && f.IsReply == nil && f.dropped() && strings.HasPrefix(f.DropReason, "POLICY_DEN"):
+		// Policy lets replies pass, so tracking took this for a call.
+		return byTracking, false
 	case !reply && f.IsReply == nil:
 		return noEvidence, false
 	case f.L7 == nil:
@@ -216,9 +227,14 @@ func (f *hubbleFlow) direction(ports *hubblePorts) (_ evidence, reply bool) {
 	return byRequest, false
 }
 
-func (f *hubbleFlow) signs(ports *hubblePorts) signs {
-	dropped := strings.EqualFold(f.Verdict, "DROPPED")
-	switch flags := ports.Flags; {
+func (f *hubbleFlow) dropped() bool { return strings.EqualFold(f.Verdict, "DROPPED") }
+
+func (f *hubbleFlow) signs(protocol uint8, ports *hubblePorts, reply bool) signs {
+	switch flags, dropped := ports.Flags, f.dropped(); {
+	case protocol != tcp && !reply && dropped:
+		return sawDrop
+	case protocol != tcp && !reply:
+		return 0
 	case flags.SYN && !flags.ACK && dropped:
 		return sawSYN | sawRefusal
 	case flags.SYN && !flags.ACK:

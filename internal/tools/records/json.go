@@ -150,7 +150,7 @@ func (o *object) set(c *column, value string) error {
 	case rival != nil:
 		o.others = append(o.others, member{rival, strconv.Quote(string(o.cells[c.field]))})
 	}
-	o.cells[c.field], o.from[c.field] = cell(strings.TrimSpace(unquote(value))), c
+	o.cells[c.field], o.from[c.field] = c.field.cell(unquote(value)), c
 	return nil
 }
 

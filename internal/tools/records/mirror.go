@@ -14,7 +14,9 @@ import (
 const (
 	// maxSampled connections take about 3 MB, and measure a share to well within 1%.
 	maxSampled = 1 << 15
-	// A file is refused if one in so many of its connections has rows both ways. Two
+	// maxPorts listening ports take about 10 MB. The busy ones come early.
+	maxPorts = 1 << 18
+	// A file is refused if one in so many of its connections has rows both ways, or of its rows is a reply. Two
 	// real connections that mirror each other by chance are far rarer.
 	mirroredOneIn = 20
 )
@@ -27,8 +29,37 @@ const (
 type mirrors struct {
 	zeros int
 	ways  map[uint64]uint8 // A bit for each direction, by the connection's hash.
-	// example is a flow whose mirror came before it.
+	// example is a flow whose mirror came before it, or that came from a port that others call.
 	example wire.Flow
+
+	// A sample of packets seldom has both directions of one connection. There, replies show
+	// as rows from a port that other rows call, to a port in a higher range.
+	rows  int
+	ports map[uint64]portUse // By the hash of the end with the lower port.
+}
+
+// A portUse says whether an end was called, and counts the rows from it.
+type portUse struct {
+	called  bool
+	replies int
+}
+
+func (m *mirrors) addPort(f *wire.Flow, src, dst uint64) {
+	from, to := portClass(f.SrcPort), portClass(f.DstPort)
+	key := dst
+	if m.rows++; from < to {
+		key = src
+	}
+	use, known := m.ports[key]
+	if from == to || !known && len(m.ports) == maxPorts {
+		return
+	}
+	if use.called = use.called || from > to; from < to {
+		use.replies++
+	}
+	if m.ports[key] = use; use.called && use.replies > 0 && m.example == (wire.Flow{}) {
+		m.example = *f
+	}
 }
 
 func endHash(address wire.Addr, port uint16) uint64 {
@@ -42,7 +73,7 @@ func endHash(address wire.Addr, port uint16) uint64 {
 
 func (m *mirrors) add(flows []wire.Flow) {
 	if m.ways == nil {
-		m.ways = map[uint64]uint8{}
+		m.ways, m.ports = map[uint64]uint8{}, map[uint64]portUse{}
 	}
 	for i := range flows {
 		f := &flows[i]
@@ -51,6 +82,7 @@ func (m *mirrors) add(flows []wire.Flow) {
 			continue
 		}
 		src, dst := endHash(f.Src, f.SrcPort), endHash(f.Dst, f.DstPort)
+		m.addPort(f, src, dst)
 		key, way := src+dst, uint8(1)
 		if bits.TrailingZeros64(key) < m.zeros {
 			continue
@@ -81,8 +113,14 @@ func (m *mirrors) check() (example string, _ error) {
 			mirrored++
 		}
 	}
+	replies := 0
+	for _, use := range m.ports {
+		if use.called {
+			replies += use.replies
+		}
+	}
 	example = fmt.Sprintf("%v and %v", m.example.API().Dst, m.example.API().Src)
-	if mirrored*mirroredOneIn < len(m.ways) {
+	if mirrored*mirroredOneIn < len(m.ways) && replies*mirroredOneIn < m.rows {
 		return example, nil
 	}
 	return "", fmt.Errorf("the file holds both directions of its connections, as between %s, so replies would be drawn as calls; "+

@@ -32,7 +32,7 @@ func (s *Set) Notes() []string {
 		note(h.Events > 0, "%d Hubble events on %d connections; %d connections are counted, as %d flows",
 			h.Events, h.Connections, h.Connections-h.Unknown-h.Translated, f.Flows-h.NoBackend)
 		note(h.Unknown > 0, "connections of unknown direction, not counted: %d, such as between %s", h.Unknown, strings.Join(h.Examples, "; "))
-		note(h.Translated > 0, "connections to a Service's address, counted only at the backend: %d", h.Translated)
+		note(h.Translated > 0, "connections seen on both sides of a NAT, counted once: %d", h.Translated)
 		note(h.NoBackend > 0, "calls to a Service for which Hubble shows no backend, counted as failed: %d", h.NoBackend)
 		for cause, n := range h.Skipped {
 			note(n > 0, "%s: %d", skipNotes[cause], n)

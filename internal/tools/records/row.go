@@ -18,7 +18,7 @@ type row struct {
 	cells [fieldCount]cell
 	from  [fieldCount]*column // The column that each cell came from.
 	// read has a bit for each field that take was asked for. The others get a note.
-	read uint32
+	read uint64
 }
 
 // A cell is one value of a row, without the spaces around it.
@@ -85,7 +85,7 @@ func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
 		dstPort = r.take(fieldPort)
 	}
 	dst, dstErr := endpoint("dst", dstAddress, dstPort, !r.has(fieldDst), "")
-	failed, failedErr := parseBool(fieldFailed, r.take(fieldFailed))
+	failed, failedErr := r.takeFailure()
 	scope, scopeErr := p.scopeOf(r, o)
 	f := api.Flow{Time: at, Src: src, Dst: dst, Failed: failed}
 	if err := cmp.Or(timeErr, srcErr, dstErr, failedErr, scopeErr, f.Check()); err != nil {
@@ -94,6 +94,38 @@ func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
 	to.add(scope, wire.FlowFrom(f))
 	p.noteUnread(r)
 	return nil
+}
+
+// verdicts has what firewalls and Zeek call a flow's fate, and whether that is a failure.
+var verdicts = map[string]bool{
+	"deny": true, "denied": true, "drop": true, "dropped": true, "reject": true, "rejected": true, "block": true, "blocked": true, "refused": true,
+	"allow": false, "allowed": false, "accept": false, "accepted": false, "permit": false, "pass": false, "forwarded": false, "ok": false,
+	"rej": true, "s0": true, "sf": false, "s1": false, "s2": false, "s3": false, "rsto": false, "rstr": false, "rstos0": true, "rstrh": false,
+	"sh": true, "shr": false, "oth": false,
+}
+
+// takeFailure reads all that may say that a flow was no good call.
+func (r *row) takeFailure() (bool, error) {
+	failed, err := parseBool(fieldFailed, r.take(fieldFailed))
+	reply, replyErr := parseBool(fieldReply, r.take(fieldReply))
+	if reply {
+		return false, fmt.Errorf("%s marks a reply, which would be drawn as a call; keep only the rows whose src opened the connection", r.from[fieldReply].name)
+	}
+	for _, f := range [...]field{fieldVerdict, fieldKind} {
+		if !r.has(f) {
+			continue
+		}
+		word := strings.ToLower(string(r.cells[f]))
+		refused, known := verdicts[word]
+		switch {
+		case known: // UDP with no reply is not failed.
+			r.take(f)
+			failed = failed || refused && (word != "s0" || strings.EqualFold(string(r.take(fieldProtocol)), "tcp"))
+		case (f == fieldVerdict || r.from[f].plain == "action") && !r.has(fieldFailed):
+			return false, fmt.Errorf("%s %q may mean that the call failed; say so in a field named failed", r.from[f].name, r.cells[f])
+		}
+	}
+	return failed, cmp.Or(err, replyErr)
 }
 
 // takeTime joins the date and the time of day, where each has a column.
@@ -142,6 +174,12 @@ func (r *row) readKind(e *api.Event) error {
 	e.Kind = r.kind()
 	if e.Kind == "" && (r.from[fieldKind] == nil && r.from[fieldStart] != nil || r.has(fieldEnd)) {
 		e.Kind = api.Acquire // A row that is a whole lease.
+	}
+	for _, f := range [...]field{fieldPort, fieldLimit} {
+		if r.has(f) && (e.Kind == api.Acquire && (f == fieldPort || !r.has(fieldEnd) || r.from[f].plain != "duration") || e.Kind == api.Release && f == fieldPort) {
+			return fmt.Errorf("%s can't be part of a lease, which is of a whole address or prefix until its end; "+
+				"a port of a shared address needs a gateway and a route", r.from[f].name)
+		}
 	}
 	switch e.Kind {
 	case "":

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/leasemap/leasemap/api"
 )
 
 const (
@@ -149,6 +151,8 @@ func TestAFileWithBothDirectionsIsRefused(t *testing.T) {
 		"one connection":         {text: rows(1, call) + rows(1, answer), refused: true},
 		"far apart":              {text: rows(3*maxSampled, call) + rows(3*maxSampled, answer), refused: true},
 		"one among many":         {text: rows(100, call) + rows(1, answer), noted: true},
+		"sampled packets":        {text: rows(1, call) + "1714532401,10.1.0.2:5432,10.0.0.9:40001\n", refused: true},
+		"calls from a low port":  {text: "1714532401,10.0.0.1:900,10.0.0.2:2049\n1714532401,10.0.0.1:20,10.0.0.2:40000\n"},
 		"peers on one port":      {text: "1714532401,10.0.0.1:123,10.0.0.2:123\n1714532401,10.0.0.2:123,10.0.0.1:123\n"},
 		"each calls the other":   {text: "1714532401,10.0.0.1:40000,10.0.0.2:80\n1714532401,10.0.0.2:40000,10.0.0.1:80\n"},
 		"one reported ten times": {text: strings.Repeat(rows(1, call), 10)},
@@ -162,6 +166,39 @@ func TestAFileWithBothDirectionsIsRefused(t *testing.T) {
 				t.Errorf("%s: got the notes %q", name, set.Notes())
 			}
 			set.Close()
+		}
+	}
+}
+
+func TestAFieldThatChangesARowsMeaningIsReadOrRefused(t *testing.T) {
+	const flow, lease = "1714532401,10.0.0.1:40000,10.0.0.2:80,", "acquire,1714532401,10.0.0.1,w,cart,"
+	const flows, leases = "time,src,dst,", "kind,time,address,workload,service,"
+	for text, want := range map[string]string{
+		flows + "action\n" + flow + "deny":                 "1 failed, 0 events",
+		flows + "Action\n" + flow + "ACCEPT":               "0 failed, 0 events",
+		flows + "type,verdict\n" + flow + "ipv4,DROPPED":   "1 failed, 0 events",
+		flows + "conn_state,proto\n" + flow + "S0,tcp":     "1 failed, 0 events",
+		flows + "conn_state,proto\n" + flow + "S0,udp":     "0 failed, 0 events",
+		flows + "action\n" + flow + "quarantine":           `action "quarantine" may mean that the call failed`,
+		flows + "action,failed\n" + flow + "quarantine,no": "0 failed, 0 events",
+		flows + "is_reply\n" + flow + "true":               "is_reply marks a reply",
+		flows + "duration,failed\n" + flow + "3,NaN":       "0 failed, 0 events",
+		leases + "port\n" + lease + "32768":                "port can't be part of a lease",
+		leases + "netmask\n" + lease + "255.0.0.0":         "netmask can't be part of a lease",
+		leases + "ttl\n" + lease + "60":                    "ttl can't be part of a lease",
+		leases + "expires_at\n" + lease + "1714532461":     "0 failed, 2 events",
+		leases + "end,port\n" + lease + `NULL,\N`:          "0 failed, 1 events",
+		leases + "end\n" + lease + "infinity":              "0 failed, 1 events",
+	} {
+		set, err := loadText(text, Options{})
+		got := fmt.Sprint(err)
+		if err == nil {
+			read, events := contents(t, set)
+			got = fmt.Sprintf("%d failed, %d events", len(slices.DeleteFunc(read, func(f api.Flow) bool { return !f.Failed })), len(events))
+			set.Close()
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("%q gave %s", text, got)
 		}
 	}
 }

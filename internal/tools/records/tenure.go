@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -14,6 +15,7 @@ import (
 type tenure struct {
 	first, last int64
 	service     serviceName
+	cluster     string
 }
 
 // tenures holds those of each address, by holder.
@@ -24,11 +26,11 @@ func (t *tenures) sight(address netip.Addr, at int64, h holder) error {
 	if h.kind == noHolder {
 		return nil
 	}
-	changed := t.add(address.Unmap(), h.holderID, tenure{at, at, h.service})
+	changed := t.add(address.Unmap(), h.holderID, tenure{at, at, h.service, h.cluster})
 	if !changed || h.kind == borrower {
 		return nil
 	}
-	return cmp.Or(api.CheckName("the name", h.workload), api.CheckName("the service", h.service.name))
+	return cmp.Or(api.CheckName("the name", h.workloadIn(h.cluster)), api.CheckName("the service", inNamespace(h.cluster, h.service.name)))
 }
 
 // add reports whether the holder or its service's name is new.
@@ -41,7 +43,7 @@ func (t *tenures) add(address netip.Addr, id holderID, seen tenure) bool {
 	}
 	known, ok := (*t)[address][id]
 	if ok {
-		seen.first, seen.last = min(seen.first, known.first), max(seen.last, known.last)
+		seen.first, seen.last, seen.cluster = min(seen.first, known.first), max(seen.last, known.last), max(seen.cluster, known.cluster)
 		if cmp.Or(cmp.Compare(known.service.rank, seen.service.rank), cmp.Compare(known.service.name, seen.service.name)) < 0 {
 			seen.service = known.service
 		}
@@ -62,10 +64,12 @@ func (t *tenures) merge(other tenures) {
 // that overlaps a surer holder gets none. Neither do equals that overlap, which
 // are counted as disputed.
 func (t tenures) leases() (events []api.Event, disputed int) {
+	t.matchLives()
 	t.namePods()
+	meshed := t.meshed()
 	for _, address := range slices.SortedFunc(maps.Keys(t), netip.Addr.Compare) {
 		ids := slices.SortedFunc(maps.Keys(t[address]), func(a, b holderID) int {
-			return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.workload, b.workload))
+			return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.workload, b.workload), cmp.Compare(a.uid, b.uid))
 		})
 		for _, id := range ids {
 			switch own, rival := t[address][id], t.surestRival(address, id); {
@@ -73,13 +77,54 @@ func (t tenures) leases() (events []api.Event, disputed int) {
 			case rival == id.kind:
 				disputed++
 			default:
+				if !meshed {
+					own.cluster = ""
+				}
+				workload, service := id.workloadIn(own.cluster), inNamespace(own.cluster, own.service.name)
 				events = append(events,
-					api.Event{Kind: api.Acquire, Time: time.Unix(0, own.first), Address: address, Workload: id.workload, Service: own.service.name},
-					api.Event{Kind: api.Release, Time: time.Unix(0, own.last+1), Address: address, Workload: id.workload})
+					api.Event{Kind: api.Acquire, Time: time.Unix(0, own.first), Address: address, Workload: workload, Service: service},
+					api.Event{Kind: api.Release, Time: time.Unix(0, own.last+1), Address: address, Workload: workload})
 			}
 		}
 	}
 	return events, disputed
+}
+
+func (id holderID) workloadIn(cluster string) string {
+	return strings.TrimSuffix(inNamespace(cluster, id.workload)+"/"+id.uid, "/")
+}
+
+// meshed reports whether the events name pods of several clusters, whose names may be alike.
+func (t tenures) meshed() bool {
+	clusters := map[string]bool{}
+	for _, holders := range t {
+		for id, seen := range holders {
+			if id.kind == podHolder && seen.cluster != "" {
+				clusters[seen.cluster] = true
+			}
+		}
+	}
+	return len(clusters) > 1
+}
+
+// matchLives keeps a pod's UID only where its name had several lives at one address. An
+// event without a UID then can't be placed, and otherwise it is of the only one.
+func (t tenures) matchLives() {
+	for address, holders := range t {
+		lives := map[holderID][]holderID{}
+		for id := range holders {
+			if name := (holderID{kind: id.kind, workload: id.workload}); id != name {
+				lives[name] = append(lives[name], id)
+			}
+		}
+		for name, ids := range lives {
+			if len(ids) == 1 {
+				t.add(address, name, holders[ids[0]])
+				name = ids[0]
+			}
+			delete(holders, name)
+		}
+	}
 }
 
 func (t tenures) surestRival(address netip.Addr, id holderID) holderKind {

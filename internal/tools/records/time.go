@@ -22,8 +22,11 @@ const (
 var (
 	unixNumber = regexp.MustCompile(`^(\d+)(?:[.,](\d+))?$`)
 	// spelledTime matches a date, a time of day, AM or PM, and a zone.
-	spelledTime = regexp.MustCompile(`^(?:(?:MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*,? )?(.+?)(?:T|,? | AT |_)` +
+	spelledTime = regexp.MustCompile(`^(?:(?:MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*,? )?(.+?)(?:T|,? | AT |_|:)` +
 		`(\d{1,2}:\d\d(?::\d\d(?:[.,]\d+)?)?) ?(AM|PM)? ?(Z|UTC|GMT|(?:UTC|GMT)?[+-]\d\d(?::?\d\d)?(?: [A-Z]{3,5})?|[A-Z]{3,5})?$`)
+	// yearLast matches what the date command prints, and zoneInWords the end of what JavaScript does.
+	yearLast    = regexp.MustCompile(`^(.*[A-Z] \d{1,2}) (\d{1,2}:.*) (\d{4})$`)
+	zoneInWords = regexp.MustCompile(` \([A-Z ]+\)$`)
 	numericDate = regexp.MustCompile(`^(\d{1,2})([/.-])(\d{1,2})[/.-](\d\d|\d{4})$`)
 
 	dateLayouts = []string{
@@ -90,7 +93,7 @@ func parseUnix(whole, fraction string) (time.Time, error) {
 }
 
 func (o *Options) parseSpelled(s string) (time.Time, error) {
-	m := spelledTime.FindStringSubmatch(s)
+	m := spelledTime.FindStringSubmatch(yearLast.ReplaceAllString(zoneInWords.ReplaceAllString(s, ""), "$1 $3 $2"))
 	if m == nil {
 		return time.Time{}, errNotATime
 	}

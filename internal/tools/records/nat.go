@@ -1,0 +1,118 @@
+package records
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/wire"
+)
+
+// translationDelay is far more than lies between two views of one system call or packet.
+const translationDelay = int64(time.Second)
+
+// Hubble shows a connection on both sides of a NAT. An event whose source was translated has
+// the true address, with the other in source_xlated, but it has only the translated port.
+//
+// foldTranslations leaves one call for each connection, from its true caller to its true
+// callee. It returns how many had nothing of their own left. Calls must be in a fixed order.
+func foldTranslations(calls []directed) (folded int) {
+	byKey, byCaller, byService := map[connectionKey]*connection{}, map[end][]directed{}, map[serviceCall][]directed{}
+	for _, call := range calls {
+		byKey[call.key], byCaller[call.key.src()] = call.connection, append(byCaller[call.key.src()], call)
+		if call.masks == [2]wire.Addr{} {
+			byService[call.serviceCall()] = append(byService[call.serviceCall()], call)
+		}
+	}
+	for _, call := range calls {
+		// The caller was masqueraded, and was seen again under the mask.
+		masked := call.key
+		if masked.Src = call.maskOf(callerEnd); masked.Src != (wire.Addr{}) && byKey[masked] != nil && masked != call.key {
+			byKey[masked].foldInto(call.connection)
+		}
+	}
+	for _, call := range calls {
+		if call.plain || call.maskOf(callerEnd) == (wire.Addr{}) || len(call.windows) == 0 {
+			continue
+		}
+		// So was its port, and only the time tells which connection that was.
+		earlier := byService[call.serviceCall()]
+		if i := slices.IndexFunc(earlier, func(other directed) bool { return other.beganJustBefore(call.windows[0].first) }); i >= 0 {
+			call.foldInto(earlier[i].connection)
+			byService[call.serviceCall()] = slices.Delete(earlier, i, i+1)
+		}
+	}
+	// Translated replies go last, since they may be all that ties a Service's address to its backend.
+	for _, replies := range [...]bool{false, true} {
+		for _, call := range calls {
+			for _, other := range byCaller[call.key.src()] {
+				if call.onlyReplies() == replies && call.leadsTo(other) {
+					call.foldInto(other.connection)
+				}
+			}
+		}
+	}
+	for _, call := range calls {
+		if len(call.windows) == 0 {
+			folded++
+		}
+	}
+	return folded
+}
+
+// The ends of a directed connection.
+const (
+	callerEnd = iota
+	calleeEnd
+)
+
+// maskOf returns the address that an end was translated to, or zero.
+func (d directed) maskOf(end int) wire.Addr {
+	if d.backward {
+		end = 1 - end
+	}
+	return d.masks[end]
+}
+
+func (d directed) serviceCall() serviceCall { return serviceCall{d.key.Src, d.key.dst()} }
+
+// onlyReplies reports whether the call is made of replies with a backend's address and its Service's port.
+func (d directed) onlyReplies() bool { return !d.plain && d.maskOf(calleeEnd) != wire.Addr{} }
+
+// leadsTo reports whether other, from the same port, is this call as its backend got it.
+func (d directed) leadsTo(other directed) bool {
+	switch {
+	case d.connection == other.connection || other.atService:
+		return false
+	case d.onlyReplies():
+		return other.plain && other.key.Dst == d.key.Dst
+	}
+	return d.atService || other.maskOf(calleeEnd) == d.key.Dst
+}
+
+func (c *connection) beganJustBefore(t int64) bool {
+	return len(c.windows) > 0 && c.windows[0].first <= t && t-c.windows[0].first <= translationDelay
+}
+
+// foldInto gives to another view of the same connection what c saw in or beside that one's windows.
+func (c *connection) foldInto(other *connection) {
+	c.windows = slices.DeleteFunc(c.windows, func(a activity) bool {
+		i := other.windowNear(a.first)
+		if i >= 0 {
+			other.windows[i].signs |= a.signs
+		}
+		return i >= 0
+	})
+}
+
+// windowNear returns the place of the window of t, or else of one beside it, or -1.
+func (c *connection) windowNear(t int64) int {
+	for _, off := range [...]int64{0, -1, 1} {
+		if i, found := slices.BinarySearchFunc(c.windows, t/reportEvery+off, compareWindow); found {
+			return i
+		}
+	}
+	return -1
+}
+
+func compareWindow(a activity, window int64) int { return cmp.Compare(a.first/reportEvery, window) }

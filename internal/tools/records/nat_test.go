@@ -1,0 +1,101 @@
+package records
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// masked adds source_xlated to an event.
+func masked(event, address string) string {
+	return strings.Replace(event, `"IP":{`, `"IP":{"source_xlated":"`+address+`",`, 1)
+}
+
+func datagram(second int, from, to side, extra string) string {
+	return strings.Replace(hubbleEvent(second, from, to, extra), "TCP", "UDP", 1)
+}
+
+func TestAnyNATLeavesOneCallFromItsTrueCaller(t *testing.T) {
+	syn, atServicePort := hubbleEvent(1, client, server, call, "SYN"), side{"10.0.0.2:80", server.pod}
+	answer := func(flags ...string) string {
+		return masked(hubbleEvent(1, atServicePort, client, reply, flags...), "10.96.0.9")
+	}
+	node, moved, second := side{"10.9.0.1:61000", ""}, side{"10.0.0.1:61000", client.pod}, side{"10.0.0.1:50001", client.pod}
+	masqueraded := masked(hubbleEvent(1, moved, server, call, "SYN"), "10.9.0.1")
+	for name, tc := range map[string]struct {
+		events []string
+		want   string
+	}{
+		"a reply with the Service's port":   {[]string{syn, answer("SYN", "ACK")}, "1 10.0.0.2"},
+		"a reset with the Service's port":   {[]string{syn, answer("RST", "ACK")}, "1 10.0.0.2!"},
+		"only that reply":                   {[]string{answer("SYN", "ACK")}, "1 10.0.0.2"},
+		"a reset from the Service":          {[]string{syn, hubbleEvent(1, clusterIP, client, reply+`,"source_service":{"name":"checkout"}`, "RST")}, "1 10.0.0.2!"},
+		"a Service that only a reply names": {[]string{hubbleEvent(1, client, clusterIP, call, "SYN"), answer("SYN", "ACK")}, "1 10.0.0.2"},
+		"all three views":                   {[]string{hubbleEvent(1, client, clusterIP, call, "SYN"), syn, answer("RST")}, "1 10.0.0.2!"},
+		"one port to two callees":           {[]string{syn, hubbleEvent(1, client, side{"10.0.0.3:80", "db-1"}, call, "SYN")}, "1 10.0.0.2, 1 10.0.0.3"},
+		"masqueraded":                       {[]string{masqueraded, hubbleEvent(1, node, server, call, "SYN")}, "1 10.0.0.2"},
+		"masqueraded to another port":       {[]string{syn, masqueraded, hubbleEvent(1, server, node, reply, "RST")}, "1 10.0.0.2!"},
+		"beside a second connection":        {[]string{syn, masqueraded, hubbleEvent(1, second, server, call, "SYN")}, "1 10.0.0.2, 1 10.0.0.2"},
+	} {
+		if got := describe(t, tc.events); got != tc.want {
+			t.Errorf("%s: got %s, want %s", name, got, tc.want)
+		}
+		flows, _ := contents(t, mustLoad(t, strings.Join(tc.events, ""), Options{}))
+		for _, f := range flows {
+			if f.Src.Addr().String() != "10.0.0.1" {
+				t.Errorf("%s: drew %v", name, f)
+			}
+		}
+	}
+}
+
+func TestADroppedDatagramIsAFailedCall(t *testing.T) {
+	const denied = `"verdict":"DROPPED","drop_reason_desc":"POLICY_DENIED"`
+	dns := side{"10.0.0.53:53", "dns-1"}
+	for name, tc := range map[string]struct {
+		events []string
+		want   string
+	}{
+		"as it leaves":         {[]string{datagram(1, client, dns, denied), datagram(1, client, dns, denied)}, "1 10.0.0.53!"},
+		"as it arrives":        {[]string{datagram(1, client, dns, call), datagram(1, client, dns, denied)}, "1 10.0.0.53!"},
+		"and then answered":    {[]string{datagram(1, client, dns, denied), datagram(2, dns, client, reply)}, "1 10.0.0.53"},
+		"a very late answer":   {[]string{datagram(1, dns, client, denied)}, ""},
+		"only for some window": {[]string{datagram(1, client, dns, denied), datagram(11, client, dns, call)}, "1 10.0.0.53!, 11 10.0.0.53"},
+	} {
+		if got := describe(t, tc.events); got != tc.want {
+			t.Errorf("%s: got %s, want %s", name, got, tc.want)
+		}
+	}
+}
+
+func TestPodsOfOneNameAreToldApart(t *testing.T) {
+	seen := func(second, host int, pod, more string) string {
+		return fmt.Sprintf(`{"flow":{"time":"2024-05-01T03:00:%02dZ","IP":{"source":"10.0.0.1","destination":"10.0.1.%d"},`+
+			`"l4":{"UDP":{"source_port":50000,"destination_port":53}},"destination":{"namespace":"shop","pod_name":%q%s}}}`+"\n", second, host, pod, more)
+	}
+	const east, west = `,"cluster_name":"east"`, `,"labels":["k8s:io.cilium.k8s.policy.cluster=west"]`
+	for name, tc := range map[string]struct {
+		events []string
+		want   string
+	}{
+		"one cluster":  {[]string{seen(1, 1, "cache-1", east), seen(1, 2, "db-1", "")}, "shop/cache-1=shop/cache shop/db-1=shop/db"},
+		"two clusters": {[]string{seen(1, 1, "cache-1", east), seen(2, 1, "cache-1", ""), seen(1, 2, "cache-1", west)}, "east/shop/cache-1=east/shop/cache west/shop/cache-1=west/shop/cache"},
+		"one life":     {[]string{seen(1, 1, "db-0", `,"pod_uid":"a"`), seen(2, 1, "db-0", ""), seen(3, 1, "db-0", `,"pod_uid":"a"`)}, "shop/db-0=shop/db"},
+		"two lives": {
+			[]string{seen(1, 1, "db-0", `,"pod_uid":"a"`), seen(2, 1, "job-0", `,"pod_uid":"b"`), seen(3, 1, "db-0", `,"pod_uid":"c"`)},
+			"shop/db-0/a=shop/db shop/db-0/c=shop/db shop/job-0=shop/job",
+		},
+	} {
+		_, events := contents(t, mustLoad(t, strings.Join(tc.events, ""), Options{HubbleLeases: true}))
+		var got []string
+		for _, e := range events {
+			if e.Event.Service != "" {
+				got = append(got, e.Event.Workload+"="+e.Event.Service)
+			}
+		}
+		if slices.Sort(got); strings.Join(got, " ") != tc.want {
+			t.Errorf("%s: got %q", name, got)
+		}
+	}
+}
