@@ -158,7 +158,9 @@ func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) 
 		since.To = max(last, min(clock, clock.Add(time.Duration(b.Clock-zeroOffset)))) + 1
 	}
 	if b.Lost > 0 {
-		s.note(control.NewNotice(control.FlowsLost, src.Name, since))
+		n := control.NewNotice(control.FlowsLost, src.Name, since)
+		n.Lost = b.Lost
+		s.note(n)
 	}
 	if src.Blind != "" {
 		n := control.NewNotice(control.ProbeBlind, src.Name, since)

@@ -33,6 +33,8 @@ type Notice struct {
 	From, To hop.Time
 	// Detail is a blind probe's reason, or the other source of a conflict.
 	Detail string
+	// Lost is the most flows that one request said were lost. A sum could count a repeat twice.
+	Lost uint64
 }
 
 // NewNotice returns a notice on the windows that s touches.
@@ -41,7 +43,7 @@ func NewNotice(code NoticeCode, source string, s Span) Notice {
 	return Notice{Code: code, Source: source, From: s.From, To: s.To}
 }
 
-// UnmarshalCBOR also reads the notices of earlier releases, which have no Detail.
+// UnmarshalCBOR also reads the notices of earlier releases, which have fewer fields.
 func (n *Notice) UnmarshalCBOR(data []byte) error {
 	type fields Notice
 	return codec.DecodeGrown(data, (*fields)(n))
@@ -60,6 +62,9 @@ func (n Notice) Message() string {
 	case Restored:
 		return "the cluster was restored from an earlier backup, so flows and leases that were not sent again are missing"
 	case FlowsLost:
+		if n.Lost > 1 { // A probe that can't count them says 1.
+			return fmt.Sprintf("%s missed at least %d flows, so callers may be missing", who, n.Lost)
+		}
 		return fmt.Sprintf("%s missed flows, so callers may be missing", who)
 	case ProbeBlind:
 		return fmt.Sprintf("%s could not see all calls, so callers may be missing: %s", who, cmp.Or(n.Detail, "the list of sources gives the reasons"))
@@ -70,7 +75,7 @@ func (n Notice) Message() string {
 	return fmt.Sprintf("%s: %s", n.Code, who)
 }
 
-// saysTheSame reports whether the two differ only in their windows.
+// saysTheSame reports whether the two differ only in their windows and their counts.
 func (n Notice) saysTheSame(o Notice) bool {
 	return n.Code == o.Code && n.Source == o.Source && n.Detail == o.Detail
 }
@@ -93,7 +98,7 @@ func (all Notices) With(n Notice) Notices {
 	next := make(Notices, 0, len(all)+1)
 	for _, o := range all {
 		if o.From <= n.To && n.From <= o.To && o.saysTheSame(n) {
-			n.From, n.To = min(n.From, o.From), max(n.To, o.To)
+			n.From, n.To, n.Lost = min(n.From, o.From), max(n.To, o.To), max(n.Lost, o.Lost)
 		} else {
 			next = append(next, o)
 		}
@@ -105,7 +110,7 @@ func (all Notices) With(n Notice) Notices {
 // Cover reports whether one of the notices says all that n does.
 func (all Notices) Cover(n Notice) bool {
 	return slices.ContainsFunc(all, func(o Notice) bool {
-		return o.From <= n.From && n.To <= o.To && (o.saysTheSame(n) || o.Code == n.Code && o.Source == "")
+		return o.From <= n.From && n.To <= o.To && (o.saysTheSame(n) && o.Lost >= n.Lost || o.Code == n.Code && o.Source == "")
 	})
 }
 
