@@ -46,4 +46,6 @@ type Share struct {
 	Reason Reason `json:"reason,omitempty"`
 	Flows  int64  `json:"flows"`
 	Failed int64  `json:"failed"`
+	// LastSeen is the time of its last flow. Ask who owned an address at that time.
+	LastSeen time.Time `json:"last_seen"`
 }

@@ -38,10 +38,7 @@ type EdgesAnswer struct {
 	// counts them before the limit.
 	QuietCallers []QuietCaller `json:"quiet_callers"`
 	TotalQuiet   int           `json:"total_quiet"`
-	// Failing lists the pairs that fail, most failed flows first. TotalFailing counts
-	// them before the limit.
-	Failing      []Failing `json:"failing"`
-	TotalFailing int       `json:"total_failing"`
+	Failures
 	// UnreadySince is set if the callee had no ready workloads at the end of the range.
 	UnreadySince time.Time `json:"unready_since,omitzero"`
 	// Late holds the flows that came after their windows closed. They are in no total.
@@ -60,8 +57,8 @@ type Edge struct {
 	ProvisionalFlows int64    `json:"provisional_flows"`
 	// Provisional is true if any flow is in a window that is not final.
 	Provisional bool `json:"provisional"`
-	// Confirmed is true if this caller and callee were seen in a settled window, in
-	// the range or the hour before it. If not, the caller is new or is a ghost of an
+	// Confirmed is true if this caller, callee and via were seen in a settled window, in
+	// the range or the hour before it. If not, the path is new or is a ghost of an
 	// address's previous tenant.
 	Confirmed bool `json:"confirmed"`
 	// Likely says which of those an unconfirmed edge seems to be, once there is enough evidence.
@@ -83,8 +80,12 @@ type Edge struct {
 type Latest struct {
 	// Rate is in flows a second.
 	Rate float64 `json:"rate"`
-	// Stopped is true if there were no flows, though at least ten were due at the earlier rate.
+	// Stopped is true if there were no flows, and settled windows lack at least ten that were due
+	// at the earlier rate.
 	Stopped bool `json:"stopped"`
+	// Doubtful is true if the rate has fallen by half or more, and that lies in open windows. The
+	// missing flows may be charged to a ghost, so don't show the fall as sure.
+	Doubtful bool `json:"doubtful,omitempty"`
 }
 
 // A QuietCaller had a confirmed edge to the callee in the hour before the range, and has
@@ -96,27 +97,6 @@ type QuietCaller struct {
 	// Via is that of its last edge, and LastSeen the end of that edge's last window.
 	Via      []string  `json:"via"`
 	LastSeen time.Time `json:"last_seen"`
-}
-
-// FailingPercent is the least share of a pair's flows that must fail for it to be Failing.
-const FailingPercent = 5
-
-// A Failing is a pair, by whatever path, of whose flows in the range at least
-// FailingPercent failed.
-type Failing struct {
-	Caller string `json:"caller"`
-	Callee string `json:"callee"`
-	Flows  int64  `json:"flows"`
-	Failed int64  `json:"failed"`
-	// Since is the start of the window in which the failures began or, if there were a
-	// few before, in which they rose. At the start of the range, it means then or earlier.
-	// LastFailed is the end of the last window with a failure. A comparison of the whole
-	// graph leaves it out, and gives the first failure as Since.
-	Since      time.Time `json:"since"`
-	LastFailed time.Time `json:"last_failed,omitzero"`
-	// Confirmed and Likely are as in an Edge.
-	Confirmed bool   `json:"confirmed"`
-	Likely    Likely `json:"likely,omitempty"`
 }
 
 // A Relay is the flows that a middlebox sent. They are never added to the edges.

@@ -85,19 +85,18 @@ type BlastAnswer struct {
 	Doubtful []Dependent `json:"doubtful"`
 	// Ranked has the same services as those two lists, in the order that they matter.
 	Ranked Ranking `json:"ranked"`
-	// Failing, TotalFailing and UnreadySince are as in /v1/edges for the service as callee.
-	Failing      []Failing `json:"failing"`
-	TotalFailing int       `json:"total_failing"`
+	// Failures and UnreadySince are as in /v1/edges for the service as callee.
+	Failures
 	UnreadySince time.Time `json:"unready_since,omitzero"`
 	Suggestions  []string  `json:"suggestions,omitempty"`
 }
 
 // A Ranking gives each service its most telling path, which need not be a shortest one.
-// Likely ghosts and what lies beyond a hub are folded, unless the question has a filter.
+// Likely ghosts and the weak paths through a hub are folded, unless the question has a filter.
 type Ranking struct {
-	// Services has the failing callers first, then the quiet ones, then new direct callers
-	// that are likely real. The rest follow by Certainty and then by Dependence, with the
-	// faint ones last. Total counts them all before the limit.
+	// Services has the failing and hit callers first, then the quiet ones. The rest follow by
+	// Dependence, with the faint ones last, and those that may be ghosts after the confirmed and
+	// the likely real. Total counts them all before the limit.
 	Services []Dependent `json:"services"`
 	Total    int         `json:"total"`
 	// Faint is how many of the Total depend on a path of several calls by under 1%, or
@@ -118,8 +117,9 @@ type Ranking struct {
 // services, and at least 2% of those that make calls.
 type Hub struct {
 	Dependent
-	// Beyond counts the services whose strongest path goes through it, and which have
-	// only faint ones that avoid hubs. FailingBeyond is how many of their first calls are failing.
+	// Beyond counts the services whose strongest path goes through it and takes under a tenth of their
+	// flows, and which have only faint ones that avoid hubs. FailingBeyond is how many of their first
+	// calls are failing or hit.
 	Beyond        int `json:"beyond"`
 	FailingBeyond int `json:"failing_beyond"`
 }
@@ -129,7 +129,8 @@ type Trouble string
 
 // The kinds of trouble.
 const (
-	CallFailing Trouble = "failing" // At least FailingPercent of its flows failed.
+	CallFailing Trouble = "failing" // It has a Failing row that is confirmed and ongoing.
+	CallHit     Trouble = "hit"     // It is behind a middlebox that has such a row.
 	CallQuiet   Trouble = "quiet"   // It has gone quiet, and its callee is the failing service or in trouble too.
 )
 
@@ -171,15 +172,21 @@ type Dependent struct {
 	// path is likely a ghost, and real if all that are unconfirmed are likely real. It
 	// is always about the service's path in the Ranking.
 	Likely Likely `json:"likely,omitempty"`
-	// Flows counts the path's first call. A possible or quiet call has no count.
+	// Flows counts the path's first call, on its confirmed paths if it has any. A possible or
+	// quiet call has no count.
 	Flows int64 `json:"flows"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
 	// Dependence, from 0 to 1, multiplies along the path each caller's share of its own flows
-	// that make the call. A path with a quiet or possible call has none. Only a Ranking gives
-	// this and Trouble.
+	// that make the call. A path with a quiet or possible call has none. Only a Ranking gives this.
 	Dependence float64 `json:"dependence,omitempty"`
-	Trouble    Trouble `json:"trouble,omitempty"`
+	// Trouble is about the path's first call. Only a Ranking gives quiet.
+	Trouble Trouble `json:"trouble,omitempty"`
+	// RecentFlows and RecentFailed are those of a failing call's row, and Behind is the
+	// middlebox that a hit call goes through.
+	RecentFlows  int64  `json:"recent_flows,omitempty"`
+	RecentFailed int64  `json:"recent_failed,omitempty"`
+	Behind       string `json:"behind,omitempty"`
 }
 
 // ChangesAnswer is the answer to GET /v1/changes: how the edges in a range differ
@@ -204,11 +211,10 @@ type ChangesAnswer struct {
 	Vanished []Change        `json:"vanished"`
 	Changed  []Change        `json:"changed"`
 	Doubtful DoubtfulChanges `json:"doubtful"`
-	// Failing and TotalFailing are as in /v1/edges for the range. Failed flows never
-	// make a rise, so a caller's retries are listed here alone.
-	Failing      []Failing `json:"failing"`
-	TotalFailing int       `json:"total_failing"`
-	Suggestions  []string  `json:"suggestions,omitempty"`
+	// Failures are as in /v1/edges for the range. Failed flows never make a rise, so a
+	// caller's retries are listed here alone.
+	Failures
+	Suggestions []string `json:"suggestions,omitempty"`
 }
 
 // DoubtfulChanges are those that late leases could still undo, and the new or vanished
@@ -239,7 +245,7 @@ type Change struct {
 	// The rates are flows a second, over the part of each range that was watched.
 	Rate     float64 `json:"rate"`
 	BaseRate float64 `json:"base_rate"`
-	// Provisional and Confirmed are as in an Edge, over both ranges.
+	// Provisional and Confirmed are true if they are for one of its edges, in either range.
 	Provisional bool `json:"provisional"`
 	Confirmed   bool `json:"confirmed"`
 	// Likely is as in an Edge, for a pair that is new.
@@ -257,11 +263,14 @@ type Change struct {
 //	caller, callee  both are needed
 //	limit           the most samples and addresses; the default is 10, and the limit 100
 //	by              workload, node, port or address asks for a breakdown
+//	shares          the most rows in each list of the breakdown; the default is limit, and 0 means all
 type ExplainAnswer struct {
 	Coverage
 	// Edges holds the edge once for each path that it took.
 	Edges []Edge `json:"edges"`
-	// Hint is given for an edge that is not confirmed.
+	// Failures are as in /v1/edges.
+	Failures
+	// Hint is given if one of the Edges is not confirmed. It is about the busiest of those.
 	Hint *Hint `json:"hint,omitempty"`
 	// Breakdown is given if by was.
 	Breakdown *Breakdown `json:"breakdown,omitempty"`

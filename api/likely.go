@@ -17,7 +17,9 @@ const (
 
 // A Hint is the evidence on whether an unconfirmed edge is real.
 type Hint struct {
-	Likely Likely `json:"likely,omitempty"`
+	// Via is that of the edge.
+	Via    []string `json:"via"`
+	Likely Likely   `json:"likely,omitempty"`
 	// Summary says in plain words why the edge has that label, or why it has none.
 	Summary string `json:"summary"`
 	// Addresses are some of those that the edge's flows had at their ends.

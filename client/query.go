@@ -26,8 +26,9 @@ type Query struct {
 	Match string
 	// Latest asks [Client.Edges] and [Client.Changes] for the rates at the end of the range.
 	Latest bool
-	// By asks [Client.Explain] for a breakdown.
-	By api.By
+	// By asks [Client.Explain] for a breakdown, and Shares is the most rows in its lists, or [All].
+	By     api.By
+	Shares int
 	// Points is for [Client.Series], and Depth and Distance for [Client.Blast].
 	Points, Depth, Distance int
 	// Likely lists only the rows with that label, in [Client.Edges] and, for ghosts, [Client.Blast].
@@ -54,6 +55,7 @@ func (q Query) Values() url.Values {
 	set(q.Latest, "latest", "true")
 	set(q.Since != 0, "since", q.Since.String())
 	set(q.Limit != 0, "limit", strconv.Itoa(max(q.Limit, 0)))
+	set(q.Shares != 0, "shares", strconv.Itoa(max(q.Shares, 0)))
 	set(q.Likely != "", "likely", string(q.Likely))
 	set(q.Points != 0, "points", strconv.Itoa(q.Points))
 	set(q.Depth != 0, "depth", strconv.Itoa(q.Depth))

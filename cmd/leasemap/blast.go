@@ -19,7 +19,7 @@ func newBlastCommand() *cobra.Command {
 		Aliases: []string{"blast-radius"},
 		Short:   "Show what else breaks if a service fails",
 		Long: `Show the services that call one, directly or through others, each with a path.
-Failing and quiet callers come first, and then those that depend most on their path.
+Failing, hit and quiet callers come first, and then those that depend most on their path.
 A path with an unconfirmed, possible or quiet call is marked "?". Likely ghosts, and the
 services beyond a hub such as DNS, are folded unless --match, --distance or --ghosts is given.` + patternHelp + incompleteHelp,
 		Example: `  leasemap blast checkout --depth 2

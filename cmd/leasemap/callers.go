@@ -16,7 +16,9 @@ const statesHelp = `
   provisional  the call is real, but late leases or flows may change its count
   unconfirmed  a new call, or the ghost of an address's previous tenant; marked "?".
                Those that are likely real come first, and likely ghosts share one line
-  failing      at least 5% of its flows were refused or had no answer; marked "!"`
+  failing      at least 5% of its flows in the last 30 s were refused or had no answer;
+               marked "!". Those that failed only earlier in the range are listed apart
+  hit          it calls through a proxy or gateway that is failing; marked "!"`
 
 func newCallersCommand() *cobra.Command {
 	return sideCommand(report.Callers, &cobra.Command{

@@ -28,13 +28,14 @@ a new call or a ghost, and when settling will decide.
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
 				q := during.query(args[0], args[1], samples)
-				q.By = api.By(by)
+				q.By, q.Shares = api.By(by), f.rows()
 				a, err := c.Explain(ctx, q)
 				return covered(a, a.Coverage, len(a.Edges)+len(a.Samples) == 0, func(p *report.Page) { p.Explain(args[0], args[1], &a) }), err
 			})
 		},
 	}
 	f.register(cmd)
+	f.registerLimit(cmd)
 	during.register(cmd, "5m")
 	takeServices(cmd, &f.clusterFlags, 2)
 	cmd.Flags().StringVar(&by, "by", "", "break the edge down by `workload`, node, port or address")

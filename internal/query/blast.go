@@ -40,7 +40,8 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 	e.readWithHints(p, func(r *reading) {
 		e.findStops(r, func(found []*stops) {
 			edges := r.edges(nil)
-			first, failed := r.firstCalls(edges, found), failures(edges)
+			failed := failures(edges, r.relays())
+			first := r.firstCalls(edges, found, troubles(failed))
 			e.readFurther(r, len(first) > 0, func(g *graph) {
 				b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
 				ranked := b.rank()
@@ -50,8 +51,9 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 				if !a.HasCallers() {
 					a.Warnings = r.appendPending(a.Warnings)
 				}
-				e.listFailing(r, failed, f.Limit, func(failing []api.Failing) {
-					a.Failing, a.TotalFailing = failing, len(failed)
+				r.match = "" // It narrows only the ranking.
+				e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
+					a.Failures = failures
 					done(a, nil)
 				})
 			})
@@ -93,11 +95,13 @@ const (
 var certainties = [...]api.Certainty{api.Confirmed, api.Unconfirmed, api.Quiet, api.Possible}
 
 // A call is from one service to another. A possible call to a group has Any as its callee.
+// A confirmed call counts only its confirmed ways.
 type call struct {
 	caller, callee hop.ServiceID
 	doubt          doubt
 	flows, failed  int64
 	likely         api.Likely
+	trouble        *trouble // Nil if it has none.
 }
 
 // labelled gives an unconfirmed call its label.
@@ -109,16 +113,16 @@ func (r *reading) labelled(c call, pair shard.Pair) call {
 }
 
 // firstCalls returns the calls into, or through, the services asked about.
-func (r *reading) firstCalls(edges []shard.Edge, found []*stops) (calls []call) {
+func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[shard.Pair]*trouble) (calls []call) {
 	for len(edges) > 0 {
-		e := &edges[0]
-		c := call{caller: e.Pair.Caller(), callee: r.reached(e.Pair, e.Via), doubt: unconfirmed}
-		if e.Confirmed {
-			c.doubt = confirmed
+		e, ways := &edges[0], leadingPair(edges)
+		edges = edges[len(ways):]
+		sum, others := sumWays(ways)
+		c := call{caller: e.Pair.Caller(), callee: r.reached(e.Pair, e.Via), trouble: troubled[e.Pair]}
+		if sum.Flows == 0 {
+			sum, c.doubt = others, unconfirmed
 		}
-		for ; len(edges) > 0 && edges[0].Pair == e.Pair; edges = edges[1:] {
-			c.flows, c.failed = c.flows+edges[0].Flows, c.failed+edges[0].Failed
-		}
+		c.flows, c.failed = sum.Flows, sum.Failed
 		calls = append(calls, r.labelled(c, e.Pair))
 	}
 	for _, s := range r.quiet() {
@@ -160,6 +164,11 @@ func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 			if l.Marks&shard.Confirmed != 0 {
 				c.doubt = confirmed
 			}
+			if l.Marks&shard.Flagged != 0 {
+				pair := shard.NewPair(l.Caller, callee)
+				sure := l.Minus(b.unconfirmed[pair])
+				c.flows, c.failed, c.trouble = sure.Flows, sure.Failed, b.troubles[pair]
+			}
 			dst = append(dst, c)
 		}
 	}
@@ -174,6 +183,7 @@ type reach struct {
 	depth         int
 	calls         hop.ServiceID
 	flows, failed int64
+	trouble       *trouble
 }
 
 // search finds a shortest path from each service over the calls with at most the given doubt.
@@ -189,7 +199,7 @@ func (b *blast) search(most doubt) (reached hop.PerService[reach]) {
 			if r.depth == 0 && c.caller != hop.Unattributed {
 				next = append(next, c.caller)
 			}
-			*r = reach{depth, c.callee, c.flows, c.failed}
+			*r = reach{depth, c.callee, c.flows, c.failed, c.trouble}
 		}
 	}
 	visit(b.first, 1)
@@ -238,6 +248,15 @@ func (b *blast) appendStopped(dst []call, next, callee hop.ServiceID, expanded m
 	return dst
 }
 
+func (b *blast) describeTrouble(d *api.Dependent, t *trouble) {
+	if t == nil {
+		return
+	}
+	if d.Trouble, d.RecentFlows, d.RecentFailed = t.kind, t.recent.Flows, t.recent.Failed; t.kind == api.CallHit {
+		d.Behind = b.name(t.behind)
+	}
+}
+
 // answer lists each service of the radius under the least doubt with which a search reaches it.
 func (b *blast) answer(radius *hop.PerService[*trail], limit int) *api.BlastAnswer {
 	type row struct {
@@ -284,6 +303,7 @@ func (b *blast) answer(radius *hop.PerService[*trail], limit int) *api.BlastAnsw
 			if t := radius.Get(r.service); r.doubt == unconfirmed && t.worst == unconfirmed {
 				d.Likely = t.label // Its best path's: one that needs no ghost shows the service to be real.
 			}
+			b.describeTrouble(&d, r.trouble)
 			dependents = append(dependents, d)
 		}
 		return dependents

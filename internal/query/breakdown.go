@@ -50,7 +50,7 @@ func (r *reading) listShares(shares []join.Share, unowned bool) ([]api.Share, er
 	list := make([]api.Share, len(shares))
 	var failure error
 	for i, s := range shares {
-		list[i] = api.Share{Key: s.Key, Name: s.Name, Network: s.Network, Flows: s.Flows, Failed: s.Failed}
+		list[i] = api.Share{Key: s.Key, Name: s.Name, Network: s.Network, Flows: s.Flows, Failed: s.Failed, LastSeen: s.Last.UTC()}
 		if ip, err := netip.ParseAddr(s.Key); unowned && err == nil {
 			h, err := r.table.Holder(Address{ip, s.Network}.in(r.table), s.Last)
 			list[i].Reason, failure = reasons[h.Reason], cmp.Or(failure, err)

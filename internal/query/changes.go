@@ -51,11 +51,12 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 		base, r := &sides[0], &sides[1]
 		e.readEnding(&r.reading, c.Latest && (c.Caller != "" || c.Callee != ""), func(end *ending) {
 			e.readHints(&r.reading, func() {
-				a := e.changesAnswer(base, r, end, c)
-				failed := r.matcher().edges(r.failures)
-				e.listFailing(&r.reading, failed, c.Limit, func(failing []api.Failing) {
-					a.Failing, a.TotalFailing = failing, len(failed)
-					done(a, nil)
+				e.findFailures(&r.reading, r.edges, r.relays, func(failed []failure) {
+					a := e.changesAnswer(base, r, end, c)
+					e.listFailures(&r.reading, failed, c.Limit, func(failures api.Failures) {
+						a.Failures = failures
+						done(a, nil)
+					})
 				})
 			})
 		})

@@ -189,7 +189,7 @@ func compare(base, r *graph, factor float64) (sure, doubtful differences) {
 }
 
 // listChanges ranks by tier, and then by the difference in rate.
-func (r *reading) listChanges(ds []difference, was, is side, end *ending, limit int) (list []api.Change) {
+func (g *graph) listChanges(ds []difference, was, is side, end *ending, limit int) (list []api.Change) {
 	for tier := 0; tier < tiers && (limit == 0 || len(list) < limit); tier++ {
 		n := 0
 		for i := range ds {
@@ -198,12 +198,13 @@ func (r *reading) listChanges(ds []difference, was, is side, end *ending, limit 
 				n++
 			}
 		}
-		list, ds = append(list, r.rankChanges(ds[:n], was, is, end, limit)...), ds[n:]
+		list, ds = append(list, g.rankChanges(ds[:n], was, is, end, limit)...), ds[n:]
 	}
 	return head(list, limit)
 }
 
-func (r *reading) rankChanges(ds []difference, was, is side, end *ending, limit int) []api.Change {
+func (g *graph) rankChanges(ds []difference, was, is side, end *ending, limit int) []api.Change {
+	r := &g.reading
 	ranks := heaviest(len(ds), limit, func(i int) int64 {
 		return int64(math.Abs(is.rate(ds[i].flows)-was.rate(ds[i].baseFlows)) * 1e9) // Fine enough for one flow in 30 days.
 	}, func(i, j int) int { return r.comparePairs(ds[i].pair, ds[j].pair) })
@@ -213,7 +214,7 @@ func (r *reading) rankChanges(ds []difference, was, is side, end *ending, limit 
 		list[i] = api.Change{
 			Caller: r.names.Name(d.pair.Caller()), Callee: r.names.Name(d.pair.Callee()),
 			Flows: d.flows, BaseFlows: d.baseFlows, Failed: d.failed, BaseFailed: d.baseFailed, Rate: is.rate(d.flows), BaseRate: was.rate(d.baseFlows),
-			Provisional: d.provisional, Confirmed: d.confirmed, Likely: d.likely, InSettled: d.inSettled, Latest: end.ofPair(d.pair, is.rate(d.flows)),
+			Provisional: d.provisional, Confirmed: d.confirmed, Likely: d.likely, InSettled: d.inSettled, Latest: end.ofPair(d.pair, is.rate(d.flows), g.edges),
 		}
 	}
 	return list

@@ -28,12 +28,16 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 	}
 	p.question.Quiet = f.Callee != ""
 	e.readWithHints(p, func(r *reading) {
-		e.confirmThrough(r, func() {
-			e.findStops(r, func(found []*stops) {
+		e.findStops(r, func(found []*stops) {
+			space := mergeSpace.Get().(*[]shard.Edge)
+			*space = r.edges((*space)[:0])
+			relays := r.relays()
+			e.findFailures(r, *space, relays, func(failed []failure) {
 				e.readEnding(r, f.Latest, func(end *ending) {
-					a, failed := e.edgesAnswer(r, found, end, f)
-					e.listFailing(r, failed, f.Limit, func(failing []api.Failing) {
-						a.Failing, a.TotalFailing = failing, len(failed)
+					a := e.edgesAnswer(r, *space, relays, found, end, f)
+					mergeSpace.Put(space)
+					e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
+						a.Failures = failures
 						done(a, nil)
 					})
 				})
@@ -42,53 +46,12 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 	})
 }
 
-// maxBackendsChecked bounds the further questions of confirmThrough. In a redeploy
-// a large gateway has ghosts to every backend, and checking them all would cost as
-// much as the whole graph. The edges then stay unconfirmed, which is the safe side.
-const maxBackendsChecked = 16
-
-// confirmThrough looks for the pairs that only now pass through the reading's
-// callee, but were seen before by another way.
-func (e *Engine) confirmThrough(r *reading, done func()) {
-	var backends []hop.ServiceID
-	for _, through := range collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Through }) {
-		for i := 0; i < len(through) && len(backends) <= maxBackendsChecked; i++ {
-			if pair := through[i].Pair; !through[i].Confirmed && !slices.Contains(backends, pair.Callee()) && !r.vouched(pair) {
-				backends = append(backends, pair.Callee())
-			}
-		}
-	}
-	if len(backends) > maxBackendsChecked {
-		backends = nil
-	}
-	witnesses := make([]shard.Part, len(backends))
-	e.gather(len(backends), func(i int, finish func()) {
-		p := r.plan
-		p.question.Callee, p.question.Callees, p.question.Quiet = backends[i], collapse.Group{}, false
-		e.read(p, func(backend *reading) {
-			for _, edge := range backend.edges(nil) {
-				if edge.Confirmed {
-					witnesses[i].Vouched = append(witnesses[i].Vouched, edge.Pair)
-				}
-			}
-			finish()
-		})
-	}, func() {
-		r.parts = append(r.parts, witnesses...)
-		done()
-	})
-}
-
 // mergeSpace holds buffers for merged edges, of which an answer shows only a few.
 var mergeSpace = sync.Pool{New: func() any { return new([]shard.Edge) }}
 
-func (e *Engine) edgesAnswer(r *reading, found []*stops, end *ending, f EdgeFilter) (*api.EdgesAnswer, []failure) {
-	space := mergeSpace.Get().(*[]shard.Edge)
-	defer mergeSpace.Put(space)
-	*space = r.edges((*space)[:0])
+func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*stops, end *ending, f EdgeFilter) *api.EdgesAnswer {
 	m := r.matcher()
-	edges := m.edges(*space)
-
+	edges = m.edges(edges)
 	a := &api.EdgesAnswer{Total: len(edges), UnreadySince: r.unreadySince(r.question.Callee), Suggestions: e.suggestions(r)}
 	for i := range edges {
 		edge := &edges[i]
@@ -101,10 +64,6 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, end *ending, f EdgeFilt
 			a.UnattributedFlows += edge.Flows
 		}
 	}
-	var failed []failure
-	if a.Failed > 0 {
-		failed = m.edges(failures(*space))
-	}
 	a.QuietCallers, a.TotalQuiet = r.listQuiet(f.Limit)
 	r.countLikely(a, edges, end, f.Limit)
 	if f.Confirmed != nil {
@@ -114,7 +73,7 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, end *ending, f EdgeFilt
 		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return e.Confirmed || r.likelyEdge(&e) != *f.Likely })
 	}
 	a.Edges = r.listEdges(edges, end, f.Limit)
-	a.Relays = r.listRelays(f.Limit)
+	a.Relays = r.listRelays(m.edges(relays), f.Limit)
 	a.PossibleCallers, a.TotalPossible = r.listPossible(found, f.Limit)
 	late := mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late }))
 	a.Late = r.listLate(m.edges(late), f.Limit)
@@ -126,7 +85,7 @@ func (e *Engine) edgesAnswer(r *reading, found []*stops, end *ending, f EdgeFilt
 	if a.Total == 0 && (f.Callee != "" || len(a.Relays) == 0) { // A middlebox's callees are its relays.
 		a.Warnings = r.appendPending(a.Warnings)
 	}
-	return a, failed
+	return a
 }
 
 func (r *reading) listEdges(edges []shard.Edge, end *ending, limit int) []api.Edge {
@@ -151,8 +110,8 @@ func (r *reading) listEdges(edges []shard.Edge, end *ending, limit int) []api.Ed
 	return list
 }
 
-func (r *reading) listRelays(limit int) []api.Relay {
-	relays, list := r.matcher().edges(r.relays()), []api.Relay{}
+func (r *reading) listRelays(relays []shard.Edge, limit int) []api.Relay {
+	list := []api.Relay{}
 	for _, rank := range r.busiest(relays, limit) {
 		e := &relays[rank.row]
 		list = append(list, api.Relay{

@@ -83,12 +83,12 @@ func TestEdgeSplitOverShardsIsSummedAndConfirmedByAnyOfThem(t *testing.T) {
 	n.Add(0, ago(200), 5, "cart", "gw", "checkout")
 	n.Add(1, ago(20), 2, "cart", "gw", "checkout")
 	n.Add(1, ago(20), 3, "cart", "checkout")
-	n.Add(2, ago(3000), 1, "web", "lb", "checkout") // In the hour before, by another way.
+	n.Add(2, ago(3000), 1, "web", "checkout") // In the hour before.
 	n.Add(0, ago(10), 4, "web", "checkout")
 	n.Add(2, ago(10), 9, "search", "checkout")
 
 	a := edgesOf(t, n, Filter{Callee: "checkout"})
-	want(t, show(a.Edges), "[search>checkout:9/9? cart>gw>checkout:7/2 web>checkout:4/4 cart>checkout:3/3]")
+	want(t, show(a.Edges), "[search>checkout:9/9? cart>gw>checkout:7/2 web>checkout:4/4 cart>checkout:3/3?]")
 	want(t, []any{a.Edges[1].FirstSeen, a.Edges[1].LastSeen}, fmt.Sprint([]any{ago(200).UTC(), ago(10).UTC()}))
 	want(t, []any{a.Stale, a.Partial, a.Warnings}, "[false false []]")
 	want(t, states(a.Windows), strings.Repeat("f", 18)+"ss"+strings.Repeat("o", 10))
@@ -96,16 +96,17 @@ func TestEdgeSplitOverShardsIsSummedAndConfirmedByAnyOfThem(t *testing.T) {
 	a = ask(t, func(done func(*api.EdgesAnswer, *api.Error)) {
 		engineOf(n).Edges(EdgeFilter{Filter: Filter{Callee: "checkout", Limit: 1}, Confirmed: new(true)}, done)
 	})
-	want(t, []any{show(a.Edges), a.Total, a.Flows, a.Unconfirmed}, "[[cart>gw>checkout:7/2] 4 23 1]")
+	want(t, []any{show(a.Edges), a.Total, a.Flows, a.Unconfirmed}, "[[cart>gw>checkout:7/2] 4 23 2]")
 	want(t, show(edgesOf(t, n, Filter{Callee: "gw"}).Edges), "[cart>gw>checkout:7/2]")
 }
 
-func TestPairThatMovesBehindAGatewayStaysConfirmed(t *testing.T) {
+func TestOnePathOfAPairDoesNotVouchForAnother(t *testing.T) {
 	n := newShop()
 	n.Add(0, ago(900), 5, "cart", "checkout")
 	n.Add(1, ago(20), 2, "cart", "gw", "checkout")
+	n.Add(2, ago(900), 1, "web", "gw", "checkout")
 	n.Add(1, ago(20), 1, "web", "gw", "checkout")
-	want(t, show(edgesOf(t, n, Filter{Callee: "gw"}).Edges), "[cart>gw>checkout:2/2 web>gw>checkout:1/1?]")
+	want(t, show(edgesOf(t, n, Filter{Callee: "gw"}).Edges), "[cart>gw>checkout:2/2? web>gw>checkout:1/1]")
 }
 
 func TestLaggingReplicaHoldsBackTheWholeAnswer(t *testing.T) {

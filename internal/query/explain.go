@@ -24,11 +24,11 @@ const unownedSamples = 500
 
 // Explain answers GET /v1/explain for the filter's caller and callee.
 func (e *Engine) Explain(f Filter, done func(*api.ExplainAnswer, *api.Error)) {
-	e.ExplainBy(f, "", done)
+	e.ExplainBy(f, "", 0, done)
 }
 
-// ExplainBy adds a breakdown, unless by is empty.
-func (e *Engine) ExplainBy(f Filter, by api.By, done func(*api.ExplainAnswer, *api.Error)) {
+// ExplainBy adds a breakdown, unless by is empty. Each of its lists has so many shares, or all for zero.
+func (e *Engine) ExplainBy(f Filter, by api.By, shares int, done func(*api.ExplainAnswer, *api.Error)) {
 	p, refusal := e.plan(shard.Edges, f)
 	if refusal != nil {
 		done(nil, refusal)
@@ -54,13 +54,18 @@ func (e *Engine) ExplainBy(f Filter, by api.By, done func(*api.ExplainAnswer, *a
 					err = r.describeSamples(a, found.Flows, f.Limit)
 				}
 				if err == nil && by != "" {
-					a.Breakdown, err = r.breakdown(by, &found.Shares, hops, f.Limit)
+					a.Breakdown, err = r.breakdown(by, &found.Shares, hops, shares)
 				}
-				a.Coverage = e.coverage(r)
-				if len(hops) > 0 {
-					a.Warnings = appendSampleWarning(a.Warnings, found, len(a.Samples) < f.Limit, err)
-				}
-				done(a, nil)
+				e.findFailures(r, edges, r.relays(), func(failed []failure) {
+					a.Coverage = e.coverage(r)
+					if len(hops) > 0 {
+						a.Warnings = appendSampleWarning(a.Warnings, found, len(a.Samples) < f.Limit, err)
+					}
+					e.listFailures(r, failed, api.DefaultLimit, func(failures api.Failures) {
+						a.Failures = failures
+						done(a, nil)
+					})
+				})
 			})
 		})
 	})

@@ -1,127 +1,281 @@
 package query
 
 import (
+	"cmp"
+	"slices"
+	"strings"
+
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
-const (
-	// minOnsetFailures is how many failed flows a pair needs before its series can show
-	// where they rose. It also spares a healthy fleet's questions that second reading.
-	minOnsetFailures = 20
-	// onsetFactor is how many times the failed share must rise for the earlier failures
-	// to count as background.
-	onsetFactor = 4
-	// maxOnsets is how many series one reading can hold. They go to the pairs that fail most.
-	maxOnsets = shard.MaxSeriesCells / MaxPoints
-)
+const recentWindows = hop.Window(api.RecentSpan / hop.WindowLength)
 
-func isFailing(failed, flows int64) bool { return failed > 0 && failed*100 >= flows*api.FailingPercent }
-
-// A failure is a pair that is failing. The whole graph gives it no LastFailed.
-type failure = shard.Edge
-
-// failures sums the ways of each pair of sorted edges, and keeps the pairs that are failing.
-func failures(edges []shard.Edge) []failure {
-	var found []failure
-	for i := 0; i < len(edges); {
-		pair := failure{Pair: edges[i].Pair, Confirmed: edges[i].Confirmed}
-		for ; i < len(edges) && edges[i].Pair == pair.Pair; i++ {
-			pair.Add(edges[i].Counts)
-		}
-		if isFailing(pair.Failed, pair.Flows) {
-			found = append(found, pair)
-		}
+// recent returns the first of the last windows of the range that can have flows.
+func (p *plan) recent() hop.Window {
+	q := &p.question
+	end := min(q.To.Start(), p.now)
+	if spans := p.watched(q.From.Start(), end); len(spans) > 0 {
+		end = spans[len(spans)-1].To
 	}
-	return found
+	first, _ := shard.RetentionOf(p.view).Cover(((end - 1).Window() + 1 - recentWindows).Start(), end)
+	return max(q.From, first)
 }
 
-func linkFailures(links []shard.Link) []failure {
-	var found []failure
-	for _, l := range links {
-		if isEdge(l) && isFailing(l.Failed, l.Flows) {
-			f := failure{Pair: shard.NewPair(l.Caller, l.Callee), Confirmed: l.Marks&shard.Confirmed != 0}
-			f.Flows, f.Failed, f.FirstFailed = l.Flows, l.Failed, l.FirstFailed()
-			found = append(found, f)
-		}
-	}
-	return found
+func isFailing(c hop.Count) bool { return c.Failed > 0 && c.Failed*100 >= c.Flows*api.FailingPercent }
+
+// isOngoing reports whether flows are failing now. A rare caller never has many recent failures, so
+// it is enough that most of its latest calls failed, and that those are not the only ones.
+func isOngoing(all, recent hop.Count) bool {
+	return isFailing(recent) && (recent.Failed >= api.MinRecentFailed || 2*recent.Failed > recent.Flows && isFailing(all))
 }
 
-// listFailing ranks the reading's failures, and says since when each has gone on.
-func (e *Engine) listFailing(r *reading, found []failure, limit int, done func([]api.Failing)) {
-	var shown []failure
-	for _, rank := range heaviest(len(found), limit, func(i int) int64 { return found[i].Failed },
-		func(i, j int) int { return r.comparePairs(found[i].Pair, found[j].Pair) }) {
-		shown = append(shown, found[rank.row])
+func isListed(all, recent hop.Count) bool { return isFailing(all) || isOngoing(all, recent) }
+
+// A failure is the sum of a pair's confirmed ways, or of its others, if that is failing.
+type failure struct {
+	shard.Edge
+	ways []shard.Edge
+	// behind has the edges that go on by a relay.
+	behind []shard.Edge
+	since  hop.Window
+}
+
+func (f *failure) ongoing() bool { return isOngoing(f.Count, f.Recent) }
+
+// failures finds them among sorted edges and relays.
+func failures(edges, relays []shard.Edge) []failure {
+	found := appendFailures(nil, relays)
+	findBehind(found, edges)
+	return appendFailures(found, edges)
+}
+
+func appendFailures(dst []failure, edges []shard.Edge) []failure {
+	for len(edges) > 0 {
+		ways := leadingPair(edges)
+		if edges = edges[len(ways):]; len(ways) > 1 || isListed(ways[0].Count, ways[0].Recent) {
+			dst = appendFailure(appendFailure(dst, ways, true), ways, false)
+		}
 	}
-	e.findOnsets(r, shown, func() {
-		list := make([]api.Failing, len(shown))
-		for i, f := range shown {
-			list[i] = api.Failing{
-				Caller: r.names.Name(f.Pair.Caller()), Callee: r.names.Name(f.Pair.Callee()), Flows: f.Flows, Failed: f.Failed, Confirmed: f.Confirmed,
-				Likely: r.likelyEdge(&f),
+	return dst
+}
+
+// appendFailure judges those of one pair's ways that are confirmed, or those that are not.
+func appendFailure(dst []failure, ways []shard.Edge, confirmed bool) []failure {
+	sum := shard.Edge{Pair: ways[0].Pair, Relay: ways[0].Relay, Confirmed: confirmed}
+	for i := range ways {
+		if ways[i].Confirmed == confirmed {
+			sum.Add(ways[i].Counts)
+		}
+	}
+	if !isListed(sum.Count, sum.Recent) {
+		return dst
+	}
+	return append(dst, failure{Edge: sum, ways: slices.DeleteFunc(slices.Clone(ways), func(e shard.Edge) bool { return e.Confirmed != confirmed })})
+}
+
+// relayOf returns the pair of the relay by which an edge leaves its i'th middlebox.
+func relayOf(e *shard.Edge, i int) shard.Pair {
+	if i+1 < e.Via.Len() {
+		return shard.NewPair(e.Via.At(i), e.Via.At(i+1))
+	}
+	return shard.NewPair(e.Via.At(i), e.Pair.Callee())
+}
+
+// findBehind gives sorted relays that fail the edges that go on by them. An edge that may be a ghost
+// is left out of a confirmed row.
+func findBehind(relays []failure, edges []shard.Edge) {
+	for n := 0; n < len(edges) && len(relays) > 0; n++ {
+		e := &edges[n]
+		for i := range e.Via.Len() {
+			at, found := slices.BinarySearchFunc(relays, relayOf(e, i), func(f failure, pair shard.Pair) int { return cmp.Compare(f.Pair, pair) })
+			if found && (e.Confirmed || !relays[at].Confirmed) {
+				relays[at].behind = append(relays[at].behind, *e)
 			}
-			list[i].Since = f.FirstFailed.Start().UTC()
-			if f.LastFailed != 0 {
-				list[i].LastFailed = f.LastFailed.End().UTC()
-			}
-		}
-		done(list)
-	})
-}
-
-// findOnsets moves each FirstFailed past the stray failures that came before the trouble.
-// If the series can't be read it leaves them, which is early and never late.
-func (e *Engine) findOnsets(r *reading, found []failure, done func()) {
-	var unclear []*failure
-	var pairs []shard.Pair
-	for i := range found {
-		if f := &found[i]; f.Failed >= minOnsetFailures && f.Failed < f.Flows && len(pairs) < maxOnsets {
-			unclear, pairs = append(unclear, f), append(pairs, f.Pair)
 		}
 	}
-	if q := r.question; q.AllCallers() && q.AllCallees() || len(pairs) == 0 || r.overTime().question.Points() > MaxPoints {
-		done()
+}
+
+// findFailures is failures, for the edges and relays of any question. One that picks callers lacks the
+// relays that carry their edges and, if they are middleboxes, the edges that their relays carry.
+func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, done func([]failure)) {
+	if r.question.AllCallers() {
+		done(failures(edges, relays))
 		return
 	}
-	e.readSeries(r.plan, pairs, func(overTime *reading) {
-		for i := 0; i < len(unclear) && overTime.missing == nil; i++ {
-			f := unclear[i]
-			start, _ := overTime.question.Point(onset(overTime.pairSeries(f.Pair, 1)))
-			f.FirstFailed = clamp(start, f.FirstFailed, f.LastFailed)
+	own := appendFailures(nil, relays)
+	var carrying ends
+	for n := range edges {
+		for i := range edges[n].Via.Len() {
+			if relay := relayOf(&edges[n], i); !r.question.AsksCaller(relay.Caller()) || !r.question.AsksCallee(relay.Callee()) {
+				carrying.add(relay)
+			}
 		}
-		done()
+	}
+	var carried ends
+	for i := range own {
+		carried.callees = append(carried.callees, own[i].Pair.Callee())
+	}
+	e.readBetween(r, carrying, func(onward *reading) {
+		others := appendFailures(nil, onward.relays())
+		findBehind(others, edges)
+		others = slices.DeleteFunc(others, func(f failure) bool {
+			return len(f.behind) == 0 || r.question.AsksCaller(f.Pair.Caller()) && r.question.AsksCallee(f.Pair.Callee())
+		})
+		e.readBetween(r, carried, func(behind *reading) {
+			findBehind(own, behind.edges(nil))
+			done(appendFailures(append(own, others...), edges))
+		})
 	})
 }
 
-func clamp(w, least, most hop.Window) hop.Window { return min(max(w, least), most) }
+// ends are the callers and the callees of some pairs.
+type ends struct{ callers, callees []hop.ServiceID }
 
-// onset returns the point at which the failed share rose, or 0 if it did not.
-//
-// It cuts the series where the failures up to then fall furthest short of the overall
-// share, as a cumulative sum test does.
-func onset(flows, failed []int64) int {
-	type sums struct{ flows, failed float64 }
-	var all, before, running sums
-	for i := range flows {
-		all = sums{all.flows + float64(flows[i]), all.failed + float64(failed[i])}
-	}
-	shortfall := func(s sums) float64 { return s.flows*all.failed - s.failed*all.flows }
-	cut := 0
-	for i := range flows {
-		if shortfall(running) > shortfall(before) {
-			cut, before = i, running
+func (s *ends) add(pair shard.Pair) {
+	s.callers, s.callees = append(s.callers, pair.Caller()), append(s.callees, pair.Callee())
+}
+
+// between returns the plan of the same range for some ends. Without callers it is about all.
+func (p plan) between(s ends) plan {
+	pick := func(ids []hop.ServiceID) (hop.ServiceID, collapse.Group) {
+		if len(ids) > 0 && slices.Min(ids) == slices.Max(ids) {
+			return ids[0], collapse.Group{}
 		}
-		running = sums{running.flows + float64(flows[i]), running.failed + float64(failed[i])}
+		return shard.Any, collapse.NewGroup(ids...)
 	}
-	after := sums{all.flows - before.flows, all.failed - before.failed}
-	if onsetFactor*before.failed*after.flows > after.failed*before.flows {
-		return 0
+	q := &p.question
+	q.Kind, q.Quiet = shard.Edges, false
+	q.Caller, q.Callers = pick(s.callers)
+	q.Callee, q.Callees = pick(s.callees)
+	return p
+}
+
+// readBetween passes on an empty reading if there are no callees. The labels of r cover it.
+func (e *Engine) readBetween(r *reading, s ends, done func(*reading)) {
+	if len(s.callees) == 0 {
+		done(&reading{})
+		return
 	}
-	for cut > 0 && isFailing(failed[cut-1], flows[cut-1]) { // Trouble seldom starts on a point's edge.
-		cut--
+	e.read(r.between(s), func(more *reading) {
+		more.mustBeAsFinal(r.plan)
+		r.include(more.asOf, more.missing)
+		r.names = r.names.Again()
+		done(more)
+	})
+}
+
+// tier orders failures for the limit. A failing caller's ghosts fail too, and must not push off a victim.
+func (f *failure) tier(likely api.Likely) (tier int) {
+	switch {
+	case likely == api.LikelyGhost:
+		tier = 4
+	case !f.Confirmed:
+		tier = 2
 	}
-	return cut
+	if !f.ongoing() {
+		tier++
+	}
+	return tier
+}
+
+// listFailures ranks the failures that the reading's match picks, and says since when each has gone on.
+func (e *Engine) listFailures(r *reading, found []failure, limit int, done func(api.Failures)) {
+	m := r.matcher()
+	found = matching(m, found, func(f failure) bool {
+		picked := func(e shard.Edge) bool { return m.path(e.Pair, e.Via) }
+		return slices.ContainsFunc(f.ways, picked) || slices.ContainsFunc(f.behind, picked)
+	})
+	a := api.Failures{TotalFailing: len(found)}
+	ranked := make([]rankedFailure, len(found))
+	for i := range found {
+		f := &found[i]
+		likely := r.likelyWays(f.ways)
+		ranked[i] = rankedFailure{f, likely, f.tier(likely)}
+		if !f.Confirmed {
+			a.TotalFailingUnconfirmed++
+		} else if f.ongoing() {
+			a.TotalOngoing++
+		}
+	}
+	slices.SortFunc(ranked, func(x, y rankedFailure) int {
+		if c := cmp.Or(cmp.Compare(x.tier, y.tier), cmp.Compare(y.Failed, x.Failed)); c != 0 {
+			return c
+		}
+		return cmp.Or(r.comparePairs(x.Pair, y.Pair), collapse.CompareFlags(x.Relay, y.Relay))
+	})
+	ranked = head(ranked, limit)
+	shown := make([]*failure, 0, len(ranked))
+	for _, ongoing := range []bool{true, false} {
+		for _, f := range ranked {
+			if f.ongoing() == ongoing {
+				shown = append(shown, f.failure)
+			}
+		}
+	}
+	e.findSpells(r, shown, func() {
+		a.Failing = make([]api.Failing, len(shown))
+		for i, f := range shown {
+			a.Failing[i] = r.describeFailure(f, limit)
+		}
+		done(a)
+	})
+}
+
+type rankedFailure struct {
+	*failure
+	likely api.Likely
+	tier   int
+}
+
+func (r *reading) describeFailure(f *failure, limit int) api.Failing {
+	row := api.Failing{
+		Caller: r.names.Name(f.Pair.Caller()), Callee: r.names.Name(f.Pair.Callee()), Flows: f.Flows, Failed: f.Failed,
+		RecentFlows: f.Recent.Flows, RecentFailed: f.Recent.Failed, Ongoing: f.ongoing(), Since: f.since.Start().UTC(),
+		Confirmed: f.Confirmed, Likely: r.likelyWays(f.ways), Relay: f.Relay,
+	}
+	if f.LastFailed != 0 {
+		row.LastFailed = f.LastFailed.End().UTC()
+	}
+	if len(f.behind) == 0 {
+		return row
+	}
+	flows := map[string]int64{}
+	for i := range f.behind {
+		name := r.names.Name(f.behind[i].Pair.Caller())
+		if flows[name] == 0 {
+			row.Behind = append(row.Behind, name)
+		}
+		flows[name] += f.behind[i].Flows
+	}
+	slices.SortFunc(row.Behind, func(a, b string) int { return cmp.Or(cmp.Compare(flows[b], flows[a]), strings.Compare(a, b)) })
+	row.Behind, row.TotalBehind = head(row.Behind, limit), len(row.Behind)
+	return row
+}
+
+// A trouble is what is wrong with a call now.
+type trouble struct {
+	kind   api.Trouble
+	recent hop.Count     // Of a call that is failing.
+	behind hop.ServiceID // The middlebox of one that is hit.
+}
+
+// troubles has those of the confirmed failures that are ongoing, by the pair of each edge.
+func troubles(found []failure) map[shard.Pair]*trouble {
+	all := map[shard.Pair]*trouble{}
+	for i := range found {
+		switch f := &found[i]; {
+		case !f.Confirmed || !f.ongoing():
+		case !f.Relay:
+			all[f.Pair] = &trouble{kind: api.CallFailing, recent: f.Recent}
+		default:
+			hit := &trouble{kind: api.CallHit, behind: f.Pair.Caller()}
+			for n := range f.behind {
+				all[f.behind[n].Pair] = cmp.Or(all[f.behind[n].Pair], hit)
+			}
+		}
+	}
+	return all
 }

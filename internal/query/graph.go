@@ -1,6 +1,8 @@
 package query
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"sort"
 
@@ -9,7 +11,7 @@ import (
 )
 
 // maxRecentGraphs holds a range and the one before it, as both move on. In a redeploy
-// each takes up to 35 MB.
+// each takes up to 60 MB.
 const maxRecentGraphs = 4
 
 // A graph is a reading's edges and relays, summed by pair. Its links are immutable.
@@ -17,18 +19,65 @@ type graph struct {
 	reading
 	links []shard.Link
 	// callers has where each service's callers start and end in links.
-	callers  hop.PerService[[2]int32]
-	failures []failure
+	callers hop.PerService[[2]int32]
+	// edges and relays are sorted. The whole graph has only those that failures needs.
+	edges, relays []shard.Edge
 	// Only the whole graph has these.
 	quiet   []shard.Sighting
 	detours detours
+	// A link is shard.Flagged if it has a trouble, or has confirmed ways beside the unconfirmed.
+	troubles    map[shard.Pair]*trouble
+	unconfirmed map[shard.Pair]hop.Count
 }
 
 func isEdge(l shard.Link) bool { return l.Marks&shard.Relay == 0 }
 
-// graphOf sums lists of links. The graph keeps of r's parts only what labels need.
-func graphOf(r *reading, lists ...[]shard.Link) graph {
-	g := graph{reading: *r, links: shard.SumLinks(lists...)}
+// wholeGraph sums the parts of a Graph question.
+func wholeGraph(r *reading) graph {
+	direct, indirect := shard.SumLinks(collect(r.parts, func(p *shard.Part) []shard.Link { return p.Links })...), r.edges(nil)
+	g := graph{quiet: r.quiet(), detours: r.detours(), unconfirmed: map[shard.Pair]hop.Count{}}
+	g.edges, g.relays = telling(direct, indirect)
+	g.troubles = troubles(failures(g.edges, g.relays))
+	for edges := g.edges; len(edges) > 0; {
+		ways := leadingPair(edges)
+		if sure, others := sumWays(ways); sure.Flows > 0 && others.Flows > 0 {
+			g.unconfirmed[ways[0].Pair] = others
+		}
+		edges = edges[len(ways):]
+	}
+	var flagged []shard.Link
+	for _, pair := range union([][]shard.Pair{slices.Collect(maps.Keys(g.troubles)), slices.Collect(maps.Keys(g.unconfirmed))}) {
+		flagged = append(flagged, shard.Link{Callee: pair.Callee(), Caller: pair.Caller(), Marks: shard.Flagged})
+	}
+	g.link(r, direct, shard.LinksOf(indirect), flagged)
+	return g
+}
+
+// telling returns, as sorted edges and relays, all the ways of each pair that is failing or has a Via.
+func telling(direct []shard.Link, indirect []shard.Edge) (edges, relays []shard.Edge) {
+	var alsoCalls hop.PerService[hop.ServiceID] // By caller, one more than the last callee that it reaches by a Via.
+	rest := indirect
+	for i := range direct {
+		l := &direct[i]
+		for ; len(rest) > 0 && rest[0].Pair.Callee() <= l.Callee; rest = rest[1:] {
+			*alsoCalls.At(rest[0].Pair.Caller()) = rest[0].Pair.Callee() + 1
+		}
+		switch failing := isListed(l.Count, l.Recent); {
+		case !isEdge(*l) && failing:
+			relays = append(relays, l.Edge())
+		case isEdge(*l) && (failing || alsoCalls.Get(l.Caller) == l.Callee+1):
+			edges = append(edges, l.Edge())
+		}
+	}
+	for _, list := range [][]shard.Edge{edges, relays} {
+		slices.SortFunc(list, func(a, b shard.Edge) int { return cmp.Compare(a.Pair, b.Pair) })
+	}
+	return mergeEdges(nil, slices.DeleteFunc([][]shard.Edge{edges, indirect}, func(l []shard.Edge) bool { return len(l) == 0 })), relays
+}
+
+// link sums lists of links. The graph keeps of r's parts only what labels need.
+func (g *graph) link(r *reading, lists ...[]shard.Link) {
+	g.reading, g.links = *r, shard.SumLinks(lists...)
 	g.parts = []shard.Part{{Late: slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })...)}}
 	for first, end := 0, 0; first < len(g.links); first = end {
 		for end < len(g.links) && g.links[end].Callee == g.links[first].Callee {
@@ -36,7 +85,6 @@ func graphOf(r *reading, lists ...[]shard.Link) graph {
 		}
 		*g.callers.At(g.links[first].Callee) = [2]int32{int32(first), int32(end)}
 	}
-	return g
 }
 
 func (g *graph) into(s hop.ServiceID) []shard.Link {
@@ -56,9 +104,8 @@ func (g *graph) quietInto(s hop.ServiceID) []shard.Sighting {
 func (e *Engine) readGraph(p plan, done func(graph)) {
 	if q := p.question; p.view == nil || p.empty || !q.AllCallers() || !q.AllCallees() {
 		e.read(p, func(r *reading) {
-			edges := r.edges(nil)
-			g := graphOf(r, shard.LinksOf(edges))
-			g.failures = failures(edges)
+			g := graph{edges: r.edges(nil), relays: r.relays()}
+			g.link(r, shard.LinksOf(g.edges))
 			done(g)
 		})
 		return
@@ -67,9 +114,7 @@ func (e *Engine) readGraph(p plan, done func(graph)) {
 	now, _ := e.now()
 	e.graphs.get(p.question, now, func(loaded func(graph, bool)) {
 		e.read(p, func(r *reading) {
-			g := graphOf(r, collect(r.parts, func(p *shard.Part) []shard.Link { return p.Links })...)
-			g.failures, g.quiet, g.detours = linkFailures(g.links), r.quiet(), r.detours()
-			loaded(g, r.worthKeeping() && r.asFinalAs(p))
+			loaded(wholeGraph(r), r.worthKeeping() && r.asFinalAs(p))
 		})
 	}, func(g graph) {
 		g.view, g.now, g.asked, g.clipped = p.view, p.now, p.asked, g.clipped || p.clipped // Its warnings are as of now.

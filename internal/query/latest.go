@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -20,7 +21,7 @@ func (p plan) end() plan {
 	q := &p.question
 	to := max(q.From, min(q.To, p.now.Window()+1))
 	from, _ := shard.RetentionOf(p.view).Cover((to - latestWindows).Start(), to.Start())
-	q.From, q.Quiet = max(q.From, from), false
+	q.From, q.Recent, q.Quiet = max(q.From, from), 0, false
 	return p
 }
 
@@ -28,6 +29,7 @@ func (p plan) end() plan {
 type ending struct {
 	edges   []shard.Edge
 	seconds float64
+	whole   *reading // Of all the range.
 }
 
 // readEnding passes on nil if the ending is not wanted, or can't be told. A missing rate
@@ -45,7 +47,7 @@ func (e *Engine) readEnding(r *reading, wanted bool, done func(*ending)) {
 			done(nil)
 			return
 		}
-		done(&ending{end.edges(nil), seconds})
+		done(&ending{end.edges(nil), seconds, r})
 	})
 }
 
@@ -58,24 +60,35 @@ func (e *ending) ofEdge(edge *shard.Edge) *api.Latest {
 	if at, found := slices.BinarySearchFunc(e.edges, edge, func(a shard.Edge, b *shard.Edge) int { return a.Compare(b) }); found {
 		flows = e.edges[at].Flows
 	}
-	return e.latest(flows, float64(edge.Flows)/(edge.Last.End().UTC().Sub(edge.First.Start().UTC())).Seconds())
+	return e.latest(flows, float64(edge.Flows)/(edge.Last.End().UTC().Sub(edge.First.Start().UTC())).Seconds(), edge.Last)
 }
 
-// ofPair returns the latest rate of all ways of a pair, which has had the usual rate.
-func (e *ending) ofPair(pair shard.Pair, usual float64) *api.Latest {
+// ofPair returns the latest rate of all ways of a pair, which has had the usual rate on the range's edges.
+func (e *ending) ofPair(pair shard.Pair, usual float64, edges []shard.Edge) *api.Latest {
 	if e == nil {
 		return nil
 	}
-	var flows int64
-	at, _ := slices.BinarySearchFunc(e.edges, &shard.Edge{Pair: pair}, func(a shard.Edge, b *shard.Edge) int { return a.Compare(b) })
-	for ; at < len(e.edges) && e.edges[at].Pair == pair; at++ {
-		flows += e.edges[at].Flows
-	}
-	return e.latest(flows, usual)
+	return e.latest(sumPair(e.edges, pair).Flows, usual, sumPair(edges, pair).Last)
 }
 
-func (e *ending) latest(flows int64, usual float64) *api.Latest {
-	return &api.Latest{Rate: float64(flows) / e.seconds, Stopped: flows == 0 && usual*e.seconds >= minMissedFlows}
+func sumPair(edges []shard.Edge, pair shard.Pair) (sum shard.Counts) {
+	at, _ := slices.BinarySearchFunc(edges, &shard.Edge{Pair: pair}, func(a shard.Edge, b *shard.Edge) int { return a.Compare(b) })
+	for ; at < len(edges) && edges[at].Pair == pair; at++ {
+		sum.Add(edges[at].Counts)
+	}
+	return sum
+}
+
+// latest trusts a fall only in settled windows. Until its lease has come, nothing need show that a
+// caller has gone on from a new address.
+func (e *ending) latest(flows int64, usual float64, last hop.Window) *api.Latest {
+	q, due := &e.whole.question, usual*e.seconds
+	l := &api.Latest{Rate: float64(flows) / e.seconds}
+	if due >= minMissedFlows && DefaultFactor*float64(flows) <= due {
+		l.Stopped = flows == 0 && usual*e.whole.watchedSeconds(last+1, min(q.Settled, q.To)) >= minMissedFlows
+		l.Doubtful = !l.Stopped && q.Settled < q.To
+	}
+	return l
 }
 
 // dropLatest is for an answer that is stale, although the later reading of its ending was not.

@@ -69,6 +69,15 @@ func (r *reading) likelyEdge(e *shard.Edge) api.Likely {
 	return r.likely(e.Pair, e.Flows)
 }
 
+// likelyWays is likelyEdge for some ways of one pair, which are all confirmed or all not.
+func (r *reading) likelyWays(ways []shard.Edge) api.Likely {
+	sure, others := sumWays(ways)
+	if sure.Flows > 0 || ways[0].Relay {
+		return ""
+	}
+	return r.likely(ways[0].Pair, others.Flows)
+}
+
 // countLikely fills in the labels' totals, and lists the edges that are likely real.
 func (r *reading) countLikely(a *api.EdgesAnswer, edges []shard.Edge, end *ending, limit int) {
 	var found []shard.Edge
@@ -98,13 +107,18 @@ func (r *reading) labelNew(added []difference) (likelyReal, likelyGhosts int) {
 	return likelyReal, likelyGhosts
 }
 
-// hint explains the label of one pair's edges, or returns nil if it is confirmed.
+// hint explains the label of the busiest of one pair's unconfirmed edges, or returns nil if it has none.
 func (r *reading) hint(edges []shard.Edge, limit int) *api.Hint {
-	if len(edges) == 0 || slices.ContainsFunc(edges, func(e shard.Edge) bool { return e.Confirmed || e.Pair != edges[0].Pair }) {
+	var edge *shard.Edge
+	for i := range edges {
+		if e := &edges[i]; !e.Confirmed && (edge == nil || e.Flows > edge.Flows) {
+			edge = e
+		}
+	}
+	if edge == nil || len(leadingPair(edges)) < len(edges) {
 		return nil
 	}
-	sum := byPair(slices.Clone(edges))[0]
-	h := &api.Hint{Likely: r.likelyEdge(&sum), Addresses: []api.Witness{}}
+	h := &api.Hint{Via: r.via(edge.Via), Likely: r.likelyEdge(edge), Addresses: []api.Witness{}}
 	for _, w := range r.hints.Witnesses {
 		h.Addresses = append(h.Addresses, api.Witness{
 			Address: w.Address.IP.Netip(), Network: r.table.NetworkName(w.Address.Network), Service: r.names.Name(w.Owner),
@@ -116,7 +130,7 @@ func (r *reading) hint(edges []shard.Edge, limit int) *api.Hint {
 	h.Summary = inWords(h, &r.hints)
 	h.Addresses = head(h.Addresses, limit)
 	if lag := time.Duration(r.now - r.question.Settled.Start()); lag < maxSettlingLag {
-		h.DecidedAt = sum.First.End().Add(lag).UTC().Round(time.Second)
+		h.DecidedAt = edge.First.End().Add(lag).UTC().Round(time.Second)
 	}
 	return h
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/leasemap/leasemap/internal/base/bulk"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -57,30 +58,49 @@ func (r *reading) edges(dst []shard.Edge) []shard.Edge {
 	dst = mergeEdges(dst, append(
 		collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Edges }),
 		collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Through })...))
-	for from := 0; from < len(dst); {
-		to, confirmed := from, false
-		for ; to < len(dst) && dst[to].Pair == dst[from].Pair; to++ {
-			confirmed = confirmed || dst[to].Confirmed
-		}
-		confirmed = confirmed || r.vouched(dst[from].Pair)
-		for ; from < to; from++ {
-			dst[from].Confirmed = confirmed
-		}
-	}
-	return dst
-}
-
-func (r *reading) vouched(pair shard.Pair) bool {
-	for i := range r.parts {
-		if _, found := slices.BinarySearch(r.parts[i].Vouched, pair); found {
-			return true
-		}
-	}
-	return false
+	return confirm(dst, collect(r.parts, func(p *shard.Part) []shard.Way { return p.Vouched }))
 }
 
 func (r *reading) relays() []shard.Edge {
-	return mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Relays }))
+	return confirm(mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Relays })),
+		collect(r.parts, func(p *shard.Part) []shard.Way { return p.VouchedRelays }))
+}
+
+// confirm marks the sorted edges whose ways are vouched for, by another edge or in one of the lists.
+func confirm(edges []shard.Edge, vouched [][]shard.Way) []shard.Edge {
+	for i := range edges {
+		e := &edges[i]
+		if e.Confirmed {
+			continue
+		}
+		way := e.Way() // Two edges have the same if only one is unresolved.
+		e.Confirmed = slices.ContainsFunc(edges[max(0, i-1):min(len(edges), i+2)], func(other shard.Edge) bool { return other.Confirmed && other.Way() == way })
+		for n := 0; n < len(vouched) && !e.Confirmed; n++ {
+			_, e.Confirmed = slices.BinarySearchFunc(vouched[n], way, shard.Way.Compare)
+		}
+	}
+	return edges
+}
+
+// leadingPair returns the ways of the first pair of sorted edges.
+func leadingPair(edges []shard.Edge) []shard.Edge {
+	n := 1
+	for n < len(edges) && edges[n].Pair == edges[0].Pair {
+		n++
+	}
+	return edges[:n]
+}
+
+// sumWays sums the confirmed edges, and the others.
+func sumWays(edges []shard.Edge) (confirmed, others hop.Count) {
+	for i := range edges {
+		if edges[i].Confirmed {
+			confirmed = confirmed.Plus(edges[i].Count)
+		} else {
+			others = others.Plus(edges[i].Count)
+		}
+	}
+	return confirmed, others
 }
 
 // byPair sums, in place, the ways of each pair of sorted edges.
@@ -90,7 +110,7 @@ func byPair(edges []shard.Edge) []shard.Edge {
 		if last := len(pairs) - 1; last >= 0 && pairs[last].Pair == e.Pair {
 			pairs[last].Add(e.Counts)
 		} else {
-			pairs = append(pairs, shard.Edge{Pair: e.Pair, Counts: e.Counts, Confirmed: e.Confirmed})
+			pairs = append(pairs, shard.Edge{Pair: e.Pair, Counts: e.Counts})
 		}
 	}
 	return pairs

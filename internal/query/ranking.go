@@ -21,15 +21,17 @@ const (
 // fleet nearly every service has such a path to every other.
 const faintShare = 0.01
 
+// strongShare is the dependence at which a path is listed even if it goes through a hub.
+const strongShare = 0.1
+
 // An urgency orders paths by what they say in an incident, before anything else does.
 type urgency uint8
 
 const (
 	failingCall urgency = iota
 	quietCall
-	newCall // A direct one that is likely real.
 	ordinaryCall
-	remoteCall // It is faint, or beyond a hub.
+	remoteCall // It is faint, or folded behind a hub.
 	ghostCall  // Some call on the path is likely a ghost.
 )
 
@@ -122,21 +124,21 @@ func (r *ranker) extend(c call, flows int64, rest, hub *trail) trail {
 	return t
 }
 
+func (t *trail) folded() bool { return t.hub != nil && (t.uncounted || t.share < strongShare) }
+
 func (t *trail) judge() urgency {
 	direct := t.rest == nil
 	switch {
 	case t.label == api.LikelyGhost:
 		return ghostCall
-	case t.hub != nil:
+	case t.folded():
 		return remoteCall
-	case isFailing(t.failed, t.flows):
+	case t.trouble != nil:
 		return failingCall
 	case t.doubt == quiet && (direct || t.rest.urgency <= quietCall): // Elsewhere it is just a rare caller.
 		return quietCall
 	case t.doubt >= quiet || !direct && (t.share < faintShare || t.rest.urgency == remoteCall):
 		return remoteCall
-	case direct && t.label == api.LikelyReal:
-		return newCall
 	}
 	return ordinaryCall
 }
@@ -212,7 +214,7 @@ func (r *ranker) order(a, b *trail) int {
 }
 
 // ranking lists the trails that a filter picks. Without a filter, it folds the likely
-// ghosts and those beyond a hub.
+// ghosts and the weak paths through a hub.
 func (r *ranker) ranking(f BlastFilter, m *matcher) api.Ranking {
 	a := api.Ranking{Services: []api.Dependent{}, Depths: []int{}}
 	filtered := m != nil || f.Distance > 0 || f.Ghosts
@@ -228,8 +230,8 @@ func (r *ranker) ranking(f BlastFilter, m *matcher) api.Ranking {
 		case filtered && !t.pickedBy(f, m):
 		case !filtered && t.urgency == ghostCall:
 			a.LikelyGhosts++
-		case filtered || t.hub == nil:
-			if listed = append(listed, t); t.urgency == remoteCall && t.hub == nil {
+		case filtered || !t.folded():
+			if listed = append(listed, t); t.urgency == remoteCall && !t.folded() {
 				a.Faint++
 			}
 		default:
@@ -239,13 +241,26 @@ func (r *ranker) ranking(f BlastFilter, m *matcher) api.Ranking {
 			folds[t.hub.caller].add(t)
 		}
 	}
-	slices.SortFunc(listed, r.order)
+	slices.SortFunc(listed, func(t, u *trail) int {
+		if c := cmp.Or(cmp.Compare(t.urgency, u.urgency), cmp.Compare(t.listedDoubt(), u.listedDoubt()), cmp.Compare(u.share, t.share)); c != 0 {
+			return c
+		}
+		return r.order(t, u)
+	})
 	for _, t := range head(listed, f.Limit) {
 		a.Services = append(a.Services, r.describe(t))
 	}
 	a.Total = len(listed)
 	a.Hubs, a.TotalHubs, a.BeyondHubs = r.listHubs(folds, f.Limit)
 	return a
+}
+
+// listedDoubt ranks a path that is likely real among the confirmed ones.
+func (t *trail) listedDoubt() doubt {
+	if t.worst == unconfirmed && t.label == api.LikelyReal {
+		return confirmed
+	}
+	return t.worst
 }
 
 func (t *trail) pickedBy(f BlastFilter, m *matcher) bool {
@@ -267,7 +282,7 @@ type fold struct {
 }
 
 func (f *fold) add(t *trail) {
-	if f.beyond++; isFailing(t.failed, t.flows) {
+	if f.beyond++; t.trouble != nil {
 		f.failing++
 	}
 	if t.hub.compare(f.hub) < 0 {
@@ -303,10 +318,7 @@ func (r *ranker) describe(t *trail) api.Dependent {
 	if !t.uncounted {
 		d.Dependence = t.share
 	}
-	switch {
-	case isFailing(t.failed, t.flows):
-		d.Trouble = api.CallFailing
-	case t.urgency == quietCall:
+	if r.describeTrouble(&d, t.trouble); t.urgency == quietCall {
 		d.Trouble = api.CallQuiet
 	}
 	return d

@@ -39,29 +39,34 @@ func TestBlastRadiusPutsVictimsFirstAndFoldsWhatLiesBeyondAHub(t *testing.T) {
 	n.Add(0, ago(200), 80, "orders", "db")
 	n.Add(0, ago(200), 20, "orders", "dns")
 	n.Add(1, ago(200), 50, "cart", "orders")
-	n.Add(1, ago(200), 50, "cart", "dns")
-	n.Add(1, ago(200), 5, "web", "cart") // Its shortest path is through the hub.
+	n.Add(1, ago(200), 5, "cart", "dns")
+	n.Add(1, ago(200), 45, "cart", "logs")
+	n.Add(1, ago(200), 45, "web", "logs")
+	n.Add(1, ago(200), 50, "web", "cart") // Its shortest path is through the hub.
 	n.Add(1, ago(200), 5, "web", "dns")
-	n.Add(2, ago(200), 10, "audit", "db").Fail(10)
+	n.Add(2, ago(900), 10, "audit", "db")
+	n.Add(2, ago(10), 10, "audit", "db").Fail(10)
 	n.Add(2, ago(200), 990, "audit", "logs")
 	n.Add(2, ago(900), 1, "cron", "db")
 	for _, job := range jobs(30) {
 		n.Add(0, ago(200), 1000, job, "dns")
+		n.Add(0, ago(200), 48_500, job, "logs")
 	}
-	n.Add(1, ago(200), 500, "job-7", "dns").Fail(500)
+	n.Add(0, ago(200), 59_000, "job-3", "dns") // No hub hides a service that depends on it so much.
+	n.Add(1, ago(10), 500, "job-7", "dns").Fail(500)
 
 	f := BlastFilter{Filter: Filter{Callee: "db"}, Depth: 3}
 	a := radiusOf(t, n, f)
-	want(t, ranked(a), "[audit>db:1%failing cron>db:0%quiet dns>db:100% orders>db:80% cart>orders>db:40% web>cart>orders>db:20%]")
+	want(t, ranked(a), "[audit>db:1%failing cron>db:0%quiet dns>db:100% orders>db:80% job-3>dns>db:55% cart>orders>db:40% web>cart>orders>db:20%]")
 	hub := a.Ranked.Hubs[0]
-	want(t, fmt.Sprint(hub.Path, hub.Beyond, hub.FailingBeyond, a.Ranked.BeyondHubs, a.Ranked.Depths), "[dns db] 30 1 30 [4 31 1]")
+	want(t, fmt.Sprint(hub.Path, hub.Beyond, hub.FailingBeyond, a.Ranked.BeyondHubs, a.Ranked.Depths), "[dns db] 29 1 29 [4 31 1]")
 
 	f.Distance = 3
 	want(t, ranked(radiusOf(t, n, f)), "[web>cart>orders>db:20%]")
 	f.Distance, f.Match = 0, "ORD"
 	want(t, len(ranked(radiusOf(t, n, f))), "3")
 	f.Match = "job-7"
-	want(t, ranked(radiusOf(t, n, f)), "[job-7>dns>db:100%failing]")
+	want(t, ranked(radiusOf(t, n, f)), "[job-7>dns>db:3%failing]")
 }
 
 func callersWithin(calls map[[2]string]bool, root string, depth int) []string {
@@ -114,7 +119,7 @@ func TestRankingHasEveryServiceOfTheRadiusOnceAndByRealCalls(t *testing.T) {
 	}
 }
 
-func TestBlastRadiusPutsALikelyRealCallerFirstAndFoldsLikelyGhosts(t *testing.T) {
+func TestBlastRadiusRanksALikelyRealCallerByItsShareAndFoldsLikelyGhosts(t *testing.T) {
 	n := querytest.New(1, "db", "orders", "coupons", "thumbnails", "tv", "cart", "web")
 	n.Add(0, ago(200), 900, "orders", "db")
 	n.Add(0, ago(10), 1, "coupons", "db")
@@ -133,8 +138,8 @@ func TestBlastRadiusPutsALikelyRealCallerFirstAndFoldsLikelyGhosts(t *testing.T)
 	}
 	f := BlastFilter{Filter: Filter{Callee: "db"}, Depth: 3}
 	a := radiusOf(t, n, f)
-	want(t, ranked(a), "[coupons>db:1% orders>db:100% cart>orders>db:50%]")
-	want(t, fmt.Sprintln(a.Ranked.Services[0].Likely, a.Ranked.LikelyGhosts), "real 2\n")
+	want(t, ranked(a), "[orders>db:100% cart>orders>db:50% coupons>db:1%]")
+	want(t, fmt.Sprintln(a.Ranked.Services[2].Likely, a.Ranked.LikelyGhosts), "real 2\n")
 	want(t, a.Failing[0].Likely, "ghost")
 	var labels []string
 	for _, d := range a.Doubtful {
@@ -142,5 +147,5 @@ func TestBlastRadiusPutsALikelyRealCallerFirstAndFoldsLikelyGhosts(t *testing.T)
 	}
 	want(t, labels, "[thumbnails:ghost coupons:real tv:ghost]")
 	f.Ghosts = true
-	want(t, ranked(radiusOf(t, n, f)), "[thumbnails>db:100%failing tv>thumbnails>db:100%]")
+	want(t, ranked(radiusOf(t, n, f)), "[thumbnails>db:100% tv>thumbnails>db:100%]")
 }

@@ -82,6 +82,7 @@ func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
 		p.question.Settled, p.question.Final = p.view.SettledBefore.Window(), p.view.FinalBefore.Window()
 		p.question.Caller, p.question.Callers = p.lookUp(f.Caller)
 		p.question.Callee, p.question.Callees = p.lookUp(f.Callee)
+		p.question.Recent = p.recent()
 	}
 	return p, refusal
 }

@@ -34,11 +34,11 @@ type recent[V any] struct {
 // A recentKey names a question. Its watermarks matter only once they cover the
 // range: a final answer must not draw on what was read before.
 type recentKey struct {
-	callee       hop.ServiceID
-	callees      collapse.Group
-	epoch        hop.Epoch
-	from, to     hop.Window
-	final, quiet bool
+	callee           hop.ServiceID
+	callees          collapse.Group
+	epoch            hop.Epoch
+	from, recent, to hop.Window
+	final, quiet     bool
 }
 
 type recentEntry[V any] struct {
@@ -58,7 +58,7 @@ func newRecent[V any](most int, spawn func(func())) *recent[V] {
 
 // get passes done a recent value for q. One load runs for all who ask meanwhile.
 func (c *recent[V]) get(q shard.Question, now time.Time, load loader[V], done func(V)) {
-	key := recentKey{q.Callee, q.Callees, q.Epoch, q.From, q.To, q.Final >= q.To, q.Quiet}
+	key := recentKey{q.Callee, q.Callees, q.Epoch, q.From, q.Recent, q.To, q.Final >= q.To, q.Quiet}
 	c.mu.Lock()
 	e := c.entryLocked(key, now)
 	value, filled := e.value, e.filled

@@ -21,17 +21,13 @@ func (c *checker) checkConfirmed(a answer) {
 	}
 }
 
+// everCalled reports whether a direct edge's own hop was real. A path through a middlebox does not vouch for it.
 func (c *checker) everCalled(a answer, r row) bool {
 	for start := a.Question.To; start.After(later(a.Question.From.Add(-lookBack), c.Start)); {
 		start = start.Add(-windowLength)
 		w := c.window(start)
 		if w.hops[r.hop()] > 0 {
 			return true
-		}
-		for e := range w.edges {
-			if e.caller == r.Caller && e.callee == r.Callee {
-				return true
-			}
 		}
 	}
 	return false

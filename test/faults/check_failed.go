@@ -1,10 +1,5 @@
 package main
 
-import "slices"
-
-// failingShare is the part of a pair's flows, in percent, that must have failed for it to be listed.
-const failingShare = 5
-
 // checkFailed holds the failed counts to the recomputation: exactly in rows that are final, and
 // for markers in any window.
 func (c *checker) checkFailed(a answer) {
@@ -37,27 +32,5 @@ func (c *checker) checkFailed(a answer) {
 	}
 	if q.Path == "edges" && a.allFinal() {
 		c.checkFailing(a)
-	}
-}
-
-// checkFailing checks that the failing pairs are those that the answer's own edges show.
-func (c *checker) checkFailing(a answer) {
-	flows, failed := map[hop]int{}, map[hop]int{}
-	for _, row := range a.Reply.Edges {
-		flows[row.hop()] += row.Flows
-		failed[row.hop()] += row.Failed
-	}
-	want, got := map[hop]int{}, map[hop]int{}
-	addAll(want, failed, func(h hop) bool { return 100*failed[h] >= failingShare*flows[h] })
-	for _, row := range a.Reply.Failing {
-		got[row.hop()] += row.Failed
-	}
-	c.counts["failing pairs due"] += len(want)
-	wrong := outside(got, want, want)
-	if !slices.IsSortedFunc(a.Reply.Failing, func(a, b row) int { return b.Failed - a.Failed }) {
-		wrong = append(wrong, "the most failures are not first")
-	}
-	if len(wrong) > 0 {
-		c.breach("failing-listed", a.entry, "%v", wrong)
 	}
 }

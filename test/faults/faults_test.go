@@ -71,7 +71,7 @@ func (e entry) clone() entry {
 		l.Events, e.Leases = slices.Clone(l.Events), &l
 	}
 	r := &e.Reply
-	r.Late, r.Warnings = slices.Clone(r.Late), slices.Clone(r.Warnings)
+	r.Late, r.Warnings, r.Failing = slices.Clone(r.Late), slices.Clone(r.Warnings), slices.Clone(r.Failing)
 	r.Hops, r.Edges, r.Sources, r.Windows = slices.Clone(r.Hops), slices.Clone(r.Edges), slices.Clone(r.Sources), slices.Clone(r.Windows)
 	for i := range r.Windows {
 		r.Windows[i].Notices = slices.Clone(r.Windows[i].Notices)
@@ -140,6 +140,14 @@ func withoutWarning(code string) func(*entry) bool {
 	})
 }
 
+func eachFailing(change func(*row)) func(*entry) bool {
+	return when(finalEdges, func(e *entry) {
+		for i := range e.Reply.Failing {
+			change(&e.Reply.Failing[i])
+		}
+	})
+}
+
 func eachEvent(change func(*event)) func(*entry) bool {
 	return when(func(e *entry) bool { return e.Leases != nil }, func(e *entry) {
 		for i := range e.Leases.Events {
@@ -191,6 +199,10 @@ var plants = []plant{
 		return true
 	}},
 	{"hidden failing pairs", "failing-listed", when(finalEdges, func(e *entry) { e.Reply.Failing = nil })},
+	{"an outage that is called over", "failing-listed", eachFailing(func(r *row) { r.Ongoing = !r.Ongoing })},
+	{"a recent failure that is left out", "failing-listed", eachFailing(func(r *row) { r.RecentFailed-- })},
+	{"an outage that is dated too early", "failing-listed", eachFailing(func(r *row) { r.Since = r.Since.Add(-windowLength) })},
+	{"hidden callers behind a middlebox", "failing-listed", eachFailing(func(r *row) { r.Behind = nil })},
 	{"hidden quiet callers", "quiet-callers", when(finalEdges, func(e *entry) { e.Reply.Quiet = nil })},
 	{"a quiet caller that never called", "quiet-callers", when(finalEdges, func(e *entry) { e.Reply.Quiet = []quietCaller{{Caller: "x"}} })},
 	{"an all-clear for time that nobody watched", "not-observed", withoutWarning("not_observed")},

@@ -80,13 +80,21 @@ type row struct {
 	Unresolved       bool      `json:"unresolved,omitempty"`
 	Likely           string    `json:"likely,omitempty"`
 	Latest           *struct{} `json:"latest,omitempty"`
+	// These are a failing pair's.
+	RecentFlows  int       `json:"recent_flows,omitempty"`
+	RecentFailed int       `json:"recent_failed,omitempty"`
+	Ongoing      bool      `json:"ongoing,omitempty"`
+	Since        time.Time `json:"since,omitzero"`
+	LastFailed   time.Time `json:"last_failed,omitzero"`
+	Behind       []string  `json:"behind,omitempty"`
 }
 
 type windowLabel struct {
-	Start   time.Time `json:"start"`
-	End     time.Time `json:"end"`
-	State   string    `json:"state"`
-	Notices []coded   `json:"notices,omitempty"`
+	Start     time.Time `json:"start"`
+	End       time.Time `json:"end"`
+	State     string    `json:"state"`
+	Unwatched bool      `json:"unwatched,omitempty"`
+	Notices   []coded   `json:"notices,omitempty"`
 }
 
 type possibleCaller struct {

@@ -1,6 +1,10 @@
 package hop
 
-import "github.com/leasemap/leasemap/internal/base/packed"
+import (
+	"math/bits"
+
+	"github.com/leasemap/leasemap/internal/base/packed"
+)
 
 // A Count is a number of flows, and how many of those had each attribute. As a change to
 // another Count it is signed, and any of its measures may be zero.
@@ -52,7 +56,24 @@ type Total struct {
 	Count
 	First, Last             Window
 	FirstFailed, LastFailed Window
+	// Windows has those in which each measure was above zero.
+	Windows [Measures]WindowSet
 }
+
+// A WindowSet has a bit for each window, and uses it again WindowSetSpan windows later. So it
+// means something only for a range that is no longer, as the default of five minutes is.
+type WindowSet uint32
+
+// WindowSetSpan is the number of bits in a WindowSet.
+const WindowSetSpan = 32
+
+// WindowsFrom returns the set of window first+i for each bit i.
+func WindowsFrom(first Window, run uint32) WindowSet {
+	return WindowSet(bits.RotateLeft32(run, int(first)))
+}
+
+// From undoes WindowsFrom.
+func (s WindowSet) From(first Window) uint32 { return bits.RotateLeft32(uint32(s), -int(first)) }
 
 // Seen returns the first and the last window of the m'th measure.
 func (t *Total) Seen(m int) (first, last *Window) {
@@ -79,6 +100,8 @@ func (t *Total) Add(more *Total) {
 	t.First, t.Last = earlier(t.First, t.Flows, more.First, more.Flows), max(t.Last, more.Last)
 	t.FirstFailed, t.LastFailed = earlier(t.FirstFailed, t.Failed, more.FirstFailed, more.Failed), max(t.LastFailed, more.LastFailed)
 	t.Count = t.Plus(more.Count)
+	t.Windows[0] |= more.Windows[0]
+	t.Windows[1] |= more.Windows[1]
 }
 
 // AddWindow adds the count of window w, which must have flows.
@@ -87,6 +110,9 @@ func (t *Total) AddWindow(c Count, w Window) {
 	t.First, t.Last = earlier(t.First, t.Flows, w, 1), max(t.Last, w)
 	t.FirstFailed, t.LastFailed = earlier(t.FirstFailed, t.Failed, failing, c.Failed), max(t.LastFailed, failing)
 	t.Count = t.Plus(c)
+	bit := WindowsFrom(w, 1)
+	t.Windows[0] |= bit
+	t.Windows[1] |= bit & WindowSet(above(c.Failed))
 }
 
 // earlier returns the earlier of the first windows of two measures, m and n. That of a

@@ -83,7 +83,7 @@ func rollUpEntry(key hop.Key, t *hop.Total, span Span) entry {
 }
 
 // sum sets t, which must be zero, to the total of the windows [from, to) of a minute, or of
-// a whole roll-up.
+// a whole roll-up, which is too long for t.Windows.
 func (e *entry) sum(t *hop.Total, span Span, excess []byte, from, to hop.Window) {
 	for m := range e.cells {
 		c := &e.cells[m]
@@ -103,6 +103,7 @@ func (e *entry) sum(t *hop.Total, span Span, excess []byte, from, to hop.Window)
 		}
 		if seen != 0 {
 			*t.Measure(m), *first, *last = int64(sum), span.Start+hop.Window(bits.TrailingZeros64(seen)), span.Start+hop.Window(bits.Len64(seen)-1)
+			t.Windows[m] = hop.WindowsFrom(span.Start, uint32(seen))
 		}
 	}
 }

@@ -56,6 +56,7 @@ func byName(t collapse.Table, filter collapse.Filter) map[rowName]collapse.Row {
 	rows := map[rowName]collapse.Row{}
 	for _, r := range t.Rows {
 		name := rowName{t.Paths[r.Path], r.Caller}
+		r.Windows = [hop.Measures]hop.WindowSet{} // They are for short ranges, which the shards' tests ask about.
 		if r.Path = 0; filter.MatchesPath(name.path) && (filter.Caller == collapse.Any || filter.Caller == r.Caller.Service()) {
 			rows[name] = r
 		}

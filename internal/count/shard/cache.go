@@ -34,12 +34,12 @@ type digest struct {
 	totals history.Totals
 	// For a look-back, in place of the table.
 	pairs, relayers []Sighting
-	links           []Link // For the whole graph, in place of the table.
+	links           []Link // For the whole graph. The table then has only the ways through middleboxes.
 	habits          *collapse.Habits
 }
 
 func (d *digest) bytes() int {
-	const entry, path, row, seen, link, habit = 400, 32, 56, 40, 40, 16
+	const entry, path, row, seen, link, habit = 400, 32, 64, 40, 64, 16
 	return entry + path*len(d.table.Paths) + row*len(d.table.Rows) + seen*(len(d.pairs)+len(d.relayers)) + link*len(d.links) +
 		habit*d.habits.Len()
 }

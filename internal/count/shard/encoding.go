@@ -12,16 +12,16 @@ import (
 )
 
 const (
-	questionVersion = 4
-	partVersion     = 3
+	questionVersion = 5
+	partVersion     = 4
 )
 
 // Append appends the question's encoding to dst.
 func (q Question) Append(dst []byte) []byte {
 	dst = packed.Append(append(slices.Grow(dst, 48+4*len(q.Moves)), questionVersion), uint64(q.Kind), uint64(q.Caller), uint64(q.Callee),
-		uint64(q.From), uint64(q.To), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet), uint64(q.Epoch))
+		uint64(q.From), uint64(q.To), uint64(q.Recent), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet), uint64(q.Epoch))
 	dst = appendNumbers(appendNumbers(appendNumbers(dst, q.Moves, false), q.Pairs, true), q.Whole, true)
-	return packed.AppendString(packed.AppendString(dst, q.Callers.Bits()), q.Callees.Bits())
+	return packed.AppendString(packed.AppendString(appendWays(dst, q.Ways), q.Callers.Bits()), q.Callees.Bits())
 }
 
 // DecodeQuestion reads what Question.Append wrote.
@@ -33,9 +33,9 @@ func DecodeQuestion(data []byte) (Question, error) {
 	r.Bytes(1)
 	q := Question{
 		Kind: Kind(r.Uint()), Caller: hop.ServiceID(r.Uint()), Callee: hop.ServiceID(r.Uint()),
-		From: hop.Window(r.Uint()), To: hop.Window(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
+		From: hop.Window(r.Uint()), To: hop.Window(r.Uint()), Recent: hop.Window(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
 		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Epoch: hop.Epoch(r.Uint()), Moves: readMoves(r),
-		Pairs: readNumbers[Pair](r, true), Whole: readNumbers[hop.ServiceID](r, true),
+		Pairs: readNumbers[Pair](r, true), Whole: readNumbers[hop.ServiceID](r, true), Ways: readWays(r),
 		Callers: collapse.GroupOf(r.Text()), Callees: collapse.GroupOf(r.Text()),
 	}
 	if !r.Done() {
@@ -68,7 +68,8 @@ func (p *Part) Append(dst []byte) []byte {
 		return Edge{Pair: s.Pair, Via: s.Via, Counts: Counts{Total: hop.Count{Flows: 1}.In(s.Last)}, Confirmed: s.Confirmed}
 	})
 	dst = appendNumbers(appendLinks(dst, p.Links), p.Moves, false)
-	for _, pairs := range [][]Pair{p.Vouched, p.SetAside, p.Passed} {
+	dst = appendWays(appendWays(dst, p.Vouched), p.VouchedRelays)
+	for _, pairs := range [][]Pair{p.SetAside, p.Passed} {
 		dst = appendNumbers(dst, pairs, true)
 	}
 	dst = appendPoints(appendPoints(appendNumbers(dst, p.Relayers, true), p.Points), p.PairPoints)
@@ -96,7 +97,8 @@ func DecodePart(data []byte) (Part, error) {
 	}
 	p.Earlier = readList(r, func(e Edge) Sighting { return Sighting{e.Pair, e.Via, e.Last, e.Confirmed} })
 	p.Links, p.Moves = readLinks(r), readMoves(r)
-	for _, pairs := range []*[]Pair{&p.Vouched, &p.SetAside, &p.Passed} {
+	p.Vouched, p.VouchedRelays = readWays(r), readWays(r)
+	for _, pairs := range []*[]Pair{&p.SetAside, &p.Passed} {
 		*pairs = readNumbers[Pair](r, true)
 	}
 	p.Relayers, p.Points, p.PairPoints = readNumbers[hop.ServiceID](r, true), readPoints(r), readPoints(r)
@@ -107,6 +109,12 @@ func DecodePart(data []byte) (Part, error) {
 	}
 	return p, nil
 }
+
+func appendWays(dst []byte, ways []Way) []byte {
+	return appendList(dst, ways, func(w *Way) Edge { return Edge{Pair: w.Pair, Via: w.Via, Relay: w.Relay} })
+}
+
+func readWays(r *packed.Reader) []Way { return readList(r, func(e Edge) Way { return e.Way() }) }
 
 type number interface{ ~uint32 | ~uint64 }
 

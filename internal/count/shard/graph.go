@@ -8,72 +8,93 @@ import (
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
-// graph fills in the part's links.
+// graph fills in the part's links, and its edges through middleboxes. A link can't tell one way
+// from another, and each is confirmed on its own.
 func (r *reading) graph(q Question, part *Part) error {
-	var sources []linkSource
-	for _, span := range [...]struct {
-		from, to hop.Window
-		marks    Marks
-	}{
-		{q.From, min(q.To, part.Final), Confirmed},
-		{max(q.From, part.Final), min(q.To, part.Settled), Confirmed | Provisional},
-		{max(q.From, part.Settled), q.To, Provisional},
-	} {
-		for s := range r.stretches(span.from, span.to) {
-			lists, err := r.linksIn(s, part)
-			if err != nil {
-				return err
-			}
-			for _, list := range lists {
-				sources = append(sources, linkSource{list, span.marks, span.marks&Confirmed == 0})
-			}
-		}
-	}
-	if err := r.lookBack(q, part, nil); err != nil {
-		return err
-	}
-	r.vouched = r.vouched[:0]
-	for _, pair := range part.Vouched {
-		r.vouched = append(r.vouched, Link{Callee: pair.Callee(), Caller: pair.Caller()})
-	}
-	r.merged.reset()
-	r.merged.merge(append(sources, linkSource{links: r.vouched, marks: Confirmed}))
-	part.Links, part.Vouched = bulk.Clone(r.merged.links, 0), nil
-	part.Earlier = absentFrom(part, part.Earlier)
-	return r.setAside(q, part)
-}
-
-// linksIn returns lists that add up to a stretch's links, and adds to the part's totals.
-// A reading has at most one open stretch, whose lists may be in its scratch memory.
-func (r *reading) linksIn(s stretch, part *Part) ([][]Link, error) {
-	if s.settled {
-		d, err := r.digest(ofLinks, collapse.AllEdges, s, func(t collapse.Table) *digest { return &digest{links: r.links(t)} })
-		if err != nil {
-			return nil, err
-		}
-		part.Totals.Add(d.totals)
-		return [][]Link{d.links}, nil
-	}
-	open := r.live.in(s.from, s.to)
 	var lists []windowRows
-	for _, p := range open {
+	for _, p := range r.live.in(max(q.From, r.start, r.own.settled), q.To) {
 		part.Totals.Add(p.totals)
 		if p.spilled == nil {
 			lists = append(lists, windowRows{p.window, p.rows, p.amends.in(collapse.AllKeys)})
 		}
 	}
-	middleboxes := r.direct.addDirect(lists)
-	r.sum.Reset()
-	for _, p := range open {
+	middleboxes := r.direct.addDirect(lists, q.recent())
+	sources := []linkSource{{links: r.direct.links, marks: Provisional, open: true}}
+	rows, err := r.sumRange(q, part, func(from, to hop.Window) error {
+		for s := range r.stretches(from, to) {
+			if !s.settled {
+				return r.addIndirect(s, middleboxes)
+			}
+			d, err := r.digest(ofLinks, collapse.AllEdges, s, r.linkDigest)
+			if err != nil {
+				return err
+			}
+			part.Totals.Add(d.totals)
+			r.sum.AddTable(d.table)
+			sources = append(sources, linkSource{d.links, Provisional.when(from >= part.Final), from >= part.Settled, from >= q.recent()})
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	part.Edges, sources = r.edges(rows, hasVia), append(sources, linkSource{links: r.links(rows)})
+	if err := r.lookBack(q, part, nil); err != nil {
+		return err
+	}
+	r.merged.reset()
+	r.merged.merge(append(sources, r.vouchers(part)...))
+	part.Links = bulk.Clone(r.merged.links, 0)
+	part.Earlier = absentFrom(part, part.Earlier)
+	return r.setAside(q, part)
+}
+
+func hasVia(path *collapse.Path, _ hop.Party) bool { return path.Via != "" }
+
+// vouchers turns the vouched ways that have no Via into links without flows.
+func (s *scratch) vouchers(part *Part) []linkSource {
+	s.vouched = s.vouched[:0]
+	take := func(w Way) bool {
+		if w.Via == "" {
+			s.vouched = append(s.vouched, Link{Callee: w.Pair.Callee(), Caller: w.Pair.Caller(), Marks: Relay.when(w.Relay)})
+		}
+		return w.Via == ""
+	}
+	part.Vouched = slices.DeleteFunc(part.Vouched, take)
+	edges := len(s.vouched)
+	part.VouchedRelays = slices.DeleteFunc(part.VouchedRelays, take)
+	return []linkSource{{links: s.vouched[:edges], marks: Confirmed}, {links: s.vouched[edges:], marks: Confirmed}}
+}
+
+// linkDigest splits a table into links, and the rows that have a Via.
+func (s *scratch) linkDigest(t collapse.Table) *digest {
+	d := &digest{links: s.links(counted{Table: t})}
+	paths := map[collapse.PathID]collapse.PathID{}
+	for _, row := range t.Rows {
+		if path := t.Paths[row.Path]; path.Via != "" {
+			if _, ok := paths[row.Path]; !ok {
+				paths[row.Path], d.table.Paths = collapse.PathID(len(d.table.Paths)), append(d.table.Paths, path)
+			}
+			row.Path = paths[row.Path]
+			d.table.Rows = append(d.table.Rows, row)
+		}
+	}
+	return d
+}
+
+// addIndirect adds to r.sum what addDirect left of an open stretch: the hops into middleboxes, and
+// the piles that are on disk.
+func (r *reading) addIndirect(s stretch, middleboxes []collapse.KeyRange) error {
+	for _, p := range r.live.in(s.from, s.to) {
 		f, ranges := r.forwarding(p), middleboxes
 		if p.spilled != nil {
 			ranges = []collapse.KeyRange{collapse.AllKeys}
 		}
 		if err := p.visit(ranges, func(rows collapse.Hops) { r.sum.AddHops(p.window, rows, f, collapse.AllEdges) }); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return [][]Link{r.direct.links, r.links(r.sum.Table)}, nil
+	return nil
 }
 
 // windowRows are a pile's rows, and the sum of its amends.
@@ -114,7 +135,7 @@ func (w *windowRows) next() hop.Key {
 
 // addDirect makes s the sum of the hops into plain services, which are the same links in
 // any window. It consumes the sorted lists, and returns ranges that hold their other hops.
-func (s *linkSum) addDirect(lists []windowRows) (others []collapse.KeyRange) {
+func (s *linkSum) addDirect(lists []windowRows, recent hop.Window) (others []collapse.KeyRange) {
 	s.reset()
 	var spare collapse.Hops
 	for keys := collapse.Into(0); ; {
@@ -126,10 +147,7 @@ func (s *linkSum) addDirect(lists []windowRows) (others []collapse.KeyRange) {
 				list.rows, list.change = list.rows.From(keys.Last+1), list.change.From(keys.Last+1)
 			} else {
 				rows := list.take(keys.Last, &spare)
-				for n, k := range rows.Keys {
-					caller := k.Caller()
-					s.link(caller.Service(), callee.Service(), Relay.when(caller.Middlebox())).add(rows.Counts[n], list.window)
-				}
+				s.addWindow(list.window, rows, list.window >= recent)
 			}
 			next = min(next, list.next())
 		}
@@ -144,16 +162,29 @@ func (s *linkSum) addDirect(lists []windowRows) (others []collapse.KeyRange) {
 	}
 }
 
-// links lists a table's rows as links. A pair may have several.
-func (s *scratch) links(t collapse.Table) []Link {
-	order := s.sorted(t, func(*collapse.Path, hop.Party) bool { return true },
+// addWindow adds one window's hops into the present callee. Some may have no flows.
+func (s *linkSum) addWindow(w hop.Window, rows collapse.Hops, recent bool) {
+	bit := hop.WindowsFrom(w, 1)
+	for n, k := range rows.Keys {
+		c, caller := rows.Counts[n], k.Caller()
+		l := s.link(caller.Service(), k.Callee().Service(), Relay.when(caller.Middlebox()))
+		l.add(c, w, [...]hop.WindowSet{bit & hop.WindowSet(isZero(c.Flows)-1), bit & hop.WindowSet(isZero(c.Failed)-1)})
+		if recent {
+			l.Recent = l.Recent.Plus(c)
+		}
+	}
+}
+
+// links lists the rows that have no Via as links. A pair may have several.
+func (s *scratch) links(c counted) []Link {
+	order := s.sorted(c.Table, func(path *collapse.Path, _ hop.Party) bool { return path.Via == "" },
 		func(path *collapse.Path, _ hop.Party) uint64 { return uint64(path.Callee) })
 	links := make([]Link, len(order))
 	for i, o := range order {
-		row := &t.Rows[o.row]
-		relay := row.Caller.Middlebox()
-		marks := Relay.when(relay) | Unresolved.when(!relay && t.Paths[row.Path].Unresolved)
-		links[i] = Link{Callee: hop.ServiceID(o.key), Caller: row.Caller.Service(), Count: row.Count, Marks: marks, firstFailed: uint32(row.FirstFailed)}
+		row := &c.Rows[o.row]
+		edge := edgeOf(&c.Paths[row.Path], row.Caller)
+		edge.Counts = c.counts(o.row)
+		links[i] = linkOf(&edge)
 	}
 	return links
 }

@@ -28,8 +28,8 @@ const (
 	crowdedTicks = 600
 )
 
-// A lastSeen says when each pair was last seen in the windows [from, to), in 40 bytes a
-// pair. It spares the usual question the dozen files of its look-back or, while windows
+// A lastSeen says when each way was last seen in the windows [from, to), in 40 bytes a
+// way. It spares the usual question the dozen files of its look-back or, while windows
 // are held open, hundreds of spills. It is immutable, and in no snapshot.
 type lastSeen struct {
 	from, to hop.Window
@@ -39,8 +39,8 @@ type lastSeen struct {
 	stamp           uint64
 	routes          *lease.Routes
 
-	// Pairs has the edges of the settled windows, and open those of the others.
-	pairs, open, relayers []Sighting
+	// Pairs and relayers are of the settled windows, and open and openRelayers of the others.
+	pairs, relayers, open, openRelayers []Sighting
 	// passed has, for each middlebox, a window after which no path went through it.
 	passed map[hop.ServiceID]hop.Window
 }
@@ -57,7 +57,7 @@ func (l *lastSeen) followsRoutes(routes *routeCache) bool {
 }
 
 // lastSeen returns one that has every sighting that a look picks, up to its end, or nil.
-// Those within the question's own range do no harm: they are of pairs that its part lists anyway.
+// Those within the question's own range do no harm: they are of ways that its part lists anyway.
 func (r *reading) lastSeen(at *look) *lastSeen {
 	filter := at.filter()
 	for _, l := range [...]*lastSeen{r.seen.held, r.seen.sealed} {
@@ -178,13 +178,12 @@ func (l *lastSeen) withPiles(r *reading, next lastSeen, first hop.Window) (*last
 
 // fill gives l the sightings of older, and those of the later windows in s.piece.
 func (l *lastSeen) fill(older *lastSeen, s *scratch, settled bool) {
-	added := s.sightings(s.piece.Table, settled)
-	var open []Sighting
+	added, open := s.sightings(s.piece.Table, settled), new(digest)
 	if !settled {
-		added.pairs, open = nil, added.pairs
+		added, open = open, added
 	}
-	l.pairs, l.open = latest(older.pairs, added.pairs, l.from), latest(older.open, open, l.from)
-	l.relayers = latest(older.relayers, added.relayers, l.from)
+	l.pairs, l.open = latest(older.pairs, added.pairs, l.from), latest(older.open, open.pairs, l.from)
+	l.relayers, l.openRelayers = latest(older.relayers, added.relayers, l.from), latest(older.openRelayers, open.relayers, l.from)
 	l.passed = map[hop.ServiceID]hop.Window{}
 	maps.Copy(l.passed, older.passed)
 	maps.DeleteFunc(l.passed, func(_ hop.ServiceID, last hop.Window) bool { return last < l.from })

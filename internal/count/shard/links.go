@@ -14,21 +14,31 @@ import (
 type Link struct {
 	Callee, Caller hop.ServiceID
 	hop.Count
+	Recent      hop.Count
 	Open        int64 // The flows in windows that are not settled.
-	Marks       Marks
+	windows     [hop.Measures]hop.WindowSet
 	firstFailed uint32 // Every window fits, and a graph has up to a million links.
+	Marks       Marks
 }
 
 // add adds a count, whose first failed flow is in the given window if it has any.
-func (l *Link) add(c hop.Count, firstFailed hop.Window) {
+func (l *Link) add(c hop.Count, firstFailed hop.Window, windows [hop.Measures]hop.WindowSet) {
 	// Without failed flows a window counts as the greatest, and then is stored as zero.
 	l.firstFailed = min(l.firstFailed-uint32(isZero(l.Failed)), uint32(firstFailed)|-uint32(isZero(c.Failed)))
 	l.Count = l.Plus(c)
 	l.firstFailed += uint32(isZero(l.Failed))
+	l.windows[0] |= windows[0]
+	l.windows[1] |= windows[1]
 }
 
-// FirstFailed returns the first window in which the link had a failed flow, if it had any.
-func (l Link) FirstFailed() hop.Window { return hop.Window(l.firstFailed) }
+// Edge returns the link as an edge with no Via. It lacks First, Last, LastFailed and Provisional.
+func (l *Link) Edge() Edge {
+	total := hop.Total{Count: l.Count, FirstFailed: hop.Window(l.firstFailed), Windows: l.windows}
+	return Edge{
+		Pair: NewPair(l.Caller, l.Callee), Counts: Counts{Total: total, Open: l.Open, Recent: l.Recent},
+		Relay: l.Marks&Relay != 0, Confirmed: l.Marks&Confirmed != 0,
+	}
+}
 
 // Marks describe a Link.
 type Marks uint8
@@ -39,17 +49,22 @@ const (
 	Unresolved
 	Provisional
 	Confirmed
+	// Flagged is the asker's to use. No shard sets it.
+	Flagged
 )
 
 // LinksOf returns a link for each of the sorted edges.
 func LinksOf(edges []Edge) []Link {
 	links := make([]Link, len(edges))
 	for i := range edges {
-		e := &edges[i]
-		marks := Relay.when(e.Relay) | Unresolved.when(e.Unresolved) | Provisional.when(e.Provisional > 0) | Confirmed.when(e.Confirmed)
-		links[i] = Link{e.Pair.Callee(), e.Pair.Caller(), e.Count, e.Open, marks, uint32(e.FirstFailed)}
+		links[i] = linkOf(&edges[i])
 	}
 	return links
+}
+
+func linkOf(e *Edge) Link {
+	marks := Relay.when(e.Relay) | Unresolved.when(e.Unresolved) | Provisional.when(e.Provisional > 0) | Confirmed.when(e.Confirmed)
+	return Link{e.Pair.Callee(), e.Pair.Caller(), e.Count, e.Recent, e.Open, e.Windows, uint32(e.FirstFailed), marks}
 }
 
 func (m Marks) when(earned bool) Marks {
@@ -97,9 +112,9 @@ func (s *linkSum) link(caller, callee hop.ServiceID, marks Marks) *Link {
 
 // A linkSource is a list, and marks to give each of its links.
 type linkSource struct {
-	links []Link
-	marks Marks
-	open  bool // All its flows are in open windows.
+	links        []Link
+	marks        Marks
+	open, recent bool // All its flows are in such windows.
 }
 
 const noCallee = hop.ServiceID(math.MaxUint32)
@@ -113,12 +128,16 @@ func (s *linkSum) merge(sources []linkSource) {
 			links, marks := sources[i].links, sources[i].marks
 			for ; len(links) > 0 && links[0].Callee == callee; links = links[1:] {
 				l := &links[0]
-				sum := s.link(l.Caller, callee, l.Marks|marks)
-				sum.add(l.Count, hop.Window(l.firstFailed))
-				sum.Open += l.Open
+				open, recent := l.Open, l.Recent
 				if sources[i].open {
-					sum.Open += l.Flows
+					open = l.Flows
 				}
+				if sources[i].recent {
+					recent = l.Count
+				}
+				sum := s.link(l.Caller, callee, l.Marks|marks|Confirmed.when(open < l.Flows))
+				sum.add(l.Count, hop.Window(l.firstFailed), l.windows)
+				sum.Open, sum.Recent = sum.Open+open, sum.Recent.Plus(recent)
 			}
 			if sources[i].links = links; len(links) > 0 {
 				next = min(next, links[0].Callee)

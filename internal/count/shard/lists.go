@@ -9,10 +9,11 @@ import (
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
-// counted is a table, with the provisional and the open flows of its first rows.
+// counted is a table, with the provisional, the open and the recent flows of its first rows.
 type counted struct {
 	collapse.Table
 	provisional, open []int64
+	recent            []hop.Count
 }
 
 func (c *counted) counts(n int) Counts {
@@ -22,6 +23,9 @@ func (c *counted) counts(n int) Counts {
 	}
 	if n < len(c.open) {
 		counts.Open = c.open[n]
+	}
+	if n < len(c.recent) {
+		counts.Recent = c.recent[n]
 	}
 	return counts
 }

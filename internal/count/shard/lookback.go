@@ -14,13 +14,13 @@ type look struct {
 	Question
 	part  *Part
 	since hop.Window
-	// Whether the question needs the pairs of settled windows, those of all, and the relayers.
+	// Whether the question needs the ways of settled windows, those of all, and the relayers.
 	vouching, quiet, relaying bool
-	settled                   []Pair
+	edges, relays             []Way // Of settled windows.
 	earlier                   []Sighting
 }
 
-// lookBack reads the hour before the range, to confirm the part's edges and to list the
+// lookBack reads the hour before the range, to confirm the part's ways and to list the
 // earlier callers and who relayed to the callee. Relays are those of the range itself.
 func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 	l := look{
@@ -30,8 +30,8 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 	}
 	from := lookBackStart(q)
 	if index := r.lastSeen(&l); index != nil {
-		l.add(l.asked(index.pairs), index.relayers, true)
-		l.add(l.asked(index.open), nil, false)
+		l.add(l.asked(index.pairs), l.asked(index.relayers), true)
+		l.add(l.asked(index.open), l.asked(index.openRelayers), false)
 		from = max(from, index.to)
 	}
 	for s := range r.lookBackStretches(from, q.From, part.Settled) {
@@ -57,7 +57,8 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 		part.Relayers = slices.Compact(part.Relayers)
 	}
 	if q.Kind != Stops {
-		part.Vouched = confirm(part.Through, confirm(part.Edges, l.settled, part.Settled), part.Settled)
+		part.Vouched = confirm(part.Through, confirm(part.Edges, l.edges, part.Settled), part.Settled)
+		part.VouchedRelays = confirm(part.Relays, l.relays, part.Settled)
 	}
 	return nil
 }
@@ -65,12 +66,13 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 // asked returns those of an index's sightings that the question is about.
 func (l *look) asked(seen []Sighting) []Sighting {
 	seen = into(seen, l.Callee)
-	if !l.Callers.Narrows() && !l.Callees.Narrows() {
+	f := l.filter()
+	if !f.Callers.Narrows() && !f.Callees.Narrows() {
 		return seen
 	}
 	var asked []Sighting
 	for _, s := range seen {
-		if l.Callers.Admits(s.Pair.Caller()) && l.Callees.Admits(s.Pair.Callee()) {
+		if f.Callers.Admits(s.Pair.Caller()) && f.Callees.Admits(s.Pair.Callee()) {
 			asked = append(asked, s)
 		}
 	}
@@ -79,7 +81,7 @@ func (l *look) asked(seen []Sighting) []Sighting {
 
 // add takes the sightings of some windows, which are all settled or all open.
 func (l *look) add(pairs, relayers []Sighting, settled bool) {
-	// An index reaches into the range. The part's own rows say all about the pairs seen there,
+	// An index reaches into the range. The part's own rows say all about the ways seen there,
 	// which are nearly all.
 	l.earlier = l.earlier[:0]
 	for i := range pairs {
@@ -89,7 +91,7 @@ func (l *look) add(pairs, relayers []Sighting, settled bool) {
 	}
 	pairs = l.earlier
 	if l.vouching && settled {
-		l.settled = union(l.settled, pairs, l.since)
+		l.edges, l.relays = union(l.edges, pairs, l.since, false), union(l.relays, relayers, l.since, true)
 	}
 	if l.quiet && len(pairs) > 0 {
 		l.part.Earlier = latest(l.part.Earlier, absentFrom(l.part, pairs), l.since)
@@ -130,7 +132,7 @@ func (r *reading) lookBackStretches(from, to, settled hop.Window) iter.Seq[stret
 	}
 }
 
-// sightings sums up a table by pair, the edges apart from the relays.
+// sightings sums up a table by way, the edges apart from the relays.
 func (s *scratch) sightings(t collapse.Table, settled bool) *digest {
 	list := func(relays bool) []Sighting {
 		order := s.sorted(t, func(_ *collapse.Path, caller hop.Party) bool { return caller.Middlebox() == relays }, pairKey)
@@ -144,36 +146,38 @@ func (s *scratch) sightings(t collapse.Table, settled bool) *digest {
 	return &digest{pairs: list(false), relayers: list(true)}
 }
 
-// union returns the sorted pairs, with those of more that were seen since a window.
-func union(pairs []Pair, more []Sighting, since hop.Window) []Pair {
+// union returns the sorted ways, with those of more that were seen since a window.
+func union(ways []Way, more []Sighting, since hop.Window, relays bool) []Way {
 	if len(more) == 0 {
-		return pairs
+		return ways
 	}
-	all := make([]Pair, 0, max(len(pairs), len(more))+len(more)/8)
+	all := make([]Way, 0, max(len(ways), len(more))+len(more)/8)
 	for i := range more {
-		s := &more[i]
-		for ; len(pairs) > 0 && pairs[0] < s.Pair; pairs = pairs[1:] {
-			all = append(all, pairs[0])
+		way := Way{more[i].Pair, more[i].Via, relays}
+		for ; len(ways) > 0 && ways[0].Compare(way) < 0; ways = ways[1:] {
+			all = append(all, ways[0])
 		}
-		if s.Last >= since && (len(pairs) == 0 || pairs[0] != s.Pair) {
-			all = append(all, s.Pair)
+		if more[i].Last >= since && (len(ways) == 0 || ways[0] != way) {
+			all = append(all, way)
 		}
 	}
-	return append(all, pairs...)
+	return append(all, ways...)
 }
 
-// confirm marks the edges of each pair that is in seen or has a settled flow. It
-// returns, in seen's memory, the pairs that have no edge.
-func confirm(edges []Edge, seen []Pair, settled hop.Window) []Pair {
+// confirm marks the edges of each way that is in seen or has a settled flow. It
+// returns, in seen's memory, the ways that have no edge.
+func confirm(edges []Edge, seen []Way, settled hop.Window) []Way {
 	rest := seen[:0]
 	for len(edges) > 0 {
-		pair, confirmed, n := edges[0].Pair, false, 0
-		for ; len(seen) > 0 && seen[0] <= pair; seen = seen[1:] {
-			if confirmed = seen[0] == pair; !confirmed {
+		way, confirmed, n := edges[0].Way(), edges[0].First < settled, 1
+		for ; len(seen) > 0 && seen[0].Compare(way) <= 0; seen = seen[1:] {
+			if seen[0] == way {
+				confirmed = true
+			} else {
 				rest = append(rest, seen[0])
 			}
 		}
-		for ; n < len(edges) && edges[n].Pair == pair; n++ {
+		for ; n < len(edges) && edges[n].Pair == way.Pair && edges[n].Via == way.Via; n++ {
 			confirmed = confirmed || edges[n].First < settled
 		}
 		for i := range n {

@@ -98,6 +98,9 @@ func (m *model) facts(late bool, q Question, start hop.Window) (facts []fact) {
 				f.edge = Edge{Pair: NewPair(k.Caller().Service(), path.Callee), Via: path.Via, Unresolved: path.Unresolved}
 			}
 			f.edge.Counts = countsIn(w, c, !late && w >= q.Final, !late && w >= q.Settled)
+			if !late && q.Kind == Edges && q.Recent != 0 && w >= q.Recent {
+				f.edge.Recent = c
+			}
 			facts = append(facts, f)
 		}
 	}
@@ -116,8 +119,8 @@ func (m *model) passed(w hop.Window, k hop.Key, usual, aside []hop.Key) (proxies
 
 func countsIn(w hop.Window, c hop.Count, provisional, open bool) Counts {
 	counts := Counts{Total: hop.Total{Count: c, First: w, Last: w}}
-	if c.Failed > 0 {
-		counts.FirstFailed, counts.LastFailed = w, w
+	if counts.Windows[0] = 1 << (w % 32); c.Failed > 0 {
+		counts.FirstFailed, counts.LastFailed, counts.Windows[1] = w, w, 1<<(w%32)
 	}
 	if provisional {
 		counts.Provisional = c.Flows
@@ -187,7 +190,7 @@ func (m *model) quiet(q Question, start hop.Window) (quiet []Sighting) {
 type answer struct {
 	Edges, Through, Relays, Late map[Edge]Counts
 	Hops, LateHops               map[Hop]Counts
-	Confirmed                    map[Pair]bool // Of the pairs in Edges.
+	Confirmed                    map[Way]bool // Of the ways in Edges, Through and Relays.
 	Relayers                     map[hop.ServiceID]bool
 	Flows, Unattributed          int64
 	Series                       map[int]hop.Count
@@ -195,14 +198,15 @@ type answer struct {
 }
 
 type pairPoint struct {
-	Pair  Pair
-	Point int
+	Way    Way
+	Point  int
+	AnyVia bool
 }
 
 func newAnswer() *answer {
 	return &answer{
 		Edges: map[Edge]Counts{}, Through: map[Edge]Counts{}, Relays: map[Edge]Counts{}, Late: map[Edge]Counts{},
-		Hops: map[Hop]Counts{}, LateHops: map[Hop]Counts{}, Confirmed: map[Pair]bool{}, Relayers: map[hop.ServiceID]bool{},
+		Hops: map[Hop]Counts{}, LateHops: map[Hop]Counts{}, Confirmed: map[Way]bool{}, Relayers: map[hop.ServiceID]bool{},
 		Series: map[int]hop.Count{}, PairSeries: map[pairPoint]hop.Count{},
 	}
 }
@@ -224,6 +228,8 @@ func addCounts[K comparable](into map[K]Counts, key K, more Counts) {
 	more.LastFailed = max(more.LastFailed, sum.LastFailed)
 	more.Flows, more.Failed = more.Flows+sum.Flows, more.Failed+sum.Failed
 	more.Provisional, more.Open = more.Provisional+sum.Provisional, more.Open+sum.Open
+	more.Recent = more.Recent.Plus(sum.Recent)
+	more.Windows = [...]hop.WindowSet{more.Windows[0] | sum.Windows[0], more.Windows[1] | sum.Windows[1]}
 	into[key] = more
 }
 
@@ -245,11 +251,11 @@ func passesCallee(q Question, e Edge) bool {
 
 func (m *model) answer(q Question, start hop.Window) *answer {
 	a := newAnswer()
-	seen := map[Pair]bool{}
+	seen := map[Way]bool{}
 	for _, f := range m.facts(false, q, start) {
 		e := f.edge
-		if !e.Relay && f.window < q.Settled {
-			seen[e.Pair] = true
+		if f.window < q.Settled {
+			seen[e.Way()] = true
 		}
 		if e.Relay && !q.AllCallees() && toCallee(q, e.Pair.Callee()) && (q.Kind == Stops || q.Kind == Edges && q.AllCallers()) {
 			a.Relayers[e.Pair.Caller()] = true
@@ -263,8 +269,10 @@ func (m *model) answer(q Question, start hop.Window) *answer {
 			}
 		}
 	}
-	for e := range a.Edges {
-		a.Confirmed[e.Pair] = q.Kind == Edges && seen[e.Pair]
+	for _, edges := range []map[Edge]Counts{a.Edges, a.Through, a.Relays} {
+		for e := range edges {
+			a.Confirmed[e.Way()] = q.Kind == Edges && seen[e.Way()]
+		}
 	}
 	for _, f := range m.facts(true, q, start) {
 		switch {
@@ -295,11 +303,17 @@ func (a *answer) add(q Question, f fact) {
 		} else {
 			addCounts(a.Through, bare(e), e.Counts)
 		}
-	case q.Kind == Series && !e.Relay && (ends || passesCallee(q, e)):
+	case q.Kind == Series && (ends || passesCallee(q, e)):
 		point := int(f.window/q.Step - q.From/q.Step)
+		if slices.Contains(q.Ways, e.Way()) {
+			addPoint(a.PairSeries, pairPoint{e.Way(), point, false}, e.Count)
+		}
+		if e.Relay {
+			return
+		}
 		addPoint(a.Series, point, e.Count)
 		if slices.Contains(q.Pairs, e.Pair) {
-			addPoint(a.PairSeries, pairPoint{e.Pair, point}, e.Count)
+			addPoint(a.PairSeries, pairPoint{Way{Pair: e.Pair}, point, true}, e.Count)
 		}
 	}
 }
@@ -318,9 +332,9 @@ func mergeParts(q Question, parts []Part) *answer {
 				addCounts(*into, Hop{Key: h.Key, Via: h.Via, Unresolved: h.Unresolved}, h.Counts)
 			}
 		}
-		for _, e := range p.Edges {
-			a.Confirmed[e.Pair] = a.Confirmed[e.Pair] || e.Confirmed ||
-				slices.ContainsFunc(parts, func(p Part) bool { return slices.Contains(p.Vouched, e.Pair) })
+		for _, e := range slices.Concat(p.Edges, p.Through, p.Relays) {
+			a.Confirmed[e.Way()] = a.Confirmed[e.Way()] || e.Confirmed ||
+				slices.ContainsFunc(parts, func(p Part) bool { return slices.Contains(slices.Concat(p.Vouched, p.VouchedRelays), e.Way()) })
 		}
 		for _, s := range p.Relayers {
 			a.Relayers[s] = true
@@ -335,7 +349,11 @@ func (a *answer) addSeries(q Question, p Part) {
 		addPoint(a.Series, point, c)
 	}
 	for i, c := range p.PairPoints {
-		addPoint(a.PairSeries, pairPoint{q.Pairs[i/q.Points()], i % q.Points()}, c)
+		if n := i / q.Points(); n < len(q.Pairs) {
+			addPoint(a.PairSeries, pairPoint{Way{Pair: q.Pairs[n]}, i % q.Points(), true}, c)
+		} else {
+			addPoint(a.PairSeries, pairPoint{q.Ways[n-len(q.Pairs)], i % q.Points(), false}, c)
+		}
 	}
 }
 

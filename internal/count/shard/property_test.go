@@ -300,6 +300,11 @@ func (tr *trial) question() Question {
 			if q.Kind == Series && tr.random.IntN(2) == 0 {
 				q.Pairs = append(q.Pairs, NewPair(caller, callee))
 			}
+			for _, way := range []Way{{}, {Relay: true}, {Via: collapse.NewVia(proxyID)}, {Via: collapse.NewVia(gatewayID)}} {
+				if way.Pair = NewPair(caller, callee); q.Kind == Series && tr.random.IntN(2) == 0 {
+					q.Ways = append(q.Ways, way)
+				}
+			}
 		}
 	}
 	return q
@@ -311,6 +316,8 @@ func (tr *trial) check(q Question) {
 	// The asker's view may be a little behind.
 	q.Settled = tr.settled - pick[hop.Window](tr.random, 0, 0, 3)
 	q.Final = min(q.Settled, tr.final-pick[hop.Window](tr.random, 0, 0, 7))
+	q.Recent, _ = kept.Cover((q.To - pick[hop.Window](tr.random, 0, 3, 3, 20)).Start(), q.To.Start())
+	slices.SortFunc(q.Ways, Way.Compare)
 	if q.Kind == Series {
 		q.Step = kept.SeriesStep(q.From, q.To)
 	}
@@ -348,8 +355,24 @@ func (tr *trial) check(q Question) {
 			}
 		}
 	}
+	if q.To-q.From > hop.WindowSetSpan {
+		for _, a := range []*answer{got, want} {
+			dropWindows(a.Edges, a.Through, a.Relays, a.Late)
+			dropWindows(a.Hops, a.LateHops)
+		}
+	}
 	if !reflect.DeepEqual(got, want) {
 		tr.Fatalf("%+v\n got %+v\nwant %+v", q, got, want)
+	}
+}
+
+// dropWindows is for a range that is too long for them to mean anything.
+func dropWindows[K comparable](lists ...map[K]Counts) {
+	for _, rows := range lists {
+		for key, c := range rows {
+			c.Windows = [hop.Measures]hop.WindowSet{}
+			rows[key] = c
+		}
 	}
 }
 
@@ -429,23 +452,36 @@ func (tr *trial) checkGraph(q Question, parts []Part) {
 		got, want := map[Link]Link{}, map[Link]Link{}
 		add := func(to map[Link]Link, l Link) {
 			key := Link{Callee: l.Callee, Caller: l.Caller, Marks: l.Marks & Relay}
-			if key.Marks == Relay {
-				l.Marks &^= Confirmed
-			}
 			sum := to[key]
 			if sum.Failed == 0 || l.Failed > 0 && l.firstFailed < sum.firstFailed {
 				sum.firstFailed = l.firstFailed
 			}
-			to[key] = Link{Count: sum.Plus(l.Count), Open: sum.Open + l.Open, Marks: sum.Marks | l.Marks, firstFailed: sum.firstFailed}
+			to[key] = Link{
+				Count: sum.Plus(l.Count), Recent: sum.Recent.Plus(l.Recent), Open: sum.Open + l.Open, Marks: sum.Marks | l.Marks, firstFailed: sum.firstFailed,
+				windows: [...]hop.WindowSet{sum.windows[0] | l.windows[0], sum.windows[1] | l.windows[1]},
+			}
 		}
 		for _, l := range graph.Links {
 			add(got, l)
 		}
-		for _, l := range slices.Concat(LinksOf(edges.Edges), LinksOf(edges.Relays)) {
-			add(want, l)
+		var indirect []Edge
+		var vouched []Way
+		for _, e := range slices.Concat(edges.Edges, edges.Relays) {
+			if e.Via != "" {
+				indirect = append(indirect, e)
+			} else {
+				add(want, linkOf(&e))
+			}
 		}
-		for _, pair := range edges.Vouched {
-			add(want, Link{Callee: pair.Callee(), Caller: pair.Caller(), Marks: Confirmed})
+		for _, w := range slices.Concat(edges.Vouched, edges.VouchedRelays) {
+			if w.Via != "" {
+				vouched = append(vouched, w)
+			} else {
+				add(want, linkOf(&Edge{Pair: w.Pair, Relay: w.Relay, Confirmed: true}))
+			}
+		}
+		if !slices.Equal(graph.Edges, indirect) || !slices.Equal(graph.Vouched, vouched) {
+			tr.Fatalf("%+v\n got %+v and %v\nwant %+v and %v", q, graph.Edges, graph.Vouched, indirect, vouched)
 		}
 		inOrder := slices.IsSortedFunc(graph.Links, func(a, b Link) int { return cmp.Compare(a.Callee, b.Callee) })
 		if !maps.Equal(got, want) || len(got) != len(graph.Links) || !inOrder || graph.Totals != edges.Totals || !slices.Equal(graph.Late, edges.Late) {

@@ -19,8 +19,8 @@ const LookBack = history.Hour
 type Kind uint8
 
 const (
-	// Edges fills Edges, Vouched, Relays and Late and, for one callee, Through. For one
-	// callee and Any caller it fills Relayers too.
+	// Edges fills Edges, Relays, Late, both lists of the vouched and, for one callee, Through.
+	// For one callee and Any caller it fills Relayers too.
 	Edges Kind = iota
 	// Hops fills Hops and LateHops and, with a Limit, Unlisted and Parties.
 	Hops
@@ -33,7 +33,7 @@ const (
 	// row for each way that a hop was followed, and with the relays between them.
 	Sources
 	// Graph is about all services. It fills Links, Late, SetAside and Passed, at a fraction
-	// of the cost of Edges.
+	// of the cost of Edges. Only the ways through middleboxes are in Edges and Vouched.
 	Graph
 	// Series fills Points and PairPoints, with the flows of what Edges lists in Edges and Through.
 	Series
@@ -49,6 +49,8 @@ type Question struct {
 
 	// The windows in [From, To), as Cover returns them.
 	From, To hop.Window
+	// Recent, unless zero, is the first window that an Edges or Graph question counts as recent.
+	Recent hop.Window
 
 	// The asker's watermarks. A shard treats no later window as settled or final, so
 	// that all parts of an answer draw the lines at the same place.
@@ -59,9 +61,10 @@ type Question struct {
 	Moves Moves
 
 	// Step is the windows in each point of a Series. Take it from SeriesStep. Each of
-	// Pairs, which are sorted, gets a series of its own.
+	// Pairs and of Ways, which are sorted, gets a series of its own.
 	Step  hop.Window
 	Pairs []Pair
+	Ways  []Way
 	// Limit, if not zero, lets a Hops question leave out all but the first so many hops by
 	// flows, caller's name, callee's name and port. Those that it lists have no times and no
 	// Open. It leaves out none with an end in Whole, which is sorted. See Part.Parties.
@@ -116,21 +119,21 @@ type Part struct {
 	Relays  []Edge // Via is empty and Unresolved false.
 	Late    []Edge // Edges and relays from the late ledger, by Relay.
 
-	// Links has the edges and the relays. One without flows only vouches for its pair.
+	// Links has the relays, and the edges with no Via. One without flows only vouches for its way.
 	Links []Link
 
-	// Vouched lists, in order, the pairs that this shard saw in a settled window of
-	// the range or the look-back, and has no edge for in Edges or Through. A pair is
-	// confirmed if any part vouches for it or has a Confirmed edge for it. The list
-	// is empty if the whole range is settled.
-	Vouched []Pair
+	// Vouched lists, in order, the ways that this shard saw in a settled window of the
+	// look-back, and has no edge for in Edges or Through. A way is confirmed if any part
+	// vouches for it or has a Confirmed edge for it. VouchedRelays is the same for Relays.
+	// The lists are empty if the whole range is settled.
+	Vouched, VouchedRelays []Way
 
 	// Relayers lists, in order, the middleboxes that relayed straight to the callee
 	// in the range or the look-back.
 	Relayers []hop.ServiceID
 
-	// Earlier lists, in order, the pairs that had an edge in this shard in the look-back,
-	// and have none here in the range. QuietCallers decides which are quiet.
+	// Earlier lists, in order, the ways of the pairs that had an edge in this shard in the
+	// look-back, and have none here in the range. QuietCallers decides which are quiet.
 	Earlier []Sighting
 
 	// SetAside lists, in order, the hops that proxies made in open windows of the range and
@@ -150,7 +153,7 @@ type Part struct {
 	Parties  []hop.Party
 
 	// Points has the flows at each of Question.Points. PairPoints has such a series for
-	// each of Question.Pairs, one after another.
+	// each of Question.Pairs and then of Question.Ways, one after another.
 	Points, PairPoints []hop.Count
 }
 
@@ -172,11 +175,28 @@ func (p Pair) Caller() hop.ServiceID { return hop.ServiceID(p) }
 // Callee returns the service that was called.
 func (p Pair) Callee() hop.ServiceID { return hop.ServiceID(p >> 32) }
 
+// A Way is an edge's or a relay's pair, and the middleboxes in between.
+type Way struct {
+	Pair  Pair
+	Via   collapse.Via
+	Relay bool
+}
+
+// Compare orders ways as Edge.Compare does.
+func (w Way) Compare(other Way) int {
+	if w.Pair != other.Pair {
+		return cmp.Compare(w.Pair, other.Pair)
+	}
+	return cmp.Or(cmp.Compare(w.Via, other.Via), collapse.CompareFlags(w.Relay, other.Relay))
+}
+
 // Counts sums a row over a range. Flows is positive.
 type Counts struct {
 	hop.Total
 	// The flows in windows that are not final, and those in windows that are not settled.
 	Provisional, Open int64
+	// Recent is the part from Question.Recent on.
+	Recent hop.Count
 }
 
 // Add adds more to c, which may be zero.
@@ -184,6 +204,7 @@ func (c *Counts) Add(more Counts) {
 	c.Total.Add(&more.Total)
 	c.Provisional += more.Provisional
 	c.Open += more.Open
+	c.Recent = c.Recent.Plus(more.Recent)
 }
 
 // An Edge is the flows from a caller to a callee by one way.
@@ -193,10 +214,12 @@ type Edge struct {
 	Counts
 	Unresolved bool
 	Relay      bool // The caller is a middlebox.
-	// Confirmed means that this shard saw the pair, by any way, in a settled window
-	// of the range or the look-back. In Through, only ways by that middlebox count.
+	// Confirmed means that this shard saw the way in a settled window of the range or the look-back.
 	Confirmed bool
 }
+
+// Way returns what a settled window must have had to confirm e.
+func (e *Edge) Way() Way { return Way{e.Pair, e.Via, e.Relay} }
 
 // Compare orders edges by pair, then way. Edges that compare equal are the same.
 func (e *Edge) Compare(f *Edge) int {

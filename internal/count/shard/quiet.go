@@ -7,17 +7,16 @@ import (
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
-// A Sighting is the last window in which a pair was seen, and the way that it took then.
-// Of several ways in that window it has the least.
+// A Sighting is the last window in which a way was seen. Lists of them are sorted by pair, then Via.
 type Sighting struct {
 	Pair Pair
 	Via  collapse.Via
 	Last hop.Window
-	// Confirmed means that the pair was seen in a settled window, by any way.
+	// Confirmed means that it was seen in a settled window.
 	Confirmed bool
 }
 
-// add makes s the later of two sightings.
+// add makes s the later of two sightings. Of two ways in one window it takes the least.
 func (s *Sighting) add(other Sighting) {
 	confirmed := s.Confirmed || other.Confirmed
 	if other.Last > s.Last || other.Last == s.Last && other.Via < s.Via {
@@ -26,7 +25,7 @@ func (s *Sighting) add(other Sighting) {
 	s.Confirmed = confirmed
 }
 
-// latest merges two lists that are sorted by pair, and leaves out what was last seen before
+// latest merges two sorted lists, and leaves out what was last seen before
 // since. The result is a new list.
 func latest(a, b []Sighting, since hop.Window) []Sighting {
 	all := make([]Sighting, 0, max(len(a), len(b))+min(len(a), len(b))/8)
@@ -46,23 +45,37 @@ func latest(a, b []Sighting, since hop.Window) []Sighting {
 
 // appendSighting adds s to a sorted list that has no later pair.
 func appendSighting(seen []Sighting, s Sighting) []Sighting {
-	if len(seen) == 0 || seen[len(seen)-1].Pair != s.Pair {
+	at := len(seen)
+	for ; at > 0 && seen[at-1].Pair == s.Pair && seen[at-1].Via >= s.Via; at-- {
+		if seen[at-1].Via == s.Via {
+			seen[at-1].add(s)
+			return seen
+		}
+	}
+	if at == len(seen) {
 		return append(seen, s)
 	}
-	seen[len(seen)-1].add(s)
-	return seen
+	return slices.Insert(seen, at, s)
 }
 
-// QuietCallers returns, sorted by pair, those that had a confirmed edge in the look-back
-// and have no edge in the range. A pair's hops may be in several shards, so it takes all
-// the parts of a question that had Quiet set.
+// QuietCallers returns, sorted by pair, the last way of each that had a confirmed edge in the
+// look-back and has no edge in the range. A pair's hops may be in several shards, so it takes
+// all the parts of a question that had Quiet set.
 //
 // For one callee it has each caller once, and counts the edges through the callee too. So
 // at a middlebox, a sighting's pair names the service that its caller last reached.
 func QuietCallers(q Question, parts []Part) []Sighting {
-	var quiet []Sighting
+	var ways []Sighting
 	for i := range parts {
-		quiet = latest(quiet, parts[i].Earlier, 0)
+		ways = latest(ways, parts[i].Earlier, 0)
+	}
+	quiet := ways[:0]
+	for _, s := range ways {
+		if last := len(quiet) - 1; last >= 0 && quiet[last].Pair == s.Pair {
+			quiet[last].add(s)
+		} else {
+			quiet = append(quiet, s)
+		}
 	}
 	quiet = slices.DeleteFunc(quiet, func(s Sighting) bool { return !s.Confirmed })
 	if q.Callee != Any {

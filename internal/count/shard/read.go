@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -81,8 +82,8 @@ func (q Question) validate() error {
 	if q.Kind > Series || q.Kind == Graph && q.filter() != collapse.AllEdges ||
 		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.AllCallees() ||
 		q.Caller != Any && q.Callers.Narrows() || q.Callee != Any && q.Callees.Narrows() ||
-		min(q.From, q.Settled, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
-		q.Points() > maxSeriesPoints || q.Points()*len(q.Pairs) > MaxSeriesCells || q.Limit < 0 {
+		min(q.From, q.Recent, q.Settled, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
+		q.Points() > maxSeriesPoints || q.Points()*(len(q.Pairs)+len(q.Ways)) > MaxSeriesCells || q.Limit < 0 {
 		return fmt.Errorf("no shard can answer the question %+v", q)
 	}
 	return nil
@@ -157,10 +158,10 @@ func (r *reading) answer(q Question, part *Part) error {
 		part.Late = r.edges(counted{Table: late}, q.endsAtCallee)
 		return r.graph(q, part)
 	}
-	if err := r.sumRange(q, part); err != nil {
+	rows, err := r.sumRange(q, part, func(from, to hop.Window) error { return r.gather(&part.Totals, q.filter(), from, to) })
+	if err != nil {
 		return err
 	}
-	rows := counted{r.sum.Table, r.provisional, r.open}
 	switch q.Kind {
 	case Sources:
 		part.Hops = r.hops(rows, q.endsAtCallee, true)
@@ -180,18 +181,42 @@ func (r *reading) answer(q Question, part *Part) error {
 	return r.lookBack(q, part, part.Relays)
 }
 
-// sumRange leaves the question's rows in r.sum, r.provisional and r.open.
-func (r *reading) sumRange(q Question, part *Part) error {
+// sumRange has gather add the question's range to r.sum, in pieces from the newest to the oldest.
+// Between them it notes how much of each row is recent, open and provisional.
+func (r *reading) sumRange(q Question, part *Part, gather func(from, to hop.Window) error) (counted, error) {
 	r.sum.Reset()
-	if err := r.gather(&part.Totals, q.filter(), max(q.From, part.Settled), q.To); err != nil {
-		return err
+	r.provisional, r.open, r.recent = r.provisional[:0], r.open[:0], r.recent[:0]
+	within := func(w hop.Window) hop.Window { return min(max(w, q.From), q.To) }
+	recent, settled, final := within(q.recent()), within(part.Settled), within(part.Final)
+	cuts := [...]hop.Window{q.From, final, settled, recent}
+	slices.Sort(cuts[:])
+	to := q.To
+	for _, from := range slices.Backward(cuts[:]) {
+		if from == to {
+			continue
+		}
+		if err := gather(from, to); err != nil {
+			return counted{}, err
+		}
+		if to = from; from == settled {
+			r.open = appendFlows(r.open, r.sum.Rows)
+		}
+		if from == final {
+			r.provisional = appendFlows(r.provisional, r.sum.Rows)
+		}
+		for i := 0; from == recent && i < len(r.sum.Rows); i++ {
+			r.recent = append(r.recent, r.sum.Rows[i].Count)
+		}
 	}
-	r.open = appendFlows(r.open[:0], r.sum.Rows)
-	if err := r.gather(&part.Totals, q.filter(), max(q.From, part.Final), min(q.To, part.Settled)); err != nil {
-		return err
+	return counted{r.sum.Table, r.provisional, r.open, r.recent}, nil
+}
+
+// recent returns the first window that counts as recent, which is To if none does.
+func (q Question) recent() hop.Window {
+	if q.Recent == 0 || q.Kind != Edges && q.Kind != Graph {
+		return q.To
 	}
-	r.provisional = appendFlows(r.provisional[:0], r.sum.Rows)
-	return r.gather(&part.Totals, q.filter(), q.From, min(q.To, part.Final))
+	return q.Recent
 }
 
 func appendFlows(dst []int64, rows []collapse.Row) []int64 {

@@ -33,7 +33,8 @@ type reading struct {
 // scratch is the memory that a reading works in.
 type scratch struct {
 	sum, piece        collapse.Sum
-	provisional, open []int64 // Beside the first of sum.Rows.
+	provisional, open []int64     // Beside the first of sum.Rows.
+	recent            []hop.Count // Likewise.
 	order, spare      []ordered
 	direct, merged    linkSum
 	touched           int64 // Keeps the loads that warm the cache from being optimized away.

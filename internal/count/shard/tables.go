@@ -6,8 +6,8 @@ import (
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
-// The columns of a list of edges. Each measure then has three: its sum, how far its last
-// window is before the newest of the list, and how far its first is before that.
+// The columns of a list of edges. Each measure then has five: its sum, how far its last window
+// is before the newest of the list, how far its first is before that, its windows, and its recent part.
 const (
 	pairColumn = iota // The rise.
 	flagsColumn
@@ -15,7 +15,8 @@ const (
 	provisionalColumn
 	openColumn
 	totalColumns
-	listColumns = totalColumns + 3*hop.Measures
+	measureColumns = 5
+	listColumns    = totalColumns + measureColumns*hop.Measures
 )
 
 const (
@@ -56,9 +57,10 @@ func appendList[Row any](dst []byte, rows []Row, asEdge func(*Row) Edge) []byte 
 			}
 			columns[provisionalColumn][i], columns[openColumn][i] = uint64(e.Provisional), uint64(e.Open)
 			for m := range hop.Measures {
-				sum, of := uint64(*e.Measure(m)), columns[totalColumns+3*m:]
+				sum, of := uint64(*e.Measure(m)), columns[totalColumns+measureColumns*m:]
 				first, last := e.Seen(m)
 				of[0][i], of[1][i], of[2][i] = sum, uint64(newest-*last)*min(sum, 1), uint64(*last-*first)
+				of[3][i], of[4][i] = uint64(e.Windows[m]), uint64(*e.Recent.Measure(m))
 			}
 		}
 	})
@@ -84,10 +86,11 @@ func readList[Row any](r *packed.Reader, fromEdge func(Edge) Row) []Row {
 			e := Edge{Pair: pair, Via: vias[via], Unresolved: flags&flagUnresolved != 0, Relay: flags&flagRelay != 0, Confirmed: flags&flagConfirmed != 0}
 			e.Provisional, e.Open = int64(columns[provisionalColumn][i]), int64(columns[openColumn][i])
 			for m := range hop.Measures {
-				if of := columns[totalColumns+3*m:]; of[0][i] != 0 {
+				if of := columns[totalColumns+measureColumns*m:]; of[0][i] != 0 {
 					first, last := e.Seen(m)
 					*e.Measure(m), *last = int64(of[0][i]), newest-hop.Window(of[1][i])
 					*first = *last - hop.Window(of[2][i])
+					e.Windows[m], *e.Recent.Measure(m) = hop.WindowSet(of[3][i]), int64(of[4][i])
 				}
 			}
 			rows[i] = fromEdge(e)
@@ -95,7 +98,7 @@ func readList[Row any](r *packed.Reader, fromEdge func(Edge) Row) []Row {
 	})
 }
 
-// The columns of a list of links. One for each measure follows.
+// The columns of a list of links.
 const (
 	calleeColumn = iota // The rise.
 	callerColumn
@@ -103,6 +106,9 @@ const (
 	linkOpenColumn
 	firstFailedColumn // How far it is before the newest of the list.
 	countColumns
+	recentColumns = countColumns + hop.Measures
+	windowColumns = recentColumns + hop.Measures
+	linkColumns   = windowColumns + hop.Measures
 )
 
 func appendLinks(dst []byte, links []Link) []byte {
@@ -113,20 +119,22 @@ func appendLinks(dst []byte, links []Link) []byte {
 	for i := range links {
 		newest = max(newest, links[i].firstFailed)
 	}
-	return packed.AppendTable(packed.Append(dst, uint64(newest)), links, countColumns+hop.Measures, func(links []Link, columns []packed.Column) {
+	return packed.AppendTable(packed.Append(dst, uint64(newest)), links, linkColumns, func(links []Link, columns []packed.Column) {
 		for i := range links {
 			l := &links[i]
 			columns[calleeColumn][i], callee = uint64(l.Callee-callee), l.Callee
 			columns[callerColumn][i], columns[marksColumn][i], columns[linkOpenColumn][i] = uint64(l.Caller), uint64(l.Marks), uint64(l.Open)
 			columns[firstFailedColumn][i] = uint64(newest-l.firstFailed) * min(uint64(l.Failed), 1)
 			(*hop.CountColumns)(columns[countColumns:]).Put(i, l.Count)
+			(*hop.CountColumns)(columns[recentColumns:]).Put(i, l.Recent)
+			columns[windowColumns][i], columns[windowColumns+1][i] = uint64(l.windows[0]), uint64(l.windows[1])
 		}
 	})
 }
 
 func readLinks(r *packed.Reader) []Link {
 	newest, callee := uint32(r.Uint()), uint64(0)
-	return packed.ReadTable(r, nil, countColumns+hop.Measures, func(links []Link, columns []packed.Column) {
+	return packed.ReadTable(r, nil, linkColumns, func(links []Link, columns []packed.Column) {
 		for i := range links {
 			callee += columns[calleeColumn][i]
 			if max(callee, columns[callerColumn][i]) >= hop.MaxServices {
@@ -136,6 +144,8 @@ func readLinks(r *packed.Reader) []Link {
 			links[i] = Link{
 				Callee: hop.ServiceID(callee), Caller: hop.ServiceID(columns[callerColumn][i]), Count: count,
 				Open: int64(columns[linkOpenColumn][i]), Marks: Marks(columns[marksColumn][i]),
+				Recent:      (*hop.CountColumns)(columns[recentColumns:]).At(i),
+				windows:     [...]hop.WindowSet{hop.WindowSet(columns[windowColumns][i]), hop.WindowSet(columns[windowColumns+1][i])},
 				firstFailed: (newest - uint32(columns[firstFailedColumn][i])) * uint32(min(uint64(count.Failed), 1)),
 			}
 		}

@@ -15,7 +15,7 @@ func (s *Shard) read(q shard.Question) shard.Part {
 	}
 	p := shard.Part{
 		AsOf: s.AsOf, Settled: min(q.Settled, s.Settled.Window()), Final: min(q.Final, s.Final.Window()),
-		HistoryStart: s.HistoryStart.Window(), Points: make([]hop.Count, q.Points()), PairPoints: make([]hop.Count, q.Points()*len(q.Pairs)),
+		HistoryStart: s.HistoryStart.Window(), Points: make([]hop.Count, q.Points()), PairPoints: make([]hop.Count, q.Points()*(len(q.Pairs)+len(q.Ways))),
 		SetAside: slices.Clone(s.SetAside), Passed: slices.Clone(s.Passed),
 	}
 	rows := slices.Clone(s.Rows)
@@ -28,9 +28,17 @@ func (s *Shard) read(q shard.Question) shard.Part {
 		if row.Relay && !q.AllCallees() && q.AsksCallee(row.Pair.Callee()) && q.AllCallers() {
 			p.Relayers = append(p.Relayers, row.Pair.Caller())
 		}
-		if w < p.Settled && !row.Relay && !row.Late && reaches(q, row) {
-			p.Vouched = append(p.Vouched, row.Pair)
+		switch {
+		case w >= p.Settled || row.Late || !reaches(q, row):
+		case row.Relay:
+			p.VouchedRelays = append(p.VouchedRelays, row.Way())
+		default:
+			p.Vouched = append(p.Vouched, row.Way())
 		}
+		if q.Recent != 0 && w >= q.Recent {
+			row.Recent = row.Count
+		}
+		row.Total = row.In(w)
 		if w >= p.Final {
 			row.Provisional = row.Flows
 		}
@@ -62,12 +70,14 @@ func sight(p *shard.Part, q shard.Question, row Row) {
 func (s *Shard) readGraph(q shard.Question) shard.Part {
 	q.Kind = shard.Edges
 	p := s.read(q)
-	p.Links = slices.Concat(shard.LinksOf(p.Edges), shard.LinksOf(p.Relays))
-	for _, pair := range p.Vouched {
-		p.Links = append(p.Links, shard.Link{Callee: pair.Callee(), Caller: pair.Caller(), Marks: shard.Confirmed})
+	p.Links = shard.LinksOf(slices.DeleteFunc(slices.Concat(p.Edges, p.Relays), func(e shard.Edge) bool { return e.Via != "" }))
+	for _, w := range slices.Concat(p.Vouched, p.VouchedRelays) {
+		if w.Via == "" {
+			p.Links = append(p.Links, shard.LinksOf([]shard.Edge{{Pair: w.Pair, Relay: w.Relay, Confirmed: true}})...)
+		}
 	}
 	slices.SortFunc(p.Links, func(a, b shard.Link) int { return cmp.Compare(a.Callee, b.Callee) })
-	p.Edges, p.Relays, p.Vouched = nil, nil, nil
+	p.Edges, p.Relays, p.VouchedRelays = slices.DeleteFunc(p.Edges, func(e shard.Edge) bool { return e.Via == "" }), nil, nil
 	return p
 }
 
@@ -97,10 +107,17 @@ func count(p *shard.Part, q shard.Question, row Row) {
 }
 
 func countPoint(p *shard.Part, q shard.Question, row Row) {
-	if row.Late || row.Relay || !reaches(q, row) {
+	if row.Late || !reaches(q, row) {
 		return
 	}
 	point := int(row.First/q.Step - q.From/q.Step)
+	if at := slices.Index(q.Ways, row.Way()); at >= 0 {
+		sum := &p.PairPoints[(len(q.Pairs)+at)*q.Points()+point]
+		*sum = sum.Plus(row.Count)
+	}
+	if row.Relay {
+		return
+	}
 	p.Points[point] = p.Points[point].Plus(row.Count)
 	if at := slices.Index(q.Pairs, row.Pair); at >= 0 {
 		sum := &p.PairPoints[at*q.Points()+point]

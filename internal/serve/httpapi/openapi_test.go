@@ -83,6 +83,7 @@ func parameters() map[string]object {
 		"distance":  parameter("integer", "", "Rank only the paths of so many calls."),
 		"limit":     parameter("integer", "", "The most rows in each list. 0 gives as many as there can be."),
 		"confirmed": parameter("boolean", "", "List only the edges that are, or are not, confirmed."),
+		"shares":    parameter("integer", "", "The most rows in each list of a breakdown. The default is limit, and 0 means all."),
 		"by":        parameter("string", "", "workload, node, port or address: what to break the edge's newest raw flows down by."),
 		"likely":    parameter("string", "", "real, ghost or none: list only the unconfirmed edges with that label."),
 		"points":    parameter("integer", "", "The most points wanted."),

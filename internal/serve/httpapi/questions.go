@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"math"
 	"strings"
 	"time"
 
@@ -77,7 +78,8 @@ func (s *server) askExplain(p *params) (*gate, func() reply) {
 		Caller: p.required("caller"), Callee: p.required("callee"), Range: p.timeRange(), Limit: p.cappedLimit(query.DefaultSamples, query.MaxSamples),
 	}
 	by := oneOf(p, "by", api.ByWorkload, api.ByNode, api.ByPort, api.ByAddress)
-	return s.scans, later(func(done func(*api.ExplainAnswer, *api.Error)) { s.engine.ExplainBy(f, by, done) })
+	shares := p.count("shares", f.Limit, 0, math.MaxInt32)
+	return s.scans, later(func(done func(*api.ExplainAnswer, *api.Error)) { s.engine.ExplainBy(f, by, shares, done) })
 }
 
 func (s *server) askServices(p *params) (*gate, func() reply) {

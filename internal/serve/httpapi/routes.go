@@ -80,7 +80,7 @@ func (s *server) table() []*route {
 		ask: s.askChanges, params: ranged("caller", "callee", "limit", "match", "latest", "factor", "base_from", "base_to"), answer: api.ChangesAnswer{},
 	}, &route{
 		path: "/v1/explain", summary: "The flows, leases and routes behind an edge",
-		ask: s.askExplain, params: ranged("caller", "callee", "limit", "by"), answer: api.ExplainAnswer{},
+		ask: s.askExplain, params: ranged("caller", "callee", "limit", "by", "shares"), answer: api.ExplainAnswer{},
 	}, &route{
 		path: "/v1/services", summary: "Search the services' names",
 		ask: s.askServices, params: []string{"q", "limit"}, answer: api.ServicesAnswer{},

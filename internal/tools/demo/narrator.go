@@ -95,7 +95,7 @@ func (n *narrator) changes(edges []api.Edge) []string {
 // failures tells when calls to checkout begin to fail.
 func (n *narrator) failures(a *api.EdgesAnswer) []string {
 	was := n.failing
-	if n.failing = a.TotalFailing > 0; !n.failing || was {
+	if n.failing = a.TotalOngoing > 0; !n.failing || was {
 		return nil
 	}
 	return []string{fmt.Sprintf("calls to checkout are failing, since %s", a.Failing[0].Since.Local().Format(time.TimeOnly))}

@@ -29,12 +29,12 @@ func (p *Page) Blast(a *api.BlastAnswer) {
 			p.line(plain, "None of them is listed: all are folded, or the filter picks none.")
 		}
 	}
-	p.failing(a.Failing, a.TotalFailing, a.Coverage)
-	t := tabulate(r.Services, []string{"SERVICE", ">DEPENDS", ">FLOWS", ">FAILED", "STATE", "PATH"}, dependentRow).of(r.Total)
+	p.failing(&a.Failures, a.Coverage)
+	t := tabulate(r.Services, []string{"SERVICE", ">DEPENDS", ">FLOWS", ">FAILED", "STATE", "PATH", "NOTE"}, dependentRow).of(r.Total)
 	for _, d := range r.Services {
 		t.marks = append(t.marks, dependentMark(d))
 	}
-	p.section(t, "Ranked (%s): failing and quiet callers first, then by the share of a service's flows that take its path", count(r.Total))
+	p.section(t, "Ranked (%s): failing, hit and quiet callers first, then by the share of a service's flows that take its path", count(r.Total))
 	if r.Faint > 0 {
 		p.line(faint, "  The last %s of these are faint: they depend by under 1%%, or on a possible or rare call.", count(r.Faint))
 	}
@@ -48,7 +48,7 @@ func (p *Page) Blast(a *api.BlastAnswer) {
 
 func dependentMark(d api.Dependent) mark {
 	switch {
-	case d.Trouble == api.CallFailing:
+	case d.Trouble == api.CallFailing || d.Trouble == api.CallHit:
 		return failingMark
 	case d.Certainty != api.Confirmed:
 		return doubtMark
@@ -65,5 +65,11 @@ func dependentRow(d api.Dependent) []string {
 		const whole = 1 << 40
 		depends = percent(max(1, int64(d.Dependence*whole)), whole)
 	}
-	return []string{d.Service, depends, flows, failures(d.Failed), labelled(string(d.Certainty), d.Likely), path(d.Path)}
+	var note string
+	if d.Trouble == api.CallFailing {
+		note = failingNow(d.RecentFailed, d.RecentFlows)
+	} else if d.Trouble == api.CallHit {
+		note = hitBehind(d.Behind)
+	}
+	return []string{d.Service, depends, flows, failures(d.Failed), labelled(string(d.Certainty), d.Likely), path(d.Path), note}
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -39,10 +40,10 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 	} else if side.FoundNone(a) {
 		p.nothing(string(side)+"s", a.Coverage)
 	}
-	p.failing(a.Failing, a.TotalFailing, a.Coverage)
+	p.failing(&a.Failures, a.Coverage)
 	confirmed, unconfirmed := partition(a.Edges, func(e api.Edge) bool { return e.Confirmed })
 	headers := []string{strings.ToUpper(string(side)), side.pick("TO", "FROM"), ">FLOWS", ">AVG/S", ">NOW/S", ">SHARE", ">FAILED", "TREND", "STATE", "VIA", "NOTE"}
-	trends := sparklines(series)
+	trends, troubled := sparklines(series), victimsOf(&a.Failures)
 	row := func(e api.Edge) []string {
 		var member string
 		if len(a.Patterns) > 0 {
@@ -50,17 +51,21 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 		}
 		return []string{
 			side.pick(e.Caller, e.Callee), member, count(e.Flows), averageRate(e.Flows, a.Coverage), latest(e.Latest), percent(e.Flows, a.Flows), failures(e.Failed),
-			trends[[2]string{e.Caller, e.Callee}], edgeState(e), path(e.Via), edgeNote(e, side.pick(cmp.Or(member, service), e.Callee)),
+			trends[[2]string{e.Caller, e.Callee}], edgeState(e), path(e.Via),
+			cmp.Or(troubled.of(e), edgeNote(e, side.pick(cmp.Or(member, service), e.Callee))),
 		}
 	}
 	sure := a.Total - a.Unconfirmed
 	_, unlabelled, ghosts := byLikely(unconfirmed, func(e api.Edge) api.Likely { return e.Likely })
 	unsure := a.Unconfirmed - a.TotalLikelyReal - a.TotalLikelyGhosts
 	p.section(tabulate(a.LikelyReal, headers, row).of(a.TotalLikelyReal).doubted(), likelyRealTitle, count(a.TotalLikelyReal))
-	p.section(tabulate(confirmed, headers, row).of(sure), "Confirmed (%s)", count(sure))
+	p.section(troubled.marking(tabulate(confirmed, headers, row).of(sure), confirmed), "Confirmed (%s)", count(sure))
 	p.section(tabulate(unlabelled, headers, row).of(unsure).doubted(),
 		"Unconfirmed (%s): new, or the ghost of an address's previous tenant", count(unsure))
 	p.ghosts(tabulate(ghosts, headers, row).of(a.TotalLikelyGhosts), func(row []string) string { return row[0] })
+	if slices.ContainsFunc(a.Edges, func(e api.Edge) bool { return e.Latest != nil && e.Latest.Doubtful }) {
+		p.heading(faint, "A rate with ? has fallen only in open windows. The rest may be charged to an address's previous tenant.")
+	}
 	p.quietCallers(a)
 	p.possibleCallers(service, a)
 	p.relays(a.Relays)
@@ -74,6 +79,8 @@ func latest(l *api.Latest) string {
 		return ""
 	case l.Stopped:
 		return "stopped"
+	case l.Doubtful:
+		return rate(l.Rate) + "?"
 	}
 	return rate(l.Rate)
 }

@@ -1,6 +1,12 @@
 package report
 
-import "github.com/leasemap/leasemap/api"
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+)
 
 // failures is empty for none, so that a table without any loses the column.
 func failures(failed int64) string {
@@ -11,24 +17,104 @@ func failures(failed int64) string {
 }
 
 // failing says who is failing to reach whom, and since when.
-func (p *Page) failing(rows []api.Failing, total int, c api.Coverage) {
-	headers := []string{"CALLER", "CALLEE", ">FAILED", ">OF FLOWS", "SINCE", "LAST FAILED", "NOTE"}
-	// The ghosts of a failing caller fail too, and must not push the victims off the page.
-	ghosts, others := partition(rows, func(f api.Failing) bool { return f.Likely == api.LikelyGhost })
-	t := tabulate(append(others, ghosts...), headers, func(f api.Failing) []string {
-		var last, note string
-		if !f.LastFailed.IsZero() {
+func (p *Page) failing(a *api.Failures, c api.Coverage) {
+	headers := []string{"CALLER", "CALLEE", ">LAST 30S", ">FAILED", ">OF FLOWS", "SINCE", "LAST FAILED", "NOTE"}
+	row := func(f api.Failing) []string {
+		var recent, last string
+		if f.Ongoing {
+			recent = percent(f.RecentFailed, f.RecentFlows)
+		} else if !f.LastFailed.IsZero() {
 			last = clock(f.LastFailed, c.To)
 		}
 		since := clock(f.Since, c.To)
 		if f.Since.Equal(c.From) {
 			since += " or earlier"
 		}
-		if !f.Confirmed {
-			note = labelled("unconfirmed", f.Likely)
-		}
-		return []string{f.Caller, f.Callee, count(f.Failed), percent(f.Failed, f.Flows), since, last, note}
-	}).of(total)
+		return []string{f.Caller, f.Callee, recent, count(f.Failed), count(f.Flows), since, last, failingNote(f)}
+	}
+	confirmed, unconfirmed := partition(a.Failing, func(f api.Failing) bool { return f.Confirmed })
+	ongoing, over := partition(confirmed, func(f api.Failing) bool { return f.Ongoing })
+	t := tabulate(ongoing, headers, row).of(a.TotalOngoing)
 	t.mark = failingMark
-	p.section(t, "Failing (%s): calls that were refused or had no answer", count(t.total))
+	p.section(t, "Failing now (%s): calls that are refused or have no answer", count(t.total))
+	p.hit(ongoing)
+	t = tabulate(over, headers, row).of(a.TotalFailing - a.TotalOngoing - a.TotalFailingUnconfirmed)
+	p.section(t, "Failed earlier (%s): not failing at the end of the range", count(t.total))
+	t = tabulate(unconfirmed, headers, row).of(a.TotalFailingUnconfirmed).doubted()
+	p.section(t, "Failures on unconfirmed paths (%s): a new call's, or those of an address's next tenant", count(t.total))
+}
+
+func failingNote(f api.Failing) string {
+	var notes []string
+	if !f.Confirmed {
+		notes = append(notes, labelled(string(api.Unconfirmed), f.Likely))
+	}
+	switch named := f.Behind[:min(len(f.Behind), foldedNames)]; {
+	case f.TotalBehind > len(named):
+		notes = append(notes, fmt.Sprintf("relays for %s and %s more", strings.Join(named, ", "), count(f.TotalBehind-len(named))))
+	case len(named) > 0:
+		notes = append(notes, "relays for "+strings.Join(named, ", "))
+	case f.Relay:
+		notes = append(notes, "relays")
+	}
+	if !f.Ongoing && f.RecentFlows == 0 {
+		notes = append(notes, "no flows in the last 30 s")
+	}
+	return strings.Join(notes, "; ")
+}
+
+// hit lists the callers behind the middleboxes among some ongoing rows.
+func (p *Page) hit(ongoing []api.Failing) {
+	t := table{mark: failingMark, headers: []string{"CALLER", "CALLEE", "STATE", "BEHIND"}}
+	for _, f := range ongoing {
+		for _, caller := range f.Behind {
+			t.rows = append(t.rows, []string{caller, f.Callee, string(api.CallHit), f.Caller})
+		}
+		t.total += f.TotalBehind
+	}
+	p.section(t, "Hit (%s): their calls go through a middlebox that is failing, so they have no failures of their own", count(t.total))
+}
+
+// A victims has the confirmed rows that are ongoing, by caller and callee.
+type victims map[[2]string]api.Failing
+
+func victimsOf(a *api.Failures) victims {
+	v := victims{}
+	for _, f := range a.Failing {
+		if f.Confirmed && f.Ongoing {
+			v[[2]string{f.Caller, f.Callee}] = f
+		}
+	}
+	return v
+}
+
+// of says what is wrong with an edge now, or returns "".
+func (v victims) of(e api.Edge) string {
+	if !e.Confirmed {
+		return ""
+	}
+	if f, ok := v[[2]string{e.Caller, e.Callee}]; ok && e.Failed > 0 {
+		return failingNow(f.RecentFailed, f.RecentFlows)
+	}
+	stops := append(slices.Clone(e.Via), e.Callee)
+	for i, middlebox := range e.Via {
+		if v[[2]string{middlebox, stops[i+1]}].Relay {
+			return hitBehind(middlebox)
+		}
+	}
+	return ""
+}
+
+func failingNow(failed, flows int64) string { return percent(failed, flows) + " failing now" }
+
+func hitBehind(middlebox string) string { return "hit behind " + middlebox }
+
+// marking gives the rows of the edges that are in trouble their mark.
+func (v victims) marking(t table, edges []api.Edge) table {
+	for _, e := range edges {
+		if t.marks = append(t.marks, t.mark); v.of(e) != "" {
+			t.marks[len(t.marks)-1] = failingMark
+		}
+	}
+	return t
 }

@@ -17,7 +17,7 @@ func (p *Page) Changes(caller, callee string, a *api.ChangesAnswer) {
 	case CountChanges(a) == 0:
 		p.nothing("changes", a.Coverage)
 	}
-	p.failing(a.Failing, a.TotalFailing, a.Coverage)
+	p.failing(&a.Failures, a.Coverage)
 	headers := []string{"CALLER", "CALLEE", ">BEFORE/S", ">AVG/S", ">NOW/S", ">CHANGE", ">FAILED", "STATE", "NOTE"}
 	sure := func(title string, changes []api.Change, total int) {
 		p.section(tabulate(changes, headers, func(c api.Change) []string {
@@ -70,10 +70,12 @@ func (p *Page) Explain(caller, callee string, a *api.ExplainAnswer) {
 	if len(a.Edges) == 0 {
 		p.nothing("such edge", a.Coverage)
 	}
-	p.section(tabulate(a.Edges, []string{"PATH", ">FLOWS", ">FAILED", ">NOT FINAL", "STATE", "SEEN"}, func(e api.Edge) []string {
+	p.failing(&a.Failures, a.Coverage)
+	troubled := victimsOf(&a.Failures)
+	p.section(troubled.marking(tabulate(a.Edges, []string{"PATH", ">FLOWS", ">FAILED", ">NOT FINAL", "STATE", "SEEN", "NOTE"}, func(e api.Edge) []string {
 		stops := append(append([]string{e.Caller}, e.Via...), e.Callee)
-		return []string{path(stops), count(e.Flows), failures(e.Failed), count(e.ProvisionalFlows), edgeState(e), span(e.FirstSeen, e.LastSeen)}
-	}), "Paths")
+		return []string{path(stops), count(e.Flows), failures(e.Failed), count(e.ProvisionalFlows), edgeState(e), span(e.FirstSeen, e.LastSeen), troubled.of(e)}
+	}), a.Edges), "Paths")
 	p.hint(a.Hint, a.Coverage)
 	p.breakdown(a.Breakdown)
 	p.section(tabulate(a.Forwards, []string{"MIDDLEBOX", "FORWARDS TO", "EVIDENCE"}, forwardRow), "Through middleboxes")

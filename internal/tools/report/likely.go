@@ -58,7 +58,11 @@ func (p *Page) hint(h *api.Hint, c api.Coverage) {
 	if h == nil {
 		return
 	}
-	p.heading(unsure, "Unconfirmed. %s", h.Summary)
+	way := "The direct path"
+	if len(h.Via) > 0 {
+		way = "The path through " + path(h.Via)
+	}
+	p.heading(unsure, "%s is unconfirmed. %s", way, h.Summary)
 	if isSet(h.DecidedAt) {
 		p.line(plain, "Settling will decide at about %s.", clock(h.DecidedAt, c.To))
 	} else {
@@ -88,10 +92,7 @@ func (p *Page) breakdown(b *api.Breakdown) {
 				why = reason(s.Reason)
 			}
 			return []string{cmp.Or(s.Key, "(none)"), s.Name, s.Network, count(s.Flows), percent(s.Flows, b.Flows), failures(s.Failed), why}
-		}))
-		if total > len(shares) {
-			p.line(faint, "  ... and %s more; --samples shows up to 100", count(total-len(shares)))
-		}
+		}).of(total))
 	}
 	side("FROM", b.Callers, b.TotalCallers)
 	side("TO", b.Callees, b.TotalCallees)

@@ -111,9 +111,11 @@ func outage() *api.EdgesAnswer {
 		Coverage: api.Coverage{From: at(0), To: at(30), WatchedSeconds: 20, Windows: []api.Window{
 			{Start: at(0), End: at(10), State: api.Final, Unwatched: true}, {Start: at(10), End: at(30), State: api.Final},
 		}},
-		Total: 1, Flows: 100, Failed: 90, TotalQuiet: 1, TotalFailing: 1,
-		Edges:        []api.Edge{{Caller: "wallet", Callee: "checkout", Flows: 100, Failed: 90, Confirmed: true, LastSeen: at(30)}},
-		Failing:      []api.Failing{{Caller: "wallet", Callee: "checkout", Flows: 100, Failed: 90, Since: at(20), LastFailed: at(30), Confirmed: true}},
+		Total: 1, Flows: 100, Failed: 90, TotalQuiet: 1,
+		Edges: []api.Edge{{Caller: "wallet", Callee: "checkout", Flows: 100, Failed: 90, Confirmed: true, LastSeen: at(30)}},
+		Failures: api.Failures{TotalFailing: 1, TotalOngoing: 1, Failing: []api.Failing{{
+			Caller: "wallet", Callee: "checkout", Flows: 100, Failed: 90, RecentFlows: 100, RecentFailed: 90, Ongoing: true, Since: at(20), LastFailed: at(30), Confirmed: true,
+		}}},
 		QuietCallers: []api.QuietCaller{{Caller: "cart", Via: []string{"edge-gw"}, LastSeen: at(-60)}},
 	}
 }
@@ -124,13 +126,13 @@ Callers of checkout, 2027-01-05 03:00:00 to 03:00:30 UTC
 Windows: not watched to 03:00:10, then final to 03:00:30
 100 flows in 1 edge, 0 unconfirmed; 0% of flows unattributed
 
-Failing (1): calls that were refused or had no answer
-  CALLER  CALLEE    FAILED  OF FLOWS  SINCE     LAST FAILED
-! wallet  checkout      90     90.0%  03:00:20  03:00:30
+Failing now (1): calls that are refused or have no answer
+  CALLER  CALLEE    LAST 30S  FAILED  OF FLOWS  SINCE
+! wallet  checkout     90.0%      90       100  03:00:20
 
 Confirmed (1)
-  CALLER  FLOWS  AVG/S   SHARE  FAILED  STATE
-  wallet    100   5.00  100.0%      90  final
+  CALLER  FLOWS  AVG/S   SHARE  FAILED  STATE  NOTE
+! wallet    100   5.00  100.0%      90  final  90.0% failing now
 
 Quiet callers (1): seen in the hour before and not since, as happens when a service dies
   CALLER  STATE  LAST SEEN  VIA
@@ -310,7 +312,7 @@ func FuzzTextCannotSteerTheTerminal(f *testing.F) {
 }
 
 func TestBlastRadiusIsRankedAndFolded(t *testing.T) {
-	cart := api.Dependent{Service: "shop/cart", Depth: 1, Path: []string{"shop/cart", "db"}, Certainty: api.Confirmed, Flows: 50, Failed: 50, Dependence: 0.25, Trouble: api.CallFailing}
+	cart := api.Dependent{Service: "shop/cart", Depth: 1, Path: []string{"shop/cart", "db"}, Certainty: api.Confirmed, Flows: 50, Failed: 50, Dependence: 0.25, Trouble: api.CallFailing, RecentFlows: 5, RecentFailed: 5}
 	coupons := api.Dependent{Service: "coupons", Depth: 1, Path: []string{"coupons", "db"}, Certainty: api.Unconfirmed, Likely: api.LikelyReal, Flows: 4, Dependence: 0.0001}
 	dns := api.Dependent{Service: "dns", Depth: 1, Path: []string{"dns", "db"}, Certainty: api.Confirmed}
 	a := &api.BlastAnswer{
@@ -325,9 +327,9 @@ Blast radius of db, 2027-01-05 03:00:00 to 03:00:30 UTC
 No windows
 8,910 services, 8 of them doubtful: 10 at 1 call, 8,900 at 2 calls
 
-Ranked (13): failing and quiet callers first, then by the share of a service's flows that take its path
-  SERVICE    DEPENDS  FLOWS  FAILED  STATE                     PATH
-! shop/cart    25.0%     50      50  confirmed                 shop/cart > db
+Ranked (13): failing, hit and quiet callers first, then by the share of a service's flows that take its path
+  SERVICE    DEPENDS  FLOWS  FAILED  STATE                     PATH            NOTE
+! shop/cart    25.0%     50      50  confirmed                 shop/cart > db  100.0% failing now
 ? coupons      <0.1%      4          unconfirmed, likely real  coupons > db
   ... 11 more rows hidden; --limit 0 shows all
   The last 10 of these are faint: they depend by under 1%, or on a possible or rare call.

@@ -1,0 +1,55 @@
+package api
+
+import "time"
+
+const (
+	// FailingPercent is the least share of a pair's flows that must fail for it to be Failing.
+	FailingPercent = 5
+	// RecentSpan is the end of a range that says who is failing now: its last three windows that
+	// have begun and were watched. In older history it is the last hour.
+	RecentSpan = 30 * time.Second
+	// MinRecentFailed is how many failures of the RecentSpan are more than a few strays.
+	MinRecentFailed = 5
+)
+
+// Failures say who is failing now, and since when.
+type Failures struct {
+	// Failing has the ongoing rows first, then the confirmed ones, then those with most failures.
+	// The limit leaves out unconfirmed rows first. TotalFailing counts all before the limit.
+	Failing      []Failing `json:"failing"`
+	TotalFailing int       `json:"total_failing"`
+	// TotalOngoing counts the rows that are confirmed and ongoing. It is the one for a headline.
+	TotalOngoing int `json:"total_ongoing"`
+	// TotalFailingUnconfirmed counts the rows that are not confirmed. They may be ghosts.
+	TotalFailingUnconfirmed int `json:"total_failing_unconfirmed"`
+}
+
+// A Failing is a pair of whose flows at least 5% failed, in the range or in its last 30 s. A pair's
+// confirmed paths are judged apart from its others, so it may have two rows.
+type Failing struct {
+	Caller string `json:"caller"`
+	Callee string `json:"callee"`
+	Flows  int64  `json:"flows"`
+	Failed int64  `json:"failed"`
+	// RecentFlows and RecentFailed count the last 30 s of the range that can have flows.
+	RecentFlows  int64 `json:"recent_flows"`
+	RecentFailed int64 `json:"recent_failed"`
+	// Ongoing is true if at least 5% of the RecentFlows failed, and at least five. Fewer are
+	// enough if they are most of the RecentFlows, and 5% of the range's flows failed too.
+	Ongoing bool `json:"ongoing"`
+	// Since is the start of the latest spell of failures. A minute with flows and no failures ends
+	// a spell, as does one with only a background of them. At the start of the range, it means then
+	// or earlier. LastFailed is the end of the last window with a failure.
+	Since      time.Time `json:"since"`
+	LastFailed time.Time `json:"last_failed,omitzero"`
+	// Confirmed is true if the row counts confirmed paths. Likely is as in an Edge.
+	Confirmed bool   `json:"confirmed"`
+	Likely    Likely `json:"likely,omitempty"`
+	// Relay is true if the caller is a middlebox, and the flows are its relays.
+	Relay bool `json:"relay,omitempty"`
+	// Behind names the callers whose edges reach the callee through that middlebox, busiest first.
+	// They are hit, though their own flows did not fail. A confirmed row names only those with
+	// confirmed edges. TotalBehind counts them before the limit.
+	Behind      []string `json:"behind,omitempty"`
+	TotalBehind int      `json:"total_behind,omitempty"`
+}
