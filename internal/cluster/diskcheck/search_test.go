@@ -89,7 +89,7 @@ func newSearch(rules ruleset, b bounds) *search {
 
 // find returns a shortest way to a bad state, or "". It goes no further from a state that is an end.
 func (s *search) find(bad, end func(state) bool) string {
-	for i := 0; i < len(s.states); i++ {
+	for i := 0; i != len(s.states); i++ { // They grow meanwhile.
 		from := s.states[i]
 		if bad(from) {
 			return s.story(i) + "."
