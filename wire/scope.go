@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 
 	"github.com/leasemap/leasemap/api"
@@ -33,6 +34,9 @@ func (s Scope) API() (api.Scope, error) {
 	r := cursor{rest: []byte(s)}
 	scope := api.Scope{Network: string(r.sized())}
 	for len(r.rest) > 0 {
+		if len(scope.Local) == api.MaxLocal {
+			return api.Scope{}, fmt.Errorf("local has too many ranges; the limit is %d", api.MaxLocal)
+		}
 		size, bits := r.number(1), r.number(1)
 		ip, ok := netip.AddrFromSlice(r.take(int(size)))
 		if !ok {

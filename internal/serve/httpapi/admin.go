@@ -18,6 +18,9 @@ import (
 // the 10 s that Prometheus gives it.
 const scrapeTimeout = 4 * time.Second
 
+// maxOrderItems bounds the lists in an order, which has none that it knows.
+const maxOrderItems = 1000
+
 var okay = api.Done{Status: "ok"}
 
 func done(refusal *api.Error) reply { return outcome(okay, refusal) }
@@ -25,7 +28,7 @@ func done(refusal *api.Error) reply { return outcome(okay, refusal) }
 // order decodes and checks an operator's order, then carries it out.
 func order[T interface{ Check() *api.Error }, A any](r *http.Request, b *body, carryOut func(T, func(A, *api.Error))) reply {
 	var change T
-	refusal := decode(b.data, &change)
+	refusal := decode(b.data, &change, maxOrderItems)
 	if refusal = cmp.Or(refusal, change.Check()); refusal != nil {
 		return refuse(refusal)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"reflect"
 	"strconv"
 	"strings"
@@ -36,8 +37,8 @@ func decodeFlowsAt(data []byte) (*api.FlowRequest, int, *api.Error) {
 		api.FlowRequest
 		Flows records[api.Flow] `json:"flows"`
 	}
-	in.Flows = records[api.Flow]{limit: api.MaxFlows, read: readFlow, list: make([]api.Flow, 0, min(len(data)/flowJSONBytes, api.MaxFlows))}
-	if err := decode(data, &in); err != nil {
+	in.Flows = records[api.Flow]{read: readFlow, room: min(len(data)/flowJSONBytes, api.MaxFlows)}
+	if err := decode(data, &in, api.MaxFlows); err != nil {
 		return nil, 0, err
 	}
 	if err := in.Flows.checkSpelling(data, &in); err != nil {
@@ -55,8 +56,8 @@ func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
 		api.LeaseRequest
 		Events records[api.Event] `json:"events"`
 	}
-	in.Events = records[api.Event]{limit: api.MaxEvents, read: readEvent, list: make([]api.Event, 0, min(len(data)/eventJSONBytes, api.MaxEvents))}
-	if err := decode(data, &in); err != nil {
+	in.Events = records[api.Event]{read: readEvent, room: min(len(data)/eventJSONBytes, api.MaxEvents)}
+	if err := decode(data, &in, api.MaxEvents); err != nil {
 		return nil, err
 	}
 	if err := in.Events.checkSpelling(data, &in); err != nil {
@@ -68,10 +69,14 @@ func decodeLeases(data []byte) (*api.LeaseRequest, *api.Error) {
 
 var byteOrderMark = []byte("\uFEFF")
 
-func decode(data []byte, into any, options ...json.Options) *api.Error {
+// decode reads every JSON body. No list in it may have over limit items.
+func decode(data []byte, into any, limit int, options ...json.Options) *api.Error {
 	data = bytes.TrimPrefix(data, byteOrderMark)
 	if len(bytes.TrimSpace(data)) == 0 {
 		return api.Errorf(api.CodeInvalid, "the body is empty; send a JSON object")
+	}
+	if refusal := countItems(data, limit); refusal != nil {
+		return refusal
 	}
 	if err := json.Unmarshal(data, into, append(options, decodeOptions)...); err != nil {
 		return describe(err)
@@ -79,11 +84,10 @@ func decode(data []byte, into any, options ...json.Options) *api.Error {
 	return nil
 }
 
-// records is a JSON array that is checked as it is read, so that a body of
-// millions of empty objects is refused before it takes their memory.
+// records is a JSON array that is checked as it is read, so that a refusal names its record.
 type records[R interface{ Check() error }] struct {
 	list  []R
-	limit int
+	room  int // How many to expect.
 	read  func(*jsontext.Decoder, *R) error
 	seen  bool
 	start int
@@ -98,11 +102,8 @@ func (rs *records[R]) UnmarshalJSONFrom(d *jsontext.Decoder) error {
 	case token.Kind() != '[':
 		return errors.New("is not a list")
 	}
-	rs.start = int(d.InputOffset())
+	rs.start, rs.list = int(d.InputOffset()), make([]R, 0, rs.room)
 	for d.PeekKind() != ']' {
-		if len(rs.list) == rs.limit {
-			return api.Errorf(api.CodeTooLarge, "over %d records in one request; split it", rs.limit)
-		}
 		rs.list = append(rs.list, *new(R))
 		record := &rs.list[len(rs.list)-1]
 		err := rs.read(d, record)
@@ -134,7 +135,7 @@ func (rs *records[R]) checkSpelling(data []byte, request any) *api.Error {
 	if rs.seen {
 		return nil
 	}
-	return decode(data, request, json.RejectUnknownMembers(true))
+	return decode(data, request, math.MaxInt, json.RejectUnknownMembers(true))
 }
 
 // readFlow is json.UnmarshalDecode without the reflection.
