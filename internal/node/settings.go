@@ -9,9 +9,11 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // currentView returns the control state, or nil until this node's copy has caught up.
@@ -75,40 +77,59 @@ func (n *Node) ChangeSetting(c api.SettingChange, done func(api.SettingChanged, 
 		refuse(api.Errorf(api.CodeInvalid, "%s: %.200v", c.Name, err))
 		return
 	}
-	view := n.currentView()
-	if view == nil {
-		refuse(errStarting)
-		return
-	}
-	change := control.SettingChange{Name: c.Name, From: *setting.In(&view.Settings), To: value}
-	n.deletedBy(change, view, func(deletes string) {
-		if deletes != "" && !c.Yes {
-			refuse(api.Errorf(api.CodeConflict, "this would delete for good %s", deletes))
+	n.catchUp(func(view *control.View, refusal *api.Error) {
+		if refusal != nil {
+			refuse(refusal)
 			return
 		}
-		changed := api.SettingChanged{Name: c.Name, Was: setting.Format(change.From), Value: setting.Format(value), Deletes: deletes}
-		n.submit(controlGroup, control.EncodeSettingChange(change), func(result []byte, refusal *api.Error) {
-			if refusal == nil {
-				refusal = control.DecodeSourceResult(result)
-			}
-			if refusal != nil {
-				refuse(refusal)
+		change := control.SettingChange{Name: c.Name, From: *setting.In(&view.Settings), To: value}
+		n.deletedBy(change, view, func(deletes string) {
+			if deletes != "" && !c.Yes {
+				refuse(api.Errorf(api.CodeConflict, "this would delete for good %s", deletes))
 				return
 			}
-			n.env.Log().Warn("an operator has changed a setting", "setting", c.Name, "was", changed.Was, "now", changed.Value, "deletes", deletes)
-			n.awaitSetting(setting, value, n.env.Uptime()+leaderWait, func() { done(changed, nil) })
+			n.submitSetting(change, api.SettingChanged{Name: c.Name, Was: setting.Format(change.From), Value: setting.Format(value), Deletes: deletes}, done)
 		})
 	})
 }
 
-// awaitSetting lets this node's copy catch up, so that its next answer shows the change.
-func (n *Node) awaitSetting(s control.Setting, value int64, deadline time.Duration, done func()) {
-	view := n.View()
-	if view == nil || *s.In(&view.Settings) == value || n.env.Uptime() >= deadline {
-		done()
-		return
-	}
-	n.timers.After(leaderRetry, func() { n.awaitSetting(s, value, deadline, done) })
+func (n *Node) submitSetting(change control.SettingChange, changed api.SettingChanged, done func(api.SettingChanged, *api.Error)) {
+	n.submit(controlGroup, control.EncodeSettingChange(change), func(result []byte, refusal *api.Error) {
+		if refusal == nil {
+			refusal = control.DecodeSourceResult(result)
+		}
+		if refusal != nil {
+			done(api.SettingChanged{}, refusal)
+			return
+		}
+		n.env.Log().Warn("an operator has changed a setting", "setting", changed.Name, "was", changed.Was, "now", changed.Value, "deletes", changed.Deletes)
+		n.catchUp(func(*control.View, *api.Error) { done(changed, nil) }) // So that this node's next answer shows it.
+	})
+}
+
+// catchUp gives done a view that has all that was acknowledged before the call. A copy that has
+// once caught up may have fallen behind since, unknowingly, so an order must be judged by no other.
+func (n *Node) catchUp(done func(*control.View, *api.Error)) {
+	n.submit(controlGroup, control.EncodeBarrier(), func(result []byte, refusal *api.Error) {
+		var barrier lease.Position
+		if refusal != nil || codec.Decode(result, &barrier) != nil {
+			done(nil, errStarting)
+			return
+		}
+		deadline := n.env.Uptime() + writeTimeout
+		var await func()
+		await = func() {
+			switch view := n.View(); {
+			case view != nil && view.Position >= barrier:
+				done(view, nil)
+			case n.env.Uptime() >= deadline:
+				done(nil, errStarting)
+			default:
+				n.timers.After(leaderRetry, await)
+			}
+		}
+		n.timers.Do(await)
+	})
 }
 
 // deletedBy says what history a change would delete, or "".
