@@ -51,6 +51,8 @@ type Config struct {
 	// OnlyNodes keeps the client to Nodes, where it would otherwise go to the
 	// addresses that the cluster advertises. Set it behind a load balancer or tunnel.
 	OnlyNodes bool
+	// Dial opens each connection, before any TLS. The default is that of a zero [net.Dialer].
+	Dial func(ctx context.Context, network, node string) (net.Conn, error)
 }
 
 // A Client is a connection to a cluster. It is safe for concurrent use.
@@ -59,6 +61,7 @@ type Client struct {
 	transport Transport
 	http      *http.Client
 	router    *router
+	connect   func(ctx context.Context, network, node string) (net.Conn, error)
 	// syncFile is how spools sync. A test replaces it to see what would outlast a power cut.
 	syncFile func(*os.File) error
 	// standbyDelay is the least time until a sender opens its standby. A test shortens it.
@@ -73,7 +76,10 @@ const dialTimeout = 2 * time.Second
 
 // New returns a client. It connects only when it is first used.
 func New(cfg Config) (*Client, error) {
-	c := &Client{transport: cfg.Transport, syncFile: (*os.File).Sync, standbyDelay: standbyDelay}
+	if cfg.Dial == nil {
+		cfg.Dial = new(net.Dialer).DialContext
+	}
+	c := &Client{transport: cfg.Transport, connect: cfg.Dial, syncFile: (*os.File).Sync, standbyDelay: standbyDelay}
 	switch c.transport {
 	case "":
 		c.transport = Stream
@@ -147,11 +153,13 @@ func LoadCA(path string) (*tls.Config, error) {
 const sharedIdleConnections = 64
 
 func (c *Client) newHTTPTransport(idle int) *http.Transport {
+	// The transport asks for TLS exactly when the keyring has it.
+	dial := func(ctx context.Context, _, node string) (net.Conn, error) {
+		return c.dial(ctx, node, time.Now().Add(dialTimeout))
+	}
 	return &http.Transport{
-		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		DialTLSContext: func(ctx context.Context, _, node string) (net.Conn, error) {
-			return c.dial(ctx, node, time.Now().Add(dialTimeout))
-		},
+		DialContext:         dial,
+		DialTLSContext:      dial,
 		MaxIdleConnsPerHost: idle,
 		IdleConnTimeout:     time.Minute,
 	}
@@ -160,7 +168,7 @@ func (c *Client) newHTTPTransport(idle int) *http.Transport {
 func (c *Client) dial(ctx context.Context, node string, deadline time.Time) (net.Conn, error) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", node)
+	conn, err := c.connect(ctx, "tcp", node)
 	if err != nil || c.keyring.now.Load().tls == nil {
 		return conn, err
 	}

@@ -13,3 +13,11 @@ metadata:
   name: leasemap-probe
   labels:
     pod-security.kubernetes.io/enforce: privileged
+---
+# The agents are scheduled before ordinary pods and evicted after them, but push none out.
+apiVersion: scheduling.k8s.io/v1
+kind: PriorityClass
+metadata:
+  name: leasemap-agent
+value: 1000000
+preemptionPolicy: Never

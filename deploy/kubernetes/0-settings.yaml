@@ -13,6 +13,11 @@ items:
       LEASEMAP_CLUSTER: ""
       # The ranges that another cluster uses too, such as 10.244.0.0/16,10.96.0.0/12.
       LEASEMAP_LOCAL: ""
+      # The ranges of the nodes and their pods, and of all other machines that have a probe,
+      # such as 10.0.0.0/20,10.244.0.0/16. Empty means all private ranges.
+      LEASEMAP_PROBED: ""
+      # The callers inside those ranges that have no probe, such as 10.0.3.0/24.
+      LEASEMAP_UNPROBED: ""
       # Text to put before this cluster's service names, such as east/.
       LEASEMAP_SERVICE_PREFIX: ""
   - apiVersion: v1

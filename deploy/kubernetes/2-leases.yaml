@@ -67,6 +67,7 @@ spec:
         app.kubernetes.io/name: leasemap-leases
     spec:
       serviceAccountName: leasemap-leases
+      priorityClassName: leasemap-agent
       enableServiceLinks: false
       securityContext:
         runAsNonRoot: true
@@ -80,13 +81,22 @@ spec:
           args:
             - kubernetes
             - --dir=/data/leases
+            - --health=:7402
             - --ca=/credentials/ca.pem
             - --token=@/credentials/leases.token
           envFrom:
             - configMapRef: { name: leasemap-settings }
+          readinessProbe:
+            httpGet: { port: 7402, path: /livez }
+            timeoutSeconds: 5
+          livenessProbe:
+            httpGet: { port: 7402, path: /livez }
+            timeoutSeconds: 5
+            failureThreshold: 6
           resources:
             # For 150,000 pods. docs/connecting.md has the figures.
             requests: { cpu: 100m, memory: 384Mi }
+            limits: { memory: 1Gi }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -15,6 +15,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
+      priorityClassName: leasemap-agent
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       nodeSelector:
@@ -29,6 +30,7 @@ spec:
             - probe
             - --node=$(NODE_NAME)
             - --dir=/data
+            - --health=127.0.0.1:7402
             - --ca=/credentials/ca.pem
             - --token=@/credentials/flows.token
           envFrom:
@@ -37,8 +39,18 @@ spec:
             - name: NODE_NAME
               valueFrom:
                 fieldRef: { fieldPath: spec.nodeName }
+          # A rollout stops at a probe that can't watch its machine.
+          readinessProbe:
+            httpGet: { host: 127.0.0.1, port: 7402, path: /livez }
+            timeoutSeconds: 5
+          livenessProbe:
+            httpGet: { host: 127.0.0.1, port: 7402, path: /livez }
+            timeoutSeconds: 5
+            failureThreshold: 6
           resources:
             requests: { cpu: 50m, memory: 128Mi }
+            # With room for the kernel's queue, which is twice --buffer.
+            limits: { memory: 256Mi }
           securityContext:
             # Kubernetes gives an added capability only to root.
             runAsUser: 0

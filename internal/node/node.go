@@ -63,6 +63,7 @@ type Node struct {
 	env      platform.Env
 	timers   platform.Lane
 	surveys  platform.Lane
+	probes   probes
 	stalls   stalls
 	rooms    rooms
 	filling  filling
@@ -92,19 +93,21 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 	}
 	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
 	n.rooms.byLog = map[int]heardRoom{}
+	n.probes.lane = env.NewLane("probes")
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
 		return nil, err
 	}
 	n.host.Store(host)
 	n.watchStalls()
+	n.probes.lane.Do(n.gatherProbes)
 	n.timers.Do(n.checkFlags)
 	return n, nil
 }
 
 func (n *Node) kinds() []replica.KindSpec {
 	return []replica.KindSpec{
-		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.withJudge(n.withBoard(n.hosted(n.newControl))), CheckFile: lease.CheckFile},
+		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.withJudge(n.hosted(n.newControl)), CheckFile: lease.CheckFile},
 		{Kind: logKind, Name: "flow log", PerNode: true, New: n.hosted(n.newLog)},
 		{Kind: shardKind, Name: "shard", Count: n.cfg.Shards, CountFor: n.cfg.ShardsFor, New: n.hosted(n.newShard), CheckFile: history.CheckFile},
 	}
@@ -115,6 +118,7 @@ func (n *Node) Stop(done func()) {
 	n.Host().Stop(func() {
 		n.timers.Close()
 		n.surveys.Close()
+		n.probes.lane.Close()
 		done()
 	})
 }

@@ -3,8 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -56,7 +54,7 @@ func BenchmarkAttempts(b *testing.B) {
 				callers = append(callers, router.Guest(fmt.Sprint("10.0.0.", 10+i)))
 			}
 			cluster, probe := startProbed(b, router)
-			began, cpu := time.Now(), cpuTime(b, probe)
+			began, cpu := time.Now(), probe.CPUTime(b)
 			var all sync.WaitGroup
 			for _, caller := range callers {
 				all.Go(func() {
@@ -67,7 +65,7 @@ func BenchmarkAttempts(b *testing.B) {
 			}
 			time.Sleep(seconds * time.Second)
 			all.Wait()
-			took, cpu := time.Since(began), cpuTime(b, probe)-cpu
+			took, cpu := time.Since(began), probe.CPUTime(b)-cpu
 			answer, made := finalWithNoLeases(b, cluster, began), int64(rate*seconds)
 			if answer.Flows > made || answer.Flows < made && !hasNotice(answer) {
 				b.Errorf("got %d flows, of %d", answer.Flows, made)
@@ -97,14 +95,4 @@ func attempt(rate, seconds int) error {
 		}
 	}
 	return nil
-}
-
-func cpuTime(t testing.TB, p *rig.Process) time.Duration {
-	const userField, tick = 13, 10 * time.Millisecond
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.Pid()))
-	rig.Check(t, err)
-	var user, system time.Duration
-	_, err = fmt.Sscan(strings.Join(strings.Fields(string(stat))[userField:], " "), &user, &system)
-	rig.Check(t, err)
-	return (user + system) * tick
 }

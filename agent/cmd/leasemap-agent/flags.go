@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/netip"
 	"os"
 	"strings"
 	"time"
@@ -18,7 +20,10 @@ import (
 )
 
 // clientFlags say how to reach the cluster.
-type clientFlags struct{ to, token, ca string }
+type clientFlags struct {
+	to, token, ca string
+	dial          func(ctx context.Context, network, node string) (net.Conn, error)
+}
 
 func (f *clientFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -28,7 +33,7 @@ func (f *clientFlags) register(cmd *cobra.Command) {
 }
 
 func (f *clientFlags) connect() (*client.Client, error) {
-	cfg := client.Config{Nodes: strings.Split(f.to, ","), Token: cmp.Or(f.token, os.Getenv("LEASEMAP_TOKEN")), CAFile: f.ca}
+	cfg := client.Config{Nodes: strings.Split(f.to, ","), Token: cmp.Or(f.token, os.Getenv("LEASEMAP_TOKEN")), CAFile: f.ca, Dial: f.dial}
 	if path, ok := strings.CutPrefix(cfg.Token, "@"); ok {
 		cfg.Token, cfg.TokenFile = "", path
 	}
@@ -47,6 +52,9 @@ type sourceFlags struct {
 	cluster, local string
 	// scope is what cluster and local come to. It is set before a command's action runs.
 	scope api.Scope
+	// health is where pulse answers, if anywhere.
+	health string
+	pulse  pulse
 }
 
 func (f *sourceFlags) register(cmd *cobra.Command, defaultName string) {
@@ -56,6 +64,7 @@ func (f *sourceFlags) register(cmd *cobra.Command, defaultName string) {
 	flags.StringVar(&f.dir, "dir", "", "`DIR` for what must outlast a restart")
 	flags.StringVar(&f.cluster, "cluster", os.Getenv("LEASEMAP_CLUSTER"), "the `NAME` of this fleet, such as east; it goes into the default source name (or $LEASEMAP_CLUSTER)")
 	flags.StringVar(&f.local, "local", os.Getenv("LEASEMAP_LOCAL"), "`CIDR,...` that other fleets may use too; these addresses are in a network named by --cluster (or $LEASEMAP_LOCAL)")
+	flags.StringVar(&f.health, "health", "", "answer GET /livez on this `HOST:PORT`")
 	_ = cmd.MarkFlagRequired("dir")
 }
 
@@ -66,6 +75,11 @@ func (f *sourceFlags) run(action func(*cobra.Command, *client.Client, []string) 
 		f.scope, err = parseScope(f.cluster, f.local)
 		if err != nil {
 			return err
+		}
+		if f.health != "" {
+			if err := f.pulse.serve(cmd.Context(), f.health); err != nil {
+				return err
+			}
 		}
 		c, err := f.connect()
 		if err != nil {
@@ -84,14 +98,11 @@ func parseScope(cluster, local string) (api.Scope, error) {
 			return api.Scope{}, err
 		}
 	}
-	scope := api.Scope{Network: cluster}
-	for text := range strings.FieldsSeq(strings.ReplaceAll(local, ",", " ")) {
-		prefix, err := api.ParseRange(text)
-		if err != nil {
-			return api.Scope{}, fmt.Errorf("--local: %w", err)
-		}
-		scope.Local = append(scope.Local, prefix)
+	ranges, err := parseRanges("--local", local)
+	if err != nil {
+		return api.Scope{}, err
 	}
+	scope := api.Scope{Network: cluster, Local: ranges}
 	if len(scope.Local) == 0 {
 		return api.Scope{}, nil
 	}
@@ -102,6 +113,18 @@ func parseScope(cluster, local string) (api.Scope, error) {
 		return api.Scope{}, err
 	}
 	return scope.Normal(), nil
+}
+
+// parseRanges reads a flag's addresses and ranges, which commas or spaces part.
+func parseRanges(flag, list string) (ranges []netip.Prefix, err error) {
+	for text := range strings.FieldsSeq(strings.ReplaceAll(list, ",", " ")) {
+		prefix, err := api.ParseRange(text)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", flag, err)
+		}
+		ranges = append(ranges, prefix)
+	}
+	return ranges, nil
 }
 
 // leaseSource describes a source whose default name is KIND-CLUSTER, or what unnamed returns.

@@ -2,11 +2,13 @@ package main
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -21,16 +23,19 @@ import (
 const (
 	fleetSweep = 3 * time.Second
 	// These are Services' addresses. The second has no ready pod.
-	checkoutService = "10.96.0.1:80"
-	emptyService    = "10.96.0.2:80"
+	checkoutService = "10.96.0.11:80"
+	emptyService    = "10.96.0.12:80"
+	// probedRanges has the two machines and their pods.
+	probedRanges = "--probed=192.168.0.0/29,10.244.0.0/16,10.0.0.0/24"
 
-	// kubeProxy has the rules of each probed machine.
-	kubeProxy = `table ip proxy {
-		chain services { ip daddr 10.96.0.1 tcp dport 80 dnat to 10.244.2.9:8080; }
+	// Each probed machine has a network plugin's rules, and either kube-proxy or plainProxy.
+	masquerade = `table ip plugin {
+		chain postrouting { type nat hook postrouting priority 100; ip saddr 10.244.0.0/16 ip daddr != 10.244.0.0/16 masquerade; }
+	}`
+	plainProxy = `table ip proxy {
+		chain services { ip daddr 10.96.0.11 tcp dport 80 dnat to 10.244.2.9:8080; }
 		chain prerouting { type nat hook prerouting priority -100; jump services; }
 		chain output { type nat hook output priority -100; jump services; }
-		chain forward { type filter hook forward priority 0; ip daddr 10.96.0.2 reject; }
-		chain postrouting { type nat hook postrouting priority 100; ip saddr 10.244.0.0/16 ip daddr != 10.244.0.0/16 masquerade; }
 	}`
 	dropAll = `table ip firewall { chain input { type filter hook input priority 0; policy drop; }; }`
 )
@@ -46,6 +51,7 @@ type fleet struct {
 	legacy       *workload
 	cart, web    *workload // On a, and on b.
 	checkout     *workload // On b.
+	probeFlags   []string
 	began        time.Time
 	want, failed map[string]int64
 
@@ -67,6 +73,20 @@ type workload struct {
 }
 
 func newFleet(t *testing.T) *fleet {
+	f := newUnprobedFleet(t)
+	f.a.Nft(plainProxy)
+	f.b.Nft(plainProxy)
+	f.begin(probedRanges)
+	return f
+}
+
+func (f *fleet) begin(probeFlags ...string) {
+	f.probeFlags = probeFlags
+	f.startProbes(f.a, f.b)
+	f.began = time.Now()
+}
+
+func newUnprobedFleet(t *testing.T) *fleet {
 	t.Parallel()
 	lan := rig.NewMachine(t).Bridge("192.168.0.254/24")
 	f := &fleet{t: t, Cluster: rig.StartCluster(t), agent: rig.Build(t, "agent", "leasemap-agent"), want: map[string]int64{}, failed: map[string]int64{}}
@@ -74,7 +94,7 @@ func newFleet(t *testing.T) *fleet {
 	newHost := func(name, address, pods string) *host {
 		h := &host{workload: f.place(lan, "node:"+name, address), name: name, dir: t.TempDir()}
 		h.pods = h.Bridge(pods)
-		h.Nft(kubeProxy)
+		h.Nft(masquerade)
 		return h
 	}
 	f.a, f.b = newHost("a", "192.168.0.1", "10.244.1.1/24"), newHost("b", "192.168.0.2", "10.244.2.1/24")
@@ -93,9 +113,15 @@ func newFleet(t *testing.T) *fleet {
 			_ = f.send() // Another follows.
 		}
 	})
-	f.startProbes(f.a, f.b)
-	f.began = time.Now()
 	return f
+}
+
+// addDocker gives a machine Docker's default bridge, and returns a container on it. It also
+// returns a caller behind legacy, with no probe, whose address is in that bridge's range.
+func (f *fleet) addDocker(h *host) (container, stranger *workload) {
+	h.Nft(`table ip docker { chain postrouting { type nat hook postrouting priority 100; ip saddr 172.17.0.0/16 masquerade; }; }`)
+	f.b.Run("ip route add 172.17.5.0/24 via 192.168.0.9")
+	return f.place(h.Bridge("172.17.0.1/16"), "builder", "172.17.0.2"), f.place(f.legacy.Bridge("172.17.5.1/24"), "stranger", "172.17.5.5")
 }
 
 // send gives events the present time, and states the scheduler's progress.
@@ -124,7 +150,9 @@ func (f *fleet) remove(w *workload) {
 
 func (f *fleet) startProbes(hosts ...*host) {
 	for _, h := range hosts {
-		h.probe = rig.Start(f.t, f.agent, "probe", "--source", h.name, "--dir", h.dir, "--netns", h.Path, "--sweep", fleetSweep.String(), "--to", f.To())
+		h.probe = rig.Start(f.t, f.agent, append([]string{
+			"probe", "--source", h.name, "--dir", h.dir, "--netns", h.Path, "--sweep", fleetSweep.String(), "--to", f.To(),
+		}, f.probeFlags...)...)
 	}
 	for _, h := range hosts {
 		awaitProgress(f.t, f.Cluster, h.name)
@@ -150,8 +178,13 @@ func (f *fleet) fail(from *workload, address, callee string) {
 	if _, err := from.Dial(address); err == nil {
 		f.t.Fatalf("%s reached %s", from.service, address)
 	}
-	f.want[from.service+" -> "+callee]++
-	f.failed[from.service+" -> "+callee]++
+	f.expect(from.service+" -> "+callee, 1, 1)
+}
+
+func (f *fleet) expect(edge string, flows, failed int64) {
+	if f.want[edge] += flows; failed > 0 {
+		f.failed[edge] += failed
+	}
 }
 
 // A pooled connection counts as it opens, and once in each sweep in which it is used.
@@ -195,15 +228,35 @@ func (f *fleet) wantMap() api.EdgesAnswer {
 }
 
 func TestMapEqualsWhatTheFleetDid(t *testing.T) {
-	f := newFleet(t)
+	t.Parallel()
+	k := startServices(t)
+	for _, mode := range []string{"iptables", "nftables"} {
+		t.Run(mode, func(t *testing.T) {
+			f := newUnprobedFleet(t)
+			startKubeProxy(t, k, mode, f.a, f.b)
+			f.playADay()
+		})
+	}
+}
+
+func (f *fleet) playADay() {
+	t := f.t
+	// This client's entries are older than the probes.
+	metrics := f.place(f.b.pods, "metrics", "10.244.2.4").Sink("10.244.2.4:8125")
+	stream := f.cart.Datagram(metricsService)
+	_, streamer, err := metrics.ReadFrom(make([]byte, 1))
+	rig.Check(t, err)
+	builder, stranger := f.addDocker(f.a)
+	f.begin(probedRanges)
+
 	db, search := f.place(f.b.pods, "db", "10.244.2.5"), f.place(f.b.pods, "search", "10.244.2.6")
+	f.place(f.b.pods, "dns", "10.244.2.3").ServeUDP("10.244.2.3:53")
 	db.ServeWithKeepalives("10.244.2.5:5432")
 	search.Serve("10.244.2.6:8080")
-	f.b.Nft(`table ip published { chain prerouting { type nat hook prerouting priority -100; ip daddr 192.168.0.2 tcp dport 30080 dnat to 10.244.2.6:8080; }; }`)
 	f.b.Serve("192.168.0.2:9100")
 	f.legacy.Serve("192.168.0.9:443")
 	f.place(f.b.pods, "walled", "10.244.2.8").Nft(dropAll)
-	rig.Check(t, f.send(api.Event{Kind: api.Acquire, Address: netip.MustParseAddr("10.96.0.2"), Workload: "svc", Service: "empty"}))
+	rig.Check(t, f.send(api.Event{Kind: api.Acquire, Address: netip.MustParseAddr("10.96.0.12"), Workload: "svc", Service: "empty"}))
 	unready := []api.Event{{Kind: api.Unready, Service: "empty"}}
 	rig.Check(t, f.send(unready...))
 
@@ -212,10 +265,13 @@ func TestMapEqualsWhatTheFleetDid(t *testing.T) {
 	f.call(f.web, checkoutService, "checkout", 20)
 	f.call(f.a.workload, checkoutService, "checkout", 20)
 	f.call(f.legacy, "10.244.2.9:8080", "checkout", 20)
+	f.call(builder, checkoutService, "checkout", 8)
+	f.call(stranger, "10.244.2.9:8080", "checkout", 9)
 
 	// Masqueraded: to a probed machine, to a port that it publishes, and to one with no probe.
 	f.call(f.cart, "192.168.0.2:9100", "node:b", 5)
-	f.call(f.cart, "192.168.0.2:30080", "search", 6)
+	f.call(f.cart, "192.168.0.2:30080", "node:b", 6)
+	f.expect("node:b -> search", 6, 0)
 	f.call(f.legacy, "192.168.0.2:30080", "search", 6)
 	f.call(f.cart, "192.168.0.9:443", "legacy", 7)
 
@@ -224,6 +280,14 @@ func TestMapEqualsWhatTheFleetDid(t *testing.T) {
 		f.fail(caller, "10.244.2.9:81", "checkout")
 		f.fail(caller, "10.244.2.8:80", "walled")
 		f.fail(caller, emptyService, "empty")
+		for range 60 {
+			caller.Datagram(emptyService)
+		}
+		f.expect(caller.service+" -> empty", 60, 60)
+		caller.Query(dnsService)
+		f.expect(caller.service+" -> dns", 1, 0)
+		caller.Query("10.244.2.8:53")
+		f.expect(caller.service+" -> walled", 1, 1)
 	}
 
 	// A job's address goes straight to the next tenant.
@@ -248,19 +312,39 @@ func TestMapEqualsWhatTheFleetDid(t *testing.T) {
 	f.pool(f.cart, checkoutService, "checkout") // It stays idle.
 	pool := []pooled{
 		f.pool(f.cart, checkoutService, "checkout"), f.pool(f.web, checkoutService, "checkout"),
-		f.pool(f.legacy, "10.244.2.9:8080", "checkout"), f.pool(f.cart, "192.168.0.2:30080", "search"),
+		f.pool(f.legacy, "10.244.2.9:8080", "checkout"), f.pool(f.legacy, "192.168.0.2:30080", "search"),
 	}
-	for range 3 {
+	// The server speaks first, as one that pushes to its subscribers does.
+	round := func() {
 		f.useInNextSweep(pool...)
-		_, err := stale.Write([]byte{1})
-		rig.Check(t, err)
+		_, errStale := stale.Write([]byte{1})
+		_, errPush := metrics.WriteTo([]byte{1}, streamer)
+		_, errStream := stream.Write([]byte{1})
+		rig.Check(t, errors.Join(errStale, errPush, errStream))
+		f.expect("cart -> metrics", 1, 0)
 	}
-
+	round()
+	round()
 	for _, w := range f.wantMap().Windows {
 		if len(w.Notices) > 0 {
 			t.Errorf("nothing was missed, and yet %+v", w)
 		}
 	}
+
+	// Each probe restarts in turn, while the other's machine goes on calling.
+	for h, caller := range map[*host]*workload{f.a: f.web, f.b: f.cart} {
+		rig.Check(t, h.probe.Stop(syscall.SIGTERM))
+		f.call(caller, checkoutService, "checkout", 3)
+		f.call(caller, "192.168.0.2:9100", "node:b", 3)
+		f.startProbes(h)
+	}
+	// The stream's entries may have expired by now.
+	_, err = stream.Write([]byte{1})
+	rig.Check(t, err)
+	f.expect("cart -> metrics", 1, 0)
+	round()
+	f.wantMap()
+
 	answer, err := f.Edges(t.Context(), client.Query{From: f.began, Callee: "empty"})
 	if err != nil || !answer.UnreadySince.Equal(unready[0].Time) {
 		t.Errorf("got %v and no ready pods since %v, want %v", err, answer.UnreadySince, unready[0].Time)
@@ -270,7 +354,7 @@ func TestMapEqualsWhatTheFleetDid(t *testing.T) {
 func TestCallsAcrossMachinesCountOnceWhileNodesFail(t *testing.T) {
 	f := newFleet(t)
 	f.b.Serve("192.168.0.2:9100")
-	// Each job has a route of its own, which b's probe must hear of whichever node is down.
+	// Each job has a route of its own.
 	const jobs = 50
 	f.b.Run("ip route add 10.0.0.0/24 via 192.168.0.1")
 	for i := range byte(jobs) {
@@ -291,18 +375,49 @@ func TestCallsAcrossMachinesCountOnceWhileNodesFail(t *testing.T) {
 	f.wantMap()
 }
 
-func TestStoppedProbeEndsAndLeavesItsCallersToTheOthers(t *testing.T) {
+// wantBlind looks for a notice on the window of a time.
+func wantBlind(t *testing.T, answer api.EdgesAnswer, at time.Time, words string) {
+	t.Helper()
+	if !slices.ContainsFunc(answer.Windows, func(w api.Window) bool {
+		return !at.Before(w.Start) && at.Before(w.End) && slices.ContainsFunc(w.Notices, func(n api.Warning) bool {
+			return n.Code == "probe_blind" && strings.Contains(n.Message, words)
+		})
+	}) {
+		t.Errorf("the window of %v has no notice that says %q: %+v", at, words, answer.Windows)
+	}
+}
+
+func TestCallsOfAMachineWhoseProbeHasEndedAreNoticedAndNotMisdrawn(t *testing.T) {
 	f := newFleet(t)
 	f.b.Serve("192.168.0.2:9100")
 	f.call(f.cart, checkoutService, "checkout", 3)
 	rig.Check(t, f.a.probe.Stop(syscall.SIGTERM))
 	f.awaitState(f.a, api.SourceEnded)
-	f.call(f.cart, checkoutService, "checkout", 4)
-	f.cart.Call("192.168.0.2:9100", 1) // Only a's probe could say who this is from.
 	missed := time.Now()
-	f.startProbes(f.a)
-	f.call(f.cart, checkoutService, "checkout", 5)
-	wantLossNoticed(t, f.wantMap(), missed)
+	f.cart.Call("192.168.0.2:9100", 1) // To b, this is from a itself.
+	wantBlind(t, f.wantMap(), missed, "192.168.0.1")
+}
+
+func TestCallerWithNoProbeInsideTheRangesIsNamed(t *testing.T) {
+	f := newUnprobedFleet(t)
+	builder, stranger := f.addDocker(f.a)
+	f.begin("--unprobed=192.168.0.9")
+	f.call(builder, "10.244.2.9:8080", "checkout", 2)
+	f.call(f.cart, "10.244.2.9:8080", "checkout", 3)
+	f.call(f.legacy, "10.244.2.9:8080", "checkout", 4)
+	missed := time.Now()
+	stranger.Call("10.244.2.9:8080", 1)
+	answer := f.wantMap()
+	wantBlind(t, answer, missed, "172.17.5.5")
+	wantLossNoticed(t, answer, missed)
+}
+
+func TestProbedMachineOutsideTheRangesIsNamed(t *testing.T) {
+	f := newUnprobedFleet(t)
+	f.begin("--probed=192.168.0.0/29")
+	called := time.Now()
+	f.cart.Call("10.244.2.9:8080", 1)
+	wantBlind(t, f.Final(t, f.began), called, "10.244.1.7 count twice")
 }
 
 func TestProbeWhoseMachineIsGoneIsRetired(t *testing.T) {

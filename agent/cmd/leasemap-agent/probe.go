@@ -1,18 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/leasemap/leasemap/agent/internal/probe"
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 )
 
@@ -20,32 +22,41 @@ const (
 	// flushTimeout bounds the last sending at exit. What is left stays in the spool.
 	flushTimeout = 10 * time.Second
 	minSweep     = time.Second
-	// batchDelay is short, as a call has already waited for its outcome and for the other probes.
+	// batchDelay is short, as a call has already waited for its outcome.
 	batchDelay = 500 * time.Millisecond
 	// heapLimit makes the collector work harder before the process outgrows its manifest.
 	heapLimit = 80 << 20
+	// privateRanges are where a fleet's machines usually are.
+	privateRanges = "10.0.0.0/8,172.16.0.0/12,192.168.0.0/16,100.64.0.0/10,fc00::/7"
+	// logEvery is the least time between two complaints about sending.
+	logEvery = 10 * time.Second
 )
 
 type probeOptions struct {
 	sourceFlags
 	probe.Config
-	node       string
-	spoolBytes int64
+	node, probed, unprobed string
+	spoolBytes             int64
 }
 
 func newProbeCommand() *cobra.Command {
 	var o probeOptions
+	o.OwnDials, o.Beat, o.pulse.awaited = &probe.OwnDials{}, o.pulse.beat, true
+	o.dial = (&backoff{dialer: net.Dialer{Control: o.OwnDials.Control}, down: map[string]*outage{}}).dial
 	cmd := &cobra.Command{
 		Use:   "probe --dir DIR",
 		Short: "Send this Linux machine's connections",
 		Long: `Reports each call once as it is made, marked if it failed, and again while its
 connection carries packets. The source is the opener, and the destination is the one
-after NAT. Probes agree through the cluster which of them reports a call that crosses
-machines.
+after NAT.
+
+The caller's machine reports a call. Of those from other machines, it reports only the
+ones from outside --probed, or inside --unprobed. Give every probe the same ranges. If
+they prove wrong, answers warn and name an address.
 
 It needs CAP_NET_ADMIN and the machine's network namespace. While it runs it keeps
-nftables tables named leasemap, which copy packet headers to it and turn conntrack on.
-They alter no packet, and it changes no kernel setting.
+nftables tables named leasemap, which copy packet headers to it. They alter no packet
+and never turn conntrack on, and it changes no kernel setting.
 
 Flows wait in DIR while the cluster is away. Calls that it misses put a notice on
 their windows.`,
@@ -59,6 +70,8 @@ their windows.`,
 	o.register(cmd, "")
 	flags := cmd.Flags()
 	flags.StringVar(&o.node, "node", host, "this machine's `NAME`, which goes into the default source name")
+	flags.StringVar(&o.probed, "probed", cmp.Or(os.Getenv("LEASEMAP_PROBED"), privateRanges), "`CIDR,...` of the machines that have a probe, and of their containers (or $LEASEMAP_PROBED)")
+	flags.StringVar(&o.unprobed, "unprobed", os.Getenv("LEASEMAP_UNPROBED"), "`CIDR,...` inside --probed that have none (or $LEASEMAP_UNPROBED)")
 	flags.StringVar(&o.Namespace, "netns", "", "watch the network namespace at this `PATH`, and not the probe's own")
 	flags.DurationVar(&o.Sweep, "sweep", probe.DefaultSweep, "how often a busy connection is reported again")
 	flags.IntVar(&o.Buffer, "buffer", probe.DefaultBuffer, "`BYTES` of packet headers that the kernel may queue")
@@ -71,6 +84,15 @@ their windows.`,
 func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error) {
 	if o.Sweep < minSweep || o.Buffer <= 0 {
 		return errors.New("--sweep must be at least 1s, and --buffer above 0")
+	}
+	if o.Fleet.Probed, err = parseRanges("--probed", o.probed); err != nil {
+		return err
+	}
+	if o.Fleet.Unprobed, err = parseRanges("--unprobed", o.unprobed); err != nil {
+		return err
+	}
+	if o.Namespace != "" {
+		o.OwnDials = nil // They are not made there.
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapLimit)
@@ -85,20 +107,17 @@ func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error)
 		return err
 	}
 	defer func() { err = errors.Join(err, watcher.Close()) }()
+	complaints := rate.Sometimes{Interval: logEvery}
 	sender, err := c.NewProbe(client.ProbeConfig{
 		Source: o.Source, Scope: o.scope, WatchingSince: watcher.Since, BatchDelay: batchDelay,
 		SpoolDir: filepath.Join(o.dir, spoolDir), SpoolBytes: o.spoolBytes,
-		OnError: func(err error) { o.Log.Warn("sending flows", "reason", err) },
+		OnError: func(err error) { complaints.Do(func() { o.Log.Warn("sending flows", "reason", err) }) },
 	})
 	if err != nil {
 		return err
 	}
 	o.Log.Info("reporting calls", "source", o.Source)
-	board := func(ctx context.Context, r api.AnnounceRequest) (answer api.AnnounceResponse, err error) {
-		err = c.Post(ctx, api.AnnouncePath, r, &answer)
-		return answer, err
-	}
-	if err := watcher.Run(ctx, sender, board); err != nil {
+	if err := watcher.Run(ctx, sender, c); err != nil {
 		return errors.Join(err, sender.Stop())
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTimeout)

@@ -12,14 +12,18 @@ type call struct {
 	// The opener sent its packets to dialled, which NAT here changed to callee.
 	opener, dialled, callee netip.AddrPort
 	// nanos is the flow's Unix time. It is no time.Time, as calls wait in their thousands.
-	nanos    int64
+	nanos int64
+	// link is the index of the link that the opener's packet came in on, or 0 if this machine sent it.
+	link     uint32
 	protocol uint8
 	failed   bool
 }
 
 func callOf(p *packet) call {
-	return call{opener: p.src, dialled: p.dst, callee: p.dst, nanos: p.at.UnixNano(), protocol: p.protocol}
+	return call{opener: p.src, dialled: p.dst, callee: p.dst, nanos: p.at.UnixNano(), link: p.link, protocol: p.protocol}
 }
+
+func (c *call) dialledEnds() ends { return ends{c.protocol, c.opener, c.dialled} }
 
 func (c *call) time() time.Time { return time.Unix(0, c.nanos) }
 
@@ -37,6 +41,11 @@ type findings struct {
 	calls []call
 	// lost counts the calls whose time, direction or outcome can't be told.
 	lost uint64
+	// doubtBefore is when the kernel last dropped packets. An earlier call's answer may have
+	// been among them.
+	doubtBefore time.Time
+	// carried says that a call has got through this machine, so conntrack has an entry if it is on.
+	carried bool
 }
 
 func (f *findings) add(c call, sure bool) {

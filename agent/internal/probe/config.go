@@ -1,9 +1,10 @@
 // Package probe reports the calls that a Linux machine and its guests make.
 //
 // An nftables table of the probe's own copies a few packet headers to it (rules): those
-// that open a connection or answer an opening (attempts), and one from each end of a
-// connection in each sweep (repeats). The table alters no packet and decides no packet's
-// fate. Of the probes that see a call, only one reports it (peers).
+// of TCP's handshakes (handshakes), and one from each end of a connection in each sweep
+// (repeats, datagrams). The table alters no packet and decides no packet's fate. Of the
+// probes that see a call only one reports it (reporter), and each checks afterwards that
+// it was right about the others (audit).
 package probe
 
 import (
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
 )
 
 // Defaults for a Config.
@@ -27,13 +29,20 @@ type Config struct {
 	// Source is the probe's name in the cluster, and Scope places its addresses.
 	Source string
 	Scope  api.Scope
+	// Fleet says which other machines have probes.
+	Fleet Fleet
 	// Namespace is the path of a network namespace to watch instead of this one.
 	Namespace string
 	// Sweep is the least time between two reports of a connection that carries packets.
 	Sweep time.Duration
 	// Buffer is how many bytes of headers the kernel may queue before it drops them.
 	Buffer int
-	Log    *slog.Logger
+	// OwnDials, unless nil, has this process's attempts to reach the cluster.
+	OwnDials *OwnDials
+	// Beat, unless nil, is called each second or so for as long as the probe is at work,
+	// whether or not the cluster takes its flows.
+	Beat func()
+	Log  *slog.Logger
 }
 
 // A Sink takes what a probe sees, as a client.Probe does.
@@ -44,5 +53,7 @@ type Sink interface {
 	SetBlind(reason string) error
 }
 
-// A Board takes a request to api.AnnouncePath.
-type Board func(context.Context, api.AnnounceRequest) (api.AnnounceResponse, error)
+// A Cluster knows which addresses have a probe, as a client.Client does.
+type Cluster interface {
+	Probed(context.Context, *wire.ProbedQuery) (api.ProbedAnswer, error)
+}

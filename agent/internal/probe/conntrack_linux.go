@@ -32,7 +32,7 @@ const (
 )
 
 // A tracker asks conntrack about one connection at a time, so the size of its table
-// costs the probe nothing. It is not safe for concurrent use.
+// costs the probe nothing. Asking does not turn conntrack on. It is not safe for concurrent use.
 type tracker struct {
 	socket int
 	buffer []byte
@@ -61,13 +61,14 @@ func (t *tracker) lookUp(e ends) (entry, bool) {
 		return entry{}, false
 	}
 	found := t.buffer[headerBytes:n]
-	if tupleEnds(attribute(found, ctTupleOriginal)) != e {
+	original, reply := tupleEnds(attribute(found, ctTupleOriginal)), tupleEnds(attribute(found, ctTupleReply))
+	if original != e && reply != e {
 		return entry{}, false
 	}
 	// The kernel is liberal with a connection that it joins midway, and knows no window scale.
 	flags := attribute(found, ctProtocolInfo, ctInfoTCP, ctOriginalFlags)
 	midway := len(flags) > 0 && flags[0]&(tcpBeLiberal|tcpWindowScale) == tcpBeLiberal
-	return entry{reply: tupleEnds(attribute(found, ctTupleReply)), directed: !midway}, true
+	return entry{original, reply, !midway}, true
 }
 
 func getRequest(e ends) ([]byte, error) {

@@ -9,13 +9,6 @@ import (
 	"github.com/leasemap/leasemap/agent/internal/netns"
 )
 
-// The probe's rules turn conntrack on, and a full table makes the kernel drop packets. So they
-// stop using it at crowdedPercent of its size, and start again at roomyPercent.
-const (
-	crowdedPercent = 90
-	roomyPercent   = 80
-)
-
 // An account compares the packets that the rules copied with those that were read.
 type account struct {
 	// read and overflowed are what has been dealt with, of a count's two numbers.
@@ -39,34 +32,36 @@ func (a *account) settle(c count) uint64 {
 	return missed
 }
 
-// check keeps the rules in place, and tells the sink what the probe can't see.
+// check keeps the rules in place, and finds out what the probe can't see.
 func (p *Probe) check(sink Sink) error {
+	if p.Beat != nil {
+		p.Beat()
+	}
 	s, err := p.settings()
 	if err != nil {
 		return err
 	}
-	c, err := p.rules.count()
-	if err != nil && !errors.Is(err, errRulesGone) {
+	switch c, err := p.rules.count(); {
+	case errors.Is(err, errRulesGone):
+		p.Log.Warn("something removed the probe's nftables rules; installing them again")
+		if err := p.rules.install(); err != nil {
+			return fmt.Errorf("install the probe's nftables rules: %w", err)
+		}
+		p.account, p.found.doubtBefore = account{}, time.Now()
+		sink.Lost(1) // Nobody counted the calls in between.
+	case err != nil:
 		return fmt.Errorf("read the probe's nftables counters: %w", err)
-	}
-	if err == nil && c.overflowed > p.account.overflowed {
+	case c.overflowed > p.account.overflowed:
 		sink.Lost(c.overflowed - p.account.overflowed)
 		p.account.overflowed = c.overflowed
 	}
-	if tracking := s.allowTracking(p.rules.tracking); err != nil || tracking != p.rules.tracking {
-		p.Log.Warn("installing the probe's nftables rules again", "removed", err != nil, "conntrack", tracking)
-		if err := p.rules.install(tracking); err != nil {
-			return fmt.Errorf("install the probe's nftables rules: %w", err)
-		}
-		p.account, p.attempts.doubtBefore = account{}, time.Now()
-		sink.Lost(1) // Nobody counted the calls in between.
-	}
-	p.mu.Lock()
-	reason := blindness(s, p.peers.machine, p.rules)
-	if reason == "" && p.peers.outOfTouch(time.Now()) {
-		reason = "it is out of touch with the other probes, so a call across machines may be missed or counted twice"
-	}
-	p.mu.Unlock()
+	// The kernel does not say whether conntrack is on, but then calls leave entries.
+	p.untracked, p.found.carried = s.entries == 0 && (p.untracked || p.found.carried), false
+	p.datagrams.ipvs, p.unseen = s.ipvs, blindness(s, p.machine.Load(), p.rules.bridged, p.untracked)
+	return nil
+}
+
+func (p *Probe) setBlind(sink Sink, reason string) error {
 	if reason == p.blind {
 		return nil
 	}
@@ -87,20 +82,9 @@ func (p *Probe) settings() (s settings, err error) {
 	return s, err
 }
 
-func (s settings) allowTracking(tracking bool) bool {
-	percent := roomyPercent
-	if tracking {
-		percent = crowdedPercent
-	}
-	return s.maxEntries == 0 || s.entries*100 < s.maxEntries*percent
-}
-
-// blindness says what the probe is missing, and what would fix that. It does not turn on the
-// bridges' hooks itself, since the firewall would then start to judge their packets.
-func blindness(s settings, m *machine, r *rules) string {
-	if !r.tracking {
-		return "conntrack is nearly full, so UDP and long connections are missed; raise net.netfilter.nf_conntrack_max"
-	}
+// blindness says what the probe is missing, and what would fix that. It does not turn on
+// conntrack or the bridges' hooks itself, since packets would then be judged by them.
+func blindness(s settings, m *machine, bridgeRules, untracked bool) string {
 	for _, b := range m.bridges {
 		var fixes []string
 		if !s.bridged4 && !b.hooked4 {
@@ -113,10 +97,18 @@ func blindness(s settings, m *machine, r *rules) string {
 			continue
 		}
 		missed := "all calls"
-		if r.bridged {
+		if bridgeRules {
 			missed = "UDP and long connections"
 		}
 		return fmt.Sprintf("%s within the bridge %q are missed; load br_netfilter and set %s", missed, b.name, strings.Join(fixes, " and "))
+	}
+	switch {
+	case untracked:
+		return "conntrack is off, so long TCP connections show only as they open, and some UDP is missed; any firewall rule that uses conntrack turns it on"
+	case s.ipvs:
+		return "IPVS is in use, so long connections to its virtual servers may show only as they open"
+	case s.flowtables:
+		return "a flowtable takes busy connections past netfilter, so they may show only as they open"
 	}
 	return ""
 }

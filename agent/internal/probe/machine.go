@@ -3,15 +3,18 @@ package probe
 import (
 	"net/netip"
 	"slices"
+
+	"github.com/leasemap/leasemap/api"
 )
 
-// A machine is what the probe knows of the network around it.
+// A machine is what the probe knows of the network around it. It never changes.
 type machine struct {
-	// own has the machine's addresses. guests has the ranges that can be reached only
-	// through it: its containers' and virtual machines'.
+	// own has the machine's addresses, in order. guests has the ranges that can be reached
+	// only through it: its containers' and virtual machines'.
 	own, guests []netip.Prefix
-	// attached has every range that it reaches with no gateway, its guests' included.
-	attached map[netip.Prefix]bool
+	// foreignLinks has the indexes of the links that lead to other machines. Any other is a
+	// guest's, which may have come and gone unseen.
+	foreignLinks map[uint32]bool
 	// bridges has those that join two or more ports.
 	bridges []bridge
 	// tunnelPorts are the UDP ports on which it wraps packets for other machines.
@@ -20,13 +23,20 @@ type machine struct {
 
 type bridge struct {
 	name string
-	// hooked4 and hooked6 say that it shows its packets to conntrack, whatever others do.
+	// hooked4 and hooked6 say that it shows its packets to the IP hooks, whatever others do.
 	hooked4, hooked6 bool
 	// ipv6 says that it has an IPv6 range.
 	ipv6 bool
 }
 
-// wraps reports whether a call is only the outside of a tunnel. The call inside is seen too.
-func (m *machine) wraps(c *call) bool {
-	return c.protocol == protoUDP && slices.Contains(m.tunnelPorts, c.callee.Port())
+func (m *machine) owns(a netip.Addr) bool { return slices.Contains(m.own, api.Range(a)) }
+
+// guestRange returns the zero Prefix unless a is a guest's.
+func (m *machine) guestRange(a netip.Addr) netip.Prefix { return narrowest(m.guests, a) }
+
+func (m *machine) hosts(a netip.Addr) bool { return m.owns(a) || m.guestRange(a).IsValid() }
+
+// wraps reports whether a packet is only the outside of a tunnel. The one inside is seen too.
+func (m *machine) wraps(e ends) bool {
+	return e.protocol == protoUDP && slices.Contains(m.tunnelPorts, e.dst.Port())
 }

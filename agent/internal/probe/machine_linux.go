@@ -2,7 +2,9 @@ package probe
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"log/slog"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,6 +16,9 @@ import (
 
 // serviceLink is where kube-proxy, in IPVS mode, gives every machine every Service's address.
 const serviceLink = "kube-ipvs0"
+
+// surveyEvery is how soon a change of links or routes is read.
+const surveyEvery = 100 * time.Millisecond
 
 // A survey reads the machine's links and routes.
 type survey struct {
@@ -48,11 +53,28 @@ func (s *survey) changed(d time.Duration) bool {
 	}
 }
 
+// follow calls set with each new state of the machine, until ctx ends.
+func (s *survey) follow(ctx context.Context, log *slog.Logger, set func(*machine)) {
+	for failing := false; ctx.Err() == nil; {
+		if !s.changed(surveyEvery) && !failing {
+			continue
+		}
+		m, err := s.read()
+		if err != nil && !failing {
+			log.Warn("can't read this machine's routes; going by the last ones", "reason", err)
+		}
+		if failing = err != nil; !failing {
+			set(m)
+		}
+	}
+}
+
 type link struct {
 	name, kind string
 	ethernet   bool
 	data       []byte // The attributes of its kind.
 	ports      []*link
+	master     *link
 	// uplink says that a route leads through it to a gateway, and so to other machines.
 	uplink bool
 	ranges []netip.Prefix
@@ -67,13 +89,18 @@ func (s *survey) read() (*machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{attached: map[netip.Prefix]bool{}}
+	m := &machine{foreignLinks: map[uint32]bool{}}
 	for _, r := range routes {
 		m.addRoute(r, links)
 	}
-	for _, l := range links {
+	for index, l := range links {
+		if l.isForeign() {
+			m.foreignLinks[index] = true
+		}
 		m.addLink(l)
 	}
+	slices.SortFunc(m.own, netip.Prefix.Compare)
+	m.own = slices.Compact(m.own)
 	slices.SortFunc(m.bridges, func(a, b bridge) int { return cmp.Compare(a.name, b.name) })
 	return m, nil
 }
@@ -98,6 +125,7 @@ func (s *survey) links() (map[uint32]*link, error) {
 	for _, m := range messages {
 		if master := m.Attributes.Master; master != nil && links[*master] != nil {
 			links[*master].ports = append(links[*master].ports, links[m.Index])
+			links[m.Index].master = links[*master]
 		}
 	}
 	return links, nil
@@ -118,7 +146,7 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link) {
 		l.uplink = true
 	case !dst.IsGlobalUnicast():
 	case r.Type == unix.RTN_UNICAST:
-		l.ranges, m.attached[prefix] = append(l.ranges, prefix), true
+		l.ranges = append(l.ranges, prefix)
 	case r.Type == unix.RTN_LOCAL && prefix.IsSingleIP():
 		m.own = append(m.own, prefix)
 	}
@@ -143,6 +171,15 @@ func (m *machine) addLink(l *link) {
 			})
 		}
 	}
+}
+
+// isForeign reports whether the packets that come in on l are other machines'. If a bridge
+// has a gateway and only guests' kinds of port, any veth may be the way to it.
+func (l *link) isForeign() bool {
+	if b := l.master; b != nil && b.uplink && l.kind == "veth" {
+		return !slices.ContainsFunc(b.ports, func(port *link) bool { return !port.leadsOnlyToGuests() })
+	}
+	return !l.leadsOnlyToGuests()
 }
 
 func (l *link) leadsOnlyToGuests() bool {

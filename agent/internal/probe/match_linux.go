@@ -12,12 +12,6 @@ import (
 // A clause is part of a rule. Each of these says what nft would print for it.
 type clause = []expr.Any
 
-// From the kernel's nf_conntrack_common.h.
-const (
-	statusConfirmed = 1 << 3
-	statusDNAT      = 1 << 5
-)
-
 func native(v uint32) []byte { return binary.NativeEndian.AppendUint32(nil, v) }
 
 func equals(value ...byte) clause {
@@ -49,18 +43,10 @@ func tcpFlags(mask, want byte) clause {
 	return slices.Concat(protocolIs(protoTCP), payload(expr.PayloadBaseTransportHeader, flagsOffset, 1, 1), masked(mask), equals(want))
 }
 
-// ct status & BIT == WANT
-func ctStatus(bit, want uint32) clause {
-	return slices.Concat(clause{&expr.Ct{Key: expr.CtKeySTATUS, Register: 1}}, masked(native(bit)...), equals(native(want)...))
-}
-
-// ct direction original, or reply
-func ctDirection(reply bool) clause {
-	var direction byte
-	if reply {
-		direction = 1
-	}
-	return slices.Concat(clause{&expr.Ct{Key: expr.CtKeyDIRECTION, Register: 1}}, equals(direction))
+// udp sport PORT, or dport
+func udpPort(offset uint32, op expr.CmpOp, port uint16) clause {
+	return slices.Concat(protocolIs(protoUDP), payload(expr.PayloadBaseTransportHeader, offset, 2, 1),
+		clause{&expr.Cmp{Op: op, Register: 1, Data: binary.BigEndian.AppendUint16(nil, port)}})
 }
 
 // log prefix KIND group logGroup

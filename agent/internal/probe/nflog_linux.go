@@ -41,6 +41,8 @@ const (
 	logModePacket      = 2
 
 	logTimestamp = 3
+	logInLink    = 4
+	logInPort    = 6
 	logPayload   = 9
 	logPrefix    = 10
 )
@@ -155,6 +157,8 @@ func (l *packetLog) decode(message []byte, now time.Time, b *batch) {
 		switch {
 		case typ == logPrefix:
 			p.kind = kind(bytes.TrimRight(value, "\x00"))
+		case typ == logInPort, typ == logInLink && p.link == 0: // A bridge's port says more than the bridge.
+			p.link = uint32(number(value))
 		case typ == logPayload:
 			parsed = p.parse(value)
 		case typ == logTimestamp && len(value) == 16:
@@ -169,7 +173,7 @@ func (l *packetLog) decode(message []byte, now time.Time, b *batch) {
 	default:
 		p.at, p.vague = l.through, true
 	}
-	if p.kind == opening || p.kind == fromOpener {
+	if p.kind == opening || p.kind == sample {
 		b.counted++
 	}
 	if parsed {

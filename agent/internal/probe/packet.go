@@ -2,6 +2,7 @@ package probe
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"net/netip"
 	"time"
 )
@@ -14,6 +15,8 @@ const (
 	protoICMPv6 = 58
 	protoSCTP   = 132
 )
+
+const dnsPort = 53
 
 // TCP's flags.
 const (
@@ -35,15 +38,16 @@ const (
 type kind string
 
 const (
-	// opening is a connection's first packet, before NAT.
-	opening kind = "opening"
-	// translated is that packet again, if NAT has changed its destination.
+	// opening is a SYN before NAT, and translated is that packet after the NAT of destinations.
+	opening    kind = "opening"
 	translated kind = "translated"
-	// answer is a SYN-ACK, a reset or an ICMP error, between the connection's real ends.
+	// answer is a SYN-ACK, a reset or an ICMP error, between the connection's real ends. Or
+	// it is a DNS server's answer, as its client gets it.
 	answer kind = "answer"
-	// fromOpener and fromCallee are later packets, before NAT.
-	fromOpener kind = "opener"
-	fromCallee kind = "callee"
+	// sample is any other packet before NAT: one from each end in each sweep.
+	sample kind = "sample"
+	// passed is a datagram that the firewall has let through, between its real ends.
+	passed kind = "passed"
 )
 
 // ends are a packet's protocol and addresses.
@@ -62,6 +66,8 @@ type packet struct {
 	vague bool
 	// after is a time before which every packet has been read.
 	after time.Time
+	// link is the index of the link that it came in on, or 0 if this machine sent it.
+	link uint32
 
 	// For an ICMP error, unreachable is true, and the rest is the packet that it is about.
 	unreachable bool
@@ -70,6 +76,9 @@ type packet struct {
 	flags    uint8
 	// data is how many bytes follow the TCP header.
 	data uint32
+	// A datagram keeps its fingerprint through NAT. query says that it is a DNS query.
+	fingerprint uint32
+	query       bool
 }
 
 // parse reads the start of an IP packet, and reports whether it is one that counts.
@@ -91,7 +100,13 @@ func (p *packet) parse(b []byte) bool {
 			p.ack, p.flags = binary.BigEndian.Uint32(rest[8:]), rest[13]
 			p.data = uint32(max(0, length-int(rest[12]>>4)*4))
 		}
-	case protoUDP, protoSCTP:
+	case protoUDP:
+		const dnsHeaderBytes, dnsResponse = 12, 0x80
+		body := rest[8:]
+		p.query = binary.BigEndian.Uint16(rest[2:]) == dnsPort && len(body) >= dnsHeaderBytes && body[2]&dnsResponse == 0
+		p.fingerprint = crc32.Update(uint32(length), crc32.IEEETable, body)
+	case protoSCTP:
+		p.fingerprint = uint32(length)
 	default:
 		return false
 	}

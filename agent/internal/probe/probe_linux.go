@@ -1,12 +1,14 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/agent/internal/netns"
@@ -37,19 +39,23 @@ type Probe struct {
 	survey  *survey
 	closers []func() error
 
+	machine atomic.Pointer[machine]
+	audit   *audit
+
 	// These are Run's own.
-	batch    batch
-	account  account
-	found    findings
-	attempts *attempts
-	repeats  *repeats
-	flows    []api.Flow
-	blind    string
+	batch      batch
+	account    account
+	found      findings
+	handshakes *handshakes
+	repeats    *repeats
+	datagrams  *datagrams
+	reporter   reporter
+	flows      []api.Flow
+	// unseen says what the kernel keeps from the probe, and blind what the sink was last told.
+	unseen, blind string
+	untracked     bool
 	// until is when it stopped watching, or zero.
 	until time.Time
-
-	mu    sync.Mutex
-	peers *peers
 }
 
 // Open starts to watch. Packets wait in the kernel until Run reads them. The caller
@@ -94,14 +100,21 @@ func (p *Probe) open() error {
 	}
 	p.rules = &rules{tables: ts, sweep: p.Sweep}
 	p.closers = append(p.closers, ts.conn.CloseLasting, p.rules.remove)
-	if err := p.rules.install(readSettings().allowTracking(true)); err != nil {
-		return fmt.Errorf("install the probe's nftables rules, which need the modules nf_tables, nft_ct, nft_log and nfnetlink_log: %w", err)
+	if err := p.rules.install(); err != nil {
+		return fmt.Errorf("install the probe's nftables rules, which need Linux 5.4 and the modules nf_tables, nft_log and nfnetlink_log: %w", err)
 	}
 
 	p.Since = time.Now().Round(0)
-	p.attempts, p.repeats = newAttempts(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep)
-	p.peers = newPeers(p.Config, m, p.tracker.lookUp, p.Since)
+	p.handshakes, p.repeats, p.datagrams = newHandshakes(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep), newDatagrams(&p.found, p.tracker.lookUp)
+	p.audit = newAudit(p.Config, p.Since)
+	p.reporter = reporter{p.Fleet, p.tracker.lookUp, p.audit}
+	p.setMachine(m)
 	return nil
+}
+
+func (p *Probe) setMachine(m *machine) {
+	p.machine.Store(m)
+	p.audit.setOwn(m.own)
 }
 
 // Close removes the probe's rules.
@@ -114,44 +127,57 @@ func (p *Probe) Close() error {
 }
 
 // Run reports calls to sink until ctx ends, and then those that were under way.
-func (p *Probe) Run(ctx context.Context, sink Sink, board Board) error {
+func (p *Probe) Run(ctx context.Context, sink Sink, cluster Cluster) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
-	var helpers sync.WaitGroup
-	defer helpers.Wait()
 	defer stop()
 	// A full spool must not keep the probe from stopping.
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishWithin+time.Second, stop) })()
-	helpers.Go(func() { p.keepAnnouncing(running, board) })
-	helpers.Go(func() { p.keepSurveying(running) })
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishWithin+askTimeout, stop) })()
+	watching, stopHelpers := context.WithCancel(running)
+	var helpers sync.WaitGroup
+	helpers.Go(func() { p.audit.run(watching, cluster) })
+	helpers.Go(func() { p.survey.follow(watching, p.Log, p.setMachine) })
+	complete, err := p.watch(ctx, running, sink)
+	stopHelpers()
+	if helpers.Wait(); err != nil {
+		return err
+	}
+	if err := p.audit.ask(running, cluster, true); err != nil {
+		p.Log.Warn("can't ask which callers have a probe, so the last windows get a notice", "reason", err)
+	}
+	// What it leaves unread or unchecked may have been missed.
+	if checked, err := p.advance(sink, complete); err != nil || checked.Equal(p.until) {
+		return err
+	}
+	sink.Lost(1)
+	sink.Advance(p.until)
+	return nil
+}
 
+// watch returns once until has ended, and the calls that were under way are concluded or
+// overdue. It gives the time before which all were reported.
+func (p *Probe) watch(until, ctx context.Context, sink Sink) (time.Time, error) {
 	var checked time.Time
-	for done := false; !done; {
-		if ctx.Err() != nil && p.until.IsZero() {
-			p.stopWatching()
+	for {
+		if until.Err() != nil && p.until.IsZero() {
+			p.until = time.Now().Round(0)
+		}
+		if err := p.readAWhile(); err != nil {
+			return time.Time{}, fmt.Errorf("read packets: %w", err)
 		}
 		if time.Since(checked) >= checkEvery {
 			checked = time.Now()
 			if err := p.check(sink); err != nil {
-				return err
+				return time.Time{}, err
 			}
 		}
-		if err := p.readAWhile(); err != nil {
-			return fmt.Errorf("read packets: %w", err)
+		complete, err := p.report(ctx, sink)
+		if err == nil {
+			_, err = p.advance(sink, complete)
 		}
-		var err error
-		done, err = p.report(running, sink)
-		if err != nil {
-			return err
+		if err != nil || !p.until.IsZero() && (complete.Equal(p.until) || time.Since(p.until) > finishWithin) {
+			return complete, err
 		}
 	}
-	return nil
-}
-
-func (p *Probe) stopWatching() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.until = time.Now().Round(0)
-	p.peers.stop(p.until)
 }
 
 // readAWhile takes packets until it is time to report.
@@ -177,67 +203,77 @@ func (p *Probe) read() error {
 	p.account.read += p.batch.counted
 	if p.batch.dropped {
 		p.found.lost += p.account.drop()
-		p.attempts.doubtBefore = time.Now()
+		p.found.doubtBefore = time.Now()
 	} else if owed && p.batch.emptied {
 		p.found.lost += p.account.settle(before)
 	}
+	m := p.machine.Load()
 	for i := range p.batch.packets {
-		switch packet := &p.batch.packets[i]; packet.kind {
-		case opening:
-			p.attempts.open(packet)
-		case translated:
-			p.attempts.translate(packet)
-		case answer:
-			p.attempts.answer(packet)
-		case fromOpener:
-			p.repeats.fromOpener(packet)
-		case fromCallee:
-			p.repeats.fromCallee(packet)
+		if packet := &p.batch.packets[i]; !m.wraps(packet.ends) {
+			p.take(packet)
 		}
 	}
 	return nil
 }
 
-// report passes on what has been concluded, and then states the probe's progress.
-// It returns true once the probe has stopped watching, and has nothing more to say.
-func (p *Probe) report(ctx context.Context, sink Sink) (done bool, err error) {
-	now, stopping := time.Now(), !p.until.IsZero()
-	overdue := stopping && now.Sub(p.until) > finishWithin
-	complete := earlier(p.log.through.Add(-progressMargin), p.attempts.expire(p.log.through))
-	if unpaired := p.repeats.expire(p.log.through); !stopping {
+func (p *Probe) take(packet *packet) {
+	switch tcp := packet.protocol == protoTCP; {
+	case packet.kind == opening:
+		p.handshakes.open(packet)
+	case packet.kind == translated:
+		p.handshakes.translate(packet)
+	case packet.kind == answer && tcp:
+		p.handshakes.answer(packet)
+	case packet.kind == sample && tcp:
+		p.repeats.sample(packet)
+	case packet.kind == sample:
+		p.datagrams.arrive(packet)
+	case packet.kind == passed:
+		p.datagrams.pass(packet)
+	case packet.kind == answer:
+		p.datagrams.answer(packet)
+	}
+}
+
+// report passes on what has been concluded, and returns the time before which that is all.
+func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err error) {
+	read, stopping := p.log.through, !p.until.IsZero()
+	complete = earlier(read.Add(-progressMargin), earlier(p.handshakes.expire(read), p.datagrams.expire(read)))
+	if unpaired := p.repeats.expire(read); stopping {
+		complete = earlier(complete, p.until)
+	} else {
 		complete = earlier(complete, unpaired)
 	}
 
-	p.mu.Lock()
-	for _, c := range p.found.calls {
-		if at := c.time(); !at.Before(p.Since) && (!stopping || at.Before(p.until)) {
-			p.peers.hold(c, now)
+	m := p.machine.Load()
+	p.flows = p.flows[:0]
+	for i := range p.found.calls {
+		c := &p.found.calls[i]
+		if at := c.time(); !at.Before(p.Since) && (!stopping || at.Before(p.until)) && !p.OwnDials.failed(c) {
+			p.flows = p.reporter.appendFlow(p.flows, c, m)
 		}
 	}
-	flows, lost, released := p.peers.release(p.flows[:0], now, overdue)
-	complete = earlier(complete, released)
-	p.peers.forget(complete, now)
-	posted := p.peers.posted == p.peers.version
-	p.mu.Unlock()
+	if p.found.lost > 0 {
+		sink.Lost(p.found.lost)
+	}
+	p.found.calls, p.found.lost = p.found.calls[:0], 0
+	return complete, p.add(ctx, sink, p.flows)
+}
 
-	lost += p.found.lost
-	if overdue && complete.Before(p.until) {
-		lost++ // It leaves packets unread.
+// advance states progress up to complete, as far as the audit has got, and returns it. What
+// was missed comes first, so that its notice reaches back far enough.
+func (p *Probe) advance(sink Sink, complete time.Time) (time.Time, error) {
+	v, checked := p.audit.take(complete)
+	if v.missed > 0 {
+		sink.Lost(v.missed)
 	}
-	p.flows, p.found = flows, findings{calls: p.found.calls[:0]}
-	if lost > 0 {
-		sink.Lost(lost)
+	if err := p.setBlind(sink, cmp.Or(v.wrong, p.unseen)); err != nil {
+		return checked, err
 	}
-	if err := p.add(ctx, sink, flows); err != nil {
-		return false, err
+	if checked.After(p.Since) {
+		sink.Advance(checked)
 	}
-	if stopping {
-		complete = earlier(complete, p.until)
-	}
-	if complete.After(p.Since) {
-		sink.Advance(complete)
-	}
-	return overdue || stopping && posted && complete.Equal(p.until), nil
+	return checked, nil
 }
 
 // add waits while the sink is full, and goes on checking, since the rules stay at work.

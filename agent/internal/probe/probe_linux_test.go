@@ -1,7 +1,6 @@
 package probe
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,12 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ti-mo/conntrack"
-
-	"github.com/leasemap/leasemap/agent/internal/netns"
 	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/wait"
+	"github.com/leasemap/leasemap/wire"
 )
 
 // A tally is a Sink that counts flows by "source address -> destination".
@@ -143,13 +140,11 @@ func configFor(m *rig.Machine, buffer int) Config {
 	return Config{Source: m.Path, Namespace: m.Path, Sweep: sweep, Buffer: buffer, Log: slog.New(slog.DiscardHandler)}
 }
 
-// alone returns the board of a cluster that has no other probe.
-func alone() Board {
-	var version uint64
-	return func(_ context.Context, r api.AnnounceRequest) (api.AnnounceResponse, error) {
-		version = cmp.Or(r.Version, version)
-		return api.AnnounceResponse{Version: version}, nil
-	}
+// alone is a cluster that has no other probe.
+type alone struct{}
+
+func (alone) Probed(context.Context, *wire.ProbedQuery) (api.ProbedAnswer, error) {
+	return api.ProbedAnswer{}, nil
 }
 
 func watch(t *testing.T, m *rig.Machine, buffer int) *tally {
@@ -161,7 +156,7 @@ func watch(t *testing.T, m *rig.Machine, buffer int) *tally {
 func run(t *testing.T, p *Probe) *tally {
 	s := &tally{t: t, flows: map[string]int{}}
 	done := make(chan error, 1)
-	go func() { done <- p.Run(t.Context(), s, alone()) }()
+	go func() { done <- p.Run(t.Context(), s, alone{}) }()
 	t.Cleanup(func() { rig.Check(t, errors.Join(<-done, p.Close())) })
 	s.take()
 	return s
@@ -298,26 +293,12 @@ func TestLongConnectionCountsOnlyWhileBusy(t *testing.T) {
 	}
 }
 
-func flushConntrack(t *testing.T, m *rig.Machine) {
-	rig.Check(t, netns.Do(m.Path, func() error {
-		table, err := conntrack.Dial(nil)
-		if err != nil {
-			return err
-		}
-		defer table.Close()
-		return table.Flush()
-	}))
-}
-
 func TestConnectionJoinedMidwayIsNotGivenADirection(t *testing.T) {
 	router, caller := pair(t)
 	router.Set("netfilter/nf_conntrack_acct", "1")
 	conn := dial(t, caller)
-	flushConntrack(t, router)
+	router.FlushConntrack()
 	s := watch(t, router, DefaultBuffer)
-	rig.Echo(t, conn)
-	s.want(map[string]int{})
-	time.Sleep(sweep)
 	rig.Echo(t, conn)
 	if flows, lost := s.take(); len(flows) > 0 || lost != 1 {
 		t.Errorf("got %v and %d lost, want just 1 lost", flows, lost)
@@ -400,23 +381,124 @@ func TestPacketsOfOneEndDoNotCountForTheOthersNextTenant(t *testing.T) {
 
 const dropAll = `table inet firewall { chain input { type filter hook input priority 0; policy drop; }; }`
 
-func TestMachineWithNoRulesAndNoEventsIsSeen(t *testing.T) {
+func TestMachineWithNoConntrackShowsItsHandshakesAndSaysSo(t *testing.T) {
 	t.Parallel()
 	m := rig.NewMachine(t)
-	m.Set("netfilter/nf_conntrack_events", "0")
 	m.Guest("10.0.0.9").Serve("10.0.0.9:8080")
 	caller := m.Guest("10.0.0.7")
 	s := watch(t, m, DefaultBuffer)
+	dial(t, caller)
+	fail(t, caller, "10.0.0.9:81", syscall.ECONNREFUSED)
+	s.want(map[string]int{toCheckout: 1, "10.0.0.7 -> 10.0.0.9:81 failed": 1})
+	s.awaitBlind("conntrack is off")
+	if entries := m.Entries(); entries > 0 {
+		t.Errorf("conntrack has %d entries", entries)
+	}
+
+	m.Track()
 	conn := dial(t, caller)
+	s.awaitBlind("")
 	time.Sleep(sweep + time.Second)
 	rig.Echo(t, conn)
 	s.want(map[string]int{toCheckout: 2})
-	s.awaitBlind("")
+}
+
+func TestDatagramsThatAFirewallStopsFailWithNoICMPError(t *testing.T) {
+	router, caller := pair(t)
+	router.Guest("10.0.0.8").Sink("10.0.0.8:8125")
+	router.Run("ip route add 10.96.0.0/12 via 10.0.0.8")
+	router.Nft(`table inet firewall {
+		chain raw { type filter hook prerouting priority -300; udp dport 8125 notrack; }
+		chain forward { type filter hook forward priority 0; ip daddr 10.96.0.2 reject; }
+		chain output { type filter hook output priority 0; ip daddr 10.96.0.2 reject; icmp type destination-unreachable drop; }
+	}`)
+	s := watch(t, router, DefaultBuffer)
+	for range 60 {
+		caller.Datagram("10.96.0.2:9000")
+	}
+	router.Datagram("10.96.0.2:9000")
+	caller.Datagram("10.0.0.8:8125") // It has no entry either, and yet it passes.
+	s.want(map[string]int{"10.0.0.7 -> 10.96.0.2:9000 failed": 60, "10.0.0.254 -> 10.96.0.2:9000 failed": 1, "10.0.0.7 -> 10.0.0.8:8125": 1})
+}
+
+func TestQueryWithNoAnswerFails(t *testing.T) {
+	router, caller := pair(t)
+	dns, hidden := router.Guest("10.0.0.8"), router.Guest("10.0.0.3")
+	dns.ServeUDP("10.0.0.8:53")
+	dns.ServeUDP("10.0.0.8:5353")
+	router.Guest("10.0.0.6").Sink("10.0.0.6:53")
+	router.Nft(`table ip dns { chain before { type nat hook prerouting priority -100; ip daddr 10.96.0.10 udp dport 53 dnat to 10.0.0.8:5353; }; }`)
+	s := watch(t, router, DefaultBuffer)
+	busy := caller.Query("10.0.0.8:53")
+	hidden.Query("10.96.0.10:53")
+	router.Query("10.0.0.8:53")
+	caller.Query("10.0.0.6:53")
+	s.want(map[string]int{"10.0.0.7 -> 10.0.0.8:53": 1, "10.0.0.3 -> 10.0.0.8:5353": 1, "10.0.0.254 -> 10.0.0.8:53": 1, "10.0.0.7 -> 10.0.0.6:53 failed": 1})
+
+	for end := time.Now().Add(sweep + sweep/2); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		_, err := busy.Write(make([]byte, 12))
+		rig.Check(t, err)
+	}
+	if flows, lost := s.take(); flows["10.0.0.7 -> 10.0.0.8:53"] == 0 || len(flows) > 1 || lost > 0 {
+		t.Errorf("a busy socket gave %v and %d lost", flows, lost)
+	}
+}
+
+// The server's packet makes the entry, so conntrack takes it for the client.
+func TestServersDatagramIsNeverACall(t *testing.T) {
+	for _, c := range []struct {
+		name, server string
+		seenBefore   bool
+		flows, lost  int
+	}{
+		{"a server that has been called", "10.0.0.8:9000", true, 1, 0},
+		{"one on an ephemeral port", "10.0.0.8:51820", true, 1, 0},
+		{"a well-known port", "10.0.0.8:123", false, 1, 0},
+		{"nothing but the ports to go by", "10.0.0.8:9000", false, 0, 2},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			router, caller := pair(t)
+			server := router.Guest("10.0.0.8").Sink(c.server)
+			var s *tally
+			if c.seenBefore {
+				s = watch(t, router, DefaultBuffer)
+			}
+			client := caller.Datagram(c.server)
+			if c.seenBefore {
+				s.want(map[string]int{"10.0.0.7 -> " + c.server: 1})
+				time.Sleep(sweep)
+			} else {
+				s = watch(t, router, DefaultBuffer)
+			}
+			router.FlushConntrack()
+			_, err := server.WriteTo([]byte{1}, client.LocalAddr())
+			rig.Check(t, err)
+			_, err = client.Write([]byte{2})
+			rig.Check(t, err)
+			if flows, lost := s.take(); len(flows) != c.flows || flows["10.0.0.7 -> "+c.server] != c.flows || int(lost) != c.lost {
+				t.Errorf("got %v and %d lost, want %d from the client and %d lost", flows, lost, c.flows, c.lost)
+			}
+		})
+	}
+}
+
+func TestBusyDatagramsKeepPassingThroughNAT(t *testing.T) {
+	router, caller := pair(t)
+	router.Guest("10.0.0.8").ServeUDP("10.0.0.8:9000")
+	router.Nft(`table ip service { chain before { type nat hook prerouting priority -100; ip daddr 10.96.0.10 dnat to 10.0.0.8; }; }`)
+	s := watch(t, router, DefaultBuffer)
+	conn := caller.Datagram("10.96.0.10:9000")
+	for end := time.Now().Add(2*sweep + sweep/2); time.Now().Before(end); time.Sleep(100 * time.Microsecond) {
+		_, err := conn.Write([]byte{1})
+		rig.Check(t, err)
+	}
+	s.want(map[string]int{"10.0.0.7 -> 10.0.0.8:9000": 3})
 }
 
 func TestBridgeThatSkipsConntrackIsSeenInPartAndNamed(t *testing.T) {
 	t.Parallel()
 	m := rig.NewMachine(t)
+	m.Track()
 	m.Set("bridge/bridge-nf-call-iptables", "0")
 	bridge := m.Bridge("10.0.0.1/24")
 	bridge.Join("10.0.0.9").Serve("10.0.0.9:8080")
@@ -457,7 +539,7 @@ func TestRulesWithNoOwnerComeBackAfterAFirewallReload(t *testing.T) {
 	p, err := Open(configFor(router, DefaultBuffer))
 	rig.Check(t, err)
 	p.rules.flags = 0 // As on an older kernel.
-	rig.Check(t, p.rules.install(true))
+	rig.Check(t, p.rules.install())
 	s := run(t, p)
 	router.Nft("flush ruleset")
 	rig.Eventually(t, func() error {
@@ -495,7 +577,7 @@ func TestStoppingProbeFollowsTheAttemptsUnderWay(t *testing.T) {
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
 	s, now := &tally{t: t, flows: map[string]int{}}, time.Now()
-	rig.Check(t, p.Run(stopped, s, alone()))
+	rig.Check(t, p.Run(stopped, s, alone{}))
 	if want := (map[string]int{toCheckout: 1, "10.0.0.7 -> 10.0.0.8:80 failed": 1}); !maps.Equal(s.flows, want) || s.lost > 0 || s.progress.Before(now) {
 		t.Errorf("got %v, %d lost and progress %v", s.flows, s.lost, s.progress)
 	}
@@ -513,30 +595,4 @@ func TestTunnelsOutsideIsNoCall(t *testing.T) {
 	s := watch(t, a, DefaultBuffer)
 	a.Call("10.244.0.2:8080", 2)
 	s.want(map[string]int{"10.244.0.1 -> 10.244.0.2:8080": 2})
-}
-
-func TestProbeLetsGoOfConntrackBeforeItIsFull(t *testing.T) {
-	t.Parallel()
-	m := rig.NewMachine(t)
-	m.Set("netfilter/nf_conntrack_udp_timeout", "600")
-	caller, callee := m.Guest("10.0.0.7"), m.Guest("10.0.0.9")
-	callee.Serve("10.0.0.9:8080")
-	callee.Nft(`table ip firewall { chain input { type filter hook input priority 0; meta l4proto udp drop; }; }`)
-	s := watch(t, m, 8<<10)
-	limit := readSettings().maxEntries
-	if limit > 1<<19 {
-		t.Skip("conntrack's table is too large to fill")
-	}
-	resume := s.stall() // A full spool does not put the guard off.
-	caller.Flood("10.0.0.9", limit*(crowdedPercent+2)/100)()
-	s.awaitBlind("nf_conntrack_max")
-	resume()
-	if rules := m.Nft("list ruleset"); strings.Contains(rules, " ct ") || strings.Contains(rules, "\tct ") {
-		t.Errorf("the rules still use conntrack:\n%s", rules)
-	}
-	s.take()
-	caller.Call("10.0.0.9:8080", 1)
-	s.want(map[string]int{toCheckout: 1})
-	flushConntrack(t, m)
-	s.awaitBlind("")
 }

@@ -5,6 +5,7 @@ package probe
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 )
 
@@ -17,7 +18,10 @@ type Probe struct{ Since time.Time }
 func Open(Config) (*Probe, error) { return nil, errNotLinux }
 
 // Run fails as Open does.
-func (*Probe) Run(context.Context, Sink, Board) error { return errNotLinux }
+func (*Probe) Run(context.Context, Sink, Cluster) error { return errNotLinux }
+
+// Control does nothing.
+func (*OwnDials) Control(string, string, syscall.RawConn) error { return nil }
 
 // Close does nothing.
 func (*Probe) Close() error { return nil }

@@ -10,23 +10,23 @@ const maxHalves = 1 << 16
 
 // An entry is what conntrack knows of a connection.
 type entry struct {
-	// reply has the ends of the callee's packets, as they reach this machine.
-	reply ends
+	// original and reply have the ends of the opener's packets and the callee's, as they
+	// reach this machine.
+	original, reply ends
 	// directed is false if the kernel missed the handshake. It then takes the sender of
 	// the first packet that it saw for the opener, which may be wrong.
 	directed bool
 }
 
-// A lookup finds the entry of the connection whose opener sends packets with these ends.
+// A lookup finds the entry of the connection that has packets with these ends, in either direction.
 type lookup func(ends) (entry, bool)
 
-// repeats reports a connection again while it carries packets.
+// repeats reports a TCP connection again while it carries packets.
 //
 // An entry outlives both of its ends, and their addresses may have new tenants. A packet
-// proves only that its sender still held its address. So a TCP repeat takes a packet from
+// proves only that its sender still held its address. So a repeat takes a packet from
 // each end, and has the earlier one's time, at which both were there. A reset proves
-// nothing, as a new tenant sends those, and the rules leave them out. A datagram needs no
-// answer: it goes to whoever has the address now.
+// nothing, as a new tenant sends those, and the rules leave them out.
 type repeats struct {
 	*findings
 	lookup lookup
@@ -35,7 +35,7 @@ type repeats struct {
 	halves   map[ends]half // By the ends of the callee's packets.
 }
 
-// A half is a packet from one end. Only the opener's has more of the call than its time.
+// A half is a packet from one end. Of the callee's only the time counts.
 type half struct {
 	call
 	fromOpener, sure bool
@@ -45,22 +45,21 @@ func newRepeats(f *findings, l lookup, sweep time.Duration) *repeats {
 	return &repeats{findings: f, lookup: l, patience: sweep + time.Second, halves: map[ends]half{}}
 }
 
-func (rs *repeats) fromOpener(p *packet) {
+func (rs *repeats) sample(p *packet) {
+	h := half{call: callOf(p), sure: !p.vague}
+	if rs.halves[p.ends].fromOpener {
+		rs.pair(p.ends, h)
+		return
+	}
 	e, found := rs.lookup(p.ends)
-	if !found {
-		e = entry{reply: p.reversed()}
+	if !found { // Either end will do for the opener, since the call is only counted as lost.
+		if e.original = p.ends; p.src.Compare(p.dst) > 0 {
+			e.original = p.reversed()
+		}
+		e.reply = e.original.reversed()
 	}
-	h := half{call: callOf(p), fromOpener: true, sure: e.directed && !p.vague}
-	h.callee = e.reply.src
-	if p.protocol == protoTCP {
-		rs.pair(e.reply, h)
-	} else {
-		rs.add(h.call, h.sure)
-	}
-}
-
-func (rs *repeats) fromCallee(p *packet) {
-	rs.pair(p.ends, half{call: call{nanos: p.at.UnixNano()}, sure: !p.vague})
+	h.fromOpener, h.callee, h.sure = e.original == p.ends, e.reply.src, h.sure && e.directed
+	rs.pair(e.reply, h)
 }
 
 func (rs *repeats) pair(reply ends, h half) {
@@ -72,7 +71,7 @@ func (rs *repeats) pair(reply ends, h half) {
 		if other.fromOpener {
 			c = other.call
 		}
-		c.nanos = min(h.nanos, other.nanos)
+		c.nanos, rs.carried = min(h.nanos, other.nanos), true
 		rs.add(c, h.sure && other.sure)
 	case found || len(rs.halves) < maxHalves:
 		rs.halves[reply] = h

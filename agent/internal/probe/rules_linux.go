@@ -16,24 +16,30 @@ const (
 	// way it goes, has the real opener and the real callee for its ends.
 	beforeNAT = -199
 	afterNAT  = -90
+	// These lie after every firewall, on either side of the NAT of sources.
+	leaving = 99
+	left    = 101
 	// maxGated bounds each gate: the two ends of 500,000 connections in one sweep, in
 	// about 100 MB of the kernel's memory. Packets that find no room count as lost.
 	maxGated = 1_000_000
+	// dynsetDelete is the kernel's NFT_DYNSET_OP_DELETE, from Linux 5.4.
+	dynsetDelete = 2
 )
 
 // The chains whose first rule has a counter.
 const (
 	chainOpening  = "opening"
-	chainRepeat   = "repeat"
+	chainSample   = "sample"
 	chainOverflow = "overflow"
 )
 
 // rules are the probe's nftables tables, one for each family. They only copy packets.
+//
+// No rule may use conntrack. One that did would turn it on, or keep it on, and conntrack
+// drops packets: when its table is full, and fragments that it can't put together.
 type rules struct {
 	*tables
 	sweep time.Duration
-	// tracking is false while the rules make no use of conntrack, and see only TCP's openings.
-	tracking bool
 	// bridged is false if the kernel has no rules for bridges.
 	bridged bool
 	// counters are the chains that count.
@@ -41,8 +47,8 @@ type rules struct {
 }
 
 // install replaces the tables, and so starts their counters again.
-func (r *rules) install(tracking bool) error {
-	r.tracking, r.counters = tracking, nil
+func (r *rules) install() error {
+	r.counters = nil
 	for _, v := range ipVersions {
 		if err := r.addIP(v); err != nil {
 			return err
@@ -65,65 +71,78 @@ func (r *rules) addIP(v ipVersion) error {
 	if err != nil {
 		return err
 	}
-	translation, repeats := t.chain("translation"), t.chain("repeats")
-	opens := r.counted(t, chainOpening, logAs(opening))
-	before, after := t.chain("before-nat"), t.chain("after-nat")
+	sampled, errSampled := r.newGate(t, v, "sampled")
+	seenPassing, errPassing := r.newGate(t, v, "passed")
+	if err := errors.Join(errSampled, errPassing); err != nil {
+		return err
+	}
+	opens, samples, overflow := r.counted(t, chainOpening, logAs(opening)), r.counted(t, chainSample, logAs(sample)), r.counted(t, chainOverflow)
+	segments, datagrams, quiet, passing := t.chain("segments"), t.chain("datagrams"), t.chain("quiet"), t.chain("passing")
+	before, after, beforeLeaving, afterLeaving := t.chain("before-nat"), t.chain("after-nat"), t.chain("leaving"), t.chain("left")
 
-	before.add(tcpFlags(flagSYN|flagACK, flagSYN), jump(opens.Name))
-	after.add(tcpFlags(flagSYN|flagACK, flagSYN), goTo(translation.Name))
+	before.add(protocolIs(protoTCP), goTo(segments.Name))
+	after.add(tcpFlags(flagSYN|flagACK, flagSYN), logAs(translated))
 	after.addAnswers()
 	after.add(v.icmpUnreachable(), logAs(answer))
-	if r.tracking {
-		before.add(protocolIs(protoTCP), goTo(repeats.Name))
-		for _, protocol := range []byte{protoUDP, protoSCTP} {
-			first := slices.Concat(protocolIs(protocol), ctStatus(statusConfirmed, 0))
-			before.add(first, jump(opens.Name))
-			before.add(protocolIs(protocol), ctDirection(false), goTo(repeats.Name))
-			after.add(first, goTo(translation.Name))
-		}
-		translation.add(ctStatus(statusDNAT, statusDNAT), logAs(translated))
-		if err := r.addRepeats(t, v, repeats); err != nil {
-			return err
-		}
+
+	// An opening or a close shuts the gate with no sample, so that a short connection counts
+	// once, and a long one not once more for its last ACK.
+	quiet.add(sampled.shut)
+	segments.add(tcpFlags(flagSYN|flagACK, flagSYN), jump(opens.Name))
+	segments.add(tcpFlags(flagRST, flagRST), accept())
+	segments.add(tcpFlags(flagSYN, flagSYN), goTo(quiet.Name))
+	segments.add(tcpFlags(flagFIN, flagFIN), goTo(quiet.Name))
+	segments.add(sampled.isShut, accept())
+	segments.add(sampled.shut, goTo(samples.Name))
+	segments.add(goTo(overflow.Name))
+
+	// Every DNS answer is copied, since the one that a gate let through might be another query's.
+	const sourcePort, destinationPort = 0, 2
+	fromDNS := udpPort(sourcePort, expr.CmpOpEq, dnsPort)
+	afterLeaving.add(fromDNS, logAs(answer))
+	for c, next := range map[chain]chain{before: datagrams, beforeLeaving: passing} {
+		c.add(fromDNS, udpPort(destinationPort, expr.CmpOpNeq, dnsPort), accept())
+		c.add(protocolIs(protoUDP), goTo(next.Name))
+		c.add(protocolIs(protoSCTP), goTo(next.Name))
 	}
-	for priority, body := range map[nftables.ChainPriority]chain{beforeNAT: before, afterNAT: after} {
-		// What a machine sends to itself has passed the output hook already.
-		received := t.hook("prerouting-"+body.Name, nftables.ChainHookPrerouting, priority)
-		received.add(fromLoopback(), accept())
-		received.add(goTo(body.Name))
-		sent := t.hook("output-"+body.Name, nftables.ChainHookOutput, priority)
-		sent.add(v.loopbackSource(), accept())
-		sent.add(goTo(body.Name))
-	}
+	datagrams.add(sampled.isShut, accept())
+	datagrams.add(seenPassing.open)
+	datagrams.add(sampled.shut, goTo(samples.Name))
+	datagrams.add(goTo(overflow.Name))
+	passing.add(seenPassing.isShut, accept())
+	passing.add(seenPassing.shut, logAs(passed))
+
+	t.attach(v, before, beforeNAT, nftables.ChainHookPrerouting, nftables.ChainHookOutput)
+	t.attach(v, after, afterNAT, nftables.ChainHookPrerouting, nftables.ChainHookOutput)
+	t.attach(v, beforeLeaving, leaving, nftables.ChainHookInput, nftables.ChainHookPostrouting)
+	t.attach(v, afterLeaving, left, nftables.ChainHookInput, nftables.ChainHookPostrouting)
 	return nil
 }
 
-// addRepeats copies one packet from each end of a connection in each sweep. The gate is a
-// set of the ends that have had theirs. An opening or a close shuts it with no copy, so
-// that a short connection counts once, and a long one not once more for its last ACK.
-func (r *rules) addRepeats(t table, v ipVersion, c chain) error {
-	gate := &nftables.Set{
-		Table: t.Table, Name: "gate", ID: uint32(v.family), KeyType: v.endsType(), Concatenation: true,
-		Dynamic: true, HasTimeout: true, Timeout: r.sweep, Size: maxGated,
-	}
-	if err := r.conn.AddSet(gate, nil); err != nil {
-		return err
-	}
-	shut := v.withEnds(&expr.Dynset{SrcRegKey: unix.NFT_REG32_00, SetName: gate.Name, SetID: gate.ID, Operation: unix.NFT_DYNSET_OP_UPDATE})
-	isShut := v.withEnds(&expr.Lookup{SourceRegister: unix.NFT_REG32_00, SetName: gate.Name, SetID: gate.ID})
-	repeat, overflow := r.counted(t, chainRepeat, logAs(fromOpener)), r.counted(t, chainOverflow)
-	quiet := t.chain("quiet")
-	quiet.add(shut)
+// attach shows body each packet once, at one of two hooks.
+func (t table) attach(v ipVersion, body chain, priority nftables.ChainPriority, in, out *nftables.ChainHook) {
+	received := t.hook("in-"+body.Name, in, priority)
+	received.add(fromLoopback(), accept()) // It has passed the other hook already.
+	received.add(goTo(body.Name))
+	sent := t.hook("out-"+body.Name, out, priority)
+	sent.add(v.loopbackSource(), accept())
+	sent.add(goTo(body.Name))
+}
 
-	c.add(tcpFlags(flagRST, flagRST), accept())
-	c.add(tcpFlags(flagSYN, flagSYN), goTo(quiet.Name))
-	c.add(tcpFlags(flagFIN, flagFIN), goTo(quiet.Name))
-	c.add(isShut, accept())
-	c.add(ctStatus(statusConfirmed, 0), goTo(quiet.Name))
-	c.add(ctDirection(true), shut, logAs(fromCallee), accept())
-	c.add(ctDirection(false), shut, goTo(repeat.Name))
-	c.add(ctDirection(false), goTo(overflow.Name))
-	return nil
+// A gate lets one packet from each end of a connection be copied in each sweep. It is a set
+// of the ends that have had theirs.
+type gate struct{ isShut, shut, open clause }
+
+func (r *rules) newGate(t table, v ipVersion, name string) (gate, error) {
+	set := &nftables.Set{Table: t.Table, Name: name, KeyType: v.endsType(), Dynamic: true, HasTimeout: true, Timeout: r.sweep, Size: maxGated}
+	err := r.conn.AddSet(set, nil)
+	change := func(operation uint32) clause {
+		return v.withEnds(&expr.Dynset{SrcRegKey: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID, Operation: operation})
+	}
+	return gate{
+		isShut: v.withEnds(&expr.Lookup{SourceRegister: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID}),
+		shut:   change(unix.NFT_DYNSET_OP_UPDATE), open: change(dynsetDelete),
+	}, err
 }
 
 // addBridge copies the handshakes on bridges that keep their packets from the IP hooks.
@@ -150,7 +169,7 @@ func (r *rules) counted(t table, name string, then ...clause) chain {
 
 // A count is what the rules have counted since they were installed.
 type count struct {
-	// copied counts the packets of the kinds opening and fromOpener, and overflowed those
+	// copied counts the packets of the kinds opening and sample, and overflowed those
 	// for which a gate had no room.
 	copied, overflowed uint64
 }

@@ -1,17 +1,24 @@
 package probe
 
 import (
+	"bytes"
 	"os"
 	"strconv"
 	"strings"
+
+	"github.com/mdlayher/netlink"
+	"github.com/ti-mo/netfilter"
+	"golang.org/x/sys/unix"
 )
 
 // settings are those of the kernel's that bear on what the probe sees.
 type settings struct {
-	// entries is how many connections conntrack has, and maxEntries how many it can.
-	entries, maxEntries int
-	// bridged4 and bridged6 say that every bridge shows its packets to conntrack.
+	// entries is how many connections conntrack has.
+	entries int
+	// bridged4 and bridged6 say that every bridge shows its packets to the IP hooks.
 	bridged4, bridged6 bool
+	// ipvs says that IPVS has a virtual server, and flowtables that nftables has a flowtable.
+	ipvs, flowtables bool
 }
 
 // readSettings must run in the watched namespace. A setting that is missing reads as 0.
@@ -22,7 +29,42 @@ func readSettings() settings {
 		return value
 	}
 	return settings{
-		entries: read("netfilter/nf_conntrack_count"), maxEntries: read("netfilter/nf_conntrack_max"),
+		entries:  read("netfilter/nf_conntrack_count"),
 		bridged4: read("bridge/bridge-nf-call-iptables") != 0, bridged6: read("bridge/bridge-nf-call-ip6tables") != 0,
+		ipvs: listsVirtualServer(head("/proc/thread-self/net/ip_vs")), flowtables: hasFlowtable(),
 	}
+}
+
+// head returns the start of a file, which may list thousands of Services.
+func head(path string) []byte {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	text := make([]byte, 1024)
+	n, _ := file.Read(text)
+	return text[:n]
+}
+
+func listsVirtualServer(ipvs []byte) bool {
+	const headings = 3
+	return bytes.Count(ipvs, []byte("\n")) > headings
+}
+
+func hasFlowtable() bool {
+	conn, err := netfilter.Dial(nil)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	const getFlowtable = 23 // NFT_MSG_GETFLOWTABLE
+	request, err := netfilter.MarshalNetlink(netfilter.Header{
+		SubsystemID: netfilter.NFSubsysNFTables, MessageType: getFlowtable, Family: unix.NFPROTO_UNSPEC, Flags: netlink.Request | netlink.Dump,
+	}, nil)
+	if err != nil {
+		return false
+	}
+	found, err := conn.Query(request)
+	return err == nil && len(found) > 0
 }

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ti-mo/conntrack"
+
 	"github.com/leasemap/leasemap/agent/internal/netns"
 )
 
@@ -21,7 +24,8 @@ type Machine struct {
 	t    testing.TB
 	name string
 	// Path names the namespace.
-	Path string
+	Path    string
+	bridges int
 }
 
 // NewMachine returns a machine with no link and no rule, and the kernel's default settings,
@@ -37,12 +41,30 @@ func NewMachine(t testing.TB) *Machine {
 		Unsupported(t, fmt.Sprintf("can't make a network namespace: %s", out))
 	}
 	t.Cleanup(func() { Run(t, "ip", "netns", "delete", name) })
-	m := &Machine{t, name, "/run/netns/" + name}
+	m := &Machine{t: t, name: name, Path: "/run/netns/" + name}
 	m.Set("ipv4/ip_forward", "1")
 	m.Set("ipv6/conf/all/forwarding", "1")
 	m.Set("ipv6/conf/default/accept_dad", "0")
 	m.Run("ip link set lo up")
 	return m
+}
+
+// Track turns conntrack on, as a firewall would.
+func (m *Machine) Track() {
+	m.Nft(`table inet tracking { chain forward { type filter hook forward priority 0; ct state new counter; }; }`)
+}
+
+// Entries returns how many connections conntrack has.
+func (m *Machine) Entries() (entries int) {
+	m.t.Helper()
+	Check(m.t, netns.Do(m.Path, func() error {
+		text, err := os.ReadFile("/proc/sys/net/netfilter/nf_conntrack_count")
+		if err == nil {
+			_, err = fmt.Sscan(string(text), &entries)
+		}
+		return err
+	}))
+	return entries
 }
 
 // NeedKernel skips a test unless Linux has this version or a later one.
@@ -79,9 +101,10 @@ func (m *Machine) Nft(script string) string {
 	return string(out)
 }
 
-// A Bridge is a machine's br0.
+// A Bridge is one of a machine's.
 type Bridge struct {
 	machine *Machine
+	name    string
 	// address is the machine's own on the bridge, with the length of the bridge's range.
 	address netip.Prefix
 }
@@ -90,16 +113,18 @@ type Bridge struct {
 func (m *Machine) Bridge(address string) Bridge {
 	m.t.Helper()
 	// Without an address of its own, a bridge would change it as ports come and go.
-	m.Run("ip link add br0 address 02:00:00:00:00:01 up type bridge")
-	m.Run("ip address add " + address + " dev br0")
-	return Bridge{m, netip.MustParsePrefix(address)}
+	name := fmt.Sprint("br", m.bridges)
+	m.bridges++
+	m.Run("ip link add " + name + " address 02:00:00:00:00:01 up type bridge")
+	m.Run("ip address add " + address + " dev " + name)
+	return Bridge{m, name, netip.MustParsePrefix(address)}
 }
 
 // Join returns a new machine that has an address on the bridge, and the bridge for its gateway.
 func (b Bridge) Join(address string) *Machine {
 	b.machine.t.Helper()
 	g := b.machine.plug()
-	b.machine.Run("ip link set " + g.name + " master br0")
+	b.machine.Run("ip link set " + g.name + " master " + b.name)
 	g.Run(fmt.Sprintf("ip address add %s/%d dev eth0", address, b.address.Bits()))
 	g.Run("ip route add default via " + b.address.Addr().String())
 	return g
@@ -168,18 +193,23 @@ func (m *Machine) serve(address string, keepalives net.KeepAliveConfig) {
 // Relay passes connections to loopback addresses of the machine on to the test's own.
 func (m *Machine) Relay(addresses ...string) {
 	for _, address := range addresses {
-		m.accept(address, net.KeepAliveConfig{}, func(inside net.Conn) {
-			outside, err := net.Dial("tcp", address)
-			if err != nil {
-				return
-			}
-			go func() {
-				defer outside.Close()
-				_, _ = io.Copy(outside, inside)
-			}()
-			_, _ = io.Copy(inside, outside)
-		})
+		m.Forward(address, address)
 	}
+}
+
+// Forward passes connections to an address of the machine on to one of the test's own.
+func (m *Machine) Forward(address, to string) {
+	m.accept(address, net.KeepAliveConfig{}, func(inside net.Conn) {
+		outside, err := net.Dial("tcp", to)
+		if err != nil {
+			return
+		}
+		go func() {
+			defer outside.Close()
+			_, _ = io.Copy(outside, inside)
+		}()
+		_, _ = io.Copy(inside, outside)
+	})
 }
 
 func (m *Machine) accept(address string, keepalives net.KeepAliveConfig, handle func(net.Conn)) {
@@ -213,7 +243,12 @@ func (m *Machine) Dial(to string) (conn net.Conn, err error) {
 }
 
 // Datagram sends one UDP datagram from a new port.
-func (m *Machine) Datagram(to string) net.Conn {
+func (m *Machine) Datagram(to string) net.Conn { return m.send(to, []byte{1}) }
+
+// Query sends the header of a DNS query from a new port.
+func (m *Machine) Query(to string) net.Conn { return m.send(to, make([]byte, 12)) }
+
+func (m *Machine) send(to string, datagram []byte) net.Conn {
 	m.t.Helper()
 	var conn net.Conn
 	Check(m.t, netns.Do(m.Path, func() (err error) {
@@ -221,8 +256,10 @@ func (m *Machine) Datagram(to string) net.Conn {
 		return err
 	}))
 	m.t.Cleanup(func() { conn.Close() })
-	_, err := conn.Write([]byte{1})
-	Check(m.t, err)
+	// That is how a machine's own firewall refuses.
+	if _, err := conn.Write(datagram); !errors.Is(err, os.ErrPermission) {
+		Check(m.t, err)
+	}
 	return conn
 }
 
@@ -246,14 +283,40 @@ func (m *Machine) Flood(to string, connections int) func() {
 }
 
 // Sink takes datagrams on an address until the test ends, and answers none.
-func (m *Machine) Sink(address string) {
+func (m *Machine) Sink(address string) (conn net.PacketConn) {
+	m.t.Helper()
+	Check(m.t, netns.Do(m.Path, func() (err error) {
+		conn, err = net.ListenPacket("udp", address)
+		return err
+	}))
+	m.t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// ServeUDP echoes datagrams until the test ends.
+func (m *Machine) ServeUDP(address string) {
+	conn := m.Sink(address)
+	go func() {
+		for buffer := make([]byte, 1<<16); ; {
+			n, from, err := conn.ReadFrom(buffer)
+			if err != nil {
+				return
+			}
+			_, _ = conn.WriteTo(buffer[:n], from)
+		}
+	}()
+}
+
+// FlushConntrack deletes the entries of the machine's own namespace.
+func (m *Machine) FlushConntrack() {
 	m.t.Helper()
 	Check(m.t, netns.Do(m.Path, func() error {
-		conn, err := net.ListenPacket("udp", address)
-		if err == nil {
-			m.t.Cleanup(func() { conn.Close() })
+		table, err := conntrack.Dial(nil)
+		if err != nil {
+			return err
 		}
-		return err
+		defer table.Close()
+		return table.Flush()
 	}))
 }
 

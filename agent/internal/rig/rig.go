@@ -131,6 +131,20 @@ func (p *Process) PeakMemory(t *testing.T) int64 {
 	return kibibytes << 10
 }
 
+// CPUTime returns how much the running process has used, on Linux.
+func (p *Process) CPUTime(t testing.TB) time.Duration {
+	const userField, tick = 13, 10 * time.Millisecond
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.Pid()))
+	Check(t, err)
+	var user, system time.Duration
+	_, err = fmt.Sscan(strings.Join(strings.Fields(string(stat))[userField:], " "), &user, &system)
+	Check(t, err)
+	return (user + system) * tick
+}
+
+// Wait returns how the process ended.
+func (p *Process) Wait() error { return p.cmd.Wait() }
+
 // Signal sends the process a signal.
 func (p *Process) Signal(s os.Signal) error { return p.cmd.Process.Signal(s) }
 

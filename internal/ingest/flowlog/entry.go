@@ -95,11 +95,12 @@ func stampBatches(entry []byte, clock hop.Time) {
 
 // A command has one of its fields set.
 type command struct {
-	Count  *countCommand     `cbor:",omitempty"`
-	Move   *moveCommand      `cbor:",omitempty"`
-	Source *api.SourceChange `cbor:",omitempty"`
-	Fence  *control.SlotMove `cbor:",omitempty"`
-	Adopt  *handover         `cbor:",omitempty"`
+	Count    *countCommand     `cbor:",omitempty"`
+	Move     *moveCommand      `cbor:",omitempty"`
+	Source   *api.SourceChange `cbor:",omitempty"`
+	Describe *describeCommand  `cbor:",omitempty"`
+	Fence    *control.SlotMove `cbor:",omitempty"`
+	Adopt    *handover         `cbor:",omitempty"`
 	// Drop is the ID of a slot move that has ended.
 	Drop uint64 `cbor:",omitempty"`
 }

@@ -13,18 +13,23 @@ type Listing struct {
 	Slots   [wire.Slots]bool
 }
 
-// list includes the sources being given, which the taker may still lack.
 func (s *state) list() Listing {
-	l := Listing{Slots: s.Owned}
+	l := Listing{Slots: s.listedSlots()}
 	for _, src := range s.Sources {
 		l.Sources = append(l.Sources, s.describe(src))
 	}
+	return l
+}
+
+// listedSlots includes those being given, whose sources the taker may still lack.
+func (s *state) listedSlots() [wire.Slots]bool {
+	slots := s.Owned
 	if s.Giving != nil {
 		for _, slot := range s.Giving.Slots {
-			l.Slots[slot] = true
+			slots[slot] = true
 		}
 	}
-	return l
+	return slots
 }
 
 // Gather returns the sources of all logs, and whether those are all that there are. They

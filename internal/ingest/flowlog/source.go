@@ -20,6 +20,9 @@ type source struct {
 	Accounted progress.Spans `cbor:",omitempty"`
 	// Blind is the reason in its newest request.
 	Blind string `cbor:",omitempty"`
+	// Machine is what it last said of its machine, and ProbedSince when it began to watch that.
+	Machine     wire.Machine `cbor:",omitempty"`
+	ProbedSince hop.Time     `cbor:",omitempty"`
 }
 
 // run finds or adds a run. The result is valid until the next call.

@@ -56,9 +56,8 @@ func (n *fakeNode) SubmitLeases(r api.LeaseRequest, done func(api.LeaseResponse,
 	done(api.LeaseResponse{}, nil)
 }
 
-func (n *fakeNode) Announce(r api.AnnounceRequest, done func(api.AnnounceResponse, *api.Error)) {
-	n.record("%s announced %d", r.Source, len(r.Announcements))
-	done(api.AnnounceResponse{}, r.Check())
+func (n *fakeNode) Probed(_ []byte, done func(api.ProbedAnswer, *api.Error)) {
+	done(api.ProbedAnswer{}, nil)
 }
 
 func (n *fakeNode) ChangeSource(c api.SourceChange, done func(*api.Error)) {

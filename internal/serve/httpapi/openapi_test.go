@@ -122,6 +122,8 @@ func (d *description) operation(rt *route) object {
 	case "/v1/flows":
 		responses["202"] = object{"description": "In the late ledger", "content": content(rt.answer)}
 		op["requestBody"].(object)["content"].(object)[wire.ContentType] = object{}
+	case api.ProbedPath:
+		op["requestBody"] = object{"required": true, "content": object{wire.ProbedContentType: object{}}}
 	case api.BackupPath:
 		responses["200"] = object{"description": "The archive", "content": object{"application/x-tar": object{}}}
 	case wire.StreamPath:

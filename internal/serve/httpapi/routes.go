@@ -56,8 +56,8 @@ func (s *server) table() []*route {
 		path: "/v1/flows", summary: "Send a batch of flows, or a heartbeat",
 		post: s.postFlows, room: s.flowRoom, request: api.FlowRequest{}, answer: api.FlowResponse{},
 	}, &route{
-		path: api.AnnouncePath, summary: "Say whose calls a probe reports, and hear the same of the others",
-		post: s.postAnnouncements, room: s.flowRoom, request: api.AnnounceRequest{}, answer: api.AnnounceResponse{},
+		path: api.ProbedPath, summary: "Say whose calls a probe reports, and check which of its callers have one",
+		post: s.postProbed, room: s.flowRoom, answer: api.ProbedAnswer{},
 	})
 	add(http.MethodPost, []access.Scope{access.Leases}, &route{
 		path: "/v1/leases", summary: "Send lease events, or a heartbeat",

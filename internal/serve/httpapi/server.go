@@ -22,7 +22,7 @@ type Node interface {
 	query.Node
 	Ingest(batch []byte, done func(wire.Reply))
 	SubmitLeases(api.LeaseRequest, func(api.LeaseResponse, *api.Error))
-	Announce(api.AnnounceRequest, func(api.AnnounceResponse, *api.Error))
+	Probed(query []byte, done func(api.ProbedAnswer, *api.Error))
 	ChangeSource(api.SourceChange, func(*api.Error))
 	FlowSources(func([]api.Source, *api.Error))
 	Routing() api.Routing

@@ -1,0 +1,187 @@
+package probe
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/wait"
+)
+
+// A play runs the reporters and audits of many machines against a real cluster, with made-up
+// calls. It sends no flows. Its parts are processes, since each probe has its own connection.
+type play struct {
+	probes, part int
+	// A machine has so many pods, in one range or with a route each.
+	routePerPod bool
+	nodes       string
+	seconds     int
+}
+
+const (
+	playVariable = "LEASEMAP_TEST_PLAY"
+	playFormat   = "%d %d %t %s %d"
+	playParts    = 4
+	// These are Kestrel's: 350,000 containers and 5M calls a second on 20,000 machines.
+	podsEach, callsEach = 18, 250
+	// strangerSeenBy is the one probe that has a caller with no probe, which shows that an audit can fail.
+	strangerSeenBy = 7
+)
+
+func address(n int) netip.Addr {
+	return netip.AddrFrom4([4]byte{byte(n >> 24), byte(n >> 16), byte(n >> 8), byte(n)})
+}
+
+// No two machines' addresses or ranges are adjacent.
+func machineAddress(i int) netip.Addr  { return address(172<<24 + 16<<16 + 2*i) }
+func podAddress(i, pod int) netip.Addr { return address(10<<24 + i<<7 + 2*pod) }
+
+func TestMain(m *testing.M) {
+	var p play
+	if _, err := fmt.Sscanf(os.Getenv(playVariable), playFormat, &p.probes, &p.part, &p.routePerPod, &p.nodes, &p.seconds); err != nil {
+		os.Exit(m.Run())
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(p.seconds)*time.Second)
+	defer cancel()
+	var all sync.WaitGroup
+	for i := p.part; i < p.probes; i += playParts {
+		all.Go(func() { fmt.Println(p.machine(ctx, i)) })
+	}
+	all.Wait()
+}
+
+// machine returns how many calls it decided wrongly, its greatest and last lag, and what its audit found.
+func (p play) machine(ctx context.Context, i int) string {
+	nodes := strings.Split(p.nodes, ",")
+	rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	cluster, err := client.New(client.Config{Nodes: nodes})
+	if err != nil {
+		return err.Error()
+	}
+	defer cluster.Close()
+	m := &machine{own: []netip.Prefix{api.Range(machineAddress(i))}, guests: []netip.Prefix{netip.PrefixFrom(podAddress(i, 0), 26)}, foreignLinks: map[uint32]bool{1: true}}
+	if p.routePerPod {
+		m.guests = nil
+		for pod := range podsEach {
+			m.guests = append(m.guests, api.Range(podAddress(i, pod)))
+		}
+	}
+	// The parts start a little apart, and a call from before a probe began would rightly be noticed.
+	a := newAudit(Config{Source: fmt.Sprint("probe-", i), Log: slog.New(slog.DiscardHandler)}, time.Now().Add(-time.Minute))
+	a.setOwn(m.own)
+	r := reporter{Fleet{Probed: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}}, func(e ends) (entry, bool) { return entry{e, e.reversed(), true}, true }, a}
+	go a.run(ctx, cluster)
+
+	var (
+		mistakes   int
+		lag, worst time.Duration
+		found      string
+	)
+	decide := func(opener, callee netip.Addr, link uint32, want int) {
+		to := netip.AddrPortFrom(callee, 80)
+		c := call{opener: netip.AddrPortFrom(opener, 40000), dialled: to, callee: to, nanos: time.Now().UnixNano(), link: link, protocol: protoTCP}
+		if len(r.appendFlow(make([]api.Flow, 0, 1), &c, m)) != want {
+			mistakes++
+		}
+	}
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = time.Second/2 + rand.N(time.Second) {
+		for pod := range podsEach {
+			decide(podAddress(i, pod), podAddress((i+1)%p.probes, 0), 2, 1)
+		}
+		for range callsEach {
+			decide(podAddress(rand.N(p.probes), rand.N(podsEach)), podAddress(i, 0), 1, 0)
+		}
+		decide(address(203<<24+rand.N(1<<16)), podAddress(i, 0), 1, 1)
+		if i == strangerSeenBy {
+			decide(podAddress(p.probes, 0), podAddress(i, 0), 1, 0)
+		}
+		v, checked := a.take(time.Now())
+		lag = time.Since(checked)
+		if worst = max(worst, lag); v.wrong != "" {
+			found = v.wrong
+		}
+	}
+	return fmt.Sprint(i, " ", mistakes, " ", worst.Seconds(), " ", lag.Seconds(), " ", found)
+}
+
+// run starts all probes together, and kills control's leader once they are steady. It returns
+// the cores that the nodes used until then, beyond those that they use when idle.
+func (p play) run(t testing.TB, start, steady, after time.Duration) (cores, worstLag, lastLag float64) {
+	cluster := rig.StartCluster(t)
+	coresOver := func(d time.Duration) (used float64) {
+		for _, n := range cluster.Nodes {
+			used -= n.CPUTime(t).Seconds()
+		}
+		time.Sleep(d)
+		for _, n := range cluster.Nodes {
+			used += n.CPUTime(t).Seconds()
+		}
+		return used / d.Seconds()
+	}
+	idle := coresOver(steady / 3)
+	var parts []*rig.Process
+	for part := range playParts {
+		settings := fmt.Sprintf(playFormat, p.probes, part, p.routePerPod, cluster.To(), int((start + steady + after).Seconds()))
+		parts = append(parts, rig.Start(t, "env", playVariable+"="+settings, os.Args[0]))
+	}
+	time.Sleep(start)
+	cores = coresOver(steady) - idle
+
+	status, err := cluster.Status(t.Context())
+	rig.Check(t, err)
+	var leader int
+	_, err = fmt.Sscanf(status.Groups[slices.IndexFunc(status.Groups, func(g api.GroupStatus) bool { return g.Name == "control" })].Leader, "node-%d", &leader)
+	rig.Check(t, err)
+	_ = cluster.Nodes[leader].Stop(syscall.SIGKILL)
+
+	var lines []string
+	for _, part := range parts {
+		rig.Check(t, part.Wait())
+		lines = append(lines, strings.Split(strings.TrimSpace(part.Output()), "\n")...)
+	}
+	var wrong []string
+	for _, line := range lines {
+		var (
+			i, mistakes int
+			worst, last float64
+		)
+		_, err := fmt.Sscan(line, &i, &mistakes, &worst, &last)
+		if blind := strings.Contains(line, "probe"); err != nil || mistakes > 0 || blind != (i == strangerSeenBy) || last >= (after+steady).Seconds() {
+			wrong = append(wrong, line)
+		}
+		worstLag, lastLag = max(worstLag, worst), max(lastLag, last)
+	}
+	if len(wrong) > 0 || len(lines) != p.probes {
+		t.Errorf("%d of %d probes went wrong, such as %q", len(wrong), len(lines), wrong[:min(3, len(wrong))])
+	}
+	return cores, worstLag, lastLag
+}
+
+func TestProbesStartTogetherAndLoseControlsLeader(t *testing.T) {
+	t.Parallel()
+	play{probes: 200}.run(t, 0, 10*time.Second, 30*time.Second)
+}
+
+// BenchmarkFleet plays Kestrel's machines. It needs about 4 cores and 10 GB of memory.
+func BenchmarkFleet(b *testing.B) {
+	for name, routePerPod := range map[string]bool{"range-per-machine": false, "route-per-pod": true} {
+		b.Run(name, func(b *testing.B) {
+			cores, worst, last := play{probes: 20_000, routePerPod: routePerPod}.run(b, 30*time.Second, 30*time.Second, 40*time.Second)
+			b.ReportMetric(cores, "node-cores")
+			b.ReportMetric(worst, "worst-lag-s")
+			b.ReportMetric(last, "last-lag-s")
+		})
+	}
+}

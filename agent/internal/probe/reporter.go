@@ -1,0 +1,92 @@
+package probe
+
+import (
+	"net/netip"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A Fleet says which addresses belong to a machine with a probe, or to its guests. The
+// narrowest range that holds an address decides, and Unprobed wins a tie.
+type Fleet struct{ Probed, Unprobed []netip.Prefix }
+
+func (f Fleet) hasProbe(a netip.Addr) bool {
+	return narrowest(f.Probed, a).Bits() > narrowest(f.Unprobed, a).Bits()
+}
+
+// narrowest returns the zero Prefix, whose Bits are -1, if no range holds a.
+func narrowest(ranges []netip.Prefix, a netip.Addr) (found netip.Prefix) {
+	for _, p := range ranges {
+		if p.Contains(a) && p.Bits() > found.Bits() {
+			found = p
+		}
+	}
+	return found
+}
+
+// A reporter decides which calls are this probe's to report. Of the probes that see a
+// call, that is the first of:
+//
+//  1. the one on the opener's machine, which alone sees it before any masquerade;
+//  2. one that masquerades it, as later ones take it for that machine's own;
+//  3. the one on the callee's machine;
+//  4. any.
+//
+// It goes by the fleet's ranges alone, so no fault of the cluster or of another probe can
+// change a decision. The audit hears of each one that rests on those ranges.
+type reporter struct {
+	fleet  Fleet
+	lookup lookup
+	audit  *audit
+}
+
+// appendFlow appends the flow that this probe reports for a call, if there is one.
+func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
+	opener, callee := c.opener.Addr(), c.callee.Addr()
+	switch {
+	case !m.foreignLinks[c.link]:
+		r.noteOwn(c, m)
+	case r.fleet.hasProbe(opener):
+		r.audit.leave(opener, c.nanos)
+		if dialled := c.dialled.Addr(); dialled == callee || m.guestRange(dialled).IsValid() {
+			return dst
+		}
+		// The opener's probe reports a call to the address that it dialled. Only this one
+		// knows where that leads, so it reports the second leg, as a proxy's would be.
+		leg := c.flow()
+		leg.Src = c.dialled
+		return append(dst, leg)
+	case !m.hosts(callee) && !r.audit.isStated(callee) && r.fleet.hasProbe(callee) && r.passesUnchanged(c):
+		r.audit.leave(callee, c.nanos)
+		return dst
+	default:
+		r.audit.report(opener, c.nanos)
+	}
+	return append(dst, c.flow())
+}
+
+// passesUnchanged is false for a call with no entry. It may have been stopped here, and then
+// no other probe saw it.
+func (r *reporter) passesUnchanged(c *call) bool {
+	e, found := r.lookup(c.dialledEnds())
+	return found && e.reply.dst.Addr() == c.opener.Addr() || !found && !c.failed
+}
+
+// noteOwn tells the audit the address by which other machines know a call from this one.
+// So a range that is always masqueraded, as Docker's default bridge is, is never stated,
+// and another machine can have it too.
+func (r *reporter) noteOwn(c *call, m *machine) {
+	opener := c.opener.Addr()
+	guests := m.guestRange(opener)
+	if m.hosts(c.callee.Addr()) || m.owns(opener) || r.audit.renew(guests) || r.audit.renew(api.Range(opener)) {
+		return
+	}
+	switch e, found := r.lookup(c.dialledEnds()); {
+	case found && e.reply.dst.Addr() != opener:
+		r.audit.state(api.Range(e.reply.dst.Addr()))
+	case found && guests.IsValid():
+		r.audit.state(guests)
+	default:
+		r.audit.state(api.Range(opener))
+	}
+}

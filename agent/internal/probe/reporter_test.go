@@ -1,0 +1,139 @@
+package probe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/ingest/probed"
+	"github.com/leasemap/leasemap/wire"
+)
+
+func prefixes(list string) (ps []netip.Prefix) {
+	for text := range strings.FieldsSeq(list) {
+		ps = append(ps, netip.MustParsePrefix(text))
+	}
+	return ps
+}
+
+func socket(address string) netip.AddrPort {
+	return netip.AddrPortFrom(netip.MustParseAddr(address), 80)
+}
+
+func TestWhoReportsACall(t *testing.T) {
+	const guest, uplink = 2, 1
+	m := &machine{own: prefixes("192.168.0.1/32"), guests: prefixes("10.244.1.0/24 172.17.0.0/16"), foreignLinks: map[uint32]bool{uplink: true}}
+	for _, c := range []struct {
+		name string
+		link uint32
+		// call has the opener, what it dialled, the callee, and the opener's address as it leaves.
+		call, want string
+	}{
+		{"a pod's", guest, "10.244.1.7 10.96.0.1 10.244.2.9 10.244.1.7", "10.244.1.7>10.244.2.9 states 10.244.1.0/24"},
+		{"a masqueraded container's", guest, "172.17.0.2 10.244.2.9 10.244.2.9 192.168.0.1", "172.17.0.2>10.244.2.9"},
+		{"one from a pod that has gone", 99, "10.244.7.7 10.244.2.9 10.244.2.9 10.244.7.7", "10.244.7.7>10.244.2.9 states 10.244.7.7/32"},
+		{"another probe's", uplink, "10.244.2.9 10.244.1.7 10.244.1.7 10.244.2.9", " leaves 10.244.2.9"},
+		{"another probe's, to a published port", uplink, "192.168.0.2 192.168.0.1 172.17.0.2 192.168.0.2", "192.168.0.1>172.17.0.2 leaves 192.168.0.2"},
+		{"an outsider's", uplink, "172.17.5.5 10.244.1.7 10.244.1.7 172.17.5.5", "172.17.5.5>10.244.1.7"},
+		{"one from an unprobed range", uplink, "192.168.0.9 192.168.0.1 192.168.0.1 192.168.0.9", "192.168.0.9>192.168.0.1"},
+		{"an outsider's that passes through", uplink, "203.0.113.1 10.244.2.9 10.244.2.9 203.0.113.1", " leaves 10.244.2.9"},
+		{"one that is masqueraded on its way", uplink, "203.0.113.1 192.168.0.1 10.244.2.9 192.168.0.1", "203.0.113.1>10.244.2.9"},
+	} {
+		parts := strings.Fields(c.call)
+		a := newAudit(Config{}, time.Now())
+		a.setOwn(m.own)
+		r := reporter{Fleet{prefixes("10.0.0.0/8 192.168.0.0/24"), prefixes("192.168.0.8/29")}, func(e ends) (entry, bool) {
+			return entry{e, ends{e.protocol, socket(parts[2]), socket(parts[3])}, true}, true
+		}, a}
+		var got string
+		for _, f := range r.appendFlow(nil, &call{opener: socket(parts[0]), dialled: socket(parts[1]), callee: socket(parts[2]), link: c.link, nanos: 1}, m) {
+			got += fmt.Sprint(f.Src.Addr(), ">", f.Dst.Addr())
+		}
+		for p := range a.stated {
+			got += " states " + p.String()
+		}
+		for address := range a.unasked.left {
+			got += " leaves " + address.String()
+		}
+		if got != c.want {
+			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
+		}
+	}
+}
+
+// A fakeCluster answers from what some probes had stated a while ago.
+type fakeCluster struct {
+	probes []probed.Probe
+	age    time.Duration
+	err    error
+}
+
+func (c fakeCluster) Probed(_ context.Context, q *wire.ProbedQuery) (api.ProbedAnswer, error) {
+	answer := probed.NewTable(c.probes, 0).Answer(q, api.Scope{})
+	answer.AgeSeconds = c.age.Seconds()
+	return answer, c.err
+}
+
+func TestAuditHoldsProgressUntilItKnows(t *testing.T) {
+	now := time.Now()
+	ago := func(seconds time.Duration) time.Time { return now.Add(-seconds * time.Second) }
+	watched := func(since, until time.Duration) []probed.Probe {
+		machine := wire.NewMachine("", []wire.MachineRange{{Prefix: netip.MustParsePrefix("10.0.0.0/24")}})
+		return []probed.Probe{{Source: "other", Machine: machine, Since: hop.At(ago(since)), Reached: hop.At(ago(until)), Stopped: until > 0}}
+	}
+	for name, c := range map[string]struct {
+		cluster      fakeCluster
+		justAnswered bool
+		held, missed bool
+	}{
+		"it has a probe":                   {cluster: fakeCluster{probes: watched(60, 0)}},
+		"its probe ended after the call":   {cluster: fakeCluster{probes: watched(60, 5)}},
+		"its probe ended before the call":  {cluster: fakeCluster{probes: watched(60, 30)}, missed: true},
+		"its probe began after the call":   {cluster: fakeCluster{probes: watched(5, 0)}, missed: true},
+		"it has none":                      {missed: true},
+		"its probe may yet state it":       {cluster: fakeCluster{age: 18 * time.Second}, held: true},
+		"its probe may have ended since":   {cluster: fakeCluster{probes: watched(60, 0), age: 25 * time.Second}, held: true},
+		"the cluster has only just got up": {justAnswered: true, held: true},
+		"the cluster is away":              {cluster: fakeCluster{err: errors.New("away")}, held: true},
+	} {
+		a := newAudit(Config{Source: "this"}, ago(100))
+		if !c.justAnswered {
+			a.answeredSince = ago(100)
+		}
+		a.leave(netip.MustParseAddr("10.0.0.7"), ago(20).UnixNano())
+		if _, checked := a.take(now); !checked.Equal(ago(20)) {
+			t.Errorf("%s: it has checked up to %v before it asks", name, checked)
+		}
+		_ = a.ask(t.Context(), c.cluster, false)
+		v, checked := a.take(now)
+		if checked.Equal(ago(20)) != c.held || checked.Equal(now) == c.held || v.missed > 0 != c.missed || strings.Contains(v.wrong, "10.0.0.7") != c.missed {
+			t.Errorf("%s: got %+v, and progress %v behind", name, v, now.Sub(checked))
+		}
+	}
+}
+
+func TestAuditMissesNoAddressBehindAFullAnswer(t *testing.T) {
+	now, a := time.Now(), newAudit(Config{Source: "this"}, time.Now().Add(-time.Hour))
+	a.answeredSince = a.since
+	ended := fakeCluster{probes: []probed.Probe{{
+		Source: "other", Machine: wire.NewMachine("", []wire.MachineRange{{Prefix: netip.MustParsePrefix("10.0.0.0/16")}}), Since: 1, Reached: hop.At(now), Stopped: true,
+	}}}
+	for i := range api.MaxProbedExceptions {
+		a.leave(netip.AddrFrom4([4]byte{10, 0, byte(i), 1}), now.Add(-time.Minute).UnixNano())
+	}
+	a.leave(netip.MustParseAddr("10.9.0.1"), now.Add(-time.Minute).UnixNano())
+	for range 2 {
+		if err := a.ask(t.Context(), ended, false); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if v, _ := a.take(now); v.missed != 1 || !strings.Contains(v.wrong, "10.9.0.1") {
+		t.Errorf("got %+v", v)
+	}
+}

@@ -1,0 +1,32 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+)
+
+const (
+	// ProbedPath takes a wire.ProbedQuery.
+	ProbedPath = "/v1/probed"
+	// MaxProbedExceptions bounds each list of a ProbedAnswer.
+	MaxProbedExceptions = 256
+)
+
+// A ProbedAnswer lists the addresses about which a probe may have been wrong. A list
+// of MaxProbedExceptions may have been cut short.
+type ProbedAnswer struct {
+	// AgeSeconds is how long ago the node read what the probes have said of their machines.
+	AgeSeconds float64 `json:"age_seconds"`
+	// Left has the addresses left to other probes that did not have one all the time.
+	Left []ProbedAddress `json:"left"`
+	// Reported has the addresses taken to have no probe that did have one.
+	Reported []ProbedAddress `json:"reported"`
+}
+
+// A ProbedAddress had a probe over [Since, Until). With no Since it never had one, and
+// with no Until it still has.
+type ProbedAddress struct {
+	Address netip.Addr `json:"address"`
+	Since   time.Time  `json:"since,omitzero"`
+	Until   time.Time  `json:"until,omitzero"`
+}

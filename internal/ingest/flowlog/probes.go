@@ -1,0 +1,73 @@
+package flowlog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/ingest/probed"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// quietAfter is how long a probe's progress stands still before it is quiet. A sound one
+// may rest for 10 s, until it has checked its callers.
+const quietAfter = 20 * time.Second
+
+// A describeCommand stores what a probe says of its machine.
+type describeCommand struct {
+	Source        string
+	WatchingSince hop.Time
+	Machine       wire.Machine
+}
+
+// EncodeMachine returns the entry that stores a query's machine.
+func EncodeMachine(q *wire.ProbedQuery) []byte {
+	return command{Describe: &describeCommand{q.Source, hop.Time(q.WatchingSince), q.Machine}}.encode()
+}
+
+// describeMachine does nothing if the source's slot has moved. The probe says it again.
+func (s *state) describeMachine(c *describeCommand) {
+	if src := s.source([]byte(c.Source)); src != nil {
+		src.Machine, src.ProbedSince = c.Machine, cmp.Or(src.ProbedSince, c.WatchingSince)
+	}
+}
+
+// A ProbeListing is one log's probes, and the slots that it has all the probes of.
+type ProbeListing struct {
+	Probes []byte
+	Slots  []byte // 1 for each of them.
+}
+
+func (s *state) listProbes() ProbeListing {
+	l := ProbeListing{Slots: make([]byte, wire.Slots)}
+	for slot, listed := range s.listedSlots() {
+		if listed {
+			l.Slots[slot] = 1
+		}
+	}
+	for _, src := range s.Sources {
+		if src.Machine != nil {
+			l.Probes = probed.Probe{
+				Source: src.Name, Machine: src.Machine, Since: src.ProbedSince, Reached: src.reached(),
+				Stopped: src.Stopped(), Quiet: s.Uptime-src.AdvancedAt >= quietAfter,
+			}.Append(l.Probes)
+		}
+	}
+	return l
+}
+
+// GatherProbes is as Gather, for probes.
+func GatherProbes(listings []ProbeListing) (probes []probed.Probe, whole bool) {
+	var listed [wire.Slots]byte
+	for _, l := range listings {
+		var err error
+		if probes, err = probed.AppendList(probes, l.Probes); err != nil || len(l.Slots) != wire.Slots {
+			return nil, false
+		}
+		for slot := range listed {
+			listed[slot] |= l.Slots[slot]
+		}
+	}
+	return probes, !slices.Contains(listed[:], 0)
+}

@@ -1,0 +1,139 @@
+package node
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
+	"github.com/leasemap/leasemap/internal/ingest/probed"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// Each node reads all probes' machines from the flow logs each gatherEvery, or after
+	// gatherRetry if that failed. A probe's progress waits for it.
+	gatherEvery = 3 * time.Second
+	gatherRetry = 500 * time.Millisecond
+	// usualReach is further back than a probe asks about, unless it was kept from asking.
+	usualReach = 30 * time.Second
+)
+
+// probes is what a node knows of the probes' machines.
+type probes struct {
+	lane     platform.Lane
+	gathered atomic.Pointer[gathered]
+}
+
+type gathered struct {
+	*probed.Table
+	// at is the uptime at which the logs were asked.
+	at time.Duration
+}
+
+// Probed answers a wire.ProbedQuery from memory, and stores its machine if that is news.
+// It does not keep the bytes.
+func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
+	var scope api.Scope
+	q, err := wire.ParseProbedQuery(query)
+	if err == nil {
+		scope, err = q.Scope.API()
+	}
+	if err != nil {
+		done(api.ProbedAnswer{}, api.Errorf(api.CodeInvalid, "%v", err))
+		return
+	}
+	known := n.probes.gathered.Load()
+	if known == nil {
+		done(api.ProbedAnswer{}, errStarting)
+		return
+	}
+	answer := known.Answer(&q, scope)
+	finish := func(_ []byte, refusal *api.Error) {
+		answer.AgeSeconds = (n.env.Uptime() - known.at).Seconds()
+		done(answer, refusal)
+	}
+	if known.Has(q.Source, q.Machine) {
+		finish(nil, nil)
+	} else {
+		n.submit(n.logOf(wire.Slot(q.Source)), flowlog.EncodeMachine(&q), finish)
+	}
+}
+
+func (n *Node) gatherProbes() {
+	asked := n.env.Uptime()
+	askLogs(n, flowlog.MethodProbes, nil, func(byLog []flowlog.ProbeListing, _ error) {
+		n.probes.lane.Do(func() {
+			all, whole := flowlog.GatherProbes(byLog)
+			if !whole {
+				n.probes.lane.After(gatherRetry, n.gatherProbes)
+				return
+			}
+			clock, _ := cluster{n}.Clock()
+			n.probes.gathered.Store(&gathered{probed.NewTable(all, clock.Add(-usualReach)), asked})
+			n.retireDeparted(all)
+			n.probes.lane.After(gatherEvery, n.gatherProbes)
+		})
+	})
+}
+
+// retireDeparted retires the probes that can't say that they have ended, as their machines
+// are gone. One node is enough for that.
+func (n *Node) retireDeparted(all []probed.Probe) {
+	if leader, _ := n.Host().Leader(controlGroup); leader != n.Host().Status().Node {
+		return
+	}
+	for _, p := range all {
+		if p.Quiet && !p.Stopped && n.hasDeparted(p) {
+			n.ChangeSource(api.SourceChange{Name: p.Source, Kind: api.FlowSource, Action: api.Retire}, func(refusal *api.Error) {
+				if refusal == nil { // Or else the next look tries again.
+					n.env.Log().Info("a probe's machine is gone, so its source is retired", "source", p.Source)
+				}
+			})
+		}
+	}
+}
+
+// hasDeparted reports whether a machine's own addresses had leases, and all those are over.
+func (n *Node) hasDeparted(p probed.Probe) (departed bool) {
+	for r := range p.Machine.Ranges() {
+		if !r.Own {
+			continue
+		}
+		var network string
+		if r.Local {
+			network = p.Machine.Network()
+		}
+		then, now := n.owners(network, r.Prefix, max(p.Since, p.Reached))
+		if then != 0 && then == now {
+			return false
+		}
+		departed = departed || then != 0
+	}
+	return departed
+}
+
+// owners returns who last had a lease on exactly this address by a time, since a probe may
+// outlive its machine's lease, and who has it now. It reads no disk, and so knows nothing
+// of times long past.
+func (n *Node) owners(network string, ip netip.Prefix, by hop.Time) (then, now hop.Party) {
+	view, table := n.View(), n.Leases()
+	clock, known := cluster{n}.Clock()
+	if view == nil || table == nil || !known {
+		return 0, 0
+	}
+	spans, err := table.Spans(nil, address.FromPrefix(table.Network(network), ip), view.Position, table.Horizon(), clock+1)
+	if err != nil {
+		return 0, 0
+	}
+	for _, s := range spans {
+		if now = s.Party; s.From <= by && s.Party != 0 {
+			then = s.Party
+		}
+	}
+	return then, now
+}

@@ -1,0 +1,176 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"net/netip"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+const (
+	// ProbedContentType is that of an encoded ProbedQuery.
+	ProbedContentType = "application/vnd.leasemap.probed"
+	// MaxProbedAddresses bounds each list of a ProbedQuery.
+	MaxProbedAddresses = 1 << 16
+	// MaxMachineRanges bounds a Machine, at 37 KB.
+	MaxMachineRanges = 2048
+
+	probedVersion = 1
+)
+
+// The flags of a range in a Machine.
+const (
+	ownFlag = 1 << iota
+	localFlag
+	ipv6Flag
+)
+
+var errProbed = errors.New("the query is malformed")
+
+// A ProbedQuery says whose calls a probe reports, and asks whether it was right about
+// the other machines that it has seen.
+type ProbedQuery struct {
+	Source string
+	Scope  Scope
+	// WatchingSince is when the probe began to watch, and Since is the time of the
+	// earliest call that it asks about.
+	WatchingSince, Since int64
+	Machine              Machine
+	// It left the calls of the addresses in Left to their own probes, and took those in
+	// Reported to have none.
+	Left, Reported Addresses
+}
+
+// Append appends the encoded query to dst.
+func (q *ProbedQuery) Append(dst []byte) []byte {
+	le := binary.LittleEndian
+	dst = appendSized(appendSized(append(dst, probedVersion), q.Source), string(q.Scope))
+	dst = le.AppendUint64(le.AppendUint64(dst, uint64(q.WatchingSince)), uint64(q.Since))
+	for _, part := range [][]byte{q.Machine, q.Left.four, q.Left.six, q.Reported.four, q.Reported.six} {
+		dst = append(le.AppendUint32(dst, uint32(len(part))), part...)
+	}
+	return dst
+}
+
+// ParseProbedQuery returns a checked view of data, in a time that does not depend on its addresses.
+func ParseProbedQuery(data []byte) (ProbedQuery, error) {
+	r := cursor{rest: data}
+	if v := r.number(1); v != probedVersion {
+		return ProbedQuery{}, fmt.Errorf("the query has format version %d, and this release reads version %d", v, probedVersion)
+	}
+	part := func() []byte { return r.take(int(r.number(4))) }
+	q := ProbedQuery{
+		Source: string(r.sized()), Scope: Scope(r.sized()), WatchingSince: r.time(), Since: r.time(),
+		Machine: part(), Left: Addresses{part(), part()}, Reported: Addresses{part(), part()},
+	}
+	switch {
+	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || !q.Left.whole() || !q.Reported.whole():
+		return ProbedQuery{}, errProbed
+	case max(q.Left.Len(), q.Reported.Len()) > MaxProbedAddresses:
+		return ProbedQuery{}, fmt.Errorf("a list has over %d addresses", MaxProbedAddresses)
+	}
+	return q, errors.Join(api.CheckName("source", q.Source), q.Machine.check())
+}
+
+// Addresses is a packed list. It is looked up fastest if it ascends.
+type Addresses struct{ four, six []byte }
+
+// Add appends an address.
+func (as *Addresses) Add(a netip.Addr) {
+	if a = a.Unmap(); a.Is4() {
+		ip := a.As4()
+		as.four = append(as.four, ip[:]...)
+	} else {
+		ip := a.As16()
+		as.six = append(as.six, ip[:]...)
+	}
+}
+
+// Len returns the number of addresses.
+func (as Addresses) Len() int { return len(as.four)/4 + len(as.six)/16 }
+
+func (as Addresses) whole() bool { return len(as.four)%4 == 0 && len(as.six)%16 == 0 }
+
+// All yields the IPv4 addresses, and then the others.
+func (as Addresses) All() iter.Seq[netip.Addr] {
+	return func(yield func(netip.Addr) bool) {
+		for b := as.four; len(b) > 0; b = b[4:] {
+			if !yield(netip.AddrFrom4([4]byte(b))) {
+				return
+			}
+		}
+		for b := as.six; len(b) > 0; b = b[16:] {
+			if !yield(netip.AddrFrom16([16]byte(b))) {
+				return
+			}
+		}
+	}
+}
+
+// A Machine is the packed list of the ranges whose calls one probe reports.
+type Machine []byte
+
+// A MachineRange is one of them.
+type MachineRange struct {
+	Prefix netip.Prefix
+	// Own marks an address of the machine itself, and Local one in the probe's own network.
+	Own, Local bool
+}
+
+// NewMachine packs ranges. Network names the one that the Local ones are in.
+func NewMachine(network string, ranges []MachineRange) Machine {
+	m := appendSized(nil, network)
+	for _, r := range ranges {
+		var flags byte
+		if r.Own {
+			flags |= ownFlag
+		}
+		if r.Local {
+			flags |= localFlag
+		}
+		if r.Prefix.Addr().Is6() {
+			flags |= ipv6Flag
+		}
+		m = append(append(m, flags, byte(r.Prefix.Bits())), r.Prefix.Addr().AsSlice()...)
+	}
+	return m
+}
+
+// Network returns the name of the network of the Local ranges.
+func (m Machine) Network() string { return string((&cursor{rest: m}).sized()) }
+
+// Ranges yields the ranges. A malformed one has no valid Prefix.
+func (m Machine) Ranges() iter.Seq[MachineRange] {
+	return func(yield func(MachineRange) bool) {
+		r := cursor{rest: m}
+		for r.sized(); len(r.rest) > 0; {
+			flags, bits, size := r.number(1), r.number(1), 4
+			if flags&ipv6Flag != 0 {
+				size = 16
+			}
+			ip, _ := netip.AddrFromSlice(r.take(size))
+			if !yield(MachineRange{netip.PrefixFrom(ip, int(bits)).Masked(), flags&ownFlag != 0, flags&localFlag != 0}) {
+				return
+			}
+		}
+	}
+}
+
+func (m Machine) check() error {
+	head, ranges := cursor{rest: m}, 0
+	if len(head.sized()) > api.MaxNameBytes || head.short {
+		return errProbed
+	}
+	for r := range m.Ranges() {
+		if !r.Prefix.IsValid() {
+			return errProbed
+		}
+		if ranges++; ranges > MaxMachineRanges {
+			return fmt.Errorf("the machine has over %d ranges", MaxMachineRanges)
+		}
+	}
+	return nil
+}
