@@ -13,11 +13,10 @@ import (
 // The node stops taking Raft's messages from that peer, which ends its promises to it, and writes
 // the fence in its own log. So a disk that has the fence has all those promises, unless the fence
 // has been lifted since. The keepers, who are the other holders of the groups that the two share,
-// vouch that it has not. That is safe while these hold:
+// vouch that it has not. Each asks for the fence once it has the same peer out itself. That is
+// safe while these hold:
 //
 //   - The node counts the peer again only when no keeper's disk vouches for the fence any more.
-//   - A keeper vouches only while it has the same peer out. As a leader it could otherwise commit,
-//     with the peer and this node, an entry that it has not synced itself.
 //   - A keeper stops vouching for any fence but the one that its owner last named, so that a
 //     keeper's old disk can't bring one back.
 //   - A fence is void if a group that the two share has been placed anew since it was written. So a
