@@ -196,6 +196,15 @@ func (c *Check) presence(id roster.StoreID) Presence {
 	return c.node.Presence(m)
 }
 
+func (c *Check) gone() (stores []roster.StoreID) {
+	for _, m := range c.View.Members {
+		if m.ID != c.Self && m.State != roster.Removed && c.node.Presence(m) == Gone {
+			stores = append(stores, m.Store)
+		}
+	}
+	return stores
+}
+
 func (c *Check) groups() (ids []roster.GroupID) {
 	for _, p := range c.View.Groups {
 		if c.Involved(p) {

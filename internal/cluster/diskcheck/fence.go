@@ -111,11 +111,7 @@ func (p *protocol) tendFence() {
 
 // putUp fences off a peer that is gone, if all its keepers are there to vouch.
 func (p *protocol) putUp() {
-	witnesses, _ := p.env.witnesses()
-	for _, w := range witnesses {
-		if p.env.presence(w) != Gone {
-			continue
-		}
+	for _, w := range p.env.gone() {
 		keepers, placed := p.env.keepers(w)
 		if len(keepers) == 0 || slices.ContainsFunc(keepers, p.missing) {
 			continue

@@ -108,6 +108,10 @@ func (m *machine) presence(peer roster.StoreID) Presence {
 	return Here
 }
 
+func (m *machine) gone() []roster.StoreID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n roster.StoreID) bool { return m.presence(n) != Gone })
+}
+
 func (m *machine) last(roster.GroupID) store.Position {
 	if m.memory().written {
 		return theWrite

@@ -40,6 +40,7 @@ type env interface {
 	// and the Index of the last view that placed any of those groups.
 	keepers(out roster.StoreID) (stores []roster.StoreID, placed uint64)
 	presence(roster.StoreID) Presence
+	gone() []roster.StoreID
 	// groups returns those in which this node may have promised something.
 	groups() []roster.GroupID
 	last(roster.GroupID) store.Position
