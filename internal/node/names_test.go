@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/leases/control"
@@ -46,9 +47,11 @@ func newJobs(t *testing.T, seed uint64) *jobs {
 	return j
 }
 
-func (j *jobs) boot(m *member) {
+func (j *jobs) boot(m *member) { j.bootOn(m, func(env platform.Env) platform.Env { return env }) }
+
+func (j *jobs) bootOn(m *member, machine func(platform.Env) platform.Env) {
 	env, net := m.Boot()
-	n, err := node.Start(env, net, node.Config{
+	n, err := node.Start(machine(env), net, node.Config{
 		Shards: 2, Settings: control.Settings{Retention: 3 * time.Hour, FineRetention: time.Hour, OutagePause: time.Second},
 		Replica: replica.Config{
 			Name: m.Addr, Peers: []string{"a", "b", "c", "d"}, Create: true, SnapshotBytes: 4 << 10, SegmentBytes: 64 << 10, DiskBudget: 128 << 10,

@@ -5,6 +5,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"sync"
 	"sync/atomic"
@@ -130,7 +131,7 @@ func (n *Node) hosted(build func(*backup.Donor) replica.Machine) func(*replica.G
 		donor := backup.NewDonor(g, n.env)
 		m := build(donor)
 		n.machines.Store(g.ID(), m)
-		return listed{m, donor, func() {
+		return listed{m, g.Host(), donor, func() {
 			n.machines.CompareAndDelete(g.ID(), m)
 			if c, ok := m.(*control.Machine); ok {
 				n.control.CompareAndSwap(c, nil)
@@ -141,14 +142,20 @@ func (n *Node) hosted(build func(*backup.Donor) replica.Machine) func(*replica.G
 
 type listed struct {
 	replica.Machine
+	host   *replica.Host
 	donor  *backup.Donor
 	unlist func()
 }
 
 func (l listed) Serve(method uint8, request []byte, reply func([]byte, error)) {
-	if method == backup.Method {
+	_, isShard := l.Machine.(*shard.Machine)
+	switch {
+	case method == backup.Method:
 		l.donor.Serve(l.Machine, request, reply)
-	} else {
+	case isShard && !l.host.Current(controlGroup):
+		// A shard has its watermarks from this node's copy of control, and would take the asker's back.
+		reply(nil, fmt.Errorf("%w: the node is still catching up", replica.ErrUnavailable))
+	default:
 		l.Machine.Serve(method, request, reply)
 	}
 }
