@@ -2,6 +2,8 @@ package replica
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
@@ -48,7 +50,9 @@ func (h *Host) Remove(name string, done func(error)) { h.command(roster.Command{
 func (h *Host) command(c roster.Command, done func(error)) {
 	c.Rules = roster.CurrentRules
 	h.Submit(roster.Group, codec.Append(nil, c), commandTimeout, func(refusal []byte, err error) {
-		if len(refusal) > 0 {
+		if name, ok := strings.CutPrefix(string(refusal), roster.ErrNoNode.Error()); ok {
+			err = fmt.Errorf("%w%s", roster.ErrNoNode, name)
+		} else if len(refusal) > 0 {
 			err = errors.New(string(refusal))
 		}
 		done(err)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -235,5 +236,12 @@ func TestAHeartbeatFromBeforeACopyMovedAwayAndBackRetiresNoStore(t *testing.T) {
 	heartbeat(back.Dropped.Index + 1)
 	if n.host.member.RetiredFor() == nil {
 		t.Fatal("it kept a disk that lacks an entry which it acknowledged")
+	}
+}
+
+func TestTheRosterItselfSaysThatNoNodeHasAName(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	if err := c.await(func(done func(error)) { c.nodes[1].host.Drain("node-9", done) }); !errors.Is(err, roster.ErrNoNode) {
+		t.Fatalf("got %v", err)
 	}
 }

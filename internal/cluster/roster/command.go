@@ -215,10 +215,13 @@ func (v *View) report(r GroupReport) error {
 	return nil
 }
 
+// ErrNoNode starts the refusal of a command for a name that no member has.
+var ErrNoNode = errors.New("no node is named")
+
 func (v *View) change(name string, change func(*Member) error) error {
 	m, ok := v.Named(name)
 	if !ok {
-		return fmt.Errorf("no node is named %q", name)
+		return fmt.Errorf("%w %q", ErrNoNode, name)
 	}
 	return change(&v.Members[m.ID-1])
 }

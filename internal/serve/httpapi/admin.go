@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/serve/metrics"
 )
 
@@ -64,12 +65,6 @@ func (s *server) changeNode(c api.NodeChange, done func(*api.Error)) {
 		s.Host.Override("", finish)
 		return
 	}
-	if roster := s.Host.Roster(); roster != nil {
-		if _, ok := roster.Named(c.Name); !ok {
-			done(api.Errorf(api.CodeNotFound, "no node is named %q", c.Name))
-			return
-		}
-	}
 	switch c.Action {
 	case api.Drain:
 		s.Host.Drain(c.Name, finish)
@@ -84,6 +79,8 @@ func nodeRefusal(err error) *api.Error {
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, roster.ErrNoNode):
+		return api.Errorf(api.CodeNotFound, "%v", err)
 	case errors.Is(err, replica.ErrOverloaded):
 		return api.Errorf(api.CodeOverloaded, "%v", err)
 	case errors.Is(err, replica.ErrNotLeader), errors.Is(err, replica.ErrUnknown), errors.Is(err, replica.ErrUnavailable):

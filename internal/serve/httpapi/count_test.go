@@ -37,7 +37,7 @@ func TestLongListsAreRefusedBeforeTheyTakeMemory(t *testing.T) {
 	}
 	f := newFixture(t, nil)
 	for _, rt := range f.server.routes {
-		if rt.post == nil || rt.path == "/v1/announcements" {
+		if rt.request == nil {
 			continue
 		}
 		bodies := map[string]string{"members": "{" + members.String() + `"source":"p"}`}

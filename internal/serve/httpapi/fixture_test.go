@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/wire"
@@ -82,7 +83,15 @@ func (n *fakeNode) Routing() api.Routing {
 	return api.Routing{Slots: []uint16{}, Leaders: []string{}, Nodes: []string{}}
 }
 
-func (n *fakeNode) Drain(name string, done func(error))    { n.record("drain %s", name); done(nil) }
+func (n *fakeNode) Drain(name string, done func(error)) {
+	if name == "node-9" {
+		done(fmt.Errorf("%w %q", roster.ErrNoNode, name))
+		return
+	}
+	n.record("drain %s", name)
+	done(nil)
+}
+
 func (n *fakeNode) Resume(name string, done func(error))   { n.record("resume %s", name); done(nil) }
 func (n *fakeNode) Remove(name string, done func(error))   { n.record("remove %s", name); done(nil) }
 func (n *fakeNode) Override(peer string, done func(error)) { n.record("override %q", peer); done(nil) }

@@ -150,8 +150,9 @@ func TestOperatorsOrdersReachTheNode(t *testing.T) {
 	f.want(200, "ok", "POST /v1/nodes", `{"name":"node-0","action":"override"}`)
 	f.want(400, "to node-1 itself", "POST /v1/nodes", `{"name":"node-1","action":"override"}`)
 	f.want(404, "node-9", "POST /v1/nodes", `{"name":"node-9","action":"drain"}`)
+	f.want(200, "ok", "POST /v1/nodes", `{"name":"joined-unknown-to-this-node","action":"drain"}`)
 	f.want(400, "action", "POST /v1/nodes", `{"name":"node-1","action":"reboot"}`)
-	if got := f.node.told(); got != `retire probe; drain node-1; resume node-1; remove node-1; override ""` {
+	if got := f.node.told(); got != `retire probe; drain node-1; resume node-1; remove node-1; override ""; drain joined-unknown-to-this-node` {
 		t.Error(got)
 	}
 	f.want(200, `{"total":2,"sources":[{"name":"scheduler"`, "GET /v1/sources?limit=1", "")
