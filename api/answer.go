@@ -108,6 +108,7 @@ const (
 	WarnSamplesMissing    WarningCode = "samples_missing"
 	WarnNotObserved       WarningCode = "not_observed"
 	WarnLeasesPending     WarningCode = "leases_pending"
+	WarnLeasesStale       WarningCode = "leases_stale"
 	WarnRivalLeaseSource  WarningCode = "rival_lease_source"
 	WarnUnknownNetwork    WarningCode = "unknown_network"
 	WarnSeveralNetworks   WarningCode = "several_networks"

@@ -101,6 +101,9 @@ type LeaseRequest struct {
 	// Instance tells apart senders that use one Source by mistake. Within a minute of
 	// one instance's last request, another is refused with CodeConflict.
 	Instance string `json:"instance,omitempty"`
+	// Listed ends a listing. It repeats an answer's RestoredAt, and says that since that answer
+	// the source has sent again every acquire and route that still holds.
+	Listed time.Time `json:"listed,omitzero"`
 	Scope
 	Events []Event `json:"events"`
 }
@@ -117,6 +120,12 @@ type LeaseResponse struct {
 	// RetiredAt is the time at which retiring the source last released its leases, if ever.
 	// It stays set after the source is back. A sender that sees it change acquires them again.
 	RetiredAt time.Time `json:"retired_at,omitzero"`
+	// RestoredAt is when the cluster was last restored from a backup, if ever. A sender that
+	// sees it change lists its leases again, since the events after the backup are lost.
+	RestoredAt time.Time `json:"restored_at,omitzero"`
+	// MustList says that settling waits for that listing. The source's events are taken
+	// meanwhile, but not its progress or its end.
+	MustList bool `json:"must_list,omitempty"`
 }
 
 // TooLate names an event from before the settled time. It counts only for flows

@@ -39,6 +39,9 @@ type Source struct {
 	// Contested says that a second instance is sending leases under this name, and is
 	// being refused. Settling waits while that goes on.
 	Contested bool `json:"contested,omitempty"`
+	// MustList says that a lease source's leases are from a backup. Settling waits until it
+	// has listed them again, or is retired.
+	MustList bool `json:"must_list,omitempty"`
 }
 
 // SourceAction is what an operator does to a source.

@@ -60,6 +60,10 @@ func ExampleLeaseSource() {
 	// This scheduler's events reach it at most 90 s late.
 	tooLate, err := source.Send(ctx, events, time.Now().Add(-90*time.Second))
 	must(err)
+	if source.MustList() { // The cluster has been restored from a backup.
+		_, err = source.List(ctx, events, time.Now().Add(-90*time.Second))
+		must(err)
+	}
 	fmt.Println("too late:", len(tooLate))
 	// Output: too late: 0
 }

@@ -57,7 +57,8 @@ const leaseChunk = 10_000
 // when every event before it is acknowledged. It is safe for concurrent use.
 //
 // Windows settle only as the source states progress, so call Send every few
-// seconds even with no events, and Close when there will be no more.
+// seconds even with no events, and Close when there will be no more. After each Send,
+// call List if MustList says so.
 type LeaseSource struct {
 	// Scope and Instance go in each request. Set them before the first.
 	Scope    api.Scope
@@ -68,6 +69,10 @@ type LeaseSource struct {
 
 	mu      sync.Mutex
 	pending []api.Event // Given to Send, and not yet acknowledged.
+	// restoredAt is from the last answer, if there has been one. listed is what it was as
+	// List was last called.
+	restoredAt, listed time.Time
+	answered, mustList bool
 }
 
 // A TooLate event is from before the settled time. It counts only for flows from
@@ -88,7 +93,28 @@ func (c *Client) NewLeaseSource(name string) *LeaseSource {
 // If an event is malformed, Send takes none of them. After any other error, the
 // events that were not acknowledged are kept, and go first in the next call.
 func (s *LeaseSource) Send(ctx context.Context, events []api.Event, completeBefore time.Time) ([]TooLate, error) {
-	return s.send(ctx, events, api.LeaseRequest{CompleteBefore: completeBefore})
+	return s.send(ctx, events, api.LeaseRequest{CompleteBefore: completeBefore}, false)
+}
+
+// MustList reports whether the cluster has been restored from a backup, and has lost events
+// of this source. Its progress then counts for nothing until List has been called.
+func (s *LeaseSource) MustList() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mustList
+}
+
+// List is Send for the acquire of every lease that still holds and the event of every route,
+// as they were first sent. The cluster ends those from the backup that are left out.
+func (s *LeaseSource) List(ctx context.Context, events []api.Event, completeBefore time.Time) ([]TooLate, error) {
+	return s.send(ctx, events, api.LeaseRequest{CompleteBefore: completeBefore}, true)
+}
+
+// hear takes in an answer. A source that began after the backup is not awaited, but the
+// cluster lacks its leases all the same.
+func (s *LeaseSource) hear(answer api.LeaseResponse) {
+	s.mustList = s.mustList || s.answered && !answer.RestoredAt.Equal(s.restoredAt) || answer.MustList && !answer.RestoredAt.Equal(s.listed)
+	s.restoredAt, s.answered = answer.RestoredAt, true
 }
 
 // TakeKept returns the kept events, and forgets them. Use it when the cluster will
@@ -96,20 +122,20 @@ func (s *LeaseSource) Send(ctx context.Context, events []api.Event, completeBefo
 func (s *LeaseSource) TakeKept() (events []api.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	events, s.pending = s.pending, nil
+	events, s.pending, s.listed = s.pending, nil, time.Time{}
 	return events
 }
 
 // Close sends any kept events, and ends the source's hold on the watermarks.
 func (s *LeaseSource) Close(ctx context.Context) ([]TooLate, error) {
-	return s.send(ctx, nil, api.LeaseRequest{Last: true})
+	return s.send(ctx, nil, api.LeaseRequest{Last: true}, false)
 }
 
 // send sends the pending events in chunks, the last of them with final's statement.
 //
 // The oldest go first, and no chunk states progress past the next one's first event. So
 // no chunk makes a later one too late, whether the progress is stated or inferred.
-func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.LeaseRequest) ([]TooLate, error) {
+func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.LeaseRequest, listing bool) ([]TooLate, error) {
 	for i, e := range events {
 		if err := e.Check(); err != nil {
 			return nil, api.Errorf(api.CodeInvalid, "events[%d]: %v", i, err)
@@ -118,6 +144,10 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.pending = append(s.pending, events...)
+	if listing {
+		s.listed, s.mustList = s.restoredAt, false
+	}
+	final.Listed = s.listed
 	if len(s.pending) > leaseChunk {
 		slices.SortStableFunc(s.pending, func(a, b api.Event) int { return a.Time.Compare(b.Time) })
 	}
@@ -128,13 +158,14 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 		req.Clock, req.Events = time.Now(), s.pending[:min(len(s.pending), leaseChunk)]
 		done = len(s.pending) <= leaseChunk
 		if !done {
-			req.Last = false
+			req.Last, req.Listed = false, time.Time{}
 			req.CompleteBefore = slices.MinFunc([]time.Time{final.CompleteBefore, s.pending[leaseChunk].Time}, time.Time.Compare)
 		}
 		answer, err := s.client.SendLeases(ctx, req)
 		if err != nil {
 			return tooLate, err
 		}
+		s.hear(answer)
 		for _, late := range answer.TooLate {
 			if late.Index >= 0 && late.Index < len(req.Events) {
 				tooLate = append(tooLate, TooLate{req.Events[late.Index], late.EffectiveFrom})

@@ -151,9 +151,7 @@ func traffic(from, to float64) (flows []api.Flow) {
 	return flows
 }
 
-// playMorning leaves history files, final windows in memory, windows that are not final,
-// a late batch, a lease that came too late, and notices.
-func (s *site) playMorning(final time.Time) {
+func morningLeases() []api.Event {
 	events := []api.Event{
 		acquire(morning, 1, "gateway", api.RoleGateway), acquire(morning, 2, "proxy", api.RoleProxy),
 		{Kind: api.Route, Time: morning, Service: "gateway", Port: 80, Backend: "s4", BackendPort: 80},
@@ -161,7 +159,13 @@ func (s *site) playMorning(final time.Time) {
 	for n := range 60 {
 		events = append(events, acquire(minutes(float64(n/6*7)), 3+n%6, fmt.Sprint("s", (n+n/6)%9), ""))
 	}
-	s.leases(minutes(76), events...)
+	return events
+}
+
+// playMorning leaves history files, final windows in memory, windows that are not final,
+// a late batch, a lease that came too late, and notices.
+func (s *site) playMorning(final time.Time) {
+	s.leases(minutes(76), morningLeases()...)
 	s.flows(api.FlowRequest{Seq: 1, Flows: traffic(0, 10), Lost: 3})
 	s.flows(api.FlowRequest{Seq: 2, Flows: traffic(10, 78), CompleteBefore: final})
 	s.untilFinal(final)
@@ -243,7 +247,11 @@ func TestRestoredClusterAnswersAsTheOriginalAndCarriesOn(t *testing.T) {
 	if verdict := s.flows(api.FlowRequest{Seq: 4, Flows: traffic(50, 51)}); verdict != api.Late {
 		t.Errorf("a batch for restored windows is %s", verdict)
 	}
-	s.leases(minutes(80))
+	answer := s.leases(minutes(80))
+	if !answer.MustList || !answer.Progress.Equal(minutes(76)) {
+		t.Errorf("the scheduler is told %+v", answer)
+	}
+	must(s.client.SendLeases(t.Context(), api.LeaseRequest{Source: "scheduler", Events: morningLeases(), Listed: answer.RestoredAt, CompleteBefore: minutes(80)}))
 	s.flows(api.FlowRequest{Seq: 5, Flows: traffic(75.5, 80), CompleteBefore: minutes(80)})
 	s.untilFinal(minutes(80))
 	if a := s.edges(morning, minutes(80)); lateFlows(a) != 6*63 || s.edges(final, minutes(80)).Flows != 9*perWindow {

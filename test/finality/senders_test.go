@@ -19,6 +19,7 @@ type sender struct {
 	infers, stopped bool
 	// clockError is added to the clock that it sends, and delay to each request's way.
 	clockError, delay time.Duration
+	restoredAt        time.Time
 }
 
 func (c *cluster) sender(name string) *sender { return &sender{cluster: c, name: name, run: "first"} }
@@ -88,7 +89,8 @@ func (s *sender) sendLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 }
 
 func (s *sender) stateLeases() {
-	s.sendLeases(api.LeaseRequest{}, func(api.LeaseResponse, *api.Error) {})
+	// It has no leases, so each of its requests is a whole listing.
+	s.sendLeases(api.LeaseRequest{Listed: s.restoredAt}, func(answer api.LeaseResponse, _ *api.Error) { s.restoredAt = answer.RestoredAt })
 }
 
 // scheduler starts a lease source that is always up to date.

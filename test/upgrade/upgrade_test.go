@@ -78,7 +78,8 @@ func restoreBackup(t *testing.T, dir string, r *record) {
 	delete(r.Said.Sources, api.FlowSource) // A backup has none.
 	c.up()
 	c.checkEveryNode()
-	c.checkLeaseRepeats()
+	c.checkLeaseRepeats() // That is a listing too.
+	c.sendLeases(api.LeaseRequest{Source: scheduler, Listed: c.sendLeases(api.LeaseRequest{Source: scheduler, Events: []api.Event{}}).RestoredAt, Events: []api.Event{}})
 	c.carryOn()
 	c.checkEveryNode()
 }

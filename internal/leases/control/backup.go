@@ -25,8 +25,45 @@ func (m *Machine) Cut(final hop.Time) replica.Snapshot {
 
 // resume starts a restored cluster. The time since its backup counts as an outage, and
 // is marked, so that windows whose flows went to the old cluster are no false all-clear.
-func (c *core) resume(now hop.Time) {
+func (c *core) resume(t *tick) {
 	c.Restored = false
-	c.Pass(now, true, c.outages())
-	c.note(Notice{Code: Restored, From: c.FinalBefore, To: now})
+	if t.AwaitListings {
+		c.awaitListings(t.Clock)
+	}
+	c.Pass(t.Clock, true, c.outages())
+	c.note(Notice{Code: Restored, From: c.FinalBefore, To: t.Clock})
+}
+
+// awaitListings makes every source stale that was at work when the backup was taken. The
+// events that it sent afterwards are lost, so its progress counts again only once it has
+// said which of its leases still hold. Settling stays behind it meanwhile.
+func (c *core) awaitListings(now hop.Time) {
+	c.RestoredAt, c.Listed = max(now, c.RestoredAt+1), nil
+	for i := range c.Sources {
+		if s := &c.Sources[i]; !s.Stopped() && !s.stale() {
+			s.BackedUpAt = max(c.Clock, 1)
+		}
+	}
+	if awaited := c.staleSources(); len(awaited) > 0 {
+		c.Listed = c.table.NewListing(awaited)
+	}
+}
+
+func (c *core) staleSources() (names []string) {
+	for i := range c.Sources {
+		if c.Sources[i].stale() {
+			names = append(names, c.Sources[i].Name)
+		}
+	}
+	return names
+}
+
+// endStale ends the wait for a stale source, and the leases that it has not listed.
+func (c *core) endStale(s *leaseSource, end hop.Time) {
+	s.BackedUpAt = 0
+	awaited := c.staleSources()
+	c.table.EndStale(c.Position, c.Listed, s.Name, awaited, end, c.FixedBefore)
+	if len(awaited) == 0 {
+		c.Listed = nil
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 
 const (
 	// stateVersion is the format of the state in a snapshot. Version 1 does not state its own.
-	stateVersion = 3
+	stateVersion = 4
 	// outageGap is the longest time between ticks that is no outage: twice the idle
 	// interval.
 	outageGap = 2 * idleTickInterval
@@ -66,6 +67,9 @@ type state struct {
 	Reclaimed  reclaims `cbor:",omitzero"`
 	// Restored is set in a backup, until the new cluster's first tick.
 	Restored bool `cbor:",omitempty"`
+	// RestoredAt is the clock at that tick. Listed is kept from then on while a source is stale.
+	RestoredAt hop.Time      `cbor:",omitempty"`
+	Listed     lease.Listing `cbor:",omitzero"`
 }
 
 // A core applies entries. It has no clock and does no I/O, so its state is a
@@ -126,6 +130,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if e.Leases != nil && answer.Refusal == nil {
 		s := c.source(e.Leases.Source)
 		answer.Fixed, answer.Progress, answer.RetiredAt = c.FixedBefore, s.Progress, s.RetiredAt
+		answer.RestoredAt, answer.Stale = c.RestoredAt, s.stale()
 	}
 	return codec.Append(nil, answer), nil
 }
@@ -149,7 +154,7 @@ func (c *core) tick(t *tick) {
 		c.Settings = t.Settings.WithDefaults()
 	}
 	if c.Restored {
-		c.resume(t.Clock)
+		c.resume(t)
 	}
 	c.addLogs(int(t.Logs), int(t.Founding))
 	c.Overdue, c.sourceList = false, nil
@@ -182,7 +187,7 @@ func (c *core) view() *View {
 // snapshot returns a function that writes the state as it is now, and its files.
 func (c *core) snapshot() (write func(io.Writer) error, files []string) {
 	s := c.state
-	s.Sources, s.Logs = slices.Clone(s.Sources), slices.Clone(s.Logs)
+	s.Sources, s.Logs, s.Listed = slices.Clone(s.Sources), slices.Clone(s.Logs), maps.Clone(s.Listed)
 	writeTable, files := c.table.Snapshot()
 	return func(w io.Writer) error {
 		if err := lease.WriteSection(w, s); err != nil {

@@ -55,6 +55,9 @@ func (s *state) convert() {
 		}
 		s.Version = 3
 	}
+	if s.Version == 3 {
+		s.Version = 4
+	}
 }
 
 // upgrade ends the replay. Replicas began it at different snapshots, so whatever a replayed

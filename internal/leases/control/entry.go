@@ -53,6 +53,14 @@ type tick struct {
 	Logs, Founding uint16
 	// Settings seed a new cluster, and are nil after its first tick.
 	Settings *Settings
+	// AwaitListings is set in a restored cluster's first tick, unless an earlier release wrote that.
+	AwaitListings bool
+}
+
+// UnmarshalCBOR also reads the ticks of earlier releases, which end at Settings.
+func (t *tick) UnmarshalCBOR(data []byte) error {
+	type fields tick
+	return codec.DecodeGrown(data, (*fields)(t))
 }
 
 // A leaseRequest is an api.LeaseRequest, with 0 for a time that was left out.
@@ -67,9 +75,10 @@ type leaseRequest struct {
 	Instance                   string
 	// Refused, if set, is why the node has left out the events, and all else but Source.
 	Refused string
+	Listed  hop.Time
 }
 
-// UnmarshalCBOR also reads the requests of earlier releases, which end at Batch.
+// UnmarshalCBOR also reads the requests of earlier releases, which end at Batch or Refused.
 func (r *leaseRequest) UnmarshalCBOR(data []byte) error {
 	type fields leaseRequest
 	return codec.DecodeGrown(data, (*fields)(r))
@@ -79,10 +88,12 @@ func (r *leaseRequest) UnmarshalCBOR(data []byte) error {
 type result struct {
 	TooLate []lease.Verdict `cbor:"1,keyasint,omitempty"`
 	Refusal *api.Error      `cbor:"2,keyasint,omitempty"`
-	// Fixed is FixedBefore after a lease request, and the rest are its source's.
-	Fixed     hop.Time `cbor:"3,keyasint,omitempty"`
-	Progress  hop.Time `cbor:"4,keyasint,omitempty"`
-	RetiredAt hop.Time `cbor:"5,keyasint,omitempty"`
+	// Fixed and RestoredAt are the cluster's after a lease request, and the rest are its source's.
+	Fixed      hop.Time `cbor:"3,keyasint,omitempty"`
+	Progress   hop.Time `cbor:"4,keyasint,omitempty"`
+	RetiredAt  hop.Time `cbor:"5,keyasint,omitempty"`
+	RestoredAt hop.Time `cbor:"6,keyasint,omitempty"`
+	Stale      bool     `cbor:"7,keyasint,omitempty"`
 }
 
 func (e entry) encode() []byte { return codec.Append(nil, e) }
@@ -126,6 +137,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 	return entry{Leases: &leaseRequest{
 		Source: req.Source, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
+		Listed: optionalTime(req.Listed),
 	}}.encode(), nil
 }
 
@@ -153,6 +165,7 @@ func DecodeLeaseResult(data []byte) (api.LeaseResponse, *api.Error) {
 	}
 	response := api.LeaseResponse{TooLate: make([]api.TooLate, len(r.TooLate))}
 	response.SettledBefore, response.Progress, response.RetiredAt = givenTime(r.Fixed), givenTime(r.Progress), givenTime(r.RetiredAt)
+	response.RestoredAt, response.MustList = givenTime(r.RestoredAt), r.Stale
 	for i, v := range r.TooLate {
 		response.TooLate[i] = api.TooLate{Index: v.Index, EffectiveFrom: v.From.UTC()}
 	}

@@ -68,7 +68,7 @@ func (l *leader) tick() {
 		return
 	}
 	t := tick{Clock: max(1, hop.At(clock)), Logs: uint16(logs), Founding: uint16(min(logs, cmp.Or(config.FoundingLogs, logs)))}
-	t.Settings = l.m.core.seed(config.Settings)
+	t.Settings, t.AwaitListings = l.m.core.seed(config.Settings), l.m.core.Restored
 	d := l.board.digest(t.Clock)
 	if l.idle(&d, now) && now < l.tickedAt+idleTickInterval-tickInterval/2 {
 		return

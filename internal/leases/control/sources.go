@@ -31,7 +31,11 @@ type leaseSource struct {
 	// RefusedAt is the uptime as its events were last refused for the backlog. No progress is
 	// inferred for it before PausedUntil.
 	RefusedAt, PausedUntil time.Duration `cbor:",omitempty"`
+	// BackedUpAt is the time of the backup that its leases are from, until it has listed them again.
+	BackedUpAt hop.Time `cbor:",omitempty"`
 }
+
+func (s *leaseSource) stale() bool { return s.BackedUpAt != 0 }
 
 // An instance is one sender under a source's name, and the uptime of its last request.
 type instance struct {
@@ -96,9 +100,14 @@ func (c *core) retire(name string) *api.Error {
 		return api.Errorf(api.CodeNotFound, "no lease source is named %q", name)
 	}
 	s := c.source(name)
+	end := s.Progress
+	if s.stale() {
+		end = max(s.BackedUpAt, c.FixedBefore)
+		c.endStale(s, end)
+	}
 	if s.State != api.SourceRetired && c.Upgraded {
-		c.noteTooLate(name, c.table.Retire(c.Position, name, s.Progress, c.FixedBefore))
-		s.RetiredAt = max(s.Progress, s.RetiredAt+1) // Its sender looks for a change.
+		c.noteTooLate(name, c.table.Retire(c.Position, name, end, c.FixedBefore))
+		s.RetiredAt = max(end, s.RetiredAt+1) // Its sender looks for a change.
 	}
 	s.Retire()
 	s.Holder, s.Rival = instance{}, instance{}
@@ -125,7 +134,15 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	c.noteTooLate(r.Source, outcome)
 
 	s := c.source(r.Source)
-	s.Hear(progress.Request{CompleteBefore: r.CompleteBefore, Newest: newest, Unbroken: newest, Last: r.Last}, c.Uptime)
+	if c.Listed != nil {
+		c.table.List(c.Listed, &r.Batch)
+	}
+	if s.stale() && r.Listed == c.RestoredAt {
+		c.endStale(s, s.Progress) // A lease that it has left out may have ended at any time since.
+	}
+	if !s.stale() {
+		s.Hear(progress.Request{CompleteBefore: r.CompleteBefore, Newest: newest, Unbroken: newest, Last: r.Last}, c.Uptime)
+	}
 	if r.Instance != "" {
 		s.Holder = instance{Name: r.Instance, HeardAt: c.Uptime}
 	}
@@ -235,7 +252,7 @@ func (c *core) describeSources() []api.Source {
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		list[i] = s.Describe(s.Name, api.LeaseSource, c.Uptime)
-		list[i].Contested = s.Rival.live(c.Uptime)
+		list[i].Contested, list[i].MustList = s.Rival.live(c.Uptime), s.stale()
 	}
 	return list
 }

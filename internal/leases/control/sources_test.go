@@ -1,7 +1,6 @@
 package control
 
 import (
-	"bytes"
 	"net/netip"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
-	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // sendAs states progress as an instance of source "a", and reports whether that was taken.
@@ -138,18 +136,7 @@ func TestWatchedTimeOutlivesTheReportsAndIsCutByABackup(t *testing.T) {
 	s.run(1)
 	s.wantWatched(100, 200, 500, 1000)
 
-	var archive bytes.Buffer
-	if err := (&Machine{core: s.core}).Cut(sec(600)).Write(&archive); err != nil {
-		t.Fatal(err)
-	}
-	s = &scenario{TB: t, core: newCore(lease.NewTable(nil, "")), now: 2000}
-	if err := s.restore(&archive); err != nil {
-		t.Fatal(err)
-	}
-	s.board = newBoard(&s.state)
-	s.grow(3)
-	s.run(2)
-	s.wantWatched(100, 200, 500, 600)
+	s.restoreAt(600, 2000).wantWatched(100, 200, 500, 600)
 }
 
 func TestBlurringLeavesTheNewestNoticesExact(t *testing.T) {

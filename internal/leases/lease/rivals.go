@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"iter"
 	"net/netip"
 	"slices"
 
@@ -132,35 +133,57 @@ func (t *Table) Conflicts(from, to hop.Time) []Conflict {
 func (t *Table) Retire(at Position, source string, progress, fixedBefore hop.Time) Outcome {
 	out := Outcome{Oldest: hop.Forever}
 	id := t.sources.lookup(source)
-	var withdrawals, records []record
-	textBytes, seen := 0, map[address.Address]bool{}
-	for i := range t.store.events {
-		e := &t.store.events[i]
-		if e.source != id || !e.is(promised) || seen[e.addr] {
-			continue
-		}
-		seen[e.addr] = true
-		records = t.store.appendRecords(records[:0], e.addr, newest, 0, hop.Forever)
-		slices.SortFunc(records, record.compare)
+	var withdrawals []record
+	for records := range t.recordsWhere(func(e *event) bool { return e.source == id && e.is(promised) }) {
 		for _, c := range appendClaims(make([]claim, 0, usualEvents), records) {
 			r, from := records[c.record], max(progress, fixedBefore, c.from)
 			if c.promised && r.source == id && from < c.until {
 				out.add(max(progress, r.verdict))
 				r.flags, r.from, r.labels = promised|withdrawn, from, nil
-				withdrawals, textBytes = append(withdrawals, r), textBytes+r.textBytes()
+				withdrawals = append(withdrawals, r)
 			}
 		}
 	}
-	room, before := t.store, len(t.store.events)
-	room.reserve(len(withdrawals), textBytes)
+	t.addRecords(at, withdrawals)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.readiness.withdraw(id, progress)
+	return out
+}
+
+// recordsWhere yields, in one buffer, the sorted records of each address that has an event that matches.
+func (t *Table) recordsWhere(match func(*event) bool) iter.Seq[[]record] {
+	return func(yield func([]record) bool) {
+		var records []record
+		seen := map[address.Address]bool{}
+		for i := range t.store.events {
+			e := &t.store.events[i]
+			if !match(e) || seen[e.addr] {
+				continue
+			}
+			seen[e.addr] = true
+			records = t.store.appendRecords(records[:0], e.addr, newest, 0, hop.Forever)
+			slices.SortFunc(records, record.compare)
+			if !yield(records) {
+				return
+			}
+		}
+	}
+}
+
+// addRecords stores records that the table has made itself.
+func (t *Table) addRecords(at Position, records []record) {
+	room, before, textBytes := t.store, len(t.store.events), 0
+	for i := range records {
+		textBytes += records[i].textBytes()
+	}
+	room.reserve(len(records), textBytes)
 	t.mu.Lock()
 	t.store = room
-	for i := range withdrawals {
+	for i := range records {
 		t.pause(i)
-		t.store.add(&withdrawals[i], at)
+		t.store.add(&records[i], at)
 	}
-	t.readiness.withdraw(id, progress)
 	t.mu.Unlock()
 	t.derive(before)
-	return out
 }

@@ -221,9 +221,11 @@ func hashAddress(a address.Address) uint32 {
 	return uint32(mix(ip, uint64(a.Network)<<16|uint64(a.HostBits)))
 }
 
-// hash is the same for copies of one event.
-func (r *record) hash() uint32 {
-	return uint32(mix(mix(uint64(hashAddress(r.addr))<<32|uint64(r.party), uint64(r.time)), xxhash.Sum64(r.workload)))
+// hash and fingerprint are the same for copies of one event.
+func (r *record) hash() uint32 { return uint32(r.fingerprint()) }
+
+func (r *record) fingerprint() uint64 {
+	return mix(mix(uint64(hashAddress(r.addr))<<32|uint64(r.party), uint64(r.time)), xxhash.Sum64(r.workload))
 }
 
 func mix(a, b uint64) uint64 {

@@ -13,7 +13,7 @@ import (
 )
 
 // A Table holds the lease, route and readiness events. Any goroutine may read it. Apply,
-// Retire, Conflicts, Archive, Expire, Reclaim, Snapshot, Restore and the archive's upkeep belong to
+// Retire, EndStale, Conflicts, Archive, Expire, Reclaim, Snapshot, Restore and the archive's upkeep belong to
 // one writer, which reads without the lock and prepares large changes before it takes it.
 type Table struct {
 	fs  platform.FS

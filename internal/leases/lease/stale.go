@@ -1,0 +1,106 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A Listing has the fingerprints of the acquires and routes that are known to be sound in
+// a restored table. The others are stale: what ended them may have been lost with the old
+// cluster. It is no larger than the table, since nothing settles while one is kept.
+type Listing map[uint64]bool
+
+func (e routeEvent) fingerprint() uint64 {
+	return mix(mix(uint64(e.port()), uint64(newPort(e.Route.Backend, e.Route.BackendPort))), uint64(e.Time))
+}
+
+// oneOf returns a test for the named sources.
+func (t *Table) oneOf(names []string) func(sourceID) bool {
+	ids := map[sourceID]bool{}
+	for _, name := range names {
+		ids[t.sources.lookup(name)] = true
+	}
+	return func(id sourceID) bool { return ids[id] }
+}
+
+// NewListing begins the wait for some sources to list again. A route names no source, so
+// it is stale if one of them has leased its middlebox.
+func (t *Table) NewListing(awaited []string) Listing {
+	isAwaited, theirs := t.oneOf(awaited), map[hop.ServiceID]bool{}
+	for i := range t.store.events {
+		if e := &t.store.events[i]; e.party.Middlebox() && (e.source == unknownSource || isAwaited(e.source)) {
+			theirs[e.party.Service()] = true
+		}
+	}
+	listed := Listing{}
+	for _, r := range t.routes.records {
+		if !theirs[r.Event.Route.Service] {
+			listed[r.Event.fingerprint()] = true
+		}
+	}
+	return listed
+}
+
+// List adds the acquires and routes of a batch that has been applied.
+func (t *Table) List(listed Listing, b *Batch) {
+	for i := range b.Events {
+		if e := &b.Events[i]; e.Kind == acquire {
+			r := t.record(b, e)
+			listed[r.fingerprint()] = true
+		} else if e.Kind == route {
+			listed[t.routeEvent(e).fingerprint()] = true
+		}
+	}
+}
+
+// EndStale releases a source's stale leases at end, or as they begin if that is later.
+// It spares those that a source that is still awaited has sent too. Once none is awaited,
+// it also ends what has no known source, routes included, at fixedBefore.
+func (t *Table) EndStale(at Position, listed Listing, source string, awaited []string, end, fixedBefore hop.Time) {
+	t.releaseStale(at, listed, t.sources.lookup(source), t.oneOf(awaited), max(end, fixedBefore))
+	if len(awaited) == 0 {
+		t.releaseStale(at, listed, unknownSource, func(id sourceID) bool { return id != unknownSource }, fixedBefore)
+		t.removeStaleRoutes(listed, fixedBefore)
+	}
+}
+
+func (t *Table) releaseStale(at Position, listed Listing, source sourceID, others func(sourceID) bool, end hop.Time) {
+	var releases []record
+	for records := range t.recordsWhere(func(e *event) bool { return e.source == source && !e.is(isRelease) }) {
+		claims, first := appendClaims(make([]claim, 0, usualEvents), records), len(releases)
+		sentBy := func(c claim, match func(sourceID) bool) bool {
+			return slices.ContainsFunc(records, func(r record) bool { return match(r.source) && sameEvent(&r, &records[c.first]) })
+		}
+		for _, c := range claims {
+			r, from := &records[c.first], max(end, c.from)
+			// A release ends all of its workload's acquires, the sound ones too.
+			spares := func(o claim) bool {
+				other := &records[o.first]
+				return o.from <= from && from < o.until && slices.Equal(other.workload, r.workload) &&
+					(listed[other.fingerprint()] || sentBy(o, others))
+			}
+			release := record{fact: fact{addr: r.addr, time: from, from: from, flags: isRelease}, workload: r.workload, verdict: from}
+			repeat := slices.ContainsFunc(releases[first:], func(o record) bool { return sameEvent(&o, &release) })
+			if from < c.until && !repeat && sentBy(c, func(s sourceID) bool { return s == source }) && !slices.ContainsFunc(claims, spares) {
+				releases = append(releases, release)
+			}
+		}
+	}
+	t.addRecords(at, releases)
+}
+
+// removeStaleRoutes removes each from a time on, or just after its own.
+func (t *Table) removeStaleRoutes(listed Listing, end hop.Time) {
+	for _, r := range t.routes.records {
+		p, from := r.Event.port(), max(end, r.From+1)
+		replaces := func(o routeRecord) bool { return o.Event.Time > r.Event.Time && o.From <= from }
+		if r.Event.Route.Backend == hop.Unattributed || listed[r.Event.fingerprint()] || slices.ContainsFunc(t.routes.ports[p].events, replaces) {
+			continue
+		}
+		t.mu.Lock()
+		t.routes.add(routeRecord{routeEvent{Route{Service: r.Event.Route.Service, Port: r.Event.Route.Port}, from}, from})
+		t.routes.resolve(p, from)
+		t.mu.Unlock()
+	}
+}
