@@ -247,11 +247,13 @@ func TestRestoredClusterAnswersAsTheOriginalAndCarriesOn(t *testing.T) {
 	if verdict := s.flows(api.FlowRequest{Seq: 4, Flows: traffic(50, 51)}); verdict != api.Late {
 		t.Errorf("a batch for restored windows is %s", verdict)
 	}
-	answer := s.leases(minutes(80))
-	if !answer.MustList || !answer.Progress.Equal(minutes(76)) {
-		t.Errorf("the scheduler is told %+v", answer)
+	source := s.client.NewLeaseSource("scheduler")
+	if must(source.Send(t.Context(), nil, minutes(80))); !source.MustList() || !s.leases(minutes(80)).Progress.Equal(minutes(76)) {
+		t.Error("the scheduler's progress counts before it has listed its leases")
 	}
-	must(s.client.SendLeases(t.Context(), api.LeaseRequest{Source: "scheduler", Events: morningLeases(), Listed: answer.RestoredAt, CompleteBefore: minutes(80)}))
+	if must(source.List(t.Context(), morningLeases(), minutes(80))); source.MustList() {
+		t.Error("the listing was not taken")
+	}
 	s.flows(api.FlowRequest{Seq: 5, Flows: traffic(75.5, 80), CompleteBefore: minutes(80)})
 	s.untilFinal(minutes(80))
 	if a := s.edges(morning, minutes(80)); lateFlows(a) != 6*63 || s.edges(final, minutes(80)).Flows != 9*perWindow {

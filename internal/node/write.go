@@ -163,10 +163,11 @@ func (n *Node) leaseEntry(req *api.LeaseRequest) ([]byte, *api.Error) {
 	}
 	m := n.control.Load()
 	clock, known := cluster{n}.Clock()
-	if m == nil || !known {
+	// Until its first tick, a restored cluster does not know that its sources are stale.
+	if m == nil || m.View() == nil || !known {
 		return nil, errStarting
 	}
-	if view := m.View(); view != nil && !req.Clock.IsZero() && n.heldUp(hop.At(req.Clock), clock, view.Settings.ClockTolerance) {
+	if !req.Clock.IsZero() && n.heldUp(hop.At(req.Clock), clock, m.View().Settings.ClockTolerance) {
 		req.Clock = time.Time{}
 	}
 	return m.EncodeLeases(req, clock)
@@ -176,6 +177,10 @@ func (n *Node) leaseEntry(req *api.LeaseRequest) ([]byte, *api.Error) {
 func (n *Node) ChangeSource(c api.SourceChange, done func(*api.Error)) {
 	if refusal := c.Check(); refusal != nil {
 		done(refusal)
+		return
+	}
+	if n.View() == nil {
+		done(errStarting)
 		return
 	}
 	group, encode, decode := controlGroup, control.EncodeSourceChange, control.DecodeSourceResult

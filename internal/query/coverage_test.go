@@ -41,6 +41,7 @@ func TestWhateverCouldHideACallerIsWarnedOf(t *testing.T) {
 		{"no scheduler", "no_lease_source", func(n node) { n.Control.LeaseSources[0].State = api.SourceRetired }},
 		{"scheduler down", "lease_source_behind", func(n node) { n.Control.LeaseSources[0].IdleSeconds = 25 }},
 		{"scheduler slow", "lease_source_behind", func(n node) { n.Control.LeaseSources[0].Progress = ago(130).UTC() }},
+		{"a scheduler that has not listed since a restore", "leases_stale", func(n node) { n.Control.LeaseSources[0].MustList = true }},
 		{"two schedulers under one name", "rival_lease_source", func(n node) { n.Control.LeaseSources[0].Contested = true }},
 		{"corrections wait", "corrections_queued", func(n node) { report(n).CorrectionLag = 4 * time.Second }},
 		{"redeploy", "address_churn", func(n node) { n.Control.Handovers = 40 }},

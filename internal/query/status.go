@@ -66,7 +66,7 @@ func (e *Engine) status(r *reading) *api.Status {
 }
 
 func holdsSettling(w api.Warning) bool {
-	return w.Code == api.WarnLeaseSourceBehind || w.Code == api.WarnNoLeaseSource || w.Code == api.WarnRivalLeaseSource
+	return w.Code == api.WarnLeaseSourceBehind || w.Code == api.WarnNoLeaseSource || w.Code == api.WarnRivalLeaseSource || w.Code == api.WarnLeasesStale
 }
 
 // layout lists the members, and the groups that they hold.

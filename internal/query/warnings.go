@@ -100,6 +100,10 @@ func (w *warnings) ofLeaseSources(view *control.View, to, now hop.Time) {
 				"and no window settles. Give each fleet's agents their own --cluster, and --local if their ranges overlap.", s.Name)
 		}
 	}
+	if stale := slices.DeleteFunc(slices.Clone(holding), func(s api.Source) bool { return !s.MustList }); len(stale) > 0 {
+		w.add(api.WarnLeasesStale, "Leases are from a backup, so flows may be charged to previous tenants%s. "+
+			"No window settles until each such source has listed its leases again, or is retired.", naming(stale))
+	}
 	behind := slices.DeleteFunc(holding, func(s api.Source) bool {
 		progress := hop.At(s.Progress)
 		stuck := s.IdleSeconds > sourceLag.Seconds() && progress < now.Add(-sourceLag)

@@ -40,7 +40,9 @@ func (c *core) resume(t *tick) {
 func (c *core) awaitListings(now hop.Time) {
 	c.RestoredAt, c.Listed = max(now, c.RestoredAt+1), nil
 	for i := range c.Sources {
-		if s := &c.Sources[i]; !s.Stopped() && !s.stale() {
+		s := &c.Sources[i]
+		s.Holder, s.Rival = instance{}, instance{} // They may have been replaced since.
+		if !s.Stopped() && !s.stale() {
 			s.BackedUpAt = max(c.Clock, 1)
 		}
 	}

@@ -89,7 +89,7 @@ declare namespace api {
   interface HistoryAnswer { from: string; to: string; settled_before: string; warnings: Warning[]; networks: NetworkHistory[] }
 
   interface Source {
-    name: string; kind: string; state: string; progress: string; stated: boolean; idle_seconds: number; blind?: string; contested?: boolean;
+    name: string; kind: string; state: string; progress: string; stated: boolean; idle_seconds: number; blind?: string; contested?: boolean; must_list?: boolean;
   }
   interface NodeStatus { name: string; address: string; zone: string; state: string; up: boolean; slow?: string; copies: number; leads: number }
   interface GroupStatus { name: string; leader: string; replicas: string[]; lag: number }
