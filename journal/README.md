@@ -57,7 +57,9 @@ containers, with leases up to 90 s late.
 | | [A slow node steps aside](slow-nodes.md) |
 | | [Followers replace a slow leader](one-rule-for-slow-nodes.md) |
 | | [Restore by preparing the founders' disks](backup.md) |
+| | [Stale leases after a restore](stale-leases.md) |
 | Real inputs | [Knowing that a Kubernetes watch is current](kubernetes-leases.md) |
+| | [When a listed tenant has gone](ended-tenants.md) |
 | | [Rollouts and drains on Kubernetes](kubernetes-rollout.md) |
 | | [What the probe reads, and which probe reports](probe.md) |
 | | [Naming and holding an import](import.md) |

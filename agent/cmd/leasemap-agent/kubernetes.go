@@ -21,6 +21,10 @@ import (
 // that Kubernetes supports at most take about 170 MiB. Past the limit it only costs CPU.
 const softMemoryLimit = 300 << 20
 
+// defaultDelay lets a report be 90 s late. Its times may be a second early by rounding, and
+// the rest is for clocks.
+const defaultDelay = 95 * time.Second
+
 func newKubernetesCommand() *cobra.Command {
 	var (
 		source       sourceFlags
@@ -81,6 +85,6 @@ settles.`,
 	flags.StringVar(&overrides.CurrentContext, "context", "", "the kubeconfig's context to use")
 	flags.StringVar(&serviceLabel, "service-label", "", "name a pod that has this `LABEL` by its value, and not by its controller")
 	flags.StringVar(&prefix, "service-prefix", os.Getenv("LEASEMAP_SERVICE_PREFIX"), "`TEXT`, such as east/, to put before the name of every service (or $LEASEMAP_SERVICE_PREFIX)")
-	flags.DurationVar(&delay, "delay", 30*time.Second, "how late a kubelet may report a pod's start or end; settling trails by it")
+	flags.DurationVar(&delay, "delay", defaultDelay, "how late a kubelet may report a pod's start or end; settling trails by it")
 	return cmd
 }

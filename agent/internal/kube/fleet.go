@@ -13,14 +13,26 @@ type fleet struct {
 	ledger.Snapshot
 	namer
 	controllersKnown time.Time
+	// unreachable holds the names of the nodes that have stopped reporting.
+	unreachable map[string]bool
 	// live holds the pods that have an address and have not finished.
 	live []*pod
 }
 
+func (f *fleet) addNodes(nodes [][]*ledger.Holder) {
+	f.unreachable = map[string]bool{}
+	for _, holders := range nodes {
+		f.Holders = append(f.Holders, holders...)
+		if holders[0].Unreachable {
+			f.unreachable[holders[0].Node] = true
+		}
+	}
+}
+
 // addPods names the pods and adds them. It returns the deleted ones that it can't name yet.
 func (f *fleet) addPods(pods, deleted []*pod) (unnamed []*pod) {
-	// A pod that has gone with no time for its end was last there in an earlier snapshot.
-	deleted = slices.DeleteFunc(deleted, func(p *pod) bool { return p.Finished == 0 })
+	// A pod that has gone unfinished was last there in an earlier snapshot.
+	deleted = slices.DeleteFunc(deleted, func(p *pod) bool { return !p.finished })
 	all := slices.Concat(pods, deleted)
 	for _, p := range all {
 		top, _ := f.programOf(p)
@@ -33,11 +45,8 @@ func (f *fleet) addPods(pods, deleted []*pod) (unnamed []*pod) {
 }
 
 func (f *fleet) addPod(p *pod) {
-	if p.finished && p.Finished == 0 {
-		return // Its lease ends when it was last known to run.
-	}
 	top, sure := f.programOf(p)
-	p.Service, p.Unsure = f.name(top), !sure
+	p.Service, p.Unsure, p.Unreachable = f.name(top), !sure, f.unreachable[p.Node]
 	// A controller is made before its pods, so one that is missing is either deleted,
 	// or on its way through another watch.
 	p.Wait = !sure && f.controllersKnown.UnixNano() < int64(p.seen)

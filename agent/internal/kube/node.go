@@ -31,14 +31,21 @@ var tunnelAnnotations = []string{
 // to nobody, so that an address between tenants does not take a wider range's name.
 func reduceNode(o runtime.Object) []*ledger.Holder {
 	node := o.(*corev1.Node)
+	unreachable := slices.ContainsFunc(node.Status.Conditions, func(c corev1.NodeCondition) bool {
+		return c.Type == corev1.NodeReady && c.Status == corev1.ConditionUnknown
+	})
+	basis := ledger.Assigned
+	if unreachable {
+		basis = ledger.Heard // The machine may be gone, and its addresses anybody's.
+	}
 	var own, podRanges addresses
 	for _, a := range node.Status.Addresses {
 		if a.Type == corev1.NodeInternalIP || a.Type == corev1.NodeExternalIP {
-			own.add(ledger.Assigned, a.Address)
+			own.add(basis, a.Address)
 		}
 	}
 	for _, key := range tunnelAnnotations {
-		own.add(ledger.Assigned, node.Annotations[key])
+		own.add(basis, node.Annotations[key])
 	}
 	ranges, offsets := bridgeOf(node)
 	for _, p := range ranges {
@@ -54,7 +61,10 @@ func reduceNode(o runtime.Object) []*ledger.Holder {
 		}
 	}
 	return []*ledger.Holder{
-		{Workload: string(node.UID), Name: node.Name, Node: node.Name, Owner: ledger.Owner{Service: "node:" + node.Name}, Addresses: own},
+		{
+			Workload: string(node.UID), Name: node.Name, Node: node.Name, Owner: ledger.Owner{Service: "node:" + node.Name},
+			Addresses: own, Machine: true, Unreachable: unreachable,
+		},
 		{Workload: string(node.UID) + "/pods", Node: node.Name, Owner: ledger.Owner{Service: api.Unattributed}, Addresses: podRanges},
 	}
 }

@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ const (
 
 // A pod is what matters here of a Pod. There may be 150,000, so it is kept small.
 type pod struct {
-	// Holder's Service, Unsure and Wait are set by each snapshot. Nothing else changes.
+	// Holder's Service, Unsure, Unreachable and Wait are set by each snapshot. Nothing else changes.
 	ledger.Holder
 	namespace string
 	// place holds the one copy of its namespace and node that pods share.
@@ -37,8 +38,7 @@ type pod struct {
 	// seen is when this version of it arrived.
 	seen hop.Time
 	// attached is true if it has addresses, be they its node's.
-	attached bool
-	// finished may be true where no time is known for it.
+	attached        bool
 	finished, ready bool
 }
 
@@ -54,10 +54,14 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	containers := slices.Concat(object.Status.InitContainerStatuses, object.Status.ContainerStatuses)
 	p.finished, p.LastRun, p.Started = hasFinished(object, containers), lastRun(containers), firstStart(containers)
 	if p.finished {
-		p.Finished = heldUntil(object, containers, p.LastRun.Until)
+		p.Finished = cmp.Or(max(p.LastRun.Until, p.Started), hop.At(object.CreationTimestamp.Time))
+		p.Undated = !exitDatesEnd(object, containers, p.LastRun.Until)
 		if p.Started == 0 {
 			p.Started = p.LastRun.From // The last run was in the last sandbox.
 		}
+	}
+	if object.Status.StartTime != nil && slices.ContainsFunc(containers, hasRestarted) {
+		p.Earliest = hop.At(object.Status.StartTime.Time) // A status has no times for the earlier runs.
 	}
 	// After its node's reboot a pod has no sandbox, and still shows the old addresses.
 	lost := condition(object, corev1.PodReadyToStartContainers).Status == corev1.ConditionFalse
@@ -150,14 +154,16 @@ func hasFinished(p *corev1.Pod, containers []corev1.ContainerStatus) bool {
 	return p.DeletionTimestamp != nil && !slices.ContainsFunc(containers, func(c corev1.ContainerStatus) bool { return c.State.Running != nil })
 }
 
-// heldUntil returns the last time at which a finished pod surely had its addresses,
-// or 0. The sandbox is torn down only after the last container has exited.
-func heldUntil(p *corev1.Pod, containers []corev1.ContainerStatus, lastExit hop.Time) hop.Time {
-	// A pod in a crash loop keeps its sandbox until it is deleted, long after the last exit.
-	if p.Spec.RestartPolicy == corev1.RestartPolicyAlways && slices.ContainsFunc(containers, hasRestarted) {
-		return max(lastExit, deletionAsked(p))
+// exitDatesEnd reports whether a finished pod's last exit was its end. It was not if a container
+// was last heard of running or waiting, or was lost, or if the pod lived on to be deleted.
+func exitDatesEnd(p *corev1.Pod, containers []corev1.ContainerStatus, lastExit hop.Time) bool {
+	if len(p.Status.ContainerStatuses) == 0 || slices.ContainsFunc(containers, func(c corev1.ContainerStatus) bool {
+		return c.State.Terminated == nil || hop.At(c.State.Terminated.FinishedAt.Time) == 0
+	}) {
+		return false
 	}
-	return lastExit
+	inCrashLoop := p.Spec.RestartPolicy != corev1.RestartPolicyNever && p.Status.Phase != corev1.PodSucceeded && slices.ContainsFunc(containers, hasRestarted)
+	return !inCrashLoop || lastExit >= deletionAsked(p)
 }
 
 // deletionAsked returns when the pod's deletion began, or 0. Its deletionTimestamp is the deadline.

@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -88,7 +89,7 @@ func (s *scene) run(meta metav1.ObjectMeta, started time.Time, addresses ...stri
 
 func (s *scene) create(meta metav1.ObjectMeta, spec corev1.PodSpec) *corev1.Pod {
 	s.Helper()
-	spec.NodeName = "worker"
+	spec.NodeName = cmp.Or(spec.NodeName, "worker")
 	if spec.Containers == nil {
 		spec.Containers = template.Spec.Containers
 	}

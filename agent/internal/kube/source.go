@@ -129,9 +129,7 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	f := fleet{namer: newNamer(controllers, slices.Concat(pods.objects, deleted)), controllersKnown: controllersKnown}
 	f.Known, f.Taken = earliest(pods.known, nodes.known, services.known, outside.known, controllersKnown), time.Now()
 	f.Holders = make([]*ledger.Holder, 0, len(pods.objects)+2*len(nodes.objects)+len(services.objects))
-	for _, holders := range nodes.objects {
-		f.Holders = append(f.Holders, holders...)
-	}
+	f.addNodes(nodes.objects)
 	s.unnamed = f.addPods(pods.objects, deleted)
 	f.addServices(services.objects, outside.objects)
 	f.addRoutes()

@@ -48,6 +48,14 @@ func TestAgainstAPIServer(t *testing.T) {
 		"pod and service have other addresses":       otherAddresses,
 		"node calls from its bridge or tunnel":       nodeAddresses,
 		"service has no ready pods":                  readiness,
+		"pods end with no dated exit":                undatedEnds,
+		"old evicted pods are deleted":               evictedPods,
+		"pod is first seen after a restart":          firstSeenRestarted,
+		"first list has pods at node addresses":      firstList,
+		"two live pods have one address":             twinPods,
+		"pod outlives its unreachable node":          unreachableNode,
+		"machine migrates with its address":          migration,
+		"new node has the address of a dead one":     nodeReuse,
 	} {
 		incidents.Go(func() {
 			t.Run(name, func(t *testing.T) { incident(newScene(t, k, strings.ReplaceAll(name, " ", "-"))) })

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -34,6 +35,10 @@ type summary struct {
 	Withdrawn hop.Time `json:"withdrawn,omitempty"`
 	// RetiredAt is the last api.LeaseResponse.RetiredAt that has been acted on.
 	RetiredAt hop.Time `json:"retired_at,omitempty"`
+	// RestoredAt is the last api.LeaseResponse.RestoredAt for which the book has been listed.
+	RestoredAt hop.Time `json:"restored_at,omitempty"`
+	// RoutesSince is when any route last changed.
+	RoutesSince hop.Time `json:"routes_since,omitempty"`
 }
 
 // A book holds what a source knows and has claimed. It does no I/O.
@@ -65,21 +70,26 @@ func newBook() *book {
 	return &book{addresses: map[netip.Prefix]tenancies{}, statuses: map[string]status{}, unsaved: noChanges()}
 }
 
-// amend adds the events that make the cluster's owner of an address, from a time on,
-// the one that owner returns. An event can't be taken back, so it goes through the
-// times at which either may change, and adds an event wherever the two differ.
+// amend adds the events that make the cluster's claims to an address, from a time on,
+// those that claims returns. An event can't be taken back, so it goes through the
+// times at which either may change, and adds events wherever the two differ.
 // It returns the time of its first acquire, or hop.Forever.
-func (b *book) amend(address netip.Prefix, from hop.Time, owner func(tenancies, hop.Time) *tenancy) (acquired hop.Time) {
+func (b *book) amend(address netip.Prefix, from hop.Time, claims func(tenancies, hop.Time) tenancies) (acquired hop.Time) {
 	ts, acquired := b.addresses[address], hop.Forever
 	for at := max(from, b.Floor); at != hop.Forever; {
-		next, have, want := ts.next(at), ts.leased(at), owner(ts, at)
-		if have != want && have != nil {
-			b.release(address, have, at)
+		next, have, want := ts.next(at), ts.leased(at), claims(ts, at)
+		for _, t := range have {
+			if !slices.Contains(want, t) {
+				b.release(address, t, at)
+			}
 		}
 		switch {
-		case have == want || want == nil:
-		case ts.released(want.Workload, at, at):
+		case !slices.ContainsFunc(want, func(t *tenancy) bool { return !slices.Contains(have, t) }):
+		case slices.ContainsFunc(want, func(t *tenancy) bool { return ts.released(t.Workload, at, at) }):
 			next = at + 1 // That release would end an acquire at the same instant.
+			for _, t := range ts.leased(at) {
+				b.release(address, t, at)
+			}
 		default:
 			b.acquire(address, want, at)
 			acquired = min(acquired, at)
@@ -89,16 +99,19 @@ func (b *book) amend(address netip.Prefix, from hop.Time, owner func(tenancies, 
 	return acquired
 }
 
-func (b *book) acquire(address netip.Prefix, t *tenancy, at hop.Time) {
-	t.Acquires = append(t.Acquires, at)
-	b.emitLease(address, at, api.Event{
-		Kind: api.Acquire, Workload: t.Workload, Service: t.Service, Role: t.Role, Name: t.Name, Node: t.Node, UntilReleased: t.Basis != Heard,
-	})
+// acquire makes the claims at one instant, since a later acquire would end the others.
+func (b *book) acquire(address netip.Prefix, claims tenancies, at hop.Time) {
+	for _, t := range claims {
+		if !slices.Contains(t.Acquires, at) {
+			t.Acquires = append(t.Acquires, at)
+			b.emitLease(address, at, t.acquire())
+		}
+	}
 }
 
 func (b *book) release(address netip.Prefix, t *tenancy, at hop.Time) {
 	t.Releases = append(t.Releases, at)
-	b.emitLease(address, at, api.Event{Kind: api.Release, Workload: t.Workload})
+	b.emitLease(address, at, t.release())
 }
 
 func (b *book) emitLease(address netip.Prefix, at hop.Time, e api.Event) {
@@ -131,10 +144,42 @@ func (b *book) emit(at hop.Time, e api.Event) {
 // withdraw releases every lease from a time on. The next update acquires them again.
 func (b *book) withdraw(from hop.Time) {
 	for address := range b.addresses {
-		b.amend(address, from, func(tenancies, hop.Time) *tenancy { return nil })
+		b.amend(address, from, func(tenancies, hop.Time) tenancies { return nil })
 	}
 	if b.Withdrawn == 0 || from < b.Withdrawn {
 		b.Withdrawn = max(from, 1)
+	}
+}
+
+// listAgain replaces the pending events by all that the book says of the time from a given
+// one on, for a cluster that has lost what came after that. It leaves out the tenancies that
+// the book has forgotten, so their time goes to nobody.
+func (b *book) listAgain(from hop.Time) {
+	from, b.pending = max(from, b.Floor), make([]api.Event, 0, len(b.addresses))
+	for address, ts := range b.addresses {
+		for _, t := range ts.leased(from) {
+			if !slices.Contains(t.Acquires, from) {
+				t.Acquires = append(t.Acquires, from)
+			}
+		}
+		for _, t := range ts {
+			for _, at := range t.Acquires {
+				if at >= from {
+					b.emitLease(address, at, t.acquire())
+				}
+			}
+			for _, at := range t.Releases {
+				if at >= from {
+					b.emitLease(address, at, t.release())
+				}
+			}
+		}
+	}
+	for l, to := range b.routes {
+		b.emitRoute(max(from, b.RoutesSince), l, to)
+	}
+	for service, s := range b.statuses {
+		b.emitStatus(service, s)
 	}
 }
 

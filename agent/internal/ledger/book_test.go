@@ -22,6 +22,30 @@ func TestClaimsThatCannotBeOrderedLeaveTheAddressUnattributed(t *testing.T) {
 	b.want("search", 102)
 }
 
+func TestTwoLiveTenantsAreTwoClaims(t *testing.T) {
+	b, dns, curl := newBench(t), holder("dns").started(0), holder("curl").started(20)
+	curl.Node = "other"
+	b.see(19, dns)
+	b.see(21, dns, curl)
+	b.see(41, dns, curl.finished(40))
+	b.want("dns", 19.9, 41, 100)
+	b.want(nobody, 20, 40.9)
+	// An address with no claim at all would go to a wider range.
+	if claims := b.Events(func(e api.Event) bool { return e.Kind == api.Acquire && e.Time.Equal(second(20)) }); len(claims) != 2 {
+		t.Errorf("the claims are %+v", claims)
+	}
+	b.wantNoneLate()
+}
+
+func TestNoTimeInAStatusEndsALeaseBeforeTheStatedProgress(t *testing.T) {
+	b, cart := newBench(t), holder("cart").started(0)
+	b.see(1000, cart)
+	b.see(1001, cart.finished(1))
+	b.want("cart", 989.9)
+	b.want(nobody, 990)
+	b.wantNoneLate()
+}
+
 func TestShortJobOwnsTheWholeOfItsSeconds(t *testing.T) {
 	b := newBench(t)
 	b.see(4)
@@ -169,6 +193,7 @@ type life struct {
 	start, end  time.Time
 	lag         time.Duration
 	forceDelete bool
+	node        string
 	// seen is true if any snapshot had it.
 	seen bool
 }
@@ -176,7 +201,7 @@ type life struct {
 // shown returns what the scheduler says of l at a time, in whole seconds.
 func (l *life) shown(at time.Time) (*Holder, bool) {
 	h := holder(l.name)
-	h.Started = hop.At(l.start.Truncate(time.Second))
+	h.Node, h.Started = l.node, hop.At(l.start.Truncate(time.Second))
 	if at.After(l.end.Add(l.lag)) {
 		h.Finished = hop.At(l.end.Truncate(time.Second))
 	}
@@ -189,13 +214,13 @@ func (l *life) touches(at time.Time) bool {
 }
 
 func TestNoTenantIsChargedForTimeThatWasNotItsOwn(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(48) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
 			upTo := func(d time.Duration) time.Duration { return time.Duration(random.Int64N(int64(d))) }
 			longest := 25 * time.Second
-			if seed >= 12 {
+			if seed%24 >= 12 {
 				longest = 3 * time.Second
 			}
 			var lives []*life
@@ -204,6 +229,9 @@ func TestNoTenantIsChargedForTimeThatWasNotItsOwn(t *testing.T) {
 				start := end.Add(upTo(2 * time.Second))
 				end = start.Add(upTo(longest))
 				lives = append(lives, &life{name: fmt.Sprint("tenant-", i), start: start, end: end, lag: upTo(testDelay - time.Second), forceDelete: random.IntN(3) == 0})
+				if seed >= 24 {
+					lives[i].node = fmt.Sprint(random.IntN(3))
+				}
 			}
 			b := replay(t, lives, upTo)
 			b.wantNoneLate()

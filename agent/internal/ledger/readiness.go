@@ -30,7 +30,7 @@ func (b *book) setStatuses(statuses map[string]status, now hop.Time) {
 			continue
 		}
 		if was.Readiness == Ready {
-			b.emit(max(now, was.Since+1), api.Event{Kind: api.Unready, Service: service})
+			b.emitStatus(service, status{Unready, max(now, was.Since+1)})
 		}
 		delete(b.statuses, service)
 		b.unsaved.services[service] = true
@@ -40,16 +40,21 @@ func (b *book) setStatuses(statuses map[string]status, now hop.Time) {
 		if was.Readiness == s.Readiness {
 			continue
 		}
-		kind, at := api.Ready, now
-		if s.Readiness == Unready {
-			kind = api.Unready
-			// An older time is that of a workload that outlasted the last ready one.
-			if s.Since != 0 && (!known || s.Since >= b.Known) {
-				at = min(now, max(s.Since, b.Complete, b.Floor))
-			}
+		at := now
+		// An older time is that of a workload that outlasted the last ready one.
+		if s.Readiness == Unready && s.Since != 0 && (!known || s.Since >= b.Known) {
+			at = min(now, max(s.Since, b.Complete, b.Floor))
 		}
 		s.Since = max(at, was.Since+1)
-		b.emit(s.Since, api.Event{Kind: kind, Service: service})
+		b.emitStatus(service, s)
 		b.statuses[service], b.unsaved.services[service] = s, true
 	}
+}
+
+func (b *book) emitStatus(service string, s status) {
+	kind := api.Ready
+	if s.Readiness == Unready {
+		kind = api.Unready
+	}
+	b.emit(s.Since, api.Event{Kind: kind, Service: service})
 }

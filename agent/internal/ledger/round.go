@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -49,7 +48,9 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		if sure {
 			r.count(h, owner)
 		}
-		if !r.follow(h, owner) && !h.Wait {
+		// One that ended unseen and undated has nothing to claim, unless it is known to have run of late.
+		bygone := h.Undated && (h.Started == 0 || h.Finished < r.Complete)
+		if !r.follow(h, owner) && !h.Wait && !bygone {
 			newcomers = append(newcomers, newcomer{h, owner})
 		}
 	}
@@ -78,8 +79,10 @@ func (r *round) touch(address netip.Prefix, from hop.Time) {
 	r.unsaved.addresses[address] = true
 }
 
-// end moves the end of t back, if that is what until and latest come to.
+// end moves the end of t back, if that is what until and latest come to. It goes no further
+// than Complete: an earlier end would have been reported by now, whatever times it has.
 func (r *round) end(t placed, until, latest hop.Time) {
+	until, latest = max(until, r.Complete), max(latest, r.Complete)
 	if until < t.Until || latest < t.Latest {
 		t.Latest = min(t.Latest, latest)
 		t.Until = min(t.Until, until, t.Latest)
@@ -128,9 +131,13 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 		default:
 			r.date(t, h)
 			if t.Basis != a.Basis || t.Name != h.Name || t.Node != h.Node {
-				t.Basis, r.renew[a.Range] = a.Basis, true
+				r.renew[a.Range] = true
 				r.touch(a.Range, r.now)
 			}
+			if a.Basis > t.Basis || t.Machine != h.Machine {
+				r.touch(a.Range, r.Complete) // It gives way to a rival that came before the news.
+			}
+			t.Basis, t.Machine = a.Basis, h.Machine
 			// Where these are equal, the book's own copies can be freed.
 			t.Workload, t.Name, t.Node = h.Workload, h.Name, h.Node
 		}
@@ -148,7 +155,15 @@ func (r *round) date(t placed, h *Holder) {
 		t.Started = h.Started
 		r.touch(t.address, max(h.Started, r.Complete))
 	}
-	if h.Finished != 0 {
+	if doubtful := h.Unreachable || h.Undated; doubtful != t.Doubtful {
+		t.Doubtful = doubtful
+		r.touch(t.address, r.now)
+	}
+	switch {
+	case h.Finished == 0:
+	case h.Undated:
+		r.end(t, max(r.Known, r.after(h.Finished)), max(r.now, r.after(h.Finished)))
+	default:
 		r.end(t, r.after(h.Finished), r.after(h.Finished))
 	}
 }
@@ -205,11 +220,10 @@ func (r *round) unlist(t placed, h *Holder) {
 		r.date(t, h) // Some kubelets leave the address out of a final status.
 		return
 	case h != nil:
-		// A loss would have been reported by now if it came before Complete. A run
-		// that began at this address kept it to its end.
-		until := r.Complete
+		// A run that began at this address kept it to its end.
+		var until hop.Time
 		if h.LastRun.Until != 0 && h.LastRun.From < r.Known {
-			until = max(until, r.after(h.LastRun.Until))
+			until = r.after(h.LastRun.Until)
 		}
 		r.end(t, until, r.now)
 	case t.lasts():
@@ -226,13 +240,19 @@ func (r *round) admit(n newcomer) {
 			continue
 		}
 		t := &tenancy{
-			Workload: n.Workload, Owner: n.owner, Name: n.Name, Node: n.Node, Basis: a.Basis, Listed: true,
+			Workload: n.Workload, Owner: n.owner, Name: n.Name, Node: n.Node, Basis: a.Basis, Machine: n.Machine, Listed: true,
 			Started: min(n.Started, r.now), Earliest: r.Known, From: r.now, Until: hop.Forever, Latest: hop.Forever,
 		}
 		if dated {
 			t.Earliest, t.From = t.Started, t.Started
 		} else if n.Started == 0 && n.LastRun.From != 0 {
 			t.Earliest = min(t.Earliest, max(n.LastRun.From, r.Complete))
+		}
+		if n.Earliest != 0 && n.Earliest >= r.Complete {
+			t.Earliest = min(t.Earliest, n.Earliest)
+		}
+		if n.Finished != 0 {
+			t.Until, t.Latest = r.after(n.Finished), r.after(n.Finished)
 		}
 		r.addresses[a.Range] = append(r.addresses[a.Range], t)
 		r.touch(a.Range, t.Earliest)
@@ -266,18 +286,16 @@ func (r *round) settle(address netip.Prefix, from hop.Time) {
 			case rival.Workload == t.Workload || rival.Basis != Assigned:
 			case t.Basis == Presumed:
 				r.end(placed{address, t}, max(t.From, rival.Earliest), max(t.From, rival.Earliest))
-			case t.Basis == Assigned && rival.Started > cmp.Or(t.Started, t.From):
-				// A scheduler goes on listing an address until it hears that the workload
-				// has gone, which on a dead machine is never.
-				r.end(placed{address, t}, rival.Started, r.after(rival.Started))
+			case t.Basis == Assigned:
+				if at, ok := t.succeeded(rival); ok {
+					r.end(placed{address, t}, at, r.after(at))
+				}
 			}
 		}
 	}
-	acquired := r.amend(address, min(from, r.touched[address]), tenancies.owner)
+	acquired := r.amend(address, min(from, r.touched[address]), tenancies.claims)
 	// Events that the book has forgotten may end an acquire from before Complete.
 	if acquired < r.Complete || r.renew[address] || r.renewAll {
-		if t := ts.leased(r.now); t != nil && !slices.Contains(t.Acquires, r.now) {
-			r.acquire(address, t, r.now)
-		}
+		r.acquire(address, ts.leased(r.now), r.now)
 	}
 }

@@ -54,25 +54,26 @@ func (b *book) setRoutes(routes map[Listener]Backend, now hop.Time) {
 	if maps.Equal(b.routes, routes) {
 		return
 	}
-	set := func(at hop.Time, l Listener, to Backend) {
-		b.emit(at, api.Event{Kind: api.Route, Service: l.Service, Port: l.Port, Backend: to.Service, BackendPort: to.Port})
-	}
 	for l, was := range b.routes {
 		if routes[l] == was {
 			continue
 		}
 		// The old route is sure only up to the last snapshot.
 		if b.Known < now {
-			set(max(b.Known, b.Floor), l, Backend{})
+			b.emitRoute(max(b.Known, b.Floor), l, Backend{})
 		}
 		if _, stays := routes[l]; !stays {
-			set(now, l, Backend{}) // The route may have been set after Known.
+			b.emitRoute(now, l, Backend{}) // The route may have been set after Known.
 		}
 	}
 	for l, to := range routes {
 		if b.routes[l] != to {
-			set(now, l, to)
+			b.emitRoute(now, l, to)
 		}
 	}
-	b.routes, b.unsaved.routes = routes, true
+	b.routes, b.RoutesSince, b.unsaved.routes = routes, now, true
+}
+
+func (b *book) emitRoute(at hop.Time, l Listener, to Backend) {
+	b.emit(at, api.Event{Kind: api.Route, Service: l.Service, Port: l.Port, Backend: to.Service, BackendPort: to.Port})
 }

@@ -22,8 +22,7 @@ import (
 const (
 	// sendTimeout bounds one try at sending, so that an outage shows in the log.
 	sendTimeout = time.Minute
-	// eventsPerSend bounds the client's copy of the events, at 230 bytes each, and what is
-	// sent again after a failure.
+	// eventsPerSend bounds a request, at about 2 MB, and what is sent again after a failure.
 	eventsPerSend = 10_000
 	// repeatLogsAfter is how soon a lasting problem is logged again.
 	repeatLogsAfter = time.Minute
@@ -97,6 +96,7 @@ func open(cfg Config, look func() (Snapshot, error)) (*source, error) {
 		return nil, err
 	}
 	s.book, b.renewAll = b, b.renewAll || cfg.Renew
+	b.RoutesSince = cmp.Or(b.RoutesSince, b.Known) // Earlier releases did not keep it.
 	if b.Source != "" && b.Cluster == cfg.Cluster {
 		s.Source = cmp.Or(cfg.Source, b.Source)
 		if s.Source != b.Source {
@@ -119,6 +119,14 @@ func (s *source) step(ctx context.Context) error {
 		return err
 	}
 	changed := !reflect.DeepEqual(s.book.identity, s.identity())
+	// A cluster that knows no progress of this source is a new one, or was restored from before its start.
+	restoredAt := hop.At(standing.RestoredAt)
+	if s.book.Known != 0 && (restoredAt != s.book.RestoredAt || standing.Progress.IsZero() && !changed) {
+		s.Log.Warn("the cluster lacks events of this source, as after a restore; listing the leases again", "source", s.Source)
+		s.book.listAgain(max(hop.At(standing.Progress), hop.At(standing.SettledBefore)))
+		s.saved = false
+	}
+	s.book.RestoredAt = restoredAt
 	if len(s.book.pending) > 0 && !changed {
 		if err := s.send(ctx, s.Source); err != nil {
 			return err
@@ -224,32 +232,35 @@ func (s *source) send(ctx context.Context, name string) error {
 		}
 		s.saved = true
 	}
-	for held := b.oldestPending(); len(b.pending) > eventsPerSend; b.pending = b.pending[eventsPerSend:] {
-		if err := s.sendPart(ctx, name, b.pending[:eventsPerSend], held); err != nil {
+	held := api.LeaseRequest{Source: name, CompleteBefore: b.oldestPending().UTC()}
+	for ; len(b.pending) > eventsPerSend; b.pending = b.pending[eventsPerSend:] {
+		if err := s.sendPart(ctx, held, b.pending[:eventsPerSend]); err != nil {
 			return err
 		}
 	}
-	if err := s.sendPart(ctx, name, b.pending, b.Complete); err != nil {
+	last := api.LeaseRequest{Source: name, CompleteBefore: b.Complete.UTC()}
+	if b.RestoredAt != 0 {
+		last.Listed = b.RestoredAt.UTC()
+	}
+	if err := s.sendPart(ctx, last, b.pending); err != nil {
 		return err
 	}
 	b.pending = nil
 	return nil
 }
 
-func (s *source) sendPart(ctx context.Context, name string, events []api.Event, complete hop.Time) error {
+func (s *source) sendPart(ctx context.Context, request api.LeaseRequest, events []api.Event) error {
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
-	// The book keeps what is not acknowledged, so the sender need not outlast the call.
-	sender := s.Client.NewLeaseSource(name)
-	sender.Scope, sender.Instance = s.book.Scope, s.book.Instance
-	tooLate, err := sender.Send(ctx, events, complete.UTC())
+	request.Scope, request.Instance, request.Clock, request.Events = s.book.Scope, s.book.Instance, time.Now(), events
+	answer, err := s.Client.SendLeases(ctx, request)
 	if api.CodeOf(err) == api.CodeExpired {
 		s.book.postpone()
 		s.saved = false
 	}
-	if len(tooLate) > 0 {
+	if late := answer.TooLate; len(late) > 0 {
 		s.Log.Warn("events came after their windows had settled; if this goes on, raise --delay",
-			"events", len(tooLate), "first", tooLate[0].Event)
+			"events", len(late), "first", events[late[0].Index])
 	}
 	return err
 }

@@ -198,3 +198,49 @@ func TestRenewTakesBackAnAddressThatAnotherSourceTook(t *testing.T) {
 	b.see(30, db)
 	b.want("db", 30)
 }
+
+func TestSourceListsAgainWhatARestoreHasLost(t *testing.T) {
+	b, db, job := newBench(t), holder("db").at("10.0.0.8", Assigned).started(0), holder("new-job").started(150)
+	db.Readiness, b.routes = Ready, map[Listener]Backend{{"edge", 443}: {"old-job", 80}}
+	b.see(100, db, holder("old-job").started(0))
+	b.see(140, db)
+	b.routes = map[Listener]Backend{{"edge", 443}: {"new-job", 80}}
+	b.see(160, db, job)
+	b.see(200, db, job)
+
+	// The cluster ends whatever is not listed, so only the listing is looked at.
+	b.Forget()
+	restored := api.LeaseResponse{RestoredAt: second(210), MustList: true, Progress: second(90)}
+	b.Answer(func(r api.LeaseRequest) (api.LeaseResponse, *api.Error) {
+		if hasEvents(r) {
+			return restored, api.Errorf(api.CodeForbidden, "refused")
+		}
+		return restored, nil
+	})
+	if b.try(second(220), db, job) == nil {
+		t.Fatal("the failure was not reported")
+	}
+	b.answer(restored)
+	b.restart()
+	b.see(221, db, job)
+	b.want(nobody, 100, 149)
+	b.want("new-job", 150, 300)
+	b.wantAt("", "10.0.0.8", "db", 90, 300)
+	if old, now := b.Route("edge", 443, second(150)), b.Route("edge", 443, second(160)); old.Backend != "" || now.Backend != "new-job" || b.Readiness("db", second(300)).Kind != api.Ready {
+		t.Errorf("the routes are %+v and %+v, or db is not ready", old, now)
+	}
+	listed := slices.IndexFunc(b.Requests(), func(r api.LeaseRequest) bool { return r.Listed.Equal(restored.RestoredAt) })
+	if listed < 0 || !hasEvents(b.Requests()[listed]) || slices.ContainsFunc(b.Requests()[listed+1:], hasEvents) {
+		t.Errorf("the listing does not end with request %d of %+v", listed, b.Requests())
+	}
+}
+
+func TestSourceListsAgainToAClusterThatDoesNotKnowIt(t *testing.T) {
+	b, cart := newBench(t), holder("cart").started(0)
+	b.see(100, cart)
+	b.Forget()
+	b.answer(api.LeaseResponse{SettledBefore: second(150)})
+	b.see(200, cart)
+	b.want(nobody, 149)
+	b.want("cart", 150, 300)
+}

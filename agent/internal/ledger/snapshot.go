@@ -33,14 +33,22 @@ type Holder struct {
 	Name, Node string
 	Owner
 	Addresses []Address
-	// Started is when it began to run with these addresses, and Finished when it
-	// stopped for good.
+	// Started is when it began to run with these addresses. Finished is set once it has
+	// stopped for good, to the last time at which it is known to have run.
 	Started, Finished hop.Time
+	// Earliest is set if it may have run before Started, to when it first could have.
+	Earliest hop.Time
 	// LastRun is the latest run that has ended, which may have had other addresses.
 	LastRun Span
 	// ReadinessSince is when Readiness last changed.
 	ReadinessSince hop.Time
 	Readiness      Readiness
+	// Undated says that it may have run on after Finished.
+	Undated bool
+	// Unreachable says that its machine has stopped reporting, so it may be long gone.
+	Unreachable bool
+	// Machine is true for Node itself, whose workloads may take its addresses.
+	Machine bool
 	// Unsure marks the Owner as a fallback. One that is already on record is kept.
 	Unsure bool
 	// Wait puts off new leases, for an Owner that will soon be known.

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
 	"github.com/leasemap/leasemap/api"
@@ -16,7 +15,7 @@ import (
 
 func TestStateThatIsNotThisSourcesIsRefused(t *testing.T) {
 	for content, want := range map[string]string{
-		`{"version":3,"state":7}`:        "format version 3",
+		`{"version":4,"state":7}`:        "format version 4",
 		`{"version":1,"source":"other"}`: `belongs to the source "other"`,
 		`{"version":1,"sour`:             "damaged",
 		`{"version":2}`:                  logFile,
@@ -37,7 +36,7 @@ func TestDirectoryOfVersion1OpensWhole(t *testing.T) {
 	data, err := os.ReadFile("testdata/version1/acknowledged.json")
 	rig.Check(t, err)
 	rig.Check(t, json.Unmarshal(data, &acknowledged))
-	_, err = b.Recorder.Client.NewLeaseSource("kubernetes").Send(t.Context(), acknowledged, time.Time{})
+	_, err = b.Recorder.Client.NewLeaseSource("kubernetes").Send(t.Context(), acknowledged, second(80))
 	rig.Check(t, err)
 	rig.Check(t, os.CopyFS(b.Dir, os.DirFS("testdata/version1/dir")))
 
@@ -67,7 +66,7 @@ func TestDirectoryOfVersion1OpensWhole(t *testing.T) {
 			t.Fatalf("the source is now named %s", r.Source)
 		}
 	}
-	if header, _ := os.ReadFile(filepath.Join(b.Dir, headerFile)); string(header) != "{\"version\": 2}\n" {
+	if header, _ := os.ReadFile(filepath.Join(b.Dir, headerFile)); string(header) != "{\"version\": 3}\n" {
 		t.Errorf("the header is %s", header)
 	}
 }

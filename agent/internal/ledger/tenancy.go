@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
@@ -20,6 +21,9 @@ type tenancy struct {
 	Name  string `json:"name,omitempty"`
 	Node  string `json:"node,omitempty"`
 	Basis Basis  `json:"basis,omitempty"`
+	// Machine is the holder's. Doubtful is true if the holder is unreachable, or its end undated.
+	Machine  bool `json:"machine,omitempty"`
+	Doubtful bool `json:"doubtful,omitempty"`
 	// Listed is true while the scheduler lists the address for the workload, which it
 	// may do long after the tenancy's end.
 	Listed bool `json:"listed,omitempty"`
@@ -41,6 +45,31 @@ type tenancy struct {
 
 func (t *tenancy) lasts() bool { return t.Until == hop.Forever }
 
+func (t *tenancy) claims(at hop.Time) bool { return t.From <= at && at < t.Until }
+
+func (t *tenancy) acquire() api.Event {
+	return api.Event{
+		Kind: api.Acquire, Workload: t.Workload, Service: t.Service, Role: t.Role, Name: t.Name, Node: t.Node, UntilReleased: t.Basis != Heard,
+	}
+}
+
+func (t *tenancy) release() api.Event { return api.Event{Kind: api.Release, Workload: t.Workload} }
+
+// hosts reports whether t is the machine that other runs on.
+func (t *tenancy) hosts(other *tenancy) bool { return t.Machine && t.Node == other.Node }
+
+// succeeded returns when rival took the address over from t, if its arrival shows that t had
+// gone. A scheduler lists an address until it hears of the workload's end, which from a dead
+// machine is never. But two workloads that are both heard from may both be alive, unless they
+// are of different services on one machine, which hands no address out twice.
+func (t *tenancy) succeeded(rival *tenancy) (at hop.Time, ok bool) {
+	if at = rival.Started; rival.Machine {
+		at = rival.From
+	}
+	gone := t.Doubtful || t.Until <= at.Add(Rounding) || t.Node == rival.Node && t.Owner != rival.Owner
+	return at, gone && !t.Machine && !rival.hosts(t) && at > cmp.Or(t.Started, t.From)
+}
+
 // isPast reports whether t can have no bearing on any time from complete on.
 func (t *tenancy) isPast(complete hop.Time) bool {
 	recent := func(at hop.Time) bool { return at >= complete }
@@ -60,28 +89,36 @@ func (ts tenancies) listed(workload string) *tenancy {
 	return nil
 }
 
-// owner returns the tenancy that should own the address at a time, or nil.
-func (ts tenancies) owner(at hop.Time) *tenancy {
-	for _, t := range ts {
-		if t.From <= at && at < t.Until && !ts.contest(t, at) {
-			return t
+// claims returns the tenancies that should be leased the address at a time: its owner, or
+// several that claim it at once, or none.
+func (ts tenancies) claims(at hop.Time) (claims tenancies) {
+	for _, t := range slices.Backward(ts) {
+		switch {
+		case !t.claims(at):
+		case !ts.contest(t, at):
+			return tenancies{t}
+		case !slices.ContainsFunc(claims, func(other *tenancy) bool { return other.Workload == t.Workload }):
+			claims = append(claims, t)
 		}
 	}
-	return nil
+	if len(claims) < 2 {
+		return nil
+	}
+	return claims
 }
 
-// contest reports whether another workload may have held t's address at a time, on
-// grounds that are as good. Two that name one service agree, unless the workload matters.
+// contest reports whether a workload of another service may have held t's address at a time,
+// on grounds that are as good.
 func (ts tenancies) contest(t *tenancy, at hop.Time) bool {
 	return slices.ContainsFunc(ts, func(rival *tenancy) bool {
-		agrees := rival.Workload == t.Workload || rival.Owner == t.Owner && (rival.Basis == Heard || rival.Service == api.Unattributed)
+		agrees := rival.Workload == t.Workload || rival.Owner == t.Owner || rival.hosts(t)
 		return !agrees && rival.Basis <= t.Basis && rival.Earliest <= at && at < rival.Latest
 	})
 }
 
-// leased returns the tenancy that owns the address at a time by the events made so
-// far, as the cluster works it out, or nil.
-func (ts tenancies) leased(at hop.Time) *tenancy {
+// leased returns the tenancies that hold the address at a time by the events made so
+// far, as the cluster works it out.
+func (ts tenancies) leased(at hop.Time) (holding tenancies) {
 	var newest hop.Time
 	for _, t := range ts {
 		for _, acquired := range t.Acquires {
@@ -92,10 +129,10 @@ func (ts tenancies) leased(at hop.Time) *tenancy {
 	}
 	for _, t := range ts {
 		if slices.Contains(t.Acquires, newest) && !ts.released(t.Workload, newest, at) {
-			return t
+			holding = append(holding, t)
 		}
 	}
-	return nil
+	return holding
 }
 
 // released reports whether the workload has a release in [from, to].
@@ -104,7 +141,7 @@ func (ts tenancies) released(workload string, from, to hop.Time) bool {
 	return slices.ContainsFunc(ts, func(t *tenancy) bool { return t.Workload == workload && slices.ContainsFunc(t.Releases, within) })
 }
 
-// next returns the first time after at when owner or leased may change, or hop.Forever.
+// next returns the first time after at when claims or leased may change, or hop.Forever.
 func (ts tenancies) next(at hop.Time) hop.Time {
 	next := hop.Forever
 	consider := func(times ...hop.Time) {

@@ -3,7 +3,11 @@ package rig
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,15 +43,46 @@ func StartCluster(t testing.TB) *Cluster {
 	c.Client, err = client.New(client.Config{Nodes: c.Addresses})
 	Check(t, err)
 	t.Cleanup(c.Close)
+	c.awaitHealth(t)
+	return c
+}
+
+func (c *Cluster) awaitHealth(t testing.TB) {
+	t.Helper()
 	Eventually(t, func() error {
 		status, err := c.Status(t.Context())
 		return Unless(status.Healthy, "the cluster is not healthy: %v, %+v", err, status)
 	})
-	return c
 }
 
 // StartNode starts a node that is not running.
 func (c *Cluster) StartNode(t testing.TB, i int) { c.Nodes[i] = Start(t, c.program, c.args[i]...) }
+
+// BackUp returns the path of a backup.
+func (c *Cluster) BackUp(t testing.TB) string {
+	archive := filepath.Join(t.TempDir(), "backup.tar")
+	Run(t, c.program, "backup", archive, "--to", c.To())
+	return archive
+}
+
+// Restore kills the nodes and destroys their disks. After meanwhile, it starts a cluster
+// from a backup at their addresses.
+func (c *Cluster) Restore(t testing.TB, archive string, meanwhile func()) {
+	t.Helper()
+	flag := func(node int, name string) string { return c.args[node][slices.Index(c.args[node], name)+1] }
+	var founders []string
+	for i, node := range c.Nodes {
+		_ = node.Stop(syscall.SIGKILL) // Its error is that it was killed.
+		Check(t, os.RemoveAll(flag(i, "--data")))
+		founders = append(founders, flag(i, "--name")+"="+flag(i, "--peer-listen"))
+	}
+	meanwhile()
+	for i := range c.Nodes {
+		Run(t, c.program, "restore", archive, "--data", flag(i, "--data"), "--name", flag(i, "--name"), "--founders", strings.Join(founders, ","))
+		c.StartNode(t, i)
+	}
+	c.awaitHealth(t)
+}
 
 // To returns the value for a --to flag.
 func (c *Cluster) To() string { return strings.Join(c.Addresses, ",") }

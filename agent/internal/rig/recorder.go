@@ -66,7 +66,17 @@ func (r *Recorder) serve(w http.ResponseWriter, req *http.Request) {
 	if request.CompleteBefore.After(r.complete) {
 		r.complete = request.CompleteBefore
 	}
+	if response.Progress.IsZero() {
+		response.Progress = r.complete
+	}
 	_ = json.NewEncoder(w).Encode(response)
+}
+
+// Forget forgets every request.
+func (r *Recorder) Forget() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.requests, r.complete = nil, time.Time{}
 }
 
 // Progress returns the greatest progress that was stated.
