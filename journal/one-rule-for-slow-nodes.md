@@ -57,3 +57,10 @@ The same test, as the worst p99 over 36 to 72 seeds.
 - **A voter with a longer log should stand at once.** That voter is usually the old leader, and it deposed the new one a millisecond after its election.
 - **A node's last write shows how quick its disk is.** An append that only waits for earlier ones can end in 35 ms on a disk that takes 600.
   Equal disks then looked unequal, and there were 13 elections in a minute. A node now compares with the longest of its last second.
+- **Real links heal as the simulated ones do.** On real processes a stall of all links for 1.2 s cost 1.9 to 2.4 s at p99, in five trials.
+  TCP doubles its pause after each loss, and sent nothing for a further second. `TCP_THIN_LINEAR_TIMEOUTS` applies only with under four packets
+  in flight, and `TCP_RTO_MAX_MS` goes no lower than a second, so neither was tried. A dialer whose connection is backing off now tries a new one every 0.1 s. Twelve
+  trials then gave 1.3 to 1.9 s. A first version stopped trying once a pulse came, and missed in two trials of eight: each direction backs off alone.
+- **Any relayed echo shows a working relay.** A delayed node's frames come in bursts, each gap starts a race, and an echo from an earlier race won it.
+  Status then blamed a link, and a sound node. Probes now carry their tick.
+- **Late ticks show a lack of CPU.** A quota's period is 100 ms, and so is a tick's, so they fall into step. A second timer measures it.

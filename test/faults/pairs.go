@@ -31,7 +31,7 @@ var hiccups = []struct {
 		time.Sleep(3 * time.Second)
 		t.heal()
 	}},
-	{"links-stall", true, func(t *trial, _ *node) {
+	{"links-stall", true, func(*trial, *node) {
 		end, err := impair.StallLinks()
 		must(err)
 		time.Sleep(1200 * time.Millisecond)

@@ -11,6 +11,7 @@
 package detour
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -99,9 +100,9 @@ func (n *Network) Receive(receiver mesh.Receiver) {
 			from, via = h.addr, from
 		}
 		if h.kind == probe {
-			n.send(from, via, class, echo)
+			n.send(from, via, class, echo, body)
 		} else if h.kind == echo || via != "" {
-			n.heard(from, via, h.kind)
+			n.heard(from, via, h.kind, body)
 		}
 		if h.kind == data {
 			receiver(from, class, body)
@@ -122,7 +123,7 @@ func (n *Network) link(addr string) *link {
 	return n.links[addr]
 }
 
-func (n *Network) heard(from, via string, k kind) {
+func (n *Network) heard(from, via string, k kind, body []byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	l := n.link(from)
@@ -137,7 +138,8 @@ func (n *Network) heard(from, via string, k kind) {
 	case via == l.via:
 		l.relayedAt = n.now
 	}
-	if k == echo && via != "" && l.offer == "" && l.racingSince != 0 {
+	// An echo of an earlier race shows only that the peer is slow to reach either way.
+	if sentAt, _ := binary.Varint(body); k == echo && via != "" && l.offer == "" && l.racingSince != 0 && sentAt >= l.racingSince {
 		l.offer, l.offeredAt = via, n.now
 	}
 }
@@ -194,9 +196,10 @@ func (n *Network) Tick(members, relays, silent []string) (rerouted []string) {
 			probes = append(probes, path{to: addr}, path{addr, l.via})
 		}
 	}
+	sentAt := binary.AppendVarint(nil, n.now)
 	n.mu.Unlock()
 	for _, p := range probes {
-		n.send(p.to, p.via, mesh.Control, probe)
+		n.send(p.to, p.via, mesh.Control, probe, sentAt)
 	}
 	return rerouted
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -21,8 +22,9 @@ var queueBytes = [classes]int{Control: 8 << 20, Bulk: 64 << 20, Transfer: 16 << 
 const frameOverhead = 64
 
 var (
-	errIdle   = errors.New("idle")
-	errLapsed = errors.New("the certificates have changed or expired")
+	errIdle      = errors.New("idle")
+	errBackedOff = errors.New("the peer can be reached again, and TCP is still waiting")
+	errLapsed    = errors.New("the certificates have changed or expired")
 )
 
 type route struct {
@@ -90,7 +92,7 @@ func (l *link) run() {
 		if errors.Is(err, errIdle) || l.tcp.ctx.Err() != nil {
 			return
 		}
-		if errors.Is(err, errLapsed) {
+		if errors.Is(err, errLapsed) || errors.Is(err, errBackedOff) {
 			l.rouse()
 			continue
 		}
@@ -151,7 +153,7 @@ func (l *link) connect(idle *time.Timer) error {
 	}
 	l.failing = false
 	c.bufferWrites()
-	t.running.Go(func() { drop(watchPulse(c)) })
+	t.running.Go(func() { drop(l.watchPulse(ctx, c, raw.(*net.TCPConn))) })
 	for trust := trustIn(c, config); !trust.lapsed(t.tls.Load()); {
 		if err := l.flush(c); err != nil {
 			drop(err)
@@ -188,15 +190,25 @@ func (l *link) flush(c *conn) error {
 	return c.writeAll(l.sending.parts)
 }
 
-// watchPulse returns when the peer closes the connection or goes silent.
-func watchPulse(c *conn) error {
-	pulses := make([]byte, 16)
-	for {
-		if err := c.SetReadDeadline(time.Now().Add(pulseTimeout)); err != nil {
+// watchPulse returns when the peer closes the connection or goes silent, or when a new
+// connection would do better. TCP doubles its pause after each loss, so it may stay idle after
+// an outage for as long again.
+func (l *link) watchPulse(ctx context.Context, c *conn, raw *net.TCPConn) error {
+	pulses, dialer := make([]byte, 16), net.Dialer{Timeout: redialDelay}
+	for heard, patience := time.Now(), pulseInterval+redialDelay; ; {
+		if err := c.SetReadDeadline(time.Now().Add(patience)); err != nil {
 			return err
 		}
-		if _, err := c.Read(pulses); err != nil {
+		switch _, err := c.Read(pulses); {
+		case err == nil:
+			heard = time.Now()
+		case !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(heard) >= pulseTimeout:
 			return fmt.Errorf("lost the connection: %w", err)
+		}
+		if patience = redialDelay / 10; !backingOff(raw) {
+			patience = max(time.Until(heard.Add(pulseInterval)), 0) + redialDelay
+		} else if trial, err := dialer.DialContext(ctx, "tcp", l.to); err == nil && trial.Close() == nil && backingOff(raw) {
+			return errBackedOff
 		}
 	}
 }

@@ -13,9 +13,9 @@ import (
 // clients elsewhere, and tells the person on call.
 type gauge struct {
 	slow health.Cause
-	// lateness is how late the ticks of about the last second were.
-	lateness, tickedAt time.Duration
-	reporting          bool
+	// lateness is how late timers ran in about the last second.
+	lateness  time.Duration
+	reporting bool
 }
 
 // Slow returns why this node is much slower than its peers just now, or "".
@@ -23,8 +23,13 @@ func (h *Host) Slow() health.Cause { return h.published.Load().status.Slow }
 
 func (h *Host) checkHealth() {
 	g, l, uptime := &h.gauge, h.loop, h.loop.Env.Uptime()
-	late := min(uptime-g.tickedAt-loop.TickEvery, loop.TickEvery/2) // One pause is no lack of CPU.
-	g.lateness, g.tickedAt = g.lateness+(late-g.lateness)/time.Duration(loop.Second), uptime
+	// The ticks themselves fall into step with a CPU quota, whose period is the same.
+	if l.Every(2) {
+		l.Lane.After(loop.TickEvery/2, func() {
+			late := min(l.Env.Uptime()-uptime-loop.TickEvery/2, loop.TickEvery/3) // One pause is no lack of CPU.
+			g.lateness += (late - g.lateness) / 5
+		})
+	}
 	h.peers.Health.Tick(l.Now)
 	slow := h.peers.Health.Verdict(l.Now, uptime, g.lateness > loop.TickEvery/10)
 	// A spell keeps its first cause, since the peers' word outlasts the symptom.
