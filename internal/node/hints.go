@@ -136,6 +136,9 @@ func (h *hinter) tick() {
 	if view == nil {
 		return
 	}
+	if h.usual != nil && h.n.env.Memory().Tight() {
+		h.giveWay()
+	}
 	h.judge.Seek(h.n.Leases(), view.Position, view.SettledBefore)
 	if !h.learning && h.outdated(view) && h.n.env.Uptime() >= h.restUntil {
 		h.learning = true
@@ -147,6 +150,16 @@ func (h *hinter) tick() {
 			h.poll(log)
 		}
 	}
+}
+
+// giveWay frees the evidence, which takes hundreds of megabytes, before flows have to be refused.
+// The judge starts again after usualSpan, as a new leader's would.
+func (h *hinter) giveWay() {
+	h.judge, h.usual, h.learned, h.restUntil = character.NewJudge(), nil, control.View{}, h.n.env.Uptime()+usualSpan
+	for log, c := range h.logs {
+		h.logs[log] = notesCursor{asking: c.asking}
+	}
+	h.n.unlabelledUntil.Store(int64(h.restUntil))
 }
 
 // outdated reports whether the usual hops should be read again. In a replay, windows may settle
@@ -167,7 +180,7 @@ func (h *hinter) poll(log int) {
 		h.lane.Do(func() {
 			c := &h.logs[log]
 			var r flowlog.NotesReply
-			if c.asking = false; err != nil || codec.Decode(reply, &r) != nil {
+			if c.asking = false; err != nil || h.usual == nil || codec.Decode(reply, &r) != nil {
 				return
 			}
 			for i := range r.Pages {
@@ -227,8 +240,9 @@ func (c *hopCensus) add(hops []shard.Hop, err error) {
 }
 
 func (h *hinter) adopt(view *control.View, seen *hopCensus, took time.Duration) {
-	h.learning, h.restUntil = false, h.n.env.Uptime()+max(took*(learningShare-1), time.Second)
-	if seen.err != nil {
+	gaveWay := h.n.env.Uptime() < h.restUntil
+	h.learning, h.restUntil = false, max(h.restUntil, h.n.env.Uptime()+max(took*(learningShare-1), time.Second))
+	if seen.err != nil || gaveWay {
 		return
 	}
 	h.learned, h.watched = *view, 0

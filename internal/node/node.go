@@ -72,6 +72,8 @@ type Node struct {
 	counters flowlog.Counters
 	// building is set while a shard builds a large history file.
 	building atomic.Bool
+	// unlabelledUntil is the uptime until which this node's judge rests for lack of memory.
+	unlabelledUntil atomic.Int64
 	// reading keeps the shards' short reads to half of the cores.
 	reading *platform.Turns
 

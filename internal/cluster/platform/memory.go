@@ -30,6 +30,9 @@ const (
 // and the program itself. Limit is 0 if it is not known.
 type Memory struct{ Used, Limit int64 }
 
+// Tight reports whether to give up work that answers can do without.
+func (m Memory) Tight() bool { return m.Limit > 0 && m.Used > m.Limit/4*3 }
+
 // Short reports whether to take no more work. The last eighth is for garbage.
 func (m Memory) Short() bool { return m.Limit > 0 && m.Used > m.Limit/8*7 }
 

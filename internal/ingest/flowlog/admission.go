@@ -5,6 +5,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -75,6 +76,8 @@ type conditions struct {
 // are refused without it.
 type admission struct {
 	conditions
+	// memory scales the bounds on uncounted flows, which each take about 70 bytes while they are counted.
+	memory platform.Memory
 	// unsaved is the bytes of the open entry and of those being committed.
 	unsaved int
 	// owed is the bytes that backlogs have left of their share.
@@ -93,7 +96,9 @@ func (a *admission) update(c conditions) (refused *api.Error) {
 }
 
 // below returns the bytes that would bring the uncounted flows up to limit.
-func (a *admission) below(limit int64) int { return int(limit-a.uncounted) * flowBytes }
+func (a *admission) below(limit int) int {
+	return (a.memory.Scale(limit) - int(a.uncounted)) * flowBytes
+}
 
 // spare returns the bytes that backlogs can have without delaying live batches.
 func (a *admission) spare() int {
@@ -107,7 +112,7 @@ func (a *admission) room() Room {
 	if a.stopped != nil {
 		return Room{Holders: a.holderRoom, Settled: a.settled}
 	}
-	limit := int64(maxUncounted)
+	limit := maxUncounted
 	if a.slow { // On a small node that many take seconds, which would outlast the overload.
 		limit = backlogUncounted
 	}
@@ -157,11 +162,11 @@ func (a *admission) judge(size int, kind wire.Kind, onCredit bool) *api.Error {
 		return nil
 	case a.unsaved+size > maxUnsaved:
 		return errQueueFull
-	case onCredit && !a.full && a.uncounted <= 2*maxUncounted:
+	case onCredit && !a.full && a.below(2*maxUncounted) >= 0:
 		return nil
 	case a.stopped != nil:
 		return a.stopped
-	case a.uncounted > maxUncounted:
+	case a.below(maxUncounted) < 0:
 		return errUncounted
 	case kind == wire.Backlog && a.spare() <= 0 && a.owed <= 0:
 		return errLiveFirst

@@ -65,7 +65,8 @@ type leader struct {
 
 func newLeader(m *Machine) *leader {
 	l := &leader{m: m, down: true, countedAt: -idleStep, handed: map[uint16]uint64{}}
-	l.since, l.holder.limit = l.now(), int64(m.cfg.Env.Memory().Scale(maxHeld))
+	l.since, l.intake.memory = l.now(), m.cfg.Env.Memory()
+	l.holder.limit = int64(l.intake.memory.Scale(maxHeld))
 	l.newestLayout.Store(new(hop.Layout))
 	l.intake.l, l.corrections.l, l.notebook.l = l, l, l
 	l.intake.own(&m.state.Owned)

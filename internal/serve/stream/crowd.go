@@ -125,8 +125,8 @@ func (c *crowd) trouble() string {
 	if c.ended = 0; ended == 0 && c.open < c.maxOpen {
 		return ""
 	}
-	return fmt.Sprintf("its files and memory allow no more than its %d connections, so the %d idle ones make way for new ones",
-		c.open, c.lines[idle].len+c.lines[resting].len)
+	return fmt.Sprintf("its files and memory allow %d connections, %d of them other than streams, so idle ones make way for new ones",
+		c.maxOpen, min(c.maxOpen, c.maxRequesters))
 }
 
 func (l *line) add(s *socket) {
