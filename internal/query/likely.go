@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/ingest/character"
 )
@@ -59,23 +60,36 @@ func (e *Engine) readWithHints(p plan, done func(*reading)) {
 
 // likely returns the label of an unconfirmed pair with so many flows.
 func (r *reading) likely(pair shard.Pair, flows int64) api.Likely {
-	return r.hints.Of(pair.Caller(), pair.Callee(), flows)
+	return r.hints.Of(pair.Caller(), shard.Any, pair.Callee(), flows)
 }
 
 func (r *reading) likelyEdge(e *shard.Edge) api.Likely {
-	if e.Confirmed {
+	if e.Confirmed || e.Relay {
 		return ""
 	}
-	return r.likely(e.Pair, e.Flows)
+	return r.hints.Of(e.Pair.Caller(), entryOf(e), e.Pair.Callee(), e.Flows)
 }
 
-// likelyWays is likelyEdge for some ways of one pair, which are all confirmed or all not.
-func (r *reading) likelyWays(ways []shard.Edge) api.Likely {
-	sure, others := sumWays(ways)
-	if sure.Flows > 0 || ways[0].Relay {
-		return ""
+// entryOf returns the service that an edge's flows were sent to.
+func entryOf(e *shard.Edge) hop.ServiceID {
+	if e.Via != "" {
+		return e.Via.At(0)
 	}
-	return r.likely(ways[0].Pair, others.Flows)
+	return e.Pair.Callee()
+}
+
+// likelyWays is likelyEdge for some ways of one pair. They are a ghost only if each is.
+func (r *reading) likelyWays(ways []shard.Edge) api.Likely {
+	label := api.LikelyGhost
+	for i := range ways {
+		switch r.likelyEdge(&ways[i]) {
+		case api.LikelyReal:
+			return api.LikelyReal
+		case "":
+			label = ""
+		}
+	}
+	return label
 }
 
 // countLikely fills in the labels' totals, and lists the edges that are likely real.
@@ -120,6 +134,9 @@ func (r *reading) hint(edges []shard.Edge, limit int) *api.Hint {
 	}
 	h := &api.Hint{Via: r.via(edge.Via), Likely: r.likelyEdge(edge), Addresses: []api.Witness{}}
 	for _, w := range r.hints.Witnesses {
+		if w.Entry != entryOf(edge) {
+			continue
+		}
 		h.Addresses = append(h.Addresses, api.Witness{
 			Address: w.Address.IP.Netip(), Network: r.table.NetworkName(w.Address.Network), Service: r.names.Name(w.Owner),
 			Character: w.Character, Since: w.Since.UTC(), Usual: w.Usual, Unusual: w.Unusual,

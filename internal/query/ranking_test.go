@@ -1,7 +1,6 @@
 package query
 
 import (
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -133,8 +131,7 @@ func TestBlastRadiusRanksALikelyRealCallerByItsShareAndFoldsLikelyGhosts(t *test
 		caller    string
 		explained uint32
 	}{{"coupons", 0}, {"thumbnails", 500}, {"cart", 5}} {
-		n.Verdicts.Labelled = binary.BigEndian.AppendUint64(n.Verdicts.Labelled, uint64(shard.NewPair(n.ID(label.caller), n.ID("db"))))
-		n.Verdicts.Labelled = binary.BigEndian.AppendUint32(n.Verdicts.Labelled, label.explained)
+		n.Verdicts.Add(n.ID(label.caller), n.ID("db"), n.ID("db"), label.explained)
 	}
 	f := BlastFilter{Filter: Filter{Callee: "db"}, Depth: 3}
 	a := radiusOf(t, n, f)

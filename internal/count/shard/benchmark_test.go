@@ -37,9 +37,10 @@ var failedShare = flag.Float64("failed", 0.02, "the share of the benchmarks' flo
 // kestrel makes one shard's rows. Callees and counts follow Zipf's law.
 type kestrel struct {
 	*fakeControl
-	random  *rand.Rand
-	hops    []ratedHop
-	failing float64 // The share of the flows.
+	random   *rand.Rand
+	hops     []ratedHop
+	everyHop []ratedHop // Of all the shards.
+	failing  float64    // The share of the flows.
 }
 
 type ratedHop struct {
@@ -78,8 +79,13 @@ func newKestrel(tb testing.TB) *kestrel {
 			k.hops[i].rate = math.Ln2 // In every other window.
 		}
 	}
-	k.hops = slices.DeleteFunc(k.hops, func(h ratedHop) bool { return !h.key.Evidence() && h.key.Shard(kestrelShards) != 0 })
+	k.everyHop = k.hops
+	k.pickShard(0)
 	return k
+}
+
+func (k *kestrel) pickShard(shard int) {
+	k.hops = slices.DeleteFunc(slices.Clone(k.everyHop), func(h ratedHop) bool { return !h.key.Evidence() && h.key.Shard(kestrelShards) != shard })
 }
 
 func (k *kestrel) zipf() hop.ServiceID {

@@ -61,12 +61,21 @@ type Judge struct {
 }
 
 type shortcut struct {
-	caller, callee hop.ServiceID
-	pair           *pair
+	first  firstHop
+	callee hop.ServiceID
+	pair   *pair
 }
 
-func (j *Judge) shortcut(caller, callee hop.ServiceID) *shortcut {
-	return &j.shortcuts[mix(uint64(callee)<<32|uint64(caller))&uint64(len(j.shortcuts)-1)]
+// A firstHop is a caller and then the service that it sent to: the callee, or a middlebox. Each is
+// judged apart, since a service that calls through a proxy may have a ghost that calls directly.
+type firstHop uint64
+
+func newFirstHop(caller, entry hop.ServiceID) firstHop { return firstHop(caller)<<32 | firstHop(entry) }
+
+func firstHopOf(k hop.Key) firstHop { return newFirstHop(k.Caller().Service(), k.Callee().Service()) }
+
+func (j *Judge) shortcut(first firstHop) *shortcut {
+	return &j.shortcuts[mix(uint64(first))&uint64(len(j.shortcuts)-1)]
 }
 
 type total struct {
@@ -86,10 +95,10 @@ func (j *Judge) restless() bool {
 	return strays*100 > (usual+strays)*restlessPercent
 }
 
-// callers has the pairs into one callee, in order of caller.
+// callers has the pairs into one callee, in order of first hop.
 type callers struct {
-	services []hop.ServiceID
-	pairs    []*pair
+	firsts []firstHop
+	pairs  []*pair
 }
 
 // NewJudge returns a Judge with no evidence. It must Learn and Seek before it takes notes.
@@ -180,7 +189,7 @@ func (j *Judge) takeStrays(i interval, weight int) {
 	}
 	for k := range strays {
 		s := &strays[k]
-		j.fetched += uint32(j.shortcut(s.hop.Caller().Service(), s.hop.Callee().Service()).caller)
+		j.fetched += uint32(j.shortcut(firstHopOf(s.hop)).callee)
 		keys[k] = [2]tenantKey{keyOf(&s.ends[0].Address, s.hop.Caller()), keyOf(&s.ends[1].Address, s.hop.Callee())}
 		j.fetched += j.fetch(keys[k][0]) + j.fetch(keys[k][1])
 	}
@@ -234,9 +243,9 @@ func (j *Judge) pairFor(k hop.Key) *pair {
 	case k.Caller().Middlebox():
 		return nil
 	case k.Callee().Middlebox():
-		return j.pairOf(k.Caller().Service(), j.forwarding.Follow(k).Callee)
+		return j.pairOf(firstHopOf(k), j.forwarding.Follow(k).Callee)
 	}
-	return j.pairOf(k.Caller().Service(), k.Callee().Service())
+	return j.pairOf(firstHopOf(k), k.Callee().Service())
 }
 
 func (j *Judge) tenantOf(e *End, key tenantKey, i interval) tenantID {
@@ -250,9 +259,9 @@ func (j *Judge) tenantOf(e *End, key tenantKey, i interval) tenantID {
 }
 
 // pairOf returns nil if a new pair does not fit.
-func (j *Judge) pairOf(caller, callee hop.ServiceID) *pair {
-	short := j.shortcut(caller, callee)
-	if short.pair != nil && short.caller == caller && short.callee == callee {
+func (j *Judge) pairOf(first firstHop, callee hop.ServiceID) *pair {
+	short := j.shortcut(first)
+	if short.pair != nil && short.first == first && short.callee == callee {
 		return short.pair
 	}
 	place := j.callees.At(callee)
@@ -260,15 +269,15 @@ func (j *Judge) pairOf(caller, callee hop.ServiceID) *pair {
 		*place = new(callers)
 	}
 	c := *place
-	at, found := slices.BinarySearch(c.services, caller)
+	at, found := slices.BinarySearch(c.firsts, first)
 	if !found {
 		if j.pairs == maxPairs {
 			return nil
 		}
 		j.pairs++
-		c.services, c.pairs = slices.Insert(c.services, at, caller), slices.Insert(c.pairs, at, new(pair))
+		c.firsts, c.pairs = slices.Insert(c.firsts, at, first), slices.Insert(c.pairs, at, new(pair))
 	}
-	*short = shortcut{caller, callee, c.pairs[at]}
+	*short = shortcut{first, callee, c.pairs[at]}
 	return short.pair
 }
 
@@ -282,13 +291,13 @@ func (j *Judge) forget(first interval) {
 		for i, p := range c.pairs {
 			if p.last >= j.settled {
 				j.conclude(p, first)
-				c.services[kept], c.pairs[kept] = c.services[i], p
+				c.firsts[kept], c.pairs[kept] = c.firsts[i], p
 				kept++
 			}
 		}
 		j.pairs -= len(c.pairs) - kept
 		clear(c.pairs[kept:])
-		if c.services, c.pairs = c.services[:kept], c.pairs[:kept]; kept == 0 {
+		if c.firsts, c.pairs = c.firsts[:kept], c.pairs[:kept]; kept == 0 {
 			*j.callees.At(callee) = nil
 		}
 	}

@@ -132,8 +132,8 @@ func TestTellsNewCallersFromGhosts(t *testing.T) {
 			{"s0", "s22", 1000, true, ""}, // Most of its flows are in no notes.
 			{"s5", "s25", 15, true, ""},   // There are no notes on it.
 		} {
-			if v.Whole = c.whole; v.Of(w.ID(c.caller), w.ID(c.callee), c.flows) != c.want {
-				t.Errorf("seed %d: %+v is %q", seed, c, v.Of(w.ID(c.caller), w.ID(c.callee), c.flows))
+			if v.Whole = c.whole; v.Of(w.ID(c.caller), collapse.Any, w.ID(c.callee), c.flows) != c.want {
+				t.Errorf("seed %d: %+v is %q", seed, c, v.Of(w.ID(c.caller), collapse.Any, w.ID(c.callee), c.flows))
 			}
 		}
 	}
@@ -145,8 +145,8 @@ func TestOneFlowThatNoSuspectExplainsTakesTheGhostLabelOff(t *testing.T) {
 	w.play(func(hop.Time) {})
 	w.call(querytest.Ago(1), 100, 22, "s0", "s22")
 	v := w.judge(1).Answer(character.Question{Caller: w.ID("s0"), Callee: w.ID("s22")})
-	if v.Whole = true; v.Of(w.ID("s0"), w.ID("s22"), 16) != "" {
-		t.Errorf("it is likely %s", v.Of(w.ID("s0"), w.ID("s22"), 16))
+	if v.Whole = true; v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), 16) != "" {
+		t.Errorf("it is likely %s", v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), 16))
 	}
 	if len(v.Witnesses) == 0 || v.Witnesses[0].Address.IP.Netip() != ip(0) || v.Witnesses[0].Character != api.OutOfCharacter {
 		t.Errorf("the evidence is %+v", v.Witnesses)
@@ -162,7 +162,28 @@ func TestNoGhostsWhileMostCallsAreNew(t *testing.T) {
 		}
 	})
 	v := w.judge(1).Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
-	if v.Whole = true; v.Of(w.ID("s5"), w.ID("s15"), 15) == api.LikelyGhost {
+	if v.Whole = true; v.Of(w.ID("s5"), collapse.Any, w.ID("s15"), 15) == api.LikelyGhost {
 		t.Error("a real call is likely a ghost")
+	}
+}
+
+func TestGhostAndNewPathOfOnePairAreJudgedApart(t *testing.T) {
+	w := newTown()
+	w.Lease(
+		api.Event{Kind: api.Acquire, Time: querytest.Ago(7200).UTC(), Address: ip(100), Workload: "gw-1", Service: "gw", Role: api.RoleGateway},
+		api.Event{Kind: api.Route, Time: querytest.Ago(7200).UTC(), Service: "gw", Port: 443, Backend: "s22"},
+		api.Event{Kind: api.Acquire, Time: querytest.Ago(7200).UTC(), Address: ip(101), Workload: "s0-2", Service: "s0"})
+	w.play(func(at hop.Time) { // The other workload of s0 goes on with its calls, and starts one through the gateway.
+		for next := range 5 {
+			w.call(at, 101, next+1, "s0", name(next+1))
+		}
+		k := hop.NewKey(hop.NewParty(w.ID("s0"), hop.Plain), hop.NewParty(w.ID("gw"), hop.Gateway), 443)
+		w.logs[0].AddStray(at, k, &character.End{Address: address.From(0, ip(101))}, &character.End{Address: address.From(0, ip(100))})
+	})
+	v := w.judge(0).Answer(character.Question{Caller: w.ID("s0"), Callee: w.ID("s22")})
+	v.Whole = true
+	of := func(entry hop.ServiceID) api.Likely { return v.Of(w.ID("s0"), entry, w.ID("s22"), 15) }
+	if got := fmt.Sprint(of(w.ID("s22")), " ", of(w.ID("gw")), " ", of(collapse.Any)); got != "ghost real real" {
+		t.Errorf("directly, through the gateway and by any way it is %q", got)
 	}
 }

@@ -2,6 +2,7 @@ package character
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
@@ -19,7 +20,7 @@ type Question struct {
 
 // Verdicts answer a Question. The zero Verdicts label nothing.
 type Verdicts struct {
-	// Labelled has a record for each pair with a label, in order of callee and caller.
+	// Labelled has the records of each pair with a label, in order.
 	Labelled []byte
 	// Judging says that there are settled windows to go by, and Whole that every flow log's
 	// notes are up to date. Without those, a flow that no suspect explains may have been missed.
@@ -30,11 +31,23 @@ type Verdicts struct {
 	Witnesses []Witness
 }
 
-// A record is a callee, a caller, and the pair's explained strays, or 0 if it is likely real.
-const recordBytes = 12
+// A record is a callee, a firstHop, and its explained strays: 0 if it is likely real, and
+// unlabelled if it has no label but shares its pair with another that may.
+const (
+	recordBytes = 16
+	unlabelled  = math.MaxUint32
+)
+
+// Add appends a record. They must come in order of callee, caller and entry.
+func (v *Verdicts) Add(caller, entry, callee hop.ServiceID, explained uint32) {
+	be := binary.BigEndian
+	v.Labelled = be.AppendUint32(be.AppendUint64(be.AppendUint32(v.Labelled, uint32(callee)), uint64(newFirstHop(caller, entry))), explained)
+}
 
 // A Witness is an address at one end of a pair's strays, and its conduct since a time.
 type Witness struct {
+	// Entry is the service that those strays were sent to.
+	Entry          hop.ServiceID
 	Address        address.Address
 	Owner          hop.ServiceID
 	Character      api.Character
@@ -61,28 +74,31 @@ func (j *Judge) answer(v *Verdicts, q Question, callee hop.ServiceID, c *callers
 	}
 	from, to := 0, len(c.pairs)
 	if q.Caller != collapse.Any {
-		from, _ = slices.BinarySearch(c.services, q.Caller)
-		to, _ = slices.BinarySearch(c.services, q.Caller+1)
+		from, _ = slices.BinarySearch(c.firsts, newFirstHop(q.Caller, 0))
+		to, _ = slices.BinarySearch(c.firsts, newFirstHop(q.Caller+1, 0))
 	}
 	for i := from; i < to; i++ {
-		p, be := c.pairs[i], binary.BigEndian
+		p, caller, entry := c.pairs[i], hop.ServiceID(c.firsts[i]>>32), hop.ServiceID(c.firsts[i])
 		if p.last < intervalOf(q.From) {
 			continue
 		}
-		if likely := j.likely(p); likely != "" {
-			explained := p.explained
-			if likely == api.LikelyReal {
-				explained = 0
+		switch j.likely(p) {
+		case api.LikelyReal:
+			v.Add(caller, entry, callee, 0)
+		case api.LikelyGhost:
+			v.Add(caller, entry, callee, p.explained)
+		default:
+			if i > from && hop.ServiceID(c.firsts[i-1]>>32) == caller || i+1 < to && hop.ServiceID(c.firsts[i+1]>>32) == caller {
+				v.Add(caller, entry, callee, unlabelled)
 			}
-			v.Labelled = be.AppendUint32(be.AppendUint32(be.AppendUint32(v.Labelled, uint32(callee)), uint32(c.services[i])), explained)
 		}
 		if q.Caller != collapse.Any && q.Callee != collapse.Any {
-			v.Witnesses = j.describe(p)
+			v.Witnesses = append(v.Witnesses, j.describe(p, entry)...)
 		}
 	}
 }
 
-func (j *Judge) describe(p *pair) (list []Witness) {
+func (j *Judge) describe(p *pair, entry hop.ServiceID) (list []Witness) {
 	var seen []tenantID
 	witnesses := p.witnesses
 	if !p.real {
@@ -99,7 +115,7 @@ func (j *Judge) describe(p *pair) (list []Witness) {
 			}
 			s := j.conduct(id, since)
 			seen, list = append(seen, id), append(list, Witness{
-				Address: t.address, Owner: t.owner.Service(), Character: j.character(id, w.at),
+				Entry: entry, Address: t.address, Owner: t.owner.Service(), Character: j.character(id, w.at),
 				Since: since.start(), Usual: int64(s.usual), Unusual: int64(s.strays),
 			})
 		}
@@ -111,17 +127,25 @@ func (j *Judge) describe(p *pair) (list []Witness) {
 // too new to be in the notes, and some came before their address was found out.
 const explainedShare = 4
 
-// Of returns the label of an unconfirmed pair that has so many flows.
-func (v *Verdicts) Of(caller, callee hop.ServiceID, flows int64) api.Likely {
+// Of returns the label of so many unconfirmed flows from a caller to a callee. They were sent to
+// entry, which is the callee or the first middlebox, or by any way for collapse.Any.
+func (v *Verdicts) Of(caller, entry, callee hop.ServiceID, flows int64) api.Likely {
 	be, pair := binary.BigEndian, uint64(callee)<<32|uint64(caller)
 	at := recordBytes * sort.Search(len(v.Labelled)/recordBytes, func(i int) bool { return be.Uint64(v.Labelled[i*recordBytes:]) >= pair })
-	if at+recordBytes > len(v.Labelled) || be.Uint64(v.Labelled[at:]) != pair {
-		return ""
+	explained, sure := int64(0), v.Whole && !v.Restless
+	for record := range slices.Chunk(v.Labelled[at:], recordBytes) {
+		if len(record) < recordBytes || be.Uint64(record) != pair {
+			break
+		}
+		switch n := be.Uint32(record[12:]); {
+		case entry != collapse.Any && hop.ServiceID(be.Uint32(record[8:])) != entry:
+		case n == 0:
+			return api.LikelyReal
+		default:
+			explained, sure = explained+int64(n), sure && n != unlabelled
+		}
 	}
-	switch explained := int64(be.Uint32(v.Labelled[at+8:])); {
-	case explained == 0:
-		return api.LikelyReal
-	case v.Whole && !v.Restless && explained*explainedShare >= flows:
+	if sure && explained > 0 && explained*explainedShare >= flows {
 		return api.LikelyGhost
 	}
 	return ""
