@@ -6,7 +6,7 @@ const (
 	// FailingPercent is the least share of a pair's flows that must fail for it to be Failing.
 	FailingPercent = 5
 	// RecentSpan is the end of a range that says who is failing now: its last three windows that
-	// have begun and were watched. In older history it is the last hour.
+	// were watched, and that some probe has got to. In older history it is the last hour.
 	RecentSpan = 30 * time.Second
 	// MinRecentFailed is how many failures of the RecentSpan are more than a few strays.
 	MinRecentFailed = 5
@@ -45,6 +45,9 @@ type Failing struct {
 	// Confirmed is true if the row counts confirmed paths. Likely is as in an Edge.
 	Confirmed bool   `json:"confirmed"`
 	Likely    Likely `json:"likely,omitempty"`
+	// Front is true if the callee is not the one asked about, but an address in front of it at which
+	// calls are rejected while it has no ready workloads: a Kubernetes Service, or a machine's node port.
+	Front bool `json:"front,omitempty"`
 	// Relay is true if the caller is a middlebox, and the flows are its relays.
 	Relay bool `json:"relay,omitempty"`
 	// Behind names the callers whose edges reach the callee through that middlebox, busiest first.

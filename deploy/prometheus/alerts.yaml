@@ -44,6 +44,34 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Probes are silent or behind, so callers may be missing"
+      - alert: LeasemapProbeBlind
+        expr: max by (job) (leasemap_warning{code="probe_blind"}) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A probe can't see all calls, so callers may be missing"
+      # A notice shows for as long as its windows are among the last 5 minutes, so these don't wait.
+      - alert: LeasemapFlowsLost
+        expr: max by (job) (leasemap_warning{code="flows_lost"}) == 1
+        labels: { severity: info }
+        annotations:
+          summary: "A probe missed flows, or was not running"
+      - alert: LeasemapFlowsLost
+        expr: max by (job) (leasemap_warning{code="flows_lost"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Probes keep missing flows"
+      - alert: LeasemapLeaseTooLate
+        expr: max by (job) (leasemap_warning{code="lease_too_late"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "A lease came after its windows had settled, so they may name a previous tenant"
+      - alert: LeasemapConflictingLeases
+        expr: max by (job) (leasemap_warning{code=~"conflicting_leases|rival_lease_source"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Two lease sources claim the same addresses, or the same name"
       - alert: LeasemapFinalityBehind
         expr: min by (job) (leasemap_final_lag_seconds) > 900
         for: 5m

@@ -13,15 +13,33 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.caller }} is a new caller of {{ $labels.callee }}"
-      - alert: LeasemapCallersFailing
+      # A caller that seldom calls has no flows in most half minutes, so it counts while all its calls fail.
+      - record: leasemap:edge_failing:ratio
         expr: |
           max by (job, caller, callee) (
-            (last_over_time(leasemap_edge_failed_flows[1m]) >= 5) / last_over_time(leasemap_edge_flows[1m])
-          ) >= 0.05
+            leasemap_edge_failing_ratio or (leasemap_edge_failed_flows >= 5) / leasemap_edge_flows == 1
+          )
+      # Late leases can move failed flows to another caller for 100 s, so this waits for longer.
+      - alert: LeasemapCallersFailing
+        expr: leasemap:edge_failing:ratio{caller!~".*node:.*"}
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the flows from {{ $labels.caller }} to {{ $labels.callee }} fail"
+      # A node's health checks fail until each new pod listens, which is no outage. Host-network pods and
+      # masqueraded callers have their node's name too, so a long spell is still told.
+      - alert: LeasemapNodeCallsFailing
+        expr: leasemap:edge_failing:ratio{caller=~".*node:.*"}
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the flows from {{ $labels.caller }} to {{ $labels.callee }} fail"
+      - alert: LeasemapCallersHit
+        expr: max by (job, caller, callee, behind) (leasemap_edge_hit{caller!~".*node:.*"})
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.caller }} calls {{ $labels.callee }} through {{ $labels.behind }}, which is failing"
       - alert: LeasemapWatchBlind
         expr: |
           max by (job, callee) (leasemap_watch_known or leasemap_watch_up) == 0

@@ -29,25 +29,90 @@ tests:
     alert_rule_test:
       - { eval_time: 5m, alertname: LeasemapNewCaller }
 
-  - name: failures fire by their share, and not when they are few or are corrected
+  - name: failures fire while they go on, and not when they are few, over or corrected
     interval: 30s
     input_series:
-      - { series: 'leasemap_edge_flows{callee="db",caller="cart",instance="a"}', values: 100x10 }
-      - { series: 'leasemap_edge_flows{callee="db",caller="cart",instance="b"}', values: 100x10 }
-      - { series: 'leasemap_edge_failed_flows{callee="db",caller="cart",instance="a"}', values: 40x10 }
-      - { series: 'leasemap_edge_failed_flows{callee="db",caller="cart",instance="b"}', values: 40x10 }
+      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="cart",instance="a"}', values: 0.4x10 }
+      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="cart",instance="b"}', values: 0.4x2 stale }
       - { series: 'leasemap_edge_flows{callee="db",caller="rare"}', values: 4x10 }
       - { series: 'leasemap_edge_failed_flows{callee="db",caller="rare"}', values: 4x10 }
-      - { series: 'leasemap_edge_flows{callee="db",caller="busy"}', values: 1000x10 }
-      - { series: 'leasemap_edge_failed_flows{callee="db",caller="busy"}', values: 49x10 }
-      - { series: 'leasemap_edge_flows{callee="db",caller="previous-tenant"}', values: 100x10 }
-      - { series: 'leasemap_edge_failed_flows{callee="db",caller="previous-tenant"}', values: 50x3 0x6 }
+      - { series: 'leasemap_edge_flows{callee="db",caller="cron"}', values: 5x10 }
+      - { series: 'leasemap_edge_failed_flows{callee="db",caller="cron"}', values: 5x10 }
+      - { series: 'leasemap_edge_flows{callee="db",caller="recovered"}', values: 1000x10 }
+      - { series: 'leasemap_edge_failed_flows{callee="db",caller="recovered"}', values: 500x10 }
+      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="previous-tenant"}', values: 0.5x3 stale }
+      - { series: 'leasemap_edge_hit{callee="db",caller="web",behind="cart"}', values: 1x10 }
     alert_rule_test:
       - eval_time: 2m
         alertname: LeasemapCallersFailing
         exp_alerts:
           - exp_labels: { severity: critical, caller: cart, callee: db }
             exp_annotations: { summary: 40% of the flows from cart to db fail }
+          - exp_labels: { severity: critical, caller: cron, callee: db }
+            exp_annotations: { summary: 100% of the flows from cron to db fail }
+      - eval_time: 2m
+        alertname: LeasemapCallersHit
+        exp_alerts:
+          - exp_labels: { severity: warning, caller: web, callee: db, behind: cart }
+            exp_annotations: { summary: "web calls db through cart, which is failing" }
+
+  - name: pods that are slow to listen page nobody, however long their rollout takes
+    interval: 30s
+    input_series:
+      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="node:one-pod"}', values: 1 1 0.5 stale }
+      - { series: 'leasemap_edge_flows{callee="db",caller="node:one-pod"}', values: 30x30 }
+      - { series: 'leasemap_edge_failed_flows{callee="db",caller="node:one-pod"}', values: 6x10 0x20 }
+      - { series: 'leasemap_edge_failing_ratio{callee="db",caller="east/node:many-pods"}', values: 0.5x30 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: LeasemapCallersFailing }
+      - { eval_time: 3m, alertname: LeasemapNodeCallsFailing }
+      - { eval_time: 11m, alertname: LeasemapCallersFailing }
+      - eval_time: 11m
+        alertname: LeasemapNodeCallsFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, caller: "east/node:many-pods", callee: db }
+            exp_annotations: { summary: "50% of the flows from east/node:many-pods to db fail" }
+
+  - name: each notice that can hide or misname a caller fires, and ends
+    interval: 1m
+    input_series:
+      - { series: 'leasemap_warning{code="probe_blind"}', values: 0 1x19 0x5 }
+      - { series: 'leasemap_warning{code="flows_lost"}', values: 0 1x19 0x5 }
+      - { series: 'leasemap_warning{code="lease_too_late"}', values: 0 1x2 0x22 }
+      - { series: 'leasemap_warning{code="conflicting_leases"}', values: 0 1x2 0x22 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: LeasemapProbeBlind }
+      - eval_time: 2m
+        alertname: LeasemapLeaseTooLate
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "A lease came after its windows had settled, so they may name a previous tenant" }
+      - eval_time: 2m
+        alertname: LeasemapConflictingLeases
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "Two lease sources claim the same addresses, or the same name" }
+      - eval_time: 2m
+        alertname: LeasemapFlowsLost
+        exp_alerts:
+          - &lost
+            exp_labels: { severity: info }
+            exp_annotations: { summary: "A probe missed flows, or was not running" }
+      - eval_time: 17m
+        alertname: LeasemapFlowsLost
+        exp_alerts:
+          - *lost
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: Probes keep missing flows }
+      - eval_time: 17m
+        alertname: LeasemapProbeBlind
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "A probe can't see all calls, so callers may be missing" }
+      - { eval_time: 23m, alertname: LeasemapProbeBlind }
+      - { eval_time: 23m, alertname: LeasemapFlowsLost }
+      - { eval_time: 23m, alertname: LeasemapLeaseTooLate }
+      - { eval_time: 23m, alertname: LeasemapConflictingLeases }
 
   - name: a watch is blind only if no node can answer, or the name is unknown
     interval: 1m

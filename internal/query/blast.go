@@ -39,24 +39,28 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 	// The first level is read as /v1/edges reads it, so the two never disagree.
 	e.readWithHints(p, func(r *reading) {
 		e.findStops(r, func(found []*stops) {
-			edges := r.edges(nil)
-			failed := failures(edges, r.relays())
-			first := r.firstCalls(edges, found, troubles(failed))
-			e.readFurther(r, len(first) > 0, func(g *graph) {
-				b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
-				ranked := b.rank()
-				a := b.answer(&ranked.best, f.Limit)
-				a.Ranked = ranked.ranking(f, r.matcher())
-				a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
-				if !a.HasCallers() {
-					a.Warnings = r.appendPending(a.Warnings)
-				}
-				r.match = "" // It narrows only the ranking.
-				e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
-					a.Failures = failures
-					done(a, nil)
-				})
-			})
+			e.findRejected(r, func(rejected []failure) { e.blastFrom(r, found, rejected, f, done) })
+		})
+	})
+}
+
+func (e *Engine) blastFrom(r *reading, found []*stops, rejected []failure, f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
+	edges := r.edges(nil)
+	failed := failures(edges, r.relays())
+	first := append(r.firstCalls(edges, found, troubles(failed)), r.rejectedCalls(rejected)...)
+	e.readFurther(r, len(first) > 0, func(g *graph) {
+		b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
+		ranked := b.rank()
+		a := b.answer(&ranked.best, f.Limit)
+		a.Ranked = ranked.ranking(f, r.matcher())
+		a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
+		if !a.HasCallers() {
+			a.Warnings = r.appendPending(a.Warnings)
+		}
+		r.match = "" // It narrows only the ranking.
+		e.listFailures(r, append(failed, rejected...), f.Limit, func(failures api.Failures) {
+			a.Failures = failures
+			done(a, nil)
 		})
 	})
 }

@@ -20,6 +20,10 @@ func (p *plan) recent() hop.Window {
 	if spans := p.watched(q.From.Start(), end); len(spans) > 0 {
 		end = spans[len(spans)-1].To
 	}
+	// While every probe is behind, a lack of flows does not show that an outage is over.
+	if f := &p.view.Fleet; max(f.Furthest, f.Newest) > 0 {
+		end = min(end, max(f.Furthest, f.Newest+1))
+	}
 	first, _ := shard.RetentionOf(p.view).Cover(((end - 1).Window() + 1 - recentWindows).Start(), end)
 	return max(q.From, first)
 }
@@ -41,6 +45,7 @@ type failure struct {
 	// behind has the edges that go on by a relay.
 	behind []shard.Edge
 	since  hop.Window
+	front  bool // The callee is in front of the one asked about.
 }
 
 func (f *failure) ongoing() bool { return isOngoing(f.Count, f.Recent) }
@@ -98,9 +103,16 @@ func findBehind(relays []failure, edges []shard.Edge) {
 	}
 }
 
-// findFailures is failures, for the edges and relays of any question. One that picks callers lacks the
-// relays that carry their edges and, if they are middleboxes, the edges that their relays carry.
+// findFailures is failures for the edges and relays of any question, with those at its callee's fronts.
 func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, done func([]failure)) {
+	e.findRejected(r, func(rejected []failure) {
+		e.findOnPaths(r, edges, relays, func(found []failure) { done(append(found, rejected...)) })
+	})
+}
+
+// findOnPaths reads what a question that picks callers lacks: the relays that carry their edges and, if
+// they are middleboxes, the edges that their relays carry.
+func (e *Engine) findOnPaths(r *reading, edges, relays []shard.Edge, done func([]failure)) {
 	if r.question.AllCallers() {
 		done(failures(edges, relays))
 		return
@@ -234,7 +246,7 @@ func (r *reading) describeFailure(f *failure, limit int) api.Failing {
 	row := api.Failing{
 		Caller: r.names.Name(f.Pair.Caller()), Callee: r.names.Name(f.Pair.Callee()), Flows: f.Flows, Failed: f.Failed,
 		RecentFlows: f.Recent.Flows, RecentFailed: f.Recent.Failed, Ongoing: f.ongoing(), Since: f.since.Start().UTC(),
-		Confirmed: f.Confirmed, Likely: r.likelyWays(f.ways), Relay: f.Relay,
+		Confirmed: f.Confirmed, Likely: r.likelyWays(f.ways), Relay: f.Relay, Front: f.front,
 	}
 	if f.LastFailed != 0 {
 		row.LastFailed = f.LastFailed.End().UTC()

@@ -21,7 +21,7 @@ func (p *plan) lookUp(name string) (hop.ServiceID, collapse.Group) {
 		return hop.Unattributed, collapse.Group{}
 	}
 	id, ok := p.table.Service(name)
-	ok = ok && p.names.Name(id) == name // A new epoch may have begun.
+	ok = ok && p.names.Name(id) == name && !p.isPattern(name, id) // A new epoch may have begun.
 	if !ok && strings.Contains(name, api.Wildcard) {
 		if members := p.matching(name); len(members) > 0 {
 			p.patterns = append(p.patterns, api.Pattern{Pattern: name, Services: len(members)})
@@ -39,7 +39,7 @@ func (p *plan) lookUp(name string) (hop.ServiceID, collapse.Group) {
 func (p *plan) matching(pattern string) (members []hop.ServiceID) {
 	pieces := strings.Split(pattern, api.Wildcard)
 	for id := range hop.ServiceID(p.names.Len()) {
-		if name := p.names.Name(id); id != hop.Unattributed && name != "" && hasPieces(name, pieces) {
+		if name := p.names.Name(id); id != hop.Unattributed && name != "" && !p.isPattern(name, id) && hasPieces(name, pieces) {
 			members = append(members, id)
 		}
 	}

@@ -52,13 +52,16 @@ func TestPrometheusFiresOnANewCallerAndNotOnGhosts(t *testing.T) {
 		rig.Check(t, err)
 	}
 	var seq uint64
-	call := func(at time.Time, host byte, flows int, failed bool) {
+	callTo := func(callee byte, at time.Time, host byte, flows int, failed bool) {
 		seq++
-		flow := api.Flow{Time: at, Src: netip.AddrPortFrom(address(host), 4000), Dst: netip.AddrPortFrom(address(1), 5432), Failed: failed}
+		flow := api.Flow{Time: at, Src: netip.AddrPortFrom(address(host), 4000), Dst: netip.AddrPortFrom(address(callee), 5432), Failed: failed}
 		request := api.FlowRequest{Source: "probe", Run: "r", Seq: seq, CompleteBefore: at, Flows: slices.Repeat([]api.Flow{flow}, flows)}
 		rig.Eventually(t, func() error { return cluster.Post(t.Context(), "/v1/flows", request, nil) })
 	}
-	lease(redeploy, acquire(longAgo, 1, "db"), acquire(longAgo, 2, "cart"), acquire(longAgo, 3, "ghost"), acquire(longAgo, 4, newcomer), acquire(longAgo, 5, "nightly"))
+	call := func(at time.Time, host byte, flows int, failed bool) { callTo(1, at, host, flows, failed) }
+	proxy := acquire(longAgo, 6, "proxy")
+	proxy.Role = api.RoleProxy
+	lease(redeploy, proxy, acquire(longAgo, 7, "behind"), acquire(longAgo, 1, "db"), acquire(longAgo, 2, "cart"), acquire(longAgo, 3, "ghost"), acquire(longAgo, 4, newcomer), acquire(longAgo, 5, "nightly"))
 	call(longAgo, 2, 1, false)
 	call(longAgo, 5, 1, false)
 	call(redeploy.Add(-time.Second), 2, 10, false)
@@ -88,6 +91,9 @@ func TestPrometheusFiresOnANewCallerAndNotOnGhosts(t *testing.T) {
 			t.Errorf("%s gives %q, want %q", query, got, want)
 		}
 	}
+	callTo(6, redeploy.Add(4*time.Second), 7, 10, false)
+	call(redeploy.Add(5*time.Second), 6, 10, true)
+	p.await(t, `ALERTS{alertname="LeasemapCallersHit",caller="behind",behind="proxy"}`, 1)
 	p.checkRules(t)
 
 	var dashboard struct {

@@ -51,13 +51,17 @@ func BenchmarkAnswers(b *testing.B) {
 	node.Control = &k.View
 	run := func(name string, callees []string, cold bool, ask func(*query.Engine, query.Filter)) {
 		b.Run(name, func(b *testing.B) {
+			e := query.New(query.Config{Node: node, Host: node})
+			for i := 0; i < len(callees) && !cold; i++ {
+				ask(e, query.Filter{Callee: callees[i], Limit: api.DefaultLimit})
+			}
 			began := cpuTime()
 			for b.Loop() {
 				for _, callee := range callees {
 					if cold {
 						k.Forget()
+						e = query.New(query.Config{Node: node, Host: node})
 					}
-					e := query.New(query.Config{Node: node, Host: node})
 					ask(e, query.Filter{Callee: callee, Limit: api.DefaultLimit})
 				}
 			}
@@ -84,10 +88,10 @@ func BenchmarkAnswers(b *testing.B) {
 		f.Caller, f.Callee = f.Callee, ""
 		edges(e, f)
 	})
-	run("blast", k.Callees[1:2], false, func(e *query.Engine, f query.Filter) {
+	run("blast/cold", k.Callees[1:2], true, func(e *query.Engine, f query.Filter) {
 		e.Blast(query.BlastFilter{Filter: f, Depth: query.DefaultDepth}, encoded[api.BlastAnswer](b))
 	})
-	run("changes", []string{""}, false, func(e *query.Engine, f query.Filter) {
+	run("changes/cold", []string{""}, true, func(e *query.Engine, f query.Filter) {
 		e.Changes(query.Comparison{Filter: f, Factor: query.DefaultFactor}, encoded[api.ChangesAnswer](b))
 	})
 }

@@ -167,7 +167,7 @@ func TestNoGhostsWhileMostCallsAreNew(t *testing.T) {
 	}
 }
 
-func TestGhostAndNewPathOfOnePairAreJudgedApart(t *testing.T) {
+func TestGhostIsLabelledBesideANewPathOfItsPair(t *testing.T) {
 	w := newTown()
 	w.Lease(
 		api.Event{Kind: api.Acquire, Time: querytest.Ago(7200).UTC(), Address: ip(100), Workload: "gw-1", Service: "gw", Role: api.RoleGateway},
@@ -183,7 +183,7 @@ func TestGhostAndNewPathOfOnePairAreJudgedApart(t *testing.T) {
 	v := w.judge(0).Answer(character.Question{Caller: w.ID("s0"), Callee: w.ID("s22")})
 	v.Whole = true
 	of := func(entry hop.ServiceID) api.Likely { return v.Of(w.ID("s0"), entry, w.ID("s22"), 15) }
-	if got := fmt.Sprint(of(w.ID("s22")), " ", of(w.ID("gw")), " ", of(collapse.Any)); got != "ghost real real" {
+	if got := fmt.Sprint(of(w.ID("s22")), "/", of(w.ID("gw")), "/", of(collapse.Any)); got != "ghost//" {
 		t.Errorf("directly, through the gateway and by any way it is %q", got)
 	}
 }

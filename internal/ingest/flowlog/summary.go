@@ -20,7 +20,7 @@ func (s *state) summarize() *control.Report {
 	}
 	var behind [control.Standings][]*source
 	for _, src := range s.Sources {
-		r.Furthest = max(r.Furthest, src.Progress)
+		r.Furthest, r.Newest = max(r.Furthest, src.Progress), max(r.Newest, src.Newest)
 		for _, gap := range src.gaps() {
 			r.Gaps = r.Gaps.With(control.NewNotice(control.FlowsLost, src.Name, gap)).Within(control.MaxGaps)
 		}

@@ -76,6 +76,8 @@ type Report struct {
 	Waiting string
 	// Troubles are the faults of senders that the leader's node is working around.
 	Troubles []string
+	// Newest is the time of the latest flow that any source has sent.
+	Newest hop.Time
 }
 
 // MaxGaps bounds Report.Gaps, which every tick repeats.
@@ -145,7 +147,7 @@ func sumOf(reports []*Report) Report {
 		sum.Flows, sum.LateFlows = sum.Flows+r.Flows, sum.LateFlows+r.LateFlows
 		sum.Behind = append(sum.Behind, r.Behind...)
 		sum.DiskLasts = min(cmp.Or(sum.DiskLasts, r.DiskLasts), cmp.Or(r.DiskLasts, sum.DiskLasts))
-		sum.WatchingFrom = min(sum.WatchingFrom, r.WatchingFrom)
+		sum.WatchingFrom, sum.Newest = min(sum.WatchingFrom, r.WatchingFrom), max(sum.Newest, r.Newest)
 		for _, gap := range r.Gaps {
 			sum.Gaps = sum.Gaps.With(gap).Within(MaxGaps)
 		}

@@ -54,6 +54,8 @@ type routeTable struct {
 	records []routeRecord
 	from    map[routeEvent]hop.Time
 	ports   map[port]*portHistory
+	// byBackend has the ports that any event has routed to each service.
+	byBackend map[hop.ServiceID][]port
 
 	// The cache is replaced, never changed, so a hit takes no lock. A question may ask for
 	// thousands of windows, and each time that it took Table.mu would hold up a backlog of leases.
@@ -75,7 +77,7 @@ type cachedRoutes struct {
 }
 
 func newRouteTable(records ...routeRecord) *routeTable {
-	t := &routeTable{from: map[routeEvent]hop.Time{}, ports: map[port]*portHistory{}}
+	t := &routeTable{from: map[routeEvent]hop.Time{}, ports: map[port]*portHistory{}, byBackend: map[hop.ServiceID][]port{}}
 	t.cache.Store(new([]cachedRoutes))
 	for _, r := range records {
 		t.add(r)
@@ -92,6 +94,9 @@ func (t *routeTable) add(r routeRecord) {
 	if history == nil {
 		history = &portHistory{}
 		t.ports[r.Event.port()] = history
+	}
+	if to := r.Event.Route.Backend; to != hop.Unattributed && !slices.Contains(t.byBackend[to], r.Event.port()) {
+		t.byBackend[to] = append(t.byBackend[to], r.Event.port())
 	}
 	after := sort.Search(len(history.events), func(i int) bool { return history.events[i].From > r.From })
 	history.events = slices.Insert(history.events, after, r)

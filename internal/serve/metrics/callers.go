@@ -14,7 +14,7 @@ import (
 
 const (
 	// MaxWatched bounds the services of one scrape, and maxCallers the callers of each.
-	// With three series a caller, a scrape has at most about 150,000.
+	// With three series a caller, a scrape has at most about 150,000, and twice that if all fail.
 	MaxWatched = 100
 	maxCallers = 500
 )
@@ -69,6 +69,9 @@ type service struct {
 	unconfirmed        int
 	callers            []*caller
 	omitted            int
+	// failing has the confirmed rows that are ongoing, by caller, and hit the middlebox that each caller is behind.
+	failing map[string]api.Failing
+	hit     map[string]string
 }
 
 // A part of the windows could hide a caller's first flows, and so make an old caller look new.
@@ -89,6 +92,7 @@ func (w *Watch) read(callee string) (*service, error) {
 		finalBefore: live.FinalBefore, unconfirmed: live.Unconfirmed,
 		known: !slices.ContainsFunc(live.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUnknownService }),
 	}
+	s.failing, s.hit = victims(live.Failing)
 	if !live.SettledBefore.After(beginning) {
 		return s, nil
 	}
@@ -153,6 +157,29 @@ func tally(firstSeen map[string]time.Time, settledRelays []api.Relay, live *api.
 		count(r.Caller, r.Flows, r.Failed)
 	}
 	return slices.Collect(maps.Values(callers))
+}
+
+// victims keeps up to maxCallers of each kind. A caller's rows are summed, since it may have failed at
+// the service's fronts too, or a pattern may match several callees.
+func victims(rows []api.Failing) (failing map[string]api.Failing, hit map[string]string) {
+	failing, hit = map[string]api.Failing{}, map[string]string{}
+	for _, f := range rows {
+		if !f.Confirmed || !f.Ongoing {
+			continue
+		}
+		if sum, has := failing[f.Caller]; has {
+			sum.RecentFlows, sum.RecentFailed = sum.RecentFlows+f.RecentFlows, sum.RecentFailed+f.RecentFailed
+			failing[f.Caller] = sum
+		} else if len(failing) < maxCallers {
+			failing[f.Caller] = f
+		}
+		for _, caller := range f.Behind {
+			if hit[caller] == "" && len(hit) < maxCallers {
+				hit[caller] = f.Caller
+			}
+		}
+	}
+	return failing, hit
 }
 
 // choose keeps up to maxCallers. The newest and the most failing each have a quarter of the

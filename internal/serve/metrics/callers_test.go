@@ -67,3 +67,16 @@ func TestBusyCallersHideNoNewOrFailingOne(t *testing.T) {
 	}
 	scrapeOf(t, a, a, a)(true, `edge_flows{callee="db",caller="new"} 1`, `edge_flows{callee="db",caller="failing"} 5`, `watch_omitted_callers{callee="db"} 502`)
 }
+
+func TestOnlyConfirmedOngoingFailuresHaveSeries(t *testing.T) {
+	var live api.EdgesAnswer
+	live.Failing = []api.Failing{
+		{Caller: "proxy", Confirmed: true, Ongoing: true, RecentFlows: 8, RecentFailed: 6, Since: final, Behind: []string{"cart"}},
+		{Caller: "ghost", Ongoing: true, RecentFlows: 9, RecentFailed: 9, Behind: []string{"ads"}},
+		{Caller: "recovered", Confirmed: true, Flows: 10, Failed: 9, RecentFlows: 1, Behind: []string{"tax"}},
+	}
+	has := scrapeOf(t, live, live, live)
+	has(true, `edge_failing_ratio{callee="db",caller="proxy"} 0.75`, `edge_failing_since_timestamp_seconds{callee="db",caller="proxy"} 1e+09`,
+		`edge_hit{behind="proxy",callee="db",caller="cart"} 1`)
+	has(false, `edge_failing_ratio{callee="db",caller="ghost"}`, `edge_failing_ratio{callee="db",caller="recovered"}`, `edge_hit{behind="ghost"`, `edge_hit{behind="recovered"`)
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 // A Snapshot is a node's state at one scrape.
@@ -27,11 +28,12 @@ type Counter struct {
 	Value      uint64
 }
 
-// alertable are the warnings that have a series even while they are off.
+// alertable are the warnings and notices that have a series even while they are off.
 var alertable = []api.WarningCode{
 	api.WarnPartial, api.WarnStale, api.WarnIngestRefusing, api.WarnRecovering, api.WarnNoFlowSources,
 	api.WarnSourcesSilent, api.WarnSourcesBehind, api.WarnNoLeaseSource, api.WarnLeaseSourceBehind,
-	api.WarnCorrectionsQueued, api.WarnAddressChurn, api.WarnUnattributed,
+	api.WarnCorrectionsQueued, api.WarnAddressChurn, api.WarnUnattributed, api.WarnRivalLeaseSource,
+	api.WarningCode(control.ProbeBlind), api.WarningCode(control.FlowsLost), api.WarningCode(control.LeaseTooLate), api.WarningCode(control.ConflictingLeases),
 }
 
 type collector func() Snapshot

@@ -24,6 +24,9 @@ var (
 	edgeFlows     = describe("edge_flows", "A confirmed caller's flows in the last 5 minutes. Late leases may still move them.", "caller")
 	edgeFailed    = describe("edge_failed_flows", "The part of leasemap_edge_flows that was refused or had no answer.", "caller")
 	edgeFirstSeen = describe("edge_first_seen_timestamp_seconds", "The start of the caller's first settled window in all history.", "caller")
+	edgeFailing   = describe("edge_failing_ratio", "The share of a confirmed caller's flows that failed in the last 30 s. Absent unless it is failing now.", "caller")
+	edgeSince     = describe("edge_failing_since_timestamp_seconds", "When that spell of failures began, or 5 minutes ago if it was earlier.", "caller")
+	edgeHit       = describe("edge_hit", "1 for a confirmed caller whose calls go through a middlebox that is failing now.", "caller", "behind")
 
 	watchUp          = describe("watch_up", "1 if this node had a fresh and whole answer. If not, it has no other series of the service.")
 	watchKnown       = describe("watch_known", "1 if a lease names the service.")
@@ -94,6 +97,13 @@ func (services scrape) Collect(to chan<- prometheus.Metric) {
 		gauge(watchOmitted, float64(s.omitted))
 		if !s.since.IsZero() {
 			gauge(watchSince, float64(s.since.Unix()))
+		}
+		for name, f := range s.failing {
+			gauge(edgeFailing, float64(f.RecentFailed)/float64(f.RecentFlows), name)
+			gauge(edgeSince, float64(f.Since.Unix()), name)
+		}
+		for name, middlebox := range s.hit {
+			gauge(edgeHit, 1, name, middlebox)
 		}
 		for _, c := range s.callers {
 			gauge(edgeFlows, float64(c.flows), c.name)

@@ -26,9 +26,9 @@ func (s Side) pick(caller, callee string) string {
 }
 
 // FoundNone reports whether an answer has nobody on this side. A middlebox's callees
-// are its relays.
+// are its relays, and a service's callers may all be failing in front of it.
 func (s Side) FoundNone(a *api.EdgesAnswer) bool {
-	return a.Total == 0 && (s == Callers || len(a.Relays) == 0)
+	return a.Total+a.TotalFailing == 0 && (s == Callers || len(a.Relays) == 0)
 }
 
 // Edges prints a service's callers or callees. The series may be nil.

@@ -49,6 +49,9 @@ func failingNote(f api.Failing) string {
 	if !f.Confirmed {
 		notes = append(notes, labelled(string(api.Unconfirmed), f.Likely))
 	}
+	if f.Front {
+		notes = append(notes, "rejected in front of the service")
+	}
 	switch named := f.Behind[:min(len(f.Behind), foldedNames)]; {
 	case f.TotalBehind > len(named):
 		notes = append(notes, fmt.Sprintf("relays for %s and %s more", strings.Join(named, ", "), count(f.TotalBehind-len(named))))
