@@ -18,7 +18,7 @@ type SourceState string
 const (
 	SourceDeclared SourceState = "declared" // Awaited, and yet to report.
 	SourceActive   SourceState = "active"
-	SourceSilent   SourceState = "silent" // A flow source whose progress has stopped.
+	SourceSilent   SourceState = "silent" // Its progress has stopped. A lease source is still awaited.
 	SourceEnded    SourceState = "ended"
 	SourceRetired  SourceState = "retired"
 )

@@ -5,7 +5,8 @@ import "time"
 // Status is the answer to GET /v1/status, which is 200 whether or not the cluster
 // is healthy. GET /livez and GET /readyz are about one node, and need no token.
 type Status struct {
-	// Healthy is true when every part has all its copies and takes writes.
+	// Healthy is true when every part has all its copies and takes writes. It says nothing of the
+	// sources: see Warnings for those.
 	Healthy bool `json:"healthy"`
 	// Problems say why the cluster is not healthy.
 	Problems []string `json:"problems"`

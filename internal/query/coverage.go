@@ -45,12 +45,14 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 	w.ofWatching(r)
 	if r.view != nil {
 		notices = r.view.NoticesIn(q.From.Start(), q.To.Start())
+		// While the view is stale, so is all that it says of the sources, through no fault of theirs.
+		known := min(hop.At(now), r.view.Clock)
 		if q.Final < q.To {
 			w.ofIngest(r.view, e.cfg.Host.Pressure())
-			w.ofProbes(r.view, q.To.Start(), hop.At(now))
+			w.ofProbes(r.view, q.To.Start(), known)
 		}
 		if q.Settled < q.To {
-			w.ofLeaseSources(r.view, q.To.Start(), hop.At(now))
+			w.ofLeaseSources(r.view, q.To.Start(), known)
 			w.ofCorrections(r.view, r.table)
 		}
 	}

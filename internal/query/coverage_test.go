@@ -48,6 +48,10 @@ func TestWhateverCouldHideACallerIsWarnedOf(t *testing.T) {
 		{"fleet unattributed", "unattributed_share", func(n node) { n.Add(0, ago(20), 900, api.Unattributed, "web") }},
 		{"own callers unattributed", "unattributed_share", func(n node) { n.Add(0, ago(20), 9, api.Unattributed, "checkout") }},
 		{"cut off from control", "stale", func(n node) { n.Control.Clock = ago(6) }},
+		{"no majority for minutes", "stale", func(n node) {
+			probe(181, true)(n)
+			n.Control.Clock, n.Control.LeaseSources[0].Progress = ago(180), ago(280).UTC()
+		}},
 		{"clock unknown", "stale", func(n node) { n.ClockUnknown = true }},
 		{"about to turn stale", "stale", func(n node) { n.Parts[1].AsOf = ago(5).Add(shareMargin) }},
 	} {
@@ -155,6 +159,13 @@ func TestCostlyReadingIsSharedAndRefreshedInTheBackground(t *testing.T) {
 	loads[3]("partial", false)
 	get(2*keepFor+2, open)
 	want(t, []any{len(loads), got}, "[5 [final partial]]")
+}
+
+func TestDeadLeaseSourceIsNotCalledActive(t *testing.T) {
+	n := newShop()
+	want(t, ask(t, engineOf(n).Status).HoldingBack[0].State, "active")
+	n.Control.LeaseSources[0].IdleSeconds, n.Control.LeaseSources[0].Progress = 180, ago(280).UTC()
+	want(t, ask(t, engineOf(n).Status).HoldingBack[0].State, "silent")
 }
 
 func TestStatusSaysHowLongTheDisksLastWhileALeaseSourceIsDown(t *testing.T) {

@@ -18,6 +18,8 @@ import (
 const (
 	// sourceLag is how far a source may trail the clock, beyond any slack.
 	sourceLag = 20 * time.Second
+	// leaseSilence is how long a lease source may stand still and be called active.
+	leaseSilence = time.Minute
 	// correctionLag is how long a lease change may wait to be applied.
 	correctionLag = 2 * time.Second
 	// churnPercent of the addresses, and at least churnAddresses, may change hands in a minute.
@@ -114,8 +116,20 @@ func (w *warnings) ofLeaseSources(view *control.View, to, now hop.Time) {
 	}
 }
 
+// LeaseSources lists them, with those that have stood still for leaseSilence as silent. Settling
+// waits for those all the same.
+func LeaseSources(view *control.View) []api.Source {
+	sources := slices.Clone(view.LeaseSources)
+	for i, s := range sources {
+		if s.State == api.SourceActive && s.IdleSeconds > leaseSilence.Seconds() && hop.At(s.Progress) < view.Clock.Add(-leaseSilence) {
+			sources[i].State = api.SourceSilent
+		}
+	}
+	return sources
+}
+
 func holdingLeaseSources(view *control.View) []api.Source {
-	holding := slices.DeleteFunc(slices.Clone(view.LeaseSources), func(s api.Source) bool {
+	holding := slices.DeleteFunc(LeaseSources(view), func(s api.Source) bool {
 		return s.State == api.SourceEnded || s.State == api.SourceRetired
 	})
 	slices.SortFunc(holding, control.ByProgress)

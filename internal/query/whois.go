@@ -149,7 +149,7 @@ func (e *Engine) leaseWarnings(view *control.View, to hop.Time) (list []api.Warn
 	}
 	if view != nil && to > view.SettledBefore {
 		now, _ := e.now()
-		w.ofLeaseSources(view, to, hop.At(now))
+		w.ofLeaseSources(view, to, min(hop.At(now), view.Clock))
 	}
 	return w, why != ""
 }

@@ -56,7 +56,7 @@ func (f *fleet) addPod(p *pod) {
 	f.Holders = append(f.Holders, &p.Holder)
 }
 
-// addServices gives each Service's addresses to the service behind it.
+// addServices gives each Service's addresses to the service behind it, and starts the routes.
 func (f *fleet) addServices(services []*service, outside []*endpoints) {
 	labelled := map[label][]*pod{}
 	for _, s := range services {
@@ -75,8 +75,11 @@ func (f *fleet) addServices(services []*service, outside []*endpoints) {
 	for _, e := range outside {
 		behind[e.service] = append(behind[e.service], e)
 	}
+	f.Routes = map[ledger.Listener]ledger.Backend{}
 	for _, s := range services {
-		f.Holders = append(f.Holders, s.holder(s.selected(labelled), behind[s.qualifiedName]))
+		pods := s.selected(labelled)
+		f.Holders = append(f.Holders, s.holder(pods, behind[s.qualifiedName]))
+		s.addFronts(f.Routes, pods)
 	}
 }
 
@@ -90,7 +93,6 @@ func (f *fleet) addRoutes() {
 			agreed[p.Service] = maps.Clone(p.routes)
 		}
 	}
-	f.Routes = map[ledger.Listener]ledger.Backend{}
 	for service, routes := range agreed {
 		for port, to := range routes {
 			f.Routes[ledger.Listener{Service: service, Port: port}] = to

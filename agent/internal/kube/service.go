@@ -10,6 +10,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/api"
 )
 
 // endpointsAnnotation, set to "ignore" on a Service, leaves its outside endpoints for
@@ -31,8 +32,9 @@ func labelsOf(namespace string, labels map[string]string) []label {
 type service struct {
 	uid string
 	qualifiedName
-	selector  []label
-	addresses addresses
+	selector         []label
+	addresses        addresses
+	ports, nodePorts []uint16
 	// leadsOutside is true if its endpoints are its own to name.
 	leadsOutside bool
 }
@@ -42,6 +44,11 @@ func reduceService(o runtime.Object) *service {
 	s := &service{
 		uid: string(object.UID), qualifiedName: qualifiedName{object.Namespace, object.Name}, selector: labelsOf(object.Namespace, object.Spec.Selector),
 		leadsOutside: len(object.Spec.Selector) == 0 && object.Annotations[endpointsAnnotation] != "ignore",
+	}
+	for _, p := range object.Spec.Ports {
+		if s.ports = append(s.ports, uint16(p.Port)); p.NodePort != 0 {
+			s.nodePorts = append(s.nodePorts, uint16(p.NodePort))
+		}
 	}
 	s.addresses.add(ledger.Assigned, object.Spec.ClusterIPs...)
 	s.addresses.add(ledger.Heard, object.Spec.ExternalIPs...)
@@ -62,11 +69,35 @@ func (s *service) selected(labelled map[label][]*pod) []*pod {
 	})
 }
 
+// ownName has a suffix that keeps a Service apart from a controller of the same name.
+func (s *service) ownName() string { return s.namespace + "/" + s.name + ".svc" }
+
+// everyNode stands for them all in the route of a node port.
+const everyNode = "node:" + api.Wildcard
+
+// addFronts says whose calls are rejected under another name while s has no ready pods: at its node
+// ports, and at its own if it is over several services. Without pods, the routes stay as they were.
+func (s *service) addFronts(routes map[ledger.Listener]ledger.Backend, pods []*pod) {
+	var behind []string
+	for _, p := range pods {
+		if !p.Unsure && !slices.Contains(behind, p.Service) {
+			behind = append(behind, p.Service)
+		}
+	}
+	slices.Sort(behind)
+	to := ledger.Backend{Service: strings.Join(behind, ",")}
+	for _, port := range s.nodePorts {
+		routes[ledger.Listener{Service: everyNode, Port: port}] = to
+	}
+	for i := 0; i < len(s.ports) && len(behind) != 1; i++ {
+		routes[ledger.Listener{Service: s.ownName(), Port: s.ports[i]}] = to
+	}
+}
+
 // holder returns s as a part of the one service that its pods belong to, or else as a
 // service of its own.
 func (s *service) holder(pods []*pod, outside []*endpoints) *ledger.Holder {
-	// The suffix keeps a Service apart from a controller of the same name.
-	h := &ledger.Holder{Workload: s.uid, Name: s.name, Owner: ledger.Owner{Service: s.namespace + "/" + s.name + ".svc"}, Addresses: s.addresses}
+	h := &ledger.Holder{Workload: s.uid, Name: s.name, Owner: ledger.Owner{Service: s.ownName()}, Addresses: s.addresses}
 	if s.leadsOutside {
 		all := slices.Clone(s.addresses)
 		for _, e := range outside {
@@ -81,7 +112,7 @@ func (s *service) holder(pods []*pod, outside []*endpoints) *ledger.Holder {
 	if slices.ContainsFunc(pods, func(p *pod) bool { return p.ready }) {
 		h.Readiness = ledger.Ready
 	}
-	pods = slices.DeleteFunc(pods, func(p *pod) bool { return p.Unsure })
+	pods = slices.DeleteFunc(slices.Clone(pods), func(p *pod) bool { return p.Unsure })
 	if len(pods) == 0 {
 		h.Unsure = true // When a service's pods have all died, its callers matter most.
 	} else if !slices.ContainsFunc(pods, func(p *pod) bool { return p.Owner != pods[0].Owner }) {

@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -33,6 +34,7 @@ func TestAgainstAPIServer(t *testing.T) {
 		"pod on a dead node loses its address":       stalePod,
 		"node has the host network lease":            hostNetwork,
 		"cluster address goes to what is behind it":  clusterAddress,
+		"service and node port name their backends":  fronts,
 		"annotations mark a gateway":                 gateway,
 		"broken watch states no progress":            brokenWatch,
 		"silent watch states no progress":            silentWatch,
@@ -235,6 +237,38 @@ func clusterAddress(s *scene) {
 	s.catchUp()
 	s.want("10.96.9.1", time.Now(), "checkout") // Its callers still show while it has no pods.
 	s.want("10.96.9.2", time.Now(), "canary")
+}
+
+func fronts(s *scene) {
+	s.run(metav1.ObjectMeta{Name: "blue", Labels: map[string]string{"app": "pay"}}, ago(9), "10.9.1.1")
+	s.run(metav1.ObjectMeta{Name: "green", Labels: map[string]string{"app": "pay"}}, ago(9), "10.9.1.2")
+	_, err := s.k.CoreV1().Services(s.namespace).Create(s.Context(), &corev1.Service{ObjectMeta: named("pay"), Spec: corev1.ServiceSpec{
+		Type: corev1.ServiceTypeNodePort, ClusterIP: "10.96.9.9", Selector: map[string]string{"app": "pay"}, Ports: []corev1.ServicePort{{Port: 80, NodePort: 30080}},
+	}}, metav1.CreateOptions{})
+	rig.Check(s.T, err)
+	want := func(front string, port uint16, backends ...string) {
+		s.Helper()
+		var got []string
+		latest := s.Route(front, port, time.Now()).Time
+		for _, e := range s.Events(func(e api.Event) bool {
+			return e.Service == front && e.Port == port && e.Time.Equal(latest) && e.Backend != ""
+		}) {
+			got = append(got, strings.TrimPrefix(e.Backend, s.namespace+"/"))
+		}
+		if !slices.Equal(got, backends) {
+			s.Errorf("%s:%d is in front of %q, want %q", front, port, got, backends)
+		}
+	}
+	s.catchUp()
+	want(s.namespace+"/pay.svc", 80, "blue", "green")
+	want("node:*", 30080, "blue", "green")
+
+	s.remove("blue", 0)
+	s.catchUp()
+	s.remove("green", 0)
+	s.catchUp()
+	want(s.namespace+"/pay.svc", 80) // Its address is now green's own.
+	want("node:*", 30080, "green")
 }
 
 func gateway(s *scene) {

@@ -11,13 +11,14 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// A Listener is a port of a middlebox.
+// A Listener is a port of a middlebox, or of an address in front of some services.
 type Listener struct {
 	Service string `json:"service"`
 	Port    uint16 `json:"port"`
 }
 
-// A Backend is where a Listener forwards to. Port is 0 if it is not known.
+// A Backend is where a Listener forwards to. Port is 0 if it is not known. Service may list several,
+// parted by commas. In a snapshot, the zero Backend keeps the route that is on record.
 type Backend struct {
 	Service string `json:"backend"`
 	Port    uint16 `json:"backend_port,omitempty"`
@@ -51,6 +52,14 @@ func parsePort(text string) uint16 {
 
 // setRoutes adds the events that make routes the only ones from now on.
 func (b *book) setRoutes(routes map[Listener]Backend, now hop.Time) {
+	routes = maps.Clone(routes)
+	for l, to := range routes {
+		if to.Service == "" {
+			if routes[l] = b.routes[l]; b.routes[l].Service == "" {
+				delete(routes, l)
+			}
+		}
+	}
 	if maps.Equal(b.routes, routes) {
 		return
 	}
@@ -75,5 +84,7 @@ func (b *book) setRoutes(routes map[Listener]Backend, now hop.Time) {
 }
 
 func (b *book) emitRoute(at hop.Time, l Listener, to Backend) {
-	b.emit(at, api.Event{Kind: api.Route, Service: l.Service, Port: l.Port, Backend: to.Service, BackendPort: to.Port})
+	for backend := range strings.SplitSeq(to.Service, ",") {
+		b.emit(at, api.Event{Kind: api.Route, Service: l.Service, Port: l.Port, Backend: backend, BackendPort: to.Port})
+	}
 }

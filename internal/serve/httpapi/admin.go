@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/query"
 	"github.com/leasemap/leasemap/internal/serve/metrics"
 )
 
@@ -114,7 +115,7 @@ func (s *server) sources(kind api.SourceKind) ([]api.Source, *api.Error) {
 		return nil, s.engine.NotReady()
 	}
 	if kind != api.FlowSource {
-		sources = append(sources, view.LeaseSources...)
+		sources = append(sources, query.LeaseSources(view)...)
 	}
 	if kind == api.LeaseSource {
 		return sources, nil

@@ -59,7 +59,7 @@ func (im *importer) findLiveSources(ctx context.Context) error {
 	}
 	im.live = map[string]bool{}
 	for _, s := range answer.Sources {
-		im.live[s.Name] = s.State == api.SourceActive || s.State == api.SourceDeclared
+		im.live[s.Name] = s.State != api.SourceEnded && s.State != api.SourceRetired
 	}
 	return nil
 }

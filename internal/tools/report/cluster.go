@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -75,10 +76,13 @@ func (p *Page) Sources(a *api.SourcesAnswer) {
 }
 
 func (p *Page) health(s *api.Status) {
-	if s.Healthy {
-		p.heading(strong, "Healthy, says %s", s.Node)
-	} else {
+	switch {
+	case !s.Healthy:
 		p.heading(alarm, "NOT HEALTHY, says %s", s.Node)
+	case slices.ContainsFunc(s.HoldingBack, func(s api.Source) bool { return s.Kind == api.LeaseSource && s.State == api.SourceSilent }):
+		p.heading(alarm, "Healthy nodes, but A LEASE SOURCE IS SILENT and nothing settles, says %s", s.Node)
+	default:
+		p.heading(strong, "Healthy, says %s", s.Node)
 	}
 	for _, problem := range s.Problems {
 		p.line(notice, "  %s", problem)
