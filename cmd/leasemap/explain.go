@@ -28,7 +28,9 @@ a new call or a ghost, and when settling will decide.
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
 				q := during.query(args[0], args[1], samples)
-				q.By, q.Shares = api.By(by), f.rows()
+				if q.By = api.By(by); by != "" {
+					q.Shares = f.rows()
+				}
 				a, err := c.Explain(ctx, q)
 				return covered(a, a.Coverage, len(a.Edges)+len(a.Samples) == 0, func(p *report.Page) { p.Explain(args[0], args[1], &a) }), err
 			})

@@ -249,11 +249,11 @@ func fronts(s *scene) {
 	want := func(front string, port uint16, backends ...string) {
 		s.Helper()
 		var got []string
-		latest := s.Route(front, port, time.Now()).Time
-		for _, e := range s.Events(func(e api.Event) bool {
-			return e.Service == front && e.Port == port && e.Time.Equal(latest) && e.Backend != ""
-		}) {
-			got = append(got, strings.TrimPrefix(e.Backend, s.namespace+"/"))
+		routes := s.Events(func(e api.Event) bool { return e.Service == front && e.Port == port })
+		for _, e := range routes {
+			if e.Backend != "" && !slices.ContainsFunc(routes, func(later api.Event) bool { return later.Time.After(e.Time) }) {
+				got = append(got, strings.TrimPrefix(e.Backend, s.namespace+"/"))
+			}
 		}
 		if !slices.Equal(got, backends) {
 			s.Errorf("%s:%d is in front of %q, want %q", front, port, got, backends)

@@ -1,0 +1,105 @@
+package query
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+)
+
+// latestSpell reads the rule forwards. Each window has 0 for no flows, 1 for good ones, or 2 for a failure.
+func latestSpell(windows []int) (first, last int) {
+	first, last, good := -1, -1, false
+	for i, w := range windows {
+		if w == 2 && (first < 0 || i-last > 6 && good) {
+			first = i
+		}
+		if good = good || w == 1; w == 2 {
+			last, good = i, false
+		}
+	}
+	return first, last
+}
+
+func TestSinceIsTheLatestSpellInEveryAnswerAndRange(t *testing.T) {
+	for seed := range uint64(300) {
+		random, n := rand.New(rand.NewPCG(seed, 0)), newShop()
+		windows := make([]int, []int{12, 30, 32, 33, 90, 200}[seed%6])
+		for range 1 + random.IntN(12) {
+			windows[random.IntN(len(windows))] = 1
+		}
+		for range 1 + random.IntN(19) { // With 20 there could be a background.
+			windows[random.IntN(len(windows))] = 2
+		}
+		n.Add(0, ago(10*len(windows)+200), 1, "cart", "checkout")
+		n.Add(0, ago(10*len(windows)+200), 1, "cart", "gw", "checkout")
+		for i, w := range windows {
+			if path := [][]string{{"cart", "checkout"}, {"cart", "gw", "checkout"}}[random.IntN(2)]; w > 0 {
+				n.Add(random.IntN(3), ago(10*(len(windows)-i)), 1, path...).Fail(int64(w - 1))
+			}
+		}
+		first, last := latestSpell(windows)
+		due := fmt.Sprint(ago(10*(len(windows)-first)).UTC(), ago(10*(len(windows)-last-1)).UTC())
+		f := Filter{Callee: "checkout", Range: Range{Since: time.Duration(len(windows)) * 10 * time.Second}}
+		for i, a := range []api.Failures{edgesOf(t, n, f).Failures, blastOf(t, n, f).Failures, changesOf(t, n, Filter{Range: f.Range}).Failures} {
+			if len(a.Failing) != 1 || fmt.Sprint(a.Failing[0].Since, a.Failing[0].LastFailed) != due {
+				t.Fatalf("seed %d, answer %d: %v gives %+v, want %s", seed, i, windows, a.Failing, due)
+			}
+		}
+	}
+}
+
+func TestTotalOutageIsOngoingFromItsFifthFailure(t *testing.T) {
+	for _, since := range []time.Duration{time.Minute, 5 * time.Minute, time.Hour} {
+		n := newShop()
+		steady(n, "cart", 3600, 10, 10, 0)
+		steady(n, "cart", 10, 0, 5, 5)
+		steady(n, "web", 3600, 10, 10, 0)
+		steady(n, "web", 10, 0, 10, 2) // Strays.
+		a := edgesOf(t, n, Filter{Callee: "checkout", Range: Range{Since: since}})
+		want(t, []any{a.TotalFailing, a.TotalOngoing, a.Failing[0].Caller, a.Failing[0].RecentFailed, a.Failing[0].RecentFlows, a.Failing[0].Since.Sub(querytest.Now)}, "[1 1 cart 5 25 -10s]")
+	}
+}
+
+func TestOutageIsNotOverBecauseItsProbesAreBehind(t *testing.T) {
+	n := newShop()
+	steady(n, "cart", 300, 60, 10, 10)
+	ongoing := func() int { return edgesOf(t, n, Filter{Callee: "checkout"}).TotalOngoing }
+	n.Control.Fleet.Furthest, n.Control.Fleet.Newest = ago(161), ago(61)
+	want(t, ongoing(), "1")
+	n.Control.Fleet.Furthest = ago(1)
+	want(t, ongoing(), "0")
+}
+
+func TestFarCallsInABlastRadiusAreColouredByConfirmedPathsAlone(t *testing.T) {
+	n := newShop()
+	n.Add(0, ago(200), 10, "cart", "checkout")
+	n.Add(0, ago(900), 10, "web", "gw", "cart")
+	n.Add(1, ago(10), 10, "web", "gw", "cart")
+	n.Add(2, ago(10), 90, "web", "cart").Fail(90) // A ghost.
+	n.Add(0, ago(900), 10, "mobile", "lb", "cart")
+	n.Add(1, ago(10), 10, "mobile", "lb", "cart")
+	n.Add(0, ago(900), 10, "lb", "cart").Relay = true
+	relay := n.Add(2, ago(10), 10, "lb", "cart")
+	relay.Relay = true
+	relay.Fail(10)
+	n.Add(0, ago(200), 10, "search", "cart").Fail(10) // It has recovered.
+	n.Add(0, ago(10), 10, "search", "cart")
+	var got []string
+	for _, d := range blastOf(t, n, Filter{Callee: "checkout"}).Ranked.Services {
+		got = append(got, fmt.Sprintf("%s:%d/%d%s%s", d.Service, d.Failed, d.Flows, d.Trouble, d.Behind))
+	}
+	want(t, got, "[mobile:0/10hitlb cart:0/10 search:10/20 web:0/10]")
+}
+
+func TestGhostsCannotPushAVictimPastTheLimit(t *testing.T) {
+	n := newShop()
+	steady(n, "cart", 200, 150, 10, 10)
+	steady(n, "web", 30, 0, 900, 900)
+	steady(n, "search", 30, 0, 800, 800)
+	a := edgesOf(t, n, Filter{Callee: "checkout", Limit: 2})
+	want(t, []any{showFailing(a.Failing), a.TotalFailing, a.TotalOngoing, a.TotalFailingUnconfirmed}, "[[web:2700/2700 since 30 cart:50/50 since 200] 3 0 2]")
+}
