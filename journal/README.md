@@ -50,6 +50,8 @@ containers, with leases up to 90 s late.
 | | [Telling a new caller from a ghost](ghosts.md) |
 | Replication | [Direct writes to reused segments](wal.md) |
 | | [Check a disk before trusting it](old-disks.md) |
+| | [Keep a fence on its own node's disk, and search every order of events](fences.md) |
+| | [Judge no order by a copy that may be behind](judging-by-a-stale-copy.md) |
 | | [Placing and moving copies](placement.md) |
 | | [What grows with the cluster](scaling.md) |
 | | [Falling behind, and catching up](under-pressure.md) |

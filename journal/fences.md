@@ -37,7 +37,11 @@ the positions, and restarts. The floor was only in memory.
 | 2 | One or two, in 8 combinations | 2 | One | 0 | 13,904,697 | In CI |
 | 1 | A, or B | 2 | One | 1 | 5,607,176 | In CI |
 | 1 | A, or B | 3 | Any | 0 | 5,333,041 | In CI |
-BIG
+| 2 | A, or B | 2 | Any | 0 | 15,370,337 | Once |
+| 3 | B | 2 | A | 0 | 9,418,691 | Once |
+| 2 | B, then A | 3 | C | 0 | 12,975,500 | Once |
+| 2 | B | 2 | A | 1 | 64,172,922 | Once |
+
 A is the leader, and B and C are alike. At most three writes wait for one disk. A second search, of
 383,361 states, finds that from each the nodes recover once the faults end.
 

@@ -53,11 +53,12 @@ type Config struct {
 // An Engine answers questions. Its methods are safe from any goroutine, and call
 // done exactly once.
 type Engine struct {
-	cfg    Config
-	leased leasedNames
-	stops  *recent[*stops]
-	graphs *recent[graph]
-	hints  *recent[character.Verdicts]
+	cfg       Config
+	leased    leasedNames
+	highWater highWater
+	stops     *recent[*stops]
+	graphs    *recent[graph]
+	hints     *recent[character.Verdicts]
 }
 
 // New returns an engine.

@@ -19,7 +19,7 @@ const maxHoldingBack = 10
 func (e *Engine) Status(done func(*api.Status, *api.Error)) {
 	p, _ := e.plan(shard.Hops, Filter{}) // The default range is never refused.
 	p.empty = true
-	e.read(p, func(r *reading) { done(e.status(r), nil) })
+	e.read(p, func(r *reading) { done(e.highWater.raise(e.status(r)), nil) })
 }
 
 func (e *Engine) status(r *reading) *api.Status {
