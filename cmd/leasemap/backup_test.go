@@ -260,3 +260,30 @@ func TestRestoredClusterAnswersAsTheOriginalAndCarriesOn(t *testing.T) {
 		t.Errorf("afterwards there are %d late flows, and %d new ones", lateFlows(a), s.edges(final, minutes(80)).Flows)
 	}
 }
+
+func TestImportThatABackupCaughtUnfinishedEndsWhenItIsRunAgain(t *testing.T) {
+	file, archive := filepath.Join(t.TempDir(), "leases.jsonl"), filepath.Join(t.TempDir(), "backup.tar")
+	if err := os.WriteFile(file, must(json.Marshal(acquire(morning, 1, "db", ""))), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	importInto := func(s *site) api.Source {
+		must(s.run("import", file, "--to", s.Addr(0)))
+		var sources []api.Source
+		s.until("the import's end", func() bool {
+			sources = must(s.client.Sources(t.Context(), api.LeaseSource, api.SourceEnded, 0)).Sources
+			return len(sources) == 1
+		})
+		return sources[0]
+	}
+	old, s := planSite(t, 3).up(), planSite(t, 3)
+	if err := old.client.ChangeSource(t.Context(), api.SourceChange{Name: importInto(old).Name, Kind: api.LeaseSource, Action: api.Declare}); err != nil {
+		t.Fatal(err)
+	}
+	must(old.run("backup", archive, "--to", old.Addr(0)))
+	for node := range s.Nodes() {
+		must(s.restore(archive, node))
+	}
+	if source := importInto(s.up()); source.MustList || must(s.client.Whois(t.Context(), host(1), time.Now())).Service != "db" {
+		t.Errorf("the source is %+v, or db has lost its address", source)
+	}
+}

@@ -74,6 +74,9 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 		}
 		for _, c := range claims {
 			r, from := &records[c.first], max(end, c.from)
+			if from >= c.until || listed[r.fingerprint()] {
+				continue
+			}
 			// A release ends all of its workload's acquires, the sound ones too.
 			spares := func(o claim) bool {
 				other := &records[o.first]
@@ -82,7 +85,7 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 			}
 			release := record{fact: fact{addr: r.addr, time: from, from: from, flags: isRelease}, workload: r.workload, verdict: from}
 			repeat := slices.ContainsFunc(releases[first:], func(o record) bool { return sameEvent(&o, &release) })
-			if from < c.until && !repeat && sentBy(c, func(s sourceID) bool { return s == source }) && !slices.ContainsFunc(claims, spares) {
+			if !repeat && sentBy(c, func(s sourceID) bool { return s == source }) && !slices.ContainsFunc(claims, spares) {
 				releases = append(releases, release)
 			}
 		}

@@ -83,6 +83,8 @@ type importer struct {
 	oldestEvent records.Event
 	// live has the lease sources that were reporting to the cluster as the import began.
 	live map[string]bool
+	// first is the answer to the first lease request, which has no events.
+	first *api.LeaseResponse
 
 	mu     sync.Mutex
 	result Result

@@ -135,6 +135,9 @@ func (im *importer) post(ctx context.Context, request api.LeaseRequest) ([]api.T
 	ctx, cancel := im.patiently(ctx)
 	defer cancel()
 	answer, err := im.client.SendLeases(ctx, request)
+	if im.first == nil && err == nil {
+		im.first = &answer
+	}
 	return answer.TooLate, err
 }
 
@@ -153,6 +156,10 @@ func (im *importer) endLeases(ctx context.Context) error {
 	if im.leaseSource == "" {
 		return nil
 	}
-	_, err := im.post(ctx, api.LeaseRequest{Source: im.leaseSource, Last: true})
+	end := api.LeaseRequest{Source: im.leaseSource, Last: true}
+	if im.first != nil {
+		end.Listed = im.first.RestoredAt // A backup may have been taken during an earlier try.
+	}
+	_, err := im.post(ctx, end)
 	return err
 }
