@@ -61,42 +61,18 @@ type verdict struct {
 	missed uint64
 }
 
-// sightings has when some addresses had their first and last calls.
-type sightings struct {
-	left, reported map[netip.Addr]period
-	// earliest is the first of all, or 0.
-	earliest int64
-}
-
-type period struct{ first, last int64 }
-
-func newSightings() sightings {
-	return sightings{left: map[netip.Addr]period{}, reported: map[netip.Addr]period{}}
-}
-
-// add adds to one of s's maps, unless that is full.
-func (s *sightings) add(to map[netip.Addr]period, limit int, a netip.Addr, p period) bool {
-	if old, found := to[a]; found {
-		p = period{min(p.first, old.first), max(p.last, old.last)}
-	} else if len(to) >= limit {
-		return false
-	}
-	to[a], s.earliest = p, min(p.first, cmp.Or(s.earliest, p.first))
-	return true
-}
-
 func newAudit(cfg Config, since time.Time) *audit {
-	return &audit{Config: cfg, since: since, changed: make(chan struct{}, 1), stated: map[netip.Prefix]time.Time{}, unasked: newSightings()}
+	return &audit{Config: cfg, since: since, changed: make(chan struct{}, 1), stated: map[netip.Prefix]time.Time{}, unasked: newSightings(0)}
 }
 
 // leave notes that a call was left to the probe of an address.
 func (a *audit) leave(address netip.Addr, nanos int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.leaveLocked(address, period{nanos, nanos})
+	a.leaveLocked(keyOf(address), period{nanos, nanos})
 }
 
-func (a *audit) leaveLocked(address netip.Addr, p period) {
+func (a *audit) leaveLocked(address key, p period) {
 	if !a.unasked.add(a.unasked.left, maxLeft, address, p) {
 		a.overflowed, a.unasked.earliest = true, min(a.unasked.earliest, p.first)
 	}
@@ -106,7 +82,7 @@ func (a *audit) leaveLocked(address netip.Addr, p period) {
 func (a *audit) report(opener netip.Addr, nanos int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.unasked.add(a.unasked.reported, maxReported, opener, period{nanos, nanos})
+	a.unasked.add(a.unasked.reported, maxReported, keyOf(opener), period{nanos, nanos})
 }
 
 func (a *audit) setOwn(own []netip.Prefix) {
@@ -243,7 +219,7 @@ func (a *audit) query() *wire.ProbedQuery {
 	case <-a.changed:
 	default:
 	}
-	a.asked, a.unasked = a.unasked, newSightings()
+	a.asked, a.unasked = a.unasked, newSightings(len(a.unasked.left))
 	asked, own := a.asked, len(a.own)
 	prefixes := slices.Concat(a.own, slices.SortedFunc(maps.Keys(a.stated), netip.Prefix.Compare))
 	a.mu.Unlock()
@@ -258,19 +234,12 @@ func (a *audit) query() *wire.ProbedQuery {
 	}
 }
 
-func ascending(seen map[netip.Addr]period) (list wire.Addresses) {
-	for _, address := range slices.SortedFunc(maps.Keys(seen), netip.Addr.Compare) {
-		list.Add(address)
-	}
-	return list
-}
-
 // judgeLeft counts the addresses whose calls were missed. The exceptions go by what the probes
 // had stated at the time known, which includes their ranges for every call until due. It keeps
 // the addresses that can't be judged yet for the next query.
 func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64) (wrong string) {
 	for _, e := range exceptions {
-		p, found := a.asked.left[e.Address]
+		p, found := a.asked.left[keyOf(e.Address)]
 		from := p.first // When its calls began to have no probe.
 		switch {
 		case !found:
@@ -281,9 +250,9 @@ func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64) (wro
 		default:
 			continue
 		}
-		delete(a.asked.left, e.Address)
+		delete(a.asked.left, keyOf(e.Address))
 		if from > due {
-			a.leaveLocked(e.Address, period{from, p.last})
+			a.leaveLocked(keyOf(e.Address), period{from, p.last})
 			continue
 		}
 		a.verdict.missed++
@@ -297,7 +266,7 @@ func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64) (wro
 	// A full list says nothing of the addresses after it. They can't add to a notice.
 	cut := len(exceptions) >= api.MaxProbedExceptions && wrong == ""
 	for address, p := range a.asked.left {
-		if cut && address.Compare(exceptions[len(exceptions)-1].Address) > 0 {
+		if cut && address.addr().Compare(exceptions[len(exceptions)-1].Address) > 0 {
 			a.leaveLocked(address, p)
 		} else if p.last >= known { // Its probe may have stopped since.
 			a.leaveLocked(address, period{max(p.first, known), p.last})
@@ -308,7 +277,7 @@ func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64) (wro
 
 func (a *audit) judgeReported(exceptions []api.ProbedAddress) (wrong string) {
 	for _, e := range exceptions {
-		if p := a.asked.reported[e.Address]; p.last >= e.Since.UnixNano() && (e.Until.IsZero() || p.first < e.Until.UnixNano()) {
+		if p := a.asked.reported[keyOf(e.Address)]; p.last >= e.Since.UnixNano() && (e.Until.IsZero() || p.first < e.Until.UnixNano()) {
 			return fmt.Sprintf("the calls of %s count twice, since it has a probe and is not in --probed", e.Address)
 		}
 	}

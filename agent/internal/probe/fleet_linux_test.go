@@ -85,6 +85,7 @@ func (p play) machine(ctx context.Context, i int) string {
 	go a.run(ctx, cluster)
 
 	var (
+		flows      = make([]api.Flow, 0, 1)
 		mistakes   int
 		lag, worst time.Duration
 		found      string
@@ -92,7 +93,7 @@ func (p play) machine(ctx context.Context, i int) string {
 	decide := func(opener, callee netip.Addr, link uint32, want int) {
 		to := netip.AddrPortFrom(callee, 80)
 		c := call{opener: netip.AddrPortFrom(opener, 40000), dialled: to, callee: to, nanos: time.Now().UnixNano(), link: link, protocol: protoTCP}
-		if len(r.appendFlow(make([]api.Flow, 0, 1), &c, m)) != want {
+		if len(r.appendFlow(flows, &c, m)) != want {
 			mistakes++
 		}
 	}

@@ -59,7 +59,7 @@ func TestWhoReportsACall(t *testing.T) {
 			got += " states " + p.String()
 		}
 		for address := range a.unasked.left {
-			got += " leaves " + address.String()
+			got += " leaves " + address.addr().String()
 		}
 		if got != c.want {
 			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
