@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/internal/ingest/probed"
 	"github.com/leasemap/leasemap/wire"
@@ -21,12 +23,25 @@ const (
 	gatherRetry = 500 * time.Millisecond
 	// usualReach is further back than a probe asks about, unless it was kept from asking.
 	usualReach = 30 * time.Second
+	// maxUnstoredBytes bounds the descriptions that wait for one log: about 5,000 usual ones.
+	// Further probes are refused, and try again.
+	maxUnstoredBytes = 1 << 20
+	descriptionBytes = 128
 )
 
 // probes is what a node knows of the probes' machines.
 type probes struct {
 	lane     platform.Lane
 	gathered atomic.Pointer[gathered]
+	// unstored is the lane's own. It has a log for as long as an entry is on its way there.
+	unstored map[replica.GroupID]*descriptions
+}
+
+// descriptions wait to go into a log in one entry, so that a fleet which starts at once takes few.
+type descriptions struct {
+	list  []flowlog.Description
+	done  []func(*api.Error)
+	bytes int
 }
 
 type gathered struct {
@@ -53,15 +68,52 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 		return
 	}
 	answer := known.Answer(&q, scope)
-	finish := func(_ []byte, refusal *api.Error) {
+	finish := func(refusal *api.Error) {
 		answer.AgeSeconds = (n.env.Uptime() - known.at).Seconds()
 		done(answer, refusal)
 	}
 	if known.Has(q.Source, q.Machine) {
-		finish(nil, nil)
-	} else {
-		n.submit(n.logOf(wire.Slot(q.Source)), flowlog.EncodeMachine(&q), finish)
+		finish(nil)
+		return
 	}
+	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine)}
+	n.probes.lane.Do(func() { n.describe(d, finish) })
+}
+
+func (n *Node) describe(d flowlog.Description, done func(*api.Error)) {
+	if n.probes.unstored == nil {
+		n.probes.unstored = map[replica.GroupID]*descriptions{}
+	}
+	log := n.logOf(wire.Slot(d.Source))
+	waiting := n.probes.unstored[log]
+	if waiting == nil {
+		waiting = &descriptions{}
+		n.probes.unstored[log] = waiting
+		defer n.storeDescriptions(log)
+	}
+	if waiting.bytes > maxUnstoredBytes {
+		done(api.Errorf(api.CodeOverloaded, "too many probes are describing their machines at once"))
+		return
+	}
+	waiting.list, waiting.done = append(waiting.list, d), append(waiting.done, done)
+	waiting.bytes += descriptionBytes + len(d.Source) + len(d.Machine)
+}
+
+func (n *Node) storeDescriptions(log replica.GroupID) {
+	taken := n.probes.unstored[log]
+	if len(taken.list) == 0 {
+		delete(n.probes.unstored, log)
+		return
+	}
+	n.probes.unstored[log] = &descriptions{}
+	n.submit(log, flowlog.EncodeDescriptions(taken.list), func(_ []byte, refusal *api.Error) {
+		n.probes.lane.Do(func() {
+			for _, done := range taken.done {
+				done(refusal)
+			}
+			n.storeDescriptions(log)
+		})
+	})
 }
 
 func (n *Node) gatherProbes() {

@@ -25,6 +25,9 @@ const (
 	// stateWithin is how long after a call its own probe has stated its range, even if the
 	// call was a handshake with no answer.
 	stateWithin = handshakeWait + askGap
+	// returnWithin is how much later than this probe another may get through, when they start
+	// together or the cluster comes back.
+	returnWithin = 30 * time.Second
 	// stateFor is how long a range stays stated after its last call, for the others to ask about.
 	stateFor = time.Minute
 	// maxLeft bounds the addresses that wait to be checked, at about 5 MB. Those that were
@@ -202,7 +205,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	switch {
 	case last:
 		known, due = now, now
-	case now.Sub(a.answeredSince) < askEvery: // The others may be starting or retrying too.
+	case now.Sub(a.answeredSince) < returnWithin: // The others may be starting or retrying too.
 		due = a.since.Add(-1)
 	}
 	a.verdict.wrong = cmp.Or(a.judgeLeft(answer.Left, known.UnixNano(), due.UnixNano()), a.judgeReported(answer.Reported))

@@ -172,7 +172,7 @@ func (p play) run(t testing.TB, start, steady, after time.Duration) (cores, wors
 
 func TestProbesStartTogetherAndLoseControlsLeader(t *testing.T) {
 	t.Parallel()
-	play{probes: 200}.run(t, 0, 10*time.Second, 30*time.Second)
+	play{probes: 200}.run(t, 0, 10*time.Second, 50*time.Second)
 }
 
 // BenchmarkFleet plays Kestrel's machines. It needs about 4 cores and 10 GB of memory.

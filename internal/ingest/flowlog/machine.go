@@ -138,7 +138,7 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	case c.Source != nil:
 		return codec.Append(nil, m.state.changeSource(c.Source))
 	case c.Describe != nil:
-		m.state.describeMachine(c.Describe)
+		m.state.describeMachines(c.Describe)
 	case c.Fence != nil:
 		m.state.fence(c.Fence)
 	case c.Adopt != nil:

@@ -14,22 +14,26 @@ import (
 // may rest for 10 s, until it has checked its callers.
 const quietAfter = 20 * time.Second
 
-// A describeCommand stores what a probe says of its machine.
-type describeCommand struct {
+// A Description is what a probe says of its machine.
+type Description struct {
 	Source        string
 	WatchingSince hop.Time
 	Machine       wire.Machine
 }
 
-// EncodeMachine returns the entry that stores a query's machine.
-func EncodeMachine(q *wire.ProbedQuery) []byte {
-	return command{Describe: &describeCommand{q.Source, hop.Time(q.WatchingSince), q.Machine}}.encode()
+type describeCommand struct{ Machines []Description }
+
+// EncodeDescriptions returns the entry that stores them.
+func EncodeDescriptions(ds []Description) []byte {
+	return command{Describe: &describeCommand{ds}}.encode()
 }
 
-// describeMachine does nothing if the source's slot has moved. The probe says it again.
-func (s *state) describeMachine(c *describeCommand) {
-	if src := s.source([]byte(c.Source)); src != nil {
-		src.Machine, src.ProbedSince = c.Machine, cmp.Or(src.ProbedSince, c.WatchingSince)
+// describeMachines passes over a source whose slot has moved. Its probe says it again.
+func (s *state) describeMachines(c *describeCommand) {
+	for _, d := range c.Machines {
+		if src := s.source([]byte(d.Source)); src != nil {
+			src.Machine, src.ProbedSince = d.Machine, cmp.Or(src.ProbedSince, d.WatchingSince)
+		}
 	}
 }
 
