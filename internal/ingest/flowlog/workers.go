@@ -83,7 +83,7 @@ func (u *usage) measure(env platform.Env) {
 }
 
 func newWorkers(l *leader, leases join.Leases) *workers {
-	places := min(l.m.cfg.Env.Cores(), max(1, l.m.cfg.Env.Memory().Scale(maxWorkers))) + 1
+	places := min(l.m.cfg.Env.Cores(), max(leastWorkers, l.m.cfg.Env.Memory().Scale(maxWorkers))) + 1
 	ws := &workers{l: l, leases: leases, all: make([]*worker, places), indexedBy: map[uint64]*worker{}}
 	ws.usage = usage{at: l.now(), cpu: l.m.cfg.Env.CPU()}
 	ws.oldest.Store(uint64(l.m.state.oldestPosition()))
