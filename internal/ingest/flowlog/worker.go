@@ -31,8 +31,8 @@ type worker struct {
 	indexing bool
 	// These belong to the group's lane. Busy says that it has yet to finish or pass over
 	// the job that it was offered at offeredAt.
-	busy              bool
-	offeredAt, usedAt time.Duration
+	busy                         bool
+	startedAt, offeredAt, usedAt time.Duration
 	// position is the joiner's. It may trail every step that the log still lists, when
 	// the shards had those from an earlier leader.
 	position atomic.Uint64
@@ -52,7 +52,7 @@ func newWorker(team *workers, indexing bool) *worker {
 	l, env := team.l, team.l.m.cfg.Env
 	dir := fmt.Sprintf("%s/%016x", IndexDir, env.Random())
 	w := &worker{
-		l: l, team: team, lane: env.NewLane("join"), indexing: indexing,
+		l: l, team: team, lane: env.NewLane("join"), indexing: indexing, startedAt: l.now(),
 		dir: dir, reader: entryReader{group: l.m.group}, joiner: join.New(team.leases, env.FS(), dir),
 	}
 	w.position.Store(team.oldest.Load())

@@ -252,6 +252,10 @@ func (ws *workers) tidy() {
 	ws.tidiedAt = now
 	ws.oldest.Store(uint64(s.oldestPosition()))
 	surplus := ws.all[ws.affordable():ws.indexers()]
+	// A worker keeps the memory of its largest work. After a burst that alone could have flows refused for good.
+	if !ws.l.corrections.behind && ws.l.m.cfg.Env.Memory().Short() {
+		surplus = slices.DeleteFunc(slices.Clone(ws.all), func(w *worker) bool { return w == nil || now-w.startedAt < restTime })
+	}
 	for first, w := range ws.indexedBy {
 		if k := s.block(first); k == nil || k.settled() || !w.busy && slices.Contains(surplus, w) {
 			delete(ws.indexedBy, first)
@@ -269,4 +273,5 @@ func (ws *workers) tidy() {
 			w.lane.Do(w.keepUp)
 		}
 	}
+	ws.at(0)
 }

@@ -259,3 +259,15 @@ func TestABacklogOfLeasesLeavesFewWorkers(t *testing.T) {
 	}
 	b.recover()
 }
+
+func TestWorkersStartAfreshWhileMemoryIsShort(t *testing.T) {
+	b := startBusyLog(t, 0)
+	b.world.Run(time.Minute)
+	team := b.machine.leader.Load().workers
+	first := team.all[0]
+	b.world.Node("a").SetMemory(platform.Memory{Used: 1, Limit: 1})
+	if b.world.Run(restTime / 2); team.all[0] == first || b.workers != 1 {
+		t.Errorf("there are %d workers, and the first is as it was: %v", b.workers, team.all[0] == first)
+	}
+	b.recover()
+}
