@@ -27,8 +27,8 @@ seconds for a new edge at p99, in the worst seed: of 12 for 0.3.0 (bae1c2c), and
 | A follower stands whenever its leader is slow, and Raft's pre-vote is the quorum | Rejected on paper. The leader's next append cancels the candidacy, so the candidate must ignore it. With the third node dead, that stops all commits |
 | **Followers complain to each other, and a quorum of them treats the leader as dead** | A complaint's own round trip proves that the two are quick *now*. Nothing waits for the slow node |
 
-The score is the longer of two waits: the peer's oldest unfinished write, and the round trip to it. Both ride on each frame's header,
-for 32 bytes. A lack of CPU needs no measure of its own, since it shows in both. Commit time is gone: it measured the quorum.
+The score is the longer of two waits: the peer's own, for its disk or a CPU, and the round trip to it. Both ride on each frame's header,
+for 32 bytes. Commit time is gone: it measured the quorum.
 
 The one piece of memory is how long a node's leads stay away: 20 times as long as it was slow, and a minute at most. With a flat
 minute, one 0.8 s sync would leave two nodes with three's load for that long. Nothing else waits for it.
@@ -63,4 +63,6 @@ The same test, as the worst p99 over 36 to 72 seeds.
   trials then gave 1.3 to 1.9 s. A first version stopped trying once a pulse came, and missed in two trials of eight: each direction backs off alone.
 - **Any relayed echo shows a working relay.** A delayed node's frames come in bursts, each gap starts a race, and an echo from an earlier race won it.
   Status then blamed a link, and a sound node. Probes now carry their tick.
+- **A lack of CPU shows in writes and round trips, and needs no measure of its own.** One schedule in 10,000 (219834) had a node whose loop was 0.4 s behind.
+  Each wait stayed under the limit, but a commit takes several turns on that loop, and answers were 6 s stale. A node now reports four times its timers' lateness.
 - **Late ticks show a lack of CPU.** A quota's period is 100 ms, and so is a tick's, so they fall into step. A second timer measures it.

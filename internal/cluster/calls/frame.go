@@ -47,7 +47,7 @@ func (h header) append(dst []byte) []byte {
 	v := h.vitals
 	for _, n := range [...]uint64{
 		h.cluster, uint64(h.store), h.boot, uint64(h.bootMark), uint64(h.mark),
-		uint64(v.Sent), uint64(v.Echo), uint64(v.Write), packed.Bit(v.FindsSlow),
+		uint64(v.Sent), uint64(v.Echo), uint64(v.Wait), packed.Bit(v.FindsSlow),
 	} {
 		dst = binary.LittleEndian.AppendUint64(dst, n)
 	}
@@ -186,7 +186,7 @@ func parseFrame(frame []byte) (header, []item, error) {
 		return header{}, nil, errBadFrame
 	}
 	word := func(i int) uint64 { return binary.LittleEndian.Uint64(frame[1+8*i:]) }
-	vitals := health.Vitals{Sent: time.Duration(word(5)), Echo: time.Duration(word(6)), Write: time.Duration(word(7)), FindsSlow: word(8) != 0}
+	vitals := health.Vitals{Sent: time.Duration(word(5)), Echo: time.Duration(word(6)), Wait: time.Duration(word(7)), FindsSlow: word(8) != 0}
 	h := header{word(0), roster.StoreID(word(1)), word(2), wal.Mark(word(3)), wal.Mark(word(4)), vitals}
 	r := frameReader{packed.Reader{Rest: frame[headerBytes:]}}
 	var items []item

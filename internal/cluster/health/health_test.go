@@ -38,7 +38,7 @@ func (s *scene) run(ticks loop.Tick, a, b fare) {
 		for p, f := range map[*Peer]fare{s.a: a, s.b: b} {
 			if f != (fare{}) {
 				p.Hear(s.now)
-				s.Note(p, Vitals{Sent: 1, Echo: s.uptime() - f.roundTrip, Write: f.write}, s.now, s.uptime())
+				s.Note(p, Vitals{Sent: 1, Echo: s.uptime() - f.roundTrip, Wait: f.write}, s.now, s.uptime())
 			}
 		}
 		s.Tick(s.now)

@@ -26,8 +26,8 @@ type Vitals struct {
 	// Sent is the sender's uptime. Echo is the Sent of the last frame that it got from the receiver,
 	// plus the time since, or 0. What that lacks of the receiver's uptime is the round trip.
 	Sent, Echo time.Duration
-	// Write is how long its oldest unfinished write has waited.
-	Write time.Duration
+	// Wait is how long a commit waits there, for its disk or for a CPU.
+	Wait time.Duration
 	// FindsSlow says that it finds the receiver slow.
 	FindsSlow bool
 }
@@ -45,10 +45,10 @@ type Peer struct {
 	slowAt, trustedAt     loop.Tick
 }
 
-// score is how long whoever needs the peer waits for it. A lack of CPU shows in both parts.
-func (p *Peer) score() time.Duration { return max(p.last.Write, p.roundTrip) }
+// score is how long whoever needs the peer waits for it.
+func (p *Peer) score() time.Duration { return max(p.last.Wait, p.roundTrip) }
 
-// Behind reports whether the peer keeps this node waiting much longer than its own writes do.
+// Behind reports whether the peer keeps this node waiting much longer than it waits itself.
 // That may yet be the fault of this node's network, or of everybody's.
 func (p *Peer) Behind(now loop.Tick) bool { return p.behindAt != 0 && now-p.behindAt < SuspectAfter }
 
@@ -66,6 +66,8 @@ type Table struct {
 	writing []time.Duration
 	// longWrite is the longest of the last second's writes, which ended at longWriteAt.
 	longWrite, longWriteAt time.Duration
+	// lateness has how late the last two timers ran.
+	lateness [2]time.Duration
 }
 
 // Add makes a row.
@@ -95,6 +97,12 @@ func (t *Table) unfinished(uptime time.Duration) time.Duration {
 	return uptime - t.writing[0]
 }
 
+// NoteTimer takes how late a timer on the loop's lane ran.
+func (t *Table) NoteTimer(late time.Duration) { t.lateness = [2]time.Duration{late, t.lateness[0]} }
+
+// cpuWait is for a commit's four turns on the loop's lane. One late timer may have been a pause.
+func (t *Table) cpuWait() time.Duration { return 4 * min(t.lateness[0], t.lateness[1]) }
+
 // ownWrite errs on the long side, where Vitals err on the short: a slow disk's next write may
 // only just have begun.
 func (t *Table) ownWrite(uptime time.Duration) time.Duration {
@@ -103,7 +111,7 @@ func (t *Table) ownWrite(uptime time.Duration) time.Duration {
 
 // Tell returns the vitals for a frame to p.
 func (t *Table) Tell(p *Peer, now loop.Tick, uptime time.Duration) Vitals {
-	v := Vitals{Sent: uptime, Write: t.unfinished(uptime), FindsSlow: p.WasSlow(now)}
+	v := Vitals{Sent: uptime, Wait: max(t.unfinished(uptime), t.cpuWait()), FindsSlow: p.WasSlow(now)}
 	if p.last.Sent != 0 {
 		v.Echo = p.last.Sent + uptime - p.lastAt
 	}
@@ -114,7 +122,7 @@ func (t *Table) Tell(p *Peer, now loop.Tick, uptime time.Duration) Vitals {
 func (t *Table) Note(p *Peer, v Vitals, now loop.Tick, uptime time.Duration) {
 	// An echo of this node's last boot lies in the future, and counts as quick.
 	p.last, p.lastAt, p.roundTrip = v, uptime, uptime-cmp.Or(v.Echo, uptime)
-	if MuchWorse(p.score(), t.ownWrite(uptime)) {
+	if MuchWorse(p.score(), max(t.ownWrite(uptime), t.cpuWait())) {
 		p.behindSince, p.behindAt = cmp.Or(p.behindSince, now), now
 	} else {
 		p.behindSince, p.behindAt = 0, 0
@@ -149,8 +157,8 @@ const (
 	Network Cause = "network"
 )
 
-// Verdict says why this node is slow, if two peers find it so. Starved says that it waits for a CPU.
-func (t *Table) Verdict(now loop.Tick, uptime time.Duration, starved bool) Cause {
+// Verdict says why this node is slow, if two peers find it so.
+func (t *Table) Verdict(now loop.Tick, uptime time.Duration) Cause {
 	accusers := 0
 	for _, p := range t.peers {
 		if p.last.FindsSlow && now-p.HeardAt < SuspectAfter {
@@ -160,7 +168,7 @@ func (t *Table) Verdict(now loop.Tick, uptime time.Duration, starved bool) Cause
 	switch {
 	case accusers < 2:
 		return ""
-	case starved:
+	case t.cpuWait() > tolerable/4:
 		return CPU
 	case t.ownWrite(uptime) > tolerable/2:
 		return Disk

@@ -74,6 +74,7 @@ var slowings = map[string]struct {
 }{
 	"slow disk": {health.Disk, func(n *node, on time.Duration) { n.Disk.SetSyncDelay(on * time.Second) }},
 	"hung disk": {health.Disk, func(n *node, on time.Duration) { n.Disk.SetSyncDelay(on * 10 * time.Second) }},
+	"starved":   {health.CPU, func(n *node, on time.Duration) { n.SetWorkTime(on * 20 * time.Millisecond) }},
 	"delay":     {health.Network, func(n *node, on time.Duration) { n.SetDelay(on * 700 * time.Millisecond) }},
 }
 

@@ -12,9 +12,7 @@ import (
 // A gauge follows what this node's peers think of it. That moves no lead: it only sends
 // clients elsewhere, and tells the person on call.
 type gauge struct {
-	slow health.Cause
-	// lateness is how late timers ran in about the last second.
-	lateness  time.Duration
+	slow      health.Cause
 	reporting bool
 }
 
@@ -25,13 +23,10 @@ func (h *Host) checkHealth() {
 	g, l, uptime := &h.gauge, h.loop, h.loop.Env.Uptime()
 	// The ticks themselves fall into step with a CPU quota, whose period is the same.
 	if l.Every(2) {
-		l.Lane.After(loop.TickEvery/2, func() {
-			late := min(l.Env.Uptime()-uptime-loop.TickEvery/2, loop.TickEvery/3) // One pause is no lack of CPU.
-			g.lateness += (late - g.lateness) / 5
-		})
+		l.Lane.After(loop.TickEvery/2, func() { h.peers.Health.NoteTimer(l.Env.Uptime() - uptime - loop.TickEvery/2) })
 	}
 	h.peers.Health.Tick(l.Now)
-	slow := h.peers.Health.Verdict(l.Now, uptime, g.lateness > loop.TickEvery/10)
+	slow := h.peers.Health.Verdict(l.Now, uptime)
 	// A spell keeps its first cause, since the peers' word outlasts the symptom.
 	if (slow == "") == (g.slow == "") {
 		return

@@ -24,7 +24,6 @@ type Group interface {
 	Lane() platform.Lane
 	Propose(data []byte, done func(result []byte, err error))
 	ReadEntry(index uint64, buf []byte) ([]byte, error)
-	// SetBacklog says for how long work has waited for this leader.
 }
 
 // Cluster is the rest of the cluster, as a flow log's node sees it. Its methods are
