@@ -42,6 +42,9 @@ the positions, and restarts. The floor was only in memory.
 | 2 | B, then A | 3 | C | 0 | 12,975,500 | Once |
 | 2 | B | 2 | A | 1 | 64,172,922 | Once |
 
+One more, with 2 restarts, B old, 2 fences of C and a delayed message, had found no loss when it ran out
+of its 12 minutes, at over 12 GB.
+
 A is the leader, and B and C are alike. At most three writes wait for one disk. A second search, of
 383,361 states, finds that from each the nodes recover once the faults end.
 
