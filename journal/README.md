@@ -19,6 +19,8 @@ containers, with leases up to 90 s late.
 | | [Fewer wake-ups](wake-ups.md) |
 | | [What refusing costs](overload.md) |
 | | [Credit, and live flows first](credit.md) |
+| | [One budget for senders](budget.md) |
+| | [Keeping within memory and files](limits.md) |
 | | [What a flow log stores, and what it works out again](flow-log.md) |
 | Join | [An append-only lease table, with an archive](lease-table.md) |
 | | [A record for each source's copy of an acquire](rival-claims.md) |

@@ -1,0 +1,46 @@
+# Keeping within memory and files
+
+## Problem
+
+With 800 MB of data allowed (`ulimit -d`), the nodes of release 0.3.0 died as leases returned after 50 s. With 4,096 files
+allowed, 12,000 idle HTTP connections shut out new probes and `/livez`, since only idle streams were ever ended.
+
+## Memory
+
+Each row adds one change, on `bench --rate 1000000 --lease-outage 50s` with that limit, built with cgo, on a shared 32-core VM. One run each.
+
+| Change | Result |
+|---|---|
+| None | Died in `pthread_create`. Each thread's stack is 8 MiB of "data", and a node had 20 to 30 |
+| Go's memory limit at seven eighths of what is left, and stacks of 512 KiB | Died as the leases returned. Under the same soft limit and no `ulimit`, a node had 555 MiB resident, and its mappings grew by 150 MiB more than its resident memory did |
+| The limit at three quarters, and refusal at seven eighths of that (97d9ed3) | Lived through the return, and died 65 s later, while it refused |
+| `GODEBUG=harddecommit=1`; smaller caches; one worker (fa82d57) | What is mapped now follows what is resident. Died after 115 s. The judge of ghosts had grown to 112 MB, and the burst after a refusal took 110 MB more to count |
+| The judge gives way first; the bounds on uncounted flows shrink too (6d7eeec) | 180 s with no refusal, 509 MiB resident at most, exact. At 3M flows a second: 442 refusals, exact |
+
+The wrong guess was that garbage was the cause, so that a soft limit would do. A limit on data counts mappings, and Go keeps what it
+has given back mapped and writable. Holes between large tables came to a third of the heap. Taking them off the soft limit was
+not built: a lower limit gives back more, which would lower it again. The runtime's documents call `harddecommit` a debugging aid. It is
+used only under a `ulimit` on memory, where the alternative is to waste a third. A cgroup counts resident pages and needs none of this.
+
+The fault test's `memory-cap` is harder: all 350,000 leases are late, and half of the fleet brings a backlog.
+
+| Change | Settling caught up after |
+|---|---|
+| No limit | 6.8 s |
+| One worker | Over 30 s, twice, which fails. Corrections had a tenth of its time |
+| Two workers | 19 s. One node then refused for another minute, since its idle workers kept 240 MB of buffers |
+| Workers start afresh while memory is short (a49f1cf) | 12.7 s, and healthy as the load ended |
+
+Not covered: no run was under a cgroup's limit, which `automemlimit` reads. Only flows are refused, and only by a node's own logs. So a
+node that leads none, or one that is asked many heavy questions, is protected by collection and its smaller bounds alone.
+
+## Connections
+
+| Option | Judgement |
+|---|---|
+| End the connection that has been silent for longest | Not built. A flood is always newer than a probe's last batch |
+| Spare a connection for its first 250 ms | Not built. The flood then waits in the kernel's queue, ahead of the health check |
+| Three lines (idle, in a request, resting stream); end the first of the longest | Kept. A flood evicts its own kind, and streams at work are in no line, so a batch takes no lock |
+
+With 12,000 idle connections that each come back a second after they are dropped, a new connection got through `/livez` and had
+its credit in 0.14 s at worst. On 0.3.0 nearly all were closed at once, and new edges took 13 s.
