@@ -9,6 +9,9 @@ import (
 // maxSteps is how many middleboxes a hop is followed through.
 const maxSteps = 8
 
+// maxLookedUp is the largest group of callees whose hops are looked up. Beyond it, all are read.
+const maxLookedUp = 32
+
 // Forwarding is all that is known of where middleboxes sent flows in one window.
 type Forwarding struct {
 	Routes   *Routes
@@ -68,11 +71,16 @@ func (f Forwarding) backend(proxy hop.Party) (door, bool) {
 // Candidates returns, in dst's memory, rising and disjoint ranges that hold every
 // hop whose path can match the filter. They may hold others too.
 func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {
-	if filter.Callee == Any {
-		return append(dst[:0], AllKeys)
-	}
-	dst = append(dst[:0], ServiceKeys(filter.Callee))
 	reached := append(make([]hop.ServiceID, 0, maxSteps), filter.Callee)
+	if filter.Callee == Any {
+		if reached = filter.Callees.Members(); len(reached) == 0 || len(reached) > maxLookedUp {
+			return append(dst[:0], AllKeys)
+		}
+	}
+	dst = dst[:0]
+	for _, callee := range reached {
+		dst = append(dst, ServiceKeys(callee))
+	}
 	reach := func(s hop.ServiceID) {
 		if !slices.Contains(reached, s) {
 			reached = append(reached, s)

@@ -1,6 +1,7 @@
 package collapse
 
 import (
+	mathbits "math/bits"
 	"unique"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -60,9 +61,9 @@ func (g Group) FirstIn(via Via) (hop.ServiceID, bool) {
 
 // Members lists the group's services, in order.
 func (g Group) Members() (members []hop.ServiceID) {
-	for s := range hop.ServiceID(8 * len(g.Bits())) {
-		if g.Admits(s) {
-			members = append(members, s)
+	for i, b := range []byte(g.Bits()) {
+		for ; b != 0; b &= b - 1 {
+			members = append(members, hop.ServiceID(8*i+mathbits.TrailingZeros8(b)))
 		}
 	}
 	return members

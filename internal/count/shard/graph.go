@@ -69,14 +69,17 @@ func (s *scratch) vouchers(part *Part) []linkSource {
 // linkDigest splits a table into links, and the rows that have a Via.
 func (s *scratch) linkDigest(t collapse.Table) *digest {
 	d := &digest{links: s.links(counted{Table: t})}
-	paths := map[collapse.PathID]collapse.PathID{}
-	for _, row := range t.Rows {
-		if path := t.Paths[row.Path]; path.Via != "" {
-			if _, ok := paths[row.Path]; !ok {
-				paths[row.Path], d.table.Paths = collapse.PathID(len(d.table.Paths)), append(d.table.Paths, path)
-			}
-			row.Path = paths[row.Path]
-			d.table.Rows = append(d.table.Rows, row)
+	ids := make([]collapse.PathID, len(t.Paths)) // One more than each has in the digest, or zero.
+	for i, path := range t.Paths {
+		if path.Via != "" {
+			d.table.Paths = append(d.table.Paths, path)
+			ids[i] = collapse.PathID(len(d.table.Paths))
+		}
+	}
+	d.table.Rows = make([]collapse.Row, 0, len(t.Rows)-len(d.links))
+	for i := range t.Rows {
+		if row := &t.Rows[i]; ids[row.Path] != 0 {
+			d.table.Rows = append(d.table.Rows, collapse.Row{Path: ids[row.Path] - 1, Caller: row.Caller, Total: row.Total})
 		}
 	}
 	return d

@@ -30,9 +30,11 @@ func (r *reading) series(q Question, part *Part) error {
 			row := &r.piece.Rows[n]
 			path := &r.piece.Paths[row.Path]
 			pair := Pair(pairKey(path, row.Caller))
-			if way, asked := slices.BinarySearchFunc(q.Ways, Way{pair, path.Via, row.Caller.Middlebox()}, Way.Compare); asked {
-				cell := &part.PairPoints[(len(q.Pairs)+way)*points+i]
-				*cell = cell.Plus(row.Count)
+			if len(q.Ways) > 0 {
+				if way, asked := slices.BinarySearchFunc(q.Ways, Way{pair, path.Via, row.Caller.Middlebox()}, Way.Compare); asked {
+					cell := &part.PairPoints[(len(q.Pairs)+way)*points+i]
+					*cell = cell.Plus(row.Count)
+				}
 			}
 			if row.Caller.Middlebox() {
 				continue

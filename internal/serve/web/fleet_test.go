@@ -116,12 +116,12 @@ func (f *fleet) writeHistory() {
 	call(20, then, "shop/checkout", "zones", 80)
 	call(1, then, "shop/cart", "shop/*s", 80)
 	call(5, then, "dns", "zones", 80)
-	call(95, then, "dns", "payments", 80) // So those beyond it depend on zones by little.
 	for i := range crowd {
 		name := fmt.Sprintf("job-%04d", i)
 		events = append(events, f.deploy(name, api.RoleService))
 		call(2, then, name, "dns", 53)
 	}
+	call(95, then, "dns", "job-0000", 80) // So those beyond dns depend on zones by little.
 	f.sendLeases(events...)
 	f.sendFlows(flows)
 	f.awaitFinal()

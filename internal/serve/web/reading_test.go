@@ -37,7 +37,7 @@ func rateIsThatOfNow(s scene) {
 	if average, _ := strconv.ParseFloat(rates[1], 64); now < 100 || now > 250 || average <= 0 || average > 15 {
 		s.Errorf("200 flows a second for 20 s read as %q, now and on average", rates)
 	}
-	page.WantAll("#confirmed-callers td.now", "stopped")
+	page.WantAll("#confirmed-callers td.now", "0")
 	page.Press("2")
 	page.WantAll("#new-callers td.now", "0")
 }
@@ -57,7 +57,7 @@ func blastRadiusFoldsHub(s scene) {
 	page := s.open("?service=zones&view=blast" + s.past())
 	page.WantText("#blast-hubs", "dns→zones9,000 beyond")
 	page.WantText("#blast-ranked", "shop/cart→shop/checkout→zones")
-	page.WantAll("#blast-ranked tr:nth-child(-n+2) td:nth-child(2)", "100.0%", "25.0%")
+	page.WantAll("#blast-ranked tr:nth-child(-n+2) td:nth-child(2)", "25.0%", "25.0%")
 	page.WantAll(".picture .fold.box", "9,000 beyond")
 	page.WantTrue(`document.querySelectorAll(".picture .head").length === document.querySelectorAll(".box").length - 1`)
 

@@ -66,10 +66,12 @@ func dependentRow(d api.Dependent) []string {
 		depends = percent(max(1, int64(d.Dependence*whole)), whole)
 	}
 	var note string
-	if d.Trouble == api.CallFailing {
+	switch d.Trouble {
+	case api.CallFailing:
 		note = failingNow(d.RecentFailed, d.RecentFlows)
-	} else if d.Trouble == api.CallHit {
+	case api.CallHit:
 		note = hitBehind(d.Behind)
+	case api.CallQuiet: // Its state says so.
 	}
 	return []string{d.Service, depends, flows, failures(d.Failed), labelled(string(d.Certainty), d.Likely), path(d.Path), note}
 }
