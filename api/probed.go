@@ -17,6 +17,8 @@ const (
 type ProbedAnswer struct {
 	// AgeSeconds is how long ago the node read what the probes have said of their machines.
 	AgeSeconds float64 `json:"age_seconds"`
+	// EverySeconds is how often each probe should ask.
+	EverySeconds float64 `json:"every_seconds"`
 	// Left has the addresses left to other probes that did not have one all the time.
 	Left []ProbedAddress `json:"left"`
 	// Reported has the addresses taken to have no probe that did have one.

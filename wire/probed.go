@@ -38,7 +38,9 @@ type ProbedQuery struct {
 	// WatchingSince is when the probe began to watch, and Since is the time of the
 	// earliest call that it asks about.
 	WatchingSince, Since int64
-	Machine              Machine
+	// Unless MissedUntil is 0, an earlier answer showed that calls in this time were missed.
+	MissedFrom, MissedUntil int64
+	Machine                 Machine
 	// It left the calls of the addresses in Left to their own probes, and took those in
 	// Reported to have none.
 	Left, Reported Addresses
@@ -48,7 +50,9 @@ type ProbedQuery struct {
 func (q *ProbedQuery) Append(dst []byte) []byte {
 	le := binary.LittleEndian
 	dst = appendSized(appendSized(append(dst, probedVersion), q.Source), string(q.Scope))
-	dst = le.AppendUint64(le.AppendUint64(dst, uint64(q.WatchingSince)), uint64(q.Since))
+	for _, t := range []int64{q.WatchingSince, q.Since, q.MissedFrom, q.MissedUntil} {
+		dst = le.AppendUint64(dst, uint64(t))
+	}
 	for _, part := range [][]byte{q.Machine, q.Left.four, q.Left.six, q.Reported.four, q.Reported.six} {
 		dst = append(le.AppendUint32(dst, uint32(len(part))), part...)
 	}
@@ -63,11 +67,11 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 	}
 	part := func() []byte { return r.take(int(r.number(4))) }
 	q := ProbedQuery{
-		Source: string(r.sized()), Scope: Scope(r.sized()), WatchingSince: r.time(), Since: r.time(),
+		Source: string(r.sized()), Scope: Scope(r.sized()), WatchingSince: r.time(), Since: r.time(), MissedFrom: r.time(), MissedUntil: r.time(),
 		Machine: part(), Left: Addresses{part(), part()}, Reported: Addresses{part(), part()},
 	}
 	switch {
-	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || !q.Left.whole() || !q.Reported.whole():
+	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || q.MissedFrom < 0 || !q.Left.whole() || !q.Reported.whole():
 		return ProbedQuery{}, errProbed
 	case max(q.Left.Len(), q.Reported.Len()) > MaxProbedAddresses:
 		return ProbedQuery{}, fmt.Errorf("a list has over %d addresses", MaxProbedAddresses)

@@ -9,6 +9,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
@@ -17,12 +18,11 @@ import (
 )
 
 const (
-	// Each node reads all probes' machines from the flow logs each gatherEvery, or after
-	// gatherRetry if that failed. A probe's progress waits for it.
-	gatherEvery = 3 * time.Second
-	gatherRetry = 500 * time.Millisecond
-	// usualReach is further back than a probe asks about, unless it was kept from asking.
-	usualReach = 30 * time.Second
+	// Each node reads all probes' machines from the flow logs gathersPerQuery times between
+	// a probe's queries, but at most each gatherEvery. It tries again after gatherRetry.
+	gathersPerQuery = 8
+	gatherEvery     = 3 * time.Second
+	gatherRetry     = 500 * time.Millisecond
 	// maxUnstoredBytes bounds the descriptions that wait for one log: about 5,000 usual ones.
 	// Further probes are refused, and try again.
 	maxUnstoredBytes = 1 << 20
@@ -48,6 +48,8 @@ type gathered struct {
 	*probed.Table
 	// at is the uptime at which the logs were asked.
 	at time.Duration
+	// every is the time between a probe's queries.
+	every time.Duration
 }
 
 // Probed answers a wire.ProbedQuery from memory, and stores its machine if that is news.
@@ -69,14 +71,16 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 	}
 	answer := known.Answer(&q, scope)
 	finish := func(refusal *api.Error) {
-		answer.AgeSeconds = (n.env.Uptime() - known.at).Seconds()
+		answer.AgeSeconds, answer.EverySeconds = (n.env.Uptime() - known.at).Seconds(), known.every.Seconds()
 		done(answer, refusal)
 	}
-	if known.Has(q.Source, q.Machine) {
+	clock, _ := cluster{n}.Clock()
+	missed := progress.Span{From: hop.Time(q.MissedFrom), To: min(hop.Time(q.MissedUntil), clock)}
+	if missed.Empty() && known.Has(q.Source, q.Machine) {
 		finish(nil)
 		return
 	}
-	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine)}
+	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine), Missed: missed}
 	n.probes.lane.Do(func() { n.describe(d, finish) })
 }
 
@@ -121,16 +125,27 @@ func (n *Node) gatherProbes() {
 	askLogs(n, flowlog.MethodProbes, nil, func(byLog []flowlog.ProbeListing, _ error) {
 		n.probes.lane.Do(func() {
 			all, whole := flowlog.GatherProbes(byLog)
-			if !whole {
+			view := n.View()
+			if !whole || view == nil {
 				n.probes.lane.After(gatherRetry, n.gatherProbes)
 				return
 			}
 			clock, _ := cluster{n}.Clock()
-			n.probes.gathered.Store(&gathered{probed.NewTable(all, clock.Add(-usualReach)), asked})
+			every := probed.Every(running(all), time.Duration(clock-view.FinalBefore))
+			n.probes.gathered.Store(&gathered{probed.NewTable(all, clock.Add(-every-probed.Slack)), asked, every})
 			n.retireDeparted(all)
-			n.probes.lane.After(gatherEvery, n.gatherProbes)
+			n.probes.lane.After(max(gatherEvery, every/gathersPerQuery), n.gatherProbes)
 		})
 	})
+}
+
+func running(all []probed.Probe) (count int) {
+	for _, p := range all {
+		if !p.Stopped {
+			count++
+		}
+	}
+	return count
 }
 
 // retireDeparted retires the probes that can't say that they have ended, as their machines

@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/wait"
+	"github.com/leasemap/leasemap/internal/ingest/probed"
 	"github.com/leasemap/leasemap/wire"
 )
 
 const (
-	// askEvery is the most time between two queries. Progress waits for them, and answers
-	// warn of a probe that is 20 s behind.
-	askEvery = 10 * time.Second
-	// askGap is the least, and is what a change of this machine's ranges may wait.
+	// askGap is the least time between two queries, and what a change of this machine's
+	// ranges may wait. The cluster says what the most is.
 	askGap     = time.Second
 	askTimeout = 5 * time.Second
 	// stateWithin is how long after a call its own probe has stated its range, even if the
@@ -29,7 +29,7 @@ const (
 	// together or the cluster comes back.
 	returnWithin = 30 * time.Second
 	// stateFor is how long a range stays stated after its last call, for the others to ask about.
-	stateFor = time.Minute
+	stateFor = 2 * (probed.MaxEvery + probed.Slack)
 	// maxLeft bounds the addresses that wait to be checked, at about 5 MB. Those that were
 	// reported can't be missing, so a few of them are enough to find a wrong list.
 	maxLeft     = wire.MaxProbedAddresses
@@ -37,12 +37,13 @@ const (
 )
 
 // An audit checks a reporter's decisions against what the other probes have told the
-// cluster, and tells it the same of this machine. It changes no decision: it holds progress
-// back until it can say whether windows need a notice. It is safe for concurrent use.
+// cluster, and tells it the same of this machine. It changes no decision, and only finds
+// the windows that need a notice. In a small fleet it holds progress back until it knows. A large
+// one asks too seldom for that, and its notices are added afterwards. It is safe for concurrent use.
 type audit struct {
 	Config
 	since time.Time
-	// changed has a token while the cluster lacks news of the machine.
+	// changed has a token while the next query should not wait.
 	changed chan struct{}
 
 	mu     sync.Mutex
@@ -52,32 +53,40 @@ type audit struct {
 	unasked, asked sightings
 	// answeredSince is when queries last began to have answers, or zero while they have none.
 	answeredSince time.Time
-	overflowed    bool
-	verdict       verdict
+	// every is the time between queries, and doubtful says that the next should come sooner.
+	every    time.Duration
+	doubtful bool
+	// unchecked has the calls for which left had no room, and missed those that the cluster
+	// has yet to hear were missed.
+	unchecked, missed period
+	verdict           verdict
+	foundAt           time.Time
 }
 
 // A verdict is what an audit has found.
 type verdict struct {
-	// wrong says how the last answer differed from the fleet's ranges, if it did.
+	// wrong says how a recent answer differed from the fleet's ranges, if it did.
 	wrong string
 	// missed counts the addresses whose calls no probe reported.
 	missed uint64
 }
 
 func newAudit(cfg Config, since time.Time) *audit {
-	return &audit{Config: cfg, since: since, changed: make(chan struct{}, 1), stated: map[netip.Prefix]time.Time{}, unasked: newSightings(0)}
+	return &audit{Config: cfg, since: since, every: probed.MinEvery, changed: make(chan struct{}, 1), stated: map[netip.Prefix]time.Time{}, unasked: newSightings(0)}
 }
 
 // leave notes that a call was left to the probe of an address.
 func (a *audit) leave(address netip.Addr, nanos int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.leaveLocked(keyOf(address), period{nanos, nanos})
+	if a.leaveLocked(keyOf(address), period{nanos, nanos}); len(a.unasked.left) == maxLeft/2 {
+		a.signalChange()
+	}
 }
 
 func (a *audit) leaveLocked(address key, p period) {
 	if !a.unasked.add(a.unasked.left, maxLeft, address, p) {
-		a.overflowed, a.unasked.earliest = true, min(a.unasked.earliest, p.first)
+		a.unchecked, a.unasked.earliest = a.unchecked.with(p), min(a.unasked.earliest, p.first)
 	}
 }
 
@@ -135,13 +144,12 @@ func (a *audit) signalChange() {
 	}
 }
 
-// take returns what has been found, and the time before which every call has been checked,
-// or limit if that is earlier.
+// take returns what has been found, and how far progress may go towards limit.
 func (a *audit) take(limit time.Time) (verdict, time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, nanos := range []int64{a.unasked.earliest, a.asked.earliest} {
-		if nanos != 0 {
+		if nanos != 0 && a.every == probed.MinEvery {
 			limit = earlier(limit, time.Unix(0, nanos))
 		}
 	}
@@ -152,23 +160,32 @@ func (a *audit) take(limit time.Time) (verdict, time.Time) {
 
 // run asks until ctx ends.
 func (a *audit) run(ctx context.Context, cluster Cluster) {
-	// Probes that start together do not go on asking together.
-	next, retry := askGap+rand.N(askEvery-askGap), askGap
+	var (
+		retry  = askGap
+		spread time.Duration
+	)
 	for {
-		changed := a.changed
-		if err := a.ask(ctx, cluster, false); err == nil {
-			retry = askGap
-		} else {
+		err := a.ask(ctx, cluster, false)
+		a.mu.Lock()
+		next, every, changed := a.every, a.every, a.changed
+		if a.doubtful {
+			next = probed.MinEvery
+		}
+		a.mu.Unlock()
+		switch {
+		case err != nil:
 			if retry == askGap && ctx.Err() == nil {
-				a.Log.Warn("can't ask which callers have a probe; windows wait for that", "reason", err)
+				a.Log.Warn("can't ask which callers have a probe", "reason", err)
 			}
-			next, retry, changed = retry/2+rand.N(retry), min(2*retry, askEvery), nil
+			next, retry, changed = retry/2+rand.N(retry), min(2*retry, probed.MinEvery), nil
+		case every > spread && next == every: // Probes that start together do not go on asking together.
+			next, retry, spread = rand.N(every), askGap, 2*every
+		default:
+			retry = askGap
 		}
 		due := time.After(next)
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, min(next, askGap)) {
 			return
-		case <-time.After(min(next, askGap)):
 		}
 		select {
 		case <-ctx.Done():
@@ -176,8 +193,16 @@ func (a *audit) run(ctx context.Context, cluster Cluster) {
 		case <-due:
 		case <-changed:
 		}
-		next = askEvery
 	}
+}
+
+// finish judges the last calls, and stores the notice that they may need.
+func (a *audit) finish(ctx context.Context, cluster Cluster) error {
+	err := a.ask(ctx, cluster, true)
+	if err == nil && a.missed != (period{}) {
+		err = a.ask(ctx, cluster, true)
+	}
+	return err
 }
 
 // ask makes one query. The last one judges every address by what the cluster knows so far.
@@ -199,8 +224,9 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		a.asked, a.answeredSince = sightings{}, time.Time{}
 		return err
 	}
-	a.answeredSince = cmp.Or(a.answeredSince, now)
-	known := now.Add(-time.Duration(answer.AgeSeconds * float64(time.Second)))
+	a.answeredSince, a.missed, a.doubtful = cmp.Or(a.answeredSince, now), period{}, false
+	a.every = min(max(seconds(answer.EverySeconds), probed.MinEvery), probed.MaxEvery)
+	known := now.Add(-seconds(answer.AgeSeconds))
 	due := known.Add(-stateWithin)
 	switch {
 	case last:
@@ -208,13 +234,20 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	case now.Sub(a.answeredSince) < returnWithin: // The others may be starting or retrying too.
 		due = a.since.Add(-1)
 	}
-	a.verdict.wrong = cmp.Or(a.judgeLeft(answer.Left, known.UnixNano(), due.UnixNano()), a.judgeReported(answer.Reported))
+	// What was wrong stands for a round, since a query that comes early has few addresses.
+	if wrong := cmp.Or(a.judgeLeft(answer.Left, known.UnixNano(), due.UnixNano()), a.judgeReported(answer.Reported)); wrong != "" {
+		a.verdict.wrong, a.foundAt = wrong, now
+	} else if now.Sub(a.foundAt) >= a.every {
+		a.verdict.wrong = ""
+	}
 	a.asked = sightings{}
 	if now.Sub(a.answeredSince) > stateFor { // The others have had time to ask, too.
 		maps.DeleteFunc(a.stated, func(_ netip.Prefix, used time.Time) bool { return now.Sub(used) > stateFor })
 	}
 	return nil
 }
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
 func (a *audit) query() *wire.ProbedQuery {
 	a.mu.Lock()
@@ -223,7 +256,7 @@ func (a *audit) query() *wire.ProbedQuery {
 	default:
 	}
 	a.asked, a.unasked = a.unasked, newSightings(len(a.unasked.left))
-	asked, own := a.asked, len(a.own)
+	asked, own, missed := a.asked, len(a.own), a.missed
 	prefixes := slices.Concat(a.own, slices.SortedFunc(maps.Keys(a.stated), netip.Prefix.Compare))
 	a.mu.Unlock()
 
@@ -231,10 +264,14 @@ func (a *audit) query() *wire.ProbedQuery {
 	for i := range ranges {
 		ranges[i] = wire.MachineRange{Prefix: prefixes[i], Own: i < own, Local: a.Scope.NetworkOf(prefixes[i]) != ""}
 	}
-	return &wire.ProbedQuery{
+	q := &wire.ProbedQuery{
 		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: asked.earliest,
 		Machine: wire.NewMachine(a.Scope.Network, ranges), Left: ascending(asked.left), Reported: ascending(asked.reported),
 	}
+	if missed != (period{}) {
+		q.MissedFrom, q.MissedUntil = missed.first, missed.last+1
+	}
+	return q
 }
 
 // judgeLeft counts the addresses whose calls were missed. The exceptions go by what the probes
@@ -256,26 +293,36 @@ func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64) (wro
 		delete(a.asked.left, keyOf(e.Address))
 		if from > due {
 			a.leaveLocked(keyOf(e.Address), period{from, p.last})
+			a.doubtful = true
 			continue
 		}
-		a.verdict.missed++
+		a.miss(period{from, p.last})
 		wrong = cmp.Or(wrong, fmt.Sprintf("it left the calls of %s to a probe that was not running; start one on that machine, or list the address in --unprobed", e.Address))
 	}
-	if a.overflowed {
-		a.overflowed = false
-		a.verdict.missed++
+	if a.unchecked != (period{}) {
+		a.miss(a.unchecked)
+		a.unchecked = period{}
 		wrong = cmp.Or(wrong, "it left the calls of more addresses to other probes than it could check")
 	}
-	// A full list says nothing of the addresses after it. They can't add to a notice.
-	cut := len(exceptions) >= api.MaxProbedExceptions && wrong == ""
+	// A full list says nothing of the addresses after it. Where there is a notice, it takes them in.
+	full := len(exceptions) >= api.MaxProbedExceptions
 	for address, p := range a.asked.left {
-		if cut && address.addr().Compare(exceptions[len(exceptions)-1].Address) > 0 {
+		if unjudged := full && address.addr().Compare(exceptions[len(exceptions)-1].Address) > 0; unjudged && wrong != "" {
+			a.missed = a.missed.with(p)
+		} else if unjudged {
 			a.leaveLocked(address, p)
+			a.doubtful = true
 		} else if p.last >= known { // Its probe may have stopped since.
 			a.leaveLocked(address, period{max(p.first, known), p.last})
 		}
 	}
 	return wrong
+}
+
+func (a *audit) miss(p period) {
+	a.verdict.missed++
+	a.missed = a.missed.with(p)
+	a.signalChange()
 }
 
 func (a *audit) judgeReported(exceptions []api.ProbedAddress) (wrong string) {

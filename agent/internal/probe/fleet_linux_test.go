@@ -1,9 +1,11 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -24,7 +26,7 @@ import (
 // calls. It sends no flows. Its parts are processes, since each probe has its own connection.
 type play struct {
 	probes, part int
-	// A machine has so many pods, in one range or with a route each.
+	// routePerPod gives each pod a route, and not each machine one range.
 	routePerPod bool
 	nodes       string
 	seconds     int
@@ -62,7 +64,8 @@ func TestMain(m *testing.M) {
 	all.Wait()
 }
 
-// machine returns how many calls it decided wrongly, its greatest and last lag, and what its audit found.
+// machine returns how many calls it decided wrongly, the greatest and last age of its oldest unchecked call,
+// and what its audit found.
 func (p play) machine(ctx context.Context, i int) string {
 	nodes := strings.Split(p.nodes, ",")
 	rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
@@ -108,8 +111,10 @@ func (p play) machine(ctx context.Context, i int) string {
 		if i == strangerSeenBy {
 			decide(podAddress(p.probes, 0), podAddress(i, 0), 1, 0)
 		}
-		v, checked := a.take(time.Now())
-		lag = time.Since(checked)
+		v, _ := a.take(time.Now())
+		a.mu.Lock()
+		lag = time.Since(time.Unix(0, min(cmp.Or(a.asked.earliest, math.MaxInt64), cmp.Or(a.unasked.earliest, time.Now().UnixNano()))))
+		a.mu.Unlock()
 		if worst = max(worst, lag); v.wrong != "" {
 			found = v.wrong
 		}
@@ -159,10 +164,14 @@ func (p play) run(t testing.TB, start, steady, after time.Duration) (cores, wors
 			worst, last float64
 		)
 		_, err := fmt.Sscan(line, &i, &mistakes, &worst, &last)
-		if blind := strings.Contains(line, "probe"); err != nil || mistakes > 0 || blind != (i == strangerSeenBy) || last >= (after+steady).Seconds() {
+		if blind := strings.Contains(line, "probe"); err != nil || mistakes > 0 || blind != (i == strangerSeenBy) || last >= after.Seconds() {
 			wrong = append(wrong, line)
 		}
 		worstLag, lastLag = max(worstLag, worst), max(lastLag, last)
+	}
+	answer, err := cluster.Edges(t.Context(), client.Query{})
+	if err != nil || !slices.ContainsFunc(answer.Windows, func(w api.Window) bool { return len(w.Notices) > 0 }) {
+		t.Errorf("the stranger's calls have no notice: %v, %+v", err, answer.Windows)
 	}
 	if len(wrong) > 0 || len(lines) != p.probes {
 		t.Errorf("%d of %d probes went wrong, such as %q", len(wrong), len(lines), wrong[:min(3, len(wrong))])
@@ -175,11 +184,11 @@ func TestProbesStartTogetherAndLoseControlsLeader(t *testing.T) {
 	play{probes: 200}.run(t, 0, 10*time.Second, 50*time.Second)
 }
 
-// BenchmarkFleet plays Kestrel's machines. It needs about 4 cores and 10 GB of memory.
+// BenchmarkFleet plays Kestrel's machines. It needs about 6 cores and 25 GB of memory.
 func BenchmarkFleet(b *testing.B) {
 	for name, routePerPod := range map[string]bool{"range-per-machine": false, "route-per-pod": true} {
 		b.Run(name, func(b *testing.B) {
-			cores, worst, last := play{probes: 20_000, routePerPod: routePerPod}.run(b, 30*time.Second, 30*time.Second, 40*time.Second)
+			cores, worst, last := play{probes: 20_000, routePerPod: routePerPod}.run(b, 70*time.Second, 50*time.Second, 70*time.Second)
 			b.ReportMetric(cores, "node-cores")
 			b.ReportMetric(worst, "worst-lag-s")
 			b.ReportMetric(last, "last-lag-s")

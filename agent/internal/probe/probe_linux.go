@@ -141,14 +141,16 @@ func (p *Probe) Run(ctx context.Context, sink Sink, cluster Cluster) error {
 	if helpers.Wait(); err != nil {
 		return err
 	}
-	if err := p.audit.ask(running, cluster, true); err != nil {
-		p.Log.Warn("can't ask which callers have a probe, so the last windows get a notice", "reason", err)
+	unchecked := p.audit.finish(running, cluster)
+	if unchecked != nil {
+		p.Log.Warn("can't ask which callers have a probe, so the last windows get a notice", "reason", unchecked)
 	}
-	// What it leaves unread or unchecked may have been missed.
-	if checked, err := p.advance(sink, complete); err != nil || checked.Equal(p.until) {
+	if unchecked != nil || complete.Before(p.until) { // Or it leaves packets unread.
+		sink.Lost(1)
+	}
+	if err := p.advance(sink, complete); err != nil {
 		return err
 	}
-	sink.Lost(1)
 	sink.Advance(p.until)
 	return nil
 }
@@ -172,7 +174,7 @@ func (p *Probe) watch(until, ctx context.Context, sink Sink) (time.Time, error) 
 		}
 		complete, err := p.report(ctx, sink)
 		if err == nil {
-			_, err = p.advance(sink, complete)
+			err = p.advance(sink, complete)
 		}
 		if err != nil || !p.until.IsZero() && (complete.Equal(p.until) || time.Since(p.until) > finishWithin) {
 			return complete, err
@@ -260,20 +262,20 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 	return complete, p.add(ctx, sink, p.flows)
 }
 
-// advance states progress up to complete, as far as the audit has got, and returns it. What
+// advance states progress up to complete, as far as the audit allows. What
 // was missed comes first, so that its notice reaches back far enough.
-func (p *Probe) advance(sink Sink, complete time.Time) (time.Time, error) {
+func (p *Probe) advance(sink Sink, complete time.Time) error {
 	v, checked := p.audit.take(complete)
 	if v.missed > 0 {
 		sink.Lost(v.missed)
 	}
 	if err := p.setBlind(sink, cmp.Or(v.wrong, p.unseen)); err != nil {
-		return checked, err
+		return err
 	}
 	if checked.After(p.Since) {
 		sink.Advance(checked)
 	}
-	return checked, nil
+	return nil
 }
 
 // add waits while the sink is full, and goes on checking, since the rules stay at work.

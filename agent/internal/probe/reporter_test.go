@@ -137,3 +137,23 @@ func TestAuditMissesNoAddressBehindAFullAnswer(t *testing.T) {
 		t.Errorf("got %+v", v)
 	}
 }
+
+func TestAuditOfALargeFleetAddsItsNoticesAfterwards(t *testing.T) {
+	now, a := time.Now(), newAudit(Config{Source: "this"}, time.Now().Add(-time.Hour))
+	a.answeredSince, a.every = a.since, probed.Every(20_000, 100*time.Second)
+	called := now.Add(-time.Minute).UnixNano()
+	a.leave(netip.MustParseAddr("10.0.0.7"), called)
+	if _, progress := a.take(now); !progress.Equal(now) {
+		t.Errorf("progress waits at %v", progress)
+	}
+	if err := a.ask(t.Context(), fakeCluster{}, false); err != nil || len(a.changed) == 0 {
+		t.Fatalf("got %v, or the next query waits", err)
+	}
+	_ = a.ask(t.Context(), fakeCluster{err: errors.New("away")}, false)
+	if q := a.query(); q.MissedFrom != called || q.MissedUntil != called+1 {
+		t.Errorf("got %+v", q)
+	}
+	if every := probed.Every(20_000, 35*time.Second); every > 15*time.Second {
+		t.Errorf("windows are final after 35 s, and probes ask each %v", every)
+	}
+}

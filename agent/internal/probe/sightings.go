@@ -16,7 +16,12 @@ type sightings struct {
 	earliest int64
 }
 
+// A period includes both its times. The zero period is empty.
 type period struct{ first, last int64 }
+
+func (p period) with(o period) period {
+	return period{min(cmp.Or(p.first, o.first), o.first), max(p.last, o.last)}
+}
 
 // A key is an address with no pointer in it, for the collector to follow.
 type key struct{ high, low uint64 }
@@ -39,12 +44,11 @@ func newSightings(expected int) sightings {
 
 // add adds to one of s's maps, unless that is full.
 func (s *sightings) add(to map[key]period, limit int, k key, p period) bool {
-	if old, found := to[k]; found {
-		p = period{min(p.first, old.first), max(p.last, old.last)}
-	} else if len(to) >= limit {
+	old, found := to[k]
+	if !found && len(to) >= limit {
 		return false
 	}
-	to[k], s.earliest = p, min(p.first, cmp.Or(s.earliest, p.first))
+	to[k], s.earliest = old.with(p), min(p.first, cmp.Or(s.earliest, p.first))
 	return true
 }
 

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/ingest/probed"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -14,11 +16,12 @@ import (
 // may rest for 10 s, until it has checked its callers.
 const quietAfter = 20 * time.Second
 
-// A Description is what a probe says of its machine.
+// A Description is what a probe says of its machine, and when it has found that calls were missed.
 type Description struct {
 	Source        string
 	WatchingSince hop.Time
 	Machine       wire.Machine
+	Missed        progress.Span
 }
 
 type describeCommand struct{ Machines []Description }
@@ -34,6 +37,7 @@ func (s *state) describeMachines(c *describeCommand) {
 		if src := s.source([]byte(d.Source)); src != nil {
 			src.Machine, src.ProbedSince = d.Machine, cmp.Or(src.ProbedSince, d.WatchingSince)
 		}
+		s.note(control.NewNotice(control.FlowsLost, d.Source, d.Missed))
 	}
 }
 
