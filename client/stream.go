@@ -21,8 +21,6 @@ const noticeBufferBytes = 128
 // frames holds buffers for the moment of a write, so that no stream owns one.
 var frames = sync.Pool{New: func() any { return new([]byte) }}
 
-var errNoCreditProtocol = errors.New("the node gives no credit")
-
 // A stream is one connection, with any number of batches in flight. Its goroutine opens it
 // and reads the node's notices. Once it fails, so does everything that uses it.
 type stream struct {
@@ -35,10 +33,8 @@ type stream struct {
 
 	mu  sync.Mutex
 	err error
-	// conn is nil until the stream is open. Lockstep says that its node is of a release without
-	// credit, and takes one batch at a time.
-	conn     net.Conn
-	lockstep bool
+	// conn is nil until the stream is open.
+	conn net.Conn
 	// changed, if not nil, is closed when there may be credit or an error.
 	changed chan struct{}
 
@@ -67,11 +63,7 @@ func (c *Client) openStream(node string, slot int, timeout time.Duration) *strea
 			_ = s.fail(refusal)
 			return
 		}
-		deadline := time.Now().Add(timeout)
-		err := s.run(ctx, c, wire.CreditProtocol, deadline)
-		if errors.Is(err, errNoCreditProtocol) {
-			err = s.run(ctx, c, wire.StreamProtocol, deadline)
-		}
+		err := s.run(ctx, c, time.Now().Add(timeout))
 		s.credentials.noteRefusal(node, err)
 		_ = s.fail(err)
 	}()
@@ -79,13 +71,13 @@ func (c *Client) openStream(node string, slot int, timeout time.Duration) *strea
 }
 
 // run connects, and reads until the stream fails.
-func (s *stream) run(ctx context.Context, c *Client, protocol string, deadline time.Time) error {
+func (s *stream) run(ctx context.Context, c *Client, deadline time.Time) error {
 	req, err := c.newRequest(ctx, s.node, request{method: http.MethodGet, target: wire.StreamPath})
 	if err != nil {
 		return err
 	}
 	req.Header.Set("Connection", "Upgrade")
-	req.Header.Set("Upgrade", protocol)
+	req.Header.Set("Upgrade", wire.CreditProtocol)
 	conn, err := c.dial(ctx, s.node, deadline)
 	if err != nil {
 		return err
@@ -97,7 +89,7 @@ func (s *stream) run(ctx context.Context, c *Client, protocol string, deadline t
 		return err
 	}
 	s.mu.Lock()
-	s.conn, s.lockstep = conn, protocol == wire.StreamProtocol
+	s.conn = conn
 	s.wakeLocked()
 	s.mu.Unlock()
 	for frame := []byte(nil); ; {
@@ -122,27 +114,19 @@ func (s *stream) upgrade(c *Client, conn net.Conn, reader *bufio.Reader, req *ht
 	if resp.Header.Get(api.SlowHeader) != "" {
 		c.router.saidSlow(s.node)
 	}
-	switch resp.StatusCode {
-	case http.StatusSwitchingProtocols:
+	if resp.StatusCode == http.StatusSwitchingProtocols {
 		return conn.SetDeadline(time.Time{})
-	case http.StatusUpgradeRequired:
-		return fmt.Errorf("%w: %w", errNoCreditProtocol, readRefusal(s.node, resp))
 	}
 	return readRefusal(s.node, resp)
 }
 
-func (s *stream) receive(frame []byte) (err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	n := wire.Notice{Batch: s.batches}
-	if s.lockstep {
-		n.Reply, err = wire.ParseReply(frame)
-	} else {
-		n, err = wire.ParseNotice(frame)
-	}
+func (s *stream) receive(frame []byte) error {
+	n, err := wire.ParseNotice(frame)
 	if err != nil {
 		return err
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.granted, s.quiet, s.since = n.Total, n.Quiet, time.Now()
 	if f, ok := s.flying[n.Batch]; ok {
 		delete(s.flying, n.Batch)
@@ -185,14 +169,14 @@ func (s *stream) failure() error {
 // leadsTo reports whether s, which may be nil, is to node and has not failed.
 func (s *stream) leadsTo(node string) bool { return s != nil && s.node == node && s.failure() == nil }
 
-// isReady reports whether s, which may be nil, is open to a node that gives credit.
+// isReady reports whether s, which may be nil, is open.
 func (s *stream) isReady() bool {
 	if s == nil {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.err == nil && s.conn != nil && !s.lockstep
+	return s.err == nil && s.conn != nil
 }
 
 func (s *stream) timedOut() error {
@@ -222,14 +206,14 @@ func (s *stream) take(claim wire.Claim) (w creditWait, taken bool, err error) {
 	switch {
 	case s.err != nil:
 		return w, false, s.err
-	case s.lockstep && s.taken == s.answered, s.taken[kind] < s.granted[kind]:
+	case s.taken[kind] < s.granted[kind]:
 		s.taken[kind]++
 		return w, true, nil
 	}
 	if s.changed == nil {
 		s.changed = make(chan struct{})
 	}
-	if w.changed = s.changed; s.conn == nil || s.lockstep {
+	if w.changed = s.changed; s.conn == nil {
 		return w, false, nil
 	}
 	if kind != wire.Heartbeat && (claim.Earliest < s.asked.Earliest || !s.lacksLocked(wire.Live) && !s.lacksLocked(wire.Backlog)) {
@@ -292,11 +276,7 @@ func (s *stream) send(ctx context.Context, kind wire.Kind, batch []byte, timeout
 	}
 	frame := frames.Get().(*[]byte)
 	defer frames.Put(frame)
-	if s.lockstep {
-		*frame = wire.AppendFrame((*frame)[:0], batch)
-	} else {
-		*frame = wire.AppendBatchFrame((*frame)[:0], kind, batch)
-	}
+	*frame = wire.AppendBatchFrame((*frame)[:0], kind, batch)
 	s.write(ctx, *frame, timeout)
 	return f.reply, nil
 }

@@ -1,7 +1,9 @@
 package finality
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -97,5 +99,32 @@ func TestNodesShortOfMemoryRefuseFlowsSaySoAndRecover(t *testing.T) {
 	rooms = set(300)
 	if c.wait(time.Minute); rooms != "true true true " || c.lag() > 45*time.Second {
 		t.Errorf("the nodes give credit: %s; finality is %v behind", rooms, c.lag())
+	}
+}
+
+func TestBatchKeepsItsCreditThroughAnyNode(t *testing.T) {
+	c := start(t)
+	for _, host := range c.hosts {
+		host.Kill()
+		host.SetMemory(platform.Memory{Limit: 40 << 10}) // A log then has room for 100 flows, or twice that on credit.
+	}
+	c.boot(false)
+	c.wait(5 * time.Second)
+	p := c.sender("probe")
+	for i, n := range c.nodes {
+		var replies []string
+		send := func(ingest func([]byte, func(wire.Reply)), flows int) {
+			at := len(replies)
+			replies = append(replies, "")
+			ingest(new(wire.Encoder).Append(nil, p.next(), slices.Repeat([]wire.Flow{flowAt(c.Now())}, flows)), func(r wire.Reply) {
+				replies[at] = cmp.Or(string(r.Status), "refused")
+			})
+		}
+		send(n.Ingest, 150)
+		send(n.Ingest, 1)
+		send(n.IngestOnCredit, 1)
+		if c.wait(5 * time.Second); fmt.Sprint(replies) != "[saved refused saved]" {
+			t.Errorf("through node %d the batches were %v", i, replies)
+		}
 	}
 }

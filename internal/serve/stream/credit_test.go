@@ -171,7 +171,8 @@ func TestCreditThatIsNotUsedCostsOnlyItsOwnSender(t *testing.T) {
 	}
 	sound := ask(1000, 1)
 	_ = sound.SetDeadline(time.Now().Add(30 * time.Second))
-	for readNotice(t, sound).Total[wire.Live] == 0 {
+	for credit := uint64(0); credit == 0; {
+		credit = readNotice(t, sound).Total[wire.Live]
 	}
 	for sent := range uint64(5) {
 		_, _ = sound.Write(wire.AppendBatchFrame(nil, wire.Live, make([]byte, 1000)))

@@ -48,7 +48,7 @@ type standing struct {
 
 func newCrowd(files, requesters int) *crowd {
 	spare := max(1, files/32)
-	return &crowd{files: make(chan struct{}, files), maxOpen: files - spare, maxWorking: files - 2*spare, maxRequesters: requesters}
+	return &crowd{files: make(chan struct{}, files), maxOpen: files - spare, maxWorking: files - 2*spare, maxRequesters: max(1, requesters)}
 }
 
 // Track is the ConnState of an http.Server that serves a listener from Listen.
