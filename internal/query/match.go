@@ -4,24 +4,27 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
-// A matcher picks the rows that have some text in a name, in any case. A service that was
-// asked about by name is in every row, so its name does not count. A nil matcher picks all.
+// A matcher picks the rows with a name that has some text in it, or fits it as a pattern, in any case. A
+// service that was asked about by name is in every row, so its name does not count. A nil matcher picks all.
 type matcher struct {
-	plan  *plan
-	text  string
-	known hop.PerService[struct{ tried, found bool }]
+	plan   *plan
+	text   string
+	pieces []string // Of the text, between its wildcards.
+	known  hop.PerService[struct{ tried, found bool }]
 }
 
 func (p *plan) matcher() *matcher {
 	if p.match == "" {
 		return nil
 	}
-	return &matcher{plan: p, text: strings.ToLower(p.match)}
+	text := strings.ToLower(p.match)
+	return &matcher{plan: p, text: text, pieces: strings.Split(text, api.Wildcard)}
 }
 
 func (m *matcher) service(s hop.ServiceID) bool {
@@ -33,7 +36,8 @@ func (m *matcher) service(s hop.ServiceID) bool {
 	}
 	known := m.known.At(s)
 	if !known.tried {
-		known.tried, known.found = true, strings.Contains(strings.ToLower(m.plan.names.Name(s)), m.text)
+		name := strings.ToLower(m.plan.names.Name(s))
+		known.tried, known.found = true, strings.Contains(name, m.text) || len(m.pieces) > 1 && hasPieces(name, m.pieces)
 	}
 	return known.found
 }
