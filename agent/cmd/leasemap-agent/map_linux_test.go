@@ -31,12 +31,12 @@ func TestWebMapShowsPodsRealCalls(t *testing.T) {
 		t.Fatal("something listens on the port that should refuse")
 	}
 	page := browsertest.Open(browser, t, "http://"+in.Addresses[0]+"/?service=default/*")
-	page.WantAll("#group .box", "default/checkout", "default/"+pod, "default/wallet")
-	page.Click("#group .box a")
-	page.WantRows("failing-callers", "default/wallet")
+	page.WantAll("#group .box", "default/"+pod, "default/wallet", "default/checkout")
+	page.Click("#group .layer:last-child a")
+	page.WantRows("unconfirmed-failing-callers", "default/wallet")
 	for _, screen := range browsertest.Screens {
 		page.Resize(screen)
-		page.WantOnFirstScreen("#failing-callers td .name")
+		page.WantOnFirstScreen("#callers td .name")
 		page.WantNothingCutOff("kubernetes")
 	}
 	page.Click(`.why[href*="materializer"]`)

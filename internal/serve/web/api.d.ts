@@ -11,7 +11,7 @@ declare namespace api {
   interface Warning { code: string; message: string }
   interface Window { start: string; end: string; state: WindowState; unwatched?: boolean; notices: Warning[] }
   interface Pattern { pattern: string; services: number }
-  interface Latest { rate: number; stopped: boolean }
+  interface Latest { rate: number; stopped: boolean; doubtful?: boolean }
   interface Coverage {
     from: string; to: string; as_of: string; stale: boolean; partial: boolean; watched_seconds: number;
     warnings: Warning[]; windows: Window[]; patterns?: Pattern[];
@@ -25,13 +25,18 @@ declare namespace api {
   interface Relay { caller: string; callee: string; flows: number; failed: number; provisional: boolean }
   interface PossibleCaller { caller: string; via: string }
   interface QuietCaller { caller: string; callee?: string; via: string[]; last_seen: string }
-  interface Failing { likely?: Likely; caller: string; callee: string; flows: number; failed: number; since: string; last_failed?: string; confirmed: boolean }
+  interface Failing {
+    likely?: Likely;
+    caller: string; callee: string; flows: number; failed: number; recent_flows: number; recent_failed: number; ongoing: boolean;
+    since: string; last_failed?: string; confirmed: boolean; front?: boolean; relay?: boolean; behind?: string[]; total_behind?: number;
+  }
+  interface Failures { failing: Failing[]; total_failing: number; total_ongoing: number; total_failing_unconfirmed: number }
   interface LateHop { caller: string; callee: string; flows: number; failed: number }
-  interface EdgesAnswer extends Coverage {
+  interface EdgesAnswer extends Coverage, Failures {
     likely_real: Edge[]; total_likely_real: number; total_likely_ghosts: number;
     total: number; flows: number; unconfirmed: number; unattributed_flows: number; total_possible: number;
     edges: Edge[]; relays: Relay[]; possible_callers: PossibleCaller[]; late: LateHop[]; suggestions?: string[];
-    quiet_callers: QuietCaller[]; total_quiet: number; failing: Failing[]; total_failing: number;
+    quiet_callers: QuietCaller[]; total_quiet: number;
   }
   interface Hop { caller: string; callee: string; port: number; flows: number; failed: number; provisional: boolean }
   interface HopsAnswer extends Coverage { total: number; flows: number; hops: Hop[] }
@@ -46,14 +51,14 @@ declare namespace api {
   interface Depth { depth: number; confirmed: number; doubtful: number }
   interface Dependent {
     service: string; depth: number; path: string[]; certainty: Certainty; likely?: Likely; flows: number; failed: number;
-    dependence?: number; trouble?: "failing" | "quiet";
+    dependence?: number; trouble?: "failing" | "hit" | "quiet"; recent_flows?: number; recent_failed?: number; behind?: string;
   }
   interface Hub extends Dependent { beyond: number; failing_beyond: number }
   interface Ranking {
     services: Dependent[]; total: number; hubs: Hub[]; total_hubs: number; beyond_hubs: number; faint: number; likely_ghosts: number; depths: number[];
   }
-  interface BlastAnswer extends Coverage {
-    service: string; ranked: Ranking; depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[]; failing: Failing[]; total_failing: number;
+  interface BlastAnswer extends Coverage, Failures {
+    service: string; ranked: Ranking; depths: Depth[]; confirmed: Dependent[]; doubtful: Dependent[];
   }
 
   interface Change {
@@ -62,9 +67,9 @@ declare namespace api {
     provisional: boolean; confirmed: boolean; in_settled: boolean; latest?: Latest;
   }
   interface DoubtfulChanges { total_likely_real: number; total_likely_ghosts: number; total_new: number; total_vanished: number; total_changed: number; new: Change[]; vanished: Change[]; changed: Change[] }
-  interface ChangesAnswer extends Coverage {
+  interface ChangesAnswer extends Coverage, Failures {
     base_from: string; base_to: string; base_watched_seconds: number; total_new: number; total_vanished: number; total_changed: number;
-    new: Change[]; vanished: Change[]; changed: Change[]; doubtful: DoubtfulChanges; failing: Failing[]; total_failing: number;
+    new: Change[]; vanished: Change[]; changed: Change[]; doubtful: DoubtfulChanges;
   }
 
   interface Holder {
@@ -75,13 +80,13 @@ declare namespace api {
   interface Sample { time: string; src: string; dst: string; failed?: boolean; source: string; src_holder: Holder; dst_holder: Holder }
   interface UnownedAddress { address: string; network?: string; reason: Reason; samples: number }
   interface Witness { address: string; network?: string; service: string; character: Character; since: string; usual: number; unusual: number }
-  interface Hint { likely?: Likely; summary: string; addresses: Witness[]; decided_at?: string }
-  interface Share { key: string; name?: string; network?: string; reason?: Reason; flows: number; failed: number }
+  interface Hint { via?: string[]; likely?: Likely; summary: string; addresses: Witness[]; decided_at?: string }
+  interface Share { key: string; name?: string; network?: string; reason?: Reason; flows: number; failed: number; last_seen: string }
   interface Breakdown {
     by: By; flows: number; failed: number; edge_flows: number; from?: string; to?: string;
     callers: Share[]; callees: Share[]; total_callers: number; total_callees: number;
   }
-  interface ExplainAnswer extends Coverage {
+  interface ExplainAnswer extends Coverage, Failures {
     edges: Edge[]; hint?: Hint; breakdown?: Breakdown; forwards: Forward[]; samples: Sample[]; unattributed: UnownedAddress[];
   }
   interface WhoisAnswer extends Holder { address: string; at: string; settled: boolean; warnings: Warning[]; networks: Holder[] }

@@ -38,6 +38,19 @@ func (s scene) past() string {
 	return "&from=" + s.settled.Add(-time.Minute).UTC().Format(time.RFC3339) + "&to=" + s.settled.UTC().Format(time.RFC3339)
 }
 
+// gate returns the address of a server that stands in front of a node.
+func (s scene) gate(serve func(w http.ResponseWriter, r *http.Request, node http.Handler)) string {
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.cluster.Addr(0)})
+	gate := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(w, r, node) }))
+	s.Cleanup(gate.Close)
+	return gate.URL
+}
+
+func refuse(w http.ResponseWriter, code api.Code, message string) {
+	w.WriteHeader(code.Status())
+	_ = json.NewEncoder(w).Encode(api.ErrorResponse{Error: &api.Error{Code: code, Message: message}})
+}
+
 type story struct {
 	name string
 	play func(scene)
@@ -45,10 +58,10 @@ type story struct {
 
 // playAll plays stories in turn on a new fleet. They must end while its history is still in a
 // live page's five minutes.
-func playAll(t *testing.T, stories []story) {
+func playAll(t *testing.T, writeHistory func(*fleet), stories []story) {
 	t.Helper()
 	browser := browsertest.Start(t)
-	f := startFleet(t)
+	f := startFleet(t, writeHistory)
 	for _, story := range stories {
 		t.Run(story.name, func(t *testing.T) {
 			f.tb = t
@@ -59,7 +72,7 @@ func playAll(t *testing.T, stories []story) {
 
 func TestInBrowser(t *testing.T) {
 	t.Parallel()
-	playAll(t, []story{
+	playAll(t, (*fleet).writeShop, []story{
 		{"search leads to the callers", searchLeadsToCallers},
 		{"a misspelt name gets suggestions", misspeltName},
 		{"markup in a name stays text", markupStaysText},
@@ -73,6 +86,11 @@ func TestInBrowser(t *testing.T) {
 		{"the timeline scrubs into the past", timelineScrubs},
 		{"a quiet new caller shows among 9,000", quietCallerInCrowd},
 		{"a noisy service can be hidden", hideService},
+		{"a breakdown has every row, each at its own time", breakdownHasEveryRow},
+		{"times are read as logs write them", timesAsLogsWriteThem},
+		{"a pasted line opens at its time", pastedLineOpensAtItsTime},
+		{"Back returns to the same rows", backReturnsToRows},
+		{"a page waits its turn, and says what it lacks", pageWaitsItsTurn},
 		{"the read token is asked for", tokenIsAskedFor},
 		{"a frozen or dead node is no all-clear", lostNode},
 	})
@@ -80,7 +98,7 @@ func TestInBrowser(t *testing.T) {
 
 func TestReadingAndHandling(t *testing.T) {
 	t.Parallel()
-	playAll(t, []story{
+	playAll(t, (*fleet).writeShop, []story{
 		{"a possible caller is explained", possibleCallerIsExplained},
 		{"a rate is that of now", rateIsThatOfNow},
 		{"times are typed whole", timesAreTypedWhole},
@@ -93,6 +111,7 @@ func TestReadingAndHandling(t *testing.T) {
 		{"search takes what is pasted", searchTakesWhatIsPasted},
 		{"a refused search says so", refusedSearchSaysSo},
 		{"the focus and the controls stay put", focusStaysPut},
+		{"a silent lease source is named", silentLeaseSource},
 		{"two lost nodes are named", twoLostNodes},
 	})
 }
@@ -153,7 +172,7 @@ func otherTabs(s scene) {
 	page.Press("4")
 	page.WantRows("hop-callers", "cart", "edge-gw", markup)
 	page.Press("s")
-	page.WantText("h1", "The cluster is healthy")
+	page.WantText(".health:is(.healthy, .silent)", "")
 	page.WantText("#holding-back", "scheduler")
 }
 
@@ -220,6 +239,7 @@ func ghostComesAndGoes(s scene) {
 	paused.WantRows("unconfirmed-callers", "thumbnailer")
 	paused.Press("p")
 	paused.WantAll(".mode", "paused")
+	paused.WantAll(".when option:checked", "5 min to")
 
 	live.Click("#unconfirmed-callers .why")
 	live.WantText(".verdict", "unconfirmed")
@@ -232,6 +252,8 @@ func ghostComesAndGoes(s scene) {
 	s.sendLeases(api.Event{Kind: api.Acquire, Time: takeover, Address: address, Workload: "cart-2", Service: "cart"})
 	live.WantText(".verdict", "It was a ghost")
 	live.WantText(".verdict", address.String()+" belonged to cart (cart-2), and not to thumbnailer")
+	live.Do(chromedp.Reload())
+	live.WantText(".verdict", "It was a ghost")
 	live.Press("/checkout" + kb.Enter)
 	live.WantAll("#unconfirmed-callers")
 	live.WantAll("#confirmed-callers .badge", "provisional", "final", "final")
@@ -264,6 +286,9 @@ func sharedLinkPinsTime(s scene) {
 	check(s.T, err)
 	end, err := time.Parse(time.RFC3339, link.Query().Get("to"))
 	check(s.T, err)
+	if from := link.Query().Get("from"); from != end.Add(-5*time.Minute).Format(time.RFC3339) {
+		s.Errorf("a link to five minutes is from %s to %s", from, end)
+	}
 
 	s.sendFlows(s.calls(1, end.Add(time.Second), "cart", "payments", 80))
 	later := s.open("?service=payments&since=600s&to=" + end.Add(10*time.Second).Format(time.RFC3339))
@@ -309,6 +334,7 @@ func quietCallerInCrowd(s scene) {
 
 	page = s.open("?service=checkout&match_caller=EDGE")
 	page.WantRows("confirmed-callers", "mobile") // By its via.
+	s.open("?service=dns&match_caller=job-*8999").WantRows("confirmed-callers", "job-8999")
 }
 
 func hideService(s scene) {
@@ -328,8 +354,7 @@ func hideService(s scene) {
 func tokenIsAskedFor(s scene) {
 	admitted := make(chan struct{})
 	admit := sync.OnceFunc(func() { close(admitted) })
-	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.cluster.Addr(0)})
-	gate := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	gate := s.gate(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		token := r.Header.Get("Authorization")
 		if token == "Bearer sesame" {
 			admit()
@@ -340,34 +365,35 @@ func tokenIsAskedFor(s scene) {
 				case <-r.Context().Done():
 				}
 			}
-			w.WriteHeader(http.StatusUnauthorized)
-			_ = json.NewEncoder(w).Encode(api.ErrorResponse{Error: api.Errorf(api.CodeUnauthenticated, "no")})
+			refuse(w, api.CodeUnauthenticated, "no")
 			return
 		}
 		node.ServeHTTP(w, r)
-	}))
-	s.Cleanup(gate.Close)
+	})
 
-	page := browsertest.Open(s.browser, s.T, gate.URL+"/?service=checkout"+s.past())
+	page := browsertest.Open(s.browser, s.T, gate+"/?service=checkout"+s.past())
 	page.WantText("h1", "needs its read token")
 	page.Press("barley" + kb.Enter)
 	page.WantText("h1", "That token was refused")
 	page.Press("sesame" + kb.Enter)
 	page.WantRows("confirmed-callers", "cart", "mobile", markup)
 	page.Press("c")
-	page.WantText("#shared", gate.URL)
+	page.WantText("#shared", gate)
 	if link := page.Texts("#shared")[0]; strings.Contains(link, "sesame") {
 		s.Errorf("the link %s holds the token", link)
 	}
 }
 
 func lostNode(s scene) {
-	page := s.open("?service=checkout")
+	page, paused := s.open("?service=checkout"), s.open("?service=checkout")
 	page.WantText("#confirmed-callers", "cart")
+	paused.WantText("#confirmed-callers", "cart")
+	paused.Press("p")
 	check(s.T, s.cluster.Signal(0, syscall.SIGSTOP))
 	page.WantText(".warning.grave", "Out of date")
 	check(s.T, s.cluster.Kill(0))
 	page.WantText(".warning.grave", "does not answer")
+	paused.WantText(".warning.grave", "does not answer")
 	page.WantAll(".mode", "waiting")
 	page.WantAll(".health", "Cluster unknown")
 	page.WantText(".outdated #confirmed-callers", "cart")
@@ -382,7 +408,7 @@ func lostNode(s scene) {
 // cache, until the first of 9,000 callers are drawn.
 func BenchmarkCrowdedPage(b *testing.B) {
 	browser := browsertest.Start(b)
-	f := startFleet(b)
+	f := startFleet(b, (*fleet).writeShop)
 	var total, worst float64
 	for b.Loop() {
 		ctx, closeTab := context.WithCancel(browser)

@@ -41,7 +41,8 @@ type fleet struct {
 	seq       uint64
 }
 
-func startFleet(tb testing.TB) *fleet {
+// startFleet returns once the history that it is given to write is final.
+func startFleet(tb testing.TB, writeHistory func(*fleet)) *fleet {
 	tb.Helper()
 	dir := tb.TempDir()
 	binary, err := programtest.Build(dir)
@@ -60,7 +61,8 @@ func startFleet(tb testing.TB) *fleet {
 		tb: tb, cluster: cluster, client: c, settled: time.Now().Add(-40 * time.Second).Truncate(10 * time.Second),
 		addresses: map[string]netip.Addr{}, last: netip.MustParseAddr("10.0.0.0"),
 	}
-	f.writeHistory()
+	writeHistory(f)
+	f.awaitFinal()
 	return f
 }
 
@@ -71,8 +73,8 @@ func check(tb testing.TB, err error) {
 	}
 }
 
-// writeHistory sends the final past: a shop around checkout, and a crowd around dns.
-func (f *fleet) writeHistory() {
+// writeShop sends a shop around checkout, and a crowd around dns.
+func (f *fleet) writeShop() {
 	events := []api.Event{
 		f.deploy("edge-gw", api.RoleGateway),
 		{Kind: api.Route, Time: f.settled.Add(-time.Hour), Service: "edge-gw", Port: 443, Backend: "checkout", BackendPort: 80},
@@ -100,10 +102,7 @@ func (f *fleet) writeHistory() {
 	call(30, f.settled.Add(-6*time.Minute), "suggest", "search-index", 80)
 	call(10, f.settled.Add(-6*time.Minute), "indexer", "search-index", 80)
 	call(8, then, "admin", "suggest", 80)
-	for _, retry := range f.calls(400, then, "indexer", "search-index", 80) {
-		retry.Failed = true
-		flows = append(flows, retry)
-	}
+	flows = append(flows, failed(f.calls(400, then, "indexer", "search-index", 80))...)
 	events = append(events, api.Event{Kind: api.Unready, Time: f.settled.Add(-5 * time.Minute), Service: "search-index"})
 	for _, name := range append([]string{"shop/checkout", "shop/cart", "shop/db", "shop/*s", "zones", "promo"}, longNames...) {
 		events = append(events, f.deploy(name, api.RoleService))
@@ -124,12 +123,11 @@ func (f *fleet) writeHistory() {
 	call(95, then, "dns", "job-0000", 80) // So those beyond dns depend on zones by little.
 	f.sendLeases(events...)
 	f.sendFlows(flows)
-	f.awaitFinal()
 }
 
 func (f *fleet) awaitFinal() {
 	for deadline := time.Now().Add(browsertest.Patience); ; time.Sleep(100 * time.Millisecond) {
-		answer, err := f.client.Edges(f.tb.Context(), client.Query{Callee: "checkout"})
+		answer, err := f.client.Edges(f.tb.Context(), client.Query{Limit: 1})
 		if err == nil && !answer.FinalBefore.Before(f.settled) && !answer.Stale {
 			return
 		}

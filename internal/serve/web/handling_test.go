@@ -1,12 +1,9 @@
 package web_test
 
 import (
-	"encoding/json"
+	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
 	"net/netip"
-	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -46,6 +43,8 @@ func timesAreTypedWhole(s scene) {
 	if after := browsertest.Evaluate[string](page, "location.search"); after != before {
 		s.Errorf("half a time led from %s to %s", before, after)
 	}
+	page.Click("h1")
+	page.WantTrue(`document.querySelector("#end:valid").value.endsWith("` + s.ago(0) + `")`)
 }
 
 func linksTakeWhatTheAPITakes(s scene) {
@@ -59,7 +58,9 @@ func linksTakeWhatTheAPITakes(s scene) {
 	page.WantText(".caption .range", s.settled.UTC().Format(time.TimeOnly)+" UTC")
 	page = s.open("?service=checkout&from=" + s.settled.Add(-20*time.Minute).UTC().Format(time.RFC3339))
 	page.WantText("#confirmed-callers", "old-cron")
-	page = s.open("?service=checkout&since=soon&to=yesterday")
+	s.open("?service=checkout&view=changes&base=2h").WantAll(".top option:checked", "Against 2 h earlier")
+	page = s.open("?service=checkout&since=soon&to=yesterday&base=old")
+	page.WantText(".warning.grave", "base=old is not a length")
 	page.WantText(".warning.grave", "since=soon is not a length")
 	page.WantText(".warning.grave", "to=yesterday is not a time")
 }
@@ -91,7 +92,7 @@ func searchTakesWhatIsPasted(s scene) {
 	page.WantText("#confirmed-callers", "east")
 	for typed, want := range map[string][]string{
 		"10.2.3.4,": {"10.2.3.4"}, "src=10.2.3.4": {"10.2.3.4"}, "tcp://[2001:db8::2]:443/x": {"2001:db8::2"},
-		"03:00:01 dial 10.2.3.4:80 from 10.2.3.5.": {"10.2.3.4", "10.2.3.5"},
+		"2026-01-05 03:00:01 dial 10.2.3.4:80 from 10.2.3.5.": {"10.2.3.4", "10.2.3.5"}, "IP 10.2.3.4.44321 > 10.2.3.5.80:": {"10.2.3.4", "10.2.3.5"},
 	} {
 		page.Press("/" + typed)
 		page.WantAll(".match .name", want...)
@@ -112,17 +113,13 @@ func searchTakesWhatIsPasted(s scene) {
 
 func refusedSearchSaysSo(s scene) {
 	var admit atomic.Bool
-	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.cluster.Addr(0)})
-	gate := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	page := browsertest.Open(s.browser, s.T, s.gate(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if r.URL.Path != "/v1/services" || admit.Load() {
 			node.ServeHTTP(w, r)
 			return
 		}
-		w.WriteHeader(http.StatusTooManyRequests)
-		_ = json.NewEncoder(w).Encode(api.ErrorResponse{Error: api.Errorf(api.CodeOverloaded, "too busy")})
+		refuse(w, api.CodeOverloaded, "too busy")
 	}))
-	s.Cleanup(gate.Close)
-	page := browsertest.Open(s.browser, s.T, gate.URL)
 	page.WantText("h1", "Who calls")
 	page.Press("ledger" + kb.Enter)
 	page.WantAll(".matches", "The search failed: too busy")
@@ -162,4 +159,127 @@ func focusStaysPut(s scene) {
 	page.WantTrue(`!document.querySelector("#confirmed-callers .more button").focus()`)
 	page.Press(kb.Enter)
 	page.WantAll(":focus", "job-0017") // The row that was last, so that j goes on to the new ones.
+}
+
+func timesAsLogsWriteThem(s scene) {
+	page := s.open("")
+	browsertest.Evaluate[bool](page, `import("./assets/js/times.js").then(module => window.times = module), true`)
+	page.WantTrue("window.times")
+	// read gives what a function of the page's makes of a text, just after a new year has begun.
+	read := func(call, text string) string {
+		return browsertest.Evaluate[string](page, fmt.Sprintf(`((text, now) => new Date(%s).toJSON() ?? "")(%q, Date.parse("2027-01-01T00:30:00Z"))`, call, text))
+	}
+	const meant = "2027-01-01T00:27:00.000Z"
+	for text, want := range map[string]string{
+		"3m": meant, "3m ago": meant, "00:27": meant, "1798763220": meant, "1798763220000": meant, "1798763220.25": "2027-01-01T00:27:00.250Z",
+		"2027-01-01T02:27:00+0200": meant, "2027-01-01 00:27:00 +0000 UTC": meant, "2027-01-01 00:27:00,000": meant, "2027/01/01 00:27:00": meant,
+		"[31/Dec/2026:19:27:00 -0500]": meant, "Jan  1 00:27:00": meant, "I0101 00:27:00.000000": meant,
+		"Dec 31 23:59:00": "2026-12-31T23:59:00.000Z", "23:59:00": "2026-12-31T23:59:00.000Z",
+		"11": "", "2027-02-31 00:27:00": "", "00:27:00 CET": "", "25:00": "",
+	} {
+		if got := read("times.parseTime(text, now)", text); got != want {
+			s.Errorf("%q is read as %q, want %q", text, got, want)
+		}
+	}
+	for line, want := range map[string]string{
+		`10.2.3.4 - - [01/Jan/2027:00:27:00 +0000] "GET / HTTP/1.1" 502`:             meant,
+		`{"time":"2027-01-01T00:27:00Z","peer":"10.2.3.4:80"}`:                       meant,
+		`{"ts":1798763220.0,"peer":"10.2.3.4:80"}`:                                   meant,
+		"00:27:00.000000 IP 10.2.3.4.44321 > 10.2.3.5.80: Flags [S], seq 1798763111": meant,
+		"dial [2001:db8::10:20:30]:80 or 10.2.3.4:80 for order 9876543210":           "",
+	} {
+		if got := read("times.timeIn(text, now)?.time", line); got != want {
+			s.Errorf("%q has the time %q, want %q", line, got, want)
+		}
+	}
+}
+
+func pastedLineOpensAtItsTime(s scene) {
+	address := netip.MustParseAddr("10.250.0.2")
+	s.sendLeases(
+		api.Event{Kind: api.Acquire, Time: s.settled, Address: address, Workload: "east-3", Service: "east"},
+		api.Event{Kind: api.Acquire, Time: s.settled.Add(5 * time.Second), Address: address, Workload: "west-3", Service: "west"})
+	page := s.open("")
+	page.WantText("h1", "Who calls")
+	page.Press(s.settled.Add(time.Second).UTC().Format(time.Stamp) + " sshd: from " + address.String())
+	page.WantText(".matches", "its time is read as UTC")
+	page.Press(kb.Enter)
+	page.WantAll(".verdict .name", "east")
+}
+
+func breakdownHasEveryRow(s scene) {
+	// Each of 30 addresses calls once, and then passes to another service.
+	var events []api.Event
+	var flows []api.Flow
+	for i := range 30 {
+		at, address := s.settled.Add(time.Duration(i)*100*time.Millisecond), netip.AddrFrom4([4]byte{10, 251, 0, byte(i)})
+		events = append(events,
+			api.Event{Kind: api.Acquire, Time: at, Address: address, Workload: fmt.Sprint("promo-a", i), Service: "promo"},
+			api.Event{Kind: api.Acquire, Time: at.Add(50 * time.Millisecond), Address: address, Workload: fmt.Sprint("west-a", i), Service: "west"})
+		flows = append(flows, api.Flow{Time: at, Src: netip.AddrPortFrom(address, 40000), Dst: netip.AddrPortFrom(s.addresses["admin"], 80)})
+	}
+	s.sendLeases(events...)
+	s.sendFlows(flows)
+	page := s.open("?caller=promo&callee=admin&by=address")
+	page.WantAll("#shares-callers .tally", "30")
+	page.Click("#shares-callers .more button")
+	page.WantTrue(`document.querySelectorAll("#shares-callers tbody tr").length === 30`)
+	page.Click("#shares-callers td a")
+	page.WantAll(".verdict .name", "promo")
+}
+
+func backReturnsToRows(s scene) {
+	back := func(page browsertest.Tab) { browsertest.Evaluate[bool](page, "history.back(), true") }
+	page := s.open("?service=dns")
+	page.Click("#confirmed-callers .more button")
+	page.WantText("#confirmed-callers", "job-0057")
+	page.WantTrue(`(scrollTo(0, 900), scrollY === 900)`)
+	browsertest.Evaluate[bool](page, `document.querySelector("#confirmed-callers tr:nth-child(40) a").click(), true`)
+	page.WantAll("h1", "job-0039")
+	back(page)
+	page.WantText("#confirmed-callers", "job-0057")
+	page.WantTrue(`scrollY === 900`)
+
+	page = s.open("?service=checkout")
+	page.WantText(".stretch", "final")
+	clickTimeline := func(share float64) {
+		box := browsertest.Evaluate[struct{ Left, Bottom, Width float64 }](page, `document.querySelector(".track").getBoundingClientRect().toJSON()`)
+		page.Do(chromedp.MouseClickXY(box.Left+box.Width*share, box.Bottom-30))
+	}
+	clickTimeline(0.8)
+	page.WantAll(".mode", "pinned")
+	page.WantText(".view[aria-busy=false]", "")
+	first := browsertest.Evaluate[string](page, "location.search")
+	clickTimeline(0.3)
+	page.WantTrue(`location.search !== "` + first + `"`)
+	back(page)
+	page.WantTrue(`location.search === "` + first + `"`)
+}
+
+// The gate stands for a node with room for one heavy question, and at first for no series.
+func pageWaitsItsTurn(s scene) {
+	var computing, most atomic.Int32
+	var admit atomic.Bool
+	page := browsertest.Open(s.browser, s.T, s.gate(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.URL.Path == "/v1/series" && !admit.Load() {
+			refuse(w, api.CodeOverloaded, "too busy")
+			return
+		}
+		if q := r.URL.Query(); strings.Contains(q.Get("caller")+q.Get("callee")+q.Get("service"), "*") && strings.HasPrefix(r.URL.Path, "/v1/") {
+			if n := computing.Add(1); n > 1 {
+				most.Store(n)
+			}
+			time.Sleep(20 * time.Millisecond)
+			computing.Add(-1)
+		}
+		node.ServeHTTP(w, r)
+	})+"/?service=shop/*"+s.past())
+	page.WantText("#group", "shop/db")
+	page.WantText(".warning", "The page lacks the timeline and trends: too busy")
+	admit.Store(true)
+	page.WantText(".caption", "peak")
+	page.WantTrue(`!/lacks|…/.test(document.querySelector("main").textContent)`)
+	if most.Load() > 0 {
+		s.Errorf("the page asked %d heavy questions at once", most.Load())
+	}
 }

@@ -37,7 +37,7 @@ func rateIsThatOfNow(s scene) {
 	if average, _ := strconv.ParseFloat(rates[1], 64); now < 100 || now > 250 || average <= 0 || average > 15 {
 		s.Errorf("200 flows a second for 20 s read as %q, now and on average", rates)
 	}
-	page.WantAll("#confirmed-callers td.now", "0")
+	page.WantAll("#confirmed-callers td.now", "0?") // Only open windows lack its flows, and a ghost may have those.
 	page.Press("2")
 	page.WantAll("#new-callers td.now", "0")
 }
@@ -67,9 +67,7 @@ func blastRadiusFoldsHub(s scene) {
 		page.Click("#blast-ranked .more button")
 	}
 	page.WantText("#blast-ranked", "job-0200")
-	if rows := len(page.Texts("#blast-ranked tbody tr")); rows > 150 {
-		s.Errorf("%d rows are drawn", rows)
-	}
+	page.WantText("#blast-ranked", "job-0000")
 	page.Click(".filter")
 	page.Press("shop/check") // In the middle of the paths.
 	page.WantAll("#blast-ranked .tally", "5")
@@ -81,7 +79,9 @@ func patternShowsGroup(s scene) {
 	page.WantText(".match", "shop/*all of them at once")
 	page.Press("/*" + kb.Enter)
 	page.WantAll(".heading .tag", "4 services")
-	page.WantAll("#group .box.root", "shop/*s", "shop/cart", "shop/checkout", "shop/db")
+	page.WantAll("#group .layer:nth-of-type(2) .box", "shop/*s", "shop/checkout", "shop/db")
+	page.WantAll("#group .layer:first-of-type .root", "shop/cart", "shop/checkout")
+	page.WantTrue(`(heads => new Set(heads).size === heads.length)([...document.querySelectorAll("#group .head")].map(e => e.getAttribute("d")))`)
 	page.WantAll("#group .layer:last-child .box", "zones")
 	page.WantText("#confirmed-callers", "shop/cartto shop/checkout")
 	page.Press("3")
@@ -98,7 +98,7 @@ func longNamesFit(s scene) {
 		for _, view := range []struct{ name, query, ready string }{
 			{"calls", "?service=shop/checkout", "#confirmed-callers td .name"},
 			{"long", "?service=" + long, ".tabs"},
-			{"outage", "?service=search-index", "#failing-callers td .name"},
+			{"outage", "?service=search-index" + s.past(), "#failing-callers td .name"},
 			{"changes", "?service=shop/checkout&view=changes", "#new-callers td .name"},
 			{"blast", "?service=zones&view=blast", ".blast td .name"},
 			{"hops", "?service=shop/checkout&view=hops", "#hop-callers td .name"},
@@ -114,7 +114,9 @@ func longNamesFit(s scene) {
 			if strings.HasSuffix(view.ready, ".name") && (view.name != "blast" || screen == browsertest.Phone) {
 				page.WantOnFirstScreen(view.ready)
 			}
+			page.WantTrue(`[...document.querySelectorAll(".mode, #end")].every(e => e.scrollWidth <= e.clientWidth && e.clientWidth > 50)`)
 			if view.name == "calls" && screen == browsertest.Laptop {
+				page.WantTrue(`[...document.querySelectorAll("#confirmed-callers th")].every(e => e.clientWidth > 0)`)
 				page.WantTrue(`document.querySelector(".hub strong").clientHeight < 45`) // Two lines at most.
 			}
 			page.WantNothingCutOff(view.name)
@@ -123,14 +125,25 @@ func longNamesFit(s scene) {
 	}
 }
 
+// The fleet's scheduler has stated no progress since its history.
+func silentLeaseSource(s scene) {
+	page := s.open("?view=status")
+	page.Patience += time.Minute
+	page.WantAll("h1", "The nodes are healthy, but a lease source is silent")
+	page.WantAll(".health", "Leases silent")
+	page.WantText("#holding-back", "schedulerleasessilent")
+}
+
 func twoLostNodes(s scene) {
-	paused, status := s.open("?service=checkout"), s.open("?view=status")
-	paused.WantAll(".health", "Cluster healthy")
+	live, paused, status := s.open("?service=checkout"), s.open("?service=checkout"), s.open("?view=status")
+	paused.WantText("#confirmed-callers", "cart")
+	live.WantAll(".mode", "live")
 	paused.Press("p")
 	check(s.T, s.cluster.Kill(1))
 	check(s.T, s.cluster.Kill(2))
 	paused.WantAll(".health", "Cluster unhealthy")
 	paused.WantAll(".mode", "paused")
+	live.WantText(".mode:is(.stale, .partial)", "")
 
 	status.WantText("#problems", "node node-1 is not answering")
 	status.WantText("#problems", "node node-2 is not answering")

@@ -13,7 +13,7 @@ type Screen struct{ Width, Height int64 }
 
 // The screens that the map must fit, without the browser's own bars.
 var (
-	Phone   = Screen{390, 750}
+	Phone   = Screen{360, 750}
 	Laptop  = Screen{1280, 720}
 	Screens = []Screen{Phone, Laptop}
 )

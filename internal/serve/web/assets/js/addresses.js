@@ -1,6 +1,7 @@
 // Finding IP addresses in what people paste.
 
-const ipv4 = /(?<![\d.])(?:\d{1,3}\.){3}\d{1,3}(?!\.?\d)/g;
+/** A port may follow a dot, as tcpdump writes it. */
+const ipv4 = /(?<![\d.])(?:\d{1,3}\.){3}\d{1,3}(?=(?:\.\d{1,5})?(?!\.?\d))/g;
 const ipv6 = /(?<![\w.])[\da-f]{0,4}(?::[\da-f]{0,4}){2,7}(?:(?:\.\d{1,3}){3})?(?!\w)/gi;
 
 /** @param {string} text */

@@ -1,40 +1,159 @@
-// Calls that were refused or had no answer.
+// Calls that were refused or had no answer. Red is only for those that are failing now, on a
+// confirmed path, and for the callers that they hit.
 
 import { h } from "./dom.js";
 import { clock, count, percent, several } from "./format.js";
 import { hideButton, member, serviceLink, whyLink, wordFor } from "./parts.js";
+import { route } from "./route.js";
+import { ask } from "./store.js";
 import { table } from "./table.js";
 
-/** As the API's, below which failures are no cause for alarm. */
-const failingPercent = 5;
+/** @import {Column} from "./table.js" */
+/** @typedef {"caller" | "callee"} Side The end that the rows name. */
+/** @typedef {api.Coverage & api.Failures} Answer */
+/** @typedef {Pick<api.Dependent, "trouble" | "recent_flows" | "recent_failed" | "behind">} Trouble */
+/** @typedef {{caller: string, callee: string, via?: string[], confirmed?: boolean, flows: number, failed: number}} Call Without via, it is a pair by any path. */
 
-/** @param {{flows: number, failed: number}} row */
-const isFailing = ({ flows, failed }) => failed > 0 && 100 * failed >= failingPercent * flows;
+/** Fewer than this say nothing of the rest, as in the API. */
+const fewFailures = 5;
 
-/** Says how much of a row failed, if any did. @param {{flows: number, failed: number}} row */
+/** @param {api.Failing} row */
+const keyOf = (row) => JSON.stringify([row.caller, row.callee, row.relay]);
+
+/** @param {Pick<api.Failures, "failing">} answer */
+export const failingNow = (answer) => answer.failing.filter((f) => f.confirmed && f.ongoing);
+
+/** Lists the calls that go through a middlebox whose relays are failing. @param {api.Failures} answer */
+export function hitCalls(answer) {
+  const relays = failingNow(answer);
+  return {
+    rows: relays.flatMap((relay) => (relay.behind ?? []).map((caller) => ({ caller, callee: relay.callee, relay }))),
+    total: relays.reduce((n, relay) => n + (relay.total_behind ?? 0), 0),
+  };
+}
+
+/** Says what is wrong with a call now, as a blast radius does. @param {Call} call @param {api.Failures} answer @returns {Trouble} */
+export function troubleOf({ caller, callee, via, confirmed = true, failed }, answer) {
+  const rows = confirmed ? failingNow(answer) : [];
+  const own = failed > 0 && rows.find((f) => f.caller === caller && f.callee === callee);
+  if (own) return { trouble: "failing", recent_flows: own.recent_flows, recent_failed: own.recent_failed };
+  const relay = rows.find((f) => f.relay && (via
+    ? via.some((middlebox, i) => f.caller === middlebox && f.callee === (via[i + 1] ?? callee))
+    : f.callee === callee && f.behind?.includes(caller)));
+  return relay ? { trouble: "hit", behind: relay.caller } : {};
+}
+
+/** @param {number} failed @param {number} flows */
+const tally = (failed, flows) => `${count(failed)} of ${several(flows, "flow")}`;
+
+/** Says how much of a row failed over the whole range, if any did. @param {{flows: number, failed: number}} row */
 export function failedShare({ flows, failed }) {
-  const props = { title: `${count(failed)} of ${several(flows, "flow")}`, class: isFailing({ flows, failed }) && "failure" };
-  return failed > 0 && h("span.via", props, `${percent(failed, flows)} failed`);
+  return failed > 0 && h("span.via", { title: `${tally(failed, flows)} in the range` }, `${percent(failed, flows)} failed`);
+}
+
+/** @param {Trouble} row @param {boolean} [viaShown] The row names its middleboxes already. */
+export function troubleNote({ trouble, recent_failed: failed = 0, recent_flows: flows = 0, behind }, viaShown) {
+  if (trouble === "failing") return h("span.via.failure", { title: `${tally(failed, flows)} in the last 30 s` }, `${percent(failed, flows)} failing now`);
+  return trouble === "hit" && h("span.via.failure", { title: `The calls that ${behind} sends on are failing.` }, viaShown ? "hit" : `hit behind ${behind}`);
+}
+
+/** Gives a call's trouble now, or else what failed in the range. @param {Call} call @param {api.Failures} answer */
+export const failureNote = (call, answer) => troubleNote(troubleOf(call, answer), Boolean(call.via)) || failedShare(call);
+
+/** Gives the start of the latest spell of failures. @param {api.Failing} row @param {api.Coverage} answer */
+export const since = (row, answer) => `${row.since === answer.from ? "≤ " : ""}${clock(row.since)}`;
+
+/**
+ * Reports whether a live row's newest flows have all failed. A total outage takes 30 s to
+ * bring the recent share to 100%, and must not pass for a partial one until then.
+ * @param {api.Failing} row @param {{caller?: string, callee?: string}} ends What the row's answer is about.
+ */
+export function isTotal(row, ends) {
+  if (route.to !== null || !row.confirmed || !row.ongoing || row.recent_failed === row.recent_flows) return false;
+  // This is the window under way and, until the probes have had time to report that, the one before.
+  const newest = ask("edges", { ...ends, since: "2s", limit: 50 }, { every: 1000, aside: "newest failures" });
+  return failingNow(newest ?? { failing: [] }).some((f) => keyOf(f) === keyOf(row) && f.failed === f.flows && f.failed >= fewFailures);
+}
+
+/** @param {Side} side @param {api.Failing} row @param {Answer} answer */
+function relayNote(side, row, answer) {
+  if (side === "caller") return h("span.via", {}, "its relays");
+  if (row.caller !== route.service) return !answer.patterns && h("span.via", {}, "as relayed by ", serviceLink(row.caller));
+  return row.total_behind && h("span.via", {}, `relays for ${several(row.total_behind, "caller")}`);
 }
 
 /**
- * Lists who is failing, and since when.
- * @param {"caller" | "callee"} side The end that the rows name.
- * @param {api.Coverage & {failing: api.Failing[], total_failing: number}} answer
+ * Describes what the tables of failures have in common.
+ * @param {Side} side @param {Answer} answer @param {Column<api.Failing>[]} figures
  */
-export function failingTable(side, answer) {
-  const since = (/** @type {api.Failing} */ f) =>
-    h("span", { title: f.last_failed && `The last failure was by ${clock(f.last_failed)} UTC.` }, f.since === answer.from && "≤ ", clock(f.since));
-  // The ghosts of a failing caller fail too, and must not push the victims off the page.
-  const weight = (/** @type {api.Failing} */ f) => (f.likely === "ghost" ? 0 : f.failed);
+function shared(side, answer, figures) {
+  /** @param {api.Failing} f */
+  const subject = (f) => [
+    serviceLink(f[side]), member(side, f, answer), f.relay && relayNote(side, f, answer),
+    f.front && h("span.via", {}, "rejected at ", serviceLink(f.callee)),
+    isTotal(f, side === "caller" ? { callee: route.service } : { caller: route.service }) && h("strong.via.failure", {}, "all of its newest calls"),
+    !f.confirmed && h("span.via.doubt", {}, wordFor(f.likely ?? "unconfirmed")),
+    f.recent_flows === 0 && h("span.via", { title: "It may have given up, and not recovered." }, "no flows lately"),
+  ];
+  return {
+    key: keyOf,
+    service: (/** @type {api.Failing} */ f) => f[side],
+    columns: /** @type {Column<api.Failing>[]} */ ([
+      { title: "Service", kind: "subject", cell: subject },
+      ...figures,
+      { title: "", kind: "actions", cell: (f) => [!f.relay && whyLink(f.caller, f.callee), hideButton(f[side])] },
+    ]),
+  };
+}
+
+/** @type {Column<api.Failing>} */
+const recentShare = {
+  title: "Last 30 s", kind: "number now",
+  cell: (f) => f.ongoing && h("span", { title: `${tally(f.recent_failed, f.recent_flows)}; ${tally(f.failed, f.flows)} in the range` }, percent(f.recent_failed, f.recent_flows)),
+};
+
+/** @type {Column<api.Failing>} */
+const until = { title: "Until", kind: "since", cell: (f) => !f.ongoing && f.last_failed && clock(f.last_failed) };
+
+/** @param {Answer} answer @returns {Column<api.Failing>} */
+const sinceColumn = (answer) => ({ title: "Since", kind: "since", cell: (f) => since(f, answer) });
+
+/** Lists who is failing now and since when, whom that hits, and who failed earlier. @param {Side} side @param {Answer} answer */
+export function failingTables(side, answer) {
+  return [
+    table({
+      ...shared(side, answer, [recentShare, sinceColumn(answer)]), id: `failing-${side}s`, alarming: true, first: 4,
+      title: side === "caller" ? "Failing now" : "Failing to reach", note: "refused, or no answer",
+      rows: failingNow(answer), total: answer.total_ongoing, weight: (f) => f.recent_failed,
+    }),
+    side === "caller" && hitTable(answer),
+    table({
+      ...shared(side, answer, [{ title: "Failed", kind: "number minor", cell: (f) => h("span", { title: tally(f.failed, f.flows) }, percent(f.failed, f.flows)) }, sinceColumn(answer), until]),
+      id: `failed-${side}s`, title: "Failed earlier", note: "not in the last 30 s", first: 2,
+      rows: answer.failing.filter((f) => f.confirmed && !f.ongoing), total: answer.total_failing - answer.total_ongoing - answer.total_failing_unconfirmed,
+    }),
+  ];
+}
+
+/** @param {Answer} answer */
+function hitTable(answer) {
   return table({
-    id: `failing-${side}s`, title: `Failing ${side === "caller" ? "callers" : "to reach"}`, note: "refused, or no answer", alarming: true, first: 4,
-    rows: answer.failing.toSorted((a, b) => weight(b) - weight(a)), total: answer.total_failing, key: (f) => `${f.caller}\n${f.callee}`, service: (f) => f[side], weight,
+    ...hitCalls(answer), id: "hit-callers", title: "Hit", note: "their calls go through a middlebox whose relays fail", alarming: true, first: 4,
+    key: (call) => JSON.stringify([call.caller, call.relay.caller, call.callee]), service: (call) => call.caller,
     columns: [
-      { title: "Service", kind: "subject", cell: (f) => [serviceLink(f[side]), member(side, f, answer), !f.confirmed && h("span.via.doubt", {}, wordFor(f.likely ?? "unconfirmed"))] },
-      { title: "Failed", kind: "number", cell: (f) => h("span", { title: `${count(f.failed)} of ${several(f.flows, "flow")}` }, percent(f.failed, f.flows)) },
-      { title: "Since", kind: "since", cell: since },
-      { title: "", kind: "actions", cell: (f) => [whyLink(f.caller, f.callee), hideButton(f[side])] },
+      { title: "Service", kind: "subject", cell: (call) => [serviceLink(call.caller), member("caller", call, answer), h("span.via", {}, "behind ", serviceLink(call.relay.caller))] },
+      { title: "Since", kind: "since", cell: (call) => since(call.relay, answer) },
+      { title: "", kind: "actions", cell: (call) => [whyLink(call.caller, call.callee), hideButton(call.caller)] },
     ],
+  });
+}
+
+/** Keeps apart the failures that may be a ghost's, and folds them if all likely are. @param {Side} side @param {Answer} answer */
+export function unconfirmedFailures(side, answer) {
+  const rows = answer.failing.filter((f) => !f.confirmed).sort((a, b) => Number(a.likely === "ghost") - Number(b.likely === "ghost"));
+  return table({
+    ...shared(side, answer, [recentShare, sinceColumn(answer), { ...until, kind: "since minor" }]), id: `unconfirmed-failing-${side}s`, doubtful: true,
+    title: "Unconfirmed failures", note: "a new call's, or a ghost's", first: rows.some((f) => f.likely !== "ghost") ? 2 : 0,
+    rows, total: answer.total_failing_unconfirmed,
   });
 }

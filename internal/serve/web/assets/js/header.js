@@ -6,8 +6,8 @@ import { picker } from "./parts.js";
 import { adjust, here, link, rangeLengths, route } from "./route.js";
 import { searchBox } from "./search.js";
 import { isPaused } from "./store.js";
-import { clusterStatus, endAt, goLive, now, pinned, togglePause } from "./time.js";
-import { timeField } from "./times.js";
+import { endAt, goLive, now, pinned, timeField, togglePause } from "./time.js";
+import { leasesSilent } from "./views/status.js";
 
 const themeKey = "leasemap.theme";
 const toastMillis = 6000;
@@ -18,44 +18,53 @@ let toastTimer = 0;
 
 /**
  * @param {{search: boolean, ranged: boolean}} has
- * @param {Partial<api.Coverage> | undefined} shown The answer whose range a pause or a link pins.
+ * @param {api.Status | undefined} status
+ * @param {Partial<api.Coverage>[]} answers Those on show.
  * @param {boolean} cutOff The page has no current answer.
  */
-export function header(has, shown, cutOff) {
+export function header(has, status, answers, cutOff) {
   return h("header.bar", {},
     h("a.brand", { href: link({}) }, h("img", { src: "assets/icon.svg", alt: "" }), "leasemap"),
     has.search && searchBox(),
-    has.ranged && h("div.controls.when", {}, timeControls(shown, cutOff)),
+    has.ranged && h("div.controls.when", {}, timeControls(answers, cutOff)),
     h("div.controls", {},
-      health(cutOff),
+      health(cutOff ? undefined : status),
       h("button.round", { key: "theme", onclick: switchTheme, title: "Light or dark", "aria-label": "Light or dark", "aria-keyshortcuts": "t" }, h("i.contrast")),
       h("button.round", { key: "help", popovertarget: "help", title: "Keyboard", "aria-label": "Keyboard", "aria-keyshortcuts": "?" }, "?")),
     shared && h("div.toast", { role: "status" },
       shared.copied ? "Copied a link to this view and time:" : "Copy this link to this view and time:", h("code", { id: "shared" }, shared.url)));
 }
 
-/** @param {Partial<api.Coverage> | undefined} shown @param {boolean} cutOff */
-function timeControls(shown, cutOff) {
-  const lengths = [...new Set([...rangeLengths, route.seconds])].sort((a, b) => a - b);
-  const live = route.to === null;
+/** Says "live" only of a page that has all the news. @param {Partial<api.Coverage>[]} answers @param {boolean} cutOff */
+function modeOf(answers, cutOff) {
   // Pausing pins the range too, so a live page is never paused.
-  const mode = live ? (cutOff ? "waiting" : "live") : (isPaused() ? "paused" : "pinned");
+  if (route.to !== null) return isPaused() ? "paused" : "pinned";
+  if (cutOff) return "waiting";
+  const warned = (/** @type {string} */ code) => answers.some((answer) => answer.warnings?.some((warning) => warning.code === code));
+  return ["stale", "partial"].find(warned) ?? "live";
+}
+
+/** @param {Partial<api.Coverage>[]} answers @param {boolean} cutOff */
+function timeControls(answers, cutOff) {
+  const lengths = [...new Set([...rangeLengths, route.seconds])].sort((a, b) => a - b);
+  const [mode, shown] = [modeOf(answers, cutOff), answers.find((answer) => answer.from)];
   // All of these are always there, so that none moves from under the pointer.
   return [
     h("span.mode", { class: mode }, mode),
     picker("Length of the range", route.seconds, lengths.map((s) => [s, `${duration(s)} to`]), (value) => adjust({ seconds: Number(value) })),
-    timeField({ id: "end", value: route.to === null ? "" : clock(route.to), "aria-label": "End of the range, in UTC", title: "UTC" }, route.to ?? now(), now(), endAt),
-    h("button", { key: "live", onclick: goLive, disabled: live, "aria-keyshortcuts": "l" }, "Go live"),
+    timeField({ id: "end", value: route.to === null ? "" : clock(route.to), "aria-label": "End of the range, in UTC", title: "UTC" }, route.to ?? now(), endAt),
+    h("button", { key: "live", onclick: goLive, disabled: route.to === null, "aria-keyshortcuts": "l" }, "Go live"),
     h("button.pause", { key: "pause", onclick: () => togglePause(shown), "aria-keyshortcuts": "p" }, isPaused() ? "Resume" : "Pause"),
     h("button", { key: "share", onclick: () => share(shown), "aria-keyshortcuts": "c" }, "Copy link"),
   ];
 }
 
-/** @param {boolean} cutOff */
-function health(cutOff) {
-  const status = clusterStatus();
-  const state = !status || cutOff ? "unknown" : (status.healthy ? "healthy" : "unhealthy");
-  return h("a.health", { href: link({ view: "status" }), class: state, "aria-keyshortcuts": "s" }, h("span", {}, "Cluster "), state);
+/** @param {api.Status} [status] */
+function health(status) {
+  const state = !status ? "unknown" : (status.healthy ? "healthy" : "unhealthy");
+  const silent = status?.healthy && leasesSilent(status);
+  return h("a.health", { href: link({ view: "status" }), class: silent ? "silent" : state, "aria-keyshortcuts": "s" },
+    silent ? "Leases silent" : [h("span", {}, "Cluster "), state]);
 }
 
 /** @param {Partial<api.Coverage>} [shown] */

@@ -4,8 +4,9 @@ import { h, onRedraw, redraw, render } from "./dom.js";
 import { applyTheme, header } from "./header.js";
 import { onShortcut, shortcutHelp } from "./keys.js";
 import { drawArrows } from "./picture.js";
-import { go, placeName, route } from "./route.js";
+import { go, placeName, restoreScroll, route } from "./route.js";
 import { fetchAsked, isPaused, setPaused, standing, tokenWanted } from "./store.js";
+import { clusterStatus } from "./time.js";
 import { addressView } from "./views/address.js";
 import { explainView } from "./views/explain.js";
 import { homeView, tokenView } from "./views/home.js";
@@ -40,6 +41,7 @@ function currentView() {
 
 function draw() {
   const place = placeName() + tokenWanted;
+  const status = clusterStatus();
   const { title, body, ranged = false, door = false } = currentView();
   // A pause holds a pinned range. Where there is none, as after the Back button, it ends.
   if (isPaused() && (route.to === null || !ranged)) setPaused(false);
@@ -48,7 +50,7 @@ function draw() {
   const focus = document.activeElement;
   const nearby = neighbours(focus);
   render(app, [
-    header({ search: !door, ranged }, page.answers.find((answer) => answer.from), cutOff),
+    header({ search: !door, ranged }, status, page.answers, cutOff),
     h("main", { tabindex: -1 },
       warnings(page),
       h("div.view", { key: place, class: page.age > 0 && "outdated", "aria-busy": String(page.loading) }, body)),
@@ -57,6 +59,7 @@ function draw() {
   document.title = title ? `${title} · leasemap` : "leasemap";
   placeFocus([focus, ...nearby], place !== placeDrawn);
   placeDrawn = place;
+  restoreScroll(page.loading);
   drawLines();
   fetchAsked();
 }

@@ -72,8 +72,8 @@ export function hideButton(service) {
 /** Gives a row's rate at the end of the range, which an average over the range can hide. @param {{latest?: api.Latest, last_seen?: string}} row */
 export function latestRate({ latest, last_seen: last }) {
   if (!latest) return h("span.note", { title: "Not known, as the answer does not reach the end of the range." }, "–");
-  if (!latest.stopped) return rate(latest.rate);
-  return h("span.stopped", { title: last && `No flow since ${clock(last)} UTC. It may also be charged to a ghost.` }, "stopped");
+  if (latest.doubtful) return h("span.doubt", { title: "It seems to have fallen, but the missing flows may be charged to a ghost." }, `${rate(latest.rate)}?`);
+  return latest.stopped ? h("span.stopped", { title: last && `No flow since ${clock(last)} UTC.` }, "stopped") : rate(latest.rate);
 }
 
 /** Names the far end of a row, if the page is about several. @param {"caller" | "callee"} side @param {{caller: string, callee?: string}} row @param {api.Coverage} answer */

@@ -24,6 +24,9 @@ import { parseLength, parseTime } from "./times.js";
  * @property {string} [match_caller]
  * @property {string} [match_callee]
  * @property {string} [base] How many seconds earlier the range to compare with lies.
+ * @property {string} [flow] The time of a flow that the edge had while it was unconfirmed; the next two are its ends.
+ * @property {string} [src]
+ * @property {string} [dst]
  */
 
 /**
@@ -36,31 +39,41 @@ import { parseLength, parseTime } from "./times.js";
 /** @typedef {Place & Options & Lens} Route */
 
 const placeKeys = /** @type {const} */ (["view", "service", "caller", "callee", "address", "network"]);
-const keys = [...placeKeys, .../** @type {const} */ (["at", "depth", "distance", "base", "by", "match", "match_caller", "match_callee"])];
+const keys = [...placeKeys, .../** @type {const} */ (["at", "depth", "distance", "base", "by", "match", "match_caller", "match_callee", "flow", "src", "dst"])];
 const defaultSeconds = 300;
 const maxSeconds = 366 * 86400;
 
+export const windowSeconds = 10;
 export const rangeLengths = [60, defaultSeconds, 900, 3600, 6 * 3600, 86400, 7 * 86400, 30 * 86400];
 
 /** What was wrong with the link on show. @type {string[]} */
 export let complaints = [];
 
-/** Reads the range as the API does, and complains of what it can't use. @param {URLSearchParams} params */
+/** An offset's "+" comes as a space if a link did not escape it. @param {string} time */
+const withPlus = (time) => time.replace(/(?<=T[\d:.]+) (?=\d\d:?\d\d$)/, "+");
+
+/**
+ * Reads a number from a link, and complains if it can't.
+ * @param {(text: string) => number} read @param {string} form
+ */
+const reader = (read, form) => (/** @type {URLSearchParams} */ params, /** @type {string} */ name) => {
+  const text = params.get(name);
+  if (text && !(read(text) > 0)) complaints.push(`${name}=${text} is not ${form}, so it was ignored.`);
+  return text && read(text) > 0 ? read(text) : null;
+};
+const timeOf = reader((text) => parseTime(withPlus(text)), "a time such as 2027-01-05T03:00:00Z");
+const lengthOf = reader(parseLength, "a length such as 90s, 5m, 24h or 7d");
+
+/** Reads the range as the API does. @param {URLSearchParams} params */
 function parseRange(params) {
-  /** @param {string} name @param {(text: string) => number} read @param {string} form */
-  const get = (name, read, form) => {
-    const text = params.get(name);
-    if (text && !(read(text) > 0)) complaints.push(`${name}=${text} is not ${form}, so it was ignored.`);
-    return text && read(text) > 0 ? read(text) : null;
-  };
-  const [from, end] = ["from", "to"].map((name) => get(name, parseTime, "a time such as 2027-01-05T03:00:00Z"));
-  const since = get("since", parseLength, "a length such as 90s, 5m, 24h or 7d");
+  const [from, end, since] = [timeOf(params, "from"), timeOf(params, "to"), lengthOf(params, "since")];
   const to = end ?? (from && Math.ceil(Date.now() / 1000) * 1000);
   if (from && since) complaints.push("It has both from and since, so since was ignored.");
   const length = from && to ? (to - from) / 1000 : (since ?? defaultSeconds);
   if (length <= 0) complaints.push("Its range ends before it starts, so from was ignored.");
   if (length > maxSeconds) complaints.push(`Its range was cut to ${duration(maxSeconds)}.`);
-  return length > 0 ? { seconds: Math.min(Math.ceil(length), maxSeconds), to } : { seconds: defaultSeconds, to: end };
+  const step = to === null ? windowSeconds : 1;
+  return length > 0 ? { seconds: Math.min(Math.ceil(length / step) * step, maxSeconds), to } : { seconds: defaultSeconds, to: end };
 }
 
 /** @returns {Route} */
@@ -70,7 +83,8 @@ function parse() {
   /** @type {Route} */
   const parsed = { ...parseRange(params), hide: params.getAll("hide") };
   for (const key of keys) parsed[key] = params.get(key) || undefined;
-  parsed.at = parsed.at?.replace(/ (?=\d\d:\d\d$)/, "+");
+  parsed.at &&= withPlus(parsed.at);
+  parsed.base = lengthOf(params, "base")?.toString();
   return parsed;
 }
 
@@ -103,6 +117,35 @@ export function link(place) {
 /** Names the place on show, whatever its options and the lens. */
 export const placeName = () => JSON.stringify(placeKeys.map((key) => route[key]));
 
+/**
+ * @typedef {object} Visit What the reader did at one step of the browser's history, which Back brings back.
+ * @property {Map<string, number>} opened How many more rows each table was asked for.
+ * @property {number} scroll
+ * @property {string} [gesture]
+ */
+
+/** By the number that each step has as its state. @type {Map<number, Visit>} */
+const visits = new Map();
+
+/** @param {Partial<Visit>} [from] @returns {Visit} */
+function currentVisit(from) {
+  if (history.state === null) history.replaceState(Math.random(), "");
+  const found = visits.get(history.state) ?? { ...from, opened: new Map(from?.opened), scroll: 0 };
+  visits.set(history.state, found);
+  return found;
+}
+
+export let visit = currentVisit();
+
+/** Set by Back and Forward, until the page has been drawn far enough to scroll to where it was. */
+let returning = false;
+
+/** @param {boolean} loading Some of the page is yet to come. */
+export function restoreScroll(loading) {
+  if (returning) scrollTo(0, visit.scroll);
+  returning &&= loading;
+}
+
 /** Goes to an address, as following a link does. @param {string} href */
 export function go(href) {
   history.pushState(null, "", href);
@@ -115,19 +158,35 @@ export function go(href) {
  * @param {string} [gesture] Names a change that comes in runs, such as typing. A run is one step.
  */
 export function adjust(change, gesture) {
-  if (gesture && history.state === gesture) history.replaceState(gesture, "", here(change));
-  else history.pushState(gesture, "", here(change));
-  follow();
+  if (gesture && visit.gesture === gesture) history.replaceState(history.state, "", here(change));
+  else history.pushState(null, "", here(change));
+  follow({ opened: visit.opened, gesture });
 }
 
-function follow() {
-  route = parse();
+/** Adds to the route from within a drawing, and makes no step of it. @param {Partial<Route>} change */
+export function amend(change) {
+  history.replaceState(history.state, "", here(change));
+  route = { ...route, ...change };
+}
+
+/** @param {Partial<Visit>} [from] */
+function follow(from) {
+  if (!returning) visit.scroll = scrollY;
+  [route, visit, returning] = [parse(), currentVisit(from), false];
   redraw();
 }
 
-addEventListener("popstate", follow);
+history.scrollRestoration = "manual";
+addEventListener("popstate", () => {
+  follow();
+  returning = true;
+});
 
-/** Returns the API's parameters for a range. @param {Pick<Lens, "seconds" | "to">} [lens] */
+/**
+ * Returns the API's parameters for a range. A live one counts the window under way as one of
+ * its own, so that it is just as long as it says, and pinning it changes nothing.
+ * @param {Pick<Lens, "seconds" | "to">} [lens]
+ */
 export function range({ seconds, to } = route) {
-  return to === null ? { since: `${seconds}s` } : { from: iso(to - seconds * 1000), to: iso(to) };
+  return to === null ? { since: `${Math.max(seconds - windowSeconds, 0.001)}s` } : { from: iso(to - seconds * 1000), to: iso(to) };
 }

@@ -2,10 +2,12 @@
 
 import { addressesIn, looksLikeAddress } from "./addresses.js";
 import { h, redraw, typed } from "./dom.js";
-import { count } from "./format.js";
+import { clock, count } from "./format.js";
 import { breakable } from "./parts.js";
 import { go, link } from "./route.js";
 import { ask, failureOf, slow } from "./store.js";
+import { atInstant, now } from "./time.js";
+import { timeIn } from "./times.js";
 
 /** @typedef {{text: string, note: string, href: string}} Match */
 /** @typedef {{matches: Match[], footer: string, refused?: boolean}} Found */
@@ -30,8 +32,16 @@ function setText(value) {
 /** @param {string} name @param {string} note @returns {Match} */
 const serviceMatch = (name, note) => ({ text: name, note, href: link({ service: name }) });
 
-/** @param {string} address @returns {Match} */
-const addressMatch = (address) => ({ text: address, note: "who held this address", href: link({ address }) });
+/** Offers the addresses in a text, at its time if it has one. @param {string} query @returns {Found} */
+function addressMatches(query) {
+  const addresses = addressesIn(query).slice(0, maxMatches);
+  const logged = addresses.length > 0 && timeIn(query, now());
+  const offer = (/** @type {string} */ note, when = {}) => addresses.map((address) => ({ text: address, note, href: link({ address, ...when }) }));
+  if (!logged) return { matches: offer("who held this address"), footer: "" };
+  const time = `${clock(logged.time)} UTC`;
+  if (logged.time > now()) return { matches: [], footer: `The line's time, ${time}, is yet to come. Put its offset after it, such as +02:00.`, refused: true };
+  return { matches: offer(`who held it at ${time}`, atInstant(logged.time)), footer: logged.zoned ? "" : "The line names no zone, so its time is read as UTC." };
+}
 
 /** Offers the namespace that several matches share. @param {string} query @param {string[]} names */
 function namespaceMatch(query, names) {
@@ -42,9 +52,10 @@ function namespaceMatch(query, names) {
 
 /** @param {string} query @returns {Found | undefined} */
 function find(query) {
-  const addresses = addressesIn(query).slice(0, maxMatches).map(addressMatch);
+  const pasted = addressMatches(query);
+  const addresses = pasted.matches;
   // A service's name may have an address in it, but a bare address or a line of text is no name.
-  if (!query || (addresses.length > 0 && (/\s|^[\d.:]+$/.test(query) || query.length > longestName))) return { matches: addresses, footer: "" };
+  if (!query || pasted.refused || (addresses.length > 0 && (/\s|^[\d.:]+$/.test(query) || query.length > longestName))) return pasted;
   if (query.includes("*")) return { matches: [serviceMatch(query, "every service that matches"), ...addresses], footer: "" };
   const answer = ask("services", { q: query, limit: maxMatches }, { every: slow, aside: "search" });
   if (!answer) {
@@ -59,7 +70,7 @@ function find(query) {
       footer: more > 0 ? `${count(more)} more; keep typing` : "",
     };
   }
-  if (addresses.length > 0) return { matches: addresses, footer: "" };
+  if (addresses.length > 0) return pasted;
   if (looksLikeAddress(query)) return { matches: [], footer: "That is not a valid IP address.", refused: true };
   return { matches: answer.suggestions.map((name) => serviceMatch(name, "did you mean this?")), footer: "No service has that in its name." };
 }

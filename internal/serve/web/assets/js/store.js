@@ -7,13 +7,14 @@ import { route } from "./route.js";
 /**
  * @typedef {object} Slot One question, and what has come of it.
  * @property {string} url
- * @property {string} aside If it is empty, its warnings and failures go at the top of the page.
+ * @property {string} aside What it is for, if it only supports the page. The warnings of the others go at the top.
  * @property {boolean} pausable
+ * @property {boolean} heavy The node computes few such questions at once, and refuses those that wait long.
  * @property {number} every Milliseconds from one answer to the next request.
  * @property {any} [answer]
  * @property {string} [answered] The url that the answer is to.
  * @property {number} answeredAt
- * @property {number} triedAt
+ * @property {number} dueAt When to ask again, or -Infinity if the url has yet to be asked.
  * @property {string} [error]
  * @property {AbortController} [request]
  */
@@ -24,11 +25,17 @@ export const quick = 2000;
 export const slow = 10_000;
 /** A range of more seconds than this costs more to read, and barely changes in 2 s. */
 const longRange = 3600;
+const heavyPaths = ["series", "blast", "changes"];
+/** An aside rests this many times as long as it took, so that it leaves a small node to the tables. */
+const asideRest = 10;
+/** As the Retry-After of a node that is busy. */
+const busyRetry = 1000;
 const requestTimeout = 15_000;
+const noAnswer = "The node that serves this page does not answer.";
 /** An answer that is this much overdue is called old, as the cluster does after 5 s. */
 const grace = 5000;
 /** An answer may stay on show, dimmed, while one that differs only in these is fetched. */
-const lensParams = ["from", "to", "since", "base_from", "base_to", "limit", "points", "by"];
+const lensParams = ["from", "to", "since", "base_from", "base_to", "limit", "shares", "points", "by"];
 const tokenKey = "leasemap.token";
 
 /** @type {Map<string, Slot>} */
@@ -54,13 +61,15 @@ export function ask(path, params, { every = quick, aside = "", pausable = true }
   const url = `v1/${path}?${new URLSearchParams(pairs)}`;
   // So may a filtered answer, while the filter is typed.
   const key = JSON.stringify([path, aside, pairs.filter(([name]) => !lensParams.includes(name)).map((pair) => (pair[0] === "match" ? pair[0] : pair))]);
-  const slot = slots.get(key) ?? asked.get(key) ?? { url, aside, pausable, every, answeredAt: 0, triedAt: -Infinity };
+  const slot = slots.get(key) ?? asked.get(key) ?? { url, aside, pausable, heavy: false, every, answeredAt: 0, dueAt: -Infinity };
   if (slot.url !== url) {
     if (keepAnswers && slot.answered === slot.url) slot.answered = url;
-    else slot.triedAt = -Infinity;
+    else slot.dueAt = -Infinity;
     slot.url = url;
   }
-  slot.every = (params.since ?? params.from) && route.seconds > longRange ? Math.max(every, slow) : every;
+  const long = Boolean(params.since ?? params.from) && route.seconds > longRange;
+  slot.every = long ? Math.max(every, slow) : every;
+  slot.heavy = long || heavyPaths.includes(path) || `${params.caller}${params.callee}`.includes("*");
   asked.set(key, slot);
   return slot.answer;
 }
@@ -75,34 +84,60 @@ export function fetchAsked() {
   }
   [slots, asked, keepAnswers] = [asked, new Map(), false];
   if (tokenWanted) return;
-  for (const slot of slots.values()) {
-    const refreshing = !(paused && slot.pausable) && !document.hidden;
-    const due = slot.triedAt === -Infinity || (refreshing && performance.now() - slot.triedAt >= slot.every);
-    // One request at a time, so that scrubbing or a slow node can't pile them up.
-    if (due && !slot.request) load(slot);
+  const refreshing = (/** @type {Slot} */ slot) => !(paused && slot.pausable && slot.answer) && !document.hidden;
+  // A question has one request at a time, so that scrubbing or a slow node can't pile them up.
+  const due = [...slots.values()].filter((slot) => !slot.request && (slot.dueAt === -Infinity || (refreshing(slot) && performance.now() >= slot.dueAt)));
+  due.sort((a, b) => a.dueAt - b.dueAt || Number(Boolean(a.aside)) - Number(Boolean(b.aside)));
+  // The heavy ones take turns, or on a small node they would time out behind each other.
+  for (const slot of due) {
+    if (!slot.heavy || ![...slots.values()].some((other) => other.heavy && other.request)) load(slot);
   }
 }
 
+let watched = { subject: "", state: false };
+
+/** Asks everything again at once if something's state has changed since the last drawing. @param {string} subject @param {boolean} state */
+export function refreshOn(subject, state) {
+  if (watched.subject === subject && watched.state !== state) {
+    for (const slot of slots.values()) slot.dueAt = Math.min(slot.dueAt, performance.now());
+  }
+  watched = { subject, state };
+}
+
+/** @param {Slot} slot */
+const isOverdue = (slot) => performance.now() - slot.answeredAt > slot.every + grace;
+
 /** @param {Slot} slot */
 async function load(slot) {
-  const { url } = slot;
+  const [{ url }, began] = [slot, performance.now()];
   const request = (slot.request = new AbortController());
+  let rest = slot.every;
   try {
     slot.answer = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
     Object.assign(slot, { answered: url, answeredAt: performance.now(), error: undefined });
+    if (slot.aside && slot.heavy) rest = Math.max(rest, asideRest * (slot.answeredAt - began));
   } catch (error) {
-    if (!request.signal.aborted) {
-      slot.error = error instanceof Refusal ? error.message : "The node that serves this page does not answer.";
+    const busy = error instanceof Refusal && error.busy;
+    if (busy) rest = busyRetry;
+    // A busy node is no news while the answer on show is still fresh.
+    if (!request.signal.aborted && !(busy && slot.answered === url && !isOverdue(slot))) {
+      slot.error = error instanceof Refusal ? error.message : noAnswer;
       // An old answer may stay only if it is to this question, and the page will say that it is old.
       if (slot.answered !== url || slot.aside) slot.answer = slot.answered = undefined;
     }
   }
   slot.request = undefined;
-  if (slot.url === url) slot.triedAt = performance.now();
+  if (slot.url === url) slot.dueAt = performance.now() + rest;
   redraw();
 }
 
-class Refusal extends Error {}
+class Refusal extends Error {
+  /** @param {string} message @param {number} status */
+  constructor(message, status) {
+    super(message);
+    this.busy = status === 429;
+  }
+}
 
 /** @param {string} url @param {AbortSignal} signal */
 async function get(url, signal) {
@@ -116,7 +151,7 @@ async function get(url, signal) {
   if (current && (response.status === 401 || (response.status === 403 && token))) {
     tokenWanted = token ? "That token was refused. The map needs the read token." : "This cluster needs its read token.";
   }
-  throw new Refusal(body.error?.message ?? response.statusText);
+  throw new Refusal(body.error?.message ?? response.statusText, response.status);
 }
 
 /** Keeps a token until the tab is closed. @param {string} token */
@@ -133,21 +168,26 @@ export const isPaused = () => paused;
 export function setPaused(pause) {
   paused = keepAnswers = pause;
   for (const slot of slots.values()) {
-    if (!pause) slot.triedAt = -Infinity;
+    if (!pause) slot.dueAt = -Infinity;
     else if (slot.pausable && slot.answer && slot.answered === slot.url) slot.request?.abort();
   }
   redraw();
 }
 
-/** Sums up the main questions of the drawing under way, for the top of the page. */
+/** Sums up the questions of the drawing under way, for the top of the page. */
 export function standing() {
-  const main = [...asked.values()].filter((slot) => !slot.aside);
+  const all = [...asked.values()];
+  const main = all.filter((slot) => !slot.aside);
   const shown = main.filter((slot) => slot.answer);
-  const overdue = shown.filter((slot) => !paused && performance.now() - slot.answeredAt > slot.every + grace);
+  const overdue = shown.filter((slot) => !paused && isOverdue(slot));
+  // A pause leaves only the question that it does not stop to tell that the node has gone.
+  const errors = [...new Set(all.filter((slot) => !slot.aside || !slot.pausable).flatMap((slot) => slot.error ?? []))];
   return {
     /** @type {Partial<api.Coverage>[]} */
     answers: shown.map((slot) => slot.answer),
-    errors: [...new Set(main.flatMap((slot) => slot.error ?? []))],
+    errors,
+    /** The asides that failed for some other reason. The search box tells of its own. */
+    missing: all.flatMap(({ aside, error }) => (error && !errors.includes(error) && aside !== "search" ? { aside, error } : [])),
     /** The age in seconds of the oldest answer that should have been replaced by now, or 0. */
     age: Math.max(0, ...overdue.map((slot) => (performance.now() - slot.answeredAt) / 1000)),
     loading: main.some((slot) => slot.answered !== slot.url && !slot.error),

@@ -3,7 +3,7 @@
 
 import { h, redraw, typed } from "./dom.js";
 import { count } from "./format.js";
-import { adjust, placeName, route } from "./route.js";
+import { adjust, placeName, route, visit } from "./route.js";
 
 /** @import {Child, Props} from "./dom.js" */
 
@@ -30,7 +30,6 @@ import { adjust, placeName, route } from "./route.js";
  * @property {number} [total] How many rows exist, if the answer holds only some.
  * @property {number} [tally] The number beside the title, if it is not that of the rows.
  * @property {number} [first] How many rows to draw until asked for more. With none, the table is one line.
- * @property {boolean} [fixed] No more rows can be asked for.
  * @property {(row: Row) => string} key
  * @property {(row: Row) => string} [service] The service by which a row is hidden.
  * @property {(row: Row) => number} [weight] What the rows are ranked by, if they should hold still.
@@ -38,34 +37,21 @@ import { adjust, placeName, route } from "./route.js";
  */
 
 const tones = /** @type {const} */ (["doubtful", "alarming", "striking"]);
-/** A name with more letters than this gets the room of the lesser columns. */
+/** A name with more letters than this gets the room of the state's word, where room is short. */
 const longName = 32;
 const firstRows = 12;
 const moreRows = 50;
-/** Every row is looked at twice a second, so a longer table drops its first rows as it grows. */
-const maxDrawn = 150;
 /** Rows to fetch beyond those drawn: "show more" needs no wait, and an answer stays near 40 KB. */
 const spareRows = 150;
 /** A row passes the one above it only when it is this many times as heavy. */
 const overtake = 1.25;
 
-const fresh = () => ({
-  place: placeName(),
-  /** @type {Map<string, number>} */
-  extra: new Map(),
-  /** @type {Map<string, string[]>} */
-  orders: new Map(),
-});
-let memory = fresh();
-
-/** Returns what the reader has done to the tables of this place. */
-function remembered() {
-  if (memory.place !== placeName()) memory = fresh();
-  return memory;
-}
+/** The keys of each table's rows as last drawn, and the place that had those tables. @type {Map<string, string[]>} */
+let orders = new Map();
+let orderedAt = "";
 
 /** Returns how many rows fill any table of this place, allowing for those that the reader hid. */
-export const rowsWanted = () => 2 * firstRows + route.hide.length + Math.max(0, ...remembered().extra.values());
+export const rowsWanted = () => 2 * firstRows + route.hide.length + Math.max(0, ...visit.opened.values());
 
 /** Returns the limit to ask the API for. */
 export const rowLimit = () => rowsWanted() + spareRows;
@@ -82,11 +68,11 @@ export function filterBox(id, label) {
 }
 
 /** Reports whether the reader has asked for more of a table. @param {string} id */
-export const isOpen = (id) => (remembered().extra.get(id) ?? 0) > 0;
+export const isOpen = (id) => (visit.opened.get(id) ?? 0) > 0;
 
 /** @param {string} id @param {number} extra */
 const show = (id, extra) => () => {
-  remembered().extra.set(id, extra);
+  visit.opened.set(id, extra);
   redraw();
 };
 
@@ -95,10 +81,9 @@ export function table(spec) {
   const { id, service } = spec;
   const total = Math.max(spec.total ?? 0, spec.rows.length);
   if (total === 0) return null;
-  const room = (spec.first ?? firstRows) + (remembered().extra.get(id) ?? 0);
+  const room = (spec.first ?? firstRows) + (visit.opened.get(id) ?? 0);
   const kept = spec.rows.filter((row) => !service || !route.hide.includes(service(row)));
-  const reached = steady(spec, kept.slice(0, room + moreRows)).slice(0, room);
-  const rows = reached.slice(-maxDrawn);
+  const rows = steady(spec, kept.slice(0, room + moreRows)).slice(0, room);
   const long = rows.some((row) => service && service(row).length > longName);
   const muted = spec.rows.length - kept.length;
   return h("section.group", { key: id, id, class: tones.find((tone) => spec[tone]) },
@@ -109,7 +94,7 @@ export function table(spec) {
         h("thead", {}, h("tr", {}, spec.columns.map((c) => h("th", { scope: "col", class: c.kind }, c.title)))),
         h("tbody", {}, rows.map((row) =>
           h("tr", { key: spec.key(row), ...spec.props?.(row) }, spec.columns.map((c) => h("td", { class: c.kind, "data-title": spec.stacked && c.title }, c.cell(row))))))),
-      footer(id, total - rows.length, muted, (spec.fixed ? spec.rows.length : total) - muted - reached.length),
+      footer(id, total - rows.length, muted),
     ]);
 }
 
@@ -122,7 +107,7 @@ export const ghostTable = (spec) => table({ ...spec, title: "Likely ghosts", not
  * @template Row @param {Table<Row>} spec @param {Row[]} rows
  */
 function steady({ id, key, weight }, rows) {
-  const { orders } = remembered();
+  if (orderedAt !== placeName()) [orderedAt, orders] = [placeName(), new Map()];
   if (!weight || route.to !== null) return rows;
   const before = new Map(orders.get(id)?.map((name, i) => [name, i]));
   const place = (/** @type {Row} */ row) => before.get(key(row)) ?? before.size;
@@ -139,9 +124,9 @@ function steady({ id, key, weight }, rows) {
   return ordered;
 }
 
-/** @param {string} id @param {number} hidden @param {number} muted @param {number} left The rows after those drawn. */
-function footer(id, hidden, muted, left) {
-  const extra = remembered().extra.get(id) ?? 0;
+/** @param {string} id @param {number} hidden @param {number} muted */
+function footer(id, hidden, muted) {
+  const [extra, left] = [visit.opened.get(id) ?? 0, hidden - muted];
   if (hidden === 0 && extra === 0) return null;
   return h("p.more", {},
     hidden > 0 && h("span", {}, `${count(hidden)} more hidden`, muted > 0 && ` (${count(muted)} by you)`),

@@ -31,7 +31,7 @@ const tickGaps = [10, 30, 60, 120, 300, 600, 1800, 3600, 3 * 3600, 12 * 3600, 86
 const clickSlop = 3;
 
 /** The scale stands still during a drag, or the handle would slip from the pointer.
- * @type {{x: number, to: number, scaleEnd: number, moved: boolean} | null} */
+ * @type {{x: number, to: number, scaleEnd: number, moved: boolean, gesture: string} | null} */
 let drag = null;
 
 /** Returns the end of the scale, or null if it follows the clock. */
@@ -113,13 +113,13 @@ function dragHandlers(from, to, end) {
     onpointerdown(event) {
       if (event.button !== 0) return;
       track(event).setPointerCapture(event.pointerId);
-      drag = { x: event.clientX, to: end, scaleEnd: to, moved: false };
+      drag = { x: event.clientX, to: end, scaleEnd: to, moved: false, gesture: `drag ${event.timeStamp}` };
     },
     /** @param {PointerEvent} event */
     onpointermove(event) {
       if (!drag || (!drag.moved && Math.abs(event.clientX - drag.x) <= clickSlop)) return;
       drag.moved = true;
-      moveTo(drag.to + timeFrom(event, drag.x));
+      moveTo(drag.to + timeFrom(event, drag.x), drag.gesture);
     },
     /** @param {PointerEvent} event */
     onpointerup(event) {

@@ -1,6 +1,5 @@
-// Reading times and lengths of time, from links and from what people type.
+// Reading times and lengths of time, from links, from what people type and from log lines.
 
-import { h, typed } from "./dom.js";
 import { iso } from "./format.js";
 
 /** @type {Record<string, number>} */
@@ -14,36 +13,64 @@ export function parseLength(text) {
   return [...text.matchAll(amounts)].reduce((sum, [, n, unit]) => sum + Number(n) * unitSeconds[unit], 0);
 }
 
-/**
- * Reads a time as Unix milliseconds, or NaN. It is in UTC unless it has an offset, whose
- * "+" comes as a space if a link did not escape it.
- * @param {string} text @param {number} [near] A time on the day that is meant, if the text may leave that out.
- */
-export function parseTime(text, near) {
-  const match = /^(?:(\d{4}-\d\d-\d\d)[T ])?(\d\d?):(\d\d)(:\d\d(?:\.\d+)?)?(?:Z| ?UTC|([ +-]\d\d:\d\d))?$/i.exec(text.trim());
-  if (!match) return NaN;
-  const [, day = near === undefined ? "" : iso(near).slice(0, 10), hour, minute, second = ":00", offset = "Z"] = match;
-  const midnight = Date.parse(day);
-  // Date.parse lets 31 February roll over into March.
-  if (Number.isNaN(midnight) || !iso(midnight).startsWith(day)) return NaN;
-  return Date.parse(`${day}T${hour.padStart(2, "0")}:${minute}${second}${offset.replace(" ", "+")}`);
+const months = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+const monthName = `(?<month>${months.join("|")})`;
+/** Ways to write the day before a time: RFC 3339's and its kin's, nginx's, syslog's, Kubernetes', and none. */
+const dates = [
+  String.raw`(?<year>\d{4})[-/](?<month>\d\d)[-/](?<day>\d\d)[T ]`,
+  String.raw`(?<day>\d\d?)[/ -]${monthName}[/ -](?<year>\d{4})[: ]`,
+  String.raw`${monthName} +(?<day>\d\d?) `,
+  String.raw`[IWEF](?<month>\d\d)(?<day>\d\d) `,
+  "",
+];
+const timeOfDay = String.raw`(?<hour>\d\d?):(?<minute>\d\d)(?::(?<second>\d\d(?:[.,]\d+)?))?`;
+const zone = String.raw`(?<zone> ?(?<offset>[+-]\d\d:?\d\d)(?: [A-Z]{3,4}$)?|Z| ?UTC| ?GMT)?`;
+/** Seconds or milliseconds since 1970. */
+const unix = String.raw`(?<unix>\d{10}(?:\.\d+)?|\d{13})`;
+/** The lookarounds keep out the parts of an address, and the middle of a longer number. */
+const forms = [...dates.map((date) => date + timeOfDay + zone), unix].map((form) => new RegExp(String.raw`(?<![\w.]|[\w:]:)${form}(?!\w|[.:]\w)`, "gi"));
+
+/** No zone is further ahead of UTC. A time that is, and lacks its day or year, means the one before. */
+const furthestAhead = 14 * 3600_000;
+const dayMillis = 86400_000;
+
+/** @param {Record<string, string | undefined>} parts @param {number} near @param {number} now */
+function toMillis(parts, near, now) {
+  const { year, month, day, hour = "", minute, second = "00", offset } = parts;
+  if (parts.unix) return Math.floor(Number(parts.unix) * (/^\d{13}$/.test(parts.unix) ? 1 : 1000));
+  const two = (/** @type {unknown} */ n) => String(n).padStart(2, "0");
+  /** @param {number} around */
+  const read = (around) => {
+    const today = around > 0 ? iso(around) : "";
+    const date = month ? `${year ?? today.slice(0, 4)}-${two(months.indexOf(month.toLowerCase()) + 1 || month)}-${two(day)}` : today.slice(0, 10);
+    // Date.parse lets 31 February roll over into March.
+    if (Number.isNaN(Date.parse(date)) || iso(Date.parse(date)).slice(0, 10) !== date) return NaN;
+    return Date.parse(`${date}T${two(hour)}:${minute}:${second.replace(",", ".")}${offset?.replace(/:?(\d\d)$/, ":$1") ?? "Z"}`);
+  };
+  return read(near) > now + furthestAhead ? read(near - (month ? 365 : 1) * dayMillis) : read(near);
 }
 
 /**
- * A field for a time. It acts only on Enter or on leaving it, so half a time is never taken.
- * @param {import("./dom.js").Props} props
- * @param {number} near A time on the day that is meant if none is typed.
- * @param {number} latest
- * @param {(time: number | null) => void} choose Gets null for an empty field.
+ * Reads a time as Unix milliseconds, or NaN. It is in UTC unless it has an offset.
+ * @param {string} text
+ * @param {number} [now] If it is given, the time may be a length ago, or lack its day.
+ * @param {number} [near] A time on the day that is then meant.
  */
-export function timeField(props, near, latest, choose) {
-  const field = (/** @type {Event} */ event) => /** @type {HTMLInputElement} */ (event.target);
-  const onchange = (/** @type {Event} */ event) => {
-    const time = typed(event).trim() ? parseTime(typed(event), near) : null;
-    if (time === null || (time > 0 && time <= latest)) choose(time);
-    else field(event).setCustomValidity("Give a past time in UTC, such as 18:19:24 or 2027-01-05 18:19:24.");
-    field(event).reportValidity();
-  };
-  const oninput = (/** @type {Event} */ event) => field(event).setCustomValidity("");
-  return h("input.time", { placeholder: "now", autocomplete: "off", spellcheck: "false", onchange, oninput, ...props });
+export function parseTime(text, now = NaN, near = now) {
+  const whole = text.trim().replace(/^\[(.*)]$/, "$1");
+  const ago = /^-?(.*[dhms])(?: ago)?$/.exec(whole);
+  if (ago && parseLength(ago[1]) > 0) return Math.floor(now / 1000 - parseLength(ago[1])) * 1000;
+  const match = forms.flatMap((form) => [...whole.matchAll(form)]).find(([found]) => found === whole);
+  return match?.groups ? toMillis(match.groups, near, now) : NaN;
+}
+
+/** Finds the time of a log line, and whether it names its zone. @param {string} line @param {number} now */
+export function timeIn(line, now) {
+  const found = forms.flatMap((form) => [...line.matchAll(form)]).flatMap(({ groups = {} }) => {
+    const time = toMillis(groups, now, now);
+    // Among other text, 12:30 or ten digits may be anything.
+    const likely = groups.unix ? time <= now && time > now - 366 * dayMillis : time > 0 && (groups.second ?? groups.day);
+    return likely ? { time, zoned: Boolean(groups.zone ?? groups.unix) } : [];
+  });
+  return found.at(0);
 }

@@ -6,6 +6,7 @@ import { complaints } from "./route.js";
 
 /** @import {standing} from "./store.js" */
 
+const list = new Intl.ListFormat("en");
 const grave = ["stale", "partial", "ingest_refusing", "no_ready_workloads"];
 
 /**
@@ -19,7 +20,7 @@ export const isPending = (warning) => warning.code === "leases_pending";
 export const warningLine = ({ code, message }) => line(code.replaceAll("_", " "), message, grave.includes(code));
 
 /** @param {ReturnType<typeof standing>} page */
-export function warnings({ answers, errors, age }) {
+export function warnings({ answers, errors, missing, age }) {
   /** @type {Map<string, api.Warning>} */
   const distinct = new Map();
   for (const answer of answers) {
@@ -34,6 +35,7 @@ export function warnings({ answers, errors, age }) {
   return h("div.warnings", { role: "region", "aria-label": "Warnings" },
     complaints.map((complaint) => line("This link", complaint, true)),
     errors.map((error) => line("No answer", error, true)),
+    missing.length > 0 && line("Not shown", `The page lacks the ${list.format(new Set(missing.map((m) => m.aside)))}: ${missing[0].error}`, false),
     age > 0 && line("Out of date", `What you see was fetched ${duration(age)} ago.`, true),
     [...distinct.values()].map(warningLine));
 }

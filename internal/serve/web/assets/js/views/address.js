@@ -7,8 +7,7 @@ import { serviceLink, waiting } from "../parts.js";
 import { adjust, link, range, route } from "../route.js";
 import { ask } from "../store.js";
 import { table } from "../table.js";
-import { now } from "../time.js";
-import { timeField } from "../times.js";
+import { atInstant, now, timeField } from "../time.js";
 
 /** @import {View} from "../main.js" */
 
@@ -35,14 +34,11 @@ export function addressView(address) {
   };
 }
 
-/** Asks about one instant. The range follows it, if it has to. */
 function instantField() {
   const [at, end] = [Date.parse(route.at ?? ""), route.to ?? now()];
   const value = at > 0 ? clock(at, 3) : "";
-  return h("label.note", {}, "Owner at ", timeField({ id: "at", value, placeholder: route.to === null ? "now" : clock(end) }, at || end, now(), (time) => {
-    const inRange = time === null || (time <= end && time >= end - route.seconds * 1000);
-    adjust({ at: time === null ? undefined : iso(time), to: inRange ? route.to : Math.min(time + route.seconds * 500, now()) });
-  }), " UTC");
+  const choose = (/** @type {number | null} */ time) => adjust(time === null ? { at: undefined } : atInstant(time));
+  return h("label.note", {}, "Owner at ", timeField({ id: "at", value, placeholder: route.to === null ? "now" : clock(end) }, at || end, choose), " UTC");
 }
 
 /** Names a network, unless it is the shared one and there is no other. @param {{network?: string}} one @param {unknown[]} all */

@@ -1,7 +1,7 @@
 // The blast radius: the services that call one, directly or through others.
 
 import { h } from "../dom.js";
-import { failedShare, failingTable } from "../failing.js";
+import { failedShare, failingTables, troubleNote, unconfirmedFailures } from "../failing.js";
 import { averageRate, count, percent, several } from "../format.js";
 import { badge, chain, hideButton, nothing, picker, serviceLink, waiting, whyLink, wordFor } from "../parts.js";
 import { picture } from "../picture.js";
@@ -62,7 +62,7 @@ function dependents(answer, filtered) {
   const name = (/** @type {api.Dependent} */ d) => d.service;
   /** @type {Column<api.Dependent>[]} */
   const columns = [
-    { title: "Path", kind: "subject path", cell: (d) => [chain(d.path.map(serviceLink)), failedShare(d)] },
+    { title: "Path", kind: "subject path", cell: (d) => [chain(d.path.map(serviceLink)), troubleNote(d) || failedShare(d)] },
     { title: "Depends", kind: "number", cell: dependence },
     { title: "Avg/s", kind: "number minor", cell: (d) => d.flows > 0 && averageRate(d.flows, answer) },
     { title: "State", kind: "state", cell: (d) => badge(stateOf(d)) },
@@ -72,14 +72,15 @@ function dependents(answer, filtered) {
   const ghosts = isOpen("blast-ghosts") ? askBlast(answer.service, { likely: "ghost" }) : undefined;
   return [
     !called && nothing("callers", answer),
-    filtered ? ranked.total === 0 && h("p.empty", {}, "No path matches.") : failingTable("caller", answer),
+    filtered ? ranked.total === 0 && h("p.empty", {}, "No path matches.") : failingTables("caller", answer),
     paths(answer),
     table({
       ...shared, id: "blast-ranked", title: filtered ? "Matching" : "Ranked", rows: ranked.services, total: ranked.total, first: 10,
-      note: ["failing and quiet first, then by the share of a service's flows that take its path", ranked.faint > 0 && `; the last ${count(ranked.faint)} barely depend on it`],
+      note: ["failing, hit and quiet first, then by the share of a service's flows that take its path", ranked.faint > 0 && `; the last ${count(ranked.faint)} barely depend on it`],
       props: (d) => ({ class: d.certainty !== "confirmed" && "doubtful" }),
     }),
     hubs(ranked),
+    !filtered && unconfirmedFailures("caller", answer),
     ghostTable({ ...shared, id: "blast-ghosts", rows: ghosts?.ranked.services ?? [], total: ranked.likely_ghosts }),
   ];
 }
@@ -88,7 +89,7 @@ function dependents(answer, filtered) {
 function beyond(hub) {
   return [
     h("button.plain", { onclick: () => adjust({ match: hub.service }), title: `List the paths through ${hub.service}` }, `${count(hub.beyond)} beyond`),
-    hub.failing_beyond > 0 && h("span.via.failure", {}, `${count(hub.failing_beyond)} failing`),
+    hub.failing_beyond > 0 && h("span.via.failure", {}, `${count(hub.failing_beyond)} failing or hit`),
   ];
 }
 
@@ -98,7 +99,7 @@ function hubs(ranked) {
     id: "blast-hubs", title: "Beyond hubs", tally: ranked.beyond_hubs, note: "their strongest path is through a service that much of the fleet calls",
     rows: ranked.hubs, total: ranked.total_hubs, first: 3, key: (hub) => hub.service,
     columns: [
-      { title: "Hub", kind: "subject path", cell: (hub) => [chain(hub.path.map(serviceLink)), beyond(hub)] },
+      { title: "Hub", kind: "subject path", cell: (hub) => [chain(hub.path.map(serviceLink)), troubleNote(hub), beyond(hub)] },
       { title: "Depends", kind: "number", cell: dependence },
       { title: "State", kind: "state", cell: (hub) => badge(stateOf(hub)) },
     ],
@@ -113,9 +114,10 @@ function stop(path, own, end) {
   const content = serviceLink(path[0]);
   if (path.length === 1) return { kind: "root", content };
   const kind = own?.trouble ?? stateOf(own ?? end);
-  const words = own && [dependence(own), kind !== "confirmed" && (kind === "failing" ? kind : wordFor(kind))].filter(Boolean).join(" · ");
+  const doubt = kind !== "confirmed" && kind !== "failing" && kind !== "hit" && wordFor(kind);
+  const words = own && [own.dependence && `depends ${dependence(own)}`, doubt].filter(Boolean).join(" · ");
   const arrow = { from: path.join("\n"), to: path.slice(1).join("\n"), kind, share: own?.dependence ?? 0 };
-  return { kind, arrow, content: [content, words && h("small", {}, words)] };
+  return { kind, arrow, content: [content, words && h("small", {}, words), own && troubleNote(own)] };
 }
 
 /** Draws the first paths as a tree that grows out from the failing service. @param {api.BlastAnswer} answer */

@@ -29,11 +29,11 @@ function shares(parts, end, title) {
   /** @param {api.Share} share */
   const name = (share) => {
     if (!share.key) return h("span.name.unowned", {}, parts.by === "node" ? "no node named" : "no owner");
-    if (parts.by === "address") return [addressLink(share.key, share.network, parts.to), share.reason && h("span.via", {}, reasons[share.reason])];
+    if (parts.by === "address") return [addressLink(share.key, share.network, share.last_seen), share.reason && h("span.via", {}, reasons[share.reason])];
     return h("span.name", { title: share.key }, share.name ?? share.key);
   };
   return table({
-    id: `shares-${end}`, title, rows: parts[end], total: parts[`total_${end}`], first: 6, fixed: true, key: (share) => `${share.network} ${share.key}`,
+    id: `shares-${end}`, title, rows: parts[end], total: parts[`total_${end}`], first: 6, key: (share) => `${share.network} ${share.key}`,
     columns: [
       { title: titles[parts.by], kind: "subject", cell: (share) => [name(share), failedShare(share)] },
       { title: "Flows", kind: "number wide", cell: (share) => count(share.flows) },

@@ -2,7 +2,7 @@
 
 import { plot, rates } from "../chart.js";
 import { h } from "../dom.js";
-import { failedShare, failingTable } from "../failing.js";
+import { failedShare, failingTables, failureNote, troubleOf, unconfirmedFailures } from "../failing.js";
 import { averageRate, clock, count, percent, several } from "../format.js";
 import { badge, breakable, hideButton, latestRate, legend, member, nothing, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
 import { range, route } from "../route.js";
@@ -39,7 +39,7 @@ export function callsTab(service, inbound) {
 
 /**
  * Lays out two sides around a service.
- * @template {api.Coverage & {total: number, flows: number, unattributed_flows?: number}} Answer
+ * @template {api.Coverage & {total: number, flows: number, unattributed_flows?: number, total_ongoing?: number}} Answer
  * @param {string} service
  * @param {(side: Side, match?: string) => Answer | undefined} askSide
  * @param {(side: Side, answer: Answer, match?: string) => Child} groups
@@ -60,7 +60,7 @@ export function map(service, askSide, groups) {
   return h("div.map", {},
     wireLayer(),
     panel("caller", "Callers"),
-    h("div.hub", { title: "Averages over the range" }, h("strong", {}, breakable(service)), flow(answers.caller, "in"), flow(answers.callee, "out")),
+    h("div.hub", { title: "Averages over the range", class: Boolean(answers.caller?.total_ongoing) && "failing" }, h("strong", {}, breakable(service)), flow(answers.caller, "in"), flow(answers.callee, "out")),
     panel("callee", "Callees"));
 }
 
@@ -77,7 +77,7 @@ function edgeGroups(service, side, answer, match) {
     key: (/** @type {api.Edge} */ e) => JSON.stringify([e.caller, e.callee, e.via, e.unresolved]),
     service: (/** @type {api.Edge} */ e) => e[side],
     weight: (/** @type {api.Edge} */ e) => e.flows,
-    props: (/** @type {api.Edge} */ e) => wired(stateOf(e), e.confirmed ? e.flows / busiest : 0),
+    props: (/** @type {api.Edge} */ e) => wired(troubleOf(e, answer).trouble ?? stateOf(e), e.confirmed ? e.flows / busiest : 0),
   };
   const unlabelled = answer.unconfirmed - answer.total_likely_real - answer.total_likely_ghosts;
   /**
@@ -91,7 +91,7 @@ function edgeGroups(service, side, answer, match) {
   };
   return [
     !match && answer.total === 0 && (side === "caller" || answer.relays.length === 0) && nothing(`${side}s`, answer),
-    failingTable(side, answer),
+    failingTables(side, answer),
     table({
       ...shared, id: `real-${side}s`, title: "New, likely real", rows: answer.likely_real, total: answer.total_likely_real,
       first: firstRows.unconfirmed, note: "not confirmed yet", striking: true,
@@ -104,6 +104,7 @@ function edgeGroups(service, side, answer, match) {
       ...those(false, "none", unlabelled), id: `unconfirmed-${side}s`, title: "Unconfirmed", first: firstRows.unconfirmed,
       doubtful: true, note: "new, or a previous tenant's ghost",
     }),
+    unconfirmedFailures(side, answer),
     ghostTable({ ...those(false, "ghost", answer.total_likely_ghosts, isOpen(`ghost-${side}s`)), id: `ghost-${side}s` }),
     quietCallers(service, answer),
     possibleCallers(service, answer),
@@ -122,7 +123,7 @@ function edgeColumns(service, side, answer) {
   const tally = (/** @type {api.Edge} */ e) =>
     `${several(e.flows, "flow")}, ${percent(e.flows, answer.flows)} of all; ${count(e.provisional_flows)} not final`;
   return [
-    { title: "Service", kind: "subject", cell: (e) => [serviceLink(e[side]), failedShare(e), way(e, service, side, answer)] },
+    { title: "Service", kind: "subject", cell: (e) => [serviceLink(e[side]), failureNote(e, answer), way(e, service, side, answer)] },
     { title: "Trend", kind: "trend", cell: trend },
     { title: route.to === null ? "Now/s" : "End/s", kind: "number now", cell: latestRate },
     { title: "Avg/s", kind: "number minor", cell: (e) => h("span", { title: tally(e) }, averageRate(e.flows, answer)) },
@@ -178,15 +179,15 @@ function possibleCallers(service, answer) {
 function besideEdges(side, answer) {
   /** @typedef {api.Relay | api.LateHop} Row */
   const shared = { first: firstRows.other, key: (/** @type {Row} */ r) => `${r.caller}\n${r.callee}`, service: (/** @type {Row} */ r) => r[side] };
-  /** @type {Column<Row>} */
-  const name = { title: "Service", kind: "subject", cell: (r) => [serviceLink(r[side]), member(side, r, answer), failedShare(r)] };
+  /** @param {(row: Row) => Child} note @returns {Column<Row>} */
+  const name = (note) => ({ title: "Service", kind: "subject", cell: (r) => [serviceLink(r[side]), member(side, r, answer), note(r)] });
   return [
     table({
       ...shared, id: `relayed-${side}s`, title: "Relays", note: "sent on by middleboxes; not added to the edges", rows: answer.relays,
       // A middlebox has no callees but these.
-      ...(answer.total === 0 && { first: firstRows.confirmed, props: (r) => wired(stateOf(r), r.flows / answer.relays[0].flows) }),
+      ...(answer.total === 0 && { first: firstRows.confirmed, props: (r) => wired(troubleOf(r, answer).trouble ?? stateOf(r), r.flows / answer.relays[0].flows) }),
       columns: [
-        name,
+        name((r) => failureNote(r, answer)),
         { title: "Avg/s", kind: "number", cell: (r) => averageRate(r.flows, answer) },
         { title: "State", kind: "state", cell: (r) => badge(stateOf(r)) },
         { title: "", kind: "actions", cell: (r) => hideButton(r[side]) },
@@ -194,7 +195,7 @@ function besideEdges(side, answer) {
     }),
     table({
       ...shared, id: `late-${side}s`, title: "Late", note: "came after their windows closed; in no total", rows: answer.late,
-      columns: [name, { title: "Flows", kind: "number wide", cell: (r) => several(r.flows, "flow") }],
+      columns: [name(failedShare), { title: "Flows", kind: "number wide", cell: (r) => several(r.flows, "flow") }],
     }),
   ];
 }

@@ -1,8 +1,8 @@
 // What changed between the range and an earlier one of the same length.
 
 import { h } from "../dom.js";
-import { failedShare, failingTable } from "../failing.js";
-import { count, rate, span } from "../format.js";
+import { failingTables, failureNote, unconfirmedFailures } from "../failing.js";
+import { count, duration, rate, span } from "../format.js";
 import { badge, hideButton, latestRate, member, nothing, picker, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
 import { adjust, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
@@ -13,39 +13,45 @@ import { about } from "./calls.js";
 /** @import {Column} from "../table.js" */
 /** @import {Side} from "./calls.js" */
 
-/** @type {[string, string][]} */
-const baselines = [["", "the range before"], ["3600", "an hour earlier"], ["86400", "a day earlier"], ["604800", "a week earlier"]];
+/** How many seconds earlier the range to compare with may lie. */
+const baselines = [3600, 86400, 7 * 86400];
 
 const kinds = /** @type {const} */ ([["new", "New"], ["vanished", "Vanished"], ["changed", "Sharply changed"]]);
 
-/** @param {{caller?: string, callee?: string}} ends @param {import("../store.js").Params} more @param {string} [aside] */
-export function askChanges(ends, more, aside) {
+/** @param {string} service @param {Side} side @param {import("../store.js").Params} [more] @param {string} [aside] */
+export function askChanges(service, side, more, aside) {
   const baseTo = (route.to ?? now()) - Number(route.base) * 1000;
   const base = baseTo > route.seconds * 1000 ? range({ seconds: route.seconds, to: baseTo }) : null;
-  return ask("changes", { ...ends, ...range(), base_from: base?.from, base_to: base?.to, ...more }, { every: slow, aside });
+  const rows = route.view === "changes" ? { limit: rowLimit(), latest: true } : { limit: 1 };
+  return ask("changes", { ...about(service, side), ...range(), base_from: base?.from, base_to: base?.to, ...rows, ...more }, { every: slow, aside });
 }
 
 /** @param {string} service */
 export function changesTab(service) {
   const match = filterText("match");
   const askSide = (/** @type {Side} */ side) => {
-    const more = { limit: rowLimit(), latest: true };
-    const whole = askChanges(about(service, side), more);
-    const answer = (match && askChanges(about(service, side), { ...more, match })) || whole;
+    const answer = (match && askChanges(service, side, { match })) || askChanges(service, side);
     // Likely ghosts come last among the new pairs, so the limit may have left out all of them.
     const before = answer && isOpen(`ghost-${side}s`) ? answer.doubtful.total_new - answer.doubtful.total_likely_ghosts : 0;
-    return (before > 0 && askChanges(about(service, side), { ...more, match, limit: before + rowLimit() }, "ghosts")) || answer;
+    return (before > 0 && askChanges(service, side, { match, limit: before + rowLimit() }, "likely ghosts")) || answer;
   };
   const [callers, callees] = [askSide("caller"), askSide("callee")];
   return h("section.panel", {},
     h("div.top", {},
       h("h2", {}, "Changes"),
-      picker("Compare with", route.base ?? "", baselines.map(([value, text]) => [value, `Against ${text}`]), (base) => adjust({ base })),
+      basePicker(),
       h("span.note", {}, callers && span(callers.base_from, callers.base_to)),
       filterBox("match", "Filter services")),
     h("div.columns", {},
       h("div", {}, callers ? groups("caller", callers) : waiting()),
       h("div", {}, callees ? groups("callee", callees) : waiting())));
+}
+
+function basePicker() {
+  const offsets = [...new Set([...baselines, Number(route.base ?? baselines[0])])].sort((a, b) => a - b);
+  /** @type {[number, string][]} */
+  const earlier = offsets.map((seconds) => [seconds, `Against ${duration(seconds)} earlier`]);
+  return picker("Compare with", route.base ?? "", [["", "Against the range before"], ...earlier], (base) => adjust({ base }));
 }
 
 /** @param {api.ChangesAnswer | api.DoubtfulChanges} lists */
@@ -73,20 +79,21 @@ function groups(side, answer) {
     compared(answer)
       ? found === 0 && nothing(`${filterText("match") ? "matching " : ""}changes in ${side}s`, answer)
       : h("p.empty", {}, h("strong.caveat", {}, "Not an all-clear. "), `No ${side}s were compared, since no probe watched one of the two ranges.`),
-    failingTable(side, answer),
+    failingTables(side, answer),
     table({ ...shared(true), id: `real-${side}s`, title: `New ${side}s, likely real`, striking: true, rows: labelled("real"), total: unsure.total_likely_real }),
     tables(answer, false),
     tables({ ...unsure, new: labelled(undefined), total_new: unsure.total_new - unsure.total_likely_real - unsure.total_likely_ghosts }, true),
+    unconfirmedFailures(side, answer),
     ghostTable({ ...shared(true), id: `ghost-${side}s`, rows: labelled("ghost"), total: unsure.total_likely_ghosts }),
   ];
 }
 
-/** @param {Side} side @param {boolean} doubtful @param {api.Coverage} answer @returns {Column<api.Change>[]} */
+/** @param {Side} side @param {boolean} doubtful @param {api.ChangesAnswer} answer @returns {Column<api.Change>[]} */
 function columns(side, doubtful, answer) {
   const backed = (/** @type {api.Change} */ c) =>
     doubtful && c.in_settled && h("span.via", { title: "The settled windows alone show this change too." }, "in settled windows too");
   return [
-    { title: "Service", kind: "subject", cell: (c) => [serviceLink(c[side]), member(side, c, answer), failedShare(c), backed(c)] },
+    { title: "Service", kind: "subject", cell: (c) => [serviceLink(c[side]), member(side, c, answer), failureNote(c, answer), backed(c)] },
     { title: "Before", kind: "number minor", cell: (c) => rate(c.base_rate) },
     { title: "Avg/s", kind: "number minor", cell: (c) => rate(c.rate) },
     { title: "Change", kind: "number", cell: difference },

@@ -3,12 +3,12 @@
 
 import { addressesIn } from "../addresses.js";
 import { h } from "../dom.js";
-import { failedShare } from "../failing.js";
+import { failureNote } from "../failing.js";
 import { clock, count, isSet, reasons, several, span, workload } from "../format.js";
-import { addressLink, badge, chain, nothing, serviceLink, stateOf, waiting } from "../parts.js";
+import { addressLink, badge, chain, serviceLink, stateOf, waiting } from "../parts.js";
 import { range } from "../route.js";
 import { ask, slow } from "../store.js";
-import { table } from "../table.js";
+import { rowLimit, table } from "../table.js";
 import { timeline } from "../timeline.js";
 import { breakdown, chosenBy } from "./breakdown.js";
 import { verdict } from "./verdict.js";
@@ -17,15 +17,14 @@ import { verdict } from "./verdict.js";
 
 /** @param {string} caller @param {string} callee @returns {View} */
 export function explainView(caller, callee) {
-  const answer = ask("explain", { caller, callee, ...range(), by: chosenBy(), limit: 20 }, { every: slow });
-  const said = answer && verdict(caller, callee, answer);
-  const found = answer ? evidence(answer, Boolean(said)) : [waiting()];
+  const answer = ask("explain", { caller, callee, ...range(), by: chosenBy(), limit: 20, shares: rowLimit() }, { every: slow });
+  const found = answer ? evidence(answer) : [waiting()];
   return {
     title: `${caller} → ${callee}`,
     ranged: true,
     body: [
       h("div.heading", {}, h("h1", {}, chain([serviceLink(caller), serviceLink(callee)]))),
-      said,
+      answer && verdict(caller, callee, answer),
       timeline("Flows on this edge", { caller, callee }),
       answer?.hint && witnesses(answer.hint.addresses),
       answer?.breakdown && answer.breakdown.flows > 0 && breakdown(answer.breakdown),
@@ -34,9 +33,9 @@ export function explainView(caller, callee) {
   };
 }
 
-/** @param {api.ExplainAnswer} answer @param {boolean} explained The verdict has said what there is to say. */
-function evidence(answer, explained) {
-  return [paths(answer.edges) ?? (!explained && nothing("such edge", answer)), forwards(answer.forwards), unowned(answer.unattributed), samples(answer.samples)];
+/** @param {api.ExplainAnswer} answer */
+function evidence(answer) {
+  return [paths(answer), forwards(answer.forwards), unowned(answer), samples(answer.samples)];
 }
 
 /** @type {Record<api.Character, string>} */
@@ -60,12 +59,12 @@ function witnesses(rows) {
   }));
 }
 
-/** @param {api.Edge[]} rows */
-function paths(rows) {
+/** @param {api.ExplainAnswer} answer */
+function paths(answer) {
   return table({
-    id: "paths", title: "Paths", rows, key: (e) => JSON.stringify([e.via, e.callee]),
+    id: "paths", title: "Paths", rows: answer.edges, key: (e) => JSON.stringify([e.via, e.callee]),
     columns: [
-      { title: "Path", kind: "subject", cell: (e) => [chain([e.caller, ...e.via, e.callee].map(serviceLink)), e.unresolved && h("span.tag", {}, "unresolved"), failedShare(e)] },
+      { title: "Path", kind: "subject", cell: (e) => [chain([e.caller, ...e.via, e.callee].map(serviceLink)), e.unresolved && h("span.tag", {}, "unresolved"), failureNote(e, answer)] },
       { title: "Seen", kind: "minor", cell: (e) => span(e.first_seen, e.last_seen) },
       { title: "Flows", kind: "number wide", cell: (e) => count(e.flows) },
       { title: "Not final", kind: "number wide minor", cell: (e) => count(e.provisional_flows) },
@@ -87,13 +86,14 @@ function forwards(rows) {
   });
 }
 
-/** @param {api.UnownedAddress[]} rows */
-function unowned(rows) {
+/** @param {api.ExplainAnswer} answer */
+function unowned({ unattributed: rows, samples: flows }) {
+  const lastSeen = (/** @type {string} */ address) => flows.find((s) => addressesIn(`${s.src} ${s.dst}`).includes(address))?.time;
   return table({
     id: "unowned", title: "Addresses with no owner", rows, key: (u) => `${u.network} ${u.address} ${u.reason}`,
     note: rows.some((u) => u.reason === "never_leased") && "to name what no scheduler leases, lease its range to a service",
     columns: [
-      { title: "Address", cell: (u) => [addressLink(u.address, u.network), network(u)] },
+      { title: "Address", cell: (u) => [addressLink(u.address, u.network, lastSeen(u.address)), network(u)] },
       { title: "Reason", cell: (u) => reasons[u.reason] },
       { title: "Seen in", cell: (u) => several(u.samples, "sample") },
     ],

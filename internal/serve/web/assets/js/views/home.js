@@ -24,7 +24,7 @@ export function noteVisit(service) {
 /** @returns {View} */
 export function homeView() {
   ask("status", {}); // For its warnings.
-  const known = ask("services", { limit: 1 }, { every: slow, aside: "count" });
+  const known = ask("services", { limit: 1 }, { every: slow, aside: "count of services" });
   const names = recent();
   return {
     title: "",

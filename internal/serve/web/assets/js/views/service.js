@@ -2,10 +2,11 @@
 // screen says who calls it, how sure that is, what changed and what else breaks.
 
 import { h } from "../dom.js";
+import { hitCalls } from "../failing.js";
 import { averageRate, count, percent, several } from "../format.js";
 import { breakable, figure, serviceLink } from "../parts.js";
 import { adjust, link, range, route } from "../route.js";
-import { ask, slow } from "../store.js";
+import { ask, refreshOn, slow } from "../store.js";
 import { timeline } from "../timeline.js";
 import { askBlast, blastTab, blastTotals } from "./blast.js";
 import { askEdges, callsTab } from "./calls.js";
@@ -22,11 +23,13 @@ const unknown = "…";
 export function serviceView(service) {
   const inbound = askEdges(service, "caller");
   if (inbound && inbound.total > 0) noteVisit(service);
-  const blast = route.view === "blast" ? askBlast(service) : askBlast(service, { limit: 1 }, "summary");
+  // The slower answers must not go on saying that all is well, or that it is not.
+  if (inbound) refreshOn(service, inbound.total_ongoing > 0);
+  const blast = route.view === "blast" ? askBlast(service) : askBlast(service, { limit: 1 }, "blast radius");
   const tabs = [
     { view: undefined, summary: callsSummary(inbound), body: () => callsTab(service, inbound) },
-    { view: "changes", summary: changesSummary(service), body: () => changesTab(service) },
-    { view: "blast", summary: blastSummary(blast), body: () => blastTab(service, blast) },
+    { view: "changes", summary: changesSummary(service, inbound), body: () => changesTab(service) },
+    { view: "blast", summary: blastSummary(blast, inbound), body: () => blastTab(service, blast) },
     { view: "hops", summary: hopsSummary(service, inbound), body: () => hopsTab(service) },
   ];
   const current = tabs.find((tab) => tab.view === route.view) ?? tabs[0];
@@ -46,7 +49,7 @@ export function serviceView(service) {
 
 /** @param {string} service */
 function role(service) {
-  const match = ask("services", { q: service, limit: 1 }, { every: 6 * slow, aside: "role" })?.services[0];
+  const match = ask("services", { q: service, limit: 1 }, { every: 6 * slow, aside: "service's role" })?.services[0];
   return match?.name === service && match.role !== "service" && h("span.tag", {}, match.role);
 }
 
@@ -67,8 +70,11 @@ const amount = (n, what) => h("span.amount", {}, h("b", {}, count(n)), ` ${what}
 /** @param {number} n @param {string} what */
 const doubt = (n, what) => n > 0 && h("span.doubt", {}, `+ ${count(n)} ${what}`);
 
-/** @param {number} n */
-const failing = (n) => n > 0 && h("span.caveat", {}, `${count(n)} failing`);
+/** @param {number} n @param {string} what */
+const alarm = (n, what) => n > 0 && h("span.caveat", {}, `${count(n)} ${what}`);
+
+/** Counts the callers in trouble now. Every tab takes them from the one answer, so that all agree. @param {api.EdgesAnswer} [inbound] */
+const victims = (inbound) => (inbound ? [alarm(inbound.total_ongoing, "failing"), alarm(hitCalls(inbound).total, "hit")] : []);
 
 /**
  * Marks figures that may be too low, even while their own tab is not the one open.
@@ -94,14 +100,15 @@ function callsSummary(answer) {
   const { total, unconfirmed, total_likely_real: likelyReal, total_likely_ghosts: likelyGhosts } = answer;
   return figure("Who calls it", [amount(total - unconfirmed, total - unconfirmed === 1 ? "confirmed edge" : "confirmed edges"), caveat(answer, total === 0)],
     anyOf([
-      failing(answer.total_failing), real(likelyReal), doubt(unconfirmed - likelyReal - likelyGhosts, "unconfirmed"),
+      ...victims(answer), real(likelyReal), doubt(unconfirmed - likelyReal - likelyGhosts, "unconfirmed"),
       doubt(answer.total_quiet, "quiet"), doubt(answer.total_possible, "possible"), ghosts(likelyGhosts),
     ], "none unconfirmed"));
 }
 
-/** @param {string} service @returns {Child} */
-function changesSummary(service) {
-  const [callers, callees] = [{ callee: service }, { caller: service }].map((ends) => askChanges(ends, { limit: 1 }, "summary"));
+/** @param {string} service @param {api.EdgesAnswer} [inbound] @returns {Child} */
+function changesSummary(service, inbound) {
+  const aside = route.view === "changes" ? "" : "changes";
+  const [callers, callees] = [askChanges(service, "caller", {}, aside), askChanges(service, "callee", {}, aside)];
   if (!callers || !callees) return figure("What changed", unknown);
   if (!compared(callers)) return figure("What changed", "Nothing to compare with", "one of the ranges was not watched");
   const both = (/** @type {(answer: api.ChangesAnswer) => number} */ of) => of(callers) + of(callees);
@@ -109,26 +116,27 @@ function changesSummary(service) {
   return figure("What changed",
     [amount(both((a) => a.total_new), "new"), amount(both((a) => a.total_vanished), "gone"), amount(both((a) => a.total_changed), "up or down"), caveat(callers) || caveat(callees)],
     anyOf([
-      failing(both((a) => a.total_failing)), real(likelyReal), doubt(both((a) => a.doubtful.total_new) - likelyReal - likelyGhosts, "perhaps new"),
+      ...victims(inbound), alarm(callees.total_ongoing, "failing to reach"),
+      real(likelyReal), doubt(both((a) => a.doubtful.total_new) - likelyReal - likelyGhosts, "perhaps new"),
       doubt(both((a) => a.doubtful.total_vanished), "perhaps gone"), doubt(both((a) => a.doubtful.total_changed), "perhaps up or down"),
     ], "in its callers and callees"));
 }
 
-/** @param {api.BlastAnswer} [answer] @returns {Child} */
-function blastSummary(answer) {
+/** @param {api.BlastAnswer} [answer] @param {api.EdgesAnswer} [inbound] @returns {Child} */
+function blastSummary(answer, inbound) {
   if (!answer) return figure("What else breaks", unknown);
   const { confirmed, doubtful } = blastTotals(answer);
   const { total, faint, likely_ghosts: likelyGhosts } = answer.ranked;
   const remote = confirmed + doubtful - likelyGhosts - (total - faint);
   return figure("What else breaks", [amount(total - faint, total - faint === 1 ? "service" : "services"), caveat(answer, confirmed === 0)], [
-    h("span.lesser", {}, `within ${several(Number(route.depth ?? 3), "call")}`), remote > 0 && h("span", {}, `+ ${count(remote)} remotely`),
+    victims(inbound), h("span.lesser", {}, `within ${several(Number(route.depth ?? 3), "call")}`), remote > 0 && h("span", {}, `+ ${count(remote)} remotely`),
     doubtful > likelyGhosts && h("span.doubt", {}, `${count(doubtful - likelyGhosts)} doubtful`),
   ]);
 }
 
 /** @param {string} service @param {api.EdgesAnswer} [edges] @returns {Child} */
 function hopsSummary(service, edges) {
-  const answer = ask("hops", { callee: service, ...range(), limit: 1 }, { aside: "summary" });
+  const answer = ask("hops", { callee: service, ...range(), limit: 1 }, { aside: "flows on the wire" });
   if (!answer) return figure("On the wire", unknown);
   return figure("On the wire", [h("span.amount", {}, h("b", {}, averageRate(answer.flows, answer)), " flows/s in"), caveat(answer)], [
     // The other tabs count edges, each once. Here a middlebox's relays stand in for the edges through it.

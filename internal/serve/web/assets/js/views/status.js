@@ -15,10 +15,19 @@ export function statusView() {
   return { title: "Cluster", body: status ? report(status) : waiting() };
 }
 
+/** Reports whether a lease source has stopped. The nodes may be well, but nothing settles. @param {api.Status} status */
+export const leasesSilent = (status) => status.holding_back.some((source) => source.kind === "leases" && source.state === "silent");
+
+/** @param {api.Status} status */
+function headline(status) {
+  if (!status.healthy) return "The cluster is not healthy";
+  return leasesSilent(status) ? "The nodes are healthy, but a lease source is silent" : "The cluster is healthy";
+}
+
 /** @param {api.Status} status */
 function report(status) {
   return [
-    h("div.heading", {}, h("h1", {}, status.healthy ? "The cluster is healthy" : "The cluster is not healthy"), h("span.note", {}, `says ${status.node}`)),
+    h("div.heading", {}, h("h1", {}, headline(status)), h("span.note", {}, `says ${status.node}`)),
     h("div.warnings", { id: "problems" },
       status.problems.map((problem) => h("p.warning.grave", {}, h("strong", {}, "Problem"), h("span", {}, problem))),
       status.troubles.map((trouble) => h("p.warning", {}, h("strong", {}, "Working around"), h("span", {}, trouble))),

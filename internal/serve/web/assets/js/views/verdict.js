@@ -2,18 +2,13 @@
 
 import { addressesIn } from "../addresses.js";
 import { h } from "../dom.js";
-import { clock, workload } from "../format.js";
-import { addressLink, badge, serviceLink } from "../parts.js";
-import { link, placeName, range } from "../route.js";
+import { failingNow, isTotal, since } from "../failing.js";
+import { clock, percent, sharedNetwork, workload } from "../format.js";
+import { addressLink, badge, nothing, serviceLink } from "../parts.js";
+import { amend, link, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
 
 /** @import {Child} from "../dom.js" */
-
-/** So many of a vanished edge's flows are traced to their owners. */
-const tracedFlows = 3;
-
-/** The samples of the edge on show while it was unconfirmed. The cluster forgets a ghost. */
-let seen = { place: "", samples: /** @type {api.Sample[]} */ ([]) };
 
 /** @param {Child} mark @param {Child} text */
 const line = (mark, text) => h("p.verdict", {}, mark, h("span", {}, text));
@@ -21,33 +16,84 @@ const line = (mark, text) => h("p.verdict", {}, mark, h("span", {}, text));
 /** @param {string} caller @param {string} callee @param {api.ExplainAnswer} answer */
 export function verdict(caller, callee, answer) {
   const { edges, hint } = answer;
-  if (edges.length === 0) return ghostGone(answer) ?? withoutEdge(caller, callee);
-  const unconfirmed = edges.some((e) => !e.confirmed);
-  if (!unconfirmed || answer.samples.length > 0) seen = { place: placeName(), samples: unconfirmed ? answer.samples : [] };
-  if (unconfirmed) {
-    return line(badge(hint?.likely ?? "unconfirmed"), [
-      hint?.summary ?? "No settled window has this pair. Either the call is new, or an address below has changed hands and its lease is still on the way.",
-      hint && h("span.decided", {}, hint.decided_at ? ` Settling will decide at about ${clock(hint.decided_at)} UTC.` : " Settling will decide, but it is held up."),
-    ]);
-  }
-  if (edges.some((e) => e.provisional)) {
-    return line(badge("provisional"), "The call is real: a settled window has it. Late leases or flows may still change its newest counts.");
-  }
-  return line(badge("final"), "Every flow is in a final window, so these counts will never change.");
+  const [sure, unsure] = [edges.filter((e) => e.confirmed), edges.filter((e) => !e.confirmed)];
+  if (unsure.length > 0) noteFlow(callee, hint?.via ?? unsure[0].via, answer.samples);
+  const gone = unsure.length === 0 && !answer.partial && ghostGone(caller, callee);
+  if (edges.length === 0) return [failures(answer), gone, withoutEdge(caller, callee) ?? (!gone && noEdge(answer))];
+  // Each path is confirmed on its own, so nothing is said of the pair unless it holds for all.
+  const mixed = sure.length > 0 && unsure.length > 0;
+  return [
+    failures(answer),
+    gone,
+    unsure.length > 0 && unconfirmed(hint, mixed && `The ${pathName(hint?.via ?? unsure[0].via)} is not confirmed. `),
+    sure.length > 0 && confirmed(sure, mixed || Boolean(gone)),
+  ];
 }
 
-/** Says whose flows an edge had, if it went while it was on show and they now have other owners. @param {api.ExplainAnswer} answer */
-function ghostGone(answer) {
-  if (seen.place !== placeName() || answer.partial) return undefined;
-  const inRange = seen.samples.filter((s) => Date.parse(s.time) >= Date.parse(answer.from) && Date.parse(s.time) < Date.parse(answer.to));
-  const ends = inRange.slice(0, tracedFlows).flatMap((s) => [{ end: s.src, was: s.src_holder, at: s.time }, { end: s.dst, was: s.dst_holder, at: s.time }]);
-  const byAddress = new Map(ends.map((one) => [addressesIn(one.end)[0], one]));
-  const moved = [...byAddress].flatMap(([address, { was, at }]) => {
-    const owner = ask("whois", { address, network: was.network ?? "(shared)", at }, { every: slow, aside: "ghost" });
-    if (!owner || owner.service === was.service) return [];
-    return [[" At ", clock(at, 3), ", ", addressLink(address, was.network, at), " belonged to ", serviceLink(owner.service), ` (${workload(owner)}), and not to ${was.service}.`]];
+/** @param {string[]} via */
+const pathName = (via) => (via.length > 0 ? `path via ${via.join(" → ")}` : "direct path");
+
+/** @param {api.Hint | undefined} hint @param {Child} which */
+function unconfirmed(hint, which) {
+  return line(badge(hint?.likely ?? "unconfirmed"), [
+    which,
+    hint?.summary ?? "No settled window has this path. Either the call is new, or an address below has changed hands and its lease is still on the way.",
+    hint && h("span.decided", {}, hint.decided_at ? ` Settling will decide at about ${clock(hint.decided_at)} UTC.` : " Settling will decide, but it is held up."),
+  ]);
+}
+
+/** @param {api.Edge[]} edges @param {boolean} named The pair has another path, which these don't vouch for. */
+function confirmed(edges, named) {
+  const real = named ? `Only the ${edges.map((e) => pathName(e.via)).join(" and the ")} ${edges.length > 1 ? "are" : "is"} known to be real.` : "The call is real: a settled window has it.";
+  return edges.some((e) => e.provisional)
+    ? line(badge("provisional"), `${real} Late leases or flows may still change its newest counts.`)
+    : line(badge("final"), `${real} Every flow is in a final window, so these counts will never change.`);
+}
+
+/** @param {api.ExplainAnswer} answer */
+function failures(answer) {
+  const earlier = answer.failing.filter((f) => f.confirmed && !f.ongoing);
+  const flows = (/** @type {api.Failing} */ f) => (f.relay || f.front ? ["the calls from ", serviceLink(f.caller), " to ", serviceLink(f.callee)] : "its calls");
+  return [
+    failingNow(answer).map((f) => line(h("strong.caveat", {}, f.relay && f.caller !== route.caller ? "hit" : "failing"), [
+      `In the last 30 s, ${percent(f.recent_failed, f.recent_flows)} of `, flows(f), ` were refused or had no answer. That began at ${since(f, answer)} UTC.`,
+      isTotal(f, { caller: route.caller, callee: route.callee }) && " All of the newest have failed.",
+    ])),
+    earlier.map((f) => line(h("strong.note", {}, "failed earlier"), [
+      `From ${since(f, answer)} until ${clock(f.last_failed ?? answer.to)} UTC, some of `, flows(f), " were refused or had no answer.",
+    ])),
+  ];
+}
+
+/** @param {api.ExplainAnswer} answer */
+function noEdge(answer) {
+  return h("section.panel", {}, nothing("such edge", answer),
+    h("p.empty", {}, "If this range had it as unconfirmed, it was a ghost: a late lease has moved its flows to the address's real owner."));
+}
+
+/**
+ * The cluster forgets a ghost, so one flow of an unconfirmed path goes into the page's address.
+ * A reload, or whoever gets the link, can then ask whose it turned out to be.
+ * @param {string} callee @param {string[]} via @param {api.Sample[]} samples
+ */
+function noteFlow(callee, via, samples) {
+  const sample = samples.find((s) => s.dst_holder.service === (via[0] ?? callee));
+  if (route.flow || !sample) return;
+  const end = (/** @type {string} */ address, /** @type {api.Holder} */ holder) => [addressesIn(address)[0], holder.network].filter(Boolean).join("@");
+  amend({ flow: sample.time, src: end(sample.src, sample.src_holder), dst: via.length === 0 ? end(sample.dst, sample.dst_holder) : undefined });
+}
+
+/** Says whose the noted flow was, if one of its ends now has another owner. @param {string} caller @param {string} callee */
+function ghostGone(caller, callee) {
+  const at = route.flow;
+  const moved = [[route.src, caller], [route.dst, callee]].flatMap(([end, was]) => {
+    if (!at || !end) return [];
+    const [address, network] = end.split(/@(.*)/);
+    const owner = ask("whois", { address, network: network ?? sharedNetwork, at }, { every: slow, aside: "owner of its address" });
+    if (!owner || owner.service === was) return [];
+    return [[" At ", clock(owner.at, 3), ", ", addressLink(address, network, at), " belonged to ", serviceLink(owner.service), ` (${workload(owner)}), and not to ${was}.`]];
   });
-  return moved.length > 0 ? line(badge("gone"), ["It was a ghost, and a late lease has moved its flows.", moved]) : undefined;
+  return moved.length > 0 && line(badge("gone"), ["It was a ghost, and a late lease has moved its flows.", moved]);
 }
 
 /** Explains a possible or a quiet caller, which has no edge. @param {string} caller @param {string} callee */
