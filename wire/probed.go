@@ -13,8 +13,9 @@ import (
 const (
 	// ProbedContentType is that of an encoded ProbedQuery.
 	ProbedContentType = "application/vnd.leasemap.probed"
-	// MaxProbedAddresses bounds each list of a ProbedQuery.
+	// MaxProbedAddresses of any kind fit each list of a ProbedQuery.
 	MaxProbedAddresses = 1 << 16
+	maxListBytes       = 16 * MaxProbedAddresses
 	// MaxMachineRanges bounds a Machine, at 37 KB.
 	MaxMachineRanges = 2048
 
@@ -68,44 +69,59 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 	part := func() []byte { return r.take(int(r.number(4))) }
 	q := ProbedQuery{
 		Source: string(r.sized()), Scope: Scope(r.sized()), WatchingSince: r.time(), Since: r.time(), MissedFrom: r.time(), MissedUntil: r.time(),
-		Machine: part(), Left: Addresses{part(), part()}, Reported: Addresses{part(), part()},
+		Machine: part(), Left: Addresses{four: part(), six: part()}, Reported: Addresses{four: part(), six: part()},
 	}
 	switch {
 	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || q.MissedFrom < 0 || !q.Left.whole() || !q.Reported.whole():
 		return ProbedQuery{}, errProbed
-	case max(q.Left.Len(), q.Reported.Len()) > MaxProbedAddresses:
-		return ProbedQuery{}, fmt.Errorf("a list has over %d addresses", MaxProbedAddresses)
+	case max(q.Left.Size(), q.Reported.Size()) > maxListBytes:
+		return ProbedQuery{}, fmt.Errorf("a list has over %d bytes", maxListBytes)
 	}
 	return q, errors.Join(api.CheckName("source", q.Source), q.Machine.check())
 }
 
-// Addresses is a packed list. It is looked up fastest if it ascends.
-type Addresses struct{ four, six []byte }
+// Addresses is a packed list. It is smallest, and is looked up fastest, if it ascends.
+type Addresses struct {
+	// four has a varint for each IPv4 address: how far it lies past the one before, modulo 2³².
+	four, six []byte
+	last      uint32
+}
 
 // Add appends an address.
 func (as *Addresses) Add(a netip.Addr) {
-	if a = a.Unmap(); a.Is4() {
-		ip := a.As4()
-		as.four = append(as.four, ip[:]...)
-	} else {
-		ip := a.As16()
+	ip := a.As16()
+	if !a.Unmap().Is4() {
 		as.six = append(as.six, ip[:]...)
+		return
 	}
+	next := binary.BigEndian.Uint32(ip[12:])
+	as.four, as.last = binary.AppendUvarint(as.four, uint64(next-as.last)), next
 }
 
-// Len returns the number of addresses.
-func (as Addresses) Len() int { return len(as.four)/4 + len(as.six)/16 }
+// Size returns the list's length in bytes.
+func (as Addresses) Size() int { return len(as.four) + len(as.six) }
 
-func (as Addresses) whole() bool { return len(as.four)%4 == 0 && len(as.six)%16 == 0 }
+func (as Addresses) whole() bool {
+	return len(as.six)%16 == 0 && (len(as.four) == 0 || as.four[len(as.four)-1] < 0x80)
+}
 
-// All yields the IPv4 addresses, and then the others.
-func (as Addresses) All() iter.Seq[netip.Addr] {
-	return func(yield func(netip.Addr) bool) {
-		for b := as.four; len(b) > 0; b = b[4:] {
-			if !yield(netip.AddrFrom4([4]byte(b))) {
+// IPv4 yields the IPv4 addresses, as numbers.
+func (as Addresses) IPv4() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		var ip, shift uint32
+		for _, b := range as.four {
+			if ip += uint32(b&0x7f) << shift; b >= 0x80 {
+				shift += 7
+			} else if shift = 0; !yield(ip) {
 				return
 			}
 		}
+	}
+}
+
+// IPv6 yields the others.
+func (as Addresses) IPv6() iter.Seq[netip.Addr] {
+	return func(yield func(netip.Addr) bool) {
 		for b := as.six; len(b) > 0; b = b[16:] {
 			if !yield(netip.AddrFrom16([16]byte(b))) {
 				return

@@ -28,13 +28,15 @@ type play struct {
 	probes, part int
 	// routePerPod gives each pod a route, and not each machine one range.
 	routePerPod bool
-	nodes       string
-	seconds     int
+	// callers is how many pods call each machine.
+	callers int
+	nodes   string
+	seconds int
 }
 
 const (
 	playVariable = "LEASEMAP_TEST_PLAY"
-	playFormat   = "%d %d %t %s %d"
+	playFormat   = "%d %d %t %d %s %d"
 	playParts    = 4
 	// These are Kestrel's: 350,000 containers and 5M calls a second on 20,000 machines.
 	podsEach, callsEach = 18, 250
@@ -52,7 +54,7 @@ func podAddress(i, pod int) netip.Addr { return address(10<<24 + i<<7 + 2*pod) }
 
 func TestMain(m *testing.M) {
 	var p play
-	if _, err := fmt.Sscanf(os.Getenv(playVariable), playFormat, &p.probes, &p.part, &p.routePerPod, &p.nodes, &p.seconds); err != nil {
+	if _, err := fmt.Sscanf(os.Getenv(playVariable), playFormat, &p.probes, &p.part, &p.routePerPod, &p.callers, &p.nodes, &p.seconds); err != nil {
 		os.Exit(m.Run())
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(p.seconds)*time.Second)
@@ -105,7 +107,9 @@ func (p play) machine(ctx context.Context, i int) string {
 			decide(podAddress(i, pod), podAddress((i+1)%p.probes, 0), 2, 1)
 		}
 		for range callsEach {
-			decide(podAddress(rand.N(p.probes), rand.N(podsEach)), podAddress(i, 0), 1, 0)
+			const stride = 7919 // A prime scatters them over the fleet.
+			caller := (i + rand.N(p.callers)) * stride % (p.probes * podsEach)
+			decide(podAddress(caller/podsEach, caller%podsEach), podAddress(i, 0), 1, 0)
 		}
 		decide(address(203<<24+rand.N(1<<16)), podAddress(i, 0), 1, 1)
 		if i == strangerSeenBy {
@@ -139,7 +143,7 @@ func (p play) run(t testing.TB, start, steady, after time.Duration) (cores, wors
 	idle := coresOver(steady / 3)
 	var parts []*rig.Process
 	for part := range playParts {
-		settings := fmt.Sprintf(playFormat, p.probes, part, p.routePerPod, cluster.To(), int((start + steady + after).Seconds()))
+		settings := fmt.Sprintf(playFormat, p.probes, part, p.routePerPod, p.callers, cluster.To(), int((start + steady + after).Seconds()))
 		parts = append(parts, rig.Start(t, "env", playVariable+"="+settings, os.Args[0]))
 	}
 	time.Sleep(start)
@@ -181,14 +185,19 @@ func (p play) run(t testing.TB, start, steady, after time.Duration) (cores, wors
 
 func TestProbesStartTogetherAndLoseControlsLeader(t *testing.T) {
 	t.Parallel()
-	play{probes: 200}.run(t, 0, 10*time.Second, 50*time.Second)
+	play{probes: 200, callers: 1000}.run(t, 0, 10*time.Second, 50*time.Second)
 }
 
 // BenchmarkFleet plays Kestrel's machines. It needs about 6 cores and 25 GB of memory.
 func BenchmarkFleet(b *testing.B) {
-	for name, routePerPod := range map[string]bool{"range-per-machine": false, "route-per-pod": true} {
-		b.Run(name, func(b *testing.B) {
-			cores, worst, last := play{probes: 20_000, routePerPod: routePerPod}.run(b, 70*time.Second, 50*time.Second, 70*time.Second)
+	const machines = 20_000
+	for _, p := range []play{
+		{callers: podsEach * 5 * 39}, // Each pod has five calling services, of Kestrel's mean size.
+		{callers: machines * podsEach, routePerPod: true},
+	} {
+		b.Run(fmt.Sprint("callers=", p.callers), func(b *testing.B) {
+			p.probes = machines
+			cores, worst, last := p.run(b, 70*time.Second, 50*time.Second, 70*time.Second)
 			b.ReportMetric(cores, "node-cores")
 			b.ReportMetric(worst, "worst-lag-s")
 			b.ReportMetric(last, "last-lag-s")

@@ -14,9 +14,10 @@ type (
 	page   [1 << 16 / 64]uint64
 )
 
-func split(a netip.Addr) (high, low uint16) {
-	ip := a.As4()
-	return binary.BigEndian.Uint16(ip[:]), binary.BigEndian.Uint16(ip[2:])
+func fromIPv4(ip uint32) netip.Addr {
+	var b [4]byte
+	binary.BigEndian.PutUint32(b[:], ip)
+	return netip.AddrFrom4(b)
 }
 
 // add reports false for a range that it can't hold.
@@ -24,7 +25,8 @@ func (b *bitmap) add(p netip.Prefix, pagesLeft *int) bool {
 	if !p.Addr().Is4() || p.Bits() < 16 {
 		return false
 	}
-	high, low := split(p.Addr())
+	ip := p.Addr().As4()
+	high, low := binary.BigEndian.Uint16(ip[:]), binary.BigEndian.Uint16(ip[2:])
 	words := (*b)[high]
 	if words == nil {
 		if *pagesLeft == 0 {
@@ -44,20 +46,4 @@ func (b *bitmap) add(p netip.Prefix, pagesLeft *int) bool {
 	return true
 }
 
-// A pager reads a bitmap, and keeps its last page at hand.
-type pager struct {
-	bitmap
-	high uint16
-	page *page
-}
-
-func (p *pager) has(a netip.Addr) bool {
-	if !a.Is4() {
-		return false
-	}
-	high, low := split(a)
-	if p.page == nil || p.high != high {
-		p.high, p.page = high, p.bitmap[high]
-	}
-	return p.page != nil && p.page[low/64]>>(low%64)&1 != 0
-}
+func (p *page) has(low uint16) bool { return p != nil && p[low/64]>>(low%64)&1 != 0 }

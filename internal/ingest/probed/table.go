@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/leasemap/leasemap/api"
@@ -79,44 +80,87 @@ func (t *Table) Has(source string, m wire.Machine) bool { return bytes.Equal(t.m
 // Answer lists the exceptions among a query's addresses, which scope places.
 func (t *Table) Answer(q *wire.ProbedQuery, scope api.Scope) api.ProbedAnswer {
 	since, networks := hop.Time(q.Since), t.recent
-	if since < t.steadyBy && q.Left.Len()+q.Reported.Len() > 0 {
+	if since < t.steadyBy && q.Left.Size()+q.Reported.Size() > 0 {
 		networks = t.exact()
 	}
-	shared, local := newSearch(networks[""]), newSearch(cmp.Or(networks[scope.Network], &network{}))
-	spanOf := func(a netip.Addr) span {
-		in := &shared
-		if len(scope.Local) > 0 && scope.NetworkOf(api.Range(a)) != "" {
-			in = &local
-		}
-		if in.steady.has(a) {
-			return span{t.steadyBy, hop.Forever}
-		}
-		return in.find(keyOf(a))
+	s := newSearch(networks, scope)
+	steady := span{t.steadyBy, hop.Forever}
+	return api.ProbedAnswer{
+		Left:     s.exceptions(q.Left, nil, func(found span) bool { return found.since > since || found.until != hop.Forever }),
+		Reported: s.exceptions(q.Reported, &steady, func(found span) bool { return found.until > max(since, 0) }),
 	}
-	answer := api.ProbedAnswer{Left: []api.ProbedAddress{}, Reported: []api.ProbedAddress{}}
-	for a := range q.Left.All() {
-		if s := spanOf(a); (s.since > since || s.until != hop.Forever) && !s.addTo(&answer.Left, a) {
-			break
-		}
-	}
-	for a := range q.Reported.All() {
-		if s := spanOf(a); s.until > max(since, 0) && !s.addTo(&answer.Reported, a) {
-			break
-		}
-	}
-	return answer
 }
 
-// A search remembers where in a network the last address was.
+// exceptions lists the first addresses whose spans match. Those in steady ranges are
+// listed with the given span, or else left out.
+func (s *search) exceptions(addresses wire.Addresses, steady *span, match func(span) bool) []api.ProbedAddress {
+	list := []api.ProbedAddress{}
+	judge := func(a netip.Addr, found span) (room bool) {
+		if match(found) {
+			list = append(list, found.of(a))
+		}
+		return len(list) < api.MaxProbedExceptions
+	}
+	for ip := range addresses.IPv4() {
+		if !s.isSteady(ip) {
+			if a := fromIPv4(ip); !judge(a, s.find(a)) {
+				return list
+			}
+		} else if steady != nil && !judge(fromIPv4(ip), *steady) {
+			return list
+		}
+	}
+	for a := range addresses.IPv6() {
+		if !judge(a, s.find(a)) {
+			break
+		}
+	}
+	return list
+}
+
+// A search looks up the addresses of one scope, and is fastest while they ascend.
 type search struct {
-	steady pager
-	finder
+	scope    api.Scope
+	networks [2]*network // The shared one, and the scope's.
+	finders  [2]finder
+	// page is that of block, which is a /16, unless mixed says that this is in both networks.
+	block uint32
+	page  *page
+	mixed bool
 }
 
-func newSearch(n *network) search { return search{pager{bitmap: n.steady}, finder{ranges: &n.ranges}} }
+func newSearch(networks index, scope api.Scope) *search {
+	shared, local := networks[""], cmp.Or(networks[scope.Network], &network{})
+	return &search{scope: scope, networks: [2]*network{shared, local}, finders: [2]finder{{ranges: &shared.ranges}, {ranges: &local.ranges}}, block: 1 << 16}
+}
 
-// addTo adds an exception to a list, and reports whether that has room for more.
-func (s span) addTo(list *[]api.ProbedAddress, a netip.Addr) bool {
+func (s *search) place(a netip.Addr) int {
+	if len(s.scope.Local) > 0 && s.scope.NetworkOf(api.Range(a)) != "" {
+		return 1
+	}
+	return 0
+}
+
+// find leaves out the steady ranges.
+func (s *search) find(a netip.Addr) span { return s.finders[s.place(a)].find(keyOf(a)) }
+
+func (s *search) isSteady(ip uint32) bool {
+	if ip>>16 != s.block || s.mixed {
+		s.turnTo(ip)
+	}
+	return s.page.has(uint16(ip))
+}
+
+func (s *search) turnTo(ip uint32) {
+	a := fromIPv4(ip)
+	if ip>>16 != s.block {
+		block := netip.PrefixFrom(a, 16)
+		s.block, s.mixed = ip>>16, slices.ContainsFunc(s.scope.Local, func(p netip.Prefix) bool { return p.Bits() > 16 && p.Overlaps(block) })
+	}
+	s.page = s.networks[s.place(a)].steady[uint16(s.block)]
+}
+
+func (s span) of(a netip.Addr) api.ProbedAddress {
 	e := api.ProbedAddress{Address: a}
 	if s != (span{}) {
 		e.Since = s.since.UTC()
@@ -124,6 +168,5 @@ func (s span) addTo(list *[]api.ProbedAddress, a netip.Addr) bool {
 			e.Until = s.until.UTC()
 		}
 	}
-	*list = append(*list, e)
-	return len(*list) < api.MaxProbedExceptions
+	return e
 }

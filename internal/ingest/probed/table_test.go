@@ -51,12 +51,15 @@ func TestTableEqualsASearchOfEveryRange(t *testing.T) {
 			t.Fatal(err)
 		}
 		var q wire.ProbedQuery
-		for range 100 {
-			q.Left.Add(address())
+		var addresses []netip.Addr
+		for i := range 100 {
+			addresses = append(addresses, address())
+			q.Left.Add(addresses[i])
 		}
+		slices.SortStableFunc(addresses, func(a, b netip.Addr) int { return a.BitLen() - b.BitLen() })
 		q.Since, q.Reported = int64(random.IntN(22)), q.Left
 		var left, reported []netip.Addr
-		for a := range q.Left.All() {
+		for _, a := range addresses {
 			s := slowSpan(probes, scope.NetworkOf(api.Range(a)), a)
 			if s.since > hop.Time(q.Since) || s.until != hop.Forever {
 				left = append(left, a)
@@ -89,9 +92,9 @@ func FuzzQuery(f *testing.F) {
 	})
 }
 
-// BenchmarkTable has Kestrel's 20,000 machines, and a probe's 2,500 callers of 10 s.
+// BenchmarkTable has Kestrel's 20,000 machines, and a probe's 12,500 callers of 50 s.
 func BenchmarkTable(b *testing.B) {
-	const machines, pods, callers = 20_000, 18, 2500
+	const machines, pods, callers = 20_000, 18, 12_500
 	pod := func(i, j int) netip.Addr { return netip.AddrFrom4([4]byte{10, byte(i >> 8), byte(i), byte(2 * j)}) }
 	for _, each := range []int{1, pods} {
 		var probes []Probe
