@@ -161,7 +161,7 @@ func (c *Client) newHTTPTransport(idle int) *http.Transport {
 		DialContext:         dial,
 		DialTLSContext:      dial,
 		MaxIdleConnsPerHost: idle,
-		IdleConnTimeout:     time.Minute,
+		IdleConnTimeout:     100 * time.Second, // A node closes one after 2 minutes.
 	}
 }
 

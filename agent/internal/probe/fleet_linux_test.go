@@ -140,7 +140,7 @@ func (p play) run(t testing.TB, start, steady, after time.Duration) (cores, wors
 		}
 		return used / d.Seconds()
 	}
-	idle := coresOver(steady / 3)
+	idle := coresOver(steady / 8)
 	var parts []*rig.Process
 	for part := range playParts {
 		settings := fmt.Sprintf(playFormat, p.probes, part, p.routePerPod, p.callers, cluster.To(), int((start + steady + after).Seconds()))
@@ -188,7 +188,7 @@ func TestProbesStartTogetherAndLoseControlsLeader(t *testing.T) {
 	play{probes: 200, callers: 1000}.run(t, 0, 10*time.Second, 50*time.Second)
 }
 
-// BenchmarkFleet plays Kestrel's machines. It needs about 6 cores and 25 GB of memory.
+// BenchmarkFleet plays Kestrel's machines. It needs about 6 cores and 35 GB of memory.
 func BenchmarkFleet(b *testing.B) {
 	const machines = 20_000
 	for _, p := range []play{
@@ -197,7 +197,7 @@ func BenchmarkFleet(b *testing.B) {
 	} {
 		b.Run(fmt.Sprint("callers=", p.callers), func(b *testing.B) {
 			p.probes = machines
-			cores, worst, last := p.run(b, 70*time.Second, 50*time.Second, 70*time.Second)
+			cores, worst, last := p.run(b, 90*time.Second, 80*time.Second, 100*time.Second)
 			b.ReportMetric(cores, "node-cores")
 			b.ReportMetric(worst, "worst-lag-s")
 			b.ReportMetric(last, "last-lag-s")
