@@ -85,7 +85,7 @@ func softLimit(resource int) int64 {
 
 // heapLimit returns what Go's runtime may take. A fifth is spare, for the work in hand and for sockets.
 // What is mapped outside the runtime comes off a resource limit first. That on addresses counts the
-// holes in the heap too, which reach a third of it.
+// holes in the heap too, which reach a third of it, and a large answer fits in none of them.
 func heapLimit() int64 {
 	limit := int64(residentLimit())
 	if data, space := softLimit(unix.RLIMIT_DATA), softLimit(unix.RLIMIT_AS); min(data, space) < math.MaxInt64 {
@@ -94,7 +94,7 @@ func heapLimit() int64 {
 			status, _ = self.NewStatus()
 		}
 		v := readMetrics("/memory/classes/total:bytes", "/memory/classes/heap/released:bytes")
-		limit = min(limit, data-max(0, int64(status.VmData)-v[0]+v[1]), (space-max(0, int64(status.VmSize)-v[0]))/4*3)
+		limit = min(limit, data-max(0, int64(status.VmData)-v[0]+v[1]), (space-max(0, int64(status.VmSize)-v[0]))/3*2)
 	}
 	return max(1, limit/5*4)
 }

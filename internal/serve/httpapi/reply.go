@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
 const (
@@ -111,15 +112,19 @@ func withoutBody(w http.ResponseWriter, r *http.Request, respond func()) {
 
 // An outbox bounds the memory that answers hold while slow clients read them.
 // Answers of a usual size have their own share, which whole graphs can't take.
-type outbox struct{ usual, large *semaphore.Weighted }
+type outbox struct {
+	usual, large *semaphore.Weighted
+	bytes        int64 // Of each.
+}
 
 func newOutbox() outbox {
-	return outbox{semaphore.NewWeighted(outboxBytes), semaphore.NewWeighted(outboxBytes)}
+	bytes := int64(max(platform.ProcessMemory().Scale(outboxBytes), 2*usualAnswerBytes))
+	return outbox{semaphore.NewWeighted(bytes), semaphore.NewWeighted(bytes), bytes}
 }
 
 // hold returns re and the function that frees its room, or else a refusal.
 func (o outbox) hold(re reply) (reply, func()) {
-	room, size := o.usual, min(int64(len(re.body)), outboxBytes)
+	room, size := o.usual, min(int64(len(re.body)), o.bytes)
 	if size > usualAnswerBytes {
 		room = o.large
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/query"
 	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/internal/serve/metrics"
@@ -92,11 +93,11 @@ func newServer(cfg Config, p patience) *server {
 		answers:   shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}},
 		outbox:    newOutbox(),
 		light:     newGate(64, 1024, 2*time.Second),
-		heavy:     newGate(min(max(1, runtime.GOMAXPROCS(0)/4), 4), 32, 2*time.Second),
+		heavy:     newGate(min(max(1, runtime.GOMAXPROCS(0)/4), max(1, platform.ProcessMemory().Scale(4))), 32, 2*time.Second),
 		scrapes:   newGate(4, 8, 2*time.Second),
 		scans:     newGate(2, 8, 2*time.Second),
 	}
-	s.heavy.maxRest = 100 * time.Millisecond
+	s.heavy.maxRest, s.heavy.memory, s.scans.memory = 100*time.Millisecond, platform.ProcessMemory, platform.ProcessMemory
 	s.engine = query.New(query.Config{
 		Node: cfg.Node, Host: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
 		Cores: s.coresForOne,

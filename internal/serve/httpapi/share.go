@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/query"
 )
 
@@ -114,6 +115,8 @@ type gate struct {
 	// maxRest bounds how long a slot stays idle after a question that others waited for.
 	// It rests as long as it worked, so a burst takes half a core a slot.
 	maxRest time.Duration
+	// memory is set if the questions need so much that they are refused while it is short.
+	memory func() platform.Memory
 }
 
 func newGate(slots, maxWaiting int, maxWait time.Duration) *gate {
@@ -122,12 +125,17 @@ func newGate(slots, maxWaiting int, maxWait time.Duration) *gate {
 
 var errBusy = api.Errorf(api.CodeOverloaded, "this node is busy with questions of this kind; ask again, or ask another node")
 
+var errShort = api.Errorf(api.CodeOverloaded, "this node is too short of memory for a question of this kind; ask about one service, or ask another node")
+
 // pass runs compute in a slot, or refuses.
 func (g *gate) pass(compute func() reply) reply {
 	if !g.enter() {
 		return refuse(errBusy)
 	}
 	defer g.leave(time.Now())
+	if g.memory != nil && g.memory().Short() {
+		return refuse(errShort)
+	}
 	return compute()
 }
 
