@@ -1,7 +1,7 @@
 package query
 
 import (
-	"slices"
+	"sort"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -57,8 +57,10 @@ func (e *ending) ofEdge(edge *shard.Edge) *api.Latest {
 		return nil
 	}
 	var flows int64
-	if at, found := slices.BinarySearchFunc(e.edges, edge, func(a shard.Edge, b *shard.Edge) int { return a.Compare(b) }); found {
-		flows = e.edges[at].Flows
+	for ways := waysOf(e.edges, edge.Pair); len(ways) > 0; ways = ways[1:] {
+		if ways[0].Compare(edge) == 0 {
+			flows = ways[0].Flows
+		}
 	}
 	return e.latest(flows, float64(edge.Flows)/(edge.Last.End().UTC().Sub(edge.First.Start().UTC())).Seconds(), edge.Last)
 }
@@ -71,10 +73,18 @@ func (e *ending) ofPair(pair shard.Pair, usual float64, edges []shard.Edge) *api
 	return e.latest(sumPair(e.edges, pair).Flows, usual, sumPair(edges, pair).Last)
 }
 
+// waysOf returns those of the sorted edges that are of a pair.
+func waysOf(edges []shard.Edge, pair shard.Pair) []shard.Edge {
+	at := sort.Search(len(edges), func(i int) bool { return edges[i].Pair >= pair })
+	if at == len(edges) || edges[at].Pair != pair {
+		return nil
+	}
+	return leadingPair(edges[at:])
+}
+
 func sumPair(edges []shard.Edge, pair shard.Pair) (sum shard.Counts) {
-	at, _ := slices.BinarySearchFunc(edges, &shard.Edge{Pair: pair}, func(a shard.Edge, b *shard.Edge) int { return a.Compare(b) })
-	for ; at < len(edges) && edges[at].Pair == pair; at++ {
-		sum.Add(edges[at].Counts)
+	for _, e := range waysOf(edges, pair) {
+		sum.Add(e.Counts)
 	}
 	return sum
 }
