@@ -38,6 +38,7 @@ type window struct {
 	shares []share
 	totals
 	failed    totals
+	paths     map[edge]int // See everyPath.
 	notices   []string
 	contested bool // An address had two claims.
 }
@@ -90,6 +91,8 @@ func check(entries []entry) report {
 	c.expectGaps()
 	c.expectConflicts(slices.MaxFunc(entries, func(a, b entry) int { return a.Sent.Compare(b.Sent) }).Sent.Add(time.Minute))
 	c.progress = c.followSources(entries)
+	c.checkStatuses(entries)
+	c.checkSequel(entries)
 	for i := range entries {
 		e := &entries[i]
 		if e.Batch == nil && e.Leases == nil && e.Question == nil {

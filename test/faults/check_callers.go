@@ -8,29 +8,47 @@ import (
 // lookBack is how far before its range an answer looks for confirmations and relays.
 const lookBack = time.Hour
 
-// checkConfirmed checks that no ghost is confirmed, and that every final edge is.
+// checkConfirmed holds each edge's label to the windows of its range and the hour before. A final
+// window that has its path confirms it, and only a settled one that could have had it may.
 func (c *checker) checkConfirmed(a answer) {
-	for _, row := range a.Reply.Edges {
-		if !row.Confirmed && row.Flows > row.ProvisionalFlows {
-			c.breach("confirmed", a.entry, "%+v has final flows", row)
+	r := &a.Reply
+	for _, row := range r.Edges {
+		due, possible := row.Flows > row.ProvisionalFlows, false
+		for start := a.Question.To; start.After(later(a.Question.From.Add(-lookBack), c.Start)) && (!due || !possible); {
+			start = start.Add(-windowLength)
+			switch w := c.window(start); {
+			case start.Before(r.FinalBefore):
+				due, possible = due || w.edges[row.edge()] > 0 && !r.Partial, possible || w.edges[row.edge()] > 0
+			case start.Before(r.SettledBefore):
+				possible = possible || c.everyPath(start)[row.edge()] > 0
+			}
 		}
-		// An edge through a middlebox may be confirmed by a settled window and then change with its flows.
-		if row.Confirmed && len(row.Via) == 0 && !row.Unresolved && !c.everCalled(a, row) {
-			c.breach("confirmed", a.entry, "%+v is a ghost", row)
+		if !row.Confirmed {
+			c.counts["edges unconfirmed"]++
+		}
+		if due && !row.Confirmed {
+			c.breach("confirmed", a.entry, "%+v is in a final window", row)
+		}
+		if row.Confirmed && !possible {
+			c.breach("confirmed", a.entry, "%+v is in no window before %s", row, stamp(r.SettledBefore))
 		}
 	}
 }
 
-// everCalled reports whether a direct edge's own hop was real. A path through a middlebox does not vouch for it.
-func (c *checker) everCalled(a answer, r row) bool {
-	for start := a.Question.To; start.After(later(a.Question.From.Add(-lookBack), c.Start)); {
-		start = start.Add(-windowLength)
-		w := c.window(start)
-		if w.hops[r.hop()] > 0 {
-			return true
+// everyPath gives the edges that a settled window could have had as its flows came in.
+// Where a proxy leads depends on which of its own hops were there.
+func (c *checker) everyPath(start time.Time) map[edge]int {
+	w := c.window(start)
+	if w.paths == nil {
+		w.paths, _ = c.model.collapse(start, w.hops, nil)
+		for h := range w.hops {
+			if c.model.roles[h.caller] == "proxy" {
+				edges, _ := c.model.collapse(start, w.hops, map[hop]int{h: 1})
+				maps.Copy(w.paths, edges)
+			}
 		}
 	}
-	return false
+	return w.paths
 }
 
 // checkPossible checks the possible callers in a final answer about an ordinary service.

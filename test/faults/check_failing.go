@@ -28,14 +28,19 @@ func sumOf(counts []int) (sum int) {
 	return sum
 }
 
+func fails(failed, flows int) bool { return failed > 0 && 100*failed >= failingShare*flows }
+
+func (r row) failsNow() bool {
+	return fails(r.RecentFailed, r.RecentFlows) && (r.RecentFailed >= recentFailures || 2*r.RecentFailed > r.RecentFlows && fails(r.Failed, r.Flows))
+}
+
 // row returns what an answer should say of the course, and whether it should list it.
 func (s course) row(h hop, starts []time.Time, recent int) (r row, listed bool) {
-	fails := func(failed, flows int) bool { return failed > 0 && 100*failed >= failingShare*flows }
 	r = row{
 		Caller: h.caller, Callee: h.callee, Confirmed: true,
 		Flows: sumOf(s.flows), Failed: sumOf(s.failed), RecentFlows: sumOf(s.flows[recent:]), RecentFailed: sumOf(s.failed[recent:]),
 	}
-	r.Ongoing = fails(r.RecentFailed, r.RecentFlows) && (r.RecentFailed >= recentFailures || 2*r.RecentFailed > r.RecentFlows && fails(r.Failed, r.Flows))
+	r.Ongoing = r.failsNow()
 	last := -1
 	for i, start := range starts {
 		if s.failed[i] == 0 {
@@ -131,6 +136,44 @@ func (c *checker) checkFailing(a answer) {
 	}
 	if len(wrong) > 0 {
 		c.breach("failing-listed", a.entry, "%v", wrong)
+	}
+}
+
+// checkFailingAgrees holds the failing pairs of any answer to its own edges. A pair's confirmed paths
+// are judged apart from its others, so a ghost's failures are in no confirmed row and no headline.
+func (c *checker) checkFailingAgrees(a answer) {
+	type paths struct {
+		hop
+		confirmed bool
+	}
+	r, sums, ongoing := &a.Reply, map[paths]row{}, 0
+	for _, e := range r.Edges {
+		key := paths{e.hop(), e.Confirmed}
+		sums[key] = row{Flows: sums[key].Flows + e.Flows, Failed: sums[key].Failed + e.Failed}
+	}
+	for _, got := range r.Failing {
+		if got.Confirmed && got.Ongoing {
+			ongoing++
+		}
+		if !got.Confirmed {
+			c.counts["failing pairs unconfirmed"]++
+		}
+		key := paths{got.hop(), got.Confirmed}
+		if due := sums[key]; !c.model.middlebox(got.Caller) && (got.Flows != due.Flows || got.Failed != due.Failed) {
+			c.breach("failing-agrees", a.entry, "%s, but such edges have %d/%d", describeFailing(got), due.Failed, due.Flows)
+		}
+		if got.Ongoing != got.failsNow() || !got.Ongoing && !fails(got.Failed, got.Flows) {
+			c.breach("failing-agrees", a.entry, "%s does not follow from its counts", describeFailing(got))
+		}
+		delete(sums, key)
+	}
+	for key, sum := range sums {
+		if fails(sum.Failed, sum.Flows) {
+			c.breach("failing-agrees", a.entry, "%v has %d/%d, and is not listed", key, sum.Failed, sum.Flows)
+		}
+	}
+	if r.TotalOngoing != ongoing {
+		c.breach("failing-agrees", a.entry, "%d rows are confirmed and ongoing, not %d", ongoing, r.TotalOngoing)
 	}
 }
 

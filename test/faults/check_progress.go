@@ -101,6 +101,28 @@ func (c *checker) checkWatermarks(e *entry) {
 	}
 }
 
+// checkStatuses checks that the watermarks in a node's status never go back while it runs.
+// Only a local run knows when its nodes start.
+func (c *checker) checkStatuses(entries []entry) {
+	last, started := map[string]*entry{}, map[string]time.Time{}
+	for i := range entries {
+		e := &entries[i]
+		if e.Restarted {
+			started[e.Node] = e.Sent
+		}
+		if !e.Polled || !c.Fresh {
+			continue
+		}
+		c.counts["statuses"]++
+		was, r := last[e.Node], &e.Reply
+		if was != nil && was.Sent.After(started[e.Node]) && (r.SettledBefore.Before(was.Reply.SettledBefore) || r.FinalBefore.Before(was.Reply.FinalBefore)) {
+			c.breach("never-back", e, "settled before %s and final before %s, after %s and %s",
+				stamp(r.SettledBefore), stamp(r.FinalBefore), stamp(was.Reply.SettledBefore), stamp(was.Reply.FinalBefore))
+		}
+		last[e.Node] = e
+	}
+}
+
 // checkClosed holds the time before which a batch was late to the same bounds as the final watermark.
 func (c *checker) checkClosed(e *entry) {
 	closed := e.Reply.ClosedBefore

@@ -81,7 +81,9 @@ func (c *checker) checkSpan(s *entry, entries []entry) {
 			c.breach("no-storm", s, "the leader of %s changed %d times", log, changes)
 		}
 	}
-	named := slices.ContainsFunc(s.Reply.Troubles, func(trouble string) bool { return strings.Contains(trouble, s.MustName) })
+	named := slices.ContainsFunc(s.Reply.Troubles, func(trouble string) bool {
+		return strings.Contains(trouble, s.MustName) || s.OrName != "" && strings.Contains(trouble, s.OrName)
+	})
 	if s.MustName != "" && s.Done.Sub(s.Sent) >= backWithin && !named {
 		c.breach("trouble-named", s, "status did not name %s: %q", s.MustName, s.Reply.Troubles)
 	}

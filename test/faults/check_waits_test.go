@@ -65,9 +65,17 @@ func TestSpansAreHeldToTheirWaits(t *testing.T) {
 				entries[1+i].Led = "log 0"
 			}
 		}, "no-storm"},
+		{"a lead that moves more often than two faults explain", pair, func(entries []entry) {
+			for i := range 7 {
+				entries[1+i].Led = "log 0"
+			}
+		}, "no-storm"},
 		{"a node that is excused throughout", pair, excusedFor(time.Minute), ""},
 		{"a node that is slow after its excuse", pair, excusedFor(30 * time.Second), "waits"},
 		{"a status that blames a sound node", slowNode, func(entries []entry) { entries[0].MustSpare = "node-0" }, "trouble-named"},
+		{"a status that gives another cause", slowNode, func(entries []entry) {
+			entries[0].MustName, entries[0].Reply.Troubles = "node-0"+causes["disk-hung"], []string{"node node-0" + causes["delay"], "node node-0 is not answering"}
+		}, "trouble-named"},
 		{"a status that names nobody", slowNode, func(entries []entry) { entries[0].Reply.Troubles = nil }, "trouble-named"},
 	} {
 		t.Run(tc.name, func(t *testing.T) {

@@ -159,6 +159,9 @@ func (c *cluster) start(n *node) {
 	must(err)
 	command := exec.Command(n.command[0], n.command[1:]...)
 	command.Stdout, command.Stderr = log, log
+	if n.process != nil {
+		c.record.add(entry{Sent: now(), Node: n.address, Restarted: true})
+	}
 	must(command.Start())
 	exited := make(chan struct{})
 	n.process, n.exited = command.Process, exited

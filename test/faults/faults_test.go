@@ -51,7 +51,12 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 // sample shortens a record, which is checked again for each plant. It keeps all the writes, one
 // node's closing answers, the few that admit doubt, and a tenth of the other answers about ranges.
 func sample(entries []entry) (kept []entry) {
-	last := entries[len(entries)-1].Node
+	var last string
+	for _, e := range entries {
+		if e.Question != nil {
+			last = e.Node
+		}
+	}
 	for i, e := range entries {
 		if q := e.Question; q == nil || q.To.IsZero() || q.Closing && e.Node == last || !q.Closing && (i%10 == 0 || e.Reply.warns("not_observed", "leases_pending")) {
 			kept = append(kept, e)
@@ -97,7 +102,9 @@ func (p plant) mustBeNoticed(t *testing.T, good []entry, before report) {
 	}
 }
 
-func finalRows(e *entry, rows []row) bool { return len(rows) > 0 && e.Question.Closing }
+func finalRows(e *entry, rows []row) bool {
+	return len(rows) > 0 && e.Question != nil && e.Question.Closing
+}
 
 func openHops(e *entry) bool {
 	return len(e.Reply.Hops) > 0 && e.Reply.To.After(e.Reply.SettledBefore) && !e.Reply.Stale
@@ -146,6 +153,22 @@ func eachFailing(change func(*row)) func(*entry) bool {
 			change(&e.Reply.Failing[i])
 		}
 	})
+}
+
+func openEdges(e *entry) bool {
+	return len(e.Reply.Edges) > 0 && e.Question != nil && e.Reply.To.After(e.Reply.SettledBefore)
+}
+
+func eachOpenEdge(change func(*row)) func(*entry) bool {
+	return when(openEdges, func(e *entry) {
+		for i := range e.Reply.Edges {
+			change(&e.Reply.Edges[i])
+		}
+	})
+}
+
+func at(s stage, change func(*reply)) func(*entry) bool {
+	return when(func(e *entry) bool { return e.Sequel == s }, func(e *entry) { change(&e.Reply) })
 }
 
 func eachEvent(change func(*event)) func(*entry) bool {
@@ -241,6 +264,23 @@ var plants = []plant{
 	{"a confirmed ghost", "confirmed", when(finalEdges, func(e *entry) {
 		e.Reply.Edges[0] = row{Caller: "ghost", Callee: "x", Flows: 1, Confirmed: true}
 	})},
+	{"a path that another path of its pair vouches for", "confirmed", when(finalEdges, func(e *entry) { e.Reply.Edges[0].Via = []string{"x"} })},
+	{"an edge that only open windows confirm", "confirmed", eachOpenEdge(func(r *row) { r.Confirmed = true })},
+	{"an edge that the hour before fails to confirm", "confirmed", eachOpenEdge(func(r *row) { r.Confirmed = r.Flows > r.ProvisionalFlows })},
+	{"a ghost's failures in a confirmed row", "failing-agrees", when(openEdges, func(e *entry) {
+		for i := range e.Reply.Failing {
+			e.Reply.Failing[i].Confirmed = true
+		}
+	})},
+	{"failing pairs that open windows hide", "failing-agrees", when(openEdges, func(e *entry) { e.Reply.Failing, e.Reply.TotalOngoing = nil, 0 })},
+	{"a headline that counts every row", "failing-agrees", when(openEdges, func(e *entry) { e.Reply.TotalOngoing = len(e.Reply.Failing) })},
+	{"a status that goes back", "never-back", when(
+		func(e *entry) bool { return e.Polled && e.Sent.Second()%2 == 0 },
+		func(e *entry) { e.Reply.FinalBefore = e.Reply.FinalBefore.Add(-windowLength) })},
+	{"a source that is not told to list", "after-restore", at(unlisted, func(r *reply) { r.MustList = false })},
+	{"stale leases that settle", "after-restore", at(waiting, func(r *reply) { r.SettledBefore = r.To })},
+	{"stale leases with no warning", "after-restore", at(waiting, func(r *reply) { r.Warnings = nil })},
+	{"a stale lease that outlives its listing", "after-restore", at(relisted, func(r *reply) { r.Edges[0].Caller = "x" })},
 	{"hidden possible callers", "possible-callers", when(finalEdges, func(e *entry) { e.Reply.Possible = nil })},
 	{"a missing notice", "notices", func(e *entry) bool {
 		if e.Intent == straggling && e.Leases != nil && e.Status == 200 {

@@ -53,8 +53,11 @@ func playLocal(o options) (err error) {
 		t.torment(chosen, end)
 	})
 	if finished {
+		sequel := t.beginSequel()
 		t.takeBackup(true)
-		t.restoreAll()
+		if t.restoreAll() {
+			sequel.play()
+		}
 	}
 	return nil
 }

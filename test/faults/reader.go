@@ -40,6 +40,16 @@ func (w *workload) keepVigil(ctx context.Context, node string) {
 	}
 }
 
+// pollStatus records the watermarks in one node's status.
+func (w *workload) pollStatus(ctx context.Context, node string) {
+	for sleep(ctx, readEvery/3) {
+		if e := w.do(node, "/v1/status", nil, readTimeout); len(e.Reply.Groups) > 0 {
+			e.Polled, e.Reply = true, reply{SettledBefore: e.Reply.SettledBefore, FinalBefore: e.Reply.FinalBefore}
+			w.record.add(e)
+		}
+	}
+}
+
 // listSources records which of our probes the nodes list.
 func (w *workload) listSources(ctx context.Context) {
 	for pause := readEvery; sleep(ctx, rand.N(pause)); {

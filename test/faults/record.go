@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const recordVersion = 3
+const recordVersion = 4
 
 // Statuses of requests that had no HTTP answer.
 const (
@@ -80,10 +80,14 @@ type entry struct {
 	Calm      bool     `json:",omitempty"` // Nothing should have troubled the clients from Sent to Done.
 	Among     []string `json:",omitempty"` // With Calm: only at these nodes.
 	Muted     bool     `json:",omitempty"` // Half of the probes sent nothing from Sent to Done.
+	Restarted bool     `json:",omitempty"` // Node's process was about to start again.
+	Polled    bool     `json:",omitempty"` // Reply has the watermarks of Node's status.
+	Sequel    stage    `json:",omitempty"` // Reply is what a restored cluster said at this stage.
 	Moved     string   `json:",omitempty"` // A probe's slot was seen on another log.
 	Led       string   `json:",omitempty"` // This log was seen with another leader.
 	Span      span     `json:",omitempty"` // Waits were bounded from Sent to Done. Reply has the troubles that status gave.
 	MustName  string   `json:",omitempty"` // With Span: a node that those must name.
+	OrName    string   `json:",omitempty"` // With MustName: other words that will do.
 	MustSpare string   `json:",omitempty"` // With Span: one that they must not.
 	Excused   []excuse `json:",omitempty"` // With a pair: who need not serve, and when.
 	Waited    wait     `json:",omitempty"` // Node took from Sent to Done to show a canary.

@@ -28,19 +28,22 @@ func (t *trial) takeBackup(complete bool) {
 }
 
 // restoreAll puts a new cluster in the old one's place for each backup, and reads all that was final.
-func (t *trial) restoreAll() {
+// It reports whether the one that is left is from the complete backup.
+func (t *trial) restoreAll() (complete bool) {
 	for _, a := range t.archives {
 		if !a.final.After(t.work.Start) {
 			continue
 		}
 		t.log.fault("restore: %s", filepath.Base(a.file))
 		if !t.restore(a) || !t.awaitHealth() {
-			return
+			return false
 		}
 		ctx, giveUp := context.WithTimeout(context.Background(), t.patience)
 		t.work.readEverything(ctx, a.final, a.complete)
 		giveUp()
+		complete = a.complete
 	}
+	return complete
 }
 
 func (t *trial) restore(a archive) bool {

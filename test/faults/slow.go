@@ -56,9 +56,15 @@ func (t *trial) impair(span *entry, kind impair.Kind, flap time.Duration, n, pee
 	go func() { troubles <- t.watchTroubles(ctx, peer) }()
 	must(kind.Hold(ctx, impair.Target{PID: n.process.Pid, Disk: n.device, Host: n.host, Peer: peer.host}, flap))
 	span.Done, span.Reply.Troubles = now(), <-troubles
-	if cause := causes[kind.Name]; kind.On == impair.OnLink || cause != "" {
+	if kind.On == impair.OnLink {
+		span.MustName, span.OrName = linkBetween(n, peer), linkBetween(peer, n)
+	} else if cause := causes[kind.Name]; cause != "" {
 		span.MustName = n.name + cause
 	}
+}
+
+func linkBetween(a, b *node) string {
+	return "the link between nodes " + a.name + " and " + b.name + " "
 }
 
 // busyNode waits until the cluster works around nothing, since only one node may be slow at a time.

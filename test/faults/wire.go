@@ -53,6 +53,7 @@ type leaseRequest struct {
 	Now            time.Time `json:"now,omitzero"`
 	CompleteBefore time.Time `json:"complete_before,omitzero"`
 	Last           bool      `json:"last,omitempty"`
+	Listed         time.Time `json:"listed,omitzero"`
 	Events         []event   `json:"events"`
 }
 
@@ -112,6 +113,8 @@ type reply struct {
 	Status       string    `json:"status,omitempty"`
 	ClosedBefore time.Time `json:"closed_before,omitzero"`
 	TooLate      []verdict `json:"too_late,omitempty"`
+	MustList     bool      `json:"must_list,omitempty"`
+	RestoredAt   time.Time `json:"restored_at,omitzero"`
 	Error        coded     `json:"error,omitzero"`
 
 	From          time.Time        `json:"from,omitzero"`
@@ -128,6 +131,7 @@ type reply struct {
 	Relays        []row            `json:"relays,omitempty"`
 	Late          []row            `json:"late,omitempty"`
 	Failing       []row            `json:"failing,omitempty"`
+	TotalOngoing  int              `json:"total_ongoing,omitempty"`
 	Quiet         []quietCaller    `json:"quiet_callers,omitempty"`
 	Possible      []possibleCaller `json:"possible_callers,omitempty"`
 

@@ -90,6 +90,9 @@ func (w *workload) play(patience time.Duration, during func()) bool {
 	for range listerCount {
 		readers.Go(func() { w.listSources(ctx) })
 	}
+	for _, node := range w.allNodes()[:min(len(w.allNodes()), readerCount)] {
+		readers.Go(func() { w.pollStatus(ctx, node) })
+	}
 	for i := range readerCount {
 		readers.Go(func() { w.read(ctx, i) })
 	}
