@@ -66,3 +66,7 @@ The same test, as the worst p99 over 36 to 72 seeds.
 - **A lack of CPU shows in writes and round trips, and needs no measure of its own.** One schedule in 10,000 (219834) had a node whose loop was 0.4 s behind.
   Each wait stayed under the limit, but a commit takes several turns on that loop, and answers were 6 s stale. A node now reports four times its timers' lateness.
 - **Late ticks show a lack of CPU.** A quota's period is 100 ms, and so is a tick's, so they fall into step. A second timer measures it.
+- **Each follower can wait for the symptom to last.** A delayed node's frames come in bursts, and one follower took 0.5 s longer than the other.
+  The `delay` trial missed once in nine (2.34 s). One follower that is sure is now enough, if the other sees the symptom at all.
+- **An append is a sign of life.** After a stall, appends from a leader that had long stepped down came in and put the election off by 0.8 s.
+  One pair in fifteen missed (2.50 s). That leader now says that it has stepped down.

@@ -36,39 +36,65 @@ type election struct {
 
 // complain tells the other voters while the leader is behind. The followers judge, because
 // a leader that is slow to reach would be as slow to tell them that it gives way.
+//
+// A leader that has lost its quorum complains of itself. What it sent before may arrive
+// long afterwards, and would pass for a sign of life.
 func (r *replica) complain() {
 	d, e := r.driver, &r.election
-	if e.leader == 0 || e.term != r.Hard.Term || !d.peers.Get(e.leader).Behind(d.Now) || !slices.Contains(r.conf.Voters, d.Store.ID) {
+	deposed := r.ledTerm != 0 && r.ledTerm == r.Hard.Term
+	behind := e.leader != 0 && e.term == r.Hard.Term && d.peers.Get(e.leader).Behind(d.Now)
+	if !deposed && !behind || !slices.Contains(r.conf.Voters, d.Store.ID) {
 		return
 	}
-	for _, id := range without(r.conf.Voters, d.Store.ID, e.leader) {
-		d.peers.Send(id, mesh.Control, calls.Message{Group: r.ID, Note: packed.Append(nil, e.term)}, nil)
+	sure := deposed || d.peers.Health.Slow(d.peers.Get(e.leader).Peer, d.Now)
+	for _, id := range without(r.conf.Voters, d.Store.ID) {
+		if deposed || id != e.leader {
+			d.peers.Send(id, mesh.Control, calls.Message{Group: r.ID, Note: packed.Append(nil, r.Hard.Term, packed.Bit(sure))}, nil)
+		}
 	}
-	r.abandonIfSlow()
+	if !deposed && sure {
+		r.abandonIfAgreed()
+	}
 }
 
+// hearComplaint takes the word of a voter that is sure, if this one sees the symptom too.
 func (r *replica) hearComplaint(from roster.StoreID, note []byte) {
-	e, numbers := &r.election, packed.Reader{Rest: note}
+	d, e, numbers := r.driver, &r.election, packed.Reader{Rest: note}
 	if e.leader == 0 || e.term != numbers.Uint() || e.term != r.Hard.Term {
 		return
 	}
 	if e.complaints == nil {
 		e.complaints = map[roster.StoreID]loop.Tick{}
 	}
-	e.complaints[from] = r.driver.Now
-	r.abandonIfSlow()
+	switch leader := d.peers.Get(e.leader); {
+	case from == e.leader:
+		r.abandon(without(r.conf.Voters, from))
+	case leader.Behind(d.Now) && (numbers.Uint() != 0 || d.peers.Health.Slow(leader.Peer, d.Now)):
+		e.complaints[from] = d.Now
+		r.abandonIfAgreed()
+	default:
+		e.complaints[from] = d.Now
+	}
 	r.standIfDue()
 }
 
-// abandonIfSlow treats a slow leader as dead, if enough voters complain to elect one of themselves.
-// Raft's own handover would first wait for all its entries to reach the heir.
-func (r *replica) abandonIfSlow() {
-	d, e := r.driver, &r.election
+// abandonIfAgreed abandons the leader if enough voters complain to elect one of themselves.
+func (r *replica) abandonIfAgreed() {
+	d := r.driver
 	agreed := slices.DeleteFunc(slices.Clone(r.conf.Voters), func(id roster.StoreID) bool {
-		at, complained := e.complaints[id]
+		at, complained := r.election.complaints[id]
 		return id != d.Store.ID && (!complained || d.Now-at > health.LateAfter)
 	})
-	if e.heir != 0 || len(agreed) <= len(r.conf.Voters)/2 || !d.peers.Health.Slow(d.peers.Get(e.leader).Peer, d.Now) {
+	if len(agreed) > len(r.conf.Voters)/2 {
+		r.abandon(agreed)
+	}
+}
+
+// abandon treats the leader as dead, and picks its heir among some voters. Raft's own handover
+// would first wait for all its entries to reach that one.
+func (r *replica) abandon(agreed []roster.StoreID) {
+	d, e := r.driver, &r.election
+	if e.heir != 0 || len(agreed) == 0 {
 		return
 	}
 	leader, _ := d.View.Holder(e.leader)
@@ -77,7 +103,7 @@ func (r *replica) abandonIfSlow() {
 	} else {
 		e.heir = agreed[0]
 	}
-	d.Log.Info("abandoning a slow leader", "group", d.View.Name(r.ID), "leader", leader.Name, "term", e.term)
+	d.Log.Info("abandoning a leader", "group", d.View.Name(r.ID), "leader", leader.Name, "term", e.term)
 	e.heardAt, r.dirty = d.Now-electionTicks, true
 	_ = r.raft.ForgetLeader()
 }

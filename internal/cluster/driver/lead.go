@@ -87,6 +87,7 @@ func (r *replica) noteRole() {
 	if r.lead == nil && s.RaftState == raft.StateLeader {
 		r.driver.Log.Info("leading", "group", r.driver.View.Name(r.ID), "term", s.GetTerm())
 		r.abandonPending()
+		r.ledTerm = s.GetTerm()
 		r.lead = &leadership{term: s.GetTerm(), followers: map[roster.StoreID]*follower{}, pace: r.Hard.Commit, nextPace: r.Hard.Commit}
 	}
 	r.state, r.leader = s.RaftState, roster.StoreID(s.Lead)

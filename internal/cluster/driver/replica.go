@@ -54,6 +54,7 @@ type replica struct {
 	state    raft.StateType
 	leader   roster.StoreID
 	lead     *leadership // Nil unless this replica leads.
+	ledTerm  uint64      // The last term in which it did.
 	election election
 	applied  uint64
 	// current is set once applied has reached goal, a leader's commit index.
