@@ -53,7 +53,7 @@ type Room struct {
 	Settled hop.Time
 }
 
-// RoomLasts is the time over which streams are given a room as credit. Their batches arrive well
+// RoomLasts is the time over which streams are given a room as credit. Their batches mostly arrive
 // within it and make the room smaller, so credit slows down before it is overdrawn.
 const RoomLasts = tickEvery
 

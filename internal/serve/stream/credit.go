@@ -61,7 +61,9 @@ func (s *Server) takeMessage(st *stream, frame []byte, now time.Time) bool {
 	}
 	a, kind := st.account, m.Kind
 	g := s.gateOf(a.ask.Slot)
-	g.used = true
+	if g.used = true; kind < flowKinds {
+		g.queues[kind].coming = max(0, g.queues[kind].coming-min(len(m.Batch), smallFrame))
+	}
 	st.mu.Lock()
 	if a.spent[kind] == a.granted[kind] {
 		st.mu.Unlock()

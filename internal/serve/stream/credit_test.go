@@ -357,3 +357,41 @@ func TestNoBatchIsLeftWaitingHoweverRoomComesAndGoes(t *testing.T) {
 		t.Errorf("the node has %d batches", len(r.headers))
 	}
 }
+
+// On a node or a fleet that is short of CPU, a batch comes long after its credit.
+func TestCreditThatIsSlowToComeBackDoesNotOverdrawTheRoom(t *testing.T) {
+	const size, lag, drained = 12 << 10, 50, 200 << 10 // The last two are in rounds, and for each.
+	n := &node{room: flowlog.FullRoom}
+	n.ingest = func(batch []byte, done func(wire.Reply)) {
+		n.room.Live -= len(batch)
+		done(wire.Reply{Status: api.Saved})
+	}
+	s, streams, now := &Server{node: n, pace: pace{beat: flowlog.Beat}, gates: map[int]*gate{}}, make([]*stream, 20_000), time.Now()
+	ask := func(st *stream) {
+		s.takeAsk(st, wire.Ask{Bytes: size, Total: wire.Credits{wire.Live: st.account.spent[wire.Live] + 1}}, now)
+	}
+	for i := range streams {
+		streams[i] = &stream{server: s, conn: discard{}, account: &account{bytes: size}, working: true}
+		ask(streams[i])
+	}
+	frame, due, least, taken := make([]byte, 1+size), make([]int, len(streams)), 0, 0
+	for round := 1; round <= 10*lag; round++ {
+		now, n.room.Live = now.Add(flowlog.Beat), min(n.room.Live+drained, flowlog.FullRoom.Live)
+		for i, st := range streams {
+			if due[i] == round {
+				s.takeMessage(st, frame, now)
+				ask(st)
+				taken += size
+			} else if due[i] < round && st.account.granted != st.account.spent {
+				due[i] = round + lag
+			}
+		}
+		if s.giveCredit(now); round%50 == 0 {
+			s.review(now)
+		}
+		least = min(least, n.room.Live)
+	}
+	if t.Logf("overdrawn by %d MiB; took %d MiB", -least>>20, taken>>20); -least > flowlog.FullRoom.Live || taken < 9*lag*drained {
+		t.Fail()
+	}
+}

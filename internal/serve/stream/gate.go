@@ -30,6 +30,10 @@ type queue struct {
 	share float64
 	// allowance is the bytes that can be given now.
 	allowance int
+	// coming is the credit that is on its way back as batches, which the room does not show yet. So that
+	// unused credit can't fill the room, it has at most a smallFrame for a stream, and nothing for one that
+	// has never sent. It is halved at each sweep.
+	coming int
 	// fair is an equal part of the room. The answer to a batch that is no larger renews its
 	// credit, so a probe need not ask while there is room. Any goroutine may read it.
 	fair atomic.Int64
@@ -65,6 +69,7 @@ func (q *queue) join(st *stream, kind wire.Kind, since time.Time) {
 
 // serve gives out the part of a room that is due after some time, a credit a turn.
 func (s *Server) serve(q *queue, kind wire.Kind, room int, elapsed time.Duration, now time.Time) {
+	room -= q.coming
 	q.allowance += part(room, elapsed)
 	for room > 0 && len(q.places) > 0 && q.places[0].account.ask.Bytes <= q.allowance {
 		st, turn, last := q.places[0].stream, q.places[0].turn, len(q.places)-1
@@ -75,6 +80,9 @@ func (s *Server) serve(q *queue, kind wire.Kind, room int, elapsed time.Duration
 		bytes := s.grant(st, kind, now)
 		q.allowance, st.account.queued[kind] = q.allowance-bytes, false
 		q.share = max(q.share+float64(bytes)/float64(last+1), min(turn, st.account.turn[kind])-float64(bytes))
+		if a := st.account; a.granted[kind] == a.spent[kind]+1 {
+			q.coming += min(bytes, int(a.bytes), smallFrame)
+		}
 		q.join(st, kind, now)
 		st.mu.Unlock()
 	}
@@ -143,7 +151,7 @@ func (s *Server) review(now time.Time) {
 				all[kind] = append(all[kind], p)
 			}
 			clear(q.places)
-			q.places = q.places[:0]
+			q.places, q.coming = q.places[:0], q.coming/2
 		}
 	}
 	for kind := range flowKinds {
