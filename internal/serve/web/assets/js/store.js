@@ -10,7 +10,8 @@ import { route } from "./route.js";
  * @property {string} aside What it is for, if it only supports the page. The warnings of the others go at the top.
  * @property {boolean} pausable
  * @property {boolean} heavy The node computes few such questions at once, and refuses those that wait long.
- * @property {number} every Milliseconds from one answer to the next request.
+ * @property {number} every The least milliseconds from one answer to the next request.
+ * @property {number} cost How many milliseconds its last answer took, if it is heavy.
  * @property {any} [answer]
  * @property {string} [answered] The url that the answer is to.
  * @property {number} answeredAt
@@ -26,8 +27,8 @@ export const slow = 10_000;
 /** A range of more seconds than this costs more to read, and barely changes in 2 s. */
 const longRange = 3600;
 const heavyPaths = ["series", "blast", "changes"];
-/** An aside rests this many times as long as it took, so that it leaves a small node to the tables. */
-const asideRest = 10;
+/** A heavy question rests this many times as long as it took, so that one page does not keep a small node busy. */
+const rests = { main: 3, aside: 10 };
 /** As the Retry-After of a node that is busy. */
 const busyRetry = 1000;
 const requestTimeout = 15_000;
@@ -61,7 +62,7 @@ export function ask(path, params, { every = quick, aside = "", pausable = true }
   const url = `v1/${path}?${new URLSearchParams(pairs)}`;
   // So may a filtered answer, while the filter is typed.
   const key = JSON.stringify([path, aside, pairs.filter(([name]) => !lensParams.includes(name)).map((pair) => (pair[0] === "match" ? pair[0] : pair))]);
-  const slot = slots.get(key) ?? asked.get(key) ?? { url, aside, pausable, heavy: false, every, answeredAt: 0, dueAt: -Infinity };
+  const slot = slots.get(key) ?? asked.get(key) ?? { url, aside, pausable, heavy: false, every, cost: 0, answeredAt: 0, dueAt: -Infinity };
   if (slot.url !== url) {
     if (keepAnswers && slot.answered === slot.url) slot.answered = url;
     else slot.dueAt = -Infinity;
@@ -105,20 +106,24 @@ export function refreshOn(subject, state) {
 }
 
 /** @param {Slot} slot */
-const isOverdue = (slot) => performance.now() - slot.answeredAt > slot.every + grace;
+const restOf = (slot) => Math.max(slot.every, rests[slot.aside ? "aside" : "main"] * slot.cost);
+
+/** A heavy question may have to wait for each of the others. @param {Slot} slot */
+function isOverdue(slot) {
+  const wait = slot.heavy ? [...slots.values()].reduce((sum, other) => sum + other.cost, 0) : 0;
+  return performance.now() - slot.answeredAt > restOf(slot) + wait + grace;
+}
 
 /** @param {Slot} slot */
 async function load(slot) {
   const [{ url }, began] = [slot, performance.now()];
   const request = (slot.request = new AbortController());
-  let rest = slot.every;
+  let busy = false;
   try {
     slot.answer = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
-    Object.assign(slot, { answered: url, answeredAt: performance.now(), error: undefined });
-    if (slot.aside && slot.heavy) rest = Math.max(rest, asideRest * (slot.answeredAt - began));
+    Object.assign(slot, { answered: url, answeredAt: performance.now(), error: undefined, cost: slot.heavy ? performance.now() - began : 0 });
   } catch (error) {
-    const busy = error instanceof Refusal && error.busy;
-    if (busy) rest = busyRetry;
+    busy = error instanceof Refusal && error.busy;
     // A busy node is no news while the answer on show is still fresh.
     if (!request.signal.aborted && !(busy && slot.answered === url && !isOverdue(slot))) {
       slot.error = error instanceof Refusal ? error.message : noAnswer;
@@ -127,7 +132,7 @@ async function load(slot) {
     }
   }
   slot.request = undefined;
-  if (slot.url === url) slot.dueAt = performance.now() + rest;
+  if (slot.url === url) slot.dueAt = performance.now() + (busy ? busyRetry : restOf(slot));
   redraw();
 }
 

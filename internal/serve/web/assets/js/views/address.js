@@ -14,7 +14,8 @@ import { atInstant, now, timeField } from "../time.js";
 /** @param {string} address @returns {View} */
 export function addressView(address) {
   const about = { address, network: route.network };
-  const history = ask("whois/history", { ...about, ...range() });
+  // Leases are not counted in windows, so a live range of them is not widened.
+  const history = ask("whois/history", { ...about, ...(route.to === null ? { since: `${route.seconds}s` } : range()) });
   const owner = ask("whois", { ...about, at: route.at ?? (route.to === null ? undefined : iso(route.to)) });
   return {
     title: address,

@@ -27,8 +27,8 @@ export function blastTotals(answer) {
   return { confirmed: sum("confirmed"), doubtful: sum("doubtful") };
 }
 
-/** @param {string} service @param {api.BlastAnswer} [whole] The answer without a filter. */
-export function blastTab(service, whole) {
+/** @param {string} service @param {api.BlastAnswer} [whole] The answer without a filter. @param {api.EdgesAnswer} [inbound] It has the same failures, but fresher. */
+export function blastTab(service, whole, inbound) {
   const filter = { match: filterText("match"), distance: route.distance };
   const answer = ((filter.match || filter.distance) && askBlast(service, filter)) || whole;
   return h("section.panel.blast", {},
@@ -37,7 +37,7 @@ export function blastTab(service, whole) {
       picker("Depth", route.depth ?? 3, depths.map((d) => [d, `Within ${several(d, "call")}`]), (depth) => adjust({ depth, distance: undefined })),
       answer && distances(answer.ranked.depths),
       filterBox("match", "Filter paths")),
-    answer ? dependents(answer, answer !== whole) : waiting());
+    answer ? dependents(answer, answer !== whole, inbound ?? answer) : waiting());
 }
 
 /** Counts the paths of each length, and lists one length on a click. @param {number[]} counts */
@@ -55,8 +55,8 @@ const stateOf = (d) => d.likely ?? d.certainty;
 /** @param {api.Dependent} d */
 const dependence = (d) => d.dependence && percent(d.dependence, 1);
 
-/** @param {api.BlastAnswer} answer @param {boolean} filtered */
-function dependents(answer, filtered) {
+/** @param {api.BlastAnswer} answer @param {boolean} filtered @param {api.Coverage & api.Failures} failures */
+function dependents(answer, filtered, failures) {
   const { ranked } = answer;
   const called = [...answer.confirmed, ...answer.doubtful].some((d) => d.depth === 1 && d.flows > 0);
   const name = (/** @type {api.Dependent} */ d) => d.service;
@@ -72,7 +72,7 @@ function dependents(answer, filtered) {
   const ghosts = isOpen("blast-ghosts") ? askBlast(answer.service, { likely: "ghost" }) : undefined;
   return [
     !called && nothing("callers", answer),
-    filtered ? ranked.total === 0 && h("p.empty", {}, "No path matches.") : failingTables("caller", answer),
+    filtered ? ranked.total === 0 && h("p.empty", {}, "No path matches.") : failingTables("caller", failures),
     paths(answer),
     table({
       ...shared, id: "blast-ranked", title: filtered ? "Matching" : "Ranked", rows: ranked.services, total: ranked.total, first: 10,
@@ -80,7 +80,7 @@ function dependents(answer, filtered) {
       props: (d) => ({ class: d.certainty !== "confirmed" && "doubtful" }),
     }),
     hubs(ranked),
-    !filtered && unconfirmedFailures("caller", answer),
+    !filtered && unconfirmedFailures("caller", failures),
     ghostTable({ ...shared, id: "blast-ghosts", rows: ghosts?.ranked.services ?? [], total: ranked.likely_ghosts }),
   ];
 }

@@ -26,8 +26,8 @@ export function askChanges(service, side, more, aside) {
   return ask("changes", { ...about(service, side), ...range(), base_from: base?.from, base_to: base?.to, ...rows, ...more }, { every: slow, aside });
 }
 
-/** @param {string} service */
-export function changesTab(service) {
+/** @param {string} service @param {api.EdgesAnswer} [inbound] It has the callers' failures too, but fresher. */
+export function changesTab(service, inbound) {
   const match = filterText("match");
   const askSide = (/** @type {Side} */ side) => {
     const answer = (match && askChanges(service, side, { match })) || askChanges(service, side);
@@ -43,7 +43,7 @@ export function changesTab(service) {
       h("span.note", {}, callers && span(callers.base_from, callers.base_to)),
       filterBox("match", "Filter services")),
     h("div.columns", {},
-      h("div", {}, callers ? groups("caller", callers) : waiting()),
+      h("div", {}, callers ? groups("caller", callers, match ? callers : inbound) : waiting()),
       h("div", {}, callees ? groups("callee", callees) : waiting())));
 }
 
@@ -60,12 +60,12 @@ export const changeCount = (lists) => lists.total_new + lists.total_vanished + l
 /** @param {api.ChangesAnswer} answer */
 export const compared = (answer) => answer.watched_seconds > 0 && answer.base_watched_seconds > 0;
 
-/** @param {Side} side @param {api.ChangesAnswer} answer */
-function groups(side, answer) {
+/** @param {Side} side @param {api.ChangesAnswer} answer @param {api.Coverage & api.Failures} [failures] */
+function groups(side, answer, failures = answer) {
   const { doubtful: unsure } = answer;
   /** @param {boolean} doubtful */
   const shared = (doubtful) => ({
-    columns: columns(side, doubtful, answer), first: 6,
+    columns: columns(side, doubtful, failures), first: 6,
     key: (/** @type {api.Change} */ c) => `${c.caller}\n${c.callee}`, service: (/** @type {api.Change} */ c) => c[side],
   });
   /** @param {api.ChangesAnswer | api.DoubtfulChanges} lists @param {boolean} doubtful */
@@ -74,21 +74,21 @@ function groups(side, answer) {
     title: doubtful ? `Perhaps ${word.toLowerCase()}` : `${word} ${side}s`, note: doubtful && `${side}s; late leases could still undo these`,
   }));
   const labelled = (/** @type {api.Likely | undefined} */ likely) => unsure.new.filter((c) => c.likely === likely);
-  const found = changeCount(answer) + changeCount(answer.doubtful) + answer.total_failing;
+  const found = changeCount(answer) + changeCount(answer.doubtful) + failures.total_failing;
   return [
     compared(answer)
       ? found === 0 && nothing(`${filterText("match") ? "matching " : ""}changes in ${side}s`, answer)
       : h("p.empty", {}, h("strong.caveat", {}, "Not an all-clear. "), `No ${side}s were compared, since no probe watched one of the two ranges.`),
-    failingTables(side, answer),
+    failingTables(side, failures),
     table({ ...shared(true), id: `real-${side}s`, title: `New ${side}s, likely real`, striking: true, rows: labelled("real"), total: unsure.total_likely_real }),
     tables(answer, false),
     tables({ ...unsure, new: labelled(undefined), total_new: unsure.total_new - unsure.total_likely_real - unsure.total_likely_ghosts }, true),
-    unconfirmedFailures(side, answer),
+    unconfirmedFailures(side, failures),
     ghostTable({ ...shared(true), id: `ghost-${side}s`, rows: labelled("ghost"), total: unsure.total_likely_ghosts }),
   ];
 }
 
-/** @param {Side} side @param {boolean} doubtful @param {api.ChangesAnswer} answer @returns {Column<api.Change>[]} */
+/** @param {Side} side @param {boolean} doubtful @param {api.Coverage & api.Failures} answer @returns {Column<api.Change>[]} */
 function columns(side, doubtful, answer) {
   const backed = (/** @type {api.Change} */ c) =>
     doubtful && c.in_settled && h("span.via", { title: "The settled windows alone show this change too." }, "in settled windows too");

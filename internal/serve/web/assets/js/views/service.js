@@ -28,8 +28,8 @@ export function serviceView(service) {
   const blast = route.view === "blast" ? askBlast(service) : askBlast(service, { limit: 1 }, "blast radius");
   const tabs = [
     { view: undefined, summary: callsSummary(inbound), body: () => callsTab(service, inbound) },
-    { view: "changes", summary: changesSummary(service, inbound), body: () => changesTab(service) },
-    { view: "blast", summary: blastSummary(blast, inbound), body: () => blastTab(service, blast) },
+    { view: "changes", summary: changesSummary(service, inbound), body: () => changesTab(service, inbound) },
+    { view: "blast", summary: blastSummary(blast, inbound), body: () => blastTab(service, blast, inbound) },
     { view: "hops", summary: hopsSummary(service, inbound), body: () => hopsTab(service) },
   ];
   const current = tabs.find((tab) => tab.view === route.view) ?? tabs[0];
@@ -110,7 +110,7 @@ function changesSummary(service, inbound) {
   const aside = route.view === "changes" ? "" : "changes";
   const [callers, callees] = [askChanges(service, "caller", {}, aside), askChanges(service, "callee", {}, aside)];
   if (!callers || !callees) return figure("What changed", unknown);
-  if (!compared(callers)) return figure("What changed", "Nothing to compare with", "one of the ranges was not watched");
+  if (!compared(callers)) return figure("What changed", "Nothing to compare with", anyOf(victims(inbound), "one of the ranges was not watched"));
   const both = (/** @type {(answer: api.ChangesAnswer) => number} */ of) => of(callers) + of(callees);
   const [likelyReal, likelyGhosts] = [both((a) => a.doubtful.total_likely_real), both((a) => a.doubtful.total_likely_ghosts)];
   return figure("What changed",
