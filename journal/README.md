@@ -49,6 +49,7 @@ containers, with leases up to 90 s late.
 | | [A blast radius that can be read](blast-ranking.md) |
 | | [What an answer admits](doubt-in-answers.md) |
 | | [Who is failing now](failing-now.md) |
+| | [The map during an outage](map-on-call.md) |
 | | [Telling a new caller from a ghost](ghosts.md) |
 | Replication | [Direct writes to reused segments](wal.md) |
 | | [Check a disk before trusting it](old-disks.md) |

@@ -103,5 +103,5 @@ func (f *viewFlags) register(cmd *cobra.Command) {
 	f.askFlags.register(cmd)
 	f.registerLimit(cmd)
 	f.rangeFlags.register(cmd, "5m")
-	cmd.Flags().StringVar(&f.match, "match", "", "only rows with this `TEXT` in a name, in any case")
+	cmd.Flags().StringVar(&f.match, "match", "", "only rows with a name that has this `TEXT` or fits it as a pattern, in any case")
 }
