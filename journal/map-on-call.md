@@ -11,7 +11,7 @@ The map shows the API's share of the last 30 s ([who is failing now](failing-now
 | The timeline's last point | It has no relays, and on an hour's range a point is a minute |
 | **One more question, about the last 2 s** | Chosen. It widens to the window under way. If all of a row's flows there failed, the row says so. It is asked only while a row is failing and short of 100% |
 
-`TestWhoIsFailing` begins an outage 2 s into a window. In five runs the row was red after 2.0 to 3.0 s, and marked as total after 10.3 to 11.4 s. An outage that begins just after a window does would take 2 s longer.
+`TestWhoIsFailing` begins an outage 2 s into a window. In four runs the row was red after 2.0 to 3.0 s, and marked as total after 10.3 to 11.4 s. An outage that begins just after a window does would take 2 s longer.
 
 The blast radius is fetched every 10 s, and its box turned red after 9.7 s. Asking again when the callers' answer begins or ceases to have failures brought that to 1.7 to 3.7 s. Changes then still listed "3 failing" under a card with 6, so every tab now takes the callers' failures from the one answer that is fetched every 2 s.
 
