@@ -70,3 +70,5 @@ The same test, as the worst p99 over 36 to 72 seeds.
   The `delay` trial missed once in nine (2.34 s). One follower that is sure is now enough, if the other sees the symptom at all.
 - **An append is a sign of life.** After a stall, appends from a leader that had long stepped down came in and put the election off by 0.8 s.
   One pair in fifteen missed (2.50 s). That leader now says that it has stepped down.
+- **Once a leader is elected, the wait is over.** It counted at once, just before the batches that had waited came in, and then not for 0.5 s. One pair in
+  fifteen missed (2.01 s). For its first half second, a leader now counts on every tick.

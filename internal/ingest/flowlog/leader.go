@@ -170,6 +170,8 @@ func (l *leader) countIsDue(view *control.View) bool {
 	switch {
 	case s.Open.Flows >= blockFlows:
 		return true
+	case s.Open.First != 0 && l.now()-l.since < busyStep: // These have waited out an election.
+		return true
 	case s.Open.Flows >= busyFlows:
 		return since >= busyStep
 	case s.Open.First != 0 || view.FixedBefore > s.At.Fixed || l.closeBefore(view) > s.Closed:
