@@ -27,7 +27,7 @@ as long as the lag had lasted, so it counts three steps ahead of each shard that
 | Ask before each batch | Not built. It doubles the reads and writes of a steady probe, which are most of what a small batch costs |
 | Each reply renews its credit while there is room; otherwise the stream asks, and waits its turn | Kept |
 
-Credit that streams keep is not set aside, since 20,000 probes would need more than any queue should hold. So the hard
+How a log's room becomes credit has since [been replaced](budget.md). Credit that streams keep is not set aside, since 20,000 probes would need more than any queue should hold. So the hard
 bounds still refuse when too many spend it at once. A node that only forwards has no room to share out, so its senders are
 refused as before until they have moved to the leader.
 

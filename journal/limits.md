@@ -30,9 +30,15 @@ The fault test's `memory-cap` is harder: all 350,000 leases are late, and half o
 | One worker | Over 30 s, twice, which fails. Corrections had a tenth of its time |
 | Two workers | 19 s. One node then refused for another minute, since its idle workers kept 240 MB of buffers |
 | Workers start afresh while memory is short (a49f1cf) | 12.7 s, and healthy as the load ended |
+| The same, while the machine had twice as much work as cores | Just over 30 s, which fails |
+| While memory is tight, backlogs wait for corrections, and no block is read again for labels | 14.1 s, beside 14.6 s without, on a quieter machine. In the worst 5 s a node collected 9 to 16 times instead of 16 to 64, and collection took 1.2 to 2.9 of the profiled CPU-seconds instead of 2.9 to 6.0 |
 
-Not covered: no run was under a cgroup's limit, which `automemlimit` reads. Only flows are refused, and only by a node's own logs. So a
-node that leads none, or one that is asked many heavy questions, is protected by collection and its smaller bounds alone.
+Under `ulimit -v` of 2.2 GB, the final check killed two nodes: a whole graph's answer is one block of 72 MB, and fitted no hole. Such
+a limit now leaves a third for holes, a small node builds one heavy answer at a time, and none while it is short (553dce0). That run then passed.
+
+Not covered: no run was under a cgroup's limit, which `automemlimit` reads. Flows are refused only by a node's own logs, so
+one that leads none is protected by collection, its smaller bounds and its refusal of heavy questions alone. An answer's size is not
+known beforehand, so one that is larger than the spare fifth can still kill a node.
 
 ## Connections
 

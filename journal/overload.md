@@ -37,4 +37,4 @@ Streams now [wait for credit](credit.md) instead.
 
 A node that only forwards gave unlimited credit, so at four times the load a leader refused 303,000 forwarded batches on
 three real machines. Holding back all credit after a refusal (d780f7c) left 99,000, but a live batch starved for 83 s beside
-the leader's own streams. Now only backlogs are held. The rate taken did not change.
+the leader's own streams. Holding only backlogs did not change the rate taken. A node that forwards now [asks the leader for its room](budget.md).

@@ -149,6 +149,8 @@ func (l *leader) ready(view *control.View, leases join.Leases) bool {
 func (l *leader) conditions(view *control.View) conditions {
 	uncounted, waiting := l.delivery.backlog()
 	c := conditions{uncounted: uncounted + l.m.state.Open.Flows, slow: waiting > backlogUndelivered, settled: view.SettledBefore}
+	// Corrections hold much memory until they end, and would share their workers with a backlog.
+	c.slow = c.slow || l.corrections.lag() > maxPassGap && l.m.cfg.Env.Memory().Tight()
 	c.clock, _ = l.m.cfg.Cluster.Clock()
 	switch err := l.m.cfg.Cluster.Pressure(); {
 	case err != nil:
