@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -170,6 +171,7 @@ func (s *Sender) send(ctx context.Context, e errand, outcome *Outcome) {
 
 func (s *Sender) attempt(ctx context.Context, e *errand, avoid string) (node string, _ wire.Reply, _ error) {
 	s.mu.Lock()
+	avoid = cmp.Or(avoid, s.link.justLost())
 	// A sender that need not move stays until it is connected, in case the other node is slow.
 	next := s.router.forSlot(s.slot, s.node, s.link.standbyNode(), avoid)
 	if next == s.node || !s.router.isUsable(s.node, avoid) || s.link.prepare(next) {

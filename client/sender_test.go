@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"slices"
 	"sync"
@@ -254,6 +255,18 @@ func TestStreamThatASenderLeavesBecomesItsStandby(t *testing.T) {
 	a := cluster.State().Attempts
 	if a[2].Node != 0 || s.link.standbyNode() != cluster.Nodes[a[1].Node] {
 		t.Fatalf("it went to nodes %d, %d and %d, and its standby is %q", a[0].Node, a[1].Node, a[2].Node, s.link.standbyNode())
+	}
+}
+
+func TestSenderLeavesANodeThatEndsItsStreamBetweenBatches(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	s := newSender(t, Config{Nodes: cluster.Nodes})
+	check(t, s.Send(t.Context(), batchOf("probe", 1)).Err)
+	_ = s.link.current.fail(io.EOF)
+	s.link.usedAt = time.Now()
+	check(t, s.Send(t.Context(), batchOf("probe", 2)).Err)
+	if a := cluster.State().Attempts; a[1].Node == a[0].Node {
+		t.Fatalf("it went back to node %d", a[0].Node)
 	}
 }
 

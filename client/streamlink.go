@@ -113,6 +113,17 @@ func (l *streamLink) patience(s *stream, deadline time.Time) time.Duration {
 	return alive
 }
 
+// justLost returns the node of a stream that has ended while it was in use, or "". A slow node
+// ends its streams, and a new one to it would take several of its long round trips.
+func (l *streamLink) justLost() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.current == nil || l.current.failure() == nil || time.Since(l.usedAt) > suspicion {
+		return ""
+	}
+	return l.current.node
+}
+
 func (l *streamLink) join(node string, timeout time.Duration) *stream {
 	l.mu.Lock()
 	defer l.mu.Unlock()
