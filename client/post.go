@@ -74,6 +74,7 @@ func (l *httpLink) request(batch []byte) (request, error) {
 }
 
 func (l *httpLink) standbyNode() string { return "" }
+func (l *httpLink) justLost() string    { return "" }
 
 func (l *httpLink) prepare(string) bool { return true }
 

@@ -22,6 +22,8 @@ type link interface {
 	exchange(ctx context.Context, t try) (wire.Reply, error)
 	// standbyNode returns a node that it can turn to without connecting, or "".
 	standbyNode() string
+	// justLost returns the node of a connection that has ended while it was in use, or "".
+	justLost() string
 	// prepare reports whether to move to node now. If not, it makes node its standby.
 	prepare(node string) bool
 	close()

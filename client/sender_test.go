@@ -262,8 +262,8 @@ func TestSenderLeavesANodeThatEndsItsStreamBetweenBatches(t *testing.T) {
 	cluster := ingesttest.Start(t)
 	s := newSender(t, Config{Nodes: cluster.Nodes})
 	check(t, s.Send(t.Context(), batchOf("probe", 1)).Err)
-	_ = s.link.current.fail(io.EOF)
-	s.link.usedAt = time.Now()
+	link := s.link.(*streamLink)
+	_, link.usedAt = link.current.fail(io.EOF), time.Now()
 	check(t, s.Send(t.Context(), batchOf("probe", 2)).Err)
 	if a := cluster.State().Attempts; a[1].Node == a[0].Node {
 		t.Fatalf("it went back to node %d", a[0].Node)

@@ -113,8 +113,7 @@ func (l *streamLink) patience(s *stream, deadline time.Time) time.Duration {
 	return alive
 }
 
-// justLost returns the node of a stream that has ended while it was in use, or "". A slow node
-// ends its streams, and a new one to it would take several of its long round trips.
+// justLost is for a slow node, which ends its streams. A new one to it would take several long round trips.
 func (l *streamLink) justLost() string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
