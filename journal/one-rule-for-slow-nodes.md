@@ -31,7 +31,8 @@ The score is the longer of two waits: the peer's own, for its disk or a CPU, and
 for 32 bytes. Commit time is gone: it measured the quorum.
 
 The one piece of memory is how long a node's leads stay away: 20 times as long as it was slow, and a minute at most. With a flat
-minute, one 0.8 s sync would leave two nodes with three's load for that long. Nothing else waits for it.
+minute, one 0.8 s sync would leave two nodes with three's load for that long. Nothing else waits for it. A relapse within a minute does
+cost the whole minute: without that, the independent check moved leads 16 times in two minutes, with a 1.2 s hang every 15 s.
 
 ## A node that is short of CPU
 

@@ -12,7 +12,8 @@ const (
 	// tolerable is the longest wait that is no symptom. A loaded node's are a tenth of it.
 	tolerable = 500 * time.Millisecond
 	// Leads go back to a peer once it has been well for holdFactor times as long as it was slow, or
-	// for holdMax. So a hiccup costs it seconds, and a fault that comes and goes moves them once.
+	// for holdMax. After a relapse within that time it is always holdMax. So one hiccup costs it
+	// seconds, and a fault that comes and goes does not keep moving them.
 	holdFactor = 20
 	holdMax    = 60 * loop.Second
 )
@@ -141,9 +142,14 @@ func (t *Table) Slow(p *Peer, now loop.Tick) bool {
 // Tick remembers who is slow.
 func (t *Table) Tick(now loop.Tick) {
 	for _, p := range t.peers {
-		if t.Slow(p, now) {
-			p.slowAt, p.trustedAt = now, min(max(p.trustedAt, now)+holdFactor, now+holdMax)
+		if !t.Slow(p, now) {
+			continue
 		}
+		hold := max(p.trustedAt-now, 0) + holdFactor
+		if p.slowAt != 0 && !p.WasSlow(now) && now-p.slowAt < holdMax {
+			hold = holdMax
+		}
+		p.slowAt, p.trustedAt = now, now+min(hold, holdMax)
 	}
 }
 

@@ -239,6 +239,23 @@ func TestAHiccupCostsANodeItsLeadsOnlyForSeconds(t *testing.T) {
 	}
 }
 
+func TestHiccupsThatRecurDoNotKeepMovingLeads(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	startWriter(c, c.nodes[0])
+	sick, led, changes := c.nodes[1], true, 0
+	for range 8 {
+		sick.HangDisk(1200 * time.Millisecond)
+		for range 150 {
+			if c.Run(100 * time.Millisecond); led != (sick.leads() > 0) {
+				led, changes = !led, changes+1
+			}
+		}
+	}
+	if changes == 0 || changes > 3 {
+		t.Errorf("it lost or regained its leads %d times in two minutes", changes)
+	}
+}
+
 // With the third node dead, every commit needs the slow one's disk, whoever leads.
 func TestASlowLeaderStaysWhileNoQuorumCouldDoWithoutIt(t *testing.T) {
 	c := newCluster(t, 1, 3)
