@@ -23,26 +23,63 @@ The price is rules in the packets' path, at about 1 µs each; [the manual](../do
 one packet from each end through in a sweep, so the probe's work follows connections and not packets. Conntrack is asked about one
 connection at a time. Where it met a connection midway, the direction is a guess, so that flow is reported as lost and not drawn.
 
+## Rules with no conntrack
+
+Any `ct` expression turns conntrack on. Release 0.3.0 had such rules, and a guard that took them out when the table was 90% full. A stopped
+probe guards nothing: its table filled, and 32,250 of 411,308 connections failed.
+
+| Option | Result |
+|---|---|
+| Use `ct` only where conntrack is on already | Not built. The kernel does not say whether it is, entries outlive it by five days, and our rules would keep it on after the firewall had gone |
+| **Gate by addresses and ports, and ask conntrack over netlink** (20c8500) | Asking turns nothing on. A packet costs 1.2 to 1.3 µs, against 1.0 to 1.3. At 50,000 attempts a second the process takes 0.53 cores against 0.49, as every SYN is now copied twice |
+
+Without `ct`, a rule can't tell a datagram's direction, or that it is the first. So both ends are sampled, and the probe decides:
+
+- **Direction.** Conntrack's is a guess after an entry is deleted. Sockets that have been called are remembered as servers, and where the ports
+  contradict conntrack the call is lost and not drawn. Going by ports alone would turn round the clients that NAT gives a low port.
+- **Rejection.** ICMP errors are rate-limited, so 0.3.0 failed 6 of 60 in our test. A missing conntrack entry would also fail `notrack` traffic.
+  So a second gate copies a datagram as it leaves the firewall, and one that is never seen there has failed. A ticket for each copied packet,
+  keyed by its source, was considered first: a server's one socket would pile dead entries into one hash chain.
+- **DNS answers** pass no gate. The query's gate and the answer's open a round trip apart, so a busy socket's sampled query would fail.
+
 ## Who reports
 
 | Option | Problem |
 |---|---|
-| Always the caller's machine | Callers with no probe vanish |
-| Always the callee's | Masqueraded callers become their node, and calls to the outside vanish |
-| The cluster drops duplicates | NAT changes the addresses and ports, so the two copies don't match |
-| **Probes announce whose calls they report** (759c359) | Calls wait a second or two, and every probe hears every announcement |
+| Always the callee's machine | Masqueraded callers become their node, and calls to the outside vanish |
+| Probes announce whose calls they report (759c359, release 0.3.0) | Every probe hears every other. At 1,000 probes a change of control's leader blinded all. A machine's Docker bridge hid a real caller in its range |
+| Both ends send, and the cluster decides | Not built. It doubles the flows, and NAT keeps the copies from matching |
+| A probe holds a call, and asks whether its caller has a probe | Not built. It needs no settings, but a slow or cut-off probe then makes others count twice |
+| **The caller's machine, with a list of probed ranges** (20c8500) | No fault changes a count. A wrong list would hide callers, so it is checked |
 
-Only the last was built. Its cost grows as probes × announcements, at 1 µs and 100 bytes each after a change of leader. By that figure,
-5,000 machines with a route for each of 150,000 pods would need over ten minutes. Probes would have to ask only about the addresses
-that they see. Until then a probe that is out of touch says so in its windows.
+The price is published ports. Announcements told the caller's probe where another machine forwards a port, roughly, and stopped at a restart,
+which drew an edge to the node. Now that call is always two legs.
+
+### Checking the list
+
+Comparing leases with probes would cost nothing for each call. But it would warn of every database and Service address that never calls, and miss callers
+with no lease. So each probe asks about the callers that it left out. Its own ranges are stored with its source in the flow log, and every node reads
+them all, so control's leader has no part in it. A range is stated only once a call has left from it unmasqueraded, which keeps Docker's bridge out.
+
+These are single runs of `BenchmarkFleet`, with 20,000 probes, on a VM with a load of 30 to 200 on its 32 cores. So they are high, and rough.
+
+| Step | Result |
+|---|---|
+| Sorted ranges, searched | 56 ns an address, or 452 with a route for each pod (`BenchmarkTable`) |
+| A bitmap for IPv4 | 12 and 9 ns. Building takes 8 and 29 ms, down from 35 and 272 |
+| An entry for each probe's ranges (20c8500) | A start together took 24 s, and 13,484 probes wrongly said that a caller had no probe |
+| Those entries batched, and 30 s of patience after a start (40c7a6c) | All were stored in 6 s, and none was wrong. **1.2 to 1.3 cores** at a query each 10 s, with any pod calling any machine |
+| A query each 50 s (a5145b0) | 0.52 cores |
+| Addresses as gaps (9a8dc35) | Smaller bodies, and no faster look-ups. Not measured alone. With 3,510 callers a machine, 0.19 cores |
+| A query each 80 s (8a0d03a) | 0.16 cores. With any pod calling any machine, and a route for each pod, 0.39 |
+
+We guessed 30 µs for a query, and measured about 500. A lone HTTP request finds its goroutine asleep and its memory cold. So fewer queries mattered
+more than faster look-ups, and progress can't wait for them in a large fleet. The next step would be to carry the query on the flow stream.
 
 ## Wrong guesses
 
-- **A call need wait only 3 s for announcements.** A change of leader can take longer, and a new container's call would count at both ends.
-  Calls that need news now wait 30 s, and the fault test starts containers while nodes fail.
-- **Removing the rules at exit is enough.** A killed probe left them, with conntrack on and nothing to guard its size. The tables now have
+- **Removing the rules at exit is enough.** A killed probe left them. The tables now have
   an owner, so the kernel removes them. The library can't set that flag, so the probe sends that one message itself.
-- **The guard always runs.** It shared a loop with sending, and a full spool stopped both.
 - **A loss lies before the newest flow of the request that reports it.** A probe that is behind loses packets that are later than anything it
   has sent. The notice now reaches on to the sender's clock.
 - **Calling `Lost` after a restart is enough.** The notice was on the window of the restart, and not on that of the missed calls. It has to
@@ -50,6 +87,6 @@ that they see. Until then a probe that is out of touch says so in its windows.
 
 ## How it is checked
 
-A fleet in network namespaces has two probed machines and one without, with bridges, DNAT, masquerade, pooled and half-dead connections and
+A fleet in network namespaces has two probed machines and one without, with real kube-proxy, bridges, masquerade, pooled and half-dead connections and
 reused addresses. Its programs record what they did, and the final map must equal that, flow for flow. A second test pauses and kills each
-node in turn under such traffic, and about 12,000 calls each count once.
+node in turn under such traffic, and thousands of calls each count once.
