@@ -44,6 +44,8 @@ type rules struct {
 	bridged bool
 	// counters are the chains that count.
 	counters []*nftables.Chain
+	// sets numbers the gates. The library would do so from a variable that all its users share.
+	sets uint32
 }
 
 // install replaces the tables, and so starts their counters again.
@@ -134,7 +136,8 @@ func (t table) attach(v ipVersion, body chain, priority nftables.ChainPriority, 
 type gate struct{ isShut, shut, open clause }
 
 func (r *rules) newGate(t table, v ipVersion, name string) (gate, error) {
-	set := &nftables.Set{Table: t.Table, Name: name, KeyType: v.endsType(), Dynamic: true, HasTimeout: true, Timeout: r.sweep, Size: maxGated}
+	r.sets++
+	set := &nftables.Set{Table: t.Table, Name: name, ID: r.sets, KeyType: v.endsType(), Dynamic: true, HasTimeout: true, Timeout: r.sweep, Size: maxGated}
 	err := r.conn.AddSet(set, nil)
 	change := func(operation uint32) clause {
 		return v.withEnds(&expr.Dynset{SrcRegKey: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID, Operation: operation})
