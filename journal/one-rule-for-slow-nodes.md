@@ -73,3 +73,6 @@ The same test, as the worst p99 over 36 to 72 seeds.
   One pair in fifteen missed (2.50 s). That leader now says that it has stepped down.
 - **Once a leader is elected, the wait is over.** It counted at once, just before the batches that had waited came in, and then not for 0.5 s. One pair in
   fifteen missed (2.01 s). For its first half second, a leader now counts on every tick.
+- **A symptom has lasted once a later frame shows it too.** A delayed node's second burst may come 0.7 s after its first, and meanwhile it was even handed
+  a lead. One `delay` trial in 53 missed (2.14 s). A symptom now lasts until a frame takes it back, and a node that shows one gets no lead.
+- **A sender leaves a node that sheds its streams.** An idle one dialled it again, which may be why the Go client's flows once took 5.08 s. It now turns to another.

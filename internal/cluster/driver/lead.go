@@ -187,8 +187,9 @@ func (r *replica) passLead() {
 }
 
 func (r *replica) canTakeOver(id roster.StoreID) bool {
-	d := r.driver
-	return id != d.Store.ID && slices.Contains(r.conf.Voters, id) && r.keepsUp(id) && !r.follower(id).unfit && !d.peers.Get(id).WasSlow(d.Now)
+	d, p := r.driver, r.driver.peers.Get(id)
+	ailing := p.Late(d.Now) || p.Behind(d.Now) || p.WasSlow(d.Now)
+	return id != d.Store.ID && slices.Contains(r.conf.Voters, id) && r.keepsUp(id) && !r.follower(id).unfit && !ailing
 }
 
 // handOver passes the lead to the first voter that can take it, if there is one.

@@ -121,6 +121,9 @@ func (t *Table) Tell(p *Peer, now loop.Tick, uptime time.Duration) Vitals {
 
 // Note takes the vitals of a frame from p.
 func (t *Table) Note(p *Peer, v Vitals, now loop.Tick, uptime time.Duration) {
+	if v.Sent < p.last.Sent && uptime-p.lastAt < tolerable {
+		return // It was overtaken. Later on, the peer may have restarted.
+	}
 	// An echo of this node's last boot lies in the future, and counts as quick.
 	p.last, p.lastAt, p.roundTrip = v, uptime, uptime-cmp.Or(v.Echo, uptime)
 	if MuchWorse(p.score(), max(t.ownWrite(uptime), t.cpuWait())) {
@@ -130,11 +133,11 @@ func (t *Table) Note(p *Peer, v Vitals, now loop.Tick, uptime time.Duration) {
 	}
 }
 
-// Slow reports whether p is behind, and the fault is its own. The symptom must have outlasted a
+// Slow reports whether p, which sends heartbeats, is behind, and the fault is its own. The symptom must have outlasted a
 // heartbeat, since the frames that a stall has held up all arrive at once. And another peer must
 // have been quick to reach since it began, so that no old good news is set against new bad news.
 func (t *Table) Slow(p *Peer, now loop.Tick) bool {
-	return p.Behind(now) && p.behindAt-p.behindSince >= LateAfter && slices.ContainsFunc(t.peers, func(other *Peer) bool {
+	return p.Behind(now) && now-p.behindSince >= LateAfter && slices.ContainsFunc(t.peers, func(other *Peer) bool {
 		return other != p && other.HeardAt > p.behindSince && !other.Late(now) && MuchWorse(p.score(), other.roundTrip)
 	})
 }
@@ -142,7 +145,7 @@ func (t *Table) Slow(p *Peer, now loop.Tick) bool {
 // Tick remembers who is slow.
 func (t *Table) Tick(now loop.Tick) {
 	for _, p := range t.peers {
-		if !t.Slow(p, now) {
+		if !t.Slow(p, now) || p.behindAt-p.behindSince < LateAfter { // One that seldom sends can't take a stray frame back.
 			continue
 		}
 		hold := max(p.trustedAt-now, 0) + holdFactor
