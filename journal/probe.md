@@ -71,10 +71,12 @@ These are single runs of `BenchmarkFleet`, with 20,000 probes, on a VM with a lo
 | Those entries batched, and 30 s of patience after a start (40c7a6c) | All were stored in 6 s, and none was wrong. **1.2 to 1.3 cores** at a query each 10 s, with any pod calling any machine |
 | A query each 50 s (a5145b0) | 0.52 cores |
 | Addresses as gaps (9a8dc35) | Smaller bodies, and no faster look-ups. Not measured alone. With 3,510 callers a machine, 0.19 cores |
-| A query each 80 s (8a0d03a) | 0.16 cores. With any pod calling any machine, and a route for each pod, 0.39 |
+| A query each 80 s (8a0d03a) | 0.16, 0.25 and 0.28 cores in three runs. With any pod calling any machine, and a route for each pod, 0.39 |
 
 We guessed 30 µs for a query, and measured about 500. A lone HTTP request finds its goroutine asleep and its memory cold. So fewer queries mattered
-more than faster look-ups, and progress can't wait for them in a large fleet. The next step would be to carry the query on the flow stream.
+more than faster look-ups, and progress can't wait for them in a large fleet. In the last profile, serving HTTP took 0.14
+cores, of which look-ups 0.03, and waking idle threads about 0.06, which a busy node would partly save. **The aim of 5% of the Kestrel load, 0.19 cores,
+is missed.** The next step would be to carry the query on the flow stream.
 
 ## Wrong guesses
 
