@@ -395,7 +395,15 @@ func TestCallsOfAMachineWhoseProbeHasEndedAreNoticedAndNotMisdrawn(t *testing.T)
 	f.awaitState(f.a, api.SourceEnded)
 	missed := time.Now()
 	f.cart.Call("192.168.0.2:9100", 1) // To b, this is from a itself.
-	wantBlind(t, f.wantMap(), missed, "192.168.0.1")
+	answer := f.wantMap()
+	wantBlind(t, answer, missed, "192.168.0.1")
+	wantLossNoticed(t, answer, missed)
+
+	missed = time.Now()
+	f.cart.Call(checkoutService, 4)
+	f.startProbes(f.a)
+	f.call(f.cart, checkoutService, "checkout", 5)
+	wantLossNoticed(t, f.wantMap(), missed)
 }
 
 func TestCallerWithNoProbeInsideTheRangesIsNamed(t *testing.T) {

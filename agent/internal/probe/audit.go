@@ -57,7 +57,7 @@ type audit struct {
 	every    time.Duration
 	doubtful bool
 	// unchecked has the calls for which left had no room, and missed those that the cluster
-	// has yet to hear were missed.
+	// has yet to hear were missed or counted twice.
 	unchecked, missed period
 	verdict           verdict
 	foundAt           time.Time
@@ -325,11 +325,15 @@ func (a *audit) miss(p period) {
 	a.signalChange()
 }
 
+// judgeReported finds the calls that counted twice. Their windows need a notice as well, and in
+// a large fleet progress has passed them.
 func (a *audit) judgeReported(exceptions []api.ProbedAddress) (wrong string) {
 	for _, e := range exceptions {
 		if p := a.asked.reported[keyOf(e.Address)]; p.last >= e.Since.UnixNano() && (e.Until.IsZero() || p.first < e.Until.UnixNano()) {
-			return fmt.Sprintf("the calls of %s count twice, since it has a probe and is not in --probed", e.Address)
+			a.missed = a.missed.with(p)
+			a.signalChange()
+			wrong = cmp.Or(wrong, fmt.Sprintf("the calls of %s count twice, since it has a probe and is not in --probed", e.Address))
 		}
 	}
-	return ""
+	return wrong
 }

@@ -276,10 +276,11 @@ func TestDatagramFailsOnlyIfRefused(t *testing.T) {
 }
 
 func TestLongConnectionCountsOnlyWhileBusy(t *testing.T) {
-	for _, accounting := range []string{"0", "1"} {
-		t.Run("nf_conntrack_acct="+accounting, func(t *testing.T) {
+	for _, setting := range []string{"0", "1"} {
+		t.Run("accounting and events="+setting, func(t *testing.T) {
 			router, caller := pair(t)
-			router.Set("netfilter/nf_conntrack_acct", accounting)
+			router.Set("netfilter/nf_conntrack_acct", setting)
+			router.Set("netfilter/nf_conntrack_events", setting)
 			conn := dial(t, caller) // It is older than the probe.
 			s := watch(t, router, DefaultBuffer)
 			s.want(map[string]int{})
@@ -299,9 +300,12 @@ func TestConnectionJoinedMidwayIsNotGivenADirection(t *testing.T) {
 	conn := dial(t, caller)
 	router.FlushConntrack()
 	s := watch(t, router, DefaultBuffer)
-	rig.Echo(t, conn)
-	if flows, lost := s.take(); len(flows) > 0 || lost != 1 {
-		t.Errorf("got %v and %d lost, want just 1 lost", flows, lost)
+	for round := range 2 { // In the second, conntrack surely has an entry.
+		time.Sleep(time.Duration(round) * sweep)
+		rig.Echo(t, conn)
+		if flows, lost := s.take(); len(flows) > 0 || lost != 1 {
+			t.Errorf("round %d: got %v and %d lost, want just 1 lost", round, flows, lost)
+		}
 	}
 }
 

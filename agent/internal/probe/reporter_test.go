@@ -157,3 +157,19 @@ func TestAuditOfALargeFleetAddsItsNoticesAfterwards(t *testing.T) {
 		t.Errorf("windows are final after 35 s, and probes ask each %v", every)
 	}
 }
+
+func TestAuditOfALargeFleetMarksTheWindowsOfDoubledCalls(t *testing.T) {
+	now, a := time.Now(), newAudit(Config{Source: "this"}, time.Now().Add(-time.Hour))
+	a.answeredSince, a.every = a.since, probed.MaxEvery
+	first, last := now.Add(-time.Minute).UnixNano(), now.Add(-time.Second).UnixNano()
+	a.report(netip.MustParseAddr("203.0.113.8"), first)
+	a.report(netip.MustParseAddr("203.0.113.7"), last)
+	a.report(netip.MustParseAddr("198.51.100.1"), first-1) // It has no probe.
+	other := probed.Probe{Source: "other", Machine: wire.NewMachine("", []wire.MachineRange{{Prefix: netip.MustParsePrefix("203.0.113.0/24")}}), Since: 1}
+	if err := a.ask(t.Context(), fakeCluster{probes: []probed.Probe{other}}, false); err != nil || len(a.changed) == 0 {
+		t.Fatalf("got %v, or the next query waits", err)
+	}
+	if q := a.query(); q.MissedFrom != first || q.MissedUntil != last+1 {
+		t.Errorf("got %+v", q)
+	}
+}
