@@ -7,7 +7,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/leases/control"
-	"github.com/leasemap/leasemap/internal/query"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -63,10 +62,7 @@ func TestAStragglerLeavesTheRestOfItsBatchInTheTotals(t *testing.T) {
 		}
 		c.wait(time.Minute)
 	}
-	var got *api.HopsAnswer
-	engine := query.New(query.Config{Node: c.nodes[0], Host: c.nodes[0].Host(), Now: c.Now, Resume: c.doors[0].Do})
-	engine.Hops(query.Filter{Range: query.Range{From: at(0), To: at(100)}}, func(a *api.HopsAnswer, _ *api.Error) { got = a })
-	c.wait(time.Second)
+	got := c.hops(0, 100)
 	if len(got.Hops) != 1 || got.Hops[0].Flows != 2 || len(got.Late) != 1 || got.Late[0].Flows != 1 {
 		t.Errorf("the hops are %+v, and the late ones %+v", got.Hops, got.Late)
 	}

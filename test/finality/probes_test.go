@@ -1,0 +1,135 @@
+package finality
+
+import (
+	"fmt"
+	"net/netip"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// describe sends a query about probes, as one that has watched since the world began.
+func (s *sender) describe(q wire.ProbedQuery) {
+	s.Helper()
+	q.Source, q.WatchingSince = s.name, at(0).UnixNano()
+	answered := false
+	s.deliver(func() {
+		s.nodes[s.node].Probed(q.Append(nil), func(_ api.ProbedAnswer, refusal *api.Error) { answered = refusal == nil })
+	})
+	if !s.RunUntil(10*time.Second, func() bool { return answered }) {
+		s.Fatalf("the query of %s was not answered", s.name)
+	}
+}
+
+func machineAt(address netip.Addr) wire.Machine {
+	return wire.NewMachine("", []wire.MachineRange{{Prefix: api.Range(address), Own: true}})
+}
+
+func (c *cluster) wantRetired(want ...string) {
+	c.Helper()
+	var listed []api.Source
+	c.doors[0].Do(func() { c.nodes[0].FlowSources(func(all []api.Source, _ *api.Error) { listed = all }) })
+	if !c.RunUntil(10*time.Second, func() bool { return listed != nil }) {
+		c.Fatal("the sources were not listed")
+	}
+	var got []string
+	for _, s := range listed {
+		if s.State == api.SourceRetired {
+			got = append(got, s.Name)
+		}
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		c.Errorf("after %v, %q are retired, want %q", c.Elapsed(), got, want)
+	}
+}
+
+func TestProbeDepartsOnlyWhenUnheardAndItsLeaseIsOver(t *testing.T) {
+	c := start(t)
+	scheduler := c.scheduler()
+	probes, addresses := map[string]*sender{}, map[string]netip.Addr{}
+	lease := func(kind api.EventKind, probe, machine string) {
+		e := api.Event{Kind: kind, Time: c.Now(), Address: addresses[probe], Workload: machine}
+		if kind == api.Acquire {
+			e.Service = machine
+		}
+		scheduler.sendLeases(api.LeaseRequest{Events: []api.Event{e}}, func(a api.LeaseResponse, refusal *api.Error) {
+			if refusal != nil || len(a.TooLate) > 0 {
+				t.Errorf("%v got %v, %v", e, a, refusal)
+			}
+		})
+	}
+	c.waitUntil(15)
+	for i, name := range []string{"cut-off", "deleted", "outlives-its-node", "never-leased", "replaced"} {
+		p := c.sender(name)
+		probes[name], addresses[name] = p.every(2*time.Second, p.sendFlow), netip.MustParseAddr(fmt.Sprint("10.9.0.", i))
+		if name != "never-leased" {
+			lease(api.Acquire, name, name)
+		}
+		p.describe(wire.ProbedQuery{Machine: machineAt(addresses[name])})
+	}
+
+	c.waitUntil(60)
+	for name, p := range probes {
+		p.stopped = name != "outlives-its-node"
+	}
+	c.waitUntil(65)
+	lease(api.Release, "deleted", "deleted")
+	lease(api.Release, "outlives-its-node", "outlives-its-node")
+	lease(api.Acquire, "replaced", "successor")
+	c.waitUntil(77)
+	c.wantRetired()
+	c.waitUntil(90)
+	c.wantRetired("deleted", "replaced")
+
+	c.waitUntil(150)
+	c.wantRetired("deleted", "replaced")
+	probes["outlives-its-node"].stopped = true
+	c.waitUntil(180)
+	c.wantRetired("deleted", "outlives-its-node", "replaced")
+	if final := c.view().FinalBefore.UTC(); final.After(at(60)) {
+		t.Errorf("windows are final before %v, without two probes that may be alive", final)
+	}
+}
+
+func (c *cluster) hops(from, to int) (answer *api.HopsAnswer) {
+	engine := query.New(query.Config{Node: c.nodes[0], Host: c.nodes[0].Host(), Now: c.Now, Resume: c.doors[0].Do})
+	engine.Hops(query.Filter{Range: query.Range{From: at(from), To: at(to)}}, func(a *api.HopsAnswer, _ *api.Error) { answer = a })
+	c.wait(time.Second)
+	return answer
+}
+
+func TestCallsFoundMissedMarkAFinalWindowAndLeaveItsRows(t *testing.T) {
+	c := start(t)
+	c.scheduler()
+	probe := c.probes(1, false)[0]
+	machine := machineAt(netip.MustParseAddr("10.9.0.1"))
+	c.waitUntil(15)
+	probe.describe(wire.ProbedQuery{Machine: machine})
+	c.waitUntil(120)
+	before := c.hops(20, 50)
+	if c.wantNotices(""); !before.IsFinal() || before.Flows == 0 {
+		t.Fatalf("before the notice, the answer is %+v", before)
+	}
+
+	probe.describe(wire.ProbedQuery{Machine: machine, MissedFrom: at(32).UnixNano(), MissedUntil: at(38).UnixNano()})
+	c.wait(5 * time.Second)
+	c.wantNotices("flows_lost(probe-0) 30-40")
+	after := c.hops(20, 50)
+	if !after.IsFinal() || !reflect.DeepEqual(after.Hops, before.Hops) || len(after.Late) > 0 {
+		t.Errorf("the answer is %+v, and was %+v", after, before)
+	}
+	var marked []string
+	for _, w := range after.Windows {
+		for _, n := range w.Notices {
+			marked = append(marked, fmt.Sprint(n.Code, " ", w.Start.Sub(at(0)), " ", w.State))
+		}
+	}
+	if want := []string{"flows_lost 30s final"}; !slices.Equal(marked, want) {
+		t.Errorf("the answer's notices are %q, want %q", marked, want)
+	}
+}
