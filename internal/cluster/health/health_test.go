@@ -69,6 +69,96 @@ func TestAPeerIsSlowOnlyBesideFreshNewsOfABetterOne(t *testing.T) {
 	}
 }
 
+func TestANodeThatWasPausedBlamesNoPeer(t *testing.T) {
+	const pause = time.Minute
+	s := newScene()
+	s.now += loop.Tick(pause / loop.TickEvery)
+	s.NoteTimer(pause)
+	// The frames that waited echo the time before the pause, and one peer's take longer to drain.
+	heldUp := fare{roundTrip: pause}
+	for i, fares := range [][2]fare{{heldUp, heldUp}, {heldUp, quick}, {quick, quick}, {quick, quick}} {
+		s.run(1, fares[0], fares[1])
+		for _, p := range []*Peer{s.a, s.b} {
+			told := s.Tell(p, s.now, s.uptime())
+			if s.Slow(p, s.now) || !p.Trusted(s.now) || told.FindsSlow {
+				t.Errorf("at tick %d it blames a peer", i)
+			}
+			if told.Wait != 0 {
+				t.Errorf("at tick %d it takes the pause for a lack of CPU", i)
+			}
+		}
+	}
+}
+
+func TestShortStallsAreForgiven(t *testing.T) {
+	s := newScene()
+	for range 100 {
+		if s.run(LateAfter, slowDisk, quick); !s.a.Trusted(s.now) {
+			t.Fatal("stalls of a heartbeat add up")
+		}
+		s.run(loop.Second, quick, quick)
+	}
+}
+
+// Three tables trade frames on each tick, and the first gives its verdict.
+func TestVerdicts(t *testing.T) {
+	// A node's timers run so late, and its writes take so long.
+	type load struct{ timer, write time.Duration }
+	var (
+		well      = load{}
+		busy      = load{timer: 20 * time.Millisecond}
+		saturated = load{timer: 200 * time.Millisecond}
+		starved   = load{timer: 400 * time.Millisecond}
+		stalled   = load{write: time.Second}
+	)
+	for name, c := range map[string]struct {
+		nodes [3]load
+		want  Cause
+	}{
+		"well":                            {[3]load{well, well, well}, ""},
+		"busy":                            {[3]load{busy, well, well}, ""},
+		"starved":                         {[3]load{starved, well, well}, CPU},
+		"starved beside busy peers":       {[3]load{starved, busy, busy}, CPU},
+		"starved beside a saturated peer": {[3]load{starved, saturated, well}, ""},
+		"all saturated":                   {[3]load{saturated, saturated, saturated}, ""},
+		"well beside a saturated peer":    {[3]load{well, saturated, well}, ""},
+		"too starved to sync":             {[3]load{{90 * time.Millisecond, time.Second}, well, well}, CPU},
+		"slow disk":                       {[3]load{stalled, well, well}, Disk},
+		"slow disk beside a busy peer":    {[3]load{stalled, busy, well}, Disk},
+		"all disks slow":                  {[3]load{stalled, stalled, stalled}, ""},
+	} {
+		var tables [3]Table
+		var rows [3][3]*Peer
+		var now loop.Tick
+		var uptime time.Duration
+		for now = 100; now < 100+2*loop.Second; now++ {
+			uptime = time.Duration(now) * loop.TickEvery
+			for i, l := range c.nodes {
+				tables[i].NoteTimer(l.timer)
+				tables[i].ForgetWrites()
+				tables[i].BeginWrite(uptime - l.write)
+				for j := range rows[i] {
+					if rows[i][j] == nil && i != j {
+						rows[i][j] = tables[i].Add()
+					}
+				}
+			}
+			for i := range tables {
+				for j, row := range rows[i] {
+					if i != j {
+						row.Hear(now)
+						tables[i].Note(row, tables[j].Tell(rows[j][i], now, uptime), now, uptime)
+					}
+				}
+				tables[i].Tick(now)
+			}
+		}
+		if got := tables[0].Verdict(now, uptime); got != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
 func TestTrustReturnsLaterAfterALongerSpell(t *testing.T) {
 	for spell, want := range map[loop.Tick]loop.Tick{LateAfter + 2: 2 * holdFactor, 100 * loop.Second: holdMax} {
 		s := newScene()
