@@ -14,7 +14,8 @@ type Flow struct {
 	Src  netip.AddrPort `json:"src"`
 	Dst  netip.AddrPort `json:"dst"`
 	// Failed says that the attempt was refused, or that a TCP handshake had no answer
-	// in 3 s. UDP with no reply is not failed.
+	// in 3 s. The probe also marks a DNS query with no answer in 3 s. Other UDP with no
+	// reply is not failed.
 	Failed bool `json:"failed,omitempty"`
 }
 
