@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// An array of up to 23 elements starts with shortArray plus their number.
+	// An array of up to 23 elements starts with shortArray plus their number, and one of up
+	// to 255 with longArray and then their number.
 	shortArray = 0x80
-	maxShort   = 23
+	longArray  = shortArray + 24
 	majorType  = 0xe0
 	null       = 0xf6
 )
@@ -25,10 +26,19 @@ func DecodeValue(value []byte, v any) error { return decoding.Unmarshal(value, v
 // the blank field that has the toarray tag.
 func DecodeGrown[T any](value []byte, v *T) error {
 	fields := reflect.TypeFor[T]().NumField() - 1
-	if IsArray(value) && int(value[0]-shortArray) < min(fields, maxShort+1) {
-		missing := bytes.Repeat([]byte{null}, fields-int(value[0]-shortArray))
-		header := []byte{shortArray + maxShort + 1, byte(fields)} // The count is in the next byte.
-		value = slices.Concat(header, value[1:], missing)
+	if stored, elements, ok := cutArray(value); ok && stored < fields {
+		value = slices.Concat([]byte{longArray, byte(fields)}, elements, bytes.Repeat([]byte{null}, fields-stored))
 	}
 	return DecodeValue(value, v)
+}
+
+// cutArray takes the header off an array of up to 255 elements.
+func cutArray(value []byte) (count int, elements []byte, ok bool) {
+	switch {
+	case IsArray(value) && value[0] < longArray:
+		return int(value[0] - shortArray), value[1:], true
+	case len(value) > 1 && value[0] == longArray:
+		return int(value[1]), value[2:], true
+	}
+	return 0, nil, false
 }
