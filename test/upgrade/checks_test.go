@@ -33,17 +33,18 @@ func (c *cluster) checkCounts(node *client.Client, final time.Time) {
 	}
 }
 
-// checkLate waits until a node shows the late batches that have no flow after settled.
+// checkLate waits until a node shows the late batches that have no late flow after settled.
 func (c *cluster) checkLate(node *client.Client, settled time.Time) {
 	c.t.Helper()
 	shown := record{Leases: c.Leases, Batches: slices.DeleteFunc(slices.Clone(c.Batches), func(b batch) bool {
-		return slices.ContainsFunc(b.Request.Flows, func(f api.Flow) bool { return !f.Time.Before(settled) })
+		return slices.ContainsFunc(b.Request.Flows, func(f api.Flow) bool { return b.isLate(f) && !f.Time.Before(settled) })
 	})}
-	want := recompute.Counts{Hops: shown.recompute(true).Total().Hops}
+	total := shown.recompute(true).Total()
+	want := recompute.Counts{Hops: total.Hops, FailedHops: total.FailedHops}
 	c.eventually(func() error {
 		got := recompute.NewCounts()
 		for _, h := range c.hops(node, lastDay, c.Next).Late {
-			got.Hops[recompute.Hop{Caller: h.Caller, Callee: h.Callee, Port: h.Port}] += h.Flows
+			got.AddHop(recompute.Hop{Caller: h.Caller, Callee: h.Callee, Port: h.Port}, h.Flows, h.Failed)
 		}
 		return differences("the late ledger", want.Diff(got))
 	})
@@ -71,6 +72,10 @@ func (c *cluster) checkAnswers(node *client.Client) {
 	}
 	checkKept(c, "notices", got.Notices, want.Notices)
 	checkKept(c, "holders", got.Holders, want.Holders)
+	checkKept(c, "holders by network", got.Networks, want.Networks)
+	checkKept(c, "times without ready workloads", got.UnreadySince, want.UnreadySince)
+	checkKept(c, "settings", got.Settings, want.Settings)
+	checkKept(c, "watched seconds", got.Watched, want.Watched)
 	for kind := range want.Sources { // Slots are moving, and their sources must be listed all the same.
 		checkKept(c, "state and progress", got.Sources[kind], want.Sources[kind])
 	}
@@ -114,6 +119,9 @@ func (c *cluster) checkBatchRepeats() {
 		}
 		if response.Status != want {
 			c.t.Fatalf("a repeat of batch %d of %s is %s, want %s", requests[i].Seq, requests[i].Source, response.Status, want)
+		}
+		if was := c.Batches[i].ClosedBefore; !was.IsZero() && !response.ClosedBefore.Equal(was) {
+			c.t.Fatalf("a repeat of batch %d of %s is late before %v, and was before %v", requests[i].Seq, requests[i].Source, response.ClosedBefore, was)
 		}
 	}
 	reused := requests[len(requests)-1]

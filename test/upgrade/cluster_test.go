@@ -49,6 +49,8 @@ type cluster struct {
 	options local.Options
 	// client asks any node.
 	client *client.Client
+	// early marks a fixture of a release that told neither its settings nor when it watched.
+	early bool
 }
 
 // portLocks has a mutex for each first port, since the fixtures of two releases use the same.
@@ -60,7 +62,7 @@ func openCluster(t *testing.T, o local.Options, r *record) *cluster {
 	lock.(*sync.Mutex).Lock()
 	t.Cleanup(lock.(*sync.Mutex).Unlock)
 	o.Attached = true
-	c := &cluster{Cluster: must(local.Open(o)), record: r, t: t, options: o}
+	c := &cluster{Cluster: must(local.Open(o)), record: r, t: t, options: o, early: r.Said.Settings == nil}
 	c.client = c.connect(c.Addrs()...)
 	t.Cleanup(func() {
 		for node := 0; node < c.Nodes() && t.Failed(); node++ {

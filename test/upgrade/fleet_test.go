@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -29,9 +30,14 @@ var (
 	proxy     = netip.MustParseAddr("10.0.0.2")
 	backend   = netip.MustParseAddr("10.0.0.3")
 	unleased  = netip.MustParseAddr("10.0.0.4")
+	contested = netip.MustParseAddr("10.0.0.5")
+	partner   = netip.MustParseAddr("203.0.113.1")
+	reserved  = netip.MustParseAddr("203.0.113.200")
 	pods      = podAddresses()
-	addresses = append([]netip.Addr{gateway, proxy, backend, unleased}, pods...)
+	addresses = append([]netip.Addr{gateway, proxy, backend, unleased, contested, partner, reserved}, pods...)
 	services  = []string{"cart", "checkout", "search", "billing", "mail"}
+	// east has pods of its own on the same IPv4 addresses. Half of a round's batches are from there.
+	east = api.Scope{Network: "east", Local: []netip.Prefix{netip.MustParsePrefix("10.1.0.0/24")}}
 )
 
 func podAddresses() (list []netip.Addr) {
@@ -47,7 +53,18 @@ func within(start time.Time) time.Time { return start.Add(rand.N(roundLength).Tr
 
 func acquire(at time.Time, address netip.Addr, service string, role api.Role) api.Event {
 	workload := fmt.Sprint(service, "-", at.Unix()%1e6)
-	return api.Event{Kind: api.Acquire, Time: at, Address: address, Workload: workload, Service: service, Role: role}
+	return api.Event{Kind: api.Acquire, Time: at, Address: address, Workload: workload, Service: service, Role: role, Name: workload + "-pod", Node: "machine"}
+}
+
+// inventory leases two ranges, one inside the other, and an address that the scheduler claims too.
+func inventory() api.LeaseRequest {
+	events := []api.Event{
+		acquire(firstDay, contested, "legacy", ""),
+		{Kind: api.Acquire, Time: firstDay, Prefix: netip.MustParsePrefix("203.0.113.0/24"), Workload: "partner", Service: "partner"},
+		{Kind: api.Acquire, Time: firstDay, Prefix: netip.MustParsePrefix("203.0.113.128/25"), Workload: "reserved", Service: api.Unattributed},
+	}
+	events[0].UntilReleased = true
+	return api.LeaseRequest{Source: "inventory", Instance: "only", Last: true, Events: events}
 }
 
 func route(at time.Time, service string) api.Event {
@@ -72,7 +89,7 @@ func flowsIn(start time.Time, n int) (flows []api.Flow) {
 		if src == proxy {
 			dst = backend
 		}
-		flows = append(flows, api.Flow{Time: within(start), Src: netip.AddrPortFrom(src, 50000), Dst: netip.AddrPortFrom(dst, 443)})
+		flows = append(flows, api.Flow{Time: within(start), Src: netip.AddrPortFrom(src, 50000), Dst: netip.AddrPortFrom(dst, 443), Failed: rand.N(4) == 0})
 	}
 	return flows
 }
@@ -104,10 +121,15 @@ func (c *cluster) playRound(start time.Time) {
 	c.t.Helper()
 	var requests []api.FlowRequest
 	for i := range probes {
-		requests = append(requests, c.nextBatch(probeName(i), flowsIn(start, 6)))
+		if requests = append(requests, c.nextBatch(probeName(i), flowsIn(start, 6))); i%2 == 1 {
+			requests[i].Scope = east
+		}
 	}
 	c.send(false, requests...)
 	c.sendLeases(api.LeaseRequest{Source: scheduler, Events: churn(start)})
+	inEast := slices.DeleteFunc(churn(start), func(e api.Event) bool { return !e.Address.Is4() })
+	readiness := []api.Event{{Kind: api.Unready, Time: start, Service: "cart"}, {Kind: api.Unready, Time: start, Service: "mail"}, {Kind: api.Ready, Time: start.Add(time.Second), Service: "mail"}}
+	c.sendLeases(api.LeaseRequest{Source: scheduler, Scope: east, Events: append(inEast, readiness...)})
 	c.Next = start.Add(roundLength)
 }
 

@@ -72,6 +72,7 @@ func (v variant) generate(t *testing.T) {
 	}
 	c.playRound(c.Next)
 	c.sendTooLate(lastDay.Add(5*time.Minute + 15*time.Second))
+	c.check(c.post("/v1/settings", api.SettingChange{Name: "future-limit", Value: "2m"}, nil))
 	c.storeSpooled(filepath.Join(dir, spoolDir))
 	c.Spooled, c.Said = spooled, c.ask(c.client, c.Next)
 	c.crashDuringMove(v.stage)
@@ -110,10 +111,15 @@ func (c *cluster) makeHistory() {
 		acquire(firstDay, gateway, "gateway", api.RoleGateway), acquire(firstDay, proxy, "proxy", api.RoleProxy),
 		acquire(firstDay, backend, "database", ""), route(firstDay, "checkout"),
 	}})
+	c.sendLeases(inventory())
+	c.sendLeases(api.LeaseRequest{Source: scheduler, Events: []api.Event{acquire(lastDay, contested, "rival", "")}})
+	c.check(c.post("/v1/settings", api.SettingChange{Name: "history-budget", Value: "50GB"}, nil))
 	c.sendLeases(api.LeaseRequest{Source: "importer", Last: true, Events: churn(firstDay)})
 	lossy, skewed := c.nextBatch("lossy", flowsIn(lastDay, 3)), c.nextBatch("skewed", flowsIn(lastDay.Add(5*time.Minute), 3))
 	lossy.Lost, lossy.Last, skewed.Clock = 7, true, time.Now().Add(time.Hour)
-	c.send(false, lossy, skewed)
+	blind := c.nextBatch("blind", flowsIn(lastDay.Add(10*time.Minute), 3))
+	blind.Blind, blind.WatchingSince, blind.Last = "its rules were removed", lastDay.Add(9*time.Minute), true
+	c.send(false, lossy, skewed, blind)
 	c.check(c.post("/v1/sources", api.SourceChange{Name: "skewed", Kind: api.FlowSource, Action: api.Retire}, nil))
 	for _, start := range []time.Time{firstDay, firstDay.Add(30 * time.Hour), lastDay, lastDay.Add(5 * time.Minute), lastDay.Add(10 * time.Minute)} {
 		c.playRound(start)
@@ -174,7 +180,7 @@ func (c *cluster) grow() {
 	})
 }
 
-// leaveWindowsOpen leaves settled windows, open ones, and a late batch that waits for its leases.
+// leaveWindowsOpen leaves settled windows, open ones, and a batch that is partly late.
 func (c *cluster) leaveWindowsOpen() {
 	final := c.Next
 	c.playRound(c.Next)

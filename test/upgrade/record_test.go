@@ -29,6 +29,12 @@ type record struct {
 type batch struct {
 	Request api.FlowRequest
 	Late    bool
+	// ClosedBefore, if set, says that only the flows before it are late.
+	ClosedBefore time.Time
+}
+
+func (b batch) isLate(f api.Flow) bool {
+	return b.Late && (b.ClosedBefore.IsZero() || f.Time.Before(b.ClosedBefore))
 }
 
 type leaseCall struct {
@@ -46,6 +52,13 @@ type answers struct {
 	Services []api.Service
 	// Sources has each source's state and progress, by kind and name.
 	Sources map[api.SourceKind]map[string]string
+
+	// Releases 0.1.0 and 0.2.0 said none of the rest.
+	Networks     map[netip.Addr][]api.NetworkHistory
+	UnreadySince map[string]time.Time
+	Settings     map[string]string
+	// Watched has the seconds watched of each hour, as far as it is final.
+	Watched map[time.Time]float64
 }
 
 // senders is how many requests are under way at once.
@@ -79,7 +92,7 @@ func (c *cluster) send(late bool, requests ...api.FlowRequest) {
 		if (response.Status == api.Late) != late {
 			c.t.Fatalf("batch %d of %s is %s", requests[i].Seq, requests[i].Source, response.Status)
 		}
-		c.Batches = append(c.Batches, batch{requests[i], late})
+		c.Batches = append(c.Batches, batch{requests[i], late, response.ClosedBefore})
 	}
 }
 
@@ -90,7 +103,7 @@ func (c *cluster) sendLeases(request api.LeaseRequest) (response api.LeaseRespon
 	return response
 }
 
-// recompute returns what the batches that were late, or the others, must add up to.
+// recompute returns what the flows that were late, or the others, must add up to.
 func (r *record) recompute(late bool) recompute.Result {
 	m := recompute.New()
 	for _, call := range r.Leases {
@@ -99,14 +112,14 @@ func (r *record) recompute(late bool) recompute.Result {
 			effective[verdict.Index] = verdict.EffectiveFrom
 		}
 		for i, event := range call.Request.Events {
-			m.AddEvent(event, effective[i])
+			m.AddEventFrom(call.Request.Source, call.Request.Scope, event, effective[i])
 		}
 	}
 	m.LeasesComplete()
 	for _, b := range append(slices.Clip(r.Batches), batch{Request: api.FlowRequest{Flows: r.Spooled}}) {
 		for _, flow := range b.Request.Flows {
-			if b.Late == late {
-				m.AddFlow(flow)
+			if b.isLate(flow) == late {
+				m.AddFlowIn(b.Request.Scope, flow)
 			}
 		}
 	}
@@ -121,6 +134,7 @@ func (c *cluster) ask(node *client.Client, to time.Time) answers {
 		To: to, SettledBefore: hops.SettledBefore, FinalBefore: hops.FinalBefore,
 		Holders: map[netip.Addr][]api.Holder{}, Notices: map[time.Time][]api.WarningCode{},
 		Services: must(node.Services(ctx, "", client.All)).Services, Sources: map[api.SourceKind]map[string]string{},
+		Networks: map[netip.Addr][]api.NetworkHistory{}, UnreadySince: map[string]time.Time{}, Settings: map[string]string{}, Watched: map[time.Time]float64{},
 	}
 	for _, window := range hops.Windows {
 		for _, notice := range window.Notices {
@@ -129,11 +143,22 @@ func (c *cluster) ask(node *client.Client, to time.Time) answers {
 		slices.Sort(a.Notices[window.Start])
 	}
 	for _, address := range addresses {
-		holders := must(node.History(ctx, address, client.Query{From: firstDay, To: to})).Holders
-		if last := &holders[len(holders)-1]; !last.Until.Before(to) {
-			last.Until = time.Time{}
+		history := must(node.History(ctx, address, client.Query{From: firstDay, To: to}))
+		for _, in := range append(slices.Clip(history.Networks), api.NetworkHistory{Holders: history.Holders}) {
+			if last := &in.Holders[len(in.Holders)-1]; !last.Until.Before(to) {
+				last.Until = time.Time{}
+			}
 		}
-		a.Holders[address] = holders
+		a.Holders[address], a.Networks[address] = history.Holders, history.Networks
+	}
+	for _, service := range services {
+		a.UnreadySince[service] = must(node.Edges(ctx, client.Query{Callee: service, From: lastDay, To: to})).UnreadySince
+	}
+	for _, s := range must(node.Settings(ctx)).Settings {
+		a.Settings[s.Name] = s.Value
+	}
+	for hour := firstDay.Add(-time.Hour); hour.Before(a.FinalBefore); hour = hour.Add(time.Hour) {
+		a.Watched[hour] = c.hops(node, hour, slices.MinFunc([]time.Time{hour.Add(time.Hour), a.FinalBefore}, time.Time.Compare)).WatchedSeconds
 	}
 	for _, kind := range []api.SourceKind{api.FlowSource, api.LeaseSource} {
 		a.Sources[kind] = map[string]string{}

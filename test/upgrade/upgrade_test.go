@@ -33,7 +33,7 @@ func TestWhatReleasesStored(t *testing.T) {
 // otherFlags would delete most of a fixture's history, if flags still counted.
 var otherFlags = map[string]string{"retention": "1m", "fine-retention": "1m", "outage-pause": "1h"}
 
-// checkSettings wants those that the fixtures were made with. No release stored a budget.
+// checkSettings is for the releases that could not tell theirs. They stored no budget.
 func (c *cluster) checkSettings(node *client.Client) {
 	c.t.Helper()
 	want := map[string]string{"retention": "30d", "fine-retention": "1d", "outage-pause": "1s", "history-budget": "none"}
@@ -92,8 +92,10 @@ func (c *cluster) checkEveryNode() {
 		c.checkAnswers(node)
 		c.checkCounts(node, c.Said.FinalBefore)
 		c.checkLate(node, c.Said.SettledBefore)
-		c.checkWatched(node, c.Said.FinalBefore)
-		c.checkSettings(node)
+		if c.early {
+			c.checkWatched(node, c.Said.FinalBefore)
+			c.checkSettings(node)
+		}
 	}
 }
 
