@@ -8,17 +8,18 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/ingest/character"
 )
 
 const (
 	// maxNoteBytes is how much waits for the judge, about 6 s of a Kestrel log's. Further
-	// blocks are counted without notes, and read again. A reply ends at replyNoteBytes.
+	// blocks are counted without notes. A reply ends at replyNoteBytes.
 	maxNoteBytes, replyNoteBytes = 32 << 20, 4 << 20
-	// maxReread is how far back a log reads for a judge that is behind, or new: 25 s of a
-	// Kestrel log's flows. Older ones go without notes.
-	maxReread = 40_000_000
+	// A log whose newest flows are older than replayAge is in a replay. It reads its last
+	// maxReread flows again if they lack notes.
+	replayAge, maxReread = time.Minute, 40_000_000
 	// judgeLimit is how long notes are taken for a judge that has stopped asking.
 	judgeLimit = 10 * time.Second
 )
@@ -39,9 +40,9 @@ type NotesReply struct {
 	Behind, LacksUsual bool
 }
 
-// A notebook keeps a leader's notes until the judge has them. Most are taken while a block is
-// counted. A block that came before the usual hops were known, as in a replay, or under
-// another leader or judge, is read again on the sampler's lane.
+// A notebook keeps a leader's notes until the judge has them. They are taken while a block is
+// counted. A live log passes over the blocks that came before the usual hops were known, or under
+// another leader or judge, since more will come. A replay reads them again on the sampler's lane.
 //
 // It belongs to the group's lane, but for offered.
 type notebook struct {
@@ -120,10 +121,10 @@ func (n *notebook) serve(request []byte, reply func([]byte, error)) {
 	}
 	n.offer()
 	r := NotesReply{Through: req.After, LacksUsual: n.usual == nil || n.usual.Version != req.Version}
-	bytes := 0
+	bytes, replay := 0, n.inReplay()
 	for _, k := range n.wanted() {
 		pages, has := n.pages[k.First]
-		if !has || bytes >= replyNoteBytes {
+		if !has && (replay || !n.counted(k)) || bytes >= replyNoteBytes {
 			r.Behind = has || n.counted(k)
 			break
 		}
@@ -131,6 +132,15 @@ func (n *notebook) serve(request []byte, reply func([]byte, error)) {
 	}
 	n.reread()
 	reply(codec.Append(nil, r), nil)
+}
+
+func (n *notebook) inReplay() bool {
+	for _, k := range slices.Backward(n.l.m.state.Blocks) {
+		if k.Flows > 0 {
+			return k.Latest.Add(replayAge) < hop.At(n.l.m.cfg.Env.Now())
+		}
+	}
+	return false
 }
 
 func (n *notebook) counted(k block) bool { return k.Step <= n.l.delivery.delivered.Number }
@@ -159,7 +169,7 @@ func (n *notebook) reread() {
 	if n.l.m.cfg.Env.Memory().Tight() { // It needs a joiner of its own.
 		return
 	}
-	if n.rereading || n.usual == nil || n.l.delivery.uncountedFor() > backlogUndelivered {
+	if n.rereading || n.usual == nil || !n.inReplay() || n.l.delivery.uncountedFor() > backlogUndelivered {
 		return
 	}
 	blocks := n.wanted()
