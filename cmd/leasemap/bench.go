@@ -47,6 +47,7 @@ Scenarios:
   new-callers  up to 300 real callers begin among a redeploy's ghosts, from 70 s to 100 s,
                and the report grades the labels likely real and likely ghost;
                with --replay, everything is sent at once and an hour late
+  gateway      the same, and the gateway is the first to be redeployed
   overload     refused batches are given up, so the offered --rate stays
 
 With --lease-outage the fleet has at least 290 lease events a second, and their source
@@ -104,7 +105,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&f.options.Lap, "lap", 0, "also report the waits for each stretch of this length after the warm-up")
 	flags.IntVar(&f.options.Queries, "queries", 200, "queries a second, for the callers of a service over 5 minutes")
 	flags.DurationVar(&f.options.HeavyFrom, "heavy-from", 0, "from so far into the run, also time blast radius, changes and every other kind of question")
-	flags.StringVar(&f.scenario, "scenario", "steady", "steady, hot-key, memory, corrections, new-callers or overload")
+	flags.StringVar(&f.scenario, "scenario", "steady", "steady, hot-key, memory, corrections, new-callers, gateway or overload")
 	flags.BoolVar(&f.options.Replay, "replay", false, "play the new-callers scenario as a replay of old data")
 	flags.DurationVar(&f.outage.Length, "lease-outage", 0, "first keep the lease source down for so long, and time the catching up")
 	flags.IntVar(&f.outage.Speed, "outage-speed", 1, "play the outage `N` times faster than the clock, which leaves fewer, larger blocks to correct")

@@ -14,7 +14,8 @@ const (
 	// maxPairs bounds the pairs at about 200 MB. A Kestrel redeploy has a third as many.
 	// Further ones get no label.
 	maxPairs = 2_000_000
-	// With over restlessPercent of the flows astray, no pair is called a ghost. A Kestrel redeploy has 5%.
+	// No pair is called a ghost while over restlessPercent of the flows are strays, and as many of
+	// the addresses have some. A Kestrel redeploy has 5% of the flows, or 40% if the gateway moves.
 	restlessPercent = 25
 	// forgetAtOnce is how many intervals go in one sweep of the pairs.
 	forgetAtOnce = 8
@@ -81,18 +82,21 @@ func (j *Judge) shortcut(first firstHop) *shortcut {
 type total struct {
 	at                   interval
 	usualEnds, strayEnds int
+	// straying counts the tenants with strays that their other ends don't explain.
+	straying int
 }
 
 // restless reports whether strays have lately been so common that an address with many may
 // well have kept its owner.
 func (j *Judge) restless() bool {
-	var usual, strays int
+	var usual, strays, straying, tenants int
 	for _, t := range j.totals {
 		if t.at+conductIntervals >= j.latest {
 			usual, strays = usual+t.usualEnds, strays+t.strayEnds
+			straying, tenants = straying+t.straying, tenants+len(j.tenants)-len(j.free)
 		}
 	}
-	return strays*100 > (usual+strays)*restlessPercent
+	return strays*100 > (usual+strays)*restlessPercent && straying*100 > tenants*restlessPercent
 }
 
 // callers has the pairs into one callee, in order of first hop.
@@ -228,6 +232,9 @@ func (j *Judge) blame(s *stray, w witness, weight int) {
 		c := j.at(id, w.at)
 		// A suspect is reviewed once an interval, in case it has been wronged.
 		due := c.strays == 0 || !t.suspectIn(w.at)
+		if c.strays == 0 {
+			j.totals[w.at%keptIntervals].straying++
+		}
 		if raise(&c.strays, weight); t.varies(s.hop) {
 			raise(&c.variety, weight)
 		}

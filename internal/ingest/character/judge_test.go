@@ -167,6 +167,19 @@ func TestNoGhostsWhileMostCallsAreNew(t *testing.T) {
 	}
 }
 
+func TestGhostsOfOneBusyAddressAreLabelled(t *testing.T) {
+	w := newTown()
+	w.play(func(at hop.Time) { // Two thirds of all flows.
+		for i := range 10 * townSize {
+			w.call(at, 0, 21+i%5, "s0", name(21+i%5))
+		}
+	})
+	v := w.judge(1).Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
+	if v.Whole = true; v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), 1215) != api.LikelyGhost {
+		t.Errorf("it is likely %q, and the fleet restless: %v", v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), 1215), v.Restless)
+	}
+}
+
 func TestGhostIsLabelledBesideANewPathOfItsPair(t *testing.T) {
 	w := newTown()
 	w.Lease(

@@ -109,10 +109,13 @@ func Stage(plan *fleet.Plan, scenario string) error {
 		}
 	case "new-callers":
 		return stageNewCallers(plan)
+	case "gateway":
+		plan.Shape.Redeploy.Early = []string{fleet.Gateway}
+		return stageNewCallers(plan)
 	case "overload":
 		plan.GiveUp = true
 	default:
-		return fmt.Errorf("scenario %q is not steady, hot-key, memory, corrections, new-callers or overload", scenario)
+		return fmt.Errorf("scenario %q is not steady, hot-key, memory, corrections, new-callers, gateway or overload", scenario)
 	}
 	return nil
 }
