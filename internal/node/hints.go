@@ -41,21 +41,24 @@ const (
 // Hints asks which unconfirmed pairs are likely real, and which likely ghosts. If the judge
 // does not answer soon, none is labelled.
 func (n *Node) Hints(q character.Question, done func(character.Verdicts)) {
-	timeout := hintTimeout
-	if q.Callee == shard.Any {
-		timeout = graphHintTimeout
-	}
 	if _, led := n.Host().Leader(controlGroup); !led {
 		done(character.Verdicts{})
 		return
 	}
-	n.Host().Call(controlGroup, replica.Leader, methodHints, codec.Append(nil, q), timeout, func(reply []byte, err error) {
+	n.Host().Call(controlGroup, replica.Leader, methodHints, codec.Append(nil, q), timeoutOf(q), func(reply []byte, err error) {
 		var v character.Verdicts
 		if err != nil || codec.Decode(reply, &v) != nil {
 			v = character.Verdicts{}
 		}
 		done(v)
 	})
+}
+
+func timeoutOf(q character.Question) time.Duration {
+	if q.Callee == shard.Any || q.Through {
+		return graphHintTimeout
+	}
+	return hintTimeout
 }
 
 // withJudge gives control's leader the judge. A new leader's starts with no evidence.
@@ -77,7 +80,8 @@ func (h *judgeHost) Serve(method uint8, request []byte, reply func([]byte, error
 	case hinter == nil:
 		reply(nil, replica.ErrUnavailable)
 	default:
-		hinter.lane.Do(func() { reply(hinter.answer(request)) })
+		arrived := h.n.env.Uptime()
+		hinter.lane.Do(func() { reply(hinter.answer(request, arrived)) })
 	}
 }
 
@@ -257,12 +261,16 @@ func (h *hinter) adopt(view *control.View, seen *hopCensus, took time.Duration) 
 	h.judge.Learn(h.usual, seen.hops)
 }
 
-func (h *hinter) answer(request []byte) ([]byte, error) {
+func (h *hinter) answer(request []byte, arrived time.Duration) ([]byte, error) {
 	var q character.Question
 	if err := codec.Decode(request, &q); err != nil {
 		return nil, err
 	}
-	v, now := h.judge.Answer(q), h.n.env.Uptime()
+	now := h.n.env.Uptime()
+	if now-arrived > timeoutOf(q) { // Its asker has gone on without it.
+		return codec.Append(nil, character.Verdicts{}), nil
+	}
+	v := h.judge.Answer(q)
 	v.Whole = !slices.ContainsFunc(h.logs, func(c notesCursor) bool { return c.wholeUntil < now })
 	return codec.Append(nil, v), nil
 }

@@ -69,7 +69,7 @@ func New(cfg Config) *Engine {
 	return &Engine{
 		cfg: cfg, leased: leasedNames{index: &search.Index{}},
 		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil),
-		hints: newRecent[character.Verdicts](maxRecentGraphs, nil),
+		hints: newRecent[character.Verdicts](maxRecentHints, nil),
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 // maxSettlingLag is how far settling may trail the clock for its pace to be guessed.
 const maxSettlingLag = 5 * time.Minute
 
+// maxRecentHints holds the labels of some whole graphs, and of the ways through each busy middlebox.
+const maxRecentHints = 64
+
 // readHints gets the labels for the reading's unconfirmed pairs. A failure only leaves them off.
 func (e *Engine) readHints(r *reading, done func()) {
 	if r.view == nil || r.empty || r.question.To <= r.question.Settled {
@@ -21,9 +24,7 @@ func (e *Engine) readHints(r *reading, done func()) {
 		return
 	}
 	q := character.Question{Caller: r.question.Caller, Callee: r.question.Callee, From: r.question.From.Start()}
-	if slices.ContainsFunc(r.parts, func(p shard.Part) bool { return len(p.Through) > 0 }) {
-		q.Callee = shard.Any
-	}
+	q.Through = q.Callee != shard.Any && slices.ContainsFunc(r.parts, func(p shard.Part) bool { return len(p.Through) > 0 })
 	ask := func(then func(character.Verdicts)) {
 		e.cfg.Node.Hints(q, func(v character.Verdicts) { e.cfg.Resume(func() { then(v) }) })
 	}
@@ -31,12 +32,12 @@ func (e *Engine) readHints(r *reading, done func()) {
 		r.hints = v
 		done()
 	}
-	if q.Caller != shard.Any || q.Callee != shard.Any {
+	if q.Caller != shard.Any || q.Callee != shard.Any && !q.Through {
 		ask(take)
 		return
 	}
 	now, _ := e.now()
-	e.hints.get(shard.Question{From: r.question.From, Epoch: r.question.Epoch}, now, func(loaded func(character.Verdicts, bool)) {
+	e.hints.get(shard.Question{Callee: q.Callee, From: r.question.From, Epoch: r.question.Epoch}, now, func(loaded func(character.Verdicts, bool)) {
 		ask(func(v character.Verdicts) { loaded(v, v.Judging && r.worthKeeping()) })
 	}, take)
 }

@@ -199,4 +199,8 @@ func TestGhostIsLabelledBesideANewPathOfItsPair(t *testing.T) {
 	if got := fmt.Sprint(of(w.ID("s22")), "/", of(w.ID("gw")), "/", of(collapse.Any)); got != "ghost//" {
 		t.Errorf("directly, through the gateway and by any way it is %q", got)
 	}
+	through := w.judge(0).Answer(character.Question{Caller: collapse.Any, Callee: w.ID("gw"), Through: true})
+	if want := v.Labelled[len(v.Labelled)/2:]; len(want) == 0 || !slices.Equal(through.Labelled, want) {
+		t.Errorf("the gateway's ways are %x, want %x alone", through.Labelled, want)
+	}
 }

@@ -16,6 +16,8 @@ import (
 type Question struct {
 	Caller, Callee hop.ServiceID // Or collapse.Any.
 	From           hop.Time
+	// Through adds the other callees' pairs that were sent to a middlebox.
+	Through bool
 }
 
 // Verdicts answer a Question. The zero Verdicts label nothing.
@@ -58,7 +60,7 @@ type Witness struct {
 // Answer gives the verdicts as the evidence now stands.
 func (j *Judge) Answer(q Question) Verdicts {
 	v := Verdicts{Judging: j.usual != nil, Restless: j.restless()}
-	if q.Callee != collapse.Any {
+	if q.Callee != collapse.Any && !q.Through {
 		j.answer(&v, q, q.Callee, j.callees.Get(q.Callee))
 		return v
 	}
@@ -79,7 +81,7 @@ func (j *Judge) answer(v *Verdicts, q Question, callee hop.ServiceID, c *callers
 	}
 	for i := from; i < to; i++ {
 		p, caller, entry := c.pairs[i], hop.ServiceID(c.firsts[i]>>32), hop.ServiceID(c.firsts[i])
-		if p.last < intervalOf(q.From) {
+		if q.Through && callee != q.Callee && entry == callee || p.last < intervalOf(q.From) {
 			continue
 		}
 		switch j.likely(p) {
@@ -92,7 +94,7 @@ func (j *Judge) answer(v *Verdicts, q Question, callee hop.ServiceID, c *callers
 				v.Add(caller, entry, callee, unlabelled)
 			}
 		}
-		if q.Caller != collapse.Any && q.Callee != collapse.Any {
+		if q.Caller != collapse.Any && q.Callee != collapse.Any && !q.Through {
 			v.Witnesses = append(v.Witnesses, j.describe(p, entry)...)
 		}
 	}
