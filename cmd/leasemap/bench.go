@@ -23,7 +23,9 @@ and the three copies need up to 45 bytes of disk for each flow that they still h
 
 It prints flows per server CPU-second (all nodes, from the kernel's accounting),
 memory, disk bytes a flow, and waits. Waits run from the scheduled send, so refusals
-count. A redeploy runs from 20 s to 80 s, and its last leases arrive at 170 s.
+count. A redeploy runs from 20 s to 80 s, and its last leases arrive at 170 s. That
+repeats every 5 minutes. By default the figures cover one whole cycle, from 110 s, when
+windows have begun to settle. "--warmup 110s --duration 215s" is a quicker form.
 
 Shapes, each the Kestrel fleet but for this:
   clusters      8 networks, 10,000 outside ranges, and 2% of flows fail
@@ -100,8 +102,9 @@ func newBenchCommand() *cobra.Command {
 	f.cluster.register(cmd)
 	cmd.Flag("to").Usage, cmd.Flag("to").DefValue = "use the running cluster with nodes at these `HOST:PORT`s", "[]"
 	f.load.register(cmd, 1_000_000, 3*time.Minute)
+	cmd.Flag("duration").DefValue += ", or " + bench.WholeCycle.String() + " for the steady load with no fault or upset"
 	flags, rig := cmd.Flags(), &f.options.Local
-	flags.DurationVar(&f.warmup, "warmup", 0, "how much of the start to leave out of the figures (default 20s, or a quarter of a short run)")
+	flags.DurationVar(&f.warmup, "warmup", 0, "how much of the start to leave out of the figures (default 1m50s of a whole cycle; otherwise 20s, or a quarter of a short run)")
 	flags.DurationVar(&f.options.Lap, "lap", 0, "also report the waits for each stretch of this length after the warm-up")
 	flags.IntVar(&f.options.Queries, "queries", 200, "queries a second, for the callers of a service over 5 minutes")
 	flags.DurationVar(&f.options.HeavyFrom, "heavy-from", 0, "from so far into the run, also time blast radius, changes and every other kind of question")
@@ -109,7 +112,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&f.options.Replay, "replay", false, "play the new-callers scenario as a replay of old data")
 	flags.DurationVar(&f.outage.Length, "lease-outage", 0, "first keep the lease source down for so long, and time the catching up")
 	flags.IntVar(&f.outage.Speed, "outage-speed", 1, "play the outage `N` times faster than the clock, which leaves fewer, larger blocks to correct")
-	flags.StringVar(&f.options.ProfileDir, "profiles", "", "save each node's CPU profile of the last 30 s, and its heap profile, in `DIR`")
+	flags.StringVar(&f.options.ProfileDir, "profiles", "", "save each node's CPU and heap profiles in `DIR`, and report ns a flow by stage")
 	flags.BoolVar(&f.asJSON, "json", false, "print the report as JSON")
 	registerRig(flags, rig)
 	flags.StringVar(&rig.Cgroup, "cgroup", "", "cap each node's memory in a new cgroup inside this cgroup `DIR`")
@@ -139,8 +142,13 @@ func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
 	if o.Plan, err = f.load.plan(); err != nil {
 		return err
 	}
-	if o.Plan.Warmup = f.warmup; !cmd.Flags().Changed("warmup") {
-		o.Plan.Warmup = min(fleet.FirstRedeploy, o.Plan.Duration/4).Truncate(time.Second)
+	o.Plan.Warmup = min(fleet.FirstRedeploy, o.Plan.Duration/4).Truncate(time.Second)
+	calm := f.scenario == "steady" && o.Local.Fault.Kind == "" && f.outage.Length == 0 && f.upset == fleet.Upset{}
+	if calm && !cmd.Flags().Changed("duration") {
+		o.Plan.Warmup, o.Plan.Duration = bench.SettledWarmup, bench.WholeCycle
+	}
+	if cmd.Flags().Changed("warmup") {
+		o.Plan.Warmup = f.warmup
 	}
 	if f.outage.Length != 0 {
 		bench.StageOutage(o.Plan, f.outage)

@@ -38,6 +38,13 @@ type Options struct {
 	Log io.Writer
 }
 
+// By SettledWarmup windows have begun to settle, and the nodes do all their work. A WholeCycle then
+// has five minutes more, and so one redeploy with all its late leases.
+const (
+	SettledWarmup = 110 * time.Second
+	WholeCycle    = SettledWarmup + 5*time.Minute
+)
+
 // A Target says how to reach a cluster.
 type Target struct {
 	Nodes []string

@@ -131,7 +131,14 @@ func (r *Report) String() string {
 		seen.Hints.print(line)
 	}
 	r.printCheck(line)
-	line("efficiency", "%.0f flows per server CPU-second", r.FlowsPerCPUSecond)
+	if seen.Stages != nil {
+		line("ns a flow", "%s", seen.Stages.describe(ratio(float64(tally.Steady), r.FlowsPerCPUSecond), float64(tally.Steady)))
+	}
+	caveat := ""
+	if plan.Warmup < SettledWarmup {
+		caveat = fmt.Sprintf("; for a figure that lasts, warm up for %v", SettledWarmup)
+	}
+	line("efficiency", "%.0f flows per server CPU-second%s", r.FlowsPerCPUSecond, caveat)
 	return b.String()
 }
 

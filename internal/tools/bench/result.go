@@ -34,6 +34,7 @@ type Observed struct {
 	Waits         Waits            `json:"waits"`
 	Fault         *Fault           `json:"fault,omitempty"`
 	Hints         *Hints           `json:"hints,omitempty"`
+	Stages        stageSeconds     `json:"stage_seconds,omitempty"`
 }
 
 // ReadResults reads results that were written as JSON, one after another.

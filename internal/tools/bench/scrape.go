@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,8 @@ import (
 
 const (
 	scrapeLimit = time.Second
-	// profileLength is how much of the steady span's end a CPU profile covers.
-	profileLength = 30 * time.Second
+	// profileGrace is how long after the steady span a node may take to give its profiles.
+	profileGrace = 30 * time.Second
 )
 
 // A scraper reads the pages that are about one node: its metrics and its profiles.
@@ -105,31 +106,40 @@ func (s *scraper) saveProfile(ctx context.Context, node int, page, dir, name str
 	return errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(filepath.Join(dir, name), profile, 0o644))
 }
 
-// saveProfiles saves each node's CPU profile for the end of the steady span, and
-// then its heap profile. A node that can't give one does not spoil the run.
+// saveProfiles saves each node's CPU profile of the steady span and then its heap profile, and sums
+// the first by stage. A node that can't give one does not spoil the run.
 func (r *run) saveProfiles(ctx context.Context, s *scraper) error {
 	if err := os.MkdirAll(r.ProfileDir, 0o755); err != nil {
 		return err
 	}
 	from, until := r.Plan.Steady()
-	length := max(time.Second, min(profileLength, until.Sub(from)))
-	if !wait.Until(ctx, until.Add(-length)) {
+	if !wait.Until(ctx, from) {
 		return ctx.Err()
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*profileLength)
+	ctx, cancel := context.WithDeadline(ctx, until.Add(profileGrace))
 	defer cancel()
+	name := func(node int, kind string) string { return fmt.Sprintf("node-%d.%s.pprof", node, kind) }
 	save := func(node int, kind, page string) {
-		if err := s.saveProfile(ctx, node, page, r.ProfileDir, fmt.Sprintf("node-%d.%s.pprof", node, kind)); err != nil {
+		if err := s.saveProfile(ctx, node, page, r.ProfileDir, name(node, kind)); err != nil {
 			r.logf("no %s profile of node %d: %v", kind, node, err)
 		}
 	}
 	var nodes sync.WaitGroup
 	for node := range s.nodes {
 		nodes.Go(func() {
-			save(node, "cpu", fmt.Sprintf("profile?seconds=%.0f", length.Seconds()))
+			save(node, "cpu", fmt.Sprintf("profile?seconds=%.0f", until.Sub(from).Seconds()))
 			save(node, "heap", "heap")
 		})
 	}
 	nodes.Wait()
+	stages := stageSeconds{}
+	for node := range s.nodes {
+		data, err := os.ReadFile(filepath.Join(r.ProfileDir, name(node, "cpu")))
+		if err = cmp.Or(err, stages.add(data)); err != nil {
+			r.logf("no stages: %v", err)
+			return nil
+		}
+	}
+	r.observed.Stages = stages
 	return nil
 }
