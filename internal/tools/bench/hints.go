@@ -165,6 +165,7 @@ func (g *grader) follow(ctx context.Context, i int, from time.Time) {
 		age := time.Since(from)
 		for _, e := range edges {
 			switch {
+			case append(e.Via, e.Callee)[0] != n.Entry: // Another way of its pair may be a true ghost.
 			case e.Likely == api.LikelyGhost && age > hintAim:
 				fate.EverGhost, fate.LateGhost = 1, 1
 			case e.Likely == api.LikelyGhost:

@@ -30,6 +30,8 @@ type Newcomer struct {
 	Kind, Caller, Callee string
 	// From is no later than its first flow.
 	From time.Time
+	// Entry is the service that it sends to: the callee, or a middlebox.
+	Entry string
 }
 
 type newcomer struct {
@@ -101,7 +103,7 @@ func (w *World) newcomerFrom(i int) time.Time {
 func (w *World) Newcomers() []Newcomer {
 	list := make([]Newcomer, len(w.newcomers))
 	for i, n := range w.newcomers {
-		list[i] = Newcomer{Kind: n.kind, Caller: n.name, Callee: w.services[n.target].name, From: w.newcomerFrom(i)}
+		list[i] = Newcomer{Kind: n.kind, Caller: n.name, Callee: w.services[n.target].name, Entry: w.services[n.call.callee].name, From: w.newcomerFrom(i)}
 		if n.name == "" {
 			list[i].Caller = w.services[n.call.caller].name
 		}
