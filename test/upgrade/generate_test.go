@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -64,6 +65,7 @@ func (v variant) generate(t *testing.T) {
 	if v.snapshots {
 		c.packBackup()
 	}
+	c.fenceNode()
 	c.useEverySlot()
 	c.grow()
 	c.leaveWindowsOpen()
@@ -138,6 +140,21 @@ func (c *cluster) packBackup() {
 	c.run("backup", filepath.Join(dir, backupFile), "--to", c.Addr(0))
 	c.Said = c.ask(c.client, c.Next)
 	c.pack(dir, fixturePath("backup"))
+}
+
+// fenceNode keeps a node down until the others have stored a fence against it.
+func (c *cluster) fenceNode() {
+	c.check(c.Kill(2))
+	for node := range 2 {
+		log, written := logTail{path: slices.Max(must(filepath.Glob(filepath.Join(c.DataDir(node), "store-*/wal/*.wal"))))}, []byte{}
+		c.eventually(func() error {
+			if written = append(written, log.read()...); !bytes.Contains(written, []byte("fence")) {
+				return fmt.Errorf("node %d has stored no fence", node)
+			}
+			return nil
+		})
+	}
+	c.check(c.Up(c.ctx()))
 }
 
 // namesBySlot returns a source's name for each slot.
