@@ -57,13 +57,15 @@ func (s *site) startProbe(flags ...string) {
 
 func (s *site) awaitSource(name string) { awaitProgress(s.t, s.Cluster, name) }
 
-// awaitProgress waits until a source's progress passes the present.
+// awaitProgress waits until a source's progress passes the present. One that has ended does not
+// count: its progress is at the end of a window, before any new run is watching.
 func awaitProgress(t testing.TB, c *rig.Cluster, name string) {
 	now := time.Now()
 	rig.Eventually(t, func() error {
 		answer, err := c.Sources(t.Context(), "", "", 0)
-		return rig.Unless(slices.ContainsFunc(answer.Sources, func(source api.Source) bool { return source.Name == name && source.Progress.After(now) }),
-			"%s makes no progress: %v, %+v", name, err, answer)
+		return rig.Unless(slices.ContainsFunc(answer.Sources, func(source api.Source) bool {
+			return source.Name == name && source.State != api.SourceEnded && source.Progress.After(now)
+		}), "%s makes no progress: %v, %+v", name, err, answer)
 	})
 }
 
