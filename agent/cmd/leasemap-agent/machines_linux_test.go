@@ -25,12 +25,15 @@ const (
 	// These are Services' addresses. The second has no ready pod.
 	checkoutService = "10.96.0.11:80"
 	emptyService    = "10.96.0.12:80"
+	// searchNodePort is on b, as search is.
+	searchNodePort = "192.168.0.2:30080"
 	// probedRanges has the two machines and their pods.
 	probedRanges = "--probed=192.168.0.0/29,10.244.0.0/16,10.0.0.0/24"
 
 	// Each probed machine has a network plugin's rules, and either kube-proxy or plainProxy.
+	// Pods keep their addresses on the way to the ports from 30000 to 30999, as some plugins have them do to all.
 	masquerade = `table ip plugin {
-		chain postrouting { type nat hook postrouting priority 100; ip saddr 10.244.0.0/16 ip daddr != 10.244.0.0/16 masquerade; }
+		chain postrouting { type nat hook postrouting priority 100; tcp dport 30000-30999 accept; ip saddr 10.244.0.0/16 ip daddr != 10.244.0.0/16 masquerade; }
 	}`
 	plainProxy = `table ip proxy {
 		chain services { ip daddr 10.96.0.11 tcp dport 80 dnat to 10.244.2.9:8080; }
@@ -268,12 +271,24 @@ func (f *fleet) playADay() {
 	f.call(builder, checkoutService, "checkout", 8)
 	f.call(stranger, "10.244.2.9:8080", "checkout", 9)
 
-	// Masqueraded: to a probed machine, to a port that it publishes, and to one with no probe.
+	// Masqueraded: to a probed machine, and to one with no probe.
 	f.call(f.cart, "192.168.0.2:9100", "node:b", 5)
-	f.call(f.cart, "192.168.0.2:30080", "node:b", 6)
-	f.expect("node:b -> search", 6, 0)
-	f.call(f.legacy, "192.168.0.2:30080", "search", 6)
 	f.call(f.cart, "192.168.0.9:443", "legacy", 7)
+
+	// To a node port: the backend's machine's, the caller's own, and one that leads back to another machine.
+	f.call(f.cart, searchNodePort, "search", 6)
+	f.call(f.a.workload, searchNodePort, "search", 2)
+	f.call(f.legacy, searchNodePort, "search", 6)
+	f.call(f.cart, "192.168.0.1:30080", "search", 3)
+	f.call(f.web, searchNodePort, "search", 4)
+	f.call(f.web, "192.168.0.1:30080", "search", 5)
+	// Ports in that range that are not forwarded.
+	search.Serve("10.244.2.6:30001")
+	f.legacy.Serve("192.168.0.9:31001")
+	f.call(f.cart, "10.244.2.6:30001", "search", 2)
+	f.call(f.cart, "192.168.0.9:31001", "legacy", 2)
+	f.fail(f.cart, "192.168.0.2:30002", "node:b")
+	f.fail(f.cart, "10.244.2.8:30002", "walled")
 
 	// Refused, dropped, and rejected for want of a pod.
 	for _, caller := range []*workload{f.cart, f.web} {
@@ -312,7 +327,7 @@ func (f *fleet) playADay() {
 	f.pool(f.cart, checkoutService, "checkout") // It stays idle.
 	pool := []pooled{
 		f.pool(f.cart, checkoutService, "checkout"), f.pool(f.web, checkoutService, "checkout"),
-		f.pool(f.legacy, "10.244.2.9:8080", "checkout"), f.pool(f.legacy, "192.168.0.2:30080", "search"),
+		f.pool(f.legacy, "10.244.2.9:8080", "checkout"), f.pool(f.legacy, searchNodePort, "search"), f.pool(f.cart, searchNodePort, "search"),
 	}
 	// The server speaks first, as one that pushes to its subscribers does.
 	round := func() {
@@ -332,18 +347,26 @@ func (f *fleet) playADay() {
 	}
 
 	// Each probe restarts in turn, while the other's machine goes on calling.
+	var missed time.Time
 	for h, caller := range map[*host]*workload{f.a: f.web, f.b: f.cart} {
 		rig.Check(t, h.probe.Stop(syscall.SIGTERM))
 		f.call(caller, checkoutService, "checkout", 3)
 		f.call(caller, "192.168.0.2:9100", "node:b", 3)
+		if h == f.a {
+			f.call(f.cart, searchNodePort, "search", 3)
+		} else { // Only b's probe could say where this leads.
+			missed = time.Now()
+			f.cart.Call(searchNodePort, 3)
+		}
 		f.startProbes(h)
+		f.call(f.cart, searchNodePort, "search", 3)
 	}
 	// The stream's entries may have expired by now.
 	_, err = stream.Write([]byte{1})
 	rig.Check(t, err)
 	f.expect("cart -> metrics", 1, 0)
 	round()
-	f.wantMap()
+	wantLossNoticed(t, f.wantMap(), missed)
 
 	answer, err := f.Edges(t.Context(), client.Query{From: f.began, Callee: "empty"})
 	if err != nil || !answer.UnreadySince.Equal(unready[0].Time) {
@@ -418,6 +441,29 @@ func TestCallerWithNoProbeInsideTheRangesIsNamed(t *testing.T) {
 	answer := f.wantMap()
 	wantBlind(t, answer, missed, "172.17.5.5")
 	wantLossNoticed(t, answer, missed)
+}
+
+func TestPublishedPortThatHidesAnEndCountsOnceAndIsNamed(t *testing.T) {
+	t.Parallel()
+	for words, play := range map[string]func(*fleet){
+		"list port 8080 in --published":        func(f *fleet) { f.call(f.cart, "192.168.0.2:8080", "node:b", 2) },
+		"failed calls to 192.168.0.2:30081":    func(f *fleet) { f.fail(f.cart, "192.168.0.2:30081", "node:b") },
+		"from 10.244.1.7 to 192.168.0.2:31080": func(f *fleet) { f.cart.Call("192.168.0.2:31080", 2); f.expect("node:a -> checkout", 2, 0) },
+		"datagrams to 192.168.0.2:30080":       func(f *fleet) { f.cart.Datagram("192.168.0.2:30080"); f.expect("cart -> node:b", 1, 0) },
+	} {
+		t.Run(strings.Fields(words)[0], func(t *testing.T) {
+			f := newFleet(t)
+			f.checkout.Sink("10.244.2.9:8080")
+			f.b.Nft(`table ip published { chain prerouting {
+				type nat hook prerouting priority -100
+				ip daddr 192.168.0.2 meta l4proto { tcp, udp } th dport { 8080, 30080, 31080 } dnat to 10.244.2.9:8080
+				ip daddr 192.168.0.2 tcp dport 30081 dnat to 10.244.2.9:81
+			}; }`)
+			called := time.Now()
+			play(f)
+			wantBlind(t, f.wantMap(), called, words)
+		})
+	}
 }
 
 func TestProbedMachineOutsideTheRangesIsNamed(t *testing.T) {

@@ -106,7 +106,7 @@ func (a *audit) setOwn(own []netip.Prefix) {
 	}
 }
 
-// state notes that this probe reports the calls that others see come from a range.
+// state notes that this probe reports the calls that others see come from a range, or go to its published ports.
 func (a *audit) state(p netip.Prefix) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

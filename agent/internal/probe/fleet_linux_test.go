@@ -86,7 +86,7 @@ func (p play) machine(ctx context.Context, i int) string {
 	// The parts start a little apart, and a call from before a probe began would rightly be noticed.
 	a := newAudit(Config{Source: fmt.Sprint("probe-", i), Log: slog.New(slog.DiscardHandler)}, time.Now().Add(-time.Minute))
 	a.setOwn(m.own)
-	r := reporter{Fleet{Probed: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}}, func(e ends) (entry, bool) { return entry{e, e.reversed(), true}, true }, a}
+	r := reporter{fleet: Fleet{Probed: prefixes("10.0.0.0/8")}, lookup: func(e ends) (entry, bool) { return entry{e, e.reversed(), true}, true }, audit: a}
 	go a.run(ctx, cluster)
 
 	var (

@@ -107,7 +107,7 @@ func (p *Probe) open() error {
 	p.Since = time.Now().Round(0)
 	p.handshakes, p.repeats, p.datagrams = newHandshakes(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep), newDatagrams(&p.found, p.tracker.lookUp)
 	p.audit = newAudit(p.Config, p.Since)
-	p.reporter = reporter{p.Fleet, p.tracker.lookUp, p.audit}
+	p.reporter = reporter{fleet: p.Fleet, lookup: p.tracker.lookUp, audit: p.audit}
 	p.setMachine(m)
 	return nil
 }
@@ -269,7 +269,7 @@ func (p *Probe) advance(sink Sink, complete time.Time) error {
 	if v.missed > 0 {
 		sink.Lost(v.missed)
 	}
-	if err := p.setBlind(sink, cmp.Or(v.wrong, p.unseen)); err != nil {
+	if err := p.setBlind(sink, cmp.Or(v.wrong, p.reporter.blindness(checked), p.unseen)); err != nil {
 		return err
 	}
 	if checked.After(p.Since) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,6 +24,9 @@ func prefixes(list string) (ps []netip.Prefix) {
 }
 
 func socket(address string) netip.AddrPort {
+	if s, err := netip.ParseAddrPort(address); err == nil {
+		return s
+	}
 	return netip.AddrPortFrom(netip.MustParseAddr(address), 80)
 }
 
@@ -32,27 +36,48 @@ func TestWhoReportsACall(t *testing.T) {
 	for _, c := range []struct {
 		name string
 		link uint32
-		// call has the opener, what it dialled, the callee, and the opener's address as it leaves.
+		// call has the opener, what it dialled, the callee, the opener's address as it leaves, and any of "udp" and "failed".
 		call, want string
 	}{
 		{"a pod's", guest, "10.244.1.7 10.96.0.1 10.244.2.9 10.244.1.7", "10.244.1.7>10.244.2.9 states 10.244.1.0/24"},
 		{"a masqueraded container's", guest, "172.17.0.2 10.244.2.9 10.244.2.9 192.168.0.1", "172.17.0.2>10.244.2.9"},
 		{"one from a pod that has gone", 99, "10.244.7.7 10.244.2.9 10.244.2.9 10.244.7.7", "10.244.7.7>10.244.2.9 states 10.244.7.7/32"},
 		{"another probe's", uplink, "10.244.2.9 10.244.1.7 10.244.1.7 10.244.2.9", " leaves 10.244.2.9"},
-		{"another probe's, to a published port", uplink, "192.168.0.2 192.168.0.1 172.17.0.2 192.168.0.2", "192.168.0.1>172.17.0.2 leaves 192.168.0.2"},
 		{"an outsider's", uplink, "172.17.5.5 10.244.1.7 10.244.1.7 172.17.5.5", "172.17.5.5>10.244.1.7"},
 		{"one from an unprobed range", uplink, "192.168.0.9 192.168.0.1 192.168.0.1 192.168.0.9", "192.168.0.9>192.168.0.1"},
 		{"an outsider's that passes through", uplink, "203.0.113.1 10.244.2.9 10.244.2.9 203.0.113.1", " leaves 10.244.2.9"},
 		{"one that is masqueraded on its way", uplink, "203.0.113.1 192.168.0.1 10.244.2.9 192.168.0.1", "203.0.113.1>10.244.2.9"},
+
+		{"a pod's, to a published port", guest, "10.244.1.7 192.168.0.2:30080 192.168.0.2:30080 10.244.1.7", " states 10.244.1.0/24 leaves 192.168.0.2"},
+		{"one that is masqueraded to it", guest, "10.244.1.7 192.168.0.2:30080 192.168.0.2:30080 192.168.0.1", " leaves 192.168.0.2 says calls from 10.244.1.7 to 192.168.0.2:30080 show as this machine's, since it masquerades them; exempt them from that, or call a Service's address"},
+		{"one that fails there", guest, "10.244.1.7 192.168.0.2:30080 192.168.0.2:30080 192.168.0.1 failed", "10.244.1.7>192.168.0.2"},
+		{"a datagram to it", guest, "10.244.1.7 192.168.0.2:30080 192.168.0.2:30080 192.168.0.1 udp", "10.244.1.7>192.168.0.2"},
+		{"one to such a port with no probe", guest, "10.244.1.7 192.168.0.9:30080 192.168.0.9:30080 192.168.0.1", "10.244.1.7>192.168.0.9"},
+		{"one to this machine's published port", guest, "10.244.1.7 192.168.0.1:30080 10.244.2.9 192.168.0.1", "10.244.1.7>10.244.2.9"},
+		{"one to a neighbour that listens on such a port", guest, "10.244.1.7 10.244.1.8:30080 10.244.1.8:30080 10.244.1.7", "10.244.1.7>10.244.1.8"},
+		{"another probe's, to a published port", uplink, "10.244.2.9 192.168.0.1:30080 172.17.0.2 10.244.2.9", "10.244.2.9>172.17.0.2"},
+		{"one with a backend on a third machine", uplink, "10.244.2.9 192.168.0.1:30080 10.244.3.3 192.168.0.1", "10.244.2.9>10.244.3.3"},
+		{"one whose backend there has such a port too", uplink, "10.244.2.9 192.168.0.1:30080 10.244.3.3:30080 10.244.2.9", " leaves 10.244.3.3"},
+		{"one to a pod that listens on such a port", uplink, "10.244.2.9 10.244.1.7:30080 10.244.1.7:30080 10.244.2.9", "10.244.2.9>10.244.1.7 states 10.244.1.7/32"},
+		{"one that passes through to such a port", uplink, "10.244.2.9 192.168.0.3:30080 192.168.0.3:30080 10.244.2.9", " leaves 10.244.2.9"},
+		{"one that this machine rejects", uplink, "10.244.2.9 192.168.0.1:30080 192.168.0.1:30080 10.244.2.9 failed", " leaves 10.244.2.9"},
+		{"one that the backend refuses", uplink, "10.244.2.9 192.168.0.1:30080 172.17.0.2 10.244.2.9 failed", " leaves 10.244.2.9 says other machines' failed calls to 192.168.0.1:30080 show as ending there, and not at 172.17.0.2"},
+		{"a datagram that is forwarded", uplink, "10.244.2.9 192.168.0.1:30080 172.17.0.2 10.244.2.9 udp", " leaves 10.244.2.9 says other machines' datagrams to 192.168.0.1:30080 show as ending there, and not at 172.17.0.2"},
+		{"one to a port that is not listed", uplink, "10.244.2.9 192.168.0.1:8080 172.17.0.2 10.244.2.9", " leaves 10.244.2.9 says other machines' calls to 192.168.0.1:8080 show as ending there, and not at 172.17.0.2; list port 8080 in --published"},
+		{"one to an address that is not listed", uplink, "10.244.2.9 198.51.100.1:30080 172.17.0.2 10.244.2.9", " leaves 10.244.2.9 says other machines' calls to 198.51.100.1:30080 show as ending there, and not at 172.17.0.2; list it in --probed, and its port in --published"},
 	} {
 		parts := strings.Fields(c.call)
 		a := newAudit(Config{}, time.Now())
 		a.setOwn(m.own)
-		r := reporter{Fleet{prefixes("10.0.0.0/8 192.168.0.0/24"), prefixes("192.168.0.8/29")}, func(e ends) (entry, bool) {
+		r := reporter{fleet: Fleet{prefixes("10.0.0.0/8 192.168.0.0/24"), prefixes("192.168.0.8/29"), []PortRange{{30000, 32767}}}, audit: a, lookup: func(e ends) (entry, bool) {
 			return entry{e, ends{e.protocol, socket(parts[2]), socket(parts[3])}, true}, true
-		}, a}
+		}}
+		made := call{opener: socket(parts[0]), dialled: socket(parts[1]), callee: socket(parts[2]), link: c.link, nanos: 1, protocol: protoTCP, failed: slices.Contains(parts, "failed")}
+		if slices.Contains(parts, "udp") {
+			made.protocol = protoUDP
+		}
 		var got string
-		for _, f := range r.appendFlow(nil, &call{opener: socket(parts[0]), dialled: socket(parts[1]), callee: socket(parts[2]), link: c.link, nanos: 1}, m) {
+		for _, f := range r.appendFlow(nil, &made, m) {
 			got += fmt.Sprint(f.Src.Addr(), ">", f.Dst.Addr())
 		}
 		for p := range a.stated {
@@ -61,8 +86,30 @@ func TestWhoReportsACall(t *testing.T) {
 		for address := range a.unasked.left {
 			got += " leaves " + address.addr().String()
 		}
+		if reason := r.blindness(made.time()); reason != "" {
+			got += " says " + reason
+		}
 		if got != c.want {
 			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
+		}
+		if reason := r.blindness(made.time().Add(2 * hiddenFor)); reason != "" {
+			t.Errorf("%s: long afterwards it says %q", c.name, reason)
+		}
+	}
+}
+
+func TestReasonsFitWithTheLongestAddresses(t *testing.T) {
+	long := func(first string) netip.AddrPort { return socket("[" + first + strings.Repeat(":abcd", 7) + "]:30080") }
+	m := &machine{foreignLinks: map[uint32]bool{1: true}}
+	for _, c := range []call{
+		{opener: long("fd01"), dialled: long("fd02"), callee: long("fd02")},
+		{opener: long("fd01"), dialled: long("2001"), callee: long("fd03"), link: 1},
+	} {
+		r := reporter{fleet: Fleet{Probed: prefixes("fc00::/7"), Published: []PortRange{{30080, 30080}}}, audit: newAudit(Config{}, time.Now()), lookup: func(ends) (entry, bool) { return entry{}, true }}
+		c.protocol = protoTCP
+		r.appendFlow(nil, &c, m)
+		if err := api.CheckBlind(r.hidden); err != nil || r.hidden == "" {
+			t.Errorf("got %v for %q", err, r.hidden)
 		}
 	}
 }
