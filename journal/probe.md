@@ -62,7 +62,7 @@ Only the caller's machine knows who is behind a masquerade, and only the callee'
 | Each machine reports its leg (20c8500) | The call counted twice, and a question about the backend neither named the caller nor warned |
 | Ask the cluster where a port leads | Not built. Calls would wait up to 80 s, and a stale backend's address may have a new tenant |
 | Count a hop to a machine by the route of its node port | Not built. Hops to machines have no port, and Docker's ports have no routes. It is the way to a true edge through a masquerade |
-| **A list of ports, whose connections the callee's machine reports** | One true edge unless the caller is masqueraded. Then it is from the caller's machine, whose probe names the caller in `probe_blind` |
+| **A list of ports, whose connections the callee's machine reports** (907b78c) | One true edge unless the caller is masqueraded. Then it is from the caller's machine, whose probe names the caller in `probe_blind` |
 
 No rule that each machine follows alone can do better than that last row under masquerade, since neither has both ends. Failed attempts stay with the
 caller's machine: the other may never have seen them. So does UDP, where ICMP's rate limit would have the two disagree on what failed. The machine that
@@ -106,3 +106,6 @@ is missed.** The next step would be to carry the query on the flow stream.
 A fleet in network namespaces has two probed machines and one without, with real kube-proxy, bridges, masquerade, pooled and half-dead connections and
 reused addresses. Its programs record what they did, and the final map must equal that, flow for flow. A second test pauses and kills each
 node in turn under such traffic, and thousands of calls each count once.
+
+That fleet's pods are not masqueraded on their way to its node port. A separate test has each case that hides an end, and wants its notice. The restart
+stage first missed calls because it took an ended probe's progress, which is the end of a window, for the new run's.
