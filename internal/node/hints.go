@@ -117,6 +117,8 @@ type hinter struct {
 	// usual is nil while there are too few settled flows to go by.
 	usual *character.Usual
 	logs  []notesCursor
+	// The notes lack some flows from before missedBefore. One of those may be a pair's only real flow.
+	missedBefore hop.Time
 
 	// The usual hops were last read at the view learned, and had so much watched time. They
 	// are not read again before restUntil.
@@ -187,6 +189,7 @@ func (h *hinter) poll(log int) {
 			if c.asking = false; err != nil || h.usual == nil || codec.Decode(reply, &r) != nil {
 				return
 			}
+			h.missedBefore = max(h.missedBefore, r.MissedBefore)
 			for i := range r.Pages {
 				h.judge.Take(&r.Pages[i])
 			}
@@ -271,6 +274,8 @@ func (h *hinter) answer(request []byte, arrived time.Duration) ([]byte, error) {
 		return codec.Append(nil, character.Verdicts{}), nil
 	}
 	v := h.judge.Answer(q)
-	v.Whole = !slices.ContainsFunc(h.logs, func(c notesCursor) bool { return c.wholeUntil < now })
+	view := h.n.View()
+	v.Whole = view != nil && max(q.From, view.SettledBefore) >= h.missedBefore &&
+		!slices.ContainsFunc(h.logs, func(c notesCursor) bool { return c.wholeUntil < now })
 	return codec.Append(nil, v), nil
 }

@@ -38,6 +38,8 @@ type NotesReply struct {
 	Through uint64
 	// Behind says that flows after those have been counted, and LacksUsual that the request's is not known.
 	Behind, LacksUsual bool
+	// MissedBefore is after every flow of the blocks that were passed over, or 0.
+	MissedBefore hop.Time
 }
 
 // A notebook keeps a leader's notes until the judge has them. They are taken while a block is
@@ -127,6 +129,9 @@ func (n *notebook) serve(request []byte, reply func([]byte, error)) {
 		if !has && (replay || !n.counted(k)) || bytes >= replyNoteBytes {
 			r.Behind = has || n.counted(k)
 			break
+		}
+		if !has {
+			r.MissedBefore = max(r.MissedBefore, k.Latest+1)
 		}
 		r.Pages, r.Through, bytes = append(r.Pages, pages...), k.First, bytes+pageBytes(pages)
 	}
