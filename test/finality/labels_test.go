@@ -1,0 +1,43 @@
+package finality
+
+import (
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/ingest/character"
+)
+
+// namesGhosts reports whether the judge would call an edge a ghost, in a range from a second on.
+func (c *cluster) namesGhosts(from int) bool {
+	var v *character.Verdicts
+	q := character.Question{Caller: collapse.Any, Callee: collapse.Any, From: hop.At(at(from))}
+	c.doors[0].Do(func() { c.nodes[0].Hints(q, func(got character.Verdicts) { v = &got }) })
+	if !c.RunUntil(time.Minute, func() bool { return v != nil }) || !v.Judging {
+		c.Fatalf("after %v there is no judge", c.Elapsed())
+	}
+	return v.Whole
+}
+
+func TestANewJudgeNamesNoGhostsAmongFlowsThatItMissed(t *testing.T) {
+	c := start(t)
+	scheduler := c.scheduler()
+	c.probes(5, false)
+	c.waitUntil(100)
+	scheduler.stopped = true // So the later windows stay open.
+	if c.waitUntil(120); !c.namesGhosts(0) {
+		t.Error("the first judge names no ghosts")
+	}
+	for _, host := range c.hosts {
+		host.Kill()
+	}
+	c.boot(false)
+	if c.waitUntil(135); c.namesGhosts(0) || !c.namesGhosts(130) {
+		t.Errorf("the new judge names ghosts in all open windows: %v; in those that it saw whole: %v", c.namesGhosts(0), c.namesGhosts(130))
+	}
+	c.scheduler()
+	if c.waitUntil(220); !c.namesGhosts(0) {
+		t.Error("the flows that it missed have settled, and it names no ghosts")
+	}
+}
