@@ -15,7 +15,7 @@ Only the last was built. The others were set aside by arithmetic.
 | Sample all flows | A new caller makes 30 flows in 15 s, and most ghosts have under ten. |
 | **Logs send every stray and a sample of the rest to one judge** | A Bloom filter of the settled hops sorts the flows while they are counted. About one in 20 is a stray in a redeploy. |
 
-A replay outruns the filter, and a new judge has nothing. One mechanism serves both: the judge keeps a cursor in each log, and a log reads again the open blocks that it has no notes on.
+A replay outruns the filter, and a new judge has nothing. One mechanism serves both: the judge keeps a cursor in each log, and a log reads again the open blocks that it has no notes on. Only replays [still do](whole-cycle.md#labels).
 
 ## Which flows make an edge real
 

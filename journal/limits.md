@@ -33,6 +33,7 @@ The fault test's `memory-cap` is harder: all 350,000 leases are late, and half o
 | The same, while the machine had twice as much work as cores | Just over 30 s, which fails |
 | While memory is tight, backlogs wait for corrections, and no block is read again for labels | 14.1 s, beside 14.6 s without, on a quieter machine. In the worst 5 s a node collected 9 to 16 times instead of 16 to 64, and collection took 1.2 to 2.9 of the profiled CPU-seconds instead of 2.9 to 6.0 |
 | The same (67303b7), with the leases returning as a window closes, as in the run that failed | 22.1 s and 21.1 s. The margin is small, and the work is bound by the CPU |
+| The same (294a680), beside two other fault runs on 14 cores | 44 s, which fails. Corrections queued while all three nodes were short of memory. This is not fixed |
 
 Under `ulimit -v` of 2.2 GB, the final check killed two nodes: a whole graph's answer is one block of 72 MB, and fitted no hole. Such
 a limit now leaves a third for holes, a small node builds one heavy answer at a time, and none while it is short (553dce0). That run then passed.

@@ -25,7 +25,8 @@ It prints flows per server CPU-second (all nodes, from the kernel's accounting),
 memory, disk bytes a flow, and waits. Waits run from the scheduled send, so refusals
 count. A redeploy runs from 20 s to 80 s, and its last leases arrive at 170 s. That
 repeats every 5 minutes. By default the figures cover one whole cycle, from 110 s, when
-windows have begun to settle. "--warmup 110s --duration 215s" is a quicker form.
+windows have begun to settle. "--warmup 110s --duration 215s" covers the
+costliest third of it.
 
 Shapes, each the Kestrel fleet but for this:
   clusters      8 networks, 10,000 outside ranges, and 2% of flows fail
