@@ -73,6 +73,8 @@ type firstHop uint64
 
 func newFirstHop(caller, entry hop.ServiceID) firstHop { return firstHop(caller)<<32 | firstHop(entry) }
 
+func (f firstHop) caller() hop.ServiceID { return hop.ServiceID(f >> 32) }
+
 func firstHopOf(k hop.Key) firstHop { return newFirstHop(k.Caller().Service(), k.Callee().Service()) }
 
 func (j *Judge) shortcut(first firstHop) *shortcut {

@@ -80,7 +80,7 @@ func (j *Judge) answer(v *Verdicts, q Question, callee hop.ServiceID, c *callers
 		to, _ = slices.BinarySearch(c.firsts, newFirstHop(q.Caller+1, 0))
 	}
 	for i := from; i < to; i++ {
-		p, caller, entry := c.pairs[i], hop.ServiceID(c.firsts[i]>>32), hop.ServiceID(c.firsts[i])
+		p, caller, entry := c.pairs[i], c.firsts[i].caller(), hop.ServiceID(c.firsts[i])
 		if q.Through && callee != q.Callee && entry == callee || p.last < intervalOf(q.From) {
 			continue
 		}
@@ -90,7 +90,7 @@ func (j *Judge) answer(v *Verdicts, q Question, callee hop.ServiceID, c *callers
 		case api.LikelyGhost:
 			v.Add(caller, entry, callee, p.explained)
 		default:
-			if i > from && hop.ServiceID(c.firsts[i-1]>>32) == caller || i+1 < to && hop.ServiceID(c.firsts[i+1]>>32) == caller {
+			if i > from && c.firsts[i-1].caller() == caller || i+1 < to && c.firsts[i+1].caller() == caller {
 				v.Add(caller, entry, callee, unlabelled)
 			}
 		}

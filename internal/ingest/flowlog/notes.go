@@ -171,10 +171,10 @@ func (n *notebook) wanted() (blocks []block) {
 // reread takes notes on the first block that lacks them, and goes on to the next. It rests
 // as long as it works, and not at all while counting is behind.
 func (n *notebook) reread() {
-	if n.l.m.cfg.Env.Memory().Tight() { // It needs a joiner of its own.
+	if n.rereading || n.usual == nil || !n.inReplay() || n.l.delivery.uncountedFor() > backlogUndelivered {
 		return
 	}
-	if n.rereading || n.usual == nil || !n.inReplay() || n.l.delivery.uncountedFor() > backlogUndelivered {
+	if n.l.m.cfg.Env.Memory().Tight() { // It needs a joiner of its own.
 		return
 	}
 	blocks := n.wanted()
