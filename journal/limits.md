@@ -33,7 +33,20 @@ The fault test's `memory-cap` is harder: all 350,000 leases are late, and half o
 | The same, while the machine had twice as much work as cores | Just over 30 s, which fails |
 | While memory is tight, backlogs wait for corrections, and no block is read again for labels | 14.1 s, beside 14.6 s without, on a quieter machine. In the worst 5 s a node collected 9 to 16 times instead of 16 to 64, and collection took 1.2 to 2.9 of the profiled CPU-seconds instead of 2.9 to 6.0 |
 | The same (67303b7), with the leases returning as a window closes, as in the run that failed | 22.1 s and 21.1 s. The margin is small, and the work is bound by the CPU |
-| The same (294a680), beside two other fault runs on 14 cores | 44 s, which fails. Corrections queued while all three nodes were short of memory. This is not fixed |
+| The same (294a680), beside two other fault runs on 14 cores | 44 s, which fails. Corrections queued while all three nodes were short of memory |
+
+On six busy cores that commit did worse: nodes ran out of memory in both of two runs. Heap profiles showed 500 MB live, so the margin had been luck.
+The next rows are from VMs, where the nodes, three simulators and the checker share the cores.
+
+| Change | 8 cores | 5 cores |
+|---|---|---|
+| None (79bab2c) | Refused flows for 15 s | 29.3 s |
+| One worker where two don't fit. A table keeps only wide addresses beside its slots: the old tables that indexes held had been 60 MB | 28.1, 21.0 and over 30 s | Over 30 s, three times |
+| A block that is judged whole lists no suspects, which was 42% of a pass. Raft's caches shrink with the memory | 14.3, 25.7, 27.7 s | Over 30 s |
+| Backlogs wait for a lone worker's corrections | 9.6, 19.7, 24.0 s | Over 30 s, twice |
+
+No node crashed in the 20 runs with one worker. On five cores the run is bound by the CPU: the leases alone take 15 to 25 s to leave their sender.
+Runs that took under 7 s are left out. In those the windows settled before the fleet's lease source first spoke, so they show nothing; the 6.8 s above may be one.
 
 Under `ulimit -v` of 2.2 GB, the final check killed two nodes: a whole graph's answer is one block of 72 MB, and fitted no hole. Such
 a limit now leaves a third for holes, a small node builds one heavy answer at a time, and none while it is short (553dce0). That run then passed.

@@ -43,10 +43,11 @@ type Config struct {
 // A Driver has all of a node's replicas.
 type Driver struct {
 	*loop.Loop
-	peers *calls.Peers
-	node  Node
-	cfg   Config
-	kinds []Kind
+	peers  *calls.Peers
+	node   Node
+	cfg    Config
+	kinds  []Kind
+	memory platform.Memory // As it was at the start.
 
 	snapshotLane platform.Lane // Writes snapshots.
 	replicas     []*replica    // In order of ID.
@@ -57,7 +58,10 @@ type Driver struct {
 
 // New returns a driver with no replica open.
 func New(l *loop.Loop, peers *calls.Peers, node Node, cfg Config, kinds []Kind) *Driver {
-	return &Driver{Loop: l, peers: peers, node: node, cfg: cfg, kinds: kinds, snapshotLane: l.Env.NewLane("snapshots"), closing: map[roster.GroupID]bool{}}
+	return &Driver{
+		Loop: l, peers: peers, node: node, cfg: cfg, kinds: kinds, memory: l.Env.Memory(),
+		snapshotLane: l.Env.NewLane("snapshots"), closing: map[roster.GroupID]bool{},
+	}
 }
 
 func (d *Driver) replica(id roster.GroupID) *replica {

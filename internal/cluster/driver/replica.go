@@ -233,11 +233,11 @@ func (r *replica) noteApplied(entries, confChanges []*pb.Entry) {
 func (r *replica) trimCache() {
 	switch {
 	case r.lead != nil:
-		r.Log.Evict(leaderCacheBytes)
+		r.Log.Evict(r.driver.memory.Scale(leaderCacheBytes))
 	case r.applied == r.Log.Last().Index:
 		r.Log.Evict(idleCacheBytes)
 	default:
-		r.Log.Evict(followerCacheBytes)
+		r.Log.Evict(r.driver.memory.Scale(followerCacheBytes))
 	}
 }
 

@@ -66,10 +66,11 @@ type conditions struct {
 	// or the memory is, voids credit.
 	stopped *api.Error
 	full    bool
-	// uncounted is in flows. Slow says that steps take too long, however few they have.
-	uncounted      int64
-	slow           bool
-	clock, settled hop.Time
+	// uncounted is in flows. Slow says that steps take too long, however few they have,
+	// and correcting that backlogs must wait for corrections.
+	uncounted        int64
+	slow, correcting bool
+	clock, settled   hop.Time
 }
 
 // admission decides which batches a log takes. Streams wait for its room, and other senders
@@ -102,7 +103,7 @@ func (a *admission) below(limit int) int {
 
 // spare returns the bytes that backlogs can have without delaying live batches.
 func (a *admission) spare() int {
-	if a.slow {
+	if a.slow || a.correcting {
 		return 0
 	}
 	return min(a.below(backlogUncounted), creditRoom/2-a.unsaved)

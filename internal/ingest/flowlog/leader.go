@@ -149,8 +149,8 @@ func (l *leader) ready(view *control.View, leases join.Leases) bool {
 func (l *leader) conditions(view *control.View) conditions {
 	uncounted, waiting := l.delivery.backlog()
 	c := conditions{uncounted: uncounted + l.m.state.Open.Flows, slow: waiting > backlogUndelivered, settled: view.SettledBefore}
-	// Corrections hold much memory until they end, and would share their workers with a backlog.
-	c.slow = c.slow || l.corrections.lag() > maxPassGap && l.m.cfg.Env.Memory().Tight()
+	// Corrections hold much memory until they end, and a backlog would take the time of a lone worker.
+	c.correcting = l.corrections.lag() > maxPassGap && (l.workers.indexers() == 1 || l.m.cfg.Env.Memory().Tight())
 	c.clock, _ = l.m.cfg.Cluster.Clock()
 	switch err := l.m.cfg.Cluster.Pressure(); {
 	case err != nil:

@@ -174,9 +174,6 @@ func (n *notebook) reread() {
 	if n.rereading || n.usual == nil || !n.inReplay() || n.l.delivery.uncountedFor() > backlogUndelivered {
 		return
 	}
-	if n.l.m.cfg.Env.Memory().Tight() { // It needs a joiner of its own.
-		return
-	}
 	blocks := n.wanted()
 	i := slices.IndexFunc(blocks, func(k block) bool { _, has := n.pages[k.First]; return !has })
 	if i < 0 || i > 0 && n.bytes >= maxNoteBytes || !n.counted(blocks[i]) || !n.usual.Covers(blocks[i].Latest) {

@@ -110,10 +110,11 @@ func (s *sampler) searchBlock(q *search) bool {
 	return err == nil && !q.found.Truncated && q.query.Wants(&q.found) && len(q.blocks) > 0
 }
 
-// joiner returns one at the newest leases, or nil without a view.
+// joiner returns one at the newest leases, or nil without a view or the memory for it.
 func (s *sampler) joiner() *join.Joiner {
 	view, leases := s.cfg.Cluster.View()
-	if view == nil {
+	if view == nil || s.cfg.Env.Memory().Tight() {
+		s.kept = nil
 		return nil
 	}
 	// Events that came after the joiner's mark count from its fixed time or later. Once

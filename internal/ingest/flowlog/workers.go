@@ -21,7 +21,7 @@ const (
 	maxWorkers = 8
 	// Each worker holds all lease changes that a block still lacks, which is a million after
 	// an hour's outage. So they get fewer as those grow, to hold maxChanges or 200 MB together.
-	// But leastWorkers may always run, since one alone would leave counts behind corrections.
+	// But leastWorkers may run if they fit, since one alone would leave counts behind corrections.
 	maxChanges   = 1_400_000
 	leastWorkers = 2
 	// restTime is how long a further worker stays after its last work. Starting another
@@ -42,6 +42,8 @@ type workers struct {
 	// all has a place for each core, and one more. Only the first is never nil. The last
 	// makes no index, so counts go on while the others wait for a stalled disk.
 	all []*worker
+	// lone says that the memory is too small for a second worker of either kind.
+	lone bool
 	// jobs has the counts that no worker has finished, in order.
 	jobs []*countJob
 	// indexedBy has the worker that indexed each unsettled block, or is about to.
@@ -83,8 +85,9 @@ func (u *usage) measure(env platform.Env) {
 }
 
 func newWorkers(l *leader, leases join.Leases) *workers {
-	places := min(l.m.cfg.Env.Cores(), max(leastWorkers, l.m.cfg.Env.Memory().Scale(maxWorkers))) + 1
-	ws := &workers{l: l, leases: leases, all: make([]*worker, places), indexedBy: map[uint64]*worker{}}
+	fit := l.m.cfg.Env.Memory().Scale(maxWorkers)
+	places := min(l.m.cfg.Env.Cores(), max(1, fit)) + 1
+	ws := &workers{l: l, leases: leases, all: make([]*worker, places), lone: fit < leastWorkers, indexedBy: map[uint64]*worker{}}
 	ws.usage = usage{at: l.now(), cpu: l.m.cfg.Env.CPU()}
 	ws.oldest.Store(uint64(l.m.state.oldestPosition()))
 	ws.at(0)
@@ -176,7 +179,7 @@ func (ws *workers) choose(overdue bool) int {
 		return empty
 	}
 	working := slices.ContainsFunc(indexers, func(w *worker) bool { return w != nil && ws.l.now()-w.offeredAt < stallTime })
-	if working || last != nil && last.busy {
+	if working || last != nil && last.busy || ws.lone {
 		return -1
 	}
 	return ws.indexers()

@@ -271,3 +271,23 @@ func TestWorkersStartAfreshWhileMemoryIsShort(t *testing.T) {
 	}
 	b.recover()
 }
+
+// With 800 MB, a second worker's copy of the leases killed nodes, and a backlog kept the first from correcting.
+func TestASmallNodeHasOneWorkerWhoseCorrectionsGoBeforeBacklogs(t *testing.T) {
+	b := startBusyLog(t, time.Minute)
+	b.world.Node("a").SetMemory(platform.Memory{Used: 1, Limit: 500 << 20})
+	if b.world.Run(30 * time.Second); b.workers != 1 {
+		t.Errorf("a stall started %d workers", b.workers)
+	}
+	b.writeTime = 0
+	b.world.Run(time.Minute)
+	l := b.machine.leader.Load()
+	for _, behind := range []bool{false, true} {
+		l.corrections.behind, l.corrections.behindSince = behind, 0
+		a := admission{conditions: l.conditions(&b.view)}
+		if room := a.room(); room.Live <= 0 || (room.Backlog == 0) != behind {
+			t.Errorf("with corrections behind: %v, the room is %+v", behind, room)
+		}
+	}
+	b.recover()
+}

@@ -28,7 +28,7 @@ type version struct {
 type change struct {
 	lease.Change
 	id      addressID // noID for a range.
-	ordinal uint32    // Of its listing.
+	ordinal uint32    // In its table.
 	// previous is the address's change before this one. It may have left the log, or be zero.
 	previous serial
 	// jump is the address's change that is leap before this one. Leaps are those of a skew

@@ -114,13 +114,29 @@ func TestOutsiderTakesNoEntryAndItsLateLeaseReadsLittleOfTheIndex(t *testing.T) 
 	}
 	s.count(1, flows...)
 	table := s.owners.table
-	if table.used != 1 {
+	if table.used != (census{1}) {
 		t.Errorf("the table lists %d addresses", table.used)
 	}
 	s.leases.add(shared(flows[0].Dst), lease.Span{Party: service(2)})
 	s.leases.add(shared(flows[1].Src), lease.Span{Party: service(3)})
 	if s.correct(); s.disk.read > len(flows) || s.owners.table != table {
 		t.Errorf("two leases read %d bytes for %d flows, or rebuilt the table", s.disk.read, len(flows))
+	}
+	s.check()
+}
+
+// Each suspect is looked up in the table that made a block's index. That took 40% of a pass which judged every flow anyway.
+func TestABlockThatIsJudgedWholeListsNoSuspects(t *testing.T) {
+	s, flows := newScenario(t), make([]wire.Flow, 1000)
+	for i := range flows {
+		flows[i] = wire.Flow{Time: int64(epoch), Src: wire.Addr4(uint32(i)), Dst: wire.Addr4(uint32(i + 1))}
+	}
+	s.count(0, flows...)
+	for i := range uint32(5000) {
+		s.leases.add(shared(wire.Addr4(i)), lease.Span{Party: service(int(i % 7))})
+	}
+	if s.correct(); !s.mover.suspects.all || len(s.mover.touched.ids) > 0 {
+		t.Errorf("%d suspects were looked up", len(s.mover.touched.ids))
 	}
 	s.check()
 }

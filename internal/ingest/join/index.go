@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
@@ -33,7 +34,7 @@ type index struct {
 	// table is the one that gave the ids, and listed how many IPs it had then. An index
 	// keeps it when the joiner starts another.
 	table  *table
-	listed uint32
+	listed census
 	book   []traits
 	// unleased names the networks that the records have as address.Unleased. The first
 	// lease in one of them voids the index.
@@ -47,12 +48,13 @@ type index struct {
 func (ix *index) idOf(t *table, s suspect) addressID {
 	if t != ix.table {
 		var found bool
-		if s.id, found = ix.table.find(s.key, &t.listings[s.id].Address); !found {
+		var spare address.Address
+		if s.id, found = ix.table.find(s.key, t.address(s.id, &spare)); !found {
 			return ix.hashedID(s.key)
 		}
-		s.ordinal = ix.table.listings[s.id].ordinal
+		s.ordinal = ix.table.ordinals[s.id]
 	}
-	if s.ordinal < ix.listed {
+	if s.ordinal < *ix.listed.of(s.key) {
 		return s.id
 	}
 	return ix.hashedID(s.key)

@@ -1,6 +1,10 @@
 package join
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/leasemap/leasemap/internal/base/address"
+)
 
 // lookUp finds the block's moves in its index. It reads the buckets of the suspects, and if
 // a range has changed, those of all unlisted addresses.
@@ -119,5 +123,6 @@ func (m *mover) endOf(ix *index, id addressID, spelled []byte) endWord {
 	case ix.table == m.owners.table:
 		return idSpace | endWord(id)
 	}
-	return m.wide.add(&ix.table.listings[id].Address)
+	var spare address.Address
+	return m.wide.add(ix.table.address(id, &spare))
 }

@@ -63,12 +63,7 @@ func (j *Joiner) note(notes *character.Notes, flows []flow, done []joined) {
 // addressOf returns what an end of the last chunk names. It may be put in spare.
 func (j *Joiner) addressOf(w endWord, spare *address.Address) *address.Address {
 	if w.hasID() {
-		// The slot is in the processor's cache, and the listing is not.
-		s := j.owners.slots[w.id()]
-		if s.isWide() {
-			return &j.owners.listings[w.id()].Address
-		}
-		w = endWord(s >> keyAt)
+		return j.owners.address(w.id(), spare)
 	}
 	return j.decoder.wide.address(w, spare)
 }

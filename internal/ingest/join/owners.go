@@ -126,7 +126,7 @@ func (o *owners) advance(v lease.Position) bool {
 		id, t := o.intern(&c.Address)
 		var ordinal uint32
 		if id != noID {
-			o.slots[id], ordinal = o.slots[id]|slow, o.listings[id].ordinal
+			o.slots[id], ordinal = o.slots[id]|slow, o.ordinals[id]
 		}
 		before := t.forget(Period{c.From, c.Until}, o.horizon)
 		t.newest = o.log.add(change{Change: c, id: id, ordinal: ordinal, previous: t.newest, before: before})
@@ -218,7 +218,7 @@ func (o *owners) owner(w endWord, wide wideAddresses, at hop.Time, v version) (h
 	} else if t := &o.tenures[w.id()]; t.isSteady(v, at) && at >= o.horizon {
 		return t.last.party(), Period{max(t.since, o.horizon), hop.Forever}
 	} else {
-		a = &o.listings[w.id()].Address
+		a = o.address(w.id(), &narrow)
 	}
 	if at < o.horizon {
 		h, same := o.pastOwner(a, at)

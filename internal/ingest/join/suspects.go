@@ -19,7 +19,7 @@ type suspects struct {
 	// all says that the changes are too many for the block, and judging every flow is cheaper.
 	// So a move costs no more than its block's flows, however long the backlog of leases.
 	all bool
-	// listed may have an IP more than once.
+	// listed may have an IP more than once. With all, it has none.
 	listed []suspect
 	// ranges, unless it is nil, has the changed ranges. Any unlisted IP in them is a suspect.
 	ranges *rangeMap[struct{}]
@@ -45,7 +45,7 @@ type changedRanges struct {
 
 type rangeSearch struct {
 	table       *table
-	listed      uint32
+	listed      census
 	first, last serial
 	settled     hop.Time
 }
@@ -54,9 +54,17 @@ type rangeSearch struct {
 // there are any suspects.
 func (s *suspects) find(o *owners, b Block, was, is version, settled hop.Time) bool {
 	s.listed, s.ranges = s.listed[:0], nil
-	s.all = int(is.next-was.next) > scansPerFlow*(int(b.Flows)+fewChanges)
-	if s.all {
-		return true
+	if s.all = !s.list(o, b, was, is, settled); s.all {
+		s.listed, s.ranges = s.listed[:0], nil
+	}
+	return s.all || len(s.listed) > 0 || s.ranges != nil
+}
+
+// list fills listed and ranges. It gives up once that costs more than judging the block's flows.
+func (s *suspects) list(o *owners, b Block, was, is version, settled hop.Time) bool {
+	maxScans, maxListed := scansPerFlow*(int(b.Flows)+fewChanges), int(b.Flows)/flowsPerChange+fewChanges
+	if int(is.next-was.next) > maxScans {
+		return false
 	}
 	search, rangeTouches := rangeSearch{table: o.table, listed: o.used, settled: settled}, false
 	for n, c := range o.log.between(was.next, is.next) {
@@ -67,20 +75,24 @@ func (s *suspects) find(o *owners, b Block, was, is version, settled hop.Time) b
 			if search.first == 0 {
 				search.first = search.last
 			}
-		case touches:
+		case !touches:
+		case len(s.listed) == maxListed:
+			return false
+		default:
 			s.listed = append(s.listed, suspect{keyOf(&c.Address), c.id, c.ordinal})
 		}
 	}
-	// A search for ranges passes over the whole table.
-	s.all = len(s.listed) > int(b.Flows)/flowsPerChange+fewChanges || rangeTouches && len(o.slots) > scansPerFlow*(int(b.Flows)+fewChanges)
-	if s.all {
+	if !rangeTouches {
 		return true
 	}
-	if rangeTouches {
-		s.changed.update(o, search)
-		s.ranges, s.listed = &s.changed.ranges, append(s.listed, s.changed.ips...)
+	if len(o.slots) > maxScans { // A search for ranges passes over the whole table.
+		return false
 	}
-	return len(s.listed) > 0 || s.ranges != nil
+	if s.changed.update(o, search); len(s.listed)+len(s.changed.ips) > maxListed {
+		return false
+	}
+	s.ranges, s.listed = &s.changed.ranges, append(s.listed, s.changed.ips...)
+	return true
 }
 
 func (r *changedRanges) update(o *owners, search rangeSearch) {
@@ -93,9 +105,10 @@ func (r *changedRanges) update(o *owners, search rangeSearch) {
 			r.ranges.intern(c.Address)
 		}
 	}
+	var spare address.Address
 	for id, s := range o.slots {
-		if s != 0 && !o.tenures[id].isSteady(version{next: o.log.first}, search.settled) && r.ranges.around(&o.listings[id].Address) != nil {
-			r.ips = append(r.ips, suspect{s.key(), addressID(id), o.listings[id].ordinal})
+		if s != 0 && !o.tenures[id].isSteady(version{next: o.log.first}, search.settled) && r.ranges.around(o.address(addressID(id), &spare)) != nil {
+			r.ips = append(r.ips, suspect{s.key(), addressID(id), o.ordinals[id]})
 		}
 	}
 }

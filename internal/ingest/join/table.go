@@ -46,24 +46,33 @@ func (s slot) hash() uint64 { return uint64(s) * 0x278DDE6E5F }
 // 350,000 IPs. An IP never leaves it or changes its id.
 type table struct {
 	slots []slot
-	// listings is by id. An IPv4 flow never needs it.
-	listings []listing
-	used     uint32
+	// ordinals has, by id, how many IPs of the same width the table had before each. Wide has the
+	// addresses that a key can't hold, by ordinal.
+	ordinals []uint32
+	wide     []address.Address
+	used     census
 }
 
-type listing struct {
-	address.Address
-	// ordinal is how many IPs the table had before this one.
-	ordinal uint32
-}
+// A census counts narrow IPs, and wide ones.
+type census [2]uint32
+
+func (c *census) of(key slot) *uint32 { return &c[oneIf(key.isWide())] }
 
 // newTable returns a table that n IPs fill by three fifths. It takes a third as many again.
 func newTable(n int) *table {
 	size := (5*n/3/groupSlots + 1) * groupSlots
-	return &table{slots: platform.MakeTable[slot](size), listings: platform.MakeTable[listing](size)}
+	return &table{slots: platform.MakeTable[slot](size), ordinals: platform.MakeTable[uint32](size)}
 }
 
-func (t *table) isFull() bool { return 5*int(t.used+1) > 4*len(t.slots) }
+// address returns a listed IP. A narrow one is put in spare.
+func (t *table) address(id addressID, spare *address.Address) *address.Address {
+	if s := t.slots[id]; !s.isWide() {
+		return wideAddresses(nil).address(endWord(s>>keyAt), spare)
+	}
+	return &t.wide[t.ordinals[id]]
+}
+
+func (t *table) isFull() bool { return 5*int(t.used[0]+t.used[1]+1) > 4*len(t.slots) }
 
 // home returns the first slot that a key may have, of n.
 func home(key slot, n int) addressID {
@@ -104,7 +113,7 @@ func (t *table) find(key slot, a *address.Address) (id addressID, found bool) {
 // search is find, a slot at a time. For an IP that is not listed, it returns the id that it would get.
 func (t *table) search(key slot, a *address.Address) (id addressID, found bool) {
 	for id = home(key, len(t.slots)); t.slots[id] != 0; {
-		if t.slots[id].key() == key && (!key.isWide() || t.listings[id].Address == *a) {
+		if t.slots[id].key() == key && (!key.isWide() || t.wide[t.ordinals[id]] == *a) {
 			return id, true
 		}
 		if id++; int(id) == len(t.slots) {
@@ -119,8 +128,10 @@ func (t *table) intern(a *address.Address) addressID {
 	key := keyOf(a)
 	id, found := t.search(key, a)
 	if !found {
-		t.slots[id], t.listings[id] = key|slot(id%groupSlots)<<placeAt|slow, listing{*a, t.used}
-		t.used++
+		t.slots[id], t.ordinals[id] = key|slot(id%groupSlots)<<placeAt|slow, *t.used.of(key)
+		if *t.used.of(key)++; key.isWide() {
+			t.wide = append(t.wide, *a)
+		}
 	}
 	return id
 }
@@ -205,14 +216,13 @@ func (t *table) confirm(p *probe, found *parties, flows []flow, e end, wide wide
 		places[uint8(n)] = uint8(i)
 		n += int(oneIf(flows[i].ends[e].isWide()) & oneIf(slot(found[uint8(i)]) != slow))
 	}
-	var sum uint32
-	for _, i := range places[:n] {
-		l := &t.listings[p.ids[i]]
-		sum += l.IP[0] + l.ordinal // It may lie across two cache lines.
+	var ordinals [chunkFlows]uint32
+	for k, i := range places[:n] {
+		ordinals[uint8(k)] = t.ordinals[p.ids[i]]
 	}
-	keepLoads(uint64(sum))
-	for _, i := range places[:n] {
-		if t.listings[p.ids[i]].Address != wide[uint32(flows[i].ends[e])] {
+	platform.Prefetch(t.wide, ordinals[:n])
+	for k, i := range places[:n] {
+		if t.wide[ordinals[uint8(k)]] != wide[uint32(flows[i].ends[e])] {
 			found[i] = hop.Party(slow)
 		}
 	}
