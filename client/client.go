@@ -59,9 +59,10 @@ type Config struct {
 type Client struct {
 	keyring   *keyring
 	transport Transport
-	http      *http.Client
-	router    *router
-	connect   func(ctx context.Context, network, node string) (net.Conn, error)
+	// http keeps its connections for further requests, and once does not.
+	http, once *http.Client
+	router     *router
+	connect    func(ctx context.Context, network, node string) (net.Conn, error)
 	// syncFile is how spools sync. A test replaces it to see what would outlast a power cut.
 	syncFile func(*os.File) error
 	// standbyDelay is the least time until a sender opens its standby. A test shortens it.
@@ -108,7 +109,7 @@ func New(cfg Config) (*Client, error) {
 	if i := slices.IndexFunc(seeds, c.exposesToken); i >= 0 {
 		return nil, fmt.Errorf("%w: %s is not a loopback address, and TLS is off", ErrClearText, seeds[i])
 	}
-	c.http = c.newHTTPClient(c.newHTTPTransport(sharedIdleConnections))
+	c.http, c.once = c.newHTTPClient(c.newHTTPTransport(sharedIdleConnections)), c.newHTTPClient(c.newHTTPTransport(0))
 	c.router = newRouter(seeds, cfg.OnlyNodes, c.routingFrom)
 	c.keyring.follow(cmp.Or(cfg.Log, slog.Default()))
 	return c, nil
@@ -161,6 +162,7 @@ func (c *Client) newHTTPTransport(idle int) *http.Transport {
 		DialContext:         dial,
 		DialTLSContext:      dial,
 		MaxIdleConnsPerHost: idle,
+		DisableKeepAlives:   idle == 0,
 		IdleConnTimeout:     100 * time.Second, // A node closes one after 2 minutes.
 	}
 }

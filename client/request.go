@@ -139,12 +139,7 @@ func decodeAnswer(body []byte, answer any) error {
 // ask returns the body of one node's answer, and keeps the router informed.
 func (c *Client) ask(ctx context.Context, via *http.Client, node string, r request) ([]byte, error) {
 	body, _, err := c.roundTrip(ctx, via, node, r)
-	switch {
-	case err == nil:
-		c.router.answered(node)
-	case api.CodeOf(err) == "" && !errors.Is(ctx.Err(), context.Canceled):
-		c.router.failed(node)
-	}
+	c.router.note(ctx, node, err)
 	return body, err
 }
 
@@ -223,7 +218,12 @@ func untrusted(err error) bool {
 
 func (c *Client) routingFrom(ctx context.Context, node string) (api.Routing, error) {
 	var routing api.Routing
-	body, _, err := c.roundTrip(ctx, c.http, node, request{method: http.MethodGet, target: routingPath})
+	// Most clients ask once and then use only streams, so the first connection is not kept.
+	via := c.http
+	if c.router.asked.Err() == nil {
+		via = c.once
+	}
+	body, _, err := c.roundTrip(ctx, via, node, request{method: http.MethodGet, target: routingPath})
 	if err == nil {
 		err = decodeAnswer(body, &routing)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -54,11 +55,12 @@ type router struct {
 	slowAt     map[string]time.Time
 	refreshing bool
 	refreshed  time.Time
-	turn       int
+	// turn starts anywhere, so that the clients of a fleet do not all ask the same seed first.
+	turn int
 }
 
 func newRouter(seeds []string, onlySeeds bool, fetch func(context.Context, string) (api.Routing, error)) *router {
-	r := &router{seeds: seeds, onlySeeds: onlySeeds, fetch: fetch, nodes: seeds}
+	r := &router{seeds: seeds, onlySeeds: onlySeeds, fetch: fetch, nodes: seeds, turn: rand.N(len(seeds))}
 	r.failedAt, r.answeredAt, r.slowAt = map[string]time.Time{}, map[string]time.Time{}, map[string]time.Time{}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.asked, r.markAsked = context.WithCancel(r.ctx)
@@ -192,6 +194,16 @@ func (r *router) saidSlow(node string) {
 func (r *router) failedWithinLocked(node string, d time.Duration) bool {
 	at, failed := r.failedAt[node]
 	return failed && time.Since(at) < d
+}
+
+// note records how a request to node ended.
+func (r *router) note(ctx context.Context, node string, err error) {
+	switch {
+	case err == nil:
+		r.answered(node)
+	case api.CodeOf(err) == "" && !errors.Is(ctx.Err(), context.Canceled):
+		r.failed(node)
+	}
 }
 
 // failed records that node gave no answer.

@@ -20,6 +20,8 @@ const offerWait = time.Second
 type link interface {
 	// exchange makes one attempt. A refusal by the node is an *api.Error.
 	exchange(ctx context.Context, t try) (wire.Reply, error)
+	// probed makes one attempt to have node answer an encoded wire.ProbedQuery.
+	probed(ctx context.Context, node string, query []byte) (api.ProbedAnswer, error)
 	// standbyNode returns a node that it can turn to without connecting, or "".
 	standbyNode() string
 	// justLost returns the node of a connection that has ended while it was in use, or "".
@@ -171,15 +173,20 @@ func (s *Sender) send(ctx context.Context, e errand, outcome *Outcome) {
 	}
 }
 
-func (s *Sender) attempt(ctx context.Context, e *errand, avoid string) (node string, _ wire.Reply, _ error) {
-	s.mu.Lock()
+// chooseLocked returns the node for the next attempt.
+func (s *Sender) chooseLocked(avoid string) string {
 	avoid = cmp.Or(avoid, s.link.justLost())
 	// A sender that need not move stays until it is connected, in case the other node is slow.
 	next := s.router.forSlot(s.slot, s.node, s.link.standbyNode(), avoid)
 	if next == s.node || !s.router.isUsable(s.node, avoid) || s.link.prepare(next) {
 		s.node = next
 	}
-	t := try{Claim: e.Claim, node: s.node, timeout: s.patience.timeout(0), giveUp: e.giveUp}
+	return s.node
+}
+
+func (s *Sender) attempt(ctx context.Context, e *errand, avoid string) (node string, _ wire.Reply, _ error) {
+	s.mu.Lock()
+	t := try{Claim: e.Claim, node: s.chooseLocked(avoid), timeout: s.patience.timeout(0), giveUp: e.giveUp}
 	s.mu.Unlock()
 	start := time.Now()
 	t.batch = func() []byte {

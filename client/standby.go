@@ -50,6 +50,14 @@ func (l *streamLink) prepare(node string) bool {
 	return false
 }
 
+func (l *streamLink) keepStandby() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.standby.timer == nil && l.current != nil {
+		l.planStandbyLocked()
+	}
+}
+
 func (l *streamLink) planStandbyLocked() {
 	least := l.client.standbyDelay
 	if l.standby.stream == nil {

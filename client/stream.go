@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,11 +131,20 @@ func (s *stream) receive(frame []byte) error {
 	s.granted, s.quiet, s.since = n.Total, n.Quiet, time.Now()
 	if f, ok := s.flying[n.Batch]; ok {
 		delete(s.flying, n.Batch)
-		s.answered[f.kind]++
+		if f.kind != wire.Query {
+			s.answered[f.kind]++
+		}
 		f.reply <- n.Reply
 	}
 	s.wakeLocked()
 	return nil
+}
+
+func (s *stream) changedLocked() <-chan struct{} {
+	if s.changed == nil {
+		s.changed = make(chan struct{})
+	}
+	return s.changed
 }
 
 func (s *stream) wakeLocked() {
@@ -183,6 +193,20 @@ func (s *stream) timedOut() error {
 	return s.fail(fmt.Errorf("%s: %w", s.node, os.ErrDeadlineExceeded))
 }
 
+// awaitOpen returns once the stream is open or has failed, or ctx has ended.
+func (s *stream) awaitOpen(ctx context.Context) error {
+	s.mu.Lock()
+	over, changed := s.conn != nil || s.err != nil, s.changedLocked()
+	s.mu.Unlock()
+	if !over {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return cmp.Or(s.failure(), context.Cause(ctx))
+}
+
 // A creditWait is what to do when there is no credit yet.
 type creditWait struct {
 	ask     bool // The node has yet to hear of it.
@@ -210,10 +234,7 @@ func (s *stream) take(claim wire.Claim) (w creditWait, taken bool, err error) {
 		s.taken[kind]++
 		return w, true, nil
 	}
-	if s.changed == nil {
-		s.changed = make(chan struct{})
-	}
-	if w.changed = s.changed; s.conn == nil {
+	if w.changed = s.changedLocked(); s.conn == nil {
 		return w, false, nil
 	}
 	if kind != wire.Heartbeat && (claim.Earliest < s.asked.Earliest || !s.lacksLocked(wire.Live) && !s.lacksLocked(wire.Backlog)) {
@@ -259,7 +280,7 @@ func (s *stream) ask(ctx context.Context, timeout time.Duration) {
 	s.write(ctx, frame, timeout)
 }
 
-// send spends a credit that was taken.
+// send spends a credit that was taken, or sends a query.
 func (s *stream) send(ctx context.Context, kind wire.Kind, batch []byte, timeout time.Duration) (<-chan wire.Reply, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()

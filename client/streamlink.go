@@ -32,6 +32,7 @@ type streamLink struct {
 func (l *streamLink) exchange(ctx context.Context, t try) (wire.Reply, error) {
 	s := l.join(t.node, t.timeout)
 	defer l.leave(s)
+	l.keepStandby()
 	if err := l.awaitCredit(ctx, s, t); err != nil {
 		return wire.Reply{}, unsent{err}
 	}
@@ -138,9 +139,6 @@ func (l *streamLink) join(node string, timeout time.Duration) *stream {
 		}
 		l.closeIfUnusedLocked(old)
 		l.closeIfUnusedLocked(spare)
-	}
-	if l.standby.timer == nil {
-		l.planStandbyLocked()
 	}
 	l.users[l.current]++
 	l.usedAt = time.Now()

@@ -19,6 +19,9 @@ const (
 	Kinds                 // How many there are.
 )
 
+// Query takes the place of a Kind for a [ProbedQuery]. That is numbered and answered as a batch is, and needs no credit.
+const Query Kind = 0xfe
+
 // LiveFor is how long a batch counts as live after its newest flow.
 const LiveFor = 5 * time.Second
 
@@ -84,7 +87,7 @@ func endFrame(dst []byte, start int) []byte {
 	return dst
 }
 
-// A Message is what a client sent in one frame: a Batch of some Kind, or else an Ask.
+// A Message is what a client sent in one frame: a Batch of some Kind, which may be a Query, or else an Ask.
 type Message struct {
 	IsAsk bool
 	Ask   Ask
@@ -95,7 +98,7 @@ type Message struct {
 // ParseMessage reads a client's frame.
 func ParseMessage(data []byte) (Message, error) {
 	switch {
-	case len(data) > 0 && Kind(data[0]) < Kinds:
+	case len(data) > 0 && (Kind(data[0]) < Kinds || Kind(data[0]) == Query):
 		return Message{Kind: Kind(data[0]), Batch: data[1:]}, nil
 	case len(data) == 0 || data[0] != askTag:
 		return Message{}, errMessage

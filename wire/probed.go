@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"iter"
 	"net/netip"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
+	varint "github.com/leasemap/leasemap/internal/base/packed"
 )
 
 const (
@@ -78,6 +80,48 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 		return ProbedQuery{}, fmt.Errorf("a list has over %d bytes", maxListBytes)
 	}
 	return q, errors.Join(api.CheckName("source", q.Source), q.Machine.check())
+}
+
+func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
+	dst = varint.Append(dst, uint64(a.AgeSeconds*1e9), uint64(a.EverySeconds*1e9))
+	for _, list := range [][]api.ProbedAddress{a.Left, a.Reported} {
+		dst = varint.Append(dst, uint64(len(list)))
+		for _, e := range list {
+			dst = varint.AppendString(dst, string(e.Address.AsSlice()))
+			for _, t := range []time.Time{e.Since, e.Until} {
+				var nanos int64
+				if !t.IsZero() {
+					nanos = t.UnixNano()
+				}
+				dst = binary.LittleEndian.AppendUint64(dst, uint64(nanos))
+			}
+		}
+	}
+	return dst
+}
+
+func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
+	r := varint.Reader{Rest: data}
+	a := &api.ProbedAnswer{AgeSeconds: float64(r.Uint()) / 1e9, EverySeconds: float64(r.Uint()) / 1e9}
+	readTime := func() (t time.Time) {
+		if nanos := (&cursor{rest: r.Bytes(8)}).time(); nanos != 0 {
+			t = time.Unix(0, nanos).UTC()
+		}
+		return t
+	}
+	for _, list := range []*[]api.ProbedAddress{&a.Left, &a.Reported} {
+		for range r.Count(1) {
+			ip, ok := netip.AddrFromSlice(r.Bytes(r.Count(1)))
+			if !ok {
+				return nil, errMessage
+			}
+			*list = append(*list, api.ProbedAddress{Address: ip, Since: readTime(), Until: readTime()})
+		}
+	}
+	if !r.Done() {
+		return nil, errMessage
+	}
+	return a, nil
 }
 
 // Addresses is a packed list. It is smallest, and is looked up fastest, if it ascends.

@@ -25,8 +25,8 @@ const (
 // FrameHeaderBytes is the size of the length that starts a frame.
 const FrameHeaderBytes = 4
 
-// MaxReplyBytes bounds a Reply or a Notice. A message quotes at most a few names.
-const MaxReplyBytes = 16 << 10
+// MaxReplyBytes bounds a Reply or a Notice. The largest is an Answer with two full lists, at 33 bytes an address.
+const MaxReplyBytes = 20 << 10
 
 // ErrFrameTooLarge means that a frame announced more bytes than its reader takes.
 var ErrFrameTooLarge = errors.New("frame is too large")
@@ -54,9 +54,10 @@ func ReadFrame(r io.Reader, buf []byte, limit int) ([]byte, error) {
 	return buf, err
 }
 
-// A Reply is the fate of one attempt to send a batch: a Status or an Err.
+// A Reply is the fate of one attempt to send a batch: a Status or an Err. That of a Query is an Answer or an Err.
 type Reply struct {
 	Status api.Verdict
+	Answer *api.ProbedAnswer
 	Err    *api.Error
 	// Forwarded says that the node does not lead the source's log, so the
 	// client's routing is out of date.
@@ -70,6 +71,9 @@ var verdicts = []api.Verdict{"", api.Saved, api.Duplicate, api.Late}
 
 // Append appends the reply's encoding to dst.
 func (r Reply) Append(dst []byte) []byte {
+	if r.Answer != nil {
+		return appendAnswer(append(dst, byte(Query)), r.Answer)
+	}
 	var forwarded byte
 	if r.Forwarded {
 		forwarded = 1
@@ -87,6 +91,10 @@ func (r Reply) Append(dst []byte) []byte {
 
 // ParseReply reads what Append wrote.
 func ParseReply(data []byte) (Reply, error) {
+	if len(data) > 0 && Kind(data[0]) == Query {
+		answer, err := parseAnswer(data[1:])
+		return Reply{Answer: answer}, err
+	}
 	if len(data) < 2 || int(data[0]) >= len(verdicts) || data[0] == 0 && (len(data) < 3 || len(data) < 3+int(data[2])) {
 		return Reply{}, errors.New("malformed reply")
 	}

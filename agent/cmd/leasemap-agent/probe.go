@@ -127,7 +127,7 @@ func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error)
 		return err
 	}
 	o.Log.Info("reporting calls", "source", o.Source)
-	if err := watcher.Run(ctx, sender, c); err != nil {
+	if err := watcher.Run(ctx, sender, sender); err != nil {
 		return errors.Join(err, sender.Stop())
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTimeout)

@@ -53,7 +53,7 @@ type Sink interface {
 	SetBlind(reason string) error
 }
 
-// A Cluster knows which addresses have a probe, as a client.Client does.
+// A Cluster knows which addresses have a probe, as a client.Probe does.
 type Cluster interface {
 	Probed(context.Context, *wire.ProbedQuery) (api.ProbedAnswer, error)
 }

@@ -69,9 +69,7 @@ func TestMain(m *testing.M) {
 // machine returns how many calls it decided wrongly, the greatest and last age of its oldest unchecked call,
 // and what its audit found.
 func (p play) machine(ctx context.Context, i int) string {
-	nodes := strings.Split(p.nodes, ",")
-	rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-	cluster, err := client.New(client.Config{Nodes: nodes})
+	cluster, err := client.New(client.Config{Nodes: strings.Split(p.nodes, ",")})
 	if err != nil {
 		return err.Error()
 	}
@@ -87,7 +85,9 @@ func (p play) machine(ctx context.Context, i int) string {
 	a := newAudit(Config{Source: fmt.Sprint("probe-", i), Log: slog.New(slog.DiscardHandler)}, time.Now().Add(-time.Minute))
 	a.setOwn(m.own)
 	r := reporter{fleet: Fleet{Probed: prefixes("10.0.0.0/8")}, lookup: func(e ends) (entry, bool) { return entry{e, e.reversed(), true}, true }, audit: a}
-	go a.run(ctx, cluster)
+	sender := cluster.NewSender(a.Source)
+	defer sender.Close()
+	go a.run(ctx, sender)
 
 	var (
 		flows      = make([]api.Flow, 0, 1)

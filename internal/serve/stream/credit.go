@@ -56,6 +56,10 @@ func (s *Server) takeMessage(st *stream, frame []byte, now time.Time) bool {
 		s.takeAsk(st, m.Ask, now)
 		return true
 	}
+	if m.Kind == wire.Query {
+		s.takeQuery(st, m.Batch)
+		return true
+	}
 	if !st.wake() {
 		return false
 	}

@@ -44,6 +44,8 @@ type Node interface {
 	Ingest(batch []byte, done func(wire.Reply))
 	IngestOnCredit(batch []byte, done func(wire.Reply))
 	Flush()
+	// Probed answers a wire.ProbedQuery, which it must not keep, and calls done once from anywhere.
+	Probed(query []byte, done func(api.ProbedAnswer, *api.Error))
 
 	LogOf(slot int) int
 	Room(log int, w *flowlog.Waiting) flowlog.Room
@@ -56,6 +58,7 @@ type Server struct {
 	poller *poller
 	done   chan struct{}
 	crowd  *crowd
+	inbox  inbox
 
 	mu      sync.Mutex
 	closed  bool

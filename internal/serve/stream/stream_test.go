@@ -24,6 +24,7 @@ import (
 // A node answers each batch as ingest says, and has the room that a test gives it.
 type node struct {
 	ingest  func(batch []byte, done func(wire.Reply))
+	probed  func(query []byte, done func(api.ProbedAnswer, *api.Error))
 	files   int // If set, it replaces the limit on connections.
 	streams *Server
 
@@ -36,6 +37,8 @@ func (n *node) Ingest(batch []byte, done func(wire.Reply))         { n.ingest(ba
 func (n *node) IngestOnCredit(batch []byte, done func(wire.Reply)) { n.ingest(batch, done) }
 func (n *node) Flush()                                             {}
 func (n *node) LogOf(int) int                                      { return 0 }
+
+func (n *node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) { n.probed(query, done) }
 
 func (n *node) Room(_ int, w *flowlog.Waiting) flowlog.Room {
 	n.mu.Lock()

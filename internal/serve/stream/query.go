@@ -1,0 +1,77 @@
+package stream
+
+import (
+	"sync"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// maxQueryBytes bounds the queries that wait, each with queryOverhead. It holds a node's share of
+	// a fleet that starts together, or 20 of the largest. Further ones are refused, and asked again.
+	maxQueryBytes = 24 << 20
+	queryOverhead = 1 << 10
+)
+
+// An inbox keeps the probes' queries off the loop, since one can take as long as a thousand batches.
+// One goroutine answers them for as long as any wait, so a round's queries share one waking.
+type inbox struct {
+	mu      sync.Mutex
+	waiting []query
+	// bytes includes those that are being answered.
+	bytes int
+}
+
+type query struct {
+	data *[]byte
+	done func(api.ProbedAnswer, *api.Error)
+}
+
+var queryBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s *Server) takeQuery(st *stream, data []byte) {
+	st.mu.Lock()
+	st.account.batches++
+	number := st.account.batches
+	st.mu.Unlock()
+	done := func(answer api.ProbedAnswer, refusal *api.Error) {
+		r := wire.Reply{Err: refusal}
+		if refusal == nil {
+			r.Answer = &answer
+		}
+		st.mu.Lock()
+		defer st.mu.Unlock()
+		st.noteLocked(number, r)
+		st.flushLocked()
+	}
+
+	in := &s.inbox
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.bytes+len(data) > maxQueryBytes {
+		done(api.ProbedAnswer{}, api.Errorf(api.CodeOverloaded, "too many probes are asking at once"))
+		return
+	}
+	if in.bytes == 0 {
+		go s.answerQueries()
+	}
+	buffer := queryBuffers.Get().(*[]byte)
+	*buffer = append((*buffer)[:0], data...)
+	in.waiting, in.bytes = append(in.waiting, query{buffer, done}), in.bytes+cap(*buffer)+queryOverhead
+}
+
+func (s *Server) answerQueries() {
+	in := &s.inbox
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for len(in.waiting) > 0 {
+		q := in.waiting[0]
+		in.waiting[0], in.waiting = query{}, in.waiting[1:]
+		in.mu.Unlock()
+		s.node.Probed(*q.data, q.done)
+		in.mu.Lock()
+		in.bytes -= cap(*q.data) + queryOverhead
+		queryBuffers.Put(q.data)
+	}
+}
