@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -149,14 +150,22 @@ func (as Addresses) whole() bool {
 	return len(as.six)%16 == 0 && (len(as.four) == 0 || as.four[len(as.four)-1] < 0x80)
 }
 
-// IPv4 yields the IPv4 addresses, as numbers.
-func (as Addresses) IPv4() iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		var ip, shift uint32
-		for _, b := range as.four {
-			if ip += uint32(b&0x7f) << shift; b >= 0x80 {
-				shift += 7
-			} else if shift = 0; !yield(ip) {
+// IPv4 yields the IPv4 addresses as numbers, some hundreds at a time in one slice.
+func (as Addresses) IPv4() iter.Seq[[]uint32] {
+	return func(yield func([]uint32) bool) {
+		var (
+			ips       [256]uint32
+			ip, shift uint32
+		)
+		for part := range slices.Chunk(as.four, len(ips)) {
+			n := uint32(0)
+			// No branch depends on a byte, since the processor can't guess a varint's length.
+			for _, b := range part {
+				more := uint32(b >> 7)
+				ip += uint32(b&0x7f) << (shift & 31)
+				ips[uint8(n)], n, shift = ip, n+1-more, (shift+7)&-more
+			}
+			if !yield(ips[:n]) {
 				return
 			}
 		}

@@ -101,13 +101,18 @@ func (s *search) exceptions(addresses wire.Addresses, steady *span, match func(s
 		}
 		return len(list) < api.MaxProbedExceptions
 	}
-	for ip := range addresses.IPv4() {
-		if !s.isSteady(ip) {
-			if a := fromIPv4(ip); !judge(a, s.find(a)) {
+	for ips := range addresses.IPv4() {
+		for ; len(ips) > 0; ips = ips[1:] {
+			if steady == nil {
+				ips = s.skipSteady(ips)
+			}
+			if ip := ips[0]; !s.isSteady(ip) {
+				if a := fromIPv4(ip); !judge(a, s.find(a)) {
+					return list
+				}
+			} else if steady != nil && !judge(fromIPv4(ip), *steady) {
 				return list
 			}
-		} else if steady != nil && !judge(fromIPv4(ip), *steady) {
-			return list
 		}
 	}
 	for a := range addresses.IPv6() {
@@ -149,6 +154,21 @@ func (s *search) isSteady(ip uint32) bool {
 		s.turnTo(ip)
 	}
 	return s.page.has(uint16(ip))
+}
+
+// skipSteady drops the first addresses while they are on the present page, but leaves at least one.
+// A loop this short overlaps its cache misses.
+func (s *search) skipSteady(ips []uint32) []uint32 {
+	page, block := s.page, s.block
+	if s.mixed {
+		return ips
+	}
+	for i, ip := range ips {
+		if ip>>16 != block || !page.has(uint16(ip)) {
+			return ips[i:]
+		}
+	}
+	return ips[len(ips)-1:]
 }
 
 func (s *search) turnTo(ip uint32) {
