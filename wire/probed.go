@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -63,7 +63,7 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 	return dst
 }
 
-// ParseProbedQuery returns a checked view of data, in a time that does not depend on its addresses.
+// ParseProbedQuery returns a checked view of data.
 func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 	r := cursor{rest: data}
 	if v := r.number(1); v != probedVersion {
@@ -127,47 +127,49 @@ func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
 
 // Addresses is a packed list. It is smallest, and is looked up fastest, if it ascends.
 type Addresses struct {
-	// four has a varint for each IPv4 address: how far it lies past the one before, modulo 2³².
+	// four has the IPv4 addresses in runs, each within one /16. A run is that block's number, how many
+	// addresses follow, and the low half of each, all in 2 bytes. The last run starts at last.
 	four, six []byte
-	last      uint32
+	last      int
 }
+
+const runHeaderBytes = 4
 
 // Add appends an address.
 func (as *Addresses) Add(a netip.Addr) {
-	ip := a.As16()
+	ip, le := a.As16(), binary.LittleEndian
 	if !a.Unmap().Is4() {
 		as.six = append(as.six, ip[:]...)
 		return
 	}
-	next := binary.BigEndian.Uint32(ip[12:])
-	as.four, as.last = binary.AppendUvarint(as.four, uint64(next-as.last)), next
+	block, run := binary.BigEndian.Uint16(ip[12:]), as.four[as.last:]
+	if len(run) == 0 || le.Uint16(run) != block || le.Uint16(run[2:]) == math.MaxUint16 {
+		as.last, as.four = len(as.four), append(le.AppendUint16(as.four, block), 0, 0)
+	}
+	as.four = le.AppendUint16(as.four, binary.BigEndian.Uint16(ip[14:]))
+	le.PutUint16(as.four[as.last+2:], uint16((len(as.four)-as.last-runHeaderBytes)/2))
 }
 
 // Size returns the list's length in bytes.
 func (as Addresses) Size() int { return len(as.four) + len(as.six) }
 
 func (as Addresses) whole() bool {
-	return len(as.six)%16 == 0 && (len(as.four) == 0 || as.four[len(as.four)-1] < 0x80)
+	rest := len(as.four)
+	for _, lows := range as.IPv4() {
+		rest -= runHeaderBytes + len(lows)
+	}
+	return rest == 0 && len(as.six)%16 == 0
 }
 
-// IPv4 yields the IPv4 addresses as numbers, some hundreds at a time in one slice.
-func (as Addresses) IPv4() iter.Seq[[]uint32] {
-	return func(yield func([]uint32) bool) {
-		var (
-			ips       [256]uint32
-			ip, shift uint32
-		)
-		for part := range slices.Chunk(as.four, len(ips)) {
-			n := uint32(0)
-			// No branch depends on a byte, since the processor can't guess a varint's length.
-			for _, b := range part {
-				more := uint32(b >> 7)
-				ip += uint32(b&0x7f) << (shift & 31)
-				ips[uint8(n)], n, shift = ip, n+1-more, (shift+7)&-more
-			}
-			if !yield(ips[:n]) {
+// IPv4 yields the IPv4 addresses in runs: the high half that they share, and their low halves, little-endian.
+func (as Addresses) IPv4() iter.Seq2[uint16, []byte] {
+	return func(yield func(uint16, []byte) bool) {
+		for b := as.four; len(b) >= runHeaderBytes; {
+			end := runHeaderBytes + 2*int(binary.LittleEndian.Uint16(b[2:]))
+			if end > len(b) || !yield(binary.LittleEndian.Uint16(b), b[runHeaderBytes:end]) {
 				return
 			}
+			b = b[end:]
 		}
 	}
 }
@@ -220,12 +222,19 @@ func (m Machine) Ranges() iter.Seq[MachineRange] {
 	return func(yield func(MachineRange) bool) {
 		r := cursor{rest: m}
 		for r.sized(); len(r.rest) > 0; {
-			flags, bits, size := r.number(1), r.number(1), 4
-			if flags&ipv6Flag != 0 {
-				size = 16
+			b, flags, prefix := r.rest, r.rest[0], netip.Prefix{}
+			switch {
+			case flags&ipv6Flag == 0 && len(b) >= 6:
+				prefix, r.rest = netip.PrefixFrom(netip.AddrFrom4([4]byte(b[2:])), int(b[1])), b[6:]
+			case len(b) >= 18:
+				prefix, r.rest = netip.PrefixFrom(netip.AddrFrom16([16]byte(b[2:])), int(b[1])), b[18:]
+			default:
+				r.rest = nil
 			}
-			ip, _ := netip.AddrFromSlice(r.take(size))
-			if !yield(MachineRange{netip.PrefixFrom(ip, int(bits)).Masked(), flags&ownFlag != 0, flags&localFlag != 0}) {
+			if !prefix.IsSingleIP() {
+				prefix = prefix.Masked()
+			}
+			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0}) {
 				return
 			}
 		}

@@ -33,7 +33,9 @@ const (
 type probes struct {
 	lane     platform.Lane
 	gathered atomic.Pointer[gathered]
-	// unstored is the lane's own. It has a log for as long as an entry is on its way there.
+	// The rest is the lane's own. Count is how many were last gathered.
+	count int
+	// unstored has a log for as long as an entry is on its way there.
 	unstored map[replica.GroupID]*descriptions
 }
 
@@ -124,12 +126,13 @@ func (n *Node) gatherProbes() {
 	asked := n.env.Uptime()
 	askLogs(n, flowlog.MethodProbes, nil, func(byLog []flowlog.ProbeListing, _ error) {
 		n.probes.lane.Do(func() {
-			all, whole := flowlog.GatherProbes(byLog)
+			all, whole := flowlog.GatherProbes(byLog, n.probes.count+n.probes.count/16)
 			view := n.View()
 			if !whole || view == nil {
 				n.probes.lane.After(gatherRetry, n.gatherProbes)
 				return
 			}
+			n.probes.count = len(all)
 			clock, _ := cluster{n}.Clock()
 			every := probed.Every(running(all), time.Duration(clock-view.FinalBefore))
 			n.probes.gathered.Store(&gathered{probed.NewTable(all, clock.Add(-every-probed.Slack)), asked, every})

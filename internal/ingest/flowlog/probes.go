@@ -48,7 +48,13 @@ type ProbeListing struct {
 }
 
 func (s *state) listProbes() ProbeListing {
-	l := ProbeListing{Slots: make([]byte, wire.Slots)}
+	size := 0
+	for _, src := range s.Sources {
+		if src.Machine != nil {
+			size += len(src.Name) + len(src.Machine) + probed.OverheadBytes
+		}
+	}
+	l := ProbeListing{Probes: make([]byte, 0, size), Slots: make([]byte, wire.Slots)}
 	for slot, listed := range s.listedSlots() {
 		if listed {
 			l.Slots[slot] = 1
@@ -65,9 +71,10 @@ func (s *state) listProbes() ProbeListing {
 	return l
 }
 
-// GatherProbes is as Gather, for probes.
-func GatherProbes(listings []ProbeListing) (probes []probed.Probe, whole bool) {
+// GatherProbes is as Gather, for about the expected number of probes.
+func GatherProbes(listings []ProbeListing, expected int) (probes []probed.Probe, whole bool) {
 	var listed [wire.Slots]byte
+	probes = make([]probed.Probe, 0, expected)
 	for _, l := range listings {
 		var err error
 		if probes, err = probed.AppendList(probes, l.Probes); err != nil || len(l.Slots) != wire.Slots {

@@ -22,6 +22,9 @@ type Probe struct {
 	Stopped, Quiet bool
 }
 
+// OverheadBytes is the most that Append adds to a probe's name and machine.
+const OverheadBytes = 25
+
 // Append appends the probe to a list that goes from a flow log to a node.
 func (p Probe) Append(list []byte) []byte {
 	list = packed.Append(packed.AppendString(list, p.Source), uint64(len(p.Machine)))

@@ -3,6 +3,7 @@ package probed
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"sync"
@@ -101,16 +102,17 @@ func (s *search) exceptions(addresses wire.Addresses, steady *span, match func(s
 		}
 		return len(list) < api.MaxProbedExceptions
 	}
-	for ips := range addresses.IPv4() {
-		for ; len(ips) > 0; ips = ips[1:] {
-			if steady == nil {
-				ips = s.skipSteady(ips)
-			}
-			if ip := ips[0]; !s.isSteady(ip) {
-				if a := fromIPv4(ip); !judge(a, s.find(a)) {
+	for block, lows := range addresses.IPv4() {
+		if steady == nil && s.allSteady(block, lows) {
+			continue
+		}
+		for ; len(lows) > 0; lows = lows[2:] {
+			low := binary.LittleEndian.Uint16(lows)
+			if a := fromHalves(block, low); !s.pageOf(a, block).has(low) {
+				if !judge(a, s.find(a)) {
 					return list
 				}
-			} else if steady != nil && !judge(fromIPv4(ip), *steady) {
+			} else if steady != nil && !judge(a, *steady) {
 				return list
 			}
 		}
@@ -128,15 +130,11 @@ type search struct {
 	scope    api.Scope
 	networks [2]*network // The shared one, and the scope's.
 	finders  [2]finder
-	// page is that of block, which is a /16, unless mixed says that this is in both networks.
-	block uint32
-	page  *page
-	mixed bool
 }
 
 func newSearch(networks index, scope api.Scope) *search {
 	shared, local := networks[""], cmp.Or(networks[scope.Network], &network{})
-	return &search{scope: scope, networks: [2]*network{shared, local}, finders: [2]finder{{ranges: &shared.ranges}, {ranges: &local.ranges}}, block: 1 << 16}
+	return &search{scope: scope, networks: [2]*network{shared, local}, finders: [2]finder{{ranges: &shared.ranges}, {ranges: &local.ranges}}}
 }
 
 func (s *search) place(a netip.Addr) int {
@@ -149,35 +147,15 @@ func (s *search) place(a netip.Addr) int {
 // find leaves out the steady ranges.
 func (s *search) find(a netip.Addr) span { return s.finders[s.place(a)].find(keyOf(a)) }
 
-func (s *search) isSteady(ip uint32) bool {
-	if ip>>16 != s.block || s.mixed {
-		s.turnTo(ip)
-	}
-	return s.page.has(uint16(ip))
+func (s *search) pageOf(a netip.Addr, block uint16) *page {
+	return s.networks[s.place(a)].steady[uint32(block)]
 }
 
-// skipSteady drops the first addresses while they are on the present page, but leaves at least one.
-// A loop this short overlaps its cache misses.
-func (s *search) skipSteady(ips []uint32) []uint32 {
-	page, block := s.page, s.block
-	if s.mixed {
-		return ips
-	}
-	for i, ip := range ips {
-		if ip>>16 != block || !page.has(uint16(ip)) {
-			return ips[i:]
-		}
-	}
-	return ips[len(ips)-1:]
-}
-
-func (s *search) turnTo(ip uint32) {
-	a := fromIPv4(ip)
-	if ip>>16 != s.block {
-		block := netip.PrefixFrom(a, 16)
-		s.block, s.mixed = ip>>16, slices.ContainsFunc(s.scope.Local, func(p netip.Prefix) bool { return p.Bits() > 16 && p.Overlaps(block) })
-	}
-	s.page = s.networks[s.place(a)].steady[uint16(s.block)]
+// allSteady is true of nearly every run. It may be false for a block that is in both networks.
+func (s *search) allSteady(block uint16, lows []byte) bool {
+	whole := netip.PrefixFrom(fromHalves(block, 0), 16)
+	mixed := slices.ContainsFunc(s.scope.Local, func(p netip.Prefix) bool { return p.Bits() > 16 && p.Overlaps(whole) })
+	return !mixed && s.pageOf(whole.Addr(), block).hasAll(lows)
 }
 
 func (s span) of(a netip.Addr) api.ProbedAddress {
