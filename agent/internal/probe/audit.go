@@ -22,6 +22,9 @@ const (
 	// ranges may wait. The cluster says what the most is.
 	askGap     = time.Second
 	askTimeout = 5 * time.Second
+	// A large fleet asks at multiples of askTogether on the clock. A node then wakes once for
+	// many queries, and its table is in the processor's cache for all but the first.
+	askTogether = time.Second
 	// stateWithin is how long after a call its own probe has stated its range, even if the
 	// call was a handshake with no answer.
 	stateWithin = handshakeWait + askGap
@@ -182,6 +185,9 @@ func (a *audit) run(ctx context.Context, cluster Cluster) {
 			next, retry, spread = rand.N(every), askGap, 2*every
 		default:
 			retry = askGap
+		}
+		if err == nil && every > probed.MinEvery {
+			next = time.Until(time.Now().Add(next).Truncate(askTogether))
 		}
 		due := time.After(next)
 		if !wait.For(ctx, min(next, askGap)) {
