@@ -103,12 +103,17 @@ func (s *search) exceptions(addresses wire.Addresses, steady *span, match func(s
 		return len(list) < api.MaxProbedExceptions
 	}
 	for block, lows := range addresses.IPv4() {
-		if steady == nil && s.allSteady(block, lows) {
+		page, mixed := s.pageOf(fromHalves(block, 0)), s.isMixed(block)
+		if steady == nil && !mixed && page.hasAll(lows) { // As nearly all are.
 			continue
 		}
 		for ; len(lows) > 0; lows = lows[2:] {
 			low := binary.LittleEndian.Uint16(lows)
-			if a := fromHalves(block, low); !s.pageOf(a, block).has(low) {
+			a := fromHalves(block, low)
+			if mixed {
+				page = s.pageOf(a)
+			}
+			if !page.has(low) {
 				if !judge(a, s.find(a)) {
 					return list
 				}
@@ -147,15 +152,16 @@ func (s *search) place(a netip.Addr) int {
 // find leaves out the steady ranges.
 func (s *search) find(a netip.Addr) span { return s.finders[s.place(a)].find(keyOf(a)) }
 
-func (s *search) pageOf(a netip.Addr, block uint16) *page {
-	return s.networks[s.place(a)].steady[uint32(block)]
+func (s *search) pageOf(a netip.Addr) *page {
+	ip := a.As4()
+	return s.networks[s.place(a)].steady[uint32(binary.BigEndian.Uint16(ip[:]))]
 }
 
-// allSteady is true of nearly every run. It may be false for a block that is in both networks.
-func (s *search) allSteady(block uint16, lows []byte) bool {
-	whole := netip.PrefixFrom(fromHalves(block, 0), 16)
-	mixed := slices.ContainsFunc(s.scope.Local, func(p netip.Prefix) bool { return p.Bits() > 16 && p.Overlaps(whole) })
-	return !mixed && s.pageOf(whole.Addr(), block).hasAll(lows)
+// isMixed reports whether a /16 is partly in each network.
+func (s *search) isMixed(block uint16) bool {
+	return slices.ContainsFunc(s.scope.Local, func(p netip.Prefix) bool {
+		return p.Bits() > 16 && p.Overlaps(netip.PrefixFrom(fromHalves(block, 0), 16))
+	})
 }
 
 func (s span) of(a netip.Addr) api.ProbedAddress {

@@ -75,6 +75,36 @@ func TestTableEqualsASearchOfEveryRange(t *testing.T) {
 	}
 }
 
+func TestOneStrangerIsFoundAnywhereAmongSteadyCallers(t *testing.T) {
+	machine := func(prefix string, local bool) wire.Machine {
+		return wire.NewMachine("east", []wire.MachineRange{{Prefix: netip.MustParsePrefix(prefix), Local: local}})
+	}
+	table := NewTable([]Probe{{Source: "a", Machine: machine("10.0.0.0/17", false), Since: 1}, {Source: "b", Machine: machine("10.1.0.0/16", true), Since: 1}}, 1)
+	scope := func(local string) api.Scope {
+		return api.Scope{Network: "east", Local: []netip.Prefix{netip.MustParsePrefix(local)}}
+	}
+	for stranger, scope := range map[string]api.Scope{
+		"10.0.128.0": {}, "10.2.0.1": {}, "10.1.0.1": {}, "10.0.200.1": scope("10.1.0.0/16"), "10.0.99.1": scope("10.0.99.0/24"),
+	} {
+		for _, callers := range []int{1, 2, 3, 4, 5, 8, 11, 1<<16 + 2} {
+			for at := max(0, callers-11); at < callers; at++ {
+				q := wire.ProbedQuery{Source: "p", WatchingSince: 1, Since: 2, Machine: wire.NewMachine("", nil)}
+				for i := range callers {
+					if i == at {
+						q.Left.Add(netip.MustParseAddr(stranger))
+					} else {
+						q.Left.Add(fromHalves(10<<8, uint16(i%20_000)))
+					}
+				}
+				q, err := wire.ParseProbedQuery(q.Append(nil))
+				if got := table.Answer(&q, scope).Left; err != nil || len(got) != 1 || got[0].Address.String() != stranger {
+					t.Fatalf("with %s at %d of %d, got %v, %v", stranger, at, callers, got, err)
+				}
+			}
+		}
+	}
+}
+
 func FuzzQuery(f *testing.F) {
 	q := wire.ProbedQuery{Source: "p", WatchingSince: 1, Machine: wire.NewMachine("", []wire.MachineRange{{Prefix: netip.MustParsePrefix("10.0.0.0/24")}})}
 	q.Left.Add(netip.MustParseAddr("10.0.0.7"))

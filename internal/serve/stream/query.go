@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"runtime"
 	"sync"
 
 	"github.com/leasemap/leasemap/api"
@@ -12,15 +13,18 @@ const (
 	// a fleet that starts together, or 20 of the largest. Further ones are refused, and asked again.
 	maxQueryBytes = 24 << 20
 	queryOverhead = 1 << 10
+	// queriesEach is how many may wait for each goroutine: more than a node's share of one second's.
+	queriesEach = 128
 )
 
 // An inbox keeps the probes' queries off the loop, since one can take as long as a thousand batches.
-// One goroutine answers them for as long as any wait, so a round's queries share one waking.
+// A goroutine answers them for as long as any wait, so a round's queries share one waking. Others
+// join it when a fleet starts, and its addresses are not yet quick to look up.
 type inbox struct {
 	mu      sync.Mutex
 	waiting []query
 	// bytes includes those that are being answered.
-	bytes int
+	bytes, goroutines int
 }
 
 type query struct {
@@ -53,7 +57,8 @@ func (s *Server) takeQuery(st *stream, data []byte) {
 		done(api.ProbedAnswer{}, api.Errorf(api.CodeOverloaded, "too many probes are asking at once"))
 		return
 	}
-	if in.bytes == 0 {
+	if len(in.waiting) >= in.goroutines*queriesEach && in.goroutines < max(1, runtime.GOMAXPROCS(0)/2) {
+		in.goroutines++
 		go s.answerQueries()
 	}
 	buffer := queryBuffers.Get().(*[]byte)
@@ -74,4 +79,5 @@ func (s *Server) answerQueries() {
 		in.bytes -= cap(*q.data) + queryOverhead
 		queryBuffers.Put(q.data)
 	}
+	in.goroutines--
 }

@@ -1,0 +1,34 @@
+package client
+
+import (
+	"encoding/json"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func TestAFleetAsksAllSeedsForTheRoutingAndKeepsNoConnection(t *testing.T) {
+	var (
+		asked [3]atomic.Int64
+		seeds []string
+	)
+	for i := range asked {
+		seeds = append(seeds, node(t, func(w http.ResponseWriter, r *http.Request) {
+			if asked[i].Add(1); !r.Close {
+				t.Error("the connection is kept")
+			}
+			_ = json.NewEncoder(w).Encode(api.Routing{})
+		}))
+	}
+	const clients = 150
+	for range clients {
+		connect(t, Config{Nodes: seeds}).router.awaitFirst(t.Context())
+	}
+	for i := range asked {
+		if got := asked[i].Load(); got < clients/10 { // Chance does that once in 10¹⁰ runs.
+			t.Errorf("seed %d was asked by %d of %d clients", i, got, clients)
+		}
+	}
+}
