@@ -23,7 +23,7 @@ import (
 )
 
 // A play runs the reporters and audits of many machines against a real cluster, with made-up
-// calls. It sends no flows. Its parts are processes, since each probe has its own connection.
+// calls. Each has its stream, but sends no flows on it. Its parts are processes, since each probe has its own connection.
 type play struct {
 	probes, part int
 	// routePerPod gives each pod a route, and not each machine one range.

@@ -6,10 +6,10 @@ const (
 	// MinEvery is the time between a probe's queries in a small fleet, where its progress waits
 	// for them. Answers warn of a probe that is 20 s behind.
 	MinEvery = 10 * time.Second
-	// MaxEvery is under the 100 s for which a client keeps an idle connection.
+	// MaxEvery is under the time for which an idle stream or HTTP connection is kept.
 	MaxEvery = 80 * time.Second
 	// fleetQueries is how many queries a whole fleet makes in a second. Each costs a node
-	// a few tenths of a millisecond, mostly in waking up.
+	// about a tenth of a millisecond.
 	fleetQueries = 250
 	// Slack is how much longer than the time between queries a call may take to be judged.
 	Slack = 20 * time.Second
