@@ -127,27 +127,29 @@ func (p play) machine(ctx context.Context, i int) string {
 }
 
 // run starts all probes together, and kills control's leader once they are steady. It returns
-// the cores that the nodes used until then, beyond those that they use when idle.
-func (p play) run(t testing.TB, start, steady, after time.Duration) (cores, worstLag, lastLag float64) {
+// its figures by name. Node-cores is what the nodes used until then, beyond what they used before the probes
+// began. That varies with the machine's load, so the nodes are also compared with an idle cluster beside them, if there is one.
+func (p play) run(t testing.TB, beside []*rig.Process, start, steady, after time.Duration) map[string]float64 {
 	cluster := rig.StartCluster(t)
-	coresOver := func(d time.Duration) (used float64) {
-		for _, n := range cluster.Nodes {
-			used -= n.CPUTime(t).Seconds()
+	cpu := func(nodes []*rig.Process) (used time.Duration) {
+		for _, n := range nodes {
+			used += n.CPUTime(t)
 		}
-		time.Sleep(d)
-		for _, n := range cluster.Nodes {
-			used += n.CPUTime(t).Seconds()
-		}
-		return used / d.Seconds()
+		return used
 	}
-	idle := coresOver(steady / 8)
+	coresOver := func(d time.Duration) (used, usedBeside float64) {
+		ours, theirs := cpu(cluster.Nodes), cpu(beside)
+		time.Sleep(d)
+		return float64(cpu(cluster.Nodes)-ours) / float64(d), float64(cpu(beside)-theirs) / float64(d)
+	}
+	idle, _ := coresOver(steady / 8)
 	var parts []*rig.Process
 	for part := range playParts {
 		settings := fmt.Sprintf(playFormat, p.probes, part, p.routePerPod, p.callers, cluster.To(), int((start + steady + after).Seconds()))
 		parts = append(parts, rig.Start(t, "env", playVariable+"="+settings, os.Args[0]))
 	}
-	time.Sleep(start)
-	cores = coresOver(steady) - idle
+	starting, _ := coresOver(start)
+	cores, idleBeside := coresOver(steady)
 
 	status, err := cluster.Status(t.Context())
 	rig.Check(t, err)
@@ -161,7 +163,10 @@ func (p play) run(t testing.TB, start, steady, after time.Duration) (cores, wors
 		rig.Check(t, part.Wait())
 		lines = append(lines, strings.Split(strings.TrimSpace(part.Output()), "\n")...)
 	}
-	var wrong []string
+	var (
+		wrong             []string
+		worstLag, lastLag float64
+	)
 	for _, line := range lines {
 		var (
 			i, mistakes int
@@ -180,12 +185,14 @@ func (p play) run(t testing.TB, start, steady, after time.Duration) (cores, wors
 	if len(wrong) > 0 || len(lines) != p.probes {
 		t.Errorf("%d of %d probes went wrong, such as %q", len(wrong), len(lines), wrong[:min(3, len(wrong))])
 	}
-	return cores, worstLag, lastLag
+	return map[string]float64{
+		"node-cores": cores - idle, "cores-over-idle-cluster": cores - idleBeside, "starting-cores": starting - idle, "worst-lag-s": worstLag, "last-lag-s": lastLag,
+	}
 }
 
 func TestProbesStartTogetherAndLoseControlsLeader(t *testing.T) {
 	t.Parallel()
-	play{probes: 200, callers: 1000}.run(t, 0, 10*time.Second, 50*time.Second)
+	play{probes: 200, callers: 1000}.run(t, nil, 0, 10*time.Second, 50*time.Second)
 }
 
 // BenchmarkFleet plays Kestrel's machines. It needs about 6 cores and 35 GB of memory.
@@ -197,10 +204,9 @@ func BenchmarkFleet(b *testing.B) {
 	} {
 		b.Run(fmt.Sprint("callers=", p.callers), func(b *testing.B) {
 			p.probes = machines
-			cores, worst, last := p.run(b, 90*time.Second, 80*time.Second, 100*time.Second)
-			b.ReportMetric(cores, "node-cores")
-			b.ReportMetric(worst, "worst-lag-s")
-			b.ReportMetric(last, "last-lag-s")
+			for unit, figure := range p.run(b, rig.StartCluster(b).Nodes, 90*time.Second, 80*time.Second, 100*time.Second) {
+				b.ReportMetric(figure, unit)
+			}
 		})
 	}
 }

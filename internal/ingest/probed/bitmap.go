@@ -18,6 +18,11 @@ func fromHalves(high, low uint16) netip.Addr {
 	return netip.AddrFrom4([4]byte{byte(high >> 8), byte(high), byte(low >> 8), byte(low)})
 }
 
+func blockOf(a netip.Addr) uint16 {
+	ip := a.As4()
+	return binary.BigEndian.Uint16(ip[:])
+}
+
 // add reports false for a range that it can't hold.
 func (b *bitmap) add(p netip.Prefix, pagesLeft *int) bool {
 	if !p.Addr().Is4() || p.Bits() < 16 {

@@ -41,14 +41,19 @@ func NewTable(probes []Probe, steadyBy hop.Time) *Table {
 // An index has each network by its name.
 type index map[string]*network
 
-// A network has a range either in steady or in ranges.
+// A network has a range either in steady or in ranges. Young also has those of the latter whose
+// probes still run, and youngest has for each of its pages when the last of them began.
+// So a fleet that starts together is quick to look up as soon as it has.
 type network struct {
-	steady bitmap
+	steady, young bitmap
+	youngest      map[uint16]hop.Time
 	ranges
 }
 
+func newNetwork() *network { return &network{youngest: map[uint16]hop.Time{}} }
+
 func newIndex(probes []Probe, steadyBy hop.Time) index {
-	shared, pagesLeft := &network{}, maxPages
+	shared, pagesLeft, youngPagesLeft := newNetwork(), maxPages, maxPages
 	networks := index{"": shared}
 	for _, p := range probes {
 		s, name := span{p.Since, hop.Forever}, p.Machine.Network()
@@ -56,7 +61,7 @@ func newIndex(probes []Probe, steadyBy hop.Time) index {
 			s.until = max(p.Since, p.Reached)
 		}
 		if networks[name] == nil {
-			networks[name] = &network{}
+			networks[name] = newNetwork()
 		}
 		own, steady := networks[name], !p.Stopped && p.Since <= steadyBy
 		for r := range p.Machine.Ranges() {
@@ -67,12 +72,21 @@ func newIndex(probes []Probe, steadyBy hop.Time) index {
 			if !steady || !in.steady.add(r.Prefix, &pagesLeft) {
 				in.add(r.Prefix, s)
 			}
+			if !steady && !p.Stopped && in.young.add(r.Prefix, &youngPagesLeft) {
+				block := blockOf(r.Prefix.Addr())
+				in.youngest[block] = max(in.youngest[block], p.Since)
+			}
 		}
 	}
 	for _, n := range networks {
 		n.sort()
 	}
 	return networks
+}
+
+// hasAll is true only if all of a run's addresses have had a probe since a time.
+func (n *network) hasAll(block uint16, lows []byte, since hop.Time) bool {
+	return n.steady[uint32(block)].hasAll(lows) || n.youngest[block] <= since && n.young[uint32(block)].hasAll(lows)
 }
 
 // Has reports whether the table has this description of a source's machine.
@@ -84,7 +98,7 @@ func (t *Table) Answer(q *wire.ProbedQuery, scope api.Scope) api.ProbedAnswer {
 	if since < t.steadyBy && q.Left.Size()+q.Reported.Size() > 0 {
 		networks = t.exact()
 	}
-	s := newSearch(networks, scope)
+	s := newSearch(networks, scope, since)
 	steady := span{t.steadyBy, hop.Forever}
 	return api.ProbedAnswer{
 		Left:     s.exceptions(q.Left, nil, func(found span) bool { return found.since > since || found.until != hop.Forever }),
@@ -103,15 +117,16 @@ func (s *search) exceptions(addresses wire.Addresses, steady *span, match func(s
 		return len(list) < api.MaxProbedExceptions
 	}
 	for block, lows := range addresses.IPv4() {
-		page, mixed := s.pageOf(fromHalves(block, 0)), s.isMixed(block)
-		if steady == nil && !mixed && page.hasAll(lows) { // As nearly all are.
+		in, mixed := s.networks[s.place(fromHalves(block, 0))], s.isMixed(block)
+		if steady == nil && !mixed && in.hasAll(block, lows, s.since) { // As is nearly always so.
 			continue
 		}
+		page := in.steady[uint32(block)]
 		for ; len(lows) > 0; lows = lows[2:] {
 			low := binary.LittleEndian.Uint16(lows)
 			a := fromHalves(block, low)
 			if mixed {
-				page = s.pageOf(a)
+				page = s.networks[s.place(a)].steady[uint32(block)]
 			}
 			if !page.has(low) {
 				if !judge(a, s.find(a)) {
@@ -133,13 +148,14 @@ func (s *search) exceptions(addresses wire.Addresses, steady *span, match func(s
 // A search looks up the addresses of one scope, and is fastest while they ascend.
 type search struct {
 	scope    api.Scope
+	since    hop.Time
 	networks [2]*network // The shared one, and the scope's.
 	finders  [2]finder
 }
 
-func newSearch(networks index, scope api.Scope) *search {
+func newSearch(networks index, scope api.Scope, since hop.Time) *search {
 	shared, local := networks[""], cmp.Or(networks[scope.Network], &network{})
-	return &search{scope: scope, networks: [2]*network{shared, local}, finders: [2]finder{{ranges: &shared.ranges}, {ranges: &local.ranges}}}
+	return &search{scope: scope, since: since, networks: [2]*network{shared, local}, finders: [2]finder{{ranges: &shared.ranges}, {ranges: &local.ranges}}}
 }
 
 func (s *search) place(a netip.Addr) int {
@@ -151,11 +167,6 @@ func (s *search) place(a netip.Addr) int {
 
 // find leaves out the steady ranges.
 func (s *search) find(a netip.Addr) span { return s.finders[s.place(a)].find(keyOf(a)) }
-
-func (s *search) pageOf(a netip.Addr) *page {
-	ip := a.As4()
-	return s.networks[s.place(a)].steady[uint32(binary.BigEndian.Uint16(ip[:]))]
-}
 
 // isMixed reports whether a /16 is partly in each network.
 func (s *search) isMixed(block uint16) bool {

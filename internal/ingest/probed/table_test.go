@@ -30,7 +30,11 @@ func slowSpan(probes []Probe, network string, a netip.Addr) (s span) {
 }
 
 func TestTableEqualsASearchOfEveryRange(t *testing.T) {
-	scope := api.Scope{Network: "east", Local: []netip.Prefix{netip.MustParsePrefix("10.0.1.0/24")}}
+	matchesEveryRange(t, api.Scope{Network: "east", Local: []netip.Prefix{netip.MustParsePrefix("10.0.1.0/24")}})
+	matchesEveryRange(t, api.Scope{}) // No /16 is in two networks, so whole runs are looked up at once.
+}
+
+func matchesEveryRange(t *testing.T, scope api.Scope) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		address := func() netip.Addr {
