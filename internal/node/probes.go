@@ -124,7 +124,7 @@ func (n *Node) storeDescriptions(log replica.GroupID) {
 
 func (n *Node) gatherProbes() {
 	asked := n.env.Uptime()
-	askLogs(n, flowlog.MethodProbes, nil, func(byLog []flowlog.ProbeListing, _ error) {
+	askLogs(n, flowlog.MethodProbes, nil, func(byLog [][]byte, _ error) {
 		n.probes.lane.Do(func() {
 			all, whole := flowlog.GatherProbes(byLog, n.probes.count+n.probes.count/16)
 			view := n.View()

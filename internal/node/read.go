@@ -57,7 +57,7 @@ func (n *Node) callShard(g replica.GroupID, to replica.Target, q shard.Question,
 }
 
 // askLogs calls the leader of every flow log, and gives done their answers in order,
-// with a zero in place of each that failed.
+// with a zero in place of each that failed. If T is []byte, they are not decoded.
 func askLogs[T any](n *Node, method uint8, request []byte, done func([]T, error)) {
 	logs := n.count(logKind)
 	if logs == 0 {
@@ -68,7 +68,10 @@ func askLogs[T any](n *Node, method uint8, request []byte, done func([]T, error)
 	var answered atomic.Int64
 	for i := range logs {
 		n.Host().Call(logGroup(i), replica.Leader, method, request, readTimeout, func(reply []byte, err error) {
-			if errs[i] = err; err == nil {
+			errs[i] = err
+			if raw, isRaw := any(&answers[i]).(*[]byte); err == nil && isRaw {
+				*raw = reply
+			} else if err == nil {
 				errs[i] = codec.Decode(reply, &answers[i])
 			}
 			if answered.Add(1) == int64(logs) {

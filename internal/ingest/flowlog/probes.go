@@ -41,47 +41,46 @@ func (s *state) describeMachines(c *describeCommand) {
 	}
 }
 
-// A ProbeListing is one log's probes, and the slots that it has all the probes of.
-type ProbeListing struct {
-	Probes []byte
-	Slots  []byte // 1 for each of them.
-}
-
-func (s *state) listProbes() ProbeListing {
-	size := 0
+// listProbes gives a byte for each slot, which is 1 if the log has all its probes, and then the probes.
+// That is megabytes in a large fleet, so it is written once and then read in place.
+func (s *state) listProbes() []byte {
+	size := wire.Slots
 	for _, src := range s.Sources {
 		if src.Machine != nil {
 			size += len(src.Name) + len(src.Machine) + probed.OverheadBytes
 		}
 	}
-	l := ProbeListing{Probes: make([]byte, 0, size), Slots: make([]byte, wire.Slots)}
+	list := make([]byte, wire.Slots, size)
 	for slot, listed := range s.listedSlots() {
 		if listed {
-			l.Slots[slot] = 1
+			list[slot] = 1
 		}
 	}
 	for _, src := range s.Sources {
 		if src.Machine != nil {
-			l.Probes = probed.Probe{
+			list = probed.Probe{
 				Source: src.Name, Machine: src.Machine, Since: src.ProbedSince, Reached: src.reached(),
 				Stopped: src.Stopped(), Quiet: s.Uptime-src.AdvancedAt >= quietAfter,
-			}.Append(l.Probes)
+			}.Append(list)
 		}
 	}
-	return l
+	return list
 }
 
-// GatherProbes is as Gather, for about the expected number of probes.
-func GatherProbes(listings []ProbeListing, expected int) (probes []probed.Probe, whole bool) {
+// GatherProbes is as Gather, for about the expected number of probes. They share the listings' memory.
+func GatherProbes(listings [][]byte, expected int) (probes []probed.Probe, whole bool) {
 	var listed [wire.Slots]byte
 	probes = make([]probed.Probe, 0, expected)
 	for _, l := range listings {
+		if len(l) < wire.Slots {
+			return nil, false
+		}
 		var err error
-		if probes, err = probed.AppendList(probes, l.Probes); err != nil || len(l.Slots) != wire.Slots {
+		if probes, err = probed.AppendList(probes, l[wire.Slots:]); err != nil {
 			return nil, false
 		}
 		for slot := range listed {
-			listed[slot] |= l.Slots[slot]
+			listed[slot] |= l[slot]
 		}
 	}
 	return probes, !slices.Contains(listed[:], 0)
