@@ -25,6 +25,9 @@ const (
 	pollEvery, pollPerLog = 250 * time.Millisecond, 5 * time.Millisecond
 	// A log's notes are up to date for notesLast after it had none left.
 	notesLast = 4 * time.Second
+	// The judge works for about one part in restShare of the time at most. That is by the clock,
+	// so it takes less of a node whose cores are contended.
+	restShare = 3
 
 	// The usual hops are the maxUsualHops busiest of the last usualSpan that has settled. They
 	// are read again once a watermark has moved on by a third of what they cover, or by relearnAfter.
@@ -117,8 +120,8 @@ type hinter struct {
 	// usual is nil while there are too few settled flows to go by.
 	usual *character.Usual
 	logs  []notesCursor
-	// The notes lack some flows from before missedBefore. One of those may be a pair's only real flow.
-	missedBefore hop.Time
+	// The judge has worked for so long since the last tick.
+	worked time.Duration
 
 	// The usual hops were last read at the view learned, and had so much watched time. They
 	// are not read again before restUntil.
@@ -130,13 +133,19 @@ type hinter struct {
 
 // A notesCursor is how far one log's notes have been taken.
 type notesCursor struct {
-	through            uint64
-	asking, lacksUsual bool
+	through                  uint64
+	asking, lacksUsual, busy bool
 	// wholeUntil is when they stop being up to date.
 	wholeUntil time.Duration
 }
 
 func (h *hinter) tick() {
+	if rest := restShare*h.worked - pollEvery; rest > 0 {
+		h.worked = 0
+		h.lane.After(min(rest, notesLast), h.tick)
+		return
+	}
+	h.worked = 0
 	h.lane.After(max(pollEvery, time.Duration(len(h.logs))*pollPerLog), h.tick)
 	view := h.n.View()
 	if view == nil {
@@ -146,16 +155,28 @@ func (h *hinter) tick() {
 		h.giveWay()
 	}
 	h.judge.Seek(h.n.Leases(), view.Position, view.SettledBefore)
-	if !h.learning && h.outdated(view) && h.n.env.Uptime() >= h.restUntil {
+	starved := h.starved()
+	if !h.learning && !starved && h.outdated(view) && h.n.env.Uptime() >= h.restUntil {
 		h.learning = true
 		h.learner.Do(func() { h.learn(view) })
 	}
 	h.logs = append(h.logs, make([]notesCursor, max(0, len(view.Active)-len(h.logs)))...)
 	for log := range h.logs {
-		if h.usual != nil && !h.logs[log].asking {
+		if h.usual != nil && !h.logs[log].asking && (!starved || h.logs[log].busy) {
 			h.poll(log)
 		}
 	}
+}
+
+// starved reports whether a log that this node leads is behind. The judge then leaves it the CPU,
+// and asks only the busy logs, which have no notes, whether they still are.
+func (h *hinter) starved() bool {
+	for log, c := range h.logs {
+		if leader, _ := h.n.Host().Leader(logGroup(log)); c.busy && leader == h.n.Host().Status().Node {
+			return true
+		}
+	}
+	return false
 }
 
 // giveWay frees the evidence, which takes hundreds of megabytes, before flows have to be refused.
@@ -189,11 +210,13 @@ func (h *hinter) poll(log int) {
 			if c.asking = false; err != nil || h.usual == nil || codec.Decode(reply, &r) != nil {
 				return
 			}
-			h.missedBefore = max(h.missedBefore, r.MissedBefore)
+			began := h.n.env.Uptime()
+			h.judge.Miss(r.MissedBefore)
 			for i := range r.Pages {
 				h.judge.Take(&r.Pages[i])
 			}
-			if c.through, c.lacksUsual = r.Through, r.LacksUsual; !r.Behind {
+			h.worked += h.n.env.Uptime() - began
+			if c.through, c.lacksUsual, c.busy = r.Through, r.LacksUsual, r.Busy; !r.Behind {
 				c.wholeUntil = h.n.env.Uptime() + notesLast
 			}
 		})
@@ -274,8 +297,6 @@ func (h *hinter) answer(request []byte, arrived time.Duration) ([]byte, error) {
 		return codec.Append(nil, character.Verdicts{}), nil
 	}
 	v := h.judge.Answer(q)
-	view := h.n.View()
-	v.Whole = view != nil && max(q.From, view.SettledBefore) >= h.missedBefore &&
-		!slices.ContainsFunc(h.logs, func(c notesCursor) bool { return c.wholeUntil < now })
+	v.Whole = v.Whole && !slices.ContainsFunc(h.logs, func(c notesCursor) bool { return c.wholeUntil < now })
 	return codec.Append(nil, v), nil
 }

@@ -35,6 +35,8 @@ type Judge struct {
 	leases   Leases
 	position lease.Position
 	settled  interval
+	// The evidence lacks some flows from before missedBefore. One of those may be a pair's only real flow.
+	missedBefore interval
 
 	usual *Usual
 	// established says which services have a usual hop, and so a character.
@@ -129,11 +131,23 @@ func (j *Judge) Seek(leases Leases, v lease.Position, settled hop.Time) {
 	j.leases, j.position, j.settled = leases, v, intervalOf(settled)
 }
 
+// Miss says that some flows from before a time will be in no notes.
+func (j *Judge) Miss(before hop.Time) {
+	if before > 0 {
+		j.miss(intervalOf(before - 1))
+	}
+}
+
+func (j *Judge) miss(i interval) { j.missedBefore = max(j.missedBefore, i+1) }
+
 // Take adds a page to the evidence.
 func (j *Judge) Take(p *Page) {
 	i := p.Interval
 	if i >= j.first+keptIntervals {
 		j.forget(i + forgetAtOnce - keptIntervals)
+	}
+	if i < j.first || p.StrayWeight > 1 {
+		j.miss(i)
 	}
 	if i < max(j.first, j.settled) {
 		return
@@ -202,7 +216,7 @@ func (j *Judge) takeStrays(i interval, weight int) {
 	for k := range strays {
 		s := &strays[k]
 		witnesses[k] = witness{i, [2]tenantID{j.tenantOf(&s.ends[0], keys[k][0], i), j.tenantOf(&s.ends[1], keys[k][1], i)}}
-		pairs[k] = j.pairFor(s.hop)
+		pairs[k] = j.pairFor(s.hop, i)
 	}
 	for k, w := range witnesses[:len(strays)] {
 		for _, id := range w.ends {
@@ -247,14 +261,14 @@ func (j *Judge) blame(s *stray, w witness, weight int) {
 }
 
 // pairFor returns the pair that a hop leads to, or nil for a relay, which is no edge.
-func (j *Judge) pairFor(k hop.Key) *pair {
+func (j *Judge) pairFor(k hop.Key, i interval) *pair {
 	switch {
 	case k.Caller().Middlebox():
 		return nil
 	case k.Callee().Middlebox():
-		return j.pairOf(firstHopOf(k), j.forwarding.Follow(k).Callee)
+		return j.pairOf(firstHopOf(k), j.forwarding.Follow(k).Callee, i)
 	}
-	return j.pairOf(firstHopOf(k), k.Callee().Service())
+	return j.pairOf(firstHopOf(k), k.Callee().Service(), i)
 }
 
 func (j *Judge) tenantOf(e *End, key tenantKey, i interval) tenantID {
@@ -268,7 +282,7 @@ func (j *Judge) tenantOf(e *End, key tenantKey, i interval) tenantID {
 }
 
 // pairOf returns nil if a new pair does not fit.
-func (j *Judge) pairOf(first firstHop, callee hop.ServiceID) *pair {
+func (j *Judge) pairOf(first firstHop, callee hop.ServiceID, i interval) *pair {
 	short := j.shortcut(first)
 	if short.pair != nil && short.first == first && short.callee == callee {
 		return short.pair
@@ -281,6 +295,7 @@ func (j *Judge) pairOf(first firstHop, callee hop.ServiceID) *pair {
 	at, found := slices.BinarySearch(c.firsts, first)
 	if !found {
 		if j.pairs == maxPairs {
+			j.miss(i)
 			return nil
 		}
 		j.pairs++

@@ -204,3 +204,34 @@ func TestGhostIsLabelledBesideANewPathOfItsPair(t *testing.T) {
 		t.Errorf("the gateway's ways are %x, want %x alone", through.Labelled, want)
 	}
 }
+
+func TestNoGhostsInRangesWithStraysThatTheJudgeLacks(t *testing.T) {
+	for name, lose := range map[string]func(*town, *character.Judge){
+		"passed over": func(_ *town, j *character.Judge) { j.Miss(querytest.Ago(50)) },
+		"too old": func(w *town, j *character.Judge) {
+			for _, ago := range []int{-90, 50} {
+				notes := character.NewNotes(w.usual, 0)
+				notes.AddStray(querytest.Ago(ago), w.hop("s0", "s22"), &character.End{}, &character.End{})
+				j.Take(&notes.Pages(1)[0])
+			}
+		},
+		"sampled": func(w *town, j *character.Judge) {
+			few := *w.usual
+			few.StrayShare = 0.1
+			notes := character.NewNotes(&few, 0)
+			notes.AddStray(querytest.Ago(50), w.hop("s0", "s22"), &character.End{}, &character.End{})
+			j.Take(&notes.Pages(1)[0])
+		},
+	} {
+		w := newTown()
+		w.play(func(hop.Time) {})
+		j := w.judge(0)
+		whole := func(ago int) bool {
+			return j.Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any, From: querytest.Ago(ago)}).Whole
+		}
+		before := whole(60)
+		if lose(w, j); !before || whole(60) || !whole(40) {
+			t.Errorf("%s: it was whole: %v; it is with those flows: %v; and after them: %v", name, before, whole(60), whole(40))
+		}
+	}
+}

@@ -24,8 +24,8 @@ type Question struct {
 type Verdicts struct {
 	// Labelled has the records of each pair with a label, in order.
 	Labelled []byte
-	// Judging says that there are settled windows to go by, and Whole that every flow log's
-	// notes are up to date. Without those, a flow that no suspect explains may have been missed.
+	// Judging says that there are settled windows to go by, and Whole that the judge has every
+	// stray of the range's open windows. Without those, a flow that no suspect explains may have been missed.
 	Judging, Whole bool
 	// Restless says that the fleet's calls change too fast for any pair to be called a ghost.
 	Restless bool
@@ -59,7 +59,7 @@ type Witness struct {
 
 // Answer gives the verdicts as the evidence now stands.
 func (j *Judge) Answer(q Question) Verdicts {
-	v := Verdicts{Judging: j.usual != nil, Restless: j.restless()}
+	v := Verdicts{Judging: j.usual != nil, Whole: max(intervalOf(q.From), j.settled) >= j.missedBefore, Restless: j.restless()}
 	if q.Callee != collapse.Any && !q.Through {
 		j.answer(&v, q, q.Callee, j.callees.Get(q.Callee))
 		return v

@@ -114,6 +114,7 @@ func (l *leader) tick() {
 	if !l.ready(view, leases) {
 		return
 	}
+	l.notebook.offer()
 	l.workers.dispatch()
 	if len(l.m.state.Pending) < maxPending || l.delivery.delivered.Number > l.m.state.Delivered.Number {
 		l.count(view)

@@ -22,6 +22,10 @@ const (
 	replayAge, maxReread = time.Minute, 40_000_000
 	// judgeLimit is how long notes are taken for a judge that has stopped asking.
 	judgeLimit = 10 * time.Second
+	// A log is busy, and takes no notes, while a count has waited for busyCounting or corrections
+	// have been behind for busyCorrecting. That is half of what stops ingest, and of what a
+	// correction may take in a fault. A block without notes keeps ghosts unlabelled until it settles.
+	busyCounting, busyCorrecting = maxUndelivered / 2, 5 * time.Second
 )
 
 // A NotesRequest asks for the notes on the blocks after one, or on all if that is 0.
@@ -38,6 +42,8 @@ type NotesReply struct {
 	Through uint64
 	// Behind says that flows after those have been counted, and LacksUsual that the request's is not known.
 	Behind, LacksUsual bool
+	// Busy says that the log is behind with its own work, and takes no notes.
+	Busy bool
 	// MissedBefore is after every flow of the blocks that were passed over, or 0.
 	MissedBefore hop.Time
 }
@@ -90,12 +96,16 @@ func (n *notebook) add(first uint64, pages []character.Page) {
 	n.offer()
 }
 
-// offer stops the workers' notes while they would not be fetched.
+func (n *notebook) busy() bool {
+	return n.l.delivery.uncountedFor() > busyCounting || n.l.corrections.lag() > busyCorrecting
+}
+
+// offer stops the workers' notes while they would not be fetched, or would hold up counts or corrections.
 func (n *notebook) offer() {
 	if n.l.now()-n.askedAt > judgeLimit {
 		n.usual, n.pages, n.bytes = nil, nil, 0
 	}
-	if n.bytes < maxNoteBytes {
+	if n.bytes < maxNoteBytes && !n.busy() {
 		n.offered.Store(n.usual)
 	} else {
 		n.offered.Store(nil)
@@ -122,11 +132,12 @@ func (n *notebook) serve(request []byte, reply func([]byte, error)) {
 		}
 	}
 	n.offer()
-	r := NotesReply{Through: req.After, LacksUsual: n.usual == nil || n.usual.Version != req.Version}
-	bytes, replay := 0, n.inReplay()
-	for _, k := range n.wanted() {
+	r := NotesReply{Through: req.After, LacksUsual: n.usual == nil || n.usual.Version != req.Version, Busy: n.busy()}
+	blocks, bytes := n.wanted(), 0
+	passOver := len(blocks) - len(n.toReread(blocks))
+	for i, k := range blocks {
 		pages, has := n.pages[k.First]
-		if !has && (replay || !n.counted(k)) || bytes >= replyNoteBytes {
+		if !has && (i >= passOver || !n.counted(k)) || bytes >= replyNoteBytes {
 			r.Behind = has || n.counted(k)
 			break
 		}
@@ -148,33 +159,46 @@ func (n *notebook) inReplay() bool {
 	return false
 }
 
-func (n *notebook) counted(k block) bool { return k.Step <= n.l.delivery.delivered.Number }
+// counted reports whether a shard may have a block's flows.
+func (n *notebook) counted(k block) bool {
+	d := &n.l.delivery
+	o := d.find(k.Step)
+	return k.Step <= max(d.delivered.Number, d.inherited) || o != nil && o.parts != nil
+}
 
-// wanted returns, in order, the blocks after the cursor that have flows in open windows.
+// wanted returns, in order, the blocks after the cursor that may have flows in open windows.
 func (n *notebook) wanted() (blocks []block) {
 	view, _ := n.l.m.cfg.Cluster.View()
 	all := n.l.m.state.Blocks
-	all = all[sort.Search(len(all), func(i int) bool { return all[i].First > n.cursor }):]
-	var unnoted int64
-	for i := len(all) - 1; i >= 0 && unnoted < maxReread && view != nil; i-- {
-		if k := &all[i]; k.Flows > 0 && k.Latest >= view.SettledBefore {
-			blocks = append(blocks, *k)
-			if _, has := n.pages[k.First]; !has {
-				unnoted += k.Flows
-			}
+	for _, k := range all[sort.Search(len(all), func(i int) bool { return all[i].First > n.cursor }):] {
+		if k.Flows > 0 && (view == nil || k.Latest >= view.SettledBefore) {
+			blocks = append(blocks, k)
 		}
 	}
-	slices.Reverse(blocks)
 	return blocks
 }
 
+// toReread returns the last of some blocks: those that are read again if they lack notes.
+func (n *notebook) toReread(blocks []block) []block {
+	if !n.inReplay() {
+		return nil
+	}
+	from := len(blocks)
+	for unnoted := int64(0); from > 0 && unnoted < maxReread; from-- {
+		if _, has := n.pages[blocks[from-1].First]; !has {
+			unnoted += blocks[from-1].Flows
+		}
+	}
+	return blocks[from:]
+}
+
 // reread takes notes on the first block that lacks them, and goes on to the next. It rests
-// as long as it works, and not at all while counting is behind.
+// as long as it works, and not at all while the log is behind.
 func (n *notebook) reread() {
-	if n.rereading || n.usual == nil || !n.inReplay() || n.l.delivery.uncountedFor() > backlogUndelivered {
+	if n.rereading || n.usual == nil || n.l.delivery.uncountedFor() > backlogUndelivered || n.busy() {
 		return
 	}
-	blocks := n.wanted()
+	blocks := n.toReread(n.wanted())
 	i := slices.IndexFunc(blocks, func(k block) bool { _, has := n.pages[k.First]; return !has })
 	if i < 0 || i > 0 && n.bytes >= maxNoteBytes || !n.counted(blocks[i]) || !n.usual.Covers(blocks[i].Latest) {
 		return
