@@ -19,6 +19,8 @@ type ProbedAnswer struct {
 	AgeSeconds float64 `json:"age_seconds"`
 	// EverySeconds is how often each probe should ask.
 	EverySeconds float64 `json:"every_seconds"`
+	// PublishedDigest changes when the set of ports that any machine forwards does.
+	PublishedDigest uint32 `json:"published_digest"`
 	// Left has the addresses left to other probes that did not have one all the time.
 	Left []ProbedAddress `json:"left"`
 	// Reported has the addresses taken to have no probe that did have one.

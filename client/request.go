@@ -73,13 +73,16 @@ func jsonRequest(path string, body any) (request, error) {
 // askAny returns the first answer or firm refusal of any node. A node that is starting,
 // stopping or slow gives stale answers, so one of those first gets a second opinion.
 func (c *Client) askAny(ctx context.Context, r request, answer any) error {
+	return c.askInTurn(ctx, c.router.inOrder(), r, answer)
+}
+
+func (c *Client) askInTurn(ctx context.Context, nodes []string, r request, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	type reply struct {
 		body []byte
 		err  error
 	}
-	nodes := c.router.inOrder()
 	replies := make(chan reply, len(nodes))
 	var failures []error
 	var stale []byte

@@ -19,7 +19,7 @@ const (
 	// MaxProbedAddresses of any kind fit each list of a ProbedQuery.
 	MaxProbedAddresses = 1 << 16
 	maxListBytes       = 16 * MaxProbedAddresses
-	// MaxMachineRanges bounds a Machine, at 37 KB.
+	// MaxMachineRanges bounds a Machine's ranges, at 37 KB.
 	MaxMachineRanges = 2048
 
 	probedVersion = 1
@@ -84,7 +84,7 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 }
 
 func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
-	dst = varint.Append(dst, uint64(a.AgeSeconds*1e9), uint64(a.EverySeconds*1e9))
+	dst = varint.Append(dst, uint64(a.AgeSeconds*1e9), uint64(a.EverySeconds*1e9), uint64(a.PublishedDigest))
 	for _, list := range [][]api.ProbedAddress{a.Left, a.Reported} {
 		dst = varint.Append(dst, uint64(len(list)))
 		for _, e := range list {
@@ -103,7 +103,7 @@ func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 
 func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
 	r := varint.Reader{Rest: data}
-	a := &api.ProbedAnswer{AgeSeconds: float64(r.Uint()) / 1e9, EverySeconds: float64(r.Uint()) / 1e9}
+	a := &api.ProbedAnswer{AgeSeconds: float64(r.Uint()) / 1e9, EverySeconds: float64(r.Uint()) / 1e9, PublishedDigest: uint32(r.Uint())}
 	readTime := func() (t time.Time) {
 		if nanos := (&cursor{rest: r.Bytes(8)}).time(); nanos != 0 {
 			t = time.Unix(0, nanos).UTC()
@@ -185,7 +185,7 @@ func (as Addresses) IPv6() iter.Seq[netip.Addr] {
 	}
 }
 
-// A Machine is the packed list of the ranges whose calls one probe reports.
+// A Machine is the packed list of the ranges whose calls one probe reports, and its Forwarding.
 type Machine []byte
 
 // A MachineRange is one of them.
@@ -197,7 +197,7 @@ type MachineRange struct {
 
 // NewMachine packs ranges. Network names the one that the Local ones are in.
 func NewMachine(network string, ranges []MachineRange) Machine {
-	m := appendSized(nil, network)
+	m := appendSized(appendSized(nil, network), "")
 	for _, r := range ranges {
 		var flags byte
 		if r.Own {
@@ -214,14 +214,33 @@ func NewMachine(network string, ranges []MachineRange) Machine {
 	return m
 }
 
+func (m Machine) split() (network, forwarding []byte, ranges cursor) {
+	ranges.rest = m
+	network = ranges.sized()
+	forwarding = ranges.sized()
+	return network, forwarding, ranges
+}
+
+// WithForwarding returns a copy that has f.
+func (m Machine) WithForwarding(f *Forwarding) Machine {
+	network, _, ranges := m.split()
+	return append(appendSized(appendSized(nil, string(network)), string(f.Append(nil))), ranges.rest...)
+}
+
+// Forwarding returns what WithForwarding was given.
+func (m Machine) Forwarding() Forwarding {
+	_, forwarding, _ := m.split()
+	f, _ := ParseForwarding(forwarding) // It was checked with its query.
+	return f
+}
+
 // Network returns the name of the network of the Local ranges.
 func (m Machine) Network() string { return string((&cursor{rest: m}).sized()) }
 
 // Ranges yields the ranges. A malformed one has no valid Prefix.
 func (m Machine) Ranges() iter.Seq[MachineRange] {
 	return func(yield func(MachineRange) bool) {
-		r := cursor{rest: m}
-		for r.sized(); len(r.rest) > 0; {
+		for _, _, r := m.split(); len(r.rest) > 0; {
 			b, flags, prefix := r.rest, r.rest[0], netip.Prefix{}
 			switch {
 			case flags&ipv6Flag == 0 && len(b) >= 6:
@@ -242,10 +261,14 @@ func (m Machine) Ranges() iter.Seq[MachineRange] {
 }
 
 func (m Machine) check() error {
-	head, ranges := cursor{rest: m}, 0
-	if len(head.sized()) > api.MaxNameBytes || head.short {
+	network, forwarding, rest := m.split()
+	if len(network) > api.MaxNameBytes || rest.short {
 		return errProbed
 	}
+	if _, err := ParseForwarding(forwarding); err != nil {
+		return err
+	}
+	ranges := 0
 	for r := range m.Ranges() {
 		if !r.Prefix.IsValid() {
 			return errProbed

@@ -18,8 +18,6 @@ items:
       LEASEMAP_PROBED: ""
       # The callers inside those ranges that have no probe, such as 10.0.3.0/24.
       LEASEMAP_UNPROBED: ""
-      # The node ports and host ports, such as 30000-32767,8080. Empty means 30000-32767.
-      LEASEMAP_PUBLISHED: ""
       # Text to put before this cluster's service names, such as east/.
       LEASEMAP_SERVICE_PREFIX: ""
   - apiVersion: v1

@@ -18,11 +18,10 @@ import (
 )
 
 const (
-	// Each node reads all probes' machines from the flow logs gathersPerQuery times between
-	// a probe's queries, but at most each gatherEvery. It tries again after gatherRetry.
-	gathersPerQuery = 8
-	gatherEvery     = 3 * time.Second
-	gatherRetry     = 500 * time.Millisecond
+	// Each node reads all probes' machines from the flow logs in each probed.Round. It tries again
+	// after gatherRetry, and what it has read is stale once it has missed gatherMisses rounds.
+	gatherRetry  = 500 * time.Millisecond
+	gatherMisses = 3
 	// maxUnstoredBytes bounds the descriptions that wait for one log: about 5,000 usual ones.
 	// Further probes are refused, and try again.
 	maxUnstoredBytes = 1 << 20
@@ -48,6 +47,7 @@ type descriptions struct {
 
 type gathered struct {
 	*probed.Table
+	forwards *probed.Forwards
 	// at is the uptime at which the logs were asked.
 	at time.Duration
 	// every is the time between a probe's queries.
@@ -72,6 +72,7 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 		return
 	}
 	answer := known.Answer(&q, scope)
+	answer.PublishedDigest = known.forwards.Digest
 	finish := func(refusal *api.Error) {
 		answer.AgeSeconds, answer.EverySeconds = (n.env.Uptime() - known.at).Seconds(), known.every.Seconds()
 		done(answer, refusal)
@@ -84,6 +85,17 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 	}
 	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine), Missed: missed}
 	n.probes.lane.Do(func() { n.describe(d, finish) })
+}
+
+// Forwards answers from memory a query that has passed its Check.
+func (n *Node) Forwards(q *api.ForwardsQuery) (api.ForwardsAnswer, *api.Error) {
+	known := n.probes.gathered.Load()
+	if known == nil {
+		return api.ForwardsAnswer{}, errStarting
+	}
+	answer, age := known.forwards.Answer(q), n.env.Uptime()-known.at
+	answer.AgeSeconds, answer.Stale = age.Seconds(), age > gatherMisses*probed.Round(known.every)
+	return answer, nil
 }
 
 func (n *Node) describe(d flowlog.Description, done func(*api.Error)) {
@@ -135,9 +147,9 @@ func (n *Node) gatherProbes() {
 			n.probes.count = len(all)
 			clock, _ := cluster{n}.Clock()
 			every := probed.Every(running(all), time.Duration(clock-view.FinalBefore))
-			n.probes.gathered.Store(&gathered{probed.NewTable(all, clock.Add(-every-probed.Slack)), asked, every})
+			n.probes.gathered.Store(&gathered{probed.NewTable(all, clock.Add(-every-probed.Slack)), probed.NewForwards(all), asked, every})
 			n.retireDeparted(all)
-			n.probes.lane.After(max(gatherEvery, every/gathersPerQuery), n.gatherProbes)
+			n.probes.lane.After(probed.Round(every), n.gatherProbes)
 		})
 	})
 }

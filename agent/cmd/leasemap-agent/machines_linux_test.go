@@ -31,15 +31,20 @@ const (
 	probedRanges = "--probed=192.168.0.0/29,10.244.0.0/16,10.0.0.0/24"
 
 	// Each probed machine has a network plugin's rules, and either kube-proxy or plainProxy.
-	// Pods keep their addresses on the way to the ports from 30000 to 30999, as some plugins have them do to all.
 	masquerade = `table ip plugin {
-		chain postrouting { type nat hook postrouting priority 100; tcp dport 30000-30999 accept; ip saddr 10.244.0.0/16 ip daddr != 10.244.0.0/16 masquerade; }
+		chain postrouting { type nat hook postrouting priority 100; ip saddr 10.244.0.0/16 ip daddr != 10.244.0.0/16 masquerade; }
 	}`
 	plainProxy = `table ip proxy {
 		chain services { ip daddr 10.96.0.11 tcp dport 80 dnat to 10.244.2.9:8080; }
 		chain prerouting { type nat hook prerouting priority -100; jump services; }
 		chain output { type nat hook output priority -100; jump services; }
 	}`
+	// publishedPorts are b's. The last is refused.
+	publishedPorts = `table ip published { chain prerouting {
+		type nat hook prerouting priority -100
+		ip daddr 192.168.0.2 meta l4proto { tcp, udp } th dport { 8080, 30080, 31080 } dnat to 10.244.2.9:8080
+		ip daddr 192.168.0.2 tcp dport 30081 dnat to 10.244.2.9:81
+	}; }`
 	dropAll = `table ip firewall { chain input { type filter hook input priority 0; policy drop; }; }`
 )
 
@@ -50,6 +55,7 @@ type fleet struct {
 	*rig.Cluster
 	t            *testing.T
 	agent        string
+	lan          rig.Bridge
 	a, b         *host
 	legacy       *workload
 	cart, web    *workload // On a, and on b.
@@ -92,7 +98,7 @@ func (f *fleet) begin(probeFlags ...string) {
 func newUnprobedFleet(t *testing.T) *fleet {
 	t.Parallel()
 	lan := rig.NewMachine(t).Bridge("192.168.0.254/24")
-	f := &fleet{t: t, Cluster: rig.StartCluster(t), agent: rig.Build(t, "agent", "leasemap-agent"), want: map[string]int64{}, failed: map[string]int64{}}
+	f := &fleet{t: t, lan: lan, Cluster: rig.StartCluster(t), agent: rig.Build(t, "agent", "leasemap-agent"), want: map[string]int64{}, failed: map[string]int64{}}
 	f.scheduler = f.NewLeaseSource("scheduler")
 	newHost := func(name, address, pods string) *host {
 		h := &host{workload: f.place(lan, "node:"+name, address), name: name, dir: t.TempDir()}
@@ -282,6 +288,10 @@ func (f *fleet) playADay() {
 	f.call(f.cart, "192.168.0.1:30080", "search", 3)
 	f.call(f.web, searchNodePort, "search", 4)
 	f.call(f.web, "192.168.0.1:30080", "search", 5)
+	// From one machine's Docker container to another's, by a port that Docker publishes.
+	f.place(f.b.Bridge("172.18.0.1/16"), "registry", "172.18.0.2").Serve("172.18.0.2:5000")
+	f.b.Nft(`table ip published { chain prerouting { type nat hook prerouting priority -100; ip daddr 192.168.0.2 tcp dport 5000 dnat to 172.18.0.2:5000; }; }`)
+	f.call(builder, "192.168.0.2:5000", "registry", 4)
 	// Ports in that range that are not forwarded.
 	search.Serve("10.244.2.6:30001")
 	f.legacy.Serve("192.168.0.9:31001")
@@ -340,24 +350,17 @@ func (f *fleet) playADay() {
 	}
 	round()
 	round()
-	for _, w := range f.wantMap().Windows {
-		if len(w.Notices) > 0 {
-			t.Errorf("nothing was missed, and yet %+v", w)
-		}
-	}
+	wantNoNotice(t, f.wantMap())
 
 	// Each probe restarts in turn, while the other's machine goes on calling.
-	var missed time.Time
+	var missed []time.Time
 	for h, caller := range map[*host]*workload{f.a: f.web, f.b: f.cart} {
 		rig.Check(t, h.probe.Stop(syscall.SIGTERM))
 		f.call(caller, checkoutService, "checkout", 3)
 		f.call(caller, "192.168.0.2:9100", "node:b", 3)
-		if h == f.a {
-			f.call(f.cart, searchNodePort, "search", 3)
-		} else { // Only b's probe could say where this leads.
-			missed = time.Now()
-			f.cart.Call(searchNodePort, 3)
-		}
+		// Only a's probe could say who makes these, and only b's where they lead.
+		missed = append(missed, time.Now())
+		f.cart.Call(searchNodePort, 3)
 		f.startProbes(h)
 		f.call(f.cart, searchNodePort, "search", 3)
 	}
@@ -366,7 +369,10 @@ func (f *fleet) playADay() {
 	rig.Check(t, err)
 	f.expect("cart -> metrics", 1, 0)
 	round()
-	wantLossNoticed(t, f.wantMap(), missed)
+	final := f.wantMap()
+	for _, at := range missed {
+		wantLossNoticed(t, final, at)
+	}
 
 	answer, err := f.Edges(t.Context(), client.Query{From: f.began, Callee: "empty"})
 	if err != nil || !answer.UnreadySince.Equal(unready[0].Time) {
@@ -377,6 +383,7 @@ func (f *fleet) playADay() {
 func TestCallsAcrossMachinesCountOnceWhileNodesFail(t *testing.T) {
 	f := newFleet(t)
 	f.b.Serve("192.168.0.2:9100")
+	f.b.Nft(publishedPorts)
 	// Each job has a route of its own.
 	const jobs = 50
 	f.b.Run("ip route add 10.0.0.0/24 via 192.168.0.1")
@@ -391,6 +398,7 @@ func TestCallsAcrossMachinesCountOnceWhileNodesFail(t *testing.T) {
 		}
 		f.call(f.cart, checkoutService, "checkout", 5)
 		f.call(f.cart, "192.168.0.2:9100", "node:b", 5)
+		f.call(f.cart, "192.168.0.2:8080", "checkout", 5)
 		f.call(f.web, checkoutService, "checkout", 5)
 		f.call(f.legacy, "10.244.2.9:8080", "checkout", 5)
 	})
@@ -443,27 +451,74 @@ func TestCallerWithNoProbeInsideTheRangesIsNamed(t *testing.T) {
 	wantLossNoticed(t, answer, missed)
 }
 
-func TestPublishedPortThatHidesAnEndCountsOnceAndIsNamed(t *testing.T) {
-	t.Parallel()
-	for words, play := range map[string]func(*fleet){
-		"list port 8080 in --published":        func(f *fleet) { f.call(f.cart, "192.168.0.2:8080", "node:b", 2) },
-		"failed calls to 192.168.0.2:30081":    func(f *fleet) { f.fail(f.cart, "192.168.0.2:30081", "node:b") },
-		"from 10.244.1.7 to 192.168.0.2:31080": func(f *fleet) { f.cart.Call("192.168.0.2:31080", 2); f.expect("node:a -> checkout", 2, 0) },
-		"datagrams to 192.168.0.2:30080":       func(f *fleet) { f.cart.Datagram("192.168.0.2:30080"); f.expect("cart -> node:b", 1, 0) },
-	} {
-		t.Run(strings.Fields(words)[0], func(t *testing.T) {
-			f := newFleet(t)
-			f.checkout.Sink("10.244.2.9:8080")
-			f.b.Nft(`table ip published { chain prerouting {
-				type nat hook prerouting priority -100
-				ip daddr 192.168.0.2 meta l4proto { tcp, udp } th dport { 8080, 30080, 31080 } dnat to 10.244.2.9:8080
-				ip daddr 192.168.0.2 tcp dport 30081 dnat to 10.244.2.9:81
-			}; }`)
-			called := time.Now()
-			play(f)
-			wantBlind(t, f.wantMap(), called, words)
-		})
+func wantNoNotice(t *testing.T, answer api.EdgesAnswer) {
+	t.Helper()
+	for _, w := range answer.Windows {
+		if len(w.Notices) > 0 {
+			t.Errorf("nothing was missed, and yet %+v", w)
+		}
 	}
+}
+
+func TestCallToAnotherMachinesPublishedPortIsOneEdge(t *testing.T) {
+	f := newFleet(t)
+	f.checkout.Sink("10.244.2.9:8080")
+	f.b.Nft(publishedPorts)
+	f.a.Nft("insert rule ip plugin postrouting tcp dport 31080 accept")
+	f.call(f.cart, "192.168.0.2:8080", "checkout", 2)
+	f.call(f.cart, "192.168.0.2:31080", "checkout", 3) // It is not masqueraded.
+	f.fail(f.cart, "192.168.0.2:30081", "checkout")
+	f.cart.Datagram("192.168.0.2:30080")
+	f.expect("cart -> checkout", 1, 0)
+
+	// A server with no probe, inside --probed, that listens on a node port's number.
+	f.place(f.lan, "archive", "192.168.0.5").Serve("192.168.0.5:30080")
+	f.call(f.cart, "192.168.0.5:30080", "archive", 4)
+
+	// b's probe sees this handshake succeed, and a's never sees the answer.
+	f.b.Nft(`table ip lossy { chain postrouting { type filter hook postrouting priority 300; tcp sport 30080 drop; }; }`)
+	f.fail(f.cart, "192.168.0.2:30080", "checkout")
+	wantNoNotice(t, f.wantMap())
+}
+
+func TestPublishedPortIsFollowedThroughChangesAndRestarts(t *testing.T) {
+	f := newFleet(t)
+	f.b.Nft(publishedPorts)
+	f.call(f.cart, "192.168.0.2:8080", "checkout", 2)
+	// The port goes to another container, and the first one's address to a new tenant.
+	time.Sleep(2 * time.Second)
+	f.place(f.b.pods, "search", "10.244.2.6").Serve("10.244.2.6:8080")
+	f.b.Nft("insert rule ip published prerouting tcp dport 8080 dnat to 10.244.2.6:8080")
+	f.remove(f.checkout)
+	f.place(f.b.pods, "mailer", "10.244.2.9")
+	f.call(f.cart, "192.168.0.2:8080", "search", 3)
+	// a's probe asks only after b's next run has described its machine.
+	time.Sleep(time.Second)
+	rig.Check(t, f.a.probe.Signal(syscall.SIGSTOP))
+	rig.Check(t, f.b.probe.Stop(syscall.SIGTERM))
+	f.startProbes(f.b)
+	rig.Check(t, f.a.probe.Signal(syscall.SIGCONT))
+	f.wantMap()
+
+	f.call(f.cart, "192.168.0.2:8080", "search", 4)
+	rig.Check(t, f.a.probe.Stop(syscall.SIGTERM))
+	f.wantMap()
+}
+
+func TestPortThatBeginsToBeForwardedIsNoticedAndThenFollowed(t *testing.T) {
+	f := newFleet(t)
+	f.call(f.cart, checkoutService, "checkout", 1) // So a's probe knows that nobody forwards 8080.
+	f.wantMap()
+	f.b.Nft(publishedPorts)
+	f.a.Nft("insert rule ip plugin postrouting tcp dport 8080 accept") // A masqueraded call would wait even so.
+	called := time.Now()
+	f.call(f.cart, "192.168.0.2:8080", "node:b", 2)
+	rig.Eventually(t, func() error {
+		answer, err := f.Edges(t.Context(), client.Query{From: f.began})
+		return rig.Unless(slices.ContainsFunc(answer.Warnings, func(w api.Warning) bool { return w.Code == "probe_blind" }), "%v, %+v", err, answer.Warnings)
+	})
+	f.call(f.cart, "192.168.0.2:8080", "checkout", 3)
+	wantLossNoticed(t, f.wantMap(), called)
 }
 
 func TestProbedMachineOutsideTheRangesIsNamed(t *testing.T) {

@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,8 +28,6 @@ const (
 	heapLimit = 80 << 20
 	// privateRanges are where a fleet's machines usually are.
 	privateRanges = "10.0.0.0/8,172.16.0.0/12,192.168.0.0/16,100.64.0.0/10,fc00::/7"
-	// nodePorts are Kubernetes' own default.
-	nodePorts = "30000-32767"
 	// logEvery is the least time between two complaints about sending.
 	logEvery = 10 * time.Second
 )
@@ -40,8 +35,8 @@ const (
 type probeOptions struct {
 	sourceFlags
 	probe.Config
-	node, probed, unprobed, published string
-	spoolBytes                        int64
+	node, probed, unprobed string
+	spoolBytes             int64
 }
 
 func newProbeCommand() *cobra.Command {
@@ -56,9 +51,9 @@ connection carries packets. The source is the opener, and the destination is the
 after NAT.
 
 The caller's machine reports a call. Of those from other machines, it reports only the
-ones from outside --probed, or inside --unprobed. A connection to a port in --published
-is reported by the machine that has the port. Give every probe the same lists. If they
-prove wrong, answers warn and name an address or a port.
+ones from outside --probed, or inside --unprobed. Give every probe the same ranges. If
+they prove wrong, answers warn and name an address. A call to a port that another machine
+forwards, such as a NodePort, waits until that machine's probe has said where it led.
 
 It needs CAP_NET_ADMIN and the machine's network namespace. While it runs it keeps
 nftables tables named leasemap, which copy packet headers to it. They alter no packet
@@ -78,7 +73,6 @@ their windows.`,
 	flags.StringVar(&o.node, "node", host, "this machine's `NAME`, which goes into the default source name")
 	flags.StringVar(&o.probed, "probed", cmp.Or(os.Getenv("LEASEMAP_PROBED"), privateRanges), "`CIDR,...` of the machines that have a probe, and of their containers (or $LEASEMAP_PROBED)")
 	flags.StringVar(&o.unprobed, "unprobed", os.Getenv("LEASEMAP_UNPROBED"), "`CIDR,...` inside --probed that have none (or $LEASEMAP_UNPROBED)")
-	flags.StringVar(&o.published, "published", cmp.Or(os.Getenv("LEASEMAP_PUBLISHED"), nodePorts), "`PORT,FIRST-LAST,...` that machines forward to containers (or $LEASEMAP_PUBLISHED)")
 	flags.StringVar(&o.Namespace, "netns", "", "watch the network namespace at this `PATH`, and not the probe's own")
 	flags.DurationVar(&o.Sweep, "sweep", probe.DefaultSweep, "how often a busy connection is reported again")
 	flags.IntVar(&o.Buffer, "buffer", probe.DefaultBuffer, "`BYTES` of packet headers that the kernel may queue")
@@ -98,16 +92,13 @@ func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error)
 	if o.Fleet.Unprobed, err = parseRanges("--unprobed", o.unprobed); err != nil {
 		return err
 	}
-	if o.Fleet.Published, err = parsePublished(o.published); err != nil {
-		return err
-	}
 	if o.Namespace != "" {
 		o.OwnDials = nil // They are not made there.
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapLimit)
 	}
-	o.Log, o.Scope = slog.Default(), o.scope
+	o.Log, o.Scope, o.ForwardsFile = slog.Default(), o.scope, filepath.Join(o.dir, "forwards")
 	o.Source, err = o.sourceName()
 	if err != nil {
 		return err
@@ -136,20 +127,4 @@ func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error)
 		o.Log.Warn("the source has not ended; any flows stay in the spool until the next start", "reason", err)
 	}
 	return nil
-}
-
-func parsePublished(list string) (ranges []probe.PortRange, err error) {
-	for text := range strings.FieldsSeq(strings.ReplaceAll(list, ",", " ")) {
-		from, to, isRange := strings.Cut(text, "-")
-		if !isRange {
-			to = from
-		}
-		first, errFirst := strconv.ParseUint(from, 10, 16)
-		last, errLast := strconv.ParseUint(to, 10, 16)
-		if errFirst != nil || errLast != nil || first == 0 || first > last {
-			return nil, fmt.Errorf("--published: %q is not a port from 1 to 65535, or a range such as %s", text, nodePorts)
-		}
-		ranges = append(ranges, probe.PortRange{First: uint16(first), Last: uint16(last)})
-	}
-	return ranges, nil
 }

@@ -46,8 +46,11 @@ const (
 type audit struct {
 	Config
 	since time.Time
-	// changed has a token while the next query should not wait.
-	changed chan struct{}
+	// changed has a token while the next query should not wait, and awaited while it should wait only a round.
+	changed, awaited chan struct{}
+	// Its queries carry the publisher's statements, and their answers tell the follower when to ask.
+	publisher *publisher
+	follower  *follower
 
 	mu     sync.Mutex
 	own    []netip.Prefix
@@ -60,10 +63,10 @@ type audit struct {
 	every    time.Duration
 	doubtful bool
 	// unchecked has the calls for which left had no room, and missed those that the cluster
-	// has yet to hear were missed or counted twice.
-	unchecked, missed period
-	verdict           verdict
-	foundAt           time.Time
+	// has yet to hear were missed or counted twice. misdrawn joins missed at the next query.
+	unchecked, missed, misdrawn period
+	verdict                     verdict
+	foundAt                     time.Time
 }
 
 // A verdict is what an audit has found.
@@ -75,7 +78,10 @@ type verdict struct {
 }
 
 func newAudit(cfg Config, since time.Time) *audit {
-	return &audit{Config: cfg, since: since, every: probed.MinEvery, changed: make(chan struct{}, 1), stated: map[netip.Prefix]time.Time{}, unasked: newSightings(0)}
+	return &audit{
+		Config: cfg, since: since, every: probed.MinEvery, changed: make(chan struct{}, 1), awaited: make(chan struct{}, 1),
+		publisher: newPublisher(cfg, since), follower: newFollower(cfg), stated: map[netip.Prefix]time.Time{}, unasked: newSightings(0),
+	}
 }
 
 // leave notes that a call was left to the probe of an address.
@@ -109,7 +115,7 @@ func (a *audit) setOwn(own []netip.Prefix) {
 	}
 }
 
-// state notes that this probe reports the calls that others see come from a range, or go to its published ports.
+// state notes that this probe reports the calls that others see come from a range.
 func (a *audit) state(p netip.Prefix) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -140,15 +146,35 @@ func (a *audit) isStated(address netip.Addr) bool {
 	return found
 }
 
-func (a *audit) signalChange() {
+func (a *audit) signalChange() { signal(a.changed) }
+
+func signal(tokens chan<- struct{}) {
 	select {
-	case a.changed <- struct{}{}:
+	case tokens <- struct{}{}:
 	default:
 	}
 }
 
+func unsignal(tokens <-chan struct{}) {
+	select {
+	case <-tokens:
+	default:
+	}
+}
+
+// misdraw notes calls that the follower let through, and should not have.
+func (a *audit) misdraw(calls period, reason string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.misdrawn, a.verdict.wrong, a.foundAt = a.misdrawn.with(calls), reason, time.Now()
+	a.signalChange()
+}
+
 // take returns what has been found, and how far progress may go towards limit.
 func (a *audit) take(limit time.Time) (verdict, time.Time) {
+	if held, _ := a.follower.waiting(); held || a.publisher.isAwaited() {
+		signal(a.awaited)
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, nanos := range []int64{a.unasked.earliest, a.asked.earliest} {
@@ -170,7 +196,7 @@ func (a *audit) run(ctx context.Context, cluster Cluster) {
 	for {
 		err := a.ask(ctx, cluster, false)
 		a.mu.Lock()
-		next, every, changed := a.every, a.every, a.changed
+		next, every, changed, awaited := a.every, a.every, a.changed, a.awaited
 		if a.doubtful {
 			next = probed.MinEvery
 		}
@@ -180,7 +206,7 @@ func (a *audit) run(ctx context.Context, cluster Cluster) {
 			if retry == askGap && ctx.Err() == nil {
 				a.Log.Warn("can't ask which callers have a probe", "reason", err)
 			}
-			next, retry, changed = retry/2+rand.N(retry), min(2*retry, probed.MinEvery), nil
+			next, retry, changed, awaited = retry/2+rand.N(retry), min(2*retry, probed.MinEvery), nil, nil
 		case every > spread && next == every: // Probes that start together do not go on asking together.
 			next, retry, spread = rand.N(every), askGap, 2*every
 		default:
@@ -189,7 +215,7 @@ func (a *audit) run(ctx context.Context, cluster Cluster) {
 		if err == nil && every > probed.MinEvery {
 			next = time.Until(time.Now().Add(next).Truncate(askTogether))
 		}
-		due := time.After(next)
+		due, round := time.After(next), time.After(probed.Round(every))
 		if !wait.For(ctx, min(next, askGap)) {
 			return
 		}
@@ -198,6 +224,13 @@ func (a *audit) run(ctx context.Context, cluster Cluster) {
 			return
 		case <-due:
 		case <-changed:
+		case <-awaited:
+			select {
+			case <-ctx.Done():
+				return
+			case <-changed:
+			case <-round:
+			}
 		}
 	}
 }
@@ -217,6 +250,10 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	defer cancel()
 	answer, err := cluster.Probed(ctx, a.query())
 	now := time.Now()
+	if err == nil {
+		a.publisher.stored()
+		a.follower.hear(answer.PublishedDigest, everyOf(answer), a.forgetBefore())
+	}
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -231,7 +268,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		return err
 	}
 	a.answeredSince, a.missed, a.doubtful = cmp.Or(a.answeredSince, now), period{}, false
-	a.every = min(max(seconds(answer.EverySeconds), probed.MinEvery), probed.MaxEvery)
+	a.every = everyOf(answer)
 	known := now.Add(-seconds(answer.AgeSeconds))
 	due := known.Add(-stateWithin)
 	switch {
@@ -255,11 +292,28 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
-func (a *audit) query() *wire.ProbedQuery {
+func everyOf(answer api.ProbedAnswer) time.Duration {
+	return min(max(seconds(answer.EverySeconds), probed.MinEvery), probed.MaxEvery)
+}
+
+// forgetBefore returns the time before which all probes have been able to follow or check their calls, or 0.
+func (a *audit) forgetBefore() int64 {
 	a.mu.Lock()
-	select {
-	case <-a.changed:
-	default:
+	defer a.mu.Unlock()
+	if before := time.Now().Add(-a.every - holdFor); !a.answeredSince.IsZero() && a.answeredSince.Before(before) {
+		return before.UnixNano()
+	}
+	return 0
+}
+
+func (a *audit) query() *wire.ProbedQuery {
+	unsignal(a.awaited)
+	held, _ := a.follower.waiting()
+	forwarding := a.publisher.statement(a.forgetBefore(), held)
+	a.mu.Lock()
+	unsignal(a.changed)
+	if a.misdrawn != (period{}) {
+		a.missed, a.misdrawn = a.missed.with(a.misdrawn), period{}
 	}
 	a.asked, a.unasked = a.unasked, newSightings(len(a.unasked.left))
 	asked, own, missed := a.asked, len(a.own), a.missed
@@ -272,7 +326,7 @@ func (a *audit) query() *wire.ProbedQuery {
 	}
 	q := &wire.ProbedQuery{
 		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: asked.earliest,
-		Machine: wire.NewMachine(a.Scope.Network, ranges), Left: ascending(asked.left), Reported: ascending(asked.reported),
+		Machine: wire.NewMachine(a.Scope.Network, ranges).WithForwarding(&forwarding), Left: ascending(asked.left), Reported: ascending(asked.reported),
 	}
 	if missed != (period{}) {
 		q.MissedFrom, q.MissedUntil = missed.first, missed.last+1

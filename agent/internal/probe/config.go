@@ -4,7 +4,8 @@
 // of TCP's handshakes (handshakes), and one from each end of a connection in each sweep
 // (repeats, datagrams). The table alters no packet and decides no packet's fate. Of the
 // probes that see a call only one reports it (reporter), and each checks afterwards that
-// it was right about the others (audit).
+// it was right about the others (audit). For a call to another machine's published port,
+// that machine says where it led (publisher), and the caller's waits to hear (follower).
 package probe
 
 import (
@@ -31,6 +32,8 @@ type Config struct {
 	Scope  api.Scope
 	// Fleet says which other machines have probes.
 	Fleet Fleet
+	// ForwardsFile, unless empty, keeps where this machine's ports led from one run to the next.
+	ForwardsFile string
 	// Namespace is the path of a network namespace to watch instead of this one.
 	Namespace string
 	// Sweep is the least time between two reports of a connection that carries packets.
@@ -53,7 +56,8 @@ type Sink interface {
 	SetBlind(reason string) error
 }
 
-// A Cluster knows which addresses have a probe, as a client.Probe does.
+// A Cluster knows which addresses have a probe and where their ports led, as a client.Probe does.
 type Cluster interface {
 	Probed(context.Context, *wire.ProbedQuery) (api.ProbedAnswer, error)
+	Forwards(context.Context, *api.ForwardsQuery) (api.ForwardsAnswer, error)
 }

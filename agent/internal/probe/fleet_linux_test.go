@@ -66,6 +66,17 @@ func TestMain(m *testing.M) {
 	all.Wait()
 }
 
+// A playCluster is what a client.Probe is to the agent.
+type playCluster struct {
+	*client.Sender
+	client *client.Client
+	source string
+}
+
+func (c playCluster) Forwards(ctx context.Context, q *api.ForwardsQuery) (api.ForwardsAnswer, error) {
+	return c.client.Forwards(ctx, c.source, q)
+}
+
 // machine returns how many calls it decided wrongly, the greatest and last age of its oldest unchecked call,
 // and what its audit found.
 func (p play) machine(ctx context.Context, i int) string {
@@ -87,18 +98,23 @@ func (p play) machine(ctx context.Context, i int) string {
 	r := reporter{fleet: Fleet{Probed: prefixes("10.0.0.0/8")}, lookup: func(e ends) (entry, bool) { return entry{e, e.reversed(), true}, true }, audit: a}
 	sender := cluster.NewSender(a.Source)
 	defer sender.Close()
-	go a.run(ctx, sender)
+	asked := playCluster{sender, cluster, a.Source}
+	go a.run(ctx, asked)
+	go a.follower.run(ctx, asked, a.Log, a.misdraw)
 
 	var (
-		flows      = make([]api.Flow, 0, 1)
-		mistakes   int
-		lag, worst time.Duration
-		found      string
+		flows          = make([]api.Flow, 0, 1)
+		mistakes, held int
+		lag, worst     time.Duration
+		found          string
 	)
 	decide := func(opener, callee netip.Addr, link uint32, want int) {
 		to := netip.AddrPortFrom(callee, 80)
 		c := call{opener: netip.AddrPortFrom(opener, 40000), dialled: to, callee: to, nanos: time.Now().UnixNano(), link: link, protocol: protoTCP}
-		if len(r.appendFlow(flows, &c, m)) != want {
+		switch got := len(r.appendFlow(flows, &c, m)); {
+		case got == 0 && want == 1 && link != 1:
+			held++ // Its port is new. It is a mistake unless the follower lets it go.
+		case got != want:
 			mistakes++
 		}
 	}
@@ -115,6 +131,8 @@ func (p play) machine(ctx context.Context, i int) string {
 		if i == strangerSeenBy {
 			decide(podAddress(p.probes, 0), podAddress(i, 0), 1, 0)
 		}
+		released, _, _ := a.follower.take(nil, time.Now())
+		held -= len(released)
 		v, _ := a.take(time.Now())
 		a.mu.Lock()
 		lag = time.Since(time.Unix(0, min(cmp.Or(a.asked.earliest, math.MaxInt64), cmp.Or(a.unasked.earliest, time.Now().UnixNano()))))
@@ -123,7 +141,7 @@ func (p play) machine(ctx context.Context, i int) string {
 			found = v.wrong
 		}
 	}
-	return fmt.Sprint(i, " ", mistakes, " ", worst.Seconds(), " ", lag.Seconds(), " ", found)
+	return fmt.Sprint(i, " ", mistakes+max(held, -held), " ", worst.Seconds(), " ", lag.Seconds(), " ", found)
 }
 
 // run starts all probes together, and kills control's leader once they are steady. It returns

@@ -25,6 +25,8 @@ const (
 	progressMargin = maxDoubt
 	// finishWithin is how long a probe that is stopping follows the attempts that are under way.
 	finishWithin = handshakeWait + 2*time.Second
+	// followWithin is how long it waits for the calls that its follower holds. Kubernetes allows it 30 s.
+	followWithin = 20 * time.Second
 )
 
 // A Probe watches a machine.
@@ -51,6 +53,8 @@ type Probe struct {
 	datagrams  *datagrams
 	reporter   reporter
 	flows      []api.Flow
+	// followed is the time before which no call is held.
+	followed time.Time
 	// unseen says what the kernel keeps from the probe, and blind what the sink was last told.
 	unseen, blind string
 	untracked     bool
@@ -107,6 +111,9 @@ func (p *Probe) open() error {
 	p.Since = time.Now().Round(0)
 	p.handshakes, p.repeats, p.datagrams = newHandshakes(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep), newDatagrams(&p.found, p.tracker.lookUp)
 	p.audit = newAudit(p.Config, p.Since)
+	if err := p.audit.publisher.resume(p.ForwardsFile); err != nil {
+		p.Log.Warn("can't read where the last run's ports led", "reason", err)
+	}
 	p.reporter = reporter{fleet: p.Fleet, lookup: p.tracker.lookUp, audit: p.audit}
 	p.setMachine(m)
 	return nil
@@ -131,15 +138,23 @@ func (p *Probe) Run(ctx context.Context, sink Sink, cluster Cluster) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	// A full spool must not keep the probe from stopping.
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishWithin+askTimeout, stop) })()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(followWithin+askTimeout, stop) })()
 	watching, stopHelpers := context.WithCancel(running)
 	var helpers sync.WaitGroup
 	helpers.Go(func() { p.audit.run(watching, cluster) })
+	helpers.Go(func() { p.audit.follower.run(watching, cluster, p.Log, p.audit.misdraw) })
 	helpers.Go(func() { p.survey.follow(watching, p.Log, p.setMachine) })
 	complete, err := p.watch(ctx, running, sink)
 	stopHelpers()
 	if helpers.Wait(); err != nil {
 		return err
+	}
+	p.audit.follower.giveUp()
+	if err := p.pass(running, sink, p.flows[:0], complete); err != nil {
+		return err
+	}
+	if err := p.audit.publisher.stop(complete, p.ForwardsFile); err != nil {
+		p.Log.Warn("can't save where this machine's ports led", "reason", err)
 	}
 	unchecked := p.audit.finish(running, cluster)
 	if unchecked != nil {
@@ -156,7 +171,7 @@ func (p *Probe) Run(ctx context.Context, sink Sink, cluster Cluster) error {
 }
 
 // watch returns once until has ended, and the calls that were under way are concluded or
-// overdue. It gives the time before which all were reported.
+// overdue. It gives the time before which all were reported or held.
 func (p *Probe) watch(until, ctx context.Context, sink Sink) (time.Time, error) {
 	var checked time.Time
 	for {
@@ -176,10 +191,17 @@ func (p *Probe) watch(until, ctx context.Context, sink Sink) (time.Time, error) 
 		if err == nil {
 			err = p.advance(sink, complete)
 		}
-		if err != nil || !p.until.IsZero() && (complete.Equal(p.until) || time.Since(p.until) > finishWithin) {
+		if err != nil || !p.until.IsZero() && p.hasFinished(complete) {
 			return complete, err
 		}
 	}
+}
+
+func (p *Probe) hasFinished(complete time.Time) bool {
+	if held, answered := p.audit.follower.waiting(); held && answered {
+		return time.Since(p.until) > followWithin
+	}
+	return complete.Equal(p.until) || time.Since(p.until) > finishWithin
 }
 
 // readAWhile takes packets until it is time to report.
@@ -255,21 +277,29 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 			p.flows = p.reporter.appendFlow(p.flows, c, m)
 		}
 	}
-	if p.found.lost > 0 {
-		sink.Lost(p.found.lost)
-	}
-	p.found.calls, p.found.lost = p.found.calls[:0], 0
-	return complete, p.add(ctx, sink, p.flows)
+	p.found.calls = p.found.calls[:0]
+	return complete, p.pass(ctx, sink, p.flows, complete)
 }
 
-// advance states progress up to complete, as far as the audit allows. What
+// pass gives the sink some flows, those that the follower has released, and the losses.
+func (p *Probe) pass(ctx context.Context, sink Sink, flows []api.Flow, complete time.Time) error {
+	var lost uint64
+	p.flows, lost, p.followed = p.audit.follower.take(flows, complete)
+	if lost += p.found.lost; lost > 0 {
+		sink.Lost(lost)
+	}
+	p.found.lost = 0
+	return p.add(ctx, sink, p.flows)
+}
+
+// advance states progress up to complete, as far as held calls and the audit allow. What
 // was missed comes first, so that its notice reaches back far enough.
 func (p *Probe) advance(sink Sink, complete time.Time) error {
-	v, checked := p.audit.take(complete)
+	v, checked := p.audit.take(earlier(p.followed, p.audit.publisher.advance(complete)))
 	if v.missed > 0 {
 		sink.Lost(v.missed)
 	}
-	if err := p.setBlind(sink, cmp.Or(v.wrong, p.reporter.blindness(checked), p.unseen)); err != nil {
+	if err := p.setBlind(sink, cmp.Or(v.wrong, p.reporter.hidden.at(checked), p.audit.follower.blindness(checked), p.unseen)); err != nil {
 		return err
 	}
 	if checked.After(p.Since) {

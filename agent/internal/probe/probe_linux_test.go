@@ -147,6 +147,10 @@ func (alone) Probed(context.Context, *wire.ProbedQuery) (api.ProbedAnswer, error
 	return api.ProbedAnswer{}, nil
 }
 
+func (alone) Forwards(context.Context, *api.ForwardsQuery) (api.ForwardsAnswer, error) {
+	return api.ForwardsAnswer{}, nil
+}
+
 func watch(t *testing.T, m *rig.Machine, buffer int) *tally {
 	p, err := Open(configFor(m, buffer))
 	rig.Check(t, err)

@@ -40,7 +40,7 @@ func TestWhoReportsACall(t *testing.T) {
 		call, want string
 	}{
 		{"a pod's", guest, "10.244.1.7 10.96.0.1 10.244.2.9 10.244.1.7", "10.244.1.7>10.244.2.9 states 10.244.1.0/24"},
-		{"a masqueraded container's", guest, "172.17.0.2 10.244.2.9 10.244.2.9 192.168.0.1", "172.17.0.2>10.244.2.9"},
+		{"a masqueraded container's", guest, "172.17.0.2 10.96.0.1 10.244.2.9 192.168.0.1", "172.17.0.2>10.244.2.9"},
 		{"one from a pod that has gone", 99, "10.244.7.7 10.244.2.9 10.244.2.9 10.244.7.7", "10.244.7.7>10.244.2.9 states 10.244.7.7/32"},
 		{"another probe's", uplink, "10.244.2.9 10.244.1.7 10.244.1.7 10.244.2.9", " leaves 10.244.2.9"},
 		{"an outsider's", uplink, "172.17.5.5 10.244.1.7 10.244.1.7 172.17.5.5", "172.17.5.5>10.244.1.7"},
@@ -48,28 +48,24 @@ func TestWhoReportsACall(t *testing.T) {
 		{"an outsider's that passes through", uplink, "203.0.113.1 10.244.2.9 10.244.2.9 203.0.113.1", " leaves 10.244.2.9"},
 		{"one that is masqueraded on its way", uplink, "203.0.113.1 192.168.0.1 10.244.2.9 192.168.0.1", "203.0.113.1>10.244.2.9"},
 
-		{"a pod's, to a published port", guest, "10.244.1.7 192.168.0.2:30080 192.168.0.2:30080 10.244.1.7", " states 10.244.1.0/24 leaves 192.168.0.2"},
-		{"one that is masqueraded to it", guest, "10.244.1.7 192.168.0.2:30080 192.168.0.2:30080 192.168.0.1", " leaves 192.168.0.2 says calls from 10.244.1.7 to 192.168.0.2:30080 show as this machine's, since it masquerades them; exempt them from that, or call a Service's address"},
-		{"one that fails there", guest, "10.244.1.7 192.168.0.2:30080 192.168.0.2:30080 192.168.0.1 failed", "10.244.1.7>192.168.0.2"},
-		{"a datagram to it", guest, "10.244.1.7 192.168.0.2:30080 192.168.0.2:30080 192.168.0.1 udp", "10.244.1.7>192.168.0.2"},
-		{"one to such a port with no probe", guest, "10.244.1.7 192.168.0.9:30080 192.168.0.9:30080 192.168.0.1", "10.244.1.7>192.168.0.9"},
+		{"a masqueraded one to another machine", guest, "10.244.1.7 192.168.0.2 192.168.0.2 192.168.0.1", " holds it"},
+		{"this machine's own to another", 0, "192.168.0.1 192.168.0.2 192.168.0.2 192.168.0.1", " holds it"},
+		{"one to a new port", guest, "10.244.1.7 10.244.2.9:81 10.244.2.9:81 10.244.1.7", " states 10.244.1.0/24 holds it"},
+		{"one to a machine with no probe", guest, "10.244.1.7 192.168.0.9:30080 192.168.0.9:30080 192.168.0.1", "10.244.1.7>192.168.0.9"},
 		{"one to this machine's published port", guest, "10.244.1.7 192.168.0.1:30080 10.244.2.9 192.168.0.1", "10.244.1.7>10.244.2.9"},
-		{"one to a neighbour that listens on such a port", guest, "10.244.1.7 10.244.1.8:30080 10.244.1.8:30080 10.244.1.7", "10.244.1.7>10.244.1.8"},
-		{"another probe's, to a published port", uplink, "10.244.2.9 192.168.0.1:30080 172.17.0.2 10.244.2.9", "10.244.2.9>172.17.0.2"},
-		{"one with a backend on a third machine", uplink, "10.244.2.9 192.168.0.1:30080 10.244.3.3 192.168.0.1", "10.244.2.9>10.244.3.3"},
-		{"one whose backend there has such a port too", uplink, "10.244.2.9 192.168.0.1:30080 10.244.3.3:30080 10.244.2.9", " leaves 10.244.3.3"},
-		{"one to a pod that listens on such a port", uplink, "10.244.2.9 10.244.1.7:30080 10.244.1.7:30080 10.244.2.9", "10.244.2.9>10.244.1.7 states 10.244.1.7/32"},
-		{"one that passes through to such a port", uplink, "10.244.2.9 192.168.0.3:30080 192.168.0.3:30080 10.244.2.9", " leaves 10.244.2.9"},
+		{"one to a neighbour's new port", guest, "10.244.1.7 10.244.1.8:30080 10.244.1.8:30080 10.244.1.7", "10.244.1.7>10.244.1.8"},
+		{"another probe's, to a published port", uplink, "10.244.2.9 192.168.0.1:30080 172.17.0.2 10.244.2.9", " leaves 10.244.2.9 publishes 172.17.0.2:80"},
+		{"one that the backend refuses", uplink, "10.244.2.9 192.168.0.1:30080 172.17.0.2 10.244.2.9 failed", " leaves 10.244.2.9 publishes 172.17.0.2:80"},
+		{"a datagram that is forwarded", uplink, "10.244.2.9 192.168.0.1:30080 172.17.0.2 10.244.2.9 udp", " leaves 10.244.2.9 publishes 172.17.0.2:80"},
 		{"one that this machine rejects", uplink, "10.244.2.9 192.168.0.1:30080 192.168.0.1:30080 10.244.2.9 failed", " leaves 10.244.2.9"},
-		{"one that the backend refuses", uplink, "10.244.2.9 192.168.0.1:30080 172.17.0.2 10.244.2.9 failed", " leaves 10.244.2.9 says other machines' failed calls to 192.168.0.1:30080 show as ending there, and not at 172.17.0.2"},
-		{"a datagram that is forwarded", uplink, "10.244.2.9 192.168.0.1:30080 172.17.0.2 10.244.2.9 udp", " leaves 10.244.2.9 says other machines' datagrams to 192.168.0.1:30080 show as ending there, and not at 172.17.0.2"},
-		{"one to a port that is not listed", uplink, "10.244.2.9 192.168.0.1:8080 172.17.0.2 10.244.2.9", " leaves 10.244.2.9 says other machines' calls to 192.168.0.1:8080 show as ending there, and not at 172.17.0.2; list port 8080 in --published"},
-		{"one to an address that is not listed", uplink, "10.244.2.9 198.51.100.1:30080 172.17.0.2 10.244.2.9", " leaves 10.244.2.9 says other machines' calls to 198.51.100.1:30080 show as ending there, and not at 172.17.0.2; list it in --probed, and its port in --published"},
+		{"one that passes through", uplink, "10.244.2.9 192.168.0.3:30080 192.168.0.3:30080 10.244.2.9", " leaves 10.244.2.9"},
+		{"one to an address that is not this machine's", uplink, "10.244.2.9 198.51.100.1:30080 172.17.0.2 10.244.2.9", " leaves 10.244.2.9 says calls to 198.51.100.1:30080 can't be followed to a container: it is forwarded here, but is not this machine's own address in --probed"},
 	} {
 		parts := strings.Fields(c.call)
 		a := newAudit(Config{}, time.Now())
 		a.setOwn(m.own)
-		r := reporter{fleet: Fleet{prefixes("10.0.0.0/8 192.168.0.0/24"), prefixes("192.168.0.8/29"), []PortRange{{30000, 32767}}}, audit: a, lookup: func(e ends) (entry, bool) {
+		a.follower.ports[80] = &port{known: true}
+		r := reporter{fleet: Fleet{prefixes("10.0.0.0/8 192.168.0.0/24"), prefixes("192.168.0.8/29")}, audit: a, lookup: func(e ends) (entry, bool) {
 			return entry{e, ends{e.protocol, socket(parts[2]), socket(parts[3])}, true}, true
 		}}
 		made := call{opener: socket(parts[0]), dialled: socket(parts[1]), callee: socket(parts[2]), link: c.link, nanos: 1, protocol: protoTCP, failed: slices.Contains(parts, "failed")}
@@ -86,31 +82,29 @@ func TestWhoReportsACall(t *testing.T) {
 		for address := range a.unasked.left {
 			got += " leaves " + address.addr().String()
 		}
-		if reason := r.blindness(made.time()); reason != "" {
+		if len(a.follower.held) > 0 {
+			got += " holds it"
+		}
+		for _, w := range a.publisher.list() {
+			got += " publishes " + w.Backend.String()
+		}
+		if reason := r.hidden.at(time.Now()); reason != "" {
 			got += " says " + reason
 		}
 		if got != c.want {
 			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
 		}
-		if reason := r.blindness(made.time().Add(2 * hiddenFor)); reason != "" {
+		if reason := r.hidden.at(time.Now().Add(2 * hiddenFor)); reason != "" {
 			t.Errorf("%s: long afterwards it says %q", c.name, reason)
 		}
 	}
 }
 
 func TestReasonsFitWithTheLongestAddresses(t *testing.T) {
-	long := func(first string) netip.AddrPort { return socket("[" + first + strings.Repeat(":abcd", 7) + "]:30080") }
-	m := &machine{foreignLinks: map[uint32]bool{1: true}}
-	for _, c := range []call{
-		{opener: long("fd01"), dialled: long("fd02"), callee: long("fd02")},
-		{opener: long("fd01"), dialled: long("2001"), callee: long("fd03"), link: 1},
-	} {
-		r := reporter{fleet: Fleet{Probed: prefixes("fc00::/7"), Published: []PortRange{{30080, 30080}}}, audit: newAudit(Config{}, time.Now()), lookup: func(ends) (entry, bool) { return entry{}, true }}
-		c.protocol = protoTCP
-		r.appendFlow(nil, &c, m)
-		if err := api.CheckBlind(r.hidden); err != nil || r.hidden == "" {
-			t.Errorf("got %v for %q", err, r.hidden)
-		}
+	var h hidden
+	h.note(socket("[fd00"+strings.Repeat(":abcd", 7)+"]:30080"), notOwn)
+	if err := api.CheckBlind(h.reason); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -125,6 +119,10 @@ func (c fakeCluster) Probed(_ context.Context, q *wire.ProbedQuery) (api.ProbedA
 	answer := probed.NewTable(c.probes, 0).Answer(q, api.Scope{})
 	answer.AgeSeconds = c.age.Seconds()
 	return answer, c.err
+}
+
+func (c fakeCluster) Forwards(_ context.Context, q *api.ForwardsQuery) (api.ForwardsAnswer, error) {
+	return probed.NewForwards(c.probes).Answer(q), c.err
 }
 
 func TestAuditHoldsProgressUntilItKnows(t *testing.T) {

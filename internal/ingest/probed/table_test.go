@@ -114,11 +114,17 @@ func FuzzQuery(f *testing.F) {
 	q.Left.Add(netip.MustParseAddr("10.0.0.7"))
 	q.Reported.Add(netip.MustParseAddr("fd00::7"))
 	f.Add(q.Append(nil))
+	socket := netip.MustParseAddrPort("10.0.0.1:8080")
+	q.Machine = wire.NewMachine("", []wire.MachineRange{{Prefix: api.Range(socket.Addr()), Own: true}}).WithForwarding(&wire.Forwarding{
+		Through: 9, Unseen: []wire.Unseen{{Until: 1}}, Forwards: []wire.Forward{{Socket: socket, Backend: netip.MustParseAddrPort("[fd00::7]:80"), First: 2, Last: 3}},
+	})
+	f.Add(q.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		q, err := wire.ParseProbedQuery(data)
 		if err != nil {
 			return
 		}
+		NewForwards([]Probe{{Machine: q.Machine}}).Answer(&api.ForwardsQuery{Sockets: []netip.AddrPort{socket}})
 		table := NewTable([]Probe{{Source: q.Source, Machine: q.Machine, Since: 1}}, 1)
 		if table.Answer(&q, api.Scope{}); !table.Has(q.Source, q.Machine) || !slices.Equal(q.Append(nil), data) {
 			t.Errorf("%+v does not survive", q)

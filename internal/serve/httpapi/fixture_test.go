@@ -57,6 +57,10 @@ func (n *fakeNode) SubmitLeases(r api.LeaseRequest, done func(api.LeaseResponse,
 	done(api.LeaseResponse{}, nil)
 }
 
+func (n *fakeNode) Forwards(*api.ForwardsQuery) (api.ForwardsAnswer, *api.Error) {
+	return api.ForwardsAnswer{}, nil
+}
+
 func (n *fakeNode) Probed(_ []byte, done func(api.ProbedAnswer, *api.Error)) {
 	done(api.ProbedAnswer{}, nil)
 }

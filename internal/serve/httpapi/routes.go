@@ -58,6 +58,9 @@ func (s *server) table() []*route {
 	}, &route{
 		path: api.ProbedPath, summary: "Say whose calls a probe reports, and check which of its callers have one",
 		post: s.postProbed, room: s.flowRoom, answer: api.ProbedAnswer{},
+	}, &route{
+		path: api.ForwardsPath, summary: "Ask where other machines' published ports have led",
+		post: s.postForwards, room: s.flowRoom, request: api.ForwardsQuery{}, answer: api.ForwardsAnswer{},
 	})
 	add(http.MethodPost, []access.Scope{access.Leases}, &route{
 		path: "/v1/leases", summary: "Send lease events, or a heartbeat",

@@ -24,6 +24,7 @@ type Node interface {
 	Ingest(batch []byte, done func(wire.Reply))
 	SubmitLeases(api.LeaseRequest, func(api.LeaseResponse, *api.Error))
 	Probed(query []byte, done func(api.ProbedAnswer, *api.Error))
+	Forwards(*api.ForwardsQuery) (api.ForwardsAnswer, *api.Error)
 	ChangeSource(api.SourceChange, func(*api.Error))
 	FlowSources(func([]api.Source, *api.Error))
 	Routing() api.Routing

@@ -1,0 +1,195 @@
+package probe
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/ingest/probed"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const published = "192.168.0.2:8080"
+
+// A scene is the follower of a calling machine, the publisher of the one that it calls, and the
+// cluster between them. Its times are seconds, and 100 is the present.
+type scene struct {
+	t *testing.T
+	*follower
+	other *publisher
+	zero  time.Time
+	probe probed.Probe
+	err   error
+}
+
+func newScene(t *testing.T, theirs api.Scope) *scene {
+	p := &scene{t: t, follower: newFollower(Config{Sweep: DefaultSweep}), zero: time.Now().Add(-100 * time.Second)}
+	p.other = newPublisher(Config{Sweep: DefaultSweep, Scope: theirs}, p.zero)
+	return p
+}
+
+func (p *scene) at(s float64) time.Time { return p.zero.Add(seconds(s)) }
+
+func (p *scene) made(s float64, callee string) *call {
+	return &call{opener: socket("10.244.1.7"), dialled: socket(published), callee: socket(callee), nanos: p.at(s).UnixNano(), protocol: protoTCP}
+}
+
+// call makes one, which the other machine sends to a backend. With none, it fails on the way.
+func (p *scene) call(s float64, backend string) {
+	c := p.made(s, published)
+	if c.failed = backend == ""; !c.failed {
+		p.other.note(p.made(s+0.01, backend))
+	}
+	if !p.hold(c, func() bool { return true }) {
+		p.released = append(p.released, c.flow())
+	}
+}
+
+// state has the other probe store its forwards, and then state progress.
+func (p *scene) state(progress float64) {
+	statement := p.other.statement(0, false)
+	p.other.stored()
+	own := wire.NewMachine(p.other.scope.Network, []wire.MachineRange{{Prefix: api.Range(socket(published).Addr()), Own: true}})
+	p.probe.Machine, p.probe.Reached = own.WithForwarding(&statement), hop.At(p.other.advance(p.at(progress)))
+}
+
+// want asks the cluster, and compares what comes of it.
+func (p *scene) want(want string) {
+	p.t.Helper()
+	var got []string
+	_, _ = p.ask(p.t.Context(), fakeCluster{probes: []probed.Probe{p.probe}, err: p.err}, func(calls period, reason string) {
+		got = append(got, fmt.Sprintf("notice %.0f", time.Unix(0, calls.first).Sub(p.zero).Seconds()))
+		if err := api.CheckBlind(reason); err != nil {
+			p.t.Error(err)
+		}
+	})
+	flows, lost, progress := p.take(nil, p.at(100))
+	for _, f := range flows {
+		got = append(got, f.Dst.Addr().String())
+	}
+	if lost > 0 {
+		got = append(got, fmt.Sprint("lost ", lost))
+	}
+	if !progress.Equal(p.at(100)) {
+		got = append(got, fmt.Sprintf("waits %.0f", progress.Sub(p.zero).Seconds()))
+	}
+	if p.blindness(progress) != "" {
+		got = append(got, "blind")
+		p.hidden = hidden{}
+	}
+	if strings.Join(got, ", ") != want {
+		p.t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestHeldCallGoesToTheBackendOfItsOwnTime(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	p.state(49)
+	p.call(50, "172.17.0.2")
+	p.call(52, "172.17.0.3")
+	p.call(53, published)
+	p.call(56, "")
+	if progress := p.other.advance(p.at(51)); progress.After(p.at(50.5)) {
+		t.Errorf("the other probe's progress passes a forward that the cluster lacks")
+	}
+	p.want("waits 50")
+	p.state(51)
+	p.want("172.17.0.2, waits 52")
+	p.state(60)
+	p.want("172.17.0.3, 192.168.0.2, 192.168.0.2")
+}
+
+func TestCallWaitsForAsLongAsTheClusterIsAway(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	p.state(1)
+	p.call(5, "172.17.0.2")
+	p.err = errors.New("away")
+	p.want("waits 5")
+	p.err = nil
+	p.want("waits 5") // The other probe has yet to get through.
+	p.state(99)
+	p.want("172.17.0.2")
+}
+
+func TestCallThatASilentProbeNeverExplainsIsNotMisdrawn(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	p.call(5, "172.17.0.2")
+	p.state(10)
+	p.want("172.17.0.2")
+	p.call(20, "172.17.0.3")
+	p.call(90, "")
+	p.want("lost 1, waits 90")
+	p.probe.Quiet = true
+	p.want("192.168.0.2") // A call that failed does not wait for a machine that is down.
+}
+
+func TestDirectSocketThatBeginsToBeForwardedGetsANotice(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	p.call(50, published)
+	p.state(55)
+	p.want("192.168.0.2")
+	p.call(60, published)
+	p.call(70, "172.17.0.2")
+	p.want("192.168.0.2, 192.168.0.2")
+	<-p.woken
+	p.state(75)
+	if p.hear(probed.NewForwards([]probed.Probe{p.probe}).Digest, probed.MinEvery, 0); len(p.woken) == 0 {
+		t.Error("a port is newly published, and the follower does not ask")
+	}
+	p.want("")
+	p.want("notice 69")
+	p.call(80, "172.17.0.2")
+	p.state(85)
+	p.want("172.17.0.2")
+}
+
+func TestBackendInAnotherNetworkIsNotTakenForOurs(t *testing.T) {
+	p := newScene(t, api.Scope{Network: "b", Local: prefixes("172.17.0.0/16")})
+	p.call(50, "172.17.0.2")
+	p.state(55)
+	p.want("192.168.0.2, blind")
+}
+
+func TestForwardsOutliveARestart(t *testing.T) {
+	p, file := newScene(t, api.Scope{}), filepath.Join(t.TempDir(), "forwards")
+	p.call(50, "172.17.0.2")
+	p.hold(p.made(52, published), nil)
+	errStop := p.other.stop(p.at(51), file)
+	p.other = newPublisher(Config{Sweep: DefaultSweep}, p.at(53))
+	if err := errors.Join(errStop, p.other.resume(file)); err != nil {
+		t.Fatal(err)
+	}
+	p.call(54, "172.17.0.3")
+	p.state(60)
+	p.want("172.17.0.2, 172.17.0.3, lost 1, blind")
+}
+
+func TestStatementStaysWithinItsLimits(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	p.call(50, "172.17.0.2")
+	for i := range 3 * wire.MaxForwards {
+		c := p.made(60+float64(i)/1000, "[fd00::1]:65535")
+		c.dialled = netip.AddrPortFrom(netip.MustParseAddr("fd00::2"), uint16(20000+i))
+		p.other.note(c)
+	}
+	p.state(99)
+	if _, err := wire.ParseProbedQuery((&wire.ProbedQuery{Source: "p", WatchingSince: 1, Machine: p.probe.Machine}).Append(nil)); err != nil {
+		t.Error(err)
+	}
+	p.ports[8080].published = true
+	p.want("192.168.0.2, blind")
+}
+
+func BenchmarkCallThatDoesNotWait(b *testing.B) {
+	f := newFollower(Config{})
+	f.ports[80] = &port{known: true}
+	for i := 0; b.Loop(); i++ {
+		f.hold(&call{callee: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i>>8) % 16, byte(i)}), 80), nanos: 1}, func() bool { return false })
+	}
+}

@@ -1,0 +1,129 @@
+package probed
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// maxAnswered bounds the forwards in an answer, at about 2 MB. Further sockets are left for the next query.
+const maxAnswered = 16 * wire.MaxForwards
+
+// Forwards has where all probed machines' ports led, as known at one time. It is safe for concurrent use.
+type Forwards struct {
+	// Digest changes when the set of ports that any machine forwards does. It is 0 if there are none.
+	Digest    uint32
+	published map[uint16]bool
+	// machines is made on first use, as most fleets seldom ask.
+	machines func() map[ownAddress]*Probe
+}
+
+type ownAddress struct {
+	network string
+	ip      netip.Addr
+}
+
+// NewForwards indexes the probes, and keeps the slice.
+func NewForwards(probes []Probe) *Forwards {
+	f := &Forwards{published: map[uint16]bool{}, machines: sync.OnceValue(func() map[ownAddress]*Probe { return byOwnAddress(probes) })}
+	for i := range probes {
+		if p := &probes[i]; !p.Stopped {
+			for _, w := range p.Machine.Forwarding().Forwards {
+				f.published[w.Socket.Port()] = true
+			}
+		}
+	}
+	for _, port := range slices.Sorted(maps.Keys(f.published)) {
+		f.Digest = crc32.Update(f.Digest, crc32.IEEETable, binary.BigEndian.AppendUint16(nil, port))
+	}
+	return f
+}
+
+// byOwnAddress gives an address that several machines have had to the one that reported last.
+func byOwnAddress(probes []Probe) map[ownAddress]*Probe {
+	machines := make(map[ownAddress]*Probe, len(probes))
+	for i := range probes {
+		p := &probes[i]
+		for r := range p.Machine.Ranges() {
+			if !r.Own {
+				continue
+			}
+			a := ownAddress{ip: r.Prefix.Addr()}
+			if r.Local {
+				a.network = p.Machine.Network()
+			}
+			if other := machines[a]; other == nil || other.Reached < p.Reached {
+				machines[a] = p
+			}
+		}
+	}
+	return machines
+}
+
+// Answer answers a query that has passed its Check.
+func (f *Forwards) Answer(q *api.ForwardsQuery) api.ForwardsAnswer {
+	answer := api.ForwardsAnswer{PublishedDigest: f.Digest, Published: []uint16{}, Sockets: []api.MachineSocket{}}
+	for _, port := range q.Ports {
+		if f.published[port] {
+			answer.Published = append(answer.Published, port)
+		}
+	}
+	said, room := map[*Probe]wire.Forwarding{}, maxAnswered
+	for _, socket := range q.Sockets {
+		p := f.machines()[ownAddress{q.NetworkOf(api.Range(socket.Addr())), socket.Addr()}]
+		if p == nil {
+			continue
+		}
+		s := api.MachineSocket{Socket: socket}
+		if room > 0 {
+			if _, parsed := said[p]; !parsed {
+				said[p] = p.Machine.Forwarding()
+			}
+			s = p.socket(socket, said[p], q)
+			room -= len(s.Forwards)
+		}
+		answer.Sockets = append(answer.Sockets, s)
+	}
+	return answer
+}
+
+func (p *Probe) socket(socket netip.AddrPort, said wire.Forwarding, q *api.ForwardsQuery) api.MachineSocket {
+	s, since, through := api.MachineSocket{Socket: socket, Quiet: p.Quiet}, int64(hop.At(q.Since)), hop.Time(said.Through)
+	if p.Reached != p.Reached.Floor() { // A run that ends reaches the end of its window, which the next may have yet to watch.
+		through = max(through, p.Reached)
+	}
+	if through > 0 {
+		s.Through = through.UTC()
+	}
+	for _, u := range said.Unseen {
+		if u.Until == wire.Forever {
+			s.Unseen = append(s.Unseen, api.Unseen{From: hop.Time(u.From).UTC()})
+		} else if u.Until > since {
+			s.Unseen = append(s.Unseen, api.Unseen{From: hop.Time(u.From).UTC(), Until: hop.Time(u.Until).UTC()})
+		}
+	}
+	if p.Stopped {
+		s.Unseen = append(s.Unseen, api.Unseen{From: p.Reached.UTC()})
+	}
+	for _, w := range said.Forwards {
+		if w.Socket != socket || w.Last < since {
+			continue
+		}
+		var network string
+		if w.Local {
+			network = p.Machine.Network()
+		}
+		if q.NetworkOf(api.Range(w.Backend.Addr())) != network {
+			w.Backend = netip.AddrPort{}
+		}
+		s.Forwards = append(s.Forwards, api.PortForward{Protocol: w.Protocol, Backend: w.Backend, First: hop.Time(w.First).UTC(), Last: hop.Time(w.Last).UTC()})
+	}
+	return s
+}

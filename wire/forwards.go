@@ -1,0 +1,93 @@
+package wire
+
+import (
+	"errors"
+	"math"
+	"net/netip"
+
+	varint "github.com/leasemap/leasemap/internal/base/packed"
+)
+
+const (
+	// MaxForwards keeps a Forwarding under 60 KB.
+	MaxForwards = 1024
+	// MaxUnseen bounds its gaps.
+	MaxUnseen = 16
+	// Forever is the end of the Unseen time of a probe that has stopped.
+	Forever = math.MaxInt64
+)
+
+var errForwarding = errors.New("the list of forwards is malformed")
+
+// Forwarding is what a probe says of the calls that other probed machines made to its machine's ports.
+type Forwarding struct {
+	// Forwards has all those that were forwarded before Through, or before the source's progress
+	// if that is later, but for the Unseen times.
+	Through  int64
+	Unseen   []Unseen
+	Forwards []Forward
+}
+
+// Unseen is a time [From, Until) that a probe did not watch, or has forgotten.
+type Unseen struct{ From, Until int64 }
+
+// A Forward says that calls to Socket went to Backend at the times First and Last.
+type Forward struct {
+	Socket, Backend netip.AddrPort
+	First, Last     int64
+	Protocol        uint8
+	// Local says that Backend is in the probe's own network.
+	Local bool
+}
+
+// Append appends the encoding to dst.
+func (f *Forwarding) Append(dst []byte) []byte {
+	dst = varint.Append(dst, uint64(f.Through), uint64(len(f.Unseen)))
+	for _, u := range f.Unseen {
+		dst = varint.Append(dst, uint64(u.From), uint64(u.Until))
+	}
+	dst = varint.Append(dst, uint64(len(f.Forwards)))
+	for _, w := range f.Forwards {
+		for _, s := range []netip.AddrPort{w.Socket, w.Backend} {
+			dst = varint.Append(varint.AppendString(dst, string(s.Addr().AsSlice())), uint64(s.Port()))
+		}
+		dst = append(varint.Append(dst, uint64(w.First), uint64(w.Last-w.First)), w.Protocol, byte(varint.Bit(w.Local)))
+	}
+	return dst
+}
+
+// ParseForwarding reads what Append wrote. No bytes at all give the zero Forwarding.
+func ParseForwarding(data []byte) (f Forwarding, _ error) {
+	if len(data) == 0 {
+		return f, nil
+	}
+	r := varint.Reader{Rest: data}
+	upTo := func(limit int64) int64 {
+		n := r.Uint()
+		if n > uint64(limit) {
+			r.Fail()
+			return 0
+		}
+		return int64(n)
+	}
+	socket := func() netip.AddrPort {
+		ip, ok := netip.AddrFromSlice(r.Bytes(r.Count(1)))
+		if !ok {
+			r.Fail()
+		}
+		return netip.AddrPortFrom(ip, uint16(upTo(math.MaxUint16)))
+	}
+	f.Through = upTo(Forever)
+	for range upTo(MaxUnseen) {
+		f.Unseen = append(f.Unseen, Unseen{upTo(Forever), upTo(Forever)})
+	}
+	for n := upTo(MaxForwards); n > 0 && !r.Failed; n-- {
+		w := Forward{Socket: socket(), Backend: socket(), First: upTo(Forever)}
+		w.Last, w.Protocol, w.Local = w.First+upTo(Forever-w.First), r.Byte(), r.Byte() != 0
+		f.Forwards = append(f.Forwards, w)
+	}
+	if !r.Done() {
+		return Forwarding{}, errForwarding
+	}
+	return f, nil
+}
