@@ -31,6 +31,8 @@ const (
 	// returnWithin is how much later than this probe another may get through, when they start
 	// together or the cluster comes back.
 	returnWithin = 30 * time.Second
+	// A sound node's answer is younger than staleAfter and a quarter of the time between queries.
+	staleAfter = 5 * time.Second
 	// stateFor is how long a range stays stated after its last call, for the others to ask about.
 	stateFor = 2 * (probed.MaxEvery + probed.Slack)
 	// maxLeft bounds the addresses that wait to be checked, at about 5 MB. Those that were
@@ -57,8 +59,10 @@ type audit struct {
 	stated map[netip.Prefix]time.Time // When each last had a call.
 	// unasked has the addresses seen since the last query, and asked those of one that is under way.
 	unasked, asked sightings
-	// answeredSince is when queries last began to have answers, or zero while they have none.
+	// answeredSince is when queries last began to have fresh answers, or zero while they have none.
+	// One failure, as when a node has died since the last query, does not end that. Failed says that there was one.
 	answeredSince time.Time
+	failed        bool
 	// every is the time between queries, and doubtful says that the next should come sooner.
 	every    time.Duration
 	doubtful bool
@@ -264,11 +268,17 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		for address, p := range a.asked.reported {
 			a.unasked.add(a.unasked.reported, maxReported, address, p)
 		}
-		a.asked, a.answeredSince = sightings{}, time.Time{}
+		if a.failed {
+			a.answeredSince = time.Time{}
+		}
+		a.asked, a.failed = sightings{}, true
 		return err
 	}
-	a.answeredSince, a.missed, a.doubtful = cmp.Or(a.answeredSince, now), period{}, false
+	a.answeredSince, a.missed, a.doubtful, a.failed = cmp.Or(a.answeredSince, now), period{}, false, false
 	a.every = everyOf(answer)
+	if seconds(answer.AgeSeconds) > staleAfter+a.every/4 { // The node can't read some log, and so nobody can write it.
+		a.answeredSince = now
+	}
 	known := now.Add(-seconds(answer.AgeSeconds))
 	due := known.Add(-stateWithin)
 	switch {

@@ -163,6 +163,30 @@ func TestAuditHoldsProgressUntilItKnows(t *testing.T) {
 	}
 }
 
+func TestAuditWaitsForTheOthersAfterAnOutageButNotAfterOneDeadNode(t *testing.T) {
+	dead, cutOff, sound := fakeCluster{err: errors.New("away")}, fakeCluster{age: 2 * time.Minute}, fakeCluster{}
+	for name, c := range map[string]struct {
+		before []fakeCluster
+		waits  bool
+	}{
+		"one node was dead":          {before: []fakeCluster{dead}},
+		"one was dead now and then":  {before: []fakeCluster{dead, sound, dead}},
+		"the cluster was away":       {before: []fakeCluster{dead, dead}, waits: true},
+		"a node had lost the others": {before: []fakeCluster{cutOff}, waits: true},
+	} {
+		a := newAudit(Config{Source: "this"}, time.Now().Add(-time.Hour))
+		a.answeredSince = a.since
+		for _, cluster := range c.before {
+			_ = a.ask(t.Context(), cluster, false)
+		}
+		a.leave(netip.MustParseAddr("10.0.0.7"), time.Now().Add(-time.Minute).UnixNano())
+		_ = a.ask(t.Context(), sound, false)
+		if v, _ := a.take(time.Now()); (v.missed == 0) != c.waits {
+			t.Errorf("%s: got %+v", name, v)
+		}
+	}
+}
+
 func TestAuditMissesNoAddressBehindAFullAnswer(t *testing.T) {
 	now, a := time.Now(), newAudit(Config{Source: "this"}, time.Now().Add(-time.Hour))
 	a.answeredSince = a.since
