@@ -69,6 +69,7 @@ containers, with leases up to 90 s late.
 | | [When a listed tenant has gone](ended-tenants.md) |
 | | [Rollouts and drains on Kubernetes](kubernetes-rollout.md) |
 | | [What the probe reads, and which probe reports](probe.md) |
+| | [Calls through another machine's published port](published-ports.md) |
 | | [Naming and holding an import](import.md) |
 | | [Reading Hubble captures](hubble.md) |
 | Operating | [Changing credentials under load](credentials.md) |

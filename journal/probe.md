@@ -52,22 +52,7 @@ Without `ct`, a rule can't tell a datagram's direction, or that it is the first.
 | A probe holds a call, and asks whether its caller has a probe | Not built. It needs no settings, but a slow or cut-off probe then makes others count twice |
 | **The caller's machine, with a list of probed ranges** (20c8500) | No fault changes a count. A wrong list would hide callers, so it is checked |
 
-### Published ports
-
-Only the caller's machine knows who is behind a masquerade, and only the callee's knows where a NodePort leads.
-
-| Option | Result |
-|---|---|
-| Announce each forward to the caller's probe (0.3.0) | One true edge, even through a masquerade. But it followed a changing backend only once a second, and a restart drew an edge to the node |
-| Each machine reports its leg (20c8500) | The call counted twice, and a question about the backend neither named the caller nor warned |
-| Ask the cluster where a port leads | Not built. Calls would wait up to 80 s, and a stale backend's address may have a new tenant |
-| Count a hop to a machine by the route of its node port | Not built. Hops to machines have no port, and Docker's ports have no routes. It is the way to a true edge through a masquerade |
-| **A list of ports, whose connections the callee's machine reports** (907b78c) | One true edge unless the caller is masqueraded. Then it is from the caller's machine, whose probe names the caller in `probe_blind` |
-
-No rule that each machine follows alone can do better than that last row under masquerade, since neither has both ends. Failed attempts stay with the
-caller's machine: the other may never have seen them. So does UDP, where ICMP's rate limit would have the two disagree on what failed. The machine that
-forwards such a call, or one on a port that is not listed, says `probe_blind`. The list's price is that a server with no probe, on a listed port
-inside `--probed`, loses its calls until it is in `--unprobed`. The check below names it. Looking at the list takes 7 ns, or 63 for a listed port, at most twice for a call.
+Published ports have [their own entry](published-ports.md).
 
 ### Checking the list
 
@@ -107,5 +92,4 @@ A fleet in network namespaces has two probed machines and one without, with real
 reused addresses. Its programs record what they did, and the final map must equal that, flow for flow. A second test pauses and kills each
 node in turn under such traffic, and thousands of calls each count once.
 
-That fleet's pods are not masqueraded on their way to its node port. A separate test has each case that hides an end, and wants its notice. The restart
-stage first missed calls because it took an ended probe's progress, which is the end of a window, for the new run's.
+The restart stage first missed calls because it took an ended probe's progress, which is the end of a window, for the new run's.
