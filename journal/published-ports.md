@@ -1,0 +1,51 @@
+# Calls through another machine's published port
+
+## The problem
+
+A pod calls another machine's NodePort, or a container calls a port from Docker's `-p`. Its own machine masquerades the call, as nearly all do. Only that
+machine knows who called, and only the other knows where the port led. No rule that each follows alone can give `cart -> search`, so something must
+pass between them. Release 0.3.0 had every probe hear every other, which [did not scale](probe.md#who-reports).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Each machine reports its leg (20c8500) | The call counted twice, and a question about the backend neither named the caller nor warned |
+| A list of ports, whose connections the callee's machine reports (907b78c) | Exact and free without masquerade. With it, `node:a -> search`. A server with no probe on a listed port lost its calls, a lost SYN-ACK counted twice, and Docker's ports had to be listed |
+| Collapse hops to machines by the node port's route | Not built. Nothing would wait. But a hop has a port only if its callee is a middlebox, whose own calls are then relays. And only the Kubernetes source sends such routes, so Docker's ports would end at the machine |
+| The probes talk to each other, call by call | Not built. It is exact, but needs an open port and credentials on every machine, and a pod's address does not say which probe to tell |
+| **The caller's probe holds the call, and asks the cluster what the other probe has stated** (3079e1a) | One edge, for TCP and UDP, failed or not, with no setting. It shows after 4.8 to 6.8 s (8 calls), where others take 0.2 to 0.7 |
+
+With the last, the caller's machine reports every call, so nothing about ports can make one count twice. 20,000 masqueraded calls at 500 a second were exact, in a probe of 35 MiB.
+
+## Knowing when the other probe has spoken
+
+A timer would draw the old backend whenever that probe was slow, and its address may have a new tenant. So a probe states where its ports *did* lead, between
+two calls' times, and holds its progress until that is stored. Its progress then says how far the list is whole.
+
+- Two machines that hold calls to each other would wait on each other's progress, one call a round. So a probe that holds calls, or has news, also states that time outright.
+- An ended run's progress is the end of a window, which the next run has yet to watch. It is not believed.
+- A restart would replace the list while others still wait for it, so the probe saves it as it stops. A call in the gap is lost, with a notice, and not drawn to the machine.
+- A node port changes its backend at each call. The list takes one change a second, as in 0.3.0, so a port that leads to several services splits its calls roughly. The list of ports was exact there.
+
+## Which calls wait
+
+A probe can't tell a machine's address from a pod's, and holding everything would make the whole map 5 s later.
+
+| Hold | Problem |
+|---|---|
+| Listed ports | A list again, and Docker's ports are anywhere |
+| The first calls to each socket | Pods come and go, so every probe would always be asking |
+| Port numbers that some machine forwards | The first calls to a new one are wrong |
+| **Those numbers, numbers new to the probe, and new sockets that it calls with its machine's address** | What is left is a socket that was direct and begins to be forwarded, and a pod that is not masqueraded calling a familiar number that nobody forwarded before. Those calls end at the machine, and get a notice afterwards |
+
+The first call to a new number showed after 6.6 s, and to a machine's own port after 12.6 s, since it waits for that probe's progress. Later ones took under a second.
+A call that does not wait costs the probe about 150 ns more (`BenchmarkCallThatDoesNotWait`). The check that each probe already makes carries a digest of the forwarded
+numbers, so a fleet with none asks nothing more once it has started.
+
+These are single runs, on a shared VM with a load of about 30 on its 32 cores. Not measured: a large fleet in which most machines forward or call such ports. Each of
+those stores its description every 3 to 10 s, and each caller makes an HTTP request as often.
+
+## A test that was bent
+
+To pass with the list of ports, the fleet's test had stopped masquerading TCP 30000 to 30999, and another test called the wrong edge expected. Both are undone.
