@@ -33,10 +33,15 @@ func (p *Probe) Probed(ctx context.Context, q *wire.ProbedQuery) (api.ProbedAnsw
 func (s *Sender) Probed(ctx context.Context, q *wire.ProbedQuery) (api.ProbedAnswer, error) {
 	s.router.awaitFirst(ctx)
 	s.mu.Lock()
-	node := s.chooseLocked("")
+	node := s.chooseLocked(s.failedQuery)
 	s.mu.Unlock()
 	answer, err := s.link.probed(ctx, node, q.Append(nil))
 	s.router.note(ctx, node, err)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failedQuery = ""; err != nil && !overloaded(err) {
+		s.failedQuery = node
+	}
 	return answer, err
 }
 

@@ -3,10 +3,12 @@ package client
 import (
 	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
 )
 
 func TestAFleetAsksAllSeedsForTheRoutingAndKeepsNoConnection(t *testing.T) {
@@ -31,4 +33,18 @@ func TestAFleetAsksAllSeedsForTheRoutingAndKeepsNoConnection(t *testing.T) {
 			t.Errorf("seed %d was asked by %d of %d clients", i, got, clients)
 		}
 	}
+}
+
+func TestAQueryLeavesADeadNodeHoweverLongAfterItIsRepeated(t *testing.T) {
+	dead := httptest.NewServer(nil)
+	dead.Close()
+	live := node(t, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(api.ProbedAnswer{}) })
+	s := newSender(t, Config{Nodes: []string{dead.URL, live}, OnlyNodes: true, Transport: HTTP})
+	s.node = s.router.seeds[0]
+	if _, err := s.Probed(t.Context(), &wire.ProbedQuery{}); err == nil {
+		t.Fatal("the dead node answered")
+	}
+	clear(s.router.failedAt) // As time does.
+	_, err := s.Probed(t.Context(), &wire.ProbedQuery{})
+	check(t, err)
 }

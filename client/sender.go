@@ -57,6 +57,8 @@ type Sender struct {
 	mu       sync.Mutex
 	node     string
 	patience patience
+	// failedQuery is the node that failed the last query. The next may come after the router has forgiven it.
+	failedQuery string
 }
 
 // NewSender returns a sender for the batches of a source.

@@ -60,7 +60,7 @@ type audit struct {
 	// unasked has the addresses seen since the last query, and asked those of one that is under way.
 	unasked, asked sightings
 	// answeredSince is when queries last began to have fresh answers, or zero while they have none.
-	// One failure, as when a node has died since the last query, does not end that. Failed says that there was one.
+	// After returnWithin, one failure does not end that: a node may have died since the last query. Failed says that there was one.
 	answeredSince time.Time
 	failed        bool
 	// every is the time between queries, and doubtful says that the next should come sooner.
@@ -268,7 +268,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		for address, p := range a.asked.reported {
 			a.unasked.add(a.unasked.reported, maxReported, address, p)
 		}
-		if a.failed {
+		if a.failed || now.Sub(a.answeredSince) < returnWithin {
 			a.answeredSince = time.Time{}
 		}
 		a.asked, a.failed = sightings{}, true

@@ -187,6 +187,14 @@ func TestAuditWaitsForTheOthersAfterAnOutageButNotAfterOneDeadNode(t *testing.T)
 	}
 }
 
+func TestAuditBeginsItsWaitAgainIfAQueryFailsMeanwhile(t *testing.T) {
+	a := newAudit(Config{Source: "this"}, time.Now().Add(-time.Hour))
+	a.answeredSince = time.Now().Add(-returnWithin / 2)
+	if _ = a.ask(t.Context(), fakeCluster{err: errors.New("busy")}, false); !a.answeredSince.IsZero() {
+		t.Errorf("it still counts from %v", a.answeredSince)
+	}
+}
+
 func TestAuditMissesNoAddressBehindAFullAnswer(t *testing.T) {
 	now, a := time.Now(), newAudit(Config{Source: "this"}, time.Now().Add(-time.Hour))
 	a.answeredSince = a.since
