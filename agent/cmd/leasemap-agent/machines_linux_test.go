@@ -481,6 +481,25 @@ func TestCallToAnotherMachinesPublishedPortIsOneEdge(t *testing.T) {
 	wantNoNotice(t, f.wantMap())
 }
 
+func TestMachinesThatHoldCallsToEachOtherDoNotWaitForEachOther(t *testing.T) {
+	f := newFleet(t)
+	f.a.Serve("192.168.0.1:9100")
+	f.b.Serve("192.168.0.2:9100")
+	began := time.Now()
+	for range 30 {
+		f.call(f.cart, "192.168.0.2:9100", "node:b", 1)
+		f.call(f.web, "192.168.0.1:9100", "node:a", 1)
+	}
+	rig.Eventually(t, func() error {
+		answer, err := f.Edges(t.Context(), client.Query{From: f.began})
+		return rig.Unless(answer.Flows == 60, "%v, %+v", err, answer.Edges)
+	})
+	if waited := time.Since(began); waited >= time.Minute {
+		t.Errorf("the calls came after %v, when the probes had given up", waited)
+	}
+	wantNoNotice(t, f.wantMap())
+}
+
 func TestPublishedPortIsFollowedThroughChangesAndRestarts(t *testing.T) {
 	f := newFleet(t)
 	f.b.Nft(publishedPorts)

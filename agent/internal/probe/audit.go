@@ -176,7 +176,7 @@ func (a *audit) misdraw(calls period, reason string) {
 
 // take returns what has been found, and how far progress may go towards limit.
 func (a *audit) take(limit time.Time) (verdict, time.Time) {
-	if held, _ := a.follower.waiting(); held || a.publisher.isAwaited() {
+	if a.follower.waitsForOthers() || a.publisher.isAwaited() {
 		signal(a.awaited)
 	}
 	a.mu.Lock()
@@ -318,8 +318,7 @@ func (a *audit) forgetBefore() int64 {
 
 func (a *audit) query() *wire.ProbedQuery {
 	unsignal(a.awaited)
-	held, _ := a.follower.waiting()
-	forwarding := a.publisher.statement(a.forgetBefore(), held)
+	forwarding := a.publisher.statement(a.forgetBefore(), a.follower.waitsForOthers())
 	a.mu.Lock()
 	unsignal(a.changed)
 	if a.misdrawn != (period{}) {

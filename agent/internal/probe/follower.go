@@ -53,6 +53,8 @@ type follower struct {
 	heldFrom int64
 	released []api.Flow
 	lost     uint64
+	// behindOthers says that calls may be waiting for other probes, and not only for time to pass.
+	behindOthers bool
 	// digest is that of the fleet's published ports as ports last had them, and every the time between an audit's queries.
 	digest uint32
 	every  time.Duration
@@ -161,6 +163,13 @@ func (f *follower) waiting() (held, answered bool) {
 	return f.heldFrom != 0, !f.away
 }
 
+// waitsForOthers reports whether this probe's progress waits for others, which may in turn be waiting for it.
+func (f *follower) waitsForOthers() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.behindOthers
+}
+
 // giveUp abandons every call, with no check to come.
 func (f *follower) giveUp() {
 	f.mu.Lock()
@@ -219,28 +228,41 @@ func (f *follower) needsCheck(p *port, s callee) bool {
 
 // run asks whenever there is cause, until ctx ends. It tells missed of the calls that were reported wrongly.
 func (f *follower) run(ctx context.Context, cluster Cluster, log *slog.Logger, missed func(period, string)) {
-	for failing := false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-f.woken:
+	var (
+		again bool
+		err   error
+	)
+	for {
+		if !again {
+			select {
+			case <-ctx.Done():
+				return
+			case <-f.woken:
+			}
 		}
-		again, err := f.ask(ctx, cluster, missed)
-		if err != nil && !failing && ctx.Err() == nil {
+		if !wait.For(ctx, f.pause(again)) {
+			return
+		}
+		unsignal(f.woken)
+		failing := err != nil
+		if again, err = f.ask(ctx, cluster, missed); err != nil && !failing && ctx.Err() == nil {
 			log.Warn("can't ask where published ports lead, so their calls wait", "reason", err)
 		}
-		f.mu.Lock()
-		round := probed.Round(f.every)
-		f.mu.Unlock()
-		if failing = err != nil; failing {
-			round = probed.MinEvery/2 + rand.N(probed.MinEvery)
-		}
-		if again {
-			signal(f.woken)
-		}
-		if !wait.For(ctx, round) {
-			return
-		}
+	}
+}
+
+// pause returns the time until the next query. The cluster knows nothing of a call for a round.
+// Probes that start together, or that find the cluster in trouble, must not add to that.
+func (f *follower) pause(again bool) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch round := probed.Round(f.every); {
+	case f.away || time.Since(f.returned) < returnWithin && !f.behindOthers:
+		return probed.MinEvery/2 + rand.N(probed.MinEvery)
+	case again:
+		return round
+	default:
+		return round + rand.N(round)
 	}
 }
 
@@ -296,6 +318,7 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 		f.check(h, missed)
 	}
 	f.release(heard, began)
+	f.behindOthers = len(f.held) > 0 && len(answer.Sockets) > 0
 	return again || len(f.held) > 0, nil
 }
 
