@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
@@ -16,11 +17,6 @@ import (
 )
 
 const (
-	// methodHints is the call to control's leader that carries a character.Question.
-	methodHints = 253
-	// An answer waits hintTimeout for its labels, or graphHintTimeout if it is about all callees.
-	hintTimeout, graphHintTimeout = 400 * time.Millisecond, 1500 * time.Millisecond
-
 	// Each log is asked for its notes every pollEvery, or once for each pollPerLog if that is longer.
 	pollEvery, pollPerLog = 250 * time.Millisecond, 5 * time.Millisecond
 	// A log's notes are up to date for notesLast after it had none left.
@@ -41,29 +37,6 @@ const (
 	sparseShare = 20
 )
 
-// Hints asks which unconfirmed pairs are likely real, and which likely ghosts. If the judge
-// does not answer soon, none is labelled.
-func (n *Node) Hints(q character.Question, done func(character.Verdicts)) {
-	if _, led := n.Host().Leader(controlGroup); !led {
-		done(character.Verdicts{})
-		return
-	}
-	n.Host().Call(controlGroup, replica.Leader, methodHints, codec.Append(nil, q), timeoutOf(q), func(reply []byte, err error) {
-		var v character.Verdicts
-		if err != nil || codec.Decode(reply, &v) != nil {
-			v = character.Verdicts{}
-		}
-		done(v)
-	})
-}
-
-func timeoutOf(q character.Question) time.Duration {
-	if q.Callee == shard.Any || q.Through {
-		return graphHintTimeout
-	}
-	return hintTimeout
-}
-
 // withJudge gives control's leader the judge. A new leader's starts with no evidence.
 func (n *Node) withJudge(build func(*replica.Group) replica.Machine) func(*replica.Group) replica.Machine {
 	return func(g *replica.Group) replica.Machine { return &judgeHost{Machine: build(g), n: n} }
@@ -78,13 +51,14 @@ type judgeHost struct {
 
 func (h *judgeHost) Serve(method uint8, request []byte, reply func([]byte, error)) {
 	switch hinter := h.hinter; {
-	case method != methodHints:
+	case method != methodExplain && method != methodLabels:
 		h.Machine.Serve(method, request, reply)
 	case hinter == nil:
 		reply(nil, replica.ErrUnavailable)
+	case method == methodLabels: // This must not wait for a judge that is behind.
+		hinter.learner.Do(func() { reply(hinter.published.Load().updateSince(request, h.n.env.Uptime())) })
 	default:
-		arrived := h.n.env.Uptime()
-		hinter.lane.Do(func() { reply(hinter.answer(request, arrived)) })
+		hinter.lane.Do(func() { reply(hinter.explain(request)) })
 	}
 }
 
@@ -93,7 +67,8 @@ func (h *judgeHost) Lead(leading bool) {
 	h.Machine.Lead(leading)
 	if leading {
 		env := h.n.env
-		h.hinter = &hinter{n: h.n, lane: env.NewLane("judge"), learner: env.NewLane("usual"), judge: character.NewJudge()}
+		h.hinter = &hinter{n: h.n, lane: env.NewLane("judge"), learner: env.NewLane("usual"), judge: character.NewJudge(env.Random())}
+		h.hinter.published.Store(new(heldLabels))
 		h.hinter.lane.After(pollEvery, h.hinter.tick)
 	}
 }
@@ -112,11 +87,12 @@ func (h *judgeHost) dismiss() {
 }
 
 // A hinter feeds a judge with the shards' settled hops and the flow logs' notes. It belongs to
-// its lane, and reads the shards on learner.
+// its lane, and on learner reads the shards and tells the other nodes what it has published.
 type hinter struct {
 	n             *Node
 	lane, learner platform.Lane
 	judge         *character.Judge
+	published     atomic.Pointer[heldLabels]
 	// usual is nil while there are too few settled flows to go by.
 	usual *character.Usual
 	logs  []notesCursor
@@ -166,6 +142,11 @@ func (h *hinter) tick() {
 			h.poll(log)
 		}
 	}
+	if !starved {
+		began := h.n.env.Uptime()
+		h.publish()
+		h.worked += h.n.env.Uptime() - began
+	}
 }
 
 // starved reports whether a log that this node leads is behind. The judge then leaves it the CPU,
@@ -182,11 +163,12 @@ func (h *hinter) starved() bool {
 // giveWay frees the evidence, which takes hundreds of megabytes, before flows have to be refused.
 // The judge starts again after usualSpan, as a new leader's would.
 func (h *hinter) giveWay() {
-	h.judge, h.usual, h.learned, h.restUntil = character.NewJudge(), nil, control.View{}, h.n.env.Uptime()+usualSpan
+	h.judge, h.usual, h.learned, h.restUntil = character.NewJudge(h.n.env.Random()), nil, control.View{}, h.n.env.Uptime()+usualSpan
 	for log, c := range h.logs {
 		h.logs[log] = notesCursor{asking: c.asking}
 	}
 	h.n.unlabelledUntil.Store(int64(h.restUntil))
+	h.publish()
 }
 
 // outdated reports whether the usual hops should be read again. In a replay, windows may settle
@@ -207,7 +189,7 @@ func (h *hinter) poll(log int) {
 		h.lane.Do(func() {
 			c := &h.logs[log]
 			var r flowlog.NotesReply
-			if c.asking = false; err != nil || h.usual == nil || codec.Decode(reply, &r) != nil {
+			if c.asking = false; err != nil || h.usual == nil || r.Decode(reply) != nil {
 				return
 			}
 			began := h.n.env.Uptime()
@@ -287,16 +269,27 @@ func (h *hinter) adopt(view *control.View, seen *hopCensus, took time.Duration) 
 	h.judge.Learn(h.usual, seen.hops)
 }
 
-func (h *hinter) answer(request []byte, arrived time.Duration) ([]byte, error) {
+// wholeUntil returns when the first log's notes stop being up to date.
+func (h *hinter) wholeUntil() time.Duration {
+	until := h.n.env.Uptime() + notesLast
+	for _, c := range h.logs {
+		until = min(until, c.wholeUntil)
+	}
+	return until
+}
+
+func (h *hinter) publish() {
+	held := &heldLabels{h.judge.Publish(), lifetime{h.wholeUntil(), h.n.env.Uptime() + labelsLast}}
+	h.published.Store(held)
+	h.n.labels.held.Store(held)
+}
+
+func (h *hinter) explain(request []byte) ([]byte, error) {
 	var q character.Question
 	if err := codec.Decode(request, &q); err != nil {
 		return nil, err
 	}
-	now := h.n.env.Uptime()
-	if now-arrived > timeoutOf(q) { // Its asker has gone on without it.
-		return codec.Append(nil, character.Verdicts{}), nil
-	}
-	v := h.judge.Answer(q)
-	v.Whole = v.Whole && !slices.ContainsFunc(h.logs, func(c notesCursor) bool { return c.wholeUntil < now })
+	v := h.judge.Explain(q)
+	v.Whole = v.Whole && h.n.env.Uptime() < h.wholeUntil()
 	return codec.Append(nil, v), nil
 }

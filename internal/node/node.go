@@ -65,6 +65,7 @@ type Node struct {
 	timers   platform.Lane
 	surveys  platform.Lane
 	probes   probes
+	labels   labelsCopy
 	stalls   stalls
 	rooms    rooms
 	filling  filling
@@ -72,7 +73,7 @@ type Node struct {
 	counters flowlog.Counters
 	// building is set while a shard builds a large history file.
 	building atomic.Bool
-	// unlabelledUntil is the uptime until which this node's judge rests for lack of memory.
+	// unlabelledUntil is the uptime until which this node does without labels for lack of memory.
 	unlabelledUntil atomic.Int64
 	// reading keeps the shards' short reads to half of the cores.
 	reading *platform.Turns
@@ -96,7 +97,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 	}
 	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
 	n.rooms.byLog = map[int]heardRoom{}
-	n.probes.lane = env.NewLane("probes")
+	n.probes.lane, n.labels.lane = env.NewLane("probes"), env.NewLane("labels")
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
 		return nil, err
@@ -104,6 +105,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 	n.host.Store(host)
 	n.watchStalls()
 	n.probes.lane.Do(n.gatherProbes)
+	n.labels.lane.Do(n.copyLabels)
 	n.timers.Do(n.checkFlags)
 	return n, nil
 }
@@ -122,6 +124,7 @@ func (n *Node) Stop(done func()) {
 		n.timers.Close()
 		n.surveys.Close()
 		n.probes.lane.Close()
+		n.labels.lane.Close()
 		done()
 	})
 }

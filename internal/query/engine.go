@@ -24,6 +24,7 @@ type Node interface {
 	Leases() *lease.Table
 	ReadShard(shard int, q shard.Question, done func(shard.Part, error))
 	Sample(q join.SampleQuery, done func(join.Samples, error))
+	// Hints calls done in place, unless q asks for witnesses.
 	Hints(q character.Question, done func(character.Verdicts))
 }
 
@@ -58,7 +59,6 @@ type Engine struct {
 	highWater highWater
 	stops     *recent[*stops]
 	graphs    *recent[graph]
-	hints     *recent[character.Verdicts]
 }
 
 // New returns an engine.
@@ -69,7 +69,6 @@ func New(cfg Config) *Engine {
 	return &Engine{
 		cfg: cfg, leased: leasedNames{index: &search.Index{}},
 		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil),
-		hints: newRecent[character.Verdicts](maxRecentHints, nil),
 	}
 }
 

@@ -34,6 +34,7 @@ func (e *Engine) ExplainBy(f Filter, by api.By, shares int, done func(*api.Expla
 		done(nil, refusal)
 		return
 	}
+	p.explains = true
 	e.readWithHints(p, func(r *reading) {
 		edges := r.edges(nil)
 		first := r.plan

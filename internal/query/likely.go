@@ -14,9 +14,6 @@ import (
 // maxSettlingLag is how far settling may trail the clock for its pace to be guessed.
 const maxSettlingLag = 5 * time.Minute
 
-// maxRecentHints holds the labels of some whole graphs, and of the ways through each busy middlebox.
-const maxRecentHints = 64
-
 // readHints gets the labels for the reading's unconfirmed pairs. A failure only leaves them off.
 func (e *Engine) readHints(r *reading, done func()) {
 	if r.view == nil || r.empty || r.question.To <= r.question.Settled {
@@ -25,21 +22,14 @@ func (e *Engine) readHints(r *reading, done func()) {
 	}
 	q := character.Question{Caller: r.question.Caller, Callee: r.question.Callee, From: r.question.From.Start()}
 	q.Through = q.Callee != shard.Any && slices.ContainsFunc(r.parts, func(p shard.Part) bool { return len(p.Through) > 0 })
-	ask := func(then func(character.Verdicts)) {
-		e.cfg.Node.Hints(q, func(v character.Verdicts) { e.cfg.Resume(func() { then(v) }) })
-	}
-	take := func(v character.Verdicts) {
-		r.hints = v
-		done()
-	}
-	if q.Caller != shard.Any || q.Callee != shard.Any && !q.Through {
-		ask(take)
-		return
-	}
-	now, _ := e.now()
-	e.hints.get(shard.Question{Callee: q.Callee, From: r.question.From, Epoch: r.question.Epoch}, now, func(loaded func(character.Verdicts, bool)) {
-		ask(func(v character.Verdicts) { loaded(v, v.Judging && r.worthKeeping()) })
-	}, take)
+	q.Witnesses = r.explains && q.Caller != shard.Any && q.Callee != shard.Any && !q.Through
+	e.cfg.Node.Hints(q, func(v character.Verdicts) {
+		if r.hints = v; q.Witnesses {
+			e.cfg.Resume(done)
+		} else {
+			done()
+		}
+	})
 }
 
 // readEdgeHints is readHints for a reading of edges. It asks nothing if all are confirmed.

@@ -41,6 +41,8 @@ type plan struct {
 	match    string
 	// empty means that a name has no id, so that no row can match.
 	empty bool
+	// explains asks for the witnesses behind a pair's label.
+	explains bool
 }
 
 // A reading is all shards' parts of one answer, drawn at the same watermarks.

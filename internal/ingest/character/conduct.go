@@ -91,23 +91,23 @@ func standingOf(spans []lease.Span, owner hop.Party, at, usualBefore hop.Time) s
 	return steady
 }
 
-// review decides anew whether a tenant's address has changed hands, and when.
-func (j *Judge) review(id tenantID) {
-	t := &j.tenants[id]
+// review decides anew, after strays in an interval, whether a tenant's address has changed hands, and when.
+func (j *Judge) review(id tenantID, i interval) {
+	t, from := &j.tenants[id], &j.suspectFrom[id]
 	t.due = false
 	if t.owner == 0 {
-		if t.suspectFrom == 0 && j.standing(t, j.newest[id]) == released {
-			t.suspectFrom = 1
+		if *from == 0 && j.standing(t, i) == released {
+			j.suspect(id, 1)
 		}
 		return
 	}
 	switch onset := j.onset(id); {
 	case onset == 0 || !j.established.Get(t.owner.Service()):
-		t.suspectFrom = 0
-	case t.suspectFrom != 0:
-		t.suspectFrom = min(t.suspectFrom, onset)
-	case j.standing(t, j.newest[id]) != fresh:
-		t.suspectFrom = onset
+		*from = 0
+	case *from != 0:
+		*from = min(*from, onset)
+	case j.standing(t, i) != fresh:
+		j.suspect(id, onset)
 	}
 }
 
@@ -115,7 +115,7 @@ func (j *Judge) review(id tenantID) {
 // where the strays since then most exceed the usual flows, as a cumulative sum test does.
 func (j *Judge) onset(id tenantID) (cut interval) {
 	var since, best sums
-	for i := j.newest[id]; i >= max(1, j.first) && since.usual-since.strays < best.usual-best.strays+lookBackFlows; i-- {
+	for i := j.latest; i >= max(1, j.first) && since.usual-since.strays < best.usual-best.strays+lookBackFlows; i-- {
 		if since.add(j.get(id, i)); since.strays-since.usual > best.strays-best.usual {
 			best, cut = since, i
 		}
@@ -129,7 +129,7 @@ func (j *Judge) onset(id tenantID) (cut interval) {
 // conduct sums a tenant's counts from an interval on. The usual flows of the first may
 // be from before a change of hands, so they are left out.
 func (j *Judge) conduct(id tenantID, from interval) (s sums) {
-	for i := from; i <= min(j.newest[id], from+conductIntervals); i++ {
+	for i := from; i <= min(j.latest, from+conductIntervals); i++ {
 		if s.add(j.get(id, i)); i == from {
 			s.usual = 0
 		}
@@ -172,9 +172,9 @@ func (j *Judge) character(id tenantID, i interval) api.Character {
 	switch t := &j.tenants[id]; {
 	case id == inRange:
 		return api.InRange
-	case t.suspectIn(i) && t.owner == 0:
+	case j.suspectIn(id, i) && t.owner == 0:
 		return api.Released
-	case t.suspectIn(i):
+	case j.suspectIn(id, i):
 		return api.OutOfCharacter
 	case j.trust(id, i) <= baseTrust:
 		return api.Unclear

@@ -6,14 +6,12 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 const (
-	// maxPairs bounds the pairs at about 200 MB. A Kestrel redeploy has a third as many.
-	// Further ones get no label.
-	maxPairs = 2_000_000
 	// No pair is called a ghost while over restlessPercent of the flows are strays, and as many of
 	// the addresses have some. A Kestrel redeploy has 5% of the flows, or 40% if the gateway moves.
 	restlessPercent = 25
@@ -44,43 +42,30 @@ type Judge struct {
 	// forwarding leads through middleboxes, by routes and by the proxies' usual hops.
 	forwarding collapse.Forwarding
 	routes     *lease.Routes
+	// followed is a cache of forwarding, by a hash of the door.
+	followed [1024]followed
 
-	callees hop.PerService[*callers]
-	pairs   int
-	// shortcuts is a cache of callees, by a hash of the pair. Its length is a power of two.
-	shortcuts []shortcut
+	pairs     pairTable
+	inquiries []inquiry
+	// Inquiries are weighed in rounds. The next begins with the one at visiting.
+	round    uint32
+	visiting int
+	// changed has the pairs whose records differ from those of labels.
+	changed []pairKey
+	labels  Labels
 	// latest is the newest interval, and totals has the fleet's flows in those that are kept.
 	latest interval
 	totals [keptIntervals]total
-	// round counts the changes of the evidence. A verdict lasts for one.
-	round uint32
 
 	// The rest is memory that calls reuse.
-	due    []tenantID
-	strays []stray
-	// fetched sums what was read only to bring it into the cache.
-	fetched uint32
-	spans   []lease.Span
+	due   []tenantID
+	spans []lease.Span
 }
 
-type shortcut struct {
-	first  firstHop
+// A followed is where the flows into one port of a middlebox lead.
+type followed struct {
+	door   hop.Key
 	callee hop.ServiceID
-	pair   *pair
-}
-
-// A firstHop is a caller and then the service that it sent to: the callee, or a middlebox. Each is
-// judged apart, since a service that calls through a proxy may have a ghost that calls directly.
-type firstHop uint64
-
-func newFirstHop(caller, entry hop.ServiceID) firstHop { return firstHop(caller)<<32 | firstHop(entry) }
-
-func (f firstHop) caller() hop.ServiceID { return hop.ServiceID(f >> 32) }
-
-func firstHopOf(k hop.Key) firstHop { return newFirstHop(k.Caller().Service(), k.Callee().Service()) }
-
-func (j *Judge) shortcut(first firstHop) *shortcut {
-	return &j.shortcuts[mix(uint64(first))&uint64(len(j.shortcuts)-1)]
 }
 
 type total struct {
@@ -103,14 +88,13 @@ func (j *Judge) restless() bool {
 	return strays*100 > (usual+strays)*restlessPercent && straying*100 > tenants*restlessPercent
 }
 
-// callers has the pairs into one callee, in order of first hop.
-type callers struct {
-	firsts []firstHop
-	pairs  []*pair
-}
-
 // NewJudge returns a Judge with no evidence. It must Learn and Seek before it takes notes.
-func NewJudge() *Judge { return &Judge{ledger: newLedger()} }
+// Judges should differ in id.
+func NewJudge(id uint64) *Judge {
+	j := &Judge{ledger: newLedger(), labels: Labels{Cursor: Cursor{Judge: id}}}
+	j.pairs.fit(0)
+	return j
+}
 
 // Learn makes u, which has these hops, the measure of what is usual.
 func (j *Judge) Learn(u *Usual, hops []hop.Key) {
@@ -124,6 +108,7 @@ func (j *Judge) Learn(u *Usual, hops []hop.Key) {
 	}
 	*j.established.At(hop.Unattributed) = true
 	j.forwarding.Evidence = collapse.NewEvidence(byProxies)
+	clear(j.followed[:])
 }
 
 // Seek gives the judge the leases as of a position, and the settled time.
@@ -149,7 +134,7 @@ func (j *Judge) Take(p *Page) {
 	if i < j.first || p.StrayWeight > 1 {
 		j.miss(i)
 	}
-	if i < max(j.first, j.settled) {
+	if i < max(1, j.first, j.settled) {
 		return
 	}
 	sum := &j.totals[i%keptIntervals]
@@ -160,95 +145,120 @@ func (j *Judge) Take(p *Page) {
 	for keys := range slices.Chunk(p.Usual, 8*chunk) {
 		j.takeUsual(keys, i, p.UsualWeight)
 	}
+	if len(p.Strays) == 0 {
+		return
+	}
 	if routes := j.leases.Routes(i.start().Window()); routes != j.routes || j.forwarding.Routes == nil {
 		j.routes, j.forwarding.Routes = routes, collapse.NewRoutes(routes.All(), routes.Role)
+		clear(j.followed[:])
 	}
-	for s := range p.strays() {
-		if j.strays = append(j.strays, *s); len(j.strays) == chunk {
-			j.takeStrays(i, p.StrayWeight)
-		}
-		sum.strayEnds += 2 * p.StrayWeight
+	var strays [chunk]stray
+	for data, n := p.Strays, 0; len(data) > 0; sum.strayEnds += 2 * n * p.StrayWeight {
+		n, data = decodeStrays(strays[:], data)
+		j.takeStrays(strays[:n], i, p.StrayWeight)
 	}
-	j.takeStrays(i, p.StrayWeight)
 	for _, id := range j.due {
-		j.review(id)
+		j.review(id, i)
 	}
 	j.due = j.due[:0]
-	j.round++
 }
 
-// chunk is how many notes are worked on at a time. Each step on them is a loop of its own, so
-// that their cache misses overlap.
-const chunk = 64
+// chunk is how many notes are worked on at a time. Each step on them is a loop of its own, which
+// prefetches what the next needs, so that their cache misses overlap.
+const chunk = 128
 
 func (j *Judge) takeUsual(data []byte, i interval, weight int) {
-	var keys [chunk]tenantKey
+	var homes [chunk]uint32
 	var ids [chunk]tenantID
-	n := len(data) / 8
+	n, key := len(data)/8, func(k int) tenantKey { return tenantKey(binary.LittleEndian.Uint64(data[8*k:])) }
 	for k := range n {
-		keys[k] = tenantKey(binary.LittleEndian.Uint64(data[8*k:]))
-		j.fetched += j.fetch(keys[k])
+		homes[k] = j.home(key(k))
 	}
+	platform.Prefetch(j.slots, homes[:n])
 	for k := range n {
-		ids[k] = j.enter(keys[k], i)
+		ids[k] = j.enter(key(k), i)
 	}
+	counts := j.countsIn(i)
+	platform.Prefetch(counts, ids[:n])
 	for _, id := range ids[:n] {
-		raise(&j.at(id, i).usual, weight)
+		raise(&counts[id].usual, weight)
 	}
 }
 
-// takeStrays takes those in j.strays, and empties it.
-func (j *Judge) takeStrays(i interval, weight int) {
-	var keys [chunk][2]tenantKey
-	var witnesses [chunk]witness
-	var pairs [chunk]*pair
-	strays := j.strays
-	j.strays = strays[:0]
-	if len(j.shortcuts) <= j.pairs {
-		j.shortcuts = make([]shortcut, max(64, 2*len(j.shortcuts)))
-	}
+// tenantsOf finds the ends of some strays. Most strays have one suspect, and their other end is then
+// left untracked: nothing is held against it, and looking it up would cost two cache misses.
+func (j *Judge) tenantsOf(strays []stray, i interval) (ids [2 * chunk]tenantID) {
+	var keys [2 * chunk]tenantKey
+	var homes [2 * chunk]uint32
+	var wanted [2 * chunk]uint16
+	var skipped [2 * chunk]bool
+	n := 0
 	for k := range strays {
 		s := &strays[k]
-		j.fetched += uint32(j.shortcut(firstHopOf(s.hop)).callee)
-		keys[k] = [2]tenantKey{keyOf(&s.ends[0].Address, s.hop.Caller()), keyOf(&s.ends[1].Address, s.hop.Callee())}
-		j.fetched += j.fetch(keys[k][0]) + j.fetch(keys[k][1])
+		keys[2*k], keys[2*k+1] = keyOf(&s.ends[0].Address, s.hop.Caller()), keyOf(&s.ends[1].Address, s.hop.Callee())
 	}
+	for k := range 2 * len(strays) {
+		skip := j.suspects.bit(keys[k^1]) &^ j.suspects.bit(keys[k])
+		wanted[n], homes[n], skipped[k] = uint16(k), j.home(keys[k]), skip == 1
+		n += 1 - skip
+	}
+	platform.Prefetch(j.slots, homes[:n])
+	for at, k := range wanted[:n] {
+		ids[k] = j.tenantOf(&strays[k/2].ends[k%2], keys[k], i)
+		homes[at] = uint32(ids[k])
+	}
+	platform.Prefetch(j.suspectFrom, homes[:n])
+	platform.Prefetch(j.tenants, homes[:n])
+	platform.Prefetch(j.countsIn(i), homes[:n])
+	for _, k := range wanted[:n] {
+		if other := k ^ 1; !j.suspectIn(ids[k], i) && skipped[other] {
+			ids[other] = j.tenantOf(&strays[k/2].ends[other%2], keys[other], i)
+		}
+	}
+	return ids
+}
+
+func (j *Judge) takeStrays(strays []stray, i interval, weight int) {
+	var pairs [chunk]pairKey
+	var homes [chunk]uint32
+	j.pairs.fit(len(strays))
 	for k := range strays {
-		s := &strays[k]
-		witnesses[k] = witness{i, [2]tenantID{j.tenantOf(&s.ends[0], keys[k][0], i), j.tenantOf(&s.ends[1], keys[k][1], i)}}
-		pairs[k] = j.pairFor(s.hop, i)
+		pairs[k] = j.pairKeyOf(strays[k].hop)
+		homes[k] = j.pairs.home(pairs[k])
 	}
-	for k, w := range witnesses[:len(strays)] {
-		for _, id := range w.ends {
-			j.fetched += uint32(j.tenants[id].suspectFrom) + uint32(j.get(id, i).usual)
-		}
-		if pairs[k] != nil {
-			j.fetched += pairs[k].explained
-		}
-	}
+	platform.Prefetch(j.pairs.places, homes[:len(strays)])
+	ids := j.tenantsOf(strays, i)
+	counts := j.countsIn(i)
 	for k := range strays {
-		if j.blame(&strays[k], witnesses[k], weight); pairs[k] != nil {
-			j.add(pairs[k], witnesses[k], weight)
+		s, w := &strays[k], witness{i, [2]tenantID(ids[2*k:])}
+		if j.blame(s, w, counts, weight); s.hop.Caller().Middlebox() { // A relay is no edge.
+			continue
 		}
+		p := j.pairs.findFrom(homes[k], pairs[k])
+		if p.last == 0 {
+			if j.pairs.n == maxPairs {
+				j.miss(i)
+				continue
+			}
+			*p, j.pairs.n = pair{pairKey: pairs[k], published: forgotten}, j.pairs.n+1
+		}
+		j.add(p, w, weight)
 	}
 }
 
 // blame counts a stray against its ends.
-func (j *Judge) blame(s *stray, w witness, weight int) {
+func (j *Judge) blame(s *stray, w witness, counts []counts, weight int) {
+	suspect := [2]bool{j.suspectIn(w.ends[0], w.at), j.suspectIn(w.ends[1], w.at)}
 	for e, id := range w.ends {
-		if id < firstTenant {
-			continue
-		}
-		t := &j.tenants[id]
-		t.address, t.owner = s.ends[e].Address, [...]hop.Party{s.hop.Caller(), s.hop.Callee()}[e]
 		// A suspect's flows are no fault of the addresses that it talks to.
-		if j.tenants[w.ends[1-e]].suspectIn(w.at) && !t.suspectIn(w.at) {
+		if id < firstTenant || suspect[1-e] && !suspect[e] {
 			continue
 		}
-		c := j.at(id, w.at)
+		t, c := &j.tenants[id], &counts[id]
 		// A suspect is reviewed once an interval, in case it has been wronged.
-		due := c.strays == 0 || !t.suspectIn(w.at)
+		due := c.strays == 0 || !suspect[e]
 		if c.strays == 0 {
+			t.address, t.owner = s.ends[e].Address, [...]hop.Party{s.hop.Caller(), s.hop.Callee()}[e]
 			j.totals[w.at%keptIntervals].straying++
 		}
 		if raise(&c.strays, weight); t.varies(s.hop) {
@@ -260,15 +270,18 @@ func (j *Judge) blame(s *stray, w witness, weight int) {
 	}
 }
 
-// pairFor returns the pair that a hop leads to, or nil for a relay, which is no edge.
-func (j *Judge) pairFor(k hop.Key, i interval) *pair {
-	switch {
-	case k.Caller().Middlebox():
-		return nil
-	case k.Callee().Middlebox():
-		return j.pairOf(firstHopOf(k), j.forwarding.Follow(k).Callee, i)
+// pairKeyOf returns the pair that a hop leads to.
+func (j *Judge) pairKeyOf(k hop.Key) pairKey {
+	key := pairKey{callee: k.Callee().Service(), caller: k.Caller().Service(), entry: k.Callee().Service()}
+	if k.Callee().Middlebox() {
+		door := hop.NewKey(0, k.Callee(), k.Port())
+		f := &j.followed[mix(uint64(door))%uint64(len(j.followed))]
+		if f.door != door {
+			*f = followed{door, j.forwarding.Follow(door).Callee}
+		}
+		key.callee = f.callee
 	}
-	return j.pairOf(firstHopOf(k), k.Callee().Service(), i)
+	return key
 }
 
 func (j *Judge) tenantOf(e *End, key tenantKey, i interval) tenantID {
@@ -281,50 +294,24 @@ func (j *Judge) tenantOf(e *End, key tenantKey, i interval) tenantID {
 	return untracked
 }
 
-// pairOf returns nil if a new pair does not fit.
-func (j *Judge) pairOf(first firstHop, callee hop.ServiceID, i interval) *pair {
-	short := j.shortcut(first)
-	if short.pair != nil && short.first == first && short.callee == callee {
-		return short.pair
-	}
-	place := j.callees.At(callee)
-	if *place == nil {
-		*place = new(callers)
-	}
-	c := *place
-	at, found := slices.BinarySearch(c.firsts, first)
-	if !found {
-		if j.pairs == maxPairs {
-			j.miss(i)
-			return nil
-		}
-		j.pairs++
-		c.firsts, c.pairs = slices.Insert(c.firsts, at, first), slices.Insert(c.pairs, at, new(pair))
-	}
-	*short = shortcut{first, callee, c.pairs[at]}
-	return short.pair
-}
-
 // forget drops the counts before an interval, and the pairs whose flows have all settled.
 func (j *Judge) forget(first interval) {
-	for callee, c := range j.callees.All() {
-		if c == nil {
-			continue
-		}
-		kept := 0
-		for i, p := range c.pairs {
-			if p.last >= j.settled {
-				j.conclude(p, first)
-				c.firsts[kept], c.pairs[kept] = c.firsts[i], p
-				kept++
-			}
-		}
-		j.pairs -= len(c.pairs) - kept
-		clear(c.pairs[kept:])
-		if c.firsts, c.pairs = c.firsts[:kept], c.pairs[:kept]; kept == 0 {
-			*j.callees.At(callee) = nil
+	for i := len(j.inquiries) - 1; i >= 0; i-- {
+		if p := j.pairs.find(j.inquiries[i].pairKey); p.last < j.settled {
+			j.closeInquiry(p)
+		} else {
+			j.conclude(&j.inquiries[i], first)
 		}
 	}
-	clear(j.shortcuts)
 	j.ledger.forget(first)
+	j.pairs.sweep(func(p *pair) bool {
+		if j.suspectFrom[p.suspect] == 0 { // Its id may go to another.
+			p.suspect = untracked
+		}
+		if p.last < j.settled {
+			j.changed = append(j.changed, p.pairKey)
+		}
+		return p.last >= j.settled
+	})
+	j.pairs.fit(0)
 }

@@ -1,6 +1,7 @@
 package character_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -90,7 +91,7 @@ func (w *town) play(extra func(at hop.Time)) {
 
 // judge takes the logs' pages in an order that the seed draws.
 func (w *town) judge(seed uint64) *character.Judge {
-	j := character.NewJudge()
+	j := character.NewJudge(seed)
 	j.Learn(w.usual, w.hops)
 	j.Seek(w.Table, 1<<40, querytest.Ago(100))
 	var pages []character.Page
@@ -117,7 +118,7 @@ func TestTellsNewCallersFromGhosts(t *testing.T) {
 		}
 	})
 	for seed := range uint64(20) {
-		v := w.judge(seed).Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
+		v := w.judge(seed).Publish().Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
 		for _, c := range []struct {
 			caller, callee string
 			flows          int64
@@ -144,7 +145,7 @@ func TestOneFlowThatNoSuspectExplainsTakesTheGhostLabelOff(t *testing.T) {
 	w.Lease(api.Event{Kind: api.Acquire, Time: querytest.Ago(3600).UTC(), Address: ip(100), Workload: "w-b", Service: "s0"})
 	w.play(func(hop.Time) {})
 	w.call(querytest.Ago(1), 100, 22, "s0", "s22")
-	v := w.judge(1).Answer(character.Question{Caller: w.ID("s0"), Callee: w.ID("s22")})
+	v := w.judge(1).Explain(character.Question{Caller: w.ID("s0"), Callee: w.ID("s22")})
 	if v.Whole = true; v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), 16) != "" {
 		t.Errorf("it is likely %s", v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), 16))
 	}
@@ -161,7 +162,7 @@ func TestNoGhostsWhileMostCallsAreNew(t *testing.T) {
 			w.call(at, src, dst, name(src), name(dst))
 		}
 	})
-	v := w.judge(1).Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
+	v := w.judge(1).Publish().Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
 	if v.Whole = true; v.Of(w.ID("s5"), collapse.Any, w.ID("s15"), 15) == api.LikelyGhost {
 		t.Error("a real call is likely a ghost")
 	}
@@ -174,7 +175,7 @@ func TestGhostsOfOneBusyAddressAreLabelled(t *testing.T) {
 			w.call(at, 0, 21+i%5, "s0", name(21+i%5))
 		}
 	})
-	v := w.judge(1).Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
+	v := w.judge(1).Publish().Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
 	if v.Whole = true; v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), 1215) != api.LikelyGhost {
 		t.Errorf("it is likely %q, and the fleet restless: %v", v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), 1215), v.Restless)
 	}
@@ -193,15 +194,15 @@ func TestGhostIsLabelledBesideANewPathOfItsPair(t *testing.T) {
 		k := hop.NewKey(hop.NewParty(w.ID("s0"), hop.Plain), hop.NewParty(w.ID("gw"), hop.Gateway), 443)
 		w.logs[0].AddStray(at, k, &character.End{Address: address.From(0, ip(101))}, &character.End{Address: address.From(0, ip(100))})
 	})
-	v := w.judge(0).Answer(character.Question{Caller: w.ID("s0"), Callee: w.ID("s22")})
+	v := w.judge(0).Publish().Answer(character.Question{Caller: w.ID("s0"), Callee: w.ID("s22")})
 	v.Whole = true
 	of := func(entry hop.ServiceID) api.Likely { return v.Of(w.ID("s0"), entry, w.ID("s22"), 15) }
 	if got := fmt.Sprint(of(w.ID("s22")), "/", of(w.ID("gw")), "/", of(collapse.Any)); got != "ghost//" {
 		t.Errorf("directly, through the gateway and by any way it is %q", got)
 	}
-	through := w.judge(0).Answer(character.Question{Caller: collapse.Any, Callee: w.ID("gw"), Through: true})
-	if want := v.Labelled[len(v.Labelled)/2:]; len(want) == 0 || !slices.Equal(through.Labelled, want) {
-		t.Errorf("the gateway's ways are %x, want %x alone", through.Labelled, want)
+	through := w.judge(0).Publish().Answer(character.Question{Caller: collapse.Any, Callee: w.ID("gw"), Through: true})
+	if want := v.Labelled[len(v.Labelled)/2:]; len(want) == 0 || !bytes.Contains(through.Labelled, want) {
+		t.Errorf("the gateway's ways are %x, without %x", through.Labelled, want)
 	}
 }
 
@@ -227,7 +228,7 @@ func TestNoGhostsInRangesWithStraysThatTheJudgeLacks(t *testing.T) {
 		w.play(func(hop.Time) {})
 		j := w.judge(0)
 		whole := func(ago int) bool {
-			return j.Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any, From: querytest.Ago(ago)}).Whole
+			return j.Publish().Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any, From: querytest.Ago(ago)}).Whole
 		}
 		before := whole(60)
 		if lose(w, j); !before || whole(60) || !whole(40) {

@@ -1,12 +1,14 @@
 package character
 
 import (
+	"cmp"
 	"encoding/binary"
-	"iter"
 	"math"
+	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
 )
 
 // An interval is 2.1 s of event time.
@@ -37,9 +39,8 @@ type End struct {
 	Unlisted bool
 }
 
-// A Page is the notes on one block's flows in one interval.
+// A Page is some of the notes on one block's flows in one interval.
 type Page struct {
-	_        struct{} `cbor:",toarray"`
 	Interval interval
 	// Usual has a tenantKey for each end of the sampled flows, and each stands for UsualWeight.
 	Usual       []byte
@@ -49,16 +50,78 @@ type Page struct {
 	StrayWeight int
 }
 
-// Bytes returns about the page's size.
-func (p *Page) Bytes() int { return len(p.Usual) + len(p.Strays) }
+// Bytes returns no less than the size of the page's encoding.
+func (p *Page) Bytes() int { return 32 + len(p.Usual) + len(p.Strays) }
+
+// Append appends the page's encoding.
+func (p *Page) Append(dst []byte) []byte {
+	dst = packed.Append(dst, uint64(p.Interval), uint64(p.UsualWeight), uint64(p.StrayWeight), uint64(len(p.Usual)))
+	return append(packed.Append(append(dst, p.Usual...), uint64(len(p.Strays))), p.Strays...)
+}
+
+// ReadPage reads what Append wrote, and shares its memory.
+func ReadPage(r *packed.Reader) Page {
+	return Page{Interval: interval(r.Uint()), UsualWeight: int(r.Uint()), StrayWeight: int(r.Uint()), Usual: r.Bytes(r.Count(1)), Strays: r.Bytes(r.Count(1))}
+}
+
+// A sheet is a page's Usual or its Strays. A full one is followed by one twice as large, up to
+// maxSheetBytes, so nothing is copied and little is left empty.
+type sheet struct {
+	at   interval
+	data []byte
+}
+
+const minSheetBytes, maxSheetBytes = 64, 32 << 10
+
+// sheets are one kind of notes. Flows come in nearly the order of their times, so the last two
+// that were written on, by the parity of their intervals, are kept at hand.
+type sheets struct {
+	atHand [2]sheet
+	aside  map[interval][]byte
+	full   []sheet
+}
+
+// room returns the sheet for a time, with room for a stray.
+func (s *sheets) room(t hop.Time) *sheet {
+	i := intervalOf(t)
+	h := &s.atHand[i%2]
+	if h.at != i || cap(h.data)-len(h.data) < maxStrayBytes {
+		s.turn(h, i)
+	}
+	return h
+}
+
+func (s *sheets) turn(h *sheet, i interval) {
+	if h.at != i {
+		if s.aside == nil {
+			s.aside = map[interval][]byte{}
+		}
+		s.aside[h.at] = h.data
+		*h = sheet{i, s.aside[i]}
+		delete(s.aside, i)
+	}
+	if cap(h.data)-len(h.data) < maxStrayBytes {
+		s.full = append(s.full, *h)
+		h.data = make([]byte, 0, min(max(2*cap(h.data), minSheetBytes), maxSheetBytes))
+	}
+}
+
+// all ends the sheets, and returns those with notes in order of time.
+func (s *sheets) all() []sheet {
+	all := append(s.full, s.atHand[:]...)
+	for at, data := range s.aside {
+		all = append(all, sheet{at, data})
+	}
+	all = slices.DeleteFunc(all, func(h sheet) bool { return len(h.data) == 0 })
+	slices.SortStableFunc(all, func(a, b sheet) int { return cmp.Compare(a.at, b.at) })
+	return all
+}
 
 // Notes are taken on one block of flows.
 type Notes struct {
 	*Usual
-	pages  []Page
-	places map[interval]int
-	last   *Page
-	strays int64
+	samples, strays sheets
+	strayFlows      int64
 	// A flow is sampled when phase wraps. Its stride is irrational, so no pattern in the
 	// order of the flows can keep an address out.
 	phase, limit uint64
@@ -66,7 +129,7 @@ type Notes struct {
 
 // NewNotes returns empty notes. Blocks should differ in seed.
 func NewNotes(u *Usual, seed uint64) *Notes {
-	return &Notes{Usual: u, places: map[interval]int{}, phase: mix(seed), limit: math.MaxUint64 / uint64(u.Every)}
+	return &Notes{Usual: u, phase: mix(seed), limit: math.MaxUint64 / uint64(u.Every)}
 }
 
 // Samples returns 1 if the next flow is in the sample, and otherwise 0.
@@ -77,46 +140,47 @@ func (n *Notes) Samples() int {
 	return 0
 }
 
-func (n *Notes) page(t hop.Time) *Page {
-	i := intervalOf(t)
-	if n.last == nil || n.last.Interval != i {
-		at, found := n.places[i]
-		if !found {
-			at, n.pages = len(n.pages), append(n.pages, Page{Interval: i, UsualWeight: n.Every, StrayWeight: 1})
-			n.places[i] = at
-		}
-		n.last = &n.pages[at]
-	}
-	return n.last
-}
-
 // AddUsual notes one end of a sampled flow on a usual hop.
 func (n *Notes) AddUsual(t hop.Time, a *address.Address, owner hop.Party) {
-	p := n.page(t)
-	p.Usual = binary.LittleEndian.AppendUint64(p.Usual, uint64(keyOf(a, owner)))
+	h := n.samples.room(t)
+	h.data = binary.LittleEndian.AppendUint64(h.data, uint64(keyOf(a, owner)))
 }
 
 // AddStray notes a flow on a hop that is not usual.
 func (n *Notes) AddStray(t hop.Time, k hop.Key, src, dst *End) {
-	p := n.page(t)
-	p.Strays = (&stray{k, [2]End{*src, *dst}}).append(p.Strays)
-	n.strays++
+	h := n.strays.room(t)
+	h.data = appendStray(h.data, k, src, dst)
+	n.strayFlows++
 }
 
-// Pages ends the notes on a block of so many flows.
-func (n *Notes) Pages(flows int64) []Page {
-	weight := int(math.Ceil(float64(n.strays) / (n.StrayShare * float64(max(1, flows)))))
-	for i := 0; weight > 1 && i < len(n.pages); i++ {
-		p := &n.pages[i]
-		var kept []byte
-		for s := range p.strays() {
-			if n.phase += golden; n.phase <= math.MaxUint64/uint64(weight) {
-				kept = s.append(kept)
-			}
-		}
-		p.Strays, p.StrayWeight = kept, weight
+// Pages ends the notes on a block of so many flows. An interval's usual flows come before its
+// strays, since the judge would suspect an address of which it had only the strays.
+func (n *Notes) Pages(flows int64) (pages []Page) {
+	for _, h := range n.samples.all() {
+		pages = append(pages, Page{Interval: h.at, Usual: h.data, UsualWeight: n.Every})
 	}
-	return n.pages
+	weight := int(math.Ceil(float64(n.strayFlows) / (n.StrayShare * float64(max(1, flows)))))
+	for _, h := range n.strays.all() {
+		pages = append(pages, Page{Interval: h.at, Strays: n.thin(h.data, weight), StrayWeight: weight})
+	}
+	slices.SortStableFunc(pages, func(a, b Page) int { return cmp.Compare(a.Interval, b.Interval) })
+	return pages
+}
+
+// thin keeps one in so many strays.
+func (n *Notes) thin(data []byte, oneIn int) (kept []byte) {
+	if oneIn == 1 {
+		return data
+	}
+	var s [1]stray
+	for len(data) > 0 {
+		_, rest := decodeStrays(s[:], data)
+		if n.phase += golden; n.phase <= math.MaxUint64/uint64(oneIn) {
+			kept = append(kept, data[:len(data)-len(rest)]...)
+		}
+		data = rest
+	}
+	return kept
 }
 
 // A stray is a flow on a hop that is not usual.
@@ -131,45 +195,43 @@ const (
 	unlistedFlag = 1 << iota
 	wideFlag
 	narrowBytes, wideBytes = 5, 19
+	maxStrayBytes          = 8 + 2*wideBytes
 )
 
-func (s *stray) append(dst []byte) []byte {
-	le := binary.LittleEndian
-	dst = le.AppendUint64(dst, uint64(s.hop))
-	for i := range s.ends {
-		e := &s.ends[i]
-		var flags byte
-		if e.Unlisted {
-			flags = unlistedFlag
-		}
-		if e.Network == address.Shared && e.IP.Is4() {
-			dst = le.AppendUint32(append(dst, flags), e.IP[3])
-			continue
-		}
-		dst = le.AppendUint16(le.AppendUint32(append(dst, flags|wideFlag), e.IP[3]), uint16(e.Network))
-		dst = le.AppendUint32(le.AppendUint32(le.AppendUint32(dst, e.IP[0]), e.IP[1]), e.IP[2])
-	}
-	return dst
+func appendStray(data []byte, k hop.Key, src, dst *End) []byte {
+	return dst.append(src.append(binary.LittleEndian.AppendUint64(data, uint64(k))))
 }
 
-// strays yields the page's strays, up to any that is cut short. Each lasts until the next.
-func (p *Page) strays() iter.Seq[*stray] {
-	return func(yield func(*stray) bool) {
-		var s stray
-		for data := p.Strays; len(data) > 8; {
-			s.hop, data = hop.Key(binary.LittleEndian.Uint64(data)), data[8:]
-			for i := range s.ends {
-				n := s.ends[i].decode(data)
-				if n == 0 {
-					return
-				}
-				data = data[n:]
+func (e *End) append(dst []byte) []byte {
+	le := binary.LittleEndian
+	var flags byte
+	if e.Unlisted {
+		flags = unlistedFlag
+	}
+	if e.Network == address.Shared && e.IP.Is4() {
+		return le.AppendUint32(append(dst, flags), e.IP[3])
+	}
+	dst = le.AppendUint16(le.AppendUint32(append(dst, flags|wideFlag), e.IP[3]), uint16(e.Network))
+	return le.AppendUint32(le.AppendUint32(le.AppendUint32(dst, e.IP[0]), e.IP[1]), e.IP[2])
+}
+
+// decodeStrays fills dst, or a part of it, and returns the data that is left. A stray that is cut short ends it.
+func decodeStrays(dst []stray, data []byte) (n int, rest []byte) {
+	for ; n < len(dst); n++ {
+		if len(data) < 8 {
+			return n, nil
+		}
+		s := &dst[n]
+		s.hop, data = hop.Key(binary.LittleEndian.Uint64(data)), data[8:]
+		for i := range s.ends {
+			took := s.ends[i].decode(data)
+			if took == 0 {
+				return n, nil
 			}
-			if !yield(&s) {
-				return
-			}
+			data = data[took:]
 		}
 	}
+	return n, data
 }
 
 // decode returns how many bytes the end took, or 0 if there are too few.

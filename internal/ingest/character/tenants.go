@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
 const (
@@ -33,16 +34,12 @@ const (
 type tenant struct {
 	address address.Address
 	owner   hop.Party
-	// suspectFrom, unless zero, is when the address seems to have changed hands.
-	suspectFrom interval
 	// lastHops has hashes of the hops that last added to its variety.
 	lastHops [4]uint16
 	lease    standing
 	// due says that it has had strays since it was last reviewed.
 	due bool
 }
-
-func (t *tenant) suspectIn(i interval) bool { return t.suspectFrom != 0 && t.suspectFrom <= i }
 
 // varies notes a stray's hop, and reports whether it differs from the last few. So a new
 // caller's own flows count once, however many they are.
@@ -73,9 +70,10 @@ func (s *sums) add(c counts) {
 type ledger struct {
 	slots   []slot
 	tenants []tenant
-	// newest has the last interval in which each tenant had a flow.
-	newest []interval
-	free   []tenantID
+	// suspectFrom has, unless zero, when each tenant's address seems to have changed hands.
+	suspectFrom []interval
+	suspects    suspectFilter
+	free        []tenantID
 	// sizes counts each service's tenants.
 	sizes hop.PerService[int32]
 
@@ -85,7 +83,22 @@ type ledger struct {
 }
 
 func newLedger() ledger {
-	return ledger{slots: make([]slot, 64), tenants: make([]tenant, firstTenant), newest: make([]interval, firstTenant)}
+	return ledger{slots: make([]slot, 64), tenants: make([]tenant, firstTenant), suspectFrom: make([]interval, firstTenant)}
+}
+
+func (l *ledger) suspectIn(id tenantID, i interval) bool { return l.suspectFrom[id]-1 < i }
+
+// A suspectFilter has a bit set for the key of each suspect, and for a few percent of the others.
+type suspectFilter [1 << 13]uint64
+
+func (f *suspectFilter) bit(key tenantKey) int { return int(f[key>>51] >> (key >> 45 & 63) & 1) }
+
+func (f *suspectFilter) add(key tenantKey) { f[key>>51] |= 1 << (key >> 45 & 63) }
+
+// suspect notes when a tenant that has had strays seems to have changed hands.
+func (l *ledger) suspect(id tenantID, from interval) {
+	l.suspectFrom[id] = from
+	l.suspects.add(keyOf(&l.tenants[id].address, l.tenants[id].owner))
 }
 
 // A slot is a place in an open-addressed table of tenants. A Go map would do, but its cache
@@ -93,17 +106,17 @@ func newLedger() ledger {
 type slot struct {
 	key tenantKey
 	id  tenantID
-	// seen is a copy of the tenant's newest interval.
+	// seen is the last interval in which the tenant had a flow.
 	seen interval
 }
 
-func (l *ledger) home(key tenantKey) int { return int(key>>ownerBits) & (len(l.slots) - 1) }
+func (l *ledger) home(key tenantKey) uint32 { return uint32(key>>ownerBits) & uint32(len(l.slots)-1) }
 
 // find returns a key's slot, or the empty one that it would get.
 func (l *ledger) find(key tenantKey) *slot {
 	at := l.home(key)
 	for l.slots[at].id != untracked && l.slots[at].key != key {
-		at = (at + 1) & (len(l.slots) - 1)
+		at = (at + 1) & uint32(len(l.slots)-1)
 	}
 	return &l.slots[at]
 }
@@ -111,7 +124,7 @@ func (l *ledger) find(key tenantKey) *slot {
 // rebuild moves the tenants that have had flows from the first interval on to a table of some size.
 func (l *ledger) rebuild(size int) {
 	old := l.slots
-	l.slots = make([]slot, size)
+	l.slots = platform.MakeTable[slot](size)
 	for _, s := range old {
 		switch {
 		case s.id == untracked:
@@ -119,13 +132,10 @@ func (l *ledger) rebuild(size int) {
 			*l.find(s.key) = s
 		default:
 			*l.sizes.At(s.key.service())--
-			l.tenants[s.id], l.free = tenant{}, append(l.free, s.id)
+			l.tenants[s.id], l.suspectFrom[s.id], l.free = tenant{}, 0, append(l.free, s.id)
 		}
 	}
 }
-
-// fetch brings a key's slot into the cache, given that something is done with the result.
-func (l *ledger) fetch(key tenantKey) uint32 { return uint32(l.slots[l.home(key)].id) }
 
 // enter returns the id of a tenant that has a flow in an interval.
 func (l *ledger) enter(key tenantKey, i interval) tenantID {
@@ -140,24 +150,22 @@ func (l *ledger) enter(key tenantKey, i interval) tenantID {
 			l.rebuild(2 * len(l.slots))
 			return l.enter(key, i)
 		default:
-			s.id, l.tenants, l.newest = tenantID(len(l.tenants)), append(l.tenants, tenant{}), append(l.newest, 0)
+			s.id, l.tenants, l.suspectFrom = tenantID(len(l.tenants)), append(l.tenants, tenant{}), append(l.suspectFrom, 0)
 		}
 		s.key = key
 		*l.sizes.At(key.service())++
 	}
-	if s.seen < i {
-		s.seen, l.newest[s.id] = i, i
-	}
+	s.seen = max(s.seen, i)
 	return s.id
 }
 
-// at returns the place of a tenant's counts in an interval that is kept.
-func (l *ledger) at(id tenantID, i interval) *counts {
+// countsIn returns every tenant's counts in an interval that is kept.
+func (l *ledger) countsIn(i interval) []counts {
 	list := &l.byInterval[i%keptIntervals]
-	if int(id) >= len(*list) {
-		*list = append(*list, make([]counts, len(l.tenants)-len(*list))...)
+	if more := len(l.tenants) - len(*list); more > 0 {
+		*list = append(*list, make([]counts, more)...)
 	}
-	return &(*list)[id]
+	return *list
 }
 
 func (l *ledger) get(id tenantID, i interval) counts {
@@ -174,4 +182,10 @@ func (l *ledger) forget(first interval) {
 	}
 	l.first = first
 	l.rebuild(len(l.slots))
+	clear(l.suspects[:])
+	for id, from := range l.suspectFrom {
+		if from != 0 {
+			l.suspect(tenantID(id), from)
+		}
+	}
 }

@@ -25,9 +25,9 @@ const (
 	// be in character within a few seconds. Below allFlows a second, all are noted.
 	samplesPerSecond = 2.5
 	allFlows         = 20_000
-	// maxStrays is how many strays a second the judge is sent, which takes it a tenth of a
-	// core. A Kestrel redeploy has half as many. Beyond that they are sampled.
-	maxStrays = 500_000
+	// maxStrays is how many strays a second the judge is sent. A Kestrel redeploy has a twentieth
+	// as many, or two thirds if the gateway moves. Beyond that they are sampled, and count as missed.
+	maxStrays = 3_000_000
 	// usefulFor is how far past its own time a Usual still describes the fleet.
 	usefulFor = 15 * time.Minute
 )

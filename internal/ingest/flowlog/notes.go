@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/ingest/character"
 )
@@ -38,7 +39,7 @@ type NotesRequest struct {
 
 // A NotesReply has the notes on the blocks up to Through.
 type NotesReply struct {
-	Pages   []character.Page
+	Pages   []character.Page `cbor:"-"`
 	Through uint64
 	// Behind says that flows after those have been counted, and LacksUsual that the request's is not known.
 	Behind, LacksUsual bool
@@ -46,6 +47,29 @@ type NotesReply struct {
 	Busy bool
 	// MissedBefore is after every flow of the blocks that were passed over, or 0.
 	MissedBefore hop.Time
+}
+
+// encode puts the pages after the rest, so that they are copied only once.
+func (r *NotesReply) encode() []byte {
+	head := codec.Append(nil, r)
+	data := packed.AppendString(make([]byte, 0, 2*len(head)+pageBytes(r.Pages)), string(head))
+	for i := range r.Pages {
+		data = r.Pages[i].Append(data)
+	}
+	return data
+}
+
+// Decode reads the answer to a NotesRequest, and shares its memory.
+func (r *NotesReply) Decode(data []byte) error {
+	in := packed.Reader{Rest: data}
+	err := codec.Decode(in.Bytes(in.Count(1)), r)
+	for len(in.Rest) > 0 {
+		r.Pages = append(r.Pages, character.ReadPage(&in))
+	}
+	if in.Failed {
+		return errors.New("the notes are cut short")
+	}
+	return err
 }
 
 // A notebook keeps a leader's notes until the judge has them. They are taken while a block is
@@ -147,7 +171,7 @@ func (n *notebook) serve(request []byte, reply func([]byte, error)) {
 		r.Pages, r.Through, bytes = append(r.Pages, pages...), k.First, bytes+pageBytes(pages)
 	}
 	n.reread()
-	reply(codec.Append(nil, r), nil)
+	reply(r.encode(), nil)
 }
 
 func (n *notebook) inReplay() bool {

@@ -23,7 +23,7 @@ func notedLog(t *testing.T, age time.Duration) (*leader, []block) {
 func askNotes(t *testing.T, l *leader) (r NotesReply) {
 	u := character.NewUsual(nil, hop.At(l.m.cfg.Env.Now()), 1, 1)
 	l.notebook.serve(codec.Append(nil, NotesRequest{Version: u.Version, Usual: u}), func(reply []byte, err error) {
-		if err != nil || codec.Decode(reply, &r) != nil {
+		if err != nil || r.Decode(reply) != nil {
 			t.Fatal("no notes:", err)
 		}
 	})
