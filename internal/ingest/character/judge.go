@@ -141,26 +141,28 @@ func (j *Judge) Take(p *Page) {
 	if sum.at != i {
 		*sum = total{at: i}
 	}
-	j.latest, sum.usualEnds = max(j.latest, i), sum.usualEnds+len(p.Usual)/8*p.UsualWeight
-	for keys := range slices.Chunk(p.Usual, 8*chunk) {
-		j.takeUsual(keys, i, p.UsualWeight)
-	}
-	if len(p.Strays) == 0 {
-		return
+	j.latest = max(j.latest, i)
+	for _, sheet := range p.Usual {
+		sum.usualEnds += len(sheet) / 8 * p.UsualWeight
+		for keys := range slices.Chunk(sheet, 8*chunk) {
+			j.takeUsual(keys, i, p.UsualWeight)
+		}
 	}
 	if routes := j.leases.Routes(i.start().Window()); routes != j.routes || j.forwarding.Routes == nil {
 		j.routes, j.forwarding.Routes = routes, collapse.NewRoutes(routes.All(), routes.Role)
 		clear(j.followed[:])
 	}
 	var strays [chunk]stray
-	for data, n := p.Strays, 0; len(data) > 0; sum.strayEnds += 2 * n * p.StrayWeight {
-		n, data = decodeStrays(strays[:], data)
-		j.takeStrays(strays[:n], i, p.StrayWeight)
+	for _, sheet := range p.Strays {
+		for n := 0; len(sheet) > 0; sum.strayEnds += 2 * n * p.StrayWeight {
+			n, sheet = decodeStrays(strays[:], sheet)
+			j.takeStrays(strays[:n], i, p.StrayWeight)
+		}
+		for _, id := range j.due {
+			j.review(id, i)
+		}
+		j.due = j.due[:0]
 	}
-	for _, id := range j.due {
-		j.review(id, i)
-	}
-	j.due = j.due[:0]
 }
 
 // chunk is how many notes are worked on at a time. Each step on them is a loop of its own, which

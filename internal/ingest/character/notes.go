@@ -1,8 +1,8 @@
 package character
 
 import (
-	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -39,32 +39,50 @@ type End struct {
 	Unlisted bool
 }
 
-// A Page is some of the notes on one block's flows in one interval.
+// A Page is the notes on one block's flows in one interval. Both kinds come in sheets of whole notes.
 type Page struct {
 	Interval interval
 	// Usual has a tenantKey for each end of the sampled flows, and each stands for UsualWeight.
-	Usual       []byte
+	Usual       [][]byte
 	UsualWeight int
 	// Strays has a hop and two ends for each, and each stands for StrayWeight.
-	Strays      []byte
+	Strays      [][]byte
 	StrayWeight int
 }
 
 // Bytes returns no less than the size of the page's encoding.
-func (p *Page) Bytes() int { return 32 + len(p.Usual) + len(p.Strays) }
+func (p *Page) Bytes() int {
+	n := 32
+	for _, sheet := range slices.Concat(p.Usual, p.Strays) {
+		n += binary.MaxVarintLen32 + len(sheet)
+	}
+	return n
+}
 
 // Append appends the page's encoding.
 func (p *Page) Append(dst []byte) []byte {
-	dst = packed.Append(dst, uint64(p.Interval), uint64(p.UsualWeight), uint64(p.StrayWeight), uint64(len(p.Usual)))
-	return append(packed.Append(append(dst, p.Usual...), uint64(len(p.Strays))), p.Strays...)
+	dst = packed.Append(dst, uint64(p.Interval), uint64(p.UsualWeight), uint64(p.StrayWeight))
+	for _, sheets := range [...][][]byte{p.Usual, p.Strays} {
+		dst = packed.Append(dst, uint64(len(sheets)))
+		for _, sheet := range sheets {
+			dst = append(packed.Append(dst, uint64(len(sheet))), sheet...)
+		}
+	}
+	return dst
 }
 
 // ReadPage reads what Append wrote, and shares its memory.
 func ReadPage(r *packed.Reader) Page {
-	return Page{Interval: interval(r.Uint()), UsualWeight: int(r.Uint()), StrayWeight: int(r.Uint()), Usual: r.Bytes(r.Count(1)), Strays: r.Bytes(r.Count(1))}
+	p := Page{Interval: interval(r.Uint()), UsualWeight: int(r.Uint()), StrayWeight: int(r.Uint())}
+	for _, sheets := range [...]*[][]byte{&p.Usual, &p.Strays} {
+		for range r.Count(1) {
+			*sheets = append(*sheets, r.Bytes(r.Count(1)))
+		}
+	}
+	return p
 }
 
-// A sheet is a page's Usual or its Strays. A full one is followed by one twice as large, up to
+// A sheet has notes of one kind and interval. A full one is followed by one twice as large, up to
 // maxSheetBytes, so nothing is copied and little is left empty.
 type sheet struct {
 	at   interval
@@ -106,14 +124,17 @@ func (s *sheets) turn(h *sheet, i interval) {
 	}
 }
 
-// all ends the sheets, and returns those with notes in order of time.
-func (s *sheets) all() []sheet {
-	all := append(s.full, s.atHand[:]...)
+// all ends the sheets, and returns those that have notes.
+func (s *sheets) all() map[interval][][]byte {
+	all, list := map[interval][][]byte{}, append(s.full, s.atHand[:]...)
 	for at, data := range s.aside {
-		all = append(all, sheet{at, data})
+		list = append(list, sheet{at, data})
 	}
-	all = slices.DeleteFunc(all, func(h sheet) bool { return len(h.data) == 0 })
-	slices.SortStableFunc(all, func(a, b sheet) int { return cmp.Compare(a.at, b.at) })
+	for _, h := range list {
+		if len(h.data) > 0 {
+			all[h.at] = append(all[h.at], h.data)
+		}
+	}
 	return all
 }
 
@@ -153,17 +174,18 @@ func (n *Notes) AddStray(t hop.Time, k hop.Key, src, dst *End) {
 	n.strayFlows++
 }
 
-// Pages ends the notes on a block of so many flows. An interval's usual flows come before its
-// strays, since the judge would suspect an address of which it had only the strays.
+// Pages ends the notes on a block of so many flows.
 func (n *Notes) Pages(flows int64) (pages []Page) {
-	for _, h := range n.samples.all() {
-		pages = append(pages, Page{Interval: h.at, Usual: h.data, UsualWeight: n.Every})
+	usual, strays := n.samples.all(), n.strays.all()
+	weight := max(1, int(math.Ceil(float64(n.strayFlows)/(n.StrayShare*float64(max(1, flows))))))
+	either := maps.Clone(usual)
+	maps.Copy(either, strays)
+	for _, i := range slices.Sorted(maps.Keys(either)) {
+		for k, sheet := range strays[i] {
+			strays[i][k] = n.thin(sheet, weight)
+		}
+		pages = append(pages, Page{i, usual[i], n.Every, strays[i], weight})
 	}
-	weight := int(math.Ceil(float64(n.strayFlows) / (n.StrayShare * float64(max(1, flows)))))
-	for _, h := range n.strays.all() {
-		pages = append(pages, Page{Interval: h.at, Strays: n.thin(h.data, weight), StrayWeight: weight})
-	}
-	slices.SortStableFunc(pages, func(a, b Page) int { return cmp.Compare(a.Interval, b.Interval) })
 	return pages
 }
 
