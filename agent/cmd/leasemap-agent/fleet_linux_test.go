@@ -169,7 +169,10 @@ func TestDirectoryOfAnEarlierReleaseOpensWhole(t *testing.T) {
 	host, err := os.Hostname()
 	rig.Check(t, err)
 	old := rig.Start(t, earlier, "probe", "--dir", dir, "--netns", router.Path, "--to", s.To())
-	s.awaitSource("probe-" + host)
+	rig.Eventually(t, func() error { _, err := os.Stat(filepath.Join(dir, spoolDir)); return err })
+	suffix, err := nameSuffix(dir) // Releases before 0.3.0 have none.
+	rig.Check(t, err)
+	s.awaitSource("probe-" + host + suffix)
 	for _, node := range s.Nodes {
 		_ = node.Stop(syscall.SIGKILL)
 	}
@@ -180,7 +183,7 @@ func TestDirectoryOfAnEarlierReleaseOpensWhole(t *testing.T) {
 		s.StartNode(t, i)
 	}
 	s.start("probe", "--dir", dir, "--netns", router.Path)
-	s.awaitSource("probe-" + host)
+	s.awaitSource("probe-" + host + suffix)
 	caller.Call("10.96.0.1:80", 1)
 	rig.WantEdges(t, s.Final(t, s.began), map[string]int64{"billing -> checkout": 51})
 }
