@@ -19,6 +19,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -67,6 +68,8 @@ type Client struct {
 	syncFile func(*os.File) error
 	// standbyDelay is the least time until a sender opens its standby. A test shortens it.
 	standbyDelay time.Duration
+	// callsPublished says that the last answer to Forwards had a published port, so more queries will follow.
+	callsPublished atomic.Bool
 }
 
 // ErrClearText means that a token would cross the network without TLS.

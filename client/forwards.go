@@ -15,7 +15,7 @@ func (p *Probe) Forwards(ctx context.Context, q *api.ForwardsQuery) (api.Forward
 
 // Forwards is [Probe.Forwards] for a source. It tries first the node that takes that source's
 // batches, so a fleet's queries are spread as those are.
-func (c *Client) Forwards(ctx context.Context, source string, q *api.ForwardsQuery) (answer api.ForwardsAnswer, _ error) {
+func (c *Client) Forwards(ctx context.Context, source string, q *api.ForwardsQuery) (answer api.ForwardsAnswer, err error) {
 	r, err := jsonRequest(api.ForwardsPath, q)
 	if err != nil {
 		return answer, err
@@ -24,6 +24,25 @@ func (c *Client) Forwards(ctx context.Context, source string, q *api.ForwardsQue
 	if i := slices.Index(nodes, c.router.forSlot(wire.Slot(source), "", "", "")); i > 0 {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
 	}
-	err = c.askInTurn(ctx, nodes, r, &answer)
+	defer func() {
+		if err == nil {
+			c.callsPublished.Store(len(answer.Published) > 0)
+		}
+	}()
+	if c.callsPublished.Load() {
+		err = c.askInTurn(ctx, nodes, r, &answer)
+		return answer, err
+	}
+	// Every probe asks as it starts, and most seldom do again. If each kept that connection, and
+	// opened more while a node was slow, a fleet that starts together would use up the nodes' files.
+	for _, node := range nodes {
+		var body []byte
+		if body, err = c.ask(ctx, c.once, node, r); err == nil {
+			err = decodeAnswer(body, &answer)
+		}
+		if err == nil || ctx.Err() != nil || !retryable(err) {
+			break
+		}
+	}
 	return answer, err
 }
