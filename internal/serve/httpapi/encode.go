@@ -2,84 +2,170 @@ package httpapi
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
 
-// edgeJSONBytes is what an edge takes with names of a usual length.
-const edgeJSONBytes = 250
+// The bytes that an answer takes without its lists, and that a row of each takes with names of a usual length.
+const (
+	answerJSONBytes = 768
+	windowJSONBytes = 96
+	edgeJSONBytes   = 250
+	callerJSONBytes = 64
+)
 
-// encodeEdges gives the bytes that encoding/json would, several times faster. It
-// writes the long lists by hand, as they are most of the bytes that a node serves.
+// encodeEdges gives the bytes that encoding/json would, several times faster. It is for the answer
+// that a node serves most, and leaves only its rare rows to reflection.
 func encodeEdges(a *api.EdgesAnswer) []byte {
-	rest := *a
-	rest.Windows, rest.Edges, rest.PossibleCallers = []api.Window{}, []api.Edge{}, []api.PossibleCaller{}
-	// A string can't hold these marks, because its quotes are escaped.
-	marshaled := marshal(&rest)
-	start, tail, _ := bytes.Cut(marshaled, []byte(`"windows":[`))
-	head, tail, _ := bytes.Cut(tail, []byte(`"edges":[`))
-	middle, tail, _ := bytes.Cut(tail, []byte(`"possible_callers":[`))
-
-	out := make([]byte, 0, len(marshaled)+1+edgeJSONBytes*len(a.Edges)+edgeJSONBytes/2*len(a.Windows)+edgeJSONBytes/4*len(a.PossibleCallers))
-	out = append(append(out, start...), `"windows":[`...)
-	var times timeCache
+	size := answerJSONBytes + warningsBytes(a.Warnings) + edgeJSONBytes*(len(a.Edges)+len(a.LikelyReal)) +
+		2*callerJSONBytes*(len(a.Relays)+len(a.QuietCallers)) + callerJSONBytes*len(a.PossibleCallers)
 	for i := range a.Windows {
-		out = appendWindow(appendComma(out, i), &a.Windows[i], &times)
+		size += windowJSONBytes + warningsBytes(a.Windows[i].Notices)
 	}
-	out = append(append(out, head...), `"edges":[`...)
-	for i := range a.Edges {
-		out = appendEdge(appendComma(out, i), &a.Edges[i], &times)
+	var times timeCache
+	edge := func(out []byte, e *api.Edge) []byte { return appendEdge(out, e, &times) }
+	out := appendCoverage(make([]byte, 0, size), &a.Coverage, &times)
+	out = appendInt(out, `,"total":`, a.Total)
+	out = appendInt(out, `,"flows":`, a.Flows)
+	out = appendInt(out, `,"failed":`, a.Failed)
+	out = appendInt(out, `,"unconfirmed":`, a.Unconfirmed)
+	out = appendList(out, `,"likely_real":`, a.LikelyReal, edge)
+	out = appendInt(out, `,"total_likely_real":`, a.TotalLikelyReal)
+	out = appendInt(out, `,"total_likely_ghosts":`, a.TotalLikelyGhosts)
+	out = appendInt(out, `,"unattributed_flows":`, a.UnattributedFlows)
+	out = appendList(out, `,"edges":`, a.Edges, edge)
+	out = appendList(out, `,"relays":`, a.Relays, appendRelay)
+	out = appendList(out, `,"possible_callers":`, a.PossibleCallers, appendPossible)
+	out = appendInt(out, `,"total_possible":`, a.TotalPossible)
+	out = appendList(out, `,"quiet_callers":`, a.QuietCallers, func(out []byte, c *api.QuietCaller) []byte { return appendQuiet(out, c, &times) })
+	out = appendInt(out, `,"total_quiet":`, a.TotalQuiet)
+	out = appendList(out, `,"failing":`, a.Failing, appendMarshaled)
+	out = appendInt(out, `,"total_failing":`, a.TotalFailing)
+	out = appendInt(out, `,"total_ongoing":`, a.TotalOngoing)
+	out = appendInt(out, `,"total_failing_unconfirmed":`, a.TotalFailingUnconfirmed)
+	if !a.UnreadySince.IsZero() {
+		out = times.append(append(out, `,"unready_since":`...), a.UnreadySince)
 	}
-	out = append(append(out, middle...), `"possible_callers":[`...)
-	for i, p := range a.PossibleCallers {
-		out = appendString(append(appendComma(out, i), `{"caller":`...), p.Caller)
-		out = append(appendString(append(out, `,"via":`...), p.Via), '}')
+	out = appendList(out, `,"late":`, a.Late, appendMarshaled)
+	if len(a.Suggestions) > 0 {
+		out = appendList(out, `,"suggestions":`, a.Suggestions, appendName)
 	}
-	return append(append(out, tail...), '\n')
+	return append(out, "}\n"...)
 }
 
-func appendWindow(out []byte, w *api.Window, times *timeCache) []byte {
-	if w.Unwatched || w.Notices == nil || len(w.Notices) > 0 {
-		return append(out, marshal(w)...)
+func appendCoverage(out []byte, c *api.Coverage, times *timeCache) []byte {
+	out = times.append(append(out, `{"from":`...), c.From)
+	out = times.append(append(out, `,"to":`...), c.To)
+	out = times.append(append(out, `,"settled_before":`...), c.SettledBefore)
+	out = times.append(append(out, `,"final_before":`...), c.FinalBefore)
+	out = times.append(append(out, `,"as_of":`...), c.AsOf)
+	out = strconv.AppendBool(append(out, `,"stale":`...), c.Stale)
+	out = strconv.AppendBool(append(out, `,"partial":`...), c.Partial)
+	out = append(append(out, `,"watched_seconds":`...), marshal(c.WatchedSeconds)...)
+	out = appendList(out, `,"warnings":`, c.Warnings, appendWarning)
+	// A run of windows has the same notices, which are escaped once.
+	var notices []api.Warning
+	var escaped []byte
+	out = appendList(out, `,"windows":`, c.Windows, func(out []byte, w *api.Window) []byte {
+		out = times.append(append(out, `{"start":`...), w.Start)
+		out = times.append(append(out, `,"end":`...), w.End)
+		out = appendString(append(out, `,"state":`...), string(w.State))
+		if w.Unwatched {
+			out = append(out, `,"unwatched":true`...)
+		}
+		if len(notices) > 0 && slices.Equal(w.Notices, notices) {
+			return append(append(out, escaped...), '}')
+		}
+		start := len(out)
+		out = appendList(out, `,"notices":`, w.Notices, appendWarning)
+		notices, escaped = w.Notices, out[start:]
+		return append(out, '}')
+	})
+	if len(c.Patterns) > 0 {
+		out = appendList(out, `,"patterns":`, c.Patterns, appendMarshaled)
 	}
-	out = times.append(append(out, `{"start":"`...), w.Start)
-	out = times.append(append(out, `","end":"`...), w.End)
-	out = appendString(append(out, `","state":`...), string(w.State))
-	return append(out, `,"notices":[]}`...)
+	return out
+}
+
+func warningsBytes(warnings []api.Warning) (size int) {
+	for _, w := range warnings {
+		size += callerJSONBytes + len(w.Message)
+	}
+	return size
+}
+
+func appendWarning(out []byte, w *api.Warning) []byte {
+	out = appendString(append(out, `{"code":`...), string(w.Code))
+	return append(appendString(append(out, `,"message":`...), w.Message), '}')
+}
+
+func appendRelay(out []byte, r *api.Relay) []byte {
+	out = appendString(append(out, `{"caller":`...), r.Caller)
+	out = appendString(append(out, `,"callee":`...), r.Callee)
+	out = appendInt(out, `,"flows":`, r.Flows)
+	out = strconv.AppendBool(append(out, `,"provisional":`...), r.Provisional)
+	return append(appendInt(out, `,"failed":`, r.Failed), '}')
+}
+
+func appendPossible(out []byte, p *api.PossibleCaller) []byte {
+	out = appendString(append(out, `{"caller":`...), p.Caller)
+	return append(appendString(append(out, `,"via":`...), p.Via), '}')
+}
+
+func appendQuiet(out []byte, c *api.QuietCaller, times *timeCache) []byte {
+	out = appendString(append(out, `{"caller":`...), c.Caller)
+	if c.Callee != "" {
+		out = appendString(append(out, `,"callee":`...), c.Callee)
+	}
+	out = appendList(out, `,"via":`, c.Via, appendName)
+	return append(times.append(append(out, `,"last_seen":`...), c.LastSeen), '}')
 }
 
 func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	out = appendString(append(out, `{"caller":`...), e.Caller)
 	out = appendString(append(out, `,"callee":`...), e.Callee)
-	out = append(out, `,"via":[`...)
-	for i, name := range e.Via {
-		out = appendString(appendComma(out, i), name)
-	}
-	out = strconv.AppendInt(append(out, `],"flows":`...), e.Flows, 10)
-	out = strconv.AppendInt(append(out, `,"provisional_flows":`...), e.ProvisionalFlows, 10)
+	out = appendList(out, `,"via":`, e.Via, appendName)
+	out = appendInt(out, `,"flows":`, e.Flows)
+	out = appendInt(out, `,"provisional_flows":`, e.ProvisionalFlows)
 	out = strconv.AppendBool(append(out, `,"provisional":`...), e.Provisional)
 	out = strconv.AppendBool(append(out, `,"confirmed":`...), e.Confirmed)
 	if e.Likely != "" {
 		out = appendString(append(out, `,"likely":`...), string(e.Likely))
 	}
 	out = strconv.AppendBool(append(out, `,"unresolved":`...), e.Unresolved)
-	out = times.append(append(out, `,"first_seen":"`...), e.FirstSeen)
-	out = times.append(append(out, `","last_seen":"`...), e.LastSeen)
-	out = strconv.AppendInt(append(out, `","failed":`...), e.Failed, 10)
+	out = times.append(append(out, `,"first_seen":`...), e.FirstSeen)
+	out = times.append(append(out, `,"last_seen":`...), e.LastSeen)
+	out = appendInt(out, `,"failed":`, e.Failed)
 	if e.Latest != nil {
 		out = append(append(out, `,"latest":`...), marshal(e.Latest)...)
 	}
 	return append(out, '}')
 }
 
-func appendComma(out []byte, index int) []byte {
-	if index == 0 {
-		return out
+func appendList[Row any](out []byte, key string, rows []Row, appendRow func([]byte, *Row) []byte) []byte {
+	if out = append(out, key...); rows == nil {
+		return append(out, "null"...)
 	}
-	return append(out, ',')
+	out = append(out, '[')
+	for i := range rows {
+		if i > 0 {
+			out = append(out, ',')
+		}
+		out = appendRow(out, &rows[i])
+	}
+	return append(out, ']')
 }
+
+func appendMarshaled[Row any](out []byte, row *Row) []byte { return append(out, marshal(row)...) }
+
+func appendInt[N int | int64](out []byte, key string, n N) []byte {
+	return strconv.AppendInt(append(out, key...), int64(n), 10)
+}
+
+func appendName(out []byte, name *string) []byte { return appendString(out, *name) }
 
 func appendString(out []byte, s string) []byte {
 	for i := range len(s) {
@@ -102,7 +188,7 @@ var plainBytes = func() (plain [256]bool) {
 type timeCache [64]struct {
 	at   time.Time
 	size int
-	text [len(time.RFC3339Nano)]byte
+	text [len(time.RFC3339Nano) + 2]byte
 }
 
 func (c *timeCache) append(out []byte, t time.Time) []byte {
@@ -111,7 +197,7 @@ func (c *timeCache) append(out []byte, t time.Time) []byte {
 		return append(out, slot.text[:slot.size]...)
 	}
 	start := len(out)
-	out = t.AppendFormat(out, time.RFC3339Nano)
+	out = append(t.AppendFormat(append(out, '"'), time.RFC3339Nano), '"')
 	slot.at, slot.size = t, copy(slot.text[:], out[start:])
 	return out
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -270,20 +271,46 @@ func FuzzEncodeEdges(f *testing.F) {
 	f.Fuzz(func(t *testing.T, name string) {
 		a := answerWith(name, 8)
 		a.Windows = append(a.Windows, api.Window{Unwatched: true, Notices: []api.Warning{}})
-		a.Edges[0].Likely, a.Edges[0].Latest = api.LikelyReal, &api.Latest{Rate: 0.5}
-		if n := reflect.TypeFor[api.Edge]().NumField(); n != 13 {
-			t.Fatalf("an edge has %d fields: give any new one a value here, so that appendEdge must write it", n)
-		}
-		if got, want := encodeEdges(a), append(marshal(a), '\n'); !bytes.Equal(got, want) {
-			t.Fatalf("\n got %s\nwant %s", got, want)
+		var full api.EdgesAnswer
+		fill(reflect.ValueOf(&full).Elem(), name, new(int))
+		full.Windows = append(full.Windows, full.Windows[1], full.Windows[0])
+		for _, a := range []*api.EdgesAnswer{a, &full, {}} {
+			if got, want := encodeEdges(a), append(marshal(a), '\n'); !bytes.Equal(got, want) {
+				t.Fatalf("\n got %s\nwant %s", got, want)
+			}
 		}
 	})
 }
 
+// fill gives every field in v a value of its own, so that none can be forgotten or swapped.
+func fill(v reflect.Value, text string, n *int) {
+	switch *n++; {
+	case v.Type() == reflect.TypeFor[time.Time]():
+		v.Set(reflect.ValueOf(time.Unix(int64(*n)*10, 0).UTC()))
+	case v.Kind() == reflect.Struct:
+		for i := range v.NumField() {
+			fill(v.Field(i), text, n)
+		}
+	case v.Kind() == reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 2, 2))
+		fill(v.Index(0), text, n)
+		fill(v.Index(1), text, n)
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem(), text, n)
+	case v.Kind() == reflect.String:
+		v.SetString(text + strconv.Itoa(*n))
+	case v.Kind() == reflect.Bool:
+		v.SetBool(true)
+	default:
+		v.Set(reflect.ValueOf(*n).Convert(v.Type()))
+	}
+}
+
 func BenchmarkEncodeEdges(b *testing.B) {
-	a := answerWith("payments-ledger", 1000)
+	a, small := answerWith("payments-ledger", 1000), answerWith("payments-ledger", 20)
 	a.PossibleCallers = a.PossibleCallers[:0]
-	for name, encode := range map[string]func(){"ours": func() { encodeEdges(a) }, "json-v1": func() { marshal(a) }} {
+	for name, encode := range map[string]func(){"ours": func() { encodeEdges(a) }, "json-v1": func() { marshal(a) }, "ours-small": func() { encodeEdges(small) }} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
