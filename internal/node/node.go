@@ -77,6 +77,7 @@ type Node struct {
 	unlabelledUntil atomic.Int64
 	// reading keeps the shards' short reads to half of the cores.
 	reading *platform.Turns
+	routes  *shard.RouteCache
 
 	// machines has the local replicas' machines, by replica.GroupID.
 	machines sync.Map
@@ -96,7 +97,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 		}
 	}
 	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
-	n.rooms.byLog = map[int]heardRoom{}
+	n.rooms.byLog, n.routes = map[int]heardRoom{}, shard.NewRouteCache(n.Leases)
 	n.probes.lane, n.labels.lane = env.NewLane("probes"), env.NewLane("labels")
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
@@ -199,7 +200,7 @@ func (n *Node) newLog(g *backup.Donor) replica.Machine {
 func (n *Node) newShard(g *backup.Donor) replica.Machine {
 	return shard.New(g, shard.Config{
 		Env: n.env, Shard: int(g.ID().N), Shards: g.Host().Roster().Founding(shardKind),
-		View: n.View, Leases: n.Leases, Building: &n.building, Reading: n.reading,
+		View: n.View, Leases: n.Leases, Building: &n.building, Reading: n.reading, Routes: n.routes,
 	})
 }
 

@@ -15,7 +15,8 @@ type Evidence struct {
 	byProxy keySet // The same keys, rotated so that they sort by caller.
 	// sole has a key from each proxy whose hops all go to one service, to that service. Amid
 	// late leases a service has ghost hops from hundreds of proxies, and is the backend of few.
-	sole keySet
+	sole     keySet
+	backends Sieve // Of the callees in sole.
 }
 
 // callerBits is the width of the caller, which is the low end of a hop.Key.
@@ -49,7 +50,7 @@ func (e Evidence) Flip(hops []hop.Key) Evidence {
 		rotated[i] = callerFirst(k)
 	}
 	slices.Sort(rotated)
-	after := Evidence{e.hops.flip(hops), e.byProxy.flip(rotated), e.sole}
+	after := Evidence{e.hops.flip(hops), e.byProxy.flip(rotated), e.sole, e.backends}
 	var changed []hop.Key
 	for len(rotated) > 0 {
 		proxy := keyOf(rotated[0]).Caller()
@@ -61,6 +62,9 @@ func (e Evidence) Flip(hops []hop.Key) Evidence {
 	if len(changed) > 0 {
 		slices.Sort(changed)
 		after.sole = e.sole.flip(changed)
+		for _, k := range changed {
+			after.backends.Add(k.Callee().Service())
+		}
 	}
 	return after
 }

@@ -94,12 +94,17 @@ func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {
 			reach(route.Service)
 		}
 		// A proxy is followed to its only backend, or to one of its habits.
-		for _, proxies := range [...]keySet{f.Evidence.sole, f.Habits.keys()} {
-			for k := range proxies.in(ServiceKeys(reached[i])) {
-				if to, ok := f.backend(k.Caller()); ok && to.party.Service() == reached[i] {
-					dst = append(dst, ServiceKeys(k.Caller().Service()))
-					reach(k.Caller().Service())
-				}
+		hops := f.Habits.into(reached[i])
+		if f.Evidence.backends.MayHave(reached[i]) {
+			hops = append(make([]hop.Key, 0, 8), hops...)
+			for k := range f.Evidence.sole.in(ServiceKeys(reached[i])) {
+				hops = append(hops, k)
+			}
+		}
+		for _, k := range hops {
+			if to, ok := f.backend(k.Caller()); ok && to.party.Service() == reached[i] {
+				dst = append(dst, ServiceKeys(k.Caller().Service()))
+				reach(k.Caller().Service())
 			}
 		}
 	}

@@ -16,13 +16,15 @@ type Habits struct {
 	byProxy []hop.Key
 	last    []hop.Window // Beside byProxy.
 	hops    []hop.Key    // The same, in their own order.
+	callees Sieve
 }
 
 // NewHabits takes the last window of each hop.
 func NewHabits(last map[hop.Key]hop.Window) *Habits {
-	h := &Habits{make([]hop.Key, 0, len(last)), make([]hop.Window, len(last)), slices.Sorted(maps.Keys(last))}
+	h := &Habits{make([]hop.Key, 0, len(last)), make([]hop.Window, len(last)), slices.Sorted(maps.Keys(last)), Sieve{}}
 	for k := range last {
 		h.byProxy = append(h.byProxy, callerFirst(k))
+		h.callees.Add(k.Callee().Service())
 	}
 	slices.Sort(h.byProxy)
 	for i, rotated := range h.byProxy {
@@ -39,12 +41,14 @@ func (h *Habits) Len() int {
 	return len(h.byProxy)
 }
 
-// keys returns the hops as a set.
-func (h *Habits) keys() keySet {
-	if h == nil {
+// into returns the hops into a service.
+func (h *Habits) into(s hop.ServiceID) []hop.Key {
+	if h == nil || !h.callees.MayHave(s) {
 		return nil
 	}
-	return keySet{h.hops}
+	keys := ServiceKeys(s)
+	first, _ := slices.BinarySearch(h.hops, keys.First)
+	return h.hops[first:][:keys.Leading(h.hops[first:])]
 }
 
 // CopyTo sets the last window of each of the hops.

@@ -136,7 +136,7 @@ func parseFooter(body []byte, span Span, dataBytes int64, v byte) (*footer, erro
 
 func (f *footer) parsePaths(r *packed.Reader) {
 	n := r.Count(2)
-	f.ports, f.passed = make([]uint16, 0, n), map[hop.ServiceID]bool{}
+	f.ports = make([]uint16, 0, n)
 	var p collapse.Path
 	for range n {
 		tag := r.Uint()
@@ -144,7 +144,7 @@ func (f *footer) parsePaths(r *packed.Reader) {
 		if tag&2 == 0 {
 			p.Entry, p.Via = hop.Party(r.Uint()), collapse.Via(r.Text())
 			for j := range p.Via.Len() {
-				f.passed[p.Via.At(j)] = true
+				f.passed.Add(p.Via.At(j))
 			}
 		}
 		r.Failed = r.Failed || p.Callee > maxNumber

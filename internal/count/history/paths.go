@@ -17,7 +17,7 @@ import (
 type paths struct {
 	ways   []way
 	ports  []uint16
-	passed map[hop.ServiceID]bool // The services in any path's Via.
+	passed collapse.Sieve // Of the services in any path's Via.
 }
 
 // A way is the paths at the places [first, end), which differ only in their rising ports.
@@ -69,7 +69,7 @@ func (ps *paths) matching(filter collapse.Filter) []collapse.KeyRange {
 	direct := len(ps.ports) + int(filter.Callee)
 	ranges := []collapse.KeyRange{majors(direct, direct)}
 	first, end := 0, len(ps.ways)
-	if !filter.Through || !ps.passed[filter.Callee] {
+	if !filter.Through || !ps.passed.MayHave(filter.Callee) {
 		first = sort.Search(end, func(i int) bool { return ps.ways[i].Callee >= filter.Callee })
 		end = sort.Search(end, func(i int) bool { return ps.ways[i].Callee > filter.Callee })
 	}

@@ -2,11 +2,11 @@ package history
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"path"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -44,24 +44,25 @@ type Store struct {
 	fs      platform.FS
 	dir     string
 	footers *lru.Cache[Span, *footer]
-	held    *lru.Cache[Span, heldFile]
-	readers sync.Pool
+	held    [heldMinutes]atomic.Pointer[heldFile] // The minutes take the places in turn.
 }
+
+// readers serve all stores, so that a question's shards work in memory that the first has warmed.
+var readers = sync.Pool{New: func() any { return new(reader) }}
 
 // A heldFile is a file's footer, and the blocks by callee that it starts with.
 type heldFile struct {
-	*footer
-	byCallee io.ReaderAt
+	footer
+	byCallee bytes.Reader
 }
 
 // NewStore returns the store in dir.
 func NewStore(fs platform.FS, dir string) *Store {
-	footers, footersErr := lru.New[Span, *footer](cachedFooters)
-	held, heldErr := lru.New[Span, heldFile](heldMinutes)
-	if err := errors.Join(footersErr, heldErr); err != nil {
+	footers, err := lru.New[Span, *footer](cachedFooters)
+	if err != nil {
 		panic(fmt.Sprintf("BUG: %v", err))
 	}
-	return &Store{fs: fs, dir: dir, footers: footers, held: held, readers: sync.Pool{New: func() any { return new(reader) }}}
+	return &Store{fs: fs, dir: dir, footers: footers}
 }
 
 // Write durably stores the file that b has built.
@@ -100,10 +101,14 @@ func (s *Store) Sum(dst *collapse.Sum, c *Catalog, filter collapse.Filter, from,
 	return totals, err
 }
 
+func (s *Store) heldAt(span Span) *atomic.Pointer[heldFile] {
+	return &s.held[uint64(span.Start/Minute)%heldMinutes]
+}
+
 // readHeld lets use read a file's blocks by callee, from memory if they fit.
 func (s *Store) readHeld(span Span, use func(*reader) error) error {
-	if h, ok := s.held.Get(span); ok {
-		if err := s.withReader(h.footer, h.byCallee, use); err != nil {
+	if h := s.heldAt(span).Load(); h != nil && h.span == span {
+		if err := withReader(&h.footer, &h.byCallee, use); err != nil {
 			return s.failed(span, err)
 		}
 		return nil
@@ -114,8 +119,9 @@ func (s *Store) readHeld(span Span, use func(*reader) error) error {
 			if err := readAt(r.file, data, 0); err != nil {
 				return err
 			}
-			r.file = bytes.NewReader(data)
-			s.held.Add(span, heldFile{r.footer, r.file})
+			h := &heldFile{*r.footer, *bytes.NewReader(data)}
+			r.file = &h.byCallee
+			s.heldAt(span).Store(h)
 		}
 		return use(r)
 	})
@@ -188,7 +194,7 @@ func (s *Store) each(spans []Span, use func(*reader) error) error {
 // failed forgets a file that could not be read, since a repair will replace it.
 func (s *Store) failed(span Span, err error) error {
 	s.footers.Remove(span)
-	s.held.Remove(span)
+	s.heldAt(span).Store(nil)
 	return &FileError{span, err}
 }
 
@@ -214,12 +220,12 @@ func (s *Store) read(span Span, cached bool, use func(*reader) error) error {
 			s.footers.Add(span, f)
 		}
 	}
-	return s.withReader(f, file, use)
+	return withReader(f, file, use)
 }
 
-func (s *Store) withReader(f *footer, file io.ReaderAt, use func(*reader) error) error {
-	r := s.readers.Get().(*reader)
-	defer s.readers.Put(r)
+func withReader(f *footer, file io.ReaderAt, use func(*reader) error) error {
+	r := readers.Get().(*reader)
+	defer readers.Put(r)
 	r.footer, r.file = f, file
 	return use(r)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -73,11 +74,18 @@ const (
 
 type cache struct {
 	limit int
+	// habits are those that were last asked for. Every question needs them, and most the same.
+	habits atomic.Pointer[keyedHabits]
 
 	mu      sync.Mutex
 	digests *simplelru.LRU[digestKey, *cached]
 	bytes   int
 	ticks   int
+}
+
+type keyedHabits struct {
+	key    digestKey
+	habits *collapse.Habits
 }
 
 type cached struct {
@@ -135,18 +143,25 @@ func (c *cache) tick() {
 	}
 }
 
-// A routeCache indexes each set of routes once, however many windows share it.
-type routeCache struct {
+// A RouteCache indexes each set of routes once, however many windows and shards share it.
+type RouteCache struct {
 	leases  func() *lease.Table
 	indexed *lru.Cache[*lease.Routes, *collapse.Routes]
+	last    atomic.Pointer[indexedRoutes] // Nearly every window has the same.
 }
 
-func newRouteCache(leases func() *lease.Table) *routeCache {
-	return &routeCache{leases, must(lru.New[*lease.Routes, *collapse.Routes](cachedRoutes))}
+type indexedRoutes struct {
+	set    *lease.Routes
+	routes *collapse.Routes
+}
+
+// NewRouteCache returns one for the routes in a node's lease table.
+func NewRouteCache(leases func() *lease.Table) *RouteCache {
+	return &RouteCache{leases: leases, indexed: must(lru.New[*lease.Routes, *collapse.Routes](cachedRoutes))}
 }
 
 // version returns a value that changes whenever a route does in any window up to w.
-func (c *routeCache) version(w hop.Window) *lease.Routes {
+func (c *RouteCache) version(w hop.Window) *lease.Routes {
 	table := c.leases()
 	if table == nil {
 		return nil
@@ -154,16 +169,20 @@ func (c *routeCache) version(w hop.Window) *lease.Routes {
 	return table.Routes(w)
 }
 
-func (c *routeCache) at(w hop.Window) *collapse.Routes {
+func (c *RouteCache) at(w hop.Window) *collapse.Routes {
 	set := c.version(w)
 	if set == nil {
 		return &collapse.Routes{}
+	}
+	if last := c.last.Load(); last != nil && last.set == set {
+		return last.routes
 	}
 	routes, ok := c.indexed.Get(set)
 	if !ok {
 		routes = collapse.NewRoutes(set.All(), set.Role)
 		c.indexed.Add(set, routes)
 	}
+	c.last.Store(&indexedRoutes{set, routes})
 	return routes
 }
 

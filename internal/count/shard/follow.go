@@ -42,6 +42,10 @@ func (r *reading) learnHabits(first, settled hop.Window) error {
 	for _, p := range unsealed {
 		key.stamp = max(key.stamp, p.evidenceStamp)
 	}
+	if last := r.cache.habits.Load(); last != nil && last.key == key {
+		r.habits = last.habits
+		return nil
+	}
 	d, err := r.cache.get(key, func() (*digest, error) {
 		last := map[hop.Key]hop.Window{}
 		for start := from; start < sealed; start += history.TenMinutes {
@@ -60,6 +64,7 @@ func (r *reading) learnHabits(first, settled hop.Window) error {
 	})
 	if err == nil {
 		r.habits = d.habits
+		r.cache.habits.Store(&keyedHabits{key, d.habits})
 	}
 	return err
 }

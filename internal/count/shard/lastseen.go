@@ -3,7 +3,6 @@ package shard
 import (
 	"maps"
 	"slices"
-	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
@@ -42,7 +41,8 @@ type lastSeen struct {
 	// Pairs and relayers are of the settled windows, and open and openRelayers of the others.
 	pairs, relayers, open, openRelayers []Sighting
 	// passed has, for each middlebox, a window after which no path went through it.
-	passed map[hop.ServiceID]hop.Window
+	passed      map[hop.ServiceID]hop.Window
+	middleboxes collapse.Sieve // Of those.
 }
 
 // current reports whether l still describes a shard with these files and piles.
@@ -52,7 +52,7 @@ func (l *lastSeen) current(c *history.Catalog, live piles, settled hop.Window) b
 }
 
 // followsRoutes reports whether l's open sightings are still what the routes make them.
-func (l *lastSeen) followsRoutes(routes *routeCache) bool {
+func (l *lastSeen) followsRoutes(routes *RouteCache) bool {
 	return l.settled == l.to || l.routes == routes.version(l.to-1)
 }
 
@@ -64,7 +64,10 @@ func (r *reading) lastSeen(at *look) *lastSeen {
 		if l == nil || filter.Caller != Any || l.from > at.since || l.to > min(at.To, r.rewound) {
 			continue
 		}
-		_, passed := l.passed[filter.Callee]
+		passed := l.middleboxes.MayHave(filter.Callee)
+		if passed {
+			_, passed = l.passed[filter.Callee]
+		}
 		if filter.Callees.Narrows() {
 			passed = slices.ContainsFunc(slices.Collect(maps.Keys(l.passed)), filter.Callees.Admits)
 		}
@@ -192,14 +195,21 @@ func (l *lastSeen) fill(older *lastSeen, s *scratch, settled bool) {
 			l.passed[path.Via.At(i)] = l.to - 1
 		}
 	}
+	for middlebox := range l.passed {
+		l.middleboxes.Add(middlebox)
+	}
 }
 
 // into returns those of the sorted sightings whose callee is s, which may be Any.
 func into(seen []Sighting, s hop.ServiceID) []Sighting {
-	if s == Any {
+	if s == Any || len(seen) == 0 {
 		return seen
 	}
-	seen = seen[sort.Search(len(seen), func(i int) bool { return seen[i].Pair.Callee() >= s }):]
+	at, last := 0, seen[len(seen)-1].Pair.Callee()
+	for range 4 {
+		at = nearer(at, len(seen), seen[at].Pair.Callee(), s, last)
+	}
+	seen = seen[searchFrom(at, len(seen), func(i int) bool { return seen[i].Pair.Callee() >= s }):]
 	end := 0
 	for end < len(seen) && seen[end].Pair.Callee() == s {
 		end++

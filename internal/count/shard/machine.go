@@ -59,6 +59,8 @@ type Config struct {
 	Building *atomic.Bool
 	// Reading, unless nil, is where the node's shards wait for their turns at short reads.
 	Reading *platform.Turns
+	// Routes, unless nil, is shared by the node's shards.
+	Routes *RouteCache
 }
 
 // A Machine is one replica of a shard. Read and Stats are safe from any goroutine,
@@ -67,7 +69,7 @@ type Machine struct {
 	config  Config
 	group   Group
 	store   *history.Store
-	routes  *routeCache
+	routes  *RouteCache
 	state   atomic.Pointer[state]
 	metrics metrics
 
@@ -91,7 +93,7 @@ func New(group Group, config Config) *Machine {
 	config.ResidentRows = cmp.Or(config.ResidentRows, config.Env.Memory().Scale(defaultResidentRows))
 	config.Building = cmp.Or(config.Building, new(atomic.Bool))
 	m := &Machine{
-		config: config, group: group, routes: newRouteCache(config.Leases),
+		config: config, group: group, routes: cmp.Or(config.Routes, NewRouteCache(config.Leases)),
 		store: history.NewStore(config.Env.FS(), group.Dir()),
 	}
 	lane := func(job string) platform.Lane {
