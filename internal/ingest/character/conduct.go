@@ -16,6 +16,9 @@ const (
 	usualPerVariety = 4
 	// lookBackFlows is how many usual flows in excess end the search for a change of hands.
 	lookBackFlows = 32
+	// A change is abrupt if the usual flows for each stray fall abruptFall times below those of the
+	// priorIntervals before, and missingSamples further.
+	priorIntervals, abruptFall, missingSamples = 4, 4, 8
 
 	// conductIntervals, or 17 s, after a flow show who held its addresses.
 	conductIntervals = 8
@@ -120,10 +123,21 @@ func (j *Judge) onset(id tenantID) (cut interval) {
 			best, cut = since, i
 		}
 	}
-	if best.variety < minVariety+best.usual/usualPerVariety {
+	if best.variety < minVariety+best.usual/usualPerVariety || !j.abrupt(id, cut-1, best) {
 		return 0
 	}
 	return cut - 1 // That one has flows of both tenants.
+}
+
+// abrupt reports whether a tenant's conduct after an interval is a break with that before. An address
+// that always has some strays would otherwise be suspected whenever the sample passes over its
+// usual flows, and so would one whose calls are replaced one by one.
+func (j *Judge) abrupt(id tenantID, at interval, after sums) bool {
+	var before sums
+	for i := range min(priorIntervals, at) {
+		before.add(j.get(id, at-1-i))
+	}
+	return before.variety < minVariety || after.strays*before.usual >= before.strays*(missingSamples*j.usual.Every+abruptFall*after.usual)
 }
 
 // conduct sums a tenant's counts from an interval on. The usual flows of the first may
