@@ -96,19 +96,19 @@ func standingOf(spans []lease.Span, owner hop.Party, at, usualBefore hop.Time) s
 
 // review decides anew, after strays in an interval, whether a tenant's address has changed hands, and when.
 func (j *Judge) review(id tenantID, i interval) {
-	t, from := &j.tenants[id], &j.suspectFrom[id]
+	t, from := &j.tenants[id], j.suspectFrom[id]
 	t.due = false
 	if t.owner == 0 {
-		if *from == 0 && j.standing(t, i) == released {
+		if from == 0 && j.standing(t, i) == released {
 			j.suspect(id, 1)
 		}
 		return
 	}
 	switch onset := j.onset(id); {
 	case onset == 0 || !j.established.Get(t.owner.Service()):
-		*from = 0
-	case *from != 0:
-		*from = min(*from, onset)
+		j.suspect(id, 0)
+	case from != 0:
+		j.suspect(id, min(from, onset))
 	case j.standing(t, i) != fresh:
 		j.suspect(id, onset)
 	}

@@ -27,7 +27,9 @@ type inquiry struct {
 	pairKey
 	// It began in round opened, and is next weighed in round due.
 	opened, due uint32
-	real        bool
+	// filled is an interval from which it needs no more witnesses.
+	filled interval
+	real   bool
 	// concluded says that witnesses outlasted their counts. Then real is for good if it is
 	// set, and the pair is never a ghost.
 	concluded bool
@@ -45,22 +47,20 @@ func (j *Judge) suspectOf(w witness) tenantID {
 	return untracked
 }
 
-func (j *Judge) add(p *pair, w witness, weight int) {
-	p.last = max(p.last, w.at)
-	if suspect := j.suspectOf(w); suspect != untracked {
-		p.explained, p.suspect = min(p.explained+uint32(weight), maxExplained), suspect
-	} else {
-		j.hear(p, w)
-	}
-	j.notice(p)
+func (p *pair) explain(suspect tenantID, strays int) {
+	p.explained, p.suspect = min(p.explained+uint32(strays), maxExplained), suspect
 }
 
+// hear takes a stray that no suspect explains.
 func (j *Judge) hear(p *pair, w witness) {
 	if p.inquiry == 0 {
 		j.inquiries = append(j.inquiries, inquiry{pairKey: p.pairKey, opened: j.round})
 		p.inquiry = uint32(len(j.inquiries))
 	}
 	in, alike := &j.inquiries[p.inquiry-1], 0
+	if in.filled == w.at {
+		return
+	}
 	for _, other := range in.witnesses {
 		if other.at == w.at {
 			alike++
@@ -71,6 +71,7 @@ func (j *Judge) hear(p *pair, w witness) {
 	}
 	full := len(in.witnesses) == maxWitnesses
 	if alike >= witnessesPerInterval || full && in.real {
+		in.filled = w.at
 		return
 	}
 	if full {
@@ -119,8 +120,8 @@ func (j *Judge) weigh(in *inquiry) {
 	in.witnesses = slices.DeleteFunc(in.witnesses, func(w witness) bool {
 		suspect := j.suspectOf(w)
 		if suspect != untracked {
-			p := j.pairs.find(in.pairKey)
-			p.explained, p.suspect = p.explained+1, suspect
+			in.filled = 0
+			j.pairs.find(in.pairKey).explain(suspect, 1)
 		}
 		return suspect != untracked
 	})

@@ -2,6 +2,7 @@ package character
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -37,6 +38,8 @@ type Judge struct {
 	missedBefore interval
 
 	usual *Usual
+	// A stray is held against a suspect when phase wraps.
+	phase uint64
 	// established says which services have a usual hop, and so a character.
 	established hop.PerService[bool]
 	// forwarding leads through middleboxes, by routes and by the proxies' usual hops.
@@ -174,7 +177,7 @@ func (j *Judge) takeUsual(data []byte, i interval, weight int) {
 	var ids [chunk]tenantID
 	n, key := len(data)/8, func(k int) tenantKey { return tenantKey(binary.LittleEndian.Uint64(data[8*k:])) }
 	for k := range n {
-		homes[k] = j.home(key(k))
+		homes[k] = j.slots.home(key(k))
 	}
 	platform.Prefetch(j.slots, homes[:n])
 	for k := range n {
@@ -187,56 +190,63 @@ func (j *Judge) takeUsual(data []byte, i interval, weight int) {
 	}
 }
 
-// tenantsOf finds the ends of some strays. Most strays have one suspect, and their other end is then
-// left untracked: nothing is held against it, and looking it up would cost two cache misses.
-func (j *Judge) tenantsOf(strays []stray, i interval) (ids [2 * chunk]tenantID) {
+// takeStrays holds strays against their addresses, and adds them to their pairs.
+func (j *Judge) takeStrays(strays []stray, i interval, weight int) {
+	var pairs [chunk]pairKey
+	var places [chunk]uint32
 	var keys [2 * chunk]tenantKey
 	var homes [2 * chunk]uint32
-	var wanted [2 * chunk]uint16
-	var skipped [2 * chunk]bool
-	n := 0
+	j.pairs.fit(len(strays))
 	for k := range strays {
 		s := &strays[k]
 		keys[2*k], keys[2*k+1] = keyOf(&s.ends[0].Address, s.hop.Caller()), keyOf(&s.ends[1].Address, s.hop.Callee())
+		homes[2*k], homes[2*k+1] = j.suspects.home(keys[2*k]), j.suspects.home(keys[2*k+1])
+		pairs[k] = j.pairKeyOf(s.hop)
+		places[k] = j.pairs.home(pairs[k])
 	}
-	for k := range 2 * len(strays) {
-		skip := j.suspects.bit(keys[k^1]) &^ j.suspects.bit(keys[k])
-		wanted[n], homes[n], skipped[k] = uint16(k), j.home(keys[k]), skip == 1
-		n += 1 - skip
-	}
-	platform.Prefetch(j.slots, homes[:n])
-	for at, k := range wanted[:n] {
-		ids[k] = j.tenantOf(&strays[k/2].ends[k%2], keys[k], i)
-		homes[at] = uint32(ids[k])
-	}
-	platform.Prefetch(j.suspectFrom, homes[:n])
-	platform.Prefetch(j.tenants, homes[:n])
-	platform.Prefetch(j.countsIn(i), homes[:n])
-	for _, k := range wanted[:n] {
-		if other := k ^ 1; !j.suspectIn(ids[k], i) && skipped[other] {
-			ids[other] = j.tenantOf(&strays[k/2].ends[other%2], keys[other], i)
+	platform.Prefetch(j.suspects, homes[:2*len(strays)])
+	platform.Prefetch(j.pairs.places, places[:len(strays)])
+
+	// Nine in ten have a suspect. Only a sample of those is held against it, as of usual flows.
+	var suspects [chunk]tenantID
+	var blamed [chunk]uint8
+	n, limit := 0, math.MaxUint64/uint64(j.usual.Every)
+	for k := range strays {
+		for _, key := range keys[2*k : 2*k+2] {
+			if s := j.suspects.find(key); s.at-1 < i {
+				suspects[k] = s.id
+				break
+			}
+		}
+		if j.phase += golden; suspects[k] == untracked || j.phase <= limit {
+			blamed[n], homes[2*n], homes[2*n+1] = uint8(k), j.slots.home(keys[2*k]), j.slots.home(keys[2*k+1])
+			n++
 		}
 	}
-	return ids
-}
-
-func (j *Judge) takeStrays(strays []stray, i interval, weight int) {
-	var pairs [chunk]pairKey
-	var homes [chunk]uint32
-	j.pairs.fit(len(strays))
-	for k := range strays {
-		pairs[k] = j.pairKeyOf(strays[k].hop)
-		homes[k] = j.pairs.home(pairs[k])
+	platform.Prefetch(j.slots, homes[:2*n])
+	var witnesses [chunk]witness
+	for at, k := range blamed[:n] {
+		ends := &strays[k].ends
+		src, dst := j.tenantOf(&ends[0], keys[2*int(k)], i), j.tenantOf(&ends[1], keys[2*int(k)+1], i)
+		witnesses[k], homes[2*at], homes[2*at+1] = witness{i, [2]tenantID{src, dst}}, uint32(src), uint32(dst)
 	}
-	platform.Prefetch(j.pairs.places, homes[:len(strays)])
-	ids := j.tenantsOf(strays, i)
 	counts := j.countsIn(i)
+	platform.Prefetch(j.suspectFrom, homes[:2*n])
+	platform.Prefetch(j.tenants, homes[:2*n])
+	platform.Prefetch(counts, homes[:2*n])
+	for _, k := range blamed[:n] {
+		if suspects[k] == untracked {
+			j.blame(&strays[k], witnesses[k], counts, weight)
+		} else {
+			j.blame(&strays[k], witnesses[k], counts, weight*j.usual.Every)
+		}
+	}
+
 	for k := range strays {
-		s, w := &strays[k], witness{i, [2]tenantID(ids[2*k:])}
-		if j.blame(s, w, counts, weight); s.hop.Caller().Middlebox() { // A relay is no edge.
+		if strays[k].hop.Caller().Middlebox() { // A relay is no edge.
 			continue
 		}
-		p := j.pairs.findFrom(homes[k], pairs[k])
+		p := j.pairs.findFrom(places[k], pairs[k])
 		if p.last == 0 {
 			if j.pairs.n == maxPairs {
 				j.miss(i)
@@ -244,7 +254,12 @@ func (j *Judge) takeStrays(strays []stray, i interval, weight int) {
 			}
 			*p, j.pairs.n = pair{pairKey: pairs[k], published: forgotten}, j.pairs.n+1
 		}
-		j.add(p, w, weight)
+		if p.last = max(p.last, i); suspects[k] != untracked {
+			p.explain(suspects[k], weight)
+		} else {
+			j.hear(p, witnesses[k])
+		}
+		j.notice(p)
 	}
 }
 
@@ -258,13 +273,14 @@ func (j *Judge) blame(s *stray, w witness, counts []counts, weight int) {
 		}
 		t, c := &j.tenants[id], &counts[id]
 		// A suspect is reviewed once an interval, in case it has been wronged.
-		due := c.strays == 0 || !suspect[e]
+		due := c.strays == 0
 		if c.strays == 0 {
 			t.address, t.owner = s.ends[e].Address, [...]hop.Party{s.hop.Caller(), s.hop.Callee()}[e]
 			j.totals[w.at%keptIntervals].straying++
 		}
 		if raise(&c.strays, weight); t.varies(s.hop) {
 			raise(&c.variety, weight)
+			due = due || !suspect[e]
 		}
 		if due && !t.due {
 			t.due, j.due = true, append(j.due, id)

@@ -2,6 +2,7 @@ package character
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -15,6 +16,7 @@ const (
 	// longer than a window stays open.
 	maxTenants    = 1_000_000
 	keptIntervals = 64
+	minSlots      = 64
 )
 
 // A tenantID is a tenant's place in the lists of a ledger.
@@ -68,12 +70,15 @@ func (s *sums) add(c counts) {
 
 // A ledger has every tenant's counts in the intervals from first on.
 type ledger struct {
-	slots   []slot
+	slots   slotTable
 	tenants []tenant
 	// suspectFrom has, unless zero, when each tenant's address seems to have changed hands.
 	suspectFrom []interval
-	suspects    suspectFilter
-	free        []tenantID
+	// suspects has those tenants again, in a table that stays in the cache. So many are listed,
+	// some of which have been cleared.
+	suspects slotTable
+	listed   int
+	free     []tenantID
 	// sizes counts each service's tenants.
 	sizes hop.PerService[int32]
 
@@ -83,42 +88,65 @@ type ledger struct {
 }
 
 func newLedger() ledger {
-	return ledger{slots: make([]slot, 64), tenants: make([]tenant, firstTenant), suspectFrom: make([]interval, firstTenant)}
+	return ledger{slots: make(slotTable, minSlots), suspects: make(slotTable, minSlots), tenants: make([]tenant, firstTenant), suspectFrom: make([]interval, firstTenant)}
 }
 
 func (l *ledger) suspectIn(id tenantID, i interval) bool { return l.suspectFrom[id]-1 < i }
 
-// A suspectFilter has a bit set for the key of each suspect, and for a few percent of the others.
-type suspectFilter [1 << 13]uint64
-
-func (f *suspectFilter) bit(key tenantKey) int { return int(f[key>>51] >> (key >> 45 & 63) & 1) }
-
-func (f *suspectFilter) add(key tenantKey) { f[key>>51] |= 1 << (key >> 45 & 63) }
-
-// suspect notes when a tenant that has had strays seems to have changed hands.
-func (l *ledger) suspect(id tenantID, from interval) {
-	l.suspectFrom[id] = from
-	l.suspects.add(keyOf(&l.tenants[id].address, l.tenants[id].owner))
-}
-
-// A slot is a place in an open-addressed table of tenants. A Go map would do, but its cache
-// misses can't be made to overlap. An empty slot has no id.
+// A slot is a place in a slotTable. An empty one has no id.
 type slot struct {
 	key tenantKey
 	id  tenantID
-	// seen is the last interval in which the tenant had a flow.
-	seen interval
+	// at is the last interval in which the tenant had a flow, or among the suspects its suspectFrom.
+	at interval
 }
 
-func (l *ledger) home(key tenantKey) uint32 { return uint32(key>>ownerBits) & uint32(len(l.slots)-1) }
+// A slotTable finds tenants by open addressing. A Go map would do, but its cache misses can't be
+// made to overlap. Its length is a power of two.
+type slotTable []slot
+
+func (t slotTable) home(key tenantKey) uint32 { return uint32(key>>ownerBits) & uint32(len(t)-1) }
 
 // find returns a key's slot, or the empty one that it would get.
-func (l *ledger) find(key tenantKey) *slot {
-	at := l.home(key)
-	for l.slots[at].id != untracked && l.slots[at].key != key {
-		at = (at + 1) & uint32(len(l.slots)-1)
+func (t slotTable) find(key tenantKey) *slot {
+	for at := t.home(key); ; at = (at + 1) & uint32(len(t)-1) {
+		if s := &t[at]; s.key == key || s.id == untracked {
+			return s
+		}
 	}
-	return &l.slots[at]
+}
+
+// suspect says from when a tenant that has had strays seems to have changed hands, or 0 that it does not.
+func (l *ledger) suspect(id tenantID, from interval) {
+	if l.suspectFrom[id] == from {
+		return
+	}
+	l.suspectFrom[id] = from
+	if l.listSuspect(id); 3*l.listed > len(l.suspects) {
+		l.listSuspects()
+	}
+}
+
+func (l *ledger) listSuspect(id tenantID) {
+	key := keyOf(&l.tenants[id].address, l.tenants[id].owner)
+	s := l.suspects.find(key)
+	if s.id == untracked {
+		l.listed++
+	}
+	*s = slot{key, id, l.suspectFrom[id]}
+}
+
+func (l *ledger) listSuspects() {
+	var ids []tenantID
+	for id, from := range l.suspectFrom {
+		if from != 0 {
+			ids = append(ids, tenantID(id))
+		}
+	}
+	l.suspects, l.listed = make(slotTable, 4<<bits.Len(uint(len(ids)+minSlots))), 0
+	for _, id := range ids {
+		l.listSuspect(id)
+	}
 }
 
 // rebuild moves the tenants that have had flows from the first interval on to a table of some size.
@@ -128,8 +156,8 @@ func (l *ledger) rebuild(size int) {
 	for _, s := range old {
 		switch {
 		case s.id == untracked:
-		case s.seen >= l.first:
-			*l.find(s.key) = s
+		case s.at >= l.first:
+			*l.slots.find(s.key) = s
 		default:
 			*l.sizes.At(s.key.service())--
 			l.tenants[s.id], l.suspectFrom[s.id], l.free = tenant{}, 0, append(l.free, s.id)
@@ -139,7 +167,7 @@ func (l *ledger) rebuild(size int) {
 
 // enter returns the id of a tenant that has a flow in an interval.
 func (l *ledger) enter(key tenantKey, i interval) tenantID {
-	s := l.find(key)
+	s := l.slots.find(key)
 	if s.id == untracked {
 		switch n := len(l.free); {
 		case n > 0:
@@ -155,7 +183,7 @@ func (l *ledger) enter(key tenantKey, i interval) tenantID {
 		s.key = key
 		*l.sizes.At(key.service())++
 	}
-	s.seen = max(s.seen, i)
+	s.at = max(s.at, i)
 	return s.id
 }
 
@@ -182,10 +210,5 @@ func (l *ledger) forget(first interval) {
 	}
 	l.first = first
 	l.rebuild(len(l.slots))
-	clear(l.suspects[:])
-	for id, from := range l.suspectFrom {
-		if from != 0 {
-			l.suspect(tenantID(id), from)
-		}
-	}
+	l.listSuspects()
 }
