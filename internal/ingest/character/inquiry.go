@@ -9,8 +9,9 @@ const (
 	witnessesPerInterval = 4
 
 	// An inquiry is weighed in the round after it opens, and then pauses for one part in agePerPause
-	// of its age, from minPause to maxPause. A round is about a quarter of a second.
-	agePerPause, minPause, maxPause = 4, 2, 16
+	// of its age, from minPause to maxPause. Once no witness comes, the pause is the time since
+	// the last, up to quietPause. A round is about a quarter of a second.
+	agePerPause, minPause, maxPause, quietPause = 4, 2, 16, 64
 	// A round weighs at most maxWeighed witnesses, in a few milliseconds, and looks at maxVisited
 	// inquiries. Only a fleet whose calls all churn has more, and its labels then come later.
 	maxWeighed, maxVisited = 20_000, 100_000
@@ -25,8 +26,8 @@ type witness struct {
 // An inquiry is held into a pair while it has strays that no suspect explains.
 type inquiry struct {
 	pairKey
-	// It began in round opened, and is next weighed in round due.
-	opened, due uint32
+	// These are the rounds of its first and its last witness, and that in which it is next weighed.
+	opened, heard, due uint32
 	// filled is an interval from which it needs no more witnesses.
 	filled interval
 	real   bool
@@ -71,13 +72,18 @@ func (j *Judge) hear(p *pair, w witness) {
 	}
 	full := len(in.witnesses) == maxWitnesses
 	if alike >= witnessesPerInterval || full && in.real {
-		in.filled = w.at
+		in.filled, in.heard = w.at, j.round
 		return
 	}
 	if full {
 		in.witnesses = slices.Delete(in.witnesses, 0, 1)
 	}
-	in.witnesses = append(in.witnesses, w)
+	in.witnesses, in.heard = append(in.witnesses, w), j.round
+	in.due = min(in.due, j.round+j.pause(in))
+}
+
+func (j *Judge) pause(in *inquiry) uint32 {
+	return max(min((j.round-in.opened)/agePerPause, maxPause), min(j.round-in.heard, quietPause), minPause)
 }
 
 // inquire weighs the inquiries that are due, from where the last round stopped, and closes
@@ -90,7 +96,7 @@ func (j *Judge) inquire() {
 		}
 		in := &j.inquiries[j.visiting]
 		if in.due <= j.round {
-			in.due = j.round + min(max((j.round-in.opened)/agePerPause, minPause), maxPause)
+			in.due = j.round + j.pause(in)
 			weighed += 1 + len(in.witnesses)
 			j.weigh(in)
 		}

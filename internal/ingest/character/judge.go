@@ -272,15 +272,20 @@ func (j *Judge) blame(s *stray, w witness, counts []counts, weight int) {
 			continue
 		}
 		t, c := &j.tenants[id], &counts[id]
-		// A suspect is reviewed once an interval, in case it has been wronged.
-		due := c.strays == 0
-		if c.strays == 0 {
+		first := c.strays == 0
+		if first {
 			t.address, t.owner = s.ends[e].Address, [...]hop.Party{s.hop.Caller(), s.hop.Callee()}[e]
 			j.totals[w.at%keptIntervals].straying++
 		}
-		if raise(&c.strays, weight); t.varies(s.hop) {
+		raise(&c.strays, weight)
+		varies := t.varies(s.hop)
+		if varies {
 			raise(&c.variety, weight)
-			due = due || !suspect[e]
+		}
+		// A suspect is reviewed once an interval, in case it has been wronged.
+		due := first
+		if !suspect[e] && t.owner != 0 {
+			due = (first || varies) && c.strays > c.usual && t.lastHops[minVariety-1] != 0
 		}
 		if due && !t.due {
 			t.due, j.due = true, append(j.due, id)
