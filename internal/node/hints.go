@@ -35,6 +35,9 @@ const (
 	// If over one flow in sparseShare was its hop's only one, about as many of the next will be on
 	// hops not yet seen (Good and Turing). Strays then say little, and no edge is labelled.
 	sparseShare = 20
+	// In a replay, windows settle before their flows come, and notes taken by the first few would
+	// be full of strays. So while the flows are still doubling, the limit is one in fillingShare.
+	fillingShare = 200
 )
 
 // withJudge gives control's leader the judge. A new leader's starts with no evidence.
@@ -100,11 +103,12 @@ type hinter struct {
 	worked time.Duration
 
 	// The usual hops were last read at the view learned, and had so much watched time. They
-	// are not read again before restUntil.
+	// are not read again before restUntil. The last reading, used or not, had lastFlows.
 	learning  bool
 	learned   control.View
 	watched   time.Duration
 	restUntil time.Duration
+	lastFlows int64
 }
 
 // A notesCursor is how far one log's notes have been taken.
@@ -181,7 +185,7 @@ func (h *hinter) outdated(view *control.View) bool {
 
 func (h *hinter) poll(log int) {
 	c := &h.logs[log]
-	req := flowlog.NotesRequest{After: c.through, Version: h.usual.Version}
+	req := flowlog.NotesRequest{After: c.through, Version: h.usual.Version, Restless: h.published.Load().Restless}
 	if c.asking = true; c.lacksUsual {
 		req.Usual = h.usual
 	}
@@ -255,6 +259,10 @@ func (h *hinter) adopt(view *control.View, seen *hopCensus, took time.Duration) 
 	gaveWay := h.n.env.Uptime() < h.restUntil
 	h.learning, h.restUntil = false, max(h.restUntil, h.n.env.Uptime()+max(took*(learningShare-1), time.Second))
 	if seen.err != nil || gaveWay {
+		return
+	}
+	filling := seen.flows > 2*h.lastFlows && seen.flows < seen.singles*fillingShare
+	if h.lastFlows = seen.flows; filling {
 		return
 	}
 	h.learned, h.watched = *view, 0

@@ -236,3 +236,32 @@ func TestNoGhostsInRangesWithStraysThatTheJudgeLacks(t *testing.T) {
 		}
 	}
 }
+
+// One in seven of s10's flows is on some unusual call or other, and one in ten of the rest is sampled.
+func TestAddressThatAlwaysHasSomeStraysIsNotSuspectedByChance(t *testing.T) {
+	w := newTown()
+	w.usual.Every = 10
+	j, random := character.NewJudge(0), rand.New(rand.NewPCG(1, 2))
+	j.Learn(w.usual, w.hops)
+	j.Seek(w.Table, 1<<40, querytest.Ago(100))
+	src := character.End{Address: address.From(0, ip(10))}
+	for ago := 90; ago > 0; ago-- {
+		at, notes := querytest.Ago(ago), character.NewNotes(w.usual, 0)
+		for i := range 30 {
+			if ago > 80 && i%10 == 0 || ago <= 80 && random.IntN(10) == 0 {
+				notes.AddUsual(at, &src.Address, w.hop("s10", "s11").Caller())
+			}
+		}
+		for range 5 {
+			callee := 20 + random.IntN(15)
+			notes.AddStray(at, w.hop("s10", name(callee)), &src, &character.End{Unlisted: true})
+		}
+		j.Take(&notes.Pages(100)[0])
+		j.Publish()
+		for _, witness := range j.Explain(character.Question{Caller: w.ID("s10"), Callee: w.ID("s20")}).Witnesses {
+			if witness.Character == api.OutOfCharacter {
+				t.Fatalf("%d s ago: %+v", ago, witness)
+			}
+		}
+	}
+}

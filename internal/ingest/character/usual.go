@@ -27,7 +27,8 @@ const (
 	allFlows         = 20_000
 	// maxStrays is how many strays a second the judge is sent. A Kestrel redeploy has a twentieth
 	// as many, or two thirds if the gateway moves. Beyond that they are sampled, and count as missed.
-	maxStrays = 3_000_000
+	// While the fleet is restless no ghost is named anyway, and each stray costs ten times as much.
+	maxStrays, restlessStrays = 3_000_000, 150_000
 	// usefulFor is how far past its own time a Usual still describes the fleet.
 	usefulFor = 15 * time.Minute
 )
@@ -40,9 +41,9 @@ type Usual struct {
 	Version uint64
 	// Filter is a Bloom filter, with all of a hop's bits in one word.
 	Filter []byte
-	// One in Every usual flows is noted, and strays up to StrayShare of all flows.
-	Every      int
-	StrayShare float64
+	// One in Every usual flows is noted, and strays up to StrayShare of all flows, or RestlessShare.
+	Every                     int
+	StrayShare, RestlessShare float64
 }
 
 // NewUsual describes a fleet with so many addresses, which had rate flows a second on hops.
@@ -50,7 +51,7 @@ func NewUsual(hops []hop.Key, before hop.Time, rate float64, addresses int) *Usu
 	u := &Usual{
 		Before: before, Filter: make([]byte, (len(hops)*filterBits/64+64)*8),
 		Every:      max(1, int(math.Round(min(2*rate/float64(max(1, addresses))/samplesPerSecond, rate/allFlows)))),
-		StrayShare: maxStrays / max(rate, maxStrays),
+		StrayShare: maxStrays / max(rate, maxStrays), RestlessShare: restlessStrays / max(rate, restlessStrays),
 	}
 	u.Version = mix(uint64(before)) + uint64(u.Every)
 	for _, k := range hops {
@@ -86,6 +87,13 @@ func (u *Usual) Missing(hops *[256]uint64, n int) {
 	for i, at := range hops[:n] {
 		hops[i] = masks[i] &^ binary.LittleEndian.Uint64(filter[at:])
 	}
+}
+
+// Restless returns u for a fleet whose calls change too fast for ghosts to be named.
+func (u *Usual) Restless() *Usual {
+	restless := *u
+	restless.StrayShare = u.RestlessShare
+	return &restless
 }
 
 // Covers reports whether flows of a time can be judged by u. A fast replay outruns it.

@@ -35,6 +35,8 @@ type NotesRequest struct {
 	// Version names the judge's Usual, which is sent only to a log that lacked it.
 	Version uint64
 	Usual   *character.Usual
+	// Restless asks for fewer strays.
+	Restless bool
 }
 
 // A NotesReply has the notes on the blocks up to Through.
@@ -80,9 +82,10 @@ func (r *NotesReply) Decode(data []byte) error {
 type notebook struct {
 	l *leader
 	// offered is usual while the workers should take notes, and otherwise nil.
-	offered atomic.Pointer[character.Usual]
-	usual   *character.Usual
-	askedAt time.Duration
+	offered  atomic.Pointer[character.Usual]
+	usual    *character.Usual
+	restless bool
+	askedAt  time.Duration
 	// pages is by block, and has only those after the judge's cursor.
 	pages     map[uint64][]character.Page
 	bytes     int
@@ -129,10 +132,13 @@ func (n *notebook) offer() {
 	if n.l.now()-n.askedAt > judgeLimit {
 		n.usual, n.pages, n.bytes = nil, nil, 0
 	}
-	if n.bytes < maxNoteBytes && !n.busy() {
-		n.offered.Store(n.usual)
-	} else {
+	switch {
+	case n.usual == nil || n.bytes >= maxNoteBytes || n.busy():
 		n.offered.Store(nil)
+	case n.restless:
+		n.offered.Store(n.usual.Restless())
+	default:
+		n.offered.Store(n.usual)
 	}
 }
 
@@ -148,7 +154,7 @@ func (n *notebook) serve(request []byte, reply func([]byte, error)) {
 	if n.pages == nil {
 		n.pages = map[uint64][]character.Page{}
 	}
-	n.askedAt, n.cursor = n.l.now(), req.After
+	n.askedAt, n.cursor, n.restless = n.l.now(), req.After, req.Restless
 	for first, pages := range n.pages {
 		if first <= n.cursor {
 			n.bytes -= pageBytes(pages)
