@@ -3,6 +3,7 @@ package shard
 import (
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
@@ -202,14 +203,10 @@ func (l *lastSeen) fill(older *lastSeen, s *scratch, settled bool) {
 
 // into returns those of the sorted sightings whose callee is s, which may be Any.
 func into(seen []Sighting, s hop.ServiceID) []Sighting {
-	if s == Any || len(seen) == 0 {
+	if s == Any {
 		return seen
 	}
-	at, last := 0, seen[len(seen)-1].Pair.Callee()
-	for range 4 {
-		at = nearer(at, len(seen), seen[at].Pair.Callee(), s, last)
-	}
-	seen = seen[searchFrom(at, len(seen), func(i int) bool { return seen[i].Pair.Callee() >= s }):]
+	seen = seen[sort.Search(len(seen), func(i int) bool { return seen[i].Pair.Callee() >= s }):]
 	end := 0
 	for end < len(seen) && seen[end].Pair.Callee() == s {
 		end++

@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"sort"
-
-	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
@@ -42,32 +39,11 @@ func (r *reading) addPiles(dst *collapse.Sum, ps piles, filter collapse.Filter) 
 }
 
 func (s *scratch) addLookups(dst *collapse.Sum, lookups []lookup, filter collapse.Filter) {
-	var at [lockstep]int
-	s.guessPlaces(&at, lookups)
-	for i := range lookups {
-		l := &lookups[i]
-		keys := l.pile.rows.Keys
-		first := searchFrom(at[i], len(keys), func(n int) bool { return keys[n] >= l.keys.First })
-		rows := l.pile.rows.Slice(first, first+l.keys.Leading(keys[first:]))
-		if rows.Len() > 0 || len(l.pile.amends) > 0 {
-			l.pile.amends.visit(l.keys, rows, func(rows collapse.Hops) { dst.AddHops(l.pile.window, rows, l.forwarding, filter) })
-		}
-	}
-}
-
-// guessPlaces finds about where each lookup's rows start, and fetches them into the cache. Windows
-// have much the same hops, so a range is searched for in one pile, and is about as far along in the
-// others. That touches two pages of each, where a search touches seven.
-func (s *scratch) guessPlaces(at *[lockstep]int, lookups []lookup) {
-	var model, left [lockstep]int
+	var at, left [lockstep]int
 	longest := 0
 	for i := range lookups {
-		for lookups[model[i]].keys != lookups[i].keys {
-			model[i]++
-		}
-		if model[i] == i {
-			left[i], longest = lookups[i].pile.rows.Len(), max(longest, lookups[i].pile.rows.Len())
-		}
+		l := &lookups[i]
+		left[i], longest = l.pile.rows.Len(), max(longest, l.pile.rows.Len())
 	}
 	for ; longest > 0; longest /= 2 {
 		for i := range lookups {
@@ -78,35 +54,15 @@ func (s *scratch) guessPlaces(at *[lockstep]int, lookups []lookup) {
 		}
 	}
 	for i := range lookups {
-		keys, searched := lookups[i].pile.rows.Keys, lookups[model[i]].pile.rows.Keys
-		if model[i] != i && len(keys) > 0 && len(searched) > 0 {
-			guess := min(at[model[i]]*len(keys)/len(searched), len(keys)-1)
-			at[i] = nearer(guess, len(keys), calleeOf(keys[guess]), calleeOf(lookups[i].keys.First), calleeOf(searched[len(searched)-1]))
+		if counts := lookups[i].pile.rows.Counts; at[i] < len(counts) {
+			s.touched += counts[at[i]].Flows
 		}
 	}
 	for i := range lookups {
-		if rows := &lookups[i].pile.rows; at[i] < rows.Len() {
-			s.touched += int64(rows.Keys[at[i]]) + rows.Counts[at[i]].Flows
-		}
+		l := &lookups[i]
+		end := at[i] + l.keys.Leading(l.pile.rows.Keys[at[i]:])
+		l.pile.amends.visit(l.keys, l.pile.rows.Slice(at[i], end), func(rows collapse.Hops) {
+			dst.AddHops(l.pile.window, rows, l.forwarding, filter)
+		})
 	}
-}
-
-func calleeOf(k hop.Key) hop.ServiceID { return k.Callee().Service() }
-
-// nearer improves a guess at where a callee is among n rows that are sorted by callee, from the
-// callee that was found there. It takes all callees up to the last to have as many rows.
-func nearer(guess, n int, found, wanted, last hop.ServiceID) int {
-	return min(max(guess+(int(wanted)-int(found))*n/(int(last)+1), 0), n-1)
-}
-
-// searchFrom is sort.Search for an answer that is probably near a guess, which is from 0 to n.
-func searchFrom(guess, n int, reached func(int) bool) int {
-	from, to := guess, guess
-	for step := 4; from > 0 && reached(from-1); step *= 2 {
-		from, to = max(0, from-step), from-1
-	}
-	for step := 4; to < n && !reached(to); step *= 2 {
-		from, to = to+1, min(n, to+step)
-	}
-	return from + sort.Search(to-from, func(i int) bool { return reached(from + i) })
 }
