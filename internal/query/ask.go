@@ -80,7 +80,7 @@ func (p *poll) question() shard.Question {
 func (p *poll) review(askedAll bool) {
 	var ahead []int
 	for i := range p.parts {
-		if p.parts[i].Moves.Beyond(p.shared) {
+		if p.parts[i].LeaveOutUnrelated(p.shared); p.parts[i].Moves.Beyond(p.shared) {
 			ahead = append(ahead, i)
 		}
 	}

@@ -98,6 +98,25 @@ func TestAPartThatIsSettledDoesNotAddUpWithOneThatIsNot(t *testing.T) {
 	want(t, []any{a.Flows, a.Partial}, "[9 true]")
 }
 
+// unrelatedMove is countedReads, with shards that say that the move changed none of their rows.
+type unrelatedMove struct{ countedReads }
+
+func (n unrelatedMove) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	n.countedReads.ReadShard(i, q, func(part shard.Part, err error) {
+		part.Unrelated = []shard.UnrelatedMove{{Log: 1, Number: 7}}
+		done(part, err)
+	})
+}
+
+func TestNoShardIsAskedAgainForAnUnrelatedMove(t *testing.T) {
+	node := querytest.New(3, "checkout", "cart")
+	node.Add(0, ago(10), 9, "cart", "checkout")
+	n := unrelatedMove{countedReads{midMove{node, node, [3]bool{true, true, false}, false}, map[shard.Kind]int{}}}
+	var a *api.EdgesAnswer
+	New(Config{Node: n, Host: node}).Edges(EdgeFilter{Filter: Filter{Callee: "checkout"}}, func(got *api.EdgesAnswer, _ *api.Error) { a = got })
+	want(t, []any{a.Flows, a.Partial, n.reads[shard.Edges]}, "[9 false 3]")
+}
+
 // countedReads counts the reads of each kind.
 type countedReads struct {
 	midMove

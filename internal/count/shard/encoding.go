@@ -13,7 +13,7 @@ import (
 
 const (
 	questionVersion = 5
-	partVersion     = 4
+	partVersion     = 5
 )
 
 // Append appends the question's encoding to dst.
@@ -68,6 +68,10 @@ func (p *Part) Append(dst []byte) []byte {
 		return Edge{Pair: s.Pair, Via: s.Via, Counts: Counts{Total: hop.Count{Flows: 1}.In(s.Last)}, Confirmed: s.Confirmed}
 	})
 	dst = appendNumbers(appendLinks(dst, p.Links), p.Moves, false)
+	dst = packed.Append(dst, uint64(len(p.Unrelated)))
+	for _, m := range p.Unrelated {
+		dst = packed.Append(dst, uint64(m.Log), m.Number, m.Number-m.Previous, packed.Zigzag(m.Undo.Flows), packed.Zigzag(m.Undo.Unattributed))
+	}
 	dst = appendWays(appendWays(dst, p.Vouched), p.VouchedRelays)
 	for _, pairs := range [][]Pair{p.SetAside, p.Passed} {
 		dst = appendNumbers(dst, pairs, true)
@@ -97,6 +101,7 @@ func DecodePart(data []byte) (Part, error) {
 	}
 	p.Earlier = readList(r, func(e Edge) Sighting { return Sighting{e.Pair, e.Via, e.Last, e.Confirmed} })
 	p.Links, p.Moves = readLinks(r), readMoves(r)
+	p.Unrelated = readUnrelated(r, len(p.Moves))
 	p.Vouched, p.VouchedRelays = readWays(r), readWays(r)
 	for _, pairs := range []*[]Pair{&p.SetAside, &p.Passed} {
 		*pairs = readNumbers[Pair](r, true)
@@ -108,6 +113,18 @@ func DecodePart(data []byte) (Part, error) {
 		return Part{}, errors.New("a shard's answer is malformed")
 	}
 	return p, nil
+}
+
+func readUnrelated(r *packed.Reader, logs int) (list []UnrelatedMove) {
+	n := r.Count(5)
+	for list = slices.Grow(list, n); n > 0; n-- {
+		log, number := r.Uint(), r.Uint()
+		if log >= uint64(logs) {
+			r.Fail()
+		}
+		list = append(list, UnrelatedMove{int(log), number, number - r.Uint(), history.Totals{Flows: packed.Unzigzag(r.Uint()), Unattributed: packed.Unzigzag(r.Uint())}})
+	}
+	return list
 }
 
 func appendWays(dst []byte, ways []Way) []byte {

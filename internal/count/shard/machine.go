@@ -241,7 +241,7 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 	lane.waiting.Add(1)
 	lane.Do(func() {
 		defer lane.waiting.Add(-1)
-		part, err := m.Read(q)
+		part, err := m.read(q, true)
 		if err != nil {
 			reply(nil, err)
 			return

@@ -333,6 +333,7 @@ func (tr *trial) check(q Question) {
 			}
 		}
 		parts = append(parts, must(DecodePart(part.Append(nil))))
+		tr.checkUnrelated(q, s)
 	}
 	if q.Kind == Edges && q.AllCallers() && q.AllCallees() {
 		tr.checkGraph(q, parts)
@@ -363,6 +364,22 @@ func (tr *trial) check(q Question) {
 	}
 	if !reflect.DeepEqual(got, want) {
 		tr.Fatalf("%+v\n got %+v\nwant %+v", q, got, want)
+	}
+}
+
+// checkUnrelated holds a part without its unrelated moves to what the shard says when it is asked again.
+func (tr *trial) checkUnrelated(q Question, s *trialShard) {
+	if q.Kind != Edges || q.Callee == Any {
+		return
+	}
+	sent := must(s.read(q, true))
+	got := must(DecodePart(sent.Append(nil)))
+	if got.LeaveOutUnrelated(Moves{0}); slices.Equal(got.Moves, sent.Moves) {
+		return
+	}
+	got.Unrelated, q.Moves = nil, got.Moves
+	if want := must(s.Read(q)); !bytes.Equal(got.Append(nil), want.Append(nil)) {
+		tr.Fatalf("%+v without %+v\n got %+v\nwant %+v", q, sent.Unrelated, got, want)
 	}
 }
 

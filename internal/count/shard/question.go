@@ -100,6 +100,9 @@ type Part struct {
 	Settled, Final hop.Window
 	// Moves are those that the part includes, or nil if no move can change the range.
 	Moves Moves
+	// Unrelated lists some of the last of them, newest first. Only Serve fills it, and only
+	// for the edges of one callee.
+	Unrelated []UnrelatedMove
 	// HistoryStart is the oldest window that retention has kept. OverBudget means
 	// that the disk budget has put it later than retention would.
 	HistoryStart hop.Window

@@ -23,7 +23,10 @@ var errEpoch = localFault{errors.New("this node and the shard's replica are too 
 
 // Read answers a question from this replica. If it lacks some of the data it fails
 // with replica.ErrUnavailable, so that another is asked, and repairs itself.
-func (m *Machine) Read(q Question) (Part, error) {
+func (m *Machine) Read(q Question) (Part, error) { return m.read(q, false) }
+
+// read also lists the unrelated moves for a remote asker, to whom asking again costs a round trip.
+func (m *Machine) read(q Question, remote bool) (Part, error) {
 	if err := q.validate(); err != nil {
 		return Part{}, err
 	}
@@ -46,8 +49,8 @@ func (m *Machine) Read(q Question) (Part, error) {
 		pinned: s.live.in(lookBackStart(q)-LookBack, q.To).pin(), late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
 	}
 	var (
-		part Part
-		undo []keptMove
+		part         Part
+		undo, newest []keptMove
 	)
 	if q.From == q.To {
 		part.HistoryBytes, part.BudgetShare = s.historyBytesLocked(view), m.config.budgetShare(view)
@@ -55,6 +58,9 @@ func (m *Machine) Read(q Question) (Part, error) {
 	if q.To > min(q.Settled, r.own.settled) {
 		r.laggingBefore = s.laggingBeforeLocked(q, r.own.settled)
 		part.Moves, undo = s.movesLocked(q.Moves)
+		if remote && q.Kind == Edges && q.Callee != Any {
+			newest = s.newestMovesLocked()
+		}
 	}
 	s.mu.Unlock()
 	r.live, r.scratch = r.pinned, scratches.Get().(*scratch)
@@ -63,6 +69,9 @@ func (m *Machine) Read(q Question) (Part, error) {
 	err := r.rewind(undo, part.Moves)
 	if err == nil {
 		err = r.answer(q, &part)
+	}
+	if err == nil && len(newest) > 0 {
+		err = r.listUnrelated(q, &part, newest)
 	}
 	if err != nil {
 		if _, file := errors.AsType[*history.FileError](err); file || errors.Is(err, errSpill) {
