@@ -150,7 +150,7 @@ func (e *Engine) readStops(p plan, middlebox hop.ServiceID, done func(*stops)) {
 	group := p.question.Callees
 	p = p.about(middlebox)
 	q := &p.question
-	if q.Kind, q.Quiet = shard.Stops, false; middlebox == shard.Any {
+	if q.Kind, q.Quiet, q.Recent = shard.Stops, false, 0; middlebox == shard.Any {
 		q.Callees = group
 	}
 	now, _ := e.now()

@@ -2,6 +2,7 @@ package query
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,12 +24,15 @@ const (
 // recent shares what many questions need, and is costly to read.
 type recent[V any] struct {
 	most int
-	// spawn runs a refresh, off the path of the question that noticed the need. If it
+	// spawn runs the refreshes, off the path of the question that noticed the need. If it
 	// is nil there are no refreshes, so all reading is done in some asker's turn.
 	spawn func(func())
 
 	mu      sync.Mutex
 	entries map[recentKey]*recentEntry[V]
+	// refreshes wait for the first of them, which is running. One question may find dozens
+	// due, and side by side they would take all the turns at the shards from those who ask.
+	refreshes []func()
 }
 
 // A recentKey names a question. Its watermarks matter only once they cover the
@@ -71,13 +75,34 @@ func (c *recent[V]) get(q shard.Question, now time.Time, load loader[V], done fu
 	read := func() { load(func(value V, keep bool) { c.fill(key, e, value, now, keep) }) }
 	switch {
 	case start && filled:
-		c.spawn(read)
+		c.refresh(read)
 	case start:
 		read()
 	}
 	if filled {
 		done(value)
 	}
+}
+
+func (c *recent[V]) refresh(read func()) {
+	c.mu.Lock()
+	c.refreshes = append(c.refreshes, read)
+	first := len(c.refreshes) == 1
+	c.mu.Unlock()
+	if !first {
+		return
+	}
+	c.spawn(func() {
+		for more := true; more; {
+			read()
+			c.mu.Lock()
+			c.refreshes = slices.Delete(c.refreshes, 0, 1)
+			if more = len(c.refreshes) > 0; more {
+				read = c.refreshes[0]
+			}
+			c.mu.Unlock()
+		}
+	})
 }
 
 func (c *recent[V]) entryLocked(key recentKey, now time.Time) *recentEntry[V] {
