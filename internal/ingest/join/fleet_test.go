@@ -50,6 +50,7 @@ type fleet struct {
 	table  *lease.Table
 	joiner *Joiner
 	tally  Tally
+	rows   []hop.Row // Of the last count.
 
 	ips []wire.Addr
 	// lives counts each container's restarts.
@@ -222,9 +223,13 @@ func (f *fleet) count(down bool) {
 	began := time.Now()
 	f.seek()
 	must(f, f.joiner.Count(&f.tally, b))
-	f.tally.Drain(hop.NewLayout(6))
+	deltas := f.tally.Drain(hop.NewLayout(6))
 	f.joiner.Store()
 	f.counting += time.Since(began)
+	f.rows = f.rows[:0]
+	for _, d := range slices.Concat(deltas...) {
+		f.rows = append(f.rows, d.Rows...)
+	}
 	f.blocks, f.at, f.now, f.reads = append(f.blocks, b), append(f.at, f.position), f.now+1, f.reads-1
 }
 

@@ -1,9 +1,14 @@
 package join
 
 import (
+	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/ingest/character"
 )
 
 // kestrel is a log's share of 5M flows a second. Its events are as many as in a redeploy
@@ -102,4 +107,32 @@ func BenchmarkTakeover(b *testing.B) {
 		}
 		b.ReportMetric(float64(b.Elapsed())/float64(b.N*kestrel.blockFlows), "ns/flow")
 	})
+}
+
+// BenchmarkCount counts and indexes one block of a calm fleet, and takes notes for the labels.
+func BenchmarkCount(b *testing.B) {
+	for _, ipv6 := range []bool{false, true} {
+		b.Run(fmt.Sprint("ipv6=", ipv6), func(b *testing.B) {
+			s := kestrel
+			s.late, s.restarts, s.ipv6 = 0, 0, ipv6
+			f := newFleet(b, s)
+			var usual []hop.Key
+			for range 60 { // Until index files are written over.
+				f.count(false)
+				f.pass()
+				for _, r := range f.rows {
+					usual = append(usual, r.Key)
+				}
+			}
+			slices.Sort(usual)
+			u := character.NewUsual(slices.Compact(usual), epoch, 5e6, containers)
+			f.counting = 0
+			for b.Loop() {
+				f.joiner.TakeNotes(character.NewNotes(u, 1))
+				f.count(false)
+				f.pass()
+			}
+			b.ReportMetric(float64(f.counting)/float64(b.N*s.blockFlows), "ns/flow")
+		})
+	}
 }
