@@ -75,7 +75,7 @@ type leasedRange struct {
 func (o *owners) seek(oldest, v lease.Position) {
 	o.err = nil
 	head := max(v, o.log.head)
-	if o.table == nil || o.log.end > maxSerial || oldest < o.log.base {
+	if o.table == nil || o.isWorn() || o.log.end > maxSerial || oldest < o.log.base {
 		o.load(oldest, head, spareAddresses)
 	}
 	for spare := spareAddresses; !o.advance(head); spare *= 2 {
@@ -88,11 +88,13 @@ func (o *owners) seek(oldest, v lease.Position) {
 // load starts afresh, with an empty log at oldest and the addresses that have leases at
 // head. That is also how those leave whose events have all been archived.
 func (o *owners) load(oldest, head lease.Position, spare int) {
-	ips := 0
+	var keys []slot
 	for a := range o.leases.Addresses(head) {
-		ips += int(oneIf(!a.IsRange()))
+		if !a.IsRange() {
+			keys = append(keys, keyOf(&a))
+		}
 	}
-	o.table, o.ranges, o.log = newTable(ips+spare), rangeMap[leasedRange]{}, newChangeLog(oldest)
+	o.table, o.ranges, o.log = newTable(keys, spare), rangeMap[leasedRange]{}, newChangeLog(oldest)
 	o.tenures = platform.MakeTable[tenure](len(o.slots))
 	// Only archiving changes what is listed at a position, and it adds nothing.
 	for a := range o.leases.Addresses(head) {
