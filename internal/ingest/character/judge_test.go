@@ -59,8 +59,7 @@ func (w *town) call(at hop.Time, src, dst int, caller, callee string) {
 	w.sent++
 	notes, k := w.logs[w.sent%len(w.logs)], w.hop(caller, callee)
 	from, to := character.End{Address: address.From(0, ip(src))}, character.End{Address: address.From(0, ip(dst))}
-	missing := [256]uint64{uint64(k)}
-	if notes.Missing(&missing, 1); missing[0] != 0 {
+	if len(notes.Strays(new([256]uint8), []hop.Key{k})) > 0 {
 		notes.AddStray(at, k, &from, &to)
 		return
 	}

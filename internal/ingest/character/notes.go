@@ -2,8 +2,10 @@ package character
 
 import (
 	"encoding/binary"
+	"iter"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -143,22 +145,27 @@ type Notes struct {
 	*Usual
 	samples, strays sheets
 	strayFlows      int64
-	// A flow is sampled when phase wraps. Its stride is irrational, so no pattern in the
-	// order of the flows can keep an address out.
-	phase, limit uint64
+	// phase moves by an irrational stride, so no pattern in the order of the flows can keep an
+	// address out of a sample. Skip is how many flows come before the next that is sampled.
+	phase uint64
+	skip  int
 }
 
 // NewNotes returns empty notes. Blocks should differ in seed.
 func NewNotes(u *Usual, seed uint64) *Notes {
-	return &Notes{Usual: u, phase: mix(seed), limit: math.MaxUint64 / uint64(u.Every)}
+	return &Notes{Usual: u, phase: mix(seed), skip: int(mix(seed) % uint64(u.Every))}
 }
 
-// Samples returns 1 if the next flow is in the sample, and otherwise 0.
-func (n *Notes) Samples() int {
-	if n.phase += golden; n.phase <= n.limit {
-		return 1
+// Sample yields the places of the sampled flows among the next so many.
+func (n *Notes) Sample(flows int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for n.skip < flows && yield(n.skip) {
+			n.phase += golden
+			gap, _ := bits.Mul64(n.phase, uint64(2*n.Every-1))
+			n.skip += 1 + int(gap)
+		}
+		n.skip -= flows
 	}
-	return 0
 }
 
 // AddUsual notes one end of a sampled flow on a usual hop.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
 const (
@@ -57,7 +58,7 @@ func NewUsual(hops []hop.Key, before hop.Time, rate float64, addresses int) *Usu
 	for _, k := range hops {
 		u.Version += mix(uint64(k))
 		h := mix(uint64(k))
-		word := u.Filter[u.place(h):]
+		word := u.Filter[placeOf(h, u.Filter):]
 		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|maskOf(h))
 	}
 	return u
@@ -70,23 +71,38 @@ func mix(x uint64) uint64 {
 	return high ^ low
 }
 
-// A hop's hash gives its word by the high 32 bits, and its mask by the 24 below those.
-func (u *Usual) place(h uint64) uint64 { return h >> 32 * uint64(len(u.Filter)/8) >> 32 * 8 }
+// A hop's hash gives its word by the high 32 bits, and its mask by some below those.
+func placeOf(h uint64, filter []byte) uint64 { return h >> 32 * uint64(len(filter)) >> 32 &^ 7 }
 
-func maskOf(h uint64) uint64 { return 1<<(h>>8&63) | 1<<(h>>14&63) | 1<<(h>>20&63) | 1<<(h>>26&63) }
+func maskOf(h uint64) uint64 { return bits.RotateLeft64(patterns[uint8(h>>8)], int(h>>16)) }
 
-// Missing replaces each hop with the bits that the filter lacks for it, which are none if it is
-// usual. The loads have a short loop of their own, so that their cache misses overlap.
-func (u *Usual) Missing(hops *[256]uint64, n int) {
-	var masks [len(hops)]uint64
-	for i, k := range hops[:n] {
-		h := mix(k)
-		hops[i], masks[i] = u.place(h), maskOf(h)
+// patterns have four bits each. Turning one is quicker than setting four.
+var patterns = func() (all [256]uint64) {
+	for i := range all {
+		for h := mix(uint64(i)); bits.OnesCount64(all[i]) < 4; h = mix(h) {
+			all[i] |= 1 << (h % 64)
+		}
 	}
-	filter := u.Filter
-	for i, at := range hops[:n] {
-		hops[i] = masks[i] &^ binary.LittleEndian.Uint64(filter[at:])
+	return all
+}()
+
+// Strays returns the places of those among up to 256 hops that are not usual, in the memory of places.
+func (u *Usual) Strays(places *[256]uint8, hops []hop.Key) []uint8 {
+	var words [len(places)]uint32
+	var masks [len(places)]uint64
+	filter, n := u.Filter, 0
+	for i, k := range hops {
+		h := mix(uint64(k))
+		words[uint8(i)], masks[uint8(i)] = uint32(placeOf(h, filter)), maskOf(h)
 	}
+	platform.Prefetch(filter, words[:len(hops)])
+	for i, at := range words[:len(hops)] {
+		places[uint8(n)] = uint8(i)
+		if at := int(at); masks[i]&^binary.LittleEndian.Uint64(filter[at:at+8:at+8]) != 0 {
+			n++
+		}
+	}
+	return places[:n]
 }
 
 // Restless returns u for a fleet whose calls change too fast for ghosts to be named.

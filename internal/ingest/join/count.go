@@ -18,9 +18,9 @@ const freshTime = 4 * time.Second
 func (j *Joiner) Count(t *Tally, b Block) error {
 	j.owners.need, j.starts = b.period(), j.starts[:0]
 	err := j.readBlock(b, func(batch *wire.Batch, p Period) {
-		for flows, done := range j.joinBatch(batch, p) {
-			t.count(done)
-			j.note(j.notes, flows, done)
+		for flows, hops := range j.joinBatch(batch, p) {
+			t.count(flows, hops, &j.decoder, false)
+			j.note(j.notes, flows, hops)
 			j.indexer.add(flows, j.decoder.wide)
 		}
 		j.starts = append(j.starts, hop.Time(batch.Earliest))
@@ -74,8 +74,8 @@ func (j *Joiner) CountLate(t *Tally, batches Batches) error {
 	j.begin()
 	err := batches(func(batch *wire.Batch, p Period) bool {
 		j.owners.need = periodOf(batch)
-		for _, done := range j.joinBatch(batch, p) {
-			t.add(done, true, 1) // Nothing bounds their number, so they don't queue.
+		for flows, hops := range j.joinBatch(batch, p) {
+			t.count(flows, hops, &j.decoder, true)
 		}
 		return j.owners.err == nil
 	})
@@ -91,20 +91,24 @@ func (j *Joiner) begin() {
 }
 
 // joinBatch yields the batch's flows that are in p, in order and a chunk at a time: each
-// with its ends looked up, and joined. The decoder has the batch open meanwhile.
-func (j *Joiner) joinBatch(b *wire.Batch, p Period) iter.Seq2[[]flow, []joined] {
-	return func(yield func([]flow, []joined) bool) {
+// with its ends looked up, and its hop. The decoder has the batch open meanwhile.
+func (j *Joiner) joinBatch(b *wire.Batch, p Period) iter.Seq2[[]flow, []hop.Key] {
+	return func(yield func([]flow, []hop.Key) bool) {
 		var callers, callees parties
 		for flows := range j.decoder.chunks(b, p) {
 			j.owners.resolve(&callers, flows, source, j.decoder.wide, j.at)
 			j.owners.resolve(&callees, flows, destination, j.decoder.wide, j.at)
-			book, done := j.decoder.book.traits, &j.joined
-			for i := range flows {
-				done[uint8(i)].set(&flows[i], callers[uint8(i)], callees[uint8(i)], book)
-			}
-			if !yield(flows, done[:len(flows)]) {
+			if !yield(flows, hopsOf(&j.hops, &callers, &callees, j.decoder.ports)) {
 				return
 			}
 		}
 	}
+}
+
+//go:noinline
+func hopsOf(hops *[chunkFlows]hop.Key, callers, callees *parties, ports []uint32) []hop.Key {
+	for i, port := range ports {
+		hops[uint8(i)] = hop.NewKey(callers[uint8(i)], callees[uint8(i)], uint16(port))
+	}
+	return hops[:len(ports)]
 }

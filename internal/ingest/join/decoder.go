@@ -27,9 +27,10 @@ type decoder struct {
 	columns wire.Columns
 	scope   *scope
 	codes   []uint32
-	// The last chunk refers to wide.
-	chunk [chunkFlows]flow
-	wide  wideAddresses
+	// The last chunk refers to wide. Its flows have these ports, and these marks unless that is nil.
+	ports, marks []uint32
+	chunk        [chunkFlows]flow
+	wide         wideAddresses
 }
 
 func (d *decoder) reset() {
@@ -41,7 +42,13 @@ func (d *decoder) reset() {
 func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq[[]flow] {
 	return func(yield func([]flow) bool) {
 		d.open(b, p)
-		times, codes := d.columns.Times(), d.encodeTraits()
+		times, ports := d.columns.Times(), d.columns.DstPorts()
+		var marks []uint32
+		if d.marks = nil; d.columns.Marked() {
+			marks = d.columns.Marks()
+		}
+		d.codes = d.book.encode(d.codes, ports, marks)
+		codes := d.codes
 		var srcs, dsts []wire.Addr
 		srcs4, dsts4, narrow := d.columns.IPv4()
 		if !narrow || !d.scope.isNarrow() {
@@ -49,7 +56,9 @@ func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq[[]flow] {
 		}
 		for at := 0; at < len(times); at += chunkFlows {
 			flows := d.chunk[:min(chunkFlows, len(times)-at)]
-			d.wide = d.wide[:0]
+			if d.wide, d.ports = d.wide[:0], ports[at:at+len(flows)]; marks != nil {
+				d.marks = marks[at : at+len(flows)]
+			}
 			if srcs == nil {
 				fillNarrow(flows, times[at:], srcs4[at:], dsts4[at:], codes[at:])
 				d.scope.localize(flows)
@@ -74,15 +83,6 @@ func (d *decoder) open(b *wire.Batch, p Period) {
 	if s := d.scope; s != nil && s.network == address.Unleased && !slices.Contains(d.unleased, s.name) {
 		d.unleased = append(d.unleased, s.name)
 	}
-}
-
-func (d *decoder) encodeTraits() []uint32 {
-	var marks []uint32
-	if d.columns.Marked() {
-		marks = d.columns.Marks()
-	}
-	d.codes = d.book.encode(d.codes, d.columns.DstPorts(), marks)
-	return d.codes
 }
 
 // fillNarrow makes flows between IPv4 addresses of the shared network.

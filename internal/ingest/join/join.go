@@ -57,7 +57,7 @@ type Joiner struct {
 	// The rest is memory that calls reuse.
 	decoder decoder
 	starts  []hop.Time
-	joined  [chunkFlows]joined
+	hops    [chunkFlows]hop.Key
 	indexer indexer
 	mover   mover
 }

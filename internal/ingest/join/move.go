@@ -71,8 +71,8 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 		}
 	}
 	if j.owners.err == nil {
-		t.add(m.retracted, false, -1)
-		t.add(m.asserted, false, 1)
+		t.add(m.retracted, -1)
+		t.add(m.asserted, 1)
 	}
 	return j.owners.err
 }

@@ -2,6 +2,7 @@ package join
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -17,46 +18,37 @@ func (j *Joiner) Note(notes *character.Notes, b Block) error {
 	j.begin()
 	j.owners.need = b.period()
 	err := b.Read(func(batch *wire.Batch, p Period) bool {
-		for flows, done := range j.joinBatch(batch, p) {
-			j.note(notes, flows, done)
+		for flows, hops := range j.joinBatch(batch, p) {
+			j.note(notes, flows, hops)
 		}
 		return true
 	})
 	return cmp.Or(err, j.owners.err)
 }
 
-// note sorts a chunk of flows without a branch, and then writes down the few that are wanted.
-func (j *Joiner) note(notes *character.Notes, flows []flow, done []joined) {
+// note writes down the few flows of a chunk that are wanted.
+func (j *Joiner) note(notes *character.Notes, flows []flow, hops []hop.Key) {
 	if notes == nil {
 		return
 	}
-	var strays, sampled [chunkFlows]uint8
-	var s, u int
-	var missing [chunkFlows]uint64
-	for i := range done {
-		missing[uint8(i)] = uint64(done[i].hop)
-	}
-	notes.Missing(&missing, len(done))
-	for i := range done {
-		stray := int(oneIf(missing[uint8(i)] != 0))
-		strays[uint8(s)], sampled[uint8(u)] = uint8(i), uint8(i)
-		s += stray
-		u += notes.Samples() &^ stray
-	}
+	var places [chunkFlows]uint8
 	var ends [2]character.End
-	for _, i := range sampled[:u] {
-		f := &done[i]
-		for e, owner := range [...]hop.Party{f.hop.Caller(), f.hop.Callee()} {
+	strays := notes.Strays(&places, hops)
+	for i := range notes.Sample(len(flows)) {
+		if _, stray := slices.BinarySearch(strays, uint8(i)); stray {
+			continue
+		}
+		for e, owner := range [...]hop.Party{hops[i].Caller(), hops[i].Callee()} {
 			if w := flows[i].ends[e]; w.hasID() && owner != 0 {
-				notes.AddUsual(f.time, j.addressOf(w, &ends[0].Address), owner)
+				notes.AddUsual(flows[i].time, j.addressOf(w, &ends[0].Address), owner)
 			}
 		}
 	}
-	for _, i := range strays[:s] {
+	for _, i := range strays {
 		for e, w := range flows[i].ends {
 			ends[e] = character.End{Address: *j.addressOf(w, &ends[e].Address), Unlisted: !w.hasID()}
 		}
-		notes.AddStray(done[i].time, done[i].hop, &ends[source], &ends[destination])
+		notes.AddStray(flows[i].time, hops[i], &ends[source], &ends[destination])
 	}
 }
 

@@ -69,10 +69,10 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 		raw = raw[:0]
 		j.owners.need = periodOf(batch)
 		at := 0
-		for _, flows := range j.joinBatch(batch, p.within(Period{q.From, q.To})) {
+		for flows, hops := range j.joinBatch(batch, p.within(Period{q.From, q.To})) {
 			found.Searched += int64(len(flows))
 			for i, f := range flows {
-				if !q.Matches(f.hop, f.time) || !q.Wants(found) {
+				if !q.Matches(hops[i], f.time) || !q.Wants(found) {
 					continue
 				}
 				if len(raw) == 0 {
@@ -80,7 +80,7 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 				}
 				flow, s := raw[at+i], j.decoder.scope
 				sample := Sample{
-					Flow: flow, Hop: f.hop, Source: string(batch.Source),
+					Flow: flow, Hop: hops[i], Source: string(batch.Source),
 					SrcNetwork: s.networkName(address.IP(flow.Src)), DstNetwork: s.networkName(address.IP(flow.Dst)),
 				}
 				if len(found.Flows) < q.Limit {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -54,37 +55,60 @@ func (t *Tally) counters(key deltaKey) *counters {
 	return c
 }
 
-// count adds one for each of a chunk of flows. They may wait in queues until the drain.
-func (t *Tally) count(flows []joined) { t.split(flows, false, (*counter).count) }
-
-// add adds n for each flow, at once.
-func (t *Tally) add(flows []joined, late bool, n int64) {
-	for chunk := range slices.Chunk(flows, chunkFlows) {
-		t.split(chunk, late, func(c *counter, keys []hop.Key) { c.add(keys, n) })
+// count adds one for each of a chunk of flows, which d has just decoded. They may wait in queues
+// until the drain, unless they are late: nothing bounds the number of those.
+func (t *Tally) count(flows []flow, hops []hop.Key, d *decoder, late bool) {
+	for from, to := 0, 0; from < len(flows); from = to {
+		w := flows[from].time.Window()
+		if to = len(flows); flows[to-1].time >= w.End() {
+			to = sort.Search(len(flows), func(i int) bool { return flows[i].time >= w.End() })
+		}
+		c := t.counters(deltaKey{w, late})
+		for m, marks := range measured {
+			keys := hops[from:to]
+			if marks != 0 {
+				if d.marks == nil {
+					continue
+				}
+				keys = selectMarked(&t.keys, keys, d.marks[from:to], uint32(marks>>portBits))
+			}
+			if late {
+				c[m].add(keys, 1)
+			} else {
+				c[m].count(keys)
+			}
+		}
 	}
 }
 
-// split passes the hops of a chunk of flows to add, with each counter that they belong in.
-func (t *Tally) split(flows []joined, late bool, add func(*counter, []hop.Key)) {
-	for len(flows) > 0 {
-		w := flows[0].time.Window()
-		c, inWindow := t.counters(deltaKey{w, late}), 0
-		for m := range c {
-			keys := selectHops(&t.keys, flows, w, m)
-			if len(keys) > 0 {
-				add(&c[m], keys)
+func selectMarked(keys *[chunkFlows]hop.Key, hops []hop.Key, marks []uint32, wanted uint32) []hop.Key {
+	n := 0
+	for i, has := range marks {
+		if has&wanted == wanted { // Few do.
+			keys[uint8(n)] = hops[i]
+			n++
+		}
+	}
+	return keys[:n]
+}
+
+// add adds n for each flow, at once. They may be in any order.
+func (t *Tally) add(all []joined, n int64) {
+	for flows := range slices.Chunk(all, chunkFlows) {
+		for len(flows) > 0 {
+			w := flows[0].time.Window()
+			c, rest := t.counters(deltaKey{window: w}), 0
+			for m := range c {
+				if keys := selectHops(&t.keys, flows, w, m); len(keys) > 0 {
+					c[m].add(keys, n)
+				}
 			}
-			inWindow = max(inWindow, len(keys))
+			for _, f := range flows {
+				t.rest[uint8(rest)] = f
+				rest += int(oneIf(!f.isIn(w)))
+			}
+			flows = t.rest[:rest]
 		}
-		if inWindow == len(flows) {
-			return
-		}
-		n := 0
-		for _, f := range flows {
-			t.rest[uint8(n)] = f
-			n += int(oneIf(!f.isIn(w)))
-		}
-		flows = t.rest[:n]
 	}
 }
 

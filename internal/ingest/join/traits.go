@@ -61,7 +61,7 @@ func (b *codebook) encode(dst, ports, marks []uint32) []uint32 {
 	return dst
 }
 
-// A joined flow is ready to be counted.
+// A joined flow is ready to be moved.
 type joined struct {
 	time hop.Time
 	hop  hop.Key
