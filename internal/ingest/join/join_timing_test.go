@@ -126,13 +126,17 @@ func BenchmarkCount(b *testing.B) {
 			}
 			slices.Sort(usual)
 			u := character.NewUsual(slices.Compact(usual), epoch, 5e6, containers)
-			f.counting = 0
+			var times []time.Duration
 			for b.Loop() {
+				f.counting = 0
 				f.joiner.TakeNotes(character.NewNotes(u, 1))
 				f.count(false)
 				f.pass()
+				times = append(times, f.counting)
 			}
-			b.ReportMetric(float64(f.counting)/float64(b.N*s.blockFlows), "ns/flow")
+			slices.Sort(times)
+			b.ReportMetric(float64(times[0])/float64(s.blockFlows), "best-ns/flow")
+			b.ReportMetric(float64(times[len(times)/2])/float64(s.blockFlows), "median-ns/flow")
 		})
 	}
 }
