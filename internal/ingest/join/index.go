@@ -61,7 +61,7 @@ func (ix *index) idOf(t *table, s suspect) addressID {
 }
 
 func (l *layout) presentBit(id addressID) uint64 {
-	return 1 << (uint64(id) << 6 >> (l.lowBits & 31) % 64)
+	return 1 << (uint64(id) * l.scale() >> 26 % 64)
 }
 
 // buckets appends, in order, those that may have records of any of ids, or of any id from

@@ -41,22 +41,31 @@ func (x *indexer) start(b Block, t *table) {
 
 // add takes a chunk of flows.
 func (x *indexer) add(flows []flow, wide wideAddresses) {
-	l, sizes := x.ix.layout, x.ix.starts[2:]
-	pairs, n := x.pairs[:len(x.pairs)+len(flows)], len(x.pairs)
-	for i := range flows {
-		f := &flows[i]
+	for len(flows) > 0 {
+		n := x.ix.pairUp(x.pairs[len(x.pairs):][:len(flows)], flows)
+		if x.pairs = x.pairs[:len(x.pairs)+n]; n < len(flows) {
+			x.addStray(&flows[n], wide)
+			n++
+		}
+		flows = flows[n:]
+	}
+}
+
+// pairUp takes flows up to the first that has an unlisted end, and returns how many. It makes
+// no call, and so keeps its state in registers.
+func (ix *index) pairUp(pairs []pair, flows []flow) int {
+	sizes, scale, base, shift := ix.starts[2:], ix.scale(), ix.base, ix.stampShift&63
+	for i := range pairs {
+		f, p := &flows[i], &pairs[i]
 		if !f.listed() {
-			x.addStray(f, wide)
-			continue
+			return i
 		}
 		src, dst := f.ends[source].id(), f.ends[destination].id()
-		sizes[l.bucket(src)] += wordBytes
-		sizes[l.bucket(dst)] += wordBytes
-		p := &pairs[n]
-		p.ids[source], p.ids[destination], p.stamp = src, dst, l.stamp(f)
-		n++
+		p.ids[source], p.ids[destination], p.stamp = src, dst, stampOf(f, base, shift)
+		sizes[uint64(src)*scale>>32] += wordBytes
+		sizes[uint64(dst)*scale>>32] += wordBytes
 	}
-	x.pairs = pairs[:n]
+	return len(pairs)
 }
 
 func (x *indexer) addStray(f *flow, wide wideAddresses) {
@@ -74,7 +83,7 @@ func (x *indexer) addStray(f *flow, wide wideAddresses) {
 	ix.starts[2+ix.bucket(dst)] += size
 	x.strays = append(x.strays, pair{})
 	p := &x.strays[len(x.strays)-1]
-	p.ids[source], p.ids[destination], p.stamp = src, dst, ix.stamp(f)
+	p.ids[source], p.ids[destination], p.stamp = src, dst, stampOf(f, ix.base, ix.stampShift)
 }
 
 // end follows the block's last flows, which d decoded.
@@ -109,31 +118,44 @@ func (x *indexer) finish() (*index, []byte) {
 	return ix, records
 }
 
+// placePairs has short loops, so that each keeps its state in registers.
 func (ix *index) placePairs(records []byte, pairs []pair) {
-	var words [2 * chunkFlows]uint64
 	var places [2 * chunkFlows]uint32
-	l, next, present := ix.layout, ix.starts[1:], ix.present
-	for i := range pairs {
-		p := &pairs[i]
-		common, src, dst := l.common(p.stamp), p.ids[source], p.ids[destination]
-		words[2*int(uint8(i))], words[2*int(uint8(i))+1] = common|l.ends(source, src, dst), common|l.ends(destination, dst, src)
-	}
-	for i := range 2 * len(pairs) {
-		id := pairs[i/2].ids[i%2]
-		bucket := l.bucket(id)
-		places[i] = next[bucket]
-		next[bucket] += wordBytes
-		present[bucket] |= l.presentBit(id)
-	}
+	var words [chunkFlows][2]uint64
+	ix.claim(&places, pairs)
 	platform.Prefetch(records, places[:2*len(pairs)])
-	for i, at := range places[:2*len(pairs)] {
-		binary.LittleEndian.PutUint64(records[at:at+wordBytes:at+wordBytes], words[i])
+	ix.pack(&words, pairs)
+	for i := range pairs {
+		i := int(uint8(i))
+		src, dst := int(places[2*i]), int(places[2*i+1])
+		binary.LittleEndian.PutUint64(records[src:src+wordBytes:src+wordBytes], words[i][source])
+		binary.LittleEndian.PutUint64(records[dst:dst+wordBytes:dst+wordBytes], words[i][destination])
+	}
+}
+
+// claim gives each end of some pairs the next place in its bucket.
+func (ix *index) claim(places *[2 * chunkFlows]uint32, pairs []pair) {
+	next, scale := ix.starts[1:], ix.scale()
+	present := ix.present[:len(next)-1]
+	for i := range pairs {
+		i, ids := int(uint8(i)), pairs[i].ids
+		src, dst := uint64(ids[source])*scale, uint64(ids[destination])*scale
+		present[src>>32] |= 1 << (src >> 26 % 64)
+		present[dst>>32] |= 1 << (dst >> 26 % 64)
+		places[2*i] = next[src>>32]
+		next[src>>32] += wordBytes
+		places[2*i+1] = next[dst>>32]
+		next[dst>>32] += wordBytes
 	}
 }
 
 func (ix *index) placeStrays(records []byte, strays []pair, spelled []byte) {
 	l, next, present := ix.layout, ix.starts[1:], ix.present
+	var words [chunkFlows][2]uint64
 	for i := range strays {
+		if i%chunkFlows == 0 {
+			l.pack(&words, strays[i:min(i+chunkFlows, len(strays))])
+		}
 		p := &strays[i]
 		n := l.spelledBytes(p.ids[source]) + l.spelledBytes(p.ids[destination])
 		for e := range end(2) {
@@ -142,7 +164,7 @@ func (ix *index) placeStrays(records []byte, strays []pair, spelled []byte) {
 			record := records[next[bucket]:]
 			next[bucket] += wordBytes + n
 			present[bucket] |= l.presentBit(own)
-			binary.LittleEndian.PutUint64(record, l.common(p.stamp)|l.ends(e, own, p.ids[e^1]))
+			binary.LittleEndian.PutUint64(record, words[i%chunkFlows][e])
 			copy(record[wordBytes:], spelled[:n])
 		}
 		spelled = spelled[n:]

@@ -61,18 +61,23 @@ func (l *layout) fit(codes int) {
 
 func (l *layout) bucket(own addressID) int { return int(own >> (l.lowBits & 31)) }
 
-func (l *layout) stamp(f *flow) stamp {
-	return stamp(f.time-l.base)>>(l.stampShift&63)<<codeBits | stamp(f.code())
+func stampOf(f *flow, base hop.Time, shift uint) stamp {
+	return stamp(f.time-base)>>(shift&63)<<codeBits | stamp(f.code())
 }
 
-// common returns the part of a word that both ends of a flow share.
-func (l *layout) common(s stamp) uint64 {
-	return uint64(s)>>((codeBits+l.tickShift-l.stampShift)&63)<<(l.tickAt&63) | uint64(s)%(1<<codeBits)*2<<(l.lowBits&63)
-}
+// scale times an id has the bucket from bit 32 on, and below it the place of the id's presentBit.
+// A product is quicker than a shift by a variable.
+func (l *layout) scale() uint64 { return 1 << 32 >> (l.lowBits & 63) }
 
-// ends returns the rest of a word whose own end is e.
-func (l *layout) ends(e end, own, other addressID) uint64 {
-	return uint64(other)<<(l.otherAt&63) | uint64(e)<<(l.lowBits&63) | uint64(own)&(1<<(l.lowBits&63)-1)
+// pack makes the words of both ends of some pairs.
+func (l *layout) pack(words *[chunkFlows][2]uint64, pairs []pair) {
+	toEnd, toOther, toTick := uint64(1)<<l.lowBits, uint64(1)<<l.otherAt, uint64(1)<<l.tickAt
+	fromStamp := (codeBits + l.tickShift - l.stampShift) & 63
+	for i := range pairs {
+		s, src, dst := uint64(pairs[i].stamp), uint64(pairs[i].ids[source]), uint64(pairs[i].ids[destination])
+		common := s>>fromStamp*toTick | s%(1<<codeBits)*2*toEnd
+		words[uint8(i)][source], words[uint8(i)][destination] = common|dst*toOther|src&(toEnd-1), common|src*toOther|dst&(toEnd-1)|toEnd
+	}
 }
 
 func (l *layout) own(bucket int, word uint64) addressID {
