@@ -11,3 +11,17 @@ func Prefetch[T any, P ~uint32](table []T, places []P) {
 		prefetch(bytes, size, unsafe.Slice((*uint32)(unsafe.Pointer(&places[0])), len(places)))
 	}
 }
+
+// PrefetchStart is Prefetch for the first 4 KiB of data.
+func PrefetchStart(data []byte) {
+	if len(data) > 0 {
+		prefetch(data, cacheLineBytes, firstLines[:min(len(firstLines), 1+len(data)/cacheLineBytes)])
+	}
+}
+
+var firstLines = func() (lines [64]uint32) {
+	for i := range lines {
+		lines[i] = uint32(i)
+	}
+	return lines
+}()

@@ -88,7 +88,7 @@ func TestBacklogThatDrainsGapByGapIsNeverPassedOver(t *testing.T) {
 	const patience = 5 * time.Minute
 	var r run
 	store := func(seq uint64, now time.Duration) {
-		r.store(&wire.Batch{Seq: seq}, fate{verdict: saved}, progress.Span{}, now)
+		r.store(&wire.Batch{Seq: seq}, 0, fate{verdict: saved}, progress.Span{}, now)
 	}
 	for seq := uint64(3); seq <= 30; seq += 3 {
 		store(seq, 0)
@@ -128,7 +128,7 @@ func TestWaitForCreditIsNoSilenceAndPausesNothing(t *testing.T) {
 func TestGapIsAwaitedWhileAnEarlierRunsSpoolDrains(t *testing.T) {
 	var s source
 	take := func(run string, seq uint64, second int, now time.Duration) {
-		s.take(s.run([]byte(run)), &wire.Batch{Seq: seq, Flows: 1, Latest: int64(at(second))}, 0, progress.Span{}, now)
+		s.take(s.run([]byte(run)), &wire.Batch{Seq: seq, Flows: 1, Latest: int64(at(second))}, 0, 0, progress.Span{}, now)
 	}
 	take("new", 5, 100, 0)
 	take("old", 1, 10, time.Hour)

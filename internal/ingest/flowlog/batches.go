@@ -31,7 +31,7 @@ func ClockOffset(clock int64, arrived hop.Time) int64 {
 // applyBatches decides the fate of each batch in an entry, and returns them encoded.
 func (s *state) applyBatches(index uint64, entry []byte) []byte {
 	apply := s.applyBatchV1
-	if entry[0] == batchesEntry {
+	if entry[0] != batchesEntryV1 {
 		s.upgrade()
 		apply = s.applyBatch
 	}
@@ -40,9 +40,9 @@ func (s *state) applyBatches(index uint64, entry []byte) []byte {
 	for i, b := range batchesOf(entry) {
 		f := fate{verdict: misplaced}
 		if src := sources[i]; src != nil {
-			f = apply(src, b, clockOf(entry))
+			f = apply(src, &b.Batch, b.checksum(), clockOf(entry))
 		}
-		f.counted = s.place(batchAt{Entry: index, Batch: i}, b, f)
+		f.counted = s.place(batchAt{Entry: index, Batch: i}, &b.Batch, f)
 		fates = f.append(fates)
 	}
 	return fates
@@ -93,7 +93,7 @@ func (s *state) place(at batchAt, b *wire.Batch, f fate) int64 {
 	return inTime.flows
 }
 
-func (s *state) applyBatch(src *source, b *wire.Batch, clock hop.Time) fate {
+func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Time) fate {
 	before, reached := src.Source, src.reached()
 	f := fate{verdict: saved}
 	var r *run
@@ -107,7 +107,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, clock hop.Time) fate {
 		if wasBroken { // Later batches may have overtaken this one.
 			reached = earliest(reached, r.unbroken().Latest)
 		}
-		f = src.take(r, b, s.Closed, s.doubtful(src, b, clock), s.Uptime)
+		f = src.take(r, b, sum, s.Closed, s.doubtful(src, b, clock), s.Uptime)
 		if !wasBroken && r.broken() {
 			src.AwaitMissing(s.Uptime)
 		}

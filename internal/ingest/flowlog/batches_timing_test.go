@@ -21,7 +21,7 @@ func BenchmarkApplyBatches(b *testing.B) {
 		stampBatches(entry, start)
 		for range perEntry {
 			h := wire.Header{Source: fmt.Sprint("probe-", order[n%sources]), Run: "8f14e45fceea167a", Seq: uint64(1 + n/sources)}
-			entry = wire.AppendFrame(entry, encoder.Append(nil, h, []wire.Flow{{Time: int64(start) + int64(n)}}))
+			entry = withBatch(entry, encoder.Append(nil, h, []wire.Flow{{Time: int64(start) + int64(n)}}))
 			n++
 		}
 		b.StartTimer()

@@ -21,10 +21,12 @@ const version = 3
 const (
 	batchesEntryV1 = 1
 	commandEntryV1 = 2
-	batchesEntry   = 3 // The cluster's clock, then batches in frames.
+	batchesEntryV2 = 3
 	commandEntry   = 4 // A command.
+	batchesEntry   = 5 // The cluster's clock, then batches in frames, each followed by its checksum.
 
 	batchesAt = 1 + 8
+	sumBytes  = 4
 )
 
 // A verdict says where a batch went.
@@ -64,24 +66,48 @@ func nextFate(fates []byte) (f fate, rest []byte) {
 
 // hasBatches reports whether batchesOf can read an entry.
 func hasBatches(entry []byte) bool {
-	return len(entry) >= batchesAt && (entry[0] == batchesEntry || entry[0] == batchesEntryV1)
+	return len(entry) >= batchesAt && (entry[0] == batchesEntry || entry[0] == batchesEntryV2 || entry[0] == batchesEntryV1)
+}
+
+// A storedBatch is one of an entry's.
+type storedBatch struct {
+	wire.Batch
+	// sum has its checksum, unless the entry is an old one. Rest is the entry after it.
+	sum, rest []byte
+}
+
+// checksum spares the replicas from reading the flows, which only the leader counts.
+func (b *storedBatch) checksum() uint32 {
+	if len(b.sum) == 0 {
+		return b.Checksum()
+	}
+	return binary.LittleEndian.Uint32(b.sum)
+}
+
+// appendBatch adds a checked batch to an entry, with the clock that b has now.
+func appendBatch(entry, data []byte, b *wire.Batch) []byte {
+	entry = wire.AppendFrame(entry, data)
+	wire.Restamp(entry[len(entry)-len(data):], b.CompleteBefore, b.Clock)
+	return binary.LittleEndian.AppendUint32(entry, b.Checksum())
 }
 
 // batchesOf yields the batches of a batchesEntry, which its leader has checked.
 // The batch is valid until the next one.
-func batchesOf(entry []byte) iter.Seq2[int, *wire.Batch] {
-	return func(yield func(int, *wire.Batch) bool) {
-		var b wire.Batch
-		for i, rest := 0, entry[batchesAt:]; len(rest) > 0; i++ {
-			end := wire.FrameHeaderBytes + wire.FrameSize(rest)
+func batchesOf(entry []byte) iter.Seq2[int, *storedBatch] {
+	return func(yield func(int, *storedBatch) bool) {
+		b := storedBatch{rest: entry[batchesAt:]}
+		for i := 0; len(b.rest) > 0; i++ {
+			end := wire.FrameHeaderBytes + wire.FrameSize(b.rest)
 			var err error
-			if b, err = wire.Parse(rest[wire.FrameHeaderBytes:end]); err != nil {
+			if b.Batch, err = wire.Parse(b.rest[wire.FrameHeaderBytes:end]); err != nil {
 				panic(fmt.Sprintf("BUG: stored batch: %v", err))
+			}
+			if b.rest = b.rest[end:]; entry[0] == batchesEntry {
+				b.sum, b.rest = b.rest[:sumBytes], b.rest[sumBytes:]
 			}
 			if !yield(i, &b) {
 				return
 			}
-			rest = rest[end:]
 		}
 	}
 }

@@ -91,9 +91,8 @@ func (in *intake) gather(data []byte, b *wire.Batch, a arrival, w waiter) {
 	}
 	in.recent[in.arrivals%len(in.recent)] = a
 	in.arrivals++
-	g.entry, g.waiters = wire.AppendFrame(g.entry, data), append(g.waiters, w)
-	wire.Restamp(g.entry[len(g.entry)-len(data):], b.CompleteBefore, b.Clock) // Now a ClockOffset.
-	in.unsaved += wire.FrameHeaderBytes + len(data)
+	g.entry, g.waiters = appendBatch(g.entry, data, b), append(g.waiters, w) // Its clock is now a ClockOffset.
+	in.unsaved += wire.FrameHeaderBytes + len(data) + sumBytes
 	if len(g.entry) >= entryBytes {
 		in.closeEarly()
 	}

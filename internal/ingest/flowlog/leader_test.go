@@ -41,7 +41,7 @@ func takeOver(t *testing.T) *takeover {
 	c.machine = New(c, Config{Env: c, Cluster: c, FoundingLogs: 1, FoundingShards: 1, Counters: new(Counters)})
 	for seq := range uint64(3) {
 		data := new(wire.Encoder).Append(nil, batch("a", seq+1), []wire.Flow{{Time: int64(at(0))}})
-		entry := wire.AppendFrame(make([]byte, batchesAt), data)
+		entry := withBatch(make([]byte, batchesAt), data)
 		stampBatches(entry, at(0))
 		c.commit(entry)
 		c.commit(command{Count: &countCommand{At: mark{Position: lease.Position(10 + 10*seq), Fixed: at(10)}}}.encode())

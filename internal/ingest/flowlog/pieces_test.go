@@ -55,7 +55,7 @@ func startScan(t *testing.T) *scan {
 		for port := range flows {
 			flows[port] = wire.Flow{Time: int64(at(0)), Src: scanAddr(0, n), Dst: scanAddr(1, n), DstPort: uint16(port)}
 		}
-		entry := wire.AppendFrame(make([]byte, batchesAt), new(wire.Encoder).Append(nil, batch("a", uint64(n)), flows))
+		entry := withBatch(make([]byte, batchesAt), new(wire.Encoder).Append(nil, batch("a", uint64(n)), flows))
 		stampBatches(entry, at(0))
 		s.commit(entry)
 	}

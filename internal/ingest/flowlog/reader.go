@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -35,7 +36,8 @@ func (r *entryReader) entry(index uint64, visit func(batchAt, *wire.Batch) bool)
 		return true, nil
 	}
 	for i, b := range batchesOf(entry) {
-		if b.Flows > 0 && !visit(batchAt{Entry: index, Batch: i}, b) {
+		platform.PrefetchStart(b.rest) // A batch's columns are read in no order that the processor foresees.
+		if b.Flows > 0 && !visit(batchAt{Entry: index, Batch: i}, &b.Batch) {
 			return false, nil
 		}
 	}

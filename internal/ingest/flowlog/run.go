@@ -147,10 +147,10 @@ func (r *run) findPage(seq uint64) (int, bool) {
 }
 
 // repeated gives the fate of a batch whose name is already stored.
-func (r *run) repeated(b *wire.Batch) fate {
+func (r *run) repeated(b *wire.Batch, sum uint32) fate {
 	same := hop.Time(b.Latest) <= r.Forgotten
 	if i, ok := r.findPage(b.Seq); ok && r.Pages[i].Have>>(b.Seq%pageSeqs)&1 == 1 {
-		same = r.Pages[i].Sums[b.Seq%pageSeqs] == b.Checksum()
+		same = r.Pages[i].Sums[b.Seq%pageSeqs] == sum
 	}
 	switch {
 	case !same:
@@ -165,7 +165,7 @@ func (r *run) repeated(b *wire.Batch) fate {
 	return fate{verdict: lateAgain, closed: closed}
 }
 
-func (r *run) store(b *wire.Batch, f fate, doubtful progress.Span, now time.Duration) {
+func (r *run) store(b *wire.Batch, sum uint32, f fate, doubtful progress.Span, now time.Duration) {
 	latest := hop.Time(b.Latest)
 	r.Stored = r.Stored.with(stretch{First: b.Seq, Last: b.Seq, Latest: latest, StoredAt: now, AwaitedAt: now, Doubtful: doubtful})
 	if f.verdict == late {
@@ -180,7 +180,7 @@ func (r *run) store(b *wire.Batch, f fate, doubtful progress.Span, now time.Dura
 	}
 	p := &r.Pages[i]
 	p.Have |= 1 << (b.Seq % pageSeqs)
-	p.Sums[b.Seq%pageSeqs], p.Latest = b.Checksum(), max(p.Latest, latest)
+	p.Sums[b.Seq%pageSeqs], p.Latest = sum, max(p.Latest, latest)
 }
 
 // forget drops the checksums of final batches, apart from the newest page. It drops

@@ -36,14 +36,14 @@ func (s *source) run(name []byte) *run {
 	return &s.Runs[len(s.Runs)-1]
 }
 
-// take decides the fate of a batch of run r, and learns from it how far the source has
+// take decides the fate of a batch of run r with a checksum, and learns from it how far the source has
 // come. A flow before closed is late. If seqs before the batch are missing, their flows
 // are taken to lie in doubtful.
-func (s *source) take(r *run, b *wire.Batch, closed hop.Time, doubtful progress.Span, now time.Duration) fate {
+func (s *source) take(r *run, b *wire.Batch, sum uint32, closed hop.Time, doubtful progress.Span, now time.Duration) fate {
 	request := progress.Request{Novelty: progress.FirstCopy, CompleteBefore: hop.Time(b.CompleteBefore), Newest: hop.Time(b.Latest)}
 	f := fate{verdict: saved}
 	if r.Stored.has(b.Seq) {
-		f, request.Novelty = r.repeated(b), progress.Repeat
+		f, request.Novelty = r.repeated(b, sum), progress.Repeat
 		if f.verdict == conflict {
 			return f
 		}
@@ -51,7 +51,7 @@ func (s *source) take(r *run, b *wire.Batch, closed hop.Time, doubtful progress.
 		if b.Flows > 0 && hop.Time(b.Earliest) < closed {
 			f = fate{verdict: late, closed: closed}
 		}
-		r.store(b, f, doubtful, now)
+		r.store(b, sum, f, doubtful, now)
 		s.awaitBehind(r, b, now)
 	}
 	r.Watch.learn(b)

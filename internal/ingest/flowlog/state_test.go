@@ -3,6 +3,7 @@ package flowlog
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -51,10 +52,10 @@ func (c *incident) apply(h wire.Header, seconds ...int) fate {
 	for _, s := range seconds {
 		flows = append(flows, wire.Flow{Time: int64(at(s))})
 	}
-	entry := wire.AppendFrame(make([]byte, batchesAt), new(wire.Encoder).Append(nil, h, flows))
+	entry := withBatch(make([]byte, batchesAt), new(wire.Encoder).Append(nil, h, flows))
 	stampBatches(entry, at(c.clock))
 	if c.version1 {
-		entry[0] = batchesEntryV1
+		entry[0], entry = batchesEntryV1, entry[:len(entry)-sumBytes]
 	}
 	c.index++
 	got, _ := nextFate(c.applyBatches(c.index, entry))
@@ -226,4 +227,26 @@ func TestLostFlowsMarkEveryWindowSinceTheSourceLastReported(t *testing.T) {
 	c.send(stating(batch("a", 1), 12), saved, 5)
 	c.send(wire.Header{Source: "a", Run: "r", Seq: 2, Lost: 7}, saved, 55)
 	c.wantNotices("flows_lost a 10-60")
+}
+
+func withBatch(entry, data []byte) []byte {
+	b, err := wire.Parse(data)
+	if err != nil {
+		panic(err)
+	}
+	return appendBatch(entry, data, &b)
+}
+
+func TestARetryIsKnownByABatchThatWasStoredWithoutItsChecksum(t *testing.T) {
+	s := newState(0, 1)
+	verdictOf := func(kind byte, port uint16) verdict {
+		entry := withBatch(make([]byte, batchesAt), new(wire.Encoder).Append(nil, batch("a", 1), []wire.Flow{{Time: int64(at(0)), DstPort: port}}))
+		if stampBatches(entry, at(0)); kind != batchesEntry {
+			entry[0], entry = kind, entry[:len(entry)-sumBytes]
+		}
+		return s.applyBatches(1, entry)[0]
+	}
+	if got := []verdict{verdictOf(batchesEntryV2, 80), verdictOf(batchesEntry, 80), verdictOf(batchesEntry, 81)}; !slices.Equal(got, []verdict{saved, duplicate, conflict}) {
+		t.Errorf("the verdicts are %v", got)
+	}
 }

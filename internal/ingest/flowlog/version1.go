@@ -53,7 +53,7 @@ func (s *state) progressV1(src *source) hop.Time {
 	return max(0, min(src.Unbroken, s.Clock).Add(-s.Settings.Slack))
 }
 
-func (s *state) applyBatchV1(src *source, b *wire.Batch, clock hop.Time) fate {
+func (s *state) applyBatchV1(src *source, b *wire.Batch, sum uint32, clock hop.Time) fate {
 	f, reached := fate{verdict: saved}, src.reached()
 	if b.Last && b.Seq == 0 {
 		src.State = api.SourceEnded
@@ -66,7 +66,7 @@ func (s *state) applyBatchV1(src *source, b *wire.Batch, clock hop.Time) fate {
 			closed = hop.Forever
 		}
 		r := src.run(b.Run)
-		f = src.take(r, b, closed, progress.Span{}, s.Uptime)
+		f = src.take(r, b, sum, closed, progress.Span{}, s.Uptime)
 		r.Watch = watch{}
 	}
 	if b.Clock > 0 && f.isNew() {

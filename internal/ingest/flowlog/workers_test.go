@@ -107,7 +107,7 @@ func (b *busyLog) send() {
 	}
 	b.sent++
 	data := new(wire.Encoder).Append(nil, batch("a", uint64(b.sent)), []wire.Flow{{Time: int64(at(0))}})
-	entry := wire.AppendFrame(make([]byte, batchesAt), data)
+	entry := withBatch(make([]byte, batchesAt), data)
 	stampBatches(entry, at(0))
 	b.commit(entry)
 	lag := b.sent
