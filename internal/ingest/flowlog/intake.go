@@ -16,10 +16,12 @@ import (
 const (
 	// Beat is how long a busy log gathers batches for one entry. Beats fall on the
 	// wall clock, so that one sync on a node tends to serve several logs.
-	Beat = 20 * time.Millisecond
+	Beat = 40 * time.Millisecond
 	// A sender that sends again as soon as it is answered would be held to a batch a
 	// beat. An entry that such a one opens gathers only for eagerWait.
 	eagerWait = time.Millisecond
+	// EagerWithin is the gap between batches that shows such a sender.
+	EagerWithin = 2 * Beat
 	// entryBytes is the size at which an entry goes without waiting for the beat.
 	entryBytes = 1 << 20
 	// spareEntries is how many entries' memory is kept for the next ones. That saves a sixth of a node's garbage.
@@ -110,7 +112,7 @@ func (in *intake) newEntry(firstBytes int) []byte {
 
 // wait returns how long to gather an entry whose first batch is a.
 func (in *intake) wait(a arrival) time.Duration {
-	eager := func(b arrival) bool { return b.source == a.source && a.at-b.at < 3*Beat }
+	eager := func(b arrival) bool { return b.source == a.source && a.at-b.at < EagerWithin }
 	if slices.ContainsFunc(in.recent[:], eager) {
 		return eagerWait
 	}

@@ -1,11 +1,15 @@
 package stream
 
-import "time"
+import (
+	"time"
+
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
+)
 
 const (
 	// A sender is eager if its batches are under eagerBeats apart. It may send as soon as
 	// it is answered, so for that long after one of them, rounds are only eagerGap apart.
-	eagerBeats = 3
+	eagerBeats = time.Duration(flowlog.EagerWithin / flowlog.Beat)
 	eagerGap   = 4 * time.Millisecond
 	// flushWithin is how long after a beat its entry waits for batches that are arriving.
 	flushWithin = 2 * time.Millisecond
