@@ -15,6 +15,9 @@ const (
 	defaultDiskBudget = 4 << 30
 	// snapshotRatio keeps what snapshots write to an eighth of what the log does.
 	snapshotRatio = 8
+	// A machine that keeps its entries leaves most of their bytes unread as it applies them. So a
+	// restart can replay keeperRatio times as many.
+	keeperRatio = 4
 	// entriesMax bounds both the entries that a restart replays for a group and the
 	// spare ones that it keeps indexed, at 32 bytes each.
 	entriesMax = 50_000
@@ -157,11 +160,14 @@ func (r *replica) followersSegment(head wal.Segment) wal.Segment {
 // whether it needs an old segment at all, and whether the disk is short of room.
 func (r *replica) wantsSnapshot(inTheWay, pinning, tight bool) bool {
 	s := &r.snapshots
-	age := r.driver.Now - s.takenAt
+	age, least := r.driver.Now-s.takenAt, r.driver.cfg.SnapshotBytes
+	if r.Snapshot.Keeps {
+		least *= keeperRatio
+	}
 	switch {
 	case age < loop.Second:
 		return false
-	case inTheWay || s.entries >= entriesMax || s.bytes >= max(r.driver.cfg.SnapshotBytes, snapshotRatio*r.Snapshot.Bytes):
+	case inTheWay || s.entries >= entriesMax || s.bytes >= max(least, snapshotRatio*r.Snapshot.Bytes):
 		return true
 	case r.Snapshot.Keeps && pinning:
 		return age >= refreshEvery || (tight && age >= 2*loop.Second)
