@@ -114,7 +114,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 func (n *Node) kinds() []replica.KindSpec {
 	return []replica.KindSpec{
 		{Kind: controlKind, Name: "control", Everywhere: true, Count: 1, New: n.withJudge(n.hosted(n.newControl)), CheckFile: lease.CheckFile},
-		{Kind: logKind, Name: "flow log", PerNode: true, New: n.hosted(n.newLog)},
+		{Kind: logKind, Name: "flow log", PerNode: true, New: n.hosted(n.newLog), Forgets: flowlog.HasBatches},
 		{Kind: shardKind, Name: "shard", Count: n.cfg.Shards, CountFor: n.cfg.ShardsFor, New: n.hosted(n.newShard), CheckFile: history.CheckFile},
 	}
 }

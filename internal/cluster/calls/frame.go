@@ -81,6 +81,8 @@ type Message struct {
 	Group roster.GroupID
 	Raft  *pb.Message // Or nil.
 	Note  []byte      // What Raft has no field for.
+	// Frame is the memory that it came in, if nothing else did. It may be given to Peers.Recycle.
+	Frame []byte
 }
 
 // An item is one part of a frame. Its type says which field is set.
@@ -203,7 +205,7 @@ func (r *frameReader) item(from roster.StoreID) item {
 	it := item{typ: uint8(r.Uint())}
 	switch it.typ {
 	case itemRaft:
-		it.message = Message{store.UnpackGroup(r.Uint()), r.raftMessage(uint64(from)), r.bytes()}
+		it.message = Message{Group: store.UnpackGroup(r.Uint()), Raft: r.raftMessage(uint64(from)), Note: r.bytes()}
 	case itemRequest:
 		it.request = Request{r.Uint(), Service(r.Uint()), store.UnpackGroup(r.Uint()), uint8(r.Uint()), r.Uint(), r.bytes()}
 	case itemReply:

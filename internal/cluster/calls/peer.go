@@ -77,6 +77,9 @@ func New(l *loop.Loop, net mesh.Network, node Node) *Peers {
 // Listen starts taking frames.
 func (ps *Peers) Listen() { ps.net.Receive(ps.receive) }
 
+// Recycle gives back the Frame of a message that nothing reads any more.
+func (ps *Peers) Recycle(frame []byte) { ps.net.Recycle(frame) }
+
 // Get returns a store's peer.
 func (ps *Peers) Get(id roster.StoreID) *Peer {
 	if ps.known[id] == nil {
@@ -121,6 +124,9 @@ func (p *Peer) slot(id uint64) *taken {
 // receive runs on the network's goroutines.
 func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 	head, items, err := parseFrame(frame)
+	if len(items) == 1 {
+		items[0].message.Frame = frame
+	}
 	ps.Post(func() {
 		if err == nil && ps.View != nil && head.cluster != 0 && head.cluster != ps.View.Cluster {
 			err = errors.New("it belongs to another cluster")

@@ -23,6 +23,7 @@ type port struct {
 }
 
 func (p port) Receive(r mesh.Receiver) { p.web.receivers[p.addr] = r }
+func (port) Recycle([]byte)            {}
 
 func (p port) Send(to string, class mesh.Class, parts ...[]byte) bool {
 	if !p.web.cut[[2]string{p.addr, to}] {

@@ -128,6 +128,7 @@ func (r *replica) carryForward() {
 		return
 	}
 	s.carrying = true
+	r.keepFrames()
 	r.load(entries, func(loaded []*pb.Entry) {
 		// To a restart they overwrite themselves, so they must still be the log's end.
 		if loaded == nil || r.Log.Last() != last || r.Snapshot.Base.Index >= first {

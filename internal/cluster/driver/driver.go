@@ -33,6 +33,7 @@ type Kind struct {
 	Kind      roster.Kind
 	New       func(*Group) Machine
 	CheckFile func(fsys platform.FS, dir, name string) error
+	Forgets   func(entry []byte) bool
 }
 
 // Config bounds the disk that the groups use.
@@ -103,6 +104,7 @@ func (d *Driver) Receive(from *calls.Peer, m calls.Message) bool {
 	case m.Raft == nil:
 		r.hearComplaint(from.Store, m.Note)
 	default:
+		r.borrow(m)
 		r.receive(from, m.Raft, m.Note)
 	}
 	return true

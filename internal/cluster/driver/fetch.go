@@ -178,8 +178,8 @@ func (dl *download) save(piece []byte) {
 // accept puts the whole file in its place, unless it is damaged.
 func (dl *download) accept() error {
 	fsys := dl.driver.Env.FS()
-	if dl.checkFile != nil && !dl.req.Snapshot {
-		if err := dl.checkFile(fsys, dl.temp, dl.req.Name); err != nil {
+	if dl.kind.CheckFile != nil && !dl.req.Snapshot {
+		if err := dl.kind.CheckFile(fsys, dl.temp, dl.req.Name); err != nil {
 			return err
 		}
 	}

@@ -64,8 +64,7 @@ func (g *Group) Propose(data []byte, done func(result []byte, err error)) {
 }
 
 // ReadEntry returns the data of an applied entry, which is empty for Raft's own. It
-// is safe from any lane, and may wait for the disk. The result is in buf only if it
-// came from disk, so it must be neither changed nor passed as a later buf.
+// is safe from any lane, and may wait for the disk. The result is in buf if that is large enough.
 func (g *Group) ReadEntry(index uint64, buf []byte) ([]byte, error) {
 	e, err := g.log.Read(index, buf)
 	if err != nil {

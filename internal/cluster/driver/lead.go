@@ -80,6 +80,7 @@ func (r *replica) answers(f *follower) bool { return f.Answers(r.driver.Now) }
 // noteRole follows a change of Raft's leader, role or term.
 func (r *replica) noteRole() {
 	s := r.raft.BasicStatus()
+	r.keepFrames()
 	if r.lead != nil && (s.RaftState != raft.StateLeader || s.GetTerm() != r.lead.term) {
 		r.driver.Log.Info("no longer leading", "group", r.driver.View.Name(r.ID), "term", r.lead.term)
 		r.stepDown()

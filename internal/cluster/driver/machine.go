@@ -4,7 +4,8 @@ import "io"
 
 // A Machine is the state that a group replicates. Every method runs on Group.Lane.
 type Machine interface {
-	// Apply gets each committed entry once it is durable here. Data is immutable and may be kept.
+	// Apply gets each committed entry once it is durable here. Data is immutable, and may be
+	// kept unless this replica follows and its Kind Forgets the entry.
 	Apply(index uint64, data []byte) (result []byte)
 	// Lead is called with true once this replica leads and has applied all entries of
 	// earlier terms, and with false when it no longer does.

@@ -55,7 +55,7 @@ func (d *Driver) openReplica(p roster.Placement) {
 	if err != nil {
 		panic(fmt.Sprintf("BUG: %v", err))
 	}
-	r.group, r.checkFile = newGroup(r, d.kinds[i].New), d.kinds[i].CheckFile
+	r.group, r.kind = newGroup(r, d.kinds[i].New), d.kinds[i]
 	r.group.startFrom(r.Snapshot)
 	at, _ := slices.BinarySearchFunc(d.replicas, p.ID, func(r *replica, id roster.GroupID) int { return r.ID.Compare(id) })
 	d.replicas = slices.Insert(slices.Clone(d.replicas), at, r)

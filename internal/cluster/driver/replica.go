@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/leasemap/leasemap/internal/cluster/loop"
-	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
 	"github.com/leasemap/leasemap/internal/cluster/wal"
@@ -43,7 +42,7 @@ type replica struct {
 	driver     *Driver
 	wal        *wal.Log
 	group      *Group
-	checkFile  func(fsys platform.FS, dir, name string) error
+	kind       Kind
 	raft       *raft.RawNode
 	everywhere bool
 	openedAt   loop.Tick
@@ -66,6 +65,7 @@ type replica struct {
 	announced    uint64 // What it last told the leader that it had applied.
 	writing      int    // Appends that are not yet durable.
 
+	lent      []lentFrame
 	proposals proposals
 	snapshots snapshots
 }
@@ -227,6 +227,7 @@ func (r *replica) noteApplied(entries, confChanges []*pb.Entry) {
 		r.applyConfChange(e)
 	}
 	r.noteCurrent()
+	r.returnFrames()
 	r.trimCache()
 }
 

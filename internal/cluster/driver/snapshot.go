@@ -166,6 +166,7 @@ func (r *replica) install() func() {
 	s.discarded = append(s.discarded, without(s.fetched, info.Files...)...)
 	s.receiving, s.fetched, s.entries, s.bytes = nil, nil, 0, 0
 	saved := r.replaceSnapshot(info)
+	r.keepFrames()
 	r.Log.Reset(info.Base)
 	r.conf, r.applied, r.current, r.goal = info.Conf, info.Base.Index, false, 0
 	r.abandonPending()

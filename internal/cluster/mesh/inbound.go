@@ -50,7 +50,7 @@ func (t *TCP) serve(raw net.Conn) error {
 		t.chains[peer.addr] = trust.chain
 		t.mu.Unlock()
 	}
-	frames := frameReader{r: c.bufferReads()}
+	frames := frameReader{r: c.bufferReads(), spares: t.spares}
 	t.running.Go(func() {
 		// All connections pulse at the same instant, so an idle process wakes once for them.
 		for wait.Until(ctx, time.Now().Truncate(pulseInterval).Add(pulseInterval)) {

@@ -38,6 +38,8 @@ type Network interface {
 	// the frame was dropped: it is too large, the queue is full, or the peer is
 	// known to be unreachable. True does not mean that it will arrive.
 	Send(to string, class Class, parts ...[]byte) bool
+	// Recycle gives back a frame that arrived, or its end. Nothing may read it afterwards.
+	Recycle(frame []byte)
 	// Close drops all connections and queued frames.
 	Close() error
 }

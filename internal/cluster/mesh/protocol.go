@@ -69,6 +69,7 @@ func appendFrameHeader(b []byte, parts [][]byte) []byte {
 // A frameReader reads frames, each into memory of its own.
 type frameReader struct {
 	r      io.Reader
+	spares spares
 	header [frameHeaderBytes]byte
 }
 
@@ -84,7 +85,7 @@ func (f *frameReader) next() ([]byte, error) {
 	if size > MaxFrameBytes {
 		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, MaxFrameBytes)
 	}
-	frame := make([]byte, size)
+	frame := f.spares.take(int(size))
 	if _, err := io.ReadFull(f.r, frame); err != nil {
 		return nil, err
 	}

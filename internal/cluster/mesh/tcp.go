@@ -51,6 +51,7 @@ type TCP struct {
 	running   sync.WaitGroup
 	receiver  atomic.Pointer[Receiver]
 	inbound   atomic.Int32
+	spares    spares
 	complaint atomic.Int64 // when the last was logged, in Unix nanoseconds
 
 	mu    sync.Mutex // also guards each link's queue
@@ -67,7 +68,7 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	t := &TCP{config: config, links: map[route]*link{}, chains: map[string][]*x509.Certificate{}}
+	t := &TCP{config: config, spares: make(spares, maxSpares), links: map[route]*link{}, chains: map[string][]*x509.Certificate{}}
 	t.tls.Store(config.TLS)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.running.Go(func() { t.accept(listener) })

@@ -61,6 +61,8 @@ type KindSpec struct {
 	// CheckFile, if set, reads all of a file that came from a peer, on any lane. If it
 	// returns platform.ErrDamaged, another peer's copy is tried, so rot never spreads.
 	CheckFile func(fsys platform.FS, dir, name string) error
+	// Forgets, if set, reports whether a follower keeps none of an entry's bytes once it has applied it.
+	Forgets func(entry []byte) bool
 }
 
 // Group is a machine's handle on its replica.

@@ -82,7 +82,7 @@ func (c *cluster) start(n *node) {
 	cfg.Name, cfg.Zone, cfg.Create = n.Addr, n.zone, slices.Contains(cfg.Peers, n.Addr)
 	host, err := Start(env, net, cfg, []KindSpec{
 		{Kind: kindEverywhere, Name: "everywhere", Everywhere: true, Count: 1, New: newLedger},
-		{Kind: kindKeeper, Name: "keeper", PerNode: true, New: newLedger},
+		{Kind: kindKeeper, Name: "keeper", PerNode: true, New: newLedger, Forgets: func([]byte) bool { return true }},
 		{Kind: kindFiler, Name: "filer", Count: 2, New: newLedger, CheckFile: checkFile},
 	})
 	if err != nil && !errors.Is(err, sim.ErrPowerCut) && !errors.Is(err, platform.ErrNoSpace) {

@@ -102,7 +102,7 @@ func (h *Host) driverKinds() []driver.Kind {
 		if slices.ContainsFunc(kinds, func(k driver.Kind) bool { return k.Kind == spec.Kind }) {
 			panic(fmt.Sprintf("BUG: kind %d is taken", spec.Kind))
 		}
-		kinds = append(kinds, driver.Kind{Kind: spec.Kind, CheckFile: spec.CheckFile, New: func(g *driver.Group) Machine {
+		kinds = append(kinds, driver.Kind{Kind: spec.Kind, CheckFile: spec.CheckFile, Forgets: spec.Forgets, New: func(g *driver.Group) Machine {
 			return spec.New(&Group{g, h})
 		}})
 	}

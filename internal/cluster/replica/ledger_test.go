@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"path"
+	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
@@ -62,7 +63,7 @@ func (o *oracle) sawApply(g GroupID, state ledgerState, data []byte) {
 	} else if !ok && state.Count != uint64(len(o.applied[g]))+1 {
 		o.failf("a replica of %v reaches %+v without an entry that was applied before", g, state)
 	}
-	o.applied[g][state.Index], o.entries[g][state.Index] = state, data
+	o.applied[g][state.Index], o.entries[g][state.Index] = state, slices.Clone(data)
 	id := binary.LittleEndian.Uint64(data)
 	if at, ok := o.where[id]; (ok && at != state.Index) || o.refused[id] {
 		o.failf("write %d is applied at %d of %v, after it was refused or applied at %d", id, state.Index, g, at)

@@ -132,6 +132,13 @@ func (l *Log) Evict(limit int) {
 	}
 }
 
+// EvictThrough forgets the payloads up to a durable entry.
+func (l *Log) EvictThrough(index uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.uncache(0, max(0, len(l.cache)-int(l.Last().Index-index)))
+}
+
 // Compact forgets the entries up to and including index.
 func (l *Log) Compact(index uint64) {
 	s := l.slot(index)
@@ -170,7 +177,7 @@ func (l *Log) LastBefore(segment wal.Segment) uint64 {
 	return l.Base.Index + uint64(n)
 }
 
-// Read returns an entry with its payload, from any lane. It may wait for the disk.
+// Read returns an entry with a copy of its payload, from any lane. It may wait for the disk.
 func (l *Log) Read(index uint64, buf []byte) (*pb.Entry, error) {
 	l.mu.RLock()
 	var s slot
@@ -178,6 +185,9 @@ func (l *Log) Read(index uint64, buf []byte) (*pb.Entry, error) {
 		s = *p
 	}
 	e, first := l.cached(index), l.Base.Index+1
+	if e != nil {
+		e = NewEntry(Position{s.term, index}, s.typ, append(buf[:0], e.Data...))
+	}
 	l.mu.RUnlock()
 	switch {
 	case e != nil:

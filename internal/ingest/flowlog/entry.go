@@ -64,8 +64,8 @@ func nextFate(fates []byte) (f fate, rest []byte) {
 	return fate{verdict: fates[0], closed: hop.Time(closed), counted: counted}, fates[1+n+m:]
 }
 
-// hasBatches reports whether batchesOf can read an entry.
-func hasBatches(entry []byte) bool {
+// HasBatches reports whether batchesOf can read an entry. Only a leader keeps the bytes of such a one.
+func HasBatches(entry []byte) bool {
 	return len(entry) >= batchesAt && (entry[0] == batchesEntry || entry[0] == batchesEntryV2 || entry[0] == batchesEntryV1)
 }
 

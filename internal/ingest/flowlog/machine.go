@@ -120,7 +120,7 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	if l != nil {
 		l.holder.hold(index, data)
 	}
-	if hasBatches(data) {
+	if HasBatches(data) {
 		return m.state.applyBatches(index, data)
 	}
 	c, err := m.receiveCommand(data)

@@ -32,7 +32,7 @@ func (r *entryReader) entry(index uint64, visit func(batchAt, *wire.Batch) bool)
 			return false, fmt.Errorf("read entry %d: %w", index, err)
 		}
 	}
-	if !hasBatches(entry) {
+	if !HasBatches(entry) {
 		return true, nil
 	}
 	for i, b := range batchesOf(entry) {

@@ -63,6 +63,13 @@ type stream struct {
 func (n *network) Addr() string            { return n.process.node.Addr }
 func (n *network) Receive(r mesh.Receiver) { n.process.receiver = r }
 
+// Recycle spoils the frame, so that any later use of it shows.
+func (n *network) Recycle(frame []byte) {
+	for i := range frame {
+		frame[i] = 0xff
+	}
+}
+
 func (n *network) Close() error {
 	n.closed, n.process.receiver = true, nil
 	return nil
