@@ -69,6 +69,9 @@ const (
 	busyRows   = 4096
 	queueBits  = 6
 	queueCount = 1 << queueBits
+	// keptQueue is the room that a queue keeps however little it is used. Each window begins with a
+	// small part of a block, and then needs room for whole ones.
+	keptQueue = 1 << 15
 
 	dense, sparse = 3, 8
 )
@@ -100,7 +103,7 @@ func (c *counter) drainQueues(dst []cell, sum *counter) []cell {
 			sum.put(keys, 1)
 		}
 		dst = sum.drain(dst)
-		if c.queues[i] = q[:0]; cap(q) > 8*len(q) {
+		if c.queues[i] = q[:0]; cap(q) > max(8*len(q), keptQueue) {
 			c.queues[i] = nil
 		}
 	}

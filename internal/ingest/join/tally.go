@@ -21,6 +21,7 @@ type Tally struct {
 	sum    counter
 	cells  [hop.Measures][]cell
 	sorter sorter
+	rows   []hop.Row
 }
 
 // A deltaKey says which hop.Delta a flow belongs in.
@@ -137,15 +138,16 @@ func (t *Tally) Rows() (n int) {
 	return n
 }
 
-// Drain empties the tally, and returns the deltas for each shard.
+// Drain empties the tally, and returns the deltas for each shard. They last until the next call.
 func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
 	deltas := make([][]hop.Delta, layout.Shards())
+	t.rows = t.rows[:0]
 	for _, key := range slices.SortedFunc(maps.Keys(t.deltas), deltaKey.compare) {
 		c := t.deltas[key]
 		for m := range c {
 			t.cells[m] = t.sorter.sort(c[m].drainQueues(c[m].drain(t.cells[m][:0]), &t.sum))
 		}
-		for shard, rows := range partition(t.cells, layout.At(key.window)) {
+		for shard, rows := range t.partition(layout.At(key.window)) {
 			if len(rows) > 0 {
 				deltas[shard] = append(deltas[shard], hop.Delta{Window: key.window, Late: key.late, Rows: rows})
 			}
@@ -161,10 +163,15 @@ func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
 }
 
 // partition merges the sorted cells of each measure into rows, and deals those to n shards.
-func partition(cells [hop.Measures][]cell, n int) [][]hop.Row {
-	shards := make([][]hop.Row, n)
+func (t *Tally) partition(n int) [][]hop.Row {
+	cells, shards := t.cells, make([][]hop.Row, n)
+	room := len(cells[0])/n + len(cells[0])/(8*n)
+	if cap(t.rows)-len(t.rows) < n*room {
+		t.rows = make([]hop.Row, 0, len(t.rows)+2*n*room)
+	}
 	for i := range shards {
-		shards[i] = make([]hop.Row, 0, len(cells[0])/n+len(cells[0])/(8*n))
+		at := len(t.rows)
+		shards[i], t.rows = t.rows[at:at:at+room], t.rows[:at+room]
 	}
 	for {
 		r, more := nextRow(&cells)
