@@ -63,7 +63,7 @@ type Server struct {
 	mu      sync.Mutex
 	closed  bool
 	shed    bool
-	streams map[int]*stream // By file descriptor.
+	streams []*stream // By file descriptor. Any may be nil.
 	// unsent has the streams whose notices wait for the next round.
 	unsent []*stream
 
@@ -97,7 +97,7 @@ func NewServer(node Node) (*Server, error) {
 	s := &Server{
 		node: node, pace: pace{beat: flowlog.Beat}, poller: p, done: make(chan struct{}),
 		crowd: newCrowd(platform.ClientFiles(), memory.Scale(maxRequesters)), maxPartialBytes: max(memory.Scale(maxPartialBytes), 4*wire.MaxBatchBytes),
-		large: map[*stream]struct{}{}, streams: map[int]*stream{}, gates: map[int]*gate{}, buf: make([]byte, roundBytes),
+		large: map[*stream]struct{}{}, gates: map[int]*gate{}, buf: make([]byte, roundBytes),
 	}
 	s.troubles.Store(new([]string))
 	go s.loop()
@@ -150,6 +150,7 @@ func (s *Server) add(st *stream, switching string) bool {
 	if _, err := st.conn.Write([]byte(switching)); err != nil || s.closed || s.poller.add(st.fd) != nil {
 		return false
 	}
+	s.streams = append(s.streams, make([]*stream, max(0, st.fd+1-len(s.streams)))...)
 	s.streams[st.fd] = st
 	return true
 }
@@ -174,6 +175,7 @@ func (s *Server) loop() {
 		s.shed = false
 		unsent, s.unsent = s.unsent, unsent[:0]
 		s.mu.Unlock()
+		warm(ready)
 		large := false // A large batch arrives only as fast as it is read.
 		for _, st := range ready {
 			if !st.closed && !s.read(st, now) { // Reading one may drop another.
@@ -202,6 +204,20 @@ func (s *Server) loop() {
 	}
 }
 
+// warm brings what a read needs of some streams into the processor's cache. Each was last used a
+// second ago, and a loop this short overlaps their misses.
+//
+//go:noinline
+func warm(streams []*stream) (sum int) {
+	for _, st := range streams {
+		sum += st.fd + len(st.partial) + st.sock.allowance
+		if st.account != nil {
+			sum += st.account.ask.Slot + int(st.account.spent[wire.Live])
+		}
+	}
+	return sum
+}
+
 // sendSoon has the next round send a stream's notices.
 func (s *Server) sendSoon(st *stream) {
 	s.mu.Lock()
@@ -220,6 +236,9 @@ func (s *Server) sweep(now time.Time, all bool) {
 	var hoarders, hoarded, stalled int
 	s.mu.Lock()
 	for _, st := range s.streams {
+		if st == nil {
+			continue
+		}
 		revoked := !st.grant.Use(now) && len(overdue) < maxRevoked
 		switch {
 		case all || revoked || now.After(st.deadline) && (st.partial != nil || !st.isQueued()):
@@ -257,7 +276,7 @@ func (s *Server) sweep(now time.Time, all bool) {
 func (s *Server) drop(st *stream) {
 	s.keepPartial(st, nil)
 	s.mu.Lock()
-	delete(s.streams, st.fd)
+	s.streams[st.fd] = nil
 	s.poller.remove(st.fd)
 	s.mu.Unlock()
 	st.close()
