@@ -18,9 +18,8 @@ const (
 	// the disk filling and callers refusing work: a second's worth at full rate.
 	minSpares = 2
 	// maxSpares bounds the deleted segments kept for reuse. Overwriting a file
-	// changes no file system metadata, which makes each sync cheaper. Segments are freed by
-	// snapshots, and a node at the full load writes about 50 between two.
-	maxSpares = 64
+	// changes no file system metadata, which makes each sync cheaper.
+	maxSpares = 16
 )
 
 func segmentName(dir string, s Segment) string {

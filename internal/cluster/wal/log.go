@@ -17,9 +17,6 @@ const (
 	// maxBatchBytes is where a batch stops taking further appends. It bounds the
 	// write buffer, and how long a small append waits behind large ones.
 	maxBatchBytes = 4 << 20
-	// An append of lingerBytes is likely a busy log's beat. The other logs' follow it closely, so it
-	// waits half a pace for them.
-	lingerBytes = 256 << 10
 	// maxAppendBytes bounds the payloads of one Append, so that offsets fit 32 bits.
 	maxAppendBytes = 1 << 30
 )
@@ -102,11 +99,8 @@ func (l *Log) Append(records []Record, values []Value, done func(Mark, []Locatio
 	l.queue = append(l.queue, r)
 	l.stats.QueuedBytes += r.bytes
 	if !l.scheduled {
-		var linger time.Duration
-		if l.scheduled = true; r.bytes >= lingerBytes {
-			linger = l.options.Pace / 2
-		}
-		l.post(linger, l.flush)
+		l.scheduled = true
+		l.post(0, l.flush)
 	}
 }
 
