@@ -74,8 +74,37 @@ These are single runs of `BenchmarkFleet`, with 20,000 probes, on a VM with a lo
 
 We guessed 30 µs for a query, and measured about 500. A lone HTTP request finds its goroutine asleep and its memory cold. So fewer queries mattered
 more than faster look-ups, and progress can't wait for them in a large fleet. In the last profile, serving HTTP took 0.14
-cores, of which look-ups 0.03, and waking idle threads about 0.06, which a busy node would partly save. **The aim of 5% of the Kestrel load, 0.19 cores,
-is missed.** The next step would be to carry the query on the flow stream.
+cores, of which look-ups 0.03, and waking idle threads about 0.06, which a busy node would partly save.
+
+### The query on the flow stream
+
+A profile of 79bab2c, in a run that took 0.32 cores with 3,510 callers, had 700 µs for each HTTP request and 130 µs for each close of a connection that had only asked
+for the routing. The floor is 250 queries and 5M addresses a second: a read, a write and 1 ns an address would be about 0.02 cores. The VM lost 20% to 30% of its
+time to its host throughout. Only the figures below were taken, so no step's gain in the whole fleet is known by itself.
+
+| Step | Result |
+|---|---|
+| The query goes on the stream, and the first connection is closed (51f86c6) | In profiles, 90 µs a query with 3,510 callers, of which look-ups are 35. A probe has one connection less |
+| Varints decoded without branches (71d5c0a) | 9 ns an address, from 17 to 34 (`BenchmarkTable`) |
+| Runs of low halves, looked up a /16 at a time (e3b8856) | 4 to 5 ns there. In the fleet's profile 3, from 19, for 2 bytes an address and not 1.4 |
+| A large fleet asks on the second (da066df) | Not measured alone. With the above, 0.14 cores in each case |
+| A bitmap for probes that have just begun (92c5779) | The nodes' work in a start's first 40 s fell from about 160 core-seconds to 50. No change afterwards |
+| Listings are read in place (1c7c8b2) | Half of a node's garbage was their copies. Not measured alone |
+| Cached verdicts | Not built. Where any pod calls any machine, 5% of a query's addresses were in the last |
+| Keeping the table while no probe changes | Not built. It would gain in the benchmark, and not in a fleet whose pods change |
+
+With any pod calling any machine, before the last step, the profile had 0.06 cores for reading the logs' listings, 0.06 for queries, and 0.03 for the
+logs' and the stream loop's passes over all sources. **An aim of 0.08 is missed there.** The next step would be to list only the machines that changed.
+
+The idle cluster takes 0.2 to 0.3 cores, and that moves with the machine's load by more than the check costs. So the benchmark also compares with a cluster beside it.
+
+It found these faults:
+
+- One attempt at a node that had died since the last query started the 30 s of patience, so a notice came after 114 s. One failure no longer does, and a stale answer does (c5e8195).
+- A sender with no batches stayed with a dead node, once its retries were further apart than the router's suspicion (3734fa7).
+- Every probe's first query about published ports went to each node in turn, and kept its connections. They filled the nodes' files (a91f468).
+- **Not cured:** patience is a fixed 30 s, and a dozen machines that state their ranges later than that make most of the fleet say `probe_blind`. It happened at a load of 100
+  with 79bab2c (387 probes), and at 190 and 395 with a91f468 (nearly all). The nodes know that probes are still arriving, and should say so.
 
 ## Wrong guesses
 
