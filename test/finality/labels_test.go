@@ -41,3 +41,28 @@ func TestANewJudgeNamesNoGhostsAmongFlowsThatItMissed(t *testing.T) {
 		t.Error("the flows that it missed have settled, and it names no ghosts")
 	}
 }
+
+func TestEveryNodeHasTheLabelsAtHandUntilItLosesTheJudge(t *testing.T) {
+	c := start(t)
+	c.scheduler()
+	c.probes(5, false)
+	c.waitUntil(120)
+	atHand := func(node int) (v character.Verdicts) {
+		c.nodes[node].Hints(character.Question{Caller: collapse.Any, Callee: 1, From: hop.At(at(110))}, func(got character.Verdicts) { v = got })
+		return v
+	}
+	for node := range c.nodes {
+		if v := atHand(node); !v.Judging || !v.Whole {
+			t.Errorf("node %d has %+v", node, v)
+		}
+	}
+	for _, host := range c.hosts[1:] {
+		host.Kill()
+	}
+	if c.waitUntil(125); atHand(0).Whole {
+		t.Error("it has heard nothing for 5 s, and still names ghosts")
+	}
+	if c.waitUntil(135); atHand(0).Judging {
+		t.Error("it has heard nothing for 15 s, and still has labels")
+	}
+}
