@@ -128,7 +128,7 @@ func (s *sheets) turn(h *sheet, i interval) {
 
 // all ends the sheets, and returns those that have notes.
 func (s *sheets) all() map[interval][][]byte {
-	all, list := map[interval][][]byte{}, append(s.full, s.atHand[:]...)
+	all, list := map[interval][][]byte{}, slices.Concat(s.full, s.atHand[:])
 	for at, data := range s.aside {
 		list = append(list, sheet{at, data})
 	}
