@@ -21,9 +21,9 @@ const (
 	pollEvery, pollPerLog = 250 * time.Millisecond, 5 * time.Millisecond
 	// A log's notes are up to date for notesLast after it had none left.
 	notesLast = 4 * time.Second
-	// The judge works for about one part in restShare of the time at most. That is by the clock,
-	// so it takes less of a node whose cores are contended.
-	restShare = 3
+	// The judge works for at most one part in judgingShare of the time, and may save up that of
+	// judgingSaved for a redeploy. That is by the clock, so it takes less where cores are contended.
+	judgingShare, judgingSaved = 3, time.Minute
 
 	// The usual hops are the maxUsualHops busiest of the last usualSpan that has settled. They
 	// are read again once a watermark has moved on by a third of what they cover, or by relearnAfter.
@@ -99,8 +99,8 @@ type hinter struct {
 	// usual is nil while there are too few settled flows to go by.
 	usual *character.Usual
 	logs  []notesCursor
-	// The judge has worked for so long since the last tick.
-	worked time.Duration
+	// The judge has used its share of the time up to spentUntil.
+	spentUntil time.Duration
 
 	// The usual hops were last read at the view learned, and had so much watched time. They
 	// are not read again before restUntil. The last reading, used or not, had lastFlows.
@@ -120,12 +120,6 @@ type notesCursor struct {
 }
 
 func (h *hinter) tick() {
-	if rest := restShare*h.worked - pollEvery; rest > 0 {
-		h.worked = 0
-		h.lane.After(min(rest, notesLast), h.tick)
-		return
-	}
-	h.worked = 0
 	h.lane.After(max(pollEvery, time.Duration(len(h.logs))*pollPerLog), h.tick)
 	view := h.n.View()
 	if view == nil {
@@ -135,7 +129,7 @@ func (h *hinter) tick() {
 		h.giveWay()
 	}
 	h.judge.Seek(h.n.Leases(), view.Position, view.SettledBefore)
-	starved := h.starved()
+	starved := h.starved() || h.spentUntil > h.n.env.Uptime()
 	if !h.learning && !starved && h.outdated(view) && h.n.env.Uptime() >= h.restUntil {
 		h.learning = true
 		h.learner.Do(func() { h.learn(view) })
@@ -149,8 +143,14 @@ func (h *hinter) tick() {
 	if !starved {
 		began := h.n.env.Uptime()
 		h.publish()
-		h.worked += h.n.env.Uptime() - began
+		h.spend(began)
 	}
+}
+
+// spend charges the judge with the time since its work began.
+func (h *hinter) spend(began time.Duration) {
+	now := h.n.env.Uptime()
+	h.spentUntil = max(h.spentUntil, now-judgingSaved) + judgingShare*(now-began)
 }
 
 // starved reports whether a log that this node leads is behind. The judge then leaves it the CPU,
@@ -201,7 +201,7 @@ func (h *hinter) poll(log int) {
 			for i := range r.Pages {
 				h.judge.Take(&r.Pages[i])
 			}
-			h.worked += h.n.env.Uptime() - began
+			h.spend(began)
 			if c.through, c.lacksUsual, c.busy = r.Through, r.LacksUsual, r.Busy; !r.Behind {
 				c.wholeUntil = h.n.env.Uptime() + notesLast
 			}

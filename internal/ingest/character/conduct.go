@@ -70,12 +70,12 @@ func (j *Judge) standing(t *tenant, i interval) standing {
 	return standingOf(spans, t.owner, at, j.usual.Before)
 }
 
-// standingOf calls no lease fresh that began before usualBefore. A source that has just
-// started leases every address at once, whatever its age.
+// standingOf calls no lease fresh that began before usualBefore, nor short if it is also the address's
+// first. A source that has just started leases every address at once, whatever its age.
 func standingOf(spans []lease.Span, owner hop.Party, at, usualBefore hop.Time) standing {
 	leases := 0
-	for _, s := range spans[1:] {
-		if !s.Vacant {
+	for i, s := range spans[1:] {
+		if first := i == 0 && spans[0].Vacant; !s.Vacant && (!first || s.From >= usualBefore) {
 			leases++
 		}
 	}

@@ -57,6 +57,7 @@ func (j *Judge) hear(p *pair, w witness) {
 	if p.inquiry == 0 {
 		j.inquiries = append(j.inquiries, inquiry{pairKey: p.pairKey, opened: j.round})
 		p.inquiry = uint32(len(j.inquiries))
+		j.notice(p)
 	}
 	in, alike := &j.inquiries[p.inquiry-1], 0
 	if in.filled == w.at {

@@ -259,7 +259,9 @@ func (j *Judge) takeStrays(strays []stray, i interval, weight int) {
 		} else {
 			j.hear(p, witnesses[k])
 		}
-		j.notice(p)
+		if p.inquiry == 0 {
+			j.notice(p)
+		}
 	}
 }
 

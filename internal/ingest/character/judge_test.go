@@ -264,3 +264,20 @@ func TestAddressThatAlwaysHasSomeStraysIsNotSuspectedByChance(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaseFromASourcesFirstListingDoesNotMakeItsAddressRestless(t *testing.T) {
+	w := newTown()
+	w.Lease(
+		api.Event{Kind: api.Acquire, Time: querytest.Ago(110).UTC(), Address: ip(100), Workload: "old", Service: "s3"},
+		api.Event{Kind: api.Acquire, Time: querytest.Ago(40).UTC(), Address: ip(100), Workload: "s10-2", Service: "s10"})
+	w.play(func(at hop.Time) {
+		for next := range 5 {
+			w.call(at, 100, 11+next, "s10", name(11+next))
+		}
+		w.call(at, 100, 30, "s10", "s30")
+	})
+	v := w.judge(1).Publish().Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
+	if got := v.Of(w.ID("s10"), collapse.Any, w.ID("s30"), 15); got != api.LikelyReal {
+		t.Errorf("it is likely %q", got)
+	}
+}
