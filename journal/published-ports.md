@@ -46,6 +46,15 @@ numbers, so a fleet with none asks nothing more once it has started.
 These are single runs, on a shared VM with a load of about 30 on its 32 cores. Not measured: a large fleet in which most machines forward or call such ports. Each of
 those stores its description every 3 to 10 s, and each caller makes an HTTP request as often.
 
+## A fleet that starts together
+
+We took the first calls' queries for a small cost. But every port is new to every probe, so all 20,000 ask at once, over HTTP. At first each also stored its description
+every round (cured in 814abee), and kept its connections, which used up the nodes' files (a91f468). Neither cure was measured alone.
+
+Since then `BenchmarkFleet` has passed once with 3,510 callers a machine, at a load of about 65, and failed once, at 395. With any pod calling any machine it failed both its runs, at
+loads of 90 to 190: nearly every probe wrongly said that a caller had no probe. That case passed twice before this change, and failed twice, once at a load of 100. Whether the
+queries or the load are to blame is not known. The next step is both commits on a quiet machine, and then to send these queries on the flow stream.
+
 ## A test that was bent
 
 To pass with the list of ports, the fleet's test had stopped masquerading TCP 30000 to 30999, and another test called the wrong edge expected. Both are undone.
