@@ -45,6 +45,10 @@ func memoryCapped(t *trial, _ *node) {
 			}
 		})
 	}
+	// Otherwise the windows might settle in the moment before the fleet's lease source first speaks.
+	if out, err := t.client(ctx, "sources", "declare", "scheduler", "--kind", "leases").CombinedOutput(); err != nil {
+		must(fmt.Errorf("declare the fleet's lease source: %w: %s", err, out))
+	}
 	play("1/2")
 	while(&t.work.leasesDown, func() { time.Sleep(time.Until(start.Add(leasesAway))) })
 	play("0/2")
