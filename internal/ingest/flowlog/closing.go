@@ -15,6 +15,7 @@ func (s *state) patience() progress.Patience {
 // follow brings the sources up to a count, and closes what windows they and control allow.
 // Whatever makes a window doubtful is noted here at the latest, in the entry that closes it.
 func (s *state) follow(c *countCommand) {
+	var doubtful []*source // Few are, and each look at a source is a cache miss.
 	for i, src := range s.Sources {
 		if i%warmSources == 0 {
 			warmRuns(s.Sources[i:min(i+warmSources, len(s.Sources))])
@@ -23,11 +24,14 @@ func (s *state) follow(c *countCommand) {
 		// Closing pauses after an outage, and inference need not. Once the lease sources have
 		// ended, settling follows it, and that is what frees a full disk.
 		src.Infer(s.Clock, s.Settings.Slack)
+		if src.mayHaveGaps() || src.Skew.Doubt.Requests > 0 {
+			doubtful = append(doubtful, src)
+		}
 	}
 	if s.mayClose(c) {
 		s.closeTo(min(c.CloseBefore, s.hold(c.SkipSilent, func(src *source) hop.Time { return src.Progress })))
 	}
-	for _, src := range s.Sources {
+	for _, src := range doubtful {
 		s.markGaps(src)
 		s.note(control.NewNotice(control.ClockSkew, src.Name, src.Skew.Review(s.Uptime, s.Closed)))
 	}
@@ -41,7 +45,7 @@ const warmSources = 64
 //go:noinline
 func warmRuns(sources []*source) (sum uint64) {
 	for _, src := range sources {
-		sum += uint64(src.Progress) + uint64(len(src.Runs)+len(src.Accounted))
+		sum += uint64(src.Progress) + uint64(len(src.Runs)+len(src.Accounted)+src.Skew.Doubt.Requests)
 	}
 	for _, src := range sources {
 		if len(src.Runs) > 0 {

@@ -59,9 +59,11 @@ func (w *watch) vouched() progress.Span {
 	return span
 }
 
+func (s *source) mayHaveGaps() bool { return len(s.Runs)+len(s.Accounted) > 1 }
+
 // gaps returns the times between the source's runs that are not accounted for.
 func (s *source) gaps() (gaps []progress.Span) {
-	if len(s.Runs)+len(s.Accounted) < 2 {
+	if !s.mayHaveGaps() {
 		return nil
 	}
 	spans := slices.Clone(s.Accounted)
