@@ -147,7 +147,13 @@ func (m *mover) judge() error {
 	for from := 0; from < len(m.found); from += chunkFlows {
 		flows := m.found[from:min(from+chunkFlows, len(m.found))]
 		o.identifyRest(flows, m.wide)
-		o.fetchTenures(flows)
+		for e := range end(2) {
+			if m.suspects.all { // The memo then has room for few of them.
+				o.fetchHistories(flows, e, m.was)
+			} else {
+				o.fetchEnds(flows, e)
+			}
+		}
 		for i := range flows {
 			if err := m.judgeFlow(&flows[i]); err != nil {
 				return err

@@ -153,7 +153,7 @@ func (o *owners) resolve(found *parties, flows []flow, e end, wide wideAddresses
 	rest := o.identify(&o.probe, found, flows, e, wide)
 	rest = o.resolveRanges(found, flows, e, rest, v)
 	if len(flows) > 0 && flows[0].time < recent {
-		o.fetchTenures(flows)
+		o.fetchHistories(flows, e, v)
 	} else {
 		o.fetchSome(flows, e, rest)
 	}
@@ -243,20 +243,48 @@ func (o *owners) owner(w endWord, wide wideAddresses, at hop.Time, v version) (h
 	return h.party(), same
 }
 
-// fetchTenures brings the tenures of a chunk's ends into the cache, so that the misses overlap.
-func (o *owners) fetchTenures(flows []flow) {
-	for e := range end(2) {
-		n := 0
-		for i := range flows {
-			w := flows[i].ends[e]
-			o.probe.ids[uint8(n)] = w.id()
-			n += int(oneIf(w.hasID()))
-		}
-		platform.Prefetch(o.tenures, o.probe.ids[:n])
+// fetchEnds brings the tenures of one end of a chunk into the cache, so that the misses overlap. It returns their ids.
+func (o *owners) fetchEnds(flows []flow, e end) []addressID {
+	n := 0
+	for i := range flows {
+		w := flows[i].ends[e&1]
+		o.probe.ids[uint8(n)] = w.id()
+		n += int(oneIf(w.hasID()))
 	}
+	platform.Prefetch(o.tenures, o.probe.ids[:n])
+	return o.probe.ids[:n]
 }
 
-// fetchSome does the same for one end of the flows in some places.
+// fetchHistories is fetchEnds for flows that are likely to need more than a tenure. Each
+// further miss gives the next one's address, so each has a loop of its own.
+func (o *owners) fetchHistories(flows []flow, e end, v version) {
+	ids := o.fetchEnds(flows, e)
+	var lines [2 * chunkFlows]*timeline
+	n := 0
+	for _, id := range ids {
+		t := &o.tenures[id]
+		if t.spans != nil {
+			lines[n] = t.spans
+			n++
+		}
+		if t.newest >= v.next {
+			lines[n] = &o.log.at(t.newest).before
+			n++
+		}
+	}
+	var sum uint64
+	for _, l := range lines[:n] {
+		sum += uint64(len(*l))
+	}
+	for _, l := range lines[:n] {
+		if len(*l) > 0 {
+			sum += uint64((*l)[0].from)
+		}
+	}
+	keepLoads(sum)
+}
+
+// fetchSome is fetchEnds for the flows in some places.
 func (o *owners) fetchSome(flows []flow, e end, places []uint8) {
 	n := 0
 	for _, i := range places {
