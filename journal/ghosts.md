@@ -45,6 +45,58 @@ A new caller whose pair is already confirmed counts as found, which is most of t
 
 The thresholds were set on these seeds. [Performance](../docs/performance.md#ghosts-and-new-callers) has figures from others.
 
+## False ghosts where calls drift
+
+In a drawn fleet whose edges last two minutes (seed 442), 15 of 157 new callers were still called ghosts after 5 s. The grader was right. The gateway kept the fleet's strays under 25%, so it was not restless, while a quarter of its addresses had become suspects.
+
+To try rules quickly, a throwaway harness fed the simulated fleet to three joiners and a judge in one process, without corrections. It gave 43 false ghosts on that seed, and 1 to 3 on four of twenty others. The evidence showed two causes. Addresses lose their usual calls one by one. And one that always has a fifth of strays becomes a suspect whenever the sample passes over its usual flows for a second.
+
+| Rule | False ghosts after 5 s, on seeds 442, 4, 11 and 16 | Kestrel's ghosts labelled |
+|---|---|---|
+| Most flows are strays | 43, 2, 3, 2 | 94.1% |
+| **And the usual flows for each stray fell abruptly, by four times and eight samples** (53dc765) | 0, 0, 0, 0 | 90.4% |
+
+The ghosts that are lost had been found by the same luck. Two other things were set aside:
+
+- **A limit on the share of suspects.** A heavy redeploy has 13% (seed 8), and seeds 11 and 16 went wrong with under 4%.
+- **Less trust for an address of a large service with varied strays.** Seeds 4 and 6 call 1.2 and 1.4 ghosts in 1,000 real in the harness, where a new tenant shares the old one's busiest call. That brought them to 0.8 and 1.3, and was not kept.
+
+Two more faults came to light. A source's first listing counted as a short lease, so every recycled address was restless, and no new caller through a redeployed gateway was found real: 269 of 300 became 299 (26a701c). And a replay could learn the usual hops from its first second's flows: 5 of 40 replays found too few new callers, and then none of 40 (de2bbe3).
+
+## Missed flows
+
+One missed stray may be a pair's only real flow. So every way to miss one now moves the same mark, before which no range has ghosts: a block without notes, a page too old for the judge, a pair that does not fit, and a sample of the strays (2f0a13c). A block counts as missed once any shard may have it. It used to wait for all.
+
+One way is left. A pair keeps 16 unexplained flows, and 4 of an interval. A real caller that calls only once, just as a ghost's address is about to be found out, may not be among them.
+
+## Cost
+
+In ns a flow at 5M flows a second, in the harness, on a shared machine so loaded that the same build varied by a fifth. They cover the judge and the notes' transport. Rows at other scales keep the flows for each address the same.
+
+| Change | Calm | Redeploy | |
+|---|---|---|---|
+| Before | 18 | 63 to 67 | Without answers, which weighed the pairs |
+| Prefetching in huge pages, pairs in a hash table, pages not in CBOR, and every open pair weighed four times a second | 7 | 56 | The first three were not measured apart. Weighing was half |
+| Weigh less often with age, and stop at an end without trust | 7 | 31 | b932f4f has both rows, and a filter of suspects that spared the other end's lookup |
+| Hold only a sample of a suspect's strays against it, found in a small table of their own | 7 | 29 | 6f264cf, which removes that filter. The rule on abrupt changes came between, and adds open pairs |
+| Review an address only if its strays outnumber its usual flows, and let quiet pairs rest | 7 | 26 | 57b92f8 |
+
+With the gateway it went from 144 ns for a quarter of the strays to 76 for all of them, and from no ghosts labelled to 98%.
+
+A live redeploy at 5M, on a machine that made the whole flow cost 1,161 ns, took 21 ns in the judge, 3.5 to write the notes, and 2.4 to carry them and copy the labels. **The budget of 12 is missed.** Of the 21, usual flows take 4.7, strays 7.4, and weighing and publishing 3.9. The profile is flat, and mostly cache misses: a usual flow needs one and an explained stray two. Prefetching 24 or 128 at a time, or loading them in a loop, all took 70 to 90 ns each with cold caches.
+
+| Not kept | Why |
+|---|---|
+| 1.25 samples a second of the mean address, and not 2.5 | It saves 2 to 3 ns in the judge, and brings back 2 false ghosts each on seeds 442 and 4. At 0.8 there are up to 8 |
+| Usual flows only of addresses that have strays | Not built. In a redeploy 7% of the addresses have one in each interval, and they are the busy ones. It would save about 4 ns in calm, and needs other counts of each service's addresses |
+| Listing only the pairs that are not ghosts | Not built. It needs no table of pairs, but every flow that the judge has not yet seen would be a ghost |
+
+## Labels in answers
+
+A question about one service used to call control's leader. A cache by service would seldom hit, as there are 9,000. Now the judge publishes the records that changed, and each node fetches those twice a second and keeps them as a few sorted runs. A ghost's count is published only when it has doubled. Copying took 1.3 ns a flow on three nodes in a redeploy, and 7 with the gateway.
+
+The price is that the judge weighs pairs that nobody asks about. Where all calls churn it takes hundreds of ns a flow, so it is held to a third of the time, and a restless fleet's strays are sampled.
+
 ## Breaking an edge down
 
 Sending more samples to the asker would bound a busy edge's breakdown at a fraction of a second. So each log sums its own flows by workload, node, port or address, for as long as a search may take, and the answer says how many of the edge's flows that was.

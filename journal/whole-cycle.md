@@ -34,15 +34,13 @@ Each column is one `perf` profile in ns a flow, taken while a redeploy's late le
 | The fleet is restless only if a quarter of its addresses have strays too (a99d057) | With the gateway in the redeploy, 94% of ghosts are labelled at 350,000 flows a second. Twelve pairs of runs on drawn and churning fleets were alike |
 | A question about a middlebox asks only for the ways through one, and the judge skips questions that have timed out (6fea380) | At the full load with the gateway, 225 of 300 new callers were labelled, where none had been. Queries took 1.2 s at p99, and not 3.8 |
 
-With the gateway at the full load, the judge still spends over half a core on 1.8M pairs, a third of it on keeping them in sorted lists. It falls behind, and so names no ghost.
+With the gateway at the full load, the judge then spent over half a core on 1.8M pairs, a third of it on keeping them in sorted lists. It fell behind, and so named no ghost. [The changes since](ghosts.md#cost) have their own table.
 
 Two wrong guesses:
 
 - **Flows that were passed over do no harm, since more will come.** A caller that made six calls, and then shared its pair with a ghost, was labelled a ghost
   after control's leader was killed. The judge now names no ghost in a range that has such flows in open windows (ecba5bc).
 - **The new rule calls 5% of the new callers ghosts.** The grader counted a true ghost on another way of the same pair. By their own ways, none of 471 was one after 5 s.
-
-Two ways remain to miss a flow unnoticed, both found by reading: the judge drops notes more than 137 s older than its newest, and a replay reads only its last 40M flows again.
 
 ## Waking up less
 
@@ -59,4 +57,4 @@ Each change was a switch in one build, run beside the unchanged build for 28 s a
 ## Not tried
 
 Settings will not close the gap. Still to build are one loop for each node, receiving into the entry with one checksum, perfect hashing with dense
-hop numbers, labels that are sent to the nodes and not asked for, and cheaper queries.
+hop numbers, and cheaper queries.
