@@ -39,6 +39,7 @@ type scratch struct {
 	direct, merged    linkSum
 	touched           int64 // Keeps the loads that warm the cache from being optimized away.
 	vouched           []Link
+	reading           reading // That of a question.
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -46,7 +47,9 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (r *reading) close() {
 	r.pinned.release()
 	r.late.release()
-	scratches.Put(r.scratch)
+	s := r.scratch
+	s.reading = reading{}
+	scratches.Put(s)
 }
 
 // A stretch is a run of windows in one state.
