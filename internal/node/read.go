@@ -24,6 +24,9 @@ const readTimeout = 2 * time.Second
 // other shard leave out all the moves that it lacks.
 const maxReplicaLag = 3 * time.Second
 
+// HoldsShard reports whether the node has a replica of a shard that has caught up.
+func (n *Node) HoldsShard(i int) bool { return n.Host().Current(shardGroup(i)) }
+
 // ReadShard puts a question to a replica of a shard. A local one is read before it returns.
 func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
 	g := shardGroup(i)

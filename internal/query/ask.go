@@ -39,9 +39,13 @@ func (e *Engine) ask(p plan, done func(*reading)) {
 
 // askAll asks every shard for the moves up to cut, or for all if that is nil.
 func (p *poll) askAll(cut shard.Moves) {
-	all := make([]int, len(p.parts))
-	for i := range all {
-		all[i] = i
+	// The node's own replicas go first. A follower is behind its leader, so the leaders of the
+	// other shards then know from the start which moves to leave out.
+	all, own := make([]int, 0, len(p.parts)), 0
+	for i := range p.parts {
+		if all = append(all, i); p.engine.cfg.Node.HoldsShard(i) {
+			all[own], all[i], own = i, all[own], own+1
+		}
 	}
 	p.shared = cut
 	p.ask(all)

@@ -117,6 +117,18 @@ func TestNoShardIsAskedAgainForAnUnrelatedMove(t *testing.T) {
 	want(t, []any{a.Flows, a.Partial, n.reads[shard.Edges]}, "[9 false 3]")
 }
 
+// oneOwnShard is countedReads, on a node that holds only the last shard.
+type oneOwnShard struct{ countedReads }
+
+func (oneOwnShard) HoldsShard(i int) bool { return i == 2 }
+
+func TestOtherNodesAreAskedForTheMovesThatOwnReplicasHave(t *testing.T) {
+	node := querytest.New(3, "checkout", "cart")
+	n := oneOwnShard{countedReads{midMove{node, node, [3]bool{true, true, false}, false}, map[shard.Kind]int{}}}
+	New(Config{Node: n, Host: node}).Edges(EdgeFilter{}, func(*api.EdgesAnswer, *api.Error) {})
+	want(t, n.reads[shard.Edges], "3")
+}
+
 // countedReads counts the reads of each kind.
 type countedReads struct {
 	midMove

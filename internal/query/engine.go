@@ -22,6 +22,8 @@ type Node interface {
 	// View is nil until the node has applied some of the control log.
 	View() *control.View
 	Leases() *lease.Table
+	// HoldsShard reports whether the node has a replica, which it will probably read in place.
+	HoldsShard(shard int) bool
 	ReadShard(shard int, q shard.Question, done func(shard.Part, error))
 	Sample(q join.SampleQuery, done func(join.Samples, error))
 	// Hints calls done in place, unless q asks for witnesses.

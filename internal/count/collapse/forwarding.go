@@ -68,6 +68,17 @@ func (f Forwarding) backend(proxy hop.Party) (door, bool) {
 	return d.door, d.single()
 }
 
+// NeedsNoEvidence is true only if the paths to a service, and those through it, would be
+// the same had no proxy made any hop.
+func (f Forwarding) NeedsNoEvidence(s hop.ServiceID) bool {
+	if _, followed := f.backend(hop.NewParty(s, hop.Proxy)); followed || f.Routes.routers.MayHave(s) {
+		return false
+	}
+	var with, without [8]KeyRange
+	filter := Filter{Caller: Any, Callee: s}
+	return slices.Equal(f.Candidates(with[:], filter), Forwarding{Routes: f.Routes}.Candidates(without[:], filter))
+}
+
 // Candidates returns, in dst's memory, rising and disjoint ranges that hold every
 // hop whose path can match the filter. They may hold others too.
 func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {

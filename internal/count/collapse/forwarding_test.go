@@ -156,6 +156,15 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 			{Caller: service(), Callee: Any}, {Caller: service(), Callee: service(), Through: true},
 		}[seed%5]
 
+		for s := range services {
+			into, bare := Filter{Caller: Any, Callee: s, Through: true}, Forwarding{Routes: f.Routes}
+			for _, h := range hops {
+				if got, want := f.Follow(h.Key), bare.Follow(h.Key); got != want && (into.MatchesPath(got) || into.MatchesPath(want)) && f.NeedsNoEvidence(s) {
+					t.Fatalf("seed %d: service %d is said to need no evidence, which turns %#v into %#v", seed, s, want, got)
+				}
+			}
+		}
+
 		missing := map[row]int64{}
 		for _, h := range hops {
 			path := Unfollowed(h.Key)

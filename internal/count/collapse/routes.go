@@ -32,6 +32,8 @@ type move struct {
 type Routes struct {
 	from map[listener]move
 	into map[hop.ServiceID][]lease.Route
+	// routers are the services that have routes.
+	routers Sieve
 }
 
 // NewRoutes indexes routes. Role gives the role of each backend.
@@ -41,6 +43,7 @@ func NewRoutes(routes iter.Seq[lease.Route], role func(hop.ServiceID) hop.Role) 
 	for route := range routes {
 		if through == "" || through.At(0) != route.Service {
 			through = NewVia(route.Service)
+			r.routers.Add(route.Service)
 		}
 		backend := hop.NewParty(route.Backend, role(route.Backend))
 		r.from[listenerOf(route.Service, route.Port)] = move{through, door{backend, route.BackendPort}}

@@ -69,3 +69,18 @@ func TestAMoveIsLeftOutOfALargeWindow(t *testing.T) {
 		t.Fatalf("got %d edges and %+v, want %d and %+v", len(got.Edges), got.Totals, len(want.Edges), want.Totals)
 	}
 }
+
+func TestAMoveThatChangesAProxysWayIsRelatedOnlyToItsBackend(t *testing.T) {
+	s := newScenario(t, Config{})
+	ghost := hop.NewKey(proxy, plain(cart), 0)
+	s.count(day, flows{hop.NewKey(plain(search), proxy, 80): 5, hop.NewKey(proxy, plain(checkout), 0): 5, direct(search, cart): 1})
+	s.last.Move = true
+	for _, flow := range []int64{1, -1} {
+		s.count(day, flows{ghost: flow, direct(search, cart): -flow})
+		for callee, want := range map[hop.ServiceID]int{checkout: 0, proxyID: 0, cart: 0, payments: 1} {
+			if part := must(s.a.read(callersOf(callee, day, day+1), true)); len(part.Unrelated) != want {
+				t.Errorf("with %+d on the ghost, service %d calls %v unrelated", flow, callee, part.Unrelated)
+			}
+		}
+	}
+}

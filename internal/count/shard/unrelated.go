@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
@@ -29,9 +30,14 @@ func (p *Part) LeaveOutUnrelated(limit Moves) {
 	}
 }
 
-// newestMovesLocked returns as many as there are logs, which make about two a second each.
+// newestMovesLocked returns those that another shard may well lack, but no more than there are logs.
 func (s *state) newestMovesLocked() []keptMove {
-	return slices.Clone(s.moves.list[max(0, len(s.moves.list)-len(s.logs)):])
+	const usualLag = 200 * time.Millisecond
+	newest := s.moves.list[max(0, len(s.moves.list)-len(s.logs)):]
+	for len(newest) > 0 && newest[0].applied.Add(usualLag) < s.moves.now {
+		newest = newest[1:]
+	}
+	return slices.Clone(newest)
 }
 
 // listUnrelated fills in the part's Unrelated from some moves, once the question is answered.
@@ -47,7 +53,14 @@ func (r *reading) listUnrelated(q Question, part *Part, moves []keptMove) error 
 		case candidates[at] == nil:
 			candidates[at] = r.forwarding(r.live[at]).Candidates(nil, q.filter())
 		}
-		return a.evidence != nil || slices.ContainsFunc(candidates[at], func(keys collapse.KeyRange) bool { return a.rows.In(keys).Len() > 0 })
+		if a.evidence != nil {
+			with := r.forwarding(r.live[at])
+			without := with
+			if without.Evidence = *a.evidence; !with.NeedsNoEvidence(q.Callee) || !without.NeedsNoEvidence(q.Callee) {
+				return true
+			}
+		}
+		return slices.ContainsFunc(candidates[at], func(keys collapse.KeyRange) bool { return a.rows.In(keys).Len() > 0 })
 	}
 next:
 	for _, move := range slices.Backward(moves) {

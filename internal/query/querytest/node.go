@@ -127,6 +127,9 @@ func (n *Node) View() *control.View { return n.Control }
 // Leases implements query.Node.
 func (n *Node) Leases() *lease.Table { return n.Table }
 
+// HoldsShard is true of every shard.
+func (*Node) HoldsShard(int) bool { return true }
+
 // ReadShard implements query.Node.
 func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
 	done(n.Parts[i].read(q), n.Parts[i].Down)
