@@ -135,6 +135,12 @@ func (s *state) addLocked(w hop.Window, late, move bool, change counts) error {
 		p.countStamp = s.stamp
 	}
 	s.resident -= p.weight()
+	if !late && !move && at > 0 && p.spilled == nil {
+		if before := s.live[at-1]; before.window == w-1 && p.wantsSeeds(&before.tally, len(change.rows)) {
+			p.seed(&before.tally, &s.merger)
+			before.seeded = false
+		}
+	}
 	err := p.add(change, &s.merger)
 	s.resident += p.weight()
 	return err

@@ -18,6 +18,10 @@ const (
 	// zeroShare bounds the rows that corrections have emptied at one in so many. Dropping
 	// them at once would take another pass with each merge.
 	zeroShare = 8
+	// A window is seeded once it has one row for every seedShare of the window before, unless
+	// those are over maxSeeds. Such windows are mostly ghosts, and their changes wait anyway.
+	seedShare = 32
+	maxSeeds  = 2 * cheapRows
 )
 
 // A tally is a sorted list of counts that takes changes. Its counts are those of rows plus
@@ -26,6 +30,11 @@ type tally struct {
 	rows    collapse.Hops
 	emptied int // The number of zeros in rows.
 	amends  amends
+	// index has the last key of each of the first blocks of rows. Only merges use it, so it
+	// belongs to the newest version.
+	index []hop.Key
+	// seeded means that the zeros are waiting for their flows, and must not be dropped.
+	seeded bool
 	// sharing counts the versions that have these rows, and is nil if no other ever did.
 	sharing *atomic.Int32
 }
@@ -37,7 +46,9 @@ func (t *tally) fork() tally {
 		t.sharing.Store(1)
 	}
 	t.sharing.Add(1)
-	return tally{t.rows, t.emptied, slices.Clone(t.amends), t.sharing}
+	next := *t
+	next.amends = slices.Clone(t.amends)
+	return next
 }
 
 // release says that nobody reads t any longer. T may be nil.
@@ -87,14 +98,36 @@ func (t *tally) add(change []hop.Row, m *merger) {
 	}
 	t.release()
 	t.sharing = nil
-	t.emptied = m.merge(&t.rows, change, t.emptied)
-	if t.emptied*zeroShare > t.rows.Len() {
+	m.merge(t, change)
+	if !t.seeded && t.emptied*zeroShare > t.rows.Len() {
 		dropZeros(&t.rows)
-		t.emptied = 0
+		t.emptied, t.index = 0, t.index[:0]
 	}
 	if cap(t.rows.Counts) > 2*t.rows.Len()+mergeShare { // Ghosts can be nine rows in ten.
 		t.rows = t.rows.Clone(0)
 	}
+}
+
+// wantsSeeds reports whether a count of so many rows makes t large enough to be seeded from the
+// window before it. That holds once in a window's life, and never for one with a trickle of flows.
+func (t *tally) wantsSeeds(before *tally, change int) bool {
+	seeds := before.rows.Len() - before.emptied
+	return seeds <= maxSeeds && t.length()*seedShare < seeds && seeds <= (t.length()+change)*seedShare
+}
+
+// seed gives t a zero for each hop that has flows in the window before. Most of those will come
+// again and find their rows, and the others are gaps for the hops that are new.
+func (t *tally) seed(before *tally, m *merger) {
+	m.gathered = append(amends{t.rows}, t.amends...).in(collapse.AllKeys).AppendRows(m.gathered[:0])
+	n := before.rows.Len()
+	keys, kept := make([]hop.Key, n, n+n/zeroShare), 0
+	for i, c := range before.rows.Counts {
+		keys[kept] = before.rows.Keys[i]
+		kept += 1 - isZero(c.Flows)
+	}
+	t.release()
+	*t = tally{rows: collapse.Hops{Keys: keys[:kept], Counts: make([]hop.Count, kept, cap(keys))}, emptied: kept, seeded: true}
+	m.merge(t, m.gathered)
 }
 
 // flips returns the hops that a change would give their first flow, or leave without any.
