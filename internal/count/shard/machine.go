@@ -184,18 +184,15 @@ func (m *Machine) applied(log uint16) []byte {
 // that it keeps as evidence, in spare's memory. A row may be both.
 func (c *Config) sortOut(layout hop.Layout, d hop.Delta, spare []hop.Row) counts {
 	rows, shards := d.Rows, c.shardsAt(layout, d.Window)
-	home, proxied := 0, spare[:0]
+	home, from, proxied := 0, 0, spare[:0] // The rows before from have been moved to their places.
 	for i := range rows {
 		if key := rows[i].Key; key.Evidence() {
-			proxied = append(proxied, rows[i])
-			if key.Shard(shards) != c.Shard {
-				continue
+			if proxied = append(proxied, rows[i]); key.Shard(shards) != c.Shard {
+				home, from = home+copy(rows[home:], rows[from:i]), i+1
 			}
 		}
-		rows[home] = rows[i]
-		home++
 	}
-	return counts{rows[:home], proxied}
+	return counts{rows[:home+copy(rows[home:], rows[from:])], proxied}
 }
 
 // shardsAt returns how many shards share a window. Version 1 of the formats has no layout.

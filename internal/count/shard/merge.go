@@ -29,17 +29,21 @@ const (
 	blockKeys = 16
 	// A change is sparse if the index has sparseFrom entries for each of its rows. Short of that,
 	// walking along them beats searching, since the processor fetches them ahead.
-	sparseFrom = 64
-	// lockstep is how many searches run side by side. One alone waits for memory at each step.
+	sparseFrom = 128
+	// lockstep is how many searches run side by side.
 	lockstep = 16
+	// Short of gapsEach zeros for each new row, most rows must move anyway, and looking for
+	// gaps would only add to that.
+	gapsEach = 3
 )
 
 // merge adds delta to t's rows. Rows whose counts fall to zero stay.
 func (m *merger) merge(t *tally, delta []hop.Row) {
 	t.extendIndex()
 	m.update(t, delta)
+	scarce := t.emptied < gapsEach*len(m.inserts)
 	for inserts := m.inserts; len(inserts) > 0; {
-		n := m.findGaps(t, inserts)
+		n := m.findGaps(t, inserts, scarce)
 		m.fillGaps(t.rows, inserts[:n])
 		for i := inserts[0].at / blockKeys; i < min(len(t.index), m.gaps[n-1]/blockKeys+1); i++ {
 			t.index[i] = t.rows.Keys[i*blockKeys+blockKeys-1]
@@ -61,24 +65,27 @@ func (t *tally) extendIndex() {
 // one's keys are being fetched, the one before it has its counts fetched, and the third is added.
 func (m *merger) update(t *tally, delta []hop.Row) {
 	m.inserts = m.inserts[:0]
-	keys, sparse := t.rows.Keys, len(delta)*sparseFrom < len(t.index)
+	keys, dense, sparse := t.rows.Keys, len(delta) > len(t.index), len(delta)*sparseFrom < len(t.index)
 	var ring [4][lockstep]uint32
 	run := func(i int) ([]hop.Row, []uint32) {
 		rows := delta[min(len(delta), max(0, i*lockstep)):min(len(delta), max(0, (i+1)*lockstep))]
 		return rows, ring[i&3][:len(rows)]
 	}
-	for i, block := 0, 0; (i-2)*lockstep < len(delta); i++ {
-		rows, places := run(i)
-		if sparse {
-			locate(places, t.index, rows)
-		} else {
-			block = walk(places, t.index, block, rows)
+	for i, at := 0, 0; (i-2)*lockstep < len(delta); i++ {
+		if rows, places := run(i); !dense {
+			if sparse {
+				locate(places, t.index, rows)
+			} else {
+				at = seek(places, t.index, at, rows)
+			}
+			fetchBlocks(places, keys)
 		}
-		platform.Prefetch(keys, places)
-		platform.Prefetch(keys[min(len(keys), blockKeys/2):], places)
-
-		rows, places = run(i - 1)
-		refine(places, keys, rows)
+		rows, places := run(i - 1)
+		if dense {
+			at = seek(places, keys, at, rows)
+		} else {
+			refine(places, keys, rows)
+		}
 		platform.Prefetch(t.rows.Counts, places)
 
 		rows, places = run(i - 2)
@@ -86,54 +93,13 @@ func (m *merger) update(t *tally, delta []hop.Row) {
 	}
 }
 
-// walk finds where the block of each row starts, going on from a block. It returns the last one.
-// Blocks are a few apart, so it counts the lesser of the next entries, with no branch to mispredict.
-func walk(places []uint32, index []hop.Key, block int, rows []hop.Row) int {
-	const near = 4
+// fetchBlocks turns the numbers of blocks into the places where they start, and asks for their keys.
+func fetchBlocks(places []uint32, keys []hop.Key) {
 	for i := range places {
-		k := rows[i].Key
-		for block+near <= len(index) && index[block+near-1] < k {
-			block += near
-		}
-		if block+near <= len(index) {
-			r := (*[near]hop.Key)(index[block:])
-			block += below(r[0], k) + below(r[1], k) + below(r[2], k)
-		} else {
-			for block < len(index) && index[block] < k {
-				block++
-			}
-		}
-		places[i] = uint32(block * blockKeys)
+		places[i] *= blockKeys
 	}
-	return block
-}
-
-// locate is walk by binary searches.
-func locate(places []uint32, index []hop.Key, rows []hop.Row) {
-	clear(places)
-	for left := len(index); left > 0; left /= 2 {
-		probes, half := index[(left-1)/2:], (left+1)/2*blockKeys
-		for i := range places {
-			places[i] += uint32(half & -below(probes[places[i]/blockKeys], rows[i].Key))
-		}
-	}
-}
-
-// refine moves each place from the start of its block to the first key that is not below its row's.
-func refine(places []uint32, keys []hop.Key, rows []hop.Row) {
-	for i, start := range places {
-		k, block, at := rows[i].Key, keys[start:], 0
-		if len(block) >= blockKeys {
-			at = 4 * (below(block[3], k) + below(block[7], k) + below(block[11], k))
-			r := (*[4]hop.Key)(block[at&12:])
-			at += below(r[0], k) + below(r[1], k) + below(r[2], k)
-		} else {
-			for at < len(block) && block[at] < k {
-				at++
-			}
-		}
-		places[i] = start + uint32(at)
-	}
+	platform.Prefetch(keys, places)
+	platform.Prefetch(keys[min(len(keys), blockKeys/2):], places)
 }
 
 // add makes a run of changes at their places, and returns by how many the zeros have grown.
@@ -164,15 +130,15 @@ func isZero(flows int64) int { return int(uint64(flows-1) >> 63) }
 
 // findGaps takes the first insert and looks on for a zero to put in its stead, and for one more
 // for each insert that it passes. It returns how many it took, and leaves their gaps in m.gaps.
-// Gaps that the rows lack are added at their end.
-func (m *merger) findGaps(t *tally, inserts []insert) (n int) {
+// Gaps that the rows lack are added at their end, and so are all of them if zeros are scarce.
+func (m *merger) findGaps(t *tally, inserts []insert, scarce bool) (n int) {
 	counts, at := t.rows.Counts, inserts[0].at
 	for n, m.gaps = 1, m.gaps[:0]; len(m.gaps) < n; {
 		next := len(counts)
 		if n < len(inserts) {
 			next = inserts[n].at
 		}
-		if t.emptied == 0 {
+		if scarce {
 			at = next
 		}
 		for at < next && counts[at].Flows != 0 {
@@ -215,19 +181,15 @@ func (m *merger) fillGaps(rows collapse.Hops, inserts []insert) {
 	}
 }
 
-// below is 1 if a is less than b, and otherwise 0.
-func below(a, b hop.Key) int {
-	_, borrow := bits.Sub64(uint64(a), uint64(b), 0)
-	return int(borrow)
-}
-
-// dropZeros is slices.DeleteFunc without a branch, which a correction's scattered
-// zeros would keep mispredicting.
-func dropZeros(rows *collapse.Hops) {
-	keys, counts, kept := rows.Keys, rows.Counts, 0
-	for i, c := range counts {
-		keys[kept], counts[kept] = keys[i], c
-		kept += 1 - isZero(c.Flows)
+// thinZeros copies rows to the start of dst, which may be the same, and returns them with their
+// number of zeros. It keeps an even spread of those as gaps, up to one for every gapShare other
+// rows. It takes no branch, which a correction's scattered zeros would keep mispredicting.
+func thinZeros(dst, rows collapse.Hops, zeros int) (collapse.Hops, int) {
+	others, kept := rows.Len()-zeros, 0
+	skipped := int64(1)<<bits.Len(uint(zeros*gapShare/(others+1))) - 1
+	for i, c := range rows.Counts {
+		dst.Keys[kept], dst.Counts[kept] = rows.Keys[i], c
+		kept += 1 - isZero(c.Flows)&^isZero(int64(i+1)&skipped)
 	}
-	*rows = rows.Slice(0, kept)
+	return dst.Slice(0, kept), kept - others
 }
