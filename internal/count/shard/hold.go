@@ -56,14 +56,14 @@ func (m *Machine) Hold() *Hold {
 	return h
 }
 
-// noteLate gives the holds a copy of the current step's late rows.
-func (m *Machine) noteLate(d hop.Delta) {
+// noteLate gives the holds a copy of a step's late rows.
+func (m *Machine) noteLate(step *hop.Step, d hop.Delta) {
 	for _, h := range m.holds {
 		if h.rows += len(d.Rows); h.rows <= maxHeldRows {
 			own := hop.Delta{Window: d.Window, Rows: slices.Clone(d.Rows)}
-			change, p := m.config.sortOut(m.step.Layout, own, nil), newPile(d.Window)
+			change, p := m.config.sortOut(step.Layout, own, nil), newPile(d.Window)
 			p.rows, p.proxied = collapse.HopsOf(change.rows), &tally{rows: collapse.HopsOf(change.proxied)}
-			h.since = append(h.since, lateChange{m.step.Log, m.step.Number, p})
+			h.since = append(h.since, lateChange{step.Log, step.Number, p})
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -78,7 +79,6 @@ type Machine struct {
 
 	// The rest belongs to the group's lane.
 	keeper
-	step    hop.Step
 	proxied []hop.Row
 	holds   []*Hold // Those that collect late rows.
 }
@@ -118,6 +118,10 @@ func (m *Machine) newState() *state {
 	}
 }
 
+// decodedSteps is shared by the shards. They get their steps together, so one finds the memory
+// of another's rows in the processor's cache.
+var decodedSteps = sync.Pool{New: func() any { return new(hop.Step) }}
+
 // Apply applies each hop.Step in an entry if it is its log's next, and otherwise ignores it.
 // It returns the number of that log's last applied step, in 8 little-endian bytes,
 // or nothing for a piece that completes no step.
@@ -127,23 +131,25 @@ func (m *Machine) Apply(index uint64, entry []byte) []byte {
 	if whole == nil && err == nil {
 		return nil
 	}
+	step := decodedSteps.Get().(*hop.Step)
+	defer decodedSteps.Put(step)
 	for data := range piece.Unbundle(whole) {
-		if err = cmp.Or(err, m.offer(s, data)); err != nil {
+		if err = cmp.Or(err, m.offer(s, step, data)); err != nil {
 			m.config.Env.Fail(fmt.Errorf("entry %d of shard %d: %w", index, m.config.Shard, err))
 			return nil
 		}
 	}
-	return m.applied(m.step.Log)
+	return m.applied(step.Log)
 }
 
-// offer applies the step that data encodes, if it is due.
-func (m *Machine) offer(s *state, data []byte) error {
-	if err := m.step.Decode(data); err != nil {
+// offer decodes data into step, and applies that if it is due.
+func (m *Machine) offer(s *state, step *hop.Step, data []byte) error {
+	if err := step.Decode(data); err != nil {
 		return err
 	}
-	if last := s.progress(m.step.Log).Number; m.step.Number == last+1 || m.step.First && last == 0 {
-		s.unfinished.Forget(m.step.Log)
-		if err := m.applyStep(s, data); err != nil {
+	if last := s.progress(step.Log).Number; step.Number == last+1 || step.First && last == 0 {
+		s.unfinished.Forget(step.Log)
+		if err := m.applyStep(s, step, data); err != nil {
 			return err
 		}
 		m.shrink(s)
@@ -151,28 +157,28 @@ func (m *Machine) offer(s *state, data []byte) error {
 	return nil
 }
 
-// applyStep applies m.step, which data encodes. Readers see all of it or none.
-func (m *Machine) applyStep(s *state, data []byte) error {
+// applyStep applies a step, which data encodes. Readers see all of it or none.
+func (m *Machine) applyStep(s *state, step *hop.Step, data []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var undo *undoing
-	if m.step.Move {
-		undo = s.undoingLocked(&m.step, data)
+	if step.Move {
+		undo = s.undoingLocked(step, data)
 	}
-	for _, d := range m.step.Deltas {
+	for _, d := range step.Deltas {
 		if d.Late {
-			m.noteLate(d)
+			m.noteLate(step, d)
 		}
-		change := m.config.sortOut(m.step.Layout, d, m.proxied)
+		change := m.config.sortOut(step.Layout, d, m.proxied)
 		m.proxied = change.proxied
-		if err := s.addLocked(d.Window, d.Late, m.step.Move, change); err != nil {
+		if err := s.addLocked(d.Window, d.Late, step.Move, change); err != nil {
 			s.retired = true // Half a step must not be read while the node stops.
 			return err
 		}
 		m.metrics.rowsApplied.Add(uint64(len(d.Rows)))
 	}
-	s.advanceLocked(&m.step, undo)
-	s.moves.trim(m.step.AsOf, keptMoveBytes/m.config.Shards)
+	s.advanceLocked(step, undo)
+	s.moves.trim(step.AsOf, keptMoveBytes/m.config.Shards)
 	return nil
 }
 
