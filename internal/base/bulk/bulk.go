@@ -1,4 +1,4 @@
-// Package bulk copies large slices without pausing the process.
+// Package bulk sorts large slices, and copies them without pausing the process.
 //
 // Go can't interrupt a copy. One into fresh memory takes up to 3 ms a megabyte, and the allocation
 // before it is likely to have started a garbage collection. That can't end until the copy does,

@@ -36,6 +36,20 @@ func (w *BitWriter) Write(width uint, values ...uint64) {
 	w.Bytes, w.used = data[:at+int(min(held, 1))], held
 }
 
+// Len returns how many bits there are in Bytes.
+func (w *BitWriter) Len() uint { return uint(len(w.Bytes))*8 - -w.used&7 }
+
+// Copy appends n bits of data, from bit at on.
+func (w *BitWriter) Copy(data []byte, at, n uint) {
+	for n > 0 {
+		var word [1]uint64
+		width := min(n, MaxWidth)
+		ReadBits(word[:], data, at, width)
+		w.Write(width, word[:]...)
+		at, n = at+width, n-width
+	}
+}
+
 // ReadBits fills values with what a BitWriter wrote from bit at of data on. Bits past the
 // end of data are zero.
 func ReadBits(values []uint64, data []byte, at, width uint) {

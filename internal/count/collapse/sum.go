@@ -69,6 +69,9 @@ func (s *Sum) Reset() {
 	s.Paths, s.Rows, s.heads, s.nexts, s.last = s.Paths[:0], s.Rows[:0], s.heads[:0], s.nexts[:0], 0
 }
 
+// Grow makes room for so many more rows.
+func (s *Sum) Grow(rows int) { s.Rows, s.nexts = bulk.Grow(s.Rows, rows), bulk.Grow(s.nexts, rows) }
+
 // Intern returns p's id, adding p to Paths if it is new.
 func (s *Sum) Intern(p Path) PathID {
 	s.repeated = false

@@ -2,8 +2,8 @@ package history
 
 import (
 	"fmt"
+	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/packed"
@@ -50,36 +50,44 @@ func (s Span) stored() int {
 	return len(cell{})
 }
 
-func minuteEntry(key hop.Key, windows *[Minute]hop.Count, excess *packed.BitWriter) entry {
-	e := entry{key: key}
-	for m := range e.cells {
-		var counts [Minute]uint64
-		for w := range windows {
-			counts[w] = uint64(*windows[w].Measure(m))
+// setMinute fills e's cells from a row of the windows, and appends its excesses. A window that
+// ends before that row has no flows there.
+func (e *entry) setMinute(windows *[Minute][]hop.Count, row int, excess *packed.BitWriter) {
+	var counts [Minute]hop.Count
+	for w := range windows {
+		if row < len(windows[w]) {
+			counts[w] = windows[w][row]
 		}
-		least, most := slices.Min(counts[:]), slices.Max(counts[:])
+	}
+	for m := range e.cells {
+		var values [Minute]uint64
+		least, most := uint64(math.MaxUint64), uint64(0)
+		for w := range counts {
+			values[w] = uint64(*counts[w].Measure(m))
+			least, most = min(least, values[w]), max(most, values[w])
+		}
 		if most >= 1<<packed.MaxWidth { // That is 450 years of the Kestrel load.
 			panic(fmt.Sprintf("BUG: a hop has %d flows in one window", most))
 		}
-		for w := range counts {
-			counts[w] -= least
-		}
 		width := uint(bits.Len64(most - least))
-		excess.Write(width, counts[:]...)
-		e.cells[m] = cell{leastAt: least, widthAt: uint64(width)}
+		e.cells[m] = cell{leastAt: least, widthAt: uint64(width), placeAt: uint64(excess.Len())}
+		if width > 0 {
+			for w := range values {
+				values[w] -= least
+			}
+			excess.Write(width, values[:]...)
+		}
 	}
-	return e
 }
 
-func rollUpEntry(key hop.Key, t *hop.Total, span Span) entry {
-	e := entry{key: key}
+// setRollUp fills e's cells, which must be zero.
+func (e *entry) setRollUp(t *hop.Total, span Span) {
 	for m := range e.cells {
 		if sum := *t.Measure(m); sum > 0 {
 			first, last := t.Seen(m)
 			e.cells[m] = cell{sumAt: uint64(sum), beforeAt: uint64(*first - span.Start), afterAt: uint64(span.End() - 1 - *last)}
 		}
 	}
-	return e
 }
 
 // sum sets t, which must be zero, to the total of the windows [from, to) of a minute, or of

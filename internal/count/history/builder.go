@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,45 +12,43 @@ import (
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
+// fileEntryBytes is about the most that an entry takes in a file, in both orders, without its excesses.
+const fileEntryBytes = 12
+
 // A Builder makes one file. Its bytes depend only on what was added, not on the
 // order, so every replica makes the same file.
 type Builder struct {
-	span    Span
-	sum     collapse.Sum
-	windows [][Minute]hop.Count // Beside sum.Rows, for a minute.
+	// Sum has all the file's rows. Add one window's collapsed hops to it, and then call EndWindow.
+	Sum  collapse.Sum
+	span Span
+	// Ended has, beside Sum.Rows, their counts when the last window ended. In a minute, windows
+	// has what each added, up to the last row that there was then.
+	ended   []hop.Count
+	windows [Minute][]hop.Count
 	totals  []Totals
 	// For each hop from a proxy, a bit for each cell that has it.
 	evidence map[hop.Key]int64
 }
 
-// NewBuilder starts the file of span.
-func NewBuilder(span Span) *Builder {
-	return &Builder{span: span, totals: make([]Totals, span.cells()), evidence: map[hop.Key]int64{}}
+// NewBuilder starts the file of span, with room for so many rows.
+func NewBuilder(span Span, rows int) *Builder {
+	b := &Builder{span: span, totals: make([]Totals, span.cells()), evidence: map[hop.Key]int64{}, ended: make([]hop.Count, 0, rows)}
+	b.Sum.Grow(rows)
+	return b
 }
 
-// AddWindow adds all the collapsed hops of w, and the evidence behind them.
-func (b *Builder) AddWindow(w hop.Window, t collapse.Table, evidence collapse.Evidence) {
-	cell := int(w-b.span.Start) % b.span.cells()
-	if len(b.sum.Rows) == 0 { // Later windows have mostly the same rows.
-		room := len(t.Rows) + len(t.Rows)/4
-		b.sum.Rows, b.windows = make([]collapse.Row, 0, room), make([][Minute]hop.Count, 0, room)
+// EndWindow takes what has been added to Sum since the last call as all of w, which has that evidence.
+func (b *Builder) EndWindow(w hop.Window, evidence collapse.Evidence) {
+	cell, rows := int(w-b.span.Start)%b.span.cells(), b.Sum.Rows
+	b.ended = bulk.Grow(b.ended, len(rows)-len(b.ended))[:len(rows)]
+	added := b.windows[cell] // A roll-up's one cell is only scratch.
+	added = bulk.Grow(added[:0], len(rows))[:len(rows)]
+	for n := range rows {
+		r := &rows[n]
+		added[n], b.ended[n] = r.Minus(b.ended[n]), r.Count
+		b.totals[cell].Count(hop.NewKey(r.Caller, b.Sum.Paths[r.Path].Entry, 0), added[n].Flows)
 	}
-	var ids []collapse.PathID
-	for _, p := range t.Paths {
-		ids = append(ids, b.sum.Intern(p))
-	}
-	for i := range t.Rows {
-		r := &t.Rows[i]
-		b.totals[cell].Count(t.Paths[r.Path].Hop(r.Caller), r.Flows)
-		n := b.sum.Row(ids[r.Path], r.Caller)
-		b.sum.Rows[n].Add(&r.Total)
-		if b.span.Length == Minute {
-			if n == len(b.windows) {
-				b.windows = append(bulk.Grow(b.windows, 1), [Minute]hop.Count{})
-			}
-			b.windows[n][cell] = b.windows[n][cell].Plus(r.Count)
-		}
-	}
+	b.windows[cell] = added
 	for k := range evidence.Hops() {
 		b.evidence[k] |= 1 << cell
 	}
@@ -70,24 +67,51 @@ func (b *Builder) Bytes() []byte {
 	b.mustBalance()
 	f := footer{span: b.span, totals: b.totals}
 	var listed []collapse.PathID
-	for id, p := range b.sum.Paths {
+	for id, p := range b.Sum.Paths {
 		if p.Entry.Middlebox() {
 			listed = append(listed, collapse.PathID(id))
 		}
 	}
-	slices.SortFunc(listed, func(i, j collapse.PathID) int { return b.sum.Paths[i].Compare(b.sum.Paths[j]) })
-	targets := make([]uint32, len(b.sum.Paths))
-	for id, p := range b.sum.Paths {
+	slices.SortFunc(listed, func(i, j collapse.PathID) int { return b.Sum.Paths[i].Compare(b.Sum.Paths[j]) })
+	targets := make([]uint32, len(b.Sum.Paths))
+	for id, p := range b.Sum.Paths {
 		targets[id] = uint32(len(listed)) + uint32(p.Callee)
 	}
 	for target, id := range listed {
 		targets[id] = uint32(target)
-		f.add(b.sum.Paths[id])
+		f.add(b.Sum.Paths[id])
 	}
 
-	var file []byte
-	file, f.byCallee = b.appendBlocks(file, func(r *collapse.Row) hop.Key { return rowKey(targets[r.Path], uint32(r.Caller)) })
-	file, f.byCaller = b.appendBlocks(file, func(r *collapse.Row) hop.Key { return rowKey(uint32(r.Caller), targets[r.Path]) })
+	order := make([]bulk.Keyed, len(b.Sum.Rows))
+	for n := range order {
+		order[n] = bulk.Keyed{Key: uint64(rowKey(targets[b.Sum.Rows[n].Path], uint32(b.Sum.Rows[n].Caller))), Row: n}
+	}
+	order, spare := bulk.Sort(order, nil)
+	// Each row's entry is made once, in the first order, and copied for the second.
+	entries, excess := make([]entry, len(order)), packed.BitWriter{}
+	for i, at := range order {
+		if b.span.Length == Minute {
+			entries[i].setMinute(&b.windows, at.Row, &excess)
+		} else {
+			entries[i].setRollUp(&b.Sum.Rows[at.Row].Total, b.span)
+		}
+		_, caller := splitKey(hop.Key(at.Key))
+		entries[i].key, order[i] = hop.Key(at.Key), bulk.Keyed{Key: uint64(caller), Row: i}
+	}
+	file := make([]byte, 0, 2*len(excess.Bytes)+fileEntryBytes*len(entries))
+	for chunk := range slices.Chunk(entries, blockRows) {
+		file, f.byCallee = b.appendBlock(file, f.byCallee, chunk, excess.Bytes)
+	}
+	order, _ = bulk.Sort(order, spare)
+	var chunk [blockRows]entry
+	for rows := range slices.Chunk(order, blockRows) {
+		for i, at := range rows {
+			chunk[i] = entries[at.Row]
+			target, caller := splitKey(chunk[i].key)
+			chunk[i].key = rowKey(caller, target)
+		}
+		file, f.byCaller = b.appendBlock(file, f.byCaller, chunk[:len(rows)], excess.Bytes)
+	}
 
 	var evidence []hop.Row
 	for _, k := range slices.Sorted(maps.Keys(b.evidence)) {
@@ -101,45 +125,25 @@ func (b *Builder) Bytes() []byte {
 
 func (b *Builder) mustBalance() {
 	var flows int64
-	for _, r := range b.sum.Rows {
-		flows += r.Flows
+	for i := range b.Sum.Rows {
+		flows += b.Sum.Rows[i].Flows
 	}
 	if want := b.Totals().Flows; flows != want {
 		panic(fmt.Sprintf("BUG: the rows of %s have %d flows, and its totals %d", b.span.Name(), flows, want))
 	}
 }
 
-// appendBlocks appends every row, in the order of key.
-func (b *Builder) appendBlocks(file []byte, key func(*collapse.Row) hop.Key) ([]byte, []block) {
-	type place struct {
-		key hop.Key
-		row int
-	}
-	order := make([]place, len(b.sum.Rows))
-	for n := range b.sum.Rows {
-		order[n] = place{key(&b.sum.Rows[n]), n}
-	}
-	slices.SortFunc(order, func(a, b place) int { return cmp.Compare(a.key, b.key) })
-
-	var (
-		index   []block
-		entries []entry
-		excess  packed.BitWriter
-	)
-	for chunk := range slices.Chunk(order, blockRows) {
-		entries, excess = entries[:0], packed.BitWriter{Bytes: excess.Bytes[:0]}
-		for _, at := range chunk {
-			if b.span.Length == Minute {
-				entries = append(entries, minuteEntry(at.key, &b.windows[at.row], &excess))
-			} else {
-				entries = append(entries, rollUpEntry(at.key, &b.sum.Rows[at.row].Total, b.span))
-			}
+// appendBlock adds a block to a file and to its index. A minute's entries have places in excess.
+func (b *Builder) appendBlock(file []byte, index []block, entries []entry, excess []byte) ([]byte, []block) {
+	start, w := len(file), packed.BitWriter{Bytes: appendEntries(file, entries, b.span)}
+	for i := 0; i < len(entries) && b.span.Length == Minute; i++ {
+		var width uint64
+		for m := range hop.Measures {
+			width += entries[i].cells[m][widthAt]
 		}
-		start := len(file)
-		file = append(appendEntries(file, entries, b.span), excess.Bytes...)
-		index = append(index, block{chunk[0].key, extentFrom(file, start)})
+		w.Copy(excess, uint(entries[i].cells[0][placeAt]), uint(width)*uint(Minute))
 	}
-	return file, index
+	return w.Bytes, append(index, block{entries[0].key, extentFrom(w.Bytes, start)})
 }
 
 func extentFrom(file []byte, start int) extent {

@@ -43,7 +43,12 @@ func (s *Store) VisitHops(c *Catalog, caller hop.ServiceID, keys collapse.KeyRan
 				}
 			})
 		if r.hops = rows; err == nil {
-			use(collapse.HopsOf(sumByKey(rows)))
+			// The direct paths come last, and in the order of their hops.
+			sorted := max(0, len(rows)-1)
+			for sorted > 0 && rows[sorted-1].Key < rows[sorted].Key {
+				sorted--
+			}
+			use(collapse.Hops{}.AppendSum(collapse.HopsOf(rows[sorted:]), collapse.HopsOf(sumByKey(rows[:sorted]))))
 		}
 		return err
 	})

@@ -154,13 +154,13 @@ func (s *Store) NoteEvidence(last map[hop.Key]hop.Window, c *Catalog, from, to h
 
 // RollUp writes the file of span, from the shorter ones in it.
 func (s *Store) RollUp(c *Catalog, span Span) (File, error) {
-	b := NewBuilder(span)
+	b := NewBuilder(span, 0)
 	err := s.each(c.appendCover(nil, levelOf(span)-1, span.Start, span.End()), func(r *reader) error {
 		r.addTotals(&b.totals[0], span.Start, span.End())
 		if err := r.visitEvidence(span.Start, span.End(), func(k hop.Key, _ hop.Window) { b.evidence[k] = 1 }); err != nil {
 			return err
 		}
-		return r.addRows(&b.sum, collapse.Everything, span.Start, span.End())
+		return r.addRows(&b.Sum, collapse.Everything, span.Start, span.End())
 	})
 	if err != nil {
 		return File{}, err

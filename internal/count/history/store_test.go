@@ -64,6 +64,11 @@ func byName(t collapse.Table, filter collapse.Filter) map[rowName]collapse.Row {
 	return rows
 }
 
+func addWindow(b *Builder, w hop.Window, rows collapse.Table) {
+	b.Sum.AddTable(rows)
+	b.EndWindow(w, proxied)
+}
+
 // seal writes a minute's file and the roll-ups that it completes.
 func seal(store *Store, c *Catalog, b *Builder) *Catalog {
 	return rollUp(store, c.With(must(store.Write(b))))
@@ -82,10 +87,10 @@ func TestAnyRangeSumsToItsWindowsExactly(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		store, catalog, windows := NewStore(sim.NewDisk(), "history"), &Catalog{}, map[hop.Window]collapse.Table{}
 		for minute := day; minute < day+3*Day; minute += Minute * (1 + hop.Window(random.IntN(1<<random.IntN(10)))) {
-			b := NewBuilder(Span{minute, Minute})
+			b := NewBuilder(Span{minute, Minute}, 0)
 			for w := minute + hop.Window(random.IntN(6)); w < minute+Minute; w++ {
 				windows[w] = randomWindow(random, w, random.IntN(200), services)
-				b.AddWindow(w, windows[w], proxied)
+				addWindow(b, w, windows[w])
 			}
 			catalog = seal(store, catalog, b)
 		}
@@ -134,13 +139,13 @@ func TestLongRangeReadsFewFiles(t *testing.T) {
 }
 
 func sampleFile(length hop.Window, shuffle uint64) []byte {
-	random, b := rand.New(rand.NewPCG(1, 0)), NewBuilder(Span{day, length})
+	random, b := rand.New(rand.NewPCG(1, 0)), NewBuilder(Span{day, length}, 0)
 	var windows []collapse.Table
 	for w := range Minute {
 		windows = append(windows, randomWindow(random, day+w, 50, 10))
 	}
 	for _, i := range rand.New(rand.NewPCG(shuffle, 0)).Perm(len(windows)) {
-		b.AddWindow(day+hop.Window(i), windows[i], proxied)
+		addWindow(b, day+hop.Window(i), windows[i])
 	}
 	return b.Bytes()
 }
@@ -242,9 +247,9 @@ func FuzzFile(f *testing.F) {
 }
 
 func TestDetailOutlivesItsRetentionUntilItIsRolledUp(t *testing.T) {
-	store, b := NewStore(sim.NewDisk(), "history"), NewBuilder(Span{day, Minute})
+	store, b := NewStore(sim.NewDisk(), "history"), NewBuilder(Span{day, Minute}, 0)
 	window := randomWindow(rand.New(rand.NewPCG(1, 0)), day, 20, 5)
-	b.AddWindow(day, window, proxied)
+	addWindow(b, day, window)
 	c := (&Catalog{}).With(must(store.Write(b))).SealedTo(day + Day) // A replay jumps a day ahead.
 
 	c = rollUp(store, c.Expire(0, day+Day, 1<<30)).Expire(0, day+Day, 1<<30)

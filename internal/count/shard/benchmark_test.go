@@ -204,7 +204,7 @@ func BenchmarkSealAMinute(b *testing.B) {
 	k.play(r, history.Minute, 0, 0)
 	var file history.File
 	for b.Loop() {
-		file = must(r.seal(history.Span{Start: day, Length: history.Minute}, r.state.Load().live))
+		file = must(r.seal(history.Span{Start: day, Length: history.Minute}, r.state.Load().live, nil)).File
 	}
 	b.ReportMetric(float64(file.Bytes), "file-bytes")
 }
@@ -371,13 +371,11 @@ func BenchmarkFileSizes(b *testing.B) {
 // build draws a minute window by window. A roll-up gets its first three and last three
 // windows that way, so that rare hops start late and end early, and the rest at once.
 func (k *kestrel) build(r *testReplica, span history.Span) *history.Builder {
-	builder := history.NewBuilder(span)
+	builder := history.NewBuilder(span, 0)
 	evidence := collapse.NewEvidence([]hop.Key{hop.NewKey(proxy, plain(popular+1), 0)})
-	var sum collapse.Sum
 	add := func(w, windows hop.Window) {
-		sum.Reset()
-		sum.AddHops(w, collapse.HopsOf(k.rows(float64(windows))), r.forwarding(w, evidence), collapse.Everything)
-		builder.AddWindow(w, sum.Table, evidence)
+		builder.Sum.AddHops(w, collapse.HopsOf(k.rows(float64(windows))), r.forwarding(w, evidence), collapse.Everything)
+		builder.EndWindow(w, evidence)
 	}
 	for i := range history.Minute / 2 {
 		add(span.Start+i, 1)

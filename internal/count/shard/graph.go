@@ -184,9 +184,9 @@ func (s *scratch) links(c counted) []Link {
 		func(path *collapse.Path, _ hop.Party) uint64 { return uint64(path.Callee) })
 	links := make([]Link, len(order))
 	for i, o := range order {
-		row := &c.Rows[o.row]
+		row := &c.Rows[o.Row]
 		edge := edgeOf(&c.Paths[row.Path], row.Caller)
-		edge.Counts = c.counts(o.row)
+		edge.Counts = c.counts(o.Row)
 		links[i] = linkOf(&edge)
 	}
 	return links

@@ -88,7 +88,8 @@ func (m *Machine) keep() {
 	sealable := next.End()+history.Minute <= final || next.End() <= final && m.ticks%turns == m.config.Shard%turns
 	if span, ok := catalog.NextRollUp(); ok && (!sealable || len(m.repairing) == 0) {
 		if m.mayBuild(int(catalog.PartBytes(span) / fileRowBytes)) {
-			m.write(s, func() (history.File, error) { return m.store.RollUp(catalog, span) }, (*history.Catalog).With)
+			runJob(m, s, func() (history.File, error) { return m.store.RollUp(catalog, span) },
+				func(file history.File) { s.setCatalog(s.catalog.With(file)) })
 		}
 	} else if sealable {
 		// A replay can outrun sealing. Minutes that would expire at once then get no files.
@@ -102,10 +103,20 @@ func (m *Machine) keep() {
 		s.mu.Lock()
 		windows := s.live.in(next.Start, next.End()).pin()
 		s.mu.Unlock()
-		m.write(s, func() (history.File, error) {
+		// The minute's rows are at hand, so keepLastSeen need not read them back. A shard
+		// that is behind leaves that to it, to be done once.
+		seen := s.seen.sealed
+		if seen.to != next.Start || next.Start < catalog.Fine || next.Length != history.Minute || next.End()+history.Minute <= final {
+			seen = nil
+		}
+		runJob(m, s, func() (sealed, error) {
 			defer windows.release()
-			return m.seal(next, windows)
-		}, add)
+			return m.seal(next, windows, seen)
+		}, func(done sealed) {
+			if s.setCatalog(add(s.catalog, done.File)); done.seen != nil {
+				s.setSeen(lastSeens{sealed: done.seen})
+			}
+		})
 	} else if len(m.repairing) == 0 {
 		m.keepLastSeen(s, view, marks)
 	}
@@ -134,11 +145,6 @@ func (m *Machine) endTurn() {
 	}
 }
 
-// write runs a job that writes a file, and adds that file to s's catalog.
-func (m *Machine) write(s *state, job func() (history.File, error), add func(*history.Catalog, history.File) *history.Catalog) {
-	runJob(m, s, job, func(file history.File) { s.setCatalog(add(s.catalog, file)) })
-}
-
 // runJob runs job on the files lane, and takes its result unless s is gone by then.
 func runJob[T any](m *Machine, s *state, job func() (T, error), take func(T)) {
 	m.busy = true
@@ -160,25 +166,37 @@ func runJob[T any](m *Machine, s *state, job func() (T, error), take func(T)) {
 	})
 }
 
-// seal collapses the final windows of a span, and writes their file.
-func (m *Machine) seal(span history.Span, windows piles) (history.File, error) {
-	b := history.NewBuilder(span)
-	var (
-		sum     collapse.Sum
-		counted history.Totals
-	)
+type sealed struct {
+	history.File
+	seen *lastSeen
+}
+
+// seal collapses the final windows of a span, and writes their file. It takes seen, unless that
+// is nil, on to the span's end.
+func (m *Machine) seal(span history.Span, windows piles, seen *lastSeen) (sealed, error) {
+	rows := 0
+	for i := range windows {
+		rows = max(rows, windows[i:i+1].length())
+	}
+	b := history.NewBuilder(span, rows+rows/8) // The windows have mostly the same hops.
+	var counted history.Totals
 	for _, p := range windows {
-		sum.Reset()
-		if err := addPile(&sum, p, m.forwarding(p.window, p.evidence), collapse.Everything); err != nil {
-			return history.File{}, err
+		if err := addPile(&b.Sum, p, m.forwarding(p.window, p.evidence), collapse.Everything); err != nil {
+			return sealed{}, err
 		}
-		b.AddWindow(p.window, sum.Table, p.evidence)
+		b.EndWindow(p.window, p.evidence)
 		counted.Add(p.totals)
 	}
 	if b.Totals() != counted {
 		panic(fmt.Sprintf("BUG: the edges and relays of %s sum to %+v, and its hops to %+v", span.Name(), b.Totals(), counted))
 	}
-	return m.store.Write(b)
+	if seen != nil {
+		s := scratches.Get().(*scratch)
+		seen = seen.withSealed(b.Sum.Table, span.End(), s)
+		scratches.Put(s)
+	}
+	file, err := m.store.Write(b)
+	return sealed{file, seen}, err
 }
 
 // sweep discards the files that have expired. Any other that the catalog lacks was

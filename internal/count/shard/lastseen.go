@@ -146,19 +146,24 @@ func horizon(to hop.Window) hop.Window { return history.Floor(to-lastSeenFor, hi
 
 // withFiles returns l brought up to all that the catalog has sealed.
 func (l *lastSeen) withFiles(store *history.Store, c *history.Catalog) (*lastSeen, error) {
-	next := lastSeen{from: horizon(c.Sealed), to: c.Sealed, sealed: c.Sealed, settled: c.Sealed}
-	from := max(next.from, l.to)
+	from := max(horizon(c.Sealed), l.to)
 	if from < c.Fine {
 		from = history.Floor(from, history.Hour)
 	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	s.piece.Reset()
-	if _, err := store.Sum(&s.piece, c, collapse.AllEdges, from, next.to); err != nil {
+	if _, err := store.Sum(&s.piece, c, collapse.AllEdges, from, c.Sealed); err != nil {
 		return nil, err
 	}
-	next.fill(l, s, true)
-	return &next, nil
+	return l.withSealed(s.piece.Table, c.Sealed, s), nil
+}
+
+// withSealed returns l with the rows of the sealed windows from its end up to another.
+func (l *lastSeen) withSealed(rows collapse.Table, to hop.Window, s *scratch) *lastSeen {
+	next := lastSeen{from: horizon(to), to: to, sealed: to, settled: to}
+	next.fill(l, rows, s, true)
+	return &next
 }
 
 // withPiles returns next, with the sightings of l and of the reading's piles from first on.
@@ -174,15 +179,15 @@ func (l *lastSeen) withPiles(r *reading, next lastSeen, first hop.Window) (*last
 		if err := r.addPiles(&r.piece, part, collapse.AllEdges); err != nil {
 			return nil, err
 		}
-		next.fill(l, r.scratch, i == 0)
+		next.fill(l, r.piece.Table, r.scratch, i == 0)
 		l = new(next)
 	}
 	return l, nil
 }
 
-// fill gives l the sightings of older, and those of the later windows in s.piece.
-func (l *lastSeen) fill(older *lastSeen, s *scratch, settled bool) {
-	added, open := s.sightings(s.piece.Table, settled), new(digest)
+// fill gives l the sightings of older, and those of the later windows in rows.
+func (l *lastSeen) fill(older *lastSeen, rows collapse.Table, s *scratch, settled bool) {
+	added, open := s.sightings(rows, settled), new(digest)
 	if !settled {
 		added, open = open, added
 	}
@@ -191,7 +196,7 @@ func (l *lastSeen) fill(older *lastSeen, s *scratch, settled bool) {
 	l.passed = map[hop.ServiceID]hop.Window{}
 	maps.Copy(l.passed, older.passed)
 	maps.DeleteFunc(l.passed, func(_ hop.ServiceID, last hop.Window) bool { return last < l.from })
-	for _, path := range s.piece.Paths {
+	for _, path := range rows.Paths {
 		for i := range path.Via.Len() {
 			l.passed[path.Via.At(i)] = l.to - 1
 		}

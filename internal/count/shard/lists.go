@@ -51,9 +51,9 @@ func (r *reading) edges(c counted, pick picker) []Edge {
 	edges := make([]Edge, 0, len(order))
 	first := 0 // The first edge of the last pair.
 	for _, o := range order {
-		row := &c.Rows[o.row]
+		row := &c.Rows[o.Row]
 		edge := edgeOf(&c.Paths[row.Path], row.Caller)
-		edge.Counts = c.counts(o.row)
+		edge.Counts = c.counts(o.Row)
 		if len(edges) == 0 || edges[first].Pair != edge.Pair {
 			first, edges = len(edges), append(edges, edge)
 		} else if at, ok := slices.BinarySearchFunc(edges[first:], edge, compareEdges); ok {
@@ -71,9 +71,9 @@ func (r *reading) hops(c counted, pick picker, byWay bool) []Hop {
 	order := r.sorted(c.Table, pick, hopKey)
 	hops := make([]Hop, 0, len(order))
 	for _, o := range order {
-		h := Hop{Key: hop.Key(o.key), Counts: c.counts(o.row)}
+		h := Hop{Key: hop.Key(o.Key), Counts: c.counts(o.Row)}
 		if byWay {
-			edge := edgeOf(&c.Paths[c.Rows[o.row].Path], h.Key.Caller())
+			edge := edgeOf(&c.Paths[c.Rows[o.Row].Path], h.Key.Caller())
 			h.Via, h.Unresolved = edge.Via, edge.Unresolved
 		}
 		hops = append(hops, h)
@@ -96,51 +96,17 @@ func compareHops(a, b Hop) int {
 	return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Via, b.Via), collapse.CompareFlags(a.Unresolved, b.Unresolved))
 }
 
-// An ordered is a row's place in a table, with the key that it is sorted by.
-type ordered struct {
-	key uint64
-	row int
-}
+type ordered = bulk.Keyed
 
-// radixSortFrom is the length at which passes over 256 buckets beat comparing.
-const radixSortFrom = 48
-
-// sorted returns the picked rows in the order of key. The result is good until the
-// next call. Keys differ in only two to five of their bytes, so a radix sort that
-// skips the rest is several times quicker than comparing.
+// sorted returns the picked rows in the order of key. The result is good until the next call.
 func (s *scratch) sorted(t collapse.Table, pick picker, key func(*collapse.Path, hop.Party) uint64) []ordered {
 	s.order = s.order[:0]
-	var differs uint64
 	for n := range t.Rows {
 		row := &t.Rows[n]
 		if path := &t.Paths[row.Path]; pick(path, row.Caller) {
-			s.order = append(bulk.Grow(s.order, 1), ordered{key(path, row.Caller), n})
-			differs |= s.order[0].key ^ s.order[len(s.order)-1].key
+			s.order = append(bulk.Grow(s.order, 1), ordered{Key: key(path, row.Caller), Row: n})
 		}
 	}
-	if len(s.order) < radixSortFrom {
-		slices.SortFunc(s.order, func(a, b ordered) int { return cmp.Compare(a.key, b.key) })
-		return s.order
-	}
-	s.spare = bulk.Grow(s.spare[:0], len(s.order))[:len(s.order)]
-	for shift := 0; shift < 64; shift += 8 {
-		if byte(differs>>shift) == 0 {
-			continue
-		}
-		var next [256]int
-		for _, o := range s.order {
-			next[byte(o.key>>shift)]++
-		}
-		at := 0
-		for b, n := range next {
-			next[b], at = at, at+n
-		}
-		for _, o := range s.order {
-			b := byte(o.key >> shift)
-			s.spare[next[b]] = o
-			next[b]++
-		}
-		s.order, s.spare = s.spare, s.order
-	}
+	s.order, s.spare = bulk.Sort(s.order, s.spare)
 	return s.order
 }

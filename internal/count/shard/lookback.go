@@ -138,8 +138,8 @@ func (s *scratch) sightings(t collapse.Table, settled bool) *digest {
 		order := s.sorted(t, func(_ *collapse.Path, caller hop.Party) bool { return caller.Middlebox() == relays }, pairKey)
 		seen := make([]Sighting, 0, len(order))
 		for _, o := range order {
-			row := &t.Rows[o.row]
-			seen = appendSighting(seen, Sighting{Pair(o.key), t.Paths[row.Path].Via, row.Last, settled})
+			row := &t.Rows[o.Row]
+			seen = appendSighting(seen, Sighting{Pair(o.Key), t.Paths[row.Path].Via, row.Last, settled})
 		}
 		return seen
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -60,6 +61,7 @@ func (r *reading) newRanking(q Question, parties *partySet) *ranking {
 
 // addAll adds the sum of two lists, with hops that it has not had.
 func (k *ranking) addAll(final, provisional collapse.Hops) {
+	k.first = bulk.Grow(k.first, min(max(final.Len(), provisional.Len()), k.limit))
 	i := 0
 	for j, key := range provisional.Keys {
 		for ; i < final.Len() && final.Keys[i] < key; i++ {
@@ -135,7 +137,7 @@ func (k *ranking) cut() {
 // list ends the ranking, and returns the hops that it has kept, by key.
 func (k *ranking) list() []Hop {
 	k.cut()
-	hops := k.exempt
+	hops := bulk.Grow(k.exempt, len(k.first))
 	for i := range k.first {
 		hops = append(hops, k.first[i].listed())
 	}
