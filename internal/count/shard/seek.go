@@ -13,7 +13,7 @@ import (
 // that are a few keys apart.
 func seek(places []uint32, keys []hop.Key, at int, rows []hop.Row) int {
 	const near = 8
-	done := seekVectors(places, keys, at, rows)
+	done := seekVectors(places, keys, at&^7, rows)
 	if done > 0 {
 		at = int(places[done-1])
 	}
