@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"math/bits"
 
 	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -30,8 +29,8 @@ const (
 	// A change is sparse if the index has sparseFrom entries for each of its rows. Short of that,
 	// walking along them beats searching, since the processor fetches them ahead.
 	sparseFrom = 128
-	// lockstep is how many searches run side by side.
-	lockstep = 16
+	// runRows is how many changes wait for memory together.
+	runRows = 32
 	// Short of gapsEach zeros for each new row, most rows must move anyway, and looking for
 	// gaps would only add to that.
 	gapsEach = 3
@@ -66,12 +65,12 @@ func (t *tally) extendIndex() {
 func (m *merger) update(t *tally, delta []hop.Row) {
 	m.inserts = m.inserts[:0]
 	keys, dense, sparse := t.rows.Keys, len(delta) > len(t.index), len(delta)*sparseFrom < len(t.index)
-	var ring [4][lockstep]uint32
+	var ring [4][runRows]uint32
 	run := func(i int) ([]hop.Row, []uint32) {
-		rows := delta[min(len(delta), max(0, i*lockstep)):min(len(delta), max(0, (i+1)*lockstep))]
+		rows := delta[min(len(delta), max(0, i*runRows)):min(len(delta), max(0, (i+1)*runRows))]
 		return rows, ring[i&3][:len(rows)]
 	}
-	for i, at := 0, 0; (i-2)*lockstep < len(delta); i++ {
+	for i, at := 0, 0; (i-2)*runRows < len(delta); i++ {
 		if rows, places := run(i); !dense {
 			if sparse {
 				locate(places, t.index, rows)
@@ -181,15 +180,20 @@ func (m *merger) fillGaps(rows collapse.Hops, inserts []insert) {
 	}
 }
 
-// thinZeros copies rows to the start of dst, which may be the same, and returns them with their
-// number of zeros. It keeps an even spread of those as gaps, up to one for every gapShare other
-// rows. It takes no branch, which a correction's scattered zeros would keep mispredicting.
-func thinZeros(dst, rows collapse.Hops, zeros int) (collapse.Hops, int) {
-	others, kept := rows.Len()-zeros, 0
-	skipped := int64(1)<<bits.Len(uint(zeros*gapShare/(others+1))) - 1
+// spaced returns the rows that have flows, with a zero after every gapEvery or so of them. It is
+// given the number of zeros, and returns the same for the result.
+func spaced(rows collapse.Hops, zeros int) (_ collapse.Hops, gaps int) {
+	n := rows.Len() - zeros
+	room := n + n/zeroShare + 2
+	keys, counts, kept, due := make([]hop.Key, room), make([]hop.Count, room), 0, gapEvery
 	for i, c := range rows.Counts {
-		dst.Keys[kept], dst.Counts[kept] = rows.Keys[i], c
-		kept += 1 - isZero(c.Flows)&^isZero(int64(i+1)&skipped)
+		k := rows.Keys[i]
+		keys[kept], counts[kept] = k, c
+		kept += 1 - isZero(c.Flows) // A branch on a correction's scattered zeros would keep mispredicting.
+		// The gap is a hop that hardly ever has flows: that of the same caller as a proxy.
+		if kept >= due && k.Caller().Role() == hop.Plain && i+1 < rows.Len() && k+1 < rows.Keys[i+1] {
+			keys[kept], kept, due, gaps = k+1, kept+1, kept+1+gapEvery, gaps+1
+		}
 	}
-	return dst.Slice(0, kept), kept - others
+	return collapse.Hops{Keys: keys[:kept], Counts: counts[:kept]}, gaps
 }

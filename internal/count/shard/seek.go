@@ -6,6 +6,9 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
+// lockstep is how many of a reading's searches run side by side.
+const lockstep = 16
+
 // These find, for each of some sorted rows, how many of the sorted keys are below its own. They
 // count where they could branch, since which way a search goes can't be predicted.
 
