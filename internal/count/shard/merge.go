@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"math/bits"
 
 	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -180,20 +181,15 @@ func (m *merger) fillGaps(rows collapse.Hops, inserts []insert) {
 	}
 }
 
-// spaced returns the rows that have flows, with a zero after every gapEvery or so of them. It is
-// given the number of zeros, and returns the same for the result.
-func spaced(rows collapse.Hops, zeros int) (_ collapse.Hops, gaps int) {
-	n := rows.Len() - zeros
-	room := n + n/zeroShare + 2
-	keys, counts, kept, due := make([]hop.Key, room), make([]hop.Count, room), 0, gapEvery
+// thinZeros copies rows to the start of dst, which may be the same, and returns them with their
+// number of zeros. It keeps an even spread of those as gaps, up to one for every gapShare other
+// rows. It takes no branch, which a correction's scattered zeros would keep mispredicting.
+func thinZeros(dst, rows collapse.Hops, zeros int) (collapse.Hops, int) {
+	others, kept := rows.Len()-zeros, 0
+	skipped := int64(1)<<bits.Len(uint(zeros*gapShare/(others+1))) - 1
 	for i, c := range rows.Counts {
-		k := rows.Keys[i]
-		keys[kept], counts[kept] = k, c
-		kept += 1 - isZero(c.Flows) // A branch on a correction's scattered zeros would keep mispredicting.
-		// The gap is a hop that hardly ever has flows: that of the same caller as a proxy.
-		if kept >= due && k.Caller().Role() == hop.Plain && i+1 < rows.Len() && k+1 < rows.Keys[i+1] {
-			keys[kept], kept, due, gaps = k+1, kept+1, kept+1+gapEvery, gaps+1
-		}
+		dst.Keys[kept], dst.Counts[kept] = rows.Keys[i], c
+		kept += 1 - isZero(c.Flows)&^isZero(int64(i+1)&skipped)
 	}
-	return collapse.Hops{Keys: keys[:kept], Counts: counts[:kept]}, gaps
+	return dst.Slice(0, kept), kept - others
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -12,27 +13,20 @@ const lockstep = 16
 // These find, for each of some sorted rows, how many of the sorted keys are below its own. They
 // count where they could branch, since which way a search goes can't be predicted.
 
-// seek walks along the keys from a place, and returns the last that it found. It is for rows
-// that are a few keys apart.
+// seek walks along the keys from a place, and returns where to go on from. It is for rows that are
+// a few keys apart. It goes a block at a time, so that no row waits for the place of the one before.
 func seek(places []uint32, keys []hop.Key, at int, rows []hop.Row) int {
-	const near = 8
-	done := seekVectors(places, keys, at&^7, rows)
+	done := seekVectors(places, keys, at&^7, rows) // From the start of a cache line.
 	if done > 0 {
 		at = int(places[done-1])
 	}
 	for i := done; i < len(rows); i++ {
-		k := rows[i].Key
-		for at+near <= len(keys) && keys[at+near-1] < k {
-			at += near
-		}
-		if at+near <= len(keys) {
-			at += belowOf4(keys[at:], k) + belowOf4(keys[at+4:], k)
-		}
-		for at < len(keys) && keys[at] < k {
-			at++
+		for at+blockKeys <= len(keys) && keys[at+blockKeys-1] < rows[i].Key {
+			at += blockKeys
 		}
 		places[i] = uint32(at)
 	}
+	refine(places[done:], keys, rows[done:])
 	return at
 }
 
@@ -47,21 +41,18 @@ func locate(places []uint32, keys []hop.Key, rows []hop.Row) {
 	}
 }
 
-// refine is given the start of the block that each place is in.
+// refine is given a place that is less than a block before each.
 func refine(places []uint32, keys []hop.Key, rows []hop.Row) {
 	for i, start := range places {
 		k, block := rows[i].Key, keys[start:]
 		if len(block) < blockKeys {
-			seek(places[i:], keys, int(start), rows[i:])
-			return
+			at, _ := slices.BinarySearch(block, k)
+			places[i] += uint32(at)
+			continue
 		}
 		at := 4 * (below(block[3], k) + below(block[7], k) + below(block[11], k))
-		places[i] = start + uint32(at+belowOf4(block[at:], k))
+		places[i] += uint32(at + below(block[at+2], k) + below(block[at+1], k) + below(block[at], k))
 	}
-}
-
-func belowOf4(keys []hop.Key, k hop.Key) int {
-	return below(keys[3], k) + below(keys[2], k) + below(keys[1], k) + below(keys[0], k)
 }
 
 // below is 1 if a is less than b, and otherwise 0.

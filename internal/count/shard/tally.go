@@ -18,8 +18,8 @@ const (
 	// zeroShare bounds the rows that corrections have emptied at one in so many. Dropping
 	// them at once would take another pass with each merge.
 	zeroShare = 8
-	// They are replaced by one after every gapEvery rows, so that a new row moves few others.
-	gapEvery = 32
+	// One zero for every gapShare rows is kept even then, so that a new row moves few others.
+	gapShare = 16
 	// A window is seeded once it has one row for every seedShare of the window before, unless
 	// those are over maxSeeds. Such windows are mostly ghosts, and their changes wait anyway.
 	seedShare = 32
@@ -102,8 +102,11 @@ func (t *tally) add(change []hop.Row, m *merger) {
 	t.sharing = nil
 	m.merge(t, change)
 	if !t.seeded && t.emptied*zeroShare > t.rows.Len() {
-		t.rows, t.emptied = spaced(t.rows, t.emptied)
-		t.index = nil
+		t.rows, t.emptied = thinZeros(t.rows, t.rows, t.emptied)
+		t.index = t.index[:0]
+	}
+	if cap(t.rows.Counts) > 2*t.rows.Len()+mergeShare { // Ghosts can be nine rows in ten.
+		t.rows = t.rows.Clone(0)
 	}
 }
 
@@ -118,7 +121,9 @@ func (t *tally) wantsSeeds(before *tally, change int) bool {
 // again and find their rows, and the others are gaps for the hops that are new.
 func (t *tally) seed(before *tally, m *merger) {
 	m.gathered = append(amends{t.rows}, t.amends...).in(collapse.AllKeys).AppendRows(m.gathered[:0])
-	rows, _ := spaced(before.rows, before.emptied)
+	n := before.rows.Len()
+	room := collapse.Hops{Keys: make([]hop.Key, n, n+n/zeroShare), Counts: make([]hop.Count, n, n+n/zeroShare)}
+	rows, _ := thinZeros(room, before.rows, before.emptied)
 	clear(rows.Counts)
 	t.release()
 	*t = tally{rows: rows, emptied: rows.Len(), seeded: true}
