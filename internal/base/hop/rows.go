@@ -69,8 +69,12 @@ func ReadRows(r *packed.Reader, dst []Row) []Row {
 }
 
 // joinRows undoes splitRows, and returns how many keys are above the one before.
-func joinRows(rows []Row, last Key, keys *[keyColumns]packed.Column, counts *CountColumns) (risen int) {
-	for i := range keys[0][:len(rows)] {
+func joinRows(rows []Row, last Key, keys *[keyColumns]packed.Column, counts *CountColumns) int {
+	done, risen := joinVectors(rows, last, keys, counts)
+	if done > 0 {
+		last = rows[done-1].Key
+	}
+	for i := done; i < len(rows); i++ {
 		rise := rotate(keys[0][i], doorBits-entranceBits, doorBits)
 		kept := Key(ifZero(rise)) | ^Key(1<<partyBits-1)
 		key := last&kept + Key(rise<<partyBits+rotate(keys[1][i], partyBits-roleBits, partyBits))

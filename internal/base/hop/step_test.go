@@ -45,6 +45,21 @@ func TestChangesOfAnySizeAndSpacingSurviveEncoding(t *testing.T) {
 	}
 }
 
+func TestARepeatedKeyIsRefusedAtAnyPlace(t *testing.T) {
+	for repeated := 1; repeated < 11; repeated++ {
+		rows := make([]Row, 11)
+		for i := range rows {
+			rows[i] = Row{1<<63 - 5 + Key(i), Count{Flows: 1}}
+		}
+		step := Step{Deltas: []Delta{{Rows: rows}}}
+		sound := new(Step).Decode(step.Append(nil))
+		rows[repeated].Key--
+		if err := new(Step).Decode(step.Append(nil)); sound != nil || err == nil {
+			t.Errorf("rising keys gave %v, and a repeat at place %d gave %v", sound, repeated, err)
+		}
+	}
+}
+
 func TestAStepThatIsCutShortIsRefused(t *testing.T) {
 	data := sample.Append(nil)
 	for n := range data {

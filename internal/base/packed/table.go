@@ -80,24 +80,30 @@ const hasOutliers = 0x80
 const narrowWidth = MaxWidth / 4
 
 func appendColumn(dst []byte, column *Column, n int) []byte {
+	clear(column[n:min(n+7, ChunkRows)]) // The values are taken in fours and eights.
 	var all uint64
-	for _, v := range column[:n] {
-		all |= v
+	for i := 0; i < n; i += 4 {
+		v := (*[4]uint64)(column[i%ChunkRows&^3:])
+		all |= v[0] | v[1] | v[2] | v[3]
 	}
 	if all == 0 {
 		return append(dst, 0)
 	}
-	width := bestWidth(column[:n], bits.Len64(all))
+	width := bestWidth(column[:n])
 	if all>>width == 0 {
 		return appendBits(append(dst, byte(width)), column, n, width)
 	}
 	dst = appendBits(append(dst, byte(width)|hasOutliers), column, n, width)
-	var places [ChunkRows]byte
-	outliers, limit := uint64(0), uint64(1)<<width-1
-	for i, v := range column[:n] {
-		places[outliers%ChunkRows] = byte(i)
-		_, wider := bits.Sub64(limit, v, 0)
-		outliers += wider
+	var (
+		marks    [ChunkRows / 64]uint64
+		places   [ChunkRows]byte
+		outliers uint
+	)
+	markWider(&marks, column, n, width)
+	for i, word := range marks {
+		for ; word != 0; word, outliers = word&(word-1), outliers+1 {
+			places[outliers%ChunkRows] = byte(64*i + bits.TrailingZeros64(word))
+		}
 	}
 	dst = append(append(dst, byte(outliers)), places[:outliers]...)
 	for _, i := range places[:outliers] {
@@ -106,17 +112,28 @@ func appendColumn(dst []byte, column *Column, n int) []byte {
 	return dst
 }
 
+// markWider sets a bit for each value that is wider than width.
+func markWider(marks *[ChunkRows / 64]uint64, column *Column, n int, width uint) {
+	if hasVectors {
+		markVectors(marks, column, n, width)
+		return
+	}
+	for i, v := range column[:n] {
+		marks[i/64] |= min(v>>width, 1) << (i % 64)
+	}
+}
+
 // bestWidth returns the width at which a column is shortest, judging by 32 or so of its values.
-func bestWidth(values []uint64, widest int) (width uint) {
+func bestWidth(values []uint64) (width uint) {
 	var lengths [65]uint8
-	sampled := 0
+	sampled, all := 0, uint64(0)
 	for i, stride := 0, max(1, len(values)/32); i < len(values); i += stride {
 		lengths[bits.Len64(values[i])]++
-		sampled++
+		sampled, all = sampled+1, all|values[i]
 	}
 	var varintBytes [64 + 7 + 1]uint16 // What the outliers' high bits take, by width.
 	wider, least := uint16(0), math.MaxInt
-	for w := widest; w >= 0; w-- {
+	for w := bits.Len64(all); w >= 0; w-- {
 		varintBytes[w] = wider + varintBytes[w+7]
 		if size := sampled*w + 8*int(wider+varintBytes[w]); w <= MaxWidth && size < least {
 			width, least = uint(w), size
@@ -126,7 +143,7 @@ func bestWidth(values []uint64, widest int) (width uint) {
 	return width
 }
 
-// appendBits appends the low bits of a column's first n values. It overwrites the rest.
+// appendBits appends the low bits of a column's first n values. The rest must be zero.
 func appendBits(dst []byte, column *Column, n int, width uint) []byte {
 	w := BitWriter{Bytes: dst}
 	if width == 0 || width > narrowWidth {
@@ -134,14 +151,22 @@ func appendBits(dst []byte, column *Column, n int, width uint) []byte {
 		return w.Bytes
 	}
 	var words [ChunkRows / 4]uint64
-	clear(column[n:min(n+3, ChunkRows)])
+	packNarrow(&words, column, n, width)
+	w.Write(4*width, words[:(n+3)/4]...)
+	return w.Bytes[:len(dst)+(n*int(width)+7)/8]
+}
+
+// packNarrow puts the low bits of each four values in a word.
+func packNarrow(words *[ChunkRows / 4]uint64, column *Column, n int, width uint) {
+	if hasVectors {
+		packVectors(words, column, n, width)
+		return
+	}
 	mask, shift := uint64(1)<<width-1, width&63
 	for i := range words[:(n+3)/4] {
 		v := (*[4]uint64)(column[4*i:])
 		words[i] = ((v[3]&mask<<shift|v[2]&mask)<<shift|v[1]&mask)<<shift | v[0]&mask
 	}
-	w.Write(4*width, words[:(n+3)/4]...)
-	return w.Bytes[:len(dst)+(n*int(width)+7)/8]
 }
 
 func (r *Reader) column(column *Column, n int) {
@@ -151,7 +176,7 @@ func (r *Reader) column(column *Column, n int) {
 	switch {
 	case r.Failed || width > MaxWidth:
 		r.Fail()
-	case width == 0 || width > narrowWidth || len(data) < n*int(width)/8+8:
+	case width == 0 || width > narrowWidth || len(data) < n*int(width)/8+16:
 		ReadBits(column[:n], data, 0, width)
 	default:
 		readNarrow(column, n, data, width)
@@ -173,8 +198,12 @@ func (r *Reader) column(column *Column, n int) {
 	r.Rest = rest
 }
 
-// readNarrow is ReadBits for four values at a time. Data must go on for a word after them.
+// readNarrow is ReadBits for four values at a time. Data must go on for two words after them.
 func readNarrow(column *Column, n int, data []byte, width uint) {
+	if hasVectors {
+		unpackVectors(column, n, &data[0], width)
+		return
+	}
 	mask, shift := uint64(1)<<width-1, width&63
 	for i := uint(0); i < uint(n); i += 4 {
 		at := i * width

@@ -59,6 +59,21 @@ func TestTablesOfAnyWidthsSurviveAndNoCutOneIsTaken(t *testing.T) {
 	}
 }
 
+// Replicas on any processor must write the same files.
+func TestVectorsChangeNoByte(t *testing.T) {
+	had, random := hasVectors, rand.New(rand.NewPCG(1, 3))
+	defer func() { hasVectors = had }()
+	for range 2000 {
+		rows := randomTriples(random)
+		hasVectors = had
+		data := appendTriples(rows, 3)
+		hasVectors = false
+		if got, _ := readTriples(data, 3); !slices.Equal(got, rows) || !slices.Equal(appendTriples(rows, 3), data) {
+			t.Fatalf("%v is coded otherwise without vectors", rows)
+		}
+	}
+}
+
 func TestANewColumnIsZeroInOldTablesAndAnUnknownOneIsRefused(t *testing.T) {
 	rows := []triple{{1, 2, 3}}
 	if _, ok := readTriples(appendTriples(rows, 3), 2); ok {
