@@ -135,11 +135,8 @@ func (s *state) addLocked(w hop.Window, late, move bool, change counts) error {
 		p.countStamp = s.stamp
 	}
 	s.resident -= p.weight()
-	if !late && !move && at > 0 && p.spilled == nil {
-		if before := s.live[at-1]; before.window == w-1 && p.wantsSeeds(&before.tally, len(change.rows)) {
-			p.seed(&before.tally, &s.merger)
-			before.seeded = false
-		}
+	if !late && !move && at > 0 && s.live[at-1].window == w-1 && p.spilled == nil {
+		p.follow(&s.live[at-1].tally, len(change.rows), &s.merger)
 	}
 	err := p.add(change, &s.merger)
 	s.resident += p.weight()

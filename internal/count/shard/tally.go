@@ -110,11 +110,16 @@ func (t *tally) add(change []hop.Row, m *merger) {
 	}
 }
 
-// wantsSeeds reports whether a count of so many rows makes t large enough to be seeded from the
-// window before it. That holds once in a window's life, and never for one with a trickle of flows.
-func (t *tally) wantsSeeds(before *tally, change int) bool {
-	seeds := before.rows.Len() - before.emptied
-	return seeds <= maxSeeds && t.length()*seedShare < seeds && seeds <= (t.length()+change)*seedShare
+// follow is told of a count of so many rows for t, before that is added. When t first has a share
+// of the rows of the window before, which one with a trickle of flows never does, it takes over
+// from that as the one that is seeded. One that comes nearly whole needs no seeds.
+func (t *tally) follow(before *tally, change int, m *merger) {
+	seeds, had := before.rows.Len()-before.emptied, t.length()
+	if had*seedShare < seeds && seeds <= (had+change)*seedShare {
+		if before.seeded = false; 2*change < seeds && seeds <= maxSeeds {
+			t.seed(before, m)
+		}
+	}
 }
 
 // seed gives t a zero for each hop that has flows in the window before. Most of those will come
