@@ -56,10 +56,15 @@ To try rules quickly, a throwaway harness fed the simulated fleet to three joine
 | Most flows are strays | 43, 2, 3, 2 | 94.1% |
 | **And the usual flows for each stray fell abruptly, by four times and eight samples** (53dc765) | 0, 0, 0, 0 | 90.4% |
 
-The ghosts that are lost had been found by the same luck. Two other things were set aside:
+The ghosts that are lost had been found by the same luck. A limit on the share of suspects would not do: a heavy redeploy has 13% (seed 8), and seeds 11 and 16 went wrong with under 4%.
 
-- **A limit on the share of suspects.** A heavy redeploy has 13% (seed 8), and seeds 11 and 16 went wrong with under 4%.
-- **Less trust for an address of a large service with varied strays.** Seeds 4 and 6 call 1.2 and 1.4 ghosts in 1,000 real in the harness, where a new tenant shares the old one's busiest call. That brought them to 0.8 and 1.3, and was not kept.
+The opposite error showed on seeds 4 and 6, where a new tenant shares the old one's busiest call, and so keeps 99% of its flows usual.
+
+| Rule | Ghosts in 1,000 called real, on seeds 4 and 6 |
+|---|---|
+| Neither | 1.2, 1.4 |
+| Less trust for an address of a large service with varied strays | 0.8, 1.3 |
+| **No trust for one with varied strays whose flows have grown four times under one lease** | 0, 0.2 |
 
 Two more faults came to light. A source's first listing counted as a short lease, so every recycled address was restless, and no new caller through a redeployed gateway was found real: 269 of 300 became 299 (26a701c). And a replay could learn the usual hops from its first second's flows: 5 of 40 replays found too few new callers, and then none of 40 (de2bbe3).
 

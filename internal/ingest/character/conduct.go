@@ -19,6 +19,8 @@ const (
 	// A change is abrupt if the usual flows for each stray fall abruptFall times below those of the
 	// priorIntervals before, and missingSamples further.
 	priorIntervals, abruptFall, missingSamples = 4, 4, 8
+	// An address has surged if its usual flows have grown surge times.
+	surge = 4
 
 	// conductIntervals, or 17 s, after a flow show who held its addresses.
 	conductIntervals = 8
@@ -138,6 +140,26 @@ func (j *Judge) abrupt(id tenantID, at interval, after sums) bool {
 		before.add(j.get(id, at-1-i))
 	}
 	return before.variety < minVariety || after.strays*before.usual >= before.strays*(missingSamples*j.usual.Every+abruptFall*after.usual)
+}
+
+// surged reports whether a tenant with varied strays from an interval on had far fewer flows at some
+// time before. A new tenant that shares the old one's busiest call shows no other sign.
+func (j *Judge) surged(id tenantID, at interval) bool {
+	now := j.conduct(id, at)
+	if now.variety <= minVariety {
+		return false
+	}
+	usual, watched := 0, 0
+	for i := at - 1; i >= max(1, j.first) && j.totals[i%keptIntervals].at == i; i-- {
+		if usual, watched = usual+int(j.get(id, i).usual), watched+1; watched%priorIntervals != 0 {
+			continue
+		}
+		if surge*(usual+j.usual.Every)*int(max(1, min(j.latest-at, conductIntervals))) < now.usual*priorIntervals {
+			return true
+		}
+		usual = 0
+	}
+	return false
 }
 
 // conduct sums a tenant's counts from an interval on. The usual flows of the first may

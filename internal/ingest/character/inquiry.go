@@ -170,10 +170,10 @@ func (j *Judge) doubt(witnesses []witness, trust func(tenantID, interval) int) (
 	return total
 }
 
-// trustByLeases is trust, unless the lease table tells against it. That costs more to read.
+// trustByLeases is trust, unless the lease table or the tenant's past tells against it. Those cost more to read.
 func (j *Judge) trustByLeases(id tenantID, i interval) int {
 	if id >= firstTenant {
-		if s := j.standing(&j.tenants[id], i); s == restless || s == ended {
+		if s := j.standing(&j.tenants[id], i); s == restless || s == ended || s == steady && j.surged(id, i) {
 			return 0
 		}
 	}

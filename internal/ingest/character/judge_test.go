@@ -281,3 +281,29 @@ func TestLeaseFromASourcesFirstListingDoesNotMakeItsAddressRestless(t *testing.T
 		t.Errorf("it is likely %q", got)
 	}
 }
+
+// A quiet address of s10 goes to a busy service that makes the same calls, and a few others.
+func TestAddressWhoseFlowsSurgeAsItStraysIsNotTrusted(t *testing.T) {
+	for _, before := range []int{1, 100} {
+		w := newTown()
+		w.Lease(api.Event{Kind: api.Acquire, Time: querytest.Ago(3600).UTC(), Address: ip(100), Workload: "s10-2", Service: "s10"})
+		for ago := 30; ago > 15; ago-- {
+			for range before {
+				w.call(querytest.Ago(ago), 100, 11, "s10", "s11")
+			}
+		}
+		callee := 0
+		w.play(func(at hop.Time) {
+			for range 100 {
+				w.call(at, 100, 11, "s10", "s11")
+			}
+			callee++
+			w.call(at, 100, 30, "s10", "s30")
+			w.call(at, 100, 31+callee%6, "s10", name(31+callee%6))
+		})
+		v := w.judge(1).Publish().Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
+		if got := v.Of(w.ID("s10"), collapse.Any, w.ID("s30"), 15); (got == api.LikelyReal) != (before == 100) {
+			t.Errorf("after %d flows a second, it is likely %q", before, got)
+		}
+	}
+}
