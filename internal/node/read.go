@@ -30,31 +30,23 @@ func (n *Node) HoldsShard(i int) bool { return n.Host().Current(shardGroup(i)) }
 // ReadShard puts a question to a replica of a shard. A local one is read before it returns.
 func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
 	g := shardGroup(i)
-	m, ok := local[*shard.Machine](n, g)
-	clock, _ := cluster{n}.Clock()
-	switch leader, led := n.Host().Leader(g); {
-	case !ok || !n.Host().Current(g) || n.Host().Slow() != "":
-	case led && leader != n.Host().Status().Node && m.AsOf().Add(maxReplicaLag) < clock:
-		n.callLeader(g, q, done)
-		return
-	default:
-		if part, err := m.Read(q); err == nil {
-			done(part, nil)
-			return
-		}
-	}
-	n.callShard(g, replica.AnyReplica, q, done)
-}
-
-// callLeader asks a shard's leader or, if that fails, any replica.
-func (n *Node) callLeader(g replica.GroupID, q shard.Question, done func(shard.Part, error)) {
-	n.callShard(g, replica.Leader, q, func(part shard.Part, err error) {
+	orAnyReplica := func(part shard.Part, err error) {
 		if err == nil {
 			done(part, nil)
 		} else {
 			n.callShard(g, replica.AnyReplica, q, done)
 		}
-	})
+	}
+	m, ok := local[*shard.Machine](n, g)
+	clock, _ := cluster{n}.Clock()
+	switch leader, led := n.Host().Leader(g); {
+	case !ok || !n.Host().Current(g) || n.Host().Slow() != "":
+		n.callShard(g, replica.AnyReplica, q, done)
+	case led && leader != n.Host().Status().Node && m.AsOf().Add(maxReplicaLag) < clock:
+		n.callShard(g, replica.Leader, q, orAnyReplica)
+	default:
+		orAnyReplica(m.Read(q))
+	}
 }
 
 func (n *Node) callShard(g replica.GroupID, to replica.Target, q shard.Question, done func(shard.Part, error)) {

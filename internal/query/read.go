@@ -160,9 +160,8 @@ func (e *Engine) gatherAtOnce(n int, start func(i int, finish func()), then func
 
 // combine lowers the question to what every part could meet.
 func combine(p plan, parts []shard.Part, failures []error) *reading {
-	r := &reading{plan: p, asOf: hop.Forever}
-	for i := range parts {
-		part := &parts[i]
+	r := &reading{plan: p, parts: make([]shard.Part, 0, len(parts)), asOf: hop.Forever}
+	for i, part := range parts {
 		if failures[i] != nil {
 			r.miss(fmt.Errorf("shard %d: %w", i, failures[i]))
 			continue
@@ -172,16 +171,8 @@ func combine(p plan, parts []shard.Part, failures []error) *reading {
 		r.clip(part.HistoryStart)
 		r.overBudget = r.overBudget || part.OverBudget
 		r.totals.Add(part.Totals)
-	}
-	switch {
-	case p.empty:
-	case r.missing == nil:
-		r.parts = parts
-	default:
-		for i := range parts {
-			if failures[i] == nil {
-				r.parts = append(r.parts, parts[i])
-			}
+		if !p.empty {
+			r.parts = append(r.parts, part)
 		}
 	}
 	if len(parts) == 0 {

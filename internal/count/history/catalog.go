@@ -173,7 +173,7 @@ func (c *Catalog) cover(from, to hop.Window) ([]Span, error) {
 			return nil, fmt.Errorf("%w, up to %s", ErrCoarse, c.Fine.Start().UTC())
 		}
 	}
-	return c.appendCover(make([]Span, 0, 4), len(Lengths)-1, from, to), nil
+	return c.appendCover(nil, len(Lengths)-1, from, to), nil
 }
 
 func (c *Catalog) appendCover(dst []Span, level int, from, to hop.Window) []Span {

@@ -61,19 +61,17 @@ func (ps *paths) path(target uint32, hint *int) collapse.Path {
 	return p
 }
 
-// matching returns, in dst's memory, exactly the keys of the blocks by callee whose paths match the filter.
-func (ps *paths) matching(dst []collapse.KeyRange, filter collapse.Filter) []collapse.KeyRange {
+// matching returns exactly the keys of the blocks by callee whose paths match the filter.
+func (ps *paths) matching(filter collapse.Filter) []collapse.KeyRange {
 	if filter.Callee == collapse.Any {
-		return append(dst[:0], collapse.AllKeys)
+		return []collapse.KeyRange{collapse.AllKeys}
 	}
 	direct := len(ps.ports) + int(filter.Callee)
-	ranges := append(dst[:0], majors(direct, direct))
+	ranges := []collapse.KeyRange{majors(direct, direct)}
 	first, end := 0, len(ps.ways)
 	if !filter.Through || !ps.passed.MayHave(filter.Callee) {
 		first = sort.Search(end, func(i int) bool { return ps.ways[i].Callee >= filter.Callee })
-		for end = first; end < len(ps.ways) && ps.ways[end].Callee == filter.Callee; {
-			end++
-		}
+		end = sort.Search(end, func(i int) bool { return ps.ways[i].Callee > filter.Callee })
 	}
 	for i := first; i < end; i++ {
 		if w := &ps.ways[i]; filter.MatchesPath(w.Path) {

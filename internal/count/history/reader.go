@@ -26,7 +26,6 @@ type reader struct {
 	entries    []entry
 	rows, hops []hop.Row
 	total      hop.Total
-	ranges     [4]collapse.KeyRange
 	way        int // Where the last path was found.
 }
 
@@ -46,7 +45,7 @@ func (r *reader) addRows(dst *collapse.Sum, filter collapse.Filter, from, to hop
 		matches bool
 	)
 	known := -1 // The target that those are about.
-	return r.visitRows(filter.Caller, func() []collapse.KeyRange { return r.matching(r.ranges[:], filter) }, from, to,
+	return r.visitRows(filter.Caller, func() []collapse.KeyRange { return r.matching(filter) }, from, to,
 		func(target uint32, caller hop.Party, total *hop.Total) {
 			if known != int(target) {
 				path := r.path(target, &r.way)

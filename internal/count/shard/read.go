@@ -34,10 +34,7 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 	if q.short() && m.config.Reading != nil && m.config.Reading.Take() {
 		defer m.config.Reading.Return()
 	}
-	view, s, space := m.config.View(), m.state.Load(), scratches.Get().(*scratch)
-	r := &space.reading
-	*r = reading{machine: m, view: view, cache: s.cache, rewound: hop.Forever.Window(), scratch: space}
-	defer r.close()
+	view, s := m.config.View(), m.state.Load()
 	s.mu.Lock()
 	if s.retired {
 		s.mu.Unlock()
@@ -47,11 +44,10 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 		s.mu.Unlock()
 		return Part{}, errEpoch
 	}
-	r.catalog, r.seen, r.own = s.catalog, s.seen, s.marksLocked(view)
-	for _, p := range s.live[max(0, len(s.live)-lockstep):] { // These cache misses overlap, and those of a search would not.
-		r.touched += int64(p.window + hop.Window(p.evidenceStamp))
+	r := reading{
+		machine: m, view: view, cache: s.cache, catalog: s.catalog, seen: s.seen, own: s.marksLocked(view),
+		pinned: s.live.in(lookBackStart(q)-LookBack, q.To).pin(), late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
 	}
-	r.pinned, r.late = s.live.in(lookBackStart(q)-LookBack, q.To).pin(), s.late.in(q.From, q.To).pin()
 	var (
 		part         Part
 		undo, newest []keptMove
@@ -67,7 +63,8 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 		}
 	}
 	s.mu.Unlock()
-	r.live = r.pinned
+	r.live, r.scratch = r.pinned, scratches.Get().(*scratch)
+	defer r.close()
 
 	err := r.rewind(undo, part.Moves)
 	if err == nil {

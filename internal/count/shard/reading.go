@@ -39,7 +39,6 @@ type scratch struct {
 	direct, merged    linkSum
 	touched           int64 // Keeps the loads that warm the cache from being optimized away.
 	vouched           []Link
-	reading           reading // That of a question.
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -47,9 +46,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (r *reading) close() {
 	r.pinned.release()
 	r.late.release()
-	s := r.scratch
-	s.reading = reading{}
-	scratches.Put(s)
+	scratches.Put(r.scratch)
 }
 
 // A stretch is a run of windows in one state.

@@ -64,7 +64,7 @@ func appendCoverage(out []byte, c *api.Coverage, times *timeCache) []byte {
 	out = times.append(append(out, `,"as_of":`...), c.AsOf)
 	out = strconv.AppendBool(append(out, `,"stale":`...), c.Stale)
 	out = strconv.AppendBool(append(out, `,"partial":`...), c.Partial)
-	out = appendFloat(out, `,"watched_seconds":`, c.WatchedSeconds)
+	out = append(append(out, `,"watched_seconds":`...), marshal(c.WatchedSeconds)...)
 	out = appendList(out, `,"warnings":`, c.Warnings, appendWarning)
 	// A run of windows has the same notices, which are escaped once.
 	var notices []api.Warning
@@ -163,13 +163,6 @@ func appendMarshaled[Row any](out []byte, row *Row) []byte { return append(out, 
 
 func appendInt[N int | int64](out []byte, key string, n N) []byte {
 	return strconv.AppendInt(append(out, key...), int64(n), 10)
-}
-
-func appendFloat(out []byte, key string, f float64) []byte {
-	if f >= 1e-6 && f < 1e21 { // Others may have an exponent.
-		return strconv.AppendFloat(append(out, key...), f, 'f', -1, 64)
-	}
-	return append(append(out, key...), marshal(f)...)
 }
 
 func appendName(out []byte, name *string) []byte { return appendString(out, *name) }

@@ -145,10 +145,6 @@ func await[T any](ctx context.Context, start func(done func(T, *api.Error))) (T,
 	}
 	results := make(chan result, 1)
 	start(func(value T, refusal *api.Error) { results <- result{value, refusal} })
-	if len(results) > 0 { // Local replicas answer in place, and need no timer.
-		r := <-results
-		return r.value, r.refusal
-	}
 	timeout := time.NewTimer(nodeTimeout)
 	defer timeout.Stop()
 	select {
