@@ -43,6 +43,7 @@ containers, with leases up to 90 s late.
 | | [Questions while an outage is corrected](catching-up.md) |
 | | [A history file a minute, collapsed at sealing](history.md) |
 | Answers | [Merging, encoding and sharing answers](answers.md) |
+| | [What a question for callers costs](callers-cost.md) |
 | | [Search 64 names at a time](search.md) |
 | | [Memory that follows the answer](wide-answers.md) |
 | | [Pauses from large copies](pauses.md) |

@@ -82,7 +82,7 @@ Only the last two rows compare directly, and there the cores were overcommitted.
 | Decode, ns a flow | 1,330 to 1,350 | 700 to 720 | 550 to 615 |
 | Encode 1,000 edges, µs | 920 to 1,150 | not measured | 210 to 305 |
 
-Flows are read with json v2's tokenizer. It gives the place of an error, and lets each record be checked as it is read: 32 MiB of `{},` would otherwise become ten million flows before the first was refused. Only the windows, edges and possible callers are encoded by hand, and a fuzz test holds that to the bytes of `encoding/json`.
+Flows are read with json v2's tokenizer. It gives the place of an error, and lets each record be checked as it is read: 32 MiB of `{},` would otherwise become ten million flows before the first was refused. Only the answer that lists edges is encoded by hand, and a fuzz test holds that to the bytes of `encoding/json`.
 
 ## Sharing answers
 

@@ -156,14 +156,7 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 			{Caller: service(), Callee: Any}, {Caller: service(), Callee: service(), Through: true},
 		}[seed%5]
 
-		for s := range services {
-			into, bare := Filter{Caller: Any, Callee: s, Through: true}, Forwarding{Routes: f.Routes}
-			for _, h := range hops {
-				if got, want := f.Follow(h.Key), bare.Follow(h.Key); got != want && (into.MatchesPath(got) || into.MatchesPath(want)) && f.NeedsNoEvidence(s) {
-					t.Fatalf("seed %d: service %d is said to need no evidence, which turns %#v into %#v", seed, s, want, got)
-				}
-			}
-		}
+		checkNeedsNoEvidence(t, seed, f, hops)
 
 		missing := map[row]int64{}
 		for _, h := range hops {
@@ -185,6 +178,17 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 		for r, flows := range missing {
 			if flows != 0 {
 				t.Fatalf("seed %d, filter %+v: %#v is off by %d flows", seed, filter, r, flows)
+			}
+		}
+	}
+}
+
+func checkNeedsNoEvidence(t *testing.T, seed uint64, f Forwarding, hops []hop.Row) {
+	for s := range services {
+		into, bare := Filter{Caller: Any, Callee: s, Through: true}, Forwarding{Routes: f.Routes}
+		for _, h := range hops {
+			if got, want := f.Follow(h.Key), bare.Follow(h.Key); got != want && (into.MatchesPath(got) || into.MatchesPath(want)) && f.NeedsNoEvidence(s) {
+				t.Fatalf("seed %d: service %d is said to need no evidence, which turns %#v into %#v", seed, s, want, got)
 			}
 		}
 	}
