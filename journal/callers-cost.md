@@ -6,7 +6,7 @@ The benchmark's 200 questions a second took 0.9 to 1.25 ms of CPU each, and the 
 
 ## How it was measured
 
-Three nodes with four processors each ran different builds in one cluster, at 1M flows a second with at least 4 minutes of history, and were asked in turn. So they had the same rows and the same questions, and one system-wide profile covers them all. The 32-core VM had load averages of 60 to 450, which about doubles every figure: only those of one row compare. Two nodes that ran the same code differed by up to 7%.
+Three nodes with four processors each ran different builds in one cluster, at 1M flows a second with at least 4 minutes of history, and were asked in turn. So they had the same rows and the same questions, and one system-wide profile covers them all. The 32-core VM had load averages of 60 to 450, which about doubles every figure: only those of one row compare. Code that was the same on two nodes differed by up to a tenth.
 
 The first guesses were wrong. Local shards were already read in turn on the asker's goroutine, and the answer is built once: a profile shows it under several chains of callbacks. Stack growth is under 1%. The profile is flat because a node gets a question every 12 ms, and finds none of its code or data in the processor's caches. One lookup in a small map took 3 µs. The cost is the number of pages touched.
 
@@ -20,7 +20,7 @@ The first guesses were wrong. Local shards were already read in turn on the aske
 | History: a sieve for middleboxes, a ring of held minutes, and readers shared by the shards | 177 | 157 | Kept |
 | A sieve in the index of last sightings | 23 | 11 | Kept |
 | **The whole question** | **2,530** | **2,266** | In a redeploy 2,761 and 2,418 |
-| Searching one window, and guessing the place in the others (commit 3224fac) | 242 | 270 | Removed |
+| Searching one window, and guessing the place in the others (commit 3224fac) | 233 | 270 | Removed |
 | Interpolating in the index of last sightings (the same commit) | 36 | 61 | Removed |
 | Eight small savings in allocations, timers and copies (commit d0faac7), the whole question | 2,266; 2,418 | 2,199; 2,468 | Removed |
 | The whole heap on huge pages, the whole question | 2,969 | 2,430 | Already in the first rows' "before" |
