@@ -14,6 +14,7 @@ containers, with leases up to 90 s late.
 | | [Settings are replicated state](settings.md) |
 | | [Where a flow's cost is left](cost-of-a-flow.md) |
 | | [A flow's cost over a whole cycle](whole-cycle.md) |
+| | [Making a flow cheaper](cheaper-flows.md) |
 | Ingest | [How a probe states progress, retries and spools](client.md) |
 | | [Streams, not HTTP, for probes](probe-transport.md) |
 | | [A slow clock, or a slow path](slow-clocks.md) |

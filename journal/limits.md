@@ -47,6 +47,8 @@ The next rows are from VMs, where the nodes, three simulators and the checker sh
 
 No node crashed in the 20 runs with one worker. On five cores the run is bound by the CPU: the leases alone take 15 to 25 s to leave their sender.
 Runs that took under 7 s are left out. In those the windows settled before the fleet's lease source first spoke, so they show nothing; the 6.8 s above may be one.
+Most other runs had part of that luck. The test now declares that source first (faa4b13). It then took 27.6 s on 8 cores, and on 5 it took 29.9 s once and over 30 s once.
+Half of the time goes by before the last lease is in. The rest is one pass over all flows, at about 430 ns each, with the misses of the address's history prefetched (81dc986).
 
 Under `ulimit -v` of 2.2 GB, the final check killed two nodes: a whole graph's answer is one block of 72 MB, and fitted no hole. Such
 a limit now leaves a third for holes, a small node builds one heavy answer at a time, and none while it is short (553dce0). That run then passed.
