@@ -99,6 +99,8 @@ type hinter struct {
 	// usual is nil while there are too few settled flows to go by.
 	usual *character.Usual
 	logs  []notesCursor
+	// unpublished is set from a tick until the labels are published: once all logs have answered, or at the next.
+	unpublished bool
 	// The judge has used its share of the time up to spentUntil.
 	spentUntil time.Duration
 
@@ -140,11 +142,10 @@ func (h *hinter) tick() {
 			h.poll(log)
 		}
 	}
-	if !starved {
-		began := h.n.env.Uptime()
+	if h.unpublished && !starved {
 		h.publish()
-		h.spend(began)
 	}
+	h.unpublished = !starved
 }
 
 // spend charges the judge with the time since its work began.
@@ -204,6 +205,9 @@ func (h *hinter) poll(log int) {
 			h.spend(began)
 			if c.through, c.lacksUsual, c.busy = r.Through, r.LacksUsual, r.Busy; !r.Behind {
 				c.wholeUntil = h.n.env.Uptime() + notesLast
+			}
+			if h.unpublished && !slices.ContainsFunc(h.logs, func(c notesCursor) bool { return c.asking }) {
+				h.publish()
 			}
 		})
 	})
@@ -287,6 +291,8 @@ func (h *hinter) wholeUntil() time.Duration {
 }
 
 func (h *hinter) publish() {
+	defer h.spend(h.n.env.Uptime())
+	h.unpublished = false
 	held := &heldLabels{h.judge.Publish(), lifetime{h.wholeUntil(), h.n.env.Uptime() + labelsLast}}
 	h.published.Store(held)
 	h.n.labels.held.Store(held)
