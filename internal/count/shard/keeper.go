@@ -174,10 +174,7 @@ type sealed struct {
 // seal collapses the final windows of a span, and writes their file. It takes seen, unless that
 // is nil, on to the span's end.
 func (m *Machine) seal(span history.Span, windows piles, seen *lastSeen) (sealed, error) {
-	rows := 0
-	for i := range windows {
-		rows = max(rows, windows[i:i+1].length())
-	}
+	rows := windows.longest()
 	b := history.NewBuilder(span, rows+rows/8) // The windows have mostly the same hops.
 	var counted history.Totals
 	for _, p := range windows {

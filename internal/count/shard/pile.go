@@ -212,6 +212,14 @@ func (ps piles) length() (rows int) {
 	return rows
 }
 
+// longest returns the greatest length of any one pile.
+func (ps piles) longest() (rows int) {
+	for i := range ps {
+		rows = max(rows, ps[i:i+1].length())
+	}
+	return rows
+}
+
 // stamp changes whenever a pile is added or changed.
 func (ps piles) stamp() (newest uint64) {
 	for _, p := range ps {

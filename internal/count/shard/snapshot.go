@@ -59,7 +59,7 @@ func writeSnapshot(w io.Writer, header snapshotHeader, pinned piles) error {
 	if err := writeFrame(w, frame); err != nil {
 		return err
 	}
-	var c counts
+	c := counts{rows: make([]hop.Row, 0, pinned.longest())}
 	for _, p := range pinned {
 		var err error
 		if c, err = p.load(c); err != nil {
