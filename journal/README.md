@@ -41,6 +41,7 @@ containers, with leases up to 90 s late.
 | | [Large steps travel in pieces](large-steps.md) |
 | | [Sorted live windows, pinned by readers](live-windows.md) |
 | | [A step costs its own rows](own-rows.md) |
+| | [A step costs the bytes of its window](applying-steps.md) |
 | | [Questions while an outage is corrected](catching-up.md) |
 | | [A history file a minute, collapsed at sealing](history.md) |
 | Answers | [Merging, encoding and sharing answers](answers.md) |

@@ -62,5 +62,5 @@ The guess was that searches side by side would hide the cache misses. At that de
 
 - Callees of a service scan every open window whole. Only history has an index by caller.
 - A change to a window that has long been held makes the index of held windows start again. Until it is done, the first question about each service reads the spills, at about 17 ms a shard for 83 minutes. So does any question about one caller or about the edges through a middlebox.
-- [A step costs its own rows](own-rows.md) has what changed for very large windows.
+- [A step costs its own rows](own-rows.md) has what changed for very large windows, and [a step costs the bytes of its window](applying-steps.md) replaces the merge.
 - Late rows are copied into every snapshot until retention ends. They are summed by the hour only after a day.
