@@ -66,6 +66,8 @@ The opposite error showed on seeds 4 and 6, where a new tenant shares the old on
 | Less trust for an address of a large service with varied strays | 0.8, 1.3 |
 | **No trust for one with varied strays whose flows have grown four times under one lease** | 0, 0.2 |
 
+In live runs seed 6 still has one or two new callers that are ghosts after 5 s. The one that was looked into showed a single flow after 7 s, on an address with no usual flows: a ghost's, while the caller's own had not reached that edge. The grader does not tell those apart.
+
 Two more faults came to light. A source's first listing counted as a short lease, so every recycled address was restless, and no new caller through a redeployed gateway was found real: 269 of 300 became 299 (26a701c). And a replay could learn the usual hops from its first second's flows: 5 of 40 replays found too few new callers, and then none of 40 (de2bbe3).
 
 ## Missed flows
