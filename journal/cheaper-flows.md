@@ -21,11 +21,12 @@
 | The index is placed by short loops, with products for shifts (6e8df12) | 80 to 79 at the median, and 57 to 53 at best | Kept |
 | The leader stores each batch's checksum, so followers never read its flows (58fcc66) | 5 ns, by the profile. With the three above, +10% in a pair | Kept |
 | A beat of 40 ms, and not 20 (207b685) | +8% in a pair | Kept. The median acknowledgement went from 17 to 28 ms, and its p99 from 30 to 51 |
-| Huge pages for the whole heap (ff75feb) | −8%, 0% and +10% in three pairs | Removed |
+| Huge pages for the whole heap (ff75feb) | −8%, 0% and +10% in three pairs, then +6%, +8% and +1% in three more. [A question](callers-cost.md) takes 18% less | Removed after the first three (da27257), and put back |
 | A flow log's snapshots a quarter as often (36c0c69) | About 8 ns, by the profile | Kept. A restart reads up to 512 MiB of each log again |
 | Followers read entries into the memory of those that they have applied (ef0c193) | 0% at first, since a shard's small frames threw the spares away | Kept once that was mended |
 | With that, a step's queues and rows are used again, and ready streams are fetched together (9c0271c, d4bc1d2) | +5% in a pair, all three together | Kept |
 | A large append waits 2 ms for the beat's others, and 64 segments are kept for reuse (71476a9) | −1% and 0%, with slower acknowledgements at p99 | Removed |
+| A correction prefetches its memo too | Nothing, in `BenchmarkOutage` and `BenchmarkSecond/churn` | Not kept |
 | Timer slack of 0.3 to 4 ms, for Go's monitor thread or for all. It was switched each second in two running clusters | Wake-ups fell from 3,900 a second to 1,900. CPU did not fall | Not built |
 | The IEEE checksum for frames, which Go works out with AVX-512 | 23 GB/s against 21 | Not built |
 

@@ -1,6 +1,8 @@
 package platform
 
 import (
+	"os"
+	"runtime/debug"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -23,4 +25,14 @@ func MakeTable[T any](n int) []T {
 		_, _ = unix.Madvise(whole, unix.MADV_HUGEPAGE), unix.Madvise(whole, unix.MADV_DONTNEED)
 	}
 	return table
+}
+
+// reserveHuge maps so many bytes for the heap without touching them, and asks for huge pages there.
+// Go keeps the mapping, and so the advice, when it gives the pages back.
+func reserveHuge(bytes int64) {
+	if mode, err := os.ReadFile("/proc/sys/vm/overcommit_memory"); err != nil || string(mode) == "2\n" {
+		return // Untouched pages would count.
+	}
+	MakeTable[byte](int(bytes))
+	debug.FreeOSMemory()
 }

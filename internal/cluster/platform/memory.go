@@ -102,6 +102,10 @@ func heapLimit() int64 {
 // PaceHeap keeps the heap within the process's memory, and a large one from doubling between
 // collections, until ctx ends. GOMEMLIMIT and GOGC each replace one of the two.
 func PaceHeap(ctx context.Context) {
+	// Most of a node's cache misses also miss the TLB. Huge pages waste some memory, so a small node goes without.
+	if heapLimit() >= fullSize {
+		reserveHuge(fullSize / 2)
+	}
 	var limit, percent, cycles int64 = 0, 100, 0
 	// Setting either stops the world, so they go in steps.
 	pace := func() {
