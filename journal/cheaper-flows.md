@@ -28,6 +28,7 @@
 | A large append waits 2 ms for the beat's others, and 64 segments are kept for reuse (71476a9) | −1% and 0%, with slower acknowledgements at p99 | Removed |
 | A correction prefetches its memo too | Nothing, in `BenchmarkOutage` and `BenchmarkSecond/churn` | Not kept |
 | Timer slack of 0.3 to 4 ms, for Go's monitor thread or for all. It was switched each second in two running clusters | Wake-ups fell from 3,900 a second to 1,900. CPU did not fall | Not built |
+| `GODEBUG=schedtrace` with a huge period, which keeps that thread at its slowest pace | +5% in one short pair | Not kept. It frees a processor from a blocked call only after 10 ms. With saturated disks, two of three runs fell to a fifth of the flows per CPU-second |
 | The IEEE checksum for frames, which Go works out with AVX-512 | 23 GB/s against 21 | Not built |
 
 ### Perfect hashing

@@ -52,8 +52,9 @@ We took the first calls' queries for a small cost. But every port is new to ever
 every round (cured in 814abee), and kept its connections, which used up the nodes' files (a91f468). Neither cure was measured alone.
 
 Since then `BenchmarkFleet` has passed once with 3,510 callers a machine, at a load of about 65, and failed once, at 395. With any pod calling any machine it failed both its runs, at
-loads of 90 to 190: nearly every probe wrongly said that a caller had no probe. That case passed twice before this change, and failed twice, once at a load of 100. Whether the
-queries or the load are to blame is not known. The next step is both commits on a quiet machine, and then to send these queries on the flow stream.
+loads of 90 to 190: nearly every probe wrongly said that a caller had no probe. That case passed twice before this change, and failed twice, once at a load of 100. With the
+probes on four machines of their own, both cases passed at their first try (c54142d). A start still opens and closes 48,000 connections in 30 s. On one machine that also nears the
+limit of local ports, which may be the cause there. Sending these queries on the flow stream would spare some of them.
 
 ## A test that was bent
 

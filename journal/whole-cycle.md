@@ -3,8 +3,8 @@
 ## Problem
 
 Runs of under two minutes end before the first window settles, and so before the labels do any work. Over a whole cycle of five minutes,
-release 0.3.0 took two thirds of 0.2.0's flows per CPU-second. The target is 1.5 times 0.2.0's, or about 400 ns a flow. **It is missed,** and only
-the labels have changed so far. [Performance](../docs/performance.md#against-release-020) has the ratios.
+release 0.3.0 took two thirds of 0.2.0's flows per CPU-second. The target is 1.5 times 0.2.0's, or about 400 ns a flow. **It is missed.** This entry has the
+stages and the labels, and others have [the path](cheaper-flows.md), [the shards](applying-steps.md) and [the questions](callers-cost.md). [Performance](../docs/performance.md#against-release-020) has the ratios.
 
 `leasemap bench` now measures a whole cycle by default. No quicker form agrees with it yet: `--duration 215s` covers the late leases alone, and gave a lower ratio.
 
@@ -41,20 +41,3 @@ Two wrong guesses:
 - **Flows that were passed over do no harm, since more will come.** A caller that made six calls, and then shared its pair with a ghost, was labelled a ghost
   after control's leader was killed. The judge now names no ghost in a range that has such flows in open windows (ecba5bc).
 - **The new rule calls 5% of the new callers ghosts.** The grader counted a true ghost on another way of the same pair. By their own ways, none of 471 was one after 5 s.
-
-## Waking up less
-
-Each change was a switch in one build, run beside the unchanged build for 28 s at the full load. These are single pairs, and too short to count as more than a hint. None was committed.
-
-| Change | Flows per CPU-second | Why not |
-|---|---|---|
-| `GODEBUG=schedtrace` with a huge period, which keeps Go's monitor thread at its slowest pace | +5% | It then frees a processor from a blocked call only after 10 ms. On VMs with saturated disks, two of three runs with it fell to a fifth of the flows per CPU-second, and none of five without it did |
-| A beat of 40 ms | +6% | It adds 18 ms to the median acknowledgement. On real nodes the p99 is already 74 to 90 ms, of 100 |
-| The log waits 2 ms for more before each sync | +3% | Within the noise |
-| 512 MiB between snapshots, and not 128 | +1% | Likewise, and a restart replays more |
-| All four | +7% | |
-
-## Not tried
-
-Settings will not close the gap. Still to build are one loop for each node, receiving into the entry with one checksum, perfect hashing with dense
-hop numbers, and cheaper queries.
