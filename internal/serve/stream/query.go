@@ -62,6 +62,9 @@ func (s *Server) takeQuery(st *stream, data []byte) {
 		go s.answerQueries()
 	}
 	buffer := queryBuffers.Get().(*[]byte)
+	if cap(*buffer) > 2*len(data)+queryOverhead { // The query would be charged for all of it.
+		*buffer = nil
+	}
 	*buffer = append((*buffer)[:0], data...)
 	in.waiting, in.bytes = append(in.waiting, query{buffer, done}), in.bytes+cap(*buffer)+queryOverhead
 }
