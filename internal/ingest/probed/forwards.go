@@ -77,7 +77,7 @@ func (f *Forwards) Answer(q *api.ForwardsQuery) api.ForwardsAnswer {
 	}
 	said, room := map[*Probe]wire.Forwarding{}, maxAnswered
 	for _, socket := range q.Sockets {
-		p := f.machines()[ownAddress{q.NetworkOf(api.Range(socket.Addr())), socket.Addr()}]
+		p := f.machines()[ownAddress{q.NetworkOf(api.Range(socket.Addr())), socket.Addr().Unmap()}]
 		if p == nil {
 			continue
 		}
@@ -113,7 +113,7 @@ func (p *Probe) socket(socket netip.AddrPort, said wire.Forwarding, q *api.Forwa
 		s.Unseen = append(s.Unseen, api.Unseen{From: p.Reached.UTC()})
 	}
 	for _, w := range said.Forwards {
-		if w.Socket != socket || w.Last < since {
+		if w.Socket != netip.AddrPortFrom(socket.Addr().Unmap(), socket.Port()) || w.Last < since {
 			continue
 		}
 		var network string
