@@ -66,7 +66,7 @@ func appendFrameHeader(b []byte, parts [][]byte) []byte {
 	return le.AppendUint32(b, platform.Checksum(0, b[len(b)-8:]))
 }
 
-// A frameReader reads frames, each into memory of its own.
+// A frameReader reads frames, each into memory that nothing else uses.
 type frameReader struct {
 	r      io.Reader
 	spares spares

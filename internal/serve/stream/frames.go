@@ -32,8 +32,8 @@ type stream struct {
 	mu     sync.Mutex
 	closed bool // Its descriptor may belong to another stream by now.
 	out    []byte
-	// flying counts the batches that have had no answer.
-	flying int
+	// flying counts the batches that have had no answer, and queries those.
+	flying, queries int
 	// account is nil in the protocol without credit.
 	account *account
 }
@@ -58,8 +58,8 @@ func (st *stream) flush() {
 	st.flushLocked()
 }
 
-// flushLocked never blocks. A socket always has room for the answers to the batches in
-// flight, unless its probe has left earlier ones unread, and then the stream ends.
+// flushLocked never blocks. A socket has room for the answers to a probe's batches and its one
+// query. If a sender leaves more unread, the stream ends.
 func (st *stream) flushLocked() {
 	if !st.closed && len(st.out) > 0 {
 		if _, err := st.conn.Write(st.out); err != nil {

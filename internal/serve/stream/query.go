@@ -13,6 +13,8 @@ const (
 	// a fleet that starts together, or 20 of the largest. Further ones are refused, and asked again.
 	maxQueryBytes = 24 << 20
 	queryOverhead = 1 << 10
+	// repeatBytes is the bound for a stream that has a query waiting. So one sender can't shut out the others.
+	repeatBytes = maxQueryBytes / 4 * 3
 	// queriesEach is how many may wait for each goroutine: more than a node's share of one second's.
 	queriesEach = 128
 )
@@ -37,7 +39,10 @@ var queryBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (s *Server) takeQuery(st *stream, data []byte) {
 	st.mu.Lock()
 	st.account.batches++
-	number := st.account.batches
+	number, room := st.account.batches, maxQueryBytes
+	if st.queries++; st.queries > 1 {
+		room = repeatBytes
+	}
 	st.mu.Unlock()
 	done := func(answer api.ProbedAnswer, refusal *api.Error) {
 		r := wire.Reply{Err: refusal}
@@ -46,6 +51,7 @@ func (s *Server) takeQuery(st *stream, data []byte) {
 		}
 		st.mu.Lock()
 		defer st.mu.Unlock()
+		st.queries--
 		st.noteLocked(number, r)
 		st.flushLocked()
 	}
@@ -53,7 +59,7 @@ func (s *Server) takeQuery(st *stream, data []byte) {
 	in := &s.inbox
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.bytes+len(data) > maxQueryBytes {
+	if in.bytes+len(data) > room {
 		done(api.ProbedAnswer{}, api.Errorf(api.CodeOverloaded, "too many probes are asking at once"))
 		return
 	}

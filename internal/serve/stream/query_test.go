@@ -85,7 +85,8 @@ func TestQueriesPastTheBoundAreRefusedAndTheRestAnswered(t *testing.T) {
 		<-release
 		done(api.ProbedAnswer{}, nil)
 	}
-	conn := serve(t, n, false, wire.CreditProtocol)()
+	dial := serve(t, n, false, wire.CreditProtocol)
+	conn, other := dial(), dial()
 	const size, count = 1 << 20, maxQueryBytes>>20 + 1
 	for range count {
 		_, _ = conn.Write(wire.AppendBatchFrame(nil, wire.Query, make([]byte, size)))
@@ -97,7 +98,11 @@ func TestQueriesPastTheBoundAreRefusedAndTheRestAnswered(t *testing.T) {
 			t.Fatalf("got %+v", got)
 		}
 	}
-	close(release)
+	_, _ = other.Write(wire.AppendBatchFrame(nil, wire.Query, make([]byte, size)))
+	time.AfterFunc(200*time.Millisecond, func() { close(release) })
+	if got := readNotice(t, other); got.Reply.Err != nil {
+		t.Errorf("another sender's one query got %v", got.Reply.Err)
+	}
 	for number := range uint64(count - refused) {
 		if got := readNotice(t, conn); got.Batch != number+1 || got.Reply.Answer == nil {
 			t.Fatalf("query %d got %+v", number+1, got)
