@@ -9,7 +9,7 @@ import (
 const (
 	// A sender is eager if its batches are under eagerBeats apart. It may send as soon as
 	// it is answered, so for that long after one of them, rounds are only eagerGap apart.
-	eagerBeats = time.Duration(flowlog.EagerWithin / flowlog.Beat)
+	eagerBeats = flowlog.EagerWithin / flowlog.Beat
 	eagerGap   = 4 * time.Millisecond
 	// flushWithin is how long after a beat its entry waits for batches that are arriving.
 	flushWithin = 2 * time.Millisecond
