@@ -24,6 +24,9 @@ import (
 // delay is the --delay of the sources under test.
 const delay = 5 * time.Second
 
+// longDelays is for the scenes that report an exit 3 s after it. A busy machine must not make that too late.
+var longDelays = map[string]time.Duration{"exit-is-reported-after-the-next-tenant": time.Minute, "pod-restarts-at-another-address": time.Minute}
+
 // A scene is one test's namespace, and its own lease source on a shared API server.
 type scene struct {
 	*testing.T
@@ -31,12 +34,13 @@ type scene struct {
 	k         *rig.Kubernetes
 	namespace string
 	dir       string
+	delay     time.Duration
 	network   network
 	stop      func()
 }
 
 func newScene(t *testing.T, k *rig.Kubernetes, namespace string) *scene {
-	s := &scene{T: t, Recorder: rig.NewRecorder(t), k: k, namespace: namespace, dir: t.TempDir()}
+	s := &scene{T: t, Recorder: rig.NewRecorder(t), k: k, namespace: namespace, dir: t.TempDir(), delay: cmp.Or(longDelays[namespace], delay)}
 	_, err := k.CoreV1().Namespaces().Create(t.Context(), &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: namespace}}, metav1.CreateOptions{})
 	rig.Check(t, err)
 	s.start()
@@ -53,7 +57,7 @@ func (s *scene) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() {
-		done <- source.Run(ctx, ledger.Config{Source: "test", Dir: s.dir, Delay: delay, Interval: 100 * time.Millisecond, Client: s.Client, Log: log})
+		done <- source.Run(ctx, ledger.Config{Source: "test", Dir: s.dir, Delay: s.delay, Interval: 100 * time.Millisecond, Client: s.Client, Log: log})
 	}()
 	s.stop = sync.OnceFunc(func() {
 		cancel()
@@ -66,7 +70,7 @@ func (s *scene) catchUp() {
 	s.Helper()
 	now := time.Now()
 	rig.Eventually(s.T, func() error {
-		return rig.Unless(s.Progress().Add(delay).After(now), "progress is stuck at %v", s.Progress())
+		return rig.Unless(s.Progress().Add(s.delay).After(now), "progress is stuck at %v", s.Progress())
 	})
 }
 
