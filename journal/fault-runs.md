@@ -85,3 +85,9 @@ the command in [Promises](../docs/promises.md). Every final window was exact.
 | 2cec5a8, with one later change to control | `failover`, `resize`, `streams` (279M) | Nothing |
 
 That is 16 of the 32 runs with a rule on waits. The others were not run on these commits.
+
+## The hiccup runs had no load
+
+The documented runs of two faults in a row had `-duration 1s`, and `-load` ends with the duration. So only the 20,000 streamed flows a second went on through their faults.
+With `-duration 250s` all 15 pairs passed at e46310f. That check also broke two limits on waits, while the whole CI ran beside it at a load of 50 to 90.
+Neither was run again, and neither is fixed: [Performance](../docs/performance.md#slow-nodes-and-broken-links) has them.
