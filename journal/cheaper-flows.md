@@ -39,6 +39,26 @@ Later addresses probe on from there, so ids never change, and the indexes that h
 The wrong guess was that the join waits for memory. Its simple loops all ran at about five instructions a nanosecond, on cores that other guests share.
 So what counts is instructions: a shift by a variable takes three without BMI2, and a bounds check two.
 
+## Where it stands
+
+Over a whole cycle, c0ff25c takes 444 ns a flow where 0.2.0 takes 467. The target is then 311. This is one profile of a calm stretch at the full load, with stated
+progress, on an 8-core VM. It is from before the work on the shards and the questions, and the correction's figure is from a redeploy at half the load.
+
+| Stage | ns a flow | Budget | Tried |
+|---|---|---|---|
+| Receive and reply | 114, of which the kernel has 83 | 105 | Streams are fetched together |
+| Replicate, sync and apply | 104 | 80 | The beat, stored checksums, frames used again, joint syncs |
+| Scheduler and monitor thread | 35 | 30 | The beat, timer slack |
+| Look up and count | 62 | 55 | Perfect hashing, one column of hops |
+| Index | 38 | 30 | Shorter loops |
+| Correct | 2 in calm; 73 | 25 | Prefetching. Nearly half is `pread` |
+| Shards | 22 | 15 | [Seeded windows](applying-steps.md) |
+| Queries | 36 | 25 | [A tenth less](callers-cost.md) |
+| Labels | 15 | 20 | |
+| Garbage and snapshots | 8, with no snapshot in the stretch | 15 | |
+
+An idle cluster takes 0.18 cores on such a VM, which would be 36 ns of each flow. Quiet groups still send their own heartbeats, and that is the next thing to try.
+
 ## Not built
 
 These are estimates from the profiles.
