@@ -91,3 +91,9 @@ That is 16 of the 32 runs with a rule on waits. The others were not run on these
 The documented runs of two faults in a row had `-duration 1s`, and `-load` ends with the duration. So only the 20,000 streamed flows a second went on through their faults.
 With `-duration 250s` all 15 pairs passed at e46310f. That check also broke two limits on waits, while the whole CI ran beside it at a load of 50 to 90.
 Neither was run again, and neither is fixed: [Performance](../docs/performance.md#slow-nodes-and-broken-links) has them.
+
+## A slow clock went unnoticed
+
+In that CI run, under the race detector and at the lowest priority on the machine, `TestPromisesHoldThroughFaults` found a window without its `clock_skew`. A slow clock is proved by
+offsets that agree within 25 ms, which was chosen for a beat of 20 ms. With 40 ms a stream's batches alone can differ by more, so the bound is now 45 ms.
+The record was not kept, so it is not known whether that or the load hid this clock.

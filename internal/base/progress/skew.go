@@ -13,10 +13,11 @@ import (
 // and a clock's error does not.
 const (
 	// Offsets are steady if steadyRequests of them, over steadyFor, agree within
-	// steadyWithin, and are not near the tolerance, where a queue may hover.
+	// steadyWithin, and are not near the tolerance, where a queue may hover. A batch on a
+	// stream waits up to one beat of a flow log to be read, so steadyWithin must exceed that.
 	steadyRequests = 3
 	steadyFor      = 2 * time.Second
-	steadyWithin   = 25 * time.Millisecond
+	steadyWithin   = 45 * time.Millisecond
 
 	// Offsets are even if they agree within one part in evenWithin, or are all over
 	// longestDelay, by which any sender has given up and sent again. Then a request in
