@@ -136,7 +136,7 @@ func (n *Node) storeDescriptions(log replica.GroupID) {
 
 func (n *Node) gatherProbes() {
 	asked := n.env.Uptime()
-	askLogs(n, flowlog.MethodProbes, nil, func(byLog [][]byte, _ error) {
+	n.listProbes(func(byLog []flowlog.ProbeListing) {
 		n.probes.lane.Do(func() {
 			all, whole := flowlog.GatherProbes(byLog, n.probes.count+n.probes.count/16)
 			view := n.View()
@@ -152,6 +152,42 @@ func (n *Node) gatherProbes() {
 			n.probes.lane.After(probed.Round(every), n.gatherProbes)
 		})
 	})
+}
+
+// listProbes reads every log's pages. It gives done no listings if any fails.
+func (n *Node) listProbes(done func([]flowlog.ProbeListing)) {
+	var (
+		byLog  = make([]flowlog.ProbeListing, n.count(logKind))
+		ended  atomic.Int64
+		failed atomic.Bool
+		ask    func(log int, request []byte)
+	)
+	ask = func(log int, request []byte) {
+		n.Host().Call(logGroup(log), replica.Leader, flowlog.MethodProbes, request, readTimeout, func(page []byte, err error) {
+			var next []byte
+			if err == nil {
+				next, err = byLog[log].Add(page)
+			}
+			if err != nil {
+				failed.Store(true)
+			}
+			switch {
+			case next != nil && !failed.Load():
+				ask(log, next)
+			case ended.Add(1) < int64(len(byLog)):
+			case failed.Load():
+				done(nil)
+			default:
+				done(byLog)
+			}
+		})
+	}
+	if len(byLog) == 0 {
+		done(nil)
+	}
+	for log := range byLog {
+		ask(log, nil)
+	}
 }
 
 func running(all []probed.Probe) (count int) {

@@ -71,10 +71,7 @@ func askLogs[T any](n *Node, method uint8, request []byte, done func([]T, error)
 	var answered atomic.Int64
 	for i := range logs {
 		n.Host().Call(logGroup(i), replica.Leader, method, request, readTimeout, func(reply []byte, err error) {
-			errs[i] = err
-			if raw, isRaw := any(&answers[i]).(*[]byte); err == nil && isRaw {
-				*raw = reply
-			} else if err == nil {
+			if errs[i] = err; err == nil {
 				errs[i] = codec.Decode(reply, &answers[i])
 			}
 			if answered.Add(1) == int64(logs) {

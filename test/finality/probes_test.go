@@ -133,3 +133,30 @@ func TestCallsFoundMissedMarkAFinalWindowAndLeaveItsRows(t *testing.T) {
 		t.Errorf("the answer's notices are %q, want %q", marked, want)
 	}
 }
+
+func TestMachinesTooLargeForOneReplyAreAllKnown(t *testing.T) {
+	c := start(t)
+	c.waitUntil(15)
+	var q api.ForwardsQuery
+	for i := range 840 { // At 59 KB each, that is over the 48 MiB of a reply.
+		name := fmt.Sprint("probe-", i)
+		for c.view().Slots[wire.Slot(name)] != 0 {
+			name += "x"
+		}
+		own := netip.AddrFrom16([16]byte{0: 0xfd, 14: byte(i >> 8), 15: byte(i)})
+		said := wire.Forwarding{Forwards: make([]wire.Forward, wire.MaxForwards)}
+		for j := range said.Forwards {
+			socket := netip.AddrPortFrom(own, uint16(30000+j))
+			said.Forwards[j] = wire.Forward{Socket: socket, Backend: netip.MustParseAddrPort("[fd01::1]:20000"), First: 1 << 60, Last: 1 << 61}
+		}
+		c.sender(name).describe(wire.ProbedQuery{Machine: machineAt(own).WithForwarding(&said)})
+		q.Sockets = append(q.Sockets, netip.AddrPortFrom(own, 30000))
+	}
+	c.wait(4 * time.Second)
+	for i, n := range c.nodes {
+		answer, refusal := n.Forwards(&q)
+		if refusal != nil || answer.Stale || len(answer.Sockets) != len(q.Sockets) {
+			t.Errorf("node %d knows %d of %d machines: %v, stale: %v", i, len(answer.Sockets), len(q.Sockets), refusal, answer.Stale)
+		}
+	}
+}

@@ -62,7 +62,7 @@ type Counters struct {
 const (
 	MethodIngest  = iota + 1 // A checked batch, after a byte that is 1 if it came on credit, gives a wire.Reply, or nothing if its slot is elsewhere. Leader only.
 	MethodSources            // Gives a Listing.
-	MethodProbes             // Gives a listing for GatherProbes.
+	MethodProbes             // Nothing, or what the last page asks for, gives a page for a ProbeListing.
 	MethodSample             // A join.SampleQuery gives join.Samples.
 	MethodNotes              // A NotesRequest gives a NotesReply. Leader only.
 	MethodRoom               // A Waiting gives a Room. Leader only.
@@ -190,7 +190,7 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 	case MethodSources:
 		reply(codec.Append(nil, m.state.list()), nil)
 	case MethodProbes:
-		reply(m.state.listProbes(), nil)
+		reply(m.state.listProbes(string(request)), nil)
 	case MethodSample:
 		l := m.leader.Load()
 		m.sampler.serve(m.state.Blocks, l != nil && l.delivery.uncountedFor() > backlogUndelivered, request, reply)

@@ -2,19 +2,26 @@ package flowlog
 
 import (
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/ingest/probed"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
 
-// quietAfter is how long a probe's progress stands still before it is quiet. A sound one
-// may rest for 10 s, until it has checked its callers.
-const quietAfter = 20 * time.Second
+const (
+	// quietAfter is how long a probe's progress stands still before it is quiet. A sound one
+	// may rest for 10 s, until it has checked its callers.
+	quietAfter = 20 * time.Second
+	// probesPageBytes holds 20,000 usual machines, or 40 of the largest.
+	probesPageBytes = 4 << 20
+)
 
 // A Description is what a probe says of its machine, and when it has found that calls were missed.
 type Description struct {
@@ -41,47 +48,80 @@ func (s *state) describeMachines(c *describeCommand) {
 	}
 }
 
-// listProbes gives a byte for each slot, which is 1 if the log has all its probes, and then the probes.
-// That is megabytes in a large fleet, so it is written once and then read in place.
-func (s *state) listProbes() []byte {
-	size := wire.Slots
+// listProbes gives a page of the probes whose names come after one. It has a byte for each slot, which is 1 if the
+// log has all its probes, the name to ask for next or none, and the probes. That is megabytes in a large fleet,
+// so it is written once and then read in place.
+func (s *state) listProbes(after string) []byte {
+	var (
+		probes []*source
+		next   string
+		size   int
+	)
 	for _, src := range s.Sources {
-		if src.Machine != nil {
-			size += len(src.Name) + len(src.Machine) + probed.OverheadBytes
+		if src.Machine != nil && src.Name > after {
+			probes, size = append(probes, src), size+src.listedBytes()
 		}
 	}
-	list := make([]byte, wire.Slots, size)
+	if size > probesPageBytes {
+		slices.SortFunc(probes, func(a, b *source) int { return cmp.Compare(a.Name, b.Name) })
+		for size > probesPageBytes {
+			probes, size = probes[:len(probes)-1], size-probes[len(probes)-1].listedBytes()
+		}
+		next = probes[len(probes)-1].Name
+	}
+	page := make([]byte, wire.Slots, wire.Slots+binary.MaxVarintLen16+len(next)+size)
 	for slot, listed := range s.listedSlots() {
 		if listed {
-			list[slot] = 1
+			page[slot] = 1
 		}
 	}
-	for _, src := range s.Sources {
-		if src.Machine != nil {
-			list = probed.Probe{
-				Source: src.Name, Machine: src.Machine, Since: src.ProbedSince, Reached: src.reached(),
-				Stopped: src.Stopped(), Quiet: s.Uptime-src.AdvancedAt >= quietAfter,
-			}.Append(list)
-		}
+	page = packed.AppendString(page, next)
+	for _, src := range probes {
+		page = probed.Probe{
+			Source: src.Name, Machine: src.Machine, Since: src.ProbedSince, Reached: src.reached(),
+			Stopped: src.Stopped(), Quiet: s.Uptime-src.AdvancedAt >= quietAfter,
+		}.Append(page)
 	}
-	return list
+	return page
+}
+
+func (s *source) listedBytes() int { return len(s.Name) + len(s.Machine) + probed.OverheadBytes }
+
+// A ProbeListing collects the pages of one log's probes.
+type ProbeListing struct {
+	lists [][]byte
+	// lacking has the slots that the log did not have for some page.
+	lacking [wire.Slots]bool
+}
+
+// Add takes a page, and keeps it. It returns the request for the next, or nil after the last.
+func (l *ProbeListing) Add(page []byte) (next []byte, _ error) {
+	r := packed.Reader{Rest: page}
+	slots, name := r.Bytes(wire.Slots), r.Text()
+	if r.Failed {
+		return nil, errors.New("a page of probes is malformed")
+	}
+	for slot, listed := range slots {
+		l.lacking[slot] = l.lacking[slot] || listed == 0
+	}
+	l.lists = append(l.lists, r.Rest)
+	return append(next, name...), nil
 }
 
 // GatherProbes is as Gather, for about the expected number of probes. They share the listings' memory.
-func GatherProbes(listings [][]byte, expected int) (probes []probed.Probe, whole bool) {
-	var listed [wire.Slots]byte
+func GatherProbes(listings []ProbeListing, expected int) (probes []probed.Probe, whole bool) {
+	var listed [wire.Slots]bool
 	probes = make([]probed.Probe, 0, expected)
-	for _, l := range listings {
-		if len(l) < wire.Slots {
-			return nil, false
+	for i := range listings {
+		for _, list := range listings[i].lists {
+			var err error
+			if probes, err = probed.AppendList(probes, list); err != nil {
+				return nil, false
+			}
 		}
-		var err error
-		if probes, err = probed.AppendList(probes, l[wire.Slots:]); err != nil {
-			return nil, false
-		}
-		for slot := range listed {
-			listed[slot] |= l[slot]
+		for slot, lacking := range listings[i].lacking {
+			listed[slot] = listed[slot] || !lacking
 		}
 	}
-	return probes, !slices.Contains(listed[:], 0)
+	return probes, !slices.Contains(listed[:], false)
 }
