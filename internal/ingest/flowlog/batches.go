@@ -30,9 +30,9 @@ func ClockOffset(clock int64, arrived hop.Time) int64 {
 
 // applyBatches decides the fate of each batch in an entry, and returns them encoded.
 func (s *state) applyBatches(index uint64, entry []byte) []byte {
+	s.meet(entry[0])
 	apply := s.applyBatchV1
 	if entry[0] != batchesEntryV1 {
-		s.upgrade()
 		apply = s.applyBatch
 	}
 	fates := make([]byte, 0, 128)

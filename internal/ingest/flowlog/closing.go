@@ -120,7 +120,7 @@ func (s *state) forget(expiry hop.Time) {
 // of history. Ingest refuses a repeat of that, so it needs no memory, however recently it came.
 func (s *state) hasExpired(src *source, expiry hop.Time) bool {
 	reached := max(src.Progress, src.Newest)
-	return s.Version == version && reached > 0 && reached < expiry.Add(-time.Hour) && src.Liveness(s.Uptime, s.patience()) >= progress.PassedOver
+	return s.Version > 0 && reached > 0 && reached < expiry.Add(-time.Hour) && src.Liveness(s.Uptime, s.patience()) >= progress.PassedOver
 }
 
 // forget keeps a run that has no batches left for as long as it may be the present one, or

@@ -15,15 +15,17 @@ import (
 )
 
 // version is that of the entries and snapshots that this release writes.
-const version = 3
+const version = 4
 
 // An entry's first byte says what follows, and which version's rules it is applied by.
 const (
 	batchesEntryV1 = 1
 	commandEntryV1 = 2
 	batchesEntryV2 = 3
-	commandEntry   = 4 // A command.
-	batchesEntry   = 5 // The cluster's clock, then batches in frames, each followed by its checksum.
+	commandEntryV3 = 4 // Version 2 wrote it too.
+	batchesEntryV3 = 5
+	commandEntry   = 6 // A command.
+	batchesEntry   = 7 // The cluster's clock, then batches in frames, each followed by its checksum.
 
 	batchesAt = 1 + 8
 	sumBytes  = 4
@@ -66,7 +68,7 @@ func nextFate(fates []byte) (f fate, rest []byte) {
 
 // HasBatches reports whether batchesOf can read an entry. Only a leader keeps the bytes of such a one.
 func HasBatches(entry []byte) bool {
-	return len(entry) >= batchesAt && (entry[0] == batchesEntry || entry[0] == batchesEntryV2 || entry[0] == batchesEntryV1)
+	return len(entry) >= batchesAt && (entry[0] == batchesEntry || entry[0] == batchesEntryV3 || entry[0] == batchesEntryV2 || entry[0] == batchesEntryV1)
 }
 
 // A storedBatch is one of an entry's.
@@ -102,7 +104,7 @@ func batchesOf(entry []byte) iter.Seq2[int, *storedBatch] {
 			if b.Batch, err = wire.Parse(b.rest[wire.FrameHeaderBytes:end]); err != nil {
 				panic(fmt.Sprintf("BUG: stored batch: %v", err))
 			}
-			if b.rest = b.rest[end:]; entry[0] == batchesEntry {
+			if b.rest = b.rest[end:]; entry[0] >= batchesEntryV3 {
 				b.sum, b.rest = b.rest[:sumBytes], b.rest[sumBytes:]
 			}
 			if !yield(i, &b) {

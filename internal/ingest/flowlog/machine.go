@@ -227,8 +227,8 @@ func (m *Machine) Restore(r io.Reader) error {
 	if s.Version > version {
 		return fmt.Errorf("snapshot of flow log %d has format version %d, and this release reads up to version %d", m.number, s.Version, version)
 	}
-	if s.Version > 0 {
-		s.Version = version // Version 2 differs only in what a count may carry.
+	if s.Version == 2 {
+		s.Version = version3 // Version 2 differs only in what a count may carry.
 	}
 	s.reindex()
 	m.state = s

@@ -23,7 +23,7 @@ func (m *Machine) receiveCommand(entry []byte) (c command, err error) {
 	switch {
 	case whole == nil:
 		return c, err
-	case whole[0] != commandEntry && whole[0] != commandEntryV1:
+	case whole[0] != commandEntry && whole[0] != commandEntryV3 && whole[0] != commandEntryV1:
 		return c, errUnknownKind
 	}
 	if err := codec.Decode(whole[1:], &c); err != nil {
@@ -32,9 +32,7 @@ func (m *Machine) receiveCommand(entry []byte) (c command, err error) {
 	if c == (command{}) || c.Source != nil && c.Source.Action != api.Declare && c.Source.Action != api.Retire {
 		return command{}, errUnknownKind
 	}
-	if whole[0] == commandEntry {
-		m.state.upgrade()
-	}
+	m.state.meet(whole[0])
 	switch {
 	case c.Move != nil:
 		m.state.Unfinished.Forget(m.number)

@@ -17,7 +17,7 @@ const maxNotices = 256
 
 // state is what a flow log replicates. It does no I/O, and changes only by entries.
 type state struct {
-	// Version is 0 until the first entry that is not of version 1.
+	// Version is that of the rules in force: 0 while version 1 is replayed, then 3, and 4 from this release's first entry.
 	Version  int `cbor:",omitempty"`
 	Settings control.Settings
 	// The Timekeeper reads the cluster's clock at each count.
@@ -116,7 +116,7 @@ func (s *state) changeSource(c *api.SourceChange) *api.Error {
 	case c.Action == api.Retire:
 		src.Retire()
 		src.AdvancedAt = s.Uptime // It stays listed for as long as one that was at work until now.
-	case s.Version == version:
+	case s.Version > 0:
 		src.Declare(s.Uptime)
 	default:
 		s.declareV1(src)

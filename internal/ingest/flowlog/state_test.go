@@ -73,7 +73,7 @@ func (c *incident) pass(seconds int, down bool) {
 		c.clock++
 		c.view.Clock, c.view.Down, c.view.Delivered = at(c.clock), down, c.lastStep().Number
 		if !c.version1 {
-			c.upgrade()
+			c.meet(commandEntry)
 		}
 		c.count(&c.view)
 	}

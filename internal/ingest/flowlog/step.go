@@ -75,7 +75,7 @@ func (s *state) count(c *countCommand) bool {
 		s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Shards: c.Shards, Widens: true})
 		return true
 	}
-	if s.Version == version {
+	if s.Version > 0 {
 		s.follow(c)
 	} else {
 		s.followV1(c)

@@ -20,10 +20,10 @@ import (
 // different snapshots, so what version 1 did not store is worked out again here from what
 // it did, alike on all of them. Notices may differ, and decide nothing.
 func (s *state) upgrade() {
-	if s.Version == version {
+	if s.Version > 0 {
 		return
 	}
-	s.Version = version
+	s.Version = version3
 	for _, src := range s.Sources {
 		src.Progress = s.progressV1(src)
 		if src.Stopped() {

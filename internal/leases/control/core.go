@@ -18,7 +18,7 @@ import (
 
 const (
 	// stateVersion is the format of the state in a snapshot. Version 1 does not state its own.
-	stateVersion = 4
+	stateVersion = 5
 	// outageGap is the longest time between ticks that is no outage: twice the idle
 	// interval.
 	outageGap = 2 * idleTickInterval
@@ -28,6 +28,8 @@ const (
 // pointers that views share are replaced, never changed.
 type state struct {
 	Version int
+	// Rules is 0 while the entries of earlier releases are replayed, and then that of the entries.
+	Rules int `cbor:",omitempty"`
 	earlier
 
 	Position lease.Position
@@ -94,6 +96,9 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("control log entry %d: %w", at, err)
 	}
 	c.Position = at
+	if e.Rules > 0 && c.replaying() {
+		c.adoptRules()
+	}
 	var answer *result
 	switch {
 	case e.Barrier:

@@ -55,12 +55,21 @@ func (s *state) convert() {
 		}
 		s.Version = 3
 	}
-	if s.Version == 3 {
-		s.Version = 4
+	if s.Version == 3 || s.Version == 4 {
+		s.Version = 5
 	}
 }
 
-// upgrade ends the replay. Replicas began it at different snapshots, so whatever a replayed
+// replaying reports whether the entry that is being applied is an earlier release's.
+func (s *state) replaying() bool { return s.Rules < stateVersion }
+
+// adoptRules comes before this release's first entry. Replicas began the replay at different
+// snapshots, so whatever version 4 did not store is worked out here from what it did.
+func (c *core) adoptRules() {
+	c.Rules = stateVersion
+}
+
+// upgrade ends the replay of versions 1 and 2. Replicas began it at different snapshots, so whatever a replayed
 // entry sets otherwise than its release did is set again here, alike on all of them.
 func (c *core) upgrade() {
 	s := &c.state

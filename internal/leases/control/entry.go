@@ -12,7 +12,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// An entry of the control log has exactly one of its fields. Those with a version in
+// An entry of the control log has Rules, and exactly one other field. Those with a version in
 // their names were written by earlier releases, and are only replayed.
 type entry struct {
 	TickV1   *tick             `cbor:"1,keyasint,omitempty"`
@@ -27,6 +27,9 @@ type entry struct {
 	Leases  *leaseRequest  `cbor:"9,keyasint,omitempty"`
 	// Names is the result of a lease.Table's Survey.
 	Names *[]byte `cbor:"10,keyasint,omitempty"`
+
+	// Rules is the version that the entry is applied by. Releases up to 0.4.0 left it out.
+	Rules int `cbor:"0,keyasint,omitempty"`
 }
 
 // tick returns the entry's tick, of any version, or nil.
@@ -96,7 +99,10 @@ type result struct {
 	Stale      bool     `cbor:"7,keyasint,omitempty"`
 }
 
-func (e entry) encode() []byte { return codec.Append(nil, e) }
+func (e entry) encode() []byte {
+	e.Rules = stateVersion
+	return codec.Append(nil, e)
+}
 
 func decodeEntry(data []byte) (entry, error) {
 	var e entry
@@ -105,7 +111,7 @@ func decodeEntry(data []byte) (entry, error) {
 	switch {
 	case err != nil:
 		return e, err
-	case e == entry{}:
+	case e == entry{Rules: e.Rules} || e.Rules > stateVersion:
 		return e, errors.New("its kind is unknown to this release")
 	case t != nil && (t.Founding == 0 || t.Founding > t.Logs || t.Clock <= 0):
 		return e, errors.New("a tick lacks its clock or its counts of logs")
