@@ -1,13 +1,11 @@
 package node
 
 import (
-	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
@@ -148,7 +146,6 @@ func (n *Node) gatherProbes() {
 			clock, _ := cluster{n}.Clock()
 			every := probed.Every(running(all), time.Duration(clock-view.FinalBefore))
 			n.probes.gathered.Store(&gathered{probed.NewTable(all, clock.Add(-every-probed.Slack)), probed.NewForwards(all), asked, every})
-			n.retireDeparted(all)
 			n.probes.lane.After(probed.Round(every), n.gatherProbes)
 		})
 	})
@@ -197,61 +194,4 @@ func running(all []probed.Probe) (count int) {
 		}
 	}
 	return count
-}
-
-// retireDeparted retires the probes that can't say that they have ended, as their machines
-// are gone. One node is enough for that.
-func (n *Node) retireDeparted(all []probed.Probe) {
-	if leader, _ := n.Host().Leader(controlGroup); leader != n.Host().Status().Node {
-		return
-	}
-	for _, p := range all {
-		if p.Quiet && !p.Stopped && n.hasDeparted(p) {
-			n.ChangeSource(api.SourceChange{Name: p.Source, Kind: api.FlowSource, Action: api.Retire}, func(refusal *api.Error) {
-				if refusal == nil { // Or else the next look tries again.
-					n.env.Log().Info("a probe's machine is gone, so its source is retired", "source", p.Source)
-				}
-			})
-		}
-	}
-}
-
-// hasDeparted reports whether a machine's own addresses had leases, and all those are over.
-func (n *Node) hasDeparted(p probed.Probe) (departed bool) {
-	for r := range p.Machine.Ranges() {
-		if !r.Own {
-			continue
-		}
-		var network string
-		if r.Local {
-			network = p.Machine.Network()
-		}
-		then, now := n.owners(network, r.Prefix, max(p.Since, p.Reached))
-		if then != 0 && then == now {
-			return false
-		}
-		departed = departed || then != 0
-	}
-	return departed
-}
-
-// owners returns who last had a lease on exactly this address by a time, since a probe may
-// outlive its machine's lease, and who has it now. It reads no disk, and so knows nothing
-// of times long past.
-func (n *Node) owners(network string, ip netip.Prefix, by hop.Time) (then, now hop.Party) {
-	view, table := n.View(), n.Leases()
-	clock, known := cluster{n}.Clock()
-	if view == nil || table == nil || !known {
-		return 0, 0
-	}
-	spans, err := table.Spans(nil, address.FromPrefix(table.Network(network), ip), view.Position, table.Horizon(), clock+1)
-	if err != nil {
-		return 0, 0
-	}
-	for _, s := range spans {
-		if now = s.Party; s.From <= by && s.Party != 0 {
-			then = s.Party
-		}
-	}
-	return then, now
 }

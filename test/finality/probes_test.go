@@ -48,7 +48,8 @@ func (c *cluster) wantRetired(want ...string) {
 	}
 }
 
-func TestProbeDepartsOnlyWhenUnheardAndItsLeaseIsOver(t *testing.T) {
+// A lease that ends does not show that its machine is gone: it may have been withdrawn, or be another's.
+func TestAnUnheardProbeIsAwaitedWhateverComesOfItsLease(t *testing.T) {
 	c := start(t)
 	scheduler := c.scheduler()
 	probes, addresses := map[string]*sender{}, map[string]netip.Addr{}
@@ -81,18 +82,12 @@ func TestProbeDepartsOnlyWhenUnheardAndItsLeaseIsOver(t *testing.T) {
 	lease(api.Release, "deleted", "deleted")
 	lease(api.Release, "outlives-its-node", "outlives-its-node")
 	lease(api.Acquire, "replaced", "successor")
-	c.waitUntil(77)
-	c.wantRetired()
-	c.waitUntil(90)
-	c.wantRetired("deleted", "replaced")
-
 	c.waitUntil(150)
-	c.wantRetired("deleted", "replaced")
 	probes["outlives-its-node"].stopped = true
 	c.waitUntil(180)
-	c.wantRetired("deleted", "outlives-its-node", "replaced")
+	c.wantRetired()
 	if final := c.view().FinalBefore.UTC(); final.After(at(60)) {
-		t.Errorf("windows are final before %v, without two probes that may be alive", final)
+		t.Errorf("windows are final before %v, without probes that may be alive", final)
 	}
 }
 

@@ -139,8 +139,11 @@ func TestAnswersNamePodsAndFollowReadinessAndADeletedNode(t *testing.T) {
 	// The machine is taken away, and its probe gets no chance to say so.
 	_ = probe.Stop(syscall.SIGKILL)
 	rig.Check(t, r.CoreV1().Nodes().Delete(t.Context(), "worker", metav1.DeleteOptions{}))
-	in.Final(t, time.Now())
-	if retired, err := in.Sources(t.Context(), api.FlowSource, api.SourceRetired, 0); len(retired.Sources) != 1 || retired.Sources[0].Name != "probe-east-worker" {
-		t.Errorf("the probe is not retired: %v, %+v", err, retired)
+	gone := time.Now()
+	in.awaitProgress(api.LeaseSource, 1)
+	if retired, err := in.Sources(t.Context(), api.FlowSource, api.SourceRetired, 0); err != nil || len(retired.Sources) != 0 {
+		t.Errorf("a probe that may only be cut off was retired: %v, %+v", err, retired)
 	}
+	rig.Check(t, in.ChangeSource(t.Context(), api.SourceChange{Name: "probe-east-worker", Kind: api.FlowSource, Action: api.Retire}))
+	in.Final(t, gone)
 }
