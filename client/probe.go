@@ -79,9 +79,6 @@ const (
 	// At about 12 bytes a flow, these hold 5 million and 90 million flows.
 	defaultMemoryBytes = 64 << 20
 	defaultSpoolBytes  = 1 << 30
-	// strayAhead is how far past the probe's clock a flow is a stray. It is half of
-	// what a cluster allows by default.
-	strayAhead = 30 * time.Second
 )
 
 // A Probe batches flows, and sends each batch until the cluster has it. It is safe
@@ -241,28 +238,17 @@ func (p *Probe) cutLocked() {
 	if p.closed {
 		return
 	}
-	from, until := p.outbox.statedProgress(), time.Now().Add(strayAhead).UnixNano()
-	var past, future []wire.Flow
-	timely := slices.DeleteFunc(p.open, func(f wire.Flow) bool {
-		if f.Time < from {
-			past = append(past, f)
-		} else if f.Time > until {
-			future = append(future, f)
-		}
-		return f.Time < from || f.Time > until
-	})
+	groups, main := setApart(p.open, p.outbox.statedProgress(), time.Now().Add(strayAhead).UnixNano())
 	var batches [][]byte
-	for _, flows := range [][]wire.Flow{timely, past, future} {
-		if len(flows) > 0 {
-			names := uint64(len(p.names))
-			if p.cuts == 0 && p.cfg.WatchingSince.IsZero() {
-				p.outbox.run.beganBy(slices.MinFunc(flows, func(a, b wire.Flow) int { return cmp.Compare(a.Time, b.Time) }).Time)
-			}
-			h := p.outbox.run.header(p.names[p.cuts%names])
-			h.Seq, h.Lost, h.Scope = p.cuts/names+1, p.outbox.takeLost(), p.scope
-			batches = append(batches, p.encoder.Append(nil, h, flows))
-			p.cuts++
-		}
+	if len(groups) > 0 && p.cuts == 0 && p.cfg.WatchingSince.IsZero() {
+		p.outbox.run.beganBy(slices.MinFunc(groups[main], byTime).Time)
+	}
+	for _, flows := range groups {
+		names := uint64(len(p.names))
+		h := p.outbox.run.header(p.names[p.cuts%names])
+		h.Seq, h.Lost, h.Scope = p.cuts/names+1, p.outbox.takeLost(), p.scope
+		batches = append(batches, p.encoder.Append(nil, h, flows))
+		p.cuts++
 	}
 	p.open = p.open[:0]
 	p.outbox.push(batches, p.complete)

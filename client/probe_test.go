@@ -191,6 +191,28 @@ func TestStraysDoNotTakeTheirBatchWithThem(t *testing.T) {
 	eventually(t, "the kept batch is sent again", func() bool { return r.fates()[Saved] == 3 })
 }
 
+func TestAnExpiredFlowTakesNoneWithItBeforeProgressIsStated(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	cluster := ingesttest.Start(t)
+	cluster.Inject(func(a attempt) fault {
+		if slices.ContainsFunc(a.Flows, func(f wire.Flow) bool { return f.Time < epoch.Add(-30*day).UnixNano() }) {
+			return fault{Refuse: api.CodeExpired}
+		}
+		return fault{}
+	})
+	r := newRig(t, cluster, ProbeConfig{})
+	old, expired := flow(0), flow(0)
+	old.Time, expired.Time = epoch.Add(-2*day), epoch.Add(-40*day)
+	check(t, r.Add(t.Context(), flow(0), expired, old, flow(1)))
+	if err := r.Flush(t.Context()); !errors.Is(err, ErrKept) {
+		t.Fatalf("got %v", err)
+	}
+	if dropped := r.DropKept(); dropped != 1 {
+		t.Errorf("%d flows were refused", dropped)
+	}
+}
+
 func TestExpiredBatchesAreKeptUntilDropped(t *testing.T) {
 	cluster := ingesttest.Start(t)
 	once := inTurn(fault{Refuse: api.CodeExpired})

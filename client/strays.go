@@ -1,0 +1,54 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// strayAhead is how far past the probe's clock a flow is a stray. It is half of
+	// what a cluster allows by default.
+	strayAhead = 30 * time.Second
+	// strayBehind is the least gap that sets older flows apart from newer ones.
+	strayBehind = time.Hour
+)
+
+func byTime(a, b wire.Flow) int { return cmp.Compare(a.Time, b.Time) }
+
+// setApart divides flows, in place, so that those which may be refused for their time share no
+// batch with those between from and until. Main is the group that tells best when the probe was at work.
+func setApart(flows []wire.Flow, from, until int64) (groups [][]wire.Flow, main int) {
+	var past, future []wire.Flow
+	timely := slices.DeleteFunc(flows, func(f wire.Flow) bool {
+		if f.Time < from {
+			past = append(past, f)
+		} else if f.Time > until {
+			future = append(future, f)
+		}
+		return f.Time < from || f.Time > until
+	})
+	groups = splitAtGaps(timely)
+	return slices.Concat(groups, splitAtGaps(past), splitAtGaps(future)), max(0, len(groups)-1)
+}
+
+// splitAtGaps returns the oldest first, so that progress is not inferred past a later seq. A gap must also
+// be longer than all that follows it, which leaves an even replay whole, and bounds the number of groups.
+func splitAtGaps(flows []wire.Flow) (groups [][]wire.Flow) {
+	if len(flows) == 0 {
+		return nil
+	}
+	if newest := slices.MaxFunc(flows, byTime).Time; newest-slices.MinFunc(flows, byTime).Time > int64(strayBehind) {
+		slices.SortStableFunc(flows, byTime)
+		for i := len(flows) - 1; i > 0; i-- {
+			if flows[i].Time-flows[i-1].Time > max(int64(strayBehind), newest-flows[i].Time) {
+				groups, flows = append(groups, flows[i:]), flows[:i]
+			}
+		}
+	}
+	groups = append(groups, flows)
+	slices.Reverse(groups)
+	return groups
+}
