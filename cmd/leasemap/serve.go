@@ -140,7 +140,7 @@ func (o *serveOptions) serve(ctx context.Context) error {
 	shedding.Store(streams)
 	server := httpapi.NewServer(httpapi.New(httpapi.Config{
 		Node: n, Host: n.Host(), Credentials: credentials, PeerChain: network.PeerChain,
-		Stream: streams, Backup: backup.Handler(n), Hosts: []string{host}, Stopped: ctx.Done(),
+		Stream: streams, Shed: streams.Shed, Backup: backup.Handler(n), Hosts: []string{host}, Stopped: ctx.Done(),
 		Counters: func() (counters []metrics.Counter) {
 			for _, total := range n.Totals() {
 				counters = append(counters, metrics.Counter(total))

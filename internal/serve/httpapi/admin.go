@@ -124,26 +124,6 @@ func (s *server) sources(kind api.SourceKind) ([]api.Source, *api.Error) {
 	return append(sources, probes...), refusal
 }
 
-// unready says why this node should get no traffic yet. It looks at this node
-// alone: if readiness followed the cluster's health, one lost node would take all
-// the others out of service. For the same reason it stays ready while it takes on
-// further copies.
-func (s *server) unready() *api.Error {
-	if expires := s.Credentials.Expires(); !expires.IsZero() && time.Now().After(expires) {
-		return api.Errorf(api.CodeUnavailable, "this node's certificate expired at %s", expires.Format(time.RFC3339))
-	}
-	local := s.Host.Status()
-	if !slices.ContainsFunc(local.Groups, func(g replica.GroupStatus) bool { return !g.Current }) && local.Ready && s.engine.View() != nil {
-		s.caughtUp.Store(true)
-	}
-	if !s.caughtUp.Load() {
-		return s.engine.NotReady()
-	}
-	return nil
-}
-
-func (s *server) getReady(*http.Request) reply { return done(s.unready()) }
-
 func (s *server) snapshot() metrics.Snapshot {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"runtime"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -58,7 +57,9 @@ type Config struct {
 	Backup http.Handler
 	// Counters, unless nil, adds the stages' totals to /metrics.
 	Counters func() []metrics.Counter
-	// Stopped, unless nil, has the search index kept up to date until it is closed.
+	// Shed, unless nil, ends the streams that are open.
+	Shed func()
+	// Stopped, unless nil, has the search index and the node's readiness kept up to date until it is closed.
 	Stopped <-chan struct{}
 }
 
@@ -68,8 +69,7 @@ type server struct {
 	metrics *metrics.Metrics
 	watch   *metrics.Watch
 	routes  []*route
-	// caughtUp is set once all of this node's replicas have been current.
-	caughtUp atomic.Bool
+	ready   readiness
 
 	flowRoom, leaseRoom, orderRoom *room
 	answers                        shared
@@ -107,6 +107,7 @@ func newServer(cfg Config, p patience) *server {
 	s.routes = s.table()
 	if cfg.Stopped != nil {
 		go s.indexNames()
+		go s.watchContact()
 	}
 	return s
 }
@@ -136,6 +137,9 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	began := time.Now()
 	if slow := s.Host.Status().Slow; slow != "" {
 		w.Header().Set(api.SlowHeader, string(slow))
+	}
+	if s.ready.cutOff() {
+		w.Header().Set("Connection", "close")
 	}
 	rt, allowed := s.find(r)
 	var re reply
