@@ -1,0 +1,129 @@
+#!/usr/bin/env python3
+"""answers-10: the breakdown of calls into a middlebox leaves out those that pass through it, and says that it is exact. Exit 1: the bug shows; 0: it does not; 2: the harness failed. CONTROL=1 leaves the trigger out."""
+
+import calendar
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+
+BIN = os.environ.get("LEASEMAP", "leasemap")
+PORT = int(os.environ.get("PORT", "23000"))
+CONTROL = os.environ.get("CONTROL") == "1"
+WEB = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def ts(t):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(t))
+
+
+def secs(s):
+    return calendar.timegm(time.strptime(s[:19], "%Y-%m-%dT%H:%M:%S"))
+
+
+def call(path, body=None, node=0, raw=False):
+    for _ in range(100):
+        try:
+            data = None if body is None else json.dumps(body).encode()
+            text = WEB.open("http://127.0.0.1:%d%s" % (PORT + node, path), data, 30).read().decode()
+            return text if raw else json.loads(text)
+        except urllib.error.HTTPError as e:
+            if e.code not in (429, 503):
+                raise RuntimeError("%s: %d %s" % (path, e.code, e.read()))
+        except OSError:
+            pass
+        time.sleep(0.2)
+    raise RuntimeError("no answer from " + path)
+
+
+def ask(what, start=None, end=None, node=0, **q):
+    if start is not None:
+        q.update({"from": ts(start), "to": ts(end)})
+    return call("/v1/%s?%s" % (what, urllib.parse.urlencode(q)), node=node)
+
+
+def cli(*args):
+    p = subprocess.run([BIN, *args, "--to", "127.0.0.1:%d" % PORT], capture_output=True, text=True, timeout=60)
+    return p.returncode, p.stdout + p.stderr
+
+
+def acquire(t, ip, service, role="service", workload=None):
+    return {"kind": "acquire", "time": ts(t), "address": ip, "workload": workload or service + "-" + ip, "service": service, "role": role}
+
+
+def route(t, service, port, backend, backend_port=80):
+    return {"kind": "route", "time": ts(t), "service": service, "port": port, "backend": backend, "backend_port": backend_port}
+
+
+def flow(t, src, dst, port=80, failed=False):
+    return {"time": ts(t), "src": src + ":40000", "dst": "%s:%d" % (dst, port), "failed": failed}
+
+
+def leases(events, complete):
+    return call("/v1/leases", {"source": "sched", "events": events, "complete_before": ts(complete)})
+
+
+SEQ = [0]
+
+
+def flows(rows, complete):
+    SEQ[0] += 1
+    return call("/v1/flows", {"source": "probe", "run": "r", "seq": SEQ[0], "flows": rows, "complete_before": ts(complete)})
+
+
+def wait(mark, t, limit=90):
+    end = time.time() + limit
+    while time.time() < end:
+        a = ask("edges", t - 10, t, callee="(unattributed)")
+        if secs(a[mark]) >= t and not a["stale"]:
+            return
+        time.sleep(0.2)
+    raise RuntimeError("%s did not reach %s" % (mark, ts(t)))
+
+
+def run(test, *flags):
+    """test returns (shows, verdict)."""
+    folder = tempfile.mkdtemp(prefix="answers-")
+    try:
+        subprocess.run([BIN, "up", "--dir", folder, "--port", str(PORT), *flags], check=True, capture_output=True, timeout=150)
+        shows, verdict = test(folder)
+        code, last = int(bool(shows)), ("BUG: " if shows else "OK: ") + verdict
+    except Exception as e:
+        code, last = 2, "HARNESS FAILED: %r" % e
+    finally:
+        subprocess.run([BIN, "down", "--dir", folder], capture_output=True)
+        shutil.rmtree(folder, ignore_errors=True)
+    print(last)
+    sys.exit(code)
+
+
+def test(_):
+    # cart-a calls gw on a port that has a route, and cart-b on one that has none. The control has routes for both.
+    t = int(time.time()) // 600 * 600 - 1800
+    events = [
+        acquire(t - 60, "10.0.0.1", "cart", workload="cart-a"),
+        acquire(t - 60, "10.0.0.2", "cart", workload="cart-b"),
+        acquire(t - 60, "10.0.1.1", "gw", "gateway"),
+        acquire(t - 60, "10.0.2.1", "checkout"),
+        route(t - 60, "gw", 443, "checkout"),
+    ]
+    if CONTROL:
+        events.append(route(t - 60, "gw", 80, "checkout"))
+    leases(events, t)
+    flows([flow(t + s, "10.0.0.1", "10.0.1.1", 443, failed=True) for s in range(180)] + [flow(t + 5, "10.0.0.2", "10.0.1.1", 80)], t + 180)
+    leases([], t + 180)
+    wait("final_before", t + 180)
+    a = ask("explain", t, t + 180, caller="cart", callee="gw", by="workload")
+    b, total = a["breakdown"], sum(e["flows"] for e in a["edges"])
+    print("edges:", [(e["callee"], e["flows"], e["failed"]) for e in a["edges"]], "warnings:", a["warnings"])
+    print("breakdown:", [(c["key"], c["flows"], c["failed"]) for c in b["callers"]])
+    return b["edge_flows"] != total, "the explanation's edges have %d flows; its breakdown has %d of %d" % (total, b["flows"], b["edge_flows"])
+
+
+run(test)

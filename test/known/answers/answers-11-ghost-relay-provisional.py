@@ -1,0 +1,127 @@
+#!/usr/bin/env python3
+"""answers-11: the ghost of a gateway is labelled provisional, which says that the call is real. Exit 1: the bug shows; 0: it does not; 2: the harness failed. CONTROL=1 leaves the trigger out."""
+
+import calendar
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+
+BIN = os.environ.get("LEASEMAP", "leasemap")
+PORT = int(os.environ.get("PORT", "23000"))
+CONTROL = os.environ.get("CONTROL") == "1"
+WEB = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def ts(t):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(t))
+
+
+def secs(s):
+    return calendar.timegm(time.strptime(s[:19], "%Y-%m-%dT%H:%M:%S"))
+
+
+def call(path, body=None, node=0, raw=False):
+    for _ in range(100):
+        try:
+            data = None if body is None else json.dumps(body).encode()
+            text = WEB.open("http://127.0.0.1:%d%s" % (PORT + node, path), data, 30).read().decode()
+            return text if raw else json.loads(text)
+        except urllib.error.HTTPError as e:
+            if e.code not in (429, 503):
+                raise RuntimeError("%s: %d %s" % (path, e.code, e.read()))
+        except OSError:
+            pass
+        time.sleep(0.2)
+    raise RuntimeError("no answer from " + path)
+
+
+def ask(what, start=None, end=None, node=0, **q):
+    if start is not None:
+        q.update({"from": ts(start), "to": ts(end)})
+    return call("/v1/%s?%s" % (what, urllib.parse.urlencode(q)), node=node)
+
+
+def cli(*args):
+    p = subprocess.run([BIN, *args, "--to", "127.0.0.1:%d" % PORT], capture_output=True, text=True, timeout=60)
+    return p.returncode, p.stdout + p.stderr
+
+
+def acquire(t, ip, service, role="service", workload=None):
+    return {"kind": "acquire", "time": ts(t), "address": ip, "workload": workload or service + "-" + ip, "service": service, "role": role}
+
+
+def route(t, service, port, backend, backend_port=80):
+    return {"kind": "route", "time": ts(t), "service": service, "port": port, "backend": backend, "backend_port": backend_port}
+
+
+def flow(t, src, dst, port=80, failed=False):
+    return {"time": ts(t), "src": src + ":40000", "dst": "%s:%d" % (dst, port), "failed": failed}
+
+
+def leases(events, complete):
+    return call("/v1/leases", {"source": "sched", "events": events, "complete_before": ts(complete)})
+
+
+SEQ = [0]
+
+
+def flows(rows, complete):
+    SEQ[0] += 1
+    return call("/v1/flows", {"source": "probe", "run": "r", "seq": SEQ[0], "flows": rows, "complete_before": ts(complete)})
+
+
+def wait(mark, t, limit=90):
+    end = time.time() + limit
+    while time.time() < end:
+        a = ask("edges", t - 10, t, callee="(unattributed)")
+        if secs(a[mark]) >= t and not a["stale"]:
+            return
+        time.sleep(0.2)
+    raise RuntimeError("%s did not reach %s" % (mark, ts(t)))
+
+
+def run(test, *flags):
+    """test returns (shows, verdict)."""
+    folder = tempfile.mkdtemp(prefix="answers-")
+    try:
+        subprocess.run([BIN, "up", "--dir", folder, "--port", str(PORT), *flags], check=True, capture_output=True, timeout=150)
+        shows, verdict = test(folder)
+        code, last = int(bool(shows)), ("BUG: " if shows else "OK: ") + verdict
+    except Exception as e:
+        code, last = 2, "HARNESS FAILED: %r" % e
+    finally:
+        subprocess.run([BIN, "down", "--dir", folder], capture_output=True)
+        shutil.rmtree(folder, ignore_errors=True)
+    print(last)
+    sys.exit(code)
+
+
+def test(_):
+    # A pod of batch takes over an address of gw, and calls db from it. Its lease has yet to come. In the control, gw is a plain service.
+    now = int(time.time())
+    t = now - 600
+    leases([acquire(t - 60, "10.0.0.1", "gw", "service" if CONTROL else "gateway"), acquire(t - 60, "10.0.0.2", "db"), acquire(t - 60, "10.0.0.3", "cart")], t)
+    flows([flow(s, "10.0.0.3", "10.0.0.2") for s in range(t, now)] + [flow(s, "10.0.0.1", "10.0.0.2") for s in range(now - 40, now)], now)
+    leases([], now - 100)
+    wait("settled_before", (now - 100) // 10 * 10)
+
+    def rows(*args):
+        return [entry.strip() for entry in cli(*args)[1].splitlines() if "gw" in entry]
+
+    table, csv, dot = rows("callers", "db"), rows("export", "--callee", "db"), rows("export", "--callee", "db", "--format", "dot")
+    print("callers:", table, "\ncsv:", csv, "\ndot:", dot, "\nrelays:", ask("edges", callee="db")["relays"])
+    leases([acquire(now - 45, "10.0.0.1", "batch")], now - 100)
+    time.sleep(2)
+    if not table or rows("callers", "db"):
+        raise RuntimeError("gw was no ghost")
+    return not any("unconfirmed" in entry for entry in table), "the ghost's row was %r" % " ".join(table[0].split())
+
+
+run(test)

@@ -1,0 +1,159 @@
+#!/usr/bin/env python3
+"""Known bug B9, with no retry: an agent that began after the backup is not awaited, and its flows of the outage are final as unattributed.
+It needs $LEASEMAP_AGENT. CONTROL=1: the agent begins before the backup. Exit 1: the bug shows; 0: it does not; 2: the harness failed."""
+
+import calendar
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import urllib.error
+import urllib.request
+
+BIN, PORT, CONTROL = os.environ["LEASEMAP"], int(os.environ.get("PORT", 26000)), os.environ.get("CONTROL") == "1"
+TMP, clusters, children = tempfile.mkdtemp(), [], []
+
+
+def ts(t):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(t))
+
+
+def secs(text):
+    return calendar.timegm(time.strptime(text[:19], "%Y-%m-%dT%H:%M:%S"))
+
+
+def run(*args, check=True):
+    r = subprocess.run([BIN, *map(str, args)], capture_output=True, text=True, timeout=180)
+    if check and r.returncode:
+        raise RuntimeError((args, r.stdout, r.stderr))
+    return r
+
+
+def cli(*args, node=0, **k):
+    return run(*args, "--to", "127.0.0.1:%d" % (PORT + node), **k)
+
+
+def start(name, *command):
+    clusters.append(TMP + "/" + name)
+    return run(*command, "--dir", clusters[-1], "--port", PORT)
+
+
+def stop():
+    run("down", "--dir", clusters[-1])
+
+
+def call(path, body=None, node=0):
+    for _ in range(150):
+        try:
+            data = None if body is None else json.dumps(body).encode()
+            return json.loads(urllib.request.urlopen("http://127.0.0.1:%d%s" % (PORT + node, path), data, 30).read() or "{}")
+        except urllib.error.HTTPError as e:
+            if e.code not in (429, 503):
+                raise RuntimeError((path, e.code, e.read()))
+        time.sleep(0.2)
+    raise TimeoutError(path)
+
+
+def until(test, seconds=60):
+    deadline = time.time() + seconds
+    while time.time() < deadline:
+        if got := test():
+            return got
+        time.sleep(0.25)
+    raise TimeoutError("waited %d s" % seconds)
+
+
+def acquire(t, address, service, **more):
+    return dict(kind="acquire", time=ts(t), address=address, workload=service + "-1", service=service, **more)
+
+
+def release(t, address, service):
+    return dict(kind="release", time=ts(t), address=address, workload=service + "-1")
+
+
+def leases(source, before, *events, **more):
+    return call("/v1/leases", dict(source=source, complete_before=ts(before), events=events, **more))
+
+
+def flow(t, src, dst, port=80):
+    return dict(time=ts(t), src=src + ":5000", dst="%s:%d" % (dst, port))
+
+
+def flows(run, seq, before, *list, source="probe", **more):
+    return call("/v1/flows", dict(source=source, run=run, seq=seq, complete_before=ts(before), flows=list, **more))
+
+
+def edges(start, end, more="", node=0):
+    return call("/v1/edges?limit=0&from=%s&to=%s%s" % (ts(start), ts(end), more), node=node)
+
+
+def final(start, end, more="", seconds=60):
+    return until(lambda: (a := edges(start, end, more)) and all(w["state"] == "final" for w in a["windows"]) and a, seconds)
+
+
+def rows(a, key="edges"):
+    return [(e["caller"], e["callee"], e["flows"]) for e in a[key]]
+
+
+def codes(a):
+    return [w["code"] for w in a["warnings"]]
+
+
+def main(test, bug, fine):
+    try:
+        code = int(bool(test()))
+    except Exception:
+        traceback.print_exc()
+        code = 2
+    for child in children:
+        child.kill()
+        child.wait()
+    for folder in clusters:
+        run("down", "--dir", folder, check=False)
+    shutil.rmtree(TMP, True)
+    print(["PASS: " + fine, "BUG: " + bug, "HARNESS FAILED"][code])
+    sys.exit(code)
+
+
+def test():
+    X, DB = "10.0.0.7", "10.0.0.9"
+    open(TMP + "/machines.txt", "w").write("%s cart\n" % X)
+
+    def agent():
+        children.append(
+            subprocess.Popen(
+                [os.environ["LEASEMAP_AGENT"], "static", "--dir", TMP + "/agent", "--to", "127.0.0.1:%d" % PORT, TMP + "/machines.txt"],
+                stderr=subprocess.DEVNULL,
+            )
+        )
+
+    start("old", "up", "--close-delay", "1s", "--outage-pause", "1s")
+    db = acquire(time.time() - 60, DB, "checkout")
+    leases("sched", time.time(), db)
+    if not CONTROL:
+        cli("backup", TMP + "/b.tar")
+    agent()
+    until(lambda: call("/v1/whois?address=" + X)["service"] == "cart")
+    time.sleep(2)
+    if CONTROL:
+        cli("backup", TMP + "/b.tar")
+    children[-1].terminate()
+    children[-1].wait()
+    stop()
+    T = int(time.time()) // 10 * 10 + 10
+    time.sleep(T + 11 - time.time())
+    start("new", "restore", TMP + "/b.tar")
+    flows("a", 1, T + 10, flow(T + 1, X, DB))  # From a spool.
+    leases("sched", time.time(), db, listed=call("/v1/leases", dict(source="sched"))["restored_at"])
+    time.sleep(2)
+    agent()  # It reaches the new cluster a moment after sched.
+    a = final(T, T + 10)
+    print("final:", rows(a), codes(a))
+    return rows(a) != [("cart", "checkout", 1)]
+
+
+main(test, "the flow is final with no owner", "the flow is cart's")

@@ -1,0 +1,134 @@
+#!/usr/bin/env python3
+# A firewall log with the columns type and action: action is not read, so denied calls count as good ones.
+# CONTROL=1 names the first column logtype.
+
+import datetime
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+import urllib.request
+
+PORT = int(os.environ.get("PORT", 24000))
+
+LM = os.environ.get("LEASEMAP", "leasemap")
+CONTROL = os.environ.get("CONTROL") == "1"
+TO = "127.0.0.1:%d" % PORT
+TMP = tempfile.mkdtemp()
+DONE = threading.Event()
+KIDS = []
+
+
+def ts(t):
+    return datetime.datetime.fromtimestamp(t, datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def secs(s):
+    return datetime.datetime.fromisoformat(s.replace("Z", "+00:00")).timestamp() if s else 0
+
+
+def call(path, body=None):
+    data = None if body is None else json.dumps(body).encode()
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open("http://" + TO + path, data, 10) as r:
+        return json.load(r)
+
+
+def lm(*a):
+    r = subprocess.run([LM, *a], capture_output=True, text=True, cwd=TMP, timeout=150)
+    return r.returncode, (r.stdout + r.stderr).strip()
+
+
+def up(*flags):
+    rc, out = lm("up", "--dir", "c", "--port", str(PORT), *flags)
+    assert rc == 0, out
+
+
+def write(name, text):
+    with open(os.path.join(TMP, name), "w") as f:
+        f.write(text)
+
+
+def edges(a, b):
+    return call("/v1/edges?from=%s&to=%s" % (ts(a), ts(b)))
+
+
+def final(ans):
+    return secs(ans.get("watermarks", ans).get("final_before"))
+
+
+def total(ans):
+    return sum(e["flows"] for e in ans["edges"])
+
+
+def every(gap, f):
+    def loop():
+        for _ in range(2000):
+            try:
+                f()
+            except Exception:
+                pass
+            if DONE.wait(gap):
+                return
+
+    f()
+    threading.Thread(target=loop, daemon=True).start()
+
+
+def finish(main):
+    try:
+        bug, text = main()
+        code = 1 if bug else 0
+        text = ("BUG: " if bug else "OK: ") + text
+    except BaseException as e:
+        traceback.print_exc()
+        code, text = 2, "HARNESS FAILED: %r" % e
+    DONE.set()
+    for k in KIDS:
+        k.kill()
+    lm("down", "--dir", "c")
+    shutil.rmtree(TMP, ignore_errors=True)
+    print(text)
+    sys.exit(code)
+
+
+LEASES = "kind,time,address,workload,service\nacquire,T0,10.0.0.1,cart-1,cart\nacquire,T0,10.0.0.2,db-1,db\n"
+
+
+def load(**files):
+    """Imports the files into a new cluster, and returns what the import printed and the final edges."""
+    up()
+    t0 = int(time.time()) // 10 * 10 - 3600
+    for name, text in files.items():
+        for i in range(10):
+            text = text.replace("T%d" % i, "@%d@" % i)
+        for i in range(10):
+            text = text.replace("@%d@" % i, ts(t0 + i))
+        write(name + ".csv", text)
+    rc, out = lm("import", "--to", TO, *[name + ".csv" for name in files])
+    print("import: exit %d\n%s" % (rc, out))
+    if rc:
+        return out, None
+    for _ in range(60):
+        a = edges(t0, t0 + 10)
+        if final(a) >= t0 + 10:
+            return out, [(e["caller"], e["callee"], e["flows"], e.get("failed", 0)) for e in a["edges"]]
+        time.sleep(0.5)
+    raise Exception("never final")
+
+
+def main():
+    out, got = load(
+        leases=LEASES,
+        flows=("logtype" if CONTROL else "type") + ",time,src_ip,dst_ip,dst_port,action\n"
+        "TRAFFIC,T1,10.0.0.1,10.0.0.2,443,deny\nTRAFFIC,T2,10.0.0.1,10.0.0.2,443,deny\nTRAFFIC,T3,10.0.0.1,10.0.0.2,443,allow\n",
+    )
+    want = [("cart", "db", 3, 2)]
+    return got not in (want, None), "final edges (caller, callee, flows, failed) %s, expected %s" % (got, want)
+
+
+finish(main)

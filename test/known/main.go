@@ -1,0 +1,157 @@
+// Command known runs the tests that show the README's known issues. Each is expected to
+// fail, and some depend on timing, so the command reports every result and still exits with 0.
+//
+//	go run ./test/known [-jobs N] [-control] [ID...]
+//
+// Run it in the project's root, as root. Scripts.txt says how a script is called.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/testkit/programtest"
+)
+
+const (
+	scriptsDir = "test/known"
+	// Each job has its own ports, which lie below those that the kernel hands out.
+	portsPerJob, lastPort = 500, 32767
+	// cleanUp is how long a script gets to stop its programs once it is interrupted.
+	cleanUp = 20 * time.Second
+)
+
+// A verdict is what a script's exit code says.
+type verdict string
+
+const (
+	shown  verdict = "XFAIL"
+	hidden verdict = "XPASS"
+	broken verdict = "BROKEN"
+)
+
+func verdictOf(err error) verdict {
+	if err == nil {
+		return hidden
+	}
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
+		return shown
+	}
+	return broken
+}
+
+type runner struct {
+	dir     string
+	env     []string
+	timeout time.Duration
+}
+
+// run returns a script's verdict, and all that it printed.
+func (r runner) run(s script, port int) (verdict, string) {
+	ctx, cancel := context.WithTimeout(context.Background(), r.timeout)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, "env", s.command...)
+	cmd.Dir, cmd.Env = r.dir, slices.Concat(os.Environ(), r.env, []string{fmt.Sprint("PORT=", port)})
+	cmd.SysProcAttr, cmd.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, cleanUp
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGINT) }
+	out, err := cmd.CombinedOutput()
+	if cmd.Process != nil {
+		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // Whatever it has left running.
+	}
+	if ctx.Err() != nil {
+		return broken, fmt.Sprintf("%s\nit ran for over %v", out, r.timeout)
+	}
+	return verdictOf(err), strings.TrimSpace(string(out))
+}
+
+func (r runner) runAll(scripts []script, jobs, port int, verbose bool) map[verdict]int {
+	var (
+		mu      sync.Mutex
+		counts  = map[verdict]int{}
+		running sync.WaitGroup
+		queue   = make(chan script)
+	)
+	for job := range jobs {
+		running.Go(func() {
+			for s := range queue {
+				began := time.Now()
+				v, out := r.run(s, port+job*portsPerJob)
+				if v != broken && !verbose {
+					out = out[strings.LastIndexByte(out, '\n')+1:]
+				}
+				mu.Lock()
+				counts[v]++
+				fmt.Printf("%-6s %-14s %3.0f s  %s\n", v, s.name, time.Since(began).Seconds(), out)
+				mu.Unlock()
+			}
+		})
+	}
+	for _, s := range scripts {
+		queue <- s
+	}
+	close(queue)
+	running.Wait()
+	return counts
+}
+
+// build returns the variables that name the programs, which it builds in dir.
+func build(dir string) ([]string, error) {
+	program, err := programtest.Build(dir)
+	if err != nil {
+		return nil, err
+	}
+	agent := filepath.Join(dir, "leasemap-agent")
+	if out, err := exec.Command("go", "build", "-C", "agent", "-o", agent, "./cmd/leasemap-agent").CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("build the agent: %w\n%s", err, out)
+	}
+	root, err := os.Getwd()
+	return []string{"LEASEMAP=" + program, "LEASEMAP_AGENT=" + agent, "SRC=" + root, "PYTHONDONTWRITEBYTECODE=1"}, err
+}
+
+func main() {
+	if err := run(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run() error {
+	var (
+		jobs    = flag.Int("jobs", max(1, runtime.NumCPU()*3/4), "how many scripts run at once")
+		port    = flag.Int("port", 10000, "the first port; each job takes 500")
+		timeout = flag.Duration("timeout", 6*time.Minute, "how long one script may run")
+		control = flag.Bool("control", false, "leave each bug's trigger out, so that its script should pass")
+		verbose = flag.Bool("v", false, "print all that each script prints")
+	)
+	flag.Parse()
+	scripts, err := choose(flag.Args())
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "known")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	r := runner{dir: scriptsDir, timeout: *timeout}
+	if r.env, err = build(dir); err != nil {
+		return err
+	}
+	if *control {
+		r.env = append(r.env, "CONTROL=1")
+	}
+	counts := r.runAll(scripts, max(1, min(*jobs, (lastPort-*port)/portsPerJob)), *port, *verbose)
+	fmt.Printf("Of %d scripts, %d showed their bug, %d did not, and %d could not tell.\n", len(scripts), counts[shown], counts[hidden], counts[broken])
+	return nil
+}
