@@ -64,16 +64,25 @@ func whole(b *wire.Batch) part {
 	return part{flows: int64(b.Flows), earliest: hop.Time(b.Earliest), latest: hop.Time(b.Latest)}
 }
 
+// hasFlowBefore reads the flows if it must, since a batch's Earliest may lie before its first.
+func hasFlowBefore(b *wire.Batch, t hop.Time) bool {
+	return b.Flows > 0 && hop.Time(b.Earliest) < t && (hop.Time(b.Latest) < t || hop.Time(timesOf(b)[0]) < t)
+}
+
+func timesOf(b *wire.Batch) []int64 {
+	var columns wire.Columns
+	if err := columns.Open(b); err != nil {
+		panic(fmt.Sprintf("BUG: stored batch: %v", err))
+	}
+	return columns.Times()
+}
+
 // split divides a batch that has a flow before closed.
 func split(b *wire.Batch, closed hop.Time) (before, from part) {
 	if hop.Time(b.Latest) < closed {
 		return whole(b), part{}
 	}
-	var columns wire.Columns
-	if err := columns.Open(b); err != nil {
-		panic(fmt.Sprintf("BUG: stored batch: %v", err))
-	}
-	times := columns.Times()
+	times := timesOf(b)
 	n, _ := slices.BinarySearch(times, int64(closed))
 	return part{flows: int64(n), earliest: hop.Time(times[0]), latest: hop.Time(times[n-1])},
 		part{flows: int64(len(times) - n), earliest: hop.Time(times[n]), latest: hop.Time(b.Latest)}

@@ -48,7 +48,7 @@ func (s *source) take(r *run, b *wire.Batch, sum uint32, closed hop.Time, doubtf
 			return f
 		}
 	} else {
-		if b.Flows > 0 && hop.Time(b.Earliest) < closed {
+		if hasFlowBefore(b, closed) {
 			f = fate{verdict: late, closed: closed}
 		}
 		r.store(b, sum, f, doubtful, now)
