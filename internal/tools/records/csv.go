@@ -6,14 +6,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"net/netip"
 	"slices"
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
 )
 
-// maxTitleLines is how far down a header is looked for.
-const maxTitleLines = 50
+const (
+	// maxTitleLines is how far down a header is looked for.
+	maxTitleLines = 50
+	// minRecordValues tells a record from a title such as "Host,10.0.0.1".
+	minRecordValues = 3
+	separators      = ",;\t|"
+	commentMark     = "# "
+)
 
 // A csvFormat is a CSV file's separator and header.
 type csvFormat struct {
@@ -28,22 +36,56 @@ type csvFormat struct {
 // format is nil if there is no header.
 func findHeader(b block, opts *Options) (*csvFormat, block, error) {
 	for rest := b; len(rest.text) > 0 && rest.line <= maxTitleLines; {
+		above := block{b.text[:len(b.text)-len(rest.text)], b.line}
 		line, after, _ := bytes.Cut(rest.text, newline)
 		rest = block{after, rest.line + 1}
-		for _, separator := range ",;\t|" {
-			f := &csvFormat{opts: opts, separator: separator}
-			names, _ := f.reader(bytes.TrimLeft(line, "#")).Read()
-			twice := f.setColumns(names)
-			switch {
-			case !f.isHeader():
-			case twice != nil:
-				return nil, rest, &LineError{rest.line - 1, twice}
-			default:
-				return f, rest, nil
-			}
+		switch f, twice := asHeader(line, opts); {
+		case twice != nil:
+			return nil, rest, &LineError{rest.line - 1, twice}
+		case f != nil:
+			return f, rest, f.checkTitles(above)
 		}
 	}
 	return nil, b, nil
+}
+
+// asHeader returns the format that a line gives, or nil if it is no header.
+func asHeader(line []byte, opts *Options) (*csvFormat, error) {
+	for _, separator := range separators {
+		f := &csvFormat{opts: opts, separator: separator}
+		names, _ := f.reader(bytes.TrimLeft(line, "#")).Read()
+		if twice := f.setColumns(names); f.isHeader() {
+			return f, twice
+		}
+	}
+	return nil, nil
+}
+
+// checkTitles refuses records above the header. They may be from a file with other columns, so they are not read.
+func (f *csvFormat) checkTitles(above block) error {
+	for i, line := range bytes.Split(above.text, newline) {
+		if !f.isComment(line) && f.isRecord(line) {
+			return &LineError{above.line + i, errors.New("this record is above the first header; put the header on top")}
+		}
+	}
+	return nil
+}
+
+// isRecord reports whether a line is one under this header, or has the look of one under another.
+func (f *csvFormat) isRecord(line []byte) bool {
+	values, _ := f.reader(line).Read()
+	if p := (parser{Options: f.opts}); f.addRow(&p, new(row), values) == nil && len(p.flows)+len(p.events) > 0 {
+		return true
+	}
+	return slices.ContainsFunc([]rune(separators), func(separator rune) bool {
+		values, _ := (&csvFormat{separator: separator}).reader(line).Read()
+		values = slices.DeleteFunc(values, func(v string) bool { return strings.TrimSpace(v) == "" })
+		return len(values) >= minRecordValues && slices.ContainsFunc(values, func(v string) bool {
+			c := cell(strings.TrimSpace(v))
+			_, err := netip.ParseAddrPort(string(c))
+			return err == nil || setAddress(new(api.Event), c) == nil
+		})
+	})
 }
 
 // setColumns returns an error if two of the names are the same field's same name.
@@ -78,28 +120,70 @@ func (f *csvFormat) reader(text []byte) *csv.Reader {
 	return r
 }
 
-// cut ends at the last line break that is outside quotes.
-func (f *csvFormat) cut(text []byte) int {
-	quote := []byte(`"`)
-	quotes := bytes.Count(text, quote)
-	for end := len(text); ; {
-		at := bytes.LastIndexByte(text[:end], '\n')
-		if quotes -= bytes.Count(text[at+1:end], quote); at < 0 || quotes%2 == 0 {
-			return at + 1
+func (f *csvFormat) isComment(line []byte) bool {
+	return bytes.HasPrefix(bytes.TrimLeft(line, " "), []byte(commentMark))
+}
+
+// starts yields the offset of each line that starts outside quotes, and whether it is a comment, whose own
+// quotes mean nothing. After a final line break it yields the end of the text.
+func (f *csvFormat) starts(text []byte) iter.Seq2[int, bool] {
+	return func(yield func(int, bool) bool) {
+		for at, quoted, more := 0, false, true; more; {
+			var line []byte
+			line, _, more = bytes.Cut(text[at:], newline)
+			comment := !quoted && f.isComment(line)
+			if !quoted && !yield(at, comment) {
+				return
+			}
+			quoted = !comment && quoted != (bytes.Count(line, []byte(`"`))%2 == 1)
+			at += len(line) + 1
 		}
-		end = at
 	}
 }
+
+// cut ends at the last line break that is outside quotes.
+func (f *csvFormat) cut(text []byte) (end int) {
+	for at := range f.starts(text) {
+		end = at
+	}
+	return end
+}
+
+// withoutComments returns a block's text with those lines left empty.
+func (f *csvFormat) withoutComments(b block) ([]byte, error) {
+	if !bytes.Contains(b.text, []byte(commentMark)) {
+		return b.text, nil
+	}
+	var kept []byte
+	from := 0
+	for at, comment := range f.starts(b.text) {
+		if !comment {
+			continue
+		}
+		line, _, _ := bytes.Cut(b.text[at:], newline)
+		if other, _ := asHeader(bytes.TrimSpace(line), f.opts); other != nil && !slices.EqualFunc(other.columns, f.columns, sameColumn) {
+			return nil, &LineError{b.line + bytes.Count(b.text[:at], newline), errors.New("this is a header with other columns; give each table a file of its own")}
+		}
+		kept, from = append(kept, b.text[from:at]...), at+len(line)
+	}
+	return append(kept, b.text[from:]...), nil
+}
+
+func sameColumn(a, b column) bool { return a.plain == b.plain }
 
 func (f *csvFormat) parse(b block) (parsed, error) {
 	p := parser{Options: f.opts}
 	for i := range f.columns {
-		if c := &f.columns[i]; f.from[c.field] != c {
+		if c := &f.columns[i]; f.from[c.field] != c && !c.field.readsAll() {
 			p.ignored.add(c.name)
 		}
 	}
-	r := row{from: f.from}
-	for reader := f.reader(b.text); ; {
+	text, err := f.withoutComments(b)
+	if err != nil {
+		return p.parsed, err
+	}
+	var r row
+	for reader := f.reader(text); ; {
 		values, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			return p.parsed, nil
@@ -107,7 +191,12 @@ func (f *csvFormat) parse(b block) (parsed, error) {
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			return p.parsed, &LineError{b.line + bad.StartLine - 1, bad.Err}
 		}
-		if err := f.addRow(&p, &r, values); err != nil && !f.isAside(values) {
+		if err = f.addRow(&p, &r, values); err == nil && f.mayBeCommentedOut(values) {
+			err = errors.New(`this may be a record or a comment; start the line itself with "# ", or take the # out`)
+		} else if err != nil && f.isAside(values) {
+			continue
+		}
+		if err != nil {
 			line, _ := reader.FieldPos(0)
 			return p.parsed, &LineError{b.line + line - 1, err}
 		}
@@ -116,7 +205,7 @@ func (f *csvFormat) parse(b block) (parsed, error) {
 
 // addRow adds the values, using r as scratch space.
 func (f *csvFormat) addRow(p *parser, r *row, values []string) error {
-	r.cells, r.read = [fieldCount]cell{}, 0
+	*r = row{from: f.from, rivals: r.rivals[:0]}
 	blank := true
 	for i, value := range values {
 		value = strings.TrimSpace(value)
@@ -128,6 +217,11 @@ func (f *csvFormat) addRow(p *parser, r *row, values []string) error {
 			r.cells[f.columns[i].field] = f.columns[i].field.cell(value)
 		}
 	}
+	for i := range min(len(values), len(f.columns)) {
+		if c := &f.columns[i]; c.field.readsAll() && f.from[c.field] != c {
+			r.addRival(c, c.field.cell(values[i]))
+		}
+	}
 	switch {
 	case blank:
 		return nil
@@ -137,9 +231,16 @@ func (f *csvFormat) addRow(p *parser, r *row, values []string) error {
 	return p.addRow(r)
 }
 
-// isAside reports whether a row that is no record is a comment, or the header
+// mayBeCommentedOut is for a mark that a spreadsheet has put in quotes, or that is part of a name.
+func (f *csvFormat) mayBeCommentedOut(values []string) bool {
+	first := &f.columns[0]
+	isName := first.field == fieldWorkload || first.field == fieldService || first.field == fieldName || first.field == fieldNode || first.field == fieldSource
+	return strings.HasPrefix(values[0], commentMark) || isName && strings.HasPrefix(values[0], "#")
+}
+
+// isAside reports whether a row that is no record is a quoted comment, or the header
 // again, as in files that were joined. A spreadsheet's #REF! is no comment.
 func (f *csvFormat) isAside(values []string) bool {
-	return strings.HasPrefix(values[0], "# ") || strings.HasPrefix(values[0], fence) ||
+	return strings.HasPrefix(values[0], commentMark) || strings.HasPrefix(values[0], fence) ||
 		slices.EqualFunc(values, f.columns, func(value string, c column) bool { return plainName(value) == c.plain })
 }

@@ -48,7 +48,7 @@ const (
 )
 
 // fieldNames gives each field's own name, then what other tools call it. Where a row
-// has several of them, the earliest in the list is read.
+// has several of them, the earliest in the list is read, unless the field readsAll.
 var fieldNames = [fieldCount][]string{
 	fieldTime:    {"time", "timestamp", "ts", "datetime", "event_time"},
 	fieldStart:   {"start", "start_time", "started_at"},
@@ -86,6 +86,11 @@ var fieldNames = [fieldCount][]string{
 }
 
 func (f field) String() string { return fieldNames[f][0] }
+
+// readsAll reports whether each of the field's names may change what a row means, so that none may hide another.
+func (f field) readsAll() bool {
+	return f == fieldVerdict || f == fieldProtocol || f == fieldReply || f == fieldKind || f == fieldEnd || f == fieldAddress || f == fieldLimit
+}
 
 // cell returns a value as it was meant. Databases and data frames have words for no value. A field
 // that holds a name has only SQL's, and one that every row needs has none.

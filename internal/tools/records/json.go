@@ -110,7 +110,7 @@ func (r *objectReader) value() (string, error) {
 
 // read replaces o with the next object.
 func (r *objectReader) read(o *object) error {
-	*o = object{others: o.others[:0]}
+	*o = object{row: row{rivals: o.rivals[:0]}, others: o.others[:0]}
 	if r.PeekKind() != '{' {
 		value, err := r.value()
 		return cmp.Or(err, fmt.Errorf("a record must be an object, and this is %.40s", value))
@@ -142,16 +142,28 @@ func (o *object) set(c *column, value string) error {
 	switch structured := value[0] == '{' || value[0] == '[' && c.field != fieldLocal; {
 	case value == "null":
 		return nil
-	case c.rank == 0 || structured || rival != nil && rival.rank < c.rank:
+	case c.rank == 0 || structured:
 		o.others = append(o.others, member{c, value})
-		return nil
 	case rival != nil && rival.rank == c.rank:
 		return fmt.Errorf("the object has both %s and %s, which mean the same", rival.name, c.name)
-	case rival != nil:
-		o.others = append(o.others, member{rival, strconv.Quote(string(o.cells[c.field]))})
+	case rival != nil && rival.rank < c.rank:
+		o.outrank(c, value)
+	default:
+		was := o.cells[c.field]
+		if o.cells[c.field], o.from[c.field] = c.field.cell(unquote(value)), c; rival != nil {
+			o.outrank(rival, strconv.Quote(string(was)))
+		}
 	}
-	o.cells[c.field], o.from[c.field] = c.field.cell(unquote(value)), c
 	return nil
+}
+
+// outrank keeps a member whose field has a better name in the object.
+func (o *object) outrank(c *column, value string) {
+	if c.field.readsAll() {
+		o.addRival(c, c.field.cell(unquote(value)))
+	} else {
+		o.others = append(o.others, member{c, value})
+	}
 }
 
 // unquote returns the text of a valid JSON string, and any other value as it is.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -19,6 +20,43 @@ type row struct {
 	from  [fieldCount]*column // The column that each cell came from.
 	// read has a bit for each field that take was asked for. The others get a note.
 	read uint64
+	// rivals has the values of a field's further names, if it readsAll.
+	rivals []rival
+}
+
+type rival struct {
+	*column
+	value cell
+	read  bool
+}
+
+// addRival keeps a value that another name outranks. It stands in for an end or a protocol that is left empty.
+func (r *row) addRival(c *column, value cell) {
+	switch f := c.field; {
+	case value == "":
+	case (f == fieldEnd || f == fieldProtocol) && (!r.has(f) || c.rank < r.from[f].rank):
+		outranked, was := r.from[f], r.cells[f]
+		r.cells[f], r.from[f] = value, c
+		r.addRival(outranked, was)
+	default:
+		r.rivals = append(r.rivals, rival{column: c, value: value})
+	}
+}
+
+// takeEach gives each value of a field to use, which reports whether it had an effect.
+func (r *row) takeEach(f field, use func(*column, cell) (bool, error)) (err error) {
+	used := false
+	if r.has(f) {
+		if used, err = use(r.from[f], r.cells[f]); used {
+			r.take(f)
+		}
+	}
+	for i := 0; i < len(r.rivals) && err == nil; i++ {
+		if other := &r.rivals[i]; other.field == f {
+			other.read, err = use(other.column, other.value)
+		}
+	}
+	return err
 }
 
 // A cell is one value of a row, without the spaces around it.
@@ -74,10 +112,15 @@ func (p *parser) noteUnread(r *row) {
 			p.ignored.add(r.from[f].name)
 		}
 	}
+	for _, other := range r.rivals {
+		if !other.read {
+			p.ignored.add(other.name)
+		}
+	}
 }
 
 func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
-	at, timeErr := p.recordTime(r.takeTime())
+	at, timeErr := p.timeOf(r, true)
 	// The source port never matters, so it may be left out.
 	src, srcErr := endpoint("src", r.takeFirst(fieldSrc, fieldSrcIP, fieldSource), r.take(fieldSrcPort), r.read&(1<<fieldSrcIP) != 0, "0")
 	dstAddress, dstPort := r.takeFirst(fieldDst, fieldDstIP), r.take(fieldDstPort)
@@ -107,41 +150,55 @@ var verdicts = map[string]bool{
 // takeFailure reads all that may say that a flow was no good call.
 func (r *row) takeFailure() (bool, error) {
 	failed, err := parseBool(fieldFailed, r.take(fieldFailed))
-	reply, replyErr := parseBool(fieldReply, r.take(fieldReply))
-	if reply {
-		return false, fmt.Errorf("%s marks a reply, which would be drawn as a call; keep only the rows whose src opened the connection", r.from[fieldReply].name)
-	}
-	for _, f := range [...]field{fieldVerdict, fieldKind} {
-		if !r.has(f) {
-			continue
+	replyErr := r.takeEach(fieldReply, func(c *column, value cell) (bool, error) {
+		reply, err := parseBool(fieldReply, value)
+		if reply {
+			err = fmt.Errorf("%s marks a reply, which would be drawn as a call; keep only the rows whose src opened the connection", c.name)
+		} else if c != r.from[fieldReply] && err != nil { // Beside is_reply, a reply may be the text of one.
+			return false, nil
 		}
-		word := strings.ToLower(string(r.cells[f]))
+		return true, err
+	})
+	judge := func(c *column, value cell) (bool, error) {
+		word := strings.ToLower(string(value))
 		refused, known := verdicts[word]
-		switch {
-		case known: // UDP with no reply is not failed.
-			r.take(f)
-			failed = failed || refused && (word != "s0" || strings.EqualFold(string(r.take(fieldProtocol)), "tcp"))
-		case (f == fieldVerdict || r.from[f].plain == "action") && !r.has(fieldFailed):
-			return false, fmt.Errorf("%s %q may mean that the call failed; say so in a field named failed", r.from[f].name, r.cells[f])
+		if !known && (c.field == fieldVerdict || c.plain == "action") && !r.has(fieldFailed) {
+			return false, fmt.Errorf("%s %q may mean that the call failed; say so in a field named failed", c.name, value)
 		}
+		// UDP with no reply is not failed.
+		failed = failed || refused && (word != "s0" || strings.EqualFold(string(r.take(fieldProtocol)), "tcp"))
+		return known, nil
 	}
-	return failed, cmp.Or(err, replyErr)
+	err = cmp.Or(replyErr, r.takeEach(fieldVerdict, judge), r.takeEach(fieldKind, judge), err)
+	return failed, err
 }
 
 // takeTime joins the date and the time of day, where each has a column.
-func (r *row) takeTime() cell {
-	when := r.takeFirst(fieldTime, fieldStart, fieldDate)
+func (r *row) takeTime(fields ...field) cell {
+	when := r.takeFirst(fields...)
 	if colon := strings.IndexByte(string(when), ':'); r.has(fieldDate) && (colon == 1 || colon == 2) {
 		return r.take(fieldDate) + " " + when
 	}
 	return when
 }
 
+// timeOf reads a row's time. For what has a beginning, a start that differs would be as good a one.
+func (p *parser) timeOf(r *row, begins bool) (time.Time, error) {
+	at, err := p.recordTime(r.takeTime(fieldTime, fieldStart, fieldDate))
+	if err == nil && begins && r.has(fieldTime) && r.has(fieldStart) {
+		if start, startErr := p.parseTime("start", r.takeTime(fieldStart)); startErr != nil || !start.Equal(at) {
+			err = fmt.Errorf("%s and %s differ, and an address may have changed hands between them; "+
+				"keep only the time at which the connection or lease began", r.from[fieldTime].name, r.from[fieldStart].name)
+		}
+	}
+	return at, err
+}
+
 func (p *parser) addEvent(r *row, o origin) error {
 	e := Event{Source: string(cmp.Or(r.take(fieldSource), o.source))}
 	p.namesSources = p.namesSources || r.has(fieldSource)
 	var timeErr, effectiveErr, scopeErr, sourceErr error
-	e.Event.Time, timeErr = p.recordTime(r.takeTime())
+	e.Event.Time, timeErr = p.timeOf(r, r.kind() == "" || r.kind() == api.Acquire)
 	if r.has(fieldEffectiveFrom) {
 		e.EffectiveFrom, effectiveErr = p.parseTime("effective_from", r.take(fieldEffectiveFrom))
 	}
@@ -175,11 +232,8 @@ func (r *row) readKind(e *api.Event) error {
 	if e.Kind == "" && (r.from[fieldKind] == nil && r.from[fieldStart] != nil || r.has(fieldEnd)) {
 		e.Kind = api.Acquire // A row that is a whole lease.
 	}
-	for _, f := range [...]field{fieldPort, fieldLimit} {
-		if r.has(f) && (e.Kind == api.Acquire && (f == fieldPort || !r.has(fieldEnd) || r.from[f].plain != "duration") || e.Kind == api.Release && f == fieldPort) {
-			return fmt.Errorf("%s can't be part of a lease, which is of a whole address or prefix until its end; "+
-				"a port of a shared address needs a gateway and a route", r.from[f].name)
-		}
+	if err := r.checkMeaning(e.Kind); err != nil {
+		return err
 	}
 	switch e.Kind {
 	case "":
@@ -203,6 +257,33 @@ func (r *row) readKind(e *api.Event) error {
 		return errors.New("a name is not valid UTF-8; save the file as UTF-8")
 	}
 	return cmp.Or(placeErr, otherErr)
+}
+
+// checkMeaning refuses an event that has a field which would make it another.
+func (r *row) checkMeaning(kind api.EventKind) error {
+	refuse := func(c *column, unfit bool) (bool, error) {
+		if !unfit {
+			return false, nil
+		}
+		return false, fmt.Errorf("%s can't be part of a lease, which is of a whole address or prefix until its end; "+
+			"a port of a shared address needs a gateway and a route", c.name)
+	}
+	ofAddress := kind == api.Acquire || kind == api.Release
+	return cmp.Or(
+		r.takeEach(fieldPort, func(c *column, _ cell) (bool, error) { return refuse(c, ofAddress) }),
+		r.takeEach(fieldLimit, func(c *column, _ cell) (bool, error) {
+			return refuse(c, kind == api.Acquire && (c.plain != "duration" || !r.has(fieldEnd)))
+		}),
+		r.takeEach(fieldAddress, func(c *column, value cell) (bool, error) {
+			_, err := strconv.ParseUint(strings.TrimPrefix(string(value), "/"), 10, 8) // The length of a prefix.
+			return refuse(c, ofAddress && c != r.from[fieldAddress] && err == nil)
+		}),
+		r.takeEach(fieldKind, func(c *column, value cell) (bool, error) {
+			if other := api.EventKind(strings.ToLower(string(value))); other != kind && slices.Contains(eventKinds, other) {
+				return false, fmt.Errorf("%s says %q, but the row's kind is %q; keep one of them", c.name, value, kind)
+			}
+			return false, nil
+		}))
 }
 
 // addEnd adds the release that an acquire's end stands for.
