@@ -66,7 +66,9 @@ func (u *Unfinished) Unwrap() error { return u.Err }
 type source struct {
 	name    string
 	batches []*records.Batch
-	lost    uint64
+	// A source without batches stands for the calls that the file may lack before until.
+	lost  uint64
+	until int64
 	// watchingSince is the start of the window of the file's first flow.
 	watchingSince int64
 }
@@ -143,12 +145,13 @@ func sourcesOf(set *records.Set) []source {
 			s := &sources[i%sourcesPerFile]
 			s.name, s.batches = fmt.Sprintf("import-%s-%d", f.ID, i%sourcesPerFile+1), append(s.batches, b)
 		}
-		first, _ := records.FlowSpan(f)
+		first, last := records.FlowSpan(f)
+		if lost := f.Hubble.Lost + uint64(f.Hubble.Unsure); lost > 0 && len(sources) > 0 {
+			// Hubble tells when it noticed a loss, and not when that was.
+			sources = append(sources, source{name: fmt.Sprintf("import-%s-lost", f.ID), lost: lost, until: last.UnixNano()})
+		}
 		for i := range sources {
 			sources[i].watchingSince = int64(hop.Time(first.UnixNano()).Window().Start())
-		}
-		if len(sources) > 0 {
-			sources[0].lost = f.Hubble.Lost
 		}
 		all = append(all, sources...)
 	}
@@ -170,6 +173,9 @@ func (im *importer) state(ctx context.Context, h wire.Header) error {
 	for _, s := range im.sources {
 		h := h
 		h.Source, h.Run, h.WatchingSince = s.name, run, s.watchingSince
+		if h.Last {
+			h.Lost, h.CompleteBefore = s.lost, max(h.CompleteBefore, s.until)
+		}
 		group.Go(func() error {
 			sender := im.client.NewSender(s.name)
 			defer sender.Close()
@@ -213,9 +219,6 @@ func (im *importer) sendEvery(ctx context.Context, s source, first, step int) (e
 			return err
 		}
 		h := wire.Header{Source: s.name, Run: run, Seq: uint64(i + 1), CompleteBefore: im.holdAt, WatchingSince: s.watchingSince, Scope: s.batches[i].Scope}
-		if i == 0 {
-			h.Lost = s.lost
-		}
 		batch = encoder.Append(batch[:0], h, flows)
 		err = im.record(im.send(ctx, sender, batch), flows)
 	}

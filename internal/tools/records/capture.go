@@ -38,6 +38,8 @@ type Capture struct {
 	Translated int
 	// NoBackend counts the calls to a Service that got no backend. Each is a failed flow.
 	NoBackend int
+	// Unsure counts those that may have got none. They make no flow.
+	Unsure int
 }
 
 // A capture gathers a file's Hubble events, which may come in any order.
@@ -107,9 +109,9 @@ func (c *capture) calls() (calls []directed) {
 // flows returns the capture's flows in order, and completes the summary.
 func (c *capture) flows() []wire.Flow {
 	calls := c.calls()
-	flows := withoutBackend(c.sockets, calls)
-	c.NoBackend, c.Translated = len(flows), foldTranslations(calls)
-	c.Skipped[socketOnly] += uint64(len(c.sockets) - c.NoBackend)
+	flows, unsure := withoutBackend(c.sockets, calls)
+	c.NoBackend, c.Unsure, c.Translated = len(flows), unsure, foldTranslations(calls)
+	c.Skipped[socketOnly] += uint64(len(c.sockets) - c.NoBackend - c.Unsure)
 	for _, call := range calls {
 		flows = call.appendFlows(flows, call.key.Flow)
 	}

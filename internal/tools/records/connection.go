@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"unique"
 
 	"github.com/leasemap/leasemap/wire"
 )
@@ -26,9 +27,23 @@ type packet struct {
 	signs    signs
 	// atService says that one end is a Service's address, and not a backend's.
 	atService bool
+	// unserved says that it was dropped on its way to that address.
+	unserved bool
 	// mask is what its source was translated to, or zero.
 	mask wire.Addr
+	// ends are its source and its destination.
+	ends     [2]endKind
+	reporter unique.Handle[string]
 }
+
+// An endKind is what Hubble says is at an address. A later one is the surer.
+type endKind uint8
+
+const (
+	otherEnd endKind = iota
+	nodeEnd
+	podEnd
+)
 
 // evidence is how surely an event shows which end opened its connection.
 type evidence uint8
@@ -47,10 +62,12 @@ const (
 type signs uint8
 
 const (
-	sawSYN     signs = 1 << iota
-	sawRefusal       // A reset, or a dropped part of the handshake.
-	sawTraffic       // Anything else, so the connection was open. Without TCP, only a reply shows that.
-	sawDrop          // A datagram from the caller was dropped.
+	sawSYN        signs = 1 << iota
+	sawRefusal          // A reset, or a dropped SYN.
+	sawAnswer           // A SYN-ACK left the callee, which does not show that it arrived.
+	sawLostAnswer       // One was dropped.
+	sawTraffic          // Anything else, so the connection was open. Without TCP, only a reply shows that.
+	sawDrop             // A datagram from the caller was dropped.
 )
 
 // A connectionKey is a flow with no time, from the lesser end to the greater.
@@ -66,6 +83,10 @@ type connection struct {
 	forward, backward bool
 	answered          bool // An event was a reply.
 	atService         bool
+	served            bool // Some event was not unserved.
+	// ends are the lesser and the greater, and reporters the nodes that saw it.
+	ends      [2]endKind
+	reporters []unique.Handle[string]
 	// masks has what the lesser and the greater end were translated to, or zero. Plain says that some event was not translated.
 	masks   [2]wire.Addr
 	plain   bool
@@ -91,6 +112,11 @@ func (c *connection) add(p *packet, sender int) {
 		c.forward, c.backward = c.forward || forward, c.backward || !forward
 	}
 	c.answered, c.atService = c.answered || p.reply, c.atService || p.atService
+	c.served = c.served || !p.unserved
+	c.ends[sender], c.ends[1-sender] = max(c.ends[sender], p.ends[0]), max(c.ends[1-sender], p.ends[1])
+	if !slices.Contains(c.reporters, p.reporter) {
+		c.reporters = append(c.reporters, p.reporter)
+	}
 	i, found := slices.BinarySearchFunc(c.windows, p.Time/reportEvery, compareWindow)
 	if !found {
 		c.windows = slices.Insert(c.windows, i, activity{first: p.Time})
@@ -170,19 +196,20 @@ func (c *connection) appendFlows(dst []wire.Flow, call wire.Flow) []wire.Flow {
 // and whether it failed. A SYN with nothing after it proves nothing, since a capture
 // may be filtered or may end. One that is repeated was not answered.
 func handshake(windows []activity) (n int, failed bool) {
-	began, last, refused := windows[0].first, windows[0].first, false
+	began, last, seen := windows[0].first, windows[0].first, signs(0)
 	for _, a := range windows {
 		// The wait before each repeat at most doubles.
 		if a.first-last > last-began+firstRetry {
 			break
 		}
 		if a.signs&sawTraffic != 0 {
-			refused = false
+			seen = 0
 			break
 		}
-		n, last, refused = n+1, max(last, a.lastSYN), refused || a.signs&sawRefusal != 0
+		n, last, seen = n+1, max(last, a.lastSYN), seen|a.signs
 	}
-	return n, refused || last-began >= handshakePatience
+	refused := seen&(sawRefusal|sawAnswer) == sawRefusal // After an answer, a reset ends a good call.
+	return n, refused || seen&sawLostAnswer != 0 || last-began >= handshakePatience
 }
 
 func reversed(f wire.Flow) wire.Flow {

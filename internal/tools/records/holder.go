@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/leasemap/leasemap/api"
 )
 
@@ -30,6 +32,8 @@ type holder struct {
 	holderID
 	service serviceName
 	cluster string // If Hubble names it.
+	// labels is a hash of a pod's labels, or 0 if it has none.
+	labels uint64
 }
 
 type holderID struct {
@@ -49,7 +53,7 @@ type serviceName struct {
 const byWorkload = 0
 
 func named(kind holderKind, workload, service, cluster string) holder {
-	return holder{holderID{kind: kind, workload: workload}, serviceName{byWorkload, service}, cluster}
+	return holder{holderID{kind: kind, workload: workload}, serviceName{byWorkload, service}, cluster, 0}
 }
 
 func inNamespace(namespace, name string) string {
@@ -71,7 +75,7 @@ func (e *hubbleEndpoint) holder(service hubbleService, dnsNames []string, node s
 	case e.Pod != "":
 		service := e.podService()
 		service.name = inNamespace(e.Namespace, service.name)
-		return holder{holderID{podHolder, inNamespace(e.Namespace, e.Pod), e.PodUID}, service, e.cluster()}
+		return holder{holderID{podHolder, inNamespace(e.Namespace, e.Pod), e.PodUID}, service, e.cluster(), e.labelsHash()}
 	case onHost && node != "":
 		return named(nodeHolder, "node:"+node, "node:"+node, ownCluster)
 	case hasLabel("reserved:kube-apiserver"):
@@ -95,6 +99,13 @@ func (e *hubbleEndpoint) holder(service hubbleService, dnsNames []string, node s
 
 func (e *hubbleEndpoint) cluster() string {
 	return cmp.Or(e.Cluster, e.label("k8s:io.cilium.k8s.policy.cluster="))
+}
+
+func (e *hubbleEndpoint) labelsHash() (sum uint64) {
+	for _, label := range e.Labels {
+		sum += xxhash.Sum64String(label)
+	}
+	return sum
 }
 
 // label returns the value of the label that starts with key, or "".
@@ -135,15 +146,20 @@ var generatedNames = []*regexp.Regexp{
 	regexp.MustCompile(`^((.+))-(?:` + generated + `{5}|\d+)$`),
 }
 
-// cutName matches a name whose start was cut to fit the random part within 63 bytes.
-var cutName = regexp.MustCompile(`^((.+?)(?:-[456789bcdf]{0,10})?)` + generated + `{5}$`)
+// These match a name whose start was cut to fit the random part within 63 bytes. If some of the
+// template's hash is left, the workload's name is whole. Otherwise several workloads may share what is left.
+var (
+	cutHash = regexp.MustCompile(`^((.+?)-[456789bcdf]{4,10})` + generated + `{5}$`)
+	cutName = regexp.MustCompile(`^(.+)()` + generated + `{5}$`)
+)
 
 // parsePodName splits NAMESPACE/POD if a controller made the name. Both results keep the namespace.
+// Workload is empty if it may have been cut.
 func parsePodName(pod string) (siblings, workload string, ok bool) {
 	const maxNameBytes = 63
 	patterns := generatedNames
 	if len(pod)-strings.IndexByte(pod, '/')-1 == maxNameBytes {
-		patterns = append(slices.Clip(patterns), cutName)
+		patterns = []*regexp.Regexp{generatedNames[0], cutHash, cutName}
 	}
 	for _, pattern := range patterns {
 		if m := pattern.FindStringSubmatch(pod); m != nil {

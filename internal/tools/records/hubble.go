@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unique"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -85,6 +86,16 @@ type hubbleEndpoint struct {
 		Name string `json:"name"`
 		Kind string `json:"kind"`
 	} `json:"workloads"`
+}
+
+func (e *hubbleEndpoint) kind() endKind {
+	switch {
+	case e.Pod != "":
+		return podEnd
+	case slices.Contains(e.Labels, "reserved:host") || slices.Contains(e.Labels, "reserved:remote-node"):
+		return nodeEnd
+	}
+	return otherEnd
 }
 
 type hubbleService struct {
@@ -178,6 +189,7 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 		fromService := f.SourceService.Name != "" && f.Source.Pod == ""
 		evidence, reply := f.direction(ports)
 		seen := packet{Flow: flow, protocol: protocol, evidence: evidence, reply: reply, signs: f.signs(protocol, ports, reply), atService: toService || fromService}
+		seen.unserved, seen.ends, seen.reporter = toService && f.dropped(), [2]endKind{f.Source.kind(), f.Destination.kind()}, unique.Make(f.Node)
 		if mask, err := parseAddress("", f.IP.Translated); err == nil && mask != src {
 			seen.mask = wire.FlowFrom(api.Flow{Src: netip.AddrPortFrom(mask, 0)}).Src
 		}
@@ -239,8 +251,12 @@ func (f *hubbleFlow) signs(protocol uint8, ports *hubblePorts, reply bool) signs
 		return sawSYN | sawRefusal
 	case flags.SYN && !flags.ACK:
 		return sawSYN
-	case flags.RST || flags.SYN && dropped:
+	case flags.RST:
 		return sawRefusal
+	case flags.SYN && dropped:
+		return sawLostAnswer
+	case flags.SYN:
+		return sawAnswer
 	}
 	return sawTraffic
 }

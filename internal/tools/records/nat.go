@@ -4,12 +4,17 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"unique"
 
 	"github.com/leasemap/leasemap/wire"
 )
 
-// translationDelay is far more than lies between two views of one system call or packet.
-const translationDelay = int64(time.Second)
+const (
+	// translationDelay is far more than lies between two views of one system call or packet.
+	translationDelay = int64(time.Second)
+	// nodeDelay is still ample if one node has both views, and so one clock.
+	nodeDelay = int64(50 * time.Millisecond)
+)
 
 // Hubble shows a connection on both sides of a NAT. An event whose source was translated has
 // the true address, with the other in source_xlated, but it has only the translated port.
@@ -42,6 +47,7 @@ func foldTranslations(calls []directed) (folded int) {
 			byService[call.serviceCall()] = slices.Delete(earlier, i, i+1)
 		}
 	}
+	foldNodes(calls)
 	// Translated replies go last, since they may be all that ties a Service's address to its backend.
 	for _, replies := range [...]bool{false, true} {
 		for _, call := range calls {
@@ -66,13 +72,18 @@ const (
 	calleeEnd
 )
 
-// maskOf returns the address that an end was translated to, or zero.
-func (d directed) maskOf(end int) wire.Addr {
+// place returns 0 if an end is the connection's lesser, and 1 if it is the greater.
+func (d directed) place(end int) int {
 	if d.backward {
-		end = 1 - end
+		return 1 - end
 	}
-	return d.masks[end]
+	return end
 }
+
+// maskOf returns the address that an end was translated to, or zero.
+func (d directed) maskOf(end int) wire.Addr { return d.masks[d.place(end)] }
+
+func (d directed) kindOf(end int) endKind { return d.ends[d.place(end)] }
 
 func (d directed) serviceCall() serviceCall { return serviceCall{d.key.Src, d.key.dst()} }
 
@@ -87,8 +98,46 @@ func (d directed) leadsTo(other directed) bool {
 	case d.onlyReplies():
 		return other.plain && other.key.Dst == d.key.Dst
 	}
-	return d.atService || other.maskOf(calleeEnd) == d.key.Dst
+	return other.maskOf(calleeEnd) == d.key.Dst || d.atService && d.served && d.mayBe(other)
 }
+
+// mayBe reports whether the times allow two calls from one port number to be views of one connection.
+// The port alone proves nothing: a system gives it to several at once, if their destinations differ.
+func (d directed) mayBe(other directed) bool {
+	return slices.ContainsFunc(d.windows, func(a activity) bool {
+		i := other.windowNear(a.first)
+		if i < 0 {
+			return false
+		}
+		earlier, later := a, other.windows[i]
+		if earlier.first > later.first {
+			earlier, later = later, earlier
+		}
+		if d.key.protocol == udp {
+			return later.first-earlier.first <= d.delayTo(other)
+		}
+		// An open connection's views are sampled apart, but no view of it begins later with a SYN.
+		return later.first-earlier.first <= translationDelay || later.signs&sawSYN == 0
+	})
+}
+
+// delayTo returns how far apart two views of one packet may be.
+func (c *connection) delayTo(other directed) int64 {
+	if c.sharesReporter(other) {
+		return nodeDelay
+	}
+	return translationDelay
+}
+
+func (c *connection) sharesReporter(other directed) bool {
+	return slices.ContainsFunc(c.reporters, func(node unique.Handle[string]) bool { return slices.Contains(other.reporters, node) })
+}
+
+func (d directed) beganWith(other directed) bool {
+	return len(d.windows) > 0 && len(other.windows) > 0 && abs(d.windows[0].first-other.windows[0].first) <= d.delayTo(other)
+}
+
+func abs(n int64) int64 { return max(n, -n) }
 
 func (c *connection) beganJustBefore(t int64) bool {
 	return len(c.windows) > 0 && c.windows[0].first <= t && t-c.windows[0].first <= translationDelay
@@ -100,6 +149,7 @@ func (c *connection) foldInto(other *connection) {
 		i := other.windowNear(a.first)
 		if i >= 0 {
 			other.windows[i].signs |= a.signs
+			other.windows[i].lastSYN = max(other.windows[i].lastSYN, a.lastSYN)
 		}
 		return i >= 0
 	})

@@ -99,3 +99,71 @@ func TestPodsOfOneNameAreToldApart(t *testing.T) {
 		}
 	}
 }
+
+// after moves an event on by some milliseconds.
+func after(ms int, event string) string {
+	return strings.Replace(event, `Z"`, fmt.Sprintf(`.%03dZ"`, ms), 1)
+}
+
+// onNode makes the end of an event that has no pod a node.
+func onNode(event string) string { return strings.ReplaceAll(event, `"k8s:app="`, `"reserved:host"`) }
+
+func TestACallThatANodePassesOnCountsOnceFromItsCaller(t *testing.T) {
+	node, nodePort, otherPort := side{"10.9.0.1:50000", ""}, side{"10.9.0.2:31299", ""}, side{"10.9.0.1:50001", ""}
+	syn := func(ms int, from, to side) string { return after(ms, onNode(hubbleEvent(1, from, to, call, "SYN"))) }
+	for name, tc := range map[string]struct {
+		events []string
+		want   string
+	}{
+		"masqueraded":                  {[]string{syn(0, client, server), syn(1, node, server)}, "10.0.0.1>10.0.0.2"},
+		"and open for a while":         {[]string{hubbleEvent(1, client, server, call, "ACK"), onNode(hubbleEvent(4, node, server, call, "ACK"))}, "10.0.0.1>10.0.0.2"},
+		"a node port":                  {[]string{syn(0, client, nodePort), syn(1, node, server)}, "10.0.0.1>10.0.0.2"},
+		"one that keeps the caller":    {[]string{syn(0, client, nodePort), syn(1, client, server)}, "10.0.0.1>10.0.0.2"},
+		"both in turn":                 {[]string{syn(0, client, nodePort), syn(1, node, nodePort), syn(2, side{"10.9.0.2:50000", ""}, server)}, "10.0.0.1>10.0.0.2"},
+		"a masqueraded Service":        {[]string{hubbleEvent(1, client, clusterIP, toCheckout, "SYN"), syn(1, node, server)}, "10.0.0.1>10.0.0.2"},
+		"the node's own call":          {[]string{syn(0, client, server), syn(1, otherPort, server)}, "10.0.0.1>10.0.0.2 10.9.0.1>10.0.0.2"},
+		"its own from that port later": {[]string{syn(0, client, nodePort), syn(500, node, server)}, "10.0.0.1>10.9.0.2 10.9.0.1>10.0.0.2"},
+	} {
+		flows, _ := contents(t, mustLoad(t, strings.Join(tc.events, ""), Options{}))
+		var got []string
+		for _, f := range flows {
+			got = append(got, fmt.Sprint(f.Src.Addr(), ">", f.Dst.Addr()))
+		}
+		if strings.Join(got, " ") != tc.want {
+			t.Errorf("%s: got %s, want %s", name, got, tc.want)
+		}
+	}
+}
+
+func TestAnotherCallFromItsPortDoesNotSwallowACallToAService(t *testing.T) {
+	atService := hubbleEvent(1, client, clusterIP, toCheckout, "SYN")
+	for name, tc := range map[string]struct {
+		events []string
+		want   string
+	}{
+		"a later connection": {[]string{atService, hubbleEvent(13, client, server, call, "SYN")}, "1 10.96.0.9, 13 10.0.0.2"},
+		"after a drop":       {[]string{hubbleEvent(1, client, clusterIP, toCheckout+`,"verdict":"DROPPED"`, "SYN"), hubbleEvent(1, client, server, call, "SYN")}, "1 10.0.0.2, 1 10.96.0.9!"},
+		"another datagram":   {[]string{datagram(1, client, clusterIP, toCheckout+","+call), after(500, datagram(1, client, server, call))}, "1 10.96.0.9, 1 10.0.0.2"},
+		"the same datagram":  {[]string{datagram(1, client, clusterIP, toCheckout+","+call), after(1, datagram(1, client, server, call))}, "1 10.0.0.2"},
+		"the same, open":     {[]string{hubbleEvent(1, client, clusterIP, toCheckout+","+call, "ACK"), hubbleEvent(6, client, server, call, "ACK")}, "6 10.0.0.2"},
+	} {
+		if got := describe(t, tc.events); got != tc.want {
+			t.Errorf("%s: got %s, want %s", name, got, tc.want)
+		}
+	}
+}
+
+func TestOtherConnectionsDoNotHideACallWithNoBackend(t *testing.T) {
+	asked := hubbleEvent(1, side{"10.0.0.1:0", client.pod}, clusterIP, toCheckout+`,"sock_xlate_point":"SOCK_XLATE_POINT_PRE_DIRECTION_FWD"`)
+	outside := hubbleEvent(1, client, side{"203.0.113.9:5432", ""}, call, "SYN")
+	for events, want := range map[string][2]int{
+		after(100, outside): {1, 0},
+		after(1, outside):   {0, 1},
+		after(100, hubbleEvent(1, client, server, call, "SYN")):          {0, 1},
+		after(100, hubbleEvent(1, client, clusterIP, toCheckout, "SYN")): {0, 0},
+	} {
+		if h := mustLoad(t, asked+events, Options{}).Files[0].Hubble; [2]int{h.NoBackend, h.Unsure} != want {
+			t.Errorf("%s gave %+v, want %v failed and unsure", events, h, want)
+		}
+	}
+}

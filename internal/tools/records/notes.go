@@ -34,6 +34,7 @@ func (s *Set) Notes() []string {
 		note(h.Unknown > 0, "connections of unknown direction, not counted: %d, such as between %s", h.Unknown, strings.Join(h.Examples, "; "))
 		note(h.Translated > 0, "connections seen on both sides of a NAT, counted once: %d", h.Translated)
 		note(h.NoBackend > 0, "calls to a Service for which Hubble shows no backend, counted as failed: %d", h.NoBackend)
+		note(h.Unsure > 0, "calls to a Service that Hubble shows neither to have got a backend nor to have failed, so failed calls may be missing: %d", h.Unsure)
 		for cause, n := range h.Skipped {
 			note(n > 0, "%s: %d", skipNotes[cause], n)
 		}

@@ -28,33 +28,46 @@ type serviceCall struct {
 // withoutBackend returns the calls to a Service that got no backend. The kernel refuses those, so
 // they leave no packet. Cilium limits the rate of socket events, so that no choice of a backend
 // was seen proves nothing: there must also be no packets that could be the call's.
-func withoutBackend(events []socketEvent, calls []directed) (refused []wire.Flow) {
+// Unsure counts those whose only such packets go to an address that is not known to be a backend.
+func withoutBackend(events []socketEvent, calls []directed) (refused []wire.Flow, unsure int) {
 	unpaired, servicesOf := pairSockets(events)
 	byCaller := map[wire.Addr][]directed{}
 	for _, call := range calls {
 		byCaller[call.key.Src] = append(byCaller[call.key.Src], call)
 	}
 	for _, e := range unpaired {
-		mayBeIt := func(call directed) bool {
-			dst, i := call.key.dst(), call.windowNear(e.Time)
-			switch services := servicesOf[dst]; {
-			case i < 0 || dst.protocol != e.protocol:
-				return false
-			case call.atService:
-				return dst == e.dst()
-			case len(services) > 0 && !slices.Contains(services, e.dst()):
-				return false
+		possible, shown := false, false
+		for _, call := range byCaller[e.Src] {
+			services := servicesOf[call.key.dst()]
+			if backend := slices.Contains(services, e.dst()); e.mayBe(call, backend) && (backend || len(services) == 0) {
+				possible, shown = true, shown || backend || call.atService
 			}
-			return e.protocol == udp || slices.ContainsFunc(call.windows[i:min(i+2, len(call.windows))], func(a activity) bool {
-				return a.first >= e.Time && a.first-e.Time <= translationDelay
-			})
 		}
-		if !slices.ContainsFunc(byCaller[e.Src], mayBeIt) {
-			e.Failed = true
+		if e.Failed = true; !possible {
 			refused = append(refused, e.Flow)
+		} else if !shown {
+			unsure++
 		}
 	}
-	return refused
+	return refused, unsure
+}
+
+// mayBe reports whether a call could be the one that e began. Backend says that it goes to one of the Service's.
+func (e socketEvent) mayBe(call directed, backend bool) bool {
+	dst, i := call.key.dst(), call.windowNear(e.Time)
+	switch {
+	case i < 0 || dst.protocol != e.protocol:
+		return false
+	case call.atService:
+		return dst == e.dst()
+	}
+	delay := translationDelay
+	if !backend && call.kindOf(calleeEnd) == otherEnd { // Only the caller's node can have reported it.
+		delay = nodeDelay
+	}
+	return e.protocol == udp || slices.ContainsFunc(call.windows[i:min(i+2, len(call.windows))], func(a activity) bool {
+		return a.first >= e.Time && a.first-e.Time <= delay
+	})
 }
 
 // pairSockets returns the calls to a Service that no choice of a backend followed, and

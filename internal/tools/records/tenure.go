@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -16,6 +17,7 @@ type tenure struct {
 	first, last int64
 	service     serviceName
 	cluster     string
+	labels      uint64
 }
 
 // tenures holds those of each address, by holder.
@@ -26,7 +28,7 @@ func (t *tenures) sight(address netip.Addr, at int64, h holder) error {
 	if h.kind == noHolder {
 		return nil
 	}
-	changed := t.add(address.Unmap(), h.holderID, tenure{at, at, h.service, h.cluster})
+	changed := t.add(address.Unmap(), h.holderID, tenure{at, at, h.service, h.cluster, h.labels})
 	if !changed || h.kind == borrower {
 		return nil
 	}
@@ -44,6 +46,7 @@ func (t *tenures) add(address netip.Addr, id holderID, seen tenure) bool {
 	known, ok := (*t)[address][id]
 	if ok {
 		seen.first, seen.last, seen.cluster = min(seen.first, known.first), max(seen.last, known.last), max(seen.cluster, known.cluster)
+		seen.labels = max(seen.labels, known.labels)
 		if cmp.Or(cmp.Compare(known.service.rank, seen.service.rank), cmp.Compare(known.service.name, seen.service.name)) < 0 {
 			seen.service = known.service
 		}
@@ -150,7 +153,7 @@ func (t tenures) namePods() {
 	})
 	t.eachGeneratedPod(func(siblings, workload string, seen *tenure) {
 		if seen.service.rank != byWorkload {
-			seen.service.name = cmp.Or(ofSiblings[siblings], workload)
+			seen.service.name = cmp.Or(ofSiblings[siblings], workload, seen.service.name)
 		}
 	})
 }
@@ -159,7 +162,11 @@ func (t tenures) namePods() {
 func (t tenures) eachGeneratedPod(visit func(siblings, workload string, seen *tenure)) {
 	for _, holders := range t {
 		for id, seen := range holders {
-			if siblings, workload, ok := parsePodName(id.workload); ok && id.kind == podHolder {
+			siblings, workload, ok := parsePodName(id.workload)
+			if workload == "" { // Only the labels can tell its siblings.
+				siblings, ok = fmt.Sprint(siblings, " ", seen.labels), ok && seen.labels != 0
+			}
+			if ok && id.kind == podHolder {
 				visit(siblings, workload, &seen)
 				holders[id] = seen
 			}
