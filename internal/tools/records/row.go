@@ -152,12 +152,13 @@ func (r *row) takeFailure() (bool, error) {
 	failed, err := parseBool(fieldFailed, r.take(fieldFailed))
 	replyErr := r.takeEach(fieldReply, func(c *column, value cell) (bool, error) {
 		reply, err := parseBool(fieldReply, value)
-		if reply {
-			err = fmt.Errorf("%s marks a reply, which would be drawn as a call; keep only the rows whose src opened the connection", c.name)
-		} else if c != r.from[fieldReply] && err != nil { // Beside is_reply, a reply may be the text of one.
-			return false, nil
+		switch {
+		case reply:
+			return true, fmt.Errorf("%s marks a reply, which would be drawn as a call; keep only the rows whose src opened the connection", c.name)
+		case c == r.from[fieldReply]:
+			return true, err
 		}
-		return true, err
+		return err == nil, nil // Beside is_reply, a reply may be the text of one.
 	})
 	judge := func(c *column, value cell) (bool, error) {
 		word := strings.ToLower(string(value))
