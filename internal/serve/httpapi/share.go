@@ -43,19 +43,25 @@ type sharedAnswer struct {
 	ready   chan struct{} // Closed once plain is set.
 	plain   reply
 	gzipped func() reply
-	expires time.Time // Guarded by shared.mu, and zero until ready.
+	expires time.Time // A request that comes later may not have it.
 }
 
 // get returns the answer for key, and whether another request computed it.
 func (s *shared) get(key string, compute func() reply) (*sharedAnswer, bool) {
-	began := time.Now()
+	asked := time.Now()
 	s.mu.Lock()
-	if a := s.answers[key]; a != nil && (a.expires.IsZero() || began.Before(a.expires)) {
+	for a := s.answers[key]; a != nil; a = s.answers[key] {
 		s.mu.Unlock()
-		<-a.ready
-		return a, true
+		if <-a.ready; asked.Before(a.expires) {
+			return a, true
+		}
+		// Its labels are too old. All who waited for it in vain share the next.
+		if s.mu.Lock(); s.answers[key] == a {
+			delete(s.answers, key)
+		}
 	}
-	a := &sharedAnswer{ready: make(chan struct{})}
+	began := time.Now()
+	a := &sharedAnswer{ready: make(chan struct{}), expires: began.Add(s.keepFor)}
 	a.gzipped = sync.OnceValue(func() reply { return compress(a.plain) })
 	s.answers[key] = a
 	s.mu.Unlock()
@@ -78,7 +84,6 @@ func (s *shared) publish(key string, a *sharedAnswer, began time.Time) {
 		delete(s.answers, key)
 		return
 	}
-	a.expires = began.Add(s.keepFor)
 	s.bytes += size
 	time.AfterFunc(time.Until(a.expires), func() {
 		s.mu.Lock()

@@ -6,36 +6,27 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
-func TestABurstOfHeavyQuestionsWorksHalfTheTime(t *testing.T) {
+func TestAnAnswerThatBeganLongBeforeAQuestionIsNotGivenToIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, began := newGate(1, 8, time.Minute), time.Now()
-		g.maxRest = time.Second
+		s := &shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}}
+		var computed byte
+		compute := func() reply {
+			computed++
+			r := reply{status: http.StatusOK, body: []byte{computed}}
+			time.Sleep(8 * time.Second)
+			return r
+		}
 		var askers sync.WaitGroup
-		for range 5 {
+		for after, want := range map[time.Duration]byte{0: 1, shareFor / 2: 1, 6 * time.Second: 2, 7 * time.Second: 2} {
 			askers.Go(func() {
-				g.pass(func() reply {
-					time.Sleep(100 * time.Millisecond)
-					return reply{}
-				})
+				time.Sleep(after)
+				if a, _ := s.get("key", compute); a.plain.body[0] != want {
+					t.Errorf("a question after %v got answer %d, not %d", after, a.plain.body[0], want)
+				}
 			})
 		}
-		if askers.Wait(); time.Since(began) != 900*time.Millisecond || len(g.slots) != 0 {
-			t.Fatalf("five turns of 100 ms took %v, and left %d slots taken", time.Since(began), len(g.slots))
-		}
+		askers.Wait()
 	})
-}
-
-func TestHeavyQuestionIsRefusedWhileMemoryIsShort(t *testing.T) {
-	g, used := newGate(1, 0, 0), int64(90)
-	g.memory = func() platform.Memory { return platform.Memory{Used: used, Limit: 100} }
-	for _, want := range []int{http.StatusTooManyRequests, http.StatusOK} {
-		if got := g.pass(func() reply { return answer("") }); got.status != want {
-			t.Errorf("with %d used the status is %d", used, got.status)
-		}
-		used = 50
-	}
 }
