@@ -123,14 +123,14 @@ type notesCursor struct {
 
 func (h *hinter) tick() {
 	h.lane.After(max(pollEvery, time.Duration(len(h.logs))*pollPerLog), h.tick)
-	view := h.n.View()
-	if view == nil {
+	view, leases := h.n.View(), h.n.Leases()
+	if view == nil || leases == nil {
 		return
 	}
 	if h.usual != nil && h.n.env.Memory().Tight() {
 		h.giveWay()
 	}
-	h.judge.Seek(h.n.Leases(), view.Position, view.SettledBefore)
+	h.judge.Seek(leases, view.Position, view.SettledBefore)
 	starved := h.starved() || h.spentUntil > h.n.env.Uptime()
 	if !h.learning && !starved && h.outdated(view) && h.n.env.Uptime() >= h.restUntil {
 		h.learning = true
@@ -262,7 +262,8 @@ func (c *hopCensus) add(hops []shard.Hop, err error) {
 func (h *hinter) adopt(view *control.View, seen *hopCensus, took time.Duration) {
 	gaveWay := h.n.env.Uptime() < h.restUntil
 	h.learning, h.restUntil = false, max(h.restUntil, h.n.env.Uptime()+max(took*(learningShare-1), time.Second))
-	if seen.err != nil || gaveWay {
+	leases := h.n.Leases()
+	if seen.err != nil || gaveWay || leases == nil {
 		return
 	}
 	filling := seen.flows > 2*h.lastFlows && seen.flows < seen.singles*fillingShare
@@ -276,7 +277,7 @@ func (h *hinter) adopt(view *control.View, seen *hopCensus, took time.Duration) 
 	if seen.flows <= seen.singles*sparseShare {
 		return
 	}
-	addresses, _, _ := h.n.Leases().Size()
+	addresses, _, _ := leases.Size()
 	h.usual = character.NewUsual(seen.hops, view.SettledBefore, float64(seen.flows)/max(h.watched, hop.WindowLength).Seconds(), addresses)
 	h.judge.Learn(h.usual, seen.hops)
 }

@@ -97,7 +97,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 		}
 	}
 	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
-	n.rooms.byLog, n.routes = map[int]heardRoom{}, shard.NewRouteCache(n.Leases)
+	n.rooms.byLog, n.routes = map[int]heardRoom{}, shard.NewRouteCache()
 	n.probes.lane, n.labels.lane = env.NewLane("probes"), env.NewLane("labels")
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {

@@ -204,7 +204,7 @@ func BenchmarkSealAMinute(b *testing.B) {
 	k.play(r, history.Minute, 0, 0)
 	var file history.File
 	for b.Loop() {
-		file = must(r.seal(history.Span{Start: day, Length: history.Minute}, r.state.Load().live, nil)).File
+		file = must(r.seal(history.Span{Start: day, Length: history.Minute}, r.state.Load().live, routing{r.routes, k.table}, nil)).File
 	}
 	b.ReportMetric(float64(file.Bytes), "file-bytes")
 }
@@ -323,7 +323,7 @@ func BenchmarkThirtyDays(b *testing.B) {
 	end := day + 30*history.Day + 23*history.Hour
 	k.publish(end, end)
 	kept := RetentionOf(k.view.Load())
-	k.view.Store(nil) // Keep the keeper out of it.
+	view := k.view.Swap(nil) // Keep the keeper out of it.
 	catalog := &history.Catalog{Start: kept.Start, Fine: kept.Fine - history.Hour}
 	for level, length := range history.Lengths {
 		var size int64
@@ -335,7 +335,11 @@ func BenchmarkThirtyDays(b *testing.B) {
 		}
 		b.Logf("%d files of %d windows: %.2f GB over all shards", len(catalog.Levels[level]), length, float64(size)*kestrelShards/1e9)
 	}
-	r.onLane(func() { r.state.Load().setCatalog(catalog) })
+	r.onLane(func() {
+		r.state.Load().setCatalog(catalog)
+		r.busy = true
+	})
+	k.view.Store(view)
 	for _, c := range []struct {
 		name           string
 		caller, callee hop.ServiceID
@@ -374,7 +378,7 @@ func (k *kestrel) build(r *testReplica, span history.Span) *history.Builder {
 	builder := history.NewBuilder(span, 0)
 	evidence := collapse.NewEvidence([]hop.Key{hop.NewKey(proxy, plain(popular+1), 0)})
 	add := func(w, windows hop.Window) {
-		builder.Sum.AddHops(w, collapse.HopsOf(k.rows(float64(windows))), r.forwarding(w, evidence), collapse.Everything)
+		builder.Sum.AddHops(w, collapse.HopsOf(k.rows(float64(windows))), routing{r.routes, k.table}.forwarding(w, evidence), collapse.Everything)
 		builder.EndWindow(w, evidence)
 	}
 	for i := range history.Minute / 2 {

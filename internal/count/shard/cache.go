@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -145,7 +146,6 @@ func (c *cache) tick() {
 
 // A RouteCache indexes each set of routes once, however many windows and shards share it.
 type RouteCache struct {
-	leases  func() *lease.Table
 	indexed *lru.Cache[*lease.Routes, *collapse.Routes]
 	last    atomic.Pointer[indexedRoutes] // Nearly every window has the same.
 }
@@ -155,21 +155,28 @@ type indexedRoutes struct {
 	routes *collapse.Routes
 }
 
-// NewRouteCache returns one for the routes in a node's lease table.
-func NewRouteCache(leases func() *lease.Table) *RouteCache {
-	return &RouteCache{leases: leases, indexed: must(lru.New[*lease.Routes, *collapse.Routes](cachedRoutes))}
+// NewRouteCache returns an empty one.
+func NewRouteCache() *RouteCache {
+	return &RouteCache{indexed: must(lru.New[*lease.Routes, *collapse.Routes](cachedRoutes))}
+}
+
+// A routing gives the routes of one lease table.
+type routing struct {
+	*RouteCache
+	table *lease.Table
+}
+
+// control returns the node's view and then its routes, or false if it lacks either. A node that
+// stops or rejoins can lose them at any moment, so a read or a job takes them once.
+func (m *Machine) control() (*control.View, routing, bool) {
+	view, table := m.config.View(), m.config.Leases()
+	return view, routing{m.routes, table}, view != nil && table != nil
 }
 
 // version returns a value that changes whenever a route does in any window up to w.
-func (c *RouteCache) version(w hop.Window) *lease.Routes {
-	table := c.leases()
-	if table == nil {
-		return nil
-	}
-	return table.Routes(w)
-}
+func (c routing) version(w hop.Window) *lease.Routes { return c.table.Routes(w) }
 
-func (c *RouteCache) at(w hop.Window) *collapse.Routes {
+func (c routing) at(w hop.Window) *collapse.Routes {
 	set := c.version(w)
 	if set == nil {
 		return &collapse.Routes{}

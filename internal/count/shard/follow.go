@@ -16,13 +16,13 @@ import (
 // before the asker's settled mark, and since the last shard was added.
 
 // forwarding returns how the flows of a settled window are followed.
-func (m *Machine) forwarding(w hop.Window, evidence collapse.Evidence) collapse.Forwarding {
-	return collapse.Forwarding{Routes: m.routes.at(w), Evidence: evidence}
+func (c routing) forwarding(w hop.Window, evidence collapse.Evidence) collapse.Forwarding {
+	return collapse.Forwarding{Routes: c.at(w), Evidence: evidence}
 }
 
 // forwarding returns how the flows of one of the reading's live piles are followed.
 func (r *reading) forwarding(p *pile) collapse.Forwarding {
-	f := r.machine.forwarding(p.window, p.evidence)
+	f := r.routes.forwarding(p.window, p.evidence)
 	if p.window >= r.own.settled && r.habits != nil {
 		f.Habits, f.Since = r.habits, max(p.window-LookBack, r.start, r.view.Layout.Since(p.window))
 	}
@@ -34,7 +34,7 @@ func (r *reading) forwarding(p *pile) collapse.Forwarding {
 func (r *reading) learnHabits(first, settled hop.Window) error {
 	from := history.Floor(max(first, settled)-LookBack, history.TenMinutes)
 	open := r.live[r.live.search(max(first, r.own.settled)):]
-	if from >= settled || r.view == nil || !slices.ContainsFunc(open, func(p *pile) bool { return !p.evidence.Unused() }) {
+	if from >= settled || !slices.ContainsFunc(open, func(p *pile) bool { return !p.evidence.Unused() }) {
 		return nil
 	}
 	sealed, unsealed := min(settled, r.catalog.Sealed), r.live.in(from, settled)

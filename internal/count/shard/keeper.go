@@ -73,8 +73,8 @@ func (m *Machine) tick() {
 
 // keep starts the next job that history needs, unless one is running.
 func (m *Machine) keep() {
-	view := m.config.View()
-	if m.busy || view == nil {
+	view, routes, ok := m.control()
+	if m.busy || !ok {
 		return
 	}
 	s := m.state.Load()
@@ -111,14 +111,14 @@ func (m *Machine) keep() {
 		}
 		runJob(m, s, func() (sealed, error) {
 			defer windows.release()
-			return m.seal(next, windows, seen)
+			return m.seal(next, windows, routes, seen)
 		}, func(done sealed) {
 			if s.setCatalog(add(s.catalog, done.File)); done.seen != nil {
 				s.setSeen(lastSeens{sealed: done.seen})
 			}
 		})
 	} else if len(m.repairing) == 0 {
-		m.keepLastSeen(s, view, marks)
+		m.keepLastSeen(s, view, routes, marks)
 	}
 }
 
@@ -173,12 +173,12 @@ type sealed struct {
 
 // seal collapses the final windows of a span, and writes their file. It takes seen, unless that
 // is nil, on to the span's end.
-func (m *Machine) seal(span history.Span, windows piles, seen *lastSeen) (sealed, error) {
+func (m *Machine) seal(span history.Span, windows piles, routes routing, seen *lastSeen) (sealed, error) {
 	rows := windows.longest()
 	b := history.NewBuilder(span, rows+rows/8) // The windows have mostly the same hops.
 	var counted history.Totals
 	for _, p := range windows {
-		if err := addPile(&b.Sum, p, m.forwarding(p.window, p.evidence), collapse.Everything); err != nil {
+		if err := addPile(&b.Sum, p, routes.forwarding(p.window, p.evidence), collapse.Everything); err != nil {
 			return sealed{}, err
 		}
 		b.EndWindow(p.window, p.evidence)

@@ -53,7 +53,7 @@ func (l *lastSeen) current(c *history.Catalog, live piles, settled hop.Window) b
 }
 
 // followsRoutes reports whether l's open sightings are still what the routes make them.
-func (l *lastSeen) followsRoutes(routes *RouteCache) bool {
+func (l *lastSeen) followsRoutes(routes routing) bool {
 	return l.settled == l.to || l.routes == routes.version(l.to-1)
 }
 
@@ -72,7 +72,7 @@ func (r *reading) lastSeen(at *look) *lastSeen {
 		if filter.Callees.Narrows() {
 			passed = slices.ContainsFunc(slices.Collect(maps.Keys(l.passed)), filter.Callees.Admits)
 		}
-		if (!passed || !filter.Through) && l.current(r.catalog, r.live, at.part.Settled) && (!at.quiet || l.followsRoutes(r.machine.routes)) {
+		if (!passed || !filter.Through) && l.current(r.catalog, r.live, at.part.Settled) && (!at.quiet || l.followsRoutes(r.routes)) {
 			return l
 		}
 	}
@@ -84,7 +84,7 @@ func (r *reading) lastSeen(at *look) *lastSeen {
 type lastSeens struct{ sealed, held *lastSeen }
 
 // keepLastSeen starts a job that brings one of s's up to date, if that is needed.
-func (m *Machine) keepLastSeen(s *state, view *control.View, own marks) {
+func (m *Machine) keepLastSeen(s *state, view *control.View, routes routing, own marks) {
 	seen, catalog := s.seen, s.catalog
 	if seen.sealed.to < catalog.Sealed {
 		runJob(m, s, func() (*lastSeen, error) { return seen.sealed.withFiles(m.store, catalog) },
@@ -95,7 +95,7 @@ func (m *Machine) keepLastSeen(s *state, view *control.View, own marks) {
 		return
 	}
 	resting, base := history.Floor(s.live[len(s.live)-1].window-restingAfter, history.Minute), seen.held
-	if base == nil || !base.current(catalog, s.live, own.settled) || !base.followsRoutes(m.routes) {
+	if base == nil || !base.current(catalog, s.live, own.settled) || !base.followsRoutes(routes) {
 		s.setSeen(lastSeens{sealed: seen.sealed})
 		// While corrections go on, it would be out of date before it was done.
 		if held := s.live.in(0, resting); held.length() >= laggingRows && held.stamp() != m.heldStamp {
@@ -119,12 +119,12 @@ func (m *Machine) keepLastSeen(s *state, view *control.View, own marks) {
 	if n < len(todo) {
 		to = todo[n].window
 	}
-	next := lastSeen{from: horizon(resting), to: to, sealed: base.sealed, settled: min(own.settled, to), stamp: s.stamp, routes: m.routes.version(to - 1)}
-	if !base.followsRoutes(m.routes) {
+	next := lastSeen{from: horizon(resting), to: to, sealed: base.sealed, settled: min(own.settled, to), stamp: s.stamp, routes: routes.version(to - 1)}
+	if !base.followsRoutes(routes) {
 		return // A route has changed this instant, and next has only the new version.
 	}
 	first := todo[0].window
-	r := &reading{machine: m, view: view, cache: s.cache, catalog: catalog, own: own}
+	r := &reading{machine: m, view: view, routes: routes, cache: s.cache, catalog: catalog, own: own}
 	r.start, _ = historyStart(catalog, view)
 	s.mu.Lock()
 	r.pinned = s.live.in(history.Floor(first-LookBack, history.TenMinutes), to).pin()

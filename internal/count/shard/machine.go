@@ -48,8 +48,8 @@ type Config struct {
 	// Shards is how many the cluster was created with. Each takes that share of the bounds on memory.
 	Shard, Shards int
 
-	// View and Leases may lag behind the shard's log, and return nil at the start.
-	// Apply uses neither; sealing waits for them, and reads are labelled by them.
+	// View and Leases may lag behind the shard's log, and return nil while the node starts or stops.
+	// Apply uses neither; sealing waits for them, and reads fail without them.
 	View   func() *control.View
 	Leases func() *lease.Table
 
@@ -93,7 +93,7 @@ func New(group Group, config Config) *Machine {
 	config.ResidentRows = cmp.Or(config.ResidentRows, config.Env.Memory().Scale(defaultResidentRows))
 	config.Building = cmp.Or(config.Building, new(atomic.Bool))
 	m := &Machine{
-		config: config, group: group, routes: cmp.Or(config.Routes, NewRouteCache(config.Leases)),
+		config: config, group: group, routes: cmp.Or(config.Routes, NewRouteCache()),
 		store: history.NewStore(config.Env.FS(), group.Dir()),
 	}
 	lane := func(job string) platform.Lane {

@@ -56,7 +56,7 @@ func (h *namedHop) listed() Hop {
 }
 
 func (r *reading) newRanking(q Question, parties *partySet) *ranking {
-	return &ranking{limit: q.Limit, whole: q.Whole, parties: parties, callers: q.Callers, callees: q.Callees, table: r.machine.config.Leases()}
+	return &ranking{limit: q.Limit, whole: q.Whole, parties: parties, callers: q.Callers, callees: q.Callees, table: r.routes.table}
 }
 
 // addAll adds the sum of two lists, with hops that it has not had.

@@ -17,7 +17,7 @@ type localFault struct{ error }
 
 func (f localFault) Unwrap() []error { return []error{f.error, replica.ErrUnavailable} }
 
-var errClosed = localFault{errors.New("the shard's replica has stopped, or is being replaced")}
+var errClosed = localFault{errors.New("the shard's replica is starting, has stopped, or is being replaced")}
 
 var errEpoch = localFault{errors.New("this node and the shard's replica are too far apart in the control log to agree on names")}
 
@@ -34,18 +34,19 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 	if q.short() && m.config.Reading != nil && m.config.Reading.Take() {
 		defer m.config.Reading.Return()
 	}
-	view, s := m.config.View(), m.state.Load()
+	view, routes, ok := m.control()
+	s := m.state.Load()
 	s.mu.Lock()
-	if s.retired {
+	if !ok || s.retired {
 		s.mu.Unlock()
 		return Part{}, errClosed
 	}
-	if !s.nearLocked(q.Epoch) || view != nil && !view.Epoch.Near(q.Epoch) {
+	if !s.nearLocked(q.Epoch) || !view.Epoch.Near(q.Epoch) {
 		s.mu.Unlock()
 		return Part{}, errEpoch
 	}
 	r := reading{
-		machine: m, view: view, cache: s.cache, catalog: s.catalog, seen: s.seen, own: s.marksLocked(view),
+		machine: m, view: view, routes: routes, cache: s.cache, catalog: s.catalog, seen: s.seen, own: s.marksLocked(view),
 		pinned: s.live.in(lookBackStart(q)-LookBack, q.To).pin(), late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
 	}
 	var (
@@ -80,7 +81,7 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 		}
 		return Part{}, fmt.Errorf("shard %d: %w", m.config.Shard, err)
 	}
-	if table := m.config.Leases(); table != nil && !table.Names().Epoch().Near(q.Epoch) {
+	if !routes.table.Names().Epoch().Near(q.Epoch) {
 		return Part{}, errEpoch // Its routes have moved on during the read.
 	}
 	return part, nil

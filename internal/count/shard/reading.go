@@ -14,7 +14,8 @@ import (
 // A reading is one question's unchanging picture of a replica.
 type reading struct {
 	machine *Machine
-	view    *control.View // May be nil.
+	view    *control.View
+	routes  routing
 	cache   *cache
 	seen    lastSeens
 	catalog *history.Catalog
@@ -78,7 +79,7 @@ func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build
 		key.stamp = r.live.in(s.from, s.to).stamp()
 	}
 	if s.to > r.own.settled && of != ofRelayers { // No relay is followed.
-		key.routes, key.habits = r.machine.routes.version(s.to-1), r.habits
+		key.routes, key.habits = r.routes.version(s.to-1), r.habits
 	}
 	if !s.settled && s.to <= r.laggingBefore {
 		key = digestKey{of: of, filter: filter, stretch: s, stamp: r.live.in(s.from, s.to).countStamp(), lagging: true}
@@ -151,7 +152,7 @@ func (r *reading) lateRows(q Question) (collapse.Table, error) {
 			if err != nil {
 				return nil, err
 			}
-			if err := addPile(&r.piece, p, r.machine.forwarding(p.window, collapse.NewEvidence(evidence)), filter); err != nil {
+			if err := addPile(&r.piece, p, r.routes.forwarding(p.window, collapse.NewEvidence(evidence)), filter); err != nil {
 				return nil, err
 			}
 		}
@@ -160,7 +161,7 @@ func (r *reading) lateRows(q Question) (collapse.Table, error) {
 	var d *digest
 	var err error
 	// A window may be final here, from a snapshot, before this node has all its routes.
-	if r.view != nil && to <= min(r.own.final, r.view.FinalBefore.Window()) {
+	if to <= min(r.own.final, r.view.FinalBefore.Window()) {
 		d, err = r.cache.get(digestKey{of: ofLateRows, filter: filter, stretch: stretch{from, to, true, true}, stamp: late.stamp()}, build)
 	} else {
 		d, err = build()
