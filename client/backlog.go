@@ -13,12 +13,13 @@ import (
 
 // A parcel is a batch that the cluster has not yet stored.
 type parcel struct {
-	source, run      string
-	seq              uint64
-	flows            int
-	lost             uint64
-	earliest, latest int64
-	bytes            int64
+	source, run string
+	seq         uint64
+	flows       int
+	lost        uint64
+	// Its flows are from first to latest. Progress waits at earliest, which allows for those that it reports lost.
+	earliest, first, latest int64
+	bytes                   int64
 
 	// The batch is in data or in the spool's file, never both.
 	data []byte
@@ -33,13 +34,16 @@ type parcel struct {
 func newParcel(b wire.Batch, bytes int) *parcel {
 	p := &parcel{
 		source: string(b.Source), run: string(b.Run), seq: b.Seq, flows: b.Flows, lost: b.Lost,
-		earliest: b.Earliest, latest: b.Latest, bytes: int64(bytes), outcome: Outcome{Fate: Refused},
+		earliest: b.Earliest, first: b.Earliest, latest: b.Latest, bytes: int64(bytes), outcome: Outcome{Fate: Refused},
 	}
 	if b.Lost > 0 {
 		p.earliest = 0 // The lost flows may be of any time, so progress waits for it.
 	}
 	return p
 }
+
+// loss is what the cluster lacks if it never stores p.
+func (p *parcel) loss() loss { return loss{uint64(p.flows) + p.lost, p.earliest} }
 
 func (p *parcel) report(batch []byte, kept bool) Report {
 	return Report{p.source, p.run, p.seq, p.flows, p.outcome, kept, batch}
@@ -159,11 +163,11 @@ func (b *backlog) unanswered(upTo uint64, matches func(*parcel) bool) bool {
 	return slices.ContainsFunc(b.flying, open)
 }
 
-// refusedFlows counts the flows in parcels that the cluster has refused.
-func (b *backlog) refusedFlows() (flows int) {
+// refusedFlows counts the flows in parcels that the cluster has refused, and those that they report lost.
+func (b *backlog) refusedFlows() (flows uint64) {
 	for _, p := range b.all() {
 		if p.refused {
-			flows += p.flows
+			flows += p.loss().flows
 		}
 	}
 	return flows

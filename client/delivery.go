@@ -40,13 +40,9 @@ func (o *outbox) dispatchLocked() {
 	}
 }
 
-// progressLocked returns the progress to put in a request. None is stated ahead of a
-// report of lost flows, or their windows could become final without a notice.
+// progressLocked returns the progress to put in a request.
 func (o *outbox) progressLocked(sending *parcel) int64 {
-	if o.lost > 0 || o.reporting > 0 {
-		return 0
-	}
-	progress := o.progress(sending)
+	progress := o.lost.hold(o.progress(sending))
 	if sending != nil && sending.run != o.run.name {
 		// Progress also says how long a run watched, and this batch's run has stopped.
 		progress = min(progress, max(1, sending.earliest))
@@ -158,11 +154,12 @@ func (o *outbox) settle(p *parcel, batch []byte, progress int64) {
 		v := o.voiceOf(p.source)
 		v.heard = max(v.heard, progress)
 	case damaged:
-		o.lost += uint64(p.flows)
+		o.lost.add(p.loss())
 	case refused:
 		p.refused, p.retryAt = true, time.Now().Add(retryRefused)
 		if api.CodeOf(p.outcome.Err) == api.CodeExpired {
-			p.retryAt = time.Time{}
+			o.lost.add(loss{p.lost, p.earliest}) // Another request must report those.
+			p.retryAt, p.lost = time.Time{}, 0
 		}
 	}
 	o.land(p, !stored && !damaged)
@@ -185,13 +182,12 @@ func (o *outbox) tick() {
 	o.retryKept(time.Now())
 	o.dispatchLocked()
 	for _, v := range o.voices {
-		if !v.spoke && !v.beating && (o.progressLocked(nil) > v.heard || o.lost > 0 || o.run.isBlind()) {
+		if !v.spoke && !v.beating && (o.progressLocked(nil) > v.heard || o.lost.waiting.flows > 0 || o.run.isBlind()) {
 			h, sender := o.run.header(v.name), o.senderLocked(v.name)
-			h.Lost, o.lost, v.beating = o.lost, 0, true
-			h.CompleteBefore = o.progressLocked(nil)
-			o.reporting += h.Lost
+			taken := o.lost.take()
+			h.CompleteBefore, v.beating = o.progressLocked(nil), true
 			o.work.Go(func() {
-				if err := o.beat(o.ctx, v, sender, h); err != nil && o.ctx.Err() == nil {
+				if err := o.beat(o.ctx, v, sender, h, taken); err != nil && o.ctx.Err() == nil {
 					o.failed(err)
 				}
 			})
@@ -201,8 +197,8 @@ func (o *outbox) tick() {
 }
 
 // beat sends a request without flows.
-func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Header) error {
-	h.Clock = time.Now().UnixNano()
+func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Header, taken loss) error {
+	h.Clock, h.Lost = time.Now().UnixNano(), h.Lost+taken.flows
 	var outcome Outcome
 	e := errandFor(new(wire.Encoder).Append(nil, h, nil))
 	e.again = o.persist
@@ -212,9 +208,10 @@ func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Head
 	if outcome.Err == nil {
 		v.heard = max(v.heard, h.CompleteBefore)
 	} else {
-		o.lost += h.Lost
+		o.lost.add(taken)
 	}
-	v.beating, o.reporting = false, o.reporting-h.Lost
+	o.lost.reported(taken)
+	v.beating = false
 	o.changed.Broadcast()
 	return outcome.Err
 }
@@ -229,7 +226,7 @@ func (o *outbox) end(ctx context.Context) error {
 		if o.busy() || slices.ContainsFunc(o.voices, func(v *voice) bool { return v.beating }) {
 			return false
 		}
-		lost := o.lost + uint64(o.refusedFlows())
+		lost := o.lost.waiting.flows + o.refusedFlows()
 		for _, v := range o.voices {
 			h := o.run.header(v.name)
 			h.CompleteBefore, h.Last, h.Lost = o.progress(nil), true, lost
@@ -247,7 +244,7 @@ func (o *outbox) end(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(o.ctx, cancel)()
 	for i, v := range o.voices {
-		err = errors.Join(err, o.beat(ctx, v, senders[i], headers[i]))
+		err = errors.Join(err, o.beat(ctx, v, senders[i], headers[i], loss{}))
 	}
 	return err
 }

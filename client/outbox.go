@@ -27,13 +27,12 @@ type outbox struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 	backlog
-	voices    []*voice
-	senders   map[string]*Sender // By source name.
-	stated    int64              // The greatest progress put in any request.
-	lost      uint64             // Flows to report as lost.
-	reporting uint64             // Those in heartbeats in flight, and in batches on their way to push.
-	trouble   error              // The latest failure, until a batch is stored.
-	ending    bool
+	voices  []*voice
+	senders map[string]*Sender // By source name.
+	stated  int64              // The greatest progress put in any request.
+	lost    losses
+	trouble error // The latest failure, until a batch is stored.
+	ending  bool
 }
 
 func openOutbox(c *Client, cfg ProbeConfig, names []string) (*outbox, error) {
@@ -54,13 +53,13 @@ func openOutbox(c *Client, cfg ProbeConfig, names []string) (*outbox, error) {
 		}
 	}
 	o.ctx, o.cancel = context.WithCancel(context.Background())
-	o.push(nil, 0)
+	o.push(nil, loss{}, 0)
 	return o, nil
 }
 
 // push queues batches, which hold every flow from before complete that no earlier
-// batch did. Calls must not overlap.
-func (o *outbox) push(batches [][]byte, complete int64) {
+// batch did. One of them reports the loss, if any. Calls must not overlap.
+func (o *outbox) push(batches [][]byte, taken loss, complete int64) {
 	parcels := make([]*parcel, len(batches))
 	for i, batch := range batches {
 		parcels[i] = o.store(batch)
@@ -68,9 +67,12 @@ func (o *outbox) push(batches [][]byte, complete int64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, p := range parcels {
+		if p.lost > 0 {
+			p.earliest = min(p.first, taken.since)
+		}
 		o.add(p)
-		o.reporting -= p.lost
 	}
+	o.lost.reported(taken)
 	o.complete = complete
 	o.dispatchLocked()
 }
@@ -169,16 +171,14 @@ func (o *outbox) statedProgress() int64 {
 func (o *outbox) addLost(flows uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.lost += flows
+	o.lost.add(loss{flows, o.complete})
 }
 
-// takeLost returns the flows that the next batch is to report. It must then be pushed.
-func (o *outbox) takeLost() (flows uint64) {
+// takeLost returns the loss that the next batch is to report. It must then be pushed.
+func (o *outbox) takeLost() loss {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	flows, o.lost = o.lost, 0
-	o.reporting += flows
-	return flows
+	return o.lost.take()
 }
 
 func (o *outbox) dropKept() (flows int) {
@@ -187,9 +187,9 @@ func (o *outbox) dropKept() (flows int) {
 	o.kept = nil
 	for _, p := range dropped {
 		o.forget(p)
+		o.lost.add(p.loss())
 		flows += p.flows
 	}
-	o.lost += uint64(flows)
 	o.changed.Broadcast()
 	o.mu.Unlock()
 	for _, p := range dropped {

@@ -167,7 +167,7 @@ func (p *Probe) Advance(t time.Time) {
 }
 
 // Lost tells the cluster that the caller missed some flows, so that answers about
-// that time carry a notice.
+// that time carry a notice. Call it before Advance passes their time.
 func (p *Probe) Lost(flows uint64) { p.outbox.addLost(flows) }
 
 // SetBlind tells the cluster why the caller is missing calls that it can't count, so that
@@ -243,13 +243,18 @@ func (p *Probe) cutLocked() {
 	if len(groups) > 0 && p.cuts == 0 && p.cfg.WatchingSince.IsZero() {
 		p.outbox.run.beganBy(slices.MinFunc(groups[main], byTime).Time)
 	}
-	for _, flows := range groups {
+	var taken loss
+	for i, flows := range groups {
 		names := uint64(len(p.names))
 		h := p.outbox.run.header(p.names[p.cuts%names])
-		h.Seq, h.Lost, h.Scope = p.cuts/names+1, p.outbox.takeLost(), p.scope
+		h.Seq, h.Scope = p.cuts/names+1, p.scope
+		if i == main {
+			taken = p.outbox.takeLost()
+			h.Lost = taken.flows
+		}
 		batches = append(batches, p.encoder.Append(nil, h, flows))
 		p.cuts++
 	}
 	p.open = p.open[:0]
-	p.outbox.push(batches, p.complete)
+	p.outbox.push(batches, taken, p.complete)
 }

@@ -59,6 +59,9 @@ type audit struct {
 	stated map[netip.Prefix]time.Time // When each last had a call.
 	// unasked has the addresses seen since the last query, and asked those of one that is under way.
 	unasked, asked sightings
+	// resume is the last address of an answer that was full. The next query is about those after it,
+	// since the same ones might fill every answer.
+	resume netip.Addr
 	// answeredSince is when queries last began to have fresh answers, or zero while they have none.
 	// After returnWithin, one failure does not end that: a node may have died since the last query. Failed says that there was one.
 	answeredSince time.Time
@@ -241,7 +244,11 @@ func (a *audit) run(ctx context.Context, cluster Cluster) {
 
 // finish judges the last calls, and stores the notice that they may need.
 func (a *audit) finish(ctx context.Context, cluster Cluster) error {
+	a.resume = netip.Addr{}
 	err := a.ask(ctx, cluster, true)
+	for err == nil && a.resume.IsValid() {
+		err = a.ask(ctx, cluster, true)
+	}
 	if err == nil && a.missed != (period{}) {
 		err = a.ask(ctx, cluster, true)
 	}
@@ -325,6 +332,11 @@ func (a *audit) query() *wire.ProbedQuery {
 		a.missed, a.misdrawn = a.missed.with(a.misdrawn), period{}
 	}
 	a.asked, a.unasked = a.unasked, newSightings(len(a.unasked.left))
+	if a.resume.IsValid() {
+		for address, p := range a.asked.takeThrough(a.resume) {
+			a.leaveLocked(address, p)
+		}
+	}
 	asked, own, missed := a.asked, len(a.own), a.missed
 	prefixes := slices.Concat(a.own, slices.SortedFunc(maps.Keys(a.stated), netip.Prefix.Compare))
 	a.mu.Unlock()
@@ -375,12 +387,14 @@ func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64) (wro
 	}
 	// A full list says nothing of the addresses after it. Where there is a notice, it takes them in.
 	full := len(exceptions) >= api.MaxProbedExceptions
+	a.resume = netip.Addr{}
 	for address, p := range a.asked.left {
 		if unjudged := full && address.addr().Compare(exceptions[len(exceptions)-1].Address) > 0; unjudged && wrong != "" {
 			a.missed = a.missed.with(p)
 		} else if unjudged {
 			a.leaveLocked(address, p)
-			a.doubtful = true
+			a.resume = exceptions[len(exceptions)-1].Address
+			a.signalChange()
 		} else if p.last >= known { // Its probe may have stopped since.
 			a.leaveLocked(address, period{max(p.first, known), p.last})
 		}

@@ -56,6 +56,10 @@ func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
 		return dst
 	default:
 		r.audit.report(opener, c.nanos)
+		// A router that passed it on checks that the callee has a probe.
+		if guests := m.guestRange(callee); guests.IsValid() && c.dialled == c.callee && r.fleet.hasProbe(callee) {
+			r.audit.state(guests)
+		}
 	}
 	// Pods keep their addresses on the way to other pods, and a Service's address leads to a pod.
 	toMachine := func() bool { return c.dialled == c.callee && (m.owns(opener) || !r.passesUnchanged(c)) }

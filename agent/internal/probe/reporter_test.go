@@ -43,7 +43,7 @@ func TestWhoReportsACall(t *testing.T) {
 		{"a masqueraded container's", guest, "172.17.0.2 10.96.0.1 10.244.2.9 192.168.0.1", "172.17.0.2>10.244.2.9"},
 		{"one from a pod that has gone", 99, "10.244.7.7 10.244.2.9 10.244.2.9 10.244.7.7", "10.244.7.7>10.244.2.9 states 10.244.7.7/32"},
 		{"another probe's", uplink, "10.244.2.9 10.244.1.7 10.244.1.7 10.244.2.9", " leaves 10.244.2.9"},
-		{"an outsider's", uplink, "172.17.5.5 10.244.1.7 10.244.1.7 172.17.5.5", "172.17.5.5>10.244.1.7"},
+		{"an outsider's", uplink, "172.17.5.5 10.244.1.7 10.244.1.7 172.17.5.5", "172.17.5.5>10.244.1.7 states 10.244.1.0/24"},
 		{"one from an unprobed range", uplink, "192.168.0.9 192.168.0.1 192.168.0.1 192.168.0.9", "192.168.0.9>192.168.0.1"},
 		{"an outsider's that passes through", uplink, "203.0.113.1 10.244.2.9 10.244.2.9 203.0.113.1", " leaves 10.244.2.9"},
 		{"one that is masqueraded on its way", uplink, "203.0.113.1 192.168.0.1 10.244.2.9 192.168.0.1", "203.0.113.1>10.244.2.9"},
@@ -248,5 +248,26 @@ func TestAuditOfALargeFleetMarksTheWindowsOfDoubledCalls(t *testing.T) {
 	}
 	if q := a.query(); q.MissedFrom != first || q.MissedUntil != last+1 {
 		t.Errorf("got %+v", q)
+	}
+}
+
+func TestAuditGetsPastTheAddressesOfANewMachine(t *testing.T) {
+	now, a := time.Now(), newAudit(Config{Source: "this"}, time.Now().Add(-time.Hour))
+	a.answeredSince = a.since
+	probe := func(source, prefix string, since time.Time) probed.Probe {
+		return probed.Probe{Source: source, Machine: wire.NewMachine("", []wire.MachineRange{{Prefix: netip.MustParsePrefix(prefix)}}), Since: hop.At(since)}
+	}
+	cluster := fakeCluster{probes: []probed.Probe{probe("new", "10.0.0.0/16", now.Add(-50*time.Second)), probe("old", "10.9.0.0/16", a.since)}}
+	a.leave(netip.MustParseAddr("10.9.0.1"), now.Add(-time.Minute).UnixNano())
+	for round := range 4 {
+		for i := range 2*api.MaxProbedExceptions + 1 {
+			a.leave(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), now.Add(time.Duration(round-40)*time.Second).UnixNano())
+		}
+		if err := a.ask(t.Context(), cluster, false); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if v, progress := a.take(now); v != (verdict{}) || !progress.Equal(now) {
+		t.Errorf("got %+v, and progress %v behind", v, now.Sub(progress))
 	}
 }

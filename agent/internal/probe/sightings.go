@@ -52,6 +52,23 @@ func (s *sightings) add(to map[key]period, limit int, k key, p period) bool {
 	return true
 }
 
+// takeThrough removes and returns the addresses in left that are no greater than last.
+func (s *sightings) takeThrough(last netip.Addr) map[key]period {
+	taken, rest := map[key]period{}, newSightings(len(s.left))
+	for k, p := range s.left {
+		if k.addr().Compare(last) <= 0 {
+			taken[k] = p
+		} else {
+			rest.add(rest.left, maxLeft, k, p)
+		}
+	}
+	for k, p := range s.reported {
+		rest.add(rest.reported, maxReported, k, p)
+	}
+	*s = rest
+	return taken
+}
+
 func ascending(seen map[key]period) (list wire.Addresses) {
 	keys := make([]key, 0, len(seen))
 	for k := range seen {

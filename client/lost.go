@@ -1,0 +1,52 @@
+package client
+
+import "slices"
+
+// A loss is some flows that the cluster has yet to hear were missed. No progress past since
+// is stated ahead of its report, or their windows could become final without a notice.
+type loss struct {
+	flows uint64
+	// since is the earliest that they can be, or 0 if that is not known.
+	since int64
+}
+
+// losses has those that are in no parcel.
+type losses struct {
+	waiting loss
+	// reporting has those in heartbeats in flight, and in batches on their way to push.
+	reporting []loss
+}
+
+func (l *losses) add(more loss) {
+	switch {
+	case l.waiting.flows == 0:
+		l.waiting = more
+	case more.flows > 0:
+		l.waiting = loss{l.waiting.flows + more.flows, min(l.waiting.since, more.since)}
+	}
+}
+
+// take returns the loss that the next request is to report. It must be given to reported.
+func (l *losses) take() (taken loss) {
+	if taken, l.waiting = l.waiting, taken; taken.flows > 0 {
+		l.reporting = append(l.reporting, taken)
+	}
+	return taken
+}
+
+func (l *losses) reported(taken loss) {
+	if i := slices.Index(l.reporting, taken); i >= 0 {
+		l.reporting = slices.Delete(l.reporting, i, i+1)
+	}
+}
+
+// hold lowers progress to what may be stated ahead of the losses.
+func (l *losses) hold(progress int64) int64 {
+	if l.waiting.flows > 0 {
+		progress = min(progress, l.waiting.since)
+	}
+	for _, taken := range l.reporting {
+		progress = min(progress, taken.since)
+	}
+	return progress
+}

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+)
+
+func TestAProbeThatKeepsLosingFlowsStatesProgress(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(down)
+	r := newRig(t, cluster, ProbeConfig{BatchFlows: 10, BatchDelay: time.Hour, InFlight: 1})
+	for next := 0; next < 80; next += 10 {
+		r.Lost(1)
+		r.add(next, next+10)
+	}
+	r.Lost(1) // This one is never reported, and may be of any time after the last batch.
+	cluster.Inject(nil)
+	eventually(t, "all are stored", func() bool { return r.fates()[Saved] == 80 })
+	if got := r.source(); got.Lost != 8 || got.Progress != at(70).UnixNano() {
+		t.Errorf("got %+v, want 8 lost and progress at %v", got, at(70).UnixNano())
+	}
+}
+
+func TestALossOutlivesTheRefusalOfItsBatch(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(func(a attempt) fault {
+		if len(a.Flows) > 0 {
+			return fault{Refuse: api.CodeExpired}
+		}
+		return fault{}
+	})
+	r := newRig(t, cluster, ProbeConfig{BatchFlows: 10, BatchDelay: time.Hour})
+	r.Lost(5)
+	r.add(0, 10)
+	eventually(t, "the batch is refused", func() bool { return r.fates()[Refused] == 10 })
+	_ = r.Close(t.Context())
+	if got := r.source(); got.Lost != 15 {
+		t.Errorf("got %+v, want the 5 that were lost and the 10 that were refused", got)
+	}
+}
