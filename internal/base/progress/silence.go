@@ -25,7 +25,7 @@ const (
 	// Stuck is for half of Silence. It counts towards a shared fault, so that the first
 	// victims of one are not passed over before the others show.
 	Stuck
-	// Silent is for all of Silence. The source is awaited only during a shared fault.
+	// Silent is for all of Silence. The source is awaited only during a shared fault, or its Grace.
 	Silent
 	// PassedOver is for MassSilence, or once any window has closed without the source.
 	// It is neither awaited nor counted towards a shared fault.
@@ -48,8 +48,19 @@ func (s *Source) Liveness(now time.Duration, p Patience) Liveness {
 	return Advancing
 }
 
-// Awaited reports whether closing waits for such a source.
-func (l Liveness) Awaited(sharedFault bool) bool { return l < Silent || l == Silent && sharedFault }
+// Awaited reports whether closing waits for the source at the uptime now.
+func (s *Source) Awaited(now time.Duration, p Patience, sharedFault bool) bool {
+	l := s.Liveness(now, p)
+	return l < Silent || l == Silent && (sharedFault || now-s.AdvancedAt < s.Grace)
+}
+
+// ShareFault takes the source for a victim of the present shared fault, if it is stuck. It is
+// then awaited until it advances or has had MassSilence, however many others return first.
+func (s *Source) ShareFault(now time.Duration, p Patience) {
+	if l := s.Liveness(now, p); l == Stuck || l == Silent {
+		s.Grace = max(s.Grace, p.MassSilence)
+	}
+}
 
 // PassOver records that the windows of closing have closed without the source, and returns
 // those that need a notice. After MassSilence of such windows the source is taken to be

@@ -15,17 +15,20 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// A Source is what a log knows of one sender. These hold after every method:
+// A Source is what a log knows of one sender. Its progress never passes anything that the
+// sender has yet to deliver, and moves again once all is delivered:
 //
 //  1. Progress comes only from what the source has sent. The clock caps it, and no
 //     passage of time raises it past Unbroken less the slack.
-//  2. Progress never falls, except that the first statement replaces what was inferred,
-//     and declaring a stopped source starts it afresh. Both only hold windows longer.
-//  3. Once Stated is set, nothing more is inferred.
-//  4. A source that has stopped comes back only with news. A delayed repeat can't make
+//  2. Once Stated is set, nothing more is inferred.
+//  3. Progress falls only to hold windows longer: the first statement replaces what was
+//     inferred, a source that comes back loses what ending gave it, and declaring a
+//     stopped source starts it afresh.
+//  4. A source that has stopped comes back only with news. A delayed request can't make
 //     it hold the watermarks again, which for a lease source would be for ever.
-//  5. Hearing a request again changes nothing, except that a "last" without a seq ends
-//     the source again.
+//
+// Requests come in any order. Each log uses what it knows of theirs to say whether one is
+// news, and whether its "last" still stands.
 type Source struct {
 	// State is never api.SourceSilent, which depends on the time; see Liveness.
 	State api.SourceState
@@ -40,7 +43,10 @@ type Source struct {
 	AdvancedAt time.Duration
 	// RetireAt is set from when windows close without the source until it advances.
 	RetireAt hop.Time `cbor:",omitempty"`
-	Skew     Skew
+	// Grace is how long after AdvancedAt it is awaited even if it is Silent, because a fault
+	// that others met too may be keeping it away.
+	Grace time.Duration `cbor:",omitempty"`
+	Skew  Skew
 }
 
 // New returns a source that is awaited from the uptime now on, and has yet to report.
@@ -49,7 +55,7 @@ func New(now time.Duration) Source { return Source{State: api.SourceDeclared, Ad
 // Novelty is what a log can tell of whether it has had a request before.
 type Novelty uint8
 
-// The novelties. Only requests with a seq can be told apart.
+// The novelties. Unnumbered requests are judged by the times in them.
 const (
 	Unnumbered Novelty = iota
 	FirstCopy
@@ -66,6 +72,15 @@ type Request struct {
 
 // Hear learns from a request that came at the uptime now.
 func (s *Source) Hear(r Request, now time.Duration) {
+	if s.Stopped() && s.isNews(r) {
+		s.Progress = s.Stated
+	}
+	s.HearAsBefore(r, now)
+}
+
+// HearAsBefore is Hear for the entries of releases up to 0.4.0, in which a source that came
+// back kept the progress that ending had given it.
+func (s *Source) HearAsBefore(r Request, now time.Duration) {
 	if s.State != api.SourceActive && s.isNews(r) {
 		s.State = api.SourceActive
 		s.advance(now)
@@ -101,7 +116,14 @@ func (s *Source) isNews(r Request) bool {
 		r.Newest > s.Newest && (s.Stated == 0 || s.State == api.SourceEnded)
 }
 
-func (s *Source) advance(now time.Duration) { s.AdvancedAt, s.RetireAt = max(s.AdvancedAt, now), 0 }
+// Overtaken reports whether the source has stated more than a request does, and so has spoken since.
+func (s *Source) Overtaken(completeBefore hop.Time) bool {
+	return completeBefore != 0 && completeBefore < s.Stated
+}
+
+func (s *Source) advance(now time.Duration) {
+	s.AdvancedAt, s.RetireAt, s.Grace = max(s.AdvancedAt, now), 0, 0
+}
 
 // AwaitMissing says that a request has come before earlier ones. If it would have taken the
 // source further, those are awaited for a whole silence period before the source is blamed.

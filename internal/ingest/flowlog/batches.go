@@ -100,20 +100,25 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 	if len(b.Run) > 0 || b.Seq != 0 {
 		r = src.run(b.Run)
 	}
+	hearHeartbeat, hearBatch := (*source).hearHeartbeatV3, (*source).hearBatchV3
+	if !s.replaying() {
+		hearHeartbeat, hearBatch = (*source).hearHeartbeat, (*source).hearBatch
+		s.boundWatchingSince(b, clock)
+	}
 	if b.Seq == 0 {
-		src.heartbeat(r, b, s.Uptime)
+		hearHeartbeat(src, r, b, s.Uptime)
 	} else {
 		wasBroken := r.broken()
 		if wasBroken { // Later batches may have overtaken this one.
 			reached = earliest(reached, r.unbroken().Latest)
 		}
-		f = src.take(r, b, sum, s.Closed, s.doubtful(src, b, clock), s.Uptime)
+		if f = src.take(r, b, sum, s.Closed, s.doubtful(src, b, clock), s.Uptime); f.verdict == conflict {
+			return f
+		}
+		hearBatch(src, r, b, f.isNew(), s.Uptime)
 		if !wasBroken && r.broken() {
 			src.AwaitMissing(s.Uptime)
 		}
-	}
-	if f.verdict == conflict {
-		return f
 	}
 	src.Infer(s.Clock, s.Settings.Slack)
 	s.watch(src, &before, r, b)

@@ -20,6 +20,9 @@ func (s *state) follow(c *countCommand) {
 		if i%warmSources == 0 {
 			warmRuns(s.Sources[i:min(i+warmSources, len(s.Sources))])
 		}
+		if !c.SkipSilent && !s.replaying() {
+			src.ShareFault(s.Uptime, s.patience())
+		}
 		s.passOverMissing(src)
 		// Closing pauses after an outage, and inference need not. Once the lease sources have
 		// ended, settling follows it, and that is what frees a full disk.
@@ -68,7 +71,7 @@ func (s *state) mayClose(c *countCommand) bool {
 func (s *state) hold(skipSilent bool, progressOf func(*source) hop.Time) hop.Time {
 	hold := hop.Forever
 	for _, src := range s.Sources {
-		if src.Liveness(s.Uptime, s.patience()).Awaited(!skipSilent) {
+		if src.Awaited(s.Uptime, s.patience(), !skipSilent) {
 			hold = min(hold, progressOf(src))
 		}
 	}
@@ -91,6 +94,9 @@ func (s *state) closeTo(before hop.Time) {
 
 // passOverMissing gives up on the seqs that have been awaited for the silence period.
 func (s *state) passOverMissing(src *source) {
+	if src.Grace > 0 && !src.Ending && src.Awaited(s.Uptime, s.patience(), false) {
+		src.keepAwaiting(s.Uptime-s.Settings.Silence/2, s.Uptime)
+	}
 	for i := range src.Runs {
 		r := &src.Runs[i]
 		for {
@@ -99,9 +105,11 @@ func (s *state) passOverMissing(src *source) {
 				break
 			}
 			s.note(control.NewNotice(control.FlowsLost, src.Name, next.Doubtful))
-			// The source got this far when those batches came. If it has died since, that
-			// does not earn it a second silence period.
-			src.Hear(progress.Request{Unbroken: next.Latest, Last: src.endedBy(r)}, next.StoredAt)
+			if s.replaying() {
+				src.hearPassedOverV3(r, next)
+			} else {
+				src.hearPassedOver(next)
+			}
 		}
 	}
 }

@@ -4,13 +4,13 @@ import "testing"
 
 func TestProbesThatAreGoneLeaveWithTheirFlowsEvenInAReplay(t *testing.T) {
 	c := newIncident(t, 0)
+	c.view.SkipSilent = true
 	ended := stating(batch("ended", 1), -19000)
 	ended.Last = true
 	c.send(ended, saved, -20000)
 	c.send(stating(batch("vanished", 1), -19000), saved, -20000)
 	c.pass(int(c.Settings.Silence.Seconds())+1, false)
 	c.send(stating(batch("live", 1), 900), saved, 800)
-	c.view.SkipSilent = true
 	c.closeTo(900, 900)
 
 	c.view.Final, c.view.Expiry = at(890), at(-18000) // Their hour may still be shown.

@@ -14,7 +14,10 @@ import (
 type source struct {
 	Name string
 	progress.Source
+	// Runs are in the order in which they were first heard.
 	Runs []run
+	// Ending says that a "last" waits for missing seqs.
+	Ending bool `cbor:",omitempty"`
 	// Accounted has the times that need no more notice of a gap between runs: those that
 	// have one, and those watched by runs that are forgotten or have no name.
 	Accounted progress.Spans `cbor:",omitempty"`
@@ -36,27 +39,18 @@ func (s *source) run(name []byte) *run {
 	return &s.Runs[len(s.Runs)-1]
 }
 
-// take decides the fate of a batch of run r with a checksum, and learns from it how far the source has
-// come. A flow before closed is late. If seqs before the batch are missing, their flows
-// are taken to lie in doubtful.
+// take decides the fate of a batch of run r with a checksum. A flow before closed is late. If seqs
+// before the batch are missing, their flows are taken to lie in doubtful.
 func (s *source) take(r *run, b *wire.Batch, sum uint32, closed hop.Time, doubtful progress.Span, now time.Duration) fate {
-	request := progress.Request{Novelty: progress.FirstCopy, CompleteBefore: hop.Time(b.CompleteBefore), Newest: hop.Time(b.Latest)}
 	f := fate{verdict: saved}
 	if r.Stored.has(b.Seq) {
-		f, request.Novelty = r.repeated(b, sum), progress.Repeat
-		if f.verdict == conflict {
-			return f
-		}
-	} else {
-		if hasFlowBefore(b, closed) {
-			f = fate{verdict: late, closed: closed}
-		}
-		r.store(b, sum, f, doubtful, now)
-		s.awaitBehind(r, b, now)
+		return r.repeated(b, sum)
 	}
-	r.Watch.learn(b)
-	request.Unbroken, request.Last = r.unbroken().Latest, b.Seq <= r.LastSeq && s.endedBy(r)
-	s.Hear(request, now)
+	if hasFlowBefore(b, closed) {
+		f = fate{verdict: late, closed: closed}
+	}
+	r.store(b, sum, f, doubtful, now)
+	s.awaitBehind(r, b, now)
 	return f
 }
 
@@ -72,28 +66,19 @@ func (s *source) awaitBehind(r *run, b *wire.Batch, now time.Duration) {
 	}
 }
 
-// endedBy reports whether a run ends the source. Batches arrive in any order, so "last"
-// waits for those numbered before it, and says nothing of a run that began later.
-func (s *source) endedBy(r *run) bool {
-	return r.LastSeq != 0 && r.unbroken().Last >= r.LastSeq && !s.outlives(r)
-}
-
-func (s *source) outlives(r *run) bool {
-	since := r.Watch.since()
-	return since != 0 && slices.ContainsFunc(s.Runs, func(later run) bool { return later.Watch.since() > since && !later.Watch.Ended })
-}
-
-// heartbeat takes a request without a seq, of run r unless that is nil.
-func (s *source) heartbeat(r *run, b *wire.Batch, now time.Duration) {
-	request := progress.Request{CompleteBefore: hop.Time(b.CompleteBefore), Last: b.Last}
-	if r != nil {
-		r.Watch.learn(b)
-		request.Last = b.Last && !s.outlives(r)
+// keepAwaiting starts again the wait for every missing seq, if no batch at all has come since
+// the uptime quietFrom. Whatever keeps the source away keeps those away too.
+func (s *source) keepAwaiting(quietFrom, now time.Duration) {
+	for i := range s.Runs {
+		if slices.ContainsFunc(s.Runs[i].Stored, func(st stretch) bool { return st.StoredAt > quietFrom }) {
+			return
+		}
 	}
-	if s.Stopped() && request.CompleteBefore <= s.Newest {
-		request.Novelty = progress.Repeat // It may well be older than the batch that stopped the source.
+	for _, r := range s.Runs {
+		for i := range r.Stored {
+			r.Stored[i].AwaitedAt = now
+		}
 	}
-	s.Hear(request, now)
 }
 
 // reached returns the time up to which the source has reported, or 0.

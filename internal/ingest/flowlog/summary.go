@@ -49,11 +49,13 @@ func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness
 		r.Quiet++
 		r.Onsets.Add(s.Uptime-src.AdvancedAt, s.patience())
 	}
+	if src.Awaited(s.Uptime, s.patience(), false) {
+		r.HoldLive = min(r.HoldLive, src.Progress)
+	}
 	if liveness == progress.Silent {
 		r.Silent++
 		return
 	}
-	r.HoldLive = min(r.HoldLive, src.Progress)
 	if src.State == api.SourceActive {
 		r.WatchingFrom = min(r.WatchingFrom, max(src.watchingFrom(), s.Closed).Floor())
 	}

@@ -59,14 +59,16 @@ func (s *state) applyBatchV1(src *source, b *wire.Batch, sum uint32, clock hop.T
 		src.State = api.SourceEnded
 	}
 	if b.Seq == 0 {
-		src.heartbeat(nil, b, s.Uptime)
+		src.hearHeartbeatV3(nil, b, s.Uptime)
 	} else {
 		closed := s.Closed
 		if hop.Time(b.Earliest) < closed {
 			closed = hop.Forever
 		}
 		r := src.run(b.Run)
-		f = src.take(r, b, sum, closed, progress.Span{}, s.Uptime)
+		if f = src.take(r, b, sum, closed, progress.Span{}, s.Uptime); f.verdict != conflict {
+			src.hearBatchV3(r, b, f.isNew(), s.Uptime)
+		}
 		r.Watch = watch{}
 	}
 	if b.Clock > 0 && f.isNew() {

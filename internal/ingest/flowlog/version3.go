@@ -1,5 +1,15 @@
 package flowlog
 
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/wire"
+)
+
 // Releases 0.3.0 and 0.4.0 wrote versions 2 and 3, which share their rules. Senders have had
 // the verdicts of those entries, so they are replayed by those rules.
 const version3 = 3
@@ -21,4 +31,50 @@ func (s *state) replaying() bool { return s.Version < version }
 // version 3 did not store is worked out here from what it did, alike on all of them.
 func (s *state) adoptRules() {
 	s.Version = version
+	for _, src := range s.Sources {
+		for i := range src.Runs {
+			r := &src.Runs[i]
+			if r.Watch.Said > s.Clock.Add(s.Settings.FutureLimit) {
+				r.Watch.Said = cmp.Or(r.Watch.First, s.Clock)
+			}
+			src.Ending = src.Ending || r.broken() && r.LastSeq == r.Stored[len(r.Stored)-1].Last && !src.outlivesV3(r)
+		}
+	}
+}
+
+// In these versions each run was judged alone, and runs were ordered by when they began to watch.
+
+func (s *source) hearBatchV3(r *run, b *wire.Batch, isNew bool, now time.Duration) {
+	request := progress.Request{Novelty: progress.Repeat, CompleteBefore: hop.Time(b.CompleteBefore), Newest: hop.Time(b.Latest)}
+	if isNew {
+		request.Novelty = progress.FirstCopy
+	}
+	r.Watch.learn(b)
+	request.Unbroken, request.Last = r.unbroken().Latest, b.Seq <= r.LastSeq && s.endedByV3(r)
+	s.HearAsBefore(request, now)
+}
+
+func (s *source) hearHeartbeatV3(r *run, b *wire.Batch, now time.Duration) {
+	request := progress.Request{CompleteBefore: hop.Time(b.CompleteBefore), Last: b.Last}
+	if r != nil {
+		r.Watch.learn(b)
+		request.Last = b.Last && !s.outlivesV3(r)
+	}
+	if s.Stopped() && request.CompleteBefore <= s.Newest {
+		request.Novelty = progress.Repeat
+	}
+	s.HearAsBefore(request, now)
+}
+
+func (s *source) hearPassedOverV3(r *run, next stretch) {
+	s.HearAsBefore(progress.Request{Unbroken: next.Latest, Last: s.endedByV3(r)}, next.StoredAt)
+}
+
+func (s *source) endedByV3(r *run) bool {
+	return r.LastSeq != 0 && r.unbroken().Last >= r.LastSeq && !s.outlivesV3(r)
+}
+
+func (s *source) outlivesV3(r *run) bool {
+	since := r.Watch.since()
+	return since != 0 && slices.ContainsFunc(s.Runs, func(later run) bool { return later.Watch.since() > since && !later.Watch.Ended })
 }

@@ -41,6 +41,14 @@ func (w *watch) learn(b *wire.Batch) {
 	}
 }
 
+// boundWatchingSince replaces a watching_since that can't be true, as from a clock that was fast
+// when the run began. The run was watching by its first flow, or at the latest by now.
+func (s *state) boundWatchingSince(b *wire.Batch, clock hop.Time) {
+	if hop.Time(b.WatchingSince) > clock.Add(s.Settings.FutureLimit) {
+		b.WatchingSince = int64(earliest(hop.Time(b.Earliest), clock))
+	}
+}
+
 // since returns when the run began to watch, or 0 if it has sent no time at all.
 func (w *watch) since() hop.Time { return cmp.Or(w.Said, w.First) }
 

@@ -19,17 +19,21 @@ type request struct {
 	flows         []int
 }
 
+func (r request) header() wire.Header {
+	h := wire.Header{Source: "a", Run: r.run, Seq: r.seq, Last: r.last}
+	if r.since != 0 {
+		h.WatchingSince = int64(at(r.since))
+	}
+	if r.states != 0 {
+		h = stating(h, r.states)
+	}
+	return h
+}
+
 func (c *incident) play(requests ...request) {
 	c.Helper()
 	for _, r := range requests {
-		h := wire.Header{Source: "a", Run: r.run, Seq: r.seq, Last: r.last}
-		if r.since != 0 {
-			h.WatchingSince = int64(at(r.since))
-		}
-		if r.states != 0 {
-			h = stating(h, r.states)
-		}
-		c.send(h, saved, r.flows...)
+		c.send(r.header(), saved, r.flows...)
 	}
 }
 

@@ -33,9 +33,15 @@ type leaseSource struct {
 	RefusedAt, PausedUntil time.Duration `cbor:",omitempty"`
 	// BackedUpAt is the time of the backup that its leases are from, until it has listed them again.
 	BackedUpAt hop.Time `cbor:",omitempty"`
+	// Former is the progress that it had when that was last taken back.
+	Former hop.Time `cbor:",omitempty"`
+	Order  order    `cbor:",omitzero"`
 }
 
 func (s *leaseSource) stale() bool { return s.BackedUpAt != 0 }
+
+// reached returns the time up to which the source is known to have sent its releases.
+func (s *leaseSource) reached() hop.Time { return cmp.Or(s.Progress, s.Former) }
 
 // An instance is one sender under a source's name, and the uptime of its last request.
 type instance struct {
@@ -90,7 +96,11 @@ func (c *core) changeSource(change api.SourceChange) *api.Error {
 	if refusal := c.checkRoom(change.Name); refusal != nil {
 		return refusal
 	}
-	c.source(change.Name).Declare(c.Uptime)
+	s := c.source(change.Name)
+	if s.Stopped() && !c.replaying() {
+		s.Former, s.Order.Now = s.reached(), 0
+	}
+	s.Declare(c.Uptime)
 	return nil
 }
 
@@ -100,14 +110,18 @@ func (c *core) retire(name string) *api.Error {
 		return api.Errorf(api.CodeNotFound, "no lease source is named %q", name)
 	}
 	s := c.source(name)
-	end := s.Progress
+	end := s.reached()
 	if s.stale() {
 		end = max(s.BackedUpAt, c.FixedBefore)
 		c.endStale(s, end)
 	}
-	if s.State != api.SourceRetired && c.Upgraded {
-		c.noteTooLate(name, c.table.Retire(c.Position, name, end, c.FixedBefore))
-		s.RetiredAt = max(end, s.RetiredAt+1) // Its sender looks for a change.
+	// A retired source's events are still taken, so it may have new leases.
+	if first := s.State != api.SourceRetired; c.Upgraded && (first || !c.replaying()) {
+		released := c.table.Retire(c.Position, name, end, c.FixedBefore)
+		c.noteTooLate(name, released)
+		if first || released.Added > 0 {
+			s.RetiredAt = max(end, s.RetiredAt+1) // Its sender looks for a change.
+		}
 	}
 	s.Retire()
 	s.Holder, s.Rival = instance{}, instance{}
@@ -138,10 +152,10 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		c.table.List(c.Listed, &r.Batch)
 	}
 	if s.stale() && r.Listed == c.RestoredAt {
-		c.endStale(s, s.Progress) // A lease that it has left out may have ended at any time since.
+		c.endStale(s, s.reached()) // A lease that it has left out may have ended at any time since.
 	}
 	if !s.stale() {
-		s.Hear(progress.Request{CompleteBefore: r.CompleteBefore, Newest: newest, Unbroken: newest, Last: r.Last}, c.Uptime)
+		c.hear(s, r, newest)
 	}
 	if r.Instance != "" {
 		s.Holder = instance{Name: r.Instance, HeardAt: c.Uptime}

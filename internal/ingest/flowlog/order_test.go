@@ -1,0 +1,121 @@
+package flowlog
+
+import (
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/wire"
+)
+
+func TestAProbeThatComesBackLosesWhatEndingGaveIt(t *testing.T) {
+	for name, back := range map[string]request{
+		"with a batch":     {run: "y", seq: 1, since: 22, flows: []int{22}, states: 22},
+		"with a heartbeat": {run: "y", since: 22, states: 21},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newIncident(t, 0)
+			c.play(request{run: "x", seq: 1, flows: []int{21}, states: 21, last: true}, back)
+			c.closeTo(90, 20)
+		})
+	}
+}
+
+func TestALastInAHeartbeatWaitsForAMissingSeq(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "x", seq: 1, flows: []int{105}}, request{run: "x", seq: 3, flows: []int{125}}, request{run: "x", last: true})
+	c.closeTo(200, 0)
+	c.play(request{run: "x", seq: 2, flows: []int{115}})
+	c.wantState(api.SourceEnded)
+}
+
+func TestANewRunWaitsForTheMissingSeqOfAnEarlierOne(t *testing.T) {
+	for _, comes := range []bool{true, false} {
+		c := newIncident(t, 0)
+		c.play(request{run: "x", seq: 1, flows: []int{105}}, request{run: "x", seq: 3, flows: []int{125}},
+			request{run: "y", seq: 1, since: 125, flows: []int{400}})
+		c.closeTo(500, 0)
+		c.play(request{run: "y", seq: 2, flows: []int{410}, last: true})
+		c.closeTo(500, 0)
+		if comes {
+			c.play(request{run: "x", seq: 2, flows: []int{115}})
+			c.wantNotices("")
+		} else {
+			c.pass(298, false)
+			c.wantNotices("flows_lost a 0-130")
+		}
+		c.wantState(api.SourceEnded)
+	}
+}
+
+func TestAnEarlierRunsBacklogMovesProgressWhileALaterRunHasAGap(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "y", seq: 2, since: 900, flows: []int{910}}, request{run: "x", seq: 1, flows: []int{305}})
+	c.closeTo(900, 200)
+}
+
+func TestARunThatReadsFromAnEarlierTimeEndsItsSource(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "x", seq: 1, since: 20, flows: []int{25}, states: 25},
+		request{run: "y", seq: 1, since: 10, flows: []int{10, 30}, states: 30}, request{run: "y", states: 30, last: true})
+	c.wantState(api.SourceEnded)
+}
+
+func TestADelayedLastDoesNotEndAProbeThatIsBack(t *testing.T) {
+	for _, runs := range [][2]string{{"", ""}, {"x", "x"}, {"x", "y"}} {
+		c := newIncident(t, 0)
+		end := request{run: runs[0], states: 20, last: true}
+		c.play(end, request{run: runs[1], states: 30}, end)
+		c.wantState(api.SourceActive)
+		c.play(request{run: runs[1], states: 30, last: true})
+		c.wantState(api.SourceEnded)
+		_ = c.changeSource(&api.SourceChange{Name: "a", Action: api.Declare})
+		c.wantState(api.SourceDeclared)
+		c.play(request{run: runs[1], last: true})
+		c.wantState(api.SourceEnded)
+	}
+}
+
+func TestAWatchingSinceInTheFutureMarksNothingAndHoldsNothing(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "x", seq: 1, since: 1e7, flows: []int{1}, states: 10}, request{run: "y", seq: 1, since: 10, flows: []int{11}, states: 20, last: true})
+	c.closeTo(600, 600)
+	c.wantNotices("")
+}
+
+func TestAVictimOfASharedFaultIsAwaitedAfterTheOthersHaveReturned(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(stating(batch("a", 1), 1000), saved)
+	c.send(stating(batch("a", 3), 1000), saved, 1000)
+	c.pass(400, false)
+	c.live(3000)
+	if r := c.summarize(); c.Closed != at(1000) || r.HoldLive != at(1000) {
+		t.Fatalf("closed before %v, and the report is %+v", c.Closed.UTC(), r)
+	}
+	c.wantNotices("")
+	c.live(300)
+	if c.Closed < at(4000) {
+		t.Errorf("after an hour it is closed before %v", c.Closed.UTC())
+	}
+}
+
+func TestAProbeThatReturnedFromASharedFaultIsAwaitedNoLongerThanOthers(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(stating(batch("a", 1), 1000), saved)
+	c.pass(400, false)
+	c.send(stating(batch("a", 2), 1400), saved, 1005)
+	c.live(400)
+	c.closeTo(1700, 1700)
+}
+
+func TestEarlierReleasesEntriesEndASourceAsTheyDid(t *testing.T) {
+	s := newState(0, 1)
+	for _, h := range []wire.Header{batch("a", 1), batch("a", 3), {Source: "a", Run: "r", Last: true}} {
+		entry := withBatch(make([]byte, batchesAt), new(wire.Encoder).Append(nil, h, nil))
+		stampBatches(entry, at(0))
+		entry[0] = batchesEntryV3
+		s.applyBatches(1, entry)
+	}
+	if s.Sources[0].State != api.SourceEnded {
+		t.Errorf("the source is %s", s.Sources[0].State)
+	}
+}

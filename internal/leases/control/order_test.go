@@ -1,0 +1,88 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func (s *scenario) wantState(want api.SourceState) {
+	s.Helper()
+	if got := s.source("a").State; got != want {
+		s.Fatalf("a is %s, want %s", got, want)
+	}
+}
+
+func TestALeaseSourceThatComesBackLosesWhatEndingGaveIt(t *testing.T) {
+	for name, c := range map[string][2]api.LeaseRequest{
+		"past its events":         {{CompleteBefore: at(190)}, {CompleteBefore: at(206)}},
+		"behind its events":       {{CompleteBefore: at(190)}, {CompleteBefore: at(201)}},
+		"with a clock, just sent": {{}, {CompleteBefore: at(201), Clock: at(1001)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.states("other", 100)
+			end, back := c[0], c[1]
+			end.Source, end.Events, end.Last, back.Source = "a", acquired(205, "cart-1"), true, "a"
+			s.send(end)
+			s.send(back)
+			s.states("other", 900)
+			s.want(200, unset)
+		})
+	}
+}
+
+func TestADelayedLastDoesNotEndALeaseSourceThatIsBack(t *testing.T) {
+	for _, pair := range [][2]api.LeaseRequest{{{CompleteBefore: at(20)}, {CompleteBefore: at(100)}}, {{Now: at(20)}, {Now: at(100)}}} {
+		s := newScenario(t)
+		end, back := pair[0], pair[1]
+		end.Source, end.Last, back.Source = "a", true, "a"
+		for _, r := range []api.LeaseRequest{end, back, end} {
+			s.send(r)
+		}
+		s.wantState(api.SourceActive)
+		back.Last = true
+		s.send(back)
+		s.wantState(api.SourceEnded)
+		s.change(api.Declare, "a")
+		s.wantState(api.SourceDeclared)
+		s.send(end)
+		s.wantState(api.SourceEnded)
+	}
+}
+
+func TestADelayedHeartbeatDoesNotBringBackAnEndedLeaseSource(t *testing.T) {
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(10), Events: acquired(25, "cart-1")})
+	s.send(api.LeaseRequest{Source: "a", Last: true})
+	s.states("a", 20)
+	s.wantState(api.SourceEnded)
+	s.states("a", 26)
+	s.wantState(api.SourceActive)
+}
+
+func TestRetiringAgainReleasesWhatARetiredSourceHasSentSince(t *testing.T) {
+	s := newScenario(t)
+	s.states("new", 10)
+	s.states("a", 10)
+	s.change(api.Retire, "a")
+	s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(10), Events: untilReleased(20, "cart-1")})
+	first := s.source("a").RetiredAt
+	s.change(api.Retire, "a")
+	second := s.source("a").RetiredAt
+	if s.change(api.Retire, "a"); second == first || s.source("a").RetiredAt != second {
+		t.Errorf("it was retired at %v, %v and %v; only the first two released anything", first, second, s.source("a").RetiredAt)
+	}
+	s.send(api.LeaseRequest{Source: "new", Events: acquired(60, "search-1")})
+	s.wantHolder(150, "search-1")
+}
+
+func TestADeclaredSourceIsRetiredAtTheProgressThatItHad(t *testing.T) {
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(900), Events: untilReleased(20, "cart-1"), Last: true})
+	s.change(api.Declare, "a")
+	s.change(api.Retire, "a")
+	s.wantNotices()
+	s.wantHolder(899, "cart-1")
+	s.wantHolder(900, "")
+}
