@@ -40,8 +40,9 @@ func newRestoreCommand() *cobra.Command {
 
 On real machines, run it on each of at least three with the same FILE and --founders,
 and that machine's own --name and empty --data. Then start "leasemap serve" on each,
-with that --name and --data. With --dir, it restores and starts a cluster on this
-machine, as "leasemap up" would. With --check, it only checks FILE.`,
+with that --name and --data. The cluster forms once all of them run. With --dir, it
+restores and starts a cluster on this machine, as "leasemap up" would. With --check,
+it only checks FILE.`,
 		Example: `  leasemap restore monday.tar --data /var/lib/leasemap --name a \
     --founders a=a.example:7500,b=b.example:7500,c=c.example:7500
   leasemap restore monday.tar --dir ./cluster`,

@@ -23,6 +23,7 @@ import (
 	"github.com/leasemap/leasemap/internal/serve/httpapi"
 	"github.com/leasemap/leasemap/internal/serve/metrics"
 	"github.com/leasemap/leasemap/internal/serve/stream"
+	"github.com/leasemap/leasemap/internal/tools/local"
 )
 
 // stopTimeout bounds the handing over of leadership, and then the last requests.
@@ -95,6 +96,7 @@ func (o *serveOptions) serve(ctx context.Context) error {
 		return err
 	}
 	r := &o.node.Replica
+	r.Unclaimed = os.Getenv(local.UnclaimedVariable) != ""
 	if r.ClientAddr, err = o.advertised(o.listen, clients); err != nil {
 		return err
 	}

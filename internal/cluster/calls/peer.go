@@ -48,6 +48,10 @@ type Node interface {
 	Leader(roster.GroupID) roster.NodeID
 	// Greet sends a greeting, whose answer shows that the peer is alive.
 	Greet(*Peer)
+	// Claimed follows each frame from a cluster's member to a node that has met no cluster.
+	Claimed(by *Peer)
+	// Knows reports whether a peer of the given cluster is no stranger.
+	Knows(cluster uint64, p *Peer) bool
 	// Retire gives up this node's store.
 	Retire(reason error)
 }
@@ -138,7 +142,10 @@ func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 				ps.Health.Note(p.Peer, head.vitals, ps.Now, ps.Env.Uptime())
 			}
 			for _, it := range items {
-				ps.handle(p, it)
+				ps.handle(p, head.cluster, it)
+			}
+			if ps.View == nil && head.cluster != 0 && ps.Stage == loop.Joining {
+				ps.node.Claimed(p)
 			}
 		}
 	})
@@ -171,9 +178,11 @@ func (ps *Peers) admit(addr string, head header) *Peer {
 	return p
 }
 
-func (ps *Peers) handle(from *Peer, it item) {
+func (ps *Peers) handle(from *Peer, cluster uint64, it item) {
 	switch {
 	case ps.Stage == loop.Retiring:
+	case it.typ == itemStale && it.boot == ps.Store.Boot && !ps.node.Knows(cluster, from):
+		ps.Warn("ignoring a stranger", fmt.Errorf("%s says that this node's disk is old; if it is a current member, name it in --peers", from.Addr))
 	case it.typ == itemStale && it.boot == ps.Store.Boot:
 		ps.node.Retire(fmt.Errorf("the disk is old: %s has seen later writes than it holds", from.Addr))
 	case it.typ == itemReply:

@@ -40,10 +40,13 @@ func (d *Driver) openReplica(p roster.Placement) {
 	}
 	r := &replica{stored: d.Store.Group(p.ID), wal: d.Store.WAL, driver: d, everywhere: d.View.Kind(p.ID.Kind).Everywhere, openedAt: d.Now, dirty: true}
 	r.conf, r.applied = store.Conf{Voters: p.Founders}, r.Snapshot.Base.Index
-	r.snapshots = snapshots{durable: r.Snapshot, takenAt: d.Now}
 	if r.Snapshot.File != "" {
+		if len(r.Snapshot.Conf.Voters) == 0 { // A restore wrote it, before the founders had met.
+			r.Snapshot.Conf = r.conf
+		}
 		r.conf = r.Snapshot.Conf
 	}
+	r.snapshots = snapshots{durable: r.Snapshot, takenAt: d.Now}
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID: uint64(d.Store.ID), Storage: raftStorage{r.Log, r}, Applied: r.applied, Logger: raftLogger{},

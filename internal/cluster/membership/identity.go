@@ -72,8 +72,7 @@ func (mb *Member) openStore(fresh bool) error {
 
 // format makes a new store. Naming it in the identity file is what retires the old one.
 func (mb *Member) format() error {
-	// Raft keeps the highest IDs for itself, and zero is nobody.
-	if err := mb.saveIdentity(roster.StoreID(mb.Env.Random()>>1|1), mb.View); err != nil {
+	if err := mb.saveIdentity(store.NewID(mb.Env), mb.View); err != nil {
 		return err
 	}
 	return mb.openStore(true)

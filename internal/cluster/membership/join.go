@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/cluster/loop"
@@ -10,7 +9,7 @@ import (
 
 // joinState is what a store that is not yet a member has found out.
 type joinState struct {
-	founders map[string]roster.Member // By the address in Config.Peers.
+	founders map[string]roster.Member // Those that are ready, by their listed address.
 	turn     int
 	askedAt  loop.Tick
 	refusal  error
@@ -20,17 +19,26 @@ type joinState struct {
 // before it turns to members that still write to it.
 const strandedAfter = 5 * loop.Second
 
-// Stranded reports whether the node should turn to any member that writes to it.
-func (mb *Member) Stranded() bool { return mb.View == nil && mb.Now > strandedAfter }
-
-// Founding reports whether the node is waiting to create a cluster.
-func (mb *Member) Founding() bool { return mb.cfg.Create && mb.View == nil }
-
 // MayJoin reports whether a view from addr can be trusted to be of this node's cluster.
-// A stranger's must list this node, since addresses are reused.
+// A stranger's must list this node, since addresses are reused. A restored disk belongs only
+// to the cluster that was founded with it.
 func (mb *Member) MayJoin(v *roster.View, addr string) bool {
+	if mb.View == nil && mb.identity.Seed != nil {
+		_, founded := v.Holder(mb.Store.ID)
+		return founded || v.Retired(mb.Store.ID)
+	}
 	me, _ := v.Named(mb.Name)
 	return mb.View != nil || slices.Contains(mb.cfg.Peers, addr) || me.PeerAddr == mb.cfg.Me.PeerAddr
+}
+
+// Knows reports whether a peer is one on whose word this node may give up its store: a member
+// of its own cluster that it has heard of, or that its operator has named.
+func (mb *Member) Knows(cluster uint64, id roster.StoreID, addr string) bool {
+	if mb.View == nil {
+		return true // The store holds nothing that any cluster has confirmed.
+	}
+	listed := func(m roster.Member) bool { return m.State != roster.Removed && (m.Store == id || m.PeerAddr == addr) }
+	return cluster == mb.View.Cluster && (slices.ContainsFunc(mb.View.Members, listed) || slices.Contains(mb.cfg.Peers, addr))
 }
 
 // tryJoining takes a step towards having this store in the roster.
@@ -51,7 +59,7 @@ func (mb *Member) tryJoining() {
 		return
 	}
 	mb.join.askedAt = mb.Now
-	if mb.View == nil && mb.cfg.Create {
+	if mb.isFounder() {
 		mb.gatherFounders()
 	} else {
 		mb.askToJoin()
@@ -86,54 +94,8 @@ func (mb *Member) askToJoin() {
 	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == mb.cfg.Me.PeerAddr })
 	if len(addrs) > 0 {
 		mb.join.turn++
-		mb.node.Contact(addrs[mb.join.turn%len(addrs)], join, func(roster.Member, bool) {})
+		mb.node.Contact(addrs[mb.join.turn%len(addrs)], join, func(roster.Member, Origin) {})
 	}
-}
-
-// gatherFounders greets every founder that has not answered, and the first one, who
-// founds the cluster once all have said that they know of none. So a founder whose
-// disk was emptied can't start a second cluster: it is shown the first, and joins.
-func (mb *Member) gatherFounders() {
-	if mb.join.founders == nil {
-		mb.join.founders = map[string]roster.Member{mb.cfg.Me.PeerAddr: mb.Me()}
-	}
-	for i, addr := range mb.cfg.Peers {
-		if _, answered := mb.join.founders[addr]; addr == mb.cfg.Me.PeerAddr || (answered && i != 0 && i != mb.join.turn%len(mb.cfg.Peers)) {
-			continue
-		}
-		mb.node.Contact(addr, nil, func(by roster.Member, founding bool) {
-			if founding && mb.View == nil {
-				mb.join.founders[addr] = by
-				mb.found()
-			}
-		})
-	}
-	mb.join.turn++
-}
-
-func (mb *Member) missingFounders() []string {
-	return slices.DeleteFunc(slices.Clone(mb.cfg.Peers), func(addr string) bool { return mb.join.founders[addr].Store != 0 })
-}
-
-func (mb *Member) found() {
-	if mb.join.founders[mb.cfg.Peers[0]].Store != mb.Store.ID || len(mb.missingFounders()) > 0 {
-		return
-	}
-	var founders []roster.Member
-	for _, addr := range mb.cfg.Peers {
-		founders = append(founders, mb.join.founders[addr])
-	}
-	v, err := roster.Found(mb.Env.Random()|1, founders, mb.cfg.Kinds)
-	if err == nil {
-		// Saved before anyone hears of it, or a restart could found another.
-		err = mb.saveIdentity(mb.Store.ID, v)
-	}
-	if mb.join.refusal = err; err != nil {
-		mb.NoteDiskError("found the cluster", err)
-		return
-	}
-	mb.Log.Info("founded the cluster", "id", fmt.Sprintf("%x", v.Cluster), "nodes", len(founders))
-	mb.Learn(v)
 }
 
 // updateAddresses tells the roster if this node was restarted with other addresses or another zone.

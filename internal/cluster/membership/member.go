@@ -16,7 +16,7 @@ import (
 type Node interface {
 	// Contact greets an address, with a wish to join unless that is nil. Answered is called
 	// only if an answer comes.
-	Contact(addr string, join *roster.Join, answered func(by roster.Member, founding bool))
+	Contact(addr string, join *roster.Join, answered func(by roster.Member, origin Origin))
 	// Command submits a change of the roster. Done runs on the loop's lane.
 	Command(c roster.Command, done func(error))
 	// Opened follows a change of the loop's Store. A fresh one was just formatted.
@@ -36,8 +36,10 @@ type Config struct {
 	Me     roster.Member // Without a store or an ID.
 	Peers  []string
 	Create bool
-	Kinds  []roster.KindInfo
-	WAL    wal.Options
+	// Unclaimed spares a founder the wait for a cluster that may still have it as a member.
+	Unclaimed bool
+	Kinds     []roster.KindInfo
+	WAL       wal.Options
 }
 
 // A Member belongs to the loop's lane.
@@ -48,7 +50,9 @@ type Member struct {
 
 	identity   store.Identity
 	join       joinState
+	claim      claim
 	viewAt     loop.Tick
+	ledAt      loop.Tick // When the roster last had a leader.
 	retiredFor error
 	sweptFor   roster.StoreID
 	// reporting has the members whose presence is on its way to the roster.
@@ -119,9 +123,8 @@ func (mb *Member) Waiting() string {
 		return "removed from the cluster"
 	case mb.Stage == loop.Joining && mb.join.refusal != nil:
 		return "unable to join: " + mb.join.refusal.Error()
-	case mb.Stage == loop.Joining && mb.View == nil && mb.cfg.Create:
-		return strings.TrimSuffix("waiting for the founders to create the cluster: "+strings.Join(mb.missingFounders(), ", "), ": ") +
-			"; if it exists and they have left it, restart this node without --create and with --peers naming a current member"
+	case mb.Stage == loop.Joining && mb.isFounder():
+		return mb.waitingToFound()
 	case mb.Stage == loop.Joining && mb.View == nil:
 		return "waiting to hear of the cluster from " + strings.Join(mb.cfg.Peers, ", ") +
 			"; if they have left it, restart this node with --peers naming a current member"

@@ -93,6 +93,8 @@ type Config struct {
 	// among them; otherwise some members to join through.
 	Peers  []string
 	Create bool
+	// Unclaimed says that no cluster can have this founder as a member, so it need not listen for one.
+	Unclaimed bool
 
 	// DiskBudget bounds the bytes of log that are kept although no snapshot needs
 	// them. By default it is 4 GiB, or a tenth of the disk if that is less.

@@ -44,7 +44,7 @@ func newCluster(t *testing.T, seed uint64, n int, adjust ...func(*Config)) *clus
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its timeouts from crypto/rand.
 	c := &cluster{World: sim.NewWorld(seed), t: t, oracle: newOracle()}
-	c.config = Config{Create: true, SegmentBytes: 64 << 10, SnapshotBytes: 32 << 10, DiskBudget: 256 << 10}
+	c.config = Config{Create: true, Unclaimed: true, SegmentBytes: 64 << 10, SnapshotBytes: 32 << 10, DiskBudget: 256 << 10}
 	if *showLogs {
 		c.Logs = os.Stdout
 	}
@@ -57,6 +57,7 @@ func newCluster(t *testing.T, seed uint64, n int, adjust ...func(*Config)) *clus
 	for _, n := range c.nodes {
 		c.start(n)
 	}
+	c.config.Unclaimed = false
 	c.settle()
 	return c
 }

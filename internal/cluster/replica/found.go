@@ -20,12 +20,12 @@ import (
 // A Founding prepares, while its node is stopped, one founder's disk for a new cluster
 // whose groups start from given states.
 //
-// The founders never talk before they start. All that they must agree on follows from
-// the origin and the list of founders, and so does the cluster's ID: a disk that was
-// prepared with others belongs to another cluster, and is refused.
+// The disk belongs to no cluster yet. Once the founders run, they find that they have the same
+// origin, and agree on a random ID. So two foundings from one origin are two clusters.
 type Founding struct {
 	env   platform.Env
-	view  *roster.View
+	seed  store.Seed
+	view  *roster.View // Only its placement is the cluster's.
 	me    roster.Member
 	store *store.Store
 }
@@ -40,10 +40,16 @@ func NewFounding(env platform.Env, origin, name string, founders []roster.Member
 	for _, m := range founders {
 		origin += fmt.Sprintf(" %q %q", m.Name, m.PeerAddr)
 	}
-	for i := range founders {
-		founders[i].Store = roster.StoreID(xxhash.Sum64String(origin+founders[i].Name)>>1 | 1)
+	seed := store.Seed{Origin: xxhash.Sum64String(origin)&^1 | 2, Founders: founders, Kinds: kindInfos(kinds)}
+	// Where groups are placed follows from the names alone, so any IDs will do for the plan.
+	planned := slices.Clone(founders)
+	for i, m := range founders {
+		if slices.ContainsFunc(founders[:i], func(o roster.Member) bool { return o.PeerAddr == m.PeerAddr }) {
+			return nil, fmt.Errorf("two founders have the address %s", m.PeerAddr)
+		}
+		planned[i].Store = roster.StoreID(i + 1)
 	}
-	view, err := roster.Found(xxhash.Sum64String(origin)|1, founders, kindInfos(kinds))
+	view, err := roster.Found(0, planned, seed.Kinds)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +57,7 @@ func NewFounding(env platform.Env, origin, name string, founders []roster.Member
 	if !ok {
 		return nil, fmt.Errorf("%q is not among the new cluster's nodes", name)
 	}
-	return &Founding{env, view, me, store.New(me.Store)}, nil
+	return &Founding{env, seed, view, me, store.New(store.NewID(env))}, nil
 }
 
 // Holds reports whether this founder starts with a replica of the group. Each such
@@ -64,11 +70,10 @@ func (f *Founding) Holds(g GroupID) bool {
 // SetState gives a group the state that its machine will Restore. Its log goes on
 // after index, which must not be zero.
 func (f *Founding) SetState(g GroupID, index uint64, write func(io.Writer) error) error {
-	p, _ := f.view.Group(g)
 	s := f.store.Group(g)
 	s.Hard = store.HardState{Term: 1, Commit: index}
 	info := &s.Snapshot
-	info.Index, info.Base, info.Conf = index, store.Position{Term: 1, Index: index}, store.Conf{Voters: p.Founders}
+	info.Index, info.Base = index, store.Position{Term: 1, Index: index}
 	info.File = fmt.Sprintf("%d-%d-%d-founding", g.Kind, g.N, index)
 	var err error
 	info.Bytes, err = Snapshot{Write: write}.Save(f.env.FS(), path.Join(f.store.SnapshotDir(), info.File))
@@ -82,7 +87,7 @@ func (f *Founding) AddFile(g GroupID, name string, write func(io.Writer) error) 
 	return platform.WriteAtomic(f.env.FS(), path.Join(f.store.GroupDir(g), name), write)
 }
 
-// Finish makes the disk a member's, and calls done on any lane. Until then a node
+// Finish makes the disk a founder's, and calls done on any lane. Until then a node
 // would find no store there.
 func (f *Founding) Finish(done func(error)) {
 	log, _, err := wal.Open(f.env, wal.Options{Dir: store.WALDir(f.store.ID)})
@@ -104,7 +109,7 @@ func (f *Founding) Finish(done func(error)) {
 		lane.Do(func() {
 			log.Close()
 			lane.Close()
-			identity := store.Identity{Name: f.me.Name, Store: f.me.Store, View: f.view}
+			identity := store.Identity{Name: f.me.Name, Store: f.store.ID, Seed: &f.seed}
 			done(identity.Save(f.env.FS()))
 		})
 	})

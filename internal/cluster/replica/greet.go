@@ -8,6 +8,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/clock"
 	"github.com/leasemap/leasemap/internal/cluster/diskcheck"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/membership"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
@@ -25,12 +26,12 @@ type greeting struct {
 
 // A welcome answers a greeting.
 type welcome struct {
-	Member   roster.Member    `cbor:"1,keyasint"`
-	Founding bool             `cbor:"2,keyasint,omitempty"`
-	Clock    int64            `cbor:"3,keyasint"`           // The node's own, in Unix nanoseconds.
-	Cluster  int64            `cbor:"4,keyasint,omitempty"` // The cluster's clock, if it knows.
-	View     *roster.View     `cbor:"5,keyasint,omitempty"` // If it is newer than the greeting's.
-	Check    diskcheck.Answer `cbor:"6,keyasint,omitzero"`
+	Member  roster.Member     `cbor:"1,keyasint"`
+	Origin  membership.Origin `cbor:"2,keyasint,omitempty"`
+	Clock   int64             `cbor:"3,keyasint"`           // The node's own, in Unix nanoseconds.
+	Cluster int64             `cbor:"4,keyasint,omitempty"` // The cluster's clock, if it knows.
+	View    *roster.View      `cbor:"5,keyasint,omitempty"` // If it is newer than the greeting's.
+	Check   diskcheck.Answer  `cbor:"6,keyasint,omitzero"`
 }
 
 // greet sends a greeting, and learns what it can from the welcome. Answered is not called
@@ -65,7 +66,7 @@ func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {
 	}
 	l := h.loop
 	w := welcome{
-		Member: h.member.Me(), Founding: h.member.Founding(), Clock: l.Env.Now().UnixNano(),
+		Member: h.member.Me(), Origin: h.member.Origin(), Clock: l.Env.Now().UnixNano(),
 	}
 	if g.Check != nil {
 		w.Check = h.check.Answer(from.Store, *g.Check)

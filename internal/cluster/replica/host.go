@@ -56,7 +56,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config, kinds []KindSpec) (*H
 	h.router = calls.NewRouter(h.peers, w)
 	h.member = membership.New(h.loop, membership.Config{
 		Me:    roster.Member{Name: cfg.Name, PeerAddr: cfg.PeerAddr, ClientAddr: cfg.ClientAddr, Zone: cfg.Zone},
-		Peers: cfg.Peers, Create: cfg.Create, Kinds: kindInfos(kinds),
+		Peers: cfg.Peers, Create: cfg.Create, Unclaimed: cfg.Unclaimed, Kinds: kindInfos(kinds),
 		WAL: wal.Options{SegmentBytes: cfg.SegmentBytes, MinFreeBytes: disk.ReserveBytes(), Pace: syncPace},
 	}, w)
 	if err := h.member.Open(); err != nil {
@@ -130,6 +130,7 @@ func (h *Host) tick() {
 	if l.Stage != loop.Retiring && l.Stage != loop.Removed {
 		h.sampleClocks()
 		h.peers.CheckLinks()
+		h.member.CallAbsentees(l.Stage == loop.Running && h.router.Leader(roster.Group) != 0)
 	}
 	if l.Every(loop.Second/2) || l.Stage != loop.Running {
 		h.publish()

@@ -4,6 +4,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/calls"
 	"github.com/leasemap/leasemap/internal/cluster/diskcheck"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/membership"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
 )
@@ -23,19 +24,26 @@ func (w wiring) Serve(from *calls.Peer, req calls.Request, respond func([]byte, 
 func (w wiring) Receive(from *calls.Peer, m calls.Message) {
 	switch h := w.h; {
 	case from.Store == h.check.Out():
-	case m.Raft != nil && m.Raft.GetTo() != uint64(h.loop.Store.ID):
-		if h.member.Stranded() {
-			h.peers.Ping(from) // It is writing to the store that this node has lost.
-		}
+	case m.Raft != nil && m.Raft.GetTo() != uint64(h.loop.Store.ID): // It is for a store that this node has lost.
 	case !h.driver.Receive(from, m) && h.loop.Stage != loop.Removed:
 		h.peers.Ping(from) // It may know a newer view.
 	}
 }
 
+func (w wiring) Claimed(by *calls.Peer) {
+	if w.h.member.NoteClaim(by.Addr) {
+		w.h.peers.Ping(by)
+	}
+}
+
+func (w wiring) Knows(cluster uint64, p *calls.Peer) bool {
+	return w.h.member.Knows(cluster, p.Store, p.Addr)
+}
+
 func (w wiring) Greet(p *calls.Peer) { w.h.greet(p, p.Addr, greeting{}, func(*welcome) {}) }
 
-func (w wiring) Contact(addr string, join *roster.Join, answered func(roster.Member, bool)) {
-	w.h.greet(nil, addr, greeting{Join: join}, func(a *welcome) { answered(a.Member, a.Founding) })
+func (w wiring) Contact(addr string, join *roster.Join, answered func(roster.Member, membership.Origin)) {
+	w.h.greet(nil, addr, greeting{Join: join}, func(a *welcome) { answered(a.Member, a.Origin) })
 }
 
 func (w wiring) Ask(to roster.StoreID, q diskcheck.Question, answered func(roster.Member, diskcheck.Answer)) {

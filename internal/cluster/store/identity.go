@@ -29,7 +29,20 @@ type Identity struct {
 	// Member is the one that the directory belongs to, or 0 until it knows. It outlasts
 	// the stores, so that a new store is no way back in for a member that was removed.
 	Member roster.NodeID
+	// Seed is set from a restore until its cluster is founded.
+	Seed *Seed `cbor:",omitempty"`
 }
+
+// A Seed is what a restored store was filled for.
+type Seed struct {
+	// Origin is even and not zero. It follows from the groups' states and the founders.
+	Origin   uint64
+	Founders []roster.Member // With only a Name and a PeerAddr, in order of name.
+	Kinds    []roster.KindInfo
+}
+
+// NewID draws a store's ID. Raft keeps the highest IDs for itself, and zero is nobody.
+func NewID(env platform.Env) roster.StoreID { return roster.StoreID(env.Random()>>1 | 1) }
 
 // Save makes the store the directory's current one. It first fills in Member, if it can.
 func (id *Identity) Save(fsys platform.FS) error {

@@ -68,6 +68,9 @@ func (c *Cluster) spawn(node int) error {
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{pidFile}
 	cmd.Env = append(c.coreShare(), os.Environ()...) // A later value wins.
+	if node < c.layout.Founders {
+		cmd.Env = append(cmd.Env, UnclaimedVariable+"=1")
+	}
 	cmd.SysProcAttr = Background(c.options.Attached)
 	if err := cmd.Start(); err != nil {
 		return err
@@ -76,6 +79,10 @@ func (c *Cluster) spawn(node int) error {
 	go func() { _ = cmd.Wait() }() // Reaps the node if it ends before this process does.
 	return err
 }
+
+// UnclaimedVariable tells a founder, in its environment, that its cluster is new: it need not
+// listen for one that still has it as a member.
+const UnclaimedVariable = "LEASEMAP_UNCLAIMED"
 
 // coreShare keeps each node of a large cluster to its share of the cores. A runtime that
 // counts on them all spends a third of a quiet node's time waking its threads.

@@ -1,0 +1,161 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+)
+
+// An Origin names what a founder's disk holds. Only founders of one origin make a cluster.
+// Zero is a node that is not ready to found any.
+type Origin uint64
+
+const (
+	// emptyOrigin is that of empty disks. A seed's is even.
+	emptyOrigin Origin = 1
+	// unclaimedAfter is how long no cluster must have written to an empty founder. It is
+	// longer than a member takes to give up a dead connection and to call again.
+	unclaimedAfter = 5 * loop.Second
+	// leaderlessAfter keeps an ordinary election from making every node call every other.
+	leaderlessAfter = 2 * loop.Second
+)
+
+// A claim is the last frame from a cluster to a node that knows of none.
+type claim struct {
+	addr string
+	at   loop.Tick
+}
+
+// NoteClaim follows a frame from a cluster's member, while this node has no view. It reports
+// whether the node should greet that member, and so learn whether it belongs there.
+func (mb *Member) NoteClaim(addr string) bool {
+	mb.claim = claim{addr, mb.Now}
+	return mb.cfg.Create || mb.Now > strandedAfter
+}
+
+func (mb *Member) mayBeClaimed() bool {
+	return mb.Now-mb.claim.at < unclaimedAfter && (mb.claim.addr != "" || !mb.cfg.Unclaimed)
+}
+
+// CallAbsentees greets the members that nothing else may be writing to: the silent ones or,
+// while no leader says who is silent, all. If they have lost their disks, that is how they
+// learn that the cluster lives.
+func (mb *Member) CallAbsentees(led bool) {
+	if led || mb.View == nil {
+		mb.ledAt = mb.Now
+	}
+	if mb.View == nil || !mb.Every(loop.Second) {
+		return
+	}
+	for _, m := range mb.View.Members {
+		if m.State != roster.Removed && m.Name != mb.Name && (m.Silent || mb.Now-mb.ledAt >= leaderlessAfter) {
+			mb.node.Contact(m.PeerAddr, nil, func(roster.Member, Origin) {})
+		}
+	}
+}
+
+// Origin returns what this node is ready to found a cluster from.
+func (mb *Member) Origin() Origin {
+	switch {
+	case mb.View != nil:
+	case mb.identity.Seed != nil:
+		return Origin(mb.identity.Seed.Origin)
+	case mb.cfg.Create && !mb.mayBeClaimed():
+		return emptyOrigin
+	}
+	return 0
+}
+
+func (mb *Member) isFounder() bool {
+	return mb.View == nil && (mb.cfg.Create || mb.identity.Seed != nil)
+}
+
+// founderAddrs returns the founders' addresses, in the same order on each, and this node's.
+func (mb *Member) founderAddrs() (all []string, own string) {
+	seed := mb.identity.Seed
+	if seed == nil {
+		return mb.cfg.Peers, mb.cfg.Me.PeerAddr
+	}
+	for _, m := range seed.Founders {
+		if all = append(all, m.PeerAddr); m.Name == mb.Name {
+			own = m.PeerAddr
+		}
+	}
+	return all, own
+}
+
+// gatherFounders greets every founder that is not ready, and the first one, who founds the
+// cluster once all have said that they know of none. So a founder whose disk was emptied
+// can't start a second cluster: it is shown the first, and joins.
+func (mb *Member) gatherFounders() {
+	addrs, own := mb.founderAddrs()
+	if mb.join.founders == nil {
+		mb.join.founders = map[string]roster.Member{own: mb.Me()}
+	}
+	for i, addr := range addrs {
+		if _, ready := mb.join.founders[addr]; addr == own || (ready && i != 0 && i != mb.join.turn%len(addrs)) {
+			continue
+		}
+		mb.node.Contact(addr, nil, func(by roster.Member, origin Origin) {
+			seed := mb.identity.Seed
+			if delete(mb.join.founders, addr); origin != 0 && origin == mb.Origin() && (seed == nil || seed.Founders[i].Name == by.Name) {
+				mb.join.founders[addr] = by
+				mb.found()
+			}
+		})
+	}
+	mb.join.turn++
+}
+
+func (mb *Member) missingFounders() []string {
+	addrs, _ := mb.founderAddrs()
+	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return mb.join.founders[addr].Store != 0 })
+}
+
+// found draws the cluster's ID, so no two foundings have the same.
+func (mb *Member) found() {
+	addrs, _ := mb.founderAddrs()
+	if mb.join.founders[addrs[0]].Store != mb.Store.ID || len(mb.missingFounders()) > 0 {
+		return
+	}
+	var founders []roster.Member
+	for _, addr := range addrs {
+		founders = append(founders, mb.join.founders[addr])
+	}
+	kinds := mb.cfg.Kinds
+	if seed := mb.identity.Seed; seed != nil {
+		// The groups must be placed as the disks were filled, which took no zone into account.
+		kinds = seed.Kinds
+		for i, m := range seed.Founders {
+			m.Store = founders[i].Store
+			founders[i] = m
+		}
+	}
+	v, err := roster.Found(mb.Env.Random()|1, founders, kinds)
+	if err == nil {
+		// Saved before anyone hears of it, or a restart could found another.
+		err = mb.saveIdentity(mb.Store.ID, v)
+	}
+	if mb.join.refusal = err; err != nil {
+		mb.NoteDiskError("found the cluster", err)
+		return
+	}
+	mb.Log.Info("founded the cluster", "id", fmt.Sprintf("%x", v.Cluster), "nodes", len(founders))
+	mb.Learn(v)
+}
+
+// waitingToFound is Waiting for a founder.
+func (mb *Member) waitingToFound() string {
+	text := strings.TrimSuffix("waiting for the founders to create the cluster: "+strings.Join(mb.missingFounders(), ", "), ": ")
+	if mb.identity.Seed != nil {
+		return text + "; each must be restored from the same backup with the same --founders, and not have run since; " +
+			"to join a cluster that already runs, empty this node's data directory and start it with --peers"
+	}
+	if mb.claim.addr != "" && mb.mayBeClaimed() {
+		text += "; another cluster still writes to this address, so stop all its nodes if it is to be replaced"
+	}
+	return text + "; if it exists and they have left it, restart this node without --create and with --peers naming a current member"
+}
