@@ -18,7 +18,10 @@ type Setting struct {
 	Help string `json:"help"`
 }
 
-// SettingChange is the body of POST /v1/settings. It is safe to repeat.
+// WouldDelete starts the message of the refusal that a SettingChange gets for lack of Yes.
+const WouldDelete = "this would delete for good"
+
+// SettingChange is the body of POST /v1/settings.
 type SettingChange struct {
 	Name string `json:"name"`
 	// Value is a duration such as 90s, 24h or 7d, or for a budget a size such as 20GB, or none.
@@ -26,6 +29,8 @@ type SettingChange struct {
 	// Yes lets the change delete history. Without it, such a change is refused with
 	// CodeConflict, and the message says how much would go.
 	Yes bool `json:"yes,omitempty"`
+	// Ticket, from POST /v1/tickets, makes the order safe to repeat.
+	Ticket string `json:"ticket,omitempty"`
 }
 
 // Check returns the refusal that the request earns by its form alone, or nil.

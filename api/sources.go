@@ -58,4 +58,6 @@ type SourceChange struct {
 	Name   string       `json:"name"`
 	Kind   SourceKind   `json:"kind"`
 	Action SourceAction `json:"action"`
+	// Ticket, from POST /v1/tickets, makes the order safe to repeat.
+	Ticket string `json:"ticket,omitempty"`
 }

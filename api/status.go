@@ -136,6 +136,8 @@ const (
 type NodeChange struct {
 	Name   string     `json:"name"`
 	Action NodeAction `json:"action"`
+	// Ticket, from POST /v1/tickets, makes the order safe to repeat. An override takes none.
+	Ticket string `json:"ticket,omitempty"`
 }
 
 // Check returns the refusal that the request earns by its form alone, or nil.

@@ -156,23 +156,3 @@ func (c *Client) Routing(ctx context.Context) (api.Routing, error) {
 func (c *Client) Sources(ctx context.Context, kind api.SourceKind, state api.SourceState, limit int) (api.SourcesAnswer, error) {
 	return get[api.SourcesAnswer](ctx, c, "/v1/sources", Query{Limit: limit}.with("kind", string(kind), "state", string(state)))
 }
-
-// ChangeSource declares or retires a source.
-func (c *Client) ChangeSource(ctx context.Context, change api.SourceChange) error {
-	return c.Post(ctx, "/v1/sources", change, nil)
-}
-
-// ChangeNode drains or removes a node, or overrides its wait for its peers. An
-// override goes to the first of the configured nodes and to no other, so that
-// must be the node that it names.
-func (c *Client) ChangeNode(ctx context.Context, change api.NodeChange) error {
-	r, err := jsonRequest("/v1/nodes", change)
-	if err != nil {
-		return err
-	}
-	if change.Action != api.Override {
-		return c.askAny(ctx, r, nil)
-	}
-	_, _, err = c.roundTrip(ctx, c.http, c.router.seeds[0], r)
-	return err
-}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/leasemap/leasemap/api"
@@ -14,8 +15,15 @@ func (c *Client) Settings(ctx context.Context) (answer api.SettingsAnswer, err e
 	return answer, err
 }
 
-// ChangeSetting changes a setting for the whole cluster. It needs the admin token.
+// ChangeSetting changes a setting for the whole cluster. It needs the admin token, and takes
+// effect at most once.
 func (c *Client) ChangeSetting(ctx context.Context, change api.SettingChange) (answer api.SettingChanged, err error) {
-	err = c.Post(ctx, settingsPath, change, &answer)
+	deletes, err := c.ticket(ctx, api.TicketRequest{Setting: &change}, &change.Ticket)
+	if err != nil {
+		return answer, err
+	}
+	if err = c.Post(ctx, settingsPath, change, &answer); err == nil {
+		answer.Deletes = cmp.Or(answer.Deletes, deletes) // A second copy finds nothing left to delete.
+	}
 	return answer, err
 }

@@ -34,6 +34,9 @@ func (n *scriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		answer = script[0]
 		n.answers[r.URL.Path] = script[min(1, len(script)-1):]
 	}
+	if r.URL.Path == api.TicketsPath {
+		answer = api.TicketAnswer{Ticket: "t"}
+	}
 	if change := (api.NodeChange{}); r.URL.Path == "/v1/nodes" && json.NewDecoder(r.Body).Decode(&change) == nil {
 		if n.changes = append(n.changes, change); n.answers[r.URL.Path] == nil {
 			answer = api.Done{}
@@ -176,7 +179,7 @@ func TestReplaceWaitsForTheNewNodeThenForTheDrain(t *testing.T) {
 		"/v1/status": {members(2), members(2, joined), members(1, joined), members(0, joined)},
 	}, "nodes", "replace", "old", "new")
 	steps := "Waiting for new to join.\nold is draining.\nCopies left on old: 1\nold is out of the cluster."
-	orders := []api.NodeChange{{Name: "old", Action: api.Drain}, {Name: "old", Action: api.Remove}}
+	orders := []api.NodeChange{{Name: "old", Action: api.Drain, Ticket: "t"}, {Name: "old", Action: api.Remove, Ticket: "t"}}
 	if err != nil || !strings.HasPrefix(out, steps) || !slices.Equal(node.changes, orders) {
 		t.Errorf("sent %v and ended with %v after:\n%s", node.changes, err, out)
 	}

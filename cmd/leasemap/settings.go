@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -48,7 +49,7 @@ func newSetCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return withCluster(&f, func(c *client.Client) error {
 			changed, err := c.ChangeSetting(cmd.Context(), api.SettingChange{Name: args[0], Value: args[1], Yes: yes})
-			if api.CodeOf(err) == api.CodeConflict && !yes {
+			if api.CodeOf(err) == api.CodeConflict && strings.Contains(err.Error(), api.WouldDelete) {
 				return fmt.Errorf("%w\nNothing was changed. To go ahead, add --yes", err)
 			}
 			if err != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -51,7 +52,7 @@ func (n *Node) checkFlags() {
 	case view == nil:
 		again()
 	case view.Settings.HistoryBudget == 0 && budget != 0:
-		entry := control.EncodeSettingChange(control.SettingChange{Name: control.HistoryBudgetSetting, To: budget})
+		entry := control.EncodeSettingChange(control.SettingChange{Name: control.HistoryBudgetSetting, To: budget}, nil)
 		n.submit(controlGroup, entry, func([]byte, *api.Error) { again() })
 	default:
 		a, _ := n.Settings()
@@ -64,9 +65,9 @@ func (n *Node) checkFlags() {
 	}
 }
 
-// ChangeSetting changes a setting, unless that would delete history without c.Yes.
-func (n *Node) ChangeSetting(c api.SettingChange, done func(api.SettingChanged, *api.Error)) {
-	refuse := func(refusal *api.Error) { done(api.SettingChanged{}, refusal) }
+// judge gives done a change of setting in the log's form, with what it deletes. The setting is
+// taken to have the value that was points to, unless that is nil.
+func (n *Node) judge(c api.SettingChange, was *int64, refuse func(*api.Error), done func(control.SettingChange, api.SettingChanged)) {
 	setting, refusal := control.FindSetting(c.Name)
 	if refusal != nil {
 		refuse(refusal)
@@ -82,28 +83,47 @@ func (n *Node) ChangeSetting(c api.SettingChange, done func(api.SettingChanged, 
 			refuse(refusal)
 			return
 		}
-		change := control.SettingChange{Name: c.Name, From: *setting.In(&view.Settings), To: value}
+		change := control.SettingChange{Name: c.Name, From: *cmp.Or(was, setting.In(&view.Settings)), To: value}
 		n.deletedBy(change, view, func(deletes string) {
-			if deletes != "" && !c.Yes {
-				refuse(api.Errorf(api.CodeConflict, "this would delete for good %s", deletes))
-				return
-			}
-			n.submitSetting(change, api.SettingChanged{Name: c.Name, Was: setting.Format(change.From), Value: setting.Format(value), Deletes: deletes}, done)
+			done(change, api.SettingChanged{Name: c.Name, Was: setting.Format(change.From), Value: setting.Format(value), Deletes: deletes})
 		})
 	})
 }
 
-func (n *Node) submitSetting(change control.SettingChange, changed api.SettingChanged, done func(api.SettingChanged, *api.Error)) {
-	n.submit(controlGroup, control.EncodeSettingChange(change), func(result []byte, refusal *api.Error) {
-		if refusal == nil {
-			refusal = control.DecodeSourceResult(result)
-		}
-		if refusal != nil {
-			done(api.SettingChanged{}, refusal)
+func unconfirmed(c api.SettingChange, deletes string) *api.Error {
+	if deletes == "" || c.Yes {
+		return nil
+	}
+	return api.Errorf(api.CodeConflict, "%s %s", api.WouldDelete, deletes)
+}
+
+func (n *Node) settingTicket(c api.SettingChange, t ticket, done func(api.TicketAnswer, *api.Error)) {
+	refuse := func(refusal *api.Error) { done(api.TicketAnswer{}, refusal) }
+	n.judge(c, nil, refuse, func(change control.SettingChange, changed api.SettingChanged) {
+		if refusal := unconfirmed(c, changed.Deletes); refusal != nil {
+			refuse(refusal)
 			return
 		}
-		n.env.Log().Warn("an operator has changed a setting", "setting", changed.Name, "was", changed.Was, "now", changed.Value, "deletes", changed.Deletes)
-		n.catchUp(func(*control.View, *api.Error) { done(changed, nil) }) // So that this node's next answer shows it.
+		t.Was = change.From
+		done(api.TicketAnswer{Ticket: t.String(), Deletes: changed.Deletes}, nil)
+	})
+}
+
+// ChangeSetting changes a setting, unless that would delete history without c.Yes.
+func (n *Node) ChangeSetting(c api.SettingChange, done func(api.SettingChanged, *api.Error)) {
+	refuse := func(refusal *api.Error) { done(api.SettingChanged{}, refusal) }
+	n.withTicket(api.TicketRequest{Setting: &c}, c.Ticket, refuse, func(t ticket) {
+		n.judge(c, &t.Was, refuse, func(change control.SettingChange, changed api.SettingChanged) {
+			t.Refusal = cmp.Or(t.Refusal, unconfirmed(c, changed.Deletes))
+			n.submitOrder(controlGroup, control.EncodeSettingChange(change, &t.Ticket), control.DecodeSourceResult, func(refusal *api.Error) {
+				if refusal != nil {
+					refuse(refusal)
+					return
+				}
+				n.env.Log().Warn("an operator has changed a setting", "setting", changed.Name, "was", changed.Was, "now", changed.Value, "deletes", changed.Deletes)
+				n.catchUp(func(*control.View, *api.Error) { done(changed, nil) }) // So that this node's next answer shows it.
+			})
+		})
 	})
 }
 

@@ -172,25 +172,3 @@ func (n *Node) leaseEntry(req *api.LeaseRequest) ([]byte, *api.Error) {
 	}
 	return m.EncodeLeases(req, clock)
 }
-
-// ChangeSource declares or retires a source.
-func (n *Node) ChangeSource(c api.SourceChange, done func(*api.Error)) {
-	if refusal := c.Check(); refusal != nil {
-		done(refusal)
-		return
-	}
-	if n.View() == nil {
-		done(errStarting)
-		return
-	}
-	group, encode, decode := controlGroup, control.EncodeSourceChange, control.DecodeSourceResult
-	if c.Kind == api.FlowSource {
-		group, encode, decode = n.logOf(wire.Slot(c.Name)), flowlog.EncodeSourceChange, flowlog.DecodeSourceResult
-	}
-	n.submit(group, encode(c), func(result []byte, refusal *api.Error) {
-		if refusal == nil {
-			refusal = decode(result)
-		}
-		done(refusal)
-	})
-}

@@ -59,7 +59,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// A cluster is three nodes that end with the test. Its requests take them in turn.
+// A cluster is three or more nodes that end with the test. Its requests take them in turn.
 type cluster struct {
 	*local.Cluster
 	t    *testing.T
@@ -70,8 +70,13 @@ type cluster struct {
 
 func planCluster(t *testing.T, settings map[string]string) *cluster {
 	t.Helper()
-	c := &cluster{t: t, dir: filepath.Join(t.TempDir(), "cluster"), port: must(local.FreePort(0, local.MinNodes))}
-	c.Cluster = must(local.Open(local.Options{Dir: c.dir, Binary: program(), Port: c.port, Settings: settings, Attached: true}))
+	return planNodes(t, local.MinNodes, settings)
+}
+
+func planNodes(t *testing.T, nodes int, settings map[string]string) *cluster {
+	t.Helper()
+	c := &cluster{t: t, dir: filepath.Join(t.TempDir(), "cluster"), port: must(local.FreePort(0, nodes))}
+	c.Cluster = must(local.Open(local.Options{Dir: c.dir, Binary: program(), Nodes: nodes, Port: c.port, Settings: settings, Attached: true}))
 	t.Cleanup(func() {
 		for node := 0; node < c.Nodes() && t.Failed(); node++ {
 			t.Logf("node %d's log ends with:\n%s", node, c.LogTail(node))
@@ -85,11 +90,15 @@ func planCluster(t *testing.T, settings map[string]string) *cluster {
 
 func startCluster(t *testing.T) *cluster {
 	t.Helper()
-	c := planCluster(t, map[string]string{"outage-pause": "1s"})
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	return planCluster(t, map[string]string{"outage-pause": "1s"}).start()
+}
+
+func (c *cluster) start() *cluster {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
 	defer cancel()
 	if err := c.Up(ctx); err != nil {
-		t.Fatal(err)
+		c.t.Fatal(err)
 	}
 	return c
 }

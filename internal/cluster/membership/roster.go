@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/once"
 	"github.com/leasemap/leasemap/internal/cluster/driver"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
@@ -30,6 +31,14 @@ func (m *rosterMachine) Apply(index uint64, data []byte) []byte {
 	if err := codec.Decode(data, &c); err != nil {
 		m.member.Env.Fail(fmt.Errorf("read entry %d of the roster: %w", index, err))
 		return nil
+	}
+	switch {
+	case c.Look:
+		return codec.Append(nil, once.Ticket{Index: index})
+	case c.Ticket != nil:
+		v, refusal := m.view.ApplyOrder(index, c)
+		m.adopt(v)
+		return codec.Append(nil, refusal)
 	}
 	v, err := m.view.Apply(index, c)
 	if err != nil {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/once"
 )
 
 // Copies is how many members hold each group, and so the least size of a cluster.
@@ -21,7 +23,7 @@ const (
 	CurrentRules = mindLeaders
 )
 
-// A Command changes the roster. Beside Rules, exactly one of its fields is set.
+// A Command changes the roster. Beside Rules and Ticket, exactly one of its fields is set.
 type Command struct {
 	Rules    Rules          `cbor:",omitempty"`
 	Join     *Join          `cbor:",omitempty"`
@@ -31,6 +33,9 @@ type Command struct {
 	Grow     *Growth        `cbor:",omitempty"`
 	// These name a member. Resume undoes Drain.
 	Drain, Resume, Remove string `cbor:",omitempty"`
+	// Look changes nothing, and asks for the Ticket that one of those three may then carry.
+	Look   bool         `cbor:",omitempty"`
+	Ticket *once.Ticket `cbor:",omitempty"`
 }
 
 // A Join admits a new member, gives a member a new store, or changes its addresses.
@@ -96,7 +101,7 @@ func Found(cluster uint64, founders []Member, kinds []KindInfo) (*View, error) {
 // Apply returns the view after the command at the given index of the roster's log,
 // or why the command is refused.
 func (v *View) Apply(index uint64, c Command) (*View, error) {
-	next := &View{index, v.Cluster, slices.Clone(v.Members), slices.Clone(v.Kinds), slices.Clone(v.Groups)}
+	next := &View{index, v.Cluster, slices.Clone(v.Members), slices.Clone(v.Kinds), slices.Clone(v.Groups), v.Orders}
 	if err := next.obey(c); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/once"
 )
 
 // A NodeID names a member for as long as it is one, whatever disk it runs on. Zero is nobody.
@@ -124,6 +126,7 @@ type View struct {
 	Members []Member    // Member i has ID i+1. Removed members stay listed.
 	Kinds   []KindInfo  // In order of Kind.
 	Groups  []Placement // In order of ID.
+	Orders  once.Book   `cbor:",omitzero"`
 }
 
 // Member returns the member with the given ID.

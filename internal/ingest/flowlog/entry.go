@@ -9,6 +9,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/once"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
@@ -121,7 +122,7 @@ func stampBatches(entry []byte, clock hop.Time) {
 	binary.LittleEndian.PutUint64(entry[1:], uint64(clock))
 }
 
-// A command has one of its fields set.
+// A command has one of its fields set, but for Ticket.
 type command struct {
 	Count    *countCommand     `cbor:",omitempty"`
 	Move     *moveCommand      `cbor:",omitempty"`
@@ -131,6 +132,9 @@ type command struct {
 	Adopt    *handover         `cbor:",omitempty"`
 	// Drop is the ID of a slot move that has ended.
 	Drop uint64 `cbor:",omitempty"`
+	// Look asks for the ticket of an order about the source that it names. Ticket goes with Source.
+	Look   string       `cbor:",omitempty"`
+	Ticket *once.Ticket `cbor:",omitempty"`
 }
 
 func (c command) encode() []byte { return codec.Append([]byte{commandEntry}, c) }
@@ -204,16 +208,4 @@ type handover struct {
 	Uptime   time.Duration
 	Closed   hop.Time
 	Position lease.Position
-}
-
-// EncodeSourceChange returns the entry that declares or retires a flow source.
-func EncodeSourceChange(c api.SourceChange) []byte { return command{Source: &c}.encode() }
-
-// DecodeSourceResult reads the result of such an entry.
-func DecodeSourceResult(result []byte) *api.Error {
-	var refusal *api.Error
-	if err := codec.Decode(result, &refusal); err != nil {
-		return api.Errorf(api.CodeUnavailable, "%v", err)
-	}
-	return refusal
 }

@@ -135,7 +135,9 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 			l.deliver(m.state.lastStep())
 		}
 	case c.Source != nil:
-		return codec.Append(nil, m.state.changeSource(c.Source))
+		return codec.Append(nil, m.state.obey(index, c.Source, c.Ticket))
+	case c.Look != "":
+		return codec.Append(nil, m.state.look(index, c.Look))
 	case c.Describe != nil:
 		m.state.describeMachines(c.Describe)
 	case c.Fence != nil:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/once"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/piece"
 	"github.com/leasemap/leasemap/internal/leases/control"
@@ -30,6 +31,7 @@ type state struct {
 	Owned   [wire.Slots]bool
 	Sources []*source
 	byName  map[string]placedSource
+	Orders  once.Book `cbor:",omitzero"`
 	// Giving is the slot move that this log has fenced, until it ends. Fenced and
 	// Adopted are the IDs of the last that it gave and received.
 	Giving          *control.SlotMove

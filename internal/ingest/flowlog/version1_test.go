@@ -120,7 +120,7 @@ func TestAnEntryOfALaterReleaseStopsTheNode(t *testing.T) {
 	for name, entry := range map[string][]byte{
 		"kind":             {9, 1, 0xa0},
 		"command":          codec.Append([]byte{commandEntry}, map[string]int{"Compact": 1}),
-		"change of source": EncodeSourceChange(api.SourceChange{Name: "a", Action: "rename"}),
+		"change of source": EncodeSourceChange(api.SourceChange{Name: "a", Action: "rename"}, nil),
 	} {
 		world := sim.NewWorld(1)
 		env, _ := world.Node("a").Boot()

@@ -2,6 +2,7 @@ package control
 
 import (
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/once"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 )
 
@@ -19,6 +20,7 @@ func (m *Machine) Cut(final hop.Time) replica.Snapshot {
 	c.Watched, c.Unsurveyed = c.Watched.Within(0, final), min(c.Unsurveyed, final)
 	c.Logs, c.Active, c.Fleet, c.Mute = nil, nil, Report{WatchingFrom: hop.Forever}, nil
 	c.Slots, c.Moving, c.Moves, c.Round = nil, nil, 0, round{}
+	c.Orders = once.Book{}
 	write, files := c.snapshot()
 	return replica.Snapshot{Write: write, Files: files}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/once"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
@@ -34,6 +35,7 @@ type state struct {
 
 	Position lease.Position
 	Settings Settings
+	Orders   once.Book `cbor:",omitzero"`
 	// The Timekeeper's outages are gaps in the ticks. Flow logs keep account of their own.
 	progress.Timekeeper
 	// Overdue says that a request arrived long after the last tick, so that the
@@ -104,6 +106,9 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	case e.Barrier:
 		c.advance()
 		return codec.Append(nil, at), nil
+	case e.Look != nil:
+		c.advance()
+		return codec.Append(nil, c.look(*e.Look)), nil
 	case e.Tick != nil:
 		c.upgrade()
 		c.digestTick(e.Tick)
@@ -112,9 +117,9 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	case e.Names != nil:
 		err = c.table.TakeSurvey(*e.Names)
 	case e.Source != nil:
-		answer = &result{Refusal: c.changeSource(*e.Source)}
+		answer = c.obeySource(*e.Source, e.Ticket)
 	case e.Setting != nil:
-		answer = &result{Refusal: c.changeSetting(*e.Setting)}
+		answer = c.obeySetting(*e.Setting, e.Ticket)
 	default:
 		answer = c.replay(e)
 	}

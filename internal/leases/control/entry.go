@@ -9,11 +9,12 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/once"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// An entry of the control log has Rules, and exactly one other field. Those with a version in
-// their names were written by earlier releases, and are only replayed.
+// An entry of the control log has Rules, and exactly one other field but for Ticket. Those with
+// a version in their names were written by earlier releases, and are only replayed.
 type entry struct {
 	TickV1   *tick             `cbor:"1,keyasint,omitempty"`
 	ReportV1 *Report           `cbor:"2,keyasint,omitempty"`
@@ -27,6 +28,10 @@ type entry struct {
 	Leases  *leaseRequest  `cbor:"9,keyasint,omitempty"`
 	// Names is the result of a lease.Table's Survey.
 	Names *[]byte `cbor:"10,keyasint,omitempty"`
+	// Look asks for the ticket of an order about the source that it names, if any.
+	Look *string `cbor:"11,keyasint,omitempty"`
+	// Ticket goes with Source or Setting.
+	Ticket *once.Ticket `cbor:"12,keyasint,omitempty"`
 
 	// Rules is the version that the entry is applied by. Releases up to 0.4.0 left it out.
 	Rules int `cbor:"0,keyasint,omitempty"`
@@ -111,7 +116,7 @@ func decodeEntry(data []byte) (entry, error) {
 	switch {
 	case err != nil:
 		return e, err
-	case e == entry{Rules: e.Rules} || e.Rules > stateVersion:
+	case e == entry{Rules: e.Rules, Ticket: e.Ticket} || e.Rules > stateVersion:
 		return e, errors.New("its kind is unknown to this release")
 	case t != nil && (t.Founding == 0 || t.Founding > t.Logs || t.Clock <= 0):
 		return e, errors.New("a tick lacks its clock or its counts of logs")
@@ -124,12 +129,6 @@ func decodeEntry(data []byte) (entry, error) {
 	}
 	return e, nil
 }
-
-// EncodeSourceChange returns the entry that declares or retires a lease source.
-func EncodeSourceChange(c api.SourceChange) []byte { return entry{Source: &c}.encode() }
-
-// EncodeSettingChange returns the entry that changes a setting. DecodeSourceResult reads its result.
-func EncodeSettingChange(c SettingChange) []byte { return entry{Setting: &c}.encode() }
 
 // encodeLeases returns the entry for a request.
 func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) ([]byte, *api.Error) {

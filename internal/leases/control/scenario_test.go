@@ -182,7 +182,7 @@ func (s *scenario) change(action api.SourceAction, source string) {
 }
 
 func (s *scenario) tryChange(action api.SourceAction, source string) *api.Error {
-	return DecodeSourceResult(s.commit(EncodeSourceChange(api.SourceChange{Name: source, Kind: api.LeaseSource, Action: action})))
+	return DecodeSourceResult(s.commit(EncodeSourceChange(api.SourceChange{Name: source, Kind: api.LeaseSource, Action: action}, nil)))
 }
 
 func acquired(second int, workload string) []api.Event {

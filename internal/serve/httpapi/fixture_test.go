@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/wire"
@@ -26,6 +25,8 @@ type fakeNode struct {
 	mu     sync.Mutex
 	orders []string
 	clock  atomic.Int64 // In the last request.
+
+	stalled atomic.Bool
 }
 
 func (n *fakeNode) record(format string, args ...any) {
@@ -87,17 +88,21 @@ func (n *fakeNode) Routing() api.Routing {
 	return api.Routing{Slots: []uint16{}, Leaders: []string{}, Nodes: []string{}}
 }
 
-func (n *fakeNode) Drain(name string, done func(error)) {
-	if name == "node-9" {
-		done(fmt.Errorf("%w %q", roster.ErrNoNode, name))
+func (n *fakeNode) Ticket(_ api.TicketRequest, done func(api.TicketAnswer, *api.Error)) {
+	done(api.TicketAnswer{Ticket: "made here"}, nil)
+}
+
+func (n *fakeNode) Stalled() bool { return n.stalled.Load() }
+
+func (n *fakeNode) ChangeNode(c api.NodeChange, done func(*api.Error)) {
+	if c.Name == "node-9" {
+		done(api.Errorf(api.CodeNotFound, "no node is named %q", c.Name))
 		return
 	}
-	n.record("drain %s", name)
+	n.record("%s %s", c.Action, c.Name)
 	done(nil)
 }
 
-func (n *fakeNode) Resume(name string, done func(error))   { n.record("resume %s", name); done(nil) }
-func (n *fakeNode) Remove(name string, done func(error))   { n.record("remove %s", name); done(nil) }
 func (n *fakeNode) Override(peer string, done func(error)) { n.record("override %q", peer); done(nil) }
 
 // A fixture is the API of a fake node, on a real listener once it is first asked.

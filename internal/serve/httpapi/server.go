@@ -24,7 +24,10 @@ type Node interface {
 	SubmitLeases(api.LeaseRequest, func(api.LeaseResponse, *api.Error))
 	Probed(query []byte, done func(api.ProbedAnswer, *api.Error))
 	Forwards(*api.ForwardsQuery) (api.ForwardsAnswer, *api.Error)
+	Ticket(api.TicketRequest, func(api.TicketAnswer, *api.Error))
+	Stalled() bool
 	ChangeSource(api.SourceChange, func(*api.Error))
+	ChangeNode(api.NodeChange, func(*api.Error))
 	FlowSources(func([]api.Source, *api.Error))
 	Routing() api.Routing
 	Settings() (api.SettingsAnswer, *api.Error)
@@ -34,9 +37,6 @@ type Node interface {
 // Host runs the node's replicas. A *replica.Host is one.
 type Host interface {
 	query.Host
-	Drain(name string, done func(error))
-	Resume(name string, done func(error))
-	Remove(name string, done func(error))
 	Override(peer string, done func(error))
 }
 

@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// ticket gets an order's ticket, unless it has one. With it, the copy that waits at a slow
+// node can't take effect after the copy that went to the next.
+func (c *Client) ticket(ctx context.Context, r api.TicketRequest, into *string) (deletes string, err error) {
+	if *into != "" {
+		return "", nil
+	}
+	var answer api.TicketAnswer
+	err = c.Post(ctx, api.TicketsPath, r, &answer)
+	*into = answer.Ticket
+	return answer.Deletes, err
+}
+
+// ChangeSource declares or retires a source. It takes effect at most once.
+func (c *Client) ChangeSource(ctx context.Context, change api.SourceChange) error {
+	if _, err := c.ticket(ctx, api.TicketRequest{Source: &change}, &change.Ticket); err != nil {
+		return err
+	}
+	return c.Post(ctx, "/v1/sources", change, nil)
+}
+
+// ChangeNode drains or removes a node, or overrides its wait for its peers. It takes effect at
+// most once. An override goes to the first of the configured nodes and to no other, so that
+// must be the node that it names.
+func (c *Client) ChangeNode(ctx context.Context, change api.NodeChange) error {
+	const path = "/v1/nodes"
+	if change.Action == api.Override {
+		r, err := jsonRequest(path, change)
+		if err == nil {
+			_, _, err = c.roundTrip(ctx, c.http, c.router.seeds[0], r)
+		}
+		return err
+	}
+	if _, err := c.ticket(ctx, api.TicketRequest{Node: &change}, &change.Ticket); err != nil {
+		return err
+	}
+	return c.Post(ctx, path, change, nil)
+}

@@ -1,0 +1,30 @@
+package roster
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/once"
+)
+
+// ApplyOrder is Apply for a Drain, Resume or Remove that has a ticket. A refused order
+// gives a new view too, which records the refusal.
+func (v *View) ApplyOrder(index uint64, c Command) (*View, *api.Error) {
+	next := *v
+	next.Index = index
+	e := once.Entry{Ticket: c.Ticket, Index: index, Subject: "node " + cmp.Or(c.Drain, c.Resume, c.Remove)}
+	book, refusal := v.Orders.Once(e, func() *api.Error {
+		changed, err := v.Apply(index, c)
+		switch {
+		case errors.Is(err, ErrNoNode):
+			return api.Errorf(api.CodeNotFound, "%v", err)
+		case err != nil:
+			return api.Errorf(api.CodeConflict, "%v", err)
+		}
+		next = *changed
+		return nil
+	})
+	next.Orders = book
+	return &next, refusal
+}

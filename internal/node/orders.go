@@ -1,0 +1,153 @@
+package node
+
+import (
+	"encoding/base64"
+	"fmt"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/once"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A ticket is what the sender of an order holds.
+type ticket struct {
+	once.Ticket
+	// For is the order that it was made for.
+	For string
+	// Log is the flow log that made it, for an order about a flow source.
+	Log int `cbor:",omitempty"`
+	// Was is the value that a setting had.
+	Was int64 `cbor:",omitempty"`
+}
+
+func (t ticket) String() string { return base64.RawURLEncoding.EncodeToString(codec.Append(nil, t)) }
+
+// describe returns an order in words.
+func describe(r api.TicketRequest) string {
+	switch {
+	case r.Setting != nil:
+		return fmt.Sprintf("set %q to %q", r.Setting.Name, r.Setting.Value)
+	case r.Source != nil:
+		return fmt.Sprintf("%s the source of %s %q", r.Source.Action, r.Source.Kind, r.Source.Name)
+	}
+	return fmt.Sprintf("%s node %q", r.Node.Action, r.Node.Name)
+}
+
+// Ticket makes the ticket for an order, and changes nothing. It refuses a change of setting
+// that would delete history without its Yes.
+func (n *Node) Ticket(r api.TicketRequest, done func(api.TicketAnswer, *api.Error)) {
+	if refusal := r.Check(); refusal != nil {
+		done(api.TicketAnswer{}, refusal)
+		return
+	}
+	t := ticket{For: describe(r)}
+	group, look := controlGroup, control.EncodeLook("")
+	switch {
+	case r.Node != nil:
+		group, look = roster.Group, codec.Append(nil, roster.Command{Look: true})
+	case r.Source != nil && r.Source.Kind == api.LeaseSource:
+		look = control.EncodeLook(r.Source.Name)
+	case r.Source != nil && n.View() == nil:
+		done(api.TicketAnswer{}, errStarting)
+		return
+	case r.Source != nil:
+		t.Log = n.LogOf(wire.Slot(r.Source.Name))
+		group, look = logGroup(t.Log), flowlog.EncodeLook(r.Source.Name)
+	}
+	n.submit(group, look, func(result []byte, refusal *api.Error) {
+		clock, known := cluster{n}.Clock()
+		if refusal != nil || !known || codec.Decode(result, &t.Ticket) != nil {
+			done(api.TicketAnswer{}, errStarting)
+			return
+		}
+		t.Expires = clock.Add(once.Life)
+		if r.Setting != nil {
+			n.settingTicket(*r.Setting, t, done)
+		} else {
+			done(api.TicketAnswer{Ticket: t.String()}, nil)
+		}
+	})
+}
+
+// withTicket gives then the order's ticket. It makes one if the text is empty.
+func (n *Node) withTicket(r api.TicketRequest, text string, refuse func(*api.Error), then func(ticket)) {
+	read := func(a api.TicketAnswer, refusal *api.Error) {
+		var t ticket
+		data, err := base64.RawURLEncoding.DecodeString(a.Ticket)
+		clock, known := cluster{n}.Clock()
+		switch {
+		case refusal != nil:
+			refuse(refusal)
+		case !known:
+			refuse(errStarting)
+		case err != nil || codec.Decode(data, &t) != nil || t.For != describe(r) || t.Refusal != nil || t.Log < 0:
+			refuse(api.Errorf(api.CodeInvalid, "the ticket is not one that POST %s gave for this order", api.TicketsPath))
+		case t.Log >= n.count(logKind):
+			refuse(errStarting)
+		default:
+			if clock > t.Expires {
+				t.Refusal = once.ErrExpired // Unless another copy was in time.
+			}
+			then(t)
+		}
+	}
+	if text == "" {
+		n.Ticket(r, read)
+	} else {
+		read(api.TicketAnswer{Ticket: text}, r.Check())
+	}
+}
+
+// Stalled reports whether a request that is read now may have waited through a pause of this node.
+func (n *Node) Stalled() bool { return n.stalls.recent(n.env.Uptime()) }
+
+// ChangeSource declares or retires a source.
+func (n *Node) ChangeSource(c api.SourceChange, done func(*api.Error)) {
+	text := c.Ticket
+	c.Ticket = "" // The log gets it decoded.
+	n.withTicket(api.TicketRequest{Source: &c}, text, done, func(t ticket) {
+		if c.Kind == api.FlowSource {
+			n.submitOrder(logGroup(t.Log), flowlog.EncodeSourceChange(c, &t.Ticket), decodeRefusal, done)
+		} else {
+			n.submitOrder(controlGroup, control.EncodeSourceChange(c, &t.Ticket), control.DecodeSourceResult, done)
+		}
+	})
+}
+
+// ChangeNode drains, resumes or removes a node.
+func (n *Node) ChangeNode(c api.NodeChange, done func(*api.Error)) {
+	n.withTicket(api.TicketRequest{Node: &c}, c.Ticket, done, func(t ticket) {
+		command := roster.Command{Rules: roster.CurrentRules, Ticket: &t.Ticket}
+		switch c.Action {
+		case api.Drain:
+			command.Drain = c.Name
+		case api.Resume:
+			command.Resume = c.Name
+		default:
+			command.Remove = c.Name
+		}
+		n.submitOrder(roster.Group, codec.Append(nil, command), decodeRefusal, done)
+	})
+}
+
+func (n *Node) submitOrder(g replica.GroupID, entry []byte, decode func([]byte) *api.Error, done func(*api.Error)) {
+	n.submit(g, entry, func(result []byte, refusal *api.Error) {
+		if refusal == nil {
+			refusal = decode(result)
+		}
+		done(refusal)
+	})
+}
+
+// decodeRefusal reads the result of an order in a flow log or the roster.
+func decodeRefusal(result []byte) (refusal *api.Error) {
+	if err := codec.Decode(result, &refusal); err != nil {
+		return api.Errorf(api.CodeUnavailable, "%v", err)
+	}
+	return refusal
+}

@@ -1,0 +1,105 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// maxOrderItems bounds the lists in an order, which has none that it knows.
+const maxOrderItems = 1000
+
+var errHeldUp = api.Errorf(api.CodeOverloaded,
+	"this node has just been paused, so the order may be an old one, and was not carried out; send it again")
+
+func decodeOrder[T interface{ Check() *api.Error }](b *body) (change T, refusal *api.Error) {
+	refusal = decode(b.data, &change, maxOrderItems)
+	return change, cmp.Or(refusal, change.Check())
+}
+
+func (s *server) ticket(ctx context.Context, order api.TicketRequest) (api.TicketAnswer, *api.Error) {
+	return await(ctx, func(done func(api.TicketAnswer, *api.Error)) { s.Node.Ticket(order, done) })
+}
+
+func (s *server) postTicket(_ http.ResponseWriter, r *http.Request, b *body) reply {
+	order, refusal := decodeOrder[api.TicketRequest](b)
+	if refusal != nil {
+		return refuse(refusal)
+	}
+	return outcome(s.ticket(r.Context(), order))
+}
+
+// vouch gives an order a ticket if it came without one. That stands for what its sender saw
+// only if the request did not wait long, so this is checked once the ticket is made.
+func (s *server) vouch(ctx context.Context, order api.TicketRequest, ticket *string) *api.Error {
+	if *ticket != "" {
+		return nil
+	}
+	a, refusal := s.ticket(ctx, order)
+	*ticket = a.Ticket
+	return cmp.Or(refusal, s.checkFresh(ctx))
+}
+
+// checkFresh refuses a request whose sender may have given up on it.
+func (s *server) checkFresh(ctx context.Context) *api.Error {
+	if ctx.Err() != nil || s.Node.Stalled() {
+		return errHeldUp
+	}
+	return nil
+}
+
+func (s *server) postSetting(_ http.ResponseWriter, r *http.Request, b *body) reply {
+	c, refusal := decodeOrder[api.SettingChange](b)
+	if refusal == nil {
+		refusal = s.vouch(r.Context(), api.TicketRequest{Setting: &c}, &c.Ticket)
+	}
+	if refusal != nil {
+		return refuse(refusal)
+	}
+	return outcome(await(r.Context(), func(done func(api.SettingChanged, *api.Error)) { s.Node.ChangeSetting(c, done) }))
+}
+
+func (s *server) postSource(_ http.ResponseWriter, r *http.Request, b *body) reply {
+	c, refusal := decodeOrder[api.SourceChange](b)
+	if refusal == nil {
+		refusal = s.vouch(r.Context(), api.TicketRequest{Source: &c}, &c.Ticket)
+	}
+	return carryOut(r, refusal, c, s.Node.ChangeSource)
+}
+
+func (s *server) postNode(_ http.ResponseWriter, r *http.Request, b *body) reply {
+	c, refusal := decodeOrder[api.NodeChange](b)
+	if c.Action == api.Override { // It is for a node that can reach no log.
+		return carryOut(r, cmp.Or(refusal, s.checkFresh(r.Context())), c, s.override)
+	}
+	if refusal == nil {
+		refusal = s.vouch(r.Context(), api.TicketRequest{Node: &c}, &c.Ticket)
+	}
+	return carryOut(r, refusal, c, s.Node.ChangeNode)
+}
+
+// carryOut answers an order that has nothing to report, unless it is already refused.
+func carryOut[T any](r *http.Request, refusal *api.Error, change T, obey func(T, func(*api.Error))) reply {
+	if refusal != nil {
+		return refuse(refusal)
+	}
+	return outcome(await(r.Context(), func(done func(api.Done, *api.Error)) {
+		obey(change, func(refusal *api.Error) { done(okay, refusal) })
+	}))
+}
+
+func (s *server) override(c api.NodeChange, done func(*api.Error)) {
+	if self := s.Host.Status().Name; c.Name != self {
+		done(api.Errorf(api.CodeInvalid, "this is %s; send the override to %s itself", self, c.Name))
+		return
+	}
+	s.Host.Override("", func(err error) {
+		if err != nil {
+			done(api.Errorf(api.CodeConflict, "%v", err))
+		} else {
+			done(nil)
+		}
+	})
+}

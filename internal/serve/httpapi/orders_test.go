@@ -1,0 +1,25 @@
+package httpapi
+
+import "testing"
+
+func TestANodeThatWasPausedTakesOnlyOrdersWithTickets(t *testing.T) {
+	f := newFixture(t, nil)
+	f.node.stalled.Store(true)
+	f.want(429, "paused", "POST /v1/sources", `{"name":"probe","kind":"flows","action":"retire"}`)
+	f.want(429, "paused", "POST /v1/settings", `{"name":"retention","value":"2h","yes":true}`)
+	f.want(429, "paused", "POST /v1/nodes", `{"name":"node-1","action":"drain"}`)
+	f.want(429, "paused", "POST /v1/nodes", `{"name":"node-0","action":"override"}`)
+	f.want(200, "made here", "POST /v1/tickets", `{"node":{"name":"node-1","action":"resume"}}`)
+	f.want(200, "ok", "POST /v1/nodes", `{"name":"node-1","action":"resume","ticket":"made here"}`)
+	if got := f.node.told(); got != "resume node-1" {
+		t.Error(got)
+	}
+}
+
+func TestATicketIsForExactlyOneOrder(t *testing.T) {
+	f := newFixture(t, nil)
+	f.want(400, "exactly one", "POST /v1/tickets", `{}`)
+	f.want(400, "exactly one", "POST /v1/tickets", `{"node":{"name":"a","action":"drain"},"setting":{"name":"slack","value":"1s"}}`)
+	f.want(400, "override", "POST /v1/tickets", `{"node":{"name":"a","action":"override"}}`)
+	f.want(400, "kind", "POST /v1/tickets", `{"source":{"name":"a","action":"retire"}}`)
+}

@@ -1,0 +1,117 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A tap passes requests on to a node, and keeps a copy of each order, as a paused node's socket does.
+type tap struct {
+	mu     sync.Mutex
+	orders [][2]string // Path and body.
+}
+
+func (p *tap) listen(t *testing.T, node string) string {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/routing" { // The client is to know no other node.
+			http.NotFound(w, r)
+			return
+		}
+		body, _ := io.ReadAll(r.Body)
+		if r.Body = io.NopCloser(bytes.NewReader(body)); r.Method == http.MethodPost && r.URL.Path != "/v1/tickets" {
+			p.mu.Lock()
+			p.orders = append(p.orders, [2]string{r.URL.Path, string(body)})
+			p.mu.Unlock()
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func TestALateCopyOfAnOrderChangesNothing(t *testing.T) {
+	t.Parallel()
+	c, p := planNodes(t, 4, nil).start(), new(tap)
+	tapped, direct := "--to="+p.listen(t, c.Addr(0)), "--to="+strings.Join(c.Addrs(), ",")
+	report := func(before time.Time) {
+		ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: before})
+		ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "probe", CompleteBefore: before})
+	}
+	order := func(to string, args ...string) { // A slot may be moving to another log.
+		eventually(t, func() error { return command(t, append(args, to)...) })
+	}
+	report(hoursAgo(2))
+	order(tapped, "settings", "set", "retention", "2h", "--yes")
+	order(tapped, "sources", "retire", "scheduler", "--kind", "leases")
+	order(tapped, "sources", "retire", "probe", "--kind", "flows")
+	order(tapped, "sources", "declare", "job", "--kind", "leases")
+	order(tapped, "nodes", "resume", "node-3")
+
+	order(direct, "settings", "set", "retention", "90d")
+	report(hoursAgo(1))
+	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "job", CompleteBefore: hoursAgo(1), Last: true})
+	order(direct, "nodes", "drain", "node-3")
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, late := range p.orders {
+		c.call(late[0], late[1])
+	}
+	if len(p.orders) < 5 {
+		t.Fatalf("only these orders were seen: %v", p.orders)
+	}
+	wantOutput(t, true, "it was 90d", "settings", "set", "retention", "91d", direct)
+	want := map[string]api.SourceState{"scheduler": api.SourceActive, "probe": api.SourceActive, "job": api.SourceEnded}
+	for _, s := range ok[api.SourcesAnswer](c, "/v1/sources", nil).Sources {
+		if s.State != want[s.Name] {
+			t.Errorf("%s is %s", s.Name, s.State)
+		}
+	}
+	nodes := ok[api.Status](c, "/v1/status", nil).Nodes
+	if i := slices.IndexFunc(nodes, func(n api.NodeStatus) bool { return n.Name == "node-3" }); nodes[i].State != "draining" {
+		t.Errorf("node-3 is %s", nodes[i].State)
+	}
+	if status, answer := c.call("/v1/nodes", api.NodeChange{Name: "node-9", Action: api.Drain}); status != http.StatusNotFound {
+		t.Errorf("draining no node gave %d %s", status, answer)
+	}
+}
+
+func TestATicketServesOnlyItsOwnOrderAndItsOwnTime(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	change := api.SettingChange{Name: "slack", Value: "2m"}
+	change.Ticket = ok[api.TicketAnswer](c, api.TicketsPath, api.TicketRequest{Setting: &change}).Ticket
+	for _, wrong := range []api.SettingChange{{Name: "slack", Value: "3m", Ticket: change.Ticket}, {Name: "slack", Value: "2m", Ticket: "made up"}} {
+		if status, answer := c.call("/v1/settings", wrong); status != http.StatusBadRequest {
+			t.Errorf("%+v gave %d %s", wrong, status, answer)
+		}
+	}
+	// The value is again the one that the ticket saw.
+	ok[api.SettingChanged](c, "/v1/settings", api.SettingChange{Name: "slack", Value: "5m"})
+	ok[api.SettingChanged](c, "/v1/settings", api.SettingChange{Name: "slack", Value: "100s"})
+	if status, answer := c.call("/v1/settings", change); status != http.StatusConflict {
+		t.Errorf("an order that two others overtook gave %d %s", status, answer)
+	}
+}
+
+// command runs a command of the program, and returns its output as an error if it fails.
+func command(t *testing.T, args ...string) error {
+	if out, err := exec.CommandContext(t.Context(), program(), args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("leasemap %s: %w\n%s", strings.Join(args, " "), err, out)
+	}
+	return nil
+}
