@@ -30,7 +30,7 @@ func (m *Machine) expire(s *state, view *control.View, final hop.Window) {
 	}
 	before := s.catalog
 	after := before.SealedTo(history.Floor(through, history.Minute)).Expire(kept.Start, detailStart(view), budget)
-	m.logExpiry(view.Settings, before, after, s.live.search(after.Sealed)+s.late.search(after.Start))
+	m.logExpiry(view.Settings, before, after, s.live.in(0, after.Sealed).windows()+s.late.in(0, after.Start).windows())
 	s.setCatalog(after)
 	m.sweep(after)
 }
@@ -58,7 +58,7 @@ func (s *state) historyBytesLocked(view *control.View) int64 {
 		final = max(final, view.FinalBefore.Window())
 	}
 	unfiled := s.live.in(0, final)
-	return s.catalog.Bytes() + perWindow*int64(len(unfiled)) + perRow*int64(unfiled.length())
+	return s.catalog.Bytes() + perWindow*int64(unfiled.windows()) + perRow*int64(unfiled.length())
 }
 
 // logExpiry says what a change of catalog deletes, along with so many windows that are in no file.

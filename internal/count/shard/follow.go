@@ -34,7 +34,7 @@ func (r *reading) forwarding(p *pile) collapse.Forwarding {
 func (r *reading) learnHabits(first, settled hop.Window) error {
 	from := history.Floor(max(first, settled)-LookBack, history.TenMinutes)
 	open := r.live[r.live.search(max(first, r.own.settled)):]
-	if from >= settled || !slices.ContainsFunc(open, func(p *pile) bool { return !p.evidence.Unused() }) {
+	if from >= settled || !slices.ContainsFunc(open, func(p *pile) bool { return !p.evidence.Unused() || p.crate != nil && p.crate.proxied }) {
 		return nil
 	}
 	sealed, unsealed := min(settled, r.catalog.Sealed), r.live.in(from, settled)
@@ -55,10 +55,14 @@ func (r *reading) learnHabits(first, settled hop.Window) error {
 			}
 			piece.habits.CopyTo(last)
 		}
-		for _, p := range unsealed {
+		err := unsealed.each(from, settled, func(p *pile) error {
 			for k := range p.evidence.Hops() {
 				last[k] = p.window
 			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
 		return &digest{habits: collapse.NewHabits(last)}, nil
 	})
@@ -84,7 +88,7 @@ func (r *reading) setAside(q Question, part *Part) error {
 		return nil
 	}
 	r.piece.Reset()
-	for _, p := range r.live.in(max(q.From, r.start, r.own.settled), q.To) {
+	err := r.live.each(max(q.From, r.start, r.own.settled), q.To, func(p *pile) error {
 		f, done := r.forwarding(p), hop.Party(0)
 		for _, k := range f.SetAside(q.Callee) {
 			proxy := k.Caller()
@@ -97,6 +101,10 @@ func (r *reading) setAside(q Question, part *Part) error {
 				return err
 			}
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	for i := range r.piece.Rows {
 		row := &r.piece.Rows[i]

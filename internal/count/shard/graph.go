@@ -12,11 +12,15 @@ import (
 // from another, and each is confirmed on its own.
 func (r *reading) graph(q Question, part *Part) error {
 	var lists []windowRows
-	for _, p := range r.live.in(max(q.From, r.start, r.own.settled), q.To) {
+	err := r.live.each(max(q.From, r.start, r.own.settled), q.To, func(p *pile) error {
 		part.Totals.Add(p.totals)
-		if p.spilled == nil {
+		if p.spilled == nil && !p.unpacked {
 			lists = append(lists, windowRows{p.window, p.rows, p.amends.in(collapse.AllKeys)})
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	middleboxes := r.direct.addDirect(lists, q.recent())
 	sources := []linkSource{{links: r.direct.links, marks: Provisional, open: true}}
@@ -88,16 +92,13 @@ func (s *scratch) linkDigest(t collapse.Table) *digest {
 // addIndirect adds to r.sum what addDirect left of an open stretch: the hops into middleboxes, and
 // the piles that are on disk.
 func (r *reading) addIndirect(s stretch, middleboxes []collapse.KeyRange) error {
-	for _, p := range r.live.in(s.from, s.to) {
+	return r.live.each(s.from, s.to, func(p *pile) error {
 		f, ranges := r.forwarding(p), middleboxes
-		if p.spilled != nil {
+		if p.spilled != nil || p.unpacked {
 			ranges = []collapse.KeyRange{collapse.AllKeys}
 		}
-		if err := p.visit(ranges, func(rows collapse.Hops) { r.sum.AddHops(p.window, rows, f, collapse.AllEdges) }); err != nil {
-			return err
-		}
-	}
-	return nil
+		return p.visit(ranges, func(rows collapse.Hops) { r.sum.AddHops(p.window, rows, f, collapse.AllEdges) })
+	})
 }
 
 // windowRows are a pile's rows, and the sum of its amends.

@@ -97,9 +97,9 @@ func (h *Hold) Cut(final hop.Window, steps []uint64) (replica.Snapshot, error) {
 		}
 	}
 	header := snapshotHeader{
-		Version: snapshotVersion, Shard: m.config.Shard, Shards: m.config.Shards, Catalog: *h.catalog, Live: len(live), Late: len(late),
+		Version: snapshotVersion, Shard: m.config.Shard, Shards: m.config.Shards, Catalog: *h.catalog,
 	}
-	snapshot := replica.Snapshot{Write: func(w io.Writer) error { return writeSnapshot(w, header, slices.Concat(live, late)) }}
+	snapshot := replica.Snapshot{Write: func(w io.Writer) error { return writeSnapshot(w, header, live, final, late) }}
 	for f := range h.catalog.All() {
 		snapshot.Files = append(snapshot.Files, f.Name())
 	}

@@ -23,8 +23,8 @@ func (r *reading) busiestHops(q Question, part *Part) error {
 		return err
 	}
 	live, late := r.live.in(from, q.To), r.late.in(from, q.To)
-	for _, p := range live {
-		totals.Add(p.totals)
+	if err := live.each(from, q.To, func(p *pile) error { totals.Add(p.totals); return nil }); err != nil {
+		return err
 	}
 	for _, p := range slices.Concat(live, late) {
 		samples = p.appendSamples(samples)
@@ -34,9 +34,9 @@ func (r *reading) busiestHops(q Question, part *Part) error {
 	for _, keys := range q.slices(samples, max(1, r.machine.config.ResidentRows/sliceShare/history.SampleRows)) {
 		var sums [3]amends // The final windows, the others, and the late rows.
 		err := cmp.Or(
-			r.sumSealed(&sums[0], q.Caller, keys, from, final), sumPiles(&sums[0], q.Caller, keys, live.in(from, final)),
-			r.sumSealed(&sums[1], q.Caller, keys, final, q.To), sumPiles(&sums[1], q.Caller, keys, live.in(final, q.To)),
-			sumPiles(&sums[2], q.Caller, keys, late))
+			r.sumSealed(&sums[0], q.Caller, keys, from, final), sumPiles(&sums[0], q.Caller, keys, live, from, final),
+			r.sumSealed(&sums[1], q.Caller, keys, final, q.To), sumPiles(&sums[1], q.Caller, keys, live, final, q.To),
+			sumPiles(&sums[2], q.Caller, keys, late, from, q.To))
 		if err != nil {
 			return err
 		}
@@ -65,6 +65,9 @@ func (q Question) slices(samples []hop.Key, each int) (ranges []collapse.KeyRang
 
 // appendSamples appends keys that are spread like the pile's rows, as history's are.
 func (p *pile) appendSamples(dst []hop.Key) []hop.Key {
+	if p.crate != nil {
+		return append(dst, p.crate.samples...)
+	}
 	for _, list := range append(amends{p.rows}, p.amends...) {
 		for i := 0; i < list.Len(); i += history.SampleRows {
 			dst = append(dst, list.Keys[i])
@@ -80,8 +83,8 @@ func (r *reading) sumSealed(sum *amends, caller hop.ServiceID, keys collapse.Key
 	return r.machine.store.VisitHops(r.catalog, caller, keys, from, min(to, r.catalog.Sealed), func(rows collapse.Hops) { *sum = sum.with(rows) })
 }
 
-func sumPiles(sum *amends, caller hop.ServiceID, keys collapse.KeyRange, ps piles) error {
-	for _, p := range ps {
+func sumPiles(sum *amends, caller hop.ServiceID, keys collapse.KeyRange, ps piles, from, to hop.Window) error {
+	return ps.each(from, to, func(p *pile) error {
 		var own collapse.Hops
 		err := p.visit([]collapse.KeyRange{keys}, func(rows collapse.Hops) {
 			if caller == Any {
@@ -94,10 +97,7 @@ func sumPiles(sum *amends, caller hop.ServiceID, keys collapse.KeyRange, ps pile
 				}
 			}
 		})
-		if err != nil {
-			return err
-		}
 		*sum = sum.with(own)
-	}
-	return nil
+		return err
+	})
 }

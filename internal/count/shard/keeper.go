@@ -79,6 +79,12 @@ func (m *Machine) keep() {
 	}
 	s := m.state.Load()
 	marks := s.currentMarks(view)
+	// Sealing goes by the first window that has flows, which a crate may not show.
+	if err := s.uncrateFirst(RetentionOf(view).Start, marks.final); err != nil {
+		m.warn("can't tend history", err)
+		m.mend(s, err)
+		return
+	}
 	m.expire(s, view, marks.final)
 	catalog, final := s.catalog, marks.final
 
@@ -177,12 +183,16 @@ func (m *Machine) seal(span history.Span, windows piles, routes routing, seen *l
 	rows := windows.longest()
 	b := history.NewBuilder(span, rows+rows/8) // The windows have mostly the same hops.
 	var counted history.Totals
-	for _, p := range windows {
+	err := windows.each(span.Start, span.End(), func(p *pile) error {
 		if err := addPile(&b.Sum, p, routes.forwarding(p.window, p.evidence), collapse.Everything); err != nil {
-			return sealed{}, err
+			return err
 		}
 		b.EndWindow(p.window, p.evidence)
 		counted.Add(p.totals)
+		return nil
+	})
+	if err != nil {
+		return sealed{}, err
 	}
 	if b.Totals() != counted {
 		panic(fmt.Sprintf("BUG: the edges and relays of %s sum to %+v, and its hops to %+v", span.Name(), b.Totals(), counted))

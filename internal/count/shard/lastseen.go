@@ -123,7 +123,7 @@ func (m *Machine) keepLastSeen(s *state, view *control.View, routes routing, own
 	if !base.followsRoutes(routes) {
 		return // A route has changed this instant, and next has only the new version.
 	}
-	first := todo[0].window
+	first := max(todo[0].window, base.to, horizon(resting))
 	r := &reading{machine: m, view: view, routes: routes, cache: s.cache, catalog: catalog, own: own}
 	r.start, _ = historyStart(catalog, view)
 	s.mu.Lock()
@@ -172,11 +172,10 @@ func (l *lastSeen) withPiles(r *reading, next lastSeen, first hop.Window) (*last
 		return nil, err
 	}
 	next.from = max(next.from, l.from)
-	todo := r.live.in(first, next.to)
-	open := todo.search(next.settled)
-	for i, part := range [...]piles{todo[:open], todo[open:]} {
+	open := min(max(first, next.settled), next.to)
+	for i, part := range [...][2]hop.Window{{first, open}, {open, next.to}} {
 		r.piece.Reset()
-		if err := r.addPiles(&r.piece, part, collapse.AllEdges); err != nil {
+		if _, err := r.addPiles(&r.piece, part[0], part[1], collapse.AllEdges); err != nil {
 			return nil, err
 		}
 		next.fill(l, r.piece.Table, r.scratch, i == 0)

@@ -30,7 +30,7 @@ func (m *Machine) rollUpLate(s *state) error {
 		if i+1 >= len(s.late) || s.late[i+1].window >= end {
 			return nil
 		}
-		if next := s.late[i+1]; !m.joinable(s.late[i].window, next.window) {
+		if next := s.late[i+1]; next.crate != nil || s.late[i].crate != nil || !m.joinable(s.late[i].window, next.window) {
 			m.lateFrom = next.window
 			continue
 		}

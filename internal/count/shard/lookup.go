@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
 )
 
 // A lookup is a range of keys to find in a pile that is in memory.
@@ -11,21 +13,19 @@ type lookup struct {
 	keys       collapse.KeyRange
 }
 
-// addPiles adds the piles' matching rows to dst. A question's rows are seldom in the
-// processor's cache, so it searches several piles side by side.
-func (r *reading) addPiles(dst *collapse.Sum, ps piles, filter collapse.Filter) error {
+// addPiles adds the matching rows of the live windows [from, to) to dst, and returns the totals of all.
+// A question's rows are seldom in the processor's cache, so it searches several piles side by side.
+func (r *reading) addPiles(dst *collapse.Sum, from, to hop.Window, filter collapse.Filter) (totals history.Totals, _ error) {
 	var (
 		ranges [8]collapse.KeyRange
 		space  [lockstep]lookup
 	)
 	lookups := space[:0]
-	for _, p := range ps {
+	err := r.live.each(from, to, func(p *pile) error {
+		totals.Add(p.totals)
 		f := r.forwarding(p)
 		if p.spilled != nil {
-			if err := addPile(dst, p, f, filter); err != nil {
-				return err
-			}
-			continue
+			return addPile(dst, p, f, filter)
 		}
 		for _, keys := range f.Candidates(ranges[:], filter) {
 			if lookups = append(lookups, lookup{p, f, keys}); len(lookups) == lockstep {
@@ -33,9 +33,10 @@ func (r *reading) addPiles(dst *collapse.Sum, ps piles, filter collapse.Filter) 
 				lookups = lookups[:0]
 			}
 		}
-	}
+		return nil
+	})
 	r.addLookups(dst, lookups, filter)
-	return nil
+	return totals, err
 }
 
 func (s *scratch) addLookups(dst *collapse.Sum, lookups []lookup, filter collapse.Filter) {

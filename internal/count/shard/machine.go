@@ -56,6 +56,8 @@ type Config struct {
 	// ResidentRows bounds the rows in memory in one copy of all the shards. Past it,
 	// windows that are not sealed move to disk. Zero is the default.
 	ResidentRows int
+	// LooseWindows is how many windows a shard holds before it packs the small ones. Zero is the default.
+	LooseWindows int
 	// Building, if a node's shards share it, is set while one of them builds a large file.
 	Building *atomic.Bool
 	// Reading, unless nil, is where the node's shards wait for their turns at short reads.
@@ -91,6 +93,7 @@ type readLane struct {
 // New returns an empty replica. It must be called on the group's lane.
 func New(group Group, config Config) *Machine {
 	config.ResidentRows = cmp.Or(config.ResidentRows, config.Env.Memory().Scale(defaultResidentRows))
+	config.LooseWindows = cmp.Or(config.LooseWindows, defaultLooseWindows)
 	config.Building = cmp.Or(config.Building, new(atomic.Bool))
 	m := &Machine{
 		config: config, group: group, routes: cmp.Or(config.Routes, NewRouteCache()),
@@ -163,7 +166,10 @@ func (m *Machine) applyStep(s *state, step *hop.Step, data []byte) error {
 	defer s.mu.Unlock()
 	var undo *undoing
 	if step.Move {
-		undo = s.undoingLocked(step, data)
+		var err error
+		if undo, err = s.undoingLocked(step, data); err != nil {
+			return err
+		}
 	}
 	for _, d := range step.Deltas {
 		if d.Late {
@@ -176,6 +182,7 @@ func (m *Machine) applyStep(s *state, step *hop.Step, data []byte) error {
 			return err
 		}
 		m.metrics.rowsApplied.Add(uint64(len(d.Rows)))
+		m.packLocked(s)
 	}
 	s.advanceLocked(step, undo)
 	s.moves.trim(step.AsOf, keptMoveBytes/m.config.Shards)
@@ -207,10 +214,20 @@ func (c *Config) shardsAt(layout hop.Layout, w hop.Window) int { return cmp.Or(l
 // shrink keeps the state within its memory. A full disk is no reason to stop: ingest is
 // refusing by then, so the excess is small.
 func (m *Machine) shrink(s *state) {
-	if m.spillFailed {
-		return
+	if !m.spillFailed {
+		m.noteSpill(s, s.shrink(m.config.ResidentRows/m.config.Shards))
 	}
-	if err := s.shrink(m.config.ResidentRows / m.config.Shards); err != nil {
+}
+
+// packLocked does the same for the number of windows. One step may bring any number.
+func (m *Machine) packLocked(s *state) {
+	if !m.spillFailed {
+		m.noteSpill(s, s.packLocked(m.config.LooseWindows))
+	}
+}
+
+func (m *Machine) noteSpill(s *state, err error) {
+	if err != nil {
 		m.spillFailed = true
 		m.warn("can't move a window to disk", err)
 		if errors.Is(err, errSpill) {

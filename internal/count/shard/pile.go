@@ -34,6 +34,10 @@ type pile struct {
 	totals        history.Totals
 	evidence      collapse.Evidence // The keys of proxied.
 	evidenceStamp uint64            // The stamp at which that last changed.
+
+	// crate is nil unless the pile stands for one. Unpacked says that a reader made it from one.
+	crate    *crate
+	unpacked bool
 }
 
 // counts are all of a pile's rows and proxied hops, or a change to them. Each list is sorted.
@@ -82,6 +86,9 @@ func (p *pile) release() {
 	p.proxied.release()
 	if p.spilled != nil {
 		p.spilled.release()
+	}
+	if p.crate != nil {
+		p.crate.file.release()
 	}
 }
 
@@ -172,15 +179,18 @@ func (p *pile) rewound(undone []*amendment) *pile {
 // piles are sorted by window.
 type piles []*pile
 
-// search returns the number of piles before w.
+// search returns the number of piles wholly before w.
 func (ps piles) search(w hop.Window) int {
-	return sort.Search(len(ps), func(i int) bool { return ps[i].window >= w })
+	return sort.Search(len(ps), func(i int) bool { return ps[i].last() >= w })
 }
 
-// in returns the piles of the windows [from, to).
+// in returns the piles of the windows [from, to). A crate at either end may have others too.
 func (ps piles) in(from, to hop.Window) piles {
+	if from >= to {
+		return nil
+	}
 	ps = ps[ps.search(from):]
-	return ps[:ps.search(to)]
+	return ps[:sort.Search(len(ps), func(i int) bool { return ps[i].window >= to })]
 }
 
 // pin keeps the piles as they are until the result is released. The caller holds
@@ -207,6 +217,9 @@ func (ps piles) length() (rows int) {
 		}
 		if p.spilled != nil {
 			rows += len(p.spilled.blocks) * spillBlockRows
+		}
+		if p.crate != nil {
+			rows += p.crate.rows
 		}
 	}
 	return rows

@@ -53,12 +53,21 @@ func TestShardsAgreeWithTheModelThroughRepeatsAndCrashes(t *testing.T) {
 	for seed := range uint64(*trials) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			newTrial(t, seed).run()
+			newTrial(t, seed, 0).run()
 		})
 	}
 }
 
-func newTrial(t *testing.T, seed uint64) *trial {
+func TestShardsAgreeWithTheModelWhileTheirWindowsArePacked(t *testing.T) {
+	for seed := range uint64(*trials) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			newTrial(t, seed, []int{2, 3, 8}[seed%3]).run()
+		})
+	}
+}
+
+func newTrial(t *testing.T, seed uint64, loose int) *trial {
 	tr := &trial{T: t, fakeControl: newControl(t, propertyLogs, services), world: sim.NewWorld(seed), now: day, settled: day, final: day}
 	tr.random = tr.world.Rand
 	tr.steady = seed/24%2 == 1
@@ -68,7 +77,7 @@ func newTrial(t *testing.T, seed uint64) *trial {
 	tr.settings.FineRetention, tr.settings.Retention = 2*time.Hour, 50*time.Hour
 	n := 1 + int(seed%4)
 	for i := range n {
-		config := Config{Shard: i, Shards: n, ResidentRows: []int{0, 60}[seed/4%2]}
+		config := Config{Shard: i, Shards: n, ResidentRows: []int{0, 60}[seed/4%2], LooseWindows: loose}
 		r := bootReplica(tr.world.Node(fmt.Sprint(i)), tr.fakeControl, config)
 		r.state.Load().merger.cheap *= int(seed / 8 % 2) // Without it, changes wait beside even these windows.
 		tr.shards = append(tr.shards, &trialShard{testReplica: r, config: config, written: map[string][]byte{}})

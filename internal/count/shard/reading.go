@@ -28,6 +28,7 @@ type reading struct {
 	own           marks
 	start         hop.Window       // Nothing older is read.
 	habits        *collapse.Habits // Nil unless an open window may need them.
+	evidence      evidenceFinder
 	*scratch
 }
 
@@ -125,11 +126,9 @@ func (r *reading) scan(dst *collapse.Sum, filter collapse.Filter, from, to hop.W
 	if err != nil {
 		return totals, err
 	}
-	live := r.live.in(from, to)
-	for _, p := range live {
-		totals.Add(p.totals)
-	}
-	return totals, r.addPiles(dst, live, filter)
+	live, err := r.addPiles(dst, from, to, filter)
+	totals.Add(live)
+	return totals, err
 }
 
 func addPile(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.Filter) error {
@@ -144,17 +143,18 @@ func (r *reading) lateRows(q Question) (collapse.Table, error) {
 	if len(late) == 0 || q.Kind == Stops || q.Kind == Sources {
 		return collapse.Table{}, nil
 	}
-	from, to := late[0].window, late[len(late)-1].window+1
+	from, to := max(late[0].window, q.From, r.start), min(late[len(late)-1].last()+1, q.To)
 	build := func() (*digest, error) {
 		r.piece.Reset()
-		for _, p := range late {
+		err := late.each(from, to, func(p *pile) error {
 			evidence, err := r.appendEvidence(slices.Collect(p.evidence.Hops()), p.window)
 			if err != nil {
-				return nil, err
+				return err
 			}
-			if err := addPile(&r.piece, p, r.routes.forwarding(p.window, collapse.NewEvidence(evidence)), filter); err != nil {
-				return nil, err
-			}
+			return addPile(&r.piece, p, r.routes.forwarding(p.window, collapse.NewEvidence(evidence)), filter)
+		})
+		if err != nil {
+			return nil, err
 		}
 		return &digest{table: r.piece.Clone()}, nil
 	}
@@ -176,8 +176,6 @@ func (r *reading) appendEvidence(dst []hop.Key, w hop.Window) ([]hop.Key, error)
 	if w < r.catalog.Sealed {
 		return r.machine.store.AppendEvidence(dst, r.catalog, w)
 	}
-	for _, p := range r.live.in(w, w+1) {
-		dst = slices.AppendSeq(dst, p.evidence.Hops())
-	}
-	return dst, nil
+	evidence, err := r.evidence.of(r.live, w)
+	return slices.AppendSeq(dst, evidence.Hops()), err
 }

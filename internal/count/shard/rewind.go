@@ -19,6 +19,8 @@ const (
 	// keptMoveBytes bounds the moves kept by one copy of all the shards. A redeploy makes
 	// about 1 MB a second, and the worst burst of corrections 12 MB.
 	keptMoveBytes = 32 << 20
+	// maxRewoundCrates bounds what one reading unpacks to leave moves out.
+	maxRewoundCrates = 16
 )
 
 // Moves has the number of each flow log's last move, or zero. A move takes flows from
@@ -114,14 +116,15 @@ func (u *undoing) amendments(c *Config) ([]amendment, error) {
 }
 
 // undoingLocked returns that of a move that is about to be applied, which data encodes.
-func (s *state) undoingLocked(move *hop.Step, data []byte) *undoing {
+func (s *state) undoingLocked(move *hop.Step, data []byte) (_ *undoing, err error) {
 	u := &undoing{data: bytes.Clone(data), before: make([]collapse.Evidence, len(move.Deltas))}
+	var evidence evidenceFinder
 	for i, d := range move.Deltas {
-		for _, p := range s.live.in(d.Window, d.Window+1) {
-			u.before[i] = p.evidence
+		if u.before[i], err = evidence.of(s.live, d.Window); err != nil {
+			return nil, err
 		}
 	}
-	return u
+	return u, nil
 }
 
 // keptMoves are a replica's newest moves, in the order that it applied them.
@@ -167,7 +170,7 @@ func (s *state) movesLocked(limit Moves) (has Moves, undo []keptMove) {
 }
 
 // rewind takes moves out of the reading's picture, and out of has. It does nothing if
-// one of their windows is sealed. The reading's watermarks retreat to where they were.
+// one of their windows is sealed, or they are in too many crates. The reading's watermarks retreat to where they were.
 func (r *reading) rewind(undo []keptMove, has Moves) error {
 	lists, first := make([][]amendment, len(undo)), r.rewound
 	for i, move := range undo {
@@ -182,6 +185,10 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 	if first < r.catalog.Sealed {
 		return nil
 	}
+	crates := r.live.cratesWith(lists)
+	if len(crates) > maxRewoundCrates {
+		return nil
+	}
 	for _, move := range undo {
 		has[move.log] = move.previous
 	}
@@ -190,6 +197,13 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 	}
 	r.own.settled, r.own.final, r.rewound = min(r.own.settled, first), min(r.own.final, first), first
 	r.live = slices.Clone(r.live)
+	for _, at := range slices.Backward(crates) {
+		ps, err := r.live[at].unpack(0, allWindows)
+		if err != nil {
+			return err
+		}
+		r.live = slices.Replace(r.live, at, at+1, ps...)
+	}
 	changes := make([]*amendment, 0, len(undo))
 	for i := r.live.search(max(first, r.laggingBefore)); i < len(r.live); i++ {
 		if changes = appendAmendments(changes[:0], lists, r.live[i].window); len(changes) > 0 {
@@ -197,6 +211,19 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 		}
 	}
 	return nil
+}
+
+// cratesWith returns, in order, the places of the crates that have an amendment's window.
+func (ps piles) cratesWith(lists [][]amendment) (places []int) {
+	for _, list := range lists {
+		for i := range list {
+			if ps.crated(list[i].window) {
+				places = append(places, ps.search(list[i].window))
+			}
+		}
+	}
+	slices.Sort(places)
+	return slices.Compact(places)
 }
 
 func appendAmendments(dst []*amendment, lists [][]amendment, w hop.Window) []*amendment {

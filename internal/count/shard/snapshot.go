@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
@@ -33,8 +34,8 @@ type snapshotHeader struct {
 func (m *Machine) Snapshot() replica.Snapshot {
 	s := m.state.Load()
 	s.mu.Lock()
-	header := snapshotHeader{snapshotVersion, m.config.Shard, m.config.Shards, slices.Clone(s.logs), *s.catalog, len(s.live), len(s.late), s.unfinished.Clone()}
-	pinned := append(s.live.pin(), s.late.pin()...)
+	header := snapshotHeader{snapshotVersion, m.config.Shard, m.config.Shards, slices.Clone(s.logs), *s.catalog, 0, 0, s.unfinished.Clone()}
+	live, late := s.live.pin(), s.late.pin()
 	s.mu.Unlock()
 
 	written := false
@@ -43,8 +44,9 @@ func (m *Machine) Snapshot() replica.Snapshot {
 			panic("BUG: a shard's snapshot is written twice")
 		}
 		written = true
-		defer pinned.release()
-		err := writeSnapshot(w, header, pinned)
+		defer live.release()
+		defer late.release()
+		err := writeSnapshot(w, header, live, allWindows, late)
 		m.report(s, err)
 		return err
 	}}
@@ -54,20 +56,34 @@ func (m *Machine) Snapshot() replica.Snapshot {
 	return snapshot
 }
 
-func writeSnapshot(w io.Writer, header snapshotHeader, pinned piles) error {
-	frame := codec.Append(nil, header)
-	if err := writeFrame(w, frame); err != nil {
+// allWindows comes after every window.
+const allWindows = hop.Window(math.MaxInt64)
+
+// writeSnapshot writes the live windows before end, and all late ones. It counts them for the header.
+func writeSnapshot(w io.Writer, header snapshotHeader, live piles, end hop.Window, late piles) error {
+	lists := []struct {
+		piles
+		end   hop.Window
+		count *int
+	}{{live, end, &header.Live}, {late, allWindows, &header.Late}}
+	for _, list := range lists {
+		for _, p := range list.piles {
+			if p.crate == nil {
+				*list.count++
+			} else if err := p.frames(0, list.end, nil, func([]byte) error { *list.count++; return nil }); err != nil {
+				return err
+			}
+		}
+	}
+	if err := writeFrame(w, codec.Append(nil, header)); err != nil {
 		return err
 	}
-	c := counts{rows: make([]hop.Row, 0, pinned.longest())}
-	for _, p := range pinned {
-		var err error
-		if c, err = p.load(c); err != nil {
-			return err
-		}
-		frame = hop.AppendRows(hop.AppendRows(packed.Append(frame[:0], uint64(p.window)), c.rows), c.proxied)
-		if err := writeFrame(w, frame); err != nil {
-			return err
+	spare := frameSpace{counts: counts{rows: make([]hop.Row, 0, max(live.longest(), late.longest()))}}
+	for _, list := range lists {
+		for _, p := range list.piles {
+			if err := p.frames(0, list.end, &spare, func(frame []byte) error { return writeFrame(w, frame) }); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -137,6 +153,7 @@ func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
 		if err := s.addLocked(w, i >= header.Live, false, c); err != nil { // Nobody else has s yet.
 			return err
 		}
+		m.packLocked(s)
 		m.shrink(s)
 	}
 	return nil

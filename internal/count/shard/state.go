@@ -46,6 +46,7 @@ type state struct {
 	seen       lastSeens
 	marks      marks
 	resident   int // The weight of all piles.
+	loosened   int // The piles made since packLocked last looked.
 }
 
 // marksLocked brings the watermarks up to date with view, which may be nil.
@@ -121,10 +122,16 @@ func (s *state) addLocked(w hop.Window, late, move bool, change counts) error {
 		panic(fmt.Sprintf("BUG: a step changes the window of %s, which is final", w.Start().UTC()))
 	}
 	list := s.piles(late)
+	if list.crated(w) {
+		if err := s.uncrateLocked(list, list.search(w)); err != nil {
+			return err
+		}
+	}
 	at := list.search(w)
 	switch {
 	case at == len(*list) || (*list)[at].window != w:
 		*list = slices.Insert(*list, at, newPile(w))
+		s.loosened++
 	case (*list)[at].refs.Load() > 1:
 		s.replaceLocked(&(*list)[at], (*list)[at].clone())
 	}
@@ -135,7 +142,7 @@ func (s *state) addLocked(w hop.Window, late, move bool, change counts) error {
 		p.countStamp = s.stamp
 	}
 	s.resident -= p.weight()
-	if !late && !move && at > 0 && s.live[at-1].window == w-1 && p.spilled == nil {
+	if !late && !move && at > 0 && s.live[at-1].window == w-1 && s.live[at-1].crate == nil && p.spilled == nil {
 		p.follow(&s.live[at-1].tally, len(change.rows), &s.merger)
 	}
 	err := p.add(change, &s.merger)
@@ -208,7 +215,9 @@ func (s *state) dropLocked(list *piles, w hop.Window) piles {
 	for _, p := range dropped {
 		s.resident -= p.weight()
 	}
-	*list = slices.Delete(*list, 0, n)
+	if *list = slices.Delete(*list, 0, n); len(*list) > 0 && (*list)[0].window < w {
+		s.replaceLocked(&(*list)[0], (*list)[0].clipped(w))
+	}
 	return dropped
 }
 

@@ -27,7 +27,7 @@ func (m *Machine) Stats() Stats {
 	s := m.state.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stats.LiveWindows, stats.ResidentRows = len(s.live), s.resident
+	stats.LiveWindows, stats.ResidentRows = s.live.windows(), s.resident
 	for range s.catalog.All() {
 		stats.HistoryFiles++
 	}

@@ -48,6 +48,8 @@ func (r *reading) listUnrelated(q Question, part *Part, moves []keptMove) error 
 		switch {
 		case a.window < r.own.settled: // Leaving it out would lower the watermarks.
 			return true
+		case r.live.crated(a.window):
+			return true
 		case at == len(r.live) || r.live[at].window != a.window:
 			return false
 		case candidates[at] == nil:

@@ -26,6 +26,8 @@ const (
 	backlogUncounted = 2 * blockFlows
 	// flowBytes is about the size of an IPv4 flow.
 	flowBytes = 12
+	// A window takes as much memory as windowFlows flows while it is counted, however few it has.
+	windowFlows = 8
 
 	// Whatever the load, backlogs get one byte for every liveShare of live batches, and tickShare
 	// each tick, which is 100,000 flows a second. They can save up, or overdraw, maxOwed.
@@ -81,6 +83,8 @@ type admission struct {
 	memory platform.Memory
 	// unsaved is the bytes of the open entry and of those being committed.
 	unsaved int
+	// unsavedFlows is their flows and spread, which may be far more than their bytes suggest.
+	unsavedFlows int64
 	// owed is the bytes that backlogs have left of their share.
 	owed       int
 	holderRoom int
@@ -89,7 +93,7 @@ type admission struct {
 }
 
 func (a *admission) update(c conditions) (refused *api.Error) {
-	c.uncounted += int64(a.unsaved / flowBytes)
+	c.uncounted += max(int64(a.unsaved/flowBytes), a.unsavedFlows)
 	a.conditions, a.holderRoom = c, min(a.holderRoom+holderRoom, holderRoom)
 	a.owed = min(a.owed+tickShare, maxOwed)
 	refused, a.refused = cmp.Or(a.refused, a.stopped), nil
@@ -148,13 +152,18 @@ func (a *admission) admit(size int, b *wire.Batch, onCredit bool) *api.Error {
 		a.refused = refusal
 		return refusal
 	}
-	a.uncounted += int64(b.Flows)
+	a.uncounted += int64(b.Flows) + spreadOf(b)
 	if kind == wire.Backlog {
 		a.owed = max(a.owed-size, -maxOwed)
 	} else {
 		a.owed = min(a.owed+size/liveShare, maxOwed)
 	}
 	return nil
+}
+
+// spreadOf returns what a batch's further windows cost, in flows.
+func spreadOf(b *wire.Batch) int64 {
+	return windowFlows * max(0, min(int64(b.Flows)-1, int64(hop.Time(b.Latest).Window()-hop.Time(b.Earliest).Window())))
 }
 
 func (a *admission) judge(size int, kind wire.Kind, onCredit bool) *api.Error {

@@ -14,7 +14,7 @@ import (
 // so many of each kind. It returns what it took, and the most flows that waited.
 func overload(t *testing.T, offered [2]int, onCredit bool) (taken [2]int, longest int64) {
 	const flows, size = 1000, 1000 * flowBytes
-	batches := [2]wire.Batch{wire.Live: {Flows: flows, Latest: int64(at(60))}, wire.Backlog: {Flows: flows, Latest: int64(at(0))}}
+	batches := [2]wire.Batch{wire.Live: {Flows: flows, Earliest: int64(at(60)), Latest: int64(at(60))}, wire.Backlog: {Flows: flows, Earliest: int64(at(0)), Latest: int64(at(0))}}
 	var a admission
 	var waiting [2]int
 	for range 600 {
@@ -64,7 +64,7 @@ func TestBacklogAloneIsTakenWhileStepsAreSlow(t *testing.T) {
 	var a admission
 	for range 100 {
 		_ = a.update(conditions{slow: true, clock: at(60)})
-		if refusal := a.admit(1000*flowBytes, &wire.Batch{Flows: 1000, Latest: int64(at(0))}, false); refusal != nil {
+		if refusal := a.admit(1000*flowBytes, &wire.Batch{Flows: 1000, Earliest: int64(at(0)), Latest: int64(at(0))}, false); refusal != nil {
 			t.Fatal(refusal)
 		}
 	}

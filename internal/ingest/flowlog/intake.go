@@ -53,6 +53,8 @@ type intake struct {
 type gathering struct {
 	entry   []byte
 	waiters []waiter
+	// flows and spread are those of its batches.
+	flows, spread int64
 }
 
 type arrival struct {
@@ -95,6 +97,8 @@ func (in *intake) gather(data []byte, b *wire.Batch, a arrival, w waiter) {
 	in.arrivals++
 	g.entry, g.waiters = appendBatch(g.entry, data, b), append(g.waiters, w) // Its clock is now a ClockOffset.
 	in.unsaved += wire.FrameHeaderBytes + len(data) + sumBytes
+	flows, spread := int64(b.Flows), spreadOf(b)
+	g.flows, g.spread, in.unsavedFlows = g.flows+flows, g.spread+spread, in.unsavedFlows+flows+spread
 	if len(g.entry) >= entryBytes {
 		in.closeEarly()
 	}
@@ -157,6 +161,8 @@ func (in *intake) propose(g *gathering) {
 	in.l.m.group.Propose(g.entry, func(fates []byte, err error) {
 		in.mu.Lock()
 		in.unsaved -= len(g.entry) - batchesAt
+		in.unsavedFlows -= g.flows + g.spread
+		in.l.spread += g.spread
 		if len(in.spare) < spareEntries && cap(g.entry) <= 2*entryBytes {
 			in.spare = append(in.spare, g.entry)
 		}

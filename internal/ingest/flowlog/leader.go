@@ -47,6 +47,8 @@ type leader struct {
 	counting   bool // A count is being committed.
 	countedAt  time.Duration
 	reportedAt time.Duration
+	// spread is that of the batches which this spell has stored since the last count.
+	spread int64
 	// since is when the spell began.
 	since time.Duration
 	// committingSlots says that a fence or a drop is being committed. Handed has, by taker,
@@ -149,7 +151,7 @@ func (l *leader) ready(view *control.View, leases join.Leases) bool {
 
 func (l *leader) conditions(view *control.View) conditions {
 	uncounted, waiting := l.delivery.backlog()
-	c := conditions{uncounted: uncounted + l.m.state.Open.Flows, slow: waiting > backlogUndelivered, settled: view.SettledBefore}
+	c := conditions{uncounted: uncounted + l.m.state.Open.Flows + l.spread, slow: waiting > backlogUndelivered, settled: view.SettledBefore}
 	// Corrections hold much memory until they end, and a backlog would take the time of a lone worker.
 	c.correcting = l.corrections.lag() > maxPassGap && (l.workers.indexers() == 1 || l.m.cfg.Env.Memory().Tight())
 	c.clock, _ = l.m.cfg.Cluster.Clock()
@@ -171,7 +173,7 @@ func (l *leader) closeBefore(view *control.View) hop.Time {
 func (l *leader) countIsDue(view *control.View) bool {
 	s, since := l.m.state, l.now()-l.countedAt+tickEvery/2
 	switch {
-	case s.Open.Flows >= blockFlows:
+	case s.Open.Flows+l.spread >= blockFlows:
 		return true
 	case s.Open.First != 0 && l.now()-l.since < busyStep: // These have waited out an election.
 		return true
@@ -218,7 +220,8 @@ func (l *leader) deliver(p step) {
 	if p.Count != 0 {
 		k = *l.m.state.block(p.Count)
 	}
-	flows := k.Flows
+	flows := k.Flows + l.spread
+	l.spread = 0
 	for _, b := range p.Late {
 		flows += b.Flows
 	}
