@@ -49,11 +49,13 @@ func (p *parcel) report(batch []byte, kept bool) Report {
 	return Report{p.source, p.run, p.seq, p.flows, p.outcome, kept, batch}
 }
 
-// A backlog holds each parcel in its source's queue or in one of two lists, and knows how
+// A backlog holds each parcel in its source's queue or in one of three lists, and knows how
 // far the flows before them are stored. It does no I/O.
 type backlog struct {
 	waiting      map[string]*sendqueue.Queue[*parcel]
 	flying, kept []*parcel
+	// held are in line behind the parcels of an earlier run; see mustHold.
+	held []*parcel
 
 	added uint64
 	// complete is the time before which every flow is in a parcel or stored.
@@ -65,7 +67,48 @@ func (b *backlog) add(p *parcel) {
 	b.added++
 	p.number = b.added
 	*b.bytesOf(p) += p.bytes
-	b.wait(p)
+	b.offer(p)
+}
+
+func (b *backlog) offer(p *parcel) {
+	if b.mustHold(p) {
+		b.held = append(b.held, p)
+	} else {
+		b.wait(p)
+	}
+}
+
+// mustHold reports whether p would overtake an earlier run's parcels. With no progress stated the
+// cluster infers it from p, and can't know that such a run has more to send.
+func (b *backlog) mustHold(p *parcel) bool {
+	run, busy := b.runInLine(p.source)
+	return b.complete == 0 && busy && run != p.run
+}
+
+// runInLine returns the run whose parcels a source is sending, if any. Refused ones don't count.
+func (b *backlog) runInLine(source string) (run string, busy bool) {
+	for _, p := range b.flying {
+		if p.source == source && !p.refused {
+			return p.run, true
+		}
+	}
+	if q := b.waiting[source]; q != nil {
+		for p := range q.All {
+			if !p.refused {
+				return p.run, true
+			}
+		}
+	}
+	return "", false
+}
+
+// release lets the held parcels wait that need be held no longer.
+func (b *backlog) release() {
+	held := b.held
+	b.held = nil
+	for _, p := range held {
+		b.offer(p)
+	}
 }
 
 func (b *backlog) wait(p *parcel) {
@@ -102,6 +145,16 @@ func (b *backlog) land(p *parcel, keep bool) {
 		b.kept = append(b.kept, p)
 	} else {
 		b.forget(p)
+	}
+	if _, busy := b.runInLine(p.source); !busy {
+		b.release()
+	}
+}
+
+// completeBefore says that every flow from before t is in a parcel or stored.
+func (b *backlog) completeBefore(t int64) {
+	if b.complete = t; t != 0 {
+		b.release()
 	}
 }
 
@@ -160,7 +213,7 @@ func (b *backlog) unanswered(upTo uint64, matches func(*parcel) bool) bool {
 			}
 		}
 	}
-	return slices.ContainsFunc(b.flying, open)
+	return slices.ContainsFunc(b.flying, open) || slices.ContainsFunc(b.held, open)
 }
 
 // refusedFlows counts the flows in parcels that the cluster has refused, and those that they report lost.
@@ -175,7 +228,7 @@ func (b *backlog) refusedFlows() (flows uint64) {
 
 // all returns the parcels in the order that they were added.
 func (b *backlog) all() []*parcel {
-	all := slices.Concat(b.kept, b.flying)
+	all := slices.Concat(b.kept, b.flying, b.held)
 	for _, q := range b.waiting {
 		all = slices.AppendSeq(all, q.All)
 	}

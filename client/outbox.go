@@ -73,7 +73,7 @@ func (o *outbox) push(batches [][]byte, taken loss, complete int64) {
 		o.add(p)
 	}
 	o.lost.reported(taken)
-	o.complete = complete
+	o.completeBefore(complete)
 	o.dispatchLocked()
 }
 

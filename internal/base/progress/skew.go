@@ -3,6 +3,7 @@ package progress
 import (
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -48,6 +49,38 @@ type Doubt struct {
 	Least, Most     time.Duration
 	FirstAt, LastAt time.Duration
 	Records         Span
+	// Steady and Even are the least delayed requests that agree that closely. Where they are most
+	// of all, the others were only delayed on top of what the clock is slow by.
+	Steady, Even floor
+}
+
+// UnmarshalCBOR also reads the doubts of earlier releases, which end at Records.
+func (d *Doubt) UnmarshalCBOR(data []byte) error {
+	type fields Doubt
+	return codec.DecodeGrown(data, (*fields)(d))
+}
+
+// A floor is some requests whose offsets agree, and are the greatest of a doubt's.
+type floor struct {
+	_               struct{} `cbor:",toarray"`
+	Requests        int
+	Least, Most     time.Duration
+	FirstAt, LastAt time.Duration
+}
+
+func (f *floor) add(offset, now, within time.Duration) {
+	if f.Requests == 0 || offset-f.Least > within {
+		*f = floor{Least: offset, Most: offset, FirstAt: now}
+	}
+	if f.Most-offset <= within {
+		f.Requests, f.LastAt = f.Requests+1, now
+		f.Least, f.Most = min(f.Least, offset), max(f.Most, offset)
+	}
+}
+
+// mostOf reports whether the floor has three in four of a doubt's requests.
+func (f *floor) mostOf(d *Doubt) bool {
+	return f.Requests >= steadyRequests && 4*f.Requests >= 3*d.Requests
 }
 
 // A Reading is one request's evidence.
@@ -57,6 +90,8 @@ type Reading struct {
 	Records Span
 	// A Repeat may have been on its way for any time, so it can only clear a doubt.
 	Repeat bool
+	// Replayed says that a release up to 0.4.0 stored the request. Those kept no floors.
+	Replayed bool
 }
 
 // Read learns from a request that came at the uptime now, and returns the times to mark.
@@ -80,6 +115,10 @@ func (k *Skew) Read(r Reading, now, tolerance time.Duration) Span {
 	d.Requests++
 	d.Least, d.Most = min(d.Least, r.Offset), max(d.Most, r.Offset)
 	d.LastAt, d.Records = now, d.Records.Hull(r.Records)
+	if !r.Replayed {
+		d.Steady.add(r.Offset, now, steadyWithin)
+		d.Even.add(r.Offset, now, -d.Most/evenWithin)
+	}
 	if d.steady(tolerance) || d.LastAt-d.FirstAt >= unevenFor {
 		return k.convict()
 	}
@@ -109,8 +148,11 @@ func (k *Skew) convict() Span {
 }
 
 func (d *Doubt) steady(tolerance time.Duration) bool {
-	return d.Requests >= steadyRequests && d.LastAt-d.FirstAt >= steadyFor &&
-		d.Most-d.Least <= steadyWithin && -d.Most > tolerance+tolerance/2
+	all := d.Requests >= steadyRequests && d.LastAt-d.FirstAt >= steadyFor && d.Most-d.Least <= steadyWithin
+	most := d.Steady.mostOf(d) && d.Steady.LastAt-d.Steady.FirstAt >= steadyFor
+	return (all || most) && -d.Most > tolerance+tolerance/2
 }
 
-func (d *Doubt) even() bool { return d.Most-d.Least <= -d.Most/evenWithin || -d.Most > longestDelay }
+func (d *Doubt) even() bool {
+	return d.Most-d.Least <= -d.Most/evenWithin || d.Even.mostOf(d) || -d.Most > longestDelay
+}

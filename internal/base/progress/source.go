@@ -157,8 +157,11 @@ func (s *Source) Stopped() bool { return s.State == api.SourceEnded || s.State =
 // Shift moves the source to a log whose uptime is greater by d.
 func (s *Source) Shift(d time.Duration) {
 	s.AdvancedAt += d
-	s.Skew.Doubt.FirstAt += d
-	s.Skew.Doubt.LastAt += d
+	doubt := &s.Skew.Doubt
+	doubt.FirstAt, doubt.LastAt = doubt.FirstAt+d, doubt.LastAt+d
+	if f := &doubt.Steady; f.Requests > 0 {
+		f.FirstAt, f.LastAt = f.FirstAt+d, f.LastAt+d
+	}
 }
 
 // Describe returns the source as users see it at the uptime now.

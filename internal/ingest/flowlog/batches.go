@@ -110,7 +110,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 	} else {
 		wasBroken := r.broken()
 		if wasBroken { // Later batches may have overtaken this one.
-			reached = earliest(reached, r.unbroken().Latest)
+			reached = earliest(reached, s.reachedBefore(r, b))
 		}
 		if f = src.take(r, b, sum, s.Closed, s.doubtful(src, b, clock), s.Uptime); f.verdict == conflict {
 			return f
@@ -131,6 +131,19 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 		s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: before.RetireAt, To: s.Closed}))
 	}
 	return f
+}
+
+// reachedBefore returns how far a run with missing seqs is known to have got before a batch, or 0.
+func (s *state) reachedBefore(r *run, b *wire.Batch) hop.Time {
+	if s.replaying() {
+		return r.unbroken().Latest
+	}
+	for i := r.Stored.search(b.Seq) - 1; i >= 0; i-- {
+		if r.Stored[i].Latest != 0 {
+			return r.Stored[i].Latest
+		}
+	}
+	return hop.Time(b.WatchingSince)
 }
 
 // newest returns the latest time that a request speaks of, or clock if it has none.
@@ -184,7 +197,7 @@ func records(b *wire.Batch) progress.Span {
 
 func (s *state) readClock(src *source, b *wire.Batch, f fate) {
 	if b.Clock < 0 {
-		reading := progress.Reading{Offset: time.Duration(b.Clock - zeroOffset), Records: records(b), Repeat: !f.isNew()}
+		reading := progress.Reading{Offset: time.Duration(b.Clock - zeroOffset), Records: records(b), Repeat: !f.isNew(), Replayed: s.replaying()}
 		s.note(control.NewNotice(control.ClockSkew, src.Name, src.Skew.Read(reading, s.Uptime, s.Settings.ClockTolerance)))
 	}
 }

@@ -102,3 +102,21 @@ func TestAReplayFromASlowClockIsMarkedAsItsWindowsClose(t *testing.T) {
 	c.closeTo(20, 20)
 	c.wantSkew("0-10")
 }
+
+func TestAFewDelayedRequestsDoNotHideASlowClock(t *testing.T) {
+	for name, c := range map[string]struct {
+		ahead []int
+		want  string
+	}{
+		"the first":           {slices.Concat([]int{-3500}, slices.Repeat([]int{-3000}, 12), []int{-3}), "1000-1020"},
+		"one in five":         {slices.Concat(slices.Repeat([]int{-3000, -3400, -3010, -3020, -3000}, 3), []int{-3}), "1000-1020"},
+		"near the tolerance":  {slices.Concat([]int{-1200, -1900}, slices.Repeat([]int{-1200}, 40), []int{-3}), "1000-1050"},
+		"a queue that pauses": {[]int{-3, -1300, -2200, -3000, -3010, -3020, -3000, -1700, -3}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := newIncident(t, 0)
+			log.probe(false, c.ahead...)
+			log.wantSkew(c.want)
+		})
+	}
+}

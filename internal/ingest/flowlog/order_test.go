@@ -119,3 +119,10 @@ func TestEarlierReleasesEntriesEndASourceAsTheyDid(t *testing.T) {
 		t.Errorf("the source is %s", s.Sources[0].State)
 	}
 }
+
+func TestAReportOfMissedFlowsReachesBackOnlyToTheBatchBeforeIt(t *testing.T) {
+	c := newIncident(t, 0)
+	c.play(request{run: "r", seq: 1, flows: []int{5}}, request{run: "r", seq: 3, flows: []int{225}})
+	c.send(wire.Header{Source: "a", Run: "r", Seq: 4, Blind: "no rule"}, saved, 235)
+	c.wantNotices("probe_blind a 220-240 no rule")
+}

@@ -214,6 +214,7 @@ func (c *core) noteTooLate(source string, o lease.Outcome) {
 }
 
 func (c *core) readClock(s *leaseSource, r progress.Reading) {
+	r.Replayed = c.replaying()
 	c.note(NewNotice(ClockSkew, s.Name, s.Skew.Read(r, c.Uptime, c.Settings.ClockTolerance)))
 }
 
