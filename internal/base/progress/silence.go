@@ -62,6 +62,15 @@ func (s *Source) ShareFault(now time.Duration, p Patience) {
 	}
 }
 
+// ShareAbsence is for while a node is away, and may be refusing the sources that can reach no other.
+// One that was advancing as a node parted, and has not since, is awaited until Silence after
+// its return, or for MassSilence.
+func (s *Source) ShareAbsence(now time.Duration, p Patience, parted bool) {
+	if idle := now - s.AdvancedAt; idle < s.Grace || parted && s.Liveness(now, p) == Advancing {
+		s.Grace = max(s.Grace, idle+p.Silence)
+	}
+}
+
 // PassOver records that the windows of closing have closed without the source, and returns
 // those that need a notice. After MassSilence of such windows the source is taken to be
 // gone, and is retired: a notice that never ended would be on every live answer.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/wait"
@@ -42,6 +43,8 @@ type link struct {
 	// Guarded by tcp.mu.
 	queue    queue
 	refusing bool
+	// unanswered says that the last dial was neither taken nor refused.
+	unanswered bool
 
 	// Owned by the goroutine.
 	sending queue
@@ -134,10 +137,22 @@ func (l *link) await(ctx context.Context, idle *time.Timer) error {
 	return errIdle
 }
 
+// Unreachable reports whether a peer's machine neither takes connections nor refuses them. It may
+// then be running beyond a partition, which a node that is only stopped or paused is not.
+func (t *TCP) Unreachable(peer string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.links[route{peer, Control}]
+	return l != nil && l.unanswered
+}
+
 // connect dials the peer and sends frames until that fails.
 func (l *link) connect(idle *time.Timer) error {
 	t := l.tcp
 	raw, err := (&net.Dialer{Timeout: greetingTimeout}).DialContext(t.ctx, "tcp", l.to)
+	t.mu.Lock()
+	l.unanswered = err != nil && !errors.Is(err, syscall.ECONNREFUSED)
+	t.mu.Unlock()
 	if err != nil {
 		return err
 	}

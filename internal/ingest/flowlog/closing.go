@@ -23,6 +23,9 @@ func (s *state) follow(c *countCommand) {
 		if !c.SkipSilent && !s.replaying() {
 			src.ShareFault(s.Uptime, s.patience())
 		}
+		if c.Absent {
+			src.ShareAbsence(s.Uptime, s.patience(), c.Parted)
+		}
 		s.passOverMissing(src)
 		// Closing pauses after an outage, and inference need not. Once the lease sources have
 		// ended, settling follows it, and that is what frees a full disk.

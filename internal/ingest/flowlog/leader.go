@@ -63,6 +63,11 @@ type leader struct {
 	refused, refusing *api.Error
 	waiting           Waiting
 	whyWaiting        *api.Error
+	// silent is how many nodes were, at the last count. ReplacedAt is when the log was first seen
+	// to replace another cluster's.
+	silent     int
+	partition  partition
+	replacedAt time.Duration
 }
 
 func newLeader(m *Machine) *leader {
@@ -198,6 +203,8 @@ func (l *leader) count(view *control.View) {
 		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
 		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore,
 	}
+	silent := l.m.cfg.Cluster.Absence().Silent
+	c.Absent, c.Parted = silent > 0, silent > l.silent
 	if l.waiting.any() {
 		c.Waiting = new(l.waiting.Slots)
 	}
@@ -206,6 +213,9 @@ func (l *leader) count(view *control.View) {
 	l.down, l.refusing, l.refused = false, l.refused, nil
 	l.m.group.Propose(command{Count: c}.encode(), func(_ []byte, err error) {
 		l.counting, l.down = false, l.down || err != nil
+		if err == nil {
+			l.silent = silent
+		}
 	})
 }
 
@@ -243,6 +253,7 @@ func (l *leader) report() {
 	r.Flows, r.LateFlows = s.Flows, s.LateFlows
 	if view, _ := l.m.cfg.Cluster.View(); view != nil {
 		r.Seen = view.Position
+		l.holdForUnheard(r, view)
 	}
 	r.CorrectionLag, r.CorrectionBacklog = l.corrections.lag(), l.corrections.backlog.Load()
 	if refused := cmp.Or(l.refused, l.refusing); refused != nil {

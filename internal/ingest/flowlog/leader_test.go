@@ -32,6 +32,8 @@ type takeover struct {
 	// applied is the shard's last step, and released the greatest OldestPosition reported.
 	applied  uint64
 	released lease.Position
+	absence  Absence
+	report   control.Report
 }
 
 func takeOver(t *testing.T) *takeover {
@@ -86,7 +88,7 @@ func (c *takeover) ReadEntry(index uint64, _ []byte) ([]byte, error) {
 }
 
 func (c *takeover) View() (*control.View, join.Leases) {
-	return &control.View{Position: 30, FixedBefore: at(10), Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}, c
+	return &control.View{Settings: control.Settings{}.WithDefaults(), Position: 30, FixedBefore: at(10), Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}, c
 }
 
 func (c *takeover) SubmitToShard(_ int, data []byte, done func([]byte, error)) {
@@ -98,9 +100,10 @@ func (c *takeover) SubmitToShard(_ int, data []byte, done func([]byte, error)) {
 
 func (c *takeover) Clock() (hop.Time, bool)                         { return at(20), true }
 func (c *takeover) Pressure() error                                 { return nil }
+func (c *takeover) Absence() Absence                                { return c.absence }
 func (c *takeover) SubmitToLog(uint16, []byte, func([]byte, error)) {}
 func (c *takeover) Report(r control.Report, _ control.Load) {
-	c.released = max(c.released, r.OldestPosition)
+	c.released, c.report = max(c.released, r.OldestPosition), r
 }
 func (c *takeover) Network(string) address.Network   { return address.Shared }
 func (c *takeover) Horizon() hop.Time                { return 0 }

@@ -34,6 +34,7 @@ type Cluster interface {
 	Clock() (hop.Time, bool)
 	// Pressure says why the node wants no more flows, or is nil.
 	Pressure() error
+	Absence() Absence
 
 	SubmitToShard(shard int, step []byte, done func([]byte, error))
 	SubmitToLog(log uint16, entry []byte, done func([]byte, error))

@@ -1,0 +1,96 @@
+package flowlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/wire"
+)
+
+func (c *incident) part() {
+	c.view.SkipSilent, c.view.Absent, c.view.Parted = true, true, true
+	c.pass(1, false)
+	c.view.Parted = false
+}
+
+func TestAProbeThatStoppedAsANodeWentIsAwaitedUntilThatIsBack(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(stating(batch("a", 1), 1000), saved)
+	c.part()
+	c.live(1000)
+	c.view.Absent = false
+	c.live(200)
+	c.closeTo(2000, 1000)
+	c.live(100)
+	c.closeTo(2200, 2200)
+}
+
+func TestANodeThatStaysAwayHoldsAProbeForAnHourAndNoneThatStopsLater(t *testing.T) {
+	for later, want := range map[bool]int{false: 3600, true: 400} {
+		c := newIncident(t, 0)
+		c.send(stating(batch("a", 1), 999), saved)
+		if c.part(); later {
+			c.pass(1, false)
+			c.send(stating(batch("a", 2), 1000), saved)
+		}
+		if c.live(want - 200); c.Closed > at(1000) {
+			t.Fatalf("closed before %v", c.Closed.UTC())
+		}
+		if c.live(200); c.Closed <= at(1000) {
+			t.Errorf("it is still awaited after %d s", want)
+		}
+	}
+}
+
+func TestWindowsStayOpenForProbesThatStartBeyondAPartition(t *testing.T) {
+	c := takeOver(t)
+	c.commit(command{Count: &countCommand{At: mark{Position: 30, Fixed: at(10)}, Settings: newState(0, 1).Settings}}.encode())
+	c.store(wire.Header{Source: "a", Last: true})
+	for _, step := range []struct {
+		absence Absence
+		lasts   time.Duration
+		want    hop.Time
+	}{
+		{Absence{Silent: 1}, time.Minute, hop.Forever},
+		{Absence{Silent: 1, CutOff: true}, 4 * time.Minute, at(5)},
+		{Absence{}, 20 * time.Second, at(5)},
+		{Absence{}, 20 * time.Second, hop.Forever},
+		{Absence{Silent: 1, CutOff: true}, 6 * time.Minute, hop.Forever},
+	} {
+		c.absence = step.absence
+		if c.world.Run(step.lasts); c.report.HoldLive != step.want {
+			t.Fatalf("after %+v, the log holds at %d", step, c.report.HoldLive)
+		}
+	}
+}
+
+func (c *takeover) store(h wire.Header) {
+	entry := withBatch(make([]byte, batchesAt), new(wire.Encoder).Append(nil, h, nil))
+	stampBatches(entry, at(20))
+	c.commit(entry)
+}
+
+func TestANewClusterPausesForTheFleetOfOneThatItReplaces(t *testing.T) {
+	for name, run := range map[string]struct {
+		seq    uint64
+		since  int
+		pauses bool
+	}{
+		"a busy probe":         {seq: 70, since: -100, pauses: true},
+		"a quiet probe":        {seq: 0, since: -100, pauses: true},
+		"a replay":             {seq: 1, since: -100},
+		"an overtaken starter": {seq: 2, since: 15},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := takeOver(t)
+			c.store(wire.Header{Source: "b", Run: "r", Seq: run.seq, WatchingSince: int64(at(run.since)), Clock: ClockOffset(1, 1)})
+			if c.world.Run(290 * time.Second); c.report.Paused != run.pauses {
+				t.Errorf("paused: %v", c.report.Paused)
+			}
+			if c.world.Run(20 * time.Second); c.report.Paused {
+				t.Error("the pause does not end")
+			}
+		})
+	}
+}

@@ -1,0 +1,15 @@
+# backup-13: at a new cluster, the first probes to arrive closed the windows of the others' spools
+
+**Found by** a tester, as backup-13.
+
+**Showed.** 12 probes lost their cluster for 50 s, and an empty one replaced it. Two reached it 10 s after the rest, and their spooled flows were late.
+
+**Cause.** Only a restored cluster began with a pause.
+
+**Fix.** Until a cluster has closed a window, a log reports a pause of `outage-pause` if it has an active run that began over `close-delay` before the log did, has a right clock, and lacks its `seq` 1. The runbook says how to hold the windows for longer.
+
+**Rejected.** A pause for any run whose first `seq` to arrive is over 1. Batches come in any order, so every replay could have set it off.
+
+**Cost.** Such a cluster's first window is final after 5 minutes. If the first probes to arrive show no sign of an earlier cluster, as when they were all restarted with empty spools, there is no pause, and only the runbook's step helps.
+
+**Test.** `TestANewClusterPausesForTheFleetOfOneThatItReplaces` in `internal/ingest/flowlog`.

@@ -1,0 +1,15 @@
+# history-3: a probe that was refused on the minority side of a partition lost its backlog
+
+**Found by** a tester, as history-3.
+
+**Showed.** A partition of 315 s put one node and one probe on one side. The probe got 429 throughout, was passed over, and 2,753 of its 3,329 flows were late. For a probe that started during the partition, 55 s were enough.
+
+**Cause.** Outages are kept by each flow log. The logs were healthy on the majority side, and never heard of the refusals.
+
+**Fix.** A count says when a node has gone, and while any is silent. Sources that have not advanced since it went keep a `Grace` until `silence` after its return, within `mass-silence`. An unknown probe can only be waited for blindly. So while a silent node's machine answers no dial, leaders report a hold from just before that, for up to `outage-pause`, and `close-delay` after its return.
+
+**Rejected.** Holding for every silent node. A killed or paused node refuses nobody, and each would have cost 5 minutes of finality.
+
+**Cost.** The loss of a node's machine stops finality for up to 5 minutes. A probe that dies for good with a node, as one on the same machine does, holds it for an hour or until it is retired. A probe that starts beyond a partition is still late if that lasts over `outage-pause`, or if a proxy between the nodes answers their dials.
+
+**Test.** `TestAProbeThatStoppedAsANodeWentIsAwaitedUntilThatIsBack` and `TestWindowsStayOpenForProbesThatStartBeyondAPartition` in `internal/ingest/flowlog`, and `TestOnlyAPeerThatNeitherTakesNorRefusesConnectionsIsUnreachable` in `internal/cluster/mesh`.
