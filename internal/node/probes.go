@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ const (
 	// Further probes are refused, and try again.
 	maxUnstoredBytes = 1 << 20
 	descriptionBytes = 128
+	// The descriptions may weigh one part in probesShare of a node's memory. The usual budget is that of 4 GiB.
+	probesShare       = 12
+	usualProbesBudget = 256 << 20
 )
 
 // probes is what a node knows of the probes' machines.
@@ -32,6 +36,8 @@ type probes struct {
 	gathered atomic.Pointer[gathered]
 	// The rest is the lane's own. Count is how many were last gathered.
 	count int
+	// room is the weight of descriptions that this node may add before it next gathers.
+	room int64
 	// unstored has a log for as long as an entry is on its way there.
 	unstored map[replica.GroupID]*descriptions
 }
@@ -82,7 +88,30 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 		return
 	}
 	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine), Missed: missed}
-	n.probes.lane.Do(func() { n.describe(d, finish) })
+	stored := known.Machine(q.Source)
+	n.probes.lane.Do(func() { n.describeIfRoom(d, stored, finish) })
+}
+
+var errManyRanges = api.Errorf(api.CodeOverloaded, "the probes' machines have as many ranges as this node has memory for")
+
+// describeIfRoom stores a description unless it outweighs the stored one by more than there is
+// room for. Calls that were missed are noted either way.
+func (n *Node) describeIfRoom(d flowlog.Description, stored wire.Machine, done func(*api.Error)) {
+	switch more := max(0, probed.Weight(d.Source, d.Machine)-probed.Weight(d.Source, stored)); {
+	case more <= n.probes.room:
+		n.probes.room -= more
+		n.describe(d, done)
+	case d.Missed.Empty():
+		done(errManyRanges)
+	default:
+		d.Machine = stored
+		n.describe(d, func(refusal *api.Error) { done(cmp.Or(refusal, errManyRanges)) })
+	}
+}
+
+// probesBudget bounds the weight of all probes' descriptions. A node holds them several times over.
+func (n *Node) probesBudget() int64 {
+	return cmp.Or(n.env.Memory().Limit/probesShare, usualProbesBudget)
 }
 
 // Forwards answers from memory a query that has passed its Check.
@@ -142,7 +171,13 @@ func (n *Node) gatherProbes() {
 				n.probes.lane.After(gatherRetry, n.gatherProbes)
 				return
 			}
-			n.probes.count = len(all)
+			// Every node may fill what is left at once, so each takes only its share.
+			budget := n.probesBudget()
+			all, weight := probed.Lightest(all, 2*budget)
+			if weight > 2*budget {
+				n.env.Log().Warn("the probes' machines have too many ranges for this node's memory, so it leaves out the largest", "kept", len(all))
+			}
+			n.probes.count, n.probes.room = len(all), max(0, budget-weight)/int64(len(byLog))
 			clock, _ := cluster{n}.Clock()
 			every := probed.Every(running(all), time.Duration(clock-view.FinalBefore))
 			n.probes.gathered.Store(&gathered{probed.NewTable(all, clock.Add(-every-probed.Slack)), probed.NewForwards(all), asked, every})

@@ -8,6 +8,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/cluster/store"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
@@ -170,5 +171,13 @@ func (n *Node) leaseEntry(req *api.LeaseRequest) ([]byte, *api.Error) {
 	if !req.Clock.IsZero() && n.heldUp(hop.At(req.Clock), clock, m.View().Settings.ClockTolerance) {
 		req.Clock = time.Time{}
 	}
-	return m.EncodeLeases(req, clock)
+	return fitting(m.EncodeLeases(req, clock))
+}
+
+// fitting refuses for good an entry that no log takes. Archived copies can make one of a smaller request.
+func fitting(entry []byte, refusal *api.Error) ([]byte, *api.Error) {
+	if len(entry) > store.MaxEntryBytes {
+		return nil, api.Errorf(api.CodeTooLarge, "with the copies that other sources sent, these events take over %d bytes; split the request", store.MaxEntryBytes)
+	}
+	return entry, refusal
 }

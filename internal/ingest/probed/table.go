@@ -92,6 +92,9 @@ func (n *network) hasAll(block uint16, lows []byte, since hop.Time) bool {
 // Has reports whether the table has this description of a source's machine.
 func (t *Table) Has(source string, m wire.Machine) bool { return bytes.Equal(t.machines[source], m) }
 
+// Machine returns the description that the table has of a source's machine, or nil.
+func (t *Table) Machine(source string) wire.Machine { return t.machines[source] }
+
 // Answer lists the exceptions among a query's addresses, which scope places.
 func (t *Table) Answer(q *wire.ProbedQuery, scope api.Scope) api.ProbedAnswer {
 	since, networks := hop.Time(q.Since), t.recent

@@ -49,6 +49,10 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 	t.name(&named)
 	before := len(t.store.events)
 	out, ports := Outcome{Oldest: hop.Forever}, map[port]hop.Time{}
+	var (
+		walk pass
+		said []statement
+	)
 	t.mu.Lock()
 	t.store = room
 	for i := range b.Events {
@@ -57,16 +61,17 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 		verdict := e.Time
 		switch e.Kind {
 		case acquire, release:
-			verdict = t.addLease(&b, e, at, max(e.Time, fixedBefore), &out)
+			verdict = t.addLease(&walk, &b, e, at, max(e.Time, fixedBefore), &out)
 		case route:
 			verdict = t.addRoute(e, max(e.Time, fixedBefore), ports, &out)
 		case unready, ready:
-			t.addReadiness(&b, e)
+			said = append(said, t.statement(&b, e))
 		}
 		if verdict > e.Time {
 			out.TooLate = append(out.TooLate, Verdict{Index: i, From: verdict})
 		}
 	}
+	t.readiness.add(said)
 	t.mu.Unlock()
 	for p, from := range ports {
 		t.mu.Lock()
@@ -90,6 +95,7 @@ func (t *Table) pause(step int) {
 func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 	events, textBytes := 0, 0
 	var copies []record
+	var walk pass
 	for i := range b.Events {
 		e := &b.Events[i]
 		// A lease that still runs, or a service that is still unready, may be of any age.
@@ -99,7 +105,7 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 			r := t.record(b, e)
 			copies = copies[:0]
 			if e.Time < max(t.horizon, t.expired) { // Being a repeat saves a later one from no refusal.
-				copies = t.store.appendCopies(copies, &r)
+				copies = walk.appendCopies(copies, &t.store, &r)
 			}
 			_, repeat = repeated(&r, copies)
 			mayBeOld = len(copies) > 0
@@ -145,7 +151,7 @@ func (t *Table) outOfNames(i int) *api.Error {
 }
 
 // addLease adds an acquire or a release, unless it is a repeat, and returns its verdict.
-func (t *Table) addLease(b *Batch, e *Event, at Position, from hop.Time, out *Outcome) hop.Time {
+func (t *Table) addLease(walk *pass, b *Batch, e *Event, at Position, from hop.Time, out *Outcome) hop.Time {
 	if e.Kind == acquire {
 		t.sources.intern(b.Source)
 	}
@@ -153,7 +159,7 @@ func (t *Table) addLease(b *Batch, e *Event, at Position, from hop.Time, out *Ou
 		t.networks.intern(b.Network)
 	}
 	r := t.record(b, e)
-	copies := t.store.appendCopies(make([]record, 0, 2), &r)
+	copies := walk.appendCopies(make([]record, 0, 2), &t.store, &r)
 	if verdict, repeat := repeated(&r, copies); repeat {
 		return verdict
 	}
@@ -165,19 +171,19 @@ func (t *Table) addLease(b *Batch, e *Event, at Position, from hop.Time, out *Ou
 	copies, _ = parseRecords(copies, e.Copies) // Check has read them.
 	if len(copies) == 0 {
 		t.noteFirstCopy(&r, out)
-	} else if verdict, ok := t.inheritedVerdict(&r, copies); ok && verdict < from {
+	} else if verdict, ok := t.inheritedVerdict(walk, &r, copies); ok && verdict < from {
 		r.flags, r.verdict = r.flags|harmless, verdict
 	}
 	if !r.is(harmless) {
 		out.add(r.time)
 	}
-	t.store.add(&r, at)
+	walk.add(&t.store, &r, at)
 	for i := inMemory; i < len(copies) && !r.is(ended); i++ {
 		old := &copies[i]
 		same := func(c record) bool { return c.source == old.source && c.flags&copyFlags == old.flags&copyFlags }
 		if !slices.ContainsFunc(copies[:i], same) {
-			old.flags, old.from = old.flags&copyFlags|recalled, from
-			t.store.add(old, at)
+			old.flags, old.from, old.workload = old.flags&copyFlags|recalled, from, r.workload
+			walk.add(&t.store, old, at)
 		}
 	}
 	return r.verdict
@@ -211,7 +217,7 @@ func (t *Table) noteFirstCopy(r *record, out *Outcome) {
 // A copy adds a source, and perhaps a promise. Either changes the acquire's own lease only
 // if that is until released and has a later acquire or a retirement. The source also ends
 // its earlier leases, which matters only if one of those is until released.
-func (t *Table) inheritedVerdict(r *record, copies []record) (verdict hop.Time, ok bool) {
+func (t *Table) inheritedVerdict(walk *pass, r *record, copies []record) (verdict hop.Time, ok bool) {
 	verdict, all := hop.Forever, r.flags
 	for i := range copies {
 		c := &copies[i]
@@ -230,15 +236,8 @@ func (t *Table) inheritedVerdict(r *record, copies []record) (verdict hop.Time, 
 	if h := t.store.histories[r.addr]; !isPromised && h != nil && !h.promises {
 		return verdict, true
 	}
-	earlierPromise, earlierOwn := false, false
-	for i := t.store.last(r.addr); i != 0; i = t.store.event(i).previous {
-		other := t.store.event(i)
-		if !other.is(isRelease) && other.time < r.time {
-			earlierPromise, earlierOwn = earlierPromise || other.is(promised), earlierOwn || other.source == r.source
-		}
-		if earlierPromise && earlierOwn || isPromised && !other.is(isRelease) && other.time > r.time {
-			return 0, false
-		}
+	if a := walk.acquiresAt(&t.store, r); max(a.firstPromise, a.firstOwn) < r.time || isPromised && a.latest > r.time {
+		return 0, false
 	}
 	return verdict, true
 }
@@ -257,9 +256,9 @@ func (t *Table) derive(first int) {
 		}
 	}
 	for a, from := range touched {
-		if h := t.store.histories[a]; h != nil {
+		if _, started := t.store.histories[a]; started {
 			t.mu.Lock()
-			h.repair(&t.store)
+			t.store.mendHistory(a)
 			t.mu.Unlock()
 		}
 		t.findConflicts(a, from)

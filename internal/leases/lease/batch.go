@@ -57,7 +57,7 @@ type Event struct {
 	// Archived says that this repeats an archived copy, whose verdict was From.
 	Archived bool     `cbor:"14,keyasint,omitempty"`
 	From     hop.Time `cbor:"15,keyasint,omitempty"`
-	// Otherwise Copies has the acquire's archived copies, packed, and Superseded and
+	// Otherwise Copies has the acquire's archived copies, packed without their workload. Superseded and
 	// Ended are the marks that the archive earns it.
 	Copies     []byte `cbor:"16,keyasint,omitempty"`
 	Superseded bool   `cbor:"17,keyasint,omitempty"`

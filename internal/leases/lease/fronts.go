@@ -13,7 +13,7 @@ import (
 func (t *Table) Fronts(backend hop.ServiceID, from, to hop.Time) (fronts []Route) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	for _, p := range t.routes.byBackend[backend] {
+	for p := range t.routes.byBackend[backend] {
 		events := t.routes.ports[p].events
 		if _, middlebox := t.middleboxes[events[0].Event.Route.Service]; middlebox {
 			continue

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -14,6 +15,8 @@ const (
 	// checkpointSpacing is the fewest events between checkpoints. Where the events allow,
 	// there are under twice as many, so a short read resolves at most usualEvents.
 	checkpointSpacing = 4
+	// A history is given up, to be made again, once early events have shifted it maxShifts times over.
+	maxShifts = 256
 )
 
 // A history indexes the events of a busy address by time, so that reading a stretch
@@ -26,6 +29,8 @@ type history struct {
 	checkpoints []checkpoint
 	// No checkpoint before firstStale is stale.
 	firstStale int
+	// shifted counts the refs that inserts have moved since the last repair.
+	shifted int
 	senders
 }
 
@@ -59,9 +64,17 @@ func (s *store) startHistory(newest ref) {
 
 // completeHistories adds every checkpoint that is due, to a store that has no readers yet.
 func (s *store) completeHistories() {
-	for _, h := range s.histories {
-		h.repair(s)
+	for a := range s.histories {
+		s.mendHistory(a)
 	}
+}
+
+// mendHistory brings an address's history up to date with the events that were added.
+func (s *store) mendHistory(a address.Address) {
+	if s.histories[a] == nil {
+		s.startHistory(s.last(a))
+	}
+	s.histories[a].repair(s)
 }
 
 // insert adds an event. The checkpoints stay right for earlier positions, and are right
@@ -69,8 +82,8 @@ func (s *store) completeHistories() {
 func (h *history) insert(s *store, i ref) {
 	e := s.event(i)
 	h.note(&e.fact)
-	h.refs = slices.Insert(h.refs, h.after(s, e.from), i)
-	next := h.checkpointAfter(e.time)
+	at, next := h.after(s, e.from), h.checkpointAfter(e.time)
+	h.refs, h.shifted = slices.Insert(h.refs, at, i), h.shifted+len(h.refs)-at
 	h.checkpoints = slices.Delete(h.checkpoints, next, h.checkpointAfter(e.from))
 	for k := next; k < len(h.checkpoints); k++ {
 		h.checkpoints[k].index++
@@ -115,7 +128,7 @@ func (h *history) repair(s *store) {
 		}
 	}
 	h.checkpoints = append(h.checkpoints, h.divide(s, h.checkpoints[len(h.checkpoints)-1], len(h.refs))...)
-	h.firstStale = len(h.checkpoints)
+	h.firstStale, h.shifted = len(h.checkpoints), 0
 }
 
 // divide returns the checkpoints that are due after last, among the refs before index end.

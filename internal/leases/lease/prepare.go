@@ -18,12 +18,16 @@ func (t *Table) PrepareRequest(req *api.LeaseRequest) (Batch, error) {
 		for i := range req.Events {
 			b.Events[i] = newEvent(&req.Events[i], scope)
 		}
+		firsts := foldRepeats(b.Events)
 		t.mu.RLock()
 		b.Cuts = t.cuts
 		segments := t.segments
 		t.mu.RUnlock()
-		err := t.consultArchive(t.questions(&b), segments)
+		err := t.consultArchive(t.questions(&b, firsts), segments)
 		if t.isCurrent(segments) {
+			for i, first := range firsts { // Once the first is in memory, a repeat needs no more.
+				b.Events[i].Archived, b.Events[i].From = b.Events[first].Archived, b.Events[first].From
+			}
 			return b, err
 		}
 	}
@@ -40,14 +44,14 @@ type question struct {
 	succeeded map[sourceID]bool
 }
 
-// questions returns the batch's, sorted.
-func (t *Table) questions(b *Batch) []*question {
+// questions returns those of the batch's first copies, sorted.
+func (t *Table) questions(b *Batch, firsts []int) []*question {
 	var questions []*question
 	var copies []record
-	for chunk := range slices.Chunk(b.Events, lockedEvents) {
+	for start := 0; start < len(firsts); start += lockedEvents {
 		t.mu.RLock()
-		for i := range chunk {
-			if e := &chunk[i]; e.isLease() && e.Time < t.horizon {
+		for i := start; i < min(start+lockedEvents, len(firsts)); i++ {
+			if e := &b.Events[i]; firsts[i] == i && e.isLease() && e.Time < t.horizon {
 				r := t.record(b, e)
 				copies = t.store.appendCopies(copies[:0], &r)
 				_, repeat := repeated(&r, copies)
@@ -122,8 +126,11 @@ func (q *question) conclude() {
 		return
 	}
 	q.event.Superseded, q.event.Ended = q.marks&superseded != 0, q.marks&ended != 0
+	listed := map[copyKind]bool{}
 	for _, c := range q.copies {
-		q.event.Copies = c.append(q.event.Copies)
+		if c.workload = nil; !listed[c.kind()] {
+			listed[c.kind()], q.event.Copies = true, c.append(q.event.Copies)
+		}
 		q.event.Ended = q.event.Ended || q.succeeded[c.source]
 	}
 }

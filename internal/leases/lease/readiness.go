@@ -43,25 +43,43 @@ type readinessTable struct {
 
 func newReadinessTable(statements []statement) *readinessTable {
 	t := &readinessTable{byService: map[hop.ServiceID][]statement{}}
-	for _, s := range statements {
-		t.add(s)
-	}
+	t.add(slices.Clone(statements))
 	return t
 }
 
-func (t *readinessTable) add(s statement) {
-	list := t.byService[s.Service]
-	if i, repeat := slices.BinarySearchFunc(list, s, statement.compare); !repeat {
-		t.all, t.byService[s.Service] = append(t.all, s), slices.Insert(list, i, s)
+// add takes over the statements, and keeps those that are new.
+func (t *readinessTable) add(said []statement) {
+	slices.SortFunc(said, func(a, b statement) int { return cmp.Or(cmp.Compare(a.Service, b.Service), a.compare(b)) })
+	said = slices.DeleteFunc(slices.Compact(said), func(s statement) bool {
+		_, repeat := slices.BinarySearchFunc(t.byService[s.Service], s, statement.compare)
+		return repeat
+	})
+	t.all = append(t.all, said...)
+	for len(said) > 0 {
+		service := said[0].Service
+		n := sort.Search(len(said), func(i int) bool { return said[i].Service > service })
+		t.byService[service], said = merged(t.byService[service], said[:n]), said[n:]
 	}
 }
 
-func (t *Table) addReadiness(b *Batch, e *Event) {
+// merged adds sorted statements to a sorted list, and moves each of those at most once.
+func merged(list, more []statement) []statement {
+	end := len(list)
+	list = append(list, more...)
+	for i, s := range slices.Backward(more) {
+		at, _ := slices.BinarySearchFunc(list[:end], s, statement.compare)
+		copy(list[at+i+1:], list[at:end])
+		list[at+i], end = s, at
+	}
+	return list
+}
+
+func (t *Table) statement(b *Batch, e *Event) statement {
 	s := statement{Service: t.services.lookup(e.Service), Source: t.sources.intern(b.Source), Time: e.Time}
 	if e.Kind == ready {
 		s.State = saysReady
 	}
-	t.readiness.add(s)
+	return s
 }
 
 // withdraw ends all that a source has said, at progress or its last statement.
@@ -69,7 +87,7 @@ func (t *readinessTable) withdraw(source sourceID, progress hop.Time) {
 	for _, service := range slices.Sorted(maps.Keys(t.byService)) {
 		said := saidBy(t.byService[service], source, hop.Forever)
 		if n := len(said); n > 0 && said[n-1].State != saysNothing {
-			t.add(statement{Service: service, Source: source, Time: max(progress, said[n-1].Time), State: saysNothing})
+			t.add([]statement{{Service: service, Source: source, Time: max(progress, said[n-1].Time), State: saysNothing}})
 		}
 	}
 }
@@ -92,14 +110,15 @@ func lastRun(said []statement) []statement {
 // without returns the table less the statements that no time from before on needs. Only
 // the start of an unready run is kept past that.
 func (t *readinessTable) without(before hop.Time) *readinessTable {
-	needless := func(s statement) bool {
-		if s.Time >= before {
-			return false
+	kept := map[statement]bool{}
+	for _, rest := range t.byService {
+		for ; len(rest) > 0; rest = rest[len(saidBy(rest, rest[0].Source, hop.Forever)):] {
+			if run := lastRun(saidBy(rest, rest[0].Source, before-1)); len(run) > 0 && run[0].State == saysUnready {
+				kept[run[0]] = true
+			}
 		}
-		run := lastRun(saidBy(t.byService[s.Service], s.Source, before-1))
-		return s != run[0] || s.State != saysUnready
 	}
-	return t.less(needless)
+	return t.less(func(s statement) bool { return s.Time < before && !kept[s] })
 }
 
 // of returns the table with only the statements about the services that are in use.

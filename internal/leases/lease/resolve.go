@@ -81,8 +81,15 @@ func appendClaims(dst []claim, records []record) []claim {
 func appendAcquire(dst []claim, copies []record, next []succession, first int32, releasedAt hop.Time) []claim {
 	// Nothing revives an acquire after end. After plainEnd only a promise keeps it.
 	end, plainEnd := releasedAt, next[0].byAny
-	for i := range copies {
+	var withdrawnAt map[sourceID]hop.Time
+	for i := range slices.Backward(copies) { // They are in the order of their from.
 		c := &copies[i]
+		if c.is(withdrawn) {
+			if withdrawnAt == nil {
+				withdrawnAt = map[sourceID]hop.Time{}
+			}
+			withdrawnAt[c.source] = c.from
+		}
 		end = min(end, max(c.from, next[i].bySource))
 		if c.is(ended) {
 			end = min(end, c.from)
@@ -99,10 +106,8 @@ func appendAcquire(dst []claim, copies []record, next []succession, first int32,
 			continue
 		}
 		until := end
-		for k := range copies {
-			if copies[k].is(withdrawn) && copies[k].source == copies[i].source {
-				until = min(until, copies[k].from)
-			}
+		if at, ok := withdrawnAt[copies[i].source]; ok {
+			until = min(until, at)
 		}
 		if copies[i].from < until {
 			dst = append(dst, claim{copies[i].from, until, first + int32(i), first, true})
@@ -157,7 +162,11 @@ func appendTurns(dst []turn, records []record) []turn {
 	// holding has the indexes of the claims that hold, and place where each is in it.
 	holding, place := make([]int32, 0, usualEvents), make([]int32, 0, usualEvents)
 	place = append(place, make([]int32, len(claims))...)
+	var many *witnesses // Nil until more claims hold at once than is usual.
 	for i, e := range edges {
+		if many != nil {
+			many.set(e.claim, !e.ends)
+		}
 		if e.ends {
 			last := holding[len(holding)-1]
 			holding[place[e.claim]], place[last] = last, place[e.claim]
@@ -168,9 +177,16 @@ func appendTurns(dst []turn, records []record) []turn {
 		if i+1 < len(edges) && edges[i+1].at == e.at {
 			continue
 		}
-		now := turn{at: e.at, owner: ownerAmong(holding, claims, records)}
+		deciding := holding
+		if len(holding) > usualEvents {
+			if many == nil {
+				many = newWitnesses(claims, records, holding)
+			}
+			deciding = many.appendTo(nil)
+		}
+		now := turn{at: e.at, owner: ownerAmong(deciding, claims, records)}
 		if now.owner == twoClaims {
-			now.rivals = rivalsAmong(holding, claims, records)
+			now.rivals = rivalsAmong(deciding, claims, records)
 		}
 		if len(dst) == start || dst[len(dst)-1].owner != now.owner || dst[len(dst)-1].rivals != now.rivals {
 			dst = append(dst, now)
@@ -248,14 +264,17 @@ func stillHolding(records []record, claims []claim) []bool {
 type ending struct {
 	acquired   hop.Time
 	acquiredBy map[sourceID]hop.Time
-	records    []record
+	// released has the releases, in order.
+	released []*record
 }
 
 func newEnding(sorted []record) ending {
-	e := ending{acquiredBy: map[sourceID]hop.Time{}, records: sorted}
+	e := ending{acquiredBy: map[sourceID]hop.Time{}}
 	for i := range sorted {
 		if r := &sorted[i]; !r.is(isRelease) {
 			e.acquired, e.acquiredBy[r.source] = max(e.acquired, r.time), max(e.acquiredBy[r.source], r.time)
+		} else {
+			e.released = append(e.released, r)
 		}
 	}
 	return e
@@ -277,11 +296,6 @@ func (e ending) marks(r *record) (marks flags) {
 
 // releases reports whether the acquire's workload has a release at or after it.
 func (e ending) releases(r *record) bool {
-	end := sort.Search(len(e.records), func(i int) bool { return bytes.Compare(e.records[i].workload, r.workload) > 0 })
-	for i := end - 1; i >= 0 && e.records[i].time >= r.time && bytes.Equal(e.records[i].workload, r.workload); i-- {
-		if e.records[i].is(isRelease) {
-			return true
-		}
-	}
-	return false
+	end := sort.Search(len(e.released), func(i int) bool { return bytes.Compare(e.released[i].workload, r.workload) > 0 })
+	return end > 0 && e.released[end-1].time >= r.time && bytes.Equal(e.released[end-1].workload, r.workload)
 }

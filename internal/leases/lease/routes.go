@@ -55,7 +55,7 @@ type routeTable struct {
 	from    map[routeEvent]hop.Time
 	ports   map[port]*portHistory
 	// byBackend has the ports that any event has routed to each service.
-	byBackend map[hop.ServiceID][]port
+	byBackend map[hop.ServiceID]map[port]bool
 
 	// The cache is replaced, never changed, so a hit takes no lock. A question may ask for
 	// thousands of windows, and each time that it took Table.mu would hold up a backlog of leases.
@@ -65,7 +65,7 @@ type routeTable struct {
 }
 
 type portHistory struct {
-	// events are in the order of their From.
+	// events are in the order of their From, but for those added since the last resolve.
 	events []routeRecord
 	spans  []RouteSpan
 }
@@ -77,7 +77,7 @@ type cachedRoutes struct {
 }
 
 func newRouteTable(records ...routeRecord) *routeTable {
-	t := &routeTable{from: map[routeEvent]hop.Time{}, ports: map[port]*portHistory{}, byBackend: map[hop.ServiceID][]port{}}
+	t := &routeTable{from: map[routeEvent]hop.Time{}, ports: map[port]*portHistory{}, byBackend: map[hop.ServiceID]map[port]bool{}}
 	t.cache.Store(new([]cachedRoutes))
 	for _, r := range records {
 		t.add(r)
@@ -95,11 +95,13 @@ func (t *routeTable) add(r routeRecord) {
 		history = &portHistory{}
 		t.ports[r.Event.port()] = history
 	}
-	if to := r.Event.Route.Backend; to != hop.Unattributed && !slices.Contains(t.byBackend[to], r.Event.port()) {
-		t.byBackend[to] = append(t.byBackend[to], r.Event.port())
+	if to := r.Event.Route.Backend; to != hop.Unattributed {
+		if t.byBackend[to] == nil {
+			t.byBackend[to] = map[port]bool{}
+		}
+		t.byBackend[to][r.Event.port()] = true
 	}
-	after := sort.Search(len(history.events), func(i int) bool { return history.events[i].From > r.From })
-	history.events = slices.Insert(history.events, after, r)
+	history.events = append(history.events, r)
 	t.records, t.from[r.Event] = append(t.records, r), r.From
 }
 
@@ -107,6 +109,7 @@ func (t *routeTable) add(r routeRecord) {
 // wins, unless two are at that instant.
 func (t *routeTable) resolve(p port, from hop.Time) {
 	h := t.ports[p]
+	slices.SortStableFunc(h.events, func(a, b routeRecord) int { return cmp.Compare(a.From, b.From) })
 	// Go back only as far as an event could be the latest at from.
 	first := sort.Search(len(h.events), func(i int) bool { return h.events[i].From >= from })
 	for latest := hop.Time(-1); first > 0 && h.events[first-1].From >= latest; first-- {

@@ -43,7 +43,8 @@ type store struct {
 	// find an address's newest event, and the copies of an event.
 	newest, copies []ref
 	addresses      int
-	// histories has the addresses with at least longHistory events.
+	// histories has the addresses with at least longHistory events. One is nil from when it
+	// is given up until mendHistory.
 	histories map[address.Address]*history
 	// depths says how many events the address had with each, up to longHistory.
 	depths []uint8
@@ -116,10 +117,14 @@ func (s *store) add(r *record, at Position) {
 	*newest = ref(len(s.events))
 	*emptySlot(s.copies, hash) = *newest
 	s.count(s.event(*newest))
-	if h := s.histories[r.addr]; h != nil {
-		h.insert(s, *newest)
-	} else {
+	switch h, started := s.histories[r.addr]; {
+	case !started:
 		s.startHistory(*newest)
+	case h == nil:
+	case h.shifted > maxShifts*len(h.refs):
+		s.histories[r.addr] = nil
+	default:
+		h.insert(s, *newest)
 	}
 }
 

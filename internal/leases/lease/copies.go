@@ -1,0 +1,160 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A pass is one walk over a batch's events. It remembers what the store has of those that
+// have many copies or neighbours, so that the walk costs each of those once.
+type pass struct {
+	crowds    map[eventKey]*crowd
+	addresses map[address.Address]*acquires
+}
+
+// An eventKey is the same for the copies of one event.
+type eventKey struct {
+	addr     address.Address
+	party    hop.Party
+	time     hop.Time
+	release  bool
+	workload string
+}
+
+func (r *record) key() eventKey {
+	return eventKey{r.addr, r.party, r.time, r.is(isRelease), string(r.workload)}
+}
+
+// A copyKind is what a copy adds to its event, apart from labels.
+type copyKind struct {
+	source  sourceID
+	flags   flags
+	verdict hop.Time
+}
+
+func (r *record) kind() copyKind { return copyKind{r.source, r.flags, r.verdict} }
+
+// A crowd has the copies of an event that has over usualEvents.
+type crowd struct {
+	// firsts has the first copy of each kind.
+	firsts   []record
+	kinds    map[copyKind]bool
+	labelled map[labelledCopy]record
+}
+
+type labelledCopy struct {
+	source sourceID
+	flags  flags
+	labels string
+}
+
+func (c *crowd) add(r record) {
+	if !c.kinds[r.kind()] {
+		c.kinds[r.kind()], c.firsts = true, append(c.firsts, r)
+	}
+	c.labelled[labelledCopy{r.source, r.flags & (copyFlags | recalled), string(r.labels)}] = r
+}
+
+// appendCopies appends the copies of r's event. It may leave out those that only add other labels than r's.
+func (p *pass) appendCopies(dst []record, s *store, r *record) []record {
+	c := p.crowdOf(r)
+	if c == nil {
+		all := s.appendCopies(dst, r)
+		if len(all)-len(dst) <= usualEvents {
+			return all
+		}
+		c = &crowd{kinds: map[copyKind]bool{}, labelled: map[labelledCopy]record{}}
+		for _, found := range all[len(dst):] {
+			c.add(found)
+		}
+		if p.crowds == nil {
+			p.crowds = map[eventKey]*crowd{}
+		}
+		p.crowds[r.key()] = c
+	}
+	dst = append(dst, c.firsts...)
+	if same, ok := c.labelled[labelledCopy{r.source, r.flags & copyFlags, string(r.labels)}]; ok {
+		dst = append(dst, same)
+	}
+	return dst
+}
+
+func (p *pass) crowdOf(r *record) *crowd {
+	if len(p.crowds) == 0 {
+		return nil
+	}
+	return p.crowds[r.key()]
+}
+
+// add stores a record.
+func (p *pass) add(s *store, r *record, at Position) {
+	s.add(r, at)
+	if c := p.crowdOf(r); c != nil {
+		c.add(s.record(ref(len(s.events))))
+	}
+}
+
+// acquires has the extreme times of an address's acquires, up to the event newest.
+type acquires struct {
+	newest                         ref
+	firstPromise, firstOwn, latest hop.Time
+}
+
+// acquiresAt sums up those at r's address. Its own are those of r's source, which is the batch's.
+func (p *pass) acquiresAt(s *store, r *record) *acquires {
+	a := p.addresses[r.addr]
+	if a == nil {
+		a = &acquires{firstPromise: hop.Forever, firstOwn: hop.Forever}
+		if p.addresses == nil {
+			p.addresses = map[address.Address]*acquires{}
+		}
+		p.addresses[r.addr] = a
+	}
+	last := s.last(r.addr)
+	for i := last; i != a.newest; i = s.event(i).previous {
+		if e := s.event(i); !e.is(isRelease) {
+			if a.latest = max(a.latest, e.time); e.is(promised) {
+				a.firstPromise = min(a.firstPromise, e.time)
+			}
+			if e.source == r.source {
+				a.firstOwn = min(a.firstOwn, e.time)
+			}
+		}
+	}
+	a.newest = last
+	return a
+}
+
+// foldRepeats gives all of a request's copies of one event the greatest of their labels, which
+// are the ones that show. They are then repeats, and only one is stored. It returns the index
+// of the first copy of each event.
+func foldRepeats(events []Event) []int {
+	type sent struct {
+		time                    hop.Time
+		addr, workload, service string
+		kind                    Kind
+		hostBits                uint8
+		role                    hop.Role
+		untilReleased           bool
+	}
+	firsts, seen := make([]int, len(events)), make(map[sent]int, len(events))
+	for i := range events {
+		e := &events[i]
+		key := sent{e.Time, string(e.Addr), string(e.Workload), e.Service, e.Kind, e.HostBits, e.Role, e.UntilReleased}
+		first, repeat := seen[key]
+		if !repeat || !e.isLease() {
+			seen[key], first = i, i
+		}
+		if firsts[i] = first; !slices.Equal(e.Labels, events[first].Labels) {
+			name, node := unpackLabels(e.Labels)
+			firstName, firstNode := unpackLabels(events[first].Labels)
+			events[first].Labels = packLabels(max(name, firstName), max(node, firstNode))
+		}
+	}
+	for i, first := range firsts {
+		events[i].Labels = events[first].Labels
+	}
+	return firsts
+}
