@@ -10,4 +10,4 @@
 
 **Cost.** The times of a batch that straddles the closed time are decoded twice.
 
-**Test.** `TestABatchIsLateByItsFlowsAndNotByItsEarliestTime` in `internal/ingest/flowlog`. It panics without the fix.
+**Test.** `TestABatchIsLateByItsFlowsAndNotByItsEarliestTime` in `internal/ingest/flowlog`. It panics without the fix. `FuzzBatchesFromRequestToStep` and, in `internal/leases/lease`, `FuzzRequestsOverAnArchive` go from the request through `Apply`, with closed windows and an archive in place.

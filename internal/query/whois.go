@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"time"
@@ -12,7 +13,13 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-const defaultHistory = 24 * time.Hour
+// DefaultHistory is the range of a History that gives none.
+const DefaultHistory = 24 * time.Hour
+
+// maxHolders bounds one network's holders in an answer, at about 35 MB of JSON.
+const maxHolders = 100_000
+
+var errManyHolders = api.Errorf(api.CodeInvalid, "the address has had over %d holders in that range; ask about a shorter one", maxHolders)
 
 // An Address is an IP in a network, which may be api.SharedNetwork. Without a network it
 // stands for the IP in each one that has leased it.
@@ -54,7 +61,7 @@ func (e *Engine) History(asked Address, r Range) (*api.HistoryAnswer, *api.Error
 		return nil, e.NotReady()
 	}
 	now, _ := e.now()
-	from, to, refusal := r.resolve(now, defaultHistory)
+	from, to, refusal := r.resolve(now, DefaultHistory)
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -82,6 +89,9 @@ type holders struct {
 
 func findHolders(table *lease.Table, asked Address, from, to hop.Time) (holders, *api.Error) {
 	found, err := readHolders(table, asked, from, to)
+	if errors.Is(err, errManyHolders) {
+		return found, errManyHolders
+	}
 	if err != nil {
 		return found, api.Errorf(api.CodeUnavailable, "read the lease history: %v", err)
 	}
@@ -129,6 +139,9 @@ func isOwnLease(h api.Holder) bool { return !h.Range.IsValid() && h.Reason != ap
 // holdersIn takes the shared network's name as the table has it, which is empty.
 func holdersIn(table *lease.Table, a Address, from, to hop.Time) ([]api.Holder, error) {
 	spans, err := table.Holders(a.in(table), from, to)
+	if len(spans) > maxHolders {
+		return nil, errManyHolders
+	}
 	list := make([]api.Holder, len(spans))
 	for i, h := range spans {
 		list[i] = describeHolder(h, a.Network)

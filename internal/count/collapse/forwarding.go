@@ -25,12 +25,24 @@ type Forwarding struct {
 
 // Follow returns the path of the flows that a plain service sent to k's callee and
 // port. A loop ends at the first middlebox that is entered twice by the same port.
-func (f Forwarding) Follow(k hop.Key) Path {
+func (f Forwarding) Follow(k hop.Key) Path { return f.follow(k, new(trail)) }
+
+// A trail has the proxy that was last met at each step, and its backend. Finding that costs all
+// of the proxy's hops, and the hops into its ports come one after the other.
+type trail [maxSteps]lastProxy
+
+type lastProxy struct {
+	proxy    hop.Party
+	backend  door
+	followed bool
+}
+
+func (f *Forwarding) follow(k hop.Key, met *trail) Path {
 	path := Unfollowed(k)
 	var passed [maxSteps]listener
 	at := door{k.Callee(), k.Port()}
 	for steps := 0; at.party.Middlebox() && steps < maxSteps; steps++ {
-		next, ok := f.next(at)
+		next, ok := f.next(at, &met[steps])
 		if !ok || slices.Contains(passed[:steps], at.listener()) {
 			break
 		}
@@ -42,18 +54,21 @@ func (f Forwarding) Follow(k hop.Key) Path {
 	return path
 }
 
-func (f Forwarding) next(at door) (move, bool) {
+func (f *Forwarding) next(at door, last *lastProxy) (move, bool) {
 	if routed, ok := f.Routes.from[at.listener()]; ok {
 		return routed, true
 	}
 	if at.party.Role() != hop.Proxy {
 		return move{}, false
 	}
-	to, ok := f.backend(at.party)
-	if !ok {
+	if last.proxy != at.party {
+		last.proxy = at.party
+		last.backend, last.followed = f.backend(at.party)
+	}
+	if !last.followed {
 		return move{}, false
 	}
-	return move{NewVia(at.party.Service()), to}, true
+	return move{NewVia(at.party.Service()), last.backend}, true
 }
 
 // backend returns the one service that a proxy is followed to, if there is one.

@@ -1,7 +1,6 @@
 package collapse
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -15,18 +14,21 @@ import (
 type Habits struct {
 	byProxy []hop.Key
 	last    []hop.Window // Beside byProxy.
-	hops    []hop.Key    // The same, in their own order.
+	hops    []hop.Key    // One from each proxy into each service, in their own order.
 	callees Sieve
 }
 
 // NewHabits takes the last window of each hop.
 func NewHabits(last map[hop.Key]hop.Window) *Habits {
-	h := &Habits{make([]hop.Key, 0, len(last)), make([]hop.Window, len(last)), slices.Sorted(maps.Keys(last)), Sieve{}}
+	h := &Habits{make([]hop.Key, 0, len(last)), make([]hop.Window, len(last)), make([]hop.Key, 0, len(last)), Sieve{}}
 	for k := range last {
+		h.hops = append(h.hops, hop.NewKey(k.Caller(), hop.NewParty(k.Callee().Service(), hop.Plain), 0))
 		h.byProxy = append(h.byProxy, callerFirst(k))
 		h.callees.Add(k.Callee().Service())
 	}
 	slices.Sort(h.byProxy)
+	slices.Sort(h.hops)
+	h.hops = slices.Compact(h.hops)
 	for i, rotated := range h.byProxy {
 		h.last[i] = last[keyOf(rotated)]
 	}
@@ -41,7 +43,7 @@ func (h *Habits) Len() int {
 	return len(h.byProxy)
 }
 
-// into returns the hops into a service.
+// into returns a hop from each proxy that has any into a service.
 func (h *Habits) into(s hop.ServiceID) []hop.Key {
 	if h == nil || !h.callees.MayHave(s) {
 		return nil
@@ -58,6 +60,9 @@ func (h *Habits) CopyTo(last map[hop.Key]hop.Window) {
 	}
 }
 
+// A proxy with over manyHabits has most likely scanned some ports, and has far fewer hops in one window.
+const manyHabits = 64
+
 // habitual returns where those of a proxy's hops went that are among its habits.
 func (f *Forwarding) habitual(proxy hop.Party) (d destination) {
 	if f.Habits == nil {
@@ -65,6 +70,16 @@ func (f *Forwarding) habitual(proxy hop.Party) (d destination) {
 	}
 	h, own := f.Habits, madeBy(proxy)
 	i, _ := slices.BinarySearch(h.byProxy, own.First)
+	if i+manyHabits < len(h.byProxy) && h.byProxy[i+manyHabits] <= own.Last {
+		for rotated := range f.Evidence.byProxy.in(own) {
+			if at, usual := slices.BinarySearch(h.byProxy, rotated); usual && h.last[at] >= f.Since {
+				if d.add(keyOf(rotated)); d.several {
+					break
+				}
+			}
+		}
+		return d
+	}
 	for ; i < len(h.byProxy) && h.byProxy[i] <= own.Last && !d.several; i++ {
 		if h.last[i] >= f.Since && f.Evidence.byProxy.has(h.byProxy[i]) {
 			d.add(keyOf(h.byProxy[i]))

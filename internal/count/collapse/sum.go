@@ -172,11 +172,12 @@ func (s *Sum) AddTable(t Table) {
 // AddHops collapses sorted hops of window w, and adds those that have flows and match
 // the filter.
 func (s *Sum) AddHops(w hop.Window, hops Hops, f Forwarding, filter Filter) {
+	var met trail
 	keys := hops.Keys
 	if filter.Caller != Any {
 		for i, k := range keys {
 			if k.Caller().Service() == filter.Caller {
-				s.addDoor(w, keys[i:i+1], hops.Counts[i:], &f, filter)
+				s.addDoor(w, keys[i:i+1], hops.Counts[i:], &f, &met, filter)
 			}
 		}
 		return
@@ -185,16 +186,16 @@ func (s *Sum) AddHops(w hop.Window, hops Hops, f Forwarding, filter Filter) {
 		for last := keys[from] | hop.Key(lastParty); to < len(keys) && keys[to] <= last; {
 			to++
 		}
-		s.addDoor(w, keys[from:to], hops.Counts[from:], &f, filter)
+		s.addDoor(w, keys[from:to], hops.Counts[from:], &f, &met, filter)
 	}
 }
 
 // addDoor adds hops that share their callee and port.
-func (s *Sum) addDoor(w hop.Window, keys []hop.Key, counts []hop.Count, f *Forwarding, filter Filter) {
+func (s *Sum) addDoor(w hop.Window, keys []hop.Key, counts []hop.Count, f *Forwarding, met *trail, filter Filter) {
 	direct := Unfollowed(keys[0])
 	followed := direct
 	if direct.Unresolved {
-		followed = f.Follow(keys[0])
+		followed = f.follow(keys[0], met)
 	}
 	if followed.Via == "" {
 		s.addRun(w, keys, counts, direct, filter, edges|relays)

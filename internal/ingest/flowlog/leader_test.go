@@ -122,8 +122,11 @@ func (c *takeover) Spans(dst []lease.Span, _ address.Address, _ lease.Position, 
 	return append(dst, lease.Span{From: from}), nil
 }
 
-func (c *takeover) Owners(dst []lease.Span, a address.Address, v lease.Position, from, to hop.Time) ([]lease.Span, error) {
-	return c.Spans(dst, a, v, from, to)
+func (c *takeover) OwnersOf(ips []address.Address, _ lease.Position, from, _ hop.Time, visit func(address.Address, []lease.Span)) error {
+	for _, a := range ips {
+		visit(a, []lease.Span{{From: from}})
+	}
+	return nil
 }
 
 func (c *takeover) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {

@@ -17,6 +17,9 @@ const freshTime = 4 * time.Second
 // Store then gives the block its index.
 func (j *Joiner) Count(t *Tally, b Block) error {
 	j.owners.need, j.starts = b.period(), j.starts[:0]
+	if b.Flows > 0 && b.Earliest < j.owners.horizon {
+		b.Read = j.withPast(b.Read)
+	}
 	err := j.readBlock(b, func(batch *wire.Batch, p Period) {
 		for flows, hops := range j.joinBatch(batch, p) {
 			t.count(flows, hops, &j.decoder, false)
@@ -71,6 +74,7 @@ func (j *Joiner) readBlock(b Block, visit func(*wire.Batch, Period)) error {
 
 // CountLate is Count for batches of the late ledger, which are never moved.
 func (j *Joiner) CountLate(t *Tally, batches Batches) error {
+	batches = j.withPast(batches)
 	j.begin()
 	err := batches(func(batch *wire.Batch, p Period) bool {
 		j.owners.need = periodOf(batch)

@@ -124,8 +124,15 @@ func (m *model) Spans(dst []lease.Span, a address.Address, v lease.Position, fro
 	return m.timeline(dst, []address.Address{a}, from, to, func(t hop.Time) lease.Span { return m.holder(a, v, t) })
 }
 
-func (m *model) Owners(dst []lease.Span, a address.Address, v lease.Position, from, to hop.Time) ([]lease.Span, error) {
-	return m.timeline(dst, covering(a), from, to, func(t hop.Time) lease.Span { return m.owner(a, v, t) })
+func (m *model) OwnersOf(ips []address.Address, v lease.Position, from, to hop.Time, visit func(address.Address, []lease.Span)) error {
+	for _, a := range ips {
+		spans, err := m.timeline(nil, covering(a), from, to, func(t hop.Time) lease.Span { return m.owner(a, v, t) })
+		if err != nil {
+			return err
+		}
+		visit(a, spans)
+	}
+	return nil
 }
 
 func (m *model) Changes(dst []lease.Change, u, v lease.Position) []lease.Change {

@@ -12,7 +12,7 @@ import (
 // Leases is the part of a lease.Table that the join reads.
 type Leases interface {
 	Spans(dst []lease.Span, a address.Address, v lease.Position, from, to hop.Time) ([]lease.Span, error)
-	Owners(dst []lease.Span, a address.Address, v lease.Position, from, to hop.Time) ([]lease.Span, error)
+	OwnersOf(ips []address.Address, v lease.Position, from, to hop.Time, visit func(address.Address, []lease.Span)) error
 	Changes(dst []lease.Change, u, v lease.Position) []lease.Change
 	Changed(u, v lease.Position) bool
 	Addresses(v lease.Position) iter.Seq[address.Address]
@@ -52,7 +52,8 @@ type owners struct {
 	// need is the times of the flows in hand.
 	need Period
 	// past has the owners of some IPs before the horizon, which no position changes.
-	past map[address.Address]timeline
+	past      map[address.Address]timeline
+	pastSpans int
 	// err is the first failure to read the lease table since the last seek. Nothing is
 	// cached of such a read, but the results that it went into are void.
 	err      error

@@ -124,26 +124,3 @@ func (o *owners) read(a *address.Address, v lease.Position, at hop.Time, p Perio
 	o.spans, o.lastRead = spans, appendSpans(o.lastRead[:0], spans)
 	return o.lastRead
 }
-
-// maxPast bounds the cache of past owners to about 60 MB. It has room for all of Kestrel's
-// addresses, since each may cost a read of the disk. A full cache is emptied.
-const maxPast = 1 << 19
-
-// pastOwner returns an IP's owner at a time before the horizon, and some times around that
-// which have the same. The leases that decide it may be in the archive, and so not listed.
-func (o *owners) pastOwner(a *address.Address, at hop.Time) (holder, Period) {
-	if h, same := o.past[*a].at(at); h != unknown {
-		return h, same
-	}
-	spans, err := o.leases.Owners(o.spans[:0], *a, o.log.head, at.Floor(), o.horizon)
-	if err != nil {
-		o.err = err
-		return holderOf(lease.Span{}), Always
-	}
-	if o.past == nil || len(o.past) == maxPast {
-		o.past = map[address.Address]timeline{}
-	}
-	known := append(appendSpans(make(timeline, 0, len(spans)+1), spans), span{from: o.horizon})
-	o.spans, o.past[*a] = spans, known
-	return known.at(at)
-}

@@ -3,6 +3,7 @@ package lease
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -193,10 +194,13 @@ func (t *trial) wantOwners(v Position, from, to int) {
 			t.Fatalf("%s has %v, %v, and not only %v", a, got, err, sole)
 		}
 	}
-	for a, layers := range t.ips {
-		spans, err := t.Owners(nil, a, v, sec(from), sec(to))
-		t.must(err)
-		t.wantSpans(a, spans, from, to, func(at hop.Time) (Holder, bool) { return modelOwner(layers, at, v), false })
+	ips := maps.Collect(t.ips)
+	t.must(t.OwnersOf(slices.SortedFunc(maps.Keys(ips), address.Address.Compare), v, sec(from), sec(to), func(a address.Address, spans []Span) {
+		t.wantSpans(a, spans, from, to, func(at hop.Time) (Holder, bool) { return modelOwner(ips[a], at, v), false })
+		delete(ips, a)
+	}))
+	if len(ips) > 0 {
+		t.Fatalf("%d IPs were left out", len(ips))
 	}
 }
 

@@ -3,6 +3,7 @@ package lease
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -71,18 +72,28 @@ func (t *Table) search(a address.Address, v Position, during stretch) (found []f
 	if err != nil {
 		return nil, nil, err
 	}
-	for start, end := range runs(records, sameAddress) {
+	return findingsOf(addresses, records, forgotten), records, nil
+}
+
+// findingsOf searches an IP and its ever wider ranges, given sorted records that include theirs.
+func findingsOf(addresses []address.Address, records []record, forgotten hop.Time) (found []finding) {
+	for _, a := range addresses {
+		start := sort.Search(len(records), func(i int) bool { return records[i].addr.Compare(a) >= 0 })
+		own := records[start:]
+		if own = own[:sort.Search(len(own), func(i int) bool { return own[i].addr != a })]; len(own) == 0 {
+			continue
+		}
 		var wider []finding
-		for _, turn := range appendTurns(nil, records[start:end]) {
+		for _, turn := range appendTurns(nil, own) {
 			turn.at = max(turn.at, forgotten)
 			if turn.owner >= 0 {
 				turn.owner += int32(start)
 			}
-			wider = append(wider, finding{turn: turn, hostBits: records[start].addr.HostBits})
+			wider = append(wider, finding{turn: turn, hostBits: a.HostBits})
 		}
 		found = overlay(found, wider)
 	}
-	return found, records, nil
+	return found
 }
 
 // overlay returns the findings of narrow, and those of wide where nobody holds narrow.
@@ -112,19 +123,43 @@ func overlay(narrow, wide []finding) []finding {
 	return both
 }
 
-// Owners is Spans for the owner of an IP: its own, or else that of the longest prefix
-// that has one. No span is Vacant.
-func (t *Table) Owners(dst []Span, a address.Address, v Position, from, to hop.Time) ([]Span, error) {
-	found, records, err := t.search(a, v, stretch{from: from, to: to})
-	if err != nil {
-		return dst, err
-	}
-	first := len(dst)
-	dst = append(dst, Span{From: from})
-	for _, f := range found {
-		if at := max(f.at, from); at < to {
-			dst = appendSpan(dst, first, Span{From: at, Party: f.party(records)})
+// OwnersOf reads IPs in groups, which it sizes for about groupRecords, or 15 MB. A group's
+// records in memory are read under one hold of the lock.
+const (
+	firstGroup   = 64
+	maxGroup     = 4096
+	groupRecords = 100_000
+)
+
+// OwnersOf is Spans for the owners of some IPs: each one's own, or else that of the longest
+// prefix that has one. No span is Vacant, and they last until visit returns. If the IPs are
+// sorted, it reads each block of the archive about once.
+func (t *Table) OwnersOf(ips []address.Address, v Position, from, to hop.Time, visit func(address.Address, []Span)) error {
+	t.mu.RLock()
+	widths := t.widths
+	t.mu.RUnlock()
+	var spans []Span
+	for size := firstGroup; len(ips) > 0; {
+		group := ips[:min(size, len(ips))]
+		var addresses []address.Address
+		for _, a := range group {
+			addresses = widths.appendSearch(addresses, a)
 		}
+		slices.SortFunc(addresses, address.Address.Compare)
+		records, forgotten, err := t.appendRecords(nil, slices.Compact(addresses), v, stretch{from: from, to: to})
+		if err != nil {
+			return err
+		}
+		for _, a := range group {
+			spans = append(spans[:0], Span{From: from})
+			for _, f := range findingsOf(widths.appendSearch(addresses[:0], a), records, forgotten) {
+				if at := max(f.at, from); at < to {
+					spans = appendSpan(spans, 0, Span{From: at, Party: f.party(records)})
+				}
+			}
+			visit(a, spans)
+		}
+		ips, size = ips[len(group):], max(1, min(2*size, maxGroup, size*groupRecords/max(1, len(records))))
 	}
-	return dst, nil
+	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"iter"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -87,22 +86,6 @@ func (r record) compare(o record) int {
 	}
 	return cmp.Or(cmp.Compare(r.from, o.from), cmp.Compare(r.source, o.source), cmp.Compare(r.flags, o.flags), bytes.Compare(r.labels, o.labels))
 }
-
-// runs yields where each run of neighbours that belong together starts and ends.
-func runs(records []record, together func(a, b *record) bool) iter.Seq2[int, int] {
-	return func(yield func(int, int) bool) {
-		for start, end := 0, 0; start < len(records); start = end {
-			for end = start + 1; end < len(records) && together(&records[start], &records[end]); {
-				end++
-			}
-			if !yield(start, end) {
-				return
-			}
-		}
-	}
-}
-
-func sameAddress(a, b *record) bool { return a.addr == b.addr }
 
 func sameEvent(a, b *record) bool { return a.time == b.time && compareEvents(a, b) == 0 }
 

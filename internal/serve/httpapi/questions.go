@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"strings"
@@ -19,17 +20,21 @@ func later[T any](ask func(done func(T, *api.Error))) func() reply {
 	return func() reply { return outcome(await(context.Background(), ask)) }
 }
 
+// lengthOf returns 0 for a range that takes the question's default.
+func lengthOf(r query.Range) time.Duration {
+	switch {
+	case r.From.IsZero():
+		return r.Since
+	case r.To.IsZero():
+		return time.Since(r.From)
+	}
+	return r.To.Sub(r.From)
+}
+
 // gateFor calls a question heavy if neither end of it is one service, or it is about a long range.
 func (s *server) gateFor(f query.Filter) *gate {
-	length := f.Since
-	if !f.From.IsZero() {
-		length = time.Since(f.From)
-		if !f.To.IsZero() {
-			length = f.To.Sub(f.From)
-		}
-	}
 	one := func(name string) bool { return name != "" && !strings.Contains(name, api.Wildcard) }
-	if !one(f.Caller) && !one(f.Callee) || length > lightRange {
+	if !one(f.Caller) && !one(f.Callee) || lengthOf(f.Range) > lightRange {
 		return s.heavy
 	}
 	return s.light
@@ -94,7 +99,11 @@ func (s *server) askWhois(p *params) (*gate, func() reply) {
 
 func (s *server) askHistory(p *params) (*gate, func() reply) {
 	address, r := p.address(), p.timeRange()
-	return s.light, func() reply { return outcome(s.engine.History(address, r)) }
+	gate := s.light
+	if cmp.Or(lengthOf(r), query.DefaultHistory) > lightRange {
+		gate = s.heavy
+	}
+	return gate, func() reply { return outcome(s.engine.History(address, r)) }
 }
 
 // askStatus has no gate to wait at: it matters most when the others are full, and
