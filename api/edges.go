@@ -105,6 +105,8 @@ type Relay struct {
 	Callee      string `json:"callee"`
 	Flows       int64  `json:"flows"`
 	Provisional bool   `json:"provisional"`
+	// Confirmed is as in an Edge.
+	Confirmed bool `json:"confirmed"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
 }

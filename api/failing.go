@@ -35,7 +35,7 @@ type Failing struct {
 	RecentFlows  int64 `json:"recent_flows"`
 	RecentFailed int64 `json:"recent_failed"`
 	// Ongoing is true if at least 5% of the RecentFlows failed, and at least five. Fewer are
-	// enough if they are most of the RecentFlows, and 5% of the range's flows failed too.
+	// enough if they are most of the RecentFlows.
 	Ongoing bool `json:"ongoing"`
 	// Since is the start of the latest spell of failures. A minute with flows and no failures ends
 	// a spell, as does one with only a background of them. At the start of the range, it means then
@@ -46,11 +46,11 @@ type Failing struct {
 	Confirmed bool   `json:"confirmed"`
 	Likely    Likely `json:"likely,omitempty"`
 	// Front is true if the callee is not the one asked about, but an address in front of it at which
-	// calls are rejected while it has no ready workloads: a Kubernetes Service, or a machine's node port.
+	// calls are rejected while it has no ready workloads: a Kubernetes Service, a machine's node port, or a proxy.
 	Front bool `json:"front,omitempty"`
 	// Relay is true if the caller is a middlebox, and the flows are its relays.
 	Relay bool `json:"relay,omitempty"`
-	// Behind names the callers whose edges reach the callee through that middlebox, busiest first.
+	// Behind names the callers whose edges went through that middlebox during its latest spell, busiest first.
 	// They are hit, though their own flows did not fail. A confirmed row names only those with
 	// confirmed edges. TotalBehind counts them before the limit.
 	Behind      []string `json:"behind,omitempty"`

@@ -39,26 +39,28 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 	// The first level is read as /v1/edges reads it, so the two never disagree.
 	e.readWithHints(p, func(r *reading) {
 		e.findStops(r, func(found []*stops) {
-			e.findRejected(r, func(rejected []failure) { e.blastFrom(r, found, rejected, f, done) })
+			edges, relays := r.edges(nil), r.relays()
+			e.findFailures(r, edges, relays, found, func(failed []failure) {
+				calls := slices.Concat(edges, r.ownCalls(relays, edges))
+				e.blastFrom(r, append(r.firstCalls(calls, found, troubles(failed)), rejectedCalls(failed)...), failed, f, done)
+			})
 		})
 	})
 }
 
-func (e *Engine) blastFrom(r *reading, found []*stops, rejected []failure, f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
-	edges := r.edges(nil)
-	failed := failures(edges, r.relays())
-	first := append(r.firstCalls(edges, found, troubles(failed)), r.rejectedCalls(rejected)...)
+func (e *Engine) blastFrom(r *reading, first []call, failed []failure, f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 	e.readFurther(r, len(first) > 0, func(g *graph) {
 		b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
 		ranked := b.rank()
 		a := b.answer(&ranked.best, f.Limit)
+		r.late = r.late || b.hasLate(&ranked.best)
 		a.Ranked = ranked.ranking(f, r.matcher())
 		a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
 		if !a.HasCallers() {
 			a.Warnings = r.appendPending(a.Warnings)
 		}
 		r.match = "" // It narrows only the ranking.
-		e.listFailures(r, append(failed, rejected...), f.Limit, func(failures api.Failures) {
+		e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
 			a.Failures = failures
 			done(a, nil)
 		})
@@ -159,16 +161,53 @@ func (b *blast) name(s hop.ServiceID) string {
 	return b.root.names.Name(s)
 }
 
+// hasLate reports whether late flows might have put more services in a radius.
+func (b *blast) hasLate(radius *hop.PerService[*trail]) bool {
+	leads := map[hop.ServiceID]bool{}
+	var mark func(hop.ServiceID)
+	mark = func(s hop.ServiceID) {
+		if leads[s] {
+			return
+		}
+		leads[s] = true
+		for _, l := range b.into(s) {
+			if !isEdge(l) {
+				mark(l.Caller)
+			}
+		}
+	}
+	late := slices.Concat(collect(b.parts, func(p *shard.Part) []shard.Edge { return p.Late })...)
+	if len(late) == 0 {
+		return false
+	}
+	for s, t := range radius.All() {
+		if t != nil && t.depth < b.depth && s != hop.Unattributed {
+			mark(s)
+		}
+	}
+	return slices.ContainsFunc(late, func(e shard.Edge) bool { return leads[e.Pair.Callee()] })
+}
+
 // appendCallers appends the calls into a service that were seen, in the range or before it.
+// Nothing shows which of a gateway's callers need its own calls, so those are only possible.
 func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 	links := b.into(callee)
+	if b.root.roleOf(callee) == hop.Gateway {
+		for _, l := range links {
+			dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible})
+		}
+		for _, caller := range b.carriers.entered[callee] {
+			dst = append(dst, call{caller: caller, callee: callee, doubt: possible})
+		}
+		return dst
+	}
 	for i := range links {
-		if l := &links[i]; isEdge(*l) {
+		if l := &links[i]; isEdge(*l) || b.root.isOwnCall(shard.NewPair(l.Caller, callee), b.carriers) {
 			c := call{caller: l.Caller, callee: callee, doubt: unconfirmed, flows: l.Flows, failed: l.Failed}
 			if l.Marks&shard.Confirmed != 0 {
 				c.doubt = confirmed
 			}
-			if l.Marks&shard.Flagged != 0 {
+			if l.Marks&(shard.Flagged|shard.Relay) != 0 {
 				pair := shard.NewPair(l.Caller, callee)
 				sure := l.Minus(b.unconfirmed[pair])
 				c.flows, c.failed, c.trouble = sure.Flows, sure.Failed, b.troubles[pair]

@@ -18,7 +18,9 @@ func (r *reading) breakdown(by api.By, found *join.Shares, hops []shard.Hop, lim
 	for _, h := range hops {
 		b.EdgeFlows += h.Flows
 	}
-	b.EdgeFlows = max(b.EdgeFlows, b.Flows) // The logs were read last.
+	if r.final() < r.question.To {
+		b.EdgeFlows = max(b.EdgeFlows, b.Flows) // The logs were read last.
+	}
 	if found.Flows > 0 {
 		b.From, b.To = found.First.UTC(), found.Last.UTC()
 	}

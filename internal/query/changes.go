@@ -51,11 +51,13 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 		base, r := &sides[0], &sides[1]
 		e.readEnding(&r.reading, c.Latest && (c.Caller != "" || c.Callee != ""), func(end *ending) {
 			e.readHints(&r.reading, func() {
-				e.findFailures(&r.reading, r.edges, r.relays, func(failed []failure) {
-					a := e.changesAnswer(base, r, end, c)
-					e.listFailures(&r.reading, failed, c.Limit, func(failures api.Failures) {
-						a.Failures = failures
-						done(a, nil)
+				e.findStops(&r.reading, func(stopped []*stops) {
+					e.findFailures(&r.reading, r.edges, r.relays, stopped, func(failed []failure) {
+						a := e.changesAnswer(base, r, end, c)
+						e.listFailures(&r.reading, failed, c.Limit, func(failures api.Failures) {
+							a.Failures = failures
+							done(a, nil)
+						})
 					})
 				})
 			})

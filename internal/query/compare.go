@@ -106,7 +106,8 @@ type difference struct {
 	likely                               api.Likely
 }
 
-// pairs yields the edges of each pair in both graphs. One that lacks the pair gives a zero.
+// pairs yields the edges of each pair in both graphs, and the calls that are a gateway's own in both.
+// One that lacks the pair gives a zero.
 func pairs(base, r *graph) iter.Seq2[shard.Link, shard.Link] {
 	return func(yield func(was, is shard.Link) bool) {
 		var earlier hop.PerService[shard.Link] // By caller.
@@ -115,17 +116,21 @@ func pairs(base, r *graph) iter.Seq2[shard.Link, shard.Link] {
 			was, *at = *at, was
 			return was
 		}
+		counts := func(l shard.Link) bool {
+			pair := shard.NewPair(l.Caller, l.Callee)
+			return isEdge(l) || r.isOwnCall(pair, r.carriers) && base.isOwnCall(pair, base.carriers)
+		}
 		for before, now := base.links, r.links; len(before)+len(now) > 0; {
 			callee := min(firstCallee(before), firstCallee(now))
 			were, are := base.into(callee), r.into(callee)
 			before, now = before[len(were):], now[len(are):]
 			for _, was := range were {
-				if isEdge(was) {
+				if counts(was) {
 					*earlier.At(was.Caller) = was
 				}
 			}
 			for _, is := range are {
-				if isEdge(is) && !yield(take(is.Caller), is) {
+				if counts(is) && !yield(take(is.Caller), is) {
 					return
 				}
 			}

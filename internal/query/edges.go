@@ -32,7 +32,7 @@ func (e *Engine) Edges(f EdgeFilter, done func(*api.EdgesAnswer, *api.Error)) {
 			space := mergeSpace.Get().(*[]shard.Edge)
 			*space = r.edges((*space)[:0])
 			relays := r.relays()
-			e.findFailures(r, *space, relays, func(failed []failure) {
+			e.findFailures(r, *space, relays, found, func(failed []failure) {
 				e.readEnding(r, f.Latest, func(end *ending) {
 					a := e.edgesAnswer(r, *space, relays, found, end, f)
 					mergeSpace.Put(space)
@@ -116,7 +116,7 @@ func (r *reading) listRelays(relays []shard.Edge, limit int) []api.Relay {
 		e := &relays[rank.row]
 		list = append(list, api.Relay{
 			Caller: r.names.Name(e.Pair.Caller()), Callee: r.names.Name(e.Pair.Callee()),
-			Flows: e.Flows, Failed: e.Failed, Provisional: r.provisional(e.Counts) > 0,
+			Flows: e.Flows, Failed: e.Failed, Provisional: r.provisional(e.Counts) > 0, Confirmed: e.Confirmed,
 		})
 	}
 	return list

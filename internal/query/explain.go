@@ -39,34 +39,44 @@ func (e *Engine) ExplainBy(f Filter, by api.By, shares int, done func(*api.Expla
 		edges := r.edges(nil)
 		first := r.plan
 		first.question.Kind = shard.Sources
-		if !slices.ContainsFunc(edges, func(e shard.Edge) bool { return r.question.AsksCallee(e.Pair.Callee()) }) {
-			first.question.Kind = shard.Hops // A relay, or a hop into a middlebox, has samples too.
+		if len(edges) == 0 {
+			first.question.Kind = shard.Hops // A relay has samples too.
 		}
-		e.read(first, func(sources *reading) {
-			r.include(sources.asOf, sources.missing)
-			hops := slices.Concat(collect(sources.parts, func(p *shard.Part) []shard.Hop { return p.Hops })...)
+		e.readMore(r, []plan{first}, func(sources *reading) {
+			hops := sources.hops()
 			a := &api.ExplainAnswer{
-				Edges: r.listEdges(edges, nil, api.DefaultLimit), Forwards: sources.forwards(hops, edges),
+				Edges: r.listEdges(edges, nil, api.DefaultLimit), Forwards: r.forwards(hops, edges),
 				Samples: []api.Sample{}, Unattributed: []api.UnownedAddress{}, Suggestions: e.suggestions(r),
 				Hint: r.hint(edges, f.Limit),
 			}
-			e.sample(r, hops, f.Limit, by, func(found join.Samples, err error) {
-				if err == nil {
-					err = r.describeSamples(a, found.Flows, f.Limit)
-				}
-				if err == nil && by != "" {
-					a.Breakdown, err = r.breakdown(by, &found.Shares, hops, shares)
-				}
-				e.findFailures(r, edges, r.relays(), func(failed []failure) {
-					a.Coverage = e.coverage(r)
-					if len(hops) > 0 {
-						a.Warnings = appendSampleWarning(a.Warnings, found, len(a.Samples) < f.Limit, err)
+			e.findPeriods(r, first, hops, func(periods []shard.Hop) {
+				e.sample(r, periods, f.Limit, by, func(found join.Samples, err error) {
+					if err == nil {
+						err = r.describeSamples(a, found.Flows, f.Limit)
 					}
-					e.listFailures(r, failed, api.DefaultLimit, func(failures api.Failures) {
-						a.Failures = failures
+					if err == nil && by != "" {
+						a.Breakdown, err = r.breakdown(by, &found.Shares, hops, shares)
+					}
+					e.explainFailures(r, a, edges, func() {
+						if len(hops) > 0 {
+							a.Warnings = appendSampleWarning(a.Warnings, found, len(a.Samples) < f.Limit, err)
+						}
 						done(a, nil)
 					})
 				})
+			})
+		})
+	})
+}
+
+// explainFailures completes an answer with its failures and its labels.
+func (e *Engine) explainFailures(r *reading, a *api.ExplainAnswer, edges []shard.Edge, done func()) {
+	e.findStops(r, func(stopped []*stops) {
+		e.findFailures(r, edges, r.relays(), stopped, func(failed []failure) {
+			a.Coverage = e.coverage(r)
+			e.listFailures(r, failed, api.DefaultLimit, func(failures api.Failures) {
+				a.Failures = failures
+				done()
 			})
 		})
 	})
@@ -84,7 +94,11 @@ func (e *Engine) sample(r *reading, hops []shard.Hop, limit int, by api.By, done
 	for _, h := range hops {
 		q.Hops, q.From, q.To = append(q.Hops, h.Key), min(q.From, h.First.Start()), max(q.To, h.Last.End())
 		// In other windows, the same hop may have led elsewhere.
-		q.During[h.Key] = append(q.During[h.Key], join.Period{From: h.First.Start(), Until: h.Last.End()})
+		if during := q.During[h.Key]; len(during) > 0 && during[len(during)-1].Until == h.First.Start() {
+			during[len(during)-1].Until = h.Last.End()
+		} else {
+			q.During[h.Key] = append(during, join.Period{From: h.First.Start(), Until: h.Last.End()})
+		}
 	}
 	slices.Sort(q.Hops)
 	q.Hops = slices.Compact(q.Hops)
@@ -177,7 +191,7 @@ func (r *reading) forwards(hops []shard.Hop, edges []shard.Edge) []api.Forward {
 	list := []api.Forward{}
 	for _, h := range hops {
 		port := h.Key.Port()
-		for i := range h.Via.Len() {
+		for i := 0; i < h.Via.Len() && !r.question.AsksCallee(h.Via.At(i)); i++ {
 			var f api.Forward
 			if i+1 < h.Via.Len() {
 				f = r.forward(h.Via.At(i), port, h.Via.At(i+1), h.Last)

@@ -31,12 +31,12 @@ func (p *plan) recent() hop.Window {
 func isFailing(c hop.Count) bool { return c.Failed > 0 && c.Failed*100 >= c.Flows*api.FailingPercent }
 
 // isOngoing reports whether flows are failing now. A rare caller never has many recent failures, so
-// it is enough that most of its latest calls failed, and that those are not the only ones.
-func isOngoing(all, recent hop.Count) bool {
-	return isFailing(recent) && (recent.Failed >= api.MinRecentFailed || 2*recent.Failed > recent.Flows && isFailing(all))
+// it is enough that most of its latest calls failed.
+func isOngoing(recent hop.Count) bool {
+	return isFailing(recent) && (recent.Failed >= api.MinRecentFailed || 2*recent.Failed > recent.Flows)
 }
 
-func isListed(all, recent hop.Count) bool { return isFailing(all) || isOngoing(all, recent) }
+func isListed(all, recent hop.Count) bool { return isFailing(all) || isOngoing(recent) }
 
 // A failure is the sum of a pair's confirmed ways, or of its others, if that is failing.
 type failure struct {
@@ -45,16 +45,17 @@ type failure struct {
 	// behind has the edges that go on by a relay.
 	behind []shard.Edge
 	since  hop.Window
-	front  bool // The callee is in front of the one asked about.
+	dated  bool // Since has been found.
+	// front means that the callee is in front of backend, which is asked about.
+	front   bool
+	backend hop.ServiceID
 }
 
-func (f *failure) ongoing() bool { return isOngoing(f.Count, f.Recent) }
+func (f *failure) ongoing() bool { return isOngoing(f.Recent) }
 
-// failures finds them among sorted edges and relays.
-func failures(edges, relays []shard.Edge) []failure {
-	found := appendFailures(nil, relays)
-	findBehind(found, edges)
-	return appendFailures(found, edges)
+// concerns reports whether a caller that is asked about fails, or is hit.
+func (f *failure) concerns(q *shard.Question) bool {
+	return q.AsksCaller(f.Pair.Caller()) || slices.ContainsFunc(f.behind, func(e shard.Edge) bool { return q.AsksCaller(e.Pair.Caller()) })
 }
 
 func appendFailures(dst []failure, edges []shard.Edge) []failure {
@@ -89,56 +90,95 @@ func relayOf(e *shard.Edge, i int) shard.Pair {
 	return shard.NewPair(e.Via.At(i), e.Pair.Callee())
 }
 
-// findBehind gives sorted relays that fail the edges that go on by them. An edge that may be a ghost
-// is left out of a confirmed row.
-func findBehind(relays []failure, edges []shard.Edge) {
-	for n := 0; n < len(edges) && len(relays) > 0; n++ {
-		e := &edges[n]
-		for i := range e.Via.Len() {
-			at, found := slices.BinarySearchFunc(relays, relayOf(e, i), func(f failure, pair shard.Pair) int { return cmp.Compare(f.Pair, pair) })
-			if found && (e.Confirmed || !relays[at].Confirmed) {
-				relays[at].behind = append(relays[at].behind, *e)
+// findBehindRelays passes on the failures among sorted relays, each with the edges that went on by it
+// during its latest spell. An edge that may be a ghost is left out of a confirmed row.
+func (e *Engine) findBehindRelays(r *reading, relays, edges []shard.Edge, done func([]failure)) {
+	found := appendFailures(nil, relays)
+	for n := 0; n < len(edges) && len(found) > 0; n++ {
+		edge := &edges[n]
+		for i := range edge.Via.Len() {
+			at, ok := slices.BinarySearchFunc(found, relayOf(edge, i), func(f failure, pair shard.Pair) int { return cmp.Compare(f.Pair, pair) })
+			if ok && (edge.Confirmed || !found[at].Confirmed) {
+				found[at].behind = append(found[at].behind, *edge)
 			}
 		}
 	}
-}
-
-// findFailures is failures for the edges and relays of any question, with those at its callee's fronts.
-func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, done func([]failure)) {
-	e.findRejected(r, func(rejected []failure) {
-		e.findOnPaths(r, edges, relays, func(found []failure) { done(append(found, rejected...)) })
+	var carrying []*failure
+	for i := range found {
+		if len(found[i].behind) > 0 {
+			carrying = append(carrying, &found[i])
+		}
+	}
+	e.findSpells(r, carrying, func() {
+		for _, f := range carrying {
+			f.behind = slices.DeleteFunc(f.behind, f.spares)
+		}
+		done(found)
 	})
 }
 
-// findOnPaths reads what a question that picks callers lacks: the relays that carry their edges and, if
-// they are middleboxes, the edges that their relays carry.
-func (e *Engine) findOnPaths(r *reading, edges, relays []shard.Edge, done func([]failure)) {
-	if r.question.AllCallers() {
-		done(failures(edges, relays))
-		return
+// spares reports whether an edge had no flows in the latest spell of a relay that it goes on by.
+func (f *failure) spares(e shard.Edge) bool {
+	if e.Last < f.since || e.First > f.LastFailed && !f.ongoing() {
+		return true
 	}
-	own := appendFailures(nil, relays)
-	var carrying ends
+	if from := max(e.First, f.since); e.Last-e.First < hop.WindowSetSpan && !f.ongoing() {
+		return e.Windows[0].From(from)&(1<<(min(e.Last, f.LastFailed)-from+1)-1) == 0
+	}
+	return false
+}
+
+// findFailures finds them for any question: among its sorted edges and relays, on their paths, and
+// in front of its callees. Stopped is from findStops.
+func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []*stops, done func([]failure)) {
+	e.findRejected(r, func(rejected []failure) {
+		e.findRefused(r, stopped, func(refused []failure) {
+			e.findOnPaths(r, edges, relays, func(found []failure) { done(withFronts(found, append(rejected, refused...))) })
+		})
+	})
+}
+
+// withFronts adds the failures at fronts. A relay into a proxy may be on the paths too.
+func withFronts(found, atFronts []failure) []failure {
+	for _, f := range atFronts {
+		if i := slices.IndexFunc(found, func(g failure) bool { return f.Relay && g.Relay && g.Pair == f.Pair && g.Confirmed == f.Confirmed }); i >= 0 {
+			f.behind = append(f.behind, found[i].behind...)
+			found[i] = f
+		} else {
+			found = append(found, f)
+		}
+	}
+	return found
+}
+
+// findOnPaths reads what a question that picks an end lacks: the other relays that carry its edges
+// and, if its callers are middleboxes, the edges that their relays carry.
+func (e *Engine) findOnPaths(r *reading, edges, relays []shard.Edge, done func([]failure)) {
+	q := &r.question
+	asked := func(pair shard.Pair) bool { return q.AsksCaller(pair.Caller()) && q.AsksCallee(pair.Callee()) }
+	var carrying, carried ends
 	for n := range edges {
 		for i := range edges[n].Via.Len() {
-			if relay := relayOf(&edges[n], i); !r.question.AsksCaller(relay.Caller()) || !r.question.AsksCallee(relay.Callee()) {
+			if relay := relayOf(&edges[n], i); !asked(relay) {
 				carrying.add(relay)
 			}
 		}
 	}
-	var carried ends
-	for i := range own {
-		carried.callees = append(carried.callees, own[i].Pair.Callee())
+	if !q.AllCallers() {
+		for _, f := range appendFailures(nil, relays) {
+			carried.callees = append(carried.callees, f.Pair.Callee())
+		}
 	}
 	e.readBetween(r, carrying, func(onward *reading) {
-		others := appendFailures(nil, onward.relays())
-		findBehind(others, edges)
-		others = slices.DeleteFunc(others, func(f failure) bool {
-			return len(f.behind) == 0 || r.question.AsksCaller(f.Pair.Caller()) && r.question.AsksCallee(f.Pair.Callee())
-		})
-		e.readBetween(r, carried, func(behind *reading) {
-			findBehind(own, behind.edges(nil))
-			done(appendFailures(append(own, others...), edges))
+		e.findBehindRelays(r, onward.relays(), edges, func(others []failure) {
+			others = slices.DeleteFunc(others, func(f failure) bool { return len(f.behind) == 0 || asked(f.Pair) })
+			e.readBetween(r, carried, func(more *reading) {
+				behind := edges
+				if !q.AllCallers() {
+					behind = more.edges(nil)
+				}
+				e.findBehindRelays(r, relays, behind, func(own []failure) { done(appendFailures(append(own, others...), edges)) })
+			})
 		})
 	})
 }
@@ -171,12 +211,7 @@ func (e *Engine) readBetween(r *reading, s ends, done func(*reading)) {
 		done(&reading{})
 		return
 	}
-	e.read(r.between(s), func(more *reading) {
-		more.mustBeAsFinal(r.plan)
-		r.include(more.asOf, more.missing)
-		r.names = r.names.Again()
-		done(more)
-	})
+	e.readMore(r, []plan{r.between(s)}, done)
 }
 
 // tier orders failures for the limit. A failing caller's ghosts fail too, and must not push off a victim.
@@ -283,6 +318,7 @@ func troubles(found []failure) map[shard.Pair]*trouble {
 		case !f.Relay:
 			all[f.Pair] = &trouble{kind: api.CallFailing, recent: f.Recent}
 		default:
+			all[f.Pair] = cmp.Or(all[f.Pair], &trouble{kind: api.CallFailing, recent: f.Recent})
 			hit := &trouble{kind: api.CallHit, behind: f.Pair.Caller()}
 			for n := range f.behind {
 				all[f.behind[n].Pair] = cmp.Or(all[f.behind[n].Pair], hit)

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -13,34 +15,150 @@ import (
 // portSamples is how many flows each log is asked for, to tell on which ports some calls fail.
 const portSamples = 500
 
-// findRejected passes on the failures at the fronts of the reading's one callee. A call that reaches a
-// backend is seen to end there, but one that is rejected for want of any ends at the front.
-//
-// A front that is named by a pattern is a port that many machines open, and hops to those have no port.
-// Their failures count only while the callee had no ready workloads, unless raw flows show other ports.
-func (e *Engine) findRejected(r *reading, done func([]failure)) {
-	q := &r.question
-	var own, machines []hop.ServiceID
-	var ports []uint16
-	if r.view != nil && !r.empty && q.Callee != shard.Any && q.Callee != hop.Unattributed {
-		for _, route := range r.table.Fronts(q.Callee, q.From.Start(), q.To.Start()) {
-			if name := r.names.Name(route.Service); r.isPattern(name, route.Service) {
-				machines, ports = append(machines, r.matching(name)...), append(ports, route.Port)
-			} else if route.Service != q.Callee {
-				own = append(own, route.Service)
+// A front leads to a backend that is asked about, in the windows of a stretch.
+type front struct {
+	stretch
+	backend hop.ServiceID
+	// machine means that it is named by a pattern: a port that many machines open.
+	machine bool
+	port    uint16
+}
+
+// A stretch is the windows [from, to).
+type stretch struct{ from, to hop.Window }
+
+// fronts has those of each service.
+type fronts map[hop.ServiceID][]front
+
+// callees returns the services asked about, or none if the question is about all.
+func (p *plan) callees() []hop.ServiceID {
+	if p.question.Callee != shard.Any {
+		return []hop.ServiceID{p.question.Callee}
+	}
+	return p.question.Callees.Members()
+}
+
+// fronts leaves out a window in which a route changes, as following does.
+func (p *plan) fronts() fronts {
+	q, found := &p.question, fronts{}
+	if p.view == nil || p.empty {
+		return found
+	}
+	for _, backend := range p.callees() {
+		if backend == hop.Unattributed {
+			continue
+		}
+		for _, route := range p.table.Fronts(backend, q.From.Start(), q.To.Start()) {
+			f := front{stretch{max(q.From, (route.From-1).Window()+1), min(q.To, route.Until.Window())}, backend, false, route.Port}
+			f.from, f.to = shard.RetentionOf(p.view).Cover(f.from.Start(), f.to.Start())
+			services := []hop.ServiceID{route.Service}
+			if name := p.names.Name(route.Service); p.isPattern(name, route.Service) {
+				services, f.machine = p.matching(name), true
+			}
+			for _, s := range services {
+				if f.from < f.to && !q.AsksCallee(s) {
+					found[s] = append(found[s], f)
+				}
 			}
 		}
 	}
-	e.readBetween(r, ends{callees: slices.Concat(own, machines)}, func(fronts *reading) {
-		found := slices.DeleteFunc(failures(fronts.edges(nil), fronts.relays()), func(f failure) bool {
-			return !q.AsksCaller(f.Pair.Caller()) || f.Pair.Callee() == q.Callee ||
-				!slices.Contains(own, f.Pair.Callee()) && !r.unreadyIn(q.Callee, f.LastFailed)
-		})
-		for i := range found {
-			found[i].front = true
+	return found
+}
+
+// byStretch lists each service once for each of its windows, however many routes it has there.
+func (all fronts) byStretch() map[stretch][]hop.ServiceID {
+	services := map[stretch][]hop.ServiceID{}
+	for s, list := range all {
+		slices.SortStableFunc(list, func(a, b front) int { return cmp.Compare(a.from, b.from) })
+		joined := list[0].stretch
+		for _, f := range list {
+			if f.from > joined.to {
+				services[joined], joined = append(services[joined], s), f.stretch
+			}
+			joined.to = max(joined.to, f.to)
 		}
-		e.keepOnPorts(r, found, own, ports, done)
+		services[joined] = append(services[joined], s)
+	}
+	return services
+}
+
+// findRejected passes on the failures at the fronts of the reading's callees. A call that reaches a
+// backend is seen to end there, but one that is rejected for want of any ends at the front.
+//
+// Hops to machines have no port. So their failures count only while the backend had no ready
+// workloads, unless raw flows show other ports.
+func (e *Engine) findRejected(r *reading, done func([]failure)) {
+	all := r.fronts()
+	services := all.byStretch()
+	stretches := slices.SortedFunc(maps.Keys(services), func(a, b stretch) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to)) })
+	plans := make([]plan, len(stretches))
+	for i, s := range stretches {
+		plans[i] = r.between(ends{callees: services[s]})
+		plans[i].question.From, plans[i].question.To = s.from, s.to
+	}
+	e.readMore(r, plans, func(at *reading) {
+		edges, relays := at.edges(nil), at.relays()
+		e.vouchByBackends(r, all, edges, relays, func() {
+			e.findBehindRelays(r, relays, edges, func(found []failure) {
+				found = appendFailures(found, edges)
+				for i := range found {
+					found[i].front, found[i].backend = true, all.backendOf(r, &found[i])
+				}
+				found = slices.DeleteFunc(found, func(f failure) bool { return f.backend == hop.Unattributed || !f.concerns(&r.question) })
+				e.keepOnPorts(r, found, all, done)
+			})
+		})
 	})
+}
+
+// backendOf returns the service that a failure at a front was last meant for, or hop.Unattributed.
+func (all fronts) backendOf(r *reading, f *failure) hop.ServiceID {
+	for _, at := range all[f.Pair.Callee()] {
+		if at.from <= f.LastFailed && f.LastFailed < at.to && (!at.machine || r.unreadyIn(at.backend, f.LastFailed)) {
+			return at.backend
+		}
+	}
+	return hop.Unattributed
+}
+
+// vouchByBackends confirms the failing calls to a front of those who are known to call its backend.
+// Their own way is new, since calls end there only when they fail.
+func (e *Engine) vouchByBackends(r *reading, all fronts, edges, relays []shard.Edge, done func()) {
+	var unsure []*shard.Edge
+	var asked ends
+	for _, list := range [][]shard.Edge{edges, relays} {
+		for i := range list {
+			for _, at := range all[list[i].Pair.Callee()] {
+				if row := &list[i]; !row.Confirmed && row.Failed > 0 {
+					unsure = append(unsure, row)
+					asked.add(shard.NewPair(row.Pair.Caller(), at.backend))
+				}
+			}
+		}
+	}
+	e.readBetween(r, asked, func(calls *reading) {
+		known := calls.confirmedWays()
+		for _, row := range unsure {
+			row.Confirmed = slices.ContainsFunc(all[row.Pair.Callee()], func(at front) bool {
+				return known[shard.Way{Pair: shard.NewPair(row.Pair.Caller(), at.backend), Via: row.Via, Relay: row.Relay}]
+			})
+		}
+		done()
+	})
+}
+
+// confirmedWays has those of a reading that has open windows, with or without flows in its range.
+func (r *reading) confirmedWays() map[shard.Way]bool {
+	known := map[shard.Way]bool{}
+	for _, e := range append(r.edges(nil), r.relays()...) {
+		known[e.Way()] = known[e.Way()] || e.Confirmed
+	}
+	for i := range r.parts {
+		for _, way := range slices.Concat(r.parts[i].Vouched, r.parts[i].VouchedRelays) {
+			known[way] = true
+		}
+	}
+	return known
 }
 
 // isPattern reports whether a name that has an id stands for other services.
@@ -55,10 +173,10 @@ func (p *plan) unreadyIn(s hop.ServiceID, w hop.Window) bool {
 }
 
 // keepOnPorts drops the failures at machines whose newest failed flows are all on other ports.
-func (e *Engine) keepOnPorts(r *reading, found []failure, own []hop.ServiceID, ports []uint16, done func([]failure)) {
+func (e *Engine) keepOnPorts(r *reading, found []failure, all fronts, done func([]failure)) {
 	var hops []shard.Hop
 	for i := range found {
-		if f := &found[i]; !f.Relay && !slices.Contains(own, f.Pair.Callee()) {
+		if f := &found[i]; !f.Relay && !slices.ContainsFunc(all[f.Pair.Callee()], func(at front) bool { return !at.machine }) {
 			h := shard.Hop{Key: hop.NewKey(hop.NewParty(f.Pair.Caller(), hop.Plain), hop.NewParty(f.Pair.Callee(), hop.Plain), 0)}
 			h.First, h.Last = f.FirstFailed, f.LastFailed
 			hops = append(hops, h)
@@ -68,7 +186,7 @@ func (e *Engine) keepOnPorts(r *reading, found []failure, own []hop.ServiceID, p
 		onPort := map[shard.Pair]bool{}
 		for _, s := range samples.Flows {
 			if pair := shard.NewPair(s.Hop.Caller().Service(), s.Hop.Callee().Service()); s.Flow.Failed {
-				onPort[pair] = onPort[pair] || slices.Contains(ports, s.Flow.API().Dst.Port())
+				onPort[pair] = onPort[pair] || slices.ContainsFunc(all[pair.Callee()], func(at front) bool { return at.port == s.Flow.API().Dst.Port() })
 			}
 		}
 		done(slices.DeleteFunc(found, func(f failure) bool {
@@ -79,21 +197,22 @@ func (e *Engine) keepOnPorts(r *reading, found []failure, own []hop.ServiceID, p
 }
 
 // rejectedCalls returns the calls of a blast radius that failed at a front, or are behind a relay that did.
-func (r *reading) rejectedCalls(rejected []failure) (calls []call) {
-	troubled := troubles(rejected)
-	add := func(e *shard.Edge) {
-		c := call{caller: e.Pair.Caller(), callee: r.question.Callee, flows: e.Flows, failed: e.Failed, doubt: unconfirmed}
+func rejectedCalls(found []failure) (calls []call) {
+	found = slices.DeleteFunc(slices.Clone(found), func(f failure) bool { return !f.front })
+	troubled := troubles(found)
+	add := func(e *shard.Edge, backend hop.ServiceID) {
+		c := call{caller: e.Pair.Caller(), callee: backend, flows: e.Flows, failed: e.Failed, doubt: unconfirmed}
 		if e.Confirmed {
 			c.doubt, c.trouble = confirmed, troubled[e.Pair]
 		}
 		calls = append(calls, c)
 	}
-	for i := range rejected {
-		if !rejected[i].Relay {
-			add(&rejected[i].Edge)
+	for i := range found {
+		if !found[i].Relay {
+			add(&found[i].Edge, found[i].backend)
 		}
-		for n := range rejected[i].behind {
-			add(&rejected[i].behind[n])
+		for n := range found[i].behind {
+			add(&found[i].behind[n], found[i].backend)
 		}
 	}
 	return calls

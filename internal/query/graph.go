@@ -22,6 +22,7 @@ type graph struct {
 	callers hop.PerService[[2]int32]
 	// edges and relays are sorted. The whole graph has only those that failures needs.
 	edges, relays []shard.Edge
+	carriers      carriers
 	// Only the whole graph has these.
 	quiet   []shard.Sighting
 	detours detours
@@ -33,11 +34,20 @@ type graph struct {
 func isEdge(l shard.Link) bool { return l.Marks&shard.Relay == 0 }
 
 // wholeGraph sums the parts of a Graph question.
-func wholeGraph(r *reading) graph {
+func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 	direct, indirect := shard.SumLinks(collect(r.parts, func(p *shard.Part) []shard.Link { return p.Links })...), r.edges(nil)
 	g := graph{quiet: r.quiet(), detours: r.detours(), unconfirmed: map[shard.Pair]hop.Count{}}
 	g.edges, g.relays = telling(direct, indirect)
-	g.troubles = troubles(failures(g.edges, g.relays))
+	g.carriers = carriersOf(indirect)
+	e.findBehindRelays(r, g.relays, g.edges, func(found []failure) {
+		g.troubles = troubles(appendFailures(found, g.edges))
+		g.link(r, direct, shard.LinksOf(indirect), g.flag())
+		done(g)
+	})
+}
+
+// flag fills in unconfirmed, and returns the links that are shard.Flagged.
+func (g *graph) flag() (flagged []shard.Link) {
 	for edges := g.edges; len(edges) > 0; {
 		ways := leadingPair(edges)
 		if sure, others := sumWays(ways); sure.Flows > 0 && others.Flows > 0 {
@@ -45,12 +55,10 @@ func wholeGraph(r *reading) graph {
 		}
 		edges = edges[len(ways):]
 	}
-	var flagged []shard.Link
 	for _, pair := range union([][]shard.Pair{slices.Collect(maps.Keys(g.troubles)), slices.Collect(maps.Keys(g.unconfirmed))}) {
 		flagged = append(flagged, shard.Link{Callee: pair.Callee(), Caller: pair.Caller(), Marks: shard.Flagged})
 	}
-	g.link(r, direct, shard.LinksOf(indirect), flagged)
-	return g
+	return flagged
 }
 
 // telling returns, as sorted edges and relays, all the ways of each pair that is failing or has a Via.
@@ -78,7 +86,7 @@ func telling(direct []shard.Link, indirect []shard.Edge) (edges, relays []shard.
 // link sums lists of links. The graph keeps of r's parts only what labels need.
 func (g *graph) link(r *reading, lists ...[]shard.Link) {
 	g.reading, g.links = *r, shard.SumLinks(lists...)
-	g.parts = []shard.Part{{Late: slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })...)}}
+	g.parts = []shard.Part{{Late: slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })...), Relayers: r.relayers()}}
 	for first, end := 0, 0; first < len(g.links); first = end {
 		for end < len(g.links) && g.links[end].Callee == g.links[first].Callee {
 			end++
@@ -105,7 +113,11 @@ func (e *Engine) readGraph(p plan, done func(graph)) {
 	if q := p.question; p.view == nil || p.empty || !q.AllCallers() || !q.AllCallees() {
 		e.read(p, func(r *reading) {
 			g := graph{edges: r.edges(nil), relays: r.relays()}
-			g.link(r, shard.LinksOf(g.edges))
+			var relays []shard.Link
+			if g.carriers = carriersOf(g.edges); r.question.AllCallers() {
+				relays = shard.LinksOf(g.relays)
+			}
+			g.link(r, shard.LinksOf(g.edges), relays)
 			done(g)
 		})
 		return
@@ -114,7 +126,7 @@ func (e *Engine) readGraph(p plan, done func(graph)) {
 	now, _ := e.now()
 	e.graphs.get(p.question, now, func(loaded func(graph, bool)) {
 		e.read(p, func(r *reading) {
-			loaded(wholeGraph(r), r.worthKeeping() && r.asFinalAs(p))
+			e.wholeGraph(r, func(g graph) { loaded(g, r.worthKeeping() && r.asFinalAs(p)) })
 		})
 	}, func(g graph) {
 		g.view, g.now, g.asked, g.clipped = p.view, p.now, p.asked, g.clipped || p.clipped // Its warnings are as of now.

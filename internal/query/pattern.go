@@ -56,6 +56,15 @@ func hasPieces(name string, pieces []string) bool {
 	return ok && strings.HasSuffix(rest, pieces[last])
 }
 
+// passesCallee reports whether a service asked about is among some middleboxes.
+func (p *plan) passesCallee(via collapse.Via) bool {
+	if q := &p.question; q.Callees.Narrows() {
+		_, passes := q.Callees.FirstIn(via)
+		return passes
+	}
+	return via.Contains(p.question.Callee)
+}
+
 // reached returns the service asked about that an edge ends at or, failing that, passes through.
 func (p *plan) reached(pair shard.Pair, via collapse.Via) hop.ServiceID {
 	q := &p.question

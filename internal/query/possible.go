@@ -22,6 +22,8 @@ type stops struct {
 	callers serviceSet
 	// orPassed also has those who were followed past it.
 	orPassed serviceSet
+	// late has those whose late flows stopped there.
+	late     []hop.ServiceID
 	relayers []hop.ServiceID
 	detours  detours
 	names    lease.Names
@@ -131,6 +133,7 @@ func (e *Engine) findStops(r *reading, done func([]*stops)) {
 			var next []hop.ServiceID
 			for _, s := range level {
 				r.include(s.asOf, s.missing)
+				r.late = r.late || slices.ContainsFunc(s.late, r.question.AsksCaller)
 				next = append(next, s.relayers...)
 			}
 			found = append(found, level...)
@@ -165,6 +168,9 @@ func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
 		for i := range r.parts {
 			for j := range r.parts[i].Edges {
 				callers = append(callers, r.parts[i].Edges[j].Pair.Caller())
+			}
+			for j := range r.parts[i].Late {
+				s.late = append(s.late, r.parts[i].Late[j].Pair.Caller())
 			}
 		}
 		s.callers, s.orPassed = newServiceSet(s.names, callers), newServiceSet(s.names, callers, s.detours.passing(s.at))

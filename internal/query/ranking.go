@@ -93,13 +93,12 @@ type ranker struct {
 func (b *blast) rank() *ranker {
 	r, calling := &ranker{blast: b}, 0
 	for i := range b.links {
-		if l := &b.links[i]; isEdge(*l) {
-			sent := r.sent.At(l.Caller)
-			if *sent == 0 {
-				calling++
-			}
-			*sent += l.Flows
+		l := &b.links[i]
+		sent := r.sent.At(l.Caller)
+		if *sent == 0 && isEdge(*l) {
+			calling++
 		}
+		*sent += l.Flows
 	}
 	r.hubCallers = max(minHubCallers, calling*hubPercent/100)
 	r.search()

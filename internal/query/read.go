@@ -56,6 +56,8 @@ type reading struct {
 	hints character.Verdicts
 	// missing is why some data could not be reached.
 	missing error
+	// late means that late flows which it does not list bear on its answer.
+	late bool
 }
 
 func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {
@@ -116,6 +118,26 @@ func (e *Engine) read(p plan, done func(*reading)) {
 		return
 	}
 	e.ask(p, done)
+}
+
+// readMore passes on one reading with the parts of some plans, which the labels of r then cover.
+func (e *Engine) readMore(r *reading, plans []plan, done func(*reading)) {
+	all := make([]*reading, len(plans))
+	e.gather(len(plans), func(i int, finish func()) {
+		e.read(plans[i], func(more *reading) {
+			all[i] = more
+			finish()
+		})
+	}, func() {
+		sum := &reading{}
+		for _, more := range all {
+			more.mustBeAsFinal(r.plan)
+			r.include(more.asOf, more.missing)
+			r.names = r.names.Again()
+			sum.plan, sum.parts = more.plan, append(sum.parts, more.parts...)
+		}
+		done(sum)
+	})
 }
 
 // NotReady is the refusal of a node that has yet to catch up.

@@ -85,23 +85,41 @@ type spellSearch struct {
 	before hop.Window
 }
 
-// findSpells sets each failure's since, and its LastFailed if the reading is of links. The rows'
-// own windows are enough for most, and the rest need their series. If that can't be read, since is
-// early and never late.
+// findSpells sets each failure's since, and its LastFailed if it is of links, which lack that.
 func (e *Engine) findSpells(r *reading, found []*failure, done func()) {
+	found = slices.DeleteFunc(slices.Clone(found), func(f *failure) bool { return f.dated })
+	var linked ends
+	if q := &r.question; q.Kind == shard.Graph && q.To-q.From > hop.WindowSetSpan {
+		for _, f := range found {
+			linked.add(f.Pair)
+		}
+	}
+	e.readBetween(r, linked, func(again *reading) {
+		last := map[shard.Way]hop.Window{}
+		for _, row := range append(again.edges(nil), again.relays()...) {
+			last[row.Way()] = max(last[row.Way()], row.LastFailed)
+		}
+		for _, f := range found {
+			for i := range f.ways {
+				f.LastFailed = max(f.LastFailed, f.FirstFailed, last[f.ways[i].Way()])
+			}
+		}
+		e.searchSpells(r, found, done)
+	})
+}
+
+// searchSpells sets each failure's since. The rows' own windows are enough for most, and the rest
+// need their series. If that can't be read, since is early and never late.
+func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 	q := &r.question
 	var searches []*spellSearch
 	for _, f := range found {
-		f.since = f.FirstFailed
-		end, short := f.LastFailed+1, q.To-q.From <= hop.WindowSetSpan
-		switch {
-		case short:
+		f.since, f.dated = f.FirstFailed, true
+		short := q.To-q.From <= hop.WindowSetSpan
+		if short {
 			f.since, f.LastFailed = spellInWindows(&f.Total, q.From)
-			end = f.LastFailed + 1
-		case q.Kind == shard.Graph:
-			searches, f.LastFailed = append(searches, &spellSearch{failure: f, before: q.To}), 0
-			continue
 		}
+		end := f.LastFailed + 1
 		strong := f.Failed >= minSpellFailures && isFailing(f.Count) || f.Recent.Failed >= minSpellFailures
 		if (strong || !short) && end-f.since > history.Minute && f.Failed < f.Flows {
 			searches = append(searches, &spellSearch{failure: f, before: end})
@@ -171,9 +189,6 @@ func (s *spellSearch) take(series *reading) bool {
 	for i, c := range slices.Backward(counts) {
 		if from, to := q.Point(i); from < s.before {
 			s.points = append(s.points, point{from, min(to, s.before), c})
-			if c.Failed > 0 && s.LastFailed == 0 {
-				s.LastFailed = min(to, s.before) - 1
-			}
 		}
 	}
 	s.before = q.From

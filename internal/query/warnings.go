@@ -171,16 +171,15 @@ func (w *warnings) ofReading(r *reading) {
 	}
 	if slices.ContainsFunc(r.parts, func(p shard.Part) bool { return len(p.Late)+len(p.LateHops) > 0 }) {
 		w.add(api.WarnLateFlows, "Some flows came after their windows closed. They are listed under late, and are in no total.")
+	} else if r.late {
+		w.add(api.WarnLateFlows, "Some flows came after their windows closed, so callers that are behind a middlebox or further out may be missing. A question about all services lists them under late.")
 	}
 }
 
 // ofReadiness names the first few callees that had no ready workloads, and counts the rest.
 func (w *warnings) ofReadiness(r *reading) {
-	callees, unready := []hop.ServiceID{r.question.Callee}, 0
-	if r.question.Callees.Narrows() {
-		callees = r.question.Callees.Members()
-	}
-	for _, s := range callees {
+	unready := 0
+	for _, s := range r.callees() {
 		if since := r.unreadySince(s); !since.IsZero() {
 			if unready++; unready <= namedSources {
 				w.add(api.WarnNoReadyWorkloads, "The service %q has had no ready workloads since %s, so calls to it may be rejected before a probe sees them.",

@@ -165,12 +165,24 @@ func (m *model) quiet(q Question, start hop.Window) (quiet []Sighting) {
 	}
 	var earlier []Sighting
 	calling, confirmed := map[Pair]bool{}, map[Pair]bool{}
+	met := map[Pair]bool{} // Pairs of a caller and a member of the group that it reaches.
+	members := func(pair Pair, via collapse.Via) (reached []Pair) {
+		for _, s := range q.Callees.Members() {
+			if s == pair.Callee() || via.Contains(s) {
+				reached = append(reached, NewPair(pair.Caller(), s))
+			}
+		}
+		return reached
+	}
 	for _, f := range m.facts(false, q, start) {
 		e := f.edge
 		if e.Relay || !fromCaller(q, e.Pair.Caller()) || !toCallee(q, e.Pair.Callee()) && !passesCallee(q, e) {
 			continue
 		}
 		calling[subject(e.Pair)] = calling[subject(e.Pair)] || f.window >= q.From
+		for _, to := range members(e.Pair, e.Via) {
+			met[to] = met[to] || f.window >= q.From
+		}
 		confirmed[e.Pair] = confirmed[e.Pair] || f.window < q.Settled
 		earlier = append(earlier, Sighting{e.Pair, e.Via, f.window, true})
 	}
@@ -182,6 +194,14 @@ func (m *model) quiet(q Question, start hop.Window) (quiet []Sighting) {
 			quiet, calling[subject(s.Pair)] = append(quiet, s), true
 		}
 	}
+	slices.SortFunc(quiet, func(a, b Sighting) int { return cmp.Or(cmp.Compare(b.Last, a.Last), cmp.Compare(a.Pair, b.Pair)) })
+	quiet = slices.DeleteFunc(quiet, func(s Sighting) bool {
+		adds := !q.Callees.Narrows()
+		for _, to := range members(s.Pair, s.Via) {
+			adds, met[to] = adds || !met[to], true
+		}
+		return !adds
+	})
 	slices.SortFunc(quiet, func(a, b Sighting) int { return cmp.Compare(a.Pair, b.Pair) })
 	return quiet
 }
@@ -277,7 +297,8 @@ func (m *model) answer(q Question, start hop.Window) *answer {
 	for _, f := range m.facts(true, q, start) {
 		switch {
 		case f.window < q.From || f.window >= q.To || !fromCaller(q, f.edge.Pair.Caller()):
-		case q.Kind == Edges && toCallee(q, f.edge.Pair.Callee()):
+		case q.Kind == Edges && (toCallee(q, f.edge.Pair.Callee()) || passesCallee(q, f.edge)),
+			q.Kind == Stops && toCallee(q, f.edge.Pair.Callee()) && f.edge.Unresolved:
 			addCounts(a.Late, bare(f.edge), f.edge.Counts)
 		case q.Kind == Hops && toCallee(q, f.key.Callee().Service()):
 			addCounts(a.LateHops, Hop{Key: f.key}, f.edge.Counts)
@@ -291,7 +312,7 @@ func (a *answer) add(q Question, f fact) {
 	switch {
 	case q.Kind == Hops && toCallee(q, f.key.Callee().Service()):
 		addCounts(a.Hops, Hop{Key: f.key}, e.Counts)
-	case q.Kind == Sources && ends:
+	case q.Kind == Sources && (ends || passesCallee(q, e)):
 		addCounts(a.Hops, Hop{Key: f.key, Via: e.Via, Unresolved: e.Unresolved}, e.Counts)
 	case q.Kind == Stops && ends && e.Unresolved:
 		addCounts(a.Edges, bare(e), e.Counts)

@@ -355,7 +355,7 @@ func (tr *trial) check(q Question) {
 	}
 	tr.checkQuiet(q, parts)
 	got, want := mergeParts(q, parts), tr.model.answer(q, kept.Start)
-	if q.From < kept.Fine && q.Kind == Edges {
+	if q.From < kept.Fine && (q.Kind == Edges || q.Kind == Stops) {
 		got.Late, want.Late = nil, nil // They have a whole hour's evidence there, which the model lacks.
 	}
 	if q.From < kept.Fine { // Late windows are summed there, and no answer shows a late row's times.

@@ -25,11 +25,11 @@ const (
 	// Hops fills Hops and LateHops and, with a Limit, Unlisted and Parties.
 	Hops
 	// Stops is about one callee, a middlebox. It fills Relayers, SetAside and Passed,
-	// and Edges with the unresolved edges that end there. Asked of a callee's Relayers,
+	// and Edges and Late with the unresolved edges that end there. Asked of a callee's Relayers,
 	// and of theirs in turn, it gives the possible callers. It reads every hop into the
 	// middlebox and is the same for all callees behind it, so keep its answer for a moment.
 	Stops
-	// Sources fills Hops with the first hops of the edges from Caller to Callee, a
+	// Sources fills Hops with the first hops of the edges from Caller to or through Callee, a
 	// row for each way that a hop was followed, and with the relays between them.
 	Sources
 	// Graph is about all services. It fills Links, Late, SetAside and Passed, at a fraction

@@ -84,7 +84,41 @@ func QuietCallers(q Question, parts []Part) []Sighting {
 	for i := range parts {
 		quiet = absentFrom(&parts[i], quiet)
 	}
+	if q.Callees.Narrows() {
+		return quietAtMiddleboxes(q.Callees, quiet, parts)
+	}
 	return quiet
+}
+
+// quietAtMiddleboxes judges the sightings that only pass through a group as a question about
+// each of those middleboxes would: by any edge of their caller that reaches it.
+func quietAtMiddleboxes(group collapse.Group, seen []Sighting, parts []Part) []Sighting {
+	visit := func(pair Pair, via collapse.Via, reached func(Pair)) {
+		reached(pair)
+		for i := range via.Len() {
+			reached(NewPair(pair.Caller(), via.At(i)))
+		}
+	}
+	last := map[Pair]Sighting{}
+	for _, s := range seen {
+		visit(s.Pair, s.Via, func(to Pair) {
+			if had, ok := last[to]; group.Admits(to.Callee()) && (!ok || s.Last > had.Last) {
+				last[to] = s
+			}
+		})
+	}
+	for i := 0; i < len(parts) && len(last) > 0; i++ {
+		for _, edges := range [][]Edge{parts[i].Edges, parts[i].Through} {
+			for j := range edges {
+				visit(edges[j].Pair, edges[j].Via, func(to Pair) { delete(last, to) })
+			}
+		}
+	}
+	return slices.DeleteFunc(seen, func(s Sighting) bool {
+		quiet := false
+		visit(s.Pair, s.Via, func(to Pair) { quiet = quiet || last[to] == s })
+		return !quiet
+	})
 }
 
 func quietAtOneCallee(seen []Sighting, parts []Part) []Sighting {

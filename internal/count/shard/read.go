@@ -108,7 +108,7 @@ func (q Question) short() bool {
 func (q Question) filter() collapse.Filter {
 	f := collapse.Filter{
 		Caller: q.Caller, Callee: q.Callee, Callers: q.Callers, Callees: q.Callees,
-		Through: q.Kind == Edges || q.Kind == Hops || q.Kind == Series, AnyPort: q.Kind != Hops && q.Kind != Sources,
+		Through: q.Kind != Stops && q.Kind != Graph, AnyPort: q.Kind != Hops && q.Kind != Sources,
 	}
 	if q.Kind == Stops {
 		f.Caller, f.Callers = Any, (collapse.Group{}) // For the relayers.
@@ -118,6 +118,8 @@ func (q Question) filter() collapse.Filter {
 
 // A picker says which rows belong in one of a Part's lists.
 type picker func(path *collapse.Path, caller hop.Party) bool
+
+func anyRow(*collapse.Path, hop.Party) bool { return true }
 
 func (q Question) endsAtCallee(path *collapse.Path, _ hop.Party) bool {
 	return q.AsksCallee(path.Callee)
@@ -174,10 +176,10 @@ func (r *reading) answer(q Question, part *Part) error {
 	}
 	switch q.Kind {
 	case Sources:
-		part.Hops = r.hops(rows, q.endsAtCallee, true)
+		part.Hops = r.hops(rows, anyRow, true)
 		return nil
 	case Stops:
-		part.Edges = r.edges(rows, q.isStop)
+		part.Edges, part.Late = r.edges(rows, q.isStop), r.edges(counted{Table: late}, q.isStop)
 		if err := r.lookBack(q, part, r.edges(rows, q.isRelay)); err != nil {
 			return err
 		}
@@ -187,7 +189,7 @@ func (r *reading) answer(q Question, part *Part) error {
 		return nil
 	}
 	part.Edges, part.Relays = r.edges(rows, q.isEdge), r.edges(rows, q.isRelay)
-	part.Through, part.Late = r.edges(rows, q.passesThrough), r.edges(counted{Table: late}, q.endsAtCallee)
+	part.Through, part.Late = r.edges(rows, q.passesThrough), r.edges(counted{Table: late}, anyRow)
 	return r.lookBack(q, part, part.Relays)
 }
 

@@ -140,7 +140,7 @@ func addPile(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.
 // evidence of their window's hops and its late hops together.
 func (r *reading) lateRows(q Question) (collapse.Table, error) {
 	late, filter := r.late.in(max(q.From, r.start), q.To), q.filter()
-	if len(late) == 0 || q.Kind == Stops || q.Kind == Sources {
+	if len(late) == 0 || q.Kind == Sources {
 		return collapse.Table{}, nil
 	}
 	from, to := max(late[0].window, q.From, r.start), min(late[len(late)-1].last()+1, q.To)

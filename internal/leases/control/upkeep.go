@@ -38,8 +38,12 @@ type reclaims struct {
 func (c *core) tidy() {
 	expired := c.Settings.ExpiredBefore(c.FinalBefore)
 	c.table.Expire(expired)
-	c.Notices = c.Notices.Since(expired)
-	c.Watched = c.Watched.Since(expired)
+	answered := hop.At(expired.UTC().Truncate(time.Hour)) // Counts are dropped by whole hours.
+	if c.replaying() {
+		answered = expired
+	}
+	c.Notices = c.Notices.Since(answered)
+	c.Watched = c.Watched.Since(answered)
 
 	oldest, horizon := c.oldestPosition(), c.horizon()
 	if c.cutIsDue(horizon) {

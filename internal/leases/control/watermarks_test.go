@@ -262,7 +262,11 @@ func TestSkewedClockMarksItsWindowsUntilTheyExpire(t *testing.T) {
 	s.probes(0, 1, 900)
 	s.states("a", 900)
 	s.run(3)
-	s.wantNotices(lost)
+	s.wantNotices(Notice{Code: ClockSkew, Source: "a", From: sec(200), To: sec(210)}, lost) // The counts of their hour are still kept.
+	s.logs[1].Notices = nil
+	s.Settings.DeletedBefore = sec(3600)
+	s.run(3)
+	s.wantNotices()
 }
 
 func TestEndedSourceMakesRoomForANewOne(t *testing.T) {

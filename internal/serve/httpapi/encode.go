@@ -107,6 +107,7 @@ func appendRelay(out []byte, r *api.Relay) []byte {
 	out = appendString(append(out, `,"callee":`...), r.Callee)
 	out = appendInt(out, `,"flows":`, r.Flows)
 	out = strconv.AppendBool(append(out, `,"provisional":`...), r.Provisional)
+	out = strconv.AppendBool(append(out, `,"confirmed":`...), r.Confirmed)
 	return append(appendInt(out, `,"failed":`, r.Failed), '}')
 }
 

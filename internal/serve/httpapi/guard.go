@@ -16,7 +16,7 @@ import (
 // admit returns the grant of the request's token, if it needs one, or why it may not use the route.
 func (s *server) admit(r *http.Request, rt *route) (*access.Grant, *api.Error) {
 	if s.Credentials == nil {
-		return nil, s.checkBrowser(r)
+		return nil, s.checkBrowser(r, rt)
 	}
 	if len(rt.scopes) == 0 {
 		return nil, nil
@@ -40,11 +40,11 @@ func (s *server) admit(r *http.Request, rt *route) (*access.Grant, *api.Error) {
 
 // checkBrowser keeps other sites' pages away from a cluster without credentials.
 // With credentials there is no need, as a browser never adds a token by itself.
-func (s *server) checkBrowser(r *http.Request) *api.Error {
+func (s *server) checkBrowser(r *http.Request, rt *route) *api.Error {
 	if host := (&url.URL{Host: r.Host}).Hostname(); !s.ownName(strings.TrimSuffix(strings.ToLower(host), ".")) {
 		return api.Errorf(api.CodeForbidden, "a cluster without credentials answers only to localhost or an IP address, not to %.100q", host)
 	}
-	if r.Method == http.MethodGet && r.Header.Get("Sec-Fetch-Dest") == "document" {
+	if r.Method == http.MethodGet && r.Header.Get("Sec-Fetch-Dest") == "document" && !slices.Equal(rt.scopes, []access.Scope{access.Admin}) {
 		return nil // Someone followed a link. The page that held it can't read the answer.
 	}
 	site, origin := r.Header.Get("Sec-Fetch-Site"), r.Header.Get("Origin")

@@ -225,6 +225,7 @@ func TestOtherSitesPagesCannotUseALoopbackCluster(t *testing.T) {
 	f.want(200, "edges", "GET /v1/edges", "", "Origin", own, "Sec-Fetch-Site", "same-origin")
 	f.want(200, "edges", "GET /v1/edges", "", "Host", "localhost:7400")
 	f.want(200, "<html", "GET /", "", "Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", "document") // A shared link.
+	f.want(403, "forbidden", "GET /debug/pprof/", "", "Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", "document")
 }
 
 func TestLargeAnswerIsCompressedOnlyForOtherMachines(t *testing.T) {

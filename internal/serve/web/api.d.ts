@@ -22,7 +22,7 @@ declare namespace api {
     caller: string; callee: string; via: string[]; flows: number; failed: number; provisional_flows: number;
     provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string; latest?: Latest;
   }
-  interface Relay { caller: string; callee: string; flows: number; failed: number; provisional: boolean }
+  interface Relay { caller: string; callee: string; flows: number; failed: number; provisional: boolean; confirmed: boolean }
   interface PossibleCaller { caller: string; via: string }
   interface QuietCaller { caller: string; callee?: string; via: string[]; last_seen: string }
   interface Failing {

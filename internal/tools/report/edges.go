@@ -134,9 +134,13 @@ func (p *Page) possibleCallers(service string, a *api.EdgesAnswer) {
 }
 
 func (p *Page) relays(relays []api.Relay) {
-	p.section(tabulate(relays, []string{"MIDDLEBOX", "TO", ">FLOWS", ">FAILED", "STATE"}, func(r api.Relay) []string {
-		return []string{r.Caller, r.Callee, count(r.Flows), failures(r.Failed), state(true, r.Provisional)}
-	}), "Relays: what middleboxes sent on, never added to the edges")
+	row := func(r api.Relay) []string {
+		return []string{r.Caller, r.Callee, count(r.Flows), failures(r.Failed), state(r.Confirmed, r.Provisional)}
+	}
+	headers := []string{"MIDDLEBOX", "TO", ">FLOWS", ">FAILED", "STATE"}
+	confirmed, unconfirmed := partition(relays, func(r api.Relay) bool { return r.Confirmed })
+	p.section(tabulate(confirmed, headers, row), "Relays: what middleboxes sent on, never added to the edges")
+	p.section(tabulate(unconfirmed, headers, row).doubted(), "Unconfirmed relays: new calls, or the ghosts of a middlebox's former addresses")
 }
 
 func (p *Page) late(hops []api.LateHop) {

@@ -66,8 +66,11 @@ func (l link) label() string {
 	if l.failed > 0 {
 		words = append(words, "("+count(l.failed)+" failed)")
 	}
-	if l.kind == "relay" {
+	switch l.kind {
+	case "relay":
 		words = append(words, "relayed")
+	case "front":
+		words = append(words, "rejected at a front")
 	}
 	words = append(words, l.state)
 	if l.unresolved {

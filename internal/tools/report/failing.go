@@ -101,7 +101,7 @@ func (v victims) of(e api.Edge) string {
 	}
 	stops := append(slices.Clone(e.Via), e.Callee)
 	for i, middlebox := range e.Via {
-		if v[[2]string{middlebox, stops[i+1]}].Relay {
+		if f := v[[2]string{middlebox, stops[i+1]}]; slices.Contains(f.Behind, e.Caller) || f.TotalBehind > len(f.Behind) {
 			return hitBehind(middlebox)
 		}
 	}

@@ -18,7 +18,7 @@ type Graph struct {
 // A link is an arrow between two services.
 type link struct {
 	caller, callee string
-	// kind is edge, hop, relay, possible, quiet or late. Only edges add up with edges, and
+	// kind is edge, hop, relay, front, possible, quiet or late. Only edges add up with edges, and
 	// hops with hops.
 	kind       string
 	state      string
@@ -48,9 +48,9 @@ func newGraph(c api.Coverage, hidden int) *Graph {
 	return &Graph{Coverage: c}
 }
 
-// EdgeGraph holds an answer's edges, with its relays, quiet and possible callers, and late flows.
+// EdgeGraph holds an answer's edges, with its relays, failures at fronts, quiet and possible callers, and late flows.
 func EdgeGraph(callee string, a *api.EdgesAnswer) *Graph {
-	g := newGraph(a.Coverage, a.Total-len(a.Edges)+max(a.TotalPossible-len(a.PossibleCallers), 0)+a.TotalQuiet-len(a.QuietCallers))
+	g := newGraph(a.Coverage, a.Total-len(a.Edges)+max(a.TotalPossible-len(a.PossibleCallers), 0)+a.TotalQuiet-len(a.QuietCallers)+a.TotalFailing-len(a.Failing))
 	for _, e := range a.Edges {
 		g.links = append(g.links, link{
 			caller: e.Caller, callee: e.Callee, kind: "edge", state: edgeState(e), via: e.Via,
@@ -64,7 +64,14 @@ func EdgeGraph(callee string, a *api.EdgesAnswer) *Graph {
 		g.links = append(g.links, link{caller: c.Caller, callee: callee, kind: "possible", state: string(api.Possible), via: []string{c.Via}})
 	}
 	for _, r := range a.Relays {
-		g.links = append(g.links, link{caller: r.Caller, callee: r.Callee, kind: "relay", state: state(true, r.Provisional), flows: r.Flows, failed: r.Failed})
+		g.links = append(g.links, link{caller: r.Caller, callee: r.Callee, kind: "relay", state: state(r.Confirmed, r.Provisional), flows: r.Flows, failed: r.Failed})
+	}
+	for _, f := range a.Failing {
+		if f.Front {
+			g.links = append(g.links, link{
+				caller: f.Caller, callee: f.Callee, kind: "front", state: state(f.Confirmed, a.FinalBefore.Before(a.To)), flows: f.Flows, failed: f.Failed, lastSeen: f.LastFailed,
+			})
+		}
 	}
 	g.addLate(a.Late)
 	return g

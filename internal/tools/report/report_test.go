@@ -34,7 +34,7 @@ func redeploy() *api.EdgesAnswer {
 			{Caller: "検索", Callee: "checkout", Flows: 100, Confirmed: true},
 			{Caller: "wallet", Callee: "checkout", Flows: 50, Confirmed: true},
 		},
-		Relays:          []api.Relay{{Caller: "edge-gw", Callee: "checkout", Flows: 1100, Provisional: true}},
+		Relays:          []api.Relay{{Caller: "edge-gw", Callee: "checkout", Flows: 1100, Provisional: true, Confirmed: true}},
 		PossibleCallers: []api.PossibleCaller{{Caller: "ads", Via: "edge-gw"}},
 		Late:            []api.LateHop{{Caller: "cron", Callee: "checkout", Flows: 7}},
 	}

@@ -37,9 +37,10 @@ export function troubleOf({ caller, callee, via, confirmed = true, failed }, ans
   const rows = confirmed ? failingNow(answer) : [];
   const own = failed > 0 && rows.find((f) => f.caller === caller && f.callee === callee);
   if (own) return { trouble: "failing", recent_flows: own.recent_flows, recent_failed: own.recent_failed };
-  const relay = rows.find((f) => f.relay && (via
+  const carried = (/** @type {api.Failing} */ f) => f.behind?.includes(caller) || (via && (f.total_behind ?? 0) > (f.behind?.length ?? 0));
+  const relay = rows.find((f) => f.relay && carried(f) && (via
     ? via.some((middlebox, i) => f.caller === middlebox && f.callee === (via[i + 1] ?? callee))
-    : f.callee === callee && f.behind?.includes(caller)));
+    : f.callee === callee));
   return relay ? { trouble: "hit", behind: relay.caller } : {};
 }
 
@@ -142,7 +143,7 @@ function hitTable(answer) {
     key: (call) => JSON.stringify([call.caller, call.relay.caller, call.callee]), service: (call) => call.caller,
     columns: [
       { title: "Service", kind: "subject", cell: (call) => [serviceLink(call.caller), member("caller", call, answer), h("span.via", {}, "behind ", serviceLink(call.relay.caller))] },
-      { title: "Since", kind: "since", cell: (call) => since(call.relay, answer) },
+      { title: "Relays failing since", kind: "since", cell: (call) => since(call.relay, answer) },
       { title: "", kind: "actions", cell: (call) => [whyLink(call.caller, call.callee), hideButton(call.caller)] },
     ],
   });

@@ -38,6 +38,7 @@ function addressMatches(query) {
   const logged = addresses.length > 0 && timeIn(query, now());
   const offer = (/** @type {string} */ note, when = {}) => addresses.map((address) => ({ text: address, note, href: link({ address, ...when }) }));
   if (!logged) return { matches: offer("who held this address"), footer: "" };
+  if (logged.unread) return { matches: [], footer: `“${logged.unread}” can be read in several ways. Write the line's time as 2027-01-06 15:04:05 -05:00.`, refused: true };
   const time = `${clock(logged.time)} UTC`;
   if (logged.time > now()) return { matches: [], footer: `The line's time, ${time}, is yet to come. Put its offset after it, such as +02:00.`, refused: true };
   return { matches: offer(`who held it at ${time}`, atInstant(logged.time)), footer: logged.zoned ? "" : "The line names no zone, so its time is read as UTC." };

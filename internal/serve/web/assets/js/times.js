@@ -15,16 +15,20 @@ export function parseLength(text) {
 
 const months = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
 const monthName = `(?<month>${months.join("|")})`;
-/** Ways to write the day before a time: RFC 3339's and its kin's, nginx's, syslog's, Kubernetes', and none. */
+/** Ways to write the day before a time: RFC 3339's and its kin's, nginx's, Java's, syslog's, Kubernetes', and none. */
 const dates = [
   String.raw`(?<year>\d{4})[-/](?<month>\d\d)[-/](?<day>\d\d)[T ]`,
   String.raw`(?<day>\d\d?)[/ -]${monthName}[/ -](?<year>\d{4})[: ]`,
+  String.raw`${monthName} +(?<day>\d\d?),? (?<year>\d{4}),? `,
   String.raw`${monthName} +(?<day>\d\d?) `,
   String.raw`[IWEF](?<month>\d\d)(?<day>\d\d) `,
   "",
 ];
-const timeOfDay = String.raw`(?<hour>\d\d?):(?<minute>\d\d)(?::(?<second>\d\d(?:[.,]\d+)?))?`;
-const zone = String.raw`(?<zone> ?(?<offset>[+-]\d\d:?\d\d)(?: [A-Z]{3,4}$)?|Z| ?UTC| ?GMT)?`;
+const timeOfDay = String.raw`(?<hour>\d\d?):(?<minute>\d\d)(?::(?<second>\d\d(?:[.,]\d+)?))?(?: ?(?<half>[AP])M)?`;
+const zone = String.raw`(?<zone> ?(?:UTC|GMT)?(?<offset>[+-]\d\d(?::?\d\d)?)(?: [A-Z]{3,4}$)?|Z| ?UTC| ?GMT)?`;
+/** A zone's name may stand for several offsets, and a date of numbers alone for two days. */
+const zoneName = /^ (?!OUT\b|GET\b|PUT\b|POST\b|SET\b|RST\b)(?:[A-Z]{1,4}T|MSK|[A-Z][a-z]+\/[A-Z]\w+)\b/;
+const unreadDate = new RegExp(String.raw`(?:(?<![\d.])\d{1,4}(?<mark>[-/.])\d\d?\k<mark>\d{1,4}|(?<![\w.])\d{8}|${monthName}[a-z]*[ ,\d-]*\d(?:st|nd|rd|th)?)(?:T|,? +(?:at )?)$`, "i");
 /** Seconds or milliseconds since 1970. */
 const unix = String.raw`(?<unix>\d{10}(?:\.\d+)?|\d{13})`;
 /** The lookarounds keep out the parts of an address, and the middle of a longer number. */
@@ -36,7 +40,9 @@ const dayMillis = 86400_000;
 
 /** @param {Record<string, string | undefined>} parts @param {number} near @param {number} now */
 function toMillis(parts, near, now) {
-  const { year, month, day, hour = "", minute, second = "00", offset } = parts;
+  const { year, month, day, minute, second = "00", half } = parts;
+  const hour = half ? (Number(parts.hour) % 12) + (half.toUpperCase() === "P" ? 12 : 0) : parts.hour;
+  const offset = parts.offset?.replace(":", "").padEnd(5, "0");
   if (parts.unix) return Math.floor(Number(parts.unix) * (/^\d{13}$/.test(parts.unix) ? 1 : 1000));
   const two = (/** @type {unknown} */ n) => String(n).padStart(2, "0");
   /** @param {number} around */
@@ -64,13 +70,18 @@ export function parseTime(text, now = NaN, near = now) {
   return match?.groups ? toMillis(match.groups, near, now) : NaN;
 }
 
-/** Finds the time of a log line, and whether it names its zone. @param {string} line @param {number} now */
+/**
+ * Finds the time of a log line, and whether it names its zone. Unread is the part of it that can't be read for sure.
+ * @param {string} line @param {number} now
+ */
 export function timeIn(line, now) {
-  const found = forms.flatMap((form) => [...line.matchAll(form)]).flatMap(({ groups = {} }) => {
+  const found = forms.flatMap((form) => [...line.matchAll(form)]).flatMap(({ groups = {}, index, 0: text }) => {
     const time = toMillis(groups, now, now);
+    const zoned = Boolean(groups.zone ?? groups.unix);
+    const unread = (!zoned && zoneName.exec(line.slice(index + text.length))) || (!groups.day && !groups.unix && unreadDate.exec(line.slice(0, index)));
     // Among other text, 12:30 or ten digits may be anything.
-    const likely = groups.unix ? time <= now && time > now - 366 * dayMillis : time > 0 && (groups.second ?? groups.day);
-    return likely ? { time, zoned: Boolean(groups.zone ?? groups.unix) } : [];
+    const likely = groups.unix ? time <= now && time > now - 366 * dayMillis : time > 0 && (groups.second ?? groups.day ?? groups.half ?? unread);
+    return likely ? { time, zoned, unread: unread ? unread[0].trim() : "" } : [];
   });
   return found.at(0);
 }
