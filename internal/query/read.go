@@ -133,7 +133,9 @@ func (e *Engine) readMore(r *reading, plans []plan, done func(*reading)) {
 		for _, more := range all {
 			more.mustBeAsFinal(r.plan)
 			r.include(more.asOf, more.missing)
-			r.names = r.names.Again()
+			if r.table != nil {
+				r.names = r.names.Again()
+			}
 			sum.plan, sum.parts = more.plan, append(sum.parts, more.parts...)
 		}
 		done(sum)

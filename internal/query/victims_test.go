@@ -29,7 +29,7 @@ func TestARelayIsConfirmedAsAnEdgeIs(t *testing.T) {
 
 func TestTheLastFailureOfALongComparisonIsExact(t *testing.T) {
 	n := newShop()
-	steady(n, "cart", 14000, 13980, 10, 10)
+	steady(n, "cart", 14030, 14010, 10, 10)
 	a := changesOf(t, n, Filter{Range: Range{Since: 4 * time.Hour}})
-	want(t, a.Failing[0].LastFailed.Sub(querytest.Now), "-3h53m0s")
+	want(t, a.Failing[0].LastFailed.Sub(querytest.Now), "-3h53m30s")
 }
