@@ -23,9 +23,10 @@ import (
 // and one calls the other.
 type jobs struct {
 	*sim.World
-	t       *testing.T
-	start   time.Time
-	members []*member
+	t            *testing.T
+	start        time.Time
+	members      []*member
+	segmentBytes int64
 }
 
 type member struct {
@@ -36,9 +37,11 @@ type member struct {
 // hours is how many a test may play.
 const hours = 40
 
-func newJobs(t *testing.T, seed uint64) *jobs {
+func newJobs(t *testing.T, seed uint64) *jobs { return newJobsOn(t, seed, 64<<10) }
+
+func newJobsOn(t *testing.T, seed uint64, segmentBytes int64) *jobs {
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its timeouts from crypto/rand.
-	j := &jobs{World: sim.NewWorld(seed), t: t}
+	j := &jobs{World: sim.NewWorld(seed), t: t, segmentBytes: segmentBytes}
 	j.start = j.Now().Truncate(time.Hour).Add(-(hours + 2) * time.Hour)
 	for _, name := range []string{"a", "b", "c", "d"} {
 		j.members = append(j.members, &member{Node: j.Node(name)})
@@ -54,7 +57,7 @@ func (j *jobs) bootOn(m *member, machine func(platform.Env) platform.Env) {
 	n, err := node.Start(machine(env), net, node.Config{
 		Shards: 2, Settings: control.Settings{Retention: 3 * time.Hour, FineRetention: time.Hour, OutagePause: time.Second},
 		Replica: replica.Config{
-			Name: m.Addr, Peers: []string{"a", "b", "c", "d"}, Create: true, SnapshotBytes: 4 << 10, SegmentBytes: 64 << 10, DiskBudget: 128 << 10,
+			Name: m.Addr, Peers: []string{"a", "b", "c", "d"}, Create: true, SnapshotBytes: 4 << 10, SegmentBytes: j.segmentBytes, DiskBudget: 128 << 10,
 		},
 	})
 	if err != nil {

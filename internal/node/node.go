@@ -183,7 +183,7 @@ func (n *Node) newControl(g *backup.Donor) replica.Machine {
 		Env: n.env, Settings: n.cfg.Settings, FlowWeight: n.cfg.FlowWeight, FoundingLogs: g.Host().Roster().Founding(logKind),
 		Clock:  func() (time.Time, bool) { return g.Host().Clock() },
 		Logs:   func() int { return n.count(logKind) },
-		Survey: n.survey,
+		Survey: n.survey, Starved: func() bool { return g.Host().Roster().Starved() },
 		Shards: n.Shards, FoundingShards: g.Host().Roster().Founding(shardKind),
 	})
 	n.control.Store(m)
@@ -192,7 +192,7 @@ func (n *Node) newControl(g *backup.Donor) replica.Machine {
 
 func (n *Node) newLog(g *backup.Donor) replica.Machine {
 	return flowlog.New(g, flowlog.Config{
-		Env: n.env, Cluster: cluster{n}, Counters: &n.counters,
+		Env: n.env, Cluster: cluster{n}, Counters: &n.counters, Dormant: func() bool { return n.ration() == control.Dormant },
 		Log: int(g.ID().N), FoundingLogs: g.Host().Roster().Founding(logKind), FoundingShards: g.Host().Roster().Founding(shardKind),
 	})
 }

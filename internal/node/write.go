@@ -82,6 +82,9 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 		return api.Errorf(api.CodeFutureTime, "%s is over %v ahead of the cluster's clock, %s",
 			show(t), view.Settings.FutureLimit, show(clock))
 	}
+	if n.ration() != control.Unrationed {
+		return api.Errorf(api.CodeOverloaded, "%s", control.RationReason)
+	}
 	if b.Flows > 0 && hop.Time(b.Latest) >= view.LayoutBefore {
 		return errStarting // It has had no news of control for too long to know the flows' shards.
 	}

@@ -25,16 +25,20 @@ const (
 	refreshEvery = 30 * loop.Second
 	// queuedBytesMax is where a follower whose disk has stalled stops taking entries.
 	queuedBytesMax = 128 << 20
+	// Kept entries are freed only after moves and snapshots that grow with them. So past smallBacklog
+	// segments of them, the reserve grows by one for each settlingShare.
+	smallBacklog, settlingShare = 32, 16
 )
 
 // ReserveBytes is the free space below which the node reports Pressure: four seconds
-// of writes at full rate. Below half of that it takes only small entries.
+// of writes at full rate. Below half of that it takes only small entries, and those that a quorum needs it for.
 func (c *Config) ReserveBytes() int64 { return 8 * c.SegmentBytes }
 
 type diskState struct {
 	free, total int64
 	exhausted   bool
 	spare       int64 // Bytes of log that no machine keeps.
+	settling    int64 // What is added to the reserve for the log that they do keep.
 }
 
 // refusesEntries reports whether a follower must drop an append. The leader sends it
@@ -43,7 +47,15 @@ func (d *Driver) refusesEntries(r *replica, entries []*pb.Entry) bool {
 	if len(entries) == 0 {
 		return false
 	}
-	return d.Store.WAL.Stats().QueuedBytes > queuedBytesMax || (d.disk.exhausted && !r.everywhere && payloadBytes(entries) > calls.SmallBytes)
+	if d.Store.WAL.Stats().QueuedBytes > queuedBytesMax {
+		return true
+	}
+	if !d.disk.exhausted || r.everywhere || payloadBytes(entries) <= calls.SmallBytes {
+		return false
+	}
+	// A group that has no quorum without this disk takes no flows. Its entries are those that free it.
+	p, _ := d.View.Group(r.ID)
+	return !d.View.Cornered(p)
 }
 
 // manageDisk takes the snapshots that are due, and deletes the segments that are over budget.
@@ -51,15 +63,17 @@ func (d *Driver) refusesEntries(r *replica, entries []*pb.Entry) bool {
 // The budget counts back from the oldest entry that a machine keeps. The spare
 // entries within it let a replica that was away catch up without a snapshot.
 func (d *Driver) manageDisk() {
-	if free, total, err := d.Env.FS().Space(); err == nil {
-		d.disk = diskState{free: free, total: total, exhausted: free < d.cfg.ReserveBytes()/2}
-	}
 	stats := d.Store.WAL.Stats()
 	kept := stats.Last
 	for _, r := range d.replicas {
 		if r.snapshots.durable.Keeps {
 			kept = min(kept, r.neededSegment(stats.Last))
 		}
+	}
+	d.disk.settling = int64((stats.Last-min(kept+smallBacklog, stats.Last))/settlingShare) * d.cfg.SegmentBytes
+	d.Store.WAL.Reserve(d.disk.settling)
+	if free, total, err := d.Env.FS().Space(); err == nil {
+		d.disk.free, d.disk.total, d.disk.exhausted = free, total, free < d.cfg.ReserveBytes()/2+d.disk.settling
 	}
 	d.disk.spare = int64(kept-min(kept, stats.First)) * d.cfg.SegmentBytes
 	budget, room := d.spareSegments(kept - stats.First)
@@ -91,7 +105,7 @@ func (d *Driver) spareSegments(now wal.Segment) (budget, room wal.Segment) {
 		bytes = min(defaultDiskBudget, d.disk.total/10)
 	}
 	segments := func(n int64) wal.Segment { return wal.Segment(min(max(0, n), 1<<24)) }
-	return segments(bytes / d.cfg.SegmentBytes), segments(int64(now) + (d.disk.free-2*d.cfg.ReserveBytes())/d.cfg.SegmentBytes)
+	return segments(bytes / d.cfg.SegmentBytes), segments(int64(now) + (d.disk.free-d.disk.settling-2*d.cfg.ReserveBytes())/d.cfg.SegmentBytes)
 }
 
 func (d *Driver) truncate(cut, first wal.Segment) {
@@ -170,6 +184,8 @@ func (r *replica) wantsSnapshot(inTheWay, pinning, tight bool) bool {
 		return false
 	case inTheWay || s.entries >= entriesMax || s.bytes >= max(least, snapshotRatio*r.Snapshot.Bytes):
 		return true
+	case r.driver.disk.exhausted && s.entries == 0 && len(s.discarded) == 0:
+		return false // It would free nothing, and its description takes room.
 	case r.Snapshot.Keeps && pinning:
 		return age >= refreshEvery || (tight && age >= 2*loop.Second)
 	}

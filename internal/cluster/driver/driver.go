@@ -50,11 +50,12 @@ type Driver struct {
 	kinds  []Kind
 	memory platform.Memory // As it was at the start.
 
-	snapshotLane platform.Lane // Writes snapshots.
+	snapshotLane platform.Lane // Writes snapshots, and scrubs.
 	replicas     []*replica    // In order of ID.
 	closing      map[roster.GroupID]bool
 	disk         diskState
 	throttle     throttle
+	scrubber     scrubber
 }
 
 // New returns a driver with no replica open.
@@ -83,6 +84,7 @@ func (d *Driver) Tick() {
 	if d.Every(loop.Second/2) || d.disk.total == 0 {
 		d.manageDisk()
 	}
+	d.scrub()
 	if d.Every(loop.Second) {
 		d.Place()
 	}

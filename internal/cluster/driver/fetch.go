@@ -60,6 +60,9 @@ func (r *replica) serveFetch(from *calls.Peer, body []byte, reply func([]byte, e
 	d.throttle.do(0, func() {
 		d.Files.Do(func() {
 			piece, err := readPiece(d.Env.FS(), name, req.Offset)
+			if errors.Is(err, platform.ErrDamaged) { // To the asker that is as good as gone.
+				err = fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+			}
 			d.Post(func() { d.throttle.credit -= int64(len(piece)) })
 			reply(piece, err)
 		})

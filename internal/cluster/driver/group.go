@@ -83,7 +83,10 @@ func (g *Group) Repair(file string, done func(error)) {
 	r := g.replica
 	r.post(func() {
 		r.snapshots.repairs++
-		r.fetch(fetchRequest{Name: file}, r.otherVoters(r.snapshots.repairs), func(err error) { g.lane.Do(func() { done(err) }) })
+		r.fetch(fetchRequest{Name: file}, r.otherVoters(r.snapshots.repairs), func(err error) {
+			r.noteRepair(file, err)
+			g.lane.Do(func() { done(err) })
+		})
 	})
 }
 
@@ -127,8 +130,8 @@ func (g *Group) restoreIfReached() {
 	if err != nil {
 		g.breakOn(err)
 		r.post(func() {
-			if store.IsDamage(err) && r.Snapshot.File == s.File {
-				r.driver.node.Retire(fmt.Errorf("%s: %w", r.driver.View.Name(r.ID), err))
+			if r.lostSnapshot(s.File, err) {
+				r.noteBroken()
 			}
 		})
 		return
@@ -185,7 +188,12 @@ func (g *Group) applyOne(e *pb.Entry, confChanges *[]*pb.Entry) ([]byte, error) 
 	e, err := g.log.Load(e)
 	if err != nil {
 		g.breakOn(err)
-		g.replica.post(func() { g.replica.lost(index, err) })
+		r := g.replica
+		r.post(func() {
+			if r.lost(index, err); r.damage.entry >= index {
+				r.noteBroken()
+			}
+		})
 		return nil, errors.Join(calls.ErrUnknown, err)
 	}
 	g.applied = index

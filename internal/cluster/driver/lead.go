@@ -120,6 +120,10 @@ func (r *replica) tickLeader() {
 	for _, id := range slices.Concat(r.conf.Voters, r.conf.Learners) {
 		r.tickFollower(r.follower(id), slices.Contains(snapshotting, id))
 	}
+	if r.damage.broken {
+		r.abdicate()
+		return
+	}
 	if !l.settled || d.Stopping {
 		return
 	}
@@ -169,7 +173,7 @@ func (r *replica) squeezed() bool {
 // unfit reports whether this replica had better not lead.
 func (r *replica) unfit() bool {
 	d := r.driver
-	return d.Stopping || !r.current || d.disk.exhausted
+	return d.Stopping || !r.current || d.disk.exhausted || r.hindered()
 }
 
 // passLead gives the lead to the member that should have it, once that one is

@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -68,6 +67,8 @@ type replica struct {
 	lent      []lentFrame
 	proposals proposals
 	snapshots snapshots
+	damage    damage
+	lack      lack
 }
 
 // post runs f on the loop's lane, unless the replica is closed by then.
@@ -89,6 +90,7 @@ func (r *replica) tick() {
 	r.dirty = true
 	r.raft.Tick()
 	r.tickProposals()
+	r.mend()
 	switch {
 	case r.lead != nil:
 		r.tickLeader()
@@ -208,7 +210,7 @@ func (r *replica) apply(m *pb.Message) {
 			if ok {
 				r.noteApplied(m.Entries, changes)
 			}
-			// Entries that could not be read are either replaced by a snapshot, or end the store.
+			// Entries that could not be read are either replaced by a snapshot, or in time end the store.
 			if ok || m.Entries[len(m.Entries)-1].GetIndex() <= r.Log.Base.Index {
 				r.deliver(m.Responses)
 			}
@@ -243,21 +245,8 @@ func (r *replica) trimCache() {
 }
 
 func (r *replica) noteCurrent() {
-	if !r.current && r.goal != 0 && r.applied >= max(r.goal, r.Snapshot.Index) && r.snapshots.restoring == 0 {
+	if !r.current && !r.damage.broken && r.goal != 0 && r.applied >= max(r.goal, r.Snapshot.Index) && r.snapshots.restoring == 0 {
 		r.current = true
 		r.driver.node.Publish()
-	}
-}
-
-// lost handles an entry that the disk could not give back. If no snapshot needs it,
-// it is only forgotten; otherwise the store is no longer to be trusted.
-func (r *replica) lost(index uint64, err error) {
-	switch {
-	case !store.IsDamage(err) || index <= r.Log.Base.Index:
-	case index <= r.snapshots.durable.Base.Index && index <= r.applied:
-		r.driver.Warn("forgetting old entries that can't be read", err)
-		r.Log.Compact(index)
-	default:
-		r.driver.node.Retire(fmt.Errorf("%s: %w", r.driver.View.Name(r.ID), err))
 	}
 }

@@ -165,6 +165,7 @@ func (r *replica) install() func() {
 	r.driver.Log.Info("installing a snapshot", "group", r.driver.View.Name(r.ID), "index", info.Index, "bytes", info.Bytes, "files", len(info.Files))
 	s.discarded = append(s.discarded, without(s.fetched, info.Files...)...)
 	s.receiving, s.fetched, s.entries, s.bytes = nil, nil, 0, 0
+	r.damage = damage{}
 	saved := r.replaceSnapshot(info)
 	r.keepFrames()
 	r.Log.Reset(info.Base)

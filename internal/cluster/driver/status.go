@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
+	"github.com/leasemap/leasemap/internal/cluster/wal"
 )
 
 // GroupStatus describes one of a node's replicas.
@@ -62,11 +64,30 @@ func (d *Driver) LeaderOf(g roster.GroupID) (roster.StoreID, bool) {
 	return 0, false
 }
 
+// InTouch reports whether the roster has a leader that this node hears. Otherwise its view may be out of date.
+func (d *Driver) InTouch() bool {
+	leader, _ := d.LeaderOf(roster.Group)
+	return leader != 0
+}
+
+// DiskLevel says how full the disk is.
+func (d *Driver) DiskLevel() roster.DiskLevel {
+	switch {
+	case d.disk.exhausted:
+		return roster.DiskExhausted
+	case errors.Is(d.Store.WAL.Pressure(), wal.ErrDiskFull):
+		return roster.DiskShort
+	}
+	return 0
+}
+
 // Space returns the disk's free and total bytes, as of the last half second.
 func (d *Driver) Space() (free, total int64) { return d.disk.free, d.disk.total }
 
 // Room returns how much more the disk can take before its reserve, once all spare log is gone.
-func (d *Driver) Room() int64 { return max(0, d.disk.free+d.disk.spare-d.cfg.ReserveBytes()) }
+func (d *Driver) Room() int64 {
+	return max(0, d.disk.free+d.disk.spare-d.disk.settling-d.cfg.ReserveBytes())
+}
 
 // Pressure is non-nil if a group that this node leads can't commit without a disk that is nearly full.
 func (d *Driver) Pressure() error {

@@ -134,10 +134,7 @@ func (r *replica) verifyReceived(err error) {
 	}
 	name := r.snapshotPath(r.snapshots.receiving.local.File)
 	r.driver.Files.Do(func() {
-		f, err := platform.OpenChecked(r.driver.Env.FS(), name)
-		if err == nil {
-			err = f.Close()
-		}
+		err := platform.Verify(r.driver.Env.FS(), name)
 		r.post(func() { r.finishReceiving(err) })
 	})
 }

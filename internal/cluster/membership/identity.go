@@ -47,7 +47,7 @@ func (mb *Member) Open() error {
 	if identity.View != nil {
 		mb.setView(identity.View)
 	}
-	if err = mb.openStore(false); errors.Is(err, wal.ErrCorrupt) {
+	if err = mb.openStore(false); errors.Is(err, wal.ErrCorrupt) || errors.Is(err, platform.ErrDamaged) {
 		mb.Log.Error("retiring this node's store; it will rejoin with a new one", "reason", err)
 		return mb.format()
 	}
@@ -125,12 +125,15 @@ func (mb *Member) leaveIfRetired() bool {
 }
 
 // removeRetiredStores deletes the files of earlier stores, once every group has a
-// full set of copies without them. Stores of which the roster knows nothing may hold
+// full set of copies without them. If the new copies need their room, a quorum will do. Stores of which the roster knows nothing may hold
 // the only copy of something, so they are left for an operator.
 func (mb *Member) removeRetiredStores() {
 	me, _ := mb.View.Holder(mb.Store.ID)
 	unsettled := func(p roster.Placement) bool { return !mb.View.Settled(p) }
-	if len(me.Former) == 0 || mb.sweptFor == mb.Store.ID || slices.ContainsFunc(mb.View.Groups, unsettled) {
+	if len(me.Former) == 0 || mb.sweptFor == mb.Store.ID {
+		return
+	}
+	if slices.ContainsFunc(mb.View.Groups, unsettled) && (me.Trouble.Disk == 0 || !mb.View.Sound()) {
 		return
 	}
 	mb.sweptFor = mb.Store.ID

@@ -84,6 +84,9 @@ func (mb *Member) Tick() {
 	case mb.Stage == loop.Running && mb.Every(loop.Second):
 		mb.updateAddresses()
 		mb.removeRetiredStores()
+		if mb.Every(checkIdentityEvery) {
+			mb.checkIdentity()
+		}
 	}
 }
 

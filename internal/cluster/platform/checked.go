@@ -23,7 +23,7 @@ const (
 // start was left by a crash, and can be removed.
 const TempSuffix = ".tmp"
 
-// ErrDamaged means that a file's content doesn't match its checksum.
+// ErrDamaged means that a file's content doesn't match its checksum, or that the disk can't read it.
 var ErrDamaged = errors.New("the file is damaged")
 
 // ErrSync marks a failure from the sync onwards, after which a crash may leave
@@ -127,6 +127,15 @@ func OpenChecked(fsys FS, name string) (*CheckedFile, error) {
 		return nil, fmt.Errorf("read %s: %w", name, err)
 	}
 	return &CheckedFile{io.NewSectionReader(f, 0, size), f}, nil
+}
+
+// Verify reads the whole of a file from WriteChecked. Its errors are those of OpenChecked.
+func Verify(fsys FS, name string) error {
+	f, err := OpenChecked(fsys, name)
+	if err != nil {
+		return err
+	}
+	return f.Close()
 }
 
 // verify returns the length of f's content, if it matches the trailer.

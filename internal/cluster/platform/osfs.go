@@ -55,7 +55,7 @@ func (d osFS) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f, err := os.OpenFile(p, os.O_RDWR|flags, 0o600)
+	f, err := readTwice(func() (*os.File, error) { return os.OpenFile(p, os.O_RDWR|flags, 0o600) })
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (d osFS) List(dir string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(p)
+	entries, err := readTwice(func() ([]os.DirEntry, error) { return os.ReadDir(p) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -142,6 +142,10 @@ func syncDir(dir string) error {
 }
 
 type osFile struct{ *os.File }
+
+func (f osFile) ReadAt(p []byte, at int64) (int, error) {
+	return readTwice(func() (int, error) { return f.File.ReadAt(p, at) })
+}
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()

@@ -10,6 +10,9 @@ import (
 
 const directFlag = unix.O_DIRECT
 
+// unreadableErrnos are those of a bad sector, a failed checksum and damaged metadata.
+var unreadableErrnos = []unix.Errno{unix.EIO, unix.EBADMSG, unix.EUCLEAN}
+
 // Sync leaves out the file's times, which saves a journal commit when overwriting.
 func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
 

@@ -7,6 +7,8 @@ import "golang.org/x/sys/unix"
 // Outside Linux, direct files go through the page cache like any other.
 const directFlag = 0
 
+var unreadableErrnos = []unix.Errno{unix.EIO}
+
 func (f osFile) Allocate(size int64) error { return f.fill(size) }
 
 // StartWriting does nothing on this system.

@@ -41,7 +41,7 @@ func (h *Host) greet(to *calls.Peer, addr string, g greeting, answered func(*wel
 	if l.View != nil {
 		g.View = l.View.Index + 1
 	}
-	g.Urgent = l.Stage != loop.Running
+	g.Urgent = l.Stage != loop.Running || !h.Current(roster.Group)
 	opened, sent := l.Store, l.Env.Uptime()
 	h.peers.Ask(to, addr, calls.Request{Service: calls.Greet, Body: codec.Append(nil, g)}, greetTimeout, func(body []byte, err error) {
 		w, received := new(welcome), l.Env.Uptime()

@@ -126,6 +126,7 @@ func (h *Host) tick() {
 		h.reportTrouble()
 		h.driver.Tick()
 		h.tendRoster()
+		h.retireIfDamaged()
 	}
 	if l.Stage != loop.Retiring && l.Stage != loop.Removed {
 		h.sampleClocks()

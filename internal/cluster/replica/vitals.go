@@ -14,6 +14,8 @@ import (
 type gauge struct {
 	slow      health.Cause
 	reporting bool
+	// turnFor is how long it has been this node's turn to give up its damaged store.
+	turnFor loop.Tick
 }
 
 // Slow returns why this node is much slower than its peers just now, or "".
@@ -40,9 +42,27 @@ func (h *Host) checkHealth() {
 	h.publish()
 }
 
+// turnLasts is how long a turn must last before a damaged store is given up. By then the roster
+// shows a node that has just failed, or has taken its own turn.
+const turnLasts = health.GoneAfter + 2*loop.Second
+
+// retireIfDamaged gives up a damaged store, but never while a group needs its vote or its copy.
+func (h *Host) retireIfDamaged() {
+	_, err := h.driver.Damage()
+	if err == nil || h.loop.View.NextToRebuild() != h.loop.Self || !h.driver.InTouch() {
+		h.gauge.turnFor = 0
+	} else if h.gauge.turnFor++; h.gauge.turnFor >= turnLasts {
+		h.gauge.turnFor = 0
+		h.member.Retire(err)
+	}
+}
+
 // reportTrouble keeps the roster's record of this node up to date.
 func (h *Host) reportTrouble() {
-	now := roster.Trouble{Slow: string(h.gauge.slow)}
+	now := roster.Trouble{Slow: string(h.gauge.slow), Disk: h.driver.DiskLevel(), Lacks: h.driver.Lacks()}
+	if groups, err := h.driver.Damage(); err != nil {
+		now.Damage, now.Damaged = err.Error(), groups
+	}
 	detours := h.peers.Detours()
 	for _, m := range h.loop.View.Members {
 		if m.State != roster.Removed && !m.Silent && slices.Contains(detours, m.PeerAddr) {

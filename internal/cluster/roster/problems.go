@@ -11,6 +11,9 @@ import (
 func (v *View) Problems() []string {
 	var problems []string
 	for _, m := range v.Members {
+		if !m.Silent && m.State != Removed {
+			problems = append(problems, m.diskProblems()...)
+		}
 		if !m.Silent || m.State == Removed || len(v.Held(m)) == 0 {
 			continue
 		}
@@ -27,6 +30,19 @@ func (v *View) Problems() []string {
 		if current := v.currentCopies(p); current < len(p.Replicas) {
 			problems = append(problems, fmt.Sprintf("%s has %d of %d copies current", v.Name(p.ID), current, len(p.Replicas)))
 		}
+	}
+	return problems
+}
+
+func (m Member) diskProblems() (problems []string) {
+	if m.Trouble.Damage != "" {
+		problems = append(problems, fmt.Sprintf("node %s has a damaged store, which it rebuilds once the other copies are whole: %s", m.Name, m.Trouble.Damage))
+	}
+	if m.Trouble.Lacks != "" {
+		problems = append(problems, fmt.Sprintf("node %s has lost the file %s, and no other node has given it a copy", m.Name, m.Trouble.Lacks))
+	}
+	if m.Trouble.Disk != 0 {
+		problems = append(problems, fmt.Sprintf("node %s is short of disk", m.Name))
 	}
 	return problems
 }

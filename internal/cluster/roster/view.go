@@ -67,11 +67,18 @@ type Trouble struct {
 	Slow string `cbor:",omitempty"`
 	// Detours are the members that it reaches only through another.
 	Detours []NodeID `cbor:",omitempty"`
+	// Damage is what its store needs and can't read, or "". Damaged are the groups that have any.
+	Damage  string    `cbor:",omitempty"`
+	Damaged []GroupID `cbor:",omitempty"`
+	// Lacks is a machine's file that it has lost and can't fetch, or "".
+	Lacks string    `cbor:",omitempty"`
+	Disk  DiskLevel `cbor:",omitempty"`
 }
 
 // Equal reports whether two troubles are the same.
 func (t Trouble) Equal(other Trouble) bool {
-	return t.Slow == other.Slow && slices.Equal(t.Detours, other.Detours)
+	return t.Slow == other.Slow && slices.Equal(t.Detours, other.Detours) &&
+		t.Damage == other.Damage && slices.Equal(t.Damaged, other.Damaged) && t.Lacks == other.Lacks && t.Disk == other.Disk
 }
 
 // KindInfo says how many groups of a kind there are, and where they live.

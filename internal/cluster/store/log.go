@@ -303,8 +303,13 @@ func (l *Log) FirstIndex() (uint64, error) {
 // Empty reports whether the log holds no entries after its base.
 func (l *Log) Empty() bool { return len(l.slots) == 0 }
 
-// Location returns where an entry of the log is on disk.
-func (l *Log) Location(index uint64) wal.Location { return l.slot(index).at }
+// Location returns where an entry is on disk, or zero.
+func (l *Log) Location(index uint64) wal.Location {
+	if s := l.slot(index); s != nil {
+		return s.at
+	}
+	return wal.Location{}
+}
 
 // NewEntry makes an entry.
 func NewEntry(at Position, typ pb.EntryType, data []byte) *pb.Entry {

@@ -165,6 +165,9 @@ func (l *Log) checkDisk() error {
 	if err != nil {
 		return err
 	}
+	l.mu.Lock()
+	needed := l.options.MinFreeBytes + l.reserved
+	l.mu.Unlock()
 	for ; len(w.spares) < minSpares && free >= w.segmentBytes; free -= w.segmentBytes {
 		if err := w.addSpare(w.segmentBytes); errors.Is(err, platform.ErrNoSpace) {
 			break
@@ -172,14 +175,14 @@ func (l *Log) checkDisk() error {
 			return err
 		}
 	}
-	for ; free < l.options.MinFreeBytes && len(w.spares) > minSpares; free += w.segmentBytes {
+	for ; free < needed && len(w.spares) > minSpares; free += w.segmentBytes {
 		if err := w.removeSpare(); err != nil {
 			return err
 		}
 	}
 	var full error
-	if free < l.options.MinFreeBytes {
-		full = fmt.Errorf("%w: %d MiB free, and %d MiB needed", ErrDiskFull, free>>20, l.options.MinFreeBytes>>20)
+	if free < needed {
+		full = fmt.Errorf("%w: %d MiB free, and %d MiB needed", ErrDiskFull, free>>20, needed>>20)
 	} else if len(w.spares) < minSpares {
 		full = fmt.Errorf("%w: no room for the log's reserve", ErrDiskFull)
 	}

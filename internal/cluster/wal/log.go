@@ -40,6 +40,7 @@ type Log struct {
 	mark      Mark
 	stats     Stats
 	diskFull  error
+	reserved  int64
 }
 
 // A request is one call of Append.
@@ -139,6 +140,13 @@ func (l *Log) Pressure() error {
 		return ErrBehind
 	}
 	return nil
+}
+
+// Reserve makes Pressure begin so many bytes sooner than Options.MinFreeBytes says.
+func (l *Log) Reserve(bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.reserved = bytes
 }
 
 // Stats returns the log's current figures.

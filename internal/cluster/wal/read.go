@@ -53,14 +53,44 @@ const (
 // each run that lies close together. A payload that can't be read is nil; Read says why.
 func (l *Log) ReadRuns(at []Location) [][]byte {
 	payloads := make([][]byte, len(at))
+	l.readRuns(at, func(i int, payload []byte) { payloads[i] = slices.Clone(payload) })
+	return payloads
+}
+
+// Check reads as ReadRuns does, and returns for each location the error that Read gives.
+func (l *Log) Check(at []Location) []error {
+	sound, errs := make([]bool, len(at)), make([]error, len(at))
+	l.readRuns(at, func(i int, _ []byte) { sound[i] = true })
+	for i := range at {
+		if !sound[i] {
+			_, errs[i] = l.Read(at[i], nil)
+		}
+	}
+	return errs
+}
+
+// CheckHead reads what Open needs of a segment that is not the newest. Its errors are those of Read.
+func (l *Log) CheckHead(s Segment) error {
+	f := &files{fs: l.env.FS(), dir: l.options.Dir}
+	size, err := f.size(segmentName(f.dir, s))
+	if err == nil {
+		f.push(s, size)
+		_, err = f.readHead(s)
+	}
+	if err != nil && s < l.Stats().First {
+		return ErrDeleted
+	}
+	return err
+}
+
+func (l *Log) readRuns(at []Location, visit func(i int, payload []byte)) {
 	for from, to := 0, 0; from < len(at); from = to {
 		to = from + 1
 		for to < len(at) && at[to].follows(at[to-1]) && at[to].end()-int64(at[from].Offset) <= runBytes {
 			to++
 		}
-		_ = l.readRun(at[from:to], func(i int, payload []byte) { payloads[from+i] = slices.Clone(payload) })
+		_ = l.readRun(at[from:to], func(i int, payload []byte) { visit(from+i, payload) })
 	}
-	return payloads
 }
 
 func (at Location) end() int64 { return int64(at.Offset) + int64(at.Size) }

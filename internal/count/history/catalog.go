@@ -81,7 +81,19 @@ func (c *Catalog) UnsealedHour() (Span, bool) {
 	return hour, !pending && len(c.from(0, hour.Start)) == 0
 }
 
-// WithOnly adds the file of UnsealedHour. That hour and all before it then have no detail.
+// UnsummedHour returns the oldest hour that has flows and lacks its own file.
+func (c *Catalog) UnsummedHour() (Span, bool) {
+	var after hop.Window
+	if hours := c.Levels[levelOf(Span{Length: Hour})]; len(hours) > 0 {
+		after = hours[len(hours)-1].End()
+	}
+	if minutes := c.from(0, after); len(minutes) > 0 {
+		return Span{Floor(minutes[0].Start, Hour), Hour}, true
+	}
+	return Span{}, false
+}
+
+// WithOnly adds the file of UnsealedHour or UnsummedHour. That hour and all before it then have no detail.
 func (c *Catalog) WithOnly(hour File) *Catalog {
 	next := c.With(hour)
 	next.Fine = hour.End()

@@ -168,6 +168,17 @@ func (s *Store) RollUp(c *Catalog, span Span) (File, error) {
 	return s.Write(b)
 }
 
+// Stat returns the catalog's entry for a file that came from a peer.
+func (s *Store) Stat(span Span) (File, error) {
+	f, err := s.fs.Open(path.Join(s.dir, span.Name()))
+	if err != nil {
+		return File{}, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	return File{span, size}, err
+}
+
 // Verify checks every byte of a file against its checksums.
 func (s *Store) Verify(span Span) error {
 	if err := s.read(span, false, (*reader).verify); err != nil {

@@ -49,6 +49,7 @@ type keeper struct {
 	lateFrom     hop.Window // Where the roll-up of late windows goes on.
 	swept        Retention  // What the directory was last cleared up to.
 	repairing    map[history.Span]bool
+	summed       history.File // An hour that came from a peer, and is not in the catalog yet.
 	nextWarning  time.Duration
 }
 
@@ -85,6 +86,7 @@ func (m *Machine) keep() {
 		m.mend(s, err)
 		return
 	}
+	m.adoptSummed(s, detailStart(view))
 	m.expire(s, view, marks.final)
 	catalog, final := s.catalog, marks.final
 
@@ -267,6 +269,9 @@ func (m *Machine) repair(s *state, file *history.FileError) {
 	m.repairing[span] = true
 	m.metrics.damaged.Add(1)
 	m.group.Repair(span.Name(), func(err error) {
+		if err != nil {
+			m.fetchSummed(s, span)
+		}
 		// The pause keeps a stream of reads from asking for the file without end.
 		m.group.Lane().After(keepEvery, func() {
 			delete(m.repairing, span)

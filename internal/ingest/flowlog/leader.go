@@ -178,6 +178,8 @@ func (l *leader) closeBefore(view *control.View) hop.Time {
 func (l *leader) countIsDue(view *control.View) bool {
 	s, since := l.m.state, l.now()-l.countedAt+tickEvery/2
 	switch {
+	case s.Open.First == 0 && l.m.cfg.Dormant != nil && l.m.cfg.Dormant():
+		return false
 	case s.Open.Flows+l.spread >= blockFlows:
 		return true
 	case s.Open.First != 0 && l.now()-l.since < busyStep: // These have waited out an election.

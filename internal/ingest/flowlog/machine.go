@@ -49,6 +49,8 @@ type Config struct {
 	// Log is this log's number. The cluster was created with FoundingLogs and FoundingShards.
 	Log, FoundingLogs, FoundingShards int
 	Counters                          *Counters
+	// Dormant, unless nil, reports whether the disks have no room for a step that counts nothing.
+	Dormant func() bool
 }
 
 // Counters are totals over the logs that a node has led.

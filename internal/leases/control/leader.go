@@ -64,7 +64,7 @@ func (l *leader) tick() {
 	config := &l.m.config
 	now, logs := config.Env.Uptime(), config.Logs()
 	clock, known := config.Clock()
-	if l.ticking || !known || logs == 0 {
+	if l.ticking || !known || logs == 0 || l.m.Ration() == Dormant {
 		return
 	}
 	t := tick{Clock: max(1, hop.At(clock)), Logs: uint16(logs), Founding: uint16(min(logs, cmp.Or(config.FoundingLogs, logs)))}

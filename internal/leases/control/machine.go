@@ -48,6 +48,8 @@ type Config struct {
 	FlowWeight int64
 	// Backlog is DefaultBacklog if it is zero.
 	Backlog Backlog
+	// Starved, unless nil, reports whether some group can commit only on a disk that is exhausted.
+	Starved func() bool
 }
 
 // A Machine is one replica of the control group: the shell that gives the core its
@@ -59,6 +61,8 @@ type Machine struct {
 	core      *core
 	archivist *archivist
 	view      atomic.Pointer[View]
+	// stirredAt is the uptime of the last entry that could move settling, or at which there was room.
+	stirredAt atomic.Int64
 	// leader is nil unless this replica leads.
 	leader *leader
 }
@@ -81,6 +85,13 @@ func (m *Machine) Leases() *lease.Table { return m.core.table }
 // EncodeLeases returns the entry for a request, given the cluster's clock as it
 // arrived. It reads the disk if events are older than the horizon.
 func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *api.Error) {
+	switch ration := m.Ration(); {
+	case ration == Unrationed || !m.View().canWait(req):
+	case ration == Dormant: // The gap in the ticks is an outage for every source.
+		return nil, api.Errorf(api.CodeOverloaded, "%s", RationReason)
+	default:
+		return entry{Leases: &leaseRequest{Source: req.Source, Refused: RationReason}}.encode(), nil
+	}
 	if view := m.View(); view != nil && len(req.Events) > 0 {
 		if why := m.config.Backlog.refusal(view, m.Leases(), req.Source); why != "" {
 			return entry{Leases: &leaseRequest{Source: req.Source, Refused: why}}.encode(), nil
@@ -100,7 +111,7 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	if answer != nil && m.leader != nil {
 		m.leader.busyAt = m.config.Env.Uptime()
 	}
-	m.view.Store(m.core.view())
+	m.noteStir(m.view.Swap(m.core.view()), answer)
 	return answer
 }
 
@@ -137,6 +148,7 @@ func (m *Machine) Restore(r io.Reader) error {
 	}
 	m.archivist.restored()
 	m.view.Store(m.core.view())
+	m.noteStir(nil, nil)
 	return nil
 }
 

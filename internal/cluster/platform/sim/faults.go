@@ -149,6 +149,14 @@ func (d *Disk) Corrupt(name string, offset uint64) bool {
 	return true
 }
 
+// FailReads makes every read of a file that takes in an offset fail, as a bad sector does.
+func (d *Disk) FailReads(name string, offset int64) {
+	d.locked(func() {
+		node := d.files[path.Clean(name)]
+		node.unreadable = append(node.unreadable, offset)
+	})
+}
+
 // Reads returns how many reads of files there have been.
 func (d *Disk) Reads() (n int) {
 	d.locked(func() { n = d.reads })

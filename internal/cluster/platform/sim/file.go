@@ -20,6 +20,7 @@ type inode struct {
 	// These map a sector's offset to what the disk holds there. A sync saves the
 	// dirty ones. Doomed ones were in a failed sync, and need a new write first.
 	dirty, doomed map[int64][]byte
+	unreadable    []int64 // Offsets at which the disk has failed.
 }
 
 func newInode() *inode { return &inode{dirty: map[int64][]byte{}, doomed: map[int64][]byte{}} }
@@ -125,6 +126,9 @@ func (f *file) ReadAt(p []byte, at int64) (n int, err error) {
 	}
 	err = f.use(func() error {
 		f.disk.reads++
+		if slices.ContainsFunc(f.node.unreadable, func(bad int64) bool { return at <= bad && bad < at+int64(len(p)) }) {
+			return platform.ErrDamaged
+		}
 		n = int(max(0, min(int64(len(p)), f.node.size-at)))
 		clear(p[copy(p, f.node.span(at, at+int64(n))):n])
 		if n < len(p) {

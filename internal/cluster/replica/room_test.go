@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func TestEveryNodeNamesAFullDisk(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	full := c.nodes[2]
+	full.Disk.SetCapacity(full.Disk.Used() + 1)
+	c.Run(3 * time.Second)
+	for _, n := range c.nodes {
+		c.wantProblem(n, "node node-2 is short of disk")
+	}
+	full.Disk.SetCapacity(0)
+	c.verify()
+}
+
+func TestExhaustedDisksTakeTheLargeEntriesThatNeedThem(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	for _, n := range c.nodes {
+		n.Disk.SetCapacity(n.Disk.Used() + 200<<10)
+	}
+	c.Run(3 * time.Second)
+	if err := c.await(func(done func(error)) { c.submit(c.nodes[0], filer, 30_000, done) }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// keepLarge has the keeper keep entries of so many bytes.
+func (c *cluster) keepLarge(bytes int) {
+	c.t.Helper()
+	for range keptEntries - 5 {
+		if err := c.await(func(done func(error)) { c.submit(c.nodes[0], keeper, bytes, done) }); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	c.Run(3 * time.Second)
+}
+
+func TestARetiredStoreMakesRoomForTheNewOne(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.keepLarge(100_000)
+	n := c.nodes[2]
+	n.Disk.SetCapacity(n.Disk.Used() + 1200<<10)
+	n.Kill()
+	n.Disk.Corrupt("identity", 5)
+	c.start(n)
+	c.verifyKept()
+}
+
+func TestTheReserveGrowsWithTheLogThatIsKept(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	n := c.nodes[0]
+	pressed := func() bool {
+		n.Disk.SetCapacity(n.Disk.Used() + 12*c.config.SegmentBytes)
+		c.Run(time.Second)
+		defer n.Disk.SetCapacity(0)
+		return n.host.Pressure() != nil
+	}
+	if c.keepLarge(10_000); pressed() {
+		t.Fatal("a short log is under pressure")
+	}
+	if c.fill(filer, 2000); !pressed() {
+		t.Fatal("a long log has no more room set aside")
+	}
+}

@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+// A replica that was away may find a file damaged which its peers have since summed and deleted. Its
+// own roll-ups are then stuck for good. So it takes their hours in place of its detail, oldest first.
+
+// fetchSummed follows a failure to repair a file.
+func (m *Machine) fetchSummed(s *state, lost history.Span) {
+	view := m.config.View()
+	if m.closed || view == nil || s != m.state.Load() || lost.Length >= history.Hour || !s.catalog.Has(lost) {
+		return
+	}
+	hour, ok := summable(s.catalog, detailStart(view))
+	if !ok || hour.Start > lost.Start || m.repairing[hour] || m.summed.Span == hour {
+		return
+	}
+	m.repairing[hour] = true
+	m.group.Repair(hour.Name(), func(err error) {
+		delete(m.repairing, hour)
+		if err != nil {
+			return
+		}
+		if file, err := m.store.Stat(hour); err == nil && s == m.state.Load() {
+			m.summed = file
+		}
+	})
+}
+
+// adoptSummed takes the hour that was fetched, if any. No job may be running.
+func (m *Machine) adoptSummed(s *state, detailStart hop.Window) {
+	file := m.summed
+	m.summed = history.File{}
+	if hour, ok := summable(s.catalog, detailStart); ok && hour == file.Span {
+		m.config.Env.Log().Info("took a peer's hour in place of detail that can't be repaired", "shard", m.config.Shard, "file", hour.Name())
+		s.setCatalog(s.catalog.WithOnly(file))
+	}
+}
+
+// summable returns the oldest hour that lacks its own file, if it is sealed and its detail may go.
+func summable(c *history.Catalog, detailStart hop.Window) (history.Span, bool) {
+	hour, ok := c.UnsummedHour()
+	return hour, ok && hour.End() <= min(c.Sealed, detailStart)
+}

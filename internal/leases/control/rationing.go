@@ -1,0 +1,85 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// Flows that have not settled pin the write-ahead log, and with it all that is written after them.
+// Only settling frees it, and settling itself has to write. So the last of a disk is kept for that.
+const (
+	// overdueAfter is how far settling is behind the clock once it is taken to be held up.
+	overdueAfter = 3 * time.Minute
+	// rationedLead is awaitedLead while room is rationed.
+	rationedLead = time.Minute
+	// dormantAfter is how long the cluster goes on writing after the last thing that could move settling.
+	dormantAfter = 30 * time.Second
+)
+
+// A Ration says what may be written.
+type Ration uint8
+
+// The rations.
+const (
+	Unrationed Ration = iota
+	// SettlingOnly refuses flows, their heartbeats, and the leases that settling does not wait for.
+	SettlingOnly
+	// Dormant also stops ticks and idle steps, so that an outage of any length takes no room.
+	Dormant
+)
+
+// RationReason is for those who are refused.
+const RationReason = "the disks are nearly full, and what is free is kept for settling, which waits for a lease source; see /v1/status"
+
+// Ration is safe from any goroutine.
+func (m *Machine) Ration() Ration {
+	view := m.View()
+	if view == nil || !m.starved() || view.SettledBefore >= view.Clock.Add(-overdueAfter) || view.settlesByFlows() {
+		return Unrationed
+	}
+	// It takes ticks for a rival to lapse.
+	contested := slices.ContainsFunc(view.LeaseSources, func(s api.Source) bool { return s.Contested })
+	if contested || view.SettledBefore < view.FixedBefore || m.config.Env.Uptime() < time.Duration(m.stirredAt.Load())+dormantAfter {
+		return SettlingOnly
+	}
+	return Dormant
+}
+
+func (m *Machine) starved() bool { return m.config.Starved != nil && m.config.Starved() }
+
+// settlesByFlows reports whether the lease sources have ended, so that settling follows the flows.
+func (v *View) settlesByFlows() bool {
+	return !slices.ContainsFunc(v.LeaseSources, holdsSettling) &&
+		slices.ContainsFunc(v.LeaseSources, func(s api.Source) bool { return s.State == api.SourceEnded })
+}
+
+func holdsSettling(s api.Source) bool {
+	return s.State != api.SourceEnded && s.State != api.SourceRetired
+}
+
+// noteStir follows an entry, which changed the view from before and had an answer unless that is nil.
+func (m *Machine) noteStir(before *View, answer []byte) {
+	var r result
+	if now := m.View(); before == nil || !m.starved() || now.SettledBefore > before.SettledBefore ||
+		answer != nil && codec.Decode(answer, &r) == nil && r.Refusal == nil {
+		m.stirredAt.Store(int64(m.config.Env.Uptime()))
+	}
+}
+
+// canWait reports whether a request can't bring settling any nearer now.
+func (v *View) canWait(req *api.LeaseRequest) bool {
+	i := slices.IndexFunc(v.LeaseSources, func(s api.Source) bool { return s.Name == req.Source })
+	if i < 0 {
+		return false
+	}
+	s := v.LeaseSources[i]
+	if !holdsSettling(s) || s.Contested || s.MustList {
+		return false
+	}
+	repeats := len(req.Events) == 0 && !req.Last && !req.CompleteBefore.IsZero() && !req.CompleteBefore.After(s.Progress)
+	return repeats || hop.At(s.Progress) >= v.FixedBefore.Add(rationedLead)
+}
