@@ -71,4 +71,6 @@ type Routing struct {
 	Leaders []string `json:"leaders"`
 	// Nodes gives the HOST:PORT of every node.
 	Nodes []string `json:"nodes"`
+	// ClusterID differs for each founding and each restore.
+	ClusterID string `json:"cluster_id,omitempty"`
 }

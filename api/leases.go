@@ -104,6 +104,11 @@ type LeaseRequest struct {
 	// Listed ends a listing. It repeats an answer's RestoredAt, and says that since that answer
 	// the source has sent again every acquire and route that still holds.
 	Listed time.Time `json:"listed,omitzero"`
+	// ClusterID repeats the last answer's. Any other cluster lacks events of this source, so
+	// it answers with MustList.
+	ClusterID string `json:"cluster_id,omitempty"`
+	// Relist asks for MustList, for a sender that has lost track of what it has sent.
+	Relist bool `json:"relist,omitempty"`
 	Scope
 	Events []Event `json:"events"`
 }
@@ -120,12 +125,14 @@ type LeaseResponse struct {
 	// RetiredAt is the time at which retiring the source last released its leases, if ever.
 	// It stays set after the source is back. A sender that sees it change acquires them again.
 	RetiredAt time.Time `json:"retired_at,omitzero"`
-	// RestoredAt is when the cluster was last restored from a backup, if ever. A sender that
-	// sees it change lists its leases again, since the events after the backup are lost.
+	// RestoredAt is when the cluster was last restored from a backup, or else found that it
+	// lacks events of this source, if ever. A sender that sees it change lists its leases again.
 	RestoredAt time.Time `json:"restored_at,omitzero"`
 	// MustList says that settling waits for that listing. The source's events are taken
 	// meanwhile, but not its progress or its end.
 	MustList bool `json:"must_list,omitempty"`
+	// ClusterID differs for each founding and each restore.
+	ClusterID string `json:"cluster_id,omitempty"`
 }
 
 // TooLate names an event from before the settled time. It counts only for flows

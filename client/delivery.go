@@ -153,6 +153,9 @@ func (o *outbox) settle(p *parcel, batch []byte, progress int64) {
 		o.trouble = nil
 		v := o.voiceOf(p.source)
 		v.heard = max(v.heard, progress)
+		if p.run == o.run.name {
+			o.run.acknowledged(p.source, 0, max(progress, p.latest))
+		}
 	case damaged:
 		o.lost.add(p.loss())
 	case refused:
@@ -207,6 +210,7 @@ func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Head
 	defer o.mu.Unlock()
 	if outcome.Err == nil {
 		v.heard = max(v.heard, h.CompleteBefore)
+		o.run.acknowledged(v.name, h.WatchingSince, h.CompleteBefore)
 	} else {
 		o.lost.add(taken)
 	}

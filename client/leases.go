@@ -73,6 +73,7 @@ type LeaseSource struct {
 	// List was last called.
 	restoredAt, listed time.Time
 	answered, mustList bool
+	clusterID          string // From the last answer.
 }
 
 // A TooLate event is from before the settled time. It counts only for flows from
@@ -96,8 +97,8 @@ func (s *LeaseSource) Send(ctx context.Context, events []api.Event, completeBefo
 	return s.send(ctx, events, api.LeaseRequest{CompleteBefore: completeBefore}, false)
 }
 
-// MustList reports whether the cluster has been restored from a backup, and has lost events
-// of this source. Its progress then counts for nothing until List has been called.
+// MustList reports whether the cluster lacks events of this source, since it was restored from
+// a backup or is another than before. Its progress then counts for nothing until List has been called.
 func (s *LeaseSource) MustList() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -105,7 +106,7 @@ func (s *LeaseSource) MustList() bool {
 }
 
 // List is Send for the acquire of every lease that still holds and the event of every route,
-// as they were first sent. The cluster ends those from the backup that are left out.
+// as they were first sent. The cluster ends those that are left out.
 func (s *LeaseSource) List(ctx context.Context, events []api.Event, completeBefore time.Time) ([]TooLate, error) {
 	return s.send(ctx, events, api.LeaseRequest{CompleteBefore: completeBefore}, true)
 }
@@ -114,7 +115,7 @@ func (s *LeaseSource) List(ctx context.Context, events []api.Event, completeBefo
 // cluster lacks its leases all the same.
 func (s *LeaseSource) hear(answer api.LeaseResponse) {
 	s.mustList = s.mustList || s.answered && !answer.RestoredAt.Equal(s.restoredAt) || answer.MustList && !answer.RestoredAt.Equal(s.listed)
-	s.restoredAt, s.answered = answer.RestoredAt, true
+	s.restoredAt, s.clusterID, s.answered = answer.RestoredAt, answer.ClusterID, true
 }
 
 // TakeKept returns the kept events, and forgets them. Use it when the cluster will
@@ -154,7 +155,7 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 	var tooLate []TooLate
 	for done := false; !done; {
 		req := final
-		req.Source, req.Scope, req.Instance = s.name, s.Scope, s.Instance
+		req.Source, req.Scope, req.Instance, req.ClusterID = s.name, s.Scope, s.Instance, s.clusterID
 		req.Clock, req.Events = time.Now(), s.pending[:min(len(s.pending), leaseChunk)]
 		done = len(s.pending) <= leaseChunk
 		if !done {

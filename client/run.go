@@ -15,6 +15,10 @@ type run struct {
 
 	mu            sync.Mutex
 	watchingSince int64
+	// delivered has, by source name, the time up to which the acknowledged requests spoke.
+	// Later ones watch only from there. A cluster that has the earlier ones takes the least,
+	// and one that replaces it does not count as watched the time whose flows it never got.
+	delivered map[string]int64
 	// blind is why the probe is missing calls now. unreported is a reason that no request
 	// has carried yet, so that a spell between two requests still gets its notice.
 	blind, unreported string
@@ -24,15 +28,29 @@ func newRun(watchingSince time.Time) *run {
 	if watchingSince.IsZero() {
 		watchingSince = time.Now()
 	}
-	return &run{name: rand.Text()[:16], watchingSince: max(1, watchingSince.UnixNano())}
+	return &run{name: rand.Text()[:16], watchingSince: max(1, watchingSince.UnixNano()), delivered: map[string]int64{}}
 }
 
 // beganBy says that the run was already watching at t, as one that replays old flows was.
 func (r *run) beganBy(t int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.watchingSince = max(1, min(r.watchingSince, t))
+	if t < r.watchingSince {
+		r.watchingSince = max(1, t)
+		clear(r.delivered)
+	}
 }
+
+// acknowledged follows a request that watched since one time, and spoke of times up to another.
+func (r *run) acknowledged(source string, since, upTo int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if since <= r.sinceLocked(source) { // Or else it was made before beganBy.
+		r.delivered[source] = max(r.delivered[source], upTo)
+	}
+}
+
+func (r *run) sinceLocked(source string) int64 { return max(r.watchingSince, r.delivered[source]) }
 
 func (r *run) setBlind(reason string) {
 	r.mu.Lock()
@@ -50,7 +68,7 @@ func (r *run) isBlind() bool {
 func (r *run) header(source string) wire.Header {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	h := wire.Header{Source: source, Run: r.name, WatchingSince: r.watchingSince, Blind: cmp.Or(r.blind, r.unreported)}
+	h := wire.Header{Source: source, Run: r.name, WatchingSince: r.sinceLocked(source), Blind: cmp.Or(r.blind, r.unreported)}
 	r.unreported = ""
 	return h
 }

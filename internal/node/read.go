@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -115,6 +116,8 @@ func (n *Node) Sample(q join.SampleQuery, done func(join.Samples, error)) {
 	})
 }
 
+func clusterID(v *roster.View) string { return strconv.FormatUint(v.Cluster, 16) }
+
 // Routing says where each source's batches are best sent. Its lists are empty until
 // the node has joined.
 func (n *Node) Routing() api.Routing {
@@ -123,7 +126,7 @@ func (n *Node) Routing() api.Routing {
 	if view == nil || members == nil {
 		return r
 	}
-	r.Slots = view.Slots[:]
+	r.Slots, r.ClusterID = view.Slots[:], clusterID(members)
 	for i := range view.Active {
 		id, _ := n.Host().Leader(logGroup(i))
 		leader, _ := members.Member(id)

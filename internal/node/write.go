@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -147,6 +148,13 @@ func (n *Node) submit(g replica.GroupID, entry []byte, done func([]byte, *api.Er
 
 // SubmitLeases checks and stores a lease request. It may read the disk before it returns.
 func (n *Node) SubmitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *api.Error)) {
+	members := n.Host().Roster()
+	if members == nil {
+		done(api.LeaseResponse{}, cmp.Or(req.Check(), errStarting))
+		return
+	}
+	id := clusterID(members)
+	req.Relist = req.Relist || req.ClusterID != "" && req.ClusterID != id
 	entry, refusal := n.leaseEntry(&req)
 	if refusal != nil {
 		done(api.LeaseResponse{}, refusal)
@@ -155,9 +163,11 @@ func (n *Node) SubmitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 	n.submit(controlGroup, entry, func(result []byte, refusal *api.Error) {
 		if refusal != nil {
 			done(api.LeaseResponse{}, refusal)
-		} else {
-			done(control.DecodeLeaseResult(result))
+			return
 		}
+		answer, refusal := control.DecodeLeaseResult(result)
+		answer.ClusterID = id
+		done(answer, refusal)
 	})
 }
 

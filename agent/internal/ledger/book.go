@@ -37,6 +37,8 @@ type summary struct {
 	RetiredAt hop.Time `json:"retired_at,omitempty"`
 	// RestoredAt is the last api.LeaseResponse.RestoredAt for which the book has been listed.
 	RestoredAt hop.Time `json:"restored_at,omitempty"`
+	// ClusterID is that of the map that has the book's events, or is being sent their listing.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// RoutesSince is when any route last changed.
 	RoutesSince hop.Time `json:"routes_since,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -82,6 +83,8 @@ type source struct {
 	store store
 	book  *book
 	look  func() (Snapshot, error)
+	// clusterID is that of the map that answered this step's greeting.
+	clusterID string
 	// saved is false while the book has events that are not on disk.
 	saved bool
 	// problem is what was last logged, at loggedAt.
@@ -111,6 +114,8 @@ func open(cfg Config, look func() (Snapshot, error)) (*source, error) {
 
 func (s *source) identity() identity { return identity{s.Source, s.Cluster, s.Scope, s.ServicePrefix} }
 
+func (s *source) changed() bool { return !reflect.DeepEqual(s.book.identity, s.identity()) }
+
 // step takes a new snapshot only once the last one's events are acknowledged, so
 // pending never outgrows one snapshot.
 func (s *source) step(ctx context.Context) error {
@@ -118,10 +123,20 @@ func (s *source) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	changed := !reflect.DeepEqual(s.book.identity, s.identity())
+	changed := s.changed()
+	if !changed && hop.At(standing.Progress) > max(s.book.Complete, s.book.Floor) {
+		if standing, err = s.startAfresh(ctx, standing); err != nil {
+			return err
+		}
+	}
+	// With new settings, another map is found out by the step after the handover.
+	moved := !changed && s.book.ClusterID != "" && s.book.ClusterID != standing.ClusterID
+	if s.clusterID = standing.ClusterID; !changed && s.book.ClusterID != s.clusterID {
+		s.book.ClusterID, s.saved = s.clusterID, false
+	}
 	// A cluster that knows no progress of this source is a new one, or was restored from before its start.
 	restoredAt := hop.At(standing.RestoredAt)
-	if s.book.Known != 0 && (restoredAt != s.book.RestoredAt || standing.Progress.IsZero() && !changed) {
+	if s.book.Known != 0 && (moved || restoredAt != s.book.RestoredAt || standing.Progress.IsZero() && !changed) {
 		s.Log.Warn("the cluster lacks events of this source, as after a restore; listing the leases again", "source", s.Source)
 		s.book.listAgain(max(hop.At(standing.Progress), hop.At(standing.SettledBefore)))
 		s.saved = false
@@ -148,7 +163,7 @@ func (s *source) step(ctx context.Context) error {
 	}
 	s.book.RetiredAt = retiredAt
 	if s.book.Known == 0 {
-		s.begin(standing)
+		s.book.Floor = max(s.book.Floor, hop.At(standing.SettledBefore))
 	}
 	s.book.update(snapshot, s.Delay)
 	s.saved = false
@@ -177,19 +192,31 @@ func (s *source) greet(ctx context.Context) (api.LeaseResponse, error) {
 			return api.LeaseResponse{}, err
 		}
 	}
-	return s.Client.SendLeases(ctx, api.LeaseRequest{Source: s.Source, Instance: s.book.Instance})
+	request := api.LeaseRequest{Source: s.Source, Instance: s.book.Instance}
+	if !s.changed() {
+		request.ClusterID = s.book.ClusterID
+	}
+	return s.Client.SendLeases(ctx, request)
 }
 
-// begin starts an empty book after all that has settled, and after all that an earlier
-// book of this source has vouched for.
-func (s *source) begin(standing api.LeaseResponse) {
-	b := s.book
-	b.Floor = max(b.Floor, hop.At(standing.SettledBefore))
-	if !standing.Progress.IsZero() {
-		s.Log.Warn("the cluster knows this source, but its directory is empty; a workload that ended meanwhile keeps its address until this source gives it to another",
-			"source", s.Source, "progress", standing.Progress, "remedy", "leasemap sources retire --help")
-		b.Floor, b.renewAll = max(b.Floor, hop.At(standing.Progress)+1), true
+// startAfresh replaces a book that lacks what the source has told the cluster: its directory is
+// empty, or an earlier copy. The new one starts after all that was vouched for, and its first
+// snapshot is a listing, which ends the leases that it leaves out.
+func (s *source) startAfresh(ctx context.Context, standing api.LeaseResponse) (api.LeaseResponse, error) {
+	s.Log.Warn("the cluster knows more of this source than it does, since its directory is empty or an earlier copy; listing the leases afresh",
+		"source", s.Source, "progress", standing.Progress)
+	b := newBook()
+	b.identity, b.Instance, b.Floor, b.renewAll = s.book.identity, s.book.Instance, hop.At(standing.Progress)+1, true
+	if standing.ClusterID != "" { // A cluster of an earlier release would refuse the field.
+		ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+		defer cancel()
+		var err error
+		if standing, err = s.Client.SendLeases(ctx, api.LeaseRequest{Source: s.Source, Instance: b.Instance, Relist: true}); err != nil {
+			return standing, err
+		}
 	}
+	s.book, s.store, s.saved = b, store{dir: s.Dir}, false
+	return standing, nil
 }
 
 // handOver withdraws all that was said under the book's identity, and gives it the new
@@ -253,7 +280,11 @@ func (s *source) sendPart(ctx context.Context, request api.LeaseRequest, events 
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	request.Scope, request.Instance, request.Clock, request.Events = s.book.Scope, s.book.Instance, time.Now(), events
+	request.ClusterID = s.clusterID
 	answer, err := s.Client.SendLeases(ctx, request)
+	if err == nil && answer.ClusterID != s.clusterID {
+		return errors.New("another cluster has answered, so the events are kept")
+	}
 	if api.CodeOf(err) == api.CodeExpired {
 		s.book.postpone()
 		s.saved = false

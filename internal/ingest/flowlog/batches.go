@@ -104,6 +104,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 	if !s.replaying() {
 		hearHeartbeat, hearBatch = (*source).hearHeartbeat, (*source).hearBatch
 		s.boundWatchingSince(b, clock)
+		s.noteDetour(src, r, b, clock)
 	}
 	if b.Seq == 0 {
 		hearHeartbeat(src, r, b, s.Uptime)

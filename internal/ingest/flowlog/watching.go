@@ -118,9 +118,25 @@ func (s *state) watch(src *source, before *progress.Source, r *run, b *wire.Batc
 	case w.Said == 0 && before.State == api.SourceActive && (r == nil || len(src.Runs) == 1):
 		// Nothing shows that the sender was started again since its last request.
 		span.From = earliest(span.From, max(before.Stated, before.Newest))
+	case w.Said != 0 && !s.replaying() && r.lacksItsStart():
+		span.From = max(span.From, w.First) // Another cluster may have taken what came before.
 	}
 	span.From = max(span.From, s.Closed)
 	s.Watched = s.Watched.With(span.Windows())
+}
+
+// lacksItsStart reports whether the run's first batch is awaited, and a later one is stored.
+func (r *run) lacksItsStart() bool { return r.broken() && r.unbroken().Last == 0 }
+
+// noteDetour marks the time that a run spent sending to another cluster. Its next request here
+// watches only from where that one left off.
+func (s *state) noteDetour(src *source, r *run, b *wire.Batch, clock hop.Time) {
+	if r == nil || r.Watch.Said == 0 {
+		return
+	}
+	if since := hop.Time(b.WatchingSince); since > r.Watch.watched().To && since <= clock.Add(s.Settings.ClockTolerance) {
+		s.note(control.NewNotice(control.FlowsLost, src.Name, progress.Span{From: r.Watch.vouched().To, To: since}))
+	}
 }
 
 // watchingFrom returns the time from which a live source is taken to go on watching.

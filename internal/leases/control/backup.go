@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/once"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -44,6 +46,7 @@ func (c *core) awaitListings(now hop.Time) {
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		s.Holder, s.Rival = instance{}, instance{} // They may have been replaced since.
+		s.DoubtedAt = 0
 		if !s.Stopped() && !s.stale() {
 			s.BackedUpAt = max(c.Clock, 1)
 		}
@@ -52,6 +55,23 @@ func (c *core) awaitListings(now hop.Time) {
 		c.Listed = c.table.NewListing(awaited)
 	}
 }
+
+// doubt makes one source stale as a restore would, since it has been sending to another cluster
+// or has lost its own record. Whatever it had listed by now counts for nothing.
+func (c *core) doubt(s *leaseSource) {
+	if s.Stopped() {
+		s.Former, s.Order.Now = s.reached(), 0
+		s.Declare(c.Uptime)
+	}
+	s.DoubtedAt = max(c.Clock, c.listingDue(s)+1)
+	if !s.stale() {
+		s.BackedUpAt = max(s.reached(), 1)
+	}
+	c.Listed = c.table.Doubt(c.Listed, s.Name)
+}
+
+// listingDue returns the time that names the last listing that a source was asked for, or 0.
+func (c *core) listingDue(s *leaseSource) hop.Time { return cmp.Or(s.DoubtedAt, c.RestoredAt) }
 
 func (c *core) staleSources() (names []string) {
 	for i := range c.Sources {

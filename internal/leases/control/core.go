@@ -140,7 +140,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if e.Leases != nil && answer.Refusal == nil {
 		s := c.source(e.Leases.Source)
 		answer.Fixed, answer.Progress, answer.RetiredAt = c.FixedBefore, s.Progress, s.RetiredAt
-		answer.RestoredAt, answer.Stale = c.RestoredAt, s.stale()
+		answer.RestoredAt, answer.Stale = c.listingDue(s), s.stale()
 	}
 	return codec.Append(nil, answer), nil
 }

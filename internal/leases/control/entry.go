@@ -84,9 +84,11 @@ type leaseRequest struct {
 	// Refused, if set, is why the node has left out the events, and all else but Source.
 	Refused string
 	Listed  hop.Time
+	// Relist says that the table may lack events of the source, or have some that it has forgotten.
+	Relist bool
 }
 
-// UnmarshalCBOR also reads the requests of earlier releases, which end at Batch or Refused.
+// UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
 func (r *leaseRequest) UnmarshalCBOR(data []byte) error {
 	type fields leaseRequest
 	return codec.DecodeGrown(data, (*fields)(r))
@@ -142,7 +144,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 	return entry{Leases: &leaseRequest{
 		Source: req.Source, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
-		Listed: optionalTime(req.Listed),
+		Listed: optionalTime(req.Listed), Relist: req.Relist,
 	}}.encode(), nil
 }
 

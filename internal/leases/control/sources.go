@@ -33,6 +33,8 @@ type leaseSource struct {
 	RefusedAt, PausedUntil time.Duration `cbor:",omitempty"`
 	// BackedUpAt is the time of the backup that its leases are from, until it has listed them again.
 	BackedUpAt hop.Time `cbor:",omitempty"`
+	// DoubtedAt is when it was last told to list for a reason of its own, unless a restore has come since.
+	DoubtedAt hop.Time `cbor:",omitempty"`
 	// Former is the progress that it had when that was last taken back.
 	Former hop.Time `cbor:",omitempty"`
 	Order  order    `cbor:",omitzero"`
@@ -148,10 +150,13 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	c.noteTooLate(r.Source, outcome)
 
 	s := c.source(r.Source)
+	if r.Relist {
+		c.doubt(s)
+	}
 	if c.Listed != nil {
 		c.table.List(c.Listed, &r.Batch)
 	}
-	if s.stale() && r.Listed == c.RestoredAt {
+	if s.stale() && !r.Relist && r.Listed == c.listingDue(s) {
 		c.endStale(s, s.reached()) // A lease that it has left out may have ended at any time since.
 	}
 	if !s.stale() {

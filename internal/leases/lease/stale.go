@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -106,4 +107,38 @@ func (t *Table) removeStaleRoutes(listed Listing, end hop.Time) {
 		t.routes.resolve(p, from)
 		t.mu.Unlock()
 	}
+}
+
+// Doubt begins the wait for one source to list again in a table that is otherwise sound, and
+// returns the listing. That may be one that is kept already, or nil.
+func (t *Table) Doubt(listed Listing, source string) Listing {
+	id, fresh := t.sources.lookup(source), listed == nil
+	if fresh {
+		listed = Listing{}
+	}
+	theirs, own, others := map[hop.ServiceID]bool{}, Listing{}, Listing{}
+	for records := range t.recordsWhere(func(e *event) bool { return e.source == id || e.source == unknownSource }) {
+		for i := range records {
+			switch r := &records[i]; {
+			case r.is(isRelease):
+			case r.source != id:
+				others[r.fingerprint()] = true
+			default:
+				own[r.fingerprint()] = true
+				theirs[r.party.Service()] = theirs[r.party.Service()] || r.party.Middlebox()
+			}
+		}
+	}
+	maps.DeleteFunc(listed, func(f uint64, _ bool) bool { return own[f] && !others[f] })
+	for _, r := range t.routes.records {
+		if theirs[r.Event.Route.Service] {
+			delete(listed, r.Event.fingerprint())
+		} else if fresh {
+			listed[r.Event.fingerprint()] = true
+		}
+	}
+	if fresh {
+		maps.Copy(listed, others)
+	}
+	return listed
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -67,11 +68,12 @@ type Cluster struct {
 	servers []*httptest.Server
 	done    chan struct{}
 
-	mu      sync.Mutex
-	leader  int
-	faults  func(Attempt) Fault
-	batches map[batchName][]wire.Flow
-	state   State
+	mu       sync.Mutex
+	leader   int
+	replaced int
+	faults   func(Attempt) Fault
+	batches  map[batchName][]wire.Flow
+	state    State
 }
 
 // Start starts a cluster that is closed when the test ends.
@@ -116,6 +118,16 @@ func (c *Cluster) Lead(node int) {
 	defer c.mu.Unlock()
 	c.leader = node
 }
+
+// Replace puts an empty cluster with another ID at the same addresses.
+func (c *Cluster) Replace() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.replaced++
+	c.batches, c.state = map[batchName][]wire.Flow{}, State{Sources: map[string]Source{}}
+}
+
+func (c *Cluster) idLocked() string { return strconv.Itoa(c.replaced) }
 
 // Stop makes a node refuse new connections.
 func (c *Cluster) Stop(node int) { c.servers[node].Close() }

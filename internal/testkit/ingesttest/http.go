@@ -15,7 +15,7 @@ func (c *Cluster) handler(node int) http.Handler {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.state.Routings++
-		_ = json.NewEncoder(w).Encode(api.Routing{Slots: make([]uint16, wire.Slots), Leaders: []string{c.Nodes[c.leader]}, Nodes: c.Nodes})
+		_ = json.NewEncoder(w).Encode(api.Routing{Slots: make([]uint16, wire.Slots), Leaders: []string{c.Nodes[c.leader]}, Nodes: c.Nodes, ClusterID: c.idLocked()})
 	})
 	mux.HandleFunc("GET "+wire.StreamPath, func(w http.ResponseWriter, _ *http.Request) { c.serveStream(w, node) })
 	mux.HandleFunc("POST /v1/flows", func(w http.ResponseWriter, r *http.Request) {
@@ -36,7 +36,9 @@ func (c *Cluster) handler(node int) http.Handler {
 			a.CompleteBefore = req.CompleteBefore.UnixNano()
 		}
 		reply, ok := c.take(a)
-		var verdicts api.LeaseResponse
+		c.mu.Lock()
+		verdicts := api.LeaseResponse{ClusterID: c.idLocked()}
+		c.mu.Unlock()
 		for i := 0; reply.Status == api.Late && i < len(req.Events); i++ {
 			verdicts.TooLate = append(verdicts.TooLate, api.TooLate{Index: i, EffectiveFrom: req.Clock})
 		}

@@ -4,6 +4,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -87,6 +88,8 @@ type importer struct {
 	live map[string]bool
 	// first is the answer to the first lease request, which has no events.
 	first *api.LeaseResponse
+	// clusterID is that of the first cluster to answer.
+	clusterID string
 
 	mu     sync.Mutex
 	result Result
@@ -97,7 +100,16 @@ type importer struct {
 // Every source first states that it is complete only before the set's earliest
 // record, and ends when everything is in. A flow log takes a source's statement and
 // its batches in order, so no batch can meet a window closed by this same import.
+// If the cluster is replaced meanwhile, as by a restore, the import starts over once.
 func Import(ctx context.Context, c *client.Client, set *records.Set, opts Options) (Result, error) {
+	result, err := importOnce(ctx, c, set, opts)
+	if errors.Is(err, errReplaced) {
+		return importOnce(ctx, c, set, opts)
+	}
+	return result, err
+}
+
+func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Options) (Result, error) {
 	im := &importer{Options: opts, client: c, set: set, sources: sourcesOf(set), holdAt: max(1, set.Earliest())}
 	first, last := records.FlowSpan(set.Files...)
 	im.result = Result{Flows: map[client.Fate]int{}, From: first.Truncate(time.Second), To: last.Truncate(time.Second).Add(time.Second)}
@@ -105,7 +117,7 @@ func Import(ctx context.Context, c *client.Client, set *records.Set, opts Option
 	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
 		return im.result, err
 	}
-	if err := inOrder(ctx, im.surveyEvents, im.findLiveSources); err != nil {
+	if err := inOrder(ctx, im.checkCluster, im.surveyEvents, im.findLiveSources); err != nil {
 		return im.result, err
 	}
 	err := inOrder(ctx, im.holdFlows, im.holdLeases)
@@ -116,7 +128,7 @@ func Import(ctx context.Context, c *client.Client, set *records.Set, opts Option
 		}
 	}
 	if err == nil {
-		err = inOrder(ctx, im.sendEvents, im.sendFlows, im.endFlows, im.endLeases)
+		err = inOrder(ctx, im.sendEvents, im.sendFlows, im.checkCluster, im.endFlows, im.endLeases, im.checkCluster)
 	}
 	if err == nil {
 		return im.result, nil

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,6 +33,11 @@ func flows(n, port int) string {
 
 func importTexts(t *testing.T, cluster *ingesttest.Cluster, texts ...string) (Result, error) {
 	t.Helper()
+	return importWith(t, cluster, Options{Patience: time.Minute}, texts...)
+}
+
+func importWith(t *testing.T, cluster *ingesttest.Cluster, opts Options, texts ...string) (Result, error) {
+	t.Helper()
 	var paths []string
 	for _, text := range texts {
 		paths = append(paths, filepath.Join(t.TempDir(), "file"))
@@ -49,7 +55,7 @@ func importTexts(t *testing.T, cluster *ingesttest.Cluster, texts ...string) (Re
 		t.Fatal(err)
 	}
 	defer c.Close()
-	return Import(t.Context(), c, set, Options{Patience: time.Minute})
+	return Import(t.Context(), c, set, opts)
 }
 
 func carriesData(a ingesttest.Attempt) bool { return len(a.Flows)+len(a.Events) > 0 }
@@ -82,6 +88,19 @@ func TestEverySourceHoldsTheWatermarksUntilAllIsIn(t *testing.T) {
 		if !slices.ContainsFunc(state.Taken[:firstData+1], func(a ingesttest.Attempt) bool { return a.Source == name }) || s.Progress != (start-1)*1e9 {
 			t.Errorf("%s did not hold from the start at the earliest record: %+v", name, s)
 		}
+	}
+}
+
+func TestImportStartsOverAtAClusterThatReplacesTheFirst(t *testing.T) {
+	for events, texts := range [][]string{{flows(90_000, 80)}, {flows(90_000, 80), leases}} {
+		cluster := ingesttest.Start(t)
+		var once sync.Once
+		got, err := importWith(t, cluster, Options{Patience: time.Minute, OnSent: func(int) { once.Do(cluster.Replace) }}, texts...)
+		state := cluster.State()
+		if err != nil || got.Flows[client.Saved]+got.Flows[client.Duplicate] != 90_000 || len(state.Events) < events {
+			t.Fatalf("got %+v, %v, and the cluster has %d events", got, err, len(state.Events))
+		}
+		wantAllEnded(t, state, 90_000)
 	}
 }
 

@@ -135,6 +135,9 @@ func (im *importer) post(ctx context.Context, request api.LeaseRequest) ([]api.T
 	ctx, cancel := im.patiently(ctx)
 	defer cancel()
 	answer, err := im.client.SendLeases(ctx, request)
+	if err == nil {
+		err = im.answeredBy(answer.ClusterID)
+	}
 	if im.first == nil && err == nil {
 		im.first = &answer
 	}

@@ -130,7 +130,7 @@ func sourceNote(s api.Source) string {
 	case s.Contested:
 		return "CONTESTED: a second sender under this name is being refused"
 	case s.MustList:
-		return "STALE: its leases are from a backup, and it has yet to list them again"
+		return "STALE: its leases are out of date, as after a restore, and it has yet to list them again"
 	case s.Blind != "":
 		return "BLIND: " + s.Blind
 	}

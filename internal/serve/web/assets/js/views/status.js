@@ -66,7 +66,7 @@ const flagged = (fine, text) => (fine ? text : h("span.caveat", {}, text));
 /** @param {api.Source} source @returns {Child} */
 function sourceState({ state, blind, contested, must_list }) {
   if (contested) return h("span.caveat", { title: "A second sender under this name is being refused." }, "contested");
-  if (must_list) return h("span.caveat", { title: "Its leases are from a backup, and it has yet to list them again." }, "stale");
+  if (must_list) return h("span.caveat", { title: "Its leases are out of date, as after a restore, and it has yet to list them again." }, "stale");
   return blind ? h("span.caveat", { title: blind }, `blind: ${blind}`) : flagged(state !== "silent", state);
 }
 
