@@ -114,6 +114,10 @@ func TestADamagedStoreStaysWhileAnEmptyDiskNeedsItsVote(t *testing.T) {
 	for _, emptied := range []int{0, 1} {
 		c := keepingCluster(t)
 		damaged := c.leaderOf(keeper)
+		damaged.Kill() // That empties its cache.
+		c.start(damaged)
+		c.settle()
+		c.Run(15 * time.Second)
 		damaged.Disk.Corrupt(damaged.keptEntry())
 		n := c.others(damaged)[emptied]
 		n.Kill()
