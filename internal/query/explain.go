@@ -50,7 +50,11 @@ func (e *Engine) ExplainBy(f Filter, by api.By, shares int, done func(*api.Expla
 				Hint: r.hint(edges, f.Limit),
 			}
 			e.findPeriods(r, first, hops, func(periods []shard.Hop) {
-				e.sample(r, periods, f.Limit, by, func(found join.Samples, err error) {
+				q := join.SampleQuery{Limit: f.Limit, By: by}
+				if r.question.Caller == hop.Unattributed || r.question.Callee == hop.Unattributed {
+					q.Limit = unownedSamples
+				}
+				e.sample(periods, q, func(found join.Samples, err error) {
 					if err == nil {
 						err = r.describeSamples(a, found.Flows, f.Limit)
 					}
@@ -82,15 +86,13 @@ func (e *Engine) explainFailures(r *reading, a *api.ExplainAnswer, edges []shard
 	})
 }
 
-func (e *Engine) sample(r *reading, hops []shard.Hop, limit int, by api.By, done func(join.Samples, error)) {
+// sample completes a query with some hops and their windows, and asks it.
+func (e *Engine) sample(hops []shard.Hop, q join.SampleQuery, done func(join.Samples, error)) {
 	if len(hops) == 0 {
 		done(join.Samples{}, nil)
 		return
 	}
-	q := join.SampleQuery{From: hop.Forever, Limit: limit, By: by, During: map[hop.Key][]join.Period{}}
-	if r.question.Caller == hop.Unattributed || r.question.Callee == hop.Unattributed {
-		q.Limit = unownedSamples
-	}
+	q.From, q.During = hop.Forever, map[hop.Key][]join.Period{}
 	for _, h := range hops {
 		q.Hops, q.From, q.To = append(q.Hops, h.Key), min(q.From, h.First.Start()), max(q.To, h.Last.End())
 		// In other windows, the same hop may have led elsewhere.

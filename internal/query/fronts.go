@@ -12,9 +12,6 @@ import (
 	"github.com/leasemap/leasemap/internal/ingest/join"
 )
 
-// portSamples is how many flows each log is asked for, to tell on which ports some calls fail.
-const portSamples = 500
-
 // A front leads to a backend that is asked about, in the windows of a stretch.
 type front struct {
 	stretch
@@ -114,7 +111,7 @@ func (e *Engine) findRejected(r *reading, done func([]failure)) {
 // backendOf returns the service that a failure at a front was last meant for, or hop.Unattributed.
 func (all fronts) backendOf(r *reading, f *failure) hop.ServiceID {
 	for _, at := range all[f.Pair.Callee()] {
-		if at.from <= f.LastFailed && f.LastFailed < at.to && (!at.machine || r.unreadyIn(at.backend, f.LastFailed)) {
+		if at.from <= f.LastFailed && f.LastFailed < at.to && (!at.machine || r.table.UnreadyIn(at.backend, f.LastFailed.Start(), f.LastFailed.End())) {
 			return at.backend
 		}
 	}
@@ -166,32 +163,41 @@ func (p *plan) isPattern(name string, id hop.ServiceID) bool {
 	return strings.Contains(name, api.Wildcard) && !p.names.Leased(id)
 }
 
-func (p *plan) unreadyIn(s hop.ServiceID, w hop.Window) bool {
-	_, atStart := p.table.UnreadySince(s, w.Start())
-	_, atEnd := p.table.UnreadySince(s, w.End()-1)
-	return atStart || atEnd
-}
-
-// keepOnPorts drops the failures at machines whose newest failed flows are all on other ports.
+// keepOnPorts drops the failures at machines whose failed flows are all on other ports.
 func (e *Engine) keepOnPorts(r *reading, found []failure, all fronts, done func([]failure)) {
 	var hops []shard.Hop
+	var ports []uint16
 	for i := range found {
-		if f := &found[i]; !f.Relay && !slices.ContainsFunc(all[f.Pair.Callee()], func(at front) bool { return !at.machine }) {
-			h := shard.Hop{Key: hop.NewKey(hop.NewParty(f.Pair.Caller(), hop.Plain), hop.NewParty(f.Pair.Callee(), hop.Plain), 0)}
+		f, at := &found[i], all[found[i].Pair.Callee()]
+		if slices.ContainsFunc(at, func(at front) bool { return !at.machine }) {
+			continue
+		}
+		roles := []hop.Role{hop.Plain}
+		if f.Relay {
+			roles = []hop.Role{hop.Proxy, hop.Gateway}
+		}
+		for _, role := range roles {
+			h := shard.Hop{Key: hop.NewKey(hop.NewParty(f.Pair.Caller(), role), hop.NewParty(f.Pair.Callee(), hop.Plain), 0)}
 			h.First, h.Last = f.FirstFailed, f.LastFailed
 			hops = append(hops, h)
 		}
+		for _, at := range at {
+			ports = append(ports, at.port)
+		}
 	}
-	e.sample(r, hops, portSamples, "", func(samples join.Samples, _ error) {
+	ports = union([][]uint16{ports})
+	e.sample(hops, join.SampleQuery{Limit: len(hops) * (len(ports) + 1), FailedOn: ports}, func(samples join.Samples, err error) {
 		onPort := map[shard.Pair]bool{}
 		for _, s := range samples.Flows {
 			if pair := shard.NewPair(s.Hop.Caller().Service(), s.Hop.Callee().Service()); s.Flow.Failed {
-				onPort[pair] = onPort[pair] || slices.ContainsFunc(all[pair.Callee()], func(at front) bool { return at.port == s.Flow.API().Dst.Port() })
+				onPort[pair] = onPort[pair] || slices.ContainsFunc(all[pair.Callee()], func(at front) bool { return at.port == s.Flow.DstPort })
 			}
 		}
+		whole := err == nil && !samples.Truncated
 		done(slices.DeleteFunc(found, func(f failure) bool {
 			on, sampled := onPort[f.Pair]
-			return sampled && !on
+			r.portsUnknown = r.portsUnknown || !whole && !on
+			return whole && sampled && !on
 		}))
 	})
 }

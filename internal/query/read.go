@@ -58,6 +58,8 @@ type reading struct {
 	missing error
 	// late means that late flows which it does not list bear on its answer.
 	late bool
+	// portsUnknown means that it lists failures at a machine which may have been on other ports.
+	portsUnknown bool
 }
 
 func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {

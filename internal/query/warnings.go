@@ -174,6 +174,9 @@ func (w *warnings) ofReading(r *reading) {
 	} else if r.late {
 		w.add(api.WarnLateFlows, "Some flows came after their windows closed, so callers that are behind a middlebox or further out may be missing. A question about all services lists them under late.")
 	}
+	if r.portsUnknown {
+		w.add(api.WarnSamplesMissing, "Not all raw flows could be read, so a caller that failed at a machine may have done so on another port than this service's.")
+	}
 }
 
 // ofReadiness names the first few callees that had no ready workloads, and counts the rest.

@@ -165,6 +165,22 @@ func (t *Table) UnreadySince(service hop.ServiceID, at hop.Time) (since hop.Time
 	return since, ok
 }
 
+// UnreadyIn reports whether a service had no ready workloads at some time in [from, to).
+func (t *Table) UnreadyIn(service hop.ServiceID, from, to hop.Time) bool {
+	times := []hop.Time{from, to - 1}
+	t.mu.RLock()
+	for _, s := range t.readiness.byService[service] {
+		if from < s.Time && s.Time < to {
+			times = append(times, s.Time)
+		}
+	}
+	t.mu.RUnlock()
+	return slices.ContainsFunc(times, func(at hop.Time) bool {
+		_, unready := t.UnreadySince(service, at)
+		return unready
+	})
+}
+
 // holdsAt reports whether an acquire holds at a time, as far as memory shows.
 func (t *Table) holdsAt(r record, at hop.Time) bool {
 	t.mu.RLock()

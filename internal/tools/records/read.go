@@ -45,6 +45,8 @@ type Event struct {
 	Scope  wire.Scope
 	// EffectiveFrom is what a cluster answered, if the event came too late.
 	EffectiveFrom time.Time
+	// Began is the start of the row that a release is the end of, until the set yields it.
+	Began time.Time
 }
 
 // A LineError says what is wrong with a file, and where.

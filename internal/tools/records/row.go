@@ -300,6 +300,7 @@ func (p *parser) addEnd(acquire Event, end cell) error {
 		return fmt.Errorf("end %q is in the future, and a cluster would refuse it; leave it empty while the lease lasts", end)
 	}
 	release := acquire
+	release.Began = a.Time
 	release.Event = api.Event{Kind: api.Release, Time: at, Address: a.Address, Prefix: a.Prefix, Workload: a.Workload}
 	p.events = append(p.events, release)
 	return release.Event.Check()

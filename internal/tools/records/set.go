@@ -12,6 +12,7 @@ import (
 	"iter"
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,6 +48,7 @@ type Set struct {
 	events   []extent
 	earliest int64
 	tenures  tenures
+	renewed  map[ending]bool
 	leased   map[wire.Scope]bool // The scopes that events have.
 }
 
@@ -108,6 +110,9 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	}
 	if err == nil {
 		err = s.finish(&opts)
+	}
+	if err == nil {
+		err = s.findRenewals()
 	}
 	if err != nil {
 		s.Close()
@@ -202,6 +207,20 @@ func (s *Set) Flows(dst []wire.Flow, b *Batch) ([]wire.Flow, error) {
 
 // Events yields the set's events, some at a time.
 func (s *Set) Events() iter.Seq2[[]Event, error] {
+	return func(yield func([]Event, error) bool) {
+		for events, err := range s.allEvents() {
+			events = slices.DeleteFunc(events, func(e Event) bool { return !e.Began.IsZero() && s.renewed[endingOf(&e)] })
+			for i := range events {
+				events[i].Began = time.Time{}
+			}
+			if !yield(events, err) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Set) allEvents() iter.Seq2[[]Event, error] {
 	return func(yield func([]Event, error) bool) {
 		for _, at := range s.events {
 			var events []Event
