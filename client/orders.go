@@ -8,19 +8,19 @@ import (
 
 // ticket gets an order's ticket, unless it has one. With it, the copy that waits at a slow
 // node can't take effect after the copy that went to the next.
-func (c *Client) ticket(ctx context.Context, r api.TicketRequest, into *string) (deletes string, err error) {
+func (c *Client) ticket(ctx context.Context, r api.TicketRequest, into *string) error {
 	if *into != "" {
-		return "", nil
+		return nil
 	}
 	var answer api.TicketAnswer
-	err = c.Post(ctx, api.TicketsPath, r, &answer)
+	err := c.Post(ctx, api.TicketsPath, r, &answer)
 	*into = answer.Ticket
-	return answer.Deletes, err
+	return err
 }
 
 // ChangeSource declares or retires a source. It takes effect at most once.
 func (c *Client) ChangeSource(ctx context.Context, change api.SourceChange) error {
-	if _, err := c.ticket(ctx, api.TicketRequest{Source: &change}, &change.Ticket); err != nil {
+	if err := c.ticket(ctx, api.TicketRequest{Source: &change}, &change.Ticket); err != nil {
 		return err
 	}
 	return c.Post(ctx, "/v1/sources", change, nil)
@@ -38,7 +38,7 @@ func (c *Client) ChangeNode(ctx context.Context, change api.NodeChange) error {
 		}
 		return err
 	}
-	if _, err := c.ticket(ctx, api.TicketRequest{Node: &change}, &change.Ticket); err != nil {
+	if err := c.ticket(ctx, api.TicketRequest{Node: &change}, &change.Ticket); err != nil {
 		return err
 	}
 	return c.Post(ctx, path, change, nil)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/leasemap/leasemap/api"
@@ -18,12 +17,8 @@ func (c *Client) Settings(ctx context.Context) (answer api.SettingsAnswer, err e
 // ChangeSetting changes a setting for the whole cluster. It needs the admin token, and takes
 // effect at most once.
 func (c *Client) ChangeSetting(ctx context.Context, change api.SettingChange) (answer api.SettingChanged, err error) {
-	deletes, err := c.ticket(ctx, api.TicketRequest{Setting: &change}, &change.Ticket)
-	if err != nil {
-		return answer, err
-	}
-	if err = c.Post(ctx, settingsPath, change, &answer); err == nil {
-		answer.Deletes = cmp.Or(answer.Deletes, deletes) // A second copy finds nothing left to delete.
+	if err = c.ticket(ctx, api.TicketRequest{Setting: &change}, &change.Ticket); err == nil {
+		err = c.Post(ctx, settingsPath, change, &answer)
 	}
 	return answer, err
 }

@@ -21,8 +21,9 @@ type ticket struct {
 	For string
 	// Log is the flow log that made it, for an order about a flow source.
 	Log int `cbor:",omitempty"`
-	// Was is the value that a setting had.
-	Was int64 `cbor:",omitempty"`
+	// Was is the value that a setting had, and Deletes what its change would delete.
+	Was     int64  `cbor:",omitempty"`
+	Deletes string `cbor:",omitempty"`
 }
 
 func (t ticket) String() string { return base64.RawURLEncoding.EncodeToString(codec.Append(nil, t)) }
@@ -66,11 +67,14 @@ func (n *Node) Ticket(r api.TicketRequest, done func(api.TicketAnswer, *api.Erro
 			return
 		}
 		t.Expires = clock.Add(once.Life)
-		if r.Setting != nil {
-			n.settingTicket(*r.Setting, t, done)
-		} else {
+		if r.Setting == nil {
 			done(api.TicketAnswer{Ticket: t.String()}, nil)
+			return
 		}
+		n.judge(*r.Setting, func(was int64, deletes string, refusal *api.Error) {
+			t.Was, t.Deletes = was, deletes
+			done(api.TicketAnswer{Ticket: t.String(), Deletes: deletes}, refusal)
+		})
 	})
 }
 

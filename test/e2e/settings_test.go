@@ -69,7 +69,7 @@ func TestOnlyAnOperatorsYesDeletesHistory(t *testing.T) {
 		return nil
 	})
 	wantOutput(t, false, `delete for good all history from .* hours\)\n.*--yes`, "settings", "set", "retention", "7d", to)
-	wantOutput(t, false, "delete for good the oldest .* of history", "settings", "set", "history-budget", "10", to)
+	wantOutput(t, false, "delete for good the oldest .* of history: all of it from .* hours", "settings", "set", "history-budget", "10", to)
 	wantOutput(t, false, "not a duration", "settings", "set", "retention", "0", to)
 	wantOutput(t, false, "they are slack, ", "settings", "set", "retension", "7d", to)
 	wantOutput(t, true, `retention is now 60d; it was 90d\.\n`, "settings", "set", "retention", "60d", to)

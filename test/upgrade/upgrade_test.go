@@ -31,7 +31,7 @@ func TestWhatReleasesStored(t *testing.T) {
 }
 
 // otherFlags would delete most of a fixture's history, if flags still counted.
-var otherFlags = map[string]string{"retention": "1m", "fine-retention": "1m", "outage-pause": "1h"}
+var otherFlags = map[string]string{"retention": "1m", "fine-retention": "1m", "outage-pause": "1h", "history-budget": "1"}
 
 // checkSettings is for the releases that could not tell theirs. They stored no budget.
 func (c *cluster) checkSettings(node *client.Client) {

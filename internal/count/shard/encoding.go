@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	questionVersion = 5
-	partVersion     = 5
+	questionVersion = 6
+	partVersion     = 6
 )
 
 // Append appends the question's encoding to dst.
@@ -54,8 +54,10 @@ func readMoves(r *packed.Reader) Moves {
 // Append appends the part's encoding to dst. A row takes about 6 bytes.
 func (p *Part) Append(dst []byte) []byte {
 	dst = packed.Append(append(dst, partVersion), uint64(p.AsOf), uint64(p.Settled), uint64(p.Final),
-		uint64(p.HistoryStart), packed.Bit(p.OverBudget), uint64(p.HistoryBytes), uint64(p.BudgetShare),
-		uint64(p.Totals.Flows), uint64(p.Totals.Unattributed))
+		uint64(p.HistoryStart), packed.Bit(p.OverBudget), uint64(p.Totals.Flows), uint64(p.Totals.Unattributed), uint64(len(p.Hours)))
+	for _, h := range p.Hours {
+		dst = packed.Append(dst, uint64(h.Start), uint64(h.Bytes), packed.Bit(h.Flows))
+	}
 	for _, edges := range [][]Edge{p.Edges, p.Through, p.Relays, p.Late} {
 		dst = appendList(dst, edges, func(e *Edge) Edge { return *e })
 	}
@@ -90,8 +92,11 @@ func DecodePart(data []byte) (Part, error) {
 	r.Bytes(1)
 	p := Part{
 		AsOf: hop.Time(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
-		HistoryStart: hop.Window(r.Uint()), OverBudget: r.Uint() == 1, HistoryBytes: int64(r.Uint()), BudgetShare: int(r.Uint()),
+		HistoryStart: hop.Window(r.Uint()), OverBudget: r.Uint() == 1,
 		Totals: history.Totals{Flows: int64(r.Uint()), Unattributed: int64(r.Uint())},
+	}
+	for range r.Count(3) {
+		p.Hours = append(p.Hours, StoredHour{hop.Window(r.Uint()), int64(r.Uint()), r.Uint() == 1})
 	}
 	for _, edges := range []*[]Edge{&p.Edges, &p.Through, &p.Relays, &p.Late} {
 		*edges = readList(r, func(e Edge) Edge { return e })

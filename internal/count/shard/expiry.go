@@ -25,8 +25,8 @@ func (m *Machine) expire(s *state, view *control.View, final hop.Window) {
 		through = min(through, wanted[0].window)
 	}
 	budget := int64(math.MaxInt64)
-	if view.Settings.HistoryBudget > 0 && view.FinalBefore.Window() >= s.catalog.Sealed {
-		budget = view.Settings.HistoryBudget / int64(m.config.budgetShare(view))
+	if view.FinalBefore.Window() >= s.catalog.Sealed {
+		budget = Budget(view, m.config.Shard, m.config.Shards)
 	}
 	before := s.catalog
 	after := before.SealedTo(history.Floor(through, history.Minute)).Expire(kept.Start, detailStart(view), budget)
@@ -39,26 +39,14 @@ func (m *Machine) expire(s *state, view *control.View, final hop.Window) {
 // hour before askers expect, since their view may be older.
 func detailStart(view *control.View) hop.Window { return RetentionOf(view).Fine - history.Hour }
 
-// budgetShare returns how many shards share the disk budget: those that there were when the
-// oldest window that this one keeps was written. The view may be nil.
-func (c *Config) budgetShare(view *control.View) int {
-	if view == nil {
-		return c.Shards
+// Budget returns the bytes that a shard may keep, in a cluster founded with so many shards. It
+// shares the disk budget with those that there were when the oldest window that it keeps was written.
+func Budget(view *control.View, shard, founding int) int64 {
+	if view.Settings.HistoryBudget == 0 {
+		return math.MaxInt64
 	}
-	return c.shardsAt(view.Layout, max(RetentionOf(view).Start, view.Layout.Start(c.Shard)))
-}
-
-// historyBytesLocked returns the size of the files, and a generous guess at what the final
-// windows that have none yet will add. After a restart or an import that may be all of them.
-func (s *state) historyBytesLocked(view *control.View) int64 {
-	// As if no other window shared a file or a row: four files, each with every row twice.
-	const perWindow, perRow = 4 * 100, 4 * 2 * 8
-	final := s.marks.final
-	if view != nil {
-		final = max(final, view.FinalBefore.Window())
-	}
-	unfiled := s.live.in(0, final)
-	return s.catalog.Bytes() + perWindow*int64(unfiled.windows()) + perRow*int64(unfiled.length())
+	c := Config{Shards: founding}
+	return view.Settings.HistoryBudget / int64(c.shardsAt(view.Layout, max(RetentionOf(view).Start, view.Layout.Start(shard))))
 }
 
 // logExpiry says what a change of catalog deletes, along with so many windows that are in no file.

@@ -42,8 +42,8 @@ func TestEveryDeletionOfHistoryIsLoggedOnceWithItsSetting(t *testing.T) {
 		if got := log.String(); strings.Count(got, "\n") != 1 || !strings.Contains(got, want) {
 			t.Errorf("the log lacks %q, or has more:\n%s", want, got)
 		}
-		if part := s.read(callersOf(checkout, end, end)); part.HistoryBytes != s.a.node.Disk.Used() || part.BudgetShare != 1 {
-			t.Errorf("%d bytes are on disk, and the answer is %+v", s.a.node.Disk.Used(), part)
+		if bytes := s.storedBytes(); bytes != s.a.node.Disk.Used() {
+			t.Errorf("%d bytes are on disk, and the inventory has %d", s.a.node.Disk.Used(), bytes)
 		}
 	}
 }
@@ -82,11 +82,35 @@ func TestHistoryIsNotUnderstatedBeforeItIsSealed(t *testing.T) {
 			s.count(w, flows{direct(cart, checkout): 1, direct(search, payments): 1 << 20})
 		}
 		s.publish(end, end)
-		unsealed := s.read(callersOf(checkout, 0, 0)).HistoryBytes
+		unsealed := s.storedBytes()
 		s.settings.FineRetention = s.settings.Retention
 		s.advance(end, end)
-		if sealed := s.read(callersOf(checkout, 0, 0)).HistoryBytes; sealed == 0 || unsealed < sealed {
+		if sealed := s.storedBytes(); sealed == 0 || unsealed < sealed {
 			t.Fatalf("history was said to take %d bytes, and takes %d", unsealed, sealed)
+		}
+	}
+}
+
+func (s *scenario) inventory() Part {
+	return s.read(Question{Kind: Inventory, Caller: Any, Callee: Any})
+}
+
+func (s *scenario) storedBytes() (bytes int64) {
+	for _, h := range s.inventory().Hours {
+		bytes += h.Bytes
+	}
+	return bytes
+}
+
+func TestTheInventoryForetellsWhereABudgetPutsTheStart(t *testing.T) {
+	for _, percent := range []int64{100, 99, 80, 30, 1} {
+		s, end, _ := twentyHours(t)
+		s.settings.HistoryBudget = s.storedBytes() * percent / 100
+		before := s.inventory()
+		foretold := max(before.HistoryStart, StartWithin(before.Hours, s.settings.HistoryBudget, end))
+		s.advance(end, end)
+		if got := s.inventory().HistoryStart; got != foretold || (got > day) != (percent < 100) {
+			t.Errorf("with %d%% of the bytes history starts at %d, and the inventory said %d", percent, got, foretold)
 		}
 	}
 }

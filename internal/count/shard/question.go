@@ -37,6 +37,8 @@ const (
 	Graph
 	// Series fills Points and PairPoints, with the flows of what Edges lists in Edges and Through.
 	Series
+	// Inventory fills Hours, and nothing after it. Its range is ignored.
+	Inventory
 )
 
 // A Question is put to every shard alike.
@@ -107,11 +109,8 @@ type Part struct {
 	// that the disk budget has put it later than retention would.
 	HistoryStart hop.Window
 	OverBudget   bool
-	// HistoryBytes is at least the size of the shard's history files, once all that is final
-	// is in them. They may take the disk budget divided by BudgetShare. Both are set only
-	// for an empty range.
-	HistoryBytes int64
-	BudgetShare  int
+	// Hours lists what the replica stores, oldest first.
+	Hours []StoredHour
 
 	// Totals covers all hops of the shard in the range, whatever was asked about.
 	Totals history.Totals

@@ -53,8 +53,8 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 		part         Part
 		undo, newest []keptMove
 	)
-	if q.From == q.To {
-		part.HistoryBytes, part.BudgetShare = s.historyBytesLocked(view), m.config.budgetShare(view)
+	if q.Kind == Inventory {
+		part.Hours = s.inventoryLocked(view)
 	}
 	if q.To > min(q.Settled, r.own.settled) {
 		r.laggingBefore = s.laggingBeforeLocked(q, r.own.settled)
@@ -89,7 +89,7 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 
 func (q Question) validate() error {
 	known := func(s hop.ServiceID) bool { return s == Any || s < hop.MaxServices }
-	if q.Kind > Series || q.Kind == Graph && q.filter() != collapse.AllEdges ||
+	if q.Kind > Inventory || q.Kind == Graph && q.filter() != collapse.AllEdges ||
 		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.AllCallees() ||
 		q.Caller != Any && q.Callers.Narrows() || q.Callee != Any && q.Callees.Narrows() ||
 		min(q.From, q.Recent, q.Settled, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
@@ -149,6 +149,9 @@ func (r *reading) answer(q Question, part *Part) error {
 	part.AsOf, part.Final = r.own.asOf, min(q.Final, r.own.final)
 	part.Settled = max(part.Final, min(q.Settled, r.own.settled))
 	part.HistoryStart, part.OverBudget = historyStart(r.catalog, r.view)
+	if q.Kind == Inventory {
+		return nil
+	}
 	r.start = part.HistoryStart
 	// What is open to the asker is open here too, unless it has been collapsed for good.
 	r.own.settled = min(r.own.settled, max(part.Settled, r.catalog.Sealed))

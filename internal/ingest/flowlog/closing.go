@@ -9,7 +9,11 @@ import (
 )
 
 func (s *state) patience() progress.Patience {
-	return progress.Patience{Silence: s.Settings.Silence, MassSilence: s.Settings.MassSilence}
+	p := progress.Patience{Silence: s.Settings.Silence, MassSilence: s.Settings.MassSilence}
+	if !s.replaying() {
+		p.MassSilence = max(p.MassSilence, p.Silence)
+	}
+	return p
 }
 
 // follow brings the sources up to a count, and closes what windows they and control allow.
