@@ -91,6 +91,9 @@ func (e *Event) UnmarshalJSON(data []byte) error {
 // LeaseRequest is the body of POST /v1/leases. It is safe to repeat.
 type LeaseRequest struct {
 	Source string `json:"source"`
+	// Run is new each time the sender starts, or goes on after Last. It tells a delayed
+	// request from the sender's return.
+	Run string `json:"run,omitempty"`
 	// Now says that all that reached the sender by then is in this request or
 	// already acknowledged.
 	Now time.Time `json:"now,omitzero"`

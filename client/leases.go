@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"sync"
 	"time"
@@ -69,6 +70,10 @@ type LeaseSource struct {
 
 	mu      sync.Mutex
 	pending []api.Event // Given to Send, and not yet acknowledged.
+	// run is "" before the first request and after the end. Closing says that the end may have come.
+	run     string
+	closing bool
+	stated  time.Time // The most that the cluster may have had from this run.
 	// restoredAt is from the last answer, if there has been one. listed is what it was as
 	// List was last called.
 	restoredAt, listed time.Time
@@ -149,6 +154,7 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 		s.listed, s.mustList = s.restoredAt, false
 	}
 	final.Listed = s.listed
+	s.place(&final)
 	if len(s.pending) > leaseChunk {
 		slices.SortStableFunc(s.pending, func(a, b api.Event) int { return a.Time.Compare(b.Time) })
 	}
@@ -163,6 +169,9 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 			req.CompleteBefore = slices.MinFunc([]time.Time{final.CompleteBefore, s.pending[leaseChunk].Time}, time.Time.Compare)
 		}
 		answer, err := s.client.SendLeases(ctx, req)
+		if req.CompleteBefore.After(s.stated) && api.CodeOf(err) != api.CodeFutureTime {
+			s.stated = req.CompleteBefore
+		}
 		if err != nil {
 			return tooLate, err
 		}
@@ -174,6 +183,19 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 		}
 		s.pending = s.pending[len(req.Events):]
 	}
-	s.pending = nil
+	if s.pending = nil; final.Last {
+		s.run = ""
+	}
 	return tooLate, nil
+}
+
+// place lets the cluster tell a request from delayed ones. It names the run, and a "last"
+// repeats all that the run has stated.
+func (s *LeaseSource) place(req *api.LeaseRequest) {
+	if s.run == "" || s.closing && !req.Last {
+		s.run, s.stated = rand.Text()[:16], time.Time{}
+	}
+	if req.Run, s.closing = s.run, req.Last; req.Last {
+		req.CompleteBefore = s.stated
+	}
 }

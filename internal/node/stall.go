@@ -35,7 +35,7 @@ func (n *Node) watchStalls() {
 }
 
 // heldUp reports whether a sender's clock seems slow, and this node may be the cause. Such
-// a reading is left out of the request.
+// a reading is replaced by a mark.
 func (n *Node) heldUp(sender, cluster hop.Time, tolerance time.Duration) bool {
 	return sender != 0 && sender < cluster.Add(-tolerance) && n.stalls.recent(n.env.Uptime())
 }

@@ -94,9 +94,10 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 			show(t), show(view.ExpiredBefore()))
 	}
 	if n.heldUp(hop.Time(b.Clock), clock, view.Settings.ClockTolerance) {
-		b.Clock = 0
+		b.Clock = flowlog.HeldUpClock
+	} else {
+		b.Clock = flowlog.ClockOffset(b.Clock, clock)
 	}
-	b.Clock = flowlog.ClockOffset(b.Clock, clock)
 	return nil
 }
 
@@ -182,7 +183,7 @@ func (n *Node) leaseEntry(req *api.LeaseRequest) ([]byte, *api.Error) {
 		return nil, errStarting
 	}
 	if !req.Clock.IsZero() && n.heldUp(hop.At(req.Clock), clock, m.View().Settings.ClockTolerance) {
-		req.Clock = time.Time{}
+		req.Clock = control.HeldUpClock
 	}
 	return fitting(m.EncodeLeases(req, clock))
 }

@@ -90,6 +90,9 @@ type Reading struct {
 	Records Span
 	// A Repeat may have been on its way for any time, so it can only clear a doubt.
 	Repeat bool
+	// HeldUp says that it seemed late at a node that had stalled. Its Offset then proves nothing,
+	// and its records share the fate of those before it.
+	HeldUp bool
 	// Replayed says that a release up to 0.4.0 stored the request. Those kept no floors.
 	Replayed bool
 }
@@ -97,6 +100,13 @@ type Reading struct {
 // Read learns from a request that came at the uptime now, and returns the times to mark.
 func (k *Skew) Read(r Reading, now, tolerance time.Duration) Span {
 	switch {
+	case r.HeldUp && !r.Repeat && k.Slow:
+		return r.Records
+	case r.HeldUp:
+		if !r.Repeat && k.Doubt.Requests > 0 {
+			k.Doubt.Records = k.Doubt.Records.Hull(r.Records)
+		}
+		return Span{}
 	case r.Offset.Abs() <= tolerance:
 		*k = Skew{Right: true}
 		return Span{}

@@ -17,6 +17,8 @@ const (
 	// offsets are negative, which no sender's own clock may be.
 	zeroOffset = -1 << 62
 	maxOffset  = 100 * 365 * 24 * time.Hour
+	// HeldUpClock is stored for a clock that seemed slow at a node that had stalled. It is past every offset.
+	HeldUpClock = -1
 )
 
 // ClockOffset returns what is stored in place of a batch's clock: its offset from the
@@ -173,7 +175,7 @@ func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) 
 	}
 	last := newest(b, clock)
 	since := progress.Span{From: earliest(reached, hop.Time(b.Earliest), last), To: last + 1}
-	if b.Clock < 0 && !b.Last { // A source that ends watched nothing later.
+	if b.Clock < HeldUpClock && !b.Last { // A source that ends watched nothing later.
 		since.To = max(last, min(clock, clock.Add(time.Duration(b.Clock-zeroOffset)))) + 1
 	}
 	if b.Lost > 0 {
@@ -199,6 +201,7 @@ func records(b *wire.Batch) progress.Span {
 func (s *state) readClock(src *source, b *wire.Batch, f fate) {
 	if b.Clock < 0 {
 		reading := progress.Reading{Offset: time.Duration(b.Clock - zeroOffset), Records: records(b), Repeat: !f.isNew(), Replayed: s.replaying()}
+		reading.HeldUp = b.Clock == HeldUpClock
 		s.note(control.NewNotice(control.ClockSkew, src.Name, src.Skew.Read(reading, s.Uptime, s.Settings.ClockTolerance)))
 	}
 }

@@ -120,3 +120,18 @@ func TestAFewDelayedRequestsDoNotHideASlowClock(t *testing.T) {
 		})
 	}
 }
+
+func TestAStalledNodeNeitherHidesASlowClockNorBlamesARightOne(t *testing.T) {
+	for ahead, want := range map[int]string{-3000: "1000-10101060-1070", -3: ""} {
+		c := newIncident(t, 0)
+		c.probe(false, ahead, ahead, ahead)
+		for seq := range uint64(4) {
+			h := batch("a", 4+seq)
+			h.Clock = HeldUpClock
+			c.send(h, saved, c.clock)
+			c.pass(1, false)
+		}
+		c.pass(60, false)
+		c.wantSkew(want)
+	}
+}

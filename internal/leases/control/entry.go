@@ -86,6 +86,7 @@ type leaseRequest struct {
 	Listed  hop.Time
 	// Relist says that the table may lack events of the source, or have some that it has forgotten.
 	Relist bool
+	Run    string
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -142,7 +143,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 		return nil, api.Errorf(api.CodeOverloaded, "this node can't check old events until it has repaired a file; try another: %v", err)
 	}
 	return entry{Leases: &leaseRequest{
-		Source: req.Source, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
+		Source: req.Source, Run: req.Run, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
 		Listed: optionalTime(req.Listed), Relist: req.Relist,
 	}}.encode(), nil

@@ -1,6 +1,9 @@
 package control
 
 import (
+	"slices"
+	"time"
+
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
@@ -14,6 +17,18 @@ type order struct {
 	Now hop.Time `cbor:",omitempty"`
 	// Unstated says that its last "last" stated no progress, so that an earlier request may state more.
 	Unstated bool `cbor:",omitempty"`
+	// Runs has the last few, in the order in which they were first heard. Snapshots share it.
+	Runs []leaseRun `cbor:",omitempty"`
+}
+
+// keptRuns is far more than a sender starts while one request is on its way.
+const keptRuns = 16
+
+// A leaseRun is one life of a sender.
+type leaseRun struct {
+	Name string
+	// EndedAt is the time up to which its "last" made it complete, or 0 before that.
+	EndedAt hop.Time `cbor:",omitempty"`
 }
 
 // hear learns from a request whose newest time is given.
@@ -23,10 +38,10 @@ func (c *core) hear(s *leaseSource, r *leaseRequest, newest hop.Time) {
 		s.HearAsBefore(request, c.Uptime)
 		return
 	}
-	request.Last = r.Last && !s.Overtaken(r.CompleteBefore) && (r.Now == 0 || r.Now >= s.Order.Now)
-	inTime := r.Clock != 0 && r.Clock >= r.Arrived.Add(-c.Settings.ClockTolerance)
-	if s.State == api.SourceEnded && s.Order.Unstated && !inTime && max(r.CompleteBefore, newest) <= s.Newest {
-		request.Novelty = progress.Repeat
+	if r.Run != "" {
+		s.placeByRun(&request, r.Run)
+	} else {
+		s.placeByTimes(&request, r, c.Settings.ClockTolerance)
 	}
 	former := s.reached()
 	if s.Hear(request, c.Uptime); s.Progress == 0 {
@@ -36,4 +51,41 @@ func (c *core) hear(s *leaseSource, r *leaseRequest, newest hop.Time) {
 	if request.Last && request.Novelty != progress.Repeat {
 		s.Order.Unstated = r.CompleteBefore == 0
 	}
+}
+
+// placeByTimes says whether a request that names no run is a delayed one, as far as its times show.
+func (s *leaseSource) placeByTimes(request *progress.Request, r *leaseRequest, tolerance time.Duration) {
+	request.Last = r.Last && !s.Overtaken(r.CompleteBefore) && (r.Now == 0 || r.Now >= s.Order.Now)
+	justSent := r.Clock >= r.Arrived.Add(-tolerance)
+	if s.State == api.SourceEnded && s.Order.Unstated && !justSent && max(r.CompleteBefore, request.Newest) <= s.Newest {
+		request.Novelty = progress.Repeat
+	}
+}
+
+// placeByRun says whether a request of a run is a delayed one, or the sender's return.
+func (s *leaseSource) placeByRun(request *progress.Request, name string) {
+	runs, last := s.Order.Runs, request.Last
+	i := slices.IndexFunc(runs, func(r leaseRun) bool { return r.Name == name })
+	switch {
+	case i < 0:
+		runs = slices.Concat(runs[max(0, len(runs)+1-keptRuns):], []leaseRun{{Name: name}})
+		i, request.Last = len(runs)-1, last && !s.Overtaken(request.CompleteBefore)
+		if s.State == api.SourceEnded {
+			request.Novelty = progress.FirstCopy
+		}
+	case runs[i].EndedAt != 0 && max(request.CompleteBefore, request.Newest) <= runs[i].EndedAt:
+		request.Novelty = progress.Repeat
+		return
+	case request.CompleteBefore <= s.Stated:
+		request.Last = last && !slices.ContainsFunc(runs[i+1:], func(later leaseRun) bool { return later.EndedAt == 0 })
+	}
+	var endedAt hop.Time
+	if last {
+		endedAt = max(s.Stated, request.CompleteBefore, max(s.Newest, request.Newest).Window().End())
+	}
+	if runs[i].EndedAt != endedAt {
+		runs = slices.Clone(runs)
+		runs[i].EndedAt = endedAt
+	}
+	s.Order.Runs = runs
 }

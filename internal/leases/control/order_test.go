@@ -86,3 +86,28 @@ func TestADeclaredSourceIsRetiredAtTheProgressThatItHad(t *testing.T) {
 	s.wantHolder(899, "cart-1")
 	s.wantHolder(900, "")
 }
+
+func TestADeclaredSourceOutlastsARepeatOfItsLastAndEndsWithTheNext(t *testing.T) {
+	s := newScenario(t)
+	end := api.LeaseRequest{Source: "a", Run: "x", Last: true}
+	s.send(end)
+	s.change(api.Declare, "a")
+	s.send(end)
+	s.wantState(api.SourceDeclared)
+	end.Run = "y"
+	s.send(end)
+	s.wantState(api.SourceEnded)
+}
+
+func TestALeaseClockThatIsKnownToBeSlowIsMarkedAfterAStall(t *testing.T) {
+	s := newScenario(t)
+	s.states("other", 10)
+	s.send(api.LeaseRequest{Source: "right", Clock: HeldUpClock, Events: acquired(905, "cart-0")})
+	for range 3 {
+		s.send(api.LeaseRequest{Source: "a", Clock: at(s.now - 3), Events: acquired(105, "cart-1")})
+		s.run(1)
+	}
+	s.send(api.LeaseRequest{Source: "a", Clock: HeldUpClock, Events: acquired(205, "cart-2")})
+	s.run(60)
+	s.wantNotices(Notice{Code: ClockSkew, Source: "a", From: sec(100), To: sec(110)}, Notice{Code: ClockSkew, Source: "a", From: sec(200), To: sec(210)})
+}

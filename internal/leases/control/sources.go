@@ -20,6 +20,9 @@ const maxLeaseSources = 4096
 // request, and how long a refused one counts as still trying.
 const instanceHold = time.Minute
 
+// HeldUpClock replaces a request's clock that seemed slow at a node that had stalled.
+var HeldUpClock = time.Unix(0, 2)
+
 // A leaseSource is a named sender of lease events.
 type leaseSource struct {
 	Name string
@@ -170,6 +173,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	}
 	if r.Clock != 0 {
 		reading := progress.Reading{Offset: time.Duration(r.Clock - r.Arrived), Records: Span{From: outcome.Oldest, To: outcome.Newest + 1}}
+		reading.HeldUp = r.Clock == hop.At(HeldUpClock) && !c.replaying()
 		if len(r.Batch.Events) == 0 {
 			reading.Records = Span{From: r.Arrived, To: r.Arrived + 1}
 		}

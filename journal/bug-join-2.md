@@ -1,0 +1,15 @@
+# join-2: a delayed heartbeat revived an ended lease source
+
+**Found by** a tester, as join-2.
+
+**Showed.** A heartbeat waited in a paused node, while the source sent `last` with no statement. The heartbeat then brought it back, and nothing settled again.
+
+**Cause.** Any statement past the last one counted as a return.
+
+**Fix.** A request of a run that has ended is a repeat, unless it goes past that run's end. With no run, and after a `last` that stated nothing, a statement must pass the source's newest time, or come with a `clock` that is in time.
+
+**Rejected.** Counting only a statement past the ended progress. That would have kept [clients-12](bug-clients-12.md).
+
+**Cost.** A sender with no run, no clock and no statement in its `last` is awaited again only once it passes its newest time. A delayed heartbeat of such a sender that states more than that still brings it back, since a real return looks the same.
+
+**Test.** `TestADelayedHeartbeatDoesNotBringBackAnEndedLeaseSource` and `TestProgressWaitsForAllThatASoundLeaseSourceOwesAndThenMoves`, which generates histories with delays, repeats, restarts and retirements, in `internal/leases/control`.
