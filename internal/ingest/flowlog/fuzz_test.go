@@ -48,11 +48,11 @@ func FuzzBatchesFromRequestToStep(f *testing.F) {
 	const closed = 20
 	leases := archivedLeases(f)
 	flows := []wire.Flow{{Time: int64(at(5)), Failed: true}, {Time: int64(at(19)), DstPort: 80}, {Time: int64(at(25))}}
-	f.Add(new(wire.Encoder).Append(nil, stating(batch("b", 1), 30), flows), int32(21_000), uint8(3), uint16(1500), uint8(3))
-	f.Add(spaced(batch("b", 2), at(3), 9, 2*time.Second), int32(2000), uint8(40), uint16(700), uint8(2))
-	f.Fuzz(func(t *testing.T, data []byte, earliestMillis int32, n uint8, gapMillis uint16, seq uint8) {
+	f.Add(new(wire.Encoder).Append(nil, stating(batch("b", 1), 30), flows), int8(21), uint8(3), uint8(6), uint8(3))
+	f.Add(spaced(batch("b", 2), at(3), 9, 2*time.Second), int8(2), uint8(40), uint8(3), uint8(2))
+	f.Fuzz(func(t *testing.T, data []byte, second int8, n, quarters, seq uint8) {
 		c, log := closedAt(t, closed), storedEntries{entries: map[uint64][]byte{}}
-		formed := spaced(batch("b", uint64(seq)), at(0)+hop.Time(earliestMillis)*1e6, uint32(n), time.Duration(gapMillis)*time.Millisecond)
+		formed := spaced(batch("b", uint64(seq)), at(int(second)), uint32(n), time.Duration(quarters)*time.Second/4)
 		var want, got [2]int64 // In time, and late.
 		for _, data := range [][]byte{data, formed, data} {
 			var columns wire.Columns

@@ -3,6 +3,7 @@ package lease
 import (
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -69,25 +70,31 @@ func (t *Table) EndStale(at Position, listed Listing, source string, awaited []s
 func (t *Table) releaseStale(at Position, listed Listing, source sourceID, others func(sourceID) bool, end hop.Time) {
 	var releases []record
 	for records := range t.recordsWhere(func(e *event) bool { return e.source == source && !e.is(isRelease) }) {
-		claims, first := appendClaims(make([]claim, 0, usualEvents), records), len(releases)
+		claims := appendClaims(make([]claim, 0, usualEvents), records)
 		sentBy := func(c claim, match func(sourceID) bool) bool {
-			return slices.ContainsFunc(records, func(r record) bool { return match(r.source) && sameEvent(&r, &records[c.first]) })
+			for i := int(c.first); i < len(records) && sameEvent(&records[i], &records[c.first]); i++ {
+				if match(records[i].source) {
+					return true
+				}
+			}
+			return false
+		}
+		// A release ends all of its workload's acquires, the sound ones too.
+		sound, made := map[string][]claim{}, map[eventKey]bool{}
+		for _, c := range claims {
+			if r := &records[c.first]; end < c.until && (listed[r.fingerprint()] || sentBy(c, others)) {
+				sound[string(r.workload)] = append(sound[string(r.workload)], c)
+			}
 		}
 		for _, c := range claims {
 			r, from := &records[c.first], max(end, c.from)
 			if from >= c.until || listed[r.fingerprint()] {
 				continue
 			}
-			// A release ends all of its workload's acquires, the sound ones too.
-			spares := func(o claim) bool {
-				other := &records[o.first]
-				return o.from <= from && from < o.until && slices.Equal(other.workload, r.workload) &&
-					(listed[other.fingerprint()] || sentBy(o, others))
-			}
+			spares := func(o claim) bool { return o.from <= from && from < o.until }
 			release := record{fact: fact{addr: r.addr, time: from, from: from, flags: isRelease}, workload: r.workload, verdict: from}
-			repeat := slices.ContainsFunc(releases[first:], func(o record) bool { return sameEvent(&o, &release) })
-			if !repeat && sentBy(c, func(s sourceID) bool { return s == source }) && !slices.ContainsFunc(claims, spares) {
-				releases = append(releases, release)
+			if !made[release.key()] && sentBy(c, func(s sourceID) bool { return s == source }) && !slices.ContainsFunc(sound[string(r.workload)], spares) {
+				releases, made[release.key()] = append(releases, release), true
 			}
 		}
 	}
@@ -98,8 +105,7 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 func (t *Table) removeStaleRoutes(listed Listing, end hop.Time) {
 	for _, r := range t.routes.records {
 		p, from := r.Event.port(), max(end, r.From+1)
-		replaces := func(o routeRecord) bool { return o.Event.Time > r.Event.Time && o.From <= from }
-		if r.Event.Route.Backend == hop.Unattributed || listed[r.Event.fingerprint()] || slices.ContainsFunc(t.routes.ports[p].events, replaces) {
+		if r.Event.Route.Backend == hop.Unattributed || listed[r.Event.fingerprint()] || t.routes.ports[p].replaced(r.Event, from) {
 			continue
 		}
 		t.mu.Lock()
@@ -141,4 +147,15 @@ func (t *Table) Doubt(listed Listing, source string) Listing {
 		maps.Copy(listed, others)
 	}
 	return listed
+}
+
+// replaced reports whether a later event counts at a time. That is mostly the last that does.
+func (h *portHistory) replaced(e routeEvent, at hop.Time) bool {
+	counting := sort.Search(len(h.events), func(i int) bool { return h.events[i].From > at })
+	for _, r := range slices.Backward(h.events[:counting]) {
+		if r.Event.Time > e.Time {
+			return true
+		}
+	}
+	return false
 }

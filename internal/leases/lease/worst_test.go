@@ -103,6 +103,14 @@ func TestNoRequestCostsTheSquareOfItsEvents(t *testing.T) {
 				s.send(fullRequest(func(i int) api.Event { return acquired(8*(api.MaxEvents-i)+round, oneIP, fmt.Sprint("a-", round, i)) })...)
 			}
 		},
+		"stale leases and routes": func(s *scenario) {
+			s.from("a").send(fullRequest(atOnce)...)
+			for round := range 3 {
+				s.send(fullRequest(func(i int) api.Event { return routed(round*api.MaxEvents+i, "gateway", 80, "checkout") })...)
+			}
+			s.at++
+			s.EndStale(s.at, Listing{}, "a", nil, sec(1e6), sec(1e6))
+		},
 		"routes to one backend": func(s *scenario) {
 			for round := range 4 {
 				s.send(fullRequest(func(i int) api.Event { return routed(1, fmt.Sprint("gateway-", round), uint16(i+1), "checkout") })...)
