@@ -101,6 +101,9 @@ type LeaseRequest struct {
 	CompleteBefore time.Time `json:"complete_before,omitzero"`
 	Last           bool      `json:"last,omitempty"`
 	Clock          time.Time `json:"clock,omitzero"`
+	// EventsOnly is for events that are sent on another's behalf. They say nothing of that
+	// source's progress or state, and a source that is new holds nothing back.
+	EventsOnly bool `json:"events_only,omitempty"`
 	// Instance tells apart senders that use one Source by mistake. Within a minute of
 	// one instance's last request, another is refused with CodeConflict.
 	Instance string `json:"instance,omitempty"`

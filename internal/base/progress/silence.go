@@ -38,7 +38,7 @@ func (s *Source) Liveness(now time.Duration, p Patience) Liveness {
 	switch idle := now - s.AdvancedAt; {
 	case s.Stopped():
 		return Stopped
-	case s.RetireAt != 0 || idle >= p.MassSilence:
+	case s.RetireAt != 0 || idle >= p.MassSilence && !s.Resumable:
 		return PassedOver
 	case idle >= p.Silence:
 		return Silent
@@ -51,7 +51,7 @@ func (s *Source) Liveness(now time.Duration, p Patience) Liveness {
 // Awaited reports whether closing waits for the source at the uptime now.
 func (s *Source) Awaited(now time.Duration, p Patience, sharedFault bool) bool {
 	l := s.Liveness(now, p)
-	return l < Silent || l == Silent && (sharedFault || now-s.AdvancedAt < s.Grace)
+	return l < Silent || l == Silent && (sharedFault || s.Resumable || now-s.AdvancedAt < s.Grace)
 }
 
 // ShareFault takes the source for a victim of the present shared fault, if it is stuck. It is

@@ -46,7 +46,9 @@ type Source struct {
 	// Grace is how long after AdvancedAt it is awaited even if it is Silent, because a fault
 	// that others met too may be keeping it away.
 	Grace time.Duration `cbor:",omitempty"`
-	Skew  Skew
+	// Resumable says that it is awaited without limit, since its sender is expected to stop and go on later.
+	Resumable bool `cbor:",omitempty"`
+	Skew      Skew
 }
 
 // New returns a source that is awaited from the uptime now on, and has yet to report.

@@ -104,10 +104,18 @@ func (s *state) passOverMissing(src *source) {
 	if src.Grace > 0 && !src.Ending && src.Awaited(s.Uptime, s.patience(), false) {
 		src.keepAwaiting(s.Uptime-s.Settings.Silence/2, s.Uptime)
 	}
+	deadline := s.Uptime - s.Settings.Silence
+	switch {
+	case !src.Resumable || src.Stopped():
+	case src.Ending: // An import says "last" when each batch is stored or refused.
+		deadline = s.Uptime
+	default:
+		return
+	}
 	for i := range src.Runs {
 		r := &src.Runs[i]
 		for {
-			next, overdue := r.passOver(s.Uptime - s.Settings.Silence)
+			next, overdue := r.passOver(deadline)
 			if !overdue {
 				break
 			}

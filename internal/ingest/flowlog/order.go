@@ -2,6 +2,7 @@ package flowlog
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -15,6 +16,7 @@ import (
 
 // hearBatch learns from a batch of run r that is stored, now or as a repeat.
 func (s *source) hearBatch(r *run, b *wire.Batch, isNew bool, now time.Duration) {
+	s.noticeImport(r)
 	r.Watch.learn(b)
 	request := progress.Request{Novelty: progress.Repeat, CompleteBefore: hop.Time(b.CompleteBefore), Newest: hop.Time(b.Latest)}
 	request.Unbroken = min(s.unbroken(), max(s.Newest, request.Newest))
@@ -35,6 +37,7 @@ func (s *source) hearHeartbeat(r *run, b *wire.Batch, now time.Duration) {
 	last, begins := b.Last && !s.Overtaken(request.CompleteBefore), false
 	goesOn := request.CompleteBefore > s.Stated
 	if r != nil {
+		s.noticeImport(r)
 		was := r.Watch
 		r.Watch.learn(b)
 		begins = was.since() == 0 && s.beganLast(r)
@@ -43,13 +46,20 @@ func (s *source) hearHeartbeat(r *run, b *wire.Batch, now time.Duration) {
 		last = (last || b.Last && !was.Ended) && !s.outlives(r) && (!was.Ended || !s.succeeded(r))
 	}
 	switch {
-	case s.State == api.SourceEnded && begins:
+	case s.State == api.SourceEnded && begins, s.State == api.SourceRetired && s.Resumable && last:
 		request.Novelty = progress.FirstCopy
 	case s.Stopped() && request.CompleteBefore <= s.Newest:
 		request.Novelty = progress.Repeat // It may well be older than the batch that stopped the source.
 	}
 	request.Last = s.ends(last, goesOn)
 	s.Hear(request, now)
+}
+
+// noticeImport makes the source Resumable if the run is an import's.
+func (s *source) noticeImport(r *run) {
+	if r.Name == api.ImportRun && strings.HasPrefix(s.Name, api.ImportPrefix) {
+		s.Resumable, s.RetireAt = true, 0
+	}
 }
 
 // hearPassedOver learns that the seqs before a stretch are no longer awaited. The source got this

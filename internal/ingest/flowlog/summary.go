@@ -47,6 +47,8 @@ func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness
 	r.HoldAll = min(r.HoldAll, src.Progress)
 	if liveness >= progress.Stuck {
 		r.Quiet++
+	}
+	if liveness >= progress.Stuck && !src.Resumable {
 		r.Onsets.Add(s.Uptime-src.AdvancedAt, s.patience())
 	}
 	if src.Awaited(s.Uptime, s.patience(), false) {

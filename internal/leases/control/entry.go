@@ -85,8 +85,9 @@ type leaseRequest struct {
 	Refused string
 	Listed  hop.Time
 	// Relist says that the table may lack events of the source, or have some that it has forgotten.
-	Relist bool
-	Run    string
+	Relist     bool
+	Run        string
+	EventsOnly bool
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -145,7 +146,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 	return entry{Leases: &leaseRequest{
 		Source: req.Source, Run: req.Run, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
-		Listed: optionalTime(req.Listed), Relist: req.Relist,
+		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly,
 	}}.encode(), nil
 }
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -70,7 +71,7 @@ func (s *leaseSource) placeByRun(request *progress.Request, name string) {
 	case i < 0:
 		runs = slices.Concat(runs[max(0, len(runs)+1-keptRuns):], []leaseRun{{Name: name}})
 		i, request.Last = len(runs)-1, last && !s.Overtaken(request.CompleteBefore)
-		if s.State == api.SourceEnded {
+		if s.State == api.SourceEnded || s.State == api.SourceRetired && strings.HasPrefix(s.Name, api.ImportPrefix) {
 			request.Novelty = progress.FirstCopy
 		}
 	case runs[i].EndedAt != 0 && max(request.CompleteBefore, request.Newest) <= runs[i].EndedAt:

@@ -152,7 +152,11 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	c.Churn.add(max(c.Clock, r.Arrived), outcome)
 	c.noteTooLate(r.Source, outcome)
 
+	_, known := c.findSource(r.Source)
 	s := c.source(r.Source)
+	if r.EventsOnly && !known {
+		s.Hear(progress.Request{Last: true}, c.Uptime)
+	}
 	if r.Relist {
 		c.doubt(s)
 	}
@@ -162,7 +166,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if s.stale() && !r.Relist && r.Listed == c.listingDue(s) {
 		c.endStale(s, s.reached()) // A lease that it has left out may have ended at any time since.
 	}
-	if !s.stale() {
+	if !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}
 	if r.Instance != "" {

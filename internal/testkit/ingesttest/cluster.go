@@ -34,6 +34,8 @@ type Attempt struct {
 	wire.Header
 	Flows  []wire.Flow
 	Events []api.Event
+	// EventsOnly is a lease request's.
+	EventsOnly bool
 }
 
 // A Source is what the cluster has taken from one sender.

@@ -31,7 +31,7 @@ func (c *Cluster) handler(node int) http.Handler {
 	mux.HandleFunc("POST /v1/leases", func(w http.ResponseWriter, r *http.Request) {
 		var req api.LeaseRequest
 		must(json.NewDecoder(r.Body).Decode(&req))
-		a := Attempt{Node: node, Kind: api.LeaseSource, Header: wire.Header{Source: req.Source, Last: req.Last}, Events: req.Events}
+		a := Attempt{Node: node, Kind: api.LeaseSource, Header: wire.Header{Source: req.Source, Run: req.Run, Last: req.Last}, Events: req.Events, EventsOnly: req.EventsOnly}
 		if !req.CompleteBefore.IsZero() {
 			a.CompleteBefore = req.CompleteBefore.UnixNano()
 		}

@@ -25,7 +25,7 @@ const (
 	// inFlight batches of 250 KB keep three nodes busy, and leave room for probes.
 	inFlight = 12
 	// run is the same for every import, since a source's name stands for its flows.
-	run = "file"
+	run = api.ImportRun
 )
 
 // Options tune an import.
@@ -84,8 +84,9 @@ type importer struct {
 	// These are zero if the set has no events.
 	leaseSource string
 	oldestEvent records.Event
-	// live has the lease sources that were reporting to the cluster as the import began.
-	live map[string]bool
+	// leaseRun is new for each attempt, and newestEvent is the latest time of those that it has sent.
+	leaseRun    string
+	newestEvent time.Time
 	// first is the answer to the first lease request, which has no events.
 	first *api.LeaseResponse
 	// clusterID is that of the first cluster to answer.
@@ -117,7 +118,7 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
 		return im.result, err
 	}
-	if err := inOrder(ctx, im.checkCluster, im.surveyEvents, im.findLiveSources); err != nil {
+	if err := inOrder(ctx, im.checkCluster, im.surveyEvents); err != nil {
 		return im.result, err
 	}
 	err := inOrder(ctx, im.holdFlows, im.holdLeases)
@@ -155,12 +156,12 @@ func sourcesOf(set *records.Set) []source {
 		sources := make([]source, min(len(f.Batches), sourcesPerFile))
 		for i, b := range f.Batches {
 			s := &sources[i%sourcesPerFile]
-			s.name, s.batches = fmt.Sprintf("import-%s-%d", f.ID, i%sourcesPerFile+1), append(s.batches, b)
+			s.name, s.batches = fmt.Sprintf("%s%s-%d", api.ImportPrefix, f.ID, i%sourcesPerFile+1), append(s.batches, b)
 		}
 		first, last := records.FlowSpan(f)
 		if lost := f.Hubble.Lost + uint64(f.Hubble.Unsure); lost > 0 && len(sources) > 0 {
 			// Hubble tells when it noticed a loss, and not when that was.
-			sources = append(sources, source{name: fmt.Sprintf("import-%s-lost", f.ID), lost: lost, until: last.UnixNano()})
+			sources = append(sources, source{name: api.ImportPrefix + f.ID + "-lost", lost: lost, until: last.UnixNano()})
 		}
 		for i := range sources {
 			sources[i].watchingSince = int64(hop.Time(first.UnixNano()).Window().Start())

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/tools/records"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -42,25 +42,8 @@ func (im *importer) surveyEvents(context.Context) error {
 		parts = append(parts, f.ID)
 	}
 	slices.Sort(parts)
-	im.leaseSource = fmt.Sprintf("import-%.6x", sha256.Sum256([]byte(strings.Join(slices.Compact(parts), ""))))
-	return nil
-}
-
-// findLiveSources learns which of the names in the files an agent may be using.
-func (im *importer) findLiveSources(ctx context.Context) error {
-	if !im.set.NamesSources {
-		return nil
-	}
-	ctx, cancel := im.patiently(ctx)
-	defer cancel()
-	answer, err := im.client.Sources(ctx, api.LeaseSource, "", client.All)
-	if err != nil {
-		return fmt.Errorf("list the cluster's lease sources, as an import with source or until_released must: %w", err)
-	}
-	im.live = map[string]bool{}
-	for _, s := range answer.Sources {
-		im.live[s.Name] = s.State != api.SourceEnded && s.State != api.SourceRetired
-	}
+	im.leaseRun = rand.Text()[:16]
+	im.leaseSource = fmt.Sprintf("%s%.6x", api.ImportPrefix, sha256.Sum256([]byte(strings.Join(slices.Compact(parts), ""))))
 	return nil
 }
 
@@ -100,6 +83,9 @@ func (im *importer) sendEvents(ctx context.Context) error {
 		bySender := map[sender][]api.Event{}
 		for _, e := range events {
 			bySender[im.senderOf(e)] = append(bySender[im.senderOf(e)], e.Event)
+			if e.Event.Time.After(im.newestEvent) {
+				im.newestEvent = e.Event.Time
+			}
 		}
 		for from, all := range bySender {
 			for some := range slices.Chunk(all, eventsPerRequest) {
@@ -115,8 +101,7 @@ func (im *importer) sendEvents(ctx context.Context) error {
 }
 
 // sendLeases sends one request. Only the import's own source holds the watermarks.
-// One that the files name ends with each request, so a failed import never leaves it
-// waiting. If it is live, its progress is its agent's to state.
+// The progress of one that the files name is its agent's to state, if it has one.
 func (im *importer) sendLeases(ctx context.Context, from sender, events []api.Event) ([]api.TooLate, error) {
 	scope, err := from.scope.API()
 	if err != nil {
@@ -126,7 +111,7 @@ func (im *importer) sendLeases(ctx context.Context, from sender, events []api.Ev
 	if from.source == im.leaseSource {
 		request.CompleteBefore = time.Unix(0, im.holdAt)
 	} else {
-		request.Last = !im.live[from.source]
+		request.EventsOnly = true
 	}
 	return im.post(ctx, request)
 }
@@ -134,6 +119,9 @@ func (im *importer) sendLeases(ctx context.Context, from sender, events []api.Ev
 func (im *importer) post(ctx context.Context, request api.LeaseRequest) ([]api.TooLate, error) {
 	ctx, cancel := im.patiently(ctx)
 	defer cancel()
+	if request.Source == im.leaseSource {
+		request.Run = im.leaseRun
+	}
 	answer, err := im.client.SendLeases(ctx, request)
 	if err == nil {
 		err = im.answeredBy(answer.ClusterID)
@@ -159,7 +147,7 @@ func (im *importer) endLeases(ctx context.Context) error {
 	if im.leaseSource == "" {
 		return nil
 	}
-	end := api.LeaseRequest{Source: im.leaseSource, Last: true}
+	end := api.LeaseRequest{Source: im.leaseSource, Now: im.newestEvent, Last: true}
 	if im.first != nil {
 		end.Listed = im.first.RestoredAt // A backup may have been taken during an earlier try.
 	}

@@ -12,7 +12,7 @@ import (
 var (
 	requestMembers = []string{"flows", "events", "run", "seq"}
 	// statements are about the sender, and an import makes its own.
-	statements = []string{"completebefore", "now", "last", "clock", "lost", "instance", "watchingsince", "blind"}
+	statements = []string{"completebefore", "now", "last", "clock", "lost", "instance", "eventsonly", "watchingsince", "blind"}
 )
 
 // isRequest reports whether o is the body of a request, which may be a heartbeat.
