@@ -103,7 +103,7 @@ func (w *warnings) ofLeaseSources(view *control.View, to, now hop.Time) {
 		}
 	}
 	if stale := slices.DeleteFunc(slices.Clone(holding), func(s api.Source) bool { return !s.MustList }); len(stale) > 0 {
-		w.add(api.WarnLeasesStale, "Leases are from a backup, so flows may be charged to previous tenants%s. "+
+		w.add(api.WarnLeasesStale, "Leases are out of date, as after a restore, so flows may be charged to previous tenants%s. "+
 			"No window settles until each such source has listed its leases again, or is retired.", naming(stale))
 	}
 	behind := slices.DeleteFunc(holding, func(s api.Source) bool {
