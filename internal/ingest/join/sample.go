@@ -57,6 +57,14 @@ func (q *SampleQuery) Matches(k hop.Key, at hop.Time) bool {
 	return found && (q.During == nil || slices.ContainsFunc(q.During[k], func(p Period) bool { return p.has(at) }))
 }
 
+func (q *SampleQuery) seenIn(found *Samples) map[failedWay]bool {
+	seen := map[failedWay]bool{}
+	for i := range found.Flows {
+		q.isNew(seen, found.Flows[i].Hop, &found.Flows[i].Flow)
+	}
+	return seen
+}
+
 // A Sample is a raw flow and the hop that it belongs to now.
 type Sample struct {
 	Flow   wire.Flow
@@ -77,16 +85,19 @@ type Samples struct {
 	Truncated bool
 }
 
+func (s *Samples) keep(sample Sample, limit int) {
+	if len(s.Flows) < limit {
+		s.Flows = append(s.Flows, sample)
+	}
+}
+
 // Search adds the block's flows that match q to found, until q wants no more or
 // stop returns true. The hops of q must be sorted.
 func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool) error {
 	j.begin()
 	var raw []wire.Flow
 	var failure error
-	seen := map[failedWay]bool{}
-	for i := range found.Flows {
-		q.isNew(seen, found.Flows[i].Hop, &found.Flows[i].Flow)
-	}
+	seen := q.seenIn(found)
 	err := b.Read(func(batch *wire.Batch, p Period) bool {
 		if hop.Time(batch.Latest) < q.From || hop.Time(batch.Earliest) >= q.To {
 			return true
@@ -111,9 +122,7 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 					Flow: flow, Hop: hops[i], Source: string(batch.Source),
 					SrcNetwork: s.networkName(address.IP(flow.Src)), DstNetwork: s.networkName(address.IP(flow.Dst)),
 				}
-				if len(found.Flows) < q.Limit {
-					found.Flows = append(found.Flows, sample)
-				}
+				found.keep(sample, q.Limit)
 				if q.By != "" && failure == nil {
 					failure = found.Shares.share(j.owners.leases, q.By, &sample)
 				}
