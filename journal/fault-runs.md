@@ -97,3 +97,16 @@ Neither was run again, and neither is fixed: [Performance](../docs/performance.m
 In that CI run, under the race detector and at the lowest priority on the machine, `TestPromisesHoldThroughFaults` found a window without its `clock_skew`. A slow clock is proved by
 offsets that agree within 25 ms, which was chosen for a beat of 20 ms. With 40 ms a stream's batches alone can differ by more, so the bound is now 45 ms.
 The record was not kept, so it is not known whether that or the load hid this clock.
+
+## Three faults that the test lacked
+
+Testers found bugs that no fault could show. The new faults run only when `-faults` names them, so the old schedules are as they were.
+
+| Fault | On 0.4.0 | With the fixes |
+|---|---|---|
+| `probes-trickle` | `nothing-early`, in 2 runs of 2 (history-1) | Nothing, in 4 runs |
+| `old-requests` | `no-old-order`, for all 16 sources, settings and nodes, in 2 runs of 2 (backup-11, history-4, join-1) | Nothing, in 4 runs |
+| `stop-under-readers` | `late-once`, 6 to 27 times, in 4 runs of 4 (storage-8) | Nothing, in 4 runs |
+
+Three earlier forms of `stop-under-readers` found nothing on 0.4.0, in 7 runs. A read must be under way as the node closes its control group. Reads of the
+run's own few windows are too short for that, and a repeated range is answered from a shard's cache. So it now asks about changing ranges of 1,000 late windows.

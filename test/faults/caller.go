@@ -108,7 +108,7 @@ func (c *caller) exchange(ctx context.Context, e *entry, path string, body any) 
 	if err != nil {
 		return err
 	}
-	e.Status, e.RetryAfter = response.StatusCode, response.Header.Get("Retry-After")
+	e.Status, e.RetryAfter, e.text = response.StatusCode, response.Header.Get("Retry-After"), text
 	if err := json.Unmarshal(text, &e.Reply); err != nil {
 		e.Failure = fmt.Sprintf("%v in %.200q", err, text)
 	}
@@ -135,6 +135,9 @@ func (c *caller) ask(node string, q question) entry {
 	}
 	if q.Callee != "" {
 		v.Set("callee", q.Callee)
+	}
+	if q.unshared {
+		v.Set("_", fmt.Sprint(rand.Uint64()))
 	}
 	switch q.Path {
 	case "edges":

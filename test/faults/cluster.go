@@ -125,7 +125,7 @@ func (c *cluster) makeNode() *node {
 	n.command = append([]string{
 		c.binary, "serve", "--data", n.data(), "--name", n.name, "--listen", n.address, "--peer-listen", peer,
 		"--peers", c.peers, "--slack", c.Slack.String(), "--close-delay", c.CloseDelay.String(),
-		"--mass-silence", c.Silence.String(), "--silence", min(c.Silence, 5*time.Minute).String(),
+		"--mass-silence", c.Silence.String(), "--silence", c.silenceOfOne().String(),
 	}, strings.Fields(c.serveFlags)...)
 	if n.index < founders {
 		n.command = append(n.command, "--create")

@@ -72,6 +72,9 @@ var longFaults = []fault{
 	{"replace", false, replace},
 	{"bad-requests", false, badRequests},
 	{memoryFault, false, memoryCapped},
+	{"probes-trickle", false, trickle},
+	{"old-requests", false, oldRequests},
+	{stopFault, false, stopUnderReaders},
 }
 
 func (t *trial) length() time.Duration { return t.shortest + rand.N(t.longest-t.shortest+1) }

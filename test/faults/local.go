@@ -37,6 +37,9 @@ func playLocal(o options) (err error) {
 	if err != nil || !c.awaitHealth() {
 		return err
 	}
+	if o.has(stopFault) {
+		t.leaseThePast()
+	}
 	loading, stopLoad := context.WithCancel(context.Background())
 	defer stopLoad()
 	finished := t.work.play(o.patience, func() {
@@ -108,7 +111,11 @@ func (t *trial) chosenFaults() ([]fault, error) {
 
 // client prepares a command that talks to the cluster.
 func (t *trial) client(ctx context.Context, args ...string) *exec.Cmd {
-	args = append(args, "--to", strings.Join(t.allNodes(), ","))
+	return t.clientOf(ctx, t.allNodes(), args...)
+}
+
+func (t *trial) clientOf(ctx context.Context, nodes []string, args ...string) *exec.Cmd {
+	args = append(args, "--to", strings.Join(nodes, ","))
 	if t.isolate {
 		args = append(args, "--ca", t.ca, "--token", t.options.token)
 	}

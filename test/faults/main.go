@@ -26,6 +26,7 @@ type options struct {
 	isolate, aim, atControl bool
 	faultNames              string
 	shortest, longest       time.Duration
+	loneSilence             time.Duration
 	load, size              int
 }
 
@@ -47,6 +48,7 @@ func main() {
 	flag.DurationVar(&o.Slack, "slack", 100*time.Second, "the cluster's --slack")
 	flag.DurationVar(&o.CloseDelay, "close-delay", 30*time.Second, "the cluster's --close-delay")
 	flag.DurationVar(&o.Silence, "silence", time.Hour, "the cluster's --mass-silence")
+	flag.DurationVar(&o.loneSilence, "lone-silence", defaultLoneSilence, "the cluster's --silence, unless -silence is shorter")
 	flag.DurationVar(&o.ClockError, "clock-error", 50*time.Millisecond, "how far this machine's clock may be from the cluster's")
 	flag.StringVar(&o.binary, "leasemap", "leasemap", "the program to start nodes with")
 	flag.StringVar(&o.dir, "dir", "faults-run", "new directory for the nodes' disks and logs")

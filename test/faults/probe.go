@@ -182,7 +182,7 @@ func (p *probe) progress(c *parcel) time.Time {
 func (p *probe) deliver(ctx context.Context, c *parcel) {
 	fickle := p.index != inferredProbe && chance(0.15) // Gives up at the first failure.
 	for ctx.Err() == nil {
-		if p.probesCut.Load() && p.index%2 == 0 && !p.isTwin() {
+		if p.probesCut.Load() && p.index%2 == 0 && !p.isTwin() && !p.returned[p.index].Load() {
 			sleep(ctx, retryPause)
 			continue
 		}

@@ -56,6 +56,7 @@ type question struct {
 	Address        string    `json:",omitempty"` // For whois, at From.
 	Network        string    `json:",omitempty"` // For whois.
 	Closing        bool      `json:",omitempty"` // Asked at the end, when all must be final.
+	unshared       bool      // It is made unlike any other, so that it gets an answer of its own.
 }
 
 // An entry is one line of the record: a request with its answer, or a remark.
@@ -74,6 +75,7 @@ type entry struct {
 	RetryAfter string `json:",omitempty"`
 	Reply      reply  `json:",omitzero"`
 	Failure    string `json:",omitempty"` // Why there was no answer.
+	text       []byte // The whole answer, which is not recorded.
 
 	Fault     string   `json:",omitempty"` // Began at Sent. A detail of the last fault starts with a space.
 	CutOff    bool     `json:",omitempty"` // Node reached no peer from Sent to Done.

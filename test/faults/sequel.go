@@ -45,9 +45,9 @@ func (t *trial) beginSequel() *sequel {
 	return s
 }
 
-func (s *sequel) insist(path string, body any) (e entry) {
-	s.await("an answer to "+path, func() (bool, string) {
-		e = s.do(s.anyNode(), path, body, writeTimeout)
+func (t *trial) insist(path string, body any) (e entry) {
+	t.await("an answer to "+path, func() (bool, string) {
+		e = t.do(t.anyNode(), path, body, writeTimeout)
 		return e.Status == http.StatusOK, fmt.Sprint(e.Status, e.Failure, e.Reply.Error)
 	})
 	return e

@@ -20,6 +20,7 @@ type workload struct {
 	stray  sync.WaitGroup // Attempts whose senders have gone on.
 
 	probesCut  atomic.Bool             // Half of the probes can't send.
+	returned   [probeCount]atomic.Bool // These can, even so.
 	leasesDown atomic.Bool             // One lease source can't.
 	clockSlow  atomic.Bool             // One probe's clock is behind.
 	weighted   [probeCount]atomic.Bool // Whose twins send heavy batches.
