@@ -110,3 +110,9 @@ Testers found bugs that no fault could show. The new faults run only when `-faul
 
 Three earlier forms of `stop-under-readers` found nothing on 0.4.0, in 7 runs. A read must be under way as the node closes its control group. Reads of the
 run's own few windows are too short for that, and a repeated range is answered from a shard's cache. So it now asks about changing ranges of 1,000 late windows.
+
+## The checker had the earlier rules on `failing`
+
+After c5d15ff the fault test broke `failing-listed` and `failing-agrees` about 40 times each, in 2 runs of 2. That commit changed four documented rules, and the checker still had
+the old ones: when a rare caller is `ongoing`, that `behind` is of the latest spell, that every relay on an edge has its row, and that a proxy is a `front`. The checker now
+recomputes each of them. It also refuses a pair that is listed twice, and has two more plants.

@@ -16,6 +16,8 @@ const (
 	// With backgroundFrom failures a spell may start later than its first, and beyond exactFor earlier.
 	backgroundFrom = 20
 	exactFor       = 35 * time.Minute
+	// An edge's single windows are known for exactSpan.
+	exactSpan = 32 * windowLength
 )
 
 // A course is one pair's flows and failures in each window of a range.
@@ -31,7 +33,7 @@ func sumOf(counts []int) (sum int) {
 func fails(failed, flows int) bool { return failed > 0 && 100*failed >= failingShare*flows }
 
 func (r row) failsNow() bool {
-	return fails(r.RecentFailed, r.RecentFlows) && (r.RecentFailed >= recentFailures || 2*r.RecentFailed > r.RecentFlows && fails(r.Failed, r.Flows))
+	return fails(r.RecentFailed, r.RecentFlows) && (r.RecentFailed >= recentFailures || 2*r.RecentFailed > r.RecentFlows)
 }
 
 // row returns what an answer should say of the course, and whether it should list it.
@@ -63,72 +65,141 @@ func (e edge) relays() (relays []hop) {
 	return relays
 }
 
-// failingRows recomputes the failing pairs of a final answer.
-func (c *checker) failingRows(a answer) map[hop]row {
-	q, courses, behind := a.Question, map[hop]course{}, map[hop][]string{}
-	add := func(h hop, window, flows, failed int) {
-		if courses[h].flows == nil {
-			courses[h] = course{make([]int, len(a.all)), make([]int, len(a.all))}
+// A pairing is what a final answer's range has of one pair.
+type pairing struct {
+	course
+	// behind has the windows of each edge that goes on by this relay, and bears on the question.
+	behind map[edge][]time.Time
+	// asked says that the question picks the pair. Front says that it ends at a proxy of what is asked about.
+	asked, front bool
+}
+
+// pairings gathers the pairs that a final answer may list.
+func (c *checker) pairings(a answer) map[hop]*pairing {
+	q, all, proxies := a.Question, map[hop]*pairing{}, c.proxiesOf(a.Question)
+	of := func(h hop) *pairing {
+		if all[h] == nil {
+			all[h] = &pairing{course: course{make([]int, len(a.all)), make([]int, len(a.all))}, behind: map[edge][]time.Time{}}
+			all[h].asked, all[h].front = q.wantsHop(h), proxies[h.callee]
 		}
-		courses[h].flows[window] += flows
-		courses[h].failed[window] += failed
+		return all[h]
 	}
 	for i, start := range a.all {
 		w := c.window(start)
 		for e, n := range w.edges {
-			if q.wantsEdge(e) {
-				add(hop{caller: e.caller, callee: e.callee}, i, n, w.failed.edges[e])
+			bears := q.wantsEdge(e) || proxies[e.callee]
+			if bears {
+				p := of(hop{caller: e.caller, callee: e.callee})
+				p.asked, p.flows[i], p.failed[i] = true, p.flows[i]+n, p.failed[i]+w.failed.edges[e]
 			}
 			for _, relay := range e.relays() {
-				if q.wantsHop(relay) || q.Caller != "" && q.wantsEdge(e) {
-					behind[relay] = append(behind[relay], e.caller)
+				if q.wantsHop(relay) || q.wantsEdge(e) || bears && relay.callee == e.callee {
+					of(relay).behind[e] = append(of(relay).behind[e], start)
 				}
 			}
 		}
-	}
-	recent := max(0, len(a.all)-recentWindows)
-	for i, start := range a.all {
-		w := c.window(start)
 		for h, n := range w.relays {
-			if q.wantsHop(h) || behind[h] != nil {
-				add(h, i, n, w.failed.relays[h])
+			of(h).flows[i], of(h).failed[i] = n, w.failed.relays[h]
+		}
+	}
+	return all
+}
+
+// proxiesOf returns the proxies that the question does not pick, and that relayed to its callee in the range or the hour before.
+func (c *checker) proxiesOf(q *question) map[string]bool {
+	proxies := map[string]bool{}
+	for start := later(c.Start, q.From.Add(-lookBack)); start.Before(q.To); start = start.Add(windowLength) {
+		for h := range c.window(start).relays {
+			if c.model.roles[h.caller] == "proxy" && matches(q.Callee, h.callee) && !matches(q.Callee, h.caller) {
+				proxies[h.caller] = true
 			}
 		}
-		if i < len(a.Reply.Windows) && !a.Reply.Windows[i].Unwatched {
-			recent = max(0, i+1-recentWindows)
+	}
+	return proxies
+}
+
+// ledTo reports whether the question picks the last service that a proxy led to before a time.
+func (c *checker) ledTo(q *question, proxy string, before time.Time) bool {
+	for start := before.Add(-windowLength); !start.Before(later(c.Start, q.From.Add(-lookBack))); start = start.Add(-windowLength) {
+		for e := range c.window(start).edges {
+			if slices.Contains(strings.Split(e.via, ">"), proxy) {
+				return matches(q.Callee, e.callee)
+			}
 		}
 	}
-	rows := map[hop]row{}
-	for h, s := range courses {
-		if r, listed := s.row(h, a.all, recent); listed {
-			r.Behind = slices.Compact(slices.Sorted(slices.Values(behind[h])))
-			rows[h] = r
+	return false
+}
+
+// hit returns the callers whose edges went by the relay during the spell of r. Of an edge that
+// spans more than exactSpan, the cluster knows only the first and the last window.
+func (p *pairing) hit(r row, counts func(edge) bool) (callers []string) {
+	from, to := r.Since, r.LastFailed
+	for e, windows := range p.behind {
+		first, last := windows[0], windows[len(windows)-1]
+		during := func(start time.Time) bool { return !start.Before(from) && (r.Ongoing || start.Before(to)) }
+		spans := last.Sub(first) >= exactSpan && first.Before(to) && !last.Before(from)
+		if counts(e) && (spans || slices.ContainsFunc(windows, during)) {
+			callers = append(callers, e.caller)
 		}
 	}
-	return rows
+	return slices.Compact(slices.Sorted(slices.Values(callers)))
+}
+
+// complete gives a failing pair's row its front and its callers, and reports whether the question gets it.
+func (c *checker) complete(q *question, p *pairing, r *row) bool {
+	stopped := func(e edge) bool { return e.callee == r.Callee }
+	relay := c.model.middlebox(r.Caller)
+	r.Front = p.front && c.ledTo(q, r.Callee, r.LastFailed) && (!relay || len(p.hit(*r, stopped)) > 0)
+	r.Behind = p.hit(*r, func(e edge) bool { return !p.front || r.Front || !stopped(e) })
+	return r.Front || p.asked && !p.front || len(r.Behind) > 0
 }
 
 // checkFailing holds the failing pairs of a final answer to the recomputation.
 func (c *checker) checkFailing(a answer) {
-	want := c.failingRows(a)
-	c.counts["failing pairs due"] += len(want)
+	q, listed, recent := a.Question, map[hop]row{}, max(0, len(a.all)-recentWindows)
+	for i, w := range a.Reply.Windows {
+		if !w.Unwatched && i < len(a.all) {
+			recent = max(0, i+1-recentWindows)
+		}
+	}
 	var wrong []string
 	for _, got := range a.Reply.Failing {
-		due := want[got.hop()]
-		delete(want, got.hop())
-		c.counts["callers due behind failing middleboxes"] += len(due.Behind)
-		later := got.Failed >= backgroundFrom && got.Since.After(due.Since) && got.Since.Before(got.LastFailed)
-		earlier := a.Question.To.Sub(due.Since) > exactFor && got.Since.Before(due.Since)
-		if later || earlier {
-			got.Since = due.Since
+		if _, twice := listed[got.hop()]; twice {
+			wrong = append(wrong, describeFailing(got)+" is there twice")
 		}
 		got.Behind = slices.Sorted(slices.Values(got.Behind))
-		if describeFailing(got) != describeFailing(due) {
+		listed[got.hop()] = got
+	}
+	for h, p := range c.pairings(a) {
+		due, failing := p.row(h, a.all, recent)
+		got, shown := listed[h]
+		if !failing {
+			continue
+		}
+		switch {
+		case !shown && due.Failed >= backgroundFrom:
+			due.Since = due.LastFailed.Add(-windowLength) // Its spell may be this short, and have hit nobody.
+		case !shown:
+		case got.Failed >= backgroundFrom && got.Since.After(due.Since) && got.Since.Before(got.LastFailed),
+			q.To.Sub(due.Since) > exactFor && got.Since.Before(due.Since):
+			due.Since = got.Since
+		}
+		if !c.complete(q, p, &due) {
+			continue
+		}
+		c.counts["failing pairs due"]++
+		c.counts["callers due behind failing middleboxes"] += len(due.Behind)
+		if due.Front {
+			c.counts["failing pairs due at a proxy in front"]++
+		}
+		if delete(listed, h); !shown {
+			wrong = append(wrong, describeFailing(due)+" is missing")
+		} else if describeFailing(got) != describeFailing(due) {
 			wrong = append(wrong, describeFailing(got)+" is not "+describeFailing(due))
 		}
 	}
-	for _, due := range want {
-		wrong = append(wrong, describeFailing(due)+" is missing")
+	for _, got := range listed {
+		wrong = append(wrong, describeFailing(got)+" is not due")
 	}
 	ongoing := func(r row) int { return map[bool]int{true: 1}[r.Ongoing] }
 	if !slices.IsSortedFunc(a.Reply.Failing, func(a, b row) int { return cmp.Or(ongoing(b)-ongoing(a), b.Failed-a.Failed) }) {
@@ -159,7 +230,10 @@ func (c *checker) checkFailingAgrees(a answer) {
 			c.counts["failing pairs unconfirmed"]++
 		}
 		key := paths{got.hop(), got.Confirmed}
-		if due := sums[key]; !c.model.middlebox(got.Caller) && (got.Flows != due.Flows || got.Failed != due.Failed) {
+		if got.Front && (c.model.roles[got.Callee] != "proxy" || matches(a.Question.Callee, got.Callee)) {
+			c.breach("failing-agrees", a.entry, "%s is not at a proxy in front", describeFailing(got))
+		}
+		if due := sums[key]; !got.Front && !c.model.middlebox(got.Caller) && (got.Flows != due.Flows || got.Failed != due.Failed) {
 			c.breach("failing-agrees", a.entry, "%s, but such edges have %d/%d", describeFailing(got), due.Failed, due.Flows)
 		}
 		if got.Ongoing != got.failsNow() || !got.Ongoing && !fails(got.Failed, got.Flows) {
@@ -178,6 +252,6 @@ func (c *checker) checkFailingAgrees(a answer) {
 }
 
 func describeFailing(r row) string {
-	return fmt.Sprintf("{%s > %s %d/%d, lately %d/%d, ongoing %v, confirmed %v, %s to %s, behind %v}",
-		r.Caller, r.Callee, r.Failed, r.Flows, r.RecentFailed, r.RecentFlows, r.Ongoing, r.Confirmed, stamp(r.Since), stamp(r.LastFailed), r.Behind)
+	return fmt.Sprintf("{%s > %s %d/%d, lately %d/%d, ongoing %v, confirmed %v, front %v, %s to %s, behind %v}",
+		r.Caller, r.Callee, r.Failed, r.Flows, r.RecentFailed, r.RecentFlows, r.Ongoing, r.Confirmed, r.Front, stamp(r.Since), stamp(r.LastFailed), r.Behind)
 }

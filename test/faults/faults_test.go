@@ -226,6 +226,8 @@ var plants = []plant{
 	{"a recent failure that is left out", "failing-listed", eachFailing(func(r *row) { r.RecentFailed-- })},
 	{"an outage that is dated too early", "failing-listed", eachFailing(func(r *row) { r.Since = r.Since.Add(-windowLength) })},
 	{"hidden callers behind a middlebox", "failing-listed", eachFailing(func(r *row) { r.Behind = nil })},
+	{"a caller that is called hit and was not", "failing-listed", eachFailing(func(r *row) { r.Behind = append(slices.Clip(r.Behind), "x") })},
+	{"a callee that is called a front", "failing-agrees", eachFailing(func(r *row) { r.Front = true })},
 	{"hidden quiet callers", "quiet-callers", when(finalEdges, func(e *entry) { e.Reply.Quiet = nil })},
 	{"a quiet caller that never called", "quiet-callers", when(finalEdges, func(e *entry) { e.Reply.Quiet = []quietCaller{{Caller: "x"}} })},
 	{"an all-clear for time that nobody watched", "not-observed", withoutWarning("not_observed")},

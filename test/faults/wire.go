@@ -87,6 +87,7 @@ type row struct {
 	Ongoing      bool      `json:"ongoing,omitempty"`
 	Since        time.Time `json:"since,omitzero"`
 	LastFailed   time.Time `json:"last_failed,omitzero"`
+	Front        bool      `json:"front,omitempty"`
 	Behind       []string  `json:"behind,omitempty"`
 }
 
