@@ -6,7 +6,7 @@
 
 **Cause.** Any statement past the last one counted as a return.
 
-**Fix.** A request of a run that has ended is a repeat, unless it goes past that run's end. With no run, and after a `last` that stated nothing, a statement must pass the source's newest time, or come with a `clock` that is in time.
+**Fix.** A request of a run that has ended is a repeat, unless it goes past that run's end. Runs that died end with the next that says `last`: the generated histories found, at seed 562, that a heartbeat of one still revived the source. A source is remembered by 16 runs, and a request that goes no further than the forgotten ones is judged by its times (seed 6372). With no run, and after a `last` that stated nothing, a statement must pass the source's newest time, or come with a `clock` that is in time.
 
 **Rejected.** Counting only a statement past the ended progress. That would have kept [clients-12](bug-clients-12.md).
 

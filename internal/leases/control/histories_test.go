@@ -11,7 +11,7 @@ import (
 // The sender does as the Go client does. Any of its requests may also come again much later, and
 // its heartbeats may come only then.
 func TestProgressWaitsForAllThatASoundLeaseSourceOwesAndThenMoves(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(1000) {
 		s, r := newScenario(t), rand.New(rand.NewPCG(seed, 0))
 		var sent []api.LeaseRequest
 		var story []string

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -20,15 +21,22 @@ type order struct {
 	Unstated bool `cbor:",omitempty"`
 	// Runs has the last few, in the order in which they were first heard. Snapshots share it.
 	Runs []leaseRun `cbor:",omitempty"`
+	// Forgotten is the latest end of those before them.
+	Forgotten hop.Time `cbor:",omitempty"`
 }
 
-// keptRuns is far more than a sender starts while one request is on its way.
+// knows reports whether a request's run can be placed. One that goes no further than the forgotten runs may be of those.
+func (o *order) knows(run string, reach hop.Time) bool {
+	return run != "" && (reach == 0 || reach > o.Forgotten || slices.ContainsFunc(o.Runs, func(r leaseRun) bool { return r.Name == run }))
+}
+
+// keptRuns bounds the runs that a source is remembered by.
 const keptRuns = 16
 
 // A leaseRun is one life of a sender.
 type leaseRun struct {
 	Name string
-	// EndedAt is the time up to which its "last" made it complete, or 0 before that.
+	// EndedAt is the time up to which its "last", or a later run's, made it complete, or 0 before that.
 	EndedAt hop.Time `cbor:",omitempty"`
 }
 
@@ -39,7 +47,7 @@ func (c *core) hear(s *leaseSource, r *leaseRequest, newest hop.Time) {
 		s.HearAsBefore(request, c.Uptime)
 		return
 	}
-	if r.Run != "" {
+	if s.Order.knows(r.Run, max(r.CompleteBefore, newest)) {
 		s.placeByRun(&request, r.Run)
 	} else {
 		s.placeByTimes(&request, r, c.Settings.ClockTolerance)
@@ -54,7 +62,7 @@ func (c *core) hear(s *leaseSource, r *leaseRequest, newest hop.Time) {
 	}
 }
 
-// placeByTimes says whether a request that names no run is a delayed one, as far as its times show.
+// placeByTimes says whether a request with no known run is a delayed one, as far as its times show.
 func (s *leaseSource) placeByTimes(request *progress.Request, r *leaseRequest, tolerance time.Duration) {
 	request.Last = r.Last && !s.Overtaken(r.CompleteBefore) && (r.Now == 0 || r.Now >= s.Order.Now)
 	justSent := r.Clock >= r.Arrived.Add(-tolerance)
@@ -69,7 +77,10 @@ func (s *leaseSource) placeByRun(request *progress.Request, name string) {
 	i := slices.IndexFunc(runs, func(r leaseRun) bool { return r.Name == name })
 	switch {
 	case i < 0:
-		runs = slices.Concat(runs[max(0, len(runs)+1-keptRuns):], []leaseRun{{Name: name}})
+		if len(runs) == keptRuns {
+			s.Order.Forgotten, runs = max(s.Order.Forgotten, runs[0].EndedAt), runs[1:]
+		}
+		runs = slices.Concat(runs, []leaseRun{{Name: name}})
 		i, request.Last = len(runs)-1, last && !s.Overtaken(request.CompleteBefore)
 		if s.State == api.SourceEnded || s.State == api.SourceRetired && strings.HasPrefix(s.Name, api.ImportPrefix) {
 			request.Novelty = progress.FirstCopy
@@ -87,6 +98,9 @@ func (s *leaseSource) placeByRun(request *progress.Request, name string) {
 	if runs[i].EndedAt != endedAt {
 		runs = slices.Clone(runs)
 		runs[i].EndedAt = endedAt
+		for j := 0; request.Last && j < i; j++ { // Those that died end with it.
+			runs[j].EndedAt = cmp.Or(runs[j].EndedAt, endedAt)
+		}
 	}
 	s.Order.Runs = runs
 }

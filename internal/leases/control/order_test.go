@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -110,4 +111,13 @@ func TestALeaseClockThatIsKnownToBeSlowIsMarkedAfterAStall(t *testing.T) {
 	s.send(api.LeaseRequest{Source: "a", Clock: HeldUpClock, Events: acquired(205, "cart-2")})
 	s.run(60)
 	s.wantNotices(Notice{Code: ClockSkew, Source: "a", From: sec(100), To: sec(110)}, Notice{Code: ClockSkew, Source: "a", From: sec(200), To: sec(210)})
+}
+
+func TestAHeartbeatOfALongForgottenRunDoesNotBringASourceBack(t *testing.T) {
+	s := newScenario(t)
+	for run := range 3 * keptRuns {
+		s.send(api.LeaseRequest{Source: "a", Run: fmt.Sprint(run), CompleteBefore: at(10 + run), Last: true})
+	}
+	s.send(api.LeaseRequest{Source: "a", Run: "0", CompleteBefore: at(10)})
+	s.wantState(api.SourceEnded)
 }
