@@ -24,6 +24,11 @@ type parcel struct {
 	// The batch is in data or in the spool's file, never both.
 	data []byte
 	file string
+	// vouched is how far an earlier run had put all its flows in the spool, as it wrote the file.
+	vouched int64
+	// unreadSince is when the file first failed to be read, and givenUp says that this run tries no more.
+	unreadSince time.Time
+	givenUp     bool
 
 	number  uint64    // Its place among all parcels of the outbox.
 	outcome Outcome   // Of all attempts so far.
@@ -61,11 +66,16 @@ type backlog struct {
 	// complete is the time before which every flow is in a parcel or stored.
 	complete                int64
 	memoryBytes, spoolBytes int64
+	// unspooled is the earliest of the parcels that have been in memory since there last was none.
+	unspooled int64
 }
 
 func (b *backlog) add(p *parcel) {
 	b.added++
 	p.number = b.added
+	if p.file == "" && (b.memoryBytes == 0 || p.earliest < b.unspooled) {
+		b.unspooled = p.earliest
+	}
 	*b.bytesOf(p) += p.bytes
 	b.offer(p)
 }
@@ -156,6 +166,14 @@ func (b *backlog) completeBefore(t int64) {
 	if b.complete = t; t != 0 {
 		b.release()
 	}
+}
+
+// safe returns the time before which every flow would outlast a power cut.
+func (b *backlog) safe() int64 {
+	if b.memoryBytes > 0 {
+		return min(b.complete, b.unspooled)
+	}
+	return b.complete
 }
 
 func (b *backlog) forget(p *parcel) { *b.bytesOf(p) -= p.bytes }

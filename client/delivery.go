@@ -17,6 +17,9 @@ import (
 // an operator can cure: a time in the future, a wrong token, an unreadable file.
 const retryRefused = 5 * time.Second
 
+// unreadFor is how long a spool file is tried before its flows are reported as lost.
+const unreadFor = time.Minute
+
 // A voice is one of a probe's source names. The cluster waits for each on its own.
 type voice struct {
 	name    string
@@ -45,7 +48,7 @@ func (o *outbox) progressLocked(sending *parcel) int64 {
 	progress := o.lost.hold(o.progress(sending))
 	if sending != nil && sending.run != o.run.name {
 		// Progress also says how long a run watched, and this batch's run has stopped.
-		progress = min(progress, max(1, sending.earliest))
+		progress = min(progress, max(1, sending.vouched))
 	}
 	o.stated = max(o.stated, progress)
 	return progress
@@ -102,7 +105,7 @@ func (d *delivery) send() {
 		}}, &d.outcome)
 		err := cmp.Or(unread, d.outcome.Err)
 		d.outcome.Err = err
-		if err == nil || o.ctx.Err() != nil || d.parcel != nil && (errors.Is(err, errDamaged) || aboutContent(err)) {
+		if err == nil || o.ctx.Err() != nil || d.parcel != nil && (errors.Is(err, errDamaged) || errors.Is(err, errUnread) || aboutContent(err)) {
 			return
 		}
 		o.failed(err)
@@ -160,7 +163,10 @@ func (o *outbox) settle(p *parcel, batch []byte, progress int64) {
 		o.lost.add(p.loss())
 	case refused:
 		p.refused, p.retryAt = true, time.Now().Add(retryRefused)
-		if api.CodeOf(p.outcome.Err) == api.CodeExpired {
+		if errors.Is(p.outcome.Err, errUnread) {
+			p.unreadSince = cmp.Or(p.unreadSince, time.Now())
+			p.givenUp = time.Since(p.unreadSince) >= unreadFor
+		} else if api.CodeOf(p.outcome.Err) == api.CodeExpired {
 			o.lost.add(loss{p.lost, p.earliest}) // Another request must report those.
 			p.retryAt, p.lost = time.Time{}, 0
 		}

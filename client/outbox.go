@@ -61,7 +61,11 @@ func openOutbox(c *Client, cfg ProbeConfig, names []string) (*outbox, error) {
 // batch did. One of them reports the loss, if any. Calls must not overlap.
 func (o *outbox) push(batches [][]byte, taken loss, complete int64) {
 	parcels := make([]*parcel, len(batches))
+	o.mu.Lock()
+	safe := o.lost.hold(o.safe())
+	o.mu.Unlock()
 	for i, batch := range batches {
+		wire.Restamp(batch, safe, 0)
 		parcels[i] = o.store(batch)
 	}
 	o.mu.Lock()

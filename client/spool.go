@@ -31,6 +31,7 @@ const (
 
 var (
 	errDamaged = errors.New("the spool file is damaged")
+	errUnread  = errors.New("the spool file can't be read")
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
@@ -93,13 +94,15 @@ func (s *spool) scan() ([]*parcel, error) {
 }
 
 // describe returns the parcel for a file that an earlier run may have sent. A
-// damaged file gets one too, so that it is reported in its turn.
+// damaged or unreadable file gets one too, so that it is reported in its turn.
 func describe(file string, flows int) (*parcel, error) {
 	batch, parsed, err := readSpoolFile(file)
-	if err != nil && !errors.Is(err, errDamaged) {
+	unread := errors.Is(err, errUnread) && !errors.Is(err, fs.ErrPermission)
+	if err != nil && !errors.Is(err, errDamaged) && !unread {
 		return nil, err
 	}
 	p := newParcel(parsed, 0)
+	p.vouched, p.givenUp = parsed.CompleteBefore, unread
 	p.file, p.flows, p.bytes, p.outcome.Fate = file, flows, sizeOnDisk(batch), Unknown
 	return p, nil
 }
@@ -123,8 +126,12 @@ func (s *spool) put(p *parcel, batch []byte) error {
 	return nil
 }
 
-// get returns a parcel's batch. It sets a damaged file aside for a person to see.
+// get returns a parcel's batch. It sets a damaged file aside for a person to see. One that
+// was given up stays, for the next start to try.
 func (s *spool) get(p *parcel) ([]byte, error) {
+	if p.givenUp {
+		return nil, fmt.Errorf("%s: %w, or can't be read", p.file, errDamaged)
+	}
 	batch, _, err := readSpoolFile(p.file)
 	if errors.Is(err, errDamaged) {
 		_ = os.Rename(p.file, p.file+damagedSuffix)
@@ -163,7 +170,7 @@ func decodeSpoolFile(data []byte) ([]byte, wire.Batch, error) {
 func readSpoolFile(file string) ([]byte, wire.Batch, error) {
 	data, err := os.ReadFile(file)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, wire.Batch{}, err
+		return nil, wire.Batch{}, fmt.Errorf("%w: %w", errUnread, err)
 	}
 	batch, parsed, err := decodeSpoolFile(data)
 	if err != nil {
