@@ -17,6 +17,7 @@ type parcel struct {
 	seq         uint64
 	flows       int
 	lost        uint64
+	blind       string
 	// Its flows are from first to latest. Progress waits at earliest, which allows for those that it reports lost.
 	earliest, first, latest int64
 	bytes                   int64
@@ -38,17 +39,17 @@ type parcel struct {
 
 func newParcel(b wire.Batch, bytes int) *parcel {
 	p := &parcel{
-		source: string(b.Source), run: string(b.Run), seq: b.Seq, flows: b.Flows, lost: b.Lost,
+		source: string(b.Source), run: string(b.Run), seq: b.Seq, flows: b.Flows, lost: b.Lost, blind: string(b.Blind),
 		earliest: b.Earliest, first: b.Earliest, latest: b.Latest, bytes: int64(bytes), outcome: Outcome{Fate: Refused},
 	}
-	if b.Lost > 0 {
-		p.earliest = 0 // The lost flows may be of any time, so progress waits for it.
+	if b.Lost > 0 || p.blind != "" {
+		p.earliest = min(p.first, b.CompleteBefore) // What was missed is from after its run's progress.
 	}
 	return p
 }
 
 // loss is what the cluster lacks if it never stores p.
-func (p *parcel) loss() loss { return loss{uint64(p.flows) + p.lost, p.earliest} }
+func (p *parcel) loss() loss { return loss{uint64(p.flows) + p.lost, p.earliest, p.blind} }
 
 func (p *parcel) report(batch []byte, kept bool) Report {
 	return Report{p.source, p.run, p.seq, p.flows, p.outcome, kept, batch}

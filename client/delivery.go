@@ -167,7 +167,7 @@ func (o *outbox) settle(p *parcel, batch []byte, progress int64) {
 			p.unreadSince = cmp.Or(p.unreadSince, time.Now())
 			p.givenUp = time.Since(p.unreadSince) >= unreadFor
 		} else if api.CodeOf(p.outcome.Err) == api.CodeExpired {
-			o.lost.add(loss{p.lost, p.earliest}) // Another request must report those.
+			o.lost.add(loss{p.lost, p.earliest, p.blind}) // Another request must report those.
 			p.retryAt, p.lost = time.Time{}, 0
 		}
 	}
@@ -191,9 +191,9 @@ func (o *outbox) tick() {
 	o.retryKept(time.Now())
 	o.dispatchLocked()
 	for _, v := range o.voices {
-		if !v.spoke && !v.beating && (o.progressLocked(nil) > v.heard || o.lost.waiting.flows > 0 || o.run.isBlind()) {
+		if !v.spoke && !v.beating && (o.progressLocked(nil) > v.heard || o.lost.waiting.any()) {
 			h, sender := o.run.header(v.name), o.senderLocked(v.name)
-			taken := o.lost.take()
+			taken := o.takeLostLocked()
 			h.CompleteBefore, v.beating = o.progressLocked(nil), true
 			o.work.Go(func() {
 				if err := o.beat(o.ctx, v, sender, h, taken); err != nil && o.ctx.Err() == nil {
@@ -207,7 +207,8 @@ func (o *outbox) tick() {
 
 // beat sends a request without flows.
 func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Header, taken loss) error {
-	h.Clock, h.Lost = time.Now().UnixNano(), h.Lost+taken.flows
+	h.Clock = time.Now().UnixNano()
+	taken.report(&h)
 	var outcome Outcome
 	e := errandFor(new(wire.Encoder).Append(nil, h, nil))
 	e.again = o.persist
@@ -239,7 +240,7 @@ func (o *outbox) end(ctx context.Context) error {
 		lost := o.lost.waiting.flows + o.refusedFlows()
 		for _, v := range o.voices {
 			h := o.run.header(v.name)
-			h.CompleteBefore, h.Last, h.Lost = o.progress(nil), true, lost
+			h.CompleteBefore, h.Last, h.Lost, h.Blind = o.progress(nil), true, lost, cmp.Or(h.Blind, o.lost.waiting.blind)
 			headers = append(headers, h)
 			senders, lost = append(senders, o.senderLocked(v.name)), 0
 		}

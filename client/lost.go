@@ -1,14 +1,25 @@
 package client
 
-import "slices"
+import (
+	"cmp"
+	"slices"
 
-// A loss is some flows that the cluster has yet to hear were missed. No progress past since
-// is stated ahead of its report, or their windows could become final without a notice.
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A loss is some flows that the cluster has yet to hear were missed, or a spell of blindness. No progress
+// past since is stated ahead of its report, or their windows could become final without a notice.
 type loss struct {
 	flows uint64
 	// since is the earliest that they can be, or 0 if that is not known.
 	since int64
+	blind string
 }
+
+func (l loss) any() bool { return l.flows > 0 || l.blind != "" }
+
+// report puts the loss in a request.
+func (l loss) report(h *wire.Header) { h.Lost, h.Blind = h.Lost+l.flows, cmp.Or(h.Blind, l.blind) }
 
 // losses has those that are in no parcel.
 type losses struct {
@@ -19,16 +30,16 @@ type losses struct {
 
 func (l *losses) add(more loss) {
 	switch {
-	case l.waiting.flows == 0:
+	case !l.waiting.any():
 		l.waiting = more
-	case more.flows > 0:
-		l.waiting = loss{l.waiting.flows + more.flows, min(l.waiting.since, more.since)}
+	case more.any():
+		l.waiting = loss{l.waiting.flows + more.flows, min(l.waiting.since, more.since), cmp.Or(more.blind, l.waiting.blind)}
 	}
 }
 
 // take returns the loss that the next request is to report. It must be given to reported.
 func (l *losses) take() (taken loss) {
-	if taken, l.waiting = l.waiting, taken; taken.flows > 0 {
+	if taken, l.waiting = l.waiting, taken; taken.any() {
 		l.reporting = append(l.reporting, taken)
 	}
 	return taken
@@ -42,7 +53,7 @@ func (l *losses) reported(taken loss) {
 
 // hold lowers progress to what may be stated ahead of the losses.
 func (l *losses) hold(progress int64) int64 {
-	if l.waiting.flows > 0 {
+	if l.waiting.any() {
 		progress = min(progress, l.waiting.since)
 	}
 	for _, taken := range l.reporting {

@@ -71,7 +71,7 @@ func (o *outbox) push(batches [][]byte, taken loss, complete int64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, p := range parcels {
-		if p.lost > 0 {
+		if taken.any() && (p.lost > 0 || p.blind != "") {
 			p.earliest = min(p.first, taken.since)
 		}
 		o.add(p)
@@ -175,14 +175,27 @@ func (o *outbox) statedProgress() int64 {
 func (o *outbox) addLost(flows uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.lost.add(loss{flows, o.complete})
+	o.lost.add(loss{flows: flows, since: o.complete})
 }
 
 // takeLost returns the loss that the next batch is to report. It must then be pushed.
 func (o *outbox) takeLost() loss {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.lost.take()
+	return o.takeLostLocked()
+}
+
+func (o *outbox) takeLostLocked() loss {
+	taken := o.lost.take()
+	o.lost.add(loss{since: o.complete, blind: o.run.blindness()}) // A spell that goes on needs the next request too.
+	return taken
+}
+
+func (o *outbox) setBlind(reason string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.run.setBlind(reason)
+	o.lost.add(loss{since: o.complete, blind: reason})
 }
 
 func (o *outbox) dropKept() (flows int) {

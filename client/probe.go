@@ -176,7 +176,7 @@ func (p *Probe) SetBlind(reason string) error {
 	if err := api.CheckBlind(reason); err != nil {
 		return err
 	}
-	p.outbox.run.setBlind(reason)
+	p.outbox.setBlind(reason)
 	return nil
 }
 
@@ -250,7 +250,7 @@ func (p *Probe) cutLocked() {
 		h.Seq, h.Scope = p.cuts/names+1, p.scope
 		if i == main {
 			taken = p.outbox.takeLost()
-			h.Lost = taken.flows
+			taken.report(&h)
 		}
 		batches = append(batches, p.encoder.Append(nil, h, flows))
 		p.cuts++

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"crypto/rand"
 	"sync"
 	"time"
@@ -19,9 +18,8 @@ type run struct {
 	// Later ones watch only from there. A cluster that has the earlier ones takes the least,
 	// and one that replaces it does not count as watched the time whose flows it never got.
 	delivered map[string]int64
-	// blind is why the probe is missing calls now. unreported is a reason that no request
-	// has carried yet, so that a spell between two requests still gets its notice.
-	blind, unreported string
+	// blind is why the probe is missing calls now.
+	blind string
 }
 
 func newRun(watchingSince time.Time) *run {
@@ -55,20 +53,18 @@ func (r *run) sinceLocked(source string) int64 { return max(r.watchingSince, r.d
 func (r *run) setBlind(reason string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.blind, r.unreported = reason, cmp.Or(reason, r.unreported)
+	r.blind = reason
 }
 
-func (r *run) isBlind() bool {
+func (r *run) blindness() string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.blind != "" || r.unreported != ""
+	return r.blind
 }
 
 // header starts the next request under one of the probe's source names.
 func (r *run) header(source string) wire.Header {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	h := wire.Header{Source: source, Run: r.name, WatchingSince: r.sinceLocked(source), Blind: cmp.Or(r.blind, r.unreported)}
-	r.unreported = ""
-	return h
+	return wire.Header{Source: source, Run: r.name, WatchingSince: r.sinceLocked(source), Blind: r.blind}
 }

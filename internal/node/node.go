@@ -60,17 +60,18 @@ type Config struct {
 // A Node is a running member. Its methods are safe from any goroutine. Each done is
 // called once, on any lane, and must not block.
 type Node struct {
-	cfg      Config
-	env      platform.Env
-	timers   platform.Lane
-	surveys  platform.Lane
-	probes   probes
-	labels   labelsCopy
-	stalls   stalls
-	rooms    rooms
-	filling  filling
-	host     atomic.Pointer[replica.Host]
-	counters flowlog.Counters
+	cfg       Config
+	env       platform.Env
+	timers    platform.Lane
+	surveys   platform.Lane
+	probes    probes
+	labels    labelsCopy
+	stalls    stalls
+	crowdings crowdings
+	rooms     rooms
+	filling   filling
+	host      atomic.Pointer[replica.Host]
+	counters  flowlog.Counters
 	// building is set while a shard builds a large history file.
 	building atomic.Bool
 	// unlabelledUntil is the uptime until which this node does without labels for lack of memory.

@@ -93,6 +93,12 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 		return api.Errorf(api.CodeExpired, "a flow at %s is older than all history, which starts at %s",
 			show(t), show(view.ExpiredBefore()))
 	}
+	if t := hop.Time(b.Clock); b.Flows == 0 && t > 0 && t < view.ExpiredBefore() {
+		return api.Errorf(api.CodeExpired, "the sender's clock, %s, is older than all history, which starts at %s", show(t), show(view.ExpiredBefore()))
+	}
+	if hop.Time(b.CompleteBefore) < view.ExpiredBefore() {
+		b.CompleteBefore = min(b.CompleteBefore, 1) // It holds every window, and so a greater one is no advance.
+	}
 	if n.heldUp(hop.Time(b.Clock), clock, view.Settings.ClockTolerance) {
 		b.Clock = flowlog.HeldUpClock
 	} else {

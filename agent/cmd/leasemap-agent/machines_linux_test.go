@@ -548,11 +548,13 @@ func TestProbedMachineOutsideTheRangesIsNamed(t *testing.T) {
 	wantBlind(t, f.Final(t, f.began), called, "10.244.1.7 count twice")
 }
 
-func TestProbeWhoseMachineIsGoneIsRetired(t *testing.T) {
+func TestProbeWhoseMachineIsGoneIsAwaitedUntilItIsRetired(t *testing.T) {
 	f := newFleet(t)
 	_ = f.a.probe.Stop(syscall.SIGKILL)
 	f.remove(f.a.workload)
 	f.call(f.web, checkoutService, "checkout", 1)
+	f.awaitState(f.a, api.SourceActive) // It may only be cut off.
+	rig.Check(t, f.ChangeSource(t.Context(), api.SourceChange{Name: f.a.name, Kind: api.FlowSource, Action: api.Retire}))
 	f.awaitState(f.a, api.SourceRetired)
 	f.wantMap()
 }

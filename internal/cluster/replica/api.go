@@ -119,6 +119,8 @@ type Status struct {
 	// Waiting says what keeps the node from being ready, and WaitingFor names the silent peers.
 	Waiting    string
 	WaitingFor []string
+	// Unheard is true while the roster has this node as silent.
+	Unheard bool
 	// Slow is why the node is much slower than its peers, or "".
 	Slow   health.Cause
 	Groups []GroupStatus

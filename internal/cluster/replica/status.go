@@ -117,7 +117,9 @@ func (h *Host) describeCluster(p *published) {
 	p.status.Groups, p.pressure = h.driver.Status(), h.driver.Pressure()
 	booted := h.booted()
 	for _, m := range p.view.Members {
-		if m.ID != h.loop.Self && m.State != roster.Removed {
+		if m.ID == h.loop.Self {
+			p.status.Unheard = m.Silent
+		} else if m.State != roster.Removed {
 			up := !m.Silent && !h.peers.Suspect(h.peers.Get(m.Store))
 			p.status.Peers = append(p.status.Peers, PeerStatus{Node: m.ID, Name: m.Name, Up: up, ClockOffset: h.clock.Offset(m.Store, booted)})
 		}

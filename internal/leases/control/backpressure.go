@@ -66,11 +66,8 @@ func (b Backlog) refusal(view *View, table *lease.Table, source string) string {
 func (c *core) refuse(r *leaseRequest) *result {
 	if i, known := c.findSource(r.Source); known {
 		s := &c.Sources[i]
-		lasted := min(c.Uptime-s.RefusedAt, refusalGap)
-		if c.Uptime >= s.PausedUntil {
-			lasted = refusalGap / 2
-		}
-		s.RefusedAt, s.PausedUntil = c.Uptime, min(max(s.PausedUntil, c.Uptime)+2*lasted, c.Uptime+c.Settings.OutagePause)
+		p := pause{s.RefusedAt, s.PausedUntil}.extended(c.Uptime, c.Settings.OutagePause)
+		s.RefusedAt, s.PausedUntil = p.RefusedAt, p.PausedUntil
 	}
 	return &result{Refusal: api.Errorf(api.CodeOverloaded, "%s", r.Refused)}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -64,6 +65,8 @@ type state struct {
 	Watched    progress.Spans
 	Unsurveyed hop.Time `cbor:",omitempty"`
 
+	Crowding crowding `cbor:",omitzero"`
+
 	Notices Notices
 	Churn   churn
 	// ArchivedAt is the uptime as the horizon last moved.
@@ -114,6 +117,8 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.digestTick(e.Tick)
 	case e.Leases != nil:
 		answer = c.leases(e.Leases, c.readClock)
+	case e.Crowding != 0:
+		c.crowd(e.Crowding)
 	case e.Names != nil:
 		err = c.table.TakeSurvey(*e.Names)
 	case e.Source != nil:
@@ -183,11 +188,15 @@ func (c *core) view() *View {
 	if c.sourceList == nil {
 		c.sourceList = c.describeSources()
 	}
+	fleet := c.Fleet
+	if c.Crowding.Flows.holds(c.Uptime) {
+		fleet.Refusing = cmp.Or(fleet.Refusing, "a node's memory for request bodies is taken, or lately was")
+	}
 	return &View{
 		Position: c.Position, Epoch: c.table.Names().Epoch(), Clock: c.Clock, Settings: c.Settings,
 		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
 		SkipSilent: c.SkipSilent, PausedFor: c.Paused,
-		Active: c.Active, Fleet: c.Fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
+		Active: c.Active, Fleet: fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore,
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,
 		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),

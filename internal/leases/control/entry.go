@@ -31,7 +31,8 @@ type entry struct {
 	// Look asks for the ticket of an order about the source that it names, if any.
 	Look *string `cbor:"11,keyasint,omitempty"`
 	// Ticket goes with Source or Setting.
-	Ticket *once.Ticket `cbor:"12,keyasint,omitempty"`
+	Ticket   *once.Ticket `cbor:"12,keyasint,omitempty"`
+	Crowding Crowding     `cbor:"20,keyasint,omitempty"`
 
 	// Rules is the version that the entry is applied by. Releases up to 0.4.0 left it out.
 	Rules int `cbor:"0,keyasint,omitempty"`

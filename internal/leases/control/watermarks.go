@@ -51,7 +51,7 @@ func (c *core) advance() {
 	f := &c.Fleet
 	outage := c.Overdue || c.Paused > 0
 	// Settling goes on while flow logs refuse, since it is what frees their disks.
-	if !outage {
+	if !outage && !c.Crowding.Leases.holds(c.Uptime) {
 		c.inferProgress()
 	}
 	c.fix(min(c.leasesCompleteBefore(), c.Clock).Floor())
@@ -62,7 +62,7 @@ func (c *core) advance() {
 		c.SkipSilent = skipsSilentV2(f)
 	}
 	allowed := c.agree(max(0, min(f.Hold(c.SkipSilent), f.Furthest)).Floor(), min(f.Seen, c.Position))
-	if outage || f.Paused || f.Refusing != "" || len(c.Moving) > 0 {
+	if outage || f.Paused || f.Refusing != "" || c.Crowding.Flows.holds(c.Uptime) || len(c.Moving) > 0 {
 		return
 	}
 	before := min(allowed, c.SettledBefore, c.Clock.Add(-c.Settings.CloseDelay)).Floor()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 const (
@@ -54,11 +55,18 @@ type room struct {
 	smallGzips *semaphore.Weighted
 	maxBody    int
 	patience   patience
+	// crowding is what control is told of its refusals, if anything.
+	crowding control.Crowding
 }
 
 func newRoom(size int64, maxBody int, p patience) *room {
 	size = max(min(size, int64(maxBody)), int64(platform.ProcessMemory().Scale(int(size))))
-	return &room{semaphore.NewWeighted(size), semaphore.NewWeighted(smallGzipsMax * gzipBytes), maxBody, p}
+	return &room{semaphore.NewWeighted(size), semaphore.NewWeighted(smallGzipsMax * gzipBytes), maxBody, p, 0}
+}
+
+func (m *room) of(kind control.Crowding) *room {
+	m.crowding = kind
+	return m
 }
 
 // A body holds its share of a room until it is released.

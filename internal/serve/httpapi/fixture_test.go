@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/wire"
@@ -19,6 +20,7 @@ import (
 
 // A fakeNode records what it is told to do.
 type fakeNode struct {
+	crowded atomic.Int32
 	*querytest.Node
 	fate wire.Reply
 
@@ -91,6 +93,8 @@ func (n *fakeNode) Routing() api.Routing {
 func (n *fakeNode) Ticket(_ api.TicketRequest, done func(api.TicketAnswer, *api.Error)) {
 	done(api.TicketAnswer{Ticket: "made here"}, nil)
 }
+
+func (n *fakeNode) Crowded(kind control.Crowding) { n.crowded.Store(int32(kind)) }
 
 func (n *fakeNode) Stalled() bool { return n.stalled.Load() }
 

@@ -77,7 +77,7 @@ func (s *server) checkContact() {
 	}
 	if !local.Ready {
 		s.ready.caughtUp.Store(false)
-	} else if s.ready.position != seen || !inMinority(local.Peers) {
+	} else if !local.Unheard && (s.ready.position != seen || hasMajority(local.Peers)) {
 		s.ready.alone.Store(0)
 		return
 	}
@@ -87,12 +87,12 @@ func (s *server) checkContact() {
 	}
 }
 
-func inMinority(peers []replica.PeerStatus) bool {
+func hasMajority(peers []replica.PeerStatus) bool {
 	reached := 1
 	for _, p := range peers {
 		if p.Up {
 			reached++
 		}
 	}
-	return 2*reached < len(peers)+1
+	return 2*reached > len(peers)+1
 }

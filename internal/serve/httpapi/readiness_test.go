@@ -71,3 +71,18 @@ func TestANodeThatIsNoLongerAMemberIsNotReady(t *testing.T) {
 	f.node.Local = replica.Status{Ready: true, Groups: []replica.GroupStatus{{Current: false}}}
 	f.want(503, "catching up", "GET /readyz", "")
 }
+
+func TestANodeIsCutOffInAnEvenSplitOrIfNobodyHearsIt(t *testing.T) {
+	f := newFixture(t, nil)
+	f.node.Local.Peers = []replica.PeerStatus{{Up: true}, {}, {}}
+	f.look(2 * cutOffAfter)
+	f.want(503, "cut off", "GET /readyz", "")
+
+	f = newFixture(t, nil)
+	f.node.Local.Peers, f.node.Local.Unheard = []replica.PeerStatus{{Up: true}, {Up: true}}, true
+	for range 2 * cutOffAfter {
+		f.node.Control.Position++
+		f.look(1)
+	}
+	f.want(503, "cut off", "GET /readyz", "")
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query"
 	"github.com/leasemap/leasemap/internal/serve/access"
 	"github.com/leasemap/leasemap/internal/serve/metrics"
@@ -26,6 +27,7 @@ type Node interface {
 	Forwards(*api.ForwardsQuery) (api.ForwardsAnswer, *api.Error)
 	Ticket(api.TicketRequest, func(api.TicketAnswer, *api.Error))
 	Stalled() bool
+	Crowded(control.Crowding)
 	ChangeSource(api.SourceChange, func(*api.Error))
 	ChangeNode(api.NodeChange, func(*api.Error))
 	FlowSources(func([]api.Source, *api.Error))
@@ -88,8 +90,8 @@ func New(cfg Config) http.Handler { return newServer(cfg, defaultPatience) }
 func newServer(cfg Config, p patience) *server {
 	s := &server{
 		Config:    cfg,
-		flowRoom:  newRoom(flowRoomBytes, maxBodyBytes, p),
-		leaseRoom: newRoom(leaseRoomBytes, maxBodyBytes, p),
+		flowRoom:  newRoom(flowRoomBytes, maxBodyBytes, p).of(control.CrowdedFlows),
+		leaseRoom: newRoom(leaseRoomBytes, maxBodyBytes, p).of(control.CrowdedLeases),
 		orderRoom: newRoom(0, maxOrderBytes, p),
 		answers:   shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}},
 		outbox:    newOutbox(),
@@ -186,6 +188,9 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request, rt *route) reply 
 	}
 	b, refusal := rt.room.read(w, r)
 	if refusal != nil {
+		if refusal.Code == api.CodeOverloaded && rt.room.crowding != 0 {
+			s.Node.Crowded(rt.room.crowding)
+		}
 		return refuse(refusal)
 	}
 	defer b.release()

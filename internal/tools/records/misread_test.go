@@ -97,3 +97,11 @@ func TestARowWithTwoTimesIsRefused(t *testing.T) {
 		"ts,started_at,ip,workload,service,kind\n1714532409,1714532400,10.0.0.1,w,s,release": "release 9 w.",
 	})
 }
+
+func TestNoReplyIsAFailureByItsProtocol(t *testing.T) {
+	const header, row = "time,src,dst,conn_state", "\n" + flowRow + ",S0"
+	wantReadings(t, map[string]string{
+		header + ",proto" + row + ",6" + row + ",udp": "flow 1 true; flow 1 false.",
+		header + row: "is a failure only for TCP",
+	})
+}

@@ -166,8 +166,13 @@ func (r *row) takeFailure() (bool, error) {
 		if !known && (c.field == fieldVerdict || c.plain == "action") && !r.has(fieldFailed) {
 			return false, fmt.Errorf("%s %q may mean that the call failed; say so in a field named failed", c.name, value)
 		}
-		// UDP with no reply is not failed.
-		failed = failed || refused && (word != "s0" || strings.EqualFold(string(r.take(fieldProtocol)), "tcp"))
+		if word == "s0" { // UDP with no reply is not failed.
+			protocol := strings.ToLower(string(r.take(fieldProtocol)))
+			if refused = protocol == "tcp" || protocol == "6"; protocol == "" && !r.has(fieldFailed) {
+				return false, fmt.Errorf("%s %q is a failure only for TCP; add the field proto, or one named failed", c.name, value)
+			}
+		}
+		failed = failed || refused
 		return known, nil
 	}
 	err = cmp.Or(replyErr, r.takeEach(fieldVerdict, judge), r.takeEach(fieldKind, judge), err)
