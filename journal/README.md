@@ -3,6 +3,8 @@
 One file for each key decision: the problem, the options with their numbers, and the wrong guesses. The figures are
 from when each decision was taken, mostly on a busy machine. [Performance](../docs/performance.md) has the current ones.
 
+Each `bug-ID.md` is about one bug: who found it, how it showed, its cause, the fix, what that cost, and its test.
+
 The *Kestrel load* is the simulated fleet's: 5M flows a second from 20,000 probes, among 9,000 services on 350,000
 containers, with leases up to 90 s late.
 
