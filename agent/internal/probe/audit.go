@@ -35,10 +35,8 @@ const (
 	staleAfter = 5 * time.Second
 	// stateFor is how long a range stays stated after its last call, for the others to ask about.
 	stateFor = 2 * (probed.MaxEvery + probed.Slack)
-	// maxLeft bounds the addresses that wait to be checked, at about 5 MB. Those that were
-	// reported can't be missing, so a few of them are enough to find a wrong list.
-	maxLeft     = wire.MaxProbedAddresses
-	maxReported = 100
+	// maxSighted bounds the addresses of each kind that wait to be checked, at about 5 MB.
+	maxSighted = wire.MaxProbedAddresses
 )
 
 // An audit checks a reporter's decisions against what the other probes have told the
@@ -69,7 +67,7 @@ type audit struct {
 	// every is the time between queries, and doubtful says that the next should come sooner.
 	every    time.Duration
 	doubtful bool
-	// unchecked has the calls for which left had no room, and missed those that the cluster
+	// unchecked has the calls for which unasked had no room, and missed those that the cluster
 	// has yet to hear were missed or counted twice. misdrawn joins missed at the next query.
 	unchecked, missed, misdrawn period
 	verdict                     verdict
@@ -95,13 +93,16 @@ func newAudit(cfg Config, since time.Time) *audit {
 func (a *audit) leave(address netip.Addr, nanos int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.leaveLocked(keyOf(address), period{nanos, nanos}); len(a.unasked.left) == maxLeft/2 {
+	if a.leaveLocked(keyOf(address), period{nanos, nanos}); len(a.unasked.left) == maxSighted/2 {
 		a.signalChange()
 	}
 }
 
-func (a *audit) leaveLocked(address key, p period) {
-	if !a.unasked.add(a.unasked.left, maxLeft, address, p) {
+func (a *audit) leaveLocked(address key, p period) { a.sight(a.unasked.left, address, p) }
+
+// sight adds to one of unasked's maps.
+func (a *audit) sight(to map[key]period, address key, p period) {
+	if !a.unasked.add(to, address, p) {
 		a.unchecked, a.unasked.earliest = a.unchecked.with(p), min(a.unasked.earliest, p.first)
 	}
 }
@@ -110,7 +111,9 @@ func (a *audit) leaveLocked(address key, p period) {
 func (a *audit) report(opener netip.Addr, nanos int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.unasked.add(a.unasked.reported, maxReported, keyOf(opener), period{nanos, nanos})
+	if a.sight(a.unasked.reported, keyOf(opener), period{nanos, nanos}); len(a.unasked.reported) >= maxSighted/2 {
+		a.signalChange()
+	}
 }
 
 func (a *audit) setOwn(own []netip.Prefix) {
@@ -273,7 +276,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 			a.leaveLocked(address, p)
 		}
 		for address, p := range a.asked.reported {
-			a.unasked.add(a.unasked.reported, maxReported, address, p)
+			a.sight(a.unasked.reported, address, p)
 		}
 		if a.failed || now.Sub(a.answeredSince) < returnWithin {
 			a.answeredSince = time.Time{}
@@ -295,7 +298,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		due = a.since.Add(-1)
 	}
 	// What was wrong stands for a round, since a query that comes early has few addresses.
-	if wrong := cmp.Or(a.judgeLeft(answer.Left, known.UnixNano(), due.UnixNano()), a.judgeReported(answer.Reported)); wrong != "" {
+	if wrong := cmp.Or(a.judgeLeft(answer.Left, known.UnixNano(), due.UnixNano()), a.judgeReported(answer.Reported, due.UnixNano())); wrong != "" {
 		a.verdict.wrong, a.foundAt = wrong, now
 	} else if now.Sub(a.foundAt) >= a.every {
 		a.verdict.wrong = ""
@@ -383,13 +386,12 @@ func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64) (wro
 	if a.unchecked != (period{}) {
 		a.miss(a.unchecked)
 		a.unchecked = period{}
-		wrong = cmp.Or(wrong, "it left the calls of more addresses to other probes than it could check")
+		wrong = cmp.Or(wrong, "it saw the calls of more addresses than it could check")
 	}
-	// A full list says nothing of the addresses after it. Where there is a notice, it takes them in.
-	full := len(exceptions) >= api.MaxProbedExceptions
+	// Where there is a notice, it takes in the addresses that the answer had no room for.
 	a.resume = netip.Addr{}
 	for address, p := range a.asked.left {
-		if unjudged := full && address.addr().Compare(exceptions[len(exceptions)-1].Address) > 0; unjudged && wrong != "" {
+		if unjudged := isPast(exceptions, address); unjudged && wrong != "" {
 			a.missed = a.missed.with(p)
 		} else if unjudged {
 			a.leaveLocked(address, p)
@@ -402,6 +404,11 @@ func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64) (wro
 	return wrong
 }
 
+// isPast reports whether a list was full before it came to an address, and so says nothing of it.
+func isPast(exceptions []api.ProbedAddress, address key) bool {
+	return len(exceptions) >= api.MaxProbedExceptions && address.addr().Compare(exceptions[len(exceptions)-1].Address) > 0
+}
+
 func (a *audit) miss(p period) {
 	a.verdict.missed++
 	a.missed = a.missed.with(p)
@@ -409,13 +416,24 @@ func (a *audit) miss(p period) {
 }
 
 // judgeReported finds the calls that counted twice. Their windows need a notice as well, and in
-// a large fleet progress has passed them.
-func (a *audit) judgeReported(exceptions []api.ProbedAddress) (wrong string) {
+// a large fleet progress has passed them. It keeps the calls after due for the next query, since
+// their openers' probes may have yet to state them.
+func (a *audit) judgeReported(exceptions []api.ProbedAddress, due int64) (wrong string) {
 	for _, e := range exceptions {
 		if p := a.asked.reported[keyOf(e.Address)]; p.last >= e.Since.UnixNano() && (e.Until.IsZero() || p.first < e.Until.UnixNano()) {
 			a.missed = a.missed.with(p)
 			a.signalChange()
 			wrong = cmp.Or(wrong, fmt.Sprintf("the calls of %s count twice, since it has a probe and is not in --probed", e.Address))
+			delete(a.asked.reported, keyOf(e.Address))
+		}
+	}
+	for address, p := range a.asked.reported {
+		if unjudged := isPast(exceptions, address); unjudged && wrong != "" {
+			a.missed = a.missed.with(p)
+		} else if unjudged {
+			a.sight(a.unasked.reported, address, p)
+		} else if p.last > due {
+			a.sight(a.unasked.reported, address, period{max(p.first, due), p.last})
 		}
 	}
 	return wrong

@@ -43,9 +43,9 @@ func newSightings(expected int) sightings {
 }
 
 // add adds to one of s's maps, unless that is full.
-func (s *sightings) add(to map[key]period, limit int, k key, p period) bool {
+func (s *sightings) add(to map[key]period, k key, p period) bool {
 	old, found := to[k]
-	if !found && len(to) >= limit {
+	if !found && len(to) >= maxSighted {
 		return false
 	}
 	to[k], s.earliest = old.with(p), min(p.first, cmp.Or(s.earliest, p.first))
@@ -59,11 +59,11 @@ func (s *sightings) takeThrough(last netip.Addr) map[key]period {
 		if k.addr().Compare(last) <= 0 {
 			taken[k] = p
 		} else {
-			rest.add(rest.left, maxLeft, k, p)
+			rest.add(rest.left, k, p)
 		}
 	}
 	for k, p := range s.reported {
-		rest.add(rest.reported, maxReported, k, p)
+		rest.add(rest.reported, k, p)
 	}
 	*s = rest
 	return taken
