@@ -30,6 +30,8 @@ type Peer struct {
 	*health.Peer
 	Store roster.StoreID
 	Addr  string
+	// listed is its address in the view.
+	listed string
 
 	// opening is from its newest frame, and is saved. An opening of the store that found
 	// less than that mark on its disk has forgotten something.
@@ -48,7 +50,7 @@ type Node interface {
 	Leader(roster.GroupID) roster.NodeID
 	// Greet sends a greeting, whose answer shows that the peer is alive.
 	Greet(*Peer)
-	// Claimed follows each frame from a cluster's member to a node that has met no cluster.
+	// Claimed follows each frame from a cluster's member to a store that is not yet one.
 	Claimed(by *Peer)
 	// Knows reports whether a peer of the given cluster is no stranger.
 	Knows(cluster uint64, p *Peer) bool
@@ -144,7 +146,7 @@ func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 			for _, it := range items {
 				ps.handle(p, head.cluster, it)
 			}
-			if ps.View == nil && head.cluster != 0 && ps.Stage == loop.Joining {
+			if head.cluster != 0 && ps.Stage == loop.Joining {
 				ps.node.Claimed(p)
 			}
 		}

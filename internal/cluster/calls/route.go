@@ -46,10 +46,12 @@ func NewRouter(peers *Peers, local Local) *Router {
 // NoteView follows a change of the loop's view.
 func (rt *Router) NoteView() {
 	for _, m := range rt.View.Members {
-		// A peer's own frames say where it is sooner than the roster does.
-		if p := rt.Get(m.Store); m.State != roster.Removed && p.HeardAt == 0 {
+		// A peer's own frames say where it is sooner than the roster does, but it may never write here.
+		p := rt.Get(m.Store)
+		if moved := p.listed != "" && p.listed != m.PeerAddr; m.State != roster.Removed && (p.HeardAt == 0 || moved) {
 			p.Addr = m.PeerAddr
 		}
+		p.listed = m.PeerAddr
 	}
 	clear(rt.hints)
 }

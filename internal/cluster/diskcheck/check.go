@@ -47,6 +47,8 @@ type Check struct {
 	askedAt map[sent]loop.Tick
 	epoch   int            // Answers count only in the one that they were asked for in.
 	logged  roster.StoreID // The peer that the log last called out.
+	// claims has the fences that peers last named in their questions.
+	claims map[roster.StoreID]Claim
 }
 
 type sent struct {
@@ -62,7 +64,7 @@ func New(l *loop.Loop, node Node, fresh bool, saved []byte) (*Check, error) {
 			return nil, fmt.Errorf("read this node's fence: %w", err)
 		}
 	}
-	c := &Check{Loop: l, node: node, fresh: fresh, askedAt: map[sent]loop.Tick{}}
+	c := &Check{Loop: l, node: node, fresh: fresh, askedAt: map[sent]loop.Tick{}, claims: map[roster.StoreID]Claim{}}
 	c.rules = newProtocol(c, found)
 	return c, nil
 }
@@ -74,6 +76,7 @@ func (c *Check) Tick() {
 		return
 	}
 	c.rules.step()
+	c.askClaimants()
 	if out := c.Out(); out != c.logged {
 		if c.logged != 0 {
 			c.Log.Info("counting a peer again", "peer", c.name(c.logged))
@@ -85,7 +88,27 @@ func (c *Check) Tick() {
 }
 
 // Answer is this node's part as a witness and as a keeper of fences.
-func (c *Check) Answer(from roster.StoreID, q Question) Answer { return c.rules.answer(from, q) }
+func (c *Check) Answer(from roster.StoreID, q Question) Answer {
+	if c.claims[from] = q.Fence; q.Fence.Out == 0 {
+		delete(c.claims, from)
+	}
+	return c.rules.answer(from, q)
+}
+
+// askClaimants asks for the fences of those whose keeper this node is, though they are not its own:
+// a node that still has a copy which its group has left out. The protocol asks only its own keepers.
+func (c *Check) askClaimants() {
+	own := c.rules.claim()
+	if own.Out == 0 || len(c.claims) == 0 {
+		return
+	}
+	keepers, _ := c.keepers(own.Out)
+	for _, peer := range c.peersAmong(slices.Collect(maps.Keys(c.claims))) {
+		if theirs := c.claims[peer]; theirs.Out == own.Out && c.rules.record.Vouched[peer] != theirs.ID && !slices.Contains(keepers, peer) {
+			c.ask(peer, Question{Fence: own})
+		}
+	}
+}
 
 // Out returns the peer that counts in no quorum of this node's, or 0. Its messages must be dropped.
 func (c *Check) Out() roster.StoreID { return c.rules.out }

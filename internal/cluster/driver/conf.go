@@ -132,8 +132,13 @@ func (r *replica) keepingUp(stores []roster.StoreID) int {
 
 func (r *replica) hasQuorum(voters []roster.StoreID) bool { return r.keepingUp(voters) > len(voters)/2 }
 
+// without takes linear time, since a snapshot may list a hundred thousand files.
 func without[T comparable](list []T, unwanted ...T) []T {
-	return slices.DeleteFunc(slices.Clone(list), func(v T) bool { return slices.Contains(unwanted, v) })
+	set := make(map[T]bool, len(unwanted))
+	for _, v := range unwanted {
+		set[v] = true
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(v T) bool { return set[v] })
 }
 
 func (r *replica) applyConfChange(e *pb.Entry) {

@@ -55,6 +55,7 @@ type Driver struct {
 	closing      map[roster.GroupID]bool
 	disk         diskState
 	throttle     throttle
+	pieces       pieceQueue
 	scrubber     scrubber
 }
 

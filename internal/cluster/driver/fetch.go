@@ -17,8 +17,11 @@ import (
 
 const (
 	// pieceBytes is how much of a file one request fetches. A shorter piece is the last.
-	pieceBytes    = 2 << 20
-	pieceTimeout  = 3 * time.Second
+	pieceBytes = 2 << 20
+	// piecesAtOnce bounds what a node has asked for, so that all of it fits a peer's queue, and
+	// crosses a link of 3 Mbit/s within pieceTimeout. A lost frame or a dead peer is noticed sooner.
+	piecesAtOnce  = 4
+	pieceTimeout  = 30 * time.Second
 	pieceAttempts = 3
 )
 
@@ -119,8 +122,26 @@ func (r *replica) fetch(req fetchRequest, sources []roster.StoreID, done func(er
 	(&download{replica: r, req: req, name: name, temp: temp, sources: sources, done: done}).askForPiece()
 }
 
+// A pieceQueue has the downloads that wait for their turn to ask.
+type pieceQueue struct {
+	asked   int
+	waiting []*download
+}
+
+func (q *pieceQueue) release() {
+	for len(q.waiting) > 0 && q.asked < piecesAtOnce {
+		next := q.waiting[0]
+		q.waiting = q.waiting[1:]
+		if next.closed {
+			next.driver.RemoveFile(next.temp)
+			continue
+		}
+		q.asked++
+		next.ask()
+	}
+}
+
 func (dl *download) askForPiece() {
-	d := dl.driver
 	if len(dl.sources) == 0 {
 		if dl.err == nil {
 			dl.err = ErrNobodyHasIt
@@ -128,9 +149,18 @@ func (dl *download) askForPiece() {
 		dl.fail(dl.err)
 		return
 	}
+	q := &dl.driver.pieces
+	q.waiting = append(q.waiting, dl)
+	q.release()
+}
+
+func (dl *download) ask() {
+	d := dl.driver
 	from := d.peers.Get(dl.sources[0])
 	req := calls.Request{Service: calls.Fetch, Group: dl.ID, Body: codec.Append(nil, dl.req)}
 	d.peers.Ask(from, from.Addr, req, pieceTimeout, func(piece []byte, err error) {
+		d.pieces.asked--
+		d.pieces.release()
 		switch dl.attempts++; {
 		case dl.closed:
 			d.RemoveFile(dl.temp)

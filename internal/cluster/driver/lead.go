@@ -19,6 +19,7 @@ const steadyFor = 2 * loop.Second
 // leadership is what a replica keeps for one term as leader.
 type leadership struct {
 	term      uint64
+	since     loop.Tick
 	settled   bool // It has applied an entry of its own term.
 	followers map[roster.StoreID]*follower
 	// pace is the commit index of half a second to a second ago, which a follower
@@ -63,6 +64,9 @@ func (f *follower) hear(now loop.Tick, m *pb.Message, note []byte) {
 	if m.GetType() == pb.MsgHeartbeatResp {
 		n := decodeHeartbeatNote(note)
 		f.applied, f.unfit, f.squeezed = n.index, n.unfit, n.squeezed
+		if n.fetching && f.sending != nil {
+			f.sending.fetchedAt = now
+		}
 	}
 }
 
@@ -89,7 +93,9 @@ func (r *replica) noteRole() {
 		r.driver.Log.Info("leading", "group", r.driver.View.Name(r.ID), "term", s.GetTerm())
 		r.abandonPending()
 		r.ledTerm = s.GetTerm()
-		r.lead = &leadership{term: s.GetTerm(), followers: map[roster.StoreID]*follower{}, pace: r.Hard.Commit, nextPace: r.Hard.Commit}
+		r.lead = &leadership{
+			term: s.GetTerm(), since: r.driver.Now, followers: map[roster.StoreID]*follower{}, pace: r.Hard.Commit, nextPace: r.Hard.Commit,
+		}
 	}
 	r.state, r.leader = s.RaftState, roster.StoreID(s.Lead)
 	r.driver.node.Publish()
@@ -173,7 +179,18 @@ func (r *replica) squeezed() bool {
 // unfit reports whether this replica had better not lead.
 func (r *replica) unfit() bool {
 	d := r.driver
-	return d.Stopping || !r.current || d.disk.exhausted || r.hindered()
+	return d.Stopping || !r.current || d.disk.exhausted || r.hindered() || r.uninformed()
+}
+
+// uninformed reports whether this node is still catching up with a group that is everywhere, which
+// the other groups' leaders can't work without. A new leader is given time, since all groups
+// start together, and a crowd's learner has a heartbeat only each second.
+func (r *replica) uninformed() bool {
+	d := r.driver
+	if r.everywhere || (r.lead != nil && d.Now-r.lead.since < steadyFor) {
+		return false
+	}
+	return slices.ContainsFunc(d.replicas, func(other *replica) bool { return other.everywhere && !other.current })
 }
 
 // passLead gives the lead to the member that should have it, once that one is

@@ -21,15 +21,17 @@ type heartbeatNote struct {
 	index uint64
 	// unfit says that the follower would rather not lead, and squeezed that its disk is under pressure.
 	unfit, squeezed bool
+	// fetching says that it is at work on a snapshot, however slow its link.
+	fetching bool
 }
 
 func (n heartbeatNote) encode() []byte {
-	return packed.Append(nil, n.index, packed.Bit(n.unfit), packed.Bit(n.squeezed))
+	return packed.Append(nil, n.index, packed.Bit(n.unfit), packed.Bit(n.squeezed), packed.Bit(n.fetching))
 }
 
 func decodeHeartbeatNote(data []byte) heartbeatNote {
 	r := packed.Reader{Rest: data}
-	return heartbeatNote{r.Uint(), r.Uint() != 0, r.Uint() != 0}
+	return heartbeatNote{r.Uint(), r.Uint() != 0, r.Uint() != 0, r.Uint() != 0}
 }
 
 // crowded reports whether the group is spared needless messages: proposals go out
@@ -123,7 +125,7 @@ func (r *replica) send(m *pb.Message) {
 		if r.unsavedConfs == 0 {
 			r.announced = r.applied
 		}
-		note = heartbeatNote{r.announced, r.unfit(), r.wal.Pressure() != nil}.encode()
+		note = heartbeatNote{r.announced, r.unfit(), r.wal.Pressure() != nil, r.snapshots.receiving != nil}.encode()
 	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
 		if r.lead != nil && m.GetTerm() == r.lead.term {
 			r.sendAsLeader(r.follower(roster.StoreID(m.GetTo())), m)

@@ -28,9 +28,27 @@ func (d *Driver) Place() {
 			d.openReplica(p)
 		case r != nil && !wanted && d.View.Settled(p) && r.conf.Index <= p.ConfIndex:
 			d.dropReplica(r)
+		case r != nil:
+			r.setLeftOut(!wanted)
 		}
 	}
 }
+
+func (r *replica) setLeftOut(out bool) {
+	if out == r.leftOut {
+		return
+	}
+	// A copy that is wanted again must first catch up.
+	r.leftOut, r.current, r.goal = out, false, 0
+	if r.lead != nil && r.lead.settled {
+		r.goal = r.applied
+		r.noteCurrent()
+	}
+	r.driver.node.Publish()
+}
+
+// serving reports whether a copy counts as this node's, in its status and for its requests.
+func (r *replica) serving() bool { return !r.leftOut || r.lead != nil }
 
 func (d *Driver) openReplica(p roster.Placement) {
 	i := slices.IndexFunc(d.kinds, func(k Kind) bool { return k.Kind == p.ID.Kind })

@@ -47,6 +47,8 @@ type replica struct {
 	openedAt   loop.Tick
 	closed     bool
 	dirty      bool // Raft may have something ready.
+	// leftOut is set while the copy is kept only for its vote. It gets no entries, so it is not read.
+	leftOut bool
 
 	conf     store.Conf
 	state    raft.StateType
@@ -245,7 +247,7 @@ func (r *replica) trimCache() {
 }
 
 func (r *replica) noteCurrent() {
-	if !r.current && !r.damage.broken && r.goal != 0 && r.applied >= max(r.goal, r.Snapshot.Index) && r.snapshots.restoring == 0 {
+	if !r.current && !r.leftOut && !r.damage.broken && r.goal != 0 && r.applied >= max(r.goal, r.Snapshot.Index) && r.snapshots.restoring == 0 {
 		r.current = true
 		r.driver.node.Publish()
 	}

@@ -28,11 +28,13 @@ type GroupStatus struct {
 	Voters, Copies int
 }
 
-// Status describes the replicas, in order.
+// Status describes the replicas, in order, but for those that their groups have left out.
 func (d *Driver) Status() []GroupStatus {
 	var all []GroupStatus
 	for _, r := range d.replicas {
-		all = append(all, r.status())
+		if r.serving() {
+			all = append(all, r.status())
+		}
 	}
 	return all
 }
@@ -58,7 +60,7 @@ func (r *replica) status() GroupStatus {
 
 // LeaderOf returns whom the replica of a group follows, or false if there is none here.
 func (d *Driver) LeaderOf(g roster.GroupID) (roster.StoreID, bool) {
-	if r := d.replica(g); r != nil {
+	if r := d.replica(g); r != nil && r.serving() {
 		return r.leader, true
 	}
 	return 0, false

@@ -29,8 +29,8 @@ type claim struct {
 	at   loop.Tick
 }
 
-// NoteClaim follows a frame from a cluster's member, while this node has no view. It reports
-// whether the node should greet that member, and so learn whether it belongs there.
+// NoteClaim follows a frame from a cluster's member, while this node is joining. It reports whether the
+// node should greet that member, and so learn whether it belongs there, and who the members now are.
 func (mb *Member) NoteClaim(addr string) bool {
 	mb.claim = claim{addr, mb.Now}
 	return mb.cfg.Create || mb.Now > strandedAfter
@@ -42,7 +42,8 @@ func (mb *Member) mayBeClaimed() bool {
 
 // CallAbsentees greets the members that nothing else may be writing to: the silent ones or,
 // while no leader says who is silent, all. If they have lost their disks, that is how they
-// learn that the cluster lives.
+// learn that the cluster lives. Without a leader no new address reaches the roster, so it
+// then greets Config.Peers too, whose answers show who is where.
 func (mb *Member) CallAbsentees(led bool) {
 	if led || mb.View == nil {
 		mb.ledAt = mb.Now
@@ -50,10 +51,20 @@ func (mb *Member) CallAbsentees(led bool) {
 	if mb.View == nil || !mb.Every(loop.Second) {
 		return
 	}
+	var addrs []string
+	leaderless := mb.Now-mb.ledAt >= leaderlessAfter
 	for _, m := range mb.View.Members {
-		if m.State != roster.Removed && m.Name != mb.Name && (m.Silent || mb.Now-mb.ledAt >= leaderlessAfter) {
-			mb.node.Contact(m.PeerAddr, nil, func(roster.Member, Origin) {})
+		if m.State != roster.Removed && m.Name != mb.Name && (m.Silent || leaderless) {
+			addrs = append(addrs, m.PeerAddr)
 		}
+	}
+	for _, addr := range mb.cfg.Peers {
+		if leaderless && addr != mb.cfg.Me.PeerAddr && !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	for _, addr := range addrs {
+		mb.node.Contact(addr, nil, func(roster.Member, Origin) {})
 	}
 }
 

@@ -9,15 +9,25 @@ import (
 )
 
 // NoteSilences runs on the roster's leader, and records who has gone or come back. Silence
-// says for how long a store has not answered that leader, and whether it ever has.
-func (mb *Member) NoteSilences(silence func(roster.StoreID) (quiet loop.Tick, heard bool), rebuildAfter time.Duration) {
+// says for how long a store has not answered that leader, and whether it ever has. Now is the
+// cluster's clock, or zero. With it, a silence is timed across changes of leader.
+func (mb *Member) NoteSilences(silence func(roster.StoreID) (quiet loop.Tick, heard bool), now time.Time, rebuildAfter time.Duration) {
 	for _, m := range mb.View.Members {
 		if m.State == roster.Removed {
 			continue
 		}
 		quiet, heard := silence(m.Store)
 		p := roster.Presence{Store: m.Store, Silent: quiet >= health.GoneAfter || (m.Silent && !heard)}
-		p.Down = p.Silent && time.Duration(quiet)*loop.TickEvery >= rebuildAfter
+		away := time.Duration(quiet) * loop.TickEvery
+		switch {
+		case !p.Silent || now.IsZero():
+		case m.SilentSince == 0:
+			p.Since = now.Add(-away).UnixMilli()
+		case quiet >= health.GoneAfter:
+			p.Since = m.SilentSince
+			away = max(away, now.Sub(time.UnixMilli(p.Since)))
+		}
+		p.Down = p.Silent && away >= rebuildAfter
 		if (p.Silent != m.Silent || (p.Down && m.State == roster.Active)) && !mb.reporting[m.Store] {
 			mb.reporting[m.Store] = true
 			mb.node.Command(roster.Command{Presence: &p}, func(error) { delete(mb.reporting, p.Store) })

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"flag"
@@ -13,6 +14,7 @@ import (
 	"testing/cryptotest"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
@@ -34,6 +36,8 @@ type cluster struct {
 type node struct {
 	*sim.Node
 	zone    string
+	name    string                                        // Unless it is that of its address.
+	wrap    func(platform.Env, mesh.Network) mesh.Network // Or nil.
 	host    *Host
 	ledgers map[GroupID]*ledger
 	gone    bool // Removed from the cluster.
@@ -71,6 +75,9 @@ func (c *cluster) newNode() *node {
 func (c *cluster) start(n *node) {
 	c.t.Helper()
 	env, net := n.Boot()
+	if n.wrap != nil {
+		net = n.wrap(env, net)
+	}
 	ledgers := map[GroupID]*ledger{}
 	newLedger := func(g *Group) Machine {
 		if old := ledgers[g.ID()]; old != nil && !old.closed {
@@ -80,7 +87,7 @@ func (c *cluster) start(n *node) {
 		return ledgers[g.ID()]
 	}
 	cfg := c.config
-	cfg.Name, cfg.Zone, cfg.Create = n.Addr, n.zone, slices.Contains(cfg.Peers, n.Addr)
+	cfg.Name, cfg.Zone, cfg.Create = cmp.Or(n.name, n.Addr), n.zone, slices.Contains(cfg.Peers, n.Addr)
 	host, err := Start(env, net, cfg, []KindSpec{
 		{Kind: kindEverywhere, Name: "everywhere", Everywhere: true, Count: 1, New: newLedger},
 		{Kind: kindKeeper, Name: "keeper", PerNode: true, New: newLedger, Forgets: func([]byte) bool { return true }},

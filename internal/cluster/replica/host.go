@@ -145,7 +145,11 @@ func (h *Host) tendRoster() {
 	if silences == nil {
 		return
 	}
-	h.member.NoteSilences(silences, h.cfg.RebuildAfter)
+	now, known := h.Clock()
+	if !known {
+		now = time.Time{}
+	}
+	h.member.NoteSilences(silences, now, h.cfg.RebuildAfter)
 	for _, spec := range h.kinds {
 		if spec.CountFor != nil && h.loop.Every(loop.Second) {
 			h.member.AddGroups(spec.Kind, spec.CountFor)

@@ -19,8 +19,11 @@ type Rules uint8
 const (
 	// mindLeaders keeps the lead where an election put it, and gives new copies to members that lead little.
 	mindLeaders Rules = 1
+	// mindMajorities gives no zone of three most of the votes, and leaves a group where it is
+	// while most of its voters are silent.
+	mindMajorities Rules = 2
 	// CurrentRules is for new commands.
-	CurrentRules = mindLeaders
+	CurrentRules = mindMajorities
 )
 
 // A Command changes the roster. Beside Rules and Ticket, exactly one of its fields is set.
@@ -50,6 +53,8 @@ type Join struct {
 type Presence struct {
 	Store        StoreID
 	Silent, Down bool
+	// Since is when a silence began, in Unix milliseconds by the cluster's clock, or 0 if that is unknown.
+	Since int64 `cbor:",omitempty"`
 }
 
 // A TroubleReport is a store's Trouble.
@@ -197,7 +202,7 @@ func (v *View) notice(p Presence) error {
 		return fmt.Errorf("store %x is not a member's", p.Store)
 	}
 	m := &v.Members[holder.ID-1]
-	m.Silent = p.Silent
+	m.Silent, m.SilentSince = p.Silent, p.Since
 	switch {
 	case m.State == Active && p.Down:
 		m.State = Down

@@ -163,7 +163,7 @@ func (pl *planner) crowding(id NodeID, others []NodeID) int {
 // them, so that one frame carries the heartbeats of all.
 func (pl *planner) wideReplicas() []NodeID {
 	n := Copies
-	if pl.active >= wideCopies {
+	if pl.active >= wideCopies && (pl.rules < mindMajorities || !pl.lopsided()) {
 		n = wideCopies
 	}
 	current, _ := pl.Group(Group)
@@ -183,6 +183,25 @@ func (pl *planner) wideReplicas() []NodeID {
 		return append(rest, to)
 	}
 	return kept
+}
+
+// lopsided reports whether one zone would have most of wideCopies votes, though none need have most of Copies.
+func (pl *planner) lopsided() bool {
+	in := map[string]int{}
+	zones, seats := 0, 0
+	for _, m := range pl.Members {
+		if m.State != Active {
+			continue
+		}
+		if m.Zone == "" || in[m.Zone] == 0 {
+			zones++
+		}
+		if m.Zone == "" || in[m.Zone] < wideCopies/2 {
+			seats++
+		}
+		in[m.Zone]++
+	}
+	return zones >= Copies && seats < wideCopies
 }
 
 // mostCrowded returns the last of the replicas that share their zone with most others.
@@ -207,6 +226,10 @@ func (pl *planner) placeWide() {
 
 // repair moves a group's copies off members that are down, draining or removed.
 func (pl *planner) repair(p *Placement) {
+	// No move could begin, and it would void the fence that lets a stopped voter return without a dead one.
+	if pl.rules >= mindMajorities && pl.liveVoters(*p) <= len(p.Voters)/2 {
+		return
+	}
 	for _, from := range p.Replicas {
 		if pl.Members[from-1].State != Active {
 			pl.move(p, from, pl.best(p.ID.Kind, without(p.Replicas, from)))

@@ -198,7 +198,7 @@ func TestAnyHistoryEndsWithWholeGroupsOnActiveMembers(t *testing.T) {
 			m, logsBefore := c.Members[random.IntN(len(c.Members))], c.Count(logs)
 			_ = c.try([]Command{
 				{Join: &Join{Member: c.member(len(c.Members))}}, {Drain: m.Name}, {Resume: m.Name}, {Remove: m.Name},
-				{Presence: &Presence{m.Store, true, true}}, {Presence: &Presence{Store: m.Store}},
+				{Presence: &Presence{Store: m.Store, Silent: true, Down: true}}, {Presence: &Presence{Store: m.Store}},
 			}[random.IntN(6)])
 			if random.IntN(2) == 0 {
 				c.settle()
@@ -239,7 +239,7 @@ func TestRepairKeepsTheElectedLeader(t *testing.T) {
 		c.rules = rules
 		before, _ := c.Group(GroupID{Kind: logs, N: 4})
 		c.elect(before.ID, before.Replicas[2])
-		c.do(Command{Presence: &Presence{c.Members[before.Replicas[0]-1].Store, true, true}})
+		c.do(Command{Presence: &Presence{Store: c.Members[before.Replicas[0]-1].Store, Silent: true, Down: true}})
 		c.settle()
 		if after, _ := c.Group(before.ID); after.Replicas[0] != before.Replicas[want] {
 			t.Errorf("by rules %d, the replicas went from %v to %v", rules, before.Replicas, after.Replicas)

@@ -54,7 +54,9 @@ type Member struct {
 	State      State
 	// Silent is set while the roster's leader has not heard from it for a few seconds.
 	Silent bool
-	Store  StoreID
+	// SilentSince is the Since of its last Presence.
+	SilentSince int64 `cbor:",omitempty"`
+	Store       StoreID
 	// Former are the stores that it has given up. None of them may come back.
 	Former []StoreID
 	// Trouble is what it last said of itself.

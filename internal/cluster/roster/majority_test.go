@@ -1,0 +1,42 @@
+package roster
+
+import "testing"
+
+func TestUnevenZonesHoldNoMajority(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	want := func(voters int) {
+		t.Helper()
+		c.settle()
+		p, _ := c.Group(GroupID{Kind: control})
+		in := map[string]int{}
+		for _, id := range p.Replicas {
+			if in[c.Members[id-1].Zone]++; in[c.Members[id-1].Zone] > voters/2 || len(p.Replicas) != voters {
+				t.Fatalf("with %d members, control is on %v", len(c.Members), p.Replicas)
+			}
+		}
+	}
+	join := func(zone string) {
+		m := c.member(len(c.Members))
+		m.Zone = zone
+		c.do(Command{Join: &Join{Member: m}})
+	}
+	for range 3 {
+		join("zone-0")
+		want(3)
+	}
+	join("zone-1")
+	want(5)
+	c.do(Command{Drain: "node-1"})
+	want(3)
+
+	// Commands of 0.4.0 are replayed as they were obeyed, and the next one mends that.
+	c.rules = mindLeaders
+	c.do(Command{Drain: "node-1"})
+	c.settle()
+	if p, _ := c.Group(Group); len(p.Replicas) != 5 {
+		t.Fatalf("by the earlier rules the roster is on %v", p.Replicas)
+	}
+	c.rules = CurrentRules
+	c.do(Command{Drain: "node-1"})
+	want(3)
+}
