@@ -50,7 +50,8 @@ again under its old name, and it catches up.`,
 // An operation changes the cluster's members, and says how it goes.
 type operation struct {
 	*client.Client
-	cmd *cobra.Command
+	cmd   *cobra.Command
+	flags *clusterFlags
 }
 
 func nodeCommand(names int, run func(operation, []string) error, cmd *cobra.Command) *cobra.Command {
@@ -59,7 +60,7 @@ func nodeCommand(names int, run func(operation, []string) error, cmd *cobra.Comm
 	cmd.Args = cobra.ExactArgs(names)
 	cmd.ValidArgsFunction = completeFrom(&f, listNodes, names)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return withCluster(&f, func(c *client.Client) error { return run(operation{c, cmd}, args) })
+		return withCluster(&f, func(c *client.Client) error { return run(operation{c, cmd, &f}, args) })
 	}
 	return cmd
 }
@@ -146,7 +147,7 @@ func (op operation) await(pending func(*api.Status) string) error {
 	const interval = 500 * time.Millisecond
 	ctx := op.cmd.Context()
 	for said := ""; ; {
-		status, err := op.Status(ctx)
+		status, err := op.currentStatus(ctx)
 		if isFirmRefusal(err) {
 			return err
 		}
@@ -165,6 +166,39 @@ func (op operation) await(pending func(*api.Status) string) error {
 			return errors.New(`stopped waiting; "leasemap nodes" shows how things stand`)
 		}
 	}
+}
+
+// currentStatus returns the status of a node that hears the roster's leader. One that is removed, cut
+// off or waiting after a restart lists the members as they once were.
+func (op operation) currentStatus(ctx context.Context) (api.Status, error) {
+	status, err := op.Status(ctx)
+	if err != nil || hearsRoster(&status) {
+		return status, err
+	}
+	for _, addr := range op.flags.to {
+		if status, err := op.statusOf(ctx, addr); err == nil && hearsRoster(&status) {
+			return status, nil
+		}
+	}
+	return api.Status{}, api.Errorf(api.CodeUnavailable, "no node hears the roster's leader")
+}
+
+func (op operation) statusOf(ctx context.Context, addr string) (api.Status, error) {
+	const patience = 3 * time.Second
+	one := *op.flags
+	one.to = []string{addr}
+	c, err := one.connect()
+	if err != nil {
+		return api.Status{}, err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return c.Status(ctx)
+}
+
+func hearsRoster(s *api.Status) bool {
+	return !slices.ContainsFunc(s.Groups, func(g api.GroupStatus) bool { return g.Name == "roster" && g.Leader == "" })
 }
 
 func (op operation) say(text string) { fmt.Fprintln(op.cmd.OutOrStdout(), report.Safe(text)) }

@@ -103,6 +103,10 @@ func (o *restoreOptions) restoreLocal() error {
 	if cluster.Exists() {
 		return fmt.Errorf("%s already holds a cluster; choose a new directory", o.local.Dir)
 	}
+	// The ports go into what is restored, so it would be too late to choose others afterwards.
+	if err := cluster.CheckPorts(); err != nil {
+		return err
+	}
 	founders := cluster.Members()
 	for i, m := range founders {
 		if err := o.fill(cluster.DataDir(i), m.Name, founders); err != nil {

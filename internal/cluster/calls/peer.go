@@ -52,6 +52,8 @@ type Node interface {
 	Greet(*Peer)
 	// Claimed follows each frame from a cluster's member to a store that is not yet one.
 	Claimed(by *Peer)
+	// Met comes before each frame is taken, which is dropped on an error.
+	Met() error
 	// Knows reports whether a peer of the given cluster is no stranger.
 	Knows(cluster uint64, p *Peer) bool
 	// Retire gives up this node's store.
@@ -160,7 +162,7 @@ func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 // less than the mark is thus either delayed from an earlier one, which this fences
 // off, or comes from an old disk. Only the second is still there to be told.
 func (ps *Peers) admit(addr string, head header) *Peer {
-	if ps.Stage == loop.Retiring {
+	if ps.Stage == loop.Retiring || ps.node.Met() != nil {
 		return nil
 	}
 	p := ps.Get(head.store)

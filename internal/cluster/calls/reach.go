@@ -5,3 +5,11 @@ func (ps *Peers) Unreachable(addr string) bool {
 	net, tells := ps.net.Network.(interface{ Unreachable(peer string) bool })
 	return tells && net.Unreachable(addr)
 }
+
+// OtherReleases is mesh.TCP's, and nil on a network that can't tell.
+func (ps *Peers) OtherReleases() []string {
+	if net, tells := ps.net.Network.(interface{ OtherReleases() []string }); tells {
+		return net.OtherReleases()
+	}
+	return nil
+}

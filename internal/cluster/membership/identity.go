@@ -19,7 +19,21 @@ func (mb *Member) saveIdentity(id roster.StoreID, view *roster.View) error {
 	if err := identity.Save(mb.Env.FS()); err != nil {
 		return err
 	}
-	mb.identity = identity
+	mb.identity, mb.earlier = identity, false
+	return nil
+}
+
+// Upgrade marks a directory as this release's, which must come before anything is added to its store.
+// It is put off until then, so that a node which meets only the earlier release can go back to that.
+func (mb *Member) Upgrade() error {
+	if !mb.earlier {
+		return nil
+	}
+	if err := mb.identity.Save(mb.Env.FS()); err != nil {
+		mb.NoteDiskError("upgrade the store's identity", err)
+		return err
+	}
+	mb.earlier = false
 	return nil
 }
 
@@ -38,12 +52,8 @@ func (mb *Member) Open() error {
 	if identity.Name != mb.Name {
 		return fmt.Errorf("the data directory belongs to node %q, not %q", identity.Name, mb.Name)
 	}
-	mb.identity = identity
-	if earlier {
-		if err := mb.saveIdentity(identity.Store, identity.View); err != nil {
-			return fmt.Errorf("upgrade the store's identity: %w", err)
-		}
-	}
+	mb.identity, mb.earlier = identity, earlier
+	mb.identity.FindMember()
 	if identity.View != nil {
 		mb.setView(identity.View)
 	}

@@ -49,6 +49,7 @@ type Member struct {
 	node Node
 
 	identity   store.Identity
+	earlier    bool // The identity on disk has an earlier release's version.
 	join       joinState
 	claim      claim
 	viewAt     loop.Tick

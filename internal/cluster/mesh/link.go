@@ -45,6 +45,8 @@ type link struct {
 	refusing bool
 	// unanswered says that the last dial was neither taken nor refused.
 	unanswered bool
+	// foreign says that the last dial met another release.
+	foreign bool
 
 	// Owned by the goroutine.
 	sending queue
@@ -146,12 +148,26 @@ func (t *TCP) Unreachable(peer string) bool {
 	return l != nil && l.unanswered
 }
 
+// OtherReleases returns, in order, the peers that were last found to speak another version of the protocol.
+func (t *TCP) OtherReleases() (peers []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, l := range t.links {
+		if l.class == Control && l.foreign {
+			peers = append(peers, l.to)
+		}
+	}
+	slices.Sort(peers)
+	return peers
+}
+
 // connect dials the peer and sends frames until that fails.
 func (l *link) connect(idle *time.Timer) error {
 	t := l.tcp
 	raw, err := (&net.Dialer{Timeout: greetingTimeout}).DialContext(t.ctx, "tcp", l.to)
 	t.mu.Lock()
 	l.unanswered = err != nil && !errors.Is(err, syscall.ECONNREFUSED)
+	l.foreign = l.foreign && err == nil
 	t.mu.Unlock()
 	if err != nil {
 		return err
@@ -160,7 +176,11 @@ func (l *link) connect(idle *time.Timer) error {
 	defer drop(nil)
 	config := t.tls.Load()
 	c := secure(raw, l.clientTLS(config), tls.Client)
-	if _, err := t.greet(c, l.class); err != nil {
+	_, err = t.greet(c, l.class)
+	t.mu.Lock()
+	_, l.foreign = errors.AsType[otherVersion](err)
+	t.mu.Unlock()
+	if err != nil {
 		return err
 	}
 	if l.failing {

@@ -23,6 +23,13 @@ var (
 	errChecksum = errors.New("a frame failed its checksum")
 )
 
+// otherVersion is the refusal of a peer that runs another release.
+type otherVersion uint16
+
+func (v otherVersion) Error() string {
+	return fmt.Sprintf("the other node speaks peer protocol version %d, and this one only version %d", v, version)
+}
+
 // A hello is what each end of a connection sends first.
 type hello struct {
 	class Class
@@ -44,7 +51,7 @@ func readHello(r io.Reader) (hello, error) {
 	}
 	b = b[len(magic):]
 	if theirs := le.Uint16(b); theirs != version {
-		return hello{}, fmt.Errorf("the other node speaks peer protocol version %d, and this one only version %d", theirs, version)
+		return hello{}, otherVersion(theirs)
 	}
 	if Class(b[2]) >= classes {
 		return hello{}, fmt.Errorf("unknown traffic class %d", b[2])

@@ -32,7 +32,13 @@ func (h *Host) Call(g GroupID, to Target, method uint8, body []byte, timeout tim
 // record another's return, or for all silent peers if the name is empty. If the disk is in
 // fact old, entries that were acknowledged can be lost. It lasts until the node restarts.
 func (h *Host) Override(name string, done func(error)) {
-	h.loop.Post(func() { done(h.check.Override(name)) })
+	h.loop.Post(func() {
+		err := h.member.Upgrade()
+		if err == nil {
+			err = h.check.Override(name)
+		}
+		done(err)
+	})
 }
 
 const commandTimeout = 5 * time.Second

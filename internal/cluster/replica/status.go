@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/cluster/loop"
@@ -88,6 +89,12 @@ func (h *Host) publish() {
 	p := &published{status: Status{Node: l.Self, Name: l.Name, Ready: l.Stage == loop.Running, Slow: h.gauge.slow}}
 	p.status.WaitingFor, p.status.Waiting = h.check.Waiting()
 	p.status.Waiting = cmp.Or(p.status.Waiting, h.member.Waiting())
+	if l.Stage == loop.Joining || l.Stage == loop.Checking {
+		if others := h.peers.OtherReleases(); len(others) > 0 {
+			p.status.Waiting = "waiting for peers of its own release, and another runs at " + strings.Join(others, ", ") +
+				"; stop all nodes, and start them with the same release"
+		}
+	}
 	if old := h.published.Load(); old != nil {
 		if p.view = old.view; p.status.Waiting != old.status.Waiting && p.status.Waiting != "" {
 			l.Log.Info("this node is " + p.status.Waiting)

@@ -78,6 +78,7 @@ func (w wiring) Passed() {
 	w.h.driver.Place()
 }
 
+func (w wiring) Met() error                                 { return w.h.member.Upgrade() }
 func (w wiring) Admitted()                                  { w.h.check.Tick() }
 func (w wiring) ViewChanged()                               { w.h.router.NoteView() }
 func (w wiring) Leader(g GroupID) NodeID                    { return w.h.router.Leader(g) }

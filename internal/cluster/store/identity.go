@@ -44,12 +44,17 @@ type Seed struct {
 // NewID draws a store's ID. Raft keeps the highest IDs for itself, and zero is nobody.
 func NewID(env platform.Env) roster.StoreID { return roster.StoreID(env.Random()>>1 | 1) }
 
-// Save makes the store the directory's current one. It first fills in Member, if it can.
-func (id *Identity) Save(fsys platform.FS) error {
+// FindMember fills in Member, if it can.
+func (id *Identity) FindMember() {
 	if id.Member == 0 && id.View != nil {
 		me, _ := id.View.Named(id.Name)
 		id.Member = me.ID
 	}
+}
+
+// Save makes the store the directory's current one. It first calls FindMember.
+func (id *Identity) Save(fsys platform.FS) error {
+	id.FindMember()
 	return platform.WriteFile(fsys, identityFile, codec.Append([]byte{version}, id))
 }
 

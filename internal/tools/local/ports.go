@@ -35,6 +35,16 @@ func (c *Cluster) checkPorts(node int) error {
 	}
 }
 
+// CheckPorts returns an error unless every node could have its ports.
+func (c *Cluster) CheckPorts() error {
+	for node := range c.Nodes() {
+		if err := c.checkPorts(node); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // FreePort returns a port at which a cluster of so many nodes can start: preferred if
 // it is free, and otherwise, or if preferred is 0, a random one that it reserves.
 func FreePort(preferred, nodes int) (int, error) {
