@@ -10,4 +10,6 @@
 
 **Cost.** None. This is half a fix: a group that is placed anew in the 3 s before a stopped voter counts as silent still voids its fence.
 
+**Not built.** The roster could record since when each holder has had each group. A fence would then be valid if some keeper has shared a group with both nodes since before it was written, and all such keepers vouch. That changes when a fence excuses, and the exhaustive search has no change of placement, so it would pass without testing it. The search needs a fourth node first.
+
 **Test.** `TestARestartAcrossARebuildNeedsNoDeadNode` in `internal/cluster/replica`. Without the fix, the node waits.
