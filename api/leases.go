@@ -51,7 +51,7 @@ type Event struct {
 	// Prefix takes the place of Address in the lease of a range. In JSON both are "address".
 	Prefix netip.Prefix `json:"-"`
 	// UntilReleased says that the source always sends this acquire's release, so
-	// another source's acquire does not end the lease.
+	// another source's acquire does not end the lease. It says the same of a route's removal.
 	UntilReleased bool `json:"until_released,omitempty"`
 	// Name and Node label an acquire's workload for people, as a pod's name and its
 	// machine do. They are no part of the event's identity.
@@ -108,7 +108,7 @@ type LeaseRequest struct {
 	// one instance's last request, another is refused with CodeConflict.
 	Instance string `json:"instance,omitempty"`
 	// Listed ends a listing. It repeats an answer's RestoredAt, and says that since that answer
-	// the source has sent again every acquire and route that still holds.
+	// the source has sent again every acquire, route and word on readiness that still holds.
 	Listed time.Time `json:"listed,omitzero"`
 	// ClusterID repeats the last answer's. Any other cluster lacks events of this source, so
 	// it answers with MustList.

@@ -114,9 +114,10 @@ func TestRetiredSourcesStaleLeasesEndAtTheBackupsTime(t *testing.T) {
 	s.change(api.Retire, "a")
 	s.wantHolders(backedUp-1, "plain", "promised", "shared", "gone")
 	s.wantHolders(backedUp, "", "", "shared", "gone")
+	s.run(30)
 	s.want(900, 800)
 	s.list("b", leased(100, 2, "shared"))
-	s.want(3000, 800)
+	s.want(3030, 800)
 	s.wantHolders(backedUp, "", "", "shared", "")
 }
 

@@ -77,6 +77,8 @@ type state struct {
 	// RestoredAt is the clock at that tick. Listed is kept from then on while a source is stale.
 	RestoredAt hop.Time      `cbor:",omitempty"`
 	Listed     lease.Listing `cbor:",omitzero"`
+	// HeldUntil is the uptime before which a restored cluster settles nothing.
+	HeldUntil time.Duration `cbor:",omitempty"`
 }
 
 // A core applies entries. It has no clock and does no I/O, so its state is a
@@ -104,6 +106,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if e.Rules > 0 && c.replaying() {
 		c.adoptRules()
 	}
+	c.table.Replaying = c.replaying()
 	var answer *result
 	switch {
 	case e.Barrier:

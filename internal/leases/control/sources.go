@@ -38,6 +38,8 @@ type leaseSource struct {
 	BackedUpAt hop.Time `cbor:",omitempty"`
 	// DoubtedAt is when it was last told to list for a reason of its own, unless a restore has come since.
 	DoubtedAt hop.Time `cbor:",omitempty"`
+	// Unlisted says that it had stopped before a restore, and has not listed since.
+	Unlisted bool `cbor:",omitempty"`
 	// Former is the progress that it had when that was last taken back.
 	Former hop.Time `cbor:",omitempty"`
 	Order  order    `cbor:",omitzero"`
@@ -157,15 +159,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if r.EventsOnly && !known {
 		s.Hear(progress.Request{Last: true}, c.Uptime)
 	}
-	if r.Relist {
-		c.doubt(s)
-	}
-	if c.Listed != nil {
-		c.table.List(c.Listed, &r.Batch)
-	}
-	if s.stale() && !r.Relist && r.Listed == c.listingDue(s) {
-		c.endStale(s, s.reached()) // A lease that it has left out may have ended at any time since.
-	}
+	c.followListing(s, r)
 	if !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}
@@ -255,6 +249,9 @@ func (c *core) inferProgress() {
 // leasesCompleteBefore returns how far the lease events are complete. Once all sources
 // have ended no more will come, so that is as far as the flows go.
 func (c *core) leasesCompleteBefore() hop.Time {
+	if c.Uptime < c.HeldUntil {
+		return 0
+	}
 	held, ended := hop.Forever, hop.Time(-1)
 	for i := range c.Sources {
 		switch s := &c.Sources[i]; {

@@ -63,7 +63,7 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 		case acquire, release:
 			verdict = t.addLease(&walk, &b, e, at, max(e.Time, fixedBefore), &out)
 		case route:
-			verdict = t.addRoute(e, max(e.Time, fixedBefore), ports, &out)
+			verdict = t.addRoute(&b, e, max(e.Time, fixedBefore), ports, &out)
 		case unready, ready:
 			said = append(said, t.statement(&b, e))
 		}
@@ -73,11 +73,7 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 	}
 	t.readiness.add(said)
 	t.mu.Unlock()
-	for p, from := range ports {
-		t.mu.Lock()
-		t.routes.resolve(p, from)
-		t.mu.Unlock()
-	}
+	t.resolveRoutes(ports)
 	t.derive(before)
 	return out, nil
 }
@@ -116,8 +112,9 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 				return store{}, api.Errorf(api.CodeInvalid, "network %q is one more than the %d that a cluster holds", b.Network, t.maxNetworks)
 			}
 		case route:
-			_, repeat = t.routes.from[t.routeEvent(e)]
-			mayBeOld = false
+			c := t.routeCopy(b, e)
+			_, repeat = t.routes.verdicts[c]
+			_, mayBeOld = t.routes.firstVerdict[c.Event]
 		case unready, ready:
 		}
 		if repeat {
@@ -267,15 +264,20 @@ func (t *Table) derive(first int) {
 
 // addRoute adds a route event, unless it is a repeat, and returns its verdict. It notes in
 // changed from when its port must be resolved again.
-func (t *Table) addRoute(e *Event, from hop.Time, changed map[port]hop.Time, out *Outcome) hop.Time {
-	event := t.routeEvent(e)
-	if verdict, repeat := t.routes.from[event]; repeat {
+func (t *Table) addRoute(b *Batch, e *Event, from hop.Time, changed map[port]hop.Time, out *Outcome) hop.Time {
+	if !t.Replaying {
+		t.sources.intern(b.Source)
+	}
+	r := routeRecord{routeCopy: t.routeCopy(b, e), From: from}
+	if verdict, repeat := t.routes.verdicts[r.routeCopy]; repeat {
 		return verdict
 	}
-	t.routes.add(routeRecord{event, from})
-	out.add(e.Time)
-	if earlier, ok := changed[event.port()]; !ok || from < earlier {
-		changed[event.port()] = from
+	if verdict, ok := t.routes.harmless(r.routeCopy); ok {
+		r.Earlier = max(0, from-verdict)
+	} else {
+		out.add(e.Time)
 	}
-	return from
+	t.routes.add(r)
+	noteChange(changed, r.Event.port(), from)
+	return r.verdict()
 }

@@ -73,7 +73,7 @@ func newEvent(e *api.Event, scope api.Scope) Event {
 	case api.Ready:
 		out.Kind = ready
 	case api.Route:
-		out.Kind, out.Port = route, e.Port
+		out.Kind, out.Port, out.UntilReleased = route, e.Port, e.UntilReleased
 		if e.Backend != "" {
 			out.Backend, out.BackendPort = e.Backend, e.BackendPort
 		}
@@ -129,8 +129,12 @@ func (d *dictionary) record(b *Batch, e *Event) record {
 	return r
 }
 
-func (d *dictionary) routeEvent(e *Event) routeEvent {
-	return routeEvent{Route{d.services.lookup(e.Service), e.Port, d.services.lookup(e.Backend), e.BackendPort}, e.Time}
+func (t *Table) routeCopy(b *Batch, e *Event) routeCopy {
+	c := routeCopy{Event: routeEvent{Route{t.services.lookup(e.Service), e.Port, t.services.lookup(e.Backend), e.BackendPort}, e.Time}}
+	if !t.Replaying && b.Source != "" {
+		c.Source, c.Promised = t.sources.lookup(b.Source), e.UntilReleased
+	}
+	return c
 }
 
 // UnmarshalCBOR also reads the form of releases up to 0.2.0, which is an array.

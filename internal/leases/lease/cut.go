@@ -44,7 +44,7 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 		next.store = c.remainder()
 		next.segments = append(slices.Clip(next.segments), newSegment(next.cuts, horizon, c.packed))
 	}
-	next.forget(next.expired.Add(-forgetGrace))
+	next.forget(next.expired.Add(-forgetGrace), t.Replaying)
 	t.mu.Lock()
 	t.replace(next)
 	t.mu.Unlock()
@@ -52,8 +52,8 @@ func (t *Table) Archive(horizon hop.Time, oldest Position) {
 
 // forget drops history that no time from before on needs. Segments go here only in the
 // runs that make up the largest files, which no replica merges any further.
-func (c *contents) forget(before hop.Time) {
-	c.routes, c.readiness = c.routes.without(before), c.readiness.without(before)
+func (c *contents) forget(before hop.Time, replaying bool) {
+	c.routes, c.readiness = c.routes.without(before), c.readiness.without(before, replaying)
 	for i, s := range slices.Backward(c.segments) {
 		if s.Last%largestFile == 0 && s.Horizon <= before {
 			c.forgotten, c.segments = max(c.forgotten, s.Horizon), slices.Clone(c.segments[i+1:])

@@ -16,14 +16,14 @@ type Front struct {
 }
 
 // Fronts returns those of a backend that overlap [from, to). A front may have several backends,
-// so the routes of one instant all count.
+// so all the routes that stand count.
 func (t *Table) Fronts(backend hop.ServiceID, from, to hop.Time) (fronts []Front) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for p := range t.routes.byBackend[backend] {
 		events := t.routes.ports[p].events
 		if _, middlebox := t.middleboxes[events[0].Event.Route.Service]; !middlebox {
-			fronts = appendFronts(fronts, events, backend)
+			fronts = t.routes.appendFronts(fronts, events, backend)
 		}
 	}
 	fronts = slices.DeleteFunc(fronts, func(f Front) bool { return f.From >= to || f.Until <= from })
@@ -32,20 +32,33 @@ func (t *Table) Fronts(backend hop.ServiceID, from, to hop.Time) (fronts []Front
 }
 
 // appendFronts appends the spells in which one port's events lead to a backend.
-func appendFronts(fronts []Front, events []routeRecord, backend hop.ServiceID) []Front {
+func (t *routeTable) appendFronts(fronts []Front, events []routeRecord, backend hop.ServiceID) []Front {
 	events = slices.SortedStableFunc(slices.Values(events), func(a, b routeRecord) int { return cmp.Compare(a.Event.Time, b.Event.Time) })
-	for held := false; len(events) > 0; {
-		at, n := events[0].Event.Time, 1
-		for n < len(events) && events[n].Event.Time == at {
-			n++
+	var spells []Front
+	next, ownNext, counted := hop.Forever, map[sourceID]hop.Time{}, len(events)
+	for _, r := range slices.Backward(events) {
+		for ; events[counted-1].Event.Time > r.Event.Time; counted-- {
+			later := &events[counted-1]
+			next, ownNext[later.Source] = later.Event.Time, later.Event.Time
 		}
-		i := slices.IndexFunc(events[:n], func(r routeRecord) bool { return r.Event.Route.Backend == backend })
-		if i >= 0 && !held {
-			fronts = append(fronts, Front{events[i].Event.Route, at, hop.Forever})
-		} else if i < 0 && held {
-			fronts[len(fronts)-1].Until = at
+		until := next
+		if r.Promised {
+			until = cmp.Or(ownNext[r.Source], hop.Forever)
 		}
-		held, events = i >= 0, events[n:]
+		if at, withdrawn := t.withdrawn[r.routeCopy]; withdrawn {
+			until = min(until, at)
+		}
+		if r.Event.Route.Backend == backend && r.Event.Time < until {
+			spells = append(spells, Front{r.Event.Route, r.Event.Time, until})
+		}
+	}
+	first := len(fronts)
+	for _, f := range slices.Backward(spells) {
+		if last := len(fronts) - 1; last >= first && f.From <= fronts[last].Until {
+			fronts[last].Until = max(fronts[last].Until, f.Until)
+		} else {
+			fronts = append(fronts, f)
+		}
 	}
 	return fronts
 }

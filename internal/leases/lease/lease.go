@@ -78,6 +78,6 @@ type Route struct {
 type RouteSpan struct {
 	From hop.Time
 	Route
-	// Disputed is true if there is no route because two disagree.
+	// Disputed is true if there is no route because two disagree, or a source says that it is not known.
 	Disputed bool
 }

@@ -17,6 +17,8 @@ const (
 	saysReady
 	// saysNothing is for a source that has been retired.
 	saysNothing
+	// leftOut is for a statement that a listing did not repeat, or that has left retention.
+	leftOut
 )
 
 // A statement holds from Time until the source's next one about the service.
@@ -82,12 +84,12 @@ func (t *Table) statement(b *Batch, e *Event) statement {
 	return s
 }
 
-// withdraw ends all that a source has said, at progress or its last statement.
-func (t *readinessTable) withdraw(source sourceID, progress hop.Time) {
+// withdraw ends what a source has last said, unless it is listed, at progress or that statement.
+func (t *readinessTable) withdraw(source sourceID, progress hop.Time, as readyState, listed Listing) {
 	for _, service := range slices.Sorted(maps.Keys(t.byService)) {
 		said := saidBy(t.byService[service], source, hop.Forever)
-		if n := len(said); n > 0 && said[n-1].State != saysNothing {
-			t.add([]statement{{Service: service, Source: source, Time: max(progress, said[n-1].Time), State: saysNothing}})
+		if n := len(said); n > 0 && said[n-1].State < saysNothing && !listed[said[n-1].fingerprint()] {
+			t.add([]statement{{Service: service, Source: source, Time: max(progress, said[n-1].Time), State: as}})
 		}
 	}
 }
@@ -107,18 +109,33 @@ func lastRun(said []statement) []statement {
 	return said[first:]
 }
 
-// without returns the table less the statements that no time from before on needs. Only
-// the start of an unready run is kept past that.
-func (t *readinessTable) without(before hop.Time) *readinessTable {
-	kept := map[statement]bool{}
+// without returns the table less the statements that no time from before on needs. Only the
+// start of an unready run is kept past that. The last of another kind leaves a mark, so that a
+// repeat of an older one changes nothing. Earlier releases left none.
+func (t *readinessTable) without(before hop.Time, replaying bool) *readinessTable {
+	kept, marks := map[statement]bool{}, []statement{}
 	for _, rest := range t.byService {
 		for ; len(rest) > 0; rest = rest[len(saidBy(rest, rest[0].Source, hop.Forever)):] {
-			if run := lastRun(saidBy(rest, rest[0].Source, before-1)); len(run) > 0 && run[0].State == saysUnready {
-				kept[run[0]] = true
+			said := saidBy(rest, rest[0].Source, before-1)
+			if run := lastRun(said); len(run) > 0 && run[0].State == saysUnready {
+				kept[run[0]], said = true, said[:len(said)-len(run)]
+			}
+			if len(said) == 0 || replaying {
+				continue
+			}
+			if last := said[len(said)-1]; last.State == leftOut {
+				kept[last] = true
+			} else {
+				last.State = leftOut
+				marks = append(marks, last)
 			}
 		}
 	}
-	return t.less(func(s statement) bool { return s.Time < before && !kept[s] })
+	next := t.less(func(s statement) bool { return s.Time < before && !kept[s] })
+	if len(marks) > 0 { // Each stands for one that was dropped, so next is a new table.
+		next.add(marks)
+	}
+	return next
 }
 
 // of returns the table with only the statements about the services that are in use.
@@ -148,13 +165,13 @@ func (t *Table) UnreadySince(service hop.ServiceID, at hop.Time) (since hop.Time
 		if len(run) == 0 {
 			continue
 		}
-		spoken[source] = true
+		spoken[source] = spoken[source] || run[0].State != leftOut
 		switch run[0].State {
 		case saysReady:
 			return 0, false
 		case saysUnready:
 			since, ok = max(since, run[0].Time), true
-		case saysNothing:
+		case saysNothing, leftOut:
 		}
 	}
 	for i := 0; ok && i < len(s.events); i++ {

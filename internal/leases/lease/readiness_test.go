@@ -50,9 +50,20 @@ func TestOnlyTheStartOfAnOutageOutlivesRetention(t *testing.T) {
 	s.from("b").send(said(api.Unready, 10), said(api.Ready, 20))
 	s.Expire(sec(day))
 	s.archive(2 * day)
-	s.from("a").send(said(api.Unready, 30))
+	s.from("a").send(said(api.Unready, 10), said(api.Unready, 30))
 	s.wantUnready(map[int]int{2 * day: 30})
-	if got := s.readiness.all; len(got) != 1 {
+	s.archive(3 * day)
+	if got := s.readiness.all; len(got) != 3 { // And a mark for each source.
 		t.Errorf("kept %v", got)
 	}
+}
+
+func TestRepeatOfAnOutageThatHasLeftRetentionChangesNothing(t *testing.T) {
+	const day = 86400
+	s := newScenario(t)
+	s.send(acquired(1, pod, "db-1"), said(api.Unready, 10), said(api.Ready, 20))
+	s.age(2*day, day/2)
+	s.restart()
+	s.send(said(api.Unready, 10))
+	s.wantUnready(map[int]int{2 * day: -1})
 }

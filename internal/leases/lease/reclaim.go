@@ -51,9 +51,9 @@ func (t *Table) Reclaim(expired hop.Time) bool {
 	}
 	next, before := t.contents, min(expired.Add(-forgetGrace), t.horizon)
 	next.reclaimed = hour(before / hourLength)
-	next.routes = next.routes.without(before).withoutRemoved(before)
+	next.routes = next.routes.without(before).withoutRemoved(before, t.Replaying)
 	services, sources := next.inUse(before)
-	next.readiness = next.readiness.without(before).of(services)
+	next.readiness = next.readiness.without(before, t.Replaying).of(services)
 	for _, s := range next.readiness.all {
 		sources[s.Source] = true
 	}
@@ -95,6 +95,7 @@ func (c *contents) inUse(before hop.Time) (services []bool, sources map[sourceID
 	}
 	for _, r := range c.routes.records {
 		services[r.Event.Route.Service], services[r.Event.Route.Backend] = true, true
+		sources[r.Source] = true
 	}
 	for _, s := range c.readiness.all {
 		services[s.Service] = services[s.Service] || s.Time >= before

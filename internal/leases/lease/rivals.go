@@ -129,7 +129,7 @@ func (t *Table) Conflicts(from, to hop.Time) []Conflict {
 // Retire takes back, at a position later than all before it, the promises that a source
 // has made so far. Each lasts until progress, or not at all if it is later, and as with
 // any event nothing changes before fixedBefore. An acquire holds on while another source
-// has promised its release. The source's word on readiness ends too.
+// has promised its release. The source's promised routes and its word on readiness end too.
 func (t *Table) Retire(at Position, source string, progress, fixedBefore hop.Time) Outcome {
 	out := Outcome{Oldest: hop.Forever}
 	id := t.sources.lookup(source)
@@ -145,9 +145,10 @@ func (t *Table) Retire(at Position, source string, progress, fixedBefore hop.Tim
 		}
 	}
 	t.addRecords(at, withdrawals)
+	t.withdrawRoutes(max(progress, fixedBefore), func(r *routeRecord) bool { return r.Source == id && r.Promised })
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.readiness.withdraw(id, progress)
+	t.readiness.withdraw(id, progress, saysNothing, nil)
 	return out
 }
 

@@ -37,12 +37,6 @@ type routeEvent struct {
 
 func (e routeEvent) port() port { return newPort(e.Route.Service, e.Route.Port) }
 
-// A routeRecord is a route event with the first instant for which it counts.
-type routeRecord struct {
-	Event routeEvent
-	From  hop.Time
-}
-
 // maxCachedRoutes covers an hour of windows in which routes change every half
 // minute. Beyond it the oldest entry goes, and costs one pass over the ports.
 const maxCachedRoutes = 256
@@ -52,8 +46,11 @@ const maxCachedRoutes = 256
 type routeTable struct {
 	// records is only appended to, so a snapshot can share it.
 	records []routeRecord
-	from    map[routeEvent]hop.Time
-	ports   map[port]*portHistory
+	// verdicts has each copy's, and withdrawn the time from which it was taken back, if it was.
+	verdicts, withdrawn map[routeCopy]hop.Time
+	// firstVerdict is that of an event's first copy, or hop.Forever once any has been taken back.
+	firstVerdict map[routeEvent]hop.Time
+	ports        map[port]*portHistory
 	// byBackend has the ports that any event has routed to each service.
 	byBackend map[hop.ServiceID]map[port]bool
 
@@ -68,6 +65,9 @@ type portHistory struct {
 	// events are in the order of their From, but for those added since the last resolve.
 	events []routeRecord
 	spans  []RouteSpan
+	// promising has the sources that have promised some event.
+	promising map[sourceID]bool
+	senders
 }
 
 // cachedRoutes holds for the windows within [from, until).
@@ -77,7 +77,10 @@ type cachedRoutes struct {
 }
 
 func newRouteTable(records ...routeRecord) *routeTable {
-	t := &routeTable{from: map[routeEvent]hop.Time{}, ports: map[port]*portHistory{}, byBackend: map[hop.ServiceID]map[port]bool{}}
+	t := &routeTable{
+		verdicts: map[routeCopy]hop.Time{}, withdrawn: map[routeCopy]hop.Time{}, firstVerdict: map[routeEvent]hop.Time{},
+		ports: map[port]*portHistory{}, byBackend: map[hop.ServiceID]map[port]bool{},
+	}
 	t.cache.Store(new([]cachedRoutes))
 	for _, r := range records {
 		t.add(r)
@@ -101,12 +104,30 @@ func (t *routeTable) add(r routeRecord) {
 		}
 		t.byBackend[to][r.Event.port()] = true
 	}
-	history.events = append(history.events, r)
-	t.records, t.from[r.Event] = append(t.records, r), r.From
+	history.add(r)
+	t.records = append(t.records, r)
+	if r.Withdrawn {
+		t.withdrawn[r.routeCopy], t.firstVerdict[r.Event] = r.From, hop.Forever
+		return
+	}
+	t.verdicts[r.routeCopy] = r.verdict()
+	if _, known := t.firstVerdict[r.Event]; !known {
+		t.firstVerdict[r.Event] = r.verdict()
+	}
 }
 
-// resolve works out a port's spans again from a time on. The latest event that counts
-// wins, unless two are at that instant.
+func (h *portHistory) add(r routeRecord) {
+	h.events = append(h.events, r)
+	h.note(&fact{source: r.Source, flags: promised * flags(bit(r.Promised))})
+	if r.Promised {
+		if h.promising == nil {
+			h.promising = map[sourceID]bool{}
+		}
+		h.promising[r.Source] = true
+	}
+}
+
+// resolve works out a port's spans again from a time on.
 func (t *routeTable) resolve(p port, from hop.Time) {
 	h := t.ports[p]
 	slices.SortStableFunc(h.events, func(a, b routeRecord) int { return cmp.Compare(a.From, b.From) })
@@ -115,20 +136,18 @@ func (t *routeTable) resolve(p port, from hop.Time) {
 	for latest := hop.Time(-1); first > 0 && h.events[first-1].From >= latest; first-- {
 		latest = max(latest, h.events[first-1].Event.Time)
 	}
+	if h.mayConflict() {
+		first = 0 // Another source's promise may be of any age.
+	}
 	kept := sort.Search(len(h.spans), func(i int) bool { return h.spans[i].From >= from })
 	old, spans := slices.Clone(h.spans[kept:]), h.spans[:kept]
-	events, latest, now := h.events[first:], hop.Time(-1), RouteSpan{}
-	for i, r := range events {
-		if r.Event.Time > latest {
-			latest, now = r.Event.Time, RouteSpan{Route: r.Event.Route}
-		} else if r.Event.Time == latest {
-			now = RouteSpan{Route: Route{Service: now.Service, Port: now.Port}, Disputed: true}
-		}
-		if r.From < from || i+1 < len(events) && events[i+1].From == r.From {
+	events, state := h.events[first:], standing{}
+	for i := range events {
+		r := &events[i]
+		if state.take(r); r.From < from || i+1 < len(events) && events[i+1].From == r.From {
 			continue
 		}
-		if n := len(spans); n == 0 || spans[n-1].Route != now.Route || spans[n-1].Disputed != now.Disputed {
-			now.From = r.From
+		if n, now := len(spans), state.span(r); n == 0 || spans[n-1].Route != now.Route || spans[n-1].Disputed != now.Disputed {
 			spans = append(spans, now)
 		}
 	}
@@ -171,20 +190,30 @@ func (t *routeTable) cached(w hop.Window) *Routes {
 
 // without returns the table less the events that no time from before on needs.
 func (t *routeTable) without(before hop.Time) *routeTable {
-	latest := map[port]hop.Time{}
+	type speaker struct {
+		port
+		sourceID
+	}
+	latest, own := map[port]hop.Time{}, map[speaker]hop.Time{}
 	for _, r := range t.records {
-		if r.From < before {
-			latest[r.Event.port()] = max(latest[r.Event.port()], r.Event.Time)
+		if who := (speaker{r.Event.port(), r.Source}); r.From < before {
+			latest[who.port], own[who] = max(latest[who.port], r.Event.Time), max(own[who], r.Event.Time)
 		}
 	}
-	return t.less(func(r routeRecord) bool { return r.From < before && r.Event.Time < latest[r.Event.port()] })
+	return t.less(func(r routeRecord) bool {
+		p := r.Event.port()
+		promises := t.ports[p].promising[r.Source]
+		return max(r.From, t.withdrawn[r.routeCopy]) < before && r.Event.Time < latest[p] && (!promises || r.Event.Time < own[speaker{p, r.Source}])
+	})
 }
 
-// withoutRemoved returns the table less the ports that have had no route and no event from before on.
-func (t *routeTable) withoutRemoved(before hop.Time) *routeTable {
+// withoutRemoved returns the table less the ports on which nothing has stood or happened from
+// before on. Earlier releases also dropped those whose routes disagree, as a front's do.
+func (t *routeTable) withoutRemoved(before hop.Time, replaying bool) *routeTable {
 	return t.less(func(r routeRecord) bool {
 		h := t.ports[r.Event.port()]
-		return h.events[len(h.events)-1].From < before && h.spans[len(h.spans)-1].Backend == hop.Unattributed
+		last := h.spans[len(h.spans)-1]
+		return h.events[len(h.events)-1].From < before && last.Backend == hop.Unattributed && (!last.Disputed || replaying)
 	})
 }
 

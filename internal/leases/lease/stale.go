@@ -3,18 +3,28 @@ package lease
 import (
 	"maps"
 	"slices"
-	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// A Listing has the fingerprints of the acquires and routes that are known to be sound in
+// A Listing has the fingerprints of the acquires, routes and statements on readiness that are known to be sound in
 // a restored table. The others are stale: what ended them may have been lost with the old
 // cluster. It is no larger than the table, since nothing settles while one is kept.
 type Listing map[uint64]bool
 
 func (e routeEvent) fingerprint() uint64 {
 	return mix(mix(uint64(e.port()), uint64(newPort(e.Route.Backend, e.Route.BackendPort))), uint64(e.Time))
+}
+
+func (c routeCopy) fingerprint() uint64 {
+	if c.Source == unknownSource {
+		return c.Event.fingerprint()
+	}
+	return mix(c.Event.fingerprint(), uint64(c.Source))
+}
+
+func (s statement) fingerprint() uint64 {
+	return mix(mix(uint64(s.Service)<<32|uint64(s.Source), uint64(s.Time)), uint64(s.State))
 }
 
 // oneOf returns a test for the named sources.
@@ -26,8 +36,8 @@ func (t *Table) oneOf(names []string) func(sourceID) bool {
 	return func(id sourceID) bool { return ids[id] }
 }
 
-// NewListing begins the wait for some sources to list again. A route names no source, so
-// it is stale if one of them has leased its middlebox.
+// NewListing begins the wait for some sources to list again. A route that an earlier release
+// stored names no source, so it is stale if one of them has leased its middlebox.
 func (t *Table) NewListing(awaited []string) Listing {
 	isAwaited, theirs := t.oneOf(awaited), map[hop.ServiceID]bool{}
 	for i := range t.store.events {
@@ -37,34 +47,58 @@ func (t *Table) NewListing(awaited []string) Listing {
 	}
 	listed := Listing{}
 	for _, r := range t.routes.records {
-		if !theirs[r.Event.Route.Service] {
+		if r.Source == unknownSource && !theirs[r.Event.Route.Service] {
 			listed[r.Event.fingerprint()] = true
 		}
 	}
 	return listed
 }
 
-// List adds the acquires and routes of a batch that has been applied.
+// List adds the events of a batch that has been applied.
 func (t *Table) List(listed Listing, b *Batch) {
 	for i := range b.Events {
-		if e := &b.Events[i]; e.Kind == acquire {
+		switch e := &b.Events[i]; e.Kind {
+		case acquire:
 			r := t.record(b, e)
 			listed[r.fingerprint()] = true
-		} else if e.Kind == route {
-			listed[t.routeEvent(e).fingerprint()] = true
+		case route:
+			c := t.routeCopy(b, e)
+			listed[c.fingerprint()], listed[c.Event.fingerprint()] = true, true
+		case unready, ready:
+			if !t.Replaying {
+				listed[t.statement(b, e).fingerprint()] = true
+			}
+		case release:
 		}
 	}
 }
 
-// EndStale releases a source's stale leases at end, or as they begin if that is later.
-// It spares those that a source that is still awaited has sent too. Once none is awaited,
-// it also ends what has no known source, routes included, at fixedBefore.
+// EndStale ends a source's stale leases, routes and statements on readiness at end, or as they
+// begin if that is later. It spares the leases that a source that is still awaited has sent too.
 func (t *Table) EndStale(at Position, listed Listing, source string, awaited []string, end, fixedBefore hop.Time) {
-	t.releaseStale(at, listed, t.sources.lookup(source), t.oneOf(awaited), max(end, fixedBefore))
-	if len(awaited) == 0 {
-		t.releaseStale(at, listed, unknownSource, func(id sourceID) bool { return id != unknownSource }, fixedBefore)
-		t.removeStaleRoutes(listed, fixedBefore)
+	id := t.sources.lookup(source)
+	t.releaseStale(at, listed, id, t.oneOf(awaited), max(end, fixedBefore))
+	if t.Replaying {
+		return
 	}
+	t.withdrawStaleRoutes(listed, id, max(end, fixedBefore))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.readiness.withdraw(id, end, leftOut, listed)
+}
+
+// EndListing ends what is stale and names no source, once none is awaited.
+func (t *Table) EndListing(at Position, listed Listing, fixedBefore hop.Time) {
+	t.releaseStale(at, listed, unknownSource, func(id sourceID) bool { return id != unknownSource }, fixedBefore)
+	if t.Replaying {
+		t.removeStaleRoutes(listed, fixedBefore)
+	} else {
+		t.withdrawStaleRoutes(listed, unknownSource, fixedBefore)
+	}
+}
+
+func (t *Table) withdrawStaleRoutes(listed Listing, source sourceID, end hop.Time) {
+	t.withdrawRoutes(end, func(r *routeRecord) bool { return r.Source == source && !listed[r.fingerprint()] })
 }
 
 func (t *Table) releaseStale(at Position, listed Listing, source sourceID, others func(sourceID) bool, end hop.Time) {
@@ -101,15 +135,15 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 	t.addRecords(at, releases)
 }
 
-// removeStaleRoutes removes each from a time on, or just after its own.
+// removeStaleRoutes removes each from a time on, or just after its own, as release 0.4.0 did.
 func (t *Table) removeStaleRoutes(listed Listing, end hop.Time) {
 	for _, r := range t.routes.records {
 		p, from := r.Event.port(), max(end, r.From+1)
-		if r.Event.Route.Backend == hop.Unattributed || listed[r.Event.fingerprint()] || t.routes.ports[p].replaced(r.Event, from) {
+		if r.Event.Route.Backend == hop.Unattributed || listed[r.Event.fingerprint()] || t.routes.ports[p].replaced(r.routeCopy, from) {
 			continue
 		}
 		t.mu.Lock()
-		t.routes.add(routeRecord{routeEvent{Route{Service: r.Event.Route.Service, Port: r.Event.Route.Port}, from}, from})
+		t.routes.add(routeRecord{routeCopy: routeCopy{Event: routeEvent{Route{Service: r.Event.Route.Service, Port: r.Event.Route.Port}, from}}, From: from})
 		t.routes.resolve(p, from)
 		t.mu.Unlock()
 	}
@@ -137,25 +171,19 @@ func (t *Table) Doubt(listed Listing, source string) Listing {
 	}
 	maps.DeleteFunc(listed, func(f uint64, _ bool) bool { return own[f] && !others[f] })
 	for _, r := range t.routes.records {
-		if theirs[r.Event.Route.Service] {
-			delete(listed, r.Event.fingerprint())
-		} else if fresh {
-			listed[r.Event.fingerprint()] = true
+		if r.Source == id || r.Source == unknownSource && theirs[r.Event.Route.Service] {
+			delete(listed, r.fingerprint())
+		} else if r.Source == unknownSource && fresh {
+			listed[r.fingerprint()] = true
+		}
+	}
+	for _, s := range t.readiness.all {
+		if s.Source == id {
+			delete(listed, s.fingerprint())
 		}
 	}
 	if fresh {
 		maps.Copy(listed, others)
 	}
 	return listed
-}
-
-// replaced reports whether a later event counts at a time. That is mostly the last that does.
-func (h *portHistory) replaced(e routeEvent, at hop.Time) bool {
-	counting := sort.Search(len(h.events), func(i int) bool { return h.events[i].From > at })
-	for _, r := range slices.Backward(h.events[:counting]) {
-		if r.Event.Time > e.Time {
-			return true
-		}
-	}
-	return false
 }

@@ -110,6 +110,7 @@ func TestNoRequestCostsTheSquareOfItsEvents(t *testing.T) {
 			}
 			s.at++
 			s.EndStale(s.at, Listing{}, "a", nil, sec(1e6), sec(1e6))
+			s.EndListing(s.at, Listing{}, sec(1e6))
 		},
 		"routes to one backend": func(s *scenario) {
 			for round := range 4 {

@@ -1,6 +1,7 @@
 package recompute
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -71,8 +72,10 @@ func (c collapser) routed(from stop) (stop, bool) {
 	events := c.routes[listener{from.service, from.port}]
 	backend := routeAt(events, c.start)
 	for _, e := range events {
-		if e.from.After(c.start) && e.from.Before(c.end) && routeAt(events, e.from) != backend {
-			return stop{}, false
+		for _, t := range []time.Time{e.from, e.retired} {
+			if t.After(c.start) && t.Before(c.end) && routeAt(events, t) != backend {
+				return stop{}, false
+			}
 		}
 	}
 	return stop{party{backend.service, c.role(backend.service)}, backend.port}, backend.service != ""
@@ -80,30 +83,35 @@ func (c collapser) routed(from stop) (stop, bool) {
 
 // routeAt returns the backend at t, or the zero listener if there is none.
 func routeAt(events []route, t time.Time) listener {
-	var backend listener
-	for i, e := range newest(events, t) {
-		next := listener{e.Backend, e.BackendPort}
-		if e.Backend == "" || i > 0 && next != backend {
+	var latest time.Time
+	ownLatest := map[string]time.Time{}
+	counting := slices.DeleteFunc(slices.Clone(events), func(e route) bool { return e.from.After(t) })
+	for _, e := range counting {
+		latest, ownLatest[e.source] = later(latest, e.Time), later(ownLatest[e.source], e.Time)
+	}
+	backends := map[listener]bool{}
+	for _, e := range counting {
+		stands := e.Backend != "" && e.Time.Equal(latest)
+		if e.UntilReleased {
+			stands = e.Time.Equal(ownLatest[e.source]) && (e.retired.IsZero() || e.retired.After(t))
+		}
+		if !stands {
+			continue
+		}
+		if e.Backend == "" || slices.ContainsFunc(counting, e.tiesWith) {
 			return listener{}
 		}
-		backend = next
+		backends[listener{e.Backend, e.BackendPort}] = true
 	}
-	return backend
+	if len(backends) != 1 {
+		return listener{}
+	}
+	return slices.Collect(maps.Keys(backends))[0]
 }
 
-// newest returns the events that have the greatest time up to t.
-func newest(events []route, t time.Time) []*route {
-	var found []*route
-	for i := range events {
-		switch e := &events[i]; {
-		case e.from.After(t):
-		case len(found) == 0 || e.Time.Equal(found[0].Time):
-			found = append(found, e)
-		case e.Time.After(found[0].Time):
-			found = append(found[:0], e)
-		}
-	}
-	return found
+// tiesWith reports whether o is a removal at e's instant that bears on e.
+func (e route) tiesWith(o route) bool {
+	return o.Backend == "" && !o.UntilReleased && o.Time.Equal(e.Time) && (!e.UntilReleased || o.source == e.source)
 }
 
 // role returns the role of a service that is known only by its name.

@@ -52,7 +52,10 @@ func (t tally) merge(other tally) {
 // A route counts for flows from its time on, or later if it came too late.
 type route struct {
 	api.Event
-	from time.Time
+	from   time.Time
+	source string
+	// retired is zero unless it is until released, and its source has been retired.
+	retired time.Time
 }
 
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
@@ -106,7 +109,7 @@ func (m *Map) AddEventFrom(source string, scope api.Scope, e api.Event, effectiv
 	switch e.Kind {
 	case api.Route:
 		at := listener{e.Service, e.Port}
-		m.routes[at] = append(m.routes[at], route{e, from})
+		m.routes[at] = append(m.routes[at], route{Event: e, from: from, source: source})
 	case api.Acquire, api.Release:
 		at := placeOf(scope, e.Range())
 		if m.leases[at] == nil {
@@ -125,11 +128,18 @@ func (m *Map) AddEventFrom(source string, scope api.Scope, e api.Event, effectiv
 }
 
 // Retire says that a lease source was retired at that progress. That releases the
-// until_released leases that it has sent so far, unless another source sent them as
+// until_released leases and routes that it has sent so far, unless another source sent them as
 // such too. So it must come after those events, and before any that the source sent
 // later. effectiveFrom is as for an event.
 func (m *Map) Retire(source string, progress, effectiveFrom time.Time) {
 	m.mustTakeEvents()
+	for _, events := range m.routes {
+		for i := range events {
+			if e := &events[i]; e.source == source && e.UntilReleased && e.retired.IsZero() {
+				e.retired = later(later(progress, effectiveFrom), e.from)
+			}
+		}
+	}
 	for _, h := range m.leases {
 		for i := range h.events {
 			if e := &h.events[i]; e.source == source && e.retired == never {

@@ -33,6 +33,7 @@ func port(s string) uint16 {
 //	hold    the same, until released
 //	release TIME[@EFFECTIVE] ADDRESS WORKLOAD
 //	route   TIME[@EFFECTIVE] SERVICE PORT [BACKEND BACKEND_PORT]
+//	keep    is route, until released
 //	retire  TIME[@EFFECTIVE]
 //	flow    TIME SRC DST [PORT [failed]]
 //
@@ -63,6 +64,9 @@ func play(lines []string) Result {
 		}
 		if e.Kind == "hold" {
 			e.Kind, e.UntilReleased = api.Acquire, true
+		}
+		if e.Kind == "keep" {
+			e.Kind, e.UntilReleased = api.Route, true
 		}
 		switch e.Kind {
 		case api.Route:
@@ -107,6 +111,7 @@ func TestIncidents(t *testing.T) {
 		"a gateway is not followed on traffic": {"flow 5 1 3 443; flow 5 3 2", "web -> gw (unresolved) 1"},
 		"a route that starts in mid window":    {"route 1 gw 443 checkout 80; flow 5 1 3 443; flow 15 1 3 443", "web -> checkout via gw 1; web -> gw (unresolved) 1"},
 		"a route that is said again":           {"route 0 gw 443 checkout 80; route 4 gw 443 checkout 80; flow 5 1 3 443", "web -> checkout via gw 1"},
+		"two sources' routes that differ":      {"a: keep 0 gw 443 checkout 80; b: keep 10 gw 443 web 80; b: route 20 gw 443; flow 15 1 3 443; flow 25 1 3 443", "web -> checkout via gw 1; web -> gw (unresolved) 1"},
 		"a route that flaps":                   {"route 0 gw 443 checkout 80; route 7 gw 443; route 8 gw 443 checkout 80; flow 5 1 3 443", "web -> gw (unresolved) 1"},
 		"two routes at one instant":            {"route 0 gw 443 checkout 80; route 0 gw 443 checkout 81; flow 5 1 3 443", "web -> gw (unresolved) 1"},
 		"a too-late route":                     {"route 0@10 gw 443 checkout 80; flow 5 1 3 443; flow 15 1 3 443", "web -> checkout via gw 1; web -> gw (unresolved) 1"},

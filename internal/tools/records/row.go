@@ -256,6 +256,9 @@ func (r *row) readKind(e *api.Event) error {
 		e.Service, e.Backend = string(service), string(r.take(fieldBackend))
 		e.Port, placeErr = parsePort("", "port", r.take(fieldPort))
 		e.BackendPort, otherErr = parsePort("backend", "_port", cmp.Or(r.take(fieldBackendPort), "0"))
+		if otherErr == nil {
+			e.UntilReleased, otherErr = parseBool(fieldUntilReleased, untilReleased)
+		}
 	default:
 		e.Service = string(service)
 	}

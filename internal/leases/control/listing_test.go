@@ -1,0 +1,120 @@
+package control
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func door(n byte) api.Event {
+	e := leased(100, n, "door")
+	e.Role = api.RoleGateway
+	return e
+}
+
+func doorRoute(port uint16, backend string) api.Event {
+	return api.Event{Kind: api.Route, Time: at(100), Service: "door", Port: port, Backend: backend}
+}
+
+func (s *scenario) wantBackends(second int, want ...string) {
+	s.Helper()
+	var got []string
+	for r := range s.table.Routes(sec(second).Window()).All() {
+		got = append(got, s.table.Names().Name(r.Backend))
+	}
+	if !slices.Equal(got, want) {
+		s.Errorf("at %d s the backends are %q, want %q", second, got, want)
+	}
+}
+
+func TestListingEndsItsOwnRoutesWhoeverLeasesTheGateway(t *testing.T) {
+	for _, leaser := range []string{"sched", "file"} {
+		s := newScenario(t)
+		s.change(api.Declare, "sched")
+		s.send(api.LeaseRequest{Source: leaser, Events: []api.Event{door(0)}})
+		s.send(api.LeaseRequest{Source: "file", Last: true, Events: []api.Event{doorRoute(1, "others"), doorRoute(2, "shared")}})
+		s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{doorRoute(2, "shared"), doorRoute(3, "listed"), doorRoute(4, "former")}})
+		s = s.restoreAt(800, 2000)
+		s.list("sched", door(0), doorRoute(3, "listed"))
+		s.wantBackends(890, "others", "shared", "listed", "former")
+		s.wantBackends(900, "others", "shared", "listed")
+	}
+}
+
+func TestSourceThatLostItsRecordEndsItsOwnRoutesAndLeasesOnly(t *testing.T) {
+	s := newScenario(t)
+	s.change(api.Declare, "kube")
+	s.send(api.LeaseRequest{Source: "file", Last: true, Events: []api.Event{doorRoute(1, "others")}})
+	s.send(api.LeaseRequest{Source: "kube", CompleteBefore: at(900), Events: []api.Event{
+		door(0), leased(100, 1, "balancer"), doorRoute(2, "former"), {Kind: api.Route, Time: at(100), Service: "node:*", Port: 1, Backend: "shop"},
+	}})
+	s.change(api.Retire, "kube")
+	s.send(api.LeaseRequest{Source: "kube", Relist: true})
+	s.list("kube", door(0))
+	s.wantHolders(950, "door", "")
+	s.wantBackends(950, "others")
+}
+
+func TestSourceThatHadStoppedAtTheBackupListsWhenItIsBack(t *testing.T) {
+	for _, retired := range []bool{false, true} {
+		s := newScenario(t)
+		s.change(api.Declare, "other")
+		s.send(api.LeaseRequest{Source: "job", CompleteBefore: at(900), Last: !retired, Events: []api.Event{leased(100, 0, "db"), leased(100, 1, "cart")}})
+		if retired {
+			s.change(api.Retire, "job")
+		}
+		s.states("other", 900)
+		s = s.restoreAt(800, 2000)
+		s.run(30)
+		s.list("other")
+		s.want(2030, 800)
+
+		// A run that does not list is awaited only until it ends.
+		s.run(20)
+		answer, _ := s.try(api.LeaseRequest{Source: "job", CompleteBefore: at(s.now)})
+		if s.states("other", s.now); !answer.MustList {
+			t.Fatalf("retired %v: the source is told %+v", retired, answer)
+		}
+		s.want(2030, 800)
+		s.send(api.LeaseRequest{Source: "job", Last: true})
+		s.run(2)
+		s.want(2050, 800)
+
+		s = s.startFrom(bytes.NewBuffer(snapshotOf(t, s.core)), s.now)
+		s.list("job", leased(100, 0, "db"))
+		s.wantHolders(2049, "db", "cart")
+		s.wantHolders(2050, "db", "")
+	}
+}
+
+func TestListingEndsTheOutagesThatItLeavesOut(t *testing.T) {
+	unready := func(service string) api.Event { return api.Event{Kind: api.Unready, Time: at(200), Service: service} }
+	s := newScenario(t)
+	s.change(api.Declare, "sched")
+	s.send(api.LeaseRequest{Source: "file", Last: true, Events: []api.Event{unready("others")}})
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{unready("listed"), unready("recovered")}})
+	s = s.restoreAt(800, 2000)
+	s.list("sched", unready("listed"))
+	for service, want := range map[string]bool{"others": true, "listed": true, "recovered": false} {
+		id, _ := s.table.Service(service)
+		_, before := s.table.UnreadySince(id, sec(899))
+		if _, after := s.table.UnreadySince(id, sec(900)); !before || after != want {
+			t.Errorf("%s is unready before the source's progress: %v, and after it: %v", service, before, after)
+		}
+	}
+}
+
+func TestRestoredClusterWaitsForASourceThatBeganAfterTheBackup(t *testing.T) {
+	s := newScenario(t)
+	s.states("old", 900)
+	s = s.restoreAt(800, 2000)
+	s.list("old")
+	s.run(20)
+	s.send(api.LeaseRequest{Source: "new", Relist: true})
+	s.run(60)
+	s.list("new", leased(1500, 0, "cart"))
+	s.wantHolders(1500, "cart")
+	s.want(2000, 800)
+}

@@ -1,0 +1,171 @@
+package lease
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A routeCopy is one source's statement of a route event. It stands as an acquire holds: until
+// a later event of the port, or if it is promised, until a later one from the same source. A
+// port has a route while all that stand agree.
+type routeCopy struct {
+	Event routeEvent
+	// Source is unknownSource in what releases up to 0.4.0 stored.
+	Source   sourceID `cbor:",omitempty"`
+	Promised bool     `cbor:",omitempty"`
+}
+
+// saysNothing is true of a plain removal. A promised one says that the port's backend is not known.
+func (c routeCopy) saysNothing() bool {
+	return c.Event.Route.Backend == hop.Unattributed && !c.Promised
+}
+
+// A routeRecord is a copy with the first instant for which it counts, or with the instant
+// from which it has been taken back.
+type routeRecord struct {
+	routeCopy
+	From      hop.Time
+	Withdrawn bool `cbor:",omitempty"`
+	// Earlier is by how much the sender's verdict comes before From, for a late copy that changed nothing.
+	Earlier hop.Time `cbor:",omitempty"`
+}
+
+func (r *routeRecord) verdict() hop.Time { return r.From - r.Earlier }
+
+// An instant has the copies that stand among the latest events of a port, or of a source for it.
+type instant struct {
+	time    hop.Time
+	copies  map[routeCopy]bool
+	removed bool
+}
+
+// A standing follows one port's records in the order of their From.
+type standing struct {
+	plain    instant
+	promised map[sourceID]*instant
+	// routes counts the copies that stand, and ties the instants at which one meets a removal.
+	routes map[Route]int
+	ties   int
+}
+
+func (i *instant) tied() int { return int(bit(i.removed && len(i.copies) > 0)) }
+
+func (s *standing) take(r *routeRecord) {
+	if s.promised == nil {
+		s.promised, s.routes = map[sourceID]*instant{}, map[Route]int{}
+	}
+	if s.promised[r.Source] == nil {
+		s.promised[r.Source] = new(instant)
+	}
+	s.takeInto(&s.plain, r, !r.Promised)
+	s.takeInto(s.promised[r.Source], r, r.Promised)
+}
+
+func (s *standing) takeInto(i *instant, r *routeRecord, belongs bool) {
+	s.ties -= i.tied()
+	if r.Event.Time > i.time {
+		for c := range i.copies {
+			s.drop(i, c)
+		}
+		i.time, i.removed = r.Event.Time, false
+	}
+	switch {
+	case r.Event.Time < i.time:
+	case r.Withdrawn:
+		s.drop(i, r.routeCopy)
+	case r.saysNothing():
+		i.removed = true
+	case belongs:
+		if i.copies == nil {
+			i.copies = map[routeCopy]bool{}
+		}
+		i.copies[r.routeCopy] = true
+		s.routes[r.Event.Route]++
+	}
+	s.ties += i.tied()
+}
+
+func (s *standing) drop(i *instant, c routeCopy) {
+	if !i.copies[c] {
+		return
+	}
+	delete(i.copies, c)
+	if s.routes[c.Event.Route]--; s.routes[c.Event.Route] == 0 {
+		delete(s.routes, c.Event.Route)
+	}
+}
+
+// span returns how the port of r stands from r on.
+func (s *standing) span(r *routeRecord) RouteSpan {
+	span := RouteSpan{From: r.From, Route: Route{Service: r.Event.Route.Service, Port: r.Event.Route.Port}}
+	if span.Disputed = len(s.routes) > 1 || s.ties > 0; !span.Disputed {
+		for route := range s.routes {
+			span.Route, span.Disputed = route, route.Backend == hop.Unattributed
+		}
+	}
+	return span
+}
+
+// replaced reports whether an event that ends a copy counts at a time. That is mostly the last that does.
+func (h *portHistory) replaced(c routeCopy, at hop.Time) bool {
+	counting := sort.Search(len(h.events), func(i int) bool { return h.events[i].From > at })
+	for _, r := range slices.Backward(h.events[:counting]) {
+		if r.Event.Time > c.Event.Time && (!c.Promised || r.Source == c.Source) {
+			return true
+		}
+	}
+	return false
+}
+
+// harmless returns the verdict of an earlier copy of c's event, if c would have changed
+// nothing by coming with it. When in doubt it returns false.
+func (t *routeTable) harmless(c routeCopy) (verdict hop.Time, ok bool) {
+	if verdict, ok = t.firstVerdict[c.Event]; !ok || verdict == hop.Forever {
+		return 0, false
+	}
+	h := t.ports[c.Event.port()]
+	if !c.Promised && !h.promises {
+		return verdict, true
+	}
+	_, tied := t.firstVerdict[routeEvent{Route{Service: c.Event.Route.Service, Port: c.Event.Route.Port}, c.Event.Time}]
+	last := len(h.spans) - 1
+	return verdict, !tied && last >= 0 && h.spans[last].From <= verdict && h.spans[last].Route == c.Event.Route
+}
+
+// withdrawRoutes takes back, from end on, the copies that match and would still stand then.
+// A copy that names no source goes with any other of its event.
+func (t *Table) withdrawRoutes(end hop.Time, match func(*routeRecord) bool) {
+	changed := map[port]hop.Time{}
+	for _, r := range t.routes.records {
+		p, from := r.Event.port(), max(end, r.From)
+		if r.Withdrawn || r.saysNothing() || !match(&r) || t.routes.ports[p].replaced(r.routeCopy, from) {
+			continue
+		}
+		for _, c := range []routeCopy{r.routeCopy, {Event: r.Event}} {
+			_, stored := t.routes.verdicts[c]
+			if _, withdrawn := t.routes.withdrawn[c]; stored && !withdrawn {
+				t.mu.Lock()
+				t.routes.add(routeRecord{routeCopy: c, From: from, Withdrawn: true})
+				t.mu.Unlock()
+				noteChange(changed, p, from)
+			}
+		}
+	}
+	t.resolveRoutes(changed)
+}
+
+func noteChange(changed map[port]hop.Time, p port, from hop.Time) {
+	if earlier, ok := changed[p]; !ok || from < earlier {
+		changed[p] = from
+	}
+}
+
+func (t *Table) resolveRoutes(changed map[port]hop.Time) {
+	for p, from := range changed {
+		t.mu.Lock()
+		t.routes.resolve(p, from)
+		t.mu.Unlock()
+	}
+}
