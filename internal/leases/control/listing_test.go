@@ -8,8 +8,8 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-func door(n byte) api.Event {
-	e := leased(100, n, "door")
+func door() api.Event {
+	e := leased(100, 0, "door")
 	e.Role = api.RoleGateway
 	return e
 }
@@ -33,11 +33,11 @@ func TestListingEndsItsOwnRoutesWhoeverLeasesTheGateway(t *testing.T) {
 	for _, leaser := range []string{"sched", "file"} {
 		s := newScenario(t)
 		s.change(api.Declare, "sched")
-		s.send(api.LeaseRequest{Source: leaser, Events: []api.Event{door(0)}})
+		s.send(api.LeaseRequest{Source: leaser, Events: []api.Event{door()}})
 		s.send(api.LeaseRequest{Source: "file", Last: true, Events: []api.Event{doorRoute(1, "others"), doorRoute(2, "shared")}})
 		s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{doorRoute(2, "shared"), doorRoute(3, "listed"), doorRoute(4, "former")}})
 		s = s.restoreAt(800, 2000)
-		s.list("sched", door(0), doorRoute(3, "listed"))
+		s.list("sched", door(), doorRoute(3, "listed"))
 		s.wantBackends(890, "others", "shared", "listed", "former")
 		s.wantBackends(900, "others", "shared", "listed")
 	}
@@ -48,11 +48,11 @@ func TestSourceThatLostItsRecordEndsItsOwnRoutesAndLeasesOnly(t *testing.T) {
 	s.change(api.Declare, "kube")
 	s.send(api.LeaseRequest{Source: "file", Last: true, Events: []api.Event{doorRoute(1, "others")}})
 	s.send(api.LeaseRequest{Source: "kube", CompleteBefore: at(900), Events: []api.Event{
-		door(0), leased(100, 1, "balancer"), doorRoute(2, "former"), {Kind: api.Route, Time: at(100), Service: "node:*", Port: 1, Backend: "shop"},
+		door(), leased(100, 1, "balancer"), doorRoute(2, "former"), {Kind: api.Route, Time: at(100), Service: "node:*", Port: 1, Backend: "shop"},
 	}})
 	s.change(api.Retire, "kube")
 	s.send(api.LeaseRequest{Source: "kube", Relist: true})
-	s.list("kube", door(0))
+	s.list("kube", door())
 	s.wantHolders(950, "door", "")
 	s.wantBackends(950, "others")
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// kept is routed for a route that is until released.
-func kept(at int, service string, port uint16, backend string) api.Event {
-	e := routed(at, service, port, backend)
+// kept returns a route of gw that is until released.
+func kept(at int, backend string) api.Event {
+	e := routed(at, "gw", 80, backend)
 	e.UntilReleased = true
 	return e
 }
@@ -42,8 +42,8 @@ func (s *scenario) isFrontOf(backend string, at int) bool {
 func TestSourcesThatDisagreeGiveNoRoute(t *testing.T) {
 	s := newScenario(t)
 	s.from("import").send(routed(0, "gw", 80, "first"))
-	s.from("east").send(kept(10, "gw", 80, "old"))
-	s.from("west").send(kept(20, "gw", 80, "old"), kept(30, "gw", 80, "new"), routed(40, "gw", 80, ""), kept(50, "gw", 80, ""), kept(60, "gw", 80, "new"))
+	s.from("east").send(kept(10, "old"))
+	s.from("west").send(kept(20, "old"), kept(30, "new"), routed(40, "gw", 80, ""), kept(50, ""), kept(60, "new"))
 	s.retire("east", 70)
 	s.restart()
 	s.wantBackends(map[int]string{0: "first", 10: "old", 20: "old", 30: "", 40: "old", 50: "", 60: "", 70: "new"})
@@ -55,8 +55,8 @@ func TestSourcesThatDisagreeGiveNoRoute(t *testing.T) {
 func TestRoutesThatStandOutliveRetention(t *testing.T) {
 	s := newScenario(t)
 	front := []api.Event{routed(10, "shop.svc", 80, "shop"), routed(10, "shop.svc", 80, "canary")}
-	s.from("east").send(append(front, kept(10, "gw", 80, "old"))...)
-	s.from("west").send(kept(20, "gw", 80, "new"), routed(30, "gw", 80, ""))
+	s.from("east").send(append(front, kept(10, "old"))...)
+	s.from("west").send(kept(20, "new"), routed(30, "gw", 80, ""))
 	s.age(5*anHour, anHour)
 	s.age(9*anHour, anHour)
 	s.restart()
@@ -112,34 +112,39 @@ func modelBackend(all []sentRoute, at hop.Time) (backend string) {
 	return backend
 }
 
+func (s *scenario) sendRandomRoutes(rng *rand.Rand) []sentRoute {
+	sources := []string{"a", "b", "c"}[:1+rng.IntN(3)]
+	var all []sentRoute
+	for now := 30; now < 130; now += 5 {
+		s.fixed = max(s.fixed, sec(now/10*10-10*rng.IntN(4)))
+		e := sentRoute{Event: routed(now/10*10-10*rng.IntN(3), "gw", 80, pick(rng, []string{"", "x", "x", "y"})), source: pick(rng, sources), retired: hop.Forever}
+		if len(all) > 0 && rng.IntN(3) == 0 {
+			e.Event = pick(rng, all).Event
+		}
+		e.UntilReleased, e.from = rng.IntN(2) == 0, hop.At(e.Time)
+		for _, v := range s.from(e.source).send(e.Event).TooLate {
+			e.from = v.From
+		}
+		if !slices.ContainsFunc(all, func(o sentRoute) bool { return o.Event == e.Event && o.source == e.source }) {
+			all = append(all, e)
+		}
+		if rng.IntN(8) > 0 {
+			continue
+		}
+		s.retire(e.source, now/10*10)
+		for i, o := range all {
+			if o.source == e.source && o.UntilReleased {
+				all[i].retired = min(o.retired, sec(now/10*10))
+			}
+		}
+	}
+	return all
+}
+
 func TestRoutesOfSeveralSourcesMatchTheModel(t *testing.T) {
 	for seed := range uint64(1000) {
 		rng, s := rand.New(rand.NewPCG(seed, 0)), newScenario(t)
-		sources := []string{"a", "b", "c"}[:1+rng.IntN(3)]
-		var all []sentRoute
-		for now := 30; now < 130; now += 5 {
-			s.fixed = max(s.fixed, sec(now/10*10-10*rng.IntN(4)))
-			e := sentRoute{Event: routed(now/10*10-10*rng.IntN(3), "gw", 80, pick(rng, []string{"", "x", "x", "y"})), source: pick(rng, sources), retired: hop.Forever}
-			if len(all) > 0 && rng.IntN(3) == 0 {
-				e.Event = pick(rng, all).Event
-			}
-			e.UntilReleased, e.from = rng.IntN(2) == 0, hop.At(e.Time)
-			for _, v := range s.from(e.source).send(e.Event).TooLate {
-				e.from = v.From
-			}
-			if !slices.ContainsFunc(all, func(o sentRoute) bool { return o.Event == e.Event && o.source == e.source }) {
-				all = append(all, e)
-			}
-			if rng.IntN(8) > 0 {
-				continue
-			}
-			s.retire(e.source, now/10*10)
-			for i, o := range all {
-				if o.source == e.source && o.UntilReleased {
-					all[i].retired = min(o.retired, sec(now/10*10))
-				}
-			}
-		}
+		all := s.sendRandomRoutes(rng)
 		for range 2 {
 			for at := 0; at < 140; at += 10 {
 				if got, want := s.backendAt(at), modelBackend(all, sec(at)); got != want {
