@@ -23,6 +23,8 @@ type scheduler struct {
 	known         time.Time
 	canarySeconds int
 	transit       transit
+	// clusterID is from the last answer.
+	clusterID string
 }
 
 func newScheduler(w *World, plan *Plan, network int) *scheduler {
@@ -58,9 +60,28 @@ func (s *scheduler) shared(at time.Time) (events []api.Event) {
 	return events
 }
 
-// census yields the routes, the ranges, and a lease for each container that runs as the plan begins.
-func (s *scheduler) census(yield func(api.Event) bool) {
-	w, at := s.world, s.plan.Start.Add(-s.plan.Preroll)
+func (s *scheduler) began() time.Time { return s.plan.Start.Add(-s.plan.Preroll) }
+
+// census is censusAt as the plan begins.
+func (s *scheduler) census(yield func(api.Event) bool) { s.censusAt(s.began(), yield) }
+
+// listing returns all that holds at a time and all that is known to have happened since, as it is first sent.
+func (s *scheduler) listing(from time.Time) (events []api.Event) {
+	from = max(hop.At(s.began()), min(hop.At(from), hop.At(s.known)-1)).UTC()
+	s.censusAt(from, func(e api.Event) bool {
+		events = append(events, e)
+		return true
+	})
+	again := newScheduler(s.world, s.plan, s.network)
+	again.dispatchNewServices(from)
+	again.known = from
+	again.advance(s.known)
+	return append(events, eventsOf(again.transit.take(s.known.Add(s.plan.lateness())))...)
+}
+
+// censusAt yields the routes, the ranges, and the lease of each container that runs at a time.
+func (s *scheduler) censusAt(now time.Time, yield func(api.Event) bool) {
+	w, at := s.world, s.began()
 	events := w.rangeLeases(s.network, at)
 	if s.network == 0 {
 		events = append(events, s.shared(at)...)
@@ -72,9 +93,9 @@ func (s *scheduler) census(yield func(api.Event) bool) {
 	}
 	for i := range w.rings {
 		r := &w.rings[i]
-		newest := r.newest(at.UnixNano())
+		newest := r.newest(now.UnixNano())
 		for tenure := newest - r.seats + 1; tenure <= newest; tenure++ {
-			if !yield(w.leaseEvent(s.network, api.Acquire, r, tenure, at)) {
+			if !yield(w.leaseEvent(s.network, api.Acquire, r, tenure, time.Unix(0, max(at.UnixNano(), r.restartTime(tenure))))) {
 				return
 			}
 		}

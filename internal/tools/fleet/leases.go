@@ -173,8 +173,18 @@ func (l *Leases) end(ctx context.Context, s *scheduler) error {
 	return l.send(ctx, s, eventsOf(rest), api.LeaseRequest{CompleteBefore: last.UTC(), Last: true})
 }
 
-// send sends events in as few requests as may be. The last one carries progress.
+// send sends events and progress, and then a listing if the cluster asks for one, as after a restore.
 func (l *Leases) send(ctx context.Context, s *scheduler, events []api.Event, progress api.LeaseRequest) error {
+	answer, err := l.post(ctx, s, events, progress)
+	for err == nil && answer.MustList {
+		progress.Listed = answer.RestoredAt
+		answer, err = l.post(ctx, s, s.listing(max(hop.At(answer.Progress), hop.At(answer.SettledBefore)).UTC()), progress)
+	}
+	return err
+}
+
+// post sends events in as few requests as may be. The last one carries progress.
+func (l *Leases) post(ctx context.Context, s *scheduler, events []api.Event, progress api.LeaseRequest) (response api.LeaseResponse, err error) {
 	for done := false; !done; {
 		var request api.LeaseRequest
 		n := min(len(events), api.MaxEvents)
@@ -182,16 +192,16 @@ func (l *Leases) send(ctx context.Context, s *scheduler, events []api.Event, pro
 			request = progress
 		}
 		request.Source, request.Scope = s.source(), s.world.scope(s.network)
-		request.Clock, request.Events = time.Now(), events[:n]
-		response, err := l.client.SendLeases(ctx, request)
-		if err != nil {
-			return err
+		request.Clock, request.Events, request.ClusterID = time.Now(), events[:n], s.clusterID
+		if response, err = l.client.SendLeases(ctx, request); err != nil {
+			return response, err
 		}
+		s.clusterID = response.ClusterID
 		l.counting.Lock()
 		l.Sent, l.TooLate, events = l.Sent+n, l.TooLate+len(response.TooLate), events[n:]
 		l.counting.Unlock()
 	}
-	return nil
+	return response, nil
 }
 
 func eventsOf(deliveries []delivery) []api.Event {

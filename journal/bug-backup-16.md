@@ -1,0 +1,13 @@
+# backup-16: a route that its source left out stayed in force
+
+**Found by** a tester, as backup-16.
+
+**Showed.** An import leased a gateway, and a live source routed it. The source removed the route after the backup, and after the restore the former backend was a final callee.
+
+**Cause.** The guess of bug-backup-6.md, wrong the other way.
+
+**Fix.** As there. The route ends at its source's progress in the backup.
+
+**Cost.** None. A route that 0.4.0 stored is still subject to the guess until its source has sent it again.
+
+**Test.** `TestListingEndsItsOwnRoutesWhoeverLeasesTheGateway` in `internal/leases/control`.

@@ -1,0 +1,13 @@
+# old-1: a restore did not wait for a source that began after the backup
+
+**Found by** a reading of the journal, as old-1.
+
+**Showed.** An agent that was started after the backup reached the restored cluster 2 s after the known source had listed. Its flows of the outage were final as unattributed.
+
+**Cause.** Settling went ahead as soon as the sources in the backup had listed.
+
+**Fix.** A restored cluster settles nothing in its first 30 s of uptime. A source that reaches it by then is awaited like any other. No wait covers every such source, since the cluster has no trace of it: one that may come later must be declared, and otherwise its flows are unattributed in windows that carry `restored`.
+
+**Cost.** The first final window after a restore comes up to 30 s later.
+
+**Test.** `TestRestoredClusterWaitsForASourceThatBeganAfterTheBackup` in `internal/leases/control`.
