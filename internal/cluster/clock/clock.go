@@ -3,6 +3,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -94,20 +95,21 @@ func (c *Clock) Update(voters []roster.Member, name string, booted time.Time) {
 			newest = s
 		}
 	}
-	if base, ok := median(clocks, len(voters)); ok {
-		c.base.Store(base)
+	if least, greatest, ok := median(clocks, len(voters)); ok {
+		// Where a missing clock leaves room, what the cluster has gone by so far stands.
+		c.base.Store(min(max(cmp.Or(c.base.Load(), newest.cluster), least), greatest))
 	} else if newest.cluster != 0 {
 		c.base.CompareAndSwap(0, newest.cluster)
 	}
 }
 
-// median returns the median of n clocks, if those that were sampled pin it down.
-func median(sampled []int64, n int) (int64, bool) {
+// median returns the bounds of the median of n clocks, if those that were sampled pin it down.
+func median(sampled []int64, n int) (_, _ int64, ok bool) {
 	slices.Sort(sampled)
 	// The median is least if all the missing clocks are behind, and greatest if all are ahead.
 	least, greatest := n/2-(n-len(sampled)), n/2
 	if least < 0 || greatest >= len(sampled) || sampled[greatest]-sampled[least] > int64(agreement) {
-		return 0, false
+		return 0, 0, false
 	}
-	return sampled[least], true
+	return sampled[least], sampled[greatest], true
 }
