@@ -11,6 +11,10 @@ const (
 	ForwardsPath = "/v1/forwards"
 	// MaxForwardsAsked bounds each list of a ForwardsQuery.
 	MaxForwardsAsked = 4096
+	// MaxMarksAsked bounds its marks.
+	MaxMarksAsked = 1 << 16
+	// MarkBytes is the size of one.
+	MarkBytes = 4
 )
 
 // A ForwardsQuery asks where other machines' ports have led.
@@ -21,12 +25,17 @@ type ForwardsQuery struct {
 	// Sockets asks where the calls to these went, from Since on.
 	Sockets []netip.AddrPort `json:"sockets,omitempty"`
 	Since   time.Time        `json:"since,omitzero"`
+	// Marks has those of the calls that it asks about, little-endian.
+	Marks []byte `json:"marks,omitempty"`
 }
 
 // Check returns why the query can't be answered.
 func (q *ForwardsQuery) Check() error {
 	if n := max(len(q.Ports), len(q.Sockets)); n > MaxForwardsAsked {
 		return fmt.Errorf("a list has %d items; the limit is %d", n, MaxForwardsAsked)
+	}
+	if n := len(q.Marks); n%MarkBytes != 0 || n > MaxMarksAsked*MarkBytes {
+		return fmt.Errorf("marks has %d bytes; it takes %d for each of up to %d", n, MarkBytes, MaxMarksAsked)
 	}
 	for i, s := range q.Sockets {
 		if err := checkAddress("socket", s.Addr()); err != nil {
@@ -45,7 +54,8 @@ type ForwardsAnswer struct {
 	Stale bool `json:"stale"`
 	// Published has the ports asked about that some machine forwards.
 	Published []uint16 `json:"published"`
-	// Sockets has those asked about whose address is a probed machine's own.
+	// Sockets has each that was asked about once for every machine that has forwarded it, and last for
+	// the one whose own address it has.
 	Sockets []MachineSocket `json:"sockets"`
 }
 
@@ -58,6 +68,9 @@ type MachineSocket struct {
 	Quiet    bool           `json:"quiet,omitempty"`
 	Unseen   []Unseen       `json:"unseen,omitempty"`
 	Forwards []PortForward  `json:"forwards,omitempty"`
+	// SweepSeconds is the time between its probe's samples of a busy connection. A probe of release
+	// 0.4.0 gives none, and leaves out some backends.
+	SweepSeconds float64 `json:"sweep_seconds,omitempty"`
 }
 
 // Unseen is a time [From, Until) of which a probe knows nothing. With no Until, it has stopped.
@@ -73,4 +86,13 @@ type PortForward struct {
 	Backend  netip.AddrPort `json:"backend,omitzero"`
 	First    time.Time      `json:"first"`
 	Last     time.Time      `json:"last"`
+	// Marked says that the probe gave each call's mark. Calls has those that were asked about.
+	Marked bool         `json:"marked,omitempty"`
+	Calls  []MarkedCall `json:"calls,omitempty"`
+}
+
+// A MarkedCall is a call as the machine that took it saw it.
+type MarkedCall struct {
+	Mark uint32    `json:"mark"`
+	Time time.Time `json:"time"`
 }

@@ -3,10 +3,14 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
 )
+
+// forwardsPatience is how long a node has to answer from memory, while there is another to ask.
+const forwardsPatience = time.Second
 
 // Forwards asks where other machines' published ports have led.
 func (p *Probe) Forwards(ctx context.Context, q *api.ForwardsQuery) (api.ForwardsAnswer, error) {
@@ -35,12 +39,20 @@ func (c *Client) Forwards(ctx context.Context, source string, q *api.ForwardsQue
 	}
 	// Every probe asks as it starts, and most seldom do again. If each kept that connection, and
 	// opened more while a node was slow, a fleet that starts together would use up the nodes' files.
-	for _, node := range nodes {
+	for i, node := range nodes {
+		patience := forwardsPatience
+		if i == len(nodes)-1 {
+			patience = requestTimeout
+		}
+		try, cancel := context.WithTimeout(ctx, patience)
 		var body []byte
-		if body, err = c.ask(ctx, c.once, node, r); err == nil {
+		if body, err = c.ask(try, c.once, node, r); err == nil {
 			err = decodeAnswer(body, &answer)
 		}
-		if err == nil || ctx.Err() != nil || !retryable(err) {
+		silent := err != nil && try.Err() != nil
+		if cancel(); silent && ctx.Err() == nil {
+			c.router.failed(node)
+		} else if err == nil || ctx.Err() != nil || !retryable(err) {
 			break
 		}
 	}

@@ -1,16 +1,23 @@
 package wire
 
 import (
+	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
 	"net/netip"
+	"time"
 
 	varint "github.com/leasemap/leasemap/internal/base/packed"
 )
 
 const (
-	// MaxForwards keeps a Forwarding under 60 KB.
+	// MaxForwardingBytes bounds an encoded Forwarding.
+	MaxForwardingBytes = math.MaxUint16
+	// MaxForwards fit in that, if they have no sightings.
 	MaxForwards = 1024
+	// sightingTick is how exact a sighting's time is.
+	sightingTick = int64(100 * time.Millisecond)
 	// MaxUnseen bounds its gaps.
 	MaxUnseen = 16
 	// Forever is the end of the Unseen time of a probe that has stopped.
@@ -26,6 +33,9 @@ type Forwarding struct {
 	Through  int64
 	Unseen   []Unseen
 	Forwards []Forward
+	// Sweep is the time between the probe's samples of a busy connection. A probe of release 0.4.0
+	// gives none, and its Forwards have no sightings and leave out some backends.
+	Sweep time.Duration
 }
 
 // Unseen is a time [From, Until) that a probe did not watch, or has forgotten.
@@ -38,6 +48,41 @@ type Forward struct {
 	Protocol        uint8
 	// Local says that Backend is in the probe's own network.
 	Local bool
+	// Sightings, unless empty, has every one of those calls, as PackSightings gives them.
+	Sightings string
+}
+
+// A Sighting is one call. Its Mark is a number that both machines work out from the connection.
+type Sighting struct {
+	Mark uint32
+	Time int64
+}
+
+// PackSightings packs a Forward's calls. They must be in order, and the first at its time First.
+func PackSightings(list []Sighting) string {
+	var packed []byte
+	for i, s := range list {
+		ticks := (s.Time-list[0].Time)/sightingTick - (list[max(i-1, 0)].Time-list[0].Time)/sightingTick
+		packed = binary.AppendUvarint(binary.LittleEndian.AppendUint32(packed, s.Mark), uint64(ticks))
+	}
+	return string(packed)
+}
+
+// Calls yields the Sightings, as far as they are well formed.
+func (w *Forward) Calls() iter.Seq[Sighting] {
+	return func(yield func(Sighting) bool) {
+		const markBytes = 4
+		for b, at := []byte(w.Sightings), w.First; len(b) > markBytes; {
+			ticks, n := binary.Uvarint(b[markBytes:])
+			if n <= 0 || ticks > uint64((w.Last-at)/sightingTick) {
+				return
+			}
+			if at += int64(ticks) * sightingTick; !yield(Sighting{binary.LittleEndian.Uint32(b), at}) {
+				return
+			}
+			b = b[markBytes+n:]
+		}
+	}
 }
 
 // Append appends the encoding to dst.
@@ -52,6 +97,12 @@ func (f *Forwarding) Append(dst []byte) []byte {
 			dst = varint.Append(varint.AppendString(dst, string(s.Addr().AsSlice())), uint64(s.Port()))
 		}
 		dst = append(varint.Append(dst, uint64(w.First), uint64(w.Last-w.First)), w.Protocol, byte(varint.Bit(w.Local)))
+	}
+	if f.Sweep > 0 {
+		dst = varint.Append(dst, uint64(f.Sweep))
+		for _, w := range f.Forwards {
+			dst = varint.AppendString(dst, w.Sightings)
+		}
 	}
 	return dst
 }
@@ -85,6 +136,12 @@ func ParseForwarding(data []byte) (f Forwarding, _ error) {
 		w := Forward{Socket: socket(), Backend: socket(), First: upTo(Forever)}
 		w.Last, w.Protocol, w.Local = w.First+upTo(Forever-w.First), r.Byte(), r.Byte() != 0
 		f.Forwards = append(f.Forwards, w)
+	}
+	if len(r.Rest) > 0 {
+		f.Sweep = time.Duration(upTo(Forever / 4))
+		for i := range f.Forwards {
+			f.Forwards[i].Sightings = r.Text()
+		}
 	}
 	if !r.Done() {
 		return Forwarding{}, errForwarding

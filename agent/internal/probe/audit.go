@@ -3,6 +3,7 @@ package probe
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -85,7 +86,7 @@ type verdict struct {
 func newAudit(cfg Config, since time.Time) *audit {
 	return &audit{
 		Config: cfg, since: since, every: probed.MinEvery, changed: make(chan struct{}, 1), awaited: make(chan struct{}, 1),
-		publisher: newPublisher(cfg, since), follower: newFollower(cfg), stated: map[netip.Prefix]time.Time{}, unasked: newSightings(0),
+		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), stated: map[netip.Prefix]time.Time{}, unasked: newSightings(0),
 	}
 }
 
@@ -265,8 +266,12 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	answer, err := cluster.Probed(ctx, a.query())
 	now := time.Now()
 	if err == nil {
-		a.publisher.stored()
+		if late := a.publisher.stored(now); late != (period{}) {
+			a.misdraw(late, "it reached the cluster too late to say where some calls to its published ports went")
+		}
 		a.follower.hear(answer.PublishedDigest, everyOf(answer), a.forgetBefore())
+	} else if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeOverloaded {
+		a.publisher.refused()
 	}
 
 	a.mu.Lock()

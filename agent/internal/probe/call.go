@@ -9,6 +9,9 @@ import (
 
 // A call is a flow as this machine saw it, which may be another probe's to report.
 type call struct {
+	// opens says that it is a TCP handshake, whose mark is its sequence number. See markFrom for others.
+	opens bool
+	mark  uint32
 	// The opener sent its packets to dialled, which NAT here changed to callee.
 	opener, dialled, callee netip.AddrPort
 	// nanos is the flow's Unix time. It is no time.Time, as calls wait in their thousands.
@@ -20,7 +23,10 @@ type call struct {
 }
 
 func callOf(p *packet) call {
-	return call{opener: p.src, dialled: p.dst, callee: p.dst, nanos: p.at.UnixNano(), link: p.link, protocol: p.protocol}
+	return call{
+		opener: p.src, dialled: p.dst, callee: p.dst, nanos: p.at.UnixNano(), link: p.link, protocol: p.protocol,
+		opens: p.kind == opening, mark: p.seq,
+	}
 }
 
 func (c *call) dialledEnds() ends { return ends{c.protocol, c.opener, c.dialled} }

@@ -131,7 +131,7 @@ func (p play) machine(ctx context.Context, i int) string {
 		if i == strangerSeenBy {
 			decide(podAddress(p.probes, 0), podAddress(i, 0), 1, 0)
 		}
-		released, _, _ := a.follower.take(nil, time.Now())
+		released, _ := a.follower.take(nil, time.Now())
 		held -= len(released)
 		v, _ := a.take(time.Now())
 		a.mu.Lock()

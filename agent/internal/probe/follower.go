@@ -3,6 +3,7 @@ package probe
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,7 +21,7 @@ import (
 )
 
 const (
-	// maxHeld bounds the calls that wait, at about 15 MB. They wait some 10 s. Further ones are abandoned.
+	// maxHeld bounds the calls that wait, at about 16 MB. They wait some 10 s. Further ones are abandoned.
 	maxHeld = 1 << 17
 	// holdFor is how long a call waits for another probe, while the cluster answers.
 	holdFor = time.Minute
@@ -36,32 +37,40 @@ const (
 //
 // Few calls wait. None does whose socket is known not to be forwarded. Of the rest, those wait whose
 // port number is new to this probe or is forwarded on some machine, and those that leave as this
-// machine's own. If a call that did not wait turns out to have been forwarded, its window gets a
-// notice. It is safe for concurrent use.
+// machine's own. One query frees those whose address is no machine's. If a call that did not wait for
+// a machine turns out to have been forwarded, its window gets a notice. It is safe for concurrent use.
 type follower struct {
 	scope api.Scope
-	reach time.Duration // As a publisher's.
+	// reach is how much earlier than this machine another may have sampled a busy connection.
+	reach time.Duration
+	since time.Time
 	// woken has a token while there is cause to ask.
 	woken chan struct{}
 
 	mu      sync.Mutex
 	ports   map[uint16]*port
 	sockets map[socketKey]callee
-	// held has the calls that wait. Those that have been released or lost count in heldFrom, which
+	opened  connections
+	// held has the calls that wait. Those that have been released count in heldFrom, which
 	// is the earliest time, until they are taken.
 	held     []call
 	heldFrom int64
 	released []api.Flow
-	lost     uint64
 	// behindOthers says that calls may be waiting for other probes, and not only for time to pass.
 	behindOthers bool
 	// digest is that of the fleet's published ports as ports last had them, and every the time between an audit's queries.
 	digest uint32
 	every  time.Duration
-	// away says that the last query had no answer, and returned is when such a spell last ended.
-	away     bool
-	returned time.Time
-	hidden   hidden
+	// failed says that the last query had no answer, and away that the one before had none either.
+	// returned is when such a spell last ended.
+	failed, away bool
+	returned     time.Time
+	// renewed is when the node that answered last will have read the machines again.
+	renewed time.Time
+	// heard is when the audit last had an answer. Other probes may have forgotten the calls in unheard, when it had none.
+	heard   time.Time
+	unheard period
+	hidden  hidden
 }
 
 type port struct {
@@ -89,16 +98,16 @@ type callee struct {
 	likely bool
 }
 
-func newFollower(cfg Config) *follower {
+func newFollower(cfg Config, since time.Time) *follower {
 	return &follower{
-		scope: cfg.Scope, reach: cfg.Sweep + skew, woken: make(chan struct{}, 1), every: probed.MinEvery,
+		scope: cfg.Scope, reach: cfg.Sweep + skew, since: since, heard: since, woken: make(chan struct{}, 1), every: probed.MinEvery,
 		ports: map[uint16]*port{}, sockets: map[socketKey]callee{},
 	}
 }
 
 // hold takes a call to another probed machine or its guests, and reports whether it has taken that over.
-// It asks isLikely once for each socket.
-func (f *follower) hold(c *call, isLikely func() bool) bool {
+// It asks isLikely once for each socket, and leavesAs for the opener's socket as the next machine sees it.
+func (f *follower) hold(c *call, isLikely func() bool, leavesAs func() netip.AddrPort) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	p, at := f.ports[c.callee.Port()], socketKeyOf(c.callee)
@@ -114,14 +123,20 @@ func (f *follower) hold(c *call, isLikely func() bool) bool {
 	}
 	s.likely = s.likely || !found && isLikely()
 	waits := !p.known || s.forwarded || !s.direct && (p.published || s.likely || s.waits)
+	if waits && c.opens {
+		f.opened.begin(c)
+	}
 	switch {
 	case !waits:
 		s.unchecked = s.unchecked.with(period{c.nanos, c.nanos})
 	case len(f.held) >= maxHeld:
-		f.abandon(c, &s)
+		f.abandon(c, "too many calls wait to learn where it leads")
 	default:
 		if len(f.held) == 0 {
 			signal(f.woken)
+		}
+		if !c.opens {
+			c.mark = c.markFrom(leavesAs())
 		}
 		s.waits, f.held, f.heldFrom = true, append(f.held, *c), min(c.nanos, cmp.Or(f.heldFrom, c.nanos))
 	}
@@ -129,23 +144,18 @@ func (f *follower) hold(c *call, isLikely func() bool) bool {
 	return waits
 }
 
-// abandon concludes a call whose way is not known. One that got through a port that has been
-// forwarded is lost, since an edge to the machine would be false.
-func (f *follower) abandon(c *call, s *callee) {
-	if s.forwarded && !c.failed {
-		f.lost++
-		return
-	}
-	s.unchecked, f.released = s.unchecked.with(period{c.nanos, c.nanos}), append(f.released, c.flow())
+// abandon reports a call as it was dialled, and says why.
+func (f *follower) abandon(c *call, why string) {
+	f.hidden.note(c.callee, why)
+	f.released = append(f.released, c.flow())
 }
 
-// take appends the flows of the calls that have been released. It returns how many were lost, and
-// how far progress may then go towards limit.
-func (f *follower) take(dst []api.Flow, limit time.Time) (_ []api.Flow, lost uint64, _ time.Time) {
+// take appends the flows of the calls that have been released. It returns how far progress may then go towards limit.
+func (f *follower) take(dst []api.Flow, limit time.Time) ([]api.Flow, time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if lost = f.lost; lost > 0 || len(f.released) > 0 {
-		dst, f.released, f.lost, f.heldFrom = append(dst, f.released...), nil, 0, 0
+	if len(f.released) > 0 {
+		dst, f.released, f.heldFrom = append(dst, f.released...), nil, 0
 		for i := range f.held {
 			f.heldFrom = min(f.held[i].nanos, cmp.Or(f.heldFrom, math.MaxInt64))
 		}
@@ -153,14 +163,14 @@ func (f *follower) take(dst []api.Flow, limit time.Time) (_ []api.Flow, lost uin
 	if f.heldFrom != 0 {
 		limit = earlier(limit, time.Unix(0, f.heldFrom))
 	}
-	return dst, lost, limit
+	return dst, limit
 }
 
 // waiting reports whether calls are held, and whether the cluster answers.
 func (f *follower) waiting() (held, answered bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.heldFrom != 0, !f.away
+	return f.heldFrom != 0, !f.failed
 }
 
 // waitsForOthers reports whether this probe's progress waits for others, which may in turn be waiting for it.
@@ -175,10 +185,7 @@ func (f *follower) giveUp() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for i := range f.held {
-		c := &f.held[i]
-		s := f.sockets[socketKeyOf(c.callee)]
-		f.abandon(c, &s)
-		f.hidden.note(c.callee, "this probe stopped before it could learn where that port leads")
+		f.abandon(&f.held[i], "this probe stopped before it could learn where that port leads")
 	}
 	f.held = nil
 }
@@ -193,9 +200,13 @@ func (f *follower) blindness(progress time.Time) string {
 func (f *follower) hear(digest uint32, every time.Duration, forgetBefore int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.every = every
-	due := digest != f.digest && len(f.ports) > 0
-	if due || f.away {
+	now := time.Now()
+	if now.Sub(f.heard) > every+tellWithin && len(f.ports) > 0 {
+		f.unheard = f.unheard.with(period{f.heard.Add(-every).UnixNano(), now.UnixNano()})
+	}
+	f.every, f.heard = every, now
+	due := (digest != f.digest || f.unheard != period{}) && len(f.ports) > 0
+	if due || f.failed {
 		forgetBefore = 0
 	} else {
 		maps.DeleteFunc(f.ports, func(_ uint16, p *port) bool {
@@ -223,7 +234,7 @@ func (f *follower) hear(digest uint32, every time.Duration, forgetBefore int64) 
 }
 
 func (f *follower) needsCheck(p *port, s callee) bool {
-	return s.unchecked != period{} && (p.published || !p.known || s.forwarded)
+	return s.unchecked != period{} && (p.published || !p.known || s.forwarded || f.unheard != period{} && !s.direct)
 }
 
 // run asks whenever there is cause, until ctx ends. It tells missed of the calls that were reported wrongly.
@@ -240,7 +251,7 @@ func (f *follower) run(ctx context.Context, cluster Cluster, log *slog.Logger, m
 			case <-f.woken:
 			}
 		}
-		if !wait.For(ctx, f.pause(again)) {
+		if !wait.For(ctx, f.pause()) {
 			return
 		}
 		unsignal(f.woken)
@@ -251,19 +262,19 @@ func (f *follower) run(ctx context.Context, cluster Cluster, log *slog.Logger, m
 	}
 }
 
-// pause returns the time until the next query. The cluster knows nothing of a call for a round.
+// pause returns the time until the next query, of which there is one for each of a node's readings.
 // Probes that start together, or that find the cluster in trouble, must not add to that.
-func (f *follower) pause(again bool) time.Duration {
+func (f *follower) pause() time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	switch round := probed.Round(f.every); {
-	case f.away || time.Since(f.returned) < returnWithin && !f.behindOthers:
+	if f.away || time.Since(f.returned) < returnWithin && !f.behindOthers {
 		return probed.MinEvery/2 + rand.N(probed.MinEvery)
-	case again:
-		return round
-	default:
-		return round + rand.N(round)
 	}
+	round := probed.Round(f.every)
+	if left := time.Until(f.renewed); left > 0 {
+		return left + round/30 + rand.N(round/10)
+	}
+	return round/12 + rand.N(round/4)
 }
 
 // ask makes one query, and reports whether another must follow.
@@ -271,7 +282,7 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	began := time.Now()
-	q, whole := f.query(began)
+	q, whole, unheard := f.query(began)
 	answer, err := cluster.Forwards(ctx, q)
 	if err == nil && answer.Stale {
 		err = errors.New("the nodes can't read what the probes have said")
@@ -282,9 +293,11 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 	if f.away {
 		f.returned = began
 	}
-	if f.away = err != nil; f.away {
+	if f.away, f.failed = err != nil && f.failed, err != nil; f.failed {
 		return true, err
 	}
+	known := began.Add(-seconds(answer.AgeSeconds))
+	f.renewed = known.Add(probed.Round(f.every))
 	if whole {
 		f.digest = answer.PublishedDigest
 	}
@@ -298,63 +311,86 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 		}
 	}
 	// A machine that had begun by then, or had begun again, would be in the answer.
-	described := began.Add(-seconds(answer.AgeSeconds) - stateWithin)
+	described := known.Add(-stateWithin)
 	if began.Sub(f.returned) < returnWithin {
 		described = time.Time{}
 	}
-	heard := make(map[netip.AddrPort]*api.MachineSocket, len(q.Sockets))
+	heard := make(map[netip.AddrPort]*testimony, len(q.Sockets))
 	for _, socket := range q.Sockets {
-		heard[socket] = &api.MachineSocket{Socket: socket, Through: described.Add(resendWithin)}
+		heard[socket] = &testimony{}
 	}
-	for i := range answer.Sockets {
-		if s := &answer.Sockets[i]; heard[s.Socket] != nil {
-			if slices.ContainsFunc(s.Unseen, func(u api.Unseen) bool { return u.Until.IsZero() }) && s.Through.Before(described) {
-				s.Through = described
-			}
-			heard[s.Socket] = s
+	for _, s := range answer.Sockets {
+		if slices.ContainsFunc(s.Unseen, func(u api.Unseen) bool { return u.Until.IsZero() }) && s.Through.Before(described) {
+			s.Through = described
+		}
+		if t := heard[s.Socket]; t != nil {
+			t.add(s)
 		}
 	}
-	for _, h := range heard {
-		f.check(h, missed)
+	for socket, t := range heard {
+		f.check(socket, t, known, unheard, missed)
 	}
-	f.release(heard, began)
+	if f.unheard == unheard {
+		f.unheard = period{}
+	}
+	if len(q.Sockets) == api.MaxForwardsAsked && unheard != (period{}) {
+		missed(unheard, "it was cut off, and called more sockets than it could check")
+	}
+	f.release(heard, len(q.Marks)/api.MarkBytes, known, began)
 	f.behindOthers = len(f.held) > 0 && len(answer.Sockets) > 0
 	return again || len(f.held) > 0, nil
 }
 
-// query asks about as much as fits, and reports whether that is all the ports.
-func (f *follower) query(now time.Time) (q *api.ForwardsQuery, whole bool) {
+// query asks about as much as fits, with the marks of the first calls that are held. It reports
+// whether that is all the ports, and what unheard time it checks.
+func (f *follower) query(now time.Time) (q *api.ForwardsQuery, whole bool, unheard period) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	q = &api.ForwardsQuery{Scope: f.scope, Ports: slices.Collect(maps.Keys(f.ports))}
 	q.Ports, whole = q.Ports[:min(len(q.Ports), api.MaxForwardsAsked)], len(q.Ports) <= api.MaxForwardsAsked
-	since := min(cmp.Or(f.heldFrom, math.MaxInt64), now.Add(-f.reach).UnixNano())
+	since := min(cmp.Or(f.heldFrom, math.MaxInt64), now.UnixNano())
 	for at, s := range f.sockets {
 		if len(q.Sockets) < api.MaxForwardsAsked && (s.waits || f.needsCheck(f.ports[at.port], s)) {
 			q.Sockets, since = append(q.Sockets, netip.AddrPortFrom(at.addr(), at.port)), min(since, cmp.Or(s.unchecked.first, since))
 		}
 	}
-	q.Since = time.Unix(0, since).Add(-f.reach)
-	return q, whole
+	q.Since = time.Unix(0, since).Add(-max(f.reach, arriveWithin))
+	for i := range min(len(f.held), api.MaxMarksAsked) {
+		q.Marks = binary.LittleEndian.AppendUint32(q.Marks, f.held[i].mark)
+	}
+	return q, whole, f.unheard
 }
 
-// check judges the calls to a socket that were reported as dialled.
-func (f *follower) check(h *api.MachineSocket, missed func(period, string)) {
-	at := socketKeyOf(h.Socket)
+// check judges the calls to a socket that were reported as dialled, by what the cluster knew at a time.
+func (f *follower) check(socket netip.AddrPort, t *testimony, known time.Time, unheard period, missed func(period, string)) {
+	at := socketKeyOf(socket)
 	s, found := f.sockets[at]
 	if !found {
 		return
 	}
-	for _, w := range h.Forwards {
-		if w.Backend == h.Socket {
-			continue
+	// Its machine's probe may be late. If it is later than this, it gives the notice itself.
+	through := known.Add(-holdFor)
+	if len(t.machines) > 0 {
+		through = t.through().Add(-arriveWithin)
+	}
+	for _, m := range t.machines {
+		for _, w := range m.Forwards {
+			if w.Backend == socket {
+				continue
+			}
+			s.forwarded, f.ports[at.port].published = true, true
+			if wrong, some := s.unchecked.within(w.First.Add(-arriveWithin), w.Last.Add(arriveWithin)); some {
+				missed(wrong, fmt.Sprintf("some calls to %s show as ending there, since this probe learned too late that the port is forwarded", socket))
+			}
 		}
-		s.forwarded, f.ports[at.port].published = true, true
-		if wrong := (period{max(s.unchecked.first, w.First.Add(-skew).UnixNano()), min(s.unchecked.last, w.Last.Add(skew).UnixNano())}); wrong.first <= wrong.last {
-			missed(wrong, fmt.Sprintf("some calls to %s show as ending there, since this probe learned too late that the port is forwarded", h.Socket))
+		for _, u := range m.Unseen {
+			doubtful, some := s.unchecked.within(time.Unix(0, max(u.From.UnixNano(), unheard.first)), earlier(cmp.Or(u.Until, known), time.Unix(0, unheard.last)))
+			if some && !s.direct {
+				missed(doubtful, fmt.Sprintf("it was cut off for too long to check whether %s was forwarded", socket))
+			}
 		}
 	}
-	if through := h.Through.Add(-resendWithin); through.After(time.Unix(0, s.unchecked.last)) {
+	if through.After(time.Unix(0, s.unchecked.last)) {
 		s.unchecked = period{}
 	} else if through.After(time.Unix(0, s.unchecked.first)) {
 		s.unchecked.first = through.UnixNano()
@@ -363,34 +399,53 @@ func (f *follower) check(h *api.MachineSocket, missed func(period, string)) {
 	f.sockets[at] = s
 }
 
-// release concludes the calls whose way is known, and those that have waited too long.
-func (f *follower) release(heard map[netip.AddrPort]*api.MachineSocket, now time.Time) {
+// within returns the part of p between two times, if it has any.
+func (p period) within(from, to time.Time) (_ period, some bool) {
+	part := period{max(p.first, from.UnixNano()), min(p.last, to.UnixNano())}
+	return part, p != period{} && part.first <= part.last
+}
+
+// release concludes the calls whose way is known, and those that have waited too long. The
+// cluster was asked about the first few, and had read the machines at the time known.
+func (f *follower) release(heard map[netip.AddrPort]*testimony, asked int, known, now time.Time) {
 	overdue := now.Add(-holdFor)
 	f.held = slices.DeleteFunc(f.held, func(c call) bool {
-		at, h := socketKeyOf(c.callee), heard[c.callee]
+		at, t := socketKeyOf(c.callee), heard[c.callee]
 		s, p := f.sockets[at], f.ports[at.port]
-		backend, way := f.follow(&c, h)
-		down := c.failed && h != nil && h.Quiet // People need to see that soon.
-		waits := way == awaited && !down && (c.time().After(overdue) || f.returned.After(overdue))
+		var found finding
+		switch asked--; {
+		case asked < 0 || t == nil:
+		case len(t.machines) > 0:
+			found = t.follow(&c, f.opened.backend(&c))
+		case f.wouldBeListed(&c, s, known, now):
+			found.way = direct
+		}
+		down := c.failed && t != nil && t.isQuiet() // People need to see that soon.
+		waits := found.way == awaited && !down && (c.time().After(overdue) || f.returned.After(overdue))
 		switch {
 		case waits:
 			s.waits = true
-		case way == awaited:
-			f.abandon(&c, &s)
-		case way == unseen:
-			if f.abandon(&c, &s); p.published {
-				f.hidden.note(c.callee, "that machine's probe was not running, or has forgotten where it led")
-			}
-		case way == forwarded && backend.IsValid():
-			c.callee, p.known = backend, true
+		case found.way == awaited:
+			f.abandon(&c, "that machine's probe has not said where it led")
+		case found.way == unknown:
+			f.abandon(&c, found.why)
+		case found.way == forwarded && found.backend.IsValid():
+			f.opened.lead(&c, found.backend)
+			c.callee, p.known = found.backend, true
 			f.released = append(f.released, c.flow())
-		case way == forwarded:
-			f.hidden.note(c.callee, "it leads into a network that is not this machine's")
-			f.released = append(f.released, c.flow())
+		case found.way == forwarded:
+			f.abandon(&c, "it leads into a network that is not this machine's")
+		case found.way == direct && s.forwarded && !c.failed: // Its address may have moved.
+			s.forwarded = false
+			f.abandon(&c, "it was forwarded, and now no probe says where it leads")
 		default:
 			if !c.failed { // One that failed may be to a port whose container has yet to start.
 				s.direct, p.known = true, true
 			}
+			if len(t.machines) == 0 {
+				s.unchecked = s.unchecked.with(period{c.nanos, c.nanos})
+			}
+			f.opened.lead(&c, c.callee)
 			f.released = append(f.released, c.flow())
 		}
 		f.sockets[at] = s
@@ -401,39 +456,11 @@ func (f *follower) release(heard map[netip.AddrPort]*api.MachineSocket, now time
 	}
 }
 
-// A way is what is known of where a call went.
-type way int
-
-const (
-	awaited way = iota
-	unseen
-	direct
-	forwarded
-)
-
-// follow goes by the forward that is nearest in time to a call.
-func (f *follower) follow(c *call, h *api.MachineSocket) (backend netip.AddrPort, _ way) {
-	if h == nil {
-		return backend, awaited
+// wouldBeListed reports whether a reading of the machines is new enough to show that a call's
+// address is none of theirs. Any is, for what looks like a call between pods in a fleet that has started.
+func (f *follower) wouldBeListed(c *call, s callee, known, now time.Time) bool {
+	if !s.likely && !s.forwarded && c.time().Sub(f.since) > stateWithin {
+		return true
 	}
-	at, before, after := c.time(), f.reach, resendWithin
-	if c.failed && c.protocol == protoTCP { // It may never have arrived.
-		before, after = skew, skew
-	}
-	found, nearest := direct, time.Duration(math.MaxInt64)
-	for _, w := range h.Forwards {
-		early, late := at.Sub(w.Last), w.First.Sub(at)
-		if off := max(early, late, 0); w.Protocol == c.protocol && early <= before && late <= after && off < nearest {
-			backend, found, nearest = w.Backend, forwarded, off
-		}
-	}
-	switch {
-	case !h.Through.After(at.Add(min(nearest, after))):
-		return backend, awaited
-	case slices.ContainsFunc(h.Unseen, func(u api.Unseen) bool { return !at.Before(u.From) && (u.Until.IsZero() || at.Before(u.Until)) }):
-		return backend, unseen
-	case backend == c.callee:
-		return backend, direct
-	}
-	return backend, found
+	return known.Sub(c.time()) > askGap/2 && now.Sub(f.returned) >= returnWithin
 }

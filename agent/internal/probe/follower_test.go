@@ -25,11 +25,16 @@ type scene struct {
 	other *publisher
 	zero  time.Time
 	probe probed.Probe
-	err   error
+	// others has further machines.
+	others []probed.Probe
+	likely bool
+	err    error
 }
 
 func newScene(t *testing.T, theirs api.Scope) *scene {
-	p := &scene{t: t, follower: newFollower(Config{Sweep: DefaultSweep}), zero: time.Now().Add(-100 * time.Second)}
+	p := &scene{t: t, zero: time.Now().Add(-100 * time.Second), likely: true}
+	p.follower = newFollower(Config{Sweep: DefaultSweep}, p.zero)
+	p.heard = time.Now()
 	p.other = newPublisher(Config{Sweep: DefaultSweep, Scope: theirs}, p.zero)
 	return p
 }
@@ -37,24 +42,40 @@ func newScene(t *testing.T, theirs api.Scope) *scene {
 func (p *scene) at(s float64) time.Time { return p.zero.Add(seconds(s)) }
 
 func (p *scene) made(s float64, callee string) *call {
-	return &call{opener: socket("10.244.1.7"), dialled: socket(published), callee: socket(callee), nanos: p.at(s).UnixNano(), protocol: protoTCP}
+	return &call{
+		opener: socket("10.244.1.7"), dialled: socket(published), callee: socket(callee), nanos: p.at(s).UnixNano(), protocol: protoTCP,
+		opens: true, mark: uint32(s * 1e6),
+	}
+}
+
+// masqueraded is the opener as the other machine sees it.
+var masqueraded = socket("192.168.0.1:40000")
+
+// arrive has the other machine see a call at a time, and send it to a backend.
+func (p *scene) arrive(c call, s float64, backend string) {
+	c.opener, c.nanos, c.callee = masqueraded, p.at(s).UnixNano(), socket(backend)
+	p.other.note(&c)
+}
+
+func (p *scene) leave(c *call) {
+	if !p.hold(c, func() bool { return p.likely }, func() netip.AddrPort { return masqueraded }) {
+		p.released = append(p.released, c.flow())
+	}
 }
 
 // call makes one, which the other machine sends to a backend. With none, it fails on the way.
 func (p *scene) call(s float64, backend string) {
 	c := p.made(s, published)
 	if c.failed = backend == ""; !c.failed {
-		p.other.note(p.made(s+0.01, backend))
+		p.arrive(*c, s+0.01, backend)
 	}
-	if !p.hold(c, func() bool { return true }) {
-		p.released = append(p.released, c.flow())
-	}
+	p.leave(c)
 }
 
 // state has the other probe store its forwards, and then state progress.
 func (p *scene) state(progress float64) {
 	statement := p.other.statement(0, false)
-	p.other.stored()
+	p.other.stored(p.at(progress))
 	own := wire.NewMachine(p.other.scope.Network, []wire.MachineRange{{Prefix: api.Range(socket(published).Addr()), Own: true}})
 	p.probe.Machine, p.probe.Reached = own.WithForwarding(&statement), hop.At(p.other.advance(p.at(progress)))
 }
@@ -63,18 +84,15 @@ func (p *scene) state(progress float64) {
 func (p *scene) want(want string) {
 	p.t.Helper()
 	var got []string
-	_, _ = p.ask(p.t.Context(), fakeCluster{probes: []probed.Probe{p.probe}, err: p.err}, func(calls period, reason string) {
+	_, _ = p.ask(p.t.Context(), fakeCluster{probes: append([]probed.Probe{p.probe}, p.others...), err: p.err}, func(calls period, reason string) {
 		got = append(got, fmt.Sprintf("notice %.0f", time.Unix(0, calls.first).Sub(p.zero).Seconds()))
 		if err := api.CheckBlind(reason); err != nil {
 			p.t.Error(err)
 		}
 	})
-	flows, lost, progress := p.take(nil, p.at(100))
+	flows, progress := p.take(nil, p.at(100))
 	for _, f := range flows {
 		got = append(got, f.Dst.Addr().String())
-	}
-	if lost > 0 {
-		got = append(got, fmt.Sprint("lost ", lost))
 	}
 	if !progress.Equal(p.at(100)) {
 		got = append(got, fmt.Sprintf("waits %.0f", progress.Sub(p.zero).Seconds()))
@@ -101,8 +119,8 @@ func TestHeldCallGoesToTheBackendOfItsOwnTime(t *testing.T) {
 	p.want("waits 50")
 	p.state(51)
 	p.want("172.17.0.2, waits 52")
-	p.state(60)
-	p.want("172.17.0.3, 192.168.0.2, 192.168.0.2")
+	p.state(61)
+	p.want("172.17.0.3, 192.168.0.2, 192.168.0.2, blind")
 }
 
 func TestCallWaitsForAsLongAsTheClusterIsAway(t *testing.T) {
@@ -110,6 +128,7 @@ func TestCallWaitsForAsLongAsTheClusterIsAway(t *testing.T) {
 	p.state(1)
 	p.call(5, "172.17.0.2")
 	p.err = errors.New("away")
+	p.want("waits 5")
 	p.want("waits 5")
 	p.err = nil
 	p.want("waits 5") // The other probe has yet to get through.
@@ -124,9 +143,9 @@ func TestCallThatASilentProbeNeverExplainsIsNotMisdrawn(t *testing.T) {
 	p.want("172.17.0.2")
 	p.call(20, "172.17.0.3")
 	p.call(90, "")
-	p.want("lost 1, waits 90")
+	p.want("192.168.0.2, waits 90, blind")
 	p.probe.Quiet = true
-	p.want("192.168.0.2") // A call that failed does not wait for a machine that is down.
+	p.want("192.168.0.2, blind") // A call that failed does not wait for a machine that is down.
 }
 
 func TestDirectSocketThatBeginsToBeForwardedGetsANotice(t *testing.T) {
@@ -143,7 +162,7 @@ func TestDirectSocketThatBeginsToBeForwardedGetsANotice(t *testing.T) {
 		t.Error("a port is newly published, and the follower does not ask")
 	}
 	p.want("")
-	p.want("notice 69")
+	p.want("notice 66")
 	p.call(80, "172.17.0.2")
 	p.state(85)
 	p.want("172.17.0.2")
@@ -159,7 +178,7 @@ func TestBackendInAnotherNetworkIsNotTakenForOurs(t *testing.T) {
 func TestForwardsOutliveARestart(t *testing.T) {
 	p, file := newScene(t, api.Scope{}), filepath.Join(t.TempDir(), "forwards")
 	p.call(50, "172.17.0.2")
-	p.hold(p.made(52, published), nil)
+	p.leave(p.made(52, published))
 	errStop := p.other.stop(p.at(51), file)
 	p.other = newPublisher(Config{Sweep: DefaultSweep}, p.at(53))
 	if err := errors.Join(errStop, p.other.resume(file)); err != nil {
@@ -167,7 +186,7 @@ func TestForwardsOutliveARestart(t *testing.T) {
 	}
 	p.call(54, "172.17.0.3")
 	p.state(60)
-	p.want("172.17.0.2, 172.17.0.3, lost 1, blind")
+	p.want("172.17.0.2, 192.168.0.2, 172.17.0.3, blind")
 }
 
 func TestStatementStaysWithinItsLimits(t *testing.T) {
@@ -182,14 +201,13 @@ func TestStatementStaysWithinItsLimits(t *testing.T) {
 	if _, err := wire.ParseProbedQuery((&wire.ProbedQuery{Source: "p", WatchingSince: 1, Machine: p.probe.Machine}).Append(nil)); err != nil {
 		t.Error(err)
 	}
-	p.ports[8080].published = true
 	p.want("192.168.0.2, blind")
 }
 
 func BenchmarkCallThatDoesNotWait(b *testing.B) {
-	f := newFollower(Config{})
+	f := newFollower(Config{}, time.Now())
 	f.ports[80] = &port{known: true}
 	for i := 0; b.Loop(); i++ {
-		f.hold(&call{callee: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i>>8) % 16, byte(i)}), 80), nanos: 1}, func() bool { return false })
+		f.hold(&call{callee: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i>>8) % 16, byte(i)}), 80), nanos: 1}, func() bool { return false }, nil)
 	}
 }

@@ -283,10 +283,9 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 
 // pass gives the sink some flows, those that the follower has released, and the losses.
 func (p *Probe) pass(ctx context.Context, sink Sink, flows []api.Flow, complete time.Time) error {
-	var lost uint64
-	p.flows, lost, p.followed = p.audit.follower.take(flows, complete)
-	if lost += p.found.lost; lost > 0 {
-		sink.Lost(lost)
+	p.flows, p.followed = p.audit.follower.take(flows, complete)
+	if p.found.lost > 0 {
+		sink.Lost(p.found.lost)
 	}
 	p.found.lost = 0
 	return p.add(ctx, sink, p.flows)

@@ -18,30 +18,35 @@ import (
 )
 
 const (
-	// backendFor is the least time between two changes of a port's backend. A Service's node port
-	// would change it at every call.
-	backendFor = time.Second
 	// skew is how far two machines' times for one packet may differ, before the cluster says that a clock is off.
 	skew = time.Second
-	// resendWithin is how much later than its opener's machine another may see a call that did not fail.
-	resendWithin = time.Second + skew
+	// arriveWithin is how far apart two machines may date a handshake whose SYN is sent again.
+	arriveWithin = handshakeWait + skew
+	// maxSightings is about what a statement has room for, at 5 bytes each.
+	maxSightings = 12_000
+	// maxDirect bounds the sockets whose direct calls are kept in case they come to be forwarded.
+	maxDirect = 4096
+	// tellWithin is how soon the cluster must hear of a port, for the calls that did not wait to be checked.
+	tellWithin = holdFor * 3 / 4
 )
 
-// A publisher keeps where this machine's own ports led the calls of other probed machines. Their
+// A publisher keeps where this machine's own ports led each call of other probed machines. Their
 // probes report those calls, and need to know. It is safe for concurrent use.
 type publisher struct {
 	scope api.Scope
-	// reach is how much earlier than another machine this one may have sampled a busy connection.
-	reach time.Duration
+	sweep time.Duration
 
-	mu       sync.Mutex
-	forwards map[listener][]wire.Forward
-	count    int
+	mu sync.Mutex
+	// ports has the sockets that have been forwarded, and direct the calls to others.
+	ports  map[listener]*publishedPort
+	direct map[listener]period
+	// The ports have so many forwards and sightings, and a statement may have room sightings.
+	forwards, sightings, room int
 	// The first of unseen is all the time that it has forgotten.
 	unseen []wire.Unseen
 	// All calls before complete have been noted, and the cluster is told so of through. newest is the last forward's time.
 	complete, through, newest int64
-	// unstated has the calls that changed forwards since the last statement, and stating those in one that is under way.
+	// unstated has the calls that were noted since the last statement, and stating those in one that is under way.
 	unstated, stating period
 }
 
@@ -50,65 +55,170 @@ type listener struct {
 	protocol uint8
 }
 
-func newPublisher(cfg Config, since time.Time) *publisher {
-	return &publisher{scope: cfg.Scope, reach: cfg.Sweep + skew, forwards: map[listener][]wire.Forward{}, unseen: []wire.Unseen{{Until: since.UnixNano()}}}
+type publishedPort struct {
+	backends map[netip.AddrPort]*backend
+	// untold has its calls until the cluster has heard of it. telling says that a statement has had it.
+	untold        period
+	telling, told bool
 }
 
-// note takes a call to one of the machine's own addresses.
+// A backend has the calls that a port led to one socket.
+type backend struct {
+	sightings []wire.Sighting
+	// unmarked has those whose marks found no room.
+	unmarked period
+}
+
+func newPublisher(cfg Config, since time.Time) *publisher {
+	return &publisher{
+		scope: cfg.Scope, sweep: cfg.Sweep, ports: map[listener]*publishedPort{}, direct: map[listener]period{},
+		room: maxSightings, unseen: []wire.Unseen{{Until: since.UnixNano()}},
+	}
+}
+
+// note takes a call that ended on this machine, or that it forwarded.
 func (p *publisher) note(c *call) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	at := listener{c.dialled, c.protocol}
-	list := p.forwards[at]
-	if len(list) == 0 && c.callee == c.dialled {
-		return
-	}
-	var last *wire.Forward
-	if len(list) > 0 {
-		last = &list[len(list)-1]
-	}
-	switch {
-	case last != nil && last.Backend == c.callee && c.nanos >= last.First-int64(skew) && c.nanos <= last.Last+int64(p.reach):
-		last.First, last.Last = min(last.First, c.nanos), max(last.Last, c.nanos)
-	case last != nil && last.Backend != c.dialled && c.callee != c.dialled && time.Duration(c.nanos-last.First).Abs() < backendFor:
-		return
-	default:
-		p.forwards[at] = append(list, wire.Forward{
-			Socket: c.dialled, Protocol: c.protocol, Backend: c.callee, Local: p.scope.NetworkOf(api.Range(c.callee.Addr())) != "", First: c.nanos, Last: c.nanos,
-		})
-		if p.count++; p.count > wire.MaxForwards {
-			byAge := slices.SortedFunc(slices.Values(p.list()), func(a, b wire.Forward) int { return cmp.Compare(a.Last, b.Last) })
-			p.forget(byAge[wire.MaxForwards/4].Last + 1)
+	at, when := listener{c.dialled, c.protocol}, period{c.nanos, c.nanos}
+	if p.ports[at] == nil && c.callee == c.dialled {
+		if earlier, found := p.direct[at]; found || len(p.direct) < maxDirect {
+			p.direct[at] = earlier.with(when)
 		}
+		return
 	}
-	p.unstated, p.newest = p.unstated.with(period{c.nanos, c.nanos}), max(p.newest, c.nanos)
+	b := p.backend(at, c.callee)
+	if len(b.sightings) == 0 {
+		p.forwards++
+	}
+	b.sightings, p.sightings = append(b.sightings, wire.Sighting{Mark: c.markFrom(c.opener), Time: c.nanos}), p.sightings+1
+	if port := p.ports[at]; !port.told {
+		port.untold = port.untold.with(when)
+	}
+	if earlier, found := p.direct[at]; found {
+		p.backend(at, c.dialled).unmarked, p.forwards = earlier, p.forwards+1
+		delete(p.direct, at)
+	}
+	if p.forwards > 2*wire.MaxForwards || p.sightings > 2*maxSightings {
+		p.fit()
+	}
+	p.unstated, p.newest = p.unstated.with(when), max(p.newest, c.nanos)
+}
+
+func (p *publisher) backend(at listener, socket netip.AddrPort) *backend {
+	if p.ports[at] == nil {
+		p.ports[at] = &publishedPort{backends: map[netip.AddrPort]*backend{}}
+	}
+	backends := p.ports[at].backends
+	if backends[socket] == nil {
+		backends[socket] = &backend{}
+	}
+	return backends[socket]
 }
 
 func (p *publisher) list() (all []wire.Forward) {
-	for _, at := range slices.SortedFunc(maps.Keys(p.forwards), func(a, b listener) int {
+	for _, at := range slices.SortedFunc(maps.Keys(p.ports), func(a, b listener) int {
 		return cmp.Or(a.socket.Compare(b.socket), cmp.Compare(a.protocol, b.protocol))
 	}) {
-		all = append(all, p.forwards[at]...)
+		backends := p.ports[at].backends
+		for _, socket := range slices.SortedFunc(maps.Keys(backends), netip.AddrPort.Compare) {
+			b := backends[socket]
+			w := wire.Forward{Socket: at.socket, Protocol: at.protocol, Backend: socket, Local: p.scope.NetworkOf(api.Range(socket.Addr())) != ""}
+			if w.First, w.Last = b.unmarked.first, b.unmarked.last; b.unmarked != (period{}) {
+				all = append(all, w)
+			}
+			if n := len(b.sightings); n > 0 {
+				slices.SortStableFunc(b.sightings, func(a, b wire.Sighting) int { return cmp.Compare(a.Time, b.Time) })
+				w.First, w.Last, w.Sightings = b.sightings[0].Time, b.sightings[n-1].Time, wire.PackSightings(b.sightings)
+				all = append(all, w)
+			}
+		}
 	}
 	return all
 }
 
-// forget drops the forwards that ended before a time, and the sockets that have only been called directly since.
-func (p *publisher) forget(before int64) {
-	p.count = 0
-	for at, list := range p.forwards {
-		list = slices.DeleteFunc(list, func(w wire.Forward) bool {
-			if w.Last < before {
-				p.unseen[0].Until = max(p.unseen[0].Until, w.Last+1)
-			}
-			return w.Last < before
-		})
-		if slices.ContainsFunc(list, func(w wire.Forward) bool { return w.Backend != w.Socket }) {
-			p.forwards[at], p.count = list, p.count+len(list)
-		} else {
-			delete(p.forwards, at)
+// fit gives up the least that it can for a statement to hold the rest, which it returns.
+func (p *publisher) fit() wire.Forwarding {
+	for {
+		said := wire.Forwarding{Through: p.through, Unseen: slices.Clone(p.unseen), Forwards: p.list(), Sweep: p.sweep}
+		switch {
+		case len(said.Forwards) > wire.MaxForwards:
+			slices.SortFunc(said.Forwards, func(a, b wire.Forward) int { return cmp.Compare(a.Last, b.Last) })
+			p.forget(said.Forwards[len(said.Forwards)-wire.MaxForwards*3/4].Last + 1)
+		case p.sightings > p.room:
+			p.unmark(p.sightings - p.room)
+		case len(said.Append(nil)) > wire.MaxForwardingBytes:
+			p.unmark(p.sightings/8 + 1)
+		default:
+			return said
 		}
 	}
+}
+
+// unmark drops some of the oldest marks. It takes those of ports with one backend first, as their calls can do without.
+func (p *publisher) unmark(count int) {
+	var (
+		from  []*backend
+		times []int64
+	)
+	for _, all := range []bool{false, true} {
+		for _, port := range p.ports {
+			for _, b := range port.backends {
+				if len(b.sightings) > 0 && (all || len(port.backends) == 1) {
+					from = append(from, b)
+				}
+			}
+		}
+		if len(from) > 0 {
+			break
+		}
+	}
+	for _, b := range from {
+		for _, s := range b.sightings {
+			times = append(times, s.Time)
+		}
+	}
+	slices.Sort(times)
+	last := times[min(count, len(times))-1]
+	for _, b := range from {
+		b.sightings = slices.DeleteFunc(b.sightings, func(s wire.Sighting) bool {
+			if s.Time <= last {
+				b.unmarked = b.unmarked.with(period{s.Time, s.Time})
+			}
+			return s.Time <= last
+		})
+	}
+	p.forget(0)
+}
+
+// forget drops the calls before a time, and the sockets that have only been called directly since.
+func (p *publisher) forget(before int64) {
+	isOld := func(last int64) bool {
+		if last < before {
+			p.unseen[0].Until = max(p.unseen[0].Until, last+1)
+		}
+		return last < before
+	}
+	p.forwards, p.sightings = 0, 0
+	for at, port := range p.ports {
+		for socket, b := range port.backends {
+			b.sightings = slices.DeleteFunc(b.sightings, func(s wire.Sighting) bool { return isOld(s.Time) })
+			if isOld(b.unmarked.last) {
+				b.unmarked = period{}
+			}
+			if len(b.sightings) == 0 && b.unmarked == (period{}) {
+				delete(port.backends, socket)
+			}
+		}
+		if len(port.backends) == 0 || len(port.backends) == 1 && port.backends[at.socket] != nil {
+			delete(p.ports, at)
+			continue
+		}
+		for _, b := range port.backends {
+			p.forwards, p.sightings = p.forwards+1, p.sightings+len(b.sightings)
+		}
+	}
+	maps.DeleteFunc(p.direct, func(_ listener, calls period) bool { return calls.last < before })
 	for len(p.unseen) > 1 && (p.unseen[1].Until < before || len(p.unseen) >= wire.MaxUnseen) {
 		p.unseen[1] = wire.Unseen{Until: max(p.unseen[0].Until, p.unseen[1].Until)}
 		p.unseen = p.unseen[1:]
@@ -137,7 +247,7 @@ func (p *publisher) isAwaited() bool {
 }
 
 func (p *publisher) owesThrough() bool {
-	return p.newest != 0 && p.through < p.newest+int64(resendWithin)
+	return p.newest != 0 && p.through < p.newest+int64(arriveWithin+skew)
 }
 
 // statement returns what to tell the cluster, without the forwards that ended before a time. It
@@ -145,21 +255,42 @@ func (p *publisher) owesThrough() bool {
 func (p *publisher) statement(before int64, waiting bool) wire.Forwarding {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.forget(before)
+	p.forget(max(0, before-2*int64(p.sweep)))
 	if waiting || p.owesThrough() {
 		p.through = p.complete
 	}
 	if p.unstated != (period{}) {
 		p.stating, p.unstated = p.stating.with(p.unstated), period{}
 	}
-	return wire.Forwarding{Through: p.through, Unseen: slices.Clone(p.unseen), Forwards: p.list()}
+	for _, port := range p.ports {
+		port.telling = true
+	}
+	return p.fit()
 }
 
-// stored notes that the cluster has the last statement.
-func (p *publisher) stored() {
+// stored notes that the cluster has the last statement. It returns the calls to ports of which
+// that came too late for their probes to check them.
+func (p *publisher) stored(now time.Time) (late period) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.stating = period{}
+	p.stating, p.room = period{}, min(p.room+maxSightings/64, maxSightings)
+	for _, port := range p.ports {
+		if !port.telling {
+			continue
+		}
+		if port.untold != (period{}) && port.untold.first < now.Add(-tellWithin).UnixNano() {
+			late = late.with(port.untold)
+		}
+		port.untold, port.told = period{}, true
+	}
+	return late
+}
+
+// refused notes that the cluster had no room for the last statement.
+func (p *publisher) refused() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.room = min(p.room, p.sightings) / 2
 }
 
 // stop ends the watch, and saves the forwards in a file if one is named. Others may ask about
@@ -171,7 +302,7 @@ func (p *publisher) stop(until time.Time, file string) error {
 	if file == "" {
 		return nil
 	}
-	saved := wire.Forwarding{Unseen: p.unseen, Forwards: p.list()}
+	saved := p.fit()
 	return maybe.WriteFile(file, saved.Append([]byte{savedVersion}), 0o600)
 }
 
@@ -186,14 +317,16 @@ func (p *publisher) resume(file string) error {
 		return err
 	}
 	saved, err := wire.ParseForwarding(data[min(1, len(data)):])
-	if n := len(saved.Unseen); err != nil || n < 2 || data[0] != savedVersion || saved.Unseen[n-1].From > p.unseen[0].Until {
+	if n := len(saved.Unseen); err != nil || n < 2 || saved.Sweep == 0 || data[0] != savedVersion || saved.Unseen[n-1].From > p.unseen[0].Until {
 		return errors.New(file + " is damaged, or from another release")
 	}
 	saved.Unseen[len(saved.Unseen)-1].Until = p.unseen[0].Until
 	p.unseen = saved.Unseen
 	for _, w := range saved.Forwards {
-		at := listener{w.Socket, w.Protocol}
-		p.forwards[at] = append(p.forwards[at], w)
+		b := p.backend(listener{w.Socket, w.Protocol}, w.Backend)
+		if b.sightings = slices.AppendSeq(b.sightings, w.Calls()); w.Sightings == "" {
+			b.unmarked = period{w.First, w.Last}
+		}
 	}
 	p.forget(0)
 	return nil

@@ -63,7 +63,13 @@ func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
 	}
 	// Pods keep their addresses on the way to other pods, and a Service's address leads to a pod.
 	toMachine := func() bool { return c.dialled == c.callee && (m.owns(opener) || !r.passesUnchanged(c)) }
-	if !m.hosts(callee) && r.fleet.hasProbe(callee) && r.audit.follower.hold(c, toMachine) {
+	leavesAs := func() netip.AddrPort {
+		if e, found := r.lookup(c.dialledEnds()); found {
+			return e.reply.dst
+		}
+		return c.opener
+	}
+	if !m.hosts(callee) && r.fleet.hasProbe(callee) && r.audit.follower.hold(c, toMachine, leavesAs) {
 		return dst
 	}
 	return append(dst, c.flow())
@@ -76,7 +82,10 @@ func (r *reporter) noteForward(c *call, m *machine) {
 	switch dialled := c.dialled.Addr(); {
 	case m.owns(dialled) && r.fleet.hasProbe(dialled):
 		r.audit.publisher.note(c)
-	case dialled != c.callee.Addr() && !m.guestRange(dialled).IsValid():
+	case dialled != c.callee.Addr():
+		if r.fleet.hasProbe(dialled) { // Its caller may have waited, as for an address that is changing machines.
+			r.audit.publisher.note(c)
+		}
 		r.hidden.note(c.dialled, notOwn)
 	}
 }

@@ -59,6 +59,7 @@ func TestWhoReportsACall(t *testing.T) {
 		{"a datagram that is forwarded", uplink, "10.244.2.9 192.168.0.1:30080 172.17.0.2 10.244.2.9 udp", " leaves 10.244.2.9 publishes 172.17.0.2:80"},
 		{"one that this machine rejects", uplink, "10.244.2.9 192.168.0.1:30080 192.168.0.1:30080 10.244.2.9 failed", " leaves 10.244.2.9"},
 		{"one that passes through", uplink, "10.244.2.9 192.168.0.3:30080 192.168.0.3:30080 10.244.2.9", " leaves 10.244.2.9"},
+		{"one to a container's address that leads to another", uplink, "10.244.2.9 10.244.1.7 10.244.1.8 10.244.2.9", " leaves 10.244.2.9 publishes 10.244.1.8:80 says calls to 10.244.1.7:80 can't be followed to a container: " + notOwn},
 		{"one to an address that is not this machine's", uplink, "10.244.2.9 198.51.100.1:30080 172.17.0.2 10.244.2.9", " leaves 10.244.2.9 says calls to 198.51.100.1:30080 can't be followed to a container: it is forwarded here, but is not this machine's own address in --probed"},
 	} {
 		parts := strings.Fields(c.call)

@@ -13,7 +13,7 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
-// maxAnswered bounds the forwards in an answer, at about 2 MB. Further sockets are left for the next query.
+// maxAnswered bounds the forwards and calls in an answer, at about 2 MB. Further sockets are left for the next query.
 const maxAnswered = 16 * wire.MaxForwards
 
 // Forwards has where all probed machines' ports led, as known at one time. It is safe for concurrent use.
@@ -21,8 +21,9 @@ type Forwards struct {
 	// Digest changes when the set of ports that any machine forwards does. It is 0 if there are none.
 	Digest    uint32
 	published map[uint16]bool
-	// machines is made on first use, as most fleets seldom ask.
-	machines func() map[ownAddress]*Probe
+	// These are made on first use, as most fleets seldom ask.
+	machines   func() map[ownAddress]*Probe
+	forwarders func() map[netip.AddrPort][]*Probe
 }
 
 type ownAddress struct {
@@ -33,6 +34,7 @@ type ownAddress struct {
 // NewForwards indexes the probes, and keeps the slice.
 func NewForwards(probes []Probe) *Forwards {
 	f := &Forwards{published: map[uint16]bool{}, machines: sync.OnceValue(func() map[ownAddress]*Probe { return byOwnAddress(probes) })}
+	f.forwarders = sync.OnceValue(func() map[netip.AddrPort][]*Probe { return byForwardedSocket(probes) })
 	for i := range probes {
 		if p := &probes[i]; !p.Stopped {
 			for _, w := range p.Machine.Forwarding().Forwards {
@@ -67,6 +69,19 @@ func byOwnAddress(probes []Probe) map[ownAddress]*Probe {
 	return machines
 }
 
+// byForwardedSocket finds the machines that took a socket's calls, whoever has its address now.
+func byForwardedSocket(probes []Probe) map[netip.AddrPort][]*Probe {
+	forwarders := map[netip.AddrPort][]*Probe{}
+	for i := range probes {
+		for _, w := range probes[i].Machine.Forwarding().Forwards {
+			if list := forwarders[w.Socket]; len(list) == 0 || list[len(list)-1] != &probes[i] {
+				forwarders[w.Socket] = append(list, &probes[i])
+			}
+		}
+	}
+	return forwarders
+}
+
 // Answer answers a query that has passed its Check.
 func (f *Forwards) Answer(q *api.ForwardsQuery) api.ForwardsAnswer {
 	answer := api.ForwardsAnswer{PublishedDigest: f.Digest, Published: []uint16{}, Sockets: []api.MachineSocket{}}
@@ -75,27 +90,45 @@ func (f *Forwards) Answer(q *api.ForwardsQuery) api.ForwardsAnswer {
 			answer.Published = append(answer.Published, port)
 		}
 	}
+	marks := make(map[uint32]bool, len(q.Marks)/api.MarkBytes)
+	for mark := range slices.Chunk(q.Marks, api.MarkBytes) {
+		marks[binary.LittleEndian.Uint32(mark)] = true
+	}
 	said, room := map[*Probe]wire.Forwarding{}, maxAnswered
+	describe := func(p *Probe, socket netip.AddrPort) api.MachineSocket {
+		if _, parsed := said[p]; !parsed {
+			said[p] = p.Machine.Forwarding()
+		}
+		s := p.socket(socket, said[p], q, marks)
+		for _, w := range s.Forwards {
+			room -= 1 + len(w.Calls)
+		}
+		return s
+	}
 	for _, socket := range q.Sockets {
-		p := f.machines()[ownAddress{q.NetworkOf(api.Range(socket.Addr())), socket.Addr().Unmap()}]
-		if p == nil {
-			continue
-		}
-		s := api.MachineSocket{Socket: socket}
-		if room > 0 {
-			if _, parsed := said[p]; !parsed {
-				said[p] = p.Machine.Forwarding()
+		network, ip := q.NetworkOf(api.Range(socket.Addr())), socket.Addr().Unmap()
+		owner, others := f.machines()[ownAddress{network, ip}], f.forwarders()[netip.AddrPortFrom(ip, socket.Port())]
+		for _, p := range others {
+			if room > 0 && p != owner && (network == "" || network == p.Machine.Network()) {
+				if s := describe(p, socket); len(s.Forwards) > 0 {
+					answer.Sockets = append(answer.Sockets, s)
+				}
 			}
-			s = p.socket(socket, said[p], q)
-			room -= len(s.Forwards)
 		}
-		answer.Sockets = append(answer.Sockets, s)
+		switch {
+		case room <= 0 && (owner != nil || len(others) > 0):
+			answer.Sockets = append(answer.Sockets, api.MachineSocket{Socket: socket})
+		case owner != nil:
+			answer.Sockets = append(answer.Sockets, describe(owner, socket))
+		}
 	}
 	return answer
 }
 
-func (p *Probe) socket(socket netip.AddrPort, said wire.Forwarding, q *api.ForwardsQuery) api.MachineSocket {
-	s, since, through := api.MachineSocket{Socket: socket, Quiet: p.Quiet}, int64(hop.At(q.Since)), hop.Time(said.Through)
+func (p *Probe) socket(socket netip.AddrPort, said wire.Forwarding, q *api.ForwardsQuery, marks map[uint32]bool) api.MachineSocket {
+	s := api.MachineSocket{Socket: socket, Quiet: p.Quiet, SweepSeconds: said.Sweep.Seconds()}
+	// Its last sample of a busy connection may be two sweeps old.
+	since, through := max(int64(hop.At(q.Since)), 0)-2*int64(said.Sweep), hop.Time(said.Through)
 	if p.Reached != p.Reached.Floor() { // A run that ends reaches the end of its window, which the next may have yet to watch.
 		through = max(through, p.Reached)
 	}
@@ -123,7 +156,13 @@ func (p *Probe) socket(socket netip.AddrPort, said wire.Forwarding, q *api.Forwa
 		if q.NetworkOf(api.Range(w.Backend.Addr())) != network {
 			w.Backend = netip.AddrPort{}
 		}
-		s.Forwards = append(s.Forwards, api.PortForward{Protocol: w.Protocol, Backend: w.Backend, First: hop.Time(w.First).UTC(), Last: hop.Time(w.Last).UTC()})
+		forward := api.PortForward{Protocol: w.Protocol, Backend: w.Backend, First: hop.Time(w.First).UTC(), Last: hop.Time(w.Last).UTC(), Marked: w.Sightings != ""}
+		for c := range w.Calls() {
+			if marks[c.Mark] {
+				forward.Calls = append(forward.Calls, api.MarkedCall{Mark: c.Mark, Time: hop.Time(c.Time).UTC()})
+			}
+		}
+		s.Forwards = append(s.Forwards, forward)
 	}
 	return s
 }
