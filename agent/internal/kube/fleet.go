@@ -17,6 +17,12 @@ type fleet struct {
 	unreachable map[string]bool
 	// live holds the pods that have an address and have not finished.
 	live []*pod
+	// coming holds those that have no address yet.
+	coming []*pod
+	// recorded returns the owner that a holder has on record.
+	recorded func(*ledger.Holder) (ledger.Owner, bool)
+	// crossings holds the ports at which a middlebox's Service leads to another of its ports.
+	crossings []crossing
 }
 
 func (f *fleet) addNodes(nodes [][]*ledger.Holder) {
@@ -31,11 +37,12 @@ func (f *fleet) addNodes(nodes [][]*ledger.Holder) {
 
 // addPods names the pods and adds them. It returns the deleted ones that it can't name yet.
 func (f *fleet) addPods(pods, deleted []*pod) (unnamed []*pod) {
-	// A pod that has gone unfinished was last there in an earlier snapshot.
-	deleted = slices.DeleteFunc(deleted, func(p *pod) bool { return !p.finished })
+	for _, p := range deleted {
+		p.Deleted = !p.finished
+	}
 	all := slices.Concat(pods, deleted)
 	for _, p := range all {
-		top, _ := f.programOf(p)
+		top, _, _ := f.programOf(p)
 		f.note(top)
 	}
 	for _, p := range all {
@@ -45,41 +52,61 @@ func (f *fleet) addPods(pods, deleted []*pod) (unnamed []*pod) {
 }
 
 func (f *fleet) addPod(p *pod) {
-	top, sure := f.programOf(p)
-	p.Service, p.Unsure, p.Unreachable = f.name(top), !sure, f.unreachable[p.Node]
+	top, sure, orphan := f.programOf(p)
+	p.Service = f.name(top)
+	if !sure || orphan {
+		if owner, ok := f.recorded(&p.Holder); ok {
+			p.Service, sure = owner.Service, true
+		}
+	}
+	p.Unsure, p.Unreachable = !sure, f.unreachable[p.Node]
 	// A controller is made before its pods, so one that is missing is either deleted,
 	// or on its way through another watch.
 	p.Wait = !sure && f.controllersKnown.UnixNano() < int64(p.seen)
-	if !p.finished && p.attached {
+	switch {
+	case p.finished || p.Deleted:
+	case p.attached:
 		f.live = append(f.live, p)
+	default:
+		f.coming = append(f.coming, p)
 	}
 	f.Holders = append(f.Holders, &p.Holder)
 }
 
-// addServices gives each Service's addresses to the service behind it, and starts the routes.
-func (f *fleet) addServices(services []*service, outside []*endpoints) {
+// byLabel lists pods by the labels that Services select.
+func byLabel(services []*service, pods []*pod) map[label][]*pod {
 	labelled := map[label][]*pod{}
 	for _, s := range services {
 		for _, l := range s.selector {
 			labelled[l] = nil
 		}
 	}
-	for _, p := range f.live {
+	for _, p := range pods {
 		for _, l := range p.labels {
 			if pods, used := labelled[l]; used {
 				labelled[l] = append(pods, p)
 			}
 		}
 	}
+	return labelled
+}
+
+// addServices gives each Service's addresses to the service behind it, and starts the routes.
+func (f *fleet) addServices(services []*service, outside []*endpoints) {
+	live, coming := byLabel(services, f.live), byLabel(services, f.coming)
 	behind := map[qualifiedName][]*endpoints{}
 	for _, e := range outside {
 		behind[e.service] = append(behind[e.service], e)
 	}
 	f.Routes = map[ledger.Listener]ledger.Backend{}
 	for _, s := range services {
-		pods := s.selected(labelled)
-		f.Holders = append(f.Holders, s.holder(pods, behind[s.qualifiedName]))
-		s.addFronts(f.Routes, pods)
+		pods := s.selected(live)
+		if len(pods) == 0 {
+			pods = s.selected(coming)
+		}
+		h := s.holder(pods, behind[s.qualifiedName])
+		h.Front.Listeners = s.addFronts(f.Routes, pods)
+		f.Holders, f.crossings = append(f.Holders, h), append(f.crossings, s.crossings(h.Service, pods)...)
 	}
 }
 
@@ -88,14 +115,20 @@ func (f *fleet) addRoutes() {
 	agreed := map[string]map[uint16]ledger.Backend{}
 	for _, p := range f.live {
 		if routes, ok := agreed[p.Service]; ok {
-			maps.DeleteFunc(routes, func(port uint16, to ledger.Backend) bool { return p.routes[port] != to })
+			maps.DeleteFunc(routes, func(port uint16, to ledger.Backend) bool { return p.Routes[port] != to })
 		} else if !p.Unsure {
-			agreed[p.Service] = maps.Clone(p.routes)
+			agreed[p.Service] = maps.Clone(p.Routes)
 		}
 	}
 	for service, routes := range agreed {
 		for port, to := range routes {
 			f.Routes[ledger.Listener{Service: service, Port: port}] = to
+		}
+	}
+	// A flow's port may be the Service's or the container's, so it has a route only if both lead the same way.
+	for _, c := range f.crossings {
+		if routes := agreed[c.Service]; routes[c.Port] != routes[c.target] {
+			delete(f.Routes, c.Listener)
 		}
 	}
 }

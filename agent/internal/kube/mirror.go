@@ -29,6 +29,9 @@ const (
 	// replaces it. That is two watches, so progress goes on every 10 s or so without
 	// bookmarks, and answers warn of a source only after 20 s.
 	stallLimit = (2*watchSeconds - 1) * time.Second
+	// blindLimit is how long the API server may go unasked. In a longer time its store may have been
+	// restored and have passed its old version, which no watch would show.
+	blindLimit = (2*watchSeconds + 1) * time.Second
 	// requestTimeout bounds each request, so that a dead connection is given up.
 	requestTimeout = 15 * time.Second
 	// listPage bounds the whole objects that are in memory at once, at 10 to 50 kB each.
@@ -81,16 +84,23 @@ type mirror[T any] struct {
 	// The goroutine of run owns these.
 	version string // Empty if a list is needed.
 	marks   []mark // Not yet reached, oldest first.
-	moving  bool   // The last watch raised version.
+	idle    int    // The watches that were opened behind a mark, since one raised version.
+	// asked is when the API server last gave its version, by the wall clock.
+	asked time.Time
+	// doubted is the end of a time over blindLimit, until a list has shown what the store holds. The
+	// watch first catches up to it, since a list has no deleted objects; caughtUp says that it has.
+	doubted  time.Time
+	caughtUp bool
 	// restored is true if the store may have given out its versions again.
 	restored bool
 	lists    uint32
 
-	mu      sync.Mutex
-	objects map[types.UID]*entry[T]
-	deleted []T
-	known   time.Time
-	failure error
+	mu       sync.Mutex
+	objects  map[types.UID]*entry[T]
+	deleted  []T
+	known    time.Time
+	relisted bool
+	failure  error
 }
 
 type entry[T any] struct {
@@ -106,16 +116,18 @@ type view[T any] struct {
 	// deleted holds the last state of the objects that went since the previous view.
 	deleted []T
 	known   time.Time
+	// relisted is true if objects may have come and gone unseen since then.
+	relisted bool
 }
 
 func (m *mirror[T]) take() view[T] {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	v := view[T]{make([]T, 0, len(m.objects)), m.deleted, m.known}
+	v := view[T]{make([]T, 0, len(m.objects)), m.deleted, m.known, m.relisted}
 	for _, e := range m.objects {
 		v.objects = append(v.objects, e.object)
 	}
-	m.deleted = nil
+	m.deleted, m.relisted = nil, false
 	return v
 }
 
@@ -143,6 +155,9 @@ func (m *mirror[T]) run(ctx context.Context) {
 		if errors.Is(err, errRelist) || apierrors.IsResourceExpired(err) || apierrors.IsGone(err) {
 			m.log.Debug("listing again", "resource", m.name, "reason", err)
 			m.version, err = "", nil
+			if m.caughtUp {
+				continue // What is deleted before the list goes unseen.
+			}
 		}
 		m.mu.Lock()
 		m.failure = err
@@ -183,7 +198,8 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	} else {
 		maps.Copy(m.objects, changed)
 	}
-	m.known = began
+	m.known, m.relisted = began, m.relisted || !m.caughtUp
+	m.idle, m.asked, m.doubted, m.caughtUp = 0, time.Now().Round(0), time.Time{}, false
 	return nil
 }
 
@@ -201,7 +217,7 @@ func (m *mirror[T]) keep(uid types.UID, version uint64) bool {
 
 // follow sets a mark, and then watches for a few seconds.
 func (m *mirror[T]) follow(ctx context.Context) error {
-	if !m.moving && len(m.marks) > 0 && time.Since(m.marks[0].at) > stallLimit {
+	if m.idle >= 2 && len(m.marks) > 0 && time.Since(m.marks[0].at) > stallLimit {
 		return errRelist
 	}
 	began := time.Now()
@@ -214,9 +230,13 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 		m.restored = true // From a backup.
 		return errRelist
 	}
-	m.marks = append(m.marks, mark{began, newest})
-	m.reach(m.version)
-	m.moving = false
+	if time.Since(m.asked) > blindLimit && m.doubted.IsZero() {
+		m.doubted = began
+	}
+	m.marks, m.asked = append(m.marks, mark{began, newest}), time.Now().Round(0)
+	if m.reach(m.version); m.caughtUp {
+		return errRelist
+	}
 
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -227,11 +247,16 @@ func (m *mirror[T]) follow(ctx context.Context) error {
 		return err
 	}
 	defer w.Stop()
+	if len(m.marks) > 0 {
+		m.idle++
+	}
 	for event := range w.ResultChan() {
 		if event.Type == watch.Error {
 			return apierrors.FromObject(event.Object)
 		}
-		m.apply(event)
+		if m.apply(event); m.caughtUp {
+			return errRelist
+		}
 	}
 	return nil
 }
@@ -252,7 +277,7 @@ func (m *mirror[T]) apply(event watch.Event) {
 	m.mu.Unlock()
 	if !atLeast(m.version, object.GetResourceVersion()) {
 		m.reach(object.GetResourceVersion())
-		m.moving = true
+		m.idle = 0
 	}
 }
 
@@ -270,7 +295,12 @@ func (m *mirror[T]) reach(version string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for len(m.marks) > 0 && atLeast(version, m.marks[0].version) {
-		m.known, m.marks = m.marks[0].at, m.marks[1:]
+		if at := m.marks[0].at; m.doubted.IsZero() {
+			m.known = at
+		} else {
+			m.caughtUp = !at.Before(m.doubted)
+		}
+		m.marks = m.marks[1:]
 	}
 }
 

@@ -73,12 +73,16 @@ func fitsName(name string) bool {
 type controller struct {
 	uid types.UID
 	program
-	passing    bool
+	passing bool
+	// made is true if it bears the mark of a controller that made it.
+	made       bool
 	controller unique.Handle[reference]
 }
 
 func reduceController(kind schema.GroupKind, o metav1.Object) *controller {
-	return &controller{o.GetUID(), program{qualifiedName{o.GetNamespace(), o.GetName()}, kind.Kind}, controllerKinds[kind].passing, controllerOf(o)}
+	made := o.GetLabels()["pod-template-hash"] != "" || o.GetLabels()["openshift.io/deployment-config.name"] != "" ||
+		o.GetAnnotations()["batch.kubernetes.io/cronjob-scheduled-timestamp"] != "" || o.GetGenerateName() != ""
+	return &controller{o.GetUID(), program{qualifiedName{o.GetNamespace(), o.GetName()}, kind.Kind}, controllerKinds[kind].passing, made, controllerOf(o)}
 }
 
 type qualifiedName struct{ namespace, name string }
@@ -127,23 +131,24 @@ func (n *namer) expectParent(controller unique.Handle[reference]) {
 }
 
 // programOf returns what p is a part of. It is not sure if a controller on the way is missing.
-func (n *namer) programOf(p *pod) (top program, sure bool) {
+// It is an orphan if it has no controller, and seems to have been made by one.
+func (n *namer) programOf(p *pod) (top program, sure, orphan bool) {
 	if p.labelled != "" {
-		return program{qualifiedName{p.namespace, p.labelled}, ""}, true
+		return program{qualifiedName{p.namespace, p.labelled}, ""}, true, false
 	}
-	top = program{qualifiedName{p.namespace, p.Name}, podKind.Kind}
+	top, orphan = program{qualifiedName{p.namespace, p.Name}, podKind.Kind}, p.generated
 	for next, steps := p.controller, 0; next != noController && steps < maxOwners; steps++ {
 		owner := next.Value()
 		top.name, top.kind = owner.name, owner.kind.Kind
 		if c := n.controllers[owner.uid]; c != nil && c.passing {
-			next = c.controller
+			next, orphan = c.controller, c.made
 		} else if parent := n.parents[owner.uid]; parent != nil {
-			next = parent.controller
+			next, orphan = parent.controller, parent.generated
 		} else {
-			return top, owner.kind != podKind && !controllerKinds[owner.kind].passing
+			return top, owner.kind != podKind && !controllerKinds[owner.kind].passing, false
 		}
 	}
-	return top, true
+	return top, true, orphan
 }
 
 func (n *namer) note(p program) {

@@ -25,7 +25,7 @@ const (
 
 // A pod is what matters here of a Pod. There may be 150,000, so it is kept small.
 type pod struct {
-	// Holder's Service, Unsure, Unreachable and Wait are set by each snapshot. Nothing else changes.
+	// Holder's Service, Unsure, Unreachable, Wait and Deleted are set by each snapshot. Nothing else changes.
 	ledger.Holder
 	namespace string
 	// place holds the one copy of its namespace and node that pods share.
@@ -34,25 +34,29 @@ type pod struct {
 	labelled   string
 	labels     []label
 	controller unique.Handle[reference]
-	routes     map[uint16]ledger.Backend
+	// portNames holds a middlebox's named container ports.
+	portNames map[string]uint16
 	// seen is when this version of it arrived.
 	seen hop.Time
 	// attached is true if it has addresses, be they its node's.
 	attached        bool
 	finished, ready bool
+	// generated is true if its name was made up for it, as a controller has it done.
+	generated bool
 }
 
 func (s *Source) reducePod(o runtime.Object) *pod {
 	object := o.(*corev1.Pod)
 	namespace, node := unique.Make(object.Namespace), unique.Make(object.Spec.NodeName)
 	p := &pod{
-		Holder:    ledger.Holder{Workload: string(object.UID), Name: object.Name, Node: node.Value()},
+		Holder:    ledger.Holder{Workload: string(object.UID), Name: object.Name, Node: node.Value(), Member: true},
 		namespace: namespace.Value(), place: [2]unique.Handle[string]{namespace, node},
 		labelled: object.Labels[s.serviceLabel], labels: labelsOf(object.Namespace, object.Labels),
-		controller: controllerOf(object), seen: hop.At(time.Now()),
+		controller: controllerOf(object), seen: hop.At(time.Now()), generated: object.GenerateName != "",
 	}
 	containers := slices.Concat(object.Status.InitContainerStatuses, object.Status.ContainerStatuses)
-	p.finished, p.LastRun, p.Started = hasFinished(object, containers), lastRun(containers), firstStart(containers)
+	p.finished, p.Started = hasFinished(object, containers), firstStart(containers)
+	p.readRuns(containers)
 	if p.finished {
 		p.Finished = cmp.Or(max(p.LastRun.Until, p.Started), hop.At(object.CreationTimestamp.Time))
 		p.Undated = !exitDatesEnd(object, containers, p.LastRun.Until)
@@ -70,7 +74,9 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 		p.Addresses = addressesOf(object)
 	}
 	p.readReadiness(object)
-	s.readAnnotations(p, object.Annotations)
+	if s.readAnnotations(p, object.Annotations); len(p.Routes) > 0 {
+		p.portNames = portNames(object)
+	}
 	return p
 }
 
@@ -132,16 +138,35 @@ func firstStart(containers []corev1.ContainerStatus) (first hop.Time) {
 
 func hasRestarted(c corev1.ContainerStatus) bool { return c.RestartCount > 0 }
 
-// lastRun returns the run of a container that ended last.
-func lastRun(containers []corev1.ContainerStatus) (last ledger.Span) {
+func portNames(p *corev1.Pod) map[string]uint16 {
+	names := map[string]uint16{}
+	for _, c := range slices.Concat(p.Spec.InitContainers, p.Spec.Containers) {
+		for _, port := range c.Ports {
+			names[port.Name] = uint16(port.ContainerPort)
+		}
+	}
+	return names
+}
+
+// readRuns sets the runs of containers that have ended, and the latest start of one that has not.
+func (p *pod) readRuns(containers []corev1.ContainerStatus) {
 	for _, c := range containers {
+		if c.State.Running != nil {
+			p.Running = max(p.Running, hop.At(c.State.Running.StartedAt.Time))
+		}
 		for _, run := range []*corev1.ContainerStateTerminated{c.State.Terminated, c.LastTerminationState.Terminated} {
-			if run != nil && hop.At(run.FinishedAt.Time) > last.Until {
-				last = ledger.Span{From: hop.At(run.StartedAt.Time), Until: hop.At(run.FinishedAt.Time)}
+			if run == nil {
+				continue
+			}
+			other := ledger.Span{From: hop.At(run.StartedAt.Time), Until: hop.At(run.FinishedAt.Time)}
+			if other.Until > p.LastRun.Until {
+				p.LastRun, other = other, p.LastRun
+			}
+			if other.Until != 0 {
+				p.OtherRuns = append(p.OtherRuns, other)
 			}
 		}
 	}
-	return last
 }
 
 // hasFinished reports whether the pod will run nothing more, so that its addresses may
@@ -190,17 +215,17 @@ func (s *Source) readAnnotations(p *pod, annotations map[string]string) {
 		p.Role = api.RoleService
 		return
 	}
-	p.routes = map[uint16]ledger.Backend{}
+	p.Routes = map[uint16]ledger.Backend{}
 	for _, text := range ledger.Fields(annotations[routesAnnotation]) {
 		port, backend, err := ledger.ParseRoute(text)
 		if !strings.Contains(backend.Service, "/") {
 			backend.Service = p.namespace + "/" + backend.Service
 		}
-		if _, twice := p.routes[port]; err != nil || twice || !fitsName(backend.Service) {
+		if _, twice := p.Routes[port]; err != nil || twice || !fitsName(backend.Service) {
 			complain(routesAnnotation + ": " + text + " repeats a port, or is not PORT=BACKEND or PORT=BACKEND:PORT")
-			p.routes = nil
+			p.Routes = nil
 			return
 		}
-		p.routes[port] = backend
+		p.Routes[port] = backend
 	}
 }

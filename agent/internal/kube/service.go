@@ -1,6 +1,8 @@
 package kube
 
 import (
+	"fmt"
+	"hash/fnv"
 	"slices"
 	"strings"
 	"unique"
@@ -8,6 +10,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	discoveryv1 "k8s.io/api/discovery/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/util/intstr"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
@@ -35,6 +38,9 @@ type service struct {
 	selector         []label
 	addresses        addresses
 	ports, nodePorts []uint16
+	// targets has the container's port for each of ports.
+	targets []intstr.IntOrString
+	front   ledger.Front
 	// leadsOutside is true if its endpoints are its own to name.
 	leadsOutside bool
 }
@@ -44,8 +50,10 @@ func reduceService(o runtime.Object) *service {
 	s := &service{
 		uid: string(object.UID), qualifiedName: qualifiedName{object.Namespace, object.Name}, selector: labelsOf(object.Namespace, object.Spec.Selector),
 		leadsOutside: len(object.Spec.Selector) == 0 && object.Annotations[endpointsAnnotation] != "ignore",
+		front:        ledger.Front{Version: digest(object.ResourceVersion), Selector: digest(object.Spec.Selector)},
 	}
 	for _, p := range object.Spec.Ports {
+		s.targets = append(s.targets, p.TargetPort)
 		if s.ports = append(s.ports, uint16(p.Port)); p.NodePort != 0 {
 			s.nodePorts = append(s.nodePorts, uint16(p.NodePort))
 		}
@@ -58,7 +66,39 @@ func reduceService(o runtime.Object) *service {
 	return s
 }
 
-// selected returns the live pods that s selects. labelled lists them by label.
+// digest returns a hash of v that is the same in every run.
+func digest(v any) uint64 {
+	h := fnv.New64a()
+	_, _ = fmt.Fprintf(h, "%q", v)
+	return h.Sum64()
+}
+
+// A crossing is a Service's port that leads to a container's port of another number.
+type crossing struct {
+	ledger.Listener
+	target uint16
+}
+
+// crossings returns those of s, whose addresses are owner's, into the pods that have routes.
+func (s *service) crossings(owner string, pods []*pod) (list []crossing) {
+	for _, p := range pods {
+		if len(p.Routes) == 0 || p.Service != owner || len(s.addresses) == 0 {
+			continue
+		}
+		for i, port := range s.ports {
+			c := crossing{ledger.Listener{Service: owner, Port: port}, uint16(s.targets[i].IntVal)}
+			if s.targets[i].Type == intstr.String {
+				c.target = p.portNames[s.targets[i].StrVal]
+			}
+			if c.target != port && !slices.Contains(list, c) {
+				list = append(list, c)
+			}
+		}
+	}
+	return list
+}
+
+// selected returns the pods that s selects. labelled lists them by label.
 func (s *service) selected(labelled map[label][]*pod) []*pod {
 	if len(s.selector) == 0 {
 		return nil
@@ -77,7 +117,8 @@ const everyNode = "node:" + api.Wildcard
 
 // addFronts says whose calls are rejected under another name while s has no ready pods: at its node
 // ports, and at its own if it is over several services. Without pods, the routes stay as they were.
-func (s *service) addFronts(routes map[ledger.Listener]ledger.Backend, pods []*pod) {
+// It returns the listeners.
+func (s *service) addFronts(routes map[ledger.Listener]ledger.Backend, pods []*pod) (listeners []ledger.Listener) {
 	var behind []string
 	for _, p := range pods {
 		if !p.Unsure && !slices.Contains(behind, p.Service) {
@@ -87,17 +128,21 @@ func (s *service) addFronts(routes map[ledger.Listener]ledger.Backend, pods []*p
 	slices.Sort(behind)
 	to := ledger.Backend{Service: strings.Join(behind, ",")}
 	for _, port := range s.nodePorts {
-		routes[ledger.Listener{Service: everyNode, Port: port}] = to
+		listeners = append(listeners, ledger.Listener{Service: everyNode, Port: port})
 	}
 	for i := 0; i < len(s.ports) && len(behind) != 1; i++ {
-		routes[ledger.Listener{Service: s.ownName(), Port: s.ports[i]}] = to
+		listeners = append(listeners, ledger.Listener{Service: s.ownName(), Port: s.ports[i]})
 	}
+	for _, l := range listeners {
+		routes[l] = to
+	}
+	return listeners
 }
 
 // holder returns s as a part of the one service that its pods belong to, or else as a
 // service of its own.
 func (s *service) holder(pods []*pod, outside []*endpoints) *ledger.Holder {
-	h := &ledger.Holder{Workload: s.uid, Name: s.name, Owner: ledger.Owner{Service: s.ownName()}, Addresses: s.addresses}
+	h := &ledger.Holder{Workload: s.uid, Name: s.name, Owner: ledger.Owner{Service: s.ownName()}, Addresses: s.addresses, Front: new(s.front)}
 	if s.leadsOutside {
 		all := slices.Clone(s.addresses)
 		for _, e := range outside {

@@ -45,6 +45,8 @@ type Source struct {
 	deletedControllers map[*controller]time.Time
 	// unnamed holds the deleted pods whose controllers may be yet to arrive.
 	unnamed []*pod
+	// recorded returns the owner that a holder has on record.
+	recorded func(*ledger.Holder) (ledger.Owner, bool)
 }
 
 type follower interface {
@@ -113,8 +115,11 @@ func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
 	for _, m := range s.all {
 		mirrors.Go(func() { m.run(ctx) })
 	}
+	cfg.Recall = s.recall
 	return ledger.Run(ctx, cfg, s.snapshot)
 }
+
+func (s *Source) recall(recorded func(*ledger.Holder) (ledger.Owner, bool)) { s.recorded = recorded }
 
 // snapshot's holders are good until its next call.
 func (s *Source) snapshot() (ledger.Snapshot, error) {
@@ -126,7 +131,8 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	pods, nodes, services, outside := s.pods.take(), s.nodes.take(), s.services.take(), s.endpoints.take()
 	controllers, controllersKnown := s.takeControllers()
 	deleted := slices.Concat(s.unnamed, pods.deleted)
-	f := fleet{namer: newNamer(controllers, slices.Concat(pods.objects, deleted)), controllersKnown: controllersKnown}
+	f := fleet{namer: newNamer(controllers, slices.Concat(pods.objects, deleted)), controllersKnown: controllersKnown, recorded: s.recorded}
+	f.Relisted = pods.relisted || services.relisted
 	f.Known, f.Taken = earliest(pods.known, nodes.known, services.known, outside.known, controllersKnown), time.Now()
 	f.Holders = make([]*ledger.Holder, 0, len(pods.objects)+2*len(nodes.objects)+len(services.objects))
 	f.addNodes(nodes.objects)

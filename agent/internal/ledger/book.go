@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -26,6 +27,8 @@ type summary struct {
 	Known hop.Time `json:"known"`
 	// Complete is the time before which the source has promised no more events.
 	Complete hop.Time `json:"complete_before"`
+	// Stated is what Complete was before the rounds that the cluster has been told nothing of, if there are any.
+	Stated hop.Time `json:"stated,omitempty"`
 	// Floor is the time before which it makes no event at all, as that time had settled
 	// before the book was begun. Complete may be earlier: progress that stood still at
 	// Floor would look stuck.
@@ -48,7 +51,9 @@ type book struct {
 	summary
 	addresses map[netip.Prefix]tenancies
 	routes    map[Listener]Backend
-	statuses  map[string]status
+	// routeChanges holds the past of the listeners whose routes have changed of late.
+	routeChanges map[Listener][]routeChange
+	statuses     map[string]status
 	// pending holds the events that the cluster has not acknowledged.
 	pending []api.Event
 	unsaved changes
@@ -69,8 +74,11 @@ func noChanges() changes {
 }
 
 func newBook() *book {
-	return &book{addresses: map[netip.Prefix]tenancies{}, statuses: map[string]status{}, unsaved: noChanges()}
+	return &book{addresses: map[netip.Prefix]tenancies{}, routeChanges: map[Listener][]routeChange{}, statuses: map[string]status{}, unsaved: noChanges()}
 }
+
+// stated returns the greatest progress that the cluster may have been told.
+func (b *book) stated() hop.Time { return cmp.Or(b.Stated, b.Complete) }
 
 // amend adds the events that make the cluster's claims to an address, from a time on,
 // those that claims returns. An event can't be taken back, so it goes through the
@@ -158,12 +166,23 @@ func (b *book) withdraw(from hop.Time) {
 // the book has forgotten, so their time goes to nobody.
 func (b *book) listAgain(from hop.Time) {
 	from, b.pending = max(from, b.Floor), make([]api.Event, 0, len(b.addresses))
-	for address, ts := range b.addresses {
+	for _, ts := range b.addresses {
 		for _, t := range ts.leased(from) {
 			if !slices.Contains(t.Acquires, from) {
 				t.Acquires = append(t.Acquires, from)
 			}
 		}
+	}
+	b.repeatLeases(from)
+	b.repeatRoutes(from)
+	for service, s := range b.statuses {
+		b.emitStatus(service, s)
+	}
+}
+
+// repeatLeases adds once more the lease events that were made for the time from a given one on.
+func (b *book) repeatLeases(from hop.Time) {
+	for address, ts := range b.addresses {
 		for _, t := range ts {
 			for _, at := range t.Acquires {
 				if at >= from {
@@ -177,11 +196,37 @@ func (b *book) listAgain(from hop.Time) {
 			}
 		}
 	}
+}
+
+// repeatRoutes adds the routes that are in force, from a given time at the earliest.
+func (b *book) repeatRoutes(from hop.Time) {
 	for l, to := range b.routes {
-		b.emitRoute(max(from, b.RoutesSince), l, to)
+		past := b.pastOf(l)
+		b.changeRoute(l, routeChange{max(from, b.RoutesSince, past[len(past)-1].At), to}, 0)
 	}
-	for service, s := range b.statuses {
-		b.emitStatus(service, s)
+}
+
+// shield gives no owner, from Complete until a time, to the addresses that are about to leave their network.
+// Their flows of that time were sent in it, and would go to another fleet that has the same addresses. Their
+// own leases can't stay, as late news would no longer correct them. It takes two claims to have no owner.
+func (b *book) shield(next api.Scope, until hop.Time) {
+	from, workloads := max(b.Complete, b.Floor), []string{b.Instance + "/moved-1", b.Instance + "/moved-2"}
+	for address, ts := range b.addresses {
+		if from >= until || b.NetworkOf(address) == next.NetworkOf(address) {
+			continue
+		}
+		starts := []hop.Time{from}
+		for _, t := range ts {
+			starts = append(starts, t.Acquires...) // Each ends the claims before it.
+		}
+		starts = slices.DeleteFunc(starts, func(at hop.Time) bool { return at < from || at >= until })
+		for _, workload := range workloads {
+			blank := tenancy{Workload: workload, Owner: ts[0].Owner}
+			for _, at := range starts {
+				b.emit(at, About(address, blank.acquire()))
+			}
+			b.emit(until, About(address, blank.release()))
+		}
 	}
 }
 

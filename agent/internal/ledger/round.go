@@ -1,12 +1,17 @@
 package ledger
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
+
+// watchedWithin is how far a snapshot may be from what was last known. Over a longer time, a
+// holder may have changed and changed back unseen.
+const watchedWithin = 10 * time.Second
 
 // A round is the comparison of one snapshot with the book. It first brings the
 // tenancies up to date, and only then works out the events for those that changed.
@@ -21,6 +26,10 @@ type round struct {
 	// one lacks.
 	unlisted map[string][]placed
 	statuses map[string]status
+	// relisted is the snapshot's.
+	relisted bool
+	// arrivals holds the tenancies of members that are new, or began earlier than was known.
+	arrivals []arrival
 }
 
 type placed struct {
@@ -40,13 +49,18 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	b.rounds++
 	r := round{
 		book: b, now: max(hop.At(s.Taken), b.Floor), touched: map[netip.Prefix]hop.Time{}, renew: map[netip.Prefix]bool{},
-		unlisted: map[string][]placed{}, statuses: make(map[string]status, len(b.statuses)),
+		unlisted: map[string][]placed{}, statuses: make(map[string]status, len(b.statuses)), relisted: s.Relisted,
 	}
+	routes := maps.Clone(s.Routes)
 	var newcomers []newcomer
 	for _, h := range s.Holders {
 		owner, sure := r.ownerOf(h)
 		if sure {
 			r.count(h, owner)
+		} else if h.Front != nil {
+			for _, l := range h.Front.Listeners {
+				delete(routes, l)
+			}
 		}
 		// One that ended unseen and undated has nothing to claim, unless it is known to have run of late.
 		bygone := h.Undated && (h.Started == 0 || h.Finished < r.Complete)
@@ -59,6 +73,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	for _, n := range newcomers {
 		r.admit(n)
 	}
+	r.endDeleted(s.Holders)
 	if len(r.touched) > eventsPerSend {
 		// A first listing is too large to be copied as it grows.
 		b.pending = slices.Grow(b.pending, len(r.touched)+len(s.Routes)+len(r.statuses))
@@ -66,7 +81,8 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	for address, from := range r.touched {
 		r.settle(address, from)
 	}
-	b.setRoutes(s.Routes, r.now)
+	r.doubtRoutes()
+	b.setRoutes(routes, r.now)
 	b.setStatuses(r.statuses, r.now)
 	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
 	b.Withdrawn, b.renewAll = 0, false
@@ -98,8 +114,15 @@ func (r *round) ownerOf(h *Holder) (owner Owner, sure bool) {
 	if !h.Unsure {
 		return h.Owner, true
 	}
+	return r.recorded(h)
+}
+
+// recorded returns the owner that h has on record, or else its own. A front's record
+// says nothing once it selects other holders.
+func (b *book) recorded(h *Holder) (owner Owner, ok bool) {
 	for _, a := range h.Addresses {
-		if t := r.addresses[a.Range].listed(h.Workload); t != nil {
+		t := b.addresses[a.Range].listed(h.Workload)
+		if t != nil && (h.Front == nil || t.Selector == 0 || t.Selector == h.Front.Selector) {
 			return t.Owner, true
 		}
 	}
@@ -122,11 +145,11 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 		switch {
 		case t.tenancy == nil:
 			complete = false
-		case h.Finished == 0 && t.lasts() && t.Owner != owner:
+		case h.Finished == 0 && t.lasts() && (t.Owner != owner || r.missed(t, h)):
 			r.end(t, r.Known, r.now)
 			t.Listed, complete = false, false
-		case h.Finished == 0 && h.Started >= t.Until && h.Started > t.Started:
-			t.Listed, complete = false, false // It has run here again since it was given up.
+		case h.Finished == 0 && !t.lasts() && t.isBack(h, a):
+			t.Listed, complete = false, false
 			r.touch(a.Range, r.now)
 		default:
 			r.date(t, h)
@@ -145,18 +168,48 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 	return complete
 }
 
+// missed reports whether t's address may have been another's since the last snapshot, with no
+// trace left in this one: a holder on a dead machine keeps nobody off, and a front may be switched back.
+func (r *round) missed(t placed, h *Holder) bool {
+	if h.Front == nil {
+		return r.relisted && h.Unreachable && !h.Machine
+	}
+	return t.Version != 0 && t.Version != h.Front.Version && (r.relisted || r.now > r.Known.Add(watchedWithin))
+}
+
+// isBack reports whether h shows that it holds a, though t was given up: it has started there since, or its
+// end was only inferred and it has a run that was not known, or the scheduler confirms what was presumed.
+func (t *tenancy) isBack(h *Holder, a Address) bool {
+	return h.Started >= t.Until && h.Started > t.Started ||
+		t.Doubtful && !h.Unreachable && h.Running > max(t.Started, t.Proven) ||
+		t.Basis == Presumed && a.Basis == Assigned
+}
+
+// prove records that t was there at a time.
+func (r *round) prove(t placed, at hop.Time) {
+	if at = min(at, r.now); at > t.Proven {
+		r.touch(t.address, max(t.Proven, t.From, r.Complete))
+		t.Proven = at
+	}
+}
+
 // date takes in the times that h gives for t.
 func (r *round) date(t placed, h *Holder) {
 	t.round = r.rounds
+	r.prove(t, h.proven())
+	if f := h.Front; f != nil && (t.Version != f.Version || t.Selector != f.Selector) {
+		t.Version, t.Selector, r.unsaved.addresses[t.address] = f.Version, f.Selector, true
+	}
 	if h.Started > t.Started && h.Started <= r.now && t.lasts() {
 		if t.Started == 0 && h.Started >= r.Complete {
 			t.Earliest, t.From = min(t.Earliest, h.Started), min(t.From, h.Started)
+			r.arrive(t.tenancy, h)
 		}
 		t.Started = h.Started
 		r.touch(t.address, max(h.Started, r.Complete))
 	}
 	if doubtful := h.Unreachable || h.Undated; doubtful != t.Doubtful {
-		t.Doubtful = doubtful
+		t.Doubtful, t.Trusted = doubtful, r.Known
 		r.touch(t.address, r.now)
 	}
 	switch {
@@ -184,7 +237,7 @@ func (r *round) sweep() {
 			r.touch(address, r.Withdrawn)
 			continue
 		}
-		kept := slices.DeleteFunc(ts, func(t *tenancy) bool { return t.isPast(r.Complete) })
+		kept := slices.DeleteFunc(ts, func(t *tenancy) bool { return t.isPast(r.stated()) })
 		if len(kept) == len(ts) {
 			continue
 		}
@@ -220,21 +273,53 @@ func (r *round) unlist(t placed, h *Holder) {
 		r.date(t, h) // Some kubelets leave the address out of a final status.
 		return
 	case h != nil:
-		// A run that began at this address kept it to its end.
-		var until hop.Time
-		if h.LastRun.Until != 0 && h.LastRun.From < r.Known {
-			until = r.after(h.LastRun.Until)
-		}
-		r.end(t, until, r.now)
+		r.end(t, r.heldUntil(t, h), r.now)
 	case t.lasts():
 		r.end(t, max(r.Known, t.Started.Add(Rounding)), r.now)
 	}
 	t.Listed, r.unsaved.addresses[t.address] = false, true
 }
 
+// heldUntil returns the time up to which h surely had t's address, which it has no more.
+func (r *round) heldUntil(t placed, h *Holder) hop.Time {
+	// A run that began at this address kept it to its end.
+	here := max(t.Started, t.Proven)
+	if here == 0 && h.proven() == 0 || h.Running != 0 && h.Started <= here {
+		return max(r.Known, here)
+	}
+	var exit hop.Time
+	for _, run := range append([]Span{h.LastRun}, h.OtherRuns...) {
+		if run.From <= here {
+			exit = max(exit, run.Until)
+		}
+	}
+	r.prove(t, exit-1)
+	return r.after(max(exit, here))
+}
+
+// endDeleted ends the tenancies of the holders that have gone, as if the next snapshot lacked them.
+func (r *round) endDeleted(holders []*Holder) {
+	for _, h := range holders {
+		for i := 0; h.Deleted && i < len(h.Addresses); i++ {
+			address := h.Addresses[i].Range
+			if t := r.addresses[address].listed(h.Workload); t != nil {
+				r.unlist(placed{address, t}, nil)
+			}
+		}
+	}
+}
+
 // admit begins a tenancy for each address at which n has none.
 func (r *round) admit(n newcomer) {
-	dated := r.startDatesArrival(n.Holder)
+	others := r.tenanciesOf(n.Holder)
+	since := r.arrivalOf(n.Holder, others)
+	// Its earlier runs may have had these addresses, but not while they had others.
+	earliest := max(n.Earliest, r.Complete)
+	for _, t := range others {
+		if !t.Listed && t.Basis == Assigned {
+			earliest = max(earliest, t.Proven.Add(-Rounding))
+		}
+	}
 	for _, a := range n.Addresses {
 		if r.addresses[a.Range].listed(n.Workload) != nil {
 			continue
@@ -242,14 +327,15 @@ func (r *round) admit(n newcomer) {
 		t := &tenancy{
 			Workload: n.Workload, Owner: n.owner, Name: n.Name, Node: n.Node, Basis: a.Basis, Machine: n.Machine, Listed: true,
 			Started: min(n.Started, r.now), Earliest: r.Known, From: r.now, Until: hop.Forever, Latest: hop.Forever,
+			Doubtful: n.Unreachable || n.Undated,
 		}
-		if dated {
-			t.Earliest, t.From = t.Started, t.Started
+		if since != 0 {
+			t.Earliest, t.From = since, since
 		} else if n.Started == 0 && n.LastRun.From != 0 {
 			t.Earliest = min(t.Earliest, max(n.LastRun.From, r.Complete))
 		}
-		if n.Earliest != 0 && n.Earliest >= r.Complete {
-			t.Earliest = min(t.Earliest, n.Earliest)
+		if n.Earliest != 0 {
+			t.Earliest = min(t.Earliest, earliest)
 		}
 		if n.Finished != 0 {
 			t.Until, t.Latest = r.after(n.Finished), r.after(n.Finished)
@@ -257,13 +343,12 @@ func (r *round) admit(n newcomer) {
 		r.addresses[a.Range] = append(r.addresses[a.Range], t)
 		r.touch(a.Range, t.Earliest)
 		r.date(placed{a.Range, t}, n.Holder)
+		r.arrive(t, n.Holder)
 	}
 }
 
-// startDatesArrival reports whether h has had its new addresses since h.Started. That
-// is so for the first addresses that a workload has. For later ones it must be a recent
-// start, and not one from a tenancy that has ended.
-func (r *round) startDatesArrival(h *Holder) bool {
+// tenanciesOf returns h's tenancies at its addresses, and at those that it has just left.
+func (r *round) tenanciesOf(h *Holder) []placed {
 	others := slices.Clone(r.unlisted[h.Workload])
 	for _, a := range h.Addresses {
 		for _, t := range r.addresses[a.Range] {
@@ -272,9 +357,22 @@ func (r *round) startDatesArrival(h *Holder) bool {
 			}
 		}
 	}
-	return h.Started != 0 && !slices.ContainsFunc(others, func(t placed) bool {
-		return h.Started < r.Complete || !t.Listed && h.Started <= t.Started
-	})
+	return others
+}
+
+// arrivalOf returns the start since which h has had its new addresses, or 0. Any start dates the
+// first addresses that a workload has. For later ones it must not be from a tenancy that has ended,
+// and for one that comes beside others it must be recent.
+func (r *round) arrivalOf(h *Holder, others []placed) hop.Time {
+	if h.Started != 0 && !slices.ContainsFunc(others, func(t placed) bool {
+		return t.Listed && h.Started < r.Complete || !t.Listed && h.Started <= t.Started
+	}) {
+		return min(h.Started, r.now)
+	}
+	if h.Running >= r.Complete && !slices.ContainsFunc(others, func(t placed) bool { return h.Running <= max(t.Started, t.Proven) }) {
+		return min(h.Running, r.now)
+	}
+	return 0
 }
 
 // settle ends the tenancies of an address that others have followed, and adds its events.
@@ -287,7 +385,9 @@ func (r *round) settle(address netip.Prefix, from hop.Time) {
 			case t.Basis == Presumed:
 				r.end(placed{address, t}, max(t.From, rival.Earliest), max(t.From, rival.Earliest))
 			case t.Basis == Assigned:
-				if at, ok := t.succeeded(rival); ok {
+				if at, ok := t.succeeded(rival); ok && at < t.Trusted && !t.leftBy(rival, at) {
+					r.end(placed{address, t}, t.Trusted, r.now) // Both may have been alive until the doubt arose.
+				} else if ok {
 					r.end(placed{address, t}, at, r.after(at))
 				}
 			}

@@ -60,27 +60,18 @@ func (b *book) setRoutes(routes map[Listener]Backend, now hop.Time) {
 			}
 		}
 	}
-	if maps.Equal(b.routes, routes) {
-		return
-	}
+	b.forgetRoutes()
 	for l, was := range b.routes {
-		if routes[l] == was {
-			continue
-		}
-		// The old route is sure only up to the last snapshot.
-		if b.Known < now {
-			b.emitRoute(max(b.Known, b.Floor), l, Backend{})
-		}
-		if _, stays := routes[l]; !stays {
-			b.emitRoute(now, l, Backend{}) // The route may have been set after Known.
+		if routes[l] != was {
+			b.cutRoute(l, b.Known, hop.Forever, Backend{}, now) // The old route is sure only up to the last snapshot.
 		}
 	}
 	for l, to := range routes {
 		if b.routes[l] != to {
-			b.emitRoute(now, l, to)
+			past := b.pastOf(l)
+			b.changeRoute(l, routeChange{max(now, past[len(past)-1].At+1), to}, now)
 		}
 	}
-	b.routes, b.RoutesSince, b.unsaved.routes = routes, now, true
 }
 
 func (b *book) emitRoute(at hop.Time, l Listener, to Backend) {

@@ -47,7 +47,10 @@ type Config struct {
 	Interval time.Duration
 	// Renew acquires every lease again at the start, in case another source has ended it.
 	Renew bool
-	Log   *slog.Logger
+	// Recall, if set, is given a function that returns the owner that a holder has on record.
+	// It may be called only while a snapshot is taken.
+	Recall func(recorded func(*Holder) (Owner, bool))
+	Log    *slog.Logger
 }
 
 // Run takes snapshots and sends their events until ctx ends. While look fails, no
@@ -67,9 +70,14 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 	if err != nil {
 		return err
 	}
+	if cfg.Recall != nil {
+		cfg.Recall(func(h *Holder) (Owner, bool) { return s.book.recorded(h) })
+	}
 	for {
 		if err := s.step(ctx); ctx.Err() == nil {
-			s.report(err)
+			if s.report(err); err != nil {
+				s.keepWatch()
+			}
 		}
 		if !wait.For(ctx, cfg.Interval) {
 			return nil
@@ -87,6 +95,9 @@ type source struct {
 	clusterID string
 	// saved is false while the book has events that are not on disk.
 	saved bool
+	// unsavedEvents is true while keepWatch has events to save, which it does after saveAfter.
+	unsavedEvents bool
+	saveAfter     time.Time
 	// problem is what was last logged, at loggedAt.
 	problem  string
 	loggedAt time.Time
@@ -116,15 +127,14 @@ func (s *source) identity() identity { return identity{s.Source, s.Cluster, s.Sc
 
 func (s *source) changed() bool { return !reflect.DeepEqual(s.book.identity, s.identity()) }
 
-// step takes a new snapshot only once the last one's events are acknowledged, so
-// pending never outgrows one snapshot.
+// step sends what is pending, and then the events of a new snapshot.
 func (s *source) step(ctx context.Context) error {
 	standing, err := s.greet(ctx)
 	if err != nil {
 		return err
 	}
 	changed := s.changed()
-	if !changed && hop.At(standing.Progress) > max(s.book.Complete, s.book.Floor) {
+	if !changed && hop.At(standing.Progress) > max(s.book.stated(), s.book.Floor) {
 		if standing, err = s.startAfresh(ctx, standing); err != nil {
 			return err
 		}
@@ -196,7 +206,7 @@ func (s *source) greet(ctx context.Context) (api.LeaseResponse, error) {
 	if !s.changed() {
 		request.ClusterID = s.book.ClusterID
 	}
-	return s.Client.SendLeases(ctx, request)
+	return s.ask(ctx, request)
 }
 
 // startAfresh replaces a book that lacks what the source has told the cluster: its directory is
@@ -224,7 +234,14 @@ func (s *source) startAfresh(ctx context.Context, standing api.LeaseResponse) (a
 func (s *source) handOver(ctx context.Context, now hop.Time) error {
 	b, old := s.book, s.book.identity
 	s.Log.Info("the settings have changed, so the leases are released and acquired again", "old", old, "new", s.identity())
+	if old.Source != s.Source {
+		// A name that has ended holds settling again only once it states more.
+		if err := s.sendPart(ctx, api.LeaseRequest{Source: s.Source, CompleteBefore: b.oldestPending().UTC()}, nil); err != nil {
+			return err
+		}
+	}
 	b.withdraw(b.Complete)
+	b.shield(s.Scope, now)
 	// These come just before the next snapshot's events, which must not tie with them.
 	if old.ServicePrefix != s.ServicePrefix {
 		b.setRoutes(nil, now-1)
@@ -245,7 +262,10 @@ func (s *source) handOver(ctx context.Context, now hop.Time) error {
 		_, err = s.Client.SendLeases(ctx, api.LeaseRequest{Source: old.Source, Instance: b.Instance, Last: true})
 	}
 	if err == nil {
+		// The book's events are on record as made, but this network, name or map may have had none of them.
 		b.identity = s.identity()
+		b.repeatLeases(b.Withdrawn)
+		b.repeatRoutes(now - 1)
 	}
 	return err
 }
@@ -253,6 +273,9 @@ func (s *source) handOver(ctx context.Context, now hop.Time) error {
 // send saves the book, and then sends its pending events and its progress.
 func (s *source) send(ctx context.Context, name string) error {
 	b := s.book
+	if b.Stated != 0 {
+		b.Stated, s.saved = 0, false
+	}
 	if !s.saved {
 		if err := s.store.save(b); err != nil {
 			return err
@@ -260,19 +283,20 @@ func (s *source) send(ctx context.Context, name string) error {
 		s.saved = true
 	}
 	held := api.LeaseRequest{Source: name, CompleteBefore: b.oldestPending().UTC()}
-	for ; len(b.pending) > eventsPerSend; b.pending = b.pending[eventsPerSend:] {
+	// Rounds may be added while it waits. Those are for the next send.
+	last, left := api.LeaseRequest{Source: name, CompleteBefore: b.Complete.UTC()}, len(b.pending)
+	for ; left > eventsPerSend; b.pending, left = b.pending[eventsPerSend:], left-eventsPerSend {
 		if err := s.sendPart(ctx, held, b.pending[:eventsPerSend]); err != nil {
 			return err
 		}
 	}
-	last := api.LeaseRequest{Source: name, CompleteBefore: b.Complete.UTC()}
 	if b.RestoredAt != 0 {
 		last.Listed = b.RestoredAt.UTC()
 	}
-	if err := s.sendPart(ctx, last, b.pending); err != nil {
+	if err := s.sendPart(ctx, last, b.pending[:left]); err != nil {
 		return err
 	}
-	b.pending = nil
+	b.pending = append([]api.Event(nil), b.pending[left:]...)
 	return nil
 }
 
@@ -281,7 +305,7 @@ func (s *source) sendPart(ctx context.Context, request api.LeaseRequest, events 
 	defer cancel()
 	request.Scope, request.Instance, request.Clock, request.Events = s.book.Scope, s.book.Instance, time.Now(), events
 	request.ClusterID = s.clusterID
-	answer, err := s.Client.SendLeases(ctx, request)
+	answer, err := s.ask(ctx, request)
 	if err == nil && answer.ClusterID != s.clusterID {
 		return errors.New("another cluster has answered, so the events are kept")
 	}

@@ -23,6 +23,8 @@ type Snapshot struct {
 	Taken   time.Time
 	Holders []*Holder
 	Routes  map[Listener]Backend
+	// Relisted says that holders may have come and gone unseen since the last snapshot.
+	Relisted bool
 }
 
 // A Holder is a workload and the addresses that it is said to hold. Its times are the
@@ -40,6 +42,14 @@ type Holder struct {
 	Earliest hop.Time
 	// LastRun is the latest run that has ended, which may have had other addresses.
 	LastRun Span
+	// OtherRuns are the rest of the runs that have ended.
+	OtherRuns []Span
+	// Running is the latest start of a run that goes on.
+	Running hop.Time
+	// Routes are those that it follows itself, if it is a Member of its service.
+	Routes map[uint16]Backend
+	// Front is set if it only stands in front of other holders.
+	Front *Front
 	// ReadinessSince is when Readiness last changed.
 	ReadinessSince hop.Time
 	Readiness      Readiness
@@ -53,7 +63,22 @@ type Holder struct {
 	Unsure bool
 	// Wait puts off new leases, for an Owner that will soon be known.
 	Wait bool
+	// Member says that its service's routes hold only while it has them too.
+	Member bool
+	// Deleted says that this is its last state: it has gone without finishing.
+	Deleted bool
 }
+
+// A Front is a holder whose Owner comes from the holders that it selects.
+type Front struct {
+	// Version is a hash that any change to it changes, and Selector one of what it selects.
+	Version, Selector uint64
+	// Listeners are its own. They keep their routes only while it keeps its Owner.
+	Listeners []Listener
+}
+
+// proven returns the last time at which one of h's runs is known to have gone on.
+func (h *Holder) proven() hop.Time { return max(h.Started, h.Running, h.LastRun.Until-1) }
 
 // A Span is a stretch of time.
 type Span struct{ From, Until hop.Time }

@@ -31,12 +31,13 @@ const (
 
 // A record is a line of the log. It replaces one part of the book.
 type record struct {
-	Address   netip.Prefix   `json:"address,omitzero"`
-	Tenancies tenancies      `json:"tenancies,omitempty"`
-	Service   string         `json:"service,omitempty"`
-	Status    status         `json:"status,omitzero"`
-	Routes    *[]storedRoute `json:"routes,omitempty"`
-	Event     *api.Event     `json:"event,omitempty"`
+	Address   netip.Prefix    `json:"address,omitzero"`
+	Tenancies tenancies       `json:"tenancies,omitempty"`
+	Service   string          `json:"service,omitempty"`
+	Status    status          `json:"status,omitzero"`
+	Routes    *[]storedRoute  `json:"routes,omitempty"`
+	Changes   []storedChanges `json:"route_changes,omitempty"`
+	Event     *api.Event      `json:"event,omitempty"`
 	// Commit ends a round. Records count only once one follows them.
 	Commit *summary `json:"commit,omitempty"`
 }
@@ -44,6 +45,11 @@ type record struct {
 type storedRoute struct {
 	From Listener `json:"from"`
 	To   Backend  `json:"to"`
+}
+
+type storedChanges struct {
+	From Listener      `json:"from"`
+	Past []routeChange `json:"past"`
 }
 
 // A store is the directory of one source's book. A round appends only what it changed.
@@ -142,6 +148,12 @@ func (b *book) apply(r record) {
 		b.statuses[r.Service] = r.Status
 	case r.Routes != nil:
 		b.routes = routesOf(*r.Routes)
+		clear(b.routeChanges)
+		for _, c := range r.Changes {
+			if len(c.Past) > 0 {
+				b.routeChanges[c.From] = c.Past
+			}
+		}
 	case r.Event != nil:
 		b.pending = append(b.pending, *r.Event)
 	case r.Commit != nil:
@@ -245,7 +257,11 @@ func (s *store) writeRound(file *os.File, b *book, addresses iter.Seq[netip.Pref
 		for from, to := range b.routes {
 			routes = append(routes, storedRoute{from, to})
 		}
-		write(record{Routes: &routes})
+		var changes []storedChanges
+		for from, past := range b.routeChanges {
+			changes = append(changes, storedChanges{from, past})
+		}
+		write(record{Routes: &routes, Changes: changes})
 	}
 	for i := range b.pending {
 		write(record{Event: &b.pending[i]})

@@ -24,6 +24,11 @@ type tenancy struct {
 	// Machine is the holder's. Doubtful is true if the holder is unreachable, or its end undated.
 	Machine  bool `json:"machine,omitempty"`
 	Doubtful bool `json:"doubtful,omitempty"`
+	// Trusted is the last time at which it was known and not Doubtful, once it is.
+	Trusted hop.Time `json:"trusted,omitempty"`
+	// Version and Selector are those of the holder's Front.
+	Version  uint64 `json:"version,omitempty"`
+	Selector uint64 `json:"selector,omitempty"`
 	// Listed is true while the scheduler lists the address for the workload, which it
 	// may do long after the tenancy's end.
 	Listed bool `json:"listed,omitempty"`
@@ -31,7 +36,10 @@ type tenancy struct {
 	round uint32
 
 	// Started is the latest Holder.Started with which it was listed.
-	Started  hop.Time `json:"started,omitempty"`
+	Started hop.Time `json:"started,omitempty"`
+	// Proven is the last time at which it is known to have run here. A run that
+	// began later may have had another address.
+	Proven   hop.Time `json:"proven,omitempty"`
 	Earliest hop.Time `json:"earliest"`
 	From     hop.Time `json:"from"`
 	// Until and Latest are hop.Forever while it lasts, and only ever move back.
@@ -66,8 +74,12 @@ func (t *tenancy) succeeded(rival *tenancy) (at hop.Time, ok bool) {
 	if at = rival.Started; rival.Machine {
 		at = rival.From
 	}
-	gone := t.Doubtful || t.Until <= at.Add(Rounding) || t.Node == rival.Node && t.Owner != rival.Owner
-	return at, gone && !t.Machine && !rival.hosts(t) && at > cmp.Or(t.Started, t.From)
+	return at, (t.Doubtful || t.leftBy(rival, at)) && !t.Machine && !rival.hosts(t) && at > cmp.Or(t.Started, t.From)
+}
+
+// leftBy reports whether t can't have been alive beside a rival that came at a time.
+func (t *tenancy) leftBy(rival *tenancy, at hop.Time) bool {
+	return t.Until <= at.Add(Rounding) || t.Node == rival.Node && t.Owner != rival.Owner
 }
 
 // isPast reports whether t can have no bearing on any time from complete on.
@@ -108,11 +120,12 @@ func (ts tenancies) claims(at hop.Time) (claims tenancies) {
 }
 
 // contest reports whether a workload of another service may have held t's address at a time,
-// on grounds that are as good.
+// on grounds that are as good. One that only may have arrived by then had not, if t ran on.
 func (ts tenancies) contest(t *tenancy, at hop.Time) bool {
+	ran := t.From.Add(Rounding) <= at && at <= t.Proven
 	return slices.ContainsFunc(ts, func(rival *tenancy) bool {
 		agrees := rival.Workload == t.Workload || rival.Owner == t.Owner || rival.hosts(t)
-		return !agrees && rival.Basis <= t.Basis && rival.Earliest <= at && at < rival.Latest
+		return !agrees && rival.Basis <= t.Basis && rival.Earliest <= at && at < rival.Latest && (!ran || at >= rival.From)
 	})
 }
 
@@ -153,6 +166,9 @@ func (ts tenancies) next(at hop.Time) hop.Time {
 	}
 	for _, t := range ts {
 		consider(t.Earliest, t.From, t.Until, t.Latest)
+		if len(ts) > 1 {
+			consider(t.From.Add(Rounding), t.Proven+1)
+		}
 		consider(t.Acquires...)
 		consider(t.Releases...)
 	}

@@ -34,6 +34,10 @@ type hosts struct {
 
 	mu    sync.Mutex
 	known map[string]*host
+	// recalled holds what an earlier run had seen, until the names are first followed.
+	recalled answers
+	// unsaved is true if there has been an answer since the last save.
+	unsaved bool
 }
 
 type host struct {
@@ -87,9 +91,10 @@ func (h *hosts) follow(names []string) (added []string) {
 		known[name] = h.known[name]
 		if known[name] == nil {
 			known[name], added = &host{seen: map[netip.Prefix]time.Time{}}, append(added, name)
+			maps.Copy(known[name].seen, h.recalled[name])
 		}
 	}
-	h.known = known
+	h.known, h.recalled = known, nil
 	return added
 }
 
@@ -126,7 +131,7 @@ func (h *hosts) record(name string, answer []netip.Addr, err error) {
 	if k.failing {
 		return
 	}
-	k.answered = time.Now()
+	k.answered, h.unsaved = time.Now(), true
 	for _, a := range answer {
 		// Filtering resolvers answer 0.0.0.0 or loopback for every name that they block.
 		if a.IsGlobalUnicast() {

@@ -28,13 +28,22 @@ func New(path string, resolver *net.Resolver, log *slog.Logger) (*Source, error)
 
 // Run sends the file's leases until ctx ends.
 func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
+	if err := s.hosts.load(cfg.Dir); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var resolving sync.WaitGroup
 	defer resolving.Wait()
 	defer cancel()
 	resolving.Go(func() { s.hosts.run(ctx) })
 	cfg.Renew = true
-	return ledger.Run(ctx, cfg, func() (ledger.Snapshot, error) { return s.snapshot(ctx) })
+	return ledger.Run(ctx, cfg, func() (ledger.Snapshot, error) {
+		snapshot, err := s.snapshot(ctx)
+		if err != nil {
+			return snapshot, err
+		}
+		return snapshot, s.hosts.save(cfg.Dir)
+	})
 }
 
 func (s *Source) read() (*file, error) {

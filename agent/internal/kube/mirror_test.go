@@ -1,0 +1,129 @@
+package kube
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/watch"
+)
+
+// A history stands in for an API server. Its version is the number of its events.
+type history struct {
+	sync.Mutex
+	events []watch.Event
+	cut    bool
+}
+
+func (h *history) change(f func()) {
+	h.Lock()
+	defer h.Unlock()
+	f()
+}
+
+func (h *history) add(kind watch.EventType, name string) {
+	pod := podOf(name, "")
+	pod.ResourceVersion = strconv.Itoa(len(h.events) + 1)
+	h.events = append(h.events, watch.Event{Type: kind, Object: pod})
+}
+
+func (h *history) list(context.Context, metav1.ListOptions) (runtime.Object, error) {
+	h.Lock()
+	defer h.Unlock()
+	if h.cut {
+		return nil, errors.New("cut")
+	}
+	list := &corev1.PodList{ListMeta: metav1.ListMeta{ResourceVersion: strconv.Itoa(len(h.events))}}
+	for _, e := range h.events {
+		pod := e.Object.(*corev1.Pod)
+		if list.Items = slices.DeleteFunc(list.Items, func(p corev1.Pod) bool { return p.UID == pod.UID }); e.Type == watch.Added {
+			list.Items = append(list.Items, *pod)
+		}
+	}
+	return list, nil
+}
+
+// watch brings what has happened after two seconds, unless it has been cut by then.
+func (h *history) watch(_ context.Context, o metav1.ListOptions) (watch.Interface, error) {
+	w := watch.NewRaceFreeFake()
+	from, err := strconv.Atoi(o.ResourceVersion)
+	time.AfterFunc(watchSeconds*time.Second, w.Stop)
+	time.AfterFunc(2*time.Second, func() {
+		h.change(func() {
+			for i := from; i < len(h.events) && !h.cut; i++ {
+				w.Action(h.events[i].Type, h.events[i].Object)
+			}
+		})
+	})
+	return w, err
+}
+
+// acrossACut returns a mirror's view after a cut that begins while it is behind.
+func acrossACut(t *testing.T, meanwhile func(*history)) (v view[string]) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &history{}
+		h.add(watch.Added, "db")
+		h.add(watch.Added, "cart")
+		m := &mirror[string]{
+			resource: resource{list: h.list, watch: h.watch}, log: slog.New(slog.DiscardHandler),
+			reduce: func(o runtime.Object) string { return o.(*corev1.Pod).Name },
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		go m.run(ctx)
+		time.Sleep(4500 * time.Millisecond)
+		h.change(func() { h.add(watch.Bookmark, "") })
+		time.Sleep(time.Second)
+		h.change(func() { h.cut = true; meanwhile(h) })
+		time.Sleep(20 * time.Second)
+		h.change(func() { h.cut = false })
+		back := time.Now()
+		time.Sleep(10 * time.Second)
+		if v = m.take(); v.known.Before(back) {
+			t.Errorf("the mirror knows only up to %v", v.known)
+		}
+		cancel()
+		time.Sleep(time.Minute)
+	})
+	slices.Sort(v.objects)
+	return v
+}
+
+func TestCutLosesNoPodThatTheWatchCanBring(t *testing.T) {
+	v := acrossACut(t, func(h *history) {
+		h.add(watch.Added, "job")
+		h.add(watch.Deleted, "job")
+	})
+	if !slices.Equal(v.deleted, []string{"job"}) {
+		t.Errorf("the deleted pods are %q", v.deleted)
+	}
+}
+
+func TestRestoreThatHasPassedTheOldVersionIsFoundOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &history{}
+		h.add(watch.Added, "db")
+		h.add(watch.Added, "cart")
+		m := &mirror[string]{resource: resource{list: h.list, watch: h.watch}, reduce: func(o runtime.Object) string { return o.(*corev1.Pod).Name }}
+		if err := m.relist(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		paused := time.Now()
+		time.Sleep(time.Minute)
+		h.events = h.events[:1]
+		h.add(watch.Added, "mail")
+		h.add(watch.Added, "web")
+		if err := m.follow(t.Context()); !errors.Is(err, errRelist) || m.take().known.After(paused) {
+			t.Errorf("the mirror goes on with %q, and %v", m.take().objects, err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
