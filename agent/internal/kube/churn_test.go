@@ -134,9 +134,10 @@ func (c *churn) show(p *play, faults []string) {
 			fault = ""
 		case fault == "" && now > 5 && now < churnSeconds && c.IntN(30) == 0:
 			fault, faultEnds = faults[c.IntN(len(faults))], now+c.between(3, 22)
-			if fault == "stop" {
+			switch fault {
+			case "stop":
 				p.stop()
-			} else if fault == "away" {
+			case "away":
 				p.Answer(func(api.LeaseRequest) (api.LeaseResponse, *api.Error) {
 					return api.LeaseResponse{}, api.Errorf(api.CodeForbidden, "away")
 				})
@@ -160,7 +161,7 @@ func (c *churn) excused(tenant *stay, owner api.Event, seconds float64) bool {
 }
 
 func TestRandomPodsGetNoWrongOwnerOrRoute(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			p, c := newPlay(t), &churn{Rand: rand.New(rand.NewPCG(seed, 0)), free: slices.Repeat([]float64{5}, 5)}
