@@ -115,6 +115,8 @@ type LeaseRequest struct {
 	ClusterID string `json:"cluster_id,omitempty"`
 	// Relist asks for MustList, for a sender that has lost track of what it has sent.
 	Relist bool `json:"relist,omitempty"`
+	// AskVacant names IPs that the source would acquire again if another had ended their leases and left.
+	AskVacant []netip.Addr `json:"ask_vacant,omitempty"`
 	Scope
 	Events []Event `json:"events"`
 }
@@ -139,6 +141,14 @@ type LeaseResponse struct {
 	MustList bool `json:"must_list,omitempty"`
 	// ClusterID differs for each founding and each restore.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// Vacant answers AskVacant, as the node stood before the request. That may be out of date.
+	Vacant []Vacancy `json:"vacant,omitempty"`
+}
+
+// A Vacancy says that an IP has had no lease of its own since a time, or longer.
+type Vacancy struct {
+	Address netip.Addr `json:"address"`
+	Since   time.Time  `json:"since"`
 }
 
 // TooLate names an event from before the settled time. It counts only for flows

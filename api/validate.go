@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -117,6 +118,12 @@ func (r *FlowRequest) Check() *Error {
 func (r *LeaseRequest) Check() *Error {
 	if len(r.Events) > MaxEvents {
 		return Errorf(CodeTooLarge, "%d events in one request; the limit is %d", len(r.Events), MaxEvents)
+	}
+	if len(r.AskVacant) > MaxEvents {
+		return Errorf(CodeTooLarge, "%d addresses in ask_vacant; the limit is %d", len(r.AskVacant), MaxEvents)
+	}
+	if slices.ContainsFunc(r.AskVacant, func(ip netip.Addr) bool { return !ip.IsValid() || ip.Zone() != "" }) {
+		return Errorf(CodeInvalid, "ask_vacant has an item that is not an IP")
 	}
 	err := cmp.Or(CheckName("source", r.Source), checkOptionalTime("now", r.Now),
 		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock),

@@ -167,13 +167,17 @@ func (n *Node) SubmitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 		done(api.LeaseResponse{}, refusal)
 		return
 	}
+	var vacant []api.Vacancy
+	if m := n.control.Load(); m != nil {
+		vacant = m.Leases().Vacancies(&req)
+	}
 	n.submit(controlGroup, entry, func(result []byte, refusal *api.Error) {
 		if refusal != nil {
 			done(api.LeaseResponse{}, refusal)
 			return
 		}
 		answer, refusal := control.DecodeLeaseResult(result)
-		answer.ClusterID = id
+		answer.ClusterID, answer.Vacant = id, vacant
 		done(answer, refusal)
 	})
 }

@@ -44,6 +44,7 @@ type summary struct {
 	ClusterID string `json:"cluster_id,omitempty"`
 	// RoutesSince is when any route last changed.
 	RoutesSince hop.Time `json:"routes_since,omitempty"`
+	Vetoes      []veto   `json:"vetoes,omitempty"`
 }
 
 // A book holds what a source knows and has claimed. It does no I/O.
@@ -164,11 +165,19 @@ func (b *book) withdraw(from hop.Time) {
 // listAgain replaces the pending events by all that the book says of the time from a given
 // one on, for a cluster that has lost what came after that. It leaves out the tenancies that
 // the book has forgotten, so their time goes to nobody.
-func (b *book) listAgain(from hop.Time) {
+//
+// A new acquire would end what another source has leased since the first. So that one is repeated
+// if the cluster has it, or if it is one that gives way.
+func (b *book) listAgain(from hop.Time, known bool) {
 	from, b.pending = max(from, b.Floor), make([]api.Event, 0, len(b.addresses))
-	for _, ts := range b.addresses {
+	for address, ts := range b.addresses {
 		for _, t := range ts.leased(from) {
-			if !slices.Contains(t.Acquires, from) {
+			switch {
+			case slices.Contains(t.Acquires, from):
+			case known || t.Basis == Heard:
+				earlier := slices.DeleteFunc(slices.Clone(t.Acquires), func(at hop.Time) bool { return at > from })
+				b.emitLease(address, max(slices.Max(earlier), b.Floor), t.acquire())
+			default:
 				t.Acquires = append(t.Acquires, from)
 			}
 		}
@@ -200,6 +209,7 @@ func (b *book) repeatLeases(from hop.Time) {
 
 // repeatRoutes adds the routes that are in force, from a given time at the earliest.
 func (b *book) repeatRoutes(from hop.Time) {
+	b.repeatVetoes(from)
 	for l, to := range b.routes {
 		past := b.pastOf(l)
 		b.changeRoute(l, routeChange{max(from, b.RoutesSince, past[len(past)-1].At), to}, 0)

@@ -83,6 +83,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	}
 	r.doubtRoutes()
 	b.setRoutes(routes, r.now)
+	b.reviewVetoes(r.now)
 	b.setStatuses(r.statuses, r.now)
 	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
 	b.Withdrawn, b.renewAll = 0, false

@@ -76,6 +76,9 @@ func (b *book) setRoutes(routes map[Listener]Backend, now hop.Time) {
 
 func (b *book) emitRoute(at hop.Time, l Listener, to Backend) {
 	for backend := range strings.SplitSeq(to.Service, ",") {
-		b.emit(at, api.Event{Kind: api.Route, Service: l.Service, Port: l.Port, Backend: backend, BackendPort: to.Port})
+		b.emit(at, api.Event{Kind: api.Route, Service: l.Service, Port: l.Port, Backend: backend, BackendPort: to.Port, UntilReleased: true})
+	}
+	if to.Service == "" {
+		b.Vetoes = append(b.Vetoes, veto{l, at})
 	}
 }

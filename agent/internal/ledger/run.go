@@ -46,6 +46,7 @@ type Config struct {
 	// Interval is the time between snapshots.
 	Interval time.Duration
 	// Renew acquires every lease again at the start, in case another source has ended it.
+	// Without it, an address that was only heard of is acquired again once that source has left it.
 	Renew bool
 	// Recall, if set, is given a function that returns the owner that a holder has on record.
 	// It may be called only while a snapshot is taken.
@@ -142,13 +143,16 @@ func (s *source) step(ctx context.Context) error {
 	// With new settings, another map is found out by the step after the handover.
 	moved := !changed && s.book.ClusterID != "" && s.book.ClusterID != standing.ClusterID
 	if s.clusterID = standing.ClusterID; !changed && s.book.ClusterID != s.clusterID {
+		if s.book.ClusterID == "" {
+			s.book.repeatRoutes(s.book.Complete) // Releases up to 0.4.0 stored them with no source.
+		}
 		s.book.ClusterID, s.saved = s.clusterID, false
 	}
 	// A cluster that knows no progress of this source is a new one, or was restored from before its start.
 	restoredAt := hop.At(standing.RestoredAt)
 	if s.book.Known != 0 && (moved || restoredAt != s.book.RestoredAt || standing.Progress.IsZero() && !changed) {
 		s.Log.Warn("the cluster lacks events of this source, as after a restore; listing the leases again", "source", s.Source)
-		s.book.listAgain(max(hop.At(standing.Progress), hop.At(standing.SettledBefore)))
+		s.book.listAgain(max(hop.At(standing.Progress), hop.At(standing.SettledBefore)), !standing.Progress.IsZero())
 		s.saved = false
 	}
 	s.book.RestoredAt = restoredAt
@@ -170,6 +174,9 @@ func (s *source) step(ctx context.Context) error {
 	case retiredAt != s.book.RetiredAt && retiredAt != 0 && s.book.Known != 0:
 		s.Log.Warn("this source was retired, which released its leases; acquiring them again", "source", s.Source, "from", standing.RetiredAt)
 		s.book.withdraw(retiredAt)
+		s.book.restate(retiredAt)
+	case !standing.MustList:
+		s.book.takeBack(standing.Vacant)
 	}
 	s.book.RetiredAt = retiredAt
 	if s.book.Known == 0 {
@@ -205,6 +212,9 @@ func (s *source) greet(ctx context.Context) (api.LeaseResponse, error) {
 	request := api.LeaseRequest{Source: s.Source, Instance: s.book.Instance}
 	if !s.changed() {
 		request.ClusterID = s.book.ClusterID
+	}
+	if request.ClusterID != "" && !s.Renew { // A cluster of an earlier release would refuse the field.
+		request.Scope, request.AskVacant = s.Scope, s.book.yielding()
 	}
 	return s.ask(ctx, request)
 }
@@ -243,10 +253,8 @@ func (s *source) handOver(ctx context.Context, now hop.Time) error {
 	b.withdraw(b.Complete)
 	b.shield(s.Scope, now)
 	// These come just before the next snapshot's events, which must not tie with them.
-	if old.ServicePrefix != s.ServicePrefix {
-		b.setRoutes(nil, now-1)
-	}
 	if old.ServicePrefix != s.ServicePrefix || old.Source != s.Source {
+		b.giveUpRoutes(now - 1)
 		b.setStatuses(nil, now-1)
 	}
 	s.saved = false
