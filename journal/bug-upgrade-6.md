@@ -4,12 +4,14 @@
 
 **Showed.** One node of five was dead and recorded as out. Another was stopped while `--rebuild-after` ran out, and then waited for the dead one for good. Their groups had no leader.
 
-**Cause.** A fence is void once a shared group is placed anew, and only a running node renews it. The roster placed groups anew even when they had no majority, and so could not move.
+**Cause.** A fence was void once any shared group was placed anew, and only a running node renews it.
 
-**Fix.** By version 2 of the placement rules, a group stays where it is while most of its voters are silent. The fence's rules are unchanged.
+**Fix.** What matters is that some keeper has been one ever since the fence was written, for then any lifting has waited for it. A group that can't move keeps its voters, so the roster now records since when a group has had them. The keepers that must vouch are those of the groups that have kept their voters, or else their placement. Other groups neither help nor void the fence. Also, a group is not placed anew while most of its voters are silent.
 
-**Cost.** None. This is half a fix: a group that is placed anew in the 3 s before a stopped voter counts as silent still voids its fence.
+**Failed attempts.** That last rule alone passed the tester's script, but a node stopped 17, 18 or 19 s into a wait of 20 s still hung, as it did not yet count as silent. Going by the voters while any other change voided the fence hung at 18 s: the stopped node had been given a copy of another of the dead one's groups.
 
-**Not built.** The roster could record since when each holder has had each group. A fence would then be valid if some keeper has shared a group with both nodes since before it was written, and all such keepers vouch. That changes when a fence excuses, and the exhaustive search has no change of placement, so it would pass without testing it. The search needs a fourth node first.
+Comparing the voters as lists hung in 1 of 150 simulated restarts, since a group lists them in another order after its first change. As sets, none of 300 hung.
 
-**Test.** `TestARestartAcrossARebuildNeedsNoDeadNode` in `internal/cluster/replica`. Without the fix, the node waits.
+**Cost.** During a move, fewer keepers may vouch, but never fewer than on three nodes. A fence is still void if every shared group has changed both its placement and its voters since it was last renewed.
+
+**Test.** `TestARestartAcrossARebuildNeedsNoDeadNode` in `internal/cluster/replica` stops the node at 34 moments. The exhaustive search has no change of placement, so it covers the rules only given a keeper that stays. `TestWhoeverMustVouchWasAKeeperAtAnyLifting` in `internal/cluster/diskcheck` checks that premise over random histories of the roster.

@@ -188,15 +188,42 @@ func (c *Check) witnesses() ([]roster.StoreID, bool) {
 }
 
 func (c *Check) keepers(out roster.StoreID) (stores []roster.StoreID, placed uint64) {
-	if _, member := c.View.Holder(out); !member {
-		return nil, 0
+	for _, p := range c.shared(out) {
+		stores, placed = append(stores, c.holders(p)...), max(placed, p.Changed, p.VotersSince)
 	}
-	for _, p := range c.View.Groups {
-		if holders := c.holders(p); c.Involved(p) && slices.Contains(holders, out) {
-			stores, placed = append(stores, holders...), max(placed, p.Changed)
+	return c.peersBut(out, stores), placed
+}
+
+// standing goes by a group's voters if it can. They stay while the group is placed anew, and
+// a member that is yet to get its copy may not have heard of the fence.
+func (c *Check) standing(f fence) (stores []roster.StoreID) {
+	for _, p := range c.shared(f.Out) {
+		bothVote := slices.Contains(p.Voters, c.Store.ID) && slices.Contains(p.Voters, f.Out)
+		switch {
+		case bothVote && p.VotersSince != 0 && p.VotersSince <= f.View:
+			stores = append(stores, p.Voters...)
+		case p.Changed <= f.View:
+			stores = append(stores, c.holders(p)...)
 		}
 	}
-	return slices.DeleteFunc(c.peersAmong(stores), func(s roster.StoreID) bool { return s == out }), placed
+	return c.peersBut(f.Out, stores)
+}
+
+// shared returns the groups that this node shares with a member's store.
+func (c *Check) shared(with roster.StoreID) (groups []roster.Placement) {
+	if _, member := c.View.Holder(with); !member {
+		return nil
+	}
+	for _, p := range c.View.Groups {
+		if c.Involved(p) && slices.Contains(c.holders(p), with) {
+			groups = append(groups, p)
+		}
+	}
+	return groups
+}
+
+func (c *Check) peersBut(out roster.StoreID, stores []roster.StoreID) []roster.StoreID {
+	return slices.DeleteFunc(c.peersAmong(stores), func(s roster.StoreID) bool { return s == out })
 }
 
 func (c *Check) holders(p roster.Placement) []roster.StoreID {

@@ -19,13 +19,13 @@ import (
 //   - The node counts the peer again only when no keeper's disk vouches for the fence any more.
 //   - A keeper stops vouching for any fence but the one that its owner last named, so that a
 //     keeper's old disk can't bring one back.
-//   - A fence is void if a group that the two share has been placed anew since it was written. So a
-//     node that was no keeper at the lifting never makes up all the keepers of a valid fence.
+//   - Only the keepers of a group that has kept its voters, or else its placement, since the fence was
+//     written can vouch for it. Any lifting has waited for them. With none, the fence is void.
 //   - There is one fence at a time, so no keeper is ever excused itself.
 type fence struct {
 	ID   uint64
 	Out  roster.StoreID
-	View uint64 // The Index of the last view that placed a shared group.
+	View uint64 // The Index of the last view that placed a shared group, or changed its voters.
 	// Floors are those that the node had yet to reach: the promises that its disk may lack.
 	Floors []store.Progress
 }
@@ -67,9 +67,9 @@ func (p *protocol) excused() roster.StoreID {
 	if p.claim().ID == 0 {
 		return 0
 	}
-	keepers, placed := p.env.keepers(f.Out)
+	keepers := p.env.standing(f)
 	doubts := func(k roster.StoreID) bool { return p.survey.reports[k].vouched != f.ID }
-	if len(keepers) == 0 || placed > f.View || slices.ContainsFunc(keepers, doubts) {
+	if len(keepers) == 0 || slices.ContainsFunc(keepers, doubts) {
 		return 0
 	}
 	return f.Out

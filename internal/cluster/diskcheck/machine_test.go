@@ -98,6 +98,11 @@ func (m *machine) keepers(out roster.StoreID) ([]roster.StoreID, uint64) {
 	return []roster.StoreID{1 + 2 + 3 - m.self - out}, 0
 }
 
+func (m *machine) standing(f fence) []roster.StoreID {
+	keepers, _ := m.keepers(f.Out)
+	return keepers
+}
+
 func (m *machine) presence(peer roster.StoreID) Presence {
 	switch {
 	case m.in.kind != inHear && m.in.kind != inMiss:

@@ -37,8 +37,11 @@ type env interface {
 	// promised nothing, and needs only one of the roster's voters to confirm that.
 	witnesses() (stores []roster.StoreID, needAll bool)
 	// keepers returns the other holders of the groups that this node shares with a store,
-	// and the Index of the last view that placed any of those groups.
+	// and the Index of the last view that placed any of those groups or changed its voters.
 	keepers(out roster.StoreID) (stores []roster.StoreID, placed uint64)
+	// standing returns the keepers that must vouch for a fence, or none if it is void. They have
+	// been keepers in every view since the fence's.
+	standing(f fence) []roster.StoreID
 	presence(roster.StoreID) Presence
 	gone() []roster.StoreID
 	// groups returns those in which this node may have promised something.

@@ -95,18 +95,25 @@ func TestSnapshotsCrossASlowLink(t *testing.T) {
 }
 
 func TestARestartAcrossARebuildNeedsNoDeadNode(t *testing.T) {
-	c := newCluster(t, 1, 5, func(cfg *Config) { cfg.RebuildAfter = 20 * time.Second })
-	holders := without(c.voters(keeper), c.rosterLeader())
-	dead, restarted := holders[0], holders[1]
-	dead.Kill()
-	c.Run(15 * time.Second)
-	restarted.Kill()
-	c.Run(10 * time.Second)
-	c.start(restarted)
-	if !c.RunUntil(10*time.Second, func() bool { return restarted.host.Status().Ready }) {
-		t.Fatal("it is", restarted.host.Status().Waiting)
+	stops := []time.Duration{15 * time.Second, 18 * time.Second}
+	for at := 19900 * time.Millisecond; at < 21500*time.Millisecond; at += 50 * time.Millisecond {
+		stops = append(stops, at) // At each step of the rebuild.
 	}
-	c.verify()
+	for _, at := range stops {
+		c := newCluster(t, 1, 5, func(cfg *Config) { cfg.RebuildAfter = 20 * time.Second })
+		holders := without(c.voters(keeper), c.rosterLeader())
+		dead, restarted := holders[0], holders[1]
+		dead.Kill()
+		c.Run(at)
+		restarted.Kill()
+		c.Run(10 * time.Second)
+		c.start(restarted)
+		if !c.RunUntil(10*time.Second, func() bool { return restarted.host.Status().Ready }) {
+			t.Errorf("stopped after %v, it is %s", at, restarted.host.Status().Waiting)
+			continue
+		}
+		c.verify()
+	}
 }
 
 func TestACopyThatItsGroupLeftOutIsNeitherReadNorCounted(t *testing.T) {

@@ -19,8 +19,8 @@ type Rules uint8
 const (
 	// mindLeaders keeps the lead where an election put it, and gives new copies to members that lead little.
 	mindLeaders Rules = 1
-	// mindMajorities gives no zone of three most of the votes, and leaves a group where it is
-	// while most of its voters are silent.
+	// mindMajorities gives no zone of three most of the votes, leaves a group where it is
+	// while most of its voters are silent, and keeps VotersSince.
 	mindMajorities Rules = 2
 	// CurrentRules is for new commands.
 	CurrentRules = mindMajorities
@@ -220,6 +220,9 @@ func (v *View) report(r GroupReport) error {
 	p := &v.Groups[i]
 	if r.Term < p.Term || r.ConfIndex < p.ConfIndex {
 		return errors.New("the report is out of date")
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(p.Voters)), slices.Sorted(slices.Values(r.Voters))) {
+		p.VotersSince = 0 // Until place, which knows the rules.
 	}
 	p.Report = r.Report
 	return nil

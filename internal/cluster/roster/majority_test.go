@@ -40,3 +40,14 @@ func TestUnevenZonesHoldNoMajority(t *testing.T) {
 	c.do(Command{Drain: "node-1"})
 	want(3)
 }
+
+// A group lists its voters as its founders at first, and in order after any change, even of learners.
+func TestVotersInAnotherOrderAreTheSame(t *testing.T) {
+	c := newCluster(t, 3, 0)
+	p, _ := c.Group(Group)
+	p.Voters = []StoreID{p.Voters[2], p.Voters[0], p.Voters[1]}
+	c.do(Command{Report: &GroupReport{Group, p.Report}})
+	if now, _ := c.Group(Group); now.VotersSince != p.VotersSince {
+		t.Errorf("it has had its voters since view %d, not %d", p.VotersSince, now.VotersSince)
+	}
+}

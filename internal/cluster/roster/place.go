@@ -59,6 +59,11 @@ func (v *View) place(rules Rules) {
 			pl.spreadLeaders(kind.Kind)
 		}
 	}
+	for i := range v.Groups {
+		if p := &v.Groups[i]; rules >= mindMajorities && p.VotersSince == 0 {
+			p.VotersSince = v.Index
+		}
+	}
 }
 
 func (pl *planner) serving(id NodeID) bool {
@@ -226,7 +231,7 @@ func (pl *planner) placeWide() {
 
 // repair moves a group's copies off members that are down, draining or removed.
 func (pl *planner) repair(p *Placement) {
-	// No move could begin, and it would void the fence that lets a stopped voter return without a dead one.
+	// No move could begin, and a stopped voter could not renew its fence for it.
 	if pl.rules >= mindMajorities && pl.liveVoters(*p) <= len(p.Voters)/2 {
 		return
 	}

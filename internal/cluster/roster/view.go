@@ -103,6 +103,8 @@ type Placement struct {
 	Founders []StoreID
 	// Changed is the Index of the view in which the set of Replicas last changed.
 	Changed uint64
+	// VotersSince is the Index of a view since which Voters has not changed, or 0 if that is unknown.
+	VotersSince uint64 `cbor:",omitempty"`
 	Report
 }
 
