@@ -8,6 +8,6 @@
 
 **Fix.** `behind` has only the edges with flows in the relay's latest spell, which is now found first, and both displays go by it. The column of a hit caller says that its time is the relay's.
 
-**Cost.** Spells are searched for every failing relay that carries an edge, and not only for the rows shown. Over a range of more than 5 minutes, an edge that ran before and after an outage that has ended counts as behind it; such a row marks nobody as hit.
+**Cost.** Spells are searched for every failing relay that carries an edge, and not only for the rows shown. [views-5](bug-views-5.md) completes it for outages that have ended.
 
 **Test.** `TestEveryViewAgreesOnWhoCallsFailsAndIsHit` in `test/e2e`, which holds every view of 30 generated fleets to an oracle, and fails without the fix. `TestThePageNamesTheRightParty` in `internal/serve/web` shows it in a browser.

@@ -192,17 +192,14 @@ func (b *blast) hasLate(radius *hop.PerService[*trail]) bool {
 // Nothing shows which of a gateway's callers need its own calls, so those are only possible.
 func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 	links := b.into(callee)
-	if b.root.roleOf(callee) == hop.Gateway {
-		for _, l := range links {
-			dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible})
-		}
-		for _, caller := range b.carriers.entered[callee] {
-			dst = append(dst, call{caller: caller, callee: callee, doubt: possible})
-		}
-		return dst
+	gateway := b.root.roleOf(callee) == hop.Gateway
+	for i := 0; gateway && i < len(b.carriers.entered[callee]); i++ {
+		dst = append(dst, call{caller: b.carriers.entered[callee][i], callee: callee, doubt: possible})
 	}
 	for i := range links {
-		if l := &links[i]; isEdge(*l) || b.root.isOwnCall(shard.NewPair(l.Caller, callee), b.carriers) {
+		if l := &links[i]; gateway && l.Marks&shard.Unresolved != 0 {
+			dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible})
+		} else if isEdge(*l) || b.root.isOwnCall(shard.NewPair(l.Caller, callee), b.carriers) {
 			c := call{caller: l.Caller, callee: callee, doubt: unconfirmed, flows: l.Flows, failed: l.Failed}
 			if l.Marks&shard.Confirmed != 0 {
 				c.doubt = confirmed

@@ -110,12 +110,7 @@ type difference struct {
 // One that lacks the pair gives a zero.
 func pairs(base, r *graph) iter.Seq2[shard.Link, shard.Link] {
 	return func(yield func(was, is shard.Link) bool) {
-		var earlier hop.PerService[shard.Link] // By caller.
-		take := func(caller hop.ServiceID) (was shard.Link) {
-			at := earlier.At(caller)
-			was, *at = *at, was
-			return was
-		}
+		var earlier, later linkSums
 		counts := func(l shard.Link) bool {
 			pair := shard.NewPair(l.Caller, l.Callee)
 			return isEdge(l) || r.isOwnCall(pair, r.carriers) && base.isOwnCall(pair, base.carriers)
@@ -124,23 +119,35 @@ func pairs(base, r *graph) iter.Seq2[shard.Link, shard.Link] {
 			callee := min(firstCallee(before), firstCallee(now))
 			were, are := base.into(callee), r.into(callee)
 			before, now = before[len(were):], now[len(are):]
-			for _, was := range were {
-				if counts(was) {
-					*earlier.At(was.Caller) = was
-				}
-			}
-			for _, is := range are {
-				if counts(is) && !yield(take(is.Caller), is) {
-					return
-				}
-			}
-			for _, l := range were {
-				if was := take(l.Caller); was.Flows > 0 && !yield(was, shard.Link{}) {
-					return
+			earlier.add(were, counts)
+			later.add(are, counts)
+			for _, links := range [...][]shard.Link{are, were} {
+				for i := range links {
+					if was, is := earlier.take(links[i].Caller), later.take(links[i].Caller); was.Flows+is.Flows > 0 && !yield(was, is) {
+						return
+					}
 				}
 			}
 		}
 	}
+}
+
+// linkSums has the links into one callee by caller, who has two if only some of its workloads are gateways.
+type linkSums struct{ hop.PerService[shard.Link] }
+
+func (s *linkSums) add(links []shard.Link, counts func(shard.Link) bool) {
+	for _, l := range links {
+		if sum := s.At(l.Caller); counts(l) {
+			l.Count, l.Open, l.Marks = l.Plus(sum.Count), l.Open+sum.Open, l.Marks|sum.Marks
+			*sum = l
+		}
+	}
+}
+
+func (s *linkSums) take(caller hop.ServiceID) (l shard.Link) {
+	at := s.At(caller)
+	l, *at = *at, l
+	return l
 }
 
 func firstCallee(links []shard.Link) hop.ServiceID {

@@ -109,24 +109,47 @@ func (e *Engine) findBehindRelays(r *reading, relays, edges []shard.Edge, done f
 			carrying = append(carrying, &found[i])
 		}
 	}
-	e.findSpells(r, carrying, func() {
-		for _, f := range carrying {
-			f.behind = slices.DeleteFunc(f.behind, f.spares)
+	e.findSpells(r, carrying, func() { e.dropSpared(r, carrying, func() { done(found) }) })
+}
+
+// dropSpared takes from behind each failure the edges that had no flows in its latest spell. If that is
+// over, the edges that began before it and went on after it need a reading of the spell itself.
+func (e *Engine) dropSpared(r *reading, found []*failure, done func()) {
+	var spells []stretch
+	var callees [][]hop.ServiceID
+	for _, f := range found {
+		f.behind = slices.DeleteFunc(f.behind, func(e shard.Edge) bool { return e.Last < f.since || e.First > f.LastFailed && !f.ongoing() })
+		if f.ongoing() || !slices.ContainsFunc(f.behind, func(e shard.Edge) bool { return e.First < f.since && e.Last > f.LastFailed }) {
+			continue
 		}
-		done(found)
+		if !slices.Contains(spells, f.spell()) && len(spells) < maxPieces {
+			spells, callees = append(spells, f.spell()), append(callees, nil)
+		}
+		if i := slices.Index(spells, f.spell()); i >= 0 {
+			callees[i] = append(callees[i], f.Pair.Callee())
+		}
+	}
+	plans := make([]plan, len(spells))
+	for i, s := range spells {
+		plans[i] = r.between(ends{callees: callees[i]}).during(s)
+	}
+	e.readEach(r, plans, func(all []*reading) {
+		for i, during := range all {
+			called := map[shard.Way]bool{}
+			for _, edge := range during.edges(nil) {
+				called[edge.Way()] = true
+			}
+			for _, f := range found {
+				if during.missing == nil && !f.ongoing() && f.spell() == spells[i] && slices.Contains(callees[i], f.Pair.Callee()) {
+					f.behind = slices.DeleteFunc(f.behind, func(e shard.Edge) bool { return !called[e.Way()] })
+				}
+			}
+		}
+		done()
 	})
 }
 
-// spares reports whether an edge had no flows in the latest spell of a relay that it goes on by.
-func (f *failure) spares(e shard.Edge) bool {
-	if e.Last < f.since || e.First > f.LastFailed && !f.ongoing() {
-		return true
-	}
-	if from := max(e.First, f.since); e.Last-e.First < hop.WindowSetSpan && !f.ongoing() {
-		return e.Windows[0].From(from)&(1<<(min(e.Last, f.LastFailed)-from+1)-1) == 0
-	}
-	return false
-}
+func (f *failure) spell() stretch { return stretch{f.since, f.LastFailed + 1} }
 
 // findFailures finds them for any question: among its sorted edges and relays, on their paths, and
 // in front of its callees. Stopped is from findStops.

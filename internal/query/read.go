@@ -122,8 +122,8 @@ func (e *Engine) read(p plan, done func(*reading)) {
 	e.ask(p, done)
 }
 
-// readMore passes on one reading with the parts of some plans, which the labels of r then cover.
-func (e *Engine) readMore(r *reading, plans []plan, done func(*reading)) {
+// readEach passes on a reading for each plan. The labels of r then cover them.
+func (e *Engine) readEach(r *reading, plans []plan, done func([]*reading)) {
 	all := make([]*reading, len(plans))
 	e.gather(len(plans), func(i int, finish func()) {
 		e.read(plans[i], func(more *reading) {
@@ -131,17 +131,33 @@ func (e *Engine) readMore(r *reading, plans []plan, done func(*reading)) {
 			finish()
 		})
 	}, func() {
-		sum := &reading{}
 		for _, more := range all {
 			more.mustBeAsFinal(r.plan)
 			r.include(more.asOf, more.missing)
 			if r.table != nil {
 				r.names = r.names.Again()
 			}
+		}
+		done(all)
+	})
+}
+
+// readMore is readEach, with all parts in one reading.
+func (e *Engine) readMore(r *reading, plans []plan, done func(*reading)) {
+	e.readEach(r, plans, func(all []*reading) {
+		sum := &reading{}
+		for _, more := range all {
 			sum.plan, sum.parts = more.plan, append(sum.parts, more.parts...)
 		}
 		done(sum)
 	})
+}
+
+// during returns the plan of those of its windows that cover a stretch.
+func (p plan) during(s stretch) plan {
+	from, to := shard.RetentionOf(p.view).Cover(s.from.Start(), s.to.Start())
+	p.question.From, p.question.To = max(from, p.question.From), min(to, p.question.To)
+	return p
 }
 
 // NotReady is the refusal of a node that has yet to catch up.

@@ -32,13 +32,40 @@ func (e *Engine) findRefused(r *reading, found []*stops, done func([]failure)) {
 		}
 		e.findBehindRelays(r, at.relays(), edges, func(refused []failure) {
 			refused = appendFailures(refused, edges)
-			for i := range refused {
-				refused[i].front, refused[i].backend = true, passages.backendOf(r, &refused[i])
-			}
-			done(slices.DeleteFunc(refused, func(f failure) bool {
-				return f.backend == hop.Unattributed || f.Relay && len(f.behind) == 0 || !f.concerns(&r.question)
-			}))
+			refused = slices.DeleteFunc(refused, func(f failure) bool { return f.Relay && len(f.behind) == 0 || !f.concerns(&r.question) })
+			e.findBackends(r, p, passages, refused, done)
 		})
+	})
+}
+
+// findBackends passes on the failures that were meant for a service asked about. Where a proxy led to
+// several, and went on after a failure, only the time up to that failure can tell.
+func (e *Engine) findBackends(r *reading, proxies plan, all passages, refused []failure, done func([]failure)) {
+	unsure := func(f *failure) bool {
+		through := all[f.Pair.Callee()]
+		return slices.ContainsFunc(through, func(e shard.Edge) bool { return e.First <= f.LastFailed && f.LastFailed < e.Last }) &&
+			slices.ContainsFunc(through, func(e shard.Edge) bool { return e.Pair.Callee() != through[0].Pair.Callee() })
+	}
+	var lasts []hop.Window
+	var plans []plan
+	for i := range refused {
+		if last := refused[i].LastFailed; unsure(&refused[i]) && !slices.Contains(lasts, last) && len(lasts) < maxPieces {
+			lasts, plans = append(lasts, last), append(plans, proxies.during(stretch{proxies.question.From, last + 1}))
+		}
+	}
+	e.readEach(r, plans, func(earlier []*reading) {
+		before := map[hop.Window]passages{}
+		for i, at := range earlier {
+			before[lasts[i]] = at.passages(at.edges(nil))
+		}
+		for i := range refused {
+			f, known := &refused[i], all
+			if unsure(f) {
+				known = before[f.LastFailed]
+			}
+			f.front, f.backend = true, known.backendOf(r, f)
+		}
+		done(slices.DeleteFunc(refused, func(f failure) bool { return f.backend == hop.Unattributed }))
 	})
 }
 

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -32,4 +33,55 @@ func TestTheLastFailureOfALongComparisonIsExact(t *testing.T) {
 	steady(n, "cart", 14030, 14010, 10, 10)
 	a := changesOf(t, n, Filter{Range: Range{Since: 4 * time.Hour}})
 	want(t, a.Failing[0].LastFailed.Sub(querytest.Now), "-3h53m30s")
+}
+
+func relayed(n *querytest.Node, at int, flows int64, caller, callee string) *querytest.Row {
+	row := n.Add(0, ago(at), flows, caller, callee)
+	row.Relay = true
+	return row
+}
+
+func giveRole(n *querytest.Node, service string, role api.Role) {
+	n.Lease(api.Event{Kind: api.Acquire, Time: ago(7000).UTC(), Address: netip.MustParseAddr("10.9.0.1"), Workload: "role", Service: service, Role: role})
+}
+
+func TestAProxysRefusalsAreForTheBackendBeforeThem(t *testing.T) {
+	n := newShop()
+	giveRole(n, "lb", api.RoleProxy)
+	for at, backend := range map[int]string{280: "checkout", 240: "search", 150: "checkout"} {
+		n.Add(0, ago(at), 10, "web", "lb", backend)
+		relayed(n, at, 10, "lb", backend)
+	}
+	refused := n.Add(0, ago(200), 10, "web", "lb")
+	refused.Unresolved = true
+	refused.Fail(10)
+	want(t, []int{edgesOf(t, n, Filter{Callee: "search"}).TotalFailing, edgesOf(t, n, Filter{Callee: "checkout"}).TotalFailing}, "[1 0]")
+}
+
+func TestACallerThatSkippedAnOutageIsNotBehindIt(t *testing.T) {
+	n := newShop()
+	for _, at := range []int{880, 600, 320, 40} {
+		n.Add(0, ago(at), 10, "search", "gw", "checkout")
+	}
+	n.Add(0, ago(480), 10, "web", "gw", "checkout")
+	relayed(n, 480, 10, "gw", "checkout").Fail(10)
+	want(t, edgesOf(t, n, Filter{Callee: "checkout", Range: Range{Since: 15 * time.Minute}}).Failing[0].Behind, "[web]")
+}
+
+func TestAServiceThatIsPartlyAGatewayKeepsItsCallersAndItsRate(t *testing.T) {
+	n := newShop()
+	giveRole(n, "cart", api.RoleGateway)
+	for _, at := range []int{500, 200} {
+		n.Add(0, ago(at), 300, "cart", "checkout")
+		relayed(n, at, 100, "cart", "checkout")
+	}
+	n.Add(0, ago(200), 10, "web", "cart")
+	n.Add(0, ago(900), 10, "search", "cart")
+	var got []string
+	for _, d := range blastOf(t, n, Filter{Callee: "checkout"}).Ranked.Services {
+		got = append(got, d.Service+" "+string(d.Certainty))
+	}
+	want(t, got, "[cart confirmed web confirmed search quiet]")
+	a := changesOf(t, n, Filter{Callee: "checkout"})
+	want(t, a.TotalNew+a.TotalChanged+a.Doubtful.TotalNew+a.Doubtful.TotalChanged, "0")
 }

@@ -174,7 +174,7 @@ func (b *body) fillGzip(compressed io.Reader, length int64) *api.Error {
 		compressed, pool = bytes.NewReader(small), b.room.smallGzips
 	}
 	if !pool.TryAcquire(gzipBytes) {
-		return noRoom()
+		return errNoRoom
 	}
 	defer pool.Release(gzipBytes)
 	plain, err := gzip.NewReader(compressed)
@@ -189,7 +189,7 @@ func (b *body) fill(from io.Reader, limit int) *api.Error {
 	for {
 		// One spare byte lets the last read see the end, or that there is too much.
 		if len(b.data) == cap(b.data) && !b.grow(min(limit, max(freeBytes, growth*len(b.data)))+1) {
-			return noRoom()
+			return errNoRoom
 		}
 		n, err := from.Read(b.data[len(b.data):cap(b.data)])
 		b.data = b.data[:len(b.data)+n]
@@ -204,9 +204,7 @@ func (b *body) fill(from io.Reader, limit int) *api.Error {
 	}
 }
 
-func noRoom() *api.Error {
-	return api.Errorf(api.CodeOverloaded, "this node's memory for request bodies is taken; nothing was saved")
-}
+var errNoRoom = api.Errorf(api.CodeOverloaded, "this node's memory for request bodies is taken; nothing was saved")
 
 func (m *room) tooLarge() *api.Error {
 	return api.Errorf(api.CodeTooLarge, "the body is over %d bytes; split it", m.maxBody)

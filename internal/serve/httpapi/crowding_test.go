@@ -1,8 +1,12 @@
 package httpapi
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
@@ -16,5 +20,15 @@ func TestControlHearsOfABodyThatFoundNoRoom(t *testing.T) {
 		if want := map[string]control.Crowding{"flows": control.CrowdedFlows, "leases": control.CrowdedLeases}[path]; f.node.crowded.Load() != int32(want) {
 			t.Errorf("after a refusal of %s, control was told %d", path, f.node.crowded.Load())
 		}
+	}
+}
+
+func TestABodyThatStallsIsNoCrowding(t *testing.T) {
+	f := newFixture(t, nil)
+	r := httptest.NewRequest(http.MethodPost, "http://localhost/v1/flows", iotest.ErrReader(os.ErrDeadlineExceeded))
+	r.Header.Set("Content-Type", "application/json")
+	w := httptest.NewRecorder()
+	if f.server.ServeHTTP(w, r); w.Code != http.StatusTooManyRequests || f.node.crowded.Load() != 0 {
+		t.Errorf("it got %d %s, and control was told %d", w.Code, w.Body, f.node.crowded.Load())
 	}
 }

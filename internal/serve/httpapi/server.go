@@ -188,7 +188,7 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request, rt *route) reply 
 	}
 	b, refusal := rt.room.read(w, r)
 	if refusal != nil {
-		if refusal.Code == api.CodeOverloaded && rt.room.crowding != 0 {
+		if refusal == errNoRoom && rt.room.crowding != 0 {
 			s.Node.Crowded(rt.room.crowding)
 		}
 		return refuse(refusal)

@@ -102,6 +102,7 @@ func TestNoReplyIsAFailureByItsProtocol(t *testing.T) {
 	const header, row = "time,src,dst,conn_state", "\n" + flowRow + ",S0"
 	wantReadings(t, map[string]string{
 		header + ",proto" + row + ",6" + row + ",udp": "flow 1 true; flow 1 false.",
-		header + row: "is a failure only for TCP",
+		header + row:                     "is a failure only for TCP",
+		header + ",proto" + row + ",6.0": "is a failure only for TCP",
 	})
 }

@@ -121,6 +121,7 @@ func TestACallThatANodePassesOnCountsOnceFromItsCaller(t *testing.T) {
 		"one that keeps the caller":    {[]string{syn(0, client, nodePort), syn(1, client, server)}, "10.0.0.1>10.0.0.2"},
 		"both in turn":                 {[]string{syn(0, client, nodePort), syn(1, node, nodePort), syn(2, side{"10.9.0.2:50000", ""}, server)}, "10.0.0.1>10.0.0.2"},
 		"a masqueraded Service":        {[]string{hubbleEvent(1, client, clusterIP, toCheckout, "SYN"), syn(1, node, server)}, "10.0.0.1>10.0.0.2"},
+		"another node's own call":      {[]string{hubbleEvent(1, client, clusterIP, toCheckout, "SYN"), strings.Replace(syn(700, node, server), `"time"`, `"node_name":"b","time"`, 1)}, "10.0.0.1>10.96.0.9 10.9.0.1>10.0.0.2"},
 		"the node's own call":          {[]string{syn(0, client, server), syn(1, otherPort, server)}, "10.0.0.1>10.0.0.2 10.9.0.1>10.0.0.2"},
 		"its own from that port later": {[]string{syn(0, client, nodePort), syn(500, node, server)}, "10.0.0.1>10.9.0.2 10.9.0.1>10.0.0.2"},
 	} {

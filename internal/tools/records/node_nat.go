@@ -1,5 +1,7 @@
 package records
 
+import "slices"
+
 // firstNodePort is where Kubernetes' default range begins.
 const firstNodePort = 30000
 
@@ -14,7 +16,8 @@ func foldNodes(calls []directed) {
 	for _, same := range byPort {
 		eachWithNodeAt(callerEnd, same, foldMasquerade)
 		eachWithNodeAt(callerEnd, same, func(after, before *directed) {
-			if before.kindOf(calleeEnd) == nodeEnd || before.atService && before.served {
+			linked := before.key.Dst == after.key.Src || before.sharesReporter(*after)
+			if linked && (before.kindOf(calleeEnd) == nodeEnd || before.atService && before.served) && !goesOnUnmasked(before, same) {
 				foldForward(before, after)
 			}
 		})
@@ -36,6 +39,13 @@ func eachWithNodeAt(end int, calls []*directed, visit func(call, other *directed
 			}
 		}
 	}
+}
+
+// goesOnUnmasked reports whether a call is seen to reach a backend from its own caller.
+func goesOnUnmasked(call *directed, others []*directed) bool {
+	return slices.ContainsFunc(others, func(d *directed) bool {
+		return d.key.Src == call.key.Src && d.key.dst() != call.key.dst() && d.kindOf(calleeEnd) == podEnd && call.beganWith(*d)
+	})
 }
 
 func foldMasquerade(after, before *directed) {

@@ -70,23 +70,11 @@ func (s *Set) findRenewals() error {
 	return nil
 }
 
-// carriedOn returns the terms that end while another goes on. Rows with one start are one term as
-// it was listed at several times, and its first end counts. An end also ends an earlier endless term.
+// carriedOn returns the terms that a later one takes over from before they have ended.
 func carriedOn(terms []term) (renewed []term) {
-	slices.SortFunc(terms, func(a, b term) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end)) })
-	first := slices.CompactFunc(slices.Clone(terms), func(a, b term) bool { return a.start == b.start })
-	// For the terms up to each, these are the last end that is known, and the last start of one that has none.
-	reach, open := make([]int64, len(first)+1), make([]int64, len(first)+1)
-	for i, t := range first {
-		if reach[i+1], open[i+1] = reach[i], open[i]; t.end == endless {
-			open[i+1] = t.start
-		} else {
-			reach[i+1] = max(reach[i], t.end)
-		}
-	}
+	slices.SortFunc(terms, func(a, b term) int { return cmp.Compare(a.start, b.start) })
 	for _, t := range terms {
-		begun := sort.Search(len(first), func(i int) bool { return first[i].start > t.end })
-		if reach[begun] > t.end || open[begun] > t.start {
+		if next := sort.Search(len(terms), func(i int) bool { return terms[i].start > t.start }); next < len(terms) && terms[next].start <= t.end {
 			renewed = append(renewed, t)
 		}
 	}

@@ -147,6 +147,8 @@ var verdicts = map[string]bool{
 	"sh": true, "shr": false, "oth": false,
 }
 
+var isTCP = map[string]bool{"tcp": true, "6": true, "udp": false, "17": false, "icmp": false, "1": false, "58": false}
+
 // takeFailure reads all that may say that a flow was no good call.
 func (r *row) takeFailure() (bool, error) {
 	failed, err := parseBool(fieldFailed, r.take(fieldFailed))
@@ -167,9 +169,9 @@ func (r *row) takeFailure() (bool, error) {
 			return false, fmt.Errorf("%s %q may mean that the call failed; say so in a field named failed", c.name, value)
 		}
 		if word == "s0" { // UDP with no reply is not failed.
-			protocol := strings.ToLower(string(r.take(fieldProtocol)))
-			if refused = protocol == "tcp" || protocol == "6"; protocol == "" && !r.has(fieldFailed) {
-				return false, fmt.Errorf("%s %q is a failure only for TCP; add the field proto, or one named failed", c.name, value)
+			var named bool
+			if refused, named = isTCP[strings.ToLower(string(r.take(fieldProtocol)))]; !named && !r.has(fieldFailed) {
+				return false, fmt.Errorf("%s %q is a failure only for TCP; give proto as tcp or udp, or add a field named failed", c.name, value)
 			}
 		}
 		failed = failed || refused
