@@ -59,3 +59,26 @@ limit of local ports, which may be the cause there. Sending these queries on the
 ## A test that was bent
 
 To pass with the list of ports, the fleet's test had stopped masquerading TCP 30000 to 30999, and another test called the wrong edge expected. Both are undone.
+
+## Matching by connection
+
+Release 0.4.0 gave a call the backend nearest in time, and testers found eleven bugs in that ([agents-8](bug-agents-8.md) is the plainest). The sections above describe it.
+Now the port's machine states a mark for each call, and the caller's probe asks for its own marks.
+
+| Mark | Why |
+|---|---|
+| A handshake's sequence number | No NAT changes it, a resent SYN keeps it, and it needs no conntrack entry, which a refused call has lost |
+| For any other sample, a hash of the caller's socket between the machines | The two machines may sample different packets. So a datagram that only one sampled is followed only if the samples on either side agree |
+
+Two calls with one mark and different backends give a notice. A statement holds 12,000 marks. Past that the oldest are dropped, first from ports with one backend, and only their times are kept. A call with no
+mark is followed if all such calls near it went to one backend. So a Docker port has no limit on its rate, and a NodePort with several pods has one.
+
+A call that can't be matched now ends at the machine, where some were dropped before. A probe of 0.4.0 leaves backends out, so a new one does not take its word. An old one still takes a new one's, as roughly as before.
+
+| Cost | |
+|---|---|
+| A fleet with no published ports | 5 bytes more in each description. A probe still asks at most about once for each of a node's readings |
+| A machine that forwards | 5 bytes for each call that it keeps, in place of about 30 for each port and second. It stores that as often as before |
+| The worst case | 64 KB a machine, as before, but ordinary traffic can now reach it. The nodes' budget for descriptions bounds the sum, and a machine that is refused halves its marks, down to 500. With 256 MiB and 20,000 machines that all forward, that leaves each about 2,400 |
+
+These are worked out, not measured. `BenchmarkFleet` has not been run on this change.

@@ -353,14 +353,20 @@ func (f *fleet) playADay() {
 	wantNoNotice(t, f.wantMap())
 
 	// Each probe restarts in turn, while the other's machine goes on calling.
-	var missed []time.Time
+	var (
+		missed     []time.Time
+		unfollowed time.Time
+	)
 	for h, caller := range map[*host]*workload{f.a: f.web, f.b: f.cart} {
 		rig.Check(t, h.probe.Stop(syscall.SIGTERM))
 		f.call(caller, checkoutService, "checkout", 3)
 		f.call(caller, "192.168.0.2:9100", "node:b", 3)
 		// Only a's probe could say who makes these, and only b's where they lead.
 		missed = append(missed, time.Now())
-		f.cart.Call(searchNodePort, 3)
+		if f.cart.Call(searchNodePort, 3); h == f.b {
+			unfollowed = missed[len(missed)-1]
+			f.expect("cart -> node:b", 3, 0)
+		}
 		f.startProbes(h)
 		f.call(f.cart, searchNodePort, "search", 3)
 	}
@@ -373,6 +379,7 @@ func (f *fleet) playADay() {
 	for _, at := range missed {
 		wantLossNoticed(t, final, at)
 	}
+	wantBlind(t, final, unfollowed, "") // A window gives only one of its reasons.
 
 	answer, err := f.Edges(t.Context(), client.Query{From: f.began, Callee: "empty"})
 	if err != nil || !answer.UnreadySince.Equal(unready[0].Time) {

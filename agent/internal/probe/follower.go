@@ -96,6 +96,8 @@ type callee struct {
 	waits, direct, forwarded bool
 	// likely says that it is probably a machine's. Those are few, and last, where pods come and go.
 	likely bool
+	// unheard says that its calls have yet to be checked for the follower's unheard time.
+	unheard bool
 }
 
 func newFollower(cfg Config, since time.Time) *follower {
@@ -201,11 +203,15 @@ func (f *follower) hear(digest uint32, every time.Duration, forgetBefore int64) 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
-	if now.Sub(f.heard) > every+tellWithin && len(f.ports) > 0 {
+	if now.Sub(f.heard) > every+tellWithin {
 		f.unheard = f.unheard.with(period{f.heard.Add(-every).UnixNano(), now.UnixNano()})
+		for at, s := range f.sockets {
+			s.unheard = !s.direct && s.unchecked != period{}
+			f.sockets[at] = s
+		}
 	}
 	f.every, f.heard = every, now
-	due := (digest != f.digest || f.unheard != period{}) && len(f.ports) > 0
+	due := digest != f.digest && len(f.ports) > 0
 	if due || f.failed {
 		forgetBefore = 0
 	} else {
@@ -222,7 +228,7 @@ func (f *follower) hear(digest uint32, every time.Duration, forgetBefore int64) 
 			before -= int64(rememberFor)
 		}
 		switch {
-		case p == nil || !s.waits && s.called < before:
+		case p == nil || !s.waits && !s.unheard && s.called < before:
 			delete(f.sockets, at)
 		case f.needsCheck(p, s):
 			due = true
@@ -234,7 +240,7 @@ func (f *follower) hear(digest uint32, every time.Duration, forgetBefore int64) 
 }
 
 func (f *follower) needsCheck(p *port, s callee) bool {
-	return s.unchecked != period{} && (p.published || !p.known || s.forwarded || f.unheard != period{} && !s.direct)
+	return s.unheard || s.unchecked != period{} && (p.published || !p.known || s.forwarded)
 }
 
 // run asks whenever there is cause, until ctx ends. It tells missed of the calls that were reported wrongly.
@@ -270,11 +276,14 @@ func (f *follower) pause() time.Duration {
 	if f.away || time.Since(f.returned) < returnWithin && !f.behindOthers {
 		return probed.MinEvery/2 + rand.N(probed.MinEvery)
 	}
-	round := probed.Round(f.every)
-	if left := time.Until(f.renewed); left > 0 {
-		return left + round/30 + rand.N(round/10)
+	switch round, left := probed.Round(f.every), time.Until(f.renewed); {
+	case f.every > probed.MinEvery || f.renewed.IsZero() && time.Since(f.since) < stateWithin:
+		return max(left, 0) + rand.N(round)
+	case left > 0:
+		return left + round/30 + rand.N(round/6)
+	default:
+		return round/12 + rand.N(round/4)
 	}
-	return round/12 + rand.N(round/4)
 }
 
 // ask makes one query, and reports whether another must follow.
@@ -282,7 +291,7 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	began := time.Now()
-	q, whole, unheard := f.query(began)
+	q, whole := f.query(began)
 	answer, err := cluster.Forwards(ctx, q)
 	if err == nil && answer.Stale {
 		err = errors.New("the nodes can't read what the probes have said")
@@ -297,7 +306,10 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 		return true, err
 	}
 	known := began.Add(-seconds(answer.AgeSeconds))
-	f.renewed = known.Add(probed.Round(f.every))
+	round := probed.Round(f.every)
+	if f.renewed = known.Add(round); f.renewed.Before(began) { // A node that is behind is not pressed.
+		f.renewed = began.Add(round / 3)
+	}
 	if whole {
 		f.digest = answer.PublishedDigest
 	}
@@ -328,13 +340,7 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 		}
 	}
 	for socket, t := range heard {
-		f.check(socket, t, known, unheard, missed)
-	}
-	if f.unheard == unheard {
-		f.unheard = period{}
-	}
-	if len(q.Sockets) == api.MaxForwardsAsked && unheard != (period{}) {
-		missed(unheard, "it was cut off, and called more sockets than it could check")
+		f.check(socket, t, known, missed)
 	}
 	f.release(heard, len(q.Marks)/api.MarkBytes, known, began)
 	f.behindOthers = len(f.held) > 0 && len(answer.Sockets) > 0
@@ -342,27 +348,33 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 }
 
 // query asks about as much as fits, with the marks of the first calls that are held. It reports
-// whether that is all the ports, and what unheard time it checks.
-func (f *follower) query(now time.Time) (q *api.ForwardsQuery, whole bool, unheard period) {
+// whether that is all the ports.
+func (f *follower) query(now time.Time) (q *api.ForwardsQuery, whole bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	q = &api.ForwardsQuery{Scope: f.scope, Ports: slices.Collect(maps.Keys(f.ports))}
 	q.Ports, whole = q.Ports[:min(len(q.Ports), api.MaxForwardsAsked)], len(q.Ports) <= api.MaxForwardsAsked
 	since := min(cmp.Or(f.heldFrom, math.MaxInt64), now.UnixNano())
-	for at, s := range f.sockets {
-		if len(q.Sockets) < api.MaxForwardsAsked && (s.waits || f.needsCheck(f.ports[at.port], s)) {
-			q.Sockets, since = append(q.Sockets, netip.AddrPortFrom(at.addr(), at.port)), min(since, cmp.Or(s.unchecked.first, since))
+	unheard := false
+	for _, waits := range []bool{true, false} {
+		for at, s := range f.sockets {
+			if unheard = unheard || s.unheard; len(q.Sockets) < api.MaxForwardsAsked && s.waits == waits && (waits || f.needsCheck(f.ports[at.port], s)) {
+				q.Sockets, since = append(q.Sockets, netip.AddrPortFrom(at.addr(), at.port)), min(since, cmp.Or(s.unchecked.first, since))
+			}
 		}
+	}
+	if !unheard {
+		f.unheard = period{}
 	}
 	q.Since = time.Unix(0, since).Add(-max(f.reach, arriveWithin))
 	for i := range min(len(f.held), api.MaxMarksAsked) {
 		q.Marks = binary.LittleEndian.AppendUint32(q.Marks, f.held[i].mark)
 	}
-	return q, whole, f.unheard
+	return q, whole
 }
 
 // check judges the calls to a socket that were reported as dialled, by what the cluster knew at a time.
-func (f *follower) check(socket netip.AddrPort, t *testimony, known time.Time, unheard period, missed func(period, string)) {
+func (f *follower) check(socket netip.AddrPort, t *testimony, known time.Time, missed func(period, string)) {
 	at := socketKeyOf(socket)
 	s, found := f.sockets[at]
 	if !found {
@@ -384,8 +396,8 @@ func (f *follower) check(socket netip.AddrPort, t *testimony, known time.Time, u
 			}
 		}
 		for _, u := range m.Unseen {
-			doubtful, some := s.unchecked.within(time.Unix(0, max(u.From.UnixNano(), unheard.first)), earlier(cmp.Or(u.Until, known), time.Unix(0, unheard.last)))
-			if some && !s.direct {
+			doubtful, some := s.unchecked.within(time.Unix(0, max(u.From.UnixNano(), f.unheard.first)), earlier(cmp.Or(u.Until, known), time.Unix(0, f.unheard.last)))
+			if some && s.unheard {
 				missed(doubtful, fmt.Sprintf("it was cut off for too long to check whether %s was forwarded", socket))
 			}
 		}
@@ -395,7 +407,7 @@ func (f *follower) check(socket netip.AddrPort, t *testimony, known time.Time, u
 	} else if through.After(time.Unix(0, s.unchecked.first)) {
 		s.unchecked.first = through.UnixNano()
 	}
-	s.waits = false // Unless release keeps a call.
+	s.waits, s.unheard = false, false // It waits again if release keeps a call.
 	f.sockets[at] = s
 }
 

@@ -24,6 +24,8 @@ const (
 	arriveWithin = handshakeWait + skew
 	// maxSightings is about what a statement has room for, at 5 bytes each.
 	maxSightings = 12_000
+	// minSightings is what it keeps even when the cluster is short of room.
+	minSightings = 500
 	// maxDirect bounds the sockets whose direct calls are kept in case they come to be forwarded.
 	maxDirect = 4096
 	// tellWithin is how soon the cluster must hear of a port, for the calls that did not wait to be checked.
@@ -273,7 +275,7 @@ func (p *publisher) statement(before int64, waiting bool) wire.Forwarding {
 func (p *publisher) stored(now time.Time) (late period) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.stating, p.room = period{}, min(p.room+maxSightings/64, maxSightings)
+	p.stating, p.room = period{}, min(p.room+minSightings, maxSightings)
 	for _, port := range p.ports {
 		if !port.telling {
 			continue
@@ -290,7 +292,9 @@ func (p *publisher) stored(now time.Time) (late period) {
 func (p *publisher) refused() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.room = min(p.room, p.sightings) / 2
+	if p.sightings > minSightings {
+		p.room = max(p.sightings/2, minSightings)
+	}
 }
 
 // stop ends the watch, and saves the forwards in a file if one is named. Others may ask about

@@ -3,6 +3,7 @@ package probe
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -187,4 +188,28 @@ func TestOneFailedQueryDoesNotHoldCallsForLong(t *testing.T) {
 	}
 	p.err = nil
 	p.want(machineB)
+}
+
+func TestRoughStartLeavesRoomForMarks(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	p.other.refused()
+	p.call(50, blue)
+	p.call(50.1, green)
+	p.state(60)
+	p.want(inOrder(blue, green))
+}
+
+func TestOutageGivesNoNoticeForCallsToManyPods(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	p.likely, p.heard, p.ports[80] = false, p.zero, &port{known: true}
+	for i := range 2 * api.MaxForwardsAsked {
+		p.leave(p.made(50, netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}).String()))
+	}
+	p.released = nil
+	p.hear(0, probed.MinEvery, 0)
+	p.want("")
+	p.want("")
+	if q, _ := p.query(time.Now()); len(q.Sockets) > 0 {
+		t.Errorf("%d sockets are still to be checked", len(q.Sockets))
+	}
 }
