@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -121,6 +122,8 @@ func (c *churn) show(p *play, faults []string) {
 				p.put(r.pod)
 				latest[r.stay.pod] = r.stay
 			} else if s := latest[r.stay.pod]; s != nil {
+				pod := p.objects[types.UID(s.pod)].(*corev1.Pod)
+				pod.DeletionTimestamp, pod.DeletionGracePeriodSeconds = new(stamp(r.at)), new(int64(0))
 				p.remove(s.pod)
 				s.shown = s.shown || fault != "stop"
 				delete(latest, s.pod)

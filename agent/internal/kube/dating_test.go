@@ -93,12 +93,24 @@ func TestSharedAddressStaysInDoubtUpToANodesDeath(t *testing.T) {
 func TestPodThatIsDeletedByForceBetweenSnapshotsKeepsOthersOff(t *testing.T) {
 	p := newPlay(t)
 	p.see(10)
-	p.put(podOf("cart", one, runs(11)))
+	cart := podOf("cart", one, runs(11))
+	cart.DeletionTimestamp, cart.DeletionGracePeriodSeconds = new(stamp(19)), new(int64(0))
+	p.put(cart)
 	p.remove("cart")
 	p.see(20, podOf("mail", one, runs(19)))
-	p.want(one, "cart", 11.5)
-	p.want(one, nobody, 15, 19.5)
+	p.want(one, "cart", 11, 18.9)
+	p.want(one, nobody, 19.5)
 	p.want(one, "mail", 20)
+}
+
+func TestPodThatIsDeletedAfterItsFirstCrashMayHaveRunAgain(t *testing.T) {
+	p, cart := newPlay(t), podOf("cart", one, ran(0, 8))
+	p.see(9, cart)
+	cart.DeletionTimestamp, cart.DeletionGracePeriodSeconds = new(stamp(10)), new(int64(0))
+	p.see(10.6, cart)
+	p.see(12, podOf("mail", one, runs(10)))
+	p.want(one, nobody, 10.4)
+	p.want(one, "mail", 11)
 }
 
 func TestUnwatchedTimeGoesToNoOwnerThatMayHaveChanged(t *testing.T) {

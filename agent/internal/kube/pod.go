@@ -56,6 +56,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	}
 	containers := slices.Concat(object.Status.InitContainerStatuses, object.Status.ContainerStatuses)
 	p.finished, p.Started = hasFinished(object, containers), firstStart(containers)
+	p.DeletionAsked = deletionAsked(object)
 	p.readRuns(containers)
 	if p.finished {
 		p.Finished = cmp.Or(max(p.LastRun.Until, p.Started), hop.At(object.CreationTimestamp.Time))
@@ -187,7 +188,8 @@ func exitDatesEnd(p *corev1.Pod, containers []corev1.ContainerStatus, lastExit h
 	}) {
 		return false
 	}
-	inCrashLoop := p.Spec.RestartPolicy != corev1.RestartPolicyNever && p.Status.Phase != corev1.PodSucceeded && slices.ContainsFunc(containers, hasRestarted)
+	inCrashLoop := p.Spec.RestartPolicy != corev1.RestartPolicyNever && p.Status.Phase != corev1.PodSucceeded &&
+		(p.Status.Phase != corev1.PodFailed || slices.ContainsFunc(containers, hasRestarted))
 	return !inCrashLoop || lastExit >= deletionAsked(p)
 }
 

@@ -275,8 +275,14 @@ func (r *round) unlist(t placed, h *Holder) {
 		return
 	case h != nil:
 		r.end(t, r.heldUntil(t, h), r.now)
-	case t.lasts():
-		r.end(t, max(r.Known, t.Started.Add(Rounding)), r.now)
+	}
+	r.vanish(t, 0)
+}
+
+// vanish takes t off the list. If it has no end, that is when its holder was last known to be there.
+func (r *round) vanish(t placed, there hop.Time) {
+	if t.lasts() {
+		r.end(t, max(r.Known, there, t.Started.Add(Rounding)), r.now)
 	}
 	t.Listed, r.unsaved.addresses[t.address] = false, true
 }
@@ -298,13 +304,13 @@ func (r *round) heldUntil(t placed, h *Holder) hop.Time {
 	return r.after(max(exit, here))
 }
 
-// endDeleted ends the tenancies of the holders that have gone, as if the next snapshot lacked them.
+// endDeleted ends the tenancies of the holders that have gone without finishing.
 func (r *round) endDeleted(holders []*Holder) {
 	for _, h := range holders {
 		for i := 0; h.Deleted && i < len(h.Addresses); i++ {
 			address := h.Addresses[i].Range
 			if t := r.addresses[address].listed(h.Workload); t != nil {
-				r.unlist(placed{address, t}, nil)
+				r.vanish(placed{address, t}, min(h.DeletionAsked, r.now))
 			}
 		}
 	}

@@ -50,6 +50,8 @@ type Holder struct {
 	Routes map[uint16]Backend
 	// Front is set if it only stands in front of other holders.
 	Front *Front
+	// DeletionAsked is when its deletion began, if it has.
+	DeletionAsked hop.Time
 	// ReadinessSince is when Readiness last changed.
 	ReadinessSince hop.Time
 	Readiness      Readiness

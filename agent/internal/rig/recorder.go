@@ -87,16 +87,19 @@ func (r *Recorder) Progress() time.Time {
 }
 
 // Requests returns the requests that were taken.
-func (r *Recorder) Requests() []api.LeaseRequest {
+func (r *Recorder) Requests() []api.LeaseRequest { return slices.Clone(r.taken()) }
+
+// taken is Requests for those who only read.
+func (r *Recorder) taken() []api.LeaseRequest {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Clone(r.requests)
+	return r.requests
 }
 
 // Events returns the events that match, without repeats.
 func (r *Recorder) Events(match func(api.Event) bool) (events []api.Event) {
 	seen := map[api.Event]bool{}
-	for _, request := range r.Requests() {
+	for _, request := range r.taken() {
 		for _, e := range request.Events {
 			if match(e) && !seen[e] {
 				events, seen[e] = append(events, e), true
@@ -131,7 +134,7 @@ func (r *Recorder) OwnerIn(network, address string, at time.Time) api.Event {
 		panic(err)
 	}
 	events := map[api.EventKind][]api.Event{}
-	for _, request := range r.Requests() {
+	for _, request := range r.taken() {
 		for _, e := range request.Events {
 			if e.Range() == p && request.NetworkOf(p) == network {
 				events[e.Kind] = append(events[e.Kind], e)
