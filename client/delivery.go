@@ -232,11 +232,18 @@ func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Head
 func (o *outbox) end(ctx context.Context) error {
 	var headers []wire.Header
 	var senders []*Sender
+	var empty []wire.Header
 	err := o.await(ctx, func() bool {
 		o.ending = true
 		if o.busy() || slices.ContainsFunc(o.voices, func(v *voice) bool { return v.beating }) {
 			return false
 		}
+		for _, p := range o.kept {
+			if p.retryAt.IsZero() {
+				o.giveUp(p)
+			}
+		}
+		empty, o.givenUp = o.givenUp, nil
 		lost := o.lost.waiting.flows + o.refusedFlows()
 		for _, v := range o.voices {
 			h := o.run.header(v.name)
@@ -254,6 +261,11 @@ func (o *outbox) end(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(o.ctx, cancel)()
+	for _, h := range empty {
+		sender := o.client.NewSender(h.Source)
+		sender.Send(ctx, new(wire.Encoder).Append(nil, h, nil)) // If it is refused, that name is taken and so not missing.
+		sender.Close()
+	}
 	for i, v := range o.voices {
 		err = errors.Join(err, o.beat(ctx, v, senders[i], headers[i], loss{}))
 	}

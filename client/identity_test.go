@@ -48,3 +48,15 @@ func TestALeaseSourceNamesTheClusterThatLastAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestCloseFailsWhileTheClusterAwaitsAListing(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.LeaseResponse{MustList: true, RestoredAt: at(0)})
+	}))
+	defer server.Close()
+	source := connect(t, Config{Nodes: []string{server.Listener.Addr().String()}}).NewLeaseSource("scheduler")
+	if _, err := source.Close(t.Context()); err == nil || !source.MustList() {
+		t.Errorf("got %v", err)
+	}
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -132,7 +133,7 @@ func (s *LeaseSource) TakeKept() (events []api.Event) {
 	return events
 }
 
-// Close sends any kept events, and ends the source's hold on the watermarks.
+// Close sends any kept events, and ends the source's hold on the watermarks. It fails if the cluster awaits a listing.
 func (s *LeaseSource) Close(ctx context.Context) ([]TooLate, error) {
 	return s.send(ctx, nil, api.LeaseRequest{Last: true}, false)
 }
@@ -159,6 +160,7 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 		slices.SortStableFunc(s.pending, func(a, b api.Event) int { return a.Time.Compare(b.Time) })
 	}
 	var tooLate []TooLate
+	awaited := false
 	for done := false; !done; {
 		req := final
 		req.Source, req.Scope, req.Instance, req.ClusterID = s.name, s.Scope, s.Instance, s.clusterID
@@ -176,6 +178,7 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 			return tooLate, err
 		}
 		s.hear(answer)
+		awaited = answer.MustList
 		for _, late := range answer.TooLate {
 			if late.Index >= 0 && late.Index < len(req.Events) {
 				tooLate = append(tooLate, TooLate{req.Events[late.Index], late.EffectiveFrom})
@@ -183,7 +186,9 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 		}
 		s.pending = s.pending[len(req.Events):]
 	}
-	if s.pending = nil; final.Last {
+	if s.pending = nil; final.Last && awaited {
+		return tooLate, errors.New("the source has not ended, since the cluster lacks its leases; call List, and then Close again")
+	} else if final.Last {
 		s.run = ""
 	}
 	return tooLate, nil

@@ -32,6 +32,8 @@ type outbox struct {
 	stated  int64              // The greatest progress put in any request.
 	lost    losses
 	trouble error // The latest failure, until a batch is stored.
+	// givenUp names the batches that will never be stored. An end waits for every seq, so they are sent empty.
+	givenUp []wire.Header
 	ending  bool
 }
 
@@ -205,6 +207,7 @@ func (o *outbox) dropKept() (flows int) {
 	for _, p := range dropped {
 		o.forget(p)
 		o.lost.add(p.loss())
+		o.giveUp(p)
 		flows += p.flows
 	}
 	o.changed.Broadcast()
@@ -213,6 +216,15 @@ func (o *outbox) dropKept() (flows int) {
 		o.unspool(p)
 	}
 	return flows
+}
+
+// maxGivenUp bounds the requests of an end. The cluster passes over the rest in time.
+const maxGivenUp = 1024
+
+func (o *outbox) giveUp(p *parcel) {
+	if len(o.givenUp) < maxGivenUp {
+		o.givenUp = append(o.givenUp, wire.Header{Source: p.source, Run: p.run, Seq: p.seq})
+	}
 }
 
 func (o *outbox) unspool(p *parcel) {

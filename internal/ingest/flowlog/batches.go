@@ -175,6 +175,9 @@ func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) 
 	}
 	last := newest(b, clock)
 	since := progress.Span{From: earliest(reached, hop.Time(b.Earliest), last), To: last + 1}
+	if b.Last && !s.replaying() {
+		since.To = max(last, src.Newest) + 1
+	}
 	if b.Clock < HeldUpClock && !b.Last { // A source that ends watched nothing later.
 		since.To = max(last, min(clock, clock.Add(time.Duration(b.Clock-zeroOffset)))) + 1
 	}

@@ -23,6 +23,10 @@ type order struct {
 	Runs []leaseRun `cbor:",omitempty"`
 	// Forgotten is the latest end of those before them.
 	Forgotten hop.Time `cbor:",omitempty"`
+	// HasEnded says that some "last" has ended it. EndsAt, unless zero, is the uptime at which one
+	// that stated less than it had is believed, if nothing else has come by then.
+	HasEnded bool          `cbor:",omitempty"`
+	EndsAt   time.Duration `cbor:",omitempty"`
 }
 
 // knows reports whether a request's run can be placed. One that goes no further than the forgotten runs may be of those.
@@ -52,13 +56,28 @@ func (c *core) hear(s *leaseSource, r *leaseRequest, newest hop.Time) {
 	} else {
 		s.placeByTimes(&request, r, c.Settings.ClockTolerance)
 	}
+	if s.Order.EndsAt = 0; r.Last && !request.Last && r.Run == "" && !s.Order.HasEnded && s.State == api.SourceActive {
+		s.Order.EndsAt = c.Uptime + instanceHold
+	}
 	former := s.reached()
 	if s.Hear(request, c.Uptime); s.Progress == 0 {
 		s.Former = former
 	}
 	s.Order.Now = max(s.Order.Now, r.Now)
 	if request.Last && request.Novelty != progress.Repeat {
-		s.Order.Unstated = r.CompleteBefore == 0
+		s.Order.Unstated, s.Order.HasEnded = r.CompleteBefore == 0, true
+	}
+}
+
+// endQuietSources believes each doubtful "last" that no request has followed.
+func (c *core) endQuietSources() {
+	for i := range c.Sources {
+		if s := &c.Sources[i]; s.Order.EndsAt != 0 && c.Uptime >= s.Order.EndsAt && c.Paused == 0 {
+			if s.Order.EndsAt, c.sourceList = 0, nil; s.State == api.SourceActive && !s.stale() {
+				s.Hear(progress.Request{Last: true}, c.Uptime)
+				s.Order.HasEnded = true
+			}
+		}
 	}
 }
 
@@ -82,13 +101,15 @@ func (s *leaseSource) placeByRun(request *progress.Request, name string) {
 		}
 		runs = slices.Concat(runs, []leaseRun{{Name: name}})
 		i, request.Last = len(runs)-1, last && !s.Overtaken(request.CompleteBefore)
-		if s.State == api.SourceEnded || s.State == api.SourceRetired && strings.HasPrefix(s.Name, api.ImportPrefix) {
+		if last && !request.Last && s.Stopped() {
+			request.Novelty = progress.Repeat
+		} else if s.State == api.SourceEnded || s.State == api.SourceRetired && strings.HasPrefix(s.Name, api.ImportPrefix) {
 			request.Novelty = progress.FirstCopy
 		}
 	case runs[i].EndedAt != 0 && max(request.CompleteBefore, request.Newest) <= runs[i].EndedAt:
 		request.Novelty = progress.Repeat
 		return
-	case request.CompleteBefore <= s.Stated:
+	default:
 		request.Last = last && !slices.ContainsFunc(runs[i+1:], func(later leaseRun) bool { return later.EndedAt == 0 })
 	}
 	var endedAt hop.Time

@@ -121,3 +121,42 @@ func TestAHeartbeatOfALongForgottenRunDoesNotBringASourceBack(t *testing.T) {
 	s.send(api.LeaseRequest{Source: "a", Run: "0", CompleteBefore: at(10)})
 	s.wantState(api.SourceEnded)
 }
+
+func TestALastThatStatesLessEndsASourceThatThenStaysQuiet(t *testing.T) {
+	for _, goesOn := range []bool{false, true} {
+		s := newScenario(t)
+		s.states("a", 100)
+		s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(20), Last: true})
+		if s.run(30); goesOn {
+			s.states("a", 100)
+		}
+		s.wantState(api.SourceActive)
+		if s.run(40); (s.source("a").State == api.SourceEnded) == goesOn {
+			t.Errorf("it is %s, and went on: %v", s.source("a").State, goesOn)
+		}
+	}
+}
+
+func TestRunsEndInTheOrderInWhichTheyLived(t *testing.T) {
+	states := func(run string, n int) api.LeaseRequest {
+		return api.LeaseRequest{Source: "a", Run: run, CompleteBefore: at(n)}
+	}
+	ends := func(run string, n int) api.LeaseRequest {
+		return api.LeaseRequest{Source: "a", Run: run, CompleteBefore: at(n), Last: true}
+	}
+	for name, c := range map[string]struct {
+		requests []api.LeaseRequest
+		want     api.SourceState
+	}{
+		"a last is delayed past a successor that states less": {[]api.LeaseRequest{states("1", 10), states("2", 20), ends("1", 50)}, api.SourceActive},
+		"a job's only request is overtaken":                   {[]api.LeaseRequest{ends("2", 20), ends("1", 10)}, api.SourceEnded},
+	} {
+		s := newScenario(t)
+		for _, r := range c.requests {
+			s.send(r)
+		}
+		if got := s.source("a").State; got != c.want {
+			t.Errorf("%s: it is %s", name, got)
+		}
+	}
+}

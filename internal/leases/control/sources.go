@@ -227,6 +227,7 @@ func (c *core) readClock(s *leaseSource, r progress.Reading) {
 
 // reviewSources settles the doubts about clocks that are due.
 func (c *core) reviewSources() {
+	c.endQuietSources()
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		c.note(NewNotice(ClockSkew, s.Name, s.Skew.Review(c.Uptime, c.CloseBefore)))
