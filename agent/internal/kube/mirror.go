@@ -170,7 +170,9 @@ func (m *mirror[T]) run(ctx context.Context) {
 // read. Objects that have not changed are kept, so that there are never two of each.
 func (m *mirror[T]) relist(ctx context.Context) error {
 	began, changed := time.Now(), map[types.UID]*entry[T]{}
-	m.lists++
+	// Only the first try follows the watch with no time in between.
+	seamless := m.caughtUp
+	m.lists, m.caughtUp = m.lists+1, false
 	for options := (metav1.ListOptions{LabelSelector: m.selector, Limit: listPage}); ; {
 		list, err := m.list(ctx, options)
 		if err != nil {
@@ -198,8 +200,8 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	} else {
 		maps.Copy(m.objects, changed)
 	}
-	m.known, m.relisted = began, m.relisted || !m.caughtUp
-	m.idle, m.asked, m.doubted, m.caughtUp = 0, time.Now().Round(0), time.Time{}, false
+	m.known, m.relisted = began, m.relisted || !seamless
+	m.idle, m.asked, m.doubted = 0, time.Now().Round(0), time.Time{}
 	return nil
 }
 
