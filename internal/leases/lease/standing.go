@@ -137,20 +137,24 @@ func (t *routeTable) harmless(c routeCopy) (verdict hop.Time, ok bool) {
 // withdrawRoutes takes back, from end on, the copies that match and would still stand then.
 // A copy that names no source goes with any other of its event.
 func (t *Table) withdrawRoutes(end hop.Time, match func(*routeRecord) bool) {
-	changed := map[port]hop.Time{}
+	// They are all found first, since a port's events are out of order from an add until it is resolved.
+	var ending []routeRecord
 	for _, r := range t.routes.records {
-		p, from := r.Event.port(), max(end, r.From)
-		if r.Withdrawn || r.saysNothing() || !match(&r) || t.routes.ports[p].replaced(r.routeCopy, from) {
-			continue
-		}
-		for _, c := range []routeCopy{r.routeCopy, {Event: r.Event}} {
-			_, stored := t.routes.verdicts[c]
-			if _, withdrawn := t.routes.withdrawn[c]; stored && !withdrawn {
-				t.mu.Lock()
-				t.routes.add(routeRecord{routeCopy: c, From: from, Withdrawn: true})
-				t.mu.Unlock()
-				noteChange(changed, p, from)
+		from := max(end, r.From)
+		if !r.Withdrawn && !r.saysNothing() && match(&r) && !t.routes.ports[r.Event.port()].replaced(r.routeCopy, from) {
+			for _, c := range []routeCopy{r.routeCopy, {Event: r.Event}} {
+				ending = append(ending, routeRecord{routeCopy: c, From: from, Withdrawn: true})
 			}
+		}
+	}
+	changed := map[port]hop.Time{}
+	for _, r := range ending {
+		_, stored := t.routes.verdicts[r.routeCopy]
+		if _, withdrawn := t.routes.withdrawn[r.routeCopy]; stored && !withdrawn {
+			t.mu.Lock()
+			t.routes.add(r)
+			t.mu.Unlock()
+			noteChange(changed, r.Event.port(), r.From)
 		}
 	}
 	t.resolveRoutes(changed)

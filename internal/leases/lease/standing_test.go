@@ -155,3 +155,17 @@ func TestRoutesOfSeveralSourcesMatchTheModel(t *testing.T) {
 		}
 	}
 }
+
+func TestListingEndsEveryBackendOfAFrontBeforeItsNextRoute(t *testing.T) {
+	s, backends := newScenario(t), []string{"a", "b", "c", "d", "e", "f"}
+	for _, backend := range backends {
+		s.send(kept(10, backend))
+	}
+	s.send(kept(90, "next"))
+	s.EndStale(s.at, Listing{}, s.source, nil, sec(50), sec(50))
+	for _, backend := range backends {
+		if !s.isFrontOf(backend, 49) || s.isFrontOf(backend, 50) {
+			t.Errorf("the route to %s does not end at 50 s", backend)
+		}
+	}
+}
