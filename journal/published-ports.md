@@ -82,3 +82,5 @@ A call that can't be matched now ends at the machine, where some were dropped be
 | The worst case | 64 KB a machine, as before, but ordinary traffic can now reach it. The nodes' budget for descriptions bounds the sum, and a machine that is refused halves its marks, down to 500. With 256 MiB and 20,000 machines that all forward, that leaves each about 2,400 |
 
 These are worked out, not measured. `BenchmarkFleet` has not been run on this change.
+
+In single runs, 20,000 calls in 25 s through a NodePort whose pods were being replaced were exact, with no notice. So were 150 calls through a Docker port from a probe of 0.4.0, to an old probe and to a new one.

@@ -37,9 +37,9 @@ func (c *call) flow() api.Flow {
 	return api.Flow{Time: c.time(), Src: c.opener, Dst: c.callee, Failed: c.failed}
 }
 
-// betweenWorkloads leaves out loopback, link-local, multicast and broadcast addresses.
+// betweenWorkloads leaves out link-local, multicast and broadcast addresses, and what ends on loopback.
 func (c *call) betweenWorkloads() bool {
-	return c.opener.Addr().IsGlobalUnicast() && c.callee.Addr().IsGlobalUnicast()
+	return (c.opener.Addr().IsGlobalUnicast() || c.opener.Addr().IsLoopback()) && c.callee.Addr().IsGlobalUnicast()
 }
 
 // findings collects what has been concluded from packets.

@@ -241,6 +241,9 @@ func (p *Probe) read() error {
 }
 
 func (p *Probe) take(packet *packet) {
+	if packet.src.Addr().IsLoopback() {
+		p.beginFromLoopback(*packet)
+	}
 	switch tcp := packet.protocol == protoTCP; {
 	case packet.kind == opening:
 		p.handshakes.open(packet)
@@ -273,6 +276,10 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 	p.flows = p.flows[:0]
 	for i := range p.found.calls {
 		c := &p.found.calls[i]
+		if c.opener.Addr().IsLoopback() && !p.survey.nameOpener(c) {
+			p.found.lost++
+			continue
+		}
 		if at := c.time(); !at.Before(p.Since) && (!stopping || at.Before(p.until)) && !p.OwnDials.failed(c) {
 			p.flows = p.reporter.appendFlow(p.flows, c, m)
 		}

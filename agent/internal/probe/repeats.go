@@ -52,6 +52,12 @@ func (rs *repeats) sample(p *packet) {
 		return
 	}
 	e, found := rs.lookup(p.ends)
+	if found && e.original.src.Addr().IsLoopback() { // The opener is this machine, so the callee's packet is enough.
+		if p.ends == e.reply {
+			rs.add(call{opener: e.original.src, dialled: e.original.dst, callee: p.src, nanos: h.nanos, protocol: p.protocol}, h.sure && e.directed)
+		}
+		return
+	}
 	if !found { // Either end will do for the opener, since the call is only counted as lost.
 		if e.original = p.ends; p.src.Compare(p.dst) > 0 {
 			e.original = p.reversed()

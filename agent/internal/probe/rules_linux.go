@@ -127,7 +127,7 @@ func (t table) attach(v ipVersion, body chain, priority nftables.ChainPriority, 
 	received.add(fromLoopback(), accept()) // It has passed the other hook already.
 	received.add(goTo(body.Name))
 	sent := t.hook("out-"+body.Name, out, priority)
-	sent.add(v.loopbackSource(), accept())
+	sent.add(v.loopbackSource(), v.loopbackDestination(), accept())
 	sent.add(goTo(body.Name))
 }
 

@@ -1,0 +1,33 @@
+package probe
+
+import (
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
+)
+
+func TestCallToANodePortOnLoopbackIsTheMachines(t *testing.T) {
+	t.Parallel()
+	machine := rig.NewMachine(t)
+	pod := machine.Bridge("10.1.0.1/24").Join("10.1.0.9")
+	pod.Serve("10.1.0.9:8080")
+	pod.Sink("10.1.0.9:8080")
+	machine.Set("ipv4/conf/all/route_localnet", "1")
+	machine.Nft(`table ip proxy {
+		chain output { type nat hook output priority -100; meta l4proto { tcp, udp } th dport 30080 dnat to 10.1.0.9:8080; }
+		chain postrouting { type nat hook postrouting priority 100; ct status dnat masquerade fully-random; }
+	}`)
+	const edge = "10.1.0.1 -> 10.1.0.9:8080"
+	s := watch(t, machine, DefaultBuffer)
+	machine.Call("127.0.0.1:30080", 3)
+	machine.Datagram("127.0.0.1:30080")
+	conn, err := machine.Dial("127.0.0.1:30080")
+	rig.Check(t, err)
+	defer conn.Close()
+	s.want(map[string]int{edge: 5})
+
+	time.Sleep(sweep)
+	rig.Echo(t, conn)
+	s.want(map[string]int{edge: 1})
+}
