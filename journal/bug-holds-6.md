@@ -8,6 +8,6 @@
 
 **Fix.** It returns an error that says to list.
 
-**Cost.** The hold stays until the source lists or is retired.
+**Cost.** The hold stays until the source lists or is retired, so this tester's script still shows it, and it stays among the known issues.
 
 **Test.** `TestCloseFailsWhileTheClusterAwaitsAListing` in `client`, which fails without the fix.

@@ -65,6 +65,7 @@ func TestALeaseOutageThatFillsTheDisksEndsWithTheSourcesReturn(t *testing.T) {
 		t.Fatal("the outage has taken all the room")
 	}
 	outage(15*time.Minute, 32<<10)
+	j.until(leases(api.LeaseRequest{Source: "away", CompleteBefore: began})) // A sender retries until it is answered.
 
 	back := api.LeaseRequest{Source: "away", CompleteBefore: j.Now()}
 	for i := range 2000 {

@@ -162,6 +162,13 @@ func (n *Node) SubmitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 	}
 	id := clusterID(members)
 	req.Relist = req.Relist || req.ClusterID != "" && req.ClusterID != id
+	if m := n.control.Load(); m != nil {
+		if answer, ok := m.AnswerRepeat(&req); ok && req.Check() == nil {
+			answer.ClusterID = id
+			done(answer, nil)
+			return
+		}
+	}
 	entry, refusal := n.leaseEntry(&req)
 	if refusal != nil {
 		done(api.LeaseResponse{}, refusal)

@@ -90,6 +90,7 @@ type core struct {
 	crowded int
 	// sourceList is View.LeaseSources, or nil if that must be made again.
 	sourceList []api.Source
+	marks      []leaseMarks // Beside it.
 }
 
 func newCore(table *lease.Table) *core {
@@ -189,7 +190,7 @@ func (c *core) view() *View {
 		return nil
 	}
 	if c.sourceList == nil {
-		c.sourceList = c.describeSources()
+		c.sourceList, c.marks = c.describeSources(), c.describeMarks()
 	}
 	fleet := c.Fleet
 	if c.Crowding.Flows.holds(c.Uptime) {
@@ -202,7 +203,7 @@ func (c *core) view() *View {
 		Active: c.Active, Fleet: fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore,
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,
-		LeaseSources: c.sourceList, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
+		LeaseSources: c.sourceList, marks: c.marks, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
 	}
 }
 

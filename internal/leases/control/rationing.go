@@ -70,16 +70,47 @@ func (m *Machine) noteStir(before *View, answer []byte) {
 	}
 }
 
+// awaited returns the place of a source that holds settling by its progress alone, or -1.
+func (v *View) awaited(name string) int {
+	return slices.IndexFunc(v.LeaseSources, func(s api.Source) bool {
+		return s.Name == name && holdsSettling(s) && !s.Contested && !s.MustList
+	})
+}
+
+func repeats(req *api.LeaseRequest, s api.Source) bool {
+	return len(req.Events) == 0 && !req.Last && !req.CompleteBefore.IsZero() && !req.CompleteBefore.After(s.Progress)
+}
+
 // canWait reports whether a request can't bring settling any nearer now.
 func (v *View) canWait(req *api.LeaseRequest) bool {
-	i := slices.IndexFunc(v.LeaseSources, func(s api.Source) bool { return s.Name == req.Source })
-	if i < 0 {
-		return false
+	i := v.awaited(req.Source)
+	return i >= 0 && (repeats(req, v.LeaseSources[i]) || hop.At(v.LeaseSources[i].Progress) >= v.FixedBefore.Add(rationedLead))
+}
+
+// leaseMarks are the parts of a source's answers that its progress does not change.
+type leaseMarks struct{ retiredAt, restoredAt hop.Time }
+
+func (c *core) describeMarks() []leaseMarks {
+	marks := make([]leaseMarks, len(c.Sources))
+	for i := range c.Sources {
+		marks[i] = leaseMarks{c.Sources[i].RetiredAt, c.listingDue(&c.Sources[i])}
 	}
-	s := v.LeaseSources[i]
-	if !holdsSettling(s) || s.Contested || s.MustList {
-		return false
+	return marks
+}
+
+// AnswerRepeat answers, while room is rationed, a request that only repeats its source's progress. That
+// takes no room. A refusal would have its sender retry it for ever, and never send the one that settling needs.
+func (m *Machine) AnswerRepeat(req *api.LeaseRequest) (api.LeaseResponse, bool) {
+	if m.Ration() == Unrationed || req.Relist {
+		return api.LeaseResponse{}, false
 	}
-	repeats := len(req.Events) == 0 && !req.Last && !req.CompleteBefore.IsZero() && !req.CompleteBefore.After(s.Progress)
-	return repeats || hop.At(s.Progress) >= v.FixedBefore.Add(rationedLead)
+	v := m.View()
+	i := v.awaited(req.Source)
+	if i < 0 || !repeats(req, v.LeaseSources[i]) {
+		return api.LeaseResponse{}, false
+	}
+	return api.LeaseResponse{
+		SettledBefore: givenTime(v.FixedBefore), Progress: v.LeaseSources[i].Progress,
+		RetiredAt: givenTime(v.marks[i].retiredAt), RestoredAt: givenTime(v.marks[i].restoredAt),
+	}, true
 }

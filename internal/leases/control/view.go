@@ -66,6 +66,7 @@ type View struct {
 
 	// LeaseSources is sorted by name.
 	LeaseSources []api.Source
+	marks        []leaseMarks
 	// Notices lacks the gaps that may yet be filled; see NoticesIn.
 	Notices Notices
 	// Handovers is how many acquires of about the last minute gave an address that had

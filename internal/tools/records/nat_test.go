@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // masked adds source_xlated to an event.
@@ -166,5 +167,24 @@ func TestOtherConnectionsDoNotHideACallWithNoBackend(t *testing.T) {
 		if h := mustLoad(t, asked+events, Options{}).Files[0].Hubble; [2]int{h.NoBackend, h.Unsure} != want {
 			t.Errorf("%s gave %+v, want %v failed and unsure", events, h, want)
 		}
+	}
+}
+
+func TestAMeshOfNodesOnOnePortIsReadQuickly(t *testing.T) {
+	const nodes = 300
+	var capture strings.Builder
+	at := func(n int) side { return side{fmt.Sprintf("10.9.%d.%d:51871", n>>8, n&255), ""} }
+	for a := range nodes {
+		for b := range a {
+			capture.WriteString(onNode(hubbleEvent(1, at(a), at(b), call, "SYN")))
+		}
+	}
+	timed := func(text string) time.Duration {
+		began := time.Now()
+		mustLoad(t, text, Options{})
+		return time.Since(began)
+	}
+	if mesh, others := timed(capture.String()), timed(strings.ReplaceAll(capture.String(), "reserved:host", "reserved:world")); mesh > 20*others {
+		t.Errorf("the nodes took %v, and other machines %v", mesh, others)
 	}
 }

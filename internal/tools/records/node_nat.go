@@ -14,28 +14,38 @@ func foldNodes(calls []directed) {
 		byPort[port] = append(byPort[port], &calls[i])
 	}
 	for _, same := range byPort {
-		eachWithNodeAt(callerEnd, same, foldMasquerade)
-		eachWithNodeAt(callerEnd, same, func(after, before *directed) {
-			linked := before.key.Dst == after.key.Src || before.sharesReporter(*after)
-			if linked && (before.kindOf(calleeEnd) == nodeEnd || before.atService && before.served) && !goesOnUnmasked(before, same) {
-				foldForward(before, after)
-			}
-		})
-		eachWithNodeAt(calleeEnd, same, func(before, after *directed) {
-			// One UDP socket may well send to an agent on its node, and then elsewhere.
-			if before.key.Src == after.key.Src && (before.key.protocol != udp || before.key.DstPort >= firstNodePort) {
-				foldForward(before, after)
-			}
-		})
+		foldPort(same)
 	}
 }
 
-// eachWithNodeAt pairs each call that has a node at one end with each other call.
-func eachWithNodeAt(end int, calls []*directed, visit func(call, other *directed)) {
-	for _, call := range calls {
-		for i := 0; i < len(calls) && call.kindOf(end) == nodeEnd; i++ {
-			if calls[i] != call {
-				visit(call, calls[i])
+// foldPort folds the calls from one port. Only one whose caller is no node can be the first view.
+func foldPort(calls []*directed) {
+	fromNode := func(d *directed) bool { return d.kindOf(callerEnd) == nodeEnd }
+	befores := slices.DeleteFunc(slices.Clone(calls), fromNode)
+	afters := slices.DeleteFunc(slices.Clone(calls), func(d *directed) bool { return !fromNode(d) })
+	for _, after := range afters {
+		for _, before := range befores {
+			foldMasquerade(after, before)
+		}
+	}
+	for _, after := range afters {
+		for i := 0; i < len(befores) && fromNode(after); i++ {
+			before := befores[i]
+			linked := before.key.Dst == after.key.Src || before.sharesReporter(*after)
+			if linked && (before.kindOf(calleeEnd) == nodeEnd || before.atService && before.served) && !goesOnUnmasked(before, befores) {
+				foldForward(before, after)
+			}
+		}
+		if !fromNode(after) {
+			befores = append(befores, after)
+		}
+	}
+	for _, before := range befores {
+		// One UDP socket may well send to an agent on its node, and then elsewhere.
+		forwarded := before.kindOf(calleeEnd) == nodeEnd && (before.key.protocol != udp || before.key.DstPort >= firstNodePort)
+		for i := 0; forwarded && i < len(befores); i++ {
+			if before.key.Src == befores[i].key.Src {
+				foldForward(before, befores[i])
 			}
 		}
 	}

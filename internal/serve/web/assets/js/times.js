@@ -24,11 +24,12 @@ const dates = [
   String.raw`[IWEF](?<month>\d\d)(?<day>\d\d) `,
   "",
 ];
-const timeOfDay = String.raw`(?<hour>\d\d?):(?<minute>\d\d)(?::(?<second>\d\d(?:[.,]\d+)?))?(?: ?(?<half>[AP])M)?`;
-const zone = String.raw`(?<zone> ?(?:UTC|GMT)?(?<offset>[+-]\d\d(?::?\d\d)?)(?: [A-Z]{3,4}$)?|Z| ?UTC| ?GMT)?`;
+const timeOfDay = String.raw`(?<hour>\d\d?):(?<minute>\d\d)(?::(?<second>\d\d(?:[.,]\d+)?))?(?: ?(?<half>[AP])M(?![-_]))?`;
+const zone = String.raw`(?<zone> ?(?:UTC|GMT)?(?<offset>[+-]\d\d:?\d\d|(?<! )[+-]\d\d)(?: [A-Z]{3,4}$)?|Z| ?UTC| ?GMT)?`;
 /** A zone's name may stand for several offsets, and a date of numbers alone for two days. */
 const zoneName = /^ (?!OUT\b|GET\b|PUT\b|POST\b|SET\b|RST\b)(?:[A-Z]{1,4}T|MSK|[A-Z][a-z]+\/[A-Z]\w+)\b/;
-const unreadDate = new RegExp(String.raw`(?:(?<![\d.])\d{1,4}(?<mark>[-/.])\d\d?\k<mark>\d{1,4}|(?<![\w.])\d{8}|${monthName}[a-z]*[ ,\d-]*\d(?:st|nd|rd|th)?)(?:T|,? +(?:at )?)$`, "i");
+const unreadSuffix = /^(?:[+-]\d| ?[ap]\.m\.)/i;
+const unreadDate = new RegExp(String.raw`(?:(?<![\d.])\d{1,4}(?<mark>[-/.])\d\d?\k<mark>\d{1,4}|(?<![\w.])\d{8}|${monthName}[a-z]*[ ,\d-]*\d(?:st|nd|rd|th)?)(?:T|[\s,@|;-]+(?:at )?)$`, "i");
 /** Seconds or milliseconds since 1970. */
 const unix = String.raw`(?<unix>\d{10}(?:\.\d+)?|\d{13})`;
 /** The lookarounds keep out the parts of an address, and the middle of a longer number. */
@@ -78,7 +79,8 @@ export function timeIn(line, now) {
   const found = forms.flatMap((form) => [...line.matchAll(form)]).flatMap(({ groups = {}, index, 0: text }) => {
     const time = toMillis(groups, now, now);
     const zoned = Boolean(groups.zone ?? groups.unix);
-    const unread = (!zoned && zoneName.exec(line.slice(index + text.length))) || (!groups.day && !groups.unix && unreadDate.exec(line.slice(0, index)));
+    const rest = line.slice(index + text.length);
+    const unread = (!groups.unix && unreadSuffix.exec(rest)) || (!zoned && zoneName.exec(rest)) || (!groups.day && !groups.unix && unreadDate.exec(line.slice(0, index)));
     // Among other text, 12:30 or ten digits may be anything.
     const likely = groups.unix ? time <= now && time > now - 366 * dayMillis : time > 0 && (groups.second ?? groups.day ?? groups.half ?? unread);
     return likely ? { time, zoned, unread: unread ? unread[0].trim() : "" } : [];
