@@ -2,6 +2,7 @@ package kube
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -164,7 +165,7 @@ func (c *churn) excused(tenant *stay, owner api.Event, seconds float64) bool {
 }
 
 func TestRandomPodsGetNoWrongOwnerOrRoute(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := *firstSeed; seed < *firstSeed+6; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			p, c := newPlay(t), &churn{Rand: rand.New(rand.NewPCG(seed, 0)), free: slices.Repeat([]float64{5}, 5)}
@@ -198,3 +199,5 @@ func TestRandomPodsGetNoWrongOwnerOrRoute(t *testing.T) {
 		})
 	}
 }
+
+var firstSeed = flag.Uint64("first-seed", 0, "the first of the random pods' seeds")
