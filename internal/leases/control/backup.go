@@ -77,18 +77,19 @@ func (c *core) makeStale(s *leaseSource) {
 		s.Former, s.Order.Now = s.reached(), 0
 		s.Declare(c.Uptime)
 	}
+	c.Listed = c.table.Doubt(c.Listed, s.Name, c.staleSources())
 	if !s.stale() {
 		s.BackedUpAt = max(s.reached(), 1)
 	}
-	c.Listed = c.table.Doubt(c.Listed, s.Name)
 }
 
 // followListing takes a request's part in its source's listing. A source that had stopped before
 // a restore is awaited only while it is back, so it may end again without listing.
-func (c *core) followListing(s *leaseSource, r *leaseRequest) {
+func (c *core) followListing(s *leaseSource, r *leaseRequest, newest hop.Time) {
 	ends := !r.Relist && r.Listed == c.listingDue(s)
 	leaves := s.Unlisted && r.Last && !ends
 	switch {
+	case s.Order.isOver(r.Run, max(r.CompleteBefore, newest)):
 	case r.Relist:
 		c.doubt(s)
 	case r.EventsOnly:

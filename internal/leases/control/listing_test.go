@@ -118,3 +118,52 @@ func TestRestoredClusterWaitsForASourceThatBeganAfterTheBackup(t *testing.T) {
 	s.wantHolders(1500, "cart")
 	s.want(2000, 800)
 }
+
+func TestListingsAfterARestoreDoNotUndoEachOther(t *testing.T) {
+	s := newScenario(t)
+	s.change(api.Declare, "west")
+	s.send(api.LeaseRequest{Source: "east", CompleteBefore: at(900), Events: []api.Event{door(), doorRoute(1, "checkout")}})
+	s.send(api.LeaseRequest{Source: "west", CompleteBefore: at(900), Events: []api.Event{door(), doorRoute(2, "search")}})
+	s = s.restoreAt(800, 2000)
+	s.send(api.LeaseRequest{Source: "east", Relist: true})
+	s.list("east", door(), doorRoute(1, "checkout"))
+	s.send(api.LeaseRequest{Source: "west", Relist: true})
+	s.list("west", door(), doorRoute(2, "search"))
+	s.wantBackends(1500, "checkout", "search")
+}
+
+func TestSecondListingAtOnceSparesALeaseThatAnotherSourceHolds(t *testing.T) {
+	s := newScenario(t)
+	s.states("other", 900)
+	s.send(api.LeaseRequest{Source: "new", CompleteBefore: at(900), Events: []api.Event{leased(950, 0, "shared")}})
+	s.send(api.LeaseRequest{Source: "old", CompleteBefore: at(900), Events: []api.Event{leased(950, 0, "shared"), leased(950, 1, "gone")}})
+	s.send(api.LeaseRequest{Source: "other", Relist: true})
+	s.send(api.LeaseRequest{Source: "old", Relist: true})
+	s.list("old")
+	s.wantHolders(960, "shared", "")
+}
+
+func TestDelayedRelistRevivesNoEndedRun(t *testing.T) {
+	s, first := newScenario(t), api.LeaseRequest{Source: "job", Run: "r", Relist: true}
+	answer, _ := s.try(first)
+	s.send(api.LeaseRequest{Source: "job", Run: "r", Listed: answer.RestoredAt, CompleteBefore: at(900), Last: true})
+	s.send(first)
+	if got := s.view().LeaseSources[0]; got.State != api.SourceEnded || got.MustList {
+		t.Errorf("the source is %+v", got)
+	}
+	first.Run = "next"
+	if answer, _ = s.try(first); !answer.MustList {
+		t.Error("a new run is not asked to list")
+	}
+}
+
+func TestRetiringAnImportedSourceLeavesItsHistoryUnmarked(t *testing.T) {
+	s, promised := newScenario(t), leased(100, 0, "cart")
+	promised.UntilReleased = true
+	s.send(api.LeaseRequest{Source: "kube", EventsOnly: true, Events: []api.Event{promised, leased(895, 1, "db")}})
+	s.states("import", 900)
+	s.change(api.Retire, "kube")
+	s.wantHolders(899, "cart", "db")
+	s.wantHolders(900, "", "db")
+	s.wantNotices()
+}

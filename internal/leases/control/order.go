@@ -34,6 +34,11 @@ func (o *order) knows(run string, reach hop.Time) bool {
 	return run != "" && (reach == 0 || reach > o.Forgotten || slices.ContainsFunc(o.Runs, func(r leaseRun) bool { return r.Name == run }))
 }
 
+// isOver reports whether a request goes no further than its run's end, and so is a delayed one.
+func (o *order) isOver(run string, reach hop.Time) bool {
+	return slices.ContainsFunc(o.Runs, func(r leaseRun) bool { return r.Name == run && r.EndedAt != 0 && reach <= r.EndedAt })
+}
+
 // keptRuns bounds the runs that a source is remembered by.
 const keptRuns = 16
 
@@ -106,7 +111,7 @@ func (s *leaseSource) placeByRun(request *progress.Request, name string) {
 		} else if s.State == api.SourceEnded || s.State == api.SourceRetired && strings.HasPrefix(s.Name, api.ImportPrefix) {
 			request.Novelty = progress.FirstCopy
 		}
-	case runs[i].EndedAt != 0 && max(request.CompleteBefore, request.Newest) <= runs[i].EndedAt:
+	case s.Order.isOver(name, max(request.CompleteBefore, request.Newest)):
 		request.Novelty = progress.Repeat
 		return
 	default:

@@ -159,7 +159,10 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if r.EventsOnly && !known {
 		s.Hear(progress.Request{Last: true}, c.Uptime)
 	}
-	c.followListing(s, r)
+	if r.EventsOnly && s.State == api.SourceEnded && s.Progress == 0 && newest > 0 {
+		s.Former = max(s.Former, newest.Window().End()) // Retiring it releases no earlier.
+	}
+	c.followListing(s, r, newest)
 	if !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}

@@ -150,9 +150,10 @@ func (t *Table) removeStaleRoutes(listed Listing, end hop.Time) {
 }
 
 // Doubt begins the wait for one source to list again in a table that is otherwise sound, and
-// returns the listing. That may be one that is kept already, or nil.
-func (t *Table) Doubt(listed Listing, source string) Listing {
-	id, fresh := t.sources.lookup(source), listed == nil
+// returns the listing. That may be one that is kept already for some awaited sources, or nil. What a
+// source that is not awaited has sent too is sound, unless this one's leases were stale already.
+func (t *Table) Doubt(listed Listing, source string, awaited []string) Listing {
+	id, fresh, isAwaited := t.sources.lookup(source), listed == nil, t.oneOf(awaited)
 	if fresh {
 		listed = Listing{}
 	}
@@ -163,6 +164,9 @@ func (t *Table) Doubt(listed Listing, source string) Listing {
 			case r.is(isRelease):
 			case r.source != id:
 				others[r.fingerprint()] = true
+				if fresh || r.source != unknownSource && !isAwaited(r.source) && !isAwaited(id) {
+					listed[r.fingerprint()] = true
+				}
 			default:
 				own[r.fingerprint()] = true
 				theirs[r.party.Service()] = theirs[r.party.Service()] || r.party.Middlebox()
@@ -181,9 +185,6 @@ func (t *Table) Doubt(listed Listing, source string) Listing {
 		if s.Source == id {
 			delete(listed, s.fingerprint())
 		}
-	}
-	if fresh {
-		maps.Copy(listed, others)
 	}
 	return listed
 }
