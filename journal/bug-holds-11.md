@@ -1,13 +1,13 @@
-# holds-11: a `last` that stated less than before never ended its source
+# holds-11: a stuck agent's greetings used up the disks' reserve
 
-**Found by** a test: the fault test, with `-faults idle-connections`.
+**Found by** a tester, as holds-11.
 
-**Showed.** The fault test's `idle-connections` run broke `recovery` twice: its canaries end with their first statement, and nothing settled again. It came with the fix of [join-1](bug-join-1.md).
+**Showed.** With the greetings sped up, the reserve was gone in 4 minutes, and the cluster never recovered. It is [storage-4](bug-storage-4.md) by another path.
 
-**Cause.** Such a `last` can't be told from a delayed one, and was ignored.
+**Cause.** A request that stated nothing was written, and kept the cluster from going dormant.
 
-**Fix.** A source that has never ended, and names no run, is ended once it has been quiet for a minute after such a `last`. The fault test is unchanged.
+**Fix.** While room is rationed it is answered from the view, as in [stores-4](bug-stores-4.md).
 
-**Cost.** If that `last` was a delayed first copy, and the sender's successor is also silent for that whole minute, the source ends early.
+**Cost.** None.
 
-**Test.** `TestALastThatStatesLessEndsASourceThatThenStaysQuiet` in `internal/leases/control`, which fails without the fix.
+**Test.** `TestALeaseOutageThatFillsTheDisksEndsWithTheSourcesReturn` in `internal/node`, which now has such greetings, and fails without the fix.

@@ -55,6 +55,7 @@ func TestALeaseOutageThatFillsTheDisksEndsWithTheSourcesReturn(t *testing.T) {
 			flows(api.FlowRequest{Source: "probe-0", CompleteBefore: j.Now()})(n, func(bool) {})
 			leases(api.LeaseRequest{Source: "present", CompleteBefore: j.Now()})(n, func(bool) {})
 			leases(api.LeaseRequest{Source: "away", CompleteBefore: began})(n, func(bool) {})
+			leases(api.LeaseRequest{Source: "away"})(n, func(bool) {}) // As an agent that is stuck greets.
 			if j.Run(time.Second); n.Host().Status().Disk.WrittenBytes > before+most {
 				t.Fatalf("the outage takes over %d bytes in %v", most, d)
 			}

@@ -43,3 +43,14 @@ func TestAnImportThatWasRetiredWithAllItsFlowsInEndsWhenItIsRunAgain(t *testing.
 		t.Errorf("windows can close only to %v", furthest.UTC())
 	}
 }
+
+func TestADelayedBatchDoesNotBringBackTheHoldOfAnImportThatWasGivenUp(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(imported(1, false), saved, 915)
+	_ = c.changeSource(&api.SourceChange{Name: "import-1", Action: api.Retire})
+	c.send(imported(2, false), saved, 915)
+	c.send(imported(3, false), saved, 915)
+	if c.live(5000); c.summarize().HoldLive == at(900) {
+		t.Error("it is awaited without limit")
+	}
+}

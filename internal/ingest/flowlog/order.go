@@ -16,7 +16,9 @@ import (
 
 // hearBatch learns from a batch of run r that is stored, now or as a repeat.
 func (s *source) hearBatch(r *run, b *wire.Batch, isNew bool, now time.Duration) {
-	s.noticeImport(r)
+	if s.State == api.SourceDeclared { // Otherwise an import's hold has come first, unless it was given up and this batch is delayed.
+		s.noticeImport(r)
+	}
 	r.Watch.learn(b)
 	request := progress.Request{Novelty: progress.Repeat, CompleteBefore: hop.Time(b.CompleteBefore), Newest: hop.Time(b.Latest)}
 	request.Unbroken = min(s.unbroken(), max(s.Newest, request.Newest))

@@ -117,6 +117,7 @@ func (s *state) changeSource(c *api.SourceChange) *api.Error {
 	switch {
 	case c.Action == api.Retire:
 		src.Retire()
+		src.Resumable = false
 		src.AdvancedAt = s.Uptime // It stays listed for as long as one that was at work until now.
 	case s.Version > 0:
 		src.Declare(s.Uptime)

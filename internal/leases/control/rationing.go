@@ -78,7 +78,8 @@ func (v *View) awaited(name string) int {
 }
 
 func repeats(req *api.LeaseRequest, s api.Source) bool {
-	return len(req.Events) == 0 && !req.Last && !req.CompleteBefore.IsZero() && !req.CompleteBefore.After(s.Progress)
+	greets := req.CompleteBefore.IsZero() && req.Now.IsZero() && s.State != api.SourceDeclared
+	return len(req.Events) == 0 && !req.Last && (greets || !req.CompleteBefore.IsZero() && !req.CompleteBefore.After(s.Progress))
 }
 
 // canWait reports whether a request can't bring settling any nearer now.
@@ -98,7 +99,7 @@ func (c *core) describeMarks() []leaseMarks {
 	return marks
 }
 
-// AnswerRepeat answers, while room is rationed, a request that only repeats its source's progress. That
+// AnswerRepeat answers, while room is rationed, a request that only repeats its source's progress, or says nothing. That
 // takes no room. A refusal would have its sender retry it for ever, and never send the one that settling needs.
 func (m *Machine) AnswerRepeat(req *api.LeaseRequest) (api.LeaseResponse, bool) {
 	if m.Ration() == Unrationed || req.Relist {
