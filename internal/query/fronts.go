@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -86,14 +87,7 @@ func (all fronts) byStretch() map[stretch][]hop.ServiceID {
 // workloads, unless raw flows show other ports.
 func (e *Engine) findRejected(r *reading, done func([]failure)) {
 	all := r.fronts()
-	services := all.byStretch()
-	stretches := slices.SortedFunc(maps.Keys(services), func(a, b stretch) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to)) })
-	plans := make([]plan, len(stretches))
-	for i, s := range stretches {
-		plans[i] = r.between(ends{callees: services[s]})
-		plans[i].question.From, plans[i].question.To = s.from, s.to
-	}
-	e.readMore(r, plans, func(at *reading) {
+	e.readFronts(r, all, func(at *reading) {
 		edges, relays := at.edges(nil), at.relays()
 		e.vouchByBackends(r, all, edges, relays, func() {
 			e.findBehindRelays(r, relays, edges, func(found []failure) {
@@ -105,6 +99,35 @@ func (e *Engine) findRejected(r *reading, done func([]failure)) {
 				e.keepOnPorts(r, found, all, done)
 			})
 		})
+	})
+}
+
+// readFronts reads each front in its own windows. Where those differ, a reading of the whole range
+// first leaves out the fronts that have no failures.
+func (e *Engine) readFronts(r *reading, all fronts, done func(*reading)) {
+	read := func() {
+		services := all.byStretch()
+		stretches := slices.SortedFunc(maps.Keys(services), func(a, b stretch) int { return cmp.Or(cmp.Compare(b.to, a.to), cmp.Compare(a.from, b.from)) })
+		if len(stretches) > maxPieces {
+			r.miss(errors.New("calls failed at too many fronts whose routes changed in the range; ask about a shorter one, or fewer services"))
+		}
+		var plans []plan
+		for _, s := range head(stretches, maxPieces) {
+			plans = append(plans, r.between(ends{callees: services[s]}).during(s))
+		}
+		e.readMore(r, plans, done)
+	}
+	if len(all.byStretch()) <= 1 {
+		read()
+		return
+	}
+	e.readBetween(r, ends{callees: slices.Collect(maps.Keys(all))}, func(whole *reading) {
+		failing := map[hop.ServiceID]bool{}
+		for _, row := range append(whole.edges(nil), whole.relays()...) {
+			failing[row.Pair.Callee()] = failing[row.Pair.Callee()] || row.Failed > 0
+		}
+		maps.DeleteFunc(all, func(s hop.ServiceID, _ []front) bool { return !failing[s] })
+		read()
 	})
 }
 

@@ -1,11 +1,13 @@
 package query
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -84,4 +86,29 @@ func TestAServiceThatIsPartlyAGatewayKeepsItsCallersAndItsRate(t *testing.T) {
 	want(t, got, "[cart confirmed web confirmed search quiet]")
 	a := changesOf(t, n, Filter{Callee: "checkout"})
 	want(t, a.TotalNew+a.TotalChanged+a.Doubtful.TotalNew+a.Doubtful.TotalChanged, "0")
+}
+
+type countingNode struct {
+	*querytest.Node
+	reads int
+}
+
+func (n *countingNode) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	n.reads++
+	n.Node.ReadShard(i, q, done)
+}
+
+func TestFrontsWithNoFailuresShareOneReading(t *testing.T) {
+	n := &countingNode{Node: newShop()}
+	for i := range 200 {
+		n.Lease(api.Event{Kind: api.Route, Time: ago(3000 - 10*i).UTC(), Service: fmt.Sprint("front-", i), Port: 80, Backend: "checkout"})
+	}
+	n.Add(0, ago(200), 10, "cart", "front-7").Fail(10)
+	e := New(Config{Node: n, Host: n, Now: func() time.Time { return querytest.Now }})
+	a := ask(t, func(done func(*api.EdgesAnswer, *api.Error)) {
+		e.Edges(EdgeFilter{Filter: Filter{Callee: "checkout", Range: Range{Since: time.Hour}}}, done)
+	})
+	if a.TotalFailing != 1 || n.reads > 10*len(n.Parts) {
+		t.Errorf("%d rows took %d reads", a.TotalFailing, n.reads)
+	}
 }
