@@ -140,6 +140,7 @@ func TestAnswersNamePodsAndFollowReadinessAndADeletedNode(t *testing.T) {
 	_ = probe.Stop(syscall.SIGKILL)
 	rig.Check(t, r.CoreV1().Nodes().Delete(t.Context(), "worker", metav1.DeleteOptions{}))
 	gone := time.Now()
+	time.Sleep(35 * time.Second) // Release 0.4.0 retired it after 25 s.
 	in.awaitProgress(api.LeaseSource, 1)
 	if retired, err := in.Sources(t.Context(), api.FlowSource, api.SourceRetired, 0); err != nil || len(retired.Sources) != 0 {
 		t.Errorf("a probe that may only be cut off was retired: %v, %+v", err, retired)

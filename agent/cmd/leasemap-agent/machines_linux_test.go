@@ -560,7 +560,10 @@ func TestProbeWhoseMachineIsGoneIsAwaitedUntilItIsRetired(t *testing.T) {
 	_ = f.a.probe.Stop(syscall.SIGKILL)
 	f.remove(f.a.workload)
 	f.call(f.web, checkoutService, "checkout", 1)
-	f.awaitState(f.a, api.SourceActive) // It may only be cut off.
+	time.Sleep(35 * time.Second) // Release 0.4.0 retired it after 25 s.
+	if retired, err := f.Sources(t.Context(), api.FlowSource, api.SourceRetired, 0); err != nil || len(retired.Sources) != 0 {
+		t.Errorf("a probe that may only be cut off was retired: %v, %+v", err, retired)
+	}
 	rig.Check(t, f.ChangeSource(t.Context(), api.SourceChange{Name: f.a.name, Kind: api.FlowSource, Action: api.Retire}))
 	f.awaitState(f.a, api.SourceRetired)
 	f.wantMap()

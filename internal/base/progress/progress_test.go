@@ -78,15 +78,15 @@ func TestSourceKeepsItsInvariants(t *testing.T) {
 			if s.State == api.SourceEnded {
 				ended = s.Newest.Window().End()
 			}
-			cameBack := before.Stopped() && !s.Stopped()
-			if cameBack {
-				ended = 0
+			least := before.Progress
+			if before.Stopped() && !s.Stopped() { // It has come back, and keeps what it has stated.
+				ended, least = 0, before.Stated
 			}
 			vouched := max(s.Stated, ended)
 			if s.Stated == 0 {
 				vouched = max(vouched, s.Unbroken.Add(-slack))
 			}
-			if s.Progress > vouched || s.Progress < before.Progress && (before.Stated != 0 || s.Stated == 0) && !cameBack {
+			if s.Progress > vouched || s.Progress < least && (before.Stated != 0 || s.Stated == 0) {
 				t.Fatalf("seed %d: %+v became %+v", seed, before, s)
 			}
 			wantRepeatsIgnored(t, seed, s, heard, now)

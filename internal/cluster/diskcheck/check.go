@@ -196,17 +196,26 @@ func (c *Check) keepers(out roster.StoreID) (stores []roster.StoreID, placed uin
 
 // standing goes by a group's voters if it can. They stay while the group is placed anew, and
 // a member that is yet to get its copy may not have heard of the fence.
-func (c *Check) standing(f fence) (stores []roster.StoreID) {
+//
+// Only such voters outlast a move. Other groups may be shared through a copy that this disk
+// has and a later one dropped, and then no lifting has waited for their holders.
+func (c *Check) standing(f fence) []roster.StoreID {
+	var voters, others []roster.StoreID
+	moved := false
 	for _, p := range c.shared(f.Out) {
 		bothVote := slices.Contains(p.Voters, c.Store.ID) && slices.Contains(p.Voters, f.Out)
-		switch {
-		case bothVote && p.VotersSince != 0 && p.VotersSince <= f.View:
-			stores = append(stores, p.Voters...)
-		case p.Changed <= f.View:
-			stores = append(stores, c.holders(p)...)
+		moved = moved || p.Changed > f.View
+		if bothVote && p.VotersSince != 0 && p.VotersSince <= f.View {
+			voters = append(voters, p.Voters...)
+		}
+		if p.Changed <= f.View {
+			others = append(others, c.holders(p)...)
 		}
 	}
-	return c.peersBut(f.Out, stores)
+	if moved && len(c.peersBut(f.Out, voters)) == 0 {
+		return nil
+	}
+	return c.peersBut(f.Out, append(voters, others...))
 }
 
 // shared returns the groups that this node shares with a member's store.

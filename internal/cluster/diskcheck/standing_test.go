@@ -87,3 +87,22 @@ func TestWhoeverMustVouchWasAKeeperAtAnyLifting(t *testing.T) {
 		t.Error("no fence outlasted a move")
 	}
 }
+
+// The lifting of a fence skips the keepers of a copy that has since been dropped, and an old disk may still have that copy.
+func TestOnlyVotersOutlastAMove(t *testing.T) {
+	const self, out = 1, 2
+	v := rosterHistory(t, rand.New(rand.NewPCG(0, 0)))[0]
+	left, joined := roster.GroupID{Kind: 1}, roster.GroupID{Kind: 1, N: 1}
+	v.Groups = []roster.Placement{
+		{ID: left, Replicas: []roster.NodeID{2, 3, 4}, Changed: 5, VotersSince: 6, Report: roster.Report{Voters: []roster.StoreID{out, 3, 4}}},
+		{ID: joined, Replicas: []roster.NodeID{1, 2, 5}, Changed: 20, VotersSince: 21, Report: roster.Report{Voters: []roster.StoreID{self, out, 5}}},
+	}
+	c := &Check{Loop: &loop.Loop{View: v, Store: store.New(self)}}
+	c.Store.Group(left).Log.Reset(store.Position{Term: 1, Index: 9})
+	if len(c.shared(out)) != 2 {
+		t.Fatal("the copy does not linger")
+	}
+	if standing := c.standing(fence{Out: out, View: 10}); len(standing) > 0 {
+		t.Errorf("%v may vouch", standing)
+	}
+}

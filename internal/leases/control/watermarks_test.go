@@ -263,8 +263,15 @@ func TestSkewedClockMarksItsWindowsUntilTheyExpire(t *testing.T) {
 	s.states("a", 900)
 	s.run(3)
 	s.wantNotices(Notice{Code: ClockSkew, Source: "a", From: sec(200), To: sec(210)}, lost) // The counts of their hour are still kept.
+	later := Notice{Code: FlowsLost, Source: "probe", From: sec(3610), To: sec(3620)}
+	s.run(3000)
+	s.logs[1].Notices = []Notice{later}
+	s.probes(0, 1, 3900)
+	s.states("a", 3900)
+	s.run(3)
+	s.wantNotices(later)
 	s.logs[1].Notices = nil
-	s.Settings.DeletedBefore = sec(3600)
+	s.Settings.DeletedBefore = sec(7200)
 	s.run(3)
 	s.wantNotices()
 }
