@@ -210,7 +210,9 @@ func (r *round) date(t placed, h *Holder) {
 		r.touch(t.address, max(h.Started, r.Complete))
 	}
 	if doubtful := h.Unreachable || h.Undated; doubtful != t.Doubtful {
-		t.Doubtful, t.Trusted = doubtful, r.Known
+		if t.Doubtful, t.Trusted = doubtful, 0; !h.Undated { // An end is reported late, but a machine that falls silent was alive.
+			t.Trusted = r.Known
+		}
 		r.touch(t.address, r.now)
 	}
 	switch {

@@ -24,7 +24,7 @@ type tenancy struct {
 	// Machine is the holder's. Doubtful is true if the holder is unreachable, or its end undated.
 	Machine  bool `json:"machine,omitempty"`
 	Doubtful bool `json:"doubtful,omitempty"`
-	// Trusted is the last time at which it was known and not Doubtful, once it is.
+	// Trusted is the last time at which it was known and reachable, once it is not.
 	Trusted hop.Time `json:"trusted,omitempty"`
 	// Version and Selector are those of the holder's Front.
 	Version  uint64 `json:"version,omitempty"`
