@@ -146,8 +146,8 @@ func TestNoChunkOfALargeListingMakesALaterOneTooLate(t *testing.T) {
 				t.Fatalf("request %d takes the progress past %v", i, completeBefore)
 			}
 		}
-		if got := len(cluster.State().Events); got != len(events) {
-			t.Fatalf("%d of %d events arrived", got, len(events))
+		if len(taken) != len(events) {
+			t.Fatalf("%d of %d events arrived", len(taken), len(events))
 		}
 	}
 }
