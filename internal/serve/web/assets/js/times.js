@@ -71,6 +71,11 @@ export function parseTime(text, now = NaN, near = now) {
   return match?.groups ? toMillis(match.groups, near, now) : NaN;
 }
 
+/** Finds what belongs to a time, but is not part of any form. @param {Record<string, string | undefined>} parts @param {string} before @param {string} after */
+function unreadAround(parts, before, after) {
+  return !parts.unix && (unreadSuffix.exec(after) || (!parts.zone && zoneName.exec(after)) || (!parts.day && unreadDate.exec(before)));
+}
+
 /**
  * Finds the time of a log line, and whether it names its zone. Unread is the part of it that can't be read for sure.
  * @param {string} line @param {number} now
@@ -79,8 +84,7 @@ export function timeIn(line, now) {
   const found = forms.flatMap((form) => [...line.matchAll(form)]).flatMap(({ groups = {}, index, 0: text }) => {
     const time = toMillis(groups, now, now);
     const zoned = Boolean(groups.zone ?? groups.unix);
-    const rest = line.slice(index + text.length);
-    const unread = (!groups.unix && unreadSuffix.exec(rest)) || (!zoned && zoneName.exec(rest)) || (!groups.day && !groups.unix && unreadDate.exec(line.slice(0, index)));
+    const unread = unreadAround(groups, line.slice(0, index), line.slice(index + text.length));
     // Among other text, 12:30 or ten digits may be anything.
     const likely = groups.unix ? time <= now && time > now - 366 * dayMillis : time > 0 && (groups.second ?? groups.day ?? groups.half ?? unread);
     return likely ? { time, zoned, unread: unread ? unread[0].trim() : "" } : [];
