@@ -31,7 +31,13 @@ func spooled(t *testing.T, cluster *ingesttest.Cluster) ProbeConfig {
 	r := newRig(t, cluster, cfg)
 	r.add(0, 30)
 	check(t, r.Stop())
-	cluster.Inject(nil)
+	stopped := time.Now().UnixNano()
+	cluster.Inject(func(a attempt) fault {
+		if a.Clock <= stopped { // It was still on its way.
+			return down(a)
+		}
+		return fault{}
+	})
 	return cfg
 }
 
