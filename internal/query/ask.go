@@ -58,7 +58,15 @@ func (p *poll) ask(shards []int) {
 		gather = p.engine.gatherAtOnce
 	}
 	gather(len(shards), func(i int, finish func()) {
+		if err := p.plan.turn.over(); err != nil {
+			p.failures[shards[i]] = err
+			finish()
+			return
+		}
 		p.engine.cfg.Node.ReadShard(shards[i], p.question(), func(part shard.Part, err error) {
+			if over := p.plan.turn.take(&part, &p.parts[shards[i]]); over != nil {
+				part, err = shard.Part{}, over
+			}
 			p.parts[shards[i]], p.failures[shards[i]] = part, err
 			p.mu.Lock()
 			p.shared = p.shared.Shared(part.Moves)
@@ -74,6 +82,7 @@ func (p *poll) question() shard.Question {
 		q = p.plan.about(hop.MaxServices - 1).question
 		q.Kind, q.Quiet = shard.Hops, false
 	}
+	p.plan.turn.bound(&q)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	q.Moves = p.shared
@@ -82,6 +91,11 @@ func (p *poll) question() shard.Question {
 
 // review asks again if the parts don't add up, and otherwise passes them on.
 func (p *poll) review(askedAll bool) {
+	if err := p.plan.turn.over(); err != nil { // No more work goes into an answer that will be dropped.
+		for i := range p.parts {
+			p.parts[i], p.failures[i] = shard.Part{}, err
+		}
+	}
 	var ahead []int
 	for i := range p.parts {
 		if p.parts[i].LeaveOutUnrelated(p.shared); p.parts[i].Moves.Beyond(p.shared) {

@@ -42,15 +42,16 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 			edges, relays := r.edges(nil), r.relays()
 			e.findFailures(r, edges, relays, found, func(failed []failure) {
 				calls := slices.Concat(edges, r.ownCalls(relays, edges))
-				e.blastFrom(r, append(r.firstCalls(calls, found, troubles(failed)), rejectedCalls(failed)...), failed, f, done)
+				e.blastFrom(r, append(r.firstCalls(calls, found, troubles(failed)), rejectedCalls(failed)...), found, failed, f, done)
 			})
 		})
 	})
 }
 
-func (e *Engine) blastFrom(r *reading, first []call, failed []failure, f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
-	e.readFurther(r, len(first) > 0, func(g *graph) {
+func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []failure, f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
+	e.readFurther(r, len(first)+len(found) > 0, func(g *graph) {
 		b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
+		b.first = append(b.first, b.firstOwnCalls(found)...)
 		ranked := b.rank()
 		a := b.answer(&ranked.best, f.Limit)
 		r.late = r.late || b.hasLate(&ranked.best)
@@ -212,8 +213,10 @@ func (b *blast) appendCallers(dst []call, callee hop.ServiceID) []call {
 			dst = append(dst, c)
 		}
 	}
-	for _, s := range b.quietInto(callee) {
-		dst = append(dst, call{caller: s.Pair.Caller(), callee: callee, doubt: quiet})
+	for _, seen := range [...][]shard.Sighting{b.quiet, b.quietOwn} {
+		for _, s := range sightingsInto(seen, callee) {
+			dst = append(dst, call{caller: s.Pair.Caller(), callee: callee, doubt: quiet})
+		}
 	}
 	return dst
 }
@@ -282,7 +285,7 @@ func (b *blast) appendStopped(dst []call, next, callee hop.ServiceID, expanded m
 					dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible})
 				}
 			}
-			dst = b.appendStopped(dst, m, callee, expanded)
+			dst = b.appendStopped(b.appendOwnCallsAt(dst, m, callee), m, callee, expanded)
 		}
 	}
 	return dst

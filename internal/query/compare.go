@@ -3,6 +3,7 @@ package query
 import (
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -11,11 +12,14 @@ import (
 )
 
 const (
-	// minChangedFlows keeps chance out of the changed list: one flow against three is not news.
+	// minChangedFlows keeps the least out of the changed lists: one flow against three is not news.
 	minChangedFlows = 20
 	// minExpectedFlows is how many flows a pair must have been due in a range that was only
 	// partly watched, for their absence to mean something. Chance then hides 5% of such pairs.
 	minExpectedFlows = 3
+	// minDeviations is how far from one steady rate two counts must be for a sure change. Chance
+	// then gives one to fewer than one pair in a million.
+	minDeviations = 5
 )
 
 // A side is what one range of a comparison can show.
@@ -78,8 +82,10 @@ func judge(more, less *tally, factor float64) verdict {
 		proven = due && more.settledFlows() > 0
 		settled = proven && less.settledSeconds > 0
 	case exceeds(more.Flows-more.Failed, more.side, less.Flows, less.side, factor):
-		settled = exceeds(more.settledGood(), more.settled(), less.settledFlows(), less.settled(), factor)
-		proven = exceeds(more.settledGood(), more.side, less.Flows, less.side, factor)
+		clearly := func(high side, low int64, lowSide side) bool {
+			return exceeds(more.settledGood(), high, low, lowSide, factor) && beyondChance(more.settledGood(), high.seconds, low, lowSide.seconds)
+		}
+		settled, proven = clearly(more.settled(), less.settledFlows(), less.settled()), clearly(more.side, less.Flows, less.side)
 	default:
 		return unchanged
 	}
@@ -92,10 +98,22 @@ func judge(more, less *tally, factor float64) verdict {
 	return inOpenWindows
 }
 
-// exceeds reports whether one count's rate is factor times another's, and not by chance.
+// exceeds reports whether one count's rate is factor times another's, and is worth a mention.
 func exceeds(high int64, highSide side, low int64, lowSide side, factor float64) bool {
 	rate, lowSeconds := highSide.rate(high), lowSide.seconds-lowSide.margin
 	return lowSeconds > 0 && rate*lowSeconds >= factor*float64(low) && rate*min(highSide.seconds, lowSide.seconds) >= minChangedFlows
+}
+
+// beyondChance reports whether two counts are unlikely to come of one rate, by a G-test.
+func beyondChance(a int64, aSeconds float64, b int64, bSeconds float64) bool {
+	rate := float64(a+b) / (aSeconds + bSeconds)
+	term := func(flows int64, seconds float64) float64 {
+		if flows == 0 {
+			return 0
+		}
+		return float64(flows) * math.Log(float64(flows)/(rate*seconds))
+	}
+	return 2*(term(a, aSeconds)+term(b, bSeconds)) >= minDeviations*minDeviations
 }
 
 // A difference is one pair in both ranges. It has no flows in a range that lacks it.
@@ -188,6 +206,8 @@ func compare(base, r *graph, factor float64) (sure, doubtful differences) {
 			lists = &sure
 		}
 		switch {
+		case was.Flows == 0 && r.roleOf(is.Callee) == hop.Proxy && slices.Contains(base.carriers.entered[is.Callee], is.Caller):
+			// It is an old caller of a proxy that has stopped relaying.
 		case was.Flows == 0:
 			lists.added = append(lists.added, d)
 		case is.Flows == 0:

@@ -5,8 +5,10 @@ package query
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -51,6 +53,8 @@ type Config struct {
 	Resume func(func())
 	// Cores, unless nil, returns how many a costly question may take now, through Resume.
 	Cores func() int
+	// Memory, unless nil, bounds the questions that have a Turn.
+	Memory func() platform.Memory
 }
 
 // An Engine answers questions. Its methods are safe from any goroutine, and call
@@ -61,6 +65,9 @@ type Engine struct {
 	highWater highWater
 	stops     *recent[*stops]
 	graphs    *recent[graph]
+	habits    *recent[lent]
+	// held is about how many bytes the turns under way take.
+	held atomic.Int64
 }
 
 // New returns an engine.
@@ -71,6 +78,7 @@ func New(cfg Config) *Engine {
 	return &Engine{
 		cfg: cfg, leased: leasedNames{index: &search.Index{}},
 		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil),
+		habits: newRecent[lent](maxRecentHabits, nil),
 	}
 }
 
@@ -91,6 +99,8 @@ type Filter struct {
 	// row's rate at the end of the range.
 	Match  string
 	Latest bool
+	// Turn, unless nil, bounds the question.
+	Turn *Turn
 }
 
 // View returns the control state, or nil until this node's copy has caught up. One

@@ -49,6 +49,8 @@ type failure struct {
 	// front means that the callee is in front of backend, which is asked about.
 	front   bool
 	backend hop.ServiceID
+	// own means that it is a relay at a front, and a gateway's own call.
+	own bool
 }
 
 func (f *failure) ongoing() bool { return isOngoing(f.Recent) }

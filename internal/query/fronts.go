@@ -91,6 +91,7 @@ func (e *Engine) findRejected(r *reading, done func([]failure)) {
 		edges, relays := at.edges(nil), at.relays()
 		e.vouchByBackends(r, all, edges, relays, func() {
 			e.findBehindRelays(r, relays, edges, func(found []failure) {
+				r.markOwn(found, carriersOf(edges))
 				found = appendFailures(found, edges)
 				for i := range found {
 					found[i].front, found[i].backend = true, all.backendOf(r, &found[i])
@@ -237,7 +238,7 @@ func rejectedCalls(found []failure) (calls []call) {
 		calls = append(calls, c)
 	}
 	for i := range found {
-		if !found[i].Relay {
+		if !found[i].Relay || found[i].own {
 			add(&found[i].Edge, found[i].backend)
 		}
 		for n := range found[i].behind {

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -37,4 +39,65 @@ func (p *plan) isOwnCall(relay shard.Pair, c carriers) bool {
 func (p *plan) ownCalls(relays, edges []shard.Edge) []shard.Edge {
 	c := carriersOf(edges)
 	return slices.DeleteFunc(slices.Clone(relays), func(e shard.Edge) bool { return !p.isOwnCall(e.Pair, c) })
+}
+
+// quietOwnCalls returns, in order, the own calls that gateways made in the hour before and not in the
+// range. Links and now are of the range.
+func (r *reading) quietOwnCalls(links []shard.Link, now carriers) []shard.Sighting {
+	quiet := map[shard.Pair]shard.Sighting{}
+	for i := range r.parts {
+		for _, s := range r.parts[i].EarlierRelays {
+			if s.Confirmed && r.isOwnCall(s.Pair, now) {
+				quiet[s.Pair] = s
+			}
+		}
+	}
+	for i := 0; i < len(r.parts) && len(quiet) > 0; i++ {
+		for _, s := range r.parts[i].Earlier {
+			for n := range s.Via.Len() {
+				delete(quiet, relayOf(&shard.Edge{Pair: s.Pair, Via: s.Via}, n))
+			}
+		}
+	}
+	for i := 0; i < len(links) && len(quiet) > 0; i++ {
+		if l := &links[i]; l.Flows > 0 {
+			delete(quiet, shard.NewPair(l.Caller, l.Callee))
+		}
+	}
+	return slices.SortedFunc(maps.Values(quiet), func(a, b shard.Sighting) int { return cmp.Compare(a.Pair, b.Pair) })
+}
+
+// appendOwnCallsAt appends the gateways whose own calls went into a middlebox that leads to callee.
+// No relay is followed, so they are only possible callers.
+func (b *blast) appendOwnCallsAt(dst []call, middlebox, callee hop.ServiceID) []call {
+	for _, l := range b.into(middlebox) {
+		if !isEdge(l) && b.root.isOwnCall(shard.NewPair(l.Caller, middlebox), b.carriers) {
+			dst = append(dst, call{caller: l.Caller, callee: callee, doubt: possible})
+		}
+	}
+	for _, s := range sightingsInto(b.quietOwn, middlebox) {
+		dst = append(dst, call{caller: s.Pair.Caller(), callee: callee, doubt: possible})
+	}
+	return dst
+}
+
+// firstOwnCalls returns the own calls to the root that only the whole graph shows: those that have
+// stopped, and those into the middleboxes on the way.
+func (b *blast) firstOwnCalls(found []*stops) (calls []call) {
+	for _, s := range b.quietOwn {
+		if b.root.question.AsksCallee(s.Pair.Callee()) {
+			calls = append(calls, call{caller: s.Pair.Caller(), callee: s.Pair.Callee(), doubt: quiet})
+		}
+	}
+	for _, s := range found {
+		calls = b.appendOwnCallsAt(calls, s.at, b.root.question.Callee)
+	}
+	return calls
+}
+
+// markOwn says which failures are of a gateway's own calls.
+func (p *plan) markOwn(found []failure, c carriers) {
+	for i := range found {
+		found[i].own = found[i].Relay && p.isOwnCall(found[i].Pair, c)
+	}
 }

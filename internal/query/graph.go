@@ -24,8 +24,8 @@ type graph struct {
 	edges, relays []shard.Edge
 	carriers      carriers
 	// Only the whole graph has these.
-	quiet   []shard.Sighting
-	detours detours
+	quiet, quietOwn []shard.Sighting
+	detours         detours
 	// A link is shard.Flagged if it has a trouble, or has confirmed ways beside the unconfirmed.
 	troubles    map[shard.Pair]*trouble
 	unconfirmed map[shard.Pair]hop.Count
@@ -39,6 +39,7 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 	g := graph{quiet: r.quiet(), detours: r.detours(), unconfirmed: map[shard.Pair]hop.Count{}}
 	g.edges, g.relays = telling(direct, indirect)
 	g.carriers = carriersOf(indirect)
+	g.quietOwn = r.quietOwnCalls(direct, g.carriers)
 	e.findBehindRelays(r, g.relays, g.edges, func(found []failure) {
 		g.troubles = troubles(appendFailures(found, g.edges))
 		g.link(r, direct, shard.LinksOf(indirect), g.flag())
@@ -100,11 +101,11 @@ func (g *graph) into(s hop.ServiceID) []shard.Link {
 	return g.links[at[0]:at[1]]
 }
 
-// quietInto returns the pairs that called s only in the hour before.
-func (g *graph) quietInto(s hop.ServiceID) []shard.Sighting {
-	first := sort.Search(len(g.quiet), func(i int) bool { return g.quiet[i].Pair.Callee() >= s })
-	end := sort.Search(len(g.quiet), func(i int) bool { return g.quiet[i].Pair.Callee() > s })
-	return g.quiet[first:end]
+// sightingsInto returns those of a sorted list whose callee is s.
+func sightingsInto(seen []shard.Sighting, s hop.ServiceID) []shard.Sighting {
+	first := sort.Search(len(seen), func(i int) bool { return seen[i].Pair.Callee() >= s })
+	end := sort.Search(len(seen), func(i int) bool { return seen[i].Pair.Callee() > s })
+	return seen[first:end]
 }
 
 // readGraph reads the links that p picks. The whole graph is shared with those who ask
@@ -125,10 +126,17 @@ func (e *Engine) readGraph(p plan, done func(graph)) {
 	p.question.Kind = shard.Graph
 	now, _ := e.now()
 	e.graphs.get(p.question, now, func(loaded func(graph, bool)) {
-		e.read(p, func(r *reading) {
-			e.wholeGraph(r, func(g graph) { loaded(g, r.worthKeeping() && r.asFinalAs(p)) })
+		shared := p
+		shared.turn = p.turn.forAll()
+		e.read(shared, func(r *reading) {
+			e.wholeGraph(r, func(g graph) {
+				shared.turn.End()
+				loaded(g, r.worthKeeping() && r.asFinalAs(p))
+			})
 		})
 	}, func(g graph) {
+		g.turn = p.turn
+		g.turn.note(g.missing)
 		g.view, g.now, g.asked, g.clipped = p.view, p.now, p.asked, g.clipped || p.clipped // Its warnings are as of now.
 		g.match, g.patterns, g.unknown = p.match, p.patterns, p.unknown
 		done(g)

@@ -161,7 +161,9 @@ func (e *Engine) readStops(p plan, middlebox hop.ServiceID, done func(*stops)) {
 }
 
 func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
+	p.turn = p.turn.forAll()
 	e.read(p, func(r *reading) {
+		p.turn.End()
 		r.mustBeAsFinal(p)
 		s := &stops{at: p.question.Callee, relayers: r.relayers(), detours: r.detours(), names: r.names, asOf: r.asOf, missing: r.missing}
 		var callers []hop.ServiceID

@@ -43,6 +43,7 @@ type plan struct {
 	empty bool
 	// explains asks for the witnesses behind a pair's label.
 	explains bool
+	turn     *Turn
 }
 
 // A reading is all shards' parts of one answer, drawn at the same watermarks.
@@ -78,7 +79,7 @@ func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time
 func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
 	now, _ := e.now()
 	from, to, refusal := f.resolve(now, api.DefaultRange)
-	p := plan{question: shard.Question{Kind: kind}, asked: control.Span{From: from, To: to}, now: hop.At(now), match: f.Match}
+	p := plan{question: shard.Question{Kind: kind}, asked: control.Span{From: from, To: to}, now: hop.At(now), match: f.Match, turn: f.Turn}
 	p.view, p.table = e.state()
 	retention := shard.RetentionOf(p.view)
 	p.question.From, p.question.To = retention.Cover(from, to)
@@ -119,7 +120,7 @@ func (e *Engine) read(p plan, done func(*reading)) {
 		done(&reading{plan: p, missing: errors.New(e.NotReady().Message)})
 		return
 	}
-	e.ask(p, done)
+	e.withHabits(p, func(p plan) { e.ask(p, done) })
 }
 
 // readEach passes on a reading for each plan. The labels of r then cover them.
@@ -230,7 +231,7 @@ func combine(p plan, parts []shard.Part, failures []error) *reading {
 }
 
 func (r *reading) miss(why error) {
-	if r.missing == nil {
+	if r.turn.note(why); r.missing == nil {
 		r.missing = why
 	}
 }

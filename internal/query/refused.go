@@ -25,14 +25,15 @@ func (e *Engine) findRefused(r *reading, found []*stops, done func([]failure)) {
 	p.question.Quiet = true
 	e.readMore(r, []plan{p}, func(at *reading) {
 		edges := at.edges(nil)
-		passages := at.passages(edges)
+		passages, carriers := at.passages(edges), carriersOf(edges)
 		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return !e.Unresolved || !slices.Contains(proxies, e.Pair.Callee()) })
 		for i := range edges {
 			edges[i].Confirmed = edges[i].Confirmed || passages.has(edges[i].Pair)
 		}
 		e.findBehindRelays(r, at.relays(), edges, func(refused []failure) {
+			r.markOwn(refused, carriers)
 			refused = appendFailures(refused, edges)
-			refused = slices.DeleteFunc(refused, func(f failure) bool { return f.Relay && len(f.behind) == 0 || !f.concerns(&r.question) })
+			refused = slices.DeleteFunc(refused, func(f failure) bool { return f.Relay && !f.own && len(f.behind) == 0 || !f.concerns(&r.question) })
 			e.findBackends(r, p, passages, refused, done)
 		})
 	})

@@ -36,6 +36,14 @@ func (m Memory) Tight() bool { return m.Limit > 0 && m.Used > m.Limit/4*3 }
 // Short reports whether to take no more work. The last eighth is for garbage.
 func (m Memory) Short() bool { return m.Limit > 0 && m.Used > m.Limit/8*7 }
 
+// Spare returns how much more may be used before memory is short. It may be negative.
+func (m Memory) Spare() int64 {
+	if m.Limit == 0 {
+		return math.MaxInt64
+	}
+	return m.Limit/8*7 - m.Used
+}
+
 // Scale shrinks a bound on a buffer, on a node with less than the usual memory.
 func (m Memory) Scale(bound int) int {
 	if m.Limit == 0 {

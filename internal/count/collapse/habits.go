@@ -60,6 +60,21 @@ func (h *Habits) CopyTo(last map[hop.Key]hop.Window) {
 	}
 }
 
+// A Habit is a proxy's hop, and the last window that had it.
+type Habit struct {
+	Hop  hop.Key
+	Last hop.Window
+}
+
+// List returns the habits by proxy.
+func (h *Habits) List() []Habit {
+	list := make([]Habit, h.Len())
+	for i := range list {
+		list[i] = Habit{keyOf(h.byProxy[i]), h.last[i]}
+	}
+	return list
+}
+
 // A proxy with over manyHabits has most likely scanned some ports, and has far fewer hops in one window.
 const manyHabits = 64
 

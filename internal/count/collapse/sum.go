@@ -47,6 +47,21 @@ type Sum struct {
 	interned PathID
 	repeated bool
 	recent   *[1 << 14]link
+
+	enough  func(rows int) bool
+	givenUp bool
+}
+
+// checkEvery is how many rows a Sum adds before it asks whether it has enough.
+const checkEvery = 4096
+
+// Bound makes s give up once enough says so, or never for nil. It lasts through a Reset.
+func (s *Sum) Bound(enough func(rows int) bool) { s.enough, s.givenUp = enough, false }
+
+// GivenUp reports whether s has met its bound. It then stops growing, and its counts mean nothing.
+func (s *Sum) GivenUp() bool {
+	s.givenUp = s.givenUp || s.enough != nil && s.enough(len(s.Rows))
+	return s.givenUp
 }
 
 // A link is a place in Rows plus one, or zero at the end of a chain.
@@ -142,6 +157,9 @@ func (s *Sum) walk(path PathID, caller hop.Party) int {
 		if r.Caller > caller {
 			break
 		}
+	}
+	if len(s.Rows)%checkEvery == checkEvery-1 && s.GivenUp() {
+		return 0
 	}
 	next := *at
 	s.last = link(len(s.Rows) + 1)

@@ -94,7 +94,7 @@ func (s *Store) Sum(dst *collapse.Sum, c *Catalog, filter collapse.Filter, from,
 		} else {
 			err = s.each(spans[i:i+1], add)
 		}
-		if err != nil {
+		if err != nil || dst.GivenUp() {
 			break
 		}
 	}

@@ -77,6 +77,7 @@ type cache struct {
 	limit int
 	// habits are those that were last asked for. Every question needs them, and most the same.
 	habits atomic.Pointer[keyedHabits]
+	lent   atomic.Pointer[lentHabits]
 
 	mu      sync.Mutex
 	digests *simplelru.LRU[digestKey, *cached]
@@ -173,8 +174,8 @@ func (m *Machine) control() (*control.View, routing, bool) {
 	return view, routing{m.routes, table}, view != nil && table != nil
 }
 
-// version returns a value that changes whenever a route does in any window up to w.
-func (c routing) version(w hop.Window) *lease.Routes { return c.table.Routes(w) }
+// version returns a value that changes whenever a middlebox's route does in any window up to w.
+func (c routing) version(w hop.Window) *lease.Routes { return c.table.MiddleboxRoutes(w) }
 
 func (c routing) at(w hop.Window) *collapse.Routes {
 	set := c.version(w)

@@ -19,9 +19,9 @@ const (
 // Append appends the question's encoding to dst.
 func (q Question) Append(dst []byte) []byte {
 	dst = packed.Append(append(slices.Grow(dst, 48+4*len(q.Moves)), questionVersion), uint64(q.Kind), uint64(q.Caller), uint64(q.Callee),
-		uint64(q.From), uint64(q.To), uint64(q.Recent), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet), uint64(q.Epoch))
+		uint64(q.From), uint64(q.To), uint64(q.Recent), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet), uint64(q.Epoch), uint64(q.MaxRows))
 	dst = appendNumbers(appendNumbers(appendNumbers(dst, q.Moves, false), q.Pairs, true), q.Whole, true)
-	return packed.AppendString(packed.AppendString(appendWays(dst, q.Ways), q.Callers.Bits()), q.Callees.Bits())
+	return appendHabits(packed.AppendString(packed.AppendString(appendWays(dst, q.Ways), q.Callers.Bits()), q.Callees.Bits()), q.Habits)
 }
 
 // DecodeQuestion reads what Question.Append wrote.
@@ -34,9 +34,9 @@ func DecodeQuestion(data []byte) (Question, error) {
 	q := Question{
 		Kind: Kind(r.Uint()), Caller: hop.ServiceID(r.Uint()), Callee: hop.ServiceID(r.Uint()),
 		From: hop.Window(r.Uint()), To: hop.Window(r.Uint()), Recent: hop.Window(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
-		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Epoch: hop.Epoch(r.Uint()), Moves: readMoves(r),
+		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Epoch: hop.Epoch(r.Uint()), MaxRows: int(r.Uint()), Moves: readMoves(r),
 		Pairs: readNumbers[Pair](r, true), Whole: readNumbers[hop.ServiceID](r, true), Ways: readWays(r),
-		Callers: collapse.GroupOf(r.Text()), Callees: collapse.GroupOf(r.Text()),
+		Callers: collapse.GroupOf(r.Text()), Callees: collapse.GroupOf(r.Text()), Habits: readHabits(r),
 	}
 	if !r.Done() {
 		return Question{}, errors.New("a question to a shard is malformed")
@@ -53,7 +53,7 @@ func readMoves(r *packed.Reader) Moves {
 
 // Append appends the part's encoding to dst. A row takes about 6 bytes.
 func (p *Part) Append(dst []byte) []byte {
-	dst = packed.Append(append(dst, partVersion), uint64(p.AsOf), uint64(p.Settled), uint64(p.Final),
+	dst = packed.Append(append(dst, partVersion), packed.Bit(p.GivenUp), uint64(p.AsOf), uint64(p.Settled), uint64(p.Final),
 		uint64(p.HistoryStart), packed.Bit(p.OverBudget), uint64(p.Totals.Flows), uint64(p.Totals.Unattributed), uint64(len(p.Hours)))
 	for _, h := range p.Hours {
 		dst = packed.Append(dst, uint64(h.Start), uint64(h.Bytes), packed.Bit(h.Flows))
@@ -66,9 +66,12 @@ func (p *Part) Append(dst []byte) []byte {
 			return Edge{Pair: Pair(h.Key), Via: h.Via, Counts: h.Counts, Unresolved: h.Unresolved}
 		})
 	}
-	dst = appendList(dst, p.Earlier, func(s *Sighting) Edge {
-		return Edge{Pair: s.Pair, Via: s.Via, Counts: Counts{Total: hop.Count{Flows: 1}.In(s.Last)}, Confirmed: s.Confirmed}
-	})
+	for _, seen := range [][]Sighting{p.Earlier, p.EarlierRelays} {
+		dst = appendList(dst, seen, func(s *Sighting) Edge {
+			return Edge{Pair: s.Pair, Via: s.Via, Counts: Counts{Total: hop.Count{Flows: 1}.In(s.Last)}, Confirmed: s.Confirmed}
+		})
+	}
+	dst = appendHabits(dst, p.Habits)
 	dst = appendNumbers(appendLinks(dst, p.Links), p.Moves, false)
 	dst = packed.Append(dst, uint64(len(p.Unrelated)))
 	for _, m := range p.Unrelated {
@@ -91,7 +94,7 @@ func DecodePart(data []byte) (Part, error) {
 	r := &packed.Reader{Rest: data}
 	r.Bytes(1)
 	p := Part{
-		AsOf: hop.Time(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
+		GivenUp: r.Uint() == 1, AsOf: hop.Time(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
 		HistoryStart: hop.Window(r.Uint()), OverBudget: r.Uint() == 1,
 		Totals: history.Totals{Flows: int64(r.Uint()), Unattributed: int64(r.Uint())},
 	}
@@ -104,7 +107,10 @@ func DecodePart(data []byte) (Part, error) {
 	for _, hops := range []*[]Hop{&p.Hops, &p.LateHops} {
 		*hops = readList(r, func(e Edge) Hop { return Hop{hop.Key(e.Pair), e.Via, e.Counts, e.Unresolved} })
 	}
-	p.Earlier = readList(r, func(e Edge) Sighting { return Sighting{e.Pair, e.Via, e.Last, e.Confirmed} })
+	for _, seen := range []*[]Sighting{&p.Earlier, &p.EarlierRelays} {
+		*seen = readList(r, func(e Edge) Sighting { return Sighting{e.Pair, e.Via, e.Last, e.Confirmed} })
+	}
+	p.Habits = readHabits(r)
 	p.Links, p.Moves = readLinks(r), readMoves(r)
 	p.Unrelated = readUnrelated(r, len(p.Moves))
 	p.Vouched, p.VouchedRelays = readWays(r), readWays(r)

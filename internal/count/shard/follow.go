@@ -13,7 +13,8 @@ import (
 //
 // Every shard must follow a proxy alike, or only some of its callers would get through. So
 // habits are made of what all shards have: the hops from proxies, which each gets a copy of,
-// before the asker's settled mark, and since the last shard was added.
+// before the asker's settled mark, and since the last shard was added. For the hour after that,
+// the asker lends every shard the habits of the first, which go back further.
 
 // forwarding returns how the flows of a settled window are followed.
 func (c routing) forwarding(w hop.Window, evidence collapse.Evidence) collapse.Forwarding {
@@ -24,7 +25,9 @@ func (c routing) forwarding(w hop.Window, evidence collapse.Evidence) collapse.F
 func (r *reading) forwarding(p *pile) collapse.Forwarding {
 	f := r.routes.forwarding(p.window, p.evidence)
 	if p.window >= r.own.settled && r.habits != nil {
-		f.Habits, f.Since = r.habits, max(p.window-LookBack, r.start, r.view.Layout.Since(p.window))
+		if f.Habits, f.Since = r.habits, max(p.window-LookBack, r.start); !r.lent {
+			f.Since = max(f.Since, r.view.Layout.Since(p.window))
+		}
 	}
 	return f
 }
@@ -37,6 +40,11 @@ func (r *reading) learnHabits(first, settled hop.Window) error {
 	if from >= settled || !slices.ContainsFunc(open, func(p *pile) bool { return !p.evidence.Unused() || p.crate != nil && p.crate.proxied }) {
 		return nil
 	}
+	return r.readHabits(from, settled)
+}
+
+// readHabits sets the habits to those of the windows [from, settled).
+func (r *reading) readHabits(from, settled hop.Window) error {
 	sealed, unsealed := min(settled, r.catalog.Sealed), r.live.in(from, settled)
 	key := digestKey{of: ofHabits, stretch: stretch{from: from, to: settled}, sealed: sealed}
 	for _, p := range unsealed {

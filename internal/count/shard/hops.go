@@ -32,6 +32,9 @@ func (r *reading) busiestHops(q Question, part *Part) error {
 	var parties partySet
 	hops, lateHops := r.newRanking(q, &parties), r.newRanking(q, &parties)
 	for _, keys := range q.slices(samples, max(1, r.machine.config.ResidentRows/sliceShare/history.SampleRows)) {
+		if err := r.unfinished(); err != nil {
+			return err
+		}
 		var sums [3]amends // The final windows, the others, and the late rows.
 		err := cmp.Or(
 			r.sumSealed(&sums[0], q.Caller, keys, from, final), sumPiles(&sums[0], q.Caller, keys, live, from, final),

@@ -96,6 +96,9 @@ func (l *look) add(pairs, relayers []Sighting, settled bool) {
 	if l.quiet && len(pairs) > 0 {
 		l.part.Earlier = latest(l.part.Earlier, absentFrom(l.part, pairs), l.since)
 	}
+	if l.quiet && len(relayers) > 0 {
+		l.part.EarlierRelays = latest(l.part.EarlierRelays, slices.DeleteFunc(slices.Clone(relayers), func(s Sighting) bool { return s.Last >= l.From }), l.since)
+	}
 	for _, relay := range into(relayers, l.Callee) {
 		if l.relaying && relay.Last >= l.since && l.Callees.Admits(relay.Pair.Callee()) {
 			l.part.Relayers = append(l.part.Relayers, relay.Pair.Caller())

@@ -22,6 +22,9 @@ func (r *reading) addPiles(dst *collapse.Sum, from, to hop.Window, filter collap
 	)
 	lookups := space[:0]
 	err := r.live.each(from, to, func(p *pile) error {
+		if dst.GivenUp() {
+			return errGivenUp
+		}
 		totals.Add(p.totals)
 		f := r.forwarding(p)
 		if p.spilled != nil {

@@ -250,6 +250,7 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 		reply(nil, err)
 		return
 	}
+	m.boundRemote(&q)
 	lane := &m.slowReads
 	if q.Callee != Any && q.Kind != Stops && q.Kind != Series && q.To-q.From <= history.Hour {
 		lane = &m.quickReads

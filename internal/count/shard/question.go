@@ -39,6 +39,8 @@ const (
 	Series
 	// Inventory fills Hours, and nothing after it. Its range is ignored.
 	Inventory
+	// Habits fills Habits with those of the hour before the settled mark. Its range is ignored.
+	Habits
 )
 
 // A Question is put to every shard alike.
@@ -72,8 +74,15 @@ type Question struct {
 	// Open. It leaves out none with an end in Whole, which is sorted. See Part.Parties.
 	Limit int
 	Whole []hop.ServiceID
-	// Quiet asks an Edges or Graph question for Part.Earlier.
+	// Quiet asks an Edges or Graph question for Part.Earlier and Part.EarlierRelays.
 	Quiet bool
+	// Habits, unless empty, replace the shard's own. See NeedsHabits.
+	Habits []collapse.Habit
+
+	// MaxRows, unless zero, has the shard give up beyond so many rows, or once Left says so. Left
+	// may be nil, and does not travel.
+	MaxRows int
+	Left    func() bool
 }
 
 // AllCallers reports whether the question is about every caller.
@@ -95,6 +104,8 @@ func (q *Question) AsksCallee(s hop.ServiceID) bool {
 // A Part is one shard's share of an answer. The same edge or relay may be in
 // several parts, and its counts add up. The caller owns the slices.
 type Part struct {
+	// GivenUp means that the reading met the question's bounds, and the part has nothing else.
+	GivenUp bool
 	// AsOf is how far the replica's data reaches, on the cluster's clock.
 	AsOf hop.Time
 	// The watermarks that were used: the question's, or the replica's own if those
@@ -137,6 +148,10 @@ type Part struct {
 	// Earlier lists, in order, the ways of the pairs that had an edge in this shard in the
 	// look-back, and have none here in the range. QuietCallers decides which are quiet.
 	Earlier []Sighting
+	// EarlierRelays is the same for relays, but some of those may be in the range too.
+	EarlierRelays []Sighting
+
+	Habits []collapse.Habit
 
 	// SetAside lists, in order, the hops that proxies made in open windows of the range and
 	// were not followed on, as pairs of proxy and callee. Passed has the pairs of caller and

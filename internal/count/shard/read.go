@@ -66,13 +66,20 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 	s.mu.Unlock()
 	r.live, r.scratch = r.pinned, scratches.Get().(*scratch)
 	defer r.close()
+	r.bound(q.enough())
 
-	err := r.rewind(undo, part.Moves)
+	err := r.unfinished() // Its asker may have left while it waited.
+	if err == nil {
+		err = r.rewind(undo, part.Moves)
+	}
 	if err == nil {
 		err = r.answer(q, &part)
 	}
 	if err == nil && len(newest) > 0 {
 		err = r.listUnrelated(q, &part, newest)
+	}
+	if r.unfinished() != nil {
+		return Part{GivenUp: true}, nil
 	}
 	if err != nil {
 		if _, file := errors.AsType[*history.FileError](err); file || errors.Is(err, errSpill) {
@@ -89,11 +96,11 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 
 func (q Question) validate() error {
 	known := func(s hop.ServiceID) bool { return s == Any || s < hop.MaxServices }
-	if q.Kind > Inventory || q.Kind == Graph && q.filter() != collapse.AllEdges ||
+	if q.Kind > Habits || q.Kind == Graph && q.filter() != collapse.AllEdges ||
 		!known(q.Caller) || !known(q.Callee) || q.Kind == Stops && q.AllCallees() ||
 		q.Caller != Any && q.Callers.Narrows() || q.Callee != Any && q.Callees.Narrows() ||
 		min(q.From, q.Recent, q.Settled, q.Final, q.Step) < 0 || q.To < q.From || max(q.To, q.Step) > hop.Forever.Window()+1 ||
-		q.Points() > maxSeriesPoints || q.Points()*(len(q.Pairs)+len(q.Ways)) > MaxSeriesCells || q.Limit < 0 {
+		q.Points() > maxSeriesPoints || q.Points()*(len(q.Pairs)+len(q.Ways)) > MaxSeriesCells || min(q.Limit, q.MaxRows) < 0 {
 		return fmt.Errorf("no shard can answer the question %+v", q)
 	}
 	return nil
@@ -159,7 +166,12 @@ func (r *reading) answer(q Question, part *Part) error {
 	if q.Kind == Hops && q.Limit > 0 {
 		return r.busiestHops(q, part)
 	}
-	if err := r.learnHabits(lookBackStart(q), part.Settled); err != nil {
+	if q.Kind == Habits {
+		return r.lendHabits(part)
+	}
+	if len(q.Habits) > 0 {
+		r.borrowHabits(q.Habits)
+	} else if err := r.learnHabits(lookBackStart(q), part.Settled); err != nil {
 		return err
 	}
 	if q.Kind == Series {
@@ -223,7 +235,7 @@ func (r *reading) sumRange(q Question, part *Part, gather func(from, to hop.Wind
 			r.recent = append(r.recent, r.sum.Rows[i].Count)
 		}
 	}
-	return counted{r.sum.Table, r.provisional, r.open, r.recent}, nil
+	return counted{r.sum.Table, r.provisional, r.open, r.recent}, r.unfinished()
 }
 
 // recent returns the first window that counts as recent, which is To if none does.

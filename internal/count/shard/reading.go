@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sync"
@@ -28,6 +29,7 @@ type reading struct {
 	own           marks
 	start         hop.Window       // Nothing older is read.
 	habits        *collapse.Habits // Nil unless an open window may need them.
+	lent          bool             // The habits are the question's.
 	evidence      evidenceFinder
 	*scratch
 }
@@ -48,6 +50,10 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (r *reading) close() {
 	r.pinned.release()
 	r.late.release()
+	if r.sum.GivenUp() || r.piece.GivenUp() { // Its memory is better freed.
+		return
+	}
+	r.bound(nil)
 	scratches.Put(r.scratch)
 }
 
@@ -128,7 +134,7 @@ func (r *reading) scan(dst *collapse.Sum, filter collapse.Filter, from, to hop.W
 	}
 	live, err := r.addPiles(dst, from, to, filter)
 	totals.Add(live)
-	return totals, err
+	return totals, cmp.Or(err, r.unfinished())
 }
 
 func addPile(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.Filter) error {
@@ -153,7 +159,7 @@ func (r *reading) lateRows(q Question) (collapse.Table, error) {
 			}
 			return addPile(&r.piece, p, r.routes.forwarding(p.window, collapse.NewEvidence(evidence)), filter)
 		})
-		if err != nil {
+		if err := cmp.Or(err, r.unfinished()); err != nil {
 			return nil, err
 		}
 		return &digest{table: r.piece.Clone()}, nil

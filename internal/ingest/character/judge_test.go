@@ -307,3 +307,21 @@ func TestAddressWhoseFlowsSurgeAsItStraysIsNotTrusted(t *testing.T) {
 		}
 	}
 }
+
+func TestAGhostsLabelGoesWithTheLeaseThatMovesItsFlows(t *testing.T) {
+	w := newTown()
+	w.play(func(hop.Time) {})
+	j := w.judge(1)
+	label := func() api.Likely {
+		var v character.Verdicts
+		for range 4 { // A second.
+			v = j.Publish().Answer(character.Question{Caller: collapse.Any, Callee: collapse.Any})
+		}
+		return v.Of(w.ID("s0"), collapse.Any, w.ID("s22"), 15)
+	}
+	before := label()
+	w.Lease(api.Event{Kind: api.Acquire, Time: querytest.Ago(15).UTC(), Address: ip(0), Workload: "next", Service: "s20"})
+	if after := label(); before != api.LikelyGhost || after != "" {
+		t.Errorf("it was likely %q, and after the lease is %q", before, after)
+	}
+}

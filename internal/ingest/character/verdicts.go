@@ -97,6 +97,9 @@ func (j *Judge) notice(p *pair) {
 // Publish weighs the pairs that are due, and returns the labels as they then stand.
 func (j *Judge) Publish() Labels {
 	j.inquire()
+	if j.round%roundsPerDrop == 1 {
+		j.dropMoved()
+	}
 	slices.SortFunc(j.changed, pairKey.compare)
 	v := Verdicts{Labelled: make([]byte, 0, len(j.changed)*recordBytes)}
 	for keys := range slices.Chunk(slices.Compact(j.changed), chunk) {

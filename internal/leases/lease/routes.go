@@ -72,6 +72,7 @@ type portHistory struct {
 
 // cachedRoutes holds for the windows within [from, until).
 type cachedRoutes struct {
+	fronts      bool // It has their routes too.
 	routes      *Routes
 	from, until hop.Time
 }
@@ -179,9 +180,9 @@ func (t *routeTable) invalidate(at hop.Time) {
 }
 
 // cached returns a window's routes, or nil.
-func (t *routeTable) cached(w hop.Window) *Routes {
+func (t *routeTable) cached(w hop.Window, fronts bool) *Routes {
 	for _, c := range slices.Backward(*t.cache.Load()) {
-		if c.from <= w.Start() && w.End() <= c.until {
+		if c.from <= w.Start() && w.End() <= c.until && c.fronts == fronts {
 			return c.routes
 		}
 	}
@@ -226,8 +227,14 @@ func (t *routeTable) less(needless func(routeRecord) bool) *routeTable {
 
 // Routes returns the routes of a window. Windows between which no route or role
 // changes get the same pointer.
-func (t *Table) Routes(w hop.Window) *Routes {
-	if routes := t.unlockedRoutes.Load().cached(w); routes != nil {
+func (t *Table) Routes(w hop.Window) *Routes { return t.routesOf(w, true) }
+
+// MiddleboxRoutes is Routes without those of fronts, which no hop is followed on. A fleet has
+// thousands of those, and may change some in every window.
+func (t *Table) MiddleboxRoutes(w hop.Window) *Routes { return t.routesOf(w, false) }
+
+func (t *Table) routesOf(w hop.Window, fronts bool) *Routes {
+	if routes := t.unlockedRoutes.Load().cached(w, fronts); routes != nil {
 		return routes
 	}
 	t.mu.RLock()
@@ -235,17 +242,17 @@ func (t *Table) Routes(w hop.Window) *Routes {
 	r := t.routes
 	r.cacheMu.Lock()
 	defer r.cacheMu.Unlock()
-	if routes := r.cached(w); routes != nil {
+	if routes := r.cached(w, fronts); routes != nil {
 		return routes
 	}
-	cache, built := *r.cache.Load(), r.build(w, t.middleboxes)
+	cache, built := *r.cache.Load(), r.build(w, t.middleboxes, fronts)
 	r.cache.Store(new(append(slices.Clip(cache[max(0, len(cache)+1-maxCachedRoutes):]), built)))
 	return built.routes
 }
 
-func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes) cachedRoutes {
+func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes, fronts bool) cachedRoutes {
 	r := new(Routes)
-	c := cachedRoutes{routes: r, until: hop.Forever}
+	c := cachedRoutes{routes: r, until: hop.Forever, fronts: fronts}
 	changesAt := func(at hop.Time) {
 		switch {
 		case at <= w.Start():
@@ -256,7 +263,10 @@ func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes
 			c.from, c.until = w.Start(), w.End()
 		}
 	}
-	for _, history := range t.ports {
+	for p, history := range t.ports {
+		if _, middlebox := middleboxes[hop.ServiceID(p>>16)]; !middlebox && !fronts {
+			continue
+		}
 		spans := history.spans
 		next := sort.Search(len(spans), func(i int) bool { return spans[i].From > w.Start() })
 		changesAt(spanStart(spans, next))

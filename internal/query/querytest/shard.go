@@ -62,8 +62,12 @@ func reaches(q shard.Question, row Row) bool {
 // sight notes a row from the hour before. QuietCallers merges a pair's sightings, and
 // drops those of pairs that have an edge.
 func sight(p *shard.Part, q shard.Question, row Row) {
-	if q.AsksCaller(row.Pair.Caller()) && reaches(q, row) && !row.Relay && !row.Late {
-		p.Earlier = append(p.Earlier, shard.Sighting{Pair: row.Pair, Via: row.Via, Last: row.Last, Confirmed: row.First < p.Settled})
+	list := &p.Earlier
+	if row.Relay {
+		list = &p.EarlierRelays
+	}
+	if q.AsksCaller(row.Pair.Caller()) && reaches(q, row) && !row.Late {
+		*list = append(*list, shard.Sighting{Pair: row.Pair, Via: row.Via, Last: row.Last, Confirmed: row.First < p.Settled})
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 const (
 	answerJSONBytes = 768
 	windowJSONBytes = 96
-	edgeJSONBytes   = 250
+	edgeJSONBytes   = 230
 	callerJSONBytes = 64
 )
 
@@ -24,6 +24,9 @@ func encodeEdges(a *api.EdgesAnswer) []byte {
 		2*callerJSONBytes*(len(a.Relays)+len(a.QuietCallers)) + callerJSONBytes*len(a.PossibleCallers)
 	for i := range a.Windows {
 		size += windowJSONBytes + warningsBytes(a.Windows[i].Notices)
+	}
+	for i := range a.Edges { // A large answer that outgrew its buffer would be in memory twice.
+		size += len(a.Edges[i].Caller) + len(a.Edges[i].Callee)
 	}
 	var times timeCache
 	edge := func(out []byte, e *api.Edge) []byte { return appendEdge(out, e, &times) }

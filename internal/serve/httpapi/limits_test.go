@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -120,7 +121,7 @@ func TestIdenticalQuestionsShareAnAnswerOnlyBriefly(t *testing.T) {
 		s := &shared{keepFor: shareFor, answers: map[string]*sharedAnswer{}}
 		var computed atomic.Int64
 		ask := func() {
-			s.get("key", func() reply {
+			s.get(t.Context(), "key", func(context.Context) reply {
 				computed.Add(1)
 				time.Sleep(shareFor / 2)
 				return reply{status: http.StatusOK}

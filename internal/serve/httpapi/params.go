@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"maps"
 	"math"
 	"net/netip"
@@ -19,6 +20,8 @@ import (
 type params struct {
 	values  url.Values
 	refusal *api.Error
+	// wanted ends once nobody waits for the answer. It is set just before that is computed.
+	wanted context.Context
 }
 
 // parseParams refuses parameters that the route doesn't know: a misspelt filter

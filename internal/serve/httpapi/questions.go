@@ -14,10 +14,19 @@ import (
 // lightRange is the longest range of a light question.
 const lightRange = time.Hour
 
-// later returns a function that puts a question to the engine and waits. It ignores
-// the asker's context, as others may share the answer.
-func later[T any](ask func(done func(T, *api.Error))) func() reply {
-	return func() reply { return outcome(await(context.Background(), ask)) }
+// later returns a function that puts a question to the engine and waits. Ask must use f, which gets its Turn.
+func later[T any](s *server, p *params, f *query.Filter, ask func(done func(T, *api.Error))) func() reply {
+	return func() reply {
+		f.Turn = s.engine.Begin(f.Limit, func() bool { return p.wanted.Err() != nil })
+		defer f.Turn.End()
+		return outcome(inTurn(f.Turn, ask))
+	}
+}
+
+// inTurn waits even if the asker has left, so that a question keeps its place in a gate until it has stopped.
+func inTurn[T any](turn *query.Turn, ask func(done func(T, *api.Error))) (T, *api.Error) {
+	a, refusal := await(context.Background(), ask)
+	return a, cmp.Or(turn.Refusal(), refusal)
 }
 
 // lengthOf returns 0 for a range that takes the question's default.
@@ -50,18 +59,18 @@ func (s *server) askEdges(p *params) (*gate, func() reply) {
 	} else if likely != "" {
 		f.Likely = &likely
 	}
-	return s.gateFor(f.Filter), later(func(done func(*api.EdgesAnswer, *api.Error)) { s.engine.Edges(f, done) })
+	return s.gateFor(f.Filter), later(s, p, &f.Filter, func(done func(*api.EdgesAnswer, *api.Error)) { s.engine.Edges(f, done) })
 }
 
 func (s *server) askHops(p *params) (*gate, func() reply) {
 	f := p.filter(p.limit())
-	return s.gateFor(f), later(func(done func(*api.HopsAnswer, *api.Error)) { s.engine.Hops(f, done) })
+	return s.gateFor(f), later(s, p, &f, func(done func(*api.HopsAnswer, *api.Error)) { s.engine.Hops(f, done) })
 }
 
 func (s *server) askSeries(p *params) (*gate, func() reply) {
 	f := p.filter(p.cappedLimit(query.DefaultSeries, query.MaxSeries))
 	points := p.count("points", query.DefaultPoints, 1, query.MaxPoints)
-	return s.heavy, later(func(done func(*api.SeriesAnswer, *api.Error)) { s.engine.Series(f, points, done) })
+	return s.heavy, later(s, p, &f, func(done func(*api.SeriesAnswer, *api.Error)) { s.engine.Series(f, points, done) })
 }
 
 func (s *server) askBlast(p *params) (*gate, func() reply) {
@@ -70,12 +79,12 @@ func (s *server) askBlast(p *params) (*gate, func() reply) {
 		Depth:  p.count("depth", query.DefaultDepth, 1, query.MaxDepth), Distance: p.count("distance", 0, 1, query.MaxDepth),
 		Ghosts: oneOf(p, "likely", api.LikelyGhost) != "",
 	}
-	return s.heavy, later(func(done func(*api.BlastAnswer, *api.Error)) { s.engine.Blast(f, done) })
+	return s.heavy, later(s, p, &f.Filter, func(done func(*api.BlastAnswer, *api.Error)) { s.engine.Blast(f, done) })
 }
 
 func (s *server) askChanges(p *params) (*gate, func() reply) {
 	c := query.Comparison{Filter: p.filter(p.limit()), Base: query.Range{From: p.time("base_from"), To: p.time("base_to")}, Factor: p.factor()}
-	return s.heavy, later(func(done func(*api.ChangesAnswer, *api.Error)) { s.engine.Changes(c, done) })
+	return s.heavy, later(s, p, &c.Filter, func(done func(*api.ChangesAnswer, *api.Error)) { s.engine.Changes(c, done) })
 }
 
 func (s *server) askExplain(p *params) (*gate, func() reply) {
@@ -84,7 +93,7 @@ func (s *server) askExplain(p *params) (*gate, func() reply) {
 	}
 	by := oneOf(p, "by", api.ByWorkload, api.ByNode, api.ByPort, api.ByAddress)
 	shares := p.count("shares", f.Limit, 0, math.MaxInt32)
-	return s.scans, later(func(done func(*api.ExplainAnswer, *api.Error)) { s.engine.ExplainBy(f, by, shares, done) })
+	return s.scans, later(s, p, &f, func(done func(*api.ExplainAnswer, *api.Error)) { s.engine.ExplainBy(f, by, shares, done) })
 }
 
 func (s *server) askServices(p *params) (*gate, func() reply) {
@@ -109,5 +118,5 @@ func (s *server) askHistory(p *params) (*gate, func() reply) {
 // askStatus has no gate to wait at: it matters most when the others are full, and
 // as all share one answer, only one is ever computed at a time.
 func (s *server) askStatus(*params) (*gate, func() reply) {
-	return newGate(1, 0, 0), later(s.status)
+	return newGate(1, 0, 0), func() reply { return outcome(await(context.Background(), s.status)) }
 }

@@ -3,6 +3,7 @@
 package httpapi
 
 import (
+	"context"
 	"crypto/x509"
 	"net/http"
 	"runtime"
@@ -103,7 +104,7 @@ func newServer(cfg Config, p patience) *server {
 	s.heavy.maxRest, s.heavy.memory, s.scans.memory = 100*time.Millisecond, platform.ProcessMemory, platform.ProcessMemory
 	s.engine = query.New(query.Config{
 		Node: cfg.Node, Host: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
-		Cores: s.coresForOne,
+		Cores: s.coresForOne, Memory: platform.ProcessMemory,
 	})
 	s.metrics, s.watch = metrics.New(s.snapshot), metrics.NewWatch(s.askConfirmed)
 	s.routes = s.table()
@@ -205,10 +206,13 @@ func (s *server) question(r *http.Request, rt *route) reply {
 	if p.refusal != nil {
 		return refuse(p.refusal)
 	}
-	if rt.unshared {
+	if p.wanted = r.Context(); rt.unshared {
 		return g.pass(compute)
 	}
-	a, reused := s.answers.get(rt.path+"?"+r.URL.RawQuery, func() reply { return g.pass(compute) })
+	a, reused := s.answers.get(r.Context(), rt.path+"?"+r.URL.RawQuery, func(wanted context.Context) reply {
+		p.wanted = wanted
+		return g.pass(compute)
+	})
 	if reused {
 		s.metrics.Shared()
 	}

@@ -40,35 +40,61 @@ type shared struct {
 }
 
 type sharedAnswer struct {
-	ready   chan struct{} // Closed once plain is set.
+	ready   chan struct{} // Closed once plain is set, as done is.
+	done    bool
 	plain   reply
 	gzipped func() reply
 	expires time.Time // A request that comes later may not have it.
+	// askers counts the requests that still wait. When the last leaves, the answer is abandoned for good.
+	askers  int
+	abandon context.CancelFunc
 }
 
-// get returns the answer for key, and whether another request computed it.
-func (s *shared) get(key string, compute func() reply) (*sharedAnswer, bool) {
+// join counts a request among the askers, and returns the function that stops watching it. Its caller holds s.mu.
+func (s *shared) join(ctx context.Context, a *sharedAnswer) (stop func() bool) {
+	a.askers++
+	return context.AfterFunc(ctx, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if a.askers--; a.askers == 0 && !a.done {
+			a.expires = time.Time{}
+			a.abandon()
+		}
+	})
+}
+
+// get returns the answer for key, and whether another request computed it. The context of
+// compute ends once those of all who asked have.
+func (s *shared) get(ctx context.Context, key string, compute func(context.Context) reply) (*sharedAnswer, bool) {
 	asked := time.Now()
 	s.mu.Lock()
 	for a := s.answers[key]; a != nil; a = s.answers[key] {
+		stop := s.join(ctx, a)
 		s.mu.Unlock()
-		if <-a.ready; asked.Before(a.expires) {
+		<-a.ready
+		if stop(); asked.Before(a.expires) {
 			return a, true
 		}
-		// Its labels are too old. All who waited for it in vain share the next.
+		if ctx.Err() != nil {
+			return &sharedAnswer{plain: refuse(errBusy)}, false
+		}
+		// Its labels are too old, or it was abandoned. All who waited for it in vain share the next.
 		if s.mu.Lock(); s.answers[key] == a {
 			delete(s.answers, key)
 		}
 	}
 	began := time.Now()
-	a := &sharedAnswer{ready: make(chan struct{}), expires: began.Add(s.keepFor)}
+	wanted, abandon := context.WithCancel(context.WithoutCancel(ctx))
+	defer abandon()
+	a := &sharedAnswer{ready: make(chan struct{}), expires: began.Add(s.keepFor), abandon: abandon}
+	defer s.join(ctx, a)()
 	a.gzipped = sync.OnceValue(func() reply { return compress(a.plain) })
 	s.answers[key] = a
 	s.mu.Unlock()
 
 	defer s.publish(key, a, began) // Even after a panic, so that nobody waits for ever.
 	a.plain = replyToPanic
-	a.plain = compute()
+	a.plain = compute(wanted)
 	return a, false
 }
 
@@ -79,6 +105,7 @@ func (s *shared) publish(key string, a *sharedAnswer, began time.Time) {
 	costly := size >= keepFromBytes || time.Since(began) >= keepFromTime
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	a.done = true
 	close(a.ready)
 	if !costly || a.plain.status != http.StatusOK || s.bytes+size > maxSharedBytes {
 		delete(s.answers, key)

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -55,7 +54,9 @@ func (s *server) askConfirmed(callee string, from, to time.Time) (*api.EdgesAnsw
 		return nil, errBusy
 	}
 	defer g.leave(time.Now())
-	a, refusal := await(context.Background(), func(done func(*api.EdgesAnswer, *api.Error)) { s.engine.Edges(f, done) })
+	f.Turn = s.engine.Begin(f.Limit, nil)
+	defer f.Turn.End()
+	a, refusal := inTurn(f.Turn, func(done func(*api.EdgesAnswer, *api.Error)) { s.engine.Edges(f, done) })
 	if refusal != nil {
 		return nil, refusal
 	}

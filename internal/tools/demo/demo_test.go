@@ -57,6 +57,8 @@ func TestNarratorTellsGhostsFromNewCallers(t *testing.T) {
 		{[]api.Edge{cart, ghost, newcomer}, []string{"new callers of checkout, unconfirmed: ads, tax"}},
 		{[]api.Edge{cart, newcomer}, []string{"gone, now that the leases are in: ads"}},
 		{[]api.Edge{cart, {Caller: "tax", Confirmed: true}}, []string{"confirmed as real: tax"}},
+		{[]api.Edge{cart, {Caller: "cart", Via: []string{"lb"}}}, []string{"new callers of checkout, unconfirmed: cart via lb"}},
+		{[]api.Edge{cart}, []string{"gone, now that the leases are in: cart via lb"}},
 	} {
 		if got := n.changes(step.edges); !slices.Equal(got, step.want) {
 			t.Errorf("got %q, want %q", got, step.want)

@@ -69,12 +69,13 @@ func (n *narrator) narrate(ctx context.Context, replayed time.Time, addr string)
 func (n *narrator) changes(edges []api.Edge) []string {
 	present, doubtful, likelyReal := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, e := range edges {
-		present[e.Caller] = true
+		path := strings.Join(append([]string{e.Caller}, e.Via...), " via ") // Each is confirmed on its own.
+		present[path] = true
 		if !e.Confirmed {
-			doubtful[e.Caller] = true
+			doubtful[path] = true
 		}
 		if e.Likely == api.LikelyReal {
-			likelyReal[e.Caller] = true
+			likelyReal[path] = true
 		}
 	}
 	var lines []string

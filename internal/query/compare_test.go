@@ -1,0 +1,27 @@
+package query
+
+import (
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+var settledRange = Range{From: ago(500).UTC(), To: ago(200).UTC()}
+
+func TestADoublingThatChanceCouldGiveIsNotSure(t *testing.T) {
+	n := newShop()
+	for caller, flows := range map[string][2]int64{"cart": {10, 24}, "web": {100, 240}} {
+		n.Add(0, ago(600), flows[0], caller, "checkout")
+		n.Add(0, ago(300), flows[1], caller, "checkout")
+	}
+	want(t, verdicts(changesOf(t, n, Filter{Callee: "checkout", Range: settledRange})), "[cart:up?? web:up]")
+}
+
+func TestAProxysOldCallerIsNotNewOnceItStopsRelaying(t *testing.T) {
+	n := newShop()
+	giveRole(n, "lb", api.RoleProxy)
+	n.Add(0, ago(600), 10, "cart", "lb", "checkout")
+	n.Add(0, ago(300), 10, "cart", "lb").Unresolved = true
+	n.Add(0, ago(300), 10, "web", "lb").Unresolved = true
+	want(t, verdicts(changesOf(t, n, Filter{Callee: "lb", Range: settledRange})), "[cart:gone web:new]")
+}

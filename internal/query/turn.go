@@ -1,0 +1,147 @@
+package query
+
+import (
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+const (
+	// MaxTime is how long a question may go on reading.
+	MaxTime = 18 * time.Second
+
+	// A row takes about rowBytes while it is read and merged, a link of the whole graph linkBytes,
+	// and a row that is listed listedBytes more, as a value and as JSON.
+	rowBytes, linkBytes, listedBytes = 450, 200, 600
+	// readAtOnce is how many shards may be working on one question's rows at a time.
+	readAtOnce = 3
+)
+
+var (
+	errTooLarge = errors.New("the answer is too large for the memory that is free, or took another node too long")
+	errTooSlow  = errors.New("the answer took too long")
+)
+
+// A Turn bounds one question's time and memory. Once it is over, the question reads no more and its
+// answer must be dropped. A nil Turn has no bounds.
+type Turn struct {
+	engine   *Engine
+	left     func() bool
+	deadline time.Time
+	// spare is the memory that was free as it began. All turns under way share that.
+	spare int64
+	limit int64
+
+	mu          sync.Mutex
+	rows, bytes int64
+	why         atomic.Pointer[error]
+}
+
+// Begin starts the turn of a question with a limit on its lists. Left, unless nil, reports whether
+// nobody waits for the answer any more.
+func (e *Engine) Begin(limit int, left func() bool) *Turn {
+	t := &Turn{engine: e, left: left, deadline: e.cfg.Now().Add(MaxTime), spare: math.MaxInt64, limit: int64(limit)}
+	if limit == 0 {
+		t.limit = math.MaxInt64
+	}
+	if e.cfg.Memory != nil {
+		t.spare = e.cfg.Memory().Spare()
+	}
+	return t
+}
+
+// Refusal returns why the question has no answer, or nil.
+func (t *Turn) Refusal() *api.Error {
+	why := t.why.Load()
+	if why == nil {
+		return nil
+	}
+	code := api.CodeOverloaded
+	if errors.Is(*why, errTooSlow) {
+		code = api.CodeUnavailable
+	}
+	return api.Errorf(code, "%v; ask about fewer services or a shorter range, or for fewer rows", *why)
+}
+
+// End frees the turn's memory for others.
+func (t *Turn) End() {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.engine.held.Add(-t.bytes)
+	t.bytes, t.rows = 0, -1
+}
+
+// forAll begins the turn of a reading that other questions may share, so it outlasts t's asker.
+func (t *Turn) forAll() *Turn {
+	if t == nil {
+		return nil
+	}
+	return &Turn{engine: t.engine, deadline: t.engine.cfg.Now().Add(MaxTime), spare: t.spare}
+}
+
+// note ends the turn if some data is missing for the sake of a bound.
+func (t *Turn) note(why error) {
+	for _, bound := range [...]error{errTooLarge, errTooSlow} {
+		if t != nil && errors.Is(why, bound) {
+			t.why.CompareAndSwap(nil, new(bound))
+		}
+	}
+}
+
+// over returns why the question must read no more, or nil.
+func (t *Turn) over() error {
+	if t == nil {
+		return nil
+	}
+	if t.left != nil && t.left() || t.engine.cfg.Now().After(t.deadline) {
+		t.note(errTooSlow)
+	}
+	if why := t.why.Load(); why != nil {
+		return *why
+	}
+	return nil
+}
+
+// bound has a shard keep to the turn.
+func (t *Turn) bound(q *shard.Question) {
+	if t != nil {
+		q.MaxRows = shard.RowsIn((max(0, t.spare) - t.engine.held.Load()) / rowBytes / readAtOnce)
+		q.Left = func() bool { return t.over() != nil }
+	}
+}
+
+// take charges the turn for a part that replaces another, and returns why it can't be had, or nil.
+func (t *Turn) take(part, old *shard.Part) error {
+	if t == nil {
+		return nil
+	}
+	if err := t.over(); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.rows < 0 { // Its asker has stopped waiting.
+		return errTooSlow
+	}
+	rows, links := rowsOf(part)-rowsOf(old), int64(len(part.Links)-len(old.Links))
+	more := rows*rowBytes + links*linkBytes + (min(t.rows+rows, t.limit)-min(t.rows, t.limit))*listedBytes
+	t.rows, t.bytes = t.rows+rows, t.bytes+more
+	if held := t.engine.held.Add(more); part.GivenUp || held > t.spare && t.bytes > shard.LeastRows*rowBytes {
+		t.note(errTooLarge)
+		return errTooLarge
+	}
+	return nil
+}
+
+func rowsOf(p *shard.Part) int64 {
+	small := len(p.Earlier) + len(p.EarlierRelays) + len(p.Vouched) + len(p.VouchedRelays)
+	return int64(len(p.Edges) + len(p.Through) + len(p.Relays) + len(p.Late) + len(p.Hops) + len(p.LateHops) + small/4)
+}

@@ -1,0 +1,99 @@
+package query
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+)
+
+// denseNode has 300 services that all call each other.
+func denseNode() *countingNode {
+	names := make([]string, 300)
+	for i := range names {
+		names[i] = fmt.Sprint("s", i)
+	}
+	n := querytest.New(3, names...)
+	for i, caller := range names {
+		for _, callee := range names {
+			n.Add(i%3, ago(200), 1, caller, callee)
+		}
+	}
+	return &countingNode{Node: n}
+}
+
+// edgesInTurn returns the turn, which has yet to end.
+func edgesInTurn(e *Engine, f Filter, left func() bool) *Turn {
+	f.Turn = e.Begin(f.Limit, left)
+	e.Edges(EdgeFilter{Filter: f}, func(*api.EdgesAnswer, *api.Error) {})
+	return f.Turn
+}
+
+func TestAnAnswerThatDoesNotFitInMemoryIsRefused(t *testing.T) {
+	n, memory := denseNode(), platform.Memory{Used: 0, Limit: 72 << 20}
+	e := New(Config{Node: n, Host: n, Now: func() time.Time { return querytest.Now }, Memory: func() platform.Memory { return memory }})
+	refused := func(f Filter) bool {
+		turn := edgesInTurn(e, f, nil)
+		defer turn.End()
+		return turn.Refusal() != nil && turn.Refusal().Code == api.CodeOverloaded
+	}
+	want(t, []bool{refused(Filter{}), refused(Filter{Limit: 10}), refused(Filter{Limit: 10})}, "[true false false]")
+
+	other := edgesInTurn(e, Filter{Limit: 10}, nil)
+	want(t, refused(Filter{Limit: 10}), "true")
+	other.End()
+
+	memory.Used = memory.Limit
+	want(t, []bool{refused(Filter{Limit: 10}), refused(Filter{Callee: "s0"})}, "[true false]")
+	want(t, e.held.Load(), "0")
+}
+
+func TestAQuestionStopsReadingWhenItsAskerLeavesOrItsTimeIsUp(t *testing.T) {
+	for _, leaves := range []bool{true, false} {
+		n := &countingNode{Node: newShop()}
+		e := New(Config{Node: n, Host: n, Now: func() time.Time {
+			if leaves {
+				return querytest.Now
+			}
+			return querytest.Now.Add(time.Duration(n.reads) * 2 * MaxTime)
+		}})
+		turn := edgesInTurn(e, Filter{Callee: "checkout"}, func() bool { return leaves && n.reads > 0 })
+		if turn.Refusal() == nil || n.reads != 1 {
+			t.Errorf("it read %d shards, and its refusal is %v", n.reads, turn.Refusal())
+		}
+	}
+}
+
+// A lendingNode's first shard has one habit. It counts the questions that lack it.
+type lendingNode struct {
+	*querytest.Node
+	with, without int
+}
+
+func (n *lendingNode) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	switch {
+	case q.Kind == shard.Habits && i == 0:
+		done(shard.Part{Settled: q.Settled, Habits: make([]collapse.Habit, 1)}, nil)
+		return
+	case len(q.Habits) == 1:
+		n.with++
+	default:
+		n.without++
+	}
+	n.Node.ReadShard(i, q, done)
+}
+
+func TestEveryShardIsLentHabitsForAnHourAfterAGrowth(t *testing.T) {
+	for since, counts := range map[int]string{50: "[3 0]", 3000: "[3 0]", 4000: "[0 3]"} {
+		n := &lendingNode{Node: newShop()}
+		n.Control.Layout = hop.Layout{{Shards: 1}, {From: ago(since).Window(), Shards: 3}}
+		edgesInTurn(New(Config{Node: n, Host: n, Now: func() time.Time { return querytest.Now }}), Filter{Callee: "checkout"}, nil)
+		want(t, []int{n.with, n.without}, counts)
+	}
+}
