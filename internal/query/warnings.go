@@ -158,6 +158,9 @@ func (w *warnings) ofReading(r *reading) {
 		}
 	}
 	w.ofReadiness(r)
+	if r.view != nil && !r.empty {
+		w.ofUnvouched(r.view, r.question.From.Start(), r.question.To.Start(), r.naming())
+	}
 	if r.clipped {
 		why := "retention"
 		if r.overBudget {

@@ -50,6 +50,7 @@ func (e *Engine) Whois(asked Address, at time.Time) (*api.WhoisAnswer, *api.Erro
 	if t < view.ExpiredBefore() {
 		a.Warnings, a.Settled = append(a.Warnings, expired(view)), false
 	}
+	found.warnings.ofHolders(view, t, t+1, found.networks)
 	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, t, t+1)...)
 	return a, nil
 }
@@ -75,6 +76,7 @@ func (e *Engine) History(asked Address, r Range) (*api.HistoryAnswer, *api.Error
 		return nil, refusal
 	}
 	a.From, a.Holders, a.Networks = from.UTC(), found.main, found.networks
+	found.warnings.ofHolders(view, from, to, found.networks)
 	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, from, to)...)
 	return a, nil
 }

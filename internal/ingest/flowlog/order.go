@@ -1,6 +1,7 @@
 package flowlog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -21,7 +22,7 @@ func (s *source) hearBatch(r *run, b *wire.Batch, isNew bool, now time.Duration)
 	}
 	r.Watch.learn(b)
 	request := progress.Request{Novelty: progress.Repeat, CompleteBefore: hop.Time(b.CompleteBefore), Newest: hop.Time(b.Latest)}
-	request.Unbroken = min(s.unbroken(), max(s.Newest, request.Newest))
+	request.Unbroken = min(s.unbroken(0), max(s.Newest, request.Newest))
 	if isNew {
 		// A batch that fills a gap, or lies behind its run's "last", was sent before that.
 		goesOn := b.Seq == r.Stored[len(r.Stored)-1].Last && !s.superseded(r)
@@ -68,7 +69,7 @@ func (s *source) noticeImport(r *run) {
 // far when those batches came. If it has died since, that does not earn it a second silence period.
 func (s *source) hearPassedOver(next stretch) {
 	if s.State == api.SourceActive {
-		s.Hear(progress.Request{Unbroken: min(s.unbroken(), s.Newest), Last: s.ends(false, false)}, next.StoredAt)
+		s.Hear(progress.Request{Unbroken: min(s.unbroken(next.Latest), s.Newest), Last: s.ends(false, false)}, next.StoredAt)
 	}
 }
 
@@ -83,15 +84,17 @@ func (s *source) ends(last, goesOn bool) bool {
 	return true
 }
 
-// unbroken returns the latest time sent that no missing batch of any run comes before.
-func (s *source) unbroken() hop.Time {
+// unbroken returns the latest time sent that no missing batch of any run comes before. A run that lacks its start,
+// and does not say when that was, is taken to follow passed, if its flows do. That is the end of a gap that has had
+// its wait; without it, ever new such runs would hold the source for ever.
+func (s *source) unbroken(passed hop.Time) hop.Time {
 	sent, missing := hop.Time(0), hop.Forever
 	for i := range s.Runs {
 		r := &s.Runs[i]
 		latest := r.unbroken().Latest
 		if sent = max(sent, latest); r.broken() {
 			// What it lacks is no older than the run, so an earlier run's backlog is not held up.
-			missing = min(missing, max(latest, min(r.Watch.Said, r.Watch.First)))
+			missing = min(missing, max(latest, min(cmp.Or(r.Watch.Said, passed), r.Watch.First)))
 		}
 	}
 	return min(sent, missing)

@@ -59,11 +59,17 @@ func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
 	}
 }
 
-// replacesACluster reports whether a live probe was at work well before this log was, and has
-// sent its first batch elsewhere, if at all. The rest of its fleet may yet come, with their spools.
+// overtakers is more than the batches of a run that get ahead of its first, as it starts.
+const overtakers = 8
+
+// replacesACluster reports whether a live probe has sent its first batch elsewhere, if at all: it was at work
+// well before this log was, or has sent others that show it. The rest of its fleet may yet come, with their spools.
 func (s *state) replacesACluster() bool {
-	before := s.Clock.Add(-s.Uptime - s.Settings.CloseDelay)
-	older := func(r run) bool { return r.Watch.Said != 0 && r.Watch.Said < before && !r.Stored.has(1) }
+	began := s.Clock.Add(-s.Uptime)
+	older := func(r run) bool {
+		before := func(t hop.Time) bool { return r.Watch.Said != 0 && r.Watch.Said < t }
+		return !r.Stored.has(1) && before(began.Add(-s.Settings.CloseDelay)) || r.lacksItsStart() && (before(began) || r.Stored[0].First > overtakers)
+	}
 	return slices.ContainsFunc(s.Sources, func(src *source) bool {
 		return src.State == api.SourceActive && src.Skew.Right && slices.ContainsFunc(src.Runs, older)
 	})

@@ -73,18 +73,24 @@ func (c *takeover) store(h wire.Header) {
 
 func TestANewClusterPausesForTheFleetOfOneThatItReplaces(t *testing.T) {
 	for name, run := range map[string]struct {
-		seq    uint64
-		since  int
-		pauses bool
+		seq           uint64
+		since         int
+		first, pauses bool
 	}{
-		"a busy probe":         {seq: 70, since: -100, pauses: true},
-		"a quiet probe":        {seq: 0, since: -100, pauses: true},
-		"a replay":             {seq: 1, since: -100},
-		"an overtaken starter": {seq: 2, since: 15},
+		"a busy probe":                          {seq: 70, since: -100, pauses: true},
+		"a quiet probe":                         {seq: 0, since: -100, pauses: true},
+		"a replay":                              {seq: 1, since: -100},
+		"an overtaken starter":                  {seq: 2, since: 15, first: true},
+		"a new probe that lost its first batch": {seq: 2, since: 25},
+		"a slow probe of a cluster that has just gone": {seq: 2, since: 15, pauses: true},
+		"a probe that turns to a standby":              {seq: 45, since: 25, pauses: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := takeOver(t)
 			c.store(wire.Header{Source: "b", Run: "r", Seq: run.seq, WatchingSince: int64(at(run.since)), Clock: ClockOffset(1, 1)})
+			if run.first {
+				c.store(wire.Header{Source: "b", Run: "r", Seq: 1, WatchingSince: int64(at(run.since)), Clock: ClockOffset(1, 1)})
+			}
 			if c.world.Run(290 * time.Second); c.report.Paused != run.pauses {
 				t.Errorf("paused: %v", c.report.Paused)
 			}

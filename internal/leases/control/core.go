@@ -79,6 +79,7 @@ type state struct {
 	Listed     lease.Listing `cbor:",omitzero"`
 	// HeldUntil is the uptime before which a restored cluster settles nothing.
 	HeldUntil time.Duration `cbor:",omitempty"`
+	Unvouched unvouched     `cbor:",omitzero"`
 }
 
 // A core applies entries. It has no clock and does no I/O, so its state is a
@@ -141,6 +142,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	}
 	if e.tick() != nil {
 		c.reviewSources()
+		c.reviewUnvouched()
 		c.tidy()
 	}
 	if answer == nil {
@@ -204,6 +206,7 @@ func (c *core) view() *View {
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore,
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,
 		LeaseSources: c.sourceList, marks: c.marks, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
+		Unvouched: c.Unvouched.Spells,
 	}
 }
 
@@ -211,6 +214,10 @@ func (c *core) view() *View {
 func (c *core) snapshot() (write func(io.Writer) error, files []string) {
 	s := c.state
 	s.Sources, s.Logs, s.Listed = slices.Clone(s.Sources), slices.Clone(s.Logs), maps.Clone(s.Listed)
+	s.Unvouched.Leases = maps.Clone(s.Unvouched.Leases)
+	for i := range s.Sources {
+		s.Sources[i].LeftOut = maps.Clone(s.Sources[i].LeftOut)
+	}
 	writeTable, files := c.table.Snapshot()
 	return func(w io.Writer) error {
 		if err := lease.WriteSection(w, s); err != nil {

@@ -47,7 +47,13 @@ type leaseRun struct {
 	Name string
 	// EndedAt is the time up to which its "last", or a later run's, made it complete, or 0 before that.
 	EndedAt hop.Time `cbor:",omitempty"`
+	// LateAt is when it was last heard, if every request of it had a clock that was behind.
+	LateAt hop.Time `cbor:",omitempty"`
 }
+
+// diedBefore reports whether the run came before one that sent a request at a time, though that one was heard
+// first. All that came of this run was delayed, and the other has been at work since.
+func (r leaseRun) diedBefore(sentAt hop.Time) bool { return r.LateAt != 0 && r.LateAt <= sentAt }
 
 // hear learns from a request whose newest time is given.
 func (c *core) hear(s *leaseSource, r *leaseRequest, newest hop.Time) {
@@ -57,7 +63,7 @@ func (c *core) hear(s *leaseSource, r *leaseRequest, newest hop.Time) {
 		return
 	}
 	if s.Order.knows(r.Run, max(r.CompleteBefore, newest)) {
-		s.placeByRun(&request, r.Run)
+		s.placeByRun(&request, r, c.Settings.ClockTolerance)
 	} else {
 		s.placeByTimes(&request, r, c.Settings.ClockTolerance)
 	}
@@ -96,9 +102,15 @@ func (s *leaseSource) placeByTimes(request *progress.Request, r *leaseRequest, t
 }
 
 // placeByRun says whether a request of a run is a delayed one, or the sender's return.
-func (s *leaseSource) placeByRun(request *progress.Request, name string) {
-	runs, last := s.Order.Runs, request.Last
+func (s *leaseSource) placeByRun(request *progress.Request, r *leaseRequest, tolerance time.Duration) {
+	name, runs, last := r.Run, s.Order.Runs, request.Last
 	i := slices.IndexFunc(runs, func(r leaseRun) bool { return r.Name == name })
+	var lateAt, sentAt hop.Time
+	if offset := time.Duration(r.Clock - r.Arrived); r.Clock != 0 && offset < -tolerance && (i < 0 || runs[i].LateAt != 0) {
+		lateAt = r.Arrived
+	} else if offset.Abs() <= tolerance && !s.Overtaken(r.CompleteBefore) {
+		sentAt = r.Clock
+	}
 	switch {
 	case i < 0:
 		if len(runs) == keptRuns {
@@ -115,16 +127,16 @@ func (s *leaseSource) placeByRun(request *progress.Request, name string) {
 		request.Novelty = progress.Repeat
 		return
 	default:
-		request.Last = last && !slices.ContainsFunc(runs[i+1:], func(later leaseRun) bool { return later.EndedAt == 0 })
+		request.Last = last && !slices.ContainsFunc(runs[i+1:], func(later leaseRun) bool { return later.EndedAt == 0 && !later.diedBefore(sentAt) })
 	}
 	var endedAt hop.Time
 	if last {
 		endedAt = max(s.Stated, request.CompleteBefore, max(s.Newest, request.Newest).Window().End())
 	}
-	if runs[i].EndedAt != endedAt {
+	if runs[i].EndedAt != endedAt || runs[i].LateAt != lateAt {
 		runs = slices.Clone(runs)
-		runs[i].EndedAt = endedAt
-		for j := 0; request.Last && j < i; j++ { // Those that died end with it.
+		runs[i].EndedAt, runs[i].LateAt = endedAt, lateAt
+		for j := 0; request.Last && j < len(runs); j++ { // Those that died end with it.
 			runs[j].EndedAt = cmp.Or(runs[j].EndedAt, endedAt)
 		}
 	}

@@ -38,8 +38,13 @@ type leaseSource struct {
 	BackedUpAt hop.Time `cbor:",omitempty"`
 	// DoubtedAt is when it was last told to list for a reason of its own, unless a restore has come since.
 	DoubtedAt hop.Time `cbor:",omitempty"`
-	// Unlisted says that it had stopped before a restore, and has not listed since.
-	Unlisted bool `cbor:",omitempty"`
+	// Unlisted says that it had stopped before a restore, and has not listed since. While such a
+	// source is stale, Aside is how it would stand otherwise. Vouched is how far it had got at the backup.
+	Unlisted bool            `cbor:",omitempty"`
+	Aside    progress.Source `cbor:",omitzero"`
+	Vouched  hop.Time        `cbor:",omitempty"`
+	// LeftOut has the leases that its last listing left out, and that hold on another source's word.
+	LeftOut lease.Listing `cbor:",omitempty"`
 	// Former is the progress that it had when that was last taken back.
 	Former hop.Time `cbor:",omitempty"`
 	Order  order    `cbor:",omitzero"`
@@ -158,6 +163,9 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	s := c.source(r.Source)
 	if r.EventsOnly && !known {
 		s.Hear(progress.Request{Last: true}, c.Uptime)
+	}
+	if r.Relist && r.Last && !known { // Nothing of it is stale here, so it may leave. It lists if it comes back.
+		s.Unlisted, s.DoubtedAt = true, max(c.Clock, c.RestoredAt+1)
 	}
 	if r.EventsOnly && s.State == api.SourceEnded && s.Progress == 0 && newest > 0 {
 		s.Former = max(s.Former, newest.Window().End()) // Retiring it releases no earlier.

@@ -68,7 +68,8 @@ type View struct {
 	LeaseSources []api.Source
 	marks        []leaseMarks
 	// Notices lacks the gaps that may yet be filled; see NoticesIn.
-	Notices Notices
+	Notices   Notices
+	Unvouched []Unvouched
 	// Handovers is how many acquires of about the last minute gave an address that had
 	// been leased to a new tenant.
 	Handovers int

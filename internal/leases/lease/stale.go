@@ -12,6 +12,9 @@ import (
 // cluster. It is no larger than the table, since nothing settles while one is kept.
 type Listing map[uint64]bool
 
+// copyFingerprint tells one source's copies of an acquire from the others'.
+func (r *record) copyFingerprint() uint64 { return mix(r.fingerprint(), uint64(r.source)) }
+
 func (e routeEvent) fingerprint() uint64 {
 	return mix(mix(uint64(e.port()), uint64(newPort(e.Route.Backend, e.Route.BackendPort))), uint64(e.Time))
 }
@@ -61,6 +64,9 @@ func (t *Table) List(listed Listing, b *Batch) {
 		case acquire:
 			r := t.record(b, e)
 			listed[r.fingerprint()] = true
+			if !t.Replaying {
+				listed[r.copyFingerprint()] = true
+			}
 		case route:
 			c := t.routeCopy(b, e)
 			listed[c.fingerprint()], listed[c.Event.fingerprint()] = true, true
@@ -73,18 +79,30 @@ func (t *Table) List(listed Listing, b *Batch) {
 	}
 }
 
+// Strike removes the acquires of a batch that has been applied.
+func (t *Table) Strike(leases Listing, b *Batch) {
+	for i := 0; i < len(b.Events) && len(leases) > 0; i++ {
+		if e := &b.Events[i]; e.Kind == acquire {
+			r := t.record(b, e)
+			delete(leases, r.fingerprint())
+		}
+	}
+}
+
 // EndStale ends a source's stale leases, routes and statements on readiness at end, or as they
 // begin if that is later. It spares the leases that a source that is still awaited has sent too.
-func (t *Table) EndStale(at Position, listed Listing, source string, awaited []string, end, fixedBefore hop.Time) {
+// It returns those that this one has left out, and that hold all the same.
+func (t *Table) EndStale(at Position, listed Listing, source string, awaited []string, end, fixedBefore hop.Time) Listing {
 	id := t.sources.lookup(source)
-	t.releaseStale(at, listed, id, t.oneOf(awaited), max(end, fixedBefore))
+	spared := t.releaseStale(at, listed, id, t.oneOf(awaited), max(end, fixedBefore))
 	if t.Replaying {
-		return
+		return nil
 	}
 	t.withdrawStaleRoutes(listed, id, max(end, fixedBefore))
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.readiness.withdraw(id, end, leftOut, listed)
+	return spared
 }
 
 // EndListing ends what is stale and names no source, once none is awaited.
@@ -101,23 +119,20 @@ func (t *Table) withdrawStaleRoutes(listed Listing, source sourceID, end hop.Tim
 	t.withdrawRoutes(end, func(r *routeRecord) bool { return r.Source == source && !listed[r.fingerprint()] })
 }
 
-func (t *Table) releaseStale(at Position, listed Listing, source sourceID, others func(sourceID) bool, end hop.Time) {
+func (t *Table) releaseStale(at Position, listed Listing, source sourceID, others func(sourceID) bool, end hop.Time) Listing {
 	var releases []record
+	spared, isOwn := Listing{}, func(s sourceID) bool { return s == source }
 	for records := range t.recordsWhere(func(e *event) bool { return e.source == source && !e.is(isRelease) }) {
 		claims := appendClaims(make([]claim, 0, usualEvents), records)
-		sentBy := func(c claim, match func(sourceID) bool) bool {
-			for i := int(c.first); i < len(records) && sameEvent(&records[i], &records[c.first]); i++ {
-				if match(records[i].source) {
-					return true
-				}
-			}
-			return false
-		}
 		// A release ends all of its workload's acquires, the sound ones too.
 		sound, made := map[string][]claim{}, map[eventKey]bool{}
 		for _, c := range claims {
-			if r := &records[c.first]; end < c.until && (listed[r.fingerprint()] || sentBy(c, others)) {
+			if r := &records[c.first]; end < c.until && (listed[r.fingerprint()] || sentBy(copiesOf(records, c), others)) {
 				sound[string(r.workload)] = append(sound[string(r.workload)], c)
+				own := *r
+				if own.source = source; !listed[own.copyFingerprint()] && sentBy(copiesOf(records, c), isOwn) {
+					spared[r.fingerprint()] = true
+				}
 			}
 		}
 		for _, c := range claims {
@@ -127,12 +142,13 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 			}
 			spares := func(o claim) bool { return o.from <= from && from < o.until }
 			release := record{fact: fact{addr: r.addr, time: from, from: from, flags: isRelease}, workload: r.workload, verdict: from}
-			if !made[release.key()] && sentBy(c, func(s sourceID) bool { return s == source }) && !slices.ContainsFunc(sound[string(r.workload)], spares) {
+			if !made[release.key()] && sentBy(copiesOf(records, c), isOwn) && !slices.ContainsFunc(sound[string(r.workload)], spares) {
 				releases, made[release.key()] = append(releases, release), true
 			}
 		}
 	}
 	t.addRecords(at, releases)
+	return spared
 }
 
 // removeStaleRoutes removes each from a time on, or just after its own, as release 0.4.0 did.
@@ -151,25 +167,29 @@ func (t *Table) removeStaleRoutes(listed Listing, end hop.Time) {
 
 // Doubt begins the wait for one source to list again in a table that is otherwise sound, and
 // returns the listing. That may be one that is kept already for some awaited sources, or nil. What a
-// source that is not awaited has sent too is sound, unless this one's leases were stale already.
-func (t *Table) Doubt(listed Listing, source string, awaited []string) Listing {
+// voucher that is not awaited has sent too is sound, unless that has left it out, or this one's leases were stale already.
+func (t *Table) Doubt(listed Listing, source string, awaited []string, vouchers map[string]Listing) Listing {
 	id, fresh, isAwaited := t.sources.lookup(source), listed == nil, t.oneOf(awaited)
 	if fresh {
 		listed = Listing{}
 	}
-	theirs, own, others := map[hop.ServiceID]bool{}, Listing{}, Listing{}
+	vouches := func(r *record) bool {
+		leftOut, ok := vouchers[t.sources.name(r.source)]
+		return r.source == unknownSource || ok && !leftOut[r.fingerprint()]
+	}
+	theirs, own, others := t.middleboxesOf(id), Listing{}, Listing{}
 	for records := range t.recordsWhere(func(e *event) bool { return e.source == id || e.source == unknownSource }) {
 		for i := range records {
 			switch r := &records[i]; {
 			case r.is(isRelease):
-			case r.source != id:
+			case r.source == id:
+				own[r.fingerprint()] = true
+				delete(listed, r.copyFingerprint())
+			case vouches(r):
 				others[r.fingerprint()] = true
 				if fresh || r.source != unknownSource && !isAwaited(r.source) && !isAwaited(id) {
 					listed[r.fingerprint()] = true
 				}
-			default:
-				own[r.fingerprint()] = true
-				theirs[r.party.Service()] = theirs[r.party.Service()] || r.party.Middlebox()
 			}
 		}
 	}
@@ -187,4 +207,24 @@ func (t *Table) Doubt(listed Listing, source string, awaited []string) Listing {
 		}
 	}
 	return listed
+}
+
+// Excuse is for a source that will not list after all. It spares the routes that name no source, and may be its own.
+func (t *Table) Excuse(listed Listing, source string) {
+	theirs := t.middleboxesOf(t.sources.lookup(source))
+	for _, r := range t.routes.records {
+		if r.Source == unknownSource && theirs[r.Event.Route.Service] {
+			listed[r.fingerprint()] = true
+		}
+	}
+}
+
+func (t *Table) middleboxesOf(source sourceID) map[hop.ServiceID]bool {
+	theirs := map[hop.ServiceID]bool{}
+	for i := range t.store.events {
+		if e := &t.store.events[i]; e.source == source && e.party.Middlebox() {
+			theirs[e.party.Service()] = true
+		}
+	}
+	return theirs
 }

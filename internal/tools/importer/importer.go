@@ -87,8 +87,6 @@ type importer struct {
 	// leaseRun is new for each attempt, and newestEvent is the latest time of those that it has sent.
 	leaseRun    string
 	newestEvent time.Time
-	// first is the answer to the first lease request, which has no events.
-	first *api.LeaseResponse
 	// clusterID is that of the first cluster to answer.
 	clusterID string
 

@@ -126,9 +126,6 @@ func (im *importer) post(ctx context.Context, request api.LeaseRequest) ([]api.T
 	if err == nil {
 		err = im.answeredBy(answer.ClusterID)
 	}
-	if im.first == nil && err == nil {
-		im.first = &answer
-	}
 	return answer.TooLate, err
 }
 
@@ -147,10 +144,6 @@ func (im *importer) endLeases(ctx context.Context) error {
 	if im.leaseSource == "" {
 		return nil
 	}
-	end := api.LeaseRequest{Source: im.leaseSource, Now: im.newestEvent, Last: true}
-	if im.first != nil {
-		end.Listed = im.first.RestoredAt // A backup may have been taken during an earlier try.
-	}
-	_, err := im.post(ctx, end)
+	_, err := im.post(ctx, api.LeaseRequest{Source: im.leaseSource, Now: im.newestEvent, Last: true})
 	return err
 }

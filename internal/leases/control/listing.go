@@ -1,0 +1,126 @@
+package control
+
+import (
+	"cmp"
+	"regexp"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// This file asks sources to list their leases again, and follows them as they do.
+
+var importName = regexp.MustCompile("^" + api.ImportPrefix + "[0-9a-f]{12}$")
+
+// isImport reports whether the source is named after the files of an import. It never takes back what
+// it has sent, so a restore can't have lost that, and a try that leaves something out ends nothing.
+func (s *leaseSource) isImport() bool { return importName.MatchString(s.Name) }
+
+// doubt makes one source stale as a restore would, since it has been sending to another cluster
+// or has lost its own record. Whatever it had listed by now counts for nothing.
+func (c *core) doubt(s *leaseSource) {
+	s.DoubtedAt = max(c.Clock, c.listingDue(s)+1)
+	if s.Stopped() {
+		s.Former, s.Order.Now = cmp.Or(s.Vouched, s.reached()), 0
+		s.Declare(c.Uptime)
+	}
+	c.Listed = c.table.Doubt(c.Listed, s.Name, c.staleSources(), c.vouchers())
+	if !s.stale() {
+		s.BackedUpAt = max(s.reached(), 1)
+	}
+}
+
+// vouchers returns the sources whose word keeps a lease that another leaves out, with what each has left out itself.
+func (c *core) vouchers() map[string]lease.Listing {
+	vouchers := map[string]lease.Listing{}
+	for i := range c.Sources {
+		if s := &c.Sources[i]; s.stale() || s.State != api.SourceRetired && !s.Unlisted {
+			vouchers[s.Name] = s.LeftOut
+		}
+	}
+	return vouchers
+}
+
+// followListing takes a request's part in its source's listing.
+func (c *core) followListing(s *leaseSource, r *leaseRequest, newest hop.Time) {
+	switch {
+	case s.isImport() && !c.replaying():
+		if s.stale() { // An earlier release restored it.
+			c.excuse(s)
+		}
+	case s.Order.isOver(r.Run, max(r.CompleteBefore, newest)):
+	case r.Relist && (!s.Unlisted || s.stale()):
+		s.Unlisted = false
+		c.doubt(s)
+	case s.Unlisted && (r.Relist || !r.EventsOnly):
+		c.followReturn(s, r, newest)
+	}
+	if c.Listed != nil {
+		c.table.List(c.Listed, &r.Batch)
+	}
+	c.table.Strike(s.LeftOut, &r.Batch)
+	c.vouch(&r.Batch)
+	if s.stale() && !r.Relist && r.Listed == c.listingDue(s) {
+		c.endStale(s, s.reached()) // A lease that it has left out may have ended at any time since.
+	}
+}
+
+// followReturn hears a source that had stopped before a restore. It is stale only while it would be awaited
+// if there had been no restore, so a delayed request neither brings it back nor ends it. The listing
+// gets a time of its own, since requests that did not bring it back were no part of one.
+func (c *core) followReturn(s *leaseSource, r *leaseRequest, newest hop.Time) {
+	heard := *s
+	if s.stale() {
+		heard.Source = cmp.Or(s.Aside, s.Source)
+	}
+	before := heard.Source
+	c.hear(&heard, r, newest)
+	asks := s.State == api.SourceEnded && !r.Last && (r.Relist || max(r.CompleteBefore, newest) == 0)
+	switch {
+	case s.stale() && r.Listed == c.listingDue(s):
+	case s.stale() && r.Last && heard.Stopped():
+		s.Source = before
+		c.excuse(s)
+	case !s.stale() && (!heard.Stopped() || asks):
+		c.doubt(s)
+		s.Unlisted = !r.Relist
+		fallthrough
+	case s.stale():
+		s.Aside, s.Order = heard.Source, heard.Order
+	}
+}
+
+// listingDue returns the time that names the last listing that a source was asked for, or 0.
+func (c *core) listingDue(s *leaseSource) hop.Time { return cmp.Or(s.DoubtedAt, c.RestoredAt) }
+
+func (c *core) staleSources() (names []string) {
+	for i := range c.Sources {
+		if c.Sources[i].stale() {
+			names = append(names, c.Sources[i].Name)
+		}
+	}
+	return names
+}
+
+// endStale ends the wait for a stale source, and all that it has not listed.
+func (c *core) endStale(s *leaseSource, end hop.Time) {
+	s.BackedUpAt, s.Unlisted, s.Vouched = 0, false, 0
+	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Name, c.staleSources(), end, c.FixedBefore)
+	c.reviewSoon()
+	c.stopAwaiting(s)
+}
+
+// excuse ends the wait for a stale source, and nothing of its own.
+func (c *core) excuse(s *leaseSource) {
+	c.table.Excuse(c.Listed, s.Name)
+	c.stopAwaiting(s)
+}
+
+func (c *core) stopAwaiting(s *leaseSource) {
+	if s.BackedUpAt, s.Aside = 0, (progress.Source{}); len(c.staleSources()) == 0 {
+		c.table.EndListing(c.Position, c.Listed, c.FixedBefore)
+		c.Listed = nil
+	}
+}

@@ -1,0 +1,147 @@
+package control
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func TestAnImportEndsNothingAfterARestore(t *testing.T) {
+	const name = "import-0123456789ab"
+	for _, finished := range []bool{true, false} {
+		s := newScenario(t)
+		s.send(api.LeaseRequest{Source: name, Run: "x", CompleteBefore: at(100), Last: finished, Events: []api.Event{door(), doorRoute(1, "checkout")}})
+		s = s.restoreAt(100, 2000)
+		answer, _ := s.try(api.LeaseRequest{Source: name, Run: "y", CompleteBefore: at(100)})
+		s.send(api.LeaseRequest{Source: name, Run: "y", Last: true, Listed: answer.RestoredAt})
+		s.wantHolders(1500, "door")
+		s.wantBackends(1500, "checkout")
+		if state := s.source(name).State; state != api.SourceEnded {
+			t.Errorf("finished %v: it is %s", finished, state)
+		}
+	}
+}
+
+func TestALeaseEndsWhenNobodyStandsBehindIt(t *testing.T) {
+	for name, story := range map[string]func(*scenario) *scenario{
+		"the other was retired": func(s *scenario) *scenario {
+			s.change(api.Retire, "a")
+			s.send(api.LeaseRequest{Source: "b", Relist: true})
+			return s
+		},
+		"both had ended at a backup": func(s *scenario) *scenario {
+			s.send(api.LeaseRequest{Source: "a", Last: true})
+			s.send(api.LeaseRequest{Source: "b", Last: true})
+			return s.restoreAt(800, 2000)
+		},
+		"the other has left it out": func(s *scenario) *scenario {
+			s.send(api.LeaseRequest{Source: "a", Relist: true})
+			s.list("a")
+			s.wantHolders(3000, "cart")
+			s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
+			s.send(api.LeaseRequest{Source: "b", Relist: true})
+			return s
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := story(sharingALease(t))
+			s.list("b")
+			s.wantHolders(3000, "")
+		})
+	}
+}
+
+func sharingALease(t *testing.T) *scenario {
+	s := newScenario(t)
+	s.change(api.Declare, "b")
+	for _, source := range []string{"a", "b"} {
+		s.send(api.LeaseRequest{Source: source, CompleteBefore: at(900), Events: []api.Event{leased(100, 0, "cart")}})
+	}
+	return s
+}
+
+func TestASourceStandsBehindALeaseThatItHasListedOrSentSince(t *testing.T) {
+	cart := []api.Event{leased(100, 0, "cart")}
+	for _, events := range [][2][]api.Event{{cart, nil}, {nil, cart}} {
+		s := sharingALease(t)
+		s.send(api.LeaseRequest{Source: "a", Relist: true})
+		s.list("a", events[0]...)
+		s.send(api.LeaseRequest{Source: "a", Events: events[1]})
+		s.send(api.LeaseRequest{Source: "b", Relist: true})
+		s.list("b")
+		s.wantHolders(3000, "cart")
+	}
+}
+
+func TestDelayedRequestsNeitherReviveNorEndASourceThatHasYetToList(t *testing.T) {
+	s, end := newScenario(t), api.LeaseRequest{Source: "a", CompleteBefore: at(940), Last: true}
+	s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(920), Last: true})
+	s = s.restoreAt(800, 2000)
+	s.states("a", 930)
+	s.send(end)
+	s.states("a", 930)
+	s.wantState(api.SourceEnded)
+	s.states("a", 1900)
+	if answer, _ := s.try(end); !answer.MustList {
+		t.Errorf("the source is %+v", s.source("a"))
+	}
+	s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(1900), Last: true})
+	s.wantState(api.SourceEnded)
+}
+
+func TestARetiredSourceStaysSoAfterARestoreUntilItStatesMore(t *testing.T) {
+	s, events := newScenario(t), []api.Event{leased(100, 0, "db"), leased(100, 1, "cart")}
+	s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(900), Events: events})
+	s.change(api.Retire, "a")
+	s = s.restoreAt(800, 2000)
+	answer, _ := s.try(api.LeaseRequest{Source: "a", Relist: true})
+	s.send(api.LeaseRequest{Source: "a"})
+	s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(900), Events: events, Listed: answer.RestoredAt})
+	s.wantState(api.SourceRetired)
+
+	// That listing was not followed, so its end must not be taken for an empty one.
+	if answer, _ = s.try(api.LeaseRequest{Source: "a", CompleteBefore: at(2000), Listed: answer.RestoredAt}); !answer.MustList {
+		t.Error("it is not asked to list")
+	}
+	s.list("a", events[0])
+	s.wantHolders(1500, "db", "")
+	s.wantState(api.SourceActive)
+}
+
+func TestASourceMayEndAtAClusterThatHasNothingOfIt(t *testing.T) {
+	for _, run := range []string{"", "x"} {
+		s := newScenario(t)
+		for range 2 {
+			if answer, _ := s.try(api.LeaseRequest{Source: "a", Run: run, Relist: true, CompleteBefore: at(900), Last: true}); answer.MustList || answer.RestoredAt.IsZero() {
+				t.Errorf("the answer is %+v", answer)
+			}
+			s.wantState(api.SourceEnded)
+		}
+		if answer, _ := s.try(api.LeaseRequest{Source: "a", CompleteBefore: at(950)}); !answer.MustList {
+			t.Error("it is not asked to list when it is back")
+		}
+	}
+}
+
+func TestARunThatWasOnlyHeardLateDoesNotOutliveOneThatIsAtWork(t *testing.T) {
+	for name, c := range map[string]struct {
+		firstClock, lastClock int
+		want                  api.SourceState
+	}{
+		"a dead run's request was delayed": {990, 1003, api.SourceEnded},
+		"the other run is a successor":     {1001, 1003, api.SourceActive},
+		"the last was delayed too":         {990, 995, api.SourceActive},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.send(api.LeaseRequest{Source: "a", Run: "b", CompleteBefore: at(994), Clock: at(1001)})
+			other := api.LeaseRequest{Source: "a", Run: "a", CompleteBefore: at(990), Clock: at(c.firstClock)}
+			s.send(other)
+			s.run(2)
+			s.send(api.LeaseRequest{Source: "a", Run: "b", CompleteBefore: at(994), Clock: at(c.lastClock), Last: true})
+			s.send(other)
+			s.wantState(c.want)
+		})
+	}
+}
