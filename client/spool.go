@@ -43,11 +43,14 @@ type spool struct {
 	lock *flock.Flock
 	sync func(*os.File) error
 	next uint64 // Only put uses it, and puts do not overlap.
+	// A disk that takes no writes may still be read.
+	writes, reads diskLane
 }
 
 // openSpool locks a directory, and returns the parcels in it, oldest first.
 func openSpool(dir string, sync func(*os.File) error) (*spool, []*parcel, error) {
 	s := &spool{dir: dir, lock: flock.New(filepath.Join(dir, "lock")), sync: sync}
+	s.writes.patience, s.reads.patience = diskPatience, diskPatience
 	if err := s.makeDir(dir); err != nil {
 		return nil, nil, err
 	}
@@ -63,7 +66,13 @@ func openSpool(dir string, sync func(*os.File) error) (*spool, []*parcel, error)
 	return s, parcels, nil
 }
 
-func (s *spool) close() error { return s.lock.Unlock() }
+// close keeps the lock for as long as a write is overdue, which could meet the next probe's files.
+func (s *spool) close() error {
+	if s.writes.later(s.lock.Unlock) {
+		return nil
+	}
+	return s.lock.Unlock()
+}
 
 func (s *spool) scan() ([]*parcel, error) {
 	entries, err := os.ReadDir(s.dir)
@@ -111,7 +120,16 @@ func describe(file string, flows int) (*parcel, error) {
 func (s *spool) put(p *parcel, batch []byte) error {
 	file := filepath.Join(s.dir, fmt.Sprintf(spoolName, s.next, p.flows))
 	s.next++
-	err := s.writeSynced(file+partialSuffix, encodeSpoolFile(batch))
+	data := encodeSpoolFile(batch)
+	err := s.writes.do(func() error { return s.write(file, data) }, func() { _ = os.Remove(file) })
+	if err == nil {
+		p.file, p.bytes = file, sizeOnDisk(batch)
+	}
+	return err
+}
+
+func (s *spool) write(file string, data []byte) error {
+	err := s.writeSynced(file+partialSuffix, data)
 	if err == nil {
 		err = os.Rename(file+partialSuffix, file)
 	}
@@ -120,10 +138,8 @@ func (s *spool) put(p *parcel, batch []byte) error {
 	}
 	if err != nil {
 		_, _ = os.Remove(file+partialSuffix), os.Remove(file)
-		return err
 	}
-	p.file, p.bytes = file, sizeOnDisk(batch)
-	return nil
+	return err
 }
 
 // get returns a parcel's batch. It sets a damaged file aside for a person to see. One that
@@ -132,15 +148,26 @@ func (s *spool) get(p *parcel) ([]byte, error) {
 	if p.givenUp {
 		return nil, fmt.Errorf("%s: %w, or can't be read", p.file, errDamaged)
 	}
-	batch, _, err := readSpoolFile(p.file)
+	var batch []byte
+	file := p.file
+	err := s.reads.do(func() (err error) {
+		batch, _, err = readSpoolFile(file)
+		return err
+	}, nil)
+	if errors.Is(err, errHung) {
+		return nil, fmt.Errorf("%w: %w", errUnread, err)
+	}
 	if errors.Is(err, errDamaged) {
-		_ = os.Rename(p.file, p.file+damagedSuffix)
+		_ = s.writes.surely(func() error { return os.Rename(file, file+damagedSuffix) })
 	}
 	return batch, err
 }
 
 // remove needs no sync: a file that comes back is sent again, as a duplicate.
-func (s *spool) remove(p *parcel) error { return os.Remove(p.file) }
+func (s *spool) remove(p *parcel) error {
+	file := p.file
+	return s.writes.surely(func() error { return os.Remove(file) })
+}
 
 func sizeOnDisk(batch []byte) int64 {
 	return int64(spoolBatchAt+len(batch)+diskBlock-1) / diskBlock * diskBlock

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"errors"
+	"sync"
+	"time"
+)
+
+// diskPatience is how long a spool waits for its disk, before it goes on as if that had failed.
+const diskPatience = 10 * time.Second
+
+var errHung = errors.New("the disk does not answer")
+
+// A diskLane runs calls that may never return. While one is overdue it starts no other, since each would keep a thread.
+type diskLane struct {
+	patience time.Duration
+
+	mu      sync.Mutex
+	overdue int
+	// owed is run once none is overdue.
+	owed []func()
+}
+
+// do returns call's error, or errHung. If call was begun but returns too late, undo follows it, unless that is nil.
+func (l *diskLane) do(call func() error, undo func()) error {
+	l.mu.Lock()
+	hung := l.overdue > 0
+	l.mu.Unlock()
+	if hung {
+		return errHung
+	}
+	done := make(chan error, 1)
+	go func() { done <- call() }()
+	timer := time.NewTimer(l.patience)
+	defer timer.Stop()
+	select {
+	case err := <-done:
+		return err
+	case <-timer.C:
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.overdue++; undo != nil {
+		l.owed = append(l.owed, undo)
+	}
+	go func() {
+		<-done
+		l.catchUp()
+	}()
+	return errHung
+}
+
+// catchUp follows the return of an overdue call.
+func (l *diskLane) catchUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.overdue == 1 && len(l.owed) > 0 {
+		next := l.owed[0]
+		l.owed = l.owed[1:]
+		l.mu.Unlock()
+		next()
+		l.mu.Lock()
+	}
+	l.overdue--
+}
+
+// later leaves a call until the disk answers again, and returns false if it does now.
+func (l *diskLane) later(call func() error) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.overdue > 0 {
+		l.owed = append(l.owed, func() { _ = call() })
+	}
+	return l.overdue > 0
+}
+
+// surely is do for a call that may be repeated, and must be made even if the disk hangs for a while.
+func (l *diskLane) surely(call func() error) error {
+	err := l.do(call, nil)
+	if errors.Is(err, errHung) && !l.later(call) {
+		return l.surely(call)
+	}
+	return err
+}
