@@ -80,8 +80,8 @@ func (p *probe) pack(from, to time.Time) *parcel {
 	c := &parcel{batch: p.next(), from: from, to: to}
 	if p.index == stragglingProbe && chance(0.5) {
 		c.intent = straggling
-		from = p.near(&p.finalBefore)
-		to = earlier(from.Add(time.Second+rand.N(2*windowLength)), c.to) // Often across the closed time.
+		from = earlier(p.near(&p.finalBefore), c.to.Add(-time.Millisecond)) // This process may have stood still since c.to.
+		to = earlier(from.Add(time.Second+rand.N(2*windowLength)), c.to)    // Often across the closed time.
 	}
 	c.Flows = p.content(from, to)
 	if p.isTwin() {
