@@ -39,6 +39,23 @@ func (s *server) askSources(p *params) (*gate, func() reply) {
 	}
 }
 
+func (s *server) askImports(*params) (*gate, func() reply) {
+	return s.scans, func() reply {
+		sources, refusal := s.sources("")
+		if refusal != nil {
+			return refuse(refusal)
+		}
+		a := api.ImportsAnswer{Sources: []string{}, ExpiredBefore: time.Unix(0, int64(s.engine.View().ExpiredBefore())).UTC()}
+		for _, source := range sources {
+			over := source.State == api.SourceEnded || source.State == api.SourceRetired
+			if strings.HasPrefix(source.Name, api.ImportPrefix) && (source.Kind == api.FlowSource || !over) {
+				a.Sources = append(a.Sources, source.Name)
+			}
+		}
+		return answer(a)
+	}
+}
+
 func (s *server) sources(kind api.SourceKind) ([]api.Source, *api.Error) {
 	view, sources := s.engine.View(), []api.Source{}
 	if view == nil {

@@ -62,6 +62,10 @@ func (s *server) table() []*route {
 		path: api.ForwardsPath, summary: "Ask where other machines' published ports have led",
 		post: s.postForwards, room: s.flowRoom, request: api.ForwardsQuery{}, answer: api.ForwardsAnswer{},
 	})
+	add(http.MethodGet, []access.Scope{access.Flows, access.Leases}, &route{
+		path: api.ImportsPath, summary: "The sources of earlier imports",
+		ask: s.askImports, unshared: true, answer: api.ImportsAnswer{},
+	})
 	add(http.MethodPost, []access.Scope{access.Leases}, &route{
 		path: "/v1/leases", summary: "Send lease events, or a heartbeat",
 		post: s.postLeases, room: s.leaseRoom, request: api.LeaseRequest{}, answer: api.LeaseResponse{},

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
@@ -66,9 +67,11 @@ type batchName struct {
 // A Cluster is some nodes with one state. Node 0 leads at first.
 type Cluster struct {
 	// Nodes gives the HOST:PORT of each node.
-	Nodes   []string
-	servers []*httptest.Server
-	done    chan struct{}
+	Nodes []string
+	// ExpiredBefore is what an import is told of the start of history.
+	ExpiredBefore time.Time
+	servers       []*httptest.Server
+	done          chan struct{}
 
 	mu       sync.Mutex
 	leader   int

@@ -3,7 +3,9 @@ package ingesttest
 import (
 	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
@@ -16,6 +18,9 @@ func (c *Cluster) handler(node int) http.Handler {
 		defer c.mu.Unlock()
 		c.state.Routings++
 		_ = json.NewEncoder(w).Encode(api.Routing{Slots: make([]uint16, wire.Slots), Leaders: []string{c.Nodes[c.leader]}, Nodes: c.Nodes, ClusterID: c.idLocked()})
+	})
+	mux.HandleFunc("GET "+api.ImportsPath, func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.ImportsAnswer{Sources: slices.Collect(maps.Keys(c.State().Sources)), ExpiredBefore: c.ExpiredBefore})
 	})
 	mux.HandleFunc("GET "+wire.StreamPath, func(w http.ResponseWriter, _ *http.Request) { c.serveStream(w, node) })
 	mux.HandleFunc("POST /v1/flows", func(w http.ResponseWriter, r *http.Request) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
@@ -14,15 +15,36 @@ var errReplaced = errors.New("another cluster took this one's place during the i
 
 // checkCluster learns which cluster answers, or returns errReplaced if it is another than before.
 func (im *importer) checkCluster(ctx context.Context) error {
+	var routing api.Routing
+	err := im.insist(ctx, "ask which cluster this is", func(ctx context.Context) (err error) {
+		if routing, err = im.client.Routing(ctx); err == nil && len(routing.Slots) == 0 {
+			return errors.New("the node has not joined one")
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return im.answeredBy(routing.ClusterID)
+}
+
+func (im *importer) askEarlier(ctx context.Context) error {
+	return im.insist(ctx, "ask what was imported before", func(ctx context.Context) error {
+		return im.client.Get(ctx, api.ImportsPath, nil, &im.earlier)
+	})
+}
+
+// insist repeats a question until it is answered or refused for good, or patience runs out.
+func (im *importer) insist(ctx context.Context, what string, ask func(context.Context) error) error {
 	ctx, cancel := im.patiently(ctx)
 	defer cancel()
 	for {
-		routing, err := im.client.Routing(ctx)
-		if err == nil && len(routing.Slots) > 0 {
-			return im.answeredBy(routing.ClusterID)
+		err := ask(ctx)
+		if err == nil {
+			return nil
 		}
-		if !wait.For(ctx, time.Second/5) {
-			return fmt.Errorf("ask which cluster this is: %w", errors.Join(context.Cause(ctx), err))
+		if code := api.CodeOf(err); code != "" && code != api.CodeUnavailable && code != api.CodeOverloaded || !wait.For(ctx, time.Second/5) {
+			return fmt.Errorf("%s: %w", what, errors.Join(context.Cause(ctx), err))
 		}
 	}
 }

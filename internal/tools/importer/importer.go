@@ -79,6 +79,7 @@ type importer struct {
 	client  *client.Client
 	set     *records.Set
 	sources []source
+	marks   []source
 	holdAt  int64
 
 	// These are zero if the set has no events.
@@ -89,6 +90,7 @@ type importer struct {
 	newestEvent time.Time
 	// clusterID is that of the first cluster to answer.
 	clusterID string
+	earlier   api.ImportsAnswer
 
 	mu     sync.Mutex
 	result Result
@@ -116,7 +118,7 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
 		return im.result, err
 	}
-	if err := inOrder(ctx, im.checkCluster, im.surveyEvents); err != nil {
+	if err := inOrder(ctx, im.checkCluster, im.askEarlier, im.checkOverlap, im.surveyEvents); err != nil {
 		return im.result, err
 	}
 	err := inOrder(ctx, im.holdFlows, im.holdLeases)
@@ -127,7 +129,7 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 		}
 	}
 	if err == nil {
-		err = inOrder(ctx, im.sendEvents, im.sendFlows, im.checkCluster, im.endFlows, im.endLeases, im.checkCluster)
+		err = inOrder(ctx, im.placeMarks, im.sendEvents, im.sendFlows, im.checkCluster, im.endFlows, im.endLeases, im.checkCluster)
 	}
 	if err == nil {
 		return im.result, nil
@@ -156,17 +158,22 @@ func sourcesOf(set *records.Set) []source {
 			s := &sources[i%sourcesPerFile]
 			s.name, s.batches = fmt.Sprintf("%s%s-%d", api.ImportPrefix, f.ID, i%sourcesPerFile+1), append(s.batches, b)
 		}
-		first, last := records.FlowSpan(f)
+		_, last := records.FlowSpan(f)
 		if lost := f.Hubble.Lost + uint64(f.Hubble.Unsure); lost > 0 && len(sources) > 0 {
 			// Hubble tells when it noticed a loss, and not when that was.
 			sources = append(sources, source{name: api.ImportPrefix + f.ID + "-lost", lost: lost, until: last.UnixNano()})
 		}
 		for i := range sources {
-			sources[i].watchingSince = int64(hop.Time(first.UnixNano()).Window().Start())
+			sources[i].watchingSince = watchingSince(f)
 		}
 		all = append(all, sources...)
 	}
 	return all
+}
+
+func watchingSince(f *records.File) int64 {
+	first, _ := records.FlowSpan(f)
+	return int64(hop.Time(first.UnixNano()).Window().Start())
 }
 
 func (im *importer) holdFlows(ctx context.Context) error {

@@ -85,7 +85,11 @@ func TestEverySourceHoldsTheWatermarksUntilAllIsIn(t *testing.T) {
 		t.Error("a source ended before all the data was in")
 	}
 	for name, s := range state.Sources {
-		if !slices.ContainsFunc(state.Taken[:firstData+1], func(a ingesttest.Attempt) bool { return a.Source == name }) || s.Progress != (start-1)*1e9 {
+		until := firstData
+		if _, isMark := parseMark(name); isMark { // It carries no data, and must only precede the flows.
+			until = slices.IndexFunc(state.Taken, func(a ingesttest.Attempt) bool { return len(a.Flows) > 0 })
+		}
+		if !slices.ContainsFunc(state.Taken[:until+1], func(a ingesttest.Attempt) bool { return a.Source == name }) || s.Progress != (start-1)*1e9 {
 			t.Errorf("%s did not hold from the start at the earliest record: %+v", name, s)
 		}
 	}

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -38,13 +39,24 @@ func (im *importer) surveyEvents(context.Context) error {
 	if len(parts) == 0 {
 		return nil
 	}
+	im.leaseRun, im.leaseSource = rand.Text()[:16], im.nameOf(parts, "")
+	if former := im.nameOf(parts, formerEmptyID); slices.Contains(im.earlier.Sources, former) {
+		im.leaseSource = former
+	}
+	return nil
+}
+
+// formerEmptyID is the ID that releases up to 0.2.0 gave a file without flows. A cluster may still
+// hold one of their imports.
+const formerEmptyID = "e3b0c44298fc1c149afbf4c8"
+
+func (im *importer) nameOf(digests []string, emptyID string) string {
+	parts := slices.Clone(digests)
 	for _, f := range im.set.Files {
-		parts = append(parts, f.ID)
+		parts = append(parts, cmp.Or(f.ID, emptyID))
 	}
 	slices.Sort(parts)
-	im.leaseRun = rand.Text()[:16]
-	im.leaseSource = fmt.Sprintf("%s%.6x", api.ImportPrefix, sha256.Sum256([]byte(strings.Join(slices.Compact(parts), ""))))
-	return nil
+	return fmt.Sprintf("%s%.6x", api.ImportPrefix, sha256.Sum256([]byte(strings.Join(slices.Compact(parts), ""))))
 }
 
 // holdLeases places the hold, then sends the oldest event alone, to learn whether the

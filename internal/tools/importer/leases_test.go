@@ -2,7 +2,10 @@ package importer
 
 import (
 	"testing"
+	"time"
 
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 )
 
@@ -24,4 +27,21 @@ func TestEachImportHasALeaseRunOfItsOwnAndSpeaksForNoOtherSource(t *testing.T) {
 	if len(runs) != 2 || runs[""] || len(cluster.State().Events) == 0 {
 		t.Errorf("its runs are %v, with %d events", runs, len(cluster.State().Events))
 	}
+}
+
+func TestAnImportThatAnEarlyReleaseLeftIsFinished(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	c, err := client.New(client.Config{Nodes: cluster.Nodes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	// Release 0.2.0 gives this name to an import of these leases.
+	if _, err := c.SendLeases(t.Context(), api.LeaseRequest{Source: "import-70d0d3adad50", CompleteBefore: time.Unix(start-1, 0)}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := importTexts(t, cluster, leases); err != nil {
+		t.Fatal(err)
+	}
+	wantAllEnded(t, cluster.State(), 0)
 }

@@ -49,14 +49,19 @@ type capture struct {
 	sockets     []socketEvent
 }
 
+func (c *Capture) count(events, lost uint64, skipped Skipped) {
+	c.Events, c.Lost = c.Events+events, c.Lost+lost
+	for cause, n := range skipped {
+		c.Skipped[cause] += n
+	}
+}
+
 func (c *capture) add(h *hubbleEvents) {
 	if c.connections == nil {
 		c.connections = map[connectionKey]*connection{}
 	}
-	c.Events, c.Lost, c.sockets = c.Events+uint64(len(h.packets)), c.Lost+h.lost, append(c.sockets, h.sockets...)
-	for cause, n := range h.skipped {
-		c.Skipped[cause] += n
-	}
+	c.count(uint64(len(h.packets)), h.lost, h.skipped)
+	c.sockets = append(c.sockets, h.sockets...)
 	for i := range h.packets {
 		p := &h.packets[i]
 		key, sender := connectionKey{p.Flow, p.protocol}, 0
@@ -64,13 +69,17 @@ func (c *capture) add(h *hubbleEvents) {
 		if compareFlows(key.Flow, reversed(key.Flow)) > 0 {
 			key.Flow, sender = reversed(key.Flow), 1
 		}
-		conn := c.connections[key]
-		if conn == nil {
-			conn = new(connection)
-			c.connections[key] = conn
-		}
-		conn.add(p, sender)
+		c.connection(key).add(p, sender)
 	}
+}
+
+func (c *capture) connection(key connectionKey) *connection {
+	conn := c.connections[key]
+	if conn == nil {
+		conn = new(connection)
+		c.connections[key] = conn
+	}
+	return conn
 }
 
 // A directed connection is one whose opener is known.

@@ -4,8 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"hash"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -27,14 +29,13 @@ var encoders = sync.Pool{New: func() any { return new(wire.Encoder) }}
 
 // A collector takes the blocks of one file in order, and stages them in a set.
 type collector struct {
-	set      *Set
-	file     *File
-	streams  map[wire.Scope]*stream
-	scratch  []byte
-	requests map[batchName]uint64 // The checksum of each request body so far.
-	mirrors  mirrors
-	capture  capture
-	staging  errgroup.Group
+	set     *Set
+	file    *File
+	streams map[wire.Scope]*stream
+	scratch []byte
+	mirrors mirrors
+	capture capture
+	staging errgroup.Group
 }
 
 // A stream is a file's flows of one scope. Its batches do not depend on where the
@@ -47,7 +48,7 @@ type stream struct {
 }
 
 func newCollector(s *Set, name string) *collector {
-	c := &collector{set: s, file: &File{Name: name}, streams: map[wire.Scope]*stream{}, requests: map[batchName]uint64{}}
+	c := &collector{set: s, file: &File{Name: name, requests: map[batchName]uint64{}}, streams: map[wire.Scope]*stream{}}
 	c.staging.SetLimit(maxParsers)
 	return c
 }
@@ -77,9 +78,9 @@ func (c *collector) addRequest(r namedBatch) error {
 	for scope, flows := range r.flows {
 		sum += xxhash.Sum64(append(c.bytesOf(*flows), scope...))
 	}
-	switch earlier, seen := c.requests[r.name]; {
+	switch earlier, seen := c.file.requests[r.name]; {
 	case !seen || r.name.seq == 0:
-		c.requests[r.name] = sum
+		c.file.requests[r.name] = sum
 		for scope, flows := range r.flows {
 			c.addFlows(scope, *flows)
 		}
@@ -128,8 +129,14 @@ func (c *collector) cut(s *stream) {
 
 // bytesOf returns flows in a fixed form for hashing, valid until the next call.
 func (c *collector) bytesOf(flows []wire.Flow) []byte {
+	c.scratch = AppendForHash(c.scratch[:0], flows)
+	return c.scratch
+}
+
+// AppendForHash appends flows to b in a form that never changes, since clusters keep its hashes.
+func AppendForHash(b []byte, flows []wire.Flow) []byte {
 	const failedBit = 1 << 63 // No time has it.
-	le, b := binary.LittleEndian, c.scratch[:0]
+	le := binary.LittleEndian
 	for i := range flows {
 		f := &flows[i]
 		when := uint64(f.Time)
@@ -141,7 +148,6 @@ func (c *collector) bytesOf(flows []wire.Flow) []byte {
 			b = le.AppendUint32(le.AppendUint32(b, f.Src[word]), f.Dst[word])
 		}
 	}
-	c.scratch = b
 	return b
 }
 
@@ -149,6 +155,9 @@ func (c *collector) bytesOf(flows []wire.Flow) []byte {
 func (c *collector) finish(opts *Options) (err error) {
 	c.addFlows(opts.scope(), c.capture.flows())
 	c.file.Hubble = c.capture.Capture
+	if c.file.Flows == 0 && c.capture.Unsure > 0 {
+		return c.end(errors.New("this capture shows calls to a Service, and nothing of how they went; take it again with no filter such as --to-service"))
+	}
 	var id []byte
 	for _, scope := range slices.Sorted(maps.Keys(c.streams)) {
 		s := c.streams[scope]
@@ -161,5 +170,14 @@ func (c *collector) finish(opts *Options) (err error) {
 	}
 	c.file.ID = hex.EncodeToString(id)
 	c.file.Mirrored, err = c.mirrors.check()
-	return err
+	return c.end(err)
+}
+
+// end waits for the file's batches to be staged, and makes any error name the file.
+func (c *collector) end(err error) error {
+	err = errors.Join(err, c.staging.Wait())
+	if _, named := errors.AsType[*fs.PathError](err); named || err == nil {
+		return err
+	}
+	return fmt.Errorf("%s: %w", c.file.Name, err)
 }

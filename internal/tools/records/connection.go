@@ -101,30 +101,47 @@ type activity struct {
 
 // add takes an event that went from the lesser end if sender is 0, and from the greater if it is 1.
 func (c *connection) add(p *packet, sender int) {
-	forward := p.reply == (sender == 1)
-	if c.plain = c.plain || p.mask == (wire.Addr{}); slices.Compare(p.mask[:], c.masks[sender][:]) > 0 {
-		c.masks[sender] = p.mask
-	}
-	if p.evidence > c.evidence {
-		c.evidence, c.forward, c.backward = p.evidence, false, false
-	}
-	if p.evidence == c.evidence && p.evidence != noEvidence {
-		c.forward, c.backward = c.forward || forward, c.backward || !forward
-	}
-	c.answered, c.atService = c.answered || p.reply, c.atService || p.atService
-	c.served = c.served || !p.unserved
-	c.ends[sender], c.ends[1-sender] = max(c.ends[sender], p.ends[0]), max(c.ends[1-sender], p.ends[1])
-	if !slices.Contains(c.reporters, p.reporter) {
-		c.reporters = append(c.reporters, p.reporter)
-	}
-	i, found := slices.BinarySearchFunc(c.windows, p.Time/reportEvery, compareWindow)
-	if !found {
-		c.windows = slices.Insert(c.windows, i, activity{first: p.Time})
-	}
-	a := &c.windows[i]
-	a.first, a.signs = min(a.first, p.Time), a.signs|p.signs
+	forward, known := p.reply == (sender == 1), p.evidence != noEvidence
+	seen := [1]activity{{first: p.Time, signs: p.signs}}
 	if p.signs&sawSYN != 0 {
-		a.lastSYN = max(a.lastSYN, p.Time)
+		seen[0].lastSYN = p.Time
+	}
+	one := connection{
+		evidence: p.evidence, forward: known && forward, backward: known && !forward,
+		answered: p.reply, atService: p.atService, served: !p.unserved, plain: p.mask == wire.Addr{},
+		reporters: []unique.Handle[string]{p.reporter}, windows: seen[:],
+	}
+	one.masks[sender], one.ends[sender], one.ends[1-sender] = p.mask, p.ends[0], p.ends[1]
+	c.merge(&one)
+}
+
+// merge takes the events that other sums up, between the same two ports.
+func (c *connection) merge(other *connection) {
+	if other.evidence > c.evidence {
+		c.evidence, c.forward, c.backward = other.evidence, false, false
+	}
+	if other.evidence == c.evidence {
+		c.forward, c.backward = c.forward || other.forward, c.backward || other.backward
+	}
+	c.answered, c.atService = c.answered || other.answered, c.atService || other.atService
+	c.served, c.plain = c.served || other.served, c.plain || other.plain
+	for i := range c.ends {
+		if c.ends[i] = max(c.ends[i], other.ends[i]); slices.Compare(other.masks[i][:], c.masks[i][:]) > 0 {
+			c.masks[i] = other.masks[i]
+		}
+	}
+	for _, reporter := range other.reporters {
+		if !slices.Contains(c.reporters, reporter) {
+			c.reporters = append(c.reporters, reporter)
+		}
+	}
+	for _, seen := range other.windows {
+		i, found := slices.BinarySearchFunc(c.windows, seen.first/reportEvery, compareWindow)
+		if !found {
+			c.windows = slices.Insert(c.windows, i, seen)
+		}
+		a := &c.windows[i]
+		a.first, a.lastSYN, a.signs = min(a.first, seen.first), max(a.lastSYN, seen.lastSYN), a.signs|seen.signs
 	}
 }
 

@@ -175,7 +175,8 @@ func TestACallToAServiceCountsOnce(t *testing.T) {
 		"its choice was not traced": {[]string{asked(10, "7"), atBackend}, "10 10.0.0.2"},
 		"a later call's packets":    {[]string{asked(5, "7"), atBackend}, "5 10.96.0.9!, 10 10.0.0.2"},
 		"another Service's packets": {[]string{strings.Replace(asked(10, "8"), "10.96.0.9", "10.96.0.8", 1), chosen(10, "8"), asked(10, "7"), atBackend}, "10 10.96.0.9!, 10 10.0.0.2"},
-		"no backend":                {[]string{asked(1, "7"), asked(2, "8")}, "1 10.96.0.9!, 2 10.96.0.9!"},
+		"no backend":                {[]string{asked(1, "7"), asked(2, "8"), atBackend}, "1 10.96.0.9!, 2 10.96.0.9!, 10 10.0.0.2"},
+		"filtered by Service":       {[]string{asked(1, "7"), asked(2, "8"), atService}, "9 10.96.0.9"},
 		"another socket's backend":  {[]string{asked(1, "7"), asked(2, "8"), chosen(2, "8")}, "1 10.96.0.9!"},
 		"a backend for a later try": {[]string{asked(1, "7"), asked(5, "7"), chosen(5, "7")}, "1 10.96.0.9!"},
 	} {

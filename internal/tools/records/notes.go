@@ -24,7 +24,8 @@ func (s *Set) Notes() []string {
 				notes = append(notes, f.Name+": "+fmt.Sprintf(format, args...))
 			}
 		}
-		note(f.Flows+f.Events+h.Connections == 0, "it has no flows and no lease events")
+		note(f.Flows+f.Events+h.Connections == 0 && f.JoinedTo == "", "it has no flows and no lease events")
+		note(f.JoinedTo != "", "its Hubble events share windows with those of %s, and are counted with them", f.JoinedTo)
 		note(len(f.Ignored) > 0, "fields ignored: %q", f.Ignored)
 		note(f.SameAs != "", "it has the same flows as %s, so they count once", f.SameAs)
 		note(f.RepeatedRequests > 0, "repeats of an earlier batch, counted once: %d", f.RepeatedRequests)

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
 	"math"
 	"os"
@@ -69,6 +68,10 @@ type File struct {
 	// Mirrored names a connection that has rows in both directions, if a few have.
 	Mirrored string
 	Hubble   Capture
+	// JoinedTo names the file that has this one's Hubble events, since they share windows.
+	JoinedTo string
+
+	requests map[batchName]uint64 // The checksum of each request body, while the set loads.
 }
 
 // A Batch is a run of a file's flows. The same flows are always cut the same way.
@@ -91,7 +94,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	// Where an open file can be removed, nothing is left behind by a kill.
 	_ = os.Remove(stage.Name())
 	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}}
-	failures := make([]error, len(paths))
+	failures, captures := make([]error, len(paths)), make([]*collector, len(paths))
 	var group errgroup.Group
 	group.SetLimit(parallelFiles)
 	for i, path := range paths {
@@ -100,11 +103,24 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 			input, stdin = stdin, nil
 		}
 		group.Go(func() error {
-			s.Files[i], failures[i] = s.load(ctx, path, input, &opts)
+			c, err := s.load(ctx, path, input, &opts)
+			switch {
+			case err != nil:
+				failures[i] = err
+			case c.capture.empty():
+				s.Files[i], failures[i] = c.file, c.finish(&opts)
+			default:
+				s.Files[i], captures[i] = c.file, c
+			}
 			return nil
 		})
 	}
 	_ = group.Wait()
+	captures = slices.DeleteFunc(captures, func(c *collector) bool { return c == nil })
+	joinCaptures(captures)
+	for _, c := range captures {
+		failures = append(failures, c.finish(&opts))
+	}
 	if err = ctx.Err(); err == nil {
 		err = errors.Join(failures...)
 	}
@@ -127,7 +143,7 @@ func (s *Set) Close() {
 	_ = os.Remove(s.stage.Name())
 }
 
-func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Options) (*File, error) {
+func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Options) (*collector, error) {
 	if path != Stdin {
 		f, err := os.Open(path)
 		if err != nil {
@@ -139,18 +155,10 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 		return nil, errors.New("standard input can be read only once")
 	}
 	c := newCollector(s, path)
-	err := read(ctx, &meteredReader{ctx, input, opts.OnRead}, opts, c.take)
-	if err == nil {
-		err = c.finish(opts)
+	if err := read(ctx, &meteredReader{ctx, input, opts.OnRead}, opts, c.take); err != nil {
+		return nil, c.end(err)
 	}
-	err = errors.Join(err, c.staging.Wait())
-	if err == nil {
-		return c.file, nil
-	}
-	if _, named := errors.AsType[*fs.PathError](err); named {
-		return nil, err
-	}
-	return nil, fmt.Errorf("%s: %w", path, err)
+	return c, nil
 }
 
 func (s *Set) finish(opts *Options) error {
@@ -161,6 +169,9 @@ func (s *Set) finish(opts *Options) error {
 		} else if f.Flows > 0 {
 			first[f.ID] = f.Name
 		}
+	}
+	if err := checkRequests(s.Files); err != nil {
+		return err
 	}
 	leases, disputed := s.tenures.leases()
 	s.HubbleLeases, s.Disputed = len(leases)/2, disputed

@@ -28,15 +28,19 @@ type serviceCall struct {
 // withoutBackend returns the calls to a Service that got no backend. The kernel refuses those, so
 // they leave no packet. Cilium limits the rate of socket events, so that no choice of a backend
 // was seen proves nothing: there must also be no packets that could be the call's.
-// Unsure counts those whose only such packets go to an address that is not known to be a backend.
+// Unsure counts those whose only such packets go to an address that is not known to be a backend,
+// and those of a capture that may have left such packets out.
 func withoutBackend(events []socketEvent, calls []directed) (refused []wire.Flow, unsure int) {
 	unpaired, servicesOf := pairSockets(events)
 	byCaller := map[wire.Addr][]directed{}
 	for _, call := range calls {
 		byCaller[call.key.Src] = append(byCaller[call.key.Src], call)
 	}
+	// A capture that is filtered by Service has no event about any backend, so all its calls look refused.
+	filtered := !slices.ContainsFunc(events, func(e socketEvent) bool { return e.translated }) &&
+		!slices.ContainsFunc(calls, func(d directed) bool { return !d.atService })
 	for _, e := range unpaired {
-		possible, shown := false, false
+		possible, shown := filtered, false
 		for _, call := range byCaller[e.Src] {
 			services := servicesOf[call.key.dst()]
 			if backend := slices.Contains(services, e.dst()); e.mayBe(call, backend) && (backend || len(services) == 0) {

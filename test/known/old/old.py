@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""old.py watermarks|doublings|networks|shared|large|ended: six small cases, each on three new nodes. CONTROL=1 leaves the trigger out."""
+"""old.py watermarks|doublings|networks|large|ended: small cases, each on three new nodes. CONTROL=1 leaves the trigger out."""
 
 import calendar
 import http.client
@@ -131,22 +131,6 @@ def networks() -> Verdict:
     return "error" in answer, f"with every other network long past retention, a new one got {str(answer)[:150]}"
 
 
-def shared() -> Verdict:
-    def event(node: str) -> str:
-        tcp = {"source_port": 40000, "destination_port": 80, "flags": {"SYN": True}}
-        seen = {"time": stamp(START + (node == "b")), "IP": {"source": address(1), "destination": address(2)}, "l4": {"TCP": tcp}, "node_name": node}
-        return json.dumps({"flow": seen}) + "\n"
-
-    files = {"both": event("a") + event("b")} if CONTROL else {node: event(node) for node in "ab"}
-    for name, text in files.items():
-        with open(f"{FOLDER}/{name}.json", "w") as file:
-            file.write(text)
-    subprocess.run([PROGRAM, "import", "--to", f"127.0.0.1:{PORT}", *(f"{FOLDER}/{name}.json" for name in files)], check=True, capture_output=True)
-    time.sleep(3)
-    flows = call(f"/v1/edges?from={stamp(START)}&to={stamp(START + 10)}")["flows"]
-    return flows != 1, f"one connection that two nodes saw is {flows} flows"
-
-
 def large() -> Verdict:
     lease(1500)
     send([flow(START, caller, callee) for caller in range(1500) for callee in range(1500)], START + 120)
@@ -181,7 +165,7 @@ def main() -> int:
         for i in range(3):
             start(i)
         until(lambda: all(request("/readyz", node=i)[0] == 200 for i in range(3)))
-        shows, text = {case.__name__: case for case in (watermarks, doublings, networks, shared, large, ended)}[sys.argv[1]]()
+        shows, text = {case.__name__: case for case in (watermarks, doublings, networks, large, ended)}[sys.argv[1]]()
         print(("BUG: " if shows else "OK: ") + text)
         return int(shows)
     except Exception:
