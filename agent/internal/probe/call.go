@@ -14,12 +14,36 @@ type call struct {
 	mark  uint32
 	// The opener sent its packets to dialled, which NAT here changed to callee.
 	opener, dialled, callee netip.AddrPort
+	// exit is the opener as its packets left this machine, after any masquerade, if that was seen.
+	exit netip.AddrPort
 	// nanos is the flow's Unix time. It is no time.Time, as calls wait in their thousands.
 	nanos int64
 	// link is the index of the link that the opener's packet came in on, or 0 if this machine sent it.
-	link     uint32
-	protocol uint8
-	failed   bool
+	link uint32
+	// calleeLink is the one that leads to the callee, or 0 if none was seen.
+	calleeLink uint32
+	protocol   uint8
+	failed     bool
+	reach      reach
+}
+
+// A reach says how far a call that failed is known to have got.
+type reach uint8
+
+const (
+	leftHere reach = iota // And nothing came back from the callee.
+	stoppedHere
+	answeredThere
+)
+
+// refuse notes who sent a reset or an ICMP error.
+func (c *call) refuse(p *packet) {
+	switch {
+	case p.link == 0:
+		c.reach = stoppedHere
+	case !p.unreachable || p.fromCallee:
+		c.reach = answeredThere
+	}
 }
 
 func callOf(p *packet) call {
@@ -52,6 +76,8 @@ type findings struct {
 	doubtBefore time.Time
 	// carried says that a call has got through this machine, so conntrack has an entry if it is on.
 	carried bool
+	// doubt says why some calls may be missing or count twice.
+	doubt hidden
 }
 
 func (f *findings) add(c call, sure bool) {

@@ -1,7 +1,9 @@
 package probe
 
 import (
+	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -12,8 +14,8 @@ const (
 	crowdedWait = 10 * time.Millisecond
 	// recentDatagrams is how many datagrams may come, on other CPUs, while one is in NAT.
 	recentDatagrams = 1024
-	// rememberServers is how long a socket with no packets is still known for a server's.
-	rememberServers = 10 * time.Minute
+	// rememberClients is how long an exchange with no packets still has a known client.
+	rememberClients = 10 * time.Minute
 
 	// No kernel gives a client a port below wellKnownPorts unless it is asked to. By default
 	// all give one from ephemeralPorts on.
@@ -24,42 +26,81 @@ const (
 type datagram struct {
 	call
 	fingerprint uint32
+	// place counts the datagrams before it, and its wait starts no sooner than theirs.
+	place     int
+	waitsFrom int64
+	// id is a DNS query's, as in a packet.
+	id uint32
+	// mayBeShut says that its socket had a crossing since shutSince. If that was of its own exchange, foreseen
+	// is where it went. unforeseen says that the probe asked too late to know, or had no room for all.
+	shutSince             int64
+	foreseen              netip.AddrPort
+	mayBeShut, unforeseen bool
 	// passed says that it got through this machine's firewall, and query that it is a DNS query.
 	vague, passed, query bool
 }
 
+// A datagramKey tells apart the datagrams that wait. Each DNS query is a call of its own.
+type datagramKey struct {
+	ends
+	id uint32
+}
+
+func (d *datagram) key(to netip.AddrPort) datagramKey {
+	return datagramKey{ends{d.protocol, d.opener, to}, d.id}
+}
+
+func (p *packet) key() datagramKey {
+	if !p.query {
+		return datagramKey{ends: p.ends}
+	}
+	return datagramKey{p.ends, p.id}
+}
+
+// An exchange is a client's socket and an address that it has called. Some servers answer from
+// another port, as TFTP's do. That a socket serves one peer says nothing of its other peers.
+type exchange struct {
+	client netip.AddrPort
+	server netip.Addr
+}
+
 // datagrams follows the UDP and SCTP packets that the rules copy, one from each end in each
-// sweep, and concludes those that a client sent.
+// sweep and every DNS query, and concludes those that a client sent.
 type datagrams struct {
 	*findings
 	lookup lookup
+	sweep  time.Duration
 	// ipvs says that a packet which this machine sends may be one that it has seen already.
 	ipvs bool
 
 	// waiting has them by the ends that they came with, and translated those that NAT changed
 	// by their real ends too.
-	waiting, translated map[ends]*datagram
+	waiting, translated map[datagramKey]*datagram
+	crossings           crossings
 	// recent is a ring of the latest, and seen counts all that it has had.
 	recent [recentDatagrams]*datagram
 	seen   int
-	// servers has the sockets that clients have called.
-	servers memory[netip.AddrPort]
+	// latest is the time of the latest.
+	latest    int64
+	exchanges memory[exchange]
 }
 
-func newDatagrams(f *findings, l lookup) *datagrams {
-	return &datagrams{findings: f, lookup: l, waiting: map[ends]*datagram{}, translated: map[ends]*datagram{}}
+func newDatagrams(f *findings, l lookup, sweep time.Duration) *datagrams {
+	return &datagrams{findings: f, lookup: l, sweep: sweep, waiting: map[datagramKey]*datagram{}, translated: map[datagramKey]*datagram{}}
 }
 
 // arrive takes a packet before NAT and the firewall.
 func (ds *datagrams) arrive(p *packet) {
 	c := callOf(p)
 	switch {
-	case !c.betweenWorkloads() || ds.waiting[p.ends] != nil || ds.ipvs && p.link == 0 && ds.same(p) != nil:
+	case !c.betweenWorkloads() || ds.waiting[p.key()] != nil || ds.ipvs && p.link == 0 && ds.same(p) != nil:
 	case len(ds.waiting) >= maxWaiting:
 		ds.lost++
 	default:
-		d := &datagram{call: c, fingerprint: p.fingerprint, vague: p.vague, query: p.query}
-		ds.waiting[p.ends], ds.recent[ds.seen%recentDatagrams] = d, d
+		ds.latest = min(max(ds.latest, c.nanos), c.nanos+int64(maxDoubt)) // The clock may be set back.
+		d := &datagram{call: c, place: ds.seen, waitsFrom: ds.latest, fingerprint: p.fingerprint, vague: p.vague, query: p.query, id: p.key().id}
+		ds.foresee(d, p)
+		ds.waiting[p.key()], ds.recent[ds.seen%recentDatagrams] = d, d
 		ds.seen++
 	}
 }
@@ -68,7 +109,8 @@ func (ds *datagrams) arrive(p *packet) {
 func (ds *datagrams) same(p *packet) *datagram {
 	for i := ds.seen - 1; i >= max(0, ds.seen-recentDatagrams); i-- {
 		d := ds.recent[i%recentDatagrams]
-		if d.fingerprint == p.fingerprint && d.opener == p.src && d.protocol == p.protocol && ds.waiting[d.dialledEnds()] == d {
+		if d.fingerprint == p.fingerprint && d.opener == p.src && d.protocol == p.protocol && ds.waiting[d.key(d.dialled)] == d &&
+			(!d.foreseen.IsValid() || d.foreseen == p.dst) {
 			return d
 		}
 	}
@@ -78,47 +120,42 @@ func (ds *datagrams) same(p *packet) *datagram {
 // pass takes a packet that the firewall has let through, with its real ends.
 func (ds *datagrams) pass(p *packet) {
 	ds.carried = true
-	d := ds.waiting[p.ends]
+	d := ds.waiting[p.key()]
 	if d == nil || d.passed {
 		if d = ds.same(p); d == nil || d.passed && !ds.ipvs {
+			if !p.query {
+				ds.crossings.note(p)
+			}
 			return
 		}
 	}
-	d.passed, d.callee = true, p.dst
-	if ds.servers.has(d.opener) && !ds.servers.has(d.callee) {
+	d.passed, d.callee, d.calleeLink = true, p.dst, p.outLink
+	if d.callee != d.dialled && !p.query {
+		ds.crossings.note(p)
+	}
+	if ds.answers(d) && !ds.asks(d) {
 		ds.remove(d) // It is a reply.
 	} else if d.callee != d.dialled {
-		ds.translated[p.ends] = d
+		ds.translated[d.key(d.callee)] = d
 	}
 }
 
 // answer takes an ICMP error, or a DNS server's answer as its client gets it.
 func (ds *datagrams) answer(p *packet) {
-	d := ds.waiting[p.reversed()]
-	if p.unreachable {
-		if d = ds.translated[p.ends]; d == nil {
-			d = ds.waiting[p.ends]
-		}
+	d := ds.waiting[datagramKey{p.reversed(), p.id}]
+	if p.unreachable { // NAT may have sent a query to another port, where it does not look like one.
+		query, other := datagramKey{p.ends, p.id}, datagramKey{ends: p.ends}
+		d = cmp.Or(ds.translated[query], ds.waiting[query], ds.translated[other], ds.waiting[other])
 	}
 	if d != nil && (p.unreachable || d.query) {
-		ds.findEntry(d)
+		sure := ds.settlePassing(d)
+		if p.unreachable {
+			d.refuse(p)
+		} else {
+			d.reach = answeredThere
+		}
 		d.failed = p.unreachable || p.after.Sub(d.time()) > handshakeWait
-		ds.conclude(d, true)
-	}
-}
-
-// findEntry asks conntrack about a datagram that was not seen passing. The rules copy
-// one that NAT has changed in its own rhythm, which may not be that of its first copy.
-func (ds *datagrams) findEntry(d *datagram) {
-	if d.passed {
-		return
-	}
-	e, found := ds.lookup(d.dialledEnds())
-	switch d.passed = found; {
-	case found && e.original == d.dialledEnds():
-		d.callee = e.reply.src
-	case found:
-		d.callee = e.original.src
+		ds.conclude(d, sure)
 	}
 }
 
@@ -128,24 +165,32 @@ func (ds *datagrams) expire(read time.Time) time.Time {
 	if len(ds.waiting) > maxWaiting/2 {
 		wait = crowdedWait
 	}
+	var due []*datagram
 	for _, d := range ds.waiting {
-		if age := read.Sub(d.time()); age <= wait || d.query && age <= handshakeWait {
+		if age := read.Sub(time.Unix(0, d.waitsFrom)); age <= wait || d.query && age <= handshakeWait {
 			complete = earlier(complete, d.time())
-			continue
+		} else {
+			due = append(due, d)
 		}
+	}
+	slices.SortFunc(due, func(a, b *datagram) int { return cmp.Compare(a.place, b.place) }) // A call goes before its reply.
+	for _, d := range due {
 		// A firewall sends few ICMP errors in a second, so a datagram that it rejects is
 		// known by not passing.
-		ds.findEntry(d)
-		d.failed = d.query || !d.passed
-		ds.conclude(d, !d.failed || d.time().After(ds.doubtBefore))
+		sure := ds.settlePassing(d)
+		if d.failed = d.query || !d.passed; !d.passed {
+			d.reach = stoppedHere
+		}
+		ds.conclude(d, sure && (!d.failed || d.time().After(ds.doubtBefore)))
 	}
-	ds.servers.age(read, rememberServers)
+	ds.exchanges.age(read, rememberClients)
+	ds.crossings.prune(read.Add(-ds.sweep - handshakeWait))
 	return complete
 }
 
 func (ds *datagrams) remove(d *datagram) {
-	delete(ds.waiting, d.dialledEnds())
-	if key := (ends{d.protocol, d.opener, d.callee}); ds.translated[key] == d {
+	delete(ds.waiting, d.key(d.dialled))
+	if key := d.key(d.callee); ds.translated[key] == d {
 		delete(ds.translated, key)
 	}
 }
@@ -158,9 +203,18 @@ func (ds *datagrams) conclude(d *datagram, sure bool) {
 	case fromClient:
 		ds.add(d.call, sure && !d.vague)
 		if d.opener.Port() >= ephemeralPorts && !d.failed {
-			ds.servers.add(d.callee)
+			ds.exchanges.add(exchange{d.opener, d.callee.Addr()})
 		}
 	}
+}
+
+// asks and answers report whether d is from the client of a known exchange, or to it.
+func (ds *datagrams) asks(d *datagram) bool {
+	return ds.exchanges.has(exchange{d.opener, d.callee.Addr()})
+}
+
+func (ds *datagrams) answers(d *datagram) bool {
+	return ds.exchanges.has(exchange{d.callee, d.opener.Addr()})
 }
 
 // isFromClient says which end sent a datagram. Conntrack takes the sender of the first
@@ -168,8 +222,8 @@ func (ds *datagrams) conclude(d *datagram, sure bool) {
 // So it is believed only where the ports allow.
 func (ds *datagrams) isFromClient(d *datagram) (fromClient, known bool) {
 	from, to := d.opener.Port(), d.callee.Port()
-	fromServer := ds.servers.has(d.opener) || from < wellKnownPorts && to >= ephemeralPorts
-	toServer := ds.servers.has(d.callee) || to < wellKnownPorts && from >= ephemeralPorts || d.query
+	fromServer := ds.answers(d) || from < wellKnownPorts && to >= ephemeralPorts
+	toServer := ds.asks(d) || to < wellKnownPorts && from >= ephemeralPorts || d.query
 	if fromServer != toServer {
 		return toServer, true
 	}

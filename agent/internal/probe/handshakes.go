@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 )
@@ -25,39 +26,68 @@ type attempt struct {
 	call
 	// A SYN-ACK may acknowledge the SYN at seq alone, or its data too.
 	seq, data uint32
-	// vague says that the call's time is only the earliest that it can be.
-	vague bool
+	// began is when the first SYN was sent, and resent when the latest was. The call has the time of
+	// the SYN that names its callee, since an address may change hands between two of them.
+	began, resent int64
+	// vague says that the call's time is only the earliest that it can be, and resentVague the same of resent.
+	vague, resentVague bool
 }
+
+func (a *attempt) dateByLatestSYN() { a.nanos, a.vague = a.resent, a.resentVague }
+
+func (a *attempt) isOverdue(at time.Time) bool { return at.Sub(time.Unix(0, a.began)) > handshakeWait }
 
 // handshakes follows each new TCP connection to its outcome, and concludes it once.
 type handshakes struct {
 	*findings
 	waiting map[handshake]*attempt
-	// A SYN that is sent again is no new attempt. Failed ones are sent for longest, so
-	// they are remembered where a flood of good ones can't push them out.
-	succeeded, failed memory[handshake]
+	// routed has them with the callee in place of the opener, which masquerade changes.
+	routed map[handshake]*attempt
+	// A SYN that is sent again is no new attempt. Unanswered ones are sent for longest, so
+	// they are remembered where a flood of good or refused ones can't push them out.
+	answered, unanswered memory[handshake]
+	// crowded is when unanswered last forgot some too soon.
+	crowded time.Time
 }
 
 func newHandshakes(f *findings) *handshakes {
-	return &handshakes{findings: f, waiting: map[handshake]*attempt{}}
+	return &handshakes{findings: f, waiting: map[handshake]*attempt{}, routed: map[handshake]*attempt{}}
 }
 
 func (hs *handshakes) open(p *packet) {
 	key := handshake{p.src, p.seq}
-	switch {
-	case hs.waiting[key] != nil || hs.succeeded.has(key) || hs.failed.has(key):
+	switch a := hs.waiting[key]; {
+	case a != nil:
+		if at := p.at.UnixNano(); at >= a.resent {
+			a.resent, a.resentVague = at, p.vague
+		}
+	case hs.answered.has(key) || hs.unanswered.has(key):
 	case len(hs.waiting) >= maxWaiting:
 		hs.add(callOf(p), false)
 	default:
-		a := &attempt{call: callOf(p), seq: p.seq, data: p.data, vague: p.vague}
+		a := &attempt{call: callOf(p), seq: p.seq, data: p.data, vague: p.vague, resentVague: p.vague}
+		a.began, a.resent = a.nanos, a.nanos
 		hs.waiting[key], hs.waiting[handshake{p.src, p.seq + p.data}] = a, a
 	}
 }
 
 // translate notes where NAT sent an attempt.
 func (hs *handshakes) translate(p *packet) {
-	if a := hs.waiting[handshake{p.src, p.seq}]; a != nil {
-		a.callee = p.dst
+	a := hs.waiting[handshake{p.src, p.seq}]
+	if a == nil {
+		return
+	}
+	if a.callee != p.dst {
+		delete(hs.routed, handshake{a.callee, a.seq})
+		a.dateByLatestSYN()
+	}
+	a.callee, hs.routed[handshake{p.dst, a.seq}] = p.dst, a
+}
+
+// exit notes how an attempt left this machine.
+func (hs *handshakes) exit(p *packet) {
+	if a := hs.routed[handshake{p.dst, p.seq}]; a != nil {
+		a.exit, a.calleeLink = p.src, p.outLink
 	}
 }
 
@@ -72,43 +102,59 @@ func (hs *handshakes) answer(p *packet) {
 	if a == nil {
 		return
 	}
+	hs.remove(a, &hs.answered)
 	accepted := !p.unreachable && p.flags&flagSYN != 0
 	if accepted {
-		a.callee, hs.carried = p.src, true // Even if something other than netfilter's NAT chose it.
+		a.callee, a.reach, hs.carried = p.src, answeredThere, true // Even if something other than netfilter's NAT chose it.
+	} else {
+		a.refuse(p)
+	}
+	if a.reach == answeredThere {
+		a.dateByLatestSYN()
+		a.calleeLink = cmp.Or(p.link, a.calleeLink)
 	}
 	// The kernel may have stamped only the answer. Both ends held their addresses then too.
 	if !p.vague && (a.vague || p.at.Before(a.time())) {
+		if a.began == a.nanos {
+			a.began = p.at.UnixNano()
+		}
 		a.nanos, a.vague = p.at.UnixNano(), false
 	}
-	a.failed = !accepted || p.after.Sub(a.time()) > handshakeWait
-	hs.conclude(a, !a.vague)
+	a.failed = !accepted || a.isOverdue(p.after)
+	hs.add(a.call, !a.vague)
 }
 
-func (hs *handshakes) conclude(a *attempt, sure bool) {
-	hs.add(a.call, sure)
+// remove ends an attempt's wait, and remembers it.
+func (hs *handshakes) remove(a *attempt, in *memory[handshake]) {
 	key := handshake{a.opener, a.seq}
 	delete(hs.waiting, key)
 	delete(hs.waiting, handshake{a.opener, a.seq + a.data})
-	if a.failed {
-		hs.failed.add(key)
-	} else {
-		hs.succeeded.add(key)
-	}
+	delete(hs.routed, handshake{a.callee, a.seq})
+	in.add(key)
 }
 
 // expire concludes the attempts that have waited long enough, given that every packet
 // before read has been seen. It returns the time before which all are concluded.
 func (hs *handshakes) expire(read time.Time) time.Time {
+	if hs.unanswered.forgot {
+		hs.unanswered.forgot, hs.crowded = false, read
+	}
 	complete := read
 	for _, a := range hs.waiting {
-		if read.Sub(a.time()) > handshakeWait {
-			a.failed = true
-			hs.conclude(a, !a.vague && a.time().After(hs.doubtBefore))
-		} else {
+		if !a.isOverdue(read) {
 			complete = earlier(complete, a.time())
+			continue
+		}
+		if a.failed = true; !a.exit.IsValid() {
+			a.reach = stoppedHere
+		}
+		hs.remove(a, &hs.unanswered)
+		hs.add(a.call, !a.vague && time.Unix(0, a.began).After(hs.doubtBefore))
+		if a.time().Sub(hs.crowded) < resendFor {
+			hs.doubt.say("more calls have no answer than it can remember, so one whose SYN is sent again may count twice")
 		}
 	}
-	hs.succeeded.age(read, resendFor)
-	hs.failed.age(read, resendFor)
+	hs.answered.age(read, resendFor)
+	hs.unanswered.age(read, resendFor)
 	return complete
 }

@@ -24,7 +24,7 @@ func TestIPVSAndFlowtablesAreNamed(t *testing.T) {
 
 func TestDatagramThatIPVSSendsAgainCountsOnce(t *testing.T) {
 	var found findings
-	ds := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false })
+	ds := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, sweep)
 	ds.ipvs = true
 	now := time.Now()
 	toService := packet{at: now, link: 2, fingerprint: 7, ends: ends{protoUDP, netip.MustParseAddrPort("10.0.0.7:40000"), netip.MustParseAddrPort("10.96.0.1:8125")}}

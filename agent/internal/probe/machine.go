@@ -15,6 +15,8 @@ type machine struct {
 	// foreignLinks has the indexes of the links that lead to other machines. Any other is a
 	// guest's, which may have come and gone unseen.
 	foreignLinks map[uint32]bool
+	// relayingLinks has those of bridges on which a guest is the gateway to other machines.
+	relayingLinks map[uint32]bool
 	// bridges has those that join two or more ports.
 	bridges []bridge
 	// tunnelPorts are the UDP ports on which it wraps packets for other machines.
@@ -35,6 +37,11 @@ func (m *machine) owns(a netip.Addr) bool { return slices.Contains(m.own, api.Ra
 func (m *machine) guestRange(a netip.Addr) netip.Prefix { return narrowest(m.guests, a) }
 
 func (m *machine) hosts(a netip.Addr) bool { return m.owns(a) || m.guestRange(a).IsValid() }
+
+// isBeyond reports whether an address that a link leads to is another machine's.
+func (m *machine) isBeyond(link uint32, a netip.Addr) bool {
+	return m.foreignLinks[link] || m.relayingLinks[link] && !m.guestRange(a).IsValid()
+}
 
 // wraps reports whether a packet is only the outside of a tunnel. The one inside is seen too.
 func (m *machine) wraps(e ends) bool {

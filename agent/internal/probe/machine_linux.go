@@ -77,6 +77,8 @@ type link struct {
 	master     *link
 	// uplink says that a route leads through it to a gateway, and so to other machines.
 	uplink bool
+	// relays says instead that it is a bridge of containers, one of which is the gateway to some range.
+	relays bool
 	ranges []netip.Prefix
 }
 
@@ -89,13 +91,15 @@ func (s *survey) read() (*machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{foreignLinks: map[uint32]bool{}}
+	m := &machine{foreignLinks: map[uint32]bool{}, relayingLinks: map[uint32]bool{}}
 	for _, r := range routes {
 		m.addRoute(r, links)
 	}
 	for index, l := range links {
 		if l.isForeign() {
 			m.foreignLinks[index] = true
+		} else if l.relays || l.master != nil && l.master.relays {
+			m.relayingLinks[index] = true
 		}
 		m.addLink(l)
 	}
@@ -143,7 +147,12 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link) {
 	switch {
 	case l == nil || l.name == serviceLink:
 	case r.Type == unix.RTN_UNICAST && (r.DstLength == 0 || r.Attributes.Gateway != nil || r.Attributes.Via != nil):
-		l.uplink = true
+		// A default route may come as its two halves.
+		if r.DstLength > 1 && l.kind == "bridge" && !slices.ContainsFunc(l.ports, func(port *link) bool { return port.kind != "veth" }) {
+			l.relays = true
+		} else {
+			l.uplink = true
+		}
 	case !dst.IsGlobalUnicast():
 	case r.Type == unix.RTN_UNICAST:
 		l.ranges = append(l.ranges, prefix)

@@ -37,16 +37,32 @@ func fromLoopback() clause {
 	return slices.Concat(clause{&expr.Meta{Key: expr.MetaKeyIIF, Register: 1}}, equals(native(loopbackIndex)...))
 }
 
+// meta iiftype ether
+func fromEthernet() clause {
+	return slices.Concat(clause{&expr.Meta{Key: expr.MetaKeyIIFTYPE, Register: 1}}, equals(binary.NativeEndian.AppendUint16(nil, unix.ARPHRD_ETHER)...))
+}
+
 // tcp flags & MASK == WANT
 func tcpFlags(mask, want byte) clause {
 	const flagsOffset = 13
 	return slices.Concat(protocolIs(protoTCP), payload(expr.PayloadBaseTransportHeader, flagsOffset, 1, 1), masked(mask), equals(want))
 }
 
+// Where a transport header has its ports.
+const sourcePort, destinationPort = 0, 2
+
 // udp sport PORT, or dport
 func udpPort(offset uint32, op expr.CmpOp, port uint16) clause {
 	return slices.Concat(protocolIs(protoUDP), payload(expr.PayloadBaseTransportHeader, offset, 2, 1),
 		clause{&expr.Cmp{Op: op, Register: 1, Data: binary.BigEndian.AppendUint16(nil, port)}})
+}
+
+// udp dport 53 udp length >= 20 @th,80,8 & 0x80 == 0
+func isQuery() clause {
+	const lengthOffset, udpHeaderBytes, flagsOffset = 4, 8, 2
+	return slices.Concat(udpPort(destinationPort, expr.CmpOpEq, dnsPort),
+		payload(expr.PayloadBaseTransportHeader, lengthOffset, 2, 1), clause{&expr.Cmp{Op: expr.CmpOpGte, Register: 1, Data: []byte{0, udpHeaderBytes + dnsHeaderBytes}}},
+		payload(expr.PayloadBaseTransportHeader, udpHeaderBytes+flagsOffset, 1, 1), masked(dnsResponse), equals(0))
 }
 
 // log prefix KIND group logGroup
@@ -89,18 +105,56 @@ func (v ipVersion) icmpUnreachable() clause {
 	return slices.Concat(protocolIs(v.icmp), payload(expr.PayloadBaseTransportHeader, 0, 1, 1), equals(v.unreachable))
 }
 
-func (v ipVersion) endsType() nftables.SetDatatype {
-	return nftables.MustConcatSetType(v.addressType, v.addressType, nftables.TypeInetService, nftables.TypeInetService, nftables.TypeInetProto)
+// A field is one part of a set's key. Only those with a type of their own will do, or
+// nft could not load a firewall that was saved with the set in it.
+type field struct {
+	datatype nftables.SetDatatype
+	load     func(register uint32) clause
 }
 
-// ip saddr . ip daddr . th sport . th dport . meta l4proto, followed by what uses that key.
-func (v ipVersion) withEnds(use expr.Any) clause {
-	size := v.addressType.Bytes
-	ports := unix.NFT_REG32_00 + 2*size/4
-	return slices.Concat(
-		payload(expr.PayloadBaseNetworkHeader, v.srcOffset, size, unix.NFT_REG32_00),
-		payload(expr.PayloadBaseNetworkHeader, v.srcOffset+size, size, unix.NFT_REG32_00+size/4),
-		payload(expr.PayloadBaseTransportHeader, 0, 2, ports),
-		payload(expr.PayloadBaseTransportHeader, 2, 2, ports+1),
-		clause{&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: ports + 2}, use})
+func payloadField(datatype nftables.SetDatatype, base expr.PayloadBase, offset uint32) field {
+	return field{datatype, func(register uint32) clause { return payload(base, offset, datatype.Bytes, register) }}
+}
+
+func metaField(datatype nftables.SetDatatype, key expr.MetaKey) field {
+	return field{datatype, func(register uint32) clause { return clause{&expr.Meta{Key: key, Register: register}} }}
+}
+
+var (
+	fromPort       = payloadField(nftables.TypeInetService, expr.PayloadBaseTransportHeader, 0) // th sport
+	toPort         = payloadField(nftables.TypeInetService, expr.PayloadBaseTransportHeader, 2) // th dport
+	hardwareSource = payloadField(nftables.TypeEtherAddr, expr.PayloadBaseLLHeader, 6)          // ether saddr
+	transport      = metaField(nftables.TypeInetProto, expr.MetaKeyL4PROTO)                     // meta l4proto
+)
+
+// A setKey has at most five fields.
+type setKey []field
+
+func (v ipVersion) address(offset uint32) field {
+	return payloadField(v.addressType, expr.PayloadBaseNetworkHeader, v.srcOffset+offset)
+}
+
+// ip saddr . ip daddr . th sport . th dport
+func (v ipVersion) sockets() setKey {
+	return setKey{v.address(0), v.address(v.addressType.Bytes), fromPort, toPort}
+}
+
+func (v ipVersion) ends() setKey { return append(v.sockets(), transport) }
+
+func (k setKey) datatype() nftables.SetDatatype {
+	var types []nftables.SetDatatype
+	for _, f := range k {
+		types = append(types, f.datatype)
+	}
+	return nftables.MustConcatSetType(types...)
+}
+
+// with loads the key, and follows that with what uses it.
+func (k setKey) with(use expr.Any) (c clause) {
+	register := uint32(unix.NFT_REG32_00)
+	for _, f := range k {
+		c = append(c, f.load(register)...)
+		register += (f.datatype.Bytes + 3) / 4
+	}
+	return append(c, use)
 }

@@ -7,12 +7,15 @@ import "time"
 type memory[K comparable] struct {
 	young, old map[K]struct{}
 	aged       time.Time
+	// forgot is set when keys go before their time, to make room.
+	forgot bool
 }
 
 const maxRemembered = 25_000
 
 func (m *memory[K]) add(k K) {
 	if m.young == nil || len(m.young) >= maxRemembered {
+		m.forgot = m.forgot || len(m.old) > 0
 		m.young, m.old = map[K]struct{}{}, m.young
 	}
 	m.young[k] = struct{}{}

@@ -42,7 +42,9 @@ const (
 
 	logTimestamp = 3
 	logInLink    = 4
+	logOutLink   = 5
 	logInPort    = 6
+	logOutPort   = 7
 	logPayload   = 9
 	logPrefix    = 10
 )
@@ -159,6 +161,8 @@ func (l *packetLog) decode(message []byte, now time.Time, b *batch) {
 			p.kind = kind(bytes.TrimRight(value, "\x00"))
 		case typ == logInPort, typ == logInLink && p.link == 0: // A bridge's port says more than the bridge.
 			p.link = uint32(number(value))
+		case typ == logOutPort, typ == logOutLink && p.outLink == 0:
+			p.outLink = uint32(number(value))
 		case typ == logPayload:
 			parsed = p.parse(value)
 		case typ == logTimestamp && len(value) == 16:

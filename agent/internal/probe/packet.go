@@ -16,7 +16,8 @@ const (
 	protoSCTP   = 132
 )
 
-const dnsPort = 53
+// DNS's port, the length of its header, and the bit in the header's third byte which marks a response.
+const dnsPort, dnsHeaderBytes, dnsResponse = 53, 12, 0x80
 
 // TCP's flags.
 const (
@@ -41,10 +42,12 @@ const (
 	// opening is a SYN before NAT, and translated is that packet after the NAT of destinations.
 	opening    kind = "opening"
 	translated kind = "translated"
-	// answer is a SYN-ACK, a reset or an ICMP error, between the connection's real ends. Or
-	// it is a DNS server's answer, as its client gets it.
+	// exited is that SYN once the firewall has let it through, after the NAT of sources.
+	exited kind = "exited"
+	// answer is a reset, an ICMP error or a SYN-ACK that the firewall has let through, between the
+	// connection's real ends. Or it is a DNS server's answer, as its client gets it.
 	answer kind = "answer"
-	// sample is any other packet before NAT: one from each end in each sweep.
+	// sample is any other packet before NAT: one from each end in each sweep, and every DNS query.
 	sample kind = "sample"
 	// passed is a datagram that the firewall has let through, between its real ends.
 	passed kind = "passed"
@@ -68,9 +71,12 @@ type packet struct {
 	after time.Time
 	// link is the index of the link that it came in on, or 0 if this machine sent it.
 	link uint32
+	// outLink is the one that it leaves on, if that has been chosen.
+	outLink uint32
 
 	// For an ICMP error, unreachable is true, and the rest is the packet that it is about.
-	unreachable bool
+	// fromCallee says that the error comes from that packet's destination.
+	unreachable, fromCallee bool
 	ends
 	seq, ack uint32
 	flags    uint8
@@ -79,6 +85,10 @@ type packet struct {
 	// A datagram keeps its fingerprint through NAT. query says that it is a DNS query.
 	fingerprint uint32
 	query       bool
+	// id is what its id would be as a DNS message, with a higher bit set. It is 0 if it is too short for one.
+	id uint32
+	// wrapper says that it has the usual port and the header of a VXLAN or Geneve tunnel.
+	wrapper bool
 }
 
 // parse reads the start of an IP packet, and reports whether it is one that counts.
@@ -93,7 +103,9 @@ func (p *packet) parse(b []byte) bool {
 			return false
 		}
 		p.unreachable = true
-		return p.parse(rest[8:])
+		counts := p.parse(rest[8:])
+		p.fromCallee = src == p.dst.Addr()
+		return counts
 	case protoTCP:
 		p.seq = binary.BigEndian.Uint32(rest[4:])
 		if len(rest) >= 14 { // An ICMP error may hold only the first 8 bytes.
@@ -101,10 +113,13 @@ func (p *packet) parse(b []byte) bool {
 			p.data = uint32(max(0, length-int(rest[12]>>4)*4))
 		}
 	case protoUDP:
-		const dnsHeaderBytes, dnsResponse = 12, 0x80
 		body := rest[8:]
 		p.query = binary.BigEndian.Uint16(rest[2:]) == dnsPort && len(body) >= dnsHeaderBytes && body[2]&dnsResponse == 0
-		p.fingerprint = crc32.Update(uint32(length), crc32.IEEETable, body)
+		if len(body) >= dnsHeaderBytes {
+			p.id = 1<<16 | uint32(binary.BigEndian.Uint16(body))
+		}
+		p.fingerprint = crc32.Update(uint32(length)^serial(b)<<12, crc32.IEEETable, body)
+		p.wrapper = isWrapper(binary.BigEndian.Uint16(rest[2:]), body)
 	case protoSCTP:
 		p.fingerprint = uint32(length)
 	default:
@@ -112,6 +127,28 @@ func (p *packet) parse(b []byte) bool {
 	}
 	p.ends = ends{protocol, netip.AddrPortFrom(src, binary.BigEndian.Uint16(rest)), netip.AddrPortFrom(dst, binary.BigEndian.Uint16(rest[2:]))}
 	return true
+}
+
+// serial tells apart most datagrams that have the same bytes. It is IPv4's id, or IPv6's flow label.
+func serial(ip []byte) uint32 {
+	if ip[0]>>4 == 4 {
+		return uint32(binary.BigEndian.Uint16(ip[4:]))
+	}
+	return binary.BigEndian.Uint32(ip) & 0xfffff
+}
+
+func isWrapper(port uint16, body []byte) bool {
+	const (
+		vxlanPort, linuxVXLANPort, genevePort = 4789, 8472, 6081
+		headerBytes, hasNetworkID, ethernet   = 8 + 14, 0x08, 0x6558
+	)
+	switch {
+	case len(body) < headerBytes:
+		return false
+	case port == vxlanPort, port == linuxVXLANPort:
+		return body[0]&hasNetworkID != 0 && body[7] == 0
+	}
+	return port == genevePort && binary.BigEndian.Uint16(body[2:]) == ethernet
 }
 
 // parseIP returns what follows the IP headers, and the length that it had before the

@@ -109,7 +109,7 @@ func (p *Probe) open() error {
 	}
 
 	p.Since = time.Now().Round(0)
-	p.handshakes, p.repeats, p.datagrams = newHandshakes(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep), newDatagrams(&p.found, p.tracker.lookUp)
+	p.handshakes, p.repeats, p.datagrams = newHandshakes(&p.found), newRepeats(&p.found, p.tracker.lookUp, p.Sweep), newDatagrams(&p.found, p.tracker.lookUp, p.Sweep)
 	p.audit = newAudit(p.Config, p.Since)
 	if err := p.audit.publisher.resume(p.ForwardsFile); err != nil {
 		p.Log.Warn("can't read where the last run's ports led", "reason", err)
@@ -233,8 +233,12 @@ func (p *Probe) read() error {
 	}
 	m := p.machine.Load()
 	for i := range p.batch.packets {
-		if packet := &p.batch.packets[i]; !m.wraps(packet.ends) {
+		switch packet := &p.batch.packets[i]; {
+		case m.wraps(packet.ends):
+		case !packet.wrapper:
 			p.take(packet)
+		case m.hosts(packet.src.Addr()) || m.hosts(packet.dst.Addr()):
+			p.found.doubt.say("the calls inside a tunnel on UDP port %d are missed, since its link is in another network namespace", packet.dst.Port())
 		}
 	}
 	return nil
@@ -249,6 +253,8 @@ func (p *Probe) take(packet *packet) {
 		p.handshakes.open(packet)
 	case packet.kind == translated:
 		p.handshakes.translate(packet)
+	case packet.kind == exited:
+		p.handshakes.exit(packet)
 	case packet.kind == answer && tcp:
 		p.handshakes.answer(packet)
 	case packet.kind == sample && tcp:
@@ -305,7 +311,7 @@ func (p *Probe) advance(sink Sink, complete time.Time) error {
 	if v.missed > 0 {
 		sink.Lost(v.missed)
 	}
-	if err := p.setBlind(sink, cmp.Or(v.wrong, p.reporter.hidden.at(checked), p.audit.follower.blindness(checked), p.unseen)); err != nil {
+	if err := p.setBlind(sink, cmp.Or(v.wrong, p.reporter.hidden.at(checked), p.found.doubt.at(checked), p.audit.follower.blindness(checked), p.unseen)); err != nil {
 		return err
 	}
 	if checked.After(p.Since) {

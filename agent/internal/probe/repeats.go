@@ -35,7 +35,7 @@ type repeats struct {
 	halves   map[ends]half // By the ends of the callee's packets.
 }
 
-// A half is a packet from one end. Of the callee's only the time counts.
+// A half is a packet from one end. Of the callee's only the time and the link count.
 type half struct {
 	call
 	fromOpener, sure bool
@@ -65,6 +65,9 @@ func (rs *repeats) sample(p *packet) {
 		e.reply = e.original.reversed()
 	}
 	h.fromOpener, h.callee, h.sure = e.original == p.ends, e.reply.src, h.sure && e.directed
+	if found {
+		h.exit = e.reply.dst
+	}
 	rs.pair(e.reply, h)
 }
 
@@ -73,10 +76,11 @@ func (rs *repeats) pair(reply ends, h half) {
 	switch {
 	case found && other.fromOpener != h.fromOpener:
 		delete(rs.halves, reply)
-		c := h.call
+		c, back := h.call, other.call
 		if other.fromOpener {
-			c = other.call
+			c, back = back, c
 		}
+		c.calleeLink = back.link
 		c.nanos, rs.carried = min(h.nanos, other.nanos), true
 		rs.add(c, h.sure && other.sure)
 	case found || len(rs.halves) < maxHalves:

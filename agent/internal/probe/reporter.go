@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"net/netip"
 
 	"github.com/leasemap/leasemap/api"
@@ -45,27 +46,27 @@ type reporter struct {
 func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
 	opener, callee := c.opener.Addr(), c.callee.Addr()
 	switch {
-	case !m.foreignLinks[c.link]:
+	case !m.isBeyond(c.link, opener):
 		r.noteOwn(c, m)
 	case r.fleet.hasProbe(opener):
 		r.audit.leave(opener, c.nanos)
 		r.noteForward(c, m)
 		return dst
-	case !m.hosts(callee) && !r.audit.isStated(callee) && r.fleet.hasProbe(callee) && r.passesUnchanged(c):
+	case !r.hostsCallee(c, m) && r.fleet.hasProbe(callee) && r.isCallees(c):
 		r.audit.leave(callee, c.nanos)
 		return dst
 	default:
 		r.audit.report(opener, c.nanos)
 		// A router that passed it on checks that the callee has a probe.
-		if guests := m.guestRange(callee); guests.IsValid() && c.dialled == c.callee && r.fleet.hasProbe(callee) {
-			r.audit.state(guests)
+		if r.hostsCallee(c, m) && !m.owns(callee) && c.dialled == c.callee && r.fleet.hasProbe(callee) {
+			r.audit.state(cmp.Or(m.guestRange(callee), api.Range(callee)))
 		}
 	}
 	// Pods keep their addresses on the way to other pods, and a Service's address leads to a pod.
 	toMachine := func() bool { return c.dialled == c.callee && (m.owns(opener) || !r.passesUnchanged(c)) }
 	leavesAs := func() netip.AddrPort {
-		if e, found := r.lookup(c.dialledEnds()); found {
-			return e.reply.dst
+		if exit, known := r.exitOf(c); known {
+			return exit
 		}
 		return c.opener
 	}
@@ -90,13 +91,6 @@ func (r *reporter) noteForward(c *call, m *machine) {
 	}
 }
 
-// passesUnchanged is false for a call with no entry. It may have been stopped here, and then
-// no other probe saw it.
-func (r *reporter) passesUnchanged(c *call) bool {
-	e, found := r.lookup(c.dialledEnds())
-	return found && e.reply.dst.Addr() == c.opener.Addr() || !found && !c.failed
-}
-
 // noteOwn tells the audit the address by which other machines know a call from this one.
 // So a range that is always masqueraded, as Docker's default bridge is, is never stated,
 // and another machine can have it too.
@@ -106,9 +100,9 @@ func (r *reporter) noteOwn(c *call, m *machine) {
 	if m.hosts(c.callee.Addr()) || m.owns(opener) || r.audit.renew(guests) || r.audit.renew(api.Range(opener)) {
 		return
 	}
-	switch e, found := r.lookup(c.dialledEnds()); {
-	case found && e.reply.dst.Addr() != opener:
-		r.audit.state(api.Range(e.reply.dst.Addr()))
+	switch exit, found := r.exitOf(c); {
+	case found && exit.Addr() != opener:
+		r.audit.state(api.Range(exit.Addr()))
 	case found && guests.IsValid():
 		r.audit.state(guests)
 	default:

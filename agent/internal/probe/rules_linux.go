@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// beforeNAT lies just after conntrack, and so before every firewall. afterNAT lies
-	// after the NAT of destinations and before that of sources. There a packet, whichever
-	// way it goes, has the real opener and the real callee for its ends.
-	beforeNAT = -199
+	// beforeNAT lies after fragments are put together, and before the raw table and conntrack,
+	// which both drop packets. afterNAT lies after the NAT of destinations. From there to that of
+	// sources a packet, whichever way it goes, has the real opener and the real callee for its ends.
+	beforeNAT = -350
 	afterNAT  = -90
 	// These lie after every firewall, on either side of the NAT of sources.
 	leaving = 99
@@ -73,19 +73,23 @@ func (r *rules) addIP(v ipVersion) error {
 	if err != nil {
 		return err
 	}
-	sampled, errSampled := r.newGate(t, v, "sampled")
-	seenPassing, errPassing := r.newGate(t, v, "passed")
-	if err := errors.Join(errSampled, errPassing); err != nil {
+	sampled, errSampled := r.newGate(t, "sampled", v.ends())
+	// An address's next tenant may send from the same port, but has another hardware address.
+	sampledFrames, errFrames := r.newGate(t, "sampled-frames", append(v.sockets(), hardwareSource))
+	seenPassing, errPassing := r.newGate(t, "passed", v.ends())
+	if err := errors.Join(errSampled, errFrames, errPassing); err != nil {
 		return err
 	}
 	opens, samples, overflow := r.counted(t, chainOpening, logAs(opening)), r.counted(t, chainSample, logAs(sample)), r.counted(t, chainOverflow)
-	segments, datagrams, quiet, passing := t.chain("segments"), t.chain("datagrams"), t.chain("quiet"), t.chain("passing")
+	segments, datagrams, frames, quiet, passing := t.chain("segments"), t.chain("datagrams"), t.chain("frames"), t.chain("quiet"), t.chain("passing")
 	before, after, beforeLeaving, afterLeaving := t.chain("before-nat"), t.chain("after-nat"), t.chain("leaving"), t.chain("left")
 
 	before.add(protocolIs(protoTCP), goTo(segments.Name))
 	after.add(tcpFlags(flagSYN|flagACK, flagSYN), logAs(translated))
-	after.addAnswers()
+	after.add(refuses(), logAs(answer))
 	after.add(v.icmpUnreachable(), logAs(answer))
+	beforeLeaving.add(accepts(), logAs(answer))
+	afterLeaving.add(tcpFlags(flagSYN|flagACK, flagSYN), logAs(exited))
 
 	// An opening or a close shuts the gate with no sample, so that a short connection counts
 	// once, and a long one not once more for its last ACK.
@@ -98,8 +102,9 @@ func (r *rules) addIP(v ipVersion) error {
 	segments.add(sampled.shut, goTo(samples.Name))
 	segments.add(goTo(overflow.Name))
 
-	// Every DNS answer is copied, since the one that a gate let through might be another query's.
-	const sourcePort, destinationPort = 0, 2
+	// Every DNS query and answer is copied, since the one that a gate let through might have another's fate.
+	datagrams.add(isQuery(), goTo(samples.Name))
+	passing.add(isQuery(), logAs(passed), accept())
 	fromDNS := udpPort(sourcePort, expr.CmpOpEq, dnsPort)
 	afterLeaving.add(fromDNS, logAs(answer))
 	for c, next := range map[chain]chain{before: datagrams, beforeLeaving: passing} {
@@ -107,10 +112,15 @@ func (r *rules) addIP(v ipVersion) error {
 		c.add(protocolIs(protoUDP), goTo(next.Name))
 		c.add(protocolIs(protoSCTP), goTo(next.Name))
 	}
-	datagrams.add(sampled.isShut, accept())
-	datagrams.add(seenPassing.open)
-	datagrams.add(sampled.shut, goTo(samples.Name))
-	datagrams.add(goTo(overflow.Name))
+	datagrams.add(protocolIs(protoUDP), fromEthernet(), goTo(frames.Name))
+	// Without this in its own rule, nft saves a hardware address in a form that it can't load.
+	sampledFrames.isShut, sampledFrames.shut = slices.Concat(fromEthernet(), sampledFrames.isShut), slices.Concat(fromEthernet(), sampledFrames.shut)
+	for c, g := range map[chain]gate{datagrams: sampled, frames: sampledFrames} {
+		c.add(g.isShut, accept())
+		c.add(seenPassing.open)
+		c.add(g.shut, goTo(samples.Name))
+		c.add(goTo(overflow.Name))
+	}
 	passing.add(seenPassing.isShut, accept())
 	passing.add(seenPassing.shut, logAs(passed))
 
@@ -135,15 +145,15 @@ func (t table) attach(v ipVersion, body chain, priority nftables.ChainPriority, 
 // of the ends that have had theirs.
 type gate struct{ isShut, shut, open clause }
 
-func (r *rules) newGate(t table, v ipVersion, name string) (gate, error) {
+func (r *rules) newGate(t table, name string, key setKey) (gate, error) {
 	r.sets++
-	set := &nftables.Set{Table: t.Table, Name: name, ID: r.sets, KeyType: v.endsType(), Dynamic: true, HasTimeout: true, Timeout: r.sweep, Size: maxGated}
+	set := &nftables.Set{Table: t.Table, Name: name, ID: r.sets, KeyType: key.datatype(), Dynamic: true, HasTimeout: true, Timeout: r.sweep, Size: maxGated}
 	err := r.conn.AddSet(set, nil)
 	change := func(operation uint32) clause {
-		return v.withEnds(&expr.Dynset{SrcRegKey: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID, Operation: operation})
+		return key.with(&expr.Dynset{SrcRegKey: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID, Operation: operation})
 	}
 	return gate{
-		isShut: v.withEnds(&expr.Lookup{SourceRegister: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID}),
+		isShut: key.with(&expr.Lookup{SourceRegister: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID}),
 		shut:   change(unix.NFT_DYNSET_OP_UPDATE), open: change(dynsetDelete),
 	}, err
 }
@@ -156,10 +166,11 @@ func (r *rules) addBridge() error {
 		return err
 	}
 	opens := r.counted(t, chainOpening, logAs(opening))
-	const beforeFilter = -201
+	const beforeFilter, afterFilter = -201, 250
 	forwarded := t.hook("forward", nftables.ChainHookForward, beforeFilter)
 	forwarded.add(tcpFlags(flagSYN|flagACK, flagSYN), goTo(opens.Name))
-	forwarded.addAnswers()
+	forwarded.add(refuses(), logAs(answer))
+	t.hook("forwarded", nftables.ChainHookForward, afterFilter).add(accepts(), logAs(answer))
 	return r.conn.Flush()
 }
 
@@ -213,7 +224,6 @@ func (r *rules) remove() error {
 	return errors.Join(errs...)
 }
 
-func (c chain) addAnswers() {
-	c.add(tcpFlags(flagSYN|flagACK, flagSYN|flagACK), logAs(answer))
-	c.add(tcpFlags(flagRST|flagACK, flagRST|flagACK), logAs(answer))
-}
+// A handshake has succeeded only if its SYN-ACK gets through the firewall. A reset fails it either way.
+func accepts() clause { return tcpFlags(flagSYN|flagACK, flagSYN|flagACK) }
+func refuses() clause { return tcpFlags(flagRST|flagACK, flagRST|flagACK) }

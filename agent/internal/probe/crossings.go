@@ -1,0 +1,100 @@
+package probe
+
+import (
+	"maps"
+	"net/netip"
+	"time"
+)
+
+// overtakeWithin is how long a datagram may be in NAT and the firewall, while a later one passes on another CPU.
+const overtakeWithin = 100 * time.Millisecond
+
+// crossings has the datagrams that were lately copied after NAT had changed them.
+//
+// The gates before and after NAT know an exchange by different ends. Once its backend has changed they
+// open at different moments, and the datagram that the first copies finds the second shut. A datagram
+// of that exchange has then passed within a sweep, and was copied.
+type crossings struct {
+	// byEnds has them by their real ends, and bySender the latest time for ends with no destination.
+	byEnds   map[ends]crossing
+	bySender map[ends]int64
+	// unnoted is the time of the latest that found no room.
+	unnoted int64
+	pruned  time.Time
+}
+
+type crossing struct {
+	nanos int64
+	link  uint32
+}
+
+func senderOf(protocol uint8, src netip.AddrPort) ends { return ends{protocol: protocol, src: src} }
+
+func (cs *crossings) note(p *packet) {
+	if cs.byEnds == nil {
+		cs.byEnds, cs.bySender = map[ends]crossing{}, map[ends]int64{}
+	}
+	at := p.at.UnixNano()
+	if _, known := cs.byEnds[p.ends]; !known && len(cs.byEnds) >= maxRemembered {
+		cs.unnoted = at
+		return
+	}
+	cs.byEnds[p.ends], cs.bySender[senderOf(p.protocol, p.src)] = crossing{at, p.outLink}, at
+}
+
+// mayHaveShut reports whether a datagram of c's socket has crossed since a time.
+func (cs *crossings) mayHaveShut(c *call, since int64) bool {
+	return max(cs.unnoted, cs.bySender[senderOf(c.protocol, c.opener)]) > since
+}
+
+func (cs *crossings) prune(before time.Time) {
+	if before.Sub(cs.pruned).Abs() > time.Second {
+		cs.pruned = before
+		maps.DeleteFunc(cs.byEnds, func(_ ends, c crossing) bool { return c.nanos < before.UnixNano() })
+		maps.DeleteFunc(cs.bySender, func(_ ends, nanos int64) bool { return nanos < before.UnixNano() })
+	}
+}
+
+// crossed returns where conntrack now sends a datagram's exchange, if that is where one was seen to cross to.
+// An entry alone proves nothing, since datagrams that the firewall drops keep it alive.
+func (ds *datagrams) crossed(d *datagram) (netip.AddrPort, crossing) {
+	e, found := ds.lookup(d.dialledEnds())
+	callee := e.reply.src
+	if e.original != d.dialledEnds() {
+		callee = e.original.src
+	}
+	if c := ds.crossings.byEnds[ends{d.protocol, d.opener, callee}]; found && callee != d.dialled && c.nanos > d.shutSince {
+		return callee, c
+	}
+	return netip.AddrPort{}, crossing{}
+}
+
+// foresee notes where a datagram is going, if it may find the second gate shut.
+func (ds *datagrams) foresee(d *datagram, p *packet) {
+	d.shutSince = earlier(p.after, p.at).Add(-ds.sweep - overtakeWithin).UnixNano()
+	if d.mayBeShut = ds.crossings.mayHaveShut(&d.call, d.shutSince); d.mayBeShut {
+		var c crossing
+		d.foreseen, c = ds.crossed(d)
+		d.calleeLink, d.unforeseen = c.link, time.Since(p.at) > maxDoubt || ds.crossings.unnoted > d.shutSince
+	}
+}
+
+// settlePassing decides for a datagram that was not seen passing, and reports whether that is sure.
+func (ds *datagrams) settlePassing(d *datagram) (sure bool) {
+	switch {
+	case d.passed:
+		return true
+	case d.foreseen.IsValid():
+		d.passed, d.callee = true, d.foreseen
+		return true
+	case !ds.crossings.mayHaveShut(&d.call, d.shutSince):
+		return true
+	}
+	callee, c := ds.crossed(d)
+	if callee.IsValid() && time.Duration(c.nanos-d.nanos).Abs() < overtakeWithin {
+		d.passed, d.callee, d.calleeLink = true, callee, c.link
+		return true
+	}
+	// Its entry may have been replaced before the probe asked.
+	return !d.mayBeShut || !d.unforeseen && !callee.IsValid()
+}

@@ -1,0 +1,56 @@
+package probe
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// A datagram to a Service is copied before NAT and not after it.
+func TestDatagramThatFindsTheSecondGateShut(t *testing.T) {
+	const service, backend, next = "10.96.0.1", "10.0.0.8", "10.0.0.9"
+	for name, c := range map[string]struct {
+		// Another crossed to the backend so long before it, and the probe reads it so long afterwards.
+		crossed, behind time.Duration
+		// Conntrack leads there as the probe reads it, and then as it concludes.
+		leads [2]string
+		want  string
+	}{
+		"its exchange crossed in this sweep": {time.Second, 0, [2]string{backend, backend}, "10.0.0.8:80 false"},
+		"the backend changes afterwards":     {time.Second, 0, [2]string{backend, next}, "10.0.0.8:80 false"},
+		"it changed while the probe lagged":  {time.Second, time.Minute, [2]string{next, next}, "lost"},
+		"only an old entry says that it may": {2 * DefaultSweep, 0, [2]string{backend, backend}, "10.96.0.1:80 true"},
+		"the Service has lost its pods":      {time.Second, 0, [2]string{}, "10.96.0.1:80 true"},
+		"a later one overtook it":            {-time.Millisecond, 0, [2]string{backend, backend}, "10.0.0.8:80 false"},
+		"the firewall opened afterwards":     {-time.Second / 2, 0, [2]string{backend, backend}, "10.96.0.1:80 true"},
+	} {
+		var found findings
+		leads, sent := c.leads[0], time.Now().Add(-c.behind)
+		if c.behind == 0 {
+			sent = sent.Add(time.Hour) // However slow this test is, it is not behind.
+		}
+		ds := newDatagrams(&found, func(e ends) (entry, bool) {
+			if leads == "" {
+				return entry{}, false
+			}
+			return entry{e, ends{e.protocol, socket(leads), e.src}, true}, true
+		}, DefaultSweep)
+		other := packet{at: sent.Add(-c.crossed), fingerprint: 1, ends: ends{protoUDP, socket("10.0.0.7:40000"), socket(backend)}}
+		if c.crossed > 0 {
+			ds.pass(&other)
+		}
+		ds.arrive(&packet{at: sent, after: sent, fingerprint: 2, ends: ends{protoUDP, other.src, socket(service)}})
+		if c.crossed < 0 {
+			ds.pass(&other)
+		}
+		leads = c.leads[1]
+		ds.expire(sent.Add(2 * refusalWait))
+		got := "lost"
+		if len(found.calls) == 1 {
+			got = fmt.Sprint(found.calls[0].callee, found.calls[0].failed)
+		}
+		if got != c.want || len(found.calls)+int(found.lost) != 1 {
+			t.Errorf("%s: got %s and %d lost, want %s", name, got, found.lost, c.want)
+		}
+	}
+}

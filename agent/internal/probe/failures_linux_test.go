@@ -1,0 +1,70 @@
+package probe
+
+import (
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
+)
+
+func TestCallsThatAreDroppedBeforeConntrackFail(t *testing.T) {
+	router, caller := pair(t)
+	router.Nft(`table ip firewall { chain raw { type filter hook prerouting priority -300; ip daddr 10.0.0.9 drop; }; }`)
+	s := watch(t, router, DefaultBuffer)
+	caller.Datagram("10.0.0.9:8125")
+	fail(t, caller, "10.0.0.9:8080", syscall.ETIMEDOUT)
+	s.want(map[string]int{toCheckout + " failed": 1, "10.0.0.7 -> 10.0.0.9:8125 failed": 1})
+}
+
+func TestHandshakeWhoseAnswerTheFirewallDropsFails(t *testing.T) {
+	t.Parallel()
+	m := rig.NewMachine(t)
+	m.Track()
+	m.Set("bridge/bridge-nf-call-iptables", "1")
+	m.Nft(`table ip firewall { chain forward { type filter hook forward priority 0; tcp sport 8080 drop; }; }`)
+	bridge := m.Bridge("10.1.0.1/24")
+	bridge.Join("10.1.0.9").Serve("10.1.0.9:8080")
+	bridged, routed := bridge.Join("10.1.0.7"), m.Guest("10.0.0.7")
+	s := watch(t, m, DefaultBuffer)
+	fail(t, bridged, "10.1.0.9:8080", syscall.ETIMEDOUT)
+	fail(t, routed, "10.1.0.9:8080", syscall.ETIMEDOUT)
+	s.want(map[string]int{"10.1.0.7 -> 10.1.0.9:8080 failed": 1, "10.0.0.7 -> 10.1.0.9:8080 failed": 1})
+}
+
+func write(t *testing.T, conns ...net.Conn) {
+	t.Helper()
+	for _, conn := range conns {
+		_, err := conn.Write([]byte{1})
+		rig.Check(t, err)
+	}
+}
+
+func TestStreamFailsOnceTheFirewallDropsIt(t *testing.T) {
+	router, caller := pair(t)
+	router.Guest("10.0.0.8").Sink("10.0.0.8:8125")
+	router.Nft(`table ip service { chain before { type nat hook prerouting priority -100; ip daddr 10.96.0.10 dnat to 10.0.0.8; }; }`)
+	s := watch(t, router, DefaultBuffer)
+	direct, translated := caller.Datagram("10.0.0.8:8125"), caller.Datagram("10.96.0.10:8125")
+	router.Nft(`table ip firewall { chain forward { type filter hook forward priority 0; udp dport 8125 drop; }; }`)
+	time.Sleep(sweep + sweep/3)
+	write(t, direct, translated)
+	s.want(map[string]int{"10.0.0.7 -> 10.0.0.8:8125": 2, "10.0.0.7 -> 10.0.0.8:8125 failed": 1, "10.0.0.7 -> 10.96.0.10:8125 failed": 1})
+}
+
+func TestTunnelOfAnotherNamespaceIsNoCallAndIsNamed(t *testing.T) {
+	t.Parallel()
+	lan := rig.NewMachine(t).Bridge("192.168.0.254/24")
+	a, inner := lan.Join("192.168.0.1"), rig.NewMachine(t)
+	lan.Join("192.168.0.2")
+	a.Track()
+	a.Run("ip link add overlay type vxlan id 1 dstport 4789 remote 192.168.0.2")
+	a.Run("ip link set overlay netns " + inner.Path)
+	s := watch(t, a, DefaultBuffer)
+	inner.Run("ip address add 10.9.0.1/24 dev overlay")
+	inner.Run("ip link set overlay up")
+	inner.Datagram("10.9.0.2:9000")
+	s.awaitBlind("tunnel on UDP port 4789")
+	s.want(map[string]int{})
+}

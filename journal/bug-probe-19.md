@@ -1,0 +1,13 @@
+# probe-19: a new tenant's first datagram was missed
+
+**Found by** a tester, as probe-19.
+
+**Showed.** An address's next tenant sent one datagram from the same fixed port, 3.5 s after the last one's, and had no edge.
+
+**Cause.** The set that lets one datagram be copied in a sweep was keyed by addresses and ports, which outlive a tenant.
+
+**Fix.** For UDP that comes in on Ethernet, the key has the sender's hardware address too.
+
+**Cost.** One more set. A next tenant that has the same hardware address as well is still taken for the last one within a sweep.
+
+**Test.** `TestNextTenantsDatagramFromTheSamePortCounts`.
