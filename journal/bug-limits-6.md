@@ -8,7 +8,7 @@
 
 **Fix.** Habits list each proxy once for each service. A proxy with many habits is judged from the window's own hops. A run of hops remembers the backends that it has found. With all 65,535 ports, the answer took 0.25 s.
 
-**Left.** A shard's reading has no deadline, and goes on after its asker has left.
+A shard's reading also had no deadline, and went on after its asker had left: see [old-5](bug-old-5.md).
 
 **Cost.** None measured.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Each stretch of a route had a reading of its own.
 
-**Fix.** One reading first finds the fronts that have failures, and only those are read apart.
+**Fix.** One reading first finds the fronts that have failures, and only those are read apart. That left the tester's script at 4.5 s against its limit of 2 s, and 0.4.0 took 2.2 s. A profile showed each shard indexing all 3,000 routes again for each open window. No hop is followed on a front's route, so shards now take only those of middleboxes, and the script takes 0.25 s.
 
-**Cost.** With failures in over 64 such stretches the answer has the newest, and is partial. The tester's script, whose limit is 2 s, still fails: on a busy machine the answer took 4.5 s, and 0.4.0's 2.2 s, since the open windows are now read twice.
+**Cost.** With failures in over 64 such stretches the answer has the newest, and is partial.
 
-**Test.** `TestFrontsWithNoFailuresShareOneReading` in `internal/query`, which fails without the fix.
+**Tests.** `TestFrontsWithNoFailuresShareOneReading` in `internal/query` and `TestTheRoutesOfFrontsAreNoChangeToAShard` in `internal/count/shard`. Each fails without its half of the fix.

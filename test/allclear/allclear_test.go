@@ -213,25 +213,29 @@ func blastNames(a *api.BlastAnswer) map[string]bool {
 }
 
 // check is the rule. An answer that lacks a caller which really called in its range, over
-// 30 s ago, has a warning, lists that caller as doubtful, or counts its flows under
-// (unattributed). The one exception is a list that is not empty, where the call's window
-// is marked open.
+// 30 s ago, has a warning about what became of that call, lists that caller as doubtful, or
+// counts its flows under (unattributed). The one exception is a list that is not empty, where
+// the call's window is marked open and one of its leases is on its way.
 func (j *judge) check(c call, a *api.Coverage, listed map[string]bool, hasEdges bool) {
 	j.answers++
 	if listed[c.caller] || listed[api.Unattributed] {
 		return
 	}
 	j.lacking++
+	excuses, warned := c.excuses(a), false
 	for _, w := range a.Warnings {
-		j.excuses[string(w.Code)]++
+		if slices.Contains(excuses, w.Code) {
+			j.excuses[string(w.Code)]++
+			warned = true
+		}
 	}
 	open := slices.ContainsFunc(a.Windows, func(w api.Window) bool { return w.State == api.Open && !c.at.Before(w.Start) && c.at.Before(w.End) })
 	switch {
-	case len(a.Warnings) > 0:
-	case hasEdges && open:
+	case warned:
+	case hasEdges && open && c.moving(a):
 		j.excuses["open window"]++
 	default:
-		j.t.Fatalf("at %v, the answer for %v to %v lacks the call %+v, and has no warning. It lists %v, settled before %v",
-			j.Now(), a.From, a.To, c, listed, a.SettledBefore)
+		j.t.Fatalf("at %v, the answer for %v to %v lacks the call %+v, and has none of the warnings %v but %v. It lists %v, settled before %v",
+			j.Now(), a.From, a.To, c, excuses, a.Warnings, listed, a.SettledBefore)
 	}
 }

@@ -25,6 +25,7 @@ const (
 type call struct {
 	caller, callee string
 	at             time.Time
+	*fate
 }
 
 // A fleet knows who holds each address, and every call.
@@ -32,6 +33,7 @@ type fleet struct {
 	*cluster
 	// owners has the service at each address. The two addresses after those chatter.
 	owners    [2 * services]string
+	leases    [2 * services]*delivery
 	workloads int
 	// suspects are the calls that a trouble touched.
 	calls, suspects []call
@@ -61,7 +63,7 @@ func startFleet(c *cluster, probes int) *fleet {
 	}
 	f.scheduler.report()
 	for i := range probes {
-		p := &probe{outbox: outbox{cluster: c}, fleet: f, name: fmt.Sprint("probe-", i), states: c.Chance(0.6), since: c.Now()}
+		p := &probe{outbox: outbox{cluster: c}, fleet: f, name: fmt.Sprint("probe-", i), states: c.Chance(0.6), since: c.Now(), next: new(delivery)}
 		f.probes = append(f.probes, p)
 		p.report()
 	}
@@ -69,12 +71,13 @@ func startFleet(c *cluster, probes int) *fleet {
 }
 
 func (f *fleet) acquire(i int, service string, at time.Time, lateness time.Duration) {
+	lease := new(delivery)
 	if i < len(f.owners) {
-		f.owners[i] = service
+		f.owners[i], f.leases[i] = service, lease
 	}
 	f.workloads++
 	event := api.Event{Kind: api.Acquire, Time: at, Address: address(i), Workload: fmt.Sprint("workload-", f.workloads), Service: service}
-	f.scheduler.inTransit = append(f.scheduler.inTransit, delayed{event, f.Now().Add(lateness)})
+	f.scheduler.inTransit = append(f.scheduler.inTransit, delayed{event, f.Now().Add(lateness), lease})
 }
 
 // handOver gives an address to another service. The scheduler hears of it late.
@@ -97,13 +100,14 @@ func (f *fleet) call(at time.Time) wire.Flow {
 }
 
 func (f *fleet) callBetween(from, to int, at time.Time) wire.Flow {
-	f.calls = append(f.calls, call{f.owners[from], f.owners[to], at})
+	f.calls = append(f.calls, call{f.owners[from], f.owners[to], at, &fate{leases: [2]*delivery{f.leases[from], f.leases[to]}}})
 	return flow(from, to, at)
 }
 
 type delayed struct {
 	api.Event
 	arrives time.Time
+	lease   *delivery
 }
 
 type scheduler struct {
@@ -115,10 +119,11 @@ type scheduler struct {
 func (s *scheduler) report() {
 	s.After(tick, s.report)
 	req := api.LeaseRequest{Source: "scheduler", Now: s.Now()}
+	var leases []*delivery
 	s.inTransit = slices.DeleteFunc(s.inTransit, func(d delayed) bool {
 		arrived := !d.arrives.After(s.Now())
 		if arrived {
-			req.Events = append(req.Events, d.Event)
+			req.Events, leases = append(req.Events, d.Event), append(leases, d.lease)
 		}
 		return arrived
 	})
@@ -128,6 +133,7 @@ func (s *scheduler) report() {
 	s.add(func(m *member, acknowledged func()) {
 		m.node.SubmitLeases(req, func(_ api.LeaseResponse, refusal *api.Error) {
 			if refusal == nil {
+				acknowledge(leases, s.Now())
 				acknowledged()
 			}
 		})
@@ -145,15 +151,24 @@ type probe struct {
 	since    time.Time
 	seen     []wire.Flow
 	lost     uint64
+	// next is the batch that it is filling, and unsent those that are not acknowledged.
+	next   *delivery
+	unsent []*delivery
 
 	downUntil, overflowUntil, blindUntil time.Time
 }
 
 // see is given each call on the probe's machine.
 func (p *probe) see(f wire.Flow) {
+	c := p.fleet.calls[len(p.fleet.calls)-1]
+	c.batch = p.next
 	switch now := p.Now(); {
-	case now.Before(p.downUntil), now.Before(p.blindUntil):
+	case now.Before(p.downUntil):
+		c.missed = flowsLost
+	case now.Before(p.blindUntil):
+		c.missed = probeBlind
 	case now.Before(p.overflowUntil):
+		c.missed = flowsLost
 		p.lost++
 	default:
 		p.seen = append(p.seen, f)
@@ -164,6 +179,10 @@ func (p *probe) see(f wire.Flow) {
 
 func (p *probe) restart(pause time.Duration) {
 	if !p.Now().Before(p.downUntil) {
+		p.unsent, p.next = append(p.unsent, p.next), new(delivery)
+		for _, batch := range p.unsent {
+			batch.dropped = true
+		}
 		p.queue, p.seen, p.lost, p.run, p.seq = nil, nil, 0, p.run+1, 0
 		p.downUntil, p.since = p.Now().Add(pause), p.Now().Add(pause)
 	}
@@ -184,10 +203,14 @@ func (p *probe) report() {
 	}
 	owners := len(p.fleet.owners)
 	data := new(wire.Encoder).Append(nil, h, append(p.seen, slices.Repeat([]wire.Flow{flow(owners, owners+1, p.Now())}, chatter)...))
-	p.seen, p.lost = nil, 0
+	batch := p.next
+	p.seen, p.lost, p.unsent, p.next = nil, 0, append(p.unsent, batch), new(delivery)
 	p.add(func(m *member, acknowledged func()) {
 		m.node.Ingest(data, func(r wire.Reply) {
 			if r.Err == nil {
+				sent := slices.Index(p.unsent, batch) + 1
+				acknowledge(p.unsent[:sent], p.Now())
+				p.unsent, batch.late = p.unsent[sent:], batch.late || r.Status == api.Late
 				acknowledged()
 			}
 		})

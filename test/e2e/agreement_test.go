@@ -181,6 +181,45 @@ func (v viewer) checkBackend(backend string) {
 	}
 }
 
+var scrapedSeries = regexp.MustCompile(`(?m)^leasemap_edge_(flows|failing_ratio|hit)\{.*callee="(.*)",caller="(.*)"\} (.*)$`)
+
+// checkScrape holds /metrics/edges to the oracle. The viewer's range must be the whole hour.
+func (v viewer) checkScrape() {
+	firstWindow := func() int { return int(time.Since(v.begin.Add(api.DefaultRange)) / (10 * time.Second)) }
+	var text []byte
+	var first int
+	eventually(v.t, func() error {
+		first = firstWindow()
+		_, text = v.call("/metrics/edges?callee="+v.name+"blue&callee="+v.name+"green", nil)
+		if len(regexp.MustCompile(`(?m)^leasemap_watch_up.* 1$`).FindAll(text, -1)) < 2 || firstWindow() != first {
+			return fmt.Errorf("the scrape is not whole, or its range has moved: %s", text)
+		}
+		return nil
+	})
+	for _, backend := range []string{"blue", "green"} {
+		flows := map[string]string{}
+		var victims []string
+		for _, m := range scrapedSeries.FindAllStringSubmatch(string(text), -1) {
+			switch kind, callee, caller := m[1], m[2], strings.TrimPrefix(m[3], v.name); {
+			case callee != v.name+backend || slices.Contains(v.path, caller):
+			case kind == "flows":
+				flows[caller] = m[4]
+			default:
+				victims = append(victims, v.name+caller)
+			}
+		}
+		slices.Sort(victims)
+		v.want("the scrape of "+backend, slices.Compact(victims), v.victims(backend))
+		want := map[string]string{}
+		for caller := range v.calls {
+			if v.flowsTo(caller, backend, 0) > 0 {
+				want[caller] = fmt.Sprint(v.flowsTo(caller, backend, first))
+			}
+		}
+		v.want("the scraped flows of "+backend, flows, want)
+	}
+}
+
 func (v viewer) checkGateway() {
 	quiet := func(callee string) (names []string) {
 		for _, q := range ok[api.EdgesAnswer](v.cluster, v.asking("edges", "callee", callee), nil).QuietCallers {
@@ -203,7 +242,8 @@ func (v viewer) checkGateway() {
 
 func TestEveryViewAgreesOnWhoCallsFailsAndIsHit(t *testing.T) {
 	t.Parallel()
-	c, start, random := startCluster(t), hoursAgo(2), rand.New(rand.NewPCG(1, 0))
+	// The hour ends within the last 5 minutes, which is the only range that a scrape has.
+	c, start, random := startCluster(t), hoursAgo(1).Add(-time.Minute), rand.New(rand.NewPCG(1, 0))
 	end := start.Add(cellWindows * 10 * time.Second)
 	cells := make([]*cell, 30)
 	var all []string
@@ -216,6 +256,9 @@ func TestEveryViewAgreesOnWhoCallsFailsAndIsHit(t *testing.T) {
 	ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "probe", CompleteBefore: end})
 	for range c.Nodes() {
 		c.edges(start, end, final)
+	}
+	for _, cell := range cells {
+		viewer{c, cell, 0, start, end}.checkScrape()
 	}
 	for _, from := range []int{0, cellWindows - 30} {
 		v := viewer{c, cells[0], from, start.Add(time.Duration(from) * 10 * time.Second), end}

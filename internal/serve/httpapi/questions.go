@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"runtime"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -26,7 +28,26 @@ func later[T any](s *server, p *params, f *query.Filter, ask func(done func(T, *
 // inTurn waits even if the asker has left, so that a question keeps its place in a gate until it has stopped.
 func inTurn[T any](turn *query.Turn, ask func(done func(T, *api.Error))) (T, *api.Error) {
 	a, refusal := await(context.Background(), ask)
-	return a, cmp.Or(turn.Refusal(), refusal)
+	over := turn.Refusal()
+	if over != nil && over.Code == api.CodeOverloaded {
+		remeasure()
+	}
+	return a, cmp.Or(over, refusal)
+}
+
+// remeasureEvery keeps the collections to a small part of a core, however many questions are refused.
+const remeasureEvery = 5 * time.Second
+
+var measuring sync.Mutex
+
+// remeasure frees what earlier questions left in pools, which takes two collections. The memory in use
+// is known only as of the last one, so a retry would otherwise be refused for want of what is free.
+func remeasure() {
+	if measuring.TryLock() {
+		defer time.AfterFunc(remeasureEvery, measuring.Unlock)
+		runtime.GC()
+		runtime.GC()
+	}
 }
 
 // lengthOf returns 0 for a range that takes the question's default.

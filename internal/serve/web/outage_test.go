@@ -84,7 +84,7 @@ func downBehindProxy(s scene) {
 	page.WantText("#blast-ranked", "kiosk→app→orders")
 
 	page.Click("#hit-callers .why")
-	page.WantText(".verdict", "hitIn the last 30 s, 66.7% of the calls from orders-proxy to orders were refused")
+	page.WantText(".verdict", s.ago(0)+" UTC, 66.7% of the calls from orders-proxy to orders were refused")
 	page.Click("h1 .name")
 	page.WantText("#failing-callees", "ordersas relayed by orders-proxy")
 	page.WantAll("#confirmed-callees .failure", "hit")
@@ -103,7 +103,7 @@ func freshAndPastOutage(s scene) {
 	page.WantText("#failed-callers td:nth-child(3)", s.ago(30*time.Minute))
 	page.WantText("#failed-callers td:nth-child(4)", s.ago(20*time.Minute))
 	page.WantAll(".tabs a:first-child .detail .caveat", "2 failing")
-	page.WantAll("#confirmed-callers .failure", "66.7% failing now", "66.7% failing now")
+	page.WantAll("#confirmed-callers .failure", "66.7% failing", "66.7% failing")
 	page.WantText("#confirmed-callers", "reports20.0% failed")
 	for _, screen := range browsertest.Screens {
 		page.Resize(screen)

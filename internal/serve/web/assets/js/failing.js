@@ -23,6 +23,18 @@ const keyOf = (row) => JSON.stringify([row.caller, row.callee, row.relay]);
 /** @param {Pick<api.Failures, "failing">} answer */
 export const failingNow = (answer) => answer.failing.filter((f) => f.confirmed && f.ongoing);
 
+/** An ongoing failure ends at most 30 s before its range does, and probes take a few more to report. */
+const currentMillis = 45_000;
+
+/**
+ * Returns when the ongoing failures were last seen, if that is not now: the range is an old one, or the probes are silent.
+ * @param {Answer} answer
+ */
+function pastEnd(answer) {
+  const last = Math.max(0, ...answer.failing.map((f) => (f.ongoing && f.last_failed ? Date.parse(f.last_failed) : 0)));
+  return last > 0 && Date.parse(answer.as_of) - last > currentMillis && clock(last);
+}
+
 /** Lists the calls that go through a middlebox whose relays are failing. @param {api.Failures} answer */
 export function hitCalls(answer) {
   const relays = failingNow(answer);
@@ -54,7 +66,7 @@ export function failedShare({ flows, failed }) {
 
 /** @param {Trouble} row @param {boolean} [viaShown] The row names its middleboxes already. */
 export function troubleNote({ trouble, recent_failed: failed = 0, recent_flows: flows = 0, behind }, viaShown) {
-  if (trouble === "failing") return h("span.via.failure", { title: `${tally(failed, flows)} in the last 30 s` }, `${percent(failed, flows)} failing now`);
+  if (trouble === "failing") return h("span.via.failure", { title: `${tally(failed, flows)} in the last 30 s seen` }, `${percent(failed, flows)} failing`);
   return trouble === "hit" && h("span.via.failure", { title: `The calls that ${behind} sends on are failing.` }, viaShown ? "hit" : `hit behind ${behind}`);
 }
 
@@ -107,11 +119,11 @@ function shared(side, answer, figures) {
   };
 }
 
-/** @type {Column<api.Failing>} */
-const recentShare = {
-  title: "Last 30 s", kind: "number now",
+/** @param {Answer} answer @returns {Column<api.Failing>} */
+const recentShare = (answer) => ({
+  title: pastEnd(answer) ? "30 s before" : "Last 30 s", kind: "number now",
   cell: (f) => f.ongoing && h("span", { title: `${tally(f.recent_failed, f.recent_flows)}; ${tally(f.failed, f.flows)} in the range` }, percent(f.recent_failed, f.recent_flows)),
-};
+});
 
 /** @type {Column<api.Failing>} */
 const until = { title: "Until", kind: "since", cell: (f) => !f.ongoing && f.last_failed && clock(f.last_failed) };
@@ -121,16 +133,17 @@ const sinceColumn = (answer) => ({ title: "Since", kind: "since", cell: (f) => s
 
 /** Lists who is failing now and since when, whom that hits, and who failed earlier. @param {Side} side @param {Answer} answer */
 export function failingTables(side, answer) {
+  const past = pastEnd(answer);
   return [
     table({
-      ...shared(side, answer, [recentShare, sinceColumn(answer)]), id: `failing-${side}s`, alarming: true, first: 4,
-      title: side === "caller" ? "Failing now" : "Failing to reach", note: "refused, or no answer",
+      ...shared(side, answer, [recentShare(answer), sinceColumn(answer)]), id: `failing-${side}s`, alarming: true, first: 4,
+      title: side === "caller" ? `Failing ${past ? `at ${past}` : "now"}` : `Failing to reach${past ? ` at ${past}` : ""}`, note: "refused, or no answer",
       rows: failingNow(answer), total: answer.total_ongoing, weight: (f) => f.recent_failed,
     }),
     side === "caller" && hitTable(answer),
     table({
       ...shared(side, answer, [{ title: "Failed", kind: "number minor", cell: (f) => h("span", { title: tally(f.failed, f.flows) }, percent(f.failed, f.flows)) }, sinceColumn(answer), until]),
-      id: `failed-${side}s`, title: "Failed earlier", note: "not in the last 30 s", first: 2,
+      id: `failed-${side}s`, title: "Failed earlier", note: "not in the last 30 s seen", first: 2,
       rows: answer.failing.filter((f) => f.confirmed && !f.ongoing), total: answer.total_failing - answer.total_ongoing - answer.total_failing_unconfirmed,
     }),
   ];
@@ -153,7 +166,7 @@ function hitTable(answer) {
 export function unconfirmedFailures(side, answer) {
   const rows = answer.failing.filter((f) => !f.confirmed).sort((a, b) => Number(a.likely === "ghost") - Number(b.likely === "ghost"));
   return table({
-    ...shared(side, answer, [recentShare, sinceColumn(answer), { ...until, kind: "since minor" }]), id: `unconfirmed-failing-${side}s`, doubtful: true,
+    ...shared(side, answer, [recentShare(answer), sinceColumn(answer), { ...until, kind: "since minor" }]), id: `unconfirmed-failing-${side}s`, doubtful: true,
     title: "Unconfirmed failures", note: "a new call's, or a ghost's", first: rows.some((f) => f.likely !== "ghost") ? 2 : 0,
     rows, total: answer.total_failing_unconfirmed,
   });

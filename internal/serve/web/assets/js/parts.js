@@ -19,7 +19,7 @@ const meanings = {
   gone: "A late lease has given its flows to another edge.",
   possible: "Its flows stopped at a middlebox that relays here. It has no count.",
   quiet: "It called in the hour before, and not in this range. Flows often stop when a service dies.",
-  doubtful: "A real call, but late leases could still undo this change.",
+  doubtful: "A real call, but this change may be chance, or late leases could undo it.",
   confirmed: "Every call on the path was seen in a settled window.",
 };
 

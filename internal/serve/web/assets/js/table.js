@@ -4,6 +4,7 @@
 import { h, redraw, typed } from "./dom.js";
 import { count } from "./format.js";
 import { adjust, placeName, route, visit } from "./route.js";
+import { isPaused, setPaused } from "./store.js";
 
 /** @import {Child, Props} from "./dom.js" */
 
@@ -53,8 +54,8 @@ let orderedAt = "";
 /** Returns how many rows fill any table of this place, allowing for those that the reader hid. */
 export const rowsWanted = () => 2 * firstRows + route.hide.length + Math.max(0, ...visit.opened.values());
 
-/** Returns the limit to ask the API for. */
-export const rowLimit = () => rowsWanted() + spareRows;
+/** Returns the limit to ask the API for. It grows in steps, so that opening a fold asks nothing again. */
+export const rowLimit = () => 2 * firstRows + spareRows * Math.ceil((rowsWanted() - 2 * firstRows + moreRows) / spareRows);
 
 /** @typedef {"match" | "match_caller" | "match_callee"} Filter */
 
@@ -72,7 +73,9 @@ export const isOpen = (id) => (visit.opened.get(id) ?? 0) > 0;
 
 /** @param {string} id @param {number} extra */
 const show = (id, extra) => () => {
+  const limit = rowLimit();
   visit.opened.set(id, extra);
+  if (isPaused() && rowLimit() !== limit) setPaused(false); // The answers on show are about to be replaced.
   redraw();
 };
 

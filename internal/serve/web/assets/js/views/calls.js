@@ -6,7 +6,7 @@ import { failedShare, failingTables, failureNote, troubleOf, unconfirmedFailures
 import { averageRate, clock, count, percent, several } from "../format.js";
 import { badge, breakable, hideButton, latestRate, legend, member, nothing, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
 import { range, route } from "../route.js";
-import { ask, quick } from "../store.js";
+import { ask, isPaused, quick } from "../store.js";
 import { filterBox, filterText, ghostTable, isOpen, rowLimit, rowsWanted, table } from "../table.js";
 import { wired, wireLayer } from "../wires.js";
 import { groupPicture } from "./group.js";
@@ -87,7 +87,9 @@ function edgeGroups(service, side, answer, match) {
   const those = (confirmed, likely, total, wanted = true) => {
     const among = (/** @type {api.EdgesAnswer} */ a) => a.edges.filter((e) => e.confirmed === confirmed && (e.likely ?? "none") === (likely ?? "none"));
     const short = wanted && among(answer).length < Math.min(total, rowsWanted());
-    return { ...shared, total, rows: among((short && askEdges(service, side, { confirmed, likely, match })) || answer) };
+    const more = among((short && askEdges(service, side, { confirmed, likely, match })) || answer);
+    // A pause keeps its ghosts, though a later answer no longer has them.
+    return { ...shared, total, rows: isPaused() && more.length < among(answer).length ? among(answer) : more };
   };
   return [
     !match && answer.total === 0 && (side === "caller" || answer.relays.length === 0) && nothing(`${side}s`, answer),
@@ -118,7 +120,9 @@ function edgeColumns(service, side, answer) {
   const trends = new Map(history?.series.map((s) => [`${s.caller}\n${s.callee}`, s]));
   const trend = (/** @type {api.Edge} */ e) => {
     const series = trends.get(`${e.caller}\n${e.callee}`);
-    return history && series && !history.partial && plot(rates(history, series.flows, series.failed));
+    // A series is of all its pair's paths, so it says nothing of a new one beside another.
+    const beside = !e.confirmed && answer.edges.some((other) => other.caller === e.caller && other.callee === e.callee && `${other.via}` !== `${e.via}`);
+    return !beside && history && series && !history.partial && plot(rates(history, series.flows, series.failed));
   };
   const tally = (/** @type {api.Edge} */ e) =>
     `${several(e.flows, "flow")}, ${percent(e.flows, answer.flows)} of all; ${count(e.provisional_flows)} not final`;

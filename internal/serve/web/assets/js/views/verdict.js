@@ -3,8 +3,8 @@
 import { addressesIn } from "../addresses.js";
 import { h } from "../dom.js";
 import { failingNow, isTotal, since } from "../failing.js";
-import { clock, percent, sharedNetwork, workload } from "../format.js";
-import { addressLink, badge, nothing, serviceLink } from "../parts.js";
+import { clock, percent, several, sharedNetwork, workload } from "../format.js";
+import { addressLink, badge, nothing, serviceLink, stateOf } from "../parts.js";
 import { amend, link, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
 
@@ -19,14 +19,16 @@ export function verdict(caller, callee, answer) {
   const [sure, unsure] = [edges.filter((e) => e.confirmed), edges.filter((e) => !e.confirmed)];
   if (unsure.length > 0) noteFlow(callee, hint?.via ?? unsure[0].via, answer.samples);
   const gone = unsure.length === 0 && !answer.partial && ghostGone(caller, callee);
-  if (edges.length === 0) return [failures(answer), gone, withoutEdge(caller, callee) ?? (!gone && noEdge(answer))];
+  const others = withoutEdge(caller, callee);
+  if (edges.length === 0) return [failures(answer), gone, others ?? (!gone && noEdge(answer))];
   // Each path is confirmed on its own, so nothing is said of the pair unless it holds for all.
   const mixed = sure.length > 0 && unsure.length > 0;
   return [
     failures(answer),
     gone,
     unsure.length > 0 && unconfirmed(hint, mixed && `The ${pathName(hint?.via ?? unsure[0].via)} is not confirmed. `),
-    sure.length > 0 && confirmed(sure, mixed || Boolean(gone)),
+    sure.length > 0 && confirmed(sure, [mixed, gone, others].some(Boolean)),
+    others,
   ];
 }
 
@@ -56,7 +58,7 @@ function failures(answer) {
   const flows = (/** @type {api.Failing} */ f) => (f.relay || f.front ? ["the calls from ", serviceLink(f.caller), " to ", serviceLink(f.callee)] : "its calls");
   return [
     failingNow(answer).map((f) => line(h("strong.caveat", {}, f.relay && f.caller !== route.caller ? "hit" : "failing"), [
-      `In the last 30 s, ${percent(f.recent_failed, f.recent_flows)} of `, flows(f), ` were refused or had no answer. That began at ${since(f, answer)} UTC.`,
+      `As of ${clock(f.last_failed ?? answer.to)} UTC, ${percent(f.recent_failed, f.recent_flows)} of `, flows(f), ` were refused or had no answer. That began at ${since(f, answer)} UTC.`,
       isTotal(f, { caller: route.caller, callee: route.callee }) && " All of the newest have failed.",
     ])),
     earlier.map((f) => line(h("strong.note", {}, "failed earlier"), [
@@ -96,11 +98,14 @@ function ghostGone(caller, callee) {
   return moved.length > 0 && line(badge("gone"), ["It was a ghost, and a late lease has moved its flows.", moved]);
 }
 
-/** Explains a possible or a quiet caller, which has no edge. @param {string} caller @param {string} callee */
+/** Explains a relay, or a possible or a quiet caller. Those are no edges. @param {string} caller @param {string} callee */
 function withoutEdge(caller, callee) {
   const answer = ask("edges", { caller, callee, ...range(), limit: 10 }, { every: slow });
-  if (!answer || answer.total_possible + answer.total_quiet === 0) return undefined;
+  if (!answer || answer.total_possible + answer.total_quiet + answer.relays.length === 0) return undefined;
   return [
+    answer.relays.map((r) => line(badge(stateOf(r)), [
+      serviceLink(r.caller), ` is a middlebox, and sent ${several(r.flows, "flow")} to `, serviceLink(r.callee), ". Those are relays, which are never added to the edges.",
+    ])),
     answer.quiet_callers.map((q) => line(badge("quiet"), [
       serviceLink(q.caller), ` last called by ${clock(q.last_seen)} UTC, and not in this range. Flows often stop when a service dies.`,
     ])),
