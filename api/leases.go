@@ -149,6 +149,8 @@ type LeaseResponse struct {
 type Vacancy struct {
 	Address netip.Addr `json:"address"`
 	Since   time.Time  `json:"since"`
+	// Contested says instead that it has had no owner since then, though leases of its own hold.
+	Contested bool `json:"contested,omitempty"`
 }
 
 // TooLate names an event from before the settled time. It counts only for flows

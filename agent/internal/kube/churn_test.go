@@ -119,6 +119,7 @@ func (c *churn) show(p *play, faults []string) {
 	latest, fault, faultEnds := map[string]*stay{}, "", 0.0
 	for now, end := 0.0, c.reports[len(c.reports)-1].at+2*playDelay.Seconds(); now < end || fault != ""; now += c.between(0.5, 2.5) {
 		for ; len(c.reports) > 0 && c.reports[0].at <= now; c.reports = c.reports[1:] {
+			p.now = at(c.reports[0].at)
 			if r := c.reports[0]; r.pod != nil {
 				p.put(r.pod)
 				latest[r.stay.pod] = r.stay

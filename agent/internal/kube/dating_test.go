@@ -115,6 +115,7 @@ func TestPodThatIsDeletedAfterItsFirstCrashMayHaveRunAgain(t *testing.T) {
 
 func TestUnwatchedTimeGoesToNoOwnerThatMayHaveChanged(t *testing.T) {
 	p, shop := newPlay(t), serviceOf("shop", two, "blue")
+	p.see(-100)
 	p.see(10, nodeOf("cart", corev1.ConditionUnknown), podOf("cart", one, runs(0)), podOf("blue", "10.0.1.1", runs(0)), shop, serviceOf("same", three, "blue"))
 	p.stop()
 	p.put(serviceOf("shop", two, "green"), shop)

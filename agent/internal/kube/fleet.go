@@ -53,10 +53,10 @@ func (f *fleet) addPods(pods, deleted []*pod) (unnamed []*pod) {
 
 func (f *fleet) addPod(p *pod) {
 	top, sure, orphan := f.programOf(p)
-	p.Service = f.name(top)
+	p.Service, p.Kept = f.name(top), false
 	if !sure || orphan {
-		if owner, ok := f.recorded(&p.Holder); ok {
-			p.Service, sure = owner.Service, true
+		if owner, ok := f.recorded(&p.Holder); ok && owner.Service != p.Service {
+			p.Service, p.Kept, sure = owner.Service, true, true
 		}
 	}
 	p.Unsure, p.Unreachable = !sure, f.unreachable[p.Node]

@@ -274,6 +274,8 @@ func (m *mirror[T]) apply(event watch.Event) {
 		delete(m.objects, uid)
 		if len(m.deleted) < maxDeleted {
 			m.deleted = append(m.deleted, m.reduce(event.Object))
+		} else {
+			m.relisted = true
 		}
 	}
 	m.mu.Unlock()

@@ -32,6 +32,8 @@ type play struct {
 	source  *Source
 	objects map[types.UID]runtime.Object
 	version int
+	// now is when objects arrive.
+	now time.Time
 	// lag is how far what the source knows is behind what it has seen.
 	lag time.Duration
 	// looks takes the time of each snapshot, and idle says that the source waits for one.
@@ -58,6 +60,7 @@ func (p *play) start() {
 	log := slog.New(slog.DiscardHandler)
 	source, err := New(&rest.Config{Host: "unused.invalid"}, "app", log)
 	rig.Check(p.T, err)
+	source.now = func() time.Time { return p.now }
 	listAs(p, source.pods, &corev1.Pod{})
 	listAs(p, source.nodes, &corev1.Node{})
 	listAs(p, source.services, &corev1.Service{})
@@ -136,6 +139,7 @@ func (p *play) remove(name string) {
 
 // see puts some objects, and has the source take a snapshot at a time and send it.
 func (p *play) see(seconds float64, objects ...runtime.Object) {
+	p.now = at(seconds)
 	p.put(objects...)
 	p.looks <- at(seconds)
 	<-p.idle

@@ -23,9 +23,12 @@ const (
 	networksAnnotation = "k8s.v1.cni.cncf.io/network-status"
 )
 
+// killedWithin is how long a kubelet lets a pod run that was deleted by force.
+const killedWithin = 2 * time.Second
+
 // A pod is what matters here of a Pod. There may be 150,000, so it is kept small.
 type pod struct {
-	// Holder's Service, Unsure, Unreachable, Wait and Deleted are set by each snapshot. Nothing else changes.
+	// Holder's Service, Kept, Unsure, Unreachable, Wait and Deleted are set by each snapshot. Nothing else changes.
 	ledger.Holder
 	namespace string
 	// place holds the one copy of its namespace and node that pods share.
@@ -52,7 +55,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 		Holder:    ledger.Holder{Workload: string(object.UID), Name: object.Name, Node: node.Value(), Member: true},
 		namespace: namespace.Value(), place: [2]unique.Handle[string]{namespace, node},
 		labelled: object.Labels[s.serviceLabel], labels: labelsOf(object.Namespace, object.Labels),
-		controller: controllerOf(object), seen: hop.At(time.Now()), generated: object.GenerateName != "",
+		controller: controllerOf(object), seen: hop.At(s.now()), generated: object.GenerateName != "",
 	}
 	containers := slices.Concat(object.Status.InitContainerStatuses, object.Status.ContainerStatuses)
 	p.finished, p.Started = hasFinished(object, containers), firstStart(containers)
@@ -73,6 +76,9 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	p.attached = len(object.Status.PodIPs) > 0 && (p.finished || !lost)
 	if p.attached && !object.Spec.HostNetwork {
 		p.Addresses = addressesOf(object)
+	}
+	if object.Spec.NodeName != "" && !object.Spec.HostNetwork {
+		p.Unseen = ledger.Span{From: hop.At(object.CreationTimestamp.Time), Until: p.seen.Add(killedWithin)}
 	}
 	p.readReadiness(object)
 	if s.readAnnotations(p, object.Annotations); len(p.Routes) > 0 {

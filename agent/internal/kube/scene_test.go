@@ -46,6 +46,11 @@ func newScene(t *testing.T, k *rig.Kubernetes, namespace string) *scene {
 	s.start()
 	t.Cleanup(func() { s.stop() })
 	rig.Eventually(t, func() error { return rig.Unless(!s.Progress().IsZero(), "no progress was stated") })
+	// Scenes date pods a few seconds back, and the source can't vouch for the seconds before its first list.
+	listed := time.Now()
+	rig.Eventually(t, func() error {
+		return rig.Unless(s.Progress().After(listed) || s.Progress().Add(s.delay).After(listed.Add(2*delay)), "progress is stuck at %v", s.Progress())
+	})
 	return s
 }
 
@@ -54,6 +59,7 @@ func (s *scene) start() {
 	config.Wrap(func(next http.RoundTripper) http.RoundTripper { return route{&s.network, next} })
 	source, err := New(config, "team.example/service", log)
 	rig.Check(s.T, err)
+	source.pods.resource = resourceOf("pods", source.core.Pods(s.namespace)) // Other scenes' pods may be strays.
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() {

@@ -33,6 +33,8 @@ type Source struct {
 	serviceLabel string
 	log          *slog.Logger
 	core         coreclient.CoreV1Interface
+	// now dates the arrival of pods.
+	now func() time.Time
 
 	pods        *mirror[*pod]
 	nodes       *mirror[[]*ledger.Holder]
@@ -71,7 +73,7 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	if err != nil {
 		return nil, err
 	}
-	s := &Source{serviceLabel: serviceLabel, log: log, core: core, deletedControllers: map[*controller]time.Time{}}
+	s := &Source{serviceLabel: serviceLabel, log: log, core: core, now: time.Now, deletedControllers: map[*controller]time.Time{}}
 	s.pods = addMirror(s, resourceOf("pods", core.Pods("")), s.reducePod)
 	s.nodes = addMirror(s, resourceOf("nodes", core.Nodes()), reduceNode)
 	s.services = addMirror(s, resourceOf("services", core.Services("")), reduceService)

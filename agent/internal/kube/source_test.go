@@ -146,7 +146,7 @@ func sureTime(s *scene) {
 	s.remove("batch", 0)
 
 	crashing, seen := running(started, "10.4.0.2"), time.Now()
-	crashing.ContainerStatuses[0].RestartCount = 5
+	crashing.StartTime, crashing.ContainerStatuses[0].RestartCount = new(metav1.NewTime(seen)), 5 // Its earlier runs came after the job.
 	crashing.ContainerStatuses[0].State = corev1.ContainerState{Waiting: &corev1.ContainerStateWaiting{Reason: "CrashLoopBackOff"}}
 	s.report(s.create(named("crashing"), corev1.PodSpec{}), crashing)
 	s.catchUp()

@@ -48,7 +48,11 @@ func (s *scene) watch(address string) func() {
 func undatedEnds(s *scene) {
 	addresses, ends := map[string]string{}, []func(){}
 	for name, ending := range rig.Endings {
-		addresses[name] = fmt.Sprint("10.30.0.", len(ends)+1)
+		addresses[name] = fmt.Sprintf("10.30.%d.5", len(ends))
+		// With a range for each node, none of these pods may have had another's address.
+		node := &corev1.Node{ObjectMeta: named(name), Spec: corev1.NodeSpec{PodCIDRs: []string{fmt.Sprintf("10.30.%d.0/24", len(ends))}}}
+		_, err := s.k.CoreV1().Nodes().Create(s.Context(), node, metav1.CreateOptions{})
+		rig.Check(s.T, err)
 		ends = append(ends, s.k.RunUntil(s.T, ending, s.namespace, name, addresses[name], ago(days)))
 	}
 	s.catchUp()
@@ -125,6 +129,8 @@ func firstList(s *scene) {
 	s.run(named("twin"), started, "10.33.0.3")
 	s.report(s.create(named("job"), corev1.PodSpec{NodeName: "tunnel"}), exited(corev1.PodSucceeded, ago(9), ago(8), "10.33.0.4"))
 	s.start()
+	s.catchUp()
+	time.Sleep(time.Until(ago(-1))) // In the seconds before, a pod may have come and gone unseen.
 	s.catchUp()
 	for address, service := range map[string]string{"10.33.0.1": "pay", "10.33.0.2": "cart", "10.33.0.3": nobody, "10.33.0.4": "node:tunnel"} {
 		s.want(address, time.Now(), service)

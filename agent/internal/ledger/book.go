@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -42,23 +43,30 @@ type summary struct {
 	RestoredAt hop.Time `json:"restored_at,omitempty"`
 	// ClusterID is that of the map that has the book's events, or is being sent their listing.
 	ClusterID string `json:"cluster_id,omitempty"`
-	// RoutesSince is when any route last changed.
+	// RoutesSince is when any route last changed, in a directory of release 0.4.0 or earlier.
 	RoutesSince hop.Time `json:"routes_since,omitempty"`
-	Vetoes      []veto   `json:"vetoes,omitempty"`
+	// Unplaced is how long before Known a workload may have run at an address that was yet to be reported.
+	Unplaced time.Duration `json:"unplaced,omitempty"`
+	// Kept holds the owners of the workloads that are Kept, which may have no tenancy for a while.
+	Kept map[string]Owner `json:"kept,omitempty"`
 }
 
 // A book holds what a source knows and has claimed. It does no I/O.
 type book struct {
 	summary
 	addresses map[netip.Prefix]tenancies
-	routes    map[Listener]Backend
-	// routeChanges holds the past of the listeners whose routes have changed of late.
-	routeChanges map[Listener][]routeChange
-	statuses     map[string]status
+	// routes holds each listener's changes, oldest first, from the one that holds at the stated progress.
+	routes   map[Listener][]routeChange
+	statuses map[string]status
 	// pending holds the events that the cluster has not acknowledged.
 	pending []api.Event
 	unsaved changes
 	rounds  uint32
+	// strays are not stored, as the first snapshot of a run is Relisted. relisted has the next one count as such.
+	strays   []stray
+	relisted bool
+	// owners has those of the listed tenancies by workload. It is made when needed, and dropped by each round.
+	owners map[string]Owner
 	// renewAll has the next round acquire every lease once more.
 	renewAll bool
 }
@@ -75,7 +83,7 @@ func noChanges() changes {
 }
 
 func newBook() *book {
-	return &book{addresses: map[netip.Prefix]tenancies{}, routeChanges: map[Listener][]routeChange{}, statuses: map[string]status{}, unsaved: noChanges()}
+	return &book{addresses: map[netip.Prefix]tenancies{}, routes: map[Listener][]routeChange{}, statuses: map[string]status{}, unsaved: noChanges()}
 }
 
 // stated returns the greatest progress that the cluster may have been told.
@@ -166,15 +174,16 @@ func (b *book) withdraw(from hop.Time) {
 // one on, for a cluster that has lost what came after that. It leaves out the tenancies that
 // the book has forgotten, so their time goes to nobody.
 //
-// A new acquire would end what another source has leased since the first. So that one is repeated
-// if the cluster has it, or if it is one that gives way.
-func (b *book) listAgain(from hop.Time, known bool) {
+// A new acquire or route would end what another source has said since the first. So that one is
+// repeated if the cluster has it, or if it is one that gives way. But a source that has just been started
+// at a map that does not know it is as a new one there, and would mark all of that map's history late.
+func (b *book) listAgain(from hop.Time, known, started, renews bool) {
 	from, b.pending = max(from, b.Floor), make([]api.Event, 0, len(b.addresses))
 	for address, ts := range b.addresses {
 		for _, t := range ts.leased(from) {
 			switch {
 			case slices.Contains(t.Acquires, from):
-			case known || t.Basis == Heard:
+			case known || t.Basis == Heard && !(started && renews && from > b.Floor):
 				earlier := slices.DeleteFunc(slices.Clone(t.Acquires), func(at hop.Time) bool { return at > from })
 				b.emitLease(address, max(slices.Max(earlier), b.Floor), t.acquire())
 			default:
@@ -183,7 +192,11 @@ func (b *book) listAgain(from hop.Time, known bool) {
 		}
 	}
 	b.repeatLeases(from)
-	b.repeatRoutes(from)
+	if started && !known || b.ClusterID == "" { // No map has the events of an earlier release as this source's.
+		b.repeatRoutes(from, from)
+	} else {
+		b.repeatRoutes(from, 0)
+	}
 	for service, s := range b.statuses {
 		b.emitStatus(service, s)
 	}
@@ -204,15 +217,6 @@ func (b *book) repeatLeases(from hop.Time) {
 				}
 			}
 		}
-	}
-}
-
-// repeatRoutes adds the routes that are in force, from a given time at the earliest.
-func (b *book) repeatRoutes(from hop.Time) {
-	b.repeatVetoes(from)
-	for l, to := range b.routes {
-		past := b.pastOf(l)
-		b.changeRoute(l, routeChange{max(from, b.RoutesSince, past[len(past)-1].At), to}, 0)
 	}
 }
 

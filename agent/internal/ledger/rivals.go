@@ -37,6 +37,10 @@ func (b *book) takeBack(vacant []api.Vacancy) {
 		address, since := netip.PrefixFrom(v.Address, v.Address.BitLen()), hop.At(v.Since)
 		ts, at := b.addresses[address], max(since, b.Complete, b.Floor)
 		held := ts.leased(at)
+		if v.Contested {
+			b.giveWay(address, held, at)
+			continue
+		}
 		stays := func(t *tenancy) bool { return !t.mayReturn() || slices.Max(t.Acquires) >= since }
 		if at <= b.Known && ts.next(at) == hop.Forever && !slices.ContainsFunc(held, stays) {
 			b.acquire(address, held, at)
@@ -44,75 +48,73 @@ func (b *book) takeBack(vacant []api.Vacancy) {
 	}
 }
 
-// A veto is a route's removal that still stands. It keeps other sources' routes for the listener
-// from holding, since this source's workloads may send its calls elsewhere.
-type veto struct {
-	Listener
-	At hop.Time `json:"at"`
-}
-
-// noteVetoes keeps each listener's last removal that no route has followed.
-func (b *book) noteVetoes() {
-	last := map[Listener]hop.Time{}
-	for _, v := range b.Vetoes {
-		last[v.Listener] = max(last[v.Listener], v.At)
-	}
-	b.Vetoes = slices.DeleteFunc(b.Vetoes, func(v veto) bool {
-		_, routed := b.routes[v.Listener]
-		if at, due := last[v.Listener]; routed || !due || v.At < at {
-			return true
-		}
-		delete(last, v.Listener)
-		return false
-	})
-}
-
-// reviewVetoes lifts those of the services that have no middlebox in this fleet any more.
-func (b *book) reviewVetoes(now hop.Time) {
-	if b.noteVetoes(); len(b.Vetoes) == 0 {
+// giveWay releases an address that was taken back after another source's next tenant had begun, as that
+// one's acquire then ends nothing. The book goes on as it does when another source has ended its lease.
+func (b *book) giveWay(address netip.Prefix, held tenancies, at hop.Time) {
+	if len(held) != 1 || !held[0].mayReturn() || len(held[0].Acquires) < 2 {
 		return
 	}
-	forwards := map[string]bool{}
+	if t, acquired := held[0], slices.Max(held[0].Acquires); t.yielded < acquired {
+		t.yielded = max(at, acquired)
+		b.emitLease(address, t.yielded, t.release())
+	}
+}
+
+// middleboxes returns the tenancies of proxies and gateways by service. A front forwards nothing itself.
+func (b *book) middleboxes() map[string]tenancies {
+	found := map[string]tenancies{}
 	for _, ts := range b.addresses {
 		for _, t := range ts {
-			if t.Latest > now && (t.Role == api.RoleProxy || t.Role == api.RoleGateway) {
-				forwards[t.Service] = true
+			if t.Version == 0 && (t.Role == api.RoleProxy || t.Role == api.RoleGateway) {
+				found[t.Service] = append(found[t.Service], t)
 			}
 		}
 	}
-	b.Vetoes = slices.DeleteFunc(b.Vetoes, func(v veto) bool {
-		if forwards[v.Service] || v.At >= now {
-			return false
+	return found
+}
+
+// reviewVetoes keeps other sources' routes from the calls of this fleet's middleboxes, which may send
+// them elsewhere. While one of those holds an address, each port of its service that the book or a
+// holder knows of has a route or a veto. Once none does, the vetoes are lifted.
+func (r *round) reviewVetoes() {
+	for l := range r.routes {
+		r.listeners[l] = true
+	}
+	if len(r.listeners) == 0 {
+		return
+	}
+	middleboxes := r.middleboxes()
+	for l := range r.listeners {
+		forwards := false
+		for _, t := range middleboxes[l.Service] {
+			r.veto(l, max(t.From, r.Complete), r.lastsUntil(t), func(c routeChange) bool { return c.Silent })
+			forwards = forwards || t.Latest > r.now
 		}
-		b.lift(v.Listener, now)
-		return true
-	})
-}
-
-func (b *book) lift(l Listener, at hop.Time) {
-	b.emit(at, api.Event{Kind: api.Route, Service: l.Service, Port: l.Port})
-}
-
-// giveUpRoutes leaves nothing standing under the book's identity.
-func (b *book) giveUpRoutes(now hop.Time) {
-	b.setRoutes(nil, now)
-	b.noteVetoes()
-	for _, v := range b.Vetoes {
-		b.lift(v.Listener, v.At+1)
+		switch last := r.lastChange(l); {
+		case !forwards && !last.routed() && !last.Silent && last.At < r.now:
+			r.changeRoute(l, routeChange{At: r.now, Silent: true})
+		case last.Silent && last.At < r.stated() && middleboxes[l.Service] == nil: // A listing has no lease to go with it.
+			delete(r.routes, l)
+		case len(r.routes[l]) > 1:
+			r.routes[l] = since(r.routes[l], r.stated())
+		}
 	}
 }
 
-func (b *book) repeatVetoes(from hop.Time) {
-	b.noteVetoes()
-	for _, v := range b.Vetoes {
-		b.emitRoute(max(from, v.At), v.Listener, Backend{})
+// giveUpRoutes leaves nothing standing under the book's identity from now on.
+func (b *book) giveUpRoutes(now hop.Time) {
+	for l := range b.routes {
+		b.endRoute(l)
+		if last := b.lastChange(l); !last.Silent {
+			b.changeRoute(l, routeChange{At: max(now, last.At+1), Silent: true})
+		}
 	}
 }
 
 // restate says again, after a retirement, what that has taken back besides the leases. A repeat
 // would revive nothing, so each event has a new time.
 func (b *book) restate(retiredAt hop.Time) {
-	b.repeatRoutes(max(retiredAt, b.RoutesSince+1) + 1)
+	b.renewRoutes(retiredAt)
 	for service, s := range b.statuses {
 		s.Since = max(retiredAt, s.Since) + 1
 		b.statuses[service], b.unsaved.services[service] = s, true

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -26,10 +27,10 @@ type round struct {
 	// one lacks.
 	unlisted map[string][]placed
 	statuses map[string]status
-	// relisted is the snapshot's.
-	relisted bool
 	// arrivals holds the tenancies of members that are new, or began earlier than was known.
 	arrivals []arrival
+	// listeners holds those for which a holder has a route.
+	listeners map[Listener]bool
 }
 
 type placed struct {
@@ -47,11 +48,15 @@ type newcomer struct {
 // from before delay ago, which is how late the scheduler may learn of a change.
 func (b *book) update(s Snapshot, delay time.Duration) {
 	b.rounds++
+	b.relisted = b.relisted || s.Relisted
 	r := round{
 		book: b, now: max(hop.At(s.Taken), b.Floor), touched: map[netip.Prefix]hop.Time{}, renew: map[netip.Prefix]bool{},
-		unlisted: map[string][]placed{}, statuses: make(map[string]status, len(b.statuses)), relisted: s.Relisted,
+		unlisted: map[string][]placed{}, statuses: make(map[string]status, len(b.statuses)), listeners: map[Listener]bool{},
 	}
-	routes := maps.Clone(s.Routes)
+	if r.relisted {
+		r.noteStray(stray{Span: Span{r.Known.Add(-r.Unplaced), r.now}})
+	}
+	routes, kept := maps.Clone(s.Routes), map[string]Owner{}
 	var newcomers []newcomer
 	for _, h := range s.Holders {
 		owner, sure := r.ownerOf(h)
@@ -61,6 +66,15 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 			for _, l := range h.Front.Listeners {
 				delete(routes, l)
 			}
+		}
+		if h.Kept {
+			kept[h.Workload] = owner
+		}
+		if h.Deleted || h.Undated {
+			r.noteUnseen(h, owner)
+		}
+		for port := range h.Routes {
+			r.listeners[Listener{owner.Service, port}] = true
 		}
 		// One that ended unseen and undated has nothing to claim, unless it is known to have run of late.
 		bygone := h.Undated && (h.Started == 0 || h.Finished < r.Complete)
@@ -74,6 +88,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		r.admit(n)
 	}
 	r.endDeleted(s.Holders)
+	r.shade(s.Holders)
 	if len(r.touched) > eventsPerSend {
 		// A first listing is too large to be copied as it grows.
 		b.pending = slices.Grow(b.pending, len(r.touched)+len(s.Routes)+len(r.statuses))
@@ -83,10 +98,11 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	}
 	r.doubtRoutes()
 	b.setRoutes(routes, r.now)
-	b.reviewVetoes(r.now)
+	r.reviewVetoes()
 	b.setStatuses(r.statuses, r.now)
 	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
-	b.Withdrawn, b.renewAll = 0, false
+	b.Unplaced = time.Duration(b.Known - b.firstUnplaced(s.Holders))
+	b.Withdrawn, b.renewAll, b.relisted, b.Kept, b.owners = 0, false, false, kept, nil
 }
 
 func (r *round) touch(address netip.Prefix, from hop.Time) {
@@ -127,7 +143,24 @@ func (b *book) recorded(h *Holder) (owner Owner, ok bool) {
 			return t.Owner, true
 		}
 	}
-	return h.Owner, false
+	if owner, ok = b.Kept[h.Workload]; !ok && h.Member && h.Finished == 0 && h.proven() != 0 {
+		owner, ok = b.listedOwners()[h.Workload] // It may have left its addresses.
+	}
+	return cmp.Or(owner, h.Owner), ok
+}
+
+func (b *book) listedOwners() map[string]Owner {
+	if b.owners == nil {
+		b.owners = map[string]Owner{}
+		for _, ts := range b.addresses {
+			for _, t := range ts {
+				if t.Listed {
+					b.owners[t.Workload] = t.Owner
+				}
+			}
+		}
+	}
+	return b.owners
 }
 
 // count adds h to its service's readiness.
@@ -284,6 +317,9 @@ func (r *round) unlist(t placed, h *Holder) {
 // vanish takes t off the list. If it has no end, that is when its holder was last known to be there.
 func (r *round) vanish(t placed, there hop.Time) {
 	if t.lasts() {
+		if r.relisted && t.isPod(t.address) {
+			r.noteStray(stray{Span{t.Proven, r.now}, t.Workload, t.Service, t.Node})
+		}
 		r.end(t, max(r.Known, there, t.Started.Add(Rounding)), r.now)
 	}
 	t.Listed, r.unsaved.addresses[t.address] = false, true
@@ -345,6 +381,7 @@ func (r *round) admit(n newcomer) {
 		}
 		if n.Earliest != 0 {
 			t.Earliest = min(t.Earliest, earliest)
+			r.noteStray(stray{Span{earliest, t.From}, n.Workload, n.owner.Service, n.Node})
 		}
 		if n.Finished != 0 {
 			t.Until, t.Latest = r.after(n.Finished), r.after(n.Finished)

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"maps"
 	"strconv"
 	"strings"
 	"unicode"
@@ -52,33 +51,27 @@ func parsePort(text string) uint16 {
 
 // setRoutes adds the events that make routes the only ones from now on.
 func (b *book) setRoutes(routes map[Listener]Backend, now hop.Time) {
-	routes = maps.Clone(routes)
-	for l, to := range routes {
-		if to.Service == "" {
-			if routes[l] = b.routes[l]; b.routes[l].Service == "" {
-				delete(routes, l)
-			}
-		}
-	}
-	b.forgetRoutes()
-	for l, was := range b.routes {
-		if routes[l] != was {
-			b.cutRoute(l, b.Known, hop.Forever, Backend{}, now) // The old route is sure only up to the last snapshot.
+	for l := range b.routes {
+		if to, stays := routes[l]; !stays || to.Service != "" && to != b.lastChange(l).To {
+			b.endRoute(l)
 		}
 	}
 	for l, to := range routes {
-		if b.routes[l] != to {
-			past := b.pastOf(l)
-			b.changeRoute(l, routeChange{max(now, past[len(past)-1].At+1), to}, now)
+		if last := b.lastChange(l); to.Service != "" && to != last.To {
+			b.changeRoute(l, routeChange{At: max(now, last.At+1), To: to})
 		}
 	}
 }
 
-func (b *book) emitRoute(at hop.Time, l Listener, to Backend) {
-	for backend := range strings.SplitSeq(to.Service, ",") {
-		b.emit(at, api.Event{Kind: api.Route, Service: l.Service, Port: l.Port, Backend: backend, BackendPort: to.Port, UntilReleased: true})
+// endRoute vetoes l's route, if it has one, from the last snapshot on. It is sure only up to that.
+func (b *book) endRoute(l Listener) {
+	if b.lastChange(l).routed() {
+		b.veto(l, b.Known, hop.Forever, routeChange.routed)
 	}
-	if to.Service == "" {
-		b.Vetoes = append(b.Vetoes, veto{l, at})
+}
+
+func (b *book) emitRoute(l Listener, c routeChange) {
+	for backend := range strings.SplitSeq(c.To.Service, ",") {
+		b.emit(c.At, api.Event{Kind: api.Route, Service: l.Service, Port: l.Port, Backend: backend, BackendPort: c.To.Port, UntilReleased: !c.Silent})
 	}
 }

@@ -94,6 +94,8 @@ type source struct {
 	look  func() (Snapshot, error)
 	// clusterID is that of the map that answered this step's greeting.
 	clusterID string
+	// known is true once a map has known the source's progress in this run.
+	known bool
 	// saved is false while the book has events that are not on disk.
 	saved bool
 	// unsavedEvents is true while keepWatch has events to save, which it does after saveAfter.
@@ -111,7 +113,7 @@ func open(cfg Config, look func() (Snapshot, error)) (*source, error) {
 		return nil, err
 	}
 	s.book, b.renewAll = b, b.renewAll || cfg.Renew
-	b.RoutesSince = cmp.Or(b.RoutesSince, b.Known) // Earlier releases did not keep it.
+	b.dateRoutes()
 	if b.Source != "" && b.Cluster == cfg.Cluster {
 		s.Source = cmp.Or(cfg.Source, b.Source)
 		if s.Source != b.Source {
@@ -141,22 +143,9 @@ func (s *source) step(ctx context.Context) error {
 		}
 	}
 	// With new settings, another map is found out by the step after the handover.
-	moved := !changed && s.book.ClusterID != "" && s.book.ClusterID != standing.ClusterID
-	if s.clusterID = standing.ClusterID; !changed && s.book.ClusterID != s.clusterID {
-		if s.book.ClusterID == "" {
-			s.book.repeatRoutes(s.book.Complete) // Releases up to 0.4.0 stored them with no source.
-		}
-		s.book.ClusterID, s.saved = s.clusterID, false
-	}
-	// A cluster that knows no progress of this source is a new one, or was restored from before its start.
-	restoredAt := hop.At(standing.RestoredAt)
-	if s.book.Known != 0 && (moved || restoredAt != s.book.RestoredAt || standing.Progress.IsZero() && !changed) {
-		s.Log.Warn("the cluster lacks events of this source, as after a restore; listing the leases again", "source", s.Source)
-		s.book.listAgain(max(hop.At(standing.Progress), hop.At(standing.SettledBefore)), !standing.Progress.IsZero())
-		s.saved = false
-	}
-	s.book.RestoredAt = restoredAt
-	if len(s.book.pending) > 0 && !changed {
+	s.catchUp(standing, changed)
+	// While its leases are withdrawn, progress would vouch for their absence.
+	if len(s.book.pending) > 0 && !changed && s.book.Withdrawn == 0 {
 		if err := s.send(ctx, s.Source); err != nil {
 			return err
 		}
@@ -165,26 +154,51 @@ func (s *source) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	retiredAt := hop.At(standing.RetiredAt)
-	switch {
-	case changed:
+	if changed {
+		s.book.relisted = s.book.relisted || snapshot.Relisted // The snapshot is lost if the handover fails.
 		if err := s.handOver(ctx, hop.At(snapshot.Taken)); err != nil {
 			return err
 		}
-	case retiredAt != s.book.RetiredAt && retiredAt != 0 && s.book.Known != 0:
-		s.Log.Warn("this source was retired, which released its leases; acquiring them again", "source", s.Source, "from", standing.RetiredAt)
-		s.book.withdraw(retiredAt)
-		s.book.restate(retiredAt)
-	case !standing.MustList:
+		s.book.RetiredAt = hop.At(standing.RetiredAt)
+	} else if !standing.MustList && s.book.Withdrawn == 0 {
 		s.book.takeBack(standing.Vacant)
 	}
-	s.book.RetiredAt = retiredAt
 	if s.book.Known == 0 {
 		s.book.Floor = max(s.book.Floor, hop.At(standing.SettledBefore))
 	}
 	s.book.update(snapshot, s.Delay)
 	s.saved = false
 	return s.send(ctx, s.Source)
+}
+
+// catchUp adds the events that the map lacks, by what it has answered to a greeting.
+func (s *source) catchUp(standing api.LeaseResponse, changed bool) {
+	b, progress, started := s.book, hop.At(standing.Progress), !s.known
+	restoredAt, retiredAt := hop.At(standing.RestoredAt), hop.At(standing.RetiredAt)
+	other := !changed && b.ClusterID != standing.ClusterID
+	// A cluster that knows no progress of this source is a new one, or was restored from before its start.
+	lacks := b.Known != 0 && (other && b.ClusterID != "" || restoredAt != b.RestoredAt || progress == 0 && !changed)
+	if lacks {
+		s.Log.Warn("the cluster lacks events of this source, as after a restore; listing the leases again", "source", s.Source)
+		b.listAgain(max(progress, hop.At(standing.SettledBefore)), progress != 0, started, s.Renew)
+	} else if other && b.ClusterID == "" {
+		b.renewRoutes(b.Complete) // Releases up to 0.4.0 stored them with no source.
+	}
+	s.clusterID, b.RestoredAt, s.saved = standing.ClusterID, restoredAt, s.saved && !lacks && !other
+	if changed {
+		return
+	}
+	if retiredAt != b.RetiredAt && retiredAt != 0 && b.Known != 0 {
+		from := retiredAt
+		if lacks {
+			from = max(from, progress) // The book can't tell whether it has acted on this one before.
+		}
+		s.Log.Warn("this source was retired, which released its leases; acquiring them again", "source", s.Source, "from", from.UTC())
+		b.withdraw(from)
+		b.restate(from)
+		s.saved = false
+	}
+	b.ClusterID, b.RetiredAt, s.known = s.clusterID, retiredAt, s.known || progress != 0
 }
 
 // greet sends a heartbeat that states nothing. It makes the cluster wait for a new
@@ -235,6 +249,7 @@ func (s *source) startAfresh(ctx context.Context, standing api.LeaseResponse) (a
 			return standing, err
 		}
 	}
+	b.relisted = true // The old book may have had the run's first snapshot.
 	s.book, s.store, s.saved = b, store{dir: s.Dir}, false
 	return standing, nil
 }
@@ -253,7 +268,8 @@ func (s *source) handOver(ctx context.Context, now hop.Time) error {
 	b.withdraw(b.Complete)
 	b.shield(s.Scope, now)
 	// These come just before the next snapshot's events, which must not tie with them.
-	if old.ServicePrefix != s.ServicePrefix || old.Source != s.Source {
+	renamed := old.ServicePrefix != s.ServicePrefix || old.Source != s.Source
+	if renamed {
 		b.giveUpRoutes(now - 1)
 		b.setStatuses(nil, now-1)
 	}
@@ -273,7 +289,9 @@ func (s *source) handOver(ctx context.Context, now hop.Time) error {
 		// The book's events are on record as made, but this network, name or map may have had none of them.
 		b.identity = s.identity()
 		b.repeatLeases(b.Withdrawn)
-		b.repeatRoutes(now - 1)
+		if renamed {
+			b.repeatRoutes(b.Withdrawn, b.Withdrawn)
+		}
 	}
 	return err
 }

@@ -50,6 +50,8 @@ type Holder struct {
 	Routes map[uint16]Backend
 	// Front is set if it only stands in front of other holders.
 	Front *Front
+	// Unseen is a time in which it may have run at other addresses, if its end was never reported.
+	Unseen Span
 	// DeletionAsked is when its deletion began, if it has.
 	DeletionAsked hop.Time
 	// ReadinessSince is when Readiness last changed.
@@ -63,6 +65,8 @@ type Holder struct {
 	Machine bool
 	// Unsure marks the Owner as a fallback. One that is already on record is kept.
 	Unsure bool
+	// Kept says that the Owner is the one on record, which the scheduler no longer gives.
+	Kept bool
 	// Wait puts off new leases, for an Owner that will soon be known.
 	Wait bool
 	// Member says that its service's routes hold only while it has them too.
@@ -83,7 +87,10 @@ type Front struct {
 func (h *Holder) proven() hop.Time { return max(h.Started, h.Running, h.LastRun.Until-1) }
 
 // A Span is a stretch of time.
-type Span struct{ From, Until hop.Time }
+type Span struct {
+	From  hop.Time `json:"from"`
+	Until hop.Time `json:"until"`
+}
 
 // An Address is one address or a range, and how a Holder came by it.
 type Address struct {

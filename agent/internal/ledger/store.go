@@ -3,6 +3,7 @@ package ledger
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -148,10 +149,9 @@ func (b *book) apply(r record) {
 		b.statuses[r.Service] = r.Status
 	case r.Routes != nil:
 		b.routes = routesOf(*r.Routes)
-		clear(b.routeChanges)
 		for _, c := range r.Changes {
 			if len(c.Past) > 0 {
-				b.routeChanges[c.From] = c.Past
+				b.routes[c.From] = c.Past
 			}
 		}
 	case r.Event != nil:
@@ -161,12 +161,23 @@ func (b *book) apply(r record) {
 	}
 }
 
-func routesOf(stored []storedRoute) map[Listener]Backend {
-	routes := map[Listener]Backend{}
+// routesOf returns the routes of an earlier release, which dateRoutes has yet to date.
+func routesOf(stored []storedRoute) map[Listener][]routeChange {
+	routes := map[Listener][]routeChange{}
 	for _, r := range stored {
-		routes[r.From] = r.To
+		routes[r.From] = []routeChange{{To: r.To}}
 	}
 	return routes
+}
+
+// dateRoutes gives the routes of an earlier release a time since which they have surely held.
+func (b *book) dateRoutes() {
+	for _, past := range b.routes {
+		if past[0].At == 0 && past[0].routed() {
+			past[0].At = max(1, min(cmp.Or(b.RoutesSince, b.Known), endOf(past, 0)-1))
+		}
+	}
+	b.RoutesSince = 0
 }
 
 // save returns once the book is on disk.
@@ -253,15 +264,11 @@ func (s *store) writeRound(file *os.File, b *book, addresses iter.Seq[netip.Pref
 		write(record{Service: service, Status: b.statuses[service]})
 	}
 	if withRoutes {
-		routes := make([]storedRoute, 0, len(b.routes))
-		for from, to := range b.routes {
-			routes = append(routes, storedRoute{from, to})
-		}
 		var changes []storedChanges
-		for from, past := range b.routeChanges {
+		for from, past := range b.routes {
 			changes = append(changes, storedChanges{from, past})
 		}
-		write(record{Routes: &routes, Changes: changes})
+		write(record{Routes: &[]storedRoute{}, Changes: changes})
 	}
 	for i := range b.pending {
 		write(record{Event: &b.pending[i]})

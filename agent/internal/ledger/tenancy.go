@@ -34,6 +34,8 @@ type tenancy struct {
 	Listed bool `json:"listed,omitempty"`
 	// round is the last one in which it was listed.
 	round uint32
+	// yielded is when it last gave way to another source, by a release that is not on record.
+	yielded hop.Time
 
 	// Started is the latest Holder.Started with which it was listed.
 	Started hop.Time `json:"started,omitempty"`
@@ -45,6 +47,8 @@ type tenancy struct {
 	// Until and Latest are hop.Forever while it lasts, and only ever move back.
 	Until  hop.Time `json:"until"`
 	Latest hop.Time `json:"latest"`
+	// Shade is a time in which a stray may have had the address.
+	Shade Span `json:"shade,omitzero"`
 
 	// Acquires and Releases are the times of the events that were made for it.
 	Acquires []hop.Time `json:"acquires,omitempty"`
@@ -53,7 +57,7 @@ type tenancy struct {
 
 func (t *tenancy) lasts() bool { return t.Until == hop.Forever }
 
-func (t *tenancy) claims(at hop.Time) bool { return t.From <= at && at < t.Until }
+func (t *tenancy) claims(at hop.Time) bool { return t.From <= at && at < t.Until && !t.shaded(at) }
 
 func (t *tenancy) acquire() api.Event {
 	return api.Event{
@@ -166,7 +170,8 @@ func (ts tenancies) next(at hop.Time) hop.Time {
 	}
 	for _, t := range ts {
 		consider(t.Earliest, t.From, t.Until, t.Latest)
-		if len(ts) > 1 {
+		if len(ts) > 1 || t.Shade.Until > at {
+			consider(t.Shade.From, t.Shade.Until)
 			consider(t.From.Add(Rounding), t.Proven+1)
 		}
 		consider(t.Acquires...)

@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A stray is a time in which a workload may have run at addresses that no snapshot shows.
+type stray struct {
+	Span
+	// These are empty if they are not known.
+	workload, service, node string
+}
+
+func (r *round) noteStray(s stray) {
+	if s.From = max(s.From, r.Complete); s.From < s.Until {
+		r.strays = append(r.strays, s)
+	}
+}
+
+// noteUnseen notes the last times of a holder whose end was not reported. One that stays listed is noted once.
+func (r *round) noteUnseen(h *Holder, owner Owner) {
+	s := stray{Span{max(h.Unseen.From, h.proven()), h.Unseen.Until}, h.Workload, owner.Service, h.Node}
+	if s.Until > r.Complete && !slices.ContainsFunc(r.strays, func(o stray) bool { return o.Until == s.Until && o.workload == s.workload }) {
+		r.noteStray(s)
+	}
+}
+
+// firstUnplaced returns the time from which any workload that is then found to be gone may have been a stray.
+func (b *book) firstUnplaced(holders []*Holder) hop.Time {
+	first := b.Known
+	for _, h := range holders {
+		if len(h.Addresses) == 0 && h.Finished == 0 && h.Unseen != (Span{}) {
+			first = min(first, max(h.Unseen.From, h.proven()))
+		}
+	}
+	for _, s := range b.strays {
+		if s.Until > b.Complete {
+			first = min(first, s.From)
+		}
+	}
+	return max(first, b.Complete)
+}
+
+// isPod reports whether t is of a workload that a machine runs, and gives an address to.
+func (t *tenancy) isPod(address netip.Prefix) bool {
+	return t.Node != "" && !t.Machine && address.IsSingleIP()
+}
+
+// mayMeet reports whether s may have had t's address. fenced says that it is of the range of t's node.
+func (s stray) mayMeet(t *tenancy, fenced bool) bool {
+	return s.workload != t.Workload && s.service != t.Service && (!fenced || s.node == "" || s.node == t.Node)
+}
+
+func (s Span) meets(other Span) bool { return max(s.From, other.From) < min(s.Until, other.Until) }
+
+// unproven returns the parts of t that rest on there being no other tenant: its first second, which is
+// rounded, and the time from its last known run to its end. While it lasts, an end is yet to be reported.
+func (t *tenancy) unproven() (start, end Span) {
+	if start = (Span{t.From, t.From.Add(Rounding)}); !t.lasts() {
+		end = Span{max(t.From, t.Proven+1), t.Until}
+	}
+	return start, end
+}
+
+// shaded reports whether t gives up a time to a stray.
+func (t *tenancy) shaded(at hop.Time) bool {
+	start, end := t.unproven()
+	instant := Span{at, at + 1}
+	return t.Shade.meets(instant) && (start.meets(instant) || end.meets(instant))
+}
+
+// shade has the tenancies of members give up their unproven times in which there was a stray.
+func (r *round) shade(holders []*Holder) {
+	r.strays = slices.DeleteFunc(r.strays, func(s stray) bool { return s.Until <= r.Complete })
+	if len(r.strays) == 0 {
+		return
+	}
+	ranges := map[string][]netip.Prefix{}
+	for _, h := range holders {
+		if !h.Member && !h.Machine && h.Node != "" {
+			for _, a := range h.Addresses {
+				ranges[h.Node] = append(ranges[h.Node], a.Range)
+			}
+		}
+	}
+	for address, ts := range r.addresses {
+		for _, t := range ts {
+			start, end := t.unproven()
+			if !t.isPod(address) || max(start.Until, end.Until) <= r.Complete {
+				continue
+			}
+			fenced := slices.ContainsFunc(ranges[t.Node], address.Overlaps)
+			for _, s := range r.strays {
+				if s.From = max(s.From, r.Complete); (s.meets(start) || s.meets(end)) && s.mayMeet(t, fenced) {
+					r.widenShade(placed{address, t}, s.Span)
+				}
+			}
+		}
+	}
+}
+
+func (r *round) widenShade(t placed, s Span) {
+	touched := s.From
+	if t.Shade != (Span{}) {
+		touched = max(min(s.From, t.Shade.Until), r.Complete)
+		s = Span{min(s.From, t.Shade.From), max(s.Until, t.Shade.Until)}
+	}
+	if s != t.Shade {
+		t.Shade = s
+		r.touch(t.address, touched)
+	}
+}

@@ -1,0 +1,34 @@
+package lease
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func TestUpgradedSourceDoesNotEndTheRouteThatOverrodeItsOwn(t *testing.T) {
+	for restated, want := range map[string]string{"legacy": "", "checkout": "checkout", "other": "other"} {
+		s := newScenario(t)
+		s.Replaying = true
+		s.from("agent").send(routed(10, "gw", 80, "legacy"))
+		s.from("deploy").send(routed(20, "gw", 80, "checkout"))
+		s.Replaying = false
+		s.from("agent").send(kept(40, restated))
+		s.from("agent").send(kept(60, "legacy"))
+		s.restart()
+		s.wantBackends(map[int]string{30: "checkout", 40: want, 50: want, 60: "legacy"})
+	}
+}
+
+func TestAddressIsContestedWhileTwoSourcesClaimIt(t *testing.T) {
+	s, ip, pod := newScenario(t), netip.MustParseAddr("10.0.0.1"), acquired(20, "10.0.0.1", "db-2")
+	pod.UntilReleased = true
+	s.from("east").send(acquired(20, "10.0.0.1", "remote-1"))
+	s.from("west").send(pod)
+	got := s.Vacancies(&api.LeaseRequest{AskVacant: []netip.Addr{ip}})
+	if want := []api.Vacancy{{Address: ip, Since: sec(20).UTC(), Contested: true}}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
