@@ -15,6 +15,7 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/client-go/rest"
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
@@ -59,7 +60,13 @@ func (s *scene) start() {
 	config.Wrap(func(next http.RoundTripper) http.RoundTripper { return route{&s.network, next} })
 	source, err := New(config, "team.example/service", log)
 	rig.Check(s.T, err)
-	source.pods.resource = resourceOf("pods", source.core.Pods(s.namespace)) // Other scenes' pods may be strays.
+	source.pods.reduce = func(o runtime.Object) *pod {
+		p := source.reducePod(o)
+		if p.namespace != s.namespace {
+			p.Holder = ledger.Holder{Workload: p.Workload} // Or another scene's pod may be taken for a stray.
+		}
+		return p
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() {

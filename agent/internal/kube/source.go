@@ -134,7 +134,7 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	controllers, controllersKnown := s.takeControllers()
 	deleted := slices.Concat(s.unnamed, pods.deleted)
 	f := fleet{namer: newNamer(controllers, slices.Concat(pods.objects, deleted)), controllersKnown: controllersKnown, recorded: s.recorded}
-	f.Relisted = pods.relisted || services.relisted
+	f.Relisted, f.Missed = pods.relisted || services.relisted, pods.relisted
 	f.Known, f.Taken = earliest(pods.known, nodes.known, services.known, outside.known, controllersKnown), time.Now()
 	f.Holders = make([]*ledger.Holder, 0, len(pods.objects)+2*len(nodes.objects)+len(services.objects))
 	f.addNodes(nodes.objects)

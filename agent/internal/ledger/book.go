@@ -47,6 +47,8 @@ type summary struct {
 	RoutesSince hop.Time `json:"routes_since,omitempty"`
 	// Unplaced is how long before Known a workload may have run at an address that was yet to be reported.
 	Unplaced time.Duration `json:"unplaced,omitempty"`
+	// Strayed holds the times of all strays. It stands in for them after a restart.
+	Strayed Span `json:"strayed,omitzero"`
 	// Kept holds the owners of the workloads that are Kept, which may have no tenancy for a while.
 	Kept map[string]Owner `json:"kept,omitempty"`
 }
@@ -62,9 +64,9 @@ type book struct {
 	pending []api.Event
 	unsaved changes
 	rounds  uint32
-	// strays are not stored, as the first snapshot of a run is Relisted. relisted has the next one count as such.
-	strays   []stray
-	relisted bool
+	strays  []stray
+	// blind has the next snapshot count as Missed.
+	blind bool
 	// owners has those of the listed tenancies by workload. It is made when needed, and dropped by each round.
 	owners map[string]Owner
 	// renewAll has the next round acquire every lease once more.

@@ -27,6 +27,8 @@ type round struct {
 	// one lacks.
 	unlisted map[string][]placed
 	statuses map[string]status
+	// relisted is the snapshot's.
+	relisted bool
 	// arrivals holds the tenancies of members that are new, or began earlier than was known.
 	arrivals []arrival
 	// listeners holds those for which a holder has a route.
@@ -48,12 +50,13 @@ type newcomer struct {
 // from before delay ago, which is how late the scheduler may learn of a change.
 func (b *book) update(s Snapshot, delay time.Duration) {
 	b.rounds++
-	b.relisted = b.relisted || s.Relisted
+	b.blind = b.blind || s.Missed
 	r := round{
 		book: b, now: max(hop.At(s.Taken), b.Floor), touched: map[netip.Prefix]hop.Time{}, renew: map[netip.Prefix]bool{},
-		unlisted: map[string][]placed{}, statuses: make(map[string]status, len(b.statuses)), listeners: map[Listener]bool{},
+		unlisted: map[string][]placed{}, statuses: make(map[string]status, len(b.statuses)), relisted: s.Relisted,
+		listeners: map[Listener]bool{},
 	}
-	if r.relisted {
+	if r.blind {
 		r.noteStray(stray{Span: Span{r.Known.Add(-r.Unplaced), r.now}})
 	}
 	routes, kept := maps.Clone(s.Routes), map[string]Owner{}
@@ -101,8 +104,8 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	r.reviewVetoes()
 	b.setStatuses(r.statuses, r.now)
 	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
-	b.Unplaced = time.Duration(b.Known - b.firstUnplaced(s.Holders))
-	b.Withdrawn, b.renewAll, b.relisted, b.Kept, b.owners = 0, false, false, kept, nil
+	b.Unplaced, b.Strayed = time.Duration(b.Known-b.firstUnplaced(s.Holders)), b.hull()
+	b.Withdrawn, b.renewAll, b.blind, b.Kept, b.owners = 0, false, false, kept, nil
 }
 
 func (r *round) touch(address netip.Prefix, from hop.Time) {
@@ -317,7 +320,7 @@ func (r *round) unlist(t placed, h *Holder) {
 // vanish takes t off the list. If it has no end, that is when its holder was last known to be there.
 func (r *round) vanish(t placed, there hop.Time) {
 	if t.lasts() {
-		if r.relisted && t.isPod(t.address) {
+		if r.blind && t.isPod(t.address) {
 			r.noteStray(stray{Span{t.Proven, r.now}, t.Workload, t.Service, t.Node})
 		}
 		r.end(t, max(r.Known, there, t.Started.Add(Rounding)), r.now)

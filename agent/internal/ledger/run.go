@@ -114,6 +114,7 @@ func open(cfg Config, look func() (Snapshot, error)) (*source, error) {
 	}
 	s.book, b.renewAll = b, b.renewAll || cfg.Renew
 	b.dateRoutes()
+	b.strays = []stray{{Span: b.Strayed}}
 	if b.Source != "" && b.Cluster == cfg.Cluster {
 		s.Source = cmp.Or(cfg.Source, b.Source)
 		if s.Source != b.Source {
@@ -155,7 +156,7 @@ func (s *source) step(ctx context.Context) error {
 		return err
 	}
 	if changed {
-		s.book.relisted = s.book.relisted || snapshot.Relisted // The snapshot is lost if the handover fails.
+		s.book.blind = s.book.blind || snapshot.Missed // The snapshot is lost if the handover fails.
 		if err := s.handOver(ctx, hop.At(snapshot.Taken)); err != nil {
 			return err
 		}
@@ -249,7 +250,7 @@ func (s *source) startAfresh(ctx context.Context, standing api.LeaseResponse) (a
 			return standing, err
 		}
 	}
-	b.relisted = true // The old book may have had the run's first snapshot.
+	b.blind = true // The old book may have had the run's first snapshot.
 	s.book, s.store, s.saved = b, store{dir: s.Dir}, false
 	return standing, nil
 }

@@ -23,8 +23,8 @@ type Snapshot struct {
 	Taken   time.Time
 	Holders []*Holder
 	Routes  map[Listener]Backend
-	// Relisted says that holders may have come and gone unseen since the last snapshot.
-	Relisted bool
+	// Relisted says that holders may have come and gone unseen since the last snapshot, and Missed that members may have.
+	Relisted, Missed bool
 }
 
 // A Holder is a workload and the addresses that it is said to hold. Its times are the

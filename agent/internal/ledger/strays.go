@@ -1,11 +1,15 @@
 package ledger
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
+
+// maxStrays bounds the work of a round. Past it, all count as one that may have been anywhere.
+const maxStrays = 2000
 
 // A stray is a time in which a workload may have run at addresses that no snapshot shows.
 type stray struct {
@@ -17,6 +21,9 @@ type stray struct {
 func (r *round) noteStray(s stray) {
 	if s.From = max(s.From, r.Complete); s.From < s.Until {
 		r.strays = append(r.strays, s)
+	}
+	if len(r.strays) > maxStrays {
+		r.strays = []stray{{Span: r.hull()}}
 	}
 }
 
@@ -36,12 +43,17 @@ func (b *book) firstUnplaced(holders []*Holder) hop.Time {
 			first = min(first, max(h.Unseen.From, h.proven()))
 		}
 	}
+	return max(first, b.Complete)
+}
+
+// hull returns a time that holds all the strays.
+func (b *book) hull() (all Span) {
 	for _, s := range b.strays {
 		if s.Until > b.Complete {
-			first = min(first, s.From)
+			all = Span{min(cmp.Or(all.From, hop.Forever), max(s.From, b.Complete)), max(all.Until, s.Until)}
 		}
 	}
-	return max(first, b.Complete)
+	return all
 }
 
 // isPod reports whether t is of a workload that a machine runs, and gives an address to.

@@ -1,6 +1,11 @@
 package lease
 
-import "github.com/leasemap/leasemap/internal/base/hop"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
 
 // keepOverride is called before a new record is added. Releases up to 0.4.0 stored routes with no
 // source, so a source says its own again, as promises, once it is upgraded. That is no change. If
@@ -31,30 +36,29 @@ func (t *routeTable) keepOverride(r routeRecord) {
 // keepVetoes follows a source's listing. One that has forgotten its routes for some time lists a promised
 // removal in their place, and can't know which of its stale events would end that. So it is repeated after each.
 func (t *Table) keepVetoes(listed Listing, source sourceID, end hop.Time) {
-	var vetoes []routeRecord
-	for _, stale := range t.routes.records {
-		if stale.Source != source || stale.Withdrawn || listed[stale.fingerprint()] {
-			continue
-		}
-		var last routeCopy
-		at := stale.Event.Time + 1
-		for _, r := range t.routes.ports[stale.Event.port()].events {
-			if r.Source == source && listed[r.fingerprint()] && last.Event.Time < r.Event.Time && r.Event.Time <= at {
-				last = r.routeCopy
-			}
-		}
-		if last.Promised && last.Event.Route.Backend == hop.Unattributed && at > end {
-			last.Event.Time = at
-			vetoes = append(vetoes, routeRecord{routeCopy: last, From: at})
+	var own []routeCopy
+	for _, r := range t.routes.records {
+		if r.Source == source && !r.Withdrawn {
+			own = append(own, r.routeCopy)
 		}
 	}
-	changed := map[port]hop.Time{}
-	for _, r := range vetoes {
-		if _, stored := t.routes.verdicts[r.routeCopy]; !stored {
+	// A listed event comes before the stale ones whose repeat it would tie with.
+	place := func(c routeCopy) hop.Time { return c.Event.Time - 2*hop.Time(bit(listed[c.fingerprint()])) }
+	slices.SortStableFunc(own, func(a, b routeCopy) int { return cmp.Compare(place(a), place(b)) })
+	last, changed := map[port]routeCopy{}, map[port]hop.Time{}
+	for _, c := range own {
+		p := c.Event.port()
+		if listed[c.fingerprint()] {
+			last[p] = c
+			continue
+		}
+		veto := last[p]
+		veto.Event.Time = c.Event.Time + 1
+		if _, stored := t.routes.verdicts[veto]; veto.Promised && veto.Event.Route.Backend == hop.Unattributed && c.Event.Time >= end && !stored {
 			t.mu.Lock()
-			t.routes.add(r)
+			t.routes.add(routeRecord{routeCopy: veto, From: veto.Event.Time})
 			t.mu.Unlock()
-			noteChange(changed, r.Event.port(), r.From)
+			noteChange(changed, p, veto.Event.Time)
 		}
 	}
 	t.resolveRoutes(changed)

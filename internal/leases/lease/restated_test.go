@@ -32,3 +32,17 @@ func TestAddressIsContestedWhileTwoSourcesClaimIt(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestListedVetoOutlastsItsSourcesStaleRoutes(t *testing.T) {
+	s := newScenario(t)
+	s.from("west").send(kept(10, "west"))
+	s.from("east").send(kept(10, "first"), kept(40, "second"), routed(60, "gw", 80, ""))
+	listed, events := s.NewListing([]string{"east"}), []api.Event{kept(20, ""), kept(80, "west")}
+	s.send(events...)
+	batch, err := s.prepare(events...)
+	s.must(err)
+	s.List(listed, &batch)
+	s.EndStale(s.at, listed, "east", nil, sec(20), s.fixed)
+	s.restart()
+	s.wantBackends(map[int]string{30: "", 50: "", 70: "", 80: "west"})
+}

@@ -99,6 +99,7 @@ func (t *Table) EndStale(at Position, listed Listing, source string, awaited []s
 		return nil
 	}
 	t.withdrawStaleRoutes(listed, id, max(end, fixedBefore))
+	t.keepVetoes(listed, id, max(end, fixedBefore))
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.readiness.withdraw(id, end, leftOut, listed)
