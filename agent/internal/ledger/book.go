@@ -181,11 +181,12 @@ func (b *book) withdraw(from hop.Time) {
 // at a map that does not know it is as a new one there, and would mark all of that map's history late.
 func (b *book) listAgain(from hop.Time, known, started, renews bool) {
 	from, b.pending = max(from, b.Floor), make([]api.Event, 0, len(b.addresses))
+	takesOver := started && renews && from > b.Floor // Its renewal ends the others' leases anyway.
 	for address, ts := range b.addresses {
 		for _, t := range ts.leased(from) {
 			switch {
 			case slices.Contains(t.Acquires, from):
-			case known || t.Basis == Heard && !(started && renews && from > b.Floor):
+			case known || t.Basis == Heard && !takesOver:
 				earlier := slices.DeleteFunc(slices.Clone(t.Acquires), func(at hop.Time) bool { return at > from })
 				b.emitLease(address, max(slices.Max(earlier), b.Floor), t.acquire())
 			default:
