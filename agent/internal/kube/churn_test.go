@@ -41,6 +41,8 @@ type churn struct {
 	free    []float64
 	stays   []*stay
 	reports []report
+	// created has each pod listed before it runs, as on a real API server. No wrong owner is then excused.
+	created bool
 }
 
 func (c *churn) between(low, high float64) float64 { return low + c.Float64()*(high-low) }
@@ -60,7 +62,7 @@ func (c *churn) live(n int) {
 	var init []corev1.ContainerStatus
 	state := func(main corev1.ContainerStatus) *corev1.Pod {
 		pod := podOf(name, s.address, append([]corev1.ContainerStatus{main}, init...)...)
-		pod.Spec.NodeName, pod.Status.StartTime = fmt.Sprint(n%3), new(stamp(placed))
+		pod.Spec.NodeName, pod.Status.StartTime, pod.CreationTimestamp = fmt.Sprint(n%3), new(stamp(placed)), stamp(placed)
 		if states = append(states, report{now, pod, s}); backend != "" {
 			routing("443="+backend, pod)
 		}
@@ -95,6 +97,11 @@ func (c *churn) live(n int) {
 			state(main)
 			now += c.between(1, 3)
 			continue
+		}
+		if c.created {
+			pod := podOf(name, "")
+			pod.Spec, pod.CreationTimestamp, pod.Annotations = states[0].pod.Spec, stamp(placed), states[0].pod.Annotations
+			c.reports = append(c.reports, report{placed, pod, states[0].stay})
 		}
 		told := 0.0
 		for i := 0; i < len(states); i++ {
@@ -160,45 +167,67 @@ func (c *churn) show(p *play, faults []string) {
 // excused reports whether nothing could have told the source that the owner was not the tenant at a
 // time: it was never shown the tenant there, and the owner ran there in that very second.
 func (c *churn) excused(tenant *stay, owner api.Event, seconds float64) bool {
-	return !tenant.shown && slices.ContainsFunc(c.stays, func(s *stay) bool {
+	return !c.created && !tenant.shown && slices.ContainsFunc(c.stays, func(s *stay) bool {
 		return s.pod == owner.Workload && s.address == tenant.address && math.Floor(s.from) <= seconds && math.Floor(seconds) <= s.until
 	})
+}
+
+func playChurn(t *testing.T, seed uint64, created bool) (calls, unattributed int) {
+	p, c := newPlay(t), &churn{Rand: rand.New(rand.NewPCG(seed, 0)), free: slices.Repeat([]float64{5}, 5), created: created}
+	for n := 0; slices.Min(c.free) < churnSeconds; n++ {
+		c.live(n)
+	}
+	p.lag = 2e9
+	c.show(p, [][]string{{"none"}, {"stop", "pause"}, {"stop", "pause", "away"}}[seed%3])
+	wrong := 0
+	for _, s := range c.stays {
+		for seconds := s.from; seconds < s.until; seconds += 0.7 {
+			owner := p.Owner(s.address, at(seconds))
+			switch calls++; {
+			case owner.Service == nobody:
+				unattributed++
+			case owner.Service != s.service && !c.excused(s, owner, seconds):
+				wrong++
+				t.Errorf("at %.2f s the owner is %s; the truth is %+v", seconds, owner.Workload, *s)
+			case owner.Workload == s.pod && s.backend != "":
+				if to := p.Route(s.service, 443, at(seconds)).Backend; to != "" && to != "ns/"+s.backend {
+					wrong++
+					t.Errorf("at %.2f s the route leads to %s; the truth is %+v", seconds, to, *s)
+				}
+			}
+		}
+	}
+	t.Logf("%d calls, %d unattributed, %d wrong", calls, unattributed, wrong)
+	return calls, unattributed
 }
 
 func TestRandomPodsGetNoWrongOwnerOrRoute(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+6; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			p, c := newPlay(t), &churn{Rand: rand.New(rand.NewPCG(seed, 0)), free: slices.Repeat([]float64{5}, 5)}
-			for n := 0; slices.Min(c.free) < churnSeconds; n++ {
-				c.live(n)
-			}
-			p.lag = 2e9
-			c.show(p, [][]string{{"none"}, {"stop", "pause"}, {"stop", "pause", "away"}}[seed%3])
-			var calls, unattributed, wrong int
-			for _, s := range c.stays {
-				for seconds := s.from; seconds < s.until; seconds += 0.7 {
-					owner := p.Owner(s.address, at(seconds))
-					switch calls++; {
-					case owner.Service == nobody:
-						unattributed++
-					case owner.Service != s.service && !c.excused(s, owner, seconds):
-						wrong++
-						t.Errorf("at %.2f s the owner is %s; the truth is %+v", seconds, owner.Workload, *s)
-					case owner.Workload == s.pod && s.backend != "":
-						if to := p.Route(s.service, 443, at(seconds)).Backend; to != "" && to != "ns/"+s.backend {
-							wrong++
-							t.Errorf("at %.2f s the route leads to %s; the truth is %+v", seconds, to, *s)
-						}
-					}
-				}
-			}
-			t.Logf("%d calls, %d unattributed, %d wrong", calls, unattributed, wrong)
-			if unattributed > calls/3 {
+			if calls, unattributed := playChurn(t, seed, false); unattributed > calls/3 {
 				t.Errorf("%d of %d calls are unattributed", unattributed, calls)
 			}
 		})
 	}
 }
+
+// In these seeds a pod's exit is never reported, and its successor is in no snapshot.
+func TestRandomPodsThatGoUnreportedGetNoWrongOwner(t *testing.T) {
+	seeds := []uint64{15, 68, 70, 110}
+	for seed := range *moreSeeds {
+		seeds = append(seeds, *firstSeed+seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			if calls, unattributed := playChurn(t, seed, true); unattributed > 2*calls/3 {
+				t.Errorf("%d of %d calls are unattributed", unattributed, calls)
+			}
+		})
+	}
+}
+
+var moreSeeds = flag.Uint64("more-seeds", 0, "how many seeds to add, from -first-seed on")
 
 var firstSeed = flag.Uint64("first-seed", 0, "the first of the random pods' seeds")

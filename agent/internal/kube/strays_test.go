@@ -49,6 +49,16 @@ func TestPodThatWentUnseenMayHaveHadANewPodsFirstSecond(t *testing.T) {
 	p.want(two, "late", 26)
 }
 
+func TestRunAtAKnownAddressIsNoStray(t *testing.T) {
+	p := newPlay(t)
+	p.see(-100)
+	p.see(1, podOf("cart", one, runs(0)))
+	p.see(12, succeeded(podOf("job", two, ran(10, 11))))
+	p.see(20, withoutSandbox(podOf("cart", one, runs(0))))
+	p.see(26, podOf("cart", three, again(ran(0, 23), runs(25))))
+	p.want(two, "job", 10, 11.9)
+}
+
 func TestOrphanKeepsItsNameAtANewAddress(t *testing.T) {
 	db := func(owned bool, address string, c corev1.ContainerStatus) *corev1.Pod {
 		pod := podOf("db-0", address, c)

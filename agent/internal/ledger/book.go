@@ -67,8 +67,8 @@ type book struct {
 	strays  []stray
 	// blind has the next snapshot count as Missed.
 	blind bool
-	// owners has those of the listed tenancies by workload. It is made when needed, and dropped by each round.
-	owners map[string]Owner
+	// stays has the tenancies by workload. It is made when needed, and dropped by each round.
+	stays map[string]tenancies
 	// renewAll has the next round acquire every lease once more.
 	renewAll bool
 }

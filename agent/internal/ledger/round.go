@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -105,7 +104,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	b.setStatuses(r.statuses, r.now)
 	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
 	b.Unplaced, b.Strayed = time.Duration(b.Known-b.firstUnplaced(s.Holders)), b.hull()
-	b.Withdrawn, b.renewAll, b.blind, b.Kept, b.owners = 0, false, false, kept, nil
+	b.Withdrawn, b.renewAll, b.blind, b.Kept, b.stays = 0, false, false, kept, nil
 }
 
 func (r *round) touch(address netip.Prefix, from hop.Time) {
@@ -146,24 +145,30 @@ func (b *book) recorded(h *Holder) (owner Owner, ok bool) {
 			return t.Owner, true
 		}
 	}
-	if owner, ok = b.Kept[h.Workload]; !ok && h.Member && h.Finished == 0 && h.proven() != 0 {
-		owner, ok = b.listedOwners()[h.Workload] // It may have left its addresses.
+	if owner, ok = b.Kept[h.Workload]; ok {
+		return owner, true
 	}
-	return cmp.Or(owner, h.Owner), ok
-}
-
-func (b *book) listedOwners() map[string]Owner {
-	if b.owners == nil {
-		b.owners = map[string]Owner{}
-		for _, ts := range b.addresses {
-			for _, t := range ts {
-				if t.Listed {
-					b.owners[t.Workload] = t.Owner
-				}
+	if h.Member && h.Finished == 0 && h.proven() != 0 { // It may have left its addresses.
+		for _, t := range b.staysOf(h.Workload) {
+			if t.Listed {
+				return t.Owner, true
 			}
 		}
 	}
-	return b.owners
+	return h.Owner, false
+}
+
+// staysOf returns a workload's tenancies at any address, but perhaps not those of this round.
+func (b *book) staysOf(workload string) tenancies {
+	if b.stays == nil {
+		b.stays = map[string]tenancies{}
+		for _, ts := range b.addresses {
+			for _, t := range ts {
+				b.stays[t.Workload] = append(b.stays[t.Workload], t)
+			}
+		}
+	}
+	return b.stays[workload]
 }
 
 // count adds h to its service's readiness.
@@ -384,7 +389,7 @@ func (r *round) admit(n newcomer) {
 		}
 		if n.Earliest != 0 {
 			t.Earliest = min(t.Earliest, earliest)
-			r.noteStray(stray{Span{earliest, t.From}, n.Workload, n.owner.Service, n.Node})
+			r.noteEarlierRuns(n, Span{earliest, t.From})
 		}
 		if n.Finished != 0 {
 			t.Until, t.Latest = r.after(n.Finished), r.after(n.Finished)

@@ -35,6 +35,19 @@ func (r *round) noteUnseen(h *Holder, owner Owner) {
 	}
 }
 
+// noteEarlierRuns notes the time in which a newcomer may have run before, but for a last run whose address is known.
+func (r *round) noteEarlierRuns(n newcomer, s Span) {
+	if s.From >= s.Until {
+		return
+	}
+	for _, t := range r.staysOf(n.Workload) {
+		if !t.Listed && t.Basis == Assigned && t.Started != 0 && t.Started <= n.LastRun.From && n.LastRun.From <= t.Proven {
+			s.From = max(s.From, min(n.LastRun.Until, t.Latest))
+		}
+	}
+	r.noteStray(stray{s, n.Workload, n.owner.Service, n.Node})
+}
+
 // firstUnplaced returns the time from which any workload that is then found to be gone may have been a stray.
 func (b *book) firstUnplaced(holders []*Holder) hop.Time {
 	first := b.Known
