@@ -8,6 +8,14 @@
 
 **Fix.** A fence outlasts a move only if some group in which both nodes vote has kept its voters.
 
-**Cost.** A restart waits for the fenced peer in more cases. The exhaustive search still has no change of placement, so it does not cover this condition.
+**Cost.** A restart waits for the fenced peer in more cases.
 
 **Test.** `TestOnlyVotersOutlastAMove` in `internal/cluster/diskcheck`, which fails without the fix.
+
+**Review.** A third reader went through both changes, and added a search of moves (`moves_test.go`). With the rule as it was before this fix, it finds this very loss after 405,749 states. With the fix it finds none that rests on a fence, but it found [fences-2](bug-fences-2.md). With that mended too:
+
+| Members | Moves | First placements | States |
+|---|---|---|---|
+| 4 | 2 | All | 2,368,059 |
+| 4 | 3 | One | 14,153,627 |
+| 5 | 2 | One | 1,719,188 |

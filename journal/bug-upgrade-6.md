@@ -14,4 +14,4 @@ Comparing the voters as lists hung in 1 of 150 simulated restarts, since a group
 
 **Cost.** During a move, fewer keepers may vouch, but never fewer than on three nodes. A fence is still void if every shared group has changed both its placement and its voters since it was last renewed.
 
-**Test.** `TestARestartAcrossARebuildNeedsNoDeadNode` in `internal/cluster/replica` stops the node at 34 moments. The exhaustive search has no change of placement, so it covers the rules only given a keeper that stays. `TestWhoeverMustVouchWasAKeeperAtAnyLifting` in `internal/cluster/diskcheck` checks that premise over random histories of the roster.
+**Test.** `TestARestartAcrossARebuildNeedsNoDeadNode` in `internal/cluster/replica` stops the node at 34 moments. In `internal/cluster/diskcheck`, `TestWhoeverMustVouchWasAKeeperAtAnyLifting` checks the rule over random histories of the roster, and [the search of moves](bug-fences-1.md) over every order.

@@ -170,10 +170,13 @@ func TestShellCompletesServiceNames(t *testing.T) {
 	}
 }
 
+// led is in the status of a node that hears the roster's leader.
+var led = []api.GroupStatus{{Name: "roster", Leader: "a"}}
+
 func TestReplaceWaitsForTheNewNodeThenForTheDrain(t *testing.T) {
 	joined := api.NodeStatus{Name: "new", Up: true}
 	members := func(copies int, others ...api.NodeStatus) any {
-		return api.Status{Nodes: append(others, api.NodeStatus{Name: "old", Up: true, Copies: copies})}
+		return api.Status{Nodes: append(others, api.NodeStatus{Name: "old", Up: true, Copies: copies}), Groups: led}
 	}
 	node, out, err := runAgainst(t, map[string][]any{
 		"/v1/status": {members(2), members(2, joined), members(1, joined), members(0, joined)},
@@ -187,7 +190,7 @@ func TestReplaceWaitsForTheNewNodeThenForTheDrain(t *testing.T) {
 
 func TestRemovingADeadNodeWaitsUntilTheClusterKnowsItIsDead(t *testing.T) {
 	node, out, err := runAgainst(t, map[string][]any{
-		"/v1/status": {api.Status{Nodes: []api.NodeStatus{{Name: "dead", Copies: 2}}}},
+		"/v1/status": {api.Status{Nodes: []api.NodeStatus{{Name: "dead", Copies: 2}}, Groups: led}},
 		"/v1/nodes":  {api.Done{}, api.Errorf(api.CodeConflict, "dead still holds 2 copies"), api.Done{}},
 	}, "nodes", "remove", "dead")
 	if err != nil || len(node.changes) != 3 || !strings.Contains(out, "out of the cluster") {

@@ -198,7 +198,7 @@ func (op operation) statusOf(ctx context.Context, addr string) (api.Status, erro
 }
 
 func hearsRoster(s *api.Status) bool {
-	return !slices.ContainsFunc(s.Groups, func(g api.GroupStatus) bool { return g.Name == "roster" && g.Leader == "" })
+	return slices.ContainsFunc(s.Groups, func(g api.GroupStatus) bool { return g.Name == "roster" && g.Leader != "" })
 }
 
 func (op operation) say(text string) { fmt.Fprintln(op.cmd.OutOrStdout(), report.Safe(text)) }

@@ -15,8 +15,9 @@ func TestADrainDoesNotBelieveANodeThatIsOutOfTouch(t *testing.T) {
 	status := func(leader string, copies int) any {
 		return api.Status{Nodes: []api.NodeStatus{{Name: "old", Up: true, Copies: copies}}, Groups: []api.GroupStatus{{Name: "roster", Leader: leader}}}
 	}
+	restarted := api.Status{Nodes: []api.NodeStatus{{Name: "old", Up: true}}} // It lists no group until it runs.
 	var to []string
-	for _, script := range [][]any{{status("", 0)}, {status("b", 2), status("b", 0)}} {
+	for _, script := range [][]any{{restarted}, {status("", 0)}, {status("b", 2), status("b", 0)}} {
 		server := httptest.NewServer(&scriptedNode{answers: map[string][]any{"/v1/status": script}, queries: map[string]url.Values{}})
 		defer server.Close()
 		to = append(to, server.Listener.Addr().String())

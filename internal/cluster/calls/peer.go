@@ -162,7 +162,7 @@ func (ps *Peers) receive(addr string, class mesh.Class, frame []byte) {
 // less than the mark is thus either delayed from an earlier one, which this fences
 // off, or comes from an old disk. Only the second is still there to be told.
 func (ps *Peers) admit(addr string, head header) *Peer {
-	if ps.Stage == loop.Retiring || ps.node.Met() != nil {
+	if ps.Stage == loop.Retiring || head.store == ps.Store.ID && head.boot == ps.Store.Boot && ps.View != nil || ps.node.Met() != nil {
 		return nil
 	}
 	p := ps.Get(head.store)

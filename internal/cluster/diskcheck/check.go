@@ -71,6 +71,7 @@ func New(l *loop.Loop, node Node, fresh bool, saved []byte) (*Check, error) {
 
 // Tick goes on with the check or, once it has passed, with the floors and the fence.
 func (c *Check) Tick() {
+	c.askAgain()
 	if c.Stage != loop.Running {
 		c.checkDisk()
 		return
@@ -176,9 +177,14 @@ func (c *Check) name(id roster.StoreID) string {
 func (c *Check) witnesses() ([]roster.StoreID, bool) {
 	var stores []roster.StoreID
 	for _, p := range c.View.Groups {
-		if c.Involved(p) {
-			stores = append(stores, c.holders(p)...)
+		if !c.Involved(p) {
+			continue
 		}
+		holders := c.holders(p)
+		if slices.ContainsFunc(holders, c.silent) && c.voteless(p.ID) {
+			holders = slices.DeleteFunc(holders, c.silent)
+		}
+		stores = append(stores, holders...)
 	}
 	if len(stores) > 0 {
 		return c.peersAmong(stores), true
@@ -235,8 +241,9 @@ func (c *Check) peersBut(out roster.StoreID, stores []roster.StoreID) []roster.S
 	return slices.DeleteFunc(c.peersAmong(stores), func(s roster.StoreID) bool { return s == out })
 }
 
+// holders includes the learners, which may have become voters since the last report.
 func (c *Check) holders(p roster.Placement) []roster.StoreID {
-	return slices.Concat(p.Voters, c.View.Stores(p.Replicas))
+	return slices.Concat(p.Voters, p.Learners, c.View.Stores(p.Replicas))
 }
 
 // peersAmong returns, once each, the stores that are other members' current ones.

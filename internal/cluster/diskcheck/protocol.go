@@ -33,8 +33,9 @@ const (
 
 // An env is all that the protocol knows of its node, and all that it does to it.
 type env interface {
-	// witnesses returns the other holders of this node's groups. A node that holds nothing has
-	// promised nothing, and needs only one of the roster's voters to confirm that.
+	// witnesses returns the other holders of this node's groups, but for the silent ones of a group that
+	// has shown it to have no vote. A node that holds nothing has promised nothing, and needs only one
+	// of the roster's voters to confirm that.
 	witnesses() (stores []roster.StoreID, needAll bool)
 	// keepers returns the other holders of the groups that this node shares with a store,
 	// and the Index of the last view that placed any of those groups or changed its voters.

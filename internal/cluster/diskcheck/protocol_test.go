@@ -44,12 +44,16 @@ func sizes(t *testing.T) []bounds {
 		}
 		return []bounds{*b}
 	}
-	// The search has one goroutine, so the race detector would only make it slow.
-	build, _ := debug.ReadBuildInfo()
-	if os.Getenv("CI") != "" && !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if thorough() {
 		return slices.Concat(quick, large)
 	}
 	return quick
+}
+
+// thorough is true in CI. A search has one goroutine, so the race detector would only make it slow.
+func thorough() bool {
+	build, _ := debug.ReadBuildInfo()
+	return os.Getenv("CI") != "" && !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 func TestNoOrderOfEventsLosesAWrite(t *testing.T) {

@@ -20,10 +20,18 @@ func (c *Check) Waiting() (names []string, why string) {
 	if len(names) > 0 {
 		why = "waiting for " + strings.Join(names, ", ") + " to confirm that its disk is current"
 	}
-	for _, k := range c.silentKeepers() {
-		names, why = append(names, c.name(k)), cmp.Or(why, "waiting for "+c.name(k)+" to record that "+c.name(c.Out())+" is back")
+	for _, k := range c.AwaitedKeepers() {
+		names, why = append(names, k), cmp.Or(why, "waiting for "+k+" to record that "+c.name(c.Out())+" is back")
 	}
 	return names, why
+}
+
+// AwaitedKeepers names those whose silence keeps this node from counting the peer that is Out.
+func (c *Check) AwaitedKeepers() (names []string) {
+	for _, k := range c.silentKeepers() {
+		names = append(names, c.name(k))
+	}
+	return names
 }
 
 // silentWitnesses returns those whose silence keeps this node, or one of its replicas, out.

@@ -87,16 +87,34 @@ func (r *replica) nextChange() (pb.ConfChangeType, roster.StoreID) {
 	if unwanted := without(r.conf.Learners, wanted...); len(unwanted) > 0 {
 		return pb.ConfChangeRemoveNode, unwanted[0]
 	}
+	surplus := r.surplusVoter(voters)
 	for _, id := range without(voters, r.conf.Voters...) {
-		if r.conf.Has(id) && r.keepsUp(id) && r.hasQuorum(append(slices.Clone(r.conf.Voters), id)) {
+		// A restarted node asks only those that the roster lists, so it must list every voter.
+		if !r.conf.Has(id) || !slices.Contains(p.Learners, id) || !r.keepsUp(id) || !r.hasQuorum(append(slices.Clone(r.conf.Voters), id)) {
+			continue
+		}
+		if surplus = r.absentVoter(voters); surplus == 0 {
 			return pb.ConfChangeAddNode, id
 		}
 	}
-	surplus := r.surplusVoter(voters)
 	if slices.Contains(wanted, surplus) {
 		return pb.ConfChangeAddLearnerNode, surplus
 	}
 	return pb.ConfChangeRemoveNode, surplus
+}
+
+// absentVoter returns a silent voter that is to go, if all the others keep up, or zero. It goes just before
+// its successor gets a vote: if that one had stopped meanwhile, two of four voters would be away.
+func (r *replica) absentVoter(wanted []roster.StoreID) roster.StoreID {
+	if len(r.conf.Voters) < roster.Copies || r.keepingUp(r.conf.Voters) != len(r.conf.Voters)-1 {
+		return 0
+	}
+	for _, id := range without(r.conf.Voters, wanted...) {
+		if m, _ := r.driver.View.Holder(id); m.Silent && !r.keepsUp(id) {
+			return id
+		}
+	}
+	return 0
 }
 
 // surplusVoter returns a voter that the group can now do without, or zero. One that

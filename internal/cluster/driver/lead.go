@@ -250,8 +250,13 @@ func (r *replica) report() {
 	if r.confSaved() || (p.ConfIndex == r.conf.Index && p.Seen == p.Changed) {
 		now.Seen = p.Changed
 	}
-	if !r.everywhere {
-		now.Learners = r.conf.Learners
+	if now.Learners = r.conf.Learners; r.everywhere {
+		now.Learners = slices.DeleteFunc(d.View.Stores(p.Replicas), func(s roster.StoreID) bool { return !slices.Contains(r.conf.Learners, s) })
+	}
+	// One of three voters can commit its own removal, and stays on record until both others have all that it had.
+	behind := func(s roster.StoreID) bool { return s != d.Store.ID && r.follower(s).match < r.conf.Index }
+	if len(now.Voters) < roster.Copies && slices.ContainsFunc(now.Voters, behind) {
+		return
 	}
 	if now.Equal(p.Report) || l.changeAt != 0 || d.View.Index < r.conf.View {
 		return

@@ -131,7 +131,11 @@ func (d *Driver) Progress() []store.Progress {
 		if r != nil && r.applied == r.Hard.Commit && !slices.Contains(r.conf.Voters, d.Store.ID) {
 			last = r.Log.Position(r.Hard.Commit)
 		}
-		positions = append(positions, store.Progress{Group: s.ID, Term: s.Hard.Term, Last: last})
+		at := store.Progress{Group: s.ID, Term: s.Hard.Term, Last: last}
+		if r != nil && r.lead != nil && r.lead.settled {
+			at.Voters = r.conf.Voters
+		}
+		positions = append(positions, at)
 	}
 	return positions
 }

@@ -32,6 +32,8 @@ type welcome struct {
 	Cluster int64             `cbor:"4,keyasint,omitempty"` // The cluster's clock, if it knows.
 	View    *roster.View      `cbor:"5,keyasint,omitempty"` // If it is newer than the greeting's.
 	Check   diskcheck.Answer  `cbor:"6,keyasint,omitzero"`
+	// Awaited names the silent keepers for whose sake the sender of the greeting is not counted yet.
+	Awaited []string `cbor:"7,keyasint,omitempty"`
 }
 
 // greet sends a greeting, and learns what it can from the welcome. Answered is not called
@@ -54,9 +56,21 @@ func (h *Host) greet(to *calls.Peer, addr string, g greeting, answered func(*wel
 			h.member.Learn(w.View)
 		}
 		if l.Store == opened && l.Stage != loop.Retiring {
+			h.noteSuccessor(w.Member, addr)
+			if len(w.Awaited) > 0 {
+				h.heldOut = heldOut{w.Awaited, l.Now}
+			}
 			answered(w)
 		}
 	})
+}
+
+func (h *Host) noteSuccessor(by roster.Member, addr string) {
+	if v := h.loop.View; v != nil && !v.Retired(by.Store) {
+		if m, ok := v.Named(by.Name); ok && m.Store != by.Store {
+			h.successors[m.Store] = addr
+		}
+	}
 }
 
 func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {
@@ -70,6 +84,9 @@ func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {
 	}
 	if g.Check != nil {
 		w.Check = h.check.Answer(from.Store, *g.Check)
+	}
+	if from != nil && from.Store == h.check.Out() {
+		w.Awaited = h.check.AwaitedKeepers()
 	}
 	if now, ok := h.Clock(); ok {
 		w.Cluster = now.UnixNano()

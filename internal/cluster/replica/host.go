@@ -35,6 +35,10 @@ type Host struct {
 	clock  clock.Clock
 	gauge  gauge
 
+	// successors has, for a member's store, where another store has answered under that member's name.
+	successors map[roster.StoreID]string
+	heldOut    heldOut
+
 	published atomic.Pointer[published]
 }
 
@@ -49,7 +53,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config, kinds []KindSpec) (*H
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	h := &Host{loop: loop.New(env, cfg.Name), cfg: cfg, kinds: kinds}
+	h := &Host{loop: loop.New(env, cfg.Name), cfg: cfg, kinds: kinds, successors: map[roster.StoreID]string{}}
 	w := wiring{h}
 	disk := driver.Config{DiskBudget: cfg.DiskBudget, SnapshotBytes: cfg.SnapshotBytes, SegmentBytes: cfg.SegmentBytes}
 	h.peers = calls.New(h.loop, net, w)

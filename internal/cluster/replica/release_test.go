@@ -10,7 +10,15 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/store"
 )
 
+// amongOtherReleases also reaches its own node, under the address "alias".
 type amongOtherReleases struct{ mesh.Network }
+
+func (n amongOtherReleases) Send(to string, class mesh.Class, parts ...[]byte) bool {
+	if to == "alias" {
+		to = n.Addr()
+	}
+	return n.Network.Send(to, class, parts...)
+}
 
 func (amongOtherReleases) OtherReleases() []string { return []string{"node-1"} }
 
@@ -28,6 +36,7 @@ func TestANodeAmongAnotherReleaseSaysSoAndCanGoBack(t *testing.T) {
 	}
 	c.isolate(n)
 	n.wrap = func(_ platform.Env, net mesh.Network) mesh.Network { return amongOtherReleases{net} }
+	c.config.Peers = append(c.config.Peers, "alias")
 	c.start(n)
 	c.Run(10 * time.Second)
 	if waiting := n.host.Status().Waiting; !strings.Contains(waiting, "own release, and another runs at node-1") {

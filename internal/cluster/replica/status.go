@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/wal"
@@ -19,6 +20,15 @@ type published struct {
 	leaders  map[GroupID]NodeID
 	pressure error // From other nodes.
 	status   Status
+	// back names a member that answers, but is not counted until the awaited ones do.
+	back    string
+	awaited []string
+}
+
+// heldOut is what a peer last said of why it does not count this node.
+type heldOut struct {
+	awaited []string
+	at      loop.Tick
 }
 
 // Roster returns the newest view. It is nil until the node has first become ready.
@@ -73,7 +83,13 @@ func (h *Host) Health() []string {
 	if p.status.Disk.Pressure != "" {
 		problems = append(problems, fmt.Sprintf("node %s: %s", p.status.Name, p.status.Disk.Pressure))
 	}
-	problems = append(problems, p.view.Problems()...)
+	known := p.view.Problems()
+	if p.back != "" { // The roster may be unable to record that.
+		is := "node " + p.back + " is "
+		known = slices.DeleteFunc(known, func(problem string) bool { return problem == is+"not answering" || problem == is+"down" })
+		problems = append(problems, is+"back, and counts once "+strings.Join(p.awaited, ", ")+" has recorded that")
+	}
+	problems = append(problems, known...)
 	for _, g := range p.status.Groups {
 		if leaderless := g.Name + " has no leader"; g.Leader == 0 && !slices.Contains(problems, leaderless) {
 			problems = append(problems, leaderless)
@@ -122,6 +138,12 @@ func (h *Host) describeCluster(p *published) {
 		p.leaders[g.ID] = h.router.Leader(g.ID)
 	}
 	p.status.Groups, p.pressure = h.driver.Status(), h.driver.Pressure()
+	if p.awaited = h.check.AwaitedKeepers(); len(p.awaited) > 0 && h.peers.Get(h.check.Out()).Answers(h.loop.Now) {
+		out, _ := p.view.Holder(h.check.Out())
+		p.back = out.Name
+	} else if h.heldOut.at != 0 && h.loop.Now-h.heldOut.at < health.GoneAfter && !h.driver.InTouch() {
+		p.back, p.awaited = h.loop.Name, h.heldOut.awaited
+	}
 	booted := h.booted()
 	for _, m := range p.view.Members {
 		if m.ID == h.loop.Self {

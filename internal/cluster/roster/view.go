@@ -113,7 +113,7 @@ type Report struct {
 	Leader NodeID
 	Term   uint64
 	// Voters and Learners are the group's own configuration as of its entry
-	// ConfIndex. A group that is everywhere leaves its learners out.
+	// ConfIndex. A group that is everywhere lists only the learners that are to vote.
 	Voters, Learners []StoreID
 	ConfIndex        uint64
 	// Lagging are the voters that are far behind.
@@ -126,7 +126,7 @@ type Report struct {
 // Equal reports whether two reports say the same.
 func (r Report) Equal(other Report) bool {
 	return r.Leader == other.Leader && r.Term == other.Term && r.ConfIndex == other.ConfIndex &&
-		r.Seen == other.Seen && slices.Equal(r.Lagging, other.Lagging)
+		r.Seen == other.Seen && slices.Equal(r.Lagging, other.Lagging) && slices.Equal(r.Learners, other.Learners)
 }
 
 // A View is the roster at one moment. It is immutable.
@@ -223,7 +223,7 @@ func (v *View) Settled(p Placement) bool {
 }
 
 // Holds reports whether a member has a copy of a group, or is to get one. The
-// learners of a group that is everywhere don't count.
+// learners of a group that is everywhere count only if they are to vote.
 func (p Placement) Holds(m Member) bool {
 	return slices.Contains(p.Replicas, m.ID) || slices.Contains(p.Voters, m.Store) || slices.Contains(p.Learners, m.Store)
 }

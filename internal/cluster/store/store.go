@@ -185,6 +185,8 @@ type Progress struct {
 	Group roster.GroupID
 	Term  uint64
 	Last  Position
+	// Voters are the group's, if the store leads it and has applied an entry of its own term.
+	Voters []roster.StoreID `cbor:",omitempty"`
 }
 
 // Has reports whether a store is a voter or a learner.

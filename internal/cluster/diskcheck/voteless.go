@@ -1,0 +1,50 @@
+package diskcheck
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/cluster/store"
+)
+
+// voteless reports whether the survey has shown that a group counts on no promise of this node's: its leader
+// has an odd number of voters, this node is not one, and most of them are still in that leader's term.
+//
+// The leader has all that was committed. A change that is under way may give this node a vote, but that makes
+// the voters even, so any two quorums share another node as well.
+func (c *Check) voteless(g roster.GroupID) bool {
+	reported := func(by roster.StoreID) store.Progress {
+		positions := c.rules.survey.reports[by].positions
+		if i := slices.IndexFunc(positions, func(at store.Progress) bool { return at.Group == g }); i >= 0 {
+			return positions[i]
+		}
+		return store.Progress{}
+	}
+	for by := range c.rules.survey.reports {
+		led := reported(by)
+		inTerm := slices.DeleteFunc(slices.Clone(led.Voters), func(v roster.StoreID) bool { return reported(v).Term != led.Term })
+		if len(led.Voters)%2 == 1 && len(inTerm) > len(led.Voters)/2 && !slices.Contains(led.Voters, c.Store.ID) {
+			return true
+		}
+	}
+	return false
+}
+
+// askAgain renews the answers of a survey that waits for a silent member, since a group may have found a leader.
+func (c *Check) askAgain() {
+	surveying := c.Stage == loop.Checking || c.Stage == loop.Running && len(c.rules.floors) > 0
+	if !surveying || !c.Every(loop.Second) {
+		return
+	}
+	if round := c.rules.survey.round; slices.ContainsFunc(c.rules.awaited(round), c.silent) {
+		for _, w := range c.rules.due() {
+			c.ask(w, Question{round, c.rules.claim()})
+		}
+	}
+}
+
+func (c *Check) silent(id roster.StoreID) bool {
+	m, _ := c.View.Holder(id)
+	return m.Silent
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+)
+
+// voterAndSpare returns a node that votes in the roster without leading it, and the one of four that does not vote there.
+func (c *cluster) voterAndSpare() (voter, spare *node) {
+	voters := c.voters(roster.Group)
+	return without(voters, c.rosterLeader())[0], without(c.nodes, voters...)[0]
+}
+
+func (c *cluster) wantReady(n *node) {
+	c.t.Helper()
+	if !c.RunUntil(10*time.Second, func() bool { return n.host.Status().Ready }) {
+		c.t.Fatalf("%s is %s\n%s", n.Addr, n.host.Status().Waiting, c.describe())
+	}
+}
+
+func TestARestartAsCopiesArriveNeedsNoDeadNodeAndStopsNoGroup(t *testing.T) {
+	for at := -2 * time.Second; at < time.Second; at += 100 * time.Millisecond {
+		c := newCluster(t, 1, 4)
+		dead, spare := c.voterAndSpare()
+		via := c.rosterLeader()
+		c.order(via.host.Drain, spare)
+		c.settle()
+		dead.Kill()
+		c.Run(10 * time.Second)
+		c.order(via.host.Resume, spare)
+		if at < 0 {
+			spare.Kill()
+			c.Run(-at)
+		}
+		c.order(via.host.Drain, dead)
+		if at >= 0 {
+			c.Run(at)
+			spare.Kill()
+		}
+		c.Run(5 * time.Second)
+		for _, g := range c.groups() {
+			c.write(via, g, 1)
+		}
+		c.start(spare)
+		c.wantReady(spare)
+		c.verify()
+	}
+}
+
+func TestANodeWhoseCopiesWereRebuiltNeedsNoDeadNode(t *testing.T) {
+	for _, together := range []bool{false, true} {
+		c := newCluster(t, 1, 4, func(cfg *Config) { cfg.RebuildAfter = 20 * time.Second })
+		dead, spare := c.voterAndSpare()
+		spare.Kill()
+		c.Run(30 * time.Second)
+		c.verify()
+		dead.Kill()
+		c.Run(10 * time.Second)
+		if together {
+			c.restart(c.live()...)
+		}
+		c.start(spare)
+		c.wantReady(spare)
+		c.Run(30 * time.Second)
+		c.verify()
+	}
+}
+
+func TestTheRosterListsEveryVoter(t *testing.T) {
+	c := newCluster(t, 1, 4)
+	drained, _ := c.voterAndSpare()
+	c.rosterLeader().host.Drain(drained.Addr, func(error) {})
+	c.RunUntil(20*time.Second, func() bool {
+		for _, n := range c.nodes {
+			for _, at := range n.host.driver.Progress() {
+				p, _ := n.host.loop.View.Group(at.Group)
+				if unlisted := without(at.Voters, slices.Concat(p.Voters, p.Learners)...); len(unlisted) > 0 {
+					t.Fatalf("%x vote in %+v", unlisted, p)
+				}
+			}
+		}
+		return false
+	})
+	c.verify()
+}
+
+func TestAnEmptyDiskAtANewAddressEndsAStopOfAllNodes(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.write(c.nodes[0], keeper, 1)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.move(c.nodes[2])
+	c.nodes[2].SetDisk(sim.NewDisk())
+	c.config.Peers[2] = c.nodes[2].Addr
+	for _, n := range c.nodes {
+		c.start(n)
+	}
+	c.Run(5 * time.Second)
+	for _, n := range c.nodes {
+		c.wantReady(n)
+	}
+	c.write(c.nodes[2], keeper, 1)
+	if c.oracle.broken != nil {
+		t.Fatal(c.oracle.broken)
+	}
+}
+
+func TestBothNodesSayWhyOneThatIsBackDoesNotCount(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.isolate(c.nodes[0])
+	c.Run(10 * time.Second)
+	c.nodes[2].Kill()
+	c.Heal()
+	c.Run(10 * time.Second)
+	for _, n := range c.live() {
+		health := strings.Join(n.host.Health(), "\n")
+		if !strings.Contains(health, "node node-0 is back, and counts once node-2 has recorded that") || strings.Contains(health, "node-0 is not answering") {
+			t.Errorf("%s says:\n%s", n.Addr, health)
+		}
+	}
+	c.start(c.nodes[2])
+	c.verify()
+}
