@@ -29,12 +29,16 @@ func (l *diskLane) do(call func() error, undo func()) error {
 	if hung {
 		return errHung
 	}
-	done := make(chan error, 1)
-	go func() { done <- call() }()
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		err = call()
+	}()
 	timer := time.NewTimer(l.patience)
 	defer timer.Stop()
 	select {
-	case err := <-done:
+	case <-done:
 		return err
 	case <-timer.C:
 	}

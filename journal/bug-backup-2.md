@@ -8,8 +8,8 @@
 
 **Fix.** A restore marks each stopped source as `Unlisted`. Its next request makes it stale, so it gets `must_list` and its listing ends what it leaves out. It may instead end again with `last`: a job that never lists would otherwise hold settling for ever.
 
-**Not fixed.** A lease from an import still holds if a live source's tenant came and went at its address in the time that the restore lost. Nothing in the restored cluster tells that lease from the import's others. Ending them all was rejected: every imported machine and gateway would lose its name at each restore, and backup-16 requires that an imported gateway keep it.
+**Warned of.** A lease from an import still holds if a live source's tenant came and went at its address in the time that the restore lost. No rule can end just that lease: the restored cluster gets the same backup and the same requests whether or not the tenant existed. Ending them all would take every imported machine's name at each restore. So a restore notes the leases of the sources that had stopped, and answers that name one of their services warn with `restored`, until those leases are sent again or end. The warning goes by service, so it may be needless. Routes are not followed in this way.
 
 **Cost.** Settling waits for a returned source until it lists or ends.
 
-**Test.** `TestSourceThatHadStoppedAtTheBackupListsWhenItIsBack` in `internal/leases/control`.
+**Test.** `TestSourceThatHadStoppedAtTheBackupListsWhenItIsBack` in `internal/leases/control`. For the warning, `TestAStoppedSourcesLeasesAreUnvouchedUntilTheyAreSentAgainOrEnd` there, and `TestAnswersWarnOfLeasesThatNobodyHasSentSinceARestore` in `internal/query`.

@@ -10,4 +10,6 @@
 
 **Cost.** A sender that gives no `clock` is still believed, since it may be replaying.
 
+**Why the rest stays.** A clock that is only weeks slow is refused too; see [core-12](bug-core-12.md). But a probe may spool flows by that clock, and send them once it is right. These are the requests of a machine that did run weeks ago and was then off, and for that one the notice is true. It changes no count.
+
 **Test.** `TestTimesFromBeforeAllHistoryNeitherHoldNorMarkIt` in `test/e2e`, which fails without the fix.

@@ -1,4 +1,4 @@
-# holds-6: `LeaseSource.Close` at a replaced cluster returned nil
+# holds-6: `LeaseSource.Close` at a replaced cluster left a hold
 
 **Found by** a tester, as holds-6.
 
@@ -6,8 +6,10 @@
 
 **Cause.** A source that must list can't end, and `Close` did not look.
 
-**Fix.** It returns an error that says to list.
+**Fix.** A cluster that has nothing of a source has nothing stale of it, so a `last` ends it there. It must list if it comes back. Where a listing is awaited, `Close` returns an error that says so.
 
-**Cost.** The hold stays until the source lists or is retired, so this tester's script still shows it, and it stays among the known issues.
+**Rejected.** Only returning the error. The hold stayed.
 
-**Test.** `TestCloseFailsWhileTheClusterAwaitsAListing` in `client`, which fails without the fix.
+**Cost.** The source's addresses are unattributed at the new cluster. `MustList` is true after such a `Close`.
+
+**Test.** `TestASourceMayEndAtAClusterThatHasNothingOfIt` in `internal/leases/control`, and `TestCloseFailsWhileTheClusterAwaitsAListing` in `client`.

@@ -12,4 +12,6 @@
 
 **Cost.** A lease request has one more optional field. A `last` with no run and no time can't be told from its own copy, and always ends the source.
 
+**Why the rest stays.** Such a `last` is only `source` and `last`. Its delayed copy and the next run's real one are the same bytes at the same point, so a rule that ignores one ignores the other, and the source could never end twice. Refusing it would break senders that follow 0.4.0's manual. A `run`, or any time in it, avoids this.
+
 **Test.** `TestADelayedLastDoesNotEndALeaseSourceThatIsBack` and `TestProgressWaitsForAllThatASoundLeaseSourceOwesAndThenMoves`, which generates histories with delays, repeats, restarts and retirements, in `internal/leases/control`, and `TestALeaseSourcesLastRepeatsItsStatementAndEndsItsRun` in `client`.

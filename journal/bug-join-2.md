@@ -12,4 +12,6 @@
 
 **Cost.** A sender with no run, no clock and no statement in its `last` is awaited again only once it passes its newest time. A delayed heartbeat of such a sender that states more than that still brings it back, since a real return looks the same.
 
+**Why the rest stays.** The same holds for a `relist` with no `run`: its delayed copy is the very request of a sender that has come back with no record. Ignoring that would leave previous tenants in force, so the source is awaited. Its `clock` can't decide, since a slow clock looks like a delay.
+
 **Test.** `TestADelayedHeartbeatDoesNotBringBackAnEndedLeaseSource` and `TestProgressWaitsForAllThatASoundLeaseSourceOwesAndThenMoves`, which generates histories with delays, repeats, restarts and retirements, in `internal/leases/control`.

@@ -10,4 +10,6 @@
 
 **Cost.** The first final window after a restore comes up to 30 s later.
 
+**Why the rest stays.** Until that source speaks, the cluster has had the same backup and requests as if it had never existed, and then it must settle. Holding back only the unattributed flows would not do: every fleet has some, and the source's addresses may have another's former lease. When it does come, the windows get `lease_too_late` too.
+
 **Test.** `TestRestoredClusterWaitsForASourceThatBeganAfterTheBackup` in `internal/leases/control`.

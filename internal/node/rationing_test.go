@@ -14,7 +14,16 @@ import (
 )
 
 func TestALeaseOutageThatFillsTheDisksEndsWithTheSourcesReturn(t *testing.T) {
-	j := newJobsOn(t, 1, 2<<20)
+	outlastFullDisks(t, 2<<20, 5*time.Minute, false)
+}
+
+// Such events are taken for a while, so this reserve is a quarter of the real one.
+func TestEventsWithoutProgressDoNotUseUpTheReserve(t *testing.T) {
+	outlastFullDisks(t, 8<<20, 25*time.Minute, true)
+}
+
+func outlastFullDisks(t *testing.T, segmentBytes int64, filling time.Duration, sendsEvents bool) {
+	j := newJobsOn(t, 1, segmentBytes)
 	leases := func(req api.LeaseRequest) func(*node.Node, func(bool)) {
 		return func(n *node.Node, done func(bool)) {
 			n.SubmitLeases(req, func(_ api.LeaseResponse, refusal *api.Error) { done(refusal == nil) })
@@ -56,12 +65,16 @@ func TestALeaseOutageThatFillsTheDisksEndsWithTheSourcesReturn(t *testing.T) {
 			leases(api.LeaseRequest{Source: "present", CompleteBefore: j.Now()})(n, func(bool) {})
 			leases(api.LeaseRequest{Source: "away", CompleteBefore: began})(n, func(bool) {})
 			leases(api.LeaseRequest{Source: "away"})(n, func(bool) {}) // As an agent that is stuck greets.
+			if sendsEvents {
+				e := api.Event{Kind: api.Acquire, Time: j.Now(), Address: pod(5000), Workload: "job", Service: "job"}
+				leases(api.LeaseRequest{Source: "away", Events: []api.Event{e}})(n, func(bool) {})
+			}
 			if j.Run(time.Second); n.Host().Status().Disk.WrittenBytes > before+most {
 				t.Fatalf("the outage takes over %d bytes in %v", most, d)
 			}
 		}
 	}
-	outage(5*time.Minute, 1<<40) // This uses up the spare log, too.
+	outage(filling, 1<<40) // This uses up the spare log, too.
 	if n := j.members[0].node; n.Host().Status().Disk.Free < j.segmentBytes {
 		t.Fatal("the outage has taken all the room")
 	}

@@ -96,6 +96,10 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 	if t := hop.Time(b.Clock); b.Flows == 0 && t > 0 && t < view.ExpiredBefore() {
 		return api.Errorf(api.CodeExpired, "the sender's clock, %s, is older than all history, which starts at %s", show(t), show(view.ExpiredBefore()))
 	}
+	if t := hop.Time(b.Clock); t > 0 && t < clock.Add(-slowestClock) && max(t, hop.Time(b.Latest)) < view.FinalBefore {
+		// Nothing that it dates can count, and waiting for it would hold every window for as long as it is behind.
+		return api.Errorf(api.CodeExpired, "the sender's clock, %s, is over %v behind, in windows that are final; set it right", show(t), slowestClock)
+	}
 	if hop.Time(b.CompleteBefore) < view.ExpiredBefore() {
 		b.CompleteBefore = min(b.CompleteBefore, 1) // It holds every window, and so a greater one is no advance.
 	}
@@ -106,6 +110,9 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 	}
 	return nil
 }
+
+// slowestClock is how far a sender's clock may hold finality back.
+const slowestClock = time.Hour
 
 func show(t hop.Time) string { return t.UTC().Format(time.RFC3339) }
 

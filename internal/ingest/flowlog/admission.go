@@ -73,6 +73,7 @@ type conditions struct {
 	uncounted        int64
 	slow, correcting bool
 	clock, settled   hop.Time
+	roll             roll
 }
 
 // admission decides which batches a log takes. Streams wait for its room, and other senders
@@ -142,6 +143,9 @@ func (a *admission) shortage() *api.Error {
 
 // admit returns why a batch is refused. Otherwise it counts the batch as taken.
 func (a *admission) admit(size int, b *wire.Batch, onCredit bool) *api.Error {
+	if a.roll.lacks(b.Source) {
+		return errManySources
+	}
 	kind := wire.KindOf(b, int64(a.clock))
 	refusal := a.judge(size, kind, onCredit)
 	holds := a.stopped != nil && kind != wire.Heartbeat && hop.Time(b.Earliest) < a.settled && a.holderRoom > 0

@@ -160,6 +160,7 @@ func (l *leader) conditions(view *control.View) conditions {
 	// Corrections hold much memory until they end, and a backlog would take the time of a lone worker.
 	c.correcting = l.corrections.lag() > maxPassGap && (l.workers.indexers() == 1 || l.m.cfg.Env.Memory().Tight())
 	c.clock, _ = l.m.cfg.Cluster.Clock()
+	c.roll = l.m.state.roll(l.intake.roll, l.m.cfg.Env.Memory().Scale(maxSources)) // Only this lane sets it.
 	switch err := l.m.cfg.Cluster.Pressure(); {
 	case err != nil:
 		c.stopped, c.full = api.Errorf(api.CodeOverloaded, "%v", err), true

@@ -18,10 +18,9 @@ const chunkFlows = 256
 type decoder struct {
 	leases Leases
 	scopes scopes
-	// book has the traits of the flows since the last reset, and unleased names those of
-	// their networks that no lease has used.
+	// book has the traits of the flows since the last reset, and networks the ids that those were first given.
 	book     codebook
-	unleased []string
+	networks map[string]address.Network
 
 	// These are of the batch that is being decoded.
 	columns wire.Columns
@@ -35,7 +34,7 @@ type decoder struct {
 
 func (d *decoder) reset() {
 	d.book.reset()
-	d.unleased = nil
+	d.networks = nil
 }
 
 // chunks yields the batch's flows that are in p, in order. Each chunk lasts until the next.
@@ -80,8 +79,13 @@ func (d *decoder) open(b *wire.Batch, p Period) {
 		d.columns.Narrow(int64(p.From), int64(p.Until))
 	}
 	d.scope = d.scopes.of(b, d.leases)
-	if s := d.scope; s != nil && s.network == address.Unleased && !slices.Contains(d.unleased, s.name) {
-		d.unleased = append(d.unleased, s.name)
+	if s := d.scope; s != nil {
+		if d.networks == nil {
+			d.networks = map[string]address.Network{}
+		}
+		if _, met := d.networks[s.name]; !met {
+			d.networks[s.name] = s.network
+		}
 	}
 }
 

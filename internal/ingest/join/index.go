@@ -36,9 +36,8 @@ type index struct {
 	table  *table
 	listed census
 	book   []traits
-	// unleased names the networks that the records have as address.Unleased. The first
-	// lease in one of them voids the index.
-	unleased []string
+	// networks has the ids in the records. A change voids the index, as with a network's first lease.
+	networks map[string]address.Network
 
 	place  place
 	latest hop.Time

@@ -3,6 +3,7 @@ package join
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/cluster/platform"
@@ -91,7 +92,7 @@ func (x *indexer) end(d *decoder) {
 	if n := len(x.pairs) + len(x.strays); int64(n) != x.block.Flows {
 		panic(fmt.Sprintf("BUG: read %d of a block's %d flows", n, x.block.Flows))
 	}
-	x.ix.book, x.ix.unleased = slices.Clone(d.book.traits), d.unleased
+	x.ix.book, x.ix.networks = slices.Clone(d.book.traits), maps.Clone(d.networks)
 }
 
 // finish returns the index of a block that has ended, and its records.

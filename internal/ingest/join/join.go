@@ -6,9 +6,6 @@
 package join
 
 import (
-	"slices"
-
-	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/ingest/character"
@@ -116,9 +113,13 @@ func (j *Joiner) Indexed(b Block) bool { return j.index(b) != nil }
 
 func (j *Joiner) index(b Block) *index {
 	ix := j.indexes[b.ID]
-	isLeased := func(network string) bool { return j.owners.leases.Network(network) != address.Unleased }
-	if ix == nil || slices.ContainsFunc(ix.unleased, isLeased) {
+	if ix == nil {
 		return nil
+	}
+	for name, id := range ix.networks {
+		if j.owners.leases.Network(name) != id {
+			return nil
+		}
 	}
 	return ix
 }

@@ -41,9 +41,7 @@ func (c scopes) of(b *wire.Batch, leases Leases) *scope {
 		s = newScope(b)
 		c[string(b.Scope)] = s
 	}
-	if s.network == address.Unleased {
-		s.network = leases.Network(s.name)
-	}
+	s.network = leases.Network(s.name)
 	return s
 }
 
@@ -52,7 +50,7 @@ func newScope(b *wire.Batch) *scope {
 	if err != nil {
 		panic(fmt.Sprintf("BUG: stored batch %d of %q: %v", b.Seq, b.Source, err))
 	}
-	s := &scope{name: normal.Network, network: address.Unleased}
+	s := &scope{name: normal.Network}
 	for _, p := range normal.Local {
 		s.local.Insert(p)
 		if p.Addr().Is4() {

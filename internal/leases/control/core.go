@@ -92,6 +92,8 @@ type core struct {
 	// sourceList is View.LeaseSources, or nil if that must be made again.
 	sourceList []api.Source
 	marks      []leaseMarks // Beside it.
+	// hadEvents is of the last entry.
+	hadEvents bool
 }
 
 func newCore(table *lease.Table) *core {
@@ -104,7 +106,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("control log entry %d: %w", at, err)
 	}
-	c.Position = at
+	c.Position, c.hadEvents = at, e.Leases != nil && len(e.Leases.Batch.Events) > 0
 	if e.Rules > 0 && c.replaying() {
 		c.adoptRules()
 	}

@@ -67,6 +67,7 @@ func (s *state) replaying() bool { return s.Rules < stateVersion }
 // snapshots, so whatever version 4 did not store is worked out here from what it did.
 func (c *core) adoptRules() {
 	c.Rules = stateVersion
+	c.table.AdoptNetworks()
 }
 
 // upgrade ends the replay of versions 1 and 2. Replicas began it at different snapshots, so whatever a replayed

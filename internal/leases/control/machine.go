@@ -63,6 +63,8 @@ type Machine struct {
 	view      atomic.Pointer[View]
 	// stirredAt is the uptime of the last entry that could move settling, or at which there was room.
 	stirredAt atomic.Int64
+	// idleFor and idleBytes are what events without progress have cost since settling last moved, or there was room.
+	idleFor, idleBytes atomic.Int64
 	// leader is nil unless this replica leads.
 	leader *leader
 }
@@ -86,7 +88,7 @@ func (m *Machine) Leases() *lease.Table { return m.core.table }
 // arrived. It reads the disk if events are older than the horizon.
 func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *api.Error) {
 	switch ration := m.Ration(); {
-	case ration == Unrationed || !m.View().canWait(req):
+	case ration == Unrationed || !m.canWait(req):
 	case ration == Dormant: // The gap in the ticks is an outage for every source.
 		return nil, api.Errorf(api.CodeOverloaded, "%s", RationReason)
 	default:
@@ -111,7 +113,7 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	if answer != nil && m.leader != nil {
 		m.leader.busyAt = m.config.Env.Uptime()
 	}
-	m.noteStir(m.view.Swap(m.core.view()), answer)
+	m.noteStir(m.view.Swap(m.core.view()), len(data), answer)
 	return answer
 }
 
@@ -148,7 +150,7 @@ func (m *Machine) Restore(r io.Reader) error {
 	}
 	m.archivist.restored()
 	m.view.Store(m.core.view())
-	m.noteStir(nil, nil)
+	m.noteStir(nil, 0, nil)
 	return nil
 }
 

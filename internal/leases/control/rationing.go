@@ -18,6 +18,10 @@ const (
 	rationedLead = time.Minute
 	// dormantAfter is how long the cluster goes on writing after the last thing that could move settling.
 	dormantAfter = 30 * time.Second
+	// Events that bring no progress may come before some that do. But they are taken only until, since settling
+	// last moved, they have kept the cluster writing for idleFor, or have taken idleBytes, which an agent's backlog fits in.
+	idleFor   = 90 * time.Second
+	idleBytes = 24 << 20
 )
 
 // A Ration says what may be written.
@@ -61,12 +65,21 @@ func holdsSettling(s api.Source) bool {
 	return s.State != api.SourceEnded && s.State != api.SourceRetired
 }
 
-// noteStir follows an entry, which changed the view from before and had an answer unless that is nil.
-func (m *Machine) noteStir(before *View, answer []byte) {
+// noteStir follows an entry of some bytes, which changed the view from before and had an answer unless that is nil.
+func (m *Machine) noteStir(before *View, bytes int, answer []byte) {
 	var r result
-	if now := m.View(); before == nil || !m.starved() || now.SettledBefore > before.SettledBefore ||
-		answer != nil && codec.Decode(answer, &r) == nil && r.Refusal == nil {
-		m.stirredAt.Store(int64(m.config.Env.Uptime()))
+	switch now := m.config.Env.Uptime(); {
+	case before == nil || !m.starved() || m.View().SettledBefore > before.SettledBefore:
+		m.stirredAt.Store(int64(now))
+		m.idleFor.Store(0)
+		m.idleBytes.Store(0)
+	case answer != nil && codec.Decode(answer, &r) == nil && r.Refusal == nil:
+		kept := min(int64(now)-m.stirredAt.Swap(int64(now)), int64(dormantAfter))
+		asFar := func(a, b api.Source) bool { return a.Progress.Equal(b.Progress) }
+		if m.core.hadEvents && slices.EqualFunc(before.LeaseSources, m.View().LeaseSources, asFar) {
+			m.idleFor.Add(kept)
+			m.idleBytes.Add(int64(bytes))
+		}
 	}
 }
 
@@ -82,10 +95,27 @@ func repeats(req *api.LeaseRequest, s api.Source) bool {
 	return len(req.Events) == 0 && !req.Last && (greets || !req.CompleteBefore.IsZero() && !req.CompleteBefore.After(s.Progress))
 }
 
+// takesFurther reports whether a request may move a source's progress.
+func (v *View) takesFurther(req *api.LeaseRequest, s api.Source) bool {
+	infers := func(t time.Time) bool { return !s.Stated && t.Add(-v.Settings.Slack).After(s.Progress) }
+	if s.MustList {
+		return !req.Listed.IsZero()
+	}
+	return req.Last || req.CompleteBefore.After(s.Progress) || infers(req.Now) ||
+		slices.ContainsFunc(req.Events, func(e api.Event) bool { return infers(e.Time) })
+}
+
 // canWait reports whether a request can't bring settling any nearer now.
-func (v *View) canWait(req *api.LeaseRequest) bool {
-	i := v.awaited(req.Source)
-	return i >= 0 && (repeats(req, v.LeaseSources[i]) || hop.At(v.LeaseSources[i].Progress) >= v.FixedBefore.Add(rationedLead))
+func (m *Machine) canWait(req *api.LeaseRequest) bool {
+	v := m.View()
+	i := slices.IndexFunc(v.LeaseSources, func(s api.Source) bool { return s.Name == req.Source })
+	if i < 0 {
+		return false
+	}
+	s := v.LeaseSources[i]
+	spent := time.Duration(m.idleFor.Load()) > idleFor || m.idleBytes.Load() > idleBytes && !s.MustList // A listing may be larger.
+	return spent && len(req.Events) > 0 && !v.takesFurther(req, s) ||
+		v.awaited(s.Name) >= 0 && (repeats(req, s) || hop.At(s.Progress) >= v.FixedBefore.Add(rationedLead))
 }
 
 // leaseMarks are the parts of a source's answers that its progress does not change.

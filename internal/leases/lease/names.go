@@ -8,44 +8,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// networks gives names their ids, densely and in log order. Id 0 has the empty name.
-type networks struct {
-	// list is only appended to, so readers and snapshots can share it.
-	list []string
-	ids  map[string]address.Network
-}
-
-// newNetworks takes the names from id 1 on, and returns false if they can't all have one.
-func newNetworks(names []string) (networks, bool) {
-	n := networks{list: []string{""}, ids: map[string]address.Network{"": address.Shared}}
-	for _, name := range names {
-		n.intern(name)
-	}
-	return n, len(n.list) == 1+len(names) && len(names) <= address.MaxNetworks
-}
-
-func (n *networks) intern(name string) {
-	if _, ok := n.ids[name]; !ok {
-		n.ids[name], n.list = address.Network(len(n.list)), append(n.list, name)
-	}
-}
-
-// lookup returns a name's id, or address.Unleased.
-func (n *networks) lookup(name string) address.Network {
-	if id, ok := n.ids[name]; ok {
-		return id
-	}
-	return address.Unleased
-}
-
-// name returns "" if this replica has yet to learn the id.
-func (n *networks) name(id address.Network) string {
-	if int(id) < len(n.list) {
-		return n.list[id]
-	}
-	return ""
-}
-
 // A sourceID stands for the name of a lease source. None is used twice.
 type sourceID uint32
 
@@ -130,8 +92,8 @@ func (d *dictionary) knows(r *record) bool {
 	return d.services.Name(r.party.Service()) != "" && int(r.addr.Network) < len(d.networks.list) && r.source <= d.sources.last
 }
 
-// Network returns a network's id, which never changes. It is address.Shared for "",
-// and address.Unleased until a lease uses the name.
+// Network returns a network's id. It is address.Shared for "", and address.Unleased until a lease
+// uses the name. It may be that again, and go to another name, once all its leases are past retention.
 func (t *Table) Network(name string) address.Network {
 	t.mu.RLock()
 	defer t.mu.RUnlock()

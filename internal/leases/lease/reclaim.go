@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -24,6 +25,9 @@ func (d *dictionary) noteArchived(r *record, until hour) {
 	d.services.archived[r.party.Service()] = until
 	if r.source != unknownSource {
 		d.sources.archived[r.source] = until
+	}
+	if id := r.addr.Network; id != address.Shared { // What ends a lease is in its network too.
+		d.networks.archived[id] = max(d.networks.archived[id], hourAfter(r.from))
 	}
 }
 
@@ -59,7 +63,10 @@ func (t *Table) Reclaim(expired hop.Time) bool {
 	}
 	next.sources = next.sources.only(sources, before)
 	next.services = next.services.only(services, expired)
-	if len(next.services.freed) > 0 || next.cuts > 0 && next.firstHorizon <= before {
+	if !t.Replaying && t.networks.count() > t.maxNetworks/2 {
+		next.networks = t.networks.only(t.store.events, before)
+	}
+	if len(next.services.freed) > 0 || next.networks.count() < t.networks.count() || next.cuts > 0 && next.firstHorizon <= before {
 		next.forgotten = max(next.forgotten, before) // Until now, all of history is known.
 	}
 	next.segments = slices.DeleteFunc(slices.Clone(next.segments), func(s *segment) bool {

@@ -41,6 +41,7 @@ type snapshotHeader struct {
 	ArchivedSources map[sourceID]hour
 	// Networks starts at id 1.
 	Networks                    []string
+	ArchivedNetworks            map[address.Network]hour
 	Widths                      widths
 	Readiness                   []statement
 	Routes                      []routeRecord
@@ -59,7 +60,8 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 		Version: snapshotVersion, Services: uint32(len(names.archived) - 1), Archived: packHours(names.archived), Freed: names.freed,
 		Epoch: names.epoch, EpochSince: names.since, Unsurveyed: t.unsurveyed, Reclaimed: t.reclaimed, Middleboxes: maps.Clone(t.middleboxes),
 		Sources: t.sources.list, LastSource: t.sources.last, ArchivedSources: maps.Clone(t.sources.archived),
-		Networks: t.networks.list[1:], Widths: t.widths, Routes: t.routes.records, Readiness: t.readiness.all,
+		Networks: t.networks.list[1:], ArchivedNetworks: maps.Clone(t.networks.archived),
+		Widths: t.widths, Routes: t.routes.records, Readiness: t.readiness.all,
 		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, FirstHorizon: t.firstHorizon, Cuts: t.cuts, Events: uint32(len(s.events)),
 	}
 	pages := make([]*NamePage, header.Services/PageNames+1)
@@ -126,7 +128,7 @@ func (h *snapshotHeader) contents(in *bufio.Reader) (contents, error) {
 		return c, fmt.Errorf("it has format version %d, and this release reads up to version %d", h.Version, snapshotVersion)
 	}
 	var sound bool
-	c.networks, sound = newNetworks(h.Networks)
+	c.networks, sound = newNetworks(h.Networks, h.ArchivedNetworks)
 	if !sound || len(h.Roles) != len(h.Names) || !slices.IsSortedFunc(h.Widths, width.compare) {
 		return c, errors.New("its names, roles and ranges do not fit together")
 	}

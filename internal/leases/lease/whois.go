@@ -112,8 +112,8 @@ func (t *Table) NetworksOf(ip netip.Addr, from hop.Time) ([]string, error) {
 	records, _, err := t.appendRecords(nil, addresses, newest, stretch{from: from, to: hop.Forever, whole: true})
 	var found []string
 	for i := range records {
-		if !records[i].is(isRelease) {
-			found = append(found, networks[records[i].addr.Network])
+		if id := records[i].addr.Network; !records[i].is(isRelease) && (id == address.Shared || networks[id] != "") {
+			found = append(found, networks[id])
 		}
 	}
 	slices.Sort(found)
