@@ -10,6 +10,6 @@
 
 **Left.** A pair knows only its last suspect. With several, the count stands until that one's lease comes.
 
-**Cost.** A lookup for each suspect, and a pass over the pairs, each second of a redeploy. A true ghost with several suspects loses its label until the others earn it again.
+**Cost.** A lookup for each suspect, and a pass over the pairs, each second of a redeploy. A true ghost with several suspects loses its label until the others earn it again. In the gateway's redeploy at 500,000 flows a second, 88.9% of the ghosts were labelled, against 95.1% before. A run on overloaded cores had 40.5%.
 
 **Test.** `TestAGhostsLabelGoesWithTheLeaseThatMovesItsFlows` in `internal/ingest/character`, which fails without the fix.
