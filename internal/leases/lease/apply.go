@@ -108,7 +108,7 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 			if !repeat && t.needsArchive(&r, copies) && b.Cuts != t.cuts && (mayBeOld || e.Time >= t.expired) {
 				return store{}, api.Errorf(api.CodeOverloaded, "old leases were archived while this request was on its way; send it again")
 			}
-			if r.addr.Network == address.Unleased && len(t.networks.list) > t.maxNetworks {
+			if r.addr.Network == address.Unleased && t.networks.count() >= t.maxNetworks {
 				return store{}, api.Errorf(api.CodeInvalid, "network %q is one more than the %d that a cluster holds", b.Network, t.maxNetworks)
 			}
 		case route:

@@ -1,0 +1,29 @@
+package lease
+
+import "testing"
+
+func TestANetworkPastRetentionMakesRoomForAnother(t *testing.T) {
+	s := newScenario(t)
+	s.maxNetworks, s.scope = 3, east
+	s.send(acquired(10, pod, "cart-1"), released(20, pod, "cart-1"))
+	s.scope.Network = "recent"
+	s.send(acquired(10, pod, "cart-2"), released(3*anHour, pod, "cart-2"))
+	s.scope.Network = "live"
+	s.send(acquired(10, pod, "cart-3"))
+	freed := s.Network("east")
+	s.age(5*anHour, anHour)
+
+	s.scope.Network = "west"
+	s.send(acquired(5*anHour, pod, "search-1"))
+	if s.Network("west") != freed || s.NetworkName(s.Network("east")) != "" || s.networks.count() != 3 {
+		t.Fatalf("the networks are %q", s.networks.list)
+	}
+	west := shared(pod)
+	west.Network = freed
+	if h, err := s.Holder(west, sec(4*anHour)); err != nil || h.Workload != "" {
+		t.Errorf("before its first lease the holder is %+v, %v", h, err)
+	}
+	if h, err := s.Holder(west, sec(5*anHour)); err != nil || h.Workload != "search-1" {
+		t.Errorf("the holder is %+v, %v", h, err)
+	}
+}
