@@ -214,7 +214,7 @@ func TestRandomPodsGetNoWrongOwnerOrRoute(t *testing.T) {
 
 // In these seeds a pod's exit is never reported, and its successor is in no snapshot.
 func TestRandomPodsThatGoUnreportedGetNoWrongOwner(t *testing.T) {
-	seeds := []uint64{15, 68, 70, 110}
+	seeds := []uint64{15, 68, 70, 110, 132}
 	for seed := range *moreSeeds {
 		seeds = append(seeds, *firstSeed+seed)
 	}

@@ -121,7 +121,9 @@ func (r *round) end(t placed, until, latest hop.Time) {
 	if until < t.Until || latest < t.Latest {
 		t.Latest = min(t.Latest, latest)
 		t.Until = min(t.Until, until, t.Latest)
-		r.touch(t.address, t.Until)
+		if r.touch(t.address, t.Until); t.Shade.Until > r.Complete {
+			r.touch(t.address, max(t.Shade.From, r.Complete)) // Its end is now among its unproven times.
+		}
 	}
 }
 
