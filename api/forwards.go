@@ -55,7 +55,7 @@ type ForwardsAnswer struct {
 	// Published has the ports asked about that some machine forwards.
 	Published []uint16 `json:"published"`
 	// Sockets has each that was asked about once for every machine that has forwarded it, and last for
-	// the one whose own address it has.
+	// each whose own address it has.
 	Sockets []MachineSocket `json:"sockets"`
 }
 

@@ -83,10 +83,15 @@ type port struct {
 
 type socketKey struct {
 	key
-	port uint16
+	port     uint16
+	protocol uint8
 }
 
-func socketKeyOf(s netip.AddrPort) socketKey { return socketKey{keyOf(s.Addr()), s.Port()} }
+func socketKeyOf(c *call) socketKey {
+	return socketKey{keyOf(c.callee.Addr()), c.callee.Port(), c.protocol}
+}
+
+func (k socketKey) socket() netip.AddrPort { return netip.AddrPortFrom(k.addr(), k.port) }
 
 type callee struct {
 	// called is its last call's time, and unchecked has the calls that were reported as dialled.
@@ -112,7 +117,7 @@ func newFollower(cfg Config, since time.Time) *follower {
 func (f *follower) hold(c *call, isLikely func() bool, leavesAs func() netip.AddrPort) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	p, at := f.ports[c.callee.Port()], socketKeyOf(c.callee)
+	p, at := f.ports[c.callee.Port()], socketKeyOf(c)
 	if p == nil {
 		p = &port{}
 		f.ports[c.callee.Port()] = p
@@ -291,7 +296,7 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	began := time.Now()
-	q, whole := f.query(began)
+	q, asked, whole := f.query(began)
 	answer, err := cluster.Forwards(ctx, q)
 	if err == nil && answer.Stale {
 		err = errors.New("the nodes can't read what the probes have said")
@@ -339,8 +344,8 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 			t.add(s)
 		}
 	}
-	for socket, t := range heard {
-		f.check(socket, t, known, missed)
+	for _, at := range asked {
+		f.check(at, heard[at.socket()], known, missed)
 	}
 	f.release(heard, len(q.Marks)/api.MarkBytes, known, began)
 	f.behindOthers = len(f.held) > 0 && len(answer.Sockets) > 0
@@ -348,8 +353,8 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 }
 
 // query asks about as much as fits, with the marks of the first calls that are held. It reports
-// whether that is all the ports.
-func (f *follower) query(now time.Time) (q *api.ForwardsQuery, whole bool) {
+// which sockets those are, and whether that is all the ports.
+func (f *follower) query(now time.Time) (q *api.ForwardsQuery, asked []socketKey, whole bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	q = &api.ForwardsQuery{Scope: f.scope, Ports: slices.Collect(maps.Keys(f.ports))}
@@ -358,9 +363,15 @@ func (f *follower) query(now time.Time) (q *api.ForwardsQuery, whole bool) {
 	unheard := false
 	for _, waits := range []bool{true, false} {
 		for at, s := range f.sockets {
-			if unheard = unheard || s.unheard; len(q.Sockets) < api.MaxForwardsAsked && s.waits == waits && (waits || f.needsCheck(f.ports[at.port], s)) {
-				q.Sockets, since = append(q.Sockets, netip.AddrPortFrom(at.addr(), at.port)), min(since, cmp.Or(s.unchecked.first, since))
+			if unheard = unheard || s.unheard; len(asked) < api.MaxForwardsAsked && s.waits == waits && (waits || f.needsCheck(f.ports[at.port], s)) {
+				asked, since = append(asked, at), min(since, cmp.Or(s.unchecked.first, since))
 			}
+		}
+	}
+	listed := map[netip.AddrPort]bool{} // An answer covers both protocols.
+	for _, at := range asked {
+		if socket := at.socket(); !listed[socket] {
+			q.Sockets, listed[socket] = append(q.Sockets, socket), true
 		}
 	}
 	if !unheard {
@@ -370,12 +381,12 @@ func (f *follower) query(now time.Time) (q *api.ForwardsQuery, whole bool) {
 	for i := range min(len(f.held), api.MaxMarksAsked) {
 		q.Marks = binary.LittleEndian.AppendUint32(q.Marks, f.held[i].mark)
 	}
-	return q, whole
+	return q, asked, whole
 }
 
 // check judges the calls to a socket that were reported as dialled, by what the cluster knew at a time.
-func (f *follower) check(socket netip.AddrPort, t *testimony, known time.Time, missed func(period, string)) {
-	at := socketKeyOf(socket)
+func (f *follower) check(at socketKey, t *testimony, known time.Time, missed func(period, string)) {
+	socket := at.socket()
 	s, found := f.sockets[at]
 	if !found {
 		return
@@ -387,7 +398,7 @@ func (f *follower) check(socket netip.AddrPort, t *testimony, known time.Time, m
 	}
 	for _, m := range t.machines {
 		for _, w := range m.Forwards {
-			if w.Backend == socket {
+			if w.Backend == socket || w.Protocol != at.protocol {
 				continue
 			}
 			s.forwarded, f.ports[at.port].published = true, true
@@ -422,7 +433,7 @@ func (p period) within(from, to time.Time) (_ period, some bool) {
 func (f *follower) release(heard map[netip.AddrPort]*testimony, asked int, known, now time.Time) {
 	overdue := now.Add(-holdFor)
 	f.held = slices.DeleteFunc(f.held, func(c call) bool {
-		at, t := socketKeyOf(c.callee), heard[c.callee]
+		at, t := socketKeyOf(&c), heard[c.callee]
 		s, p := f.sockets[at], f.ports[at.port]
 		var found finding
 		switch asked--; {

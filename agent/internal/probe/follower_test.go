@@ -211,3 +211,19 @@ func BenchmarkCallThatDoesNotWait(b *testing.B) {
 		f.hold(&call{callee: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i>>8) % 16, byte(i)}), 80), nanos: 1}, func() bool { return false }, nil)
 	}
 }
+
+func TestAPortMayBeTheMachinesOwnForTCPAndPublishedForUDP(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	for round := range 3 {
+		s := float64(60 + 10*round)
+		datagram := p.made(s, published)
+		datagram.protocol, datagram.opens = protoUDP, false
+		p.arrive(*datagram, s+0.01, "10.244.2.5:80")
+		p.leave(datagram)
+		p.state(s + 4)
+		p.want("10.244.2.5")
+		p.call(s+1, published)
+		p.state(s + 9)
+		p.want("192.168.0.2")
+	}
+}

@@ -22,18 +22,13 @@ type Forwards struct {
 	Digest    uint32
 	published map[uint16]bool
 	// These are made on first use, as most fleets seldom ask.
-	machines   func() map[ownAddress]*Probe
+	machines   func() map[netRange][]*Probe
 	forwarders func() map[netip.AddrPort][]*Probe
-}
-
-type ownAddress struct {
-	network string
-	ip      netip.Addr
 }
 
 // NewForwards indexes the probes, and keeps the slice.
 func NewForwards(probes []Probe) *Forwards {
-	f := &Forwards{published: map[uint16]bool{}, machines: sync.OnceValue(func() map[ownAddress]*Probe { return byOwnAddress(probes) })}
+	f := &Forwards{published: map[uint16]bool{}, machines: sync.OnceValue(func() map[netRange][]*Probe { return byOwnAddress(probes) })}
 	f.forwarders = sync.OnceValue(func() map[netip.AddrPort][]*Probe { return byForwardedSocket(probes) })
 	for i := range probes {
 		if p := &probes[i]; !p.Stopped {
@@ -46,27 +41,6 @@ func NewForwards(probes []Probe) *Forwards {
 		f.Digest = crc32.Update(f.Digest, crc32.IEEETable, binary.BigEndian.AppendUint16(nil, port))
 	}
 	return f
-}
-
-// byOwnAddress gives an address that several machines have had to the one that reported last.
-func byOwnAddress(probes []Probe) map[ownAddress]*Probe {
-	machines := make(map[ownAddress]*Probe, len(probes))
-	for i := range probes {
-		p := &probes[i]
-		for r := range p.Machine.Ranges() {
-			if !r.Own {
-				continue
-			}
-			a := ownAddress{ip: r.Prefix.Addr()}
-			if r.Local {
-				a.network = p.Machine.Network()
-			}
-			if other := machines[a]; other == nil || other.Reached < p.Reached {
-				machines[a] = p
-			}
-		}
-	}
-	return machines
 }
 
 // byForwardedSocket finds the machines that took a socket's calls, whoever has its address now.
@@ -107,19 +81,23 @@ func (f *Forwards) Answer(q *api.ForwardsQuery) api.ForwardsAnswer {
 	}
 	for _, socket := range q.Sockets {
 		network, ip := q.NetworkOf(api.Range(socket.Addr())), socket.Addr().Unmap()
-		owner, others := f.machines()[ownAddress{network, ip}], f.forwarders()[netip.AddrPortFrom(ip, socket.Port())]
+		owners, others := f.machines()[netRange{network, api.Range(ip)}], f.forwarders()[netip.AddrPortFrom(ip, socket.Port())]
 		for _, p := range others {
-			if room > 0 && p != owner && (network == "" || network == p.Machine.Network()) {
+			if room > 0 && !slices.Contains(owners, p) && (network == "" || network == p.Machine.Network()) {
 				if s := describe(p, socket); len(s.Forwards) > 0 {
 					answer.Sockets = append(answer.Sockets, s)
 				}
 			}
 		}
-		switch {
-		case room <= 0 && (owner != nil || len(others) > 0):
+		whole := room > 0 || len(others) == 0
+		for i, p := range owners {
+			if whole = room > 0; !whole {
+				break
+			}
+			answer.Sockets, room = append(answer.Sockets, describe(p, socket)), room-min(i, 1)
+		}
+		if !whole {
 			answer.Sockets = append(answer.Sockets, api.MachineSocket{Socket: socket})
-		case owner != nil:
-			answer.Sockets = append(answer.Sockets, describe(owner, socket))
 		}
 	}
 	return answer
