@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -24,23 +25,35 @@ func (p *Probe) beginFromLoopback(first packet) {
 		first.kind = opening
 		p.handshakes.open(&first)
 	case passed:
-		first.kind, first.query = sample, false // A DNS answer would be on loopback again when it is copied.
+		first.kind = sample
 		p.datagrams.arrive(&first)
 	}
 }
 
-// nameOpener gives a call from loopback the address that this machine has on the way to the callee.
-func (s *survey) nameOpener(c *call) (named bool) {
-	callee := c.callee.Addr()
-	request := &rtnetlink.RouteMessage{Family: unix.AF_INET, DstLength: uint8(callee.BitLen()), Attributes: rtnetlink.RouteAttributes{Dst: callee.AsSlice()}}
-	if callee.Is6() {
+// nameOpener gives a call from loopback the address by which other machines know this one: that on
+// the way to the callee, or for a guest that of the default route.
+func (s *survey) nameOpener(c *call, m *machine) (named bool) {
+	source := s.sourceTowards(c.callee.Addr())
+	if m.guestRange(c.callee.Addr()).IsValid() {
+		source = cmp.Or(s.sourceTowards(faraway[source.Is6()]), source)
+	}
+	c.opener = netip.AddrPortFrom(source, c.opener.Port())
+	return source.IsGlobalUnicast()
+}
+
+// faraway has an address that only a default route covers, by whether it is IPv6. Nothing is sent to it.
+var faraway = map[bool]netip.Addr{false: netip.MustParseAddr("192.0.2.1"), true: netip.MustParseAddr("2001:db8::1")}
+
+// sourceTowards returns the zero address if there is no route.
+func (s *survey) sourceTowards(to netip.Addr) netip.Addr {
+	request := &rtnetlink.RouteMessage{Family: unix.AF_INET, DstLength: uint8(to.BitLen()), Attributes: rtnetlink.RouteAttributes{Dst: to.AsSlice()}}
+	if to.Is6() {
 		request.Family = unix.AF_INET6
 	}
 	routes, err := s.conn.Route.Get(request)
 	if err != nil || len(routes) == 0 {
-		return false
+		return netip.Addr{}
 	}
 	source, _ := netip.AddrFromSlice(routes[0].Attributes.Src)
-	c.opener = netip.AddrPortFrom(source.Unmap(), c.opener.Port())
-	return source.IsGlobalUnicast()
+	return source.Unmap()
 }

@@ -31,3 +31,25 @@ func TestCallToANodePortOnLoopbackIsTheMachines(t *testing.T) {
 	rig.Echo(t, conn)
 	s.want(map[string]int{edge: 1})
 }
+
+func TestQueryToLoopbackIsFromTheMachinesMainAddressAndCanFail(t *testing.T) {
+	t.Parallel()
+	machine := rig.NewMachine(t)
+	bridge := machine.Bridge("10.1.0.1/24")
+	bridge.Join("10.1.0.8").ServeUDP("10.1.0.8:53")
+	bridge.Join("10.1.0.9").Sink("10.1.0.9:53")
+	machine.Run("ip link add up0 type veth peer name up1")
+	machine.Run("ip address add 10.0.0.1/24 dev up0")
+	machine.Run("ip link set up0 up")
+	machine.Run("ip link set up1 up")
+	machine.Run("ip route add default via 10.0.0.254")
+	machine.Set("ipv4/conf/all/route_localnet", "1")
+	machine.Nft(`table ip proxy {
+		chain output { type nat hook output priority -100; ip daddr 127.0.0.8 dnat to 10.1.0.8; ip daddr 127.0.0.9 dnat to 10.1.0.9; }
+		chain postrouting { type nat hook postrouting priority 100; ct status dnat masquerade fully-random; }
+	}`)
+	s := watch(t, machine, DefaultBuffer)
+	machine.Query("127.0.0.8:53")
+	machine.Query("127.0.0.9:53")
+	s.want(map[string]int{"10.0.0.1 -> 10.1.0.8:53": 1, "10.0.0.1 -> 10.1.0.9:53 failed": 1})
+}

@@ -282,7 +282,7 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 	p.flows = p.flows[:0]
 	for i := range p.found.calls {
 		c := &p.found.calls[i]
-		if c.opener.Addr().IsLoopback() && !p.survey.nameOpener(c) {
+		if c.opener.Addr().IsLoopback() && !p.survey.nameOpener(c, m) {
 			p.found.lost++
 			continue
 		}

@@ -107,6 +107,7 @@ func (r *rules) addIP(v ipVersion) error {
 	passing.add(isQuery(), logAs(passed), accept())
 	fromDNS := udpPort(sourcePort, expr.CmpOpEq, dnsPort)
 	afterLeaving.add(fromDNS, logAs(answer))
+	beforeLeaving.add(fromDNS, v.loopbackDestination(), logAs(answer)) // Its query was first copied after NAT.
 	for c, next := range map[chain]chain{before: datagrams, beforeLeaving: passing} {
 		c.add(fromDNS, udpPort(destinationPort, expr.CmpOpNeq, dnsPort), accept())
 		c.add(protocolIs(protoUDP), goTo(next.Name))
