@@ -41,6 +41,8 @@ type churn struct {
 	free    []float64
 	stays   []*stay
 	reports []report
+	// forced holds the pods that are deleted with no word of their end.
+	forced map[string]bool
 	// created has each pod listed before it runs, as on a real API server. No wrong owner is then excused.
 	created bool
 }
@@ -103,6 +105,7 @@ func (c *churn) live(n int) {
 			pod.Spec, pod.CreationTimestamp, pod.Annotations = states[0].pod.Spec, stamp(placed), states[0].pod.Annotations
 			c.reports = append(c.reports, report{placed, pod, states[0].stay})
 		}
+		c.forced[name] = fate == "forced"
 		told := 0.0
 		for i := 0; i < len(states); i++ {
 			told = max(told, states[i].at) + c.between(0, late)
@@ -172,17 +175,22 @@ func (c *churn) excused(tenant *stay, owner api.Event, seconds float64) bool {
 	})
 }
 
-func playChurn(t *testing.T, seed uint64, created bool) (calls, unattributed int) {
-	p, c := newPlay(t), &churn{Rand: rand.New(rand.NewPCG(seed, 0)), free: slices.Repeat([]float64{5}, 5), created: created}
+func playChurn(t *testing.T, seed uint64, created bool) {
+	p, c := newPlay(t), &churn{Rand: rand.New(rand.NewPCG(seed, 0)), free: slices.Repeat([]float64{5}, 5), created: created, forced: map[string]bool{}}
 	for n := 0; slices.Min(c.free) < churnSeconds; n++ {
 		c.live(n)
 	}
 	p.lag = 2e9
 	c.show(p, [][]string{{"none"}, {"stop", "pause"}, {"stop", "pause", "away"}}[seed%3])
-	wrong := 0
+	var calls, unattributed, wrong, ofEnded, lostOfEnded int
 	for _, s := range c.stays {
 		for seconds := s.from; seconds < s.until; seconds += 0.7 {
 			owner := p.Owner(s.address, at(seconds))
+			if !c.forced[s.pod] {
+				if ofEnded++; owner.Service == nobody {
+					lostOfEnded++
+				}
+			}
 			switch calls++; {
 			case owner.Service == nobody:
 				unattributed++
@@ -198,16 +206,18 @@ func playChurn(t *testing.T, seed uint64, created bool) (calls, unattributed int
 		}
 	}
 	t.Logf("%d calls, %d unattributed, %d wrong", calls, unattributed, wrong)
-	return calls, unattributed
+	// The time of a pod that is deleted by force can mostly not be known. That of the others mostly can.
+	t.Logf("%d of the %d calls of pods whose end is reported are unattributed", lostOfEnded, ofEnded)
+	if lostOfEnded > ofEnded/4 || unattributed > 2*calls/3 {
+		t.Error("too many calls are unattributed")
+	}
 }
 
 func TestRandomPodsGetNoWrongOwnerOrRoute(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+6; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			if calls, unattributed := playChurn(t, seed, false); unattributed > calls/3 {
-				t.Errorf("%d of %d calls are unattributed", unattributed, calls)
-			}
+			playChurn(t, seed, false)
 		})
 	}
 }
@@ -221,9 +231,7 @@ func TestRandomPodsThatGoUnreportedGetNoWrongOwner(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			if calls, unattributed := playChurn(t, seed, true); unattributed > 2*calls/3 {
-				t.Errorf("%d of %d calls are unattributed", unattributed, calls)
-			}
+			playChurn(t, seed, true)
 		})
 	}
 }

@@ -60,6 +60,7 @@ func TestMoveThatIsReportedTooLateHasItsTrueTime(t *testing.T) {
 func TestPodThatIsDeletedAsItStartsKeepsItsAddress(t *testing.T) {
 	p := newPlay(t)
 	cart := podOf("cart", one, corev1.ContainerStatus{}, ran(0, 1))
+	p.see(-100)
 	p.see(10, cart)
 	cart.DeletionTimestamp = new(stamp(41))
 	p.see(12)
