@@ -63,6 +63,7 @@ type Node struct {
 	cfg       Config
 	env       platform.Env
 	timers    platform.Lane
+	confirmed platform.Lane // Takes the requests that waited for the clock to be confirmed.
 	surveys   platform.Lane
 	probes    probes
 	labels    labelsCopy
@@ -99,6 +100,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 	}
 	n := &Node{cfg: cfg, env: env, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
 	n.rooms.byLog, n.routes = map[int]heardRoom{}, shard.NewRouteCache()
+	n.confirmed = env.NewLane("confirmed")
 	n.probes.lane, n.labels.lane = env.NewLane("probes"), env.NewLane("labels")
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
@@ -124,6 +126,7 @@ func (n *Node) kinds() []replica.KindSpec {
 func (n *Node) Stop(done func()) {
 	n.Host().Stop(func() {
 		n.timers.Close()
+		n.confirmed.Close()
 		n.surveys.Close()
 		n.probes.lane.Close()
 		n.labels.lane.Close()

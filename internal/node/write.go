@@ -47,15 +47,31 @@ func (n *Node) ingest(data []byte, onCredit bool, done func(wire.Reply)) {
 		done(wire.Reply{Err: api.Errorf(api.CodeInvalid, "%v", err)})
 		return
 	}
+	if n.seemsAhead(hop.Time(max(b.Latest, b.CompleteBefore)), hop.Time(b.Clock)) {
+		n.ingestAhead(data, onCredit, done)
+		return
+	}
+	n.ingestBatch(data, &b, onCredit, done)
+}
+
+func (n *Node) ingestBatch(data []byte, b *wire.Batch, onCredit bool, done func(wire.Reply)) {
 	view := n.View()
-	if refusal := n.check(&b, view); refusal != nil {
+	if refusal := n.check(b, view); refusal != nil {
 		done(wire.Reply{Err: refusal, Forwarded: refusal == errStarting})
 		return
 	}
 	slot := wire.Slot(string(b.Source))
 	m, ok := local[*flowlog.Machine](n, logGroup(int(view.Slots[slot])))
-	if !ok || !m.Ingest(data, &b, slot, onCredit, func(r wire.Reply, err error) { done(withError(r, err)) }) {
-		n.forward(slot, data, &b, onCredit, done)
+	stored := func(r wire.Reply, err error) {
+		if returned, ok := errors.AsType[flowlog.Returned](err); ok {
+			again, _ := wire.Parse(returned.Batch) // It has been parsed before.
+			n.forward(slot, returned.Batch, &again, onCredit, done)
+		} else {
+			done(withError(r, err))
+		}
+	}
+	if !ok || !m.Ingest(data, b, slot, onCredit, stored) {
+		n.forward(slot, data, b, onCredit, done)
 	}
 }
 
@@ -162,6 +178,14 @@ func (n *Node) submit(g replica.GroupID, entry []byte, done func([]byte, *api.Er
 
 // SubmitLeases checks and stores a lease request. It may read the disk before it returns.
 func (n *Node) SubmitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *api.Error)) {
+	if n.seemsAhead(latestOf(&req), hop.At(req.Clock)) {
+		n.afterConfirming(func() { n.submitLeases(req, done) }, func() { done(api.LeaseResponse{}, cmp.Or(req.Check(), errStarting)) })
+		return
+	}
+	n.submitLeases(req, done)
+}
+
+func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *api.Error)) {
 	members := n.Host().Roster()
 	if members == nil {
 		done(api.LeaseResponse{}, cmp.Or(req.Check(), errStarting))

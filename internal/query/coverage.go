@@ -77,6 +77,8 @@ func (e *Engine) whyStale(view *control.View, asOf hop.Time) string {
 		return "Not every flow log has reached the shards that were read."
 	case asOf < fresh:
 		return fmt.Sprintf("Flows from the last %s may be missing.", age(hop.At(now), asOf))
+	case e.cfg.Host.Status().ClockUnconfirmed:
+		return "This node can't reach another to check the time, so it can't tell how old its data is."
 	}
 	return ""
 }

@@ -46,6 +46,8 @@ type Host interface {
 type Config struct {
 	Node Node
 	Host Host
+	// Notes, unless nil, keep the status's watermarks.
+	Notes Notes
 	// Now is this machine's clock, used while the cluster's is unknown.
 	Now func() time.Time
 	// Resume runs the rest of a question once another node has answered, so that

@@ -19,7 +19,10 @@ const maxHoldingBack = 10
 func (e *Engine) Status(done func(*api.Status, *api.Error)) {
 	p, _ := e.plan(shard.Hops, Filter{}) // The default range is never refused.
 	p.empty = true
-	e.read(p, func(r *reading) { done(e.highWater.raise(e.status(r)), nil) })
+	e.read(p, func(r *reading) {
+		s := e.status(r)
+		e.highWater.raise(s, e.cfg.Notes, func() { e.cfg.Resume(func() { done(s, nil) }) })
+	})
 }
 
 func (e *Engine) status(r *reading) *api.Status {

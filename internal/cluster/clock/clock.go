@@ -15,15 +15,17 @@ const (
 	// roundTripMax keeps out samples that a pause has spoiled. A sample is behind by at
 	// most its round trip.
 	roundTripMax = 700 * time.Millisecond
-	// agreement is how close clocks must be to outvote those that can't be sampled.
-	agreement = 2 * time.Second
+	// Agreement is how close clocks must be to outvote those that can't be sampled.
+	Agreement = 2 * time.Second
 )
 
 // A Reading is what a peer said of the time, between two of this node's uptimes.
 type Reading struct {
 	// Own is the peer's clock, and Cluster what it takes for the cluster's or else 0. Both
 	// are Unix nanoseconds.
-	Own, Cluster   int64
+	Own, Cluster int64
+	// Skew is how far Own was ahead of the cluster's clock when the peer last knew that.
+	Skew           time.Duration
 	Sent, Received time.Duration
 }
 
@@ -31,14 +33,20 @@ type Reading struct {
 // while the peer is down, whatever this node's own clock does.
 type sample struct {
 	own, cluster int64
-	at           time.Duration
+	skew, at     time.Duration
 }
 
 // A Clock is ready to use as it is. Only Now is safe from any goroutine.
 type Clock struct {
 	base    atomic.Int64 // The cluster's clock less the uptime; 0 while unknown.
 	samples map[roster.StoreID]sample
+	// resumedAt is the uptime at which it last found that the uptime had stood still.
+	resumedAt   time.Duration
+	resumptions int
 }
+
+// Resumptions counts the times that the uptime was found to have stood still.
+func (c *Clock) Resumptions() int { return c.resumptions }
 
 // Now returns the cluster's clock at an uptime. It is false while that is unknown.
 func (c *Clock) Now(uptime time.Duration) (time.Time, bool) {
@@ -53,10 +61,14 @@ func (c *Clock) Now(uptime time.Duration) (time.Time, bool) {
 // let an answer claim flows that it lacks. A slow round trip, as with a resent packet, proves
 // little, so the last sample stands unless this one contradicts it.
 func (c *Clock) Note(peer roster.StoreID, r Reading) {
+	if r.Sent < c.resumedAt {
+		return
+	}
+	c.noteResumption(peer, r)
 	if r.Received-r.Sent > roundTripMax {
 		return
 	}
-	s := sample{own: c.samples[peer].own, at: r.Received}
+	s := sample{own: c.samples[peer].own, skew: r.Skew, at: r.Received}
 	if least, most := r.Own-int64(r.Received), r.Own-int64(r.Sent); s.own < least || s.own > most {
 		s.own = least
 	}
@@ -69,6 +81,18 @@ func (c *Clock) Note(peer roster.StoreID, r Reading) {
 	c.samples[peer] = s
 }
 
+// noteResumption drops all samples if the uptime has stood still, which puts them behind together. A peer's
+// clock and its word for the cluster's then both leap ahead. If that peer's clock is set, only the first does.
+func (c *Clock) noteResumption(peer roster.StoreID, r Reading) {
+	leapt := func(now, before int64) bool { return before != 0 && now-int64(r.Received+roundTripMax) > before }
+	if r.Cluster != 0 && leapt(r.Own, c.samples[peer].own) && leapt(r.Cluster, c.base.Load()) {
+		clear(c.samples)
+		c.base.Store(r.Cluster - int64(r.Received))
+		c.resumedAt = r.Received
+		c.resumptions++
+	}
+}
+
 // Offset returns how far a peer's clock is ahead of this node's, or 0 if it was never sampled.
 // Booted is what this node's clock says of uptime 0.
 func (c *Clock) Offset(peer roster.StoreID, booted time.Time) time.Duration {
@@ -79,17 +103,18 @@ func (c *Clock) Offset(peer roster.StoreID, booted time.Time) time.Duration {
 }
 
 // Update takes the median of the voters' clocks, this node's own among them if it has a
-// voter's name. Until that is known, a voter's word for the cluster's clock will do.
-func (c *Clock) Update(voters []roster.Member, name string, booted time.Time) {
-	var clocks []int64
+// voter's name. Until that is known, a voter's word for the cluster's clock will do, or else
+// clocks that agree once each is rid of the skew that it last had.
+func (c *Clock) Update(voters []roster.Member, name string, booted time.Time, skew time.Duration) {
+	var clocks, corrected []int64
 	var newest sample
 	for _, m := range voters {
 		s := c.samples[m.Store]
 		if m.Name == name {
-			s = sample{own: booted.UnixNano()}
+			s = sample{own: booted.UnixNano(), skew: skew}
 		}
 		if s.own != 0 {
-			clocks = append(clocks, s.own)
+			clocks, corrected = append(clocks, s.own), append(corrected, s.own-int64(s.skew))
 		}
 		if s.cluster != 0 && s.at > newest.at {
 			newest = s
@@ -100,6 +125,8 @@ func (c *Clock) Update(voters []roster.Member, name string, booted time.Time) {
 		c.base.Store(min(max(cmp.Or(c.base.Load(), newest.cluster), least), greatest))
 	} else if newest.cluster != 0 {
 		c.base.CompareAndSwap(0, newest.cluster)
+	} else if least, _, ok := median(corrected, len(voters)); ok {
+		c.base.CompareAndSwap(0, least)
 	}
 }
 
@@ -108,7 +135,7 @@ func median(sampled []int64, n int) (_, _ int64, ok bool) {
 	slices.Sort(sampled)
 	// The median is least if all the missing clocks are behind, and greatest if all are ahead.
 	least, greatest := n/2-(n-len(sampled)), n/2
-	if least < 0 || greatest >= len(sampled) || sampled[greatest]-sampled[least] > int64(agreement) {
+	if least < 0 || greatest >= len(sampled) || sampled[greatest]-sampled[least] > int64(Agreement) {
 		return 0, 0, false
 	}
 	return sampled[least], sampled[greatest], true

@@ -121,6 +121,10 @@ type Status struct {
 	WaitingFor []string
 	// Unheard is true while the roster has this node as silent.
 	Unheard bool
+	// ClockUnconfirmed is true from a failure of ConfirmClock until a peer tells the time.
+	ClockUnconfirmed bool
+	// Resumptions counts the times that the machine was found to have been suspended.
+	Resumptions int
 	// Slow is why the node is much slower than its peers, or "".
 	Slow   health.Cause
 	Groups []GroupStatus

@@ -5,7 +5,6 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/cluster/calls"
-	"github.com/leasemap/leasemap/internal/cluster/clock"
 	"github.com/leasemap/leasemap/internal/cluster/diskcheck"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/membership"
@@ -34,6 +33,8 @@ type welcome struct {
 	Check   diskcheck.Answer  `cbor:"6,keyasint,omitzero"`
 	// Awaited names the silent keepers for whose sake the sender of the greeting is not counted yet.
 	Awaited []string `cbor:"7,keyasint,omitempty"`
+	// Skew is how far Clock was ahead of the cluster's when the node last knew that.
+	Skew time.Duration `cbor:"8,keyasint,omitempty"`
 }
 
 // greet sends a greeting, and learns what it can from the welcome. Answered is not called
@@ -46,12 +47,11 @@ func (h *Host) greet(to *calls.Peer, addr string, g greeting, answered func(*wel
 	g.Urgent = l.Stage != loop.Running || !h.Current(roster.Group)
 	opened, sent := l.Store, l.Env.Uptime()
 	h.peers.Ask(to, addr, calls.Request{Service: calls.Greet, Body: codec.Append(nil, g)}, greetTimeout, func(body []byte, err error) {
-		w, received := new(welcome), l.Env.Uptime()
+		w := new(welcome)
 		if err != nil || codec.Decode(body, w) != nil {
 			return
 		}
-		h.clock.Note(w.Member.Store, clock.Reading{Own: w.Clock, Cluster: w.Cluster, Sent: sent, Received: received})
-		h.clock.Update(h.rosterVoters(), l.Name, h.booted())
+		h.noteClock(w, sent)
 		if w.View != nil && l.Store == opened && h.member.MayJoin(w.View, addr) {
 			h.member.Learn(w.View)
 		}
@@ -80,7 +80,7 @@ func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {
 	}
 	l := h.loop
 	w := welcome{
-		Member: h.member.Me(), Origin: h.member.Origin(), Clock: l.Env.Now().UnixNano(),
+		Member: h.member.Me(), Origin: h.member.Origin(), Clock: l.Env.Now().UnixNano(), Skew: h.savedSkew(),
 	}
 	if g.Check != nil {
 		w.Check = h.check.Answer(from.Store, *g.Check)

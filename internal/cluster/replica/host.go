@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,9 +37,11 @@ type Host struct {
 	gauge  gauge
 
 	// successors has, for a member's store, where another store has answered under that member's name.
-	successors map[roster.StoreID]string
-	heldOut    heldOut
+	successors    map[roster.StoreID]string
+	heldOut       heldOut
+	confirmations confirmations
 
+	notes     sync.Map // Of []byte, by name.
 	published atomic.Pointer[published]
 }
 
@@ -125,12 +128,14 @@ func (h *Host) tick() {
 	h.peers.Expire()
 	h.member.Tick()
 	h.check.Tick()
+	h.tickRound()
 	if l.Stage == loop.Running {
 		h.checkHealth()
 		h.reportTrouble()
 		h.driver.Tick()
 		h.tendRoster()
 		h.retireIfDamaged()
+		h.saveSkew()
 	}
 	if l.Stage != loop.Retiring && l.Stage != loop.Removed {
 		h.sampleClocks()

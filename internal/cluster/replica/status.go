@@ -83,6 +83,7 @@ func (h *Host) Health() []string {
 	if p.status.Disk.Pressure != "" {
 		problems = append(problems, fmt.Sprintf("node %s: %s", p.status.Name, p.status.Disk.Pressure))
 	}
+	problems = append(problems, h.clockProblems(&p.status)...)
 	known := p.view.Problems()
 	if p.back != "" { // The roster may be unable to record that.
 		is := "node " + p.back + " is "
@@ -103,6 +104,7 @@ func (h *Host) Health() []string {
 func (h *Host) publish() {
 	l := h.loop
 	p := &published{status: Status{Node: l.Self, Name: l.Name, Ready: l.Stage == loop.Running, Slow: h.gauge.slow}}
+	p.status.ClockUnconfirmed, p.status.Resumptions = h.confirmations.failed, h.clock.Resumptions()
 	p.status.WaitingFor, p.status.Waiting = h.check.Waiting()
 	p.status.Waiting = cmp.Or(p.status.Waiting, h.member.Waiting())
 	if l.Stage == loop.Joining || l.Stage == loop.Checking {

@@ -72,6 +72,7 @@ func (w wiring) Opened(found store.Found, fresh bool) error {
 	if err == nil {
 		w.h.check = check
 		w.h.peers.Recall(found.Peers)
+		w.h.recallNotes(found.Notes)
 		w.h.peers.Health.ForgetWrites()
 	}
 	return err

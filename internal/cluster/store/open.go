@@ -23,6 +23,7 @@ type Found struct {
 	View  *roster.View // Or nil.
 	Peers map[roster.StoreID]Opening
 	Fence []byte // Or nil.
+	Notes map[string][]byte
 }
 
 // New returns a store that holds nothing, and has no log yet.
@@ -41,7 +42,7 @@ func Open(env platform.Env, id roster.StoreID, options wal.Options) (*Store, Fou
 	}
 	s := New(id)
 	s.WAL, s.Boot, s.BootMark = log, env.Random(), recovered.Mark
-	found := Found{Peers: map[roster.StoreID]Opening{}}
+	found := Found{Peers: map[roster.StoreID]Opening{}, Notes: map[string][]byte{}}
 	for _, key := range slices.Sorted(maps.Keys(recovered.Values)) {
 		if err == nil {
 			err = s.recoverValue(&found, key, recovered.Values[key])
@@ -70,6 +71,8 @@ func (s *Store) recoverValue(found *Found, key string, data []byte) error {
 		if suffix == "" { // Up to version 3 peers' fences were kept, which may be stale.
 			found.Fence = data
 		}
+	case keyNote:
+		found.Notes[suffix] = data
 	case keyHard:
 		s.Group(UnpackGroup(n)).Hard = HardState{r.Uint(), r.Uint(), r.Uint()}
 	case keyDropped:

@@ -28,6 +28,7 @@ const (
 	keyDropped  = "dropped"
 	keyPeer     = "peer"
 	keyFence    = "fence"
+	keyNote     = "note"
 )
 
 // HardState is what Raft must not forget. Commit may lag: it is saved only along with
@@ -108,6 +109,11 @@ func numberedValue(kind string, n uint64, data []byte) wal.Value {
 
 // ViewValue saves a view of the roster.
 func ViewValue(v *roster.View) wal.Value { return wal.Value{Key: keyView, Data: codec.Append(nil, v)} }
+
+// NoteValue saves something that is the node's own.
+func NoteValue(name string, data []byte) wal.Value {
+	return wal.Value{Key: keyNote + "/" + name, Data: data}
+}
 
 // HardValue saves Hard.
 func (g *Group) HardValue() wal.Value {

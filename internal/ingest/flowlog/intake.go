@@ -62,7 +62,25 @@ type arrival struct {
 	at     time.Duration
 }
 
-type waiter func(wire.Reply, error)
+// A waiter's batch is entry[from:to].
+type waiter struct {
+	done     func(wire.Reply, error)
+	from, to int
+}
+
+// Returned is the error for a batch that was taken and not saved, as its slot or the lead has moved.
+// It has the batch as it would have been stored, which may be taken to the new leader.
+type Returned struct{ Batch []byte }
+
+func (Returned) Error() string { return replica.ErrNotLeader.Error() }
+func (Returned) Unwrap() error { return replica.ErrNotLeader }
+
+func (g *gathering) answer(w waiter, r wire.Reply, err error) {
+	if errors.Is(err, replica.ErrNotLeader) {
+		err = Returned{slices.Clone(g.entry[w.from:w.to])}
+	}
+	w.done(r, err)
+}
 
 func (in *intake) add(data []byte, b *wire.Batch, slot int, onCredit bool, done func(wire.Reply, error)) bool {
 	in.mu.Lock()
@@ -83,7 +101,7 @@ func (in *intake) add(data []byte, b *wire.Batch, slot int, onCredit bool, done 
 	return true
 }
 
-func (in *intake) gather(data []byte, b *wire.Batch, a arrival, w waiter) {
+func (in *intake) gather(data []byte, b *wire.Batch, a arrival, done func(wire.Reply, error)) {
 	g := in.open
 	if g == nil {
 		g = &gathering{
@@ -95,7 +113,8 @@ func (in *intake) gather(data []byte, b *wire.Batch, a arrival, w waiter) {
 	}
 	in.recent[in.arrivals%len(in.recent)] = a
 	in.arrivals++
-	g.entry, g.waiters = appendBatch(g.entry, data, b), append(g.waiters, w) // Its clock is now a ClockOffset.
+	from := len(g.entry) + wire.FrameHeaderBytes
+	g.entry, g.waiters = appendBatch(g.entry, data, b), append(g.waiters, waiter{done, from, from + len(data)}) // Its clock is now a ClockOffset.
 	in.unsaved += wire.FrameHeaderBytes + len(data) + sumBytes
 	flows, spread := int64(b.Flows), spreadOf(b)
 	g.flows, g.spread, in.unsavedFlows = g.flows+flows, g.spread+spread, in.unsavedFlows+flows+spread
@@ -163,23 +182,30 @@ func (in *intake) propose(g *gathering) {
 		in.unsaved -= len(g.entry) - batchesAt
 		in.unsavedFlows -= g.flows + g.spread
 		in.l.spread += g.spread
-		if len(in.spare) < spareEntries && cap(g.entry) <= 2*entryBytes {
-			in.spare = append(in.spare, g.entry)
-		}
 		if errors.Is(err, replica.ErrOverloaded) {
 			in.refused = errQueueFull
 		}
 		in.mu.Unlock()
-		for _, done := range g.waiters {
+		for _, w := range g.waiters {
 			if err != nil {
-				done(wire.Reply{}, err)
+				g.answer(w, wire.Reply{}, err)
 				continue
 			}
 			var f fate
 			f, fates = nextFate(fates)
-			done(in.reply(f))
+			r, refusal := in.reply(f)
+			g.answer(w, r, refusal)
 		}
+		in.recycle(g.entry)
 	})
+}
+
+func (in *intake) recycle(entry []byte) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.spare) < spareEntries && cap(entry) <= 2*entryBytes {
+		in.spare = append(in.spare, entry)
+	}
 }
 
 func (in *intake) reply(f fate) (wire.Reply, error) {
@@ -238,8 +264,8 @@ func (in *intake) stop() {
 	in.stopped, in.open = true, nil
 	in.mu.Unlock()
 	if g != nil {
-		for _, done := range g.waiters {
-			done(wire.Reply{}, replica.ErrNotLeader)
+		for _, w := range g.waiters {
+			g.answer(w, wire.Reply{}, replica.ErrNotLeader)
 		}
 	}
 }

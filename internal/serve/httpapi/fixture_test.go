@@ -28,7 +28,8 @@ type fakeNode struct {
 	orders []string
 	clock  atomic.Int64 // In the last request.
 
-	stalled atomic.Bool
+	stalled   atomic.Bool
+	confirmed atomic.Int32 // Calls of ConfirmClock.
 }
 
 func (n *fakeNode) record(format string, args ...any) {
@@ -106,6 +107,10 @@ func (n *fakeNode) ChangeNode(c api.NodeChange, done func(*api.Error)) {
 	n.record("%s %s", c.Action, c.Name)
 	done(nil)
 }
+
+func (n *fakeNode) ConfirmClock(done func(bool))           { n.confirmed.Add(1); done(true) }
+func (*fakeNode) Note(string) []byte                       { return nil }
+func (*fakeNode) SaveNote(_ string, _ []byte, done func()) { done() }
 
 func (n *fakeNode) Override(peer string, done func(error)) { n.record("override %q", peer); done(nil) }
 

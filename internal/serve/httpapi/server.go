@@ -5,6 +5,7 @@ package httpapi
 import (
 	"context"
 	"crypto/x509"
+	"fmt"
 	"net/http"
 	"runtime"
 	"strings"
@@ -40,6 +41,8 @@ type Node interface {
 // Host runs the node's replicas. A *replica.Host is one.
 type Host interface {
 	query.Host
+	query.Notes
+	ConfirmClock(done func(confirmed bool))
 	Override(peer string, done func(error))
 }
 
@@ -103,7 +106,7 @@ func newServer(cfg Config, p patience) *server {
 	}
 	s.heavy.maxRest, s.heavy.memory, s.scans.memory = 100*time.Millisecond, platform.ProcessMemory, platform.ProcessMemory
 	s.engine = query.New(query.Config{
-		Node: cfg.Node, Host: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
+		Node: cfg.Node, Host: cfg.Host, Notes: cfg.Host, Now: time.Now, Resume: func(f func()) { go f() },
 		Cores: s.coresForOne, Memory: platform.ProcessMemory,
 	})
 	s.metrics, s.watch = metrics.New(s.snapshot), metrics.NewWatch(s.askConfirmed)
@@ -206,10 +209,14 @@ func (s *server) question(r *http.Request, rt *route) reply {
 	if p.refusal != nil {
 		return refuse(p.refusal)
 	}
+	// Ranges and labels go by the clock, which is behind if the machine has just been suspended.
+	_, _ = await(r.Context(), func(done func(bool, *api.Error)) { s.Host.ConfirmClock(func(ok bool) { done(ok, nil) }) })
 	if p.wanted = r.Context(); rt.unshared {
 		return g.pass(compute)
 	}
-	a, reused := s.answers.get(r.Context(), rt.path+"?"+r.URL.RawQuery, func(wanted context.Context) reply {
+	local := s.Host.Status()
+	key := fmt.Sprint(rt.path, "?", r.URL.RawQuery, "#", local.Resumptions, local.ClockUnconfirmed)
+	a, reused := s.answers.get(r.Context(), key, func(wanted context.Context) reply {
 		p.wanted = wanted
 		return g.pass(compute)
 	})

@@ -84,6 +84,14 @@ func (n *Node) Pause() {
 	}
 }
 
+// Suspend runs the world for d, while the process is frozen and its machine's clocks stand still.
+func (n *Node) Suspend(d time.Duration) {
+	n.Pause()
+	n.world.Run(d)
+	n.skew, n.process.booted = n.skew-d, n.process.booted+d
+	n.Resume()
+}
+
 // Resume ends a pause.
 func (n *Node) Resume() {
 	if p := n.process; p != nil {

@@ -1,0 +1,17 @@
+package httpapi
+
+import (
+	"net/http"
+	"testing"
+)
+
+func TestAQuestionWaitsForTheClockToBeConfirmed(t *testing.T) {
+	f := newFixture(t, nil)
+	for asked := int32(1); asked <= 2; asked++ { // An answer that is shared waits too.
+		if f.want(http.StatusOK, `"stale":false`, "GET /v1/edges", ""); f.node.confirmed.Load() != asked {
+			t.Fatalf("%d questions confirmed the clock %d times", asked, f.node.confirmed.Load())
+		}
+	}
+	f.node.Local.ClockUnconfirmed = true
+	f.want(http.StatusOK, "to check the time", "GET /v1/edges", "")
+}

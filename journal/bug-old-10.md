@@ -1,0 +1,13 @@
+# old-10: a node's status took its watermarks back across a restart
+
+**Found by** a reading of the known limits, as old-10.
+
+**Showed.** All nodes were killed, and one was started. Its status gave the Unix epoch for both watermarks.
+
+**Cause.** The furthest watermarks that a status had given were kept only in memory.
+
+**Fix.** They are saved in the node's store before a status gives them.
+
+**Cost.** A status that has new watermarks waits for one sync, or half a second if the disk hangs. They can still go back if the node then loses power, or returns on an empty or old disk.
+
+**Test.** `TestAStatusKeepsItsWatermarksAcrossAPowerCut` in `internal/node`.
