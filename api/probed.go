@@ -25,6 +25,9 @@ type ProbedAnswer struct {
 	Left []ProbedAddress `json:"left"`
 	// Reported has the addresses taken to have no probe that did have one.
 	Reported []ProbedAddress `json:"reported"`
+	// Shared has the addresses taken to be reported by no other probe that another did report: as its
+	// machine's own, or as their calls passed through.
+	Shared []ProbedAddress `json:"shared,omitempty"`
 }
 
 // A ProbedAddress had a probe over [Since, Until). With no Since it never had one, and

@@ -30,6 +30,7 @@ const (
 	ownFlag = 1 << iota
 	localFlag
 	ipv6Flag
+	passingFlag
 )
 
 var errProbed = errors.New("the query is malformed")
@@ -48,6 +49,8 @@ type ProbedQuery struct {
 	// It left the calls of the addresses in Left to their own probes, and took those in
 	// Reported to have none.
 	Left, Reported Addresses
+	// It took no other probe to report the calls of those in Unshared.
+	Unshared Addresses
 }
 
 // Append appends the encoded query to dst.
@@ -57,7 +60,11 @@ func (q *ProbedQuery) Append(dst []byte) []byte {
 	for _, t := range []int64{q.WatchingSince, q.Since, q.MissedFrom, q.MissedUntil} {
 		dst = le.AppendUint64(dst, uint64(t))
 	}
-	for _, part := range [][]byte{q.Machine, q.Left.four, q.Left.six, q.Reported.four, q.Reported.six} {
+	parts := [][]byte{q.Machine, q.Left.four, q.Left.six, q.Reported.four, q.Reported.six}
+	if q.Unshared.Size() > 0 {
+		parts = append(parts, q.Unshared.four, q.Unshared.six)
+	}
+	for _, part := range parts {
 		dst = append(le.AppendUint32(dst, uint32(len(part))), part...)
 	}
 	return dst
@@ -74,10 +81,13 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 		Source: string(r.sized()), Scope: Scope(r.sized()), WatchingSince: r.time(), Since: r.time(), MissedFrom: r.time(), MissedUntil: r.time(),
 		Machine: part(), Left: Addresses{four: part(), six: part()}, Reported: Addresses{four: part(), six: part()},
 	}
+	if len(r.rest) > 0 {
+		q.Unshared = Addresses{four: part(), six: part()}
+	}
 	switch {
-	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || q.MissedFrom < 0 || !q.Left.whole() || !q.Reported.whole():
+	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || q.MissedFrom < 0 || !q.Left.whole() || !q.Reported.whole() || !q.Unshared.whole():
 		return ProbedQuery{}, errProbed
-	case max(q.Left.Size(), q.Reported.Size()) > maxListBytes:
+	case max(q.Left.Size(), q.Reported.Size(), q.Unshared.Size()) > maxListBytes:
 		return ProbedQuery{}, fmt.Errorf("a list has over %d bytes", maxListBytes)
 	}
 	return q, errors.Join(api.CheckName("source", q.Source), q.Machine.check())
@@ -85,7 +95,11 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 
 func appendAnswer(dst []byte, a *api.ProbedAnswer) []byte {
 	dst = varint.Append(dst, uint64(a.AgeSeconds*1e9), uint64(a.EverySeconds*1e9), uint64(a.PublishedDigest))
-	for _, list := range [][]api.ProbedAddress{a.Left, a.Reported} {
+	lists := [][]api.ProbedAddress{a.Left, a.Reported}
+	if len(a.Shared) > 0 {
+		lists = append(lists, a.Shared)
+	}
+	for _, list := range lists {
 		dst = varint.Append(dst, uint64(len(list)))
 		for _, e := range list {
 			dst = varint.AppendString(dst, string(e.Address.AsSlice()))
@@ -110,7 +124,10 @@ func parseAnswer(data []byte) (*api.ProbedAnswer, error) {
 		}
 		return t
 	}
-	for _, list := range []*[]api.ProbedAddress{&a.Left, &a.Reported} {
+	for _, list := range []*[]api.ProbedAddress{&a.Left, &a.Reported, &a.Shared} {
+		if list == &a.Shared && len(r.Rest) == 0 {
+			break
+		}
 		for range r.Count(1) {
 			ip, ok := netip.AddrFromSlice(r.Bytes(r.Count(1)))
 			if !ok {
@@ -185,6 +202,20 @@ func (as Addresses) IPv6() iter.Seq[netip.Addr] {
 	}
 }
 
+// All yields the addresses of both kinds.
+func (as Addresses) All() iter.Seq[netip.Addr] {
+	return func(yield func(netip.Addr) bool) {
+		for block, lows := range as.IPv4() {
+			for ; len(lows) > 0; lows = lows[2:] {
+				if !yield(netip.AddrFrom4([4]byte{byte(block >> 8), byte(block), lows[1], lows[0]})) {
+					return
+				}
+			}
+		}
+		as.IPv6()(yield)
+	}
+}
+
 // A Machine is the packed list of the ranges whose calls one probe reports, and its Forwarding.
 type Machine []byte
 
@@ -193,6 +224,8 @@ type MachineRange struct {
 	Prefix netip.Prefix
 	// Own marks an address of the machine itself, and Local one in the probe's own network.
 	Own, Local bool
+	// Passing marks an address with no probe, whose calls to another with none were reported as they passed through.
+	Passing bool
 }
 
 // NewMachine packs ranges. Network names the one that the Local ones are in.
@@ -205,6 +238,9 @@ func NewMachine(network string, ranges []MachineRange) Machine {
 		}
 		if r.Local {
 			flags |= localFlag
+		}
+		if r.Passing {
+			flags |= passingFlag
 		}
 		if r.Prefix.Addr().Is6() {
 			flags |= ipv6Flag
@@ -253,7 +289,7 @@ func (m Machine) Ranges() iter.Seq[MachineRange] {
 			if !prefix.IsSingleIP() {
 				prefix = prefix.Masked()
 			}
-			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0}) {
+			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0, flags&passingFlag != 0}) {
 				return
 			}
 		}

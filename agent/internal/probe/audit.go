@@ -38,6 +38,8 @@ const (
 	stateFor = 2 * (probed.MaxEvery + probed.Slack)
 	// maxSighted bounds the addresses of each kind that wait to be checked, at about 5 MB.
 	maxSighted = wire.MaxProbedAddresses
+
+	tooManyAddresses = "it saw the calls of more addresses than it could check"
 )
 
 // An audit checks a reporter's decisions against what the other probes have told the
@@ -58,6 +60,7 @@ type audit struct {
 	stated map[netip.Prefix]time.Time // When each last had a call.
 	// unasked has the addresses seen since the last query, and asked those of one that is under way.
 	unasked, asked sightings
+	sharing        sharing
 	// resume is the last address of an answer that was full. The next query is about those after it,
 	// since the same ones might fill every answer.
 	resume netip.Addr
@@ -87,6 +90,7 @@ func newAudit(cfg Config, since time.Time) *audit {
 	return &audit{
 		Config: cfg, since: since, every: probed.MinEvery, changed: make(chan struct{}, 1), awaited: make(chan struct{}, 1),
 		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), stated: map[netip.Prefix]time.Time{}, unasked: newSightings(0),
+		sharing: sharing{unasked: map[key]period{}, passing: map[netip.Addr]time.Time{}},
 	}
 }
 
@@ -188,7 +192,7 @@ func (a *audit) take(limit time.Time) (verdict, time.Time) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, nanos := range []int64{a.unasked.earliest, a.asked.earliest} {
+	for _, nanos := range []int64{a.unasked.earliest, a.asked.earliest, a.sharing.from, a.sharing.askedFrom} {
 		if nanos != 0 && a.every == probed.MinEvery {
 			limit = earlier(limit, time.Unix(0, nanos))
 		}
@@ -283,6 +287,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		for address, p := range a.asked.reported {
 			a.sight(a.unasked.reported, address, p)
 		}
+		a.sharing.fail()
 		if a.failed || now.Sub(a.answeredSince) < returnWithin {
 			a.answeredSince = time.Time{}
 		}
@@ -303,7 +308,9 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		due = a.since.Add(-1)
 	}
 	// What was wrong stands for a round, since a query that comes early has few addresses.
-	if wrong := cmp.Or(a.judgeLeft(answer.Left, known.UnixNano(), due.UnixNano()), a.judgeReported(answer.Reported, due.UnixNano())); wrong != "" {
+	wrong := cmp.Or(a.judgeLeft(answer.Left, known.UnixNano(), due.UnixNano()), a.judgeReported(answer.Reported, due.UnixNano()),
+		a.judgeShared(answer.Shared, known.UnixNano(), due.UnixNano()))
+	if wrong != "" {
 		a.verdict.wrong, a.foundAt = wrong, now
 	} else if now.Sub(a.foundAt) >= a.every {
 		a.verdict.wrong = ""
@@ -311,6 +318,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	a.asked = sightings{}
 	if now.Sub(a.answeredSince) > stateFor { // The others have had time to ask, too.
 		maps.DeleteFunc(a.stated, func(_ netip.Prefix, used time.Time) bool { return now.Sub(used) > stateFor })
+		maps.DeleteFunc(a.sharing.passing, func(_ netip.Addr, used time.Time) bool { return now.Sub(used) > stateFor })
 	}
 	return nil
 }
@@ -345,17 +353,18 @@ func (a *audit) query() *wire.ProbedQuery {
 			a.leaveLocked(address, p)
 		}
 	}
-	asked, own, missed := a.asked, len(a.own), a.missed
-	prefixes := slices.Concat(a.own, slices.SortedFunc(maps.Keys(a.stated), netip.Prefix.Compare))
+	asked, unshared, own, passing, missed := a.asked, a.sharing.ask(), len(a.own), len(a.own)+len(a.stated), a.missed
+	prefixes := slices.Concat(a.own, slices.SortedFunc(maps.Keys(a.stated), netip.Prefix.Compare), a.sharing.stated())
 	a.mu.Unlock()
 
 	ranges := make([]wire.MachineRange, min(len(prefixes), wire.MaxMachineRanges))
 	for i := range ranges {
-		ranges[i] = wire.MachineRange{Prefix: prefixes[i], Own: i < own, Local: a.Scope.NetworkOf(prefixes[i]) != ""}
+		ranges[i] = wire.MachineRange{Prefix: prefixes[i], Own: i < own, Passing: i >= passing, Local: a.Scope.NetworkOf(prefixes[i]) != ""}
 	}
 	q := &wire.ProbedQuery{
 		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: asked.earliest,
 		Machine: wire.NewMachine(a.Scope.Network, ranges).WithForwarding(&forwarding), Left: ascending(asked.left), Reported: ascending(asked.reported),
+		Unshared: ascending(unshared),
 	}
 	if missed != (period{}) {
 		q.MissedFrom, q.MissedUntil = missed.first, missed.last+1
@@ -386,12 +395,12 @@ func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64) (wro
 			continue
 		}
 		a.miss(period{from, p.last})
-		wrong = cmp.Or(wrong, fmt.Sprintf("it left the calls of %s to a probe that was not running; start one on that machine, or list the address in --unprobed", e.Address))
+		wrong = cmp.Or(wrong, fmt.Sprintf("it left the calls of %s to a probe that was not running, or had yet to reach the cluster; start one on that machine, or list the address in --unprobed", e.Address))
 	}
 	if a.unchecked != (period{}) {
 		a.miss(a.unchecked)
 		a.unchecked = period{}
-		wrong = cmp.Or(wrong, "it saw the calls of more addresses than it could check")
+		wrong = cmp.Or(wrong, tooManyAddresses)
 	}
 	// Where there is a notice, it takes in the addresses that the answer had no room for.
 	a.resume = netip.Addr{}
@@ -425,7 +434,7 @@ func (a *audit) miss(p period) {
 // their openers' probes may have yet to state them.
 func (a *audit) judgeReported(exceptions []api.ProbedAddress, due int64) (wrong string) {
 	for _, e := range exceptions {
-		if p := a.asked.reported[keyOf(e.Address)]; p.last >= e.Since.UnixNano() && (e.Until.IsZero() || p.first < e.Until.UnixNano()) {
+		if p := a.asked.reported[keyOf(e.Address)]; p.hadProbe(e) {
 			a.missed = a.missed.with(p)
 			a.signalChange()
 			wrong = cmp.Or(wrong, fmt.Sprintf("the calls of %s count twice, since it has a probe and is not in --probed", e.Address))

@@ -64,6 +64,7 @@ func TestNextTenantsDatagramFromTheSamePortCounts(t *testing.T) {
 }
 
 // The change of backends comes in the middle of a sweep, so the gates then open at different moments.
+// Another comes before the probe concludes. If it had not read the datagrams by then, they are lost.
 func TestDatagramGoesToTheBackendThatItReached(t *testing.T) {
 	router, caller := pair(t)
 	for _, backend := range []string{"10.0.0.4", "10.0.0.5", "10.0.0.6", "10.0.0.8"} {
@@ -88,7 +89,14 @@ func TestDatagramGoesToTheBackendThatItReached(t *testing.T) {
 	mirror()
 	time.Sleep(time.Until(due))
 	mirror()
-	s.want(map[string]int{"10.0.0.7 -> 10.0.0.4:8125": 1, "10.0.0.7 -> 10.0.0.5:8125": 1, "10.0.0.7 -> 10.0.0.6:8125": 1, "10.0.0.7 -> 10.0.0.8:8125": 1})
+	time.Sleep(refusalWait / 2)
+	point("10.0.0.4", "10.0.0.5")
+	mirror()
+	flows, lost := s.take()
+	to := func(backend string) int { return flows["10.0.0.7 -> "+backend+":8125"] }
+	if to("10.0.0.4") != 1 || to("10.0.0.5") != 1 || max(to("10.0.0.6"), to("10.0.0.8")) > 1 || len(flows)+int(lost) != 4 || to("10.0.0.6")+to("10.0.0.8")+int(lost) != 2 {
+		t.Errorf("got %v and %d lost", flows, lost)
+	}
 }
 
 func TestEachQueryOfASocketIsACall(t *testing.T) {

@@ -198,5 +198,7 @@ func (l *link) leadsOnlyToGuests() bool {
 	case l.kind == "bridge":
 		return len(l.ports) > 0 && !slices.ContainsFunc(l.ports, func(port *link) bool { return !port.leadsOnlyToGuests() })
 	}
-	return l.kind == "veth" || l.kind == "netkit" || l.kind == "tun" && l.ethernet
+	// Hypervisors pass their guests' offloads through a tap, and so have it put a header before each frame. VPNs don't.
+	const tunVnetHeader = 5 // IFLA_TUN_VNET_HDR
+	return l.kind == "veth" || l.kind == "netkit" || l.kind == "tun" && l.ethernet && number(attribute(l.data, tunVnetHeader)) != 0
 }

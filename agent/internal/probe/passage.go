@@ -1,16 +1,10 @@
 package probe
 
-import (
-	"net/netip"
-	"time"
-)
-
-// entryLasts is how long conntrack surely keeps a datagram's entry. Its default is 30 s.
-const entryLasts = 10 * time.Second
+import "net/netip"
 
 const (
 	mayCountTwice = "calls to %s had no answer after passing here, and count twice if its own probe saw them too"
-	mayBeMissing  = "it fell too far behind to tell whether it masqueraded calls to %s, which no probe reports if it did"
+	mayBeMissing  = "conntrack does not say whether this machine masqueraded calls to %s, which no probe reports if it did"
 )
 
 // hostsCallee goes by the link that the call took, since a guest may be in none of the guests' ranges, or be gone.
@@ -47,10 +41,8 @@ func (r *reporter) isCallees(c *call) bool {
 		r.hidden.say(mayCountTwice, c.callee)
 		return false
 	}
-	if time.Since(c.time()) > entryLasts {
-		if _, known := r.exitOf(c); !known {
-			r.hidden.say(mayBeMissing, c.callee)
-		}
+	if _, known := r.exitOf(c); !known { // Its entry is gone, or in another zone.
+		r.hidden.say(mayBeMissing, c.callee)
 	}
 	return true
 }

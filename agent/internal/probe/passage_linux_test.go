@@ -25,9 +25,9 @@ func gatewayScene(t *testing.T) (outsider, gateway, server *rig.Machine) {
 	return outsider, gateway, server
 }
 
-func watchInFleet(t *testing.T, m *rig.Machine, probed, unprobed string) *tally {
+func watchInFleet(t *testing.T, m *rig.Machine) *tally {
 	cfg := configFor(m, DefaultBuffer)
-	cfg.Fleet = Fleet{prefixes(probed), prefixes(unprobed)}
+	cfg.Fleet = Fleet{Probed: prefixes("10.0.0.0/8")}
 	p, err := Open(cfg)
 	rig.Check(t, err)
 	p.audit.answeredSince = p.Since.Add(-returnWithin)
@@ -41,7 +41,7 @@ func TestGatewayLeavesOnlyTheCallsThatTheCalleeAnswered(t *testing.T) {
 		chain after { type nat hook postrouting priority 100; tcp dport 82 masquerade; }
 	}`)
 	server.Nft(`table ip firewall { chain input { type filter hook input priority 0; tcp dport 83 drop; }; }`)
-	s := watchInFleet(t, gateway, "10.0.0.0/8", "")
+	s := watchInFleet(t, gateway)
 	fail(t, outsider, "203.0.113.1:81", syscall.ECONNREFUSED)
 	fail(t, outsider, "203.0.113.1:82", syscall.ECONNREFUSED)
 	fail(t, outsider, "203.0.113.1:83", syscall.ETIMEDOUT)
@@ -58,7 +58,7 @@ func TestOutsidersCallToAGuestInNoRangeIsReported(t *testing.T) {
 	gateway.Run("ip link add card up master br0 type vxlan id 1 dstport 4789")
 	gateway.Set("bridge/bridge-nf-call-iptables", "1")
 	bridge.Join("10.6.0.2").Serve("10.6.0.2:8080")
-	s := watchInFleet(t, gateway, "10.0.0.0/8", "")
+	s := watchInFleet(t, gateway)
 	outsider.Call("10.6.0.2:8080", 1)
 	unplugged := make(chan struct{})
 	time.AfterFunc(handshakeWait/3, func() {
@@ -78,7 +78,7 @@ func TestRouteThroughOneContainerHidesNoOthersCalls(t *testing.T) {
 	router.Run("ip route add 10.99.0.0/24 via 10.1.0.8")
 	vpn.Run("ip address add 10.99.0.5/32 dev lo")
 	vpn.Run("ip route replace default via 10.1.0.1 src 10.99.0.5")
-	s := watchInFleet(t, router, "10.0.0.0/8", "")
+	s := watchInFleet(t, router)
 	web.Call("10.0.0.9:8080", 2)
 	vpn.Call("10.0.0.9:8080", 1) // As another machine's, which its own probe reports.
 	s.want(map[string]int{"10.1.0.7 -> 10.0.0.9:8080": 2})

@@ -98,7 +98,7 @@ func (p *Probe) open() error {
 	if err != nil {
 		return fmt.Errorf("read this machine's routes: %w", err)
 	}
-	ts, err := openTables()
+	ts, err := openTables(p.Namespace)
 	if err != nil {
 		return fmt.Errorf("connect to nftables: %w", err)
 	}

@@ -47,7 +47,9 @@ func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
 	opener, callee := c.opener.Addr(), c.callee.Addr()
 	switch {
 	case !m.isBeyond(c.link, opener):
-		r.noteOwn(c, m)
+		if r.noteOwn(c, m); c.link != 0 && !m.owns(opener) {
+			r.audit.takeAsUnshared(opener, c.nanos)
+		}
 	case r.fleet.hasProbe(opener):
 		r.audit.leave(opener, c.nanos)
 		r.noteForward(c, m)
@@ -56,11 +58,7 @@ func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
 		r.audit.leave(callee, c.nanos)
 		return dst
 	default:
-		r.audit.report(opener, c.nanos)
-		// A router that passed it on checks that the callee has a probe.
-		if r.hostsCallee(c, m) && !m.owns(callee) && c.dialled == c.callee && r.fleet.hasProbe(callee) {
-			r.audit.state(cmp.Or(m.guestRange(callee), api.Range(callee)))
-		}
+		r.noteOutsider(c, m)
 	}
 	// Pods keep their addresses on the way to other pods, and a Service's address leads to a pod.
 	toMachine := func() bool { return c.dialled == c.callee && (m.owns(opener) || !r.passesUnchanged(c)) }
@@ -74,6 +72,25 @@ func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
 		return dst
 	}
 	return append(dst, c.flow())
+}
+
+// noteOutsider tells the audit of a call that this probe reports since its opener has none.
+func (r *reporter) noteOutsider(c *call, m *machine) {
+	opener, callee := c.opener.Addr(), c.callee.Addr()
+	r.audit.report(opener, c.nanos)
+	switch hosted := r.hostsCallee(c, m); {
+	case m.owns(callee):
+	case hosted:
+		r.audit.takeAsUnshared(callee, c.nanos)
+		// A router that passed it on checks that the callee has a probe.
+		if c.dialled == c.callee && r.fleet.hasProbe(callee) {
+			r.audit.state(cmp.Or(m.guestRange(callee), api.Range(callee)))
+		}
+	case !r.fleet.hasProbe(callee):
+		if r.audit.takeAsUnshared(opener, c.nanos); !c.failed || c.reach != stoppedHere {
+			r.audit.statePassing(opener, c.nanos)
+		}
+	}
 }
 
 const notOwn = "it is forwarded here, but is not this machine's own address in --probed"

@@ -50,9 +50,19 @@ type rules struct {
 
 // install replaces the tables, and so starts their counters again.
 func (r *rules) install() error {
+	if r.flags == 0 && r.hasQueue() {
+		if r.replace(true) == nil {
+			return nil
+		}
+		_ = r.conn.Flush() // Another release left other hooks. Nothing of this attempt may stay queued.
+	}
+	return r.replace(false)
+}
+
+func (r *rules) replace(spare bool) error {
 	r.counters = nil
 	for _, v := range ipVersions {
-		if err := r.addIP(v); err != nil {
+		if err := r.addIP(v, spare); err != nil {
 			return err
 		}
 	}
@@ -60,7 +70,7 @@ func (r *rules) install() error {
 		return err
 	}
 	needed := len(r.counters)
-	r.bridged = r.addBridge() == nil
+	r.bridged = r.addBridge(spare) == nil
 	if !r.bridged {
 		r.counters = r.counters[:needed]
 		_ = r.deleteTable(nftables.TableFamilyBridge) // There may be no such family.
@@ -68,8 +78,8 @@ func (r *rules) install() error {
 	return nil
 }
 
-func (r *rules) addIP(v ipVersion) error {
-	t, err := r.newTable(v.family)
+func (r *rules) addIP(v ipVersion, spare bool) error {
+	t, err := r.newTable(v.family, spare)
 	if err != nil {
 		return err
 	}
@@ -161,8 +171,8 @@ func (r *rules) newGate(t table, name string, key setKey) (gate, error) {
 
 // addBridge copies the handshakes on bridges that keep their packets from the IP hooks.
 // On other bridges they come twice, which does no harm.
-func (r *rules) addBridge() error {
-	t, err := r.newTable(nftables.TableFamilyBridge)
+func (r *rules) addBridge(spare bool) error {
+	t, err := r.newTable(nftables.TableFamilyBridge, spare)
 	if err != nil {
 		return err
 	}
@@ -216,11 +226,16 @@ func (r *rules) count() (count, error) {
 
 func (r *rules) remove() error {
 	var errs []error
+	spare := r.flags == 0 && r.hasQueue()
+	remove := func(family nftables.TableFamily) {
+		_, err := r.clearTable(family, spare)
+		errs = append(errs, err)
+	}
 	for _, v := range ipVersions {
-		errs = append(errs, r.deleteTable(v.family))
+		remove(v.family)
 	}
 	if r.bridged {
-		errs = append(errs, r.deleteTable(nftables.TableFamilyBridge))
+		remove(nftables.TableFamilyBridge)
 	}
 	return errors.Join(errs...)
 }

@@ -23,10 +23,15 @@ type tables struct {
 	// socket is the one that conn uses.
 	socket *netlink.Conn
 	flags  uint32
+	// namespace is as in a Config.
+	namespace string
 }
 
-func openTables() (*tables, error) {
-	ts := &tables{flags: tableOwned}
+func openTables(namespace string) (*tables, error) {
+	ts := &tables{flags: tableOwned, namespace: namespace}
+	if ts.hasQueue() {
+		ts.flags = 0
+	}
 	var err error
 	ts.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(c *netlink.Conn) error {
 		ts.socket = c
@@ -35,16 +40,17 @@ func openTables() (*tables, error) {
 	return ts, err
 }
 
-// newTable replaces a family's table with an empty one, at once.
-func (ts *tables) newTable(family nftables.TableFamily) (table, error) {
-	if err := ts.deleteTable(family); err != nil {
-		return table{}, err
+// newTable replaces a family's table with an empty one, at once. To spare queued packets, it keeps that one's hooks.
+func (ts *tables) newTable(family nftables.TableFamily, spare bool) (table, error) {
+	t := table{&nftables.Table{Family: family, Name: tableName}, ts.conn}
+	if left, err := ts.clearTable(family, spare); left || err != nil {
+		return t, err
 	}
 	err := ts.change(unix.NFT_MSG_NEWTABLE, family, ts.flags)
 	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EOPNOTSUPP) {
 		err = ts.change(unix.NFT_MSG_NEWTABLE, family, 0) // An older kernel.
 	}
-	return table{&nftables.Table{Family: family, Name: tableName}, ts.conn}, err
+	return t, err
 }
 
 func (ts *tables) deleteTable(family nftables.TableFamily) error {

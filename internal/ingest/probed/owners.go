@@ -22,7 +22,7 @@ func byOwnAddress(probes []Probe) map[netRange][]*Probe {
 			}
 			if r.Own {
 				owners[at] = append(owners[at], p)
-			} else if p.speaks() {
+			} else if p.speaks() && !r.Passing {
 				guests[at] = true
 			}
 		}

@@ -1,0 +1,77 @@
+package probe
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/mdlayher/netlink"
+	"github.com/ti-mo/netfilter"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasemap/leasemap/agent/internal/netns"
+	"github.com/leasemap/leasemap/agent/internal/rig"
+)
+
+// bindQueue takes a machine's NFQUEUE 1, and judges none of its packets.
+func bindQueue(t *testing.T, m *rig.Machine) (conn *netlink.Conn) {
+	const messageConfig, configCommand, configParameters, commandBind, copyHeaders = 2, 1, 2, 1, 1
+	rig.Check(t, netns.Do(m.Path, func() (err error) {
+		conn, err = netlink.Dial(unix.NETLINK_NETFILTER, nil)
+		return err
+	}))
+	t.Cleanup(func() { conn.Close() })
+	request, err := netfilter.MarshalNetlink(
+		netfilter.Header{SubsystemID: netfilter.NFSubsysQueue, MessageType: messageConfig, ResourceID: 1, Flags: netlink.Request | netlink.Acknowledge},
+		[]netfilter.Attribute{{Type: configCommand, Data: []byte{commandBind, 0, 0, 0}}, {Type: configParameters, Data: []byte{4: copyHeaders}}})
+	rig.Check(t, err)
+	_, err = conn.Execute(request)
+	rig.Check(t, err)
+	return conn
+}
+
+func wantQueued(t *testing.T, m *rig.Machine, want int) {
+	t.Helper()
+	rig.Eventually(t, func() error {
+		return netns.Do(m.Path, func() error {
+			var queue, listener, waiting int
+			text, _ := os.ReadFile("/proc/thread-self/net/netfilter/nfnetlink_queue")
+			_, err := fmt.Sscan(string(text), &queue, &listener, &waiting)
+			return rig.Unless(waiting == want, "%d packets wait, want %d: %v", waiting, want, err)
+		})
+	})
+}
+
+func TestPacketsWaitOnInAQueueWhileProbesComeAndGo(t *testing.T) {
+	router, caller := pair(t)
+	rig.Need(t, "iptables")
+	router.Run("iptables -A FORWARD -p udp --dport 9000 -j NFQUEUE --queue-num 1")
+	before, queue := router.Nft("list tables"), bindQueue(t, router)
+	caller.Datagram("10.0.0.9:9000")
+	wantQueued(t, router, 1)
+
+	killed, err := Open(configFor(router, DefaultBuffer))
+	rig.Check(t, err)
+	killed.closers = killed.closers[:len(killed.closers)-1] // It does not get to remove its rules.
+	rig.Check(t, killed.Close())
+	for range 2 {
+		t.Run("the next", func(t *testing.T) {
+			s := watch(t, router, DefaultBuffer)
+			caller.Call("10.0.0.9:8080", 1)
+			s.want(map[string]int{toCheckout: 1})
+		})
+	}
+	wantQueued(t, router, 1)
+	if left := router.Nft("list ruleset"); strings.Contains(left, "log") || strings.Contains(left, "set ") {
+		t.Errorf("it left more than its hooks:\n%s", left)
+	}
+
+	rig.Check(t, queue.Close())
+	p, err := Open(configFor(router, DefaultBuffer))
+	rig.Check(t, err)
+	rig.Check(t, p.Close())
+	if after := router.Nft("list tables"); after != before {
+		t.Errorf("with no queue, it left\n%s", after)
+	}
+}
