@@ -12,10 +12,10 @@
 
 **Test.** `TestOnlyVotersOutlastAMove` in `internal/cluster/diskcheck`, which fails without the fix.
 
-**Review.** A third reader went through both changes, and added a search of moves (`moves_test.go`). With the rule as it was before this fix, it finds this very loss after 405,749 states. With the fix it finds none that rests on a fence, but it found [fences-2](bug-fences-2.md). With that mended too:
+**Review.** A third reader went through both changes, and added a search of moves (`moves_test.go`). With the rule as it was before this fix, it finds this very loss after 194,255 states. With the fix it finds none that rests on a fence, but it found [fences-2](bug-fences-2.md). With that mended too, and the rule as [members-4](bug-members-4.md) left it, there is no loss:
 
 | Members | Moves | First placements | States |
 |---|---|---|---|
-| 4 | 2 | All | 2,368,059 |
-| 4 | 3 | One | 14,153,627 |
-| 5 | 2 | One | 1,719,188 |
+| 4 | 2 | All | 993,416 |
+| 4 | 3 | One | 4,077,678 |
+| 5 | 2 | One | 906,266 |

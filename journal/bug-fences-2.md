@@ -6,7 +6,7 @@
 
 **Cause.** A node asked the members on which a group is placed, and the voters of its last report. B was neither.
 
-**Fix.** A learner gets a vote only once the roster lists it, and listed learners are asked. A group that is everywhere now reports the learners that are to vote. Two voters are reported only once both have the entry that removed the third, who may have helped to commit it.
+**Fix.** A learner gets a vote only once the roster lists it, and listed learners are asked. A group that is everywhere now reports the learners that are to vote.
 
 **Cost.** Each move waits for one report, and so for the roster to have a leader. A restart waits for a dead learner until its group has dropped it.
 

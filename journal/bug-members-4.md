@@ -6,12 +6,14 @@
 
 **Cause.** There were two. A node asked every holder of a group on which it was merely placed, and had no fence, since it had shared nothing with the dead node. And a learner that had stopped within the last second still seemed to keep up, so it got a vote: two of four voters were then away.
 
-**Fix.** A silent voter that is to go is removed just before its successor gets a vote, if the others keep up. The voters go from three to two to three, so a successor that has stopped is one of three.
+**Fix.** While a voter is away, a learner gets its vote only as it answers a heartbeat, and half a second after it was first fit for one, so that it has a fence by then. That fence outlasts other moves: a node that has been placed on a group all along counts like one that has voted there. Without that, 15 of 64 nodes that were killed as they got a vote still waited for the dead one, and with it none did.
 
 A leader's answer to the check has its voters. If they are odd in number, the asker is not one, and most have answered in the leader's term, the group's silent holders are not asked. No later leader can have been elected, and this one has all that was committed. A change under way may add the asker, but any two quorums of an even number share a second node.
 
-**Rejected.** Going by the roster's list of voters: it trails the group's own, as [fences-2](bug-fences-2.md) shows. Going by any follower's: a deposed leader could still count the asker's old acknowledgements. Removing the dead voter as soon as the move begins needs no new rule, but leaves two voters for the whole rebuild, when the loss of one disk would stop the group even if the dead node returned.
+**Failed attempt.** Removing the dead voter just before the promotion never has two of four away, and passed the scripts. But in 1 of 240 random schedules a power cut came while the group had two voters, and one of them lost its disk. That group never had a leader again, though the third node had returned. A stop that ends with a restart is the lesser evil. Joint consensus has neither case, but needs a new kind of log entry and of snapshot.
 
-**Cost.** That exposure now lasts for one commit, or until the successor is back if it stops keeping up at that instant. A node still waits if such a group has no leader. The argument about terms is by reasoning; the search of moves has the rule, but no elections.
+**Rejected.** Going by the roster's list of voters: it trails the group's own, as [fences-2](bug-fences-2.md) shows. Going by any follower's: a deposed leader could still count the asker's old acknowledgements.
 
-**Test.** `TestARestartAsCopiesArriveNeedsNoDeadNodeAndStopsNoGroup` in `internal/cluster/replica` stops the node at 30 moments.
+**Cost.** Each copy of a dead node takes up to a second longer to rebuild. A node that stops within two commits of getting a vote still stops that group until it is back. A node without a vote waits if the group has no leader. The argument about terms is by reasoning; the search of moves has the rule, but no elections.
+
+**Test.** `TestARestartAsCopiesArriveNeedsNoDeadNodeAndStopsNoGroup` in `internal/cluster/replica` stops the node at 50 moments, and `TestANodeThatStopsAsItGetsItsVoteCanRestart` at the worst.

@@ -203,15 +203,15 @@ func (c *Check) keepers(out roster.StoreID) (stores []roster.StoreID, placed uin
 // standing goes by a group's voters if it can. They stay while the group is placed anew, and
 // a member that is yet to get its copy may not have heard of the fence.
 //
-// Only such voters outlast a move. Other groups may be shared through a copy that this disk
-// has and a later one dropped, and then no lifting has waited for their holders.
+// Only such voters outlast a move, and only if this node has been one, or been placed there, all along. Other groups
+// may be shared through a copy that this disk has and a later one dropped, and then no lifting has waited for their holders.
 func (c *Check) standing(f fence) []roster.StoreID {
 	var voters, others []roster.StoreID
 	moved := false
 	for _, p := range c.shared(f.Out) {
-		bothVote := slices.Contains(p.Voters, c.Store.ID) && slices.Contains(p.Voters, f.Out)
+		held := slices.Contains(p.Voters, c.Store.ID) || p.Changed <= f.View && slices.Contains(c.View.Stores(p.Replicas), c.Store.ID)
 		moved = moved || p.Changed > f.View
-		if bothVote && p.VotersSince != 0 && p.VotersSince <= f.View {
+		if held && slices.Contains(p.Voters, f.Out) && p.VotersSince != 0 && p.VotersSince <= f.View {
 			voters = append(voters, p.Voters...)
 		}
 		if p.Changed <= f.View {

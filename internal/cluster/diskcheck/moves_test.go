@@ -267,13 +267,13 @@ func (m *moves) move(w world, i int, yield func(world, string, ...any)) {
 		ready &^= one(nodeA)
 	}
 	changes := ready
-	if voters.size() > roster.Copies || voters.size() == roster.Copies && ready != 0 {
+	if voters.size() > roster.Copies {
 		changes |= voters &^ g.replicas
 	}
 	for _, id := range changes.stores() {
 		next := w
-		// A third node has the write once it has helped to commit a change, or is one of only two voters.
-		if next.voters[i] ^= one(id); voters.size() > roster.Copies || next.voters[i]&bothNodes != bothNodes {
+		// A third node has the write once it has helped to commit a change.
+		if next.voters[i] ^= one(id); voters.size() > roster.Copies {
 			next.owed &^= 1 << i
 		}
 		yield(next, "group %d has the voters %v", i, next.voters[i])

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -14,6 +15,9 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/store"
 	"github.com/leasemap/leasemap/internal/cluster/wal"
 )
+
+// fenceTime is about how long a node takes to put up a fence and have it vouched for.
+const fenceTime = loop.Second / 2
 
 func confState(c store.Conf) *pb.ConfState {
 	return &pb.ConfState{Voters: convert[uint64](c.Voters), Learners: convert[uint64](c.Learners)}
@@ -87,34 +91,37 @@ func (r *replica) nextChange() (pb.ConfChangeType, roster.StoreID) {
 	if unwanted := without(r.conf.Learners, wanted...); len(unwanted) > 0 {
 		return pb.ConfChangeRemoveNode, unwanted[0]
 	}
-	surplus := r.surplusVoter(voters)
 	for _, id := range without(voters, r.conf.Voters...) {
 		// A restarted node asks only those that the roster lists, so it must list every voter.
 		if !r.conf.Has(id) || !slices.Contains(p.Learners, id) || !r.keepsUp(id) || !r.hasQuorum(append(slices.Clone(r.conf.Voters), id)) {
 			continue
 		}
-		if surplus = r.absentVoter(voters); surplus == 0 {
+		if r.mayPromote(r.follower(id)) {
 			return pb.ConfChangeAddNode, id
 		}
 	}
+	surplus := r.surplusVoter(voters)
 	if slices.Contains(wanted, surplus) {
 		return pb.ConfChangeAddLearnerNode, surplus
 	}
 	return pb.ConfChangeRemoveNode, surplus
 }
 
-// absentVoter returns a silent voter that is to go, if all the others keep up, or zero. It goes just before
-// its successor gets a vote: if that one had stopped meanwhile, two of four voters would be away.
-func (r *replica) absentVoter(wanted []roster.StoreID) roster.StoreID {
-	if len(r.conf.Voters) < roster.Copies || r.keepingUp(r.conf.Voters) != len(r.conf.Voters)-1 {
-		return 0
+// mayPromote reports whether a learner that keeps up may get its vote now. While a voter is away, the group then
+// needs the learner until that voter is removed. So it must be answering this very moment, and have had time
+// to put up a fence, without which it could not restart.
+func (r *replica) mayPromote(f *follower) bool {
+	f.readyAt = cmp.Or(f.readyAt, r.driver.Now)
+	return r.keepingUp(r.conf.Voters) == len(r.conf.Voters) || f.answering && r.driver.Now-f.readyAt >= fenceTime
+}
+
+// noteAnswer follows the answer to a heartbeat.
+func (r *replica) noteAnswer(f *follower) {
+	if f.readyAt != 0 && r.lead.settled && !r.driver.Stopping && !r.damage.broken {
+		f.answering = true
+		r.reconfigure()
+		f.answering = false
 	}
-	for _, id := range without(r.conf.Voters, wanted...) {
-		if m, _ := r.driver.View.Holder(id); m.Silent && !r.keepsUp(id) {
-			return id
-		}
-	}
-	return 0
 }
 
 // surplusVoter returns a voter that the group can now do without, or zero. One that
@@ -180,6 +187,8 @@ func (r *replica) applyConfChange(e *pb.Entry) {
 	if l := r.lead; l != nil {
 		if id := roster.StoreID(change.GetNodeId()); !r.conf.Has(id) {
 			delete(l.followers, id)
+		} else {
+			r.follower(id).readyAt = 0
 		}
 		l.changeAt = 0
 		// Raft allows the next change once it has heard that this one is applied.

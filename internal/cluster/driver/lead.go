@@ -42,6 +42,8 @@ type follower struct {
 	unfit, squeezed bool
 	keptUpAt        loop.Tick // When it last kept up.
 	laggedAt        loop.Tick // When it last did not.
+	readyAt         loop.Tick // When, as a learner, it was first fit for a vote, or 0.
+	answering       bool      // Its answer to a heartbeat is being taken.
 
 	held    *pb.Message   // An append without entries, for the next tick.
 	parked  []*pb.Message // Appends for an onlooker.
@@ -252,11 +254,6 @@ func (r *replica) report() {
 	}
 	if now.Learners = r.conf.Learners; r.everywhere {
 		now.Learners = slices.DeleteFunc(d.View.Stores(p.Replicas), func(s roster.StoreID) bool { return !slices.Contains(r.conf.Learners, s) })
-	}
-	// One of three voters can commit its own removal, and stays on record until both others have all that it had.
-	behind := func(s roster.StoreID) bool { return s != d.Store.ID && r.follower(s).match < r.conf.Index }
-	if len(now.Voters) < roster.Copies && slices.ContainsFunc(now.Voters, behind) {
-		return
 	}
 	if now.Equal(p.Report) || l.changeAt != 0 || d.View.Index < r.conf.View {
 		return

@@ -52,7 +52,10 @@ func (r *replica) receive(from *calls.Peer, m *pb.Message, note []byte) {
 		return
 	}
 	if r.lead != nil && m.GetTerm() == r.lead.term {
-		r.follower(from.Store).hear(r.driver.Now, m, note)
+		f := r.follower(from.Store)
+		if f.hear(r.driver.Now, m, note); m.GetType() == pb.MsgHeartbeatResp {
+			r.noteAnswer(f)
+		}
 	}
 	r.watch(from.Store, m)
 	switch m.GetType() {

@@ -24,7 +24,7 @@ func (c *cluster) wantReady(n *node) {
 }
 
 func TestARestartAsCopiesArriveNeedsNoDeadNodeAndStopsNoGroup(t *testing.T) {
-	for at := -2 * time.Second; at < time.Second; at += 100 * time.Millisecond {
+	for at := -2 * time.Second; at < 3*time.Second; at += 100 * time.Millisecond {
 		c := newCluster(t, 1, 4)
 		dead, spare := c.voterAndSpare()
 		via := c.rosterLeader()
@@ -126,4 +126,30 @@ func TestBothNodesSayWhyOneThatIsBackDoesNotCount(t *testing.T) {
 	}
 	c.start(c.nodes[2])
 	c.verify()
+}
+
+// A stop between a learner's last answer and the removal of the dead voter leaves two of four voters away.
+func TestANodeThatStopsAsItGetsItsVoteCanRestart(t *testing.T) {
+	for _, g := range []GroupID{roster.Group, everywhere, keeper, {Kind: kindKeeper, N: 1}, {Kind: kindKeeper, N: 2}, filer} {
+		c := newCluster(t, 1, 4)
+		dead, spare := c.voterAndSpare()
+		via := c.rosterLeader()
+		c.order(via.host.Drain, spare)
+		c.settle()
+		dead.Kill()
+		c.Run(10 * time.Second)
+		c.order(via.host.Resume, spare)
+		via.host.Drain(dead.Addr, func(error) {})
+		fourVoters := func(n *node) bool {
+			return slices.ContainsFunc(n.host.driver.Status(), func(s GroupStatus) bool { return s.ID == g && s.Voters == 4 })
+		}
+		if !c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(c.live(), fourVoters) }) {
+			t.Fatalf("%v never had four voters", g)
+		}
+		spare.Kill()
+		c.Run(10 * time.Second)
+		c.start(spare)
+		c.wantReady(spare)
+		c.verify()
+	}
 }
