@@ -74,6 +74,7 @@ var longFaults = []fault{
 	{memoryFault, false, memoryCapped},
 	{"probes-trickle", false, trickle},
 	{"old-requests", false, oldRequests},
+	{"client-backlog", false, clientBacklog},
 	{stopFault, false, stopUnderReaders},
 }
 

@@ -111,6 +111,10 @@ func (s *streamer) play(ctx, running context.Context) {
 	for sleep(running, batchEvery) {
 		s.add(ctx, 1+rand.IntN(2*mean))
 	}
+	s.finish(ctx)
+}
+
+func (s *streamer) finish(ctx context.Context) {
 	s.expect(s.probe.Close(ctx))
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -25,6 +25,8 @@ type workload struct {
 	clockSlow  atomic.Bool             // One probe's clock is behind.
 	weighted   [probeCount]atomic.Bool // Whose twins send heavy batches.
 
+	backlogMarks int // How many markers clientBacklog has used.
+
 	settledBefore, finalBefore watermark // The furthest that a reader has seen.
 }
 

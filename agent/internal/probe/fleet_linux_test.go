@@ -77,7 +77,7 @@ func (c playCluster) Forwards(ctx context.Context, q *api.ForwardsQuery) (api.Fo
 	return c.client.Forwards(ctx, c.source, q)
 }
 
-// machine returns how many calls it decided wrongly, the greatest and last age of its oldest unchecked call,
+// machine returns how many calls it decided wrongly, the greatest and last age of its progress or its oldest unchecked call,
 // and what its audit found.
 func (p play) machine(ctx context.Context, i int) string {
 	cluster, err := client.New(client.Config{Nodes: strings.Split(p.nodes, ",")})
@@ -133,10 +133,11 @@ func (p play) machine(ctx context.Context, i int) string {
 		}
 		released, _ := a.follower.take(nil, time.Now())
 		held -= len(released)
-		v, _ := a.take(time.Now())
+		v, progress := a.take(time.Now())
 		a.mu.Lock()
 		lag = time.Since(time.Unix(0, min(cmp.Or(a.asked.earliest, math.MaxInt64), cmp.Or(a.unasked.earliest, time.Now().UnixNano()))))
 		a.mu.Unlock()
+		lag = max(lag, time.Since(progress))
 		if worst = max(worst, lag); v.wrong != "" {
 			found = v.wrong
 		}
