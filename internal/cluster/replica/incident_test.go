@@ -328,19 +328,43 @@ func TestTheHeirWinsTheElection(t *testing.T) {
 // The roster takes a moment to learn of an election. A call made in that moment used to go
 // to the dead leader, and fail after more than a second.
 func TestCallFindsANewLeaderBeforeTheRosterDoes(t *testing.T) {
-	c := newCluster(t, 1, 12)
-	p, _ := c.view().Group(GroupID{Kind: kindKeeper, N: 7})
-	leader, via := c.leaderOf(p.ID), c.nodes[11]
-	if via.ledgers[p.ID] != nil {
-		t.Fatal("the caller has a replica")
-	}
-	c.Run(3 * time.Second)
-	c.isolate(leader)
-	c.Run(900 * time.Millisecond)
-	if err := c.await(func(done func(error)) {
-		via.host.Call(p.ID, Leader, 0, nil, 3*time.Second, func(_ []byte, err error) { done(err) })
-	}); err != nil {
-		t.Fatal(err)
+	afterAnElection(t, true, func(took time.Duration, err error) bool { return err == nil && took < 100*time.Millisecond })
+}
+
+// A caller that the dead leader owes no answer has no cause to avoid it.
+func TestCallToADeadLeaderEndsWhenTheRosterLearns(t *testing.T) {
+	afterAnElection(t, false, func(took time.Duration, err error) bool {
+		return (err == nil || errors.Is(err, ErrUnknown)) && took < time.Second
+	})
+}
+
+// afterAnElection makes a call in that moment. The caller greets the leader every 2 s, and an
+// overdue greeting warns it too, so the leader dies at several points of that round.
+func afterAnElection(t *testing.T, wasCalling bool, good func(took time.Duration, err error) bool) {
+	for phase := time.Duration(0); phase < 2*time.Second; phase += 500 * time.Millisecond {
+		c := newCluster(t, 1, 12)
+		p, _ := c.view().Group(GroupID{Kind: kindKeeper, N: 7})
+		leader, via := c.leaderOf(p.ID), c.nodes[11]
+		if via.ledgers[p.ID] != nil {
+			t.Fatal("the caller has a replica")
+		}
+		call := func(done func(error)) {
+			via.host.Call(p.ID, Leader, 0, nil, 3*time.Second, func(_ []byte, err error) { done(err) })
+		}
+		c.Run(3*time.Second + phase)
+		c.isolate(leader)
+		c.Run(300 * time.Millisecond)
+		if wasCalling {
+			call(func(error) {})
+		}
+		c.Run(600 * time.Millisecond)
+		if known, _ := via.host.Roster().Group(p.ID); known.Leader != p.Leader {
+			t.Fatal("the roster knows already")
+		}
+		began := c.Elapsed()
+		if err := c.await(call); !good(c.Elapsed()-began, err) {
+			t.Errorf("%v into the round, the call ended after %v with %v", phase, c.Elapsed()-began, err)
+		}
 	}
 }
 
