@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"math/rand/v2"
@@ -132,7 +133,11 @@ func TestNoChunkOfALargeListingMakesALaterOneTooLate(t *testing.T) {
 		check(t, err)
 		var progress int64
 		taken := map[time.Time]bool{} // A request that timed out is sent again.
+		chunks, sent := map[string]bool{}, 0
 		for i, request := range cluster.State().Taken {
+			if chunk := fmt.Sprint(request.Events); !chunks[chunk] {
+				chunks[chunk], sent = true, sent+len(request.Events)
+			}
 			newest := epoch
 			for _, e := range request.Events {
 				if e.Time.UnixNano() < progress && !taken[e.Time] {
@@ -146,8 +151,8 @@ func TestNoChunkOfALargeListingMakesALaterOneTooLate(t *testing.T) {
 				t.Fatalf("request %d takes the progress past %v", i, completeBefore)
 			}
 		}
-		if len(taken) != len(events) {
-			t.Fatalf("%d of %d events arrived", len(taken), len(events))
+		if len(taken) != len(events) || sent != len(events) {
+			t.Fatalf("%d of %d events arrived, in chunks of %d in all", len(taken), len(events), sent)
 		}
 	}
 }

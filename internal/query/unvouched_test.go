@@ -1,6 +1,7 @@
 package query
 
 import (
+	"net/netip"
 	"testing"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -17,4 +18,23 @@ func TestAnswersWarnOfLeasesThatNobodyHasSentSinceARestore(t *testing.T) {
 	want(t, codes(blastOf(t, n, Filter{Callee: "checkout"}).Warnings), "[restored]")
 	want(t, codes(edgesOf(t, n, Filter{Callee: "search"}).Warnings), "[]")
 	want(t, codes(edgesOf(t, n, Filter{Callee: "checkout", Range: Range{To: ago(150).UTC()}}).Warnings), "[]")
+}
+
+func TestWhoisWarnsOfALeaseThatNobodyHasSentSinceARestore(t *testing.T) {
+	n := newShop()
+	n.Control.Unvouched = []control.Unvouched{{Service: "cart", Source: "file", From: ago(100), To: hop.Forever}}
+	for _, c := range []struct {
+		ip             string
+		ago            int
+		whois, history string
+	}{{"10.0.0.2", 50, "[restored]", "[restored]"}, {"10.0.0.2", 200, "[]", "[restored]"}, {"10.0.0.1", 50, "[]", "[]"}} {
+		address := Address{IP: netip.MustParseAddr(c.ip)}
+		a, refusal := engineOf(n).Whois(address, ago(c.ago).UTC())
+		history, historyRefusal := engineOf(n).History(address, Range{})
+		if refusal != nil || historyRefusal != nil {
+			t.Fatal(refusal, historyRefusal)
+		}
+		want(t, codes(a.Warnings), c.whois)
+		want(t, codes(history.Warnings), c.history)
+	}
 }

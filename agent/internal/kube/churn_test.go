@@ -175,7 +175,7 @@ func (c *churn) excused(tenant *stay, owner api.Event, seconds float64) bool {
 	})
 }
 
-func playChurn(t *testing.T, seed uint64, created bool) {
+func playChurn(t *testing.T, seed uint64, created bool, mostUnattributed float64) {
 	p, c := newPlay(t), &churn{Rand: rand.New(rand.NewPCG(seed, 0)), free: slices.Repeat([]float64{5}, 5), created: created, forced: map[string]bool{}}
 	for n := 0; slices.Min(c.free) < churnSeconds; n++ {
 		c.live(n)
@@ -208,16 +208,16 @@ func playChurn(t *testing.T, seed uint64, created bool) {
 	t.Logf("%d calls, %d unattributed, %d wrong", calls, unattributed, wrong)
 	// The time of a pod that is deleted by force can mostly not be known. That of the others mostly can.
 	t.Logf("%d of the %d calls of pods whose end is reported are unattributed", lostOfEnded, ofEnded)
-	if lostOfEnded > ofEnded/4 || unattributed > 2*calls/3 {
+	if lostOfEnded > ofEnded/4 || float64(unattributed) > mostUnattributed*float64(calls) {
 		t.Error("too many calls are unattributed")
 	}
 }
 
 func TestRandomPodsGetNoWrongOwnerOrRoute(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+6; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+12; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			playChurn(t, seed, false)
+			playChurn(t, seed, false, 2.0/5)
 		})
 	}
 }
@@ -231,7 +231,7 @@ func TestRandomPodsThatGoUnreportedGetNoWrongOwner(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			playChurn(t, seed, true)
+			playChurn(t, seed, true, 2.0/3)
 		})
 	}
 }

@@ -63,25 +63,24 @@ func TestNextTenantsDatagramFromTheSamePortCounts(t *testing.T) {
 	}
 }
 
-// The change of backends comes in the middle of a sweep, so the gates then open at different moments.
-// Another comes before the probe concludes. If it had not read the datagrams by then, they are lost.
-func TestDatagramGoesToTheBackendThatItReached(t *testing.T) {
+// changeBackends does so in the middle of a sweep, so the gates then open at different moments.
+func changeBackends(t *testing.T) (s *tally, point func(first, second string), mirror func()) {
 	router, caller := pair(t)
 	for _, backend := range []string{"10.0.0.4", "10.0.0.5", "10.0.0.6", "10.0.0.8"} {
 		router.Guest(backend).Sink(backend + ":8125")
 	}
-	point := func(first, second string) {
+	point = func(first, second string) {
 		router.Nft(`table ip service { chain before { type nat hook prerouting priority -100; }; }; flush table ip service;
 			add rule ip service before ip daddr 10.96.0.10 dnat to ` + first + `; add rule ip service before ip daddr 10.96.0.11 dnat to ` + second)
 		router.FlushConntrack()
 	}
 	client := caller.Sink("10.0.0.7:0")
-	mirror := func() {
+	mirror = func() {
 		sendTo(t, client, "10.96.0.10:8125")
 		sendTo(t, client, "10.96.0.11:8125")
 	}
 	point("10.0.0.4", "10.0.0.5")
-	s := watch(t, router, DefaultBuffer)
+	s = watch(t, router, DefaultBuffer)
 	mirror()
 	due := time.Now().Add(sweep + sweep/6)
 	time.Sleep(sweep / 2)
@@ -89,6 +88,17 @@ func TestDatagramGoesToTheBackendThatItReached(t *testing.T) {
 	mirror()
 	time.Sleep(time.Until(due))
 	mirror()
+	return s, point, mirror
+}
+
+func TestDatagramGoesToTheBackendThatItReached(t *testing.T) {
+	s, _, _ := changeBackends(t)
+	s.want(map[string]int{"10.0.0.7 -> 10.0.0.4:8125": 1, "10.0.0.7 -> 10.0.0.5:8125": 1, "10.0.0.7 -> 10.0.0.6:8125": 1, "10.0.0.7 -> 10.0.0.8:8125": 1})
+}
+
+// A second change comes before the probe concludes. If it had not read the datagrams by then, they are lost.
+func TestDatagramDoesNotGoToALaterBackend(t *testing.T) {
+	s, point, mirror := changeBackends(t)
 	time.Sleep(refusalWait / 2)
 	point("10.0.0.4", "10.0.0.5")
 	mirror()

@@ -50,6 +50,9 @@ func TestOnlyTheStartOfAnOutageOutlivesRetention(t *testing.T) {
 	s.from("b").send(said(api.Unready, 10), said(api.Ready, 20))
 	s.Expire(sec(day))
 	s.archive(2 * day)
+	if s.from("a").send(said(api.Unready, 30)); len(s.readiness.all) != 3 {
+		t.Errorf("after a repeat, kept %v", s.readiness.all)
+	}
 	s.from("a").send(said(api.Unready, 10), said(api.Unready, 30))
 	s.wantUnready(map[int]int{2 * day: 30})
 	s.archive(3 * day)

@@ -84,6 +84,7 @@ func downBehindProxy(s scene) {
 	page.WantText("#blast-ranked", "kiosk→app→orders")
 
 	page.Click("#hit-callers .why")
+	page.WantText(".verdict", "hitAs of ")
 	page.WantText(".verdict", s.ago(0)+" UTC, 66.7% of the calls from orders-proxy to orders were refused")
 	page.Click("h1 .name")
 	page.WantText("#failing-callees", "ordersas relayed by orders-proxy")
