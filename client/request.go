@@ -142,7 +142,9 @@ func decodeAnswer(body []byte, answer any) error {
 // ask returns the body of one node's answer, and keeps the router informed.
 func (c *Client) ask(ctx context.Context, via *http.Client, node string, r request) ([]byte, error) {
 	body, _, err := c.roundTrip(ctx, via, node, r)
-	c.router.note(ctx, node, err)
+	if c.router.note(ctx, node, err); err == nil {
+		c.router.renew()
+	}
 	return body, err
 }
 

@@ -16,6 +16,8 @@ const (
 	// refreshGap is the least time between two requests for the routing, however
 	// many senders ask for one.
 	refreshGap = 250 * time.Millisecond
+	// routingLasts is how long a client whose requests succeed goes without asking who the nodes are.
+	routingLasts = 10 * time.Second
 	// refreshTimeout bounds one such request, which a node answers from memory.
 	refreshTimeout = time.Second
 	// suspicion is how long a node that failed to answer is passed over. It is
@@ -54,7 +56,8 @@ type router struct {
 	answeredAt map[string]time.Time
 	slowAt     map[string]time.Time
 	refreshing bool
-	refreshed  time.Time
+	// refreshed is when it last asked, and adopted when that last taught it the nodes.
+	refreshed, adopted time.Time
 	// turn starts anywhere, so that the clients of a fleet do not all ask the same seed first.
 	turn int
 }
@@ -206,6 +209,16 @@ func (r *router) note(ctx context.Context, node string, err error) {
 	}
 }
 
+// renew keeps the nodes known to a client that only makes requests. A stream's replies show when a
+// leader has changed, but nothing would show it that the others have been replaced.
+func (r *router) renew() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.adopted) > routingLasts && time.Since(r.refreshed) > suspicion {
+		r.refreshLocked()
+	}
+}
+
 // failed records that node gave no answer.
 func (r *router) failed(node string) {
 	r.mu.Lock()
@@ -230,7 +243,7 @@ func (r *router) answered(node string) {
 	defer r.mu.Unlock()
 	delete(r.failedAt, node)
 	r.answeredAt[node] = time.Now()
-	if r.refreshed.IsZero() {
+	if r.adopted.IsZero() && time.Since(r.refreshed) > suspicion {
 		r.refreshLocked()
 	}
 }
@@ -267,7 +280,10 @@ func (r *router) adopt(from string, routing api.Routing, err error) {
 		}
 		return
 	}
-	r.routing, r.nodes = routing, slices.Clone(r.seeds)
+	if len(routing.Nodes) == 0 { // The node is starting.
+		return
+	}
+	r.routing, r.nodes, r.adopted = routing, slices.Clone(r.seeds), r.refreshed
 	for _, node := range routing.Nodes {
 		if node != "" && !slices.Contains(r.nodes, node) {
 			r.nodes = append(r.nodes, node)

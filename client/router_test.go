@@ -1,11 +1,14 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
@@ -47,4 +50,28 @@ func TestAQueryLeavesADeadNodeHoweverLongAfterItIsRepeated(t *testing.T) {
 	clear(s.router.failedAt) // As time does.
 	_, err := s.Probed(t.Context(), &wire.ProbedQuery{})
 	check(t, err)
+}
+
+func TestAClientLearnsTheNodesLateAndAStartingNodeTakesNoneAway(t *testing.T) {
+	var nodes atomic.Pointer[[]string]
+	r := newRouter([]string{"seed"}, false, func(context.Context, string) (api.Routing, error) { return api.Routing{Nodes: *nodes.Load()}, nil })
+	defer r.close()
+	for _, step := range []struct {
+		after      time.Duration
+		says, want []string
+	}{
+		{0, nil, []string{"seed"}},
+		{2 * suspicion, []string{"a", "b"}, []string{"seed", "a", "b"}},
+		{2 * suspicion, []string{"c"}, []string{"seed", "a", "b"}},
+		{routingLasts, nil, []string{"seed", "a", "b"}},
+		{2 * suspicion, []string{"b", "c"}, []string{"seed", "b", "c"}},
+	} {
+		nodes.Store(&step.says)
+		r.refreshed, r.adopted = r.refreshed.Add(-step.after), r.adopted.Add(-step.after)
+		r.answered("seed")
+		r.renew()
+		if r.refresher.Wait(); !slices.Equal(r.inOrder(), step.want) {
+			t.Fatalf("after %+v it knows %v", step, r.inOrder())
+		}
+	}
 }

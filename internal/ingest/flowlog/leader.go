@@ -63,15 +63,15 @@ type leader struct {
 	refused, refusing *api.Error
 	waiting           Waiting
 	whyWaiting        *api.Error
-	// silent is how many nodes were, at the last count. ReplacedAt is when the log was first seen
-	// to replace another cluster's.
+	// silent is how many nodes were, at the last count, or -1 before this spell's first. ReplacedAt is when
+	// the log was first seen to replace another cluster's.
 	silent     int
 	partition  partition
 	replacedAt time.Duration
 }
 
 func newLeader(m *Machine) *leader {
-	l := &leader{m: m, down: true, countedAt: -idleStep, handed: map[uint16]uint64{}}
+	l := &leader{m: m, down: true, countedAt: -idleStep, silent: -1, handed: map[uint16]uint64{}}
 	l.since, l.intake.memory = l.now(), m.cfg.Env.Memory()
 	l.holder.limit = int64(l.intake.memory.Scale(maxHeld))
 	l.newestLayout.Store(new(hop.Layout))
@@ -206,8 +206,12 @@ func (l *leader) count(view *control.View) {
 		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
 		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore,
 	}
-	silent := l.m.cfg.Cluster.Absence().Silent
-	c.Absent, c.Parted = silent > 0, silent > l.silent
+	absence := l.m.cfg.Cluster.Absence()
+	silent := len(absence.Nodes)
+	if l.silent < 0 {
+		l.silent = absence.goneBefore(l.m.state.Clock)
+	}
+	c.Absent, c.Parted, c.Down = silent > 0, silent > l.silent, c.Down || absence.Stranded
 	if l.waiting.any() {
 		c.Waiting = new(l.waiting.Slots)
 	}

@@ -32,6 +32,7 @@ type takeover struct {
 	// applied is the shard's last step, and released the greatest OldestPosition reported.
 	applied  uint64
 	released lease.Position
+	ahead    time.Duration
 	absence  Absence
 	report   control.Report
 }
@@ -98,7 +99,7 @@ func (c *takeover) SubmitToShard(_ int, data []byte, done func([]byte, error)) {
 	done(binary.LittleEndian.AppendUint64(nil, c.applied), err)
 }
 
-func (c *takeover) Clock() (hop.Time, bool)                         { return at(20), true }
+func (c *takeover) Clock() (hop.Time, bool)                         { return at(20).Add(c.ahead), true }
 func (c *takeover) Pressure() error                                 { return nil }
 func (c *takeover) Absence() Absence                                { return c.absence }
 func (c *takeover) SubmitToLog(uint16, []byte, func([]byte, error)) {}

@@ -16,13 +16,42 @@ import (
 // An Absence describes the nodes that the cluster does not hear from. Such a node may be running
 // beyond a partition, and refusing the probes on its side.
 type Absence struct {
-	Silent int
-	// CutOff says that one's machine can't be reached at all, and that it has not been given up.
+	Nodes []AbsentNode
+	// Stranded says that this node is the one that is out of touch, so it can't tell who else is.
+	// Its log may well go on, while the rest of the cluster refuses that log's sources.
+	Stranded bool
+}
+
+// An AbsentNode is one of them.
+type AbsentNode struct {
+	// Since is the cluster's clock when it was last heard, or 0 if that is unknown.
+	Since hop.Time
+	// CutOff says that its machine can't be reached at all, and that it has not been given up.
 	CutOff bool
 }
 
 // cutNoticed is the most time from a partition until a node is known to be CutOff.
 const cutNoticed = 15 * time.Second
+
+// goneBefore counts the nodes whose absence was known by a time.
+func (a Absence) goneBefore(t hop.Time) (n int) {
+	for _, node := range a.Nodes {
+		if node.Since != 0 && node.Since < t.Add(-cutNoticed) {
+			n++
+		}
+	}
+	return n
+}
+
+// cutSince returns when the last of the nodes that are cut off went, if there are any.
+func (a Absence) cutSince(clock hop.Time) (since hop.Time, cutOff bool) {
+	for _, node := range a.Nodes {
+		if node.CutOff {
+			since, cutOff = max(since, cmp.Or(node.Since, clock)), true
+		}
+	}
+	return since, cutOff
+}
 
 // A partition is what a leader knows of the last spell in which a node was cut off.
 type partition struct {
@@ -31,12 +60,18 @@ type partition struct {
 	firstAt, lastAt time.Duration
 }
 
-// hold returns the time past which nothing may close, since a probe that has started beyond the
+// partitionHold returns the time past which nothing may close, since a probe that has started beyond the
 // partition is unknown to the log. Such a probe gets the close delay once it can be heard.
-func (p *partition) hold(cutOff bool, clock hop.Time, now time.Duration, s *control.Settings) hop.Time {
+func (l *leader) partitionHold(s *control.Settings) hop.Time {
+	p, now, clock := &l.partition, l.now(), l.m.state.Clock
+	since, cutOff := l.m.cfg.Cluster.Absence().cutSince(clock)
 	switch {
 	case cutOff && p.from == 0:
-		*p = partition{from: clock.Add(-cutNoticed), firstAt: now, lastAt: now}
+		// A node may be cut off long after it stopped. Only a leader that saw the change knows when.
+		if since = min(since, clock); now-l.since > cutNoticed {
+			since = clock
+		}
+		*p = partition{from: since.Add(-cutNoticed), firstAt: now - time.Duration(clock-since), lastAt: now}
 	case cutOff:
 		p.lastAt = now
 	case now-p.lastAt > s.CloseDelay:
@@ -51,7 +86,7 @@ func (p *partition) hold(cutOff bool, clock hop.Time, now time.Duration, s *cont
 // holdForUnheard makes a report hold the windows that unknown probes may have flows for.
 func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
 	s, now := l.m.state, l.now()
-	hold := max(s.Closed, l.partition.hold(l.m.cfg.Cluster.Absence().CutOff, s.Clock, now, &view.Settings))
+	hold := max(s.Closed, l.partitionHold(&view.Settings))
 	r.HoldAll, r.HoldLive = min(r.HoldAll, hold), min(r.HoldLive, hold)
 	if view.CloseBefore == 0 && s.replacesACluster() {
 		l.replacedAt = cmp.Or(l.replacedAt, now)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -52,11 +53,11 @@ func TestWindowsStayOpenForProbesThatStartBeyondAPartition(t *testing.T) {
 		lasts   time.Duration
 		want    hop.Time
 	}{
-		{Absence{Silent: 1}, time.Minute, hop.Forever},
-		{Absence{Silent: 1, CutOff: true}, 4 * time.Minute, at(5)},
+		{Absence{Nodes: []AbsentNode{{}}}, time.Minute, hop.Forever},
+		{Absence{Nodes: []AbsentNode{{CutOff: true}}}, 4 * time.Minute, at(5)},
 		{Absence{}, 20 * time.Second, at(5)},
 		{Absence{}, 20 * time.Second, hop.Forever},
-		{Absence{Silent: 1, CutOff: true}, 6 * time.Minute, hop.Forever},
+		{Absence{Nodes: []AbsentNode{{CutOff: true}}}, 6 * time.Minute, hop.Forever},
 	} {
 		c.absence = step.absence
 		if c.world.Run(step.lasts); c.report.HoldLive != step.want {
@@ -96,6 +97,39 @@ func TestANewClusterPausesForTheFleetOfOneThatItReplaces(t *testing.T) {
 			}
 			if c.world.Run(20 * time.Second); c.report.Paused {
 				t.Error("the pause does not end")
+			}
+		})
+	}
+}
+
+func TestANewLeaderGoesByWhenANodeWent(t *testing.T) {
+	for name, tc := range map[string]struct {
+		absence      Absence
+		hold         hop.Time
+		parted, down bool
+	}{
+		"cut off a moment ago": {Absence{Nodes: []AbsentNode{{at(998), true}}}, at(983), true, false},
+		"cut off a minute ago": {Absence{Nodes: []AbsentNode{{at(940), true}}}, at(925), false, false},
+		"off for long":         {Absence{Nodes: []AbsentNode{{at(600), true}}}, hop.Forever, false, false},
+		"at an unknown time":   {Absence{Nodes: []AbsentNode{{0, true}}}, at(985), true, false},
+		"itself out of touch":  {Absence{Stranded: true}, hop.Forever, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := takeOver(t)
+			c.absence, c.ahead = tc.absence, 980*time.Second
+			c.commit(command{Count: &countCommand{Clock: at(1000), At: mark{Position: 30, Fixed: at(10)}, Settings: newState(0, 1).Settings}}.encode())
+			c.store(wire.Header{Source: "a", Last: true})
+			before := len(c.entries)
+			c.world.Run(5 * time.Second)
+			var parted, down bool
+			for _, entry := range c.entries[before:] {
+				var cmd command
+				if entry[0] == commandEntry && codec.Decode(entry[1:], &cmd) == nil && cmd.Count != nil {
+					parted, down = parted || cmd.Count.Parted, cmd.Count.Down
+				}
+			}
+			if c.report.HoldLive != tc.hold || parted != tc.parted || down != tc.down {
+				t.Errorf("it holds at %v, with parted = %v and down = %v", time.Duration(c.report.HoldLive-at(0)), parted, down)
 			}
 		})
 	}

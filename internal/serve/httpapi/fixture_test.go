@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/leases/control"
@@ -28,6 +29,7 @@ type fakeNode struct {
 	orders []string
 	clock  atomic.Int64 // In the last request.
 
+	behind    atomic.Int64
 	stalled   atomic.Bool
 	confirmed atomic.Int32 // Calls of ConfirmClock.
 }
@@ -98,6 +100,8 @@ func (n *fakeNode) Ticket(_ api.TicketRequest, done func(api.TicketAnswer, *api.
 func (n *fakeNode) Crowded(kind control.Crowding) { n.crowded.Store(int32(kind)) }
 
 func (n *fakeNode) Stalled() bool { return n.stalled.Load() }
+
+func (n *fakeNode) Behind() time.Duration { return time.Duration(n.behind.Load()) }
 
 func (n *fakeNode) ChangeNode(c api.NodeChange, done func(*api.Error)) {
 	if c.Name == "node-9" {

@@ -19,6 +19,9 @@ const (
 	// It then sheds its streams at doubling intervals of up to this many looks, since a balancer takes
 	// a while to notice. If the whole cluster is down, that must not keep it busy with handshakes.
 	maxShedGap = 120
+	// A node may hear the others and yet store nothing, as with a hung disk or a link that passes only
+	// small packets. It is then cut off too, once its news of the control log stands still at this age.
+	maxBehind = 20 * time.Second
 )
 
 // readiness is what a node remembers in order to say whether clients should use it.
@@ -50,7 +53,7 @@ func (s *server) unready() *api.Error {
 	case !s.ready.caughtUp.Load():
 		return s.engine.NotReady()
 	case s.ready.cutOff():
-		return api.Errorf(api.CodeUnavailable, "this node is not ready: it is cut off from most of the cluster")
+		return api.Errorf(api.CodeUnavailable, "this node is not ready: it is cut off from most of the cluster, or can't store its news")
 	}
 	return nil
 }
@@ -77,7 +80,7 @@ func (s *server) checkContact() {
 	}
 	if !local.Ready {
 		s.ready.caughtUp.Store(false)
-	} else if !local.Unheard && (s.ready.position != seen || hasMajority(local.Peers)) {
+	} else if !local.Unheard && (s.ready.position != seen || hasMajority(local.Peers) && s.Node.Behind() < maxBehind) {
 		s.ready.alone.Store(0)
 		return
 	}

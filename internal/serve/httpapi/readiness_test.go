@@ -86,3 +86,19 @@ func TestANodeIsCutOffInAnEvenSplitOrIfNobodyHearsIt(t *testing.T) {
 	}
 	f.want(503, "cut off", "GET /readyz", "")
 }
+
+func TestANodeThatHearsTheOthersAndStoresNothingIsNotReady(t *testing.T) {
+	f, sheds := newFixture(t, nil), 0
+	f.server.Shed = func() { sheds++ }
+	f.node.Local.Peers = []replica.PeerStatus{{Up: true}, {Up: true}}
+	f.node.behind.Store(int64(maxBehind))
+	for range 2 * cutOffAfter {
+		f.node.Control.Position++
+		f.look(1)
+	}
+	f.want(200, "ok", "GET /readyz", "") // It is catching up.
+	f.look(cutOffAfter)
+	if f.want(503, "can't store", "GET /readyz", ""); sheds != 1 {
+		t.Errorf("it shed its streams %d times", sheds)
+	}
+}

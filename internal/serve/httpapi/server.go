@@ -29,6 +29,7 @@ type Node interface {
 	Forwards(*api.ForwardsQuery) (api.ForwardsAnswer, *api.Error)
 	Ticket(api.TicketRequest, func(api.TicketAnswer, *api.Error))
 	Stalled() bool
+	Behind() time.Duration
 	Crowded(control.Crowding)
 	ChangeSource(api.SourceChange, func(*api.Error))
 	ChangeNode(api.NodeChange, func(*api.Error))
