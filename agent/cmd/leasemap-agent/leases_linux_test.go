@@ -95,7 +95,10 @@ func TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests(t *testing.T) {
 		in.wantNoneTooLate(agent, large.Started)
 		for i := 0; i < large.Pods; i += 997 {
 			address, service := large.Pod(i)
-			in.wantOwner("", address.String(), large.Started, service)
+			// A start is given in whole seconds, and a pod that is gone may have had the address earlier in that one.
+			sure := large.Started.Truncate(time.Second).Add(time.Second)
+			in.wantOwner("", address.String(), sure.Add(-1), api.Unattributed)
+			in.wantOwner("", address.String(), sure, service)
 		}
 		peak, requested := agent.PeakMemory(t), requestedMemory(t)
 		t.Logf("%s: %d MiB at most", run, peak>>20)
