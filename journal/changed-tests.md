@@ -1,6 +1,6 @@
 # Changes to existing tests since 4fa6b92
 
-Someone who wrote none of them read every removed or altered line, up to 5cfb3df. Changes that only add a case, follow a signature or move code are left out. For the earlier ones see [old-18](bug-old-18.md).
+Someone who wrote none of them read every removed or altered line, up to 388893b. Changes that only add a case, follow a signature or move code are left out. For the earlier ones see [old-18](bug-old-18.md).
 
 ## Weaker, and mended
 
@@ -31,6 +31,7 @@ Someone who wrote none of them read every removed or altered line, up to 5cfb3df
 | This review | `TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests` | It failed on an idle machine too. It asked about the pods' rounded first second, which [kube-27](bug-kube-27.md) rightly gives to nobody. It now wants nobody in that second's last nanosecond, and the pod in the next |
 | d7f6921 | `TestTheEndOfARenewedTermIsNoRelease` | One case had expected views-4 |
 | 536bfa6 | The search of moves | The model drops a step that the product has dropped |
+| 388893b | `unheard_test.go` | `Absence` has a new shape. The steps and what they want are the same |
 | 27dd483 | `asking_test.go` | The scripted statuses gain the roster's leader, without which a drain rightly does not believe them |
 
 ## New tests that had not been seen to fail
