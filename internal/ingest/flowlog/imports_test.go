@@ -54,3 +54,13 @@ func TestADelayedBatchDoesNotBringBackTheHoldOfAnImportThatWasGivenUp(t *testing
 		t.Error("it is awaited without limit")
 	}
 }
+
+func TestAnImportThatWasInterruptedBeforeTheUpgradeIsAwaited(t *testing.T) {
+	c := newIncident(t, 0)
+	c.Version = 3
+	c.send(imported(2, false), saved, 915)
+	c.adoptRules()
+	if c.live(5000); c.Closed > at(900) {
+		t.Errorf("closed before %v", c.Closed.UTC())
+	}
+}

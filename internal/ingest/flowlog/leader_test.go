@@ -30,11 +30,12 @@ type takeover struct {
 	// Entry compacted can't be read, and failedReads counts the attempts.
 	compacted, failedReads uint64
 	// applied is the shard's last step, and released the greatest OldestPosition reported.
-	applied  uint64
-	released lease.Position
-	ahead    time.Duration
-	absence  Absence
-	report   control.Report
+	applied    uint64
+	released   lease.Position
+	restoredAt hop.Time
+	ahead      time.Duration
+	absence    Absence
+	report     control.Report
 }
 
 func takeOver(t *testing.T) *takeover {
@@ -89,7 +90,7 @@ func (c *takeover) ReadEntry(index uint64, _ []byte) ([]byte, error) {
 }
 
 func (c *takeover) View() (*control.View, join.Leases) {
-	return &control.View{Settings: control.Settings{}.WithDefaults(), Position: 30, FixedBefore: at(10), Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}, c
+	return &control.View{Settings: control.Settings{}.WithDefaults(), Position: 30, FixedBefore: at(10), CloseBefore: c.restoredAt, BeganAt: c.restoredAt, Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}, c
 }
 
 func (c *takeover) SubmitToShard(_ int, data []byte, done func([]byte, error)) {

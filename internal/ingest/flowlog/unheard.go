@@ -88,7 +88,7 @@ func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
 	s, now := l.m.state, l.now()
 	hold := max(s.Closed, l.partitionHold(&view.Settings))
 	r.HoldAll, r.HoldLive = min(r.HoldAll, hold), min(r.HoldLive, hold)
-	if view.CloseBefore == 0 && s.replacesACluster() {
+	if view.CloseBefore == view.BeganAt && s.replacesACluster() {
 		l.replacedAt = cmp.Or(l.replacedAt, now)
 		r.Paused = r.Paused || now-l.replacedAt < view.Settings.OutagePause
 	}

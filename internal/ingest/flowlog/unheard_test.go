@@ -134,3 +134,12 @@ func TestANewLeaderGoesByWhenANodeWent(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoredClusterPausesForTheFleetToo(t *testing.T) {
+	c := takeOver(t)
+	c.restoredAt = at(-200)
+	c.store(wire.Header{Source: "b", Run: "r", Seq: 70, WatchingSince: int64(at(-300)), Clock: ClockOffset(1, 1)})
+	if c.world.Run(290 * time.Second); !c.report.Paused {
+		t.Error("the first probe closes the others' windows")
+	}
+}

@@ -34,6 +34,9 @@ func (s *state) adoptRules() {
 	for _, src := range s.Sources {
 		for i := range src.Runs {
 			r := &src.Runs[i]
+			if src.Liveness(s.Uptime, s.patience()) < progress.PassedOver {
+				src.noticeImport(r)
+			}
 			if r.Watch.Said > s.Clock.Add(s.Settings.FutureLimit) {
 				r.Watch.Said = cmp.Or(r.Watch.First, s.Clock)
 			}

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"slices"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/once"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -40,10 +42,17 @@ func (c *core) resume(t *tick) {
 	}
 	c.Pass(t.Clock, true, c.outages())
 	if t.AwaitListings && !c.replaying() {
-		c.HeldUntil = c.Uptime + newcomerWait
+		c.HeldUntil, c.BeganAt = c.Uptime+newcomerWait, c.CloseBefore
 		c.noteUnvouched()
 	}
 	c.note(Notice{Code: Restored, From: c.FinalBefore, To: t.Clock})
+}
+
+// awaitsDeclared reports whether a restored cluster has closed nothing, and a declared source has yet
+// to report. That holds a new cluster's every window, so it also holds those that a backup had settled.
+func (c *core) awaitsDeclared() bool {
+	return c.BeganAt != 0 && c.CloseBefore == c.BeganAt &&
+		slices.ContainsFunc(c.Sources, func(s leaseSource) bool { return s.State == api.SourceDeclared && !s.stale() })
 }
 
 // awaitListings makes every source stale that was at work when the backup was taken. The

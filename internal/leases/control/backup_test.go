@@ -162,3 +162,19 @@ func TestRestoreByAnEarlierReleaseAwaitsNoListing(t *testing.T) {
 	s.states("a", 1900)
 	s.want(1900, 800)
 }
+
+func TestADeclaredSourceHoldsTheWindowsThatABackupHadSettled(t *testing.T) {
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(900)})
+	s.want(900, unset)
+	s = s.restoreAt(800, 2000)
+	s.change(api.Declare, "hold")
+	s.probes(0, 1, 2000)
+	s.run(400)
+	if s.want(900, 800); s.view().BeganAt != sec(800) {
+		t.Errorf("it began at %v", s.view().BeganAt)
+	}
+	s.change(api.Retire, "hold")
+	s.run(5)
+	s.want(900, 900)
+}

@@ -74,6 +74,8 @@ type state struct {
 	Reclaimed  reclaims `cbor:",omitzero"`
 	// Restored is set in a backup, until the new cluster's first tick.
 	Restored bool `cbor:",omitempty"`
+	// BeganAt is the CloseBefore that a restored cluster began with.
+	BeganAt hop.Time `cbor:",omitempty"`
 	// RestoredAt is the clock at that tick. Listed is kept from then on while a source is stale.
 	RestoredAt hop.Time      `cbor:",omitempty"`
 	Listed     lease.Listing `cbor:",omitzero"`
@@ -203,7 +205,7 @@ func (c *core) view() *View {
 	return &View{
 		Position: c.Position, Epoch: c.table.Names().Epoch(), Clock: c.Clock, Settings: c.Settings,
 		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
-		SkipSilent: c.SkipSilent, PausedFor: c.Paused,
+		BeganAt: c.BeganAt, SkipSilent: c.SkipSilent, PausedFor: c.Paused,
 		Active: c.Active, Fleet: fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore,
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,

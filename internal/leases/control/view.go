@@ -34,6 +34,8 @@ type View struct {
 	// sources, passing over the silent ones only if SkipSilent is set.
 	CloseBefore hop.Time
 	SkipSilent  bool
+	// BeganAt is what CloseBefore is until the cluster first closes a window: 0, unless it was restored.
+	BeganAt hop.Time
 	// FinalBefore is the least that the active logs have closed.
 	FinalBefore hop.Time
 	// PausedFor is what is left of the pause that follows an outage of the control group.

@@ -62,7 +62,7 @@ func (c *core) advance() {
 		c.SkipSilent = skipsSilentV2(f)
 	}
 	allowed := c.agree(max(0, min(f.Hold(c.SkipSilent), f.Furthest)).Floor(), min(f.Seen, c.Position))
-	if outage || f.Paused || f.Refusing != "" || c.Crowding.Flows.holds(c.Uptime) || len(c.Moving) > 0 {
+	if outage || f.Paused || f.Refusing != "" || c.Crowding.Flows.holds(c.Uptime) || len(c.Moving) > 0 || c.awaitsDeclared() {
 		return
 	}
 	before := min(allowed, c.SettledBefore, c.Clock.Add(-c.Settings.CloseDelay)).Floor()
