@@ -57,8 +57,8 @@ func TestADelayedBatchDoesNotBringBackTheHoldOfAnImportThatWasGivenUp(t *testing
 
 func TestAnImportThatWasInterruptedBeforeTheUpgradeIsAwaited(t *testing.T) {
 	c := newIncident(t, 0)
-	c.Version = 3
 	c.send(imported(2, false), saved, 915)
+	c.Sources[0].Resumable = false // As release 0.4.0 stored it.
 	c.adoptRules()
 	if c.live(5000); c.Closed > at(900) {
 		t.Errorf("closed before %v", c.Closed.UTC())
