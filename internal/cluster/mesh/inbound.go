@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -67,7 +68,7 @@ func (t *TCP) serve(raw net.Conn) error {
 		if err != nil {
 			return err
 		}
-		if r := t.receiver.Load(); r != nil {
+		if r := t.receiver.Load(); r != nil && !bytes.Equal(frame, filler) {
 			(*r)(peer.addr, peer.class, frame)
 		}
 	}

@@ -47,6 +47,8 @@ type link struct {
 	unanswered bool
 	// foreign says that the last dial met another release.
 	foreign bool
+	// doubted says that filler is to go before the next frames.
+	doubted bool
 
 	// Owned by the goroutine.
 	sending queue
@@ -97,6 +99,9 @@ func (l *link) run() {
 		if errors.Is(err, errIdle) || l.tcp.ctx.Err() != nil {
 			return
 		}
+		if errors.Is(err, errBackedOff) {
+			l.tcp.doubt(l.to)
+		}
 		if errors.Is(err, errLapsed) || errors.Is(err, errBackedOff) {
 			l.rouse()
 			continue
@@ -108,6 +113,17 @@ func (l *link) run() {
 		l.refuse(true)
 		wait.For(l.tcp.ctx, redialDelay)
 		l.refuse(false)
+	}
+}
+
+// doubt follows a connection that was stuck while a new one could be made, as on a path that drops
+// only large packets. Heartbeats would pass there and hide the fault, so they are put behind filler.
+// If that sticks too, so does the next connection's, and the link is down until it can carry anything.
+func (t *TCP) doubt(peer string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if l := t.links[route{peer, Control}]; l != nil {
+		l.doubted = true
 	}
 }
 
@@ -213,8 +229,15 @@ func (l *link) clientTLS(config *tls.Config) *tls.Config {
 func (l *link) flush(c *conn) error {
 	l.tcp.mu.Lock()
 	l.sending, l.queue = l.queue, l.sending
+	doubted := l.doubted
+	l.doubted = false
 	l.tcp.mu.Unlock()
 	defer l.sending.reset()
+	if doubted {
+		if err := c.writeAll(net.Buffers{appendFrameHeader(nil, [][]byte{filler}), filler}); err != nil {
+			return err
+		}
+	}
 	l.headers = slices.Grow(l.headers[:0], frameHeaderBytes*len(l.sending.counts))
 	rest := l.sending.parts
 	for _, n := range l.sending.counts {

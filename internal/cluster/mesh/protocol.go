@@ -23,6 +23,9 @@ var (
 	errChecksum = errors.New("a frame failed its checksum")
 )
 
+// filler is the payload of a frame that is not delivered. It is longer than a jumbo packet.
+var filler = make([]byte, 9600)
+
 // otherVersion is the refusal of a peer that runs another release.
 type otherVersion uint16
 
