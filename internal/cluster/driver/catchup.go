@@ -67,11 +67,16 @@ func (r *replica) drainQueue(f *follower) {
 
 // loadAppend reads the payloads of the message at the head of a follower's queue.
 func (r *replica) loadAppend(f *follower, m *pb.Message) {
-	r.load(m.Entries, func(loaded []*pb.Entry) {
-		if m.Entries = loaded; loaded == nil {
+	wanted := len(m.Entries)
+	r.loadReadable(m.Entries, func(loaded []*pb.Entry) {
+		leads := r.lead != nil && r.lead.followers[f.store] == f
+		if m.Entries = loaded; len(loaded) < wanted {
+			if leads && m.GetIndex()+uint64(len(loaded)) > f.match {
+				r.transmit(m, nil, mesh.Bulk, nil)
+			}
 			f.queue = nil
 			r.unreachable(f)
-		} else if r.lead != nil && r.lead.followers[f.store] == f {
+		} else if leads {
 			r.drainQueue(f)
 		}
 	})
@@ -79,13 +84,23 @@ func (r *replica) loadAppend(f *follower, m *pb.Message) {
 
 // load reads entries' payloads on the file lane. Done gets nil if one is gone.
 func (r *replica) load(entries []*pb.Entry, done func([]*pb.Entry)) {
+	r.loadReadable(entries, func(loaded []*pb.Entry) {
+		if len(loaded) < len(entries) {
+			loaded = nil
+		}
+		done(loaded)
+	})
+}
+
+// loadReadable is load, but done gets those before the first that is gone.
+func (r *replica) loadReadable(entries []*pb.Entry, done func([]*pb.Entry)) {
 	r.driver.Files.Do(func() {
 		loaded := r.Log.Prefetch(entries)
 		for i, e := range loaded {
 			var err error
 			if loaded[i], err = r.Log.Load(e); err != nil {
 				r.post(func() {
-					done(nil)
+					done(loaded[:i])
 					r.lost(e.GetIndex(), err)
 				})
 				return

@@ -20,6 +20,8 @@ type damage struct {
 	broken bool
 	// mendAt is when to try whether a new snapshot can do without it.
 	mendAt loop.Tick
+	// yielded is the term in which it gave up the lead for that, and passed is the last entry that it could pass on.
+	yielded, passed uint64
 }
 
 // lost handles an entry that the disk could not give back. If no snapshot needs it, it is only forgotten.

@@ -28,6 +28,9 @@ type leadership struct {
 	handoverAt     loop.Tick
 	changeAt       loop.Tick // When the configuration change now under way was proposed, or 0.
 	reporting      bool
+	// reach is the furthest that a follower has come, and reachedAt is when.
+	reach     uint64
+	reachedAt loop.Tick
 	// placedAt is the index of the view, and of the configuration, that were last found to agree.
 	placedAt [2]uint64
 }
@@ -128,7 +131,7 @@ func (r *replica) tickLeader() {
 	for _, id := range slices.Concat(r.conf.Voters, r.conf.Learners) {
 		r.tickFollower(r.follower(id), slices.Contains(snapshotting, id))
 	}
-	if r.damage.broken {
+	if r.yieldIfStranded(); r.damage.broken {
 		r.abdicate()
 		return
 	}

@@ -121,7 +121,7 @@ func (r *replica) send(m *pb.Message) {
 	var note []byte
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
-		if r.belowFloor(m) || d.Stopping || (m.GetType() == pb.MsgPreVote && r.defersToHeir()) {
+		if r.belowFloor(m) || r.yields() || d.Stopping || (m.GetType() == pb.MsgPreVote && r.defersToHeir()) {
 			return
 		}
 	case pb.MsgHeartbeatResp:
@@ -130,7 +130,7 @@ func (r *replica) send(m *pb.Message) {
 		}
 		note = heartbeatNote{r.announced, r.unfit(), r.wal.Pressure() != nil, r.snapshots.receiving != nil}.encode()
 	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
-		if r.lead != nil && m.GetTerm() == r.lead.term {
+		if r.lead != nil && m.GetTerm() == r.lead.term && !r.yields() {
 			r.sendAsLeader(r.follower(roster.StoreID(m.GetTo())), m)
 		}
 		return

@@ -119,7 +119,8 @@ func (d *Driver) Silences(g roster.GroupID) func(roster.StoreID) (loop.Tick, boo
 
 // Progress is this node's answer as a witness. Where it is sure to have no vote it
 // counts only committed entries: it can't be elected, so a floor that only it could
-// reach would keep the group from ever having a leader.
+// reach would keep the group from ever having a leader. Likewise one that yields leaves
+// out what it can't pass on.
 func (d *Driver) Progress() []store.Progress {
 	var positions []store.Progress
 	for _, s := range d.Store.Groups() {
@@ -130,6 +131,8 @@ func (d *Driver) Progress() []store.Progress {
 		last := s.Reached()
 		if r != nil && r.applied == r.Hard.Commit && !slices.Contains(r.conf.Voters, d.Store.ID) {
 			last = r.Log.Position(r.Hard.Commit)
+		} else if r != nil && r.yields() {
+			last = r.Log.Position(max(r.Hard.Commit, min(r.damage.passed, r.Log.Last().Index)))
 		}
 		at := store.Progress{Group: s.ID, Term: s.Hard.Term, Last: last}
 		if r != nil && r.lead != nil && r.lead.settled {
