@@ -26,7 +26,7 @@ type Catalog struct {
 	// whole hours. Start and Fine are whole hours, and Sealed is a whole minute.
 	// None of them retreats.
 	Start, Fine, Sealed hop.Window
-	// Trimmed is how far the disk budget has pushed Start.
+	// Trimmed is how far the disk budget has pushed Start, here or on a replica that this one is to follow.
 	Trimmed hop.Window
 	// Levels has the files of each of Lengths, oldest first.
 	Levels [len(Lengths)][]File
@@ -162,7 +162,7 @@ func (c *Catalog) Expire(start, fine hop.Window, budget int64) *Catalog {
 			break
 		}
 		next.Start = Floor(oldest, Hour) + Hour
-		next.Trimmed = next.Start
+		next.Trimmed = max(next.Trimmed, next.Start)
 		next.dropExpired()
 	}
 	return &next

@@ -74,5 +74,6 @@ func (q Question) Point(i int) (from, to hop.Window) {
 // is the disk budget that sets it.
 func historyStart(catalog *history.Catalog, view *control.View) (start hop.Window, overBudget bool) {
 	kept := RetentionOf(view).Start
-	return max(kept, catalog.Start), catalog.Trimmed == catalog.Start && catalog.Start > kept
+	start = max(kept, catalog.Start, catalog.Trimmed)
+	return start, catalog.Trimmed == start && start > kept
 }

@@ -19,7 +19,7 @@ import (
 func (m *Machine) expire(s *state, view *control.View, final hop.Window) {
 	kept := RetentionOf(view)
 	// Minutes with no flows need no file, nor do the whole hours that are past retention.
-	kept.Start = min(kept.Start, history.Floor(final, history.Hour))
+	kept.Start = min(max(kept.Start, s.catalog.Trimmed), history.Floor(final, history.Hour))
 	through := final
 	if wanted := s.live[s.live.search(kept.Start):]; len(wanted) > 0 {
 		through = min(through, wanted[0].window)
@@ -33,6 +33,7 @@ func (m *Machine) expire(s *state, view *control.View, final hop.Window) {
 	m.logExpiry(view.Settings, before, after, s.live.in(0, after.Sealed).windows()+s.late.in(0, after.Start).windows())
 	s.setCatalog(after)
 	m.sweep(after)
+	m.announceTrim(after.Trimmed, view)
 }
 
 // detailStart returns the first window that needs to be kept apart from its hour. That is an
@@ -70,7 +71,7 @@ func (m *Machine) logExpiry(settings control.Settings, before, after *history.Ca
 			"starts", after.Start.Start().UTC(), "detail_starts", max(after.Start, after.Fine).Start().UTC())
 	}
 	switch {
-	case after.Trimmed > before.Trimmed:
+	case after.Start > before.Start && after.Trimmed >= after.Start:
 		log(slog.LevelWarn, "history has reached its disk budget, so its oldest hours are deleted", "history_budget", settings.HistoryBudget)
 	case whole:
 		log(slog.LevelInfo, "history that is past retention is deleted", "retention", settings.Retention)

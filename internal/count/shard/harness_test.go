@@ -114,6 +114,10 @@ func (r *testReplica) Repair(name string, done func(error)) {
 	done(r.fetch(r.peer, name))
 }
 
+func (r *testReplica) Propose(_ []byte, done func([]byte, error)) {
+	done(nil, errors.New("there is no log"))
+}
+
 func (r *testReplica) Discard(names ...string) {
 	for _, name := range names {
 		if !slices.Contains(r.stored, name) {

@@ -42,7 +42,10 @@ type keeper struct {
 	files        platform.Lane
 	busy, closed bool
 	hasTurn      bool
-	spillFailed  bool // Since the last tick.
+	leading      bool
+	announcing   bool       // A trim is on its way into the log.
+	announced    hop.Window // The furthest that this replica has applied.
+	spillFailed  bool       // Since the last tick.
 	ticks        int
 	nextRestart  int        // The first tick at which the held windows' lastSeen may start again.
 	heldStamp    uint64     // Theirs, when it last waited for them to rest.

@@ -40,6 +40,7 @@ type Group interface {
 	Dir() string
 	Repair(file string, done func(error))
 	Discard(files ...string)
+	Propose(entry []byte, done func(result []byte, err error))
 }
 
 // Config says which shard a Machine is, and what it reads.
@@ -130,6 +131,9 @@ var decodedSteps = sync.Pool{New: func() any { return new(hop.Step) }}
 // or nothing for a piece that completes no step.
 func (m *Machine) Apply(index uint64, entry []byte) []byte {
 	s := m.state.Load()
+	if m.applyTrim(s, entry) {
+		return nil
+	}
 	whole, err := s.unfinished.Add(entry)
 	if whole == nil && err == nil {
 		return nil
@@ -236,8 +240,8 @@ func (m *Machine) noteSpill(s *state, err error) {
 	}
 }
 
-// Lead does nothing: every replica seals and answers by itself.
-func (m *Machine) Lead(bool) {}
+// Lead matters only to announceTrim: every replica seals and answers by itself.
+func (m *Machine) Lead(leading bool) { m.leading = leading }
 
 // Serve answers another node.
 func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
