@@ -21,7 +21,7 @@ func (c cluster) Absence() (a flowlog.Absence) {
 	for _, m := range view.Members {
 		if m.Silent && m.State != roster.Removed {
 			since := hop.Time(time.Duration(m.SilentSince) * time.Millisecond)
-			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Since: since, CutOff: m.State != roster.Down && host.Unreachable(m.PeerAddr)})
+			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name, Since: since, CutOff: m.State != roster.Down && host.Unreachable(m.PeerAddr)})
 		}
 	}
 	a.Stranded = c.n.Behind() > strandedAfter

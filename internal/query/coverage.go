@@ -43,12 +43,14 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 	}
 	var notices []control.Notice
 	w.ofWatching(r)
+	if q.Final < q.To {
+		w.ofIngest(r.view, e.refusal(r.view, why != ""))
+	}
 	if r.view != nil {
 		notices = r.view.NoticesIn(q.From.Start(), q.To.Start())
 		// While the view is stale, so is all that it says of the sources, through no fault of theirs.
 		known := min(hop.At(now), r.view.Clock)
 		if q.Final < q.To {
-			w.ofIngest(r.view, e.cfg.Host.Pressure())
 			w.ofProbes(r.view, q.To.Start(), known)
 		}
 		if q.Settled < q.To {

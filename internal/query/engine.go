@@ -24,6 +24,8 @@ type Node interface {
 	// View is nil until the node has applied some of the control log.
 	View() *control.View
 	Leases() *lease.Table
+	// Unled is non-nil, and says why, if the node has no leader to pass some batches to.
+	Unled() error
 	// HoldsShard reports whether the node has a replica, which it will probably read in place.
 	HoldsShard(shard int) bool
 	ReadShard(shard int, q shard.Question, done func(shard.Part, error))

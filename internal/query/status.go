@@ -30,6 +30,13 @@ func (e *Engine) status(r *reading) *api.Status {
 	local, c := e.cfg.Host.Status(), e.coverage(r)
 	// A young cluster has watched little, and nothing is wrong with it.
 	c.Warnings = slices.DeleteFunc(c.Warnings, func(w api.Warning) bool { return w.Code == api.WarnNotObserved })
+	if r.view != nil {
+		for _, w := range summarize(r.view.NewNotices()) {
+			if !slices.ContainsFunc(c.Warnings, func(o api.Warning) bool { return o.Code == w.Code }) {
+				c.Warnings = append(c.Warnings, w)
+			}
+		}
+	}
 	s := &api.Status{
 		Node: local.Name, Clock: now.UTC(), AsOf: c.AsOf, Warnings: c.Warnings, SettledBefore: c.SettledBefore, FinalBefore: c.FinalBefore,
 		HoldingBack: []api.Source{},
@@ -46,7 +53,7 @@ func (e *Engine) status(r *reading) *api.Status {
 	}
 	if r.view != nil {
 		f := &r.view.Fleet
-		if why := refusal(r.view, e.cfg.Host.Pressure()); why != "" {
+		if why := e.refusal(r.view, e.whyStale(r.view, r.asOf) != ""); why != "" {
 			s.Problems = append(s.Problems, "ingest is refusing: "+why)
 		}
 		s.Troubles = append(s.Troubles, f.Troubles...)

@@ -39,9 +39,16 @@ func (w *warnings) add(code api.WarningCode, format string, args ...any) {
 	*w = append(*w, api.Warning{Code: code, Message: fmt.Sprintf(format, args...)})
 }
 
-// refusal says why some batches are being refused, or "".
-func refusal(view *control.View, pressure error) string {
-	switch {
+// refusal says why some batches are being refused, or "". Control can't report that without a
+// majority, so a node that is stale, as no mere election makes it, also goes by what it sees.
+func (e *Engine) refusal(view *control.View, stale bool) string {
+	if stale {
+		if err := e.cfg.Node.Unled(); err != nil {
+			return err.Error()
+		}
+	}
+	switch pressure := e.cfg.Host.Pressure(); {
+	case view == nil:
 	case view.Fleet.Refusing != "":
 		return view.Fleet.Refusing
 	case pressure != nil:
@@ -54,10 +61,10 @@ func refusal(view *control.View, pressure error) string {
 	return ""
 }
 
-func (w *warnings) ofIngest(view *control.View, pressure error) {
-	if why := refusal(view, pressure); why != "" {
+func (w *warnings) ofIngest(view *control.View, why string) {
+	if why != "" {
 		w.add(api.WarnIngestRefusing, "Ingest is refusing batches, so their flows are still with the probes: %s.", why)
-	} else if view.Fleet.Paused || view.PausedFor > 0 {
+	} else if view != nil && (view.Fleet.Paused || view.PausedFor > 0) {
 		w.add(api.WarnRecovering, "Ingest was down or refusing a short while ago, and sources may still be sending their backlogs.")
 	}
 }

@@ -2,7 +2,9 @@ package flowlog
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -24,6 +26,7 @@ type Absence struct {
 
 // An AbsentNode is one of them.
 type AbsentNode struct {
+	Name string
 	// Since is the cluster's clock when it was last heard, or 0 if that is unknown.
 	Since hop.Time
 	// CutOff says that its machine can't be reached at all, and that it has not been given up.
@@ -83,10 +86,28 @@ func (l *leader) partitionHold(s *control.Settings) hop.Time {
 	return p.from
 }
 
+// explainHold is what status says while partitionHold keeps windows open.
+func (a Absence) explainHold(s *control.Settings) string {
+	var names []string
+	for _, node := range a.Nodes {
+		if node.CutOff {
+			names = append(names, node.Name)
+		}
+	}
+	if len(names) == 0 {
+		return fmt.Sprintf("finality waits up to %v for probes that may have started beyond a partition, which has just ended", s.CloseDelay)
+	}
+	return fmt.Sprintf("finality waits up to %v for probes that may have started beyond a partition, since the machine of %s can't be reached",
+		s.OutagePause, strings.Join(names, " and of "))
+}
+
 // holdForUnheard makes a report hold the windows that unknown probes may have flows for.
 func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
 	s, now := l.m.state, l.now()
 	hold := max(s.Closed, l.partitionHold(&view.Settings))
+	if hold < min(r.HoldLive, view.FixedBefore) {
+		r.Troubles = append(slices.Clip(r.Troubles), l.m.cfg.Cluster.Absence().explainHold(&view.Settings))
+	}
 	r.HoldAll, r.HoldLive = min(r.HoldAll, hold), min(r.HoldLive, hold)
 	if view.CloseBefore == view.BeganAt && s.replacesACluster() {
 		l.replacedAt = cmp.Or(l.replacedAt, now)

@@ -1,6 +1,8 @@
 package flowlog
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,10 +110,10 @@ func TestANewLeaderGoesByWhenANodeWent(t *testing.T) {
 		hold         hop.Time
 		parted, down bool
 	}{
-		"cut off a moment ago": {Absence{Nodes: []AbsentNode{{at(998), true}}}, at(983), true, false},
-		"cut off a minute ago": {Absence{Nodes: []AbsentNode{{at(940), true}}}, at(925), false, false},
-		"off for long":         {Absence{Nodes: []AbsentNode{{at(600), true}}}, hop.Forever, false, false},
-		"at an unknown time":   {Absence{Nodes: []AbsentNode{{0, true}}}, at(985), true, false},
+		"cut off a moment ago": {Absence{Nodes: []AbsentNode{{"c", at(998), true}}}, at(983), true, false},
+		"cut off a minute ago": {Absence{Nodes: []AbsentNode{{"c", at(940), true}}}, at(925), false, false},
+		"off for long":         {Absence{Nodes: []AbsentNode{{"c", at(600), true}}}, hop.Forever, false, false},
+		"at an unknown time":   {Absence{Nodes: []AbsentNode{{"c", 0, true}}}, at(985), true, false},
 		"itself out of touch":  {Absence{Stranded: true}, hop.Forever, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -141,5 +143,27 @@ func TestARestoredClusterPausesForTheFleetToo(t *testing.T) {
 	c.store(wire.Header{Source: "b", Run: "r", Seq: 70, WatchingSince: int64(at(-300)), Clock: ClockOffset(1, 1)})
 	if c.world.Run(290 * time.Second); !c.report.Paused {
 		t.Error("the first probe closes the others' windows")
+	}
+}
+
+func TestStatusNamesTheHoldForAPartitionWhileItKeepsWindowsOpen(t *testing.T) {
+	c := takeOver(t)
+	c.commit(command{Count: &countCommand{At: mark{Position: 30, Fixed: at(10)}, Settings: newState(0, 1).Settings}}.encode())
+	c.store(wire.Header{Source: "a", Last: true})
+	for _, step := range []struct {
+		nodes []AbsentNode
+		lasts time.Duration
+		want  string
+	}{
+		{[]AbsentNode{{Name: "stopped"}}, time.Minute, "[]"},
+		{[]AbsentNode{{Name: "stopped"}, {Name: "off", CutOff: true}}, time.Minute, "since the machine of off can't be reached]"},
+		{nil, 20 * time.Second, "which has just ended]"},
+		{nil, 20 * time.Second, "[]"},
+		{[]AbsentNode{{Name: "off", CutOff: true}}, 6 * time.Minute, "[]"},
+	} {
+		c.absence = Absence{Nodes: step.nodes}
+		if c.world.Run(step.lasts); !strings.HasSuffix(fmt.Sprint(c.report.Troubles), step.want) {
+			t.Fatalf("after %+v, the log reports %q", step, c.report.Troubles)
+		}
 	}
 }

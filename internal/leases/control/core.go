@@ -68,6 +68,7 @@ type state struct {
 	Crowding crowding `cbor:",omitzero"`
 
 	Notices Notices
+	Alarms  []Alarm `cbor:",omitempty"`
 	Churn   churn
 	// ArchivedAt is the uptime as the horizon last moved.
 	ArchivedAt time.Duration
@@ -166,8 +167,6 @@ func (s *state) outages() progress.Outages {
 	return progress.Outages{Gap: outageGap, MaxPause: s.Settings.OutagePause}
 }
 
-func (s *state) note(n Notice) { s.Notices = s.Notices.With(n) }
-
 func (c *core) digestTick(e *tickEntry) {
 	c.tick(&e.Tick)
 	c.layOut(e.Shards)
@@ -210,7 +209,7 @@ func (c *core) view() *View {
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore,
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,
 		LeaseSources: c.sourceList, marks: c.marks, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
-		Unvouched: c.Unvouched.Spells,
+		Alarms: c.Alarms, Unvouched: c.Unvouched.Spells,
 	}
 }
 

@@ -71,6 +71,7 @@ type View struct {
 	marks        []leaseMarks
 	// Notices lacks the gaps that may yet be filled; see NoticesIn.
 	Notices   Notices
+	Alarms    []Alarm
 	Unvouched []Unvouched
 	// Handovers is how many acquires of about the last minute gave an address that had
 	// been leased to a new tenant.

@@ -34,10 +34,10 @@ type Node struct {
 	Raw      join.Samples
 	Verdicts character.Verdicts
 
-	ClockUnknown bool
-	Full         error
-	Problems     []string
-	Local        replica.Status
+	ClockUnknown   bool
+	Full, NoLeader error
+	Problems       []string
+	Local          replica.Status
 	// Trouble is that of the other member.
 	Trouble roster.Trouble
 
@@ -147,6 +147,9 @@ func (n *Node) Hints(_ character.Question, done func(character.Verdicts)) { done
 
 // Clock implements query.Host.
 func (n *Node) Clock() (time.Time, bool) { return Now, !n.ClockUnknown }
+
+// Unled implements query.Node.
+func (n *Node) Unled() error { return n.NoLeader }
 
 // Pressure implements query.Host.
 func (n *Node) Pressure() error { return n.Full }
