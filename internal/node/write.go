@@ -194,6 +194,9 @@ func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 	id := clusterID(members)
 	req.Relist = req.Relist || req.ClusterID != "" && req.ClusterID != id
 	if m := n.control.Load(); m != nil {
+		if call := m.EncodeContest(&req); call != nil && req.Check() == nil {
+			n.Host().Call(controlGroup, replica.Leader, control.MethodContest, call, stepTimeout, func([]byte, error) {})
+		}
 		if answer, ok := m.AnswerRepeat(&req); ok && req.Check() == nil {
 			answer.ClusterID = id
 			done(answer, nil)

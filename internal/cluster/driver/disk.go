@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/cluster/calls"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/cluster/store"
 	"github.com/leasemap/leasemap/internal/cluster/wal"
 )
@@ -38,7 +39,8 @@ type diskState struct {
 	free, total int64
 	exhausted   bool
 	spare       int64 // Bytes of log that no machine keeps.
-	settling    int64 // What is added to the reserve for the log that they do keep.
+	held        int64 // Bytes that they do.
+	settling    int64 // What is added to the reserve for those.
 }
 
 // refusesEntries reports whether a follower must drop an append. The leader sends it
@@ -50,12 +52,21 @@ func (d *Driver) refusesEntries(r *replica, entries []*pb.Entry) bool {
 	if d.Store.WAL.Stats().QueuedBytes > queuedBytesMax {
 		return true
 	}
+	// What others can commit without this disk must leave room for the snapshots that will release its log.
+	if reserve := d.cfg.ReserveBytes(); d.disk.exhausted && d.disk.free < reserve/4 && d.disk.held > reserve/2 && r.ID != roster.Group && !d.View.Starved() {
+		return true
+	}
 	if !d.disk.exhausted || r.everywhere || payloadBytes(entries) <= calls.SmallBytes {
 		return false
 	}
 	// A group that has no quorum without this disk takes no flows. Its entries are those that free it.
 	p, _ := d.View.Group(r.ID)
 	return !d.View.Cornered(p)
+}
+
+// pinned reports whether the entries that this replica keeps are on a disk that is exhausted.
+func (r *replica) pinned() bool {
+	return r.driver.disk.exhausted && r.snapshots.durable.Keeps && !r.Log.Empty()
 }
 
 // manageDisk takes the snapshots that are due, and deletes the segments that are over budget.
@@ -75,6 +86,7 @@ func (d *Driver) manageDisk() {
 	if free, total, err := d.Env.FS().Space(); err == nil {
 		d.disk.free, d.disk.total, d.disk.exhausted = free, total, free < d.cfg.ReserveBytes()/2+d.disk.settling
 	}
+	d.disk.held = int64(stats.Last-kept) * d.cfg.SegmentBytes
 	d.disk.spare = int64(kept-min(kept, stats.First)) * d.cfg.SegmentBytes
 	budget, room := d.spareSegments(kept - stats.First)
 	cut := kept - min(kept, budget, room)
@@ -184,7 +196,7 @@ func (r *replica) wantsSnapshot(inTheWay, pinning, tight bool) bool {
 		return false
 	case inTheWay || s.entries >= entriesMax || s.bytes >= max(least, snapshotRatio*r.Snapshot.Bytes):
 		return true
-	case r.driver.disk.exhausted && s.entries == 0 && len(s.discarded) == 0:
+	case s.entries == 0 && len(s.discarded) == 0 && (r.driver.disk.exhausted || r.driver.View.Starved()):
 		return false // It would free nothing, and its description takes room.
 	case r.Snapshot.Keeps && pinning:
 		return age >= refreshEvery || (tight && age >= 2*loop.Second)

@@ -43,6 +43,7 @@ type follower struct {
 	since, beatAt   loop.Tick
 	match, applied  uint64
 	unfit, squeezed bool
+	pinned          bool
 	keptUpAt        loop.Tick // When it last kept up.
 	laggedAt        loop.Tick // When it last did not.
 	readyAt         loop.Tick // When, as a learner, it was first fit for a vote, or 0.
@@ -68,7 +69,7 @@ func (f *follower) hear(now loop.Tick, m *pb.Message, note []byte) {
 	f.Hear(now)
 	if m.GetType() == pb.MsgHeartbeatResp {
 		n := decodeHeartbeatNote(note)
-		f.applied, f.unfit, f.squeezed = n.index, n.unfit, n.squeezed
+		f.applied, f.unfit, f.squeezed, f.pinned = n.index, n.unfit, n.squeezed, n.pinned
 		if n.fetching && f.sending != nil {
 			f.sending.fetchedAt = now
 		}
@@ -154,6 +155,8 @@ func (r *replica) tickFollower(f *follower, snapshotting bool) {
 	}
 	if f.sending != nil {
 		r.tickSending(f, snapshotting)
+	} else if f.pinned && r.answers(f) && r.driver.Now-f.keptUpAt > steadyFor {
+		r.unpin(f)
 	}
 }
 

@@ -23,15 +23,17 @@ type heartbeatNote struct {
 	unfit, squeezed bool
 	// fetching says that it is at work on a snapshot, however slow its link.
 	fetching bool
+	// pinned says that its disk is exhausted, and that it keeps entries which only later ones would release.
+	pinned bool
 }
 
 func (n heartbeatNote) encode() []byte {
-	return packed.Append(nil, n.index, packed.Bit(n.unfit), packed.Bit(n.squeezed), packed.Bit(n.fetching))
+	return packed.Append(nil, n.index, packed.Bit(n.unfit), packed.Bit(n.squeezed), packed.Bit(n.fetching), packed.Bit(n.pinned))
 }
 
 func decodeHeartbeatNote(data []byte) heartbeatNote {
 	r := packed.Reader{Rest: data}
-	return heartbeatNote{r.Uint(), r.Uint() != 0, r.Uint() != 0, r.Uint() != 0}
+	return heartbeatNote{r.Uint(), r.Uint() != 0, r.Uint() != 0, r.Uint() != 0, r.Uint() != 0}
 }
 
 // crowded reports whether the group is spared needless messages: proposals go out
@@ -128,7 +130,7 @@ func (r *replica) send(m *pb.Message) {
 		if r.unsavedConfs == 0 {
 			r.announced = r.applied
 		}
-		note = heartbeatNote{r.announced, r.unfit(), r.wal.Pressure() != nil, r.snapshots.receiving != nil}.encode()
+		note = heartbeatNote{r.announced, r.unfit(), r.wal.Pressure() != nil, r.snapshots.receiving != nil, r.pinned()}.encode()
 	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
 		if r.lead != nil && m.GetTerm() == r.lead.term && !r.yields() {
 			r.sendAsLeader(r.follower(roster.StoreID(m.GetTo())), m)

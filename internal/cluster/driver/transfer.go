@@ -32,6 +32,7 @@ const (
 type sending struct {
 	info      store.Snapshot
 	fetchedAt loop.Tick
+	unasked   bool // Raft would have sent entries.
 }
 
 // receiving is a snapshot that is being fetched.
@@ -64,6 +65,17 @@ func (r *replica) startSending(f *follower) {
 	r.sendOffer(f)
 }
 
+// unpin offers a snapshot to a follower that has no room for entries, once that would release all that it keeps.
+func (r *replica) unpin(f *follower) {
+	if r.Snapshot.Base.Index <= f.match && r.driver.Now-r.snapshots.takenAt < refreshEvery {
+		return
+	}
+	if _, err := r.offer(); err == nil && r.snapshots.offered.Base.Index > f.match {
+		r.startSending(f)
+		f.sending.unasked = true
+	}
+}
+
 func (r *replica) sendOffer(f *follower) {
 	m := &pb.Message{Type: pb.MsgSnap.Enum(), To: new(uint64(f.store)), Term: new(r.lead.term)}
 	r.transmit(m, codec.Append(nil, f.sending.info), mesh.Transfer, nil)
@@ -71,7 +83,7 @@ func (r *replica) sendOffer(f *follower) {
 
 func (r *replica) tickSending(f *follower, snapshotting bool) {
 	switch {
-	case !snapshotting:
+	case !snapshotting && (!f.sending.unasked || f.match >= f.sending.info.Base.Index):
 		f.sending = nil
 	case r.driver.Now-f.sending.fetchedAt > abandonAfter || f.sending.info.Base.Index < r.Log.Base.Index:
 		// The file may be damaged, so the next offer is of a new one.

@@ -66,3 +66,47 @@ func TestTheReserveGrowsWithTheLogThatIsKept(t *testing.T) {
 		t.Fatal("a long log has no more room set aside")
 	}
 }
+
+// pinLog leaves one follower with a log that the keeper pins, on a disk that is exhausted.
+func pinLog(t *testing.T) (*cluster, *node) {
+	c := newCluster(t, 1, 3, func(c *Config) { c.SegmentBytes, c.DiskBudget = 1<<20, 1<<30 })
+	c.keepLarge(1 << 20)
+	n := c.others(c.leaderOf(keeper))[0]
+	if n == c.nodes[0] {
+		n = c.others(c.leaderOf(keeper))[1]
+	}
+	n.Disk.SetCapacity(n.Disk.Used() + 3<<20)
+	c.Run(3 * time.Second)
+	return c, n
+}
+
+func (c *cluster) trickle(g GroupID, entries int) {
+	c.t.Helper()
+	for range entries {
+		if err := c.await(func(done func(error)) { c.submit(c.nodes[0], g, 100_000, done) }); err != nil {
+			c.t.Fatal(err)
+		}
+		c.Run(time.Second)
+	}
+}
+
+func (c *cluster) releaseLog() {
+	c.t.Helper()
+	c.trickle(keeper, 2*keptEntries)
+	c.Run(time.Minute)
+	c.verifyKept()
+}
+
+func TestALoneExhaustedDiskIsFreedWhenItsEntriesAreReleased(t *testing.T) {
+	c, _ := pinLog(t)
+	c.releaseLog()
+}
+
+func TestALoneExhaustedDiskKeepsRoomToBeFreed(t *testing.T) {
+	c, n := pinLog(t)
+	c.trickle(everywhere, 50)
+	if free := n.host.Status().Disk.Free; free < 1<<20 {
+		t.Fatalf("entries that others could commit have left %d bytes", free)
+	}
+	c.releaseLog()
+}

@@ -57,6 +57,12 @@ func (v *View) Cornered(p Placement) bool {
 	return exhausted && roomy <= len(p.Voters)/2
 }
 
+// ShortOfDisk reports whether a member that is there wants no more bulk writes.
+func (v *View) ShortOfDisk() bool {
+	_, some := v.find(func(m *Member) bool { return m.Trouble.Disk != 0 && !m.Silent })
+	return some
+}
+
 // Starved reports whether any group is Cornered.
 func (v *View) Starved() bool {
 	_, some := v.find(func(m *Member) bool { return m.Trouble.Disk == DiskExhausted })

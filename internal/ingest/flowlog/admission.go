@@ -2,6 +2,7 @@ package flowlog
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -36,7 +37,7 @@ const (
 	maxOwed   = 4 << 20
 
 	// holderRoom is how many bytes each tick still takes, while stopped, of batches
-	// that a settled window is waiting for.
+	// that a settled window is waiting for. On a full disk see holders.
 	holderRoom = 256 << 10
 )
 
@@ -73,7 +74,10 @@ type conditions struct {
 	uncounted        int64
 	slow, correcting bool
 	clock, settled   hop.Time
-	roll             roll
+	// Batches with a flow before settled get the holders' room, and so do all of the laggards.
+	laggards []string
+	slack    time.Duration
+	roll     roll
 }
 
 // admission decides which batches a log takes. Streams wait for its room, and other senders
@@ -91,6 +95,8 @@ type admission struct {
 	holderRoom int
 	// refused is the last refusal since the tick.
 	refused *api.Error
+	// keptOut is the earliest time that a sender refused since then may have flows for, or 0 if there is none.
+	keptOut hop.Time
 }
 
 func (a *admission) update(c conditions) (refused *api.Error) {
@@ -148,12 +154,13 @@ func (a *admission) admit(size int, b *wire.Batch, onCredit bool) *api.Error {
 	}
 	kind := wire.KindOf(b, int64(a.clock))
 	refusal := a.judge(size, kind, onCredit)
-	holds := a.stopped != nil && kind != wire.Heartbeat && hop.Time(b.Earliest) < a.settled && a.holderRoom > 0
+	holds := a.stopped != nil && kind != wire.Heartbeat && a.holderRoom > 0 && a.isHolder(b)
 	if holds && (refusal == nil || refusal == a.stopped) {
 		refusal, a.holderRoom = nil, a.holderRoom-size
 	}
 	if refusal != nil {
 		a.refused = refusal
+		a.keepOut(b)
 		return refusal
 	}
 	a.uncounted += int64(b.Flows) + spreadOf(b)

@@ -39,7 +39,7 @@ func (s *state) follow(c *countCommand) {
 		}
 	}
 	if s.mayClose(c) {
-		s.closeTo(min(c.CloseBefore, s.hold(c.SkipSilent, func(src *source) hop.Time { return src.Progress })))
+		s.closeTo(min(s.closable(c), s.hold(c.SkipSilent, func(src *source) hop.Time { return src.Progress })))
 	}
 	for _, src := range doubtful {
 		s.markGaps(src)
@@ -70,8 +70,13 @@ func warmRuns(sources []*source) (sum uint64) {
 	return sum
 }
 
-func (s *state) mayClose(c *countCommand) bool {
-	return c.CloseBefore > s.Closed && (s.Paused == 0 || c.Giving)
+func (s *state) mayClose(c *countCommand) bool { return s.closable(c) > s.Closed }
+
+func (s *state) closable(c *countCommand) hop.Time {
+	if s.Paused == 0 || c.Giving {
+		return c.CloseBefore
+	}
+	return min(c.CloseBefore, c.Spared)
 }
 
 // hold returns the start of the first window that an awaited source may still add to.

@@ -164,6 +164,8 @@ type countCommand struct {
 	// Giving says that slots wait to leave the log, which must first close as far as their
 	// takers have. It does so even in a pause, or an overloaded log could never shed them.
 	Giving bool `cbor:",omitempty"`
+	// Spared is how far windows may close even in a pause; see relief.
+	Spared hop.Time `cbor:",omitempty"`
 	// Noted lists the log's notices that the view has, so that the log need keep them no longer.
 	Noted control.Notices `cbor:",omitempty"`
 }

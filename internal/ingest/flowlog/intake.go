@@ -1,6 +1,7 @@
 package flowlog
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -183,7 +185,7 @@ func (in *intake) propose(g *gathering) {
 		in.unsavedFlows -= g.flows + g.spread
 		in.l.spread += g.spread
 		if errors.Is(err, replica.ErrOverloaded) {
-			in.refused = errQueueFull
+			in.refused, in.keptOut = errQueueFull, 1
 		}
 		in.mu.Unlock()
 		for _, w := range g.waiters {
@@ -234,6 +236,8 @@ func (in *intake) steer(c conditions) (refused *api.Error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.l.waiting, in.l.whyWaiting = in.waits.update(in.l.now(), in.shortage())
+	in.l.relief.keepOut(cmp.Or(in.keptOut, hop.Forever), in.l.waiting.hold())
+	in.keptOut = 0
 	return in.update(c)
 }
 

@@ -63,6 +63,7 @@ type leader struct {
 	refused, refusing *api.Error
 	waiting           Waiting
 	whyWaiting        *api.Error
+	relief            relief
 	// silent is how many nodes were, at the last count, or -1 before this spell's first. ReplacedAt is when
 	// the log was first seen to replace another cluster's.
 	silent     int
@@ -115,7 +116,9 @@ func (l *leader) tick() {
 	if view == nil {
 		return
 	}
-	if refused := l.intake.steer(l.conditions(view)); refused != nil {
+	c := l.conditions(view)
+	l.relief.watch(l.now(), c.full, l.m.cfg.ration() != control.Unrationed, view.Settings.OutagePause)
+	if refused := l.intake.steer(c); refused != nil {
 		l.down, l.refused = true, refused
 	}
 	if !l.ready(view, leases) {
@@ -160,10 +163,12 @@ func (l *leader) conditions(view *control.View) conditions {
 	// Corrections hold much memory until they end, and a backlog would take the time of a lone worker.
 	c.correcting = l.corrections.lag() > maxPassGap && (l.workers.indexers() == 1 || l.m.cfg.Env.Memory().Tight())
 	c.clock, _ = l.m.cfg.Cluster.Clock()
+	c.slack = view.Settings.Slack
 	c.roll = l.m.state.roll(l.intake.roll, l.m.cfg.Env.Memory().Scale(maxSources)) // Only this lane sets it.
 	switch err := l.m.cfg.Cluster.Pressure(); {
 	case err != nil:
 		c.stopped, c.full = api.Errorf(api.CodeOverloaded, "%v", err), true
+		c.settled, c.laggards = l.holders(view)
 	case waiting > maxUndelivered:
 		c.stopped = api.Errorf(api.CodeOverloaded, "the hop shards have been behind for %v", waiting.Round(time.Second))
 	case l.delivery.full():
@@ -179,7 +184,7 @@ func (l *leader) closeBefore(view *control.View) hop.Time {
 func (l *leader) countIsDue(view *control.View) bool {
 	s, since := l.m.state, l.now()-l.countedAt+tickEvery/2
 	switch {
-	case s.Open.First == 0 && l.m.cfg.Dormant != nil && l.m.cfg.Dormant():
+	case s.Open.First == 0 && l.m.cfg.ration() >= control.TicksOnly:
 		return false
 	case s.Open.Flows+l.spread >= blockFlows:
 		return true
@@ -212,6 +217,9 @@ func (l *leader) count(view *control.View) {
 		l.silent = absence.goneBefore(l.m.state.Clock)
 	}
 	c.Absent, c.Parted, c.Down = silent > 0, silent > l.silent, c.Down || absence.Stranded
+	l.relief.blind = l.relief.blind || absence.Stranded
+	l.relief.pass(clock)
+	c.Spared = l.relief.spared(l.now())
 	if l.waiting.any() {
 		c.Waiting = new(l.waiting.Slots)
 	}
@@ -220,6 +228,7 @@ func (l *leader) count(view *control.View) {
 	l.down, l.refusing, l.refused = false, l.refused, nil
 	l.m.group.Propose(command{Count: c}.encode(), func(_ []byte, err error) {
 		l.counting, l.down = false, l.down || err != nil
+		l.relief.blind = l.relief.blind || err != nil
 		if err == nil {
 			l.silent = silent
 		}
@@ -253,7 +262,7 @@ func (l *leader) report() {
 	}
 	r := s.summarize()
 	r.Log, r.Step, r.Settled, r.Closed = l.m.number, s.lastStep().Number, delivered.Settled, delivered.Closed
-	r.OldestPosition, r.Paused, r.Adopted = s.oldestPosition(), s.Paused > 0, s.Adopted
+	r.OldestPosition, r.Adopted = s.oldestPosition(), s.Adopted
 	if l.workers != nil {
 		r.OldestPosition = min(r.OldestPosition, l.workers.position())
 	}
@@ -265,6 +274,13 @@ func (l *leader) report() {
 	r.CorrectionLag, r.CorrectionBacklog = l.corrections.lag(), l.corrections.backlog.Load()
 	if refused := cmp.Or(l.refused, l.refusing); refused != nil {
 		r.Refusing = refused.Message
+	}
+	switch {
+	case r.Paused: // For probes that have yet to come.
+	case s.Paused > 0 || r.Refusing != "":
+		r.Paused, r.Spared = s.Paused > 0, l.relief.spared(l.now())
+	default:
+		r.Spared = hop.Forever
 	}
 	if l.whyWaiting != nil {
 		hold := max(l.waiting.hold(), s.Closed)

@@ -49,8 +49,16 @@ type Config struct {
 	// Log is this log's number. The cluster was created with FoundingLogs and FoundingShards.
 	Log, FoundingLogs, FoundingShards int
 	Counters                          *Counters
-	// Dormant, unless nil, reports whether the disks have no room for a step that counts nothing.
-	Dormant func() bool
+	// Ration and Starved, unless nil, are control's.
+	Ration  func() control.Ration
+	Starved func() bool
+}
+
+func (c *Config) ration() control.Ration {
+	if c.Ration == nil {
+		return control.Unrationed
+	}
+	return c.Ration()
 }
 
 // Counters are totals over the logs that a node has led.

@@ -68,6 +68,12 @@ func (c *core) refuse(r *leaseRequest) *result {
 		s := &c.Sources[i]
 		p := pause{s.RefusedAt, s.PausedUntil}.extended(c.Uptime, c.Settings.OutagePause)
 		s.RefusedAt, s.PausedUntil = p.RefusedAt, p.PausedUntil
+		if r.Instance != "" && r.Instance == s.Holder.Name {
+			s.Holder.HeardAt = c.Uptime
+		}
+	}
+	if rival := c.checkInstance(r); rival != nil {
+		return &result{Refusal: rival}
 	}
 	return &result{Refusal: api.Errorf(api.CodeOverloaded, "%s", r.Refused)}
 }

@@ -82,7 +82,7 @@ type leaseRequest struct {
 	Last                       bool
 	Batch                      lease.Batch
 	Instance                   string
-	// Refused, if set, is why the node has left out the events, and all else but Source.
+	// Refused, if set, is why the node has left out the events, and all else but Source and perhaps Instance.
 	Refused string
 	Listed  hop.Time
 	// Relist says that the table may lack events of the source, or have some that it has forgotten.

@@ -61,8 +61,10 @@ type Machine struct {
 	core      *core
 	archivist *archivist
 	view      atomic.Pointer[View]
-	// stirredAt is the uptime of the last entry that could move settling, or at which there was room.
+	// stirredAt is the uptime at which settling last moved, an order came, or there was room.
 	stirredAt atomic.Int64
+	// takenAt is the same for lease requests in place of orders.
+	takenAt time.Duration
 	// idleFor and idleBytes are what events without progress have cost since settling last moved, or there was room.
 	idleFor, idleBytes atomic.Int64
 	// leader is nil unless this replica leads.
@@ -87,12 +89,8 @@ func (m *Machine) Leases() *lease.Table { return m.core.table }
 // EncodeLeases returns the entry for a request, given the cluster's clock as it
 // arrived. It reads the disk if events are older than the horizon.
 func (m *Machine) EncodeLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *api.Error) {
-	switch ration := m.Ration(); {
-	case ration == Unrationed || !m.canWait(req):
-	case ration == Dormant: // The gap in the ticks is an outage for every source.
-		return nil, api.Errorf(api.CodeOverloaded, "%s", RationReason)
-	default:
-		return entry{Leases: &leaseRequest{Source: req.Source, Refused: RationReason}}.encode(), nil
+	if record, refusal := m.rationLeases(req, clock); record != nil || refusal != nil {
+		return record, refusal
 	}
 	if view := m.View(); view != nil && len(req.Events) > 0 {
 		if why := m.config.Backlog.refusal(view, m.Leases(), req.Source); why != "" {
@@ -113,14 +111,14 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	if answer != nil && m.leader != nil {
 		m.leader.busyAt = m.config.Env.Uptime()
 	}
-	m.noteStir(m.view.Swap(m.core.view()), len(data), answer)
+	m.noteStir(m.view.Swap(m.core.view()), data, answer)
 	return answer
 }
 
 // Lead implements replica.Machine.
 func (m *Machine) Lead(leading bool) {
 	if m.leader = nil; leading {
-		m.leader = &leader{m: m, board: newBoard(&m.core.state), busyAt: m.config.Env.Uptime()}
+		m.leader = &leader{m: m, board: newBoard(&m.core.state), busyAt: m.config.Env.Uptime(), contests: map[string]contest{}}
 		m.leader.run()
 	}
 }
@@ -128,10 +126,12 @@ func (m *Machine) Lead(leading bool) {
 // Serve implements replica.Machine. Every node has a replica, so none needs to read another's.
 func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
 	switch {
-	case method != MethodReport:
+	case method != MethodReport && method != MethodContest:
 		reply(nil, fmt.Errorf("the control group has no method %d", method))
 	case m.leader == nil:
 		reply(nil, replica.ErrNotLeader)
+	case method == MethodContest:
+		reply(nil, m.leader.hearContest(request))
 	default:
 		reply(nil, m.leader.hear(request))
 	}
@@ -150,7 +150,7 @@ func (m *Machine) Restore(r io.Reader) error {
 	}
 	m.archivist.restored()
 	m.view.Store(m.core.view())
-	m.noteStir(nil, 0, nil)
+	m.noteStir(nil, nil, nil)
 	return nil
 }
 

@@ -78,6 +78,11 @@ type Report struct {
 	Troubles []string
 	// Newest is the time of the latest flow that any source has sent.
 	Newest hop.Time
+	// DiskShort says that some node's disk wants no more flows.
+	DiskShort bool
+	// Spared is how far windows may close although the log is Paused or Refusing, since no
+	// sender that it has kept out has flows before then. It is hop.Forever if the log is neither.
+	Spared hop.Time
 }
 
 // MaxGaps bounds Report.Gaps, which every tick repeats.
@@ -148,6 +153,7 @@ func sumOf(reports []*Report) Report {
 		sum.Behind = append(sum.Behind, r.Behind...)
 		sum.DiskLasts = min(cmp.Or(sum.DiskLasts, r.DiskLasts), cmp.Or(r.DiskLasts, sum.DiskLasts))
 		sum.WatchingFrom, sum.Newest = min(sum.WatchingFrom, r.WatchingFrom), max(sum.Newest, r.Newest)
+		sum.DiskShort, sum.Spared = sum.DiskShort || r.DiskShort, min(sum.Spared, r.Spared)
 		for _, gap := range r.Gaps {
 			sum.Gaps = sum.Gaps.With(gap).Within(MaxGaps)
 		}

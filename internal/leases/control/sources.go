@@ -200,8 +200,12 @@ func (c *core) checkInstance(r *leaseRequest) *api.Error {
 	}
 	s := c.source(r.Source)
 	s.Rival = instance{Name: r.Instance, HeardAt: c.Uptime}
+	return errRival(s.Holder.Name, r.Source)
+}
+
+func errRival(holder, source string) *api.Error {
 	return api.Errorf(api.CodeConflict, "another instance (%s) has sent leases as %q within the last minute; give each sender "+
-		"its own source name, or, if this one replaces it, try again in a minute", s.Holder.Name, r.Source)
+		"its own source name, or, if this one replaces it, try again in a minute", holder, source)
 }
 
 // checkTimes returns the newest time that the request sends, or its refusal.
@@ -259,7 +263,8 @@ func (c *core) inferProgress() {
 }
 
 // leasesCompleteBefore returns how far the lease events are complete. Once all sources
-// have ended no more will come, so that is as far as the flows go.
+// have ended no more will come, so that is as far as the flows go. If all were retired another
+// is expected, but only for as long as the disks have room to wait for it.
 func (c *core) leasesCompleteBefore() hop.Time {
 	if c.Uptime < c.HeldUntil {
 		return 0
@@ -278,6 +283,8 @@ func (c *core) leasesCompleteBefore() hop.Time {
 	switch {
 	case held != hop.Forever:
 		return held
+	case c.Fleet.DiskShort && len(c.Sources) > 0 && c.Fleet.Newest > 0:
+		return max(ended, c.Fleet.Furthest, c.Fleet.Newest.Window().End())
 	case ended >= 0:
 		return max(ended, c.Fleet.Furthest)
 	}

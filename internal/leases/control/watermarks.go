@@ -62,8 +62,13 @@ func (c *core) advance() {
 		c.SkipSilent = skipsSilentV2(f)
 	}
 	allowed := c.agree(max(0, min(f.Hold(c.SkipSilent), f.Furthest)).Floor(), min(f.Seen, c.Position))
-	if outage || f.Paused || f.Refusing != "" || c.Crowding.Flows.holds(c.Uptime) || len(c.Moving) > 0 || c.awaitsDeclared() {
+	if outage || c.Crowding.Flows.holds(c.Uptime) || len(c.Moving) > 0 || c.awaitsDeclared() {
 		return
+	}
+	if f.Paused || f.Refusing != "" {
+		if allowed = min(allowed, f.Spared); allowed == 0 {
+			return
+		}
 	}
 	before := min(allowed, c.SettledBefore, c.Clock.Add(-c.Settings.CloseDelay)).Floor()
 	if !c.Upgraded {
