@@ -40,10 +40,14 @@ func (e *Engine) findRefused(r *reading, found []*stops, done func([]failure)) {
 }
 
 // findBackends passes on the failures that were meant for a service asked about. Where a proxy led to
-// several, and went on after a failure, only the time up to that failure can tell.
+// several, and went on after a failure, only the time up to that failure can tell. So too where
+// it led anywhere only afterwards, since a pair that has an edge in the range has no earlier sighting.
 func (e *Engine) findBackends(r *reading, proxies plan, all passages, refused []failure, done func([]failure)) {
 	unsure := func(f *failure) bool {
 		through := all[f.Pair.Callee()]
+		if !slices.ContainsFunc(through, func(e shard.Edge) bool { return e.First <= f.LastFailed && e.Last >= r.question.From }) {
+			return slices.ContainsFunc(through, func(e shard.Edge) bool { return e.First > f.LastFailed })
+		}
 		return slices.ContainsFunc(through, func(e shard.Edge) bool { return e.First <= f.LastFailed && f.LastFailed < e.Last }) &&
 			slices.ContainsFunc(through, func(e shard.Edge) bool { return e.Pair.Callee() != through[0].Pair.Callee() })
 	}

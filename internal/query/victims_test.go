@@ -112,3 +112,16 @@ func TestFrontsWithNoFailuresShareOneReading(t *testing.T) {
 		t.Errorf("%d rows took %d reads", a.TotalFailing, n.reads)
 	}
 }
+
+func TestAProxysRefusalsAreListedThoughItLeadsOnLaterInTheRange(t *testing.T) {
+	n := newShop()
+	giveRole(n, "lb", api.RoleProxy)
+	for _, at := range []int{600, 150} {
+		n.Add(0, ago(at), 10, "web", "lb", "checkout")
+		relayed(n, at, 10, "lb", "checkout")
+	}
+	refused := n.Add(0, ago(200), 10, "web", "lb")
+	refused.Unresolved = true
+	refused.Fail(10)
+	want(t, edgesOf(t, n, Filter{Callee: "checkout", Range: Range{Since: 5 * time.Minute}}).TotalFailing, "1")
+}

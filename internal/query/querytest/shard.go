@@ -51,6 +51,9 @@ func (s *Shard) read(q shard.Question) shard.Part {
 			sight(&p, q, row)
 		}
 	}
+	p.Earlier = slices.DeleteFunc(p.Earlier, func(s shard.Sighting) bool {
+		return slices.ContainsFunc(slices.Concat(p.Edges, p.Through), func(e shard.Edge) bool { return e.Pair == s.Pair })
+	})
 	return p
 }
 
