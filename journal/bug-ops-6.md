@@ -8,6 +8,6 @@
 
 **Fix.** Requests buy nothing. The leader ticks while what the sources have already sent would move settling, given time. Heartbeats of a source that must list are answered from the view. A request to relist is no longer taken for a repeat, which was refused for ever.
 
-**Cost.** Requests of new, ended and retired sources are still logged, since settling does not wait for them and they would be too late afterwards. A large import of leases can so use up the reserve.
+**Cost.** The events of jobs and imports get 429 past 16 MiB, and may be too late once settling goes on. Heartbeats of ended and retired sources are still logged, since one may bring its source back: each takes a block of the reserve.
 
-**Test.** `TestASourceThatReportsSeldomWakesADormantCluster`, `TestADoubtfulLastEndsItsSourceInADormantCluster` and `TestOtherSourcesDoNotKeepADormantClusterAwake` in `internal/leases/control`.
+**Test.** `TestASourceThatReportsSeldomWakesADormantCluster`, `TestADoubtfulLastEndsItsSourceInADormantCluster`, `TestJobsDoNotUseUpTheReserve` and `TestOtherSourcesDoNotKeepADormantClusterAwake` in `internal/leases/control`.

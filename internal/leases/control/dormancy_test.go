@@ -120,3 +120,22 @@ func TestOtherSourcesDoNotKeepADormantClusterAwake(t *testing.T) {
 		t.Errorf("a job has caused %d more entries", written)
 	}
 }
+
+func TestJobsDoNotUseUpTheReserve(t *testing.T) {
+	g := newStarvedGroup(t, statement)
+	job := func() {
+		events := acquired(0, "job-1")
+		events[0].Time = g.env.Now()
+		g.send(api.LeaseRequest{Source: "job", CompleteBefore: g.env.Now(), Events: events, Last: true})
+	}
+	const most = jobBytes / blockBytes
+	if written := g.pass(2*most*time.Second, job); written < most || written > most+1 {
+		t.Fatalf("a job has caused %d entries", written)
+	}
+	g.send(statement(g.env.Now()))
+	g.pass(5*time.Second, nil)
+	before := g.index
+	if job(); !g.settled() || g.index == before {
+		t.Fatal("the job is refused after the source's return")
+	}
+}

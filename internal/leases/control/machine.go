@@ -67,6 +67,8 @@ type Machine struct {
 	takenAt time.Duration
 	// idleFor and idleBytes are what events without progress have cost since settling last moved, or there was room.
 	idleFor, idleBytes atomic.Int64
+	// jobBytes is what the sources that settling does not wait for have cost since then.
+	jobBytes atomic.Int64
 	// leader is nil unless this replica leads.
 	leader *leader
 }

@@ -22,6 +22,10 @@ const (
 	// last moved, they have come for idleFor, or have taken idleBytes, which an agent's backlog fits in.
 	idleFor   = 90 * time.Second
 	idleBytes = 24 << 20
+	// Settling does not wait for jobs and imports, so their events would be too late afterwards. They are
+	// taken up to jobBytes, in which each request counts as a block of the disk at least.
+	jobBytes   = 16 << 20
+	blockBytes = 4 << 10
 )
 
 // A Ration says what may be written.
@@ -88,23 +92,31 @@ func (m *Machine) noteStir(before *View, data, answer []byte) {
 		m.takenAt = now
 		m.idleFor.Store(0)
 		m.idleBytes.Store(0)
-	case answer == nil || codec.Decode(answer, &r) != nil || r.Refusal != nil:
-	case isOrder(data):
-		m.stirredAt.Store(int64(now))
-	default:
-		kept := int64(min(now-m.takenAt, dormantAfter))
-		m.takenAt = now
-		asFar := func(a, b api.Source) bool { return a.Progress.Equal(b.Progress) }
-		if m.core.hadEvents && slices.EqualFunc(before.LeaseSources, m.View().LeaseSources, asFar) {
-			m.idleFor.Add(kept)
-			m.idleBytes.Add(int64(len(data)))
+		m.jobBytes.Store(0)
+	case answer != nil && codec.Decode(answer, &r) == nil && r.Refusal == nil:
+		if e, _ := decodeEntry(data); e.Leases == nil { // It has been applied.
+			m.stirredAt.Store(int64(now))
+		} else if m.View().holds(e.Leases.Source) {
+			m.noteTaken(before, len(data), now)
+		} else {
+			m.jobBytes.Add(int64(max(len(data), blockBytes)))
 		}
 	}
 }
 
-func isOrder(data []byte) bool {
-	e, _ := decodeEntry(data) // It has been applied.
-	return e.Leases == nil
+func (m *Machine) noteTaken(before *View, bytes int, now time.Duration) {
+	kept := min(now-m.takenAt, dormantAfter)
+	m.takenAt = now
+	asFar := func(a, b api.Source) bool { return a.Progress.Equal(b.Progress) }
+	if m.core.hadEvents && slices.EqualFunc(before.LeaseSources, m.View().LeaseSources, asFar) {
+		m.idleFor.Add(int64(kept))
+		m.idleBytes.Add(int64(bytes))
+	}
+}
+
+func (v *View) holds(name string) bool {
+	i := v.leaseSource(name)
+	return i >= 0 && holdsSettling(v.LeaseSources[i])
 }
 
 func (v *View) leaseSource(name string) int {
@@ -149,6 +161,10 @@ func (m *Machine) rationLeases(req *api.LeaseRequest, clock hop.Time) ([]byte, *
 		return nil, nil
 	}
 	i := v.leaseSource(req.Source)
+	staysOut := req.Last || req.EventsOnly || i >= 0 && !v.takesFurther(req, v.LeaseSources[i])
+	if len(req.Events) > 0 && staysOut && !v.holds(req.Source) && m.jobBytes.Load() > jobBytes {
+		return nil, api.Errorf(api.CodeOverloaded, "%s", RationReason)
+	}
 	if i < 0 {
 		return nil, nil
 	}
