@@ -46,6 +46,8 @@ const (
 	defaultRows = 20
 	// minWatchInterval keeps a forgotten --watch from loading the cluster.
 	minWatchInterval = 100 * time.Millisecond
+	// watchPatience is how long --watch waits for an answer before it says that there is none.
+	watchPatience = 10 * time.Second
 )
 
 func (f *askFlags) register(cmd *cobra.Command) {
@@ -118,7 +120,7 @@ func (f *askFlags) keepAsking(cmd *cobra.Command, c *client.Client, q question) 
 	tick := time.NewTicker(f.every)
 	defer tick.Stop()
 	for {
-		r, err := q(ctx, c)
+		r, err := f.await(cmd, c, q)
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -134,6 +136,26 @@ func (f *askFlags) keepAsking(cmd *cobra.Command, c *client.Client, q question) 
 		case <-ctx.Done():
 			return nil
 		case <-tick.C:
+		}
+	}
+}
+
+// await asks once. A slow answer is still taken, but the last one does not stand meanwhile.
+func (f *askFlags) await(cmd *cobra.Command, c *client.Client, q question) (r reply, err error) {
+	began, done := time.Now(), make(chan struct{})
+	go func() {
+		defer close(done)
+		r, err = q(cmd.Context(), c)
+	}()
+	overdue := time.NewTicker(watchPatience)
+	defer overdue.Stop()
+	for {
+		select {
+		case <-done:
+			return r, err
+		case <-overdue.C:
+			silence := fmt.Errorf("no node has answered for %v", time.Since(began).Round(time.Second))
+			_ = f.show(cmd.OutOrStdout(), failure(silence)) // Showing the reply will fail too.
 		}
 	}
 }

@@ -71,6 +71,8 @@ func (l link) label() string {
 		words = append(words, "relayed")
 	case "front":
 		words = append(words, "rejected at a front")
+	case "hit":
+		words = append(words, "hit")
 	}
 	words = append(words, l.state)
 	if l.unresolved {

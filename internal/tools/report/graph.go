@@ -18,7 +18,7 @@ type Graph struct {
 // A link is an arrow between two services.
 type link struct {
 	caller, callee string
-	// kind is edge, hop, relay, front, possible, quiet or late. Only edges add up with edges, and
+	// kind is edge, hop, relay, front, hit, possible, quiet or late. Only edges add up with edges, and
 	// hops with hops.
 	kind       string
 	state      string
@@ -48,7 +48,7 @@ func newGraph(c api.Coverage, hidden int) *Graph {
 	return &Graph{Coverage: c}
 }
 
-// EdgeGraph holds an answer's edges, with its relays, failures at fronts, quiet and possible callers, and late flows.
+// EdgeGraph holds an answer's edges, with its relays, failures at fronts, hit, quiet and possible callers, and late flows.
 func EdgeGraph(callee string, a *api.EdgesAnswer) *Graph {
 	g := newGraph(a.Coverage, a.Total-len(a.Edges)+max(a.TotalPossible-len(a.PossibleCallers), 0)+a.TotalQuiet-len(a.QuietCallers)+a.TotalFailing-len(a.Failing))
 	for _, e := range a.Edges {
@@ -66,13 +66,7 @@ func EdgeGraph(callee string, a *api.EdgesAnswer) *Graph {
 	for _, r := range a.Relays {
 		g.links = append(g.links, link{caller: r.Caller, callee: r.Callee, kind: "relay", state: state(r.Confirmed, r.Provisional), flows: r.Flows, failed: r.Failed})
 	}
-	for _, f := range a.Failing {
-		if f.Front {
-			g.links = append(g.links, link{
-				caller: f.Caller, callee: f.Callee, kind: "front", state: state(f.Confirmed, a.FinalBefore.Before(a.To)), flows: f.Flows, failed: f.Failed, lastSeen: f.LastFailed,
-			})
-		}
-	}
+	g.addFailing(a.Failing)
 	g.addLate(a.Late)
 	return g
 }
@@ -87,25 +81,80 @@ func HopGraph(a *api.HopsAnswer) *Graph {
 	return g
 }
 
-// BlastGraph holds the first call on each dependent's path, with the path's certainty.
+// BlastGraph holds the first call on each dependent's path, with the path's certainty, and the failures at middleboxes.
 func BlastGraph(a *api.BlastAnswer) *Graph {
 	dependents := slices.Concat(a.Confirmed, a.Doubtful)
 	hidden := -len(dependents)
 	for _, d := range a.Depths {
 		hidden += d.Confirmed + d.Doubtful
 	}
-	g := newGraph(a.Coverage, hidden)
+	g := newGraph(a.Coverage, hidden+a.TotalFailing-len(a.Failing))
+	// A dependent's call may be a failing row's, though one rejected at a front is shown as made to the service behind it.
+	type counted struct {
+		caller        string
+		flows, failed int64
+	}
+	kinds := map[counted]string{}
+	for _, f := range a.Failing {
+		kinds[counted{f.Caller, f.Flows, f.Failed}] = kindOf(f)
+	}
 	for _, d := range dependents {
 		if len(d.Path) < 2 {
 			continue
 		}
-		l := link{caller: d.Service, callee: d.Path[1], kind: "edge", state: string(d.Certainty), flows: d.Flows, failed: d.Failed}
+		l := link{caller: d.Service, callee: d.Path[1], state: string(d.Certainty), flows: d.Flows, failed: d.Failed}
+		l.kind = cmp.Or(kinds[counted{d.Service, d.Flows, d.Failed}], "edge")
 		if d.Flows == 0 {
 			l.kind = string(d.Certainty)
+		} else if d.Certainty == api.Confirmed && g.provisional() {
+			l.state = state(true, true)
+		}
+		if d.Behind != "" {
+			l.via = []string{d.Behind}
+			g.links = append(g.links, link{caller: l.caller, callee: l.callee, kind: "hit", state: l.state, via: l.via})
 		}
 		g.links = append(g.links, l)
 	}
+	g.addFailing(slices.DeleteFunc(slices.Clone(a.Failing), func(f api.Failing) bool { return !f.Relay }))
 	return g
+}
+
+// provisional is for the rows that do not say whether their own windows are final.
+func (g *Graph) provisional() bool { return g.FinalBefore.Before(g.To) }
+
+func kindOf(f api.Failing) string {
+	switch {
+	case f.Front:
+		return "front"
+	case f.Relay:
+		return "relay"
+	}
+	return "edge"
+}
+
+// addFailing adds the failures that are in no edge's count, and the callers that they hit, unless the graph has them.
+func (g *Graph) addFailing(rows []api.Failing) {
+	type identity struct {
+		caller, callee, kind, via string
+		doubtful                  bool
+	}
+	identify := func(l link) identity { return identity{l.caller, l.callee, l.kind, path(l.via), l.doubtful()} }
+	has := map[identity]bool{}
+	for _, l := range g.links {
+		has[identify(l)] = true
+	}
+	add := func(l link) {
+		if l.kind != "edge" && !has[identify(l)] {
+			g.links = append(g.links, l)
+		}
+	}
+	for _, f := range rows {
+		sureness := state(f.Confirmed, g.provisional())
+		add(link{caller: f.Caller, callee: f.Callee, kind: kindOf(f), state: sureness, flows: f.Flows, failed: f.Failed, lastSeen: f.LastFailed})
+		for _, caller := range f.Behind {
+			add(link{caller: caller, callee: f.Callee, kind: "hit", state: sureness, via: []string{f.Caller}})
+		}
+	}
 }
 
 func (g *Graph) addLate(hops []api.LateHop) {
