@@ -139,6 +139,16 @@ func (c *Columns) Times() []int64 {
 	return times[c.skipped:]
 }
 
+// First returns the time of a checked batch's first flow, which may be after its Earliest, or 0 if it has none.
+func (b *Batch) First() int64 {
+	var c Columns
+	if c.Open(b) != nil || c.flows == 0 {
+		return 0
+	}
+	c.flows = 1
+	return c.Times()[0]
+}
+
 // Srcs returns the flows' source addresses.
 func (c *Columns) Srcs() []Addr { return c.addresses(&c.srcs, srcWords) }
 

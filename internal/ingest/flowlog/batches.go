@@ -175,6 +175,14 @@ func (s *state) noteMissed(src *source, b *wire.Batch, reached, clock hop.Time) 
 	}
 	last := newest(b, clock)
 	since := progress.Span{From: earliest(reached, hop.Time(b.Earliest), last), To: last + 1}
+	if since.From == 1 && !s.replaying() { // That holds every window, and says nothing of when the source was there.
+		if reached <= 1 {
+			reached = earliest(src.beganWatching(), hop.Time(b.WatchingSince))
+		}
+		since.From = cmp.Or(earliest(reached, hop.Time(b.Earliest)), since.From)
+		last = max(last, since.From)
+		since.To = last + 1
+	}
 	if b.Last && !s.replaying() {
 		since.To = max(last, src.Newest) + 1
 	}

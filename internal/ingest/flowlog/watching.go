@@ -33,8 +33,11 @@ func earliest(times ...hop.Time) (least hop.Time) {
 	return least
 }
 
-func (w *watch) learn(b *wire.Batch) {
-	w.Said, w.First = earliest(w.Said, hop.Time(b.WatchingSince)), earliest(w.First, hop.Time(b.Earliest), hop.Time(b.CompleteBefore))
+func (w *watch) learn(b *wire.Batch) { w.learnFrom(b, hop.Time(b.Earliest)) }
+
+// learnFrom learns from a request whose first flow, if it has any, is at first.
+func (w *watch) learnFrom(b *wire.Batch, first hop.Time) {
+	w.Said, w.First = earliest(w.Said, hop.Time(b.WatchingSince)), earliest(w.First, first, hop.Time(b.CompleteBefore))
 	w.Stated, w.Ended = max(w.Stated, hop.Time(b.CompleteBefore)), w.Ended || b.Last
 	if b.Flows > 0 {
 		w.Newest = max(w.Newest, hop.Time(b.Latest)+1)
@@ -65,6 +68,14 @@ func (w *watch) vouched() progress.Span {
 		span.To = max(span.From, w.Stated)
 	}
 	return span
+}
+
+// beganWatching returns when the earliest of the source's runs began to watch, or 0.
+func (s *source) beganWatching() (began hop.Time) {
+	for i := range s.Runs {
+		began = earliest(began, s.Runs[i].Watch.since())
+	}
+	return began
 }
 
 func (s *source) mayHaveGaps() bool { return len(s.Runs)+len(s.Accounted) > 1 }
