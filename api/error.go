@@ -11,6 +11,10 @@ import (
 // has the cause. The node still answers, but another would do so sooner.
 const SlowHeader = "Leasemap-Slow"
 
+// ClusterHeader gives the [Routing.ClusterID] that a request is meant for. A node of any
+// other cluster, or of none yet, answers 421 and does nothing.
+const ClusterHeader = "Leasemap-Cluster"
+
 // A Code says why a request was refused.
 type Code string
 

@@ -18,6 +18,8 @@ type parcel struct {
 	flows       int
 	lost        uint64
 	blind       string
+	// watchingSince is its header's.
+	watchingSince int64
 	// Its flows are from first to latest. Progress waits at earliest, which allows for those that it reports lost.
 	earliest, first, latest int64
 	bytes                   int64
@@ -40,7 +42,8 @@ type parcel struct {
 func newParcel(b wire.Batch, bytes int) *parcel {
 	p := &parcel{
 		source: string(b.Source), run: string(b.Run), seq: b.Seq, flows: b.Flows, lost: b.Lost, blind: string(b.Blind),
-		earliest: b.Earliest, first: b.Earliest, latest: b.Latest, bytes: int64(bytes), outcome: Outcome{Fate: Refused},
+		watchingSince: b.WatchingSince,
+		earliest:      b.Earliest, first: b.Earliest, latest: b.Latest, bytes: int64(bytes), outcome: Outcome{Fate: Refused},
 	}
 	if b.Lost > 0 || p.blind != "" {
 		p.earliest = min(p.first, b.CompleteBefore) // What was missed is from after its run's progress.

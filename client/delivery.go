@@ -143,6 +143,7 @@ func (o *outbox) settle(p *parcel, batch []byte, progress int64) {
 	if stored || damaged || refused && !p.refused {
 		o.tell(p.report(batch, refused))
 	}
+	reported := damaged && !p.givenUp && o.reportDamage(p)
 	if stored {
 		o.unspool(p)
 	} else if refused && !p.refused {
@@ -159,7 +160,7 @@ func (o *outbox) settle(p *parcel, batch []byte, progress int64) {
 		if p.run == o.run.name {
 			o.run.acknowledged(p.source, 0, max(progress, p.latest))
 		}
-	case damaged:
+	case damaged && !reported:
 		o.lost.add(p.loss())
 	case refused:
 		p.refused, p.retryAt = true, time.Now().Add(retryRefused)
@@ -191,7 +192,7 @@ func (o *outbox) tick() {
 	o.retryKept(time.Now())
 	o.dispatchLocked()
 	for _, v := range o.voices {
-		if !v.spoke && !v.beating && (o.progressLocked(nil) > v.heard || o.lost.waiting.any()) {
+		if (!v.spoke || o.mustBeat) && !v.beating && (o.progressLocked(nil) > v.heard || o.lost.waiting.any()) {
 			h, sender := o.run.header(v.name), o.senderLocked(v.name)
 			taken := o.takeLostLocked()
 			h.CompleteBefore, v.beating = o.progressLocked(nil), true

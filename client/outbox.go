@@ -35,6 +35,8 @@ type outbox struct {
 	// givenUp names the batches that will never be stored. An end waits for every seq, so they are sent empty.
 	givenUp []wire.Header
 	ending  bool
+	// mustBeat says that batches have left without the waiting loss.
+	mustBeat bool
 }
 
 func openOutbox(c *Client, cfg ProbeConfig, names []string) (*outbox, error) {
@@ -51,6 +53,7 @@ func openOutbox(c *Client, cfg ProbeConfig, names []string) (*outbox, error) {
 			return nil, fmt.Errorf("open the spool: %w", err)
 		}
 		for _, p := range found {
+			p.recall(names)
 			o.add(p)
 		}
 	}
@@ -189,8 +192,16 @@ func (o *outbox) takeLost() loss {
 
 func (o *outbox) takeLostLocked() loss {
 	taken := o.lost.take()
+	o.mustBeat = false
 	o.lost.add(loss{since: o.complete, blind: o.run.blindness()}) // A spell that goes on needs the next request too.
 	return taken
+}
+
+// beatSoon has a heartbeat report any loss, even if batches keep the probe from being quiet.
+func (o *outbox) beatSoon() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.mustBeat = o.lost.waiting.any()
 }
 
 func (o *outbox) setBlind(reason string) {

@@ -233,7 +233,7 @@ func (p *Probe) cut() {
 }
 
 // cutLocked hands the open flows to the outbox. A batch is refused as a whole,
-// so strays from the past or the future go in batches of their own.
+// so strays from the past or the future go in batches of their own, which report no loss.
 func (p *Probe) cutLocked() {
 	if p.closed {
 		return
@@ -241,7 +241,10 @@ func (p *Probe) cutLocked() {
 	groups, main := setApart(p.open, p.outbox.statedProgress(), time.Now().Add(strayAhead).UnixNano())
 	var batches [][]byte
 	if len(groups) > 0 && p.cuts == 0 && p.cfg.WatchingSince.IsZero() {
-		p.outbox.run.beganBy(slices.MinFunc(groups[main], byTime).Time)
+		p.outbox.run.beganBy(slices.MinFunc(groups[max(0, main)], byTime).Time)
+	}
+	if len(groups) > 0 && main < 0 {
+		p.outbox.beatSoon()
 	}
 	var taken loss
 	for i, flows := range groups {
@@ -251,6 +254,8 @@ func (p *Probe) cutLocked() {
 		if i == main {
 			taken = p.outbox.takeLost()
 			taken.report(&h)
+		} else {
+			h.Blind = "" // It would be taken to be about the strays' time.
 		}
 		batches = append(batches, p.encoder.Append(nil, h, flows))
 		p.cuts++

@@ -52,7 +52,7 @@ func (l *streamLink) probed(ctx context.Context, node string, query []byte) (non
 	if err := s.awaitOpen(ctx); err != nil {
 		return none, err
 	}
-	replies, err := s.send(ctx, wire.Query, query, dialTimeout+transferTime(len(query)))
+	replies, err := s.send(ctx, wire.Query, query, dialTimeout+new(patience).transferTime(len(query)))
 	if err != nil {
 		return none, err
 	}

@@ -123,10 +123,12 @@ func (c *Client) askInTurn(ctx context.Context, nodes []string, r request, answe
 	return fmt.Errorf("no node could answer: %w", errors.Join(failures...))
 }
 
-// isStale looks only at an answer's start, where its api.Coverage has no free text yet.
+// isStale decodes only an answer that may be stale.
 func isStale(body []byte) bool {
-	const coverageBytes = 300
-	return bytes.Contains(body[:min(len(body), coverageBytes)], []byte(`,"stale":true,`))
+	var answer struct {
+		Stale bool `json:"stale"`
+	}
+	return bytes.Contains(body, []byte(`"stale":true`)) && json.Unmarshal(body, &answer) == nil && answer.Stale
 }
 
 func decodeAnswer(body []byte, answer any) error {
@@ -161,9 +163,7 @@ func (c *Client) roundTrip(ctx context.Context, via *http.Client, node string, r
 		return nil, nil, fmt.Errorf("%s: %w", node, err)
 	}
 	defer resp.Body.Close()
-	if resp.Header.Get(api.SlowHeader) != "" {
-		c.router.saidSlow(node)
-	}
+	c.router.heard(node, resp)
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		return nil, resp.Header, readRefusal(node, resp)
 	}
@@ -186,6 +186,9 @@ func (c *Client) newRequest(ctx context.Context, node string, r request) (*http.
 	if r.contentType != "" {
 		req.Header.Set("Content-Type", r.contentType)
 	}
+	if id := c.router.clusterFor(node); id != "" {
+		req.Header.Set(api.ClusterHeader, id)
+	}
 	if now.token != "" {
 		req.Header.Set("Authorization", "Bearer "+now.token)
 	}
@@ -199,6 +202,9 @@ func readRefusal(node string, resp *http.Response) error {
 	var refusal api.ErrorResponse
 	if json.Unmarshal(body, &refusal) != nil || refusal.Error == nil || refusal.Error.Code == "" {
 		return fmt.Errorf("%s answered %s: %.200q", node, resp.Status, strings.TrimSpace(string(body)))
+	}
+	if resp.StatusCode == http.StatusMisdirectedRequest {
+		return unsent{refusal.Error}
 	}
 	if seconds, err := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16); err == nil {
 		return throttled{refusal.Error, time.Duration(seconds) * time.Second}

@@ -16,8 +16,10 @@ const (
 	// milliseconds, and takes about this long to replace a leader.
 	minPatience = time.Second
 	maxPatience = 30 * time.Second
-	// slowestBytesPerSecond lengthens the wait for a large request.
-	slowestBytesPerSecond = 2 << 20
+	// These lengthen the wait for a large request. A timeout may have come of a slow link, which
+	// must then carry the abandoned copy as well, so each of the next few halves the rate again.
+	usualBytesPerSecond, slowBytesPerSecond = 2 << 20, 100_000
+	maxHalvings                             = 2
 
 	// The pause between attempts doubles from minPause. It stays under
 	// maxFailurePause while nodes fail, since a new leader is soon ready, and under
@@ -39,11 +41,15 @@ func (p *patience) timeout(bytes int) time.Duration {
 	for i := 1; i < p.timeouts && wait < maxPatience; i++ {
 		wait += wait / 2
 	}
-	return min(wait, maxPatience) + transferTime(bytes)
+	return min(wait, maxPatience) + p.transferTime(bytes)
 }
 
-func transferTime(bytes int) time.Duration {
-	return time.Duration(bytes) * time.Second / slowestBytesPerSecond
+func (p *patience) transferTime(bytes int) time.Duration {
+	rate := usualBytesPerSecond
+	if p.timeouts > 0 {
+		rate = slowBytesPerSecond >> min(p.timeouts-1, maxHalvings)
+	}
+	return time.Duration(bytes) * time.Second / time.Duration(rate)
 }
 
 // observe records how an attempt that was given timeout ended.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -26,7 +27,7 @@ const (
 	// shunned is how long it is then passed over when any node would do. Each try of a
 	// dead machine costs a batch the whole dialTimeout.
 	shunned = time.Minute
-	// slowFor is how long a node that calls itself slow is passed over.
+	// slowFor is how long a node that calls itself slow, or is another cluster's, is passed over.
 	slowFor = 15 * time.Second
 	// A node that has answered any sender within alive is slow at worst.
 	alive = minPatience / 2
@@ -55,6 +56,8 @@ type router struct {
 	failedAt   map[string]time.Time
 	answeredAt map[string]time.Time
 	slowAt     map[string]time.Time
+	// confirmed has the advertised addresses that have led to this cluster.
+	confirmed  map[string]bool
 	refreshing bool
 	// refreshed is when it last asked, and adopted when that last taught it the nodes.
 	refreshed, adopted time.Time
@@ -63,7 +66,7 @@ type router struct {
 }
 
 func newRouter(seeds []string, onlySeeds bool, fetch func(context.Context, string) (api.Routing, error)) *router {
-	r := &router{seeds: seeds, onlySeeds: onlySeeds, fetch: fetch, nodes: seeds, turn: rand.N(len(seeds))}
+	r := &router{seeds: seeds, onlySeeds: onlySeeds, fetch: fetch, nodes: seeds, confirmed: map[string]bool{}, turn: rand.N(len(seeds))}
 	r.failedAt, r.answeredAt, r.slowAt = map[string]time.Time{}, map[string]time.Time{}, map[string]time.Time{}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.asked, r.markAsked = context.WithCancel(r.ctx)
@@ -187,11 +190,27 @@ func (r *router) suspectLocked(node string) bool {
 	return r.failedWithinLocked(node, suspicion) || time.Since(r.slowAt[node]) < slowFor
 }
 
-// saidSlow records that node has given up its work to the others.
-func (r *router) saidSlow(node string) {
+// clusterFor returns the cluster that node must belong to, or "" for any. From beyond a tunnel, an advertised
+// address may lead to another. Once it has led here it is as good as a seed, and so is followed through a restore.
+func (r *router) clusterFor(node string) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.slowAt[node] = time.Now()
+	if r.confirmed[node] || slices.Contains(r.seeds, node) {
+		return ""
+	}
+	return r.routing.ClusterID
+}
+
+// heard records what a response says of its node: that it has given up its work to the others, or whose it is.
+func (r *router) heard(node string, resp *http.Response) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if resp.Header.Get(api.SlowHeader) != "" || resp.StatusCode == http.StatusMisdirectedRequest {
+		r.slowAt[node] = time.Now()
+	}
+	if resp.StatusCode < http.StatusMultipleChoices {
+		r.confirmed[node] = true
+	}
 }
 
 func (r *router) failedWithinLocked(node string, d time.Duration) bool {

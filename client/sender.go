@@ -40,11 +40,15 @@ type try struct {
 	// timeout is for the answer to a small request. GiveUp, if set, ends the wait for credit.
 	timeout time.Duration
 	giveUp  time.Time
+	// patience is the sender's as the try began.
+	patience patience
 }
 
 var errNoBatch = errors.New("there is no batch to send")
 
-func (t try) timeoutFor(batch []byte) time.Duration { return t.timeout + transferTime(len(batch)) }
+func (t try) timeoutFor(batch []byte) time.Duration {
+	return t.timeout + t.patience.transferTime(len(batch))
+}
 
 // A Sender sends the ready-encoded batches of one source, on a connection of its own. It is
 // safe for concurrent use, and has in flight at once all the batches that the cluster has
@@ -188,7 +192,7 @@ func (s *Sender) chooseLocked(avoid string) string {
 
 func (s *Sender) attempt(ctx context.Context, e *errand, avoid string) (node string, _ wire.Reply, _ error) {
 	s.mu.Lock()
-	t := try{Claim: e.Claim, node: s.chooseLocked(avoid), timeout: s.patience.timeout(0), giveUp: e.giveUp}
+	t := try{Claim: e.Claim, node: s.chooseLocked(avoid), timeout: s.patience.timeout(0), giveUp: e.giveUp, patience: s.patience}
 	s.mu.Unlock()
 	start := time.Now()
 	t.batch = func() []byte {

@@ -89,7 +89,7 @@ func (s *spool) scan() ([]*parcel, error) {
 		s.next = max(s.next, number+1)
 		switch file := filepath.Join(s.dir, entry.Name()); filepath.Ext(file) {
 		case partialSuffix:
-			err = os.Remove(file)
+			_ = os.Remove(file) // A disk that takes no writes may still be read.
 		case filepath.Ext(spoolName):
 			var p *parcel
 			p, err = describe(file, int(flows))
@@ -118,7 +118,7 @@ func describe(file string, flows int) (*parcel, error) {
 
 // put returns once the parcel's batch would outlast a power cut.
 func (s *spool) put(p *parcel, batch []byte) error {
-	file := filepath.Join(s.dir, fmt.Sprintf(spoolName, s.next, p.flows))
+	file := filepath.Join(s.dir, fmt.Sprintf(spoolName, s.next, p.flows)+p.label())
 	s.next++
 	data := encodeSpoolFile(batch)
 	err := s.writes.do(func() error { return s.write(file, data) }, func() { _ = os.Remove(file) })
@@ -142,8 +142,7 @@ func (s *spool) write(file string, data []byte) error {
 	return err
 }
 
-// get returns a parcel's batch. It sets a damaged file aside for a person to see. One that
-// was given up stays, for the next start to try.
+// get returns a parcel's batch. A file that was given up stays, for the next start to try.
 func (s *spool) get(p *parcel) ([]byte, error) {
 	if p.givenUp {
 		return nil, fmt.Errorf("%s: %w, or can't be read", p.file, errDamaged)
@@ -157,10 +156,13 @@ func (s *spool) get(p *parcel) ([]byte, error) {
 	if errors.Is(err, errHung) {
 		return nil, fmt.Errorf("%w: %w", errUnread, err)
 	}
-	if errors.Is(err, errDamaged) {
-		_ = s.writes.surely(func() error { return os.Rename(file, file+damagedSuffix) })
-	}
 	return batch, err
+}
+
+// setAside leaves a damaged file for a person to see.
+func (s *spool) setAside(p *parcel) {
+	file := p.file
+	_ = s.writes.surely(func() error { return os.Rename(file, file+damagedSuffix) })
 }
 
 // remove needs no sync: a file that comes back is sent again, as a duplicate.

@@ -14,12 +14,14 @@ const (
 	strayAhead = 30 * time.Second
 	// strayBehind is the least gap that sets older flows apart from newer ones.
 	strayBehind = time.Hour
+	// maxFutureGroups bounds the batches that one cut makes of flows from the future.
+	maxFutureGroups = 64
 )
 
 func byTime(a, b wire.Flow) int { return cmp.Compare(a.Time, b.Time) }
 
 // setApart divides flows, in place, so that those which may be refused for their time share no
-// batch with those between from and until. Main is the group that tells best when the probe was at work.
+// batch with those between from and until. Main is the newest group of those, or -1 if there is none.
 func setApart(flows []wire.Flow, from, until int64) (groups [][]wire.Flow, main int) {
 	var past, future []wire.Flow
 	timely := slices.DeleteFunc(flows, func(f wire.Flow) bool {
@@ -31,7 +33,20 @@ func setApart(flows []wire.Flow, from, until int64) (groups [][]wire.Flow, main 
 		return f.Time < from || f.Time > until
 	})
 	groups = splitAtGaps(timely)
-	return slices.Concat(groups, splitAtGaps(past), splitAtGaps(future)), max(0, len(groups)-1)
+	return slices.Concat(groups, splitAtGaps(past), splitFuture(future)), len(groups) - 1
+}
+
+// splitFuture keeps each group short. It is refused until its last flow is due, and holds progress at its first.
+func splitFuture(flows []wire.Flow) (groups [][]wire.Flow) {
+	slices.SortStableFunc(flows, byTime)
+	for len(flows) > 0 {
+		n := slices.IndexFunc(flows, func(f wire.Flow) bool { return f.Time-flows[0].Time > int64(strayAhead) })
+		if n < 0 || len(groups) == maxFutureGroups-1 {
+			n = len(flows)
+		}
+		groups, flows = append(groups, flows[:n]), flows[n:]
+	}
+	return groups
 }
 
 // splitAtGaps returns the oldest first, so that progress is not inferred past a later seq. A gap must also

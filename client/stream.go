@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -112,9 +111,7 @@ func (s *stream) upgrade(c *Client, conn net.Conn, reader *bufio.Reader, req *ht
 		return fmt.Errorf("%s: open a stream: %w", s.node, err)
 	}
 	defer resp.Body.Close()
-	if resp.Header.Get(api.SlowHeader) != "" {
-		c.router.saidSlow(s.node)
-	}
+	c.router.heard(s.node, resp)
 	if resp.StatusCode == http.StatusSwitchingProtocols {
 		return conn.SetDeadline(time.Time{})
 	}

@@ -151,6 +151,9 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	rt, allowed := s.find(r)
 	var re reply
 	switch grant, refusal := s.admit(r, rt); {
+	case s.misdirected(r):
+		re = refuse(api.Errorf(api.CodeUnavailable, "%s is not a node of the cluster that the request is for", r.Host))
+		re.status = http.StatusMisdirectedRequest
 	case refusal != nil:
 		re = refuse(refusal)
 	case allowed != nil:
@@ -167,6 +170,11 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer free()
 	s.metrics.Request(rt.path, re.status, time.Since(began))
 	withoutBody(w, r, func() { re.write(w, r) })
+}
+
+func (s *server) misdirected(r *http.Request) bool {
+	meant := r.Header.Get(api.ClusterHeader)
+	return meant != "" && meant != s.Node.Routing().ClusterID
 }
 
 // find returns the request's route. If only its method is wrong, allowed lists the right ones.

@@ -174,7 +174,7 @@ func (s *Server) await(st *stream, data []byte, now time.Time) {
 		data, st.deadline = slices.Clone(data), now.Add(frameTimeout)
 	}
 	if len(data)/smallFrame > len(st.partial)/smallFrame {
-		st.grewAt = now
+		st.grewAt, st.deadline = now, now.Add(frameTimeout)
 	}
 	for s.keepPartial(st, data); s.partialBytes > s.maxPartialBytes; {
 		slowest := st

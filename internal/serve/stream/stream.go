@@ -27,7 +27,7 @@ const (
 	maxPartialBytes = 128 << 20
 
 	// idleTimeout is how long a stream may go without a batch, and frameTimeout how
-	// long a batch may take to arrive.
+	// long a batch, or each smallFrame of it, may take to arrive.
 	idleTimeout  = 2 * time.Minute
 	frameTimeout = 15 * time.Second
 	sweepEvery   = time.Second

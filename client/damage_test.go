@@ -1,0 +1,59 @@
+package client
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+)
+
+func TestDamageIsReportedThroughASecondRestart(t *testing.T) {
+	for _, labelled := range []bool{true, false} {
+		cluster := ingesttest.Start(t)
+		cfg := spooled(t, cluster)
+		file := spoolFiles(t, cfg.SpoolDir, "*.batch")[1]
+		check(t, os.WriteFile(file, nil, 0o600))
+		if !labelled { // As 0.4.0 named it.
+			check(t, os.Rename(file, file[:strings.LastIndex(file, ".batch-")]+".batch"))
+		}
+		cluster.Inject(func(a attempt) fault {
+			if a.Lost > 0 {
+				return down(a)
+			}
+			return fault{}
+		})
+		r := newRig(t, cluster, cfg)
+		eventually(t, "the damage is found", func() bool { return r.fates()[Unknown] == 10 && r.fates()[Saved] == 20 })
+		check(t, r.Stop())
+		cluster.Inject(nil)
+		check(t, newRig(t, cluster, cfg).Close(t.Context()))
+		if r.source().Lost < 10 || len(spoolFiles(t, cfg.SpoolDir, "*.damaged")) != 1 {
+			t.Errorf("labelled %v: the cluster has %+v", labelled, r.source())
+		}
+	}
+}
+
+func TestADamagedFileLeavesNoSeqMissing(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cfg := spooled(t, cluster)
+	check(t, os.WriteFile(spoolFiles(t, cfg.SpoolDir, "*.batch")[1], nil, 0o600))
+	check(t, newRig(t, cluster, cfg).Close(t.Context()))
+	taken := cluster.State().Taken
+	third := taken[slices.IndexFunc(taken, func(a attempt) bool { return a.Seq == 3 })]
+	if !slices.ContainsFunc(taken, func(a attempt) bool {
+		return a.Source == third.Source && a.Run == third.Run && a.Seq == 2 && a.Lost == 10 && a.WatchingSince == third.WatchingSince
+	}) {
+		t.Errorf("got %+v", taken)
+	}
+}
+
+func TestAPartialFileThatCannotBeRemovedIsPassedOver(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cfg := spooled(t, cluster)
+	check(t, os.MkdirAll(filepath.Join(cfg.SpoolDir, "0000000000000009-1.batch.partial", "full"), 0o700))
+	check(t, newRig(t, cluster, cfg).Close(t.Context()))
+	wantExactly(t, cluster, 30)
+}
