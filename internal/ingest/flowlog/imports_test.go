@@ -64,3 +64,13 @@ func TestAnImportThatWasInterruptedBeforeTheUpgradeIsAwaited(t *testing.T) {
 		t.Errorf("closed before %v", c.Closed.UTC())
 	}
 }
+
+func TestAnImportThatIsGivenUpMarksWhatItWatched(t *testing.T) {
+	for last, want := range map[bool]string{false: "flows_lost import-1 900-920", true: ""} {
+		c := newIncident(t, 0)
+		c.send(imported(1, false), saved, 915)
+		c.send(imported(0, last), saved)
+		_ = c.changeSource(&api.SourceChange{Name: "import-1", Action: api.Retire})
+		c.wantNotices(want)
+	}
+}

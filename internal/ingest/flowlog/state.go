@@ -116,6 +116,7 @@ func (s *state) changeSource(c *api.SourceChange) *api.Error {
 	src := s.source([]byte(c.Name))
 	switch {
 	case c.Action == api.Retire:
+		s.noteGivenUp(src)
 		src.Retire()
 		src.Resumable = false
 		src.AdvancedAt = s.Uptime // It stays listed for as long as one that was at work until now.
@@ -125,6 +126,20 @@ func (s *state) changeSource(c *api.SourceChange) *api.Error {
 		s.declareV1(src)
 	}
 	return nil
+}
+
+// noteGivenUp marks what an unfinished import has watched. Its batches come in any order of time, so
+// those that it has not sent may belong anywhere there.
+func (s *state) noteGivenUp(src *source) {
+	if !src.Resumable || src.Stopped() || s.replaying() {
+		return
+	}
+	for i := range src.Runs {
+		span := src.Runs[i].Watch.watched()
+		if span.From = max(span.From, s.Closed); !span.Empty() {
+			s.note(control.NewNotice(control.FlowsLost, src.Name, span))
+		}
+	}
 }
 
 // clone returns a copy that later entries do not change. It can only be encoded.

@@ -184,6 +184,9 @@ func (c *Cluster) save(a Attempt) (api.Verdict, *api.Error) {
 		c.batches[name], c.state.Flows = a.Flows, append(c.state.Flows, a.Flows...)
 	}
 	c.state.Events, c.state.Taken = append(c.state.Events, a.Events...), append(c.state.Taken, a)
+	if a.EventsOnly {
+		return verdict, nil
+	}
 	c.state.Sources[a.Source] = Source{max(source.Progress, a.CompleteBefore), a.Last || source.Ended && verdict == api.Duplicate, source.Lost + a.Lost}
 	return verdict, nil
 }

@@ -34,6 +34,9 @@ func (im *importer) askEarlier(ctx context.Context) error {
 	})
 }
 
+// expiredBefore returns the start of the cluster's history, as it last told.
+func (im *importer) expiredBefore() int64 { return max(0, im.earlier.ExpiredBefore.Unix()) * 1e9 }
+
 // insist repeats a question until it is answered or refused for good, or patience runs out.
 func (im *importer) insist(ctx context.Context, what string, ask func(context.Context) error) error {
 	ctx, cancel := im.patiently(ctx)

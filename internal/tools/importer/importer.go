@@ -48,6 +48,8 @@ type Result struct {
 	EffectiveFrom   time.Time
 	// ClosedBefore is the latest time before which flows were late.
 	ClosedBefore time.Time
+	// Unchecked says that the token could not read which of the rows renew a lease.
+	Unchecked bool
 	// Refusal is the reason given for the first refused batch.
 	Refusal error
 }
@@ -67,9 +69,6 @@ func (u *Unfinished) Unwrap() error { return u.Err }
 type source struct {
 	name    string
 	batches []*records.Batch
-	// A source without batches stands for the calls that the file may lack before until.
-	lost  uint64
-	until int64
 	// watchingSince is the start of the window of the file's first flow.
 	watchingSince int64
 }
@@ -80,14 +79,19 @@ type importer struct {
 	set     *records.Set
 	sources []source
 	marks   []source
-	holdAt  int64
+	losses  []loss
+	// lossSources names the losses that the cluster may have heard of.
+	lossSources []string
+	holdAt      int64
 
 	// These are zero if the set has no events.
 	leaseSource string
-	oldestEvent records.Event
-	// leaseRun is new for each attempt, and newestEvent is the latest time of those that it has sent.
+	oldestEvent time.Time
+	// leaseRun is new for each attempt, and newestEvent is the latest time that its events show the files to reach.
 	leaseRun    string
 	newestEvent time.Time
+	// renewals are the rows that begin at the instant when the cluster has their workload released.
+	renewals []records.Event
 	// clusterID is that of the first cluster to answer.
 	clusterID string
 	earlier   api.ImportsAnswer
@@ -111,7 +115,7 @@ func Import(ctx context.Context, c *client.Client, set *records.Set, opts Option
 }
 
 func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Options) (Result, error) {
-	im := &importer{Options: opts, client: c, set: set, sources: sourcesOf(set), holdAt: max(1, set.Earliest())}
+	im := &importer{Options: opts, client: c, set: set, sources: sourcesOf(set), losses: lossesOf(set), holdAt: max(1, set.Earliest())}
 	first, last := records.FlowSpan(set.Files...)
 	im.result = Result{Flows: map[client.Fate]int{}, From: first.Truncate(time.Second), To: last.Truncate(time.Second).Add(time.Second)}
 	// Any refusal shows that a node is there. A wrong address should not take Patience.
@@ -121,15 +125,12 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 	if err := inOrder(ctx, im.checkCluster, im.askEarlier, im.checkOverlap, im.surveyEvents); err != nil {
 		return im.result, err
 	}
-	err := inOrder(ctx, im.holdFlows, im.holdLeases)
-	if api.CodeOf(err) == api.CodeExpired && im.leaseSource != "" {
-		// No later run could finish this import, and none of it is in, so its holds go.
-		if inOrder(ctx, im.endFlows, im.endLeases) == nil {
-			return im.result, fmt.Errorf("the earliest lease event is too old for this cluster; use a new one, or give it a later time: %w", err)
-		}
+	held, err := im.begin(ctx)
+	if !held {
+		return im.result, err
 	}
 	if err == nil {
-		err = inOrder(ctx, im.placeMarks, im.sendEvents, im.sendFlows, im.checkCluster, im.endFlows, im.endLeases, im.checkCluster)
+		err = inOrder(ctx, im.holdFlows, im.placeMarks, im.sendEvents, im.sendFlows, im.reportLosses, im.checkCluster, im.endFlows, im.endLeases, im.checkCluster)
 	}
 	if err == nil {
 		return im.result, nil
@@ -138,6 +139,7 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 	for _, s := range im.sources {
 		left.FlowSources = append(left.FlowSources, s.name)
 	}
+	left.FlowSources = append(left.FlowSources, im.lossSources...)
 	return im.result, left
 }
 
@@ -158,11 +160,6 @@ func sourcesOf(set *records.Set) []source {
 			s := &sources[i%sourcesPerFile]
 			s.name, s.batches = fmt.Sprintf("%s%s-%d", api.ImportPrefix, f.ID, i%sourcesPerFile+1), append(s.batches, b)
 		}
-		_, last := records.FlowSpan(f)
-		if lost := f.Hubble.Lost + uint64(f.Hubble.Unsure); lost > 0 && len(sources) > 0 {
-			// Hubble tells when it noticed a loss, and not when that was.
-			sources = append(sources, source{name: api.ImportPrefix + f.ID + "-lost", lost: lost, until: last.UnixNano()})
-		}
 		for i := range sources {
 			sources[i].watchingSince = watchingSince(f)
 		}
@@ -173,8 +170,10 @@ func sourcesOf(set *records.Set) []source {
 
 func watchingSince(f *records.File) int64 {
 	first, _ := records.FlowSpan(f)
-	return int64(hop.Time(first.UnixNano()).Window().Start())
+	return windowStart(first.UnixNano())
 }
+
+func windowStart(t int64) int64 { return int64(hop.Time(t).Window().Start()) }
 
 func (im *importer) holdFlows(ctx context.Context) error {
 	return im.state(ctx, wire.Header{CompleteBefore: im.holdAt})
@@ -191,16 +190,16 @@ func (im *importer) state(ctx context.Context, h wire.Header) error {
 	for _, s := range im.sources {
 		h := h
 		h.Source, h.Run, h.WatchingSince = s.name, run, s.watchingSince
-		if h.Last {
-			h.Lost, h.CompleteBefore = s.lost, max(h.CompleteBefore, s.until)
-		}
-		group.Go(func() error {
-			sender := im.client.NewSender(s.name)
-			defer sender.Close()
-			return im.send(ctx, sender, new(wire.Encoder).Append(nil, h, nil)).Err
-		})
+		group.Go(func() error { return im.say(ctx, h) })
 	}
 	return group.Wait()
+}
+
+// say sends a request without flows.
+func (im *importer) say(ctx context.Context, h wire.Header) error {
+	sender := im.client.NewSender(h.Source)
+	defer sender.Close()
+	return im.send(ctx, sender, new(wire.Encoder).Append(nil, h, nil)).Err
 }
 
 func (im *importer) send(ctx context.Context, sender *client.Sender, batch []byte) client.Outcome {
@@ -238,19 +237,22 @@ func (im *importer) sendEvery(ctx context.Context, s source, first, step int) (e
 		}
 		h := wire.Header{Source: s.name, Run: run, Seq: uint64(i + 1), CompleteBefore: im.holdAt, WatchingSince: s.watchingSince, Scope: s.batches[i].Scope}
 		batch = encoder.Append(batch[:0], h, flows)
-		err = im.record(im.send(ctx, sender, batch), flows)
+		err = im.record(im.send(ctx, sender, batch), h, flows)
 	}
 	return err
 }
 
 // record counts a batch's fate. It returns an error unless that is its last word.
-func (im *importer) record(o client.Outcome, flows []wire.Flow) error {
+func (im *importer) record(o client.Outcome, h wire.Header, flows []wire.Flow) error {
 	if o.Err != nil && api.CodeOf(o.Err) != api.CodeExpired {
 		return o.Err
 	}
 	im.sent(len(flows))
 	im.mu.Lock()
 	defer im.mu.Unlock()
+	if o.Err != nil {
+		im.noteRefused(h, flows)
+	}
 	counted := 0
 	if o.Fate == client.Late {
 		counted = countFrom(flows, o.ClosedBefore)

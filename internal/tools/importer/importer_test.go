@@ -169,6 +169,7 @@ func TestLateAndRefusedRecordsAreReported(t *testing.T) {
 
 func TestLeasesOlderThanHistorySendNothingAndLeaveNoHold(t *testing.T) {
 	cluster := ingesttest.Start(t)
+	cluster.ExpiredBefore = time.Unix(start, 0)
 	cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
 		if len(a.Events) > 0 {
 			f.Refuse = api.CodeExpired

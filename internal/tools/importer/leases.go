@@ -5,13 +5,15 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/tools/records"
+	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -21,27 +23,35 @@ const eventsPerRequest = 10_000
 // surveyEvents finds the oldest event, and names the import's own lease source after
 // the set's contents, so that running a failed import again ends the hold that it left.
 func (im *importer) surveyEvents(context.Context) error {
-	var parts []string
+	var parts, formerParts []string
 	for events, err := range im.set.Events() {
 		if err != nil {
 			return err
 		}
-		digest := sha256.New()
+		digest, former := sha256.New(), sha256.New()
 		for _, record := range events {
 			e := record.Event
-			fmt.Fprintln(digest, e.Kind, e.Time.UnixNano(), e.Address, e.Workload, e.Service, e.Port)
-			if oldest := im.oldestEvent.Event; oldest.Kind == "" || e.Time.Before(oldest.Time) {
-				im.oldestEvent = record
+			fmt.Fprintln(io.MultiWriter(digest, former), e.Kind, e.Time.UnixNano(), e.Address, e.Workload, e.Service, e.Port)
+			fmt.Fprintln(digest, e.Prefix, e.Role, e.Backend, e.BackendPort, e.UntilReleased, record.Source, record.Scope)
+			if im.oldestEvent.IsZero() || e.Time.Before(im.oldestEvent) {
+				im.oldestEvent = e.Time
+			}
+			// A row's end may lie far ahead, and says nothing of the leases that begin before it.
+			if record.Began.IsZero() && e.Time.After(im.newestEvent) {
+				im.newestEvent = e.Time
 			}
 		}
-		parts = append(parts, string(digest.Sum(nil)))
+		parts, formerParts = append(parts, string(digest.Sum(nil))), append(formerParts, string(former.Sum(nil)))
 	}
 	if len(parts) == 0 {
 		return nil
 	}
 	im.leaseRun, im.leaseSource = rand.Text()[:16], im.nameOf(parts, "")
-	if former := im.nameOf(parts, formerEmptyID); slices.Contains(im.earlier.Sources, former) {
-		im.leaseSource = former
+	// Releases up to 0.4.0 named it after less of each event.
+	for _, former := range []string{im.nameOf(formerParts, ""), im.nameOf(formerParts, formerEmptyID)} {
+		if slices.Contains(im.earlier.Sources, former) {
+			im.leaseSource = former
+		}
 	}
 	return nil
 }
@@ -59,18 +69,54 @@ func (im *importer) nameOf(digests []string, emptyID string) string {
 	return fmt.Sprintf("%s%.6x", api.ImportPrefix, sha256.Sum256([]byte(strings.Join(slices.Compact(parts), ""))))
 }
 
-// holdLeases places the hold, then sends the oldest event alone, to learn whether the
-// cluster's history reaches back to it before anything else is in. It is sent again
-// with the rest.
-func (im *importer) holdLeases(ctx context.Context) error {
+// begin places the lease hold, unless the events are too old for the cluster or at odds with it. It
+// reports whether this import, or an earlier attempt at it, may now be holding the watermarks.
+func (im *importer) begin(ctx context.Context) (held bool, err error) {
 	if im.leaseSource == "" {
-		return nil
+		return true, nil
 	}
+	resumed := slices.Contains(im.earlier.Sources, im.leaseSource)
+	if err := im.tryOldEvents(ctx); err != nil {
+		return resumed, err
+	}
+	if err := im.holdLeases(ctx); err != nil {
+		return true, err
+	}
+	// History moves on until the hold stops it.
+	if err = inOrder(ctx, im.tryOldEvents, im.findRenewals); isRefusal(err) && !resumed {
+		im.newestEvent = time.Time{}
+		return im.endLeases(ctx) != nil, err
+	}
+	return true, err
+}
+
+// isRefusal reports whether an error is with the files, so that no later run would do better.
+func isRefusal(err error) bool {
+	return api.CodeOf(err) == api.CodeExpired || errors.Is(err, errAtOdds)
+}
+
+// freshWithin is how far behind a node may be, unless its answers say that they are stale.
+const freshWithin = 5 * time.Second
+
+// holdLeases returns once the node that is asked has the hold, and so all that came before it.
+func (im *importer) holdLeases(ctx context.Context) error {
 	_, err := im.post(ctx, api.LeaseRequest{Source: im.leaseSource, CompleteBefore: time.Unix(0, im.holdAt)})
-	if err == nil {
-		_, err = im.sendLeases(ctx, im.senderOf(im.oldestEvent), []api.Event{im.oldestEvent.Event})
+	for start := time.Now(); err == nil; wait.For(ctx, freshWithin/100) {
+		if err = im.askEarlier(ctx); slices.Contains(im.earlier.Sources, im.leaseSource) || time.Since(start) > freshWithin {
+			break
+		}
 	}
 	return err
+}
+
+// tryOldEvents sends those from before all history, which are sent again with the rest. The cluster
+// takes one only if it has it already.
+func (im *importer) tryOldEvents(ctx context.Context) error {
+	history := time.Unix(0, im.expiredBefore())
+	if !im.oldestEvent.Before(history) {
+		return nil
+	}
+	return im.sendSome(ctx, history.After, func(int, []api.TooLate) {})
 }
 
 // A sender is what the events of one request have in common.
@@ -79,24 +125,24 @@ type sender struct {
 	scope  wire.Scope
 }
 
-func (im *importer) senderOf(e records.Event) sender {
-	if im.set.NamesSources {
-		return sender{e.Source, e.Scope}
-	}
-	return sender{im.leaseSource, e.Scope}
-}
-
 // sendEvents goes before the flows, so that the cluster has nothing to correct.
 func (im *importer) sendEvents(ctx context.Context) error {
+	if err := im.sendSome(ctx, func(time.Time) bool { return true }, im.recordEvents); err != nil {
+		return err
+	}
+	return im.sendRenewals(ctx)
+}
+
+// sendSome sends the events whose times are wanted, and tells of each request that was taken.
+func (im *importer) sendSome(ctx context.Context, wanted func(time.Time) bool, taken func(int, []api.TooLate)) error {
 	for events, err := range im.set.Events() {
 		if err != nil {
 			return err
 		}
 		bySender := map[sender][]api.Event{}
 		for _, e := range events {
-			bySender[im.senderOf(e)] = append(bySender[im.senderOf(e)], e.Event)
-			if e.Event.Time.After(im.newestEvent) {
-				im.newestEvent = e.Event.Time
+			if from := (sender{e.Source, e.Scope}); wanted(e.Event.Time) {
+				bySender[from] = append(bySender[from], e.Event)
 			}
 		}
 		for from, all := range bySender {
@@ -105,7 +151,7 @@ func (im *importer) sendEvents(ctx context.Context) error {
 				if err != nil {
 					return err
 				}
-				im.recordEvents(len(some), tooLate)
+				taken(len(some), tooLate)
 			}
 		}
 	}
@@ -113,19 +159,17 @@ func (im *importer) sendEvents(ctx context.Context) error {
 }
 
 // sendLeases sends one request. Only the import's own source holds the watermarks.
-// The progress of one that the files name is its agent's to state, if it has one.
+// The progress of an event's source is its agent's to state, if it has one.
 func (im *importer) sendLeases(ctx context.Context, from sender, events []api.Event) ([]api.TooLate, error) {
 	scope, err := from.scope.API()
 	if err != nil {
 		return nil, err
 	}
-	request := api.LeaseRequest{Source: from.source, Scope: scope, Events: events}
-	if from.source == im.leaseSource {
-		request.CompleteBefore = time.Unix(0, im.holdAt)
-	} else {
-		request.EventsOnly = true
+	tooLate, err := im.post(ctx, api.LeaseRequest{Source: from.source, Scope: scope, Events: events, EventsOnly: true})
+	if api.CodeOf(err) == api.CodeExpired {
+		err = fmt.Errorf("a lease event is too old for this cluster; use a new one, or give it a later time: %w", err)
 	}
-	return im.post(ctx, request)
+	return tooLate, err
 }
 
 func (im *importer) post(ctx context.Context, request api.LeaseRequest) ([]api.TooLate, error) {

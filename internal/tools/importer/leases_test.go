@@ -45,3 +45,15 @@ func TestAnImportThatAnEarlyReleaseLeftIsFinished(t *testing.T) {
 	}
 	wantAllEnded(t, cluster.State(), 0)
 }
+
+func TestImportsOfDifferentRangesShareNoHold(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	for _, prefix := range []string{"10.0.0.0/24", "10.0.1.0/24"} {
+		if _, err := importTexts(t, cluster, "kind,time,address,workload,service\nacquire,1714532399,"+prefix+",web-1,web\n"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if sources := cluster.State().Sources; len(sources) != 2 {
+		t.Errorf("the sources are %v", sources)
+	}
+}

@@ -117,7 +117,7 @@ func (m *mark) sharedWith(found map[uint64]wire.Flow, first, last int64) (_ wire
 // checkOverlap refuses a file that shares flows with another, of this import or an earlier one.
 // A cluster knows only whole files again, and would count those flows twice.
 func (im *importer) checkOverlap(ctx context.Context) error {
-	expiredBefore, marks := max(0, im.earlier.ExpiredBefore.Unix())*1e9, map[string]mark{}
+	expiredBefore, marks := im.expiredBefore(), map[string]mark{}
 	for _, name := range im.earlier.Sources {
 		if m, ok := parseMark(name); ok {
 			marks[m.id] = m

@@ -30,6 +30,7 @@ func (r Result) Print(w io.Writer) {
 	line(r.TooLate > 0, "TOO LATE: %d of the lease events are from before the settled time, and count only for flows from %s on.",
 		r.TooLate, r.EffectiveFrom.UTC().Format(time.RFC3339))
 	line(refused > 0, "REFUSED: %d flows were not saved, since their batches reach back before the cluster's history.", refused)
+	line(r.Unchecked, "This token can't read leases, so a row that renews a term of an earlier import ends with that term. The admin token can.")
 	line(r.Events == 0 && saved > 0, "The files have no lease events, so these flows depend on the cluster's other lease sources.")
 	line(saved+duplicate > 0, "The flows run from %s to %s.", r.From.UTC().Format(time.RFC3339), r.To.UTC().Format(time.RFC3339))
 }
@@ -37,8 +38,12 @@ func (r Result) Print(w io.Writer) {
 // Advice says how to finish the import or to end its hold.
 func (u *Unfinished) Advice() string {
 	var b strings.Builder
-	b.WriteString("The import is unfinished, and may be keeping windows from becoming final.\n" +
-		"Run the same command again to finish it; nothing will count twice. To give it up, run:")
+	b.WriteString("The import is unfinished, and may be keeping windows from becoming final.\n")
+	if isRefusal(u.Err) {
+		b.WriteString("These files can't finish it. Import the mended files, and then run:")
+	} else {
+		b.WriteString("Run the same command again to finish it; nothing will count twice. To give it up, run:")
+	}
 	if u.LeaseSource != "" {
 		b.WriteString("\n  leasemap sources retire --kind leases " + u.LeaseSource)
 	}

@@ -24,6 +24,8 @@ type Comparison struct {
 	Flows    int64
 	// NotFinal counts the result's windows that could not be compared yet.
 	NotFinal int
+	// Expired counts those from before the cluster's history.
+	Expired int
 	// Differences has a line for each row that differs, with its window.
 	Differences []string
 }
@@ -51,6 +53,10 @@ func (r Result) Compare(ctx context.Context, cluster Cluster) (Comparison, error
 			c.Differences = append(c.Differences, covered.From.UTC().Format(time.RFC3339)+" "+line)
 		}
 		for at = covered.To; len(rest) > 0 && rest[0].Start.Before(at); rest = rest[1:] {
+			if rest[0].Start.Before(covered.From) {
+				c.Expired++
+				continue
+			}
 			c.Compared++
 			c.Flows += rest[0].Flows()
 		}
@@ -95,6 +101,8 @@ func (c Comparison) Err() error {
 	switch {
 	case len(c.Differences) > 0:
 		return fmt.Errorf("the cluster differs from the recomputation in %d rows", len(c.Differences))
+	case c.Compared+c.NotFinal == 0 && c.Expired > 0:
+		return errors.New("the files' flows are older than the cluster's history, so nothing was compared")
 	case c.Compared+c.NotFinal == 0:
 		return errors.New("the files have no flows, so nothing was compared")
 	case c.Compared == 0:

@@ -17,6 +17,9 @@ func (c Comparison) Print(w io.Writer) {
 		fmt.Fprintln(w, line)
 	}
 	fmt.Fprintf(w, "Final windows compared: %d, with %d flows. Rows that differ: %d.\n", c.Compared, c.Flows, len(c.Differences))
+	if c.Expired > 0 {
+		fmt.Fprintf(w, "Windows older than the cluster's history, and so not compared: %d.\n", c.Expired)
+	}
 	if c.NotFinal > 0 {
 		fmt.Fprintf(w, "Windows not final yet, and so not compared: %d.\n", c.NotFinal)
 	}

@@ -55,6 +55,8 @@ func newCollector(s *Set, name string) *collector {
 
 func (c *collector) take(p parsed) error {
 	c.file.Ignored.add(p.ignored...)
+	c.file.Missed.add(p.missed)
+	c.file.Unended = p.unended
 	for scope, flows := range p.flows {
 		c.mirrors.add(*flows)
 		c.addFlows(scope, *flows)
@@ -81,6 +83,7 @@ func (c *collector) addRequest(r namedBatch) error {
 	switch earlier, seen := c.file.requests[r.name]; {
 	case !seen || r.name.seq == 0:
 		c.file.requests[r.name] = sum
+		c.file.Missed.add(r.missed)
 		for scope, flows := range r.flows {
 			c.addFlows(scope, *flows)
 		}
@@ -158,6 +161,10 @@ func (c *collector) finish(opts *Options) (err error) {
 	if c.file.Flows == 0 && c.capture.Unsure > 0 {
 		return c.end(errors.New("this capture shows calls to a Service, and nothing of how they went; take it again with no filter such as --to-service"))
 	}
+	if c.file.Flows == 0 && c.file.Missed != (Missed{}) {
+		return c.end(errors.New("its request bodies say lost or blind, and it has no flows to show when that was; join it with the probe's batches in one file"))
+	}
+	c.file.Missed.add(Missed{Lost: c.capture.Lost + uint64(c.capture.Unsure)})
 	var id []byte
 	for _, scope := range slices.Sorted(maps.Keys(c.streams)) {
 		s := c.streams[scope]

@@ -191,9 +191,13 @@ func (f *csvFormat) parse(b block) (parsed, error) {
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			return p.parsed, &LineError{b.line + bad.StartLine - 1, bad.Err}
 		}
-		if err = f.addRow(&p, &r, values); err == nil && f.mayBeCommentedOut(values) {
+		p.unended = reader.InputOffset() == int64(len(text)) && !bytes.ContainsAny(text[len(text)-1:], "\r\n") && strings.TrimSpace(strings.Join(values, "")) != ""
+		if err = f.addRow(&p, &r, values); err == nil && p.unended && len(values) < len(f.columns) {
+			err = errors.New("the file seems cut short, since this row lacks columns and a line end; if it is whole, end it with a line break")
+		} else if err == nil && f.mayBeCommentedOut(values) {
 			err = errors.New(`this may be a record or a comment; start the line itself with "# ", or take the # out`)
 		} else if err != nil && f.isAside(values) {
+			p.unended = false
 			continue
 		}
 		if err != nil {

@@ -51,7 +51,7 @@ const (
 // has several of them, the earliest in the list is read, unless the field readsAll.
 var fieldNames = [fieldCount][]string{
 	fieldTime:    {"time", "timestamp", "ts", "datetime", "event_time"},
-	fieldStart:   {"start", "start_time", "started_at"},
+	fieldStart:   {"start", "start_time", "started_at", "flow_start", "netflow_start", "conn_start", "connection_start", "event_start"},
 	fieldDate:    {"date"},
 	fieldSource:  {"source"},
 	fieldNetwork: {"network"},

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/leasemap/leasemap/api"
 )
 
 // A jsonFormat is objects one after another, or in an array. They are usually one
@@ -218,7 +220,11 @@ func explainJSON(err error) error {
 // no other member can make a flow or an event pass for something else.
 func (p *parser) addObject(o *object, text []byte, line int, columns map[string]*column) error {
 	switch {
-	case o.isFlow() || o.has(fieldAddress) || slices.Contains(eventKinds, o.kind()):
+	case o.isFlow():
+		if err := o.liftStart(columns); err != nil {
+			return err
+		}
+	case o.has(fieldAddress) || slices.Contains(eventKinds, o.kind()):
 	case o.isRequest():
 		return p.addRequest(o, line, columns)
 	case o.isHubble():
@@ -229,9 +235,31 @@ func (p *parser) addObject(o *object, text []byte, line int, columns map[string]
 	return p.noteOthers(o, p.addRow(&o.row))
 }
 
+// liftStart takes a start from inside a member, such as Suricata's flow.start, as if it were flattened.
+func (o *object) liftStart(columns map[string]*column) error {
+	for _, m := range o.others {
+		if m.text[0] != '{' || m.plain == "" || knownColumns[m.plain+"start"].field != fieldStart {
+			continue
+		}
+		var inner object
+		if err := newObjectReader([]byte(m.text), columns).read(&inner); err != nil {
+			return err
+		}
+		if inner.has(fieldStart) {
+			c := knownColumns[m.plain+"start"]
+			c.name = m.name + "." + inner.from[fieldStart].name
+			return o.set(&c, strconv.Quote(string(inner.cells[fieldStart])))
+		}
+	}
+	return nil
+}
+
 // noteOthers notes the members that a row did not use. If the row had an error,
 // they may be its cause.
 func (p *parser) noteOthers(o *object, err error) error {
+	if err == nil && o.kind() == api.Route && o.from[fieldBackend] == nil && len(o.others) > 0 {
+		err = errors.New(`a route needs a backend; give it as "" to remove the route`)
+	}
 	unread := &p.ignored
 	if err != nil {
 		unread = new(ignored)

@@ -27,6 +27,8 @@ func (s *Set) Notes() []string {
 		note(f.Flows+f.Events+h.Connections == 0 && f.JoinedTo == "", "it has no flows and no lease events")
 		note(f.JoinedTo != "", "its Hubble events share windows with those of %s, and are counted with them", f.JoinedTo)
 		note(len(f.Ignored) > 0, "fields ignored: %q", f.Ignored)
+		note(len(f.Ignored) == maxIgnored, "only the first %d ignored fields are named", maxIgnored)
+		note(f.Unended, "its last row has no line end; if the file was cut short, so is that row's last value")
 		note(f.SameAs != "", "it has the same flows as %s, so they count once", f.SameAs)
 		note(f.RepeatedRequests > 0, "repeats of an earlier batch, counted once: %d", f.RepeatedRequests)
 		note(f.Mirrored != "", "a few connections have rows in both directions, and each row counts as a call, such as between %s", f.Mirrored)
@@ -40,6 +42,8 @@ func (s *Set) Notes() []string {
 			note(n > 0, "%s: %d", skipNotes[cause], n)
 		}
 		note(h.Lost > 0, "events that Hubble reports as lost, so calls may be missing: %d", h.Lost)
+		note(h.Events == 0 && f.Missed.Lost > h.Lost, "flows that its request bodies report as lost: %d", f.Missed.Lost)
+		note(f.Missed.Blind != "", "a request body says that its probe was blind: %q", f.Missed.Blind)
 	}
 	if unleased := s.unleasedNetworks(); len(unleased) > 0 {
 		notes = append(notes, fmt.Sprintf("networks that flows name and no lease event does (names are case-sensitive): %q", unleased))

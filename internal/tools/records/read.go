@@ -45,8 +45,12 @@ type Event struct {
 	Scope  wire.Scope
 	// EffectiveFrom is what a cluster answered, if the event came too late.
 	EffectiveFrom time.Time
-	// Began is the start of the row that a release is the end of, until the set yields it.
-	Began time.Time
+	// Began is the start of the row that a release is the end of. Actual says that
+	// the name of that end is one for what has happened, and never for a plan.
+	Began  time.Time
+	Actual bool
+	// Term says that an acquire is from a row that has a start or an end.
+	Term bool
 }
 
 // A LineError says what is wrong with a file, and where.
@@ -80,8 +84,9 @@ type parsed struct {
 	requests []namedBatch
 	hubble   hubbleEvents
 	ignored  ignored
-	// namesSources is as in a Set.
-	namesSources bool
+	// missed is what the bodies without flows say, and unended is as in a File.
+	missed  Missed
+	unended bool
 }
 
 // A parser reads one block.
@@ -93,9 +98,10 @@ type parser struct {
 
 // A namedBatch is the flows of one request body, which a file may repeat.
 type namedBatch struct {
-	name  batchName
-	line  int
-	flows scopedFlows
+	name   batchName
+	line   int
+	flows  scopedFlows
+	missed Missed
 }
 
 type batchName struct {

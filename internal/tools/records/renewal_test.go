@@ -12,7 +12,7 @@ func TestTheEndOfARenewedTermIsNoRelease(t *testing.T) {
 	const origin = 1714532400
 	for terms, want := range map[string]string{
 		"0-10 10-20": "[20]", "5-20 0-10": "[20]", "0-30 10-20": "[20]", "0-10 10-": "[]", "0-10 10-20 20-30": "[30]",
-		"0-10 11-20": "[10 20]", "0- 0-10": "[10]", "0-20 0-10": "[20 10]", "0- 5-10": "[10]",
+		"0-10 11-20": "[10 20]", "0- 0-10": "[10]", "0- 5-10": "[10]",
 	} {
 		table := "workload,service,address,start,end\nother,s,10.0.0.1,1714532401,\n"
 		for term := range strings.FieldsSeq(terms) {

@@ -6,13 +6,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/leasemap/leasemap/api"
 )
 
 // These are the plain names of a request's members that are no field of a row.
 var (
-	requestMembers = []string{"flows", "events", "run", "seq"}
+	requestMembers = []string{"flows", "events", "run", "seq", "lost", "blind"}
 	// statements are about the sender, and an import makes its own.
-	statements = []string{"completebefore", "now", "last", "clock", "lost", "instance", "eventsonly", "watchingsince", "blind"}
+	statements = []string{"completebefore", "now", "last", "clock", "instance", "eventsonly", "watchingsince", "clusterid", "listed", "relist", "askvacant"}
 )
 
 // isRequest reports whether o is the body of a request, which may be a heartbeat.
@@ -28,20 +30,34 @@ func (o *object) isRequest() bool {
 
 func (p *parser) addRequest(o *object, line int, columns map[string]*column) error {
 	from := origin{o.take(fieldSource), o.take(fieldNetwork), o.take(fieldLocal)}
-	seq, err := strconv.ParseUint(cmp.Or(unquote(o.other("seq")), "0"), 10, 64)
-	if err != nil {
-		return fmt.Errorf("seq %.40s is not a whole number", o.other("seq"))
+	seq, seqErr := o.number("seq")
+	lost, lostErr := o.number("lost")
+	if err := cmp.Or(seqErr, lostErr); err != nil {
+		return err
 	}
 	batch := namedBatch{name: batchName{strings.Clone(string(from.source)), strings.Clone(unquote(o.other("run"))), seq}, line: line}
-	err = cmp.Or(
+	batch.missed = Missed{lost, strings.Clone(unquote(o.other("blind")))}
+	err := cmp.Or(
+		api.CheckBlind(batch.missed.Blind),
 		p.addList(o, "flows", columns, func(r *row) error { return p.addFlow(&batch.flows, r, from) }),
 		p.addList(o, "events", columns, func(r *row) error { return p.addEvent(r, from) }))
 	if len(batch.flows) > 0 {
 		p.requests = append(p.requests, batch)
+	} else {
+		p.missed.add(batch.missed)
 	}
 	p.noteUnread(&o.row)
 	o.others = slices.DeleteFunc(o.others, func(m member) bool { return slices.Contains(requestMembers, m.plain) })
 	return cmp.Or(err, p.noteOthers(o, nil))
+}
+
+// number reads a member that is no field, which is 0 if it is left out.
+func (o *object) number(name string) (uint64, error) {
+	n, err := strconv.ParseUint(cmp.Or(unquote(o.other(name)), "0"), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%s %.40s is not a whole number", name, o.other(name))
+	}
+	return n, nil
 }
 
 // addList gives each row of one of a request's lists to add.

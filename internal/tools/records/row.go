@@ -204,9 +204,12 @@ func (p *parser) timeOf(r *row, begins bool) (time.Time, error) {
 
 func (p *parser) addEvent(r *row, o origin) error {
 	e := Event{Source: string(cmp.Or(r.take(fieldSource), o.source))}
-	p.namesSources = p.namesSources || r.has(fieldSource)
 	var timeErr, effectiveErr, scopeErr, sourceErr error
-	e.Event.Time, timeErr = p.timeOf(r, r.kind() == "" || r.kind() == api.Acquire)
+	if r.kind() == api.Release && r.has(fieldEnd) {
+		e.Event.Time, timeErr = p.releaseTime(r)
+	} else {
+		e.Event.Time, timeErr = p.timeOf(r, r.kind() != api.Release)
+	}
 	if r.has(fieldEffectiveFrom) {
 		e.EffectiveFrom, effectiveErr = p.parseTime("effective_from", r.take(fieldEffectiveFrom))
 	}
@@ -218,10 +221,10 @@ func (p *parser) addEvent(r *row, o origin) error {
 	if err := cmp.Or(timeErr, effectiveErr, scopeErr, sourceErr, kindErr, e.Event.Check()); err != nil {
 		return err
 	}
-	p.namesSources = p.namesSources || e.Event.UntilReleased
+	e.Term = e.Event.Kind == api.Acquire && (r.has(fieldStart) || r.has(fieldEnd))
 	p.events = append(p.events, e)
-	if e.Event.Kind == api.Acquire && r.has(fieldEnd) {
-		if err := p.addEnd(e, r.take(fieldEnd)); err != nil {
+	if e.Event.Kind != api.Release && r.has(fieldEnd) {
+		if err := p.addEnd(e, r); err != nil {
 			return err
 		}
 	}
@@ -295,25 +298,6 @@ func (r *row) checkMeaning(kind api.EventKind) error {
 			}
 			return false, nil
 		}))
-}
-
-// addEnd adds the release that an acquire's end stands for.
-func (p *parser) addEnd(acquire Event, end cell) error {
-	at, err := p.parseTime("end", end)
-	a := acquire.Event
-	switch {
-	case err != nil:
-		return err
-	case at.Before(a.Time):
-		return fmt.Errorf("end %q is before the lease's start", end)
-	case !p.NotAfter.IsZero() && at.After(p.NotAfter):
-		return fmt.Errorf("end %q is in the future, and a cluster would refuse it; leave it empty while the lease lasts", end)
-	}
-	release := acquire
-	release.Began = a.Time
-	release.Event = api.Event{Kind: api.Release, Time: at, Address: a.Address, Prefix: a.Prefix, Workload: a.Workload}
-	p.events = append(p.events, release)
-	return release.Event.Check()
 }
 
 func (o *Options) recordTime(c cell) (time.Time, error) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -49,6 +50,7 @@ func scopesOf(t *testing.T, set *Set) string {
 func TestFailuresRangesNetworksAndSourcesAreTheSameInCSVAndJSON(t *testing.T) {
 	fromCSV, fromJSON := mustLoad(t, fleetCSV, Options{}), mustLoad(t, fleetJSON, Options{})
 	flows, events := contents(t, fromCSV)
+	events[0].Term, events[1].Began = false, time.Time{} // In CSV, these two are one row.
 	if otherFlows, otherEvents := contents(t, fromJSON); !reflect.DeepEqual(flows, otherFlows) || !reflect.DeepEqual(events, otherEvents) {
 		t.Fatalf("CSV gave %v and %v, and JSON %v and %v", flows, events, otherFlows, otherEvents)
 	}
@@ -61,7 +63,7 @@ func TestFailuresRangesNetworksAndSourcesAreTheSameInCSVAndJSON(t *testing.T) {
 		got = append(got, fmt.Sprintf("%s %s %d %v %v %q %q", record.Source, e.Kind, e.Time.Minute(), e.Range(), e.UntilReleased, e.Name, e.Node))
 	}
 	want := []string{`kube-east acquire 0 10.244.0.7/32 true "cart-7f9c" "n1"`, `kube-east release 1 10.244.0.7/32 false "" ""`, `import acquire 0 203.0.113.0/24 false "" ""`}
-	if !slices.Equal(got, want) || !fromCSV.NamesSources || !fromJSON.NamesSources || len(fromCSV.Notes())+len(fromJSON.Notes()) > 0 {
+	if !slices.Equal(got, want) || len(fromCSV.Notes())+len(fromJSON.Notes()) > 0 {
 		t.Errorf("got %q, with the notes %q and %q", got, fromCSV.Notes(), fromJSON.Notes())
 	}
 	const shared, east = "{ []}", "{east [10.244.0.0/16 fd00::/8]}"
@@ -125,7 +127,7 @@ func TestEveryFieldWithNoEffectIsNoted(t *testing.T) {
 	for text, want := range map[string]ignored{
 		`{"ts":1,"Bytes":9,"service":"x","end":1714532409,"meta":{},` + flow1[1:]:          {"end", "service", "Bytes", "meta", "ts"},
 		"ts,Bytes,service,time,src,dst\n1,9,x,1714532401,10.0.0.1:1,10.0.0.2:2":            {"ts", "Bytes", "service"},
-		`{"source":"p","lost":3,"flows":[{"proto":"tcp",` + flow1[1:] + `]}`:               {"proto", "lost"},
+		`{"source":"p","instance":"i","flows":[{"proto":"tcp",` + flow1[1:] + `]}`:         {"proto", "instance"},
 		`{"kind":"release","time":1714532401,"address":"::1","workload":"w","why":"OOM"}`:  {"why"},
 		`{"kind":"release","time":1714532401,"address":"::1","workload":"w","service":""}`: nil,
 	} {

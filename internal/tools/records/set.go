@@ -36,9 +36,6 @@ type Set struct {
 	// HubbleLeases counts the leases taken from Hubble's names, and Disputed the names
 	// that got none because another was seen at their address meanwhile.
 	HubbleLeases, Disputed int
-	// NamesSources says that the events' sources matter: a row names its own, or an
-	// acquire is until_released.
-	NamesSources bool
 
 	stage *os.File
 
@@ -68,10 +65,25 @@ type File struct {
 	// Mirrored names a connection that has rows in both directions, if a few have.
 	Mirrored string
 	Hubble   Capture
+	// Missed is what Hubble or the request bodies say that the file lacks.
+	Missed Missed
+	// Unended says that the last row of a CSV file has no line end.
+	Unended bool
 	// JoinedTo names the file that has this one's Hubble events, since they share windows.
 	JoinedTo string
 
 	requests map[batchName]uint64 // The checksum of each request body, while the set loads.
+}
+
+// Missed tells of calls that a probe did not record: how many, or why it could not count them.
+type Missed struct {
+	Lost  uint64
+	Blind string
+}
+
+func (m *Missed) add(other Missed) {
+	// A sum that overflowed could be 0.
+	m.Lost, m.Blind = max(m.Lost+other.Lost, m.Lost, other.Lost), cmp.Or(m.Blind, other.Blind)
 }
 
 // A Batch is a run of a file's flows. The same flows are always cut the same way.
@@ -162,12 +174,13 @@ func (s *Set) load(ctx context.Context, path string, input io.Reader, opts *Opti
 }
 
 func (s *Set) finish(opts *Options) error {
-	first := map[string]string{}
+	first := map[string]*File{}
 	for _, f := range s.Files {
-		if f.SameAs = first[f.ID]; f.SameAs != "" {
-			f.Batches = nil
+		if same := first[f.ID]; same != nil {
+			f.SameAs, f.Batches = same.Name, nil
+			same.Missed = Missed{max(same.Missed.Lost, f.Missed.Lost), cmp.Or(same.Missed.Blind, f.Missed.Blind)}
 		} else if f.Flows > 0 {
-			first[f.ID] = f.Name
+			first[f.ID] = f
 		}
 	}
 	if err := checkRequests(s.Files); err != nil {
@@ -221,9 +234,6 @@ func (s *Set) Events() iter.Seq2[[]Event, error] {
 	return func(yield func([]Event, error) bool) {
 		for events, err := range s.allEvents() {
 			events = slices.DeleteFunc(events, func(e Event) bool { return !e.Began.IsZero() && s.renewed[endingOf(&e)] })
-			for i := range events {
-				events[i].Began = time.Time{}
-			}
 			if !yield(events, err) {
 				return
 			}
@@ -250,7 +260,6 @@ func (s *Set) allEvents() iter.Seq2[[]Event, error] {
 func (s *Set) addLeases(p *parsed) error {
 	s.mu.Lock()
 	s.tenures.merge(p.hubble.tenures)
-	s.NamesSources = s.NamesSources || p.namesSources
 	s.mu.Unlock()
 	return s.addEvents(p.events)
 }

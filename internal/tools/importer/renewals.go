@@ -1,0 +1,168 @@
+package importer
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/tools/records"
+)
+
+// An earlier import sent the end of a term as a release, since it could not know of the renewal. That
+// release would end the renewed term too, so an import looks for it in the cluster.
+
+var errAtOdds = errors.New("a row is at odds with the cluster")
+
+// A place is what a lease is on.
+type place struct {
+	network string
+	prefix  netip.Prefix
+}
+
+func placeOf(e *records.Event) place {
+	p := place{api.SharedNetwork, e.Place()}
+	scope, _ := e.Scope.API()
+	if slices.ContainsFunc(scope.Local, func(r netip.Prefix) bool { return r.Bits() <= p.prefix.Bits() && r.Contains(p.prefix.Addr()) }) {
+		p.network = scope.Network
+	}
+	return p
+}
+
+// tabled returns the events of each place that has a row of a lease table.
+func (im *importer) tabled() (map[place][]records.Event, error) {
+	places := map[place][]records.Event{}
+	for _, terms := range []bool{true, false} {
+		for events, err := range im.set.Events() {
+			if err != nil {
+				return nil, err
+			}
+			for _, e := range events {
+				if e.Term != terms || !terms && len(places) == 0 {
+					continue
+				}
+				if p := placeOf(&e); terms || places[p] != nil {
+					places[p] = append(places[p], e)
+				}
+			}
+		}
+	}
+	return places, nil
+}
+
+// findRenewals fills in renewals.
+func (im *importer) findRenewals(ctx context.Context) error {
+	places, err := im.tabled()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(inFlight)
+	for p, events := range places {
+		if ctx.Err() != nil {
+			break
+		}
+		group.Go(func() error { return im.findRenewalsOf(ctx, p, events) })
+	}
+	stopped := context.Cause(ctx)
+	if err = group.Wait(); api.CodeOf(err) == api.CodeForbidden {
+		im.result.Unchecked = true
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return stopped
+}
+
+func (im *importer) findRenewalsOf(ctx context.Context, p place, events []records.Event) error {
+	slices.SortFunc(events, func(a, b records.Event) int { return a.Event.Time.Compare(b.Event.Time) })
+	// A cluster may have a release up to its future-limit ahead.
+	query := client.Query{Network: p.network, From: events[0].Event.Time.Add(-1), To: time.Now().AddDate(0, 0, 1)}
+	var history api.HistoryAnswer
+	if err := im.insist(ctx, "ask who held "+p.prefix.String(), func(ctx context.Context) (err error) {
+		if history, err = im.client.History(ctx, p.prefix.Addr(), query); err == nil && history.Stale {
+			return errors.New("the node is behind")
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	for i := 1; i < len(history.Holders); i++ {
+		held, next := history.Holders[i-1], history.Holders[i]
+		if !p.wasReleased(held, next) {
+			continue
+		}
+		switch row, ends := rowInForce(events, held.Workload, held.Until); {
+		case row == nil:
+		case row.Event.Time.Equal(held.Until):
+			im.mu.Lock()
+			im.renewals = append(im.renewals, *row)
+			im.mu.Unlock()
+		case held.Until.Before(history.SettledBefore):
+		case ends || held.From.Before(row.Event.Time) && !row.Event.Time.Before(history.SettledBefore):
+			return fmt.Errorf("%w: it leases %v to %s from %s on, and the cluster has that workload released at %s; "+
+				"if the row is a renewal, start it then, and otherwise end it then",
+				errAtOdds, p.prefix, held.Workload, row.Event.Time.Format(time.RFC3339Nano), held.Until.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	return nil
+}
+
+// wasReleased reports whether held is a lease of this very place, and nobody leased the place after it.
+func (p place) wasReleased(held, next api.Holder) bool {
+	own := held.Range == p.prefix || !held.Range.IsValid() && p.prefix.IsSingleIP()
+	if next.Range.IsValid() {
+		return own && (next.Range.Bits() < p.prefix.Bits() || next.Range == p.prefix && next.Reason == api.BetweenTenants)
+	}
+	return own && (next.Reason == api.BetweenTenants || next.Reason == api.NeverLeased)
+}
+
+// rowInForce returns the table's row by which a workload alone holds a place at t and in the next
+// nanosecond, if there is one, and whether it has an end. The place's events are in order of time.
+func rowInForce(events []records.Event, workload string, t time.Time) (row *records.Event, ends bool) {
+	after := sort.Search(len(events), func(i int) bool { return events[i].Event.Time.After(t.Add(1)) })
+	for i := after - 1; i >= 0 && (row == nil || events[i].Event.Time.Equal(row.Event.Time)); i-- {
+		switch e := &events[i]; {
+		case e.Event.Kind == api.Release && e.Event.Workload != workload:
+		case !e.Term || e.Event.Workload != workload || e.Event.Time.After(t):
+			return nil, false
+		case row != nil && (row.Event.Service != e.Event.Service || row.Event.Role != e.Event.Role):
+			return nil, false
+		default:
+			row = e
+		}
+	}
+	return row, row != nil && slices.ContainsFunc(events[after:], func(e records.Event) bool {
+		return e.Event.Workload == workload && e.Began.Equal(row.Event.Time)
+	})
+}
+
+// sendRenewals acquires each row's place again a nanosecond after the release. No event can give the
+// instant of the release to the workload itself, so a stand-in of the same service holds that one.
+func (im *importer) sendRenewals(ctx context.Context) error {
+	bySender := map[sender][]api.Event{}
+	for _, row := range im.renewals {
+		standIn, again, from := row.Event, row.Event, sender{row.Source, row.Scope}
+		standIn.Workload, standIn.UntilReleased = fmt.Sprintf("renewal-%.6x", sha256.Sum256([]byte(again.Workload))), false
+		again.Time = again.Time.Add(1)
+		bySender[from] = append(bySender[from], standIn, again)
+	}
+	for from, all := range bySender {
+		for some := range slices.Chunk(all, eventsPerRequest) { // It is even, so no pair is parted.
+			tooLate, err := im.sendLeases(ctx, from, some)
+			if err != nil {
+				return err
+			}
+			im.recordEvents(0, tooLate)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,34 @@
+package recompute
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+)
+
+// A clipped cluster has no history before start.
+type clipped struct {
+	replay
+	start time.Time
+}
+
+func (c clipped) Hops(ctx context.Context, q client.Query) (api.HopsAnswer, error) {
+	if !q.To.After(c.start) {
+		q.From, q.To = c.start, c.start
+	}
+	return c.replay.Hops(ctx, q)
+}
+
+func TestWindowsBeforeHistoryAreNotCompared(t *testing.T) {
+	result := play(strings.Split(fleet+"flow 5 1 2; flow 15 1 2; flow 95 1 2", "; "))
+	for start, want := range map[string]int{"90": 1, "100": 0} {
+		got, err := result.Compare(t.Context(), clipped{replay{result, WindowLength, at("120")}, at(start)})
+		if err != nil || got.Compared != want || got.Compared+got.NotFinal == 3 || (got.Err() == nil) != (want > 0) {
+			t.Errorf("with history from %s, got %+v, %v, %v", start, got, err, got.Err())
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package e2e
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// A series imports files in turn. In their text, @N stands for N minutes after its start.
+type series struct {
+	*cluster
+	start time.Time
+}
+
+const (
+	leaseTable = "start,end,address,workload,service\n"
+	database   = "@0,,10.0.0.9,db-1,db\n"
+	longAgo    = "1714532400"
+)
+
+func startSeries(t *testing.T) series { return series{startCluster(t), hoursAgo(3)} }
+
+func (s series) at(minute int) time.Time { return s.start.Add(time.Duration(minute) * time.Minute) }
+
+func (s series) args(texts []string) []string {
+	args := []string{"import", "--to", s.Addr(0)}
+	for _, text := range texts {
+		for minute := 99; minute >= 0; minute-- {
+			text = strings.ReplaceAll(text, fmt.Sprint("@", minute), stamp(s.at(minute)))
+		}
+		args = append(args, writeFile(s.t, filepath.Join(s.t.TempDir(), "file"), text))
+	}
+	return args
+}
+
+func (s series) load(texts ...string) {
+	s.t.Helper()
+	if out := run(s.t, s.args(texts)...); strings.Contains(out, "LATE") {
+		s.t.Error(out)
+	}
+}
+
+func (s series) wantFailure(want string, texts ...string) {
+	s.t.Helper()
+	if out, err := exec.CommandContext(s.t.Context(), program(), s.args(texts)...).CombinedOutput(); err == nil || !strings.Contains(string(out), want) {
+		s.t.Fatalf("got %v, and no %q in:\n%s", err, want, out)
+	}
+}
+
+func callsAt(minutes ...int) string {
+	text := "time,src,dst\n"
+	for _, minute := range minutes {
+		text += fmt.Sprintf("@%d,10.0.0.7:40000,10.0.0.9:80\n", minute)
+	}
+	return text
+}
+
+// want checks the final callers, and then the codes of the notices, from one minute to the first window of another.
+func (s series) want(from, to int, want string) {
+	s.t.Helper()
+	a := s.edges(s.at(from), s.at(to).Add(10*time.Second), final)
+	callers, codes := map[string]int64{}, map[string]bool{}
+	for _, e := range a.Edges {
+		callers[e.Caller] += e.Flows
+	}
+	for _, w := range a.Windows {
+		for _, n := range w.Notices {
+			codes[string(n.Code)] = true
+		}
+	}
+	if got := strings.ReplaceAll(fmt.Sprint(callers, codes), "map", ""); got != want {
+		s.t.Errorf("minutes %d to %d have %s, want %s", from, to, got, want)
+	}
+}
+
+func TestALaterImportTakesOverALeaseThatIsUntilReleased(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	s.load(leaseTable+database, "start,address,workload,service,until_released\n@0,10.0.0.7,cart-1,cart,true\n", callsAt(1))
+	s.load(leaseTable+"@10,,10.0.0.7,search-1,search\n", callsAt(11))
+	s.want(1, 11, "[cart:1 search:1] []")
+}
+
+func TestALaterImportRenewsATerm(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	s.load(leaseTable+database+"@0,@10,10.0.0.7,cart-1,cart\n@0,@10,10.0.0.0/24,office,office\n", callsAt(1))
+	s.wantFailure("if the row is a renewal, start it then", leaseTable+"@5,@20,10.0.0.7,cart-1,cart\n", callsAt(10, 19))
+	for range 2 {
+		s.load(leaseTable+"@10,@20,10.0.0.7,cart-1,cart\n", callsAt(10, 19))
+	}
+	s.want(1, 19, "[cart:3] []")
+}
+
+func TestALaterImportRenewsTheTermOfARange(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	const first = leaseTable + database + "@0,@10,10.0.0.0/24,office,office\n"
+	s.load(first, callsAt(1))
+	s.load(first+"@10,@20,10.0.0.0/24,office,office\n", callsAt(10, 19, 20))
+	s.want(1, 20, "[(unattributed):1 office:3] []")
+}
+
+func TestTheEndOfARowSettlesNothing(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	s.load(leaseTable+database+"@0,,10.0.0.7,cart-1,cart\n@0,@50,10.0.0.50,job-1,job\n", callsAt(1))
+	s.want(1, 1, "[cart:1] []")
+	s.load(leaseTable+"@10,,10.0.0.7,search-1,search\n", callsAt(11))
+	s.want(1, 11, "[cart:1 search:1] []")
+}
+
+func TestAnImportThatIsRefusedTouchesNoSource(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	const leases = leaseTable + database + longAgo + ",,10.0.0.7,cart-1,cart\n"
+	s.load(leases, callsAt(1))
+	s.want(1, 1, "[cart:1] []")
+	names := func() (names []string) {
+		for _, source := range ok[api.SourcesAnswer](s.cluster, "/v1/sources", nil).Sources {
+			names = append(names, source.Name+" "+string(source.State))
+		}
+		return names
+	}
+	before := names()
+	// The oldest event is one that the cluster has.
+	s.wantFailure("Nothing was imported", leases+"1714532500,,10.0.0.50,job-1,job\n", callsAt(11))
+	if after := names(); fmt.Sprint(after) != fmt.Sprint(before) {
+		t.Errorf("the sources were %q, and are %q", before, after)
+	}
+	s.load(leases, callsAt(11))
+	s.want(1, 11, "[cart:2] []")
+}
+
+func TestWhatAnImportLacksIsMarkedOnItsWindowsAlone(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	const leases = leaseTable + database + "@0,,10.0.0.7,cart-1,cart\n"
+	s.load(leases, callsAt(1))
+	s.want(1, 1, "[cart:1] []")
+	s.load(leases, `{"source":"p","run":"r","seq":1,"lost":5,"blind":"no conntrack","flows":[{"time":"@10","src":"10.0.0.7:1","dst":"10.0.0.9:80"}]}`)
+	s.wantFailure("REFUSED: 3 flows", callsAt(20, 21)+longAgo+",10.0.0.7:40000,10.0.0.9:80\n")
+	s.load(callsAt(30))
+	s.want(1, 9, "[cart:1] []")
+	s.want(10, 10, "[cart:1] [flows_lost:true probe_blind:true]")
+	s.want(20, 20, "[] [flows_lost:true]")
+	s.want(21, 21, "[] [flows_lost:true]")
+	s.want(22, 30, "[cart:1] []")
+}
