@@ -8,6 +8,8 @@
 
 **Fix.** Events from before history are tried before any hold is placed, and once more under the lease hold, since history may have moved. No flow source is touched until both have passed.
 
+**Failed attempt.** With the lease hold first, an interrupted import advised retiring flow sources that did not exist yet, which the script of clients-10 showed. The advice now names only those that were spoken for (`TestAdviceNamesOnlySourcesThatTheClusterHas`).
+
 **Cost.** Events from before history that the cluster has are sent three times. If they are of several sources or over 10,000, some copies may be taken before another is refused.
 
 **Test.** `TestAnImportThatIsRefusedTouchesNoSource` in `test/e2e`.

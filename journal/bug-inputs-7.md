@@ -10,6 +10,6 @@
 
 **Rejected.** Sending each end 1 ns early changes the events of files that 0.4.0 imported, so a second import would be too late. Moving the acquire alone misses the flows at the very instant, which are common where times are whole seconds.
 
-**Cost.** One question for each address of a table, and the table's events in memory. COST It needs a token that may read; with another, the import says that it could not check. An end that is imported after its renewal still ends it, and a range is asked about by its first address, whose own lease may hide it.
+**Cost.** The table's events are held in memory. If the cluster has had another import of leases, each address takes one question: a table of 350,000 took 104 s and 790 MB on a busy machine, against 17 s and 400 MB before. It needs a token that may read; with another, the import says that it could not check. An end that is imported after its renewal still ends it, and a range is asked about by its first address, whose own lease may hide it.
 
 **Test.** `TestALaterImportRenewsATerm` and `TestALaterImportRenewsTheTermOfARange` in `test/e2e`.

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,6 +26,8 @@ const (
 	sourcesPerFile = 4
 	// inFlight batches of 250 KB keep three nodes busy, and leave room for probes.
 	inFlight = 12
+	// lastWords is how long a statement may still take once the import is interrupted.
+	lastWords = 2 * time.Second
 	// run is the same for every import, since a source's name stands for its flows.
 	run = api.ImportRun
 )
@@ -80,9 +84,7 @@ type importer struct {
 	sources []source
 	marks   []source
 	losses  []loss
-	// lossSources names the losses that the cluster may have heard of.
-	lossSources []string
-	holdAt      int64
+	holdAt  int64
 
 	// These are zero if the set has no events.
 	leaseSource string
@@ -98,6 +100,8 @@ type importer struct {
 
 	mu     sync.Mutex
 	result Result
+	// spoken names the flow sources that this attempt has sent a request from.
+	spoken []string
 }
 
 // Import sends a set. After an [*Unfinished] error, importing it again resumes.
@@ -135,12 +139,19 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 	if err == nil {
 		return im.result, nil
 	}
-	left := &Unfinished{Err: err, LeaseSource: im.leaseSource}
-	for _, s := range im.sources {
-		left.FlowSources = append(left.FlowSources, s.name)
+	return im.result, &Unfinished{Err: err, LeaseSource: im.leaseSource, FlowSources: im.knownSources()}
+}
+
+// knownSources names the files' flow sources that the cluster has heard of, in any attempt.
+func (im *importer) knownSources() []string {
+	names := slices.Clone(im.spoken)
+	for _, name := range im.earlier.Sources {
+		if slices.ContainsFunc(im.set.Files, func(f *records.File) bool { return strings.HasPrefix(name, api.ImportPrefix+f.ID+"-") }) {
+			names = append(names, name)
+		}
 	}
-	left.FlowSources = append(left.FlowSources, im.lossSources...)
-	return im.result, left
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func inOrder(ctx context.Context, steps ...func(context.Context) error) error {
@@ -195,8 +206,18 @@ func (im *importer) state(ctx context.Context, h wire.Header) error {
 	return group.Wait()
 }
 
-// say sends a request without flows.
-func (im *importer) say(ctx context.Context, h wire.Header) error {
+// say sends a request without flows. An interruption gives it a moment to arrive, so that the advice
+// names the sources that the cluster has.
+func (im *importer) say(outer context.Context, h wire.Header) error {
+	if err := context.Cause(outer); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(outer))
+	defer cancel()
+	defer context.AfterFunc(outer, func() { time.AfterFunc(lastWords, cancel) })()
+	im.mu.Lock()
+	im.spoken = append(im.spoken, h.Source)
+	im.mu.Unlock()
 	sender := im.client.NewSender(h.Source)
 	defer sender.Close()
 	return im.send(ctx, sender, new(wire.Encoder).Append(nil, h, nil)).Err

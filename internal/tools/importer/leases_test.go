@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -55,5 +56,16 @@ func TestImportsOfDifferentRangesShareNoHold(t *testing.T) {
 	}
 	if sources := cluster.State().Sources; len(sources) != 2 {
 		t.Errorf("the sources are %v", sources)
+	}
+}
+
+func TestAdviceNamesOnlySourcesThatTheClusterHas(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(func(ingesttest.Attempt) ingesttest.Fault {
+		return ingesttest.Fault{Save: true, Refuse: api.CodeForbidden}
+	})
+	_, err := importTexts(t, cluster, leases, flows(10, 80))
+	if left, ok := errors.AsType[*Unfinished](err); !ok || len(left.FlowSources)+1 != len(cluster.State().Sources) {
+		t.Errorf("got %#v, and the cluster has %v", err, cluster.State().Sources)
 	}
 }

@@ -49,7 +49,6 @@ func (im *importer) reportLosses(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inFlight)
 	for _, l := range im.losses {
-		im.lossSources = append(im.lossSources, l.name)
 		group.Go(func() error {
 			h := wire.Header{Source: l.name, Run: run, WatchingSince: windowStart(l.first), CompleteBefore: l.first}
 			if err := im.say(ctx, h); err != nil {

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -58,28 +60,35 @@ func (im *importer) tabled() (map[place][]records.Event, error) {
 	return places, nil
 }
 
-// findRenewals fills in renewals.
+// findRenewals fills in renewals, if the token may read.
 func (im *importer) findRenewals(ctx context.Context) error {
 	places, err := im.tabled()
-	if err != nil {
+	if err != nil || len(places) == 0 {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	var known api.SourcesAnswer
+	err = im.insist(ctx, "ask for the lease sources", func(ctx context.Context) (err error) {
+		known, err = im.client.Sources(ctx, api.LeaseSource, "", client.All)
+		return err
+	})
+	if im.result.Unchecked = api.CodeOf(err) == api.CodeForbidden; im.result.Unchecked {
+		return nil
+	}
+	isOtherImport := func(s api.Source) bool {
+		return s.Name != im.leaseSource && strings.HasPrefix(s.Name, api.ImportPrefix)
+	}
+	if err != nil || !slices.ContainsFunc(known.Sources, isOtherImport) {
+		return err
+	}
+	group, asking := errgroup.WithContext(ctx)
 	group.SetLimit(inFlight)
 	for p, events := range places {
-		if ctx.Err() != nil {
+		if asking.Err() != nil {
 			break
 		}
-		group.Go(func() error { return im.findRenewalsOf(ctx, p, events) })
+		group.Go(func() error { return im.findRenewalsOf(asking, p, events) })
 	}
-	stopped := context.Cause(ctx)
-	if err = group.Wait(); api.CodeOf(err) == api.CodeForbidden {
-		im.result.Unchecked = true
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return stopped
+	return cmp.Or(group.Wait(), context.Cause(ctx))
 }
 
 func (im *importer) findRenewalsOf(ctx context.Context, p place, events []records.Event) error {
