@@ -271,6 +271,7 @@ func TestImportThatABackupCaughtUnfinishedEndsWhenItIsRunAgain(t *testing.T) {
 		var sources []api.Source
 		s.until("the import's end", func() bool {
 			sources = must(s.client.Sources(t.Context(), api.LeaseSource, api.SourceEnded, 0)).Sources
+			sources = slices.DeleteFunc(sources, func(s api.Source) bool { return s.Name == "import" }) // It has the events, and never a hold.
 			return len(sources) == 1
 		})
 		return sources[0]
