@@ -98,6 +98,8 @@ type importer struct {
 	clusterID string
 	earlier   api.ImportsAnswer
 
+	throttle throttle
+
 	mu     sync.Mutex
 	result Result
 	// spoken names the flow sources that this attempt has sent a request from.
@@ -258,7 +260,7 @@ func (im *importer) sendEvery(ctx context.Context, s source, first, step int) (e
 		}
 		h := wire.Header{Source: s.name, Run: run, Seq: uint64(i + 1), CompleteBefore: im.holdAt, WatchingSince: s.watchingSince, Scope: s.batches[i].Scope}
 		batch = encoder.Append(batch[:0], h, flows)
-		err = im.record(im.send(ctx, sender, batch), h, flows)
+		err = im.record(im.throttle.send(func() client.Outcome { return im.send(ctx, sender, batch) }), h, flows)
 	}
 	return err
 }
