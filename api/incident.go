@@ -217,9 +217,10 @@ type ChangesAnswer struct {
 	Suggestions []string `json:"suggestions,omitempty"`
 }
 
-// DoubtfulChanges are those that late leases could still undo, and the new or vanished
-// pairs too rare to have shown in the little that was watched of the other range. The
-// fields are as in a ChangesAnswer, and no pair is in both. Those that are InSettled come first.
+// DoubtfulChanges are those that late leases could still undo, the rises and falls that
+// may be chance, and the new or vanished pairs too rare to have shown in the little that was
+// watched of the other range. The fields are as in a ChangesAnswer, and no pair is in both.
+// Those that are InSettled come first.
 type DoubtfulChanges struct {
 	TotalNew      int      `json:"total_new"`
 	TotalVanished int      `json:"total_vanished"`

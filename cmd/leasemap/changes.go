@@ -20,7 +20,8 @@ func newChangesCommand() *cobra.Command {
 		Short: "Show the edges that are new, gone or sharply changed",
 		Long: `Compare the edges in a range with those in an earlier one, by default the one just
 before it. SERVICE is short for --callee; with neither end named, the whole fleet is compared.
-Changes that late leases could still undo are listed apart, and so are failing calls.` + patternHelp + incompleteHelp,
+Changes that may be chance, or that late leases could still undo, are listed apart.
+So are failing calls.` + patternHelp + incompleteHelp,
 		Example: `  leasemap changes checkout
   leasemap changes --caller checkout --base-from 25h --base-to 24h`,
 		Args:              cobra.MaximumNArgs(1),

@@ -50,8 +50,24 @@ func (n *Node) ReadShard(i int, q shard.Question, done func(shard.Part, error)) 
 	}
 }
 
+// callShard looks for a replica with more memory if the first gives up. If there is none, that stands.
 func (n *Node) callShard(g replica.GroupID, to replica.Target, q shard.Question, done func(shard.Part, error)) {
-	n.Host().Call(g, to, shard.MethodRead, q.Append(nil), readTimeout, func(reply []byte, err error) {
+	n.callReplica(g, to, shard.MethodRead, q, func(first shard.Part, err error) {
+		if !first.GivenUp || q.Left != nil && q.Left() {
+			done(first, err)
+			return
+		}
+		n.callReplica(g, replica.AnyReplica, shard.MethodReadOrPass, q, func(part shard.Part, err error) {
+			if err != nil {
+				part = first
+			}
+			done(part, nil)
+		})
+	})
+}
+
+func (n *Node) callReplica(g replica.GroupID, to replica.Target, method uint8, q shard.Question, done func(shard.Part, error)) {
+	n.Host().Call(g, to, method, q.Append(nil), readTimeout, func(reply []byte, err error) {
 		if err != nil {
 			done(shard.Part{}, err)
 		} else {

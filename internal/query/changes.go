@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -53,10 +54,12 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 			e.readHints(&r.reading, func() {
 				e.findStops(&r.reading, func(stopped []*stops) {
 					e.findFailures(&r.reading, r.edges, r.relays, stopped, func(failed []failure) {
-						a := e.changesAnswer(base, r, end, c)
-						e.listFailures(&r.reading, failed, c.Limit, func(failures api.Failures) {
-							a.Failures = failures
-							done(a, nil)
+						e.readPassed(base, r, func(passed map[hop.ServiceID]hop.Count) {
+							a := e.changesAnswer(base, r, passed, end, c)
+							e.listFailures(&r.reading, failed, c.Limit, func(failures api.Failures) {
+								a.Failures = failures
+								done(a, nil)
+							})
 						})
 					})
 				})
@@ -65,14 +68,14 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 	})
 }
 
-func (e *Engine) changesAnswer(base, r *graph, end *ending, c Comparison) *api.ChangesAnswer {
+func (e *Engine) changesAnswer(base, r *graph, passed map[hop.ServiceID]hop.Count, end *ending, c Comparison) *api.ChangesAnswer {
 	r.miss(base.missing)
 	if base.names.Len() > r.names.Len() {
 		r.names = base.names
 	}
 	was, is := sideOf(&base.reading), sideOf(&r.reading)
 	list := func(ds []difference) []api.Change { return r.listChanges(ds, was, is, end, c.Limit) }
-	sure, doubtful := compare(base, r, c.Factor)
+	sure, doubtful := compare(base, r, passed, c.Factor)
 	likelyReal, likelyGhosts := r.labelNew(doubtful.added)
 	earlier := e.coverage(&base.reading)
 	a := &api.ChangesAnswer{

@@ -3,7 +3,6 @@ package query
 import (
 	"iter"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -58,6 +57,13 @@ func (t *tally) settledFlows() int64 { return t.Flows - t.Open }
 // settledGood is the least that can have gone through in settled windows.
 func (t *tally) settledGood() int64 { return max(0, t.settledFlows()-t.Failed) }
 
+func busier(was, is *tally) (more, less *tally) {
+	if is.rate(is.Flows) < was.rate(was.Flows) {
+		return was, is
+	}
+	return is, was
+}
+
 // A verdict says how far to trust a change.
 type verdict uint8
 
@@ -82,10 +88,9 @@ func judge(more, less *tally, factor float64) verdict {
 		proven = due && more.settledFlows() > 0
 		settled = proven && less.settledSeconds > 0
 	case exceeds(more.Flows-more.Failed, more.side, less.Flows, less.side, factor):
-		clearly := func(high side, low int64, lowSide side) bool {
-			return exceeds(more.settledGood(), high, low, lowSide, factor) && beyondChance(more.settledGood(), high.seconds, low, lowSide.seconds)
-		}
-		settled, proven = clearly(more.settled(), less.settledFlows(), less.settled()), clearly(more.side, less.Flows, less.side)
+		good := more.settledGood()
+		settled = exceeds(good, more.settled(), less.settledFlows(), less.settled(), factor)
+		proven = exceeds(good, more.side, less.Flows, less.side, factor) && beyondChance(good, more.seconds, less.Flows, less.seconds)
 	default:
 		return unchanged
 	}
@@ -179,18 +184,15 @@ func firstCallee(links []shard.Link) hop.ServiceID {
 type differences struct{ added, vanished, changed []difference }
 
 // compare returns the certain differences and the others. It finds none unless both
-// ranges were watched.
-func compare(base, r *graph, factor float64) (sure, doubtful differences) {
+// ranges were watched. Passed is from readPassed.
+func compare(base, r *graph, passed map[hop.ServiceID]hop.Count, factor float64) (sure, doubtful differences) {
 	was, is := tally{side: sideOf(&base.reading)}, tally{side: sideOf(&r.reading)}
 	if was.seconds == 0 || is.seconds == 0 {
 		return sure, doubtful
 	}
 	m := r.matcher()
 	for was.Link, is.Link = range pairs(base, r) {
-		more, less := &is, &was
-		if is.rate(is.Flows) < was.rate(was.Flows) {
-			more, less = less, more
-		}
+		more, less := busier(&was, &is)
 		v := judge(more, less, factor)
 		if v == unchanged || !m.path(shard.NewPair(more.Caller, more.Callee), "") {
 			continue
@@ -206,8 +208,7 @@ func compare(base, r *graph, factor float64) (sure, doubtful differences) {
 			lists = &sure
 		}
 		switch {
-		case was.Flows == 0 && r.roleOf(is.Callee) == hop.Proxy && slices.Contains(base.carriers.entered[is.Callee], is.Caller):
-			// It is an old caller of a proxy that has stopped relaying.
+		case was.Flows == 0 && is.Callee == r.question.Callee && callsAsBefore(passed[is.Caller], was.side, &is, factor):
 		case was.Flows == 0:
 			lists.added = append(lists.added, d)
 		case is.Flows == 0:

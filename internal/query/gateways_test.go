@@ -35,6 +35,11 @@ func TestAGatewaysOwnCallIsInTheRadiusByEveryPath(t *testing.T) {
 			n.Add(0, ago(900), 10, "mobile", "gw", "checkout")
 			relayed(n, 900, 10, "gw", "checkout")
 		}, "[mobile>checkout:quiet]"},
+		"only carried for a caller that now calls directly": {func(n *querytest.Node) {
+			n.Add(0, ago(900), 10, "mobile", "gw", "checkout")
+			relayed(n, 900, 10, "gw", "checkout")
+			n.Add(0, ago(200), 10, "mobile", "checkout")
+		}, "[mobile>checkout:confirmed]"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newShop()

@@ -17,6 +17,9 @@ const (
 	maxServeTime = 10 * time.Second
 )
 
+// MethodReadOrPass is MethodRead, but a replica that lacks the memory leaves the question to another.
+const MethodReadOrPass = MethodRead + 1
+
 var errGivenUp = errors.New("the reading was given up")
 
 // enough returns when a reading of q gives up, or nil if it never does.
@@ -42,10 +45,11 @@ func (s *scratch) unfinished() error {
 }
 
 // boundRemote holds another node's question to this node's memory, and to a time. All shards may
-// get it at once.
-func (m *Machine) boundRemote(q *Question) {
-	if q.MaxRows == 0 {
-		return
+// get it at once. It reports whether this node has less room than the asker.
+func (m *Machine) boundRemote(q *Question) (tighter bool) {
+	asked := q.MaxRows
+	if asked == 0 {
+		return false
 	}
 	env := m.config.Env
 	deadline := env.Now().Add(maxServeTime)
@@ -53,6 +57,7 @@ func (m *Machine) boundRemote(q *Question) {
 	if !q.short() {
 		q.MaxRows = min(q.MaxRows, RowsIn(env.Memory().Spare()/workBytes/int64(m.config.Shards)))
 	}
+	return q.MaxRows < asked
 }
 
 // RowsIn returns the MaxRows of a question that has room for so many.

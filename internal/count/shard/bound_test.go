@@ -1,10 +1,14 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
@@ -55,5 +59,34 @@ func TestTheRoutesOfFrontsAreNoChangeToAShard(t *testing.T) {
 	routes := routing{NewRouteCache(), s.table}
 	if routes.at(day+1) != routes.at(day+8) {
 		t.Error("the routes were indexed again")
+	}
+}
+
+func TestAReplicaThatLacksTheMemoryLeavesAQuestionToAnother(t *testing.T) {
+	const side = 240
+	s, all := newScenario(t, Config{}), flows{}
+	for n := range hop.ServiceID(side * side) {
+		all[direct(services+n/side, services+n%side)] = 1
+	}
+	s.count(day+3, all)
+	s.world.Node("a").SetMemory(platform.Memory{Used: 1, Limit: 1})
+	serve := func(method uint8, maxRows int) (part Part, err error) {
+		q := callersOf(Any, day, day+12)
+		q.MaxRows = maxRows
+		s.a.Serve(method, q.Append(nil), func(reply []byte, refusal error) {
+			if err = refusal; err == nil {
+				part = must(DecodePart(reply))
+			}
+		})
+		s.world.Run(time.Second)
+		return part, err
+	}
+	if _, err := serve(MethodReadOrPass, 2*side*side); !errors.Is(err, replica.ErrUnavailable) {
+		t.Errorf("at its own bound it says %v", err)
+	}
+	for method, maxRows := range map[uint8]int{MethodRead: 2 * side * side, MethodReadOrPass: LeastRows} {
+		if part, err := serve(method, maxRows); !part.GivenUp {
+			t.Errorf("method %d with room for %d rows gives %d, and %v", method, maxRows, len(part.Edges), err)
+		}
 	}
 }

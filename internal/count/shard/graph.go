@@ -49,7 +49,7 @@ func (r *reading) graph(q Question, part *Part) error {
 	r.merged.reset()
 	r.merged.merge(append(sources, r.vouchers(part)...))
 	part.Links = bulk.Clone(r.merged.links, 0)
-	part.Earlier = absentFrom(part, part.Earlier)
+	part.Earlier = ended(Graph, part, part.Earlier)
 	return r.setAside(q, part)
 }
 

@@ -94,7 +94,7 @@ func (l *look) add(pairs, relayers []Sighting, settled bool) {
 		l.edges, l.relays = union(l.edges, pairs, l.since, false), union(l.relays, relayers, l.since, true)
 	}
 	if l.quiet && len(pairs) > 0 {
-		l.part.Earlier = latest(l.part.Earlier, absentFrom(l.part, pairs), l.since)
+		l.part.Earlier = latest(l.part.Earlier, ended(l.Kind, l.part, pairs), l.since)
 	}
 	if l.quiet && len(relayers) > 0 {
 		l.part.EarlierRelays = latest(l.part.EarlierRelays, slices.DeleteFunc(slices.Clone(relayers), func(s Sighting) bool { return s.Last >= l.From }), l.since)

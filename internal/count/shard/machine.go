@@ -245,7 +245,7 @@ func (m *Machine) Lead(leading bool) { m.leading = leading }
 
 // Serve answers another node.
 func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
-	if method != MethodRead {
+	if method != MethodRead && method != MethodReadOrPass {
 		reply(nil, fmt.Errorf("a shard has no method %d", method))
 		return
 	}
@@ -254,7 +254,7 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 		reply(nil, err)
 		return
 	}
-	m.boundRemote(&q)
+	mayPass := m.boundRemote(&q) && method == MethodReadOrPass
 	lane := &m.slowReads
 	if q.Callee != Any && q.Kind != Stops && q.Kind != Series && q.To-q.From <= history.Hour {
 		lane = &m.quickReads
@@ -267,6 +267,9 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 	lane.Do(func() {
 		defer lane.waiting.Add(-1)
 		part, err := m.read(q, true)
+		if part.GivenUp && mayPass {
+			err = fmt.Errorf("this replica of shard %d lacks the memory: %w", m.config.Shard, replica.ErrUnavailable)
+		}
 		if err != nil {
 			reply(nil, err)
 			return

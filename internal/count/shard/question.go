@@ -147,6 +147,8 @@ type Part struct {
 
 	// Earlier lists, in order, the ways of the pairs that had an edge in this shard in the
 	// look-back, and have none here in the range. QuietCallers decides which are quiet.
+	// Graph adds the ways through middleboxes that a pair has left for another, since they
+	// show whose calls the relays of that time were.
 	Earlier []Sighting
 	// EarlierRelays is the same for relays, but some of those may be in the range too.
 	EarlierRelays []Sighting

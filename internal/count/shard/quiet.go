@@ -147,6 +147,28 @@ func quietAtOneCallee(seen []Sighting, parts []Part) []Sighting {
 	})
 }
 
+// ended returns, in a new list, the sorted sightings that belong in a part's Earlier.
+func ended(kind Kind, part *Part, seen []Sighting) []Sighting {
+	absent := absentFrom(part, seen)
+	if kind != Graph {
+		return absent
+	}
+	var left []Sighting
+	for _, s := range seen {
+		if s.Via == "" {
+			continue
+		}
+		way := Way{Pair: s.Pair, Via: s.Via}
+		if _, used := slices.BinarySearchFunc(part.Edges, way, func(e Edge, w Way) int { return e.Way().Compare(w) }); !used {
+			left = append(left, s)
+		}
+	}
+	if len(left) == 0 {
+		return absent
+	}
+	return latest(absent, left, 0)
+}
+
 // absentFrom returns, in a new list, the sorted sightings whose pairs have no edge in a part.
 func absentFrom(part *Part, seen []Sighting) (absent []Sighting) {
 	edges, through, links := part.Edges, part.Through, part.Links

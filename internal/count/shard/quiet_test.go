@@ -105,3 +105,19 @@ func TestAPairIsQuietOnlyIfNoShardHasItInTheRange(t *testing.T) {
 		t.Errorf("a caller that changed its way gives %+v", got)
 	}
 }
+
+func TestTheGraphListsAWayThroughAGatewayThatItsCallerHasLeft(t *testing.T) {
+	s := newScenario(t, Config{})
+	s.route(1, gatewayID, 443, checkout, 80)
+	s.count(day, flows{hop.NewKey(plain(cart), gateway, 443): 9, hop.NewKey(plain(search), gateway, 443): 9})
+	s.count(day+40, flows{direct(cart, checkout): 1, hop.NewKey(plain(search), gateway, 443): 1})
+	q := callersOf(Any, day+20, day+50)
+	q.Kind, q.Quiet = Graph, true
+	for _, final := range []hop.Window{8, 50, 2 * history.Hour} {
+		s.advance(day+final, day+final)
+		if got := s.read(q).Earlier; len(got) != 1 || way(got[0].Pair, got[0].Via) != "cart > gateway > checkout" {
+			t.Errorf("final before %d: got %+v", final, got)
+		}
+		s.wantQuiet(callersOf(checkout, q.From, q.To))
+	}
+}

@@ -13,6 +13,10 @@ func (s *Shard) read(q shard.Question) shard.Part {
 	if q.Kind == shard.Graph {
 		return s.readGraph(q)
 	}
+	return s.readRows(q, false)
+}
+
+func (s *Shard) readRows(q shard.Question, graph bool) shard.Part {
 	p := shard.Part{
 		AsOf: s.AsOf, Settled: min(q.Settled, s.Settled.Window()), Final: min(q.Final, s.Final.Window()),
 		HistoryStart: s.HistoryStart.Window(), Points: make([]hop.Count, q.Points()), PairPoints: make([]hop.Count, q.Points()*(len(q.Pairs)+len(q.Ways))),
@@ -52,7 +56,9 @@ func (s *Shard) read(q shard.Question) shard.Part {
 		}
 	}
 	p.Earlier = slices.DeleteFunc(p.Earlier, func(s shard.Sighting) bool {
-		return slices.ContainsFunc(slices.Concat(p.Edges, p.Through), func(e shard.Edge) bool { return e.Pair == s.Pair })
+		return slices.ContainsFunc(slices.Concat(p.Edges, p.Through), func(e shard.Edge) bool {
+			return e.Pair == s.Pair && (!graph || s.Via == "" || e.Via == s.Via)
+		})
 	})
 	return p
 }
@@ -76,7 +82,7 @@ func sight(p *shard.Part, q shard.Question, row Row) {
 
 func (s *Shard) readGraph(q shard.Question) shard.Part {
 	q.Kind = shard.Edges
-	p := s.read(q)
+	p := s.readRows(q, true)
 	p.Links = shard.LinksOf(slices.DeleteFunc(slices.Concat(p.Edges, p.Relays), func(e shard.Edge) bool { return e.Via != "" }))
 	for _, w := range slices.Concat(p.Vouched, p.VouchedRelays) {
 		if w.Via == "" {

@@ -218,14 +218,16 @@ func (s *server) question(r *http.Request, rt *route) reply {
 	if p.refusal != nil {
 		return refuse(p.refusal)
 	}
+	asker, forget := presence(r.Context())
+	defer forget()
 	// Ranges and labels go by the clock, which is behind if the machine has just been suspended.
-	_, _ = await(r.Context(), func(done func(bool, *api.Error)) { s.Host.ConfirmClock(func(ok bool) { done(ok, nil) }) })
-	if p.wanted = r.Context(); rt.unshared {
+	_, _ = await(asker, func(done func(bool, *api.Error)) { s.Host.ConfirmClock(func(ok bool) { done(ok, nil) }) })
+	if p.wanted = asker; rt.unshared {
 		return g.pass(compute)
 	}
 	local := s.Host.Status()
 	key := fmt.Sprint(rt.path, "?", r.URL.RawQuery, "#", local.Resumptions, local.ClockUnconfirmed)
-	a, reused := s.answers.get(r.Context(), key, func(wanted context.Context) reply {
+	a, reused := s.answers.get(asker, key, func(wanted context.Context) reply {
 		p.wanted = wanted
 		return g.pass(compute)
 	})

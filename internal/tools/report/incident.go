@@ -31,7 +31,7 @@ func (p *Page) Changes(caller, callee string, a *api.ChangesAnswer) {
 	sure("Vanished", a.Vanished, a.TotalVanished)
 	sure("Sharply changed", a.Changed, a.TotalChanged)
 	doubtful := func(title string, changes []api.Change, total int) {
-		p.section(tabulate(changes, headers, doubtfulChangeRow).of(total).doubted(), "%s (%s): late leases could still undo these", title, count(total))
+		p.section(tabulate(changes, headers, doubtfulChangeRow).of(total).doubted(), "%s (%s): these may be chance, or late leases could undo them", title, count(total))
 	}
 	doubtful("Perhaps new", unlabelled, d.TotalNew-d.TotalLikelyReal-d.TotalLikelyGhosts)
 	p.ghosts(tabulate(ghosts, headers, doubtfulChangeRow).of(d.TotalLikelyGhosts), func(row []string) string { return path(row[:2]) })

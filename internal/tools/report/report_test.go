@@ -162,7 +162,7 @@ New (1)
   CALLER  CALLEE    BEFORE/S  AVG/S  STATE
   ads     checkout         0   2.00  provisional
 
-Perhaps vanished (3): late leases could still undo these
+Perhaps vanished (3): these may be chance, or late leases could undo them
   CALLER  CALLEE    BEFORE/S  AVG/S  STATE     NOTE
 ? cart    checkout      5.00      0  doubtful  the settled windows show it too
   ... 2 more rows hidden; --limit 0 shows all

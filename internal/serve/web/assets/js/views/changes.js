@@ -71,7 +71,7 @@ function groups(side, answer, failures = answer) {
   /** @param {api.ChangesAnswer | api.DoubtfulChanges} lists @param {boolean} doubtful */
   const tables = (lists, doubtful) => kinds.map(([kind, word]) => table({
     ...shared(doubtful), doubtful, id: `${doubtful ? "doubtful-" : ""}${kind}-${side}s`, rows: lists[kind], total: lists[`total_${kind}`],
-    title: doubtful ? `Perhaps ${word.toLowerCase()}` : `${word} ${side}s`, note: doubtful && `${side}s; late leases could still undo these`,
+    title: doubtful ? `Perhaps ${word.toLowerCase()}` : `${word} ${side}s`, note: doubtful && `${side}s; these may be chance, or late leases could undo them`,
   }));
   const labelled = (/** @type {api.Likely | undefined} */ likely) => unsure.new.filter((c) => c.likely === likely);
   const found = changeCount(answer) + changeCount(answer.doubtful) + failures.total_failing;
