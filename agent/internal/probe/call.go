@@ -34,6 +34,8 @@ const (
 	leftHere reach = iota // And nothing came back from the callee.
 	stoppedHere
 	answeredThere
+	// resetThere says that a reset came in the callee's name, which a firewall on the way may have sent.
+	resetThere
 )
 
 // refuse notes who sent a reset or an ICMP error.
@@ -41,7 +43,9 @@ func (c *call) refuse(p *packet) {
 	switch {
 	case p.link == 0:
 		c.reach = stoppedHere
-	case !p.unreachable || p.fromCallee:
+	case !p.unreachable:
+		c.reach = resetThere
+	case p.fromCallee:
 		c.reach = answeredThere
 	}
 }

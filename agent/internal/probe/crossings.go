@@ -9,11 +9,14 @@ import (
 // overtakeWithin is how long a datagram may be in NAT and the firewall, while a later one passes on another CPU.
 const overtakeWithin = 100 * time.Millisecond
 
-// crossings has the datagrams that were lately copied after NAT had changed them.
+// maxUnchanged is the room that datagrams which NAT did not change may take, on top of the others'.
+const maxUnchanged = maxRemembered / 2
+
+// crossings has the datagrams that were lately copied after NAT.
 //
 // The gates before and after NAT know an exchange by different ends. Once its backend has changed they
 // open at different moments, and the datagram that the first copies finds the second shut. A datagram
-// of that exchange has then passed within a sweep, and was copied.
+// of that exchange has then passed within a sweep, and was copied. So has one that its socket sent straight to the backend.
 type crossings struct {
 	// byEnds has them by their real ends, and bySender the latest time for ends with no destination.
 	byEnds   map[ends]crossing
@@ -35,11 +38,18 @@ func (cs *crossings) note(p *packet) {
 		cs.byEnds, cs.bySender = map[ends]crossing{}, map[ends]int64{}
 	}
 	at := p.at.UnixNano()
-	if _, known := cs.byEnds[p.ends]; !known && len(cs.byEnds) >= maxRemembered {
+	if _, known := cs.byEnds[p.ends]; !known && len(cs.byEnds) >= maxRemembered+maxUnchanged {
 		cs.unnoted = at
 		return
 	}
 	cs.byEnds[p.ends], cs.bySender[senderOf(p.protocol, p.src)] = crossing{at, p.outLink}, at
+}
+
+// noteUnchanged is note for a datagram that went where it was sent. Those are many and seldom matter, so they crowd out no other.
+func (cs *crossings) noteUnchanged(p *packet) {
+	if _, known := cs.byEnds[p.ends]; known || len(cs.byEnds) < maxUnchanged {
+		cs.note(p)
+	}
 }
 
 // mayHaveShut reports whether a datagram of c's socket has crossed since a time.
@@ -76,6 +86,9 @@ func (ds *datagrams) foresee(d *datagram, p *packet) {
 		var c crossing
 		d.foreseen, c = ds.crossed(d)
 		d.calleeLink, d.unforeseen = c.link, time.Since(p.at) > maxDoubt || ds.crossings.unnoted > d.shutSince
+	}
+	if d.foreseen.IsValid() {
+		ds.translated[d.key(d.foreseen)] = d
 	}
 }
 

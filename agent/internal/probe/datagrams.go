@@ -123,6 +123,9 @@ func (ds *datagrams) pass(p *packet) {
 	d := ds.waiting[p.key()]
 	if d == nil || d.passed {
 		if d = ds.same(p); d == nil || d.passed && !ds.ipvs {
+			if d != nil && d.callee == p.dst { // It has come back from a guest that routes.
+				d.calleeLink = p.outLink
+			}
 			if !p.query {
 				ds.crossings.note(p)
 			}
@@ -130,7 +133,11 @@ func (ds *datagrams) pass(p *packet) {
 		}
 	}
 	d.passed, d.callee, d.calleeLink = true, p.dst, p.outLink
-	if d.callee != d.dialled && !p.query {
+	switch {
+	case p.query:
+	case d.callee == d.dialled:
+		ds.crossings.noteUnchanged(p)
+	default:
 		ds.crossings.note(p)
 	}
 	if ds.answers(d) && !ds.asks(d) {
@@ -190,8 +197,10 @@ func (ds *datagrams) expire(read time.Time) time.Time {
 
 func (ds *datagrams) remove(d *datagram) {
 	delete(ds.waiting, d.key(d.dialled))
-	if key := d.key(d.callee); ds.translated[key] == d {
-		delete(ds.translated, key)
+	for _, key := range []datagramKey{d.key(d.callee), d.key(d.foreseen)} {
+		if ds.translated[key] == d {
+			delete(ds.translated, key)
+		}
 	}
 }
 

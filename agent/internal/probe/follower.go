@@ -435,13 +435,19 @@ func (f *follower) release(heard map[netip.AddrPort]*testimony, asked int, known
 	f.held = slices.DeleteFunc(f.held, func(c call) bool {
 		at, t := socketKeyOf(&c), heard[c.callee]
 		s, p := f.sockets[at], f.ports[at.port]
-		var found finding
+		var (
+			found finding
+			// unchecked says that some machine may yet say that it forwarded the call.
+			unchecked bool
+		)
 		switch asked--; {
 		case asked < 0 || t == nil:
 		case len(t.machines) > 0:
-			found = t.follow(&c, f.opened.backend(&c))
+			if found = t.follow(&c, f.opened.backend(&c)); found.way == awaited && t.isDirectAtTheRest(&c) {
+				found.way, unchecked = direct, true
+			}
 		case f.wouldBeListed(&c, s, known, now):
-			found.way = direct
+			found.way, unchecked = direct, true
 		}
 		down := c.failed && t != nil && t.isQuiet() // People need to see that soon.
 		waits := found.way == awaited && !down && (c.time().After(overdue) || f.returned.After(overdue))
@@ -465,7 +471,7 @@ func (f *follower) release(heard map[netip.AddrPort]*testimony, asked int, known
 			if !c.failed { // One that failed may be to a port whose container has yet to start.
 				s.direct, p.known = true, true
 			}
-			if len(t.machines) == 0 {
+			if unchecked {
 				s.unchecked = s.unchecked.with(period{c.nanos, c.nanos})
 			}
 			f.opened.lead(&c, c.callee)

@@ -109,7 +109,7 @@ func (hs *handshakes) answer(p *packet) {
 	} else {
 		a.refuse(p)
 	}
-	if a.reach == answeredThere {
+	if a.reach == answeredThere || a.reach == resetThere {
 		a.dateByLatestSYN()
 		a.calleeLink = cmp.Or(p.link, a.calleeLink)
 	}
@@ -122,6 +122,11 @@ func (hs *handshakes) answer(p *packet) {
 	}
 	a.failed = !accepted || a.isOverdue(p.after)
 	hs.add(a.call, !a.vague)
+}
+
+// confirm takes an opener's ACK for the SYN-ACK that it acknowledges, which went back another way.
+func (hs *handshakes) confirm(p *packet) {
+	hs.answer(&packet{at: p.at, vague: p.vague, after: p.after, link: p.outLink, ends: p.reversed(), ack: p.seq, flags: flagSYN | flagACK})
 }
 
 // remove ends an attempt's wait, and remembers it.

@@ -12,6 +12,8 @@ type machine struct {
 	// own has the machine's addresses, in order. guests has the ranges that can be reached
 	// only through it: its containers' and virtual machines'.
 	own, guests []netip.Prefix
+	// neighbours has the ranges of its Ethernet links, and routed those that lie behind a gateway.
+	neighbours, routed []netip.Prefix
 	// foreignLinks has the indexes of the links that lead to other machines. Any other is a
 	// guest's, which may have come and gone unseen.
 	foreignLinks map[uint32]bool
@@ -37,6 +39,11 @@ func (m *machine) owns(a netip.Addr) bool { return slices.Contains(m.own, api.Ra
 func (m *machine) guestRange(a netip.Addr) netip.Prefix { return narrowest(m.guests, a) }
 
 func (m *machine) hosts(a netip.Addr) bool { return m.owns(a) || m.guestRange(a).IsValid() }
+
+// isNeighbour reports whether no router lies between this machine and an address.
+func (m *machine) isNeighbour(a netip.Addr) bool {
+	return narrowest(m.neighbours, a).Bits() > narrowest(m.routed, a).Bits()
+}
 
 // isBeyond reports whether an address that a link leads to is another machine's.
 func (m *machine) isBeyond(link uint32, a netip.Addr) bool {

@@ -73,6 +73,7 @@ type link struct {
 	name, kind string
 	ethernet   bool
 	data       []byte // The attributes of its kind.
+	carrier    bool
 	ports      []*link
 	master     *link
 	// uplink says that a route leads through it to a gateway, and so to other machines.
@@ -117,7 +118,7 @@ func (s *survey) links() (map[uint32]*link, error) {
 	messages = slices.DeleteFunc(messages, func(m rtnetlink.LinkMessage) bool { return m.Attributes == nil })
 	links := map[uint32]*link{}
 	for _, m := range messages {
-		l := &link{name: m.Attributes.Name, ethernet: m.Type == unix.ARPHRD_ETHER}
+		l := &link{name: m.Attributes.Name, ethernet: m.Type == unix.ARPHRD_ETHER, carrier: m.Flags&unix.IFF_LOWER_UP != 0}
 		if info := m.Attributes.Info; info != nil {
 			l.kind = info.Kind
 			if data, ok := info.Data.(*rtnetlink.LinkData); ok {
@@ -145,8 +146,11 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link) {
 	dst, _ := netip.AddrFromSlice(r.Attributes.Dst)
 	prefix := netip.PrefixFrom(dst, int(r.DstLength))
 	switch {
+	case len(r.Attributes.Multipath) > 0:
+		m.routed = append(m.routed, prefix)
 	case l == nil || l.name == serviceLink:
 	case r.Type == unix.RTN_UNICAST && (r.DstLength == 0 || r.Attributes.Gateway != nil || r.Attributes.Via != nil):
+		m.routed = append(m.routed, prefix)
 		// A default route may come as its two halves.
 		if r.DstLength > 1 && l.kind == "bridge" && !slices.ContainsFunc(l.ports, func(port *link) bool { return port.kind != "veth" }) {
 			l.relays = true
@@ -164,6 +168,9 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link) {
 func (m *machine) addLink(l *link) {
 	if l.leadsOnlyToGuests() {
 		m.guests = append(m.guests, l.ranges...)
+	}
+	if l.ethernet {
+		m.neighbours = append(m.neighbours, l.ranges...)
 	}
 	switch l.kind {
 	case "vxlan":
@@ -191,12 +198,16 @@ func (l *link) isForeign() bool {
 	return !l.leadsOnlyToGuests()
 }
 
+// isUnusedTap reports whether l is a tap that is down or that no program has open, and so leads nowhere.
+func (l *link) isUnusedTap() bool { return l.kind == "tun" && !l.carrier }
+
 func (l *link) leadsOnlyToGuests() bool {
 	switch {
 	case l.uplink:
 		return false
 	case l.kind == "bridge":
-		return len(l.ports) > 0 && !slices.ContainsFunc(l.ports, func(port *link) bool { return !port.leadsOnlyToGuests() })
+		return slices.ContainsFunc(l.ports, (*link).leadsOnlyToGuests) &&
+			!slices.ContainsFunc(l.ports, func(port *link) bool { return !port.leadsOnlyToGuests() && !port.isUnusedTap() })
 	}
 	// Hypervisors pass their guests' offloads through a tap, and so have it put a header before each frame. VPNs don't.
 	const tunVnetHeader = 5 // IFLA_TUN_VNET_HDR

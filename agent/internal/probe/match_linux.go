@@ -42,6 +42,16 @@ func fromEthernet() clause {
 	return slices.Concat(clause{&expr.Meta{Key: expr.MetaKeyIIFTYPE, Register: 1}}, equals(binary.NativeEndian.AppendUint16(nil, unix.ARPHRD_ETHER)...))
 }
 
+// ether saddr != 00:00:00:00:00:00
+func hasHardwareSource() clause {
+	return slices.Concat(fromEthernet(), hardwareSource.load(1), clause{&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: make([]byte, hardwareSource.datatype.Bytes)}})
+}
+
+// meta pkttype broadcast
+func isBroadcast() clause {
+	return slices.Concat(clause{&expr.Meta{Key: expr.MetaKeyPKTTYPE, Register: 1}}, equals(unix.PACKET_BROADCAST))
+}
+
 // tcp flags & MASK == WANT
 func tcpFlags(mask, want byte) clause {
 	const flagsOffset = 13
@@ -140,6 +150,11 @@ func (v ipVersion) sockets() setKey {
 }
 
 func (v ipVersion) ends() setKey { return append(v.sockets(), transport) }
+
+// ip daddr . ip saddr . th dport . th sport
+func (v ipVersion) reversedSockets() setKey {
+	return setKey{v.address(v.addressType.Bytes), v.address(0), toPort, fromPort}
+}
 
 func (k setKey) datatype() nftables.SetDatatype {
 	var types []nftables.SetDatatype

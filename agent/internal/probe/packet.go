@@ -47,6 +47,8 @@ const (
 	// answer is a reset, an ICMP error or a SYN-ACK that the firewall has let through, between the
 	// connection's real ends. Or it is a DNS server's answer, as its client gets it.
 	answer kind = "answer"
+	// confirmed is the opener's first ACK, between the real ends, if no SYN-ACK has passed here.
+	confirmed kind = "confirmed"
 	// sample is any other packet before NAT: one from each end in each sweep, and every DNS query.
 	sample kind = "sample"
 	// passed is a datagram that the firewall has let through, between its real ends.

@@ -4,6 +4,7 @@ import "net/netip"
 
 const (
 	mayCountTwice = "calls to %s had no answer after passing here, and count twice if its own probe saw them too"
+	mayBeFirewall = "calls to %s were reset beyond another router, and count twice if its own probe saw them too"
 	mayBeMissing  = "conntrack does not say whether this machine masqueraded calls to %s, which no probe reports if it did"
 )
 
@@ -33,12 +34,16 @@ func (r *reporter) passesUnchanged(c *call) bool {
 
 // isCallees reports whether the callee's probe is known to have seen an outsider's call as this one did.
 // Nothing here shows how far an unanswered call got. It is reported with a notice, so that no failure is hidden.
-func (r *reporter) isCallees(c *call) bool {
+func (r *reporter) isCallees(c *call, m *machine) bool {
 	if c.failed && c.reach == stoppedHere || !r.passesUnchanged(c) {
 		return false
 	}
 	if c.failed && c.reach == leftHere {
 		r.hidden.say(mayCountTwice, c.callee)
+		return false
+	}
+	if c.reach == resetThere && !m.isNeighbour(c.callee.Addr()) {
+		r.hidden.say(mayBeFirewall, c.callee)
 		return false
 	}
 	if _, known := r.exitOf(c); !known { // Its entry is gone, or in another zone.

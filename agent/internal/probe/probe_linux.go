@@ -255,6 +255,8 @@ func (p *Probe) take(packet *packet) {
 		p.handshakes.translate(packet)
 	case packet.kind == exited:
 		p.handshakes.exit(packet)
+	case packet.kind == confirmed:
+		p.handshakes.confirm(packet)
 	case packet.kind == answer && tcp:
 		p.handshakes.answer(packet)
 	case packet.kind == sample && tcp:

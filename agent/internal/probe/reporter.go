@@ -54,7 +54,7 @@ func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
 		r.audit.leave(opener, c.nanos)
 		r.noteForward(c, m)
 		return dst
-	case !r.hostsCallee(c, m) && r.fleet.hasProbe(callee) && r.isCallees(c):
+	case !r.hostsCallee(c, m) && r.fleet.hasProbe(callee) && r.isCallees(c, m):
 		r.audit.leave(callee, c.nanos)
 		return dst
 	default:
@@ -87,7 +87,8 @@ func (r *reporter) noteOutsider(c *call, m *machine) {
 			r.audit.state(cmp.Or(m.guestRange(callee), api.Range(callee)))
 		}
 	case !r.fleet.hasProbe(callee):
-		if r.audit.takeAsUnshared(opener, c.nanos); !c.failed || c.reach != stoppedHere {
+		// No later router sees a masqueraded call as its opener's.
+		if r.audit.takeAsUnshared(opener, c.nanos); (!c.failed || c.reach != stoppedHere) && r.passesUnchanged(c) {
 			r.audit.statePassing(opener, c.nanos)
 		}
 	}

@@ -87,7 +87,8 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 	// An address's next tenant may send from the same port, but has another hardware address.
 	sampledFrames, errFrames := r.newGate(t, "sampled-frames", append(v.sockets(), hardwareSource))
 	seenPassing, errPassing := r.newGate(t, "passed", v.ends())
-	if err := errors.Join(errSampled, errFrames, errPassing); err != nil {
+	unanswered, errUnanswered := r.newGate(t, "unanswered", v.sockets())
+	if err := errors.Join(errSampled, errFrames, errPassing, errUnanswered); err != nil {
 		return err
 	}
 	opens, samples, overflow := r.counted(t, chainOpening, logAs(opening)), r.counted(t, chainSample, logAs(sample)), r.counted(t, chainOverflow)
@@ -101,6 +102,11 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 	beforeLeaving.add(accepts(), logAs(answer))
 	afterLeaving.add(tcpFlags(flagSYN|flagACK, flagSYN), logAs(exited))
 
+	// Where the SYN-ACK goes back another way, only the opener's ACK shows that there was one.
+	beforeLeaving.add(tcpFlags(flagSYN|flagACK, flagSYN), unanswered.shut)
+	beforeLeaving.add(accepts(), unanswered.openBy(v.reversedSockets()))
+	beforeLeaving.add(tcpFlags(flagSYN|flagRST|flagACK, flagACK), unanswered.isShut, logAs(confirmed), unanswered.open)
+
 	// An opening or a close shuts the gate with no sample, so that a short connection counts
 	// once, and a long one not once more for its last ACK.
 	quiet.add(sampled.shut)
@@ -112,6 +118,7 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 	segments.add(sampled.shut, goTo(samples.Name))
 	segments.add(goTo(overflow.Name))
 
+	datagrams.add(isBroadcast(), accept())
 	// Every DNS query and answer is copied, since the one that a gate let through might have another's fate.
 	datagrams.add(isQuery(), goTo(samples.Name))
 	passing.add(isQuery(), logAs(passed), accept())
@@ -123,7 +130,8 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 		c.add(protocolIs(protoUDP), goTo(next.Name))
 		c.add(protocolIs(protoSCTP), goTo(next.Name))
 	}
-	datagrams.add(protocolIs(protoUDP), fromEthernet(), goTo(frames.Name))
+	// A packet that the machine loops back or decrypts may come in on an Ethernet link with no frame.
+	datagrams.add(protocolIs(protoUDP), hasHardwareSource(), goTo(frames.Name))
 	// Without this in its own rule, nft saves a hardware address in a form that it can't load.
 	sampledFrames.isShut, sampledFrames.shut = slices.Concat(fromEthernet(), sampledFrames.isShut), slices.Concat(fromEthernet(), sampledFrames.shut)
 	for c, g := range map[chain]gate{datagrams: sampled, frames: sampledFrames} {
@@ -154,18 +162,23 @@ func (t table) attach(v ipVersion, body chain, priority nftables.ChainPriority, 
 
 // A gate lets one packet from each end of a connection be copied in each sweep. It is a set
 // of the ends that have had theirs.
-type gate struct{ isShut, shut, open clause }
+type gate struct {
+	isShut, shut, open clause
+	// openBy opens it for the ends that another key finds in a packet.
+	openBy func(setKey) clause
+}
 
 func (r *rules) newGate(t table, name string, key setKey) (gate, error) {
 	r.sets++
 	set := &nftables.Set{Table: t.Table, Name: name, ID: r.sets, KeyType: key.datatype(), Dynamic: true, HasTimeout: true, Timeout: r.sweep, Size: maxGated}
 	err := r.conn.AddSet(set, nil)
-	change := func(operation uint32) clause {
+	change := func(key setKey, operation uint32) clause {
 		return key.with(&expr.Dynset{SrcRegKey: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID, Operation: operation})
 	}
 	return gate{
 		isShut: key.with(&expr.Lookup{SourceRegister: unix.NFT_REG32_00, SetName: set.Name, SetID: set.ID}),
-		shut:   change(unix.NFT_DYNSET_OP_UPDATE), open: change(dynsetDelete),
+		shut:   change(key, unix.NFT_DYNSET_OP_UPDATE), open: change(key, dynsetDelete),
+		openBy: func(other setKey) clause { return change(other, dynsetDelete) },
 	}, err
 }
 

@@ -53,6 +53,21 @@ func (t *testimony) isQuiet() bool {
 	return len(t.machines) > 0 && t.machines[len(t.machines)-1].Quiet
 }
 
+// isDirectAtTheRest reports whether a call's address has machines that are quiet, and others that have spoken
+// since the call, and none has forwarded its socket. The address has probably moved to those others.
+func (t *testimony) isDirectAtTheRest(c *call) bool {
+	var rest testimony
+	for _, m := range t.machines {
+		if len(m.Forwards) > 0 {
+			return false
+		}
+		if !m.Quiet {
+			rest.machines = append(rest.machines, m)
+		}
+	}
+	return len(rest.machines) > 0 && len(rest.machines) < len(t.machines) && rest.eliminate(c).way == direct
+}
+
 // A way is what is known of where a call went.
 type way int
 

@@ -1,0 +1,13 @@
+# packets-1: calls that a firewall reset beyond a probed router vanished
+
+**Found by** a tester, as packets-1.
+
+**Showed.** Five refused calls of a caller with no probe gave an empty final window, with no notice.
+
+**Cause.** The router took any reset for the callee's, and left the call to a probe that had never seen it.
+
+**Fix.** A reset counts as the callee's only if the routes put the callee on one of the machine's Ethernet links. Otherwise the router reports the call, with `probe_blind`. Doubting every reset was rejected: each refusal behind a plain gateway would count twice.
+
+**Cost.** A call that the callee itself refuses beyond a second router counts twice, with the notice. A bridging firewall that forges resets on the callee's own link still can't be told from the callee.
+
+**Test.** `TestResetFromBeyondAnotherRouterHidesNoFailure` in `agent/internal/probe`.

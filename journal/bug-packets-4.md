@@ -1,0 +1,13 @@
+# packets-4: with an asymmetric return path, good calls doubled and half were failed
+
+**Found by** a tester, as packets-4.
+
+**Showed.** 20 good calls were final as 40, with 20 failed.
+
+**Cause.** The router saw each SYN and no SYN-ACK, and so reported a failure.
+
+**Fix.** A set in the kernel has the SYNs for which no SYN-ACK has passed. The opener's first ACK on such a connection is copied, and stands for the SYN-ACK.
+
+**Cost.** A set lookup for each TCP packet, and an entry for each handshake, not measured. DNS has no ACK, so a query whose answer returns another way is still reported as failed by the router, with a notice.
+
+**Test.** `TestCallWhoseAnswerGoesBackAnotherWayHasNotFailed` in `agent/internal/probe`.
