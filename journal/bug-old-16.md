@@ -10,6 +10,6 @@
 
 Left: captures of one time that are given to separate commands, against the manual.
 
-**Cost.** All captures' connections are in memory at once. A capture's ID depends on those that it is merged with; importing it alone and then with them is refused (files-3).
+**Cost.** All captures' connections are in memory at once. A capture's ID depends on those that it shares connections with (bounds-1).
 
 **Test.** `TestCapturesOfOneTimeAreReadAsOne`, `TestABatchInTwoFilesIsRefused`. The case "no backend" of `TestACallToAServiceCountsOnce` gained other traffic: without any, it is what a filter leaves.

@@ -23,7 +23,11 @@ func done(refusal *api.Error) reply { return outcome(okay, refusal) }
 func (s *server) askSources(p *params) (*gate, func() reply) {
 	kind, limit := oneOf(p, "kind", api.FlowSource, api.LeaseSource), p.limit()
 	state := oneOf(p, "state", api.SourceDeclared, api.SourceActive, api.SourceSilent, api.SourceEnded, api.SourceRetired)
-	return s.scans, func() reply {
+	gate := s.scans
+	if kind == api.LeaseSource { // An import of leases asks for these, and goes on while memory is short.
+		gate = s.light
+	}
+	return gate, func() reply {
 		sources, refusal := s.sources(kind)
 		if state != "" {
 			sources = slices.DeleteFunc(sources, func(s api.Source) bool { return s.State != state })
@@ -40,7 +44,7 @@ func (s *server) askSources(p *params) (*gate, func() reply) {
 }
 
 func (s *server) askImports(*params) (*gate, func() reply) {
-	return s.scans, func() reply {
+	return s.light, func() reply {
 		sources, refusal := s.sources("")
 		if refusal != nil {
 			return refuse(refusal)

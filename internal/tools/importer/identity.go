@@ -37,12 +37,21 @@ func (im *importer) askEarlier(ctx context.Context) error {
 // expiredBefore returns the start of the cluster's history, as it last told.
 func (im *importer) expiredBefore() int64 { return max(0, im.earlier.ExpiredBefore.Unix()) * 1e9 }
 
+// firstTry keeps a node that is paused from using up all patience, when the others would answer if
+// asked again. It doubles whenever it runs out, for a cluster that is only slow.
+const firstTry = 5 * time.Second
+
 // insist repeats a question until it is answered or refused for good, or patience runs out.
 func (im *importer) insist(ctx context.Context, what string, ask func(context.Context) error) error {
 	ctx, cancel := im.patiently(ctx)
 	defer cancel()
-	for {
-		err := ask(ctx)
+	for limit := firstTry; ; {
+		try, stop := context.WithTimeout(ctx, limit)
+		err := ask(try)
+		if try.Err() != nil {
+			limit *= 2
+		}
+		stop()
 		if err == nil {
 			return nil
 		}

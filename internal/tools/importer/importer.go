@@ -81,6 +81,7 @@ type importer struct {
 	Options
 	client  *client.Client
 	set     *records.Set
+	files   []*records.File
 	sources []source
 	marks   []source
 	losses  []loss
@@ -121,14 +122,14 @@ func Import(ctx context.Context, c *client.Client, set *records.Set, opts Option
 }
 
 func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Options) (Result, error) {
-	im := &importer{Options: opts, client: c, set: set, sources: sourcesOf(set), losses: lossesOf(set), holdAt: max(1, set.Earliest())}
+	im := &importer{Options: opts, client: c, set: set, holdAt: max(1, set.Earliest())}
 	first, last := records.FlowSpan(set.Files...)
 	im.result = Result{Flows: map[client.Fate]int{}, From: first.Truncate(time.Second), To: last.Truncate(time.Second).Add(time.Second)}
 	// Any refusal shows that a node is there. A wrong address should not take Patience.
 	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
 		return im.result, err
 	}
-	if err := inOrder(ctx, im.checkCluster, im.askEarlier, im.checkOverlap, im.surveyEvents); err != nil {
+	if err := inOrder(ctx, im.checkCluster, im.askEarlier, im.chooseFiles, im.checkOverlap, im.surveyEvents); err != nil {
 		return im.result, err
 	}
 	held, err := im.begin(ctx)
@@ -148,7 +149,7 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 func (im *importer) knownSources() []string {
 	names := slices.Clone(im.spoken)
 	for _, name := range im.earlier.Sources {
-		if slices.ContainsFunc(im.set.Files, func(f *records.File) bool { return strings.HasPrefix(name, api.ImportPrefix+f.ID+"-") }) {
+		if slices.ContainsFunc(im.files, func(f *records.File) bool { return strings.HasPrefix(name, api.ImportPrefix+f.ID+"-") }) {
 			names = append(names, name)
 		}
 	}
@@ -165,9 +166,9 @@ func inOrder(ctx context.Context, steps ...func(context.Context) error) error {
 	return nil
 }
 
-func sourcesOf(set *records.Set) []source {
+func sourcesOf(files []*records.File) []source {
 	var all []source
-	for _, f := range set.Files {
+	for _, f := range files {
 		sources := make([]source, min(len(f.Batches), sourcesPerFile))
 		for i, b := range f.Batches {
 			s := &sources[i%sourcesPerFile]

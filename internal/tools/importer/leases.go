@@ -62,7 +62,7 @@ const formerEmptyID = "e3b0c44298fc1c149afbf4c8"
 
 func (im *importer) nameOf(digests []string, emptyID string) string {
 	parts := slices.Clone(digests)
-	for _, f := range im.set.Files {
+	for _, f := range im.files {
 		parts = append(parts, cmp.Or(f.ID, emptyID))
 	}
 	slices.Sort(parts)

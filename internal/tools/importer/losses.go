@@ -20,8 +20,8 @@ type loss struct {
 }
 
 // lossesOf returns what the files say that they lack. They tell when that was noticed, and not when it was.
-func lossesOf(set *records.Set) (losses []loss) {
-	for _, f := range set.Files {
+func lossesOf(files []*records.File) (losses []loss) {
+	for _, f := range files {
 		if len(f.Batches) > 0 && f.Missed != (records.Missed{}) {
 			first, last := records.FlowSpan(f)
 			losses = append(losses, loss{api.ImportPrefix + f.ID + "-lost", first.UnixNano(), last.UnixNano(), f.Missed})

@@ -97,62 +97,119 @@ func (im *importer) markOf(ctx context.Context, f *records.File, expiredBefore i
 	return m, err
 }
 
+// A sighting is a file's flow that some mark samples.
+type sighting struct {
+	wire.Flow
+	// recurs says that the file has these addresses and ports at another time too.
+	recurs bool
+}
+
+// sightings returns those of a file's flows whose fingerprints are sampled.
+func (im *importer) sightings(ctx context.Context, f *records.File, sampled map[uint64]bool) (map[uint64]*sighting, error) {
+	found, byEnds := map[uint64]*sighting{}, map[wire.Flow][]*sighting{}
+	ends := func(flow wire.Flow) wire.Flow { flow.Time = 0; return flow }
+	err := im.eachFlow(ctx, f, im.expiredBefore(), func(flow *wire.Flow, sum uint64) {
+		if sampled[sum] && found[sum] == nil {
+			found[sum] = &sighting{Flow: *flow}
+			byEnds[ends(*flow)] = append(byEnds[ends(*flow)], found[sum])
+		}
+	})
+	if err != nil || len(found) == 0 {
+		return nil, err
+	}
+	return found, im.eachFlow(ctx, f, im.expiredBefore(), func(flow *wire.Flow, _ uint64) {
+		for _, s := range byEnds[ends(*flow)] {
+			s.recurs = s.recurs || s.Time != flow.Time
+		}
+	})
+}
+
 // sharedWith returns a flow that shows a file, with flows from first to last, to repeat some of the
-// marked one's. Found has those of its flows that any mark samples.
+// marked one's.
 //
-// Distinct calls give equal rows if those have no source port, or in the instant at which a log was
-// cut in two. So a single sample counts only with a port, where the two files' times overlap.
-func (m *mark) sharedWith(found map[uint64]wire.Flow, first, last int64) (_ wire.Flow, ok bool) {
+// Distinct calls give equal rows if those have no source port, or one that is used again and again
+// in the instant at which a log was cut in two. So a single sample with a port counts unless it is
+// such a one. Without a port, both files must begin or end with it, to a fraction of a second.
+func (m *mark) sharedWith(found map[uint64]*sighting, first, last int64) *sighting {
 	all := true
 	for i, sum := range m.samples {
-		flow, has := found[sum]
-		if has && flow.SrcPort != 0 && (i == earliest || flow.Time > first) && (i == latest || flow.Time < last) {
-			return flow, true
+		s := found[sum]
+		if s == nil {
+			all = false
+			continue
 		}
-		all = all && has
+		inside := (i == earliest || s.Time > first) && (i == latest || s.Time < last)
+		sameEnd := i == earliest && s.Time == first || i == latest && s.Time == last
+		if s.SrcPort != 0 && (inside || !s.recurs) || sameEnd && s.Time%1e9 != 0 {
+			return s
+		}
 	}
-	return found[m.samples[latest]], all
+	if !all {
+		return nil
+	}
+	return found[m.samples[latest]]
+}
+
+// withParts returns a file, and each capture that is joined in it.
+func withParts(f *records.File) []*records.File { return append([]*records.File{f}, f.Parts...) }
+
+// gatherMarks returns the cluster's marks and this import's, by name. A file's marks from an earlier
+// attempt are this import's too, so that it ends them: they differ if history has moved on since.
+func (im *importer) gatherMarks(ctx context.Context) (map[string]mark, error) {
+	marks, own := map[string]mark{}, map[string]*records.File{}
+	for _, name := range im.earlier.Sources {
+		if m, ok := parseMark(name); ok {
+			marks[name] = m
+		}
+	}
+	for _, f := range im.files {
+		if len(f.Batches) == 0 {
+			continue
+		}
+		own[f.ID] = f
+		for _, part := range withParts(f) {
+			m, err := im.markOf(ctx, part, im.expiredBefore())
+			if err != nil {
+				return nil, err
+			}
+			if m.id = f.ID; m.flows > 0 {
+				marks[m.name()] = m
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(marks)) {
+		if f := own[marks[name].id]; f != nil {
+			im.marks = append(im.marks, source{name: name, watchingSince: watchingSince(f)})
+		}
+	}
+	return marks, nil
 }
 
 // checkOverlap refuses a file that shares flows with another, of this import or an earlier one.
 // A cluster knows only whole files again, and would count those flows twice.
 func (im *importer) checkOverlap(ctx context.Context) error {
-	expiredBefore, marks := im.expiredBefore(), map[string]mark{}
-	for _, name := range im.earlier.Sources {
-		if m, ok := parseMark(name); ok {
-			marks[m.id] = m
-		}
+	marks, err := im.gatherMarks(ctx)
+	if err != nil {
+		return err
 	}
-	for _, f := range im.set.Files {
-		m, err := im.markOf(ctx, f, expiredBefore)
-		if err != nil {
-			return err
-		}
-		if m.flows > 0 {
-			marks[m.id] = m
-			im.marks = append(im.marks, source{name: m.name(), watchingSince: watchingSince(f)})
-		}
-	}
-	sampled, ids := map[uint64]bool{}, slices.Sorted(maps.Keys(marks))
+	sampled, names := map[uint64]bool{}, slices.Sorted(maps.Keys(marks))
 	for _, m := range marks {
 		for _, sum := range m.samples {
 			sampled[sum] = true
 		}
 	}
-	for _, f := range im.set.Files {
-		found := map[uint64]wire.Flow{}
-		if err := im.eachFlow(ctx, f, expiredBefore, func(flow *wire.Flow, sum uint64) {
-			if sampled[sum] {
-				found[sum] = *flow
+	for _, f := range im.files {
+		for _, part := range withParts(f) {
+			found, err := im.sightings(ctx, part, sampled)
+			if err != nil {
+				return err
 			}
-		}); err != nil {
-			return err
-		}
-		first, last := records.FlowSpan(f)
-		for _, id := range ids {
-			m := marks[id]
-			if flow, shared := m.sharedWith(found, first.UnixNano(), last.UnixNano()); shared && id != f.ID {
-				return m.refusal(f, flow.API())
+			first, last := records.FlowSpan(part)
+			for _, name := range names {
+				m := marks[name]
+				if s := m.sharedWith(found, first.UnixNano(), last.UnixNano()); s != nil && m.id != f.ID {
+					return m.refusal(part, s.API())
+				}
 			}
 		}
 	}

@@ -24,6 +24,14 @@ func withPort(i int) string { return fmt.Sprint("10.0.0.1,", 40000+i) }
 func noPort(i int) string   { return fmt.Sprintf("10.0.1.%d,", i%3) }
 func onePort(int) string    { return "10.0.0.1,514" }
 
+// fractional gives each row a tenth of its second.
+func fractional(rows []string, first int) []string {
+	for i := range rows {
+		rows[i] = strings.Replace(rows[i], ",", fmt.Sprintf(".%d5,", (first+i)%10), 1)
+	}
+	return rows
+}
+
 func file(rows ...[]string) string {
 	return "time,src_ip,src_port,dst_ip,dst_port\n" + strings.Join(slices.Concat(rows...), "")
 }
@@ -41,6 +49,11 @@ func TestAFileThatRepeatsAnothersFlowsIsRefused(t *testing.T) {
 		"sorted again":             {backwards, log(0, 100, withPort), true},
 		"the last lines, later":    {log(0, 100, withPort), log(85, 185, withPort), true},
 		"its head":                 {log(0, 100, withPort), log(0, 15, withPort), true},
+		"from the last second on":  {log(0, 100, withPort), log(90, 200, withPort), true},
+		"up to the first second":   {log(90, 200, withPort), log(0, 100, withPort), true},
+		"its tail, with no ports":  {fractional(log(0, 100, noPort), 0), fractional(log(90, 100, noPort), 90), true},
+		"its head, with no ports":  {fractional(log(0, 100, noPort), 0), fractional(log(0, 10, noPort), 0), true},
+		"new lines, with no ports": {fractional(log(0, 105, noPort), 0), fractional(log(105, 200, noPort), 105), false},
 		"only the new lines":       {log(0, 105, withPort), log(105, 200, withPort), false},
 		"cut between equal rows":   {log(0, 105, onePort), log(105, 200, onePort), false},
 		"the same, with no ports":  {log(0, 105, noPort), log(105, 200, noPort), false},

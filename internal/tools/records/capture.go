@@ -47,6 +47,8 @@ type capture struct {
 	Capture
 	connections map[connectionKey]*connection
 	sockets     []socketEvent
+	// filtered is set once the flows are made, if the capture looks filtered by Service.
+	filtered bool
 }
 
 func (c *Capture) count(events, lost uint64, skipped Skipped) {
@@ -118,7 +120,8 @@ func (c *capture) calls() (calls []directed) {
 // flows returns the capture's flows in order, and completes the summary.
 func (c *capture) flows() []wire.Flow {
 	calls := c.calls()
-	flows, unsure := withoutBackend(c.sockets, calls)
+	c.filtered = looksFiltered(c.sockets, calls)
+	flows, unsure := withoutBackend(c.sockets, calls, c.filtered)
 	c.NoBackend, c.Unsure, c.Translated = len(flows), unsure, foldTranslations(calls)
 	c.Skipped[socketOnly] += uint64(len(c.sockets) - c.NoBackend - c.Unsure)
 	for _, call := range calls {

@@ -35,7 +35,9 @@ type collector struct {
 	scratch []byte
 	mirrors mirrors
 	capture capture
-	staging errgroup.Group
+	// captureSum is a checksum of the capture's flows, in any order.
+	captureSum uint64
+	staging    errgroup.Group
 }
 
 // A stream is a file's flows of one scope. Its batches do not depend on where the
@@ -155,15 +157,27 @@ func AppendForHash(b []byte, flows []wire.Flow) []byte {
 }
 
 // finish stages the last flows of a file that was read whole, and names the file.
-func (c *collector) finish(opts *Options) (err error) {
-	c.addFlows(opts.scope(), c.capture.flows())
-	c.file.Hubble = c.capture.Capture
+func (c *collector) finish(opts *Options) error {
+	c.addCapture(opts)
 	if c.file.Flows == 0 && c.capture.Unsure > 0 {
 		return c.end(errors.New("this capture shows calls to a Service, and nothing of how they went; take it again with no filter such as --to-service"))
 	}
 	if c.file.Flows == 0 && c.file.Missed != (Missed{}) {
 		return c.end(errors.New("its request bodies say lost or blind, and it has no flows to show when that was; join it with the probe's batches in one file"))
 	}
+	return c.seal()
+}
+
+func (c *collector) addCapture(opts *Options) {
+	flows := c.capture.flows()
+	for i := range flows {
+		c.captureSum += xxhash.Sum64(c.bytesOf(flows[i : i+1]))
+	}
+	c.addFlows(opts.scope(), flows)
+	c.file.Hubble = c.capture.Capture
+}
+
+func (c *collector) seal() (err error) {
 	c.file.Missed.add(Missed{Lost: c.capture.Lost + uint64(c.capture.Unsure)})
 	var id []byte
 	for _, scope := range slices.Sorted(maps.Keys(c.streams)) {

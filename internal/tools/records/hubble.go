@@ -184,7 +184,7 @@ func (p *parser) addHubbleFlow(f *hubbleFlow) error {
 	flow := wire.FlowFrom(checked)
 	if usefulSocket {
 		cookie, _ := strconv.ParseUint(unquote(string(f.SocketCookie)), 10, 64)
-		p.hubble.sockets = append(p.hubble.sockets, socketEvent{flow, protocol, cookie, f.SocketPoint == afterTranslation})
+		p.hubble.sockets = append(p.hubble.sockets, socketEvent{Flow: flow, protocol: protocol, cookie: cookie, translated: f.SocketPoint == afterTranslation})
 	} else {
 		fromService := f.SourceService.Name != "" && f.Source.Pod == ""
 		evidence, reply := f.direction(ports)

@@ -71,6 +71,10 @@ type File struct {
 	Unended bool
 	// JoinedTo names the file that has this one's Hubble events, since they share windows.
 	JoinedTo string
+	// Parts has what each capture that is joined here, this one too, gives alone. Mixed says that
+	// some of their files have other flows as well.
+	Parts []*File
+	Mixed bool
 
 	requests map[batchName]uint64 // The checksum of each request body, while the set loads.
 }
@@ -129,10 +133,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	}
 	_ = group.Wait()
 	captures = slices.DeleteFunc(captures, func(c *collector) bool { return c == nil })
-	joinCaptures(captures)
-	for _, c := range captures {
-		failures = append(failures, c.finish(&opts))
-	}
+	failures = append(failures, finishCaptures(captures, &opts)...)
 	if err = ctx.Err(); err == nil {
 		err = errors.Join(failures...)
 	}

@@ -15,6 +15,8 @@ type socketEvent struct {
 	cookie   uint64 // It names the socket, or is 0.
 	// translated is false for a call to a Service, and true for the choice of its backend.
 	translated bool
+	// filtered says that it was joined from a capture that looks filtered by Service.
+	filtered bool
 }
 
 func (e socketEvent) dst() end { return end{e.Dst, e.DstPort, e.protocol} }
@@ -25,22 +27,26 @@ type serviceCall struct {
 	service end
 }
 
+// looksFiltered reports whether a capture has no event about any backend, as after a filter by
+// Service. All its calls then look refused.
+func looksFiltered(events []socketEvent, calls []directed) bool {
+	return !slices.ContainsFunc(events, func(e socketEvent) bool { return e.translated }) &&
+		!slices.ContainsFunc(calls, func(d directed) bool { return !d.atService })
+}
+
 // withoutBackend returns the calls to a Service that got no backend. The kernel refuses those, so
 // they leave no packet. Cilium limits the rate of socket events, so that no choice of a backend
 // was seen proves nothing: there must also be no packets that could be the call's.
 // Unsure counts those whose only such packets go to an address that is not known to be a backend,
 // and those of a capture that may have left such packets out.
-func withoutBackend(events []socketEvent, calls []directed) (refused []wire.Flow, unsure int) {
+func withoutBackend(events []socketEvent, calls []directed, filtered bool) (refused []wire.Flow, unsure int) {
 	unpaired, servicesOf := pairSockets(events)
 	byCaller := map[wire.Addr][]directed{}
 	for _, call := range calls {
 		byCaller[call.key.Src] = append(byCaller[call.key.Src], call)
 	}
-	// A capture that is filtered by Service has no event about any backend, so all its calls look refused.
-	filtered := !slices.ContainsFunc(events, func(e socketEvent) bool { return e.translated }) &&
-		!slices.ContainsFunc(calls, func(d directed) bool { return !d.atService })
 	for _, e := range unpaired {
-		possible, shown := filtered, false
+		possible, shown := filtered || e.filtered, false
 		for _, call := range byCaller[e.Src] {
 			services := servicesOf[call.key.dst()]
 			if backend := slices.Contains(services, e.dst()); e.mayBe(call, backend) && (backend || len(services) == 0) {

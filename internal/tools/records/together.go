@@ -2,14 +2,15 @@ package records
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 )
 
-// joinCaptures makes one capture of those that reach into each other's windows. Several nodes
+// finishCaptures makes one capture of those that reach into each other's windows. Several nodes
 // report one connection, and each sees only a part of how it went.
-func joinCaptures(collectors []*collector) {
+func finishCaptures(collectors []*collector, opts *Options) (failures []error) {
 	type spanned struct {
 		*collector
 		first, last int64
@@ -21,13 +22,60 @@ func joinCaptures(collectors []*collector) {
 	}
 	slices.SortStableFunc(all, func(a, b spanned) int { return cmp.Compare(a.first, b.first) })
 	for len(all) > 0 {
-		into := all[0]
-		for all = all[1:]; len(all) > 0 && all[0].first <= into.last; all = all[1:] {
-			into.capture.merge(&all[0].capture)
-			into.last = max(into.last, all[0].last)
-			all[0].capture, all[0].file.JoinedTo = capture{}, into.file.Name
+		var group []*collector
+		for last := all[0].first; len(all) > 0 && all[0].first <= last; all = all[1:] {
+			group, last = append(group, all[0].collector), max(last, all[0].last)
+		}
+		if len(group) == 1 {
+			failures = append(failures, group[0].finish(opts))
+		} else {
+			failures = append(failures, join(group, opts))
 		}
 	}
+	return failures
+}
+
+// join gives the events of all to the first. If that changes no flow, each keeps its own, and so
+// the ID that it has in any company.
+func join(group []*collector, opts *Options) error {
+	into, apart := group[0], true
+	var parts []*File
+	var failures []error
+	var sum uint64
+	var unsure int
+	for _, c := range group {
+		part, err := c.alone(opts)
+		parts, failures = append(parts, part.file), append(failures, err)
+		sum, unsure, apart = sum+part.captureSum, unsure+part.capture.Unsure, apart && part.file.Flows > 0
+		into.file.Mixed = into.file.Mixed || c.file.Flows > 0 || c.file.Missed != Missed{}
+		for i := range c.capture.sockets {
+			c.capture.sockets[i].filtered = part.capture.filtered
+		}
+		if c != into {
+			into.capture.merge(&c.capture)
+			c.capture, c.file.JoinedTo = capture{}, into.file.Name
+			failures = append(failures, c.finish(opts))
+		}
+	}
+	failures = append(failures, into.finish(opts))
+	if !apart || into.file.Mixed || into.captureSum != sum || into.capture.Unsure != unsure {
+		into.file.Parts = parts
+		return errors.Join(failures...)
+	}
+	for i, p := range parts {
+		f := group[i].file
+		f.ID, f.Flows, f.Batches, f.Hubble, f.Missed, f.JoinedTo = p.ID, p.Flows, p.Batches, p.Hubble, p.Missed, ""
+	}
+	return errors.Join(failures...)
+}
+
+// alone stages the flows that a capture gives by itself, and leaves it as it was.
+func (c *collector) alone(opts *Options) (*collector, error) {
+	part := newCollector(c.set, c.file.Name)
+	part.capture.connections = map[connectionKey]*connection{}
+	part.capture.merge(&c.capture)
+	part.addCapture(opts)
+	return part, part.seal()
 }
 
 func (c *capture) empty() bool { return len(c.connections)+len(c.sockets) == 0 }
@@ -49,11 +97,20 @@ func (c *capture) merge(other *capture) {
 	for key, conn := range other.connections {
 		c.connection(key).merge(conn)
 	}
-	have := make(map[socketEvent]bool, len(c.sockets))
-	for _, e := range c.sockets {
-		have[e] = true
+	have := make(map[socketEvent]int, len(c.sockets))
+	for i, e := range c.sockets {
+		e.filtered = false
+		have[e] = i
 	}
-	c.sockets = append(c.sockets, slices.DeleteFunc(other.sockets, func(e socketEvent) bool { return have[e] })...)
+	for _, e := range other.sockets {
+		key := e
+		key.filtered = false
+		if i, ok := have[key]; ok {
+			c.sockets[i].filtered = c.sockets[i].filtered && e.filtered
+		} else {
+			c.sockets = append(c.sockets, e)
+		}
+	}
 }
 
 // checkRequests refuses a request body that is in two files. Leaving it out of one would make that

@@ -76,3 +76,13 @@ func TestABatchInTwoFilesIsRefused(t *testing.T) {
 		t.Errorf("distinct batches and a copy of a file give %s", got)
 	}
 }
+
+func TestAFilteredCaptureIsJudgedByItself(t *testing.T) {
+	filtered := hubbleEvent(5, side{"10.0.0.7:0", client.pod}, clusterIP, toCheckout+`,"sock_xlate_point":"SOCK_XLATE_POINT_PRE_DIRECTION_FWD"`)
+	other := hubbleEvent(1, client, server, call, "SYN")
+	for _, texts := range [][]string{{filtered, other}, {other, filtered}} {
+		if got, _ := readingTogether(t, texts...); got != "1 10.0.0.2 false" {
+			t.Errorf("got %s", got)
+		}
+	}
+}

@@ -1,0 +1,18 @@
+package httpapi
+
+import (
+	"testing"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+)
+
+func TestAnImportsQuestionsAreAnsweredWhileMemoryIsShort(t *testing.T) {
+	f := newFixture(t, nil)
+	short := func() platform.Memory { return platform.Memory{Used: 1, Limit: 1} }
+	f.server.heavy.memory, f.server.scans.memory = short, short
+	for _, line := range []string{"GET /v1/imports", "GET /v1/sources?kind=leases"} {
+		if got := f.do(line, ""); got.status != 200 {
+			t.Errorf("%s: %d %s", line, got.status, got.body)
+		}
+	}
+}

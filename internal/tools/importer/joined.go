@@ -1,0 +1,36 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/tools/records"
+)
+
+// chooseFiles decides what is sent. Captures that the cluster has one by one, as releases up to
+// 0.4.0 sent them, go that way again: joined they would have another ID, and count twice.
+func (im *importer) chooseFiles(context.Context) error {
+	known := map[string]bool{}
+	for _, name := range im.earlier.Sources {
+		id, _, _ := strings.Cut(strings.TrimPrefix(name, api.ImportPrefix), "-")
+		known[id] = true
+	}
+	im.files = slices.Clone(im.set.Files)
+	for _, f := range im.set.Files {
+		old := slices.IndexFunc(f.Parts, func(p *records.File) bool { return known[p.ID] && p.ID != f.ID })
+		if old < 0 {
+			continue
+		}
+		if f.Mixed || slices.ContainsFunc(f.Parts, func(p *records.File) bool { return p.Flows > 0 && !known[p.ID] }) {
+			return fmt.Errorf("%s was imported before, and shares connections with captures that come with it now, which would count twice; "+
+				"leave it out, and their events in its windows", f.Parts[old].Name)
+		}
+		im.files = slices.DeleteFunc(im.files, func(g *records.File) bool { return g == f || g.JoinedTo == f.Name })
+		im.files = append(im.files, f.Parts...)
+	}
+	im.sources, im.losses = sourcesOf(im.files), lossesOf(im.files)
+	return nil
+}
