@@ -25,7 +25,9 @@ type Reading struct {
 	// are Unix nanoseconds.
 	Own, Cluster int64
 	// Skew is how far Own was ahead of the cluster's clock when the peer last knew that.
-	Skew           time.Duration
+	Skew time.Duration
+	// Ran is how long the peer has run, by its count of ticks, which a leap of its clocks adds nothing to.
+	Ran            time.Duration
 	Sent, Received time.Duration
 }
 
@@ -34,6 +36,7 @@ type Reading struct {
 type sample struct {
 	own, cluster int64
 	skew, at     time.Duration
+	idle         int64 // The peer's clock less what it had run.
 }
 
 // A Clock is ready to use as it is. Only Now is safe from any goroutine.
@@ -68,7 +71,7 @@ func (c *Clock) Note(peer roster.StoreID, r Reading) {
 	if r.Received-r.Sent > roundTripMax {
 		return
 	}
-	s := sample{own: c.samples[peer].own, skew: r.Skew, at: r.Received}
+	s := sample{own: c.samples[peer].own, skew: r.Skew, at: r.Received, idle: r.Own - int64(r.Ran)}
 	if least, most := r.Own-int64(r.Received), r.Own-int64(r.Sent); s.own < least || s.own > most {
 		s.own = least
 	}
@@ -83,9 +86,12 @@ func (c *Clock) Note(peer roster.StoreID, r Reading) {
 
 // noteResumption drops all samples if the uptime has stood still, which puts them behind together. A peer's
 // clock and its word for the cluster's then both leap ahead. If that peer's clock is set, only the first does.
+// If all its clocks leap, it has not run for the time that they have gained.
 func (c *Clock) noteResumption(peer roster.StoreID, r Reading) {
 	leapt := func(now, before int64) bool { return before != 0 && now-int64(r.Received+roundTripMax) > before }
-	if r.Cluster != 0 && leapt(r.Own, c.samples[peer].own) && leapt(r.Cluster, c.base.Load()) {
+	s := c.samples[peer]
+	gained, idled := r.Own-int64(r.Received)-s.own, r.Own-int64(r.Ran)-s.idle
+	if r.Cluster != 0 && leapt(r.Own, s.own) && leapt(r.Cluster, c.base.Load()) && idled < gained/2 {
 		clear(c.samples)
 		c.base.Store(r.Cluster - int64(r.Received))
 		c.resumedAt = r.Received
@@ -122,7 +128,10 @@ func (c *Clock) Update(voters []roster.Member, name string, booted time.Time, sk
 	}
 	if least, greatest, ok := median(clocks, len(voters)); ok {
 		// Where a missing clock leaves room, what the cluster has gone by so far stands.
-		c.base.Store(min(max(cmp.Or(c.base.Load(), newest.cluster), least), greatest))
+		before := c.base.Swap(min(max(cmp.Or(c.base.Load(), newest.cluster), least), greatest))
+		if before != 0 && least-before > int64(Agreement) {
+			c.resumptions++ // Most voters bear out what no single one could.
+		}
 	} else if newest.cluster != 0 {
 		c.base.CompareAndSwap(0, newest.cluster)
 	} else if least, _, ok := median(corrected, len(voters)); ok {

@@ -174,7 +174,7 @@ func (c *Check) name(id roster.StoreID) string {
 
 // The rest is the protocol's env.
 
-func (c *Check) witnesses() ([]roster.StoreID, bool) {
+func (c *Check) witnesses() []roster.StoreID {
 	var stores []roster.StoreID
 	for _, p := range c.View.Groups {
 		if !c.Involved(p) {
@@ -186,11 +186,11 @@ func (c *Check) witnesses() ([]roster.StoreID, bool) {
 		}
 		stores = append(stores, holders...)
 	}
-	if len(stores) > 0 {
-		return c.peersAmong(stores), true
+	if len(stores) == 0 && !c.voteless(roster.Group) {
+		p, _ := c.View.Group(roster.Group)
+		stores = c.holders(p)
 	}
-	p, _ := c.View.Group(roster.Group)
-	return c.peersAmong(p.Voters), false
+	return c.peersAmong(stores)
 }
 
 func (c *Check) keepers(out roster.StoreID) (stores []roster.StoreID, placed uint64) {

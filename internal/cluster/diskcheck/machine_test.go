@@ -90,8 +90,8 @@ func (m *machine) memory() disk {
 	return m.disk
 }
 
-func (m *machine) witnesses() ([]roster.StoreID, bool) {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n roster.StoreID) bool { return n == m.self }), true
+func (m *machine) witnesses() []roster.StoreID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n roster.StoreID) bool { return n == m.self })
 }
 
 func (m *machine) keepers(out roster.StoreID) ([]roster.StoreID, uint64) {

@@ -34,9 +34,9 @@ const (
 // An env is all that the protocol knows of its node, and all that it does to it.
 type env interface {
 	// witnesses returns the other holders of this node's groups, but for the silent ones of a group that
-	// has shown it to have no vote. A node that holds nothing has promised nothing, and needs only one
-	// of the roster's voters to confirm that.
-	witnesses() (stores []roster.StoreID, needAll bool)
+	// has shown it to have no vote. A node that holds nothing has promised nothing, if its view is the
+	// newest. It asks all the roster's holders, until their answers show a leader that most still follow.
+	witnesses() []roster.StoreID
 	// keepers returns the other holders of the groups that this node shares with a store,
 	// and the Index of the last view that placed any of those groups or changed its voters.
 	keepers(out roster.StoreID) (stores []roster.StoreID, placed uint64)

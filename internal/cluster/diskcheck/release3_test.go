@@ -80,7 +80,7 @@ func (r *release3) orderFence(out roster.StoreID, f fence3) {
 }
 
 func (r *release3) step() {
-	peers, _ := r.m.witnesses()
+	peers := r.m.witnesses()
 	if !r.running {
 		r.check(peers)
 		return

@@ -33,12 +33,8 @@ func (p *protocol) resetSurvey() {
 
 // due returns the witnesses that must answer for themselves.
 func (p *protocol) due() []roster.StoreID {
-	witnesses, needAll := p.env.witnesses()
-	if !needAll && len(p.survey.reports) > 0 {
-		return nil
-	}
 	excused := p.excused()
-	return slices.DeleteFunc(witnesses, func(w roster.StoreID) bool { return w == excused || p.skipped[w] })
+	return slices.DeleteFunc(p.env.witnesses(), func(w roster.StoreID) bool { return w == excused || p.skipped[w] })
 }
 
 // awaited returns the witnesses that have yet to answer in a round.

@@ -121,7 +121,7 @@ type Status struct {
 	WaitingFor []string
 	// Unheard is true while the roster has this node as silent.
 	Unheard bool
-	// ClockUnconfirmed is true from a failure of ConfirmClock until a peer tells the time.
+	// ClockUnconfirmed is true from a failure of ConfirmClock until most voters bear out the time.
 	ClockUnconfirmed bool
 	// Resumptions counts the times that the machine was found to have been suspended.
 	Resumptions int

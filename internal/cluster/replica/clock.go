@@ -7,10 +7,11 @@ import (
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/cluster/clock"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
 const (
-	// confirmTimeout is how long a request waits for a voter's word on the time.
+	// confirmTimeout is how long a request waits for the voters' word on the time.
 	confirmTimeout = loop.Second
 	// skewNote has how far this node's clock was ahead of the cluster's. It is saved when that has changed by skewStep.
 	skewNote = "skew"
@@ -22,10 +23,12 @@ type confirmations struct {
 	asked, next []func(bool)
 	round       int
 	since       loop.Tick
-	failed      bool // And no voter has answered since.
+	failed      bool // And too few voters have answered since.
+	// agreed has those that have borne out this node's clock in the round, or since the failure.
+	agreed map[roster.StoreID]bool
 }
 
-// ConfirmClock reports whether a voter of the roster has told the time since the call. Until then Clock may be
+// ConfirmClock reports whether most of the roster's voters have borne out Clock since the call. Until then it may be
 // behind, since a machine that is suspended can't tell. Done is called on any lane, and must not block.
 func (h *Host) ConfirmClock(done func(confirmed bool)) {
 	h.loop.Post(func() {
@@ -43,6 +46,7 @@ func (h *Host) confirm() {
 	if _, known := h.Clock(); !known || c.failed || h.loop.Stage != loop.Running {
 		h.endRound(false)
 	} else {
+		c.agreed = map[roster.StoreID]bool{}
 		h.askTheTime()
 	}
 }
@@ -52,7 +56,7 @@ func (h *Host) askTheTime() {
 	for _, m := range h.rosterVoters() {
 		if p := h.peers.Get(m.Store); m.ID != h.loop.Self && !h.peers.Suspect(p) {
 			h.greet(p, p.Addr, greeting{}, func(w *welcome) {
-				if w.Cluster != 0 && h.confirmations.round == round {
+				if h.confirmations.round == round && h.mostAgree(w) {
 					h.endRound(true)
 				}
 			})
@@ -60,11 +64,25 @@ func (h *Host) askTheTime() {
 	}
 }
 
+// mostAgree counts a welcome unless its time is ahead of this node's. One voter is not enough, since it may have been suspended too.
+func (h *Host) mostAgree(w *welcome) bool {
+	agreed, voters, count := h.confirmations.agreed, h.rosterVoters(), 0
+	now, known := h.Clock()
+	agreed[w.Member.Store] = known && w.Cluster != 0 && time.Unix(0, w.Cluster).Sub(now) <= clock.Agreement
+	for _, m := range voters {
+		if m.ID == h.loop.Self || agreed[m.Store] {
+			count++
+		}
+	}
+	return count > len(voters)/2
+}
+
 // tickRound asks again, since a frame may be lost, and in the end gives up.
 func (h *Host) tickRound() {
 	switch c := &h.confirmations; {
 	case c.asked == nil:
 	case h.loop.Now-c.since >= confirmTimeout || h.loop.Stage != loop.Running:
+		clear(c.agreed)
 		h.setUnconfirmed(true)
 		h.endRound(false)
 	case h.loop.Now-c.since > 1:
@@ -93,13 +111,13 @@ func (h *Host) setUnconfirmed(failed bool) {
 // noteClock takes the clocks in a welcome, whose greeting was sent at the given uptime.
 func (h *Host) noteClock(w *welcome, sent time.Duration) {
 	l, before := h.loop, h.clock.Resumptions()
-	h.clock.Note(w.Member.Store, clock.Reading{Own: w.Clock, Cluster: w.Cluster, Skew: w.Skew, Sent: sent, Received: l.Env.Uptime()})
+	h.clock.Note(w.Member.Store, clock.Reading{Own: w.Clock, Cluster: w.Cluster, Skew: w.Skew, Ran: w.Ran, Sent: sent, Received: l.Env.Uptime()})
 	h.clock.Update(h.rosterVoters(), l.Name, h.booted(), h.savedSkew())
 	if h.clock.Resumptions() != before {
 		l.Log.Warn("this machine's clocks have stood still, as when it is suspended")
 		h.publish()
 	}
-	if w.Cluster != 0 {
+	if h.confirmations.failed && h.mostAgree(w) {
 		h.setUnconfirmed(false)
 	}
 }

@@ -35,6 +35,8 @@ type welcome struct {
 	Awaited []string `cbor:"7,keyasint,omitempty"`
 	// Skew is how far Clock was ahead of the cluster's when the node last knew that.
 	Skew time.Duration `cbor:"8,keyasint,omitempty"`
+	// Ran is how long the node has run, by its count of ticks.
+	Ran time.Duration `cbor:"9,keyasint,omitempty"`
 }
 
 // greet sends a greeting, and learns what it can from the welcome. Answered is not called
@@ -81,6 +83,13 @@ func (h *Host) serveGreeting(from *calls.Peer, body []byte) ([]byte, error) {
 	l := h.loop
 	w := welcome{
 		Member: h.member.Me(), Origin: h.member.Origin(), Clock: l.Env.Now().UnixNano(), Skew: h.savedSkew(),
+		Ran: time.Duration(l.Now) * loop.TickEvery,
+	}
+	if g.Join != nil && l.View != nil {
+		// A store that would replace one of another cluster's speaks for none here.
+		if m, ok := l.View.Named(g.Join.Member.Name); ok && m.Store == g.Join.Replaces {
+			h.noteSuccessor(g.Join.Member, g.Join.Member.PeerAddr)
+		}
 	}
 	if g.Check != nil {
 		w.Check = h.check.Answer(from.Store, *g.Check)

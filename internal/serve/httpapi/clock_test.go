@@ -15,3 +15,12 @@ func TestAQuestionWaitsForTheClockToBeConfirmed(t *testing.T) {
 	f.node.Local.ClockUnconfirmed = true
 	f.want(http.StatusOK, "to check the time", "GET /v1/edges", "")
 }
+
+func TestAScrapeWaitsForTheClockToBeConfirmed(t *testing.T) {
+	f := newFixture(t, nil)
+	if f.want(http.StatusOK, `leasemap_watch_up{callee="a"} 1`, "GET /metrics/edges?callee=a", ""); f.node.confirmed.Load() != 1 {
+		t.Fatalf("a scrape confirmed the clock %d times", f.node.confirmed.Load())
+	}
+	f.node.Local.ClockUnconfirmed = true
+	f.want(http.StatusOK, `leasemap_watch_up{callee="a"} 0`, "GET /metrics/edges?callee=a", "")
+}

@@ -26,6 +26,8 @@ func (s *server) scrapeEdges(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer s.scrapes.leave(time.Now())
+	// A machine that has just been suspended would call old data fresh.
+	_, _ = await(r.Context(), func(done func(bool, *api.Error)) { s.Host.ConfirmClock(func(ok bool) { done(ok, nil) }) })
 	s.watch.Serve(w, r, callees)
 }
 

@@ -88,9 +88,12 @@ func (n *Node) Pause() {
 func (n *Node) Suspend(d time.Duration) {
 	n.Pause()
 	n.world.Run(d)
-	n.skew, n.process.booted = n.skew-d, n.process.booted+d
+	n.Leap(-d)
 	n.Resume()
 }
+
+// Leap moves the wall clock and the uptime together.
+func (n *Node) Leap(d time.Duration) { n.skew, n.process.booted = n.skew+d, n.process.booted-d }
 
 // Resume ends a pause.
 func (n *Node) Resume() {
