@@ -215,7 +215,12 @@ func (c *Check) standing(f fence) []roster.StoreID {
 			voters = append(voters, p.Voters...)
 		}
 		if p.Changed <= f.View {
-			others = append(others, c.holders(p)...)
+			// A newcomer can't begin to vouch once this node is down.
+			holders := c.peersBut(f.Out, p.Voters)
+			if len(holders) == 0 {
+				holders = c.holders(p)
+			}
+			others = append(others, holders...)
 		}
 	}
 	if moved && len(c.peersBut(f.Out, voters)) == 0 {

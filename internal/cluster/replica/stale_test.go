@@ -140,3 +140,25 @@ func TestAVoterThatWasSuspendedTooDoesNotConfirmTheClock(t *testing.T) {
 		t.Error("it stays unsure")
 	}
 }
+
+func TestAVoterThatRestartsAsAMoveBeginsNeedsNoDeadNode(t *testing.T) {
+	for at := time.Duration(0); at < 2*time.Second; at += 50 * time.Millisecond {
+		c := newCluster(t, 1, 4)
+		dead, spare := c.voterAndSpare()
+		via := c.rosterLeader()
+		voter := without(c.nodes, dead, spare, via)[0]
+		c.order(via.host.Drain, spare)
+		c.settle()
+		dead.Kill()
+		c.Run(12 * time.Second)
+		c.order(via.host.Resume, spare)
+		via.host.Drain(dead.Addr, func(error) {})
+		c.Run(at)
+		voter.Kill()
+		c.Run(3 * time.Second)
+		c.start(voter)
+		if !c.RunUntil(20*time.Second, func() bool { return voter.host.Status().Ready }) {
+			t.Errorf("stopped after %v, it is %s", at, voter.host.Status().Waiting)
+		}
+	}
+}
