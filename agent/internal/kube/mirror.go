@@ -79,7 +79,9 @@ type mark struct {
 type mirror[T any] struct {
 	resource
 	reduce func(runtime.Object) T
-	log    *slog.Logger
+	// succeed, if set, is given each new version of an object and the one before.
+	succeed func(next, earlier T)
+	log     *slog.Logger
 
 	// The goroutine of run owns these.
 	version string // Empty if a list is needed.
@@ -91,6 +93,8 @@ type mirror[T any] struct {
 	// watch first catches up to it, since a list has no deleted objects; caughtUp says that it has.
 	doubted  time.Time
 	caughtUp bool
+	// stalled is the version at which a watch brought nothing, until the list that follows.
+	stalled string
 	// restored is true if the store may have given out its versions again.
 	restored bool
 	lists    uint32
@@ -155,7 +159,7 @@ func (m *mirror[T]) run(ctx context.Context) {
 		if errors.Is(err, errRelist) || apierrors.IsResourceExpired(err) || apierrors.IsGone(err) {
 			m.log.Debug("listing again", "resource", m.name, "reason", err)
 			m.version, err = "", nil
-			if m.caughtUp {
+			if m.caughtUp || m.stalled != "" {
 				continue // What is deleted before the list goes unseen.
 			}
 		}
@@ -171,8 +175,8 @@ func (m *mirror[T]) run(ctx context.Context) {
 func (m *mirror[T]) relist(ctx context.Context) error {
 	began, changed := time.Now(), map[types.UID]*entry[T]{}
 	// Only the first try follows the watch with no time in between.
-	seamless := m.caughtUp
-	m.lists, m.caughtUp = m.lists+1, false
+	seamless, stalled := m.caughtUp, m.stalled
+	m.lists, m.caughtUp, m.stalled = m.lists+1, false, ""
 	for options := (metav1.ListOptions{LabelSelector: m.selector, Limit: listPage}); ; {
 		list, err := m.list(ctx, options)
 		if err != nil {
@@ -194,7 +198,15 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	for uid, e := range changed {
+		m.successor(uid, e.object)
+	}
+	had := len(m.objects)
 	maps.DeleteFunc(m.objects, func(_ types.UID, e *entry[T]) bool { return e.list != m.lists })
+	// Nothing differs, so the watch goes on where it was, and brings whatever came and went meanwhile.
+	if stalled != "" && len(changed) == 0 && len(m.objects) == had && m.doubted.IsZero() && atLeast(m.version, stalled) {
+		m.version, seamless = stalled, true
+	}
 	if len(m.objects) == 0 {
 		m.objects = changed
 	} else {
@@ -203,6 +215,14 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	m.known, m.relisted = began, m.relisted || !seamless
 	m.idle, m.asked, m.doubted = 0, time.Now().Round(0), time.Time{}
 	return nil
+}
+
+// successor returns next, which has been told of the version that it replaces. The caller holds mu.
+func (m *mirror[T]) successor(uid types.UID, next T) T {
+	if e, ok := m.objects[uid]; ok && m.succeed != nil {
+		m.succeed(next, e.object)
+	}
+	return next
 }
 
 // keep reports whether the mirror has that version of an object, and if so counts it as listed.
@@ -220,6 +240,9 @@ func (m *mirror[T]) keep(uid types.UID, version uint64) bool {
 // follow sets a mark, and then watches for a few seconds.
 func (m *mirror[T]) follow(ctx context.Context) error {
 	if m.idle >= 2 && len(m.marks) > 0 && time.Since(m.marks[0].at) > stallLimit {
+		if time.Since(m.asked) <= blindLimit {
+			m.stalled = m.version
+		}
 		return errRelist
 	}
 	began := time.Now()
@@ -269,14 +292,14 @@ func (m *mirror[T]) apply(event watch.Event) {
 	m.mu.Lock()
 	switch event.Type {
 	case watch.Added, watch.Modified:
-		m.objects[uid] = &entry[T]{m.reduce(event.Object), version, m.lists}
+		m.objects[uid] = &entry[T]{m.successor(uid, m.reduce(event.Object)), version, m.lists}
 	case watch.Deleted:
-		delete(m.objects, uid)
 		if len(m.deleted) < maxDeleted {
-			m.deleted = append(m.deleted, m.reduce(event.Object))
+			m.deleted = append(m.deleted, m.successor(uid, m.reduce(event.Object)))
 		} else {
 			m.relisted = true
 		}
+		delete(m.objects, uid)
 	}
 	m.mu.Unlock()
 	if !atLeast(m.version, object.GetResourceVersion()) {

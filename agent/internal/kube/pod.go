@@ -44,6 +44,8 @@ type pod struct {
 	// attached is true if it has addresses, be they its node's.
 	attached        bool
 	finished, ready bool
+	// terminal is true in a phase that no pod leaves.
+	terminal bool
 	// generated is true if its name was made up for it, as a controller has it done.
 	generated bool
 }
@@ -59,7 +61,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	}
 	containers := slices.Concat(object.Status.InitContainerStatuses, object.Status.ContainerStatuses)
 	p.finished, p.Started = hasFinished(object, containers), firstStart(containers)
-	p.DeletionAsked = deletionAsked(object)
+	p.DeletionAsked, p.terminal = deletionAsked(object), isTerminal(object)
 	p.readRuns(containers)
 	if p.finished {
 		p.Finished = cmp.Or(max(p.LastRun.Until, p.Started), hop.At(object.CreationTimestamp.Time))
@@ -85,6 +87,17 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 		p.portNames = portNames(object)
 	}
 	return p
+}
+
+// succeed has p keep the end of its earlier version, as a change to a pod that has ended is no sign of life.
+func (p *pod) succeed(earlier *pod) {
+	if earlier.terminal && p.terminal {
+		p.Unseen.Until = min(p.Unseen.Until, earlier.Unseen.Until)
+	}
+}
+
+func isTerminal(p *corev1.Pod) bool {
+	return p.Status.Phase == corev1.PodSucceeded || p.Status.Phase == corev1.PodFailed
 }
 
 // condition returns the zero condition if the pod has none of that type.
@@ -180,7 +193,7 @@ func (p *pod) readRuns(containers []corev1.ContainerStatus) {
 // go to another. A terminating pod has not finished while a container runs. Whether one
 // that has exited will restart is left to the kubelet, as the rules for that keep growing.
 func hasFinished(p *corev1.Pod, containers []corev1.ContainerStatus) bool {
-	if p.Status.Phase == corev1.PodSucceeded || p.Status.Phase == corev1.PodFailed {
+	if isTerminal(p) {
 		return true
 	}
 	return p.DeletionTimestamp != nil && !slices.ContainsFunc(containers, func(c corev1.ContainerStatus) bool { return c.State.Running != nil })

@@ -75,6 +75,7 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	}
 	s := &Source{serviceLabel: serviceLabel, log: log, core: core, now: time.Now, deletedControllers: map[*controller]time.Time{}}
 	s.pods = addMirror(s, resourceOf("pods", core.Pods("")), s.reducePod)
+	s.pods.succeed = (*pod).succeed
 	s.nodes = addMirror(s, resourceOf("nodes", core.Nodes()), reduceNode)
 	s.services = addMirror(s, resourceOf("services", core.Services("")), reduceService)
 	s.endpoints = addMirror(s, resourceOf("endpointslices", discovery.EndpointSlices("")), reduceEndpoints)

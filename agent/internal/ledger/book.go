@@ -47,8 +47,9 @@ type summary struct {
 	RoutesSince hop.Time `json:"routes_since,omitempty"`
 	// Unplaced is how long before Known a workload may have run at an address that was yet to be reported.
 	Unplaced time.Duration `json:"unplaced,omitempty"`
-	// Strayed holds the times of all strays. It stands in for them after a restart.
-	Strayed Span `json:"strayed,omitzero"`
+	// Strays are the book's, unless they are many. Strayed holds the times of all, and then stands in for them after a restart.
+	Strays  []stray `json:"strays,omitempty"`
+	Strayed Span    `json:"strayed,omitzero"`
 	// Kept holds the owners of the workloads that are Kept, which may have no tenancy for a while.
 	Kept map[string]Owner `json:"kept,omitempty"`
 }
@@ -96,9 +97,11 @@ func (b *book) stated() hop.Time { return cmp.Or(b.Stated, b.Complete) }
 // times at which either may change, and adds events wherever the two differ.
 // It returns the time of its first acquire, or hop.Forever.
 func (b *book) amend(address netip.Prefix, from hop.Time, claims func(tenancies, hop.Time) tenancies) (acquired hop.Time) {
-	ts, acquired := b.addresses[address], hop.Forever
+	acquired = hop.Forever
 	for at := max(from, b.Floor); at != hop.Forever; {
-		next, have, want := ts.next(at), ts.leased(at), claims(ts, at)
+		want := claims(b.addresses[address], at) // It may add blanks.
+		ts := b.addresses[address]
+		next, have := ts.next(at), ts.leased(at)
 		for _, t := range have {
 			if !slices.Contains(want, t) {
 				b.release(address, t, at)

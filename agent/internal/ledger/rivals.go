@@ -65,7 +65,7 @@ func (b *book) middleboxes() map[string]tenancies {
 	found := map[string]tenancies{}
 	for _, ts := range b.addresses {
 		for _, t := range ts {
-			if t.Version == 0 && (t.Role == api.RoleProxy || t.Role == api.RoleGateway) {
+			if t.Version == 0 && !t.isBlank() && (t.Role == api.RoleProxy || t.Role == api.RoleGateway) {
 				found[t.Service] = append(found[t.Service], t)
 			}
 		}

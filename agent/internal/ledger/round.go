@@ -18,6 +18,8 @@ const watchedWithin = 10 * time.Second
 type round struct {
 	*book
 	now hop.Time
+	// blanksFrom is the time before which it begins no blanks.
+	blanksFrom hop.Time
 	// touched gives the earliest time at which each address's owner may have changed.
 	touched map[netip.Prefix]hop.Time
 	// renew holds the addresses whose leases are to be acquired once more.
@@ -30,7 +32,7 @@ type round struct {
 	relisted bool
 	// arrivals holds the tenancies of members that are new, or began earlier than was known.
 	arrivals []arrival
-	// listeners holds those for which a holder has a route.
+	// listeners holds those for which a holder with an address has a route.
 	listeners map[Listener]bool
 }
 
@@ -55,6 +57,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		unlisted: map[string][]placed{}, statuses: make(map[string]status, len(b.statuses)), relisted: s.Relisted,
 		listeners: map[Listener]bool{},
 	}
+	r.blanksFrom = b.firstBlank(r.now, delay)
 	if r.blind {
 		r.noteStray(stray{Span: Span{r.Known.Add(-r.Unplaced), r.now}})
 	}
@@ -75,8 +78,11 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 		if h.Deleted || h.Undated {
 			r.noteUnseen(h, owner)
 		}
-		for port := range h.Routes {
-			r.listeners[Listener{owner.Service, port}] = true
+		r.noteUnplacedRuns(h, owner)
+		if len(h.Addresses) > 0 {
+			for port := range h.Routes {
+				r.listeners[Listener{owner.Service, port}] = true
+			}
 		}
 		// One that ended unseen and undated has nothing to claim, unless it is known to have run of late.
 		bygone := h.Undated && (h.Started == 0 || h.Finished < r.Complete)
@@ -103,7 +109,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	r.reviewVetoes()
 	b.setStatuses(r.statuses, r.now)
 	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
-	b.Unplaced, b.Strayed = time.Duration(b.Known-b.firstUnplaced(s.Holders)), b.hull()
+	b.Unplaced, b.Strays, b.Strayed = time.Duration(b.Known-b.firstUnplaced(s.Holders)), b.straysToSave(), b.hull()
 	b.Withdrawn, b.renewAll, b.blind, b.Kept, b.stays = 0, false, false, kept, nil
 }
 
@@ -437,7 +443,7 @@ func (r *round) settle(address netip.Prefix, from hop.Time) {
 	for _, t := range ts {
 		for _, rival := range ts {
 			switch {
-			case rival.Workload == t.Workload || rival.Basis != Assigned:
+			case rival.Workload == t.Workload || rival.Basis != Assigned || rival.isBlank():
 			case t.Basis == Presumed:
 				r.end(placed{address, t}, max(t.From, rival.Earliest), max(t.From, rival.Earliest))
 			case t.Basis == Assigned:
@@ -449,9 +455,11 @@ func (r *round) settle(address netip.Prefix, from hop.Time) {
 			}
 		}
 	}
-	acquired := r.amend(address, min(from, r.touched[address]), tenancies.claims)
+	acquired := r.amend(address, min(from, r.touched[address]), func(ts tenancies, at hop.Time) tenancies {
+		return r.claimsOrBlanks(address, ts, at)
+	})
 	// Events that the book has forgotten may end an acquire from before Complete.
 	if acquired < r.Complete || r.renew[address] || r.renewAll {
-		r.acquire(address, ts.leased(r.now), r.now)
+		r.acquire(address, r.addresses[address].leased(r.now), r.now)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -114,7 +115,9 @@ func open(cfg Config, look func() (Snapshot, error)) (*source, error) {
 	}
 	s.book, b.renewAll = b, b.renewAll || cfg.Renew
 	b.dateRoutes()
-	b.strays = []stray{{Span: b.Strayed}}
+	if b.strays = slices.Clone(b.Strays); len(b.strays) == 0 {
+		b.strays = []stray{{Span: b.Strayed}}
+	}
 	if b.Source != "" && b.Cluster == cfg.Cluster {
 		s.Source = cmp.Or(cfg.Source, b.Source)
 		if s.Source != b.Source {

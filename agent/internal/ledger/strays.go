@@ -11,11 +11,16 @@ import (
 // maxStrays bounds the work of a round. Past it, all count as one that may have been anywhere.
 const maxStrays = 2000
 
+// maxSavedStrays bounds what each round writes, at about 170 bytes a stray.
+const maxSavedStrays = 100
+
 // A stray is a time in which a workload may have run at addresses that no snapshot shows.
 type stray struct {
 	Span
 	// These are empty if they are not known.
-	workload, service, node string
+	Workload string `json:"workload,omitempty"`
+	Service  string `json:"service,omitempty"`
+	Node     string `json:"node,omitempty"`
 }
 
 func (r *round) noteStray(s stray) {
@@ -29,10 +34,33 @@ func (r *round) noteStray(s stray) {
 
 // noteUnseen notes the last times of a holder whose end was not reported. One that stays listed is noted once.
 func (r *round) noteUnseen(h *Holder, owner Owner) {
-	s := stray{Span{max(h.Unseen.From, h.proven()), h.Unseen.Until}, h.Workload, owner.Service, h.Node}
-	if s.Until > r.Complete && !slices.ContainsFunc(r.strays, func(o stray) bool { return o.Until == s.Until && o.workload == s.workload }) {
+	r.noteOnce(stray{Span{max(h.Unseen.From, h.proven()), h.Unseen.Until}, h.Workload, owner.Service, h.Node})
+}
+
+func (r *round) noteOnce(s stray) {
+	covers := func(o stray) bool {
+		return o.Until == s.Until && o.Workload == s.Workload && o.From <= max(s.From, r.Complete)
+	}
+	if s.Until > r.Complete && !slices.ContainsFunc(r.strays, covers) {
 		r.noteStray(s)
 	}
+}
+
+// noteUnplacedRuns notes the runs of a holder that has finished, if no status has said where they were.
+func (r *round) noteUnplacedRuns(h *Holder, owner Owner) {
+	if h.Finished == 0 || len(h.Addresses) > 0 || h.Unseen == (Span{}) || h.proven() <= 0 || r.after(h.Finished) <= r.Complete ||
+		slices.ContainsFunc(r.staysOf(h.Workload), func(t *tenancy) bool { return t.Listed }) {
+		return
+	}
+	from := cmp.Or(h.Earliest, h.Started, h.Unseen.From)
+	r.noteOnce(stray{Span{from, r.after(h.Finished)}, h.Workload, owner.Service, h.Node})
+}
+
+func (b *book) straysToSave() []stray {
+	if len(b.strays) > maxSavedStrays {
+		return nil
+	}
+	return slices.Clone(b.strays)
 }
 
 // noteEarlierRuns notes the time in which a newcomer may have run before, but for a last run whose address is known.
@@ -76,7 +104,7 @@ func (t *tenancy) isPod(address netip.Prefix) bool {
 
 // mayMeet reports whether s may have had t's address. fenced says that it is of the range of t's node.
 func (s stray) mayMeet(t *tenancy, fenced bool) bool {
-	return s.workload != t.Workload && s.service != t.Service && (!fenced || s.node == "" || s.node == t.Node)
+	return s.Workload != t.Workload && s.Service != t.Service && (!fenced || s.Node == "" || s.Node == t.Node)
 }
 
 func (s Span) meets(other Span) bool { return max(s.From, other.From) < min(s.Until, other.Until) }
@@ -129,7 +157,12 @@ func (r *round) shade(holders []*Holder) {
 
 func (r *round) widenShade(t placed, s Span) {
 	touched := s.From
-	if t.Shade != (Span{}) {
+	if start, _ := t.unproven(); t.Shade.Until <= r.Complete {
+		// To join a shade that is past would take all the time since. What it took of the first second stays lost.
+		if start.meets(t.Shade) {
+			t.From = min(start.Until, t.Shade.Until)
+		}
+	} else {
 		touched = max(min(s.From, t.Shade.Until), r.Complete)
 		s = Span{min(s.From, t.Shade.From), max(s.Until, t.Shade.Until)}
 	}

@@ -129,6 +129,14 @@ func (r *Recorder) Owner(address string, at time.Time) api.Event { return r.Owne
 
 // OwnerIn is as Owner, in a network.
 func (r *Recorder) OwnerIn(network, address string, at time.Time) api.Event {
+	if claims := r.Claims(network, address, at); len(claims) == 1 {
+		return claims[0]
+	}
+	return api.Event{Service: api.Unattributed}
+}
+
+// Claims returns the acquires that hold at a time. With none, a wider range would answer.
+func (r *Recorder) Claims(network, address string, at time.Time) []api.Event {
 	p, err := api.ParseRange(address)
 	if err != nil {
 		panic(err)
@@ -141,15 +149,11 @@ func (r *Recorder) OwnerIn(network, address string, at time.Time) api.Event {
 			}
 		}
 	}
-	claims := slices.DeleteFunc(newest(events[api.Acquire], at), func(claim api.Event) bool {
+	return slices.DeleteFunc(newest(events[api.Acquire], at), func(claim api.Event) bool {
 		return slices.ContainsFunc(events[api.Release], func(e api.Event) bool {
 			return e.Workload == claim.Workload && !e.Time.Before(claim.Time) && !e.Time.After(at)
 		})
 	})
-	if len(claims) != 1 {
-		return api.Event{Service: api.Unattributed}
-	}
-	return claims[0]
 }
 
 // Route returns the route of a middlebox's port at a time. It has no Backend if there is none.

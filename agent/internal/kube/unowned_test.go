@@ -1,0 +1,150 @@
+package kube
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/watch"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func (p *play) wantClaims(address string, want int, seconds ...float64) {
+	p.Helper()
+	for _, n := range seconds {
+		if got := p.Claims("", address, at(n)); len(got) != want {
+			p.Errorf("at %v s, %s has the claims %+v, want %d", n, address, got, want)
+		}
+	}
+}
+
+func TestTimeThatGoesToNobodyIsKeptFromRanges(t *testing.T) {
+	p := newPlay(t)
+	p.see(-100)
+	p.see(1, podOf("web", one, runs(0)), podOf("other", two, runs(0)), podOf("mail", three, runs(0)))
+	p.see(60)
+	p.deleteByForce("web", 61)
+	p.see(62)
+	p.deleteByForce("other", 63)
+	p.see(64)
+	p.wantClaims(one, 2, 30, 60, 61.5)
+	p.stop()
+	p.remove("mail")
+	p.start()
+	p.see(70)
+	p.wantClaims(three, 2, 64, 69)
+	p.see(72, podOf("cart", one, runs(69)))
+	p.see(200)
+	p.want(one, "web", 10)
+	p.wantClaims(one, 0, 62, 68)
+	p.wantClaims(one, 2, 30, 69)
+	p.want(one, "cart", 70, 200)
+	p.wantClaims(two, 0, 64, 200)
+	p.wantClaims(three, 0, 70, 200)
+}
+
+func TestJobThatNeverReportsAnAddressMayHaveHadANewPodsFirstSecond(t *testing.T) {
+	for reported, owner := range map[string]string{"": nobody, two: "cart"} {
+		p := newPlay(t)
+		p.see(-100)
+		p.see(10.5, podOf("job", reported, runs(10)))
+		p.see(11, succeeded(podOf("job", "", ran(10, 10))), podOf("cart", one, runs(10)))
+		p.want(one, owner, 10.2)
+		p.want(one, "cart", 11)
+	}
+}
+
+func TestPodThatNeverRanSaysNothingOfRoutes(t *testing.T) {
+	p := newPlay(t)
+	p.see(10, routing("", podOf("edge-1", one, runs(0))))
+	p.see(20, routing("443=cart", podOf("edge-2", "")))
+	if said := p.Events(func(e api.Event) bool { return e.Kind == api.Route }); len(said) > 0 {
+		t.Errorf("the source says %+v", said)
+	}
+}
+
+func TestRestartDoesNotTurnAPodsStrayAgainstIt(t *testing.T) {
+	p := newPlay(t)
+	p.see(-100)
+	p.see(1, podOf("web", one, runs(0)))
+	p.see(60)
+	p.deleteByForce("web", 61)
+	p.see(62)
+	p.see(68)
+	p.stop()
+	p.start()
+	p.see(70)
+	p.want(one, "web", 35, 59)
+}
+
+func TestShadeThatIsPastJoinsNoNewOne(t *testing.T) {
+	p := newPlay(t)
+	p.see(1, podOf("web", one, runs(0)))
+	p.see(100)
+	p.stop()
+	p.start()
+	p.see(103)
+	p.see(110)
+	p.deleteByForce("web", 111)
+	p.see(112)
+	p.want(one, nobody, 0.5, 101)
+	p.want(one, "web", 1, 75, 99)
+}
+
+func TestCleanUpOfAnEvictedPodIsNoStray(t *testing.T) {
+	p, evicted := newPlay(t), podOf("evicted", "")
+	evicted.Status.Phase = corev1.PodFailed
+	p.see(-100, evicted)
+	p.see(13, succeeded(podOf("job", one, ran(10, 11))))
+	p.see(15, evicted)
+	p.deleteByForce("evicted", 20)
+	p.see(21)
+	p.want(one, "job", 10.5, 11.5)
+}
+
+func TestQuietWatchMissesNoPod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &history{}
+		h.add(watch.Added, "db")
+		silent := true // The store's version passes, and no bookmark says so.
+		m := &mirror[string]{log: slog.New(slog.DiscardHandler), reduce: func(o runtime.Object) string { return o.(*corev1.Pod).Name }}
+		m.resource = resource{list: h.list, watch: func(ctx context.Context, o metav1.ListOptions) (watch.Interface, error) {
+			h.change(func() {
+				if silent {
+					o.ResourceVersion = "1000"
+				}
+			})
+			return h.watch(ctx, o)
+		}}
+		ctx, cancel := context.WithCancel(t.Context())
+		go m.run(ctx)
+		time.Sleep(time.Second / 2)
+		m.take()
+		h.change(func() { h.add(watch.Added, "job"); h.add(watch.Deleted, "job") })
+		time.Sleep(20 * time.Second)
+		if v := m.take(); v.relisted || time.Since(v.known) > 10*time.Second {
+			t.Errorf("relisted is %v, and the mirror knows up to %v ago", v.relisted, time.Since(v.known))
+		}
+		h.change(func() { silent = false })
+		time.Sleep(10 * time.Second)
+		if v := m.take(); !slices.Equal(v.deleted, []string{"job"}) {
+			t.Errorf("the deleted pods are %q", v.deleted)
+		}
+		h.change(func() { silent = true })
+		time.Sleep(5 * time.Second)
+		h.change(func() { h.add(watch.Added, "cart") })
+		time.Sleep(20 * time.Second)
+		if !m.take().relisted {
+			t.Error("a list that has what the watch did not bring counts as missing nothing")
+		}
+		cancel()
+		time.Sleep(time.Minute)
+	})
+}

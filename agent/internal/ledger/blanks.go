@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// An address with no claim goes to a wider range, or to a source that has only heard of it. So time
+// in which a pod may have had it, and that goes to nobody, is leased to two blanks: tenancies that
+// have events and no times. It takes two claims to have no owner.
+
+func (t *tenancy) isBlank() bool { return t.Latest == 0 }
+
+// firstBlank returns the time before which a round begins no blanks, as they would come too late.
+func (b *book) firstBlank(now hop.Time, delay time.Duration) hop.Time {
+	first := cmp.Or(b.Complete, b.Floor, now.Add(-delay))
+	return min(first, cmp.Or(b.Withdrawn, first))
+}
+
+// claimsOrBlanks returns the claims to an address at a time, or else blanks if a pod may have had it.
+func (r *round) claimsOrBlanks(address netip.Prefix, ts tenancies, at hop.Time) tenancies {
+	if claims := ts.claims(at); claims != nil {
+		return claims
+	}
+	i := slices.IndexFunc(ts, func(t *tenancy) bool { return t.isPod(address) && t.Earliest <= at && at < t.Latest })
+	if i < 0 {
+		return nil
+	}
+	if held := ts.leased(at); len(held) == 2 && held[0].isBlank() && held[1].isBlank() {
+		return held
+	}
+	var blanks tenancies
+	for n := 1; len(blanks) < 2 && at >= r.blanksFrom; n++ {
+		// A release would end an acquire at the same instant.
+		if workload := fmt.Sprint(ts[i].Workload, "/unsure-", n); !ts.released(workload, at, at) {
+			blanks = append(blanks, r.blank(address, workload, ts[i].Owner))
+		}
+	}
+	return blanks
+}
+
+// blank returns the blank of that name at an address, and adds it if there is none.
+func (b *book) blank(address netip.Prefix, workload string, owner Owner) *tenancy {
+	for _, t := range b.addresses[address] {
+		if t.Workload == workload {
+			return t
+		}
+	}
+	t := &tenancy{Workload: workload, Owner: owner}
+	b.addresses[address] = append(b.addresses[address], t)
+	return t
+}
