@@ -50,6 +50,9 @@ func (c *call) refuse(p *packet) {
 	}
 }
 
+// wasAnswered reports whether anything came back in the callee's name.
+func (c *call) wasAnswered() bool { return c.reach == answeredThere || c.reach == resetThere }
+
 func callOf(p *packet) call {
 	return call{
 		opener: p.src, dialled: p.dst, callee: p.dst, nanos: p.at.UnixNano(), link: p.link, protocol: p.protocol,

@@ -449,7 +449,7 @@ func (f *follower) release(heard map[netip.AddrPort]*testimony, asked int, known
 		case f.wouldBeListed(&c, s, known, now):
 			found.way, unchecked = direct, true
 		}
-		down := c.failed && t != nil && t.isQuiet() // People need to see that soon.
+		down := c.failed && !c.wasAnswered() && t != nil && t.isQuiet() // People need to see that soon.
 		waits := found.way == awaited && !down && (c.time().After(overdue) || f.returned.After(overdue))
 		switch {
 		case waits:

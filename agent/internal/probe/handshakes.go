@@ -109,7 +109,7 @@ func (hs *handshakes) answer(p *packet) {
 	} else {
 		a.refuse(p)
 	}
-	if a.reach == answeredThere || a.reach == resetThere {
+	if a.wasAnswered() {
 		a.dateByLatestSYN()
 		a.calleeLink = cmp.Or(p.link, a.calleeLink)
 	}

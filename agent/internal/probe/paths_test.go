@@ -76,3 +76,16 @@ func TestCallWaitsForAQuietMachineThatWasForwardingItsSocket(t *testing.T) {
 	p.others = append(p.others, standby.probe)
 	p.want("waits 70")
 }
+
+func TestCallThatAQuietMachineRefusedWaitsForItsProbe(t *testing.T) {
+	p := newScene(t, api.Scope{})
+	p.state(60)
+	p.probe.Quiet = true
+	refused := p.made(85, published)
+	refused.failed, refused.reach = true, resetThere
+	p.leave(refused)
+	p.want("waits 85")
+	p.probe.Quiet = false
+	p.state(95)
+	p.want("192.168.0.2")
+}
