@@ -82,7 +82,9 @@ func ParseProbedQuery(data []byte) (ProbedQuery, error) {
 		Machine: part(), Left: Addresses{four: part(), six: part()}, Reported: Addresses{four: part(), six: part()},
 	}
 	if len(r.rest) > 0 {
-		q.Unshared = Addresses{four: part(), six: part()}
+		if q.Unshared = (Addresses{four: part(), six: part()}); q.Unshared.Size() == 0 { // An empty list is left out.
+			return ProbedQuery{}, errProbed
+		}
 	}
 	switch {
 	case r.short || len(r.rest) > 0 || q.WatchingSince <= 0 || q.MissedFrom < 0 || !q.Left.whole() || !q.Reported.whole() || !q.Unshared.whole():

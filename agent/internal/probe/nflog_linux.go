@@ -22,9 +22,6 @@ const (
 	// about how late a flow's time is where the kernel gives none.
 	flushPackets = 64
 	flushAfter   = 10 * time.Millisecond
-	// maxDoubt is how uncertain a packet's time may be. The kernel stamps only the packets
-	// that it receives, and one that waited longer may fall in another tenant's lease.
-	maxDoubt = time.Second
 	// maxRead bounds the packets of one read, so that a flood can't hold flows back.
 	maxRead = 4096
 )

@@ -16,6 +16,10 @@ const (
 	protoSCTP   = 132
 )
 
+// maxDoubt is how uncertain a packet's time may be. The kernel stamps only the packets
+// that it receives, and one that waited longer may fall in another tenant's lease.
+const maxDoubt = time.Second
+
 // DNS's port, the length of its header, and the bit in the header's third byte which marks a response.
 const dnsPort, dnsHeaderBytes, dnsResponse = 53, 12, 0x80
 

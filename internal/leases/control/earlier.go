@@ -143,7 +143,7 @@ func (c *core) reportV1(r *Report) {
 
 // planV1 starts to move slots from the log with the most to the one with the fewest.
 func (c *core) planV1() {
-	if len(c.Moving) > 0 || c.Uptime < c.MovedAt+v1MoveSpacing || c.Paused > 0 {
+	if len(c.Logs) == 0 || len(c.Moving) > 0 || c.Uptime < c.MovedAt+v1MoveSpacing || c.Paused > 0 {
 		return
 	}
 	counts := make([]int, len(c.Logs))
