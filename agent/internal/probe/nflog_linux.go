@@ -35,6 +35,7 @@ const (
 	logConfigTimeout   = 4
 	logConfigThreshold = 5
 	logCommandBind     = 1
+	logCommandUnbind   = 2
 	logModePacket      = 2
 
 	logTimestamp = 3
@@ -94,6 +95,17 @@ func (l *packetLog) bind() error {
 	}
 	_, err = l.conn.Execute(request)
 	return err
+}
+
+// close gives up the group itself, since a child that has yet to exec keeps the socket open.
+func (l *packetLog) close() error {
+	request, err := netfilter.MarshalNetlink(
+		netfilter.Header{SubsystemID: netfilter.NFSubsysULOG, MessageType: logMessageConfig, ResourceID: logGroup, Flags: netlink.Request},
+		[]netfilter.Attribute{{Type: logConfigCommand, Data: []byte{logCommandUnbind}}})
+	if err == nil {
+		_, err = l.conn.Send(request)
+	}
+	return errors.Join(err, l.conn.Close())
 }
 
 // await returns when a packet is queued, or after d.

@@ -83,7 +83,7 @@ func (p *Probe) open() error {
 	if err != nil {
 		return fmt.Errorf("listen to NFLOG group %d: %w", logGroup, err)
 	}
-	p.closers = append(p.closers, p.log.conn.Close)
+	p.closers = append(p.closers, p.log.close)
 	p.tracker, err = openTracker()
 	if err != nil {
 		return fmt.Errorf("connect to conntrack: %w", err)

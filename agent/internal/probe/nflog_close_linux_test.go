@@ -1,0 +1,23 @@
+package probe
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasemap/leasemap/agent/internal/rig"
+)
+
+func TestAClosedProbeFreesItsGroupThoughItsSocketLivesOn(t *testing.T) {
+	router, _ := pair(t)
+	first, err := Open(configFor(router, DefaultBuffer))
+	rig.Check(t, err)
+	var inherited int
+	rig.Check(t, first.log.raw.Control(func(fd uintptr) { inherited, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }))
+	rig.Check(t, err)
+	defer func() { rig.Check(t, unix.Close(inherited)) }()
+	rig.Check(t, first.Close())
+	next, err := Open(configFor(router, DefaultBuffer))
+	rig.Check(t, err)
+	rig.Check(t, next.Close())
+}
