@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import ssl
 import subprocess as sp
 import sys
@@ -327,8 +328,6 @@ def nobody(edges: dict[str, int]) -> bool:
 
 
 HOLD = int(DELAY[:-1])
-
-import socket
 
 target, links = [PORT + 10], list[socket.socket]()
 
