@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,6 +33,9 @@ func TestNodePortIsExactWhileAddressesChangeHands(t *testing.T) {
 			startKubeProxy(t, k, mode, f.a, f.b)
 			f.rollOut(k, mode, fmt.Sprint("192.168.0.2:", 30090+i), pods)
 			wantNoNotice(t, f.wantMap())
+			if refused := f.failed["cart -> node:b"]; refused > int64(len(pods)) {
+				t.Errorf("%d calls were refused, which is more than one for each change of the rules", refused)
+			}
 		})
 	}
 }
@@ -64,8 +69,12 @@ func (f *fleet) rollOut(k *rig.Kubernetes, service, nodePort string, pods []*wor
 	caller.Go(func() {
 		for wait.For(ctx, 10*time.Millisecond) {
 			calling.Lock()
-			f.call(f.cart, nodePort, "search", 1)
+			err := f.callWhileRulesChange(nodePort)
 			calling.Unlock()
+			if err != nil {
+				f.t.Error(err)
+				return
+			}
 		}
 	})
 	for i, old := range pods[:len(pods)-2] {
@@ -80,4 +89,19 @@ func (f *fleet) rollOut(k *rig.Kubernetes, service, nodePort string, pods []*wor
 			api.Event{Kind: api.Acquire, Address: old.address, Workload: "next-" + old.id, Service: "payments"},
 		))
 	}
+}
+
+// callWhileRulesChange calls search by b's node port. A SYN that is in a chain while the kernel replaces it can
+// miss both the old rules and the new, with or without a probe. Then b itself refuses, and the map must say so.
+func (f *fleet) callWhileRulesChange(nodePort string) error {
+	conn, err := f.cart.Dial(nodePort)
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		f.expect("cart -> node:b", 1, 1)
+		return nil
+	case err != nil:
+		return err
+	}
+	f.expect("cart -> search", 1, 0)
+	return conn.Close()
 }
