@@ -10,6 +10,6 @@
 
 **Cost.** Each move waits for one report, and so for the roster to have a leader. A restart waits for a dead learner until its group has dropped it.
 
-**Left.** The search assumes that a starting node learns the newest roster from its witnesses. If all of them are cut off from the roster, an old disk may not hear of a group that it has joined since, and only the marks catch it.
+**The rest.** The search assumes that a starting node learns the newest roster. It did not if all its witnesses were cut off from the roster. It now asks the roster's holders too; see [moves-1](bug-moves-1.md), whose test has both cases.
 
 **Test.** `TestTheRosterListsEveryVoter` in `internal/cluster/replica`. `TestTheSearchOfMovesFindsPlantedFaults` in `internal/cluster/diskcheck` finds the loss without the rule.

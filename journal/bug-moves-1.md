@@ -8,8 +8,14 @@
 
 **Fix.** Such a node asks all the roster's holders. It passes when all have answered, or when the answers show a leader that most voters still follow. Either way it has learnt of its groups by then, and asks their holders. The survey's special case of one witness is gone.
 
-**Cost.** A node that holds nothing waits at its start while the roster has both a missing voter and no leader, or an even number of voters.
+**The rest.** A node that did hold groups asked only their holders, and those could be as out of date. On twelve real nodes, one node's two witnesses were stopped, and it gained a flow log. Started 15 times on its old disk beside them, it passed, and elected a lagging copy. The cluster forgot 9 of 80 acknowledged batches, counted their repeats again, and said healthy (2 of 2 runs).
 
-**Left.** By reading, a node that does hold groups can still pass on an old view if every other holder that it must ask is as out of date. That takes a group with most of its copies down while the node gains others.
+So every node now asks the roster's holders in that way. Each later view was committed by most of them, or of their successors, whom the newer view then names. With that the same steps count exactly.
 
-**Test.** `TestADiskThatHoldsNothingDoesNotPassOnTheWordOfAVoterAsOutOfDate` in `internal/cluster/replica`. Without the fix the node passes. `TestANodeThatHoldsNothingNeedsNoDeadVoter` bounds the cost.
+**Rejected.** Surveying again when a view brings a new group. Every move does that, so each would wait for a dead node. And a witness can know of a group's new voter without any new view.
+
+**Cost.** A node waits at its start while the roster has a missing voter, which no fence answers for, and either no leader or an even number of voters.
+
+**Assumed.** A witness gives the view that it has applied, which may trail its log. All the roster's voters would have to trail it for as long as a whole move takes. The searches do not model that.
+
+**Tests.** `TestADiskThatHoldsNothingDoesNotPassOnTheWordOfAVoterAsOutOfDate` and `TestAnOldDiskDoesNotPassOnTheWordOfWitnessesThatHaveMissedAMove` in `internal/cluster/replica`. Without the fix the node passes. `TestANodeThatHoldsNothingNeedsNoDeadVoter` and `TestANodeThatSharesNothingWithTheRostersVotersNeedsNoDeadOne` bound the cost.

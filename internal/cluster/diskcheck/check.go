@@ -186,9 +186,8 @@ func (c *Check) witnesses() []roster.StoreID {
 		}
 		stores = append(stores, holders...)
 	}
-	if len(stores) == 0 && !c.voteless(roster.Group) {
-		p, _ := c.View.Group(roster.Group)
-		stores = c.holders(p)
+	if p, _ := c.View.Group(roster.Group); !c.voteless(p.ID) {
+		stores = append(stores, c.holders(p)...)
 	}
 	return c.peersAmong(stores)
 }

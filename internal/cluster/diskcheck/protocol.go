@@ -34,8 +34,8 @@ const (
 // An env is all that the protocol knows of its node, and all that it does to it.
 type env interface {
 	// witnesses returns the other holders of this node's groups, but for the silent ones of a group that
-	// has shown it to have no vote. A node that holds nothing has promised nothing, if its view is the
-	// newest. It asks all the roster's holders, until their answers show a leader that most still follow.
+	// has shown it to have no vote. Only the newest view names them all, so it returns the roster's
+	// holders too, until their answers show a leader that most still follow.
 	witnesses() []roster.StoreID
 	// keepers returns the other holders of the groups that this node shares with a store,
 	// and the Index of the last view that placed any of those groups or changed its voters.

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/loop"
+	"github.com/leasemap/leasemap/internal/cluster/roster"
+)
+
+// remoteNode returns a node that shares no group with a voter of the roster, and those with which it shares one.
+func (c *cluster) remoteNode() (remote *node, witnesses []*node) {
+	c.t.Helper()
+	for _, n := range c.nodes {
+		witnesses = nil
+		for _, p := range c.view().Groups {
+			if voters := c.voters(p.ID); slices.Contains(voters, n) {
+				witnesses = append(witnesses, without(voters, append(witnesses, n)...)...)
+			}
+		}
+		if len(witnesses) == roster.Copies-1 && len(without(witnesses, c.voters(roster.Group)...)) == len(witnesses) {
+			return n, witnesses
+		}
+	}
+	c.t.Fatal("every node shares a group with the roster's voters\n", c.describe())
+	return nil, nil
+}
+
+// The witnesses are down while the node gains a group, or else run on without news of the roster.
+func TestAnOldDiskDoesNotPassOnTheWordOfWitnessesThatHaveMissedAMove(t *testing.T) {
+	for _, down := range []bool{true, false} {
+		c := newCluster(t, 1, 12)
+		n, witnesses := c.remoteNode()
+		rest, had, old := without(c.nodes, append(witnesses, n)...), c.view().Held, n.Disk.Clone()
+		for _, w := range witnesses {
+			if c.isolate(w); down {
+				w.Kill()
+			}
+		}
+		c.Run(10 * time.Second)
+		me, _ := c.view().Named(n.Addr)
+		var gained []GroupID
+		for _, drained := range without(rest, c.voters(roster.Group)...) {
+			if len(gained) == 0 {
+				c.order(c.rosterLeader().host.Drain, drained)
+				c.Run(10 * time.Second)
+				gained = without(c.view().Held(me), had(me)...)
+			}
+		}
+		g := gained[0]
+		lagging := without(c.voters(g), n, c.leaderOf(g))[0]
+		c.isolate(lagging)
+		c.write(n, g, 1)
+
+		for _, other := range append(rest, n) {
+			other.Crash()
+		}
+		n.SetDisk(old)
+		c.Heal()
+		for _, w := range witnesses {
+			if down {
+				c.start(w)
+			}
+		}
+		c.start(n)
+		if c.Run(10 * time.Second); n.host.loop.Stage != loop.Checking {
+			t.Errorf("with its witnesses down: %v, it has passed", down)
+		}
+		for _, other := range without(rest, lagging) {
+			c.start(other)
+		}
+		c.start(lagging)
+		c.verify()
+	}
+}
+
+func TestANodeThatSharesNothingWithTheRostersVotersNeedsNoDeadOne(t *testing.T) {
+	for _, after := range []time.Duration{0, 10 * time.Second} {
+		c := newCluster(t, 1, 12)
+		n, _ := c.remoteNode()
+		leader := c.rosterLeader()
+		without(c.voters(roster.Group), leader)[0].Kill()
+		leader.Kill()
+		c.Run(after)
+		c.restart(n)
+		c.wantReady(n)
+	}
+}
