@@ -20,4 +20,16 @@ type ImportsAnswer struct {
 	Sources []string `json:"sources"`
 	// A batch with a flow from before ExpiredBefore is refused.
 	ExpiredBefore time.Time `json:"expired_before"`
+	// A flow from before FinalBefore adds to no total.
+	FinalBefore time.Time `json:"final_before"`
+	// Stored has, by name, those of the sources that have had flows saved.
+	Stored map[string]FlowTimes `json:"stored,omitempty"`
+}
+
+// FlowTimes bound the flows of an import's source.
+type FlowTimes struct {
+	// From is the start of its file's first window.
+	From time.Time `json:"from"`
+	// Newest is the time of its latest flow.
+	Newest time.Time `json:"newest"`
 }

@@ -10,8 +10,8 @@
 
 Not taken: believing any sample with a fraction. Two busy firewalls that log milliseconds would often be refused.
 
-Left: heads and tails with whole seconds and no ports, which look like another machine's log, and partial overlaps without ports.
+Heads, tails and partial overlaps with whole seconds look like another machine's log. They are now refused as possible repeats, by the sketch of [files-3](bug-files-3.md).
 
-**Cost.** Two logs of distinct calls that begin or end with equal rows, to a fraction of a second, are refused.
+**Cost.** Two logs of distinct calls that begin or end with equal rows, to a fraction of a second, are refused. So is a later log of other calls with the same rows. Both need `--distinct`.
 
-**Test.** `TestAFileThatRepeatsAnothersFlowsIsRefused`, "its tail, with no ports" and "its head, with no ports".
+**Test.** `TestOverlappingStretchesWithNoPortsAreRefused`, `TestNoExcerptOfAnImportedFileCountsAgain`, and `TestAFileThatRepeatsAnothersFlowsIsRefused`, "its tail, with no ports" and "its head, with no ports".

@@ -55,5 +55,6 @@ file that is imported twice counts once.
 	cluster.register(cmd)
 	files.register(cmd)
 	cmd.Flags().DurationVar(&opts.Patience, "timeout", 2*time.Minute, "give up after retrying one request for this long")
+	cmd.Flags().BoolVar(&opts.Distinct, "distinct", false, "the files repeat no other file's flows, where the import can't tell")
 	return cmd
 }

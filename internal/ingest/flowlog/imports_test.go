@@ -74,3 +74,15 @@ func TestAnImportThatIsGivenUpMarksWhatItWatched(t *testing.T) {
 		c.wantNotices(want)
 	}
 }
+
+func TestAListingHasTheTimesOfAnImportsFlows(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(imported(0, false), saved)
+	if stored := c.list().Sources[0].Stored; stored != nil {
+		t.Errorf("a hold alone gives %+v", stored)
+	}
+	c.send(imported(1, false), saved, 915)
+	if stored := c.list().Sources[0].Stored; stored == nil || !stored.From.Equal(at(900).UTC()) || !stored.Newest.Equal(at(915).UTC()) {
+		t.Errorf("got %+v", stored)
+	}
+}

@@ -2,6 +2,7 @@ package flowlog
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
@@ -16,7 +17,11 @@ type Listing struct {
 func (s *state) list() Listing {
 	l := Listing{Slots: s.listedSlots()}
 	for _, src := range s.Sources {
-		l.Sources = append(l.Sources, s.describe(src))
+		d := s.describe(src)
+		if src.Newest > 0 && strings.HasPrefix(src.Name, api.ImportPrefix) {
+			d.Stored = &api.FlowTimes{From: src.beganWatching().UTC(), Newest: src.Newest.UTC()}
+		}
+		l.Sources = append(l.Sources, d)
 	}
 	return l
 }

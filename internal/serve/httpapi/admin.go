@@ -49,11 +49,18 @@ func (s *server) askImports(*params) (*gate, func() reply) {
 		if refusal != nil {
 			return refuse(refusal)
 		}
-		a := api.ImportsAnswer{Sources: []string{}, ExpiredBefore: time.Unix(0, int64(s.engine.View().ExpiredBefore())).UTC()}
+		view := s.engine.View()
+		a := api.ImportsAnswer{
+			Sources: []string{}, Stored: map[string]api.FlowTimes{},
+			ExpiredBefore: time.Unix(0, int64(view.ExpiredBefore())).UTC(), FinalBefore: time.Unix(0, int64(view.FinalBefore)).UTC(),
+		}
 		for _, source := range sources {
 			over := source.State == api.SourceEnded || source.State == api.SourceRetired
 			if strings.HasPrefix(source.Name, api.ImportPrefix) && (source.Kind == api.FlowSource || !over) {
 				a.Sources = append(a.Sources, source.Name)
+			}
+			if source.Stored != nil {
+				a.Stored[source.Name] = *source.Stored
 			}
 		}
 		return answer(a)

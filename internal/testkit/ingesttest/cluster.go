@@ -68,10 +68,10 @@ type batchName struct {
 type Cluster struct {
 	// Nodes gives the HOST:PORT of each node.
 	Nodes []string
-	// ExpiredBefore is what an import is told of the start of history.
-	ExpiredBefore time.Time
-	servers       []*httptest.Server
-	done          chan struct{}
+	// ExpiredBefore is what an import is told of the start of history, and FinalBefore of finality.
+	ExpiredBefore, FinalBefore time.Time
+	servers                    []*httptest.Server
+	done                       chan struct{}
 
 	mu       sync.Mutex
 	leader   int

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
@@ -20,7 +21,7 @@ func (c *Cluster) handler(node int) http.Handler {
 		_ = json.NewEncoder(w).Encode(api.Routing{Slots: make([]uint16, wire.Slots), Leaders: []string{c.Nodes[c.leader]}, Nodes: c.Nodes, ClusterID: c.idLocked()})
 	})
 	mux.HandleFunc("GET "+api.ImportsPath, func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(api.ImportsAnswer{Sources: slices.Collect(maps.Keys(c.State().Sources)), ExpiredBefore: c.ExpiredBefore})
+		_ = json.NewEncoder(w).Encode(c.imports())
 	})
 	mux.HandleFunc("GET "+wire.StreamPath, func(w http.ResponseWriter, _ *http.Request) { c.serveStream(w, node) })
 	mux.HandleFunc("POST /v1/flows", func(w http.ResponseWriter, r *http.Request) {
@@ -103,4 +104,17 @@ func (c *Cluster) serveStream(w http.ResponseWriter, node int) {
 		}
 		_, err = conn.Write(notice.AppendFrame(nil))
 	}
+}
+
+func (c *Cluster) imports() api.ImportsAnswer {
+	state := c.State()
+	a := api.ImportsAnswer{Sources: slices.Collect(maps.Keys(state.Sources)), ExpiredBefore: c.ExpiredBefore, FinalBefore: c.FinalBefore, Stored: map[string]api.FlowTimes{}}
+	for _, taken := range state.Taken {
+		for _, f := range taken.Flows {
+			if at := time.Unix(0, f.Time); at.After(a.Stored[taken.Source].Newest) {
+				a.Stored[taken.Source] = api.FlowTimes{From: time.Unix(0, taken.WatchingSince), Newest: at}
+			}
+		}
+	}
+	return a
 }

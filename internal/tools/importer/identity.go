@@ -37,6 +37,8 @@ func (im *importer) askEarlier(ctx context.Context) error {
 // expiredBefore returns the start of the cluster's history, as it last told.
 func (im *importer) expiredBefore() int64 { return max(0, im.earlier.ExpiredBefore.Unix()) * 1e9 }
 
+func (im *importer) finalBefore() int64 { return max(0, im.earlier.FinalBefore.Unix()) * 1e9 }
+
 // firstTry keeps a node that is paused from using up all patience, when the others would answer if
 // asked again. It doubles whenever it runs out, for a cluster that is only slow.
 const firstTry = 5 * time.Second

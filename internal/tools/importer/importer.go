@@ -36,6 +36,8 @@ const (
 type Options struct {
 	// Patience is how long one request is retried before the import gives up.
 	Patience time.Duration
+	// Distinct says that the files repeat no flows, where that can't be told.
+	Distinct bool
 	// OnSent, if set, is told of each so many records sent, from several goroutines.
 	OnSent func(records int)
 }
@@ -137,7 +139,7 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 		return im.result, err
 	}
 	if err == nil {
-		err = inOrder(ctx, im.holdFlows, im.placeMarks, im.sendEvents, im.sendFlows, im.reportLosses, im.checkCluster, im.endFlows, im.endLeases, im.checkCluster)
+		err = inOrder(ctx, im.holdFlows, im.sendEvents, im.placeMarks, im.sendFlows, im.reportLosses, im.checkCluster, im.endFlows, im.endLeases, im.checkCluster)
 	}
 	if err == nil {
 		return im.result, nil

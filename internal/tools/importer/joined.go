@@ -15,8 +15,7 @@ import (
 func (im *importer) chooseFiles(context.Context) error {
 	known := map[string]bool{}
 	for _, name := range im.earlier.Sources {
-		id, _, _ := strings.Cut(strings.TrimPrefix(name, api.ImportPrefix), "-")
-		known[id] = true
+		known[idOf(name)] = true
 	}
 	im.files = slices.Clone(im.set.Files)
 	for _, f := range im.set.Files {
@@ -33,4 +32,10 @@ func (im *importer) chooseFiles(context.Context) error {
 	}
 	im.sources, im.losses = sourcesOf(im.files), lossesOf(im.files)
 	return nil
+}
+
+// idOf returns the ID of the file that a source is named after.
+func idOf(source string) string {
+	id, _, _ := strings.Cut(strings.TrimPrefix(source, api.ImportPrefix), "-")
+	return id
 }

@@ -92,7 +92,7 @@ func (im *importer) begin(ctx context.Context) (held bool, err error) {
 
 // isRefusal reports whether an error is with the files, so that no later run would do better.
 func isRefusal(err error) bool {
-	return api.CodeOf(err) == api.CodeExpired || errors.Is(err, errAtOdds)
+	return api.CodeOf(err) == api.CodeExpired || errors.Is(err, errAtOdds) || errors.Is(err, errRepeats) || errors.Is(err, errMayRepeat)
 }
 
 // freshWithin is how far behind a node may be, unless its answers say that they are stale.

@@ -1,9 +1,11 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -28,17 +30,23 @@ const (
 // A mark is what a cluster keeps of a file, as the name of a source, so that a later import can
 // tell that its own file is that one grown, sorted or cut. It holds the fingerprints of a few flows.
 type mark struct {
-	id      string
-	flows   int
-	samples [samples]uint64
+	id    string
+	flows int
+	traits
 	// file is set if the mark is of this import.
 	file *records.File
+}
+
+type traits struct {
+	Samples     [samples]uint64
+	First, Last int64
+	Sketch      sketch
 }
 
 const markWord = "has"
 
 func (m *mark) name() string {
-	data, _ := binary.Append(nil, binary.LittleEndian, m.samples)
+	data, _ := binary.Append(nil, binary.LittleEndian, m.traits)
 	return fmt.Sprintf("%s%s-%s-%d-%s", api.ImportPrefix, m.id, markWord, m.flows, base64.RawURLEncoding.EncodeToString(data))
 }
 
@@ -50,12 +58,13 @@ func parseMark(name string) (m mark, ok bool) {
 	m.id = parts[0]
 	m.flows, _ = strconv.Atoi(parts[2])
 	data, _ := base64.RawURLEncoding.DecodeString(parts[3])
-	_, err := binary.Decode(data, binary.LittleEndian, &m.samples)
+	_, err := binary.Decode(data, binary.LittleEndian, &m.traits)
 	return m, err == nil
 }
 
 // eachFlow visits the flows that the cluster would take of a file, with their fingerprints.
-func (im *importer) eachFlow(ctx context.Context, f *records.File, expiredBefore int64, visit func(*wire.Flow, uint64)) (err error) {
+func (im *importer) eachFlow(ctx context.Context, f *records.File, visit func(*wire.Flow, wire.Scope, uint64)) (err error) {
+	expiredBefore := im.expiredBefore()
 	var flows []wire.Flow
 	var data []byte
 	for _, b := range f.Batches {
@@ -68,25 +77,25 @@ func (im *importer) eachFlow(ctx context.Context, f *records.File, expiredBefore
 		for i := range flows {
 			flows[i].Failed = false // A longer capture may judge a call otherwise.
 			data = append(records.AppendForHash(data[:0], flows[i:i+1]), b.Scope...)
-			visit(&flows[i], xxhash.Sum64(data))
+			visit(&flows[i], b.Scope, xxhash.Sum64(data))
 		}
 	}
 	return context.Cause(ctx)
 }
 
-func (im *importer) markOf(ctx context.Context, f *records.File, expiredBefore int64) (mark, error) {
+func (im *importer) markOf(ctx context.Context, f *records.File) (mark, error) {
 	m := mark{id: f.ID, file: f}
-	var first, last int64
-	err := im.eachFlow(ctx, f, expiredBefore, func(flow *wire.Flow, sum uint64) {
-		s := &m.samples
+	err := im.eachFlow(ctx, f, func(flow *wire.Flow, scope wire.Scope, sum uint64) {
+		m.Sketch.add(ranksOf(flow, scope, sum))
+		s := &m.Samples
 		if m.flows++; m.flows == 1 {
-			*s, first, last = [samples]uint64{sum, sum, sum, sum}, flow.Time, flow.Time
+			*s, m.First, m.Last = [samples]uint64{sum, sum, sum, sum}, flow.Time, flow.Time
 		}
-		if flow.Time < first {
-			s[earliest], first = sum, flow.Time
+		if flow.Time < m.First {
+			s[earliest], m.First = sum, flow.Time
 		}
-		if flow.Time >= last {
-			s[latest], last = sum, flow.Time
+		if flow.Time >= m.Last {
+			s[latest], m.Last = sum, flow.Time
 		}
 		if sum < s[chance] {
 			s[chance], s[chance+1] = sum, s[chance]
@@ -108,7 +117,7 @@ type sighting struct {
 func (im *importer) sightings(ctx context.Context, f *records.File, sampled map[uint64]bool) (map[uint64]*sighting, error) {
 	found, byEnds := map[uint64]*sighting{}, map[wire.Flow][]*sighting{}
 	ends := func(flow wire.Flow) wire.Flow { flow.Time = 0; return flow }
-	err := im.eachFlow(ctx, f, im.expiredBefore(), func(flow *wire.Flow, sum uint64) {
+	err := im.eachFlow(ctx, f, func(flow *wire.Flow, _ wire.Scope, sum uint64) {
 		if sampled[sum] && found[sum] == nil {
 			found[sum] = &sighting{Flow: *flow}
 			byEnds[ends(*flow)] = append(byEnds[ends(*flow)], found[sum])
@@ -117,7 +126,7 @@ func (im *importer) sightings(ctx context.Context, f *records.File, sampled map[
 	if err != nil || len(found) == 0 {
 		return nil, err
 	}
-	return found, im.eachFlow(ctx, f, im.expiredBefore(), func(flow *wire.Flow, _ uint64) {
+	return found, im.eachFlow(ctx, f, func(flow *wire.Flow, _ wire.Scope, _ uint64) {
 		for _, s := range byEnds[ends(*flow)] {
 			s.recurs = s.recurs || s.Time != flow.Time
 		}
@@ -129,25 +138,19 @@ func (im *importer) sightings(ctx context.Context, f *records.File, sampled map[
 //
 // Distinct calls give equal rows if those have no source port, or one that is used again and again
 // in the instant at which a log was cut in two. So a single sample with a port counts unless it is
-// such a one. Without a port, both files must begin or end with it, to a fraction of a second.
+// such a one.
 func (m *mark) sharedWith(found map[uint64]*sighting, first, last int64) *sighting {
-	all := true
-	for i, sum := range m.samples {
-		s := found[sum]
-		if s == nil {
-			all = false
-			continue
-		}
-		inside := (i == earliest || s.Time > first) && (i == latest || s.Time < last)
-		sameEnd := i == earliest && s.Time == first || i == latest && s.Time == last
-		if s.SrcPort != 0 && (inside || !s.recurs) || sameEnd && s.Time%1e9 != 0 {
-			return s
+	for i, sum := range m.Samples {
+		if s := found[sum]; s != nil && s.SrcPort != 0 {
+			if inside := (i == earliest || s.Time > first) && (i == latest || s.Time < last); inside || !s.recurs {
+				return s
+			}
 		}
 	}
-	if !all {
-		return nil
+	if s := m.likeness(found, first, last); s != nil && s.SrcPort != 0 {
+		return s
 	}
-	return found[m.samples[latest]]
+	return nil
 }
 
 // withParts returns a file, and each capture that is joined in it.
@@ -168,7 +171,7 @@ func (im *importer) gatherMarks(ctx context.Context) (map[string]mark, error) {
 		}
 		own[f.ID] = f
 		for _, part := range withParts(f) {
-			m, err := im.markOf(ctx, part, im.expiredBefore())
+			m, err := im.markOf(ctx, part)
 			if err != nil {
 				return nil, err
 			}
@@ -177,6 +180,7 @@ func (im *importer) gatherMarks(ctx context.Context) (map[string]mark, error) {
 			}
 		}
 	}
+	im.marks = nil
 	for _, name := range slices.Sorted(maps.Keys(marks)) {
 		if f := own[marks[name].id]; f != nil {
 			im.marks = append(im.marks, source{name: name, watchingSince: watchingSince(f)})
@@ -192,42 +196,68 @@ func (im *importer) checkOverlap(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sampled, names := map[uint64]bool{}, slices.Sorted(maps.Keys(marks))
-	for _, m := range marks {
-		for _, sum := range m.samples {
+	sampled, marked, checked := map[uint64]bool{}, map[string]bool{}, map[string]bool{}
+	var all []mark
+	for _, name := range slices.Sorted(maps.Keys(marks)) {
+		m := marks[name]
+		all, marked[m.id] = append(all, m), true
+		for _, sum := range m.Samples {
 			sampled[sum] = true
 		}
 	}
+	for _, name := range im.earlier.Sources {
+		if _, stored := im.earlier.Stored[name]; stored || marks[name].id != "" {
+			checked[idOf(name)] = true
+		}
+	}
+	var doubt error
 	for _, f := range im.files {
+		others := slices.DeleteFunc(slices.Clone(all), func(m mark) bool { return m.id == f.ID })
 		for _, part := range withParts(f) {
 			found, err := im.sightings(ctx, part, sampled)
 			if err != nil {
 				return err
 			}
-			first, last := records.FlowSpan(part)
-			for _, name := range names {
-				m := marks[name]
-				if s := m.sharedWith(found, first.UnixNano(), last.UnixNano()); s != nil && m.id != f.ID {
-					return m.refusal(part, s.API())
+			first, last := spanOf(part)
+			for i := range others {
+				if s := others[i].sharedWith(found, first, last); s != nil {
+					return others[i].refusal(part, s.API())
 				}
+			}
+			if doubt == nil && !im.Distinct && !checked[f.ID] && len(part.Batches) > 0 {
+				doubt = cmp.Or(im.checkDoubts(ctx, part, others, found), im.checkUnmarked(ctx, part, marked))
 			}
 		}
 	}
-	return nil
+	return doubt
 }
+
+func (m *mark) title() string {
+	if m.file != nil {
+		return m.file.Name
+	}
+	return english.Sprintf("a file of %d flows that was imported before", m.flows)
+}
+
+var errRepeats = errors.New("they would count twice")
 
 func (m *mark) refusal(f *records.File, shared api.Flow) error {
-	other := english.Sprintf("a file of %d flows that was imported before", m.flows)
 	advice := "import only the new lines, after finishing that import if it was interrupted"
 	if m.file != nil {
-		other, advice = m.file.Name, "give each line only once"
+		advice = "give each line only once"
 	}
-	return fmt.Errorf("%s repeats flows of %s, such as that from %v to %v at %s, and they would count twice; %s",
-		f.Name, other, shared.Src, shared.Dst, shared.Time.UTC().Format("2006-01-02T15:04:05.999999999Z"), advice)
+	return fmt.Errorf("%s repeats flows of %s, such as that from %v to %v at %s, and %w; %s",
+		f.Name, m.title(), shared.Src, shared.Dst, shared.Time.UTC().Format("2006-01-02T15:04:05.999999999Z"), errRepeats, advice)
 }
 
-// placeMarks goes before the flows, so that an import that is interrupted is known too.
+// placeMarks goes just before the flows, so that an interrupted import is known if any may be in.
+// Another import may have come while the lease events went.
 func (im *importer) placeMarks(ctx context.Context) error {
+	if im.leaseSource != "" && len(im.marks) > 0 {
+		if err := inOrder(ctx, im.askEarlier, im.checkOverlap); err != nil {
+			return err
+		}
+	}
 	im.sources = append(im.sources, im.marks...)
 	return im.holdFlows(ctx)
 }
