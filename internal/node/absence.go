@@ -9,8 +9,14 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
-// strandedAfter outlasts an election of control's leader.
-const strandedAfter = 5 * time.Second
+const (
+	// strandedAfter outlasts an election of control's leader.
+	strandedAfter = 5 * time.Second
+	// trailingAfter is how old its news of control is when a node tells the others, which outlasts a busy spell.
+	trailingAfter = 10 * time.Second
+	// lastCounted is longer than a log takes to count the last batch that a node has passed on.
+	lastCounted = 15 * time.Second
+)
 
 func (c cluster) Absence() (a flowlog.Absence) {
 	host := c.n.Host()
@@ -19,13 +25,34 @@ func (c cluster) Absence() (a flowlog.Absence) {
 		return a
 	}
 	for _, m := range view.Members {
-		if m.Silent && m.State != roster.Removed {
+		switch {
+		case m.State == roster.Removed:
+		case m.Silent:
 			since := hop.Time(time.Duration(m.SilentSince) * time.Millisecond)
 			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name, Since: since, CutOff: m.State != roster.Down && host.Unreachable(m.PeerAddr)})
+		case m.Trouble.Lag != 0:
+			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name})
+			a.Parting = a.Parting || m.Trouble.Lag == roster.Trailing
 		}
 	}
 	a.Stranded = c.n.Behind() > strandedAfter
 	return a
+}
+
+// lag is for a node that answers its peers and yet stores nothing, as with a hung disk. It passes batches
+// on while its news of control will do, and then refuses them all.
+func (n *Node) lag() roster.Lag {
+	view := n.View()
+	if view == nil || n.Host() == nil {
+		return 0
+	}
+	switch behind := n.Behind(); {
+	case behind < trailingAfter:
+		return 0
+	case view.Clock.Add(behind) < view.LayoutBefore.Add(lastCounted):
+		return roster.Trailing
+	}
+	return roster.OutOfDate
 }
 
 // Behind returns how old this node's newest tick of the control log is, while ticks are due.

@@ -102,6 +102,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 	n.rooms.byLog, n.routes = map[int]heardRoom{}, shard.NewRouteCache()
 	n.confirmed = env.NewLane("confirmed")
 	n.probes.lane, n.labels.lane = env.NewLane("probes"), env.NewLane("labels")
+	cfg.Replica.Lag = n.lag
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
 		return nil, err

@@ -102,8 +102,8 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 	if n.ration() != control.Unrationed {
 		return api.Errorf(api.CodeOverloaded, "%s", control.RationReason)
 	}
-	if b.Flows > 0 && hop.Time(b.Latest) >= view.LayoutBefore {
-		return errStarting // It has had no news of control for too long to know the flows' shards.
+	if b.Flows > 0 && hop.Time(b.Latest) >= view.LayoutBefore || clock >= view.LayoutBefore && n.lag() != 0 {
+		return errStarting // It has had no news of control for too long to know the flows' shards, and so counts as absent.
 	}
 	if t := hop.Time(b.Earliest); b.Flows > 0 && t < view.ExpiredBefore() {
 		return api.Errorf(api.CodeExpired, "a flow at %s is older than all history, which starts at %s",

@@ -108,6 +108,8 @@ type Config struct {
 	// OnSlow hears when the node becomes much slower than its peers. It runs on the loop's
 	// lane, and must not block.
 	OnSlow func()
+	// Lag gives what the roster should record of this node. It too runs on the loop's lane.
+	Lag func() roster.Lag
 }
 
 // Status describes one node.

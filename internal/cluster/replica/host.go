@@ -84,6 +84,9 @@ func (c *Config) complete() error {
 	if c.OnSlow == nil {
 		c.OnSlow = func() {}
 	}
+	if c.Lag == nil {
+		c.Lag = func() roster.Lag { return 0 }
+	}
 	c.Peers = slices.Compact(slices.Sorted(slices.Values(c.Peers)))
 	switch {
 	case c.Name == "":

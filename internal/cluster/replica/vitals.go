@@ -59,7 +59,7 @@ func (h *Host) retireIfDamaged() {
 
 // reportTrouble keeps the roster's record of this node up to date.
 func (h *Host) reportTrouble() {
-	now := roster.Trouble{Slow: string(h.gauge.slow), Disk: h.driver.DiskLevel(), Lacks: h.driver.Lacks()}
+	now := roster.Trouble{Slow: string(h.gauge.slow), Disk: h.driver.DiskLevel(), Lacks: h.driver.Lacks(), Lag: h.cfg.Lag()}
 	if groups, err := h.driver.Damage(); err != nil {
 		now.Damage, now.Damaged = err.Error(), groups
 	}

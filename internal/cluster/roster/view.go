@@ -75,12 +75,22 @@ type Trouble struct {
 	// Lacks is a machine's file that it has lost and can't fetch, or "".
 	Lacks string    `cbor:",omitempty"`
 	Disk  DiskLevel `cbor:",omitempty"`
+	Lag   Lag       `cbor:",omitempty"`
 }
+
+// A Lag says whether a member is too far behind to serve its clients.
+type Lag uint8
+
+// The lags, beside zero.
+const (
+	Trailing  Lag = iota + 1 // It may begin to refuse any sender at any time.
+	OutOfDate                // It has been refusing them all.
+)
 
 // Equal reports whether two troubles are the same.
 func (t Trouble) Equal(other Trouble) bool {
 	return t.Slow == other.Slow && slices.Equal(t.Detours, other.Detours) &&
-		t.Damage == other.Damage && slices.Equal(t.Damaged, other.Damaged) && t.Lacks == other.Lacks && t.Disk == other.Disk
+		t.Damage == other.Damage && slices.Equal(t.Damaged, other.Damaged) && t.Lacks == other.Lacks && t.Disk == other.Disk && t.Lag == other.Lag
 }
 
 // KindInfo says how many groups of a kind there are, and where they live.

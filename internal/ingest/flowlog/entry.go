@@ -147,7 +147,7 @@ type countCommand struct {
 	Down bool
 	// Waiting has the slots whose streams were kept waiting for credit, if any were.
 	Waiting *slotSet `cbor:",omitempty"`
-	// Absent says that a node is silent, and Parted that one has gone since the last count.
+	// Absent says that a node is silent or far behind, and Parted that one has gone since the last count, or is going.
 	Absent, Parted bool `cbor:",omitempty"`
 	// Delivered is the last step that every shard has applied.
 	Delivered uint64

@@ -216,7 +216,7 @@ func (l *leader) count(view *control.View) {
 	if l.silent < 0 {
 		l.silent = absence.goneBefore(l.m.state.Clock)
 	}
-	c.Absent, c.Parted, c.Down = silent > 0, silent > l.silent, c.Down || absence.Stranded
+	c.Absent, c.Parted, c.Down = silent > 0, silent > l.silent || absence.Parting, c.Down || absence.Stranded
 	l.relief.blind = l.relief.blind || absence.Stranded
 	l.relief.pass(clock)
 	c.Spared = l.relief.spared(l.now())

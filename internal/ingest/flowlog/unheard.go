@@ -15,10 +15,12 @@ import (
 // A log that is healthy can still have senders that it does not hear, through no fault of theirs.
 // This file holds windows for them.
 
-// An Absence describes the nodes that the cluster does not hear from. Such a node may be running
-// beyond a partition, and refusing the probes on its side.
+// An Absence describes the nodes that the cluster does not hear from, or that are far behind it. Such a node
+// may be running, and refusing the probes that can reach no other.
 type Absence struct {
 	Nodes []AbsentNode
+	// Parting says that one of them still serves some probes, and may refuse any from now on.
+	Parting bool
 	// Stranded says that this node is the one that is out of touch, so it can't tell who else is.
 	// Its log may well go on, while the rest of the cluster refuses that log's sources.
 	Stranded bool
