@@ -8,8 +8,10 @@
 
 **Fix.** As bounds-1.
 
-Left: if a connection is in both files in one window, the second command is still refused, since that flow would count twice.
+If a connection was in both files in one window, the second command was still refused. Captures that follow one another now share the joined flows out by time, so the first keeps its ID, and the second has one that a third does not change. A share that differs from its capture alone leaves both marks, and is refused in other company.
 
-**Cost.** None beyond bounds-1.
+Left: the command is refused if the new capture changes a flow that is in, as by showing that a handshake failed. Captures that are imported one at a time count a connection twice in the window of the cut, as in every release. The cluster does not keep the connections, and refusing would stop nearly every rotation. That has a script.
 
-**Test.** `TestCapturesThatShareNoConnectionCountOnceInAnyCompany`.
+**Cost.** Such captures are staged a third time.
+
+**Test.** `TestCapturesThatShareNoConnectionCountOnceInAnyCompany`, `TestRotatedCapturesThatShareAConnectionCountOnce`, `TestARotatedCaptureIsRefusedIfAnImportedOneWouldChange`.

@@ -8,6 +8,10 @@
 
 **Fix.** `node_nat.go` joins the views on both sides of a node by the caller's port and the moment, for masquerading, node ports and both in turn.
 
-**Cost.** A capture that has this case now gives other flows, and so another file id. It must not be imported again into a cluster that has it from an earlier release. If the node changes the caller's port too, nothing in the events ties the two views, and the node still shows as a second caller. The manual says so.
+**Cost.** A capture that has this case now gives other flows, and so another file id. It must not be imported again into a cluster that has it from an earlier release.
 
-**Test.** `TestACallThatANodePassesOnCountsOnceFromItsCaller` in `internal/tools/records`, which fails without the fix.
+**Another port.** If the node changes the caller's port too, nothing in the events ties the two views, or tells the second from a call of the node's own. A node's connection to an outside host that begins within 50 ms after a pod's is now left out, one for each pod's connection that has no other view, with a note and `flows_lost`. That costs a node's own call if it comes at such a moment.
+
+Left, with a script: a connection that was open before the capture, whose views are sampled seconds apart. Pairing those would leave out a kubelet's connection to the API server whenever a pod has one too. A call to a pod on another node is not paired either.
+
+**Test.** `TestACallThatANodePassesOnCountsOnceFromItsCaller` in `internal/tools/records`, and `TestANodesCallThatMayBeAPodsIsLeftOutWithANotice`. Each fails without its fix.

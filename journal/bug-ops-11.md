@@ -10,6 +10,6 @@
 
 **Rejected.** Closing up to what the awaited sources have passed would close on a probe whose first batch was refused. A replicated minimum over the whole outage never forgets a batch that has since got in.
 
-**Cost.** Closing trails a backlog by 5 to 10 minutes while the disks are full. Reports and counts have a field more. The tester's script needs ops-8 to get all its batches in, so it was run with a load that stops once it is refused.
+**Cost.** Closing trails a backlog by 5 to 10 minutes while the disks are full. Reports and counts have a field more. The tester's script needs ops-8 to get all its batches in, so it was run with a load that stops once it is refused. Someone else checked that: its verdict is the same, it shows the bug in 0.4.0, and the first script now never reaches its check.
 
 **Test.** `TestFullDisksCloseTheWindowsThatNoRefusedSenderNeeds` in `internal/node`.

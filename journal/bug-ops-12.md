@@ -10,4 +10,4 @@
 
 **Cost.** A source that replaces the retired one is too late for those windows, and they get the notice.
 
-**Test.** `TestRetiringTheOnlyLeaseSourceSettlesOnceDisksAreFull` in `internal/node`.
+**Test.** `TestRetiringTheOnlyLeaseSourceSettlesOnceDisksAreFull` in `internal/node`. The tester's script wants settling to pass the end of the stored flows' window, where it rightly stops. Someone else checked that it is wrong, and that its replacement shows the bug in 0.4.0. Neither shows that ingest resumes: their filler file is never freed, and left 252 MiB of the 256 needed in three runs of four.

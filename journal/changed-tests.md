@@ -1,6 +1,6 @@
 # Changes to existing tests since 4fa6b92
 
-Someone who wrote none of them read every removed or altered line, up to 388893b. Changes that only add a case, follow a signature or move code are left out. For the earlier ones see [old-18](bug-old-18.md).
+Someone who wrote none of them read every removed or altered line, up to 7dcf193. Changes that only add a case, follow a signature or move code are left out. For the earlier ones see [old-18](bug-old-18.md).
 
 ## Weaker, and mended
 
@@ -12,6 +12,8 @@ Someone who wrote none of them read every removed or altered line, up to 388893b
 | c5f2969 | `TestNoChunkOfALargeListingMakesALaterOneTooLate` | Chunks that overlap passed | Only a whole chunk may come again |
 | 94afabf | `TestOnlyTheStartOfAnOutageOutlivesRetention` | The two marks are right, but a second archiving could hide a repeat that was stored | It counts before that too |
 | f93c0a6 | The map's outage behind a proxy | The verdict's label, "hit" | It is checked again |
+| bf826d4 | `TestCallFindsANewLeaderBeforeTheRosterDoes` | No caller without a call under way had to succeed | It must at some point of the round |
+| 73faa77 | `TestLeasesOlderThanHistorySendNothingAndLeaveNoHold` | The refusal now comes before any hold, so none had to be ended | `TestLeasesThatExpireAsTheirHoldIsPlacedLeaveNoHold` has the old case |
 
 ## As strict, or following a right change
 

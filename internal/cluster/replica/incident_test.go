@@ -331,11 +331,16 @@ func TestCallFindsANewLeaderBeforeTheRosterDoes(t *testing.T) {
 	afterAnElection(t, true, func(took time.Duration, err error) bool { return err == nil && took < 100*time.Millisecond })
 }
 
-// A caller that the dead leader owes no answer has no cause to avoid it.
+// A caller that the dead leader owes no answer has no cause to avoid it, until its greeting is overdue.
 func TestCallToADeadLeaderEndsWhenTheRosterLearns(t *testing.T) {
+	warned := false
 	afterAnElection(t, false, func(took time.Duration, err error) bool {
+		warned = warned || err == nil
 		return (err == nil || errors.Is(err, ErrUnknown)) && took < time.Second
 	})
+	if !warned {
+		t.Error("at no point of the round did an overdue greeting send the call to the new leader")
+	}
 }
 
 // afterAnElection makes a call in that moment. The caller greets the leader every 2 s, and an

@@ -69,3 +69,18 @@ func TestAdviceNamesOnlySourcesThatTheClusterHas(t *testing.T) {
 		t.Errorf("got %#v, and the cluster has %v", err, cluster.State().Sources)
 	}
 }
+
+func TestLeasesThatExpireAsTheirHoldIsPlacedLeaveNoHold(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
+		if cluster.ExpiredBefore = time.Unix(start, 0); len(a.Events) > 0 {
+			f.Refuse = api.CodeExpired
+		}
+		return f
+	})
+	_, err := importTexts(t, cluster, leases, flows(10, 80))
+	if _, unfinished := errors.AsType[*Unfinished](err); unfinished || api.CodeOf(err) != api.CodeExpired || len(cluster.State().Sources) != 1 {
+		t.Fatalf("got %v, and the sources %v", err, cluster.State().Sources)
+	}
+	wantAllEnded(t, cluster.State(), 0)
+}

@@ -40,7 +40,12 @@ type Capture struct {
 	NoBackend int
 	// Unsure counts those that may have got none. They make no flow.
 	Unsure int
+	// Masked counts a node's connections that may be a pod's under another port. They make no flow.
+	Masked int
 }
+
+// doubtful counts what was left out, and may have been a call.
+func (c *Capture) doubtful() int { return c.Unsure + c.Masked }
 
 // A capture gathers a file's Hubble events, which may come in any order.
 type capture struct {
@@ -123,6 +128,7 @@ func (c *capture) flows() []wire.Flow {
 	c.filtered = looksFiltered(c.sockets, calls)
 	flows, unsure := withoutBackend(c.sockets, calls, c.filtered)
 	c.NoBackend, c.Unsure, c.Translated = len(flows), unsure, foldTranslations(calls)
+	c.Masked = dropPossibleMasks(calls)
 	c.Skipped[socketOnly] += uint64(len(c.sockets) - c.NoBackend - c.Unsure)
 	for _, call := range calls {
 		flows = call.appendFlows(flows, call.key.Flow)

@@ -160,7 +160,8 @@ func AppendForHash(b []byte, flows []wire.Flow) []byte {
 func (c *collector) finish(opts *Options) error {
 	c.addCapture(opts)
 	if c.file.Flows == 0 && c.capture.Unsure > 0 {
-		return c.end(errors.New("this capture shows calls to a Service, and nothing of how they went; take it again with no filter such as --to-service"))
+		return c.end(errors.New("this capture shows calls to a Service, and nothing of how they went; an outage and a filter such as --to-service both give that, " +
+			"so take it again of the whole node, with no filter"))
 	}
 	if c.file.Flows == 0 && c.file.Missed != (Missed{}) {
 		return c.end(errors.New("its request bodies say lost or blind, and it has no flows to show when that was; join it with the probe's batches in one file"))
@@ -178,7 +179,7 @@ func (c *collector) addCapture(opts *Options) {
 }
 
 func (c *collector) seal() (err error) {
-	c.file.Missed.add(Missed{Lost: c.capture.Lost + uint64(c.capture.Unsure)})
+	c.file.Missed.add(Missed{Lost: c.capture.Lost + uint64(c.capture.doubtful())})
 	var id []byte
 	for _, scope := range slices.Sorted(maps.Keys(c.streams)) {
 		s := c.streams[scope]

@@ -1,6 +1,10 @@
 package records
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/wire"
+)
 
 // firstNodePort is where Kubernetes' default range begins.
 const firstNodePort = 30000
@@ -71,4 +75,40 @@ func foldForward(before, after *directed) {
 		after.key.Src, after.ends[after.place(callerEnd)] = before.key.Src, before.kindOf(callerEnd)
 		before.foldInto(after.connection)
 	}
+}
+
+// dropPossibleMasks leaves out a node's connection to an outside host if it began with a pod's to that
+// host, at that node, and the pod's has no other view there. Masquerading may have changed the port, and
+// nothing tells that from a call of the node's own. Calls must be in the order that they began.
+func dropPossibleMasks(calls []directed) (dropped int) {
+	type portTo struct {
+		port   uint16
+		callee end
+	}
+	fromNode, fromPods := map[portTo]bool{}, map[end][]directed{}
+	for _, call := range calls {
+		if call.kindOf(callerEnd) == nodeEnd {
+			fromNode[portTo{call.key.SrcPort, call.key.dst()}] = true
+		}
+	}
+	for _, call := range calls {
+		callee := call.key.dst()
+		if len(call.windows) == 0 || call.kindOf(calleeEnd) != otherEnd || call.atService {
+			continue
+		}
+		recent := fromPods[callee]
+		for len(recent) > 0 && call.windows[0].first-recent[0].windows[0].first > nodeDelay {
+			recent = recent[1:]
+		}
+		switch kind := call.kindOf(callerEnd); {
+		case kind == podEnd && call.maskOf(callerEnd) == wire.Addr{} && !fromNode[portTo{call.key.SrcPort, callee}]:
+			recent = append(recent, call)
+		case kind == nodeEnd:
+			if i := slices.IndexFunc(recent, func(pod directed) bool { return pod.sharesReporter(call) && pod.beganWith(call) }); i >= 0 {
+				recent, call.windows, dropped = slices.Delete(recent, i, i+1), nil, dropped+1
+			}
+		}
+		fromPods[callee] = recent
+	}
+	return dropped
 }

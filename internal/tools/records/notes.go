@@ -33,9 +33,10 @@ func (s *Set) Notes() []string {
 		note(f.RepeatedRequests > 0, "repeats of an earlier batch, counted once: %d", f.RepeatedRequests)
 		note(f.Mirrored != "", "a few connections have rows in both directions, and each row counts as a call, such as between %s", f.Mirrored)
 		note(h.Events > 0, "%d Hubble events on %d connections; %d connections are counted, as %d flows",
-			h.Events, h.Connections, h.Connections-h.Unknown-h.Translated, f.Flows-h.NoBackend)
+			h.Events, h.Connections, h.Connections-h.Unknown-h.Translated-h.Masked, f.Flows-h.NoBackend)
 		note(h.Unknown > 0, "connections of unknown direction, not counted: %d, such as between %s", h.Unknown, strings.Join(h.Examples, "; "))
 		note(h.Translated > 0, "connections seen on both sides of a NAT, counted once: %d", h.Translated)
+		note(h.Masked > 0, "connections of a node that may be a pod's, masqueraded to another port, not counted, so the node's own calls may be missing: %d", h.Masked)
 		note(h.NoBackend > 0, "calls to a Service for which Hubble shows no backend, counted as failed: %d", h.NoBackend)
 		note(h.Unsure > 0, "calls to a Service that Hubble shows neither to have got a backend nor to have failed, so failed calls may be missing: %d", h.Unsure)
 		for cause, n := range h.Skipped {

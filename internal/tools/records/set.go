@@ -71,10 +71,10 @@ type File struct {
 	Unended bool
 	// JoinedTo names the file that has this one's Hubble events, since they share windows.
 	JoinedTo string
-	// Parts has what each capture that is joined here, this one too, gives alone. Mixed says that
-	// some of their files have other flows as well.
-	Parts []*File
-	Mixed bool
+	// Parts has what each capture whose flows are here, this one too, gives alone, if joining has changed that.
+	// Fellows has the same for all that were joined. Mixed says that some of their files have other flows as well.
+	Parts, Fellows []*File
+	Mixed          bool
 
 	requests map[batchName]uint64 // The checksum of each request body, while the set loads.
 }
@@ -110,7 +110,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	// Where an open file can be removed, nothing is left behind by a kill.
 	_ = os.Remove(stage.Name())
 	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}}
-	failures, captures := make([]error, len(paths)), make([]*collector, len(paths))
+	failures, captures := make([]error, len(paths)), make([]shelved, len(paths))
 	var group errgroup.Group
 	group.SetLimit(parallelFiles)
 	for i, path := range paths {
@@ -123,16 +123,17 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 			switch {
 			case err != nil:
 				failures[i] = err
-			case c.capture.empty():
+			case c.capture.empty() || len(paths) == 1:
 				s.Files[i], failures[i] = c.file, c.finish(&opts)
 			default:
-				s.Files[i], captures[i] = c.file, c
+				s.Files[i] = c.file
+				captures[i], failures[i] = c.shelve()
 			}
 			return nil
 		})
 	}
 	_ = group.Wait()
-	captures = slices.DeleteFunc(captures, func(c *collector) bool { return c == nil })
+	captures = slices.DeleteFunc(captures, func(c shelved) bool { return c.at.size == 0 })
 	failures = append(failures, finishCaptures(captures, &opts)...)
 	if err = ctx.Err(); err == nil {
 		err = errors.Join(failures...)

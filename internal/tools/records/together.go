@@ -10,34 +10,35 @@ import (
 
 // finishCaptures makes one capture of those that reach into each other's windows. Several nodes
 // report one connection, and each sees only a part of how it went.
-func finishCaptures(collectors []*collector, opts *Options) (failures []error) {
-	type spanned struct {
-		*collector
-		first, last int64
-	}
-	all := make([]spanned, len(collectors))
-	for i, c := range collectors {
-		all[i].collector = c
-		all[i].first, all[i].last = c.capture.windows()
-	}
-	slices.SortStableFunc(all, func(a, b spanned) int { return cmp.Compare(a.first, b.first) })
+func finishCaptures(all []shelved, opts *Options) (failures []error) {
+	slices.SortStableFunc(all, func(a, b shelved) int { return cmp.Compare(a.first, b.first) })
 	for len(all) > 0 {
-		var group []*collector
-		for last := all[0].first; len(all) > 0 && all[0].first <= last; all = all[1:] {
-			group, last = append(group, all[0].collector), max(last, all[0].last)
+		n := 0
+		for last := all[0].first; n < len(all) && all[n].first/reportEvery <= last/reportEvery; n++ {
+			last = max(last, all[n].last)
 		}
-		if len(group) == 1 {
-			failures = append(failures, group[0].finish(opts))
-		} else {
-			failures = append(failures, join(group, opts))
-		}
+		failures = append(failures, finishGroup(all[:n], opts))
+		clear(all[:n])
+		all = all[n:]
 	}
 	return failures
 }
 
+func finishGroup(group []shelved, opts *Options) error {
+	for i := range group {
+		if err := group[i].fetch(); err != nil {
+			return err
+		}
+	}
+	if len(group) == 1 {
+		return group[0].finish(opts)
+	}
+	return join(group, opts)
+}
+
 // join gives the events of all to the first. If that changes no flow, each keeps its own, and so
-// the ID that it has in any company.
-func join(group []*collector, opts *Options) error {
+// the ID that it has in any company. Otherwise they share the flows out, if they can.
+func join(group []shelved, opts *Options) error {
 	into, apart := group[0], true
 	var parts []*File
 	var failures []error
@@ -46,7 +47,7 @@ func join(group []*collector, opts *Options) error {
 	for _, c := range group {
 		part, err := c.alone(opts)
 		parts, failures = append(parts, part.file), append(failures, err)
-		sum, unsure, apart = sum+part.captureSum, unsure+part.capture.Unsure, apart && part.file.Flows > 0
+		sum, unsure, apart = sum+part.captureSum, unsure+part.capture.doubtful(), apart && part.file.Flows > 0
 		into.file.Mixed = into.file.Mixed || c.file.Flows > 0 || c.file.Missed != Missed{}
 		for i := range c.capture.sockets {
 			c.capture.sockets[i].filtered = part.capture.filtered
@@ -58,13 +59,25 @@ func join(group []*collector, opts *Options) error {
 		}
 	}
 	failures = append(failures, into.finish(opts))
-	if !apart || into.file.Mixed || into.captureSum != sum || into.capture.Unsure != unsure {
-		into.file.Parts = parts
-		return errors.Join(failures...)
+	var shares []*File
+	switch {
+	case !apart || into.file.Mixed || into.capture.doubtful() != unsure:
+	case into.captureSum == sum:
+		shares = parts
+	default:
+		var err error
+		shares, err = share(into.file, group)
+		failures = append(failures, err)
 	}
-	for i, p := range parts {
-		f := group[i].file
-		f.ID, f.Flows, f.Batches, f.Hubble, f.Missed, f.JoinedTo = p.ID, p.Flows, p.Batches, p.Hubble, p.Missed, ""
+	if shares == nil {
+		into.file.Parts, into.file.Fellows = parts, parts
+	}
+	for i, s := range shares {
+		f, p := group[i].file, parts[i]
+		f.ID, f.Flows, f.Batches, f.Hubble, f.Missed, f.JoinedTo = s.ID, s.Flows, s.Batches, p.Hubble, p.Missed, ""
+		if s.ID != p.ID {
+			f.Parts, f.Fellows = []*File{p}, parts
+		}
 	}
 	return errors.Join(failures...)
 }
@@ -80,8 +93,8 @@ func (c *collector) alone(opts *Options) (*collector, error) {
 
 func (c *capture) empty() bool { return len(c.connections)+len(c.sockets) == 0 }
 
-// windows returns the numbers of the first and last windows that have an event.
-func (c *capture) windows() (first, last int64) {
+// span returns the times of the first and last events that may date a flow.
+func (c *capture) span() (first, last int64) {
 	first = math.MaxInt64
 	for _, conn := range c.connections {
 		first, last = min(first, conn.windows[0].first), max(last, conn.windows[len(conn.windows)-1].first)
@@ -89,7 +102,7 @@ func (c *capture) windows() (first, last int64) {
 	for _, e := range c.sockets {
 		first, last = min(first, e.Time), max(last, e.Time)
 	}
-	return first / reportEvery, last / reportEvery
+	return first, last
 }
 
 func (c *capture) merge(other *capture) {

@@ -1,0 +1,97 @@
+package records
+
+import (
+	"bytes"
+	"encoding/gob"
+	"math"
+	"unique"
+
+	"github.com/leasemap/leasemap/wire"
+)
+
+// A shelved capture waits in the set's temporary file until those that share its windows are known.
+type shelved struct {
+	*collector
+	at extent
+	// first and last are the times of its earliest and latest sockets, or connections in a window.
+	first, last int64
+}
+
+// The forms in which a capture's parts wait. Gob takes only exported fields.
+type (
+	shelvedCapture struct {
+		Connections []shelvedConnection
+		Sockets     []shelvedSocket
+	}
+	shelvedConnection struct {
+		Flow                                                  wire.Flow
+		Protocol                                              uint8
+		Evidence                                              evidence
+		Forward, Backward, Answered, AtService, Served, Plain bool
+		Ends                                                  [2]endKind
+		Masks                                                 [2]wire.Addr
+		Reporters                                             []string
+		Windows                                               []shelvedActivity
+	}
+	shelvedActivity struct {
+		First, LastSYN int64
+		Signs          signs
+	}
+	shelvedSocket struct {
+		Flow                 wire.Flow
+		Protocol             uint8
+		Cookie               uint64
+		Translated, Filtered bool
+	}
+)
+
+func mapped[From, To any](all []From, convert func(From) To) (converted []To) {
+	for _, one := range all {
+		converted = append(converted, convert(one))
+	}
+	return converted
+}
+
+// shelve frees the memory of a collector's capture.
+func (c *collector) shelve() (s shelved, err error) {
+	s.collector = c
+	s.first, s.last = c.capture.span()
+	all := shelvedCapture{Sockets: mapped(c.capture.sockets, func(e socketEvent) shelvedSocket {
+		return shelvedSocket{e.Flow, e.protocol, e.cookie, e.translated, e.filtered}
+	})}
+	for key, n := range c.capture.connections {
+		all.Connections = append(all.Connections, shelvedConnection{
+			key.Flow, key.protocol, n.evidence, n.forward, n.backward, n.answered, n.atService, n.served, n.plain, n.ends, n.masks,
+			mapped(n.reporters, unique.Handle[string].Value),
+			mapped(n.windows, func(a activity) shelvedActivity { return shelvedActivity{a.first, a.lastSYN, a.signs} }),
+		})
+		delete(c.capture.connections, key)
+	}
+	c.capture.connections, c.capture.sockets = nil, nil
+	var data bytes.Buffer
+	if err = gob.NewEncoder(&data).Encode(all); err == nil {
+		s.at, err = c.set.put(data.Bytes(), math.MaxInt64)
+	}
+	return s, err
+}
+
+// fetch undoes shelve.
+func (s *shelved) fetch() error {
+	var all shelvedCapture
+	data, err := s.set.get(s.at)
+	if err == nil {
+		err = gob.NewDecoder(bytes.NewReader(data)).Decode(&all)
+	}
+	s.capture.sockets = mapped(all.Sockets, func(e shelvedSocket) socketEvent {
+		return socketEvent{e.Flow, e.Protocol, e.Cookie, e.Translated, e.Filtered}
+	})
+	s.capture.connections = make(map[connectionKey]*connection, len(all.Connections))
+	for _, n := range all.Connections {
+		// With no names here, a field that a connection gains can't be forgotten.
+		s.capture.connections[connectionKey{n.Flow, n.Protocol}] = &connection{
+			n.Evidence, n.Forward, n.Backward, n.Answered, n.AtService, n.Served, n.Ends, mapped(n.Reporters, unique.Make[string]), n.Masks, n.Plain,
+			mapped(n.Windows, func(a shelvedActivity) activity { return activity{a.First, a.LastSYN, a.Signs} }),
+		}
+	}
+	return err
+}
