@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""40 Hubble captures of different times are read in one command. CONTROL=1 reads 4. The bug shows if that takes over 350 MiB."""
+"""A CSV file is cut inside the last value of its last row. CONTROL=1 leaves it whole."""
 
 import datetime
 import json
@@ -75,20 +75,27 @@ def main(test: Callable[[], bool], *flags: str) -> None:
     sys.exit(int(bug))
 
 
+def live() -> None:
+    """The cluster's own lease source and probe, whose progress keeps the last minutes open."""
+    call("leases", {"source": "scheduler", "complete_before": at(-95), "events": [acquire(-95, "192.0.2.10", "cart"), acquire(-95, "192.0.2.20", "db")]})
+
+
+def counted() -> int:
+    time.sleep(3)
+    return sum(e["flows"] for e in call("edges?callee=db")["edges"])
+
+
 def test() -> bool:
-    event = (
-        '{"flow":{"time":"%s","verdict":"FORWARDED","IP":{"source":"10.0.%d.1","destination":"192.0.2.20"},'
-        '"l4":{"TCP":{"source_port":%d,"destination_port":5432,"flags":{"SYN":true}}},"node_name":"w","is_reply":false}}\n'
-    )
-    names = [f"{n}.json" for n in range(4 if CONTROL else 40)]
-    for n, name in enumerate(names):
-        write(name, "".join(event % (at(-30000 + n * 600 + i // 100), n, 32768 + i) for i in range(25000)))
-    run = subprocess.Popen([LM, "import", "--to", TO, *names], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env={**os.environ, "GOMAXPROCS": "4"})
-    _, status, usage = os.wait4(run.pid, 0)
-    if status:
-        raise RuntimeError("the import failed")
-    print(f"{len(names)} files took {usage.ru_maxrss // 1024} MiB")
-    return usage.ru_maxrss > 350 * 1024
+    live()
+    text = f"start,address,workload,service\n{at(-90)},192.0.2.11,checkout-1,checkout\n"
+    write("leases.csv", text if CONTROL else text[:-4])
+    write("log.csv", f"time,src,dst\n{at(-60)},192.0.2.11:40000,192.0.2.20:443\n")
+    if load("leases.csv", "log.csv"):
+        return CONTROL
+    counted()
+    callers = [e["caller"] for e in call("edges?callee=db")["edges"]]
+    print(f"checkout made the call; the map has {callers}")
+    return callers != ["checkout"]
 
 
 main(test)

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""An import is interrupted before any flow is in, and given up. The log has one more line by the next try. CONTROL=1: it has not grown."""
+"""A file has some lines from the middle of a log that was imported, and other calls of that time. CONTROL=1 has only the other calls."""
 
 import datetime
 import json
 import os
-import signal
 import subprocess
 import sys
 import tempfile
@@ -76,26 +75,6 @@ def main(test: Callable[[], bool], *flags: str) -> None:
     sys.exit(int(bug))
 
 
-def syn(offset: float, port: int, node: str = "worker-1", caller: str = "192.0.2.10") -> str:
-    return (
-        json.dumps(
-            {
-                "flow": {
-                    "time": at(offset),
-                    "verdict": "FORWARDED",
-                    "IP": {"source": caller, "destination": "192.0.2.20"},
-                    "l4": {"TCP": {"source_port": port, "destination_port": 5432, "flags": {"SYN": True}}},
-                    "source": {"namespace": "shop", "pod_name": "cart-0"},
-                    "destination": {"namespace": "shop", "pod_name": "db-0"},
-                    "node_name": node,
-                    "is_reply": False,
-                }
-            }
-        )
-        + "\n"
-    )
-
-
 def live() -> None:
     """The cluster's own lease source and probe, whose progress keeps the last minutes open."""
     call("leases", {"source": "scheduler", "complete_before": at(-95), "events": [acquire(-95, "192.0.2.10", "cart"), acquire(-95, "192.0.2.20", "db")]})
@@ -106,36 +85,19 @@ def counted() -> int:
     return sum(e["flows"] for e in call("edges?callee=db")["edges"])
 
 
-def imports() -> list[dict[str, Any]]:
-    return [s for s in call("sources")["sources"] if s["name"].startswith("import-")]
-
-
 def test() -> bool:
     live()
-    write("leases.json", "".join(json.dumps(acquire(-90 + i / 10000, f"10.{i >> 16}.{i >> 8 & 255}.{i & 255}", "batch")) + "\n" for i in range(150000)))
-    rows = [f"{at(-60 + i / 10)},192.0.2.10:{40000 + i},192.0.2.20:443\n" for i in range(301)]
+    rows = [f"{at(-60 + i // 10)},192.0.2.10:{40000 + i},192.0.2.20:443\n" for i in range(400)]
     write("log.csv", "time,src,dst\n" + "".join(rows[:300]))
-    run = subprocess.Popen([LM, "import", "--to", TO, "leases.json", "log.csv"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    try:
-        for _ in range(3000):  # It runs in short steps, until it is among its lease events.
-            time.sleep(0.01)
-            run.send_signal(signal.SIGSTOP)
-            if ask("whois?address=10.0.1.1&at=" + at(-50))[1].get("service") == "batch":
-                break
-            run.send_signal(signal.SIGCONT)
-    finally:
-        run.kill()
-        run.wait()
-    if counted() or not imports():
-        raise RuntimeError("the import was not interrupted before its flows")
-    for s in imports():
-        lm("sources", "retire", s["name"], "--kind", s["kind"], "--to", TO).check_returncode()
-    want = 300 if CONTROL else 301
-    write("log.csv", "time,src,dst\n" + "".join(rows[:want]))
-    load("leases.json", "log.csv")
+    others = [f"{at(-60 + i // 4)},192.0.2.10:{50000 + i},192.0.2.20:8443\n" for i in range(100)]
+    # The cluster samples two flows by their hashes, so one repeated line is seldom one of them.
+    write("next.csv", "time,src,dst\n" + "".join(others + ([] if CONTROL else rows[150:151])))
+    if load("log.csv"):
+        raise RuntimeError("the first import failed")
+    status = load("next.csv")
     got = counted()
-    print(f"there were {want} calls; counted {got}")
-    return got != want
+    print(f"there were {400} calls; counted {got}")
+    return got != (300 if status else 400)
 
 
 main(test)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two firewalls share one steady stream of calls, and log whole seconds and no source port. Both logs are imported. CONTROL=1 logs the ports."""
+"""A node has masqueraded an open connection to another port, and Hubble samples its two views seconds apart. CONTROL=1 keeps the port."""
 
 import datetime
 import json
@@ -107,14 +107,19 @@ def counted() -> int:
 
 def test() -> bool:
     live()
-    head = "time,src_ip,dst_ip,dst_port" + (",src_port\n" if CONTROL else "\n")
-    rows = [f"{at(-90 + i // 9)},192.0.2.10,192.0.2.20,443" + (f",{40000 + i}\n" if CONTROL else "\n") for i in range(540)]
-    write("fw1.csv", head + "".join(rows[0::2]))
-    write("fw2.csv", head + "".join(rows[1::2]))
-    status = load("fw1.csv", "fw2.csv")
+
+    def event(offset: float, port: int, caller: str, source: dict[str, Any]) -> str:
+        e = json.loads(syn(offset, port, caller=caller).replace('"SYN"', '"ACK"'))
+        e["flow"].update(source=source, destination={"labels": ["reserved:world"]})
+        return json.dumps(e) + "\n"
+
+    pod = event(-60, 40000, "192.0.2.10", {"namespace": "shop", "pod_name": "cart-0"})
+    write("capture.json", pod + event(-57, 40000 if CONTROL else 47345, "192.0.2.1", {"labels": ["reserved:host"]}))
+    if load("capture.json"):
+        raise RuntimeError("the import failed")
     got = counted()
-    print(f"there were 540 calls; counted {got}")
-    return status != 0 or got != 540
+    print(f"there was one call; counted {got}")
+    return got != 1
 
 
 main(test)
