@@ -12,4 +12,6 @@
 
 **Cost.** A new value in the store. If a clock goes wrong while both nodes are off and the third is dead, nothing can tell which, so writes still wait. The status then names the two clocks.
 
+**A limit.** That takes a dead node and a wrong clock on a second, while one fault at a time is promised. The two see the same whichever clock moved, so any choice is a guess, and a wrong one refuses valid data for good. They refuse with 429 instead, which loses nothing. The test's last part shows it.
+
 **Test.** `TestTwoNodesThatRestartRememberWhoseClockIsWrong` in `internal/cluster/replica`.

@@ -16,4 +16,6 @@ A leader's answer to the check has its voters. If they are odd in number, the as
 
 **Cost.** Each copy of a dead node takes up to a second longer to rebuild. A node that stops within two commits of getting a vote still stops that group until it is back. A node without a vote waits if the group has no leader. The argument about terms is by reasoning; the search of moves has the rule, but no elections.
 
+**A limit.** In the simulation, that group took no write for the minute that the node was away, and lost none. Two of its voters are down then, before the first one's copy has been replaced. A stop of any other voter has the same effect until then, and the promise is for one node at a time. The node needs no dead one in order to return.
+
 **Test.** `TestARestartAsCopiesArriveNeedsNoDeadNodeAndStopsNoGroup` in `internal/cluster/replica` stops the node at 50 moments, and `TestANodeThatStopsAsItGetsItsVoteCanRestart` at the worst.

@@ -8,8 +8,8 @@
 
 **Fix.** Of such a group only the voters must vouch, if it has any besides the two. They are some of those who had to before, and any lifting has waited for each.
 
-**Cost.** During a move a fence rests on as many keepers as at other times, where it rested on one more.
+**The rest.** On seven simulated nodes, a newcomer became a voter of the roster, or a keeper through another group, before it had vouched. A voter that stopped 0.15 to 1 s after the drain still waited for the dead node. The voters of any one group that has kept them were keepers at every lifting, so only those of the group that has been shared for longest must now vouch. After that no restart waited, in sweeps of the moment on 7 and 12 nodes, with fast and slow disks.
 
-**Left.** By reading, a newcomer that is listed as a voter before it has vouched can still cause the wait. No run has shown that.
+**Cost.** A fence may rest on a single keeper, as it always does on three nodes.
 
-**Test.** `TestAVoterThatRestartsAsAMoveBeginsNeedsNoDeadNode` in `internal/cluster/replica`. Without the fix 8 of its 40 moments hang. The searches in `internal/cluster/diskcheck` pass unchanged.
+**Test.** `TestAVoterThatRestartsAsAMoveBeginsNeedsNoDeadNode` in `internal/cluster/replica`. Without the fix 8 of its 40 moments hang, and 4 of the 6 in `TestARestartAsNewKeepersArriveNeedsNoDeadNode`. The searches in `internal/cluster/diskcheck` pass unchanged, also with three moves and with five members.

@@ -10,6 +10,6 @@
 
 **Cost.** A question waits for most voters' answers in place of the first. A node that reaches only a minority of them marks its answers stale.
 
-**Left.** If most voters are suspended together, they still confirm each other.
+**A limit.** If most voters' wall clocks stay behind after they resume, so does the cluster's, which is their median. With two real nodes of three 70 s behind, all three called answers that old fresh, and refused right batches as `future_time`. The promise is that one wrong clock changes nothing. Two that agree look just like one that is ahead, and when all are suspended nothing differs at all. If the machines set their wall clocks as they resume, the first confirmation gives the right time, however many were suspended.
 
-**Tests.** `TestAScrapeWaitsForTheClockToBeConfirmed` in `internal/serve/httpapi`, and `TestAVoterThatWasSuspendedTooDoesNotConfirmTheClock` in `internal/cluster/replica`.
+**Tests.** `TestAScrapeWaitsForTheClockToBeConfirmed` in `internal/serve/httpapi`, and `TestAVoterThatWasSuspendedTooDoesNotConfirmTheClock` and `TestNodesThatResumeTogetherGoByTheirWallClocks` in `internal/cluster/replica`.

@@ -14,6 +14,6 @@ Giving up the store was rejected. It throws away every other group's copy too, a
 
 **Cost.** With two failed disks, an old one and this one, the entry may have been committed. If the leader knows that, the group still waits. If a power cut took that knowledge too, the nodes see just what they see with one failed disk, and go on without the entry and those after it. That already happened whenever no copy was on record as lagging.
 
-**Left.** A group of two voters, as in the middle of a move, still waits, since it can elect nobody without the damaged node's vote.
+**A limit.** A group of two voters still waits, since it can elect nobody without the damaged node's vote; the simulation shows that. But a move adds a voter before it removes one. A group has two only after a store was lost or a dead node removed, until that copy is rebuilt, so the damage is a second failed disk. The runbook has the way back.
 
 **Tests.** `TestAGroupGoesOnWithoutAnUncommittedEntryThatCannotBeRead` and `TestAStormThatLeavesATailOnOneDamagedDiskEnds`, which both fail without the fix, and `TestAGroupWaitsRatherThanDropACommittedEntryThatCannotBeRead`. Seeds 1 to 600 of `TestSimulation` pass.

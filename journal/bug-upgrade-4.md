@@ -10,7 +10,7 @@
 
 **Cost.** A new cluster takes 5 s longer to form, except under `leasemap up`, which knows that its own is new. A running node of a lost cluster keeps its founders' addresses from founding another.
 
-**Left.** If no living member can reach any founder, they see just what they saw at their first start, and no rule can tell the two apart. Lease sources then notice the other ID (see bug-backup-5.md).
+**A limit.** It takes the loss of every founder's disk at once, and a partition, where one disk at a time is promised. On six real nodes, with three paused, the emptied founders formed a healthy cluster of their own. If no living member can reach any founder, they see just what they saw at their first start, and no rule can tell the two apart. Lease sources then notice the other ID (see bug-backup-5.md).
 
 A second reader found no way round that. The founders' disks, flags and messages are the same in both cases, so whatever founds the first cluster founds the second. A longer wait only needs a longer cut. What would tell them apart is an input that is given once, such as a separate command to create the cluster. Every documented way to start one passes `--create` at each start, so that is a change for a release that may break them. Until then, dropping `--create` after the first start closes the case.
 

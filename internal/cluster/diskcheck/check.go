@@ -199,33 +199,31 @@ func (c *Check) keepers(out roster.StoreID) (stores []roster.StoreID, placed uin
 	return c.peersBut(out, stores), placed
 }
 
-// standing goes by a group's voters if it can. They stay while the group is placed anew, and
-// a member that is yet to get its copy may not have heard of the fence.
+// standing goes by a group's voters if it can. They stay while the group is placed anew. It takes the group that
+// has been shared for longest, since a newcomer may not have heard of the fence, and can't begin to vouch once this node is down.
 //
 // Only such voters outlast a move, and only if this node has been one, or been placed there, all along. Other groups
 // may be shared through a copy that this disk has and a later one dropped, and then no lifting has waited for their holders.
 func (c *Check) standing(f fence) []roster.StoreID {
-	var voters, others []roster.StoreID
-	moved := false
+	var oldest, others []roster.StoreID
+	moved, oldestSince := false, f.View+1
 	for _, p := range c.shared(f.Out) {
-		held := slices.Contains(p.Voters, c.Store.ID) || p.Changed <= f.View && slices.Contains(c.View.Stores(p.Replicas), c.Store.ID)
-		moved = moved || p.Changed > f.View
-		if held && slices.Contains(p.Voters, f.Out) && p.VotersSince != 0 && p.VotersSince <= f.View {
-			voters = append(voters, p.Voters...)
+		voters, since, held := c.peersBut(f.Out, p.Voters), p.VotersSince, slices.Contains(p.Voters, c.Store.ID)
+		if !held {
+			since, held = max(since, p.Changed), slices.Contains(c.View.Stores(p.Replicas), c.Store.ID)
 		}
-		if p.Changed <= f.View {
-			// A newcomer can't begin to vouch once this node is down.
-			holders := c.peersBut(f.Out, p.Voters)
-			if len(holders) == 0 {
-				holders = c.holders(p)
-			}
-			others = append(others, holders...)
+		if held && slices.Contains(p.Voters, f.Out) && len(voters) > 0 && p.VotersSince != 0 && since < oldestSince {
+			oldest, oldestSince = voters, since
 		}
+		if len(voters) == 0 {
+			voters = c.holders(p)
+		}
+		moved, others = moved || p.Changed > f.View, append(others, voters...)
 	}
-	if moved && len(c.peersBut(f.Out, voters)) == 0 {
-		return nil
+	if oldest != nil || moved {
+		return oldest
 	}
-	return c.peersBut(f.Out, append(voters, others...))
+	return c.peersBut(f.Out, others)
 }
 
 // shared returns the groups that this node shares with a member's store.

@@ -87,3 +87,29 @@ func TestANodeThatSharesNothingWithTheRostersVotersNeedsNoDeadOne(t *testing.T) 
 		c.wantReady(n)
 	}
 }
+
+// The drain makes a node that has yet to vouch a voter of the roster, or a keeper through a group that is new to the one that restarts.
+func TestARestartAsNewKeepersArriveNeedsNoDeadNode(t *testing.T) {
+	for _, dead := range []int{0, 1} {
+		for at := 150 * time.Millisecond; at < time.Second; at += 300 * time.Millisecond {
+			c := newCluster(t, 1, 7)
+			var peers []*node
+			for _, g := range c.groups() {
+				if g != everywhere && slices.Contains(c.voters(g), c.nodes[dead]) {
+					peers = without(c.voters(g), c.nodes[dead])
+				}
+			}
+			voter, drained := peers[0], peers[1]
+			c.nodes[dead].Kill()
+			c.Run(12 * time.Second)
+			drained.host.Drain(drained.Addr, func(error) {})
+			c.Run(at)
+			voter.Kill()
+			c.Run(3 * time.Second)
+			c.start(voter)
+			if !c.RunUntil(20*time.Second, func() bool { return voter.host.Status().Ready }) {
+				t.Errorf("stopped after %v, it is %s", at, voter.host.Status().Waiting)
+			}
+		}
+	}
+}
