@@ -11,7 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
-// ofUnvouched warns if a service that the answer names had leases in [from, to) that a restore may have outdated.
+// ofUnvouched warns if a service that the answer may concern had leases or routes in [from, to) that a restore may have outdated.
 func (w *warnings) ofUnvouched(view *control.View, from, to hop.Time, names func(service string) bool) {
 	var first control.Unvouched
 	services := map[string]bool{}
@@ -29,11 +29,11 @@ func (w *warnings) ofUnvouched(view *control.View, from, to hop.Time, names func
 	if len(services) > 1 {
 		more = fmt.Sprintf(" The same goes for %d more of these services.", len(services)-1)
 	}
-	w.add(api.WarningCode(control.Restored), "The service %q has leases from %s that nobody had sent again since the cluster was restored, so flows may be charged to "+
-		"previous tenants.%s Import or send those that still hold again, and release the others.", first.Service, first.Source, more)
+	w.add(api.WarningCode(control.Restored), "The service %q has leases or routes from %s that nobody had sent again since the cluster was restored, so their flows are "+
+		"unattributed or unresolved.%s Import or send those that still hold again, and release the others.", first.Service, first.Source, more)
 }
 
-// naming returns a test for the services that were asked about or read.
+// naming returns a test for the services that were asked about or read. An unattributed end may be any.
 func (r *reading) naming() func(service string) bool {
 	var named map[hop.ServiceID]bool
 	return func(service string) bool {
@@ -41,7 +41,7 @@ func (r *reading) naming() func(service string) bool {
 			named = r.servicesRead()
 		}
 		id, known := r.table.Service(service)
-		return known && named[id]
+		return named[hop.Unattributed] || known && named[id]
 	}
 }
 
@@ -50,6 +50,7 @@ func (r *reading) servicesRead() map[hop.ServiceID]bool {
 	for _, callee := range r.callees() {
 		read[callee] = true
 	}
+	delete(read, hop.Unattributed)
 	add := func(caller, callee hop.ServiceID, via collapse.Via) {
 		read[caller], read[callee] = true, true
 		for i := range via.Len() {
@@ -75,11 +76,11 @@ func (r *reading) servicesRead() map[hop.ServiceID]bool {
 
 // ofHolders is ofUnvouched for an answer about an address.
 func (w *warnings) ofHolders(view *control.View, from, to hop.Time, networks []api.NetworkHistory) {
-	held := map[string]bool{}
+	held, contested := map[string]bool{}, false
 	for _, n := range networks {
 		for _, h := range n.Holders {
-			held[h.Service] = true
+			held[h.Service], contested = true, contested || h.Reason == api.TwoClaims
 		}
 	}
-	w.ofUnvouched(view, from, to, func(service string) bool { return held[service] })
+	w.ofUnvouched(view, from, to, func(service string) bool { return contested || held[service] })
 }

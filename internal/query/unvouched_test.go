@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
@@ -17,6 +18,8 @@ func TestAnswersWarnOfLeasesThatNobodyHasSentSinceARestore(t *testing.T) {
 	want(t, codes(edgesOf(t, n, Filter{Callee: "checkout"}).Warnings), "[restored]")
 	want(t, codes(blastOf(t, n, Filter{Callee: "checkout"}).Warnings), "[restored]")
 	want(t, codes(edgesOf(t, n, Filter{Callee: "search"}).Warnings), "[]")
+	n.Add(0, ago(5), 1, api.Unattributed, "search")
+	want(t, codes(edgesOf(t, n, Filter{Callee: "search"}).Warnings), "[restored unattributed_share]")
 	want(t, codes(edgesOf(t, n, Filter{Callee: "checkout", Range: Range{To: ago(150).UTC()}}).Warnings), "[]")
 }
 

@@ -91,6 +91,7 @@ func TestSettlingWaitsForAListingWhichEndsWhatItLeavesOut(t *testing.T) {
 	s.want(900, 800)
 
 	s = s.startFrom(bytes.NewBuffer(snapshotOf(t, s.core)), s.now) // Half of the listing outlasts a restart.
+	s.send(api.LeaseRequest{Source: "import", EventsOnly: true, Events: []api.Event{leased(100, 5, "printer")}})
 	s.list("a", leased(1500, 1, "new-job"), leased(1500, 4, "back"))
 	s.want(2400, 800)
 	s.wantHolders(899, "db", "old-job", "", "promised", "back", "printer")
@@ -138,6 +139,7 @@ func TestRoutesThatNoSourceListsAgainAreRemoved(t *testing.T) {
 		route(100, "edge", 1, "kept"), route(100, "edge", 2, "removed"), route(100, "edge", 3, "old"), route(100, "edge", 4, "old"),
 	}})
 	s = s.restoreAt(800, 2000)
+	s.send(api.LeaseRequest{Source: "import", EventsOnly: true, Events: []api.Event{gateway(1, "door"), route(100, "door", 5, "imported")}})
 	s.list("pods", gateway(0, "edge"))
 	s.list("routes", route(100, "edge", 1, "kept"), route(1500, "edge", 3, "new"), route(900, "edge", 4, "prompt"))
 	for second, want := range map[int][]string{

@@ -108,7 +108,7 @@ func (c *core) staleSources() (names []string) {
 func (c *core) endStale(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Unlisted, s.Vouched = 0, false, 0
 	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Name, c.staleSources(), end, c.FixedBefore)
-	c.reviewSoon()
+	c.followEnds()
 	c.stopAwaiting(s)
 }
 

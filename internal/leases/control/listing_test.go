@@ -37,6 +37,7 @@ func TestListingEndsItsOwnRoutesWhoeverLeasesTheGateway(t *testing.T) {
 		s.send(api.LeaseRequest{Source: "file", Last: true, Events: []api.Event{doorRoute(1, "others"), doorRoute(2, "shared")}})
 		s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{doorRoute(2, "shared"), doorRoute(3, "listed"), doorRoute(4, "former")}})
 		s = s.restoreAt(800, 2000)
+		s.send(api.LeaseRequest{Source: "file", EventsOnly: true, Events: []api.Event{doorRoute(1, "others"), doorRoute(2, "shared")}})
 		s.list("sched", door(), doorRoute(3, "listed"))
 		s.wantBackends(890, "others", "shared", "listed", "former")
 		s.wantBackends(900, "others", "shared", "listed")
@@ -84,7 +85,8 @@ func TestSourceThatHadStoppedAtTheBackupListsWhenItIsBack(t *testing.T) {
 
 		s = s.startFrom(bytes.NewBuffer(snapshotOf(t, s.core)), s.now)
 		s.list("job", leased(100, 0, "db"))
-		s.wantHolders(2049, "db", "cart")
+		s.wantHolders(899, "db", "cart")
+		s.wantHolders(2049, "", "")
 		s.wantHolders(2050, "db", "")
 	}
 }

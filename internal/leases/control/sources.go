@@ -131,6 +131,7 @@ func (c *core) retire(name string) *api.Error {
 	if first := s.State != api.SourceRetired; c.Upgraded && (first || !c.replaying()) {
 		released := c.table.Retire(c.Position, name, end, c.FixedBefore)
 		c.noteTooLate(name, released)
+		c.followEnds()
 		if first || released.Added > 0 {
 			s.RetiredAt = max(end, s.RetiredAt+1) // Its sender looks for a change.
 		}
@@ -171,6 +172,9 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		s.Former = max(s.Former, newest.Window().End()) // Retiring it releases no earlier.
 	}
 	c.followListing(s, r, newest)
+	if c.Unvouched.Deferred && r.Relist && !s.isImport() && s.reached() == 0 { // It was at work before the restore.
+		c.unvouch()
+	}
 	if !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}

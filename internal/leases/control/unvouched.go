@@ -11,7 +11,7 @@ import (
 )
 
 // A source that had stopped before a backup may never list, and the events that a restore loses may
-// have ended its leases. Most are sound, so they hold. Answers that rest on them say so.
+// have ended its leases and routes. So they count only once they are sent again, and answers say so meanwhile.
 
 const (
 	// A review looks at every such lease, so it comes only now and then, and soon after some have been vouched for.
@@ -19,8 +19,8 @@ const (
 	reviewDelay   = 5 * time.Second
 )
 
-// Unvouched says that in [From, To) a service had leases from before a restore, which a source
-// that had stopped by then had sent, and which nobody had sent again. To is hop.Forever while that lasts.
+// Unvouched says that in [From, To) a service had leases or routes from before a restore, which no
+// awaited source had sent, and which nobody had sent again. To is hop.Forever while that lasts.
 type Unvouched struct {
 	_               struct{} `cbor:",toarray"`
 	Service, Source string
@@ -32,37 +32,47 @@ type unvouched struct {
 	// Spells is shared with views.
 	Spells   []Unvouched   `cbor:",omitempty"`
 	ReviewAt time.Duration `cbor:",omitempty"`
+	// Deferred says that the backup had only imports, and that no source from before the restore has come since.
+	Deferred bool `cbor:",omitempty"`
 }
 
-// noteUnvouched follows a restore. A lease that an awaited source has sent too is decided by that one's listing.
+// noteUnvouched follows a restore. If the backup has only imports, all that is known to be lost is
+// an import, which is run again. Their leases then hold, unless another source turns up.
 func (c *core) noteUnvouched() {
-	var stopped []string
-	for i := range c.Sources {
-		if !c.Sources[i].stale() {
-			stopped = append(stopped, c.Sources[i].Name)
-		}
+	u := &c.Unvouched
+	u.Deferred = (u.Deferred || len(u.Leases) == 0) && !slices.ContainsFunc(c.Sources, func(s leaseSource) bool { return !s.isImport() })
+	if u.Leases = c.table.Unvouched(c.Listed, c.staleSources(), c.FixedBefore); !u.Deferred {
+		c.unvouch()
 	}
-	u, begun := &c.Unvouched, map[Unvouched]bool{}
-	u.Leases, u.ReviewAt = lease.Listing{}, c.Uptime+reviewSpacing
-	for held := range c.table.HeldBy(stopped, c.staleSources(), c.RestoredAt) {
-		u.Leases[held.Fingerprint] = true
-		begun[Unvouched{Service: held.Service, Source: held.Source, From: c.RestoredAt, To: hop.Forever}] = true
-	}
+}
+
+func (c *core) unvouch() {
+	u := &c.Unvouched
+	c.table.Rival(c.Position, u.Leases, c.FixedBefore)
+	u.ReviewAt, u.Deferred = c.Uptime+reviewSpacing, false
 	u.Spells = slices.Clone(u.Spells)
 	for i := range u.Spells {
-		u.Spells[i].To = min(u.Spells[i].To, c.RestoredAt)
+		u.Spells[i].To = min(u.Spells[i].To, c.FixedBefore)
 	}
-	u.Spells = append(u.Spells, slices.SortedFunc(maps.Keys(begun), func(a, b Unvouched) int {
+	_, held := c.table.StillUnvouched(u.Leases, c.FixedBefore)
+	for _, h := range slices.SortedFunc(maps.Keys(held), func(a, b lease.Held) int {
 		return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.Source, b.Source))
-	})...)
+	}) {
+		u.Spells = append(u.Spells, Unvouched{Service: h.Service, Source: h.Source, From: c.FixedBefore, To: hop.Forever})
+	}
 }
 
 // vouch follows a batch, whoever has sent it.
 func (c *core) vouch(b *lease.Batch) {
-	before := len(c.Unvouched.Leases)
-	if c.table.Strike(c.Unvouched.Leases, b); len(c.Unvouched.Leases) < before {
+	if c.table.Vouch(c.Position, c.Unvouched.Leases, b, c.FixedBefore) {
 		c.reviewSoon()
 	}
+}
+
+// followEnds follows a listing or a retirement, which may have ended some.
+func (c *core) followEnds() {
+	c.table.LiftRoutes(c.Unvouched.Leases, c.FixedBefore)
+	c.reviewSoon()
 }
 
 func (c *core) reviewSoon() { c.Unvouched.ReviewAt = min(c.Unvouched.ReviewAt, c.Uptime+reviewDelay) }
@@ -70,20 +80,13 @@ func (c *core) reviewSoon() { c.Unvouched.ReviewAt = min(c.Unvouched.ReviewAt, c
 // reviewUnvouched ends the spells whose leases have all ended, or been sent again.
 func (c *core) reviewUnvouched() {
 	u := &c.Unvouched
-	if len(u.Spells) == 0 || c.Uptime < u.ReviewAt {
+	if len(u.Spells) == 0 || u.Deferred || c.Uptime < u.ReviewAt {
 		return
 	}
-	var sources []string
-	for _, spell := range u.Spells {
-		if spell.To == hop.Forever {
-			sources = append(sources, spell.Source)
-		}
-	}
-	leases, services := lease.Listing{}, map[string]bool{}
-	for held := range c.table.HeldBy(sources, nil, max(c.FixedBefore, c.RestoredAt)) {
-		if u.Leases[held.Fingerprint] {
-			leases[held.Fingerprint], services[held.Service] = true, true
-		}
+	leases, held := c.table.StillUnvouched(u.Leases, c.FixedBefore)
+	services := map[string]bool{}
+	for h := range held {
+		services[h.Service] = true
 	}
 	var spells []Unvouched
 	for _, spell := range u.Spells {
@@ -94,5 +97,5 @@ func (c *core) reviewUnvouched() {
 			spells = append(spells, spell)
 		}
 	}
-	*u = unvouched{Leases: leases, Spells: spells, ReviewAt: c.Uptime + reviewSpacing}
+	u.Leases, u.Spells, u.ReviewAt = leases, spells, c.Uptime+reviewSpacing
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -41,7 +42,98 @@ func TestAStoppedSourcesLeasesAreUnvouchedUntilTheyAreSentAgainOrEnd(t *testing.
 	s.states("sched", 2050)
 	s.run(300)
 	wantOpen("stays")
-	if got := s.view().Unvouched; len(got) != 2 || got[0].Service != "replaced" || got[0].From > sec(2001) || got[0].To < sec(2010) {
+	if got := s.view().Unvouched; len(got) != 2 || got[0].Service != "replaced" || got[0].From != sec(900) || got[0].To < sec(2010) {
 		t.Errorf("the spells are %+v", got)
 	}
+}
+
+// withStopped returns a scenario that has settled to 900 s, with a source at work and one that has sent some events and ended.
+func withStopped(t *testing.T, events ...api.Event) *scenario {
+	s := newScenario(t)
+	s.change(api.Declare, "sched")
+	s.send(api.LeaseRequest{Source: "file", Last: true, Events: events})
+	s.states("sched", 900)
+	return s
+}
+
+func (s *scenario) sendOnly(source string, events ...api.Event) {
+	s.Helper()
+	if late := s.send(api.LeaseRequest{Source: source, EventsOnly: true, Events: events}); len(late) > 0 {
+		s.Errorf("%s is told %+v", source, late)
+	}
+}
+
+func TestAStoppedSourcesLeaseNamesNobodyAfterARestoreUntilItIsSentAgain(t *testing.T) {
+	office := api.Event{Kind: api.Acquire, Time: at(100), Prefix: netip.MustParsePrefix("10.0.0.0/24"), Workload: "office", Service: "office"}
+	released := func(second int, n byte, workload string) api.Event {
+		return api.Event{Kind: api.Release, Time: at(second), Address: host(n), Workload: workload}
+	}
+	for _, promised := range []bool{false, true} {
+		events := []api.Event{leased(100, 0, "prompt"), leased(100, 1, "later"), leased(100, 2, "never"), leased(100, 3, "goes"), leased(100, 4, "term")}
+		for i := range events {
+			events[i].UntilReleased = promised
+		}
+		s := withStopped(t, append(events, office, released(950, 4, "term"), released(50, 2, "never"))...)
+		s = s.restoreAt(800, 2000)
+		s.sendOnly("file", events[0], office, released(1000, 3, "goes"), released(50, 2, "never"))
+		s.run(30)
+		s.list("sched")
+		s.want(2030, 800)
+		s.wantHolders(899, "prompt", "later", "never", "goes", "term")
+		s.wantHolders(900, "prompt", "", "", "", "")
+		s.wantHolders(1000, "prompt", "", "", "office", "office")
+
+		s = s.startFrom(bytes.NewBuffer(snapshotOf(t, s.core)), s.now)
+		s.table.Archive(sec(1800), s.Position)
+		s.sendOnly("file", events[1])
+		s.wantHolders(2029, "prompt", "", "", "office", "office")
+		s.wantHolders(2030, "prompt", "later", "", "office", "office")
+		s.wantNotices(Notice{Code: Restored, From: sec(800), To: sec(2010)})
+	}
+}
+
+func TestEachRestoreAsksForAStoppedSourcesEventsAnew(t *testing.T) {
+	s := withStopped(t, door(), leased(100, 1, "twice"), doorRoute(1, "once"), doorRoute(2, "twice")).restoreAt(800, 2000)
+	s.sendOnly("file", door(), doorRoute(1, "once"))
+	s = s.restoreAt(800, 3000)
+	s.wantHolders(900, "", "")
+	s.wantBackends(900)
+	s.sendOnly("other", door(), leased(100, 1, "twice"), doorRoute(1, "once"), doorRoute(2, "twice"))
+	s.wantHolders(900, "door", "twice")
+	s.wantBackends(900, "once", "twice")
+	s.wantNotices(Notice{Code: Restored, From: sec(800), To: sec(3010)})
+}
+
+func TestAStoppedSourcesRouteLeadsNowhereAfterARestoreUntilItIsSentAgain(t *testing.T) {
+	newer, rival, promised := doorRoute(2, "newer"), doorRoute(4, "outdated"), doorRoute(5, "promised")
+	newer.Time, rival.Time, rival.UntilReleased, promised.UntilReleased = at(1000), at(50), true, true
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(10), Events: []api.Event{rival, doorRoute(3, "never")}})
+	s.send(api.LeaseRequest{Source: "file", Last: true, Events: []api.Event{
+		door(), doorRoute(1, "again"), doorRoute(2, "former"), doorRoute(3, "never"), doorRoute(4, "by-hand"), promised,
+	}})
+	s.states("sched", 900)
+	s = s.restoreAt(800, 2000)
+	s.sendOnly("file", doorRoute(1, "again"))
+	s.list("sched", door(), newer, rival)
+	s.wantBackends(890, "again", "former", "never", "promised")
+	s.wantBackends(900, "again")
+	s.wantBackends(1000, "again", "newer")
+
+	s = s.startFrom(bytes.NewBuffer(snapshotOf(t, s.core)), s.now)
+	s.change(api.Retire, "file")
+	promised.Time, promised.Backend = at(1100), "next"
+	s.sendOnly("sched", promised)
+	s.wantBackends(1100, "again", "newer", "next")
+}
+
+func TestImportsAloneOutlastARestoreUntilASourceComesFromTheOldCluster(t *testing.T) {
+	const first, second = api.ImportPrefix + "000000000001", api.ImportPrefix + "000000000002"
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: first, Last: true, CompleteBefore: at(900), Events: []api.Event{leased(100, 0, "old"), leased(100, 1, "again")}})
+	s = s.restoreAt(800, 2000)
+	s.sendOnly(second, leased(100, 1, "again"), leased(1000, 2, "new"))
+	s.wantHolders(1500, "old", "again", "new")
+	s.send(api.LeaseRequest{Source: "kube", Relist: true})
+	s.wantHolders(1500, "", "again", "new")
 }

@@ -221,13 +221,13 @@ func ownerAmong(holding []int32, claims []claim, records []record) int32 {
 func rivalsAmong(holding []int32, claims []claim, records []record) (rivals [2]sourceID) {
 	var first, second *record
 	for _, i := range holding {
-		if claims[i].promised {
-			first = lowerSource(first, &records[claims[i].record])
+		if r := &records[claims[i].record]; claims[i].promised && !r.isRival() {
+			first = lowerSource(first, r)
 		}
 	}
 	for _, i := range holding {
 		r := &records[claims[i].record]
-		if first != nil && r.source != first.source && (r.party != first.party || !bytes.Equal(r.workload, first.workload)) {
+		if first != nil && r.source != first.source && !r.isRival() && (r.party != first.party || !bytes.Equal(r.workload, first.workload)) {
 			second = lowerSource(second, r)
 		}
 	}

@@ -133,7 +133,7 @@ func (t *routeTable) resolve(p port, from hop.Time) {
 	h := t.ports[p]
 	slices.SortStableFunc(h.events, func(a, b routeRecord) int { return cmp.Compare(a.From, b.From) })
 	// Go back only as far as an event could be the latest at from.
-	first := sort.Search(len(h.events), func(i int) bool { return h.events[i].From >= from })
+	first := firstFrom(h.events, from)
 	for latest := hop.Time(-1); first > 0 && h.events[first-1].From >= latest; first-- {
 		latest = max(latest, h.events[first-1].Event.Time)
 	}

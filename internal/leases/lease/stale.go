@@ -142,7 +142,7 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 				continue
 			}
 			spares := func(o claim) bool { return o.from <= from && from < o.until }
-			release := record{fact: fact{addr: r.addr, time: from, from: from, flags: isRelease}, workload: r.workload, verdict: from}
+			release := releaseOf(r, from)
 			if !made[release.key()] && sentBy(copiesOf(records, c), isOwn) && !slices.ContainsFunc(sound[string(r.workload)], spares) {
 				releases, made[release.key()] = append(releases, release), true
 			}

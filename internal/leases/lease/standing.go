@@ -112,11 +112,20 @@ func (s *standing) span(r *routeRecord) RouteSpan {
 func (h *portHistory) replaced(c routeCopy, at hop.Time) bool {
 	counting := sort.Search(len(h.events), func(i int) bool { return h.events[i].From > at })
 	for _, r := range slices.Backward(h.events[:counting]) {
-		if r.Event.Time > c.Event.Time && (!c.Promised || r.Source == c.Source) {
+		if r.ends(c) {
 			return true
 		}
 	}
 	return false
+}
+
+func (c routeCopy) ends(other routeCopy) bool {
+	return c.Event.Time > other.Event.Time && (!other.Promised || c.Source == other.Source)
+}
+
+// firstFrom returns the index of the first of a port's events that counts from a time or later.
+func firstFrom(events []routeRecord, at hop.Time) int {
+	return sort.Search(len(events), func(i int) bool { return events[i].From >= at })
 }
 
 // harmless returns the verdict of an earlier copy of c's event, if c would have changed
@@ -126,7 +135,7 @@ func (t *routeTable) harmless(c routeCopy) (verdict hop.Time, ok bool) {
 		return 0, false
 	}
 	h := t.ports[c.Event.port()]
-	if !c.Promised && !h.promises {
+	if !c.Promised && len(h.promising) == int(bit(h.promising[doubtSource])) {
 		return verdict, true
 	}
 	_, tied := t.firstVerdict[routeEvent{Route{Service: c.Event.Route.Service, Port: c.Event.Route.Port}, c.Event.Time}]

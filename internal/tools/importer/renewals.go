@@ -106,7 +106,7 @@ func (im *importer) findRenewalsOf(ctx context.Context, p place, events []record
 	}
 	for i := 1; i < len(history.Holders); i++ {
 		held, next := history.Holders[i-1], history.Holders[i]
-		if !p.wasReleased(held, next) {
+		if !p.wasReleased(held, next) && next.Workload != standInFor(held.Workload) { // A restore needs a renewal sent again.
 			continue
 		}
 		switch row, ends := rowInForce(events, held.Workload, held.Until); {
@@ -154,13 +154,17 @@ func rowInForce(events []records.Event, workload string, t time.Time) (row *reco
 	})
 }
 
+func standInFor(workload string) string {
+	return fmt.Sprintf("renewal-%.6x", sha256.Sum256([]byte(workload)))
+}
+
 // sendRenewals acquires each row's place again a nanosecond after the release. No event can give the
 // instant of the release to the workload itself, so a stand-in of the same service holds that one.
 func (im *importer) sendRenewals(ctx context.Context) error {
 	bySender := map[sender][]api.Event{}
 	for _, row := range im.renewals {
 		standIn, again, from := row.Event, row.Event, sender{row.Source, row.Scope}
-		standIn.Workload, standIn.UntilReleased = fmt.Sprintf("renewal-%.6x", sha256.Sum256([]byte(again.Workload))), false
+		standIn.Workload, standIn.UntilReleased = standInFor(again.Workload), false
 		again.Time = again.Time.Add(1)
 		bySender[from] = append(bySender[from], standIn, again)
 	}

@@ -1,0 +1,268 @@
+package lease
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// An event that a restore has lost may have ended any lease or route. Those that no awaited source has sent
+// are unvouched: each gets a rival, so that it gives no owner or backend until somebody sends it again.
+// A release could not be taken back in that way, and would give the address to a wider range.
+//
+// A lease's rival has its time and its copies, so whatever ends the lease ends that too, but for a release.
+// A port's rival is a promised removal from doubtSource, whose events are numbered in place of a time.
+
+const doubtSource = noSource - 1
+
+// A Held lease or route is one that has not ended, with a source that has sent it.
+type Held struct{ Source, Service string }
+
+// tenantKey is the same for a workload's acquires and releases of an address.
+func (r *record) tenantKey() uint64 {
+	return mix(uint64(hashAddress(r.addr)), xxhash.Sum64(r.workload))
+}
+
+const rivalPrefix = "(unvouched) "
+
+// rivalName is how the workloads of r's rivals begin.
+func (r *record) rivalName() []byte { return fmt.Appendf(nil, "%s%x-", rivalPrefix, r.tenantKey()) }
+
+func (r *record) isRival() bool {
+	return r.party == 0 && bytes.HasPrefix(r.workload, []byte(rivalPrefix))
+}
+
+// held yields the copies of each named acquire that holds at a time or later, and its end.
+func (t *Table) held(at hop.Time, wanted func(*event) bool) iter.Seq2[[]record, hop.Time] {
+	return func(yield func([]record, hop.Time) bool) {
+		for records := range t.recordsWhere(func(e *event) bool { return !e.is(isRelease) && wanted(e) }) {
+			claims := appendClaims(make([]claim, 0, usualEvents), records)
+			for i := 0; i < len(claims); {
+				c := claims[i]
+				for ; i < len(claims) && claims[i].first == c.first; i++ {
+					c.until = max(c.until, claims[i].until)
+				}
+				if c.until > at && records[c.first].party != 0 && !yield(copiesOf(records, c), c.until) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// copiesOf returns the copies of a claim's acquire.
+func copiesOf(records []record, c claim) []record {
+	end := int(c.first)
+	for end < len(records) && sameEvent(&records[end], &records[c.first]) {
+		end++
+	}
+	return records[c.first:end]
+}
+
+func sentBy(copies []record, match func(sourceID) bool) bool {
+	return slices.ContainsFunc(copies, func(r record) bool { return match(r.source) })
+}
+
+// Unvouched returns the leases and routes from a time on that the awaited sources' listings
+// will not decide. listed is nil if none is awaited.
+func (t *Table) Unvouched(listed Listing, awaited []string, from hop.Time) Listing {
+	unvouched, isAwaited := Listing{}, t.oneOf(awaited)
+	isOthers := func(s sourceID) bool { return !isAwaited(s) && (s != unknownSource || listed == nil) }
+	for copies := range t.held(from, func(e *event) bool { return isOthers(e.source) }) {
+		if sentBy(copies, isOthers) && !sentBy(copies, isAwaited) {
+			unvouched[copies[0].fingerprint()], unvouched[copies[0].tenantKey()] = true, true
+		}
+	}
+	for _, r := range t.routes.records {
+		// A listing ends only its own source's copy of a route.
+		decided := isAwaited(r.Source) || r.Source == unknownSource && listed != nil && !listed[r.fingerprint()]
+		if !decided && t.routes.standsUntil(&r) > max(from, r.From) {
+			unvouched[r.Event.fingerprint()] = true
+		}
+	}
+	return unvouched
+}
+
+// Rival gives each of the unvouched leases and routes its rival, from a time on.
+func (t *Table) Rival(at Position, unvouched Listing, from hop.Time) {
+	var rivals []record
+	for copies, until := range t.held(from, func(*event) bool { return len(unvouched) > 0 }) {
+		r := &copies[0]
+		if !unvouched[r.fingerprint()] {
+			continue
+		}
+		workload := fmt.Appendf(r.rivalName(), "%x", mix(r.fingerprint(), mix(uint64(at), uint64(from))))
+		for _, c := range copies {
+			c.party, c.flags, c.from = 0, c.flags&^(harmless|recalled), max(c.from, from)
+			rivals = append(rivals, record{fact: c.fact, workload: workload, verdict: c.from})
+		}
+		if until != hop.Forever {
+			rivals = append(rivals, releaseOf(&rivals[len(rivals)-1], until))
+		}
+	}
+	t.addRecords(at, rivals)
+
+	starts := map[port]hop.Time{}
+	for _, r := range t.routes.records {
+		if unvouched[r.Event.fingerprint()] && t.routes.standsUntil(&r) > max(from, r.From) {
+			noteChange(starts, r.Event.port(), max(from, r.From))
+		}
+	}
+	for _, p := range slices.Sorted(maps.Keys(starts)) {
+		t.sayDoubt(p, starts[p], true)
+	}
+	t.LiftRoutes(unvouched, from)
+}
+
+func releaseOf(r *record, at hop.Time) record {
+	return record{fact: fact{addr: r.addr, time: at, from: at, flags: isRelease}, workload: r.workload, verdict: at}
+}
+
+// standsUntil returns when a record's route is replaced or taken back, or 0 if it has none.
+func (t *routeTable) standsUntil(r *routeRecord) hop.Time {
+	if r.Withdrawn || r.Event.Route.Backend == hop.Unattributed {
+		return 0
+	}
+	until, withdrawn := t.withdrawn[r.routeCopy]
+	if !withdrawn {
+		until = hop.Forever
+	}
+	events := t.ports[r.Event.port()].events
+	for _, e := range events[firstFrom(events, r.Event.Time):] {
+		if e.ends(r.routeCopy) {
+			return min(until, e.From)
+		}
+	}
+	return until
+}
+
+// lastDoubt returns doubtSource's last event for a port, or else the zero record.
+func (h *portHistory) lastDoubt() (last routeRecord) {
+	for _, r := range h.events {
+		if r.Source == doubtSource && r.Event.Time > last.Event.Time {
+			last = r
+		}
+	}
+	return last
+}
+
+// sayDoubt begins or ends a port's rival.
+func (t *Table) sayDoubt(p port, from hop.Time, doubts bool) {
+	event := routeEvent{Route{Service: hop.ServiceID(p >> 16), Port: uint16(p)}, t.routes.ports[p].lastDoubt().Event.Time + 1}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.routes.add(routeRecord{routeCopy: routeCopy{Event: event, Source: doubtSource, Promised: doubts}, From: from})
+	t.routes.resolve(p, from)
+}
+
+// LiftRoutes ends each port's rival where its unvouched routes have all ended.
+func (t *Table) LiftRoutes(unvouched Listing, fixedBefore hop.Time) {
+	var ports []port
+	for p, h := range t.routes.ports {
+		if h.promising[doubtSource] {
+			ports = append(ports, p)
+		}
+	}
+	t.liftRoutes(ports, unvouched, fixedBefore)
+}
+
+func (t *Table) liftRoutes(ports []port, unvouched Listing, fixedBefore hop.Time) {
+	slices.Sort(ports)
+	for _, p := range slices.Compact(ports) {
+		h, end := t.routes.ports[p], fixedBefore
+		if h == nil || !h.promising[doubtSource] {
+			continue
+		}
+		for _, r := range h.events {
+			if unvouched[r.Event.fingerprint()] {
+				end = max(end, t.routes.standsUntil(&r))
+			}
+		}
+		if last := h.lastDoubt(); end != hop.Forever && (last.Promised || end < last.From) {
+			t.sayDoubt(p, end, false)
+		}
+	}
+}
+
+// Vouch follows a batch that has been applied, whoever has sent it. It ends the rivals of all that
+// the batch has sent again or ended, and reports whether any was sent again.
+func (t *Table) Vouch(at Position, unvouched Listing, b *Batch, fixedBefore hop.Time) bool {
+	before := len(unvouched)
+	if before == 0 {
+		return false
+	}
+	var ports []port
+	tenants, order := map[eventKey][]record{}, []eventKey(nil)
+	for i := range b.Events {
+		switch e := &b.Events[i]; e.Kind {
+		case route:
+			event := t.routeCopy(b, e).Event
+			delete(unvouched, event.fingerprint())
+			ports = append(ports, event.port())
+		case acquire, release:
+			r := t.record(b, e)
+			if key := (eventKey{addr: r.addr, workload: string(r.workload)}); e.Kind == release && unvouched[r.tenantKey()] || unvouched[r.fingerprint()] {
+				if delete(unvouched, r.fingerprint()); tenants[key] == nil {
+					order = append(order, key)
+				}
+				tenants[key] = append(tenants[key], r)
+			}
+		case unready, ready:
+		}
+	}
+	var releases []record
+	for _, key := range order {
+		releases = t.appendLifts(releases, tenants[key], fixedBefore)
+	}
+	t.addRecords(at, releases)
+	t.liftRoutes(ports, unvouched, fixedBefore)
+	return len(unvouched) < before
+}
+
+// appendLifts appends the releases of the rivals that some events of one tenant end.
+func (t *Table) appendLifts(dst, events []record, fixedBefore hop.Time) []record {
+	records, name := t.store.appendRecords(nil, events[0].addr, newest, 0, hop.Forever), events[0].rivalName()
+	slices.SortFunc(records, record.compare)
+	for _, c := range appendClaims(make([]claim, 0, usualEvents), records) {
+		rival, end := &records[c.first], c.until
+		if !bytes.HasPrefix(rival.workload, name) {
+			continue
+		}
+		for i := range events {
+			if e := &events[i]; e.time == rival.time || e.is(isRelease) && e.time > rival.time {
+				end = min(end, max(e.time, c.from, fixedBefore))
+			}
+		}
+		if release := releaseOf(rival, end); end < c.until && (len(dst) == 0 || !sameEvent(&dst[len(dst)-1], &release)) {
+			dst = append(dst, release)
+		}
+	}
+	return dst
+}
+
+// StillUnvouched returns those of the unvouched leases and routes that hold at a time or later.
+func (t *Table) StillUnvouched(unvouched Listing, at hop.Time) (Listing, map[Held]bool) {
+	still, held, names := Listing{}, map[Held]bool{}, t.Names()
+	if len(unvouched) == 0 {
+		return still, held
+	}
+	for copies := range t.held(at, func(e *event) bool { return e.party == 0 }) { // Where a rival is.
+		if r := &copies[0]; unvouched[r.fingerprint()] {
+			still[r.fingerprint()], still[r.tenantKey()] = true, true
+			held[Held{t.sources.name(r.source), names.Name(r.party.Service())}] = true
+		}
+	}
+	for _, r := range t.routes.records {
+		if unvouched[r.Event.fingerprint()] && t.routes.standsUntil(&r) > at {
+			still[r.Event.fingerprint()] = true
+			held[Held{t.sources.name(r.Source), names.Name(r.Event.Route.Service)}] = true
+		}
+	}
+	return still, held
+}
