@@ -18,6 +18,7 @@ import (
 	"k8s.io/apimachinery/pkg/util/resourceversion"
 	"k8s.io/apimachinery/pkg/watch"
 
+	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
@@ -98,6 +99,8 @@ type mirror[T any] struct {
 	// restored is true if the store may have given out its versions again.
 	restored bool
 	lists    uint32
+	// resumed is the version that an earlier process had reached, until the first list.
+	resumed string
 
 	mu       sync.Mutex
 	objects  map[types.UID]*entry[T]
@@ -105,6 +108,8 @@ type mirror[T any] struct {
 	known    time.Time
 	relisted bool
 	failure  error
+	// cursor is the version that objects is of.
+	cursor string
 }
 
 type entry[T any] struct {
@@ -122,12 +127,13 @@ type view[T any] struct {
 	known   time.Time
 	// relisted is true if objects may have come and gone unseen since then.
 	relisted bool
+	cursor   string
 }
 
 func (m *mirror[T]) take() view[T] {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	v := view[T]{make([]T, 0, len(m.objects)), m.deleted, m.known, m.relisted}
+	v := view[T]{make([]T, 0, len(m.objects)), m.deleted, m.known, m.relisted, m.cursor}
 	for _, e := range m.objects {
 		v.objects = append(v.objects, e.object)
 	}
@@ -145,6 +151,16 @@ func (m *mirror[T]) problem() error {
 		return fmt.Errorf("%s are not listed yet", m.name)
 	}
 	return nil
+}
+
+// resume is run, but first goes through what has happened since a cursor, if the API server still has that.
+func (m *mirror[T]) resume(ctx context.Context, cursor ledger.Cursor) {
+	if m.resumed = cursor[m.name]; m.resumed != "" {
+		if err := m.relist(ctx); err != nil {
+			m.log.Debug("listing afresh", "resource", m.name, "reason", err)
+		}
+	}
+	m.run(ctx)
 }
 
 func (m *mirror[T]) run(ctx context.Context) {
@@ -175,9 +191,13 @@ func (m *mirror[T]) run(ctx context.Context) {
 func (m *mirror[T]) relist(ctx context.Context) error {
 	began, changed := time.Now(), map[types.UID]*entry[T]{}
 	// Only the first try follows the watch with no time in between.
-	seamless, stalled := m.caughtUp, m.stalled
-	m.lists, m.caughtUp, m.stalled = m.lists+1, false, ""
-	for options := (metav1.ListOptions{LabelSelector: m.selector, Limit: listPage}); ; {
+	seamless, stalled, resumed := m.caughtUp, m.stalled, m.resumed
+	m.lists, m.caughtUp, m.stalled, m.resumed = m.lists+1, false, "", ""
+	options := metav1.ListOptions{LabelSelector: m.selector, Limit: listPage, ResourceVersion: resumed}
+	if resumed != "" {
+		options.ResourceVersionMatch = metav1.ResourceVersionMatchExact
+	}
+	for ; ; options.ResourceVersion, options.ResourceVersionMatch = "", "" {
 		list, err := m.list(ctx, options)
 		if err != nil {
 			return err
@@ -211,6 +231,11 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 		m.objects = changed
 	} else {
 		maps.Copy(m.objects, changed)
+	}
+	if m.cursor = m.version; resumed != "" {
+		// It is known only once it has caught up and listed again, as after any time in which it has not asked.
+		m.relisted = m.version != resumed
+		return nil
 	}
 	m.known, m.relisted = began, m.relisted || !seamless
 	m.idle, m.asked, m.doubted = 0, time.Now().Round(0), time.Time{}
@@ -300,6 +325,9 @@ func (m *mirror[T]) apply(event watch.Event) {
 			m.relisted = true
 		}
 		delete(m.objects, uid)
+	}
+	if !atLeast(m.cursor, object.GetResourceVersion()) {
+		m.cursor = object.GetResourceVersion()
 	}
 	m.mu.Unlock()
 	if !atLeast(m.version, object.GetResourceVersion()) {

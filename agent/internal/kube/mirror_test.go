@@ -15,6 +15,8 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/watch"
+
+	"github.com/leasemap/leasemap/agent/internal/ledger"
 )
 
 // A history stands in for an API server. Its version is the number of its events.
@@ -22,6 +24,8 @@ type history struct {
 	sync.Mutex
 	events []watch.Event
 	cut    bool
+	// compacted is the oldest version that it can list.
+	compacted int
 }
 
 func (h *history) change(f func()) {
@@ -36,14 +40,20 @@ func (h *history) add(kind watch.EventType, name string) {
 	h.events = append(h.events, watch.Event{Type: kind, Object: pod})
 }
 
-func (h *history) list(context.Context, metav1.ListOptions) (runtime.Object, error) {
+func (h *history) list(_ context.Context, o metav1.ListOptions) (runtime.Object, error) {
 	h.Lock()
 	defer h.Unlock()
 	if h.cut {
 		return nil, errors.New("cut")
 	}
-	list := &corev1.PodList{ListMeta: metav1.ListMeta{ResourceVersion: strconv.Itoa(len(h.events))}}
-	for _, e := range h.events {
+	version, err := strconv.Atoi(o.ResourceVersion)
+	if err != nil {
+		version = len(h.events)
+	} else if version < h.compacted || version > len(h.events) {
+		return nil, errors.New("no such version")
+	}
+	list := &corev1.PodList{ListMeta: metav1.ListMeta{ResourceVersion: strconv.Itoa(version)}}
+	for _, e := range h.events[:version] {
 		pod := e.Object.(*corev1.Pod)
 		if list.Items = slices.DeleteFunc(list.Items, func(p corev1.Pod) bool { return p.UID == pod.UID }); e.Type == watch.Added {
 			list.Items = append(list.Items, *pod)
@@ -126,4 +136,36 @@ func TestRestoreThatHasPassedTheOldVersionIsFoundOut(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestRestartMissesNoPodWhileTheStoreHasItsHistory(t *testing.T) {
+	for _, c := range []struct {
+		cursor    string
+		compacted int
+		deleted   []string
+	}{{"2", 0, []string{"cart", "job"}}, {"2", 3, nil}, {"9", 0, nil}, {"", 0, nil}} {
+		synctest.Test(t, func(t *testing.T) {
+			h := &history{compacted: c.compacted}
+			h.add(watch.Added, "db")
+			h.add(watch.Added, "cart")
+			h.add(watch.Deleted, "cart")
+			h.add(watch.Added, "job")
+			h.add(watch.Deleted, "job")
+			m := &mirror[string]{
+				resource: resource{name: "pods", list: h.list, watch: h.watch}, log: slog.New(slog.DiscardHandler),
+				reduce: func(o runtime.Object) string { return o.(*corev1.Pod).Name },
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			go m.resume(ctx, ledger.Cursor{"pods": c.cursor})
+			for m.problem() != nil {
+				time.Sleep(time.Millisecond)
+			}
+			v := m.take()
+			if !slices.Equal(v.objects, []string{"db"}) || !slices.Equal(v.deleted, c.deleted) || v.relisted != (c.deleted == nil) || v.cursor != "5" {
+				t.Errorf("with %+v the first view is %+v", c, v)
+			}
+			cancel()
+			time.Sleep(time.Minute)
+		})
+	}
 }

@@ -52,7 +52,7 @@ type Source struct {
 }
 
 type follower interface {
-	run(context.Context)
+	resume(context.Context, ledger.Cursor)
 	problem() error
 }
 
@@ -115,8 +115,10 @@ func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
 	var mirrors sync.WaitGroup
 	defer mirrors.Wait()
 	defer cancel()
-	for _, m := range s.all {
-		mirrors.Go(func() { m.run(ctx) })
+	cfg.Resume = func(cursor ledger.Cursor) {
+		for _, m := range s.all {
+			mirrors.Go(func() { m.resume(ctx, cursor) })
+		}
 	}
 	cfg.Recall = s.recall
 	return ledger.Run(ctx, cfg, s.snapshot)
@@ -132,28 +134,31 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 		}
 	}
 	pods, nodes, services, outside := s.pods.take(), s.nodes.take(), s.services.take(), s.endpoints.take()
-	controllers, controllersKnown := s.takeControllers()
+	cursor := ledger.Cursor{s.pods.name: pods.cursor}
+	controllers, controllersKnown := s.takeControllers(cursor)
 	deleted := slices.Concat(s.unnamed, pods.deleted)
 	f := fleet{namer: newNamer(controllers, slices.Concat(pods.objects, deleted)), controllersKnown: controllersKnown, recorded: s.recorded}
 	f.Relisted, f.Missed = pods.relisted || services.relisted, pods.relisted
 	f.Known, f.Taken = earliest(pods.known, nodes.known, services.known, outside.known, controllersKnown), time.Now()
 	f.Holders = make([]*ledger.Holder, 0, len(pods.objects)+2*len(nodes.objects)+len(services.objects))
 	f.addNodes(nodes.objects)
-	s.unnamed = f.addPods(pods.objects, deleted)
+	if s.unnamed = f.addPods(pods.objects, deleted); len(s.unnamed) == 0 { // A restart would lose those.
+		f.Cursor = cursor
+	}
 	f.addServices(services.objects, outside.objects)
 	f.addRoutes()
 	return f.Snapshot, nil
 }
 
-// takeControllers returns the controllers, and a time up to which none is missing.
-func (s *Source) takeControllers() (map[types.UID]*controller, time.Time) {
+// takeControllers returns the controllers, and a time up to which none is missing. It adds theirs to a cursor.
+func (s *Source) takeControllers(cursor ledger.Cursor) (map[types.UID]*controller, time.Time) {
 	controllers, known := map[types.UID]*controller{}, time.Now()
 	for _, m := range s.controllers {
 		v := m.take()
 		for _, c := range v.objects {
 			controllers[c.uid] = c
 		}
-		known = earliest(known, v.known)
+		known, cursor[m.name] = earliest(known, v.known), v.cursor
 		for _, c := range v.deleted {
 			s.deletedControllers[c] = time.Now()
 		}

@@ -20,6 +20,12 @@ type identity struct {
 	ServicePrefix string `json:"service_prefix,omitempty"`
 }
 
+// A formerIdentity is one under which the leases before a time were claimed.
+type formerIdentity struct {
+	identity
+	Until hop.Time `json:"until"`
+}
+
 // A summary is the small part of a book, which changes in every round.
 type summary struct {
 	identity
@@ -43,6 +49,12 @@ type summary struct {
 	RestoredAt hop.Time `json:"restored_at,omitempty"`
 	// ClusterID is that of the map that has the book's events, or is being sent their listing.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// JoinedAt is how far that map had settled, if it did not know this source when it was listed there.
+	JoinedAt hop.Time `json:"joined_at,omitempty"`
+	// Former has the identities before this one, oldest first.
+	Former []formerIdentity `json:"former,omitempty"`
+	// Cursor is that of the last snapshot.
+	Cursor Cursor `json:"cursor,omitempty"`
 	// RoutesSince is when any route last changed, in a directory of release 0.4.0 or earlier.
 	RoutesSince hop.Time `json:"routes_since,omitempty"`
 	// Unplaced is how long before Known a workload may have run at an address that was yet to be reported.
@@ -153,13 +165,15 @@ func About(address netip.Prefix, e api.Event) api.Event {
 	return e
 }
 
-// emit is the one place where services get their prefix.
-func (b *book) emit(at hop.Time, e api.Event) {
+func (b *book) emit(at hop.Time, e api.Event) { b.emitAs(b.identity, at, e) }
+
+// emitAs is the one place where services get their prefix.
+func (b *book) emitAs(id identity, at hop.Time, e api.Event) {
 	prefixed := func(service string) string {
 		if service == "" || service == api.Unattributed {
 			return service
 		}
-		return b.ServicePrefix + service
+		return id.ServicePrefix + service
 	}
 	e.Time, e.Service, e.Backend = at.UTC(), prefixed(e.Service), prefixed(e.Backend)
 	b.pending = append(b.pending, e)
@@ -181,23 +195,27 @@ func (b *book) withdraw(from hop.Time) {
 //
 // A new acquire or route would end what another source has said since the first. So that one is
 // repeated if the cluster has it, or if it is one that gives way. But a source that has just been started
-// at a map that does not know it is as a new one there, and would mark all of that map's history late.
+// at a map that does not know it is as a new one there.
 func (b *book) listAgain(from hop.Time, known, started, renews bool) {
 	from, b.pending = max(from, b.Floor), make([]api.Event, 0, len(b.addresses))
 	takesOver := started && renews && from > b.Floor // Its renewal ends the others' leases anyway.
+	var was formerIdentity
+	if b.JoinedAt = from; known {
+		b.JoinedAt, was = 0, b.formerAt(from)
+	}
 	for address, ts := range b.addresses {
 		for _, t := range ts.leased(from) {
 			switch {
 			case slices.Contains(t.Acquires, from):
 			case known || t.Basis == Heard && !takesOver:
 				earlier := slices.DeleteFunc(slices.Clone(t.Acquires), func(at hop.Time) bool { return at > from })
-				b.emitLease(address, max(slices.Max(earlier), b.Floor), t.acquire())
+				b.repeatAcquire(address, t, max(slices.Max(earlier), b.Floor), was)
 			default:
 				t.Acquires = append(t.Acquires, from)
 			}
 		}
 	}
-	b.repeatLeases(from)
+	b.repeatLeases(from, was)
 	if started && !known || b.ClusterID == "" { // No map has the events of an earlier release as this source's.
 		b.repeatRoutes(from, from)
 	} else {
@@ -208,13 +226,31 @@ func (b *book) listAgain(from hop.Time, known, started, renews bool) {
 	}
 }
 
+// formerAt returns the identity that the book had at a time, unless that is the present one.
+func (b *book) formerAt(at hop.Time) formerIdentity {
+	if i := slices.IndexFunc(b.Former, func(f formerIdentity) bool { return at < f.Until }); i >= 0 {
+		return b.Former[i]
+	}
+	return formerIdentity{}
+}
+
+// repeatAcquire adds an acquire as it was made, for a map that last knew the source as was. Under another
+// name it would be a second claim. One of another network can't be sent, so its time goes to nobody.
+func (b *book) repeatAcquire(address netip.Prefix, t *tenancy, at hop.Time, was formerIdentity) {
+	if at >= was.Until {
+		b.emitLease(address, at, t.acquire())
+	} else if was.NetworkOf(address) == b.NetworkOf(address) {
+		b.emitAs(was.identity, at, About(address, t.acquire()))
+	}
+}
+
 // repeatLeases adds once more the lease events that were made for the time from a given one on.
-func (b *book) repeatLeases(from hop.Time) {
+func (b *book) repeatLeases(from hop.Time, was formerIdentity) {
 	for address, ts := range b.addresses {
 		for _, t := range ts {
 			for _, at := range t.Acquires {
 				if at >= from {
-					b.emitLease(address, at, t.acquire())
+					b.repeatAcquire(address, t, at, was)
 				}
 			}
 			for _, at := range t.Releases {

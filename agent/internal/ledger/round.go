@@ -51,7 +51,7 @@ type newcomer struct {
 // from before delay ago, which is how late the scheduler may learn of a change.
 func (b *book) update(s Snapshot, delay time.Duration) {
 	b.rounds++
-	b.blind = b.blind || s.Missed
+	b.blind, b.Cursor = b.blind || s.Missed, s.Cursor
 	r := round{
 		book: b, now: max(hop.At(s.Taken), b.Floor), touched: map[netip.Prefix]hop.Time{}, renew: map[netip.Prefix]bool{},
 		unlisted: map[string][]placed{}, statuses: make(map[string]status, len(b.statuses)), relisted: s.Relisted,

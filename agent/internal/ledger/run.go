@@ -52,6 +52,8 @@ type Config struct {
 	// Recall, if set, is given a function that returns the owner that a holder has on record.
 	// It may be called only while a snapshot is taken.
 	Recall func(recorded func(*Holder) (Owner, bool))
+	// Resume, if set, is given the Cursor of the last snapshot on record, before any is taken.
+	Resume func(Cursor)
 	Log    *slog.Logger
 }
 
@@ -74,6 +76,9 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 	}
 	if cfg.Recall != nil {
 		cfg.Recall(func(h *Holder) (Owner, bool) { return s.book.recorded(h) })
+	}
+	if cfg.Resume != nil {
+		cfg.Resume(s.book.Cursor)
 	}
 	for {
 		if err := s.step(ctx); ctx.Err() == nil {
@@ -159,8 +164,8 @@ func (s *source) step(ctx context.Context) error {
 		return err
 	}
 	if changed {
-		s.book.blind = s.book.blind || snapshot.Missed // The snapshot is lost if the handover fails.
 		if err := s.handOver(ctx, hop.At(snapshot.Taken)); err != nil {
+			s.book.blind = true // The snapshot is lost.
 			return err
 		}
 		s.book.RetiredAt = hop.At(standing.RetiredAt)
@@ -291,8 +296,8 @@ func (s *source) handOver(ctx context.Context, now hop.Time) error {
 	}
 	if err == nil {
 		// The book's events are on record as made, but this network, name or map may have had none of them.
-		b.identity = s.identity()
-		b.repeatLeases(b.Withdrawn)
+		b.identity, b.Former = s.identity(), append(b.Former, formerIdentity{old, b.Withdrawn})
+		b.repeatLeases(b.Withdrawn, formerIdentity{})
 		if renamed {
 			b.repeatRoutes(b.Withdrawn, b.Withdrawn)
 		}
@@ -334,7 +339,9 @@ func (s *source) sendPart(ctx context.Context, request api.LeaseRequest, events 
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	request.Scope, request.Instance, request.Clock, request.Events = s.book.Scope, s.book.Instance, time.Now(), events
-	request.ClusterID = s.clusterID
+	if request.ClusterID = s.clusterID; s.clusterID != "" && s.book.JoinedAt != 0 { // A cluster of an earlier release would refuse the field.
+		request.ClaimsFrom = s.book.JoinedAt.UTC()
+	}
 	answer, err := s.ask(ctx, request)
 	if err == nil && answer.ClusterID != s.clusterID {
 		return errors.New("another cluster has answered, so the events are kept")
@@ -343,7 +350,8 @@ func (s *source) sendPart(ctx context.Context, request api.LeaseRequest, events 
 		s.book.postpone()
 		s.saved = false
 	}
-	if late := answer.TooLate; len(late) > 0 {
+	unclaimed := func(l api.TooLate) bool { return !l.EffectiveFrom.After(request.ClaimsFrom) }
+	if late := slices.DeleteFunc(answer.TooLate, unclaimed); len(late) > 0 {
 		s.Log.Warn("events came after their windows had settled; if this goes on, raise --delay",
 			"events", len(late), "first", events[late[0].Index])
 	}

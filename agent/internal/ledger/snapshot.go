@@ -25,7 +25,11 @@ type Snapshot struct {
 	Routes  map[Listener]Backend
 	// Relisted says that holders may have come and gone unseen since the last snapshot, and Missed that members may have.
 	Relisted, Missed bool
+	Cursor           Cursor
 }
+
+// A Cursor says where in the scheduler's own history a snapshot stands, so that a source that has been stopped can go on from there.
+type Cursor map[string]string
 
 // A Holder is a workload and the addresses that it is said to hold. Its times are the
 // scheduler's, and zero if they are not known.

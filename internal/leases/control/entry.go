@@ -89,6 +89,7 @@ type leaseRequest struct {
 	Relist     bool
 	Run        string
 	EventsOnly bool
+	ClaimsFrom hop.Time
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -147,7 +148,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 	return entry{Leases: &leaseRequest{
 		Source: req.Source, Run: req.Run, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
-		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly,
+		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly, ClaimsFrom: optionalTime(req.ClaimsFrom),
 	}}.encode(), nil
 }
 

@@ -130,7 +130,7 @@ func (c *core) retire(name string) *api.Error {
 	// A retired source's events are still taken, so it may have new leases.
 	if first := s.State != api.SourceRetired; c.Upgraded && (first || !c.replaying()) {
 		released := c.table.Retire(c.Position, name, end, c.FixedBefore)
-		c.noteTooLate(name, released)
+		c.noteTooLate(name, released, 0)
 		c.followEnds()
 		if first || released.Added > 0 {
 			s.RetiredAt = max(end, s.RetiredAt+1) // Its sender looks for a change.
@@ -158,7 +158,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	}
 	c.Overdue = c.Overdue || r.Arrived > c.Clock.Add(outageGap)
 	c.Churn.add(max(c.Clock, r.Arrived), outcome)
-	c.noteTooLate(r.Source, outcome)
+	c.noteTooLate(r.Source, outcome, r.ClaimsFrom)
 
 	_, known := c.findSource(r.Source)
 	s := c.source(r.Source)
@@ -172,7 +172,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 		s.Former = max(s.Former, newest.Window().End()) // Retiring it releases no earlier.
 	}
 	c.followListing(s, r, newest)
-	if c.Unvouched.Deferred && r.Relist && !s.isImport() && s.reached() == 0 { // It was at work before the restore.
+	if c.Unvouched.Deferred && r.Relist && !r.EventsOnly && !s.isImport() && s.Progress == 0 { // It was at work before the restore.
 		c.unvouch()
 	}
 	if !s.stale() && !r.EventsOnly {
@@ -233,9 +233,9 @@ func (c *core) checkTimes(r *leaseRequest) (hop.Time, *api.Error) {
 	return newest, nil
 }
 
-func (c *core) noteTooLate(source string, o lease.Outcome) {
+func (c *core) noteTooLate(source string, o lease.Outcome, claimsFrom hop.Time) {
 	if o.Added > 0 {
-		c.note(Notice{Code: LeaseTooLate, Source: source, From: o.Oldest, To: c.FixedBefore})
+		c.note(Notice{Code: LeaseTooLate, Source: source, From: max(o.Oldest, claimsFrom), To: c.FixedBefore})
 	}
 }
 

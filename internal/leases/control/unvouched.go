@@ -40,7 +40,9 @@ type unvouched struct {
 // an import, which is run again. Their leases then hold, unless another source turns up.
 func (c *core) noteUnvouched() {
 	u := &c.Unvouched
-	u.Deferred = (u.Deferred || len(u.Leases) == 0) && !slices.ContainsFunc(c.Sources, func(s leaseSource) bool { return !s.isImport() })
+	// An import sends its events under names that never report.
+	isLive := func(s leaseSource) bool { return !s.isImport() && (!s.Stopped() || s.Progress != 0) }
+	u.Deferred = (u.Deferred || len(u.Leases) == 0) && !slices.ContainsFunc(c.Sources, isLive)
 	if u.Leases = c.table.Unvouched(c.Listed, c.staleSources(), c.FixedBefore); !u.Deferred {
 		c.unvouch()
 	}

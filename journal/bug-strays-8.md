@@ -1,0 +1,15 @@
+# strays-8: a source that came to a running map marked its history late
+
+**Found by** a tester, as the rest of [pods-7](bug-pods-7.md).
+
+**Showed.** A running static source was switched to another map, or a Kubernetes source with a load balancer's address was restarted at one. That map's final windows got `lease_too_late`.
+
+**Cause.** A listing repeats the first acquire of a lease that gives way, and every route's own event. The map took those for late news of its own history.
+
+**Fix.** The events keep their times. A source that a map did not know sends `claims_from`, which is how far that map had settled, and the map marks nothing before it.
+
+**Rejected.** Dating those events where the map has settled. That would take an address from its true owner, if that is another source's plain lease. Asking first whether the address is vacant fails when both sources move, and the outdated one comes first.
+
+**Cost.** A lease request has one more optional field.
+
+**Test.** `TestSourceClaimsNoTimeThatHadSettledAtAMapThatDidNotKnowIt` in `agent/internal/ledger`, and `TestLateEventMarksOnlyTheTimeThatItsSourceClaims` in `internal/leases/control`.
