@@ -12,7 +12,7 @@ import (
 const SlowHeader = "Leasemap-Slow"
 
 // ClusterHeader gives the [Routing.ClusterID] that a request is meant for. A node of any
-// other cluster, or of none yet, answers 421 and does nothing.
+// other cluster, or of none yet, answers 421 and does nothing. One of that cluster repeats the header in its answer.
 const ClusterHeader = "Leasemap-Cluster"
 
 // A Code says why a request was refused.

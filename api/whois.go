@@ -27,6 +27,8 @@ type Holder struct {
 	From   time.Time `json:"from,omitzero"`
 	Until  time.Time `json:"until,omitzero"`
 	Reason Reason    `json:"reason,omitempty"`
+	// Acquired is the time of the workload's acquire, which may have come to count only later.
+	Acquired time.Time `json:"acquired,omitzero"`
 	// Network is the address's, and is left out for the one that everybody shares.
 	Network string `json:"network,omitempty"`
 	// Range is the leased prefix that covers the address, if it has no owner of its own.

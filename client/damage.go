@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"hash/crc32"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -11,6 +12,10 @@ import (
 	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/wire"
 )
+
+// spooledWithin is how old a file's flows are taken to have been as it was written, if it has no label.
+// It is the cluster's default slack.
+const spooledWithin = 100 * time.Second
 
 // labelFormat ends a spool file's name: its source's checksum, its seq, its watching_since and its run.
 const labelFormat = "-%08x-%d-%d-%16s.batch"
@@ -46,6 +51,10 @@ func (o *outbox) reportDamage(p *parcel) bool {
 	h := wire.Header{Source: p.source, Run: p.run, Seq: p.seq, WatchingSince: p.watchingSince}
 	if p.source == "" {
 		h = o.run.header(o.voices[0].name)
+		// A cluster that has heard no more of the source marks the time since then.
+		if info, err := os.Stat(p.file); err == nil {
+			h.WatchingSince = min(h.WatchingSince, max(1, info.ModTime().Add(-spooledWithin).UnixNano()))
+		}
 	}
 	p.loss().report(&h)
 	o.mu.Lock()

@@ -1,11 +1,14 @@
 package client
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 )
@@ -56,4 +59,23 @@ func TestAPartialFileThatCannotBeRemovedIsPassedOver(t *testing.T) {
 	check(t, os.MkdirAll(filepath.Join(cfg.SpoolDir, "0000000000000009-1.batch.partial", "full"), 0o700))
 	check(t, newRig(t, cluster, cfg).Close(t.Context()))
 	wantExactly(t, cluster, 30)
+}
+
+func TestADamagedFileWithNoLabelIsReportedFromItsOwnTime(t *testing.T) {
+	cluster, written := ingesttest.Start(t), time.Now().Add(-time.Hour).Truncate(time.Second)
+	cfg := spooled(t, cluster)
+	labelled := spoolFiles(t, cfg.SpoolDir, "*.batch")[0]
+	file := labelled[:strings.LastIndex(labelled, ".batch-")] + ".batch"
+	check(t, errors.Join(os.Remove(labelled), os.WriteFile(file, nil, 0o600), os.Chtimes(file, written, written)))
+	var since atomic.Int64
+	cluster.Inject(func(a attempt) fault {
+		if a.Lost > 0 {
+			since.Store(a.WatchingSince)
+		}
+		return fault{}
+	})
+	check(t, newRig(t, cluster, cfg).Close(t.Context()))
+	if got := time.Unix(0, since.Load()); !got.Equal(written.Add(-spooledWithin)) {
+		t.Errorf("a file of %v is reported from %v", written, got)
+	}
 }

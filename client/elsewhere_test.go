@@ -19,9 +19,13 @@ import (
 )
 
 // tunnel leads to the first node of a cluster with an id, and advertises another address as its leader.
+// With no id it is of release 0.4.0, and ignores the header.
 func tunnel(t *testing.T, to *ingesttest.Cluster, id, advertised string) string {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: to.Nodes[0]})
 	return strings.TrimPrefix(node(t, func(w http.ResponseWriter, r *http.Request) {
+		if id == "" {
+			r.Header.Del(api.ClusterHeader)
+		}
 		if meant := r.Header.Get(api.ClusterHeader); meant != "" && meant != id {
 			w.WriteHeader(http.StatusMisdirectedRequest)
 			_ = json.NewEncoder(w).Encode(api.ErrorResponse{Error: api.Errorf(api.CodeUnavailable, "no")})
@@ -34,10 +38,13 @@ func tunnel(t *testing.T, to *ingesttest.Cluster, id, advertised string) string 
 }
 
 func TestFlowsDoNotGoToAnotherClusterAtAnAdvertisedAddress(t *testing.T) {
-	for _, transport := range []Transport{Stream, HTTP} {
+	for _, c := range []struct {
+		transport Transport
+		id        string
+	}{{Stream, "near"}, {HTTP, "near"}, {Stream, ""}, {HTTP, ""}} {
 		far, near := ingesttest.Start(t), ingesttest.Start(t)
-		seed := tunnel(t, far, "far", tunnel(t, near, "near", ""))
-		p, err := connect(t, Config{Nodes: []string{seed}, Transport: transport}).NewProbe(ProbeConfig{Source: "probe"})
+		seed := tunnel(t, far, "far", tunnel(t, near, c.id, ""))
+		p, err := connect(t, Config{Nodes: []string{seed}, Transport: c.transport}).NewProbe(ProbeConfig{Source: "probe"})
 		check(t, err)
 		check(t, p.Add(t.Context(), flow(0)))
 		check(t, p.Close(t.Context()))
@@ -49,8 +56,9 @@ func TestFlowsDoNotGoToAnotherClusterAtAnAdvertisedAddress(t *testing.T) {
 func TestAnAddressThatHasLedToTheClusterIsFollowedThroughARestore(t *testing.T) {
 	r := newRouter([]string{"seed"}, false, nil)
 	r.adopt("seed", api.Routing{Nodes: []string{"a", "b"}, ClusterID: "x"}, nil)
-	r.heard("a", &http.Response{StatusCode: http.StatusOK})
-	r.heard("b", &http.Response{StatusCode: http.StatusBadGateway})
+	req := &http.Request{Header: http.Header{api.ClusterHeader: {"x"}}}
+	check(t, r.heard("a", req, &http.Response{StatusCode: http.StatusOK, Header: req.Header}))
+	check(t, r.heard("b", req, &http.Response{StatusCode: http.StatusBadGateway}))
 	if got := []string{r.clusterFor("seed"), r.clusterFor("a"), r.clusterFor("b")}; strings.Join(got, ",") != ",,x" {
 		t.Errorf("got %q", got)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -151,6 +152,12 @@ func (c *Client) ask(ctx context.Context, via *http.Client, node string, r reque
 }
 
 func (c *Client) roundTrip(ctx context.Context, via *http.Client, node string, r request) ([]byte, http.Header, error) {
+	// A node of 0.4.0 or earlier would take what is meant for another cluster, so it is first asked for nothing.
+	if r.method == http.MethodPost && c.router.clusterFor(node) != "" {
+		if _, _, err := c.roundTrip(ctx, via, node, request{method: http.MethodGet, target: "/readyz"}); c.router.clusterFor(node) != "" {
+			return nil, nil, unsent{cmp.Or(err, errors.New("the cluster has changed"))}
+		}
+	}
 	req, err := c.newRequest(ctx, node, r)
 	if err != nil {
 		return nil, nil, err
@@ -163,7 +170,9 @@ func (c *Client) roundTrip(ctx context.Context, via *http.Client, node string, r
 		return nil, nil, fmt.Errorf("%s: %w", node, err)
 	}
 	defer resp.Body.Close()
-	c.router.heard(node, resp)
+	if err := c.router.heard(node, req, resp); err != nil {
+		return nil, nil, err
+	}
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		return nil, resp.Header, readRefusal(node, resp)
 	}
@@ -202,9 +211,6 @@ func readRefusal(node string, resp *http.Response) error {
 	var refusal api.ErrorResponse
 	if json.Unmarshal(body, &refusal) != nil || refusal.Error == nil || refusal.Error.Code == "" {
 		return fmt.Errorf("%s answered %s: %.200q", node, resp.Status, strings.TrimSpace(string(body)))
-	}
-	if resp.StatusCode == http.StatusMisdirectedRequest {
-		return unsent{refusal.Error}
 	}
 	if seconds, err := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16); err == nil {
 		return throttled{refusal.Error, time.Duration(seconds) * time.Second}

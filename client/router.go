@@ -202,15 +202,23 @@ func (r *router) clusterFor(node string) string {
 }
 
 // heard records what a response says of its node: that it has given up its work to the others, or whose it is.
-func (r *router) heard(node string, resp *http.Response) {
+// It returns an error if that is another cluster's. A node of 0.4.0 or earlier shows it only by not repeating the header.
+func (r *router) heard(node string, req *http.Request, resp *http.Response) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if resp.Header.Get(api.SlowHeader) != "" || resp.StatusCode == http.StatusMisdirectedRequest {
+	meant := req.Header.Get(api.ClusterHeader)
+	own := meant == "" || resp.Header.Get(api.ClusterHeader) == meant
+	other := !own && resp.StatusCode < http.StatusInternalServerError // That may be a proxy's.
+	if resp.Header.Get(api.SlowHeader) != "" || other {
 		r.slowAt[node] = time.Now()
 	}
-	if resp.StatusCode < http.StatusMultipleChoices {
+	if other {
+		return unsent{api.Errorf(api.CodeUnavailable, "%s is not a node of the cluster that the request is for", node)}
+	}
+	if own && (meant != "" || resp.StatusCode < http.StatusMultipleChoices) {
 		r.confirmed[node] = true
 	}
+	return nil
 }
 
 func (r *router) failedWithinLocked(node string, d time.Duration) bool {

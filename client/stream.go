@@ -111,7 +111,9 @@ func (s *stream) upgrade(c *Client, conn net.Conn, reader *bufio.Reader, req *ht
 		return fmt.Errorf("%s: open a stream: %w", s.node, err)
 	}
 	defer resp.Body.Close()
-	c.router.heard(s.node, resp)
+	if err := c.router.heard(s.node, req, resp); err != nil {
+		return err
+	}
 	if resp.StatusCode == http.StatusSwitchingProtocols {
 		return conn.SetDeadline(time.Time{})
 	}

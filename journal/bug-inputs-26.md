@@ -8,6 +8,8 @@
 
 **Fix.** Such a notice starts where the source had reached, or else where its earliest run began to watch. The report of a damaged file carries that batch's own `watching_since`. Entries of 0.4.0 replay as before.
 
-**Cost.** None.
+A file of 0.4.0 has no `watching_since` in its name, so its report starts 100 s before the file was written. It used to start with the new run, and at a cluster that had not heard from the probe it missed the file's windows.
 
-**Test.** `TestHoldingEveryWindowPutsNoLossBeforeTheSourceBegan` in `flowlog`.
+**Cost.** That needs the file's own time, which a copy may lose.
+
+**Test.** `TestHoldingEveryWindowPutsNoLossBeforeTheSourceBegan` in `flowlog`, and `TestADamagedFileWithNoLabelIsReportedFromItsOwnTime` in `client`.

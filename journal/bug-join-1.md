@@ -10,8 +10,8 @@
 
 **Rejected.** Ordering requests by their `clock`. Each attempt has its own, so a repeat would pass for news.
 
-**Cost.** A lease request has one more optional field. A `last` with no run and no time can't be told from its own copy, and always ends the source.
+**Cost.** A lease request has one more optional field.
 
-**Why the rest stays.** Such a `last` is only `source` and `last`. Its delayed copy and the next run's real one are the same bytes at the same point, so a rule that ignores one ignores the other, and the source could never end twice. Refusing it would break senders that follow 0.4.0's manual. A `run`, or any time in it, avoids this.
+**Then.** A `last` with no run and no time is the same bytes as its delayed copy, so no rule can take one and ignore the other. But both can be refused, since only the real one has a sender to hear that. So it gets 400 if the source has ended before and is back, unless it has a new event, or a `clock` from after that end. The Go client of 0.4.0 sends one. A sender by hand that ends more than once with a bare `last` must change. A `last` that was never acknowledged may still take effect late, as any such write may.
 
-**Test.** `TestADelayedLastDoesNotEndALeaseSourceThatIsBack` and `TestProgressWaitsForAllThatASoundLeaseSourceOwesAndThenMoves`, which generates histories with delays, repeats, restarts and retirements, in `internal/leases/control`, and `TestALeaseSourcesLastRepeatsItsStatementAndEndsItsRun` in `client`.
+**Test.** `TestALastThatCannotBeToldFromItsCopyIsRefused`, `TestADelayedLastDoesNotEndALeaseSourceThatIsBack` and `TestProgressWaitsForAllThatASoundLeaseSourceOwesAndThenMoves`, which generates histories with delays, repeats, restarts and retirements, in `internal/leases/control`, and `TestALeaseSourcesLastRepeatsItsStatementAndEndsItsRun` in `client`.

@@ -12,6 +12,6 @@
 
 **Cost.** A sender with no run, no clock and no statement in its `last` is awaited again only once it passes its newest time. A delayed heartbeat of such a sender that states more than that still brings it back, since a real return looks the same.
 
-**Why the rest stays.** The same holds for a `relist` with no `run`: its delayed copy is the very request of a sender that has come back with no record. Ignoring that would leave previous tenants in force, so the source is awaited. Its `clock` can't decide, since a slow clock looks like a delay.
+**Then.** The delayed copy of a `relist` with no `run` is the very request of a sender that has come back with no record. Ignoring it would leave previous tenants in force, so it is refused, by the rule of [join-1](bug-join-1.md). Its `clock` is compared with the sender's own earlier ones, so a slow clock does no harm. The agents send one. `relist` and `cluster_id` are new in this release, so no older program is affected.
 
-**Test.** `TestADelayedHeartbeatDoesNotBringBackAnEndedLeaseSource` and `TestProgressWaitsForAllThatASoundLeaseSourceOwesAndThenMoves`, which generates histories with delays, repeats, restarts and retirements, in `internal/leases/control`.
+**Test.** `TestARelistThatCannotBeToldFromItsCopyIsRefused`, `TestADelayedHeartbeatDoesNotBringBackAnEndedLeaseSource` and `TestProgressWaitsForAllThatASoundLeaseSourceOwesAndThenMoves`, which generates histories with delays, repeats, restarts and retirements, in `internal/leases/control`.

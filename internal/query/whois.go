@@ -193,7 +193,7 @@ func describeHolder(h lease.Holder, network string) api.Holder {
 		Service: h.Service, Workload: h.Workload, Reason: reasons[h.Reason], Network: network, Range: h.Prefix, Name: h.Name, Node: h.Node,
 	}
 	if h.Reason == lease.Owned {
-		holder.Role = roleNames[h.Role]
+		holder.Role, holder.Acquired = roleNames[h.Role], h.Acquired.UTC()
 	}
 	if h.From != 0 {
 		holder.From = h.From.UTC()

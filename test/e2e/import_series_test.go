@@ -97,6 +97,21 @@ func TestALaterImportRenewsATerm(t *testing.T) {
 	s.want(1, 19, "[cart:3] []")
 }
 
+func TestATermThatIsImportedAfterItsRenewalEndsNothing(t *testing.T) {
+	t.Parallel()
+	for renewal, want := range map[string]string{"@10": "[cart:3] []", "@5": "[cart:3] []", "@15": "[(unattributed):1 cart:2] []"} {
+		t.Run(renewal, func(t *testing.T) {
+			t.Parallel()
+			s := startSeries(t)
+			run(t, "sources", "declare", "hold", "--kind", "leases", "--to", s.Addr(0))
+			s.load(leaseTable + database + renewal + ",@20,10.0.0.7,cart-1,cart\n")
+			s.load(leaseTable+"@0,@10,10.0.0.7,cart-1,cart\n", callsAt(1, 10, 19))
+			run(t, "sources", "retire", "hold", "--kind", "leases", "--to", s.Addr(0))
+			s.want(1, 19, want)
+		})
+	}
+}
+
 func TestALaterImportRenewsTheTermOfARange(t *testing.T) {
 	t.Parallel()
 	s := startSeries(t)

@@ -232,7 +232,7 @@ func (s *source) greet(ctx context.Context) (api.LeaseResponse, error) {
 			return api.LeaseResponse{}, err
 		}
 	}
-	request := api.LeaseRequest{Source: s.Source, Instance: s.book.Instance}
+	request := api.LeaseRequest{Source: s.Source, Instance: s.book.Instance, Clock: time.Now()}
 	if !s.changed() {
 		request.ClusterID = s.book.ClusterID
 	}
@@ -254,7 +254,7 @@ func (s *source) startAfresh(ctx context.Context, standing api.LeaseResponse) (a
 		ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 		defer cancel()
 		var err error
-		if standing, err = s.Client.SendLeases(ctx, api.LeaseRequest{Source: s.Source, Instance: b.Instance, Relist: true}); err != nil {
+		if standing, err = s.Client.SendLeases(ctx, api.LeaseRequest{Source: s.Source, Instance: b.Instance, Relist: true, Clock: time.Now()}); err != nil {
 			return standing, err
 		}
 	}
@@ -292,7 +292,7 @@ func (s *source) handOver(ctx context.Context, now hop.Time) error {
 	case err == nil:
 		ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 		defer cancel()
-		_, err = s.Client.SendLeases(ctx, api.LeaseRequest{Source: old.Source, Instance: b.Instance, Last: true})
+		_, err = s.Client.SendLeases(ctx, api.LeaseRequest{Source: old.Source, Instance: b.Instance, Last: true, Clock: time.Now()})
 	}
 	if err == nil {
 		// The book's events are on record as made, but this network, name or map may have had none of them.

@@ -27,6 +27,37 @@ type order struct {
 	// that stated less than it had is believed, if nothing else has come by then.
 	HasEnded bool          `cbor:",omitempty"`
 	EndsAt   time.Duration `cbor:",omitempty"`
+	// Clock is the greatest that the source has sent, and EndedClock what that was as it last ended.
+	Clock, EndedClock hop.Time `cbor:",omitempty"`
+}
+
+// checkOrder refuses a request that would end a source that is back, or bring back one that has ended, if
+// nothing tells it from a delayed copy of one from before that end. Nobody awaits the answer to such a copy.
+func (s *leaseSource) checkOrder(r *leaseRequest, newest hop.Time, added int) *api.Error {
+	var what string
+	switch {
+	case !s.Order.HasEnded || s.stale() || r.Run != "" || r.EventsOnly || s.isImport():
+	case added > 0 || newest > s.Newest || r.CompleteBefore > s.Stated || r.Clock > max(s.Order.EndedClock, hop.At(HeldUpClock)):
+	case r.Relist && s.State == api.SourceEnded && (!r.Last || !s.Unlisted): // That one does not bring it back.
+		what = "relist, or another cluster's cluster_id,"
+	case r.Last && !s.Stopped() && r.CompleteBefore == 0 && r.Now == 0:
+		what = "last"
+	}
+	switch {
+	case what == "":
+		return nil
+	case r.Clock == hop.At(HeldUpClock):
+		return api.Errorf(api.CodeUnavailable, "this request was held up on its way; send it again")
+	}
+	return api.Errorf(api.CodeInvalid, "source %q has ended before, and this %s can't be told from a delayed request of that time; "+
+		"name a new run in each request from when the sender starts, or send its clock", s.Name, what)
+}
+
+func (o *order) readClock(r *leaseRequest) {
+	if r.Clock == hop.At(HeldUpClock) {
+		o.Clock = max(o.Clock, r.Arrived)
+	}
+	o.Clock = max(o.Clock, r.Clock)
 }
 
 // knows reports whether a request's run can be placed. One that goes no further than the forgotten runs may be of those.
@@ -76,7 +107,7 @@ func (c *core) hear(s *leaseSource, r *leaseRequest, newest hop.Time) {
 	}
 	s.Order.Now = max(s.Order.Now, r.Now)
 	if request.Last && request.Novelty != progress.Repeat {
-		s.Order.Unstated, s.Order.HasEnded = r.CompleteBefore == 0, true
+		s.Order.Unstated, s.Order.HasEnded, s.Order.EndedClock = r.CompleteBefore == 0, true, s.Order.Clock
 	}
 }
 
@@ -86,7 +117,7 @@ func (c *core) endQuietSources() {
 		if s := &c.Sources[i]; s.Order.EndsAt != 0 && c.Uptime >= s.Order.EndsAt && c.Paused == 0 {
 			if s.Order.EndsAt, c.sourceList = 0, nil; s.State == api.SourceActive && !s.stale() {
 				s.Hear(progress.Request{Last: true}, c.Uptime)
-				s.Order.HasEnded = true
+				s.Order.HasEnded, s.Order.EndedClock = true, s.Order.Clock
 			}
 		}
 	}

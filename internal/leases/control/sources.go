@@ -162,6 +162,12 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 
 	_, known := c.findSource(r.Source)
 	s := c.source(r.Source)
+	if refusal := s.checkOrder(r, newest, outcome.Added); refusal != nil { // Its events have changed no owner.
+		return &result{Refusal: refusal}
+	}
+	if !c.replaying() {
+		s.Order.readClock(r)
+	}
 	if r.EventsOnly && !known {
 		s.Hear(progress.Request{Last: true}, c.Uptime)
 	}

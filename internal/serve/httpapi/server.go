@@ -148,10 +148,14 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if s.ready.cutOff() {
 		w.Header().Set("Connection", "close")
 	}
+	misdirected := s.misdirected(r)
+	if meant := r.Header.Get(api.ClusterHeader); meant != "" && !misdirected {
+		w.Header().Set(api.ClusterHeader, meant)
+	}
 	rt, allowed := s.find(r)
 	var re reply
 	switch grant, refusal := s.admit(r, rt); {
-	case s.misdirected(r):
+	case misdirected:
 		re = refuse(api.Errorf(api.CodeUnavailable, "%s is not a node of the cluster that the request is for", r.Host))
 		re.status = http.StatusMisdirectedRequest
 	case refusal != nil:

@@ -130,8 +130,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	switching := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n"
-	if slow := w.Header().Get(api.SlowHeader); slow != "" {
-		switching += api.SlowHeader + ": " + slow + "\r\n"
+	for _, name := range []string{api.SlowHeader, api.ClusterHeader} {
+		if value := w.Header().Get(name); value != "" {
+			switching += name + ": " + value + "\r\n"
+		}
 	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {

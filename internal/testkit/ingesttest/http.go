@@ -50,7 +50,10 @@ func (c *Cluster) handler(node int) http.Handler {
 		}
 		answer(w, reply, ok, verdicts)
 	})
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(api.ClusterHeader, r.Header.Get(api.ClusterHeader))
+		mux.ServeHTTP(w, r)
+	})
 }
 
 // must drops the connection of a request that was cut off or makes no sense.
@@ -84,7 +87,8 @@ func (c *Cluster) serveStream(w http.ResponseWriter, node int) {
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	must(err)
 	defer conn.Close()
-	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+wire.CreditProtocol+"\r\n\r\n")
+	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+wire.CreditProtocol+"\r\n"+
+		api.ClusterHeader+": "+w.Header().Get(api.ClusterHeader)+"\r\n\r\n")
 	var notice wire.Notice // It gives all the credit that is asked for.
 	for batches := uint64(0); err == nil; {
 		var frame []byte

@@ -97,6 +97,8 @@ type importer struct {
 	newestEvent time.Time
 	// renewals are the rows that begin at the instant when the cluster has their workload released.
 	renewals []records.Event
+	// renewed has the ends of the rows that a later acquire in the cluster takes over from.
+	renewed map[termEnd]bool
 	// clusterID is that of the first cluster to answer.
 	clusterID string
 	earlier   api.ImportsAnswer

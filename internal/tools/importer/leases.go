@@ -141,7 +141,7 @@ func (im *importer) sendSome(ctx context.Context, wanted func(time.Time) bool, t
 		}
 		bySender := map[sender][]api.Event{}
 		for _, e := range events {
-			if from := (sender{e.Source, e.Scope}); wanted(e.Event.Time) {
+			if from := (sender{e.Source, e.Scope}); wanted(e.Event.Time) && (e.Began.IsZero() || len(im.renewed) == 0 || !im.renewed[endOf(&e)]) {
 				bySender[from] = append(bySender[from], e.Event)
 			}
 		}

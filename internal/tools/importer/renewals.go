@@ -20,7 +20,8 @@ import (
 )
 
 // An earlier import sent the end of a term as a release, since it could not know of the renewal. That
-// release would end the renewed term too, so an import looks for it in the cluster.
+// release would end the renewed term too, so an import looks for it in the cluster. In the other order, it
+// leaves out the end of a term whose renewal the cluster has.
 
 var errAtOdds = errors.New("a row is at odds with the cluster")
 
@@ -37,6 +38,16 @@ func placeOf(e *records.Event) place {
 		p.network = scope.Network
 	}
 	return p
+}
+
+type termEnd struct {
+	place
+	workload  string
+	began, at int64
+}
+
+func endOf(e *records.Event) termEnd {
+	return termEnd{placeOf(e), e.Event.Workload, e.Began.UnixNano(), e.Event.Time.UnixNano()}
 }
 
 // tabled returns the events of each place that has a row of a lease table.
@@ -80,6 +91,7 @@ func (im *importer) findRenewals(ctx context.Context) error {
 	if err != nil || !slices.ContainsFunc(known.Sources, isOtherImport) {
 		return err
 	}
+	im.renewed = map[termEnd]bool{}
 	group, asking := errgroup.WithContext(ctx)
 	group.SetLimit(inFlight)
 	for p, events := range places {
@@ -104,6 +116,7 @@ func (im *importer) findRenewalsOf(ctx context.Context, p place, events []record
 	}); err != nil {
 		return err
 	}
+	im.findRenewedEnds(p, events, history.Holders)
 	for i := 1; i < len(history.Holders); i++ {
 		held, next := history.Holders[i-1], history.Holders[i]
 		if !p.wasReleased(held, next) && next.Workload != standInFor(held.Workload) { // A restore needs a renewal sent again.
@@ -125,9 +138,35 @@ func (im *importer) findRenewalsOf(ctx context.Context, p place, events []record
 	return nil
 }
 
+// findRenewedEnds adds to renewed. An acquire a nanosecond after a row's start is that row's own; see sendRenewals.
+func (im *importer) findRenewedEnds(p place, events []records.Event, holders []api.Holder) {
+	acquires := map[string][]time.Time{}
+	for _, h := range holders {
+		if p.isOf(h) {
+			acquires[h.Workload] = append(acquires[h.Workload], h.Acquired)
+		}
+	}
+	for _, times := range acquires {
+		slices.SortFunc(times, time.Time.Compare)
+	}
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	for _, e := range events {
+		times := acquires[e.Event.Workload]
+		next, _ := slices.BinarySearchFunc(times, e.Began.Add(2), time.Time.Compare)
+		if !e.Began.IsZero() && next < len(times) && !times[next].After(e.Event.Time) {
+			im.renewed[endOf(&e)] = true
+		}
+	}
+}
+
+func (p place) isOf(h api.Holder) bool {
+	return h.Range == p.prefix || !h.Range.IsValid() && p.prefix.IsSingleIP()
+}
+
 // wasReleased reports whether held is a lease of this very place, and nobody leased the place after it.
 func (p place) wasReleased(held, next api.Holder) bool {
-	own := held.Range == p.prefix || !held.Range.IsValid() && p.prefix.IsSingleIP()
+	own := p.isOf(held)
 	if next.Range.IsValid() {
 		return own && (next.Range.Bits() < p.prefix.Bits() || next.Range == p.prefix && next.Reason == api.BetweenTenants)
 	}
