@@ -30,8 +30,8 @@ type ProbedAnswer struct {
 	Shared []ProbedAddress `json:"shared,omitempty"`
 }
 
-// A ProbedAddress had a probe over [Since, Until). With no Since it never had one, and
-// with no Until it still has.
+// A ProbedAddress had a probe over [Since, Until). With no Until it still has. With no Since it
+// never had one, and Until, if given, is the time from which windows still wait for leases.
 type ProbedAddress struct {
 	Address netip.Addr `json:"address"`
 	Since   time.Time  `json:"since,omitzero"`

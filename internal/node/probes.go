@@ -56,6 +56,8 @@ type gathered struct {
 	at time.Duration
 	// every is the time between a probe's queries.
 	every time.Duration
+	// settledBefore is the time from which windows waited for a lease source, or 0 if there was none.
+	settledBefore hop.Time
 }
 
 // Probed answers a wire.ProbedQuery from memory, and stores its machine if that is news.
@@ -77,6 +79,11 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 	}
 	answer := known.Answer(&q, scope)
 	answer.PublishedDigest = known.forwards.Digest
+	for i, e := range answer.Left {
+		if e.Since.IsZero() && known.settledBefore != 0 {
+			answer.Left[i].Until = known.settledBefore.UTC()
+		}
+	}
 	finish := func(refusal *api.Error) {
 		answer.AgeSeconds, answer.EverySeconds = (n.env.Uptime() - known.at).Seconds(), known.every.Seconds()
 		done(answer, refusal)
@@ -180,7 +187,11 @@ func (n *Node) gatherProbes() {
 			n.probes.count, n.probes.room = len(all), max(0, budget-weight)/int64(len(byLog))
 			clock, _ := cluster{n}.Clock()
 			every := probed.Every(running(all), time.Duration(clock-view.FinalBefore))
-			n.probes.gathered.Store(&gathered{probed.NewTable(all, clock.Add(-every-probed.Slack)), probed.NewForwards(all), asked, every})
+			var settledBefore hop.Time
+			if len(view.LeaseSources) > 0 {
+				settledBefore = max(view.SettledBefore, 1)
+			}
+			n.probes.gathered.Store(&gathered{probed.NewTable(all, clock.Add(-every-probed.Slack)), probed.NewForwards(all), asked, every, settledBefore})
 			n.probes.lane.After(probed.Round(every), n.gatherProbes)
 		})
 	})

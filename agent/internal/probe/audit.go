@@ -32,6 +32,8 @@ const (
 	// returnWithin is how much later than this probe another may get through, when they start
 	// together or the cluster comes back.
 	returnWithin = 30 * time.Second
+	// lateWithin is how much later it may be while its windows wait for leases anyway. After 2.5 minutes this probe would count as stuck.
+	lateWithin = 2 * time.Minute
 	// A sound node's answer is younger than staleAfter and a quarter of the time between queries.
 	staleAfter = 5 * time.Second
 	// stateFor is how long a range stays stated after its last call, for the others to ask about.
@@ -54,6 +56,7 @@ type audit struct {
 	// Its queries carry the publisher's statements, and their answers tell the follower when to ask.
 	publisher *publisher
 	follower  *follower
+	balancers *balancers
 
 	mu     sync.Mutex
 	own    []netip.Prefix
@@ -89,7 +92,8 @@ type verdict struct {
 func newAudit(cfg Config, since time.Time) *audit {
 	return &audit{
 		Config: cfg, since: since, every: probed.MinEvery, changed: make(chan struct{}, 1), awaited: make(chan struct{}, 1),
-		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), stated: map[netip.Prefix]time.Time{}, unasked: newSightings(0),
+		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), balancers: newBalancers(),
+		stated: map[netip.Prefix]time.Time{}, unasked: newSightings(0),
 		sharing: sharing{unasked: map[key]period{}, passing: map[netip.Addr]time.Time{}},
 	}
 }
@@ -307,9 +311,11 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	case now.Sub(a.answeredSince) < returnWithin: // The others may be starting or retrying too.
 		due = a.since.Add(-1)
 	}
+	// Only a probe whose progress waits can be sure that no window closes meanwhile.
+	patient := !last && a.every == probed.MinEvery && now.Sub(a.answeredSince) < lateWithin
 	// What was wrong stands for a round, since a query that comes early has few addresses.
-	wrong := cmp.Or(a.judgeLeft(answer.Left, known.UnixNano(), due.UnixNano()), a.judgeReported(answer.Reported, due.UnixNano()),
-		a.judgeShared(answer.Shared, known.UnixNano(), due.UnixNano()))
+	wrong := cmp.Or(a.judgeLeft(answer.Left, known.UnixNano(), due.UnixNano(), patient), a.judgeReported(answer.Reported, due.UnixNano()),
+		a.judgeShared(answer.Shared, known.UnixNano(), due.UnixNano()), a.judgeBalanced(answer.Shared, due, now))
 	if wrong != "" {
 		a.verdict.wrong, a.foundAt = wrong, now
 	} else if now.Sub(a.foundAt) >= a.every {
@@ -339,9 +345,17 @@ func (a *audit) forgetBefore() int64 {
 	return 0
 }
 
+// waitsForLateProbes reports whether progress may stand still for longer than others' calls can wait for it.
+func (a *audit) waitsForLateProbes() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.doubtful && a.every == probed.MinEvery
+}
+
 func (a *audit) query() *wire.ProbedQuery {
 	unsignal(a.awaited)
-	forwarding := a.publisher.statement(a.forgetBefore(), a.follower.waitsForOthers())
+	forgetBefore := a.forgetBefore()
+	forwarding := a.publisher.statement(forgetBefore, a.follower.waitsForOthers() || a.waitsForLateProbes())
 	a.mu.Lock()
 	unsignal(a.changed)
 	if a.misdrawn != (period{}) {
@@ -353,8 +367,11 @@ func (a *audit) query() *wire.ProbedQuery {
 			a.leaveLocked(address, p)
 		}
 	}
-	asked, unshared, own, passing, missed := a.asked, a.sharing.ask(), len(a.own), len(a.own)+len(a.stated), a.missed
+	asked, unshared, own, passing, missed := a.asked, maps.Clone(a.sharing.ask()), len(a.own), len(a.own)+len(a.stated), a.missed
 	prefixes := slices.Concat(a.own, slices.SortedFunc(maps.Keys(a.stated), netip.Prefix.Compare), a.sharing.stated())
+	if a.every == probed.MinEvery { // A large fleet can't store descriptions that change with each query.
+		prefixes = append(prefixes, a.balancers.statement(forgetBefore, time.Now(), unshared)...)
+	}
 	a.mu.Unlock()
 
 	ranges := make([]wire.MachineRange, min(len(prefixes), wire.MaxMachineRanges))
@@ -374,8 +391,8 @@ func (a *audit) query() *wire.ProbedQuery {
 
 // judgeLeft counts the addresses whose calls were missed. The exceptions go by what the probes
 // had stated at the time known, which includes their ranges for every call until due. It keeps
-// the addresses that can't be judged yet for the next query.
-func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64) (wrong string) {
+// the addresses that can't be judged yet for the next query, and if it is patient those whose probe could still be in time.
+func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64, patient bool) (wrong string) {
 	for _, e := range exceptions {
 		p, found := a.asked.left[keyOf(e.Address)]
 		from := p.first // When its calls began to have no probe.
@@ -389,7 +406,7 @@ func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64) (wro
 			continue
 		}
 		delete(a.asked.left, keyOf(e.Address))
-		if from > due {
+		if from > due || patient && e.Since.IsZero() && !e.Until.IsZero() && from >= e.Until.UnixNano() {
 			a.leaveLocked(keyOf(e.Address), period{from, p.last})
 			a.doubtful = true
 			continue
@@ -449,6 +466,15 @@ func (a *audit) judgeReported(exceptions []api.ProbedAddress, due int64) (wrong 
 		} else if p.last > due {
 			a.sight(a.unasked.reported, address, period{max(p.first, due), p.last})
 		}
+	}
+	return wrong
+}
+
+func (a *audit) judgeBalanced(exceptions []api.ProbedAddress, due, now time.Time) string {
+	calls, wrong := a.balancers.judge(exceptions, due, now)
+	if wrong != "" {
+		a.missed = a.missed.with(calls)
+		a.signalChange()
 	}
 	return wrong
 }

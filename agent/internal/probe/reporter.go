@@ -15,6 +15,11 @@ func (f Fleet) hasProbe(a netip.Addr) bool {
 	return narrowest(f.Probed, a).Bits() > narrowest(f.Unprobed, a).Bits()
 }
 
+// isUnprobed reports whether an address is listed as having no probe.
+func (f Fleet) isUnprobed(a netip.Addr) bool {
+	return narrowest(f.Unprobed, a).IsValid() && !f.hasProbe(a)
+}
+
 // narrowest returns the zero Prefix, whose Bits are -1, if no range holds a.
 func narrowest(ranges []netip.Prefix, a netip.Addr) (found netip.Prefix) {
 	for _, p := range ranges {
@@ -53,6 +58,12 @@ func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
 	case r.fleet.hasProbe(opener):
 		r.audit.leave(opener, c.nanos)
 		r.noteForward(c, m)
+		if len(r.fleet.Unprobed) > 0 && r.fleet.hasProbe(c.dialled.Addr()) && r.audit.balancers.take(c) {
+			r.hidden.say(throughBalancer, c.dialled)
+		}
+		if !c.failed && !m.owns(callee) && r.hostsCallee(c, m) { // Its address may once have been a machine's.
+			r.stateCalledGuest(c, m)
+		}
 		return dst
 	case !r.hostsCallee(c, m) && r.fleet.hasProbe(callee) && r.isCallees(c, m):
 		r.audit.leave(callee, c.nanos)
@@ -68,6 +79,9 @@ func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
 		}
 		return c.opener
 	}
+	if c.opens && r.fleet.isUnprobed(callee) && !m.hosts(callee) {
+		r.audit.balancers.send(c, leavesAs().Addr())
+	}
 	if !m.hosts(callee) && r.fleet.hasProbe(callee) && r.audit.follower.hold(c, toMachine, leavesAs) {
 		return dst
 	}
@@ -82,15 +96,19 @@ func (r *reporter) noteOutsider(c *call, m *machine) {
 	case m.owns(callee):
 	case hosted:
 		r.audit.takeAsUnshared(callee, c.nanos)
-		// A router that passed it on checks that the callee has a probe.
-		if c.dialled == c.callee && r.fleet.hasProbe(callee) {
-			r.audit.state(cmp.Or(m.guestRange(callee), api.Range(callee)))
-		}
+		r.stateCalledGuest(c, m) // A router that passed it on checks that the callee has a probe.
 	case !r.fleet.hasProbe(callee):
 		// No later router sees a masqueraded call as its opener's.
 		if r.audit.takeAsUnshared(opener, c.nanos); (!c.failed || c.reach != stoppedHere) && r.passesUnchanged(c) {
 			r.audit.statePassing(opener, c.nanos)
 		}
+	}
+}
+
+// stateCalledGuest states a guest's range, if another machine has called it by its own address.
+func (r *reporter) stateCalledGuest(c *call, m *machine) {
+	if callee := c.callee.Addr(); c.dialled == c.callee && r.fleet.hasProbe(callee) {
+		r.audit.state(cmp.Or(m.guestRange(callee), api.Range(callee)))
 	}
 }
 

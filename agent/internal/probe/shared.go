@@ -8,13 +8,31 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/leasemap/leasemap/api"
 )
 
-// maxPassing bounds the openers that a router states. It states anyOpener for the rest.
-const maxPassing = 256
+// A router states up to maxPassing openers. It states the blocks of further ones until it has
+// maxPassingBlocks in all, and anyOpener for the rest.
+const maxPassing, maxPassingBlocks = 256, 1024
 
-var anyOpener = netip.IPv4Unspecified()
+var (
+	anyOpener = netip.IPv4Unspecified()
+	// standIns is the range of RFC 6666, which no machine has.
+	standIns = netip.MustParsePrefix("100::/64")
+)
+
+// standIn returns an address that one probe can state and another ask about, to find that both have seen something.
+func standIn(what []byte) netip.Addr {
+	return key{keyOf(standIns.Addr()).high, xxhash.Sum64(what)}.addr()
+}
+
+// blockOf returns the stand-in for an opener's /24 or /64.
+func (a *audit) blockOf(opener netip.Addr) netip.Addr {
+	block := netip.PrefixFrom(opener, min(opener.BitLen()-8, 64)).Masked()
+	return standIn(append(block.Addr().AsSlice(), a.Scope.NetworkOf(api.Range(opener))...))
+}
 
 // sharing finds the calls that a second probe reports too, whatever the fleet's ranges say: one on a guest
 // of this machine, or on another router between two machines that have none. The audit's lock guards it.
@@ -68,9 +86,15 @@ func (a *audit) statePassing(opener netip.Addr, nanos int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	s := &a.sharing
-	if _, found := s.passing[opener]; !found && len(s.passing) >= maxPassing {
-		opener = anyOpener
-		s.add(keyOf(opener), period{nanos, nanos})
+	// It asks about each name up to the one that it states. So of two routers, the one with the wider name finds the other.
+	for _, wider := range []struct {
+		from int
+		name netip.Addr
+	}{{maxPassing, a.blockOf(opener)}, {maxPassingBlocks, anyOpener}} {
+		if _, found := s.passing[opener]; !found && len(s.passing) >= wider.from {
+			opener = wider.name
+			s.add(keyOf(opener), period{nanos, nanos})
+		}
 	}
 	if _, found := s.passing[opener]; !found {
 		a.signalChange()
@@ -101,7 +125,7 @@ func (a *audit) judgeShared(exceptions []api.ProbedAddress, known, due int64) (w
 	for _, e := range exceptions {
 		if p, found := s.asked[keyOf(e.Address)]; found && p.hadProbe(e) {
 			who := e.Address.String()
-			if e.Address == anyOpener {
+			if e.Address == anyOpener || standIns.Contains(e.Address) {
 				who = "machines with no probe"
 			}
 			a.missed = a.missed.with(p)

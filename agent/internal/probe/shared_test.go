@@ -44,24 +44,50 @@ func TestCallsThatASecondProbeReportsAreNoticed(t *testing.T) {
 			s.see(1, netip.AddrFrom4([4]byte{198, block, byte(i >> 8), byte(i)}).String(), "192.0.2.1")
 		}
 	}
+	// Each of these callers is in a block of its own.
+	scatter := func(s *seat, first byte) {
+		for i := range maxPassingBlocks {
+			s.see(1, netip.AddrFrom4([4]byte{first, byte(i >> 8), byte(i), 1}).String(), "192.0.2.1")
+		}
+	}
 	for name, c := range map[string]struct {
 		play func(this, other *seat)
-		gone bool
-		want string
+		// The other probe has stopped, or makes no progress.
+		gone, quiet bool
+		want        string
 	}{
 		"a guest with a probe calls":   {play: func(this, _ *seat) { this.see(2, "10.1.0.2", "192.0.2.1") }, want: "10.1.0.2 may count twice"},
 		"an outsider calls it":         {play: func(this, _ *seat) { this.see(1, "192.0.2.1", "10.1.0.2") }, want: "10.1.0.2 may count twice"},
 		"a guest with none calls":      {play: func(this, _ *seat) { this.see(2, "10.1.0.3", "192.0.2.1") }},
 		"a guest has a gone machine's": {play: func(this, _ *seat) { this.see(2, "10.1.0.2", "192.0.2.1") }, gone: true},
+		"a guest's probe is paused":    {play: func(this, _ *seat) { this.see(2, "10.1.0.2", "192.0.2.1") }, quiet: true, want: "10.1.0.2 may count twice"},
 		"a call passes one router":     {play: func(this, _ *seat) { this.see(1, "203.0.113.1", "192.0.2.1") }},
 		"a crowd does":                 {play: func(this, _ *seat) { crowd(this, 18) }},
 		"a call passes two": {want: "203.0.113.1 may count twice", play: func(this, other *seat) {
 			this.see(1, "203.0.113.1", "192.0.2.1")
 			other.see(1, "203.0.113.1", "192.0.2.1")
 		}},
-		"two have more callers than they state": {want: "no probe may count twice", play: func(this, other *seat) {
+		"two have crowds of their own": {play: func(this, other *seat) {
 			crowd(this, 18)
 			crowd(other, 19)
+		}},
+		"two crowds share a caller": {want: "no probe may count twice", play: func(this, other *seat) {
+			crowd(this, 18)
+			crowd(other, 19)
+			this.see(1, "203.0.113.1", "192.0.2.1")
+			other.see(1, "203.0.113.1", "192.0.2.1")
+		}},
+		"one of them has no room for its block": {want: "no probe may count twice", play: func(this, other *seat) {
+			scatter(this, 20)
+			crowd(other, 19)
+			this.see(1, "203.0.113.1", "192.0.2.1")
+			other.see(1, "203.0.113.1", "192.0.2.1")
+		}},
+		"neither has": {want: "no probe may count twice", play: func(this, other *seat) {
+			scatter(this, 20)
+			scatter(other, 21)
+			this.see(1, "203.0.113.1", "192.0.2.1")
+			other.see(1, "203.0.113.1", "192.0.2.1")
 		}},
 		"a caller passes one, and calls the other": {play: func(this, other *seat) {
 			this.see(1, "203.0.113.1", "10.0.0.1")
@@ -72,7 +98,7 @@ func TestCallsThatASecondProbeReportsAreNoticed(t *testing.T) {
 		c.play(this, other)
 		// The first answer is from before the other has spoken.
 		cluster := fakeCluster{probes: []probed.Probe{other.probe()}}
-		cluster.probes[0].Quiet = c.gone
+		cluster.probes[0].Stopped, cluster.probes[0].Quiet = c.gone, c.gone || c.quiet
 		_ = this.audit.ask(t.Context(), fakeCluster{age: time.Minute}, false)
 		left := this.audit.unasked
 		cluster.probes = append(cluster.probes, this.probe())
@@ -98,5 +124,15 @@ func TestProgressWaitsForOneAnswerAboutAGuest(t *testing.T) {
 	}
 	if _, progress := s.audit.take(later); !progress.Equal(later) {
 		t.Errorf("progress stays at %v", progress)
+	}
+}
+
+func TestPodThatOnlyServesIsNotTakenForTheMachineThatHadItsAddress(t *testing.T) {
+	gone, host := newSeat("gone", "10.1.0.2/32", "").probe(), newSeat("host", "10.0.0.1/32", "10.1.0.0/24")
+	gone.Stopped = true
+	host.see(1, "10.2.0.2", "10.1.0.2")
+	answer := probed.NewForwards([]probed.Probe{gone, host.probe()}).Answer(&api.ForwardsQuery{Sockets: []netip.AddrPort{socket("10.1.0.2")}})
+	if len(answer.Sockets) > 0 {
+		t.Errorf("its callers wait for %+v", answer.Sockets)
 	}
 }

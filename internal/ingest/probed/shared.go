@@ -19,7 +19,7 @@ func newClaims(probes []Probe) claims {
 	all := make(claims, len(probes))
 	for _, p := range probes {
 		c := claim{p.Source, span{p.Since, hop.Forever}}
-		if !p.speaks() { // A container may have the address of a machine that is gone.
+		if p.Stopped { // One that is only quiet may yet report its backlog.
 			c.until = max(p.Since, p.Reached)
 		}
 		for r := range p.Machine.Ranges() {
