@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A probe watches, but reaches the cluster 50 s after another does, while leases hold the windows open. Needs root. CONTROL=1: 10 s after."""
+"""A probe watches, but reaches the cluster 140 s after another does, while leases hold the windows open. Needs root. CONTROL=1: 50 s after."""
 
 import atexit
 import json
@@ -168,7 +168,7 @@ static.send_signal(signal.SIGSTOP)
 t0 = time.time()
 assert call(a, "10.0.0.2", 5432, 20).read() == "x" * 20
 t1 = time.time()
-time.sleep(6 if CONTROL else 46)
+time.sleep(46 if CONTROL else 136)
 py(
     None,
     f"""def pipe(x,y):

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A pod calls a load balancer that has no probe and keeps the caller's address, as cloud network balancers do. Needs root. CONTROL=1: the balancer has a probe."""
+"""A guest runs a probe of its own, and makes 10 calls, which should count once. Needs root. CONTROL=1: the guest has no probe.
+With the argument stop: a probe stops, its machine makes the calls, and the callee's probe stops for good at once; they should have a notice. CONTROL=1: 8 s later."""
 
 import atexit
 import json
@@ -154,29 +155,32 @@ def next_window(wait=5):
 sh(None, "ip link set lo up")
 up()
 
-switch, a, b, balancer = machines(3)
-web = guest(a, "v1", "10.1.1")
-flags = () if CONTROL else ("--unprobed", "10.0.0.3")
-sh(
-    balancer,
-    "iptables -t nat -A PREROUTING -d 10.0.0.3 -p tcp --dport 443 -j DNAT --to 10.0.0.2:8443; for f in /proc/sys/net/ipv4/conf/*/send_redirects; do echo 0 >$f; done",
-)
-sh(b, "ip route replace 10.1.0.0/16 via 10.0.0.3")
-leases("10.0.0.1 node-a", "10.0.0.2 checkout", "10.0.0.3 balancer", "10.1.1.2 web")
-probe(a, "pa", *flags)
-probe(b, "pb", *flags)
-serve(b, 8443)
-if CONTROL:
-    probe(balancer, "pc")
+switch, a, b = machines(2)
+vm = guest(a, "v1", "10.1.1")
+sh(vm, "iptables -A INPUT -m conntrack --ctstate INVALID")
+leases("10.1.1.2 app", "10.0.0.2 db")
+serve(b, 80)
+if sys.argv[1:] == ["stop"]:
+    pa, pb = probe(a, "pa"), probe(b, "pb")
+    probe(namespace(), "other")  # It lets windows close.
+    next_window()
+    assert call(vm, "10.0.0.2", 80, 1).read() == "x"
+    t0 = next_window(30)
+    ask = urllib.request.Request(f"http://127.0.0.1:{PORT}/v1/forwards", b"{}", {"Content-Type": "application/json"})
+    while not 0.3 < json.load(urllib.request.urlopen(ask, timeout=20))["age_seconds"] < 0.6:  # The nodes have just read what the probes say.
+        time.sleep(0.05)
+    pa.terminate()
+    time.sleep(0.4)
+    assert call(vm, "10.0.0.2", 80, 10).read() == "x" * 10
+    time.sleep(8 if CONTROL else 0)
+    pb.terminate()
+    pb.wait()
+    edges, notices = final(t0, t0 + 9)
+    verdict(not edges and not notices, "10 calls that a probe saw are missing, with no notice")
+probe(a, "host", "--unprobed", "10.0.0.2")
+if not CONTROL:
+    probe(vm, "guest", "--unprobed", "10.0.0.2")
 t0 = next_window()
-assert call(web, "10.0.0.3", 443, 20).read() == "x" * 20
-t1 = time.time()
-edges, notices = final(t0, t1)
-asked = api(f"edges?callee=checkout&from={iso(t0)}&to={iso(t1)}")
-print(
-    "what calls checkout:",
-    [e["caller"] for e in asked["edges"] + (asked.get("possible_callers") or [])],
-    "warnings:",
-    [w["code"] for w in asked["warnings"] or []],
-)
-verdict(not asked["edges"] and not asked["warnings"] and not notices, "checkout took 20 calls, yet it has no caller, and there is no notice")
+assert call(vm, "10.0.0.2", 80, 10).read() == "x" * 10
+edges, notices = final(t0, time.time())
+verdict(edges != {("app", "db"): (10, 0)}, "10 calls count twice")
