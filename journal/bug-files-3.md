@@ -10,12 +10,12 @@
 
 Not taken: counting the shared lines once by the hash of each prefix, which serves only a log that grows at its end; refusing every file whose times overlap an earlier one's, which refuses another machine's log; refusing on any one equal row, since distinct calls give equal rows without source ports, or in the second at which a log was rotated.
 
-**Excerpts.** Five lines from a log's middle still gave 305 of 300 flows. Four samples can't show that a file is an excerpt, so the question is turned round: a file within an earlier one's time must prove that it is none. The mark now has that time, and 72 bytes that keep the least hash in each of 72 bins. A flow with a lesser hash is certainly not in that file. With no such flow the file is refused, unless its windows are final or the user gives `--distinct`. No excerpt passes, however it was chosen.
+**Excerpts.** Five lines from a log's middle still gave 305 of 300 flows. Four samples can't show that a file is an excerpt, so the question is turned round: a file within earlier ones' times must prove that it is none. The mark now has that time, and 72 bytes that keep the least hash in each of 72 bins. A flow with a lesser hash is certainly not in that file. With no such flow the file is refused, unless its windows are final or the user gives `--distinct`. No excerpt passes, however it was chosen.
 
 Not taken: a Bloom filter, which fills up in the 512 bytes of a name.
 
-Left: a file that mixes repeated lines with other calls of their time has that proof, and passes. It could be told only if the cluster kept something of every flow, or by refusing every second machine's log. It has a script. Two imports that start in the same instant also pass.
+Left: a file that mixes repeated lines with new ones has that proof, and passes. It could be told only if the cluster kept something of every flow, or by refusing every second machine's log. It has a script. Two imports that start in the same instant also pass.
 
 **Cost.** Two more passes over the staged flows, one more source for each file, and one more request. An import needs every flow log to answer before it starts. A mark's name has about 200 characters. A file of other calls between the same addresses may be refused if it is under a tenth of the size of the one whose time it lies in.
 
-**Test.** `TestNoExcerptOfAnImportedFileCountsAgain`, `TestOtherCallsOfAnImportedFilesTimeCount`, `TestAFileThatRepeatsAnothersFlowsIsRefused`, `TestALogThatGrewSinceAnInterruptedImportIsRefused`, `TestFlowsThatWereRefusedAsTooOldMayComeAgain`. `TestEverySourceHoldsTheWatermarksUntilAllIsIn` asks of a mark only that it precede the flows.
+**Test.** `TestAnExcerptOfSeveralImportedFilesIsRefused`, `TestAnExcerptIsRefusedBesideItsImportedFile`, `TestNoExcerptOfAnImportedFileCountsAgain`, `TestOtherCallsOfAnImportedFilesTimeCount`, `TestAFileThatRepeatsAnothersFlowsIsRefused`, `TestALogThatGrewSinceAnInterruptedImportIsRefused`, `TestFlowsThatWereRefusedAsTooOldMayComeAgain`. `TestEverySourceHoldsTheWatermarksUntilAllIsIn` asks of a mark only that it precede the flows.

@@ -31,17 +31,50 @@ func (im *importer) checkDoubts(ctx context.Context, f *records.File, marks []ma
 			if err := im.doubt(ctx, f, m, s.Time%1e9 == 0); err != nil {
 				return err
 			}
-		} else if m.file == nil && m.encloses(first, last) || m.endIn(found) != nil {
+		} else if m.endIn(found) != nil {
 			suspects = append(suspects, m)
 		}
 	}
 	suspects, err := im.possibleOrigins(ctx, f, suspects)
 	for _, m := range suspects {
-		if s := m.endIn(found); err == nil {
-			err = im.doubt(ctx, f, m, s != nil && s.Time%1e9 == 0)
+		if err == nil {
+			err = im.doubt(ctx, f, m, m.endIn(found).Time%1e9 == 0)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return im.checkExcerpt(ctx, f, marks)
+}
+
+// checkExcerpt refuses a file unless it has a flow that no earlier one can have, or none that could still count.
+func (im *importer) checkExcerpt(ctx context.Context, f *records.File, marks []mark) error {
+	first, last := spanOf(f)
+	marks = slices.DeleteFunc(slices.Clone(marks), func(m mark) bool { return m.file != nil || m.First > last || m.Last < first })
+	if len(marks) == 0 {
+		return nil
+	}
+	var origin *mark
+	isNew, open := false, im.finalBefore()
+	err := im.eachFlow(ctx, f, func(flow *wire.Flow, scope wire.Scope, sum uint64) {
+		if isNew {
+			return
+		}
+		ranks := ranksOf(flow, scope, sum)
+		for i := range marks {
+			if m := &marks[i]; m.First <= flow.Time && flow.Time <= m.Last && !m.Sketch.lacks(ranks) {
+				if flow.Time >= open {
+					origin = m
+				}
+				return
+			}
+		}
+		isNew = true
+	})
+	if err != nil || isNew || origin == nil {
+		return err
+	}
+	return im.doubt(ctx, f, origin, false)
 }
 
 // doubt refuses a file. But rows with whole seconds are often equal by chance, so then two files that
@@ -72,8 +105,6 @@ func (m *mark) likeness(found map[uint64]*sighting, first, last int64) *sighting
 	return found[m.Samples[latest]]
 }
 
-func (m *mark) encloses(first, last int64) bool { return m.First <= first && last <= m.Last }
-
 // endIn returns the marked file's last or first flow, if it was found.
 func (m *mark) endIn(found map[uint64]*sighting) *sighting {
 	if s := found[m.Samples[latest]]; s != nil {
@@ -88,11 +119,10 @@ func (im *importer) possibleOrigins(ctx context.Context, f *records.File, suspec
 	if len(suspects) == 0 {
 		return nil, nil
 	}
-	first, last := spanOf(f)
 	counts, open := map[*mark]bool{}, im.finalBefore()
 	err := im.eachFlow(ctx, f, func(flow *wire.Flow, scope wire.Scope, sum uint64) {
 		suspects = slices.DeleteFunc(suspects, func(m *mark) bool {
-			if !m.encloses(first, last) && (flow.Time <= m.First || flow.Time >= m.Last) {
+			if flow.Time <= m.First || flow.Time >= m.Last {
 				return false
 			}
 			counts[m] = counts[m] || flow.Time >= open

@@ -151,3 +151,16 @@ func TestAFileThatComesWhileAnImportSendsItsLeasesIsNoticed(t *testing.T) {
 		t.Errorf("got %v and %v, and the cluster has %d flows", err, other, len(cluster.State().Flows))
 	}
 }
+
+func TestAnExcerptOfSeveralImportedFilesIsRefused(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	mustImport(t, cluster, file(log(0, 3000, withPort)))
+	mustImport(t, cluster, file(log(3000, 6000, withPort)))
+	wantRefused(t, cluster, file(log(100, 103, withPort), log(5000, 5003, withPort)))
+}
+
+func TestAnExcerptIsRefusedBesideItsImportedFile(t *testing.T) {
+	cluster, whole := ingesttest.Start(t), file(log(0, 3000, noPort))
+	mustImport(t, cluster, whole)
+	wantRefused(t, cluster, whole, file(log(1000, 1030, noPort)))
+}

@@ -224,7 +224,11 @@ func (im *importer) checkOverlap(ctx context.Context) error {
 					return others[i].refusal(part, s.API())
 				}
 			}
-			if doubt == nil && !im.Distinct && !checked[f.ID] && len(part.Batches) > 0 {
+			switch {
+			case doubt != nil || im.Distinct || len(part.Batches) == 0:
+			case checked[f.ID]: // It has passed before, beside all that the cluster has.
+				doubt = im.checkDoubts(ctx, part, slices.DeleteFunc(slices.Clone(others), func(m mark) bool { return checked[m.id] }), found)
+			default:
 				doubt = cmp.Or(im.checkDoubts(ctx, part, others, found), im.checkUnmarked(ctx, part, marked))
 			}
 		}
