@@ -11,3 +11,5 @@
 **Cost.** For 10 to 20 minutes, a real call to that very socket from that address is taken for a reply too. Their packets are alike.
 
 **Test.** `TestReplyFromAnotherPortIsNoCall`.
+
+**Still open.** `test/known/agents/agents-9-call-taken-for-reply.py` shows a real call taken for a reply. A shorter memory would only trade that for slow replies drawn backwards, and a notice would mark every TFTP transfer. No fix was tried.

@@ -11,3 +11,5 @@
 **Cost.** A call that the callee itself refuses beyond a second router counts twice, with the notice. A bridging firewall that forges resets on the callee's own link still can't be told from the callee.
 
 **Test.** `TestResetFromBeyondAnotherRouterHidesNoFailure` in `agent/internal/probe`.
+
+**Still open.** `test/known/packets/packets-1-bridge-resets.py` shows the bridging firewall. Its reset has the callee's addresses, so the router has no fact that tells the two apart. Only the callee's probe knows that it saw nothing, and probes do not compare outsiders' calls. A notice for each reset would mark every refusal behind a gateway. No fix was tried.

@@ -11,3 +11,5 @@
 **Cost.** A set lookup for each TCP packet, and an entry for each handshake, not measured. DNS has no ACK, so a query whose answer returns another way is still reported as failed by the router, with a notice.
 
 **Test.** `TestCallWhoseAnswerGoesBackAnotherWayHasNotFailed` in `agent/internal/probe`.
+
+**Still open.** `test/known/packets/packets-4-dns-returns-another-way.py` shows the DNS case. The router sees the same packets as when the query is lost on its last link. Leaving unanswered queries to the callee's probe would hide that failure, which is worse. No fix was tried.

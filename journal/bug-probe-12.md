@@ -8,7 +8,7 @@
 
 **Fix.** Conntrack is asked as soon as the first copy is read, and is believed only if a datagram of that socket was seen to go there within the last sweep. A copy that goes elsewhere is then not matched to it. If the two disagree and the probe is behind, the call counts as lost. A fingerprint includes IPv4's id or IPv6's flow label. See [probe-7](bug-probe-7.md) for a failed attempt.
 
-**Left open.** A stream whose gates already open at different moments may have its entry replaced in the 10 ms or so before the probe asks. That flow counts as lost or, if no datagram follows within a second, as failed. With 300 streams and three redeploys on an overloaded machine, two runs of four had a lost flow; the one whose edges were read had none failed. Having the kernel attach the entry to each copy would close this, but needs one more kernel option and makes every copy larger.
+**Later.** A stream whose gates already open at different moments may lose its entry before the probe asks. If no datagram followed, that flow was failed, which a script showed by pausing the probe for half a second. Nothing shows whether it passed, so it now counts as lost, once; later ones that do not pass are failed. Having the kernel attach the entry to each copy would give the fact, but needs `NETFILTER_NETLINK_GLUE_CT`, which the tested kernel lacks. `TestStreamThatLosesItsEntryIsNotGuessedToFail` has this.
 
 **Cost.** That of probe-7, and memory for up to 25,000 exchanges.
 

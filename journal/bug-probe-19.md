@@ -11,3 +11,5 @@
 **Cost.** One more set. A next tenant that has the same hardware address as well is still taken for the last one within a sweep.
 
 **Test.** `TestNextTenantsDatagramFromTheSamePortCounts`.
+
+**Still open.** `test/known/probe/probe-19-same-hardware-address.py` shows the tenant with the same hardware address. Only its bridge port differs. Rules at the IP hooks can't read that, and can't share a set with a bridge's table. Emptying the set whenever a link appears would count every running stream once more. No fix was tried.

@@ -13,3 +13,5 @@
 **Cost.** On a machine with a queue, empty hooks stay after the probe, a killed probe's rules stay until its next start, and `nft flush ruleset` costs up to a second of calls, with a notice.
 
 **Test.** `TestPacketsWaitOnInAQueueWhileProbesComeAndGo`.
+
+**Still open.** `test/known/probe/probe-20-queue-bound-later.py` shows the queue that is bound later. Changing a live table's flags was tried, on Linux 7.3: the kernel refuses both to take its owner off and to make it persist, with `EOPNOTSUPP`.

@@ -25,6 +25,8 @@ type call struct {
 	protocol   uint8
 	failed     bool
 	reach      reach
+	// sentTo is as in the opener's packet.
+	sentTo [6]byte
 }
 
 // A reach says how far a call that failed is known to have got.
@@ -56,7 +58,7 @@ func (c *call) wasAnswered() bool { return c.reach == answeredThere || c.reach =
 func callOf(p *packet) call {
 	return call{
 		opener: p.src, dialled: p.dst, callee: p.dst, nanos: p.at.UnixNano(), link: p.link, protocol: p.protocol,
-		opens: p.kind == opening, mark: p.seq,
+		opens: p.kind == opening, mark: p.seq, sentTo: p.sentTo,
 	}
 }
 

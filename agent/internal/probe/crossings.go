@@ -24,6 +24,9 @@ type crossings struct {
 	// unnoted is the time of the latest that found no room.
 	unnoted int64
 	pruned  time.Time
+	// outOfStep has the sockets that had a datagram copied only after NAT, and led the dialled
+	// ends of the exchanges whose last sample got through NAT.
+	outOfStep, led memory[ends]
 }
 
 type crossing struct {
@@ -57,7 +60,11 @@ func (cs *crossings) mayHaveShut(c *call, since int64) bool {
 	return max(cs.unnoted, cs.bySender[senderOf(c.protocol, c.opener)]) > since
 }
 
-func (cs *crossings) prune(before time.Time) {
+func (cs *crossings) prune(read time.Time, sweep time.Duration) {
+	keep := sweep + passWait + refusalWait
+	cs.outOfStep.age(read, keep)
+	cs.led.age(read, keep+sweep)
+	before := read.Add(-keep)
 	if before.Sub(cs.pruned).Abs() > time.Second {
 		cs.pruned = before
 		maps.DeleteFunc(cs.byEnds, func(_ ends, c crossing) bool { return c.nanos < before.UnixNano() })
@@ -79,8 +86,11 @@ func (ds *datagrams) crossed(d *datagram) (netip.AddrPort, crossing) {
 	return netip.AddrPort{}, crossing{}
 }
 
-// foresee notes where a datagram is going, if it may find the second gate shut.
+// foresee notes where a datagram is going, if it may find the second gate shut. No gate stops a query's copy.
 func (ds *datagrams) foresee(d *datagram, p *packet) {
+	if d.query {
+		return
+	}
 	d.shutSince = earlier(p.after, p.at).Add(-ds.sweep - overtakeWithin).UnixNano()
 	if d.mayBeShut = ds.crossings.mayHaveShut(&d.call, d.shutSince); d.mayBeShut {
 		var c crossing
@@ -95,7 +105,7 @@ func (ds *datagrams) foresee(d *datagram, p *packet) {
 // settlePassing decides for a datagram that was not seen passing, and reports whether that is sure.
 func (ds *datagrams) settlePassing(d *datagram) (sure bool) {
 	switch {
-	case d.passed:
+	case d.passed || d.query:
 		return true
 	case d.foreseen.IsValid():
 		d.passed, d.callee = true, d.foreseen
@@ -109,5 +119,15 @@ func (ds *datagrams) settlePassing(d *datagram) (sure bool) {
 		return true
 	}
 	// Its entry may have been replaced before the probe asked.
-	return !d.mayBeShut || !d.unforeseen && !callee.IsValid()
+	return !d.mayBeShut || !d.unforeseen && !callee.IsValid() && !ds.hasLostItsEntry(d)
+}
+
+// hasLostItsEntry reports whether d's stream was getting through with its gates out of step, and has no entry now.
+// Nothing shows whether d passed before that went.
+func (ds *datagrams) hasLostItsEntry(d *datagram) bool {
+	if !ds.crossings.outOfStep.has(senderOf(d.protocol, d.opener)) || !ds.crossings.led.has(d.dialledEnds()) {
+		return false
+	}
+	_, found := ds.lookup(d.dialledEnds())
+	return !found
 }

@@ -44,7 +44,7 @@ func TestDatagramThatFindsTheSecondGateShut(t *testing.T) {
 			ds.pass(&other)
 		}
 		leads = c.leads[1]
-		ds.expire(sent.Add(2 * refusalWait))
+		ds.expire(sent.Add(passWait + refusalWait/2))
 		got := "lost"
 		if len(found.calls) == 1 {
 			got = fmt.Sprint(found.calls[0].callee, found.calls[0].failed)

@@ -12,6 +12,8 @@ const (
 	// failed, so in a crowd it waits only crowdedWait, to be seen passing.
 	refusalWait = time.Second
 	crowdedWait = 10 * time.Millisecond
+	// passWait is how long the firewall may take to let a datagram through, as a program that reads an NFQUEUE can.
+	passWait = handshakeWait
 	// recentDatagrams is how many datagrams may come, on other CPUs, while one is in NAT.
 	recentDatagrams = 1024
 	// rememberClients is how long an exchange with no packets still has a known client.
@@ -57,6 +59,21 @@ func (p *packet) key() datagramKey {
 	return datagramKey{p.ends, p.id}
 }
 
+// A likeness is what a datagram keeps through the NAT of destinations.
+type likeness struct {
+	sender      ends
+	fingerprint uint32
+}
+
+func (d *datagram) likeness() likeness {
+	return likeness{senderOf(d.protocol, d.opener), d.fingerprint}
+}
+
+// isSlow reports whether d, by a time, has had as long to pass as any takes that is not queued.
+func (d *datagram) isSlow(at time.Time) bool {
+	return !d.passed && !d.query && at.Sub(time.Unix(0, d.waitsFrom)) > refusalWait
+}
+
 // An exchange is a client's socket and an address that it has called. Some servers answer from
 // another port, as TFTP's do. That a socket serves one peer says nothing of its other peers.
 type exchange struct {
@@ -72,6 +89,8 @@ type datagrams struct {
 	sweep  time.Duration
 	// ipvs says that a packet which this machine sends may be one that it has seen already.
 	ipvs bool
+	// queued says that a program has an NFQUEUE.
+	queued bool
 
 	// waiting has them by the ends that they came with, and translated those that NAT changed
 	// by their real ends too.
@@ -80,18 +99,26 @@ type datagrams struct {
 	// recent is a ring of the latest, and seen counts all that it has had.
 	recent [recentDatagrams]*datagram
 	seen   int
+	// slow has those that left the ring before they were seen passing.
+	slow map[likeness]*datagram
 	// latest is the time of the latest.
 	latest    int64
 	exchanges memory[exchange]
 }
 
 func newDatagrams(f *findings, l lookup, sweep time.Duration) *datagrams {
-	return &datagrams{findings: f, lookup: l, sweep: sweep, waiting: map[datagramKey]*datagram{}, translated: map[datagramKey]*datagram{}}
+	return &datagrams{
+		findings: f, lookup: l, sweep: sweep,
+		waiting: map[datagramKey]*datagram{}, translated: map[datagramKey]*datagram{}, slow: map[likeness]*datagram{},
+	}
 }
 
 // arrive takes a packet before NAT and the firewall.
 func (ds *datagrams) arrive(p *packet) {
 	c := callOf(p)
+	if last := ds.waiting[p.key()]; last != nil && last.isSlow(p.at) { // The sweep is shorter than its wait.
+		ds.giveUp(last, true)
+	}
 	switch {
 	case !c.betweenWorkloads() || ds.waiting[p.key()] != nil || ds.ipvs && p.link == 0 && ds.same(p) != nil:
 	case len(ds.waiting) >= maxWaiting:
@@ -100,6 +127,9 @@ func (ds *datagrams) arrive(p *packet) {
 		ds.latest = min(max(ds.latest, c.nanos), c.nanos+int64(maxDoubt)) // The clock may be set back.
 		d := &datagram{call: c, place: ds.seen, waitsFrom: ds.latest, fingerprint: p.fingerprint, vague: p.vague, query: p.query, id: p.key().id}
 		ds.foresee(d, p)
+		if old := ds.recent[ds.seen%recentDatagrams]; old != nil && !old.passed && ds.waiting[old.key(old.dialled)] == old {
+			ds.slow[old.likeness()] = old
+		}
 		ds.waiting[p.key()], ds.recent[ds.seen%recentDatagrams] = d, d
 		ds.seen++
 	}
@@ -108,33 +138,43 @@ func (ds *datagrams) arrive(p *packet) {
 // same returns the datagram that p is a later sight of, if it still waits.
 func (ds *datagrams) same(p *packet) *datagram {
 	for i := ds.seen - 1; i >= max(0, ds.seen-recentDatagrams); i-- {
-		d := ds.recent[i%recentDatagrams]
-		if d.fingerprint == p.fingerprint && d.opener == p.src && d.protocol == p.protocol && ds.waiting[d.key(d.dialled)] == d &&
-			(!d.foreseen.IsValid() || d.foreseen == p.dst) {
+		if d := ds.recent[i%recentDatagrams]; d.fingerprint == p.fingerprint && ds.mayBe(d, p) {
 			return d
 		}
 	}
+	if d := ds.slow[likeness{senderOf(p.protocol, p.src), p.fingerprint}]; d != nil && ds.mayBe(d, p) {
+		return d
+	}
 	return nil
+}
+
+func (ds *datagrams) mayBe(d *datagram, p *packet) bool {
+	return d.opener == p.src && d.protocol == p.protocol && ds.waiting[d.key(d.dialled)] == d && (!d.foreseen.IsValid() || d.foreseen == p.dst)
 }
 
 // pass takes a packet that the firewall has let through, with its real ends.
 func (ds *datagrams) pass(p *packet) {
 	ds.carried = true
 	d := ds.waiting[p.key()]
-	if d == nil || d.passed {
+	if d == nil || d.passed || d.isSlow(p.after) {
 		if d = ds.same(p); d == nil || d.passed && !ds.ipvs {
 			if d != nil && d.callee == p.dst { // It has come back from a guest that routes.
 				d.calleeLink = p.outLink
 			}
 			if !p.query {
 				ds.crossings.note(p)
+				ds.crossings.outOfStep.add(senderOf(p.protocol, p.src))
 			}
 			return
 		}
 	}
 	d.passed, d.callee, d.calleeLink = true, p.dst, p.outLink
+	if p.after.Sub(time.Unix(0, d.waitsFrom)) > overtakeWithin { // It was queued, and can be refused only now.
+		d.waitsFrom = p.after.UnixNano()
+		ds.latest = max(ds.latest, d.waitsFrom)
+	}
 	switch {
-	case p.query:
+	case p.query || d.query:
 	case d.callee == d.dialled:
 		ds.crossings.noteUnchanged(p)
 	default:
@@ -158,8 +198,9 @@ func (ds *datagrams) answer(p *packet) {
 		sure := ds.settlePassing(d)
 		if p.unreachable {
 			d.refuse(p)
+			sure = sure || !d.passed && p.link == 0
 		} else {
-			d.reach = answeredThere
+			d.reach, sure = answeredThere, d.passed // Or it is unknown who answered.
 		}
 		d.failed = p.unreachable || p.after.Sub(d.time()) > handshakeWait
 		ds.conclude(d, sure)
@@ -168,13 +209,14 @@ func (ds *datagrams) answer(p *packet) {
 
 // expire is as that of handshakes.
 func (ds *datagrams) expire(read time.Time) time.Time {
-	complete, wait := read, refusalWait
+	complete, wait, hurried := read, refusalWait, len(ds.waiting) > maxWaiting/4
 	if len(ds.waiting) > maxWaiting/2 {
 		wait = crowdedWait
 	}
 	var due []*datagram
 	for _, d := range ds.waiting {
-		if age := read.Sub(time.Unix(0, d.waitsFrom)); age <= wait || d.query && age <= handshakeWait {
+		age, mayBeQueued := read.Sub(time.Unix(0, d.waitsFrom)), !d.passed && !d.foreseen.IsValid()
+		if age <= wait || d.query && age <= handshakeWait || mayBeQueued && !hurried && age <= passWait {
 			complete = earlier(complete, d.time())
 		} else {
 			due = append(due, d)
@@ -182,21 +224,28 @@ func (ds *datagrams) expire(read time.Time) time.Time {
 	}
 	slices.SortFunc(due, func(a, b *datagram) int { return cmp.Compare(a.place, b.place) }) // A call goes before its reply.
 	for _, d := range due {
-		// A firewall sends few ICMP errors in a second, so a datagram that it rejects is
-		// known by not passing.
-		sure := ds.settlePassing(d)
-		if d.failed = d.query || !d.passed; !d.passed {
-			d.reach = stoppedHere
-		}
-		ds.conclude(d, sure && (!d.failed || d.time().After(ds.doubtBefore)))
+		ds.giveUp(d, hurried)
 	}
 	ds.exchanges.age(read, rememberClients)
-	ds.crossings.prune(read.Add(-ds.sweep - handshakeWait))
+	ds.crossings.prune(read, ds.sweep)
 	return complete
+}
+
+// giveUp concludes a datagram that has had no answer. A firewall sends few ICMP errors in
+// a second, so a datagram that it rejects is known by not passing.
+func (ds *datagrams) giveUp(d *datagram, hurried bool) {
+	sure := ds.settlePassing(d)
+	if d.failed = d.query || !d.passed; !d.passed {
+		d.reach, sure = stoppedHere, sure && (d.query || !hurried || !ds.queued)
+	}
+	ds.conclude(d, sure && (!d.failed || d.time().After(ds.doubtBefore)))
 }
 
 func (ds *datagrams) remove(d *datagram) {
 	delete(ds.waiting, d.key(d.dialled))
+	if ds.slow[d.likeness()] == d {
+		delete(ds.slow, d.likeness())
+	}
 	for _, key := range []datagramKey{d.key(d.callee), d.key(d.foreseen)} {
 		if ds.translated[key] == d {
 			delete(ds.translated, key)
@@ -206,6 +255,11 @@ func (ds *datagrams) remove(d *datagram) {
 
 func (ds *datagrams) conclude(d *datagram, sure bool) {
 	ds.remove(d)
+	if d.callee != d.dialled && !d.query {
+		ds.crossings.led.add(d.dialledEnds())
+	} else {
+		ds.crossings.led.remove(d.dialledEnds())
+	}
 	switch fromClient, known := ds.isFromClient(d); {
 	case !known:
 		ds.add(d.call, false)

@@ -21,6 +21,8 @@ type machine struct {
 	relayingLinks map[uint32]bool
 	// bridges has those that join two or more ports.
 	bridges []bridge
+	// bridgeOf has the index of each link's bridge, or 0, by its own.
+	bridgeOf map[uint32]uint32
 	// tunnelPorts are the UDP ports on which it wraps packets for other machines.
 	tunnelPorts []uint16
 }

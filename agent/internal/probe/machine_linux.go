@@ -70,6 +70,7 @@ func (s *survey) follow(ctx context.Context, log *slog.Logger, set func(*machine
 }
 
 type link struct {
+	index      uint32
 	name, kind string
 	ethernet   bool
 	data       []byte // The attributes of its kind.
@@ -92,7 +93,7 @@ func (s *survey) read() (*machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{foreignLinks: map[uint32]bool{}, relayingLinks: map[uint32]bool{}}
+	m := &machine{foreignLinks: map[uint32]bool{}, relayingLinks: map[uint32]bool{}, bridgeOf: map[uint32]uint32{}}
 	for _, r := range routes {
 		m.addRoute(r, links)
 	}
@@ -101,6 +102,9 @@ func (s *survey) read() (*machine, error) {
 			m.foreignLinks[index] = true
 		} else if l.relays || l.master != nil && l.master.relays {
 			m.relayingLinks[index] = true
+		}
+		if m.bridgeOf[index] = 0; l.master != nil && l.master.kind == "bridge" {
+			m.bridgeOf[index] = l.master.index
 		}
 		m.addLink(l)
 	}
@@ -118,7 +122,7 @@ func (s *survey) links() (map[uint32]*link, error) {
 	messages = slices.DeleteFunc(messages, func(m rtnetlink.LinkMessage) bool { return m.Attributes == nil })
 	links := map[uint32]*link{}
 	for _, m := range messages {
-		l := &link{name: m.Attributes.Name, ethernet: m.Type == unix.ARPHRD_ETHER, carrier: m.Flags&unix.IFF_LOWER_UP != 0}
+		l := &link{index: m.Index, name: m.Attributes.Name, ethernet: m.Type == unix.ARPHRD_ETHER, carrier: m.Flags&unix.IFF_LOWER_UP != 0}
 		if info := m.Attributes.Info; info != nil {
 			l.kind = info.Kind
 			if data, ok := info.Data.(*rtnetlink.LinkData); ok {

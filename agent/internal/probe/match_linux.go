@@ -67,10 +67,14 @@ func udpPort(offset uint32, op expr.CmpOp, port uint16) clause {
 		clause{&expr.Cmp{Op: op, Register: 1, Data: binary.BigEndian.AppendUint16(nil, port)}})
 }
 
-// udp dport 53 udp length >= 20 @th,80,8 & 0x80 == 0
 func isQuery() clause {
+	return slices.Concat(udpPort(destinationPort, expr.CmpOpEq, dnsPort), hasQueryHeader())
+}
+
+// udp length >= 20 @th,80,8 & 0x80 == 0
+func hasQueryHeader() clause {
 	const lengthOffset, udpHeaderBytes, flagsOffset = 4, 8, 2
-	return slices.Concat(udpPort(destinationPort, expr.CmpOpEq, dnsPort),
+	return slices.Concat(
 		payload(expr.PayloadBaseTransportHeader, lengthOffset, 2, 1), clause{&expr.Cmp{Op: expr.CmpOpGte, Register: 1, Data: []byte{0, udpHeaderBytes + dnsHeaderBytes}}},
 		payload(expr.PayloadBaseTransportHeader, udpHeaderBytes+flagsOffset, 1, 1), masked(dnsResponse), equals(0))
 }
@@ -108,6 +112,16 @@ var ipVersions = []ipVersion{
 // ip saddr 127.0.0.0/8
 func (v ipVersion) loopbackSource() clause {
 	return slices.Concat(payload(expr.PayloadBaseNetworkHeader, v.srcOffset, uint32(len(v.loopback)), 1), equals(v.loopback...))
+}
+
+// ip frag-off & 0x1fff != 0, or frag frag-off != 0
+func (v ipVersion) isLaterFragment() clause {
+	nonzero := clause{&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{0, 0}}}
+	if v.family == nftables.TableFamilyIPv4 {
+		return slices.Concat(payload(expr.PayloadBaseNetworkHeader, 6, 2, 1), masked(0x1f, 0xff), nonzero)
+	}
+	offset := &expr.Exthdr{Op: expr.ExthdrOpIpv6, Type: fragmentHeader, Offset: 2, Len: 2, DestRegister: 1}
+	return slices.Concat(clause{offset}, masked(0xff, 0xf8), nonzero)
 }
 
 // icmp type destination-unreachable
@@ -148,6 +162,9 @@ func (v ipVersion) address(offset uint32) field {
 func (v ipVersion) sockets() setKey {
 	return setKey{v.address(0), v.address(v.addressType.Bytes), fromPort, toPort}
 }
+
+// ip saddr . th sport
+func (v ipVersion) sender() setKey { return setKey{v.address(0), fromPort} }
 
 func (v ipVersion) ends() setKey { return append(v.sockets(), transport) }
 

@@ -32,6 +32,11 @@ func (m *memory[K]) has(k K) bool {
 	return old
 }
 
+func (m *memory[K]) remove(k K) {
+	delete(m.young, k)
+	delete(m.old, k)
+}
+
 // age forgets the keys that have not been seen for between keep and twice that.
 func (m *memory[K]) age(now time.Time, keep time.Duration) {
 	if now.Sub(m.aged) >= keep {

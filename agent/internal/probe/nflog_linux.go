@@ -45,6 +45,7 @@ const (
 	logOutPort   = 7
 	logPayload   = 9
 	logPrefix    = 10
+	logFrame     = 16
 )
 
 // A packetLog reads the packets that the rules copy. It reads the socket itself, since it
@@ -172,6 +173,8 @@ func (l *packetLog) decode(message []byte, now time.Time, b *batch) {
 			p.link = uint32(number(value))
 		case typ == logOutPort, typ == logOutLink && p.outLink == 0:
 			p.outLink = uint32(number(value))
+		case typ == logFrame && len(value) >= len(p.sentTo):
+			p.sentTo = [6]byte(value)
 		case typ == logPayload:
 			parsed = p.parse(value)
 		case typ == logTimestamp && len(value) == 16:

@@ -23,6 +23,9 @@ const maxDoubt = time.Second
 // DNS's port, the length of its header, and the bit in the header's third byte which marks a response.
 const dnsPort, dnsHeaderBytes, dnsResponse = 53, 12, 0x80
 
+// fragmentHeader is the number of IPv6's.
+const fragmentHeader = 44
+
 // TCP's flags.
 const (
 	flagFIN = 0x01
@@ -79,6 +82,8 @@ type packet struct {
 	link uint32
 	// outLink is the one that it leaves on, if that has been chosen.
 	outLink uint32
+	// sentTo is the hardware address that its frame had as it came in, or zero.
+	sentTo [6]byte
 
 	// For an ICMP error, unreachable is true, and the rest is the packet that it is about.
 	// fromCallee says that the error comes from that packet's destination.
@@ -158,19 +163,25 @@ func isWrapper(port uint16, body []byte) bool {
 }
 
 // parseIP returns what follows the IP headers, and the length that it had before the
-// kernel cut it short. That is empty if the headers themselves were cut.
+// kernel cut it short. That is empty if the headers themselves were cut, and for any fragment but the first.
 func parseIP(b []byte) (protocol uint8, src, dst netip.Addr, rest []byte, length int) {
 	var size int
 	switch {
 	case len(b) >= 20 && b[0]>>4 == 4:
 		protocol, size, length = b[9], int(b[0]&0x0f)*4, int(binary.BigEndian.Uint16(b[2:]))
 		src, dst = netip.AddrFrom4([4]byte(b[12:])), netip.AddrFrom4([4]byte(b[16:]))
+		if binary.BigEndian.Uint16(b[6:])&0x1fff != 0 {
+			return 0, src, dst, nil, 0
+		}
 	case len(b) >= 40 && b[0]>>4 == 6:
 		const hopByHop, routing, destinationOptions = 0, 43, 60
 		protocol, size, length = b[6], 40, 40+int(binary.BigEndian.Uint16(b[4:]))
 		src, dst = netip.AddrFrom16([16]byte(b[8:])), netip.AddrFrom16([16]byte(b[24:]))
 		for (protocol == hopByHop || protocol == routing || protocol == destinationOptions) && size+2 <= len(b) {
 			protocol, size = b[size], size+8+int(b[size+1])*8
+		}
+		if protocol == fragmentHeader && size+8 <= len(b) && binary.BigEndian.Uint16(b[size+2:])>>3 == 0 {
+			protocol, size = b[size], size+8
 		}
 	default:
 		return 0, src, dst, nil, 0

@@ -51,6 +51,7 @@ type Probe struct {
 	handshakes *handshakes
 	repeats    *repeats
 	datagrams  *datagrams
+	stations   stations
 	reporter   reporter
 	flows      []api.Flow
 	// followed is the time before which no call is held.
@@ -234,14 +235,27 @@ func (p *Probe) read() error {
 	m := p.machine.Load()
 	for i := range p.batch.packets {
 		switch packet := &p.batch.packets[i]; {
-		case m.wraps(packet.ends):
-		case !packet.wrapper:
+		case !packet.wrapper && !m.wraps(packet.ends) || p.isReply(packet):
 			p.take(packet)
+		case m.wraps(packet.ends):
 		case m.hosts(packet.src.Addr()) || m.hosts(packet.dst.Addr()):
 			p.found.doubt.say("the calls inside a tunnel on UDP port %d are missed, since its link is in another network namespace", packet.dst.Port())
 		}
 	}
 	return nil
+}
+
+// isReply reports whether a datagram goes back to its client, whose port masquerade may have made a tunnel's.
+// A tunnel whose two ends send from the port that they listen on has no client.
+func (p *Probe) isReply(packet *packet) bool {
+	if packet.unreachable || packet.src.Port() == packet.dst.Port() {
+		return false
+	}
+	if packet.kind == answer {
+		return true
+	}
+	e, found := p.tracker.lookUp(packet.ends)
+	return found && e.reply == packet.ends
 }
 
 func (p *Probe) take(packet *packet) {
@@ -280,7 +294,7 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 		complete = earlier(complete, unpaired)
 	}
 
-	m := p.machine.Load()
+	m, now := p.machine.Load(), time.Now()
 	p.flows = p.flows[:0]
 	for i := range p.found.calls {
 		c := &p.found.calls[i]
@@ -288,7 +302,7 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 			p.found.lost++
 			continue
 		}
-		if at := c.time(); !at.Before(p.Since) && (!stopping || at.Before(p.until)) && !p.OwnDials.failed(c) {
+		if at := c.time(); !at.Before(p.Since) && (!stopping || at.Before(p.until)) && !p.OwnDials.failed(c) && !p.isStray(c, m, now) {
 			p.flows = p.reporter.appendFlow(p.flows, c, m)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// beforeNAT lies after fragments are put together, and before the raw table and conntrack,
+	// beforeNAT lies after any fragments are put together, and before the raw table and conntrack,
 	// which both drop packets. afterNAT lies after the NAT of destinations. From there to that of
 	// sources a packet, whichever way it goes, has the real opener and the real callee for its ends.
 	beforeNAT = -350
@@ -88,13 +88,16 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 	sampledFrames, errFrames := r.newGate(t, "sampled-frames", append(v.sockets(), hardwareSource))
 	seenPassing, errPassing := r.newGate(t, "passed", v.ends())
 	unanswered, errUnanswered := r.newGate(t, "unanswered", v.sockets())
-	if err := errors.Join(errSampled, errFrames, errPassing, errUnanswered); err != nil {
+	asked, errAsked := r.newGate(t, "asked", v.sender())
+	if err := errors.Join(errSampled, errFrames, errPassing, errUnanswered, errAsked); err != nil {
 		return err
 	}
 	opens, samples, overflow := r.counted(t, chainOpening, logAs(opening)), r.counted(t, chainSample, logAs(sample)), r.counted(t, chainOverflow)
 	segments, datagrams, frames, quiet, passing := t.chain("segments"), t.chain("datagrams"), t.chain("frames"), t.chain("quiet"), t.chain("passing")
 	before, after, beforeLeaving, afterLeaving := t.chain("before-nat"), t.chain("after-nat"), t.chain("leaving"), t.chain("left")
 
+	// Only conntrack has fragments put together. The first has the ports, and stands for them all.
+	before.add(v.isLaterFragment(), accept())
 	before.add(protocolIs(protoTCP), goTo(segments.Name))
 	after.add(tcpFlags(flagSYN|flagACK, flagSYN), logAs(translated))
 	after.add(refuses(), logAs(answer))
@@ -120,8 +123,11 @@ func (r *rules) addIP(v ipVersion, spare bool) error {
 
 	datagrams.add(isBroadcast(), accept())
 	// Every DNS query and answer is copied, since the one that a gate let through might have another's fate.
+	// NAT may send a query to another port, so it is then known by its sender.
+	datagrams.add(isQuery(), asked.shut)
 	datagrams.add(isQuery(), goTo(samples.Name))
 	passing.add(isQuery(), logAs(passed), accept())
+	passing.add(protocolIs(protoUDP), asked.isShut, hasQueryHeader(), logAs(passed), accept())
 	fromDNS := udpPort(sourcePort, expr.CmpOpEq, dnsPort)
 	afterLeaving.add(fromDNS, logAs(answer))
 	beforeLeaving.add(fromDNS, v.loopbackDestination(), logAs(answer)) // Its query was first copied after NAT.

@@ -15,6 +15,8 @@ const (
 	// tableOwned is the kernel's NFT_TABLE_F_OWNER, from Linux 5.12. Only the socket that made
 	// such a table can change it, and the table goes when that closes, however the probe ends.
 	tableOwned = 2
+	// replyBytes holds the kernel's replies to a whole transaction. The library waits for ever for any that found no room.
+	replyBytes = 4 << 20
 )
 
 // tables makes and deletes the probe's nftables tables, since the library can't give one flags.
@@ -35,7 +37,7 @@ func openTables(namespace string) (*tables, error) {
 	var err error
 	ts.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(c *netlink.Conn) error {
 		ts.socket = c
-		return nil
+		return c.SetReadBuffer(replyBytes)
 	}))
 	return ts, err
 }

@@ -1,0 +1,94 @@
+package probe
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+// outcomes gives the callee of each call of a socket and whether it failed, and how many calls were lost.
+func outcomes(found *findings, opener netip.AddrPort) (text string) {
+	for _, c := range found.calls {
+		if c.opener == opener {
+			text += fmt.Sprint(c.callee, c.failed, ", ")
+		}
+	}
+	return fmt.Sprint(text, found.lost, " lost")
+}
+
+func TestDatagramThatIsQueuedHasThreeSecondsToPass(t *testing.T) {
+	client, service, backend := socket("10.0.0.7:40000"), socket("10.96.0.1"), socket("10.0.0.8")
+	for name, c := range map[string]struct {
+		// So many others come while it is held.
+		others  int
+		held    time.Duration
+		refused bool
+		want    string
+	}{
+		"it passes":            {0, 2 * time.Second, false, "10.0.0.8:80 false, 0 lost"},
+		"the machine is busy":  {2 * recentDatagrams, 2 * time.Second, false, "10.0.0.8:80 false, 0 lost"},
+		"it is then refused":   {0, 2 * time.Second, true, "10.0.0.8:80 true, 0 lost"},
+		"it is held too long":  {0, 4 * time.Second, false, "10.96.0.1:80 true, 0 lost"},
+		"too many others wait": {maxWaiting / 3, 2 * time.Second, false, "1 lost"},
+	} {
+		var found findings
+		ds := newDatagrams(&found, func(e ends) (entry, bool) { return entry{e, e.reversed(), true}, true }, DefaultSweep)
+		ds.queued = true
+		sent := time.Now().Add(time.Hour)
+		ds.arrive(&packet{at: sent, after: sent, fingerprint: 1, ends: ends{protoUDP, client, service}})
+		for i := range c.others {
+			other := packet{at: sent, after: sent, ends: ends{protoUDP, netip.AddrPortFrom(socket("10.0.0.6").Addr(), uint16(ephemeralPorts+i)), backend}}
+			ds.arrive(&other)
+			ds.pass(&other)
+		}
+		freed, crossed := sent.Add(c.held), ends{protoUDP, client, backend}
+		ds.expire(freed)
+		ds.pass(&packet{at: freed, after: freed, fingerprint: 1, ends: crossed})
+		if ds.expire(freed.Add(refusalWait / 2)); c.refused {
+			ds.answer(&packet{at: freed, after: freed, link: 3, unreachable: true, fromCallee: true, ends: crossed})
+		}
+		ds.expire(freed.Add(time.Minute))
+		if got := outcomes(&found, client); got != c.want || len(ds.slow) > 0 {
+			t.Errorf("%s: got %s, want %s; %d are left", name, got, c.want, len(ds.slow))
+		}
+	}
+}
+
+func TestDroppedStreamFailsInEachSweepThatIsShort(t *testing.T) {
+	var found findings
+	ds := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, 2*time.Second)
+	p := packet{at: time.Now(), ends: ends{protoUDP, socket("10.0.0.7:40000"), socket("10.0.0.8")}}
+	for range 2 {
+		p.after = p.at
+		ds.expire(p.at)
+		ds.arrive(&p)
+		p.at = p.at.Add(ds.sweep)
+	}
+	ds.expire(p.at.Add(time.Minute))
+	if got := outcomes(&found, p.src); got != "10.0.0.8:80 true, 10.0.0.8:80 true, 0 lost" {
+		t.Error("got", got)
+	}
+}
+
+// The second sample finds the second gate shut, and a redeploy has deleted its entry as the probe asks.
+func TestStreamThatLosesItsEntryIsNotGuessedToFail(t *testing.T) {
+	var found findings
+	ds := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, DefaultSweep)
+	start, client := time.Now().Add(time.Hour), socket("10.0.0.7:40000")
+	datagram := func(second uint32, to string) *packet {
+		at := start.Add(time.Duration(second) * time.Second)
+		ds.expire(at)
+		return &packet{at: at, after: at, fingerprint: second, ends: ends{protoUDP, client, socket(to)}}
+	}
+	ds.arrive(datagram(0, "10.96.0.1"))
+	ds.pass(datagram(0, "10.0.0.8"))
+	ds.pass(datagram(2, "10.0.0.9"))
+	ds.arrive(datagram(5, "10.96.0.1"))
+	ds.pass(datagram(9, "10.0.0.5")) // Another of its peers.
+	ds.arrive(datagram(10, "10.96.0.1"))
+	ds.expire(start.Add(14 * time.Second))
+	if got := outcomes(&found, client); got != "10.0.0.8:80 false, 10.96.0.1:80 true, 1 lost" {
+		t.Error("got", got)
+	}
+}
