@@ -14,8 +14,8 @@ So every node now asks the roster's holders in that way. Each later view was com
 
 **Rejected.** Surveying again when a view brings a new group. Every move does that, so each would wait for a dead node. And a witness can know of a group's new voter without any new view.
 
-**Cost.** A node waits at its start while the roster has a missing voter, which no fence answers for, and either no leader or an even number of voters.
+**Cost.** A node waits at its start while the roster has a missing voter, which no fence answers for, and no leader. At first the voters also had to be odd in number, but a drain beside a dead voter keeps them even for minutes, and that matters only to a node that may have a vote there.
 
 **Assumed.** A witness gives the view that it has applied, which may trail its log. All the roster's voters would have to trail it for as long as a whole move takes. The searches do not model that.
 
-**Tests.** `TestADiskThatHoldsNothingDoesNotPassOnTheWordOfAVoterAsOutOfDate` and `TestAnOldDiskDoesNotPassOnTheWordOfWitnessesThatHaveMissedAMove` in `internal/cluster/replica`. Without the fix the node passes. `TestANodeThatHoldsNothingNeedsNoDeadVoter` and `TestANodeThatSharesNothingWithTheRostersVotersNeedsNoDeadOne` bound the cost.
+**Tests.** `TestADiskThatHoldsNothingDoesNotPassOnTheWordOfAVoterAsOutOfDate` and `TestAnOldDiskDoesNotPassOnTheWordOfWitnessesThatHaveMissedAMove` in `internal/cluster/replica`. Without the fix the node passes. `TestANodeThatHoldsNothingNeedsNoDeadVoter`, `TestARosterThatIsHeldInMidMoveHoldsUpNoRestart` and `TestANodeThatSharesNothingWithTheRostersVotersNeedsNoDeadOne` bound the cost.

@@ -186,7 +186,7 @@ func (c *Check) witnesses() []roster.StoreID {
 		}
 		stores = append(stores, holders...)
 	}
-	if p, _ := c.View.Group(roster.Group); !c.voteless(p.ID) {
+	if p, _ := c.View.Group(roster.Group); c.ledVoters(p.ID) == nil {
 		stores = append(stores, c.holders(p)...)
 	}
 	return c.peersAmong(stores)

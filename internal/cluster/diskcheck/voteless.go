@@ -14,6 +14,12 @@ import (
 // The leader has all that was committed. A change that is under way may give this node a vote, but that makes
 // the voters even, so any two quorums share another node as well.
 func (c *Check) voteless(g roster.GroupID) bool {
+	voters := c.ledVoters(g)
+	return len(voters)%2 == 1 && !slices.Contains(voters, c.Store.ID)
+}
+
+// ledVoters returns the voters of a group's leader, if the survey has shown most of them to be still in its term.
+func (c *Check) ledVoters(g roster.GroupID) []roster.StoreID {
 	reported := func(by roster.StoreID) store.Progress {
 		positions := c.rules.survey.reports[by].positions
 		if i := slices.IndexFunc(positions, func(at store.Progress) bool { return at.Group == g }); i >= 0 {
@@ -24,11 +30,11 @@ func (c *Check) voteless(g roster.GroupID) bool {
 	for by := range c.rules.survey.reports {
 		led := reported(by)
 		inTerm := slices.DeleteFunc(slices.Clone(led.Voters), func(v roster.StoreID) bool { return reported(v).Term != led.Term })
-		if len(led.Voters)%2 == 1 && len(inTerm) > len(led.Voters)/2 && !slices.Contains(led.Voters, c.Store.ID) {
-			return true
+		if len(inTerm) > len(led.Voters)/2 {
+			return led.Voters
 		}
 	}
-	return false
+	return nil
 }
 
 // askAgain renews the answers of a survey that waits for a silent member, since a group may have found a leader.

@@ -113,3 +113,24 @@ func TestARestartAsNewKeepersArriveNeedsNoDeadNode(t *testing.T) {
 		}
 	}
 }
+
+// A drained voter stays while another is dead, so the roster keeps an even number.
+func TestARosterThatIsHeldInMidMoveHoldsUpNoRestart(t *testing.T) {
+	c := newCluster(t, 1, 12)
+	n, _ := c.remoteNode()
+	leader := c.rosterLeader()
+	followers := without(c.voters(roster.Group), leader)
+	followers[0].Kill()
+	c.Run(10 * time.Second)
+	c.order(leader.host.Drain, followers[1])
+	c.Run(20 * time.Second)
+	if p, _ := c.view().Group(roster.Group); len(p.Voters)%2 != 0 {
+		t.Fatalf("the roster is %+v", p)
+	}
+	c.restart(n)
+	c.wantReady(n)
+	c.restart(c.live()...)
+	for _, n := range c.live() {
+		c.wantReady(n)
+	}
+}
