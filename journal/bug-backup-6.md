@@ -8,6 +8,10 @@
 
 **Fix.** The table keeps each source's copy of a route event (`standing.go`). A listing withdraws that source's copies and no others. Routes that 0.4.0 stored name no source, so the guess remains for them alone. They too are now withdrawn and not removed, so a source that sends one again revives it, from `settled_before` on.
 
+A restore no longer guesses that such a route holds, nor withdraws one that disagrees with a promised route: it is unresolved until it is sent again, as in [backup-2](bug-backup-2.md).
+
+**Why the rest stays.** A listing still ends such a route if its source has leased the middlebox, and after a `relist` keeps it otherwise. Nothing that 0.4.0 stored says whose it is. Leaving them all unresolved at each `relist` was rejected: one agent that is upgraded with an empty `--dir` would take the routes of every agent that is not upgraded yet.
+
 **Cost.** A copy for each source that sends a route. 0.4.0's entries replay as before: `Table.Replaying` keeps their routes without a source.
 
-**Test.** `TestListingEndsItsOwnRoutesWhoeverLeasesTheGateway` in `internal/leases/control`, and `TestRouteOfAnEarlierReleaseBelongsToWhoeverRepeatsIt` in `internal/leases/lease`.
+**Test.** `TestListingEndsItsOwnRoutesWhoeverLeasesTheGateway` in `internal/leases/control`, and `TestRouteOfAnEarlierReleaseBelongsToWhoeverRepeatsIt` and `TestListingDoesNotEndTheRouteOfAnEarlierReleaseThatOverrodeItsOwn` in `internal/leases/lease`.

@@ -12,6 +12,6 @@
 
 **Cost.** The loss of a node's machine stops finality for up to 5 minutes. A probe that dies for good with a node, as one on the same machine does, holds it for an hour or until it is retired. A probe that starts beyond a partition is still late if that lasts over `outage-pause`, or if a proxy between the nodes answers their dials.
 
-**Why the rest stays.** The majority sees the same whether a machine is dead, or cut off with a new probe beside it. Any wait that ends is too short for some cut, and one that does not end stops finality for good when a machine is lost. `outage-pause` is where the operator draws that line. The flows are kept, under `late`.
+**Why the rest stays.** The majority sees the same whether a machine is dead, or cut off with a new probe beside it. Any wait that ends is too short for some cut, and one that does not end stops finality for good when a machine is lost. `outage-pause` is where the operator draws that line. Holding until the node returns or is removed would cover this cut, at the price of all finality whenever a machine dies, and would still miss a probe that reaches no node at all. Refusing does not help either: the probe is refused throughout, and its windows have closed by the time that it is heard. The flows are kept, under `late`.
 
 **Test.** `TestAProbeThatStoppedAsANodeWentIsAwaitedUntilThatIsBack` and `TestWindowsStayOpenForProbesThatStartBeyondAPartition` in `internal/ingest/flowlog`, and `TestOnlyAPeerThatNeitherTakesNorRefusesConnectionsIsUnreachable` in `internal/cluster/mesh`.

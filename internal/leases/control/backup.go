@@ -10,7 +10,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 )
 
-// newcomerWait is how long a restored cluster settles nothing, for the sake of the lease sources
+// newcomerWait is how long a restored cluster settles nothing at least, for the sake of the lease sources
 // that began after its backup. It knows of those only once they have sent something.
 const newcomerWait = 30 * time.Second
 
@@ -42,7 +42,7 @@ func (c *core) resume(t *tick) {
 	}
 	c.Pass(t.Clock, true, c.outages())
 	if t.AwaitListings && !c.replaying() {
-		c.HeldUntil, c.BeganAt = c.Uptime+newcomerWait, c.CloseBefore
+		c.HeldUntil, c.PausedUntil, c.BeganAt = c.Uptime+newcomerWait, c.Uptime+c.Paused, c.CloseBefore
 		c.noteUnvouched()
 	}
 	c.note(Notice{Code: Restored, From: c.FinalBefore, To: t.Clock})

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -38,6 +39,12 @@ func (s *scenario) restoreAt(final, now int) *scenario {
 	s.Helper()
 	s = s.startFrom(s.backUp(final), now)
 	s.run(2)
+	return s
+}
+
+// endPause does what lowering outage-pause does.
+func (s *scenario) endPause() *scenario {
+	s.Settings.OutagePause = time.Second
 	return s
 }
 
@@ -111,7 +118,7 @@ func TestRetiredSourcesStaleLeasesEndAtTheBackupsTime(t *testing.T) {
 	backedUp := s.now + 2
 
 	// A backup that is taken while they are stale says no more than the first.
-	s = s.restoreAt(800, 2000).restoreAt(800, 3000)
+	s = s.restoreAt(800, 2000).restoreAt(800, 3000).endPause()
 	s.change(api.Retire, "a")
 	s.wantHolders(backedUp-1, "plain", "promised", "shared", "gone")
 	s.wantHolders(backedUp, "", "", "shared", "gone")

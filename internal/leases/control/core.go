@@ -82,7 +82,9 @@ type state struct {
 	Listed     lease.Listing `cbor:",omitzero"`
 	// HeldUntil is the uptime before which a restored cluster settles nothing.
 	HeldUntil time.Duration `cbor:",omitempty"`
-	Unvouched unvouched     `cbor:",omitzero"`
+	// PausedUntil is when its first pause ends at the latest. It settles nothing in that either.
+	PausedUntil time.Duration `cbor:",omitempty"`
+	Unvouched   unvouched     `cbor:",omitzero"`
 }
 
 // A core applies entries. It has no clock and does no I/O, so its state is a

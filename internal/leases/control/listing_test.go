@@ -67,7 +67,7 @@ func TestSourceThatHadStoppedAtTheBackupListsWhenItIsBack(t *testing.T) {
 			s.change(api.Retire, "job")
 		}
 		s.states("other", 900)
-		s = s.restoreAt(800, 2000)
+		s = s.restoreAt(800, 2000).endPause()
 		s.run(30)
 		s.list("other")
 		s.want(2030, 800)
@@ -111,12 +111,25 @@ func TestListingEndsTheOutagesThatItLeavesOut(t *testing.T) {
 func TestRestoredClusterWaitsForASourceThatBeganAfterTheBackup(t *testing.T) {
 	s := newScenario(t)
 	s.states("old", 900)
-	s = s.restoreAt(800, 2000)
+	s = s.restoreAt(800, 2000).endPause()
 	s.list("old")
 	s.run(20)
 	s.send(api.LeaseRequest{Source: "new", Relist: true})
 	s.run(60)
 	s.list("new", leased(1500, 0, "cart"))
+	s.wantHolders(1500, "cart")
+	s.want(2000, 800)
+}
+
+func TestRestoredClusterSettlesNothingWhileItsClosingPauses(t *testing.T) {
+	s := newScenario(t)
+	s.states("old", 900)
+	s = s.restoreAt(800, 2000)
+	s.list("old")
+	s.run(280)
+	s.want(900, 800)
+	s.list("new", leased(1500, 0, "cart"))
+	s.run(30)
 	s.wantHolders(1500, "cart")
 	s.want(2000, 800)
 }

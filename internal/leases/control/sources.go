@@ -276,7 +276,7 @@ func (c *core) inferProgress() {
 // have ended no more will come, so that is as far as the flows go. If all were retired another
 // is expected, but only for as long as the disks have room to wait for it.
 func (c *core) leasesCompleteBefore() hop.Time {
-	if c.Uptime < c.HeldUntil {
+	if c.Uptime < c.HeldUntil || c.Paused > 0 && c.Uptime < c.PausedUntil {
 		return 0
 	}
 	held, ended := hop.Forever, hop.Time(-1)

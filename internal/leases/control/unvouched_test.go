@@ -74,7 +74,7 @@ func TestAStoppedSourcesLeaseNamesNobodyAfterARestoreUntilItIsSentAgain(t *testi
 			events[i].UntilReleased = promised
 		}
 		s := withStopped(t, append(events, office, released(950, 4, "term"), released(50, 2, "never"))...)
-		s = s.restoreAt(800, 2000)
+		s = s.restoreAt(800, 2000).endPause()
 		s.sendOnly("file", events[0], office, released(1000, 3, "goes"), released(50, 2, "never"))
 		s.run(30)
 		s.list("sched")

@@ -46,3 +46,20 @@ func TestListedVetoOutlastsItsSourcesStaleRoutes(t *testing.T) {
 	s.restart()
 	s.wantBackends(map[int]string{30: "", 50: "", 70: "", 80: "west"})
 }
+
+func TestListingDoesNotEndTheRouteOfAnEarlierReleaseThatOverrodeItsOwn(t *testing.T) {
+	s, gateway := newScenario(t), acquired(5, "10.0.0.1", "gw-1")
+	gateway.Service, gateway.Role = "gw", api.RoleGateway
+	s.Replaying = true
+	s.from("agent").send(gateway, routed(10, "gw", 80, "legacy"))
+	s.from("deploy").send(routed(20, "gw", 80, "checkout"))
+	s.Replaying = false
+	s.from("agent").send(kept(40, "legacy"))
+	listed := s.NewListing([]string{"agent"})
+	batch, err := s.prepare(gateway, kept(40, "legacy"))
+	s.must(err)
+	s.List(listed, &batch)
+	s.EndStale(s.at, listed, "agent", nil, sec(50), sec(50))
+	s.EndListing(s.at, listed, sec(50))
+	s.wantBackends(map[int]string{30: "checkout", 60: ""})
+}

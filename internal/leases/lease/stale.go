@@ -40,7 +40,8 @@ func (t *Table) oneOf(names []string) func(sourceID) bool {
 }
 
 // NewListing begins the wait for some sources to list again. A route that an earlier release
-// stored names no source, so it is stale if one of them has leased its middlebox.
+// stored names no source, so it is stale if one of them has leased its middlebox. But one that
+// disagrees with a promised route is left to Unvouched, since withdrawing it would let that one hold.
 func (t *Table) NewListing(awaited []string) Listing {
 	isAwaited, theirs := t.oneOf(awaited), map[hop.ServiceID]bool{}
 	for i := range t.store.events {
@@ -50,7 +51,7 @@ func (t *Table) NewListing(awaited []string) Listing {
 	}
 	listed := Listing{}
 	for _, r := range t.routes.records {
-		if r.Source == unknownSource && !theirs[r.Event.Route.Service] {
+		if r.Source == unknownSource && (!theirs[r.Event.Route.Service] || t.routes.ports[r.Event.port()].promises) {
 			listed[r.Event.fingerprint()] = true
 		}
 	}
