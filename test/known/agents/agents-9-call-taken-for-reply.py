@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A machine has conntrack for IPv4 only, as Docker leaves it. DNS answers over IPv6 come in fragments. CONTROL=1: they are small."""
+"""A socket on an ephemeral port calls a peer, which later calls it from a new socket. CONTROL=1: it made its call from another socket."""
 
 import atexit
 import json
@@ -171,20 +171,12 @@ sp.run(["ip", "link", "set", "lo", "up"], check=True)
 sp.run([LM, "up", "--dir", D + "/c", "--port", str(PORT)], check=True, capture_output=True)
 
 m = machine(switch(), "10.0.0.1")
-app, srv = guest(m, "v1", "10.1.1"), guest(m, "v2", "10.1.2")
-sh(m, "echo 1 >/proc/sys/net/ipv6/conf/all/forwarding; ip a add fd00:1::1/64 dev v1 nodad; ip a add fd00:2::1/64 dev v2 nodad")
-for g, n in (app, 1), (srv, 2):
-    sh(g, f"ip a add fd00:{n}::2/64 dev eth0 nodad; ip -6 r add default via fd00:{n}::1")
-leases("fd00:1::2 app", "fd00:2::2 dns")
+a, b = guest(m, "v1", "10.1.1"), guest(m, "v2", "10.1.2")
+leases("10.1.1.2 worker", "10.1.2.2 registry")
+py(b, "s=socket(type=SOCK_DGRAM); s.bind(('',7000))\ns.recv(99); time.sleep(7); socket(type=SOCK_DGRAM).sendto(b'x',('10.1.1.2',50000))")
 probe(m, "m")
-serve(srv, 80)
-time.sleep(1)
-out(call(app, "10.1.2.2", 80, 1))
-py(srv, f"s=socket(AF_INET6,SOCK_DGRAM); s.bind(('::',53))\nwhile 1: b,a=s.recvfrom(9999); s.sendto(b[:2]+b'\\x81'+bytes({100 if CONTROL else 2000}),a)")
 t0 = next_window()
-assert (
-    out(py(app, "for i in range(5):\n s=socket(AF_INET6,SOCK_DGRAM); s.settimeout(2); s.sendto(bytes(30),('fd00:2::2',53)); s.recv(99); print(end='x')"))
-    == "x" * 5
-)
+sender = "socket(type=SOCK_DGRAM)" if CONTROL else "s"
+assert out(py(a, f"s=socket(type=SOCK_DGRAM); s.bind(('',50000)); {sender}.sendto(b'here',('10.1.2.2',7000)); print(s.recv(9).decode())")) == "x"
 edges, notices = final(t0, time.time())
-verdict(edges != {("app", "dns"): (5, 0)}, "5 answered queries are final as failed")
+verdict(("registry", "worker") not in edges and not notices, "a call is taken for a reply, and has no edge")

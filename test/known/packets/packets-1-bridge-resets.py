@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Conntrack tracks a pod in a zone. It asks A and AAAA from one socket, at a Service that leads port 53 to 5353. CONTROL=1: the default zone."""
+"""A bridging firewall with no probe resets calls on the callee's own link, beyond a probed router. CONTROL=1: the callee does."""
 
 import atexit
 import json
@@ -170,23 +170,26 @@ def next_window(wait: float = 4) -> float:
 sp.run(["ip", "link", "set", "lo", "up"], check=True)
 sp.run([LM, "up", "--dir", D + "/c", "--port", str(PORT)], check=True, capture_output=True)
 
-m = machine(switch(), "10.0.0.1")
-app, dns = guest(m, "v1", "10.1.1"), guest(m, "v2", "10.1.2")
-sh(m, "ip route add default via 10.0.0.254; iptables -t nat -A PREROUTING -d 10.96.0.10 -p udp --dport 53 -j DNAT --to 10.1.2.2:5353")
-if not CONTROL:
-    sh(m, "nft 'add table ip z; add chain ip z p { type filter hook prerouting priority -300; }; add rule ip z p ct zone set 7'")
-leases("10.1.1.2 app", "10.1.2.2 dns")
-echo(dns, 5353)
-probe(m, "m")
-t0 = next_window()
-assert (
-    out(
-        py(
-            app,
-            "for i in range(10):\n s=socket(type=SOCK_DGRAM); s.settimeout(2); s.connect(('10.96.0.10',53))\n for q in 0,1: s.send(bytes([i,q])+bytes(28))\n s.recv(99); s.recv(99); print(end='x')",
-        )
-    )
-    == "x" * 10
+outside, inside, behind = switch(), switch(), switch()
+client, router, fw, server = machine(outside, "198.51.100.9"), machine(outside, "198.51.100.1"), namespace(), machine(behind, "10.0.0.9")
+plug(inside, router, "10.0.0.1", "eth1")
+plug(inside, fw, "")
+plug(behind, fw, "", "eth1")
+sh(
+    fw,
+    "ip link add br0 up type bridge; ip link set eth0 master br0; ip link set eth1 master br0; ip addr add 10.0.0.2/24 dev br0; echo 1 >/proc/sys/net/bridge/bridge-nf-call-iptables",
 )
+sh(client, "ip route add default via 198.51.100.1")
+for m in fw, server:
+    sh(m, "ip route add default via 10.0.0.1")
+if not CONTROL:
+    serve(server, 80)
+    sh(fw, "iptables -A FORWARD -p tcp --dport 80 -j REJECT --reject-with tcp-reset")
+leases("198.51.100.9 partner", "10.0.0.9 checkout")
+probe(router, "router")
+probe(server, "server")
+t0 = next_window()
+began = time.time()
+assert out(call(client, "10.0.0.9", 80, 5)) == "!" * 5 and time.time() - began < 10
 edges, notices = final(t0, time.time())
-verdict(edges != {("app", "dns"): (20, 0)} and not notices, "20 queries were answered, and some go to nobody")
+verdict(edges != {("partner", "checkout"): (5, 5)} and not notices, "a probe saw 5 calls fail, and the final window has neither them nor a notice")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A pod looks up names as glibc does (A and AAAA from one socket), 4,000 a second, at a Service that leads port 53 to 5353. CONTROL=1: to 53."""
+"""An address's next tenant sends from the last one's port within a sweep, and has its hardware address. CONTROL=1: it has another."""
 
 import atexit
 import json
@@ -171,28 +171,18 @@ sp.run(["ip", "link", "set", "lo", "up"], check=True)
 sp.run([LM, "up", "--dir", D + "/c", "--port", str(PORT)], check=True, capture_output=True)
 
 m = machine(switch(), "10.0.0.1")
-app, dns = guest(m, "v1", "10.1.1"), guest(m, "v2", "10.1.2")
-port = 53 if CONTROL else 5353
-rate = int(os.environ.get("RATE", 4000))
-sh(m, f"ip route add default via 10.0.0.254; iptables -t nat -A PREROUTING -d 10.96.0.10 -p udp --dport 53 -j DNAT --to 10.1.2.2:{port}")
-sh(app, "ip addr add 10.1.1.3/24 dev eth0; ip addr add 10.1.1.4/24 dev eth0; ip addr add 10.1.1.5/24 dev eth0")
-leases(*(f"10.1.1.{n} app" for n in range(2, 6)), "10.1.2.2 dns")
-echo(dns, port)
-probe(m, "m")
+logs = guest(m, "v2", "10.1.2")
+sh(m, "ip link add br0 address 02:00:00:00:00:01 up type bridge; ip addr add 10.1.1.1/24 dev br0; echo 1 >/proc/sys/net/bridge/bridge-nf-call-iptables")
+leases("10.1.1.2 job", "10.1.2.2 logs")
+sink = py(logs, "s=socket(type=SOCK_DGRAM); s.bind(('',514))\nprint(len([s.recv(99) for _ in range(2)]))")
+tenants = [namespace(), namespace()]
+probe(m, "m", "--sweep", "20s")
 t0 = next_window()
-clients = [
-    py(
-        app,
-        f"""t=time.time(); n=0
-while time.time()<t+15:
- s=socket(type=SOCK_DGRAM); s.bind(('10.1.1.{a}',0)); s.settimeout(2); s.connect(('10.96.0.10',53))
- for q in 0,1: s.send(struct.pack('!H',(n+q)%65536)+bytes(28))
- s.recv(99); s.recv(99); s.close(); n+=2; time.sleep(max(0,t+n*2/{rate}-time.time()))
-print(n)""",
-    )
-    for a in range(2, 6)
-]
-sent = sum(int(out(c)) for c in clients)
-print("answered queries:", sent)
+for n, g in enumerate(tenants):
+    sh(m, f"ip link add t{n} up master br0 type veth peer name eth0 address 02:42:0a:01:01:0{2 + n * CONTROL} netns {g.pid}")
+    sh(g, "ip addr add 10.1.1.2/24 dev eth0; ip link set eth0 up; ip route add default via 10.1.1.1")
+    out(py(g, "s=socket(type=SOCK_DGRAM); s.bind(('',5140)); s.sendto(b'line',('10.1.2.2',514)); time.sleep(2)"))
+    sh(m, f"ip link del t{n}")
+assert out(sink) == "2"
 edges, notices = final(t0, time.time())
-verdict(edges != {("app", "dns"): (sent, 0)} or notices, "every query was answered, yet some are lost or misdrawn")
+verdict(edges != {("job", "logs"): (2, 0)} and not notices, "the second tenant's datagram has no flow")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A firewall program takes 1.3 s to accept each new flow from an NFQUEUE. CONTROL=1: 50 ms."""
+"""A server answers a client on a fixed port after conntrack has lost their entry. CONTROL=1: it keeps the entry."""
 
 import atexit
 import json
@@ -172,24 +172,12 @@ sp.run([LM, "up", "--dir", D + "/c", "--port", str(PORT)], check=True, capture_o
 
 m = machine(switch(), "10.0.0.1")
 app, srv = guest(m, "v1", "10.1.1"), guest(m, "v2", "10.1.2")
-py(
-    m,
-    """s=socket(AF_NETLINK,SOCK_RAW,12)
-def msg(t,*at):
- b=b''.join(struct.pack('HH',4+len(v),k)+v+bytes(-len(v)%4) for k,v in at); s.send(struct.pack('IHHII',20+len(b),0x300|t,1,0,0)+bytes(4)+b)
-msg(2,(1,b'\\1\\0\\0\\2')); msg(2,(2,struct.pack('!IB',0,1)))
-while 1:
- d=s.recv(9999)
- if d[4:6]==b'\\0\\3': threading.Timer(DELAY,msg,(1,(2,struct.pack('!I',1)+d[24:28]))).start()""".replace("DELAY", ".05" if CONTROL else "1.3"),
-)
-time.sleep(1)
-sh(m, "iptables -A FORWARD -d 10.1.2.2 -m conntrack --ctstate NEW -j NFQUEUE")
+if not CONTROL:  # As 30 s of silence does by default.
+    sh(m, "echo 2 >/proc/sys/net/netfilter/nf_conntrack_udp_timeout")
 leases("10.1.1.2 app", "10.1.2.2 srv")
-echo(srv, 99)
+py(srv, "s=socket(type=SOCK_DGRAM); s.bind(('',5060))\nb,a=s.recvfrom(99); time.sleep(7); s.sendto(b,a)")
 probe(m, "m")
 t0 = next_window()
-assert (
-    out(py(app, "for i in range(5):\n s=socket(type=SOCK_DGRAM); s.settimeout(3); s.sendto(bytes(30),('10.1.2.2',99)); s.recv(99); print(end='x')")) == "x" * 5
-)
+assert out(py(app, "s=socket(type=SOCK_DGRAM); s.bind(('',5062)); s.sendto(b'x',('10.1.2.2',5060)); print(s.recv(9).decode())")) == "x"
 edges, notices = final(t0, time.time())
-verdict(edges != {("app", "srv"): (5, 0)} and not notices, "5 answered datagrams are final as failed")
+verdict(edges != {("app", "srv"): (1, 0)} and not notices, "a reply is final as a call from the server")

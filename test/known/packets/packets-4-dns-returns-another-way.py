@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""Two hosts bridge their guests to the LAN. The switch floods frames for a third machine to them, as for any address that it has aged out.
-CONTROL=1: the switch remembers it. MODE=udp: a one-way stream, in place of TCP calls."""
+"""The DNS answers to a caller with no probe go back by a second router. CONTROL=1: by the first."""
 
 import atexit
 import json
@@ -171,43 +170,18 @@ def next_window(wait: float = 4) -> float:
 sp.run(["ip", "link", "set", "lo", "up"], check=True)
 sp.run([LM, "up", "--dir", D + "/c", "--port", str(PORT)], check=True, capture_output=True)
 
-lan = switch()
-client, server = machine(lan, "10.0.0.8"), machine(lan, "10.0.0.9")
-flags = ("--unprobed", "10.0.0.8")
-for n in (1, 2):
-    host, g = namespace(), namespace()
-    plug(lan, host, "")
-    sh(
-        host,
-        f"ip link add br0 type bridge; ip link set eth0 master br0; ip link set br0 up; ip addr add 10.0.0.{n}/24 dev br0; ip route add default via 10.0.0.254;"
-        f"ip link add v type veth peer name eth0 netns {g.pid}; ip link set v master br0 up; iptables -A FORWARD -m conntrack --ctstate INVALID;"
-        "echo 1 >/proc/sys/net/bridge/bridge-nf-call-iptables",
-    )
-    sh(g, f"ip addr add 10.0.0.{n}0/24 dev eth0; ip link set eth0 up")
-    probe(host, f"host{n}", *flags)
-leases("10.0.0.8 legacy", "10.0.0.9 logs")
-serve(server, 80)
-probe(server, "server", *flags)
-sink = py(server, "s=socket(type=SOCK_DGRAM); s.bind(('',514))\nprint(len([s.recv(99) for _ in range(21)]))")
-time.sleep(2)
-out(py(client, "socket(type=SOCK_DGRAM).sendto(b'arp',('10.0.0.9',514))"))
-
-
-def forget() -> None:  # What 300 s of silence from the server does to the switch.
-    if not CONTROL:
-        sh(lan, f"bridge fdb flush dev sw brport p{server.pid % 99999}eth0 dynamic")
-
-
-t0 = next_window(35)
-if MODE == "udp":
-    forget()
-    out(py(client, "for i in range(20): socket(type=SOCK_DGRAM).sendto(b'line',('10.0.0.9',514)); time.sleep(.1)"))
-    assert out(sink) == "21"
-else:
-    for _ in range(5):
-        forget()
-        assert out(call(client, "10.0.0.9", 80, 1)) == "x"
-        time.sleep(0.5)
-want = (20 if MODE == "udp" else 5, 0)
+outside, inside = switch(), switch()
+client, r1, r2, server = machine(outside, "198.51.100.9"), machine(outside, "198.51.100.1"), machine(outside, "198.51.100.2"), machine(inside, "10.0.0.9")
+plug(inside, r1, "10.0.0.1", "eth1")
+plug(inside, r2, "10.0.0.2", "eth1")
+sh(client, "ip route add default via 198.51.100.1")
+sh(server, f"ip route add default via 10.0.0.{1 if CONTROL else 2}")
+leases("198.51.100.9 partner", "10.0.0.9 dns")
+echo(server, 53)
+probe(r1, "r1")
+probe(server, "server")
+t0 = next_window()
+ask = "for i in range(5):\n s=socket(type=SOCK_DGRAM); s.settimeout(2); s.sendto(bytes(30),('10.0.0.9',53)); s.recv(99); print(end='x')"
+assert out(py(client, ask)) == "x" * 5
 edges, notices = final(t0, time.time())
-verdict(edges.get(("legacy", "logs")) != want, f"the true (flows, failed) is {want}")
+verdict(edges != {("partner", "dns"): (5, 0)}, "5 queries were answered, and the map says otherwise")
