@@ -250,11 +250,19 @@ func TestMapEqualsWhatTheFleetDid(t *testing.T) {
 
 func (f *fleet) playADay() {
 	t := f.t
-	// This client's entries are older than the probes.
+	// This client's entries are older than the probes. They alone get a longer life than the kernel's
+	// 30 s, which a busy machine can spend before the stream's next datagram.
+	keepUDPEntries := func(seconds string) {
+		f.a.Set("netfilter/nf_conntrack_udp_timeout", seconds)
+		f.b.Set("netfilter/nf_conntrack_udp_timeout", seconds)
+	}
 	metrics := f.place(f.b.pods, "metrics", "10.244.2.4").Sink("10.244.2.4:8125")
+	keepUDPEntries("300")
 	stream := f.cart.Datagram(metricsService)
+	rig.Check(t, metrics.SetReadDeadline(time.Now().Add(time.Minute)))
 	_, streamer, err := metrics.ReadFrom(make([]byte, 1))
 	rig.Check(t, err)
+	keepUDPEntries("30")
 	builder, stranger := f.addDocker(f.a)
 	f.begin(probedRanges)
 
