@@ -145,6 +145,9 @@ func (c *cluster) ask(node *client.Client, to time.Time) answers {
 	for _, address := range addresses {
 		history := must(node.History(ctx, address, client.Query{From: firstDay, To: to}))
 		for _, in := range append(slices.Clip(history.Networks), api.NetworkHistory{Holders: history.Holders}) {
+			for i := range in.Holders {
+				in.Holders[i].Acquired = time.Time{} // Releases up to 0.4.0 did not say it.
+			}
 			if last := &in.Holders[len(in.Holders)-1]; !last.Until.Before(to) {
 				last.Until = time.Time{}
 			}
