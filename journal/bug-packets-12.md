@@ -11,3 +11,5 @@
 **Cost.** As for packets-18.
 
 **Test.** `TestEachQueryIsFollowedToAnotherPortInAnyZone` in `agent/internal/probe`.
+
+The table had grown since the find, so the script no longer failed at its own rate. With a sweep of 40 s and 45 s of queries, the probe lost at least 3,972 flows before the fix, and none of 348,444 after it.

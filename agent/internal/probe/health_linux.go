@@ -3,6 +3,7 @@ package probe
 import (
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -44,7 +45,8 @@ func (p *Probe) check(sink Sink) error {
 	switch c, err := p.rules.count(); {
 	case errors.Is(err, errRulesGone):
 		p.Log.Warn("something removed the probe's nftables rules; installing them again")
-		if err := p.rules.install(); err != nil {
+		// If a table is removed meanwhile, the next check finds the rules gone again.
+		if err := p.rules.install(); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return fmt.Errorf("install the probe's nftables rules: %w", err)
 		}
 		p.account, p.found.doubtBefore = account{}, time.Now()
