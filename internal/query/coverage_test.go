@@ -174,4 +174,10 @@ func TestStatusSaysHowLongTheDisksLastWhileALeaseSourceIsDown(t *testing.T) {
 	want(t, ask(t, engineOf(n).Status).DiskLastsSeconds, "<nil>")
 	n.Control.LeaseSources[0].Progress = ago(400).UTC()
 	want(t, *ask(t, engineOf(n).Status).DiskLastsSeconds, "3600")
+	for i := range n.Control.LeaseSources {
+		n.Control.LeaseSources[i].State = api.SourceEnded
+	}
+	want(t, ask(t, engineOf(n).Status).DiskLastsSeconds, "<nil>")
+	n.Control.LeaseSources = nil
+	want(t, *ask(t, engineOf(n).Status).DiskLastsSeconds, "3600")
 }

@@ -63,7 +63,8 @@ func (e *Engine) status(r *reading) *api.Status {
 		if r.view.PausedFor > 0 {
 			s.PausedUntil = r.view.Clock.Add(r.view.PausedFor).UTC()
 		}
-		if f.DiskLasts > 0 && slices.ContainsFunc(s.Warnings, holdsSettling) {
+		// Once every lease source has stopped, settling follows the flows.
+		if f.DiskLasts > 0 && (len(r.view.LeaseSources) == 0 || slices.ContainsFunc(s.Warnings, holdsSettling)) {
 			s.DiskLastsSeconds = new(f.DiskLasts.Truncate(time.Second).Seconds())
 		}
 		s.FlowSources, s.SilentSources = f.Sources+f.Abandoned, f.Silent+f.Abandoned
@@ -76,7 +77,7 @@ func (e *Engine) status(r *reading) *api.Status {
 }
 
 func holdsSettling(w api.Warning) bool {
-	return w.Code == api.WarnLeaseSourceBehind || w.Code == api.WarnNoLeaseSource || w.Code == api.WarnRivalLeaseSource || w.Code == api.WarnLeasesStale
+	return w.Code == api.WarnLeaseSourceBehind || w.Code == api.WarnRivalLeaseSource || w.Code == api.WarnLeasesStale
 }
 
 // layout lists the members, and the groups that they hold.

@@ -128,6 +128,7 @@ func (s *state) passOverMissing(src *source) {
 			if s.replaying() {
 				src.hearPassedOverV3(r, next)
 			} else {
+				s.noteLateMove(src, r, next)
 				src.hearPassedOver(next)
 			}
 		}

@@ -120,13 +120,16 @@ func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
 // overtakers is more than the batches of a run that get ahead of its first, as it starts.
 const overtakers = 8
 
+// began returns when the log began, or later by as long as it has been down.
+func (s *state) began() hop.Time { return s.Clock.Add(-s.Uptime) }
+
 // replacesACluster reports whether a live probe has sent its first batch elsewhere, if at all: it was at work
 // well before this log was, or has sent others that show it. The rest of its fleet may yet come, with their spools.
 func (s *state) replacesACluster() bool {
-	began := s.Clock.Add(-s.Uptime)
+	began := s.began()
 	older := func(r run) bool {
 		before := func(t hop.Time) bool { return r.Watch.Said != 0 && r.Watch.Said < t }
-		return !r.Stored.has(1) && before(began.Add(-s.Settings.CloseDelay)) || r.lacksItsStart() && (before(began) || r.Stored[0].First > overtakers)
+		return !r.Stored.has(1) && (before(began.Add(-s.Settings.CloseDelay)) || len(r.Stored) > 0 && (before(began) || r.Stored[0].First > overtakers))
 	}
 	return slices.ContainsFunc(s.Sources, func(src *source) bool {
 		return src.State == api.SourceActive && src.Skew.Right && slices.ContainsFunc(src.Runs, older)

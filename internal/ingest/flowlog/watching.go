@@ -150,6 +150,15 @@ func (s *state) noteDetour(src *source, r *run, b *wire.Batch, clock hop.Time) {
 	}
 }
 
+// noteLateMove marks the time that a run may have gone on sending to the cluster that this one replaces, given the
+// stretch after seqs that were passed over. Its watching_since says only when that cluster last answered.
+// In an older log, a run that lacks its start may be one that the log has forgotten.
+func (s *state) noteLateMove(src *source, r *run, next stretch) {
+	if next.First == r.Stored[0].First && next.First > overtakers && next.AwaitedAt < s.Settings.DuplicateMemory {
+		s.note(control.NewNotice(control.FlowsLost, src.Name, progress.Span{From: s.began(), To: r.Watch.Said}))
+	}
+}
+
 // watchingFrom returns the time from which a live source is taken to go on watching.
 func (s *source) watchingFrom() hop.Time {
 	from := max(s.Stated, s.Newest)

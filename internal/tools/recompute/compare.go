@@ -26,6 +26,8 @@ type Comparison struct {
 	NotFinal int
 	// Expired counts those from before the cluster's history.
 	Expired int
+	// Partial counts those in an hour that the cluster keeps as a whole, if that reaches past the result and has more flows.
+	Partial int
 	// Differences has a line for each row that differs, with its window.
 	Differences []string
 }
@@ -35,7 +37,8 @@ type Comparison struct {
 // windows up, it compares their sums.
 func (r Result) Compare(ctx context.Context, cluster Cluster) (Comparison, error) {
 	var c Comparison
-	at, _ := r.Span()
+	first, end := r.Span()
+	at := first
 	for rest := r; len(rest) > 0; {
 		to := rest[0].Start
 		if !to.After(at) {
@@ -49,16 +52,23 @@ func (r Result) Compare(ctx context.Context, cluster Cluster) (Comparison, error
 			c.NotFinal = len(rest)
 			break
 		}
-		for _, line := range r.Sum(covered.From, covered.To).Diff(got) {
-			c.Differences = append(c.Differences, covered.From.UTC().Format(time.RFC3339)+" "+line)
+		want := r.Sum(covered.From, covered.To)
+		partial := (covered.From.Before(first) || covered.To.After(end)) && got.Flows() > want.Flows()
+		if !partial {
+			for _, line := range want.Diff(got) {
+				c.Differences = append(c.Differences, covered.From.UTC().Format(time.RFC3339)+" "+line)
+			}
 		}
 		for at = covered.To; len(rest) > 0 && rest[0].Start.Before(at); rest = rest[1:] {
-			if rest[0].Start.Before(covered.From) {
+			switch {
+			case rest[0].Start.Before(covered.From):
 				c.Expired++
-				continue
+			case partial:
+				c.Partial++
+			default:
+				c.Compared++
+				c.Flows += rest[0].Flows()
 			}
-			c.Compared++
-			c.Flows += rest[0].Flows()
 		}
 	}
 	return c, nil
@@ -101,6 +111,8 @@ func (c Comparison) Err() error {
 	switch {
 	case len(c.Differences) > 0:
 		return fmt.Errorf("the cluster differs from the recomputation in %d rows", len(c.Differences))
+	case c.Compared == 0 && c.Partial > 0:
+		return errors.New("the cluster keeps that time by the hour, and has more flows than the files' part of it, so nothing was compared; give the whole hour's files")
 	case c.Compared+c.NotFinal == 0 && c.Expired > 0:
 		return errors.New("the files' flows are older than the cluster's history, so nothing was compared")
 	case c.Compared+c.NotFinal == 0:

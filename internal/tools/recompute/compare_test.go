@@ -32,3 +32,20 @@ func TestWindowsBeforeHistoryAreNotCompared(t *testing.T) {
 		}
 	}
 }
+
+func TestPartOfAnHourThatIsKeptWholeIsNoDifference(t *testing.T) {
+	files := play(strings.Split(fleet+"flow 5 1 2; flow 15 1 2", "; "))
+	for flows, want := range map[string]struct{ compared, partial, differences int }{
+		"flow 5 1 2; flow 15 1 2; flow 95 1 2": {partial: 2},
+		"flow 5 1 2; flow 15 1 2":              {compared: 2},
+		"flow 5 1 2":                           {compared: 2, differences: 2},
+	} {
+		got, err := files.Compare(t.Context(), replay{play(strings.Split(fleet+flows, "; ")), time.Hour, at("7200")})
+		if err != nil || got.Compared != want.compared || got.Partial != want.partial || len(got.Differences) != want.differences {
+			t.Errorf("against %s, got %+v, %v", flows, got, err)
+		}
+		if (got.Err() == nil) != (want.partial+want.differences == 0) {
+			t.Errorf("against %s, the verdict is %v", flows, got.Err())
+		}
+	}
+}

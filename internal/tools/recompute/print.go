@@ -20,6 +20,9 @@ func (c Comparison) Print(w io.Writer) {
 	if c.Expired > 0 {
 		fmt.Fprintf(w, "Windows older than the cluster's history, and so not compared: %d.\n", c.Expired)
 	}
+	if c.Partial > 0 {
+		fmt.Fprintf(w, "Windows in an hour that the files cover only in part, and so not compared: %d.\n", c.Partial)
+	}
 	if c.NotFinal > 0 {
 		fmt.Fprintf(w, "Windows not final yet, and so not compared: %d.\n", c.NotFinal)
 	}
