@@ -25,12 +25,22 @@ type fleet struct {
 	crossings []crossing
 }
 
-func (f *fleet) addNodes(nodes [][]*ledger.Holder) {
+// addNodes adds the nodes. One that was unreachable and has been deleted stays so while it has pods.
+func (f *fleet) addNodes(nodes [][]*ledger.Holder, wasUnreachable map[string]bool, pods ...[]*pod) {
 	f.unreachable = map[string]bool{}
+	for _, list := range pods {
+		for _, p := range list {
+			if wasUnreachable[p.Node] {
+				f.unreachable[p.Node] = true
+			}
+		}
+	}
 	for _, holders := range nodes {
 		f.Holders = append(f.Holders, holders...)
 		if holders[0].Unreachable {
 			f.unreachable[holders[0].Node] = true
+		} else {
+			delete(f.unreachable, holders[0].Node)
 		}
 	}
 }

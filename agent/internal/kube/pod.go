@@ -80,7 +80,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 		p.Addresses = addressesOf(object)
 	}
 	if object.Spec.NodeName != "" && !object.Spec.HostNetwork {
-		p.Unseen = ledger.Span{From: hop.At(object.CreationTimestamp.Time), Until: p.seen.Add(killedWithin)}
+		p.Unseen = ledger.Span{From: hop.At(object.CreationTimestamp.Time), Until: min(p.seen, endedBy(object)).Add(killedWithin)}
 	}
 	p.readReadiness(object)
 	if s.readAnnotations(p, object.Annotations); len(p.Routes) > 0 {
@@ -94,6 +94,21 @@ func (p *pod) succeed(earlier *pod) {
 	if earlier.terminal && p.terminal {
 		p.Unseen.Until = min(p.Unseen.Until, earlier.Unseen.Until)
 	}
+}
+
+// endedBy returns a time by which the pod's status had a final phase, or hop.Forever. A list
+// shows pods that ended long ago, and the API server records when each status was last written.
+func endedBy(p *corev1.Pod) hop.Time {
+	var written hop.Time
+	for _, entry := range p.ManagedFields {
+		if entry.Subresource == "status" && entry.Time != nil {
+			written = max(written, hop.At(entry.Time.Add(ledger.Rounding)))
+		}
+	}
+	if written == 0 || !isTerminal(p) {
+		return hop.Forever
+	}
+	return written
 }
 
 func isTerminal(p *corev1.Pod) bool {

@@ -47,6 +47,8 @@ type Source struct {
 	deletedControllers map[*controller]time.Time
 	// unnamed holds the deleted pods whose controllers may be yet to arrive.
 	unnamed []*pod
+	// unreachable is the last snapshot's.
+	unreachable map[string]bool
 	// recorded returns the owner that a holder has on record.
 	recorded func(*ledger.Holder) (ledger.Owner, bool)
 }
@@ -141,7 +143,8 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	f.Relisted, f.Missed = pods.relisted || services.relisted, pods.relisted
 	f.Known, f.Taken = earliest(pods.known, nodes.known, services.known, outside.known, controllersKnown), time.Now()
 	f.Holders = make([]*ledger.Holder, 0, len(pods.objects)+2*len(nodes.objects)+len(services.objects))
-	f.addNodes(nodes.objects)
+	f.addNodes(nodes.objects, s.unreachable, pods.objects, deleted)
+	s.unreachable = f.unreachable
 	if s.unnamed = f.addPods(pods.objects, deleted); len(s.unnamed) == 0 { // A restart would lose those.
 		f.Cursor = cursor
 	}

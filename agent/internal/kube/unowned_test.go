@@ -43,10 +43,11 @@ func TestTimeThatGoesToNobodyIsKeptFromRanges(t *testing.T) {
 	p.see(72, podOf("cart", one, runs(69)))
 	p.see(200)
 	p.want(one, "web", 10)
-	p.wantClaims(one, 0, 62, 68)
+	p.wantClaims(one, 2, 62.9) // A kubelet lets it run for two seconds more.
+	p.wantClaims(one, 0, 63, 68)
 	p.wantClaims(one, 2, 30, 69)
 	p.want(one, "cart", 70, 200)
-	p.wantClaims(two, 0, 64, 200)
+	p.wantClaims(two, 0, 65, 200)
 	p.wantClaims(three, 0, 70, 200)
 }
 

@@ -12,9 +12,16 @@ import (
 
 // An address with no claim goes to a wider range, or to a source that has only heard of it. So time
 // in which a pod may have had it, and that goes to nobody, is leased to two blanks: tenancies that
-// have events and no times. It takes two claims to have no owner.
+// have events and no times. It takes two claims to have no owner. They are not until released, since
+// a tenant that another source sees arrive shows that the pod had gone.
 
 func (t *tenancy) isBlank() bool { return t.Latest == 0 }
+
+// replacedBy reports whether t's machine is unreachable, and another source has claimed its address by a
+// time. That one keeps ranges off, and a blank would end its lease for good.
+func (t *tenancy) replacedBy(at hop.Time) bool {
+	return t.Doubtful && t.Rivalled != 0 && t.Rivalled <= at
+}
 
 // firstBlank returns the time before which a round begins no blanks, as they would come too late.
 func (b *book) firstBlank(now hop.Time, delay time.Duration) hop.Time {
@@ -27,7 +34,9 @@ func (r *round) claimsOrBlanks(address netip.Prefix, ts tenancies, at hop.Time) 
 	if claims := ts.claims(at); claims != nil {
 		return claims
 	}
-	i := slices.IndexFunc(ts, func(t *tenancy) bool { return t.isPod(address) && t.Earliest <= at && at < t.Latest })
+	i := slices.IndexFunc(ts, func(t *tenancy) bool {
+		return t.isPod(address) && t.Earliest <= at && at < t.Latest && !t.replacedBy(at)
+	})
 	if i < 0 {
 		return nil
 	}
@@ -51,7 +60,7 @@ func (b *book) blank(address netip.Prefix, workload string, owner Owner) *tenanc
 			return t
 		}
 	}
-	t := &tenancy{Workload: workload, Owner: owner}
+	t := &tenancy{Workload: workload, Owner: owner, Basis: Heard}
 	b.addresses[address] = append(b.addresses[address], t)
 	return t
 }

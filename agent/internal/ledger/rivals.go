@@ -17,25 +17,66 @@ const askEvery = 5
 // afterwards. A machine that has stopped reporting does not: it was most likely replaced.
 func (t *tenancy) mayReturn() bool { return t.Basis == Heard && !t.Machine && t.lasts() }
 
-// yielding returns the addresses to ask about in this round.
-func (b *book) yielding() (ips []netip.Addr) {
-	if b.rounds%askEvery != 0 {
-		return nil
+// mayBeReplaced reports whether t is a machine's, or that of a pod on an unreachable one. Its address may go
+// to another source's tenant long before the scheduler says that it has gone.
+func (t *tenancy) mayBeReplaced() bool {
+	return t.lasts() && (t.Machine && t.Basis == Assigned || t.Doubtful && !t.Machine)
+}
+
+// toAskAbout returns the addresses to ask about in this round.
+func (b *book) toAskAbout() (ips []netip.Addr) {
+	due := b.rounds%askEvery == 0
+	asks := func(t *tenancy) bool {
+		return due && t.mayReturn() || t.mayBeReplaced() && (due || t.Doubtful)
 	}
 	for address, ts := range b.addresses {
-		if address.IsSingleIP() && len(ips) < api.MaxEvents && slices.ContainsFunc(ts, (*tenancy).mayReturn) {
+		if address.IsSingleIP() && len(ips) < api.MaxEvents && slices.ContainsFunc(ts, asks) {
 			ips = append(ips, address.Addr())
 		}
 	}
 	return ips
 }
 
-// takeBack acquires again the addresses that another source has held and left. It dates that
-// as early as it may, so that a further tenant ends the lease however late that is reported.
-func (b *book) takeBack(vacant []api.Vacancy) {
+// noteRivals records which of the addresses that were asked about another source claims too.
+func (b *book) noteRivals(asked []netip.Addr, vacant []api.Vacancy) {
+	for _, ip := range asked {
+		for _, t := range b.addresses[api.Range(ip)] {
+			if t.lasts() {
+				t.Rivalled = 0
+			}
+		}
+	}
 	for _, v := range vacant {
-		address, since := netip.PrefixFrom(v.Address, v.Address.BitLen()), hop.At(v.Since)
-		ts, at := b.addresses[address], max(since, b.Complete, b.Floor)
+		since := max(hop.At(v.Since), b.Complete, b.Floor)
+		if held := b.addresses[api.Range(v.Address)].leased(since); v.Contested && len(held) == 1 && held[0].mayBeReplaced() {
+			held[0].Rivalled = since
+		}
+	}
+}
+
+// loosen has a machine that has stopped reporting give way to other sources. An acquire that is not until
+// released does that, but ends their earlier leases. So it is dated early, or left out if one is known of.
+func (r *round) loosen(t placed) {
+	ts, at := r.addresses[t.address], max(r.Complete, r.Floor)
+	for _, acquired := range t.Acquires {
+		at = max(at, acquired+1)
+	}
+	switch held := ts.leased(at); {
+	case t.Rivalled != 0:
+		r.end(t, t.Rivalled, t.Rivalled)
+	case at < r.now && slices.Equal(held, tenancies{t.tenancy}) && ts.next(at) == hop.Forever:
+		r.acquire(t.address, held, at)
+	default:
+		r.renew[t.address] = true
+	}
+}
+
+// takeBack acquires again the addresses that another source has held and left. It dates that as
+// early as it may, from a time on, so that a further tenant ends the lease however late that is reported.
+func (b *book) takeBack(vacant []api.Vacancy, from hop.Time) {
+	for _, v := range vacant {
+		address, since := api.Range(v.Address), hop.At(v.Since)
+		ts, at := b.addresses[address], max(since, from, b.Floor)
 		held := ts.leased(at)
 		if v.Contested {
 			b.giveWay(address, held, at)
@@ -46,6 +87,20 @@ func (b *book) takeBack(vacant []api.Vacancy) {
 			b.acquire(address, held, at)
 		}
 	}
+}
+
+// heed acts on what the map has said of other sources' leases.
+func (s *source) heed(standing api.LeaseResponse) {
+	b := s.book
+	if !s.Renew {
+		b.noteRivals(s.asked, standing.Vacant)
+		b.takeBack(standing.Vacant, b.Complete)
+		return
+	}
+	// Such a source's progress does not trail, so it hears of a vacancy only after it has passed it. And it never
+	// gives way: a rival that came before its renewal may be the one that is out of date.
+	vacant := slices.DeleteFunc(standing.Vacant, func(v api.Vacancy) bool { return v.Contested })
+	b.takeBack(vacant, min(b.Complete, hop.At(standing.SettledBefore)))
 }
 
 // giveWay releases an address that was taken back after another source's next tenant had begun, as that

@@ -92,7 +92,7 @@ func TestHeardAddressIsTakenBackOnceAnotherSourceHasLeftIt(t *testing.T) {
 			b.see(float64(99+at), shop)
 		}
 		again := b.Events(func(e api.Event) bool { return isAcquire(e) && !e.Time.Before(second(100)) })
-		if static && len(again) > 0 || !static && (len(again) != 1 || !again[0].Time.Equal(second(100))) {
+		if len(again) != 1 || !again[0].Time.Equal(second(100)) {
 			t.Errorf("static %v: it acquires %+v", static, again)
 		}
 	}

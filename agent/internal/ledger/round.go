@@ -203,7 +203,8 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 			r.touch(a.Range, r.now)
 		default:
 			r.date(t, h)
-			if t.Basis != a.Basis || t.Name != h.Name || t.Node != h.Node {
+			silent := h.Machine && t.Basis == Assigned && a.Basis == Heard
+			if t.Basis != a.Basis && !silent || t.Name != h.Name || t.Node != h.Node {
 				r.renew[a.Range] = true
 				r.touch(a.Range, r.now)
 			}
@@ -213,6 +214,9 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 			t.Basis, t.Machine = a.Basis, h.Machine
 			// Where these are equal, the book's own copies can be freed.
 			t.Workload, t.Name, t.Node = h.Workload, h.Name, h.Node
+			if silent {
+				r.loosen(t)
+			}
 		}
 	}
 	return complete
@@ -228,11 +232,11 @@ func (r *round) missed(t placed, h *Holder) bool {
 }
 
 // isBack reports whether h shows that it holds a, though t was given up: it has started there since, or its
-// end was only inferred and it has a run that was not known, or the scheduler confirms what was presumed.
+// end was only inferred and it has a run that was not known, or the scheduler confirms what was presumed or heard.
 func (t *tenancy) isBack(h *Holder, a Address) bool {
 	return h.Started >= t.Until && h.Started > t.Started ||
 		t.Doubtful && !h.Unreachable && h.Running > max(t.Started, t.Proven) ||
-		t.Basis == Presumed && a.Basis == Assigned
+		t.Basis != Assigned && a.Basis == Assigned
 }
 
 // prove records that t was there at a time.
@@ -327,16 +331,17 @@ func (r *round) unlist(t placed, h *Holder) {
 	case h != nil:
 		r.end(t, r.heldUntil(t, h), r.now)
 	}
-	r.vanish(t, 0)
+	r.vanish(t, 0, r.now)
 }
 
-// vanish takes t off the list. If it has no end, that is when its holder was last known to be there.
-func (r *round) vanish(t placed, there hop.Time) {
+// vanish takes t off the list. If it has no end, that is when its holder was last known to be there,
+// and it may have run until gone.
+func (r *round) vanish(t placed, there, gone hop.Time) {
 	if t.lasts() {
 		if r.blind && t.isPod(t.address) {
 			r.noteStray(stray{Span{t.Proven, r.now}, t.Workload, t.Service, t.Node})
 		}
-		r.end(t, max(r.Known, there, t.Started.Add(Rounding)), r.now)
+		r.end(t, max(r.Known, there, t.Started.Add(Rounding)), gone)
 	}
 	t.Listed, r.unsaved.addresses[t.address] = false, true
 }
@@ -364,7 +369,7 @@ func (r *round) endDeleted(holders []*Holder) {
 		for i := 0; h.Deleted && i < len(h.Addresses); i++ {
 			address := h.Addresses[i].Range
 			if t := r.addresses[address].listed(h.Workload); t != nil {
-				r.vanish(placed{address, t}, min(h.DeletionAsked, r.now))
+				r.vanish(placed{address, t}, min(h.DeletionAsked, r.now), max(h.Unseen.Until, r.now))
 			}
 		}
 	}
@@ -395,6 +400,9 @@ func (r *round) admit(n newcomer) {
 		} else if n.Started == 0 && n.LastRun.From != 0 {
 			t.Earliest = min(t.Earliest, max(n.LastRun.From, r.Complete))
 		}
+		if from, ok := r.takesOver(t, n.Holder, r.addresses[a.Range]); ok {
+			t.Earliest, t.From = from, from
+		}
 		if n.Earliest != 0 {
 			t.Earliest = min(t.Earliest, earliest)
 			r.noteEarlierRuns(n, Span{earliest, t.From})
@@ -407,6 +415,21 @@ func (r *round) admit(n newcomer) {
 		r.date(placed{a.Range, t}, n.Holder)
 		r.arrive(t, n.Holder)
 	}
+}
+
+// takesOver returns where t begins if it only continues one of ts under another workload. That is so for a
+// line of a file that was rewritten, and for a container that the scheduler has made a new record of.
+func (r *round) takesOver(t *tenancy, h *Holder, ts tenancies) (from hop.Time, ok bool) {
+	for _, old := range slices.Backward(ts) {
+		switch {
+		case old.Workload == t.Workload || old.Owner != t.Owner || old.Basis != t.Basis || old.Node != t.Node:
+		case t.Basis == Heard && h.Front == nil && !t.Machine && t.Started == 0 && !old.Listed && old.Latest == r.now:
+			return old.Until, true
+		case t.Started != 0 && old.Started == t.Started && old.Name == t.Name:
+			return max(t.From, min(old.Until, r.Complete)), true
+		}
+	}
+	return 0, false
 }
 
 // tenanciesOf returns h's tenancies at its addresses, and at those that it has just left.

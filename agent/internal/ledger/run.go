@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -47,7 +48,6 @@ type Config struct {
 	// Interval is the time between snapshots.
 	Interval time.Duration
 	// Renew acquires every lease again at the start, in case another source has ended it.
-	// Without it, an address that was only heard of is acquired again once that source has left it.
 	Renew bool
 	// Recall, if set, is given a function that returns the owner that a holder has on record.
 	// It may be called only while a snapshot is taken.
@@ -100,6 +100,8 @@ type source struct {
 	look  func() (Snapshot, error)
 	// clusterID is that of the map that answered this step's greeting.
 	clusterID string
+	// asked has the addresses that the greeting asked about.
+	asked []netip.Addr
 	// known is true once a map has known the source's progress in this run.
 	known bool
 	// saved is false while the book has events that are not on disk.
@@ -170,7 +172,7 @@ func (s *source) step(ctx context.Context) error {
 		}
 		s.book.RetiredAt = hop.At(standing.RetiredAt)
 	} else if !standing.MustList && s.book.Withdrawn == 0 {
-		s.book.takeBack(standing.Vacant)
+		s.heed(standing)
 	}
 	if s.book.Known == 0 {
 		s.book.Floor = max(s.book.Floor, hop.At(standing.SettledBefore))
@@ -236,9 +238,10 @@ func (s *source) greet(ctx context.Context) (api.LeaseResponse, error) {
 	if !s.changed() {
 		request.ClusterID = s.book.ClusterID
 	}
-	if request.ClusterID != "" && !s.Renew { // A cluster of an earlier release would refuse the field.
-		request.Scope, request.AskVacant = s.Scope, s.book.yielding()
+	if request.ClusterID != "" { // A cluster of an earlier release would refuse the field.
+		request.Scope, request.AskVacant = s.Scope, s.book.toAskAbout()
 	}
+	s.asked = request.AskVacant
 	return s.ask(ctx, request)
 }
 

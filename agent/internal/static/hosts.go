@@ -2,6 +2,7 @@ package static
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"net"
@@ -127,8 +128,9 @@ func (h *hosts) record(name string, answer []netip.Addr, err error) {
 	if err != nil && !k.failing {
 		h.log.Warn("a host name does not resolve, so its addresses will be unattributed", "host", name, "reason", err)
 	}
-	k.failing = err != nil
-	if k.failing {
+	// That a name has no address is an answer. After any other failure it may still have its last.
+	var refusal *net.DNSError
+	if k.failing = err != nil; k.failing && (!errors.As(err, &refusal) || !refusal.IsNotFound) {
 		return
 	}
 	k.answered, h.unsaved = time.Now(), true

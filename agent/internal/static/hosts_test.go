@@ -54,6 +54,9 @@ func (z *zone) answer(id uint16, q dnsmessage.Question) *dnsmessage.Message {
 		m.RCode = dnsmessage.RCodeServerFailure
 		return m
 	}
+	if len(addresses.([]string)) == 0 {
+		m.RCode = dnsmessage.RCodeNameError
+	}
 	header := dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}
 	for _, text := range addresses.([]string) {
 		if a := netip.MustParseAddr(text); a.Is4() && q.Type == dnsmessage.TypeA {
@@ -126,4 +129,20 @@ func TestHostLosesAnAddressThatItNoLongerGives(t *testing.T) {
 	await("203.0.113.2", api.Unattributed)
 	failing := time.Now()
 	rig.Eventually(t, func() error { return rig.Unless(r.Progress().After(failing), "a host that fails holds progress up") })
+}
+
+func TestOnlyAHostThatIsGoneGivesWayToTheNext(t *testing.T) {
+	z := startZone(t)
+	z.set("gone.example", "203.0.113.1")
+	z.set("failing.example", "203.0.113.2")
+	r, await := follow(t, z, time.Hour, "gone.example. gone\nfailing.example. failing\nnew.example. new\n")
+	await("203.0.113.1", "gone")
+	await("203.0.113.2", "failing")
+	z.Delete("failing.example.")
+	z.set("gone.example")
+	z.set("new.example", "203.0.113.1", "203.0.113.2")
+	await("203.0.113.1", "new")
+	if claims := r.Claims("", "203.0.113.2", time.Now()); len(claims) != 2 {
+		t.Errorf("an address that a failing host may still have has the claims %+v", claims)
+	}
 }
