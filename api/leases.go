@@ -118,6 +118,8 @@ type LeaseRequest struct {
 	// ClaimsFrom says that the source speaks for no earlier time at this cluster. An older event has its
 	// time only to keep its order among other sources' events, and puts no notice on the windows before this.
 	ClaimsFrom time.Time `json:"claims_from,omitzero"`
+	// ReleaseOnRetire says that retiring the source releases all its leases, and not only those that are UntilReleased.
+	ReleaseOnRetire bool `json:"release_on_retire,omitempty"`
 	// AskVacant names IPs that the source would acquire again if another had ended their leases and left.
 	AskVacant []netip.Addr `json:"ask_vacant,omitempty"`
 	Scope

@@ -342,7 +342,8 @@ func (s *source) sendPart(ctx context.Context, request api.LeaseRequest, events 
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	request.Scope, request.Instance, request.Clock, request.Events = s.book.Scope, s.book.Instance, time.Now(), events
-	if request.ClusterID = s.clusterID; s.clusterID != "" && s.book.JoinedAt != 0 { // A cluster of an earlier release would refuse the field.
+	request.ClusterID, request.ReleaseOnRetire = s.clusterID, s.clusterID != "" // A cluster of an earlier release would refuse such fields.
+	if s.clusterID != "" && s.book.JoinedAt != 0 {
 		request.ClaimsFrom = s.book.JoinedAt.UTC()
 	}
 	answer, err := s.ask(ctx, request)

@@ -125,3 +125,14 @@ func TestNewRecordOfARunningContainerIsNotLate(t *testing.T) {
 	b.want("web", 0, 89, 91, 100.5, 101.5, 200)
 	b.wantNoneLate()
 }
+
+func TestOnlyAMapThatKnowsTheFieldIsAskedToReleaseOnRetiring(t *testing.T) {
+	for _, id := range []string{"", "map"} {
+		b := newBench(t)
+		b.answer(api.LeaseResponse{ClusterID: id})
+		b.see(10, holder("db").at(address, Heard))
+		if r := b.Requests()[len(b.Requests())-1]; !hasEvents(r) || r.ReleaseOnRetire != (id != "") {
+			t.Errorf("the map %q was sent %+v", id, r)
+		}
+	}
+}

@@ -86,10 +86,11 @@ type leaseRequest struct {
 	Refused string
 	Listed  hop.Time
 	// Relist says that the table may lack events of the source, or have some that it has forgotten.
-	Relist     bool
-	Run        string
-	EventsOnly bool
-	ClaimsFrom hop.Time
+	Relist          bool
+	Run             string
+	EventsOnly      bool
+	ClaimsFrom      hop.Time
+	ReleaseOnRetire bool
 }
 
 // UnmarshalCBOR also reads the requests of earlier releases, which end at Batch, Refused or Listed.
@@ -149,6 +150,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 		Source: req.Source, Run: req.Run, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
 		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly, ClaimsFrom: optionalTime(req.ClaimsFrom),
+		ReleaseOnRetire: req.ReleaseOnRetire,
 	}}.encode(), nil
 }
 

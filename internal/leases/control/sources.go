@@ -31,6 +31,8 @@ type leaseSource struct {
 	Holder, Rival instance `cbor:",omitzero"`
 	// RetiredAt is the time at which retiring it last released its leases.
 	RetiredAt hop.Time `cbor:",omitempty"`
+	// ReleaseOnRetire is true once a request has said so.
+	ReleaseOnRetire bool `cbor:",omitempty"`
 	// RefusedAt is the uptime as its events were last refused for the backlog. No progress is
 	// inferred for it before PausedUntil.
 	RefusedAt, PausedUntil time.Duration `cbor:",omitempty"`
@@ -131,6 +133,10 @@ func (c *core) retire(name string) *api.Error {
 	if first := s.State != api.SourceRetired; c.Upgraded && (first || !c.replaying()) {
 		released := c.table.Retire(c.Position, name, end, c.FixedBefore)
 		c.noteTooLate(name, released, 0)
+		if s.ReleaseOnRetire {
+			end = max(end, c.FixedBefore) // Its sender acquires again from RetiredAt, which no release may follow.
+			released.Added += c.table.ReleaseAll(c.Position, name, end)
+		}
 		c.followEnds()
 		if first || released.Added > 0 {
 			s.RetiredAt = max(end, s.RetiredAt+1) // Its sender looks for a change.
@@ -184,6 +190,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}
+	s.ReleaseOnRetire = s.ReleaseOnRetire || r.ReleaseOnRetire
 	if r.Instance != "" {
 		s.Holder = instance{Name: r.Instance, HeardAt: c.Uptime}
 	}

@@ -107,6 +107,14 @@ func (t *Table) EndStale(at Position, listed Listing, source string, awaited []s
 	return spared
 }
 
+// ReleaseAll ends the leases that only one source has sent, at a time that is not yet fixed, or as they
+// begin if that is later. It returns how many releases that took.
+func (t *Table) ReleaseAll(at Position, source string, end hop.Time) int {
+	id, before := t.sources.lookup(source), len(t.store.events)
+	t.releaseStale(at, nil, id, func(other sourceID) bool { return other != id }, end)
+	return len(t.store.events) - before
+}
+
 // EndListing ends what is stale and names no source, once none is awaited.
 func (t *Table) EndListing(at Position, listed Listing, fixedBefore hop.Time) {
 	t.releaseStale(at, listed, unknownSource, func(id sourceID) bool { return id != unknownSource }, fixedBefore)
