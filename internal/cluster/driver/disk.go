@@ -29,6 +29,8 @@ const (
 	// Kept entries are freed only after moves and snapshots that grow with them. So past smallBacklog
 	// segments of them, the reserve grows by one for each settlingShare.
 	smallBacklog, settlingShare = 32, 16
+	// An exhausted disk gives one part in backlogShare of its free space to the entries that it has missed.
+	backlogShare = 4
 )
 
 // ReserveBytes is the free space below which the node reports Pressure: four seconds
@@ -41,11 +43,12 @@ type diskState struct {
 	spare       int64 // Bytes of log that no machine keeps.
 	held        int64 // Bytes that they do.
 	settling    int64 // What is added to the reserve for those.
+	madeUp      int64 // Bytes of large entries that others had committed, taken since the disk was exhausted.
 }
 
 // refusesEntries reports whether a follower must drop an append. The leader sends it
 // again, or later a snapshot, which frees the log.
-func (d *Driver) refusesEntries(r *replica, entries []*pb.Entry) bool {
+func (d *Driver) refusesEntries(r *replica, entries []*pb.Entry, committed uint64) bool {
 	if len(entries) == 0 {
 		return false
 	}
@@ -59,9 +62,21 @@ func (d *Driver) refusesEntries(r *replica, entries []*pb.Entry) bool {
 	if !d.disk.exhausted || r.everywhere || payloadBytes(entries) <= calls.SmallBytes {
 		return false
 	}
-	// A group that has no quorum without this disk takes no flows. Its entries are those that free it.
-	p, _ := d.View.Group(r.ID)
-	return !d.View.Cornered(p)
+	// A group that has no quorum without this disk takes no flows. Its new entries are those that free it.
+	if p, _ := d.View.Group(r.ID); !d.View.Cornered(p) {
+		return true
+	}
+	return entries[len(entries)-1].GetIndex() <= committed && !d.disk.makeUp(payloadBytes(entries))
+}
+
+// makeUp reports whether there is room for entries that were committed without this disk, and counts them
+// if so. They may be any amount of raw flows, and a log that is full stops every group, and the fences too.
+func (s *diskState) makeUp(bytes int64) bool {
+	if s.madeUp+bytes > s.free/backlogShare {
+		return false
+	}
+	s.madeUp += bytes
+	return true
 }
 
 // pinned reports whether the entries that this replica keeps are on a disk that is exhausted.
@@ -85,6 +100,9 @@ func (d *Driver) manageDisk() {
 	d.Store.WAL.Reserve(d.disk.settling)
 	if free, total, err := d.Env.FS().Space(); err == nil {
 		d.disk.free, d.disk.total, d.disk.exhausted = free, total, free < d.cfg.ReserveBytes()/2+d.disk.settling
+	}
+	if !d.disk.exhausted {
+		d.disk.madeUp = 0
 	}
 	d.disk.held = int64(stats.Last-kept) * d.cfg.SegmentBytes
 	d.disk.spare = int64(kept-min(kept, stats.First)) * d.cfg.SegmentBytes

@@ -70,7 +70,7 @@ func (r *replica) receive(from *calls.Peer, m *pb.Message, note []byte) {
 			return
 		}
 	case pb.MsgApp:
-		if r.driver.refusesEntries(r, m.Entries) {
+		if r.driver.refusesEntries(r, m.Entries, m.GetCommit()) {
 			return
 		}
 	case pb.MsgSnap:

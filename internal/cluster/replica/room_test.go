@@ -110,3 +110,35 @@ func TestALoneExhaustedDiskKeepsRoomToBeFreed(t *testing.T) {
 	}
 	c.releaseLog()
 }
+
+// missEntries has the others commit so many entries of 400 KiB without a follower whose disk is exhausted.
+// It then kills the other follower.
+func missEntries(t *testing.T, entries int) (c *cluster, leader, away *node) {
+	c = newCluster(t, 1, 3, func(c *Config) { c.SegmentBytes, c.DiskBudget, c.SnapshotBytes = 1<<20, 1<<30, 1<<30 })
+	leader = c.leaderOf(filer)
+	full, away := c.others(leader)[0], c.others(leader)[1]
+	full.Disk.SetCapacity(full.Disk.Used() + 3<<20)
+	c.Run(3 * time.Second)
+	for range entries {
+		if err := c.await(func(done func(error)) { c.submit(leader, filer, 400<<10, done) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	away.Kill()
+	c.Run(10 * time.Second)
+	return c, leader, away
+}
+
+func TestAnExhaustedDiskIsNotFilledByWhatItMissed(t *testing.T) {
+	c, leader, away := missEntries(t, 30)
+	c.write(leader, everywhere, 1)
+	c.start(away)
+	for _, g := range c.groups() {
+		c.write(leader, g, 1)
+	}
+}
+
+func TestAnExhaustedDiskMakesUpALittleForAQuorum(t *testing.T) {
+	c, leader, _ := missEntries(t, 1)
+	c.write(leader, filer, 1)
+}
