@@ -49,6 +49,8 @@ type Check struct {
 	logged  roster.StoreID // The peer that the log last called out.
 	// claims has the fences that peers last named in their questions.
 	claims map[roster.StoreID]Claim
+	// saving has the peers whose last answers did not count, since their disks had yet to take them.
+	saving map[roster.StoreID]spell
 }
 
 type sent struct {
@@ -65,7 +67,7 @@ func New(l *loop.Loop, node Node, fresh bool, saved []byte) (*Check, error) {
 		}
 	}
 	c := &Check{Loop: l, node: node, fresh: fresh, askedAt: map[sent]loop.Tick{}, claims: map[roster.StoreID]Claim{}}
-	c.rules = newProtocol(c, found)
+	c.rules, c.saving = newProtocol(c, found), map[roster.StoreID]spell{}
 	return c, nil
 }
 
@@ -298,6 +300,7 @@ func (c *Check) ask(to roster.StoreID, q Question) {
 	name, epoch := c.name(to), c.epoch
 	c.node.Ask(to, q, func(by roster.Member, a Answer) {
 		if by.Name == name && c.epoch == epoch && !c.Stopping {
+			c.noteSaving(to, a.Saving)
 			c.rules.heard(to, q, a)
 			c.checkDisk()
 		}

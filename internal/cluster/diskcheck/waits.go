@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
@@ -57,8 +58,28 @@ func (c *Check) silentKeepers() []roster.StoreID {
 	return c.missingAmong(c.rules.vouchers())
 }
 
+// A spell is a run of answers that did not count.
+type spell struct{ first, last loop.Tick }
+
+func (c *Check) noteSaving(peer roster.StoreID, saving bool) {
+	switch s, ok := c.saving[peer]; {
+	case !saving:
+		delete(c.saving, peer)
+	case ok && c.Now-s.last < health.GoneAfter:
+		c.saving[peer] = spell{s.first, c.Now}
+	default:
+		c.saving[peer] = spell{c.Now, c.Now}
+	}
+}
+
+// stalled reports whether a peer answers, but is as good as silent, since its disk is hung or full.
+func (c *Check) stalled(peer roster.StoreID) bool {
+	s := c.saving[peer]
+	return s.last-s.first >= health.GoneAfter && c.Now-s.last < health.GoneAfter
+}
+
 func (c *Check) missingAmong(peers []roster.StoreID) []roster.StoreID {
-	return slices.DeleteFunc(peers, func(id roster.StoreID) bool { return !c.rules.missing(id) })
+	return slices.DeleteFunc(peers, func(id roster.StoreID) bool { return !c.rules.missing(id) && !c.stalled(id) })
 }
 
 // Override stops the wait for the named peer, or for all silent ones if the name is empty.
