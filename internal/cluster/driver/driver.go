@@ -26,6 +26,8 @@ type Node interface {
 	// Floor returns the least log that this node may vote for in a group, until ForgetFloor.
 	Floor(roster.GroupID) store.Position
 	ForgetFloor(roster.GroupID)
+	// Trails reports whether this node has fallen far behind with a group that is everywhere, while most have not.
+	Trails() bool
 }
 
 // A Kind says how to run a family of groups.

@@ -190,7 +190,7 @@ func (r *replica) unfit() bool {
 	return d.Stopping || !r.current || d.disk.exhausted || r.hindered() || r.uninformed()
 }
 
-// uninformed reports whether this node is still catching up with a group that is everywhere, which
+// uninformed reports whether this node is catching up with a group that is everywhere, which
 // the other groups' leaders can't work without. A new leader is given time, since all groups
 // start together, and a crowd's learner has a heartbeat only each second.
 func (r *replica) uninformed() bool {
@@ -198,7 +198,7 @@ func (r *replica) uninformed() bool {
 	if r.everywhere || (r.lead != nil && d.Now-r.lead.since < steadyFor) {
 		return false
 	}
-	return slices.ContainsFunc(d.replicas, func(other *replica) bool { return other.everywhere && !other.current })
+	return d.node.Trails() || slices.ContainsFunc(d.replicas, func(other *replica) bool { return other.everywhere && !other.current })
 }
 
 // passLead gives the lead to the member that should have it, once that one is

@@ -123,6 +123,8 @@ type Status struct {
 	WaitingFor []string
 	// Unheard is true while the roster has this node as silent.
 	Unheard bool
+	// Trails is true while it lags, by Config.Lag, and most members do not.
+	Trails bool
 	// ClockUnconfirmed is true from a failure of ConfirmClock until most voters bear out the time.
 	ClockUnconfirmed bool
 	// Resumptions counts the times that the machine was found to have been suspended.

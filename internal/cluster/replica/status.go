@@ -149,7 +149,7 @@ func (h *Host) describeCluster(p *published) {
 	booted := h.booted()
 	for _, m := range p.view.Members {
 		if m.ID == h.loop.Self {
-			p.status.Unheard = m.Silent
+			p.status.Unheard, p.status.Trails = m.Silent, h.gauge.trails
 		} else if m.State != roster.Removed {
 			up := !m.Silent && !h.peers.Suspect(h.peers.Get(m.Store))
 			p.status.Peers = append(p.status.Peers, PeerStatus{Node: m.ID, Name: m.Name, Up: up, ClockOffset: h.clock.Offset(m.Store, booted)})

@@ -14,6 +14,8 @@ import (
 type gauge struct {
 	slow      health.Cause
 	reporting bool
+	// trails is set while this node lags and most do not. That does move its leads.
+	trails bool
 	// turnFor is how long it has been this node's turn to give up its damaged store.
 	turnFor loop.Tick
 }
@@ -60,6 +62,7 @@ func (h *Host) retireIfDamaged() {
 // reportTrouble keeps the roster's record of this node up to date.
 func (h *Host) reportTrouble() {
 	now := roster.Trouble{Slow: string(h.gauge.slow), Disk: h.driver.DiskLevel(), Lacks: h.driver.Lacks(), Lag: h.cfg.Lag()}
+	h.gauge.trails = now.Lag != 0 && h.loop.View.MostKeepUp(h.loop.Self)
 	if groups, err := h.driver.Damage(); err != nil {
 		now.Damage, now.Damaged = err.Error(), groups
 	}

@@ -92,6 +92,7 @@ func (w wiring) Command(c roster.Command, done func(error)) { w.h.command(c, don
 func (w wiring) Publish()                                   { w.h.publish() }
 func (w wiring) Waiting() string                            { return w.h.member.Waiting() }
 func (w wiring) IsSlow() bool                               { return w.h.gauge.slow != "" }
+func (w wiring) Trails() bool                               { return w.h.gauge.trails }
 func (w wiring) Floor(g GroupID) store.Position             { return w.h.check.Floor(g) }
 func (w wiring) ForgetFloor(g GroupID)                      { w.h.check.ForgetFloor(g) }
 func (w wiring) LeaderOf(g GroupID) (roster.StoreID, bool)  { return w.h.driver.LeaderOf(g) }

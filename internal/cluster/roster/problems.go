@@ -58,6 +58,9 @@ func (v *View) Troubles() []string {
 			troubles = append(troubles, fmt.Sprintf("node %s is slow in its %s, so others do its work until it has been well for a while", m.Name, m.Trouble.Slow))
 			continue // Its links may seem broken too, and are not the cause.
 		}
+		if m.Trouble.Lag != 0 && v.MostKeepUp(m.ID) {
+			troubles = append(troubles, fmt.Sprintf("node %s is far behind with the control log, so others do its work; its link or disk may be too slow or too full for its copies", m.Name))
+		}
 		for _, id := range m.Trouble.Detours {
 			other, _ := v.Member(id)
 			if !other.Silent && other.Trouble.Slow == "" && (id > m.ID || !slices.Contains(other.Trouble.Detours, m.ID)) {
@@ -66,6 +69,22 @@ func (v *View) Troubles() []string {
 		}
 	}
 	return troubles
+}
+
+// MostKeepUp reports whether most of the members that answer are others than the given one, and have no Lag.
+// If they are not, the cause is not that member's.
+func (v *View) MostKeepUp(but NodeID) bool {
+	margin := 0
+	for _, m := range v.Members {
+		switch {
+		case m.Silent || m.State == Removed:
+		case m.ID != but && m.Trouble.Lag == 0:
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
 }
 
 // currentCopies counts a group's voters that answer and are not far behind.

@@ -20,7 +20,8 @@ const (
 	// a while to notice. If the whole cluster is down, that must not keep it busy with handshakes.
 	maxShedGap = 120
 	// A node may hear the others and yet store nothing, as with a hung disk or a link that passes only
-	// small packets. It is then cut off too, once its news of the control log stands still at this age.
+	// small packets. It is then cut off too, once its news of the control log stands still at this age,
+	// or is this old while most nodes keep up.
 	maxBehind = 20 * time.Second
 )
 
@@ -78,9 +79,10 @@ func (s *server) checkContact() {
 	if view := s.engine.View(); view != nil {
 		s.ready.position = view.Position
 	}
+	catchingUp := s.ready.position != seen && (!local.Trails || s.Node.Behind() < maxBehind)
 	if !local.Ready {
 		s.ready.caughtUp.Store(false)
-	} else if !local.Unheard && (s.ready.position != seen || hasMajority(local.Peers) && s.Node.Behind() < maxBehind) {
+	} else if !local.Unheard && (catchingUp || hasMajority(local.Peers) && s.Node.Behind() < maxBehind) {
 		s.ready.alone.Store(0)
 		return
 	}

@@ -102,3 +102,17 @@ func TestANodeThatHearsTheOthersAndStoresNothingIsNotReady(t *testing.T) {
 		t.Errorf("it shed its streams %d times", sheds)
 	}
 }
+
+func TestANodeThatStaysFarBehindTheOthersIsNotReady(t *testing.T) {
+	f := newFixture(t, nil)
+	f.node.Local.Peers, f.node.Local.Trails = []replica.PeerStatus{{Up: true}, {Up: true}}, true
+	f.node.behind.Store(int64(maxBehind))
+	for range 2 * cutOffAfter {
+		f.node.Control.Position++
+		f.look(1)
+	}
+	f.want(503, "can't store", "GET /readyz", "")
+	f.node.behind.Store(0)
+	f.look(1)
+	f.want(200, "ok", "GET /readyz", "")
+}
