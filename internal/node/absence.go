@@ -29,7 +29,11 @@ func (c cluster) Absence() (a flowlog.Absence) {
 		case m.State == roster.Removed:
 		case m.Silent:
 			since := hop.Time(time.Duration(m.SilentSince) * time.Millisecond)
-			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name, Since: since, CutOff: m.State != roster.Down && host.Unreachable(m.PeerAddr)})
+			unreachable := host.Unreachable(m.PeerAddr)
+			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name, Since: since, CutOff: unreachable && m.State != roster.Down})
+			if unreachable && m.State == roster.Down {
+				a.GivenUp = append(a.GivenUp, m.Name)
+			}
 		case m.Trouble.Lag != 0:
 			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name})
 			a.Parting = a.Parting || m.Trouble.Lag == roster.Trailing

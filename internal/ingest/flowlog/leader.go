@@ -67,12 +67,14 @@ type leader struct {
 	// silent is how many nodes were, at the last count, or -1 before this spell's first. ReplacedAt is when
 	// the log was first seen to replace another cluster's.
 	silent     int
-	partition  partition
 	replacedAt time.Duration
+	// partitions are by node, and givenUp is from the Absence that they last followed.
+	partitions map[string]partition
+	givenUp    []string
 }
 
 func newLeader(m *Machine) *leader {
-	l := &leader{m: m, down: true, countedAt: -idleStep, silent: -1, handed: map[uint16]uint64{}}
+	l := &leader{m: m, down: true, countedAt: -idleStep, silent: -1, handed: map[uint16]uint64{}, partitions: map[string]partition{}}
 	l.since, l.intake.memory = l.now(), m.cfg.Env.Memory()
 	l.holder.limit = int64(l.intake.memory.Scale(maxHeld))
 	l.newestLayout.Store(new(hop.Layout))
@@ -217,6 +219,7 @@ func (l *leader) count(view *control.View) {
 		l.silent = absence.goneBefore(l.m.state.Clock)
 	}
 	c.Absent, c.Parted, c.Down = silent > 0, silent > l.silent || absence.Parting, c.Down || absence.Stranded
+	c.Away = absence.gone()
 	l.relief.blind = l.relief.blind || absence.Stranded
 	l.relief.pass(clock)
 	c.Spared = l.relief.spared(l.now())

@@ -19,6 +19,9 @@ import (
 // may be running, and refusing the probes that can reach no other.
 type Absence struct {
 	Nodes []AbsentNode
+	// GivenUp names those whose copies are rebuilt elsewhere, and whose machines can't be reached.
+	// A drain makes such a node CutOff, and is no new partition.
+	GivenUp []string
 	// Parting says that one of them still serves some probes, and may refuse any from now on.
 	Parting bool
 	// Stranded says that this node is the one that is out of touch, so it can't tell who else is.
@@ -48,44 +51,77 @@ func (a Absence) goneBefore(t hop.Time) (n int) {
 	return n
 }
 
-// cutSince returns when the last of the nodes that are cut off went, if there are any.
-func (a Absence) cutSince(clock hop.Time) (since hop.Time, cutOff bool) {
+// gone names the nodes, but for any that may still be parting.
+func (a Absence) gone() (names []string) {
 	for _, node := range a.Nodes {
-		if node.CutOff {
-			since, cutOff = max(since, cmp.Or(node.Since, clock)), true
+		if node.Since != 0 || !a.Parting {
+			names = append(names, node.Name)
 		}
 	}
-	return since, cutOff
+	return names
+}
+
+// A parting is the uptime at which a node that is still away was counted as gone.
+type parting struct {
+	_    struct{} `cbor:",toarray"`
+	Node string
+	At   time.Duration
+}
+
+// notePartings returns when the last of the nodes that are away went. It can't be refusing a source that has advanced since.
+func (s *state) notePartings(c *countCommand) (last time.Duration) {
+	var partings []parting
+	for _, node := range c.Away {
+		p := parting{Node: node, At: s.Uptime}
+		if i := slices.IndexFunc(s.Partings, func(p parting) bool { return p.Node == node }); i >= 0 {
+			p = s.Partings[i]
+		}
+		partings, last = append(partings, p), max(last, p.At)
+	}
+	if s.Partings = partings; c.Parted || partings == nil {
+		return s.Uptime
+	}
+	return last
 }
 
 // A partition is what a leader knows of the last spell in which a node was cut off.
 type partition struct {
-	// from is the cluster's clock before it began, or 0. The others are uptimes.
+	// from is the cluster's clock before it began. The others are uptimes.
 	from            hop.Time
 	firstAt, lastAt time.Duration
 }
 
-// partitionHold returns the time past which nothing may close, since a probe that has started beyond the
+// partitionHold returns the time past which nothing may close, since a probe that has started beyond a
 // partition is unknown to the log. Such a probe gets the close delay once it can be heard.
+// Each node has its own spell, so that one whose machine stays off spends no other's.
 func (l *leader) partitionHold(s *control.Settings) hop.Time {
-	p, now, clock := &l.partition, l.now(), l.m.state.Clock
-	since, cutOff := l.m.cfg.Cluster.Absence().cutSince(clock)
-	switch {
-	case cutOff && p.from == 0:
-		// A node may be cut off long after it stopped. Only a leader that saw the change knows when.
-		if since = min(since, clock); now-l.since > cutNoticed {
-			since = clock
+	now, clock, absence := l.now(), l.m.state.Clock, l.m.cfg.Cluster.Absence()
+	for _, node := range absence.Nodes {
+		if !node.CutOff {
+			continue
 		}
-		*p = partition{from: since.Add(-cutNoticed), firstAt: now - time.Duration(clock-since), lastAt: now}
-	case cutOff:
+		p, found := l.partitions[node.Name]
+		if !found {
+			// A node may be cut off long after it stopped. Only a leader that saw the change knows when.
+			since := min(cmp.Or(node.Since, clock), clock)
+			if now-l.since > cutNoticed && !slices.Contains(l.givenUp, node.Name) {
+				since = clock
+			}
+			p = partition{from: since.Add(-cutNoticed), firstAt: now - time.Duration(clock-since)}
+		}
 		p.lastAt = now
-	case now-p.lastAt > s.CloseDelay:
-		*p = partition{}
+		l.partitions[node.Name] = p
 	}
-	if p.from == 0 || p.lastAt-p.firstAt >= s.OutagePause {
-		return hop.Forever
+	l.givenUp = absence.GivenUp
+	hold := hop.Forever
+	for name, p := range l.partitions {
+		if now-p.lastAt > s.CloseDelay {
+			delete(l.partitions, name)
+		} else if p.lastAt-p.firstAt < s.OutagePause {
+			hold = min(hold, p.from)
+		}
 	}
-	return p.from
+	return hold
 }
 
 // explainHold is what status says while partitionHold keeps windows open.

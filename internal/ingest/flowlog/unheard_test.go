@@ -2,6 +2,7 @@ package flowlog
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -164,6 +165,49 @@ func TestStatusNamesTheHoldForAPartitionWhileItKeepsWindowsOpen(t *testing.T) {
 		c.absence = Absence{Nodes: step.nodes}
 		if c.world.Run(step.lasts); !strings.HasSuffix(fmt.Sprint(c.report.Troubles), step.want) {
 			t.Fatalf("after %+v, the log reports %q", step, c.report.Troubles)
+		}
+	}
+}
+
+func TestAMachineThatStaysOffNeitherSpendsNorRenewsTheHold(t *testing.T) {
+	c := takeOver(t)
+	c.commit(command{Count: &countCommand{At: mark{Position: 30, Fixed: at(10)}, Settings: newState(0, 1).Settings}}.encode())
+	c.store(wire.Header{Source: "a", Last: true})
+	off, dead := AbsentNode{"c", at(-600), true}, AbsentNode{"d", at(-600), false}
+	for _, step := range []struct {
+		what    string
+		absence Absence
+		lasts   time.Duration
+		held    bool
+	}{
+		{"a machine is off", Absence{Nodes: []AbsentNode{off}}, 6 * time.Minute, false},
+		{"another is cut off", Absence{Nodes: []AbsentNode{off, {Name: "b", CutOff: true}}}, 4 * time.Minute, true},
+		{"a third is given up", Absence{Nodes: []AbsentNode{off, dead}, GivenUp: []string{"d"}}, time.Minute, false},
+		{"that is drained", Absence{Nodes: []AbsentNode{off, {"d", at(-600), true}}}, time.Minute, false},
+	} {
+		c.absence = step.absence
+		if c.world.Run(step.lasts); (c.report.HoldLive != hop.Forever) != step.held {
+			t.Errorf("after %s, the log holds at %d", step.what, c.report.HoldLive)
+		}
+	}
+}
+
+func TestANodeThatWentEarlierDoesNotHoldAProbeThatStopsAtAnothersRestart(t *testing.T) {
+	for returns, want := range map[string]int{"restarted": 400, "drained": 3600} {
+		c := newIncident(t, 0)
+		c.view.Away = []string{"drained"}
+		c.part()
+		c.pass(1, false)
+		c.send(stating(batch("a", 1), 1000), saved)
+		c.view.Away = []string{"drained", "restarted"}
+		c.part()
+		c.part() // A new leader may say so again.
+		c.view.Away = slices.DeleteFunc(c.view.Away, func(node string) bool { return node == returns })
+		if c.live(want - 200); c.Closed > at(1000) {
+			t.Fatalf("once the %s node is back, it closes before %v", returns, c.Closed.UTC())
+		}
+		if c.live(200); c.Closed <= at(1000) {
+			t.Errorf("once the %s node is back, the probe is still awaited after %d s", returns, want)
 		}
 	}
 }
