@@ -47,25 +47,27 @@ func (im *importer) checkDoubts(ctx context.Context, f *records.File, marks []ma
 	return im.checkExcerpt(ctx, f, marks)
 }
 
-// checkExcerpt refuses a file unless it has a flow that no earlier one can have, or none that could still count.
+// checkExcerpt refuses a file with flows that could still count, unless no earlier file can have one of those.
 func (im *importer) checkExcerpt(ctx context.Context, f *records.File, marks []mark) error {
 	first, last := spanOf(f)
-	marks = slices.DeleteFunc(slices.Clone(marks), func(m mark) bool { return m.file != nil || m.First > last || m.Last < first })
+	marks = slices.DeleteFunc(slices.Clone(marks), func(m mark) bool { return m.file != nil || m.First > last || m.Last < windowStart(first) })
 	if len(marks) == 0 {
 		return nil
 	}
 	var origin *mark
 	isNew, open := false, im.finalBefore()
-	err := im.eachFlow(ctx, f, func(flow *wire.Flow, scope wire.Scope, sum uint64) {
-		if isNew {
+	err := im.eachFlow(ctx, f, func(flow *wire.Flow, network string, sum uint64) {
+		if isNew || flow.Time < open {
 			return
 		}
-		ranks := ranksOf(flow, scope, sum)
+		t, earliest := traceOf(flow, network, sum), flow.Time
+		// A capture dates a flow by its first event in the window, and a longer one may have an earlier event.
+		if f.LastSeen != 0 && windowStart(flow.Time) == windowStart(f.FirstSeen) {
+			t.flow.rank, earliest = 0, windowStart(flow.Time)
+		}
 		for i := range marks {
-			if m := &marks[i]; m.First <= flow.Time && flow.Time <= m.Last && !m.Sketch.lacks(ranks) {
-				if flow.Time >= open {
-					origin = m
-				}
+			if m := &marks[i]; m.First <= flow.Time && earliest <= m.Last && !m.Sketch.lacks(t) {
+				origin = m
 				return
 			}
 		}
@@ -75,6 +77,33 @@ func (im *importer) checkExcerpt(ctx context.Context, f *records.File, marks []m
 		return err
 	}
 	return im.doubt(ctx, f, origin, false)
+}
+
+// sampleHolders has the files of this import that have each sampled flow, to a fraction of a second.
+type sampleHolders map[uint64][]*records.File
+
+func (h sampleHolders) add(f *records.File, found map[uint64]*sighting) {
+	for sum, s := range found {
+		if s.Time%1e9 != 0 {
+			h[sum] = append(h[sum], f)
+		}
+	}
+}
+
+// checkScattered refuses a new file of this import if the others, between them, have all that its mark samples.
+func (h sampleHolders) checkScattered(marks []mark, checked map[string]bool) error {
+	for _, m := range marks {
+		var others []*records.File
+		for _, sum := range m.Samples {
+			if i := slices.IndexFunc(h[sum], func(f *records.File) bool { return f.ID != m.id }); i >= 0 {
+				others = append(others, h[sum][i])
+			}
+		}
+		if len(others) == samples && m.file != nil && !checked[m.id] {
+			return mayRepeat(m.file, others[0].Name, "they have equal rows, and no source ports to tell calls apart")
+		}
+	}
+	return nil
 }
 
 // doubt refuses a file. But rows with whole seconds are often equal by chance, so then two files that
@@ -120,13 +149,13 @@ func (im *importer) possibleOrigins(ctx context.Context, f *records.File, suspec
 		return nil, nil
 	}
 	counts, open := map[*mark]bool{}, im.finalBefore()
-	err := im.eachFlow(ctx, f, func(flow *wire.Flow, scope wire.Scope, sum uint64) {
+	err := im.eachFlow(ctx, f, func(flow *wire.Flow, network string, sum uint64) {
 		suspects = slices.DeleteFunc(suspects, func(m *mark) bool {
 			if flow.Time <= m.First || flow.Time >= m.Last {
 				return false
 			}
 			counts[m] = counts[m] || flow.Time >= open
-			return m.Sketch.lacks(ranksOf(flow, scope, sum))
+			return m.Sketch.lacks(traceOf(flow, network, sum))
 		})
 	})
 	return slices.DeleteFunc(suspects, func(m *mark) bool { return !counts[m] }), err
@@ -139,7 +168,7 @@ func (im *importer) eachHasMore(ctx context.Context, a, b *records.File) (bool, 
 	bFirst, bLast := spanOf(b)
 	balances := make([]int64, 1<<16)
 	for f, weight := range map[*records.File]int64{a: 1, b: -1} {
-		if err := im.eachFlow(ctx, f, func(flow *wire.Flow, _ wire.Scope, sum uint64) {
+		if err := im.eachFlow(ctx, f, func(flow *wire.Flow, _ string, sum uint64) {
 			if max(aFirst, bFirst) < flow.Time && flow.Time < min(aLast, bLast) {
 				balances[uint16(sum)] += weight
 			}
@@ -160,9 +189,10 @@ func (im *importer) checkUnmarked(ctx context.Context, f *records.File, marked m
 		if marked[idOf(name)] || from > min(last, newest) || first > newest {
 			continue
 		}
-		shares := last == newest
-		if err := im.eachFlow(ctx, f, func(flow *wire.Flow, _ wire.Scope, _ uint64) {
-			shares = shares || from <= flow.Time && flow.Time < newest
+		// A file of one window may be of one instant.
+		shares, brief := last == newest, windowStart(newest) == times.From.UnixNano()
+		if err := im.eachFlow(ctx, f, func(flow *wire.Flow, _ string, _ uint64) {
+			shares = shares || from <= flow.Time && flow.Time < newest || brief && flow.Time == newest
 		}); err != nil {
 			return err
 		}

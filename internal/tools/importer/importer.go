@@ -30,6 +30,8 @@ const (
 	lastWords = 2 * time.Second
 	// run is the same for every import, since a source's name stands for its flows.
 	run = api.ImportRun
+	// holdWord follows the lease hold's name in that of the flow source that goes with it.
+	holdWord = "-hold-"
 )
 
 // Options tune an import.
@@ -77,6 +79,8 @@ type source struct {
 	batches []*records.Batch
 	// watchingSince is the start of the window of the file's first flow.
 	watchingSince int64
+	// endsAt is the progress that a mark ends with. A cluster forgets a source once its progress and its flows are before all history.
+	endsAt int64
 }
 
 type importer struct {
@@ -92,6 +96,8 @@ type importer struct {
 	// These are zero if the set has no events.
 	leaseSource string
 	oldestEvent time.Time
+	// leftHolds are the flow holds of the unfinished attempts that had these events.
+	leftHolds []source
 	// leaseRun is new for each attempt, and newestEvent is the latest time that its events show the files to reach.
 	leaseRun    string
 	newestEvent time.Time
@@ -152,6 +158,9 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 // knownSources names the files' flow sources that the cluster has heard of, in any attempt.
 func (im *importer) knownSources() []string {
 	names := slices.Clone(im.spoken)
+	for _, s := range im.leftHolds {
+		names = append(names, s.name)
+	}
 	for _, name := range im.earlier.Sources {
 		if slices.ContainsFunc(im.files, func(f *records.File) bool { return strings.HasPrefix(name, api.ImportPrefix+f.ID+"-") }) {
 			names = append(names, name)
@@ -193,21 +202,35 @@ func watchingSince(f *records.File) int64 {
 
 func windowStart(t int64) int64 { return int64(hop.Time(t).Window().Start()) }
 
+// holdFlows keeps the files' windows open while the events go. Its source is named after the lease
+// hold, so that an attempt whose files have grown since can end it.
 func (im *importer) holdFlows(ctx context.Context) error {
-	return im.state(ctx, wire.Header{CompleteBefore: im.holdAt})
+	if im.leaseSource == "" || len(im.sources) == 0 {
+		return nil
+	}
+	first, _ := records.FlowSpan(im.files...)
+	hold := source{name: im.leaseSource + holdWord + idOf(im.nameOf(nil, "")), watchingSince: windowStart(first.UnixNano())}
+	im.sources = append(im.sources, hold)
+	return im.state(ctx, []source{hold}, wire.Header{CompleteBefore: im.holdAt})
 }
 
 func (im *importer) endFlows(ctx context.Context) error {
-	return im.state(ctx, wire.Header{CompleteBefore: im.holdAt, Last: true})
+	if err := im.state(ctx, im.sources, wire.Header{CompleteBefore: im.holdAt, Last: true}); err != nil {
+		return err
+	}
+	return im.state(ctx, im.leftHolds, wire.Header{Last: true})
 }
 
-// state sends a request without flows from every source.
-func (im *importer) state(ctx context.Context, h wire.Header) error {
+// state sends a request without flows from each source.
+func (im *importer) state(ctx context.Context, sources []source, h wire.Header) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inFlight)
-	for _, s := range im.sources {
+	for _, s := range sources {
 		h := h
 		h.Source, h.Run, h.WatchingSince = s.name, run, s.watchingSince
+		if h.Last {
+			h.CompleteBefore = max(h.CompleteBefore, s.endsAt)
+		}
 		group.Go(func() error { return im.say(ctx, h) })
 	}
 	return group.Wait()

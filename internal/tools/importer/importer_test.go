@@ -84,12 +84,19 @@ func TestEverySourceHoldsTheWatermarksUntilAllIsIn(t *testing.T) {
 	if slices.ContainsFunc(state.Taken[firstEnd:], carriesData) {
 		t.Error("a source ended before all the data was in")
 	}
+	if !slices.ContainsFunc(state.Taken[:firstData], func(a ingesttest.Attempt) bool { return strings.Contains(a.Source, holdWord) }) {
+		t.Error("no flow source held while the events went")
+	}
 	for name, s := range state.Sources {
-		until := firstData
-		if _, isMark := parseMark(name); isMark { // It carries no data, and must only precede the flows.
+		until, progress := firstData, int64((start-1)*1e9)
+		if !strings.Contains(name, holdWord) && strings.Count(name, "-") > 1 { // A file's source must only precede the flows.
 			until = slices.IndexFunc(state.Taken, func(a ingesttest.Attempt) bool { return len(a.Flows) > 0 })
 		}
-		if !slices.ContainsFunc(state.Taken[:until+1], func(a ingesttest.Attempt) bool { return a.Source == name }) || s.Progress != (start-1)*1e9 {
+		holds := func(a ingesttest.Attempt) bool { return a.Source == name && a.CompleteBefore == (start-1)*1e9 }
+		if m, isMark := parseMark(name); isMark { // It ends at its last flow, or the cluster would forget it with the leases' start.
+			progress = m.Last
+		}
+		if !slices.ContainsFunc(state.Taken[:until+1], holds) || s.Progress != progress {
 			t.Errorf("%s did not hold from the start at the earliest record: %+v", name, s)
 		}
 	}

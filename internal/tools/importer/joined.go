@@ -23,7 +23,11 @@ func (im *importer) chooseFiles(context.Context) error {
 		if old < 0 {
 			continue
 		}
-		if f.Mixed || slices.ContainsFunc(f.Fellows, func(p *records.File) bool { return p.Flows > 0 && !known[p.ID] }) {
+		apart := 0
+		for _, p := range f.Fellows {
+			apart += p.Flows
+		}
+		if f.Mixed || f.Flows > apart || slices.ContainsFunc(f.Fellows, func(p *records.File) bool { return p.Flows > 0 && !known[p.ID] }) {
 			return fmt.Errorf("%s was imported before, and shares connections with captures that come with it now, which would count twice; "+
 				"leave it out, and their events in its windows", f.Parts[old].Name)
 		}

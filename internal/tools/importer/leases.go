@@ -21,7 +21,7 @@ import (
 const eventsPerRequest = 10_000
 
 // surveyEvents finds the oldest event, and names the import's own lease source after
-// the set's contents, so that running a failed import again ends the hold that it left.
+// the events, so that any import that sends them all ends the hold that a failed one left.
 func (im *importer) surveyEvents(context.Context) error {
 	var parts, formerParts []string
 	for events, err := range im.set.Events() {
@@ -46,11 +46,18 @@ func (im *importer) surveyEvents(context.Context) error {
 	if len(parts) == 0 {
 		return nil
 	}
-	im.leaseRun, im.leaseSource = rand.Text()[:16], im.nameOf(parts, "")
-	// Releases up to 0.4.0 named it after less of each event.
+	im.leaseRun, im.leaseSource = rand.Text()[:16], nameAfter(parts)
+	// Releases up to 0.4.0 named it after the files too, and after less of each event.
 	for _, former := range []string{im.nameOf(formerParts, ""), im.nameOf(formerParts, formerEmptyID)} {
 		if slices.Contains(im.earlier.Sources, former) {
 			im.leaseSource = former
+		}
+	}
+	if slices.Contains(im.earlier.Sources, im.leaseSource) {
+		for _, name := range im.earlier.Sources {
+			if strings.HasPrefix(name, im.leaseSource+holdWord) {
+				im.leftHolds = append(im.leftHolds, source{name: name})
+			}
 		}
 	}
 	return nil
@@ -65,6 +72,10 @@ func (im *importer) nameOf(digests []string, emptyID string) string {
 	for _, f := range im.files {
 		parts = append(parts, cmp.Or(f.ID, emptyID))
 	}
+	return nameAfter(parts)
+}
+
+func nameAfter(parts []string) string {
 	slices.Sort(parts)
 	return fmt.Sprintf("%s%.6x", api.ImportPrefix, sha256.Sum256([]byte(strings.Join(slices.Compact(parts), ""))))
 }

@@ -23,8 +23,11 @@ type loss struct {
 func lossesOf(files []*records.File) (losses []loss) {
 	for _, f := range files {
 		if len(f.Batches) > 0 && f.Missed != (records.Missed{}) {
-			first, last := records.FlowSpan(f)
-			losses = append(losses, loss{api.ImportPrefix + f.ID + "-lost", first.UnixNano(), last.UnixNano(), f.Missed})
+			first, last := spanOf(f)
+			if f.LastSeen != 0 {
+				first, last = min(first, f.FirstSeen), max(last, f.LastSeen)
+			}
+			losses = append(losses, loss{api.ImportPrefix + f.ID + "-lost", first, last, f.Missed})
 		}
 	}
 	return losses

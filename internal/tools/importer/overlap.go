@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,8 +64,8 @@ func parseMark(name string) (m mark, ok bool) {
 	return m, err == nil
 }
 
-// eachFlow visits the flows that the cluster would take of a file, with their fingerprints.
-func (im *importer) eachFlow(ctx context.Context, f *records.File, visit func(*wire.Flow, wire.Scope, uint64)) (err error) {
+// eachFlow visits the flows that the cluster would take of a file, with their networks and fingerprints.
+func (im *importer) eachFlow(ctx context.Context, f *records.File, visit func(*wire.Flow, string, uint64)) (err error) {
 	expiredBefore := im.expiredBefore()
 	var flows []wire.Flow
 	var data []byte
@@ -74,19 +76,34 @@ func (im *importer) eachFlow(ctx context.Context, f *records.File, visit func(*w
 		if slices.ContainsFunc(flows, func(f wire.Flow) bool { return f.Time < expiredBefore }) {
 			continue
 		}
+		scope, _ := b.Scope.API()
 		for i := range flows {
+			network := networkOf(&flows[i], scope)
 			flows[i].Failed = false // A longer capture may judge a call otherwise.
-			data = append(records.AppendForHash(data[:0], flows[i:i+1]), b.Scope...)
-			visit(&flows[i], b.Scope, xxhash.Sum64(data))
+			data = append(records.AppendForHash(data[:0], flows[i:i+1]), network...)
+			visit(&flows[i], network, xxhash.Sum64(data))
 		}
 	}
 	return context.Cause(ctx)
 }
 
+// networkOf returns the scope's network if an end of a flow is in it. Its other ranges make no other flow of that.
+func networkOf(flow *wire.Flow, scope api.Scope) string {
+	if len(scope.Local) == 0 {
+		return ""
+	}
+	ends := flow.API()
+	if slices.ContainsFunc(scope.Local, func(r netip.Prefix) bool { return r.Contains(ends.Src.Addr()) || r.Contains(ends.Dst.Addr()) }) {
+		return scope.Network
+	}
+	return ""
+}
+
 func (im *importer) markOf(ctx context.Context, f *records.File) (mark, error) {
 	m := mark{id: f.ID, file: f}
-	err := im.eachFlow(ctx, f, func(flow *wire.Flow, scope wire.Scope, sum uint64) {
-		m.Sketch.add(ranksOf(flow, scope, sum))
+	m.Sketch.LeastCaller = math.MaxUint32
+	err := im.eachFlow(ctx, f, func(flow *wire.Flow, network string, sum uint64) {
+		m.Sketch.add(traceOf(flow, network, sum))
 		s := &m.Samples
 		if m.flows++; m.flows == 1 {
 			*s, m.First, m.Last = [samples]uint64{sum, sum, sum, sum}, flow.Time, flow.Time
@@ -117,7 +134,7 @@ type sighting struct {
 func (im *importer) sightings(ctx context.Context, f *records.File, sampled map[uint64]bool) (map[uint64]*sighting, error) {
 	found, byEnds := map[uint64]*sighting{}, map[wire.Flow][]*sighting{}
 	ends := func(flow wire.Flow) wire.Flow { flow.Time = 0; return flow }
-	err := im.eachFlow(ctx, f, func(flow *wire.Flow, _ wire.Scope, sum uint64) {
+	err := im.eachFlow(ctx, f, func(flow *wire.Flow, _ string, sum uint64) {
 		if sampled[sum] && found[sum] == nil {
 			found[sum] = &sighting{Flow: *flow}
 			byEnds[ends(*flow)] = append(byEnds[ends(*flow)], found[sum])
@@ -126,7 +143,7 @@ func (im *importer) sightings(ctx context.Context, f *records.File, sampled map[
 	if err != nil || len(found) == 0 {
 		return nil, err
 	}
-	return found, im.eachFlow(ctx, f, func(flow *wire.Flow, _ wire.Scope, _ uint64) {
+	return found, im.eachFlow(ctx, f, func(flow *wire.Flow, _ string, _ uint64) {
 		for _, s := range byEnds[ends(*flow)] {
 			s.recurs = s.recurs || s.Time != flow.Time
 		}
@@ -138,19 +155,23 @@ func (im *importer) sightings(ctx context.Context, f *records.File, sampled map[
 //
 // Distinct calls give equal rows if those have no source port, or one that is used again and again
 // in the instant at which a log was cut in two. So a single sample with a port counts unless it is
-// such a one.
-func (m *mark) sharedWith(found map[uint64]*sighting, first, last int64) *sighting {
+// such a one. In the whole second of the cut it is not sure, since the other file's uses can't be seen.
+func (m *mark) sharedWith(found map[uint64]*sighting, first, last int64) (shared *sighting, sure bool) {
 	for i, sum := range m.Samples {
 		if s := found[sum]; s != nil && s.SrcPort != 0 {
-			if inside := (i == earliest || s.Time > first) && (i == latest || s.Time < last); inside || !s.recurs {
-				return s
+			inside := (i == earliest || s.Time > first) && (i == latest || s.Time < last)
+			if inside || !s.recurs && s.Time%1e9 != 0 {
+				return s, true
+			}
+			if !s.recurs {
+				shared = s
 			}
 		}
 	}
 	if s := m.likeness(found, first, last); s != nil && s.SrcPort != 0 {
-		return s
+		return s, true
 	}
-	return nil
+	return shared, false
 }
 
 // withParts returns a file, and each capture that is joined in it.
@@ -183,7 +204,7 @@ func (im *importer) gatherMarks(ctx context.Context) (map[string]mark, error) {
 	im.marks = nil
 	for _, name := range slices.Sorted(maps.Keys(marks)) {
 		if f := own[marks[name].id]; f != nil {
-			im.marks = append(im.marks, source{name: name, watchingSince: watchingSince(f)})
+			im.marks = append(im.marks, source{name: name, watchingSince: watchingSince(f), endsAt: marks[name].Last})
 		}
 	}
 	return marks, nil
@@ -211,6 +232,7 @@ func (im *importer) checkOverlap(ctx context.Context) error {
 		}
 	}
 	var doubt error
+	holders := sampleHolders{}
 	for _, f := range im.files {
 		others := slices.DeleteFunc(slices.Clone(all), func(m mark) bool { return m.id == f.ID })
 		for _, part := range withParts(f) {
@@ -218,12 +240,12 @@ func (im *importer) checkOverlap(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			first, last := spanOf(part)
-			for i := range others {
-				if s := others[i].sharedWith(found, first, last); s != nil {
-					return others[i].refusal(part, s.API())
-				}
+			holders.add(f, found)
+			err = im.checkShared(part, others, found, func(m *mark) bool { return checked[f.ID] && checked[m.id] })
+			if errors.Is(err, errRepeats) {
+				return err
 			}
+			doubt = cmp.Or(doubt, err)
 			switch {
 			case doubt != nil || im.Distinct || len(part.Batches) == 0:
 			case checked[f.ID]: // It has passed before, beside all that the cluster has.
@@ -231,6 +253,23 @@ func (im *importer) checkOverlap(ctx context.Context) error {
 			default:
 				doubt = cmp.Or(im.checkDoubts(ctx, part, others, found), im.checkUnmarked(ctx, part, marked))
 			}
+		}
+	}
+	if im.Distinct {
+		return doubt
+	}
+	return cmp.Or(doubt, holders.checkScattered(all, checked))
+}
+
+// checkShared refuses a file that has a sampled flow of another. A pair that has passed before is not doubted again.
+func (im *importer) checkShared(f *records.File, others []mark, found map[uint64]*sighting, passed func(*mark) bool) (doubt error) {
+	first, last := spanOf(f)
+	for i := range others {
+		m := &others[i]
+		if s, sure := m.sharedWith(found, first, last); sure {
+			return m.refusal(f, s.API())
+		} else if s != nil && !im.Distinct && !passed(m) {
+			doubt = mayRepeat(f, m.title(), "they have an equal row in the second in which they meet")
 		}
 	}
 	return doubt
@@ -263,5 +302,5 @@ func (im *importer) placeMarks(ctx context.Context) error {
 		}
 	}
 	im.sources = append(im.sources, im.marks...)
-	return im.holdFlows(ctx)
+	return im.state(ctx, im.sources, wire.Header{CompleteBefore: im.holdAt})
 }

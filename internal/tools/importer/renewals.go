@@ -107,29 +107,62 @@ func (im *importer) findRenewalsOf(ctx context.Context, p place, events []record
 	slices.SortFunc(events, func(a, b records.Event) int { return a.Event.Time.Compare(b.Event.Time) })
 	// A cluster may have a release up to its future-limit ahead.
 	query := client.Query{Network: p.network, From: events[0].Event.Time.Add(-1), To: time.Now().AddDate(0, 0, 1)}
-	var history api.HistoryAnswer
-	if err := im.insist(ctx, "ask who held "+p.prefix.String(), func(ctx context.Context) (err error) {
-		if history, err = im.client.History(ctx, p.prefix.Addr(), query); err == nil && history.Stale {
-			return errors.New("the node is behind")
+	for address := p.prefix.Addr(); p.prefix.Contains(address); {
+		var history api.HistoryAnswer
+		if err := im.insist(ctx, "ask who held "+p.prefix.String(), func(ctx context.Context) (err error) {
+			if history, err = im.client.History(ctx, address, query); err == nil && history.Stale {
+				return errors.New("the node is behind")
+			}
+			return err
+		}); err != nil {
+			return err
 		}
-		return err
-	}); err != nil {
-		return err
+		if err := im.findRenewalsIn(p, events, history); err != nil {
+			return err
+		}
+		address = p.pastNarrower(address, history.Holders)
 	}
+	return nil
+}
+
+// pastNarrower returns the address after a narrower lease that hides some of the place's history at
+// an address. It is zero if there is no such lease.
+func (p place) pastNarrower(address netip.Addr, holders []api.Holder) (next netip.Addr) {
+	for _, h := range holders {
+		hidden := h.Range
+		if !hidden.IsValid() && h.Reason != api.BetweenTenants && h.Reason != api.NeverLeased {
+			hidden = netip.PrefixFrom(address, address.BitLen())
+		}
+		if hidden.Bits() > p.prefix.Bits() {
+			last := address.AsSlice()
+			for bit := hidden.Bits(); bit < address.BitLen(); bit++ {
+				last[bit/8] |= 0x80 >> (bit % 8)
+			}
+			next, _ = netip.AddrFromSlice(last)
+			return next.Next()
+		}
+	}
+	return next
+}
+
+func (im *importer) findRenewalsIn(p place, events []records.Event, history api.HistoryAnswer) error {
 	im.findRenewedEnds(p, events, history.Holders)
 	for i := 1; i < len(history.Holders); i++ {
 		held, next := history.Holders[i-1], history.Holders[i]
 		if !p.wasReleased(held, next) && next.Workload != standInFor(held.Workload) { // A restore needs a renewal sent again.
 			continue
 		}
-		switch row, ends := rowInForce(events, held.Workload, held.Until); {
+		switch row, end := rowInForce(events, held.Workload, held.Until); {
 		case row == nil:
-		case row.Event.Time.Equal(held.Until):
+		case row.Event.Time.Equal(held.Until) || row.Sighted:
+			renewal := *row
+			renewal.Event.Time = held.Until
 			im.mu.Lock()
-			im.renewals = append(im.renewals, *row)
+			im.renewals = append(im.renewals, renewal)
 			im.mu.Unlock()
-		case held.Until.Before(history.SettledBefore):
-		case ends || held.From.Before(row.Event.Time) && !row.Event.Time.Before(history.SettledBefore):
+		// A new acquire is answered as too late. One that the cluster has is not, and the rest of its term would be lost unseen.
+		case held.Until.Before(history.SettledBefore) && (!held.Acquired.Equal(row.Event.Time) || !end.After(history.SettledBefore)):
+		case !end.IsZero() || held.From.Before(row.Event.Time) && !row.Event.Time.Before(history.SettledBefore):
 			return fmt.Errorf("%w: it leases %v to %s from %s on, and the cluster has that workload released at %s; "+
 				"if the row is a renewal, start it then, and otherwise end it then",
 				errAtOdds, p.prefix, held.Workload, row.Event.Time.Format(time.RFC3339Nano), held.Until.UTC().Format(time.RFC3339Nano))
@@ -174,23 +207,26 @@ func (p place) wasReleased(held, next api.Holder) bool {
 }
 
 // rowInForce returns the table's row by which a workload alone holds a place at t and in the next
-// nanosecond, if there is one, and whether it has an end. The place's events are in order of time.
-func rowInForce(events []records.Event, workload string, t time.Time) (row *records.Event, ends bool) {
+// nanosecond, if there is one, and its end, if it has one. The place's events are in order of time.
+func rowInForce(events []records.Event, workload string, t time.Time) (row *records.Event, end time.Time) {
 	after := sort.Search(len(events), func(i int) bool { return events[i].Event.Time.After(t.Add(1)) })
 	for i := after - 1; i >= 0 && (row == nil || events[i].Event.Time.Equal(row.Event.Time)); i-- {
 		switch e := &events[i]; {
 		case e.Event.Kind == api.Release && e.Event.Workload != workload:
 		case !e.Term || e.Event.Workload != workload || e.Event.Time.After(t):
-			return nil, false
+			return nil, end
 		case row != nil && (row.Event.Service != e.Event.Service || row.Event.Role != e.Event.Role):
-			return nil, false
+			return nil, end
 		default:
 			row = e
 		}
 	}
-	return row, row != nil && slices.ContainsFunc(events[after:], func(e records.Event) bool {
-		return e.Event.Workload == workload && e.Began.Equal(row.Event.Time)
-	})
+	for _, e := range events[after:] {
+		if row != nil && e.Event.Workload == workload && e.Began.Equal(row.Event.Time) {
+			return row, e.Event.Time
+		}
+	}
+	return row, end
 }
 
 func standInFor(workload string) string {

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/cespare/xxhash/v2"
@@ -14,7 +15,17 @@ const flowBins, pairBins = 48, 24
 // A sketch can prove that a file lacks a flow, and never that it has one. Hashes fall into bins, and
 // each bin keeps the rank of its least. Some bins take whole flows, and the others only who called
 // whom, which tells another machine's log even if that is far shorter.
-type sketch [flowBins + pairBins]uint8
+type sketch struct {
+	Bins [flowBins + pairBins]uint8
+	// These bound the callers' last 32 bits. Unlike bins, they tell a machine's log from any number of others.
+	LeastCaller, MostCaller uint32
+}
+
+// A trace is what a sketch takes of a flow.
+type trace struct {
+	flow, pair binRank
+	caller     uint32
+}
 
 // A binRank is a bin, and a rank that is the higher the less the hash is.
 type binRank struct {
@@ -28,18 +39,20 @@ func rankOf(sum, firstBin, bins uint64) binRank {
 	return binRank{firstBin + sum&math.MaxUint32%bins, uint8(min(math.MaxUint8, 1+ofLargest-math.Float64bits(float64(sum>>32|1))>>49))}
 }
 
-func ranksOf(flow *wire.Flow, scope wire.Scope, sum uint64) [2]binRank {
+func traceOf(flow *wire.Flow, network string, sum uint64) trace {
 	var room [64]byte
 	pair := records.AppendForHash(room[:0], []wire.Flow{{Src: flow.Src, Dst: flow.Dst, DstPort: flow.DstPort}})
-	return [...]binRank{rankOf(sum, 0, flowBins), rankOf(xxhash.Sum64(append(pair, scope...)), flowBins, pairBins)}
+	caller := flow.API().Src.Addr().As16()
+	return trace{rankOf(sum, 0, flowBins), rankOf(xxhash.Sum64(append(pair, network...)), flowBins, pairBins), binary.BigEndian.Uint32(caller[12:])}
 }
 
-func (s *sketch) add(ranks [2]binRank) {
-	for _, p := range ranks {
-		s[p.bin] = max(s[p.bin], p.rank)
+func (s *sketch) add(t trace) {
+	for _, p := range [...]binRank{t.flow, t.pair} {
+		s.Bins[p.bin] = max(s.Bins[p.bin], p.rank)
 	}
+	s.LeastCaller, s.MostCaller = min(s.LeastCaller, t.caller), max(s.MostCaller, t.caller)
 }
 
-func (s *sketch) lacks(ranks [2]binRank) bool {
-	return ranks[0].rank > s[ranks[0].bin] || ranks[1].rank > s[ranks[1].bin]
+func (s *sketch) lacks(t trace) bool {
+	return t.flow.rank > s.Bins[t.flow.bin] || t.pair.rank > s.Bins[t.pair.bin] || t.caller < s.LeastCaller || t.caller > s.MostCaller
 }

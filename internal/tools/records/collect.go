@@ -163,6 +163,9 @@ func (c *collector) finish(opts *Options) error {
 		return c.end(errors.New("this capture shows calls to a Service, and nothing of how they went; an outage and a filter such as --to-service both give that, " +
 			"so take it again of the whole node, with no filter"))
 	}
+	if c.file.Flows == 0 && c.capture.Lost > 0 {
+		return c.end(errors.New("this capture says that Hubble lost events, and it has no flows to show when that was; join it with the other captures of its time in one file"))
+	}
 	if c.file.Flows == 0 && c.file.Missed != (Missed{}) {
 		return c.end(errors.New("its request bodies say lost or blind, and it has no flows to show when that was; join it with the probe's batches in one file"))
 	}
@@ -170,6 +173,7 @@ func (c *collector) finish(opts *Options) error {
 }
 
 func (c *collector) addCapture(opts *Options) {
+	c.file.FirstSeen, c.file.LastSeen = c.capture.span()
 	flows := c.capture.flows()
 	for i := range flows {
 		c.captureSum += xxhash.Sum64(c.bytesOf(flows[i : i+1]))

@@ -2,6 +2,7 @@ package records
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 	"unique"
@@ -91,20 +92,30 @@ type connection struct {
 	masks   [2]wire.Addr
 	plain   bool
 	windows []activity
+	// masqueraded says that a node's connection was folded into this one.
+	masqueraded bool
 }
 
 // activity is a connection's events in one window.
 type activity struct {
-	first, lastSYN int64
-	signs          signs
+	first, lastSYN, firstTraffic int64
+	signs                        signs
+}
+
+// opens reports whether a window has the end of a handshake, and only then traffic.
+func (a activity) opens() bool {
+	return a.signs&(sawSYN|sawTraffic|sawRefusal) == sawSYN|sawTraffic && a.lastSYN < a.firstTraffic
 }
 
 // add takes an event that went from the lesser end if sender is 0, and from the greater if it is 1.
 func (c *connection) add(p *packet, sender int) {
 	forward, known := p.reply == (sender == 1), p.evidence != noEvidence
-	seen := [1]activity{{first: p.Time, signs: p.signs}}
+	seen := [1]activity{{first: p.Time, firstTraffic: math.MaxInt64, signs: p.signs}}
 	if p.signs&sawSYN != 0 {
 		seen[0].lastSYN = p.Time
+	}
+	if p.signs&sawTraffic != 0 {
+		seen[0].firstTraffic = p.Time
 	}
 	one := connection{
 		evidence: p.evidence, forward: known && forward, backward: known && !forward,
@@ -142,6 +153,7 @@ func (c *connection) merge(other *connection) {
 		}
 		a := &c.windows[i]
 		a.first, a.lastSYN, a.signs = min(a.first, seen.first), max(a.lastSYN, seen.lastSYN), a.signs|seen.signs
+		a.firstTraffic = min(a.firstTraffic, seen.firstTraffic)
 	}
 }
 
@@ -192,10 +204,20 @@ func portClass(port uint16) int {
 // appendFlows appends a flow for each window with events, except that a failed
 // attempt makes one flow however long it goes on.
 func (c *connection) appendFlows(dst []wire.Flow, call wire.Flow) []wire.Flow {
+	hung := false // The last attempt ends in the next window, and has been judged.
 	for rest := c.windows; len(rest) > 0; {
 		n, failed := 1, rest[0].signs == sawDrop
-		if rest[0].signs&(sawSYN|sawTraffic) == sawSYN {
-			n, failed = handshake(rest)
+		switch a := rest[0]; {
+		case a.signs&(sawSYN|sawTraffic) == sawSYN:
+			n, failed, hung = handshake(rest)
+		case a.opens() && !hung && a.lastSYN-a.first >= handshakePatience:
+			call.Time, call.Failed = a.first, true
+			dst = append(dst, call)
+			call.Time, call.Failed = a.firstTraffic, false
+			dst, rest = append(dst, call), rest[1:]
+			continue
+		default:
+			hung = false
 		}
 		for _, a := range rest[:n] {
 			call.Time, call.Failed = a.first, failed
@@ -210,9 +232,9 @@ func (c *connection) appendFlows(dst []wire.Flow, call wire.Flow) []wire.Flow {
 }
 
 // handshake returns how many windows belong to the attempt that starts in the first,
-// and whether it failed. A SYN with nothing after it proves nothing, since a capture
-// may be filtered or may end. One that is repeated was not answered.
-func handshake(windows []activity) (n int, failed bool) {
+// whether it failed, and whether it opens in the window after those. A SYN with nothing after it proves
+// nothing, since a capture may be filtered or may end. One that is repeated was not answered.
+func handshake(windows []activity) (n int, failed, opens bool) {
 	began, last, seen := windows[0].first, windows[0].first, signs(0)
 	for _, a := range windows {
 		// The wait before each repeat at most doubles.
@@ -220,13 +242,15 @@ func handshake(windows []activity) (n int, failed bool) {
 			break
 		}
 		if a.signs&sawTraffic != 0 {
-			seen = 0
+			if seen, opens = 0, a.opens(); opens {
+				last = a.lastSYN
+			}
 			break
 		}
 		n, last, seen = n+1, max(last, a.lastSYN), seen|a.signs
 	}
 	refused := seen&(sawRefusal|sawAnswer) == sawRefusal // After an answer, a reset ends a good call.
-	return n, refused || seen&sawLostAnswer != 0 || last-began >= handshakePatience
+	return n, refused || seen&sawLostAnswer != 0 || last-began >= handshakePatience, opens
 }
 
 func reversed(f wire.Flow) wire.Flow {

@@ -66,6 +66,7 @@ func foldMasquerade(after, before *directed) {
 	if before.kindOf(callerEnd) != nodeEnd && before.key.dst() == after.key.dst() &&
 		(before.beganWith(*after) || before.sharesReporter(*after) && before.mayBe(*after)) {
 		after.foldInto(before.connection)
+		before.masqueraded = true
 	}
 }
 
@@ -81,16 +82,7 @@ func foldForward(before, after *directed) {
 // host, at that node, and the pod's has no other view there. Masquerading may have changed the port, and
 // nothing tells that from a call of the node's own. Calls must be in the order that they began.
 func dropPossibleMasks(calls []directed) (dropped int) {
-	type portTo struct {
-		port   uint16
-		callee end
-	}
-	fromNode, fromPods := map[portTo]bool{}, map[end][]directed{}
-	for _, call := range calls {
-		if call.kindOf(callerEnd) == nodeEnd {
-			fromNode[portTo{call.key.SrcPort, call.key.dst()}] = true
-		}
-	}
+	fromPods := map[end][]directed{}
 	for _, call := range calls {
 		callee := call.key.dst()
 		if len(call.windows) == 0 || call.kindOf(calleeEnd) != otherEnd || call.atService {
@@ -101,7 +93,7 @@ func dropPossibleMasks(calls []directed) (dropped int) {
 			recent = recent[1:]
 		}
 		switch kind := call.kindOf(callerEnd); {
-		case kind == podEnd && call.maskOf(callerEnd) == wire.Addr{} && !fromNode[portTo{call.key.SrcPort, callee}]:
+		case kind == podEnd && call.maskOf(callerEnd) == wire.Addr{} && !call.masqueraded:
 			recent = append(recent, call)
 		case kind == nodeEnd:
 			if i := slices.IndexFunc(recent, func(pod directed) bool { return pod.sharesReporter(call) && pod.beganWith(call) }); i >= 0 {

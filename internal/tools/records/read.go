@@ -51,6 +51,8 @@ type Event struct {
 	Actual bool
 	// Term says that an acquire is from a row that has a start or an end.
 	Term bool
+	// Sighted says that the term runs between two sightings of its holder, so no release inside it is true.
+	Sighted bool
 }
 
 // A LineError says what is wrong with a file, and where.

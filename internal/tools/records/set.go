@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -67,6 +68,8 @@ type File struct {
 	Hubble   Capture
 	// Missed is what Hubble or the request bodies say that the file lacks.
 	Missed Missed
+	// FirstSeen and LastSeen bound the Hubble events that may date a flow, if LastSeen is not 0.
+	FirstSeen, LastSeen int64
 	// Unended says that the last row of a CSV file has no line end.
 	Unended bool
 	// JoinedTo names the file that has this one's Hubble events, since they share windows.
@@ -192,7 +195,7 @@ func (s *Set) finish(opts *Options) error {
 	s.HubbleLeases, s.Disputed = len(leases)/2, disputed
 	events, scope := make([]Event, len(leases)), opts.scope()
 	for i, e := range leases {
-		events[i] = Event{Event: e, Scope: scope}
+		events[i] = Event{Event: e, Scope: scope, Term: e.Kind == api.Acquire, Sighted: true}
 	}
 	return s.addEvents(events)
 }

@@ -34,8 +34,8 @@ type (
 		Windows                                               []shelvedActivity
 	}
 	shelvedActivity struct {
-		First, LastSYN int64
-		Signs          signs
+		First, LastSYN, FirstTraffic int64
+		Signs                        signs
 	}
 	shelvedSocket struct {
 		Flow                 wire.Flow
@@ -63,7 +63,7 @@ func (c *collector) shelve() (s shelved, err error) {
 		all.Connections = append(all.Connections, shelvedConnection{
 			key.Flow, key.protocol, n.evidence, n.forward, n.backward, n.answered, n.atService, n.served, n.plain, n.ends, n.masks,
 			mapped(n.reporters, unique.Handle[string].Value),
-			mapped(n.windows, func(a activity) shelvedActivity { return shelvedActivity{a.first, a.lastSYN, a.signs} }),
+			mapped(n.windows, func(a activity) shelvedActivity { return shelvedActivity{a.first, a.lastSYN, a.firstTraffic, a.signs} }),
 		})
 		delete(c.capture.connections, key)
 	}
@@ -90,7 +90,7 @@ func (s *shelved) fetch() error {
 		// With no names here, a field that a connection gains can't be forgotten.
 		s.capture.connections[connectionKey{n.Flow, n.Protocol}] = &connection{
 			n.Evidence, n.Forward, n.Backward, n.Answered, n.AtService, n.Served, n.Ends, mapped(n.Reporters, unique.Make[string]), n.Masks, n.Plain,
-			mapped(n.Windows, func(a shelvedActivity) activity { return activity{a.First, a.LastSYN, a.Signs} }),
+			mapped(n.Windows, func(a shelvedActivity) activity { return activity{a.First, a.LastSYN, a.FirstTraffic, a.Signs} }), false,
 		}
 	}
 	return err

@@ -72,9 +72,13 @@ func join(group []shelved, opts *Options) error {
 	if shares == nil {
 		into.file.Parts, into.file.Fellows = parts, parts
 	}
+	lastSeen := into.file.LastSeen
 	for i, s := range shares {
 		f, p := group[i].file, parts[i]
 		f.ID, f.Flows, f.Batches, f.Hubble, f.Missed, f.JoinedTo = s.ID, s.Flows, s.Batches, p.Hubble, p.Missed, ""
+		if f.FirstSeen, f.LastSeen = p.FirstSeen, p.LastSeen; p.Hubble.Masked > 0 {
+			f.LastSeen = lastSeen // What was left out may go on in the later captures.
+		}
 		if s.ID != p.ID {
 			f.Parts, f.Fellows = []*File{p}, parts
 		}
