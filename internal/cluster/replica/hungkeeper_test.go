@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
 func TestTheWaitForAKeeperWithAHungDiskIsNamedAndCanBeOverridden(t *testing.T) {
@@ -27,4 +29,20 @@ func TestTheWaitForAKeeperWithAHungDiskIsNamedAndCanBeOverridden(t *testing.T) {
 	}
 	c.Run(time.Minute)
 	c.verify()
+}
+
+func TestARestartedNodeThatIsHeldOutByAHungDiskSaysSo(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	id, _ := c.nodes[0].host.Leader(roster.Group)
+	leader := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.host.Status().Node == id })]
+	back, hung := c.others(leader)[0], c.others(leader)[1]
+	back.Kill()
+	c.Run(10 * time.Second)
+	hung.HangDisk(time.Minute)
+	c.start(back)
+	c.Run(10 * time.Second)
+	for range 10 {
+		c.Run(time.Second)
+		c.wantProblem(back, hung.Addr)
+	}
 }

@@ -143,7 +143,7 @@ func (h *Host) describeCluster(p *published) {
 	if p.awaited = h.check.AwaitedKeepers(); len(p.awaited) > 0 && h.peers.Get(h.check.Out()).Answers(h.loop.Now) {
 		out, _ := p.view.Holder(h.check.Out())
 		p.back = out.Name
-	} else if h.heldOut.at != 0 && h.loop.Now-h.heldOut.at < health.GoneAfter && !h.driver.InTouch() {
+	} else if h.heldOut.at != 0 && h.loop.Now-h.heldOut.at < health.GoneAfter && (!h.driver.InTouch() || !h.Current(roster.Group)) {
 		p.back, p.awaited = h.loop.Name, h.heldOut.awaited
 	}
 	booted := h.booted()
