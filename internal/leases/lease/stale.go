@@ -145,12 +145,19 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 				}
 			}
 		}
+		var standing map[listedOwner][]claim
+		if !t.Replaying {
+			standing = listed.alone(records, source)
+		}
 		for _, c := range claims {
 			r, from := &records[c.first], max(end, c.from)
 			if from >= c.until || listed[r.fingerprint()] {
 				continue
 			}
 			spares := func(o claim) bool { return o.from <= from && from < o.until }
+			if slices.ContainsFunc(standing[listedOwner{string(r.workload), r.party}], spares) {
+				continue // It only renews a listed lease, which it has ended.
+			}
 			release := releaseOf(r, from)
 			if !made[release.key()] && sentBy(copiesOf(records, c), isOwn) && !slices.ContainsFunc(sound[string(r.workload)], spares) {
 				releases, made[release.key()] = append(releases, release), true
@@ -159,6 +166,28 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 	}
 	t.addRecords(at, releases)
 	return spared
+}
+
+type listedOwner struct {
+	workload string
+	party    hop.Party
+}
+
+// alone returns the claims that a source's listed acquires would make without those that it has left out.
+func (l Listing) alone(records []record, source sourceID) map[listedOwner][]claim {
+	own := func(r record) bool { return !r.is(isRelease) && r.source == source }
+	leftOut := func(r record) bool { return own(r) && !l[r.fingerprint()] }
+	if !slices.ContainsFunc(records, leftOut) {
+		return nil
+	}
+	kept, claims := slices.DeleteFunc(slices.Clone(records), leftOut), map[listedOwner][]claim{}
+	for _, c := range appendClaims(nil, kept) {
+		if r := &kept[c.record]; own(*r) {
+			owner := listedOwner{string(r.workload), r.party}
+			claims[owner] = append(claims[owner], c)
+		}
+	}
+	return claims
 }
 
 // removeStaleRoutes removes each from a time on, or just after its own, as release 0.4.0 did.
