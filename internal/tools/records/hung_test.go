@@ -46,4 +46,8 @@ func TestANodesLaterUseOfAPodsPortIsNotItsMask(t *testing.T) {
 	if f.Flows != 2 || f.Missed.Lost != 1 {
 		t.Errorf("got %d flows, and %d left out", f.Flows, f.Missed.Lost)
 	}
+	again := hubbleEvent(1, client, outside, call, "SYN") + hubbleEvent(50, client, outside, call, "SYN")
+	if f = mustLoad(t, again+node(1, "10.9.0.1:17345")+node(50, "10.9.0.1:17346"), Options{}).Files[0]; f.Flows != 2 || f.Missed.Lost != 2 {
+		t.Errorf("a pod's port that is used again gives %d flows, and %d left out", f.Flows, f.Missed.Lost)
+	}
 }

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/wire"
@@ -82,25 +83,37 @@ func foldForward(before, after *directed) {
 // host, at that node, and the pod's has no other view there. Masquerading may have changed the port, and
 // nothing tells that from a call of the node's own. Calls must be in the order that they began.
 func dropPossibleMasks(calls []directed) (dropped int) {
-	fromPods := map[end][]directed{}
+	type opening struct {
+		at int64
+		*connection
+	}
+	calls = slices.DeleteFunc(slices.Clone(calls), func(d directed) bool { return len(d.windows) == 0 || d.kindOf(calleeEnd) != otherEnd || d.atService })
+	fromPods := map[end][]opening{}
 	for _, call := range calls {
-		callee := call.key.dst()
-		if len(call.windows) == 0 || call.kindOf(calleeEnd) != otherEnd || call.atService {
+		if call.kindOf(callerEnd) != podEnd || call.maskOf(callerEnd) != (wire.Addr{}) || call.masqueraded {
 			continue
 		}
-		recent := fromPods[callee]
-		for len(recent) > 0 && call.windows[0].first-recent[0].windows[0].first > nodeDelay {
-			recent = recent[1:]
-		}
-		switch kind := call.kindOf(callerEnd); {
-		case kind == podEnd && call.maskOf(callerEnd) == wire.Addr{} && !call.masqueraded:
-			recent = append(recent, call)
-		case kind == nodeEnd:
-			if i := slices.IndexFunc(recent, func(pod directed) bool { return pod.sharesReporter(call) && pod.beganWith(call) }); i >= 0 {
-				recent, call.windows, dropped = slices.Delete(recent, i, i+1), nil, dropped+1
+		for i, a := range call.windows {
+			if i == 0 || a.signs&sawSYN != 0 { // A pod may use its port again.
+				fromPods[call.key.dst()] = append(fromPods[call.key.dst()], opening{a.first, call.connection})
 			}
 		}
-		fromPods[callee] = recent
+	}
+	for _, all := range fromPods {
+		slices.SortStableFunc(all, func(a, b opening) int { return cmp.Compare(a.at, b.at) })
+	}
+	for _, call := range calls {
+		if call.kindOf(callerEnd) != nodeEnd {
+			continue
+		}
+		all, began := fromPods[call.key.dst()], call.windows[0].first
+		i, _ := slices.BinarySearchFunc(all, began-nodeDelay, func(o opening, t int64) int { return cmp.Compare(o.at, t) })
+		for ; i < len(all) && all[i].at <= began; i++ {
+			if all[i].connection != nil && all[i].sharesReporter(call) {
+				all[i].connection, call.windows, dropped = nil, nil, dropped+1
+				break
+			}
+		}
 	}
 	return dropped
 }
