@@ -1,0 +1,200 @@
+#!/usr/bin/env python3
+"""Random pure excerpts of one to three logs, which come before them or with them. Prints the kinds that pass, and sound commands that are refused."""
+
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from datetime import datetime, timezone
+
+LEASEMAP, PORT, CONTROL = os.environ["LEASEMAP"], int(os.environ["PORT"]), os.environ.get("CONTROL") == "1"
+DIR, procs = tempfile.mkdtemp(prefix="excerpts-"), []
+T = int(time.time()) // 10 * 10 - 900
+
+
+def stop(sig=signal.SIGKILL):
+    for p in procs:
+        p.send_signal(sig)
+    while procs:
+        procs.pop().wait()
+
+
+def end(code, text):
+    print(["PASS", "BUG", "CAN'T TELL"][code] + ": " + text, flush=True)
+    stop()
+    shutil.rmtree(DIR, ignore_errors=True)
+    os._exit(code)
+
+
+sys.excepthook = lambda *e: (sys.__excepthook__(*e), end(2, repr(e[1])))
+signal.signal(signal.SIGTERM, lambda *_: end(2, "stopped"))
+
+
+def need(ok, what):
+    return ok or end(2, str(what))
+
+
+def at(t):
+    return datetime.fromtimestamp(T + t, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def ask(path, body=None, n=0):
+    c = http.client.HTTPConnection("127.0.0.1", PORT + n, timeout=10)
+    try:
+        c.request("GET" if body is None else "POST", "/v1/" + path, body and json.dumps(body))
+        r = c.getresponse()
+        return r.status, json.load(r)
+    except (OSError, ValueError, http.client.HTTPException):
+        return 0, {}
+    finally:
+        c.close()
+
+
+def until(test, limit):
+    deadline = time.time() + limit
+    while not test():
+        if time.time() > deadline:
+            return False
+        time.sleep(0.2)
+    return True
+
+
+def post(path, body):
+    need(until(lambda: ask(path, body)[0] == 200, 20), path)
+
+
+def cluster(program=LEASEMAP):
+    peers = [f"127.0.0.1:{PORT + 10 + n}" for n in range(3)]
+    for n in range(3):
+        procs.append(
+            subprocess.Popen(
+                [
+                    program,
+                    "serve",
+                    "--create",
+                    "--data",
+                    f"{DIR}/n{n}",
+                    "--name",
+                    f"n{n}",
+                    "--listen",
+                    f"127.0.0.1:{PORT + n}",
+                    "--peer-listen",
+                    peers[n],
+                    "--peers",
+                    ",".join(peers),
+                    "--outage-pause",
+                    "1s",
+                ],
+                stderr=open(f"{DIR}/n{n}.log", "a"),
+                env={**os.environ, "GOMAXPROCS": "2"},
+            )
+        )
+    need(until(lambda: all(ask("status", n=n)[1].get("healthy") for n in range(3)), 60), "no cluster")
+
+
+def live(**owners):
+    """The cluster's own lease source and probe, whose progress keeps the files' windows open, as on a live cluster."""
+    post(
+        "leases",
+        {
+            "source": "scheduler",
+            "complete_before": at(-10),
+            "events": [{"kind": "acquire", "time": at(-10), "address": a, "workload": s + "-1", "service": s} for s, a in owners.items()],
+        },
+    )
+    post("flows", {"source": "probe", "run": "r", "watching_since": at(-10), "complete_before": at(-10)})
+
+
+def final(first=0, last=300):
+    """Lets the windows become final, and returns the answer."""
+    post("leases", {"source": "scheduler", "complete_before": at(400)})
+    post("flows", {"source": "probe", "run": "r", "watching_since": at(-10), "complete_before": at(400)})
+    path = f"edges?from={at(first)}&to={at(last)}"
+    need(until(lambda: {w["state"] for w in ask(path)[1].get("windows", [])} == {"final"}, 60), "not final")
+    return ask(path)[1]
+
+
+def edges(answer):
+    return {e["caller"] + " -> " + e["callee"]: e["flows"] for e in answer["edges"]}
+
+
+def write(name, lines):
+    with open(f"{DIR}/{name}", "w") as f:
+        f.writelines(lines)
+
+
+def load(*args, program=LEASEMAP, quiet=False):
+    r = subprocess.run([program, "import", "--to", f"127.0.0.1:{PORT}", *args], cwd=DIR, capture_output=True, text=True, timeout=120)
+    if not quiet or r.returncode:
+        print(f"$ import {' '.join(args)} -> exit {r.returncode}\n  " + (r.stdout + r.stderr).strip().replace("\n", "\n  "))
+    return r.returncode
+
+
+def pod(name):
+    return {"namespace": "shop", "pod_name": name + "-0"}
+
+
+NODE, WORLD = {"labels": ["reserved:host"]}, {"labels": ["reserved:world"]}
+
+
+def event(t, src, sport, dst, dport, flag, source=pod("cart"), destination=pod("db"), node="worker-1", reply=False):
+    return (
+        json.dumps(
+            {
+                "flow": {
+                    "time": at(t),
+                    "verdict": "FORWARDED",
+                    "IP": {"source": src, "destination": dst},
+                    "l4": {"TCP": {"source_port": sport, "destination_port": dport, "flags": {f: True for f in flag.split()}}},
+                    "source": source,
+                    "destination": destination,
+                    "node_name": node,
+                    "is_reply": reply,
+                }
+            }
+        )
+        + "\n"
+    )
+
+
+CART, DB, HOST, OUTSIDE = "10.0.0.1", "10.0.0.2", "10.9.0.1", "203.0.113.9"
+
+cluster()
+live(db=DB)
+r, out = random.Random(int(os.environ.get("SEED", 1))), []
+HEAD = ["time,src_ip,dst_ip,dst_port,src_port\n"]
+for k in range(40):
+    ports, whole, n, beside = r.choice(["none", "fresh", "pooled"]), r.random() < 0.5, r.randint(1, 3), r.random() < 0.5
+    logs = []
+    for m in range(n):
+        ts = sorted(k * 9 + (r.random() * 8 if beside else (m + r.random()) * 8 / n) for _ in range(r.choice([30, 500])))
+        logs.append(
+            [
+                f"{at(int(t) if whole else t)},10.1.{m if beside else 0}.{r.randrange(9)},{DB},443,{ {'none': '', 'fresh': r.randrange(32768, 61000), 'pooled': 40000 + r.randrange(3)}[ports] }\n"
+                for t in ts
+            ]
+        )
+        write(f"{m}.csv", HEAD + logs[m])
+    rows = sorted(sum(logs, []))
+    how = r.choice(["run", "sample", "one"])
+    i = r.randrange(len(rows) - 1)
+    write(
+        "e.csv", HEAD + {"run": rows[i : i + r.randint(2, len(rows) // 2)], "sample": r.sample(rows, r.randint(2, len(rows) // 2)), "one": rows[i : i + 1]}[how]
+    )
+    names = [f"{m}.csv" for m in range(n)]
+    before = r.sample(names, r.randint(0, n))
+    along = [x for x in names if x not in before or r.random() < 0.3]
+    kind = f"ports={ports} whole={whole} n={n} beside={beside} {how} before={len(before)} along={len(along)}"
+    if before and load(*before, quiet=True):
+        print("SOUND REFUSED", kind)
+        continue
+    if not load(*along, "e.csv", quiet=True):
+        print("PASSED", kind)
+        out.append(kind)
+end(int(bool(out)), f"{len(out)} of 40 passed")
