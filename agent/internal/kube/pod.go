@@ -84,7 +84,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	}
 	p.readReadiness(object)
 	if s.readAnnotations(p, object.Annotations); len(p.Routes) > 0 {
-		p.portNames = portNames(object)
+		p.portNames, p.RoutesEdited = portNames(object), routesEdited(object)
 	}
 	return p
 }
@@ -172,6 +172,17 @@ func firstStart(containers []corev1.ContainerStatus) (first hop.Time) {
 }
 
 func hasRestarted(c corev1.ContainerStatus) bool { return c.RestartCount > 0 }
+
+// routesEdited returns a time by which the routes annotation was last written, or 0 if that was as the pod was made.
+func routesEdited(p *corev1.Pod) (edited hop.Time) {
+	for _, entry := range p.ManagedFields {
+		if entry.Time != nil && entry.Time.After(p.CreationTimestamp.Time) && entry.FieldsV1 != nil &&
+			strings.Contains(entry.FieldsV1.GetRawString(), `"f:`+routesAnnotation+`"`) {
+			edited = max(edited, hop.At(entry.Time.Add(ledger.Rounding)))
+		}
+	}
+	return edited
+}
 
 func portNames(p *corev1.Pod) map[string]uint16 {
 	names := map[string]uint16{}

@@ -24,7 +24,11 @@ type arrival struct {
 }
 
 func (r *round) arrive(t *tenancy, h *Holder) {
-	if h.Member && len(r.routes) > 0 {
+	switch {
+	case !h.Member || len(r.routes) == 0:
+	case h.RoutesEdited > max(t.Earliest, r.Complete): // It may have run with others.
+		r.arrivals = append(r.arrivals, arrival{t, nil})
+	default:
 		r.arrivals = append(r.arrivals, arrival{t, h.Routes})
 	}
 }

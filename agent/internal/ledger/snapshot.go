@@ -52,6 +52,8 @@ type Holder struct {
 	Running hop.Time
 	// Routes are those that it follows itself, if it is a Member of its service.
 	Routes map[uint16]Backend
+	// RoutesEdited is a time by which its Routes were last written, if that was after it was made.
+	RoutesEdited hop.Time
 	// Front is set if it only stands in front of other holders.
 	Front *Front
 	// Unseen is a time in which it may have run at other addresses, if its end was never reported.
