@@ -47,6 +47,7 @@ type Failing struct {
 	Likely    Likely `json:"likely,omitempty"`
 	// Front is true if the callee is not the one asked about, but an address in front of it at which
 	// calls are rejected while it has no ready workloads: a Kubernetes Service, a machine's node port, or a proxy.
+	// But for a proxy, the counts include the caller's flows that got through to the backend.
 	Front bool `json:"front,omitempty"`
 	// Relay is true if the caller is a middlebox, and the flows are its relays.
 	Relay bool `json:"relay,omitempty"`

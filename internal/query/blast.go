@@ -42,7 +42,7 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 			edges, relays := r.edges(nil), r.relays()
 			e.findFailures(r, edges, relays, found, func(failed []failure) {
 				calls := slices.Concat(edges, r.ownCalls(relays, edges))
-				e.blastFrom(r, append(r.firstCalls(calls, found, troubles(failed)), rejectedCalls(failed)...), found, failed, f, done)
+				e.blastFrom(r, append(r.firstCalls(calls, found, troubles(failed)), r.rejectedCalls(failed)...), found, failed, f, done)
 			})
 		})
 	})
@@ -53,17 +53,22 @@ func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []fa
 		b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
 		b.first = append(b.first, b.firstOwnCalls(found)...)
 		ranked := b.rank()
-		a := b.answer(&ranked.best, f.Limit)
-		r.late = r.late || b.hasLate(&ranked.best)
-		a.Ranked = ranked.ranking(f, r.matcher())
-		a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
-		if !a.HasCallers() {
-			a.Warnings = r.appendPending(a.Warnings)
-		}
-		r.match = "" // It narrows only the ranking.
-		e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
-			a.Failures = failures
-			done(a, nil)
+		e.findFurtherRejected(b, &ranked.best, func(rejected map[hop.ServiceID][]call) {
+			if b.rejected = rejected; len(rejected) > 0 {
+				ranked = b.rank()
+			}
+			a := b.answer(&ranked.best, f.Limit)
+			r.late = r.late || b.hasLate(&ranked.best)
+			a.Ranked = ranked.ranking(f, r.matcher())
+			a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
+			if !a.HasCallers() {
+				a.Warnings = r.appendPending(a.Warnings)
+			}
+			r.match = "" // It narrows only the ranking.
+			e.listFailures(r, failed, f.Limit, func(failures api.Failures) {
+				a.Failures = failures
+				done(a, nil)
+			})
 		})
 	})
 }
@@ -107,6 +112,7 @@ type call struct {
 	caller, callee hop.ServiceID
 	doubt          doubt
 	flows, failed  int64
+	repeated       int64 // Those of its flows that another call has too.
 	likely         api.Likely
 	trouble        *trouble // Nil if it has none.
 }
@@ -150,7 +156,9 @@ type blast struct {
 	root  *reading
 	asked string
 	first []call
-	depth int
+	// rejected has, by callee, the calls beyond the first that are failing at fronts.
+	rejected map[hop.ServiceID][]call
+	depth    int
 }
 
 func (b *blast) isRoot(s hop.ServiceID) bool { return s == shard.Any || b.root.question.AsksCallee(s) }
@@ -235,6 +243,10 @@ func (b *blast) search(most doubt) (reached hop.PerService[reach]) {
 	visit := func(calls []call, depth int) {
 		for _, c := range calls {
 			r := reached.At(c.caller)
+			if c.doubt <= most && r.depth == depth && r.calls == c.callee { // It is the same call, or its rejections.
+				r.trouble = cmp.Or(r.trouble, c.trouble)
+				c.trouble = r.trouble
+			}
 			if c.doubt > most || (r.depth != 0 && (r.depth < depth || r.flows >= c.flows)) || b.isRoot(c.caller) {
 				continue
 			}
@@ -253,7 +265,7 @@ func (b *blast) search(most doubt) (reached hop.PerService[reach]) {
 		slices.Sort(level) // A callee's links are in no order, and ties must not depend on that.
 		next = nil
 		for _, callee := range level {
-			if calls = b.appendCallers(calls[:0], callee); most == possible {
+			if calls = append(b.appendCallers(calls[:0], callee), b.rejected[callee]...); most == possible {
 				calls = b.appendPossible(calls, callee, expanded)
 			}
 			visit(calls, depth)

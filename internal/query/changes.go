@@ -54,7 +54,7 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 			e.readHints(&r.reading, func() {
 				e.findStops(&r.reading, func(stopped []*stops) {
 					e.findFailures(&r.reading, r.edges, r.relays, stopped, func(failed []failure) {
-						e.readPassed(base, r, func(passed map[hop.ServiceID]hop.Count) {
+						e.readPassed(base, r, func(passed map[hop.ServiceID]passed) {
 							a := e.changesAnswer(base, r, passed, end, c)
 							e.listFailures(&r.reading, failed, c.Limit, func(failures api.Failures) {
 								a.Failures = failures
@@ -68,7 +68,7 @@ func (e *Engine) Changes(c Comparison, done func(*api.ChangesAnswer, *api.Error)
 	})
 }
 
-func (e *Engine) changesAnswer(base, r *graph, passed map[hop.ServiceID]hop.Count, end *ending, c Comparison) *api.ChangesAnswer {
+func (e *Engine) changesAnswer(base, r *graph, passed map[hop.ServiceID]passed, end *ending, c Comparison) *api.ChangesAnswer {
 	r.miss(base.missing)
 	if base.names.Len() > r.names.Len() {
 		r.names = base.names

@@ -185,7 +185,7 @@ type differences struct{ added, vanished, changed []difference }
 
 // compare returns the certain differences and the others. It finds none unless both
 // ranges were watched. Passed is from readPassed.
-func compare(base, r *graph, passed map[hop.ServiceID]hop.Count, factor float64) (sure, doubtful differences) {
+func compare(base, r *graph, passed map[hop.ServiceID]passed, factor float64) (sure, doubtful differences) {
 	was, is := tally{side: sideOf(&base.reading)}, tally{side: sideOf(&r.reading)}
 	if was.seconds == 0 || is.seconds == 0 {
 		return sure, doubtful
@@ -208,7 +208,7 @@ func compare(base, r *graph, passed map[hop.ServiceID]hop.Count, factor float64)
 			lists = &sure
 		}
 		switch {
-		case was.Flows == 0 && is.Callee == r.question.Callee && callsAsBefore(passed[is.Caller], was.side, &is, factor):
+		case was.Flows == 0 && is.Callee == r.question.Callee && callsAsBefore(passed[is.Caller], was.side, is, factor):
 		case was.Flows == 0:
 			lists.added = append(lists.added, d)
 		case is.Flows == 0:

@@ -46,14 +46,24 @@ type failure struct {
 	behind []shard.Edge
 	since  hop.Window
 	dated  bool // Since has been found.
-	// front means that the callee is in front of backend, which is asked about.
+	// front means that the callee is in front of backend, which is asked about, or of those
+	// that the edges behind it go to.
 	front   bool
 	backend hop.ServiceID
+	// next has the backends of a front that is no proxy. The counts include served, the caller's
+	// flows that got through to those.
+	next   []hop.ServiceID
+	served []shard.Edge
 	// own means that it is a relay at a front, and a gateway's own call.
 	own bool
 }
 
 func (f *failure) ongoing() bool { return isOngoing(f.Recent) }
+
+// callees returns the service at which it failed, and any that this is translated to.
+func (f *failure) callees() []hop.ServiceID {
+	return append([]hop.ServiceID{f.Pair.Callee()}, f.next...)
+}
 
 // concerns reports whether a caller that is asked about fails, or is hit.
 func (f *failure) concerns(q *shard.Question) bool {
@@ -96,12 +106,27 @@ func relayOf(e *shard.Edge, i int) shard.Pair {
 // during its latest spell. An edge that may be a ghost is left out of a confirmed row.
 func (e *Engine) findBehindRelays(r *reading, relays, edges []shard.Edge, done func([]failure)) {
 	found := appendFailures(nil, relays)
+	e.findBehind(r, found, edges, func() { done(found) })
+}
+
+// findBehind does that for failures of relays, which are sorted.
+func (e *Engine) findBehind(r *reading, found []failure, edges []shard.Edge, done func()) {
+	rows := map[shard.Pair][]*failure{}
+	for i := range found {
+		if f := &found[i]; i == 0 || f.Pair != found[i-1].Pair {
+			for _, callee := range f.callees() {
+				relay := shard.NewPair(f.Pair.Caller(), callee)
+				rows[relay] = append(rows[relay], f)
+			}
+		}
+	}
 	for n := 0; n < len(edges) && len(found) > 0; n++ {
 		edge := &edges[n]
 		for i := range edge.Via.Len() {
-			at, ok := slices.BinarySearchFunc(found, relayOf(edge, i), func(f failure, pair shard.Pair) int { return cmp.Compare(f.Pair, pair) })
-			if ok && (edge.Confirmed || !found[at].Confirmed) {
-				found[at].behind = append(found[at].behind, *edge)
+			for _, f := range rows[relayOf(edge, i)] {
+				if edge.Confirmed || !f.Confirmed {
+					f.behind = append(f.behind, *edge)
+				}
 			}
 		}
 	}
@@ -111,7 +136,7 @@ func (e *Engine) findBehindRelays(r *reading, relays, edges []shard.Edge, done f
 			carrying = append(carrying, &found[i])
 		}
 	}
-	e.findSpells(r, carrying, func() { e.dropSpared(r, carrying, func() { done(found) }) })
+	e.findSpells(r, carrying, func() { e.dropSpared(r, carrying, done) })
 }
 
 // dropSpared takes from behind each failure the edges that had no flows in its latest spell. If that is
@@ -128,7 +153,7 @@ func (e *Engine) dropSpared(r *reading, found []*failure, done func()) {
 			spells, callees = append(spells, f.spell()), append(callees, nil)
 		}
 		if i := slices.Index(spells, f.spell()); i >= 0 {
-			callees[i] = append(callees[i], f.Pair.Callee())
+			callees[i] = append(callees[i], f.callees()...)
 		}
 	}
 	plans := make([]plan, len(spells))
@@ -156,21 +181,23 @@ func (f *failure) spell() stretch { return stretch{f.since, f.LastFailed + 1} }
 // findFailures finds them for any question: among its sorted edges and relays, on their paths, and
 // in front of its callees. Stopped is from findStops.
 func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []*stops, done func([]failure)) {
-	e.findRejected(r, func(rejected []failure) {
-		e.findRefused(r, stopped, func(refused []failure) {
-			e.findOnPaths(r, edges, relays, func(found []failure) { done(withFronts(found, append(rejected, refused...))) })
-		})
+	e.findInFront(r, edges, relays, stopped, func(inFront []failure) {
+		e.findOnPaths(r, edges, relays, func(found []failure) { done(r.withFronts(found, inFront)) })
 	})
 }
 
-// withFronts adds the failures at fronts. A relay into a proxy may be on the paths too.
-func withFronts(found, atFronts []failure) []failure {
+// withFronts adds the failures at fronts. A relay may be on the paths too, and a front that is
+// asked about keeps its own counts.
+func (p *plan) withFronts(found, atFronts []failure) []failure {
 	for _, f := range atFronts {
-		if i := slices.IndexFunc(found, func(g failure) bool { return f.Relay && g.Relay && g.Pair == f.Pair && g.Confirmed == f.Confirmed }); i >= 0 {
+		switch i := slices.IndexFunc(found, func(g failure) bool { return f.Relay && g.Relay && g.Pair == f.Pair && g.Confirmed == f.Confirmed }); {
+		case i < 0:
+			found = append(found, f)
+		case !p.question.AsksCallee(f.Pair.Callee()):
 			f.behind = append(f.behind, found[i].behind...)
 			found[i] = f
-		} else {
-			found = append(found, f)
+		case f.ongoing() == found[i].ongoing():
+			found[i].behind = append(found[i].behind, f.behind...)
 		}
 	}
 	return found

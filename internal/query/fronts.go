@@ -9,11 +9,12 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 )
 
-// A front leads to a backend that is asked about, in the windows of a stretch.
+// A front leads to a backend in the windows of a stretch.
 type front struct {
 	stretch
 	backend hop.ServiceID
@@ -36,13 +37,13 @@ func (p *plan) callees() []hop.ServiceID {
 	return p.question.Callees.Members()
 }
 
-// fronts leaves out a window in which a route changes, as following does.
-func (p *plan) fronts() fronts {
-	q, found := &p.question, fronts{}
+// fronts returns those of some backends. It leaves out a window in which a route changes, as following does.
+func (p *plan) fronts(backends []hop.ServiceID) fronts {
+	q, found, machines := &p.question, fronts{}, map[hop.ServiceID][]hop.ServiceID{}
 	if p.view == nil || p.empty {
 		return found
 	}
-	for _, backend := range p.callees() {
+	for _, backend := range backends {
 		if backend == hop.Unattributed {
 			continue
 		}
@@ -51,16 +52,38 @@ func (p *plan) fronts() fronts {
 			f.from, f.to = shard.RetentionOf(p.view).Cover(f.from.Start(), f.to.Start())
 			services := []hop.ServiceID{route.Service}
 			if name := p.names.Name(route.Service); p.isPattern(name, route.Service) {
-				services, f.machine = p.matching(name), true
+				if _, known := machines[route.Service]; !known {
+					machines[route.Service] = p.matching(name)
+				}
+				services, f.machine = machines[route.Service], true
 			}
 			for _, s := range services {
-				if f.from < f.to && !q.AsksCallee(s) {
+				if f.from < f.to {
 					found[s] = append(found[s], f)
 				}
 			}
 		}
 	}
 	return found
+}
+
+// frontsOnTheWay returns the fronts of the callees, of their proxies, and of all that some edges and relays are relayed to.
+func (p *plan) frontsOnTheWay(proxies []hop.ServiceID, edges, relays []shard.Edge) fronts {
+	relayed := map[hop.ServiceID]bool{}
+	for n := range edges {
+		for i := range edges[n].Via.Len() {
+			relayed[relayOf(&edges[n], i).Callee()] = true
+		}
+	}
+	for i := range relays {
+		relayed[relays[i].Pair.Callee()] = true
+	}
+	all := p.fronts(union([][]hop.ServiceID{p.callees(), proxies, slices.Collect(maps.Keys(relayed))}))
+	// A front that is asked about has its rows already, and they lack only the callers behind its relays.
+	maps.DeleteFunc(all, func(s hop.ServiceID, list []front) bool {
+		return p.question.AsksCallee(s) && !slices.ContainsFunc(list, func(at front) bool { return relayed[at.backend] })
+	})
+	return all
 }
 
 // byStretch lists each service once for each of its windows, however many routes it has there.
@@ -80,27 +103,73 @@ func (all fronts) byStretch() map[stretch][]hop.ServiceID {
 	return services
 }
 
-// findRejected passes on the failures at the fronts of the reading's callees. A call that reaches a
-// backend is seen to end there, but one that is rejected for want of any ends at the front.
+// findRejected passes on the failures at some fronts. A call that reaches a backend is seen to end
+// there, but one that is rejected for want of any ends at the front. So each is judged with its
+// caller's flows to that backend, and a relay carries the edges that go there.
 //
 // Hops to machines have no port. So their failures count only while the backend had no ready
 // workloads, unless raw flows show other ports.
-func (e *Engine) findRejected(r *reading, done func([]failure)) {
-	all := r.fronts()
-	e.readFronts(r, all, func(at *reading) {
+func (e *Engine) findRejected(r *reading, all fronts, done func([]failure)) {
+	e.readFronts(r, maps.Clone(all), func(at *reading) {
 		edges, relays := at.edges(nil), at.relays()
-		e.vouchByBackends(r, all, edges, relays, func() {
-			e.findBehindRelays(r, relays, edges, func(found []failure) {
-				r.markOwn(found, carriersOf(edges))
-				found = appendFailures(found, edges)
-				for i := range found {
-					found[i].front, found[i].backend = true, all.backendOf(r, &found[i])
-				}
-				found = slices.DeleteFunc(found, func(f failure) bool { return f.backend == hop.Unattributed || !f.concerns(&r.question) })
-				e.keepOnPorts(r, found, all, done)
+		rows := slices.DeleteFunc(slices.Clone(edges), func(e shard.Edge) bool { return r.question.AsksCallee(e.Pair.Callee()) })
+		var backends []hop.ServiceID
+		for _, row := range slices.Concat(rows, relays) {
+			if row.Failed > 0 {
+				backends = append(backends, all.backendsIn(r, row.Pair.Callee(), row.LastFailed)...)
+			}
+		}
+		e.readBetween(r, ends{callees: backends}, func(calls *reading) {
+			all.vouch(calls.confirmedWays(), rows, relays)
+			through := slices.DeleteFunc(calls.edges(nil), func(e shard.Edge) bool { return len(all[e.Pair.Callee()]) > 0 })
+			found := all.judge(r, appendFailures(nil, relays), calls.relays())
+			carried := slices.Concat(edges, through)
+			e.findBehind(r, found, carried, func() {
+				r.markOwn(found, carriersOf(carried))
+				e.keepOnPorts(r, append(found, all.judge(r, appendFailures(nil, rows), through)...), all, done)
 			})
 		})
 	})
+}
+
+// judge gives each failure at a front its backends, and the flows among some calls that got through
+// to them. It returns those that are still failing.
+func (all fronts) judge(r *reading, found []failure, calls []shard.Edge) []failure {
+	served := map[shard.Pair][]shard.Edge{}
+	for _, c := range calls {
+		c.Count, c.Recent = hop.Count{Flows: c.Flows - c.Failed}, hop.Count{Flows: c.Recent.Flows - c.Recent.Failed}
+		c.FirstFailed, c.LastFailed, c.Windows[1] = 0, 0, 0
+		if c.Flows == 0 {
+			continue
+		}
+		for _, way := range waysAlong(c.Way()) {
+			served[way.Pair] = append(served[way.Pair], c)
+		}
+	}
+	for i := range found {
+		f := &found[i]
+		f.front, f.next = true, all.backendsIn(r, f.Pair.Callee(), f.LastFailed)
+		for _, backend := range f.next {
+			for _, c := range served[shard.NewPair(f.Pair.Caller(), backend)] {
+				if c.Confirmed == f.Confirmed && !slices.Contains(f.served, c) {
+					f.served = append(f.served, c)
+					f.Add(c.Counts)
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc(found, func(f failure) bool { return len(f.next) == 0 || !isListed(f.Count, f.Recent) })
+}
+
+// waysAlong returns a way, and its beginnings up to each of its middleboxes.
+func waysAlong(w shard.Way) []shard.Way {
+	ways := []shard.Way{w}
+	var passed []hop.ServiceID
+	for i := range w.Via.Len() {
+		ways = append(ways, shard.Way{Pair: shard.NewPair(w.Pair.Caller(), w.Via.At(i)), Via: collapse.NewVia(passed...)})
+		passed = append(passed, w.Via.At(i))
+	}
+	return ways
 }
 
 // readFronts reads each front in its own windows. Where those differ, a reading of the whole range
@@ -132,40 +201,33 @@ func (e *Engine) readFronts(r *reading, all fronts, done func(*reading)) {
 	})
 }
 
-// backendOf returns the service that a failure at a front was last meant for, or hop.Unattributed.
-func (all fronts) backendOf(r *reading, f *failure) hop.ServiceID {
-	for _, at := range all[f.Pair.Callee()] {
-		if at.from <= f.LastFailed && f.LastFailed < at.to && (!at.machine || r.table.UnreadyIn(at.backend, f.LastFailed.Start(), f.LastFailed.End())) {
-			return at.backend
+// backendsIn returns the services that a call rejected at s in a window was meant for.
+func (all fronts) backendsIn(r *reading, s hop.ServiceID, w hop.Window) (backends []hop.ServiceID) {
+	for _, at := range all[s] {
+		if at.from <= w && w < at.to && (!at.machine || r.table.UnreadyIn(at.backend, w.Start(), w.End())) {
+			backends = append(backends, at.backend)
 		}
 	}
-	return hop.Unattributed
+	return union([][]hop.ServiceID{backends})
 }
 
-// vouchByBackends confirms the failing calls to a front of those who are known to call its backend.
+// vouch confirms the failing calls to a front of those who are known to call its backend.
 // Their own way is new, since calls end there only when they fail.
-func (e *Engine) vouchByBackends(r *reading, all fronts, edges, relays []shard.Edge, done func()) {
-	var unsure []*shard.Edge
-	var asked ends
-	for _, list := range [][]shard.Edge{edges, relays} {
-		for i := range list {
-			for _, at := range all[list[i].Pair.Callee()] {
-				if row := &list[i]; !row.Confirmed && row.Failed > 0 {
-					unsure = append(unsure, row)
-					asked.add(shard.NewPair(row.Pair.Caller(), at.backend))
-				}
-			}
+func (all fronts) vouch(confirmed map[shard.Way]bool, lists ...[]shard.Edge) {
+	known := map[shard.Way]bool{}
+	for way, sure := range confirmed {
+		for _, part := range waysAlong(way) {
+			known[part] = known[part] || sure
 		}
 	}
-	e.readBetween(r, asked, func(calls *reading) {
-		known := calls.confirmedWays()
-		for _, row := range unsure {
-			row.Confirmed = slices.ContainsFunc(all[row.Pair.Callee()], func(at front) bool {
+	for _, list := range lists {
+		for i := range list {
+			row := &list[i]
+			row.Confirmed = row.Confirmed || row.Failed > 0 && slices.ContainsFunc(all[row.Pair.Callee()], func(at front) bool {
 				return known[shard.Way{Pair: shard.NewPair(row.Pair.Caller(), at.backend), Via: row.Via, Relay: row.Relay}]
 			})
 		}
-		done()
-	})
+	}
 }
 
 // confirmedWays has those of a reading that has open windows, with or without flows in its range.
@@ -224,26 +286,4 @@ func (e *Engine) keepOnPorts(r *reading, found []failure, all fronts, done func(
 			return whole && sampled && !on
 		}))
 	})
-}
-
-// rejectedCalls returns the calls of a blast radius that failed at a front, or are behind a relay that did.
-func rejectedCalls(found []failure) (calls []call) {
-	found = slices.DeleteFunc(slices.Clone(found), func(f failure) bool { return !f.front })
-	troubled := troubles(found)
-	add := func(e *shard.Edge, backend hop.ServiceID) {
-		c := call{caller: e.Pair.Caller(), callee: backend, flows: e.Flows, failed: e.Failed, doubt: unconfirmed}
-		if e.Confirmed {
-			c.doubt, c.trouble = confirmed, troubled[e.Pair]
-		}
-		calls = append(calls, c)
-	}
-	for i := range found {
-		if !found[i].Relay || found[i].own {
-			add(&found[i].Edge, found[i].backend)
-		}
-		for n := range found[i].behind {
-			add(&found[i].behind[n], found[i].backend)
-		}
-	}
-	return calls
 }

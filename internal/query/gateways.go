@@ -76,7 +76,9 @@ func (b *blast) appendOwnCallsAt(dst []call, middlebox, callee hop.ServiceID) []
 		}
 	}
 	for _, s := range sightingsInto(b.quietOwn, middlebox) {
-		dst = append(dst, call{caller: s.Pair.Caller(), callee: callee, doubt: possible})
+		if b.root.roleOf(s.Pair.Caller()) == hop.Gateway {
+			dst = append(dst, call{caller: s.Pair.Caller(), callee: callee, doubt: possible})
+		}
 	}
 	return dst
 }
@@ -85,7 +87,7 @@ func (b *blast) appendOwnCallsAt(dst []call, middlebox, callee hop.ServiceID) []
 // stopped, and those into the middleboxes on the way.
 func (b *blast) firstOwnCalls(found []*stops) (calls []call) {
 	for _, s := range b.quietOwn {
-		if b.root.question.AsksCallee(s.Pair.Callee()) {
+		if b.root.question.AsksCallee(s.Pair.Callee()) && b.root.roleOf(s.Pair.Caller()) == hop.Gateway {
 			calls = append(calls, call{caller: s.Pair.Caller(), callee: s.Pair.Callee(), doubt: quiet})
 		}
 	}
@@ -98,6 +100,7 @@ func (b *blast) firstOwnCalls(found []*stops) (calls []call) {
 // markOwn says which failures are of a gateway's own calls.
 func (p *plan) markOwn(found []failure, c carriers) {
 	for i := range found {
-		found[i].own = found[i].Relay && p.isOwnCall(found[i].Pair, c)
+		f := &found[i]
+		f.own = f.Relay && !slices.ContainsFunc(f.callees(), func(s hop.ServiceID) bool { return !p.isOwnCall(shard.NewPair(f.Pair.Caller(), s), c) })
 	}
 }

@@ -160,7 +160,7 @@ func (r *ranker) offer(t *trail, level []*trail) []*trail {
 func (r *ranker) search() {
 	var direct hop.PerService[int64] // The root may be several services, and all calls to them count.
 	for _, c := range r.first {
-		*direct.At(c.caller) += c.flows
+		*direct.At(c.caller) += c.flows - c.repeated
 	}
 	var level []*trail
 	for _, c := range slices.SortedStableFunc(slices.Values(r.first), func(a, b call) int { return cmp.Compare(b.flows, a.flows) }) {
@@ -181,6 +181,7 @@ func (r *ranker) search() {
 			if hub == nil && r.isHub(calls, min(rest.worst, unconfirmed)) {
 				hub = rest
 			}
+			calls = append(calls, r.rejected[rest.caller]...)
 			for _, c := range calls {
 				// This far out a label can only make a trail worse, so few need looking up.
 				if t := r.extend(c, c.flows, rest, hub); t.replaces(r.best.Get(c.caller)) {

@@ -43,7 +43,9 @@ type plan struct {
 	empty bool
 	// explains asks for the witnesses behind a pair's label.
 	explains bool
-	turn     *Turn
+	// proxies are those before its callees, once findInFront has run.
+	proxies []hop.ServiceID
+	turn    *Turn
 }
 
 // A reading is all shards' parts of one answer, drawn at the same watermarks.
@@ -98,6 +100,7 @@ func (e *Engine) plan(kind shard.Kind, f Filter) (plan, *api.Error) {
 func (p plan) about(callee hop.ServiceID) plan {
 	q := &p.question
 	q.Caller, q.Callee, q.Callers, q.Callees = shard.Any, callee, collapse.Group{}, collapse.Group{}
+	p.proxies = nil
 	return p
 }
 

@@ -4,78 +4,151 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
-// findRefused passes on the failures at the proxies of the reading's callees. A proxy whose backend
-// is dead may refuse its callers and relay nothing, so that their edges end at it, unresolved.
-// It fronts one service, and they were meant for the one that it led to last.
-func (e *Engine) findRefused(r *reading, found []*stops, done func([]failure)) {
-	var proxies []hop.ServiceID
-	for _, s := range found {
-		if len(s.callers.ids) > 0 && !r.question.AsksCallee(s.at) && r.roleOf(s.at) == hop.Proxy {
-			proxies = append(proxies, s.at)
+// findProxies passes on those of some services that are proxies. Where one has had both roles, its
+// latest hops in the range or the hour before say which it has.
+func (e *Engine) findProxies(r *reading, services []hop.ServiceID, done func([]hop.ServiceID)) {
+	services = slices.DeleteFunc(services, func(s hop.ServiceID) bool { return r.roleOf(s) == hop.Plain || !r.table.HasBeenProxy(s) })
+	var plans []plan
+	if both := slices.DeleteFunc(slices.Clone(services), func(s hop.ServiceID) bool { return r.roleOf(s) == hop.Proxy }); len(both) > 0 {
+		plans = append(plans, r.between(ends{callees: both}))
+		q := &plans[0].question
+		q.Kind = shard.Hops
+		q.From, _ = shard.RetentionOf(r.view).Cover((q.From - shard.LookBack).Start(), q.To.Start())
+		plans[0].clip(shard.RetentionOf(r.view).Start)
+		plans[0].clip(history.Floor(r.names.Since().Window(), history.Hour))
+	}
+	e.readMore(r, plans, func(at *reading) {
+		last := map[hop.Party]hop.Window{}
+		for _, h := range slices.Concat(collect(at.parts, func(p *shard.Part) []shard.Hop { return p.Hops })...) {
+			last[h.Key.Callee()] = max(last[h.Key.Callee()], h.Last)
+		}
+		done(slices.DeleteFunc(services, func(s hop.ServiceID) bool {
+			return r.roleOf(s) != hop.Proxy && last[hop.NewParty(s, hop.Proxy)] <= last[hop.NewParty(s, hop.Gateway)]
+		}))
+	})
+}
+
+// findInFront passes on the failures at the fronts and the proxies on the way to the reading's callees.
+func (e *Engine) findInFront(r *reading, edges, relays []shard.Edge, stopped []*stops, done func([]failure)) {
+	var middleboxes []hop.ServiceID
+	for _, s := range stopped {
+		if !r.question.AsksCallee(s.at) {
+			middleboxes = append(middleboxes, s.at)
 		}
 	}
-	if len(proxies) == 0 {
-		done(nil)
-		return
-	}
-	p := r.between(ends{callees: proxies})
-	p.question.Quiet = true
-	e.readMore(r, []plan{p}, func(at *reading) {
-		edges := at.edges(nil)
-		passages, carriers := at.passages(edges), carriersOf(edges)
-		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return !e.Unresolved || !slices.Contains(proxies, e.Pair.Callee()) })
-		for i := range edges {
-			edges[i].Confirmed = edges[i].Confirmed || passages.has(edges[i].Pair)
-		}
-		e.findBehindRelays(r, at.relays(), edges, func(refused []failure) {
-			r.markOwn(refused, carriers)
-			refused = appendFailures(refused, edges)
-			refused = slices.DeleteFunc(refused, func(f failure) bool { return f.Relay && !f.own && len(f.behind) == 0 || !f.concerns(&r.question) })
-			e.findBackends(r, p, passages, refused, done)
+	e.findProxies(r, middleboxes, func(proxies []hop.ServiceID) {
+		r.proxies = proxies
+		ways := approaches{r: r, fronts: r.frontsOnTheWay(proxies, edges, relays), proxies: proxies}
+		finish := func(found []failure) { done(r.bearing(found)) }
+		e.findRejected(r, ways.fronts, func(rejected []failure) {
+			mayRefuse := func(s *stops) bool { return len(s.callers.ids)+len(s.relayers) > 0 && slices.Contains(proxies, s.at) }
+			if len(proxies) == 0 || len(rejected) == 0 && !slices.ContainsFunc(stopped, mayRefuse) {
+				for i := range rejected {
+					rejected[i].backend = ways.backendOf(&rejected[i])
+				}
+				finish(rejected)
+				return
+			}
+			e.findRefused(ways, rejected, finish)
 		})
 	})
 }
 
-// findBackends passes on the failures that were meant for a service asked about. Where a proxy led to
-// several, and went on after a failure, only the time up to that failure can tell. So too where
-// it led anywhere only afterwards, since a pair that has an edge in the range has no earlier sighting.
-func (e *Engine) findBackends(r *reading, proxies plan, all passages, refused []failure, done func([]failure)) {
-	unsure := func(f *failure) bool {
-		through := all[f.Pair.Callee()]
-		if !slices.ContainsFunc(through, func(e shard.Edge) bool { return e.First <= f.LastFailed && e.Last >= r.question.From }) {
-			return slices.ContainsFunc(through, func(e shard.Edge) bool { return e.First > f.LastFailed })
-		}
-		return slices.ContainsFunc(through, func(e shard.Edge) bool { return e.First <= f.LastFailed && f.LastFailed < e.Last }) &&
-			slices.ContainsFunc(through, func(e shard.Edge) bool { return e.Pair.Callee() != through[0].Pair.Callee() })
-	}
-	var lasts []hop.Window
-	var plans []plan
-	for i := range refused {
-		if last := refused[i].LastFailed; unsure(&refused[i]) && !slices.Contains(lasts, last) && len(lasts) < maxPieces {
-			lasts, plans = append(lasts, last), append(plans, proxies.during(stretch{proxies.question.From, last + 1}))
-		}
-	}
-	e.readEach(r, plans, func(earlier []*reading) {
-		before := map[hop.Window]passages{}
-		for i, at := range earlier {
-			before[lasts[i]] = at.passages(at.edges(nil))
-		}
-		for i := range refused {
-			f, known := &refused[i], all
-			if unsure(f) {
-				known = before[f.LastFailed]
+// bearing returns the failures that bear on the question: those that were meant for a callee, and
+// the relays that carry its edges.
+func (p *plan) bearing(found []failure) (kept []failure) {
+	q := &p.question
+	for _, f := range found {
+		if f.backend == hop.Unattributed || q.AsksCallee(f.Pair.Callee()) {
+			f.backend, f.behind = hop.Unattributed, slices.DeleteFunc(f.behind, func(e shard.Edge) bool {
+				return !p.reaches(&e) || !q.AsksCaller(e.Pair.Caller()) && !q.AsksCaller(f.Pair.Caller())
+			})
+			if len(f.behind) == 0 || len(f.next) == 0 { // A relay into a proxy is found on the paths.
+				continue
 			}
-			f.front, f.backend = true, known.backendOf(r, f)
 		}
-		done(slices.DeleteFunc(refused, func(f failure) bool { return f.backend == hop.Unattributed }))
+		if f.concerns(q) {
+			kept = append(kept, f)
+		}
+	}
+	return kept
+}
+
+// findRefused adds the failures at proxies to those at fronts, and gives all their backends. A proxy
+// whose backend is dead may refuse its callers and relay nothing, so that their edges end at it, unresolved.
+// It fronts one service, and they were meant for the one that it led to last.
+func (e *Engine) findRefused(ways approaches, rejected []failure, done func([]failure)) {
+	r := ways.r
+	p := r.between(ends{callees: ways.proxies})
+	p.question.Quiet = true
+	e.readMore(r, []plan{p}, func(at *reading) {
+		edges := at.edges(nil)
+		ways.passages = at.passages(edges)
+		carriers := carriersOf(edges)
+		edges = slices.DeleteFunc(edges, func(e shard.Edge) bool { return !e.Unresolved || !slices.Contains(ways.proxies, e.Pair.Callee()) })
+		for i := range edges {
+			edges[i].Confirmed = edges[i].Confirmed || ways.passages.has(edges[i].Pair)
+		}
+		e.findBehindRelays(r, at.relays(), edges, func(refused []failure) {
+			r.markOwn(refused, carriers)
+			refused = slices.DeleteFunc(appendFailures(refused, edges), func(f failure) bool { return f.Relay && !f.own && len(f.behind) == 0 })
+			e.findBackends(ways, p, slices.DeleteFunc(append(rejected, refused...), func(f failure) bool { return !f.concerns(&r.question) }), done)
+		})
+	})
+}
+
+// findBackends gives each failure the service asked about that it was meant for. Some need the
+// proxies' passages up to that failure alone.
+func (e *Engine) findBackends(ways approaches, proxies plan, found []failure, done func([]failure)) {
+	r := ways.r
+	var onward []plan // No edge shows where a gateway's own calls went, but the proxies' relays do.
+	if slices.ContainsFunc(found, func(f failure) bool { return f.own }) {
+		onward = append(onward, r.between(ends{callers: ways.proxies}))
+		onward[0].question.Quiet = true
+	}
+	e.readMore(r, onward, func(at *reading) {
+		ways.passages.addRelays(at)
+		var lasts []hop.Window
+		var plans []plan
+		for i := range found {
+			if last := found[i].LastFailed; ways.unsure(&found[i]) && !slices.Contains(lasts, last) && len(lasts) < maxPieces {
+				lasts = append(lasts, last)
+				for _, p := range append([]plan{proxies}, onward...) {
+					plans = append(plans, p.during(stretch{p.question.From, last + 1}))
+				}
+			}
+		}
+		e.readEach(r, plans, func(earlier []*reading) {
+			before := map[hop.Window]passages{}
+			for i, last := range lasts {
+				readings := earlier[i*(1+len(onward)):]
+				if before[last] = readings[0].passages(readings[0].edges(nil)); len(onward) > 0 {
+					before[last].addRelays(readings[1])
+				}
+			}
+			for i := range found {
+				f, known := &found[i], ways
+				if ways.unsure(f) {
+					known.passages = before[f.LastFailed]
+				}
+				f.front, f.backend = true, known.backendOf(f)
+			}
+			done(found)
+		})
 	})
 }
 
 // roleOf returns a service's role as the range ends.
-func (p *plan) roleOf(s hop.ServiceID) hop.Role { return p.table.Routes(p.question.To - 1).Role(s) }
+func (p *plan) roleOf(s hop.ServiceID) hop.Role {
+	if slices.Contains(p.proxies, s) {
+		return hop.Proxy
+	}
+	return p.table.Routes(p.question.To - 1).Role(s)
+}
 
 // passages has the confirmed edges through each middlebox, of the range and the hour before.
 type passages map[hop.ServiceID][]shard.Edge
@@ -103,20 +176,17 @@ func (all passages) has(pair shard.Pair) bool {
 	return slices.ContainsFunc(all[pair.Callee()], func(e shard.Edge) bool { return e.Pair.Caller() == pair.Caller() })
 }
 
-// backendOf returns the service asked about that a proxy led to last before a failure there, or hop.Unattributed.
-func (all passages) backendOf(r *reading, f *failure) hop.ServiceID {
-	backend, latest := hop.Unattributed, hop.Window(-1)
-	for _, e := range all[f.Pair.Callee()] {
-		last := min(e.Last, f.LastFailed)
-		if e.First > f.LastFailed || last < latest {
-			continue
-		}
-		if last > latest {
-			backend, latest = hop.Unattributed, last
-		}
-		if r.question.AsksCallee(e.Pair.Callee()) || r.passesCallee(e.Via) {
-			backend = r.reached(e.Pair, e.Via)
+// addRelays adds the confirmed relays of a reading, and of the hour before.
+func (all passages) addRelays(r *reading) {
+	relays := r.relays()
+	for _, s := range slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Sighting { return p.EarlierRelays })...) {
+		e := shard.Edge{Pair: s.Pair, Confirmed: s.Confirmed}
+		e.Last = s.Last
+		relays = append(relays, e)
+	}
+	for _, e := range relays {
+		if e.Confirmed && e.Pair.Callee() != hop.Unattributed {
+			all[e.Pair.Caller()] = append(all[e.Pair.Caller()], e)
 		}
 	}
-	return backend
 }

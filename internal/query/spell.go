@@ -81,8 +81,10 @@ func spellInWindows(t *hop.Total, from hop.Window) (start, last hop.Window) {
 // A spellSearch goes back through a failure's series. It has the points from before on.
 type spellSearch struct {
 	*failure
-	points []point
-	before hop.Window
+	// counted has its ways, and those that were served.
+	counted []shard.Edge
+	points  []point
+	before  hop.Window
 }
 
 // findSpells sets each failure's since, and its LastFailed if it is of links, which lack that.
@@ -122,7 +124,7 @@ func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 		end := f.LastFailed + 1
 		strong := f.Failed >= minSpellFailures && isFailing(f.Count) || f.Recent.Failed >= minSpellFailures
 		if (strong || !short) && end-f.since > history.Minute && f.Failed < f.Flows {
-			searches = append(searches, &spellSearch{failure: f, before: end})
+			searches = append(searches, &spellSearch{failure: f, counted: slices.Concat(f.ways, f.served), before: end})
 		}
 	}
 	e.searchBack(r.plan, searches, firstSearch, done)
@@ -144,12 +146,12 @@ func (e *Engine) searchBack(p plan, searches []*spellSearch, span hop.Window, do
 		ways  []shard.Way
 	)
 	searches = slices.DeleteFunc(searches, func(s *spellSearch) bool {
-		for i := 0; i < len(s.ways) && s.before > from; i++ {
+		for i := 0; i < len(s.counted) && s.before > from; i++ {
 			if len(ways) == maxSearchedWays {
 				return true
 			}
-			ways = append(ways, s.ways[i].Way())
-			asked.add(s.Pair)
+			ways = append(ways, s.counted[i].Way())
+			asked.add(s.counted[i].Pair)
 		}
 		return false
 	})
@@ -175,11 +177,11 @@ func (s *spellSearch) take(series *reading) bool {
 	q := &series.question
 	n := q.Points()
 	counts := make([]hop.Count, n)
-	for i := range s.ways {
-		if i > 0 && s.ways[i].Via == s.ways[i-1].Via {
+	for i := range s.counted {
+		if i > 0 && s.counted[i].Way() == s.counted[i-1].Way() {
 			continue
 		}
-		at, _ := slices.BinarySearchFunc(q.Ways, s.ways[i].Way(), shard.Way.Compare)
+		at, _ := slices.BinarySearchFunc(q.Ways, s.counted[i].Way(), shard.Way.Compare)
 		for part := range series.parts {
 			for j, c := range series.parts[part].PairPoints[at*n:][:n] {
 				counts[j] = counts[j].Plus(c)

@@ -8,35 +8,56 @@ import (
 // When a proxy stops relaying, its callers' edges come to end at it. A comparison of that proxy's
 // callers does not call them new. In any other, the new pair shows where the vanished one's calls went.
 
-// readPassed passes on each caller's earlier flows through the callee of a comparison, if that is a
-// proxy that relayed nothing in the range, and else nil.
-func (e *Engine) readPassed(base, r *graph, done func(map[hop.ServiceID]hop.Count)) {
+// passed has a caller's flows through a proxy, in the earlier range and in the range.
+type passed struct{ before, now hop.Count }
+
+// readPassed passes on those of each caller whose edges came to end at the callee of a comparison, if
+// that is a proxy which has relayed nothing since.
+func (e *Engine) readPassed(base, r *graph, done func(map[hop.ServiceID]passed)) {
 	proxy := r.question.Callee
-	if len(base.carriers.entered[proxy]) == 0 || r.roleOf(proxy) != hop.Proxy {
+	if len(base.carriers.entered[proxy]) == 0 {
 		done(nil)
 		return
 	}
-	p := r.about(shard.Any)
-	p.question.Caller = proxy
-	e.read(p, func(onward *reading) {
-		if onward.missing != nil || len(onward.relays()) > 0 {
+	e.findProxies(&r.reading, []hop.ServiceID{proxy}, func(proxies []hop.ServiceID) {
+		if len(proxies) == 0 {
 			done(nil)
 			return
 		}
-		passed := map[hop.ServiceID]hop.Count{}
-		for i := range base.edges {
-			if edge := &base.edges[i]; edge.Via.Contains(proxy) {
-				passed[edge.Pair.Caller()] = passed[edge.Pair.Caller()].Plus(edge.Count)
+		e.read(r.between(ends{callers: proxies}), func(onward *reading) {
+			if onward.missing != nil {
+				done(nil)
+				return
 			}
-		}
-		done(passed)
+			var last hop.Window
+			for _, relay := range onward.relays() {
+				last = max(last, relay.Last)
+			}
+			before, now, all := flowsThrough(base.edges, proxy), flowsThrough(r.edges, proxy), map[hop.ServiceID]passed{}
+			for i := range r.edges {
+				if pair := r.edges[i].Pair; pair.Callee() == proxy && r.edges[i].First > last {
+					all[pair.Caller()] = passed{before[pair.Caller()], now[pair.Caller()]}
+				}
+			}
+			done(all)
+		})
 	})
 }
 
+func flowsThrough(edges []shard.Edge, proxy hop.ServiceID) map[hop.ServiceID]hop.Count {
+	byCaller := map[hop.ServiceID]hop.Count{}
+	for i := range edges {
+		if edge := &edges[i]; edge.Via.Contains(proxy) {
+			byCaller[edge.Pair.Caller()] = byCaller[edge.Pair.Caller()].Plus(edge.Count)
+		}
+	}
+	return byCaller
+}
+
 // callsAsBefore reports whether a caller had earlier flows, at about the rate that it has now.
-func callsAsBefore(earlier hop.Count, base side, is *tally, factor float64) bool {
+func callsAsBefore(p passed, base side, is tally, factor float64) bool {
 	was := tally{side: base}
-	was.Count = earlier
-	more, less := busier(&was, is)
-	return earlier.Flows > 0 && judge(more, less, factor) == unchanged
+	was.Count, is.Count = p.before, is.Plus(p.now)
+	more, less := busier(&was, &is)
+	return p.before.Flows > 0 && judge(more, less, factor) == unchanged
 }

@@ -62,3 +62,11 @@ func (t *routeTable) appendFronts(fronts []Front, events []routeRecord, backend 
 	}
 	return fronts
 }
+
+// HasBeenProxy reports whether a service has had a lease with that role, whatever others it has had.
+func (t *Table) HasBeenProxy(s hop.ServiceID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	since, middlebox := t.middleboxes[s]
+	return middlebox && since[hop.Proxy] != hop.Forever
+}

@@ -93,6 +93,7 @@ func (w *Watch) read(callee string) (*service, error) {
 		known: !slices.ContainsFunc(live.Warnings, func(w api.Warning) bool { return w.Code == api.WarnUnknownService }),
 	}
 	s.failing, s.hit = victims(live.Failing)
+	addRejected(s.failing, live)
 	if !live.SettledBefore.After(beginning) {
 		return s, nil
 	}
@@ -160,7 +161,7 @@ func tally(firstSeen map[string]time.Time, settledRelays []api.Relay, live *api.
 }
 
 // victims keeps up to maxCallers of each kind. A caller's rows are summed, since it may have failed at
-// the service's fronts too, or a pattern may match several callees.
+// the service's fronts too, or a pattern may match several callees. A front's row repeats the flows that got through.
 func victims(rows []api.Failing) (failing map[string]api.Failing, hit map[string]string) {
 	failing, hit = map[string]api.Failing{}, map[string]string{}
 	for _, f := range rows {
@@ -168,6 +169,9 @@ func victims(rows []api.Failing) (failing map[string]api.Failing, hit map[string
 			continue
 		}
 		if sum, has := failing[f.Caller]; has {
+			if f.Front || sum.Front {
+				sum.RecentFlows -= min(sum.RecentFlows-sum.RecentFailed, f.RecentFlows-f.RecentFailed)
+			}
 			sum.RecentFlows, sum.RecentFailed = sum.RecentFlows+f.RecentFlows, sum.RecentFailed+f.RecentFailed
 			failing[f.Caller] = sum
 		} else if len(failing) < maxCallers {
@@ -180,6 +184,35 @@ func victims(rows []api.Failing) (failing map[string]api.Failing, hit map[string
 		}
 	}
 	return failing, hit
+}
+
+// addRejected adds the callers that have been rejected at a front, and none of whose five or more flows
+// got through. A rare one is not ongoing between its calls, and no edge counts its rejections.
+func addRejected(failing map[string]api.Failing, live *api.EdgesAnswer) {
+	rejected := map[string]api.Failing{}
+	for _, f := range live.Failing {
+		if _, has := failing[f.Caller]; f.Confirmed && f.Front && !has {
+			sum := rejected[f.Caller]
+			rejected[f.Caller] = api.Failing{Since: cmp.Or(sum.Since, f.Since), RecentFlows: sum.RecentFlows + f.Flows, RecentFailed: sum.RecentFailed + f.Failed}
+		}
+	}
+	count := func(caller string, flows, failed int64) {
+		if sum, has := rejected[caller]; has {
+			sum.RecentFlows, sum.RecentFailed = sum.RecentFlows+flows, sum.RecentFailed+failed
+			rejected[caller] = sum
+		}
+	}
+	for _, e := range live.Edges {
+		count(e.Caller, e.Flows, e.Failed)
+	}
+	for _, r := range live.Relays {
+		count(r.Caller, r.Flows, r.Failed)
+	}
+	for _, caller := range slices.Sorted(maps.Keys(rejected)) {
+		if sum := rejected[caller]; sum.RecentFailed == sum.RecentFlows && sum.RecentFailed >= api.MinRecentFailed && len(failing) < maxCallers {
+			failing[caller] = sum
+		}
+	}
 }
 
 // choose keeps up to maxCallers. The newest and the most failing each have a quarter of the

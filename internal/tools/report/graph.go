@@ -81,7 +81,7 @@ func HopGraph(a *api.HopsAnswer) *Graph {
 	return g
 }
 
-// BlastGraph holds the first call on each dependent's path, with the path's certainty, and the failures at middleboxes.
+// BlastGraph holds the first call on each dependent's path, with the path's certainty, and the failures at middleboxes and fronts.
 func BlastGraph(a *api.BlastAnswer) *Graph {
 	dependents := slices.Concat(a.Confirmed, a.Doubtful)
 	hidden := -len(dependents)
@@ -94,7 +94,7 @@ func BlastGraph(a *api.BlastAnswer) *Graph {
 		caller        string
 		flows, failed int64
 	}
-	kinds := map[counted]string{}
+	kinds, shown := map[counted]string{}, map[counted]bool{}
 	for _, f := range a.Failing {
 		kinds[counted{f.Caller, f.Flows, f.Failed}] = kindOf(f)
 	}
@@ -104,7 +104,7 @@ func BlastGraph(a *api.BlastAnswer) *Graph {
 		}
 		l := link{caller: d.Service, callee: d.Path[1], state: string(d.Certainty), flows: d.Flows, failed: d.Failed}
 		l.kind = cmp.Or(kinds[counted{d.Service, d.Flows, d.Failed}], "edge")
-		if d.Flows == 0 {
+		if shown[counted{d.Service, d.Flows, d.Failed}] = true; d.Flows == 0 {
 			l.kind = string(d.Certainty)
 		} else if d.Certainty == api.Confirmed && g.provisional() {
 			l.state = state(true, true)
@@ -115,7 +115,9 @@ func BlastGraph(a *api.BlastAnswer) *Graph {
 		}
 		g.links = append(g.links, l)
 	}
-	g.addFailing(slices.DeleteFunc(slices.Clone(a.Failing), func(f api.Failing) bool { return !f.Relay }))
+	g.addFailing(slices.DeleteFunc(slices.Clone(a.Failing), func(f api.Failing) bool {
+		return f.Front && len(f.Behind) == 0 && shown[counted{f.Caller, f.Flows, f.Failed}]
+	}))
 	return g
 }
 

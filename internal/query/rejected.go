@@ -1,0 +1,115 @@
+package query
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// rejectedCalls returns the calls of a blast radius that failed at a front, or are behind a relay that did.
+func (p *plan) rejectedCalls(found []failure) (calls []call) {
+	found = slices.DeleteFunc(slices.Clone(found), func(f failure) bool { return !f.front })
+	troubled := troubles(found)
+	add := func(e *shard.Edge, backend hop.ServiceID, served []shard.Edge) {
+		c := call{caller: e.Pair.Caller(), callee: backend, flows: e.Flows, failed: e.Failed, doubt: unconfirmed}
+		for i := range served {
+			if p.reaches(&served[i]) {
+				c.repeated += served[i].Flows
+			}
+		}
+		if e.Confirmed {
+			c.doubt, c.trouble = confirmed, troubled[e.Pair]
+		}
+		calls = append(calls, c)
+	}
+	for i := range found {
+		f := &found[i]
+		if f.backend != hop.Unattributed && (!f.Relay || f.own) {
+			add(&f.Edge, f.backend, f.served)
+		}
+		for n := range f.behind {
+			edge := &f.behind[n]
+			add(edge, cmp.Or(f.backend, p.reached(edge.Pair, edge.Via)), f.behind[n:n+1])
+		}
+	}
+	return calls
+}
+
+// findFurtherRejected passes on, by callee, the calls that are failing now in front of the services
+// within a radius. It asks about those as a question about them would.
+func (e *Engine) findFurtherRejected(b *blast, radius *hop.PerService[*trail], done func(map[hop.ServiceID][]call)) {
+	r, suspects := b.root, b.suspects(radius)
+	if len(suspects) == 0 {
+		done(nil)
+		return
+	}
+	e.readEach(r, []plan{r.between(ends{callees: suspects})}, func(all []*reading) {
+		at := all[0]
+		e.findStops(at, func(stopped []*stops) {
+			e.findFailures(at, at.edges(nil), at.relays(), stopped, func(failed []failure) {
+				r.include(at.asOf, at.missing)
+				r.names, r.portsUnknown = r.names.Again(), r.portsUnknown || at.portsUnknown
+				calls := map[hop.ServiceID][]call{}
+				for _, c := range at.rejectedCalls(failed) {
+					if c.trouble != nil {
+						calls[c.callee] = append(calls[c.callee], c)
+					}
+				}
+				done(calls)
+			})
+		})
+	})
+}
+
+// suspects returns the services within a radius that have calls failing at a front or a middlebox before them.
+func (b *blast) suspects(radius *hop.PerService[*trail]) []hop.ServiceID {
+	if len(b.troubles) == 0 {
+		return nil
+	}
+	failing := map[hop.ServiceID]bool{}
+	for pair, t := range b.troubles {
+		failing[pair.Callee()] = failing[pair.Callee()] || t.recent.Failed > 0
+	}
+	inner := map[hop.ServiceID]bool{}
+	for s, t := range radius.All() {
+		if t != nil && t.depth < b.depth && s != hop.Unattributed && b.root.roleOf(s) == hop.Plain {
+			inner[s] = true
+		}
+	}
+	// By each such service and each middlebox before one, the services that it leads to.
+	leads := map[hop.ServiceID][]hop.ServiceID{}
+	for s := range inner {
+		leads[s] = append(leads[s], s)
+		for _, l := range b.into(s) {
+			if !isEdge(l) {
+				leads[l.Caller] = append(leads[l.Caller], s)
+			}
+		}
+	}
+	note := func(way shard.Way) {
+		for i := 0; i < way.Via.Len() && inner[way.Pair.Callee()]; i++ {
+			leads[way.Via.At(i)] = append(leads[way.Via.At(i)], way.Pair.Callee())
+		}
+	}
+	for i := range b.edges {
+		note(b.edges[i].Way())
+	}
+	for _, s := range b.quiet {
+		note(shard.Way{Pair: s.Pair, Via: s.Via})
+	}
+	var suspects [][]hop.ServiceID
+	for s, list := range b.root.fronts(slices.Collect(maps.Keys(leads))) {
+		for i := 0; i < len(list) && failing[s]; i++ {
+			suspects = append(suspects, leads[list[i].backend])
+		}
+	}
+	for s := range leads {
+		if failing[s] && b.root.table.HasBeenProxy(s) {
+			suspects = append(suspects, leads[s])
+		}
+	}
+	return union(suspects)
+}

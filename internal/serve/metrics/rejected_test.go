@@ -1,0 +1,29 @@
+package metrics
+
+import (
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+func TestARareCallerThatIsAlwaysRejectedIsFailingBetweenItsCalls(t *testing.T) {
+	live := api.EdgesAnswer{Edges: []api.Edge{{Caller: "recovered", Flows: 1}}}
+	live.Failing = []api.Failing{
+		{Caller: "cron", Confirmed: true, Front: true, Flows: 6, Failed: 6},
+		{Caller: "recovered", Confirmed: true, Front: true, Flows: 6, Failed: 6},
+		{Caller: "few", Confirmed: true, Front: true, Flows: 4, Failed: 4},
+		{Caller: "ghost", Front: true, Flows: 6, Failed: 6},
+	}
+	has := scrapeOf(t, live, live, live)
+	has(true, `edge_failing_ratio{callee="db",caller="cron"} 1`)
+	has(false, `edge_failing_ratio{callee="db",caller="recovered"}`, `edge_failing_ratio{callee="db",caller="few"}`, `edge_failing_ratio{callee="db",caller="ghost"}`)
+}
+
+func TestFlowsThatGotThroughCountOnceInARatio(t *testing.T) {
+	var live api.EdgesAnswer
+	live.Failing = []api.Failing{
+		{Caller: "web", Confirmed: true, Ongoing: true, RecentFlows: 60, RecentFailed: 10},
+		{Caller: "web", Confirmed: true, Ongoing: true, Front: true, RecentFlows: 90, RecentFailed: 40},
+	}
+	scrapeOf(t, live, live, live)(true, `edge_failing_ratio{callee="db",caller="web"} 0.5`)
+}
