@@ -236,7 +236,9 @@ func (p *Probe) read() error {
 	for i := range p.batch.packets {
 		switch packet := &p.batch.packets[i]; {
 		case !packet.wrapper && !m.wraps(packet.ends) || p.isReply(packet):
-			p.take(packet)
+			if p.take(packet); packet.kind == opening || packet.kind == sample {
+				p.lookForStation(packet, m)
+			}
 		case m.wraps(packet.ends):
 		case m.hosts(packet.src.Addr()) || m.hosts(packet.dst.Addr()):
 			p.found.doubt.say("the calls inside a tunnel on UDP port %d are missed, since its link is in another network namespace", packet.dst.Port())

@@ -61,9 +61,6 @@ func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
 		if len(r.fleet.Unprobed) > 0 && r.fleet.hasProbe(c.dialled.Addr()) && r.audit.balancers.take(c) {
 			r.hidden.say(throughBalancer, c.dialled)
 		}
-		if !c.failed && !m.owns(callee) && r.hostsCallee(c, m) { // Its address may once have been a machine's.
-			r.stateCalledGuest(c, m)
-		}
 		return dst
 	case !r.hostsCallee(c, m) && r.fleet.hasProbe(callee) && r.isCallees(c, m):
 		r.audit.leave(callee, c.nanos)
@@ -96,19 +93,15 @@ func (r *reporter) noteOutsider(c *call, m *machine) {
 	case m.owns(callee):
 	case hosted:
 		r.audit.takeAsUnshared(callee, c.nanos)
-		r.stateCalledGuest(c, m) // A router that passed it on checks that the callee has a probe.
+		// A router that passed it on checks that the callee has a probe.
+		if c.dialled == c.callee && r.fleet.hasProbe(callee) {
+			r.audit.state(cmp.Or(m.guestRange(callee), api.Range(callee)))
+		}
 	case !r.fleet.hasProbe(callee):
 		// No later router sees a masqueraded call as its opener's.
 		if r.audit.takeAsUnshared(opener, c.nanos); (!c.failed || c.reach != stoppedHere) && r.passesUnchanged(c) {
 			r.audit.statePassing(opener, c.nanos)
 		}
-	}
-}
-
-// stateCalledGuest states a guest's range, if another machine has called it by its own address.
-func (r *reporter) stateCalledGuest(c *call, m *machine) {
-	if callee := c.callee.Addr(); c.dialled == c.callee && r.fleet.hasProbe(callee) {
-		r.audit.state(cmp.Or(m.guestRange(callee), api.Range(callee)))
 	}
 }
 

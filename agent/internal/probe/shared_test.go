@@ -63,6 +63,10 @@ func TestCallsThatASecondProbeReportsAreNoticed(t *testing.T) {
 		"a guest's probe is paused":    {play: func(this, _ *seat) { this.see(2, "10.1.0.2", "192.0.2.1") }, quiet: true, want: "10.1.0.2 may count twice"},
 		"a call passes one router":     {play: func(this, _ *seat) { this.see(1, "203.0.113.1", "192.0.2.1") }},
 		"a crowd does":                 {play: func(this, _ *seat) { crowd(this, 18) }},
+		"a standby has a dead router's caller": {quiet: true, play: func(this, other *seat) {
+			this.see(1, "203.0.113.1", "192.0.2.1")
+			other.see(1, "203.0.113.1", "192.0.2.1")
+		}},
 		"a call passes two": {want: "203.0.113.1 may count twice", play: func(this, other *seat) {
 			this.see(1, "203.0.113.1", "192.0.2.1")
 			other.see(1, "203.0.113.1", "192.0.2.1")
@@ -124,15 +128,5 @@ func TestProgressWaitsForOneAnswerAboutAGuest(t *testing.T) {
 	}
 	if _, progress := s.audit.take(later); !progress.Equal(later) {
 		t.Errorf("progress stays at %v", progress)
-	}
-}
-
-func TestPodThatOnlyServesIsNotTakenForTheMachineThatHadItsAddress(t *testing.T) {
-	gone, host := newSeat("gone", "10.1.0.2/32", "").probe(), newSeat("host", "10.0.0.1/32", "10.1.0.0/24")
-	gone.Stopped = true
-	host.see(1, "10.2.0.2", "10.1.0.2")
-	answer := probed.NewForwards([]probed.Probe{gone, host.probe()}).Answer(&api.ForwardsQuery{Sockets: []netip.AddrPort{socket("10.1.0.2")}})
-	if len(answer.Sockets) > 0 {
-		t.Errorf("its callers wait for %+v", answer.Sockets)
 	}
 }

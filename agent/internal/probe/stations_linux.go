@@ -2,6 +2,7 @@ package probe
 
 import (
 	"maps"
+	"net/netip"
 	"time"
 
 	"github.com/jsimonetti/rtnetlink/v2"
@@ -25,7 +26,8 @@ type station struct {
 type whereabouts struct {
 	// port is 0 for the bridge's own addresses, and for one that its VLANs have on several ports.
 	port uint32
-	seen time.Time
+	// moved is the first reading that had it there, if an earlier one had it elsewhere.
+	seen, moved time.Time
 }
 
 // stations has where this machine's bridges last knew each hardware address to be.
@@ -52,10 +54,26 @@ func (ss *stations) reread(conn *rtnetlink.Conn, m *machine) {
 		} else if n.Flags&unix.NTF_SELF != 0 { // That is from the port's own table.
 			continue
 		}
-		if w := ss.known[at]; n.State&unix.NUD_PERMANENT != 0 || w.seen.Equal(ss.read) && w.port != port {
+		w, known := ss.known[at]
+		if n.State&unix.NUD_PERMANENT != 0 || w.seen.Equal(ss.read) && w.port != port {
 			port = 0
 		}
-		ss.known[at] = whereabouts{port, ss.read}
+		if known && w.port != port {
+			w.moved = ss.read
+		}
+		ss.known[at] = whereabouts{port, ss.read, w.moved}
+	}
+}
+
+// isBridgedOutsider reports whether a frame came to a bridge from a caller with no probe.
+func (p *Probe) isBridgedOutsider(link uint32, sentTo [6]byte, opener netip.Addr, m *machine) bool {
+	return m.bridgeOf[link] != 0 && sentTo != [6]byte{} && m.isBeyond(link, opener) && !p.Fleet.hasProbe(opener)
+}
+
+// lookForStation reads the bridges' tables as a call begins, since its callee may be gone when it is concluded.
+func (p *Probe) lookForStation(first *packet, m *machine) {
+	if p.isBridgedOutsider(first.link, first.sentTo, first.src.Addr(), m) && !m.hosts(first.dst.Addr()) && time.Since(p.stations.read) > rereadStations {
+		p.stations.reread(p.survey.conn, m)
 	}
 }
 
@@ -64,8 +82,10 @@ func (ss *stations) reread(conn *rtnetlink.Conn, m *machine) {
 func (p *Probe) isStray(c *call, m *machine, concluded time.Time) bool {
 	at, callee := station{m.bridgeOf[c.link], c.sentTo}, c.callee.Addr()
 	onward, left := m.bridgeOf[c.calleeLink] // It may have left by no link, or by one that has gone.
-	bridged := at.bridge != 0 && c.sentTo != [6]byte{} && c.dialled == c.callee && (!left || onward == at.bridge && c.calleeLink != c.link)
-	if !bridged || !m.isBeyond(c.link, c.opener.Addr()) || p.Fleet.hasProbe(c.opener.Addr()) || m.hosts(callee) {
+	bridged := c.dialled == c.callee && (!left || onward == at.bridge && c.calleeLink != c.link)
+	// A switch has learnt where the opener is, and so floods no answer.
+	answered := c.wasAnswered() || c.protocol == protoTCP && !c.failed
+	if !bridged || answered || !p.isBridgedOutsider(c.link, c.sentTo, c.opener.Addr(), m) || m.hosts(callee) {
 		return false
 	}
 	w, known := p.stations.known[at]
@@ -74,6 +94,8 @@ func (p *Probe) isStray(c *call, m *machine, concluded time.Time) bool {
 		w, known = p.stations.known[at]
 	}
 	switch {
+	case known && w.port == c.link && c.time().Before(w.moved):
+		p.found.doubt.say("%s has just left this machine, so its last calls from outside may be missed", callee)
 	case known:
 		return w.port == c.link
 	case p.audit.isStated(callee):

@@ -1,8 +1,10 @@
 package probe
 
 import (
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/agent/internal/rig"
 )
@@ -40,4 +42,53 @@ func TestFramesThatASwitchFloodsAreNoCalls(t *testing.T) {
 	fail(t, outsider, "203.0.113.7:8080", syscall.ETIMEDOUT, syscall.EHOSTUNREACH)
 	s.awaitBlind("flooded calls to 203.0.113.8:514")
 	s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080 failed": 1})
+}
+
+// bridgedGuest returns an outsider, a watched host that bridges to its LAN, and a guest there that the bridge knows.
+func bridgedGuest(t *testing.T) (outsider, host, guest *rig.Machine, s *tally) {
+	t.Parallel()
+	lan := rig.NewMachine(t).Bridge("203.0.113.254/24")
+	outsider, host = lan.Join("203.0.113.2"), lan.Join("203.0.113.1")
+	guest = host.Bridge("10.1.0.1/24").Join("10.1.0.7")
+	guest.Run("ip link set eth0 address 02:00:00:00:00:07")
+	guest.Run("ip address add 203.0.113.7/24 dev eth0")
+	host.Track()
+	host.Set("bridge/bridge-nf-call-iptables", "1")
+	host.Run("ip address flush dev eth0")
+	host.Run("ip link set eth0 master br0")
+	host.Run("ip route add default via 10.1.0.254")
+	guest.Serve("203.0.113.7:8080")
+	guest.Nft(`table ip firewall { chain input { type filter hook input priority 0; tcp dport 81 drop; }; }`)
+	outsider.Call("203.0.113.7:8080", 1)
+	return outsider, host, guest, watchInFleet(t, host)
+}
+
+func TestAnsweredCallsCountThoughTheBridgeDoesNotLearn(t *testing.T) {
+	outsider, host, _, s := bridgedGuest(t)
+	host.Run("ip link set br0 type bridge ageing_time 0 fdb_flush")
+	outsider.Call("203.0.113.7:8080", 2)
+	s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080": 2})
+}
+
+// hangOnGuest begins a call that gets no answer, and returns once the probe has had time to see it.
+func hangOnGuest(t *testing.T, outsider *rig.Machine) {
+	outsider.Set("ipv4/tcp_syn_retries", "1")
+	var call sync.WaitGroup
+	t.Cleanup(call.Wait)
+	call.Go(func() { _, _ = outsider.Dial("203.0.113.7:81") })
+	time.Sleep(time.Second)
+}
+
+func TestCallThatHangsOnABridgedGuestCountsThoughThatIsRemoved(t *testing.T) {
+	outsider, _, guest, s := bridgedGuest(t)
+	hangOnGuest(t, outsider)
+	guest.Unplug()
+	s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:81 failed": 1})
+}
+
+func TestLastCallsOfAGuestThatMovesAwayAreNoticed(t *testing.T) {
+	outsider, host, _, s := bridgedGuest(t)
+	hangOnGuest(t, outsider)
+	host.Run("bridge fdb replace 02:00:00:00:00:07 dev eth0 master static sticky")
+	s.awaitBlind("203.0.113.7 has just left")
 }

@@ -18,13 +18,14 @@ type claims map[netRange][2]claim
 func newClaims(probes []Probe) claims {
 	all := make(claims, len(probes))
 	for _, p := range probes {
-		c := claim{p.Source, span{p.Since, hop.Forever}}
-		if p.Stopped { // One that is only quiet may yet report its backlog.
-			c.until = max(p.Since, p.Reached)
-		}
 		for r := range p.Machine.Ranges() {
 			if !r.Own && !r.Passing {
 				continue
+			}
+			// One that is only quiet may yet report its own machine's backlog. A dead router's callers go by another.
+			c := claim{p.Source, span{p.Since, hop.Forever}}
+			if p.Stopped || p.Quiet && r.Passing {
+				c.until = max(p.Since, p.Reached)
 			}
 			a := netRange{prefix: r.Prefix}
 			if r.Local {
