@@ -115,9 +115,6 @@ type LeaseRequest struct {
 	ClusterID string `json:"cluster_id,omitempty"`
 	// Relist asks for MustList, for a sender that has lost track of what it has sent.
 	Relist bool `json:"relist,omitempty"`
-	// ClaimsFrom says that the source speaks for no earlier time at this cluster. An older event has its
-	// time only to keep its order among other sources' events, and puts no notice on the windows before this.
-	ClaimsFrom time.Time `json:"claims_from,omitzero"`
 	// ReleaseOnRetire says that retiring the source releases all its leases, and not only those that are UntilReleased.
 	ReleaseOnRetire bool `json:"release_on_retire,omitempty"`
 	// AskVacant names IPs that the source would acquire again if another had ended their leases and left.

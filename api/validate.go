@@ -128,7 +128,7 @@ func (r *LeaseRequest) Check() *Error {
 	err := cmp.Or(CheckName("source", r.Source), checkOptionalTime("now", r.Now),
 		checkOptionalTime("complete_before", r.CompleteBefore), checkOptionalTime("clock", r.Clock),
 		checkOptionalTime("listed", r.Listed), checkOptionalLabel("instance", r.Instance), checkOptionalLabel("run", r.Run),
-		checkOptionalLabel("cluster_id", r.ClusterID), checkOptionalTime("claims_from", r.ClaimsFrom), r.Scope.Check())
+		checkOptionalLabel("cluster_id", r.ClusterID), r.Scope.Check())
 	return checkRecords(err, "events", r.Events)
 }
 

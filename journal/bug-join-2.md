@@ -15,3 +15,5 @@
 **Then.** The delayed copy of a `relist` with no `run` is the very request of a sender that has come back with no record. Ignoring it would leave previous tenants in force, so it is refused, by the rule of [join-1](bug-join-1.md). Its `clock` is compared with the sender's own earlier ones, so a slow clock does no harm. The agents send one. `relist` and `cluster_id` are new in this release, so no older program is affected.
 
 **Test.** `TestARelistThatCannotBeToldFromItsCopyIsRefused`, `TestADelayedHeartbeatDoesNotBringBackAnEndedLeaseSource` and `TestProgressWaitsForAllThatASoundLeaseSourceOwesAndThenMoves`, which generates histories with delays, repeats, restarts and retirements, in `internal/leases/control`.
+
+**Checked.** A second tester confirmed that the original script without runs is wrong: it demands 200 for the delayed copy. Its replacement checks the same outcome, but takes any error where it should take only 400.

@@ -6,10 +6,10 @@
 
 **Cause.** A listing repeats the first acquire of a lease that gives way, and every route's own event. The map took those for late news of its own history.
 
-**Fix.** The events keep their times. A source that a map did not know sends `claims_from`, which is how far that map had settled, and the map marks nothing before it.
+**Open.** The fix was undone.
+
+**Failed attempt.** The events keep their times. A source that a map did not know sends `claims_from`, which is how far that map had settled, and the map marks nothing before it. That also hid a source that was truly late, so a wrong owner was final with no notice ([vouch-9](bug-vouch-9.md)).
 
 **Rejected.** Dating those events where the map has settled. That would take an address from its true owner, if that is another source's plain lease. Asking first whether the address is vacant fails when both sources move, and the outdated one comes first.
 
-**Cost.** A lease request has one more optional field.
-
-**Test.** `TestSourceClaimsNoTimeThatHadSettledAtAMapThatDidNotKnowIt` in `agent/internal/ledger`, and `TestLateEventMarksOnlyTheTimeThatItsSourceClaims` in `internal/leases/control`.
+**Test.** `test/known/strays/switched-static-marks-history.py`, which is expected to fail.

@@ -49,8 +49,6 @@ type summary struct {
 	RestoredAt hop.Time `json:"restored_at,omitempty"`
 	// ClusterID is that of the map that has the book's events, or is being sent their listing.
 	ClusterID string `json:"cluster_id,omitempty"`
-	// JoinedAt is how far that map had settled, if it did not know this source when it was listed there.
-	JoinedAt hop.Time `json:"joined_at,omitempty"`
 	// Former has the identities before this one, oldest first.
 	Former []formerIdentity `json:"former,omitempty"`
 	// Cursor is that of the last snapshot.
@@ -200,8 +198,8 @@ func (b *book) listAgain(from hop.Time, known, started, renews bool) {
 	from, b.pending = max(from, b.Floor), make([]api.Event, 0, len(b.addresses))
 	takesOver := started && renews && from > b.Floor // Its renewal ends the others' leases anyway.
 	var was formerIdentity
-	if b.JoinedAt = from; known {
-		b.JoinedAt, was = 0, b.formerAt(from)
+	if known {
+		was = b.formerAt(from)
 	}
 	for address, ts := range b.addresses {
 		for _, t := range ts.leased(from) {

@@ -34,28 +34,6 @@ func TestListingSaysTheTimeBeforeNewSettingsAsItWasSaid(t *testing.T) {
 	b.wantAt("east", address, "e/moves", 111)
 }
 
-func TestSourceClaimsNoTimeThatHadSettledAtAMapThatDidNotKnowIt(t *testing.T) {
-	b, line := newBench(t), holder("cart").at(address, Heard)
-	b.Answer(newMap("old").take)
-	b.see(10, line)
-	for _, c := range []struct {
-		answer api.LeaseResponse
-		claims bool
-	}{
-		{api.LeaseResponse{ClusterID: "running", SettledBefore: second(95)}, false},
-		{api.LeaseResponse{ClusterID: "old", SettledBefore: second(80), Progress: second(80)}, true},
-	} {
-		b.see(100, line)
-		b.Forget()
-		b.Answer((&aMap{LeaseResponse: c.answer}).take)
-		b.see(101, line)
-		requests := b.Requests()
-		if got := requests[slices.IndexFunc(requests, hasEvents)].ClaimsFrom; got.IsZero() != c.claims || !c.claims && !got.Equal(second(95)) {
-			t.Errorf("at %s it claims from %v", c.answer.ClusterID, got)
-		}
-	}
-}
-
 func TestCursorOutlastsARestart(t *testing.T) {
 	b := newBench(t)
 	b.source.look = func() (Snapshot, error) {

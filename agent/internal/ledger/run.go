@@ -343,9 +343,6 @@ func (s *source) sendPart(ctx context.Context, request api.LeaseRequest, events 
 	defer cancel()
 	request.Scope, request.Instance, request.Clock, request.Events = s.book.Scope, s.book.Instance, time.Now(), events
 	request.ClusterID, request.ReleaseOnRetire = s.clusterID, s.clusterID != "" // A cluster of an earlier release would refuse such fields.
-	if s.clusterID != "" && s.book.JoinedAt != 0 {
-		request.ClaimsFrom = s.book.JoinedAt.UTC()
-	}
 	answer, err := s.ask(ctx, request)
 	if err == nil && answer.ClusterID != s.clusterID {
 		return errors.New("another cluster has answered, so the events are kept")
@@ -354,8 +351,7 @@ func (s *source) sendPart(ctx context.Context, request api.LeaseRequest, events 
 		s.book.postpone()
 		s.saved = false
 	}
-	unclaimed := func(l api.TooLate) bool { return !l.EffectiveFrom.After(request.ClaimsFrom) }
-	if late := slices.DeleteFunc(answer.TooLate, unclaimed); len(late) > 0 {
+	if late := answer.TooLate; len(late) > 0 {
 		s.Log.Warn("events came after their windows had settled; if this goes on, raise --delay",
 			"events", len(late), "first", events[late[0].Index])
 	}

@@ -89,7 +89,6 @@ type leaseRequest struct {
 	Relist          bool
 	Run             string
 	EventsOnly      bool
-	ClaimsFrom      hop.Time
 	ReleaseOnRetire bool
 }
 
@@ -149,7 +148,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 	return entry{Leases: &leaseRequest{
 		Source: req.Source, Run: req.Run, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
-		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly, ClaimsFrom: optionalTime(req.ClaimsFrom),
+		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly,
 		ReleaseOnRetire: req.ReleaseOnRetire,
 	}}.encode(), nil
 }

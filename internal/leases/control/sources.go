@@ -132,7 +132,7 @@ func (c *core) retire(name string) *api.Error {
 	// A retired source's events are still taken, so it may have new leases.
 	if first := s.State != api.SourceRetired; c.Upgraded && (first || !c.replaying()) {
 		released := c.table.Retire(c.Position, name, end, c.FixedBefore)
-		c.noteTooLate(name, released, 0)
+		c.noteTooLate(name, released)
 		if s.ReleaseOnRetire {
 			end = max(end, c.FixedBefore) // Its sender acquires again from RetiredAt, which no release may follow.
 			released.Added += c.table.ReleaseAll(c.Position, name, end)
@@ -164,7 +164,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	}
 	c.Overdue = c.Overdue || r.Arrived > c.Clock.Add(outageGap)
 	c.Churn.add(max(c.Clock, r.Arrived), outcome)
-	c.noteTooLate(r.Source, outcome, r.ClaimsFrom)
+	c.noteTooLate(r.Source, outcome)
 
 	_, known := c.findSource(r.Source)
 	s := c.source(r.Source)
@@ -246,9 +246,9 @@ func (c *core) checkTimes(r *leaseRequest) (hop.Time, *api.Error) {
 	return newest, nil
 }
 
-func (c *core) noteTooLate(source string, o lease.Outcome, claimsFrom hop.Time) {
+func (c *core) noteTooLate(source string, o lease.Outcome) {
 	if o.Added > 0 {
-		c.note(Notice{Code: LeaseTooLate, Source: source, From: max(o.Oldest, claimsFrom), To: c.FixedBefore})
+		c.note(Notice{Code: LeaseTooLate, Source: source, From: o.Oldest, To: c.FixedBefore})
 	}
 }
 

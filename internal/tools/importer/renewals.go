@@ -172,6 +172,7 @@ func (im *importer) findRenewalsIn(p place, events []records.Event, history api.
 }
 
 // findRenewedEnds adds to renewed. An acquire a nanosecond after a row's start is that row's own; see sendRenewals.
+// A row that is until_released keeps its end, since the later acquire may be another source's, which would not end it.
 func (im *importer) findRenewedEnds(p place, events []records.Event, holders []api.Holder) {
 	acquires := map[string][]time.Time{}
 	for _, h := range holders {
@@ -182,12 +183,18 @@ func (im *importer) findRenewedEnds(p place, events []records.Event, holders []a
 	for _, times := range acquires {
 		slices.SortFunc(times, time.Time.Compare)
 	}
+	promised := map[string]bool{}
+	for _, e := range events {
+		if e.Event.UntilReleased {
+			promised[e.Event.Workload] = true
+		}
+	}
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	for _, e := range events {
 		times := acquires[e.Event.Workload]
 		next, _ := slices.BinarySearchFunc(times, e.Began.Add(2), time.Time.Compare)
-		if !e.Began.IsZero() && next < len(times) && !times[next].After(e.Event.Time) {
+		if !e.Began.IsZero() && !promised[e.Event.Workload] && next < len(times) && !times[next].After(e.Event.Time) {
 			im.renewed[endOf(&e)] = true
 		}
 	}

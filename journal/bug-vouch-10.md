@@ -1,0 +1,11 @@
+# vouch-10: open
+
+**Found by** a tester, as vouch-10.
+
+**Showed.** An agent of 0.4.0 that leaves one source name for the second time is refused for ever, and settling waits (upgrade the agent first).
+
+**Cause**, from reading. Its handover sends `last` with no clock, which the fix of [join-1](bug-join-1.md) refuses.
+
+**Open.** No fix was tried. Taking a `last` that names its holder's `instance` would take its delayed copy too, which is join-1.
+
+**Test.** `test/known/vouch/old-agent-renamed.py`, which is expected to fail.
