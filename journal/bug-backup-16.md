@@ -11,3 +11,5 @@
 **Cost.** None. A route that 0.4.0 stored is still subject to the guess until its source has sent it again.
 
 **Test.** `TestListingEndsItsOwnRoutesWhoeverLeasesTheGateway` in `internal/leases/control`.
+
+**The original script is wrong,** as a second tester confirmed. It needs an ended source's gateway lease to hold, which backup-2 forbids, and the cluster can't tell the two apart. It gets `(unattributed)`, not the former backend. The corrected copy is sound.

@@ -88,6 +88,9 @@ func TestSourceThatHadStoppedAtTheBackupListsWhenItIsBack(t *testing.T) {
 		s.wantHolders(899, "db", "cart")
 		s.wantHolders(2049, "", "")
 		s.wantHolders(2050, "db", "")
+		// The listing has ended the lease that it left out, which a rival would only hide.
+		s.sendOnly("other", leased(100, 1, "cart"))
+		s.wantHolders(2050, "db", "")
 	}
 }
 

@@ -43,7 +43,13 @@ func (c *core) noteUnvouched() {
 	// An import sends its events under names that never report.
 	isLive := func(s leaseSource) bool { return !s.isImport() && (!s.Stopped() || s.Progress != 0) }
 	u.Deferred = (u.Deferred || len(u.Leases) == 0) && !slices.ContainsFunc(c.Sources, isLive)
-	if u.Leases = c.table.Unvouched(c.Listed, c.staleSources(), c.FixedBefore); !u.Deferred {
+	var awaited []string
+	for i := range c.Sources {
+		if s := &c.Sources[i]; s.stale() && !s.Unlisted { // One that has come back may end again without a listing.
+			awaited = append(awaited, s.Name)
+		}
+	}
+	if u.Leases = c.table.Unvouched(c.Listed, awaited, c.FixedBefore); !u.Deferred {
 		c.unvouch()
 	}
 }

@@ -2,7 +2,9 @@ package control
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -138,4 +140,58 @@ func TestImportsAloneOutlastARestoreUntilASourceComesFromTheOldCluster(t *testin
 	s.wantHolders(1500, "old", "again", "new")
 	s.send(api.LeaseRequest{Source: "kube", Relist: true})
 	s.wantHolders(1500, "", "again", "new")
+}
+
+func TestEventsUnderAnImportsOwnNameOutlastARestoreToo(t *testing.T) {
+	const first, second = api.ImportPrefix + "000000000001", api.ImportPrefix + "000000000002"
+	s := newScenario(t)
+	s.send(api.LeaseRequest{Source: first, Last: true, CompleteBefore: at(900), Events: []api.Event{leased(100, 0, "old"), leased(100, 1, "again")}})
+	s = s.restoreAt(800, 2000)
+	s.sendOnly(second, leased(100, 1, "again"), leased(1000, 2, "new"))
+	s.wantHolders(1500, "old", "again", "new")
+	s.send(api.LeaseRequest{Source: "kube", Relist: true})
+	s.wantHolders(1500, "", "again", "new")
+}
+
+func TestABackupDuringAJobsRunLeavesItsLeasesUnvouched(t *testing.T) {
+	s := withStopped(t, leased(100, 0, "again"), leased(100, 1, "never")).restoreAt(800, 2000)
+	s.send(api.LeaseRequest{Source: "file", CompleteBefore: at(910), Events: []api.Event{leased(100, 1, "never")}})
+	s = s.restoreAt(800, 3000)
+	s.send(api.LeaseRequest{Source: "file", Last: true, Events: []api.Event{leased(100, 0, "again")}})
+	s.wantHolders(2500, "again", "")
+}
+
+func TestVouchingForManyTenantsReadsTheirAddressOnce(t *testing.T) {
+	var events []api.Event
+	for i := range 300 {
+		e := leased(910+i, 0, "job")
+		e.Workload = fmt.Sprint("job-", i)
+		events = append(events, e)
+	}
+	s := newScenario(t)
+	s.states("sched", 900)
+	s.run(400)
+	s.sendOnly("file", events...)
+	s = s.restoreAt(800, 2000)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	s.sendOnly("file", events...)
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; used > 20<<20 {
+		t.Errorf("sending them again allocated %d bytes", used)
+	}
+	s.wantHolders(910, "job-0")
+	s.wantHolders(1500, "job-299")
+}
+
+func TestAListingThatEndsALeaseEndsItsRival(t *testing.T) {
+	early, late, next := leased(100, 0, "cart"), leased(200, 0, "cart"), leased(1000, 0, "search")
+	early.UntilReleased, late.UntilReleased = true, true
+	s := newScenario(t)
+	s.change(api.Declare, "sched")
+	s.send(api.LeaseRequest{Source: "file", Last: true, Events: []api.Event{early}})
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{late}})
+	s = s.restoreAt(800, 2000)
+	s.list("sched", next)
+	s.wantHolders(1000, "search")
 }

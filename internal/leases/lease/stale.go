@@ -165,6 +165,7 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 		}
 	}
 	t.addRecords(at, releases)
+	t.addRecords(at, t.lifts(releases, end))
 	return spared
 }
 

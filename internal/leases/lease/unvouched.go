@@ -198,7 +198,7 @@ func (t *Table) Vouch(at Position, unvouched Listing, b *Batch, fixedBefore hop.
 		return false
 	}
 	var ports []port
-	tenants, order := map[eventKey][]record{}, []eventKey(nil)
+	var events []record
 	for i := range b.Events {
 		switch e := &b.Events[i]; e.Kind {
 		case route:
@@ -207,33 +207,40 @@ func (t *Table) Vouch(at Position, unvouched Listing, b *Batch, fixedBefore hop.
 			ports = append(ports, event.port())
 		case acquire, release:
 			r := t.record(b, e)
-			if key := (eventKey{addr: r.addr, workload: string(r.workload)}); e.Kind == release && unvouched[r.tenantKey()] || unvouched[r.fingerprint()] {
-				if delete(unvouched, r.fingerprint()); tenants[key] == nil {
-					order = append(order, key)
-				}
-				tenants[key] = append(tenants[key], r)
+			if e.Kind == release && unvouched[r.tenantKey()] || unvouched[r.fingerprint()] {
+				delete(unvouched, r.fingerprint())
+				events = append(events, r)
 			}
 		case unready, ready:
 		}
 	}
-	var releases []record
-	for _, key := range order {
-		releases = t.appendLifts(releases, tenants[key], fixedBefore)
-	}
-	t.addRecords(at, releases)
+	t.addRecords(at, t.lifts(events, fixedBefore))
 	t.liftRoutes(ports, unvouched, fixedBefore)
 	return len(unvouched) < before
 }
 
-// appendLifts appends the releases of the rivals that some events of one tenant end.
-func (t *Table) appendLifts(dst, events []record, fixedBefore hop.Time) []record {
-	records, name := t.store.appendRecords(nil, events[0].addr, newest, 0, hop.Forever), events[0].rivalName()
+// lifts returns the releases of the rivals that some events end. It reads each address once.
+func (t *Table) lifts(events []record, fixedBefore hop.Time) (releases []record) {
+	byRival, read := map[string][]record{}, map[eventKey]bool{}
+	for _, e := range events {
+		name := string(e.rivalName())
+		byRival[name] = append(byRival[name], e)
+	}
+	for _, e := range events {
+		if key := (eventKey{addr: e.addr}); !read[key] {
+			read[key] = true
+			releases = appendLifts(releases, t.store.appendRecords(nil, e.addr, newest, 0, hop.Forever), byRival, fixedBefore)
+		}
+	}
+	return releases
+}
+
+// appendLifts appends those among one address's records. byRival has the events under their rivalName.
+func appendLifts(dst, records []record, byRival map[string][]record, fixedBefore hop.Time) []record {
 	slices.SortFunc(records, record.compare)
 	for _, c := range appendClaims(make([]claim, 0, usualEvents), records) {
 		rival, end := &records[c.first], c.until
-		if !bytes.HasPrefix(rival.workload, name) {
-			continue
-		}
+		events := byRival[string(rival.workload[:bytes.LastIndexByte(rival.workload, '-')+1])]
 		for i := range events {
 			if e := &events[i]; e.time == rival.time || e.is(isRelease) && e.time > rival.time {
 				end = min(end, max(e.time, c.from, fixedBefore))
