@@ -1,0 +1,179 @@
+#!/usr/bin/env python3
+"""vouch-3: a backup that 0.4.0 took of a cluster with only imports loses its leases at a restore, if their rows name a source. Needs $LEASEMAP_OLD (0.4.0).
+With the argument "upgraded", 0.4.0 only imports, and this release takes the backup.
+CONTROL=1: this release does all. Exit 1: the bug shows; 0: it does not; 2: the harness failed."""
+
+import calendar
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import urllib.error
+import urllib.request
+
+BIN, PORT, CONTROL = os.environ["LEASEMAP"], int(os.environ.get("PORT", 26000)), os.environ.get("CONTROL") == "1"
+TMP, clusters, children = tempfile.mkdtemp(), [], []
+
+
+def ts(t):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(t))
+
+
+def secs(text):
+    return calendar.timegm(time.strptime(text[:19], "%Y-%m-%dT%H:%M:%S"))
+
+
+def run(*args, check=True):
+    r = subprocess.run([BIN, *map(str, args)], capture_output=True, text=True, timeout=180)
+    if check and r.returncode:
+        raise RuntimeError((args, r.stdout, r.stderr))
+    return r
+
+
+def cli(*args, node=0, **k):
+    return run(*args, "--to", "127.0.0.1:%d" % (PORT + node), **k)
+
+
+def start(name, *command):
+    clusters.append(TMP + "/" + name)
+    return run(*command, "--dir", clusters[-1], "--port", PORT)
+
+
+def stop():
+    run("down", "--dir", clusters[-1])
+
+
+def call(path, body=None, node=0):
+    for _ in range(150):
+        try:
+            data = None if body is None else json.dumps(body).encode()
+            return json.loads(urllib.request.urlopen("http://127.0.0.1:%d%s" % (PORT + node, path), data, 30).read() or "{}")
+        except urllib.error.HTTPError as e:
+            if e.code not in (429, 503):
+                raise RuntimeError((path, e.code, e.read()))
+        time.sleep(0.2)
+    raise TimeoutError(path)
+
+
+def until(test, seconds=60):
+    deadline = time.time() + seconds
+    while time.time() < deadline:
+        if got := test():
+            return got
+        time.sleep(0.25)
+    raise TimeoutError("waited %d s" % seconds)
+
+
+def acquire(t, address, service, **more):
+    return dict(kind="acquire", time=ts(t), address=address, workload=service + "-1", service=service, **more)
+
+
+def release(t, address, service):
+    return dict(kind="release", time=ts(t), address=address, workload=service + "-1")
+
+
+def leases(source, before, *events, **more):
+    return call("/v1/leases", dict(source=source, complete_before=ts(before), events=events, **more))
+
+
+def flow(t, src, dst, port=80):
+    return dict(time=ts(t), src=src + ":5000", dst="%s:%d" % (dst, port))
+
+
+def flows(run, seq, before, *list, source="probe", **more):
+    return call("/v1/flows", dict(source=source, run=run, seq=seq, complete_before=ts(before), flows=list, **more))
+
+
+def edges(start, end, more="", node=0):
+    return call("/v1/edges?limit=0&from=%s&to=%s%s" % (ts(start), ts(end), more), node=node)
+
+
+def final(start, end, more="", seconds=60):
+    return until(lambda: (a := edges(start, end, more)) and all(w["state"] == "final" for w in a["windows"]) and a, seconds)
+
+
+def rows(a, key="edges"):
+    return [(e["caller"], e["callee"], e["flows"]) for e in a[key]]
+
+
+def codes(a):
+    return [w["code"] for w in a["warnings"]]
+
+
+def main(test, bug, fine):
+    try:
+        code = int(bool(test()))
+    except Exception:
+        traceback.print_exc()
+        code = 2
+    for child in children:
+        child.kill()
+        child.wait()
+    for folder in clusters:
+        run("down", "--dir", folder, check=False)
+    shutil.rmtree(TMP, True)
+    print(["PASS: " + fine, "BUG: " + bug, "HARNESS FAILED"][code])
+    sys.exit(code)
+
+
+def whois(address, t):
+    a = call("/v1/whois?address=%s&at=%s" % (address, ts(t)))
+    return a.get("reason") or a["service"], codes(a)
+
+
+def load(name, text, check=True):
+    with open(TMP + "/" + name, "w") as f:
+        f.write(text)
+    r = cli("import", TMP + "/" + name, check=check)
+    print("import", name, r.returncode, " ".join((r.stdout + r.stderr).split())[:330])
+    return r
+
+
+def restore(name="new"):
+    cli("backup", TMP + "/" + name + ".tar")
+    stop()
+    start(name, "restore", TMP + "/" + name + ".tar")
+
+
+UP = ("up", "--outage-pause", "1s", "--close-delay", "1s")
+
+
+def soon():
+    return int(time.time()) // 10 * 10 + 10
+
+
+def test():
+    global BIN
+    T, X, DB, new = int(time.time()) // 10 * 10 - 300, "10.0.0.7", "10.0.0.9", BIN
+    if not CONTROL:
+        BIN = os.environ["LEASEMAP_OLD"]
+    start("old", *UP)
+    load(
+        "l.jsonl",
+        "".join(
+            json.dumps(e) + "\n" for e in [dict(acquire(T, X, "cart"), source="cmdb"), dict(acquire(T, DB, "checkout"), source="cmdb"), flow(T + 5, X, DB)]
+        ),
+    )
+    print("before:", rows(final(T, T + 10)))
+    if "upgraded" in sys.argv:
+        stop()
+        BIN = new
+        start("old", *UP)
+    cli("backup", TMP + "/b.tar")
+    stop()
+    BIN = new
+    start("new", "restore", TMP + "/b.tar")
+    print(cli("sources", check=False).stdout)
+    now = soon()
+    time.sleep(now + 2 - time.time())
+    load("f.jsonl", json.dumps(flow(now + 1, X, DB)) + "\n")
+    a = final(now, now + 10, seconds=90)
+    print("after:", rows(a), codes(a), whois(X, now + 1))
+    return rows(a) != [("cart", "checkout", 1)]
+
+
+main(test, "the imports' leases were not kept", "the imports' leases were kept")
