@@ -1,0 +1,6 @@
+# frames-7: The probe loses, with a notice, a DNS query to a Service that is answered on its second try
+
+- **Found by:** a tester (frames-7).
+- **Cause, by the tester's reading:** `arrive` ignores the resent copy, so `same` does not know its fingerprint.
+- **Fix:** none. It is open, and no fix has been tried.
+- **Test:** its script in `test/known`.
