@@ -21,7 +21,7 @@ So a milder form shows once memory is tight. No run came near 70 s. Every run's 
 
 **Fix.** That of [old-5](bug-old-5.md): a question may take only the memory that is spare below that line.
 
-**Left.** The full load has not been measured since. Heavy questions do not give way to ingest for CPU, beyond their share of the cores.
+**Left.** [One run at the full load](../docs/performance.md#on-one-machine) on one machine held new edges for 7.8 s, where the limit is 5. Heavy questions do not give way to ingest for CPU, beyond their share of the cores.
 
 **Cost.** With the cap of 1,000 MiB, most whole reads are refused during the redeploy, as was 1 of 17 blast radii. One of the bench's 6,500 questions about one service failed, and its reason was not kept.
 

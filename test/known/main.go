@@ -120,6 +120,20 @@ func build(dir string) ([]string, error) {
 	return []string{"LEASEMAP=" + program, "LEASEMAP_AGENT=" + agent, "SRC=" + root, "PYTHONDONTWRITEBYTECODE=1"}, err
 }
 
+// lastRelease is the commit of release 0.4.0.
+const lastRelease = "66138be"
+
+// buildLastRelease is as build, for the scripts that upgrade. It needs the repository's history.
+func buildLastRelease(dir string) ([]string, error) {
+	const steps = `mkdir "$1" && git archive "$2" | tar -x -C "$1" && cd "$1" &&
+		go build -o leasemap ./cmd/leasemap && go build -C agent -o ../leasemap-agent ./cmd/leasemap-agent`
+	dir = filepath.Join(dir, "old")
+	if out, err := exec.Command("sh", "-c", steps, "sh", dir, lastRelease).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("build %s: %w\n%s", lastRelease, err, out)
+	}
+	return []string{"LEASEMAP_OLD=" + filepath.Join(dir, "leasemap"), "LEASEMAP_AGENT_OLD=" + filepath.Join(dir, "leasemap-agent")}, nil
+}
+
 func main() {
 	if err := run(); err != nil {
 		log.Fatal(err)
@@ -148,7 +162,11 @@ func run() error {
 	if r.env, err = build(dir); err != nil {
 		return err
 	}
-	if *control {
+	old, err := buildLastRelease(dir)
+	if err != nil {
+		log.Print("the scripts that upgrade won't work: ", err)
+	}
+	if r.env = append(r.env, old...); *control {
 		r.env = append(r.env, "CONTROL=1")
 	}
 	counts := r.runAll(scripts, max(1, min(*jobs, (lastPort-*port)/portsPerJob)), *port, *verbose)

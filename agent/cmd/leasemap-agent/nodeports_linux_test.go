@@ -33,7 +33,7 @@ func TestNodePortIsExactWhileAddressesChangeHands(t *testing.T) {
 			startKubeProxy(t, k, mode, f.a, f.b)
 			f.rollOut(k, mode, fmt.Sprint("192.168.0.2:", 30090+i), pods)
 			wantNoNotice(t, f.wantMap())
-			if refused := f.failed["cart -> node:b"]; refused > int64(len(pods)) {
+			if refused := f.failed["cart -> node:b"]; refused > int64(len(pods)-2) {
 				t.Errorf("%d calls were refused, which is more than one for each change of the rules", refused)
 			}
 		})

@@ -146,16 +146,8 @@ def soon():
     return int(time.time()) // 10 * 10 + 10
 
 
-def build_old_agent():
-    tree = subprocess.run(["git", "-C", os.environ["SRC"], "archive", "66138be"], capture_output=True, check=True).stdout
-    os.mkdir(old := TMP + "/old")
-    subprocess.run(["tar", "-x", "-C", old], input=tree, check=True)
-    subprocess.run(["go", "build", "-C", old + "/agent", "-o", old + "/leasemap-agent", "./cmd/leasemap-agent"], check=True)
-    return old + "/leasemap-agent"
-
-
 def test():
-    agent = os.environ["LEASEMAP_AGENT"] if CONTROL else os.environ.get("LEASEMAP_AGENT_OLD") or build_old_agent()
+    agent = os.environ["LEASEMAP_AGENT"] if CONTROL else os.environ["LEASEMAP_AGENT_OLD"]
     start("c", *UP)
     with open(TMP + "/machines.txt", "w") as f:
         f.write("10.0.0.7 cart\n")

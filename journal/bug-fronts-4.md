@@ -1,0 +1,13 @@
+# fronts-4: over 64 new fronts behind a gateway make the whole graph partial (new)
+
+**Found by** a tester, as fronts-4.
+
+**Showed.** Broken promise (A8, R5: a healthy cluster); plain use in a large fleet and a range of over 11 minutes. 100 services got their fronts in different windows of 20 minutes, and each rejected one relay. The whole graph, `changes`, `caller=web`, `callee=gw` and gw's blast radius are `partial`, "callers may be missing". Not in 7dcf193 or 0.4.0. Control: the routes are older than the range.
+
+**Cause.** `frontsOnTheWay` now takes the fronts of all that is relayed to, and `readFronts` misses beyond `maxPieces` stretches, however small the failures. Fix to try: use the whole range's reading for a front whose failures all lie in its stretch.
+
+**Fix.** None has been tried.
+
+**Cost.** None.
+
+**Test.** Its script in `test/known`, which is expected to fail.

@@ -1,0 +1,13 @@
+# fronts-7: at such a front, a healthy backend's callers are hit (new)
+
+**Found by** a tester, as fronts-7.
+
+**Showed.** Wrong answer (A14). The gateway's relays are rejected only on orders' port, and orders is unready. app, all of whose calls reach search, is `hit`, and has `leasemap_edge_hit`. 7dcf193 and 0.4.0 list the row for search, but hit nobody. Control: a front each.
+
+**Cause.** `findBehind` takes the edges to every backend; ports and readiness are looked at only for machines.
+
+**Fix.** None has been tried.
+
+**Cost.** None.
+
+**Test.** Its script in `test/known`, which is expected to fail.
