@@ -20,7 +20,6 @@ func (s *state) patience() progress.Patience {
 // Whatever makes a window doubtful is noted here at the latest, in the entry that closes it.
 func (s *state) follow(c *countCommand) {
 	var doubtful []*source // Few are, and each look at a source is a cache miss.
-	lastParting := s.notePartings(c)
 	for i, src := range s.Sources {
 		if i%warmSources == 0 {
 			warmRuns(s.Sources[i:min(i+warmSources, len(s.Sources))])
@@ -28,7 +27,7 @@ func (s *state) follow(c *countCommand) {
 		if !c.SkipSilent && !s.replaying() {
 			src.ShareFault(s.Uptime, s.patience())
 		}
-		if c.Absent && src.AdvancedAt <= lastParting {
+		if c.Absent {
 			src.ShareAbsence(s.Uptime, s.patience(), c.Parted)
 		}
 		s.passOverMissing(src)

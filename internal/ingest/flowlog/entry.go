@@ -149,8 +149,6 @@ type countCommand struct {
 	Waiting *slotSet `cbor:",omitempty"`
 	// Absent says that a node is silent or far behind, and Parted that one has gone since the last count, or is going.
 	Absent, Parted bool `cbor:",omitempty"`
-	// Away names those that have gone.
-	Away []string `cbor:",omitempty"`
 	// Delivered is the last step that every shard has applied.
 	Delivered uint64
 

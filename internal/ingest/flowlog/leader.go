@@ -219,7 +219,6 @@ func (l *leader) count(view *control.View) {
 		l.silent = absence.goneBefore(l.m.state.Clock)
 	}
 	c.Absent, c.Parted, c.Down = silent > 0, silent > l.silent || absence.Parting, c.Down || absence.Stranded
-	c.Away = absence.gone()
 	l.relief.blind = l.relief.blind || absence.Stranded
 	l.relief.pass(clock)
 	c.Spared = l.relief.spared(l.now())

@@ -32,8 +32,6 @@ type state struct {
 	Sources []*source
 	byName  map[string]placedSource
 	Orders  once.Book `cbor:",omitzero"`
-	// Partings has the nodes that the last count found away. It is replaced, and never changed.
-	Partings []parting `cbor:",omitempty"`
 	// Giving is the slot move that this log has fenced, until it ends. Fenced and
 	// Adopted are the IDs of the last that it gave and received.
 	Giving          *control.SlotMove

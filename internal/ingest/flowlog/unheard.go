@@ -51,39 +51,6 @@ func (a Absence) goneBefore(t hop.Time) (n int) {
 	return n
 }
 
-// gone names the nodes, but for any that may still be parting.
-func (a Absence) gone() (names []string) {
-	for _, node := range a.Nodes {
-		if node.Since != 0 || !a.Parting {
-			names = append(names, node.Name)
-		}
-	}
-	return names
-}
-
-// A parting is the uptime at which a node that is still away was counted as gone.
-type parting struct {
-	_    struct{} `cbor:",toarray"`
-	Node string
-	At   time.Duration
-}
-
-// notePartings returns when the last of the nodes that are away went. It can't be refusing a source that has advanced since.
-func (s *state) notePartings(c *countCommand) (last time.Duration) {
-	var partings []parting
-	for _, node := range c.Away {
-		p := parting{Node: node, At: s.Uptime}
-		if i := slices.IndexFunc(s.Partings, func(p parting) bool { return p.Node == node }); i >= 0 {
-			p = s.Partings[i]
-		}
-		partings, last = append(partings, p), max(last, p.At)
-	}
-	if s.Partings = partings; c.Parted || partings == nil {
-		return s.Uptime
-	}
-	return last
-}
-
 // A partition is what a leader knows of the last spell in which a node was cut off.
 type partition struct {
 	// from is the cluster's clock before it began. The others are uptimes.

@@ -2,7 +2,6 @@ package flowlog
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -192,22 +191,15 @@ func TestAMachineThatStaysOffNeitherSpendsNorRenewsTheHold(t *testing.T) {
 	}
 }
 
-func TestANodeThatWentEarlierDoesNotHoldAProbeThatStopsAtAnothersRestart(t *testing.T) {
-	for returns, want := range map[string]int{"restarted": 400, "drained": 3600} {
-		c := newIncident(t, 0)
-		c.view.Away = []string{"drained"}
-		c.part()
-		c.pass(1, false)
-		c.send(stating(batch("a", 1), 1000), saved)
-		c.view.Away = []string{"drained", "restarted"}
-		c.part()
-		c.part() // A new leader may say so again.
-		c.view.Away = slices.DeleteFunc(c.view.Away, func(node string) bool { return node == returns })
-		if c.live(want - 200); c.Closed > at(1000) {
-			t.Fatalf("once the %s node is back, it closes before %v", returns, c.Closed.UTC())
-		}
-		if c.live(200); c.Closed <= at(1000) {
-			t.Errorf("once the %s node is back, the probe is still awaited after %d s", returns, want)
-		}
-	}
+func TestAWaitForCreditDoesNotEndTheWaitForAProbeBeyondAPartition(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(stating(batch("a", 1), 1000), saved)
+	c.part()
+	var w Waiting
+	w.Add(wire.Slot("a"), at(1000))
+	c.view.Waiting = &w.Slots
+	c.pass(10, false)
+	c.view.Waiting = nil
+	c.live(1000)
+	c.closeTo(2000, 1000)
 }

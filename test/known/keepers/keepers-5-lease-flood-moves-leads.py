@@ -1,0 +1,274 @@
+#!/usr/bin/env python3
+"""keepers-5: a flood of lease events that loads all nodes alike moves leads, and status blames one node's link or disk.
+
+Default settings. Three nodes share one core, with no fault. Twelve sources each send requests of 40,000 events for 80 s.
+OWN=1 gives each its own core. CONTROL=1 sends 400 in each. 2 minutes, and about 5 GB of memory.
+"""
+
+from __future__ import annotations
+
+import http.client
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+import urllib.error
+import urllib.request
+from collections.abc import Callable
+from datetime import datetime, timezone
+from typing import Any
+
+CONTROL = os.environ.get("CONTROL") == "1"
+PORT = int(os.environ.get("PORT", "10000"))
+BEGAN = time.time()
+HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def say(*words: object) -> None:
+    print(f"{time.time() - BEGAN:6.1f}", *words, flush=True)
+
+
+def sh(line: str) -> None:
+    subprocess.run(["sh", "-ec", line], check=True)
+
+
+def iso(t: float) -> str:
+    return datetime.fromtimestamp(t, timezone.utc).isoformat()
+
+
+def unix(text: str) -> float:
+    return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
+
+
+def until(what: str, seconds: float, test: Callable[[], Any]) -> None:
+    end = time.time() + seconds
+    while not test():
+        if time.time() > end:
+            raise RuntimeError(f"gave up waiting for {what}")
+        time.sleep(0.2)
+
+
+class Cluster:
+    """Each node has a network namespace. This process's own, which has no way out, routes between them."""
+
+    def __init__(self, folder: str, size: int, flags: str) -> None:
+        self.folder, self.size, self.flags = folder, size, flags.split()
+        self.procs: dict[int, subprocess.Popen[bytes]] = {}
+        self.made: set[int] = set()
+        sh("mount -t tmpfs none /run; ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward")
+        for i in range(size):
+            self.start(i)
+        self.await_health()
+
+    def ip(self, i: int) -> str:
+        return f"10.98.{i}.2"
+
+    def start(self, i: int, *more: str) -> None:
+        if i not in self.made:
+            self.made.add(i)
+            if not os.path.exists(f"{self.folder}/n{i}"):
+                sh(f"mkdir {self.folder}/n{i}; mount -t tmpfs -o size=2g none {self.folder}/n{i}")
+            sh(f"""ip netns add n{i}; ip link add name n{i} type veth peer name eth0 netns n{i}
+                ip addr add 10.98.{i}.1/24 dev n{i}; ip link set n{i} up; ip -n n{i} addr add {self.ip(i)}/24 dev eth0
+                ip -n n{i} link set eth0 up; ip -n n{i} link set lo up; ip -n n{i} route add default via 10.98.{i}.1""")
+        peers = ",".join(f"{self.ip(j)}:{PORT + 1}" for j in range(self.size))
+        args = [
+            "ip",
+            "netns",
+            "exec",
+            f"n{i}",
+            os.environ["LEASEMAP"],
+            "serve",
+            "--insecure",
+            "--name",
+            f"n{i}",
+            "--data",
+            f"{self.folder}/n{i}/data",
+            "--listen",
+            f"{self.ip(i)}:{PORT}",
+            "--peer-listen",
+            f"{self.ip(i)}:{PORT + 1}",
+            "--peers",
+            peers,
+            *(["--create"] if i < self.size else []),
+            *self.flags,
+            *more,
+        ]
+        with open(f"{self.folder}/n{i}.log", "ab") as log:
+            self.procs[i] = subprocess.Popen(args, stdout=log, stderr=log, env={**os.environ, "GOMAXPROCS": "2"})
+
+    def stop(self, i: int, how: signal.Signals = signal.SIGKILL) -> None:
+        self.procs[i].send_signal(how)
+        self.procs.pop(i).wait()
+
+    def cut(self, side: list[int]) -> None:
+        for a in side:
+            for b in self.made - set(side):
+                sh(f"ip rule add pref 100 from {self.ip(a)} to {self.ip(b)} blackhole 2>/dev/null || ip rule list from {self.ip(a)} | grep -q blackhole")
+                sh(f"ip rule add pref 100 from {self.ip(b)} to {self.ip(a)} blackhole 2>/dev/null || ip rule list from {self.ip(a)} | grep -q blackhole")
+
+    def mend(self) -> None:
+        sh("while ip rule del pref 100 2>/dev/null; do :; done")
+
+    def call(self, i: int, path: str, body: Any = None, timeout: float = 6) -> tuple[int, Any]:
+        data = None if body is None else json.dumps(body).encode()
+        try:
+            with HTTP.open(f"http://{self.ip(i)}:{PORT}{path}", data, timeout) as reply:
+                return reply.status, json.load(reply) if path.startswith("/v1") else {}
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, json.loads(refusal.read() or "{}")
+        except (OSError, http.client.HTTPException):
+            return 0, {}
+
+    def status(self, i: int) -> Any:
+        return self.call(i, "/v1/status")[1]
+
+    def final(self, i: int) -> float:
+        return unix(self.status(i).get("final_before", iso(0)))
+
+    def await_health(self, seconds: float = 90) -> None:
+        until("health", seconds, lambda: all(self.status(i).get("healthy") for i in self.procs))
+
+    def command(self, i: int, *args: str, timeout: float = 90) -> subprocess.CompletedProcess[str]:
+        env = {**os.environ, "LEASEMAP_TO": f"{self.ip(i)}:{PORT}"}
+        return subprocess.run([os.environ["LEASEMAP"], *args], env=env, capture_output=True, text=True, timeout=timeout)
+
+
+def scheduler(c: Cluster, nodes: list[int]) -> None:
+    """Leases 10.0.0.1 to web, .2 to checkout and .3 to cart, and then states its progress each second."""
+    events = [
+        {"kind": "acquire", "time": iso(time.time() - 60), "address": f"10.0.0.{n + 1}", "workload": name, "service": name}
+        for n, name in enumerate(["web", "checkout", "cart"])
+    ]
+
+    def run() -> None:
+        for turn in range(3600):
+            if c.call(nodes[turn % len(nodes)], "/v1/leases", {"source": "sched", "events": events, "complete_before": iso(time.time())})[0] == 200:
+                events.clear()
+            time.sleep(1)
+
+    threading.Thread(target=run, daemon=True).start()
+
+
+class Probe:
+    """Sees `size` calls to checkout each second. It sends its batches in order, and each until it has a fate."""
+
+    def __init__(self, c: Cluster, name: str, nodes: list[int], src: int = 1, retry: float = 1, size: int = 1) -> None:
+        self.c, self.name, self.nodes, self.src, self.retry, self.size = c, name, nodes, src, retry, size
+        self.since = time.time()
+        self.saved: list[float] = []
+        self.late: list[float] = []
+        self.refusals, self.dead = 0, False
+        self.codes: dict[int, int] = {}
+        threading.Thread(target=self.run, daemon=True).start()
+
+    def run(self) -> None:
+        for seq in range(1, 3600):
+            t = self.since + seq
+            time.sleep(max(0, t - time.time()))
+            if self.dead:
+                return
+            batch = {
+                "source": self.name,
+                "run": "r",
+                "seq": seq,
+                "complete_before": iso(t),
+                "watching_since": iso(self.since),
+                "flows": [{"time": iso(t - 0.5 + n / 9973), "src": f"10.0.0.{self.src}:{4000 + n}", "dst": "10.0.0.2:80"} for n in range(self.size)],
+            }
+            for _ in range(3600):
+                code = self.c.call(self.nodes[self.refusals % len(self.nodes)], "/v1/flows", batch)[0]
+                if code in (200, 202):
+                    (self.saved if code == 200 else self.late).append(t - 0.5)
+                    break
+                self.refusals += 1
+                self.codes[code] = self.codes.get(code, 0) + 1
+                time.sleep(self.retry)
+
+    def caught_up(self) -> bool:
+        return max(self.saved + self.late, default=0) > time.time() - 3
+
+
+def run(test: Callable[[str], bool]) -> None:
+    """Runs the test in namespaces of its own, so that no node or route outlives it."""
+    if os.getpid() != 1:
+        folder = tempfile.mkdtemp()
+        try:
+            code = subprocess.run(
+                ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, sys.argv[0], folder]
+            ).returncode
+        finally:
+            if os.environ.get("KEEP"):
+                print("kept", folder)
+            else:
+                shutil.rmtree(folder, ignore_errors=True)
+        sys.exit({10: 0, 11: 1}.get(code, 2))
+    try:
+        shown = test(sys.argv[1])
+        say("THE BUG SHOWS" if shown else "no bug")
+        os._exit(11 if shown else 10)
+    except Exception:
+        traceback.print_exc()
+        os._exit(2)
+
+
+def test(folder: str) -> bool:
+    c = Cluster(folder, 3, "")
+    scheduler(c, [0, 1, 2])
+    probes = [Probe(c, f"p{n}", [0, 1, 2]) for n in range(6)]
+    time.sleep(8)
+    cpus = sorted(os.sched_getaffinity(0))
+    for i, p in c.procs.items():
+        cpu = cpus[(int(os.environ.get("CPU", int(BEGAN))) + i * int(os.environ.get("OWN", "0"))) % len(cpus)]
+        subprocess.run(["taskset", "-apc", str(cpu), str(p.pid)], stdout=subprocess.DEVNULL)
+    codes: dict[int, int] = {}
+    stop = time.time() + 80
+
+    def flood(k: int) -> None:
+        events = ",".join(
+            f'{{"kind":"acquire","time":"@T","address":"10.{100 + k}.{n >> 8}.{n & 255}","workload":"w@N-{n}","service":"s{n % 500}"}}'
+            for n in range(400 if CONTROL else 40_000)
+        )
+        for turn in range(int(os.environ.get("TURNS", "12"))):
+            if time.time() > stop:
+                return
+            body = f'{{"source":"flood{k}","events":[' + events.replace("@T", iso(time.time() - 5)).replace("@N", str(turn)) + "]}"
+            try:
+                code = HTTP.open(f"http://{c.ip(k % 3)}:{PORT}/v1/leases", body.encode(), 30).status
+            except OSError as error:
+                code = getattr(error, "code", 0)
+                time.sleep(1)
+            codes[code] = codes.get(code, 0) + 1
+
+    for k in range(12):
+        threading.Thread(target=flood, args=(k,), daemon=True).start()
+    last, blamed, moves = None, False, 0
+    while time.time() < stop + 15:
+        if s := c.status(0):
+            now = ([g.get("leader") for g in s["groups"]], s.get("troubles") or [])
+            if now != last:
+                say(*now)
+                moves += sum(a != b for a, b in zip(now[0], (last or now)[0]))
+                blamed, last = blamed or any("far behind" in t for t in now[1]), now
+        time.sleep(0.3)
+    say("answers to the requests:", codes, "; moves of leads:", moves)
+    logs = "".join(open(f"{folder}/n{i}.log").read() for i in range(3))
+    say(
+        "probes' refusals:",
+        sum(p.refusals for p in probes),
+        "; in the logs:",
+        logs.count("no longer leading"),
+        "leads given up,",
+        logs.count("much slower"),
+        "slow spells",
+    )
+    return blamed and moves > 0
+
+
+run(test)
