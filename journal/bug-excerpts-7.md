@@ -10,6 +10,6 @@
 
 Not taken: one name for all imports of these events, since the first to finish would end the hold of one that began after it.
 
-**Cost.** One more source for an import with events and flows. An earlier import of the same events that is paused among them loses its hold to a later one that finishes, and its flows may then be reported as late.
+**Cost.** One more source for an import with events and flows. An earlier import of the same events lost its hold to a later one with other files. That is [reruns-1](bug-reruns-1.md), whose fix gives each file its own hold.
 
 **Test.** `TestAnInterruptedImportsHoldsEndThoughItsFilesHaveGrown`.

@@ -2,12 +2,16 @@
 
 **Found by** a tester, as reruns-3.
 
-**Showed.** **Promise:** the changelog, and importing.md, "Local ranges are no part of a fingerprint". Plain use: a forgotten range is added. **Got:** 200 flows of 100, both exit 0, if the new range has the ends of the four sampled flows. 2 of 2. **7dcf193 and 0.4.0:** both have it. **
+**Showed.** **Promise:** the changelog, and importing.md, "Local ranges are no part of a fingerprint". Plain use: a forgotten range is added. **Got:** 200 flows of 100, both exit 0, if the new range has the ends of the four sampled flows. 2 of 2. **7dcf193 and 0.4.0:** both have it.
 
-**Cause.** `networkOf` (overlap.go) gives "" before and "east" after, so samples and sketch differ. **Fix:** when checking, also look for each flow's fingerprint with no network, and treat a match as a doubt. **Script:** `corrected-local.py`
+**Cause.** `networkOf` (overlap.go) gives "" before and "east" after, so samples and sketch differ.
 
-**Fix.** None has been tried.
+**Fix.** A mark also has the fingerprints that its four flows would have in the shared network. A file is refused, short of `--distinct`, if it has one of them with a source port, or all four, and only one of the two files puts such a flow in a network. That covers a range more, a range less, and a forgotten `--network`.
 
-**Cost.** None.
+Not taken: asking the sketch about both fingerprints. Hardly any flow would be proved new.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+Left: an excerpt that has none of the four flows, and comes with other ranges, passes as new.
+
+**Cost.** A mark's name is 43 characters longer. One more pass over each file where networks are in use.
+
+**Test.** `TestAFileWithALocalRangeMoreOrLessIsRefused`.

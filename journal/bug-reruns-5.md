@@ -2,12 +2,14 @@
 
 **Found by** a tester, as reruns-5.
 
-**Showed.** **Promise:** the changelog's "even if it has more files of flows". **Got:** exit 0, and nothing settles. 2 of 2. **7dcf193 and 0.4.0** have it. **
+**Showed.** **Promise:** the changelog's "even if it has more files of flows". **Got:** exit 0, and nothing settles. 2 of 2. **7dcf193 and 0.4.0** have it.
 
-**Cause.** the former name is computed from all of the present files. **Fix:** say so in the upgrade notes, and name other unfinished imports on exit. **Script:** `upgrade-more-files.py`
+**Cause.** the former name is computed from all of the present files.
 
-**Fix.** None has been tried.
+**Fix.** 0.4.0 made each file known to the cluster before it sent flows. So the former name is also computed from just those files that the cluster knows.
+
+Left: the hold stays if the added file is one that was imported before, or if 0.4.0 stopped before it had made all its files known.
 
 **Cost.** None.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestAnEarlierReleasesImportIsFinishedWithMoreFiles`.

@@ -34,3 +34,20 @@ func TestARowWhoseSettledEndIsMovedLaterIsRefused(t *testing.T) {
 	s.want(1, 1, "[cart:1] []")
 	s.wantFailure("if the row is a renewal, start it then", leaseTable+"@0,@30,10.0.0.7,cart-1,cart\n", callsAt(20))
 }
+
+func TestACaptureEndsNoLeaseThatAnotherCarriesOn(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	run(t, "sources", "declare", "hold", "--kind", "leases", "--to", s.Addr(0))
+	// The second lies inside the first, and the third begins and ends earlier.
+	for node, minutes := range [][]int{{2, 5, 9}, {6, 7}, {1, 3}} {
+		var capture string
+		for _, minute := range minutes {
+			capture += fmt.Sprintf(`{"flow":{"time":"@%d","IP":{"source":"10.0.0.7","destination":"10.0.1.%d"},"source":{"namespace":"shop","pod_name":"cart-0"},`+
+				`"l4":{"TCP":{"source_port":%d,"destination_port":80,"flags":{"SYN":true}}}}}`+"\n", minute, node+1, 40000+minute)
+		}
+		run(t, append(s.args([]string{capture}), "--hubble-leases", "--distinct")...)
+	}
+	run(t, "sources", "retire", "hold", "--kind", "leases", "--to", s.Addr(0))
+	s.want(1, 9, "[shop/cart:7] []")
+}

@@ -23,6 +23,9 @@ func mayRepeat(f *records.File, other, why string) error {
 
 // checkDoubts holds a file, or a capture that is joined in it, against the other files' marks.
 func (im *importer) checkDoubts(ctx context.Context, f *records.File, marks []mark, found map[uint64]*sighting) error {
+	if err := im.checkOtherRanges(ctx, f, marks); err != nil {
+		return err
+	}
 	first, last := spanOf(f)
 	var suspects []*mark
 	for i := range marks {

@@ -30,8 +30,6 @@ const (
 	lastWords = 2 * time.Second
 	// run is the same for every import, since a source's name stands for its flows.
 	run = api.ImportRun
-	// holdWord follows the lease hold's name in that of the flow source that goes with it.
-	holdWord = "-hold-"
 )
 
 // Options tune an import.
@@ -93,17 +91,19 @@ type importer struct {
 	losses  []loss
 	holdAt  int64
 
+	// leftHolds are the flow holds of earlier attempts whose flows are all in these files.
+	leftHolds []source
+
 	// These are zero if the set has no events.
 	leaseSource string
 	oldestEvent time.Time
-	// leftHolds are the flow holds of the unfinished attempts that had these events.
-	leftHolds []source
+	holds       []source
 	// leaseRun is new for each attempt, and newestEvent is the latest time that its events show the files to reach.
 	leaseRun    string
 	newestEvent time.Time
 	// renewals are the rows that begin at the instant when the cluster has their workload released.
 	renewals []records.Event
-	// renewed has the ends of the rows that a later acquire in the cluster takes over from.
+	// renewed has the ends of the terms that the cluster carries on.
 	renewed map[termEnd]bool
 	// clusterID is that of the first cluster to answer.
 	clusterID string
@@ -139,7 +139,7 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
 		return im.result, err
 	}
-	if err := inOrder(ctx, im.checkCluster, im.askEarlier, im.chooseFiles, im.checkOverlap, im.surveyEvents); err != nil {
+	if err := inOrder(ctx, im.checkCluster, im.askEarlier, im.chooseFiles, im.checkOverlap, im.surveyEvents, im.findHolds); err != nil {
 		return im.result, err
 	}
 	held, err := im.begin(ctx)
@@ -201,18 +201,6 @@ func watchingSince(f *records.File) int64 {
 }
 
 func windowStart(t int64) int64 { return int64(hop.Time(t).Window().Start()) }
-
-// holdFlows keeps the files' windows open while the events go. Its source is named after the lease
-// hold, so that an attempt whose files have grown since can end it.
-func (im *importer) holdFlows(ctx context.Context) error {
-	if im.leaseSource == "" || len(im.sources) == 0 {
-		return nil
-	}
-	first, _ := records.FlowSpan(im.files...)
-	hold := source{name: im.leaseSource + holdWord + idOf(im.nameOf(nil, "")), watchingSince: windowStart(first.UnixNano())}
-	im.sources = append(im.sources, hold)
-	return im.state(ctx, []source{hold}, wire.Header{CompleteBefore: im.holdAt})
-}
 
 func (im *importer) endFlows(ctx context.Context) error {
 	if err := im.state(ctx, im.sources, wire.Header{CompleteBefore: im.holdAt, Last: true}); err != nil {

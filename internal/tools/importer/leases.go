@@ -14,6 +14,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/wait"
+	"github.com/leasemap/leasemap/internal/tools/records"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -47,16 +48,15 @@ func (im *importer) surveyEvents(context.Context) error {
 		return nil
 	}
 	im.leaseRun, im.leaseSource = rand.Text()[:16], nameAfter(parts)
-	// Releases up to 0.4.0 named it after the files too, and after less of each event.
-	for _, former := range []string{im.nameOf(formerParts, ""), im.nameOf(formerParts, formerEmptyID)} {
-		if slices.Contains(im.earlier.Sources, former) {
-			im.leaseSource = former
-		}
-	}
-	if slices.Contains(im.earlier.Sources, im.leaseSource) {
-		for _, name := range im.earlier.Sources {
-			if strings.HasPrefix(name, im.leaseSource+holdWord) {
-				im.leftHolds = append(im.leftHolds, source{name: name})
+	// Releases up to 0.4.0 named it after the files too, and after less of each event. They made each
+	// file known before they sent its flows, so one that the cluster does not know may have been added since.
+	known := slices.DeleteFunc(slices.Clone(im.files), func(f *records.File) bool {
+		return f.ID != "" && !slices.Contains(im.earlier.Sources, api.ImportPrefix+f.ID+"-1")
+	})
+	for _, files := range [][]*records.File{known, im.files} {
+		for _, emptyID := range []string{"", formerEmptyID} {
+			if former := formerName(formerParts, files, emptyID); slices.Contains(im.earlier.Sources, former) {
+				im.leaseSource = former
 			}
 		}
 	}
@@ -67,9 +67,9 @@ func (im *importer) surveyEvents(context.Context) error {
 // hold one of their imports.
 const formerEmptyID = "e3b0c44298fc1c149afbf4c8"
 
-func (im *importer) nameOf(digests []string, emptyID string) string {
+func formerName(digests []string, files []*records.File, emptyID string) string {
 	parts := slices.Clone(digests)
-	for _, f := range im.files {
+	for _, f := range files {
 		parts = append(parts, cmp.Or(f.ID, emptyID))
 	}
 	return nameAfter(parts)
@@ -152,7 +152,7 @@ func (im *importer) sendSome(ctx context.Context, wanted func(time.Time) bool, t
 		}
 		bySender := map[sender][]api.Event{}
 		for _, e := range events {
-			if from := (sender{e.Source, e.Scope}); wanted(e.Event.Time) && (e.Began.IsZero() || len(im.renewed) == 0 || !im.renewed[endOf(&e)]) {
+			if from := (sender{e.Source, e.Scope}); wanted(e.Event.Time) && (e.Event.Kind != api.Release || len(im.renewed) == 0 || !im.renewed[endOf(&e)]) {
 				bySender[from] = append(bySender[from], e.Event)
 			}
 		}

@@ -43,6 +43,8 @@ type traits struct {
 	Samples     [samples]uint64
 	First, Last int64
 	Sketch      sketch
+	// Bare has the fingerprints that the sampled flows would have in the shared network.
+	Bare [samples]uint64
 }
 
 const markWord = "has"
@@ -105,19 +107,26 @@ func (im *importer) markOf(ctx context.Context, f *records.File) (mark, error) {
 	err := im.eachFlow(ctx, f, func(flow *wire.Flow, network string, sum uint64) {
 		m.Sketch.add(traceOf(flow, network, sum))
 		s := &m.Samples
+		take := func(i int) { s[i], m.Bare[i] = sum, bareSum(flow) }
 		if m.flows++; m.flows == 1 {
-			*s, m.First, m.Last = [samples]uint64{sum, sum, sum, sum}, flow.Time, flow.Time
+			for i := range s {
+				take(i)
+			}
+			m.First, m.Last = flow.Time, flow.Time
 		}
 		if flow.Time < m.First {
-			s[earliest], m.First = sum, flow.Time
+			take(earliest)
+			m.First = flow.Time
 		}
 		if flow.Time >= m.Last {
-			s[latest], m.Last = sum, flow.Time
+			take(latest)
+			m.Last = flow.Time
 		}
 		if sum < s[chance] {
-			s[chance], s[chance+1] = sum, s[chance]
+			s[chance+1], m.Bare[chance+1] = s[chance], m.Bare[chance]
+			take(chance)
 		} else if sum != s[chance] && (sum < s[chance+1] || s[chance] == s[chance+1]) {
-			s[chance+1] = sum
+			take(chance + 1)
 		}
 	})
 	return m, err

@@ -197,6 +197,12 @@ func (im *importer) findRenewedEnds(p place, events []records.Event, holders []a
 		if !e.Began.IsZero() && !promised[e.Event.Workload] && next < len(times) && !times[next].After(e.Event.Time) {
 			im.renewed[endOf(&e)] = true
 		}
+		// A capture's last sighting is no release, so it must not end a lease that goes on.
+		if e.Sighted && e.Event.Kind == api.Release && slices.ContainsFunc(holders, func(h api.Holder) bool {
+			return p.isOf(h) && h.Workload == e.Event.Workload && !h.Acquired.After(e.Event.Time) && (h.Until.IsZero() || h.Until.After(e.Event.Time))
+		}) {
+			im.renewed[endOf(&e)] = true
+		}
 	}
 }
 

@@ -27,6 +27,7 @@ type Comparison struct {
 	// Expired counts those from before the cluster's history.
 	Expired int
 	// Partial counts those in an hour that the cluster keeps as a whole, if that reaches past the result and has more flows.
+	// Only the rows in which it has fewer differ there.
 	Partial int
 	// Differences has a line for each row that differs, with its window.
 	Differences []string
@@ -54,10 +55,11 @@ func (r Result) Compare(ctx context.Context, cluster Cluster) (Comparison, error
 		}
 		want := r.Sum(covered.From, covered.To)
 		partial := (covered.From.Before(first) || covered.To.After(end)) && got.Flows() > want.Flows()
-		if !partial {
-			for _, line := range want.Diff(got) {
-				c.Differences = append(c.Differences, covered.From.UTC().Format(time.RFC3339)+" "+line)
-			}
+		if partial {
+			got = got.atMost(want) // The rest of the hour can only add to a row.
+		}
+		for _, line := range want.Diff(got) {
+			c.Differences = append(c.Differences, covered.From.UTC().Format(time.RFC3339)+" "+line)
 		}
 		for at = covered.To; len(rest) > 0 && rest[0].Start.Before(at); rest = rest[1:] {
 			switch {
@@ -72,6 +74,22 @@ func (r Result) Compare(ctx context.Context, cluster Cluster) (Comparison, error
 		}
 	}
 	return c, nil
+}
+
+// atMost returns the limit's rows, each with the lesser of the two counts.
+func (c Counts) atMost(limit Counts) Counts {
+	return Counts{
+		Hops: lesser(c.Hops, limit.Hops), Edges: lesser(c.Edges, limit.Edges), Relays: lesser(c.Relays, limit.Relays),
+		FailedHops: lesser(c.FailedHops, limit.FailedHops), FailedEdges: lesser(c.FailedEdges, limit.FailedEdges), FailedRelays: lesser(c.FailedRelays, limit.FailedRelays),
+	}
+}
+
+func lesser[R Row](counts, limit map[R]int64) map[R]int64 {
+	rows := map[R]int64{}
+	for row, most := range limit {
+		rows[row] = min(counts[row], most)
+	}
+	return rows
 }
 
 // ask returns the cluster's counts for a range, and whether they are final.

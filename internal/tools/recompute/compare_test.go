@@ -37,6 +37,7 @@ func TestPartOfAnHourThatIsKeptWholeIsNoDifference(t *testing.T) {
 	files := play(strings.Split(fleet+"flow 5 1 2; flow 15 1 2", "; "))
 	for flows, want := range map[string]struct{ compared, partial, differences int }{
 		"flow 5 1 2; flow 15 1 2; flow 95 1 2": {partial: 2},
+		"flow 5 1 2; flow 85 2 1; flow 95 2 1": {partial: 2, differences: 2},
 		"flow 5 1 2; flow 15 1 2":              {compared: 2},
 		"flow 5 1 2":                           {compared: 2, differences: 2},
 	} {
