@@ -14,6 +14,8 @@ const (
 	strandedAfter = 5 * time.Second
 	// trailingAfter is how old its news of control is when a node tells the others, which outlasts a busy spell.
 	trailingAfter = 10 * time.Second
+	// strainedAfter is how old it may be on the others, if such a node is to be blamed.
+	strainedAfter = 3 * time.Second
 	// lastCounted is longer than a log takes to count the last batch that a node has passed on.
 	lastCounted = 15 * time.Second
 )
@@ -34,7 +36,7 @@ func (c cluster) Absence() (a flowlog.Absence) {
 			if unreachable && m.State == roster.Down {
 				a.GivenUp = append(a.GivenUp, m.Name)
 			}
-		case m.Trouble.Lag != 0:
+		case m.Trouble.Lag.Far():
 			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name})
 			a.Parting = a.Parting || m.Trouble.Lag == roster.Trailing
 		}
@@ -51,8 +53,10 @@ func (n *Node) lag() roster.Lag {
 		return 0
 	}
 	switch behind := n.Behind(); {
-	case behind < trailingAfter:
+	case behind < strainedAfter:
 		return 0
+	case behind < trailingAfter:
+		return roster.Strained
 	case view.Clock.Add(behind) < view.LayoutBefore.Add(lastCounted):
 		return roster.Trailing
 	}

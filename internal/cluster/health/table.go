@@ -43,7 +43,8 @@ type Peer struct {
 	// behindSince is when its frames began to show a symptom, and behindAt when one last did. Both
 	// are 0 once one does not.
 	behindSince, behindAt loop.Tick
-	slowAt, trustedAt     loop.Tick
+	// ailedAt is when it was last slow or trailing.
+	slowAt, ailedAt, trustedAt loop.Tick
 }
 
 // score is how long whoever needs the peer waits for it.
@@ -148,12 +149,20 @@ func (t *Table) Tick(now loop.Tick) {
 		if !t.Slow(p, now) || p.behindAt-p.behindSince < LateAfter { // One that seldom sends can't take a stray frame back.
 			continue
 		}
-		hold := max(p.trustedAt-now, 0) + holdFactor
-		if p.slowAt != 0 && !p.WasSlow(now) && now-p.slowAt < holdMax {
-			hold = holdMax
-		}
-		p.slowAt, p.trustedAt = now, now+min(hold, holdMax)
+		p.distrust(now)
+		p.slowAt = now
 	}
+}
+
+// NoteTrailing is for each tick in which the peer is far behind with a group that most others keep up with.
+func (p *Peer) NoteTrailing(now loop.Tick) { p.distrust(now) }
+
+func (p *Peer) distrust(now loop.Tick) {
+	hold := max(p.trustedAt-now, 0) + holdFactor
+	if since := now - p.ailedAt; p.ailedAt != 0 && since >= SuspectAfter && since < holdMax {
+		hold = holdMax
+	}
+	p.ailedAt, p.trustedAt = now, now+min(hold, holdMax)
 }
 
 // A Cause is what makes a node slow. It is empty for one that is not.

@@ -33,3 +33,35 @@ func TestANodeThatTrailsTheOthersGivesUpItsLeads(t *testing.T) {
 	setLag(0, c.nodes...)
 	c.verify()
 }
+
+func TestALeadDoesNotFollowEachSpellOfTrailing(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	n := c.leaderOf(keeper)
+	for range 3 {
+		n.host.cfg.Lag = func() roster.Lag { return roster.Trailing }
+		c.Run(8 * time.Second)
+		n.host.cfg.Lag = func() roster.Lag { return 0 }
+		if c.Run(15 * time.Second); c.leaderOf(keeper) == n {
+			t.Fatal("it has the lead between two spells\n", c.describe())
+		}
+	}
+	if c.Run(55 * time.Second); c.leaderOf(keeper) != n {
+		t.Fatal("the lead has not come back\n", c.describe())
+	}
+	c.verify()
+}
+
+func TestANodeIsNotBlamedBesideOthersThatAreNearlyAsFarBehind(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	n := c.leaderOf(keeper)
+	for _, other := range c.nodes {
+		other.host.cfg.Lag = func() roster.Lag { return roster.Strained }
+	}
+	for _, lag := range []roster.Lag{roster.Strained, roster.Trailing} {
+		n.host.cfg.Lag = func() roster.Lag { return lag }
+		if c.Run(5 * time.Second); c.leaderOf(keeper) != n || len(c.view().Troubles()) > 0 {
+			t.Fatalf("at %v its lead has moved, or the troubles are %q", lag, c.view().Troubles())
+		}
+	}
+	c.verify()
+}

@@ -30,6 +30,11 @@ func (h *Host) checkHealth() {
 		l.Lane.After(loop.TickEvery/2, func() { h.peers.Health.NoteTimer(l.Env.Uptime() - uptime - loop.TickEvery/2) })
 	}
 	h.peers.Health.Tick(l.Now)
+	for _, m := range l.View.Members {
+		if m.Trouble.Lag.Far() && m.ID != l.Self && !m.Silent && m.State != roster.Removed && l.View.MostKeepUp(m.ID) {
+			h.peers.Get(m.Store).NoteTrailing(l.Now)
+		}
+	}
 	slow := h.peers.Health.Verdict(l.Now, uptime)
 	// A spell keeps its first cause, since the peers' word outlasts the symptom.
 	if (slow == "") == (g.slow == "") {
@@ -62,7 +67,7 @@ func (h *Host) retireIfDamaged() {
 // reportTrouble keeps the roster's record of this node up to date.
 func (h *Host) reportTrouble() {
 	now := roster.Trouble{Slow: string(h.gauge.slow), Disk: h.driver.DiskLevel(), Lacks: h.driver.Lacks(), Lag: h.cfg.Lag()}
-	h.gauge.trails = now.Lag != 0 && h.loop.View.MostKeepUp(h.loop.Self)
+	h.gauge.trails = now.Lag.Far() && h.loop.View.MostKeepUp(h.loop.Self)
 	if groups, err := h.driver.Damage(); err != nil {
 		now.Damage, now.Damaged = err.Error(), groups
 	}

@@ -58,7 +58,7 @@ func (v *View) Troubles() []string {
 			troubles = append(troubles, fmt.Sprintf("node %s is slow in its %s, so others do its work until it has been well for a while", m.Name, m.Trouble.Slow))
 			continue // Its links may seem broken too, and are not the cause.
 		}
-		if m.Trouble.Lag != 0 && v.MostKeepUp(m.ID) {
+		if m.Trouble.Lag.Far() && v.MostKeepUp(m.ID) {
 			troubles = append(troubles, fmt.Sprintf("node %s is far behind with the control log, so others do its work; its link or disk may be too slow or too full for its copies", m.Name))
 		}
 		for _, id := range m.Trouble.Detours {

@@ -85,7 +85,11 @@ type Lag uint8
 const (
 	Trailing  Lag = iota + 1 // It may begin to refuse any sender at any time.
 	OutOfDate                // It has been refusing them all.
+	Strained                 // It serves them, but is too far behind to show that another's lag is that one's own fault.
 )
+
+// Far reports whether the member may be refusing senders.
+func (l Lag) Far() bool { return l == Trailing || l == OutOfDate }
 
 // Equal reports whether two troubles are the same.
 func (t Trouble) Equal(other Trouble) bool {
