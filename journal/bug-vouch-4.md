@@ -1,4 +1,4 @@
-# vouch-4: open
+# vouch-4: a refused lease request had saved its `unready`
 
 **Found by** a tester, as vouch-4.
 
@@ -6,6 +6,8 @@
 
 **Cause**, from reading. `checkOrder` comes after `table.Apply`, whose `Added` leaves out readiness.
 
-**Open.** No fix was tried, for lack of time.
+**Fix.** A new statement on readiness counts as a new event, which shows that the request is no copy of one that was taken. So only a request whose events are all repeats is refused.
 
-**Test.** `test/known/vouch/saved-after-400.py`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestALastIsNotRefusedOnceItsNewStatementOnReadinessIsSaved` in `internal/leases/control`.

@@ -168,7 +168,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 
 	_, known := c.findSource(r.Source)
 	s := c.source(r.Source)
-	if refusal := s.checkOrder(r, newest, outcome.Added); refusal != nil { // Its events have changed no owner.
+	if refusal := s.checkOrder(r, newest, outcome.Added+outcome.Statements); refusal != nil { // Its events were all repeats.
 		return &result{Refusal: refusal}
 	}
 	if !c.replaying() {

@@ -38,6 +38,19 @@ func TestALastThatCannotBeToldFromItsCopyIsRefused(t *testing.T) {
 	}
 }
 
+func TestALastIsNotRefusedOnceItsNewStatementOnReadinessIsSaved(t *testing.T) {
+	s, last := newScenario(t), api.LeaseRequest{Source: "a", Last: true}
+	s.states("a", 100)
+	s.send(last)
+	s.states("a", 200, leased(190, 0, "cart"))
+	last.Events = []api.Event{{Kind: api.Unready, Time: at(150), Service: "cart"}}
+	s.send(last)
+	s.wantState(api.SourceEnded)
+	s.states("a", 300)
+	s.wantRefused(last, api.CodeInvalid)
+	s.wantState(api.SourceActive)
+}
+
 func TestARelistThatCannotBeToldFromItsCopyIsRefused(t *testing.T) {
 	for _, clocked := range []bool{false, true} {
 		s, relist := newScenario(t), api.LeaseRequest{Source: "a", Relist: true}

@@ -22,6 +22,8 @@ type Outcome struct {
 	// in [Oldest, Newest].
 	Added          int
 	Oldest, Newest hop.Time
+	// Statements counts the new ones on readiness.
+	Statements int
 	// Handovers counts the new acquires of an address whose previous event named
 	// another workload.
 	Handovers int
@@ -71,7 +73,7 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 			out.TooLate = append(out.TooLate, Verdict{Index: i, From: verdict})
 		}
 	}
-	t.readiness.add(said)
+	out.Statements = t.readiness.add(said)
 	t.mu.Unlock()
 	t.resolveRoutes(ports)
 	t.derive(before)

@@ -50,18 +50,19 @@ func newReadinessTable(statements []statement) *readinessTable {
 }
 
 // add takes over the statements, and keeps those that are new.
-func (t *readinessTable) add(said []statement) {
+func (t *readinessTable) add(said []statement) (added int) {
 	slices.SortFunc(said, func(a, b statement) int { return cmp.Or(cmp.Compare(a.Service, b.Service), a.compare(b)) })
 	said = slices.DeleteFunc(slices.Compact(said), func(s statement) bool {
 		_, repeat := slices.BinarySearchFunc(t.byService[s.Service], s, statement.compare)
 		return repeat
 	})
-	t.all = append(t.all, said...)
+	t.all, added = append(t.all, said...), len(said)
 	for len(said) > 0 {
 		service := said[0].Service
 		n := sort.Search(len(said), func(i int) bool { return said[i].Service > service })
 		t.byService[service], said = merged(t.byService[service], said[:n]), said[n:]
 	}
+	return added
 }
 
 // merged adds sorted statements to a sorted list, and moves each of those at most once.
