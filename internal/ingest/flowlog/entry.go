@@ -157,6 +157,7 @@ type countCommand struct {
 	CloseBefore, Final, Expiry hop.Time
 	SkipSilent                 bool
 	Settings                   control.Settings
+	StartedAt                  hop.Time `cbor:",omitempty"`
 	// Shards is the layout's, which holds for flows before LayoutBefore. Both are 0 in
 	// an entry from before shards could be added.
 	Shards       int      `cbor:",omitempty"`

@@ -211,7 +211,7 @@ func (l *leader) count(view *control.View) {
 		Clock: clock, Down: l.down, Delivered: l.delivery.delivered.Number, At: markOf(view),
 		CloseBefore: l.closeBefore(view), Final: view.FinalBefore, Expiry: view.ExpiredBefore(),
 		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
-		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore,
+		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore, StartedAt: view.StartedAt,
 	}
 	absence := l.m.cfg.Cluster.Absence()
 	silent := len(absence.Nodes)

@@ -23,6 +23,8 @@ type state struct {
 	Settings control.Settings
 	// The Timekeeper reads the cluster's clock at each count.
 	progress.Timekeeper
+	// StartedAt is the cluster's start, if control knows it.
+	StartedAt hop.Time `cbor:",omitempty"`
 	// Closed is the time before which a new flow is late.
 	Closed, Final hop.Time
 	// At is the newest mark that a count has used.

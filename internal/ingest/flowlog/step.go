@@ -63,7 +63,7 @@ func (s *state) count(c *countCommand) bool {
 	if c.At.Position < s.At.Position || c.Shards > 0 && s.Open.Latest >= c.LayoutBefore {
 		return false
 	}
-	s.Settings, s.At = c.Settings, c.At
+	s.Settings, s.At, s.StartedAt = c.Settings, c.At, c.StartedAt
 	s.Notices = s.Notices.Without(func(n control.Notice) bool { return slices.Contains(c.Noted, n) })
 	before := s.Uptime
 	s.Pass(c.Clock, c.Down, progress.Outages{Gap: outageGap, MaxPause: s.Settings.OutagePause})

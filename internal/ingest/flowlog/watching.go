@@ -155,7 +155,11 @@ func (s *state) noteDetour(src *source, r *run, b *wire.Batch, clock hop.Time) {
 // In an older log, a run that lacks its start may be one that the log has forgotten.
 func (s *state) noteLateMove(src *source, r *run, next stretch) {
 	if next.First == r.Stored[0].First && next.First > overtakers && next.AwaitedAt < s.Settings.DuplicateMemory {
-		s.note(control.NewNotice(control.FlowsLost, src.Name, progress.Span{From: s.began(), To: r.Watch.Said}))
+		from := s.began()
+		if s.StartedAt > s.Clock.Add(-s.Settings.DuplicateMemory) {
+			from = earliest(from, s.StartedAt)
+		}
+		s.note(control.NewNotice(control.FlowsLost, src.Name, progress.Span{From: from, To: r.Watch.Said}))
 	}
 }
 

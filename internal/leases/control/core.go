@@ -75,6 +75,8 @@ type state struct {
 	Reclaimed  reclaims `cbor:",omitzero"`
 	// Restored is set in a backup, until the new cluster's first tick.
 	Restored bool `cbor:",omitempty"`
+	// StartedAt is the clock at the cluster's first tick, or 0 if an earlier release made that.
+	StartedAt hop.Time `cbor:",omitempty"`
 	// BeganAt is the CloseBefore that a restored cluster began with.
 	BeganAt hop.Time `cbor:",omitempty"`
 	// RestoredAt is the clock at that tick. Listed is kept from then on while a source is stale.
@@ -179,6 +181,9 @@ func (c *core) tick(t *tick) {
 	if t.Settings != nil {
 		c.Settings = t.Settings.WithDefaults()
 	}
+	if !c.started() && !c.replaying() {
+		c.StartedAt = t.Clock
+	}
 	if c.Restored {
 		c.resume(t)
 	}
@@ -206,7 +211,7 @@ func (c *core) view() *View {
 	return &View{
 		Position: c.Position, Epoch: c.table.Names().Epoch(), Clock: c.Clock, Settings: c.Settings,
 		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
-		BeganAt: c.BeganAt, SkipSilent: c.SkipSilent, PausedFor: c.Paused,
+		StartedAt: c.StartedAt, BeganAt: c.BeganAt, SkipSilent: c.SkipSilent, PausedFor: c.Paused,
 		Active: c.Active, Fleet: fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore,
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,

@@ -34,6 +34,8 @@ type View struct {
 	// sources, passing over the silent ones only if SkipSilent is set.
 	CloseBefore hop.Time
 	SkipSilent  bool
+	// StartedAt is when the cluster was founded or restored, or 0 if an earlier release did that.
+	StartedAt hop.Time
 	// BeganAt is what CloseBefore is until the cluster first closes a window: 0, unless it was restored.
 	BeganAt hop.Time
 	// FinalBefore is the least that the active logs have closed.
