@@ -42,7 +42,7 @@ func TestALastIsNotRefusedOnceItsNewStatementOnReadinessIsSaved(t *testing.T) {
 	s, last := newScenario(t), api.LeaseRequest{Source: "a", Last: true}
 	s.states("a", 100)
 	s.send(last)
-	s.states("a", 200, leased(190, 0, "cart"))
+	s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(200), Events: []api.Event{leased(190, 0, "cart")}})
 	last.Events = []api.Event{{Kind: api.Unready, Time: at(150), Service: "cart"}}
 	s.send(last)
 	s.wantState(api.SourceEnded)
