@@ -87,10 +87,12 @@ type importer struct {
 	set     *records.Set
 	files   []*records.File
 	sources []source
-	marks   []source
 	losses  []loss
 	holdAt  int64
 
+	// attempt is in the names of newMarks. The cluster has the files' oldMarks already.
+	attempt            string
+	oldMarks, newMarks []source
 	// leftHolds are the flow holds of earlier attempts whose flows are all in these files.
 	leftHolds []source
 
@@ -132,7 +134,7 @@ func Import(ctx context.Context, c *client.Client, set *records.Set, opts Option
 }
 
 func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Options) (Result, error) {
-	im := &importer{Options: opts, client: c, set: set, holdAt: max(1, set.Earliest())}
+	im := &importer{Options: opts, client: c, set: set, attempt: newAttempt(), holdAt: max(1, set.Earliest())}
 	first, last := records.FlowSpan(set.Files...)
 	im.result = Result{Flows: map[client.Fate]int{}, From: first.Truncate(time.Second), To: last.Truncate(time.Second).Add(time.Second)}
 	// Any refusal shows that a node is there. A wrong address should not take Patience.
@@ -149,8 +151,8 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 	if err == nil {
 		err = inOrder(ctx, im.holdFlows, im.sendEvents, im.placeMarks, im.sendFlows, im.reportLosses, im.checkCluster, im.endFlows, im.endLeases, im.checkCluster)
 	}
-	if err == nil {
-		return im.result, nil
+	if err == nil || im.leaseSource == "" && isRefusal(err) && len(im.spoken) == 0 {
+		return im.result, err
 	}
 	return im.result, &Unfinished{Err: err, LeaseSource: im.leaseSource, FlowSources: im.knownSources()}
 }
@@ -161,8 +163,9 @@ func (im *importer) knownSources() []string {
 	for _, s := range im.leftHolds {
 		names = append(names, s.name)
 	}
+	_, withdrawn := im.earlierMarks()
 	for _, name := range im.earlier.Sources {
-		if slices.ContainsFunc(im.files, func(f *records.File) bool { return strings.HasPrefix(name, api.ImportPrefix+f.ID+"-") }) {
+		if withdrawn[name].id == "" && slices.ContainsFunc(im.files, func(f *records.File) bool { return strings.HasPrefix(name, api.ImportPrefix+f.ID+"-") }) {
 			names = append(names, name)
 		}
 	}
@@ -194,6 +197,8 @@ func sourcesOf(files []*records.File) []source {
 	}
 	return all
 }
+
+func firstSourceOf(f *records.File) string { return api.ImportPrefix + f.ID + "-1" }
 
 func watchingSince(f *records.File) int64 {
 	first, _ := records.FlowSpan(f)

@@ -14,8 +14,11 @@ import (
 // 0.4.0 sent them, go that way again: joined they would have another ID, and count twice.
 func (im *importer) chooseFiles(context.Context) error {
 	known := map[string]bool{}
+	_, withdrawn := im.earlierMarks()
 	for _, name := range im.earlier.Sources {
-		known[idOf(name)] = true
+		if withdrawn[name].id == "" {
+			known[idOf(name)] = true
+		}
 	}
 	im.files = slices.Clone(im.set.Files)
 	for _, f := range im.set.Files {

@@ -51,7 +51,7 @@ func (im *importer) surveyEvents(context.Context) error {
 	// Releases up to 0.4.0 named it after the files too, and after less of each event. They made each
 	// file known before they sent its flows, so one that the cluster does not know may have been added since.
 	known := slices.DeleteFunc(slices.Clone(im.files), func(f *records.File) bool {
-		return f.ID != "" && !slices.Contains(im.earlier.Sources, api.ImportPrefix+f.ID+"-1")
+		return f.ID != "" && !slices.Contains(im.earlier.Sources, firstSourceOf(f))
 	})
 	for _, files := range [][]*records.File{known, im.files} {
 		for _, emptyID := range []string{"", formerEmptyID} {

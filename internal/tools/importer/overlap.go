@@ -35,6 +35,8 @@ type mark struct {
 	id    string
 	flows int
 	traits
+	// attempt is that of the import which placed it, and may withdraw it.
+	attempt string
 	// file is set if the mark is of this import.
 	file *records.File
 }
@@ -51,17 +53,17 @@ const markWord = "has"
 
 func (m *mark) name() string {
 	data, _ := binary.Append(nil, binary.LittleEndian, m.traits)
-	return fmt.Sprintf("%s%s-%s-%d-%s", api.ImportPrefix, m.id, markWord, m.flows, base64.RawURLEncoding.EncodeToString(data))
+	return fmt.Sprintf("%s%s-%s-%d-%s-%s", api.ImportPrefix, m.id, markWord, m.flows, m.attempt, base64.RawURLEncoding.EncodeToString(data))
 }
 
 func parseMark(name string) (m mark, ok bool) {
-	parts := strings.SplitN(strings.TrimPrefix(name, api.ImportPrefix), "-", 4)
-	if len(parts) < 4 || parts[1] != markWord {
+	parts := strings.SplitN(strings.TrimPrefix(name, api.ImportPrefix), "-", 5)
+	if len(parts) < 5 || parts[1] != markWord {
 		return m, false
 	}
-	m.id = parts[0]
+	m.id, m.attempt = parts[0], parts[3]
 	m.flows, _ = strconv.Atoi(parts[2])
-	data, _ := base64.RawURLEncoding.DecodeString(parts[3])
+	data, _ := base64.RawURLEncoding.DecodeString(parts[4])
 	_, err := binary.Decode(data, binary.LittleEndian, &m.traits)
 	return m, err == nil
 }
@@ -102,7 +104,7 @@ func networkOf(flow *wire.Flow, scope api.Scope) string {
 }
 
 func (im *importer) markOf(ctx context.Context, f *records.File) (mark, error) {
-	m := mark{id: f.ID, file: f}
+	m := mark{id: f.ID, attempt: im.attempt, file: f}
 	m.Sketch.LeastCaller = math.MaxUint32
 	err := im.eachFlow(ctx, f, func(flow *wire.Flow, network string, sum uint64) {
 		m.Sketch.add(traceOf(flow, network, sum))
@@ -188,56 +190,82 @@ func withParts(f *records.File) []*records.File { return append([]*records.File{
 
 // gatherMarks returns the cluster's marks and this import's, by name. A file's marks from an earlier
 // attempt are this import's too, so that it ends them: they differ if history has moved on since.
+// It relies on one only if that attempt got as far as the file's own sources, and so won't withdraw it.
 func (im *importer) gatherMarks(ctx context.Context) (map[string]mark, error) {
-	marks, own := map[string]mark{}, map[string]*records.File{}
-	for _, name := range im.earlier.Sources {
-		if m, ok := parseMark(name); ok {
-			marks[name] = m
+	marks, withdrawn := im.earlierMarks()
+	byID := map[string][]mark{}
+	for _, all := range []map[string]mark{marks, withdrawn} {
+		for _, m := range all {
+			byID[m.id] = append(byID[m.id], m)
 		}
 	}
+	im.oldMarks, im.newMarks = nil, nil
+	done := map[string]bool{}
 	for _, f := range im.files {
 		if len(f.Batches) == 0 {
 			continue
 		}
-		own[f.ID] = f
+		for _, old := range byID[f.ID] {
+			im.oldMarks = append(im.oldMarks, old.source(f))
+		}
+		begun := slices.Contains(im.earlier.Sources, firstSourceOf(f))
 		for _, part := range withParts(f) {
 			m, err := im.markOf(ctx, part)
 			if err != nil {
 				return nil, err
 			}
-			if m.id = f.ID; m.flows > 0 {
-				marks[m.name()] = m
+			if m.id = f.ID; m.flows == 0 {
+				continue
 			}
-		}
-	}
-	im.marks = nil
-	for _, name := range slices.Sorted(maps.Keys(marks)) {
-		if f := own[marks[name].id]; f != nil {
-			im.marks = append(im.marks, source{name: name, watchingSince: watchingSince(f), endsAt: marks[name].Last})
+			placed := done[m.name()]
+			for _, old := range byID[f.ID] {
+				if _, stands := marks[old.name()]; stands && old.attempt != m.attempt && old.flows == m.flows && old.traits == m.traits {
+					delete(marks, old.name())
+					placed = placed || begun
+				}
+			}
+			if marks[m.name()], done[m.name()] = m, true; !placed {
+				im.newMarks = append(im.newMarks, m.source(f))
+			}
 		}
 	}
 	return marks, nil
 }
 
+func (m *mark) source(f *records.File) source {
+	return source{name: m.name(), watchingSince: watchingSince(f), endsAt: m.Last}
+}
+
+// checkedFiles has the IDs of the files that have passed the checks in some import.
+func (im *importer) checkedFiles() map[string]bool {
+	checked := map[string]bool{}
+	marks, _ := im.earlierMarks()
+	for _, name := range im.earlier.Sources {
+		if _, stored := im.earlier.Stored[name]; stored || marks[name].id != "" {
+			checked[idOf(name)] = true
+		}
+	}
+	return checked
+}
+
 // checkOverlap refuses a file that shares flows with another, of this import or an earlier one.
 // A cluster knows only whole files again, and would count those flows twice.
 func (im *importer) checkOverlap(ctx context.Context) error {
+	return im.checkOverlapSince(ctx, im.checkedFiles())
+}
+
+func (im *importer) checkOverlapSince(ctx context.Context, checked map[string]bool) error {
 	marks, err := im.gatherMarks(ctx)
 	if err != nil {
 		return err
 	}
-	sampled, marked, checked := map[uint64]bool{}, map[string]bool{}, map[string]bool{}
+	sampled, marked := map[uint64]bool{}, map[string]bool{}
 	var all []mark
 	for _, name := range slices.Sorted(maps.Keys(marks)) {
 		m := marks[name]
 		all, marked[m.id] = append(all, m), true
 		for _, sum := range m.Samples {
 			sampled[sum] = true
-		}
-	}
-	for _, name := range im.earlier.Sources {
-		if _, stored := im.earlier.Stored[name]; stored || marks[name].id != "" {
-			checked[idOf(name)] = true
 		}
 	}
 	var doubt error
@@ -300,16 +328,4 @@ func (m *mark) refusal(f *records.File, shared api.Flow) error {
 	}
 	return fmt.Errorf("%s repeats flows of %s, such as that from %v to %v at %s, and %w; %s",
 		f.Name, m.title(), shared.Src, shared.Dst, shared.Time.UTC().Format("2006-01-02T15:04:05.999999999Z"), errRepeats, advice)
-}
-
-// placeMarks goes just before the flows, so that an interrupted import is known if any may be in.
-// Another import may have come while the lease events went.
-func (im *importer) placeMarks(ctx context.Context) error {
-	if im.leaseSource != "" && len(im.marks) > 0 {
-		if err := inOrder(ctx, im.askEarlier, im.checkOverlap); err != nil {
-			return err
-		}
-	}
-	im.sources = append(im.sources, im.marks...)
-	return im.state(ctx, im.sources, wire.Header{CompleteBefore: im.holdAt})
 }
