@@ -56,6 +56,8 @@ type router struct {
 	failedAt   map[string]time.Time
 	answeredAt map[string]time.Time
 	slowAt     map[string]time.Time
+	// strangeAt is when each last turned out to be another cluster's.
+	strangeAt map[string]time.Time
 	// confirmed has the advertised addresses that have led to this cluster.
 	confirmed  map[string]bool
 	refreshing bool
@@ -68,6 +70,7 @@ type router struct {
 func newRouter(seeds []string, onlySeeds bool, fetch func(context.Context, string) (api.Routing, error)) *router {
 	r := &router{seeds: seeds, onlySeeds: onlySeeds, fetch: fetch, nodes: seeds, confirmed: map[string]bool{}, turn: rand.N(len(seeds))}
 	r.failedAt, r.answeredAt, r.slowAt = map[string]time.Time{}, map[string]time.Time{}, map[string]time.Time{}
+	r.strangeAt = map[string]time.Time{}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.asked, r.markAsked = context.WithCancel(r.ctx)
 	return r
@@ -164,11 +167,19 @@ func (r *router) nextLocked(avoid string) string {
 		case node == avoid:
 		case !r.failedWithinLocked(node, shunned) && !r.suspectLocked(node):
 			return node
-		case best == avoid || r.failedAt[node].Before(r.failedAt[best]):
+		case best == avoid || r.uselessAtLocked(node).Before(r.uselessAtLocked(best)):
 			best = node
 		}
 	}
 	return best
+}
+
+// uselessAtLocked returns when node last gave no answer, or another cluster's.
+func (r *router) uselessAtLocked(node string) time.Time {
+	if r.strangeAt[node].After(r.failedAt[node]) {
+		return r.strangeAt[node]
+	}
+	return r.failedAt[node]
 }
 
 // inOrder returns every known node: the seeds first, and the suspects last.
@@ -213,6 +224,7 @@ func (r *router) heard(node string, req *http.Request, resp *http.Response) erro
 		r.slowAt[node] = time.Now()
 	}
 	if other {
+		r.strangeAt[node] = time.Now()
 		return unsent{api.Errorf(api.CodeUnavailable, "%s is not a node of the cluster that the request is for", node)}
 	}
 	if own && (meant != "" || resp.StatusCode < http.StatusMultipleChoices) {

@@ -75,3 +75,22 @@ func TestAClientLearnsTheNodesLateAndAStartingNodeTakesNoneAway(t *testing.T) {
 		}
 	}
 }
+
+func TestASeedThatWasDownIsTriedBeforeNodesThatAreAnotherClusters(t *testing.T) {
+	r := newRouter([]string{"seed"}, false, nil)
+	defer r.close()
+	r.adopt("seed", api.Routing{ClusterID: "old", Nodes: []string{"b", "c"}}, nil)
+	r.failedAt["seed"] = time.Now().Add(-2 * suspicion)
+	meant := &http.Request{Header: http.Header{}}
+	meant.Header.Set(api.ClusterHeader, "old")
+	for _, node := range []string{"b", "c"} {
+		if r.heard(node, meant, &http.Response{StatusCode: http.StatusMisdirectedRequest}) == nil {
+			t.Fatalf("%s is taken for the old cluster's", node)
+		}
+	}
+	for _, avoid := range []string{"", "b", "c"} {
+		if got := r.next(avoid); got != "seed" {
+			t.Errorf("after %q it tries %s", avoid, got)
+		}
+	}
+}

@@ -2,5 +2,8 @@
 
 - **Found by:** a tester (feeds-15).
 - **Cause, by the tester's reading:** No empty batch is sent for those, and `last` waits for the missing `seq`.
-- **Fix:** none. It is open, and no fix has been tried.
-- **Test:** its script in `test/known`.
+**Open.** No change was made. The batch stays in the spool, and a later run can still deliver it. An empty batch under its `seq`, as for a damaged file, would make that delivery a conflict, and so turn a wait into a loss.
+
+**Cost.** None.
+
+**Test.** Its script in `test/known`, which is expected to fail.
