@@ -44,6 +44,11 @@ func TestDatagramThatFindsTheSecondGateShut(t *testing.T) {
 			ds.pass(&other)
 		}
 		leads = c.leads[1]
+		// Only one that is not foreseen may be in a queue, and waits on.
+		ds.expire(sent.Add(2 * refusalWait))
+		if foreseen := c.crossed == time.Second && c.leads[0] == backend; foreseen != (len(ds.waiting) == 0) || foreseen != (len(found.calls) == 1) {
+			t.Errorf("%s: after 2 s, %d wait and %d are concluded", name, len(ds.waiting), len(found.calls))
+		}
 		ds.expire(sent.Add(passWait + refusalWait/2))
 		got := "lost"
 		if len(found.calls) == 1 {
