@@ -2,6 +2,7 @@ package probe
 
 import (
 	"maps"
+	"net"
 	"testing"
 
 	"github.com/leasemap/leasemap/agent/internal/netns"
@@ -40,4 +41,40 @@ func TestDatagramInAnotherZoneIsNotLeftInSilence(t *testing.T) {
 	s := watchInFleet(t, gateway)
 	outsider.Datagram("10.5.0.2:514")
 	s.awaitBlind("masqueraded calls to 10.5.0.2:514")
+}
+
+func TestLastContainerOnABridgeKeepsItsLastCalls(t *testing.T) {
+	router, _ := pair(t)
+	router.Guest("10.0.0.8").Sink("10.0.0.8:514")
+	router.Set("bridge/bridge-nf-call-iptables", "0")
+	job := router.Bridge("10.1.0.1/24").Join("10.1.0.7")
+	job.Call("10.0.0.9:8080", 1) // So it knows its gateway.
+	s := watchInFleet(t, router)
+	job.Datagram("10.0.0.8:514")
+	job.Unplug()
+	s.want(map[string]int{"10.1.0.7 -> 10.0.0.8:514": 1})
+}
+
+func TestBridgeThatLosesItsCardStaysForeign(t *testing.T) {
+	t.Parallel()
+	m := rig.NewMachine(t)
+	m.Bridge("10.1.0.1/24")
+	m.Run("ip link add card up master br0 type vxlan id 1 dstport 4789")
+	var (
+		s      *survey
+		bridge *net.Interface
+	)
+	rig.Check(t, netns.Do(m.Path, func() (err error) {
+		if bridge, err = net.InterfaceByName("br0"); err == nil {
+			s, err = openSurvey()
+		}
+		return err
+	}))
+	defer s.close()
+	for _, change := range []string{"ip link set card down", "ip link delete card"} {
+		m.Run(change)
+		if found, err := s.read(); err != nil || !found.foreignLinks[uint32(bridge.Index)] {
+			t.Errorf("after %q: got %+v, %v", change, found, err)
+		}
+	}
 }

@@ -25,6 +25,8 @@ type survey struct {
 	conn *rtnetlink.Conn
 	// changes has a message for each change of them.
 	changes *netlink.Conn
+	// foreign has the foreign links of the last reading.
+	foreign map[uint32]bool
 }
 
 func openSurvey() (*survey, error) {
@@ -36,7 +38,7 @@ func openSurvey() (*survey, error) {
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return &survey{conn, changes}, nil
+	return &survey{conn: conn, changes: changes}, nil
 }
 
 func (s *survey) close() error { return errors.Join(s.conn.Close(), s.changes.Close()) }
@@ -98,7 +100,11 @@ func (s *survey) read() (*machine, error) {
 		m.addRoute(r, links)
 	}
 	for index, l := range links {
-		if l.isForeign() {
+		foreign := l.isForeign()
+		if l.kind == "bridge" && len(l.ports) == 0 && !l.uplink { // Calls that are still to be judged came by the ports that it had.
+			foreign = s.foreign[index]
+		}
+		if foreign {
 			m.foreignLinks[index] = true
 		} else if l.relays || l.master != nil && l.master.relays {
 			m.relayingLinks[index] = true
@@ -108,6 +114,7 @@ func (s *survey) read() (*machine, error) {
 		}
 		m.addLink(l)
 	}
+	s.foreign = m.foreignLinks
 	slices.SortFunc(m.own, netip.Prefix.Compare)
 	m.own = slices.Compact(m.own)
 	slices.SortFunc(m.bridges, func(a, b bridge) int { return cmp.Compare(a.name, b.name) })
