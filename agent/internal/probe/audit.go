@@ -160,10 +160,12 @@ func (a *audit) renew(p netip.Prefix) bool {
 	return found
 }
 
-func (a *audit) isStated(address netip.Addr) bool {
+func (a *audit) isStated(address netip.Addr) bool { return a.states(api.Range(address)) }
+
+func (a *audit) states(p netip.Prefix) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	_, found := a.stated[api.Range(address)]
+	_, found := a.stated[p]
 	return found
 }
 

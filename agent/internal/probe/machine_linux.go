@@ -96,8 +96,9 @@ func (s *survey) read() (*machine, error) {
 		return nil, err
 	}
 	m := &machine{foreignLinks: map[uint32]bool{}, relayingLinks: map[uint32]bool{}, bridgeOf: map[uint32]uint32{}}
+	hasDefault := slices.ContainsFunc(routes, isMainDefault)
 	for _, r := range routes {
-		m.addRoute(r, links)
+		m.addRoute(r, links, hasDefault)
 	}
 	for index, l := range links {
 		foreign := l.isForeign()
@@ -147,7 +148,12 @@ func (s *survey) links() (map[uint32]*link, error) {
 	return links, nil
 }
 
-func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link) {
+// isMainDefault reports whether r is the main table's default route, which may come as its two halves.
+func isMainDefault(r rtnetlink.RouteMessage) bool {
+	return r.Table == unix.RT_TABLE_MAIN && r.Type == unix.RTN_UNICAST && r.DstLength <= 1
+}
+
+func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, hasDefault bool) {
 	for _, hop := range r.Attributes.Multipath {
 		if l := links[hop.Hop.IfIndex]; l != nil {
 			l.uplink = true
@@ -162,8 +168,8 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link) {
 	case l == nil || l.name == serviceLink:
 	case r.Type == unix.RTN_UNICAST && (r.DstLength == 0 || r.Attributes.Gateway != nil || r.Attributes.Via != nil):
 		m.routed = append(m.routed, prefix)
-		// A default route may come as its two halves.
-		if r.DstLength > 1 && l.kind == "bridge" && !slices.ContainsFunc(l.ports, func(port *link) bool { return port.kind != "veth" }) {
+		// Another table's default route is only for some packets, unless the main table has none.
+		if forSome := r.DstLength > 1 || hasDefault && !isMainDefault(r); forSome && l.kind == "bridge" && !slices.ContainsFunc(l.ports, func(port *link) bool { return port.kind != "veth" }) {
 			l.relays = true
 		} else {
 			l.uplink = true
@@ -179,6 +185,8 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link) {
 func (m *machine) addLink(l *link) {
 	if l.leadsOnlyToGuests() {
 		m.guests = append(m.guests, l.ranges...)
+	} else if l.uplink {
+		m.gated = append(m.gated, l.ranges...)
 	}
 	if l.ethernet {
 		m.neighbours = append(m.neighbours, l.ranges...)

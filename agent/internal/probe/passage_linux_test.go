@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -82,4 +83,32 @@ func TestRouteThroughOneContainerHidesNoOthersCalls(t *testing.T) {
 	web.Call("10.0.0.9:8080", 2)
 	vpn.Call("10.0.0.9:8080", 1) // As another machine's, which its own probe reports.
 	s.want(map[string]int{"10.1.0.7 -> 10.0.0.9:8080": 2})
+}
+
+func TestPolicyRouteThroughOneContainerHidesNoOthersCalls(t *testing.T) {
+	router, _ := pair(t)
+	bridge := router.Bridge("10.1.0.1/24")
+	web, _ := bridge.Join("10.1.0.7"), bridge.Join("10.1.0.8")
+	router.Set("bridge/bridge-nf-call-iptables", "1")
+	router.Run("ip route add default via 10.0.0.7")
+	router.Run("ip route add default via 10.1.0.8 table 100")
+	s := watchInFleet(t, router)
+	web.Call("10.0.0.9:8080", 2)
+	s.want(map[string]int{"10.1.0.7 -> 10.0.0.9:8080": 2})
+}
+
+func TestGuestThatBecomesAGatewayIsNotLeftInSilence(t *testing.T) {
+	outsider, gateway, _ := gatewayScene(t)
+	outsider.Serve("203.0.113.2:8080")
+	guest := gateway.Guest("10.0.0.7")
+	s := watchInFleet(t, gateway)
+	guest.Call("203.0.113.2:8080", 1)
+	s.want(map[string]int{"10.0.0.7 -> 203.0.113.2:8080": 1})
+	gateway.Run("ip route add 10.50.0.0/24 via 10.0.0.7")
+	rig.Eventually(t, func() error {
+		guest.Call("203.0.113.2:8080", 1)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return rig.Unless(strings.Contains(s.blind, "10.0.0.7/32 are missed"), "the probe says %q", s.blind)
+	})
 }

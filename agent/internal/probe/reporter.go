@@ -57,6 +57,10 @@ func (r *reporter) appendFlow(dst []api.Flow, c *call, m *machine) []api.Flow {
 		}
 	case r.fleet.hasProbe(opener):
 		r.audit.leave(opener, c.nanos)
+		// The audit would find this probe's own statement, from before the route came.
+		if former := narrowest(m.gated, opener); former.IsValid() && r.audit.states(former) {
+			r.hidden.say(behindGateway, former)
+		}
 		r.noteForward(c, m)
 		if len(r.fleet.Unprobed) > 0 && r.fleet.hasProbe(c.dialled.Addr()) && r.audit.balancers.take(c) {
 			r.hidden.say(throughBalancer, c.dialled)
@@ -104,6 +108,8 @@ func (r *reporter) noteOutsider(c *call, m *machine) {
 		}
 	}
 }
+
+const behindGateway = "the calls of %s are missed if those are guests, since a route now leads through their link to a gateway"
 
 const notOwn = "it is forwarded here, but is not this machine's own address in --probed"
 
