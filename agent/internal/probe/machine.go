@@ -21,6 +21,8 @@ type machine struct {
 	foreignLinks map[uint32]bool
 	// relayingLinks has those of bridges on which a guest is the gateway to other machines.
 	relayingLinks map[uint32]bool
+	// mixedLinks has those of foreign bridges, which may have or have had a guest's port too.
+	mixedLinks map[uint32]bool
 	// bridges has those that join two or more ports.
 	bridges []bridge
 	// bridgeOf has the index of each link's bridge, or 0, by its own.

@@ -95,7 +95,7 @@ func (s *survey) read() (*machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{foreignLinks: map[uint32]bool{}, relayingLinks: map[uint32]bool{}, bridgeOf: map[uint32]uint32{}}
+	m := &machine{foreignLinks: map[uint32]bool{}, relayingLinks: map[uint32]bool{}, mixedLinks: map[uint32]bool{}, bridgeOf: map[uint32]uint32{}}
 	hasDefault := slices.ContainsFunc(routes, isMainDefault)
 	for _, r := range routes {
 		m.addRoute(r, links, hasDefault)
@@ -107,6 +107,7 @@ func (s *survey) read() (*machine, error) {
 		}
 		if foreign {
 			m.foreignLinks[index] = true
+			m.mixedLinks[index] = l.kind == "bridge"
 		} else if l.relays || l.master != nil && l.master.relays {
 			m.relayingLinks[index] = true
 		}

@@ -52,6 +52,7 @@ type Probe struct {
 	repeats    *repeats
 	datagrams  *datagrams
 	stations   stations
+	neighbours neighbours
 	reporter   reporter
 	flows      []api.Flow
 	// followed is the time before which no call is held.
@@ -308,6 +309,7 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 			continue
 		}
 		if at := c.time(); !at.Before(p.Since) && (!stopping || at.Before(p.until)) && !p.OwnDials.failed(c) && !p.isStray(c, m, now) {
+			p.findPort(c, m, now)
 			p.flows = p.reporter.appendFlow(p.flows, c, m)
 		}
 	}

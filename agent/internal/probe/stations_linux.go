@@ -107,3 +107,47 @@ func (p *Probe) isStray(c *call, m *machine, concluded time.Time) bool {
 	}
 	return true
 }
+
+// A neighbour is an address on one of this machine's links.
+type neighbour struct {
+	link    uint32
+	address netip.Addr
+}
+
+// neighbours has their hardware addresses, as the kernel had them at a time.
+type neighbours struct {
+	known map[neighbour][6]byte
+	read  time.Time
+}
+
+func (ns *neighbours) reread(conn *rtnetlink.Conn) {
+	ns.read, ns.known = time.Now(), map[neighbour][6]byte{}
+	messages, _ := conn.Execute(&rtnetlink.NeighMessage{}, unix.RTM_GETNEIGH, netlink.Request|netlink.Dump)
+	for _, message := range messages {
+		if n, ok := message.(*rtnetlink.NeighMessage); ok && n.Attributes != nil && len(n.Attributes.LLAddress) == len(station{}.address) {
+			address, _ := netip.AddrFromSlice(n.Attributes.Address)
+			ns.known[neighbour{n.Index, address.Unmap()}] = [6]byte(n.Attributes.LLAddress)
+		}
+	}
+}
+
+// findPort names the port by which an outsider's call left, if it was routed to a bridge that leads to
+// other machines too. The hooks see only the bridge. The call was concluded by a time.
+func (p *Probe) findPort(c *call, m *machine, concluded time.Time) {
+	opener, callee := c.opener.Addr(), c.callee.Addr()
+	if !m.mixedLinks[c.calleeLink] || !m.isBeyond(c.link, opener) || p.Fleet.hasProbe(opener) || !m.isNeighbour(callee) {
+		return
+	}
+	port := func() uint32 {
+		return p.stations.known[station{c.calleeLink, p.neighbours.known[neighbour{c.calleeLink, callee}]}].port
+	}
+	if age := concluded.Sub(p.neighbours.read); age > rereadStations || age > 0 && port() == 0 && p.neighbours.read.Sub(c.time()) < rereadStations {
+		p.neighbours.reread(p.survey.conn)
+		p.stations.reread(p.survey.conn, m)
+	}
+	if found := port(); found != 0 {
+		c.calleeLink = found
+	} else if !c.failed && p.audit.isStated(callee) { // The audit would find this probe's own statement.
+		p.found.doubt.say("its bridge does not say where %s is, so calls from outside are missed if that is still a guest", callee)
+	}
+}

@@ -92,3 +92,24 @@ func TestLastCallsOfAGuestThatMovesAwayAreNoticed(t *testing.T) {
 	host.Run("bridge fdb replace 02:00:00:00:00:07 dev eth0 master static sticky")
 	s.awaitBlind("203.0.113.7 has just left")
 }
+
+func TestOutsidersDatagramsThatAreRoutedToABridgeWithACardGoByTheirPort(t *testing.T) {
+	outsider, gateway, _ := gatewayScene(t)
+	bridge := gateway.Bridge("10.6.0.1/24")
+	gateway.Set("bridge/bridge-nf-call-iptables", "1")
+	guest, other := bridge.Join("10.6.0.2"), rig.NewMachine(t)
+	// The card is a macvlan, and leads to another machine.
+	gateway.Run("ip link add wire up type veth peer name eth0 netns " + other.Path)
+	gateway.Run("ip link add card link wire up master br0 type macvlan mode passthru")
+	gateway.Set("ipv4/conf/all/arp_ignore", "1")
+	other.Run("ip address add 10.6.0.3/24 dev eth0")
+	other.Run("ip link set eth0 up")
+	server, here, there := guest.Sink("10.6.0.2:53"), guest.Sink("10.6.0.2:514"), other.Sink("10.6.0.3:514")
+	s := watchInFleet(t, gateway)
+	ask(t, outsider.Sink("203.0.113.2:0"), server, "10.6.0.2:53", 1, 12)
+	sendTo(t, outsider.Sink("203.0.113.2:0"), "10.6.0.2:514")
+	sendTo(t, outsider.Sink("203.0.113.2:0"), "10.6.0.3:514")
+	receive(t, here)
+	receive(t, there)
+	s.want(map[string]int{"203.0.113.2 -> 10.6.0.2:53": 1, "203.0.113.2 -> 10.6.0.2:514": 1})
+}
