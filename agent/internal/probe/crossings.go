@@ -27,6 +27,9 @@ type crossings struct {
 	// outOfStep has the sockets that had a datagram copied only after NAT, and led the dialled
 	// ends of the exchanges whose last sample got through NAT.
 	outOfStep, led memory[ends]
+	// untraced has the time of each socket's latest such datagram whose exchange had crossed
+	// before, and yet had no entry that the probe could find, as in another zone.
+	untraced map[ends]int64
 }
 
 type crossing struct {
@@ -38,7 +41,7 @@ func senderOf(protocol uint8, src netip.AddrPort) ends { return ends{protocol: p
 
 func (cs *crossings) note(p *packet) {
 	if cs.byEnds == nil {
-		cs.byEnds, cs.bySender = map[ends]crossing{}, map[ends]int64{}
+		cs.byEnds, cs.bySender, cs.untraced = map[ends]crossing{}, map[ends]int64{}, map[ends]int64{}
 	}
 	at := p.at.UnixNano()
 	if _, known := cs.byEnds[p.ends]; !known && len(cs.byEnds) >= maxRemembered+maxUnchanged {
@@ -68,8 +71,22 @@ func (cs *crossings) prune(read time.Time, sweep time.Duration) {
 	if before.Sub(cs.pruned).Abs() > time.Second {
 		cs.pruned = before
 		maps.DeleteFunc(cs.byEnds, func(_ ends, c crossing) bool { return c.nanos < before.UnixNano() })
-		maps.DeleteFunc(cs.bySender, func(_ ends, nanos int64) bool { return nanos < before.UnixNano() })
+		for _, times := range []map[ends]int64{cs.bySender, cs.untraced} {
+			maps.DeleteFunc(times, func(_ ends, nanos int64) bool { return nanos < before.UnixNano() })
+		}
 	}
+}
+
+// crossAlone takes a datagram that was copied only after NAT.
+func (ds *datagrams) crossAlone(p *packet) {
+	cs, sender := &ds.crossings, senderOf(p.protocol, p.src)
+	if _, again := cs.byEnds[p.ends]; again {
+		if _, found := ds.lookup(p.reversed()); !found {
+			cs.untraced[sender] = p.at.UnixNano()
+		}
+	}
+	cs.note(p)
+	cs.outOfStep.add(sender)
 }
 
 // crossed returns where conntrack now sends a datagram's exchange, if that is where one was seen to cross to.
@@ -122,10 +139,11 @@ func (ds *datagrams) settlePassing(d *datagram) (sure bool) {
 	return !d.mayBeShut || !d.unforeseen && !callee.IsValid() && !ds.hasLostItsEntry(d)
 }
 
-// hasLostItsEntry reports whether d's stream was getting through with its gates out of step, and has no entry now.
-// Nothing shows whether d passed before that went.
+// hasLostItsEntry reports whether d's stream was getting through with its gates out of step, or may be the
+// untraced one that still is, and has no entry now. Nothing shows whether d passed.
 func (ds *datagrams) hasLostItsEntry(d *datagram) bool {
-	if !ds.crossings.outOfStep.has(senderOf(d.protocol, d.opener)) || !ds.crossings.led.has(d.dialledEnds()) {
+	cs, sender := &ds.crossings, senderOf(d.protocol, d.opener)
+	if led := cs.outOfStep.has(sender) && cs.led.has(d.dialledEnds()); !led && cs.untraced[sender] <= d.shutSince {
 		return false
 	}
 	_, found := ds.lookup(d.dialledEnds())

@@ -162,8 +162,7 @@ func (ds *datagrams) pass(p *packet) {
 				d.calleeLink = p.outLink
 			}
 			if !p.query {
-				ds.crossings.note(p)
-				ds.crossings.outOfStep.add(senderOf(p.protocol, p.src))
+				ds.crossAlone(p)
 			}
 			return
 		}

@@ -92,3 +92,28 @@ func TestStreamThatLosesItsEntryIsNotGuessedToFail(t *testing.T) {
 		t.Error("got", got)
 	}
 }
+
+// A stream's gates are out of step from its second second. It gets through until its twelfth.
+func TestStreamInAnotherZoneFailsOnlyOnceNothingCrosses(t *testing.T) {
+	var found findings
+	ds := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, DefaultSweep)
+	start, client := time.Now().Add(time.Hour), socket("10.0.0.7:40000")
+	for second := range uint32(25) {
+		at := start.Add(time.Duration(second) * time.Second)
+		ds.expire(at)
+		to := func(address string) *packet {
+			return &packet{at: at, after: at, fingerprint: second, ends: ends{protoUDP, client, socket(address)}}
+		}
+		if second%5 == 0 {
+			ds.arrive(to("10.96.0.1"))
+		}
+		if second == 0 {
+			ds.pass(to("10.0.0.8"))
+		} else if second%5 == 2 && second <= 12 {
+			ds.pass(to("10.0.0.9"))
+		}
+	}
+	if got := outcomes(&found, client); got != "10.0.0.8:80 false, 10.96.0.1:80 true, 3 lost" {
+		t.Error("got", got)
+	}
+}
