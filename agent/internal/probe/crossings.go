@@ -135,6 +135,9 @@ func (ds *datagrams) settlePassing(d *datagram) (sure bool) {
 		d.passed, d.callee, d.calleeLink = true, callee, c.link
 		return true
 	}
+	if d.displaced || ds.queued && (callee.IsValid() || ds.hasLostItsEntry(d)) { // One that was ahead of it in a queue may have shut the gate.
+		return false
+	}
 	// Its entry may have been replaced before the probe asked.
 	return !d.mayBeShut || !d.unforeseen && !callee.IsValid() && !ds.hasLostItsEntry(d)
 }

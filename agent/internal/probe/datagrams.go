@@ -38,6 +38,8 @@ type datagram struct {
 	shutSince             int64
 	foreseen              netip.AddrPort
 	mayBeShut, unforeseen bool
+	// displaced says that another of its exchange took the second gate's copy, while it may have been queued.
+	displaced bool
 	// passed says that it got through this machine's firewall, and query that it is a DNS query.
 	vague, passed, query bool
 }
@@ -157,6 +159,9 @@ func (ds *datagrams) pass(p *packet) {
 	ds.carried = true
 	d := ds.waiting[p.key()]
 	if d == nil || d.passed || d.isSlow(p.after) {
+		if d != nil && ds.queued {
+			d.displaced = true
+		}
 		if d = ds.same(p); d == nil || d.passed && !ds.ipvs {
 			if d != nil && d.callee == p.dst { // It has come back from a guest that routes.
 				d.calleeLink = p.outLink

@@ -117,3 +117,30 @@ func TestStreamInAnotherZoneFailsOnlyOnceNothingCrosses(t *testing.T) {
 		t.Error("got", got)
 	}
 }
+
+func TestSampleBehindAnotherInAQueueIsNotGuessedToFail(t *testing.T) {
+	client, backend := socket("10.0.0.7:40000"), socket("10.0.0.8")
+	for _, dialled := range []netip.AddrPort{backend, socket("10.96.0.1")} {
+		for _, c := range []struct {
+			queued bool
+			passes netip.AddrPort
+			lost   bool
+		}{{true, backend, true}, {true, socket("10.0.0.5"), false}, {false, backend, false}} {
+			var found findings
+			ds := newDatagrams(&found, func(e ends) (entry, bool) { return entry{e, ends{protoUDP, backend, client}, true}, true }, DefaultSweep)
+			ds.queued = c.queued
+			sent := time.Now().Add(time.Hour)
+			freed := sent.Add(2 * time.Second)
+			ds.arrive(&packet{at: sent, after: sent, fingerprint: 2, ends: ends{protoUDP, client, dialled}})
+			ds.pass(&packet{at: freed, after: freed, fingerprint: 1, ends: ends{protoUDP, client, c.passes}})
+			ds.expire(freed.Add(time.Minute))
+			want := fmt.Sprint(dialled, " true, 0 lost")
+			if c.lost {
+				want = "1 lost"
+			}
+			if got := outcomes(&found, client); got != want {
+				t.Errorf("%v, %+v: got %s", dialled, c, got)
+			}
+		}
+	}
+}
