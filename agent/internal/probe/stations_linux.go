@@ -82,7 +82,8 @@ func (p *Probe) lookForStation(first *packet, m *machine) {
 func (p *Probe) isStray(c *call, m *machine, concluded time.Time) bool {
 	at, callee := station{m.bridgeOf[c.link], c.sentTo}, c.callee.Addr()
 	onward, left := m.bridgeOf[c.calleeLink] // It may have left by no link, or by one that has gone.
-	bridged := c.dialled == c.callee && (!left || onward == at.bridge && c.calleeLink != c.link)
+	// The last port that it left by may be a further bridge's.
+	bridged := c.dialled == c.callee && (!left || onward != 0 && c.calleeLink != c.link)
 	// A switch has learnt where the opener is, and so floods no answer.
 	answered := c.wasAnswered() || c.protocol == protoTCP && !c.failed
 	if !bridged || answered || !p.isBridgedOutsider(c.link, c.sentTo, c.opener.Addr(), m) || m.hosts(callee) {

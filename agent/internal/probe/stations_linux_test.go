@@ -113,3 +113,13 @@ func TestOutsidersDatagramsThatAreRoutedToABridgeWithACardGoByTheirPort(t *testi
 	receive(t, there)
 	s.want(map[string]int{"203.0.113.2 -> 10.6.0.2:53": 1, "203.0.113.2 -> 10.6.0.2:514": 1})
 }
+
+func TestFrameThatIsFloodedThroughASecondBridgeIsNoCall(t *testing.T) {
+	outsider, host, _, s := bridgedGuest(t)
+	host.Bridge("10.2.0.1/24").Join("10.2.0.7")
+	host.Run("ip link add outer up master br0 type veth peer name inner")
+	host.Run("ip link set inner up master br1")
+	outsider.Run("ip neighbour add 203.0.113.8 lladdr 02:00:00:00:00:08 dev eth0")
+	fail(t, outsider, "203.0.113.8:8080", syscall.ETIMEDOUT)
+	s.want(map[string]int{})
+}
