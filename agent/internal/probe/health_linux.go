@@ -59,6 +59,7 @@ func (p *Probe) check(sink Sink) error {
 	}
 	// The kernel does not say whether conntrack is on, but then calls leave entries.
 	p.untracked, p.found.carried = s.entries == 0 && (p.untracked || p.found.carried), false
+	p.stations.watch(p.survey.conn, p.machine.Load())
 	p.datagrams.queued = p.rules.hasQueue()
 	p.datagrams.ipvs, p.unseen = s.ipvs, blindness(s, p.machine.Load(), p.rules.bridged, p.untracked)
 	return nil

@@ -15,6 +15,10 @@ const (
 	rememberStations = 10 * time.Minute
 	// rereadStations is how old a reading may be that puts a station behind this machine.
 	rereadStations = time.Second
+	// watchStations is the longest time between readings, once there has been one. A bridge knows only for a while where a guest has moved.
+	watchStations = 5 * time.Second
+	// goneFor is how long callers go on sending to a hardware address that no longer answers them.
+	goneFor = time.Minute
 )
 
 // A station is a hardware address on a bridge.
@@ -65,6 +69,13 @@ func (ss *stations) reread(conn *rtnetlink.Conn, m *machine) {
 	}
 }
 
+// watch keeps what is known from going stale between calls.
+func (ss *stations) watch(conn *rtnetlink.Conn, m *machine) {
+	if len(ss.known) > 0 && time.Since(ss.read) > watchStations {
+		ss.reread(conn, m)
+	}
+}
+
 // isBridgedOutsider reports whether a frame came to a bridge from a caller with no probe.
 func (p *Probe) isBridgedOutsider(link uint32, sentTo [6]byte, opener netip.Addr, m *machine) bool {
 	return m.bridgeOf[link] != 0 && sentTo != [6]byte{} && m.isBeyond(link, opener) && !p.Fleet.hasProbe(opener)
@@ -97,6 +108,9 @@ func (p *Probe) isStray(c *call, m *machine, concluded time.Time) bool {
 	switch {
 	case known && w.port == c.link && c.time().Before(w.moved):
 		p.found.doubt.say("%s has just left this machine, so its last calls from outside may be missed", callee)
+	case known && w.port != 0 && m.bridgeOf[w.port] == 0 && c.time().Sub(w.seen) > goneFor:
+		p.found.doubt.say("%s has left this machine, so calls to it from outside count twice if it is on another", callee)
+		return false
 	case known:
 		return w.port == c.link
 	case p.audit.isStated(callee):

@@ -123,3 +123,17 @@ func TestFrameThatIsFloodedThroughASecondBridgeIsNoCall(t *testing.T) {
 	fail(t, outsider, "203.0.113.8:8080", syscall.ETIMEDOUT)
 	s.want(map[string]int{})
 }
+
+func TestGuestThatHasMovedAwayIsNotCalledHereOnceTheBridgeForgetsIt(t *testing.T) {
+	outsider, host, guest, s := bridgedGuest(t)
+	outsider.Run("ip neighbour replace 203.0.113.7 lladdr 02:00:00:00:00:07 dev eth0")
+	outsider.Call("203.0.113.7:8080", 1)
+	s.want(map[string]int{"203.0.113.2 -> 203.0.113.7:8080": 1})
+	guest.Unplug()
+	host.Run("bridge fdb replace 02:00:00:00:00:07 dev eth0 master dynamic")
+	time.Sleep(watchStations)
+	s.want(map[string]int{}) // The probe has made a check since.
+	host.Run("bridge fdb delete 02:00:00:00:00:07 dev eth0 master")
+	outsider.Datagram("203.0.113.7:514")
+	s.want(map[string]int{})
+}
