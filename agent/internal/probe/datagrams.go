@@ -27,7 +27,8 @@ const (
 
 type datagram struct {
 	call
-	fingerprint uint32
+	// resent is the fingerprint of a query's latest copy, if the first was not seen passing.
+	fingerprint, resent uint32
 	// place counts the datagrams before it, and its wait starts no sooner than theirs.
 	place     int
 	waitsFrom int64
@@ -101,7 +102,7 @@ type datagrams struct {
 	// recent is a ring of the latest, and seen counts all that it has had.
 	recent [recentDatagrams]*datagram
 	seen   int
-	// slow has those that left the ring before they were seen passing.
+	// slow has those that left the ring, or were sent again, before they were seen passing.
 	slow map[likeness]*datagram
 	// latest is the time of the latest.
 	latest    int64
@@ -121,8 +122,11 @@ func (ds *datagrams) arrive(p *packet) {
 	if last := ds.waiting[p.key()]; last != nil && last.isSlow(p.at) { // The sweep is shorter than its wait.
 		ds.giveUp(last, true)
 	}
-	switch {
-	case !c.betweenWorkloads() || ds.waiting[p.key()] != nil || ds.ipvs && p.link == 0 && ds.same(p) != nil:
+	switch last := ds.waiting[p.key()]; {
+	case last != nil && last.query && !last.passed:
+		ds.forgetSlow(last, last.resent)
+		last.resent, ds.slow[likeness{senderOf(p.protocol, p.src), p.fingerprint}] = p.fingerprint, last
+	case !c.betweenWorkloads() || last != nil || ds.ipvs && p.link == 0 && ds.same(p) != nil:
 	case len(ds.waiting) >= maxWaiting:
 		ds.lost++
 	default:
@@ -245,11 +249,16 @@ func (ds *datagrams) giveUp(d *datagram, hurried bool) {
 	ds.conclude(d, sure && (!d.failed || d.time().After(ds.doubtBefore)))
 }
 
+func (ds *datagrams) forgetSlow(d *datagram, fingerprint uint32) {
+	if like := (likeness{senderOf(d.protocol, d.opener), fingerprint}); ds.slow[like] == d {
+		delete(ds.slow, like)
+	}
+}
+
 func (ds *datagrams) remove(d *datagram) {
 	delete(ds.waiting, d.key(d.dialled))
-	if ds.slow[d.likeness()] == d {
-		delete(ds.slow, d.likeness())
-	}
+	ds.forgetSlow(d, d.fingerprint)
+	ds.forgetSlow(d, d.resent)
 	for _, key := range []datagramKey{d.key(d.callee), d.key(d.foreseen)} {
 		if ds.translated[key] == d {
 			delete(ds.translated, key)

@@ -144,3 +144,22 @@ func TestSampleBehindAnotherInAQueueIsNotGuessedToFail(t *testing.T) {
 		}
 	}
 }
+
+func TestQueryToAServiceMayPassOnAnyTry(t *testing.T) {
+	client, service, backend := socket("10.0.0.7:40000"), socket("10.96.0.10:53"), socket("10.0.0.8:53")
+	for _, passing := range []uint32{1, 3} { // The first was queued, or the first two were dropped.
+		var found findings
+		ds := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, DefaultSweep)
+		at := time.Now().Add(time.Hour)
+		for try := range uint32(3) {
+			at = at.Add(time.Second)
+			ds.expire(at)
+			ds.arrive(&packet{at: at, after: at, query: true, id: 7, fingerprint: 1 + try, ends: ends{protoUDP, client, service}})
+		}
+		ds.pass(&packet{at: at, after: at, query: true, id: 7, fingerprint: passing, ends: ends{protoUDP, client, backend}})
+		ds.answer(&packet{at: at, after: at, id: 7, ends: ends{protoUDP, service, client}})
+		if got := outcomes(&found, client); got != "10.0.0.8:53 false, 0 lost" || len(ds.slow) > 0 {
+			t.Errorf("try %d: got %s, and %d are left", passing, got, len(ds.slow))
+		}
+	}
+}
