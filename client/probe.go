@@ -90,11 +90,15 @@ type Probe struct {
 	outbox *outbox
 	ticker sync.WaitGroup
 
+	// cutting is held until a cut's batches are in the outbox, which may wait for the disk. It is taken before mu.
+	cutting sync.Mutex
+	cuts    uint64
+	encoder wire.Encoder
+	spare   []wire.Flow
+
 	mu       sync.Mutex
 	open     []wire.Flow
 	complete int64 // Every flow before this has been added.
-	cuts     uint64
-	encoder  wire.Encoder
 	closed   bool
 }
 
@@ -142,6 +146,11 @@ func (p *Probe) Add(ctx context.Context, flows ...api.Flow) error {
 	if err := p.outbox.awaitRoom(ctx); err != nil {
 		return err
 	}
+	if p.addIfRoom(flows) {
+		return nil
+	}
+	p.cutting.Lock()
+	defer p.cutting.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
@@ -153,6 +162,19 @@ func (p *Probe) Add(ctx context.Context, flows ...api.Flow) error {
 		}
 	}
 	return nil
+}
+
+// addIfRoom takes flows that fill no batch, and so need not wait for one that is being spooled.
+func (p *Probe) addIfRoom(flows []api.Flow) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed || len(p.open)+len(flows) >= p.cfg.BatchFlows {
+		return false
+	}
+	for _, f := range flows {
+		p.open = append(p.open, wire.FlowFrom(f))
+	}
+	return true
 }
 
 // Advance says that Add has taken every flow from before t. The probe tells the
@@ -220,6 +242,8 @@ func (p *Probe) Stop() error {
 }
 
 func (p *Probe) refuseFlows() {
+	p.cutting.Lock()
+	defer p.cutting.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.cutLocked()
@@ -227,18 +251,29 @@ func (p *Probe) refuseFlows() {
 }
 
 func (p *Probe) cut() {
+	p.cutting.Lock()
+	defer p.cutting.Unlock()
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.cutLocked()
+	complete, closed := p.complete, p.closed
+	p.open, p.spare = p.spare[:0], p.open
+	p.mu.Unlock()
+	if !closed {
+		p.handOver(p.spare, complete)
+	}
 }
 
-// cutLocked hands the open flows to the outbox. A batch is refused as a whole,
-// so strays from the past or the future go in batches of their own, which report no loss.
+// cutLocked is cut for a caller that holds both locks.
 func (p *Probe) cutLocked() {
-	if p.closed {
-		return
+	if !p.closed {
+		p.handOver(p.open, p.complete)
+		p.open = p.open[:0]
 	}
-	groups, main := setApart(p.open, p.outbox.statedProgress(), time.Now().Add(strayAhead).UnixNano())
+}
+
+// handOver gives the outbox the flows that were open. A batch is refused as a whole,
+// so strays from the past or the future go in batches of their own, which report no loss.
+func (p *Probe) handOver(open []wire.Flow, complete int64) {
+	groups, main := setApart(open, p.outbox.statedProgress(), time.Now().Add(strayAhead).UnixNano())
 	var batches [][]byte
 	if len(groups) > 0 && p.cuts == 0 && p.cfg.WatchingSince.IsZero() {
 		p.outbox.run.beganBy(slices.MinFunc(groups[max(0, main)], byTime).Time)
@@ -260,6 +295,5 @@ func (p *Probe) cutLocked() {
 		batches = append(batches, p.encoder.Append(nil, h, flows))
 		p.cuts++
 	}
-	p.open = p.open[:0]
-	p.outbox.push(batches, taken, p.complete)
+	p.outbox.push(batches, taken, complete)
 }
