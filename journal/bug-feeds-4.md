@@ -2,5 +2,6 @@
 
 - **Found by:** a tester (feeds-4).
 - **Cause, by the tester's reading:** The call is judged when the bridge has no ports, and is left to another probe.
-- **Fix:** none. It is open, and no fix has been tried.
-- **Test:** its script in `test/known`.
+- **Fix:** A bridge with no ports and no gateway stays what it was at the last reading. One that has never had a port is not foreign.
+- **Cost:** None.
+- **Test:** `TestLastContainerOnABridgeKeepsItsLastCalls` and `TestBridgeThatLosesItsCardStaysForeign` in `agent/internal/probe`.

@@ -6,8 +6,10 @@
 
 **Cause.** Samples are asked about only after 14 s, and are kept in memory.
 
-**Fix.** None, and none was tried. It is a further case of probe-8.
+**Fix.** The samples are saved in `--dir` after each answer, before progress passes their calls, and as the probe stops. The next run states them and asks about them. A run's last query asks about even the newest.
 
-**Cost.** None.
+**Not fixed.** A caller's probe states a sample for about 70 s. If the callee's is away for longer, its last 10 s of calls can go unchecked. So can those of a caller's probe that is killed before its next query. Both are cases of probe-8.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cost.** With `--unprobed`, a synced file of up to 2 MB for each query, at 61 bytes for each sample. Not measured.
+
+**Test.** `TestCallThroughABalancerIsNoticedThoughAProbeRestarts` and `TestLastQueryAsksAboutTheNewestHandshakes` in `agent/internal/probe`.

@@ -2,5 +2,6 @@
 
 - **Found by:** a tester (frames-7).
 - **Cause, by the tester's reading:** `arrive` ignores the resent copy, so `same` does not know its fingerprint.
-- **Fix:** none. It is open, and no fix has been tried.
-- **Test:** its script in `test/known`.
+- **Fix:** A query that has not been seen passing is also known by the fingerprint of its latest copy.
+- **Cost:** None.
+- **Test:** `TestQueryToAServiceMayPassOnAnyTry` in `agent/internal/probe`.

@@ -6,8 +6,8 @@
 
 **Cause.** A frame is checked only if it left by a port of the bridge that it came in by.
 
-**Fix.** None, and none was tried.
+**Fix.** A frame is checked if it left by a port of any bridge. The first bridge's table decides, as before.
 
 **Cost.** None.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestFrameThatIsFloodedThroughASecondBridgeIsNoCall` in `agent/internal/probe`.
