@@ -25,7 +25,8 @@ type Failures struct {
 }
 
 // A Failing is a pair of whose flows at least 5% failed, in the range or in its last 30 s. A pair's
-// confirmed paths are judged apart from its others, so it may have two rows.
+// confirmed paths are judged apart from its others, so it may have two rows. A caller's failures at a
+// service and at its fronts are judged by their sum, so each of their rows may have less than 5%.
 type Failing struct {
 	Caller string `json:"caller"`
 	Callee string `json:"callee"`
@@ -45,8 +46,8 @@ type Failing struct {
 	// Confirmed is true if the row counts confirmed paths. Likely is as in an Edge.
 	Confirmed bool   `json:"confirmed"`
 	Likely    Likely `json:"likely,omitempty"`
-	// Front is true if the callee is not the one asked about, but an address in front of it at which
-	// calls are rejected while it has no ready workloads: a Kubernetes Service, a machine's node port, or a proxy.
+	// Front is true if the callee is an address in front of a service, at which calls are rejected while that has no
+	// ready workloads: a Kubernetes Service, a machine's node port, or a proxy that is not asked about.
 	// But for a proxy, the counts include the caller's flows that got through to the backend.
 	Front bool `json:"front,omitempty"`
 	// Relay is true if the caller is a middlebox, and the flows are its relays.

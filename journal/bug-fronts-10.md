@@ -6,8 +6,8 @@
 
 **Cause.** `findInFront` follows only proxies.
 
-**Fix.** None has been tried.
+**Fix.** The front's route names the gateway's port, so the call is followed on by that port's route in the window of its last failure, as one that fails at the gateway's own address is.
 
-**Cost.** None.
+**Cost.** One more reading for a service behind a gateway that has a front, and the gateway's edges while that has failures. The row stays the gateway's alone if the port has no route, or if the front's ports lead to different services and no raw flow shows which failed.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestRejectionsAtAGatewaysFrontFollowTheRouteOfTheirPort` in `internal/query`, and `TestEveryViewFollowsFrontsAndProxiesToTheirBackend` in `test/e2e`.

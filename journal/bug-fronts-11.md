@@ -6,8 +6,8 @@
 
 **Cause.** as fronts-2, these rows never reach `judge`.
 
-**Fix.** None has been tried.
+**Fix.** As [fronts-2](bug-fronts-2.md). `/metrics/edges` and exports count such a row once where they have its edge too.
 
-**Cost.** None.
+**Cost.** Rejections under 5% of a caller's calls are in no `failing` row, even the front's own. Its edges still have them as `failed`.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestEveryViewFollowsFrontsAndProxiesToTheirBackend` in `test/e2e`. `TestRejectionsCountOnceWhereAPatternHasTheirEdgeToo` in `internal/serve/metrics`.

@@ -6,8 +6,8 @@
 
 **Cause.** `blast.search` keeps the busier call, and `BlastGraph` has only the root's failing rows.
 
-**Fix.** None has been tried.
+**Fix.** Beyond the first level, a dependent's call adds the flows that were rejected in front of its callee to its own.
 
-**Cost.** None.
+**Cost.** They are exported as part of the `edge` row, which does not name the proxy.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestADeepCallCountsAProxysRefusals` in `internal/query`.

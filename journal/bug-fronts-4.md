@@ -4,10 +4,10 @@
 
 **Showed.** Broken promise (A8, R5: a healthy cluster); plain use in a large fleet and a range of over 11 minutes. 100 services got their fronts in different windows of 20 minutes, and each rejected one relay. The whole graph, `changes`, `caller=web`, `callee=gw` and gw's blast radius are `partial`, "callers may be missing". Not in 7dcf193 or 0.4.0. Control: the routes are older than the range.
 
-**Cause.** `frontsOnTheWay` now takes the fronts of all that is relayed to, and `readFronts` misses beyond `maxPieces` stretches, however small the failures. Fix to try: use the whole range's reading for a front whose failures all lie in its stretch.
+**Cause.** `frontsOnTheWay` now takes the fronts of all that is relayed to, and `readFronts` misses beyond `maxPieces` stretches, however small the failures.
 
-**Fix.** None has been tried.
+**Fix.** The reading of the whole range is used for a front unless some row failed both inside and outside the windows of its routes. Fronts that are asked about are always read whole.
 
-**Cost.** None.
+**Cost.** Over 64 fronts that failed both before and after their routes changed, each in another window, still make the answer `partial`.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestManyNewFrontsWithRejectionsLeaveAnAnswerWhole` in `internal/query`.

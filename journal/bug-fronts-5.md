@@ -6,8 +6,8 @@
 
 **Cause.** `withFronts` (query/failing.go) merges rows only if `Confirmed` is equal, and only one has been vouched for.
 
-**Fix.** None has been tried.
+**Fix.** A row that was judged at a front takes the place of the question's own, whether or not that was confirmed, as in [fronts-2](bug-fronts-2.md).
 
 **Cost.** None.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestARejectedRelayIsListedOnce` in `internal/query`.

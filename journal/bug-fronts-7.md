@@ -6,8 +6,8 @@
 
 **Cause.** `findBehind` takes the edges to every backend; ports and readiness are looked at only for machines.
 
-**Fix.** None has been tried.
+**Fix.** A rejected relay carries only the edges to the backends of the ports on which it failed, as in [fronts-6](bug-fronts-6.md).
 
-**Cost.** None.
+**Cost.** Where raw flows are gone or can't all be read, the other ports' callers are still hit, with `samples_missing`.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestARelayAtASharedFrontHitsOnlyTheCallersOfItsPort` in `internal/query`.

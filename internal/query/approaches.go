@@ -37,7 +37,10 @@ func (a approaches) beyond(f *failure, passages func(hop.ServiceID, hop.Window) 
 	return func(yield func(hop.ServiceID) bool) {
 		queue := []hop.ServiceID{f.Pair.Callee()}
 		for i := 0; i < len(queue) && yield(queue[i]); i++ {
-			next := a.fronts.backendsIn(a.r, queue[i], f.LastFailed)
+			next := f.meantFor()
+			if i > 0 || len(next) == 0 {
+				next = a.fronts.backendsIn(a.r, queue[i], f.LastFailed)
+			}
 			for _, e := range passages(queue[i], f.LastFailed) {
 				next = append(next, e.Pair.Callee())
 			}
@@ -48,6 +51,17 @@ func (a approaches) beyond(f *failure, passages func(hop.ServiceID, hop.Window) 
 			}
 		}
 	}
+}
+
+// meantFor returns the services of a failure's targets.
+func (f *failure) meantFor() (services []hop.ServiceID) {
+	for _, t := range f.targets {
+		services = append(services, t.backend)
+		for i := range t.onward.Len() {
+			services = append(services, t.onward.At(i))
+		}
+	}
+	return services
 }
 
 // through returns the passages of a service, if it is a proxy.

@@ -115,6 +115,7 @@ type call struct {
 	repeated       int64 // Those of its flows that another call has too.
 	likely         api.Likely
 	trouble        *trouble // Nil if it has none.
+	rejected       bool     // It failed in front of the callee.
 }
 
 // labelled gives an unconfirmed call its label.
@@ -133,7 +134,9 @@ func (r *reading) firstCalls(edges []shard.Edge, found []*stops, troubled map[sh
 		sum, others := sumWays(ways)
 		c := call{caller: e.Pair.Caller(), callee: r.reached(e.Pair, e.Via), trouble: troubled[e.Pair]}
 		if sum.Flows == 0 {
-			sum, c.doubt = others, unconfirmed
+			if sum = others; c.trouble == nil { // Else it ends at a front, and the backend's edges have vouched for it.
+				c.doubt = unconfirmed
+			}
 		}
 		c.flows, c.failed = sum.Flows, sum.Failed
 		calls = append(calls, r.labelled(c, e.Pair))
@@ -237,6 +240,16 @@ type reach struct {
 	trouble       *trouble
 }
 
+// join adds another part of the same call, and returns its trouble. Beyond the first level no
+// failing row has the counts of its rejections, so the call takes them.
+func (r *reach) join(c call) *trouble {
+	if c.rejected && r.depth > 1 && c.flows > c.repeated {
+		r.flows, r.failed = r.flows+c.flows-c.repeated, r.failed+c.failed
+	}
+	r.trouble = cmp.Or(r.trouble, c.trouble)
+	return r.trouble
+}
+
 // search finds a shortest path from each service over the calls with at most the given doubt.
 func (b *blast) search(most doubt) (reached hop.PerService[reach]) {
 	var next []hop.ServiceID
@@ -244,8 +257,9 @@ func (b *blast) search(most doubt) (reached hop.PerService[reach]) {
 		for _, c := range calls {
 			r := reached.At(c.caller)
 			if c.doubt <= most && r.depth == depth && r.calls == c.callee { // It is the same call, or its rejections.
-				r.trouble = cmp.Or(r.trouble, c.trouble)
-				c.trouble = r.trouble
+				if c.trouble = r.join(c); c.rejected && depth > 1 {
+					continue
+				}
 			}
 			if c.doubt > most || (r.depth != 0 && (r.depth < depth || r.flows >= c.flows)) || b.isRoot(c.caller) {
 				continue

@@ -50,19 +50,48 @@ type failure struct {
 	// that the edges behind it go to.
 	front   bool
 	backend hop.ServiceID
-	// next has the backends of a front that is no proxy. The counts include served, the caller's
-	// flows that got through to those.
-	next   []hop.ServiceID
-	served []shard.Edge
+	// routes and targets are those of a front that is no proxy. The counts include served, the
+	// caller's flows that got through to the targets.
+	routes       []front
+	portsUnknown bool
+	targets      []target
+	served       []shard.Edge
+	// together counts the caller's calls at a backend and at all its fronts, if some were rejected.
+	// Beside means that these are the ones at the backend.
+	together sum
+	beside   bool
 	// own means that it is a relay at a front, and a gateway's own call.
 	own bool
 }
 
-func (f *failure) ongoing() bool { return isOngoing(f.Recent) }
+func (f *failure) ongoing() bool { return isOngoing(f.recent()) }
+
+// recent returns the counts that say whether it is ongoing.
+func (f *failure) recent() hop.Count {
+	if f.Recent.Failed > 0 && isOngoing(f.together.recent) {
+		return f.together.recent
+	}
+	return f.Recent
+}
+
+func (f *failure) listed() bool {
+	return isFailing(f.Count) || isFailing(f.together.all) || f.ongoing()
+}
 
 // callees returns the service at which it failed, and any that this is translated to.
 func (f *failure) callees() []hop.ServiceID {
-	return append([]hop.ServiceID{f.Pair.Callee()}, f.next...)
+	callees := []hop.ServiceID{f.Pair.Callee()}
+	for _, t := range f.targets {
+		if !slices.Contains(callees, t.backend) {
+			callees = append(callees, t.backend)
+		}
+	}
+	return callees
+}
+
+// carries reports whether an edge that is relayed to one of its callees has calls among those that it counts.
+func (f *failure) carries(e *shard.Edge, callee hop.ServiceID) bool {
+	return callee == f.Pair.Callee() || slices.ContainsFunc(f.targets, func(t target) bool { return t.backend == callee && t.takes(e) })
 }
 
 // concerns reports whether a caller that is asked about fails, or is hit.
@@ -82,16 +111,24 @@ func appendFailures(dst []failure, edges []shard.Edge) []failure {
 
 // appendFailure judges those of one pair's ways that are confirmed, or those that are not.
 func appendFailure(dst []failure, ways []shard.Edge, confirmed bool) []failure {
+	if sum := sumOfWays(ways, confirmed); !isListed(sum.Count, sum.Recent) {
+		return dst
+	}
+	return append(dst, sumFailure(ways, confirmed))
+}
+
+func sumOfWays(ways []shard.Edge, confirmed bool) shard.Edge {
 	sum := shard.Edge{Pair: ways[0].Pair, Relay: ways[0].Relay, Confirmed: confirmed}
 	for i := range ways {
 		if ways[i].Confirmed == confirmed {
 			sum.Add(ways[i].Counts)
 		}
 	}
-	if !isListed(sum.Count, sum.Recent) {
-		return dst
-	}
-	return append(dst, failure{Edge: sum, ways: slices.DeleteFunc(slices.Clone(ways), func(e shard.Edge) bool { return e.Confirmed != confirmed })})
+	return sum
+}
+
+func sumFailure(ways []shard.Edge, confirmed bool) failure {
+	return failure{Edge: sumOfWays(ways, confirmed), ways: slices.DeleteFunc(slices.Clone(ways), func(e shard.Edge) bool { return e.Confirmed != confirmed })}
 }
 
 // relayOf returns the pair of the relay by which an edge leaves its i'th middlebox.
@@ -124,7 +161,7 @@ func (e *Engine) findBehind(r *reading, found []failure, edges []shard.Edge, don
 		edge := &edges[n]
 		for i := range edge.Via.Len() {
 			for _, f := range rows[relayOf(edge, i)] {
-				if edge.Confirmed || !f.Confirmed {
+				if (edge.Confirmed || !f.Confirmed) && f.carries(edge, relayOf(edge, i).Callee()) {
 					f.behind = append(f.behind, *edge)
 				}
 			}
@@ -186,18 +223,34 @@ func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []
 	})
 }
 
-// withFronts adds the failures at fronts. A relay may be on the paths too, and a front that is
-// asked about keeps its own counts.
-func (p *plan) withFronts(found, atFronts []failure) []failure {
+// withFronts adds the failures at fronts, in place of the rows that were judged there. A relay may be
+// on the paths too, and a failure at a backend may be failing by itself.
+func (r *reading) withFronts(found, atFronts []failure) []failure {
+	if len(r.judged)+len(atFronts) == 0 {
+		return found
+	}
+	type row struct {
+		shard.Way
+		confirmed bool
+	}
+	found = slices.DeleteFunc(found, func(f failure) bool { return r.judged[f.Way()] })
+	places := map[row]int{}
+	for i := range found {
+		places[row{found[i].Way(), found[i].Confirmed}] = i
+	}
+	slices.SortStableFunc(atFronts, func(f, g failure) int { return collapse.CompareFlags(f.beside, g.beside) })
 	for _, f := range atFronts {
-		switch i := slices.IndexFunc(found, func(g failure) bool { return f.Relay && g.Relay && g.Pair == f.Pair && g.Confirmed == f.Confirmed }); {
-		case i < 0:
-			found = append(found, f)
-		case !p.question.AsksCallee(f.Pair.Callee()):
+		switch i, has := places[row{f.Way(), f.Confirmed}]; {
+		case !has:
+			places[row{f.Way(), f.Confirmed}], found = len(found), append(found, f)
+		case f.beside:
+			if f.ongoing() && !found[i].ongoing() {
+				found[i].behind = f.behind
+			}
+			found[i].together = f.together
+		default:
 			f.behind = append(f.behind, found[i].behind...)
 			found[i] = f
-		case f.ongoing() == found[i].ongoing():
-			found[i].behind = append(found[i].behind, f.behind...)
 		}
 	}
 	return found
@@ -368,13 +421,20 @@ func troubles(found []failure) map[shard.Pair]*trouble {
 		switch f := &found[i]; {
 		case !f.Confirmed || !f.ongoing():
 		case !f.Relay:
-			all[f.Pair] = &trouble{kind: api.CallFailing, recent: f.Recent}
+			all[f.Pair] = &trouble{kind: api.CallFailing, recent: f.recent()}
 		default:
-			all[f.Pair] = cmp.Or(all[f.Pair], &trouble{kind: api.CallFailing, recent: f.Recent})
+			all[f.Pair] = cmp.Or(all[f.Pair], &trouble{kind: api.CallFailing, recent: f.recent()})
 			hit := &trouble{kind: api.CallHit, behind: f.Pair.Caller()}
 			for n := range f.behind {
 				all[f.behind[n].Pair] = cmp.Or(all[f.behind[n].Pair], hit)
 			}
+		}
+	}
+	for i := range found { // A caller's own failures come first, at a front as at the service.
+		f := &found[i]
+		if pair := shard.NewPair(f.Pair.Caller(), f.backend); f.backend != hop.Unattributed && !f.Relay && f.Confirmed && f.ongoing() &&
+			all[pair] != nil && all[pair].kind == api.CallHit {
+			all[pair] = all[f.Pair]
 		}
 	}
 	return all

@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/ingest/join"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // A front leads to a backend in the windows of a stretch.
@@ -19,12 +20,16 @@ type front struct {
 	stretch
 	backend hop.ServiceID
 	// machine means that it is named by a pattern: a port that many machines open.
-	machine bool
-	port    uint16
+	machine           bool
+	port, backendPort uint16
+	// unseen means that nothing shows a failure to be on this port and not another. It is then not followed past a gateway.
+	unseen bool
 }
 
 // A stretch is the windows [from, to).
 type stretch struct{ from, to hop.Window }
+
+func (s stretch) has(w hop.Window) bool { return s.from <= w && w < s.to }
 
 // fronts has those of each service.
 type fronts map[hop.ServiceID][]front
@@ -48,7 +53,7 @@ func (p *plan) fronts(backends []hop.ServiceID) fronts {
 			continue
 		}
 		for _, route := range p.table.Fronts(backend, q.From.Start(), q.To.Start()) {
-			f := front{stretch{max(q.From, (route.From-1).Window()+1), min(q.To, route.Until.Window())}, backend, false, route.Port}
+			f := front{stretch: stretch{max(q.From, (route.From-1).Window()+1), min(q.To, route.Until.Window())}, backend: backend, port: route.Port, backendPort: route.BackendPort}
 			f.from, f.to = shard.RetentionOf(p.view).Cover(f.from.Start(), f.to.Start())
 			services := []hop.ServiceID{route.Service}
 			if name := p.names.Name(route.Service); p.isPattern(name, route.Service) {
@@ -67,23 +72,58 @@ func (p *plan) fronts(backends []hop.ServiceID) fronts {
 	return found
 }
 
-// frontsOnTheWay returns the fronts of the callees, of their proxies, and of all that some edges and relays are relayed to.
-func (p *plan) frontsOnTheWay(proxies []hop.ServiceID, edges, relays []shard.Edge) fronts {
-	relayed := map[hop.ServiceID]bool{}
-	for n := range edges {
-		for i := range edges[n].Via.Len() {
-			relayed[relayOf(&edges[n], i).Callee()] = true
+// frontsOnTheWay returns the fronts that bear on a question: those of the callees, of the middleboxes that lead to
+// them, and of all that its edges and relays are relayed to. Own has the fronts at which its own rows end, and
+// those come with all their routes.
+func (p *plan) frontsOnTheWay(middleboxes, proxies []hop.ServiceID, edges, relays []shard.Edge) (all fronts, own map[hop.ServiceID][]hop.ServiceID) {
+	if p.view == nil || p.empty {
+		return fronts{}, nil
+	}
+	relayed, ends := map[hop.ServiceID]bool{}, map[hop.ServiceID]bool{}
+	for _, rows := range [...][]shard.Edge{edges, relays} {
+		for n := range rows {
+			row := &rows[n]
+			if row.Failed > 0 || row.Via.Len() > 0 {
+				ends[row.Pair.Callee()] = true
+			}
+			if row.Relay {
+				relayed[row.Pair.Callee()] = true
+			}
+			for i := range row.Via.Len() {
+				relayed[relayOf(row, i).Callee()] = true
+			}
 		}
 	}
-	for i := range relays {
-		relayed[relays[i].Pair.Callee()] = true
-	}
-	all := p.fronts(union([][]hop.ServiceID{p.callees(), proxies, slices.Collect(maps.Keys(relayed))}))
-	// A front that is asked about has its rows already, and they lack only the callers behind its relays.
+	own = p.table.Backends(slices.Collect(maps.Keys(ends)))
+	backends := union(append(slices.Collect(maps.Values(own)), p.callees(), proxies, slices.Collect(maps.Keys(relayed))))
+	all = p.fronts(backends)
+	// Any other front that is asked about lacks only the callers behind its relays.
 	maps.DeleteFunc(all, func(s hop.ServiceID, list []front) bool {
-		return p.question.AsksCallee(s) && !slices.ContainsFunc(list, func(at front) bool { return relayed[at.backend] })
+		return p.question.AsksCallee(s) && own[s] == nil && !slices.ContainsFunc(list, func(at front) bool { return relayed[at.backend] })
 	})
-	return all
+	p.addGateways(all, middleboxes, backends)
+	return all, own
+}
+
+// addGateways adds the fronts of those middleboxes whose routes lead on from there towards the callees. All has those of known.
+func (p *plan) addGateways(all fronts, middleboxes, known []hop.ServiceID) {
+	leads := func(s hop.ServiceID) bool {
+		return p.question.AsksCallee(s) || slices.Contains(middleboxes, s) || all[s] != nil
+	}
+	for _, gateway := range middleboxes {
+		before := p.fronts([]hop.ServiceID{gateway})
+		if len(before) == 0 || slices.Contains(known, gateway) {
+			continue
+		}
+		routes := p.table.RouteHistory(gateway, p.question.From.Start(), p.question.To.Start())
+		for s, list := range before {
+			for _, at := range list {
+				if slices.ContainsFunc(routes, func(r lease.RouteSpan) bool { return r.Port == at.backendPort && leads(r.Backend) }) {
+					all[s] = append(all[s], at)
+				}
+			}
+		}
+	}
 }
 
 // byStretch lists each service once for each of its windows, however many routes it has there.
@@ -103,62 +143,62 @@ func (all fronts) byStretch() map[stretch][]hop.ServiceID {
 	return services
 }
 
-// findRejected passes on the failures at some fronts. A call that reaches a backend is seen to end
-// there, but one that is rejected for want of any ends at the front. So each is judged with its
-// caller's flows to that backend, and a relay carries the edges that go there.
-//
-// Hops to machines have no port. So their failures count only while the backend had no ready
-// workloads, unless raw flows show other ports.
-func (e *Engine) findRejected(r *reading, all fronts, done func([]failure)) {
-	e.readFronts(r, maps.Clone(all), func(at *reading) {
-		edges, relays := at.edges(nil), at.relays()
-		rows := slices.DeleteFunc(slices.Clone(edges), func(e shard.Edge) bool { return r.question.AsksCallee(e.Pair.Callee()) })
+// findRejected passes on the failures at some fronts, and those at their backends that are failing only together
+// with them. A call that reaches a backend is seen to end there, but one that is rejected for want of any ends at
+// the front. So each is judged with its caller's other calls to that backend, and a relay carries the edges that go there.
+// It sets r.judged.
+func (e *Engine) findRejected(r *reading, all fronts, own map[hop.ServiceID][]hop.ServiceID, done func([]failure)) {
+	wanted := maps.Clone(all)
+	for s := range own {
+		if wanted[s] != nil { // They take the place of the question's own rows, which are of the whole range.
+			wanted[s] = []front{{stretch: stretch{r.question.From, r.question.To}}}
+		}
+	}
+	e.readFronts(r, wanted, func(edges, relays []shard.Edge) {
+		failed := slices.DeleteFunc(slices.Concat(edges, relays), func(row shard.Edge) bool { return row.Failed == 0 })
+		if len(failed) == 0 {
+			done(nil)
+			return
+		}
+		around := r.withOtherBackends(all, failed)
 		var backends []hop.ServiceID
-		for _, row := range slices.Concat(rows, relays) {
-			if row.Failed > 0 {
-				backends = append(backends, all.backendsIn(r, row.Pair.Callee(), row.LastFailed)...)
-			}
+		for i := range failed {
+			backends = append(backends, around.backendsIn(r, failed[i].Pair.Callee(), failed[i].LastFailed)...)
 		}
 		e.readBetween(r, ends{callees: backends}, func(calls *reading) {
-			all.vouch(calls.confirmedWays(), rows, relays)
-			through := slices.DeleteFunc(calls.edges(nil), func(e shard.Edge) bool { return len(all[e.Pair.Callee()]) > 0 })
-			found := all.judge(r, appendFailures(nil, relays), calls.relays())
-			carried := slices.Concat(edges, through)
-			e.findBehind(r, found, carried, func() {
-				r.markOwn(found, carriersOf(carried))
-				e.keepOnPorts(r, append(found, all.judge(r, appendFailures(nil, rows), through)...), all, done)
+			around.vouch(calls.confirmedWays(), edges, relays)
+			found := appendFailures(appendFailures(nil, relays), edges)
+			e.findRoutes(r, found, around, func() {
+				r.judged = judgedAmong(found)
+				through := calls.edges(nil)
+				found = all.judge(r, found, slices.Concat(through, calls.relays()))
+				relayed := slices.DeleteFunc(slices.Clone(found), func(f failure) bool { return !f.Relay })
+				carried := slices.Concat(edges, slices.DeleteFunc(through, func(e shard.Edge) bool { return len(all[e.Pair.Callee()]) > 0 }))
+				e.findBehind(r, relayed, carried, func() {
+					r.markOwn(relayed, carriersOf(carried))
+					done(append(relayed, slices.DeleteFunc(found, func(f failure) bool { return f.Relay })...))
+				})
 			})
 		})
 	})
 }
 
-// judge gives each failure at a front its backends, and the flows among some calls that got through
-// to them. It returns those that are still failing.
-func (all fronts) judge(r *reading, found []failure, calls []shard.Edge) []failure {
-	served := map[shard.Pair][]shard.Edge{}
-	for _, c := range calls {
-		c.Count, c.Recent = hop.Count{Flows: c.Flows - c.Failed}, hop.Count{Flows: c.Recent.Flows - c.Recent.Failed}
-		c.FirstFailed, c.LastFailed, c.Windows[1] = 0, 0, 0
-		if c.Flows == 0 {
-			continue
-		}
-		for _, way := range waysAlong(c.Way()) {
-			served[way.Pair] = append(served[way.Pair], c)
-		}
+// withOtherBackends returns the fronts of some rows with all their routes, so that no verdict depends on which backend is asked about.
+func (p *plan) withOtherBackends(all fronts, rows []shard.Edge) fronts {
+	var services []hop.ServiceID
+	for i := range rows {
+		services = append(services, rows[i].Pair.Callee())
 	}
-	for i := range found {
-		f := &found[i]
-		f.front, f.next = true, all.backendsIn(r, f.Pair.Callee(), f.LastFailed)
-		for _, backend := range f.next {
-			for _, c := range served[shard.NewPair(f.Pair.Caller(), backend)] {
-				if c.Confirmed == f.Confirmed && !slices.Contains(f.served, c) {
-					f.served = append(f.served, c)
-					f.Add(c.Counts)
-				}
+	services = union([][]hop.ServiceID{services})
+	around := p.fronts(union(slices.Collect(maps.Values(p.table.Backends(services)))))
+	for _, s := range services {
+		for _, at := range all[s] {
+			if !slices.Contains(around[s], at) {
+				around[s] = append(around[s], at)
 			}
 		}
 	}
-	return slices.DeleteFunc(found, func(f failure) bool { return len(f.next) == 0 || !isListed(f.Count, f.Recent) })
+	return around
 }
 
 // waysAlong returns a way, and its beginnings up to each of its middleboxes.
@@ -172,10 +212,10 @@ func waysAlong(w shard.Way) []shard.Way {
 	return ways
 }
 
-// readFronts reads each front in its own windows. Where those differ, a reading of the whole range
-// first leaves out the fronts that have no failures.
-func (e *Engine) readFronts(r *reading, all fronts, done func(*reading)) {
-	read := func() {
+// readFronts passes on the sorted edges and relays into each front in its own windows. Where those differ, a reading of
+// the whole range comes first. It is enough for a front unless some row failed both in those windows and outside them.
+func (e *Engine) readFronts(r *reading, all fronts, done func(edges, relays []shard.Edge)) {
+	read := func(edges, relays []shard.Edge) {
 		services := all.byStretch()
 		stretches := slices.SortedFunc(maps.Keys(services), func(a, b stretch) int { return cmp.Or(cmp.Compare(b.to, a.to), cmp.Compare(a.from, b.from)) })
 		if len(stretches) > maxPieces {
@@ -185,28 +225,58 @@ func (e *Engine) readFronts(r *reading, all fronts, done func(*reading)) {
 		for _, s := range head(stretches, maxPieces) {
 			plans = append(plans, r.between(ends{callees: services[s]}).during(s))
 		}
-		e.readMore(r, plans, done)
+		sorted := func(rows, more []shard.Edge) []shard.Edge {
+			rows = append(rows, more...)
+			slices.SortFunc(rows, func(a, b shard.Edge) int { return a.Compare(&b) })
+			return rows
+		}
+		e.readMore(r, plans, func(at *reading) { done(sorted(edges, at.edges(nil)), sorted(relays, at.relays())) })
 	}
-	if len(all.byStretch()) <= 1 {
-		read()
+	services := all.byStretch()
+	if len(services) <= 1 {
+		read(nil, nil)
 		return
 	}
 	e.readBetween(r, ends{callees: slices.Collect(maps.Keys(all))}, func(whole *reading) {
-		failing := map[hop.ServiceID]bool{}
-		for _, row := range append(whole.edges(nil), whole.relays()...) {
-			failing[row.Pair.Callee()] = failing[row.Pair.Callee()] || row.Failed > 0
+		stretches := map[hop.ServiceID][]stretch{}
+		for in, list := range services {
+			for _, s := range list {
+				stretches[s] = append(stretches[s], in)
+			}
 		}
-		maps.DeleteFunc(all, func(s hop.ServiceID, _ []front) bool { return !failing[s] })
-		read()
+		edges, relays, cut := whole.edges(nil), whole.relays(), map[hop.ServiceID]bool{}
+		outside := func(row shard.Edge) bool {
+			return !slices.ContainsFunc(stretches[row.Pair.Callee()], func(in stretch) bool { return row.First < in.to && row.Last >= in.from })
+		}
+		for _, row := range slices.Concat(edges, relays) {
+			for _, in := range stretches[row.Pair.Callee()] {
+				if row.Failed > 0 && row.FirstFailed < in.to && row.LastFailed >= in.from && (!in.has(row.FirstFailed) || !in.has(row.LastFailed)) {
+					cut[row.Pair.Callee()] = true
+				}
+			}
+		}
+		maps.DeleteFunc(all, func(s hop.ServiceID, _ []front) bool { return !cut[s] })
+		needless := func(row shard.Edge) bool { return cut[row.Pair.Callee()] || outside(row) }
+		read(slices.DeleteFunc(edges, needless), slices.DeleteFunc(relays, needless))
 	})
 }
 
-// backendsIn returns the services that a call rejected at s in a window was meant for.
-func (all fronts) backendsIn(r *reading, s hop.ServiceID, w hop.Window) (backends []hop.ServiceID) {
+// routesIn returns the routes by which a call rejected at s in a window may have been meant to go.
+//
+// Hops to machines have no port. So their failures count only while the backend had no ready workloads.
+func (all fronts) routesIn(r *reading, s hop.ServiceID, w hop.Window) (routes []front) {
 	for _, at := range all[s] {
-		if at.from <= w && w < at.to && (!at.machine || r.table.UnreadyIn(at.backend, w.Start(), w.End())) {
-			backends = append(backends, at.backend)
+		if at.has(w) && (!at.machine || r.table.UnreadyIn(at.backend, w.Start(), w.End())) {
+			routes = append(routes, at)
 		}
+	}
+	return routes
+}
+
+// backendsIn returns the backends of those routes.
+func (all fronts) backendsIn(r *reading, s hop.ServiceID, w hop.Window) (backends []hop.ServiceID) {
+	for _, at := range all.routesIn(r, s, w) {
+		backends = append(backends, at.backend)
 	}
 	return union([][]hop.ServiceID{backends})
 }
@@ -249,41 +319,62 @@ func (p *plan) isPattern(name string, id hop.ServiceID) bool {
 	return strings.Contains(name, api.Wildcard) && !p.names.Leased(id)
 }
 
-// keepOnPorts drops the failures at machines whose failed flows are all on other ports.
-func (e *Engine) keepOnPorts(r *reading, found []failure, all fronts, done func([]failure)) {
+// findRoutes gives each failure at a front its routes. At a machine, and at a front whose ports lead to
+// different services, it keeps those on whose ports raw flows failed.
+func (e *Engine) findRoutes(r *reading, found []failure, all fronts, done func()) {
 	var hops []shard.Hop
 	var ports []uint16
+	unsure := map[*failure]bool{} // True at a machine.
 	for i := range found {
-		f, at := &found[i], all[found[i].Pair.Callee()]
-		if slices.ContainsFunc(at, func(at front) bool { return !at.machine }) {
+		f := &found[i]
+		f.routes = all.routesIn(r, f.Pair.Callee(), f.LastFailed)
+		machine := !slices.ContainsFunc(f.routes, func(at front) bool { return !at.machine })
+		if len(f.routes) == 0 || !machine && len(r.aimsOf(f)) == 1 {
 			continue
 		}
+		unsure[f] = machine
 		roles := []hop.Role{hop.Plain}
 		if f.Relay {
 			roles = []hop.Role{hop.Proxy, hop.Gateway}
 		}
 		for _, role := range roles {
 			h := shard.Hop{Key: hop.NewKey(hop.NewParty(f.Pair.Caller(), role), hop.NewParty(f.Pair.Callee(), hop.Plain), 0)}
-			h.First, h.Last = f.FirstFailed, f.LastFailed
+			if h.First, h.Last = f.FirstFailed, f.LastFailed; !machine && f.Recent.Failed >= api.MinRecentFailed {
+				h.First = max(h.First, r.question.Recent) // Another port's earlier failures say nothing of who is failing now.
+			}
 			hops = append(hops, h)
 		}
-		for _, at := range at {
+		for _, at := range f.routes {
 			ports = append(ports, at.port)
 		}
 	}
 	ports = union([][]uint16{ports})
 	e.sample(hops, join.SampleQuery{Limit: len(hops) * (len(ports) + 1), FailedOn: ports}, func(samples join.Samples, err error) {
-		onPort := map[shard.Pair]bool{}
+		failedOn := map[shard.Pair][]uint16{}
 		for _, s := range samples.Flows {
 			if pair := shard.NewPair(s.Hop.Caller().Service(), s.Hop.Callee().Service()); s.Flow.Failed {
-				onPort[pair] = onPort[pair] || slices.ContainsFunc(all[pair.Callee()], func(at front) bool { return at.port == s.Flow.DstPort })
+				failedOn[pair] = append(failedOn[pair], s.Flow.DstPort)
 			}
 		}
-		whole := err == nil && !samples.Truncated
-		done(slices.DeleteFunc(found, func(f failure) bool {
-			on, sampled := onPort[f.Pair]
-			r.portsUnknown = r.portsUnknown || !whole && !on
-			return whole && sampled && !on
-		}))
+		for f, machine := range unsure {
+			f.keepOnPorts(failedOn[f.Pair], machine, err == nil && !samples.Truncated)
+		}
+		done()
 	})
+}
+
+// keepOnPorts narrows a failure's routes by the ports of its failed flows. Whole means that no search for them was cut short.
+func (f *failure) keepOnPorts(ports []uint16, machine, whole bool) {
+	on := slices.DeleteFunc(slices.Clone(f.routes), func(at front) bool { return !slices.Contains(ports, at.port) })
+	switch {
+	case whole && (len(on) > 0 || machine && len(ports) > 0):
+		f.routes = on
+	case machine:
+		f.portsUnknown = !whole && len(on) == 0
+	default:
+		f.portsUnknown = len(on) < len(f.routes) && (!whole || len(ports) == 0)
+		for i := range f.routes {
+			f.routes[i].unseen = !slices.Contains(ports, f.routes[i].port)
+		}
+	}
 }

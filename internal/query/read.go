@@ -61,8 +61,10 @@ type reading struct {
 	missing error
 	// late means that late flows which it does not list bear on its answer.
 	late bool
-	// portsUnknown means that it lists failures at a machine which may have been on other ports.
+	// portsUnknown means that it lists failures at a machine or a shared front which may have been on other ports.
 	portsUnknown bool
+	// judged has the pairs at fronts whose failures findRejected has judged.
+	judged map[shard.Way]bool
 }
 
 func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {

@@ -40,11 +40,12 @@ func (e *Engine) findInFront(r *reading, edges, relays []shard.Edge, stopped []*
 			middleboxes = append(middleboxes, s.at)
 		}
 	}
-	e.findProxies(r, middleboxes, func(proxies []hop.ServiceID) {
+	e.findProxies(r, slices.Clone(middleboxes), func(proxies []hop.ServiceID) {
 		r.proxies = proxies
-		ways := approaches{r: r, fronts: r.frontsOnTheWay(proxies, edges, relays), proxies: proxies}
+		all, own := r.frontsOnTheWay(middleboxes, proxies, edges, relays)
+		ways := approaches{r: r, fronts: all, proxies: proxies}
 		finish := func(found []failure) { done(r.bearing(found)) }
-		e.findRejected(r, ways.fronts, func(rejected []failure) {
+		e.findRejected(r, all, own, func(rejected []failure) {
 			mayRefuse := func(s *stops) bool { return len(s.callers.ids)+len(s.relayers) > 0 && slices.Contains(proxies, s.at) }
 			if len(proxies) == 0 || len(rejected) == 0 && !slices.ContainsFunc(stopped, mayRefuse) {
 				for i := range rejected {
@@ -58,16 +59,19 @@ func (e *Engine) findInFront(r *reading, edges, relays []shard.Edge, stopped []*
 	})
 }
 
-// bearing returns the failures that bear on the question: those that were meant for a callee, and
+// bearing returns the failures that bear on the question: its own, those that were meant for a callee, and
 // the relays that carry its edges.
 func (p *plan) bearing(found []failure) (kept []failure) {
 	q := &p.question
 	for _, f := range found {
 		if f.backend == hop.Unattributed || q.AsksCallee(f.Pair.Callee()) {
-			f.backend, f.behind = hop.Unattributed, slices.DeleteFunc(f.behind, func(e shard.Edge) bool {
+			if len(f.targets) == 0 && !f.beside { // A relay into a proxy is found on the paths.
+				continue
+			}
+			f.behind = slices.DeleteFunc(f.behind, func(e shard.Edge) bool {
 				return !p.reaches(&e) || !q.AsksCaller(e.Pair.Caller()) && !q.AsksCaller(f.Pair.Caller())
 			})
-			if len(f.behind) == 0 || len(f.next) == 0 { // A relay into a proxy is found on the paths.
+			if len(f.behind) == 0 && !slices.ContainsFunc(f.ways, func(e shard.Edge) bool { return p.reaches(&e) }) {
 				continue
 			}
 		}
@@ -135,7 +139,8 @@ func (e *Engine) findBackends(ways approaches, proxies plan, found []failure, do
 				if ways.unsure(f) {
 					known.passages = before[f.LastFailed]
 				}
-				f.front, f.backend = true, known.backendOf(f)
+				f.backend = known.backendOf(f)
+				f.front = !f.beside || f.backend != hop.Unattributed
 			}
 			done(found)
 		})

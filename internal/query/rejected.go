@@ -14,7 +14,7 @@ func (p *plan) rejectedCalls(found []failure) (calls []call) {
 	found = slices.DeleteFunc(slices.Clone(found), func(f failure) bool { return !f.front })
 	troubled := troubles(found)
 	add := func(e *shard.Edge, backend hop.ServiceID, served []shard.Edge) {
-		c := call{caller: e.Pair.Caller(), callee: backend, flows: e.Flows, failed: e.Failed, doubt: unconfirmed}
+		c := call{caller: e.Pair.Caller(), callee: backend, flows: e.Flows, failed: e.Failed, doubt: unconfirmed, rejected: true}
 		for i := range served {
 			if p.reaches(&served[i]) {
 				c.repeated += served[i].Flows
@@ -28,7 +28,7 @@ func (p *plan) rejectedCalls(found []failure) (calls []call) {
 	for i := range found {
 		f := &found[i]
 		if f.backend != hop.Unattributed && (!f.Relay || f.own) {
-			add(&f.Edge, f.backend, f.served)
+			add(&f.Edge, f.backend, slices.Concat(f.ways, f.served))
 		}
 		for n := range f.behind {
 			edge := &f.behind[n]
@@ -66,12 +66,17 @@ func (e *Engine) findFurtherRejected(b *blast, radius *hop.PerService[*trail], d
 
 // suspects returns the services within a radius that have calls failing at a front or a middlebox before them.
 func (b *blast) suspects(radius *hop.PerService[*trail]) []hop.ServiceID {
-	if len(b.troubles) == 0 {
-		return nil
-	}
+	// Unconfirmed calls count too. One that ends at a front is new, and only its backend's edges vouch for it.
 	failing := map[hop.ServiceID]bool{}
-	for pair, t := range b.troubles {
-		failing[pair.Callee()] = failing[pair.Callee()] || t.recent.Failed > 0
+	for _, rows := range [...][]shard.Edge{b.edges, b.relays} {
+		for i := range rows {
+			if rows[i].Recent.Failed > 0 {
+				failing[rows[i].Pair.Callee()] = true
+			}
+		}
+	}
+	if len(failing) == 0 {
+		return nil
 	}
 	inner := map[hop.ServiceID]bool{}
 	for s, t := range radius.All() {

@@ -185,7 +185,7 @@ func (w *warnings) ofReading(r *reading) {
 		w.add(api.WarnLateFlows, "Some flows came after their windows closed, so callers that are behind a middlebox or further out may be missing. A question about all services lists them under late.")
 	}
 	if r.portsUnknown {
-		w.add(api.WarnSamplesMissing, "Not all raw flows could be read, so a caller that failed at a machine may have done so on another port than this service's.")
+		w.add(api.WarnSamplesMissing, "Not all raw flows could be read, so a caller that failed at a machine or a shared front may have done so on another port than this service's. Behind a gateway such a caller may be missing.")
 	}
 }
 

@@ -22,6 +22,8 @@ type approach struct {
 	own, former bool
 	// strays means that there is no outage, but one call in 41 is rejected.
 	strays bool
+	// split means that in the outage one call in 32 is rejected, and another fails at the front's backend.
+	split bool
 }
 
 const approachWindows = 60
@@ -33,23 +35,29 @@ func newApproaches(random *rand.Rand) (all []*approach) {
 		a.name, a.down, a.moves = fmt.Sprintf("way%02d-", len(all)), cellWindows-9-random.IntN(6), []int{cellWindows - 35 - random.IntN(15)}
 		all = append(all, &a)
 	}
+	var split []approach
 	for _, path := range [][]string{
 		{"vip"}, {"proxy"}, {"vip", "proxy"}, {"gw", "vip"}, {"proxy", "vip"}, {"proxy", "proxy2"}, {"gw", "vip", "proxy"}, {"vip", "proxy", "vip2", "proxy2"},
+		{"vip", "gw"}, {"vip", "gw", "vip2"}, {"vip", "gw", "proxy"},
 	} {
 		for broken := range path {
 			a := approach{cell: cell{path: path, broken: broken}, first: broken}
 			for ; a.first < len(path); a.first++ {
-				a.former = random.IntN(3) == 0 && path[0] != "gw"
+				a.former = random.IntN(3) == 0 && !slices.Contains(path, "gw")
 				add(a)
 			}
 			if a.first = broken; isFront(path[broken]) && (broken == 0 || path[broken-1] == "gw") {
 				add(approach{cell: a.cell, first: broken, strays: true})
+				split = append(split, approach{cell: a.cell, first: broken, split: true})
 			}
-			if path[0] != "gw" && (broken == 0 || broken == 1 && isFront(path[0])) {
+			if !slices.Contains(path, "gw") && (broken == 0 || broken == 1 && isFront(path[0])) {
 				a.own = true
 				add(a)
 			}
 		}
+	}
+	for _, a := range split {
+		add(a)
 	}
 	return all
 }
@@ -99,6 +107,11 @@ func (a *approach) play(cl *cluster, number int, start time.Time) {
 		case a.strays:
 			call(a.hops(w, len(a.path)), 40, false)
 			call(a.hops(w, a.broken), 1, true)
+		case a.split:
+			if call(a.hops(w, len(a.path)), 60, false); w >= a.down {
+				call(a.hops(w, a.broken), 2, true)
+				call(a.hops(w, a.broken+1), 2, true)
+			}
 		case w < a.down:
 			call(a.hops(w, len(a.path)), 2, false)
 		case w < a.down+2:
@@ -118,10 +131,11 @@ func (a *approach) troubled(f api.Failures) bool {
 	})
 }
 
-func (a *approach) check(v viewer) {
+// check holds each view to the oracle. Edges and changes are of the whole graph.
+func (a *approach) check(v viewer, edges, changes api.Failures) {
 	caller := a.name + "steady"
 	want := func(what string, got, want any) {
-		v.want(fmt.Sprintf("first at %d, own %v, former %v, strays %v: %s", a.first, a.own, a.former, a.strays, what), got, want)
+		v.want(fmt.Sprintf("first at %d, own %v, former %v, strays %v, split %v: %s", a.first, a.own, a.former, a.strays, a.split, what), got, want)
 	}
 	marked := func(list []api.Dependent) bool {
 		return slices.ContainsFunc(list, func(d api.Dependent) bool {
@@ -140,9 +154,14 @@ func (a *approach) check(v viewer) {
 	if !a.own { // A gateway's calls into a proxy make it only a possible caller.
 		want("the radius of store", marked(ok[api.BlastAnswer](v.cluster, v.asking("blast", "service", a.name+"store"), nil).Ranked.Services), !a.strays)
 	}
-	if !a.strays || a.broken > 0 { // Asked about itself, a front has only the calls that it rejected.
-		want("its own callees", a.troubled(ok[api.EdgesAnswer](v.cluster, v.asking("edges", "caller", caller), nil).Failures), !a.strays)
-		want("the whole graph", a.troubled(ok[api.EdgesAnswer](v.cluster, v.asking("edges", "limit", "0"), nil).Failures), !a.strays)
+	want("the whole graph and its changes", []bool{a.troubled(edges), a.troubled(changes)}, []bool{!a.strays, !a.strays})
+	for _, view := range [][]string{
+		{"edges", "caller", caller}, {"edges", "callee", a.name + "*"}, {"changes", "caller", caller},
+	} {
+		want(fmt.Sprint(view), a.troubled(ok[api.Failures](v.cluster, v.asking(view[0], view[1:]...), nil)), !a.strays)
+	}
+	if a.broken == 0 && isFront(a.path[0]) {
+		want("the front", a.troubled(ok[api.EdgesAnswer](v.cluster, v.asking("edges", "callee", a.name+a.path[0]), nil).Failures), !a.strays)
 	}
 	if v.from == cellWindows-30 {
 		rows, err := csv.NewReader(strings.NewReader(run(v.t, "export", "--to", v.Addr(0), "--blast", a.name+"blue", "--from", stamp(v.begin), "--to-time", stamp(v.to)))).ReadAll()
@@ -169,8 +188,10 @@ func TestEveryViewFollowsFrontsAndProxiesToTheirBackend(t *testing.T) {
 	}
 	for _, windows := range []int{approachWindows, 30, 6} {
 		from := cellWindows - windows
+		whole := viewer{c, nil, from, start.Add(time.Duration(from) * 10 * time.Second), end}
+		edges, changes := ok[api.Failures](c, whole.asking("edges", "limit", "0"), nil), ok[api.Failures](c, whole.asking("changes", "limit", "0"), nil)
 		for _, a := range all {
-			a.check(viewer{c, &a.cell, from, start.Add(time.Duration(from) * 10 * time.Second), end})
+			a.check(viewer{c, &a.cell, from, whole.begin, end}, edges, changes)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -29,6 +30,19 @@ func (t *Table) Fronts(backend hop.ServiceID, from, to hop.Time) (fronts []Front
 	fronts = slices.DeleteFunc(fronts, func(f Front) bool { return f.From >= to || f.Until <= from })
 	slices.SortStableFunc(fronts, func(a, b Front) int { return compareRoutes(a.Route, b.Route) })
 	return fronts
+}
+
+// Backends returns, for each of some services that has been a front, all that it has led to.
+func (t *Table) Backends(services []hop.ServiceID) map[hop.ServiceID][]hop.ServiceID {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	found := map[hop.ServiceID][]hop.ServiceID{}
+	for _, s := range services {
+		if _, middlebox := t.middleboxes[s]; !middlebox && len(t.routes.backends[s]) > 0 {
+			found[s] = slices.Sorted(maps.Keys(t.routes.backends[s]))
+		}
+	}
+	return found
 }
 
 // appendFronts appends the spells in which one port's events lead to a backend.

@@ -24,6 +24,15 @@ func (r *Routes) Role(s hop.ServiceID) hop.Role { return r.roles[s] }
 // All yields the routes by service and then port.
 func (r *Routes) All() iter.Seq[Route] { return slices.Values(r.sorted) }
 
+// Of returns the route of a service's port, if it has one.
+func (r *Routes) Of(s hop.ServiceID, port uint16) (Route, bool) {
+	i, found := slices.BinarySearchFunc(r.sorted, Route{Service: s, Port: port}, compareRoutes)
+	if !found {
+		return Route{}, false
+	}
+	return r.sorted[i], true
+}
+
 // A port is a middlebox and one of its listening ports.
 type port uint64
 
@@ -53,6 +62,8 @@ type routeTable struct {
 	ports        map[port]*portHistory
 	// byBackend has the ports that any event has routed to each service.
 	byBackend map[hop.ServiceID]map[port]bool
+	// backends has the services that any event has routed each service to.
+	backends map[hop.ServiceID]map[hop.ServiceID]bool
 
 	// The cache is replaced, never changed, so a hit takes no lock. A question may ask for
 	// thousands of windows, and each time that it took Table.mu would hold up a backlog of leases.
@@ -80,7 +91,7 @@ type cachedRoutes struct {
 func newRouteTable(records ...routeRecord) *routeTable {
 	t := &routeTable{
 		verdicts: map[routeCopy]hop.Time{}, withdrawn: map[routeCopy]hop.Time{}, firstVerdict: map[routeEvent]hop.Time{},
-		ports: map[port]*portHistory{}, byBackend: map[hop.ServiceID]map[port]bool{},
+		ports: map[port]*portHistory{}, byBackend: map[hop.ServiceID]map[port]bool{}, backends: map[hop.ServiceID]map[hop.ServiceID]bool{},
 	}
 	t.cache.Store(new([]cachedRoutes))
 	for _, r := range records {
@@ -104,6 +115,11 @@ func (t *routeTable) add(r routeRecord) {
 			t.byBackend[to] = map[port]bool{}
 		}
 		t.byBackend[to][r.Event.port()] = true
+		from := r.Event.Route.Service
+		if t.backends[from] == nil {
+			t.backends[from] = map[hop.ServiceID]bool{}
+		}
+		t.backends[from][to] = true
 	}
 	history.add(r)
 	t.records = append(t.records, r)

@@ -189,24 +189,25 @@ func victims(rows []api.Failing) (failing map[string]api.Failing, hit map[string
 // addRejected adds the callers that have been rejected at a front, and none of whose five or more flows
 // got through. A rare one is not ongoing between its calls, and no edge counts its rejections.
 func addRejected(failing map[string]api.Failing, live *api.EdgesAnswer) {
-	rejected := map[string]api.Failing{}
+	rejected, counted := map[string]api.Failing{}, map[[2]string]bool{}
 	for _, f := range live.Failing {
 		if _, has := failing[f.Caller]; f.Confirmed && f.Front && !has {
 			sum := rejected[f.Caller]
+			counted[[2]string{f.Caller, f.Callee}] = true // A pattern may match the front, and so have its edge too.
 			rejected[f.Caller] = api.Failing{Since: cmp.Or(sum.Since, f.Since), RecentFlows: sum.RecentFlows + f.Flows, RecentFailed: sum.RecentFailed + f.Failed}
 		}
 	}
-	count := func(caller string, flows, failed int64) {
-		if sum, has := rejected[caller]; has {
+	count := func(caller, callee string, flows, failed int64) {
+		if sum, has := rejected[caller]; has && (failed == 0 || !counted[[2]string{caller, callee}]) {
 			sum.RecentFlows, sum.RecentFailed = sum.RecentFlows+flows, sum.RecentFailed+failed
 			rejected[caller] = sum
 		}
 	}
 	for _, e := range live.Edges {
-		count(e.Caller, e.Flows, e.Failed)
+		count(e.Caller, e.Callee, e.Flows, e.Failed)
 	}
 	for _, r := range live.Relays {
-		count(r.Caller, r.Flows, r.Failed)
+		count(r.Caller, r.Callee, r.Flows, r.Failed)
 	}
 	for _, caller := range slices.Sorted(maps.Keys(rejected)) {
 		if sum := rejected[caller]; sum.RecentFailed == sum.RecentFlows && sum.RecentFailed >= api.MinRecentFailed && len(failing) < maxCallers {

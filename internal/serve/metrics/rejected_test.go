@@ -27,3 +27,9 @@ func TestFlowsThatGotThroughCountOnceInARatio(t *testing.T) {
 	}
 	scrapeOf(t, live, live, live)(true, `edge_failing_ratio{callee="db",caller="web"} 0.5`)
 }
+
+func TestRejectionsCountOnceWhereAPatternHasTheirEdgeToo(t *testing.T) {
+	live := api.EdgesAnswer{Edges: []api.Edge{{Caller: "few", Callee: "db.svc", Flows: 3, Failed: 3}}}
+	live.Failing = []api.Failing{{Caller: "few", Callee: "db.svc", Confirmed: true, Front: true, Flows: 3, Failed: 3}}
+	scrapeOf(t, live, live, live)(false, `edge_failing_ratio{callee="db",caller="few"}`)
+}

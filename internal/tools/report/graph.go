@@ -141,12 +141,14 @@ func (g *Graph) addFailing(rows []api.Failing) {
 		doubtful                  bool
 	}
 	identify := func(l link) identity { return identity{l.caller, l.callee, l.kind, path(l.via), l.doubtful()} }
-	has := map[identity]bool{}
+	has, counted := map[identity]bool{}, map[[2]string]bool{}
 	for _, l := range g.links {
-		has[identify(l)] = true
+		if has[identify(l)] = true; l.failed > 0 && (l.kind == "edge" || l.kind == "relay") {
+			counted[[2]string{l.caller, l.callee}] = true
+		}
 	}
 	add := func(l link) {
-		if l.kind != "edge" && !has[identify(l)] {
+		if l.kind != "edge" && !has[identify(l)] && (l.kind != "front" || !counted[[2]string{l.caller, l.callee}]) {
 			g.links = append(g.links, l)
 		}
 	}
