@@ -1,4 +1,4 @@
-# vouch-14: open
+# vouch-14: an import kept a lease that its source left out
 
 **Found by** a tester, as vouch-14, in checking the fix of backup-2.
 
@@ -6,6 +6,12 @@
 
 **Cause,** from the tester's reading. `Table.List` takes any sender's copy as sound. 0.4.0 has it too.
 
-**Tried.** Nothing: time ran out. The next step: let no `events_only` copy keep what an awaited source leaves out.
+**Fix.** An import stands behind nothing in a listing (`Table.SecondHand`), and is no voucher when a source is doubted. So the listing
+ends the lease whether the import came before or after it, as the lost release would have. That holds for rows that name the stale source too,
+and for their routes. Only what such rows add is kept, since the listing would otherwise erase an imported log of the lost time.
 
-**Test.** `test/known/vouch/reimport-outvotes-listing.py`, expected to fail.
+**Cost.** A request with `events_only` is no part of a listing, unless it has `listed`.
+
+**What stays.** An import's own copy of a route holds once it is imported again, since a listing withdraws only its source's copies.
+
+**Test.** `TestAnImportKeepsNothingThatAListingLeavesOut` and `TestAnImportUnderAStaleSourcesNameKeepsOnlyWhatItAdds` in `internal/leases/control`.

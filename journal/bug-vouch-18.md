@@ -6,6 +6,11 @@
 
 **Cause,** from the tester's reading. `Deferred` never expires, and any first `Relist` counts as coming over.
 
-**Tried.** Nothing: time ran out. The next step: compare the source's `cluster_id` with the backup's.
+**Tried.** Comparing `cluster_id` does not do. A sender that has lost its record, or that follows 0.4.0's manual, has none, and sends the
+restored cluster the same requests as a new one. Its tenant may have come and gone at an imported address, so sparing the new one leaves a
+previous tenant final ([vouch-16](bug-vouch-16.md)). A time limit would be a guess too, since a job may run once a month.
+
+The fix of vouch-16 therefore widens this: any source but an import ends the trust, with or without `relist`. Importing the files again before
+that source starts keeps their leases.
 
 **Test.** `test/known/vouch/stranger-ends-imports.py`, expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause,** from the tester's reading. 0.4.0's import ends that source with progress, so `isLive` takes it for a job.
 
-**Tried.** Nothing: time ran out. The next step: tell such a source from a job that has ended, if the backup allows.
+**Tried.** Looking for a way to tell the two apart. 0.4.0's import sends a named source's rows with `last` and no `complete_before`. A job
+that sends its events with `last` leaves the same state, beside any import. If that job ran in the lost time, trusting the backup would make
+a previous tenant final. So the leases stay unattributed, with a notice, until the files are imported again.
 
 **Test.** `test/known/vouch/old-backup-of-imports.py`, expected to fail.

@@ -1,4 +1,4 @@
-# vouch-5: open
+# vouch-5: a renewed term did not come back after a restore
 
 **Found by** a tester, as vouch-5, in checking the fix of backup-2.
 
@@ -6,6 +6,11 @@
 
 **Cause,** from the tester's reading. Rivals hide the stand-in from `findRenewalsOf`, so its acquire is never sent again.
 
-**Tried.** Nothing: time ran out. The next step: let the importer see past rivals.
+**Fix.** An acquire that is sent again also vouches for the two that an import had sent in its place: the stand-in's at that instant, and
+the workload's own a nanosecond later.
 
-**Test.** `test/known/vouch/renewal-after-restore.py`, expected to fail.
+**Rejected.** Letting the importer renew wherever it sees `two_claims`. It can't tell a rival from a true tie, which a new acquire would decide.
+
+**What stays.** A renewal that `--hubble-leases` made in the middle of a row has another time than the row, and is not covered.
+
+**Test.** `TestARowThatIsSentAgainVouchesForItsRenewal` in `internal/leases/control`.

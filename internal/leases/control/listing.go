@@ -18,6 +18,23 @@ var importName = regexp.MustCompile("^" + api.ImportPrefix + "[0-9a-f]{12}$")
 // it has sent, so a restore can't have lost that, and a try that leaves something out ends nothing.
 func (s *leaseSource) isImport() bool { return importName.MatchString(s.Name) }
 
+// isLive reports whether a source speaks for itself. An import sends its events under names that never report.
+func (s *leaseSource) isLive() bool { return !s.isImport() && (!s.Stopped() || s.Progress != 0) }
+
+// isImported reports whether a request's events are sent on another's behalf.
+func (r *leaseRequest) isImported() bool {
+	return r.EventsOnly && r.Listed == 0 || importName.MatchString(r.Source)
+}
+
+// firstHand returns what counts of a request in a listing. It comes before the request is applied.
+func (c *core) firstHand(r *leaseRequest) *lease.Batch {
+	if c.replaying() || !r.isImported() {
+		return &r.Batch
+	}
+	i, known := c.findSource(r.Source)
+	return c.table.SecondHand(r.Batch, r.Relist || known && c.Sources[i].stale())
+}
+
 // doubt makes one source stale as a restore would, since it has been sending to another cluster
 // or has lost its own record. Whatever it had listed by now counts for nothing.
 func (c *core) doubt(s *leaseSource) {
@@ -36,7 +53,7 @@ func (c *core) doubt(s *leaseSource) {
 func (c *core) vouchers() map[string]lease.Listing {
 	vouchers := map[string]lease.Listing{}
 	for i := range c.Sources {
-		if s := &c.Sources[i]; s.stale() || s.State != api.SourceRetired && !s.Unlisted {
+		if s := &c.Sources[i]; s.stale() || s.State != api.SourceRetired && !s.Unlisted && s.isLive() {
 			vouchers[s.Name] = s.LeftOut
 		}
 	}
@@ -44,7 +61,7 @@ func (c *core) vouchers() map[string]lease.Listing {
 }
 
 // followListing takes a request's part in its source's listing.
-func (c *core) followListing(s *leaseSource, r *leaseRequest, newest hop.Time) {
+func (c *core) followListing(s *leaseSource, r *leaseRequest, listing *lease.Batch, newest hop.Time) {
 	switch {
 	case s.isImport() && !c.replaying():
 		if s.stale() { // An earlier release restored it.
@@ -58,10 +75,13 @@ func (c *core) followListing(s *leaseSource, r *leaseRequest, newest hop.Time) {
 		c.followReturn(s, r, newest)
 	}
 	if c.Listed != nil {
-		c.table.List(c.Listed, &r.Batch)
+		c.table.List(c.Listed, listing)
 	}
-	c.table.Strike(s.LeftOut, &r.Batch)
+	c.table.Strike(s.LeftOut, listing)
 	c.vouch(&r.Batch)
+	if c.Unvouched.Deferred && !r.isImported() { // No request shows that its source was not at work before the restore.
+		c.unvouch()
+	}
 	if s.stale() && !r.Relist && r.Listed == c.listingDue(s) {
 		c.endStale(s, s.reached()) // A lease that it has left out may have ended at any time since.
 	}
@@ -108,7 +128,6 @@ func (c *core) staleSources() (names []string) {
 func (c *core) endStale(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Unlisted, s.Vouched = 0, false, 0
 	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Name, c.staleSources(), end, c.FixedBefore)
-	c.followEnds()
 	c.stopAwaiting(s)
 }
 
@@ -119,8 +138,10 @@ func (c *core) excuse(s *leaseSource) {
 }
 
 func (c *core) stopAwaiting(s *leaseSource) {
-	if s.BackedUpAt, s.Aside = 0, (progress.Source{}); len(c.staleSources()) == 0 {
+	s.BackedUpAt, s.Aside = 0, progress.Source{}
+	if len(c.staleSources()) == 0 {
 		c.table.EndListing(c.Position, c.Listed, c.FixedBefore)
 		c.Listed = nil
 	}
+	c.followEnds()
 }

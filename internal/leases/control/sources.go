@@ -158,6 +158,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if refusal != nil {
 		return &result{Refusal: refusal}
 	}
+	listing := c.firstHand(r)
 	outcome, refusal := c.table.Apply(c.Position, r.Batch, c.FixedBefore)
 	if refusal != nil {
 		return &result{Refusal: refusal}
@@ -183,10 +184,7 @@ func (c *core) leases(r *leaseRequest, readClock func(*leaseSource, progress.Rea
 	if r.EventsOnly && s.State == api.SourceEnded && s.Progress == 0 && newest > 0 {
 		s.Former = max(s.Former, newest.Window().End()) // Retiring it releases no earlier.
 	}
-	c.followListing(s, r, newest)
-	if c.Unvouched.Deferred && r.Relist && !r.EventsOnly && !s.isImport() && s.Progress == 0 { // It was at work before the restore.
-		c.unvouch()
-	}
+	c.followListing(s, r, listing, newest)
 	if !s.stale() && !r.EventsOnly {
 		c.hear(s, r, newest)
 	}

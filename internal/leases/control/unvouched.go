@@ -32,7 +32,7 @@ type unvouched struct {
 	// Spells is shared with views.
 	Spells   []Unvouched   `cbor:",omitempty"`
 	ReviewAt time.Duration `cbor:",omitempty"`
-	// Deferred says that the backup had only imports, and that no source from before the restore has come since.
+	// Deferred says that the backup had only imports, and that no other source has come since.
 	Deferred bool `cbor:",omitempty"`
 }
 
@@ -40,16 +40,14 @@ type unvouched struct {
 // an import, which is run again. Their leases then hold, unless another source turns up.
 func (c *core) noteUnvouched() {
 	u := &c.Unvouched
-	// An import sends its events under names that never report.
-	isLive := func(s leaseSource) bool { return !s.isImport() && (!s.Stopped() || s.Progress != 0) }
-	u.Deferred = (u.Deferred || len(u.Leases) == 0) && !slices.ContainsFunc(c.Sources, isLive)
+	u.Deferred = (u.Deferred || len(u.Leases) == 0) && !slices.ContainsFunc(c.Sources, func(s leaseSource) bool { return s.isLive() })
 	var awaited []string
 	for i := range c.Sources {
 		if s := &c.Sources[i]; s.stale() && !s.Unlisted { // One that has come back may end again without a listing.
 			awaited = append(awaited, s.Name)
 		}
 	}
-	if u.Leases = c.table.Unvouched(c.Listed, awaited, c.FixedBefore); !u.Deferred {
+	if u.Leases = c.table.Unvouched(u.Leases, c.Listed, awaited, c.FixedBefore); !u.Deferred {
 		c.unvouch()
 	}
 }

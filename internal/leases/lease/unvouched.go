@@ -70,13 +70,23 @@ func sentBy(copies []record, match func(sourceID) bool) bool {
 }
 
 // Unvouched returns the leases and routes from a time on that the awaited sources' listings
-// will not decide. listed is nil if none is awaited.
-func (t *Table) Unvouched(listed Listing, awaited []string, from hop.Time) Listing {
+// will not decide. former has those of the last restore, and listed is nil if none is awaited.
+func (t *Table) Unvouched(former, listed Listing, awaited []string, from hop.Time) Listing {
 	unvouched, isAwaited := Listing{}, t.oneOf(awaited)
 	isOthers := func(s sourceID) bool { return !isAwaited(s) && (s != unknownSource || listed == nil) }
-	for copies := range t.held(from, func(e *event) bool { return isOthers(e.source) }) {
-		if sentBy(copies, isOthers) && !sentBy(copies, isAwaited) {
-			unvouched[copies[0].fingerprint()], unvouched[copies[0].tenantKey()] = true, true
+	leases, owners := t.held(from, func(e *event) bool { return isOthers(e.source) }), map[eventKey][]claim{}
+	ownerOf := func(r *record) eventKey { return eventKey{addr: r.addr, party: r.party, workload: string(r.workload)} }
+	for copies, until := range leases {
+		if r := &copies[0]; sentBy(copies, isAwaited) {
+			owners[ownerOf(r)] = append(owners[ownerOf(r)], claim{from: max(from, r.from), until: until})
+		}
+	}
+	for copies, until := range leases {
+		r := &copies[0]
+		// An awaited source gives it the same owner throughout, and the release of that lease would end this one too.
+		decides := func(o claim) bool { return o.from == max(from, r.from) && o.until >= until }
+		if sentBy(copies, isOthers) && !sentBy(copies, isAwaited) && (former[r.fingerprint()] || !slices.ContainsFunc(owners[ownerOf(r)], decides)) {
+			unvouched[r.fingerprint()], unvouched[r.tenantKey()] = true, true
 		}
 	}
 	for _, r := range t.routes.records {
@@ -161,7 +171,7 @@ func (t *Table) sayDoubt(p port, from hop.Time, doubts bool) {
 	t.routes.resolve(p, from)
 }
 
-// LiftRoutes ends each port's rival where its unvouched routes have all ended.
+// LiftRoutes keeps each port's rival to the times in which it needs one.
 func (t *Table) LiftRoutes(unvouched Listing, fixedBefore hop.Time) {
 	var ports []port
 	for p, h := range t.routes.ports {
@@ -175,19 +185,81 @@ func (t *Table) LiftRoutes(unvouched Listing, fixedBefore hop.Time) {
 func (t *Table) liftRoutes(ports []port, unvouched Listing, fixedBefore hop.Time) {
 	slices.Sort(ports)
 	for _, p := range slices.Compact(ports) {
-		h, end := t.routes.ports[p], fixedBefore
+		h := t.routes.ports[p]
 		if h == nil || !h.promising[doubtSource] {
 			continue
 		}
-		for _, r := range h.events {
-			if unvouched[r.Event.fingerprint()] {
-				end = max(end, t.routes.standsUntil(&r))
+		if needed := t.routes.neededDoubts(h, unvouched, fixedBefore); !slices.Equal(needed, h.doubts(fixedBefore)) {
+			if len(needed) == 0 || needed[0] > fixedBefore {
+				t.sayDoubt(p, fixedBefore, false)
+			}
+			for i, at := range needed {
+				t.sayDoubt(p, at, i%2 == 0)
 			}
 		}
-		if last := h.lastDoubt(); end != hop.Forever && (last.Promised || end < last.From) {
-			t.sayDoubt(p, end, false)
+	}
+}
+
+// neededDoubts returns when a port's rival must begin and end in turn, from a time on. It stands
+// while an unvouched route does, unless a copy that is not unvouched gives the same route.
+func (t *routeTable) neededDoubts(h *portHistory, unvouched Listing, from hop.Time) []hop.Time {
+	type span struct {
+		from, until hop.Time
+		unvouched   bool
+	}
+	spans, instants := map[Route][]span{}, []hop.Time{from}
+	for _, doubted := range []bool{true, false} {
+		for _, r := range h.events {
+			if unvouched[r.Event.fingerprint()] != doubted || !doubted && spans[r.Event.Route] == nil {
+				continue
+			}
+			if s := (span{max(from, r.From), t.standsUntil(&r), doubted}); s.from < s.until {
+				spans[r.Event.Route], instants = append(spans[r.Event.Route], s), append(instants, s.from, s.until)
+			}
 		}
 	}
+	return changesOf(instants, func(at hop.Time) bool {
+		for _, same := range spans {
+			stands := func(doubted bool) bool {
+				return slices.ContainsFunc(same, func(s span) bool { return s.unvouched == doubted && s.from <= at && at < s.until })
+			}
+			if stands(true) && !stands(false) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// doubts returns when a port's rival begins and ends in turn, from a time on.
+func (h *portHistory) doubts(from hop.Time) []hop.Time {
+	var said []routeRecord
+	instants := []hop.Time{from}
+	for _, r := range h.events {
+		if r.Source == doubtSource {
+			said, instants = append(said, r), append(instants, max(from, r.From))
+		}
+	}
+	return changesOf(instants, func(at hop.Time) bool {
+		var last routeRecord
+		for _, r := range said {
+			if r.From <= at && r.Event.Time > last.Event.Time {
+				last = r
+			}
+		}
+		return last.Promised
+	})
+}
+
+// changesOf returns the instants at which a test becomes true and false in turn.
+func changesOf(instants []hop.Time, test func(hop.Time) bool) (changes []hop.Time) {
+	slices.Sort(instants)
+	for _, at := range slices.Compact(instants) {
+		if at != hop.Forever && test(at) == (len(changes)%2 == 0) {
+			changes = append(changes, at)
+		}
+	}
+	return changes
 }
 
 // Vouch follows a batch that has been applied, whoever has sent it. It ends the rivals of all that
@@ -211,12 +283,29 @@ func (t *Table) Vouch(at Position, unvouched Listing, b *Batch, fixedBefore hop.
 				delete(unvouched, r.fingerprint())
 				events = append(events, r)
 			}
+			for _, part := range r.renewal(unvouched) {
+				delete(unvouched, part.fingerprint())
+				events = append(events, part)
+			}
 		case unready, ready:
 		}
 	}
 	t.addRecords(at, t.lifts(events, fixedBefore))
 	t.liftRoutes(ports, unvouched, fixedBefore)
 	return len(unvouched) < before
+}
+
+// renewal returns the unvouched acquires that an import has sent in r's place, since r began at the instant of its
+// workload's release. They say no more than r does, and their rivals keep the import from seeing that it needs them.
+func (r *record) renewal(unvouched Listing) (parts []record) {
+	again, standIn := *r, *r
+	if again.time++; !r.is(isRelease) && unvouched[again.fingerprint()] {
+		parts = append(parts, again)
+		if standIn.workload = []byte(hop.StandInFor(string(r.workload))); unvouched[standIn.fingerprint()] {
+			parts = append(parts, standIn)
+		}
+	}
+	return parts
 }
 
 // lifts returns the releases of the rivals that some events end. It reads each address once.

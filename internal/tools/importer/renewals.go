@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/tools/records"
 )
 
@@ -149,7 +149,7 @@ func (im *importer) findRenewalsIn(p place, events []records.Event, history api.
 	im.findRenewedEnds(p, events, history.Holders)
 	for i := 1; i < len(history.Holders); i++ {
 		held, next := history.Holders[i-1], history.Holders[i]
-		if !p.wasReleased(held, next) && next.Workload != standInFor(held.Workload) { // A restore needs a renewal sent again.
+		if !p.wasReleased(held, next) && next.Workload != hop.StandInFor(held.Workload) { // A restore needs a renewal sent again.
 			continue
 		}
 		switch row, end := rowInForce(events, held.Workload, held.Until); {
@@ -242,17 +242,13 @@ func rowInForce(events []records.Event, workload string, t time.Time) (row *reco
 	return row, end
 }
 
-func standInFor(workload string) string {
-	return fmt.Sprintf("renewal-%.6x", sha256.Sum256([]byte(workload)))
-}
-
 // sendRenewals acquires each row's place again a nanosecond after the release. No event can give the
 // instant of the release to the workload itself, so a stand-in of the same service holds that one.
 func (im *importer) sendRenewals(ctx context.Context) error {
 	bySender := map[sender][]api.Event{}
 	for _, row := range im.renewals {
 		standIn, again, from := row.Event, row.Event, sender{row.Source, row.Scope}
-		standIn.Workload, standIn.UntilReleased = standInFor(again.Workload), false
+		standIn.Workload, standIn.UntilReleased = hop.StandInFor(again.Workload), false
 		again.Time = again.Time.Add(1)
 		bySender[from] = append(bySender[from], standIn, again)
 	}
