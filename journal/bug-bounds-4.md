@@ -10,8 +10,10 @@
 
 If a connection was in both files in one window, the second command was still refused. Captures that follow one another now share the joined flows out by time, so the first keeps its ID, and the second has one that a third does not change. A share that differs from its capture alone leaves both marks, and is refused in other company.
 
-Left: the command is refused if the new capture changes a flow that is in, as by showing that a handshake failed. Captures that are imported one at a time count a connection twice in the window of the cut, as in every release. The cluster does not keep the connections, and refusing would stop nearly every rotation. That has a script.
+Left: the command is refused if the new capture changes a flow that is in, as by showing that a handshake failed.
 
-**Cost.** Such captures are staged a third time.
+Captures that were imported one at a time counted a connection twice in the window of the cut. The cluster does not keep the connections, so such a capture is now refused while that window is open, unless every connection of the later one's first window begins with a SYN, or the sketch shows other addresses. A SYN that is repeated across the cut still passes.
 
-**Test.** `TestCapturesThatShareNoConnectionCountOnceInAnyCompany`, `TestRotatedCapturesThatShareAConnectionCountOnce`, `TestARotatedCaptureIsRefusedIfAnImportedOneWouldChange`.
+**Cost.** Such captures are staged a third time. On a live cluster nearly every rotated capture must come with those before it.
+
+**Test.** `TestARotatedCaptureThatGoesOnWithAConnectionIsRefusedAlone`, `TestCapturesThatShareNoConnectionCountOnceInAnyCompany`, `TestRotatedCapturesThatShareAConnectionCountOnce`, `TestARotatedCaptureIsRefusedIfAnImportedOneWouldChange`.

@@ -8,6 +8,8 @@
 
 **Fix.** A file is refused if the command's other files, between them, have its four samples to a fraction of a second.
 
-**Still open** with whole seconds, and if some of the logs are only in the cluster. With whole seconds, the logs of servers that share their callers have each other's rows by chance, so the same rule would refuse sound commands.
+If some of the logs are only in the cluster, the rule of [files-3](bug-files-3.md) refuses it.
+
+**Still open** with whole seconds, if all are in one command. With whole seconds, the logs of servers that share their callers have each other's rows by chance, so the same rule would refuse sound commands.
 
 **Test.** `TestAnExcerptOfTwoFilesIsRefusedBesideThem`. The rest is `test/known/excerpts/excerpt-fuzz.py`, which is expected to fail.

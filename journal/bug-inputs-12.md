@@ -6,10 +6,10 @@
 
 **Cause.** Rows may be short, and a file need not end with a line break.
 
-**Fix.** A last row that is short and has no line end is refused. One with all its columns can't be told from a whole row, and gets a note.
+**Fix.** A last row that is short and has no line end is refused. So is one whose last value is only the start of another in its column, within the file's last block. Any other gets a note.
 
-Left, with a script: a cut inside the last value. Such a file is byte for byte a whole one, since RFC 4180 lets the last row go without a line end. Refusing every such row was tried, and failed ten other tests, whose whole files end so. It would also miss a cut at a line end.
+Left, with a script: a cut inside a last value that no nearby row has whole. Such a file is byte for byte a whole one, since RFC 4180 lets the last row go without a line end. Refusing every such row was tried, and failed ten other tests, whose whole files end so. It would also miss a cut at a line end.
 
 **Cost.** A whole file with such a last row needs a line break.
 
-**Test.** `TestARowThatWasCutShortIsRefused` in `internal/tools/records`.
+**Test.** `TestARowThatWasCutShortIsRefused` and `TestALastValueThatOnlyBeginsAnEarlierOneIsRefused` in `internal/tools/records`.

@@ -47,7 +47,10 @@ func (im *importer) checkDoubts(ctx context.Context, f *records.File, marks []ma
 	if err != nil {
 		return err
 	}
-	return im.checkExcerpt(ctx, f, marks)
+	if err := im.checkExcerpt(ctx, f, marks); err != nil {
+		return err
+	}
+	return im.checkMixed(ctx, f, marks)
 }
 
 // checkExcerpt refuses a file with flows that could still count, unless no earlier file can have one of those.

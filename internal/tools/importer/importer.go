@@ -93,6 +93,8 @@ type importer struct {
 	// attempt is in the names of newMarks. The cluster has the files' oldMarks already.
 	attempt            string
 	oldMarks, newMarks []source
+	// compared says that the files have no equal rows.
+	compared bool
 	// leftHolds are the flow holds of earlier attempts whose flows are all in these files.
 	leftHolds []source
 

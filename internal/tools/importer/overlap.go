@@ -47,6 +47,8 @@ type traits struct {
 	Sketch      sketch
 	// Bare has the fingerprints that the sampled flows would have in the shared network.
 	Bare [samples]uint64
+	// Continues is as in a [records.Capture].
+	Continues bool
 }
 
 const markWord = "has"
@@ -105,7 +107,7 @@ func networkOf(flow *wire.Flow, scope api.Scope) string {
 
 func (im *importer) markOf(ctx context.Context, f *records.File) (mark, error) {
 	m := mark{id: f.ID, attempt: im.attempt, file: f}
-	m.Sketch.LeastCaller = math.MaxUint32
+	m.Sketch.LeastCaller, m.Sketch.LeastCallee, m.Continues = math.MaxUint32, math.MaxUint32, f.Hubble.Continues
 	err := im.eachFlow(ctx, f, func(flow *wire.Flow, network string, sum uint64) {
 		m.Sketch.add(traceOf(flow, network, sum))
 		s := &m.Samples
@@ -292,10 +294,13 @@ func (im *importer) checkOverlapSince(ctx context.Context, checked map[string]bo
 			}
 		}
 	}
-	if im.Distinct {
+	if im.Distinct || doubt != nil {
 		return doubt
 	}
-	return cmp.Or(doubt, holders.checkScattered(all, checked))
+	if err := holders.checkScattered(all, checked); err != nil {
+		return err
+	}
+	return im.checkEqualRows(ctx, checked)
 }
 
 // checkShared refuses a file that has a sampled flow of another. A pair that has passed before is not doubted again.

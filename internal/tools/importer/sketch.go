@@ -17,14 +17,17 @@ const flowBins, pairBins = 48, 24
 // whom, which tells another machine's log even if that is far shorter.
 type sketch struct {
 	Bins [flowBins + pairBins]uint8
-	// These bound the callers' last 32 bits. Unlike bins, they tell a machine's log from any number of others.
-	LeastCaller, MostCaller uint32
+	// These bound the last 32 bits of each end. Unlike bins, they tell a machine's log from any number of others.
+	LeastCaller, MostCaller, LeastCallee, MostCallee uint32
+	// Networks has the bits of each network that a flow is in, the shared one too.
+	Networks uint64
 }
 
 // A trace is what a sketch takes of a flow.
 type trace struct {
-	flow, pair binRank
-	caller     uint32
+	flow, pair     binRank
+	caller, callee uint32
+	network        uint64
 }
 
 // A binRank is a bin, and a rank that is the higher the less the hash is.
@@ -42,8 +45,12 @@ func rankOf(sum, firstBin, bins uint64) binRank {
 func traceOf(flow *wire.Flow, network string, sum uint64) trace {
 	var room [64]byte
 	pair := records.AppendForHash(room[:0], []wire.Flow{{Src: flow.Src, Dst: flow.Dst, DstPort: flow.DstPort}})
-	caller := flow.API().Src.Addr().As16()
-	return trace{rankOf(sum, 0, flowBins), rankOf(xxhash.Sum64(append(pair, network...)), flowBins, pairBins), binary.BigEndian.Uint32(caller[12:])}
+	ends, name := flow.API(), xxhash.Sum64String(network)
+	caller, callee := ends.Src.Addr().As16(), ends.Dst.Addr().As16()
+	return trace{
+		rankOf(sum, 0, flowBins), rankOf(xxhash.Sum64(append(pair, network...)), flowBins, pairBins),
+		binary.BigEndian.Uint32(caller[12:]), binary.BigEndian.Uint32(callee[12:]), 1<<(name&63) | 1<<(name>>6&63) | 1<<(name>>12&63),
+	}
 }
 
 func (s *sketch) add(t trace) {
@@ -51,8 +58,11 @@ func (s *sketch) add(t trace) {
 		s.Bins[p.bin] = max(s.Bins[p.bin], p.rank)
 	}
 	s.LeastCaller, s.MostCaller = min(s.LeastCaller, t.caller), max(s.MostCaller, t.caller)
+	s.LeastCallee, s.MostCallee = min(s.LeastCallee, t.callee), max(s.MostCallee, t.callee)
+	s.Networks |= t.network
 }
 
 func (s *sketch) lacks(t trace) bool {
-	return t.flow.rank > s.Bins[t.flow.bin] || t.pair.rank > s.Bins[t.pair.bin] || t.caller < s.LeastCaller || t.caller > s.MostCaller
+	return t.flow.rank > s.Bins[t.flow.bin] || t.pair.rank > s.Bins[t.pair.bin] || t.network&^s.Networks != 0 ||
+		t.caller < s.LeastCaller || t.caller > s.MostCaller || t.callee < s.LeastCallee || t.callee > s.MostCallee
 }

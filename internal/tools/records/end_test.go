@@ -16,6 +16,16 @@ func TestARowThatWasCutShortIsRefused(t *testing.T) {
 	}
 }
 
+func TestALastValueThatOnlyBeginsAnEarlierOneIsRefused(t *testing.T) {
+	const table = "time,src,dst\n1714532401,10.0.0.1:1,10.0.0.2:443\n1714532402,10.0.0.1:2,"
+	wantReadings(t, map[string]string{table + "10.0.0.2:44": "line 3: the file seems cut short"})
+	for _, end := range []string{"10.0.0.2:44\n", `"10.0.0.2:44"`, "10.0.0.2:443", "10.0.0.2:80"} {
+		if flows, _ := contents(t, mustLoad(t, table+end, Options{})); len(flows) != 2 {
+			t.Errorf("ending in %q, it has the flows %v", end, flows)
+		}
+	}
+}
+
 func TestAFlowsStartIsFoundInsideAMember(t *testing.T) {
 	const flow = `{"timestamp":1714532409,"src":"10.0.0.1:1","dst":"10.0.0.2:2",`
 	wantReadings(t, map[string]string{
