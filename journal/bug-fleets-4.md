@@ -6,8 +6,8 @@
 
 **Cause.** By reading, the loss and the blindness cover the whole jump of progress when the wait ends.
 
-**Fix.** None, and none was tried. The fix of old-11 stays, since that bug marked most of a healthy fleet, and here calls really are missed.
+**Fix.** If an address's calls ended over 30 s before such a wait does, the probe sends only their own time, and holds its progress until the cluster has stored that. It names the address once its progress has caught up.
 
-**Cost.** None.
+**Cost.** Those calls' windows have `flows_lost` alone, as do those of [old-11](bug-old-11.md), which stays open. `probe_blind` is on the one or two windows in which the address is named.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestCallThatWasMissedBeforeAWaitMarksOnlyItsOwnTime` in `agent/internal/probe`.

@@ -81,6 +81,12 @@ type audit struct {
 	unchecked, missed, misdrawn period
 	verdict                     verdict
 	foundAt                     time.Time
+	// waited says that the last answer left calls unjudged for a late probe. If some that ended long ago then prove
+	// missed, bygone says why. A verdict would mark every window of the wait, so progress stays until the cluster
+	// has their own time, which it had at bygoneStored, and the reason is given once progress has caught up.
+	waited       bool
+	bygone       string
+	bygoneStored time.Time
 }
 
 // A verdict is what an audit has found.
@@ -205,6 +211,9 @@ func (a *audit) take(limit time.Time) (verdict, time.Time) {
 			limit = earlier(limit, time.Unix(0, nanos))
 		}
 	}
+	if a.bygone != "" && a.missed != (period{}) {
+		limit = earlier(limit, time.Unix(0, a.missed.first))
+	}
 	v := a.verdict
 	a.verdict.missed = 0
 	return v, limit
@@ -323,8 +332,9 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	// Only a probe whose progress waits can be sure that no window closes meanwhile.
 	patient := !last && a.every == probed.MinEvery && now.Sub(a.answeredSince) < lateWithin
 	// What was wrong stands for a round, since a query that comes early has few addresses.
+	bygone := a.takeBygone(now, last)
 	wrong := cmp.Or(a.judgeLeft(answer.Left, known.UnixNano(), due.UnixNano(), patient), a.judgeReported(answer.Reported, due.UnixNano()),
-		a.judgeShared(answer.Shared, known.UnixNano(), due.UnixNano()), a.judgeBalanced(answer.Shared, earlier(due, sampled), now))
+		a.judgeShared(answer.Shared, known.UnixNano(), due.UnixNano()), a.judgeBalanced(answer.Shared, earlier(due, sampled), now), bygone)
 	if wrong != "" {
 		a.verdict.wrong, a.foundAt = wrong, now
 	} else if now.Sub(a.foundAt) >= a.every {
@@ -336,6 +346,17 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 		maps.DeleteFunc(a.sharing.passing, func(_ netip.Addr, used time.Time) bool { return now.Sub(used) > stateFor })
 	}
 	return nil
+}
+
+// takeBygone follows each answer. It returns the reason for bygone calls once that is due.
+func (a *audit) takeBygone(now time.Time, last bool) (wrong string) {
+	if a.bygone == "" {
+		return ""
+	}
+	if a.bygoneStored = cmp.Or(a.bygoneStored, now); last || now.Sub(a.bygoneStored) > stateWithin {
+		wrong, a.bygone = a.bygone, ""
+	}
+	return wrong
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
@@ -402,6 +423,8 @@ func (a *audit) query() *wire.ProbedQuery {
 // had stated at the time known, which includes their ranges for every call until due. It keeps
 // the addresses that can't be judged yet for the next query, and if it is patient those whose probe could still be in time.
 func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64, patient bool) (wrong string) {
+	waited := a.waited && a.every == probed.MinEvery
+	a.waited = false
 	for _, e := range exceptions {
 		p, found := a.asked.left[keyOf(e.Address)]
 		from := p.first // When its calls began to have no probe.
@@ -417,11 +440,17 @@ func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64, pati
 		delete(a.asked.left, keyOf(e.Address))
 		if from > due || patient && e.Since.IsZero() && !e.Until.IsZero() && from >= e.Until.UnixNano() {
 			a.leaveLocked(keyOf(e.Address), period{from, p.last})
-			a.doubtful = true
+			a.doubtful, a.waited = true, a.waited || from <= due
+			continue
+		}
+		why := fmt.Sprintf("it left the calls of %s to a probe that was not running, or had yet to reach the cluster; start one on that machine, or list the address in --unprobed", e.Address)
+		if waited && p.last < due-int64(returnWithin) {
+			a.missed, a.bygone, a.bygoneStored = a.missed.with(period{from, p.last}), cmp.Or(a.bygone, why), time.Time{}
+			a.signalChange()
 			continue
 		}
 		a.miss(period{from, p.last})
-		wrong = cmp.Or(wrong, fmt.Sprintf("it left the calls of %s to a probe that was not running, or had yet to reach the cluster; start one on that machine, or list the address in --unprobed", e.Address))
+		wrong = cmp.Or(wrong, why)
 	}
 	if a.unchecked != (period{}) {
 		a.miss(a.unchecked)

@@ -2,7 +2,9 @@ package probe
 
 import (
 	"context"
+	"errors"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,5 +61,30 @@ func TestAuditWaitsForALateProbeWhileLeasesKeepItsWindowsOpen(t *testing.T) {
 		if a.publisher.through != now.UnixNano() {
 			t.Errorf("%s: calls to this machine waited too", name)
 		}
+	}
+}
+
+func TestCallThatWasMissedBeforeAWaitMarksOnlyItsOwnTime(t *testing.T) {
+	now, a := time.Now(), settledAudit()
+	called := now.Add(-80 * time.Second)
+	a.answeredSince = now.Add(-90 * time.Second)
+	a.leave(netip.MustParseAddr("10.0.0.7"), called.UnixNano())
+	for i, cluster := range []Cluster{settlingCluster{settled: called.Add(-time.Second)}, settlingCluster{settled: now}, fakeCluster{err: errors.New("away")}} {
+		_ = a.ask(t.Context(), cluster, false)
+		if v, progress := a.take(now); v != (verdict{}) || !progress.Equal(called) {
+			t.Fatalf("step %d: got %+v, and progress %v behind", i, v, now.Sub(progress))
+		}
+	}
+	if q := a.query(); q.MissedFrom != called.UnixNano() || q.MissedUntil != q.MissedFrom+1 {
+		t.Errorf("got %+v", q)
+	}
+	_ = a.ask(t.Context(), fakeCluster{}, false)
+	if v, progress := a.take(now); v != (verdict{}) || !progress.Equal(now) {
+		t.Errorf("once the cluster has the notice: got %+v, and progress %v behind", v, now.Sub(progress))
+	}
+	a.bygoneStored = a.bygoneStored.Add(-probed.MinEvery)
+	_ = a.ask(t.Context(), fakeCluster{}, false)
+	if v, _ := a.take(now); !strings.Contains(v.wrong, "10.0.0.7") {
+		t.Errorf("in the end: got %+v", v)
 	}
 }
