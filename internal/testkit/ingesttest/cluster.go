@@ -68,6 +68,8 @@ type batchName struct {
 type Cluster struct {
 	// Nodes gives the HOST:PORT of each node.
 	Nodes []string
+	// History answers for every address.
+	History api.HistoryAnswer
 	// ExpiredBefore is what an import is told of the start of history, and FinalBefore of finality.
 	ExpiredBefore, FinalBefore time.Time
 	servers                    []*httptest.Server

@@ -23,6 +23,7 @@ func (c *Cluster) handler(node int) http.Handler {
 	mux.HandleFunc("GET "+api.ImportsPath, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(c.imports())
 	})
+	mux.HandleFunc("GET /v1/whois/history", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(c.History) })
 	mux.HandleFunc("GET "+wire.StreamPath, func(w http.ResponseWriter, _ *http.Request) { c.serveStream(w, node) })
 	mux.HandleFunc("POST /v1/flows", func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)

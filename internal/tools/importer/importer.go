@@ -52,6 +52,8 @@ type Result struct {
 	// at the latest from EffectiveFrom.
 	Events, TooLate int
 	EffectiveFrom   time.Time
+	// Past counts the lease events from before all history that were left out.
+	Past int
 	// ClosedBefore is the latest time before which flows were late.
 	ClosedBefore time.Time
 	// Unchecked says that the token could not read which of the rows renew a lease.
@@ -109,6 +111,8 @@ type importer struct {
 	renewals []records.Event
 	// renewed has the ends of the terms that the cluster carries on.
 	renewed map[termEnd]bool
+	// past has the events from before all history that are left out.
+	past map[leaseEvent]bool
 	// clusterID is that of the first cluster to answer.
 	clusterID string
 	earlier   api.ImportsAnswer

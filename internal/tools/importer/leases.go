@@ -121,13 +121,18 @@ func (im *importer) holdLeases(ctx context.Context) error {
 }
 
 // tryOldEvents sends those from before all history, which are sent again with the rest. The cluster
-// takes one only if it has it already.
+// takes one only if it has it already. If it refuses any, those that would change nothing are left out.
 func (im *importer) tryOldEvents(ctx context.Context) error {
 	history := time.Unix(0, im.expiredBefore())
 	if !im.oldestEvent.Before(history) {
 		return nil
 	}
-	return im.sendSome(ctx, history.After, func(int, []api.TooLate) {})
+	try := func() error { return im.sendSome(ctx, history.After, func(int, []api.TooLate) {}) }
+	err := try()
+	if api.CodeOf(err) == api.CodeExpired && im.findPast(ctx, history) == nil && len(im.past) > 0 {
+		return try()
+	}
+	return err
 }
 
 // A sender is what the events of one request have in common.
@@ -152,7 +157,7 @@ func (im *importer) sendSome(ctx context.Context, wanted func(time.Time) bool, t
 		}
 		bySender := map[sender][]api.Event{}
 		for _, e := range events {
-			if from := (sender{e.Source, e.Scope}); wanted(e.Event.Time) && (e.Event.Kind != api.Release || len(im.renewed) == 0 || !im.renewed[endOf(&e)]) {
+			if from := (sender{e.Source, e.Scope}); wanted(e.Event.Time) && !im.isPast(&e) && (e.Event.Kind != api.Release || len(im.renewed) == 0 || !im.renewed[endOf(&e)]) {
 				bySender[from] = append(bySender[from], e.Event)
 			}
 		}

@@ -29,6 +29,7 @@ func (r Result) Print(w io.Writer) {
 		late, r.ClosedBefore.UTC().Format(time.RFC3339))
 	line(r.TooLate > 0, "TOO LATE: %d of the lease events are from before the settled time, and count only for flows from %s on.",
 		r.TooLate, r.EffectiveFrom.UTC().Format(time.RFC3339))
+	line(r.Past > 0, "%d more lease events are from before all history and would change nothing, so they were left out.", r.Past)
 	line(refused > 0, "REFUSED: %d flows were not saved, since their batches reach back before the cluster's history.", refused)
 	line(r.Unchecked, "This token can't read leases, so a row that renews a term of an earlier import ends with that term. The admin token can.")
 	line(r.Events == 0 && saved > 0, "The files have no lease events, so these flows depend on the cluster's other lease sources.")

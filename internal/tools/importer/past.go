@@ -1,0 +1,118 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/tools/records"
+)
+
+// A cluster takes an event from before all history only if it is the acquire of a lease that still runs. A
+// file that is imported again has others too, so an import leaves out those that would change nothing.
+
+// A leaseEvent names an acquire or a release.
+type leaseEvent struct {
+	place
+	kind     api.EventKind
+	workload string
+	at       int64
+}
+
+func nameOfEvent(e *records.Event) leaseEvent {
+	return leaseEvent{placeOf(e), e.Event.Kind, e.Event.Workload, e.Event.Time.UnixNano()}
+}
+
+func isLease(e *records.Event) bool {
+	return e.Event.Kind == api.Acquire || e.Event.Kind == api.Release
+}
+
+func (im *importer) isPast(e *records.Event) bool {
+	return len(im.past) > 0 && isLease(e) && im.past[nameOfEvent(e)]
+}
+
+// findPast fills in past, unless that would leave the files no event.
+func (im *importer) findPast(ctx context.Context, history time.Time) error {
+	places, all := map[place][]records.Event{}, 0
+	for events, err := range im.set.Events() {
+		if err != nil {
+			return err
+		}
+		for _, e := range events {
+			if all++; isLease(&e) && e.Event.Time.Before(history) {
+				places[placeOf(&e)] = append(places[placeOf(&e)], e)
+			}
+		}
+	}
+	past, count := map[leaseEvent]bool{}, 0
+	group, asking := errgroup.WithContext(ctx)
+	group.SetLimit(inFlight)
+	for p, events := range places {
+		if asking.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			var answer api.HistoryAnswer
+			err := im.insist(asking, "ask who held "+p.prefix.String(), func(ctx context.Context) (err error) {
+				query := client.Query{Network: p.network, From: history, To: time.Now()}
+				if answer, err = im.client.History(ctx, p.prefix.Addr(), query); err == nil && answer.Stale {
+					return errors.New("the node is behind")
+				}
+				return err
+			})
+			im.mu.Lock()
+			defer im.mu.Unlock()
+			for _, e := range p.past(events, answer) {
+				past[nameOfEvent(&e)], count = true, count+1
+			}
+			return err
+		})
+	}
+	err := cmp.Or(group.Wait(), context.Cause(ctx))
+	if err == nil && count < all {
+		im.past, im.result.Past = past, count
+	}
+	return err
+}
+
+// past returns those of a place's events from before all history that its holders since then have no need of.
+func (p place) past(events []records.Event, history api.HistoryAnswer) []records.Event {
+	if len(history.Holders) == 0 {
+		return nil
+	}
+	held := history.Holders[0]
+	own := p.isOf(held) && !held.Acquired.IsZero()
+	if !own && !p.wasReleased(api.Holder{Range: p.prefix}, held) {
+		return nil // It is contested, or a narrower lease hides it.
+	}
+	over := false
+	if own && len(history.Holders) > 1 && held.Until.Before(history.SettledBefore) {
+		next := history.Holders[1]
+		over = p.wasReleased(held, next) || p.isOf(next) && next.Acquired.After(held.Acquired)
+	}
+	released, latestBy := map[string]time.Time{}, map[string]time.Time{}
+	var latest time.Time
+	slices.SortFunc(events, func(a, b records.Event) int { return a.Event.Time.Compare(b.Event.Time) })
+	for _, e := range events {
+		if e.Event.Kind == api.Release {
+			released[e.Event.Workload] = e.Event.Time
+		} else {
+			latest, latestBy[e.Source] = e.Event.Time, e.Event.Time
+		}
+	}
+	if own && (latest.After(held.Acquired) || !released[held.Workload].Before(held.Acquired)) {
+		return nil // The cluster lacks an event that ends its holder's lease.
+	}
+	return slices.DeleteFunc(events, func(r records.Event) bool {
+		e := &r.Event
+		ended := !released[e.Workload].Before(e.Time) || latestBy[r.Source].After(e.Time) || !e.UntilReleased && latest.After(e.Time)
+		known := over && e.Workload == held.Workload && e.Service == held.Service && e.Time.Equal(held.Acquired)
+		return e.Kind == api.Acquire && !ended && !known
+	})
+}
