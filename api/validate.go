@@ -119,8 +119,11 @@ func (r *LeaseRequest) Check() *Error {
 	if len(r.Events) > MaxEvents {
 		return Errorf(CodeTooLarge, "%d events in one request; the limit is %d", len(r.Events), MaxEvents)
 	}
-	if len(r.AskVacant) > MaxEvents {
-		return Errorf(CodeTooLarge, "%d addresses in ask_vacant; the limit is %d", len(r.AskVacant), MaxEvents)
+	if n := len(r.AskVacant) + len(r.AskRanges); n > MaxEvents {
+		return Errorf(CodeTooLarge, "%d addresses in ask_vacant and ask_ranges; the limit is %d", n, MaxEvents)
+	}
+	if slices.ContainsFunc(r.AskRanges, func(p netip.Prefix) bool { return !p.IsValid() || p != p.Masked() }) {
+		return Errorf(CodeInvalid, "ask_ranges has an item that is not a range")
 	}
 	if slices.ContainsFunc(r.AskVacant, func(ip netip.Addr) bool { return !ip.IsValid() || ip.Zone() != "" }) {
 		return Errorf(CodeInvalid, "ask_vacant has an item that is not an IP")

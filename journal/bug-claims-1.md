@@ -4,10 +4,10 @@
 
 **Showed.** B2, B1. Takes a line for an address that a scheduler also hands out, and a late acquire. job leaves; cart's acquire (not until released), dated 0.2 s before job's release, comes 8 s late. Expected `web -> cart`; got `web -> db`, no notice, and it stays so.
 
-**Cause.** rivals.go `heed`/`takeBack` acquires at the vacancy's start, which is after cart's acquire and ends it for good. Fix: take back only once the vacancy is settled, or have the map resolve a line as a fallback under other sources' leases.
+**Cause.** The line acquired at the vacancy's start, which was after cart's acquire and ended it for good.
 
-**Fix.** None has been tried.
+**Fix.** The map marks a vacancy as `unsure` while a source that has leased the address, and not until released, has yet to state progress up to it. The line waits, and asks again in each round. The Kubernetes source waits too, but only until its own progress is about to pass the vacancy. The agents' progress is not waited for: they send such a tenant as soon as they see it, and waiting would leave the address to a range for all of `--delay`. An acquire that ends nothing would be exact, but needs a new rule in every part that resolves owners.
 
-**Cost.** None.
+**Cost.** The address is a range's in provisional windows while the line waits. If that scheduler is the slowest source, its progress may settle a window in the same step, and the time from the vacancy to that window's end stays a range's. A late tenant is still ended if it comes from a source that has not leased the address of late, states no progress, or sends `release_on_retire`.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestLineWaitsUntilAVacancyIsSure` in `agent/internal/ledger`, and `TestVacancyIsUnsureUntilItsSchedulerHasVouchedForIt` in `internal/leases/control`.

@@ -4,10 +4,10 @@
 
 **Showed.** B2, K2. Pod a exits in second s at a line's address; b starts in s+1 and its status is 8 s late. Both the line and b acquire at s+1. Expected `web -> default/cart`; got unattributed with `conflicting_leases`. Control: b starts 3 s later.
 
-**Cause.** `heed` drops contested vacancies, so a static source never reaches `giveWay`. Fix: give way when the contested acquire is a take-back.
+**Cause.** A static source ignored contested addresses, so it never gave way.
 
-**Fix.** None has been tried.
+**Fix.** It gives way if its last acquire was a take-back, but still not if that was the renewal at its start. It asks again in the round after a take-back. If two sources give way to each other, the next to ask has the address.
 
-**Cost.** None.
+**Cost.** If the static source is restarted during the pod's stay, there are two claims, as with any renewal.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestLineThatHasTakenItsAddressBackGivesWay` in `agent/internal/ledger`.

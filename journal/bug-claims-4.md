@@ -4,10 +4,10 @@
 
 **Showed.** B1, and the same changelog line. n1 is Unknown, db takes its address, a Service with no selector leads to db and is deleted. Expected `web -> db`; got `web -> node:n1`, no notice.
 
-**Cause.** the node's Heard tenancy still lasts in the book, so `settle`/`amend` acquires for it again. Fix: keep asking about a silent machine's address, and end its tenancy once another source owns it.
+**Cause.** The node's tenancy still lasted in the book, so it was acquired again when the Service's ended.
 
-**Fix.** None has been tried.
+**Fix.** The source asks about an unreachable node's addresses in each round, and ends its tenancy once the map names a rival ([claims-3](bug-claims-3.md)).
 
-**Cost.** None.
+**Cost.** The address does not go back to that node when its successor leaves, but only when it reports again.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestDeadHolderNeverEndsItsSuccessorsLease` in `agent/internal/ledger`.

@@ -4,10 +4,10 @@
 
 **Showed.** B1; rare. Expected `web -> db`; got `web -> node:n1`, no notice. It needs the source's progress to have passed db's acquire (with a 3 s margin it showed in 1 of 2 runs; the script now has 12 s).
 
-**Cause.** book.go `withdraw`, then every lasting tenancy is acquired again at RetiredAt. Fix: as claims-4.
+**Cause.** After a retirement, every tenancy that lasted in the book was acquired again, the dead node's too.
 
-**Fix.** None has been tried.
+**Fix.** As [claims-4](bug-claims-4.md) for a node, and as [claims-3](bug-claims-3.md) for a pod on one.
 
-**Cost.** None.
+**Cost.** None beyond theirs.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Test.** `TestDeadHolderNeverEndsItsSuccessorsLease` in `agent/internal/ledger`.

@@ -8,6 +8,8 @@
 
 **Fix.** They end 2 s after the deletion was seen, or with the first second of the next tenant.
 
-**Cost.** A pod that only a new list shows to be gone still has blanks only up to that list.
+**Then.** A pod that only a new list showed to be gone had blanks only up to that list. They now go on for 2 s after it.
 
-**Test.** `TestTimeThatGoesToNobodyIsKeptFromRanges` in `agent/internal/kube`. It had asserted no claim in those seconds.
+**Cost.** Those seconds have no owner.
+
+**Test.** `TestTimeThatGoesToNobodyIsKeptFromRanges` in `agent/internal/kube`. It had asserted no claim in those seconds. Also `TestPodThatANewListLacksKeepsItsLastSecondsFromRanges` in `agent/internal/ledger`.

@@ -8,6 +8,8 @@
 
 **Fix.** The source asks about its nodes' addresses every fifth round. At the mark it releases one that another source claims. Otherwise it dates the new acquire at the stated progress, so that a successor that it has not yet heard of ends it.
 
-**Cost.** The nodes' addresses in every fifth heartbeat. A source that first sees a node when it is already `Unknown` still acquires its address at the present.
+**Then.** A node that was already `Unknown` when first seen, or a pod on one, still took its address. The source now asks first, and leaves it to a rival.
 
-**Test.** `TestDeadMachineEndsNoLeaseOfItsSuccessor` in `agent/internal/ledger`.
+**Cost.** The nodes' addresses in every fifth heartbeat. A node that is first seen as `Unknown` while the map does not answer still takes its address.
+
+**Test.** `TestDeadMachineEndsNoLeaseOfItsSuccessor` in `agent/internal/ledger`. Also `TestHolderThatIsDeadWhenFirstSeenEndsNoLease` in `agent/internal/ledger`.

@@ -8,6 +8,8 @@
 
 **Fix.** If `managedFields` show that the annotation was written after the pod may have begun, the service has no route from then until the pod is seen.
 
-**Cost.** Those calls are unresolved. An edit is still missed if the pod was already known and the edit is undone before the next snapshot, or if `managedFields` have been cleared.
+**Then.** The same now holds for a pod that was already known, for the time that the source was not watching.
 
-**Test.** `TestRouteThatWasEditedUnseenSaysNothingOfThePodsPast` in `agent/internal/kube`.
+**Cost.** Those calls are unresolved. An edit is still missed if it is undone between two snapshots of a source that is watching, or if `managedFields` have been cleared.
+
+**Test.** `TestRouteThatWasEditedUnseenSaysNothingOfThePodsPast` in `agent/internal/kube`. Also `TestRouteThatWasEditedAndPutBackUnseenIsNotKnownForThatTime` in `agent/internal/ledger`.

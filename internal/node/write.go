@@ -199,6 +199,7 @@ func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 		}
 		if answer, ok := m.AnswerRepeat(&req); ok && req.Check() == nil {
 			answer.ClusterID = id
+			answer.Vacant, answer.Rivals = m.Asked(&req)
 			done(answer, nil)
 			return
 		}
@@ -209,8 +210,9 @@ func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 		return
 	}
 	var vacant []api.Vacancy
+	var rivals []api.Event
 	if m := n.control.Load(); m != nil {
-		vacant = m.Leases().Vacancies(&req)
+		vacant, rivals = m.Asked(&req)
 	}
 	n.submit(controlGroup, entry, func(result []byte, refusal *api.Error) {
 		if refusal != nil {
@@ -218,7 +220,7 @@ func (n *Node) submitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *
 			return
 		}
 		answer, refusal := control.DecodeLeaseResult(result)
-		answer.ClusterID, answer.Vacant = id, vacant
+		answer.ClusterID, answer.Vacant, answer.Rivals = id, vacant, rivals
 		done(answer, refusal)
 	})
 }

@@ -23,9 +23,6 @@ const (
 	networksAnnotation = "k8s.v1.cni.cncf.io/network-status"
 )
 
-// killedWithin is how long a kubelet lets a pod run that was deleted by force.
-const killedWithin = 2 * time.Second
-
 // A pod is what matters here of a Pod. There may be 150,000, so it is kept small.
 type pod struct {
 	// Holder's Service, Kept, Unsure, Unreachable, Wait and Deleted are set by each snapshot. Nothing else changes.
@@ -80,7 +77,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 		p.Addresses = addressesOf(object)
 	}
 	if object.Spec.NodeName != "" && !object.Spec.HostNetwork {
-		p.Unseen = ledger.Span{From: hop.At(object.CreationTimestamp.Time), Until: min(p.seen, endedBy(object)).Add(killedWithin)}
+		p.Unseen = ledger.Span{From: hop.At(object.CreationTimestamp.Time), Until: min(p.seen, endedBy(object)).Add(ledger.KilledWithin)}
 	}
 	p.readReadiness(object)
 	if s.readAnnotations(p, object.Annotations); len(p.Routes) > 0 {

@@ -39,7 +39,7 @@ func TestTimeThatGoesToNobodyIsKeptFromRanges(t *testing.T) {
 	p.remove("mail")
 	p.start()
 	p.see(70)
-	p.wantClaims(three, 2, 64, 69)
+	p.wantClaims(three, 2, 64, 69, 71.9)
 	p.see(72, podOf("cart", one, runs(69)))
 	p.see(200)
 	p.want(one, "web", 10)
@@ -48,7 +48,7 @@ func TestTimeThatGoesToNobodyIsKeptFromRanges(t *testing.T) {
 	p.wantClaims(one, 2, 30, 69)
 	p.want(one, "cart", 70, 200)
 	p.wantClaims(two, 0, 65, 200)
-	p.wantClaims(three, 0, 70, 200)
+	p.wantClaims(three, 0, 72, 200)
 }
 
 func TestJobThatNeverReportsAnAddressMayHaveHadANewPodsFirstSecond(t *testing.T) {

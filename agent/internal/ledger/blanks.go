@@ -23,6 +23,17 @@ func (t *tenancy) replacedBy(at hop.Time) bool {
 	return t.Doubtful && t.Rivalled != 0 && t.Rivalled <= at
 }
 
+func (ts tenancies) replacedBy(at hop.Time) bool {
+	return !slices.ContainsFunc(ts, func(t *tenancy) bool { return !t.replacedBy(at) })
+}
+
+// outlasts reports whether t's lease is to go on at a time by which t may have gone. While another source
+// claims the address too, that leaves it with no owner as blanks would, and does not end the other's lease.
+func (ts tenancies) outlasts(t *tenancy, at hop.Time) bool {
+	return t.Rivalled != 0 && t.Rivalled <= at && t.Until <= at && at < t.Latest &&
+		!slices.ContainsFunc(ts, func(other *tenancy) bool { return other != t && other.Earliest <= at && at < other.Latest })
+}
+
 // firstBlank returns the time before which a round begins no blanks, as they would come too late.
 func (b *book) firstBlank(now hop.Time, delay time.Duration) hop.Time {
 	first := cmp.Or(b.Complete, b.Floor, now.Add(-delay))
@@ -32,7 +43,15 @@ func (b *book) firstBlank(now hop.Time, delay time.Duration) hop.Time {
 // claimsOrBlanks returns the claims to an address at a time, or else blanks if a pod may have had it.
 func (r *round) claimsOrBlanks(address netip.Prefix, ts tenancies, at hop.Time) tenancies {
 	if claims := ts.claims(at); claims != nil {
+		if claims.replacedBy(at) { // A new acquire would end the successor's lease.
+			held := ts.leased(at)
+			return slices.DeleteFunc(claims, func(t *tenancy) bool { return !slices.Contains(held, t) })
+		}
 		return claims
+	}
+	held := ts.leased(at)
+	if len(held) == 1 && held[0].isPod(address) && ts.outlasts(held[0], at) {
+		return held
 	}
 	i := slices.IndexFunc(ts, func(t *tenancy) bool {
 		return t.isPod(address) && t.Earliest <= at && at < t.Latest && !t.replacedBy(at)
@@ -40,7 +59,7 @@ func (r *round) claimsOrBlanks(address netip.Prefix, ts tenancies, at hop.Time) 
 	if i < 0 {
 		return nil
 	}
-	if held := ts.leased(at); len(held) == 2 && held[0].isBlank() && held[1].isBlank() {
+	if len(held) == 2 && held[0].isBlank() && held[1].isBlank() {
 		return held
 	}
 	var blanks tenancies

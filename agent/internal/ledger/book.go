@@ -82,6 +82,10 @@ type book struct {
 	stays map[string]tenancies
 	// renewAll has the next round acquire every lease once more.
 	renewAll bool
+	// unsure has the addresses to ask about again at once: their vacancy is unsure, or they have just been taken back.
+	unsure map[netip.Prefix]bool
+	// rivals is what the map has said for the next round.
+	rivals rivalries
 }
 
 // changes lists the parts of a book that differ from what is stored.
@@ -165,15 +169,16 @@ func About(address netip.Prefix, e api.Event) api.Event {
 
 func (b *book) emit(at hop.Time, e api.Event) { b.emitAs(b.identity, at, e) }
 
+func (id identity) prefixed(service string) string {
+	if service == "" || service == api.Unattributed {
+		return service
+	}
+	return id.ServicePrefix + service
+}
+
 // emitAs is the one place where services get their prefix.
 func (b *book) emitAs(id identity, at hop.Time, e api.Event) {
-	prefixed := func(service string) string {
-		if service == "" || service == api.Unattributed {
-			return service
-		}
-		return id.ServicePrefix + service
-	}
-	e.Time, e.Service, e.Backend = at.UTC(), prefixed(e.Service), prefixed(e.Backend)
+	e.Time, e.Service, e.Backend = at.UTC(), id.prefixed(e.Service), id.prefixed(e.Backend)
 	b.pending = append(b.pending, e)
 }
 

@@ -110,7 +110,7 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	b.setStatuses(r.statuses, r.now)
 	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
 	b.Unplaced, b.Strays, b.Strayed = time.Duration(b.Known-b.firstUnplaced(s.Holders)), b.straysToSave(), b.hull()
-	b.Withdrawn, b.renewAll, b.blind, b.Kept, b.stays = 0, false, false, kept, nil
+	b.Withdrawn, b.renewAll, b.blind, b.Kept, b.stays, b.rivals = 0, false, false, kept, nil, nil
 }
 
 func (r *round) touch(address netip.Prefix, from hop.Time) {
@@ -203,6 +203,7 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 			r.touch(a.Range, r.now)
 		default:
 			r.date(t, h)
+			r.noteEdit(t.tenancy, h)
 			silent := h.Machine && t.Basis == Assigned && a.Basis == Heard
 			if t.Basis != a.Basis && !silent || t.Name != h.Name || t.Node != h.Node {
 				r.renew[a.Range] = true
@@ -216,6 +217,8 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 			t.Workload, t.Name, t.Node = h.Workload, h.Name, h.Node
 			if silent {
 				r.loosen(t)
+			} else if t.Machine && t.Basis == Heard && t.replacedBy(r.now) {
+				r.end(t, t.Rivalled, t.Rivalled)
 			}
 		}
 	}
@@ -226,10 +229,13 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 // trace left in this one: a holder on a dead machine keeps nobody off, and a front may be switched back.
 func (r *round) missed(t placed, h *Holder) bool {
 	if h.Front == nil {
-		return r.relisted && h.Unreachable && !h.Machine
+		return r.relisted && h.Unreachable && !h.Machine && !t.replacedBy(r.Known)
 	}
-	return t.Version != 0 && t.Version != h.Front.Version && (r.relisted || r.now > r.Known.Add(watchedWithin))
+	return t.Version != 0 && t.Version != h.Front.Version && r.unwatched()
 }
+
+// unwatched reports whether a holder may have changed and changed back since the last snapshot.
+func (r *round) unwatched() bool { return r.relisted || r.now > r.Known.Add(watchedWithin) }
 
 // isBack reports whether h shows that it holds a, though t was given up: it has started there since, or its
 // end was only inferred and it has a run that was not known, or the scheduler confirms what was presumed or heard.
@@ -266,7 +272,13 @@ func (r *round) date(t placed, h *Holder) {
 		if t.Doubtful, t.Trusted = doubtful, 0; !h.Undated { // An end is reported late, but a machine that falls silent was alive.
 			t.Trusted = r.Known
 		}
+		if !doubtful {
+			t.Rivalled = 0
+		}
 		r.touch(t.address, r.now)
+	}
+	if since := r.rivals.since(t.address, h.Workload); since != 0 && t.Rivalled == 0 && t.lasts() {
+		t.Rivalled, r.unsaved.addresses[t.address] = since, true
 	}
 	switch {
 	case h.Finished == 0:
@@ -330,6 +342,9 @@ func (r *round) unlist(t placed, h *Holder) {
 		return
 	case h != nil:
 		r.end(t, r.heldUntil(t, h), r.now)
+	case r.relisted && t.isPod(t.address): // It may have been deleted by force just now.
+		r.vanish(t, 0, r.now.Add(KilledWithin))
+		return
 	}
 	r.vanish(t, 0, r.now)
 }
@@ -394,6 +409,11 @@ func (r *round) admit(n newcomer) {
 			Workload: n.Workload, Owner: n.owner, Name: n.Name, Node: n.Node, Basis: a.Basis, Machine: n.Machine, Listed: true,
 			Started: min(n.Started, r.now), Earliest: r.Known, From: r.now, Until: hop.Forever, Latest: hop.Forever,
 			Doubtful: n.Unreachable || n.Undated,
+		}
+		for _, old := range others {
+			if old.address == a.Range && n.Unreachable {
+				t.Rivalled = old.Rivalled
+			}
 		}
 		if since != 0 {
 			t.Earliest, t.From = since, since
@@ -483,6 +503,8 @@ func (r *round) settle(address netip.Prefix, from hop.Time) {
 	})
 	// Events that the book has forgotten may end an acquire from before Complete.
 	if acquired < r.Complete || r.renew[address] || r.renewAll {
-		r.acquire(address, r.addresses[address].leased(r.now), r.now)
+		if held := r.addresses[address].leased(r.now); !held.replacedBy(r.now) {
+			r.acquire(address, held, r.now)
+		}
 	}
 }

@@ -33,6 +33,13 @@ func (r *round) arrive(t *tenancy, h *Holder) {
 	}
 }
 
+// noteEdit has a member agree on no route for time that was not watched, if its routes were written in that time.
+func (r *round) noteEdit(t *tenancy, h *Holder) {
+	if h.Member && h.RoutesEdited > r.Known && r.unwatched() {
+		r.arrivals = append(r.arrivals, arrival{&tenancy{Owner: t.Owner, Earliest: r.Known, Latest: t.Latest}, nil})
+	}
+}
+
 // lastsUntil returns the end of the time in which t bears on routes.
 func (r *round) lastsUntil(t *tenancy) hop.Time {
 	if t.Latest > r.now {

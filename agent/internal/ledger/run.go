@@ -101,7 +101,7 @@ type source struct {
 	// clusterID is that of the map that answered this step's greeting.
 	clusterID string
 	// asked has the addresses that the greeting asked about.
-	asked []netip.Addr
+	asked []netip.Prefix
 	// known is true once a map has known the source's progress in this run.
 	known bool
 	// saved is false while the book has events that are not on disk.
@@ -177,6 +177,9 @@ func (s *source) step(ctx context.Context) error {
 	if s.book.Known == 0 {
 		s.book.Floor = max(s.book.Floor, hop.At(standing.SettledBefore))
 	}
+	if !changed {
+		s.book.rivals = s.askFirst(ctx, snapshot.Holders)
+	}
 	s.book.update(snapshot, s.Delay)
 	s.saved = false
 	return s.send(ctx, s.Source)
@@ -234,14 +237,11 @@ func (s *source) greet(ctx context.Context) (api.LeaseResponse, error) {
 			return api.LeaseResponse{}, err
 		}
 	}
-	request := api.LeaseRequest{Source: s.Source, Instance: s.book.Instance, Clock: time.Now()}
-	if !s.changed() {
-		request.ClusterID = s.book.ClusterID
+	s.asked = s.book.toAskAbout()
+	request := s.heartbeat(s.asked)
+	if request.ClusterID == "" {
+		s.asked = nil
 	}
-	if request.ClusterID != "" { // A cluster of an earlier release would refuse the field.
-		request.Scope, request.AskVacant = s.Scope, s.book.toAskAbout()
-	}
-	s.asked = request.AskVacant
 	return s.ask(ctx, request)
 }
 

@@ -15,6 +15,9 @@ import (
 // drops the fraction of a second.
 const Rounding = time.Second
 
+// KilledWithin is how long a kubelet lets a pod run that was deleted by force.
+const KilledWithin = 2 * time.Second
+
 // A Snapshot is a fleet as its scheduler describes it.
 type Snapshot struct {
 	// Known is a time up to which every change is surely included. Later ones may be.

@@ -36,7 +36,9 @@ type tenancy struct {
 	round uint32
 	// yielded is when it last gave way to another source, by a release that is not on record.
 	yielded hop.Time
-	// Rivalled is a time from which another source has claimed the address too, by the map's last answer.
+	// tookBack is the time of its last acquire of an address that another source had left.
+	tookBack hop.Time
+	// Rivalled is a time from which another source has claimed the address too, by the map's answers.
 	Rivalled hop.Time `json:"rivalled,omitempty"`
 
 	// Started is the latest Holder.Started with which it was listed.

@@ -191,6 +191,8 @@ type leaseMarks struct {
 	holder string
 	// mustList says that only its listing can change how it stands.
 	mustList bool
+	// releaseOnRetire is the source's.
+	releaseOnRetire bool
 }
 
 func (m leaseMarks) isRival(req *api.LeaseRequest) bool {
@@ -204,6 +206,7 @@ func (c *core) describeMarks() []leaseMarks {
 		later := s.Source
 		later.Infer(hop.Forever, c.Settings.Slack)
 		marks[i] = leaseMarks{retiredAt: s.RetiredAt, restoredAt: c.listingDue(s), reach: later.Progress, mustList: s.stale() && !s.Unlisted}
+		marks[i].releaseOnRetire = s.ReleaseOnRetire
 		if s.Order.EndsAt != 0 && !s.stale() {
 			marks[i].reach = hop.Forever
 		}

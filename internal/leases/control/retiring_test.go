@@ -29,3 +29,15 @@ func TestRetiringReleasesPlainLeasesOnlyIfTheSourceAskedForThat(t *testing.T) {
 		s.wantNotices()
 	}
 }
+
+func TestLeaseThatTwoAgentsHaveSentEndsWhenBothAreRetired(t *testing.T) {
+	s := newScenario(t)
+	for _, source := range []string{"file", "other"} {
+		s.send(api.LeaseRequest{Source: source, ReleaseOnRetire: true, Events: acquired(20, "db-1")})
+		s.states(source, 100)
+	}
+	s.change(api.Retire, "other")
+	s.wantHolder(100, "db-1")
+	s.change(api.Retire, "file")
+	s.wantHolder(100, "")
+}

@@ -135,7 +135,7 @@ func (c *core) retire(name string) *api.Error {
 		c.noteTooLate(name, released)
 		if s.ReleaseOnRetire {
 			end = max(end, c.FixedBefore) // Its sender acquires again from RetiredAt, which no release may follow.
-			released.Added += c.table.ReleaseAll(c.Position, name, end)
+			released.Added += c.table.ReleaseAll(c.Position, name, c.releasedSources(), end)
 		}
 		c.followEnds()
 		if first || released.Added > 0 {

@@ -27,7 +27,7 @@ func TestAddressIsContestedWhileTwoSourcesClaimIt(t *testing.T) {
 	pod.UntilReleased = true
 	s.from("east").send(acquired(20, "10.0.0.1", "remote-1"))
 	s.from("west").send(pod)
-	got := s.Vacancies(&api.LeaseRequest{AskVacant: []netip.Addr{ip}})
+	got := s.Vacancies(&api.LeaseRequest{AskVacant: []netip.Addr{ip}}, noneLags)
 	if want := []api.Vacancy{{Address: ip, Since: sec(20).UTC(), Contested: true}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
@@ -62,4 +62,17 @@ func TestListingDoesNotEndTheRouteOfAnEarlierReleaseThatOverrodeItsOwn(t *testin
 	s.EndStale(s.at, listed, "agent", nil, sec(50), sec(50))
 	s.EndListing(s.at, listed, sec(50))
 	s.wantBackends(map[int]string{30: "checkout", 60: ""})
+}
+
+func TestListingSparesARenewalOfTheRouteThatItLists(t *testing.T) {
+	for renewed, want := range map[string]string{"checkout": "checkout", "other": ""} {
+		s := newScenario(t)
+		s.from("agent").send(routed(10, "gw", 80, "checkout"), routed(40, "gw", 80, renewed))
+		listed := s.NewListing([]string{"agent"})
+		batch, err := s.prepare(routed(10, "gw", 80, "checkout"))
+		s.must(err)
+		s.List(listed, &batch)
+		s.EndStale(s.at, listed, "agent", nil, sec(20), s.fixed)
+		s.wantBackends(map[int]string{30: "checkout", 50: want})
+	}
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -108,10 +109,10 @@ func (t *Table) EndStale(at Position, listed Listing, source string, awaited []s
 }
 
 // ReleaseAll ends the leases that only one source has sent, at a time that is not yet fixed, or as they
-// begin if that is later. It returns how many releases that took.
-func (t *Table) ReleaseAll(at Position, source string, end hop.Time) int {
-	id, before := t.sources.lookup(source), len(t.store.events)
-	t.releaseStale(at, nil, id, func(other sourceID) bool { return other != id }, end)
+// begin if that is later. The word of the sources that are gone counts for nothing. It returns how many releases that took.
+func (t *Table) ReleaseAll(at Position, source string, gone []string, end hop.Time) int {
+	id, isGone, before := t.sources.lookup(source), t.oneOf(gone), len(t.store.events)
+	t.releaseStale(at, nil, id, func(other sourceID) bool { return other != id && !isGone(other) }, end)
 	return len(t.store.events) - before
 }
 
@@ -126,7 +127,38 @@ func (t *Table) EndListing(at Position, listed Listing, fixedBefore hop.Time) {
 }
 
 func (t *Table) withdrawStaleRoutes(listed Listing, source sourceID, end hop.Time) {
-	t.withdrawRoutes(end, func(r *routeRecord) bool { return r.Source == source && !listed[r.fingerprint()] })
+	renewals := t.routes.renewals(listed, source)
+	t.withdrawRoutes(end, func(r *routeRecord) bool {
+		return r.Source == source && !listed[r.fingerprint()] && !renewals[r.routeCopy]
+	})
+}
+
+// renewals returns a source's routes that only say again what its listing says of their time. Each has
+// ended the listed event, which withdrawing it would not bring back.
+func (t *routeTable) renewals(listed Listing, source sourceID) map[routeCopy]bool {
+	var own []routeCopy
+	for _, r := range t.records {
+		if r.Source == source && source != unknownSource && !r.Withdrawn {
+			own = append(own, r.routeCopy)
+		}
+	}
+	stale := func(c routeCopy) int { return int(bit(!listed[c.fingerprint()])) }
+	slices.SortFunc(own, func(a, b routeCopy) int { return cmp.Or(cmp.Compare(a.Event.Time, b.Event.Time), stale(a)-stale(b)) })
+	last, found := map[port]routeCopy{}, map[routeCopy]bool{}
+	for _, c := range own {
+		p := c.Event.port()
+		said, ok := last[p]
+		_, withdrawn := t.withdrawn[c]
+		switch {
+		case !listed[c.fingerprint()]:
+			found[c] = said.Event.Route == c.Event.Route && said.Promised == c.Promised && c.Event.Route.Backend != hop.Unattributed
+		case withdrawn || ok && said.Event.Time == c.Event.Time: // The listing gives no one backend.
+			last[p] = routeCopy{Event: routeEvent{Time: c.Event.Time}}
+		default:
+			last[p] = c
+		}
+	}
+	return found
 }
 
 func (t *Table) releaseStale(at Position, listed Listing, source sourceID, others func(sourceID) bool, end hop.Time) Listing {

@@ -14,7 +14,7 @@ import (
 var (
 	requestMembers = []string{"flows", "events", "run", "seq", "lost", "blind"}
 	// statements are about the sender, and an import makes its own.
-	statements = []string{"completebefore", "now", "last", "clock", "instance", "eventsonly", "watchingsince", "clusterid", "listed", "relist", "askvacant", "releaseonretire"}
+	statements = []string{"completebefore", "now", "last", "clock", "instance", "eventsonly", "watchingsince", "clusterid", "listed", "relist", "askvacant", "askranges", "releaseonretire"}
 )
 
 // isRequest reports whether o is the body of a request, which may be a heartbeat.
