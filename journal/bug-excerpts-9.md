@@ -6,6 +6,12 @@
 
 **Cause.** Only captures that share a window are read as one.
 
-**Fix.** **Open.** Joining neighbouring windows was considered and not built: all rotations would become one group, held in memory, and a rotation that changed the verdict on an imported call would be refused.
+**Fix.** Captures are also read as one if a handshake is unanswered at the end of one, and the next has its SYN again, or its refusal, within the time that a retry may take.
 
-**Test.** `test/known/excerpts/cut-at-window.py`, which is expected to fail.
+Not taken: joining all neighbouring windows, which would hold every rotation in memory at once.
+
+Left: captures that are imported one at a time, and a retry that passes over a whole capture.
+
+**Cost.** The next group of captures may be in memory beside the current one. A rotation that changes the verdict on an imported call is refused in a command with that capture, as with any other cut.
+
+**Test.** `TestAHandshakeThatIsCutAtAWindowsEdgeIsOneCall` in `internal/tools/records`.

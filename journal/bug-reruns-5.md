@@ -6,9 +6,9 @@
 
 **Cause.** the former name is computed from all of the present files.
 
-**Fix.** 0.4.0 made each file known to the cluster before it sent flows. So the former name is also computed from just those files that the cluster knows.
+**Fix.** 0.4.0 made each file known to the cluster before it placed the lease hold. So the former name is also computed from just those files that the cluster knows.
 
-Left: the hold stays if the added file is one that was imported before, or if 0.4.0 stopped before it had made all its files known.
+Left: the hold stays if the added file is one that was imported before.
 
 **Cost.** None.
 

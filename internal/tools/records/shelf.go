@@ -75,8 +75,11 @@ func (c *collector) shelve() (s shelved, err error) {
 	return s, err
 }
 
-// fetch undoes shelve.
+// fetch undoes shelve, unless that is done.
 func (s *shelved) fetch() error {
+	if s.capture.connections != nil {
+		return nil
+	}
 	var all shelvedCapture
 	data, err := s.set.get(s.at)
 	if err == nil {

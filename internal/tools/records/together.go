@@ -8,14 +8,14 @@ import (
 	"slices"
 )
 
-// finishCaptures makes one capture of those that reach into each other's windows. Several nodes
-// report one connection, and each sees only a part of how it went.
+// finishCaptures makes one capture of those that reach into each other's windows, or go on with each
+// other's handshakes. Several nodes report one connection, and each sees only a part of how it went.
 func finishCaptures(all []shelved, opts *Options) (failures []error) {
 	slices.SortStableFunc(all, func(a, b shelved) int { return cmp.Compare(a.first, b.first) })
 	for len(all) > 0 {
-		n := 0
-		for last := all[0].first; n < len(all) && all[n].first/reportEvery <= last/reportEvery; n++ {
-			last = max(last, all[n].last)
+		n, err := fetchGroup(all)
+		if err != nil {
+			return append(failures, err)
 		}
 		failures = append(failures, finishGroup(all[:n], opts))
 		clear(all[:n])
@@ -24,12 +24,27 @@ func finishCaptures(all []shelved, opts *Options) (failures []error) {
 	return failures
 }
 
-func finishGroup(group []shelved, opts *Options) error {
-	for i := range group {
-		if err := group[i].fetch(); err != nil {
-			return err
+// fetchGroup fetches the first so many captures, which are read as one. It may fetch the next group's too.
+func fetchGroup(all []shelved) (n int, err error) {
+	for open := (attempts{}); n == 0 || n < len(all) && open.reach(all[n].first); {
+		end := n
+		for last := all[n].first; end < len(all) && all[end].first/reportEvery <= last/reportEvery; end++ {
+			last = max(last, all[end].last)
+			if err := all[end].fetch(); err != nil {
+				return 0, err
+			}
+		}
+		if n > 0 && !slices.ContainsFunc(all[n:end], open.goOnIn) {
+			break
+		}
+		for ; n < end; n++ {
+			open.add(&all[n].capture)
 		}
 	}
+	return n, nil
+}
+
+func finishGroup(group []shelved, opts *Options) error {
 	if len(group) == 1 {
 		return group[0].finish(opts)
 	}

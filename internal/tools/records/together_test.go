@@ -36,6 +36,25 @@ func readingTogether(t *testing.T, texts ...string) (_ string, ids []string) {
 	return strings.Join(lines, "; "), ids
 }
 
+func TestAHandshakeThatIsCutAtAWindowsEdgeIsOneCall(t *testing.T) {
+	syns := func(seconds ...int) (text string) {
+		for _, second := range seconds {
+			text += hubbleEvent(second, client, server, call, "SYN")
+		}
+		return text
+	}
+	for name, texts := range map[string][]string{
+		"repeated":       {syns(8, 9), syns(11)},
+		"in three files": {syns(4, 5, 7), syns(11, 19), syns(35)},
+		"reset":          {syns(9), hubbleEvent(10, server, client, reply, "RST")},
+	} {
+		want, _ := readingTogether(t, strings.Join(texts, ""))
+		if got, _ := readingTogether(t, texts...); got != want || strings.Contains(got, ";") || !strings.HasSuffix(got, "true") {
+			t.Errorf("%s: got %s, want %s", name, got, want)
+		}
+	}
+}
+
 func TestCapturesOfOneTimeAreReadAsOne(t *testing.T) {
 	syn, reset := hubbleEvent(1, client, server, call, "SYN"), hubbleEvent(2, server, client, reply, "RST")
 	refused := hubbleEvent(5, side{"10.0.0.1:0", client.pod}, clusterIP, toCheckout+`,"sock_xlate_point":"SOCK_XLATE_POINT_PRE_DIRECTION_FWD"`)
