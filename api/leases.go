@@ -53,6 +53,9 @@ type Event struct {
 	// UntilReleased says that the source always sends this acquire's release, so
 	// another source's acquire does not end the lease. It says the same of a route's removal.
 	UntilReleased bool `json:"until_released,omitempty"`
+	// Restated says that the source has sent this route before, at an earlier time. It then does not
+	// end a route that had overridden it while release 0.4.0 or earlier stored both.
+	Restated bool `json:"restated,omitempty"`
 	// Name and Node label an acquire's workload for people, as a pod's name and its
 	// machine do. They are no part of the event's identity.
 	Name string `json:"name,omitempty"`

@@ -70,8 +70,10 @@ func (b *book) endRoute(l Listener) {
 	}
 }
 
-func (b *book) emitRoute(l Listener, c routeChange) {
+func (b *book) emitRoute(l Listener, c routeChange, again bool) {
 	for backend := range strings.SplitSeq(c.To.Service, ",") {
-		b.emit(c.At, api.Event{Kind: api.Route, Service: l.Service, Port: l.Port, Backend: backend, BackendPort: c.To.Port, UntilReleased: !c.Silent})
+		b.emit(c.At, api.Event{
+			Kind: api.Route, Service: l.Service, Port: l.Port, Backend: backend, BackendPort: c.To.Port, UntilReleased: !c.Silent, Restated: again,
+		})
 	}
 }

@@ -106,7 +106,7 @@ func (b *book) changeRoute(l Listener, c routeChange) {
 	past := append(slices.Clone(b.pastOf(l)), c)
 	slices.SortFunc(past, func(a, b routeChange) int { return cmp.Compare(a.At, b.At) })
 	b.routes[l], b.unsaved.routes = past, true
-	b.emitRoute(l, c)
+	b.emitRoute(l, c, false)
 }
 
 // since returns a copy of a listener's changes from the one that holds at a time.
@@ -136,7 +136,7 @@ func (b *book) repeatRoutes(from, floor hop.Time) {
 		}
 		for _, c := range past {
 			if !c.Silent || c.At > from { // An older lift has nothing left to lift.
-				b.emitRoute(l, c)
+				b.emitRoute(l, c, true)
 			}
 		}
 		b.routes[l], b.unsaved.routes = past, true
@@ -151,7 +151,7 @@ func (b *book) renewRoutes(from hop.Time) {
 		for i, c := range past {
 			if c.At = max(c.At, from) + 1; !c.Silent && c.At < endOf(past, i) {
 				past[i] = c
-				b.emitRoute(l, c)
+				b.emitRoute(l, c, true)
 			}
 		}
 		b.routes[l], b.unsaved.routes = past, true

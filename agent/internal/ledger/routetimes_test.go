@@ -76,6 +76,7 @@ func TestListingRepeatsEachRoutesOwnEvent(t *testing.T) {
 	b.routes = edgeTo("cart")
 	b.see(10, edge)
 	first := b.Route("edge", 443, second(10))
+	first.Restated = true
 	b.see(100, edge)
 	b.routes[other] = Backend{"search", 80}
 	b.see(200, edge)
@@ -118,8 +119,13 @@ func TestUpgradeSaysARouteAgainWithNoGap(t *testing.T) {
 	b.restart()
 	b.routes = edgeTo("cart")
 	b.see(101, gateway("edge-1", address, "cart").started(0))
-	if got := b.Events(isRoute); len(got) != 1 || got[0].Backend != "cart" || !got[0].UntilReleased || !got[0].Time.Equal(second(90).Add(1)) {
+	if got := b.Events(isRoute); len(got) != 1 || got[0].Backend != "cart" || !got[0].UntilReleased || !got[0].Restated || !got[0].Time.Equal(second(90).Add(1)) {
 		t.Errorf("the routes are %+v", got)
+	}
+	b.routes = edgeTo("search")
+	b.see(102, gateway("edge-1", address, "search").started(0))
+	if got := b.Events(isRoute); got[len(got)-1].Backend != "search" || got[len(got)-1].Restated {
+		t.Errorf("after a change the routes are %+v", got)
 	}
 }
 

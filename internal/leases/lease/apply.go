@@ -279,7 +279,9 @@ func (t *Table) addRoute(b *Batch, e *Event, from hop.Time, changed map[port]hop
 	} else {
 		out.add(e.Time)
 	}
-	t.routes.keepOverride(r)
+	if e.Restated {
+		t.routes.keepOverride(r)
+	}
 	t.routes.add(r)
 	noteChange(changed, r.Event.port(), from)
 	return r.verdict()

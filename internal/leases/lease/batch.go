@@ -62,6 +62,8 @@ type Event struct {
 	Copies     []byte `cbor:"16,keyasint,omitempty"`
 	Superseded bool   `cbor:"17,keyasint,omitempty"`
 	Ended      bool   `cbor:"18,keyasint,omitempty"`
+
+	Restated bool `cbor:"19,keyasint,omitempty"`
 }
 
 // newEvent converts a valid event. The scope must be normal.
@@ -73,7 +75,7 @@ func newEvent(e *api.Event, scope api.Scope) Event {
 	case api.Ready:
 		out.Kind = ready
 	case api.Route:
-		out.Kind, out.Port, out.UntilReleased = route, e.Port, e.UntilReleased
+		out.Kind, out.Port, out.UntilReleased, out.Restated = route, e.Port, e.UntilReleased, e.Restated
 		if e.Backend != "" {
 			out.Backend, out.BackendPort = e.Backend, e.BackendPort
 		}

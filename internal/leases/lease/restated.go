@@ -7,7 +7,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// keepOverride is called before a new record is added. Releases up to 0.4.0 stored routes with no
+// keepOverride is called before a restated route is added. Releases up to 0.4.0 stored routes with no
 // source, so a source says its own again, as promises, once it is upgraded. That is no change. If
 // another route had overridden it, that one is therefore repeated at the same instant, and the two disagree.
 func (t *routeTable) keepOverride(r routeRecord) {

@@ -8,6 +8,24 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
+func saidAgain(at int, backend string) api.Event {
+	e := kept(at, backend)
+	e.Restated = true
+	return e
+}
+
+func TestRouteMayGoBackToABackendThatAnEarlierReleaseStored(t *testing.T) {
+	for _, source := range []string{"deploy", "agent"} {
+		s := newScenario(t)
+		s.Replaying = true
+		s.from("deploy").send(routed(10, "gw", 80, "blue"), routed(20, "gw", 80, "green"))
+		s.Replaying = false
+		s.from(source).send(kept(40, "blue"))
+		s.restart()
+		s.wantBackends(map[int]string{30: "green", 50: "blue"})
+	}
+}
+
 func TestUpgradedSourceDoesNotEndTheRouteThatOverrodeItsOwn(t *testing.T) {
 	for restated, want := range map[string]string{"legacy": "", "checkout": "checkout", "other": "other"} {
 		s := newScenario(t)
@@ -15,7 +33,7 @@ func TestUpgradedSourceDoesNotEndTheRouteThatOverrodeItsOwn(t *testing.T) {
 		s.from("agent").send(routed(10, "gw", 80, "legacy"))
 		s.from("deploy").send(routed(20, "gw", 80, "checkout"))
 		s.Replaying = false
-		s.from("agent").send(kept(40, restated))
+		s.from("agent").send(saidAgain(40, restated))
 		s.from("agent").send(kept(60, "legacy"))
 		s.restart()
 		s.wantBackends(map[int]string{30: "checkout", 40: want, 50: want, 60: "legacy"})
@@ -54,9 +72,9 @@ func TestListingDoesNotEndTheRouteOfAnEarlierReleaseThatOverrodeItsOwn(t *testin
 	s.from("agent").send(gateway, routed(10, "gw", 80, "legacy"))
 	s.from("deploy").send(routed(20, "gw", 80, "checkout"))
 	s.Replaying = false
-	s.from("agent").send(kept(40, "legacy"))
+	s.from("agent").send(saidAgain(40, "legacy"))
 	listed := s.NewListing([]string{"agent"})
-	batch, err := s.prepare(gateway, kept(40, "legacy"))
+	batch, err := s.prepare(gateway, saidAgain(40, "legacy"))
 	s.must(err)
 	s.List(listed, &batch)
 	s.EndStale(s.at, listed, "agent", nil, sec(50), sec(50))
