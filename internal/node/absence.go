@@ -22,16 +22,23 @@ const (
 
 func (c cluster) Absence() (a flowlog.Absence) {
 	host := c.n.Host()
-	view := host.Roster()
-	if view == nil {
-		return a
+	if view := host.Roster(); view != nil {
+		a = absenceAmong(view.Members, host.Unreachable)
+		a.Stranded = c.n.Behind() > strandedAfter
 	}
-	for _, m := range view.Members {
+	return a
+}
+
+func absenceAmong(members []roster.Member, isUnreachable func(addr string) bool) (a flowlog.Absence) {
+	for _, m := range members {
 		switch {
 		case m.State == roster.Removed:
 		case m.Silent:
 			since := hop.Time(time.Duration(m.SilentSince) * time.Millisecond)
-			unreachable := host.Unreachable(m.PeerAddr)
+			if since == 0 && m.State == roster.Down {
+				since = 1 // It went under a release that did not record when.
+			}
+			unreachable := isUnreachable(m.PeerAddr)
 			a.Nodes = append(a.Nodes, flowlog.AbsentNode{Name: m.Name, Since: since, CutOff: unreachable && m.State != roster.Down})
 			if unreachable && m.State == roster.Down {
 				a.GivenUp = append(a.GivenUp, m.Name)
@@ -41,7 +48,6 @@ func (c cluster) Absence() (a flowlog.Absence) {
 			a.Parting = a.Parting || m.Trouble.Lag == roster.Trailing
 		}
 	}
-	a.Stranded = c.n.Behind() > strandedAfter
 	return a
 }
 

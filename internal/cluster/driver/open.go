@@ -26,6 +26,9 @@ func (d *Driver) Place() {
 		case d.closing[p.ID]:
 		case r == nil && (wanted || d.Involved(p)):
 			d.openReplica(p)
+			if d.View.Kind(p.ID.Kind).Everywhere {
+				d.node.Publish() // A status without it would have nothing to catch up with.
+			}
 		case r != nil && !wanted && d.View.Settled(p) && r.conf.Index <= p.ConfIndex:
 			d.dropReplica(r)
 		case r != nil:

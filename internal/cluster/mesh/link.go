@@ -157,11 +157,12 @@ func (l *link) await(ctx context.Context, idle *time.Timer) error {
 
 // Unreachable reports whether a peer's machine neither takes connections nor refuses them. It may
 // then be running beyond a partition, which a node that is only stopped or paused is not.
+// It may also be until this process's first dial of it has ended.
 func (t *TCP) Unreachable(peer string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l := t.links[route{peer, Control}]
-	return l != nil && l.unanswered
+	return l != nil && (l.unanswered || !t.dialled[peer])
 }
 
 // OtherReleases returns, in order, the peers that were last found to speak another version of the protocol.
@@ -184,6 +185,7 @@ func (l *link) connect(idle *time.Timer) error {
 	t.mu.Lock()
 	l.unanswered = err != nil && !errors.Is(err, syscall.ECONNREFUSED)
 	l.foreign = l.foreign && err == nil
+	t.dialled[l.to] = t.dialled[l.to] || l.class == Control
 	t.mu.Unlock()
 	if err != nil {
 		return err

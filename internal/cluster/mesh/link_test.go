@@ -16,3 +16,14 @@ func TestOnlyAPeerThatNeitherTakesNorRefusesConnectionsIsUnreachable(t *testing.
 			a.Unreachable(running.Addr()), a.Unreachable(stopped.Addr().String()), a.Unreachable(nowhere))
 	}
 }
+
+func TestAPeerMayBeCutOffUntilItsFirstDialEnds(t *testing.T) {
+	a, running := newPeer(t, anyPort, nil), newPeer(t, anyPort, nil)
+	a.Send(running.Addr(), Control, []byte("x"))
+	running.next(t)
+	// Each link is as it would be while it dials.
+	dialling := &TCP{dialled: a.dialled, links: map[route]*link{{running.Addr(), Control}: {}, {"new", Control}: {}}}
+	if !dialling.Unreachable("new") || dialling.Unreachable(running.Addr()) {
+		t.Errorf("unreachable: at a first dial %v, at a later one %v", dialling.Unreachable("new"), dialling.Unreachable(running.Addr()))
+	}
+}

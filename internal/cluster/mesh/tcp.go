@@ -56,6 +56,8 @@ type TCP struct {
 
 	mu    sync.Mutex // also guards each link's queue
 	links map[route]*link
+	// dialled has the peers to which some dial for a Control link has ended, well or badly.
+	dialled map[string]bool
 	// chains has the certificates that each peer last connected with.
 	chains map[string][]*x509.Certificate
 }
@@ -69,6 +71,7 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	t := &TCP{config: config, spares: make(spares, maxSpares), links: map[route]*link{}, chains: map[string][]*x509.Certificate{}}
+	t.dialled = map[string]bool{}
 	t.tls.Store(config.TLS)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.running.Go(func() { t.accept(listener) })

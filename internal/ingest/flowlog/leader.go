@@ -68,9 +68,8 @@ type leader struct {
 	// the log was first seen to replace another cluster's.
 	silent     int
 	replacedAt time.Duration
-	// partitions are by node, and givenUp is from the Absence that they last followed.
+	// partitions are by node.
 	partitions map[string]partition
-	givenUp    []string
 }
 
 func newLeader(m *Machine) *leader {

@@ -20,7 +20,7 @@ import (
 type Absence struct {
 	Nodes []AbsentNode
 	// GivenUp names those whose copies are rebuilt elsewhere, and whose machines can't be reached.
-	// A drain makes such a node CutOff, and is no new partition.
+	// Such a node's cut counts from when it fell silent. A drain makes it CutOff, and is no new partition.
 	GivenUp []string
 	// Parting says that one of them still serves some probes, and may refuse any from now on.
 	Parting bool
@@ -58,20 +58,23 @@ type partition struct {
 	firstAt, lastAt time.Duration
 }
 
+func (p partition) holds(s *control.Settings) bool { return p.lastAt-p.firstAt < s.OutagePause }
+
 // partitionHold returns the time past which nothing may close, since a probe that has started beyond a
 // partition is unknown to the log. Such a probe gets the close delay once it can be heard.
 // Each node has its own spell, so that one whose machine stays off spends no other's.
 func (l *leader) partitionHold(s *control.Settings) hop.Time {
 	now, clock, absence := l.now(), l.m.state.Clock, l.m.cfg.Cluster.Absence()
 	for _, node := range absence.Nodes {
-		if !node.CutOff {
+		givenUp := slices.Contains(absence.GivenUp, node.Name)
+		if !node.CutOff && !givenUp {
 			continue
 		}
 		p, found := l.partitions[node.Name]
 		if !found {
 			// A node may be cut off long after it stopped. Only a leader that saw the change knows when.
 			since := min(cmp.Or(node.Since, clock), clock)
-			if now-l.since > cutNoticed && !slices.Contains(l.givenUp, node.Name) {
+			if now-l.since > cutNoticed && !givenUp {
 				since = clock
 			}
 			p = partition{from: since.Add(-cutNoticed), firstAt: now - time.Duration(clock-since)}
@@ -79,12 +82,11 @@ func (l *leader) partitionHold(s *control.Settings) hop.Time {
 		p.lastAt = now
 		l.partitions[node.Name] = p
 	}
-	l.givenUp = absence.GivenUp
 	hold := hop.Forever
 	for name, p := range l.partitions {
 		if now-p.lastAt > s.CloseDelay {
 			delete(l.partitions, name)
-		} else if p.lastAt-p.firstAt < s.OutagePause {
+		} else if p.holds(s) {
 			hold = min(hold, p.from)
 		}
 	}
@@ -92,10 +94,11 @@ func (l *leader) partitionHold(s *control.Settings) hop.Time {
 }
 
 // explainHold is what status says while partitionHold keeps windows open.
-func (a Absence) explainHold(s *control.Settings) string {
+func (l *leader) explainHold(s *control.Settings) string {
 	var names []string
+	a := l.m.cfg.Cluster.Absence()
 	for _, node := range a.Nodes {
-		if node.CutOff {
+		if node.CutOff || slices.Contains(a.GivenUp, node.Name) && l.partitions[node.Name].holds(s) {
 			names = append(names, node.Name)
 		}
 	}
@@ -111,7 +114,7 @@ func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
 	s, now := l.m.state, l.now()
 	hold := max(s.Closed, l.partitionHold(&view.Settings))
 	if hold < min(r.HoldLive, view.FixedBefore) {
-		r.Troubles = append(slices.Clip(r.Troubles), l.m.cfg.Cluster.Absence().explainHold(&view.Settings))
+		r.Troubles = append(slices.Clip(r.Troubles), l.explainHold(&view.Settings))
 	}
 	r.HoldAll, r.HoldLive = min(r.HoldAll, hold), min(r.HoldLive, hold)
 	if view.CloseBefore == view.BeganAt && s.replacesACluster() {

@@ -191,6 +191,23 @@ func TestAMachineThatStaysOffNeitherSpendsNorRenewsTheHold(t *testing.T) {
 	}
 }
 
+func TestTheHoldForAPartitionOutlastsTheRebuildingOfItsNode(t *testing.T) {
+	c := takeOver(t)
+	c.commit(command{Count: &countCommand{At: mark{Position: 30, Fixed: at(10)}, Settings: newState(0, 1).Settings}}.encode())
+	c.store(wire.Header{Source: "a", Last: true})
+	c.absence = Absence{Nodes: []AbsentNode{{Name: "b", CutOff: true}}}
+	c.world.Run(20 * time.Second)
+	held := c.report.HoldLive
+	c.absence = Absence{Nodes: []AbsentNode{{Name: "b"}}, GivenUp: []string{"b"}}
+	c.world.Run(4 * time.Minute)
+	if held == hop.Forever || c.report.HoldLive != held {
+		t.Errorf("the log held at %d, and then at %d", held, c.report.HoldLive)
+	}
+	if c.world.Run(time.Minute); c.report.HoldLive != hop.Forever {
+		t.Errorf("after outage-pause it holds at %d", c.report.HoldLive)
+	}
+}
+
 func TestAWaitForCreditDoesNotEndTheWaitForAProbeBeyondAPartition(t *testing.T) {
 	c := newIncident(t, 0)
 	c.send(stating(batch("a", 1), 1000), saved)
