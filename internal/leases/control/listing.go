@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"maps"
 	"regexp"
 
 	"github.com/leasemap/leasemap/api"
@@ -128,18 +129,25 @@ func (c *core) staleSources() (names []string) {
 func (c *core) endStale(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Unlisted, s.Vouched = 0, false, 0
 	s.LeftOut = c.table.EndStale(c.Position, c.Listed, s.Name, c.staleSources(), end, c.FixedBefore)
-	c.stopAwaiting(s)
+	c.stopAwaiting(s, end)
 }
 
 // excuse ends the wait for a stale source, and nothing of its own.
 func (c *core) excuse(s *leaseSource) {
 	c.table.Excuse(c.Listed, s.Name)
-	c.stopAwaiting(s)
+	c.stopAwaiting(s, 0)
 }
 
-func (c *core) stopAwaiting(s *leaseSource) {
+func (c *core) stopAwaiting(s *leaseSource, end hop.Time) {
 	s.BackedUpAt, s.Aside = 0, progress.Source{}
-	if len(c.staleSources()) == 0 {
+	awaited, leftOut := c.staleSources(), lease.Listing{}
+	for i := range c.Sources {
+		if other := &c.Sources[i]; other != s {
+			maps.Copy(leftOut, other.LeftOut)
+		}
+	}
+	c.table.EndLeftOut(c.Position, c.Listed, leftOut, s.Name, awaited, max(end, c.FixedBefore))
+	if len(awaited) == 0 {
 		c.table.EndListing(c.Position, c.Listed, c.FixedBefore)
 		c.Listed = nil
 	}

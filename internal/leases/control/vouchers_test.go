@@ -59,6 +59,37 @@ func TestAnImportUnderAStaleSourcesNameKeepsOnlyWhatItAdds(t *testing.T) {
 	s.wantBackends(1500, "added")
 }
 
+func TestAWorkloadThatEverySourceLeavesOutEnds(t *testing.T) {
+	cart := leased(0, 0, "cart")
+	early, late := promise(cart, 100), promise(cart, 950)
+	for name, c := range map[string]struct {
+		east func(*scenario)
+		want string
+	}{
+		"left out": {func(s *scenario) { s.list("east") }, ""},
+		"retired":  {func(s *scenario) { s.change(api.Retire, "east") }, ""},
+		"listed":   {func(s *scenario) { s.list("east", early) }, "cart"},
+		"replaced": {func(s *scenario) { s.list("east", early, leased(1200, 0, "search")) }, "search"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, westFirst := range []bool{true, false} {
+				s := newScenario(t)
+				s.change(api.Declare, "west")
+				s.send(api.LeaseRequest{Source: "east", CompleteBefore: at(900), Events: []api.Event{early}})
+				s.send(api.LeaseRequest{Source: "west", CompleteBefore: at(900), Events: []api.Event{late}})
+				if s = s.restoreAt(800, 2000); westFirst {
+					s.list("west")
+					s = s.startFrom(bytes.NewBuffer(snapshotOf(t, s.core)), s.now)
+				}
+				if c.east(s); !westFirst {
+					s.list("west")
+				}
+				s.wantHolders(1500, c.want)
+			}
+		})
+	}
+}
+
 func TestAListingDecidesWhatAnImportHadPromisedEarlier(t *testing.T) {
 	cart, route := leased(0, 1, "cart"), doorRoute(1, "checkout")
 	said := []api.Event{door(), promise(cart, 200), promise(route, 200)}

@@ -1,6 +1,10 @@
 package lease
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
 
 // SecondHand returns what counts in a listing of a batch that is sent on another's behalf, and has yet to be
 // applied. A file may be older than the end of a lease, so it answers for nothing that a stale source has sent.
@@ -19,4 +23,14 @@ func (t *Table) SecondHand(b Batch, stale bool) *Batch {
 		return false
 	})
 	return &b
+}
+
+// EndLeftOut follows the end of the wait for a source. At its addresses it ends the leases that other
+// sources had left out, as far as they held only because it might have listed their workloads.
+func (t *Table) EndLeftOut(at Position, listed, leftOut Listing, source string, awaited []string, end hop.Time) {
+	if len(leftOut) > 0 {
+		t.releaseUnsound(at, listed, t.sources.lookup(source), t.oneOf(awaited), end, func(copies []record) bool {
+			return leftOut[copies[0].fingerprint()]
+		})
+	}
 }

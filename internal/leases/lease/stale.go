@@ -162,36 +162,37 @@ func (t *routeTable) renewals(listed Listing, source sourceID) map[routeCopy]boo
 }
 
 func (t *Table) releaseStale(at Position, listed Listing, source sourceID, others func(sourceID) bool, end hop.Time) Listing {
+	return t.releaseUnsound(at, listed, source, others, end, func(copies []record) bool {
+		return sentBy(copies, func(s sourceID) bool { return s == source })
+	})
+}
+
+// releaseUnsound ends the doubted acquires at a source's addresses, unless they are listed or others have
+// sent them. It returns those that the source has left out, and that hold all the same.
+func (t *Table) releaseUnsound(at Position, listed Listing, source sourceID, others func(sourceID) bool, end hop.Time, doubted func(copies []record) bool) Listing {
 	var releases []record
-	spared, isOwn := Listing{}, func(s sourceID) bool { return s == source }
+	spared, endsLater := Listing{}, listed != nil && !t.Replaying
 	for records := range t.recordsWhere(func(e *event) bool { return e.source == source && !e.is(isRelease) }) {
 		claims := appendClaims(make([]claim, 0, usualEvents), records)
-		// A release ends all of its workload's acquires, the sound ones too.
-		sound, made := map[string][]claim{}, map[eventKey]bool{}
-		for _, c := range claims {
-			if r := &records[c.first]; end < c.until && (listed[r.fingerprint()] || sentBy(copiesOf(records, c), others)) {
-				sound[string(r.workload)] = append(sound[string(r.workload)], c)
-				own := *r
-				if own.source = source; !listed[own.copyFingerprint()] && sentBy(copiesOf(records, c), isOwn) {
-					spared[r.fingerprint()] = true
-				}
-			}
-		}
+		sound, made := listed.sound(records, claims, source, others, end, spared), map[eventKey]bool{}
 		var standing map[listedOwner][]claim
 		if !t.Replaying {
 			standing = listed.alone(records, source)
 		}
 		for _, c := range claims {
 			r, from := &records[c.first], max(end, c.from)
-			if from >= c.until || listed[r.fingerprint()] {
+			if from >= c.until || listed[r.fingerprint()] || !doubted(copiesOf(records, c)) {
 				continue
 			}
 			spares := func(o claim) bool { return o.from <= from && from < o.until }
 			if slices.ContainsFunc(standing[listedOwner{string(r.workload), r.party}], spares) {
 				continue // It only renews a listed lease, which it has ended.
 			}
-			release := releaseOf(r, from)
-			if !made[release.key()] && sentBy(copiesOf(records, c), isOwn) && !slices.ContainsFunc(sound[string(r.workload)], spares) {
+			until := soundUntil(sound[string(r.workload)], from)
+			if until > from {
+				spared[r.fingerprint()] = true
+			}
+			if release := releaseOf(r, until); until < c.until && (until == from || endsLater) && !made[release.key()] {
 				releases, made[release.key()] = append(releases, release), true
 			}
 		}
@@ -199,6 +200,33 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 	t.addRecords(at, releases)
 	t.addRecords(at, t.lifts(releases, end))
 	return spared
+}
+
+// sound returns, by workload, the claims that outlast end and are listed or sent by others. A release ends all of its
+// workload's acquires, the sound ones too. It adds to spared those that the source has sent and left out.
+func (l Listing) sound(records []record, claims []claim, source sourceID, others func(sourceID) bool, end hop.Time, spared Listing) map[string][]claim {
+	sound, isOwn := map[string][]claim{}, func(s sourceID) bool { return s == source }
+	for _, c := range claims {
+		if r := &records[c.first]; end < c.until && (l[r.fingerprint()] || sentBy(copiesOf(records, c), others)) {
+			sound[string(r.workload)] = append(sound[string(r.workload)], c)
+			own := *r
+			if own.source = source; !l[own.copyFingerprint()] && sentBy(copiesOf(records, c), isOwn) {
+				spared[r.fingerprint()] = true
+			}
+		}
+	}
+	return sound
+}
+
+// soundUntil returns the first instant from a time on at which none of some claims holds.
+func soundUntil(claims []claim, at hop.Time) hop.Time {
+	for {
+		i := slices.IndexFunc(claims, func(c claim) bool { return c.from <= at && at < c.until })
+		if i < 0 {
+			return at
+		}
+		at = claims[i].until
+	}
 }
 
 type listedOwner struct {
