@@ -37,6 +37,7 @@ func TestWhateverCouldHideACallerIsWarnedOf(t *testing.T) {
 		{"abandoned probe", "sources_silent", func(n node) { report(n).Abandoned = 1 }},
 		{"stated probe cut off", "sources_behind", probe(30, true)},
 		{"inferred probe cut off", "sources_behind", probe(130, false)},
+		{"a partition", "sources_behind", func(n node) { report(n).Unheard = ago(60) }},
 		{"no probes", "no_flow_sources", func(n node) { report(n).Sources = 0 }},
 		{"no scheduler", "no_lease_source", func(n node) { n.Control.LeaseSources[0].State = api.SourceRetired }},
 		{"scheduler down", "lease_source_behind", func(n node) { n.Control.LeaseSources[0].IdleSeconds = 25 }},

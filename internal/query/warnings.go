@@ -93,6 +93,8 @@ func (w *warnings) ofProbes(view *control.View, to, now hop.Time) {
 			max(len(behind), quiet), f.Sources, naming(behind))
 	case f.Sources == 0 && f.Furthest < to:
 		w.add(api.WarnNoFlowSources, "No probe is reporting, so no caller can show.")
+	case f.Unheard != 0 && f.Unheard < due:
+		w.add(api.WarnSourcesBehind, "A node's machine can't be reached, or lately could not, so the callers of probes that started beyond it may be missing.")
 	}
 }
 

@@ -116,6 +116,9 @@ func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
 	if hold < min(r.HoldLive, view.FixedBefore) {
 		r.Troubles = append(slices.Clip(r.Troubles), l.explainHold(&view.Settings))
 	}
+	if hold != hop.Forever {
+		r.Unheard = max(hold, 1)
+	}
 	r.HoldAll, r.HoldLive = min(r.HoldAll, hold), min(r.HoldLive, hold)
 	if view.CloseBefore == view.BeganAt && s.replacesACluster() {
 		l.replacedAt = cmp.Or(l.replacedAt, now)

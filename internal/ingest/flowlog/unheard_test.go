@@ -200,10 +200,10 @@ func TestTheHoldForAPartitionOutlastsTheRebuildingOfItsNode(t *testing.T) {
 	held := c.report.HoldLive
 	c.absence = Absence{Nodes: []AbsentNode{{Name: "b"}}, GivenUp: []string{"b"}}
 	c.world.Run(4 * time.Minute)
-	if held == hop.Forever || c.report.HoldLive != held {
+	if held == hop.Forever || c.report.HoldLive != held || c.report.Unheard != max(held, 1) {
 		t.Errorf("the log held at %d, and then at %d", held, c.report.HoldLive)
 	}
-	if c.world.Run(time.Minute); c.report.HoldLive != hop.Forever {
+	if c.world.Run(time.Minute); c.report.HoldLive != hop.Forever || c.report.Unheard != 0 {
 		t.Errorf("after outage-pause it holds at %d", c.report.HoldLive)
 	}
 }

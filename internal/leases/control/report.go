@@ -83,6 +83,8 @@ type Report struct {
 	// Spared is how far windows may close although the log is Paused or Refusing, since no
 	// sender that it has kept out has flows before then. It is hop.Forever if the log is neither.
 	Spared hop.Time
+	// Unheard is the time from which probes beyond a partition may have flows, or 0 while none is awaited.
+	Unheard hop.Time
 }
 
 // MaxGaps bounds Report.Gaps, which every tick repeats.
@@ -148,6 +150,7 @@ func sumOf(reports []*Report) Report {
 		sum.Silent, sum.Abandoned = sum.Silent+r.Silent, sum.Abandoned+r.Abandoned
 		sum.Paused, sum.Refusing = sum.Paused || r.Paused, cmp.Or(sum.Refusing, r.Refusing)
 		sum.Waiting, sum.Troubles = cmp.Or(sum.Waiting, r.Waiting), slices.Concat(sum.Troubles, r.Troubles)
+		sum.Unheard = min(cmp.Or(sum.Unheard, r.Unheard), cmp.Or(r.Unheard, sum.Unheard))
 		sum.CorrectionLag, sum.CorrectionBacklog = max(sum.CorrectionLag, r.CorrectionLag), sum.CorrectionBacklog+r.CorrectionBacklog
 		sum.Flows, sum.LateFlows = sum.Flows+r.Flows, sum.LateFlows+r.LateFlows
 		sum.Behind = append(sum.Behind, r.Behind...)
