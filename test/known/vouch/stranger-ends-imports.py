@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""vouch-18: a restored imports-only map keeps its leases, until at any later time a source that never met the old cluster asks to relist.
-CONTROL=1: it does not ask. Exit 1: the bug shows; 0: it does not; 2: the harness failed."""
+"""vouch-18: a restored imports-only map keeps its leases, until at any later time a source that never met the old cluster comes.
+CONTROL=1: the file is imported again first. Exit 1: the bug shows; 0: it does not; 2: the harness failed."""
 
 import calendar
 import json
@@ -154,9 +154,11 @@ def test():
     restore()
     flows("b", 1, T + 100, flow(T + 95, X, DB), watching_since=ts(T + 20))
     print("restored:", rows(final(T + 90, T + 100)))
+    if CONTROL:
+        cli("import", TMP + "/l.jsonl")
     now = soon()
     db = acquire(now, DB, "checkout")
-    leases("new", now + 10, db, listed=leases("new", now, relist=not CONTROL).get("restored_at"))
+    leases("new", now + 10, db, listed=leases("new", now, relist=True).get("restored_at"))
     flows("b", 2, now + 10, flow(now + 1, X, DB))
     a = final(now, now + 10)
     print("after:", rows(a), codes(a))
