@@ -6,8 +6,8 @@
 
 **Cause.** Release 0.4.0 did not record when a member fell silent, and a new leader took such a member to have just gone.
 
-**Fix.** A member that is down with no such time went long ago.
+**Fix.** A member that is down with no such time went long ago. Any other silent one, such as a drained one, gets the time at which the roster's leader found it so.
 
-**Cost.** One that was silent and draining at the upgrade still has no time, until it is removed.
+**Cost.** A drained member that is stopped counts as having gone at the upgrade, and so can hold finality once.
 
-**Test.** `TestANodeThatWasGivenUpAtNoKnownTimeWentLongAgo` in `internal/node`.
+**Test.** `TestANodeThatWasGivenUpAtNoKnownTimeWentLongAgo` in `internal/node`, and `TestASilenceThatWasRecordedWithNoTimeGetsOne` in `internal/cluster/replica`.

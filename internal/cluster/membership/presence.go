@@ -28,7 +28,8 @@ func (mb *Member) NoteSilences(silence func(roster.StoreID) (quiet loop.Tick, he
 			away = max(away, now.Sub(time.UnixMilli(p.Since)))
 		}
 		p.Down = p.Silent && away >= rebuildAfter
-		if (p.Silent != m.Silent || (p.Down && m.State == roster.Active)) && !mb.reporting[m.Store] {
+		undated := m.SilentSince == 0 && p.Since != 0 && m.State != roster.Down // Release 0.4.0 recorded no time.
+		if (p.Silent != m.Silent || undated || (p.Down && m.State == roster.Active)) && !mb.reporting[m.Store] {
 			mb.reporting[m.Store] = true
 			mb.node.Command(roster.Command{Presence: &p}, func(error) { delete(mb.reporting, p.Store) })
 		}
