@@ -221,3 +221,26 @@ func TestRouteThatWasEditedAndPutBackUnseenIsNotKnownForThatTime(t *testing.T) {
 		b.wantNoneLate()
 	}
 }
+
+func TestRestartedLineEndsNoLeaseOfItsSuccessor(t *testing.T) {
+	for name, upset := range map[string]func(*bench){
+		"a restart":  func(*bench) {},
+		"an upgrade": func(b *bench) { b.source.book.ClusterID = "" },
+		"an outage":  func(b *bench) { b.source.keepWatch() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			line := holder("old").at(address, Heard)
+			b, m := newLine(t, line)
+			b.hear(m, nil, successor(85))
+			look := b.source.look
+			b.restart()
+			b.source.look = look
+			upset(b)
+			b.seeEach(90, 100, line)
+			b.wantAcquires(81)
+			b.tell(m, api.Vacancy{Since: second(99)})
+			b.seeEach(100, 110, line)
+			b.wantAcquires(81, 99)
+		})
+	}
+}

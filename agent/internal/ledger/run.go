@@ -47,7 +47,7 @@ type Config struct {
 	Delay time.Duration
 	// Interval is the time between snapshots.
 	Interval time.Duration
-	// Renew acquires every lease again at the start, in case another source has ended it.
+	// Renew acquires every lease again at the start, if the map is new to the source or can't say which are vacant.
 	Renew bool
 	// Recall, if set, is given a function that returns the owner that a holder has on record.
 	// It may be called only while a snapshot is taken.
@@ -102,8 +102,8 @@ type source struct {
 	clusterID string
 	// asked has the addresses that the greeting asked about.
 	asked []netip.Prefix
-	// known is true once a map has known the source's progress in this run.
-	known bool
+	// greeted is true once a map has answered in this run, and known once one has known the source's progress.
+	greeted, known bool
 	// saved is false while the book has events that are not on disk.
 	saved bool
 	// unsavedEvents is true while keepWatch has events to save, which it does after saveAfter.
@@ -120,7 +120,7 @@ func open(cfg Config, look func() (Snapshot, error)) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.book, b.renewAll = b, b.renewAll || cfg.Renew
+	s.book = b
 	b.dateRoutes()
 	if b.strays = slices.Clone(b.Strays); len(b.strays) == 0 {
 		b.strays = []stray{{Span: b.Strayed}}
@@ -189,6 +189,10 @@ func (s *source) step(ctx context.Context) error {
 func (s *source) catchUp(standing api.LeaseResponse, changed bool) {
 	b, progress, started := s.book, hop.At(standing.Progress), !s.known
 	restoredAt, retiredAt := hop.At(standing.RestoredAt), hop.At(standing.RetiredAt)
+	if s.Renew && !s.greeted && (standing.ClusterID == "" || progress == 0) {
+		b.renewAll = true
+	}
+	s.greeted = true
 	other := !changed && b.ClusterID != standing.ClusterID
 	// A cluster that knows no progress of this source is a new one, or was restored from before its start.
 	lacks := b.Known != 0 && (other && b.ClusterID != "" || restoredAt != b.RestoredAt || progress == 0 && !changed)
