@@ -25,6 +25,8 @@ type call struct {
 	protocol   uint8
 	failed     bool
 	reach      reach
+	// confirmed says that only the opener's ACK showed that there was an answer.
+	confirmed bool
 	// sentTo is as in the opener's packet.
 	sentTo [6]byte
 }
@@ -70,9 +72,14 @@ func (c *call) flow() api.Flow {
 	return api.Flow{Time: c.time(), Src: c.opener, Dst: c.callee, Failed: c.failed}
 }
 
-// betweenWorkloads leaves out link-local, multicast and broadcast addresses, and what ends on loopback.
+// betweenWorkloads leaves out link-local, multicast and broadcast addresses, and what ends on loopback
+// unless it came in by a link.
 func (c *call) betweenWorkloads() bool {
-	return (c.opener.Addr().IsGlobalUnicast() || c.opener.Addr().IsLoopback()) && c.callee.Addr().IsGlobalUnicast()
+	callee := c.callee.Addr()
+	if callee.IsLoopback() && c.link != 0 {
+		callee = c.dialled.Addr()
+	}
+	return (c.opener.Addr().IsGlobalUnicast() || c.opener.Addr().IsLoopback()) && callee.IsGlobalUnicast()
 }
 
 // findings collects what has been concluded from packets.

@@ -126,6 +126,9 @@ func (hs *handshakes) answer(p *packet) {
 
 // confirm takes an opener's ACK for the SYN-ACK that it acknowledges, which went back another way.
 func (hs *handshakes) confirm(p *packet) {
+	if a := hs.waiting[handshake{p.src, p.seq - 1}]; a != nil {
+		a.confirmed = true
+	}
 	hs.answer(&packet{at: p.at, vague: p.vague, after: p.after, link: p.outLink, ends: p.reversed(), ack: p.seq, flags: flagSYN | flagACK})
 }
 

@@ -12,8 +12,8 @@ import (
 
 // An account compares the packets that the rules copied with those that were read.
 type account struct {
-	// read and overflowed are what has been dealt with, of a count's two numbers.
-	read, overflowed uint64
+	// read, overflowed and tagged are what has been dealt with, of a count's numbers.
+	read, overflowed, tagged uint64
 	// owed says that the kernel has dropped packets that are yet to be counted as lost.
 	owed bool
 }
@@ -53,9 +53,15 @@ func (p *Probe) check(sink Sink) error {
 		sink.Lost(1) // Nobody counted the calls in between.
 	case err != nil:
 		return fmt.Errorf("read the probe's nftables counters: %w", err)
-	case c.overflowed > p.account.overflowed:
-		sink.Lost(c.overflowed - p.account.overflowed)
-		p.account.overflowed = c.overflowed
+	default:
+		if c.overflowed > p.account.overflowed {
+			sink.Lost(c.overflowed - p.account.overflowed)
+			p.account.overflowed = c.overflowed
+		}
+		if c.tagged > p.account.tagged && !s.tagged {
+			p.found.doubt.say("UDP and long connections that cross a bridge with a VLAN tag are missed; load br_netfilter and set net.bridge.bridge-nf-filter-vlan-tagged=1")
+		}
+		p.account.tagged = c.tagged
 	}
 	// The kernel does not say whether conntrack is on, but then calls leave entries.
 	p.untracked, p.found.carried = s.entries == 0 && (p.untracked || p.found.carried), false

@@ -41,6 +41,21 @@ func (s *survey) nameOpener(c *call, m *machine) (named bool) {
 	return source.IsGlobalUnicast()
 }
 
+// nameCallee gives a call that NAT sent to loopback an address of this machine: the one that was
+// dialled, or else that on the way to the opener, as a redirect would.
+func (s *survey) nameCallee(c *call, m *machine) (named bool) {
+	if m.owns(c.dialled.Addr()) {
+		c.callee = c.dialled
+		return true
+	}
+	own := s.sourceTowards(c.opener.Addr())
+	if !own.IsGlobalUnicast() {
+		own = s.sourceTowards(faraway[c.opener.Addr().Is6()])
+	}
+	c.callee = netip.AddrPortFrom(own, c.callee.Port())
+	return own.IsGlobalUnicast()
+}
+
 // faraway has an address that only a default route covers, by whether it is IPv6. Nothing is sent to it.
 var faraway = map[bool]netip.Addr{false: netip.MustParseAddr("192.0.2.1"), true: netip.MustParseAddr("2001:db8::1")}
 

@@ -53,3 +53,22 @@ func TestQueryToLoopbackIsFromTheMachinesMainAddressAndCanFail(t *testing.T) {
 	machine.Query("127.0.0.9:53")
 	s.want(map[string]int{"10.0.0.1 -> 10.1.0.8:53": 1, "10.0.0.1 -> 10.1.0.9:53 failed": 1})
 }
+
+func TestCallThatNATSendsToLoopbackEndsAtTheMachine(t *testing.T) {
+	t.Parallel()
+	machine := rig.NewMachine(t)
+	pod := machine.Bridge("10.1.0.1/24").Join("10.1.0.9")
+	machine.Serve("127.0.0.1:8080")
+	machine.ServeUDP("127.0.0.1:8080")
+	machine.Set("ipv4/conf/all/route_localnet", "1")
+	machine.Nft(`table ip proxy {
+		chain prerouting { type nat hook prerouting priority -100; meta l4proto { tcp, udp } th dport 80 dnat to 127.0.0.1:8080; }
+	}`)
+	s := watch(t, machine, DefaultBuffer)
+	pod.Call("10.1.0.1:80", 2)
+	pod.Datagram("10.1.0.1:80")
+	pod.Call("10.96.0.1:80", 1)
+	pod.Call("169.254.0.9:80", 1)
+	machine.Call("127.0.0.1:8080", 1)
+	s.want(map[string]int{"10.1.0.9 -> 10.1.0.1:80": 3, "10.1.0.9 -> 10.1.0.1:8080": 1})
+}

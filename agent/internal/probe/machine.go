@@ -60,3 +60,12 @@ func (m *machine) isBeyond(link uint32, a netip.Addr) bool {
 func (m *machine) wraps(e ends) bool {
 	return e.protocol == protoUDP && slices.Contains(m.tunnelPorts, e.dst.Port())
 }
+
+// isGuestsTunnel reports whether the outside of a tunnel is that of a guest's, whose inside is not seen.
+func (m *machine) isGuestsTunnel(p *packet) bool {
+	src, dst := p.src.Addr(), p.dst.Addr()
+	if m.owns(src) || m.owns(dst) {
+		return !m.wraps(p.ends)
+	}
+	return p.link != 0 && !m.isBeyond(p.link, src) || m.hosts(src) || m.hosts(dst)
+}

@@ -52,6 +52,17 @@ func isBroadcast() clause {
 	return slices.Concat(clause{&expr.Meta{Key: expr.MetaKeyPKTTYPE, Register: 1}}, equals(unix.PACKET_BROADCAST))
 }
 
+// meta pkttype other
+func isForAnother() clause {
+	return slices.Concat(clause{&expr.Meta{Key: expr.MetaKeyPKTTYPE, Register: 1}}, equals(unix.PACKET_OTHERHOST))
+}
+
+// ether type TYPE
+func etherTypeIs(typ uint16) clause {
+	const typeOffset = 12
+	return slices.Concat(payload(expr.PayloadBaseLLHeader, typeOffset, 2, 1), equals(binary.BigEndian.AppendUint16(nil, typ)...))
+}
+
 // tcp flags & MASK == WANT
 func tcpFlags(mask, want byte) clause {
 	const flagsOffset = 13

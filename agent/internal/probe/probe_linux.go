@@ -243,8 +243,7 @@ func (p *Probe) read() error {
 			if p.take(packet); packet.kind == opening || packet.kind == sample {
 				p.lookForStation(packet, m)
 			}
-		case m.wraps(packet.ends):
-		case m.hosts(packet.src.Addr()) || m.hosts(packet.dst.Addr()):
+		case m.isGuestsTunnel(packet):
 			p.found.doubt.say("the calls inside a tunnel on UDP port %d are missed, since its link is in another network namespace", packet.dst.Port())
 		}
 	}
@@ -304,7 +303,7 @@ func (p *Probe) report(ctx context.Context, sink Sink) (complete time.Time, err 
 	p.flows = p.flows[:0]
 	for i := range p.found.calls {
 		c := &p.found.calls[i]
-		if c.opener.Addr().IsLoopback() && !p.survey.nameOpener(c, m) {
+		if c.opener.Addr().IsLoopback() && !p.survey.nameOpener(c, m) || c.callee.Addr().IsLoopback() && !p.survey.nameCallee(c, m) {
 			p.found.lost++
 			continue
 		}

@@ -31,6 +31,7 @@ const (
 	chainOpening  = "opening"
 	chainSample   = "sample"
 	chainOverflow = "overflow"
+	chainTagged   = "tagged"
 )
 
 // rules are the probe's nftables tables, one for each family. They only copy packets.
@@ -198,6 +199,12 @@ func (r *rules) addBridge(spare bool) error {
 	opens := r.counted(t, chainOpening, logAs(opening))
 	const beforeFilter, afterFilter = -201, 250
 	forwarded := t.hook("forward", nftables.ChainHookForward, beforeFilter)
+	tagged := r.counted(t, chainTagged)
+	for _, tag := range []uint16{unix.ETH_P_8021Q, unix.ETH_P_8021AD} {
+		for _, protocol := range []byte{protoTCP, protoUDP, protoSCTP} {
+			forwarded.add(etherTypeIs(tag), isForAnother(), protocolIs(protocol), jump(tagged.Name))
+		}
+	}
 	forwarded.add(tcpFlags(flagSYN|flagACK, flagSYN), goTo(opens.Name))
 	forwarded.add(refuses(), logAs(answer))
 	t.hook("forwarded", nftables.ChainHookForward, afterFilter).add(accepts(), logAs(answer))
@@ -216,6 +223,8 @@ type count struct {
 	// copied counts the packets of the kinds opening and sample, and overflowed those
 	// for which a gate had no room.
 	copied, overflowed uint64
+	// tagged counts those that crossed a bridge on a VLAN.
+	tagged uint64
 }
 
 var errRulesGone = errors.New("something removed the probe's nftables rules")
@@ -236,6 +245,8 @@ func (r *rules) count() (count, error) {
 			return total, errRulesGone
 		case c.Name == chainOverflow:
 			total.overflowed += counter.Packets
+		case c.Name == chainTagged:
+			total.tagged += counter.Packets
 		default:
 			total.copied += counter.Packets
 		}

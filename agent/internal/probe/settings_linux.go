@@ -17,6 +17,8 @@ type settings struct {
 	entries int
 	// bridged4 and bridged6 say that every bridge shows its packets to the IP hooks.
 	bridged4, bridged6 bool
+	// tagged says that those with a VLAN tag are among them.
+	tagged bool
 	// ipvs says that IPVS has a virtual server, and flowtables that nftables has a flowtable.
 	ipvs, flowtables bool
 }
@@ -31,7 +33,8 @@ func readSettings() settings {
 	return settings{
 		entries:  read("netfilter/nf_conntrack_count"),
 		bridged4: read("bridge/bridge-nf-call-iptables") != 0, bridged6: read("bridge/bridge-nf-call-ip6tables") != 0,
-		ipvs: listsVirtualServer(head("/proc/thread-self/net/ip_vs")), flowtables: hasFlowtable(),
+		tagged: read("bridge/bridge-nf-filter-vlan-tagged") != 0,
+		ipvs:   listsVirtualServer(head("/proc/thread-self/net/ip_vs")), flowtables: hasFlowtable(),
 	}
 }
 

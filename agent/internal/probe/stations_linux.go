@@ -95,8 +95,8 @@ func (p *Probe) isStray(c *call, m *machine, concluded time.Time) bool {
 	onward, left := m.bridgeOf[c.calleeLink] // It may have left by no link, or by one that has gone.
 	// The last port that it left by may be a further bridge's.
 	bridged := c.dialled == c.callee && (!left || onward != 0 && c.calleeLink != c.link)
-	// A switch has learnt where the opener is, and so floods no answer.
-	answered := c.wasAnswered() || c.protocol == protoTCP && !c.failed
+	// A switch has learnt where the opener is, and so floods no answer. It floods the opener's ACK as it did the SYN.
+	answered := !c.confirmed && (c.wasAnswered() || c.protocol == protoTCP && !c.failed)
 	if !bridged || answered || !p.isBridgedOutsider(c.link, c.sentTo, c.opener.Addr(), m) || m.hosts(callee) {
 		return false
 	}

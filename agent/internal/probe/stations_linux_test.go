@@ -137,3 +137,28 @@ func TestGuestThatHasMovedAwayIsNotCalledHereOnceTheBridgeForgetsIt(t *testing.T
 	outsider.Datagram("203.0.113.7:514")
 	s.want(map[string]int{})
 }
+
+func TestFloodedHandshakeIsNoCallThoughItsOpenerConfirmsIt(t *testing.T) {
+	t.Parallel()
+	hub := rig.NewMachine(t)
+	lan := hub.Bridge("203.0.113.254/24")
+	outsider, server, host := lan.Join("203.0.113.2"), lan.Join("203.0.113.9"), lan.Join("203.0.113.1")
+	host.Bridge("10.1.0.1/24").Join("10.1.0.7")
+	host.Track()
+	host.Set("bridge/bridge-nf-call-iptables", "1")
+	host.Run("ip address flush dev eth0")
+	host.Run("ip link set eth0 master br0")
+	host.Run("ip route add default via 10.1.0.254")
+	// The server answers from another hardware address, so no bridge learns this one.
+	server.Run("ip link add second link eth0 address 02:00:00:00:00:09 type macvlan")
+	server.Set("ipv6/conf/second/disable_ipv6", "1")
+	server.Set("ipv4/conf/all/rp_filter", "0")
+	server.Set("ipv4/conf/second/rp_filter", "0")
+	server.Set("ipv4/conf/second/arp_ignore", "8")
+	server.Run("ip link set second up")
+	outsider.Run("ip neighbour add 203.0.113.9 lladdr 02:00:00:00:00:09 dev eth0")
+	server.Serve("203.0.113.9:8080")
+	s := watchInFleet(t, host)
+	outsider.Call("203.0.113.9:8080", 2)
+	s.want(map[string]int{})
+}
