@@ -41,6 +41,8 @@ type datagram struct {
 	mayBeShut, unforeseen bool
 	// displaced says that another of its exchange took the second gate's copy, while it may have been queued.
 	displaced bool
+	// overtaken says that an answer came before the query was seen passing. That may be to an earlier one with its id.
+	overtaken bool
 	// passed says that it got through this machine's firewall, and query that it is a DNS query.
 	vague, passed, query bool
 }
@@ -202,13 +204,15 @@ func (ds *datagrams) answer(p *packet) {
 		query, other := datagramKey{p.ends, p.id}, datagramKey{ends: p.ends}
 		d = cmp.Or(ds.translated[query], ds.waiting[query], ds.translated[other], ds.waiting[other])
 	}
-	if d != nil && (p.unreachable || d.query) {
+	if d != nil && d.query && !d.passed && !p.unreachable { // It is unknown who answered.
+		d.overtaken = true
+	} else if d != nil && (p.unreachable || d.query) {
 		sure := ds.settlePassing(d)
 		if p.unreachable {
 			d.refuse(p)
 			sure = sure || !d.passed && p.link == 0
 		} else {
-			d.reach, sure = answeredThere, d.passed // Or it is unknown who answered.
+			d.reach = answeredThere
 		}
 		d.failed = p.unreachable || p.after.Sub(d.time()) > handshakeWait
 		ds.conclude(d, sure)
@@ -242,7 +246,7 @@ func (ds *datagrams) expire(read time.Time) time.Time {
 // giveUp concludes a datagram that has had no answer. A firewall sends few ICMP errors in
 // a second, so a datagram that it rejects is known by not passing.
 func (ds *datagrams) giveUp(d *datagram, hurried bool) {
-	sure := ds.settlePassing(d)
+	sure := ds.settlePassing(d) && !d.overtaken
 	if d.failed = d.query || !d.passed; !d.passed {
 		d.reach, sure = stoppedHere, sure && (d.query || !hurried || !ds.queued)
 	}

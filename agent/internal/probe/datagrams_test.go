@@ -163,3 +163,21 @@ func TestQueryToAServiceMayPassOnAnyTry(t *testing.T) {
 		}
 	}
 }
+
+func TestAnswerThatComesBeforeItsQueryHasPassedIsAnEarlierOnes(t *testing.T) {
+	for own, want := range map[bool]string{true: "10.0.0.8:53 false, 0 lost", false: "1 lost"} {
+		var found findings
+		ds, now := newDatagrams(&found, func(ends) (entry, bool) { return entry{}, false }, DefaultSweep), time.Now()
+		query := packet{at: now, after: now, query: true, ends: ends{protoUDP, socket("10.0.0.7:40000"), socket("10.0.0.8:53")}}
+		answer := packet{at: now, after: now, ends: query.reversed()}
+		ds.arrive(&query)
+		ds.answer(&answer)
+		if ds.pass(&query); own {
+			ds.answer(&answer)
+		}
+		ds.expire(now.Add(time.Minute))
+		if got := outcomes(&found, query.src); got != want {
+			t.Errorf("with an answer of its own: %v, got %s", own, got)
+		}
+	}
+}
