@@ -31,6 +31,8 @@ const (
 	localFlag
 	ipv6Flag
 	passingFlag
+	// endFlag marks an entry that gives the end of the range before it. To an earlier release it is an address that no machine has.
+	endFlag
 )
 
 var errProbed = errors.New("the query is malformed")
@@ -228,6 +230,8 @@ type MachineRange struct {
 	Own, Local bool
 	// Passing marks an address with no probe, whose calls to another with none were reported as they passed through.
 	Passing bool
+	// Until is the Unix time from which a guests' range is no longer the machine's, or 0. Such a range counts twice towards MaxMachineRanges.
+	Until int64
 }
 
 // NewMachine packs ranges. Network names the one that the Local ones are in.
@@ -248,6 +252,9 @@ func NewMachine(network string, ranges []MachineRange) Machine {
 			flags |= ipv6Flag
 		}
 		m = append(append(m, flags, byte(r.Prefix.Bits())), r.Prefix.Addr().AsSlice()...)
+		if r.Until != 0 {
+			m = binary.BigEndian.AppendUint64(append(m, endFlag|passingFlag|ipv6Flag, 128, 1, 0, 0, 0, 0, 0, 0, 0), uint64(r.Until))
+		}
 	}
 	return m
 }
@@ -291,7 +298,11 @@ func (m Machine) Ranges() iter.Seq[MachineRange] {
 			if !prefix.IsSingleIP() {
 				prefix = prefix.Masked()
 			}
-			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0, flags&passingFlag != 0}) {
+			var until int64
+			if len(r.rest) >= 18 && r.rest[0] == endFlag|passingFlag|ipv6Flag {
+				until, r.rest = int64(binary.BigEndian.Uint64(r.rest[10:])), r.rest[18:]
+			}
+			if !yield(MachineRange{prefix, flags&ownFlag != 0, flags&localFlag != 0, flags&passingFlag != 0, until}) {
 				return
 			}
 		}

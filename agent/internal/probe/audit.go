@@ -63,6 +63,9 @@ type audit struct {
 	mu     sync.Mutex
 	own    []netip.Prefix
 	stated map[netip.Prefix]time.Time // When each last had a call.
+	// guests has the machine's guests' ranges, and departed when each former one was found gone.
+	guests   []netip.Prefix
+	departed map[netip.Prefix]time.Time
 	// unasked has the addresses seen since the last query, and asked those of one that is under way.
 	unasked, asked sightings
 	sharing        sharing
@@ -101,7 +104,7 @@ func newAudit(cfg Config, since time.Time) *audit {
 	return &audit{
 		Config: cfg, since: since, every: probed.MinEvery, changed: make(chan struct{}, 1), awaited: make(chan struct{}, 1),
 		publisher: newPublisher(cfg, since), follower: newFollower(cfg, since), balancers: newBalancers(),
-		stated: map[netip.Prefix]time.Time{}, unasked: newSightings(0),
+		stated: map[netip.Prefix]time.Time{}, departed: map[netip.Prefix]time.Time{}, unasked: newSightings(0),
 		sharing: sharing{unasked: map[key]period{}, passing: map[netip.Addr]time.Time{}},
 	}
 }
@@ -142,6 +145,42 @@ func (a *audit) setOwn(own []netip.Prefix) {
 	}
 }
 
+// setGuests notes which ranges have left the machine. Their addresses may go to one that has no probe.
+func (a *audit) setGuests(guests []netip.Prefix) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now, has := time.Now(), make(map[netip.Prefix]bool, len(guests))
+	for _, p := range guests {
+		has[p] = true
+		a.signalEnd(p)
+		delete(a.departed, p)
+	}
+	maps.DeleteFunc(a.departed, func(p netip.Prefix, gone time.Time) bool { return a.stated[p].IsZero() && now.Sub(gone) > stateFor })
+	for _, p := range a.guests {
+		if !has[p] {
+			a.departed[p] = now
+			a.signalEnd(p)
+		}
+	}
+	a.guests = guests
+}
+
+// endOf returns the time from which a stated range's calls are not this probe's, or 0.
+func (a *audit) endOf(p netip.Prefix) int64 {
+	gone, used := a.departed[p], a.stated[p]
+	if gone.IsZero() || used.IsZero() {
+		return 0
+	}
+	return max(gone.UnixNano(), used.UnixNano()) + int64(arriveWithin)
+}
+
+// signalEnd hurries the next query if a range has an end, which is changing.
+func (a *audit) signalEnd(p netip.Prefix) {
+	if a.endOf(p) != 0 {
+		a.signalChange()
+	}
+}
+
 // state notes that this probe reports the calls that others see come from a range.
 func (a *audit) state(p netip.Prefix) {
 	a.mu.Lock()
@@ -153,6 +192,7 @@ func (a *audit) state(p netip.Prefix) {
 		a.signalChange()
 	}
 	a.stated[p] = time.Now()
+	a.signalEnd(p)
 }
 
 // renew is state for a range that is stated already, and reports whether it was.
@@ -162,6 +202,7 @@ func (a *audit) renew(p netip.Prefix) bool {
 	_, found := a.stated[p]
 	if found {
 		a.stated[p] = time.Now()
+		a.signalEnd(p)
 	}
 	return found
 }
@@ -402,12 +443,16 @@ func (a *audit) query() *wire.ProbedQuery {
 	if a.every == probed.MinEvery { // A large fleet can't store descriptions that change with each query.
 		prefixes = append(prefixes, a.balancers.statement(forgetBefore, time.Now(), a.finishing, unshared)...)
 	}
-	a.mu.Unlock()
-
 	ranges := make([]wire.MachineRange, min(len(prefixes), wire.MaxMachineRanges))
+	room := wire.MaxMachineRanges - len(ranges)
 	for i := range ranges {
 		ranges[i] = wire.MachineRange{Prefix: prefixes[i], Own: i < own, Passing: i >= passing, Local: a.Scope.NetworkOf(prefixes[i]) != ""}
+		if end := a.endOf(prefixes[i]); end != 0 && i >= own && i < passing && room > 0 {
+			ranges[i].Until, room = end, room-1
+		}
 	}
+	a.mu.Unlock()
+
 	q := &wire.ProbedQuery{
 		Source: a.Source, Scope: wire.ScopeFrom(a.Scope), WatchingSince: a.since.UnixNano(), Since: asked.earliest,
 		Machine: wire.NewMachine(a.Scope.Network, ranges).WithForwarding(&forwarding), Left: ascending(asked.left), Reported: ascending(asked.reported),

@@ -127,6 +127,7 @@ func (p *Probe) open() error {
 func (p *Probe) setMachine(m *machine) {
 	p.machine.Store(m)
 	p.audit.setOwn(m.own)
+	p.audit.setGuests(m.guests)
 }
 
 // Close removes the probe's rules.

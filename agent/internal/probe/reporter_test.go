@@ -273,3 +273,35 @@ func TestAuditGetsPastTheAddressesOfANewMachine(t *testing.T) {
 		t.Errorf("got %+v, and progress %v behind", v, now.Sub(progress))
 	}
 }
+
+func TestAuditFindsTheCallsOfAnAddressThatHasLeftItsProbe(t *testing.T) {
+	pod := prefixes("10.1.0.5/32")
+	for name, c := range map[string]struct {
+		calledAfter  time.Duration
+		back, missed bool
+	}{
+		"its last call":       {calledAfter: skew},
+		"its next tenant's":   {calledAfter: 20 * time.Second, missed: true},
+		"one after it's back": {calledAfter: 20 * time.Second, back: true},
+	} {
+		began, gone := time.Now().Add(-time.Hour), time.Now().Add(-time.Minute)
+		host, callee := newAudit(Config{Source: "host"}, began), newAudit(Config{Source: "callee"}, began)
+		host.setGuests(pod)
+		host.state(pod[0])
+		host.query()
+		if host.setGuests(nil); len(host.changed) == 0 {
+			t.Errorf("%s: the news waits", name)
+		}
+		if host.stated[pod[0]], host.departed[pod[0]] = gone.Add(-time.Second), gone; c.back {
+			host.setGuests(pod)
+		}
+		callee.answeredSince = began
+		callee.leave(pod[0].Addr(), gone.Add(c.calledAfter).UnixNano())
+		if err := callee.ask(t.Context(), fakeCluster{probes: []probed.Probe{{Source: "host", Machine: host.query().Machine, Since: hop.At(began)}}}, false); err != nil {
+			t.Fatal(err)
+		}
+		if v, _ := callee.take(time.Now()); v.missed > 0 != c.missed {
+			t.Errorf("%s: got %+v", name, v)
+		}
+	}
+}

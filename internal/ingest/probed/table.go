@@ -74,6 +74,10 @@ func newIndex(probes []Probe, steadyBy hop.Time) index {
 			if r.Local {
 				in = own
 			}
+			if r.Until != 0 {
+				in.add(r.Prefix, span{s.since, min(s.until, max(s.since, hop.Time(r.Until)))})
+				continue
+			}
 			if !steady || !in.steady.add(r.Prefix, &pagesLeft) {
 				in.add(r.Prefix, s)
 			}
