@@ -157,3 +157,17 @@ func TestServiceKeepsItsOwnerOnlyUnderOneSelector(t *testing.T) {
 	p.want(two, "green", 15, 25)
 	p.wantRoute(everyNode, 30080, "green", 15, 25)
 }
+
+func TestTimeBeforeARelabellingIsNotTheNewServices(t *testing.T) {
+	p := newPlay(t)
+	as := func(app, address string, containers ...corev1.ContainerStatus) *corev1.Pod {
+		pod := podOf("a", address, containers...)
+		pod.Labels = map[string]string{"app": app}
+		return pod
+	}
+	p.see(10, as("blue", ""))
+	p.see(20, as("green", ""))
+	p.see(22, as("green", one, runs(10)))
+	p.want(one, nobody, 11, 19)
+	p.want(one, "green", 21, 30)
+}

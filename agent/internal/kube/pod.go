@@ -87,7 +87,11 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 }
 
 // succeed has p keep the end of its earlier version, as a change to a pod that has ended is no sign of life.
+// It also notes when the pod's service or role changed.
 func (p *pod) succeed(earlier *pod) {
+	if p.Relabelled = earlier.Relabelled; p.labelled != earlier.labelled || p.Role != earlier.Role {
+		p.Relabelled = uint32(p.seen.UTC().Unix() + 1)
+	}
 	if earlier.terminal && p.terminal {
 		p.Unseen.Until = min(p.Unseen.Until, earlier.Unseen.Until)
 	}

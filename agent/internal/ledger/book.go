@@ -76,6 +76,8 @@ type book struct {
 	unsaved changes
 	rounds  uint32
 	strays  []stray
+	// resolved is when the last snapshot was taken, if it was Stale.
+	resolved hop.Time
 	// blind has the next snapshot count as Missed.
 	blind bool
 	// stays has the tenancies by workload. It is made when needed, and dropped by each round.
@@ -139,9 +141,13 @@ func (b *book) amend(address netip.Prefix, from hop.Time, claims func(tenancies,
 
 // acquire makes the claims at one instant, since a later acquire would end the others.
 func (b *book) acquire(address netip.Prefix, claims tenancies, at hop.Time) {
+	displaced := !slices.ContainsFunc(claims, func(t *tenancy) bool { return !t.Displaced || t.Basis != Heard })
 	for _, t := range claims {
-		if !slices.Contains(t.Acquires, at) {
-			t.Acquires = append(t.Acquires, at)
+		if slices.Contains(t.Acquires, at) {
+			continue
+		}
+		t.Acquires, t.Displaced, b.unsaved.addresses[address] = append(t.Acquires, at), displaced, true
+		if !displaced {
 			b.emitLease(address, at, t.acquire())
 		}
 	}

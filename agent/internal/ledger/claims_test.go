@@ -244,3 +244,24 @@ func TestRestartedLineEndsNoLeaseOfItsSuccessor(t *testing.T) {
 		})
 	}
 }
+
+func TestFrontThatChangesItsOwnerEndsNoLeaseOfItsSuccessor(t *testing.T) {
+	for _, left := range []float64{92, 110} { // The first is before the change, but is heard of after it.
+		b, m, front := newBench(t), newMap("map"), holder("shop").at(address, Heard)
+		b.Answer(m.take)
+		b.seeEach(70, 85, front)
+		b.hear(m, nil, successor(85))
+		b.seeEach(85, 95, front)
+		front.Service = "canary"
+		b.seeEach(95, 100, front)
+		b.restart()
+		b.seeEach(100, 102, front)
+		b.wantAcquires(71)
+		b.tell(m, api.Vacancy{Since: second(left)})
+		b.seeEach(102, 125, front)
+		if b.want("canary", max(left, 100), 124); len(b.acquiresFrom(71)) != 1 {
+			t.Errorf("it acquires %+v", b.acquiresFrom(71))
+		}
+		b.wantNoneLate()
+	}
+}

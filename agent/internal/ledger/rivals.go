@@ -88,14 +88,16 @@ func (r rivalries) since(address netip.Prefix, workload string) (first hop.Time)
 // that has given way does not come back when its successor has left, but only when its machine reports again.
 func (b *book) noteRivals(asked []netip.Prefix, answer api.LeaseResponse) {
 	rivals, contested := rivalriesOf(answer), map[netip.Prefix]hop.Time{}
+	ownerless := map[netip.Prefix]bool{}
 	for _, v := range answer.Vacant {
-		if v.Contested {
+		if ownerless[rangeOf(v)] = true; v.Contested {
 			contested[rangeOf(v)] = hop.At(v.Since)
 		}
 	}
 	for _, address := range asked {
 		ts := b.addresses[address]
 		for _, t := range ts {
+			b.noteDisplaced(placed{address, t}, rivals, ownerless[address])
 			if !t.mayBeReplaced() {
 				continue
 			}
@@ -112,6 +114,17 @@ func (b *book) noteRivals(asked []netip.Prefix, answer api.LeaseResponse) {
 				b.unsaved.addresses[address] = true
 			}
 		}
+	}
+}
+
+// noteDisplaced records whether another source has ended t's lease, and t has yet to have it back.
+func (b *book) noteDisplaced(t placed, rivals rivalries, ownerless bool) {
+	if !t.mayReturn() || len(t.Acquires) == 0 {
+		return
+	}
+	since := rivals.since(t.address, t.Workload)
+	if displaced := since > slices.Max(t.Acquires) || t.Displaced && (since != 0 || ownerless); displaced != t.Displaced {
+		t.Displaced, b.unsaved.addresses[t.address] = displaced, true
 	}
 }
 
@@ -165,19 +178,22 @@ func (b *book) takeBack(address netip.Prefix, since, from hop.Time) {
 	ts, at := b.addresses[address], max(since, from, b.Floor)
 	for _, t := range ts {
 		at = max(at, t.yielded+1) // That release would end an acquire at the same instant.
+		if t.Displaced && t.lasts() && len(t.Acquires) > 0 {
+			at = max(at, slices.Max(t.Acquires)+1) // That one may not have been sent.
+		}
 	}
 	held := ts.leased(at)
 	stays := func(t *tenancy) bool {
 		last := slices.Max(t.Acquires)
-		return !t.mayReturn() || last >= since && last > t.yielded
+		return !t.mayReturn() || last >= since && last > t.yielded && !t.Displaced
 	}
 	if at > b.Known || ts.next(at) != hop.Forever || slices.ContainsFunc(held, stays) {
 		return
 	}
-	b.acquire(address, held, at)
 	for _, t := range held {
-		t.tookBack, b.unsure[address] = at, true
+		t.tookBack, t.Displaced, b.unsure[address] = at, false, true
 	}
+	b.acquire(address, held, at)
 }
 
 // heed acts on what the map has said of other sources' leases.

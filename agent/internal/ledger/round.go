@@ -111,6 +111,9 @@ func (b *book) update(s Snapshot, delay time.Duration) {
 	b.Known, b.Complete = max(b.Known, hop.At(s.Known)), max(b.Complete, hop.At(s.Known.Add(-delay)))
 	b.Unplaced, b.Strays, b.Strayed = time.Duration(b.Known-b.firstUnplaced(s.Holders)), b.straysToSave(), b.hull()
 	b.Withdrawn, b.renewAll, b.blind, b.Kept, b.stays, b.rivals = 0, false, false, kept, nil, nil
+	if b.resolved = 0; s.Stale != nil {
+		b.resolved = r.now
+	}
 }
 
 func (r *round) touch(address netip.Prefix, from hop.Time) {
@@ -216,6 +219,7 @@ func (r *round) follow(h *Holder, owner Owner) (complete bool) {
 			// Where these are equal, the book's own copies can be freed.
 			t.Workload, t.Name, t.Node = h.Workload, h.Name, h.Node
 			if silent {
+				t.Fell = r.Known
 				r.loosen(t)
 			} else if t.Machine && t.Basis == Heard && t.replacedBy(r.now) {
 				r.end(t, t.Rivalled, t.Rivalled)
@@ -255,14 +259,14 @@ func (r *round) prove(t placed, at hop.Time) {
 
 // date takes in the times that h gives for t.
 func (r *round) date(t placed, h *Holder) {
-	t.round = r.rounds
+	t.round = uint16(r.rounds)
 	r.prove(t, h.proven())
 	if f := h.Front; f != nil && (t.Version != f.Version || t.Selector != f.Selector) {
 		t.Version, t.Selector, r.unsaved.addresses[t.address] = f.Version, f.Selector, true
 	}
 	if h.Started > t.Started && h.Started <= r.now && t.lasts() {
 		if t.Started == 0 && h.Started >= r.Complete {
-			t.Earliest, t.From = min(t.Earliest, h.Started), min(t.From, h.Started)
+			t.Earliest, t.From = min(t.Earliest, h.Started), min(t.From, max(h.Started, h.relabelled()))
 			r.arrive(t.tenancy, h)
 		}
 		t.Started = h.Started
@@ -293,7 +297,7 @@ func (r *round) date(t placed, h *Holder) {
 func (r *round) sweep() {
 	for address, ts := range r.addresses {
 		for _, t := range ts {
-			if t.Listed && t.round != r.rounds {
+			if t.Listed && t.round != uint16(r.rounds) {
 				r.unlisted[t.Workload] = append(r.unlisted[t.Workload], placed{address, t})
 			}
 		}
@@ -363,6 +367,9 @@ func (r *round) vanish(t placed, there, gone hop.Time) {
 
 // heldUntil returns the time up to which h surely had t's address, which it has no more.
 func (r *round) heldUntil(t placed, h *Holder) hop.Time {
+	if h.Resolved {
+		return max(r.Known, r.resolved)
+	}
 	// A run that began at this address kept it to its end.
 	here := max(t.Started, t.Proven)
 	if here == 0 && h.proven() == 0 || h.Running != 0 && h.Started <= here {
@@ -415,8 +422,12 @@ func (r *round) admit(n newcomer) {
 				t.Rivalled = old.Rivalled
 			}
 		}
+		// A holder that has only changed its owner or its name makes no new claim against another source.
+		t.Displaced = t.mayReturn() && slices.ContainsFunc(r.addresses[a.Range], func(old *tenancy) bool {
+			return old.Displaced && old.Latest == r.now && (old.Workload == t.Workload || old.Owner == t.Owner)
+		})
 		if since != 0 {
-			t.Earliest, t.From = since, since
+			t.Earliest, t.From = since, max(since, min(n.relabelled(), r.now))
 		} else if n.Started == 0 && n.LastRun.From != 0 {
 			t.Earliest = min(t.Earliest, max(n.LastRun.From, r.Complete))
 		}

@@ -182,7 +182,7 @@ func (s *source) step(ctx context.Context) error {
 	}
 	s.book.update(snapshot, s.Delay)
 	s.saved = false
-	return s.send(ctx, s.Source)
+	return cmp.Or(s.send(ctx, s.Source), snapshot.Stale)
 }
 
 // catchUp adds the events that the map lacks, by what it has answered to a greeting.

@@ -29,6 +29,8 @@ type Snapshot struct {
 	// Relisted says that holders may have come and gone unseen since the last snapshot, and Missed that members may have.
 	Relisted, Missed bool
 	Cursor           Cursor
+	// Stale says why Known is that of an earlier snapshot, if it is. Only the Resolved holders are then up to date.
+	Stale error
 }
 
 // A Cursor says where in the scheduler's own history a snapshot stands, so that a source that has been stopped can go on from there.
@@ -80,9 +82,16 @@ type Holder struct {
 	Wait bool
 	// Member says that its service's routes hold only while it has them too.
 	Member bool
+	// Resolved says that its addresses are a name's, which are followed even while a snapshot is Stale.
+	Resolved bool
 	// Deleted says that this is its last state: it has gone without finishing.
 	Deleted bool
+	// Relabelled is a Unix second by which its Owner was last seen to change, or 0. Its earlier time is not
+	// this Owner's. A hop.Time would put every pod in a larger size class.
+	Relabelled uint32
 }
+
+func (h *Holder) relabelled() hop.Time { return hop.Time(h.Relabelled) * hop.Time(time.Second) }
 
 // A Front is a holder whose Owner comes from the holders that it selects.
 type Front struct {

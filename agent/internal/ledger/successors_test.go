@@ -136,3 +136,16 @@ func TestOnlyAMapThatKnowsTheFieldIsAskedToReleaseOnRetiring(t *testing.T) {
 		}
 	}
 }
+
+func TestDeadMachineKeepsItsLiveTimeAgainstAFront(t *testing.T) {
+	b, front := newBench(t), holder("front").at(address, Heard)
+	live, dead := onNode(holder("n1"), true)
+	b.Answer(newMap("map").take)
+	b.seeEach(50, 100, live, front)
+	b.see(100, dead, front)
+	b.restart()
+	b.seeEach(101, 130, dead, front)
+	b.want("n1", 60, 89, 98.9)
+	b.want(nobody, 99, 129)
+	b.wantNoneLate()
+}

@@ -24,16 +24,20 @@ type tenancy struct {
 	// Machine is the holder's. Doubtful is true if the holder is unreachable, or its end undated.
 	Machine  bool `json:"machine,omitempty"`
 	Doubtful bool `json:"doubtful,omitempty"`
-	// Trusted is the last time at which it was known and reachable, once it is not.
-	Trusted hop.Time `json:"trusted,omitempty"`
-	// Version and Selector are those of the holder's Front.
-	Version  uint64 `json:"version,omitempty"`
-	Selector uint64 `json:"selector,omitempty"`
+	// Displaced says that another source has taken the address over. Its acquires are then not sent, until it is vacant.
+	Displaced bool `json:"displaced,omitempty"`
 	// Listed is true while the scheduler lists the address for the workload, which it
 	// may do long after the tenancy's end.
 	Listed bool `json:"listed,omitempty"`
-	// round is the last one in which it was listed.
-	round uint32
+	// round has the low bits of the last one in which it was listed.
+	round uint16
+	// Trusted is the last time at which it was known and reachable, once it is not.
+	Trusted hop.Time `json:"trusted,omitempty"`
+	// Fell is the last time at which a machine's Basis was known to be Assigned, once it is not.
+	Fell hop.Time `json:"fell,omitempty"`
+	// Version and Selector are those of the holder's Front.
+	Version  uint64 `json:"version,omitempty"`
+	Selector uint64 `json:"selector,omitempty"`
 	// yielded is when it last gave way to another source, by a release that is not on record.
 	yielded hop.Time
 	// tookBack is the time of its last acquire of an address that another source had left.
@@ -131,9 +135,13 @@ func (ts tenancies) claims(at hop.Time) (claims tenancies) {
 // on grounds that are as good. One that only may have arrived by then had not, if t ran on.
 func (ts tenancies) contest(t *tenancy, at hop.Time) bool {
 	ran := t.From.Add(Rounding) <= at && at <= t.Proven
+	basis := t.Basis
+	if at < t.Fell {
+		basis = Assigned
+	}
 	return slices.ContainsFunc(ts, func(rival *tenancy) bool {
 		agrees := rival.Workload == t.Workload || rival.Owner == t.Owner || rival.hosts(t)
-		return !agrees && rival.Basis <= t.Basis && rival.Earliest <= at && at < rival.Latest && (!ran || at >= rival.From)
+		return !agrees && rival.Basis <= basis && rival.Earliest <= at && at < rival.Latest && (!ran || at >= rival.From)
 	})
 }
 
@@ -177,6 +185,9 @@ func (ts tenancies) next(at hop.Time) hop.Time {
 		if len(ts) > 1 || t.Shade.Until > at {
 			consider(t.Shade.From, t.Shade.Until)
 			consider(t.From.Add(Rounding), t.Proven+1)
+		}
+		if t.Fell > at && ts.contest(t, t.Fell) {
+			consider(t.Fell)
 		}
 		consider(t.Acquires...)
 		consider(t.Releases...)

@@ -70,7 +70,11 @@ func (z *zone) answer(id uint16, q dnsmessage.Question) *dnsmessage.Message {
 
 // follow runs a source on a file, and returns a function that waits for an owner.
 func follow(t *testing.T, z *zone, linger time.Duration, text string) (*rig.Recorder, func(address, service string)) {
-	path, log, r := filepath.Join(t.TempDir(), "machines"), slog.New(slog.NewTextHandler(t.Output(), nil)), rig.NewRecorder(t)
+	return followAt(t, filepath.Join(t.TempDir(), "machines"), z, linger, text)
+}
+
+func followAt(t *testing.T, path string, z *zone, linger time.Duration, text string) (*rig.Recorder, func(address, service string)) {
+	log, r := slog.New(slog.NewTextHandler(t.Output(), nil)), rig.NewRecorder(t)
 	rig.Check(t, os.WriteFile(path, []byte(text), 0o600))
 	s, err := New(path, ResolverAt(z.address), log)
 	rig.Check(t, err)
@@ -144,5 +148,30 @@ func TestOnlyAHostThatIsGoneGivesWayToTheNext(t *testing.T) {
 	await("203.0.113.1", "new")
 	if claims := r.Claims("", "203.0.113.2", time.Now()); len(claims) != 2 {
 		t.Errorf("an address that a failing host may still have has the claims %+v", claims)
+	}
+}
+
+func TestHostIsFollowedWhileTheFileHasAMistake(t *testing.T) {
+	z, path := startZone(t), filepath.Join(t.TempDir(), "machines")
+	save := func(text string) {
+		rig.Check(t, os.WriteFile(path+".new", []byte(text), 0o600))
+		rig.Check(t, os.Rename(path+".new", path))
+	}
+	z.set("pay.example", "203.0.113.1")
+	r, await := followAt(t, path, z, time.Second, "pay.example payments\n10.0.0.1,10.0.0.2 db\n")
+	await("203.0.113.1", "payments")
+	save("10.0.0.300 db\n")
+	during := time.Now()
+	z.set("pay.example", "203.0.113.2")
+	await("203.0.113.2", "payments")
+	await("203.0.113.1", api.Unattributed)
+	await("10.0.0.2", "db")
+	if r.Progress().After(during) {
+		t.Errorf("it has stated progress to %v", r.Progress())
+	}
+	save("pay.example payments\n10.0.0.1 db\n")
+	await("10.0.0.2", api.Unattributed)
+	if host, line := r.Owner("203.0.113.1", during), r.Owner("10.0.0.2", during); host.Service != "payments" || line.Service != api.Unattributed {
+		t.Errorf("during the mistake, the host's address has %+v, and one that was taken out has %+v", host, line)
 	}
 }

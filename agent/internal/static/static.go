@@ -17,12 +17,15 @@ import (
 type Source struct {
 	path  string
 	hosts *hosts
+	// good is the file as it last was with no mistake, at goodAt.
+	good   []byte
+	goodAt time.Time
 }
 
 // New returns a source, or what is wrong with the file.
 func New(path string, resolver *net.Resolver, log *slog.Logger) (*Source, error) {
-	s := &Source{path, newHosts(resolver, log)}
-	_, err := s.read()
+	s := &Source{path: path, hosts: newHosts(resolver, log)}
+	_, _, err := s.read()
 	return s, err
 }
 
@@ -46,28 +49,30 @@ func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
 	})
 }
 
-func (s *Source) read() (*file, error) {
+func (s *Source) read() (*file, []byte, error) {
 	data, err := os.ReadFile(s.path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	f, err := parse(data)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", s.path, err)
+		return nil, nil, fmt.Errorf("%s: %w", s.path, err)
 	}
-	return f, nil
+	return f, data, nil
 }
 
 func (s *Source) snapshot(ctx context.Context) (ledger.Snapshot, error) {
 	began := time.Now()
-	f, err := s.read()
-	if err != nil {
-		return ledger.Snapshot{}, err
+	f, data, mistake := s.read()
+	if mistake == nil {
+		s.good, s.goodAt = data, began
+	} else if f, _ = parse(s.good); s.good == nil { // The last good lines' hosts go on changing their addresses.
+		return ledger.Snapshot{}, mistake
 	}
 	var names []string
 	for _, h := range f.holders {
 		if h.Name != "" {
-			names = append(names, h.Name)
+			names, h.Resolved = append(names, h.Name), true
 		}
 	}
 	resolved := s.hosts.addresses(ctx, names)
@@ -78,5 +83,5 @@ func (s *Source) snapshot(ctx context.Context) (ledger.Snapshot, error) {
 			}
 		}
 	}
-	return ledger.Snapshot{Known: began, Taken: time.Now(), Holders: f.holders, Routes: f.routes}, nil
+	return ledger.Snapshot{Known: s.goodAt, Taken: time.Now(), Holders: f.holders, Routes: f.routes, Stale: mistake}, nil
 }
