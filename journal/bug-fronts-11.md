@@ -6,8 +6,6 @@
 
 **Cause.** as fronts-2, these rows never reach `judge`.
 
-**Fix.** As [fronts-2](bug-fronts-2.md). `/metrics/edges` and exports count such a row once where they have its edge too.
+**Tried and undone.** The verdict of the backend's question took the place of a question's own row, and removed it if under 5% had failed. That hid real outages ([verdicts-6](bug-verdicts-6.md), [verdicts-11](bug-verdicts-11.md)): counts don't show that all which failed at a front was meant for its backend, and asking raw flows about every stray is too slow ([verdicts-2](bug-verdicts-2.md)). A false all-clear is worse than this.
 
-**Cost.** Rejections under 5% of a caller's calls are in no `failing` row, even the front's own. Its edges still have them as `failed`.
-
-**Test.** `TestEveryViewFollowsFrontsAndProxiesToTheirBackend` in `test/e2e`. `TestRejectionsCountOnceWhereAPatternHasTheirEdgeToo` in `internal/serve/metrics`.
+**Open.** The backend's own answers, radius and metrics are right. From 5% on, all views have the same row.

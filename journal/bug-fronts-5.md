@@ -6,7 +6,7 @@
 
 **Cause.** `withFronts` (query/failing.go) merges rows only if `Confirmed` is equal, and only one has been vouched for.
 
-**Fix.** A row that was judged at a front takes the place of the question's own, whether or not that was confirmed, as in [fronts-2](bug-fronts-2.md).
+**Fix.** A row that was judged at a front takes the place of the question's own, whether or not that was confirmed, unless it is milder, as in [fronts-2](bug-fronts-2.md).
 
 **Cost.** None.
 

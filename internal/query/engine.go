@@ -67,6 +67,7 @@ type Engine struct {
 	cfg       Config
 	leased    leasedNames
 	highWater highWater
+	ports     portMemo
 	stops     *recent[*stops]
 	graphs    *recent[graph]
 	habits    *recent[lent]

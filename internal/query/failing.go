@@ -60,6 +60,8 @@ type failure struct {
 	// Beside means that these are the ones at the backend.
 	together sum
 	beside   bool
+	// rejections are the ways at fronts that together counts. A row that is ongoing only beside them is dated with them.
+	rejections []shard.Edge
 	// own means that it is a relay at a front, and a gateway's own call.
 	own bool
 }
@@ -219,27 +221,59 @@ func (f *failure) spell() stretch { return stretch{f.since, f.LastFailed + 1} }
 // in front of its callees. Stopped is from findStops.
 func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []*stops, done func([]failure)) {
 	e.findInFront(r, edges, relays, stopped, func(inFront []failure) {
-		e.findOnPaths(r, edges, relays, func(found []failure) { done(r.withFronts(found, inFront)) })
+		e.findOnPaths(r, edges, relays, func(found []failure) { done(withFronts(found, inFront)) })
 	})
 }
 
-// withFronts adds the failures at fronts, in place of the rows that were judged there. A relay may be
+// shares reports whether two failures count some of the same calls.
+func (f *failure) shares(g *failure) bool {
+	return f.Way() == g.Way() && slices.ContainsFunc(f.ways, func(e shard.Edge) bool {
+		return slices.ContainsFunc(g.ways, func(other shard.Edge) bool { return e.Way() == other.Way() })
+	})
+}
+
+// withFronts adds the failures at fronts to a question's own. One takes the place of an own row only if it is
+// no milder, since nothing shows that all which failed at a front was meant for its backend. A relay may be
 // on the paths too, and a failure at a backend may be failing by itself.
-func (r *reading) withFronts(found, atFronts []failure) []failure {
-	if len(r.judged)+len(atFronts) == 0 {
+func withFronts(found, atFronts []failure) []failure {
+	if len(atFronts) == 0 {
 		return found
 	}
 	type row struct {
 		shard.Way
 		confirmed bool
 	}
-	found = slices.DeleteFunc(found, func(f failure) bool { return r.judged[f.Way()] })
+	judged, raised, outdone := map[shard.Way][]int{}, map[int]bool{}, map[int]bool{}
+	for i := range atFronts {
+		if f := &atFronts[i]; len(f.targets) > 0 {
+			judged[f.Way()] = append(judged[f.Way()], i)
+		}
+	}
+	found = slices.DeleteFunc(found, func(own failure) bool {
+		for _, i := range judged[own.Way()] {
+			switch f := &atFronts[i]; {
+			case !f.shares(&own):
+			case own.ongoing() && !f.ongoing() || own.Confirmed && !f.Confirmed:
+				outdone[i] = true
+			default:
+				raised[i] = true
+				return true
+			}
+		}
+		return false
+	})
+	var kept []failure
+	for i := range atFronts {
+		if raised[i] || !outdone[i] {
+			kept = append(kept, atFronts[i])
+		}
+	}
 	places := map[row]int{}
 	for i := range found {
 		places[row{found[i].Way(), found[i].Confirmed}] = i
 	}
-	slices.SortStableFunc(atFronts, func(f, g failure) int { return collapse.CompareFlags(f.beside, g.beside) })
-	for _, f := range atFronts {
+	slices.SortStableFunc(kept, func(f, g failure) int { return collapse.CompareFlags(f.beside, g.beside) })
+	for _, f := range kept {
 		switch i, has := places[row{f.Way(), f.Confirmed}]; {
 		case !has:
 			places[row{f.Way(), f.Confirmed}], found = len(found), append(found, f)
@@ -248,7 +282,7 @@ func (r *reading) withFronts(found, atFronts []failure) []failure {
 				found[i].behind = f.behind
 			}
 			found[i].together = f.together
-		default:
+		case f.ongoing() || !found[i].ongoing():
 			f.behind = append(f.behind, found[i].behind...)
 			found[i] = f
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
-	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -63,7 +62,7 @@ func (p *plan) fronts(backends []hop.ServiceID) fronts {
 				services, f.machine = machines[route.Service], true
 			}
 			for _, s := range services {
-				if f.from < f.to {
+				if f.from < f.to && s != backend {
 					found[s] = append(found[s], f)
 				}
 			}
@@ -146,11 +145,10 @@ func (all fronts) byStretch() map[stretch][]hop.ServiceID {
 // findRejected passes on the failures at some fronts, and those at their backends that are failing only together
 // with them. A call that reaches a backend is seen to end there, but one that is rejected for want of any ends at
 // the front. So each is judged with its caller's other calls to that backend, and a relay carries the edges that go there.
-// It sets r.judged.
 func (e *Engine) findRejected(r *reading, all fronts, own map[hop.ServiceID][]hop.ServiceID, done func([]failure)) {
 	wanted := maps.Clone(all)
 	for s := range own {
-		if wanted[s] != nil { // They take the place of the question's own rows, which are of the whole range.
+		if wanted[s] != nil { // They may take the place of the question's own rows, which are of the whole range.
 			wanted[s] = []front{{stretch: stretch{r.question.From, r.question.To}}}
 		}
 	}
@@ -166,12 +164,20 @@ func (e *Engine) findRejected(r *reading, all fronts, own map[hop.ServiceID][]ho
 			backends = append(backends, around.backendsIn(r, failed[i].Pair.Callee(), failed[i].LastFailed)...)
 		}
 		e.readBetween(r, ends{callees: backends}, func(calls *reading) {
-			around.vouch(calls.confirmedWays(), edges, relays)
-			found := appendFailures(appendFailures(nil, relays), edges)
-			e.findRoutes(r, found, around, func() {
-				r.judged = judgedAmong(found)
-				through := calls.edges(nil)
-				found = all.judge(r, found, slices.Concat(through, calls.relays()))
+			known, through := calls.knownWays(), calls.edges(nil)
+			beyond := slices.Concat(through, calls.relays())
+			judge := func(ports portsSeen, edges, relays []shard.Edge) (found, failing []failure) {
+				around.vouch(r, known, ports, edges, relays)
+				found = appendFailures(appendFailures(nil, relays), edges)
+				for i := range found {
+					around.route(r, &found[i], ports)
+				}
+				return found, all.judge(r, found, beyond)
+			}
+			// A first verdict, for every port, says whose ports are worth a search.
+			unsure, suspect := judge(nil, slices.Clone(edges), slices.Clone(relays))
+			e.findPorts(r, unsure, suspect, func(ports portsSeen) {
+				_, found := judge(ports, edges, relays)
 				relayed := slices.DeleteFunc(slices.Clone(found), func(f failure) bool { return !f.Relay })
 				carried := slices.Concat(edges, slices.DeleteFunc(through, func(e shard.Edge) bool { return len(all[e.Pair.Callee()]) > 0 }))
 				e.findBehind(r, relayed, carried, func() {
@@ -281,34 +287,55 @@ func (all fronts) backendsIn(r *reading, s hop.ServiceID, w hop.Window) (backend
 	return union([][]hop.ServiceID{backends})
 }
 
-// vouch confirms the failing calls to a front of those who are known to call its backend.
-// Their own way is new, since calls end there only when they fail.
-func (all fronts) vouch(confirmed map[shard.Way]bool, lists ...[]shard.Edge) {
-	known := map[shard.Way]bool{}
-	for way, sure := range confirmed {
-		for _, part := range waysAlong(way) {
-			known[part] = known[part] || sure
+// vouch confirms the calls that fail at a front, and those that are relayed to fail there, if their caller is known to call
+// a target of every port on which they may have failed. Their own way is new, since calls end there only when they fail.
+func (all fronts) vouch(r *reading, known map[shard.Way][]shard.Edge, ports portsSeen, edges, relays []shard.Edge) {
+	vouch := func(row, failed *shard.Edge) {
+		if row.Confirmed || failed.Failed == 0 {
+			return
+		}
+		f := failure{Edge: *failed}
+		all.route(r, &f, ports)
+		aims := r.aimsOf(&f)
+		row.Confirmed = len(aims) > 0 && !slices.ContainsFunc(aims, func(a aim) bool {
+			return !slices.ContainsFunc(a, func(t target) bool {
+				way := shard.Way{Pair: shard.NewPair(row.Pair.Caller(), t.backend), Via: row.Via, Relay: row.Relay}
+				return slices.ContainsFunc(known[way], func(e shard.Edge) bool { return t.takes(&e) })
+			})
+		})
+	}
+	rejected := map[shard.Pair]*shard.Edge{}
+	for i := range relays {
+		if vouch(&relays[i], &relays[i]); relays[i].Failed > 0 {
+			rejected[relays[i].Pair] = &relays[i]
 		}
 	}
-	for _, list := range lists {
-		for i := range list {
-			row := &list[i]
-			row.Confirmed = row.Confirmed || row.Failed > 0 && slices.ContainsFunc(all[row.Pair.Callee()], func(at front) bool {
-				return known[shard.Way{Pair: shard.NewPair(row.Pair.Caller(), at.backend), Via: row.Via, Relay: row.Relay}]
-			})
+	for i := range edges {
+		row := &edges[i]
+		if vouch(row, row); row.Via.Len() > 0 {
+			if relay := rejected[relayOf(row, row.Via.Len()-1)]; relay != nil {
+				vouch(row, relay)
+			}
 		}
 	}
 }
 
-// confirmedWays has those of a reading that has open windows, with or without flows in its range.
-func (r *reading) confirmedWays() map[shard.Way]bool {
-	known := map[shard.Way]bool{}
+// knownWays has the confirmed ways of a reading that has open windows, with or without flows in its range, by each of their beginnings.
+func (r *reading) knownWays() map[shard.Way][]shard.Edge {
+	known := map[shard.Way][]shard.Edge{}
+	add := func(way shard.Way) {
+		for _, part := range waysAlong(way) {
+			known[part] = append(known[part], shard.Edge{Pair: way.Pair, Via: way.Via, Relay: way.Relay})
+		}
+	}
 	for _, e := range append(r.edges(nil), r.relays()...) {
-		known[e.Way()] = known[e.Way()] || e.Confirmed
+		if e.Confirmed {
+			add(e.Way())
+		}
 	}
 	for i := range r.parts {
 		for _, way := range slices.Concat(r.parts[i].Vouched, r.parts[i].VouchedRelays) {
-			known[way] = true
+			add(way)
 		}
 	}
 	return known
@@ -317,64 +344,4 @@ func (r *reading) confirmedWays() map[shard.Way]bool {
 // isPattern reports whether a name that has an id stands for other services.
 func (p *plan) isPattern(name string, id hop.ServiceID) bool {
 	return strings.Contains(name, api.Wildcard) && !p.names.Leased(id)
-}
-
-// findRoutes gives each failure at a front its routes. At a machine, and at a front whose ports lead to
-// different services, it keeps those on whose ports raw flows failed.
-func (e *Engine) findRoutes(r *reading, found []failure, all fronts, done func()) {
-	var hops []shard.Hop
-	var ports []uint16
-	unsure := map[*failure]bool{} // True at a machine.
-	for i := range found {
-		f := &found[i]
-		f.routes = all.routesIn(r, f.Pair.Callee(), f.LastFailed)
-		machine := !slices.ContainsFunc(f.routes, func(at front) bool { return !at.machine })
-		if len(f.routes) == 0 || !machine && len(r.aimsOf(f)) == 1 {
-			continue
-		}
-		unsure[f] = machine
-		roles := []hop.Role{hop.Plain}
-		if f.Relay {
-			roles = []hop.Role{hop.Proxy, hop.Gateway}
-		}
-		for _, role := range roles {
-			h := shard.Hop{Key: hop.NewKey(hop.NewParty(f.Pair.Caller(), role), hop.NewParty(f.Pair.Callee(), hop.Plain), 0)}
-			if h.First, h.Last = f.FirstFailed, f.LastFailed; !machine && f.Recent.Failed >= api.MinRecentFailed {
-				h.First = max(h.First, r.question.Recent) // Another port's earlier failures say nothing of who is failing now.
-			}
-			hops = append(hops, h)
-		}
-		for _, at := range f.routes {
-			ports = append(ports, at.port)
-		}
-	}
-	ports = union([][]uint16{ports})
-	e.sample(hops, join.SampleQuery{Limit: len(hops) * (len(ports) + 1), FailedOn: ports}, func(samples join.Samples, err error) {
-		failedOn := map[shard.Pair][]uint16{}
-		for _, s := range samples.Flows {
-			if pair := shard.NewPair(s.Hop.Caller().Service(), s.Hop.Callee().Service()); s.Flow.Failed {
-				failedOn[pair] = append(failedOn[pair], s.Flow.DstPort)
-			}
-		}
-		for f, machine := range unsure {
-			f.keepOnPorts(failedOn[f.Pair], machine, err == nil && !samples.Truncated)
-		}
-		done()
-	})
-}
-
-// keepOnPorts narrows a failure's routes by the ports of its failed flows. Whole means that no search for them was cut short.
-func (f *failure) keepOnPorts(ports []uint16, machine, whole bool) {
-	on := slices.DeleteFunc(slices.Clone(f.routes), func(at front) bool { return !slices.Contains(ports, at.port) })
-	switch {
-	case whole && (len(on) > 0 || machine && len(ports) > 0):
-		f.routes = on
-	case machine:
-		f.portsUnknown = !whole && len(on) == 0
-	default:
-		f.portsUnknown = len(on) < len(f.routes) && (!whole || len(ports) == 0)
-		for i := range f.routes {
-			f.routes[i].unseen = !slices.Contains(ports, f.routes[i].port)
-		}
-	}
 }

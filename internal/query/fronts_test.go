@@ -92,7 +92,13 @@ func TestFailuresAtAServiceAndItsFrontsAreJudgedByTheirSum(t *testing.T) {
 		n.Add(0, ago(10), 100+each, "web", "shop/orders").Fail(each)
 		n.Add(1, ago(10), each, "web", "shop/vip").Fail(each)
 		n.Add(2, ago(10), each, "web", "vip2").Fail(each)
-		wantRows(t, n, rows, everyView...)
+		if each == 1 { // A question keeps the rows that it has by itself.
+			wantRows(t, n, rows, Filter{Callee: "shop/orders"}, Filter{Caller: "web", Callee: "shop/orders"})
+			wantRows(t, n, "[web>shop/vip 1/1 false []]", Filter{Callee: "shop/*"})
+			wantRows(t, n, "[web>shop/vip 1/1 false [] web>vip2 1/1 false []]", Filter{Caller: "web"}, Filter{})
+		} else {
+			wantRows(t, n, rows, everyView...)
+		}
 		want(t, troubleIn(t, n, "db") == api.CallFailing, fmt.Sprint(each == 4))
 	}
 }

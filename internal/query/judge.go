@@ -44,7 +44,11 @@ func (p *plan) targetOf(at front, w hop.Window) target {
 func (p *plan) aimsOf(f *failure) (aims []aim) {
 	byPort := map[uint16]aim{}
 	for _, at := range f.routes {
-		byPort[at.port] = append(byPort[at.port], p.targetOf(at, f.LastFailed))
+		t := p.targetOf(at, f.LastFailed)
+		if t != p.targetOf(at, f.FirstFailed) { // The gateway's route moved, and one row can't be shared out.
+			t.onward = ""
+		}
+		byPort[at.port] = append(byPort[at.port], t)
 	}
 	for _, port := range slices.Sorted(maps.Keys(byPort)) {
 		a := byPort[port]
@@ -63,22 +67,14 @@ type sum struct{ all, recent hop.Count }
 
 func (s *sum) add(c *shard.Counts) { s.all, s.recent = s.all.Plus(c.Count), s.recent.Plus(c.Recent) }
 
-// judgedAmong returns the pairs of which all failures have a route.
-func judgedAmong(found []failure) map[shard.Way]bool {
-	judged := map[shard.Way]bool{}
-	for i := range found {
-		others, seen := judged[found[i].Way()]
-		judged[found[i].Way()] = len(found[i].routes) > 0 && (others || !seen)
-	}
-	return judged
-}
-
 // A bench has all that the failures at fronts are judged with.
 type bench struct {
 	// calls has the edges and relays that go to a service or through it, by their way up to there.
 	calls map[shard.Way][]*shard.Edge
 	// rejected has the failures at fronts, by their caller and the first backend of each of their aims.
 	rejected map[shard.Way][]rejection
+	// carried has the edges that go on by each relay.
+	carried map[shard.Pair][]*shard.Edge
 }
 
 type rejection struct {
@@ -89,7 +85,7 @@ type rejection struct {
 // judge returns those of the failures at fronts that are failing among their callers' calls, and the
 // failures at backends that they add up with. The receiver has the routes that bear on the question.
 func (all fronts) judge(r *reading, found []failure, calls []shard.Edge) (failing []failure) {
-	b, aims := bench{map[shard.Way][]*shard.Edge{}, map[shard.Way][]rejection{}}, make([][]aim, len(found))
+	b, aims := bench{map[shard.Way][]*shard.Edge{}, map[shard.Way][]rejection{}, map[shard.Pair][]*shard.Edge{}}, make([][]aim, len(found))
 	callers := map[hop.ServiceID]bool{}
 	for i := range found {
 		f := &found[i]
@@ -99,16 +95,7 @@ func (all fronts) judge(r *reading, found []failure, calls []shard.Edge) (failin
 			b.rejected[way] = append(b.rejected[way], rejection{f, a})
 		}
 	}
-	pairs := map[shard.Way][]shard.Edge{}
-	for i := range calls {
-		if c := &calls[i]; callers[c.Pair.Caller()] {
-			pair := shard.Way{Pair: c.Pair, Relay: c.Relay}
-			pairs[pair] = append(pairs[pair], *c)
-			for _, way := range waysAlong(c.Way()) {
-				b.calls[way] = append(b.calls[way], c)
-			}
-		}
-	}
+	b.addCalls(calls, callers)
 	var beside []failure
 	for i := range found {
 		bearing := all.backendsIn(r, found[i].Pair.Callee(), found[i].LastFailed)
@@ -117,12 +104,14 @@ func (all fronts) judge(r *reading, found []failure, calls []shard.Edge) (failin
 			if !slices.ContainsFunc(a, func(t target) bool { return slices.Contains(bearing, t.backend) }) {
 				continue
 			}
-			f, failed := b.judge(&found[i], a)
+			f, along := b.judge(&found[i], a)
 			if f.listed() {
 				verdicts = append(verdicts, f)
 			}
-			for _, c := range failed {
-				if g := f.besideOn(pairs[shard.Way{Pair: c.Pair, Relay: c.Relay}]); g.listed() && all[c.Pair.Callee()] == nil {
+			for len(along) > 0 {
+				ways := leadingPair(along)
+				along = along[len(ways):]
+				if g := f.besideOn(ways); g.Failed > 0 && g.listed() && all[g.Pair.Callee()] == nil {
 					beside = append(beside, g)
 				}
 			}
@@ -137,12 +126,29 @@ func (all fronts) judge(r *reading, found []failure, calls []shard.Edge) (failin
 	return append(failing, slices.CompactFunc(beside, func(f, g failure) bool { return f.Edge == g.Edge })...)
 }
 
+// addCalls takes the calls that some callers make or relay.
+func (b *bench) addCalls(calls []shard.Edge, callers map[hop.ServiceID]bool) {
+	for i := range calls {
+		c := &calls[i]
+		for n := range c.Via.Len() {
+			if callers[c.Via.At(n)] {
+				b.carried[relayOf(c, n)] = append(b.carried[relayOf(c, n)], c)
+			}
+		}
+		if callers[c.Pair.Caller()] {
+			for _, way := range waysAlong(c.Way()) {
+				b.calls[way] = append(b.calls[way], c)
+			}
+		}
+	}
+}
+
 func (f *failure) wayTo(s hop.ServiceID, via collapse.Via) shard.Way {
 	return shard.Way{Pair: shard.NewPair(f.Pair.Caller(), s), Via: via, Relay: f.Relay}
 }
 
-// judge returns a failure as it is if its calls had one aim, and the calls that went the same way and failed at a backend.
-func (b *bench) judge(at *failure, a aim) (f failure, failed []*shard.Edge) {
+// judge returns a failure as it is if its calls had one aim, and the sorted calls to backends that it adds up with.
+func (b *bench) judge(at *failure, a aim) (f failure, along []shard.Edge) {
 	f = *at
 	f.front, f.targets = true, a
 	var calls []*shard.Edge
@@ -160,22 +166,43 @@ func (b *bench) judge(at *failure, a aim) (f failure, failed []*shard.Edge) {
 			if within && other.Confirmed == f.Confirmed && !slices.Contains(rejected, other.failure) {
 				rejected = append(rejected, other.failure)
 				f.together.add(&other.Counts)
+				f.rejections = append(f.rejections, other.ways...)
 			}
 		}
 	}
-	for _, c := range calls {
-		if f.together.add(&c.Counts); c.Failed > 0 {
-			failed = append(failed, c)
-		}
-		served := *c
+	for _, call := range calls {
+		c := b.towards(a, call)
+		served := c
 		served.Count, served.Recent = hop.Count{Flows: c.Flows - c.Failed}, hop.Count{Flows: c.Recent.Flows - c.Recent.Failed}
+		if len(a) > 1 && isListed(c.Count, c.Recent) { // It has its own row, and says nothing of the other backends.
+			f.together.add(&served.Counts)
+		} else {
+			f.together.add(&c.Counts)
+			along = append(along, *call)
+		}
 		served.FirstFailed, served.LastFailed, served.Windows[1] = 0, 0, 0
 		if served.Flows > 0 {
 			f.served = append(f.served, served)
 			f.Add(served.Counts)
 		}
 	}
-	return f, failed
+	slices.SortFunc(along, func(c, d shard.Edge) int { return c.Compare(&d) })
+	return f, along
+}
+
+// towards returns a call less, if it is a relay into a gateway, the good flows that are seen to go on elsewhere than an aim.
+func (b *bench) towards(a aim, call *shard.Edge) shard.Edge {
+	c := *call
+	if !c.Relay {
+		return c
+	}
+	for _, e := range b.carried[c.Pair] {
+		if e.Pair.Callee() != c.Pair.Callee() && !slices.ContainsFunc(a, func(t target) bool { return t.takes(e) }) {
+			c.Flows, c.Recent.Flows = max(c.Failed, c.Flows-e.Flows), max(c.Recent.Failed, c.Recent.Flows-e.Recent.Flows)
+		}
+	}
+	c.Recent.Flows = min(c.Recent.Flows, c.Flows-c.Failed+c.Recent.Failed)
+	return c
 }
 
 // besideOn returns the failure of a pair at a backend, whose calls were judged together with f.
@@ -183,6 +210,9 @@ func (f *failure) besideOn(ways []shard.Edge) failure {
 	g := sumFailure(ways, f.Confirmed)
 	if g.beside, g.together = true, f.together; isFailing(f.Count) {
 		g.together.all = hop.Count{} // Strays at the backend had no part in an earlier outage at its front.
+	}
+	if g.ongoing() && !isOngoing(g.Recent) {
+		g.rejections = f.rejections
 	}
 	return g
 }

@@ -63,8 +63,6 @@ type reading struct {
 	late bool
 	// portsUnknown means that it lists failures at a machine or a shared front which may have been on other ports.
 	portsUnknown bool
-	// judged has the pairs at fronts whose failures findRejected has judged.
-	judged map[shard.Way]bool
 }
 
 func (r Range) resolve(now time.Time, fallback time.Duration) (from, to hop.Time, refusal *api.Error) {

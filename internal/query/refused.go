@@ -44,7 +44,7 @@ func (e *Engine) findInFront(r *reading, edges, relays []shard.Edge, stopped []*
 		r.proxies = proxies
 		all, own := r.frontsOnTheWay(middleboxes, proxies, edges, relays)
 		ways := approaches{r: r, fronts: all, proxies: proxies}
-		finish := func(found []failure) { done(r.bearing(found)) }
+		finish := func(found []failure) { done(r.bearing(all, found)) }
 		e.findRejected(r, all, own, func(rejected []failure) {
 			mayRefuse := func(s *stops) bool { return len(s.callers.ids)+len(s.relayers) > 0 && slices.Contains(proxies, s.at) }
 			if len(proxies) == 0 || len(rejected) == 0 && !slices.ContainsFunc(stopped, mayRefuse) {
@@ -61,7 +61,7 @@ func (e *Engine) findInFront(r *reading, edges, relays []shard.Edge, stopped []*
 
 // bearing returns the failures that bear on the question: its own, those that were meant for a callee, and
 // the relays that carry its edges.
-func (p *plan) bearing(found []failure) (kept []failure) {
+func (p *plan) bearing(all fronts, found []failure) (kept []failure) {
 	q := &p.question
 	for _, f := range found {
 		if f.backend == hop.Unattributed || q.AsksCallee(f.Pair.Callee()) {
@@ -74,6 +74,11 @@ func (p *plan) bearing(found []failure) (kept []failure) {
 			if len(f.behind) == 0 && !slices.ContainsFunc(f.ways, func(e shard.Edge) bool { return p.reaches(&e) }) {
 				continue
 			}
+		} else if len(f.targets) > 0 { // The edges that go to another backend are not this one's.
+			f.behind = slices.DeleteFunc(f.behind, func(e shard.Edge) bool {
+				s := e.Pair.Callee()
+				return !p.reaches(&e) && s != f.Pair.Callee() && !slices.Contains(p.proxies, s) && all[s] == nil
+			})
 		}
 		if f.concerns(q) {
 			kept = append(kept, f)

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -32,7 +31,11 @@ func (p *plan) rejectedCalls(found []failure) (calls []call) {
 		}
 		for n := range f.behind {
 			edge := &f.behind[n]
-			add(edge, cmp.Or(f.backend, p.reached(edge.Pair, edge.Via)), f.behind[n:n+1])
+			backend := f.backend
+			if backend == hop.Unattributed || len(f.targets) > 0 && p.reaches(edge) && edge.Pair.Callee() != f.Pair.Callee() {
+				backend = p.reached(edge.Pair, edge.Via)
+			}
+			add(edge, backend, f.behind[n:n+1])
 		}
 	}
 	return calls

@@ -123,8 +123,15 @@ func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 		}
 		end := f.LastFailed + 1
 		strong := f.Failed >= minSpellFailures && isFailing(f.Count) || f.Recent.Failed >= minSpellFailures
+		counted := slices.Concat(f.ways, f.served)
+		if f.beside && len(f.rejections) > 0 {
+			counted, strong = append(counted, f.rejections...), true
+			for i := range f.rejections {
+				end = max(end, f.rejections[i].LastFailed+1)
+			}
+		}
 		if (strong || !short) && end-f.since > history.Minute && f.Failed < f.Flows {
-			searches = append(searches, &spellSearch{failure: f, counted: slices.Concat(f.ways, f.served), before: end})
+			searches = append(searches, &spellSearch{failure: f, counted: counted, before: end})
 		}
 	}
 	e.searchBack(r.plan, searches, firstSearch, done)
@@ -196,7 +203,7 @@ func (s *spellSearch) take(series *reading) bool {
 	s.before = q.From
 	start, sure := spellStart(s.points)
 	if sure {
-		s.since = max(s.since, start)
+		s.since = max(s.since, min(start, s.LastFailed))
 	}
 	return sure || s.before <= s.since
 }

@@ -154,14 +154,15 @@ func (a *approach) check(v viewer, edges, changes api.Failures) {
 	if !a.own { // A gateway's calls into a proxy make it only a possible caller.
 		want("the radius of store", marked(ok[api.BlastAnswer](v.cluster, v.asking("blast", "service", a.name+"store"), nil).Ranked.Services), !a.strays)
 	}
-	want("the whole graph and its changes", []bool{a.troubled(edges), a.troubled(changes)}, []bool{!a.strays, !a.strays})
+	own := !a.strays || a.broken == 0 // A question that has the calls which ended at a front keeps their row.
+	want("the whole graph and its changes", []bool{a.troubled(edges), a.troubled(changes)}, []bool{own, own})
 	for _, view := range [][]string{
 		{"edges", "caller", caller}, {"edges", "callee", a.name + "*"}, {"changes", "caller", caller},
 	} {
-		want(fmt.Sprint(view), a.troubled(ok[api.Failures](v.cluster, v.asking(view[0], view[1:]...), nil)), !a.strays)
+		want(fmt.Sprint(view), a.troubled(ok[api.Failures](v.cluster, v.asking(view[0], view[1:]...), nil)), own)
 	}
 	if a.broken == 0 && isFront(a.path[0]) {
-		want("the front", a.troubled(ok[api.EdgesAnswer](v.cluster, v.asking("edges", "callee", a.name+a.path[0]), nil).Failures), !a.strays)
+		want("the front", a.troubled(ok[api.EdgesAnswer](v.cluster, v.asking("edges", "callee", a.name+a.path[0]), nil).Failures), own)
 	}
 	if v.from == cellWindows-30 {
 		rows, err := csv.NewReader(strings.NewReader(run(v.t, "export", "--to", v.Addr(0), "--blast", a.name+"blue", "--from", stamp(v.begin), "--to-time", stamp(v.to)))).ReadAll()

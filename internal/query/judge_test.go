@@ -1,0 +1,170 @@
+package query
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/ingest/join"
+	"github.com/leasemap/leasemap/internal/query/querytest"
+)
+
+// newGated has vip2 in front of gw, whose port 80 leads to shop/orders and 81 to shop/search.
+func newGated(ports ...uint16) *querytest.Node {
+	n := newFronted()
+	giveRole(n, "gw", api.RoleGateway)
+	lead(n, "gw", 80, "shop/orders")
+	lead(n, "gw", 81, "shop/search")
+	relayed(n, 200, 10, "gw", "shop/orders")
+	relayed(n, 200, 10, "gw", "shop/search")
+	for _, port := range ports {
+		lead(n, "vip2", port, "gw")
+	}
+	return n
+}
+
+func TestAQuestionKeepsItsOwnRowAtAFront(t *testing.T) {
+	n := newFronted()
+	for _, at := range []int{200, 10} {
+		n.Add(0, ago(at), 500, "web", "shop/orders")
+		n.Add(1, ago(at), 10, "web", "shop/vip").Fail(10) // Nothing shows that they were to port 80.
+	}
+	wantRows(t, n, "[web>shop/vip 10/10 true []]", Filter{}, Filter{Caller: "web"}, Filter{Callee: "shop/vip"})
+}
+
+func TestARouteToItselfMakesNoFront(t *testing.T) {
+	n := newFronted()
+	lead(n, "db", 80, "db")
+	n.Add(0, ago(10), 100, "shop/orders", "db").Fail(50)
+	wantRows(t, n, "[shop/orders>db 50/100 true []]", Filter{Callee: "db"})
+}
+
+func TestRelaysForAGatewaysOtherPortsDidNotGetThrough(t *testing.T) {
+	n := newGated(80, 81)
+	for _, at := range []int{200, 10} {
+		n.Add(0, ago(at), 10, "web", "lb", "gw", "shop/orders")
+		n.Add(0, ago(at), 500, "app", "lb", "gw", "shop/search")
+		relayed(n, at, 500, "lb", "gw")
+	}
+	relayed(n, 10, 10, "lb", "vip2").Fail(10)
+	failedOn(n, "lb", hop.Gateway, "vip2", 80)
+	wantRows(t, n, "[lb>vip2 10/10 true [web]]", Filter{Callee: "shop/orders"}, Filter{})
+}
+
+func TestTheCallersOfARelayRejectedInOpenWindowsAreHit(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "lb", api.RoleProxy)
+	n.Add(0, ago(200), 10, "web", "lb", "shop/orders")
+	relayed(n, 200, 10, "lb", "shop/orders")
+	n.Add(0, ago(10), 10, "web", "lb", "shop/vip")
+	relayed(n, 10, 10, "lb", "shop/vip").Fail(10)
+	wantRows(t, n, "[lb>shop/vip 10/10 true [web]]", append(everyView, Filter{Callee: "lb"})...)
+	want(t, troubleIn(t, n, "shop/orders"), "hit")
+}
+
+func TestARejectedRelayGivesNoBackendAnothersCallers(t *testing.T) {
+	n := newFronted()
+	lead(n, "shop/vip", 80, "shop/search")
+	for _, at := range []int{200, 10} {
+		n.Add(0, ago(at), 10, "app", "gw", "shop/orders")
+		n.Add(0, ago(at), 10, "web", "gw", "shop/search")
+	}
+	relayed(n, 200, 10, "gw", "shop/orders")
+	relayed(n, 10, 20, "gw", "shop/vip").Fail(20)
+	wantRows(t, n, "[gw>shop/vip 20/20 true [app]]", Filter{Callee: "shop/orders"})
+	wantRows(t, n, "[]", Filter{Caller: "web", Callee: "shop/orders"})
+	want(t, []any{troubleIn(t, n, "shop/orders"), troubleIn(t, n, "db"), troubleIn(t, n, "shop/search")}, "[absent absent hit]")
+}
+
+func TestOnlyTheTargetOfItsPortVouchesForARejectedCaller(t *testing.T) {
+	n := newGated(80, 81)
+	n.Add(0, ago(200), 10, "web", "gw", "shop/search")
+	n.Add(1, ago(10), 10, "web", "vip2").Fail(10)
+	failedOn(n, "web", hop.Plain, "vip2", 80)
+	wantRows(t, n, "[web>vip2 10/10 false []]", Filter{Callee: "shop/orders"}, Filter{})
+}
+
+func TestOneBackendsFailuresAreNotAnothers(t *testing.T) {
+	n := newFronted()
+	lead(n, "shop/vip", 80, "shop/search")
+	for _, at := range []int{200, 10} {
+		n.Add(0, ago(at), 100, "web", "shop/orders")
+		n.Add(0, ago(at), 100, "web", "shop/search").Fail(100)
+	}
+	n.Add(1, ago(10), 1, "web", "shop/vip").Fail(1)
+	wantRows(t, n, "[]", Filter{Callee: "shop/orders"})
+}
+
+func TestRejectedDirectCallsSayNothingOfThoseThroughAGateway(t *testing.T) {
+	n := newGated()
+	for _, at := range []int{200, 10} {
+		n.Add(0, ago(at), 500, "web", "gw", "shop/orders").Fail(1)
+		n.Add(0, ago(at), 1, "web", "shop/orders").Fail(1)
+	}
+	n.Add(1, ago(10), 10, "web", "shop/vip").Fail(10)
+	wantRows(t, n, "[]", Filter{Callee: "gw"})
+}
+
+func TestARowBesideRejectionsIsDatedWithThem(t *testing.T) {
+	n := newFronted()
+	for at := 290; at > 0; at -= 10 {
+		if n.Add(0, ago(at), 200, "web", "shop/orders").Fail(1); at <= 60 {
+			n.Add(1, ago(at), 40, "web", "shop/vip").Fail(40)
+		}
+	}
+	rows := edgesOf(t, n, Filter{Callee: "shop/orders"}).Failing
+	want(t, len(rows), "2")
+	for _, f := range rows {
+		want(t, querytest.Now.Sub(f.Since), "1m0s")
+	}
+}
+
+func TestRejectionsAreNotFollowedByARouteThatTheyDidNotTake(t *testing.T) {
+	n := newGated(80)
+	n.Add(0, ago(200), 10, "web", "vip2").Fail(10)
+	n.Add(0, ago(10), 10, "web", "vip2").Fail(10)
+	failedOn(n, "web", hop.Plain, "vip2", 81)
+	wantRows(t, n, "[]", Filter{Callee: "shop/orders"})
+	n.Raw.Flows[0].Flow.DstPort = 80
+	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{Callee: "shop/orders"})
+	n.Lease(api.Event{Kind: api.Route, Time: ago(30).UTC(), Service: "gw", Port: 80, Backend: "shop/search"})
+	wantRows(t, n, "[]", Filter{Callee: "shop/search"})
+	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{Callee: "gw"})
+}
+
+// searched counts a node's searches of raw flows.
+type searched struct {
+	*querytest.Node
+	times int
+	err   error
+}
+
+func (s *searched) Sample(q join.SampleQuery, done func(join.Samples, error)) {
+	s.times++
+	s.Node.Sample(q, func(found join.Samples, _ error) { done(found, s.err) })
+}
+
+func TestAFrontsPortsAreSearchedForOnlyOnceAndIfTheyMatter(t *testing.T) {
+	for _, c := range []struct {
+		rejected int64
+		err      error
+		searches string
+	}{{1, nil, "0"}, {100, nil, "1"}, {100, errors.New("a node is down"), "2"}} {
+		n := &searched{Node: newGated(80, 81), err: c.err}
+		backends := []string{"shop/orders", "shop/search"}
+		for _, at := range []int{200, 10} {
+			for _, backend := range backends {
+				n.Add(0, ago(at), 500, "web", "gw", backend)
+			}
+		}
+		n.Add(1, ago(10), c.rejected, "web", "vip2").Fail(c.rejected)
+		failedOn(n.Node, "web", hop.Plain, "vip2", 80)
+		e := engineOf(n.Node)
+		e.cfg.Node = n
+		for _, backend := range backends {
+			e.Edges(EdgeFilter{Filter: Filter{Callee: backend}}, func(*api.EdgesAnswer, *api.Error) {})
+		}
+		want(t, n.times, c.searches)
+	}
+}
