@@ -182,6 +182,4 @@ time.sleep(40)
 static.send_signal(signal.SIGCONT)
 edges, notices = final(t0, t1)
 assert edges == {("web", "db"): (20, 0)}
-verdict(
-    notices, "every call is in the final window, and its notice says that calls were missed"
-)
+verdict(notices, "every call is in the final window, and its notice says that calls were missed")
