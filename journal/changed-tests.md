@@ -51,3 +51,12 @@ Someone who wrote none of them read every removed or altered line, up to 7dcf193
 `TestCallFindsANewLeaderBeforeTheRosterDoes` runs in virtual time, so a busy machine can't affect it. It passed at 6 of 20 points in the 2 s round of greetings, for each of three seeds: those at which the dead leader owed the caller an answer. Any change to how long a founding takes could move it to another.
 
 The caller now has a call under way, as a node that forwards batches has. At four points of the round the next call must succeed within 100 ms, while the roster is still behind. A caller with none under way can't know, and must have an end within a second: `TestCallToADeadLeaderEndsWhenTheRosterLearns`. Each fails with its rule taken out.
+
+## The last changes
+
+Each was checked by a tester who had not written it.
+
+| Commit | Test | Verdict |
+|---|---|---|
+| 9af329a | `TestDatagramThatFindsTheSecondGateShut` | As strict as it first was |
+| f019bff | `TestOtherCallsOfAnImportedFilesTimeCount`, `TestAFileThatRepeatsAnothersFlowsIsRefused` | Weaker |

@@ -116,3 +116,15 @@ run's own few windows are too short for that, and a repeated range is answered f
 After c5d15ff the fault test broke `failing-listed` and `failing-agrees` about 40 times each, in 2 runs of 2. That commit changed four documented rules, and the checker still had
 the old ones: when a rare caller is `ongoing`, that `behind` is of the latest spell, that every relay on an edge has its row, and that a proxy is a `front`. The checker now
 recomputes each of them. It also refuses a pair that is listed twice, and has two more plants.
+
+## The whole check at 5321a82 and 040f6b3
+
+Each ran once, on a shared machine. The check was stopped before `delay`, `loss`, `link`, `link-in` and `link-out`, and the result of `restart-while-gone` at the control leader was not read.
+The failed runs' records were kept, but lost with the machine.
+
+| Runs | Broken |
+|---|---|
+| `short`, `resize`, `silence`, `returns`, `backlog`, `senders`, `memory`, `moves`, `failover`, `outgrow`, `scan`, `streams`, `starved`, `disk-stall`, `restart-while-gone` | Nothing |
+| `disk-10mib`, `disk-hung` and `cpu-25`, in all three forms; `disk-10iops`, plain and flapping; `cpu-5-flapping` | Nothing |
+| `disk-10iops` at the control leader | `waits`: corrections took 30 s and finality 57 s. That is [whole-1](bug-whole-1.md) |
+| `cut-off`, `links-stall`, and `cpu-5` plain and at the control leader, at a load average of 110 to 287 | `waits`: new edges took 2.18, 2.71, 2.31 and 2.19 s at p99, against 2 s, and corrections 18.8 s under `cpu-5`. The second and the last also broke `no-storm` |

@@ -2,8 +2,18 @@
 """chores-3: `sources declare` and `sources retire` fail in a healthy cluster, if the probe's slot is moving to a node that was just added.
 CONTROL=1: no node is added. Exit 1: the bug shows; 0: it does not; 2: the harness failed."""
 
-import calendar, collections, json, os, random, shutil, signal, subprocess, sys, tempfile, threading, time, traceback
-import urllib.error, urllib.request
+import collections
+import json
+import os
+import random
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+import traceback
+import urllib.error
+import urllib.request
 
 NEW, OLD = os.environ["LEASEMAP"], os.environ.get("LEASEMAP_OLD")
 PORT, CONTROL = int(os.environ["PORT"]), os.environ.get("CONTROL") == "1"
