@@ -8,7 +8,7 @@
 
 **Fix.** 0.4.0 made each file known to the cluster before it placed the lease hold. So the former name is also computed from just those files that the cluster knows.
 
-Left: the hold stays if the added file is one that was imported before.
+An added file that the cluster knows already is sheets-6.
 
 **Cost.** None.
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -114,6 +115,8 @@ func (c *Cluster) serveStream(w http.ResponseWriter, node int) {
 func (c *Cluster) imports() api.ImportsAnswer {
 	state := c.State()
 	a := api.ImportsAnswer{Sources: slices.Collect(maps.Keys(state.Sources)), ExpiredBefore: c.ExpiredBefore, FinalBefore: c.FinalBefore, Stored: map[string]api.FlowTimes{}}
+	// An import's lease source, whose name has no other dash, is listed only until it ends.
+	a.Sources = slices.DeleteFunc(a.Sources, func(name string) bool { return state.Sources[name].Ended && strings.Count(name, "-") == 1 })
 	for _, taken := range state.Taken {
 		for _, f := range taken.Flows {
 			if at := time.Unix(0, f.Time); at.After(a.Stored[taken.Source].Newest) {

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+	"github.com/leasemap/leasemap/wire"
 )
 
 // importTogether lets no import's mark in before each has passed its checks.
@@ -51,4 +53,32 @@ func TestOtherLogsThatComeTogetherAllCount(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantAllEnded(t, cluster.State(), 200)
+}
+
+func TestAMarkAloneDoesNotShowThatItsFileHasPassed(t *testing.T) {
+	cluster, short, grown := ingesttest.Start(t), file(log(0, 100, noPort)), file(log(0, 150, noPort))
+	mustImport(t, cluster, short)
+	// The grown one has placed its mark, and stopped before its second look.
+	elsewhere := ingesttest.Start(t)
+	mustImport(t, elsewhere, grown)
+	c, err := client.New(client.Config{Nodes: cluster.Nodes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for name := range elsewhere.State().Sources {
+		if _, isMark := parseMark(name); isMark {
+			sender := c.NewSender(name)
+			o := sender.Send(t.Context(), new(wire.Encoder).Append(nil, wire.Header{Source: name, Run: run, CompleteBefore: start * 1e9}, nil))
+			if sender.Close(); o.Err != nil {
+				t.Fatal(o.Err)
+			}
+		}
+	}
+	_, err = importTexts(t, cluster, grown)
+	wantAdvice(t, cluster, err)
+	mustImport(t, cluster, short)
+	if n := len(cluster.State().Flows); n != 100 {
+		t.Errorf("the cluster has %d flows", n)
+	}
 }

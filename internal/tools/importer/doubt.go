@@ -69,7 +69,7 @@ func (im *importer) checkExcerpt(ctx context.Context, f *records.File, marks []m
 		t, earliest := traceOf(flow, network, sum), flow.Time
 		// A capture dates a flow by its first event in the window, and a longer one may have an earlier event.
 		if f.LastSeen != 0 && windowStart(flow.Time) == windowStart(f.FirstSeen) {
-			t.flow.rank, earliest = 0, windowStart(flow.Time)
+			t.flow.rank, t.port, earliest = 0, 0, windowStart(flow.Time)
 		}
 		for i := range marks {
 			if m := &marks[i]; m.First <= flow.Time && earliest <= m.Last && !m.Sketch.lacks(t) {

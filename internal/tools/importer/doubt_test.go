@@ -62,10 +62,8 @@ func TestOtherCallsOfAnImportedFilesTimeCount(t *testing.T) {
 	cluster, late := ingesttest.Start(t), log(2900, 2901, func(int) string { return "10.0.0.1,39999" })
 	mustImport(t, cluster, file(log(0, 3000, withPort)))
 	mustImport(t, cluster, file(log(100, 103, func(i int) string { return fmt.Sprint("10.0.0.9,", 40000+i) })))
-	// These are between the same addresses, so nothing shows that all their rows are new.
-	for _, text := range []string{file(log(500, 1500, func(i int) string { return withPort(i + 5000) })), file(late, log(3000, 3100, withPort))} {
-		wantDoubted(t, cluster, text)
-	}
+	mustImport(t, cluster, file(log(500, 1500, func(i int) string { return withPort(i + 5000) })))
+	mustImport(t, cluster, file(late, log(3000, 3100, withPort)))
 	wantAllEnded(t, cluster.State(), 4104)
 }
 

@@ -54,6 +54,8 @@ type Result struct {
 	EffectiveFrom   time.Time
 	// Past counts the lease events from before all history that were left out.
 	Past int
+	// Forerunners names the captures that were imported before, and served only to tell what is new in later ones.
+	Forerunners []string
 	// ClosedBefore is the latest time before which flows were late.
 	ClosedBefore time.Time
 	// Unchecked says that the token could not read which of the rows renew a lease.
@@ -99,6 +101,10 @@ type importer struct {
 	compared bool
 	// leftHolds are the flow holds of earlier attempts whose flows are all in these files.
 	leftHolds []source
+	// heldBefore says that an earlier attempt placed holds for these files, and seems not to have ended them.
+	heldBefore bool
+	// forerunners are the captures that are not sent, by the ID of the share of each that was imported before.
+	forerunners map[string]*records.File
 
 	// These are zero if the set has no events.
 	leaseSource string
@@ -147,7 +153,9 @@ func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Op
 	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
 		return im.result, err
 	}
-	if err := inOrder(ctx, im.checkCluster, im.askEarlier, im.chooseFiles, im.checkOverlap, im.surveyEvents, im.findHolds); err != nil {
+	if err := inOrder(ctx, im.checkCluster, im.askEarlier, im.chooseFiles, im.surveyEvents, im.findHolds, im.checkOverlap); isRefusal(err) {
+		return im.result, im.withEarlierHolds(err)
+	} else if err != nil {
 		return im.result, err
 	}
 	held, err := im.begin(ctx)
@@ -168,6 +176,11 @@ func (im *importer) knownSources() []string {
 	names := slices.Clone(im.spoken)
 	for _, s := range im.leftHolds {
 		names = append(names, s.name)
+	}
+	for _, s := range im.holds {
+		if slices.Contains(im.earlier.Sources, s.name) {
+			names = append(names, s.name)
+		}
 	}
 	_, withdrawn := im.earlierMarks()
 	for _, name := range im.earlier.Sources {
@@ -204,7 +217,14 @@ func sourcesOf(files []*records.File) []source {
 	return all
 }
 
-func firstSourceOf(f *records.File) string { return api.ImportPrefix + f.ID + "-1" }
+// begun reports whether an import has got as far as a file's own sources, which come after all its checks.
+func (im *importer) begun(id string) bool {
+	return slices.Contains(im.earlier.Sources, api.ImportPrefix+id+"-1")
+}
+
+func (im *importer) hasFile(id string) bool {
+	return slices.ContainsFunc(im.files, func(f *records.File) bool { return f.ID == id })
+}
 
 func watchingSince(f *records.File) int64 {
 	first, _ := records.FlowSpan(f)

@@ -48,19 +48,41 @@ func (im *importer) surveyEvents(context.Context) error {
 		return nil
 	}
 	im.leaseRun, im.leaseSource = rand.Text()[:16], nameAfter(parts)
-	// Releases up to 0.4.0 named it after the files too, and after less of each event. They made each
-	// file known before they sent its flows, so one that the cluster does not know may have been added since.
-	known := slices.DeleteFunc(slices.Clone(im.files), func(f *records.File) bool {
-		return f.ID != "" && !slices.Contains(im.earlier.Sources, firstSourceOf(f))
+	im.leaseSource = cmp.Or(im.formerSource(formerParts), im.leaseSource)
+	return nil
+}
+
+// mostNamed bounds the parts that are hashed in the search for a former name, to a fraction of a second.
+const mostNamed = 1 << 20
+
+// formerSource returns the lease source of an unfinished import of these events by a release up to 0.4.0, if
+// there is one. Those named it after the files too, and after less of each event. They made each file known before
+// they sent its flows, so one that the cluster does not know may have been added since. So may others, fewest first.
+func (im *importer) formerSource(digests []string) string {
+	unfinished := slices.DeleteFunc(slices.Clone(im.earlier.Sources), func(name string) bool {
+		return name == im.leaseSource || name != api.ImportPrefix+idOf(name)
 	})
-	for _, files := range [][]*records.File{known, im.files} {
-		for _, emptyID := range []string{"", formerEmptyID} {
-			if former := formerName(formerParts, files, emptyID); slices.Contains(im.earlier.Sources, former) {
-				im.leaseSource = former
+	type choice struct {
+		files []*records.File
+		// from is the first of them that may be left out next.
+		from int
+	}
+	known := slices.DeleteFunc(slices.Clone(im.files), func(f *records.File) bool { return f.ID != "" && !im.begun(f.ID) })
+	choices, most := []choice{{im.files, len(im.files)}, {known, 0}}, mostNamed/(len(digests)+len(known))
+	for i := 0; i < len(choices) && len(unfinished) > 0; i++ {
+		c := choices[i]
+		for _, emptyID := range []string{formerEmptyID, ""} {
+			if name := formerName(digests, c.files, emptyID); slices.Contains(unfinished, name) {
+				return name
+			}
+		}
+		for j := c.from; j < len(c.files) && len(choices) < most; j++ {
+			if c.files[j].ID != "" {
+				choices = append(choices, choice{slices.Concat(c.files[:j], c.files[j+1:]), j})
 			}
 		}
 	}
-	return nil
+	return ""
 }
 
 // formerEmptyID is the ID that releases up to 0.2.0 gave a file without flows. A cluster may still

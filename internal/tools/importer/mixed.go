@@ -23,8 +23,7 @@ func (im *importer) checkMixed(ctx context.Context, f *records.File, marks []mar
 	isCapture := f.LastSeen != 0
 	marks = slices.DeleteFunc(slices.Clone(marks), func(m mark) bool {
 		return m.file != nil || windowStart(m.First) > last || m.Last < windowStart(first) ||
-			!isCapture && (m.Last <= first || m.First >= last) ||
-			slices.ContainsFunc(im.files, func(g *records.File) bool { return g.ID == m.id })
+			!isCapture && (m.Last <= first || m.First >= last) || im.hasFile(m.id)
 	})
 	if len(marks) == 0 {
 		return nil
@@ -36,13 +35,15 @@ func (im *importer) checkMixed(ctx context.Context, f *records.File, marks []mar
 			return
 		}
 		t, window := traceOf(flow, network, sum), windowStart(flow.Time)
-		if isCapture { // Each capture dates a connection by its own first event in a window.
-			t.flow.rank = 0
+		if isCapture { // Each capture dates a connection by its own first event in a window, and a node may change its port.
+			t.flow.rank, t.port = 0, 0
 		}
 		for i := range marks {
 			m := &marks[i]
-			goesOnInIt := isCapture && m.Continues && window == windowStart(m.First)
-			goesOnFromIt := isCapture && f.Hubble.Continues && window == windowStart(m.Last)
+			// Two nodes see one event at two times, so captures that are not in turn are compared by whole windows.
+			beside := first <= m.Last && m.First <= last
+			goesOnInIt := isCapture && (beside || m.Continues) && window == windowStart(m.First)
+			goesOnFromIt := isCapture && (beside || f.Hubble.Continues) && window == windowStart(m.Last)
 			if (flow.Time >= m.First || goesOnInIt) && (flow.Time <= m.Last || goesOnFromIt) && !m.Sketch.lacks(t) {
 				origin = m
 				return

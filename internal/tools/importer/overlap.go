@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -49,6 +48,8 @@ type traits struct {
 	Bare [samples]uint64
 	// Continues is as in a [records.Capture].
 	Continues bool
+	// Shared says that these are a rotated capture's flows alone, and that the file is its share of the joined ones.
+	Shared bool
 }
 
 const markWord = "has"
@@ -107,7 +108,7 @@ func networkOf(flow *wire.Flow, scope api.Scope) string {
 
 func (im *importer) markOf(ctx context.Context, f *records.File) (mark, error) {
 	m := mark{id: f.ID, attempt: im.attempt, file: f}
-	m.Sketch.LeastCaller, m.Sketch.LeastCallee, m.Continues = math.MaxUint32, math.MaxUint32, f.Hubble.Continues
+	m.Continues = f.Hubble.Continues
 	err := im.eachFlow(ctx, f, func(flow *wire.Flow, network string, sum uint64) {
 		m.Sketch.add(traceOf(flow, network, sum))
 		s := &m.Samples
@@ -210,7 +211,7 @@ func (im *importer) gatherMarks(ctx context.Context) (map[string]mark, error) {
 		for _, old := range byID[f.ID] {
 			im.oldMarks = append(im.oldMarks, old.source(f))
 		}
-		begun := slices.Contains(im.earlier.Sources, firstSourceOf(f))
+		begun := im.begun(f.ID)
 		for _, part := range withParts(f) {
 			m, err := im.markOf(ctx, part)
 			if err != nil {
@@ -219,6 +220,7 @@ func (im *importer) gatherMarks(ctx context.Context) (map[string]mark, error) {
 			if m.id = f.ID; m.flows == 0 {
 				continue
 			}
+			m.Shared = part != f && len(f.Parts) == 1
 			placed := done[m.name()]
 			for _, old := range byID[f.ID] {
 				if _, stands := marks[old.name()]; stands && old.attempt != m.attempt && old.flows == m.flows && old.traits == m.traits {
@@ -238,12 +240,13 @@ func (m *mark) source(f *records.File) source {
 	return source{name: m.name(), watchingSince: watchingSince(f), endsAt: m.Last}
 }
 
-// checkedFiles has the IDs of the files that have passed the checks in some import.
+// checkedFiles has the IDs of the files that have passed the checks in some import. A mark alone does
+// not show that, since its import may not have had its second look.
 func (im *importer) checkedFiles() map[string]bool {
 	checked := map[string]bool{}
 	marks, _ := im.earlierMarks()
 	for _, name := range im.earlier.Sources {
-		if _, stored := im.earlier.Stored[name]; stored || marks[name].id != "" {
+		if _, stored := im.earlier.Stored[name]; stored || marks[name].id != "" && im.begun(idOf(name)) {
 			checked[idOf(name)] = true
 		}
 	}
@@ -273,14 +276,16 @@ func (im *importer) checkOverlapSince(ctx context.Context, checked map[string]bo
 	var doubt error
 	holders := sampleHolders{}
 	for _, f := range im.files {
-		others := slices.DeleteFunc(slices.Clone(all), func(m mark) bool { return m.id == f.ID })
+		others := slices.DeleteFunc(slices.Clone(all), func(m mark) bool { return m.id == f.ID || follows(f, im.forerunners[m.id]) })
+		// A file that has passed need not doubt what came later: that one's import must doubt it.
+		passed := func(m mark) bool { return checked[f.ID] && (checked[m.id] || m.file == nil) }
 		for _, part := range withParts(f) {
 			found, err := im.sightings(ctx, part, sampled)
 			if err != nil {
 				return err
 			}
 			holders.add(f, found)
-			err = im.checkShared(part, others, found, func(m *mark) bool { return checked[f.ID] && checked[m.id] })
+			err = im.checkShared(part, others, found, passed)
 			if errors.Is(err, errRepeats) {
 				return err
 			}
@@ -288,7 +293,7 @@ func (im *importer) checkOverlapSince(ctx context.Context, checked map[string]bo
 			switch {
 			case doubt != nil || im.Distinct || len(part.Batches) == 0:
 			case checked[f.ID]: // It has passed before, beside all that the cluster has.
-				doubt = im.checkDoubts(ctx, part, slices.DeleteFunc(slices.Clone(others), func(m mark) bool { return checked[m.id] }), found)
+				doubt = im.checkDoubts(ctx, part, slices.DeleteFunc(slices.Clone(others), passed), found)
 			default:
 				doubt = cmp.Or(im.checkDoubts(ctx, part, others, found), im.checkUnmarked(ctx, part, marked))
 			}
@@ -304,13 +309,13 @@ func (im *importer) checkOverlapSince(ctx context.Context, checked map[string]bo
 }
 
 // checkShared refuses a file that has a sampled flow of another. A pair that has passed before is not doubted again.
-func (im *importer) checkShared(f *records.File, others []mark, found map[uint64]*sighting, passed func(*mark) bool) (doubt error) {
+func (im *importer) checkShared(f *records.File, others []mark, found map[uint64]*sighting, passed func(mark) bool) (doubt error) {
 	first, last := spanOf(f)
 	for i := range others {
 		m := &others[i]
 		if s, sure := m.sharedWith(found, first, last); sure {
 			return m.refusal(f, s.API())
-		} else if s != nil && !im.Distinct && !passed(m) {
+		} else if s != nil && !im.Distinct && !passed(*m) {
 			doubt = mayRepeat(f, m.title(), "they have an equal row in the second in which they meet")
 		}
 	}

@@ -57,7 +57,7 @@ func TestAFileThatRepeatsAnothersFlowsIsRefused(t *testing.T) {
 		"only the new lines":       {log(0, 105, withPort), log(105, 200, withPort), false},
 		"cut between equal rows":   {log(0, 105, onePort), log(105, 200, onePort), false},
 		"the same, with no ports":  {log(0, 105, noPort), log(105, 200, noPort), false},
-		"other calls at that time": {log(0, 100, withPort), log(0, 100, func(int) string { return "10.0.0.9,514" }), false},
+		"other calls at that time": {log(0, 100, withPort), log(0, 100, onePort), false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			apart, together := ingesttest.Start(t), ingesttest.Start(t)

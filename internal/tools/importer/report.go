@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"io"
 	"strings"
 	"time"
@@ -24,6 +25,9 @@ func (r Result) Print(w io.Writer) {
 	refused := r.Flows[client.Refused] + r.Flows[client.Unknown]
 	line(true, "Imported %d flows and %d lease events.", saved+duplicate, r.Events)
 	line(duplicate > 0, "%d of the flows were there already, and count once.", duplicate)
+	for _, name := range r.Forerunners {
+		line(true, "The flows of %s were not sent, since an earlier import had it. If that one is unfinished, run it again.", name)
+	}
 	line(late > 0, "LATE: %d more flows went to the late ledger, since the windows before %s had closed.\n"+
 		"Answers list them under \"late\", in no total. To count them, import into a cluster that has not passed their time.",
 		late, r.ClosedBefore.UTC().Format(time.RFC3339))
@@ -40,9 +44,12 @@ func (r Result) Print(w io.Writer) {
 func (u *Unfinished) Advice() string {
 	var b strings.Builder
 	b.WriteString("The import is unfinished, and may be keeping windows from becoming final.\n")
-	if isRefusal(u.Err) {
+	switch {
+	case errors.Is(u.Err, errMayRepeat):
+		b.WriteString("If the files repeat no flows, run the same command with --distinct to finish it. Otherwise import the mended files, and then run:")
+	case isRefusal(u.Err):
 		b.WriteString("These files can't finish it. Import the mended files, and then run:")
-	} else {
+	default:
 		b.WriteString("Run the same command again to finish it; nothing will count twice. To give it up, run:")
 	}
 	if u.LeaseSource != "" {

@@ -1,0 +1,15 @@
+# sheets-1: an interrupted import that is finished with a second node's capture holds finality for ever (hang)
+
+**Found by** a tester, as sheets-1.
+
+**Showed.** `import leases.csv 1.json` was interrupted among its leases. With a second node's capture added, the rerun exited 0, and the first hold stayed for ever. A regression from the fix of reruns-1.
+
+**Cause.** `findHolds` looked only at the joined file, which does not begin with the first capture's flows.
+
+**Fix.** Joined captures have one hold each, and an import ends the hold of any capture that is joined in its files.
+
+Left: joined captures are held as a whole if one has no flows alone, or its file has other flows too. That hold stays if one more capture joins them.
+
+**Cost.** One source and one pass for each joined capture.
+
+**Test.** `TestAnImportIsFinishedWithAnotherNodesCapture`.

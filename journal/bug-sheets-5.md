@@ -1,0 +1,15 @@
+# sheets-5: two nodes' captures, one at a time, double the connection that one of them ends with (wrong answer)
+
+**Found by** a tester, as sheets-5.
+
+**Showed.** One node's capture ended with a SYN that another node saw 0.3 ms later. Imported one at a time, the call counted twice. A gap in the fix of bounds-4.
+
+**Cause.** `checkMixed` compared a flow with a mark only up to the mark's last instant, though each node dates a connection by its own event.
+
+**Fix.** A capture whose flows' span overlaps a mark's is compared with it by whole windows.
+
+Left: if that SYN is also the first flow of the other capture, the two look like a rotation, and it counts twice.
+
+**Cost.** More captures of several nodes are refused unless they are in one command.
+
+**Test.** `TestACaptureIsRefusedIfAnotherNodesEndsWithItsConnection`.
