@@ -8,4 +8,6 @@
 
 **Fix.** That of feeds-2. The rest is open: an ended source would have to leave its last window unsettled, and then the last window of every import would never be final.
 
+**Tried for the rest, and not kept.** The import stated its lease source complete up to its newest event, and did not end it. None of the three imports then said `TOO LATE`, but the windows were still not final when the script was stopped after 40 s. Leasing each address to the end of its last window was not tried: it is a guess, and gives a wrong owner if the address changes hands there.
+
 **Test.** `test/known/excerpts/rotated-leases.py`, which is expected to fail.

@@ -12,6 +12,8 @@ Not taken: joining all neighbouring windows, which would hold every rotation in 
 
 Left: captures that are imported one at a time, and a retry that passes over a whole capture.
 
+One at a time, those SYNs still give two flows and no failure. The first capture's flow is stored as good, and an import can't change it. Refusing the second capture would lose all its flows, since it is refused beside the first too.
+
 **Cost.** The next group of captures may be in memory beside the current one. A rotation that changes the verdict on an imported call is refused in a command with that capture, as with any other cut.
 
 **Test.** `TestAHandshakeThatIsCutAtAWindowsEdgeIsOneCall` in `internal/tools/records`.

@@ -12,4 +12,6 @@ Left: joined captures are held as a whole if one has no flows alone, or its file
 
 **Cost.** One source and one pass for each joined capture.
 
+**On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Before the fix, its windows were not final after 25 s. After it, they had all 150 flows.
+
 **Test.** `TestAnImportIsFinishedWithAnotherNodesCapture`.

@@ -10,4 +10,6 @@
 
 **Cost.** One source for each scope of a file, if the import has lease events.
 
+**On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Before the fix, a log that grew from 100,000 to 140,000 rows was not final after 25 s. After it, all counted.
+
 **Test.** `TestAnImportIsFinishedThoughALogOfTwoNetworksHasGrown`.

@@ -12,4 +12,6 @@ Left: a capture that goes on with a connection is still refused alone while the 
 
 **Cost.** One more pass over each new capture that has a later one, and a byte in a mark.
 
+**On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Of four captures, each given with the one before it, the last two were refused before the fix. After it, all 11 flows counted.
+
 **Test.** `TestARotatedCaptureNeedsOnlyTheOneBeforeIt`, `TestACaptureIsNotEnoughIfAnEarlierOneSharesTheNextOnesWindow`. `TestRotatedCapturesThatShareAConnectionCountOnce` now has the last two captures taken, with the same total.

@@ -2,7 +2,7 @@
 
 **Found by** a tester, as sheets-4.
 
-**Showed.** A log was imported while its grown copy, with no source ports, was being checked. The latter was interrupted once its mark was placed, and its rerun counted 2,001,000 flows of 2,000,000. A gap in the fix of excerpts-13.
+**Showed.** A log was imported while its grown copy, with no source ports, was being checked. The latter was interrupted once its mark was placed, and its rerun counted the first log's flows again. A gap in the fix of excerpts-13.
 
 **Cause.** `checkedFiles` took a standing mark for proof that its file had passed, though the second look comes after the mark.
 
@@ -12,6 +12,8 @@ Not taken: withdrawing the earlier attempt's mark, since that attempt may be ali
 
 Left: that mark holds until it is retired, and goes on standing for its file, so the new lines alone are doubted or refused.
 
-**Cost.** None.
+**Cost.** An import that stops between its mark and its own sources is checked anew, and may doubt a file that came meanwhile, as in sheets-8.
+
+**On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Before the fix, 1,001,000 flows of 1,000,000 counted. After it, the rerun was refused and the first log's 1,000 stood.
 
 **Test.** `TestAMarkAloneDoesNotShowThatItsFileHasPassed`.

@@ -10,6 +10,8 @@
 
 Left: if that SYN is also the first flow of the other capture, the two look like a rotation, and it counts twice.
 
-**Cost.** More captures of several nodes are refused unless they are in one command.
+**Cost.** More captures of several nodes are refused unless they are in one command from the start. Once the first is in, a command with both is refused too, and says to leave out the events in its windows.
+
+**On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Before the fix, 302 flows of 301 counted. After it, the second capture was refused. In one command on a new cluster, they gave 301.
 
 **Test.** `TestACaptureIsRefusedIfAnotherNodesEndsWithItsConnection`.

@@ -10,8 +10,10 @@
 
 Not taken: reading the name from the flow holds, which does not show that the events are the same.
 
-Left: the search is bounded. It covers any choice among about 15 files, or one added file among about 1,000.
+Left: the search is bounded. By its limit, it covers any choice among about 15 files, or one added file among about 1,000.
 
-**Cost.** Up to about a second, while another import with lease events is unfinished.
+**Cost.** Up to about two million parts of names are hashed, while another import with lease events is unfinished. Not timed.
+
+**On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Before the fix, its windows were not final after 25 s. After it, they had all 1,000,000 flows.
 
 **Test.** `TestAnEarlierReleasesImportIsFinishedWithFilesThatTheClusterKnows`.

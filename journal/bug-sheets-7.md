@@ -10,8 +10,12 @@
 
 Not taken: ranges for local and for shared ends. An excerpt with other `--local` ranges would be proved new.
 
-Left: networks whose shared callers are the same or interleaved, and call the same callees, still need one command or `--distinct`.
+Left: networks whose shared callers are the same or interleaved, and use the same ports to call the same callees, still need one command or `--distinct`.
 
-**Cost.** A mark's name has about 410 characters.
+It also keeps the range of the source ports, which proves a log's row new if its port is outside. A row without a port may have any, and captures don't use it. With that, `TestOtherCallsOfAnImportedFilesTimeCount` and `TestAFileThatRepeatsAnothersFlowsIsRefused` are again as they were before the fix of files-3, which had weakened them. `TestOtherCallsBetweenTheSameAddressesCountInOneCommand` now has its second file's ports among the first's.
 
-**Test.** `TestTheLogsOfNetworksWhoseMachinesCallOneServerAllCount`.
+**Cost.** A mark's name is longer. No release has placed marks; those of builds before this fix are not read.
+
+**On the real programs.** The tester's script is lost and could not be rerun, so the case was written anew. Before the fix, the second file was refused. After it, all 1,200 flows counted.
+
+**Test.** `TestTheLogsOfNetworksWhoseMachinesCallOneServerAllCount`. `TestALogWithItsPortsLeftOutIsNotTakenForOtherCalls` guards the ports' range.
