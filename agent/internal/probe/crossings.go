@@ -30,6 +30,8 @@ type crossings struct {
 	// untraced has the time of each socket's latest such datagram whose exchange had crossed
 	// before, and yet had no entry that the probe could find, as in another zone.
 	untraced map[ends]int64
+	// traced has the real ends of those whose entry was found by their dialled ends. Masquerade leaves no other way to it.
+	traced memory[ends]
 }
 
 type crossing struct {
@@ -67,6 +69,7 @@ func (cs *crossings) prune(read time.Time, sweep time.Duration) {
 	keep := sweep + passWait + refusalWait
 	cs.outOfStep.age(read, keep)
 	cs.led.age(read, keep+sweep)
+	cs.traced.age(read, keep)
 	before := read.Add(-keep)
 	if before.Sub(cs.pruned).Abs() > time.Second {
 		cs.pruned = before
@@ -80,7 +83,7 @@ func (cs *crossings) prune(read time.Time, sweep time.Duration) {
 // crossAlone takes a datagram that was copied only after NAT.
 func (ds *datagrams) crossAlone(p *packet) {
 	cs, sender := &ds.crossings, senderOf(p.protocol, p.src)
-	if _, again := cs.byEnds[p.ends]; again {
+	if _, again := cs.byEnds[p.ends]; again && !cs.traced.has(p.ends) {
 		if _, found := ds.lookup(p.reversed()); !found {
 			cs.untraced[sender] = p.at.UnixNano()
 		}
@@ -97,7 +100,9 @@ func (ds *datagrams) crossed(d *datagram) (netip.AddrPort, crossing) {
 	if e.original != d.dialledEnds() {
 		callee = e.original.src
 	}
-	if c := ds.crossings.byEnds[ends{d.protocol, d.opener, callee}]; found && callee != d.dialled && c.nanos > d.shutSince {
+	crossedAs := ends{d.protocol, d.opener, callee}
+	if c := ds.crossings.byEnds[crossedAs]; found && callee != d.dialled && c.nanos > d.shutSince {
+		ds.crossings.traced.add(crossedAs)
 		return callee, c
 	}
 	return netip.AddrPort{}, crossing{}

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -57,5 +58,32 @@ func TestDatagramThatFindsTheSecondGateShut(t *testing.T) {
 		if got != c.want || len(found.calls)+int(found.lost) != 1 {
 			t.Errorf("%s: got %s and %d lost, want %s", name, got, found.lost, c.want)
 		}
+	}
+}
+
+// One socket sends to a masqueraded Service, whose gates are out of step, and to an address that the firewall drops.
+func TestMasqueradedStreamOutOfStepHidesNoFailureOfItsSocket(t *testing.T) {
+	var found findings
+	start, client := time.Now().Add(time.Hour), socket("10.0.0.7:40000")
+	service := entry{original: ends{protoUDP, client, socket("10.96.0.1")}, reply: ends{protoUDP, socket("10.0.0.9"), socket("10.0.0.1:40000")}}
+	ds := newDatagrams(&found, func(e ends) (entry, bool) { return service, e == service.original || e == service.reply }, DefaultSweep)
+	for second := range uint32(20) {
+		at := start.Add(time.Duration(second) * time.Second)
+		ds.expire(at)
+		to := func(address string) *packet {
+			return &packet{at: at, after: at, fingerprint: second, ends: ends{protoUDP, client, socket(address)}}
+		}
+		switch second % 5 {
+		case 0:
+			ds.pass(to("10.0.0.9"))
+		case 1:
+			ds.arrive(to("10.0.0.5"))
+		case 2:
+			ds.arrive(to("10.96.0.1"))
+		}
+	}
+	ds.expire(start.Add(time.Minute))
+	if got := outcomes(&found, client); got != strings.Repeat("10.0.0.9:80 false, 10.0.0.5:80 true, ", 4)+"0 lost" {
+		t.Error("got", got)
 	}
 }
