@@ -20,6 +20,9 @@ const serviceLink = "kube-ipvs0"
 // surveyEvery is how soon a change of links or routes is read.
 const surveyEvery = 100 * time.Millisecond
 
+// ruleGroups has the changes of routing rules.
+const ruleGroups = unix.RTMGRP_IPV4_RULE | 1<<(unix.RTNLGRP_IPV6_RULE-1)
+
 // A survey reads the machine's links and routes.
 type survey struct {
 	conn *rtnetlink.Conn
@@ -34,7 +37,7 @@ func openSurvey() (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	changes, err := netlink.Dial(unix.NETLINK_ROUTE, &netlink.Config{Groups: unix.RTMGRP_LINK | unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE})
+	changes, err := netlink.Dial(unix.NETLINK_ROUTE, &netlink.Config{Groups: unix.RTMGRP_LINK | unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE | ruleGroups})
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
@@ -83,6 +86,8 @@ type link struct {
 	uplink bool
 	// relays says instead that it is a bridge of containers, one of which is the gateway to some range.
 	relays bool
+	// tables has the other routing tables whose default route leads through such a bridge.
+	tables []uint32
 	ranges []netip.Prefix
 }
 
@@ -99,6 +104,9 @@ func (s *survey) read() (*machine, error) {
 	hasDefault := slices.ContainsFunc(routes, isMainDefault)
 	for _, r := range routes {
 		m.addRoute(r, links, hasDefault)
+	}
+	for _, l := range links {
+		l.uplink = l.uplink || len(l.tables) > 0 && !s.routesOnlyGuests(l, m)
 	}
 	for index, l := range links {
 		foreign := l.isForeign()
@@ -171,7 +179,9 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, has
 		m.routed = append(m.routed, prefix)
 		// Another table's default route is only for some packets, unless the main table has none.
 		if forSome := r.DstLength > 1 || hasDefault && !isMainDefault(r); forSome && l.kind == "bridge" && !slices.ContainsFunc(l.ports, func(port *link) bool { return port.kind != "veth" }) {
-			l.relays = true
+			if l.relays = true; r.DstLength <= 1 {
+				l.tables = append(l.tables, r.Attributes.Table)
+			}
 		} else {
 			l.uplink = true
 		}
@@ -181,6 +191,26 @@ func (m *machine) addRoute(r rtnetlink.RouteMessage, links map[uint32]*link, has
 	case r.Type == unix.RTN_LOCAL && prefix.IsSingleIP():
 		m.own = append(m.own, prefix)
 	}
+}
+
+// routesOnlyGuests reports whether the rules pick a bridge's tables only by sources on it that are not this machine's.
+// A table for any other packets may be the way out by a second card, and then the bridge is a LAN's.
+func (s *survey) routesOnlyGuests(l *link, m *machine) bool {
+	rules, err := s.conn.Rule.List()
+	if err != nil || l.master != nil { // A VRF's table has no rule of its own.
+		return false
+	}
+	return !slices.ContainsFunc(rules, func(r rtnetlink.RuleMessage) bool {
+		if r.Attributes == nil || r.Attributes.Table == nil || !slices.Contains(l.tables, *r.Attributes.Table) {
+			return false
+		}
+		if r.Attributes.Src == nil || r.Flags&unix.FIB_RULE_INVERT != 0 {
+			return true
+		}
+		src, _ := netip.AddrFromSlice(*r.Attributes.Src)
+		from := netip.PrefixFrom(src.Unmap(), int(r.SrcLength))
+		return !slices.ContainsFunc(l.ranges, from.Overlaps) || slices.ContainsFunc(m.own, from.Overlaps)
+	})
 }
 
 func (m *machine) addLink(l *link) {

@@ -1,11 +1,13 @@
 package probe
 
 import (
+	"net/netip"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/agent/internal/netns"
 	"github.com/leasemap/leasemap/agent/internal/rig"
 )
 
@@ -111,4 +113,33 @@ func TestGuestThatBecomesAGatewayIsNotLeftInSilence(t *testing.T) {
 		defer s.mu.Unlock()
 		return rig.Unless(strings.Contains(s.blind, "10.0.0.7/32 are missed"), "the probe says %q", s.blind)
 	})
+}
+
+func TestRuleSaysWhetherAPolicyRouteLeadsToOtherMachines(t *testing.T) {
+	for rule, foreign := range map[string]bool{
+		"from 10.1.0.7": false, "from 10.1.0.128/25": false,
+		"from 10.1.0.1": true, "from 10.1.0.0/24": true, "from 10.5.0.0/24": true, "not from 10.1.0.7": true, "fwmark 1": true,
+	} {
+		t.Run(rule, func(t *testing.T) {
+			t.Parallel()
+			router := rig.NewMachine(t)
+			router.Guest("10.0.0.7")
+			router.Bridge("10.1.0.1/24").Join("10.1.0.8")
+			router.Run("ip route add default via 10.0.0.7")
+			router.Run("ip route add default via 10.1.0.8 table 1000")
+			var s *survey
+			if err := netns.Do(router.Path, func() (err error) { s, err = openSurvey(); return err }); err != nil {
+				t.Fatal(err)
+			}
+			defer func() { _ = s.close() }()
+			router.Run("ip rule add " + rule + " table 1000")
+			m, err := s.read()
+			if err != nil || !s.changed(surveyEvery) {
+				t.Fatal("the rule went unheard:", err)
+			}
+			if guest := m.hosts(netip.MustParseAddr("10.1.0.7")); guest == foreign {
+				t.Errorf("its neighbour is a guest: %v", guest)
+			}
+		})
+	}
 }
