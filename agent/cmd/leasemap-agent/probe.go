@@ -99,7 +99,6 @@ func (o *probeOptions) report(ctx context.Context, c *client.Client) (err error)
 		debug.SetMemoryLimit(heapLimit)
 	}
 	o.Log, o.Scope, o.ForwardsFile = slog.Default(), o.scope, filepath.Join(o.dir, "forwards")
-	o.SamplesFile = filepath.Join(o.dir, "handshakes")
 	o.Source, err = o.sourceName()
 	if err != nil {
 		return err

@@ -57,8 +57,6 @@ type audit struct {
 	publisher *publisher
 	follower  *follower
 	balancers *balancers
-	// unsaved says that its samples could not be saved, and finishing that no query follows finish's. Only the asker uses them.
-	unsaved, finishing bool
 
 	mu     sync.Mutex
 	own    []netip.Prefix
@@ -310,8 +308,7 @@ func (a *audit) run(ctx context.Context, cluster Cluster) {
 
 // finish judges the last calls, and stores the notice that they may need.
 func (a *audit) finish(ctx context.Context, cluster Cluster) error {
-	defer a.saveSamples()
-	a.resume, a.finishing = netip.Addr{}, true
+	a.resume = netip.Addr{}
 	err := a.ask(ctx, cluster, true)
 	for err == nil && a.resume.IsValid() {
 		err = a.ask(ctx, cluster, true)
@@ -333,9 +330,6 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 			a.misdraw(late, "it reached the cluster too late to say where some calls to its published ports went")
 		}
 		a.follower.hear(answer.PublishedDigest, everyOf(answer), a.forgetBefore())
-		if everyOf(answer) == probed.MinEvery { // Before progress passes their calls, in case this probe is killed.
-			a.saveSamples()
-		}
 	} else if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeOverloaded {
 		a.publisher.refused()
 	}
@@ -363,7 +357,6 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	}
 	known := now.Add(-seconds(answer.AgeSeconds))
 	due := known.Add(-stateWithin)
-	sampled := due // The next run goes on with the samples, so neither a start nor an end hurries them.
 	switch {
 	case last:
 		known, due = now, now
@@ -375,7 +368,7 @@ func (a *audit) ask(ctx context.Context, cluster Cluster, last bool) error {
 	// What was wrong stands for a round, since a query that comes early has few addresses.
 	bygone := a.takeBygone(now, last)
 	wrong := cmp.Or(a.judgeLeft(answer.Left, known.UnixNano(), due.UnixNano(), patient), a.judgeReported(answer.Reported, due.UnixNano()),
-		a.judgeShared(answer.Shared, known.UnixNano(), due.UnixNano()), a.judgeBalanced(answer.Shared, earlier(due, sampled), now), bygone)
+		a.judgeShared(answer.Shared, known.UnixNano(), due.UnixNano()), a.judgeBalanced(answer.Shared, due, now), bygone)
 	if wrong != "" {
 		a.verdict.wrong, a.foundAt = wrong, now
 	} else if now.Sub(a.foundAt) >= a.every {
@@ -441,7 +434,7 @@ func (a *audit) query() *wire.ProbedQuery {
 	asked, unshared, own, passing, missed := a.asked, maps.Clone(a.sharing.ask()), len(a.own), len(a.own)+len(a.stated), a.missed
 	prefixes := slices.Concat(a.own, slices.SortedFunc(maps.Keys(a.stated), netip.Prefix.Compare), a.sharing.stated())
 	if a.every == probed.MinEvery { // A large fleet can't store descriptions that change with each query.
-		prefixes = append(prefixes, a.balancers.statement(forgetBefore, time.Now(), a.finishing, unshared)...)
+		prefixes = append(prefixes, a.balancers.statement(forgetBefore, time.Now(), unshared)...)
 	}
 	ranges := make([]wire.MachineRange, min(len(prefixes), wire.MaxMachineRanges))
 	room := wire.MaxMachineRanges - len(ranges)

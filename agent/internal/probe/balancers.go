@@ -36,8 +36,6 @@ type balancers struct {
 	sent, taken map[sampleKey]handshakeSample
 	// balanced has the connections that were found, and when each last carried packets.
 	balanced map[ends]time.Time
-	// saved says that the file may have samples. It is save's own.
-	saved bool
 }
 
 type sampleKey struct {
@@ -90,14 +88,14 @@ func (b *balancers) take(c *call) bool {
 }
 
 // statement returns the stand-ins to state, without those from before a time. It adds those to ask
-// about to a list, as far as that has room. A run's last query asks about even the newest.
-func (b *balancers) statement(before int64, now time.Time, last bool, asked map[key]period) (stated []netip.Prefix) {
+// about to a list, as far as that has room.
+func (b *balancers) statement(before int64, now time.Time, asked map[key]period) (stated []netip.Prefix) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	maps.DeleteFunc(b.sent, func(_ sampleKey, s handshakeSample) bool { return s.nanos < before })
 	maps.DeleteFunc(b.balanced, func(_ ends, used time.Time) bool { return now.Sub(used) > balancedFor })
 	for _, s := range b.taken {
-		if len(asked) < maxSighted && (last || s.nanos < now.Add(-sentWithin).UnixNano()) {
+		if len(asked) < maxSighted && s.nanos < now.Add(-sentWithin).UnixNano() {
 			asked[keyOf(s.standIn)] = period{}
 		}
 	}

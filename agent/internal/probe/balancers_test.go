@@ -2,8 +2,6 @@ package probe
 
 import (
 	"net/netip"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -99,59 +97,5 @@ func TestSamplesOfHandshakesLeaveAQueryWithinItsLimits(t *testing.T) {
 	b := s.audit.balancers
 	if _, err := wire.ParseProbedQuery(s.audit.query().Append(nil)); err != nil || len(b.sent) != maxSent || len(b.taken) != maxTaken {
 		t.Errorf("got %v, with %d and %d samples", err, len(b.sent), len(b.taken))
-	}
-}
-
-func TestCallThroughABalancerIsNoticedThoughAProbeRestarts(t *testing.T) {
-	for _, how := range []string{"caller stops", "caller is killed", "callee stops", "callee is killed"} {
-		caller, callee := newBalancedSeats()
-		nextCaller, nextCallee := newBalancedSeats()
-		at := time.Now().Add(-2 * sentWithin)
-		old, next := callee, nextCallee
-		if strings.HasPrefix(how, "caller") {
-			old, next = caller, nextCaller
-		}
-		caller.shake(2, "10.1.0.2:40000", balancer, 1, at)
-		callee.shake(1, "10.1.0.2:40000", behindBalancer, 1, at)
-		nextCaller.audit.state(nextCaller.guests[0])
-		old.audit.SamplesFile = filepath.Join(t.TempDir(), "handshakes")
-		silent := fakeCluster{age: 2 * sentWithin} // It has yet to hear of the call.
-		err := old.audit.ask(t.Context(), silent, false)
-		if strings.HasSuffix(how, "stops") {
-			err = old.audit.finish(t.Context(), silent)
-		}
-		if err != nil || next.audit.balancers.resume(old.audit.SamplesFile, time.Now()) != nil {
-			t.Fatal(how, err)
-		}
-		*old = *next
-		if wrong, from := callee.hearOf(t, caller); !strings.Contains(wrong, behindBalancer) || from != at.UnixNano() {
-			t.Errorf("%s: got %q, and a notice from %d", how, wrong, from)
-		}
-	}
-}
-
-func TestLastQueryAsksAboutTheNewestHandshakes(t *testing.T) {
-	caller, callee := newBalancedSeats()
-	caller.shake(2, "10.1.0.2:40000", balancer, 1, time.Now())
-	callee.shake(1, "10.1.0.2:40000", behindBalancer, 1, time.Now())
-	err := callee.audit.finish(t.Context(), fakeCluster{probes: []probed.Probe{caller.probe()}})
-	if v, _ := callee.audit.take(time.Now()); err != nil || !strings.Contains(v.wrong, behindBalancer) {
-		t.Errorf("got %+v, %v", v, err)
-	}
-}
-
-func TestDamagedSamplesAreRefused(t *testing.T) {
-	caller, _ := newBalancedSeats()
-	caller.shake(2, "10.1.0.2:40000", balancer, 1, time.Now())
-	file := filepath.Join(t.TempDir(), "handshakes")
-	if err := caller.audit.balancers.save(file); err != nil {
-		t.Fatal(err)
-	}
-	data, _ := os.ReadFile(file)
-	data[len(data)/2]++
-	for size := range len(data) + 1 {
-		if b := newBalancers(); os.WriteFile(file, data[:size], 0o600) != nil || b.resume(file, time.Now()) == nil || len(b.sent) > 0 {
-			t.Errorf("it took %d bytes", size)
-		}
 	}
 }

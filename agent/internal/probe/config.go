@@ -34,8 +34,6 @@ type Config struct {
 	Fleet Fleet
 	// ForwardsFile, unless empty, keeps where this machine's ports led from one run to the next.
 	ForwardsFile string
-	// SamplesFile does so for the handshakes that are being checked for a load balancer.
-	SamplesFile string
 	// Namespace is the path of a network namespace to watch instead of this one.
 	Namespace string
 	// Sweep is the least time between two reports of a connection that carries packets.

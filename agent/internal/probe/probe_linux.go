@@ -116,9 +116,6 @@ func (p *Probe) open() error {
 	if err := p.audit.publisher.resume(p.ForwardsFile); err != nil {
 		p.Log.Warn("can't read where the last run's ports led", "reason", err)
 	}
-	if err := p.audit.balancers.resume(p.SamplesFile, p.Since); err != nil {
-		p.Log.Warn("can't read the handshakes that the last run was checking for a load balancer", "reason", err)
-	}
 	p.reporter = reporter{fleet: p.Fleet, lookup: p.tracker.lookUp, audit: p.audit}
 	p.setMachine(m)
 	return nil
