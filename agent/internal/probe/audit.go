@@ -462,7 +462,7 @@ func (a *audit) query() *wire.ProbedQuery {
 // the addresses that can't be judged yet for the next query, and if it is patient those whose probe could still be in time.
 func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64, patient bool) (wrong string) {
 	waited := a.waited && a.every == probed.MinEvery
-	a.waited = false
+	a.waited = waited && a.resume.IsValid() // Each page of an answer is judged as its first.
 	for _, e := range exceptions {
 		p, found := a.asked.left[keyOf(e.Address)]
 		from := p.first // When its calls began to have no probe.
@@ -502,7 +502,7 @@ func (a *audit) judgeLeft(exceptions []api.ProbedAddress, known, due int64, pati
 			a.missed = a.missed.with(p)
 		} else if unjudged {
 			a.leaveLocked(address, p)
-			a.resume = exceptions[len(exceptions)-1].Address
+			a.resume, a.waited = exceptions[len(exceptions)-1].Address, a.waited || waited
 			a.signalChange()
 		} else if p.last >= known { // Its probe may have stopped since.
 			a.leaveLocked(address, period{max(p.first, known), p.last})

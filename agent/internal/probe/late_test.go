@@ -88,3 +88,22 @@ func TestCallThatWasMissedBeforeAWaitMarksOnlyItsOwnTime(t *testing.T) {
 		t.Errorf("in the end: got %+v", v)
 	}
 }
+
+func TestCallsOfManyThatWereMissedBeforeAWaitMarkOnlyTheirOwnTime(t *testing.T) {
+	now, a := time.Now(), settledAudit()
+	called := now.Add(-80 * time.Second)
+	a.answeredSince = now.Add(-90 * time.Second)
+	for i, address := 0, netip.MustParseAddr("10.0.0.1"); i < 2*api.MaxProbedExceptions+9; i, address = i+1, address.Next() {
+		a.leave(address, called.UnixNano())
+	}
+	for i := range 7 {
+		cluster := settlingCluster{settled: now}
+		if i < 3 {
+			cluster.settled = called.Add(-time.Second)
+		}
+		_ = a.ask(t.Context(), cluster, false)
+		if v, progress := a.take(now); v != (verdict{}) || progress.Equal(now) != (i == 6) {
+			t.Fatalf("step %d: got %+v, and progress %v behind", i, v, now.Sub(progress))
+		}
+	}
+}
