@@ -27,6 +27,8 @@ type machine struct {
 	bridges []bridge
 	// bridgeOf has the index of each link's bridge, or 0, by its own.
 	bridgeOf map[uint32]uint32
+	// chained says that a veth joins two of its bridges. A guest there may fall silent before any call has it looked for.
+	chained bool
 	// tunnelPorts are the UDP ports on which it wraps packets for other machines.
 	tunnelPorts []uint16
 }

@@ -82,6 +82,8 @@ type link struct {
 	carrier    bool
 	ports      []*link
 	master     *link
+	// peer is the index of a veth's other end, in whichever namespace that is.
+	peer uint32
 	// uplink says that a route leads through it to a gateway, and so to other machines.
 	uplink bool
 	// relays says instead that it is a bridge of containers, one of which is the gateway to some range.
@@ -121,6 +123,9 @@ func (s *survey) read() (*machine, error) {
 		}
 		if m.bridgeOf[index] = 0; l.master != nil && l.master.kind == "bridge" {
 			m.bridgeOf[index] = l.master.index
+			if peer := links[l.peer]; l.kind == "veth" && peer != nil && peer != l && peer.peer == index && peer.master != nil {
+				m.chained = true
+			}
 		}
 		m.addLink(l)
 	}
@@ -139,7 +144,7 @@ func (s *survey) links() (map[uint32]*link, error) {
 	messages = slices.DeleteFunc(messages, func(m rtnetlink.LinkMessage) bool { return m.Attributes == nil })
 	links := map[uint32]*link{}
 	for _, m := range messages {
-		l := &link{index: m.Index, name: m.Attributes.Name, ethernet: m.Type == unix.ARPHRD_ETHER, carrier: m.Flags&unix.IFF_LOWER_UP != 0}
+		l := &link{index: m.Index, name: m.Attributes.Name, peer: m.Attributes.Type, ethernet: m.Type == unix.ARPHRD_ETHER, carrier: m.Flags&unix.IFF_LOWER_UP != 0}
 		if info := m.Attributes.Info; info != nil {
 			l.kind = info.Kind
 			if data, ok := info.Data.(*rtnetlink.LinkData); ok {

@@ -71,7 +71,7 @@ func (ss *stations) reread(conn *rtnetlink.Conn, m *machine) {
 
 // watch keeps what is known from going stale between calls.
 func (ss *stations) watch(conn *rtnetlink.Conn, m *machine) {
-	if len(ss.known) > 0 && time.Since(ss.read) > watchStations {
+	if (len(ss.known) > 0 || m.chained) && time.Since(ss.read) > watchStations {
 		ss.reread(conn, m)
 	}
 }
@@ -154,7 +154,11 @@ func (p *Probe) findPort(c *call, m *machine, concluded time.Time) {
 		return
 	}
 	port := func() uint32 {
-		return p.stations.known[station{c.calleeLink, p.neighbours.known[neighbour{c.calleeLink, callee}]}].port
+		w := p.stations.known[station{c.calleeLink, p.neighbours.known[neighbour{c.calleeLink, callee}]}]
+		if m.bridgeOf[w.port] == 0 && c.time().After(w.seen) { // The port has gone, and the guest may be on another machine.
+			return 0
+		}
+		return w.port
 	}
 	if age := concluded.Sub(p.neighbours.read); age > rereadStations || age > 0 && port() == 0 && p.neighbours.read.Sub(c.time()) < rereadStations {
 		p.neighbours.reread(p.survey.conn)
@@ -162,7 +166,7 @@ func (p *Probe) findPort(c *call, m *machine, concluded time.Time) {
 	}
 	if found := port(); found != 0 {
 		c.calleeLink = found
-	} else if !c.failed && p.audit.isStated(callee) { // The audit would find this probe's own statement.
+	} else if (!c.failed || c.wasAnswered()) && p.audit.isStated(callee) { // The audit would find this probe's own statement.
 		p.found.doubt.say("its bridge does not say where %s is, so calls from outside are missed if that is still a guest", callee)
 	}
 }

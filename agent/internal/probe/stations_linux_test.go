@@ -112,6 +112,14 @@ func TestOutsidersDatagramsThatAreRoutedToABridgeWithACardGoByTheirPort(t *testi
 	receive(t, here)
 	receive(t, there)
 	s.want(map[string]int{"203.0.113.2 -> 10.6.0.2:53": 1, "203.0.113.2 -> 10.6.0.2:514": 1})
+
+	// The guest goes, and may have come up on another machine without a word.
+	gateway.Run("ip neighbour change 10.6.0.2 dev br0 nud permanent")
+	guest.Unplug()
+	time.Sleep(5 * surveyEvery)
+	sendTo(t, outsider.Sink("203.0.113.2:0"), "10.6.0.2:514")
+	s.awaitBlind("does not say where 10.6.0.2 is")
+	s.want(map[string]int{})
 }
 
 func TestFrameThatIsFloodedThroughASecondBridgeIsNoCall(t *testing.T) {
@@ -161,4 +169,21 @@ func TestFloodedHandshakeIsNoCallThoughItsOpenerConfirmsIt(t *testing.T) {
 	s := watchInFleet(t, host)
 	outsider.Call("203.0.113.9:8080", 2)
 	s.want(map[string]int{})
+}
+
+func TestCallThatHangsOnAGuestBehindASecondBridgeCountsThoughThatHasAged(t *testing.T) {
+	outsider, host, _, s := bridgedGuest(t)
+	guest := host.Bridge("10.2.0.1/24").Join("10.2.0.7")
+	host.Run("ip link add outer up master br0 type veth peer name inner")
+	host.Run("ip link set inner up master br1")
+	guest.Run("ip link set eth0 address 02:00:00:00:00:08")
+	guest.Nft(`table ip firewall { chain input { type filter hook input priority 0; drop; }; }`)
+	outsider.Run("ip neighbour add 203.0.113.8 lladdr 02:00:00:00:00:08 dev eth0")
+	host.Run("bridge fdb replace 02:00:00:00:00:08 dev outer master dynamic")
+	time.Sleep(watchStations)
+	s.want(map[string]int{}) // The probe has made a check since.
+	guest.Set("ipv6/conf/eth0/disable_ipv6", "1")
+	host.Run("bridge fdb delete 02:00:00:00:00:08 dev outer master")
+	fail(t, outsider, "203.0.113.8:8080", syscall.ETIMEDOUT)
+	s.want(map[string]int{"203.0.113.2 -> 203.0.113.8:8080 failed": 1})
 }
