@@ -30,6 +30,8 @@ const (
 	maxDirect = 4096
 	// tellWithin is how soon the cluster must hear of a port, for the calls that did not wait to be checked.
 	tellWithin = holdFor * 3 / 4
+	// saveWithin is how long a probe that is stopping waits for its disk.
+	saveWithin = 2 * time.Second
 )
 
 // A publisher keeps where this machine's own ports led each call of other probed machines. Their
@@ -37,6 +39,7 @@ const (
 type publisher struct {
 	scope api.Scope
 	sweep time.Duration
+	write func(file string, data []byte, perm fs.FileMode) error
 
 	mu sync.Mutex
 	// ports has the sockets that have been forwarded, and direct the calls to others.
@@ -73,7 +76,7 @@ type backend struct {
 
 func newPublisher(cfg Config, since time.Time) *publisher {
 	return &publisher{
-		scope: cfg.Scope, sweep: cfg.Sweep, ports: map[listener]*publishedPort{}, direct: map[listener]period{},
+		scope: cfg.Scope, sweep: cfg.Sweep, write: maybe.WriteFile, ports: map[listener]*publishedPort{}, direct: map[listener]period{},
 		room: maxSightings, unseen: []wire.Unseen{{Until: since.UnixNano()}},
 	}
 }
@@ -306,8 +309,15 @@ func (p *publisher) stop(until time.Time, file string) error {
 	if file == "" {
 		return nil
 	}
-	saved := p.fit()
-	return maybe.WriteFile(file, saved.Append([]byte{savedVersion}), 0o600)
+	saved, done := p.fit(), make(chan error, 1)
+	data := saved.Append([]byte{savedVersion})
+	go func() { done <- p.write(file, data, 0o600) }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(saveWithin): // The next run then says that it did not see this one's calls.
+		return errors.New("the disk does not answer")
+	}
 }
 
 const savedVersion = 1
