@@ -6,10 +6,6 @@
 
 **Cause.** Samples are asked about only after 14 s, and are kept in memory.
 
-**Fix.** The samples are saved in `--dir` after each answer, before progress passes their calls, and as the probe stops. The next run states them and asks about them. A run's last query asks about even the newest.
+**Tried, and undone.** 318accef saved the samples in `--dir` after each answer and as the probe stopped, and the next run took them up. That caused [taps-1](bug-taps-1.md), [taps-3](bug-taps-3.md), [taps-6](bug-taps-6.md) and [taps-8](bug-taps-8.md), which were worse. It was reverted with its two tests, so this bug is open.
 
-**Not fixed.** A caller's probe states a sample for about 70 s. If the callee's is away for longer, its last 10 s of calls can go unchecked. So can those of a caller's probe that is killed before its next query. Both are cases of probe-8.
-
-**Cost.** With `--unprobed`, a synced file of up to 2 MB for each query, at 61 bytes for each sample. Not measured.
-
-**Test.** `TestCallThroughABalancerIsNoticedThoughAProbeRestarts` and `TestLastQueryAsksAboutTheNewestHandshakes` in `agent/internal/probe`.
+**Left to try.** Save only at a clean stop, with a time limit and a digest of the ranges, and give resumed samples room of their own.

@@ -10,4 +10,6 @@
 
 **Cost.** Those calls' windows have `flows_lost` alone, as do those of [old-11](bug-old-11.md), which stays open. `probe_blind` is on the one or two windows in which the address is named.
 
+**Not fixed.** A probe that is stopped during the wait: see [taps-7](bug-taps-7.md).
+
 **Test.** `TestCallThatWasMissedBeforeAWaitMarksOnlyItsOwnTime` in `agent/internal/probe`.
