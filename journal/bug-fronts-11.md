@@ -8,4 +8,6 @@
 
 **Tried and undone.** The verdict of the backend's question took the place of a question's own row, and removed it if under 5% had failed. That hid real outages ([verdicts-6](bug-verdicts-6.md), [verdicts-11](bug-verdicts-11.md)): counts don't show that all which failed at a front was meant for its backend, and asking raw flows about every stray is too slow ([verdicts-2](bug-verdicts-2.md)). A false all-clear is worse than this.
 
+**Considered, not built.** A question could drop its own row where a whole search of raw flows shows all its failures on routed ports. That is a search for every stray, and the present ones are already too slow ([rulings-7](bug-rulings-7.md)) and can be wrongly taken as whole ([rulings-8](bug-rulings-8.md)).
+
 **Open.** The backend's own answers, radius and metrics are right. From 5% on, all views have the same row.

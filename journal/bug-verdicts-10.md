@@ -8,6 +8,6 @@
 
 **Fix.** Ports are checked before a gateway is followed. A row is not followed past a gateway whose route differs between its first and last failures.
 
-**Cost.** Such a row is only the gateway's and the front's, until the range begins after the move. A route that moves and moves back is not noticed. A front with one route is still followed where raw flows are gone.
+**Cost.** Such a row was only the gateway's and the front's, and a route that moved and moved back was not noticed. [rulings-4](bug-rulings-4.md) says where that still holds. A front with one route is still followed where raw flows are gone.
 
 **Test.** `TestRejectionsAreNotFollowedByARouteThatTheyDidNotTake` in `internal/query`.

@@ -1,11 +1,13 @@
-# verdicts-8: after an hour, rejections at a gateway's front leave its backend again (wrong answer, a false all-clear)
+# verdicts-8: after an hour, rejections at a gateway's front left its backend
 
-**Found by** a tester, as verdicts-8. The account is the tester's; "before" means 5e27ad3.
+**Found by** a tester, as verdicts-8. 0.4.0 has it too.
 
-Before and 0.4.0 too: what is left of fronts-10. A15; a long outage (by the code, also a route that nothing was relayed by in the last hour). The route holds, but `callee=orders` and its radius have nothing. Control: the calls fail at gw's own address.
+**Showed.** A false all-clear (A15). web had been rejected at gw's front for 75 minutes. gw's route held, but orders had no row and no victim.
 
-Cause: `addGateways` takes gateways from `findStops`, which needs a relay in the range or the hour before. Fix: take them from routes.
+**Cause.** Gateways were found only by their relays, in the range or the hour before.
 
-**Fix.** None was tried. It would widen how fronts are followed, and the last such change brought nine regressions.
+**Fix.** They are also found by their routes, through any number of gateways, at every depth of a blast radius.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cost.** A question about a backend also reads the fronts of idle gateways that have a route to it.
+
+**Test.** `TestAGatewayThatHasRelayedNothingIsFollowedByItsRoute` in `internal/query`.

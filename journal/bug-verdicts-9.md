@@ -1,11 +1,13 @@
-# verdicts-9: a deep radius misses rejections at a proxy's front if the caller also calls directly (wrong answer)
+# verdicts-9: a deep radius missed rejections at a proxy's front if the caller also called directly
 
-**Found by** a tester, as verdicts-9. The account is the tester's; "before" means 5e27ad3.
+**Found by** a tester, as verdicts-9.
 
-Before too. A14, A18; an outage longer than the range. web is `failing` in orders' radius, and well in db's. Control: the outage began within the range.
+**Showed.** Wrong answer (A14, A18), in an outage longer than the range. web was `failing` in orders' radius, and well in db's.
 
-Cause, from reading: `blast.suspects` finds the proxy by edges and quiet sightings, and a pair with an edge in the range has no sighting. Fix: use earlier relays too.
+**Cause.** `blast.suspects` found the proxy by edges and quiet sightings, and a pair with an edge in the range has no sighting.
 
-**Fix.** None was tried, as for [verdicts-8](bug-verdicts-8.md).
+**Fix.** It also walks back by the relays of the hour before, and by routes. That only picks whom to ask about; the verdict is made as before.
 
-**Test.** Its script in `test/known`, which is expected to fail.
+**Cost.** The whole graph keeps the pairs of the earlier relays.
+
+**Test.** `TestADeepRadiusFindsAProxyByItsEarlierRelays` in `internal/query`.

@@ -100,29 +100,90 @@ func (p *plan) frontsOnTheWay(middleboxes, proxies []hop.ServiceID, edges, relay
 	maps.DeleteFunc(all, func(s hop.ServiceID, list []front) bool {
 		return p.question.AsksCallee(s) && own[s] == nil && !slices.ContainsFunc(list, func(at front) bool { return relayed[at.backend] })
 	})
-	p.addGateways(all, middleboxes, backends)
+	p.addGateways(all, middleboxes, backends, own)
 	return all, own
 }
 
-// addGateways adds the fronts of those middleboxes whose routes lead on from there towards the callees. All has those of known.
-func (p *plan) addGateways(all fronts, middleboxes, known []hop.ServiceID) {
-	leads := func(s hop.ServiceID) bool {
-		return p.question.AsksCallee(s) || slices.Contains(middleboxes, s) || all[s] != nil
+// addGateways adds the fronts of the gateways that lead towards the callees, in the windows in which their routes do. One
+// may have relayed nothing for hours, since its front rejects all. All has the fronts of known, in all their windows.
+func (p *plan) addGateways(all fronts, middleboxes, known []hop.ServiceID, own map[hop.ServiceID][]hop.ServiceID) {
+	if p.question.AllCallees() {
+		return
 	}
-	for _, gateway := range middleboxes {
-		before := p.fronts([]hop.ServiceID{gateway})
-		if len(before) == 0 || slices.Contains(known, gateway) {
+	onward := onwardRoutes{plan: p, spans: map[hop.ServiceID][]lease.RouteSpan{}, leads: func(s hop.ServiceID) bool {
+		return p.question.AsksCallee(s) || slices.Contains(middleboxes, s) || all[s] != nil
+	}}
+	for _, gateway := range p.withGateways(middleboxes, all) {
+		had := slices.Contains(known, gateway)
+		if had && p.roleOf(gateway) != hop.Gateway {
 			continue
 		}
-		routes := p.table.RouteHistory(gateway, p.question.From.Start(), p.question.To.Start())
-		for s, list := range before {
+		for s, list := range p.fronts([]hop.ServiceID{gateway}) {
+			if had && (own[s] != nil || p.question.AsksCallee(s)) {
+				continue
+			}
 			for _, at := range list {
-				if slices.ContainsFunc(routes, func(r lease.RouteSpan) bool { return r.Port == at.backendPort && leads(r.Backend) }) {
+				stretches := onward.leading(at.stretch, at.backendPort, gateway)
+				if had && len(stretches) > 0 {
+					all[s] = slices.DeleteFunc(all[s], func(whole front) bool { return whole == at })
+				}
+				for _, at.stretch = range stretches {
 					all[s] = append(all[s], at)
 				}
 			}
 		}
 	}
+}
+
+// withGateways returns some middleboxes, and the gateways that have had routes towards them, some fronts or the callees.
+func (p *plan) withGateways(middleboxes []hop.ServiceID, all fronts) []hop.ServiceID {
+	gateways := slices.Clone(middleboxes)
+	for queue := slices.Concat(p.callees(), middleboxes, slices.Sorted(maps.Keys(all))); len(queue) > 0; queue = queue[1:] {
+		for _, s := range p.table.Routers(queue[0]) {
+			if !slices.Contains(gateways, s) && !p.question.AsksCallee(s) && p.roleOf(s) == hop.Gateway {
+				gateways, queue = append(gateways, s), append(queue, s)
+			}
+		}
+	}
+	return gateways
+}
+
+// onwardRoutes follows gateways' routes to the services for which leads is true.
+type onwardRoutes struct {
+	*plan
+	leads func(hop.ServiceID) bool
+	spans map[hop.ServiceID][]lease.RouteSpan
+}
+
+// leading returns the parts of a stretch in which a port of the last gateway of a path leads to one of those.
+func (o onwardRoutes) leading(in stretch, port uint16, path ...hop.ServiceID) (parts []stretch) {
+	gateway := path[len(path)-1]
+	spans, read := o.spans[gateway]
+	if !read {
+		spans = o.table.RouteHistory(gateway, o.question.From.Start(), o.question.To.Start())
+		o.spans[gateway] = spans
+	}
+	for i, route := range spans {
+		if route.Port != port || route.Backend == hop.Unattributed || slices.Contains(path, route.Backend) {
+			continue
+		}
+		part := stretch{max(in.from, (route.From-1).Window()+1), in.to}
+		if i+1 < len(spans) && spans[i+1].Port == port {
+			part.to = min(part.to, spans[i+1].From.Window())
+		}
+		if part.from >= part.to {
+			continue
+		}
+		part.from, part.to = shard.RetentionOf(o.view).Cover(part.from.Start(), part.to.Start())
+		var further []stretch
+		if !o.question.AsksCallee(route.Backend) && o.roleOf(route.Backend) == hop.Gateway {
+			further = o.leading(part, route.BackendPort, append(slices.Clip(path), route.Backend)...)
+		}
+		if parts = append(parts, further...); len(further) == 0 && o.leads(route.Backend) {
+			parts = append(parts, part)
+		}
+	}
+	return parts
 }
 
 // byStretch lists each service once for each of its windows, however many routes it has there.
@@ -163,7 +224,7 @@ func (e *Engine) findRejected(r *reading, all fronts, own map[hop.ServiceID][]ho
 		for i := range failed {
 			backends = append(backends, around.backendsIn(r, failed[i].Pair.Callee(), failed[i].LastFailed)...)
 		}
-		e.readBetween(r, ends{callees: backends}, func(calls *reading) {
+		e.readCalls(r, backends, failed, func(calls *reading, byPort portCounts) {
 			known, through := calls.knownWays(), calls.edges(nil)
 			beyond := slices.Concat(through, calls.relays())
 			judge := func(ports portsSeen, edges, relays []shard.Edge) (found, failing []failure) {
@@ -172,7 +233,7 @@ func (e *Engine) findRejected(r *reading, all fronts, own map[hop.ServiceID][]ho
 				for i := range found {
 					around.route(r, &found[i], ports)
 				}
-				return found, all.judge(r, found, beyond)
+				return found, all.judge(r, found, beyond, byPort)
 			}
 			// A first verdict, for every port, says whose ports are worth a search.
 			unsure, suspect := judge(nil, slices.Clone(edges), slices.Clone(relays))
@@ -186,6 +247,44 @@ func (e *Engine) findRejected(r *reading, all fronts, own map[hop.ServiceID][]ho
 				})
 			})
 		})
+	})
+}
+
+// portCounts has the flows of some relays into gateways that did not fail, by port.
+type portCounts map[shard.Pair]map[uint16]sum
+
+// readCalls reads the calls to some backends. For those that are gateways it also reads the hops of the middleboxes whose
+// relays are among failed. Edges can't stand for those: they count first hops, and a middlebox may pool connections.
+func (e *Engine) readCalls(r *reading, backends []hop.ServiceID, failed []shard.Edge, done func(*reading, portCounts)) {
+	into := ends{callees: slices.DeleteFunc(union([][]hop.ServiceID{backends}), func(s hop.ServiceID) bool { return r.roleOf(s) != hop.Gateway })}
+	for i := range failed {
+		if failed[i].Relay {
+			into.callers = append(into.callers, failed[i].Pair.Caller())
+		}
+	}
+	var plans []plan
+	if len(into.callers) > 0 && len(into.callees) > 0 {
+		p := r.between(into)
+		p.question.Kind = shard.Hops
+		plans = []plan{p, p.during(stretch{p.question.Recent, p.question.To})}
+	}
+	e.readEach(r, plans, func(readings []*reading) {
+		byPort := portCounts{}
+		for i, at := range readings {
+			for _, h := range slices.Concat(collect(at.parts, func(p *shard.Part) []shard.Hop { return p.Hops })...) {
+				if h.Key.Caller().Role() == hop.Plain || h.Key.Callee().Role() != hop.Gateway {
+					continue
+				}
+				pair := shard.NewPair(h.Key.Caller().Service(), h.Key.Callee().Service())
+				if byPort[pair] == nil {
+					byPort[pair] = map[uint16]sum{}
+				}
+				good := byPort[pair][h.Key.Port()]
+				[...]*hop.Count{&good.all, &good.recent}[i].Flows += h.Flows - h.Failed
+				byPort[pair][h.Key.Port()] = good
+			}
+		}
+		e.readBetween(r, ends{callees: backends}, func(calls *reading) { done(calls, byPort) })
 	})
 }
 

@@ -26,6 +26,8 @@ type graph struct {
 	// Only the whole graph has these.
 	quiet, quietOwn []shard.Sighting
 	detours         detours
+	// relayed has, by callee, the middleboxes that relayed to it in the hour before.
+	relayed map[hop.ServiceID][]hop.ServiceID
 	// A link is shard.Flagged if it has a trouble, or has confirmed ways beside the unconfirmed.
 	troubles    map[shard.Pair]*trouble
 	unconfirmed map[shard.Pair]hop.Count
@@ -40,6 +42,12 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 	g.edges, g.relays = telling(direct, indirect)
 	g.carriers = carriersOf(indirect)
 	g.quietOwn = r.quietOwnCalls(direct, g.carriers)
+	g.relayed = map[hop.ServiceID][]hop.ServiceID{}
+	for i := range r.parts {
+		for _, s := range r.parts[i].EarlierRelays {
+			g.relayed[s.Pair.Callee()] = append(g.relayed[s.Pair.Callee()], s.Pair.Caller())
+		}
+	}
 	e.findBehindRelays(r, g.relays, g.edges, func(found []failure) {
 		g.troubles = troubles(appendFailures(found, g.edges))
 		g.link(r, direct, shard.LinksOf(indirect), g.flag())

@@ -21,7 +21,12 @@ type target struct {
 
 // takes reports whether an edge or a relay into the backend goes where the target's calls do.
 func (t target) takes(e *shard.Edge) bool {
-	return t.onward.Len() == 0 || e.Relay || e.Pair.Callee() == t.onward.At(0) || e.Via.Contains(t.onward.At(0))
+	for i := 0; i < t.onward.Len() && !e.Relay && e.Pair.Callee() != t.onward.At(i); i++ {
+		if !e.Via.Contains(t.onward.At(i)) {
+			return false
+		}
+	}
+	return true
 }
 
 // An aim is the sorted targets that share the calls to one port of a front.
@@ -73,8 +78,8 @@ type bench struct {
 	calls map[shard.Way][]*shard.Edge
 	// rejected has the failures at fronts, by their caller and the first backend of each of their aims.
 	rejected map[shard.Way][]rejection
-	// carried has the edges that go on by each relay.
-	carried map[shard.Pair][]*shard.Edge
+	byPort   portCounts
+	plan     *plan
 }
 
 type rejection struct {
@@ -84,8 +89,8 @@ type rejection struct {
 
 // judge returns those of the failures at fronts that are failing among their callers' calls, and the
 // failures at backends that they add up with. The receiver has the routes that bear on the question.
-func (all fronts) judge(r *reading, found []failure, calls []shard.Edge) (failing []failure) {
-	b, aims := bench{map[shard.Way][]*shard.Edge{}, map[shard.Way][]rejection{}, map[shard.Pair][]*shard.Edge{}}, make([][]aim, len(found))
+func (all fronts) judge(r *reading, found []failure, calls []shard.Edge, byPort portCounts) (failing []failure) {
+	b, aims := bench{map[shard.Way][]*shard.Edge{}, map[shard.Way][]rejection{}, byPort, &r.plan}, make([][]aim, len(found))
 	callers := map[hop.ServiceID]bool{}
 	for i := range found {
 		f := &found[i]
@@ -130,11 +135,6 @@ func (all fronts) judge(r *reading, found []failure, calls []shard.Edge) (failin
 func (b *bench) addCalls(calls []shard.Edge, callers map[hop.ServiceID]bool) {
 	for i := range calls {
 		c := &calls[i]
-		for n := range c.Via.Len() {
-			if callers[c.Via.At(n)] {
-				b.carried[relayOf(c, n)] = append(b.carried[relayOf(c, n)], c)
-			}
-		}
 		if callers[c.Pair.Caller()] {
 			for _, way := range waysAlong(c.Way()) {
 				b.calls[way] = append(b.calls[way], c)
@@ -171,7 +171,7 @@ func (b *bench) judge(at *failure, a aim) (f failure, along []shard.Edge) {
 		}
 	}
 	for _, call := range calls {
-		c := b.towards(a, call)
+		c := b.towards(a, call, at.LastFailed)
 		served := c
 		served.Count, served.Recent = hop.Count{Flows: c.Flows - c.Failed}, hop.Count{Flows: c.Recent.Flows - c.Recent.Failed}
 		if len(a) > 1 && isListed(c.Count, c.Recent) { // It has its own row, and says nothing of the other backends.
@@ -190,15 +190,15 @@ func (b *bench) judge(at *failure, a aim) (f failure, along []shard.Edge) {
 	return f, along
 }
 
-// towards returns a call less, if it is a relay into a gateway, the good flows that are seen to go on elsewhere than an aim.
-func (b *bench) towards(a aim, call *shard.Edge) shard.Edge {
+// towards returns a call less, if it is a relay into a gateway, the good flows to the ports that led elsewhere than an aim in a window.
+func (b *bench) towards(a aim, call *shard.Edge, w hop.Window) shard.Edge {
 	c := *call
-	if !c.Relay {
+	if !c.Relay || slices.Contains(a, target{backend: c.Pair.Callee()}) {
 		return c
 	}
-	for _, e := range b.carried[c.Pair] {
-		if e.Pair.Callee() != c.Pair.Callee() && !slices.ContainsFunc(a, func(t target) bool { return t.takes(e) }) {
-			c.Flows, c.Recent.Flows = max(c.Failed, c.Flows-e.Flows), max(c.Recent.Failed, c.Recent.Flows-e.Recent.Flows)
+	for port, good := range b.byPort[c.Pair] {
+		if !slices.Contains(a, b.plan.targetOf(front{backend: c.Pair.Callee(), backendPort: port}, w)) {
+			c.Flows, c.Recent.Flows = max(c.Failed, c.Flows-good.all.Flows), max(c.Recent.Failed, c.Recent.Flows-good.recent.Flows)
 		}
 	}
 	c.Recent.Flows = min(c.Recent.Flows, c.Flows-c.Failed+c.Recent.Failed)

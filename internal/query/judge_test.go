@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"net/netip"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -45,7 +46,7 @@ func TestRelaysForAGatewaysOtherPortsDidNotGetThrough(t *testing.T) {
 	for _, at := range []int{200, 10} {
 		n.Add(0, ago(at), 10, "web", "lb", "gw", "shop/orders")
 		n.Add(0, ago(at), 500, "app", "lb", "gw", "shop/search")
-		relayed(n, at, 500, "lb", "gw")
+		relayed(n, at, 500, "lb", "gw").Port = 81
 	}
 	relayed(n, 10, 10, "lb", "vip2").Fail(10)
 	failedOn(n, "lb", hop.Gateway, "vip2", 80)
@@ -129,8 +130,75 @@ func TestRejectionsAreNotFollowedByARouteThatTheyDidNotTake(t *testing.T) {
 	n.Raw.Flows[0].Flow.DstPort = 80
 	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{Callee: "shop/orders"})
 	n.Lease(api.Event{Kind: api.Route, Time: ago(30).UTC(), Service: "gw", Port: 80, Backend: "shop/search"})
-	wantRows(t, n, "[]", Filter{Callee: "shop/search"})
+	for backend, rows := range map[string]string{"shop/orders": "[10 false]", "shop/search": "[10 true]"} { // Each has those of its own time.
+		var found []any
+		for _, f := range edgesOf(t, n, Filter{Callee: backend}).Failing {
+			found = append(found, f.Failed, f.Ongoing)
+		}
+		want(t, found, rows)
+	}
 	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{Callee: "gw"})
+}
+
+func TestAGatewayThatHasRelayedNothingIsFollowedByItsRoute(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "gw", api.RoleGateway)
+	lead(n, "vip2", 80, "gw")
+	lead(n, "gw", 80, "shop/orders")
+	lead(n, "gw", 81, "shop/search")
+	for _, at := range []int{200, 10} {
+		n.Add(0, ago(at), 10, "web", "vip2").Fail(10)
+	}
+	wantRows(t, n, "[web>vip2 10/10 true []]", everyView...)
+	wantRows(t, n, "[]", Filter{Callee: "shop/search"})
+	want(t, []any{troubleIn(t, n, "shop/orders"), troubleIn(t, n, "db"), troubleIn(t, n, "shop/search")}, "[failing failing absent]")
+}
+
+func TestADeepRadiusFindsAProxyByItsEarlierRelays(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "lb", api.RoleProxy)
+	lead(n, "vip2", 80, "lb")
+	n.Add(0, ago(400), 10, "web", "lb", "shop/orders")
+	relayed(n, 400, 10, "lb", "shop/orders")
+	for _, at := range []int{200, 10} {
+		n.Add(0, ago(at), 10, "web", "shop/orders")
+		n.Add(0, ago(at), 10, "web", "vip2").Fail(10)
+	}
+	want(t, []any{troubleIn(t, n, "shop/orders"), troubleIn(t, n, "db")}, "[failing failing]")
+}
+
+func TestPooledRelaysToTheSamePortGotThrough(t *testing.T) {
+	n := newGated(80, 81)
+	for _, at := range []int{200, 10} {
+		n.Add(0, ago(at), 100, "web", "lb", "gw", "shop/orders")
+		n.Add(0, ago(at), 400, "app", "lb", "gw", "shop/search")
+		relayed(n, at, 100, "lb", "gw").Port = 80
+		relayed(n, at, 100, "lb", "gw").Port = 81
+	}
+	relayed(n, 10, 1, "lb", "vip2").Fail(1)
+	failedOn(n, "lb", hop.Gateway, "vip2", 80)
+	wantRows(t, n, "[]", Filter{Callee: "shop/orders"}, Filter{Callee: "gw"})
+	relayed(n, 10, 19, "lb", "vip2").Fail(19)
+	wantRows(t, n, "[lb>vip2 20/120 true [web]]", Filter{Callee: "shop/orders"})
+}
+
+func TestPortsAreJudgedApartBehindTwoGateways(t *testing.T) {
+	n := newFronted()
+	giveRole(n, "lb", api.RoleGateway)
+	n.Lease(api.Event{Kind: api.Acquire, Time: ago(7000).UTC(), Address: netip.MustParseAddr("10.9.0.2"), Workload: "gw", Service: "gw", Role: api.RoleGateway})
+	for port, backend := range map[uint16]string{80: "shop/orders", 81: "shop/search"} {
+		lead(n, "vip2", port, "lb")
+		lead(n, "lb", port, "gw")
+		lead(n, "gw", port, backend)
+		n.Add(0, ago(200), 10, "web", "lb", "gw", backend)
+		relayed(n, 200, 10, "lb", "gw")
+		relayed(n, 200, 10, "gw", backend)
+	}
+	n.Add(0, ago(10), 500, "web", "lb", "gw", "shop/search")
+	n.Add(1, ago(10), 10, "web", "vip2").Fail(10)
+	failedOn(n, "web", hop.Plain, "vip2", 80)
+	wantRows(t, n, "[web>vip2 10/10 true []]", Filter{Callee: "shop/orders"})
+	wantRows(t, n, "[]", Filter{Callee: "shop/search"})
 }
 
 // searched counts a node's searches of raw flows.

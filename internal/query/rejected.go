@@ -88,13 +88,10 @@ func (b *blast) suspects(radius *hop.PerService[*trail]) []hop.ServiceID {
 		}
 	}
 	// By each such service and each middlebox before one, the services that it leads to.
-	leads := map[hop.ServiceID][]hop.ServiceID{}
+	leads, steps := map[hop.ServiceID][]hop.ServiceID{}, map[hop.ServiceID][]hop.ServiceID{}
 	for s := range inner {
-		leads[s] = append(leads[s], s)
-		for _, l := range b.into(s) {
-			if !isEdge(l) {
-				leads[l.Caller] = append(leads[l.Caller], s)
-			}
+		for _, m := range b.before(s, steps) {
+			leads[m] = append(leads[m], s)
 		}
 	}
 	note := func(way shard.Way) {
@@ -120,4 +117,29 @@ func (b *blast) suspects(radius *hop.PerService[*trail]) []hop.ServiceID {
 		}
 	}
 	return union(suspects)
+}
+
+// before returns a service and the middleboxes that lead to it: by relays of the range or the hour before, or
+// by routes. Steps keeps those that are directly before each.
+func (b *blast) before(s hop.ServiceID, steps map[hop.ServiceID][]hop.ServiceID) []hop.ServiceID {
+	found := []hop.ServiceID{s}
+	for i := 0; i < len(found); i++ {
+		step, known := steps[found[i]]
+		if !known {
+			step = append(b.root.table.Routers(found[i]), b.relayed[found[i]]...)
+			for _, l := range b.into(found[i]) {
+				if !isEdge(l) {
+					step = append(step, l.Caller)
+				}
+			}
+			step = union([][]hop.ServiceID{step})
+			steps[found[i]] = step
+		}
+		for _, m := range step {
+			if !slices.Contains(found, m) {
+				found = append(found, m)
+			}
+		}
+	}
+	return found
 }

@@ -45,6 +45,20 @@ func (t *Table) Backends(services []hop.ServiceID) map[hop.ServiceID][]hop.Servi
 	return found
 }
 
+// Routers returns the middleboxes that have had a route to a service.
+func (t *Table) Routers(backend hop.ServiceID) (routers []hop.ServiceID) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for p := range t.routes.byBackend[backend] {
+		s := t.routes.ports[p].events[0].Event.Route.Service
+		if _, middlebox := t.middleboxes[s]; middlebox {
+			routers = append(routers, s)
+		}
+	}
+	slices.Sort(routers)
+	return slices.Compact(routers)
+}
+
 // appendFronts appends the spells in which one port's events lead to a backend.
 func (t *routeTable) appendFronts(fronts []Front, events []routeRecord, backend hop.ServiceID) []Front {
 	events = slices.SortedStableFunc(slices.Values(events), func(a, b routeRecord) int { return cmp.Compare(a.Event.Time, b.Event.Time) })

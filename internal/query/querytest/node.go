@@ -59,6 +59,8 @@ type Shard struct {
 type Row struct {
 	shard.Edge
 	Late bool
+	// Port, unless zero, is that of a relay from one gateway to another.
+	Port uint16
 }
 
 // Fail makes some of the row's flows failed ones.

@@ -140,6 +140,9 @@ func countPoint(p *shard.Part, q shard.Question, row Row) {
 
 // FirstHop returns the hop that starts a row. Middleboxes listen on port 443.
 func FirstHop(row Row) hop.Key {
+	if row.Port != 0 {
+		return hop.NewKey(hop.NewParty(row.Pair.Caller(), hop.Gateway), hop.NewParty(row.Pair.Callee(), hop.Gateway), row.Port)
+	}
 	callee := hop.NewParty(row.Pair.Callee(), hop.Plain)
 	if row.Via.Len() > 0 {
 		callee = hop.NewParty(row.Via.At(0), hop.Gateway)
