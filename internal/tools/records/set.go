@@ -68,6 +68,8 @@ type File struct {
 	Hubble   Capture
 	// Missed is what Hubble or the request bodies say that the file lacks.
 	Missed Missed
+	// Gaps are the further losses whose times are known, in a fixed order.
+	Gaps []Gap
 	// FirstSeen and LastSeen bound the Hubble events that may date a flow, if LastSeen is not 0.
 	FirstSeen, LastSeen int64
 	// Unended says that the last row of a CSV file has no line end.
@@ -86,6 +88,12 @@ type File struct {
 type Missed struct {
 	Lost  uint64
 	Blind string
+}
+
+// A Gap is a time in which calls may have gone unrecorded. First and Last are Unix nanoseconds, and both are included.
+type Gap struct {
+	First, Last int64
+	Missed
 }
 
 func (m *Missed) add(other Missed) {
