@@ -34,6 +34,7 @@ const (
 	RoleService Role = "service"
 	RoleProxy   Role = "proxy"
 	RoleGateway Role = "gateway"
+	RoleFront   Role = "front"
 )
 
 // An Event starts or ends a workload's lease on an address or a range, sets a route,

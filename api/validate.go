@@ -161,10 +161,10 @@ func checkRecords[R interface{ Check() error }](header error, field string, reco
 }
 
 func (r Role) check() error {
-	if r == "" || r == RoleService || r == RoleProxy || r == RoleGateway {
+	if r == "" || r == RoleService || r == RoleProxy || r == RoleGateway || r == RoleFront {
 		return nil
 	}
-	return fmt.Errorf("role %q is not service, proxy or gateway", r)
+	return fmt.Errorf("role %q is not service, proxy, gateway or front", r)
 }
 
 func checkOptionalName(field, name string) error {

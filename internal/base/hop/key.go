@@ -21,11 +21,14 @@ const MaxServices = 1 << (partyBits - roleBits)
 // Role is what a lease says its service does with connections.
 type Role uint8
 
-// The roles. Proxies and gateways are middleboxes.
+// The roles. Proxies and gateways are middleboxes, whose own hops are relays. A front is an address
+// that is translated on the caller's way, as a Kubernetes Service or a machine's published port is.
+// A call is seen to end there only if it was rejected, or was for the front itself.
 const (
 	Plain Role = iota
 	Proxy
 	Gateway
+	Front
 )
 
 const (
@@ -48,16 +51,23 @@ func (p Party) Service() ServiceID { return ServiceID(p >> roleBits) }
 func (p Party) Role() Role { return Role(p & (1<<roleBits - 1)) }
 
 // Middlebox reports whether the party is a proxy or a gateway.
-func (p Party) Middlebox() bool { return p.Role() != Plain }
+func (p Party) Middlebox() bool { return p.Role() == Proxy || p.Role() == Gateway }
+
+// KeepsPort reports whether hops into the party are counted by port: it is a middlebox or a front.
+func (p Party) KeepsPort() bool { return p.Role() != Plain }
 
 // A Key names a hop. Keys sort by callee, then port, then caller, so the callers
 // of a service, or of one port of a middlebox, are adjacent.
 type Key uint64
 
-// NewKey names a hop. The port counts only if the callee is a middlebox.
+// NewKey names a hop. The port counts only if the callee keeps it. A front's own calls are
+// those of a plain service, so no Key has a front as its caller.
 func NewKey(caller, callee Party, port uint16) Key {
-	if !callee.Middlebox() {
+	if !callee.KeepsPort() {
 		port = 0
+	}
+	if caller.Role() == Front {
+		caller -= Party(Front)
 	}
 	return Key(callee)<<(portBits+partyBits) | Key(port)<<partyBits | Key(caller)
 }
@@ -68,7 +78,7 @@ func (k Key) Caller() Party { return Party(k & (1<<partyBits - 1)) }
 // Callee returns the party that they were opened to.
 func (k Key) Callee() Party { return Party(k >> (portBits + partyBits)) }
 
-// Port returns the callee's port, or 0 unless the callee is a middlebox.
+// Port returns the callee's port, or 0 unless the callee keeps it.
 func (k Key) Port() uint16 { return uint16(k >> partyBits) }
 
 // Shard returns which of n shards counts the hop. It hashes the whole hop, so a

@@ -85,7 +85,8 @@ func (e Evidence) Unused() bool { return len(e.hops) == 0 }
 
 // A destination is where some hops of a proxy went.
 type destination struct {
-	// The port is 0 unless the hops agree on it. A service met in several roles gets the highest.
+	// The port is 0 unless the hops agree on it. A service met in several roles is a gateway
+	// before a proxy, and a proxy before a front.
 	door
 	hops    int
 	several bool // They went to more than one service.
@@ -98,10 +99,13 @@ func (d *destination) add(k hop.Key) {
 		d.door = door{k.Callee(), k.Port()}
 	case k.Callee().Service() != d.party.Service():
 		d.several = true
-	case k.Port() != d.port:
-		d.door = door{k.Callee(), 0}
 	default:
-		d.party = k.Callee()
+		if k.Port() != d.port {
+			d.port = 0
+		}
+		if k.Callee().Middlebox() || !d.party.Middlebox() {
+			d.party = k.Callee()
+		}
 	}
 }
 

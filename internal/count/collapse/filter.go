@@ -58,7 +58,7 @@ var lastParty = AllKeys.Last.Caller()
 func ServiceKeys(s hop.ServiceID) KeyRange {
 	return KeyRange{
 		hop.NewKey(0, hop.NewParty(s, hop.Plain), 0),
-		hop.NewKey(lastParty, hop.NewParty(s, hop.Gateway), math.MaxUint16),
+		hop.NewKey(lastParty, hop.NewParty(s, hop.Front), math.MaxUint16),
 	}
 }
 

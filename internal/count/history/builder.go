@@ -68,7 +68,7 @@ func (b *Builder) Bytes() []byte {
 	f := footer{span: b.span, totals: b.totals}
 	var listed []collapse.PathID
 	for id, p := range b.Sum.Paths {
-		if p.Entry.Middlebox() {
+		if p.Entry.KeepsPort() {
 			listed = append(listed, collapse.PathID(id))
 		}
 	}

@@ -95,7 +95,7 @@ func newEvent(e *api.Event, scope api.Scope) Event {
 	return out
 }
 
-var roles = map[api.Role]hop.Role{api.RoleProxy: hop.Proxy, api.RoleGateway: hop.Gateway}
+var roles = map[api.Role]hop.Role{api.RoleProxy: hop.Proxy, api.RoleGateway: hop.Gateway, api.RoleFront: hop.Front}
 
 func (e *Event) isLease() bool { return e.Kind == acquire || e.Kind == release }
 
@@ -105,7 +105,7 @@ func (b Batch) Check() error {
 		e := &b.Events[i]
 		_, err := parseRecords(nil, e.Copies)
 		ip, addressed := netip.AddrFromSlice(e.Addr)
-		if err != nil || e.Kind > ready || e.Role > hop.Gateway || e.Time < 0 || e.Time == hop.Forever ||
+		if err != nil || e.Kind > ready || e.Role > hop.Front || e.Time < 0 || e.Time == hop.Forever ||
 			addressed != e.isLease() || int(e.HostBits) > ip.Unmap().BitLen() ||
 			len(e.Workload) > api.MaxNameBytes || len(e.Labels) > maxLabelBytes {
 			return fmt.Errorf("lease event %d is malformed", i)

@@ -139,7 +139,7 @@ func (c collapser) proxied(from stop) (stop, bool) {
 		if to.port != sent[0].port {
 			next.port = 0
 		}
-		if to.role == api.RoleGateway || next.role == api.RoleService {
+		if to.role == api.RoleGateway || next.role == api.RoleService || to.middlebox() && !next.middlebox() {
 			next.role = to.role
 		}
 	}

@@ -21,7 +21,7 @@ type party struct {
 
 var nobody = party{api.Unattributed, api.RoleService}
 
-func (p party) middlebox() bool { return p.role != api.RoleService }
+func (p party) middlebox() bool { return p.role == api.RoleProxy || p.role == api.RoleGateway }
 
 // A wireHop is a hop with its ends' roles, which decide how it collapses. Failed
 // flows are counted apart from the others.
@@ -171,7 +171,7 @@ func (m *Map) AddFlowIn(scope api.Scope, f api.Flow) {
 // count needs complete leases. Calls with different tallies may run at once.
 func (m *Map) count(hops tally, scope api.Scope, f api.Flow) {
 	h := wireHop{caller: m.owner(scope, f.Src.Addr(), f.Time), callee: m.owner(scope, f.Dst.Addr(), f.Time), failed: f.Failed}
-	if h.callee.middlebox() {
+	if h.callee.role != api.RoleService {
 		h.port = f.Dst.Port()
 	}
 	hops.add(f.Time.Truncate(WindowLength).Unix(), h, 1)
