@@ -125,6 +125,8 @@ type LeaseRequest struct {
 	AskVacant []netip.Addr `json:"ask_vacant,omitempty"`
 	// AskRanges is AskVacant for ranges.
 	AskRanges []netip.Prefix `json:"ask_ranges,omitempty"`
+	// Probes announces flow sources. They are awaited before this request's progress counts.
+	Probes []ExpectedProbe `json:"probes,omitempty"`
 	Scope
 	Events []Event `json:"events"`
 }

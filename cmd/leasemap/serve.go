@@ -31,6 +31,7 @@ const stopTimeout = 5 * time.Second
 
 type serveOptions struct {
 	data, listen, peerListen, advertise, credentials string
+	awaitLeases, awaitFlows                          string
 	insecure                                         bool
 	node                                             node.Config
 }
@@ -69,12 +70,17 @@ A node that listens anywhere but on loopback needs --credentials, which
 	f.IntVar(&o.node.Shards, "shards", 0, "hop shards that a new cluster starts with (default 6 for every 18 founders)")
 	f.Int64Var(&r.DiskBudget, "disk-budget", 0, "bytes of raw flows to keep beyond need, for explain (default 4 GiB, or a tenth of the disk)")
 	f.DurationVar(&r.RebuildAfter, "rebuild-after", 5*time.Minute, "how long a node may be down before its copies are rebuilt elsewhere")
+	f.StringVar(&o.awaitLeases, "await-leases", "", "lease sources that a new or restored cluster waits for, as `NAME,...` or @FILE")
+	f.StringVar(&o.awaitFlows, "await-flows", "", "probes that a new or restored cluster waits for, as `NAME,...` or @FILE")
 	addSettingFlags(f, &o.node.Settings)
 	_ = cmd.MarkFlagRequired("data")
 	return cmd
 }
 
-func (o *serveOptions) serve(ctx context.Context) error {
+func (o *serveOptions) serve(ctx context.Context) (err error) {
+	if o.node.Expected, err = awaitedSenders(o.awaitLeases, o.awaitFlows); err != nil {
+		return err
+	}
 	platform.MapLess()
 	platform.PaceHeap(ctx)
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", o.node.Replica.Name)

@@ -47,6 +47,8 @@ func shardGroup(n int) replica.GroupID { return replica.GroupID{Kind: shardKind,
 type Config struct {
 	Replica  replica.Config
 	Settings control.Settings
+	// Expected, unless nil, has the senders that a new or restored cluster awaits from its start.
+	Expected *control.Expected
 	// Shards is the number that a new cluster starts with. By default it depends on the founders.
 	Shards int
 	// FlowWeight is for simulations; see control.Config. So is ShardsFor, which replaces the
@@ -189,7 +191,7 @@ func (n *Node) newControl(g *backup.Donor) replica.Machine {
 		Clock:  func() (time.Time, bool) { return g.Host().Clock() },
 		Logs:   func() int { return n.count(logKind) },
 		Survey: n.survey, Starved: func() bool { return g.Host().Roster().Starved() },
-		Shards: n.Shards, FoundingShards: g.Host().Roster().Founding(shardKind),
+		Shards: n.Shards, FoundingShards: g.Host().Roster().Founding(shardKind), Expected: n.cfg.Expected,
 	})
 	n.control.Store(m)
 	return m

@@ -30,11 +30,15 @@ type cluster struct {
 	hosts []*sim.Node
 	// doors has the lane on which each node takes requests, so that they wait out a pause.
 	doors []platform.Lane
+	// expected has the senders that the next founding awaits.
+	expected *control.Expected
 }
 
-func start(t *testing.T) *cluster {
+func start(t *testing.T) *cluster { return startExpecting(t, nil) }
+
+func startExpecting(t *testing.T, expected *control.Expected) *cluster {
 	cryptotest.SetGlobalRandom(t, 1) // Raft draws its timeouts from crypto/rand.
-	c := &cluster{T: t, World: sim.NewWorld(1)}
+	c := &cluster{T: t, World: sim.NewWorld(1), expected: expected}
 	for _, name := range names {
 		c.hosts = append(c.hosts, c.Node(name))
 	}
@@ -48,7 +52,7 @@ func (c *cluster) boot(create bool) {
 	c.nodes, c.doors = nil, nil
 	for _, host := range c.hosts {
 		env, net := host.Boot()
-		n, err := node.Start(env, net, node.Config{Shards: 1, Replica: replica.Config{Name: host.Addr, Peers: names, Create: create}})
+		n, err := node.Start(env, net, node.Config{Shards: 1, Expected: c.expected, Replica: replica.Config{Name: host.Addr, Peers: names, Create: create}})
 		c.check(err)
 		c.nodes, c.doors = append(c.nodes, n), append(c.doors, env.NewLane("requests"))
 	}

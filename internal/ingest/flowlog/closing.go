@@ -28,7 +28,7 @@ func (s *state) follow(c *countCommand) {
 			src.ShareFault(s.Uptime, s.patience())
 		}
 		if c.Absent {
-			src.ShareAbsence(s.Uptime, s.patience(), c.Parted)
+			src.ShareAbsence(s.Uptime, s.patience(), c.Parted || src.onlyAnnounced())
 		}
 		s.passOverMissing(src)
 		// Closing pauses after an outage, and inference need not. Once the lease sources have

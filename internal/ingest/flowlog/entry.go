@@ -167,6 +167,8 @@ type countCommand struct {
 	Giving bool `cbor:",omitempty"`
 	// Spared is how far windows may close even in a pause; see relief.
 	Spared hop.Time `cbor:",omitempty"`
+	// Expected has the announced probes that the log has yet to declare.
+	Expected []control.ExpectedProbe `cbor:",omitempty"`
 	// Noted lists the log's notices that the view has, so that the log need keep them no longer.
 	Noted control.Notices `cbor:",omitempty"`
 }

@@ -21,6 +21,8 @@ type source struct {
 	// Accounted has the times that need no more notice of a gap between runs: those that
 	// have one, and those watched by runs that are forgotten or have no name.
 	Accounted progress.Spans `cbor:",omitempty"`
+	// ExpectedSince is that of the latest announcement of the source.
+	ExpectedSince hop.Time `cbor:",omitempty"`
 	// Blind is the reason in its newest request.
 	Blind string `cbor:",omitempty"`
 	// Machine is what it last said of its machine, and ProbedSince when it began to watch that.

@@ -70,6 +70,9 @@ func (s *state) count(c *countCommand) bool {
 	if c.Waiting != nil {
 		s.excuse(c.Waiting, s.Uptime-before)
 	}
+	for _, p := range c.Expected {
+		s.expect(p)
+	}
 	s.deliver(c.Delivered)
 	if last := s.lastStep(); last.Number > 0 && c.Shards > last.Shards {
 		s.record(step{Number: last.Number + 1, AsOf: last.AsOf, At: last.At, Shards: c.Shards, Widens: true})

@@ -20,7 +20,9 @@ func (s *state) summarize() *control.Report {
 	}
 	var behind [control.Standings][]*source
 	for _, src := range s.Sources {
-		r.Furthest, r.Newest = max(r.Furthest, src.Progress), max(r.Newest, src.Newest)
+		if src.State != api.SourceDeclared {
+			r.Furthest, r.Newest = max(r.Furthest, src.Progress), max(r.Newest, src.Newest)
+		}
 		for _, gap := range src.gaps() {
 			r.Gaps = r.Gaps.With(control.NewNotice(control.FlowsLost, src.Name, gap)).Within(control.MaxGaps)
 		}

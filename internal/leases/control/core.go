@@ -57,6 +57,8 @@ type state struct {
 	Moves   uint64
 	MovedAt time.Duration
 
+	Announcements []Announcement `cbor:",omitempty"`
+
 	Layout       hop.Layout
 	LayoutBefore hop.Time
 
@@ -128,6 +130,7 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		return codec.Append(nil, c.look(*e.Look)), nil
 	case e.Tick != nil:
 		c.upgrade()
+		c.dropAnnouncements()
 		c.digestTick(e.Tick)
 	case e.Leases != nil:
 		answer = c.leases(e.Leases, c.readClock)
@@ -144,6 +147,9 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("control log entry %d: %w", at, err)
+	}
+	if e.Expected != nil && (answer == nil || answer.Refusal == nil) {
+		c.expect(e.Expected)
 	}
 	c.advance()
 	if e.TickV1 != nil {
@@ -213,7 +219,7 @@ func (c *core) view() *View {
 		FixedBefore: c.FixedBefore, SettledBefore: c.SettledBefore, CloseBefore: c.CloseBefore, FinalBefore: c.FinalBefore,
 		StartedAt: c.StartedAt, BeganAt: c.BeganAt, SkipSilent: c.SkipSilent, PausedFor: c.Paused,
 		Active: c.Active, Fleet: fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
-		Layout: c.Layout, LayoutBefore: c.LayoutBefore,
+		Layout: c.Layout, LayoutBefore: c.LayoutBefore, Announcements: c.Announcements,
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,
 		LeaseSources: c.sourceList, marks: c.marks, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
 		Alarms: c.Alarms, Unvouched: c.Unvouched.Spells,

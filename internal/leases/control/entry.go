@@ -13,7 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// An entry of the control log has Rules, and exactly one other field but for Ticket. Those with
+// An entry of the control log has Rules, and exactly one other field but for Ticket and Expected. Those with
 // a version in their names were written by earlier releases, and are only replayed.
 type entry struct {
 	TickV1   *tick             `cbor:"1,keyasint,omitempty"`
@@ -33,6 +33,8 @@ type entry struct {
 	// Ticket goes with Source or Setting.
 	Ticket   *once.Ticket `cbor:"12,keyasint,omitempty"`
 	Crowding Crowding     `cbor:"20,keyasint,omitempty"`
+	// Expected goes with Leases, or with a cluster's first Tick.
+	Expected *Expected `cbor:"21,keyasint,omitempty"`
 
 	// Rules is the version that the entry is applied by. Releases up to 0.4.0 left it out.
 	Rules int `cbor:"0,keyasint,omitempty"`
@@ -145,7 +147,7 @@ func encodeLeases(table *lease.Table, req *api.LeaseRequest, arrived hop.Time) (
 	if err != nil {
 		return nil, api.Errorf(api.CodeOverloaded, "this node can't check old events until it has repaired a file; try another: %v", err)
 	}
-	return entry{Leases: &leaseRequest{
+	return entry{Expected: Expect(nil, req.Probes), Leases: &leaseRequest{
 		Source: req.Source, Run: req.Run, Arrived: arrived, Last: req.Last, Instance: req.Instance, Batch: batch,
 		Now: optionalTime(req.Now), CompleteBefore: optionalTime(req.CompleteBefore), Clock: optionalTime(req.Clock),
 		Listed: optionalTime(req.Listed), Relist: req.Relist, EventsOnly: req.EventsOnly,

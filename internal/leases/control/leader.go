@@ -80,7 +80,11 @@ func (l *leader) tick() {
 	}
 	l.ticking, l.tickedAt = true, now
 	shards := shardCounts{Count: uint16(config.Shards()), Founding: uint16(config.FoundingShards)}
-	l.m.group.Propose(entry{Tick: &tickEntry{Tick: t, Shards: shards, Digest: d}}.encode(), func(_ []byte, err error) {
+	e := entry{Tick: &tickEntry{Tick: t, Shards: shards, Digest: d}}
+	if !l.m.core.started() {
+		e.Expected = config.Expected
+	}
+	l.m.group.Propose(e.encode(), func(_ []byte, err error) {
 		if l.ticking = false; err == nil {
 			l.hurry()
 		}

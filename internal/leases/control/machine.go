@@ -29,6 +29,8 @@ type Config struct {
 	Env platform.Env
 	// Settings seed a new cluster. Zeros take the defaults.
 	Settings Settings
+	// Expected, unless nil, has the senders that a new or restored cluster awaits from its start.
+	Expected *Expected
 	// Clock returns the cluster's clock, and false while that is unknown.
 	Clock func() (time.Time, bool)
 	// Logs returns the number of flow logs in the roster, and 0 while that is unknown.

@@ -220,7 +220,7 @@ func (c *core) describeMarks() []leaseMarks {
 // AnswerRepeat answers, while room is rationed, a request that would change nothing. That
 // takes no room. A refusal would have its sender retry it for ever, and never send the one that settling needs.
 func (m *Machine) AnswerRepeat(req *api.LeaseRequest) (api.LeaseResponse, bool) {
-	if m.Ration() == Unrationed || req.Relist {
+	if m.Ration() == Unrationed || req.Relist || len(req.Probes) > 0 {
 		return api.LeaseResponse{}, false
 	}
 	v := m.View()

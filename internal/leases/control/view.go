@@ -58,6 +58,9 @@ type View struct {
 	Moving   []SlotMove
 	LastMove uint64
 
+	// Announcements has the expected probes that some flow log may have yet to declare.
+	Announcements []Announcement
+
 	// Layout spreads hops over the shards. No later one differs from it before LayoutBefore.
 	// It is empty until a cluster from version 1 of the format has ticked.
 	Layout       hop.Layout

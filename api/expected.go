@@ -1,0 +1,22 @@
+package api
+
+import (
+	"cmp"
+	"time"
+)
+
+// MaxExpectedProbes is the most probes that one lease request may announce.
+const MaxExpectedProbes = 50_000
+
+// An ExpectedProbe announces a flow source, so that windows wait for it before its first request.
+// It is safe to repeat: a source that has stopped is awaited again only for a later Since.
+type ExpectedProbe struct {
+	Source string `json:"source"`
+	// Since is when the probe was due to start. Earlier windows don't wait for it.
+	Since time.Time `json:"since,omitzero"`
+}
+
+// Check reports what is wrong with the announcement's form.
+func (p ExpectedProbe) Check() error {
+	return cmp.Or(CheckName("source", p.Source), checkOptionalTime("since", p.Since))
+}

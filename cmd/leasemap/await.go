@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/control"
+)
+
+// awaitedSenders reads --await-leases and --await-flows.
+func awaitedSenders(leases, flows string) (*control.Expected, error) {
+	leaseSources, err := sourceNames(leases, control.MaxExpectedLeaseSources)
+	if err != nil {
+		return nil, fmt.Errorf("--await-leases: %w", err)
+	}
+	names, err := sourceNames(flows, api.MaxExpectedProbes)
+	if err != nil {
+		return nil, fmt.Errorf("--await-flows: %w", err)
+	}
+	probes := make([]api.ExpectedProbe, len(names))
+	for i, name := range names {
+		probes[i].Source = name
+	}
+	return control.Expect(leaseSources, probes), nil
+}
+
+// sourceNames reads a list of names, or "@FILE", with commas or line ends between the names.
+func sourceNames(list string, limit int) (names []string, err error) {
+	if path, isFile := strings.CutPrefix(list, "@"); isFile {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		if list, _, err = transform.String(unicode.BOMOverride(unicode.UTF8.NewDecoder()), string(data)); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	for name := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' || r == '\n' || r == '\r' }) {
+		if name = strings.TrimSpace(name); name == "" {
+			continue
+		}
+		if err := api.CheckName("source", name); err != nil {
+			return nil, err
+		}
+		names = append(names, name)
+	}
+	if len(names) > limit {
+		return nil, fmt.Errorf("%d sources are named; the limit is %d", len(names), limit)
+	}
+	return names, nil
+}

@@ -1,0 +1,80 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
+)
+
+// MaxExpectedLeaseSources is as many as a cluster takes.
+const MaxExpectedLeaseSources = maxLeaseSources
+
+// Expected names senders that may not have reported yet. No watermark can wait for a sender
+// that the cluster has not heard of, so a founding, a restore or a lease source announces them.
+//
+// Invariant: no flow log closes a window by a view unless the log has declared every probe of its
+// slots that was announced up to that view's position. A count takes its announcements and its
+// permission to close from one view, and an announcement stays in the views until every log has
+// counted past it with no slot in transit.
+type Expected struct {
+	LeaseSources []string        `cbor:",omitempty"`
+	Probes       []ExpectedProbe `cbor:",omitempty"`
+}
+
+// An ExpectedProbe is an api.ExpectedProbe. Since is at least 1.
+type ExpectedProbe struct {
+	_      struct{} `cbor:",toarray"`
+	Source string
+	Since  hop.Time
+}
+
+// An Announcement has the probes that one entry announced, until the flow logs have counted past At.
+type Announcement struct {
+	At     lease.Position
+	Probes []ExpectedProbe
+}
+
+// Expect returns the announcement of some senders, or nil if there are none.
+func Expect(leaseSources []string, probes []api.ExpectedProbe) *Expected {
+	if len(leaseSources)+len(probes) == 0 {
+		return nil
+	}
+	e := &Expected{LeaseSources: leaseSources}
+	for _, p := range probes {
+		e.Probes = append(e.Probes, ExpectedProbe{Source: p.Source, Since: max(1, optionalTime(p.Since))})
+	}
+	return e
+}
+
+func (c *core) expect(e *Expected) {
+	for _, name := range e.LeaseSources {
+		_ = c.changeSource(api.SourceChange{Name: name, Action: api.Declare}) // A source without room can't send either.
+	}
+	// A sender may repeat its announcements in every request, also while a flow log is down.
+	pending := map[ExpectedProbe]bool{}
+	for _, a := range c.Announcements {
+		for _, p := range a.Probes {
+			pending[p] = true
+		}
+	}
+	if news := slices.DeleteFunc(e.Probes, func(p ExpectedProbe) bool { return pending[p] }); len(news) > 0 {
+		c.Announcements = append(slices.Clip(c.Announcements), Announcement{At: c.Position, Probes: news})
+	}
+}
+
+// dropAnnouncements forgets the announcements that every flow log has taken. It runs before each
+// tick, since a tick may end a slot move, and a slot in transit belongs to no log.
+func (c *core) dropAnnouncements() {
+	var kept []Announcement
+	for _, a := range c.Announcements {
+		if len(c.Moving) > 0 {
+			a.At = c.Position
+		}
+		if c.Fleet.OldestPosition < a.At {
+			kept = append(kept, a)
+		}
+	}
+	c.Announcements = kept
+}
