@@ -1,6 +1,8 @@
 package api
 
 import (
+	"errors"
+	"fmt"
 	"net/netip"
 	"time"
 )
@@ -17,6 +19,46 @@ type Flow struct {
 	// in 3 s. The probe also marks a DNS query with no answer in 3 s. Other UDP with no
 	// reply is not failed.
 	Failed bool `json:"failed,omitempty"`
+	// Kind is flow unless it is given.
+	Kind RecordKind `json:"kind,omitempty"`
+	// Undirected says that Src sent to Dst, and nothing shows which of them is the client. The
+	// record is in no total, and each end is a possible caller of the other.
+	Undirected bool `json:"undirected,omitempty"`
+	// Translated marks a witness of a call as it left a machine that rewrote its source to Src.
+	// It names no caller. It keeps other probes' witnesses of that call from naming Src.
+	Translated bool `json:"translated,omitempty"`
+}
+
+// A RecordKind says what a record of a batch stands for.
+type RecordKind string
+
+// The kinds of record.
+const (
+	// KindFlow is a call that its sender counts.
+	KindFlow RecordKind = "flow"
+	// KindWitness is a call that its sender saw, and left to another to count. It is in no total.
+	// If its window has no flow between the same services, its source is a possible caller.
+	KindWitness RecordKind = "witness"
+)
+
+// ErrRequests is why a batch with lines of an access log is refused.
+var ErrRequests = errors.New("this release can't count requests from access logs; send their connections as flows")
+
+// Counts reports whether the record is in the totals of flows.
+func (f Flow) Counts() bool { return f.Kind != KindWitness && !f.Undirected }
+
+func (f Flow) checkKind() error {
+	switch {
+	case f.Kind == KindWitness:
+		return nil
+	case f.Kind == "request":
+		return ErrRequests
+	case f.Kind != "" && f.Kind != KindFlow:
+		return fmt.Errorf("kind %.40q is not flow or witness", f.Kind)
+	case f.Translated:
+		return errors.New("only a witness can be translated")
+	}
+	return nil
 }
 
 // FlowRequest is the body of POST /v1/flows. Source, Run and Seq name the batch.

@@ -57,7 +57,7 @@ func CheckBatchName(source, run string, seq uint64, flows int) error {
 
 // Check returns why the flow can't be stored.
 func (f Flow) Check() error {
-	return cmp.Or(checkTime("time", f.Time), checkAddress("src", f.Src.Addr()), checkAddress("dst", f.Dst.Addr()))
+	return cmp.Or(checkTime("time", f.Time), checkAddress("src", f.Src.Addr()), checkAddress("dst", f.Dst.Addr()), f.checkKind())
 }
 
 // Check returns why the event can't be stored.

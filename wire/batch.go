@@ -14,8 +14,8 @@ import (
 const MaxBatchBytes = 5 << 20
 
 const (
-	// version 1 has no flag but lastFlag.
-	version = 2
+	// version 1 has no flag but lastFlag, and version 2 none after marksFlag.
+	version = 3
 
 	seqAt            = 6
 	completeBeforeAt = 14
@@ -36,11 +36,34 @@ const (
 	blindFlag
 	scopeFlag
 	marksFlag
-	knownFlags = marksFlag<<1 - 1
+	uncountedFlag
+	requestsFlag
 )
 
-// MarkFailed is the bit of a flow's marks that says it failed. No other may be set.
-const MarkFailed = 1
+// knownFlags has those of each version.
+var knownFlags = [version + 1]byte{1: lastFlag, 2: marksFlag<<1 - 1, 3: requestsFlag<<1 - 1}
+
+// leastVersion returns the first version that has all the flags.
+func leastVersion(flags byte) byte {
+	v := byte(1)
+	for flags&^knownFlags[v] != 0 {
+		v++
+	}
+	return v
+}
+
+// The bits of a record's marks, one for each flag of a Flow. No other may be set.
+const (
+	MarkFailed = 1 << iota
+	MarkWitness
+	MarkUndirected
+	MarkTranslated
+
+	// MarkBits is how many there are.
+	MarkBits = iota
+	// MarksUncounted are those that keep a record out of the totals of flows.
+	MarksUncounted = MarkWitness | MarkUndirected
+)
 
 // The columns, in the order that they are stored.
 const (
@@ -72,10 +95,14 @@ type Batch struct {
 	// Scope has the bytes of a [Scope]. Equal scopes have equal bytes if an Encoder wrote them.
 	Scope []byte
 
-	// Flows is how many flows the batch has. If it has any, their times lie
+	// Flows is how many records the batch has, of any kind. If it has any, their times lie
 	// between Earliest and Latest, both included.
 	Flows            int
 	Earliest, Latest int64
+	// Uncounted is how many of the records are witnesses or undirected.
+	Uncounted int
+	// Requests says that each record is a [Request].
+	Requests bool
 
 	// content is what a retry must repeat, and body is the end of it, from the count on.
 	content, body []byte
@@ -95,14 +122,14 @@ func Parse(data []byte) (Batch, error) {
 	flags := data[1]
 	if data[0] == 1 {
 		flags &= lastFlag
-	} else if flags&^knownFlags != 0 {
-		return Batch{}, fmt.Errorf("the batch has the unknown flags %#x", flags&^knownFlags)
+	} else if unknown := flags &^ knownFlags[data[0]]; unknown != 0 {
+		return Batch{}, fmt.Errorf("the batch has the unknown flags %#x", unknown)
 	}
 	r := cursor{rest: data[namesAt:]}
 	b := Batch{
 		Source: r.take(int(le.Uint16(data[2:]))), Run: r.take(int(le.Uint16(data[4:]))), Seq: le.Uint64(data[seqAt:]),
 		CompleteBefore: int64(le.Uint64(data[completeBeforeAt:])), Clock: int64(le.Uint64(data[clockAt:])),
-		Last: flags&lastFlag != 0, Lost: uint64(le.Uint32(data[lostAt:])), marked: flags&marksFlag != 0,
+		Last: flags&lastFlag != 0, Lost: uint64(le.Uint32(data[lostAt:])), marked: flags&marksFlag != 0, Requests: flags&requestsFlag != 0,
 	}
 	if flags&watchingFlag != 0 {
 		b.WatchingSince = r.time()
@@ -113,6 +140,9 @@ func Parse(data []byte) (Batch, error) {
 	b.content = r.rest
 	if flags&scopeFlag != 0 {
 		b.Scope = r.sized()
+	}
+	if flags&uncountedFlag != 0 {
+		b.Uncounted = int(r.number(countBytes))
 	}
 	b.body = r.rest
 	b.Flows = int(r.number(countBytes))
@@ -149,6 +179,9 @@ func (b *Batch) AppendFlows(dst []Flow) []Flow {
 func (b *Batch) checkHeader() *api.Error {
 	if b.Flows > api.MaxFlows {
 		return api.Errorf(api.CodeTooLarge, "%d flows in one batch; the limit is %d", b.Flows, api.MaxFlows)
+	}
+	if b.Requests {
+		return api.Errorf(api.CodeInvalid, "%v", api.ErrRequests)
 	}
 	if b.CompleteBefore < 0 || b.Clock < 0 || b.WatchingSince < 0 || b.Earliest < 0 {
 		return api.Errorf(api.CodeInvalid, "the batch has a time before 1970")

@@ -26,10 +26,14 @@ func randomFlows(r *rand.Rand, n int) []Flow {
 		}
 		return Addr{0x20010db8, r.Uint32N(addresses), r.Uint32(), r.Uint32()}
 	}
-	failures := []int{0, 1, 10}[r.IntN(3)]
+	failures, uncounted := []int{0, 1, 10}[r.IntN(3)], []int{0, 3, 10}[r.IntN(3)]
 	flows := make([]Flow, n)
 	for i := range flows {
-		flows[i] = Flow{1e18 + r.Int64N(span), address(), address(), uint16(r.Uint32()), uint16(r.Uint32N(addresses) * 443), r.IntN(10) < failures}
+		witness := r.IntN(10) < uncounted
+		flows[i] = Flow{
+			1e18 + r.Int64N(span), address(), address(), uint16(r.Uint32()), uint16(r.Uint32N(addresses) * 443),
+			r.IntN(10) < failures, witness, r.IntN(20) < uncounted, witness && r.IntN(3) == 0,
+		}
 	}
 	return flows
 }
@@ -78,6 +82,34 @@ func TestABatchOfVersion1IsARetryOfItsFormInVersion2(t *testing.T) {
 	flows[1].Failed = true
 	if checksum(Header{}) == before.Checksum() {
 		t.Error("failed flows have the same checksum")
+	}
+}
+
+func TestBatchesKeepEveryFieldOfEveryRequestAndAreRefused(t *testing.T) {
+	requests := []Request{
+		{Time: 9, Src: Addr4(1), Dst: Addr4(2), SrcPort: 3, DstPort: 4, Backend: Addr{5, 6, 7, 8}, BackendPort: 9, Status: 503, Upstream: 1 << 31, Duration: 3600e9, Precision: 60e9},
+		{Time: 5, Src: Addr4(3), Dst: Addr4(2), DstPort: 80, Precision: 1e6},
+	}
+	b, err := Parse(new(Encoder).AppendLog(nil, Header{Source: "p", Run: "r", Seq: 1, Scope: east}, requests))
+	if got := b.AppendRequests(nil); err != nil || !slices.Equal(got, []Request{requests[1], requests[0]}) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	if refusal := new(Columns).Check(&b); refusal == nil || refusal.Message != api.ErrRequests.Error() {
+		t.Errorf("got the refusal %v", refusal)
+	}
+}
+
+func TestMarksMustFitEachOtherAndTheHeader(t *testing.T) {
+	h := Header{Source: "p", Run: "r", Seq: 1}
+	miscounted := new(Encoder).Append(nil, h, []Flow{{Time: 5, Witness: true}})
+	miscounted[namesAt+len("pr")] = 0
+	for name, data := range map[string][]byte{
+		"a witness that the header leaves out": miscounted,
+		"a translated flow":                    new(Encoder).Append(nil, h, []Flow{{Time: 5, Translated: true}}),
+	} {
+		if b, err := Parse(data); err != nil || new(Columns).Check(&b) == nil {
+			t.Errorf("%s was not refused by its check: %v", name, err)
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ type Columns struct {
 	// The batch's first flows are decoded, and all but the skipped ones returned.
 	flows, skipped int
 	earliest       int64
-	columns        [columnCount]column
+	columns        [columnCount + requestColumns]column
 
 	times              []int64
 	srcs, dsts         []Addr
@@ -34,15 +34,16 @@ func (c *Columns) Open(b *Batch) error {
 	rest := b.body[countBytes:]
 	if b.Flows > 0 {
 		rest = b.body[columnsAt:]
-		stored := c.columns[:]
+		stored := c.columns[:columnCount]
 		if !b.marked {
 			stored, c.columns[marks] = c.columns[:marks], column{}
 		}
-		for i := range stored {
-			var ok bool
-			if rest, ok = stored[i].parse(rest, b.Flows); !ok {
-				return errColumns
-			}
+		var ok bool
+		if rest, ok = parseColumns(stored, rest, b.Flows); ok && b.Requests {
+			rest, ok = parseColumns(c.columns[columnCount:], rest, b.Flows)
+		}
+		if !ok {
+			return errColumns
 		}
 	}
 	if len(rest) != 0 {
@@ -50,6 +51,15 @@ func (c *Columns) Open(b *Batch) error {
 	}
 	c.flows = b.Flows
 	return nil
+}
+
+func parseColumns(columns []column, data []byte, flows int) (rest []byte, ok bool) {
+	for i := range columns {
+		if data, ok = columns[i].parse(data, flows); !ok {
+			return nil, false
+		}
+	}
+	return data, true
 }
 
 // Narrow leaves out the flows whose times are not in [from, until), and returns how
@@ -67,7 +77,7 @@ func (c *Columns) Check(b *Batch) *api.Error {
 	if refusal := b.checkHeader(); refusal != nil {
 		return refusal
 	}
-	if err := errors.Join(c.Open(b), c.checkTimes(b.Latest), c.checkMarks(), c.checkScope(b.Scope)); err != nil {
+	if err := errors.Join(c.Open(b), c.checkTimes(b.Latest), c.checkMarks(b.Uncounted), c.checkScope(b.Scope)); err != nil {
 		return api.Errorf(api.CodeInvalid, "%v", err)
 	}
 	return nil
@@ -86,12 +96,35 @@ func (c *Columns) checkTimes(latest int64) error {
 	return nil
 }
 
-// checkMarks keeps the other marks free for later releases to give a meaning.
-func (c *Columns) checkMarks() error {
-	if c.Marked() && slices.Max(c.Marks()) > MarkFailed {
-		return errors.New("a flow has an unknown mark")
+// checkMarks makes sure that the header's count can be trusted without decoding. It also keeps
+// the other marks free for later releases to give a meaning.
+func (c *Columns) checkMarks(uncounted int) error {
+	var marks []uint32 // Stays empty if every record counts.
+	if c.Marked() {
+		if all := c.Marks(); slices.Max(all) > MarkFailed {
+			marks = all
+		}
+	}
+	for _, m := range marks {
+		switch {
+		case m>>MarkBits != 0:
+			return errors.New("a flow has an unknown mark")
+		case m&(MarkWitness|MarkTranslated) == MarkTranslated:
+			return errors.New("only a witness can be translated")
+		}
+	}
+	if CountUncounted(marks) != uncounted {
+		return errors.New("the batch's marks don't fit its count of witnesses and undirected flows")
 	}
 	return nil
+}
+
+// CountUncounted returns how many of the records with these marks are in no total of flows.
+func CountUncounted(marks []uint32) (n int) {
+	for _, m := range marks {
+		n += int(min(m&MarksUncounted, 1))
+	}
+	return n
 }
 
 // maxChecked bounds the scopes that are remembered. The next makes them be forgotten.
@@ -178,7 +211,7 @@ func (c *Columns) Marked() bool {
 	return c.flows > 0 && (!c.columns[marks].constant() || c.columns[marks].base != 0)
 }
 
-// Marks returns the flows' marks: MarkFailed or 0.
+// Marks returns the flows' marks.
 func (c *Columns) Marks() []uint32 { return c.unpack(&c.marks, marks) }
 
 // AppendFlows appends the flows, with all their fields.
@@ -186,7 +219,11 @@ func (c *Columns) AppendFlows(dst []Flow) []Flow {
 	times, srcs, dsts := c.Times(), c.Srcs(), c.Dsts()
 	srcPorts, dstPorts, marks := c.SrcPorts(), c.DstPorts(), c.Marks()
 	for i, t := range times {
-		dst = append(dst, Flow{t, srcs[i], dsts[i], uint16(srcPorts[i]), uint16(dstPorts[i]), marks[i]&MarkFailed != 0})
+		m := marks[i]
+		dst = append(dst, Flow{
+			t, srcs[i], dsts[i], uint16(srcPorts[i]), uint16(dstPorts[i]),
+			m&MarkFailed != 0, m&MarkWitness != 0, m&MarkUndirected != 0, m&MarkTranslated != 0,
+		})
 	}
 	return dst
 }

@@ -36,13 +36,11 @@ func HeaderFrom(r *api.FlowRequest) Header {
 }
 
 // Append appends a batch to dst. The flows may be in any order, and are left so.
-// A batch that needs nothing newer has version 1, which every release takes.
+// A batch has the oldest version that can hold it.
 func (e *Encoder) Append(dst []byte, h Header, flows []Flow) []byte {
 	start := len(dst)
 	dst = e.append(dst, h, flows)
-	if flags := dst[start+1]; flags&^lastFlag == 0 {
-		dst[start] = 1
-	}
+	dst[start] = leastVersion(dst[start+1])
 	return dst
 }
 
@@ -71,17 +69,22 @@ func (e *Encoder) append(dst []byte, h Header, flows []Flow) []byte {
 		dst = appendSized(dst, string(h.Scope))
 	}
 
-	dst = le.AppendUint32(dst, uint32(len(flows)))
 	if len(flows) == 0 {
-		return dst
+		return le.AppendUint32(dst, 0)
 	}
 	flows = e.inTimeOrder(flows)
-	dst = le.AppendUint64(le.AppendUint64(dst, uint64(flows[0].Time)), uint64(flows[len(flows)-1].Time))
 	e.transpose(flows)
+	highest := slices.Max(e.columns[marks])
+	if highest > MarkFailed {
+		dst[flagsAt] |= uncountedFlag
+		dst = le.AppendUint32(dst, uint32(CountUncounted(e.columns[marks])))
+	}
+	dst = le.AppendUint32(dst, uint32(len(flows)))
+	dst = le.AppendUint64(le.AppendUint64(dst, uint64(flows[0].Time)), uint64(flows[len(flows)-1].Time))
 	for _, values := range e.columns[:marks] {
 		dst = e.writer.append(dst, values)
 	}
-	if slices.Max(e.columns[marks]) != 0 {
+	if highest != 0 {
 		dst[flagsAt] |= marksFlag
 		dst = e.writer.append(dst, e.columns[marks])
 	}
@@ -113,10 +116,7 @@ func (e *Encoder) transpose(flows []Flow) {
 		c[srcWords][i], c[srcWords+1][i], c[srcWords+2][i], c[srcWords+3][i] = f.Src[0], f.Src[1], f.Src[2], f.Src[3]
 		c[dstWords][i], c[dstWords+1][i], c[dstWords+2][i], c[dstWords+3][i] = f.Dst[0], f.Dst[1], f.Dst[2], f.Dst[3]
 		c[srcPort][i], c[dstPort][i] = uint32(f.SrcPort), uint32(f.DstPort)
-		c[marks][i] = 0
-		if f.Failed {
-			c[marks][i] = MarkFailed
-		}
+		c[marks][i] = f.marks()
 	}
 }
 

@@ -53,21 +53,44 @@ type Flow struct {
 	Src, Dst         Addr
 	SrcPort, DstPort uint16
 	Failed           bool
+	// Witness stands for api.KindWitness. Only a witness can be Translated.
+	Witness, Undirected, Translated bool
+}
+
+// Counts reports whether the record is in the totals of flows.
+func (f Flow) Counts() bool { return !f.Witness && !f.Undirected }
+
+func (f *Flow) marks() uint32 {
+	return markIf(f.Failed, MarkFailed) | markIf(f.Witness, MarkWitness) | markIf(f.Undirected, MarkUndirected) | markIf(f.Translated, MarkTranslated)
+}
+
+func markIf(set bool, mark uint32) uint32 {
+	if set {
+		return mark
+	}
+	return 0
 }
 
 // FlowFrom converts f, which must have passed its Check.
 func FlowFrom(f api.Flow) Flow {
-	return Flow{f.Time.UnixNano(), AddrFrom(f.Src.Addr()), AddrFrom(f.Dst.Addr()), f.Src.Port(), f.Dst.Port(), f.Failed}
+	return Flow{
+		f.Time.UnixNano(), AddrFrom(f.Src.Addr()), AddrFrom(f.Dst.Addr()), f.Src.Port(), f.Dst.Port(),
+		f.Failed, f.Kind == api.KindWitness, f.Undirected, f.Translated,
+	}
 }
 
 // API converts f.
 func (f Flow) API() api.Flow {
-	return api.Flow{
+	converted := api.Flow{
 		Time:   timeFrom(f.Time),
 		Src:    netip.AddrPortFrom(f.Src.Netip(), f.SrcPort),
 		Dst:    netip.AddrPortFrom(f.Dst.Netip(), f.DstPort),
-		Failed: f.Failed,
+		Failed: f.Failed, Undirected: f.Undirected, Translated: f.Translated,
 	}
+	if f.Witness {
+		converted.Kind = api.KindWitness
+	}
+	return converted
 }
 
 // A Header is an api.FlowRequest without its flows. Times are in Unix nanoseconds,

@@ -7,16 +7,14 @@ import (
 	"github.com/leasemap/leasemap/internal/base/packed"
 )
 
-// stepVersion 1 has neither First nor Layout, and up to 2 the deltas have flows only.
-const stepVersion = 3
+// stepVersion 1 has neither First nor Layout, and up to 2 the deltas have no failed flows. Up to 3
+// their only Kind is Flow.
+const stepVersion = 4
 
 // A flow log stores a move's deltas without their header, and may send them under a later
 // release's. So deltas have a version of their own, after a zero. Those of version 1 start
 // with their number instead, and a zero alone is no deltas in any version.
 const deltasVersion = 2
-
-// lateRows is the one kind of delta, besides the plain one, that there is so far.
-const lateRows = 1
 
 // A Step is one shard's share of one numbered piece of a flow log's work. A shard
 // applies each log's steps whole, in order and once, so a reader never sees half
@@ -51,6 +49,9 @@ type Delta struct {
 	// Late rows come from the late ledger. They are positive, and are kept apart
 	// from the window's totals.
 	Late bool
+	Kind Kind
+	// Via is the middlebox whose log has the rows, if the Kind is Request, and otherwise zero.
+	Via  Party
 	Rows []Row // Strictly rising by key, and none has a zero Count.
 }
 
@@ -75,7 +76,10 @@ func AppendDeltas(dst []byte, deltas []Delta) []byte {
 	}
 	dst = packed.Append(slices.Grow(dst, 3*rows), deltasVersion, uint64(len(deltas)))
 	for _, d := range deltas {
-		dst = AppendRows(packed.Append(dst, uint64(d.Window), packed.Bit(d.Late)*lateRows), d.Rows)
+		if dst = packed.Append(dst, uint64(d.Window), uint64(d.Kind)<<1|packed.Bit(d.Late)); d.Kind == Request {
+			dst = packed.Append(dst, uint64(d.Via))
+		}
+		dst = AppendRows(dst, d.Rows)
 	}
 	return dst
 }
@@ -124,14 +128,19 @@ func readDeltas(r *packed.Reader, spare []Delta) []Delta {
 }
 
 func readDelta(r *packed.Reader, rows []Row) Delta {
-	w, kind := Window(r.Uint()), r.Uint()
-	if kind > lateRows {
+	w, tag := Window(r.Uint()), r.Uint()
+	if tag>>1 >= uint64(kinds) {
 		r.Fail()
 	}
-	return Delta{w, kind == lateRows, ReadRows(r, rows)}
+	d := Delta{Window: w, Late: tag&1 == 1, Kind: Kind(tag >> 1)}
+	if d.Kind == Request {
+		d.Via = Party(r.Uint())
+	}
+	d.Rows = ReadRows(r, rows)
+	return d
 }
 
 func readOldDelta(r *packed.Reader, rows []Row) Delta {
 	tag := r.Uint()
-	return Delta{Window(tag >> 1), tag&1 == 1, readOldChanges(r, rows)}
+	return Delta{Window: Window(tag >> 1), Late: tag&1 == 1, Rows: readOldChanges(r, rows)}
 }

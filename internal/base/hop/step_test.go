@@ -14,6 +14,8 @@ var sample = Step{Log: 3, Number: 9, Move: true, AsOf: 1e18, Settled: 2e10, Clos
 		{NewKey(NewParty(1, Plain), NewParty(MaxServices-1, Gateway), 65535), Count{1 << 40, 1 << 39}},
 	}},
 	{Window: 8, Late: true, Rows: []Row{{NewKey(4, 8, 0), Count{0, -2}}}},
+	{Window: 8, Late: true, Kind: Witness, Rows: []Row{{NewKey(4, 8, 0), Count{1, 0}}}},
+	{Window: 8, Kind: Request, Via: NewParty(9, Gateway), Rows: []Row{{NewKey(4, 8, 0), Count{7, 1}}}},
 }}
 
 func TestAStepSurvivesEncoding(t *testing.T) {

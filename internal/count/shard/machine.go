@@ -176,6 +176,9 @@ func (m *Machine) applyStep(s *state, step *hop.Step, data []byte) error {
 		}
 	}
 	for _, d := range step.Deltas {
+		if d.Kind != hop.Flow {
+			continue
+		}
 		if d.Late {
 			m.noteLate(step, d)
 		}

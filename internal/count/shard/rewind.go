@@ -102,6 +102,9 @@ func (u *undoing) amendments(c *Config) ([]amendment, error) {
 	}
 	list := make([]amendment, len(step.Deltas))
 	for i, d := range step.Deltas {
+		if d.Kind != hop.Flow { // No total has these rows, so an answer may see any cut of their moves.
+			d.Rows = nil
+		}
 		for j := range d.Rows {
 			d.Rows[j].Count = hop.Count{}.Minus(d.Rows[j].Count)
 		}

@@ -91,7 +91,7 @@ func (s *state) place(at batchAt, b *wire.Batch, f fate) int64 {
 		s.Ledger = append(s.Ledger, lateBatch{At: at, Latest: tooLate.latest, Flows: tooLate.flows, Before: f.closed})
 	}
 	s.Open.add(at, b, inTime)
-	s.Flows, s.LateFlows = s.Flows+uint64(inTime.flows), s.LateFlows+uint64(tooLate.flows)
+	s.Flows, s.LateFlows = s.Flows+uint64(inTime.flows-inTime.uncounted), s.LateFlows+uint64(tooLate.flows-tooLate.uncounted)
 	return inTime.flows
 }
 

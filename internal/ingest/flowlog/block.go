@@ -56,25 +56,25 @@ type lateBatch struct {
 
 // A part is the flows of a batch that are on one side of the closed time.
 type part struct {
-	flows            int64
+	flows, uncounted int64 // As in a wire.Batch.
 	earliest, latest hop.Time
 }
 
 func whole(b *wire.Batch) part {
-	return part{flows: int64(b.Flows), earliest: hop.Time(b.Earliest), latest: hop.Time(b.Latest)}
+	return part{flows: int64(b.Flows), uncounted: int64(b.Uncounted), earliest: hop.Time(b.Earliest), latest: hop.Time(b.Latest)}
 }
 
 // hasFlowBefore reads the flows if it must, since a batch's Earliest may lie before its first.
 func hasFlowBefore(b *wire.Batch, t hop.Time) bool {
-	return b.Flows > 0 && hop.Time(b.Earliest) < t && (hop.Time(b.Latest) < t || hop.Time(timesOf(b)[0]) < t)
+	return b.Flows > 0 && hop.Time(b.Earliest) < t && (hop.Time(b.Latest) < t || hop.Time(columnsOf(b).Times()[0]) < t)
 }
 
-func timesOf(b *wire.Batch) []int64 {
+func columnsOf(b *wire.Batch) *wire.Columns {
 	var columns wire.Columns
 	if err := columns.Open(b); err != nil {
 		panic(fmt.Sprintf("BUG: stored batch: %v", err))
 	}
-	return columns.Times()
+	return &columns
 }
 
 // split divides a batch that has a flow before closed.
@@ -82,10 +82,12 @@ func split(b *wire.Batch, closed hop.Time) (before, from part) {
 	if hop.Time(b.Latest) < closed {
 		return whole(b), part{}
 	}
-	times := timesOf(b)
+	columns := columnsOf(b)
+	times := columns.Times()
 	n, _ := slices.BinarySearch(times, int64(closed))
-	return part{flows: int64(n), earliest: hop.Time(times[0]), latest: hop.Time(times[n-1])},
-		part{flows: int64(len(times) - n), earliest: hop.Time(times[n]), latest: hop.Time(b.Latest)}
+	uncounted := wire.CountUncounted(columns.Marks()[:n])
+	return part{flows: int64(n), uncounted: int64(uncounted), earliest: hop.Time(times[0]), latest: hop.Time(times[n-1])},
+		part{flows: int64(len(times) - n), uncounted: int64(b.Uncounted - uncounted), earliest: hop.Time(times[n]), latest: hop.Time(b.Latest)}
 }
 
 // add takes the part of a batch that is to be counted, which is its later flows, if any.

@@ -26,6 +26,7 @@ type decoder struct {
 	columns wire.Columns
 	scope   *scope
 	codes   []uint32
+	union   uint32 // Has each mark that any of its records may have.
 	// The last chunk refers to wide. Its flows have these ports, and these marks unless that is nil.
 	ports, marks []uint32
 	chunk        [chunkFlows]flow
@@ -43,10 +44,13 @@ func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq[[]flow] {
 		d.open(b, p)
 		times, ports := d.columns.Times(), d.columns.DstPorts()
 		var marks []uint32
-		if d.marks = nil; d.columns.Marked() {
-			marks = d.columns.Marks()
+		if d.marks, d.union = nil, 0; d.columns.Marked() {
+			marks, d.union = d.columns.Marks(), wire.MarkFailed
 		}
-		d.codes = d.book.encode(d.codes, ports, marks)
+		if b.Uncounted > 0 {
+			d.union = unionOf(marks)
+		}
+		d.codes = d.book.encode(d.codes, ports, marks, d.union)
 		codes := d.codes
 		var srcs, dsts []wire.Addr
 		srcs4, dsts4, narrow := d.columns.IPv4()
@@ -70,6 +74,16 @@ func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq[[]flow] {
 		}
 	}
 }
+
+func unionOf(marks []uint32) (union uint32) {
+	for _, m := range marks {
+		union |= m
+	}
+	return union
+}
+
+// counts reports whether the i'th record of the last chunk is in the totals of flows.
+func (d *decoder) counts(i int) bool { return d.marks == nil || d.marks[i]&wire.MarksUncounted == 0 }
 
 func (d *decoder) open(b *wire.Batch, p Period) {
 	if err := d.columns.Open(b); err != nil {

@@ -39,7 +39,7 @@ func TestResultsAreRightAfterAFailedReadOfTheLeases(t *testing.T) {
 			leases.join(want, live[0], false)
 			leases.join(want, late[0], true)
 			got.mustEqual(t, want)
-			if want[row{deltaKey{epoch.Window(), false}, hop.NewKey(service(3), service(1), 0)}].Flows != 1 {
+			if want[row{deltaKey{window: epoch.Window()}, hop.NewKey(service(3), service(1), 0)}].Flows != 1 {
 				t.Errorf("the model has %v", want)
 			}
 		})

@@ -129,6 +129,9 @@ func (c *trial) batches(flows, ports int) (batches []sent) {
 				Time: int64(from + (c.when()-epoch)%length), Src: c.ip(), Dst: c.ip(),
 				DstPort: uint16(c.IntN(ports) * 30001), Failed: failing && c.IntN(3) == 0,
 			}
+			if f := &b.flows[i]; len(b.flows)%2 == 0 {
+				f.Witness, f.Undirected, f.Translated = i%3 == 1, i%5 == 1, i%6 == 1
+			}
 		}
 		if c.IntN(4) == 0 {
 			b.period.From = hop.Time(b.flows[0].Time)
@@ -176,10 +179,13 @@ func (c *trial) search(k Block, batches []sent) {
 		scope := b.scope.Normal()
 		for _, f := range slices.SortedStableFunc(slices.Values(b.flows), func(f, g wire.Flow) int { return cmp.Compare(f.Time, g.Time) }) {
 			one := totals{}
-			c.leases.join(one, sent{b.scope, []wire.Flow{f}, Period{max(b.period.From, q.From), q.To}}, false)
+			plain := wire.Flow{Time: f.Time, Src: f.Src, Dst: f.Dst, DstPort: f.DstPort}
+			c.leases.join(one, sent{b.scope, []wire.Flow{plain}, Period{max(b.period.From, q.From), q.To}}, false)
 			for r := range one {
-				if q.Hops == nil || q.Hops[0] == r.hop {
-					q.Hops = []hop.Key{r.hop}
+				if q.Hops == nil {
+					q.Hops, q.Uncounted = []hop.Key{r.hop}, !f.Counts()
+				}
+				if (q.Hops[0] == r.hop || f.Undirected && q.Hops[0] == r.hop.Reversed()) && q.Uncounted != f.Counts() && !f.Translated {
 					want = append(want, Sample{f, r.hop, "probe", scope.NetworkOf(api.Range(f.Src.Netip())), scope.NetworkOf(api.Range(f.Dst.Netip()))})
 				}
 			}

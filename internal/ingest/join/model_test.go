@@ -214,7 +214,19 @@ func (m *model) join(t totals, b sent, late bool) {
 		}
 		if when >= b.period.From && when < b.period.Until {
 			key := hop.NewKey(owner(f.Src), owner(f.Dst), f.DstPort)
-			t.add(row{deltaKey{when.Window(), late}, key}, hop.Count{Flows: 1, Failed: int64(oneIf(f.Failed))})
+			kind, count := hop.Flow, hop.Count{Flows: 1, Failed: int64(oneIf(f.Failed && !f.Undirected && !f.Translated))}
+			switch {
+			case f.Translated:
+				kind = hop.Translated
+			case f.Undirected:
+				kind = hop.Undirected
+			case f.Witness:
+				kind = hop.Witness
+			}
+			t.add(row{deltaKey{when.Window(), late, kind}, key}, count)
+			if f.Undirected {
+				t.add(row{deltaKey{when.Window(), late, kind}, hop.NewKey(key.Callee(), key.Caller(), 0)}, count)
+			}
 		}
 	}
 }
@@ -229,7 +241,7 @@ func (t totals) drain(tb testing.TB, tally *Tally, shards int) totals {
 					tb.Fatalf("row %d of %v is zero or out of order", i, d.Rows)
 				}
 				if r.Key.Shard(shards) == shard {
-					t.add(row{deltaKey{d.Window, d.Late}, r.Key}, r.Count)
+					t.add(row{deltaKey{d.Window, d.Late, d.Kind}, r.Key}, r.Count)
 				}
 			}
 		}

@@ -35,7 +35,7 @@ func (j *Joiner) note(notes *character.Notes, flows []flow, hops []hop.Key) {
 	var ends [2]character.End
 	strays := notes.Strays(&places, hops)
 	for i := range notes.Sample(len(flows)) {
-		if _, stray := slices.BinarySearch(strays, uint8(i)); stray {
+		if _, stray := slices.BinarySearch(strays, uint8(i)); stray || !j.decoder.counts(i) {
 			continue
 		}
 		for e, owner := range [...]hop.Party{hops[i].Caller(), hops[i].Callee()} {
@@ -45,6 +45,9 @@ func (j *Joiner) note(notes *character.Notes, flows []flow, hops []hop.Key) {
 		}
 	}
 	for _, i := range strays {
+		if !j.decoder.counts(int(i)) {
+			continue
+		}
 		for e, w := range flows[i].ends {
 			ends[e] = character.End{Address: *j.addressOf(w, &ends[e].Address), Unlisted: !w.hasID()}
 		}

@@ -20,6 +20,8 @@ type SampleQuery struct {
 	By api.By
 	// During, unless nil, has the times at which each hop's flows are wanted.
 	During map[hop.Key][]Period
+	// Uncounted asks for the witnesses and undirected flows on the hops, in place of their flows.
+	Uncounted bool
 	// FailedOn, unless empty, asks only for a failed flow of each hop to each of these ports, and one to any other.
 	FailedOn []uint16
 }
@@ -55,6 +57,15 @@ func (q *SampleQuery) Wants(found *Samples) bool {
 func (q *SampleQuery) Matches(k hop.Key, at hop.Time) bool {
 	_, found := slices.BinarySearch(q.Hops, k)
 	return found && (q.During == nil || slices.ContainsFunc(q.During[k], func(p Period) bool { return p.has(at) }))
+}
+
+// matchesRecord is Matches for the i'th record of d's last chunk, which may be of any kind.
+func (q *SampleQuery) matchesRecord(d *decoder, i int, k hop.Key, at hop.Time) bool {
+	if d.counts(i) {
+		return !q.Uncounted && q.Matches(k, at)
+	}
+	marks := d.marks[i]
+	return q.Uncounted && marks&wire.MarkTranslated == 0 && (q.Matches(k, at) || marks&wire.MarkUndirected != 0 && q.Matches(k.Reversed(), at))
 }
 
 func (q *SampleQuery) seenIn(found *Samples) map[failedWay]bool {
@@ -108,7 +119,7 @@ func (j *Joiner) Search(found *Samples, b Block, q SampleQuery, stop func() bool
 		for flows, hops := range j.joinBatch(batch, p.within(Period{q.From, q.To})) {
 			found.Searched += int64(len(flows))
 			for i, f := range flows {
-				if !q.Matches(hops[i], f.time) || !q.Wants(found) {
+				if !q.matchesRecord(&j.decoder, i, hops[i], f.time) || !q.Wants(found) {
 					continue
 				}
 				if len(raw) == 0 {

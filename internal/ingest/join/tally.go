@@ -28,18 +28,19 @@ type Tally struct {
 type deltaKey struct {
 	window hop.Window
 	late   bool
+	kind   hop.Kind
 }
 
 func (k deltaKey) compare(other deltaKey) int {
-	return cmp.Or(cmp.Compare(k.window, other.window), cmp.Compare(oneIf(k.late), oneIf(other.late)))
+	return cmp.Or(cmp.Compare(k.window, other.window), cmp.Compare(oneIf(k.late), oneIf(other.late)), cmp.Compare(k.kind, other.kind))
 }
 
 // counters has a counter for each measure of a hop.Count. Few flows add to any but the
 // first, so the others cost little.
 type counters [hop.Measures]counter
 
-// maxSpare keeps enough emptied counters for the windows that corrections touch.
-const maxSpare = 16
+// maxSpare keeps enough emptied counters for the windows that corrections touch, in two kinds.
+const maxSpare = 32
 
 func (t *Tally) counters(key deltaKey) *counters {
 	if c := t.deltas[key]; c != nil {
@@ -64,46 +65,47 @@ func (t *Tally) count(flows []flow, hops []hop.Key, d *decoder, late bool) {
 		if to = len(flows); flows[to-1].time >= w.End() {
 			to = sort.Search(len(flows), func(i int) bool { return flows[i].time >= w.End() })
 		}
-		c := t.counters(deltaKey{w, late})
-		for m, marks := range measured {
-			keys := hops[from:to]
-			if marks != 0 {
-				if d.marks == nil {
-					continue
-				}
-				keys = selectMarked(&t.keys, keys, d.marks[from:to], uint32(marks>>portBits))
+		for i := range sums {
+			s, keys := &sums[i], hops[from:to]
+			if d.union&s.with != s.with {
+				continue
 			}
-			if late {
-				c[m].add(keys, 1)
+			if d.union&(s.with|s.without) != 0 {
+				keys = selectMarked(&t.keys, keys, d.marks[from:to], s)
+			}
+			if c := &t.counters(deltaKey{w, late, s.kind})[s.measure]; late {
+				c.add(keys, 1)
 			} else {
-				c[m].count(keys)
+				c.count(keys)
 			}
 		}
 	}
 }
 
-func selectMarked(keys *[chunkFlows]hop.Key, hops []hop.Key, marks []uint32, wanted uint32) []hop.Key {
-	n := 0
-	for i, has := range marks {
-		if has&wanted == wanted { // Few do.
-			keys[uint8(n)] = hops[i]
-			n++
-		}
+func selectMarked(keys *[chunkFlows]hop.Key, hops []hop.Key, marks []uint32, s *sum) []hop.Key {
+	n, own := 0, *s
+	for i, has := range marks { // A branch on a witness's mark would often be mispredicted.
+		keys[uint8(n)] = hops[i]
+		n += int(oneIf(own.takes(has)))
 	}
-	return keys[:n]
+	return s.orient(keys[:n])
 }
 
 // add adds n for each flow, at once. They may be in any order.
 func (t *Tally) add(all []joined, n int64) {
 	for flows := range slices.Chunk(all, chunkFlows) {
+		var union traits
+		for i := range flows {
+			union |= flows[i].traits
+		}
 		for len(flows) > 0 {
 			w := flows[0].time.Window()
-			c, rest := t.counters(deltaKey{window: w}), 0
-			for m := range c {
-				if keys := selectHops(&t.keys, flows, w, m); len(keys) > 0 {
-					c[m].add(keys, n)
+			for i := range sums {
+				if s := &sums[i]; union.marks()&s.with == s.with {
+					t.counters(deltaKey{window: w, kind: s.kind})[s.measure].add(selectHops(&t.keys, flows, w, s), n)
 				}
 			}
+			rest := 0
 			for _, f := range flows {
 				t.rest[uint8(rest)] = f
 				rest += int(oneIf(!f.isIn(w)))
@@ -115,19 +117,19 @@ func (t *Tally) add(all []joined, n int64) {
 
 func (f *joined) isIn(w hop.Window) bool { return uint64(f.time-w.Start()) < uint64(hop.WindowLength) }
 
-// selectHops returns the hops of the flows in a window that add to the m'th measure.
+// selectHops returns the hops of the flows in a window that add to a sum.
 //
 //go:noinline
-func selectHops(keys *[chunkFlows]hop.Key, flows []joined, w hop.Window, m int) []hop.Key {
-	n, marks := 0, measured[m]
+func selectHops(keys *[chunkFlows]hop.Key, flows []joined, w hop.Window, s *sum) []hop.Key {
+	n := 0
 	for i := range flows {
 		// Few flows have a mark, and few chunks span two windows.
-		if f := &flows[i]; f.traits&marks == marks && f.isIn(w) {
+		if f := &flows[i]; s.takes(f.marks()) && f.isIn(w) {
 			keys[uint8(n)] = f.hop
 			n++
 		}
 	}
-	return keys[:n]
+	return s.orient(keys[:n])
 }
 
 // Rows returns about how many rows the tally holds.
@@ -147,9 +149,9 @@ func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
 		for m := range c {
 			t.cells[m] = t.sorter.sort(c[m].drainQueues(c[m].drain(t.cells[m][:0]), &t.sum))
 		}
-		for shard, rows := range t.partition(layout.At(key.window)) {
+		for shard, rows := range t.partition(layout.At(key.window), key.kind) {
 			if len(rows) > 0 {
-				deltas[shard] = append(deltas[shard], hop.Delta{Window: key.window, Late: key.late, Rows: rows})
+				deltas[shard] = append(deltas[shard], hop.Delta{Window: key.window, Late: key.late, Kind: key.kind, Rows: rows})
 			}
 		}
 		if len(t.spare) < maxSpare {
@@ -163,7 +165,7 @@ func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
 }
 
 // partition merges the sorted cells of each measure into rows, and deals those to n shards.
-func (t *Tally) partition(n int) [][]hop.Row {
+func (t *Tally) partition(n int, kind hop.Kind) [][]hop.Row {
 	cells, shards := t.cells, make([][]hop.Row, n)
 	room := len(cells[0])/n + len(cells[0])/(8*n)
 	if cap(t.rows)-len(t.rows) < n*room {
@@ -179,7 +181,7 @@ func (t *Tally) partition(n int) [][]hop.Row {
 		case !more:
 			return shards
 		case r.Count == hop.Count{}:
-		case r.Key.Evidence():
+		case r.Key.Evidence() && kind == hop.Flow:
 			for i := range shards {
 				shards[i] = append(shards[i], r)
 			}

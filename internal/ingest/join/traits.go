@@ -10,47 +10,75 @@ import (
 // Traits is all that a count needs of a flow besides its time and its addresses: the
 // destination's port, and above it the marks that the batch gave it.
 //
-// A flow and the index carry only a code for them. So a further mark needs a bit more
-// in markBits, and an entry in measured.
+// A flow and the index carry only a code for them. So a further mark needs only
+// an entry in sums.
 type traits uint32
 
 const (
 	portBits = 16
-	markBits = 1
-	codeBits = portBits + markBits
+	codeBits = portBits + wire.MarkBits
 )
 
 func (t traits) port() uint16 { return uint16(t) }
 
-// measured has, for each measure of a hop.Count, the marks of the flows that add to it.
-var measured = [hop.Measures]traits{0, wire.MarkFailed << portBits}
+func (t traits) marks() uint32 { return uint32(t >> portBits) }
+
+// A sum says which records add to one measure of one kind of row: those that have all of
+// some marks, and none of some others.
+type sum struct {
+	kind          hop.Kind
+	measure       int
+	with, without uint32
+	reversed      bool // They add to the hop from their destination to their source.
+}
+
+func (s *sum) takes(marks uint32) bool { return marks&(s.with|s.without) == s.with }
+
+var sums = [...]sum{
+	{kind: hop.Flow, without: wire.MarksUncounted},
+	{kind: hop.Flow, measure: 1, with: wire.MarkFailed, without: wire.MarksUncounted},
+	{kind: hop.Witness, with: wire.MarkWitness, without: wire.MarkUndirected | wire.MarkTranslated},
+	{kind: hop.Witness, measure: 1, with: wire.MarkWitness | wire.MarkFailed, without: wire.MarkUndirected | wire.MarkTranslated},
+	{kind: hop.Undirected, with: wire.MarkUndirected, without: wire.MarkTranslated},
+	{kind: hop.Undirected, with: wire.MarkUndirected, without: wire.MarkTranslated, reversed: true},
+	{kind: hop.Translated, with: wire.MarkTranslated},
+	{kind: hop.Translated, with: wire.MarkTranslated | wire.MarkUndirected, reversed: true},
+}
+
+// orient turns the hops of the records that s takes into those of its rows, in place.
+func (s *sum) orient(hops []hop.Key) []hop.Key {
+	for i := 0; s.reversed && i < len(hops); i++ {
+		hops[i] = hops[i].Reversed()
+	}
+	return hops
+}
 
 // A codebook numbers the traits of one block's flows. Few ports are in use, so a code
 // leaves most of an index's record to the time.
 type codebook struct {
 	traits []traits // By code.
-	// codes has one more than the code of each that is in the book.
-	codes *[1 << codeBits]uint32
+	// codes has one more than the code of each that is in the book. It grows with the marks that are met.
+	codes []uint32
 }
 
 func (b *codebook) reset() {
-	if b.codes == nil {
-		b.codes = new([len(b.codes)]uint32)
-	}
 	for _, t := range b.traits {
 		b.codes[t] = 0
 	}
 	b.traits = b.traits[:0]
 }
 
-// encode returns the code of each flow's traits, in dst's memory. Marks may be nil.
-func (b *codebook) encode(dst, ports, marks []uint32) []uint32 {
+// encode returns the code of each flow's traits, in dst's memory. Marks may be nil, and union has the bits of all.
+func (b *codebook) encode(dst, ports, marks []uint32, union uint32) []uint32 {
+	if lacking := int(union+1)<<portBits - len(b.codes); lacking > 0 {
+		b.codes = append(b.codes, make([]uint32, lacking)...)
+	}
 	dst = slices.Grow(dst[:0], len(ports))[:len(ports)]
 	codes := b.codes
 	for i, port := range ports {
 		t := traits(uint16(port))
 		if i < len(marks) {
-			t |= traits(marks[i]%(1<<markBits)) << portBits
+			t |= traits(marks[i]) << portBits
 		}
 		if codes[t] == 0 {
 			b.traits = append(b.traits, t)

@@ -163,6 +163,12 @@ func readFlow(d *jsontext.Decoder, f *api.Flow) error {
 			err = readText(d, f.Dst.UnmarshalText)
 		case "failed":
 			err = json.UnmarshalDecode(d, &f.Failed)
+		case "kind":
+			err = json.UnmarshalDecode(d, &f.Kind)
+		case "undirected":
+			err = json.UnmarshalDecode(d, &f.Undirected)
+		case "translated":
+			err = json.UnmarshalDecode(d, &f.Translated)
 		default:
 			err = d.SkipValue()
 		}
