@@ -1,8 +1,12 @@
 package api
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
-// An import's own sources have names that start with ImportPrefix, and its flows have the run
+// An import's sources have names that start with ImportPrefix, and its flows have the run
 // ImportRun. It is finished by being run again, however much later. So its flow sources are awaited
 // until they end or are retired, and running it again takes up those that were retired.
 const (
@@ -10,8 +14,135 @@ const (
 	ImportRun    = "file"
 )
 
-// ImportsPath answers a GET with an [ImportsAnswer].
+// ImportsPath answers a GET with an [ImportsAnswer], and takes an [ImportRequest] by POST.
 const ImportsPath = "/v1/imports"
+
+// DefaultFeed is the feed of the imports that name none.
+const DefaultFeed = "default"
+
+// MaxImports is how many imports a cluster remembers, which is about 10 MB of them. At the limit
+// it forgets those whose windows are final, and refuses new ones if that is not enough.
+const MaxImports = 50_000
+
+// ImportState says how far an import has got.
+type ImportState string
+
+// The states of an import.
+const (
+	ImportOpen      ImportState = "open" // Its source holds both watermarks.
+	ImportDone      ImportState = "done"
+	ImportAbandoned ImportState = "abandoned" // Its source was retired, so it may lack any of its flows.
+)
+
+// An Import is a run of one file's flows, or else one file's lease events. A cluster remembers the
+// first kind for as long as their history, and the second kind only while it is open.
+type Import struct {
+	Name string `json:"name"`
+	// Feed names the observer that recorded the flows. Different feeds have different calls.
+	Feed string `json:"feed"`
+	// Network is that of the flows' scope, if they have one.
+	Network string `json:"network,omitempty"`
+	// Digest is a hash of the records in their order.
+	Digest string `json:"digest"`
+	// First and Last are the times of the earliest flow and the latest.
+	First time.Time `json:"first,omitzero"`
+	Last  time.Time `json:"last,omitzero"`
+	// From and To bound the times that another file may give one of these calls. They lie beyond First
+	// and Last for a capture, which dates a connection by its own first event in each window.
+	From  time.Time `json:"from,omitzero"`
+	To    time.Time `json:"to,omitzero"`
+	Flows int       `json:"flows"`
+	// Uncounted is how many of a finished import's flows were late or refused.
+	Uncounted int `json:"uncounted,omitempty"`
+	// Distinct is the sender's word that no other import has any of these calls.
+	Distinct bool `json:"distinct,omitempty"`
+	// File says where the records came from, for people.
+	File string `json:"file,omitempty"`
+
+	// The cluster sets State, and Source to that of the request which last began the import.
+	State  ImportState `json:"state,omitempty"`
+	Source string      `json:"source,omitempty"`
+}
+
+// SameObserver reports whether one call may be in both imports, if their times allow.
+func (i *Import) SameObserver(other *Import) bool {
+	return i.Flows > 0 && other.Flows > 0 && i.Feed == other.Feed && (i.Network == other.Network || i.Network == "" || other.Network == "")
+}
+
+// Overlaps reports whether another import may have one of i's calls.
+func (i *Import) Overlaps(other *Import) bool {
+	return !i.From.After(other.Last) && !other.First.After(i.To) && i.SameObserver(other)
+}
+
+// An ImportRequest begins or finishes all the imports of one command at once. It is safe to repeat.
+//
+// Beginning is refused with [CodeConflict] if a new import overlaps one that the request does not name.
+// So naming several says that the sender has had all their flows, and found no call in two of them.
+type ImportRequest struct {
+	// Source is new for each command. While any of its imports is open, it is listed as a lease
+	// source, and holds both watermarks at HoldAt. Retiring it abandons those imports.
+	Source  string    `json:"source"`
+	Feed    string    `json:"feed"`
+	HoldAt  time.Time `json:"hold_at"`
+	Imports []Import  `json:"imports"`
+	// ClusterID, if set, has any other cluster refuse the request with [CodeConflict].
+	ClusterID string `json:"cluster_id,omitempty"`
+	// Finish says that all their records are in.
+	Finish bool `json:"finish,omitempty"`
+	// Gaps go with Finish.
+	Gaps []ImportGap `json:"gaps,omitempty"`
+	// More goes with Finish, and keeps the hold at HoldAt until the feed's next command finishes.
+	More bool `json:"more,omitempty"`
+}
+
+// An ImportGap puts a notice on the windows from First to Last: flows_lost if Lost is set, and probe_blind if Blind is.
+type ImportGap struct {
+	// Source is the notice's.
+	Source string    `json:"source"`
+	First  time.Time `json:"first"`
+	Last   time.Time `json:"last"`
+	Lost   uint64    `json:"lost,omitempty"`
+	Blind  string    `json:"blind,omitempty"`
+}
+
+// Check returns why no cluster would take the request, or nil.
+func (r *ImportRequest) Check() *Error {
+	err := cmp.Or(CheckName("source", r.Source), CheckName("feed", r.Feed))
+	if !inOrder(r.HoldAt) || (r.More || len(r.Gaps) > 0) && !r.Finish {
+		return Errorf(CodeInvalid, "an import needs a hold_at between 1970 and 2200, and more and gaps need finish")
+	}
+	if len(r.Imports)+len(r.Gaps) > MaxImports {
+		return Errorf(CodeTooLarge, "a request may have up to %d imports and gaps", MaxImports)
+	}
+	names := map[string]bool{}
+	for n, i := range r.Imports {
+		err = cmp.Or(err, CheckName("name", i.Name), CheckName("digest", i.Digest),
+			checkOptionalLabel("network", i.Network), checkOptionalLabel("file", i.File))
+		switch {
+		case names[i.Name] || i.Feed != r.Feed:
+			return Errorf(CodeInvalid, "imports[%d] needs a name of its own, and the request's feed", n)
+		case i.Uncounted < 0 || i.Uncounted > i.Flows:
+			return Errorf(CodeInvalid, "imports[%d]: uncounted must be between 0 and flows", n)
+		case i.Flows > 0 && (!inOrder(i.From, i.First, i.Last, i.To) || !r.Finish && !inOrder(r.HoldAt, i.First)):
+			return Errorf(CodeInvalid, "imports[%d]: from, first, last and to must be in that order, and hold_at no later than first", n)
+		}
+		names[i.Name] = true
+	}
+	for n, g := range r.Gaps {
+		if err = cmp.Or(err, CheckName("source", g.Source), checkOptionalLabel("blind", g.Blind)); !inOrder(g.First, g.Last) {
+			return Errorf(CodeInvalid, "gaps[%d]: first and last must be in that order", n)
+		}
+	}
+	if err != nil {
+		return Errorf(CodeInvalid, "%v", err)
+	}
+	return nil
+}
+
+// inOrder reports whether times are sorted, and lie between 1970 and 2200.
+func inOrder(times ...time.Time) bool {
+	return slices.IsSortedFunc(times, time.Time.Compare) && times[0].After(time.Unix(0, 0)) && times[len(times)-1].Year() < 2200
+}
 
 // ImportsAnswer tells an import what earlier ones have sent.
 type ImportsAnswer struct {

@@ -14,6 +14,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/once"
 	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/imports"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -48,6 +49,7 @@ type state struct {
 	Round                                                round
 
 	Sources []leaseSource
+	Imports imports.Table `cbor:",omitzero"`
 	Active  []bool
 	Fleet   Report
 	Mute    []uint16
@@ -134,6 +136,8 @@ func (c *core) apply(at lease.Position, data []byte) ([]byte, error) {
 		c.digestTick(e.Tick)
 	case e.Leases != nil:
 		answer = c.leases(e.Leases, c.readClock)
+	case e.Import != nil:
+		answer = c.applyImport(e.Import)
 	case e.Crowding != 0:
 		c.crowd(e.Crowding)
 	case e.Names != nil:
@@ -220,6 +224,7 @@ func (c *core) view() *View {
 		StartedAt: c.StartedAt, BeganAt: c.BeganAt, SkipSilent: c.SkipSilent, PausedFor: c.Paused,
 		Active: c.Active, Fleet: fleet, Mute: c.Mute, Slots: c.Slots, Moving: c.Moving, LastMove: c.Moves,
 		Layout: c.Layout, LayoutBefore: c.LayoutBefore, Announcements: c.Announcements,
+		Imports: c.Imports, ImportHolds: c.Imports.Sources(c.Uptime),
 		WatchedSpans: c.Watched, WatchingFrom: c.Fleet.WatchingFrom,
 		LeaseSources: c.sourceList, marks: c.marks, Notices: c.Notices, Handovers: c.Churn.total(c.Clock), Names: c.table.NameCount(),
 		Alarms: c.Alarms, Unvouched: c.Unvouched.Spells,

@@ -34,7 +34,8 @@ type entry struct {
 	Ticket   *once.Ticket `cbor:"12,keyasint,omitempty"`
 	Crowding Crowding     `cbor:"20,keyasint,omitempty"`
 	// Expected goes with Leases, or with a cluster's first Tick.
-	Expected *Expected `cbor:"21,keyasint,omitempty"`
+	Expected *Expected    `cbor:"21,keyasint,omitempty"`
+	Import   *importEntry `cbor:"30,keyasint,omitempty"`
 
 	// Rules is the version that the entry is applied by. Releases up to 0.4.0 left it out.
 	Rules int `cbor:"0,keyasint,omitempty"`

@@ -39,6 +39,9 @@ func (c *core) obey(t *once.Ticket, subject string, carryOut func() *api.Error) 
 
 func (c *core) obeySource(change api.SourceChange, t *once.Ticket) *result {
 	return c.obey(t, "source "+change.Name, func() *api.Error {
+		if change.Action == api.Retire && c.abandonImports(change.Name) {
+			return nil
+		}
 		if refusal := t.CheckSource(change, c.progressOf(change.Name)); refusal != nil {
 			return refusal
 		}

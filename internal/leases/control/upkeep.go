@@ -44,6 +44,7 @@ func (c *core) tidy() {
 	}
 	c.Notices = c.Notices.Since(answered)
 	c.Watched = c.Watched.Since(answered)
+	c.Imports.Forget(0, expired)
 
 	oldest, horizon := c.oldestPosition(), c.horizon()
 	if c.cutIsDue(horizon) {

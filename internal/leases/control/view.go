@@ -9,6 +9,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/leases/imports"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -74,6 +75,9 @@ type View struct {
 	// LeaseSources is sorted by name.
 	LeaseSources []api.Source
 	marks        []leaseMarks
+	// ImportHolds has the holds of Imports, as the lease sources that users see.
+	Imports     imports.Table
+	ImportHolds []api.Source
 	// Notices lacks the gaps that may yet be filled; see NoticesIn.
 	Notices   Notices
 	Alarms    []Alarm

@@ -54,7 +54,7 @@ func (c *core) advance() {
 	if !outage && !c.Crowding.Leases.holds(c.Uptime) {
 		c.inferProgress()
 	}
-	c.fix(min(c.leasesCompleteBefore(), c.Clock).Floor())
+	c.fix(min(c.leasesCompleteBefore(), c.Imports.HeldAt(), c.Clock).Floor())
 	c.SettledBefore = max(c.SettledBefore, min(f.Settled, c.FixedBefore).Floor())
 	c.FinalBefore = max(c.FinalBefore, min(f.Closed, c.CloseBefore).Floor())
 
@@ -70,7 +70,7 @@ func (c *core) advance() {
 			return
 		}
 	}
-	before := min(allowed, c.SettledBefore, c.Clock.Add(-c.Settings.CloseDelay)).Floor()
+	before := min(allowed, c.SettledBefore, c.Imports.HeldAt(), c.Clock.Add(-c.Settings.CloseDelay)).Floor()
 	if !c.Upgraded {
 		c.noteSkippedV2(f, c.CloseBefore, before)
 	}

@@ -1,0 +1,255 @@
+// Package imports is the record of what has been imported into a cluster, and of the holds
+// that unfinished imports have on its watermarks. The control group replicates it.
+package imports
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// maxHolds bounds the work of each entry of the control log, which looks at them all. Beyond it a command is refused.
+const maxHolds = 1024
+
+// endedHoldsKept is how many ended holds are remembered, so that a delayed copy of a beginning can't place one again.
+const endedHoldsKept = 256
+
+// A Table has the imports and their holds. The zero Table has none. Its invariants are:
+//
+//  1. Each instant of a feed belongs to at most one import, unless a request has named
+//     the imports that share it together, or has called the later one distinct.
+//  2. Every open import has a hold, at or before its first record. Every hold has an
+//     open import, or else awaits the next command of its feed.
+//
+// Views and snapshots share the slices, so they are replaced and never changed.
+type Table struct {
+	All   []Record `cbor:",omitempty"`
+	Holds []Hold   `cbor:",omitempty"`
+	// Ended names the last holds that ended, oldest first.
+	Ended []string `cbor:",omitempty"`
+}
+
+// A Record is an api.Import as it is logged and stored.
+type Record struct {
+	_                           struct{} `cbor:",toarray"`
+	Name, Feed, Network, Digest string
+	From, First, Last, To       hop.Time
+	Flows, Uncounted            int
+	Distinct                    bool
+	File                        string
+	State                       api.ImportState
+	Source                      string
+}
+
+func (r *Record) api() *api.Import {
+	i := &api.Import{
+		Name: r.Name, Feed: r.Feed, Network: r.Network, Digest: r.Digest, Flows: r.Flows, Uncounted: r.Uncounted,
+		Distinct: r.Distinct, File: r.File, State: r.State, Source: r.Source,
+	}
+	if r.Flows > 0 {
+		i.From, i.First, i.Last, i.To = r.From.UTC(), r.First.UTC(), r.Last.UTC(), r.To.UTC()
+	}
+	return i
+}
+
+func (r *Record) overlaps(other *Record) bool {
+	return r.From <= other.Last && other.First <= r.To && r.api().SameObserver(other.api())
+}
+
+// A Hold keeps leases from being fixed, and windows from closing, from At on.
+type Hold struct {
+	Source, Feed string
+	At           hop.Time
+	// PlacedAt is an uptime.
+	PlacedAt time.Duration
+	// More says that its command has finished, and that it awaits the feed's next.
+	More bool `cbor:",omitempty"`
+}
+
+// A Request is an api.ImportRequest as it is logged, without its gaps.
+type Request struct {
+	Hold    Hold
+	Imports []Record
+	Finish  bool
+}
+
+// NewRequest converts a request that has been checked.
+func NewRequest(r *api.ImportRequest) Request {
+	logged := Request{Hold: Hold{Source: r.Source, Feed: r.Feed, At: hop.At(r.HoldAt), More: r.More}, Finish: r.Finish}
+	for _, i := range r.Imports {
+		record := Record{
+			Name: i.Name, Feed: i.Feed, Network: i.Network, Digest: i.Digest, Flows: i.Flows, Uncounted: i.Uncounted,
+			Distinct: i.Distinct, File: i.File, State: api.ImportOpen, Source: r.Source,
+		}
+		if i.Flows > 0 {
+			record.From, record.First, record.Last, record.To = hop.At(i.From), hop.At(i.First), hop.At(i.Last), hop.At(i.To)
+		}
+		logged.Imports = append(logged.Imports, record)
+	}
+	return logged
+}
+
+// Apply takes a request at the uptime now. If it refuses, it changes nothing.
+func (t *Table) Apply(r Request, final hop.Time, now time.Duration) *api.Error {
+	named := make(map[string]*Record, len(r.Imports))
+	for i := range r.Imports {
+		named[r.Imports[i].Name] = &r.Imports[i]
+	}
+	if r.Hold.PlacedAt = now; r.Finish {
+		t.finish(r.Hold, named)
+		return nil
+	}
+	return t.begin(r, named, final)
+}
+
+// begin opens the request's imports, but for those that are done, and takes over those that are open.
+func (t *Table) begin(r Request, named map[string]*Record, final hop.Time) *api.Error {
+	hold := r.Hold
+	if t.hold(hold.Source) != nil || slices.Contains(t.Ended, hold.Source) {
+		return nil
+	}
+	leaseDigests, from, to := map[string]bool{}, hop.Forever, hop.Time(0)
+	for _, i := range r.Imports {
+		if leaseDigests[i.Digest] = i.Flows == 0; i.Flows > 0 {
+			from, to = min(from, i.From), max(to, i.To)
+		}
+	}
+	var all, unnamed []Record
+	known := map[string]bool{}
+	for _, old := range t.All {
+		again := named[old.Name] != nil || old.Flows == 0 && leaseDigests[old.Digest]
+		if again && old.State == api.ImportOpen {
+			hold.At = min(hold.At, t.hold(old.Source).At)
+		}
+		switch {
+		case again && old.Flows == 0:
+			continue // The request's lease events take the place of these.
+		case again && old.State != api.ImportDone:
+			old.State, old.Source = api.ImportOpen, hold.Source
+		case !again && old.First <= to && from <= old.Last:
+			unnamed = append(unnamed, old)
+		}
+		all, known[old.Name] = append(all, old), true
+	}
+	for _, i := range r.Imports {
+		if known[i.Name] {
+			continue
+		}
+		for n := range unnamed {
+			if other := &unnamed[n]; !i.Distinct && i.overlaps(other) {
+				return api.Errorf(api.CodeConflict, "%s shares time with the import %s, of %s, in the feed %q", i.File, other.Name, other.File, i.Feed)
+			}
+		}
+		all = append(all, i)
+	}
+	excess := len(all) - api.MaxImports
+	all = slices.DeleteFunc(all, func(i Record) bool {
+		forget := excess > 0 && i.State != api.ImportOpen && i.Last < final // A repeat of it can only be late.
+		if forget {
+			excess--
+		}
+		return forget
+	})
+	if excess > 0 || len(t.Holds) >= maxHolds {
+		return api.Errorf(api.CodeTooLarge, "a cluster takes %d imports whose windows are not final, and %d unfinished commands", api.MaxImports, maxHolds)
+	}
+	t.replace(all, append(slices.Clone(t.Holds), hold))
+	return nil
+}
+
+// finish takes any command's word that the records are in, since each command sends all of them.
+func (t *Table) finish(hold Hold, named map[string]*Record) {
+	var all []Record
+	for _, i := range t.All {
+		if sent := named[i.Name]; sent != nil && sent.Digest == i.Digest && i.State != api.ImportDone {
+			i.State, i.Uncounted = api.ImportDone, sent.Uncounted
+		}
+		all = append(all, i)
+	}
+	holds := slices.Clone(t.Holds)
+	if !slices.Contains(t.Ended, hold.Source) {
+		holds = slices.DeleteFunc(holds, func(h Hold) bool { return h.More && h.Feed == hold.Feed })
+		if t.end(hold.Source); hold.More {
+			holds = append(holds, hold)
+		}
+	}
+	t.replace(all, holds)
+}
+
+// Abandon ends a source's hold, and returns the imports that were open under it. It reports whether the source has or had one.
+func (t *Table) Abandon(source string) (abandoned []Record, known bool) {
+	if t.hold(source) == nil {
+		return nil, slices.Contains(t.Ended, source)
+	}
+	all := slices.Clone(t.All)
+	for n := range all {
+		if i := &all[n]; i.Source == source && i.State == api.ImportOpen {
+			i.State = api.ImportAbandoned
+			abandoned = append(abandoned, *i)
+		}
+	}
+	t.end(source)
+	t.replace(all, slices.DeleteFunc(slices.Clone(t.Holds), func(h Hold) bool { return h.Source == source }))
+	return abandoned, true
+}
+
+func (t *Table) end(source string) {
+	t.Ended = append(slices.Clone(t.Ended[max(0, len(t.Ended)+1-endedHoldsKept):]), source)
+}
+
+// replace takes slices that nothing shares, and drops the lease imports and the holds that are over.
+func (t *Table) replace(all []Record, holds []Hold) {
+	holding := map[string]bool{}
+	for _, i := range all {
+		if i.State == api.ImportOpen {
+			holding[i.Source] = true
+		}
+	}
+	t.All = slices.DeleteFunc(all, func(i Record) bool { return i.Flows == 0 && i.State != api.ImportOpen })
+	t.Holds = slices.DeleteFunc(holds, func(h Hold) bool { return !h.More && !holding[h.Source] })
+}
+
+// Forget drops the imports that are not open, and whose last flow is in [from, to).
+func (t *Table) Forget(from, to hop.Time) {
+	drop := func(i Record) bool { return from <= i.Last && i.Last < to && i.State != api.ImportOpen }
+	if slices.ContainsFunc(t.All, drop) {
+		t.All = slices.DeleteFunc(slices.Clone(t.All), drop)
+	}
+}
+
+func (t *Table) hold(source string) *Hold {
+	if i := slices.IndexFunc(t.Holds, func(h Hold) bool { return h.Source == source }); i >= 0 {
+		return &t.Holds[i]
+	}
+	return nil
+}
+
+// HeldAt returns the earliest hold's time, or hop.Forever.
+func (t *Table) HeldAt() hop.Time {
+	at := hop.Forever
+	for _, h := range t.Holds {
+		at = min(at, h.At)
+	}
+	return at
+}
+
+// Sources returns the holds as the lease sources that users see, at the uptime now.
+func (t *Table) Sources(now time.Duration) (sources []api.Source) {
+	for _, h := range t.Holds {
+		sources = append(sources, api.Source{
+			Name: h.Source, Kind: api.LeaseSource, State: api.SourceActive, Progress: h.At.UTC(), Stated: true, IdleSeconds: (now - h.PlacedAt).Seconds(),
+		})
+	}
+	return sources
+}
+
+// List returns the imports in the order in which they began.
+func (t *Table) List() []api.Import {
+	all := make([]api.Import, len(t.All))
+	for i := range all {
+		all[i] = *t.All[i].api()
+	}
+	return all
+}
