@@ -17,6 +17,10 @@ rules:
   - apiGroups: [discovery.k8s.io]
     resources: [endpointslices]
     verbs: [list, watch]
+  # For the address from which a node calls pods, where Cilium runs.
+  - apiGroups: [cilium.io]
+    resources: [ciliumnodes]
+    verbs: [list, watch]
   # Only their metadata is read, to name each pod's service.
   - apiGroups: [""]
     resources: [replicationcontrollers]

@@ -26,13 +26,3 @@ func (list *addresses) addRange(basis ledger.Basis, p netip.Prefix) {
 		*list = append(*list, ledger.Address{Range: p, Basis: basis})
 	}
 }
-
-// distinct removes the repeats from lists that were joined.
-func (list addresses) distinct() addresses {
-	seen := make(map[netip.Prefix]bool, len(list))
-	return slices.DeleteFunc(list, func(a ledger.Address) bool {
-		repeat := seen[a.Range]
-		seen[a.Range] = true
-		return repeat
-	})
-}

@@ -23,6 +23,7 @@ type fleet struct {
 	recorded func(*ledger.Holder) (ledger.Owner, bool)
 	// crossings holds the ports at which a middlebox's Service leads to another of its ports.
 	crossings []crossing
+	leads     leads
 }
 
 // addNodes adds the nodes. One that was unreachable and has been deleted stays so while it has pods.
@@ -104,20 +105,26 @@ func byLabel(services []*service, pods []*pod) map[label][]*pod {
 // addServices gives each Service's addresses to the service behind it, and starts the routes.
 func (f *fleet) addServices(services []*service, outside []*endpoints) {
 	live, coming := byLabel(services, f.live), byLabel(services, f.coming)
-	behind := map[qualifiedName][]*endpoints{}
-	for _, e := range outside {
-		behind[e.service] = append(behind[e.service], e)
-	}
-	f.Routes = map[ledger.Listener]ledger.Backend{}
+	holders := make(map[*service]*ledger.Holder, len(services))
+	f.leads = leads{}
 	for _, s := range services {
 		pods := s.selected(live)
 		if len(pods) == 0 {
 			pods = s.selected(coming)
 		}
-		h := s.holder(pods, behind[s.qualifiedName])
-		h.Front.Listeners = s.addFronts(f.Routes, pods)
+		h := s.holder(pods)
+		holders[s], h.Front.Listeners = h, s.addFronts(f.leads, pods)
 		f.Holders, f.crossings = append(f.Holders, h), append(f.crossings, s.crossings(h.Service, pods)...)
 	}
+	f.addEndpoints(services, holders, outside)
+	for _, p := range f.live {
+		if p.hostNetwork {
+			for port := range p.declaredPorts() {
+				f.leads.addHost(p, port.number)
+			}
+		}
+	}
+	f.Routes = f.leads.routes()
 }
 
 // addRoutes adds the routes on which all the live pods of a middlebox agree.

@@ -38,6 +38,10 @@ const (
 	// listPage bounds the whole objects that are in memory at once, at 10 to 50 kB each.
 	listPage   = 500
 	retryPause = time.Second
+	// absentPause is how long an optional resource that can't be read is taken to be empty.
+	absentPause = 30 * time.Second
+	// needlessLists is how many lists that only stand in for bookmarks get a warning.
+	needlessLists = 3
 	// maxDeleted bounds the deleted objects that wait for a snapshot, at about 500
 	// bytes each. Further ones count as having vanished unseen.
 	maxDeleted = 200_000
@@ -83,6 +87,8 @@ type mirror[T any] struct {
 	// succeed, if set, is given each new version of an object and the one before.
 	succeed func(next, earlier T)
 	log     *slog.Logger
+	// optional is true for a resource that the cluster may lack, or that the account may not be allowed to read.
+	optional bool
 
 	// The goroutine of run owns these.
 	version string // Empty if a list is needed.
@@ -96,6 +102,10 @@ type mirror[T any] struct {
 	caughtUp bool
 	// stalled is the version at which a watch brought nothing, until the list that follows.
 	stalled string
+	// needless counts the lists after a stall that found nothing new.
+	needless int
+	// forbidden is true once the refusal of an optional resource has been logged.
+	forbidden bool
 	// restored is true if the store may have given out its versions again.
 	restored bool
 	lists    uint32
@@ -179,10 +189,34 @@ func (m *mirror[T]) run(ctx context.Context) {
 				continue // What is deleted before the list goes unseen.
 			}
 		}
+		if m.optional && (apierrors.IsNotFound(err) || apierrors.IsForbidden(err)) {
+			m.doWithout(ctx, err)
+			continue
+		}
 		m.mu.Lock()
 		m.failure = err
 		m.mu.Unlock()
 		wait.For(ctx, retryPause-time.Since(began))
+	}
+}
+
+// doWithout takes the resource to be empty for absentPause.
+func (m *mirror[T]) doWithout(ctx context.Context, reason error) {
+	if apierrors.IsForbidden(reason) && !m.forbidden {
+		m.log.Warn("going on without a resource; apply this release's ClusterRole", "resource", m.name, "reason", reason)
+		m.forbidden = true
+	}
+	m.mu.Lock()
+	m.version, m.objects, m.failure, m.known = "", nil, nil, time.Now().Add(absentPause)
+	m.mu.Unlock()
+	wait.For(ctx, absentPause)
+}
+
+// noteNeedless records a list that a bookmark would have saved.
+func (m *mirror[T]) noteNeedless() {
+	if m.needless++; m.needless == needlessLists {
+		m.log.Warn("the API server's bookmarks are late, so a quiet resource is listed again and again; "+
+			"set etcd's --watch-progress-notify-interval (--experimental-watch-progress-notify-interval before 3.6) to 5s", "resource", m.name)
 	}
 }
 
@@ -226,6 +260,7 @@ func (m *mirror[T]) relist(ctx context.Context) error {
 	// Nothing differs, so the watch goes on where it was, and brings whatever came and went meanwhile.
 	if stalled != "" && len(changed) == 0 && len(m.objects) == had && m.doubted.IsZero() && atLeast(m.version, stalled) {
 		m.version, seamless = stalled, true
+		m.noteNeedless()
 	}
 	if len(m.objects) == 0 {
 		m.objects = changed

@@ -6,12 +6,14 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/watch"
@@ -168,4 +170,51 @@ func TestRestartMissesNoPodWhileTheStoreHasItsHistory(t *testing.T) {
 			time.Sleep(time.Minute)
 		})
 	}
+}
+
+func TestListsThatStandInForBookmarksAreLoggedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var logged strings.Builder
+		version := 0 // Other resources raise it, and no watch of this one shows that.
+		m := &mirror[string]{log: slog.New(slog.NewTextHandler(&logged, nil)), resource: resource{
+			watch: (&history{}).watch,
+			list: func(context.Context, metav1.ListOptions) (runtime.Object, error) {
+				version++
+				return &corev1.PodList{ListMeta: metav1.ListMeta{ResourceVersion: strconv.Itoa(version)}}, nil
+			},
+		}}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		m.run(ctx)
+		if strings.Count(logged.String(), "notify-interval (") != 1 {
+			t.Errorf("it logged %q", logged.String())
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestForbiddenOptionalResourceHoldsNothingUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, allowed := &history{}, time.Now().Add(time.Minute)
+		h.add(watch.Added, "n1")
+		m := &mirror[string]{optional: true, log: slog.New(slog.DiscardHandler), reduce: func(runtime.Object) string { return "" }, resource: resource{
+			watch: h.watch,
+			list: func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
+				if time.Now().Before(allowed) {
+					return nil, apierrors.NewForbidden(ciliumNodes.GroupResource(), "", errors.New("an old role"))
+				}
+				return h.list(ctx, o)
+			},
+		}}
+		ctx, cancel := context.WithCancel(t.Context())
+		go m.run(ctx)
+		for objects := range 2 {
+			time.Sleep(50 * time.Second)
+			if v := m.take(); m.problem() != nil || time.Since(v.known) > stallLimit || len(v.objects) != objects {
+				t.Errorf("the view is %+v, with the problem %v; want %d objects", v, m.problem(), objects)
+			}
+		}
+		cancel()
+		time.Sleep(time.Minute)
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
 // maxOwners bounds a chain of controllers, which the API allows to be a loop.
@@ -61,7 +62,7 @@ func controllerOf(o metav1.Object) unique.Handle[reference] {
 	if kind == (schema.GroupKind{Kind: "Node"}) || !fitsName(o.GetNamespace()+"/"+owner.Name+"."+strings.ToLower(owner.Kind)) {
 		return noController
 	}
-	return unique.Make(reference{owner.UID, kind, owner.Name})
+	return unique.Make(reference{owner.UID, kind, kubename.Program(owner.Kind, owner.Name)})
 }
 
 // fitsName reports whether the cluster takes a service's name, with any prefix.

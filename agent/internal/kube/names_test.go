@@ -3,6 +3,7 @@ package kube
 import (
 	"fmt"
 	"strings"
+	"testing"
 	"time"
 
 	appsv1 "k8s.io/api/apps/v1"
@@ -96,4 +97,17 @@ func deletedJob(s *scene) {
 	s.remove(p.Name, 0)
 	s.catchUp()
 	s.want("10.22.0.1", started.Add(500*time.Millisecond), "migrate")
+}
+
+func TestRunsOfACronWorkflowAreOneService(t *testing.T) {
+	p := newPlay(t)
+	for address, run := range map[string]string{one: "nightly-1799377200", two: "nightly-1799377260", "10.0.9.1": "backfill-2027"} {
+		step := podOf(run, address, runs(0))
+		step.Labels, step.OwnerReferences = nil, ownedBy("", "argoproj.io/v1alpha1", "Workflow", custom(run)).OwnerReferences
+		p.put(step)
+	}
+	p.see(10)
+	p.want(one, "nightly", 15)
+	p.want(two, "nightly", 15)
+	p.want("10.0.9.1", "backfill-2027", 15)
 }

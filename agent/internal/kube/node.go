@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
 // Annotations that network plugins put on a node.
@@ -34,10 +35,7 @@ func reduceNode(o runtime.Object) []*ledger.Holder {
 	unreachable := slices.ContainsFunc(node.Status.Conditions, func(c corev1.NodeCondition) bool {
 		return c.Type == corev1.NodeReady && c.Status == corev1.ConditionUnknown
 	})
-	basis := ledger.Assigned
-	if unreachable {
-		basis = ledger.Heard // The machine may be gone, and its addresses anybody's.
-	}
+	basis := machineBasis(unreachable)
 	var own, podRanges addresses
 	for _, a := range node.Status.Addresses {
 		if a.Type == corev1.NodeInternalIP || a.Type == corev1.NodeExternalIP {
@@ -62,11 +60,23 @@ func reduceNode(o runtime.Object) []*ledger.Holder {
 	}
 	return []*ledger.Holder{
 		{
-			Workload: string(node.UID), Name: node.Name, Node: node.Name, Owner: ledger.Owner{Service: "node:" + node.Name},
+			Workload: string(node.UID), Name: node.Name, Node: node.Name, Owner: ledger.Owner{Service: kubename.Node(node.Name), Role: api.RoleFront},
 			Addresses: own, Machine: true, Unreachable: unreachable,
 		},
 		{Workload: string(node.UID) + "/pods", Node: node.Name, Owner: ledger.Owner{Service: api.Unattributed}, Addresses: podRanges},
 	}
+}
+
+func machineBasis(unreachable bool) ledger.Basis {
+	if unreachable {
+		return ledger.Heard // The machine may be gone, and its addresses anybody's.
+	}
+	return ledger.Assigned
+}
+
+// hasNoBridge reports whether a node's condition was set by a plugin that keeps no place in the pod range for the node.
+func hasNoBridge(c corev1.NodeCondition) bool {
+	return c.Reason == "CiliumIsUp" || c.Reason == "CalicoIsUp"
 }
 
 // bridgeOf returns a node's pod ranges, and the places in each that are the node's own.
@@ -78,7 +88,8 @@ func bridgeOf(node *corev1.Node) (ranges []netip.Prefix, offsets []int) {
 	switch {
 	case node.Annotations[flannelBackend] != "":
 		return ranges, []int{0, 1} // The tunnel and the bridge.
-	case slices.ContainsFunc(tunnelAnnotations, func(key string) bool { return node.Annotations[key] != "" }):
+	case slices.ContainsFunc(tunnelAnnotations, func(key string) bool { return node.Annotations[key] != "" }),
+		slices.ContainsFunc(node.Status.Conditions, hasNoBridge):
 		return ranges, nil
 	}
 	return ranges, []int{1}

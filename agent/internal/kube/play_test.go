@@ -11,6 +11,7 @@ import (
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
@@ -64,7 +65,8 @@ func (p *play) start() {
 	listAs(p, source.pods, &corev1.Pod{})
 	listAs(p, source.nodes, &corev1.Node{})
 	listAs(p, source.services, &corev1.Service{})
-	listAs(p, source.endpoints, nil)
+	listAs(p, source.endpoints, &discoveryv1.EndpointSlice{})
+	listAs(p, source.ciliumNodes, nil)
 	for _, m := range source.controllers {
 		listAs(p, m, nil)
 	}
@@ -117,6 +119,8 @@ func (p *play) tell(kind watch.EventType, o runtime.Object) {
 		p.source.nodes.apply(event)
 	case *corev1.Service:
 		p.source.services.apply(event)
+	case *discoveryv1.EndpointSlice:
+		p.source.endpoints.apply(event)
 	default:
 		p.source.controllers[0].apply(event)
 	}

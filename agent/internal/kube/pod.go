@@ -34,8 +34,7 @@ type pod struct {
 	labelled   string
 	labels     []label
 	controller unique.Handle[reference]
-	// portNames holds a middlebox's named container ports.
-	portNames map[string]uint16
+	ports      unique.Handle[containerPort]
 	// seen is when this version of it arrived.
 	seen hop.Time
 	// attached is true if it has addresses, be they its node's.
@@ -45,6 +44,10 @@ type pod struct {
 	terminal bool
 	// generated is true if its name was made up for it, as a controller has it done.
 	generated bool
+	// hostNetwork is true if it uses its node's addresses.
+	hostNetwork bool
+	// exited is true if it has finished, and each of its containers has a dated exit.
+	exited bool
 }
 
 func (s *Source) reducePod(o runtime.Object) *pod {
@@ -55,6 +58,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 		namespace: namespace.Value(), place: [2]unique.Handle[string]{namespace, node},
 		labelled: object.Labels[s.serviceLabel], labels: labelsOf(object.Namespace, object.Labels),
 		controller: controllerOf(object), seen: hop.At(s.now()), generated: object.GenerateName != "",
+		ports: portsOf(object), hostNetwork: object.Spec.HostNetwork,
 	}
 	containers := slices.Concat(object.Status.InitContainerStatuses, object.Status.ContainerStatuses)
 	p.finished, p.Started = hasFinished(object, containers), firstStart(containers)
@@ -62,7 +66,8 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	p.readRuns(containers)
 	if p.finished {
 		p.Finished = cmp.Or(max(p.LastRun.Until, p.Started), hop.At(object.CreationTimestamp.Time))
-		p.Undated = !exitDatesEnd(object, containers, p.LastRun.Until)
+		p.exited = hasExited(object, containers)
+		p.Undated = !p.exited || mayCrashLoop(object, containers) && p.LastRun.Until < p.DeletionAsked
 		if p.Started == 0 {
 			p.Started = p.LastRun.From // The last run was in the last sandbox.
 		}
@@ -81,7 +86,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	}
 	p.readReadiness(object)
 	if s.readAnnotations(p, object.Annotations); len(p.Routes) > 0 {
-		p.portNames, p.RoutesEdited = portNames(object), routesEdited(object)
+		p.RoutesEdited = routesEdited(object)
 	}
 	return p
 }
@@ -91,6 +96,11 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 func (p *pod) succeed(earlier *pod) {
 	if p.Relabelled = earlier.Relabelled; p.labelled != earlier.labelled || p.Role != earlier.Role {
 		p.Relabelled = uint32(p.seen.UTC().Unix() + 1)
+	}
+	// The kubelet's last delete moves the deadline to the present, so only an earlier version says when deletion began.
+	if earlier.DeletionAsked != 0 && earlier.DeletionAsked < p.DeletionAsked {
+		p.DeletionAsked = earlier.DeletionAsked
+		p.Undated = p.Undated && (!p.exited || p.LastRun.Until < p.DeletionAsked)
 	}
 	if earlier.terminal && p.terminal {
 		p.Unseen.Until = min(p.Unseen.Until, earlier.Unseen.Until)
@@ -144,6 +154,8 @@ func (p *pod) readReadiness(object *corev1.Pod) {
 	p.ready = ready.Status == corev1.ConditionTrue && object.DeletionTimestamp == nil && !p.finished
 	switch {
 	case p.finished || object.Spec.RestartPolicy != corev1.RestartPolicyAlways:
+	case p.hostNetwork && p.ports == unique.Handle[containerPort]{}:
+		// With no port it has no route to its node, and a name that is known must not seem to have no callers.
 	case p.ready:
 		p.Readiness = ledger.Ready
 	case ready.Status == corev1.ConditionTrue:
@@ -185,16 +197,6 @@ func routesEdited(p *corev1.Pod) (edited hop.Time) {
 	return edited
 }
 
-func portNames(p *corev1.Pod) map[string]uint16 {
-	names := map[string]uint16{}
-	for _, c := range slices.Concat(p.Spec.InitContainers, p.Spec.Containers) {
-		for _, port := range c.Ports {
-			names[port.Name] = uint16(port.ContainerPort)
-		}
-	}
-	return names
-}
-
 // readRuns sets the runs of containers that have ended, and the latest start of one that has not.
 func (p *pod) readRuns(containers []corev1.ContainerStatus) {
 	for _, c := range containers {
@@ -226,17 +228,17 @@ func hasFinished(p *corev1.Pod, containers []corev1.ContainerStatus) bool {
 	return p.DeletionTimestamp != nil && !slices.ContainsFunc(containers, func(c corev1.ContainerStatus) bool { return c.State.Running != nil })
 }
 
-// exitDatesEnd reports whether a finished pod's last exit was its end. It was not if a container
-// was last heard of running or waiting, or was lost, or if the pod lived on to be deleted.
-func exitDatesEnd(p *corev1.Pod, containers []corev1.ContainerStatus, lastExit hop.Time) bool {
-	if len(p.Status.ContainerStatuses) == 0 || slices.ContainsFunc(containers, func(c corev1.ContainerStatus) bool {
+// hasExited reports whether no container was last heard of running or waiting, or was lost.
+func hasExited(p *corev1.Pod, containers []corev1.ContainerStatus) bool {
+	return len(p.Status.ContainerStatuses) > 0 && !slices.ContainsFunc(containers, func(c corev1.ContainerStatus) bool {
 		return c.State.Terminated == nil || hop.At(c.State.Terminated.FinishedAt.Time) == 0
-	}) {
-		return false
-	}
-	inCrashLoop := p.Spec.RestartPolicy != corev1.RestartPolicyNever && p.Status.Phase != corev1.PodSucceeded &&
+	})
+}
+
+// mayCrashLoop reports whether the pod may have outlived its last exit, waiting for a restart until it was deleted.
+func mayCrashLoop(p *corev1.Pod, containers []corev1.ContainerStatus) bool {
+	return p.Spec.RestartPolicy != corev1.RestartPolicyNever && p.Status.Phase != corev1.PodSucceeded &&
 		(p.Status.Phase != corev1.PodFailed || slices.ContainsFunc(containers, hasRestarted))
-	return !inCrashLoop || lastExit >= deletionAsked(p)
 }
 
 // deletionAsked returns when the pod's deletion began, or 0. Its deletionTimestamp is the deadline.
@@ -254,6 +256,11 @@ func (s *Source) readAnnotations(p *pod, annotations map[string]string) {
 	}
 	switch p.Role = api.Role(annotations[roleAnnotation]); p.Role {
 	case api.RoleProxy, api.RoleGateway:
+		if p.hostNetwork {
+			complain(roleAnnotation + " needs a pod with addresses of its own, and this one uses its node's")
+			p.Role = api.RoleService
+			return
+		}
 	default:
 		if p.Role != "" && p.Role != api.RoleService {
 			complain(roleAnnotation + " is not service, proxy or gateway")

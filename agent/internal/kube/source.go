@@ -16,6 +16,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/client-go/dynamic"
 	coreclient "k8s.io/client-go/kubernetes/typed/core/v1"
 	discoveryclient "k8s.io/client-go/kubernetes/typed/discovery/v1"
 	"k8s.io/client-go/metadata"
@@ -38,6 +39,7 @@ type Source struct {
 
 	pods        *mirror[*pod]
 	nodes       *mirror[[]*ledger.Holder]
+	ciliumNodes *mirror[ciliumNode]
 	services    *mirror[*service]
 	endpoints   *mirror[*endpoints]
 	controllers []*mirror[*controller]
@@ -75,10 +77,16 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	if err != nil {
 		return nil, err
 	}
+	custom, err := dynamic.NewForConfig(config)
+	if err != nil {
+		return nil, err
+	}
 	s := &Source{serviceLabel: serviceLabel, log: log, core: core, now: time.Now, deletedControllers: map[*controller]time.Time{}}
 	s.pods = addMirror(s, resourceOf("pods", core.Pods("")), s.reducePod)
 	s.pods.succeed = (*pod).succeed
 	s.nodes = addMirror(s, resourceOf("nodes", core.Nodes()), reduceNode)
+	s.ciliumNodes = addMirror(s, resourceOf(ciliumNodes.Resource, custom.Resource(ciliumNodes)), reduceCiliumNode)
+	s.ciliumNodes.optional = true
 	s.services = addMirror(s, resourceOf("services", core.Services("")), reduceService)
 	s.endpoints = addMirror(s, resourceOf("endpointslices", discovery.EndpointSlices("")), reduceEndpoints)
 	// The slices that Kubernetes makes from selectors list only pods.
@@ -136,12 +144,14 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 		}
 	}
 	pods, nodes, services, outside := s.pods.take(), s.nodes.take(), s.services.take(), s.endpoints.take()
+	cilium := s.ciliumNodes.take()
+	addCiliumAddresses(nodes.objects, cilium.objects)
 	cursor := ledger.Cursor{s.pods.name: pods.cursor}
 	controllers, controllersKnown := s.takeControllers(cursor)
 	deleted := slices.Concat(s.unnamed, pods.deleted)
 	f := fleet{namer: newNamer(controllers, slices.Concat(pods.objects, deleted)), controllersKnown: controllersKnown, recorded: s.recorded}
 	f.Relisted, f.Missed = pods.relisted || services.relisted, pods.relisted
-	f.Known, f.Taken = earliest(pods.known, nodes.known, services.known, outside.known, controllersKnown), time.Now()
+	f.Known, f.Taken = earliest(pods.known, nodes.known, cilium.known, services.known, outside.known, controllersKnown), time.Now()
 	f.Holders = make([]*ledger.Holder, 0, len(pods.objects)+2*len(nodes.objects)+len(services.objects))
 	f.addNodes(nodes.objects, s.unreachable, pods.objects, deleted)
 	s.unreachable = f.unreachable

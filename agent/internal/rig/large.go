@@ -80,6 +80,9 @@ func (l Large) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		list = &corev1.NodeList{ListMeta: page, Items: items(from, to, l.node)}
 	case "services":
 		list = &corev1.ServiceList{ListMeta: page, Items: items(from, to, largeService)}
+	case "ciliumnodes":
+		http.Error(w, "no such resource", http.StatusNotFound)
+		return
 	case "endpointslices":
 		writeJSON(w, map[string]any{"apiVersion": "discovery.k8s.io/v1", "kind": "EndpointSliceList", "metadata": page})
 		return

@@ -1,0 +1,127 @@
+package kube
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+
+	discoveryv1 "k8s.io/api/discovery/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+
+	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/kubename"
+)
+
+// maxSharedNames bounds the Services that a shared host is named after, so that its name fits.
+const maxSharedNames = 2
+
+// endpoints is what matters here of an EndpointSlice that was not made from a selector.
+type endpoints struct {
+	service qualifiedName
+	// addresses holds them all, and outside those that are not said to be Kubernetes objects'.
+	addresses, outside addresses
+}
+
+func reduceEndpoints(o runtime.Object) *endpoints {
+	slice := o.(*discoveryv1.EndpointSlice)
+	e := &endpoints{service: qualifiedName{slice.Namespace, slice.Labels[discoveryv1.LabelServiceName]}}
+	for _, endpoint := range slice.Endpoints {
+		if e.addresses.add(ledger.Heard, endpoint.Addresses...); endpoint.TargetRef == nil {
+			e.outside.add(ledger.Heard, endpoint.Addresses...)
+		}
+	}
+	for key := range slice.Labels {
+		if strings.HasPrefix(key, "multicluster.kubernetes.io/") {
+			e.outside = nil // They are another cluster's pods, which its own source names.
+		}
+	}
+	return e
+}
+
+// An endpoint is one address that Services with no selector list.
+type endpoint struct {
+	ledger.Address
+	// listedBy has all those Services, and claimedBy the ones that may name the address.
+	listedBy, claimedBy []*service
+	// owner is the service under which calls to it are counted, if that is known.
+	owner string
+}
+
+// addEndpoints gives each endpoint one owner: whoever in the fleet holds its address, or the one Service
+// that claims it, or else a service of its own. Every other Service that lists it gets a route there.
+func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.Holder, all []*endpoints) {
+	list, byAddress := listEndpoints(services, all)
+	for _, h := range f.Holders {
+		for _, a := range h.Addresses {
+			if e := byAddress[a.Range]; e != nil && h.Finished == 0 && !h.Deleted && !h.Unreachable {
+				e.owner = h.Service // Pods come after nodes, whose addresses they may take.
+			}
+		}
+	}
+	for _, e := range list {
+		switch {
+		case e.owner != "":
+		case len(e.claimedBy) == 0:
+			e.owner = api.Wildcard
+		case len(e.claimedBy) == 1:
+			h := holders[e.claimedBy[0]]
+			e.owner, h.Addresses = h.Service, append(h.Addresses, e.Address)
+		default:
+			e.owner = e.sharedName()
+			f.Holders = append(f.Holders, &ledger.Holder{
+				Workload: e.owner, Owner: ledger.Owner{Service: e.owner}, Addresses: addresses{e.Address}, Front: &ledger.Front{},
+			})
+		}
+		for _, s := range e.listedBy {
+			for i := 0; i < len(s.ports) && e.owner != s.ownName(); i++ {
+				f.leads.add(ledger.Listener{Service: s.ownName(), Port: s.ports[i].port}, e.owner)
+			}
+		}
+	}
+}
+
+// listEndpoints returns the endpoints of the Services that have no selector.
+func listEndpoints(services []*service, all []*endpoints) (list []*endpoint, byAddress map[netip.Prefix]*endpoint) {
+	behind := map[qualifiedName][]*endpoints{}
+	for _, slice := range all {
+		behind[slice.service] = append(behind[slice.service], slice)
+	}
+	byAddress = map[netip.Prefix]*endpoint{}
+	for _, s := range services {
+		if len(s.selector) > 0 {
+			continue
+		}
+		for _, slice := range behind[s.qualifiedName] {
+			for _, a := range slice.addresses {
+				e := byAddress[a.Range]
+				if e == nil {
+					e = &endpoint{Address: a}
+					list, byAddress[a.Range] = append(list, e), e
+				}
+				e.listedBy = slices.Compact(append(e.listedBy, s))
+			}
+			for i := 0; i < len(slice.outside) && s.leadsOutside; i++ {
+				e := byAddress[slice.outside[i].Range]
+				e.claimedBy = slices.Compact(append(e.claimedBy, s))
+			}
+		}
+	}
+	return list, byAddress
+}
+
+// sharedName has no namespace, so it stays as more namespaces get such a Service. It has the
+// address, since Services of one name may lead to different hosts.
+func (e *endpoint) sharedName() string {
+	var names []string
+	for _, s := range e.claimedBy {
+		names = append(names, kubename.Service(s.name))
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	at := "@" + e.Range.Addr().String()
+	if name := strings.Join(names, "+") + at; len(names) <= maxSharedNames && fitsName(name) {
+		return name
+	}
+	return "svc" + at
+}

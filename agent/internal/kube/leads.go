@@ -1,0 +1,50 @@
+package kube
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/kubename"
+)
+
+// maxNamedNodes bounds the nodes that one route names. A DaemonSet may be on 5,000.
+const maxNamedNodes = 8
+
+// everyNode stands for them all in a route.
+var everyNode = kubename.Node(api.Wildcard)
+
+// leads holds, for each port whose calls are counted under other names if they get through, those names.
+type leads map[ledger.Listener]map[string]bool
+
+// add with no backends keeps the route that is on record, unless another call gives some.
+func (l leads) add(from ledger.Listener, backends ...string) {
+	if l[from] == nil {
+		l[from] = map[string]bool{}
+	}
+	for _, backend := range backends {
+		l[from][backend] = true
+	}
+}
+
+// addHost leads a port of a host-network pod's service to its node, whose addresses the pod uses.
+func (l leads) addHost(p *pod, port uint16) {
+	if p.hostNetwork && p.attached && !p.Wait {
+		l.add(ledger.Listener{Service: p.Service, Port: port}, kubename.Node(p.Node))
+	}
+}
+
+func (l leads) routes() map[ledger.Listener]ledger.Backend {
+	routes := make(map[ledger.Listener]ledger.Backend, len(l))
+	for from, set := range l {
+		backends := slices.Sorted(maps.Keys(set))
+		others := slices.DeleteFunc(slices.Clone(backends), func(name string) bool { return strings.HasPrefix(name, kubename.Node("")) })
+		if len(backends)-len(others) > maxNamedNodes {
+			backends = slices.Concat(others, []string{everyNode})
+		}
+		routes[from] = ledger.Backend{Service: strings.Join(backends, ",")}
+	}
+	return routes
+}

@@ -1,0 +1,125 @@
+package kube
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/apimachinery/pkg/util/intstr"
+
+	"github.com/leasemap/leasemap/api"
+)
+
+// wantBackends checks all that a front's port leads to at a time.
+func (p *play) wantBackends(service string, port uint16, want string, seconds float64) {
+	p.Helper()
+	var since time.Time
+	var got []string
+	for _, e := range p.Events(func(e api.Event) bool {
+		return e.Kind == api.Route && e.Service == service && e.Port == port && !e.Time.After(at(seconds))
+	}) {
+		if e.Time.After(since) {
+			since, got = e.Time, nil
+		}
+		if e.Time.Equal(since) {
+			got = append(got, e.Backend)
+		}
+	}
+	if slices.Sort(got); strings.Join(slices.Compact(got), " ") != want {
+		p.Errorf("at %v s, %s:%d leads to %q, want %q", seconds, service, port, got, want)
+	}
+}
+
+func listening(p *corev1.Pod, ports ...corev1.ContainerPort) *corev1.Pod {
+	p.Spec.Containers = []corev1.Container{{Ports: ports}}
+	return p
+}
+
+func onHost(p *corev1.Pod) *corev1.Pod {
+	p.Spec.HostNetwork = true
+	return p
+}
+
+// listing returns a Service with no selector, and a slice with its endpoints.
+func listing(namespace, name string, endpoints ...string) []runtime.Object {
+	s := &corev1.Service{ObjectMeta: metaOf(name), Spec: corev1.ServiceSpec{Ports: []corev1.ServicePort{{Port: 80}}}}
+	s.Namespace, s.UID = namespace, types.UID(namespace+"/"+name)
+	slice := &discoveryv1.EndpointSlice{ObjectMeta: s.ObjectMeta, Endpoints: []discoveryv1.Endpoint{{Addresses: endpoints}}}
+	slice.UID, slice.Labels = s.UID+"/slice", map[string]string{discoveryv1.LabelServiceName: name}
+	return []runtime.Object{s, slice}
+}
+
+func TestHostNetworkServiceLeadsToItsNodes(t *testing.T) {
+	p := newPlay(t)
+	p.see(10, onHost(podOf("agent-0", one, runs(0))), serviceOf("agent", two, "agent", corev1.ServicePort{Port: 80}),
+		onHost(listening(podOf("exporter", one, runs(0)), corev1.ContainerPort{ContainerPort: 9100})),
+		onHost(listening(routing("443=web", podOf("ingress", one, runs(0))), corev1.ContainerPort{ContainerPort: 443})),
+		onHost(podOf("portless", one, runs(0))))
+	p.wantBackends("ns/agent", 80, "node:agent-0", 15)
+	p.wantBackends("ns/exporter", 9100, "node:exporter", 15)
+	p.wantBackends("ns/ingress", 443, "node:ingress", 15)
+	if named := p.Events(func(e api.Event) bool { return e.Service == "ns/portless" }); len(named) > 0 {
+		t.Errorf("a service with no address and no route is made known by %+v", named)
+	}
+	for i := range maxNamedNodes {
+		p.put(onHost(podOf(fmt.Sprint("agent-", i+1), one, runs(0))))
+	}
+	p.see(20)
+	p.wantBackends("ns/agent", 80, "node:*", 25)
+}
+
+func TestServiceLeadsToWhoeverHoldsItsEndpoints(t *testing.T) {
+	p, node := newPlay(t), nodeOf("cp", corev1.ConditionTrue)
+	node.Status.Addresses = []corev1.NodeAddress{{Type: corev1.NodeInternalIP, Address: one}}
+	ignored := listing("ns", "west", "172.20.0.8")
+	ignored[0].(*corev1.Service).Annotations = map[string]string{endpointsAnnotation: "ignore"}
+	p.put(slices.Concat(listing("ns", "control", one, two, "172.20.0.9"), ignored)...)
+	p.see(10, node, podOf("api", two, runs(0)))
+	p.wantBackends("ns/control.svc", 80, "node:cp ns/api", 15)
+	p.wantBackends("ns/west.svc", 80, "*", 15)
+	p.want(one, "node:cp", 15)
+	p.want("172.20.0.9", "control.svc", 15)
+}
+
+func TestHostThatServicesShareHasOneName(t *testing.T) {
+	const host = "172.20.0.9"
+	p := newPlay(t)
+	p.see(10, listing("a", "db", host)...)
+	p.see(15)
+	p.see(16, listing("b", "db", host)...)
+	p.see(20, listing("c", "db", host)...)
+	p.see(25)
+	p.see(26, listing("a", "cache", host)...)
+	p.want(host, "a/db.svc", 12)
+	p.want(host, "db.svc@"+host, 17, 19.9, 24)
+	p.want(host, "cache.svc+db.svc@"+host, 27)
+	p.wantBackends("a/db.svc", 80, "", 12)
+	p.wantBackends("a/db.svc", 80, "db.svc@"+host, 17)
+	p.wantBackends("b/db.svc", 80, "db.svc@"+host, 17)
+}
+
+func TestPodThatLacksANamedPortIsNotBehindIt(t *testing.T) {
+	p := newPlay(t)
+	worker := listening(podOf("worker", "10.0.9.1", runs(0)),
+		corev1.ContainerPort{Name: "metrics", ContainerPort: 9090}, corev1.ContainerPort{Name: "http", ContainerPort: 8080, Protocol: corev1.ProtocolUDP})
+	server := listening(podOf("api", "10.0.9.2", runs(0)), corev1.ContainerPort{Name: "http", ContainerPort: 8080})
+	http := corev1.ServicePort{Port: 80, TargetPort: intstr.FromString("http")}
+	narrow := serviceOf("narrow", one, "", http)
+	wide := serviceOf("wide", two, "", http, corev1.ServicePort{Port: 90, NodePort: 30090, TargetPort: intstr.FromString("metrics")},
+		corev1.ServicePort{Port: 70, TargetPort: intstr.FromInt32(7070)})
+	worker.Labels["chart"], server.Labels["chart"] = "shop", "shop"
+	narrow.Spec.Selector, wide.Spec.Selector = map[string]string{"chart": "shop"}, map[string]string{"chart": "shop"}
+	p.see(10, worker, server, narrow, wide)
+	p.want(one, "api", 15)
+	p.want(two, "wide.svc", 15)
+	p.wantBackends("ns/wide.svc", 80, "ns/api", 15)
+	p.wantBackends("ns/wide.svc", 90, "ns/worker", 15)
+	p.wantBackends("node:*", 30090, "ns/worker", 15)
+	p.wantBackends("ns/wide.svc", 70, "ns/api ns/worker", 15)
+}
