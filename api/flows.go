@@ -75,6 +75,8 @@ type FlowRequest struct {
 	Last bool `json:"last,omitempty"`
 	// Clock is the sender's clock as it sends this attempt.
 	Clock time.Time `json:"clock,omitzero"`
+	// ClockSlow says that an answer's ClockHeader has proved Clock to be over a second slow.
+	ClockSlow bool `json:"clock_slow,omitempty"`
 	// Lost counts flows that the probe missed since its previous batch.
 	Lost uint64 `json:"lost,omitempty"`
 	// WatchingSince is when the run began to watch. By default that is its first flow

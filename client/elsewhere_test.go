@@ -111,3 +111,13 @@ func (c countingTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	*c.requests++
 	return c.RoundTripper.RoundTrip(r)
 }
+
+func TestAddressesThatAClusterWithNoIDAdvertisesAreNotUsed(t *testing.T) {
+	far, near := ingesttest.Start(t), ingesttest.Start(t)
+	p, err := connect(t, Config{Nodes: []string{tunnel(t, far, "", near.Nodes[0])}}).NewProbe(ProbeConfig{Source: "probe"})
+	check(t, err)
+	check(t, p.Add(t.Context(), flow(0)))
+	check(t, p.Close(t.Context()))
+	wantExactly(t, near, 0)
+	wantExactly(t, far, 1)
+}

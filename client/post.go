@@ -66,7 +66,7 @@ func (l *httpLink) request(batch []byte) (request, error) {
 	h := parsed.Header()
 	scope, _ := h.Scope.API() // It has passed the check.
 	req := api.FlowRequest{
-		Source: h.Source, Run: h.Run, Seq: h.Seq, Last: h.Last, Lost: h.Lost,
+		Source: h.Source, Run: h.Run, Seq: h.Seq, Last: h.Last, ClockSlow: h.ClockSlow, Lost: h.Lost,
 		WatchingSince: optionalTime(h.WatchingSince), Blind: h.Blind, Scope: scope,
 		CompleteBefore: optionalTime(h.CompleteBefore), Clock: optionalTime(h.Clock), Flows: apiFlows(batch),
 	}

@@ -45,6 +45,7 @@ type router struct {
 	fetch     func(ctx context.Context, node string) (api.Routing, error)
 	ctx       context.Context
 	cancel    context.CancelFunc
+	clock     clockCheck
 	refresher sync.WaitGroup
 	// asked ends once the first request for the routing has, well or badly.
 	asked     context.Context
@@ -230,6 +231,7 @@ func (r *router) heard(node string, req *http.Request, resp *http.Response) erro
 	if own && (meant != "" || resp.StatusCode < http.StatusMultipleChoices) {
 		r.confirmed[node] = true
 	}
+	r.clock.read(resp.Header)
 	return nil
 }
 
@@ -319,7 +321,8 @@ func (r *router) adopt(from string, routing api.Routing, err error) {
 		}
 		return
 	}
-	if len(routing.Nodes) == 0 { // The node is starting.
+	// A node that is starting knows no others. Without an ID, nothing shows where an advertised address leads.
+	if len(routing.Nodes) == 0 || routing.ClusterID == "" {
 		return
 	}
 	r.routing, r.nodes, r.adopted = routing, slices.Clone(r.seeds), r.refreshed

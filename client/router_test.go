@@ -54,7 +54,9 @@ func TestAQueryLeavesADeadNodeHoweverLongAfterItIsRepeated(t *testing.T) {
 
 func TestAClientLearnsTheNodesLateAndAStartingNodeTakesNoneAway(t *testing.T) {
 	var nodes atomic.Pointer[[]string]
-	r := newRouter([]string{"seed"}, false, func(context.Context, string) (api.Routing, error) { return api.Routing{Nodes: *nodes.Load()}, nil })
+	r := newRouter([]string{"seed"}, false, func(context.Context, string) (api.Routing, error) {
+		return api.Routing{Nodes: *nodes.Load(), ClusterID: "x"}, nil
+	})
 	defer r.close()
 	for _, step := range []struct {
 		after      time.Duration

@@ -197,6 +197,9 @@ func (s *Sender) attempt(ctx context.Context, e *errand, avoid string) (node str
 	start := time.Now()
 	t.batch = func() []byte {
 		batch := e.ready()
+		if s.router.clockIsSlow() {
+			wire.SetClockSlow(batch)
+		}
 		start = time.Now() // The wait for credit says nothing of how long answers take.
 		return batch
 	}

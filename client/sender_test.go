@@ -214,7 +214,7 @@ func TestSendersThatLoseTheirNodeSpreadOut(t *testing.T) {
 	nodes := []string{"dead:1", "heir:1", "a:1", "b:1"}
 	r := newRouter(nodes, true, nil)
 	defer r.close()
-	r.adopt("a:1", api.Routing{Slots: make([]uint16, wire.Slots), Leaders: []string{"heir:1"}, Nodes: nodes}, nil)
+	r.adopt("a:1", api.Routing{Slots: make([]uint16, wire.Slots), Leaders: []string{"heir:1"}, Nodes: nodes, ClusterID: "x"}, nil)
 	r.failed("dead:1")
 	chosen := map[string]int{}
 	for range 1000 {

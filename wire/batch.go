@@ -28,7 +28,7 @@ const (
 	columnsAt  = countBytes + 16
 )
 
-// Each flag but lastFlag announces an optional part. A batch without them has the
+// Each flag but lastFlag and clockSlowFlag announces an optional part. A batch without them has the
 // content that it had in version 1, so a retry is known across an upgrade.
 const (
 	lastFlag = 1 << iota
@@ -38,10 +38,11 @@ const (
 	marksFlag
 	uncountedFlag
 	requestsFlag
+	clockSlowFlag
 )
 
 // knownFlags has those of each version.
-var knownFlags = [version + 1]byte{1: lastFlag, 2: marksFlag<<1 - 1, 3: requestsFlag<<1 - 1}
+var knownFlags = [version + 1]byte{1: lastFlag, 2: marksFlag<<1 - 1, 3: clockSlowFlag<<1 - 1}
 
 // leastVersion returns the first version that has all the flags.
 func leastVersion(flags byte) byte {
@@ -88,7 +89,7 @@ type Batch struct {
 	Source, Run           []byte
 	Seq                   uint64
 	CompleteBefore, Clock int64
-	Last                  bool
+	Last, ClockSlow       bool
 	Lost                  uint64
 	WatchingSince         int64
 	Blind                 []byte
@@ -130,6 +131,7 @@ func Parse(data []byte) (Batch, error) {
 		Source: r.take(int(le.Uint16(data[2:]))), Run: r.take(int(le.Uint16(data[4:]))), Seq: le.Uint64(data[seqAt:]),
 		CompleteBefore: int64(le.Uint64(data[completeBeforeAt:])), Clock: int64(le.Uint64(data[clockAt:])),
 		Last: flags&lastFlag != 0, Lost: uint64(le.Uint32(data[lostAt:])), marked: flags&marksFlag != 0, Requests: flags&requestsFlag != 0,
+		ClockSlow: flags&clockSlowFlag != 0,
 	}
 	if flags&watchingFlag != 0 {
 		b.WatchingSince = r.time()
@@ -159,7 +161,7 @@ func Parse(data []byte) (Batch, error) {
 func (b *Batch) Header() Header {
 	return Header{
 		Source: string(b.Source), Run: string(b.Run), Seq: b.Seq, CompleteBefore: b.CompleteBefore, Clock: b.Clock,
-		Last: b.Last, Lost: b.Lost, WatchingSince: b.WatchingSince, Blind: string(b.Blind), Scope: Scope(b.Scope),
+		Last: b.Last, ClockSlow: b.ClockSlow, Lost: b.Lost, WatchingSince: b.WatchingSince, Blind: string(b.Blind), Scope: Scope(b.Scope),
 	}
 }
 

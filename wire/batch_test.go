@@ -44,7 +44,7 @@ func TestBatchesKeepEveryFieldOfEveryFlow(t *testing.T) {
 	for seed := range uint64(500) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		flows := randomFlows(r, r.IntN(1<<r.IntN(12)))
-		h := Header{"probe", "run", seed + 1, 7, 8, seed%2 == 0, 9, int64(seed % 3), "no rule"[:seed%5], ""}
+		h := Header{"probe", "run", seed + 1, 7, 8, seed%2 == 0, seed%4 == 1, 9, int64(seed % 3), "no rule"[:seed%5], ""}
 		if seed%7 < 3 && len(flows) > 0 {
 			h.Scope = east
 		}

@@ -31,7 +31,7 @@ func (e *Encoder) AppendRequest(dst []byte, r *api.FlowRequest) []byte {
 func HeaderFrom(r *api.FlowRequest) Header {
 	return Header{
 		Source: r.Source, Run: r.Run, Seq: r.Seq, CompleteBefore: nanos(r.CompleteBefore), Clock: nanos(r.Clock), Last: r.Last,
-		Lost: r.Lost, WatchingSince: nanos(r.WatchingSince), Blind: r.Blind, Scope: ScopeFrom(r.Scope),
+		ClockSlow: r.ClockSlow, Lost: r.Lost, WatchingSince: nanos(r.WatchingSince), Blind: r.Blind, Scope: ScopeFrom(r.Scope),
 	}
 }
 
@@ -55,6 +55,9 @@ func (e *Encoder) append(dst []byte, h Header, flows []Flow) []byte {
 	dst = append(append(dst, h.Source...), h.Run...)
 	if h.Last {
 		dst[flagsAt] |= lastFlag
+	}
+	if h.ClockSlow {
+		dst[flagsAt] |= clockSlowFlag
 	}
 	if h.WatchingSince != 0 {
 		dst[flagsAt] |= watchingFlag
@@ -125,6 +128,13 @@ func (e *Encoder) transpose(flows []Flow) {
 func Restamp(batch []byte, completeBefore, clock int64) {
 	binary.LittleEndian.PutUint64(batch[completeBeforeAt:], uint64(completeBefore))
 	binary.LittleEndian.PutUint64(batch[clockAt:], uint64(clock))
+}
+
+// SetClockSlow sets a batch's ClockSlow in place. That is no part of its content either.
+func SetClockSlow(batch []byte) {
+	if _, err := Parse(batch); err == nil {
+		batch[0], batch[1] = version, batch[1]&knownFlags[batch[0]]|clockSlowFlag
+	}
 }
 
 // nanos keeps zero for a time that is left out, so the epoch itself becomes 1 ns.

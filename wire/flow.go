@@ -99,7 +99,7 @@ type Header struct {
 	Source, Run           string
 	Seq                   uint64
 	CompleteBefore, Clock int64
-	Last                  bool
+	Last, ClockSlow       bool
 	Lost                  uint64
 	WatchingSince         int64
 	Blind                 string

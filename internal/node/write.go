@@ -119,7 +119,7 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 	if hop.Time(b.CompleteBefore) < view.ExpiredBefore() {
 		b.CompleteBefore = min(b.CompleteBefore, 1) // It holds every window, and so a greater one is no advance.
 	}
-	if n.heldUp(hop.Time(b.Clock), clock, view.Settings.ClockTolerance) {
+	if !b.ClockSlow && n.heldUp(hop.Time(b.Clock), clock, view.Settings.ClockTolerance) {
 		b.Clock = flowlog.HeldUpClock
 	} else {
 		b.Clock = flowlog.ClockOffset(b.Clock, clock)

@@ -9,9 +9,9 @@ import (
 
 // A request's offset is its sender's clock less the cluster's as it arrived. That is the
 // clock's error less the delay on the way, and a delay is never negative. So one offset
-// ahead proves a fast clock, and one in time clears all the late ones before it. A slow
-// clock has to be told from a slow path, by this: delays vary in proportion to their size,
-// and a clock's error does not.
+// ahead proves a fast clock, and one in time clears all the late ones before it. Only the
+// sender can prove a slow clock. For a sender that does not measure, a slow clock is told from
+// a slow path by this: delays vary in proportion to their size, and a clock's error does not.
 const (
 	// Offsets are steady if steadyRequests of them, over steadyFor, agree within
 	// steadyWithin, and are not near the tolerance, where a queue may hover. A batch on a
@@ -93,6 +93,8 @@ type Reading struct {
 	// HeldUp says that it seemed late at a node that had stalled. Its Offset then proves nothing,
 	// and its records share the fate of those before it.
 	HeldUp bool
+	// Measured says that the sender has proof that its clock is slow, from the cluster's clock in an answer.
+	Measured bool
 	// Replayed says that a release up to 0.4.0 stored the request. Those kept no floors.
 	Replayed bool
 }
@@ -129,7 +131,7 @@ func (k *Skew) Read(r Reading, now, tolerance time.Duration) Span {
 		d.Steady.add(r.Offset, now, steadyWithin)
 		d.Even.add(r.Offset, now, -d.Most/evenWithin)
 	}
-	if d.steady(tolerance) || d.LastAt-d.FirstAt >= unevenFor {
+	if r.Measured || d.steady(tolerance) || d.LastAt-d.FirstAt >= unevenFor {
 		return k.convict()
 	}
 	return Span{}

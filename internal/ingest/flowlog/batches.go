@@ -212,7 +212,7 @@ func records(b *wire.Batch) progress.Span {
 func (s *state) readClock(src *source, b *wire.Batch, f fate) {
 	if b.Clock < 0 {
 		reading := progress.Reading{Offset: time.Duration(b.Clock - zeroOffset), Records: records(b), Repeat: !f.isNew(), Replayed: s.replaying()}
-		reading.HeldUp = b.Clock == HeldUpClock
+		reading.HeldUp, reading.Measured = b.Clock == HeldUpClock, b.ClockSlow
 		s.note(control.NewNotice(control.ClockSkew, src.Name, src.Skew.Read(reading, s.Uptime, s.Settings.ClockTolerance)))
 	}
 }

@@ -135,3 +135,14 @@ func TestAStalledNodeNeitherHidesASlowClockNorBlamesARightOne(t *testing.T) {
 		c.wantSkew(want)
 	}
 }
+
+func TestAClockThatItsSenderFoundSlowIsMarkedHoweverUnevenTheDelays(t *testing.T) {
+	c := newIncident(t, 0)
+	for i, ms := range slices.Concat(slices.Repeat([]int{-3}, 8), []int{-3010, -3400, -3900, -3150}, slices.Repeat([]int{-3}, 12)) {
+		h := c.clocked(i+1, ms)
+		h.ClockSlow = i >= 9 // The sender learns of it late, and is late to learn that it has ended.
+		c.send(h, saved, c.clock)
+		c.pass(1, false)
+	}
+	c.wantSkew("1000-1020")
+}

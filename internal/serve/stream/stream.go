@@ -130,7 +130,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	switching := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n"
-	for _, name := range []string{api.SlowHeader, api.ClusterHeader} {
+	for _, name := range []string{api.SlowHeader, api.ClusterHeader, api.ClockHeader} {
 		if value := w.Header().Get(name); value != "" {
 			switching += name + ": " + value + "\r\n"
 		}
