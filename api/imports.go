@@ -144,23 +144,22 @@ func inOrder(times ...time.Time) bool {
 	return slices.IsSortedFunc(times, time.Time.Compare) && times[0].After(time.Unix(0, 0)) && times[len(times)-1].Year() < 2200
 }
 
-// ImportsAnswer tells an import what earlier ones have sent.
+// ImportsAnswer says what has been imported.
 type ImportsAnswer struct {
-	// Sources names the flow sources of the imports that the cluster remembers, and the lease
-	// sources of those that are unfinished.
-	Sources []string `json:"sources"`
+	// Imports are in the order in which they began.
+	Imports []Import `json:"imports"`
+	// Sources has those whose names start with ImportPrefix. They are the only record of the imports of releases up to 0.4.1.
+	Sources []Source `json:"sources"`
 	// A batch with a flow from before ExpiredBefore is refused.
 	ExpiredBefore time.Time `json:"expired_before"`
 	// A flow from before FinalBefore adds to no total.
 	FinalBefore time.Time `json:"final_before"`
-	// Stored has, by name, those of the sources that have had flows saved.
-	Stored map[string]FlowTimes `json:"stored,omitempty"`
 }
 
 // FlowTimes bound the flows of an import's source.
 type FlowTimes struct {
 	// From is the start of its file's first window.
 	From time.Time `json:"from"`
-	// Newest is the time of its latest flow.
-	Newest time.Time `json:"newest"`
+	// Newest is the time of its latest flow, if it has had any saved.
+	Newest time.Time `json:"newest,omitzero"`
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/netip"
@@ -15,7 +16,9 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/tools/importer"
 	"github.com/leasemap/leasemap/internal/tools/local"
+	"github.com/leasemap/leasemap/internal/tools/records"
 )
 
 // TestMain lets the test binary be the program, so that tests can run real nodes.
@@ -266,25 +269,26 @@ func TestImportThatABackupCaughtUnfinishedEndsWhenItIsRunAgain(t *testing.T) {
 	if err := os.WriteFile(file, must(json.Marshal(acquire(morning, 1, "db", ""))), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	importInto := func(s *site) api.Source {
-		must(s.run("import", file, "--to", s.Addr(0)))
-		var sources []api.Source
-		s.until("the import's end", func() bool {
-			sources = must(s.client.Sources(t.Context(), api.LeaseSource, api.SourceEnded, 0)).Sources
-			sources = slices.DeleteFunc(sources, func(s api.Source) bool { return s.Name == "import" }) // It has the events, and never a hold.
-			return len(sources) == 1
-		})
-		return sources[0]
-	}
 	old, s := planSite(t, 3).up(), planSite(t, 3)
-	if err := old.client.ChangeSource(t.Context(), api.SourceChange{Name: importInto(old).Name, Kind: api.LeaseSource, Action: api.Declare}); err != nil {
-		t.Fatal(err)
+	set := must(records.Load(t.Context(), []string{file}, nil, records.Options{}))
+	defer set.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	if _, err := importer.Import(ctx, old.client, set, importer.Options{Patience: time.Minute, OnSent: func(int) { interrupt() }}); err == nil {
+		t.Fatal("the import was not interrupted")
 	}
 	must(old.run("backup", archive, "--to", old.Addr(0)))
 	for node := range s.Nodes() {
 		must(s.restore(archive, node))
 	}
-	if source := importInto(s.up()); source.MustList || must(s.client.Whois(t.Context(), host(1), time.Now())).Service != "db" {
-		t.Errorf("the source is %+v, or db has lost its address", source)
+	open := func(want int) func() bool {
+		return func() bool {
+			var a api.ImportsAnswer
+			return s.client.Get(t.Context(), api.ImportsPath, nil, &a) == nil && len(a.Imports) == want && len(a.Sources) == want
+		}
 	}
+	s.up().until("the restored hold", open(1))
+	must(s.run("import", file, "--to", s.Addr(0)))
+	s.until("the import's end", open(0))
+	s.until("db to have its address", func() bool { return must(s.client.Whois(t.Context(), host(1), time.Now())).Service == "db" })
 }

@@ -6,6 +6,7 @@ func commands() []*cobra.Command {
 	return []*cobra.Command{
 		newServeCommand(),
 		newImportCommand(),
+		newImportsCommand(),
 		newRecomputeCommand(),
 		newCredentialsCommand(),
 		newCallersCommand(),

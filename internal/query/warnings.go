@@ -128,7 +128,7 @@ func (w *warnings) ofLeaseSources(view *control.View, to, now hop.Time) {
 // LeaseSources lists them, with those that have stood still for leaseSilence as silent. Settling
 // waits for those all the same.
 func LeaseSources(view *control.View) []api.Source {
-	sources := slices.Clone(view.LeaseSources)
+	sources := slices.Concat(view.LeaseSources, view.ImportHolds)
 	for i, s := range sources {
 		if s.State == api.SourceActive && s.IdleSeconds > leaseSilence.Seconds() && hop.At(s.Progress) < view.Clock.Add(-leaseSilence) {
 			sources[i].State = api.SourceSilent

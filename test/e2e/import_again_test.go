@@ -2,7 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"regexp"
+	"strings"
 	"testing"
+
+	"github.com/leasemap/leasemap/api"
 )
 
 func TestALongerCaptureRenewsItsLeases(t *testing.T) {
@@ -50,4 +54,23 @@ func TestACaptureEndsNoLeaseThatAnotherCarriesOn(t *testing.T) {
 	}
 	run(t, "sources", "retire", "hold", "--kind", "leases", "--to", s.Addr(0))
 	s.want(1, 9, "[shop/cart:7] []")
+}
+
+func TestAnAbandonedImportsWindowsBecomeFinalWithANotice(t *testing.T) {
+	t.Parallel()
+	s := startSeries(t)
+	ok[api.Done](s.cluster, api.ImportsPath, api.ImportRequest{Source: "import-killed", Feed: "web-1", HoldAt: s.at(5), Imports: []api.Import{
+		{Name: "a", Digest: "a", Feed: "web-1", File: "access.csv", Flows: 7, From: s.at(5), First: s.at(5), Last: s.at(6), To: s.at(6)},
+	}})
+	s.load(leaseTable+database+"@0,,10.0.0.7,cart-1,cart\n", callsAt(1, 10))
+	s.want(1, 4, "[cart:1] []")
+	if out := run(t, "imports", "--to", s.Addr(0)); !regexp.MustCompile(`web-1 +open .*access.csv +import-killed`).MatchString(out) {
+		t.Errorf("the list is:\n%s", out)
+	}
+	if status := ok[api.Status](s.cluster, "/v1/status", nil); status.FinalBefore.After(s.at(5)) || !strings.Contains(fmt.Sprint(status.HoldingBack), "import-killed") {
+		t.Errorf("the status is %+v", status)
+	}
+	run(t, "imports", "abandon", "import-killed", "--to", s.Addr(0))
+	s.want(5, 6, "[] [flows_lost:true]")
+	s.want(7, 10, "[cart:1] []")
 }

@@ -159,11 +159,10 @@ func TestWhatAnImportLacksIsMarkedOnItsWindowsAlone(t *testing.T) {
 	s.load(leases, callsAt(1))
 	s.want(1, 1, "[cart:1] []")
 	s.load(leases, `{"source":"p","run":"r","seq":1,"lost":5,"blind":"no conntrack","flows":[{"time":"@10","src":"10.0.0.7:1","dst":"10.0.0.9:80"}]}`)
-	s.wantFailure("REFUSED: 3 flows", callsAt(20, 21)+longAgo+",10.0.0.7:40000,10.0.0.9:80\n")
+	s.wantFailure("REFUSED: 1 flows", callsAt(20, 21)+longAgo+",10.0.0.7:40000,10.0.0.9:80\n")
 	s.load(callsAt(30))
 	s.want(1, 9, "[cart:1] []")
 	s.want(10, 10, "[cart:1] [flows_lost:true probe_blind:true]")
-	s.want(20, 20, "[] [flows_lost:true]")
-	s.want(21, 21, "[] [flows_lost:true]")
+	s.want(20, 21, "[cart:2] []")
 	s.want(22, 30, "[cart:1] []")
 }

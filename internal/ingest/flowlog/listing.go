@@ -18,8 +18,11 @@ func (s *state) list() Listing {
 	l := Listing{Slots: s.listedSlots()}
 	for _, src := range s.Sources {
 		d := s.describe(src)
-		if src.Newest > 0 && strings.HasPrefix(src.Name, api.ImportPrefix) {
-			d.Stored = &api.FlowTimes{From: src.beganWatching().UTC(), Newest: src.Newest.UTC()}
+		if strings.HasPrefix(src.Name, api.ImportPrefix) {
+			d.Stored = &api.FlowTimes{From: src.beganWatching().UTC()}
+			if src.Newest > 0 {
+				d.Stored.Newest = src.Newest.UTC()
+			}
 		}
 		l.Sources = append(l.Sources, d)
 	}

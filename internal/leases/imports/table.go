@@ -18,8 +18,8 @@ const endedHoldsKept = 256
 
 // A Table has the imports and their holds. The zero Table has none. Its invariants are:
 //
-//  1. Each instant of a feed belongs to at most one import, unless a request has named
-//     the imports that share it together, or has called the later one distinct.
+//  1. Each instant of a feed belongs to at most one import, unless a request has named the imports that
+//     share it together, or has called the later one distinct, or its window was final before that one began.
 //  2. Every open import has a hold, at or before its first record. Every hold has an
 //     open import, or else awaits the next command of its feed.
 //
@@ -54,8 +54,9 @@ func (r *Record) api() *api.Import {
 	return i
 }
 
-func (r *Record) overlaps(other *Record) bool {
-	return r.From <= other.Last && other.First <= r.To && r.api().SameObserver(other.api())
+// overlaps passes over the time before final, since a flow that comes for it now is in no total.
+func (r *Record) overlaps(other *Record, final hop.Time) bool {
+	return max(r.From, other.First, final) <= min(r.To, other.Last) && r.api().SameObserver(other.api())
 }
 
 // A Hold keeps leases from being fixed, and windows from closing, from At on.
@@ -138,7 +139,7 @@ func (t *Table) begin(r Request, named map[string]*Record, final hop.Time) *api.
 			continue
 		}
 		for n := range unnamed {
-			if other := &unnamed[n]; !i.Distinct && i.overlaps(other) {
+			if other := &unnamed[n]; !i.Distinct && i.overlaps(other, final) {
 				return api.Errorf(api.CodeConflict, "%s shares time with the import %s, of %s, in the feed %q", i.File, other.Name, other.File, i.Feed)
 			}
 		}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -50,21 +51,18 @@ func (s *server) askImports(*params) (*gate, func() reply) {
 			return refuse(refusal)
 		}
 		view := s.engine.View()
-		a := api.ImportsAnswer{
-			Sources: []string{}, Stored: map[string]api.FlowTimes{},
-			ExpiredBefore: time.Unix(0, int64(view.ExpiredBefore())).UTC(), FinalBefore: time.Unix(0, int64(view.FinalBefore)).UTC(),
-		}
-		for _, source := range sources {
-			over := source.State == api.SourceEnded || source.State == api.SourceRetired
-			if strings.HasPrefix(source.Name, api.ImportPrefix) && (source.Kind == api.FlowSource || !over) {
-				a.Sources = append(a.Sources, source.Name)
-			}
-			if source.Stored != nil {
-				a.Stored[source.Name] = *source.Stored
-			}
-		}
-		return answer(a)
+		return answer(api.ImportsAnswer{
+			Imports: view.Imports.List(), ExpiredBefore: view.ExpiredBefore().UTC(), FinalBefore: view.FinalBefore.UTC(),
+			Sources: slices.DeleteFunc(sources, func(s api.Source) bool { return !strings.HasPrefix(s.Name, api.ImportPrefix) }),
+		})
 	}
+}
+
+func (s *server) postImport(_ http.ResponseWriter, r *http.Request, b *body) reply {
+	const itemsPerImport = 16
+	var request api.ImportRequest
+	refusal := decode(b.data, &request, itemsPerImport*api.MaxImports)
+	return carryOut(r, cmp.Or(refusal, request.Check()), request, s.Node.SubmitImport)
 }
 
 func (s *server) sources(kind api.SourceKind) ([]api.Source, *api.Error) {

@@ -71,6 +71,8 @@ func (n *fakeNode) Probed(_ []byte, done func(api.ProbedAnswer, *api.Error)) {
 	done(api.ProbedAnswer{}, nil)
 }
 
+func (n *fakeNode) SubmitImport(_ api.ImportRequest, done func(*api.Error)) { done(nil) }
+
 func (n *fakeNode) ChangeSource(c api.SourceChange, done func(*api.Error)) {
 	n.record("%s %s", c.Action, c.Name)
 	done(nil)

@@ -62,9 +62,13 @@ func (s *server) table() []*route {
 		path: api.ForwardsPath, summary: "Ask where other machines' published ports have led",
 		post: s.postForwards, room: s.flowRoom, request: api.ForwardsQuery{}, answer: api.ForwardsAnswer{},
 	})
-	add(http.MethodGet, []access.Scope{access.Flows, access.Leases}, &route{
-		path: api.ImportsPath, summary: "The sources of earlier imports",
+	add(http.MethodGet, []access.Scope{access.Flows, access.Leases, access.Read}, &route{
+		path: api.ImportsPath, summary: "What has been imported",
 		ask: s.askImports, unshared: true, answer: api.ImportsAnswer{},
+	})
+	add(http.MethodPost, []access.Scope{access.Flows, access.Leases}, &route{
+		path: api.ImportsPath, summary: "Begin or finish the imports of one command",
+		post: s.postImport, room: s.leaseRoom, request: api.ImportRequest{}, answer: api.Done{},
 	})
 	add(http.MethodPost, []access.Scope{access.Leases}, &route{
 		path: "/v1/leases", summary: "Send lease events, or a heartbeat",

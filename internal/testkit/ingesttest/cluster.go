@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/imports"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -68,6 +69,8 @@ type batchName struct {
 type Cluster struct {
 	// Nodes gives the HOST:PORT of each node.
 	Nodes []string
+	// OnImport, if set, is called before a request to begin or finish imports is taken.
+	OnImport func(api.ImportRequest)
 	// History answers for every address.
 	History api.HistoryAnswer
 	// ExpiredBefore is what an import is told of the start of history, and FinalBefore of finality.
@@ -81,6 +84,7 @@ type Cluster struct {
 	faults   func(Attempt) Fault
 	batches  map[batchName][]wire.Flow
 	state    State
+	imports  imports.Table
 }
 
 // Start starts a cluster that is closed when the test ends.
@@ -130,7 +134,7 @@ func (c *Cluster) Lead(node int) {
 func (c *Cluster) Replace() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.replaced++
+	c.replaced, c.imports = c.replaced+1, imports.Table{}
 	c.batches, c.state = map[batchName][]wire.Flow{}, State{Sources: map[string]Source{}}
 }
 

@@ -3,11 +3,7 @@ package ingesttest
 import (
 	"encoding/json"
 	"io"
-	"maps"
 	"net/http"
-	"slices"
-	"strings"
-	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
@@ -22,8 +18,9 @@ func (c *Cluster) handler(node int) http.Handler {
 		_ = json.NewEncoder(w).Encode(api.Routing{Slots: make([]uint16, wire.Slots), Leaders: []string{c.Nodes[c.leader]}, Nodes: c.Nodes, ClusterID: c.idLocked()})
 	})
 	mux.HandleFunc("GET "+api.ImportsPath, func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(c.imports())
+		_ = json.NewEncoder(w).Encode(c.Imports())
 	})
+	mux.HandleFunc("POST "+api.ImportsPath, c.postImport)
 	mux.HandleFunc("GET /v1/whois/history", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(c.History) })
 	mux.HandleFunc("GET "+wire.StreamPath, func(w http.ResponseWriter, _ *http.Request) { c.serveStream(w, node) })
 	mux.HandleFunc("POST /v1/flows", func(w http.ResponseWriter, r *http.Request) {
@@ -110,19 +107,4 @@ func (c *Cluster) serveStream(w http.ResponseWriter, node int) {
 		}
 		_, err = conn.Write(notice.AppendFrame(nil))
 	}
-}
-
-func (c *Cluster) imports() api.ImportsAnswer {
-	state := c.State()
-	a := api.ImportsAnswer{Sources: slices.Collect(maps.Keys(state.Sources)), ExpiredBefore: c.ExpiredBefore, FinalBefore: c.FinalBefore, Stored: map[string]api.FlowTimes{}}
-	// An import's lease source, whose name has no other dash, is listed only until it ends.
-	a.Sources = slices.DeleteFunc(a.Sources, func(name string) bool { return state.Sources[name].Ended && strings.Count(name, "-") == 1 })
-	for _, taken := range state.Taken {
-		for _, f := range taken.Flows {
-			if at := time.Unix(0, f.Time); at.After(a.Stored[taken.Source].Newest) {
-				a.Stored[taken.Source] = api.FlowTimes{From: time.Unix(0, taken.WatchingSince), Newest: at}
-			}
-		}
-	}
-	return a
 }

@@ -30,14 +30,13 @@ func (im *importer) checkCluster(ctx context.Context) error {
 
 func (im *importer) askEarlier(ctx context.Context) error {
 	return im.insist(ctx, "ask what was imported before", func(ctx context.Context) error {
+		im.earlier = api.ImportsAnswer{}
 		return im.client.Get(ctx, api.ImportsPath, nil, &im.earlier)
 	})
 }
 
 // expiredBefore returns the start of the cluster's history, as it last told.
 func (im *importer) expiredBefore() int64 { return max(0, im.earlier.ExpiredBefore.Unix()) * 1e9 }
-
-func (im *importer) finalBefore() int64 { return max(0, im.earlier.FinalBefore.Unix()) * 1e9 }
 
 // firstTry keeps a node that is paused from using up all patience, when the others would answer if
 // asked again. It doubles whenever it runs out, for a cluster that is only slow.
@@ -57,10 +56,16 @@ func (im *importer) insist(ctx context.Context, what string, ask func(context.Co
 		if err == nil {
 			return nil
 		}
-		if code := api.CodeOf(err); code != "" && code != api.CodeUnavailable && code != api.CodeOverloaded || !wait.For(ctx, time.Second/5) {
+		if isFirm(err) || !wait.For(ctx, time.Second/5) {
 			return fmt.Errorf("%s: %w", what, errors.Join(context.Cause(ctx), err))
 		}
 	}
+}
+
+// isFirm reports whether an error is a cluster's refusal that asking again would not change.
+func isFirm(err error) bool {
+	code := api.CodeOf(err)
+	return code != "" && code != api.CodeUnavailable && code != api.CodeOverloaded
 }
 
 func (im *importer) answeredBy(clusterID string) error {

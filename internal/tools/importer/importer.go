@@ -3,7 +3,9 @@
 package importer
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +18,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/internal/tools/records"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -26,8 +29,8 @@ const (
 	sourcesPerFile = 4
 	// inFlight batches of 250 KB keep three nodes busy, and leave room for probes.
 	inFlight = 12
-	// lastWords is how long a statement may still take once the import is interrupted.
-	lastWords = 2 * time.Second
+	// commandPrefix and a random word name the source of one command.
+	commandPrefix = api.ImportPrefix + "command-"
 	// run is the same for every import, since a source's name stands for its flows.
 	run = api.ImportRun
 )
@@ -36,8 +39,14 @@ const (
 type Options struct {
 	// Patience is how long one request is retried before the import gives up.
 	Patience time.Duration
-	// Distinct says that the files repeat no flows, where that can't be told.
+	// Feed names the observer that recorded the files, and is api.DefaultFeed if empty.
+	Feed string
+	// Distinct says that no call is in two files, nor in a file and an earlier import that the file does not begin with.
 	Distinct bool
+	// SkipCovered leaves out the flows whose times earlier imports cover. Otherwise they are refused.
+	SkipCovered bool
+	// More keeps the last window open until the feed's next command.
+	More bool
 	// OnSent, if set, is told of each so many records sent, from several goroutines.
 	OnSent func(records int)
 }
@@ -54,90 +63,75 @@ type Result struct {
 	EffectiveFrom   time.Time
 	// Past counts the lease events from before all history that were left out.
 	Past int
-	// Forerunners names the captures that were imported before, and served only to tell what is new in later ones.
-	Forerunners []string
+	// Skipped counts the flows that SkipCovered left out. At least Lost of them are in no import.
+	Skipped, Lost int
+	// Replaced names the files whose unfinished import had other lease events.
+	Replaced []string
+	// Holding has the sources of other unfinished imports, as this one began.
+	Holding []string
 	// ClosedBefore is the latest time before which flows were late.
 	ClosedBefore time.Time
-	// Unchecked says that the token could not read which of the rows renew a lease.
-	Unchecked bool
 	// Refusal is the reason given for the first refused batch.
 	Refusal error
 }
 
-// An Unfinished import may have left sources that hold the watermarks back.
+// An Unfinished import may be holding the watermarks back.
 type Unfinished struct {
-	Err         error
-	LeaseSource string
-	FlowSources []string
+	Err error
+	// Source is what [Abandon] takes.
+	Source string
 }
 
 func (u *Unfinished) Error() string { return u.Err.Error() }
 func (u *Unfinished) Unwrap() error { return u.Err }
 
-// A source sends a share of one file's batches. It is named after the file's flows,
-// so the cluster knows them again whatever the file is called or imported with.
+// A source sends a share of one piece's batches. It is named after the piece, so
+// the flow logs know them again whatever the file is called or imported with.
 type source struct {
 	name    string
 	batches []*records.Batch
-	// watchingSince is the start of the window of the file's first flow.
-	watchingSince int64
-	// endsAt is the progress that a mark ends with. A cluster forgets a source once its progress and its flows are before all history.
-	endsAt int64
+	// watched is as in its piece.
+	watched span
 }
 
 type importer struct {
 	Options
-	client  *client.Client
-	set     *records.Set
-	files   []*records.File
-	sources []source
-	losses  []loss
-	holdAt  int64
-
-	// attempt is in the names of newMarks. The cluster has the files' oldMarks already.
-	attempt            string
-	oldMarks, newMarks []source
-	// compared says that the files have no equal rows.
-	compared bool
-	// leftHolds are the flow holds of earlier attempts whose flows are all in these files.
-	leftHolds []source
-	// heldBefore says that an earlier attempt placed holds for these files, and seems not to have ended them.
-	heldBefore bool
-	// forerunners are the captures that are not sent, by the ID of the share of each that was imported before.
-	forerunners map[string]*records.File
-
-	// These are zero if the set has no events.
-	leaseSource string
-	oldestEvent time.Time
-	holds       []source
-	// leaseRun is new for each attempt, and newestEvent is the latest time that its events show the files to reach.
-	leaseRun    string
-	newestEvent time.Time
-	// renewals are the rows that begin at the instant when the cluster has their workload released.
-	renewals []records.Event
-	// renewed has the ends of the terms that the cluster carries on.
-	renewed map[termEnd]bool
-	// past has the events from before all history that are left out.
-	past map[leaseEvent]bool
+	client *client.Client
+	set    *records.Set
+	// name is the Source of this command's import requests.
+	name string
 	// clusterID is that of the first cluster to answer.
 	clusterID string
 	earlier   api.ImportsAnswer
+	pieces    []*piece
+	// tooOld counts the flows from before all history.
+	tooOld int
+
+	// These are zero if the set has no events.
+	leaseImports []api.Import
+	oldestEvent  time.Time
+	renewals     []records.Event
+	renewed      map[termEnd]bool
+	// past has the events from before all history that are left out.
+	past map[leaseEvent]bool
 
 	throttle throttle
 
 	mu     sync.Mutex
 	result Result
-	// spoken names the flow sources that this attempt has sent a request from.
-	spoken []string
+	gaps   []api.ImportGap
 }
 
 // Import sends a set. After an [*Unfinished] error, importing it again resumes.
 //
-// Every source first states that it is complete only before the set's earliest
-// record, and ends when everything is in. A flow log takes a source's statement and
-// its batches in order, so no batch can meet a window closed by this same import.
-// If the cluster is replaced meanwhile, as by a restore, the import starts over once.
+// One request begins all the set's imports, and so holds the watermarks at its earliest record.
+// Another finishes them when everything is in. If the cluster is replaced meanwhile, as by a
+// restore, the import starts over once.
 func Import(ctx context.Context, c *client.Client, set *records.Set, opts Options) (Result, error) {
+	opts.Feed = cmp.Or(opts.Feed, api.DefaultFeed)
+	if err := api.CheckName("the feed", opts.Feed); err != nil {
+		return Result{}, err
+	}
 	result, err := importOnce(ctx, c, set, opts)
 	if errors.Is(err, errReplaced) {
 		return importOnce(ctx, c, set, opts)
@@ -146,50 +140,75 @@ func Import(ctx context.Context, c *client.Client, set *records.Set, opts Option
 }
 
 func importOnce(ctx context.Context, c *client.Client, set *records.Set, opts Options) (Result, error) {
-	im := &importer{Options: opts, client: c, set: set, attempt: newAttempt(), holdAt: max(1, set.Earliest())}
+	im := &importer{Options: opts, client: c, set: set, name: commandPrefix + strings.ToLower(rand.Text()[:10])}
 	first, last := records.FlowSpan(set.Files...)
 	im.result = Result{Flows: map[client.Fate]int{}, From: first.Truncate(time.Second), To: last.Truncate(time.Second).Add(time.Second)}
 	// Any refusal shows that a node is there. A wrong address should not take Patience.
 	if _, err := c.Routing(ctx); err != nil && (api.CodeOf(err) == "" || api.CodeOf(err) == api.CodeUnauthenticated) {
 		return im.result, err
 	}
-	if err := inOrder(ctx, im.checkCluster, im.askEarlier, im.chooseFiles, im.surveyEvents, im.findHolds, im.checkOverlap); isRefusal(err) {
-		return im.result, im.withEarlierHolds(err)
-	} else if err != nil {
+	if err := inOrder(ctx, im.checkCluster, im.surveyEvents, im.begin); err != nil {
 		return im.result, err
 	}
-	held, err := im.begin(ctx)
-	if !held {
-		return im.result, err
+	if err := inOrder(ctx, im.sendEvents, im.sendFlows, im.endLegacyHolds, im.finish, im.checkCluster); err != nil {
+		return im.result, &Unfinished{Err: err, Source: im.name}
 	}
-	if err == nil {
-		err = inOrder(ctx, im.holdFlows, im.sendEvents, im.placeMarks, im.sendFlows, im.reportLosses, im.checkCluster, im.endFlows, im.endLeases, im.checkCluster)
-	}
-	if err == nil || im.leaseSource == "" && isRefusal(err) && len(im.spoken) == 0 {
-		return im.result, err
-	}
-	return im.result, &Unfinished{Err: err, LeaseSource: im.leaseSource, FlowSources: im.knownSources()}
+	return im.result, nil
 }
 
-// knownSources names the files' flow sources that the cluster has heard of, in any attempt.
-func (im *importer) knownSources() []string {
-	names := slices.Clone(im.spoken)
-	for _, s := range im.leftHolds {
-		names = append(names, s.name)
-	}
-	for _, s := range im.holds {
-		if slices.Contains(im.earlier.Sources, s.name) {
-			names = append(names, s.name)
+// freshWithin is how far behind a node may be, unless its answers say that they are stale.
+const freshWithin = 5 * time.Second
+
+// begin plans the imports and opens them. A conflict shows that another command has begun since the
+// cluster was asked, so it plans again, for as long as the cluster has news.
+func (im *importer) begin(ctx context.Context) error {
+	for seen, newsAt := -1, time.Now(); ; wait.For(ctx, freshWithin/50) {
+		if err := inOrder(ctx, im.askEarlier, im.plan, im.checkEqualRows, im.tryOldEvents, im.findRenewals); err != nil {
+			im.result.Holding = im.otherHolds(nil)
+			return err
+		}
+		if len(im.earlier.Imports) != seen {
+			seen, newsAt = len(im.earlier.Imports), time.Now()
+		}
+		request := im.request()
+		switch err := im.submit(ctx, "begin the import", request); {
+		case err == nil:
+			im.noteTakeovers(request.Imports)
+			return nil
+		case !isFirm(err):
+			return &Unfinished{Err: err, Source: im.name}
+		case api.CodeOf(err) != api.CodeConflict || time.Since(newsAt) > freshWithin:
+			return err
 		}
 	}
-	_, withdrawn := im.earlierMarks()
-	for _, name := range im.earlier.Sources {
-		if withdrawn[name].id == "" && slices.ContainsFunc(im.files, func(f *records.File) bool { return strings.HasPrefix(name, api.ImportPrefix+f.ID+"-") }) {
-			names = append(names, name)
-		}
+}
+
+func (im *importer) request() api.ImportRequest {
+	r := api.ImportRequest{Source: im.name, Feed: im.Feed, Imports: slices.Clone(im.leaseImports)}
+	r.HoldAt = time.Unix(0, max(1, min(im.set.Earliest(), time.Now().UnixNano())))
+	for _, p := range im.pieces {
+		r.Imports = append(r.Imports, p.Import)
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	return r
+}
+
+func (im *importer) finish(ctx context.Context) error {
+	r := im.request()
+	r.Finish, r.More, r.Gaps = true, im.More, im.gaps
+	if _, last := records.FlowSpan(im.set.Files...); last.After(r.HoldAt) {
+		r.HoldAt = last
+	}
+	return im.submit(ctx, "finish the import", r)
+}
+
+// submit names the cluster, since one that has replaced it lacks what was sent.
+func (im *importer) submit(ctx context.Context, what string, r api.ImportRequest) error {
+	r.ClusterID = im.clusterID
+	err := im.insist(ctx, what, func(ctx context.Context) error { return im.client.Post(ctx, api.ImportsPath, r, nil) })
+	if api.CodeOf(err) == api.CodeConflict {
+		return cmp.Or(im.checkCluster(ctx), err)
+	}
+	return err
 }
 
 func inOrder(ctx context.Context, steps ...func(context.Context) error) error {
@@ -201,75 +220,41 @@ func inOrder(ctx context.Context, steps ...func(context.Context) error) error {
 	return nil
 }
 
-func sourcesOf(files []*records.File) []source {
-	var all []source
-	for _, f := range files {
-		sources := make([]source, min(len(f.Batches), sourcesPerFile))
-		for i, b := range f.Batches {
-			s := &sources[i%sourcesPerFile]
-			s.name, s.batches = fmt.Sprintf("%s%s-%d", api.ImportPrefix, f.ID, i%sourcesPerFile+1), append(s.batches, b)
-		}
-		for i := range sources {
-			sources[i].watchingSince = watchingSince(f)
-		}
-		all = append(all, sources...)
+func sourceName(importName string, n int) string {
+	return fmt.Sprintf("%s%s-%d", api.ImportPrefix, importName, n+1)
+}
+
+func sourcesOf(p *piece) []source {
+	sources := make([]source, min(len(p.flows.Batches), sourcesPerFile))
+	for i, b := range p.flows.Batches {
+		s := &sources[i%sourcesPerFile]
+		s.name, s.watched, s.batches = sourceName(p.Name, i%sourcesPerFile), p.watched, append(s.batches, b)
 	}
-	return all
+	return sources
 }
 
-// begun reports whether an import has got as far as a file's own sources, which come after all its checks.
-func (im *importer) begun(id string) bool {
-	return slices.Contains(im.earlier.Sources, api.ImportPrefix+id+"-1")
-}
-
-func (im *importer) hasFile(id string) bool {
-	return slices.ContainsFunc(im.files, func(f *records.File) bool { return f.ID == id })
-}
-
-func watchingSince(f *records.File) int64 {
-	first, _ := records.FlowSpan(f)
-	return windowStart(first.UnixNano())
+func (s source) header() wire.Header {
+	return wire.Header{Source: s.name, Run: run, CompleteBefore: s.watched.first, WatchingSince: windowStart(s.watched.first)}
 }
 
 func windowStart(t int64) int64 { return int64(hop.Time(t).Window().Start()) }
 
-func (im *importer) endFlows(ctx context.Context) error {
-	if err := im.state(ctx, im.sources, wire.Header{CompleteBefore: im.holdAt, Last: true}); err != nil {
-		return err
-	}
-	return im.state(ctx, im.leftHolds, wire.Header{Last: true})
-}
-
 // state sends a request without flows from each source.
-func (im *importer) state(ctx context.Context, sources []source, h wire.Header) error {
+func (im *importer) state(ctx context.Context, sources []source, last bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inFlight)
 	for _, s := range sources {
-		h := h
-		h.Source, h.Run, h.WatchingSince = s.name, run, s.watchingSince
-		if h.Last {
-			h.CompleteBefore = max(h.CompleteBefore, s.endsAt)
-		}
-		group.Go(func() error { return im.say(ctx, h) })
+		group.Go(func() error {
+			h := s.header()
+			if last {
+				h.Last, h.CompleteBefore = true, s.watched.last
+			}
+			sender := im.client.NewSender(h.Source)
+			defer sender.Close()
+			return im.send(ctx, sender, new(wire.Encoder).Append(nil, h, nil)).Err
+		})
 	}
 	return group.Wait()
-}
-
-// say sends a request without flows. An interruption gives it a moment to arrive, so that the advice
-// names the sources that the cluster has.
-func (im *importer) say(outer context.Context, h wire.Header) error {
-	if err := context.Cause(outer); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(context.WithoutCancel(outer))
-	defer cancel()
-	defer context.AfterFunc(outer, func() { time.AfterFunc(lastWords, cancel) })()
-	im.mu.Lock()
-	im.spoken = append(im.spoken, h.Source)
-	im.mu.Unlock()
-	sender := im.client.NewSender(h.Source)
-	defer sender.Close()
-	return im.send(ctx, sender, new(wire.Encoder).Append(nil, h, nil)).Err
 }
 
 func (im *importer) send(ctx context.Context, sender *client.Sender, batch []byte) client.Outcome {
@@ -282,20 +267,46 @@ func (im *importer) patiently(ctx context.Context) (context.Context, context.Can
 	return context.WithTimeoutCause(ctx, im.Patience, fmt.Errorf("the cluster did not take a request within %v", im.Patience))
 }
 
+// sendFlows sends each piece that is not known to be all in, and ends its sources.
 func (im *importer) sendFlows(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(inFlight)
-	const lanes = inFlight / sourcesPerFile
-	for _, s := range im.sources {
-		for lane := range min(lanes, len(s.batches)) {
-			group.Go(func() error { return im.sendEvery(ctx, s, lane, lanes) })
+	if im.tooOld > 0 {
+		im.result.Flows[client.Refused] = im.tooOld
+		im.result.Refusal = api.Errorf(api.CodeExpired, "some flows are older than all history, which starts at %s", stamp(im.earlier.ExpiredBefore))
+	}
+	var due []*piece
+	var sources []source
+	for _, p := range im.pieces {
+		if p.counted {
+			im.result.Flows[client.Duplicate] += p.Flows
+		} else {
+			due, sources = append(due, p), append(sources, sourcesOf(p)...)
 		}
 	}
-	return group.Wait()
+	im.sent(im.tooOld + im.result.Skipped + im.result.Flows[client.Duplicate])
+	if err := im.state(ctx, sources, false); err != nil {
+		return err
+	}
+	group, sending := errgroup.WithContext(ctx)
+	group.SetLimit(inFlight)
+	const lanes = inFlight / sourcesPerFile
+	for _, p := range due {
+		for _, s := range sourcesOf(p) {
+			for lane := range min(lanes, len(s.batches)) {
+				group.Go(func() error { return im.sendEvery(sending, p, s, lane, lanes) })
+			}
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := im.checkCluster(ctx); err != nil {
+		return err
+	}
+	return im.state(ctx, sources, true)
 }
 
 // sendEvery sends a source's batches from first on, a step apart.
-func (im *importer) sendEvery(ctx context.Context, s source, first, step int) (err error) {
+func (im *importer) sendEvery(ctx context.Context, p *piece, s source, first, step int) (err error) {
 	sender := im.client.NewSender(s.name)
 	defer sender.Close()
 	var encoder wire.Encoder
@@ -305,15 +316,16 @@ func (im *importer) sendEvery(ctx context.Context, s source, first, step int) (e
 		if flows, err = im.set.Flows(flows[:0], s.batches[i]); err != nil {
 			return err
 		}
-		h := wire.Header{Source: s.name, Run: run, Seq: uint64(i + 1), CompleteBefore: im.holdAt, WatchingSince: s.watchingSince, Scope: s.batches[i].Scope}
+		h := s.header()
+		h.Seq, h.Scope = uint64(i+1), s.batches[i].Scope
 		batch = encoder.Append(batch[:0], h, flows)
-		err = im.record(im.throttle.send(func() client.Outcome { return im.send(ctx, sender, batch) }), h, flows)
+		err = im.record(p, im.throttle.send(func() client.Outcome { return im.send(ctx, sender, batch) }), flows)
 	}
 	return err
 }
 
 // record counts a batch's fate. It returns an error unless that is its last word.
-func (im *importer) record(o client.Outcome, h wire.Header, flows []wire.Flow) error {
+func (im *importer) record(p *piece, o client.Outcome, flows []wire.Flow) error {
 	if o.Err != nil && api.CodeOf(o.Err) != api.CodeExpired {
 		return o.Err
 	}
@@ -321,7 +333,7 @@ func (im *importer) record(o client.Outcome, h wire.Header, flows []wire.Flow) e
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	if o.Err != nil {
-		im.noteRefused(h, flows)
+		im.noteRefused(p, flows)
 	}
 	counted := 0
 	if o.Fate == client.Late {
@@ -332,6 +344,9 @@ func (im *importer) record(o client.Outcome, h wire.Header, flows []wire.Flow) e
 	}
 	im.result.Flows[client.Saved] += counted
 	im.result.Flows[o.Fate] += len(flows) - counted
+	if o.Fate != client.Saved && o.Fate != client.Duplicate {
+		p.Uncounted += len(flows) - counted
+	}
 	if im.result.Refusal == nil {
 		im.result.Refusal = o.Err
 	}
@@ -350,7 +365,7 @@ func countFrom(flows []wire.Flow, closedBefore time.Time) (n int) {
 }
 
 func (im *importer) sent(n int) {
-	if im.OnSent != nil {
+	if im.OnSent != nil && n > 0 {
 		im.OnSent(n)
 	}
 }

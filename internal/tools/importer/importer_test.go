@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -45,6 +46,11 @@ func importWith(t *testing.T, cluster *ingesttest.Cluster, opts Options, texts .
 			t.Fatal(err)
 		}
 	}
+	return importPaths(t, cluster, opts, paths...)
+}
+
+func importPaths(t *testing.T, cluster *ingesttest.Cluster, opts Options, paths ...string) (Result, error) {
+	t.Helper()
 	set, err := records.Load(t.Context(), paths, nil, records.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -60,45 +66,39 @@ func importWith(t *testing.T, cluster *ingesttest.Cluster, opts Options, texts .
 
 func carriesData(a ingesttest.Attempt) bool { return len(a.Flows)+len(a.Events) > 0 }
 
-func wantAllEnded(t *testing.T, state ingesttest.State, flows int) {
+func wantAllEnded(t *testing.T, cluster *ingesttest.Cluster, flows int) {
 	t.Helper()
-	if len(state.Flows) != flows || len(state.Broken) > 0 {
+	if state := cluster.State(); len(state.Flows) != flows || len(state.Broken) > 0 {
 		t.Fatalf("the cluster has %d flows, want %d; broken promises: %q", len(state.Flows), flows, state.Broken)
 	}
-	for name, s := range state.Sources {
-		if !s.Ended {
-			t.Errorf("%s still holds the watermarks", name)
-		}
+	if left := holding(cluster); len(left) > 0 {
+		t.Errorf("%q still hold the watermarks", left)
 	}
 }
 
-func TestEverySourceHoldsTheWatermarksUntilAllIsIn(t *testing.T) {
+func TestTheWatermarksAreHeldUntilAllIsIn(t *testing.T) {
 	cluster := ingesttest.Start(t)
+	var taken []int
+	cluster.OnImport = func(r api.ImportRequest) {
+		if taken = append(taken, len(cluster.State().Taken)); !r.Finish && r.HoldAt.Unix() != start-1 || len(r.Imports) != 3 {
+			t.Errorf("the request is %+v", r)
+		}
+	}
 	got, err := importTexts(t, cluster, flows(90_000, 80), leases, flows(5, 81))
 	if err != nil || got.Flows[client.Saved]+got.Flows[client.Duplicate] != 90_005 || got.Events != 1 {
 		t.Fatalf("got %+v, %v", got, err)
 	}
-	state := cluster.State()
-	wantAllEnded(t, state, 90_005)
-	firstData, firstEnd := slices.IndexFunc(state.Taken, carriesData), slices.IndexFunc(state.Taken, func(a ingesttest.Attempt) bool { return a.Last })
-	if slices.ContainsFunc(state.Taken[firstEnd:], carriesData) {
-		t.Error("a source ended before all the data was in")
+	wantAllEnded(t, cluster, 90_005)
+	if want := []int{0, len(cluster.State().Taken)}; !slices.Equal(slices.Compact(taken), want) {
+		t.Errorf("it began and finished after %v requests, want %v", taken, want)
 	}
-	if !slices.ContainsFunc(state.Taken[:firstData], func(a ingesttest.Attempt) bool { return strings.Contains(a.Source, holdWord) }) {
-		t.Error("no flow source held while the events went")
-	}
-	for name, s := range state.Sources {
-		until, progress := firstData, int64((start-1)*1e9)
-		if !strings.Contains(name, holdWord) && strings.Count(name, "-") > 1 { // A file's source must only precede the flows.
-			until = slices.IndexFunc(state.Taken, func(a ingesttest.Attempt) bool { return len(a.Flows) > 0 })
-		}
-		holds := func(a ingesttest.Attempt) bool { return a.Source == name && a.CompleteBefore == (start-1)*1e9 }
-		if m, isMark := parseMark(name); isMark { // It ends at its last flow, or the cluster would forget it with the leases' start.
-			progress = m.Last
-		}
-		if !slices.ContainsFunc(state.Taken[:until+1], holds) || s.Progress != progress {
-			t.Errorf("%s did not hold from the start at the earliest record: %+v", name, s)
-		}
+}
+
+func TestAnImportSpeaksForNoOtherSource(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	mustImport(t, cluster, `{"source":"sched","kind":"acquire","time":"2027-01-05T03:00:00Z","address":"10.0.0.1","workload":"cart-1","service":"cart"}`)
+	if a := cluster.State().Taken; len(a) != 1 || a[0].Source != "sched" || !a[0].EventsOnly || a[0].Last || a[0].CompleteBefore != 0 {
+		t.Errorf("it sent %+v", a)
 	}
 }
 
@@ -111,7 +111,7 @@ func TestImportStartsOverAtAClusterThatReplacesTheFirst(t *testing.T) {
 		if err != nil || got.Flows[client.Saved]+got.Flows[client.Duplicate] != 90_000 || len(state.Events) < events {
 			t.Fatalf("got %+v, %v, and the cluster has %d events", got, err, len(state.Events))
 		}
-		wantAllEnded(t, state, 90_000)
+		wantAllEnded(t, cluster, 90_000)
 	}
 }
 
@@ -124,7 +124,7 @@ func TestFileCountsOnceBesideOtherFiles(t *testing.T) {
 	if err != nil || got.Flows[client.Duplicate] < 10 {
 		t.Fatalf("got %+v, %v", got, err)
 	}
-	wantAllEnded(t, cluster.State(), 15)
+	wantAllEnded(t, cluster, 15)
 }
 
 func TestFailedImportKeepsItsHoldAndIsResumed(t *testing.T) {
@@ -140,16 +140,14 @@ func TestFailedImportKeepsItsHoldAndIsResumed(t *testing.T) {
 	if !ok {
 		t.Fatalf("got %v", err)
 	}
-	for name, s := range cluster.State().Sources {
-		if s.Ended || !strings.Contains(unfinished.Advice(), name) {
-			t.Errorf("%s: %+v, with the advice %q", name, s, unfinished.Advice())
-		}
+	if !slices.Contains(holding(cluster), unfinished.Source) || !strings.Contains(unfinished.Advice(), unfinished.Source) {
+		t.Errorf("%q hold, and the advice is %q", holding(cluster), unfinished.Advice())
 	}
 	cluster.Inject(nil)
 	if _, err := importTexts(t, cluster, flows(5, 81), flows(10, 80), leases); err != nil {
 		t.Fatal(err)
 	}
-	wantAllEnded(t, cluster.State(), 15)
+	wantAllEnded(t, cluster, 15)
 }
 
 func TestLateAndRefusedRecordsAreReported(t *testing.T) {
@@ -164,7 +162,7 @@ func TestLateAndRefusedRecordsAreReported(t *testing.T) {
 	if err != nil || got.Refusal == nil {
 		t.Fatalf("got %+v, %v", got, err)
 	}
-	wantAllEnded(t, cluster.State(), 0)
+	wantAllEnded(t, cluster, 0)
 	var out strings.Builder
 	got.Print(&out)
 	for _, want := range []string{"Imported 0 flows", "LATE: 1,200 more flows", "TOO LATE: 1 of", "REFUSED: 5 flows"} {
@@ -187,5 +185,35 @@ func TestLeasesOlderThanHistorySendNothingAndLeaveNoHold(t *testing.T) {
 	if _, unfinished := errors.AsType[*Unfinished](err); unfinished || api.CodeOf(err) != api.CodeExpired {
 		t.Fatalf("got %v", err)
 	}
-	wantAllEnded(t, cluster.State(), 0)
+	wantAllEnded(t, cluster, 0)
+}
+
+func TestAQuestionThatHangsIsAskedAgain(t *testing.T) {
+	t.Parallel()
+	im, tries := &importer{Options: Options{Patience: 30 * time.Second}}, 0
+	if err := im.insist(t.Context(), "ask", func(ctx context.Context) error {
+		if tries++; tries == 1 {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFlowsThatWereRefusedAsTooOldMayComeAgain(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	cluster.ExpiredBefore = time.Unix(start+1, 0)
+	cluster.Inject(func(a ingesttest.Attempt) ingesttest.Fault {
+		if len(a.Flows) > 0 && a.Flows[0].Time < cluster.ExpiredBefore.UnixNano() {
+			return ingesttest.Fault{Refuse: api.CodeExpired}
+		}
+		return ingesttest.Fault{}
+	})
+	for _, first := range []int{0, 10} {
+		if _, err := importTexts(t, cluster, file(log(first, 100, withPort))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	wantAllEnded(t, cluster, 90)
 }

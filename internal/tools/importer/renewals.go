@@ -82,11 +82,11 @@ func (im *importer) findRenewals(ctx context.Context) error {
 		known, err = im.client.Sources(ctx, api.LeaseSource, "", client.All)
 		return err
 	})
-	if im.result.Unchecked = api.CodeOf(err) == api.CodeForbidden; im.result.Unchecked {
+	if api.CodeOf(err) == api.CodeForbidden {
 		return nil
 	}
 	isOtherImport := func(s api.Source) bool {
-		return s.Name != im.leaseSource && strings.HasPrefix(s.Name, api.ImportPrefix)
+		return !strings.HasPrefix(s.Name, api.ImportPrefix)
 	}
 	if err != nil || !slices.ContainsFunc(known.Sources, isOtherImport) {
 		return err

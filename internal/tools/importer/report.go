@@ -1,14 +1,14 @@
 package importer
 
 import (
-	"errors"
+	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 )
 
@@ -25,41 +25,45 @@ func (r Result) Print(w io.Writer) {
 	refused := r.Flows[client.Refused] + r.Flows[client.Unknown]
 	line(true, "Imported %d flows and %d lease events.", saved+duplicate, r.Events)
 	line(duplicate > 0, "%d of the flows were there already, and count once.", duplicate)
-	for _, name := range r.Forerunners {
-		line(true, "The flows of %s were not sent, since an earlier import had it. If that one is unfinished, run it again.", name)
-	}
+	line(r.Skipped > 0, "SKIPPED: %d more flows were left out, since earlier imports of the feed cover their times.", r.Skipped)
+	line(r.Lost > 0, "Those imports have %d flows fewer, so the windows are marked flows_lost.", r.Lost)
 	line(late > 0, "LATE: %d more flows went to the late ledger, since the windows before %s had closed.\n"+
 		"Answers list them under \"late\", in no total. To count them, import into a cluster that has not passed their time.",
 		late, r.ClosedBefore.UTC().Format(time.RFC3339))
 	line(r.TooLate > 0, "TOO LATE: %d of the lease events are from before the settled time, and count only for flows from %s on.",
 		r.TooLate, r.EffectiveFrom.UTC().Format(time.RFC3339))
 	line(r.Past > 0, "%d more lease events are from before all history and would change nothing, so they were left out.", r.Past)
-	line(refused > 0, "REFUSED: %d flows were not saved, since their batches reach back before the cluster's history.", refused)
-	line(r.Unchecked, "This token can't read leases, so a row that renews a term of an earlier import ends with that term. The admin token can.")
+	line(refused > 0, "REFUSED: %d flows were not saved, since they are from before the cluster's history.", refused)
+	for _, file := range r.Replaced {
+		line(true, "This took over an unfinished import of %s, which had other lease events. Those that it had sent still count.", file)
+	}
 	line(r.Events == 0 && saved > 0, "The files have no lease events, so these flows depend on the cluster's other lease sources.")
 	line(saved+duplicate > 0, "The flows run from %s to %s.", r.From.UTC().Format(time.RFC3339), r.To.UTC().Format(time.RFC3339))
 }
 
+// namedHolds bounds the lines of PrintHolding.
+const namedHolds = 8
+
+// PrintHolding names the other imports that keep windows from becoming final.
+func (r Result) PrintHolding(w io.Writer) {
+	if len(r.Holding) > 0 {
+		fmt.Fprintln(w, "Other imports are at work or were interrupted, and keep windows from becoming final. Run those again, or give them up with:")
+	}
+	for _, name := range r.Holding[:min(len(r.Holding), namedHolds)] {
+		fmt.Fprintln(w, abandonCommand+name)
+	}
+}
+
+const abandonCommand = "  leasemap imports abandon "
+
 // Advice says how to finish the import or to end its hold.
 func (u *Unfinished) Advice() string {
-	var b strings.Builder
-	b.WriteString("The import is unfinished, and may be keeping windows from becoming final.\n")
-	switch {
-	case errors.Is(u.Err, errMayRepeat):
-		b.WriteString("If the files repeat no flows, run the same command with --distinct to finish it. Otherwise import the mended files, and then run:")
-	case isRefusal(u.Err):
-		b.WriteString("These files can't finish it. Import the mended files, and then run:")
-	default:
-		b.WriteString("Run the same command again to finish it; nothing will count twice. To give it up, run:")
+	again := "Run the same command again"
+	if api.CodeOf(u.Err) == api.CodeExpired {
+		again = "Mend the lease rows, and run the same command again"
 	}
-	if u.LeaseSource != "" {
-		b.WriteString("\n  leasemap sources retire --kind leases " + u.LeaseSource)
-	}
-	for _, name := range u.FlowSources[:min(len(u.FlowSources), 2*sourcesPerFile)] {
-		b.WriteString("\n  leasemap sources retire --kind flows " + name)
-	}
-	if len(u.FlowSources) > 2*sourcesPerFile {
-		b.WriteString("\nand likewise for the other import- sources that leasemap sources lists")
-	}
-	return b.String()
+	return "The import is unfinished, and may be keeping windows from becoming final.\n" +
+		again + " to finish it; nothing will count twice. To give it up, run:\n" + abandonCommand + u.Source
 }
+
+func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }

@@ -42,8 +42,6 @@ type Capture struct {
 	Unsure int
 	// Masked counts a node's connections that may be a pod's under another port. They make no flow.
 	Masked int
-	// Continues says that a connection of the first window may have begun before the capture.
-	Continues bool
 }
 
 // doubtful counts what was left out, and may have been a call.
@@ -127,10 +125,6 @@ func (c *capture) calls() (calls []directed) {
 // flows returns the capture's flows in order, and completes the summary.
 func (c *capture) flows() []wire.Flow {
 	calls := c.calls()
-	first, _ := c.span()
-	c.Continues = slices.ContainsFunc(calls, func(call directed) bool {
-		return compareWindow(call.windows[0], first/reportEvery) == 0 && call.windows[0].signs&sawSYN == 0
-	})
 	c.filtered = looksFiltered(c.sockets, calls)
 	flows, unsure := withoutBackend(c.sockets, calls, c.filtered)
 	c.NoBackend, c.Unsure, c.Translated = len(flows), unsure, foldTranslations(calls)

@@ -58,7 +58,6 @@ func newCollector(s *Set, name string) *collector {
 func (c *collector) take(p parsed) error {
 	c.file.Ignored.add(p.ignored...)
 	c.file.Missed.add(p.missed)
-	c.file.Unended = p.unended
 	for scope, flows := range p.flows {
 		c.mirrors.add(*flows)
 		c.addFlows(scope, *flows)

@@ -191,16 +191,13 @@ func (f *csvFormat) parse(b block) (parsed, error) {
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			return p.parsed, &LineError{b.line + bad.StartLine - 1, bad.Err}
 		}
-		p.unended = reader.InputOffset() == int64(len(text)) && !bytes.ContainsAny(text[len(text)-1:], "\r\n") && strings.TrimSpace(strings.Join(values, "")) != ""
+		unended := reader.InputOffset() == int64(len(text)) && !bytes.ContainsAny(text[len(text)-1:], "\r\n") && strings.TrimSpace(strings.Join(values, "")) != ""
 		switch err = f.addRow(&p, &r, values); {
-		case err == nil && p.unended && len(values) < len(f.columns):
-			err = errors.New("the file seems cut short, since this row lacks columns and a line end; if it is whole, end it with a line break")
-		case err == nil && p.unended && f.endsInPartOfAValue(text, values):
-			err = errors.New("the file seems cut short, since this row has no line end, and its last value is only the start of an earlier row's; if it is whole, end it with a line break")
+		case err == nil && unended && !p.Whole && f.mayBeCut(text, values):
+			err = errors.New("the file seems cut short, since its last row has no line end; if it is whole, end it with a line break or give --whole")
 		case err == nil && f.mayBeCommentedOut(values):
 			err = errors.New(`this may be a record or a comment; start the line itself with "# ", or take the # out`)
 		case err != nil && f.isAside(values):
-			p.unended = false
 			continue
 		}
 		if err != nil {
@@ -210,28 +207,23 @@ func (f *csvFormat) parse(b block) (parsed, error) {
 	}
 }
 
-// endsInPartOfAValue reports whether the last value of a text's last row has an effect, begins a
-// longer one above it, and is nowhere else in its column.
-func (f *csvFormat) endsInPartOfAValue(text []byte, row []string) bool {
-	at := len(f.columns) - 1
-	last, c := strings.TrimSpace(row[at]), &f.columns[at]
-	if len(row) > len(f.columns) || last == "" || !bytes.HasSuffix(text, []byte(last)) || f.from[c.field] != c && !c.field.readsAll() {
+// mayBeCut reports whether a text's last row could be the start of one that means something else.
+func (f *csvFormat) mayBeCut(text []byte, row []string) bool {
+	last := &f.columns[len(f.columns)-1]
+	switch {
+	case len(row) != len(f.columns):
+		return len(row) < len(f.columns)
+	case bytes.HasSuffix(text, []byte(`"`)), f.from[last.field] != last && !last.field.readsAll():
 		return false
 	}
-	equal, longer := 0, false
-	for reader := f.reader(text); ; {
-		values, err := reader.Read()
-		if err != nil {
-			return longer && equal == 1
-		}
-		if len(values) > at && plainName(values[at]) != c.plain {
-			if rest, ok := strings.CutPrefix(strings.TrimSpace(values[at]), last); ok && rest == "" {
-				equal++
-			} else if ok {
-				longer = true
-			}
-		}
+	value := strings.TrimSpace(row[len(row)-1])
+	switch last.field {
+	case fieldFailed, fieldUntilReleased, fieldKind, fieldRole: // None of their words begins one with another meaning.
+		return value == ""
+	case fieldTime, fieldStart, fieldEnd:
+		return !strings.HasSuffix(value, "Z")
 	}
+	return true
 }
 
 // addRow adds the values, using r as scratch space.

@@ -1,27 +1,38 @@
 package records
 
 import (
-	"slices"
 	"strings"
 	"testing"
 )
 
-func TestARowThatWasCutShortIsRefused(t *testing.T) {
+func TestALastRowThatMayHaveBeenCutIsRefusedUnlessTheFileIsCalledWhole(t *testing.T) {
 	const table = "start,address,workload,service,end\n1714532400,10.0.0.1,w,check"
-	wantReadings(t, map[string]string{table: "line 2: the file seems cut short", table + "\n": "acquire 0 w.", table + "\n# done": "acquire 0 w.", table + "\n  ": "acquire 0 w."})
-	for text, noted := range map[string]bool{table + ",": true, table + ",\n": false} {
-		if notes := mustLoad(t, text, Options{}).Notes(); slices.ContainsFunc(notes, func(n string) bool { return strings.Contains(n, "no line end") }) != noted {
-			t.Errorf("%q has the notes %q", text, notes)
+	const row = "\n1714532401,10.0.0.1:1,"
+	for text, refused := range map[string]bool{
+		table:                                                                  true,
+		table + "\n":                                                           false,
+		table + "\n# done":                                                     false,
+		table + "\n  ":                                                         false,
+		"time,src,dst" + row + "10.0.0.2:44":                                   true,
+		"time,src,dst" + row + "10.0.0.2:44\n":                                 false,
+		"time,src,dst" + row + `"10.0.0.2:44"`:                                 false,
+		"time,src,dst,failed" + row + "10.0.0.2:44":                            true,
+		"time,src,dst,failed" + row + "10.0.0.2:44,":                           true,
+		"time,src,dst,failed" + row + "10.0.0.2:44,true":                       false,
+		"time,src,dst,bytes" + row + "10.0.0.2:44,10":                          false,
+		"src,dst,time\n10.0.0.1:1,10.0.0.2:44,1714532401":                      true,
+		"src,dst,time\n10.0.0.1:1,10.0.0.2:44,2024-05-01T03:00:01Z":            false,
+		"start,address,workload,service\n1714532400,10.0.0.1,checkout-1,check": true,
+	} {
+		set, err := Load(t.Context(), []string{Stdin}, strings.NewReader(text), Options{})
+		if err == nil {
+			set.Close()
 		}
-	}
-}
-
-func TestALastValueThatOnlyBeginsAnEarlierOneIsRefused(t *testing.T) {
-	const table = "time,src,dst\n1714532401,10.0.0.1:1,10.0.0.2:443\n1714532402,10.0.0.1:2,"
-	wantReadings(t, map[string]string{table + "10.0.0.2:44": "line 3: the file seems cut short"})
-	for _, end := range []string{"10.0.0.2:44\n", `"10.0.0.2:44"`, "10.0.0.2:443", "10.0.0.2:80"} {
-		if flows, _ := contents(t, mustLoad(t, table+end, Options{})); len(flows) != 2 {
-			t.Errorf("ending in %q, it has the flows %v", end, flows)
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "line 2: the file seems cut short") {
+			t.Errorf("%q gave %v", text, err)
+		}
+		if flows, events := mustLoad(t, text, Options{Whole: true}).Totals(); flows+events != 1 {
+			t.Errorf("%q has %d flows and %d events", text, flows, events)
 		}
 	}
 }

@@ -11,7 +11,7 @@ const flowRow = "1714532401,10.0.0.1:1,10.0.0.2:2"
 // reading gives a line for each record of a file, or its error.
 func reading(t *testing.T, text string) string {
 	t.Helper()
-	set, err := loadText(text, Options{})
+	set, err := loadText(text, Options{Whole: true})
 	if err != nil {
 		return err.Error()
 	}

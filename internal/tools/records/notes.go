@@ -28,7 +28,6 @@ func (s *Set) Notes() []string {
 		note(f.JoinedTo != "", "its Hubble events share windows with those of %s, and are counted with them", f.JoinedTo)
 		note(len(f.Ignored) > 0, "fields ignored: %q", f.Ignored)
 		note(len(f.Ignored) == maxIgnored, "only the first %d ignored fields are named", maxIgnored)
-		note(f.Unended, "its last row has no line end; if the file was cut short, so is that row's last value")
 		note(f.SameAs != "", "it has the same flows as %s, so they count once", f.SameAs)
 		note(f.RepeatedRequests > 0, "repeats of an earlier batch, counted once: %d", f.RepeatedRequests)
 		note(f.Mirrored != "", "a few connections have rows in both directions, and each row counts as a call, such as between %s", f.Mirrored)

@@ -32,6 +32,8 @@ type Options struct {
 	// Scope is that of the records that name no network. Its Local also serves those
 	// that name only a network.
 	Scope api.Scope
+	// Whole says that a CSV file whose last row has no line end was not cut short. Otherwise it is refused.
+	Whole bool
 	// NotAfter, if set, refuses later times.
 	NotAfter time.Time
 	// OnRead, if set, is told of each so many bytes read, from several goroutines.
@@ -86,9 +88,8 @@ type parsed struct {
 	requests []namedBatch
 	hubble   hubbleEvents
 	ignored  ignored
-	// missed is what the bodies without flows say, and unended is as in a File.
-	missed  Missed
-	unended bool
+	// missed is what the bodies without flows say.
+	missed Missed
 }
 
 // A parser reads one block.

@@ -131,7 +131,7 @@ func TestEveryFieldWithNoEffectIsNoted(t *testing.T) {
 		`{"kind":"release","time":1714532401,"address":"::1","workload":"w","why":"OOM"}`:  {"why"},
 		`{"kind":"release","time":1714532401,"address":"::1","workload":"w","service":""}`: nil,
 	} {
-		if got := mustLoad(t, text, Options{}).Files[0].Ignored; !slices.Equal(got, want) {
+		if got := mustLoad(t, text, Options{Whole: true}).Files[0].Ignored; !slices.Equal(got, want) {
 			t.Errorf("%s: got %q, want %q", text, got, want)
 		}
 	}
@@ -192,7 +192,7 @@ func TestAFieldThatChangesARowsMeaningIsReadOrRefused(t *testing.T) {
 		leases + "end,port\n" + lease + `NULL,\N`:          "0 failed, 1 events",
 		leases + "end\n" + lease + "infinity":              "0 failed, 1 events",
 	} {
-		set, err := loadText(text, Options{})
+		set, err := loadText(text, Options{Whole: true})
 		got := fmt.Sprint(err)
 		if err == nil {
 			read, events := contents(t, set)

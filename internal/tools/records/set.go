@@ -72,14 +72,8 @@ type File struct {
 	Gaps []Gap
 	// FirstSeen and LastSeen bound the Hubble events that may date a flow, if LastSeen is not 0.
 	FirstSeen, LastSeen int64
-	// Unended says that the last row of a CSV file has no line end.
-	Unended bool
 	// JoinedTo names the file that has this one's Hubble events, since they share windows.
 	JoinedTo string
-	// Parts has what each capture whose flows are here, this one too, gives alone, if joining has changed that.
-	// Fellows has the same for all that were joined. Mixed says that some of their files have other flows as well.
-	Parts, Fellows []*File
-	Mixed          bool
 
 	requests map[batchName]uint64 // The checksum of each request body, while the set loads.
 }

@@ -52,7 +52,7 @@ func finishGroup(group []shelved, opts *Options) error {
 }
 
 // join gives the events of all to the first. If that changes no flow, each keeps its own, and so
-// the ID that it has in any company. Otherwise they share the flows out, if they can.
+// the ID that it has in any company.
 func join(group []shelved, opts *Options) error {
 	into, apart := group[0], true
 	var parts []*File
@@ -62,8 +62,8 @@ func join(group []shelved, opts *Options) error {
 	for _, c := range group {
 		part, err := c.alone(opts)
 		parts, failures = append(parts, part.file), append(failures, err)
-		sum, unsure, apart = sum+part.captureSum, unsure+part.capture.doubtful(), apart && part.file.Flows > 0
-		into.file.Mixed = into.file.Mixed || c.file.Flows > 0 || c.file.Missed != Missed{}
+		sum, unsure = sum+part.captureSum, unsure+part.capture.doubtful()
+		apart = apart && part.file.Flows > 0 && c.file.Flows == 0 && c.file.Missed == Missed{}
 		for i := range c.capture.sockets {
 			c.capture.sockets[i].filtered = part.capture.filtered
 		}
@@ -74,28 +74,15 @@ func join(group []shelved, opts *Options) error {
 		}
 	}
 	failures = append(failures, into.finish(opts))
-	var shares []*File
-	switch {
-	case !apart || into.file.Mixed || into.capture.doubtful() != unsure:
-	case into.captureSum == sum:
-		shares = parts
-	default:
-		var err error
-		shares, err = share(into.file, group)
-		failures = append(failures, err)
-	}
-	if shares == nil {
-		into.file.Parts, into.file.Fellows = parts, parts
+	if !apart || into.capture.doubtful() != unsure || into.captureSum != sum {
+		return errors.Join(failures...)
 	}
 	lastSeen := into.file.LastSeen
-	for i, s := range shares {
-		f, p := group[i].file, parts[i]
-		f.ID, f.Flows, f.Batches, f.Hubble, f.Missed, f.JoinedTo = s.ID, s.Flows, s.Batches, p.Hubble, p.Missed, ""
+	for i, p := range parts {
+		f := group[i].file
+		f.ID, f.Flows, f.Batches, f.Hubble, f.Missed, f.JoinedTo = p.ID, p.Flows, p.Batches, p.Hubble, p.Missed, ""
 		if f.FirstSeen, f.LastSeen = p.FirstSeen, p.LastSeen; p.Hubble.Masked > 0 {
 			f.LastSeen = lastSeen // What was left out may go on in the later captures.
-		}
-		if s.ID != p.ID {
-			f.Parts, f.Fellows = []*File{p}, parts
 		}
 	}
 	return errors.Join(failures...)

@@ -1,0 +1,41 @@
+package importer
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/tools/records"
+	"github.com/leasemap/leasemap/wire"
+)
+
+func newGap(id string, g records.Gap) api.ImportGap {
+	return api.ImportGap{Source: api.ImportPrefix + cmp.Or(id, "capture"), First: time.Unix(0, g.First), Last: time.Unix(0, g.Last), Lost: g.Lost, Blind: g.Blind}
+}
+
+// gapsOf returns what the files say that they lack. A loss with no time may lie anywhere in its file's.
+func gapsOf(files []*records.File) (gaps []api.ImportGap) {
+	for _, f := range files {
+		if len(f.Batches) > 0 && f.Missed != (records.Missed{}) {
+			s := spanOf(f)
+			if f.LastSeen != 0 {
+				s = span{min(s.first, f.FirstSeen), max(s.last, f.LastSeen)}
+			}
+			gaps = append(gaps, newGap(f.ID, records.Gap{First: s.first, Last: s.last, Missed: f.Missed}))
+		}
+		for _, g := range f.Gaps {
+			gaps = append(gaps, newGap(f.ID, g))
+		}
+	}
+	return gaps
+}
+
+// noteRefused makes a gap of a batch that history has overtaken since it was planned. Its caller holds mu.
+func (im *importer) noteRefused(p *piece, flows []wire.Flow) {
+	g := records.Gap{First: math.MaxInt64}
+	for i := range flows {
+		g.First, g.Last, g.Lost = min(g.First, flows[i].Time), max(g.Last, flows[i].Time), g.Lost+1
+	}
+	im.gaps = append(im.gaps, newGap(p.Name, g))
+}

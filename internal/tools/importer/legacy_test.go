@@ -1,0 +1,90 @@
+package importer
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// Release 0.4.1 gives these names to its import of leases and log(0, 100, withPort). Earlier ones use only the first and the last.
+const (
+	oldLeaseHold = "import-036e0d8d7de0"
+	oldFlowHold  = oldLeaseHold + "-hold-100-7a127fc0af5c625c"
+	oldTraits    = "import-cf9279e313eda7c0a34fea33-has-100-FU3KLSNDAAZ5-o-SpOac00VkeaeK9rkuZpIjWhkvhRwwA0xA1qY9sugUA4OVBIj7LFwD6VlokPssXAAIA" // Cut short.
+	oldBatches   = "import-cf9279e313eda7c0a34fea33-1"
+)
+
+// leaveAsFormerly sends a request from each source. That of oldBatches has the log's flows.
+func leaveAsFormerly(t *testing.T, last bool, names ...string) *ingesttest.Cluster {
+	t.Helper()
+	cluster, elsewhere := ingesttest.Start(t), ingesttest.Start(t)
+	mustImport(t, elsewhere, file(log(0, 100, withPort)))
+	c, err := client.New(client.Config{Nodes: cluster.Nodes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	_, err = c.SendLeases(t.Context(), api.LeaseRequest{Source: oldLeaseHold, CompleteBefore: time.Unix(start-1, 0), Last: last})
+	for _, name := range names {
+		h := wire.Header{Source: name, Run: run, CompleteBefore: (start - 1) * 1e9, WatchingSince: start * 1e9, Last: last}
+		var flows []wire.Flow
+		if name == oldBatches {
+			h.Seq, flows = 1, elsewhere.State().Flows
+		}
+		sender := c.NewSender(name)
+		err = cmp.Or(err, sender.Send(t.Context(), new(wire.Encoder).Append(nil, h, flows)).Err)
+		sender.Close()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cluster
+}
+
+func TestAnEarlierReleasesImportIsKnown(t *testing.T) {
+	for _, names := range [][]string{{oldBatches}, {oldFlowHold, oldTraits, oldBatches}} {
+		cluster := leaveAsFormerly(t, true, names...)
+		for _, rows := range [][2]int{{0, 1}, {20, 60}, {99, 100}, {90, 200}} {
+			wantRefused(t, cluster, file(log(rows[0], rows[1], withPort)))
+		}
+		if got := mustImportWith(t, cluster, Options{}, file(log(0, 100, withPort))); got.Flows[client.Duplicate] != 100 {
+			t.Errorf("got %+v", got)
+		}
+		mustImport(t, cluster, file(log(100, 200, withPort)))
+		wantAllEnded(t, cluster, 200)
+	}
+}
+
+func TestAnEarlierReleasesImportMayGrowWithinItsLastSecondIfItsLengthIsKnown(t *testing.T) {
+	grown := file(log(0, 100, withPort), log(95, 120, onePort))
+	wantRefused(t, leaveAsFormerly(t, true, oldBatches), grown)
+	cluster := leaveAsFormerly(t, true, oldTraits, oldBatches)
+	mustImport(t, cluster, grown)
+	wantAllEnded(t, cluster, 125)
+}
+
+func TestOnlyItsOwnFlowsFinishAnEarlierReleasesImport(t *testing.T) {
+	for _, names := range [][]string{{}, {oldBatches}, {oldFlowHold}, {oldFlowHold, oldTraits}, {oldFlowHold, oldTraits, oldBatches}} {
+		cluster := leaveAsFormerly(t, false, names...)
+		if got := mustImportWith(t, cluster, Options{}, file(log(200, 300, withPort))); len(got.Holding) != len(names)+1 {
+			t.Errorf("after other flows, %q hold", got.Holding)
+		}
+		if mustImportWith(t, cluster, Options{Distinct: true}, leases, file(log(0, 100, amidPorts))); !slices.Equal(holding(cluster), names) {
+			t.Errorf("after its leases and other flows of its time, %q hold", holding(cluster))
+		}
+		mustImport(t, cluster, leases, file(log(0, 100, withPort)), file(log(0, 100, amidPorts)), file(log(400, 500, withPort)))
+		wantAllEnded(t, cluster, 400)
+	}
+}
+
+func TestAnEarlierReleasesImportOfACaptureIsFinishedThoughItIsReadOtherwise(t *testing.T) {
+	cluster := leaveAsFormerly(t, false, "import-0123456789abcdef01234567-1")
+	mustImport(t, cluster, leases, capture(0, 100, 0))
+	wantAllEnded(t, cluster, 100)
+}

@@ -1,0 +1,316 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/tools/records"
+	"github.com/leasemap/leasemap/wire"
+)
+
+// Equal rows may be different calls, so rows can't show what a file repeats. A plan uses two facts instead:
+//
+//  1. A run of flows with the digest of an earlier import of the feed is that import.
+//  2. Any other flow is new only if no earlier import of the feed covers its time, apart
+//     from those of the first kind, whose rows are at hand for checkEqualRows.
+
+var errMayRepeat = errors.New("a call that is in both would count twice")
+
+// A piece is the flows of one import.
+type piece struct {
+	api.Import
+	// flows are some or all of file's. They have one scope, unless an earlier release imported them.
+	file, flows *records.File
+	scope       api.Scope
+	// watched is the time in which the file shows all calls.
+	watched span
+	// known says that the cluster has accepted the import before, and counted that all its flows are in.
+	known, counted bool
+}
+
+// A planner cuts the files of a command into pieces.
+type planner struct {
+	*importer
+	// imports has the cluster's, and those of earlier releases. The next two are of the feed's alone.
+	imports  []api.Import
+	byDigest map[string]*api.Import
+	lengths  map[int]bool
+	// named has the pieces' names.
+	named map[string]bool
+	// captured has the times that the command's captures show, joined where they share a window.
+	captured []span
+}
+
+// plan fills in pieces, or refuses the files.
+func (im *importer) plan(ctx context.Context) error {
+	im.pieces, im.gaps, im.tooOld, im.result.Skipped, im.result.Lost = nil, gapsOf(im.set.Files), 0, 0, 0
+	p := im.newPlanner()
+	var unknown []*piece
+	for _, f := range im.set.Files {
+		streams, err := p.streamsOf(ctx, f)
+		for i := 0; i < len(streams) && err == nil; i++ {
+			var rest *piece
+			if rest, err = p.recognize(ctx, f, streams[i]); rest != nil {
+				unknown = append(unknown, rest)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, rest := range unknown {
+		if err := p.place(ctx, rest); err != nil {
+			return err
+		}
+	}
+	return p.checkUnfinished()
+}
+
+func (im *importer) newPlanner() *planner {
+	legacy, lengths := legacyImports(&im.earlier)
+	p := &planner{importer: im, imports: slices.Concat(im.earlier.Imports, legacy), byDigest: map[string]*api.Import{}, lengths: lengths, named: map[string]bool{}}
+	for n := range p.imports {
+		if i := &p.imports[n]; i.Feed == im.Feed {
+			p.byDigest[i.Digest], p.lengths[i.Flows] = i, true
+		}
+	}
+	for _, f := range im.set.Files {
+		if f.LastSeen != 0 {
+			p.captured = append(p.captured, span{f.FirstSeen, f.LastSeen})
+		}
+	}
+	p.captured = merged(p.captured, func(last int64) int64 { return windowOf(last).last })
+	return p
+}
+
+// streamsOf parts a file's flows by scope, since each such stream grows only at its end when the file does.
+// Releases up to 0.4.1 imported a file whole.
+func (p *planner) streamsOf(ctx context.Context, f *records.File) ([]*records.File, error) {
+	switch {
+	case len(f.Batches) == 0:
+		return nil, nil
+	case f.Batches[0].Scope == f.Batches[len(f.Batches)-1].Scope || p.byDigest[f.ID] != nil:
+		return []*records.File{f}, nil
+	}
+	_, streams, err := records.Split(ctx, p.set, f, func(_ *wire.Flow, scope wire.Scope) wire.Scope { return scope })
+	return streams, err
+}
+
+func (p *planner) newPiece(file, flows *records.File) *piece {
+	place, _ := locate(file)
+	i := api.Import{Name: importName(p.Feed, flows.ID), Feed: p.Feed, Digest: flows.ID, Flows: flows.Flows, File: label(place), Distinct: p.Distinct}
+	i.First, i.Last = records.FlowSpan(flows)
+	i.From, i.To = i.First, i.Last
+	scope, _ := flows.Batches[0].Scope.API()
+	if flows.Batches[0].Scope == flows.Batches[len(flows.Batches)-1].Scope {
+		i.Network = scope.Network
+	}
+	watched := spanOf(file)
+	if watched.first < p.expiredBefore() {
+		watched.first = i.First.UnixNano()
+	}
+	return &piece{Import: i, file: file, flows: flows, scope: scope, watched: watched}
+}
+
+func (p *planner) add(c *piece) {
+	if earlier := p.byDigest[c.Digest]; earlier != nil && isLegacy(earlier) {
+		c.known = earlier.State == api.ImportDone
+		c.Distinct = c.Distinct || c.known // It has counted, whatever it shares time with.
+	} else if earlier != nil {
+		c.known, c.counted = true, earlier.State == api.ImportDone && earlier.Uncounted == 0
+	}
+	if p.named[c.Name] {
+		return
+	}
+	p.named[c.Name], p.pieces = true, append(p.pieces, c)
+}
+
+// recognize adds the earlier imports that some of a file's flows begin with, one after another. It returns the rest, if any.
+func (p *planner) recognize(ctx context.Context, file, flows *records.File) (*piece, error) {
+	parts := []*records.File{flows}
+	ends, err := p.endsOfImports(ctx, flows)
+	if len(ends) > 0 && err == nil {
+		n := 0
+		_, parts, err = records.Split(ctx, p.set, flows, func(*wire.Flow, wire.Scope) int {
+			n++
+			part, _ := slices.BinarySearch(ends, n)
+			return part
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range parts {
+		if p.byDigest[part.ID] == nil {
+			return p.newPiece(file, part), nil
+		}
+		p.add(p.newPiece(file, part))
+	}
+	return nil, nil
+}
+
+// endsOfImports returns after how many flows each of those imports ends, unless one of them is all the flows.
+func (p *planner) endsOfImports(ctx context.Context, flows *records.File) (ends []int, err error) {
+	if len(p.byDigest) == 0 || p.byDigest[flows.ID] != nil {
+		return nil, nil
+	}
+	var digest records.Digest
+	n := 0
+	err = p.set.EachFlow(ctx, flows, func(flow *wire.Flow, scope wire.Scope) {
+		digest.Add(flow)
+		if n++; p.lengths[digest.Flows] && p.byDigest[digest.ID(scope)] != nil {
+			ends, digest = append(ends, n), records.Digest{}
+		}
+	})
+	return ends, err
+}
+
+// place cuts unknown flows at the bounds of the imports that are not at hand, and adds those that lie between them.
+func (p *planner) place(ctx context.Context, c *piece) (err error) {
+	if err := p.checkOtherFeeds(c); err != nil {
+		return err
+	}
+	type key struct {
+		stretch
+		tooOld bool
+	}
+	others, covered := p.covering(c)
+	history := p.historyStart()
+	keyAt := func(t int64) key {
+		if t < history {
+			return key{tooOld: true}
+		}
+		return key{stretch: stretchAt(covered, t)}
+	}
+	keys, parts := []key{keyAt(c.First.UnixNano())}, []*records.File{c.flows}
+	if keys[0] != keyAt(c.Last.UnixNano()) {
+		keys, parts, err = records.Split(ctx, p.set, c.flows, func(flow *wire.Flow, _ wire.Scope) key { return keyAt(flow.Time) })
+	}
+	for i := 0; i < len(keys) && err == nil; i++ {
+		rest := c
+		if len(parts) > 1 { // An earlier command may have cut the file alike.
+			rest, err = p.recognize(ctx, c.file, parts[i])
+		}
+		switch {
+		case rest == nil:
+		case keys[i].tooOld:
+			p.tooOld += rest.Flows
+		case !keys[i].covered:
+			reach := p.reachOf(rest)
+			rest.From, rest.To = time.Unix(0, max(reach.first, keys[i].first)), time.Unix(0, min(reach.last, keys[i].last))
+			p.add(rest)
+		case p.SkipCovered:
+			p.skip(rest, keys[i].span, others)
+		case rest.Last.Before(p.earlier.FinalBefore): // They can only be late, which adds to no total.
+			p.add(rest)
+		default:
+			err = errCovered(rest, others[slices.IndexFunc(others, func(o *api.Import) bool { return timesOf(o).meets(keys[i].span) })])
+		}
+	}
+	return err
+}
+
+// skip leaves out covered flows. If they are more than the imports that cover them have, the rest are lost, and their windows say so.
+func (p *planner) skip(c *piece, covered span, others []*api.Import) {
+	p.result.Skipped += c.Flows
+	lost := c.Flows
+	for _, other := range others {
+		if timesOf(other).meets(covered) {
+			lost -= other.Flows
+		}
+	}
+	if lost > 0 {
+		times := timesOf(&c.Import)
+		p.result.Lost += lost
+		p.gaps = append(p.gaps, newGap(c.Name, records.Gap{First: times.first, Last: times.last, Missed: records.Missed{Lost: uint64(lost)}}))
+	}
+}
+
+func timesOf(i *api.Import) span { return span{i.First.UnixNano(), i.Last.UnixNano()} }
+
+// historyStart returns the time before which flows are left out. An open import stays as it was cut.
+func (p *planner) historyStart() int64 {
+	start := p.expiredBefore()
+	for _, i := range p.byDigest {
+		if i.State == api.ImportOpen && i.Flows > 0 {
+			start = min(start, i.First.UnixNano())
+		}
+	}
+	return start
+}
+
+// unseen returns the parts of a capture's first and last windows that the command has no events of. Another
+// file may have one of its connections there, which counts once in a window. They are empty for other files.
+func (p *planner) unseen(c *piece) (before, after span) {
+	if c.file.LastSeen == 0 {
+		return span{1, 0}, span{1, 0}
+	}
+	seen := stretchAt(p.captured, c.file.FirstSeen)
+	return span{windowOf(seen.first).first, seen.first - 1}, span{seen.last + 1, windowOf(seen.last).last}
+}
+
+// reachOf returns the times that another file may give one of a piece's calls.
+func (p *planner) reachOf(c *piece) span {
+	reach := timesOf(&c.Import)
+	before, after := p.unseen(c)
+	if before.meets(windowOf(reach.first)) {
+		reach.first = before.first
+	}
+	if after.meets(windowOf(reach.last)) {
+		reach.last = after.last
+	}
+	return reach
+}
+
+// covering returns the imports that are over, are not at hand and may have a piece's calls, and the times of those calls.
+func (p *planner) covering(c *piece) (others []*api.Import, covered []span) {
+	before, after := p.unseen(c)
+	for n := range p.imports {
+		other := &p.imports[n]
+		if p.Distinct || other.State == api.ImportOpen || p.named[other.Name] || !c.SameObserver(other) {
+			continue
+		}
+		others, covered = append(others, other), append(covered, timesOf(other))
+		for _, unseen := range []span{before, after} {
+			if unseen.meets(timesOf(other)) {
+				covered = append(covered, windowOf(unseen.first))
+			}
+		}
+	}
+	return others, merged(covered, func(last int64) int64 { return last })
+}
+
+func errCovered(c *piece, other *api.Import) error {
+	return fmt.Errorf("%s has flows at times that the feed %q has from %s, and %w.\n"+
+		"  If it goes on from that file, give both to one command, and their rows are compared.\n"+
+		"  If it repeats that file's calls, --skip-covered leaves out its flows of those times.\n"+
+		"  If another machine recorded it, name that with --feed", c.file.Name, c.Feed, title(other), errMayRepeat)
+}
+
+// checkOtherFeeds refuses the very flows of another feed's import, which are more likely a slip than another observer's.
+func (p *planner) checkOtherFeeds(c *piece) error {
+	if i := slices.IndexFunc(p.imports, func(i api.Import) bool { return i.Digest == c.Digest }); i >= 0 && !p.Distinct {
+		return fmt.Errorf("%s has the flows that the feed %q has from %s, and %w; give that --feed, or --distinct if they are different calls",
+			c.file.Name, p.imports[i].Feed, title(&p.imports[i]), errMayRepeat)
+	}
+	return nil
+}
+
+// checkUnfinished refuses a piece that overlaps an open import. That may lack any of its flows, so it covers nothing yet.
+func (p *planner) checkUnfinished() error {
+	for n := range p.imports {
+		other := &p.imports[n]
+		if other.State != api.ImportOpen || p.named[other.Name] {
+			continue
+		}
+		if i := slices.IndexFunc(p.pieces, func(c *piece) bool { return !c.known && !c.Distinct && c.Overlaps(other) }); i >= 0 {
+			return fmt.Errorf("%s shares time with an unfinished import of %s, and %w; finish that one first, or give both files to one command. "+
+				"If another machine recorded it, name that with --feed", p.pieces[i].file.Name, title(other), errMayRepeat)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package importer
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/tools/records"
+	"github.com/leasemap/leasemap/wire"
+)
+
+const (
+	// rowsPerPile is about how many rows are in memory at once.
+	rowsPerPile = 4 << 20
+	rowBytes    = 8 + 2 + 4
+)
+
+// A row stands for a flow of a piece. Its sum covers the time, the addresses, their network and the callee's port.
+type row struct {
+	sum   uint64
+	port  uint16
+	piece uint32
+}
+
+// checkEqualRows refuses two files of this command that have an equal row, unless both rows were imported
+// before. A row without a source port equals one with any.
+func (im *importer) checkEqualRows(ctx context.Context) error {
+	var pieces []*piece
+	flows := 0
+	for _, p := range im.pieces {
+		if !im.Distinct && slices.ContainsFunc(im.pieces, func(q *piece) bool { return mayRepeat(p, q) && !p.First.After(q.Last) && !q.First.After(p.Last) }) {
+			pieces, flows = append(pieces, p), flows+p.Flows
+		}
+	}
+	piles := make([]pile, (flows+rowsPerPile-1)/rowsPerPile)
+	for i := range piles {
+		stage, err := os.CreateTemp("", "leasemap-rows-")
+		if err != nil {
+			return err
+		}
+		_ = os.Remove(stage.Name())
+		defer func() { _, _ = stage.Close(), os.Remove(stage.Name()) }()
+		piles[i] = pile{stage, bufio.NewWriterSize(stage, 64<<10)}
+	}
+	var data []byte
+	for i, p := range pieces {
+		if err := im.set.EachFlow(ctx, p.flows, func(flow *wire.Flow, _ wire.Scope) {
+			call := *flow
+			call.SrcPort, call.Failed = 0, false
+			data = append(records.AppendForHash(data[:0], []wire.Flow{call}), networkOf(flow, p.scope)...)
+			sum := xxhash.Sum64(data)
+			piles[sum%uint64(len(piles))].add(row{sum, flow.SrcPort, uint32(i)})
+		}); err != nil {
+			return err
+		}
+	}
+	for _, p := range piles {
+		rows, err := p.sorted()
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		if err := compareRows(rows, pieces); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func mayRepeat(a, b *piece) bool { return a.file != b.file && (!a.known || !b.known) }
+
+// compareRows takes sorted rows.
+func compareRows(rows []row, pieces []*piece) error {
+	for i, r := range rows {
+		for _, next := range rows[i+1:] {
+			if next.sum != r.sum || r.port != 0 && next.port != r.port {
+				break
+			}
+			if a, b := pieces[r.piece], pieces[next.piece]; mayRepeat(a, b) {
+				return fmt.Errorf("%s and %s have rows with the same time, addresses and ports, and %w; "+
+					"give each line only once, or give --distinct if they are different calls", a.file.Name, b.file.Name, errMayRepeat)
+			}
+		}
+	}
+	return nil
+}
+
+// networkOf returns the scope's network if an end of a flow is in it. Its other ranges make no other flow of that.
+func networkOf(flow *wire.Flow, scope api.Scope) string {
+	if len(scope.Local) == 0 {
+		return ""
+	}
+	ends := flow.API()
+	if slices.ContainsFunc(scope.Local, func(r netip.Prefix) bool { return r.Contains(ends.Src.Addr()) || r.Contains(ends.Dst.Addr()) }) {
+		return scope.Network
+	}
+	return ""
+}
+
+// A pile keeps rows in a temporary file.
+type pile struct {
+	stage  *os.File
+	writer *bufio.Writer
+}
+
+// add leaves any error to sorted.
+func (p pile) add(r row) {
+	le := binary.LittleEndian
+	_, _ = p.writer.Write(le.AppendUint32(le.AppendUint16(le.AppendUint64(p.writer.AvailableBuffer(), r.sum), r.port), r.piece))
+}
+
+func (p pile) sorted() ([]row, error) {
+	flushed := p.writer.Flush()
+	size, err := p.stage.Seek(0, io.SeekCurrent)
+	if err = errors.Join(flushed, err); err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	if _, err := p.stage.ReadAt(data, 0); err != nil {
+		return nil, err
+	}
+	rows := make([]row, 0, size/rowBytes)
+	for r := range slices.Chunk(data, rowBytes) {
+		rows = append(rows, row{binary.LittleEndian.Uint64(r), binary.LittleEndian.Uint16(r[8:]), binary.LittleEndian.Uint32(r[10:])})
+	}
+	slices.SortFunc(rows, func(a, b row) int {
+		return cmp.Or(cmp.Compare(a.sum, b.sum), cmp.Compare(a.port, b.port), cmp.Compare(a.piece, b.piece))
+	})
+	return slices.Compact(rows), nil
+}

@@ -1,0 +1,63 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+)
+
+// Abandon gives up the open imports of a source, and ends its hold. It reports whether there was any.
+func Abandon(ctx context.Context, c *client.Client, name string) (held bool, err error) {
+	if !strings.HasPrefix(name, api.ImportPrefix) {
+		return false, fmt.Errorf("%q is no import's source; leasemap imports lists them", name)
+	}
+	var earlier api.ImportsAnswer
+	if err := c.Get(ctx, api.ImportsPath, nil, &earlier); err != nil {
+		return false, err
+	}
+	own := map[string]bool{}
+	for _, i := range earlier.Imports {
+		own[i.Name] = i.Source == name
+	}
+	for _, s := range earlier.Sources {
+		if s.Kind == api.FlowSource && holds(s) && (s.Name == name || own[importOf(s.Name)]) {
+			if err := c.ChangeSource(ctx, api.SourceChange{Name: s.Name, Kind: s.Kind, Action: api.Retire}); err != nil {
+				return true, err
+			}
+			held = true
+		}
+	}
+	// The node that was asked may not have heard of the hold yet.
+	err = c.ChangeSource(ctx, api.SourceChange{Name: name, Kind: api.LeaseSource, Action: api.Retire})
+	if api.CodeOf(err) == api.CodeNotFound {
+		return held, nil
+	}
+	return true, err
+}
+
+func holds(s api.Source) bool { return s.State != api.SourceEnded && s.State != api.SourceRetired }
+
+// noteTakeovers tells the result what beginning some imports has done to the unfinished ones.
+func (im *importer) noteTakeovers(begun []api.Import) {
+	im.result.Holding = im.otherHolds(begun)
+	for _, old := range im.earlier.Imports {
+		if slices.ContainsFunc(im.leaseImports, func(i api.Import) bool { return i.Name == old.Name && i.Digest != old.Digest }) {
+			im.result.Replaced = append(im.result.Replaced, old.File)
+		}
+	}
+}
+
+// otherHolds returns the sources of the open imports that beginning some has not taken over.
+func (im *importer) otherHolds(begun []api.Import) (sources []string) {
+	for _, old := range im.earlier.Imports {
+		takesOver := func(i api.Import) bool { return i.Name == old.Name || i.Flows == 0 && i.Digest == old.Digest }
+		if old.State == api.ImportOpen && !slices.Contains(sources, old.Source) && !slices.ContainsFunc(begun, takesOver) {
+			sources = append(sources, old.Source)
+		}
+	}
+	return sources
+}

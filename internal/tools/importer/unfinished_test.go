@@ -1,0 +1,136 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+)
+
+func TestAnInterruptedImportsHoldsEndThoughItsFilesHaveGrown(t *testing.T) {
+	first := file(log(0, 100, withPort))
+	for name, tc := range map[string]struct {
+		stopsAt func(ingesttest.Attempt) bool
+		again   []string
+	}{
+		"among the events": {carriesData, []string{leases, file(log(0, 101, withPort))}},
+		"among the flows":  {func(a ingesttest.Attempt) bool { return len(a.Flows) > 0 }, []string{leases, first, file(log(100, 101, withPort))}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := ingesttest.Start(t)
+			cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
+				if tc.stopsAt(a) {
+					f.Refuse = api.CodeForbidden
+				}
+				return f
+			})
+			if _, err := importTexts(t, cluster, leases, first); err == nil {
+				t.Fatal("the import was not interrupted")
+			}
+			cluster.Inject(nil)
+			mustImport(t, cluster, tc.again...)
+			wantAllEnded(t, cluster, 101)
+		})
+	}
+}
+
+func TestAnImportIsFinishedThoughALogOfTwoNetworksHasGrown(t *testing.T) {
+	rows := func(n, step int) string {
+		text := "time,src_ip,src_port,dst_ip,dst_port,network,local\n"
+		for i := 0; i < n; i += step {
+			text += fmt.Sprintf("%d,%s,10.0.0.2,443,%s,10.0.0.0/16\n", start+i, withPort(i), []string{"east", "west"}[i%2])
+		}
+		return text
+	}
+	cluster, half := ingesttest.Start(t), ingesttest.Start(t)
+	interrupt(t, cluster, leases, rows(100, 1))
+	mustImport(t, cluster, leases, rows(110, 1))
+	wantAllEnded(t, cluster, 110)
+	interrupt(t, half, leases, rows(100, 1))
+	mustImport(t, half, leases, rows(110, 2))
+	if left := holding(half); len(left) != 1 {
+		t.Errorf("%q hold the other network's windows", left)
+	}
+}
+
+func TestAnImportIsFinishedThoughHistoryHasMovedOn(t *testing.T) {
+	cluster, text := ingesttest.Start(t), flows(20_005, 80)
+	cluster.Inject(func(a ingesttest.Attempt) ingesttest.Fault {
+		if len(a.Flows) > 0 {
+			return ingesttest.Fault{Refuse: api.CodeUnavailable}
+		}
+		return ingesttest.Fault{}
+	})
+	if _, err := importWith(t, cluster, Options{Patience: time.Second}, text); err == nil {
+		t.Fatal("the import was not interrupted")
+	}
+	cluster.Inject(nil)
+	cluster.ExpiredBefore = time.Unix(start+1, 0)
+	if _, err := importTexts(t, cluster, text); err != nil {
+		t.Fatal(err)
+	}
+	wantAllEnded(t, cluster, 20_005)
+}
+
+func TestOnlyAnImportOfItsFlowsEndsAHold(t *testing.T) {
+	cluster := ingesttest.Start(t)
+	interrupt(t, cluster, leases, file(log(0, 100, withPort)))
+	got := mustImportWith(t, cluster, Options{}, leases, file(log(200, 300, withPort)))
+	// This one even begins with the same row. The open import covers nothing, so nothing can be skipped.
+	refused, err := importWith(t, cluster, Options{Patience: time.Minute, SkipCovered: true}, leases, file(log(0, 1, withPort), log(100, 150, withPort)))
+	if left := holding(cluster); len(left) != 1 || !slices.Equal(got.Holding, left) || !slices.Equal(refused.Holding, left) || !errors.Is(err, errMayRepeat) {
+		t.Errorf("%q hold, and the results name %q and %q, with %v", left, got.Holding, refused.Holding, err)
+	}
+	mustImport(t, cluster, leases, file(log(0, 110, withPort)))
+	wantAllEnded(t, cluster, 210)
+}
+
+func TestOnlyTheSameEventsOrTheSameFileEndALeaseHold(t *testing.T) {
+	cluster, path, other := ingesttest.Start(t), filepath.Join(t.TempDir(), "leases.csv"), strings.ReplaceAll(leases, "10.0.0.1", "10.0.1.0/24")
+	load := func(text string) (Result, error) {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return importPaths(t, cluster, Options{Patience: time.Minute}, path)
+	}
+	cluster.Inject(func(ingesttest.Attempt) ingesttest.Fault { return ingesttest.Fault{Refuse: api.CodeForbidden} })
+	if _, err := load(leases); err == nil {
+		t.Fatal("the import was not interrupted")
+	}
+	cluster.Inject(nil)
+	if mustImport(t, cluster, other, flows(10, 80)); len(holding(cluster)) != 1 {
+		t.Fatalf("after another file, %q hold", holding(cluster))
+	}
+	if got, err := load(other); err != nil || len(got.Replaced) != 1 {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	wantAllEnded(t, cluster, 10)
+}
+
+func TestALogThatGrewSinceAnInterruptedImportFinishesIt(t *testing.T) {
+	for _, opts := range []Options{{Patience: time.Minute}, {Patience: time.Minute, SkipCovered: true}} {
+		cluster := ingesttest.Start(t)
+		if opts.SkipCovered {
+			mustImport(t, cluster, file(log(30, 50, withPort)[1:], log(30, 31, withPort)))
+		}
+		cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
+			if len(a.Flows) > 0 {
+				f = ingesttest.Fault{Save: true, Refuse: api.CodeForbidden}
+			}
+			return f
+		})
+		if _, err := importWith(t, cluster, opts, file(log(0, 105, withPort))); err == nil {
+			t.Fatal("the import was not interrupted")
+		}
+		cluster.Inject(nil)
+		mustImportWith(t, cluster, opts, file(log(0, 120, withPort)))
+		wantAllEnded(t, cluster, 120)
+	}
+}

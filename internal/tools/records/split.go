@@ -1,0 +1,67 @@
+package records
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"hash"
+
+	"github.com/leasemap/leasemap/wire"
+)
+
+// EachFlow visits a file's flows in order, with the scope of each. A flow is valid during its visit.
+func (s *Set) EachFlow(ctx context.Context, f *File, visit func(*wire.Flow, wire.Scope)) (err error) {
+	var flows []wire.Flow
+	for _, b := range f.Batches {
+		flows, err = s.Flows(flows[:0], b)
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		for i := range flows {
+			visit(&flows[i], b.Scope)
+		}
+	}
+	return nil
+}
+
+// Split deals a file's flows out by their keys, which it returns in the order in which they came.
+// Each part has the ID and the batches that a file of just its flows would have.
+func Split[K comparable](ctx context.Context, s *Set, f *File, keyOf func(*wire.Flow, wire.Scope) K) (keys []K, parts []*File, err error) {
+	collectors := map[K]*collector{}
+	err = s.EachFlow(ctx, f, func(flow *wire.Flow, scope wire.Scope) {
+		key := keyOf(flow, scope)
+		if collectors[key] == nil {
+			keys, collectors[key] = append(keys, key), newCollector(s, f.Name)
+		}
+		collectors[key].addFlows(scope, []wire.Flow{*flow})
+	})
+	for _, key := range keys {
+		parts, err = append(parts, collectors[key].file), cmp.Or(err, collectors[key].seal())
+	}
+	return keys, parts, err
+}
+
+// A Digest works out the ID of a file of one scope, as that file grows. The zero Digest has no flows.
+type Digest struct {
+	// Flows counts those added.
+	Flows   int
+	hash    hash.Hash
+	scratch []byte
+}
+
+// Add appends a flow.
+func (d *Digest) Add(flow *wire.Flow) {
+	if d.Flows++; d.hash == nil {
+		d.hash = sha256.New()
+	}
+	d.scratch = AppendForHash(d.scratch[:0], []wire.Flow{*flow})
+	d.hash.Write(d.scratch)
+}
+
+// ID returns that of the flows so far, of which there must be some.
+func (d *Digest) ID(scope wire.Scope) string {
+	ended, _ := d.hash.(hash.Cloner).Clone() // SHA-256 can always be cloned.
+	ended.Write([]byte(scope))
+	return hex.EncodeToString(ended.Sum(nil)[:idBytes])
+}
