@@ -104,6 +104,7 @@ const (
 	WarnUnknownService    WarningCode = "unknown_service"
 	WarnOutsideRetention  WarningCode = "outside_retention"
 	WarnLateFlows         WarningCode = "late_flows"
+	WarnUncountedCalls    WarningCode = "uncounted_calls"
 	WarnEmptyBase         WarningCode = "empty_base"
 	WarnSamplesMissing    WarningCode = "samples_missing"
 	WarnNotObserved       WarningCode = "not_observed"

@@ -23,6 +23,7 @@ type loadFlags struct {
 	start               string
 	progress, transport string
 	shape               string
+	witnesses           float64
 	flags               interface{ Changed(name string) bool }
 }
 
@@ -34,6 +35,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate int, duration time.Duratio
 	flags.IntVar(&f.batch, "batch", fleet.DefaultBatch, "flows in a batch, in place of a drawn fleet's own; there are rate/batch probes")
 	flags.Uint64Var(&f.seed, "seed", 1, "the same seed gives the same fleet")
 	flags.Float64Var(&f.scale, "scale", 1, "size of the fleet, as a multiple of Kestrel's")
+	flags.Float64Var(&f.witnesses, "witnesses", 0, "the share of flows, from 0 to 1, that a second probe also reports as a witness")
 	flags.Var(&f.part, "part", "play only share i of n, counted from 0")
 	flags.StringVar(&f.start, "start", "", "the `TIME` of the first flows, in RFC 3339 or as Unix seconds (default: at once)")
 	flags.StringVar(&f.progress, "progress", "inferred", "inferred: leases come up to 90 s late; stated: they are prompt, and sources state their progress")
@@ -56,7 +58,7 @@ func (f *loadFlags) plan() (*fleet.Plan, error) {
 	if f.scale != 1 {
 		plan.Shape = plan.Shape.Scaled(f.scale)
 	}
-	plan.Rate, plan.Duration = f.rate, f.duration.Truncate(time.Second)
+	plan.Rate, plan.Duration, plan.Witnesses = f.rate, f.duration.Truncate(time.Second), f.witnesses
 	if f.flags.Changed("batch") {
 		plan.Batch = f.batch
 	}

@@ -35,6 +35,8 @@ type Plan struct {
 	Warmup time.Duration
 	// Rate is the whole fleet's flows a second. Each probe sends about Batch of them.
 	Rate, Batch int
+	// Witnesses is the share of flows that a second probe reports as a witness, beyond Rate.
+	Witnesses float64 `json:",omitempty"`
 	// HotProbe has one probe send a fifth of all flows.
 	HotProbe bool
 	// ProbeLife, unless 0, is how long a probe lasts before one with a new name takes its place.
@@ -70,6 +72,10 @@ func (p *Plan) Check() error {
 	switch {
 	case p.Rate < 1:
 		return errors.New("the rate must be at least 1 flow a second")
+	case !(p.Witnesses >= 0 && p.Witnesses <= 1):
+		return errors.New("the share of flows with a witness must be from 0 to 1")
+	case p.Witnesses > 0 && 2*p.Batch >= api.MaxFlows:
+		return fmt.Errorf("a batch with witnesses holds under %d flows, not %d", api.MaxFlows/2, p.Batch)
 	case p.Batch < 1 || p.Batch >= api.MaxFlows:
 		return fmt.Errorf("a batch holds 1 to %d flows, not %d", api.MaxFlows-1, p.Batch)
 	case p.Duration < time.Second:

@@ -311,12 +311,13 @@ func (p *probe) make(b batch, complete time.Time) *made {
 	// An extra has the flows of a probe that does not exist, in the same network.
 	s, m := p.schedule, &made{truth: Truth{}}
 	s.number += b.extra * p.plan.Sources() * p.world.shape.networks()
+	witnesses := bench.witnesses(p.plan, s, b.k)
 	flows := bench.batch(p.plan, s, b.k, m.truth)
 	header := wire.Header{Source: p.source, Run: p.run, Seq: b.seq, Clock: time.Now().UnixNano(), Scope: p.scope}
 	if p.plan.Stated {
 		header.CompleteBefore = complete.UnixNano()
 	}
-	bench.encoded = bench.encoder.Append(bench.encoded[:0], header, flows)
+	bench.encoded = bench.encoder.Append(bench.encoded[:0], header, append(flows, witnesses...))
 	m.data, m.flows = slices.Clone(bench.encoded), len(flows)
 	return m
 }

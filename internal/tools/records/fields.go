@@ -25,6 +25,8 @@ const (
 	fieldDstIP
 	fieldDstPort
 	fieldFailed
+	fieldUndirected
+	fieldTranslated
 	fieldVerdict
 	fieldProtocol
 	fieldReply
@@ -64,11 +66,13 @@ var fieldNames = [fieldCount][]string{
 	fieldDst:     {"dst", "dest", "destination"},
 	fieldDstIP: {"dst_ip", "dest_ip", "destination_ip", "dst_addr", "dst_address", "dest_addr", "dest_address",
 		"destination_addr", "destination_address", "daddr", "server_ip", "id.resp_h"},
-	fieldDstPort:  {"dst_port", "dest_port", "destination_port", "dport", "server_port", "id.resp_p"},
-	fieldFailed:   {"failed"},
-	fieldVerdict:  {"verdict", "disposition", "conn_state"},
-	fieldProtocol: {"protocol", "proto"},
-	fieldReply:    {"is_reply", "reply"},
+	fieldDstPort:    {"dst_port", "dest_port", "destination_port", "dport", "server_port", "id.resp_p"},
+	fieldFailed:     {"failed"},
+	fieldUndirected: {"undirected"},
+	fieldTranslated: {"translated"},
+	fieldVerdict:    {"verdict", "disposition", "conn_state"},
+	fieldProtocol:   {"protocol", "proto"},
+	fieldReply:      {"is_reply", "reply"},
 
 	fieldKind:          {"kind", "event", "event_type", "type", "action"},
 	fieldEnd:           {"end", "end_time", "ended_at", "until", "released_at", "stopped_at", "finished_at", "deleted_at", "expires", "expires_at"},
@@ -97,7 +101,7 @@ func (f field) readsAll() bool {
 func (f field) cell(value string) cell {
 	value = strings.TrimSpace(value)
 	switch f {
-	case fieldEnd, fieldEffectiveFrom, fieldPort, fieldSrcPort, fieldBackendPort, fieldFailed, fieldUntilReleased, fieldRole, fieldLocal, fieldLimit, fieldReply, fieldVerdict:
+	case fieldEnd, fieldEffectiveFrom, fieldPort, fieldSrcPort, fieldBackendPort, fieldFailed, fieldUndirected, fieldTranslated, fieldUntilReleased, fieldRole, fieldLocal, fieldLimit, fieldReply, fieldVerdict:
 		if len(value) <= len("infinity") && slices.ContainsFunc(noValue, func(word string) bool { return strings.EqualFold(word, value) }) {
 			return ""
 		}

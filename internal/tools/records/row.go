@@ -131,12 +131,26 @@ func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
 	failed, failedErr := r.takeFailure()
 	scope, scopeErr := p.scopeOf(r, o)
 	f := api.Flow{Time: at, Src: src, Dst: dst, Failed: failed}
-	if err := cmp.Or(timeErr, srcErr, dstErr, failedErr, scopeErr, f.Check()); err != nil {
+	kindErr := r.takeRecordKind(&f)
+	if err := cmp.Or(timeErr, srcErr, dstErr, failedErr, kindErr, scopeErr, f.Check()); err != nil {
 		return err
 	}
 	to.add(scope, wire.FlowFrom(f))
 	p.noteUnread(r)
 	return nil
+}
+
+// takeRecordKind marks a witness or an undirected flow. Other tools have kinds of their own, and those are flows.
+func (r *row) takeRecordKind(f *api.Flow) (err error) {
+	if api.RecordKind(r.kind()) == api.KindWitness {
+		r.take(fieldKind)
+		f.Kind = api.KindWitness
+		if f.Translated, err = parseBool(fieldTranslated, r.take(fieldTranslated)); err != nil {
+			return err
+		}
+	}
+	f.Undirected, err = parseBool(fieldUndirected, r.take(fieldUndirected))
+	return err
 }
 
 // verdicts has what firewalls and Zeek call a flow's fate, and whether that is a failure.
