@@ -72,7 +72,7 @@ func (e Evidence) Flip(hops []hop.Key) Evidence {
 // appendSole appends a proxy's key in sole, if it should have one.
 func (e Evidence) appendSole(dst []hop.Key, proxy hop.Party) []hop.Key {
 	if d := e.destination(proxy); d.single() {
-		return append(dst, hop.NewKey(proxy, hop.NewParty(d.party.Service(), hop.Plain), 0))
+		return append(dst, hop.NewKey(proxy, hop.NewParty(d.Party.Service(), hop.Plain), 0))
 	}
 	return dst
 }
@@ -87,7 +87,7 @@ func (e Evidence) Unused() bool { return len(e.hops) == 0 }
 type destination struct {
 	// The port is 0 unless the hops agree on it. A service met in several roles is a gateway
 	// before a proxy, and a proxy before a front.
-	door
+	Door
 	hops    int
 	several bool // They went to more than one service.
 }
@@ -96,15 +96,15 @@ type destination struct {
 func (d *destination) add(k hop.Key) {
 	switch d.hops++; {
 	case d.hops == 1:
-		d.door = door{k.Callee(), k.Port()}
-	case k.Callee().Service() != d.party.Service():
+		d.Door = Door{k.Callee(), k.Port()}
+	case k.Callee().Service() != d.Party.Service():
 		d.several = true
 	default:
-		if k.Port() != d.port {
-			d.port = 0
+		if k.Port() != d.Port {
+			d.Port = 0
 		}
-		if k.Callee().Middlebox() || !d.party.Middlebox() {
-			d.party = k.Callee()
+		if k.Callee().Middlebox() || !d.Party.Middlebox() {
+			d.Party = k.Callee()
 		}
 	}
 }

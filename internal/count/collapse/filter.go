@@ -21,16 +21,23 @@ type Filter struct {
 	// AnyPort sums the paths that differ only in the port by which they were entered, under
 	// port 0. A sum then has a row for each edge, however many ports were called.
 	AnyPort bool
+	// Targets gives each path its Target, and so keeps apart the flows that were meant for different services.
+	Targets bool
 }
 
-// Everything picks every row, and AllEdges does so whatever its port.
+// Everything picks every row, and AllEdges does so whatever its port and target.
 var (
-	Everything = Filter{Caller: Any, Callee: Any}
+	Everything = Filter{Caller: Any, Callee: Any, Targets: true}
 	AllEdges   = Filter{Caller: Any, Callee: Any, AnyPort: true}
 )
 
 // Summed returns the path under which the filter sums the rows of p.
 func (f Filter) Summed(p Path) Path {
+	if !f.Targets {
+		p.Target = ""
+	} else if f.AnyPort {
+		p.Target = p.target()
+	}
 	if f.AnyPort {
 		p.Port = 0
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // maxSteps is how many middleboxes a hop is followed through.
@@ -19,13 +20,20 @@ type Forwarding struct {
 	// Habits is set only for an open window. Those from window Since on count.
 	Habits *Habits
 	Since  hop.Window
+	// Leases has the routes of fronts in Window. Only a Target needs those.
+	Leases *lease.Table
+	Window hop.Window
 
 	unfollowed hop.Party // A proxy whose hops are ignored, or zero.
+	met        lastProxy // The last that a Target met.
 }
 
 // Follow returns the path of the flows that a plain service sent to k's callee and
 // port. A loop ends at the first middlebox that is entered twice by the same port.
-func (f Forwarding) Follow(k hop.Key) Path { return f.follow(k, new(trail)) }
+func (f Forwarding) Follow(k hop.Key) Path {
+	path, _ := f.follow(k, new(trail))
+	return path
+}
 
 // A trail has the proxy that was last met at each step, and its backend. Finding that costs all
 // of the proxy's hops, and the hops into its ports come one after the other.
@@ -33,15 +41,16 @@ type trail [maxSteps]lastProxy
 
 type lastProxy struct {
 	proxy    hop.Party
-	backend  door
+	backend  Door
 	followed bool
 }
 
-func (f *Forwarding) follow(k hop.Key, met *trail) Path {
+// follow also returns the door at which the path ends.
+func (f *Forwarding) follow(k hop.Key, met *trail) (Path, Door) {
 	path := Unfollowed(k)
 	var passed [maxSteps]listener
-	at := door{k.Callee(), k.Port()}
-	for steps := 0; at.party.Middlebox() && steps < maxSteps; steps++ {
+	at := Door{k.Callee(), k.Port()}
+	for steps := 0; at.Party.Middlebox() && steps < maxSteps; steps++ {
 		next, ok := f.next(at, &met[steps])
 		if !ok || slices.Contains(passed[:steps], at.listener()) {
 			break
@@ -50,37 +59,37 @@ func (f *Forwarding) follow(k hop.Key, met *trail) Path {
 		path.Via += next.through
 		at = next.to
 	}
-	path.Callee, path.Unresolved = at.party.Service(), at.party.Middlebox()
-	return path
+	path.Callee, path.Unresolved = at.Party.Service(), at.Party.Middlebox()
+	return path, at
 }
 
-func (f *Forwarding) next(at door, last *lastProxy) (move, bool) {
+func (f *Forwarding) next(at Door, last *lastProxy) (move, bool) {
 	if routed, ok := f.Routes.from[at.listener()]; ok {
 		return routed, true
 	}
-	if at.party.Role() != hop.Proxy {
+	if at.Party.Role() != hop.Proxy {
 		return move{}, false
 	}
-	if last.proxy != at.party {
-		last.proxy = at.party
-		last.backend, last.followed = f.backend(at.party)
+	if last.proxy != at.Party {
+		last.proxy = at.Party
+		last.backend, last.followed = f.backend(at.Party)
 	}
 	if !last.followed {
 		return move{}, false
 	}
-	return move{NewVia(at.party.Service()), last.backend}, true
+	return move{NewVia(at.Party.Service()), last.backend}, true
 }
 
 // backend returns the one service that a proxy is followed to, if there is one.
-func (f Forwarding) backend(proxy hop.Party) (door, bool) {
+func (f Forwarding) backend(proxy hop.Party) (Door, bool) {
 	if proxy == f.unfollowed {
-		return door{}, false
+		return Door{}, false
 	}
 	d := f.habitual(proxy)
 	if d.hops == 0 {
 		d = f.Evidence.destination(proxy)
 	}
-	return d.door, d.single()
+	return d.Door, d.single()
 }
 
 // NeedsNoEvidence is true only if the paths to a service, and those through it, would be
@@ -128,7 +137,7 @@ func (f Forwarding) Candidates(dst []KeyRange, filter Filter) []KeyRange {
 			}
 		}
 		for _, k := range hops {
-			if to, ok := f.backend(k.Caller()); ok && to.party.Service() == reached[i] {
+			if to, ok := f.backend(k.Caller()); ok && to.Party.Service() == reached[i] {
 				dst = append(dst, ServiceKeys(k.Caller().Service()))
 				reach(k.Caller().Service())
 			}

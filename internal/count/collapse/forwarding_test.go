@@ -83,7 +83,7 @@ func TestFollow(t *testing.T) {
 		"eight steps reach a service":                 {chain(8), nil, key(cart, gw, 1), eightTimes, checkout},
 		"nine do not":                                 {chain(9), nil, key(cart, gw, 1), eightTimes, gw},
 	} {
-		want := Path{NewVia(c.via...), c.callee, c.hop.Callee(), c.hop.Port(), party(c.callee).Middlebox()}
+		want := Path{Via: NewVia(c.via...), Callee: c.callee, Entry: c.hop.Callee(), Port: c.hop.Port(), Unresolved: party(c.callee).Middlebox()}
 		if got := forwarding(c.routes, c.evidence).Follow(c.hop); got != want {
 			t.Errorf("%s: got %#v, want %#v", name, got, want)
 		}
@@ -152,7 +152,7 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 			f.Habits, f.Since = drawHabits(random, evidence), 2
 		}
 		filter := []Filter{
-			Everything, {Caller: Any, Callee: service()}, {Caller: Any, Callee: service(), Through: true},
+			{Caller: Any, Callee: Any}, {Caller: Any, Callee: service()}, {Caller: Any, Callee: service(), Through: true},
 			{Caller: service(), Callee: Any}, {Caller: service(), Callee: service(), Through: true},
 		}[seed%5]
 

@@ -32,6 +32,9 @@ func (v Via) At(i int) hop.ServiceID {
 	return hop.ServiceID(binary.BigEndian.Uint32([]byte(v[i*viaStride : (i+1)*viaStride])))
 }
 
+// From returns the middleboxes from the i'th on.
+func (v Via) From(i int) Via { return v[i*viaStride:] }
+
 // Contains reports whether s is one of the middleboxes.
 func (v Via) Contains(s hop.ServiceID) bool {
 	for i := range v.Len() {
@@ -45,7 +48,9 @@ func (v Via) Contains(s hop.ServiceID) bool {
 // A Path is where a hop's flows went: in at Entry and Port, which are the hop's
 // callee and port, through Via, to Callee.
 type Path struct {
-	Via    Via
+	Via Via
+	// Target is empty unless a Filter asked for it.
+	Target Target
 	Callee hop.ServiceID
 	Entry  hop.Party
 	Port   uint16
@@ -67,7 +72,7 @@ func (p Path) Hop(caller hop.Party) hop.Key { return hop.NewKey(caller, p.Entry,
 func (p Path) Compare(q Path) int {
 	return cmp.Or(
 		cmp.Compare(p.Callee, q.Callee), cmp.Compare(p.Via, q.Via), cmp.Compare(p.Entry, q.Entry),
-		cmp.Compare(p.Port, q.Port), CompareFlags(p.Unresolved, q.Unresolved))
+		cmp.Compare(p.Target, q.Target), cmp.Compare(p.Port, q.Port), CompareFlags(p.Unresolved, q.Unresolved))
 }
 
 // CompareFlags sorts false before true.

@@ -7,11 +7,11 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// A door is where a connection arrives. Port 0 means that the port is unknown,
+// A Door is where a connection arrives. Port 0 means that the port is unknown,
 // and never has a route.
-type door struct {
-	party hop.Party
-	port  uint16
+type Door struct {
+	Party hop.Party
+	Port  uint16
 }
 
 // A listener is a door without the role, which routes don't name.
@@ -19,12 +19,12 @@ type listener uint64
 
 func listenerOf(s hop.ServiceID, port uint16) listener { return listener(s)<<16 | listener(port) }
 
-func (d door) listener() listener { return listenerOf(d.party.Service(), d.port) }
+func (d Door) listener() listener { return listenerOf(d.Party.Service(), d.Port) }
 
 // A move is one step of a path: through a middlebox to a door.
 type move struct {
 	through Via
-	to      door
+	to      Door
 }
 
 // Routes holds the routes that are the same through a whole window, indexed both
@@ -34,11 +34,12 @@ type Routes struct {
 	into map[hop.ServiceID][]lease.Route
 	// routers are the services that have routes.
 	routers Sieve
+	role    func(hop.ServiceID) hop.Role
 }
 
 // NewRoutes indexes routes. Role gives the role of each backend.
 func NewRoutes(routes iter.Seq[lease.Route], role func(hop.ServiceID) hop.Role) *Routes {
-	r := &Routes{from: map[listener]move{}, into: map[hop.ServiceID][]lease.Route{}}
+	r := &Routes{from: map[listener]move{}, into: map[hop.ServiceID][]lease.Route{}, role: role}
 	var through Via
 	for route := range routes {
 		if through == "" || through.At(0) != route.Service {
@@ -46,8 +47,16 @@ func NewRoutes(routes iter.Seq[lease.Route], role func(hop.ServiceID) hop.Role) 
 			r.routers.Add(route.Service)
 		}
 		backend := hop.NewParty(route.Backend, role(route.Backend))
-		r.from[listenerOf(route.Service, route.Port)] = move{through, door{backend, route.BackendPort}}
+		r.from[listenerOf(route.Service, route.Port)] = move{through, Door{backend, route.BackendPort}}
 		r.into[route.Backend] = append(r.into[route.Backend], route)
 	}
 	return r
+}
+
+// roleOf returns a service's role as the backend of a route.
+func (r *Routes) roleOf(s hop.ServiceID) hop.Role {
+	if r.role == nil {
+		return hop.Plain
+	}
+	return r.role(s)
 }

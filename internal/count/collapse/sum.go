@@ -211,9 +211,15 @@ func (s *Sum) AddHops(w hop.Window, hops Hops, f Forwarding, filter Filter) {
 // addDoor adds hops that share their callee and port.
 func (s *Sum) addDoor(w hop.Window, keys []hop.Key, counts []hop.Count, f *Forwarding, met *trail, filter Filter) {
 	direct := Unfollowed(keys[0])
-	followed := direct
+	followed, entry := direct, Door{direct.Entry, direct.Port}
+	end := entry
 	if direct.Unresolved {
-		followed = f.follow(keys[0], met)
+		followed, end = f.follow(keys[0], met)
+	}
+	if filter.Targets && direct.Entry.KeepsPort() {
+		if direct.Target = f.target(entry); followed.Via != "" {
+			followed.Target = f.target(end)
+		}
 	}
 	if followed.Via == "" {
 		s.addRun(w, keys, counts, direct, filter, edges|relays)

@@ -16,7 +16,7 @@ import (
 // A file ends with its footer's length and CRC-32C, the magic and the version.
 const (
 	magic        = "LMH"
-	version      = 2 // Version 1 differs in its blocks and its evidence.
+	version      = 3 // Earlier ones have no targets, and version 1 differs in its blocks and its evidence.
 	trailerBytes = 4 + 4 + len(magic) + 1
 )
 
@@ -55,10 +55,11 @@ func (f *footer) appendTo(file []byte) []byte {
 	file = packed.Append(file, uint64(len(f.ports)))
 	var last collapse.Path
 	for p := range f.all() {
-		sameWay := p.Via == last.Via && p.Entry == last.Entry
+		sameWay := p.Via == last.Via && p.Entry == last.Entry && p.Target == last.Target
 		file = packed.Append(file, uint64(p.Callee-last.Callee)<<2|packed.Bit(sameWay)<<1|packed.Bit(p.Unresolved), uint64(p.Port))
 		if !sameWay {
 			file = packed.AppendString(packed.Append(file, uint64(p.Entry)), string(p.Via))
+			file = packed.AppendString(file, string(p.Target))
 		}
 		last = p
 	}
@@ -112,7 +113,7 @@ func parseFooter(body []byte, span Span, dataBytes int64, v byte) (*footer, erro
 	for i := range f.totals {
 		f.totals[i] = Totals{int64(r.Uint()), int64(r.Uint())}
 	}
-	f.parsePaths(r)
+	f.parsePaths(r, v)
 	var offset int64
 	next := func() extent {
 		e := extent{offset, uint32(r.Uint()), uint32(r.Uint())}
@@ -134,7 +135,7 @@ func parseFooter(body []byte, span Span, dataBytes int64, v byte) (*footer, erro
 	return f, nil
 }
 
-func (f *footer) parsePaths(r *packed.Reader) {
+func (f *footer) parsePaths(r *packed.Reader, v byte) {
 	n := r.Count(2)
 	f.ports = make([]uint16, 0, n)
 	var p collapse.Path
@@ -143,6 +144,9 @@ func (f *footer) parsePaths(r *packed.Reader) {
 		p.Callee, p.Unresolved, p.Port = p.Callee+hop.ServiceID(tag>>2), tag&1 == 1, uint16(r.Uint())
 		if tag&2 == 0 {
 			p.Entry, p.Via = hop.Party(r.Uint()), collapse.Via(r.Text())
+			if v > 2 {
+				p.Target = collapse.Target(r.Text())
+			}
 			for j := range p.Via.Len() {
 				f.passed.Add(p.Via.At(j))
 			}

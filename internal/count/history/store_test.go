@@ -187,7 +187,7 @@ func TestEveryFlippedByteAndEveryCutIsNoticed(t *testing.T) {
 		t.Fatal("a file was taken for another minute's")
 	}
 	data[len(data)-1]++
-	if err := verify(data, span); err == nil || !strings.Contains(err.Error(), "format version 3") {
+	if err := verify(data, span); err == nil || !strings.Contains(err.Error(), "format version 4") {
 		t.Fatalf("a later version gives %v", err)
 	}
 }

@@ -41,7 +41,7 @@ type digest struct {
 }
 
 func (d *digest) bytes() int {
-	const entry, path, row, seen, link, habit = 400, 32, 64, 40, 64, 16
+	const entry, path, row, seen, link, habit = 400, 48, 64, 40, 64, 16
 	return entry + path*len(d.table.Paths) + row*len(d.table.Rows) + seen*(len(d.pairs)+len(d.relayers)) + link*len(d.links) +
 		habit*d.habits.Len()
 }

@@ -12,14 +12,15 @@ import (
 )
 
 const (
-	questionVersion = 6
-	partVersion     = 6
+	questionVersion = 7
+	partVersion     = 7
 )
 
 // Append appends the question's encoding to dst.
 func (q Question) Append(dst []byte) []byte {
 	dst = packed.Append(append(slices.Grow(dst, 48+4*len(q.Moves)), questionVersion), uint64(q.Kind), uint64(q.Caller), uint64(q.Callee),
-		uint64(q.From), uint64(q.To), uint64(q.Recent), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet), uint64(q.Epoch), uint64(q.MaxRows))
+		uint64(q.From), uint64(q.To), uint64(q.Recent), uint64(q.Settled), uint64(q.Final), uint64(q.Step), uint64(q.Limit), packed.Bit(q.Quiet), uint64(q.Epoch), uint64(q.MaxRows),
+		packed.Bit(q.Targets))
 	dst = appendNumbers(appendNumbers(appendNumbers(dst, q.Moves, false), q.Pairs, true), q.Whole, true)
 	return appendHabits(packed.AppendString(packed.AppendString(appendWays(dst, q.Ways), q.Callers.Bits()), q.Callees.Bits()), q.Habits)
 }
@@ -34,7 +35,7 @@ func DecodeQuestion(data []byte) (Question, error) {
 	q := Question{
 		Kind: Kind(r.Uint()), Caller: hop.ServiceID(r.Uint()), Callee: hop.ServiceID(r.Uint()),
 		From: hop.Window(r.Uint()), To: hop.Window(r.Uint()), Recent: hop.Window(r.Uint()), Settled: hop.Window(r.Uint()), Final: hop.Window(r.Uint()),
-		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Epoch: hop.Epoch(r.Uint()), MaxRows: int(r.Uint()), Moves: readMoves(r),
+		Step: hop.Window(r.Uint()), Limit: int(r.Uint()), Quiet: r.Uint() == 1, Epoch: hop.Epoch(r.Uint()), MaxRows: int(r.Uint()), Targets: r.Uint() == 1, Moves: readMoves(r),
 		Pairs: readNumbers[Pair](r, true), Whole: readNumbers[hop.ServiceID](r, true), Ways: readWays(r),
 		Callers: collapse.GroupOf(r.Text()), Callees: collapse.GroupOf(r.Text()), Habits: readHabits(r),
 	}
@@ -139,10 +140,10 @@ func readUnrelated(r *packed.Reader, logs int) (list []UnrelatedMove) {
 }
 
 func appendWays(dst []byte, ways []Way) []byte {
-	return appendList(dst, ways, func(w *Way) Edge { return Edge{Pair: w.Pair, Via: w.Via, Relay: w.Relay} })
+	return appendList(dst, ways, func(w *Way) Edge { return Edge{Pair: w.Pair, Via: w.Via, Target: w.Target, Relay: w.Relay} })
 }
 
-func readWays(r *packed.Reader) []Way { return readList(r, func(e Edge) Way { return e.Way() }) }
+func readWays(r *packed.Reader) []Way { return readList(r, func(e Edge) Way { return e.Series() }) }
 
 type number interface{ ~uint32 | ~uint64 }
 

@@ -39,7 +39,7 @@ func hopKey(path *collapse.Path, caller hop.Party) uint64 { return uint64(path.H
 // edgeOf returns the edge or relay that a row belongs to, with no counts.
 func edgeOf(path *collapse.Path, caller hop.Party) Edge {
 	relay := caller.Middlebox()
-	return Edge{Pair: Pair(pairKey(path, caller)), Via: path.Via, Unresolved: path.Unresolved && !relay, Relay: relay}
+	return Edge{Pair: Pair(pairKey(path, caller)), Via: path.Via, Target: path.Target, Unresolved: path.Unresolved && !relay, Relay: relay}
 }
 
 func compareEdges(a, b Edge) int { return a.Compare(&b) }

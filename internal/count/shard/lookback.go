@@ -28,7 +28,8 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 		vouching: q.Kind != Stops && q.To > part.Settled, quiet: q.Kind != Stops && q.Quiet,
 		relaying: !q.AllCallees() && (q.Kind == Stops || q.AllCallers()),
 	}
-	from := lookBackStart(q)
+	from, filter := lookBackStart(q), q.filter()
+	filter.Targets = false
 	if index := r.lastSeen(&l); index != nil {
 		l.add(l.asked(index.pairs), l.asked(index.relayers), true)
 		l.add(l.asked(index.open), l.asked(index.openRelayers), false)
@@ -43,7 +44,7 @@ func (r *reading) lookBack(q Question, part *Part, relays []Edge) error {
 		if wanted := l.quiet || l.relaying || l.vouching && s.settled; s.to <= l.since || !wanted {
 			continue
 		}
-		d, err := r.digest(of, q.filter(), s, func(t collapse.Table) *digest { return r.sightings(t, s.settled) })
+		d, err := r.digest(of, filter, s, func(t collapse.Table) *digest { return r.sightings(t, s.settled) })
 		if err != nil {
 			return err
 		}
@@ -156,7 +157,7 @@ func union(ways []Way, more []Sighting, since hop.Window, relays bool) []Way {
 	}
 	all := make([]Way, 0, max(len(ways), len(more))+len(more)/8)
 	for i := range more {
-		way := Way{more[i].Pair, more[i].Via, relays}
+		way := Way{Pair: more[i].Pair, Via: more[i].Via, Relay: relays}
 		for ; len(ways) > 0 && ways[0].Compare(way) < 0; ways = ways[1:] {
 			all = append(all, ways[0])
 		}

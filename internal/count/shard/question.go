@@ -76,6 +76,8 @@ type Question struct {
 	Whole []hop.ServiceID
 	// Quiet asks an Edges or Graph question for Part.Earlier and Part.EarlierRelays.
 	Quiet bool
+	// Targets asks an Edges question for a row for each Target, and for nothing in Through.
+	Targets bool
 	// Habits, unless empty, replace the shard's own. See NeedsHabits.
 	Habits []collapse.Habit
 
@@ -199,6 +201,8 @@ type Way struct {
 	Pair  Pair
 	Via   collapse.Via
 	Relay bool
+	// Target, unless empty, narrows one of Question.Ways to the flows that have it.
+	Target collapse.Target
 }
 
 // Compare orders ways as Edge.Compare does.
@@ -206,7 +210,7 @@ func (w Way) Compare(other Way) int {
 	if w.Pair != other.Pair {
 		return cmp.Compare(w.Pair, other.Pair)
 	}
-	return cmp.Or(cmp.Compare(w.Via, other.Via), collapse.CompareFlags(w.Relay, other.Relay))
+	return cmp.Or(cmp.Compare(w.Via, other.Via), collapse.CompareFlags(w.Relay, other.Relay), cmp.Compare(w.Target, other.Target))
 }
 
 // Counts sums a row over a range. Flows is positive.
@@ -230,6 +234,8 @@ func (c *Counts) Add(more Counts) {
 type Edge struct {
 	Pair Pair
 	Via  collapse.Via
+	// Target is empty unless Question.Targets asked for it.
+	Target collapse.Target
 	Counts
 	Unresolved bool
 	Relay      bool // The caller is a middlebox.
@@ -238,7 +244,10 @@ type Edge struct {
 }
 
 // Way returns what a settled window must have had to confirm e.
-func (e *Edge) Way() Way { return Way{e.Pair, e.Via, e.Relay} }
+func (e *Edge) Way() Way { return Way{Pair: e.Pair, Via: e.Via, Relay: e.Relay} }
+
+// Series returns the way whose series counts e's flows.
+func (e *Edge) Series() Way { return Way{e.Pair, e.Via, e.Relay, e.Target} }
 
 // Compare orders edges by pair, then way. Edges that compare equal are the same.
 func (e *Edge) Compare(f *Edge) int {
@@ -246,7 +255,7 @@ func (e *Edge) Compare(f *Edge) int {
 		return cmp.Compare(e.Pair, f.Pair)
 	}
 	return cmp.Or(cmp.Compare(e.Via, f.Via),
-		collapse.CompareFlags(e.Unresolved, f.Unresolved), collapse.CompareFlags(e.Relay, f.Relay))
+		collapse.CompareFlags(e.Unresolved, f.Unresolved), collapse.CompareFlags(e.Relay, f.Relay), cmp.Compare(e.Target, f.Target))
 }
 
 // A Hop is the flows of one hop. Via and Unresolved are set only for Sources.

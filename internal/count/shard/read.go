@@ -59,7 +59,7 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 	if q.To > min(q.Settled, r.own.settled) {
 		r.laggingBefore = s.laggingBeforeLocked(q, r.own.settled)
 		part.Moves, undo = s.movesLocked(q.Moves)
-		if remote && q.Kind == Edges && q.Callee != Any {
+		if remote && q.Kind == Edges && q.Callee != Any && !q.Targets {
 			newest = s.newestMovesLocked()
 		}
 	}
@@ -115,7 +115,8 @@ func (q Question) short() bool {
 func (q Question) filter() collapse.Filter {
 	f := collapse.Filter{
 		Caller: q.Caller, Callee: q.Callee, Callers: q.Callers, Callees: q.Callees,
-		Through: q.Kind != Stops && q.Kind != Graph, AnyPort: q.Kind != Hops && q.Kind != Sources,
+		Through: q.Kind != Stops && q.Kind != Graph && !q.Targets, AnyPort: q.Kind != Hops && q.Kind != Sources,
+		Targets: q.Targets || slices.ContainsFunc(q.Ways, func(w Way) bool { return w.Target != "" }),
 	}
 	if q.Kind == Stops {
 		f.Caller, f.Callers = Any, (collapse.Group{}) // For the relayers.

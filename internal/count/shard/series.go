@@ -52,10 +52,10 @@ func (r *reading) series(q Question, part *Part) error {
 	return nil
 }
 
-// A seriesPlace says what a row adds to: the points if it is an edge, and the series of its pair and
-// of its way. Those are -1 unless they were asked for.
+// A seriesPlace says what a row adds to: the points if it is an edge, and the series of its pair,
+// of its way, and of its way and target. Those are -1 unless they were asked for.
 type seriesPlace struct {
-	series [2]int32
+	series [3]int32
 	edge   bool
 }
 
@@ -65,13 +65,17 @@ func (q Question) appendPlaces(places []seriesPlace, t collapse.Table) []seriesP
 	for n := len(places); n < len(t.Rows); n++ {
 		row := &t.Rows[n]
 		path := &t.Paths[row.Path]
-		way := Way{Pair(pairKey(path, row.Caller)), path.Via, row.Caller.Middlebox()}
-		at := seriesPlace{[2]int32{-1, -1}, !way.Relay}
+		way := Way{Pair: Pair(pairKey(path, row.Caller)), Via: path.Via, Relay: row.Caller.Middlebox()}
+		at := seriesPlace{[3]int32{-1, -1, -1}, !way.Relay}
 		if i, asked := slices.BinarySearch(q.Pairs, way.Pair); asked && at.edge {
 			at.series[0] = int32(i)
 		}
 		if i, asked := slices.BinarySearchFunc(q.Ways, way, Way.Compare); asked {
 			at.series[1] = int32(len(q.Pairs) + i)
+		}
+		way.Target = path.Target
+		if i, asked := slices.BinarySearchFunc(q.Ways, way, Way.Compare); asked && way.Target != "" {
+			at.series[2] = int32(len(q.Pairs) + i)
 		}
 		places = append(places, at)
 	}

@@ -11,7 +11,8 @@ import (
 const (
 	pairColumn = iota // The rise.
 	flagsColumn
-	viaColumn // 0 for none, or a place in the list's vias, from 1.
+	viaColumn    // 0 for none, or a place in the list's texts, from 1.
+	targetColumn // Likewise.
 	provisionalColumn
 	openColumn
 	totalColumns
@@ -26,7 +27,7 @@ const (
 )
 
 // appendList appends sorted rows, each in the form of an edge: their newest window, their
-// vias, and a table.
+// vias and targets, and a table.
 func appendList[Row any](dst []byte, rows []Row, asEdge func(*Row) Edge) []byte {
 	dst = packed.Append(dst, packed.Bit(len(rows) > 0))
 	if len(rows) == 0 {
@@ -37,23 +38,25 @@ func appendList[Row any](dst []byte, rows []Row, asEdge func(*Row) Edge) []byte 
 		names  []byte
 		last   Pair
 	)
-	vias := map[collapse.Via]uint64{}
+	texts := map[string]uint64{}
 	for i := range rows {
 		e := asEdge(&rows[i])
 		newest = max(newest, e.Last)
-		if e.Via != "" && vias[e.Via] == 0 {
-			vias[e.Via], names = uint64(len(vias)+1), packed.AppendString(names, string(e.Via))
+		for _, text := range [...]string{string(e.Via), string(e.Target)} {
+			if text != "" && texts[text] == 0 {
+				texts[text], names = uint64(len(texts)+1), packed.AppendString(names, text)
+			}
 		}
 	}
-	dst = append(packed.Append(dst, uint64(newest), uint64(len(vias))), names...)
+	dst = append(packed.Append(dst, uint64(newest), uint64(len(texts))), names...)
 	return packed.AppendTable(dst, rows, listColumns, func(rows []Row, columns []packed.Column) {
 		for i := range rows {
 			e := asEdge(&rows[i])
 			columns[pairColumn][i], last = uint64(e.Pair-last), e.Pair
 			columns[flagsColumn][i] = packed.Bit(e.Unresolved)*flagUnresolved | packed.Bit(e.Relay)*flagRelay | packed.Bit(e.Confirmed)*flagConfirmed
-			columns[viaColumn][i] = 0
-			if e.Via != "" {
-				columns[viaColumn][i] = vias[e.Via]
+			columns[viaColumn][i], columns[targetColumn][i] = 0, 0
+			if e.Via != "" || e.Target != "" {
+				columns[viaColumn][i], columns[targetColumn][i] = texts[string(e.Via)], texts[string(e.Target)]
 			}
 			columns[provisionalColumn][i], columns[openColumn][i] = uint64(e.Provisional), uint64(e.Open)
 			for m := range hop.Measures {
@@ -70,20 +73,21 @@ func readList[Row any](r *packed.Reader, fromEdge func(Edge) Row) []Row {
 	if r.Uint() == 0 {
 		return nil
 	}
-	newest, vias := hop.Window(r.Uint()), make([]collapse.Via, 1+r.Count(1))
-	for i := range vias[1:] {
-		vias[1+i] = collapse.Via(r.Text())
+	newest, texts := hop.Window(r.Uint()), make([]string, 1+r.Count(1))
+	for i := range texts[1:] {
+		texts[1+i] = r.Text()
 	}
 	var pair Pair
 	return packed.ReadTable(r, nil, listColumns, func(rows []Row, columns []packed.Column) {
 		for i := range rows {
 			pair += Pair(columns[pairColumn][i])
-			flags, via := columns[flagsColumn][i], columns[viaColumn][i]
-			if via >= uint64(len(vias)) {
+			flags, via, target := columns[flagsColumn][i], columns[viaColumn][i], columns[targetColumn][i]
+			if max(via, target) >= uint64(len(texts)) {
 				r.Fail()
 				return
 			}
-			e := Edge{Pair: pair, Via: vias[via], Unresolved: flags&flagUnresolved != 0, Relay: flags&flagRelay != 0, Confirmed: flags&flagConfirmed != 0}
+			e := Edge{Pair: pair, Unresolved: flags&flagUnresolved != 0, Relay: flags&flagRelay != 0, Confirmed: flags&flagConfirmed != 0}
+			e.Via, e.Target = collapse.Via(texts[via]), collapse.Target(texts[target])
 			e.Provisional, e.Open = int64(columns[provisionalColumn][i]), int64(columns[openColumn][i])
 			for m := range hop.Measures {
 				if of := columns[totalColumns+measureColumns*m:]; of[0][i] != 0 {

@@ -1,0 +1,114 @@
+package collapse
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A Target says where the flows of a Path were meant for. It goes on from the path's callee for as
+// long as their own window shows exactly one way: by a route, or by a proxy's only backend.
+//
+// It is a string so that it can be compared. Its first byte is 1 if it is final. Any more are the
+// port of its last party, and then each party from the path's callee on.
+type Target string
+
+const (
+	// PortUnknown is the Target of flows that ended at a plain service, whose hops have no port.
+	PortUnknown Target = "\x00"
+	// Arrived is the Target of flows that were meant for the path's own callee.
+	Arrived Target = "\x01"
+
+	targetHeader = 3
+)
+
+func newTarget(passed []Door, end Door, final bool) Target {
+	t := []byte(PortUnknown)
+	if final {
+		t, end.Port = []byte(Arrived), 0
+	}
+	if len(passed) == 0 && (final || end == Door{Party: hop.NewParty(end.Party.Service(), hop.Plain)}) {
+		return Target(t)
+	}
+	t = binary.BigEndian.AppendUint16(t, end.Port)
+	for _, d := range append(passed, end) {
+		t = binary.BigEndian.AppendUint32(t, uint32(d.Party))
+	}
+	return Target(t)
+}
+
+// Final reports whether the flows were meant for t's end. Otherwise their window did not show the
+// way on: the port is unknown or has several backends, or the end is a proxy with no single backend.
+func (t Target) Final() bool { return t >= Arrived }
+
+// Unpack returns the parties that t passes, from its path's callee on, and where it ends.
+func (t Target) Unpack(callee hop.ServiceID) (passed []hop.Party, end Door) {
+	for rest := []byte(t[min(len(t), targetHeader):]); len(rest) >= viaStride; rest = rest[viaStride:] {
+		passed = append(passed, hop.Party(binary.BigEndian.Uint32(rest)))
+	}
+	if len(passed) == 0 {
+		return nil, Door{Party: hop.NewParty(callee, hop.Plain)}
+	}
+	last := len(passed) - 1
+	return passed[:last:last], Door{passed[last], binary.BigEndian.Uint16([]byte(t[1:]))}
+}
+
+// target returns the Target of the flows that ended at a door. A loop leads nowhere.
+func (f *Forwarding) target(at Door) Target {
+	var passed []Door
+	for {
+		next, ways := f.onward(at)
+		if ways != 1 {
+			shown := at.Party.Role() == hop.Gateway || at.Party.Role() != hop.Proxy && at.Port != 0
+			if at.Party.Middlebox() {
+				at.Port = 0 // It has no route, and a scan must not give each port a Target.
+			}
+			return newTarget(passed, at, shown && ways == 0)
+		}
+		passed, at = append(passed, at), next
+		if slices.ContainsFunc(passed, func(d Door) bool { return d.listener() == at.listener() }) {
+			return Arrived
+		}
+	}
+}
+
+// onward returns how many ways lead on from a door, and one of them.
+func (f *Forwarding) onward(at Door) (next Door, ways int) {
+	s := at.Party.Service()
+	if at.Party.Middlebox() {
+		if m, ok := f.next(at, &f.met); ok {
+			return m.to, 1
+		}
+	} else if at.Port != 0 && f.Leases != nil && f.Routes.roleOf(s) == hop.Plain {
+		if routes, _ := f.Leases.RoutesIn(s, at.Port, f.Window); len(routes) > 0 {
+			return Door{hop.NewParty(routes[0].Backend, f.Routes.roleOf(routes[0].Backend)), routes[0].BackendPort}, len(routes)
+		}
+	}
+	return Door{}, 0
+}
+
+// target returns the path's Target. History from before release 0.5.0 has none, and so shows no way on.
+func (p Path) target() Target {
+	switch {
+	case p.Target != "":
+		return p.Target
+	case p.Via == "" && p.Entry.KeepsPort():
+		return newTarget(nil, Door{p.Entry, p.Port}, false)
+	case p.Unresolved:
+		return newTarget(nil, Door{Party: hop.NewParty(p.Callee, hop.Proxy)}, false)
+	}
+	return PortUnknown
+}
+
+// Destinations returns a door for each service that some sorted hops of a proxy went to.
+func Destinations(hops []hop.Key) (doors []Door) {
+	for len(hops) > 0 {
+		var d destination
+		for s := hops[0].Callee().Service(); len(hops) > 0 && hops[0].Callee().Service() == s; hops = hops[1:] {
+			d.add(hops[0])
+		}
+		doors = append(doors, d.Door)
+	}
+	return doors
+}
