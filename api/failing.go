@@ -14,12 +14,14 @@ const (
 
 // Failures say who is failing now, and since when.
 type Failures struct {
-	// Failing has the ongoing rows first, then the confirmed ones, then those with most failures.
+	// Failing has the ongoing rows first, then the confirmed ones, then the conclusive ones, then those with most failures.
 	// The limit leaves out unconfirmed rows first. TotalFailing counts all before the limit.
 	Failing      []Failing `json:"failing"`
 	TotalFailing int       `json:"total_failing"`
 	// TotalOngoing counts the rows that are confirmed and ongoing. It is the one for a headline.
 	TotalOngoing int `json:"total_ongoing"`
+	// TotalInconclusive counts the rows that are confirmed and inconclusive.
+	TotalInconclusive int `json:"total_inconclusive"`
 	// TotalFailingUnconfirmed counts the rows that are not confirmed. They may be ghosts.
 	TotalFailingUnconfirmed int `json:"total_failing_unconfirmed"`
 }
@@ -36,13 +38,18 @@ type Failing struct {
 	RecentFlows  int64 `json:"recent_flows"`
 	RecentFailed int64 `json:"recent_failed"`
 	// Ongoing is true if at least 5% of the RecentFlows failed, and at least five. Fewer are
-	// enough if they are most of the RecentFlows.
+	// enough if they are most of the RecentFlows. They must also be more than chance would give: alone,
+	// with the failures that they go on from, or with those of the callee's other callers.
 	Ongoing bool `json:"ongoing"`
+	// Inconclusive is true if the failures are too few to tell from chance. It is no all-clear, and no alarm.
+	Inconclusive bool `json:"inconclusive,omitempty"`
 	// Since is the start of the latest spell of failures. A minute with flows and no failures ends
-	// a spell, as does one with only a background of them. At the start of the range, it means then
-	// or earlier. LastFailed is the end of the last window with a failure.
+	// a spell, as does one with only a background of them. LastFailed is the end of the last
+	// window with a failure.
 	Since      time.Time `json:"since"`
 	LastFailed time.Time `json:"last_failed,omitzero"`
+	// OrEarlier is true if the range has no flows of the pair just before Since, so the trouble may have begun earlier.
+	OrEarlier bool `json:"or_earlier,omitempty"`
 	// Confirmed is true if the row counts confirmed paths. Likely is as in an Edge.
 	Confirmed bool   `json:"confirmed"`
 	Likely    Likely `json:"likely,omitempty"`
@@ -57,4 +64,7 @@ type Failing struct {
 	// confirmed edges. TotalBehind counts them before the limit.
 	Behind      []string `json:"behind,omitempty"`
 	TotalBehind int      `json:"total_behind,omitempty"`
+	// Spared is true if the spell is over 30 s old, and as many recent relays got through as those callers
+	// had flows. The failures may then all be health checks or retried attempts, so the callers only may be hit.
+	Spared bool `json:"spared,omitempty"`
 }

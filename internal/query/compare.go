@@ -16,9 +16,6 @@ const (
 	// minExpectedFlows is how many flows a pair must have been due in a range that was only
 	// partly watched, for their absence to mean something. Chance then hides 5% of such pairs.
 	minExpectedFlows = 3
-	// minDeviations is how far from one steady rate two counts must be for a sure change. Chance
-	// then gives one to fewer than one pair in a million.
-	minDeviations = 5
 )
 
 // A side is what one range of a comparison can show.
@@ -109,16 +106,9 @@ func exceeds(high int64, highSide side, low int64, lowSide side, factor float64)
 	return lowSeconds > 0 && rate*lowSeconds >= factor*float64(low) && rate*min(highSide.seconds, lowSide.seconds) >= minChangedFlows
 }
 
-// beyondChance reports whether two counts are unlikely to come of one rate, by a G-test.
-func beyondChance(a int64, aSeconds float64, b int64, bSeconds float64) bool {
-	rate := float64(a+b) / (aSeconds + bSeconds)
-	term := func(flows int64, seconds float64) float64 {
-		if flows == 0 {
-			return 0
-		}
-		return float64(flows) * math.Log(float64(flows)/(rate*seconds))
-	}
-	return 2*(term(a, aSeconds)+term(b, bSeconds)) >= minDeviations*minDeviations
+// beyondChance reports whether two counts are unlikely to come of one rate.
+func beyondChance(more int64, moreSeconds float64, less int64, lessSeconds float64) bool {
+	return deviations(more, more+less, moreSeconds/(moreSeconds+lessSeconds)) >= conclusive
 }
 
 // A difference is one pair in both ranges. It has no flows in a range that lacks it.

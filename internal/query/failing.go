@@ -28,16 +28,6 @@ func (p *plan) recent() hop.Window {
 	return max(q.From, first)
 }
 
-func isFailing(c hop.Count) bool { return c.Failed > 0 && c.Failed*100 >= c.Flows*api.FailingPercent }
-
-// isOngoing reports whether flows are failing now. A rare caller never has many recent failures, so
-// it is enough that most of its latest calls failed.
-func isOngoing(recent hop.Count) bool {
-	return isFailing(recent) && (recent.Failed >= api.MinRecentFailed || 2*recent.Failed > recent.Flows)
-}
-
-func isListed(all, recent hop.Count) bool { return isFailing(all) || isOngoing(recent) }
-
 // A failure is the sum of a pair's confirmed ways, or of its others, if that is failing.
 type failure struct {
 	shard.Edge
@@ -46,6 +36,12 @@ type failure struct {
 	behind []shard.Edge
 	since  hop.Window
 	dated  bool // Since has been found.
+	// exact means that the window before since had flows, so that the trouble can't have begun earlier.
+	exact bool
+	// mayBeChance is about its recent failures, and inconclusive about all. Weigh sets them.
+	mayBeChance, inconclusive bool
+	// spared is as in api.Failing.
+	spared bool
 	// front means that the callee is in front of backend, which is asked about, or of those
 	// that the edges behind it go to.
 	front   bool
@@ -66,7 +62,7 @@ type failure struct {
 	own bool
 }
 
-func (f *failure) ongoing() bool { return isOngoing(f.recent()) }
+func (f *failure) ongoing() bool { return isOngoing(f.recent()) && !f.mayBeChance }
 
 // recent returns the counts that say whether it is ongoing.
 func (f *failure) recent() hop.Count {
@@ -175,12 +171,29 @@ func (e *Engine) findBehind(r *reading, found []failure, edges []shard.Edge, don
 			carrying = append(carrying, &found[i])
 		}
 	}
-	e.findSpells(r, carrying, func() { e.dropSpared(r, carrying, done) })
+	e.findSpells(r, carrying, func() {
+		e.dropBystanders(r, carrying, func() {
+			for _, f := range carrying {
+				f.spared = f.since < r.question.Recent && f.carriesAll()
+			}
+			done()
+		})
+	})
 }
 
-// dropSpared takes from behind each failure the edges that had no flows in its latest spell. If that is
+// carriesAll reports whether as many of a middlebox's recent relays got through as the edges behind it had flows.
+// Its failures may then all be health checks, or attempts that it made again elsewhere.
+func (f *failure) carriesAll() bool {
+	recent, needed := f.recent(), int64(0)
+	for i := range f.behind {
+		needed += f.behind[i].Recent.Flows
+	}
+	return isOngoing(recent) && recent.Flows-recent.Failed >= max(needed, 1)
+}
+
+// dropBystanders takes from behind each failure the edges that had no flows in its latest spell. If that is
 // over, the edges that began before it and went on after it need a reading of the spell itself.
-func (e *Engine) dropSpared(r *reading, found []*failure, done func()) {
+func (e *Engine) dropBystanders(r *reading, found []*failure, done func()) {
 	var spells []stretch
 	var callees [][]hop.ServiceID
 	for _, f := range found {
@@ -221,7 +234,10 @@ func (f *failure) spell() stretch { return stretch{f.since, f.LastFailed + 1} }
 // in front of its callees. Stopped is from findStops.
 func (e *Engine) findFailures(r *reading, edges, relays []shard.Edge, stopped []*stops, done func([]failure)) {
 	e.findInFront(r, edges, relays, stopped, func(inFront []failure) {
-		e.findOnPaths(r, edges, relays, func(found []failure) { done(withFronts(found, inFront)) })
+		e.findOnPaths(r, edges, relays, func(found []failure) {
+			found = withFronts(found, inFront)
+			e.weigh(r, found, func() { done(found) })
+		})
 	})
 }
 
@@ -357,11 +373,14 @@ func (e *Engine) readBetween(r *reading, s ends, done func(*reading)) {
 func (f *failure) tier(likely api.Likely) (tier int) {
 	switch {
 	case likely == api.LikelyGhost:
-		tier = 4
+		tier = 6
 	case !f.Confirmed:
-		tier = 2
+		tier = 3
 	}
-	if !f.ongoing() {
+	switch {
+	case f.inconclusive:
+		tier += 2
+	case !f.ongoing():
 		tier++
 	}
 	return tier
@@ -380,10 +399,13 @@ func (e *Engine) listFailures(r *reading, found []failure, limit int, done func(
 		f := &found[i]
 		likely := r.likelyWays(f.ways)
 		ranked[i] = rankedFailure{f, likely, f.tier(likely)}
-		if !f.Confirmed {
+		switch {
+		case !f.Confirmed:
 			a.TotalFailingUnconfirmed++
-		} else if f.ongoing() {
+		case f.ongoing():
 			a.TotalOngoing++
+		case f.inconclusive:
+			a.TotalInconclusive++
 		}
 	}
 	slices.SortFunc(ranked, func(x, y rankedFailure) int {
@@ -404,7 +426,7 @@ func (e *Engine) listFailures(r *reading, found []failure, limit int, done func(
 	e.findSpells(r, shown, func() {
 		a.Failing = make([]api.Failing, len(shown))
 		for i, f := range shown {
-			a.Failing[i] = r.describeFailure(f, limit)
+			a.Failing[i] = r.describeFailure(f, m, limit)
 		}
 		done(a)
 	})
@@ -416,11 +438,12 @@ type rankedFailure struct {
 	tier   int
 }
 
-func (r *reading) describeFailure(f *failure, limit int) api.Failing {
+func (r *reading) describeFailure(f *failure, m *matcher, limit int) api.Failing {
 	row := api.Failing{
 		Caller: r.names.Name(f.Pair.Caller()), Callee: r.names.Name(f.Pair.Callee()), Flows: f.Flows, Failed: f.Failed,
 		RecentFlows: f.Recent.Flows, RecentFailed: f.Recent.Failed, Ongoing: f.ongoing(), Since: f.since.Start().UTC(),
 		Confirmed: f.Confirmed, Likely: r.likelyWays(f.ways), Relay: f.Relay, Front: f.front,
+		Inconclusive: f.inconclusive, OrEarlier: !f.exact, Spared: f.spared,
 	}
 	if f.LastFailed != 0 {
 		row.LastFailed = f.LastFailed.End().UTC()
@@ -430,6 +453,9 @@ func (r *reading) describeFailure(f *failure, limit int) api.Failing {
 	}
 	flows := map[string]int64{}
 	for i := range f.behind {
+		if !m.path(f.Pair, "") && !m.path(f.behind[i].Pair, f.behind[i].Via) {
+			continue
+		}
 		name := r.names.Name(f.behind[i].Pair.Caller())
 		if flows[name] == 0 {
 			row.Behind = append(row.Behind, name)
@@ -459,7 +485,7 @@ func troubles(found []failure) map[shard.Pair]*trouble {
 		default:
 			all[f.Pair] = cmp.Or(all[f.Pair], &trouble{kind: api.CallFailing, recent: f.recent()})
 			hit := &trouble{kind: api.CallHit, behind: f.Pair.Caller()}
-			for n := range f.behind {
+			for n := 0; n < len(f.behind) && !f.spared; n++ {
 				all[f.behind[n].Pair] = cmp.Or(all[f.behind[n].Pair], hit)
 			}
 		}

@@ -84,7 +84,7 @@ func TestARejectedRelayIsListedOnce(t *testing.T) {
 func TestFailuresAtAServiceAndItsFrontsAreJudgedByTheirSum(t *testing.T) {
 	for each, rows := range map[int64]string{
 		1: "[]",
-		4: "[web>shop/orders 4/104 true [] web>shop/vip 4/104 true [] web>vip2 4/104 true []]",
+		5: "[web>shop/orders 5/105 true [] web>shop/vip 5/105 true [] web>vip2 5/105 true []]",
 	} {
 		n := newFronted()
 		lead(n, "vip2", 80, "shop/orders")
@@ -99,7 +99,7 @@ func TestFailuresAtAServiceAndItsFrontsAreJudgedByTheirSum(t *testing.T) {
 		} else {
 			wantRows(t, n, rows, everyView...)
 		}
-		want(t, troubleIn(t, n, "db") == api.CallFailing, fmt.Sprint(each == 4))
+		want(t, troubleIn(t, n, "db") == api.CallFailing, fmt.Sprint(each == 5))
 	}
 }
 

@@ -17,7 +17,6 @@ const maxRecentGraphs = 4
 // A graph is a reading's edges and relays, summed by pair. Its links are immutable.
 type graph struct {
 	reading
-	links []shard.Link
 	// callers has where each service's callers start and end in links.
 	callers hop.PerService[[2]int32]
 	// edges and relays are sorted. The whole graph has only those that failures needs.
@@ -49,9 +48,13 @@ func (e *Engine) wholeGraph(r *reading, done func(graph)) {
 		}
 	}
 	e.findBehindRelays(r, g.relays, g.edges, func(found []failure) {
-		g.troubles = troubles(appendFailures(found, g.edges))
-		g.link(r, direct, shard.LinksOf(indirect), g.flag())
-		done(g)
+		found, r.links = appendFailures(found, g.edges), direct
+		found = slices.DeleteFunc(found, func(f failure) bool { return !f.Confirmed || !isOngoing(f.recent()) })
+		e.weigh(r, found, func() {
+			g.troubles = troubles(found)
+			g.link(r, direct, shard.LinksOf(indirect), g.flag())
+			done(g)
+		})
 	})
 }
 
@@ -94,7 +97,8 @@ func telling(direct []shard.Link, indirect []shard.Edge) (edges, relays []shard.
 
 // link sums lists of links. The graph keeps of r's parts only what labels need.
 func (g *graph) link(r *reading, lists ...[]shard.Link) {
-	g.reading, g.links = *r, shard.SumLinks(lists...)
+	g.reading = *r
+	g.links = shard.SumLinks(lists...)
 	g.parts = []shard.Part{{Late: slices.Concat(collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late })...), Relayers: r.relayers()}}
 	for first, end := 0, 0; first < len(g.links); first = end {
 		for end < len(g.links) && g.links[end].Callee == g.links[first].Callee {

@@ -55,6 +55,8 @@ type reading struct {
 	asOf       hop.Time
 	totals     history.Totals
 	overBudget bool
+	// links are those of a graph. They stand for the edges and relays that parts lack.
+	links []shard.Link
 	// hints are empty until readHints.
 	hints character.Verdicts
 	// missing is why some data could not be reached.

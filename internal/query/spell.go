@@ -10,11 +10,6 @@ import (
 )
 
 const (
-	// Some pairs always have a few failures, and so never a minute without. Such a background ends
-	// a spell that has minSpellFailures, at backgroundFactor times its share.
-	minSpellFailures = 20
-	backgroundFactor = 4
-
 	// The search for a spell's start goes back firstSearch, and searchGrowth times as far in each
 	// further round. So it is exact for 35 minutes, and beyond those has the step of a series.
 	firstSearch  = 5 * history.Minute
@@ -29,43 +24,71 @@ type point struct {
 	hop.Count
 }
 
-// spellStart returns the start of the latest spell in points, which are newest first. If that is
-// not sure, they end before anything that would end the spell.
-func spellStart(points []point) (start hop.Window, sure bool) {
-	var spell, passed hop.Count
-	for i, p := range points {
-		if passed = passed.Plus(p.Count); p.Failed == 0 {
-			if spell.Failed == 0 {
-				passed = hop.Count{}
-			}
-			continue
-		}
-		if spell, start = passed, p.from; endsSpell(points[i+1:], start, spell) {
-			return start, true
+// spellStart returns the first point of the latest spell in points, which are newest first and have
+// a failure. If that is not sure, they end before anything that would end the spell.
+func spellStart(points []point) (first int, sure bool) {
+	first, sure = afterCleanMinute(points)
+	// Some pairs always have a few failures, and so never a minute without.
+	if rise := riseIn(points[:first+1]); rise >= 0 && rise+1 < first {
+		if ends, whole := isBackground(points[rise+1:], points[rise].from); ends {
+			return rise, whole
 		}
 	}
-	return start, false
+	return first, sure
 }
 
-// endsSpell judges the minute before a spell's start, or the time since the last flows if that is longer.
-func endsSpell(earlier []point, start hop.Window, spell hop.Count) bool {
-	strong := spell.Failed >= minSpellFailures && isFailing(spell)
-	if len(earlier) == 0 || isFailing(earlier[0].Count) {
-		return false
+// afterCleanMinute returns the oldest point with a failure since the last minute that had flows and no
+// failures, and whether there was such a minute. A longer time with no flows counts as part of it.
+func afterCleanMinute(points []point) (first int, found bool) {
+	first, good := -1, false
+	for i, p := range points {
+		switch good = good || p.Flows > 0; {
+		case p.Failed > 0:
+			first, good = i, false
+		case first >= 0 && good && points[first].from-p.from >= history.Minute:
+			return first, true
+		}
 	}
+	return first, false
+}
+
+// riseIn returns the point at which the failures most likely rose above a background, or -1 if that is
+// not conclusive. A milder stretch before the worst one is part of the rise.
+func riseIn(points []point) (rise int) {
+	rise = -1
+	for least := float64(conclusive); ; least = suggestive {
+		var sum hop.Count
+		after := rise
+		for i := after + 1; i < len(points); i++ {
+			if sum = sum.Plus(points[i].Count); points[i].Failed > 0 && failsBeyond(sum, maxUsualShare, least) {
+				rise, least = i, deviations(sum.Failed, sum.Flows, maxUsualShare)
+			}
+			if rise >= 0 && points[rise].from-points[i].from >= history.Minute {
+				if ends, _ := isBackground(points[rise+1:i+1], points[rise].from); ends {
+					break
+				}
+			}
+		}
+		if rise == after {
+			return rise
+		}
+	}
+}
+
+// isBackground reports whether the points before a start are not failing, over a minute or
+// more. Unless whole, they end too soon to show a minute.
+func isBackground(earlier []point, start hop.Window) (is, whole bool) {
 	var before hop.Count
 	for _, p := range earlier {
-		switch before = before.Plus(p.Count); {
-		case before.Failed > 0 && !strong:
-			return false
-		case before.Flows > 0 && start-p.from >= history.Minute:
-			return !isFailing(before) && backgroundFactor*float64(before.Failed)*float64(spell.Flows) <= float64(spell.Failed)*float64(before.Flows)
+		before = before.Plus(p.Count)
+		if is = before.Flows > 0 && !isFailing(before); is && start-p.from >= history.Minute {
+			return true, true
 		}
 	}
-	return false
+	return is, false
 }
 
-// spellInWindows is spellStart for a range whose windows a hop.WindowSet can hold. It knows no
+// spellInWindows finds the latest spell in a range whose windows a hop.WindowSet can hold. It knows no
 // counts, and so no background.
 func spellInWindows(t *hop.Total, from hop.Window) (start, last hop.Window) {
 	flows, failed := t.Windows[0].From(from), t.Windows[1].From(from)
@@ -74,7 +97,9 @@ func spellInWindows(t *hop.Total, from hop.Window) (start, last hop.Window) {
 		w := from + hop.Window(at)
 		points = append(points, point{w, w + 1, hop.Count{Flows: int64(flows >> at & 1), Failed: int64(failed >> at & 1)}})
 	}
-	start, _ = spellStart(points)
+	if first, _ := afterCleanMinute(points); first >= 0 {
+		start = points[first].from
+	}
 	return start, from + hop.Window(bits.Len32(failed)-1)
 }
 
@@ -87,12 +112,19 @@ type spellSearch struct {
 	before  hop.Window
 }
 
-// findSpells sets each failure's since, and its LastFailed if it is of links, which lack that.
+// findSpells sets each failure's since and LastFailed.
 func (e *Engine) findSpells(r *reading, found []*failure, done func()) {
 	found = slices.DeleteFunc(slices.Clone(found), func(f *failure) bool { return f.dated })
+	e.findLastFailed(r, found, func() { e.searchSpells(r, found, done) })
+}
+
+// findLastFailed sets the LastFailed of failures that are of links, which lack it.
+func (e *Engine) findLastFailed(r *reading, found []*failure, done func()) {
 	var linked ends
-	if q := &r.question; q.Kind == shard.Graph && q.To-q.From > hop.WindowSetSpan {
-		for _, f := range found {
+	for _, f := range found {
+		if q := &r.question; q.To-q.From <= hop.WindowSetSpan {
+			_, f.LastFailed = spellInWindows(&f.Total, q.From)
+		} else if q.Kind == shard.Graph {
 			linked.add(f.Pair)
 		}
 	}
@@ -106,7 +138,7 @@ func (e *Engine) findSpells(r *reading, found []*failure, done func()) {
 				f.LastFailed = max(f.LastFailed, f.FirstFailed, last[f.ways[i].Way()])
 			}
 		}
-		e.searchSpells(r, found, done)
+		done()
 	})
 }
 
@@ -119,18 +151,19 @@ func (e *Engine) searchSpells(r *reading, found []*failure, done func()) {
 		f.since, f.dated = f.FirstFailed, true
 		short := q.To-q.From <= hop.WindowSetSpan
 		if short {
-			f.since, f.LastFailed = spellInWindows(&f.Total, q.From)
+			f.since, _ = spellInWindows(&f.Total, q.From)
+			f.exact = f.since > q.From && f.Windows[0].From(f.since-1)&1 != 0
 		}
 		end := f.LastFailed + 1
-		strong := f.Failed >= minSpellFailures && isFailing(f.Count) || f.Recent.Failed >= minSpellFailures
+		mayRise := f.Failed > maxPooledFlows
 		counted := slices.Concat(f.ways, f.served)
 		if f.beside && len(f.rejections) > 0 {
-			counted, strong = append(counted, f.rejections...), true
+			counted, mayRise = append(counted, f.rejections...), true
 			for i := range f.rejections {
 				end = max(end, f.rejections[i].LastFailed+1)
 			}
 		}
-		if (strong || !short) && end-f.since > history.Minute && f.Failed < f.Flows {
+		if (mayRise && end-f.since > 2 && !f.inconclusive || !short) && f.Failed < f.Flows {
 			searches = append(searches, &spellSearch{failure: f, counted: counted, before: end})
 		}
 	}
@@ -145,7 +178,7 @@ func (e *Engine) searchBack(p plan, searches []*spellSearch, span hop.Window, do
 	}
 	from, to := p.question.To, p.question.From
 	for _, s := range searches {
-		from, to = min(from, s.since), max(to, s.before)
+		from, to = min(from, max(p.question.From, s.since-1)), max(to, s.before)
 	}
 	from, to = shard.RetentionOf(p.view).Cover(max(from, to-span).Start(), to.Start())
 	var (
@@ -174,13 +207,13 @@ func (e *Engine) searchBack(p plan, searches []*spellSearch, span hop.Window, do
 			done()
 			return
 		}
-		searches = slices.DeleteFunc(searches, func(s *spellSearch) bool { return s.before > from && s.take(series) })
+		searches = slices.DeleteFunc(searches, func(s *spellSearch) bool { return s.before > from && s.take(series, p.question.From) })
 		e.searchBack(p, searches, span*searchGrowth, done)
 	})
 }
 
-// take adds a reading's points, and reports whether the search is over.
-func (s *spellSearch) take(series *reading) bool {
+// take adds a reading's points, and reports whether the search is over. Start is the range's.
+func (s *spellSearch) take(series *reading, start hop.Window) bool {
 	q := &series.question
 	n := q.Points()
 	counts := make([]hop.Count, n)
@@ -201,9 +234,10 @@ func (s *spellSearch) take(series *reading) bool {
 		}
 	}
 	s.before = q.From
-	start, sure := spellStart(s.points)
-	if sure {
-		s.since = max(s.since, min(start, s.LastFailed))
+	first, sure := spellStart(s.points)
+	if sure = sure || s.before < s.since || s.before == start; sure && first >= 0 {
+		s.since = max(s.since, min(s.points[first].from, s.LastFailed))
+		s.exact = first+1 < len(s.points) && s.points[first+1].Flows > 0
 	}
-	return sure || s.before <= s.since
+	return sure
 }

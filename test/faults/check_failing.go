@@ -14,7 +14,7 @@ const (
 	// In the last recentWindows, it takes recentFailures or most of the flows.
 	recentWindows, recentFailures = 3, 5
 	// With backgroundFrom failures a spell may start later than its first, and beyond exactFor earlier.
-	backgroundFrom = 20
+	backgroundFrom = 4
 	exactFor       = 35 * time.Minute
 	// An edge's single windows are known for exactSpan.
 	exactSpan = 32 * windowLength
@@ -54,6 +54,16 @@ func (s course) row(h hop, starts []time.Time, recent int) (r row, listed bool) 
 		last, r.LastFailed = i, start.Add(windowLength)
 	}
 	return r, r.Ongoing || fails(r.Failed, r.Flows)
+}
+
+// risesAt reports whether a window has failures, enough follow, and a minute or more before it had only a background.
+func (s course) risesAt(at int) bool {
+	for from := max(0, at-int(time.Minute/windowLength)); from >= 0 && s.failed[at] > 0 && sumOf(s.failed[at:]) >= backgroundFrom; from-- {
+		if !fails(sumOf(s.failed[from:at]), sumOf(s.flows[from:at])) {
+			return true
+		}
+	}
+	return false
 }
 
 // relays returns those that carry an edge on.
@@ -180,12 +190,16 @@ func (c *checker) checkFailing(a answer) {
 		case !shown && due.Failed >= backgroundFrom:
 			due.Since = due.LastFailed.Add(-windowLength) // Its spell may be this short, and have hit nobody.
 		case !shown:
-		case got.Failed >= backgroundFrom && got.Since.After(due.Since) && got.Since.Before(got.LastFailed),
+		case got.Since.After(due.Since) && got.Since.Before(got.LastFailed) && p.risesAt(int(got.Since.Sub(a.all[0])/windowLength)),
 			q.To.Sub(due.Since) > exactFor && got.Since.Before(due.Since):
 			due.Since = got.Since
 		}
 		if !c.complete(q, p, &due) {
 			continue
+		}
+		if due.Ongoing && !c.beyondChance(h, a.all[recent:]) {
+			due.Ongoing = false
+			c.counts["failing pairs due that may be chance"]++
 		}
 		c.counts["failing pairs due"]++
 		c.counts["callers due behind failing middleboxes"] += len(due.Behind)
@@ -201,8 +215,8 @@ func (c *checker) checkFailing(a answer) {
 	for _, got := range listed {
 		wrong = append(wrong, describeFailing(got)+" is not due")
 	}
-	ongoing := func(r row) int { return map[bool]int{true: 1}[r.Ongoing] }
-	if !slices.IsSortedFunc(a.Reply.Failing, func(a, b row) int { return cmp.Or(ongoing(b)-ongoing(a), b.Failed-a.Failed) }) {
+	rank := func(r row) int { return map[bool]int{true: 1}[r.Ongoing] - map[bool]int{true: 1}[r.Inconclusive] }
+	if !slices.IsSortedFunc(a.Reply.Failing, func(a, b row) int { return cmp.Or(rank(b)-rank(a), b.Failed-a.Failed) }) {
 		wrong = append(wrong, "the ongoing, and then the most failures, are not first")
 	}
 	if len(wrong) > 0 {
@@ -236,7 +250,9 @@ func (c *checker) checkFailingAgrees(a answer) {
 		if due := sums[key]; !got.Front && !c.model.middlebox(got.Caller) && (got.Flows != due.Flows || got.Failed != due.Failed) {
 			c.breach("failing-agrees", a.entry, "%s, but such edges have %d/%d", describeFailing(got), due.Failed, due.Flows)
 		}
-		if got.Ongoing != got.failsNow() || !got.Ongoing && !fails(got.Failed, got.Flows) {
+		sureNow := got.failsNow() && trials{float64(got.RecentFlows), float64(got.RecentFailed)}.beyond(mostUsual)
+		sure := got.Ongoing || trials{float64(got.Flows), float64(got.Failed)}.beyond(mostUsual)
+		if got.Ongoing && !got.failsNow() || sureNow && !got.Ongoing || sure && got.Inconclusive || !got.failsNow() && !fails(got.Failed, got.Flows) {
 			c.breach("failing-agrees", a.entry, "%s does not follow from its counts", describeFailing(got))
 		}
 		delete(sums, key)

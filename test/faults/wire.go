@@ -85,6 +85,7 @@ type row struct {
 	RecentFlows  int       `json:"recent_flows,omitempty"`
 	RecentFailed int       `json:"recent_failed,omitempty"`
 	Ongoing      bool      `json:"ongoing,omitempty"`
+	Inconclusive bool      `json:"inconclusive,omitempty"`
 	Since        time.Time `json:"since,omitzero"`
 	LastFailed   time.Time `json:"last_failed,omitzero"`
 	Front        bool      `json:"front,omitempty"`

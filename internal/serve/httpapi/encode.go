@@ -48,6 +48,7 @@ func encodeEdges(a *api.EdgesAnswer) []byte {
 	out = appendList(out, `,"failing":`, a.Failing, appendMarshaled)
 	out = appendInt(out, `,"total_failing":`, a.TotalFailing)
 	out = appendInt(out, `,"total_ongoing":`, a.TotalOngoing)
+	out = appendInt(out, `,"total_inconclusive":`, a.TotalInconclusive)
 	out = appendInt(out, `,"total_failing_unconfirmed":`, a.TotalFailingUnconfirmed)
 	if !a.UnreadySince.IsZero() {
 		out = times.append(append(out, `,"unready_since":`...), a.UnreadySince)

@@ -1,0 +1,211 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/history"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// The lengths of evidence.lately and evidence.earlier. The first is the default range, which so needs no second reading.
+const (
+	latelyWindows  = hop.Window(api.DefaultRange / hop.WindowLength)
+	earlierWindows = 15 * history.Minute
+)
+
+// A subject is what a verdict is about: the confirmed edges of a pair, its others, or the same of its relays.
+type subject struct {
+	pair             shard.Pair
+	relay, confirmed bool
+}
+
+func subjectOf(e *shard.Edge) subject { return subject{e.Pair, e.Relay, e.Confirmed} }
+
+// peers is the subject of all callers of the same service. Ghosts are no evidence about confirmed callers.
+func (s subject) peers() subject {
+	return subject{pair: shard.NewPair(shard.Any, s.pair.Callee()), confirmed: s.confirmed}
+}
+
+// judged returns the subject of a failure's verdict, and the sum that is judged.
+func (f *failure) judged() (subject, shard.Counts) {
+	sum := f.Counts
+	if sum.Recent = f.recent(); isFailing(f.together.all) {
+		sum.Count = f.together.all
+	}
+	return subjectOf(&f.Edge), sum
+}
+
+// sums returns the counts of each subject that ends at one of some callees, and the pooled ones of its peers.
+func (r *reading) sums(callees []hop.ServiceID) map[subject]shard.Counts {
+	var wanted hop.PerService[bool]
+	for _, s := range callees {
+		*wanted.At(s) = true
+	}
+	rows := append(r.edges(nil), r.relays()...)
+	for _, l := range r.links {
+		if wanted.Get(l.Callee) {
+			rows = append(rows, l.Edge())
+		}
+	}
+	sums, telling := map[subject]shard.Counts{}, map[subject]bool{}
+	for i := range rows {
+		if row, s := &rows[i], subjectOf(&rows[i]); wanted.Get(s.pair.Callee()) {
+			sum := sums[s]
+			sum.Add(row.Counts)
+			// That a middlebox took a call says nothing of the service behind it.
+			sums[s], telling[s] = sum, telling[s] || row.Via == "" || row.Failed > 0
+		}
+	}
+	pools := map[subject]*pooled{}
+	for i := range rows { // In the rows' order, so that rounding is always the same.
+		if s := subjectOf(&rows[i]); telling[s] {
+			if telling[s] = false; pools[s.peers()] == nil {
+				pools[s.peers()] = &pooled{}
+			}
+			pools[s.peers()].add(sums[s])
+		}
+	}
+	for s, p := range pools {
+		sums[s] = shard.Counts{Total: hop.Total{Count: p.all.count(), Windows: p.windows}, Recent: p.recent.count()}
+	}
+	return sums
+}
+
+// pooled has the pools of a range and of its recent windows.
+type pooled struct {
+	all, recent pool
+	windows     [hop.Measures]hop.WindowSet
+}
+
+func (p *pooled) add(c shard.Counts) {
+	p.all.add(c.Count)
+	p.recent.add(c.Recent)
+	p.windows[0], p.windows[1] = p.windows[0]|c.Windows[0], p.windows[1]|c.Windows[1]
+}
+
+// weigh decides which failures may be no more than chance. It reads only what some verdict depends on.
+func (e *Engine) weigh(r *reading, found []failure, done func()) {
+	var unsure []*failure
+	for i := range found {
+		f := &found[i]
+		_, sum := f.judged()
+		if f.mayBeChance = !(evidence{recent: sum.Recent}).ongoing(); f.mayBeChance {
+			unsure = append(unsure, f)
+		}
+	}
+	s := &sumReader{Engine: e, r: r, callees: endsOfFailures(unsure).callees}
+	s.weighRecent(unsure, func() { s.weighRange(slices.DeleteFunc(unsure, (*failure).ongoing), done) })
+}
+
+func endsOfFailures(found []*failure) (all ends) {
+	for _, f := range found {
+		s, _ := f.judged()
+		all.add(s.pair)
+	}
+	return all
+}
+
+// A sumReader gets the sums by which the failures of a reading are weighed.
+type sumReader struct {
+	*Engine
+	r *reading
+	// own has the reading's own sums for the callees, once they have been needed.
+	callees []hop.ServiceID
+	own     map[subject]shard.Counts
+}
+
+// sums passes on those of some ends, in the windows [from, to).
+func (s *sumReader) sums(from, to hop.Window, of ends, done func(map[subject]shard.Counts)) {
+	q := &s.r.question
+	switch {
+	case len(of.callees) == 0 || from >= to:
+		done(nil)
+	case from == q.From && to == q.To && q.AllCallers() && !slices.ContainsFunc(of.callees, func(id hop.ServiceID) bool { return !q.AsksCallee(id) }):
+		if s.own == nil {
+			s.own = s.r.sums(s.callees)
+		}
+		done(s.own)
+	default:
+		p := s.r.between(of)
+		p.question.From, p.question.To = from, to
+		s.readMore(s.r, []plan{p}, func(more *reading) { done(more.sums(of.callees)) })
+	}
+}
+
+// back returns the window so many before w, as far as history and the names go.
+func (p plan) back(w, windows hop.Window) hop.Window {
+	retention := shard.RetentionOf(p.view)
+	p.question.From, _ = retention.Cover(max(w-windows, retention.Start).Start(), w.Start())
+	p.useNames(p.names)
+	return p.question.From
+}
+
+// lately returns the first window of the last five minutes of the range that can have flows.
+func (p *plan) lately() hop.Window {
+	q := &p.question
+	end := min(q.To, p.now.Window(), q.Recent+recentWindows)
+	return min(q.Recent, max(p.back(end, latelyWindows), shard.RetentionOf(p.view).Fine))
+}
+
+// weighRecent finds which of some failures are ongoing, though their last 30 s alone do not show it.
+func (s *sumReader) weighRecent(unsure []*failure, done func()) {
+	unsure = slices.DeleteFunc(slices.Clone(unsure), func(f *failure) bool { return !isOngoing(f.recent()) })
+	if len(unsure) == 0 {
+		done()
+		return
+	}
+	q, from := &s.r.question, s.r.lately()
+	s.sums(from, q.To, ends{callees: endsOfFailures(unsure).callees}, func(lately map[subject]shard.Counts) {
+		evidenceOf := func(of subject, recent hop.Count) evidence {
+			sum := lately[of]
+			start, _ := spellInWindows(&sum.Total, from)
+			return evidence{recent: recent, lately: sum.Count, unbroken: sum.Failed > 0 && start < q.Recent}
+		}
+		unsure = slices.DeleteFunc(unsure, func(f *failure) bool {
+			of, sum := f.judged()
+			own := evidenceOf(of, sum.Recent)
+			f.mayBeChance = !own.ongoing() && !evidenceOf(of.peers(), lately[of.peers()].Recent).ongoing()
+			return !f.mayBeChance || !own.needsEarlier()
+		})
+		s.sums(s.r.back(from, earlierWindows), from, endsOfFailures(unsure), func(earlier map[subject]shard.Counts) {
+			for _, f := range unsure {
+				of, sum := f.judged()
+				own := evidenceOf(of, sum.Recent)
+				own.earlier = earlier[of].Count
+				f.mayBeChance = !own.ongoing()
+			}
+			done()
+		})
+	})
+}
+
+// weighRange finds which of some failures that are not ongoing are inconclusive in the whole range too.
+func (s *sumReader) weighRange(over []*failure, done func()) {
+	q := &s.r.question
+	// Only those that would be conclusive if they had come all at once need their times.
+	timed := slices.DeleteFunc(slices.Clone(over), func(f *failure) bool {
+		_, sum := f.judged()
+		return failsBeyond(sum.Count, maxUsualShare, conclusive) || sum.Failed <= maxPooledFlows
+	})
+	s.findLastFailed(s.r, timed, func() {
+		seconds := s.r.watchedSeconds(q.From, q.To)
+		over = slices.DeleteFunc(over, func(f *failure) bool {
+			_, sum := f.judged()
+			// A long range must not dilute a short outage, so only the flows that were due during its failures count.
+			during := min(1, float64(f.LastFailed+1-f.FirstFailed)*hop.WindowLength.Seconds()/seconds)
+			if f.LastFailed != 0 {
+				sum.Flows = max(sum.Failed, int64(float64(sum.Flows)*during))
+			}
+			return failsBeyond(sum.Count, maxUsualShare, conclusive)
+		})
+		s.sums(q.From, q.To, ends{callees: endsOfFailures(over).callees}, func(all map[subject]shard.Counts) {
+			for _, f := range over {
+				of, _ := f.judged()
+				f.inconclusive = !failsBeyond(all[of.peers()].Count, maxUsualShare, conclusive)
+			}
+			done()
+		})
+	})
+}

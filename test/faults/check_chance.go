@@ -1,0 +1,102 @@
+package main
+
+import (
+	"math"
+	"time"
+)
+
+// The rule of docs/answers.md by which failures are more than chance, worked out from the recomputation.
+const (
+	latelyWindows, earlierWindows = 30, 90
+	leastUsual, mostUsual         = 0.001, 0.02
+	pooledFlows                   = 3
+)
+
+// Trials are some flows, and those of them that failed.
+type trials struct{ flows, failed float64 }
+
+func (s trials) plus(t trials) trials { return trials{s.flows + t.flows, s.failed + t.failed} }
+
+// sigmas returns how far above a share of failures the trials are.
+func (s trials) sigmas(share float64) float64 {
+	g := 0.0
+	for _, side := range [][2]float64{{s.failed, share}, {s.flows - s.failed, 1 - share}} {
+		if side[0] > 0 {
+			g += 2 * side[0] * math.Log(side[0]/(side[1]*s.flows))
+		}
+	}
+	return math.Copysign(math.Sqrt(math.Abs(g)), s.failed-share*s.flows)
+}
+
+func (s trials) beyond(share float64) bool {
+	return fails(int(s.failed), int(s.flows)) && s.sigmas(share) >= 5
+}
+
+func (s trials) usual() float64 {
+	return min(mostUsual, max(leastUsual, (s.failed+2*math.Sqrt(s.failed)+3)/max(1, s.flows)))
+}
+
+func (s course) trials(from, to int) trials {
+	return trials{float64(sumOf(s.flows[from:to])), float64(sumOf(s.failed[from:to]))}
+}
+
+// coursesInto returns the course of each caller of a service, and which of them met the service itself since a window.
+func (c *checker) coursesInto(callee string, starts []time.Time, since int) (courses map[string]course, direct map[string]bool) {
+	courses, direct = map[string]course{}, map[string]bool{}
+	for i, start := range starts {
+		add := func(caller string, flows, failed int, met bool) {
+			if courses[caller].flows == nil {
+				courses[caller] = course{make([]int, len(starts)), make([]int, len(starts))}
+			}
+			courses[caller].flows[i] += flows
+			courses[caller].failed[i] += failed
+			direct[caller] = direct[caller] || i >= since && (met || failed > 0)
+		}
+		if start.Before(c.Start.Truncate(windowLength)) {
+			continue
+		}
+		w := c.window(start)
+		for e, n := range w.edges {
+			if e.callee == callee {
+				add(e.caller, n, w.failed.edges[e], e.via == "")
+			}
+		}
+		for h, n := range w.relays {
+			if h.callee == callee {
+				add(h.caller, n, w.failed.relays[h], true)
+			}
+		}
+	}
+	return courses, direct
+}
+
+// beyondChance reports whether a pair's failures in the recent windows are more than chance, alone or with its peers'.
+func (c *checker) beyondChance(h hop, recent []time.Time) bool {
+	const lately, end = earlierWindows, earlierWindows + latelyWindows
+	starts, first := make([]time.Time, end), end-len(recent)
+	for i := range starts {
+		starts[i] = recent[0].Add(time.Duration(i-first) * windowLength)
+	}
+	judge := func(s course, now, five, earlier trials) bool {
+		spell, _ := course{s.flows[lately:], s.failed[lately:]}.row(h, starts[lately:], 0)
+		goesOn := spell.Since.Before(recent[0]) && now.sigmas(mostUsual) >= min(3, -now.sigmas(five.failed/five.flows))
+		return row{RecentFlows: int(now.flows), RecentFailed: int(now.failed)}.failsNow() &&
+			(now.beyond(earlier.usual()) || now.beyond(five.plus(trials{-now.flows, -min(now.failed, five.failed)}).usual()) ||
+				goesOn && (five.beyond(earlier.usual()) || five.beyond(leastUsual) && five.plus(earlier).beyond(mostUsual)))
+	}
+	courses, direct := c.coursesInto(h.callee, starts, lately)
+	all, pools := course{make([]int, end), make([]int, end)}, [2]trials{}
+	for caller, s := range courses {
+		for i := 0; i < end && direct[caller]; i++ {
+			all.flows[i], all.failed[i] = all.flows[i]+s.flows[i], all.failed[i]+s.failed[i]
+		}
+		for i, part := range []trials{s.trials(first, end), s.trials(lately, end)} {
+			if weight := min(part.flows, pooledFlows); direct[caller] && weight > 0 {
+				pools[i] = pools[i].plus(trials{weight, weight * part.failed / part.flows})
+			}
+		}
+	}
+	pools[0].failed, pools[1].failed = math.Round(pools[0].failed), math.Round(pools[1].failed)
+	own := courses[h.caller]
+	return judge(own, own.trials(first, end), own.trials(lately, end), own.trials(0, lately)) || judge(all, pools[0], pools[1], trials{})
+}
