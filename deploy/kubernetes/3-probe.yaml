@@ -12,6 +12,9 @@ spec:
     metadata:
       labels:
         app.kubernetes.io/name: leasemap-probe
+      annotations:
+        # The Kubernetes source announces such a pod, so windows wait for its first report.
+        leasemap/probe: "true"
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -39,6 +42,9 @@ spec:
             - name: NODE_NAME
               valueFrom:
                 fieldRef: { fieldPath: spec.nodeName }
+            - name: LEASEMAP_NODE_ADDRESS
+              valueFrom:
+                fieldRef: { fieldPath: status.hostIP }
           # A rollout stops at a probe that can't watch its machine.
           readinessProbe:
             httpGet: { host: 127.0.0.1, port: 7402, path: /livez }

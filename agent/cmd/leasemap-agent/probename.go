@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io/fs"
@@ -9,19 +10,18 @@ import (
 	"strings"
 
 	"github.com/google/renameio/v2/maybe"
+
+	"github.com/leasemap/leasemap/agent/internal/kube"
 )
 
 // spoolDir is where, in a probe's directory, flows wait.
 const spoolDir = "spool"
 
 // sourceName returns the probe's source name. Machines in two fleets may have one name, so
-// without --cluster it ends in a random suffix, which is kept in the directory.
+// without --cluster or the machine's address it ends in a random suffix, which is kept in the directory.
 func (o *probeOptions) sourceName() (string, error) {
-	switch {
-	case o.name != "":
-		return o.name, nil
-	case o.cluster != "":
-		return "probe-" + o.cluster + "-" + o.node, nil
+	if name := cmp.Or(o.name, kube.ProbeSource(o.cluster, o.node, os.Getenv("LEASEMAP_NODE_ADDRESS"))); name != "" {
+		return name, nil
 	}
 	suffix, err := nameSuffix(o.dir)
 	return "probe-" + o.node + suffix, err

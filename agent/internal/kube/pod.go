@@ -35,6 +35,8 @@ type pod struct {
 	labels     []label
 	controller unique.Handle[reference]
 	ports      unique.Handle[containerPort]
+	// probe is the one that the pod runs, or nil.
+	probe *api.ExpectedProbe
 	// seen is when this version of it arrived.
 	seen hop.Time
 	// attached is true if it has addresses, be they its node's.
@@ -85,6 +87,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 		p.Unseen = ledger.Span{From: hop.At(object.CreationTimestamp.Time), Until: min(p.seen, endedBy(object)).Add(ledger.KilledWithin)}
 	}
 	p.readReadiness(object)
+	p.probe = s.expectedProbe(object)
 	if s.readAnnotations(p, object.Annotations); len(p.Routes) > 0 {
 		p.RoutesEdited = routesEdited(object)
 	}

@@ -34,6 +34,8 @@ type Source struct {
 	serviceLabel string
 	log          *slog.Logger
 	core         coreclient.CoreV1Interface
+	// cluster is the fleet's name, if it has one.
+	cluster string
 	// now dates the arrival of pods.
 	now func() time.Time
 
@@ -130,7 +132,7 @@ func (s *Source) Run(ctx context.Context, cfg ledger.Config) error {
 			mirrors.Go(func() { m.resume(ctx, cursor) })
 		}
 	}
-	cfg.Recall = s.recall
+	cfg.Recall, s.cluster = s.recall, cfg.Cluster
 	return ledger.Run(ctx, cfg, s.snapshot)
 }
 

@@ -146,6 +146,9 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if slow := s.Host.Status().Slow; slow != "" {
 		w.Header().Set(api.SlowHeader, string(slow))
 	}
+	if clock, known := s.Host.Clock(); known {
+		w.Header().Set(api.ClockHeader, clock.UTC().Format(time.RFC3339Nano))
+	}
 	if s.ready.cutOff() {
 		w.Header().Set("Connection", "close")
 	}

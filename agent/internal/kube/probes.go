@@ -1,0 +1,45 @@
+package kube
+
+import (
+	corev1 "k8s.io/api/core/v1"
+
+	"github.com/leasemap/leasemap/agent/internal/ledger"
+	"github.com/leasemap/leasemap/api"
+)
+
+// probeAnnotation marks a pod that runs its machine's probe, under the name that ProbeSource gives.
+const probeAnnotation = "leasemap/probe"
+
+// ProbeSource returns the source name of a machine's probe. Machines of two fleets may have one
+// name, so it needs the fleet's name or the machine's address, and returns "" with neither.
+func ProbeSource(cluster, node, address string) string {
+	switch {
+	case cluster != "":
+		return "probe-" + cluster + "-" + node
+	case address != "":
+		return "probe-" + node + "-" + address
+	}
+	return ""
+}
+
+// expectedProbe returns the probe that a pod runs or is about to run, or nil.
+func (s *Source) expectedProbe(p *corev1.Pod) *api.ExpectedProbe {
+	if p.Annotations[probeAnnotation] != "true" || !p.Spec.HostNetwork || p.Spec.NodeName == "" || p.DeletionTimestamp != nil || isTerminal(p) {
+		return nil
+	}
+	// The time is rounded up, since the machine's last probe may have ended in the same second.
+	probe := api.ExpectedProbe{Source: ProbeSource(s.cluster, p.Spec.NodeName, p.Status.HostIP), Since: p.CreationTimestamp.Add(ledger.Rounding)}
+	if probe.Check() != nil {
+		return nil
+	}
+	return &probe
+}
+
+func expectedProbes(pods []*pod) (probes []api.ExpectedProbe) {
+	for _, p := range pods {
+		if p.probe != nil {
+			probes = append(probes, *p.probe)
+		}
+	}
+	return probes
+}
