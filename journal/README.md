@@ -37,6 +37,7 @@ containers, with leases up to 90 s late.
 | | [The cost of stage 1](stage-1-cost.md) |
 | | [An address index, not a rescan, finds flows to retract](finding-flows-to-retract.md) |
 | | [How the watermarks move](watermarks.md) |
+| | [Senders that nobody has heard of](announced-senders.md) |
 | | [One model of a source](one-source-model.md) |
 | Aggregation | [Place hops by the whole hop, not by callee](placing-hops.md) |
 | | [Add shards for later windows only](adding-shards.md) |

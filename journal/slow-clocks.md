@@ -34,3 +34,13 @@ The timers below gave false notices under load, and [a later rule](one-source-mo
 A node took a peer's clock to have been read halfway through a round trip. With one packet in five lost, that put it up to 101 ms ahead, and one answer lacked a batch acknowledged 75 ms before its `as_of`.
 
 Taking 350 ms off every `as_of` would have hidden this, and was not built. A node now takes the least that the peer's clock can be, and keeps its last sample unless a new one contradicts it (7bf8754). If every round trip is slow, its clock is behind by up to that long.
+
+## Letting the sender measure
+
+The fault test once found a window without its notice (old-9). Its record was not kept, but the rule has a plain gap that fits: if over a quarter of a slow clock's requests are delayed unevenly, and the clock is then set right, the next request clears the doubt. A node can't do better, since a queue that drains gives the same offsets.
+
+So the option that was first turned down is now built beside the rule. Answers carry the cluster's clock. A reading only ages on its way, so one that is ahead of the reader's clock is proof, just as a request that is ahead proves a fast clock. The client moves the reading on by its monotonic clock, so streams need no new message. The log heeds `clock_slow` only on a request that also arrived late, so a stale flag marks nothing.
+
+Two other ways were considered, and not built. Marking whenever the least delay over 30 s is too great would miss short spells, and blame right clocks in an overload. Taking `complete_before` as proof that an earlier batch had been answered would blame a sender that gives a batch up.
+
+The pattern rule stays for senders that don't measure, with its gap.
