@@ -111,11 +111,29 @@ type Relay struct {
 	Failed int64 `json:"failed"`
 }
 
-// A PossibleCaller has edges that stopped unresolved at Via, which relays to the callee.
+// A PossibleCaller may have called the callee, though no edge shows that it did.
 type PossibleCaller struct {
 	Caller string `json:"caller"`
-	Via    string `json:"via"`
+	// Via is the middlebox at which the calls stopped, if the reason is unresolved. Otherwise it
+	// is the first that they were followed through, or is empty.
+	Via    string      `json:"via"`
+	Reason Possibility `json:"reason"`
+	// Callee and LastSeen are given unless the reason is unresolved.
+	Callee   string    `json:"callee,omitempty"`
+	LastSeen time.Time `json:"last_seen,omitzero"`
+	// Failed says that a witness saw such a call fail. The pair may then have an edge too, none of whose flows failed.
+	Failed bool `json:"failed,omitempty"`
 }
+
+// A Possibility says why a caller is only possible.
+type Possibility string
+
+// The possibilities.
+const (
+	Unresolved Possibility = "unresolved" // Its calls stopped at a middlebox that relays to the callee.
+	Witnessed  Possibility = "witnessed"  // A probe saw its calls and left them to another, which reported none.
+	Undirected Possibility = "undirected" // Datagrams passed between the two, and nothing shows which is the client.
+)
 
 // A LateHop is flows from the late ledger.
 type LateHop struct {

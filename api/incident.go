@@ -271,6 +271,8 @@ type ExplainAnswer struct {
 	Edges []Edge `json:"edges"`
 	// Failures are as in /v1/edges.
 	Failures
+	// PossibleCallers are as in /v1/edges. If the pair has no flows, the Samples are its witnesses and undirected flows.
+	PossibleCallers []PossibleCaller `json:"possible_callers"`
 	// Hint is given if one of the Edges is not confirmed. It is about the busiest of those.
 	Hint *Hint `json:"hint,omitempty"`
 	// Breakdown is given if by was.

@@ -26,7 +26,8 @@ func newCallersCommand() *cobra.Command {
 		Short: "Show who calls a service, and how sure that is",
 		Long: "Show who calls a service, busiest first, with proxies and gateways looked through." + statesHelp + `
   quiet        it called in the hour before the range, and not in it; marked "?"
-  possible     its flows stopped at a middlebox that relays to the service; marked "?"` + patternHelp + incompleteHelp,
+  possible     its flows stopped at a middlebox that relays to the service, or no probe
+               counted its calls, or their direction is unknown; marked "?"` + patternHelp + incompleteHelp,
 		Example: `  leasemap callers checkout
   leasemap callers 'shop/*'
   leasemap callers checkout --watch --since 1m

@@ -49,6 +49,8 @@ func (e *Engine) Blast(f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
 }
 
 func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []failure, f BlastFilter, done func(*api.BlastAnswer, *api.Error)) {
+	uncounted := r.uncounted(found)
+	first = append(first, r.possibleCalls(uncounted)...)
 	e.readFurther(r, len(first)+len(found) > 0, func(g *graph) {
 		b := &blast{graph: g, root: r, asked: f.Callee, first: first, depth: f.Depth}
 		b.first = append(b.first, b.firstOwnCalls(found)...)
@@ -61,6 +63,7 @@ func (e *Engine) blastFrom(r *reading, first []call, found []*stops, failed []fa
 			r.late = r.late || b.hasLate(&ranked.best)
 			a.Ranked = ranked.ranking(f, r.matcher())
 			a.Coverage, a.Service, a.UnreadySince, a.Suggestions = e.coverage(r), f.Callee, r.unreadySince(r.question.Callee), e.suggestions(r)
+			a.Warnings = r.appendUncounted(a.Warnings, uncounted, !a.HasCallers())
 			if !a.HasCallers() {
 				a.Warnings = r.appendPending(a.Warnings)
 			}
@@ -295,7 +298,11 @@ func (b *blast) appendPossible(dst []call, callee hop.ServiceID, expanded map[ho
 }
 
 // appendStopped appends those that stopped at the middleboxes which relay to next, on the way to callee.
+// It also appends those whose calls to next are uncounted.
 func (b *blast) appendStopped(dst []call, next, callee hop.ServiceID, expanded map[hop.ServiceID]bool) []call {
+	for _, caller := range b.detours.unmatched[next] {
+		dst = append(dst, call{caller: caller, callee: callee, doubt: possible})
+	}
 	for _, relay := range b.into(next) {
 		m := relay.Caller
 		if relay.Marks&shard.Relay == 0 {

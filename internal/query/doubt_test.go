@@ -127,8 +127,8 @@ func TestCallersFollowedPastAProxysNewHopStayPossibleThere(t *testing.T) {
 	n.Parts[0].SetAside = []shard.Pair{shard.NewPair(n.ID("lb"), n.ID("search"))}
 	n.Parts[1].Passed = []shard.Pair{shard.NewPair(n.ID("cart"), n.ID("lb"))}
 
-	want(t, edgesOf(t, n, Filter{Callee: "search"}).PossibleCallers, "[{cart lb}]")
-	want(t, edgesOf(t, n, Filter{Callee: "checkout"}).PossibleCallers, "[]")
+	want(t, showPossible(edgesOf(t, n, Filter{Callee: "search"}).PossibleCallers), "[{cart lb}]")
+	want(t, showPossible(edgesOf(t, n, Filter{Callee: "checkout"}).PossibleCallers), "[]")
 	want(t, showPaths(blastOf(t, n, Filter{Callee: "web"}).Doubtful), "[cart>search>web:possible]")
 }
 

@@ -74,14 +74,15 @@ func (e *Engine) edgesAnswer(r *reading, edges, relays []shard.Edge, found []*st
 	}
 	a.Edges = r.listEdges(edges, end, f.Limit)
 	a.Relays = r.listRelays(m.edges(relays), f.Limit)
-	a.PossibleCallers, a.TotalPossible = r.listPossible(found, f.Limit)
+	uncounted := r.uncounted(found)
+	a.PossibleCallers, a.TotalPossible = r.listPossible(uncounted, found, f.Limit)
 	late := mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Late }))
 	a.Late = r.listLate(m.edges(late), f.Limit)
 	a.Coverage = e.coverage(r)
 	if a.Stale {
 		dropLatest(func(edge *api.Edge) { edge.Latest = nil }, a.Edges, a.LikelyReal)
 	}
-	a.Warnings = r.appendOwnShare(a.Warnings, a.UnattributedFlows, a.Flows)
+	a.Warnings = r.appendOwnShare(r.appendUncounted(a.Warnings, uncounted, a.Total == 0), a.UnattributedFlows, a.Flows)
 	if a.Total == 0 && (f.Callee != "" || len(a.Relays) == 0) { // A middlebox's callees are its relays.
 		a.Warnings = r.appendPending(a.Warnings)
 	}

@@ -53,6 +53,13 @@ func want(t *testing.T, got any, text string) {
 	}
 }
 
+func showPossible(callers []api.PossibleCaller) (rows []string) {
+	for _, c := range callers {
+		rows = append(rows, fmt.Sprintf("{%s %s}", c.Caller, c.Via))
+	}
+	return rows
+}
+
 func show(edges []api.Edge) (lines []string) {
 	for _, e := range edges {
 		line := fmt.Sprintf("%s:%d/%d", strings.Join(slices.Concat([]string{e.Caller}, e.Via, []string{e.Callee}), ">"), e.Flows, e.ProvisionalFlows)
@@ -161,11 +168,11 @@ func TestPossibleCallersOutliveADeadBackendsRelays(t *testing.T) {
 	n.Add(0, ago(30), 2, "cart", "gw", "search")
 
 	a := edgesOf(t, n, Filter{Callee: "checkout"})
-	want(t, []any{a.Edges, a.Relays, a.PossibleCallers}, "[[] [] [{web gw} {mobile lb}]]")
+	want(t, []any{a.Edges, a.Relays, showPossible(a.PossibleCallers)}, "[[] [] [{web gw} {mobile lb}]]")
 	a = edgesOf(t, n, Filter{Callee: "checkout", Limit: 1})
-	want(t, []any{a.PossibleCallers, a.TotalPossible}, "[[{web gw}] 2]")
-	want(t, edgesOf(t, n, Filter{Caller: "mobile", Callee: "checkout"}).PossibleCallers, "[{mobile lb}]")
-	want(t, edgesOf(t, n, Filter{Callee: "search"}).PossibleCallers, "[]")
+	want(t, []any{showPossible(a.PossibleCallers), a.TotalPossible}, "[[{web gw}] 2]")
+	want(t, showPossible(edgesOf(t, n, Filter{Caller: "mobile", Callee: "checkout"}).PossibleCallers), "[{mobile lb}]")
+	want(t, showPossible(edgesOf(t, n, Filter{Callee: "search"}).PossibleCallers), "[]")
 }
 
 func TestLateFlowsStayOutOfTheTotals(t *testing.T) {

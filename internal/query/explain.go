@@ -39,7 +39,9 @@ func (e *Engine) ExplainBy(f Filter, by api.By, shares int, done func(*api.Expla
 		edges := r.edges(nil)
 		first := r.plan
 		first.question.Kind = shard.Sources
-		if len(edges) == 0 {
+		// With no flows to show, the samples are those of the witnesses and undirected flows.
+		uncounted := len(edges)+len(r.relays()) == 0 && len(r.unmatchedCallers()) > 0
+		if len(edges) == 0 && !uncounted {
 			first.question.Kind = shard.Hops // A relay has samples too.
 		}
 		e.readMore(r, []plan{first}, func(sources *reading) {
@@ -50,19 +52,20 @@ func (e *Engine) ExplainBy(f Filter, by api.By, shares int, done func(*api.Expla
 				Hint: r.hint(edges, f.Limit),
 			}
 			e.findPeriods(r, first, hops, func(periods []shard.Hop) {
-				q := join.SampleQuery{Limit: f.Limit, By: by}
-				if r.question.Caller == hop.Unattributed || r.question.Callee == hop.Unattributed {
-					q.Limit = unownedSamples
+				q := r.sampleQuery(f.Limit, by)
+				if uncounted {
+					q.By, q.Uncounted = "", true
+					periods = slices.Concat(collect(sources.parts, func(p *shard.Part) []shard.Hop { return p.UnmatchedHops })...)
 				}
 				e.sample(periods, q, func(found join.Samples, err error) {
 					if err == nil {
 						err = r.describeSamples(a, found.Flows, f.Limit)
 					}
-					if err == nil && by != "" {
+					if err == nil && q.By != "" {
 						a.Breakdown, err = r.breakdown(by, &found.Shares, hops, shares)
 					}
 					e.explainFailures(r, a, edges, func() {
-						if len(hops) > 0 {
+						if len(hops) > 0 || uncounted {
 							a.Warnings = appendSampleWarning(a.Warnings, found, len(a.Samples) < f.Limit, err)
 						}
 						done(a, nil)
@@ -73,11 +76,21 @@ func (e *Engine) ExplainBy(f Filter, by api.By, shares int, done func(*api.Expla
 	})
 }
 
-// explainFailures completes an answer with its failures and its labels.
+func (r *reading) sampleQuery(limit int, by api.By) join.SampleQuery {
+	if r.question.Caller == hop.Unattributed || r.question.Callee == hop.Unattributed {
+		limit = unownedSamples
+	}
+	return join.SampleQuery{Limit: limit, By: by}
+}
+
+// explainFailures completes an answer with its failures, its possible callers and its labels.
 func (e *Engine) explainFailures(r *reading, a *api.ExplainAnswer, edges []shard.Edge, done func()) {
 	e.findStops(r, func(stopped []*stops) {
 		e.findFailures(r, edges, r.relays(), stopped, func(failed []failure) {
+			uncounted := r.uncounted(stopped)
+			a.PossibleCallers, _ = r.listPossible(uncounted, stopped, api.DefaultLimit)
 			a.Coverage = e.coverage(r)
+			a.Warnings = r.appendUncounted(a.Warnings, uncounted, len(edges) == 0)
 			e.listFailures(r, failed, api.DefaultLimit, func(failures api.Failures) {
 				a.Failures = failures
 				done()

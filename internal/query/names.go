@@ -27,10 +27,10 @@ func (r *reading) resolveNames() {
 	}
 	for i := range r.parts {
 		part := &r.parts[i]
-		for _, list := range []*[]shard.Edge{&part.Edges, &part.Through, &part.Relays, &part.Late} {
+		for _, list := range []*[]shard.Edge{&part.Edges, &part.Through, &part.Relays, &part.Late, &part.Witnessed, &part.Undirected} {
 			*list = slices.DeleteFunc(*list, func(e shard.Edge) bool { return nameless(e.Pair.Caller(), e.Pair.Callee(), e.Via) })
 		}
-		for _, list := range []*[]shard.Hop{&part.Hops, &part.LateHops} {
+		for _, list := range []*[]shard.Hop{&part.Hops, &part.LateHops, &part.UnmatchedHops} {
 			*list = slices.DeleteFunc(*list, func(h shard.Hop) bool {
 				return nameless(h.Key.Caller().Service(), h.Key.Callee().Service(), h.Via)
 			})

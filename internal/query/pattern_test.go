@@ -33,7 +33,7 @@ func TestAPatternAnswersForAllItsServicesAtOnce(t *testing.T) {
 	a := edgesOf(t, n, Filter{Callee: "shop/*"})
 	want(t, show(a.Edges), "[web>shop/cart:50/0 shop/cart>shop/checkout:40/0 web>gw>shop/checkout:20/0 web>shop/gw>db:10/0]")
 	want(t, a.Patterns, "[{shop/* 3}]")
-	want(t, a.PossibleCallers, "[{tv gw}]")
+	want(t, showPossible(a.PossibleCallers), "[{tv gw}]")
 	want(t, a.QuietCallers[0].Caller+">"+a.QuietCallers[0].Callee, "cron>shop/cart")
 	want(t, codes(a.Warnings), "[no_ready_workloads]")
 
@@ -82,7 +82,7 @@ func TestPiecesOfAPatternDoNotOverlap(t *testing.T) {
 func TestAMatchLooksAtEveryNameButTheOneAskedAbout(t *testing.T) {
 	n := newMall()
 	a := edgesOf(t, n, Filter{Callee: "shop/checkout", Match: "GW"})
-	want(t, fmt.Sprint(show(a.Edges), a.Total, a.PossibleCallers), "[web>gw>shop/checkout:20/0] 1 [{tv gw}]")
+	want(t, fmt.Sprint(show(a.Edges), a.Total, showPossible(a.PossibleCallers)), "[web>gw>shop/checkout:20/0] 1 [{tv gw}]")
 	a = edgesOf(t, n, Filter{Callee: "shop/checkout", Match: "shop"})
 	want(t, fmt.Sprint(show(a.Edges), a.TotalPossible, len(a.Relays)), "[shop/cart>shop/checkout:40/0] 0 0")
 	a = edgesOf(t, n, Filter{Callee: "shop/checkout", Match: "S*/c*t"})

@@ -22,6 +22,8 @@ type stops struct {
 	callers serviceSet
 	// orPassed also has those who were followed past it.
 	orPassed serviceSet
+	// uncounted has the unmatched rows that stopped there.
+	uncounted uncountedCalls
 	// late has those whose late flows stopped there.
 	late     []hop.ServiceID
 	relayers []hop.ServiceID
@@ -45,18 +47,21 @@ func newServiceSet(names lease.Names, lists ...[]hop.ServiceID) serviceSet {
 	})}
 }
 
-// detours are what the rule for proxies in open windows left in doubt. A proxy's hop that
-// is new is set aside, and its callers are followed past it to the usual backend. They
+// detours are the ways that calls may have gone, though no edge shows it. In an open window a proxy's
+// hop that is new is set aside, and its callers are followed past it to the usual backend. They
 // may have gone by that hop all the same. Both lists are sorted.
 type detours struct {
 	setAside []shard.Pair // From proxy to callee.
 	passed   []shard.Pair // From caller to proxy.
+	// unmatched has, by callee, the callers that only witnesses or undirected flows show.
+	unmatched map[hop.ServiceID][]hop.ServiceID
 }
 
 func (r *reading) detours() detours {
 	return detours{
-		setAside: union(collect(r.parts, func(p *shard.Part) []shard.Pair { return p.SetAside })),
-		passed:   union(collect(r.parts, func(p *shard.Part) []shard.Pair { return p.Passed })),
+		setAside:  union(collect(r.parts, func(p *shard.Part) []shard.Pair { return p.SetAside })),
+		passed:    union(collect(r.parts, func(p *shard.Part) []shard.Pair { return p.Passed })),
+		unmatched: r.unmatchedCallers(),
 	}
 }
 
@@ -100,7 +105,13 @@ func (s *stops) withDetours(leads func(hop.ServiceID) bool) *stops {
 }
 
 func (r *reading) relayers() []hop.ServiceID {
-	return union(collect(r.parts, func(p *shard.Part) []hop.ServiceID { return p.Relayers }))
+	var unmatched []hop.ServiceID
+	r.eachUnmatched(func(e *shard.Edge, _ api.Possibility) {
+		if e.Relay && !r.question.AllCallees() {
+			unmatched = append(unmatched, e.Pair.Caller())
+		}
+	})
+	return union(append(collect(r.parts, func(p *shard.Part) []hop.ServiceID { return p.Relayers }), unmatched))
 }
 
 // findStops walks back from the reading's callee through the middleboxes that
@@ -175,18 +186,25 @@ func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
 				s.late = append(s.late, r.parts[i].Late[j].Pair.Caller())
 			}
 		}
+		s.uncounted = uncountedCalls{}
+		r.eachUnmatched(func(e *shard.Edge, reason api.Possibility) {
+			if e.Unresolved {
+				s.uncounted.add(callOf(e, reason), e.Total)
+			}
+		})
 		s.callers, s.orPassed = newServiceSet(s.names, callers), newServiceSet(s.names, callers, s.detours.passing(s.at))
 		done(s, r.worthKeeping())
 	})
 }
 
-// listPossible lists the possible callers by middlebox, then by name.
-func (r *reading) listPossible(found []*stops, limit int) (list []api.PossibleCaller, total int) {
+// listPossible lists the uncounted calls, and then the callers that stopped, by middlebox and name.
+func (r *reading) listPossible(uncounted uncountedCalls, found []*stops, limit int) (list []api.PossibleCaller, total int) {
 	slices.SortFunc(found, func(a, b *stops) int { return strings.Compare(a.names.Name(a.at), b.names.Name(b.at)) })
-	list = []api.PossibleCaller{}
 	if len(found) > 0 {
 		r.names = r.names.Again() // The stops were read later.
 	}
+	list = r.listUncounted(uncounted)
+	list, total = head(list, limit), len(list)
 	q, m := &r.question, r.matcher()
 	for _, s := range found {
 		var callers []hop.ServiceID
@@ -207,7 +225,7 @@ func (r *reading) listPossible(found []*stops, limit int) (list []api.PossibleCa
 		}
 		list = slices.Grow(list, len(callers))
 		for _, caller := range callers {
-			list = append(list, api.PossibleCaller{Caller: s.names.Name(caller), Via: s.names.Name(s.at)})
+			list = append(list, api.PossibleCaller{Caller: s.names.Name(caller), Via: s.names.Name(s.at), Reason: api.Unresolved})
 		}
 	}
 	return list, total

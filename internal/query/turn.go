@@ -143,5 +143,6 @@ func (t *Turn) take(part, old *shard.Part) error {
 
 func rowsOf(p *shard.Part) int64 {
 	small := len(p.Earlier) + len(p.EarlierRelays) + len(p.Vouched) + len(p.VouchedRelays)
-	return int64(len(p.Edges) + len(p.Through) + len(p.Relays) + len(p.Late) + len(p.Hops) + len(p.LateHops) + small/4)
+	unmatched := len(p.Witnessed) + len(p.Undirected) + len(p.UnmatchedHops)
+	return int64(len(p.Edges) + len(p.Through) + len(p.Relays) + len(p.Late) + len(p.Hops) + len(p.LateHops) + unmatched + small/4)
 }

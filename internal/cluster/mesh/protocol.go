@@ -12,7 +12,7 @@ import (
 const (
 	magic = "LMPEER"
 	// version covers the framing, and everything that nodes put in frames.
-	version          = 5
+	version          = 6
 	maxAddrBytes     = 255
 	frameHeaderBytes = 12
 )

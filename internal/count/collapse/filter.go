@@ -23,11 +23,26 @@ type Filter struct {
 	AnyPort bool
 	// Targets gives each path its Target, and so keeps apart the flows that were meant for different services.
 	Targets bool
+	Records Records
+}
+
+// Records says which kinds of row a Filter picks.
+type Records uint8
+
+// The choices of records.
+const (
+	Flows     Records = iota
+	Unmatched         // Witnesses and undirected flows.
+	AllRecords
+)
+
+func (r Records) has(k hop.Kind) bool {
+	return r == Flows && k == hop.Flow || r == Unmatched && k.NeedsMatch() || r == AllRecords
 }
 
 // Everything picks every row, and AllEdges does so whatever its port and target.
 var (
-	Everything = Filter{Caller: Any, Callee: Any, Targets: true}
+	Everything = Filter{Caller: Any, Callee: Any, Targets: true, Records: AllRecords}
 	AllEdges   = Filter{Caller: Any, Callee: Any, AnyPort: true}
 )
 
@@ -46,6 +61,9 @@ func (f Filter) Summed(p Path) Path {
 
 // MatchesPath reports whether the filter picks rows of p, for some caller.
 func (f Filter) MatchesPath(p Path) bool {
+	if !f.Records.has(p.Kind) {
+		return false
+	}
 	if f.Callees.Narrows() {
 		_, passes := f.Callees.FirstIn(p.Via)
 		return f.Callees.Admits(p.Callee) || f.Through && passes

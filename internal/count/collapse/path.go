@@ -56,6 +56,8 @@ type Path struct {
 	Port   uint16
 	// Unresolved means that Callee is a middlebox, and the evidence ends there.
 	Unresolved bool
+	// Kind says which records took the path.
+	Kind hop.Kind
 }
 
 // Unfollowed returns the path that ends at the hop's own callee. Relays and hops
@@ -65,13 +67,16 @@ func Unfollowed(k hop.Key) Path {
 	return Path{Callee: callee.Service(), Entry: callee, Port: k.Port(), Unresolved: callee.Middlebox()}
 }
 
+// Direct reports whether p is the one path of the flows straight to a plain service.
+func (p Path) Direct() bool { return !p.Entry.KeepsPort() && p.Kind == hop.Flow }
+
 // Hop returns the hop by which caller entered the path.
 func (p Path) Hop(caller hop.Party) hop.Key { return hop.NewKey(caller, p.Entry, p.Port) }
 
 // Compare orders paths by callee first.
 func (p Path) Compare(q Path) int {
 	return cmp.Or(
-		cmp.Compare(p.Callee, q.Callee), cmp.Compare(p.Via, q.Via), cmp.Compare(p.Entry, q.Entry),
+		cmp.Compare(p.Callee, q.Callee), cmp.Compare(p.Kind, q.Kind), cmp.Compare(p.Via, q.Via), cmp.Compare(p.Entry, q.Entry),
 		cmp.Compare(p.Target, q.Target), cmp.Compare(p.Port, q.Port), CompareFlags(p.Unresolved, q.Unresolved))
 }
 

@@ -77,7 +77,7 @@ func (s *Sum) Reset() {
 	}
 	clear(s.ids)
 	for i := range s.Paths {
-		if p := &s.Paths[i]; !p.Entry.KeepsPort() {
+		if p := &s.Paths[i]; p.Direct() {
 			*s.direct.At(p.Callee) = 0
 		}
 	}
@@ -90,7 +90,7 @@ func (s *Sum) Grow(rows int) { s.Rows, s.nexts = bulk.Grow(s.Rows, rows), bulk.G
 // Intern returns p's id, adding p to Paths if it is new.
 func (s *Sum) Intern(p Path) PathID {
 	s.repeated = false
-	if !p.Entry.KeepsPort() {
+	if p.Direct() {
 		id := s.direct.At(p.Callee)
 		if *id == 0 {
 			*id = s.addPath(p) + 1

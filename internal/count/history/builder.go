@@ -46,7 +46,9 @@ func (b *Builder) EndWindow(w hop.Window, evidence collapse.Evidence) {
 	for n := range rows {
 		r := &rows[n]
 		added[n], b.ended[n] = r.Minus(b.ended[n]), r.Count
-		b.totals[cell].Count(hop.NewKey(r.Caller, b.Sum.Paths[r.Path].Entry, 0), added[n].Flows)
+		if path := &b.Sum.Paths[r.Path]; path.Kind == hop.Flow {
+			b.totals[cell].Count(hop.NewKey(r.Caller, path.Entry, 0), added[n].Flows)
+		}
 	}
 	b.windows[cell] = added
 	for k := range evidence.Hops() {
@@ -68,7 +70,7 @@ func (b *Builder) Bytes() []byte {
 	f := footer{span: b.span, totals: b.totals}
 	var listed []collapse.PathID
 	for id, p := range b.Sum.Paths {
-		if p.Entry.KeepsPort() {
+		if !p.Direct() {
 			listed = append(listed, collapse.PathID(id))
 		}
 	}
@@ -126,7 +128,9 @@ func (b *Builder) Bytes() []byte {
 func (b *Builder) mustBalance() {
 	var flows int64
 	for i := range b.Sum.Rows {
-		flows += b.Sum.Rows[i].Flows
+		if r := &b.Sum.Rows[i]; b.Sum.Paths[r.Path].Kind == hop.Flow {
+			flows += r.Flows
+		}
 	}
 	if want := b.Totals().Flows; flows != want {
 		panic(fmt.Sprintf("BUG: the rows of %s have %d flows, and its totals %d", b.span.Name(), flows, want))

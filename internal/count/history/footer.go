@@ -16,7 +16,7 @@ import (
 // A file ends with its footer's length and CRC-32C, the magic and the version.
 const (
 	magic        = "LMH"
-	version      = 3 // Earlier ones have no targets, and version 1 differs in its blocks and its evidence.
+	version      = 3 // Earlier ones have no targets or kinds, and version 1 differs in its blocks and its evidence.
 	trailerBytes = 4 + 4 + len(magic) + 1
 )
 
@@ -55,11 +55,11 @@ func (f *footer) appendTo(file []byte) []byte {
 	file = packed.Append(file, uint64(len(f.ports)))
 	var last collapse.Path
 	for p := range f.all() {
-		sameWay := p.Via == last.Via && p.Entry == last.Entry && p.Target == last.Target
+		sameWay := p.Via == last.Via && p.Entry == last.Entry && p.Target == last.Target && p.Kind == last.Kind
 		file = packed.Append(file, uint64(p.Callee-last.Callee)<<2|packed.Bit(sameWay)<<1|packed.Bit(p.Unresolved), uint64(p.Port))
 		if !sameWay {
 			file = packed.AppendString(packed.Append(file, uint64(p.Entry)), string(p.Via))
-			file = packed.AppendString(file, string(p.Target))
+			file = packed.Append(packed.AppendString(file, string(p.Target)), uint64(p.Kind))
 		}
 		last = p
 	}
@@ -145,13 +145,13 @@ func (f *footer) parsePaths(r *packed.Reader, v byte) {
 		if tag&2 == 0 {
 			p.Entry, p.Via = hop.Party(r.Uint()), collapse.Via(r.Text())
 			if v > 2 {
-				p.Target = collapse.Target(r.Text())
+				p.Target, p.Kind = collapse.Target(r.Text()), hop.Kind(r.Byte())
 			}
 			for j := range p.Via.Len() {
 				f.passed.Add(p.Via.At(j))
 			}
 		}
-		r.Failed = r.Failed || p.Callee > maxNumber
+		r.Failed = r.Failed || p.Callee > maxNumber || !p.Kind.Known()
 		f.add(p)
 	}
 }

@@ -31,14 +31,14 @@ func (s *Store) SampleHops(dst []hop.Key, c *Catalog, from, to hop.Window) ([]ho
 func (s *Store) VisitHops(c *Catalog, caller hop.ServiceID, keys collapse.KeyRange, from, to hop.Window, use func(collapse.Hops)) error {
 	return s.eachIn(c, from, to, func(r *reader) error {
 		rows := r.hops[:0]
-		var door hop.Key
-		known := -1 // The target whose callee and port those are.
+		var path collapse.Path
+		known := -1 // The target whose path that is.
 		err := r.visitRows(caller, func() []collapse.KeyRange { return r.entered(keys) }, from, to,
 			func(target uint32, caller hop.Party, total *hop.Total) {
 				if known != int(target) {
-					known, door = int(target), r.path(target, &r.way).Hop(0)
+					known, path = int(target), r.path(target, &r.way)
 				}
-				if k := door | hop.Key(caller); keys.First <= k && k <= keys.Last {
+				if k := path.Hop(caller); path.Kind == hop.Flow && keys.First <= k && k <= keys.Last {
 					rows = append(rows, hop.Row{Key: k, Count: total.Count})
 				}
 			})

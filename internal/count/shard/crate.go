@@ -195,7 +195,7 @@ func (s *state) packLocked(limit int) error {
 		return nil
 	}
 	s.loosened = 0
-	for _, list := range []*piles{&s.live, &s.late} {
+	for _, list := range s.lists() {
 		if len(*list) < limit {
 			continue
 		}

@@ -59,10 +59,10 @@ func (p *Part) Append(dst []byte) []byte {
 	for _, h := range p.Hours {
 		dst = packed.Append(dst, uint64(h.Start), uint64(h.Bytes), packed.Bit(h.Flows))
 	}
-	for _, edges := range [][]Edge{p.Edges, p.Through, p.Relays, p.Late} {
+	for _, edges := range [][]Edge{p.Edges, p.Through, p.Relays, p.Late, p.Witnessed, p.Undirected} {
 		dst = appendList(dst, edges, func(e *Edge) Edge { return *e })
 	}
-	for _, hops := range [][]Hop{p.Hops, p.LateHops} {
+	for _, hops := range [][]Hop{p.Hops, p.LateHops, p.UnmatchedHops} {
 		dst = appendList(dst, hops, func(h *Hop) Edge {
 			return Edge{Pair: Pair(h.Key), Via: h.Via, Counts: h.Counts, Unresolved: h.Unresolved}
 		})
@@ -102,10 +102,10 @@ func DecodePart(data []byte) (Part, error) {
 	for range r.Count(3) {
 		p.Hours = append(p.Hours, StoredHour{hop.Window(r.Uint()), int64(r.Uint()), r.Uint() == 1})
 	}
-	for _, edges := range []*[]Edge{&p.Edges, &p.Through, &p.Relays, &p.Late} {
+	for _, edges := range []*[]Edge{&p.Edges, &p.Through, &p.Relays, &p.Late, &p.Witnessed, &p.Undirected} {
 		*edges = readList(r, func(e Edge) Edge { return e })
 	}
-	for _, hops := range []*[]Hop{&p.Hops, &p.LateHops} {
+	for _, hops := range []*[]Hop{&p.Hops, &p.LateHops, &p.UnmatchedHops} {
 		*hops = readList(r, func(e Edge) Hop { return Hop{hop.Key(e.Pair), e.Via, e.Counts, e.Unresolved} })
 	}
 	for _, seen := range []*[]Sighting{&p.Earlier, &p.EarlierRelays} {

@@ -20,7 +20,7 @@ func (m *Machine) expire(s *state, view *control.View, final hop.Window) {
 	kept := RetentionOf(view)
 	// Minutes with no flows need no file, nor do the whole hours that are past retention.
 	kept.Start = min(max(kept.Start, s.catalog.Trimmed), history.Floor(final, history.Hour))
-	through := final
+	through := min(final, s.uncounted.firstToSeal(kept.Start))
 	if wanted := s.live[s.live.search(kept.Start):]; len(wanted) > 0 {
 		through = min(through, wanted[0].window)
 	}

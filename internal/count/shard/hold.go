@@ -28,18 +28,19 @@ type Reach struct {
 // Its methods run on the group's lane.
 type Hold struct {
 	Reach
-	machine    *Machine
-	state      *state
-	catalog    *history.Catalog
-	live, late piles // Pinned.
-	since      []lateChange
-	rows       int
+	machine *Machine
+	state   *state
+	header  snapshotHeader
+	pinned  classes
+	since   []lateChange
+	rows    int
 }
 
 type lateChange struct {
-	log  uint16
-	step uint64
-	pile *pile
+	log   uint16
+	step  uint64
+	class class
+	pile  *pile
 }
 
 // Hold keeps the shard's state until Release.
@@ -47,8 +48,8 @@ func (m *Machine) Hold() *Hold {
 	view, s := m.config.View(), m.state.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h := &Hold{machine: m, state: s, catalog: s.catalog, Reach: Reach{Sealed: s.catalog.Sealed, Final: s.marksLocked(view).final}}
-	h.live, h.late = s.live.in(0, h.Final).pin(), s.late.pin()
+	h := &Hold{machine: m, state: s, header: m.headerLocked(s), Reach: Reach{Sealed: s.catalog.Sealed, Final: s.marksLocked(view).final}}
+	h.pinned = s.pinLocked(h.Final)
 	for _, p := range s.logs {
 		h.Steps = append(h.Steps, p.Number)
 	}
@@ -60,10 +61,10 @@ func (m *Machine) Hold() *Hold {
 func (m *Machine) noteLate(step *hop.Step, d hop.Delta) {
 	for _, h := range m.holds {
 		if h.rows += len(d.Rows); h.rows <= maxHeldRows {
-			own := hop.Delta{Window: d.Window, Rows: slices.Clone(d.Rows)}
+			own := hop.Delta{Window: d.Window, Kind: d.Kind, Rows: slices.Clone(d.Rows)}
 			change, p := m.config.sortOut(step.Layout, own, nil), newPile(d.Window)
 			p.rows, p.proxied = collapse.HopsOf(change.rows), &tally{rows: collapse.HopsOf(change.proxied)}
-			h.since = append(h.since, lateChange{step.Log, step.Number, p})
+			h.since = append(h.since, lateChange{step.Log, step.Number, classOf(d), p})
 		}
 	}
 }
@@ -90,17 +91,18 @@ func (h *Hold) Cut(final hop.Window, steps []uint64) (replica.Snapshot, error) {
 		}
 	}
 	h.stopCollecting()
-	live, late := h.live.in(0, final), slices.Clone(h.late)
+	lists := slices.Clone(h.pinned)
+	for i := range lists {
+		lists[i].piles = slices.Clone(lists[i].piles)
+	}
 	for _, c := range h.since {
 		if int(c.log) < len(steps) && c.step <= steps[c.log] {
-			late = append(late, c.pile) // Restore adds up the piles of one window.
+			late := lists.of(c.class)
+			*late = append(*late, c.pile) // Restore adds up the piles of one window.
 		}
 	}
-	header := snapshotHeader{
-		Version: snapshotVersion, Shard: m.config.Shard, Shards: m.config.Shards, Catalog: *h.catalog,
-	}
-	snapshot := replica.Snapshot{Write: func(w io.Writer) error { return writeSnapshot(w, header, live, final, late) }}
-	for f := range h.catalog.All() {
+	snapshot := replica.Snapshot{Write: func(w io.Writer) error { return writeSnapshot(w, h.header, lists, final) }}
+	for f := range h.header.Catalog.All() {
 		snapshot.Files = append(snapshot.Files, f.Name())
 	}
 	return snapshot, nil
@@ -113,8 +115,7 @@ func (h *Hold) stopCollecting() {
 // Release ends the hold.
 func (h *Hold) Release() {
 	h.stopCollecting()
-	h.live.release()
-	h.late.release()
+	h.pinned.release()
 }
 
 // VerifyFile checks a history file against its checksums, and has it repaired if it

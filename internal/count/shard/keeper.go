@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -112,7 +113,7 @@ func (m *Machine) keep() {
 			return
 		}
 		s.mu.Lock()
-		windows := s.live.in(next.Start, next.End()).pin()
+		windows, others := s.live.in(next.Start, next.End()).pin(), s.uncounted.pin(next.Start, next.End())
 		s.mu.Unlock()
 		// The minute's rows are at hand, so keepLastSeen need not read them back. A shard
 		// that is behind leaves that to it, to be done once.
@@ -122,7 +123,8 @@ func (m *Machine) keep() {
 		}
 		runJob(m, s, func() (sealed, error) {
 			defer windows.release()
-			return m.seal(next, windows, routes, seen)
+			defer others.release()
+			return m.seal(next, windows, others, routes, seen)
 		}, func(done sealed) {
 			if s.setCatalog(add(s.catalog, done.File)); done.seen != nil {
 				s.setSeen(lastSeens{sealed: done.seen})
@@ -184,19 +186,27 @@ type sealed struct {
 
 // seal collapses the final windows of a span, and writes their file. It takes seen, unless that
 // is nil, on to the span's end.
-func (m *Machine) seal(span history.Span, windows piles, routes routing, seen *lastSeen) (sealed, error) {
+func (m *Machine) seal(span history.Span, windows piles, others classes, routes routing, seen *lastSeen) (sealed, error) {
 	rows := windows.longest()
 	b := history.NewBuilder(span, rows+rows/8) // The windows have mostly the same hops.
 	var counted history.Totals
-	err := windows.each(span.Start, span.End(), func(p *pile) error {
-		if err := addPile(&b.Sum, p, routes.forwarding(p.window, p.evidence), collapse.Everything); err != nil {
-			return err
-		}
+	uncounted, next := matcher{flows: windows, others: others, matchSpace: new(matchSpace)}, span.Start
+	add := func(p *pile) error {
+		f := routes.forwarding(p.window, p.evidence)
+		err := cmp.Or(addPile(&b.Sum, p, f, collapse.Everything), uncounted.seal(&b.Sum, p.window, f))
 		b.EndWindow(p.window, p.evidence)
 		counted.Add(p.totals)
-		return nil
-	})
-	if err != nil {
+		next = p.window + 1
+		return err
+	}
+	addWithoutFlows := func(before hop.Window) (err error) {
+		for w := others.firstToSeal(next); w < before && err == nil; w = others.firstToSeal(next) {
+			err = add(newPile(w))
+		}
+		return err
+	}
+	err := windows.each(span.Start, span.End(), func(p *pile) error { return cmp.Or(addWithoutFlows(p.window), add(p)) })
+	if err := cmp.Or(err, addWithoutFlows(span.End())); err != nil {
 		return sealed{}, err
 	}
 	if b.Totals() != counted {

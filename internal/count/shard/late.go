@@ -57,7 +57,7 @@ func (s *state) joinLate(i int) (int, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.addLocked(s.late[i].window, true, false, c); err != nil {
+	if err := s.addLocked(s.late[i].window, lateFlows, false, c); err != nil {
 		return 0, err
 	}
 	s.late = slices.Delete(s.late, i+1, i+2)

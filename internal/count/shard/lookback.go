@@ -139,7 +139,9 @@ func (r *reading) lookBackStretches(from, to, settled hop.Window) iter.Seq[stret
 // sightings sums up a table by way, the edges apart from the relays.
 func (s *scratch) sightings(t collapse.Table, settled bool) *digest {
 	list := func(relays bool) []Sighting {
-		order := s.sorted(t, func(_ *collapse.Path, caller hop.Party) bool { return caller.Middlebox() == relays }, pairKey)
+		order := s.sorted(t, func(p *collapse.Path, caller hop.Party) bool {
+			return caller.Middlebox() == relays && p.Kind == hop.Flow
+		}, pairKey)
 		seen := make([]Sighting, 0, len(order))
 		for _, o := range order {
 			row := &t.Rows[o.Row]

@@ -176,15 +176,12 @@ func (m *Machine) applyStep(s *state, step *hop.Step, data []byte) error {
 		}
 	}
 	for _, d := range step.Deltas {
-		if d.Kind != hop.Flow {
-			continue
-		}
 		if d.Late {
 			m.noteLate(step, d)
 		}
 		change := m.config.sortOut(step.Layout, d, m.proxied)
 		m.proxied = change.proxied
-		if err := s.addLocked(d.Window, d.Late, step.Move, change); err != nil {
+		if err := s.addLocked(d.Window, classOf(d), step.Move, change); err != nil {
 			s.retired = true // Half a step must not be read while the node stops.
 			return err
 		}
@@ -203,6 +200,9 @@ func (m *Machine) applied(log uint16) []byte {
 // sortOut parts a delta's rows into those that this shard counts, in place, and those
 // that it keeps as evidence, in spare's memory. A row may be both.
 func (c *Config) sortOut(layout hop.Layout, d hop.Delta, spare []hop.Row) counts {
+	if d.Kind != hop.Flow { // Only a flow shows where a proxy forwards to.
+		return counts{d.Rows, spare[:0]}
+	}
 	rows, shards := d.Rows, c.shardsAt(layout, d.Window)
 	home, from, proxied := 0, 0, spare[:0] // The rows before from have been moved to their places.
 	for i := range rows {

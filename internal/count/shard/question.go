@@ -133,6 +133,9 @@ type Part struct {
 	Through []Edge // Those with the callee in their Via.
 	Relays  []Edge // Via is empty and Unresolved false.
 	Late    []Edge // Edges and relays from the late ledger, by Relay.
+	// Witnessed and Undirected have the unmatched rows of those kinds, as edges and relays. They are
+	// filled for Edges and Graph, and for Stops with the relays and the unresolved edges.
+	Witnessed, Undirected []Edge
 
 	// Links has the relays, and the edges with no Via. One without flows only vouches for its way.
 	Links []Link
@@ -165,6 +168,8 @@ type Part struct {
 
 	// Hops are sorted by key, then Via. Two keys differ if a service's role does.
 	Hops, LateHops []Hop
+	// UnmatchedHops is filled for Sources, with the hops of the unmatched rows.
+	UnmatchedHops []Hop
 
 	// Unlisted sums the hops that a Limit kept out of Hops. That loses none of the first of
 	// all shards' hops only if none adds up with another: they must be of one era, and a

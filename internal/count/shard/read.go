@@ -48,6 +48,7 @@ func (m *Machine) read(q Question, remote bool) (Part, error) {
 	r := reading{
 		machine: m, view: view, routes: routes, cache: s.cache, catalog: s.catalog, seen: s.seen, own: s.marksLocked(view),
 		pinned: s.live.in(lookBackStart(q)-LookBack, q.To).pin(), late: s.late.in(q.From, q.To).pin(), rewound: hop.Forever.Window(),
+		uncounted: s.uncounted.pin(q.From, q.To), uncountedBefore: s.uncountedBefore,
 	}
 	var (
 		part         Part
@@ -179,6 +180,9 @@ func (r *reading) answer(q Question, part *Part) error {
 		return r.series(q, part)
 	}
 	late, err := r.lateRows(q)
+	if err == nil {
+		err = r.listUnmatched(q, part)
+	}
 	if err != nil {
 		return err
 	}

@@ -22,8 +22,10 @@ type reading struct {
 	catalog *history.Catalog
 	pinned  piles
 	// Live is pinned, but for the piles that rewind has amended, from window rewound on.
-	live, late piles
-	rewound    hop.Window
+	live, late      piles
+	rewound         hop.Window
+	uncounted       classes // Pinned, for the question's range.
+	uncountedBefore hop.Window
 	// Open windows before laggingBefore are not rewound, and their digests may be a little old.
 	laggingBefore hop.Window
 	own           marks
@@ -43,6 +45,7 @@ type scratch struct {
 	direct, merged    linkSum
 	touched           int64 // Keeps the loads that warm the cache from being optimized away.
 	vouched           []Link
+	matching          matchSpace
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -50,6 +53,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (r *reading) close() {
 	r.pinned.release()
 	r.late.release()
+	r.uncounted.release()
 	if r.sum.GivenUp() || r.piece.GivenUp() { // Its memory is better freed.
 		return
 	}
@@ -84,6 +88,9 @@ func (r *reading) digest(of digestKind, filter collapse.Filter, s stretch, build
 	key := digestKey{of: of, filter: filter, stretch: s}
 	if !s.final {
 		key.stamp = r.live.in(s.from, s.to).stamp()
+		if filter.Records == collapse.Unmatched {
+			key.stamp = max(key.stamp, r.uncounted.stamp(false, s.from, s.to))
+		}
 	}
 	if s.to > r.own.settled && of != ofRelayers { // No relay is followed.
 		key.routes, key.habits = r.routes.version(s.to-1), r.habits
@@ -132,6 +139,9 @@ func (r *reading) scan(dst *collapse.Sum, filter collapse.Filter, from, to hop.W
 	if err != nil {
 		return totals, err
 	}
+	if filter.Records == collapse.Unmatched {
+		return history.Totals{}, cmp.Or(r.addUnmatched(dst, from, to, filter), r.unfinished())
+	}
 	live, err := r.addPiles(dst, from, to, filter)
 	totals.Add(live)
 	return totals, cmp.Or(err, r.unfinished())
@@ -150,16 +160,23 @@ func (r *reading) lateRows(q Question) (collapse.Table, error) {
 		return collapse.Table{}, nil
 	}
 	from, to := max(late[0].window, q.From, r.start), min(late[len(late)-1].last()+1, q.To)
-	build := func() (*digest, error) {
-		r.piece.Reset()
-		err := late.each(from, to, func(p *pile) error {
+	return r.sumLate(filter, from, to, late.stamp(), func() error {
+		return late.each(from, to, func(p *pile) error {
 			evidence, err := r.appendEvidence(slices.Collect(p.evidence.Hops()), p.window)
 			if err != nil {
 				return err
 			}
 			return addPile(&r.piece, p, r.routes.forwarding(p.window, collapse.NewEvidence(evidence)), filter)
 		})
-		if err := cmp.Or(err, r.unfinished()); err != nil {
+	})
+}
+
+// sumLate returns what add puts in r.piece from the late piles of [from, to), which have that
+// stamp. It uses the cache if it can.
+func (r *reading) sumLate(filter collapse.Filter, from, to hop.Window, stamp uint64, add func() error) (collapse.Table, error) {
+	build := func() (*digest, error) {
+		r.piece.Reset()
+		if err := cmp.Or(add(), r.unfinished()); err != nil {
 			return nil, err
 		}
 		return &digest{table: r.piece.Clone()}, nil
@@ -168,7 +185,7 @@ func (r *reading) lateRows(q Question) (collapse.Table, error) {
 	var err error
 	// A window may be final here, from a snapshot, before this node has all its routes.
 	if to <= min(r.own.final, r.view.FinalBefore.Window()) {
-		d, err = r.cache.get(digestKey{of: ofLateRows, filter: filter, stretch: stretch{from, to, true, true}, stamp: late.stamp()}, build)
+		d, err = r.cache.get(digestKey{of: ofLateRows, filter: filter, stretch: stretch{from, to, true, true}, stamp: stamp}, build)
 	} else {
 		d, err = build()
 	}

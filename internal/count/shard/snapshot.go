@@ -17,25 +17,34 @@ import (
 	"github.com/leasemap/leasemap/internal/count/history"
 )
 
-// snapshotVersion 1 has rows in their old form.
-const snapshotVersion = 2
+// snapshotVersion 1 has rows in their old form, and up to 2 there are only flows.
+const snapshotVersion = 3
 
-// A snapshot is a header and then a frame for each pile, the live ones first.
+// A snapshot is a header and then a frame for each pile, class by class: live flows, late flows, and the uncounted.
 type snapshotHeader struct {
-	Version       int
-	Shard, Shards int
-	Logs          []progress
-	Catalog       history.Catalog
-	Live, Late    int
-	Unfinished    piece.Joiner `cbor:",omitempty"`
+	Version         int
+	Shard, Shards   int
+	Logs            []progress
+	Catalog         history.Catalog
+	Live, Late      int
+	Unfinished      piece.Joiner  `cbor:",omitempty"`
+	Uncounted       []classFrames `cbor:",omitempty"`
+	UncountedBefore hop.Window    `cbor:",omitempty"`
+}
+
+// classFrames says how many frames of a class follow.
+type classFrames struct {
+	Class  class
+	Frames int
 }
 
 // Snapshot pins the piles, so it copies nothing.
 func (m *Machine) Snapshot() replica.Snapshot {
 	s := m.state.Load()
 	s.mu.Lock()
-	header := snapshotHeader{snapshotVersion, m.config.Shard, m.config.Shards, slices.Clone(s.logs), *s.catalog, 0, 0, s.unfinished.Clone()}
-	live, late := s.live.pin(), s.late.pin()
+	header := m.headerLocked(s)
+	header.Logs, header.Unfinished = slices.Clone(s.logs), s.unfinished.Clone()
+	pinned := s.pinLocked(allWindows)
 	s.mu.Unlock()
 
 	written := false
@@ -44,9 +53,8 @@ func (m *Machine) Snapshot() replica.Snapshot {
 			panic("BUG: a shard's snapshot is written twice")
 		}
 		written = true
-		defer live.release()
-		defer late.release()
-		err := writeSnapshot(w, header, live, allWindows, late)
+		defer pinned.release()
+		err := writeSnapshot(w, header, pinned, allWindows)
 		m.report(s, err)
 		return err
 	}}
@@ -56,32 +64,41 @@ func (m *Machine) Snapshot() replica.Snapshot {
 	return snapshot
 }
 
+// headerLocked returns the header of a snapshot that knows no flow log.
+func (m *Machine) headerLocked(s *state) snapshotHeader {
+	return snapshotHeader{Version: snapshotVersion, Shard: m.config.Shard, Shards: m.config.Shards, Catalog: *s.catalog, UncountedBefore: s.uncountedBefore}
+}
+
 // allWindows comes after every window.
 const allWindows = hop.Window(math.MaxInt64)
 
 // writeSnapshot writes the live windows before end, and all late ones. It counts them for the header.
-func writeSnapshot(w io.Writer, header snapshotHeader, live piles, end hop.Window, late piles) error {
-	lists := []struct {
-		piles
-		end   hop.Window
-		count *int
-	}{{live, end, &header.Live}, {late, allWindows, &header.Late}}
+func writeSnapshot(w io.Writer, header snapshotHeader, lists classes, end hop.Window) error {
 	for _, list := range lists {
-		for _, p := range list.piles {
+		frames := 0
+		for _, p := range list.in(0, list.cutAt(end)) {
 			if p.crate == nil {
-				*list.count++
-			} else if err := p.frames(0, list.end, nil, func([]byte) error { *list.count++; return nil }); err != nil {
+				frames++
+			} else if err := p.frames(0, list.cutAt(end), nil, func([]byte) error { frames++; return nil }); err != nil {
 				return err
 			}
+		}
+		switch list.class {
+		case class{}:
+			header.Live = frames
+		case lateFlows:
+			header.Late = frames
+		default:
+			header.Uncounted = append(header.Uncounted, classFrames{list.class, frames})
 		}
 	}
 	if err := writeFrame(w, codec.Append(nil, header)); err != nil {
 		return err
 	}
-	spare := frameSpace{counts: counts{rows: make([]hop.Row, 0, max(live.longest(), late.longest()))}}
+	spare := frameSpace{counts: counts{rows: make([]hop.Row, 0, lists[0].longest())}}
 	for _, list := range lists {
-		for _, p := range list.piles {
-			if err := p.frames(0, list.end, &spare, func(frame []byte) error { return writeFrame(w, frame) }); err != nil {
+		for _, p := range list.in(0, list.cutAt(end)) {
+			if err := p.frames(0, list.cutAt(end), &spare, func(frame []byte) error { return writeFrame(w, frame) }); err != nil {
 				return err
 			}
 		}
@@ -136,25 +153,27 @@ func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
 	if header.Shard != m.config.Shard {
 		return fmt.Errorf("the snapshot is of shard %d", header.Shard)
 	}
-	s.logs, s.unfinished = header.Logs, header.Unfinished
+	s.logs, s.unfinished, s.uncountedBefore = header.Logs, header.Unfinished, header.UncountedBefore
 	s.setCatalog(&header.Catalog)
 	readRows := hop.ReadRows
 	if header.Version == 1 {
 		readRows = hop.ReadOldRows
 	}
-	for i := range header.Live + header.Late {
-		if err := readFrame(r, &frame); err != nil {
-			return err
+	for _, list := range append([]classFrames{{class{}, header.Live}, {lateFlows, header.Late}}, header.Uncounted...) {
+		for range list.Frames {
+			if err := readFrame(r, &frame); err != nil {
+				return err
+			}
+			w, c, err := decodePile(frame.Bytes(), readRows)
+			if err != nil {
+				return err
+			}
+			if err := s.addLocked(w, list.Class, false, c); err != nil { // Nobody else has s yet.
+				return err
+			}
+			m.packLocked(s)
+			m.shrink(s)
 		}
-		w, c, err := decodePile(frame.Bytes(), readRows)
-		if err != nil {
-			return err
-		}
-		if err := s.addLocked(w, i >= header.Live, false, c); err != nil { // Nobody else has s yet.
-			return err
-		}
-		m.packLocked(s)
-		m.shrink(s)
 	}
 	return nil
 }

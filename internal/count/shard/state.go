@@ -42,11 +42,15 @@ type state struct {
 	moves   keptMoves
 	// Live has the windows from catalog.Sealed on, so a few that are already final.
 	live, late piles
-	catalog    *history.Catalog
-	seen       lastSeens
-	marks      marks
-	resident   int // The weight of all piles.
-	loosened   int // The piles made since packLocked last looked.
+	// Uncounted has the classes that are in no total of flows. Their piles have no evidence.
+	// No window from uncountedBefore on has such rows, in a pile or in history.
+	uncounted       classes
+	uncountedBefore hop.Window
+	catalog         *history.Catalog
+	seen            lastSeens
+	marks           marks
+	resident        int // The weight of all piles.
+	loosened        int // The piles made since packLocked last looked.
 }
 
 // marksLocked brings the watermarks up to date with view, which may be nil.
@@ -106,22 +110,18 @@ func (s *state) advanceLocked(step *hop.Step, undo *undoing) {
 	}
 }
 
-func (s *state) piles(late bool) *piles {
-	if late {
-		return &s.late
-	}
-	return &s.live
-}
-
 // addLocked merges a change into a window.
-func (s *state) addLocked(w hop.Window, late, move bool, change counts) error {
-	if late && w < s.catalog.Start {
+func (s *state) addLocked(w hop.Window, c class, move bool, change counts) error {
+	if c.Late && w < s.catalog.Start {
 		return nil
 	}
-	if !late && w < s.marks.final {
+	if !c.Late && w < s.marks.final {
 		panic(fmt.Sprintf("BUG: a step changes the window of %s, which is final", w.Start().UTC()))
 	}
-	list := s.piles(late)
+	if c.Kind != hop.Flow {
+		s.uncountedBefore = max(s.uncountedBefore, w+1)
+	}
+	list := s.piles(c)
 	if list.crated(w) {
 		if err := s.uncrateLocked(list, list.search(w)); err != nil {
 			return err
@@ -142,8 +142,8 @@ func (s *state) addLocked(w hop.Window, late, move bool, change counts) error {
 		p.countStamp = s.stamp
 	}
 	s.resident -= p.weight()
-	if !late && !move && at > 0 && s.live[at-1].window == w-1 && s.live[at-1].crate == nil && p.spilled == nil {
-		p.follow(&s.live[at-1].tally, len(change.rows), &s.merger)
+	if !c.Late && !move && at > 0 && (*list)[at-1].window == w-1 && (*list)[at-1].crate == nil && p.spilled == nil {
+		p.follow(&(*list)[at-1].tally, len(change.rows), &s.merger)
 	}
 	err := p.add(change, &s.merger)
 	s.resident += p.weight()
@@ -178,15 +178,15 @@ func (s *state) shrink(limit int) error {
 // be rare, even while every window gets a few changes with each step.
 func (s *state) nextToSpill() (coldest **pile) {
 	most := 0
-	for _, list := range []piles{s.live, s.late} {
-		for _, p := range list {
+	for _, list := range s.lists() {
+		for _, p := range *list {
 			most = max(most, p.weight())
 		}
 	}
-	for _, list := range []piles{s.live, s.late} {
-		for i, p := range list {
+	for _, list := range s.lists() {
+		for i, p := range *list {
 			if 4*p.weight() >= most && (coldest == nil || p.stamp < (*coldest).stamp) {
-				coldest = &list[i]
+				coldest = &(*list)[i]
 			}
 		}
 	}
@@ -197,7 +197,14 @@ func (s *state) nextToSpill() (coldest **pile) {
 func (s *state) setCatalog(c *history.Catalog) {
 	s.mu.Lock()
 	s.catalog = c
-	dropped := append(s.dropLocked(&s.live, c.Sealed), s.dropLocked(&s.late, c.Start)...)
+	var dropped piles
+	for class, list := range s.lists() {
+		end := c.Sealed
+		if class.Late {
+			end = c.Start
+		}
+		dropped = append(dropped, s.dropLocked(list, end)...)
+	}
 	s.mu.Unlock()
 	dropped.release()
 }
@@ -224,8 +231,11 @@ func (s *state) dropLocked(list *piles, w hop.Window) piles {
 // retire frees the piles once their readers are done, and refuses new readers.
 func (s *state) retire() {
 	s.mu.Lock()
-	dropped := slices.Concat(s.live, s.late)
-	s.retired, s.live, s.late, s.resident = true, nil, nil, 0
+	var dropped piles
+	for _, list := range s.lists() {
+		dropped, *list = append(dropped, *list...), nil
+	}
+	s.retired, s.resident = true, 0
 	s.mu.Unlock()
 	dropped.release()
 }

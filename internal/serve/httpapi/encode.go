@@ -117,7 +117,18 @@ func appendRelay(out []byte, r *api.Relay) []byte {
 
 func appendPossible(out []byte, p *api.PossibleCaller) []byte {
 	out = appendString(append(out, `{"caller":`...), p.Caller)
-	return append(appendString(append(out, `,"via":`...), p.Via), '}')
+	out = appendString(append(out, `,"via":`...), p.Via)
+	out = appendString(append(out, `,"reason":`...), string(p.Reason))
+	if p.Callee != "" {
+		out = appendString(append(out, `,"callee":`...), p.Callee)
+	}
+	if !p.LastSeen.IsZero() {
+		out = append(p.LastSeen.AppendFormat(append(out, `,"last_seen":"`...), time.RFC3339Nano), '"')
+	}
+	if p.Failed {
+		out = append(out, `,"failed":true`...)
+	}
+	return append(out, '}')
 }
 
 func appendQuiet(out []byte, c *api.QuietCaller, times *timeCache) []byte {

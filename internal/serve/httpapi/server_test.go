@@ -256,7 +256,8 @@ func answerWith(name string, n int) *api.EdgesAnswer {
 		a.Windows = append(a.Windows, api.Window{Start: at, End: end, State: api.Open, Notices: notices[i]}, api.Window{End: end, Notices: notices[0]})
 	}
 	for i := range n {
-		a.PossibleCallers = append(a.PossibleCallers, api.PossibleCaller{Caller: name, Via: "gw"})
+		a.PossibleCallers = append(a.PossibleCallers, api.PossibleCaller{Caller: name, Via: "gw"},
+			api.PossibleCaller{Caller: name, Reason: api.Witnessed, Callee: name, LastSeen: time.Unix(1e9, 0).UTC(), Failed: true})
 		a.Edges = append(a.Edges, api.Edge{
 			Caller: name, Callee: "checkout", Via: []string{"gw", name}[:i%3], Flows: int64(i), ProvisionalFlows: 7,
 			Failed: int64(i), Provisional: i&1 > 0, Confirmed: i&2 > 0, Unresolved: i&4 > 0, FirstSeen: at.Add(time.Duration(i%30) * 320 * time.Second), LastSeen: at,

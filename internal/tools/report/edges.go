@@ -67,7 +67,7 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 		p.heading(faint, "A rate with ? has fallen only in open windows. The rest may be charged to an address's previous tenant.")
 	}
 	p.quietCallers(a)
-	p.possibleCallers(service, a)
+	p.possibleCalls(service, side, a.PossibleCallers, a.TotalPossible)
 	p.relays(a.Relays)
 	p.late(a.Late)
 }
@@ -126,11 +126,31 @@ func (p *Page) quietCallers(a *api.EdgesAnswer) {
 	p.section(t, "Quiet callers (%s): seen in the hour before and not since, as happens when a service dies", count(t.total))
 }
 
-func (p *Page) possibleCallers(service string, a *api.EdgesAnswer) {
-	t := tabulate(a.PossibleCallers, []string{"CALLER", "STATE", "STOPPED AT"}, func(c api.PossibleCaller) []string {
+// possibleCalls prints an answer's possible callers, in which those that stopped at a middlebox come last.
+func (p *Page) possibleCalls(service string, side Side, calls []api.PossibleCaller, total int) {
+	stopped, uncounted := partition(calls, func(c api.PossibleCaller) bool { return c.Reason != api.Witnessed && c.Reason != api.Undirected })
+	seen := len(uncounted)
+	if len(stopped) == 0 {
+		seen = total
+	}
+	t := tabulate(uncounted, []string{"CALLER", "TO", "STATE", "VIA", "WHY"}, func(c api.PossibleCaller) []string {
+		return []string{c.Caller, cmp.Or(c.Callee, service), string(api.Possible), c.Via, whyUncounted(c)}
+	}).of(seen).doubted()
+	p.section(t, "Possible %ss (%s): seen on the wire, and in no total", side, count(t.total))
+	t = tabulate(stopped, []string{"CALLER", "STATE", "STOPPED AT"}, func(c api.PossibleCaller) []string {
 		return []string{c.Caller, string(api.Possible), c.Via}
-	}).of(a.TotalPossible).doubted()
+	}).of(total - seen).doubted()
 	p.section(t, "Possible callers (%s): their flows stopped at a middlebox that relays to %s", count(t.total), service)
+}
+
+func whyUncounted(c api.PossibleCaller) string {
+	switch {
+	case c.Reason == api.Undirected:
+		return "either end may be the client"
+	case c.Failed:
+		return "its calls FAILED, and no probe counted that"
+	}
+	return "no probe counted its calls"
 }
 
 func (p *Page) relays(relays []api.Relay) {

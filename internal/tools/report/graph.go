@@ -61,7 +61,11 @@ func EdgeGraph(callee string, a *api.EdgesAnswer) *Graph {
 		g.links = append(g.links, link{caller: c.Caller, callee: cmp.Or(c.Callee, callee), kind: "quiet", state: string(api.Quiet), via: c.Via, lastSeen: c.LastSeen})
 	}
 	for _, c := range a.PossibleCallers {
-		g.links = append(g.links, link{caller: c.Caller, callee: callee, kind: "possible", state: string(api.Possible), via: []string{c.Via}})
+		l := link{caller: c.Caller, callee: cmp.Or(c.Callee, callee), kind: "possible", state: string(api.Possible), lastSeen: c.LastSeen}
+		if c.Via != "" {
+			l.via = []string{c.Via}
+		}
+		g.links = append(g.links, l)
 	}
 	for _, r := range a.Relays {
 		g.links = append(g.links, link{caller: r.Caller, callee: r.Callee, kind: "relay", state: state(r.Confirmed, r.Provisional), flows: r.Flows, failed: r.Failed})

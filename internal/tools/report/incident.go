@@ -76,6 +76,7 @@ func (p *Page) Explain(caller, callee string, a *api.ExplainAnswer) {
 		stops := append(append([]string{e.Caller}, e.Via...), e.Callee)
 		return []string{path(stops), count(e.Flows), failures(e.Failed), count(e.ProvisionalFlows), edgeState(e), span(e.FirstSeen, e.LastSeen), troubled.of(e)}
 	}), a.Edges), "Paths")
+	p.possibleCalls(callee, Callers, a.PossibleCallers, len(a.PossibleCallers))
 	p.hint(a.Hint, a.Coverage)
 	p.breakdown(a.Breakdown)
 	p.section(tabulate(a.Forwards, []string{"MIDDLEBOX", "FORWARDS TO", "EVIDENCE"}, forwardRow), "Through middleboxes")
@@ -92,6 +93,11 @@ func (p *Page) Explain(caller, callee string, a *api.ExplainAnswer) {
 		var outcome string
 		if s.Failed {
 			outcome = "  FAILED"
+		}
+		if s.Undirected {
+			outcome += "  undirected"
+		} else if s.Kind == api.KindWitness {
+			outcome += "  witness"
 		}
 		p.line(plain, "  %s  %s > %s%s  (probe %s)", exact(s.Time), s.Src, s.Dst, outcome, s.Source)
 		p.line(faint, "      from %s", tenure(s.SrcHolder))

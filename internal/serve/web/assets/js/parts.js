@@ -17,7 +17,7 @@ const meanings = {
   real: "Not confirmed yet, but its addresses still act as their owners do.",
   ghost: "Its flows come from addresses that seem to have changed hands.",
   gone: "A late lease has given its flows to another edge.",
-  possible: "Its flows stopped at a middlebox that relays here. It has no count.",
+  possible: "Its flows stopped at a middlebox that relays here, or no probe counted its calls, or their direction is unknown. It has no count.",
   quiet: "It called in the hour before, and not in this range. Flows often stop when a service dies.",
   doubtful: "A real call, but this change may be chance, or late leases could undo it.",
   confirmed: "Every call on the path was seen in a settled window.",

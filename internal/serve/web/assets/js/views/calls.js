@@ -109,7 +109,7 @@ function edgeGroups(service, side, answer, match) {
     unconfirmedFailures(side, answer),
     ghostTable({ ...those(false, "ghost", answer.total_likely_ghosts, isOpen(`ghost-${side}s`)), id: `ghost-${side}s` }),
     quietCallers(service, answer),
-    possibleCallers(service, answer),
+    possibleCalls(service, side, answer),
     besideEdges(side, answer),
   ];
 }
@@ -165,16 +165,26 @@ function quietCallers(service, answer) {
   });
 }
 
-/** @param {string} service @param {api.EdgesAnswer} answer */
-function possibleCallers(service, answer) {
+/** @param {api.PossibleCaller} p */
+function whyPossible(p) {
+  if (p.reason === "unresolved") return h("span.via", {}, "reached ", serviceLink(p.via));
+  return [
+    through(p.via ? [p.via] : []), p.failed && h("span.via.failure", {}, "failed"),
+    h("span.tag", {}, p.reason === "witnessed" ? "seen, not counted" : "direction unknown"),
+  ];
+}
+
+/** @param {string} service @param {Side} side @param {api.EdgesAnswer} answer */
+function possibleCalls(service, side, answer) {
+  const other = (/** @type {api.PossibleCaller} */ p) => p[side] ?? service;
   return table({
-    id: "possible-callers", title: "Possible", note: "stopped at a middlebox that relays here", doubtful: true, first: firstRows.other,
+    id: `possible-${side}s`, title: "Possible", note: "no flow shows these calls", doubtful: true, first: firstRows.other,
     rows: answer.possible_callers, total: answer.total_possible,
-    key: (p) => `${p.caller}\n${p.via}`, service: (p) => p.caller, props: () => wired("possible", 0),
+    key: (p) => `${p.caller}\n${p.callee}\n${p.via}\n${p.reason}`, service: other, props: () => wired("possible", 0),
     columns: [
-      { title: "Service", kind: "subject", cell: (p) => [serviceLink(p.caller), h("span.via", {}, "reached ", serviceLink(p.via))] },
+      { title: "Service", kind: "subject", cell: (p) => [serviceLink(other(p)), member(side, p, answer), whyPossible(p)] },
       { title: "State", kind: "state", cell: () => badge("possible") },
-      { title: "", kind: "actions", cell: (p) => [whyLink(p.caller, service), hideButton(p.caller)] },
+      { title: "", kind: "actions", cell: (p) => [whyLink(p.caller, p.callee ?? service), hideButton(other(p))] },
     ],
   });
 }

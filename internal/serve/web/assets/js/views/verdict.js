@@ -98,6 +98,13 @@ function ghostGone(caller, callee) {
   return moved.length > 0 && line(badge("gone"), ["It was a ghost, and a late lease has moved its flows.", moved]);
 }
 
+/** @param {api.PossibleCaller} p @param {string} callee */
+function uncounted(p, callee) {
+  const pair = [serviceLink(p.caller), p.reason === "witnessed" ? " to " : " and ", serviceLink(p.callee ?? callee), p.via && [" via ", serviceLink(p.via)]];
+  if (p.reason === "undirected") return ["Datagrams passed between ", pair, ", and nothing shows which is the client."];
+  return ["A probe saw calls from ", pair, p.failed && " fail", ". It left them to another probe to count, and none reported that."];
+}
+
 /** Explains a relay, or a possible or a quiet caller. Those are no edges. @param {string} caller @param {string} callee */
 function withoutEdge(caller, callee) {
   const answer = ask("edges", { caller, callee, ...range(), limit: 10 }, { every: slow });
@@ -109,7 +116,7 @@ function withoutEdge(caller, callee) {
     answer.quiet_callers.map((q) => line(badge("quiet"), [
       serviceLink(q.caller), ` last called by ${clock(q.last_seen)} UTC, and not in this range. Flows often stop when a service dies.`,
     ])),
-    answer.possible_callers.map((p) => line(badge("possible"), [
+    answer.possible_callers.map((p) => line(badge("possible"), p.reason !== "unresolved" ? uncounted(p, callee) : [
       serviceLink(p.caller), " sent flows into ", serviceLink(p.via), ", which relays to ", serviceLink(callee), ", so they may have gone there. ",
       "That is not known: addresses and ports can't show which caller of a middlebox reached which backend, and no route says where these flows went. ",
       h("a.why", { href: link({ view: "explain", caller: p.caller, callee: p.via }) }, `See its flows into ${p.via}`),

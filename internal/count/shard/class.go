@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"iter"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// A class says which list of piles a delta adds to. The zero class has the flows that came in time.
+type class struct {
+	Kind hop.Kind
+	Late bool
+	Via  hop.Party
+}
+
+var lateFlows = class{Late: true}
+
+func classOf(d hop.Delta) class { return class{d.Kind, d.Late, d.Via} }
+
+// cutAt returns where the class's windows end in a snapshot that is cut at end. Late rows are never cut.
+func (c class) cutAt(end hop.Window) hop.Window {
+	if c.Late {
+		return allWindows
+	}
+	return end
+}
+
+// classPiles are the piles of one class.
+type classPiles struct {
+	class
+	piles
+}
+
+// classes has the piles of several classes, each class once.
+type classes []classPiles
+
+// of returns the list of a class, which it adds if it must. The pointer is good until the next call.
+func (cs *classes) of(c class) *piles {
+	for i := range *cs {
+		if list := &(*cs)[i]; list.class == c {
+			return &list.piles
+		}
+	}
+	*cs = append(*cs, classPiles{class: c})
+	return &(*cs)[len(*cs)-1].piles
+}
+
+// pin is piles.pin for the windows [from, to) of each class that has any.
+func (cs classes) pin(from, to hop.Window) (pinned classes) {
+	for _, list := range cs {
+		if within := list.in(from, to); len(within) > 0 {
+			pinned = append(pinned, classPiles{list.class, within.pin()})
+		}
+	}
+	return pinned
+}
+
+func (cs classes) release() {
+	for _, list := range cs {
+		list.release()
+	}
+}
+
+// stamp is piles.stamp for the windows [from, to) of the classes that are late, or of the others.
+func (cs classes) stamp(late bool, from, to hop.Window) (newest uint64) {
+	for _, list := range cs {
+		if list.Late == late {
+			newest = max(newest, list.in(from, to).stamp())
+		}
+	}
+	return newest
+}
+
+// lateEnd returns the window after the last that has late rows, or 0.
+func (cs classes) lateEnd() (end hop.Window) {
+	for _, list := range cs {
+		if n := len(list.piles); list.Late && n > 0 {
+			end = max(end, list.piles[n-1].last()+1)
+		}
+	}
+	return end
+}
+
+// firstToSeal returns the first window from a given one on that may have rows which are not late, or allWindows.
+func (cs classes) firstToSeal(from hop.Window) hop.Window {
+	first := allWindows
+	for _, list := range cs {
+		if rest := list.piles[list.search(from):]; !list.Late && len(rest) > 0 {
+			first = min(first, max(from, rest[0].window))
+		}
+	}
+	return first
+}
+
+// piles returns the list of a class. The pointer is good until the next call.
+func (s *state) piles(c class) *piles {
+	switch c {
+	case class{}:
+		return &s.live
+	case lateFlows:
+		return &s.late
+	}
+	return s.uncounted.of(c)
+}
+
+// lists yields the list of every class.
+func (s *state) lists() iter.Seq2[class, *piles] {
+	return func(yield func(class, *piles) bool) {
+		more := yield(class{}, &s.live) && yield(lateFlows, &s.late)
+		for i := 0; more && i < len(s.uncounted); i++ {
+			more = yield(s.uncounted[i].class, &s.uncounted[i].piles)
+		}
+	}
+}
+
+// pinLocked pins what a snapshot needs: the late piles, and the others before end.
+func (s *state) pinLocked(end hop.Window) (all classes) {
+	for c, list := range s.lists() {
+		all = append(all, classPiles{c, list.in(0, c.cutAt(end)).pin()})
+	}
+	return all
+}

@@ -1,0 +1,145 @@
+package query
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+)
+
+// An uncountedCall is a call that only witnesses or undirected flows show. The shards list
+// those that no flow of the same window matches. An answer lists one as possible unless a flow
+// anywhere in its range shows the same call, so the two ends' probes need not agree on the window.
+type uncountedCall struct {
+	pair   shard.Pair
+	via    collapse.Via // Only the first middlebox.
+	reason api.Possibility
+}
+
+// uncountedCalls has the sum of each call's records. Their number says nothing of the calls'.
+type uncountedCalls map[uncountedCall]hop.Total
+
+func callOf(e *shard.Edge, reason api.Possibility) uncountedCall {
+	c := uncountedCall{pair: e.Pair, reason: reason}
+	if e.Via != "" {
+		c.via = collapse.NewVia(e.Via.At(0))
+	}
+	return c
+}
+
+func (u uncountedCalls) add(c uncountedCall, more hop.Total) {
+	sum := u[c]
+	sum.Add(&more)
+	u[c] = sum
+}
+
+// eachUnmatched passes on the parts' unmatched rows.
+func (r *reading) eachUnmatched(use func(*shard.Edge, api.Possibility)) {
+	for i := range r.parts {
+		for j := range r.parts[i].Witnessed {
+			use(&r.parts[i].Witnessed[j], api.Witnessed)
+		}
+		for j := range r.parts[i].Undirected {
+			use(&r.parts[i].Undirected[j], api.Undirected)
+		}
+	}
+}
+
+// uncounted returns the possible calls that the question picks. They include those that stopped
+// at the middleboxes which relay to its callee.
+func (r *reading) uncounted(found []*stops) uncountedCalls {
+	calls := uncountedCalls{}
+	r.eachUnmatched(func(e *shard.Edge, reason api.Possibility) { calls.add(callOf(e, reason), e.Total) })
+	for _, s := range found {
+		for c, seen := range s.uncounted {
+			caller := c.pair.Caller()
+			if _, listed := slices.BinarySearch(s.callers.ids, caller); !listed && r.question.AsksCaller(caller) {
+				calls.add(uncountedCall{shard.NewPair(caller, r.question.Callee), collapse.NewVia(s.at), c.reason}, seen)
+			}
+		}
+	}
+	for i := 0; i < len(r.parts) && len(calls) > 0; i++ {
+		part := &r.parts[i]
+		for _, edges := range [...][]shard.Edge{part.Edges, part.Through, part.Relays, part.Late} {
+			for j := range edges {
+				calls.dropShownBy(&edges[j])
+			}
+		}
+	}
+	return calls
+}
+
+func (u uncountedCalls) dropShownBy(e *shard.Edge) {
+	for _, reason := range [...]api.Possibility{api.Witnessed, api.Undirected} {
+		if c := callOf(e, reason); e.Failed > 0 || u[c].Failed == 0 {
+			delete(u, c)
+		}
+	}
+}
+
+// listUncounted lists the calls that match the question's text, the failed first and then by name.
+func (r *reading) listUncounted(calls uncountedCalls) []api.PossibleCaller {
+	list, m := []api.PossibleCaller{}, r.matcher()
+	for c, seen := range calls {
+		if !m.path(c.pair, c.via) {
+			continue
+		}
+		row := api.PossibleCaller{
+			Caller: r.names.Name(c.pair.Caller()), Via: strings.Join(r.via(c.via), ""), Reason: c.reason,
+			LastSeen: seen.Last.End().UTC(), Failed: seen.Failed > 0,
+		}
+		if c.pair.Callee() != shard.Any {
+			row.Callee = r.names.Name(c.pair.Callee())
+		}
+		list = append(list, row)
+	}
+	slices.SortFunc(list, func(a, b api.PossibleCaller) int {
+		return cmp.Or(collapse.CompareFlags(b.Failed, a.Failed), cmp.Compare(b.Reason, a.Reason),
+			cmp.Compare(a.Caller, b.Caller), cmp.Compare(a.Callee, b.Callee), cmp.Compare(a.Via, b.Via))
+	})
+	return list
+}
+
+// appendUncounted warns of an answer's possible calls if it has no other, or if a probe has missed some.
+//
+// A witness at either end of the range is no sign of that, since its flow may lie just
+// outside. Nor is one of the last two windows, whose flow may be on its way.
+func (r *reading) appendUncounted(w warnings, calls uncountedCalls, empty bool) []api.Warning {
+	end := min(r.question.To, r.now.Window()) - 1
+	for c, seen := range calls {
+		if c.reason == api.Witnessed && (empty || seen.Last > r.question.From && seen.First < end) {
+			w.add(api.WarnUncountedCalls, "Probes saw calls that they left to other probes, and none reported them. Those callers are listed as possible. Check that every address in --probed has a running probe.")
+			return w
+		}
+	}
+	if empty && len(calls) > 0 {
+		w.add(api.WarnUncountedCalls, "Datagrams were seen whose direction is unknown. Their ends are listed as possible callers.")
+	}
+	return w
+}
+
+// possibleCalls returns the calls as the first of a blast radius.
+func (r *reading) possibleCalls(calls uncountedCalls) (first []call) {
+	for _, c := range slices.SortedFunc(maps.Keys(calls), func(a, b uncountedCall) int { return cmp.Compare(a.pair, b.pair) }) {
+		callee := c.pair.Callee()
+		if callee == shard.Any || !r.question.AsksCallee(callee) { // It may have passed through.
+			callee = r.question.Callee
+		}
+		first = append(first, call{caller: c.pair.Caller(), callee: callee, doubt: possible})
+	}
+	return first
+}
+
+// unmatchedCallers returns the callers of the unmatched rows, by callee.
+func (r *reading) unmatchedCallers() map[hop.ServiceID][]hop.ServiceID {
+	callers := map[hop.ServiceID][]hop.ServiceID{}
+	r.eachUnmatched(func(e *shard.Edge, _ api.Possibility) {
+		callers[e.Pair.Callee()] = append(callers[e.Pair.Callee()], e.Pair.Caller())
+	})
+	return callers
+}
