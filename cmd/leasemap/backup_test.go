@@ -35,6 +35,7 @@ type site struct {
 	t      *testing.T
 	dir    string
 	client *client.Client
+	input  string // What its commands read.
 }
 
 var morning = time.Date(2020, 3, 2, 6, 0, 0, 0, time.UTC)
@@ -73,7 +74,9 @@ func (s *site) up() *site {
 }
 
 func (s *site) run(args ...string) (string, error) {
-	out, err := exec.CommandContext(s.t.Context(), os.Args[0], args...).CombinedOutput()
+	cmd := exec.CommandContext(s.t.Context(), os.Args[0], args...)
+	cmd.Stdin = strings.NewReader(s.input)
+	out, err := cmd.CombinedOutput()
 	return string(out), err
 }
 
@@ -291,4 +294,31 @@ func TestImportThatABackupCaughtUnfinishedEndsWhenItIsRunAgain(t *testing.T) {
 	must(s.run("import", file, "--to", s.Addr(0)))
 	s.until("the import's end", open(0))
 	s.until("db to have its address", func() bool { return must(s.client.Whois(t.Context(), host(1), time.Now())).Service == "db" })
+}
+
+func TestABackupGoesThroughAPipe(t *testing.T) {
+	old, restored := planSite(t, 3).up(), planSite(t, 3)
+	old.leases(minutes(76), morningLeases()...)
+	old.flows(api.FlowRequest{Seq: 1, Flows: traffic(0, 10), CompleteBefore: minutes(10)})
+	old.untilFinal(minutes(10))
+	save := exec.CommandContext(t.Context(), must(os.Executable()), "backup", "-", "--to", old.Addrs()[0])
+	save.Dir = t.TempDir()
+	archive := must(save.Output())
+	if left := must(os.ReadDir(save.Dir)); len(left) > 0 {
+		t.Errorf("the backup made the file %s", left[0].Name())
+	}
+	restored.input = string(archive[:len(archive)/2])
+	if out, err := restored.restore("-", 0); err == nil || !strings.Contains(out, "damaged") {
+		t.Fatalf("half a backup gave %v: %s", err, out)
+	}
+	restored.input = string(archive)
+	for node := range restored.Nodes() {
+		if out, err := restored.restore("-", node); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	restored.up().untilFinal(minutes(10))
+	if got, want := restored.edges(morning, minutes(10)).Edges, old.edges(morning, minutes(10)).Edges; len(want) == 0 || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v\nwant %v", got, want)
+	}
 }

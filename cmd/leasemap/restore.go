@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -23,7 +24,7 @@ const restoredStartTimeout = 2 * time.Minute
 
 type restoreOptions struct {
 	cmd     *cobra.Command
-	archive string
+	archive *os.File
 	backup  backup.Summary
 
 	data, name string
@@ -42,7 +43,10 @@ On real machines, run it on each of at least three with the same FILE and --foun
 and that machine's own --name and empty --data. Then start "leasemap serve" on each,
 with that --name and --data. The cluster forms once all of them run. With --dir, it
 restores and starts a cluster on this machine, as "leasemap up" would. With --check,
-it only checks FILE.`,
+it only checks FILE.
+
+With - for FILE, it reads standard input. A restore first copies a pipe's backup to $TMPDIR,
+so that it is checked before anything is restored.`,
 		Example: `  leasemap restore monday.tar --data /var/lib/leasemap --name a \
     --founders a=a.example:7500,b=b.example:7500,c=c.example:7500
   leasemap restore monday.tar --dir ./cluster`,
@@ -61,14 +65,30 @@ it only checks FILE.`,
 	cmd.MarkFlagsMutuallyExclusive("data", "dir", "check")
 	cmd.MarkFlagsRequiredTogether("data", "name", "founders")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		o.cmd, o.archive, o.local.Settings = cmd, args[0], settings()
+		o.cmd, o.local.Settings = cmd, settings()
 		if o.data != "" && len(o.local.Settings) > 0 {
 			return fmt.Errorf("with --data, give the node's flags to %q", "leasemap serve")
 		}
-		if o.backup, err = backup.VerifyFile(o.archive); err != nil {
-			return err
+		name, in := "The backup", os.Stdin
+		if args[0] != "-" {
+			name = args[0]
+			if in, err = os.Open(name); err != nil {
+				return err
+			}
+			defer in.Close()
 		}
-		switch describeBackup(cmd, o.archive, o.backup); {
+		copied := io.Discard
+		if o.archive = in; !*check && !isRegular(in) {
+			if o.archive, err = os.CreateTemp("", "leasemap-restore-"); err != nil {
+				return fmt.Errorf("a backup from a pipe needs room in $TMPDIR: %w", err)
+			}
+			defer o.archive.Close()
+			copied, _ = o.archive, os.Remove(o.archive.Name()) // It lasts while it is open, so a kill leaves nothing.
+		}
+		if o.backup, err = backup.Copy(copied, in); err != nil {
+			return fmt.Errorf("%s: %w", in.Name(), err)
+		}
+		switch describeBackup(cmd.OutOrStdout(), name, o.backup); {
 		case *check:
 			return nil
 		case o.data != "":
@@ -77,6 +97,11 @@ it only checks FILE.`,
 		return o.restoreLocal()
 	}
 	return cmd
+}
+
+func isRegular(f *os.File) bool {
+	info, err := f.Stat()
+	return err == nil && info.Mode().IsRegular()
 }
 
 func (o *restoreOptions) restoreOne() error {
@@ -123,18 +148,16 @@ func (o *restoreOptions) restoreLocal() error {
 }
 
 func (o *restoreOptions) fill(data, name string, founders []roster.Member) error {
-	archive, err := os.Open(o.archive)
-	if err != nil {
+	if _, err := o.archive.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	defer archive.Close()
 	env, err := platform.Open(data, slog.New(slog.NewTextHandler(o.cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})))
 	if err != nil {
 		return err
 	}
 	defer env.Close()
 	done := make(chan error, 1)
-	node.Restore(env, node.Restoration{Backup: o.backup, Name: name, Founders: founders}, archive, func(err error) { done <- err })
+	node.Restore(env, node.Restoration{Backup: o.backup, Name: name, Founders: founders}, o.archive, func(err error) { done <- err })
 	if err := <-done; err != nil {
 		return fmt.Errorf("restore into %s: %w", data, err)
 	}

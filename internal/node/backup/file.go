@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -26,28 +27,19 @@ func Save(name string, archive io.Reader) (Summary, error) {
 		return Summary{}, err
 	}
 	defer func() { _ = temp.Cleanup() }() // It does nothing once the file is in place.
-	out := bufio.NewWriterSize(temp, pieceBytes)
-	summary, err := Verify(io.TeeReader(archive, out))
+	summary, err := Copy(temp, archive)
 	if err != nil {
-		return summary, err
-	}
-	_, err = io.Copy(out, archive) // What ends a tar file.
-	if err = errors.Join(err, out.Flush()); err != nil {
 		return summary, err
 	}
 	return summary, errors.Join(temp.CloseAtomicallyReplace(), dir.Sync())
 }
 
-// VerifyFile checks the archive in a file.
-func VerifyFile(name string) (Summary, error) {
-	f, err := os.Open(name)
-	if err != nil {
-		return Summary{}, err
+// Copy writes an archive as it checks it.
+func Copy(w io.Writer, archive io.Reader) (Summary, error) {
+	out := bufio.NewWriterSize(w, pieceBytes)
+	summary, err := Verify(io.TeeReader(archive, out))
+	if err == nil {
+		_, err = io.Copy(out, archive) // What ends a tar file.
 	}
-	defer f.Close()
-	summary, err := Verify(f)
-	if err != nil {
-		return summary, fmt.Errorf("%s: %w", name, err)
-	}
-	return summary, nil
+	return summary, cmp.Or(out.Flush(), err) // A failed write is no fault of the archive's.
 }
