@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -64,18 +65,30 @@ func pastedTimes(s scene) {
 	page := s.open("?service=pay")
 	page.WantText("h1", "pay")
 	for line, want := range map[string]string{
-		"2026-01-06 3:43:45 PM":         "15:43:45 UTC",
-		"2026-01-06 12:43:45 am":        "00:43:45 UTC",
-		"Jan 6, 2026 3:43:45 PM":        "15:43:45 UTC",
-		"2026-01-06 12:43:45-05":        "17:43:45 UTC",
-		"2026-01-06 22:43:45 GET /":     "22:43:45 UTC",
-		"2026-01-06 14:00:00 am-prod-3": "14:00:00 UTC",
-		"2026-01-06 10:00:00 +12 ms":    "10:00:00 UTC",
-		"2026/01/06 - 10:00:00":         "can be read in several ways",
-		"2026-01-06 10:00:00 GMT+2":     "can be read in several ways",
-		"2026-01-06 22:43:45 EST":       "“EST” can be read in several ways",
-		"06.01.2026 03:43:45":           "“06.01.2026” can be read in several ways",
-		"January 6th 03:43:45":          "“January 6th” can be read in several ways",
+		"2026-01-06 3:43:45 PM":                            "15:43:45 UTC",
+		"2026-01-06 12:43:45 am":                           "00:43:45 UTC",
+		"Jan 6, 2026 3:43:45 PM":                           "15:43:45 UTC",
+		"2026-01-06 12:43:45-05":                           "17:43:45 UTC",
+		"2026-01-06 22:43:45 GET /":                        "22:43:45 UTC",
+		"2026-01-06 14:00:00 am-prod-3":                    "14:00:00 UTC",
+		"2026-01-06 10:00:00 +12 ms":                       "10:00:00 UTC",
+		"app.log:2026-01-06T07:42:40Z":                     "07:42:40 UTC",
+		"app.log:17:2026-01-06T07:42:41Z":                  "07:42:41 UTC",
+		"time:2026-01-06T09:42:42+02:00":                   "07:42:42 UTC",
+		"2026-01-06 07:42:43 CRIT":                         "07:42:43 UTC",
+		"2026-01-06 07:42:44 ALERT":                        "07:42:44 UTC",
+		"2026-01-06 07:42:45 START":                        "07:42:45 UTC",
+		fmt.Sprint("ts:", s.settled.UnixMicro()):           s.ago(0) + " UTC",
+		fmt.Sprint(s.settled.Add(-time.Second).UnixNano()): s.ago(time.Second) + " UTC",
+		"3m ago":                    "who held it at ",
+		"1 hour 3 minutes ago":      "who held it at ",
+		"at teatime":                "No time was found",
+		"aa:bb:cc:10:11:12":         "No time was found",
+		"2026/01/06 - 10:00:00":     "can be read in several ways",
+		"2026-01-06 10:00:00 GMT+2": "can be read in several ways",
+		"2026-01-06 22:43:45 EST":   "“EST” can be read in several ways",
+		"06.01.2026 03:43:45":       "“06.01.2026” can be read in several ways",
+		"January 6th 03:43:45":      "“January 6th” can be read in several ways",
 	} {
 		page.Press("/" + line + " 10.2.3.4")
 		page.WantText(".matches", want)

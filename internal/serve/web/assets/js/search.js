@@ -37,7 +37,10 @@ function addressMatches(query) {
   const addresses = addressesIn(query).slice(0, maxMatches);
   const logged = addresses.length > 0 && timeIn(query, now());
   const offer = (/** @type {string} */ note, when = {}) => addresses.map((address) => ({ text: address, note, href: link({ address, ...when }) }));
-  if (!logged) return { matches: offer("who held this address"), footer: "" };
+  if (!logged) {
+    const more = addresses.length > 0 && query.length > addresses[0].length + "[]:65535".length;
+    return { matches: offer("who held this address"), footer: more ? "No time was found in this text, so the answer is for the end of the range." : "" };
+  }
   if (logged.unread) return { matches: [], footer: `“${logged.unread}” can be read in several ways. Write the line's time as 2027-01-06 15:04:05 -05:00.`, refused: true };
   const time = `${clock(logged.time)} UTC`;
   if (logged.time > now()) return { matches: [], footer: `The line's time, ${time}, is yet to come. Put its offset after it, such as +02:00.`, refused: true };

@@ -89,13 +89,13 @@ export function togglePause(shown) {
  * Once left, it shows the time in use and not one that was refused.
  * @param {import("./dom.js").Props & {value: string}} props
  * @param {number} near A time on the day that is meant if none is typed.
- * @param {(time: number | null) => void} choose Gets null for an empty field.
+ * @param {(time: number | null) => void} choose Gets null for an empty field, or "now".
  */
 export function timeField(props, near, choose) {
   /** @param {(field: HTMLInputElement) => void} act */
   const handler = (act) => (/** @type {Event} */ event) => act(/** @type {HTMLInputElement} */ (event.target));
   const onchange = handler((field) => {
-    const time = field.value.trim() ? parseTime(field.value, clusterClock(), near) : null;
+    const time = /^\s*(now)?\s*$/i.test(field.value) ? null : parseTime(field.value, clusterClock(), near);
     if (time === null || (time > 0 && time <= now())) choose(time);
     else field.setCustomValidity("Give a past time, such as 18:19:24 (in UTC), 3m, or one copied from a log.");
     if (field === document.activeElement) field.reportValidity();

@@ -22,18 +22,24 @@ const dates = [
   String.raw`${monthName} +(?<day>\d\d?),? (?<year>\d{4}),? `,
   String.raw`${monthName} +(?<day>\d\d?) `,
   String.raw`[IWEF](?<month>\d\d)(?<day>\d\d) `,
-  "",
+  String.raw`(?<!\b[\da-f]{1,4}:|::)`,
 ];
 const timeOfDay = String.raw`(?<hour>\d\d?):(?<minute>\d\d)(?::(?<second>\d\d(?:[.,]\d+)?))?(?: ?(?<half>[AP])M(?![-_]))?`;
 const zone = String.raw`(?<zone> ?(?:UTC|GMT)?(?<offset>[+-]\d\d:?\d\d|(?<! )[+-]\d\d)(?: [A-Z]{3,4}$)?|Z| ?UTC| ?GMT)?`;
+/** The abbreviations in the time zone database, and common ones that it has dropped. */
+const zoneNames = "A[CEW][DS]T|(?:[ACEHIMNP]|AK|NZ)[DS]T|[CEMP]T|[CEMW]ES?T|[CEW]AT|[BGJKS]ST|SAST|MSK|WIB|WITA?|(?:AR|BRS?|CLS?|CO|HK|IC|IR[DS]|MY|NP|PE|PH|PK|SG|TR)T";
 /** A zone's name may stand for several offsets, and a date of numbers alone for two days. */
-const zoneName = /^ (?!OUT\b|GET\b|PUT\b|POST\b|SET\b|RST\b)(?:[A-Z]{1,4}T|MSK|[A-Z][a-z]+\/[A-Z]\w+)\b/;
+const zoneName = new RegExp(String.raw`^ (?:${zoneNames}|(?:Africa|America|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)/\w+)\b`);
 const unreadSuffix = /^(?:[+-]\d| ?[ap]\.m\.)/i;
 const unreadDate = new RegExp(String.raw`(?:(?<![\d.])\d{1,4}(?<mark>[-/.])\d\d?\k<mark>\d{1,4}|(?<![\w.])\d{8}|${monthName}[a-z]*[ ,\d-]*\d(?:st|nd|rd|th)?)(?:T|[\s,@|;-]+(?:at )?)$`, "i");
-/** Seconds or milliseconds since 1970. */
-const unix = String.raw`(?<unix>\d{10}(?:\.\d+)?|\d{13})`;
+/** Seconds since 1970, or their thousandths, millionths or billionths. */
+const unix = String.raw`(?<unix>\d{10})(?<fraction>\.\d+|(?:\d{3}){0,3})`;
 /** The lookarounds keep out the parts of an address, and the middle of a longer number. */
-const forms = [...dates.map((date) => date + timeOfDay + zone), unix].map((form) => new RegExp(String.raw`(?<![\w.]|[\w:]:)${form}(?!\w|[.:]\w)`, "gi"));
+const forms = [...dates.map((date) => date + timeOfDay + zone), unix].map((form) => new RegExp(String.raw`(?<![\w.])${form}(?!\w|\.\w|:[\da-f]{1,4}\b)`, "gi"));
+const unitWords = / ?(?<![a-z])(?:(s)ec(?:ond)?|(m)in(?:ute)?|(h)(?:ou)?r|(d)ay)s?\b/gi;
+
+/** Writes "1 hour 3 minutes" as "1h3m". @param {string} text */
+const shortUnits = (text) => text.replace(unitWords, (_, ...units) => units.slice(0, 4).join("").toLowerCase()).replace(/(?<=\d[dhm]) (?=\d+[hms]\b)/g, "");
 
 /** No zone is further ahead of UTC. A time that is, and lacks its day or year, means the one before. */
 const furthestAhead = 14 * 3600_000;
@@ -44,7 +50,7 @@ function toMillis(parts, near, now) {
   const { year, month, day, minute, second = "00", half } = parts;
   const hour = half ? (Number(parts.hour) % 12) + (half.toUpperCase() === "P" ? 12 : 0) : parts.hour;
   const offset = parts.offset?.replace(":", "").padEnd(5, "0");
-  if (parts.unix) return Math.floor(Number(parts.unix) * (/^\d{13}$/.test(parts.unix) ? 1 : 1000));
+  if (parts.unix) return Number(parts.unix + (parts.fraction ?? "").replace(".", "").padEnd(3, "0").slice(0, 3));
   const two = (/** @type {unknown} */ n) => String(n).padStart(2, "0");
   /** @param {number} around */
   const read = (around) => {
@@ -65,7 +71,7 @@ function toMillis(parts, near, now) {
  */
 export function parseTime(text, now = NaN, near = now) {
   const whole = text.trim().replace(/^\[(.*)]$/, "$1");
-  const ago = /^-?(.*[dhms])(?: ago)?$/.exec(whole);
+  const ago = /^-?(.*[dhms])(?: ago)?$/.exec(shortUnits(whole));
   if (ago && parseLength(ago[1]) > 0) return Math.floor(now / 1000 - parseLength(ago[1])) * 1000;
   const match = forms.flatMap((form) => [...whole.matchAll(form)]).find(([found]) => found === whole);
   return match?.groups ? toMillis(match.groups, near, now) : NaN;
@@ -89,5 +95,6 @@ export function timeIn(line, now) {
     const likely = groups.unix ? time <= now && time > now - 366 * dayMillis : time > 0 && (groups.second ?? groups.day ?? groups.half ?? unread);
     return likely ? { time, zoned, unread: unread ? unread[0].trim() : "" } : [];
   });
-  return found.at(0);
+  const ago = /(?<![\w.:])(?:\d+(?:\.\d+)?[dhms])+ ago\b/.exec(shortUnits(line));
+  return found.at(0) ?? (ago && parseLength(ago[0].slice(0, -4)) > 0 && { time: parseTime(ago[0], now), zoned: true, unread: "" });
 }
