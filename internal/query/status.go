@@ -67,7 +67,8 @@ func (e *Engine) status(r *reading) *api.Status {
 		if f.DiskLasts > 0 && (len(r.view.LeaseSources) == 0 || slices.ContainsFunc(s.Warnings, holdsSettling)) {
 			s.DiskLastsSeconds = new(f.DiskLasts.Truncate(time.Second).Seconds())
 		}
-		s.FlowSources, s.SilentSources = f.Sources+f.Abandoned, f.Silent+f.Abandoned
+		s.FlowSources = f.Sources + f.Abandoned - f.Given.Sources
+		s.SilentSources = min(s.FlowSources, f.Silent+f.Abandoned)
 		s.CorrectionLagSeconds, s.CorrectionBacklog = f.CorrectionLag.Seconds(), f.CorrectionBacklog
 		s.HoldingBack = append(append(s.HoldingBack, head(holdingLeaseSources(r.view), maxHoldingBack)...), head(f.Behind, maxHoldingBack)...)
 		slices.SortStableFunc(s.HoldingBack, control.ByProgress)

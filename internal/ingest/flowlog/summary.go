@@ -41,6 +41,9 @@ func (s *state) summarize() *control.Report {
 
 // tally counts a source that has not stopped.
 func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness) {
+	if s.Giving != nil && s.unowned(src) {
+		r.Given = control.Given{Move: s.Giving.ID, To: s.Giving.To, Sources: r.Given.Sources + 1}
+	}
 	if liveness == progress.PassedOver {
 		r.Abandoned++
 		return

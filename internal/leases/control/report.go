@@ -85,6 +85,17 @@ type Report struct {
 	Spared hop.Time
 	// Unheard is the time from which probes beyond a partition may have flows, or 0 while none is awaited.
 	Unheard hop.Time
+	// Given counts the sources that the log is handing over. It goes on reporting them until the move has
+	// ended, so that they never stop holding windows. The sum has only how many two logs have reported.
+	Given Given
+}
+
+// Given is how many sources that have not stopped are in a slot move.
+type Given struct {
+	_       struct{} `cbor:",toarray"`
+	Move    uint64
+	To      uint16
+	Sources int
 }
 
 // MaxGaps bounds Report.Gaps, which every tick repeats.
@@ -159,6 +170,12 @@ func sumOf(reports []*Report) Report {
 		sum.DiskShort, sum.Spared = sum.DiskShort || r.DiskShort, min(sum.Spared, r.Spared)
 		for _, gap := range r.Gaps {
 			sum.Gaps = sum.Gaps.With(gap).Within(MaxGaps)
+		}
+	}
+	sum.Given = Given{}
+	for _, giver := range reports {
+		if g := giver.Given; g.Sources > 0 && slices.ContainsFunc(reports, func(r *Report) bool { return r.Log == g.To && r.Adopted >= g.Move }) {
+			sum.Given.Sources += g.Sources
 		}
 	}
 	sum.Troubles = slices.Compact(slices.Sorted(slices.Values(sum.Troubles))) // A node may lead several logs.
